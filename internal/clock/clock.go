@@ -21,6 +21,11 @@ type Time struct {
 // MonoAt returns the monotonic time at which the wall clock will show wall, if it does not step.
 func (t Time) MonoAt(wall time.Duration) time.Duration { return t.Mono + wall - t.Wall }
 
+// StepSince returns how far the wall clock has been set forward since an earlier reading.
+func (t Time) StepSince(earlier Time) time.Duration {
+	return t.Wall - earlier.Wall - (t.Mono - earlier.Mono)
+}
+
 // Epochs is the calendar for one epoch length. Its times count from the Unix epoch.
 type Epochs struct{ Length time.Duration }
 

@@ -75,7 +75,7 @@ func (r *round) stepLeaf() {
 	}
 	if r.closed && r.Counted {
 		if used, _ := r.uplinks[0].proof(); used == l.version {
-			r.Included()
+			r.Included(r.spread.total)
 		}
 	}
 	if !r.closed || !r.Counted || l.clashed || r.spread.total == nil || r.uplinks[0].proven() {

@@ -83,7 +83,7 @@ func (a rank) beats(b rank) bool {
 // majority is zero unless the total counts most of the nodes that it expects, and otherwise
 // their order of magnitude: a few nodes that know of no others are a majority only of themselves.
 func (a rank) majority() int {
-	if 2*a.counted <= a.expected {
+	if !total.Majority(a.counted, a.expected) {
 		return 0
 	}
 	return 1 + bits.Len(uint(a.expected))/3

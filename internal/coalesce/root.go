@@ -75,7 +75,7 @@ func (s *seat) totalAt(offers []*offer, counted int) time.Duration {
 		}
 	}
 	gap := min(minorityGap, (s.lastCall-s.Close)*3/10)
-	switch minority := 2*counted <= s.Ledger.Fleet(); {
+	switch minority := !total.Majority(counted, s.Ledger.Fleet()); {
 	case minority && len(s.reports) == 0:
 		return s.Close + gap/2
 	case minority:
@@ -132,7 +132,7 @@ func (s *seat) invite() {
 		s.root.inviteAt = s.Now.Mono + reviewEvery
 	}
 	s.due(s.root.inviteAt)
-	if 2*reached <= s.Ledger.Fleet() {
+	if !total.Majority(reached, s.Ledger.Fleet()) {
 		return
 	}
 	for _, part := range missing {
@@ -199,7 +199,7 @@ func (s *seat) seal() {
 			reached += best.Counted
 		}
 	}
-	if 2*reached > s.spread.rank.expected {
+	if total.Majority(reached, s.spread.rank.expected) {
 		s.adopt(s.spread.total, sealedUrge)
 	}
 }

@@ -73,7 +73,7 @@ type Host struct {
 	// Keep stores the encoded summaries, by region name, from which this node made a total.
 	Keep func(t *total.Total, regions map[string][]byte)
 	// Included reports that a total counts this process.
-	Included func()
+	Included func(t *total.Total)
 	// Clash reports another live process with this node's region and name.
 	Clash func(other link.Addr)
 	// Trace, if not nil, is told each merge's fingerprint and those of its parts.

@@ -68,6 +68,11 @@ func (l *Ledger) Digest() uint32 { return l.digest }
 // Fleet returns the nodes expected in all regions.
 func (l *Ledger) Fleet() int { return l.sum }
 
+// IsMajority reports whether a total counts most of the fleet, by its own expectation and by this ledger's.
+func (l *Ledger) IsMajority(t *total.Total) bool {
+	return total.Majority(t.Counted, max(t.Expected, l.sum))
+}
+
 // Expected returns the nodes expected in one region.
 func (l *Ledger) Expected(region string) int {
 	if at, found := l.find(region); found {
@@ -159,7 +164,7 @@ func (l *Ledger) Raise(t *total.Total) {
 
 // Settle takes an epoch's total once it can no longer be revised, and applies departures and ageing.
 func (l *Ledger) Settle(t *total.Total) {
-	sound := t.Epoch == l.settled+1 && 2*t.Counted > max(t.Expected, l.sum)
+	sound := t.Epoch == l.settled+1 && l.IsMajority(t)
 	l.settled = t.Epoch
 	when, regions := l.closeOf(t.Epoch), t.Regions()
 	periodEnds := (t.Epoch+1)%max(int64(agePeriod/l.epochs.Length), minAgeEpochs) == 0

@@ -86,7 +86,10 @@ func (n *Node) publish(t *total.Total) {
 		return
 	}
 	n.answers.reached = t.Counted
-	n.time.established = n.time.established || n.isMajority(t)
+	if n.adrift() && !n.ledger.IsMajority(t) {
+		n.reportAdrift()
+		return
+	}
 	d := n.answers.draft(t.Epoch)
 	if d == nil {
 		d = &draft{showAt: clock.Never}
@@ -109,6 +112,15 @@ func (n *Node) publish(t *total.Total) {
 	}
 }
 
+// included takes proof that a total counts this process. Only then does a majority vouch for its
+// clock: a node that is a few seconds ahead still hears totals, though nobody hears it.
+func (n *Node) included(t *total.Total) {
+	n.answers.ready = true
+	if k := &n.time; t.Epoch > k.vouched && n.ledger.IsMajority(t) {
+		k.vouched, k.established, n.anchor = t.Epoch, true, anchor(n.now)
+	}
+}
+
 func (n *Node) show(d *draft) {
 	d.shown, d.showAt = d.latest, clock.Never
 	n.out.Answer(n.answerFor(d.shown))
@@ -127,16 +139,11 @@ func (n *Node) stepAnswers() time.Duration {
 
 // settle applies the total of an epoch that can no longer be revised.
 func (n *Node) settle(epoch int64) {
-	d := n.answers.draft(epoch)
-	n.time.established = n.time.established && d != nil && n.isMajority(d.latest)
-	if d != nil {
+	n.time.established = n.time.established && n.time.vouched >= epoch
+	if d := n.answers.draft(epoch); d != nil {
 		n.answers.settled, n.answers.names = d.latest, nil
 		n.ledger.Settle(d.latest)
 	}
-}
-
-func (n *Node) isMajority(t *total.Total) bool {
-	return 2*t.Counted > max(t.Expected, n.ledger.Fleet())
 }
 
 func (n *Node) established() summary.Names {
@@ -202,6 +209,8 @@ func (n *Node) noAnswer(epoch int64) Answer {
 		a.Reason = "that epoch is too old to be kept"
 	case n.time.doubted():
 		a.Reason = n.clockMessage()
+	case n.adrift():
+		a.Reason = n.adriftMessage()
 	case !n.trusted():
 		a.Reason = "this node has not reached a peer yet: check --join, the key and the firewall"
 	case epoch < n.calendar.first && epoch < n.firstInFlight():

@@ -75,6 +75,7 @@ type Node struct {
 	recall   *recall.Keeper
 
 	time     timekeeper
+	anchor   anchor
 	calendar calendar
 	answers  answers
 	exit     exit
@@ -111,8 +112,7 @@ func New(cfg Config, now clock.Time, out Output) (*Node, error) {
 		Self: n.self, Boot: n.boot, Region: cfg.Region, Epochs: n.epochs, Now: &n.now, Rand: random,
 		Link: n.link, Contacts: table, Ledger: n.ledger, Trace: cfg.Trace,
 		Publish: n.publish, Established: n.established, Clash: n.reportClash,
-		Included: func() { n.answers.ready = true },
-		Keep:     n.recall.Keep,
+		Included: n.included, Keep: n.recall.Keep,
 	})
 	n.restartCalendar()
 	return n, nil

@@ -91,7 +91,7 @@ func (n *Node) stepProblems() {
 	n.problems = slices.DeleteFunc(n.problems, func(p activeProblem) bool {
 		switch p.Code {
 		case ProblemClock:
-			return !n.time.doubted()
+			return !n.time.doubted() && !n.adrift()
 		case ProblemNoPeers, ProblemUnreachable, ProblemEpochLength:
 			return n.contacts.Rounds() == 0
 		}
@@ -113,6 +113,14 @@ func (n *Node) clockMessage() string {
 	}
 	return fmt.Sprintf("this node's clock is %v %s its peers', so it sits out: set the clock, for example with NTP",
 		offset.Abs().Round(10*time.Millisecond), side)
+}
+
+func (n *Node) reportAdrift() { n.report(ProblemClock, n.adriftMessage()) }
+
+func (n *Node) adriftMessage() string {
+	return fmt.Sprintf("this node's clock has stepped by %v and most of the fleet has not confirmed it, so it gives no figures "+
+		"for a minority: correct the clock, for example with NTP, or if it is right now, restart the agent",
+		n.anchor.drift(n.now).Round(10*time.Millisecond))
 }
 
 func (n *Node) reportEpochLength(w link.Welcome) {

@@ -31,7 +31,8 @@ type timekeeper struct {
 	latest []witness // one for each peer, newest last
 	// confirmed is set once any peer has agreed. off is set while too many disagree.
 	confirmed, off bool
-	// established is set while the node gets totals that count a majority, which vouches for its clock.
+	// vouched is the last epoch in which the node was counted with a majority, and established is set while that is recent.
+	vouched     int64
 	established bool
 	// disputed is set when a peer has disagreed since the last poll.
 	disputed bool
@@ -39,6 +40,21 @@ type timekeeper struct {
 	since, polledAt, doubtedAt time.Duration
 	size                       func(region uint32) (nodes, fleet int)
 }
+
+// anchor is the last reading of the clocks that the fleet vouched for, or zero. It outlasts a step.
+// Clocks that step together and are cut off have no witness against them, but each has left its anchor.
+type anchor clock.Time
+
+// drift returns how far the wall clock has moved against the monotonic one since the anchor.
+func (a anchor) drift(now clock.Time) time.Duration {
+	if a == (anchor{}) {
+		return 0
+	}
+	return now.StepSince(clock.Time(a))
+}
+
+// adrift reports whether the clock has left the time that the fleet vouched for. Only a majority's total ends that.
+func (n *Node) adrift() bool { return n.anchor.drift(n.now).Abs() > clockLimit }
 
 type witness struct {
 	peer   ident.ID
@@ -155,5 +171,5 @@ func (k *timekeeper) offset() time.Duration {
 
 // stepped reports whether the wall clock has jumped since the last call into the node.
 func (n *Node) stepped(now clock.Time) bool {
-	return (now.Wall - n.now.Wall - (now.Mono - n.now.Mono)).Abs() > clockLimit
+	return now.StepSince(n.now).Abs() > clockLimit
 }

@@ -36,6 +36,9 @@ type Total struct {
 	encoded []byte
 }
 
+// Majority reports whether some nodes are most of those expected. Two disjoint sides cannot both be.
+func Majority(nodes, expected int) bool { return 2*nodes > expected }
+
 // maxNodes bounds a region's row.
 const maxNodes = math.MaxInt32 / 2
 

@@ -164,3 +164,45 @@ func TestClocksAFewSecondsAheadFindOutAtOnce(t *testing.T) {
 		}
 	}
 }
+
+// Clocks that step together while cut off have nobody to contradict them, but each process saw its own step.
+func TestClocksThatStepWhileCutOffGiveNoFigures(t *testing.T) {
+	each(t, wrongClocks, func(t *testing.T, off time.Duration) {
+		f := start(t, inRegions(t, lossy, 30, 10))
+		rest, side := span(0, 30), span(30, 40)
+		f.until(f.midway(3))
+		heal := f.Cut(scenario.Regions(1))
+		f.want(4, side, 10, 40)
+		for _, m := range side {
+			f.StepClock(m, off)
+		}
+		f.want(9, rest, 30, 40)
+		for _, m := range side {
+			f.wantLogged(m, node.ProblemClock, "stepped")
+			if a := f.latest(m); a.Total != nil {
+				t.Errorf("#%d answers by a wrong clock: %+v", m, a)
+			}
+			f.StepClock(m, -off)
+		}
+		f.want(f.At(f.Now())+2, side, 10, 40)
+		heal()
+		f.wantWhole(f.At(f.Now())+2, f.all)
+		f.check()
+	})
+}
+
+func TestAFleetWhoseClocksAllStepAnswersAgain(t *testing.T) {
+	t.Parallel()
+	s := inRegions(t, lossy, 30, 10)
+	for i := range s.Nodes {
+		s.Nodes[i].Skew -= 2 * time.Second
+	}
+	f := start(t, s)
+	f.until(f.midway(3))
+	for _, m := range f.all {
+		f.StepClock(m, 2*time.Second)
+	}
+	f.wantWhole(5, f.all)
+	f.Cut(scenario.Regions(1))
+	f.want(8, span(30, 40), 10, 40)
+}
