@@ -24,11 +24,7 @@ const (
 
 // read queues each line's number, until the input or ctx ends.
 func (s *numberStream) read(ctx context.Context, input io.Reader, queue chan<- float64) error {
-	lines := bufio.NewReaderSize(input, streamMaxLine)
-	// The decoder waits for three bytes, and would hold back a first line of one digit.
-	if first, _ := lines.Peek(1); len(first) == 1 && first[0] >= utf8.RuneSelf {
-		lines = bufio.NewReaderSize(transform.NewReader(lines, unicode.BOMOverride(transform.Nop)), streamMaxLine)
-	}
+	lines := bufio.NewReaderSize(&lineFeeds{text: asUTF8(input)}, streamMaxLine)
 	for number := 1; ctx.Err() == nil; number++ {
 		line, err := lines.ReadSlice('\n')
 		for errors.Is(err, bufio.ErrBufferFull) {
@@ -38,13 +34,10 @@ func (s *numberStream) read(ctx context.Context, input io.Reader, queue chan<- f
 			line = nil
 			_, err = lines.ReadSlice('\n')
 		}
-		// A carriage return alone ends a line too.
-		for part := range bytes.SplitSeq(bytes.TrimSpace(line), []byte("\r")) {
-			if v, found, bad := s.parse(part); bad != nil {
-				s.skip(number, bad)
-			} else if found {
-				queue <- v
-			}
+		if v, found, bad := s.parse(line); bad != nil {
+			s.skip(number, bad)
+		} else if found {
+			queue <- v
 		}
 		if errors.Is(err, io.EOF) {
 			return nil
@@ -54,6 +47,36 @@ func (s *numberStream) read(ctx context.Context, input io.Reader, queue chan<- f
 		}
 	}
 	return nil
+}
+
+// asUTF8 obeys and removes a byte order mark.
+func asUTF8(input io.Reader) io.Reader {
+	buffered := bufio.NewReader(input)
+	// The decoder waits for three bytes, and would hold back a first line of one digit.
+	if first, _ := buffered.Peek(1); len(first) == 1 && first[0] >= utf8.RuneSelf {
+		return transform.NewReader(buffered, unicode.BOMOverride(transform.Nop))
+	}
+	return buffered
+}
+
+// lineFeeds reads text with each CR or CRLF turned into LF. It never waits to see what follows a CR.
+type lineFeeds struct {
+	text    io.Reader
+	afterCR bool
+}
+
+func (l *lineFeeds) Read(p []byte) (int, error) {
+	n, err := l.text.Read(p)
+	kept := p[:0]
+	for _, b := range p[:n] {
+		if b == '\r' {
+			kept = append(kept, '\n')
+		} else if b != '\n' || !l.afterCR {
+			kept = append(kept, b)
+		}
+		l.afterCR = b == '\r'
+	}
+	return len(kept), err
 }
 
 // parse finds no number, and no fault, in an empty line or in the dash that logs write for no value.
