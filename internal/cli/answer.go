@@ -48,7 +48,7 @@ Exit status: 0 converged, 3 partial, 4 not converged, 5 agent unreachable,
 	setEnvName(flags, "epoch", "PEERSTAT_ANSWER_EPOCH")
 
 	return withClient(cmd, func(cmd *cobra.Command, agent *client.Client, metrics []string) error {
-		o.query.Metrics = strings.FieldsFunc(strings.Join(metrics, " "), func(r rune) bool { return r == ',' || r == ' ' })
+		o.query.Metrics = strings.Fields(strings.Join(metrics, " "))
 		if flags.Changed("epoch") {
 			o.query.Epoch = &o.epoch
 		}

@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"peerstat/api"
+	"peerstat/internal/render"
 )
 
 // maxRegionsNamed is how many missing or short regions a line names.
@@ -46,10 +47,15 @@ func showAnswer(s *screen, a api.Answer, asked []string) {
 	} else {
 		showMetrics(s, a)
 	}
-	for _, name := range asked {
+	has := func(name string) bool {
 		_, gauge := a.Gauges[name]
 		_, counter := a.Counters[name]
-		if _, distribution := a.Distributions[name]; !gauge && !counter && !distribution {
+		_, distribution := a.Distributions[name]
+		return gauge || counter || distribution
+	}
+	asked = render.SplitNames(asked, has)
+	for _, name := range asked {
+		if !has(name) {
 			s.gap()
 			s.linef("This answer has no metric named %s.", name)
 		}

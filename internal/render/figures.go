@@ -32,14 +32,19 @@ func (q Query) shows(name string) bool {
 
 // names returns q.Metrics with its lists split.
 func (q Query) names(s *summary.Summary) []string {
+	return SplitNames(q.Metrics, func(name string) bool {
+		return slices.ContainsFunc(s.Metrics, func(m summary.Metric) bool { return m.Name == name })
+	})
+}
+
+// SplitNames returns the names that the entries of Query.Metrics stand for, given which names an answer has.
+func SplitNames(entries []string, has func(name string) bool) []string {
 	var names []string
-	for _, entry := range q.Metrics {
-		if slices.ContainsFunc(s.Metrics, func(m summary.Metric) bool { return m.Name == entry }) {
+	for _, entry := range entries {
+		if has(entry) {
 			names = append(names, entry)
-			continue
-		}
-		for name := range strings.SplitSeq(entry, ",") {
-			names = append(names, strings.TrimSpace(name))
+		} else {
+			names = append(names, strings.Fields(strings.ReplaceAll(entry, ",", " "))...)
 		}
 	}
 	return names

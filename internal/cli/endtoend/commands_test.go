@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"peerstat/api"
+	"peerstat/client"
 )
 
 // startFleet starts two nodes in fra and one in ams, and waits until all are counted.
@@ -125,4 +126,23 @@ func TestTokenAndTLS(t *testing.T) {
 	a.expect(t, "status", nil, 1, "give the token with --token-file")
 	a.expect(t, "status --http "+front.URL, nil, 5, "--tls-ca")
 	a.expect(t, "status --token-file "+token+" --tls-ca "+ca+" --http "+front.Listener.Addr().String(), nil, 0, "edge in region fra")
+}
+
+func TestMetricsAreChosenByNameOrByList(t *testing.T) {
+	t.Parallel()
+	a := startAgent(t, "edge", "fra")
+	a.awaitCount(t, 1, 1)
+	epoch := inOneEpoch(t, a, func() { a.expect(t, "record in,out=1 in=2 idle=3", nil, 0) })
+	ask := fmt.Sprint("answer --wait 5s --epoch ", epoch)
+	for args, want := range map[string]string{
+		" --min-coverage 1 in,out":   `ERROR\nin,out .*\n$`,
+		" --min-coverage 1 in, idle": `ERROR\nidle .*\nin .*\n$`,
+		" in,absent,":                `ERROR\nin .*\n\nThis answer has no metric named absent.\n$`,
+	} {
+		a.expect(t, ask+args, nil, 0, want)
+	}
+	answer, err := a.client.Answer(t.Context(), client.Query{Epoch: &epoch, Metrics: []string{"in,"}, MinCoverage: 1})
+	if err != nil || len(answer.Gauges) != 1 {
+		t.Errorf("a list that ends in a comma gave %+v, %v", answer, err)
+	}
 }
