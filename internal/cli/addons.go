@@ -2,17 +2,22 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"net/http"
 	"time"
 
 	"github.com/spf13/pflag"
 
+	"peerstat/internal/dashboard"
 	"peerstat/internal/local"
+	"peerstat/internal/prom"
+	"peerstat/internal/scrape"
+	"peerstat/internal/statsd"
 )
 
 // addons are the parts of an agent that feed it readings or display its answers.
-var addons = []addon{statsdAddon, scrapeAddon, displays}
+var addons = []addon{statsdAddon, scrapeAddon, displaysAddon}
 
 // An addon declares its flags on the agent command and returns how to start it.
 type addon func(flags *pflag.FlagSet) starter
@@ -29,4 +34,49 @@ type host struct {
 	Log    *slog.Logger
 	// Mux takes further routes. GET routes need the read token, and all others the write token.
 	Mux *http.ServeMux
+}
+
+func statsdAddon(flags *pflag.FlagSet) starter {
+	address := flags.String("statsd", "", "take StatsD lines on this UDP `address`, such as 127.0.0.1:8125; senders need no token")
+	return func(ctx context.Context, h host) error {
+		if *address == "" {
+			return nil
+		}
+		listener, err := statsd.Listen(*address, h.Epoch, h.Sink)
+		if err != nil {
+			return fmt.Errorf("--statsd: %w", err)
+		}
+		h.Log.Info("taking StatsD", "statsd", listener.Addr().String())
+		go listener.Run(ctx)
+		return nil
+	}
+}
+
+func scrapeAddon(flags *pflag.FlagSet) starter {
+	var cfg scrape.Config
+	flags.StringVar(&cfg.URL, "scrape", "", "read this Prometheus endpoint's `URL` each epoch")
+	flags.StringArrayVar(&cfg.Gauges, "scrape-gauge", nil, "record one scraped series as a gauge: a `selection` like load=node_load1; repeatable")
+	flags.StringArrayVar(&cfg.Counters, "scrape-counter", nil,
+		"record the growth of scraped series as a counter: a `selection` like 'errors=http_requests_total{code=~\"5..\"}'; repeatable")
+	return func(ctx context.Context, h host) error {
+		if cfg.URL == "" && len(cfg.Gauges)+len(cfg.Counters) == 0 {
+			return nil
+		}
+		cfg.Epoch = h.Epoch
+		scraper, err := scrape.New(cfg, h.Sink)
+		if err != nil {
+			return err
+		}
+		go scraper.Run(ctx)
+		return nil
+	}
+}
+
+// displaysAddon serves the Prometheus pages and the dashboard. They have no flags, and cost nothing until asked for.
+func displaysAddon(*pflag.FlagSet) starter {
+	return func(_ context.Context, h host) error {
+		prom.Register(h.Mux, h.Source)
+		dashboard.Register(h.Mux)
+		return nil
+	}
 }

@@ -56,7 +56,7 @@ Exit status: 0 converged, 3 partial, 4 not converged, 5 agent unreachable,
 			o.query.After = &o.after
 		}
 		if err := o.check(); err != nil {
-			return &ExitError{Code: exitUsage, Err: err}
+			return usageError(err)
 		}
 		if o.watch {
 			return o.follow(cmd.Context(), cmd.OutOrStdout(), agent)
@@ -151,13 +151,9 @@ func withRegions(ctx context.Context, agent *client.Client, q client.Query, stre
 }
 
 func (o *answerOptions) print(w io.Writer, a api.Answer) error {
-	if o.json {
-		return writeJSON(w, a)
-	}
-	s := newScreen()
-	showAnswer(s, a, o.query.Metrics)
-	if o.watch {
-		s.gap()
-	}
-	return s.writeTo(w)
+	return output(w, a, o.json, func(s *screen, a api.Answer) {
+		if showAnswer(s, a, o.query.Metrics); o.watch {
+			s.gap()
+		}
+	})
 }

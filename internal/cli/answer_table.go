@@ -27,8 +27,7 @@ func showAnswer(s *screen, a api.Answer, asked []string) {
 		settled = "final"
 	}
 	s.linef("Closed %s ago, %s", span(a.AgeSeconds), settled)
-	showRegionList(s, "Missing regions", a.MissingRegions)
-	showRegionList(s, "Short regions", a.ShortRegions)
+	showShortfalls(s, a)
 	if a.Restarting > 0 {
 		s.linef("Sitting this epoch out after a start: %s", countOf(a.Restarting, "node"))
 	}
@@ -76,6 +75,11 @@ func verdict(a api.Answer) string {
 		return "PARTIAL: only " + counted
 	}
 	return "converged: " + counted
+}
+
+func showShortfalls(s *screen, a api.Answer) {
+	showRegionList(s, "Missing regions", a.MissingRegions)
+	showRegionList(s, "Short regions", a.ShortRegions)
 }
 
 // showRegionList names the regions that lack the most nodes.
@@ -132,22 +136,15 @@ func showMetrics(s *screen, a api.Answer) {
 
 // showBreakdown gives each metric a table with a row for each region.
 func showBreakdown(s *screen, a api.Answer) {
-	const all = "(all)"
 	for _, kind := range spreadKinds {
 		for _, name := range slices.Sorted(maps.Keys(kind.of(a.Metrics))) {
 			spread := kind.of(a.Metrics)[name]
 			s.gap()
 			s.linef("%s (%s)", name, kind.name)
-			heading := spreadHeading("REGION", spread)
-			s.row(heading...)
-			for _, r := range a.Regions {
-				if part, ok := kind.of(r.Metrics)[name]; ok {
-					s.row(spreadRow(r.Name, part, kind.unit)...)
-				} else {
-					s.row(emptyRow(r.Name, len(heading))...)
-				}
-			}
-			s.row(spreadRow(all, spread, kind.unit)...)
+			showByRegion(s, a, spreadHeading("REGION", spread), func(first string, m api.Metrics) ([]string, bool) {
+				part, ok := kind.of(m)[name]
+				return spreadRow(first, part, kind.unit), ok
+			})
 			if len(spread.Top) > 0 {
 				s.gap()
 				s.row("HIGHEST NODES", "REGION", name)
@@ -160,17 +157,25 @@ func showBreakdown(s *screen, a api.Answer) {
 	for _, name := range slices.Sorted(maps.Keys(a.Counters)) {
 		s.gap()
 		s.linef("%s (counter)", name)
-		heading := counterHeading("REGION")
-		s.row(heading...)
-		for _, r := range a.Regions {
-			if part, ok := r.Counters[name]; ok {
-				s.row(counterRow(r.Name, part, a.EpochSeconds)...)
-			} else {
-				s.row(emptyRow(r.Name, len(heading))...)
-			}
-		}
-		s.row(counterRow(all, a.Counters[name], a.EpochSeconds)...)
+		showByRegion(s, a, counterHeading("REGION"), func(first string, m api.Metrics) ([]string, bool) {
+			part, ok := m.Counters[name]
+			return counterRow(first, part, a.EpochSeconds), ok
+		})
 	}
+}
+
+// showByRegion makes one metric's table. rowOf lays the metric out, and reports whether m has it.
+func showByRegion(s *screen, a api.Answer, heading []string, rowOf func(first string, m api.Metrics) ([]string, bool)) {
+	s.row(heading...)
+	for _, r := range a.Regions {
+		row, ok := rowOf(r.Name, r.Metrics)
+		if !ok {
+			row = emptyRow(r.Name, len(heading))
+		}
+		s.row(row...)
+	}
+	all, _ := rowOf("(all)", a.Metrics)
+	s.row(all...)
 }
 
 func spreadHeading(first string, spread api.Spread) []string {

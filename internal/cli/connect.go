@@ -17,19 +17,6 @@ import (
 	"peerstat/internal/secret"
 )
 
-// Exit statuses. Success, and a converged answer, is 0.
-const (
-	exitFailure      = 1
-	exitUsage        = 2
-	exitPartial      = 3
-	exitNotConverged = 4
-	exitUnreachable  = 5
-)
-
-func usageErrorf(format string, args ...any) error {
-	return &ExitError{Code: exitUsage, Err: fmt.Errorf(format, args...)}
-}
-
 // withClient gives cmd the flags that find an agent, and makes it call run with a client of that agent.
 func withClient(cmd *cobra.Command, run func(cmd *cobra.Command, agent *client.Client, args []string) error) *cobra.Command {
 	var cfg client.Config
@@ -43,12 +30,36 @@ func withClient(cmd *cobra.Command, run func(cmd *cobra.Command, agent *client.C
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		agent, err := connect(cfg, *tokenFile, *caFile)
 		if err != nil {
-			return &ExitError{Code: exitUsage, Err: err}
+			return usageError(err)
 		}
 		defer agent.Close()
 		return explain(run(cmd, agent, args))
 	}
 	return cmd
+}
+
+// withReport makes cmd fetch one thing from an agent and show it, as JSON if --json is given.
+func withReport[T any](cmd *cobra.Command, fetch func(*client.Client, context.Context) (T, error), show func(*screen, T)) *cobra.Command {
+	asJSON := cmd.Flags().Bool("json", false, "print JSON")
+	return withClient(cmd, func(cmd *cobra.Command, agent *client.Client, _ []string) error {
+		report, err := fetch(agent, cmd.Context())
+		if err != nil {
+			return err
+		}
+		return output(cmd.OutOrStdout(), report, *asJSON, show)
+	})
+}
+
+// withOrder makes cmd tell an agent to do something, and print its reply.
+func withOrder(cmd *cobra.Command, order func(*client.Client, context.Context) (api.Done, error)) *cobra.Command {
+	return withClient(cmd, func(cmd *cobra.Command, agent *client.Client, _ []string) error {
+		done, err := order(agent, cmd.Context())
+		if err != nil {
+			return err
+		}
+		_, err = fmt.Fprintln(cmd.OutOrStdout(), plain(done.Message))
+		return err
+	})
 }
 
 func connect(cfg client.Config, tokenFile, caFile string) (*client.Client, error) {

@@ -13,9 +13,6 @@ import (
 	"peerstat/internal/demo"
 )
 
-// exitBroken is the demo's exit status when an answer broke a promise.
-const exitBroken = 3
-
 func demoCommand() *cobra.Command {
 	var c demo.Config
 	cmd := &cobra.Command{

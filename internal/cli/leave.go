@@ -1,11 +1,12 @@
 package cli
 
 import (
-	"fmt"
+	"context"
 	"strings"
 
 	"github.com/spf13/cobra"
 
+	"peerstat/api"
 	"peerstat/client"
 )
 
@@ -19,14 +20,7 @@ and the fleet stops expecting it.
 For a restart or an upgrade send the agent SIGTERM instead: the fleet goes on expecting it.`,
 		Args: cobra.NoArgs,
 	}
-	return withClient(cmd, func(cmd *cobra.Command, agent *client.Client, _ []string) error {
-		done, err := agent.Leave(cmd.Context())
-		if err != nil {
-			return err
-		}
-		_, err = fmt.Fprintln(cmd.OutOrStdout(), plain(done.Message))
-		return err
-	})
+	return withOrder(cmd, (*client.Client).Leave)
 }
 
 func forgetCommand() *cobra.Command {
@@ -41,15 +35,11 @@ from one that is cut off, so it expects those nodes until it is told otherwise.`
 	region := cmd.Flags().String("region", "", "`name` of the region")
 	// PEERSTAT_REGION is the agent's own region.
 	setEnvName(cmd.Flags(), "region", "PEERSTAT_FORGET_REGION")
-	return withClient(cmd, func(cmd *cobra.Command, agent *client.Client, _ []string) error {
-		if strings.TrimSpace(*region) == "" {
-			return usageErrorf("name the region with --region; peerstat answer lists those that are missing")
+	return withOrder(cmd, func(agent *client.Client, ctx context.Context) (api.Done, error) {
+		name := strings.TrimSpace(*region)
+		if name == "" {
+			return api.Done{}, usageErrorf("name the region with --region; peerstat answer lists those that are missing")
 		}
-		done, err := agent.Forget(cmd.Context(), strings.TrimSpace(*region))
-		if err != nil {
-			return err
-		}
-		_, err = fmt.Fprintln(cmd.OutOrStdout(), plain(done.Message))
-		return err
+		return agent.Forget(ctx, name)
 	})
 }

@@ -19,19 +19,7 @@ func missingCommand() *cobra.Command {
 A node has restarted, has left with peerstat leave, or is silent.`,
 		Args: cobra.NoArgs,
 	}
-	asJSON := cmd.Flags().Bool("json", false, "print JSON")
-	return withClient(cmd, func(cmd *cobra.Command, agent *client.Client, _ []string) error {
-		missing, err := agent.Missing(cmd.Context())
-		if err != nil {
-			return err
-		}
-		if *asJSON {
-			return writeJSON(cmd.OutOrStdout(), missing)
-		}
-		s := newScreen()
-		showMissing(s, missing, time.Now())
-		return s.writeTo(cmd.OutOrStdout())
-	})
+	return withReport(cmd, (*client.Client).Missing, func(s *screen, missing api.Missing) { showMissing(s, missing, time.Now()) })
 }
 
 func showMissing(s *screen, missing api.Missing, now time.Time) {

@@ -62,7 +62,7 @@ are over all the fleet's observations.`,
 		}
 		readings, err := parseReadings(args)
 		if err != nil {
-			return &ExitError{Code: exitUsage, Err: err}
+			return usageError(err)
 		}
 		receipt, err := agent.Record(cmd.Context(), readings)
 		if err == nil && !receipt.Counted {

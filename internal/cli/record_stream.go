@@ -49,7 +49,7 @@ type numberStream struct {
 
 func (s *numberStream) run(ctx context.Context, input io.Reader) error {
 	if err := summary.CheckName(summary.Distribution, s.name); err != nil {
-		return &ExitError{Code: exitUsage, Err: err}
+		return usageError(err)
 	}
 	if s.scale == 0 || math.IsNaN(s.scale) || math.IsInf(s.scale, 0) {
 		return usageErrorf("--scale must be finite and not zero")

@@ -6,14 +6,11 @@ package cli
 import (
 	"context"
 	"errors"
-	"fmt"
 	"os"
 	"os/signal"
-	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
-	"github.com/spf13/pflag"
 )
 
 // Root returns the peerstat command, with the given commands beside those that every build has.
@@ -40,21 +37,6 @@ Every flag can also be set in the environment: --key-file as PEERSTAT_KEY_FILE.`
 	root.AddCommand(more...)
 	return root
 }
-
-// ExitError ends the program with Code. Err, if not nil, is printed first.
-type ExitError struct {
-	Code int
-	Err  error
-}
-
-func (e *ExitError) Error() string {
-	if e.Err == nil {
-		return fmt.Sprintf("exit status %d", e.Code)
-	}
-	return e.Err.Error()
-}
-
-func (e *ExitError) Unwrap() error { return e.Err }
 
 // Execute runs root and returns the exit status. SIGINT and SIGTERM cancel the
 // command's context, and a second signal ends the process at once.
@@ -85,30 +67,4 @@ func Execute(root *cobra.Command) int {
 		root.PrintErrf("%s: %v\n", root.Name(), err)
 	}
 	return exit.Code
-}
-
-const envAnnotation = "env"
-
-// setEnvName gives a flag another variable, where the usual one means something else to the agent.
-func setEnvName(flags *pflag.FlagSet, flag, name string) {
-	flags.Lookup(flag).Annotations = map[string][]string{envAnnotation: {name}}
-}
-
-// flagsFromEnv sets each flag that was not given from its variable, unless that is empty.
-func flagsFromEnv(flags *pflag.FlagSet) error {
-	var errs []error
-	flags.VisitAll(func(f *pflag.Flag) {
-		name := "PEERSTAT_" + strings.ToUpper(strings.ReplaceAll(f.Name, "-", "_"))
-		if other := f.Annotations[envAnnotation]; other != nil {
-			name = other[0]
-		}
-		value := strings.TrimSpace(os.Getenv(name))
-		if f.Changed || value == "" || f.Name == "help" || f.Name == "version" {
-			return
-		}
-		if err := flags.Set(f.Name, value); err != nil {
-			errs = append(errs, fmt.Errorf("%s: %w", name, err))
-		}
-	})
-	return errors.Join(errs...)
 }

@@ -19,25 +19,12 @@ func statusCommand() *cobra.Command {
 		Short: "Show how a node is doing, and why it has no answer",
 		Args:  cobra.NoArgs,
 	}
-	asJSON := cmd.Flags().Bool("json", false, "print JSON")
-	return withClient(cmd, func(cmd *cobra.Command, agent *client.Client, _ []string) error {
-		status, err := agent.Status(cmd.Context())
-		if err != nil {
-			return err
-		}
-		if *asJSON {
-			return writeJSON(cmd.OutOrStdout(), status)
-		}
-		s := newScreen()
-		showStatus(s, status)
-		return s.writeTo(cmd.OutOrStdout())
-	})
+	return withReport(cmd, (*client.Client).Status, showStatus)
 }
 
 func showStatus(s *screen, status api.Status) {
 	s.linef("Epoch %d %s", status.Latest.Epoch, verdict(status.Latest))
-	showRegionList(s, "Missing regions", status.Latest.MissingRegions)
-	showRegionList(s, "Short regions", status.Latest.ShortRegions)
+	showShortfalls(s, status.Latest)
 	for _, p := range status.Problems {
 		s.linef("Problem (%s): %s", p.Code, p.Message)
 	}

@@ -1,0 +1,51 @@
+package cli
+
+import (
+	"fmt"
+	"math"
+	"strconv"
+	"time"
+)
+
+// grouped puts commas in a string of digits.
+func grouped(digits string) string {
+	for i := len(digits) - 3; i > 0; i -= 3 {
+		digits = digits[:i] + "," + digits[i:]
+	}
+	return digits
+}
+
+func whole[N int | uint64](n N) string { return grouped(fmt.Sprint(n)) }
+
+// countOf writes "1 node" or "2 nodes".
+func countOf[N int | uint64](n N, noun string) string {
+	if n != 1 {
+		noun += "s"
+	}
+	return whole(n) + " " + noun
+}
+
+// figure writes a value to six digits, or all the digits before the point if there are more.
+func figure(v float64) string {
+	if size := math.Abs(v); size >= 1e5 && size < 1e15 {
+		return strconv.FormatFloat(v, 'f', 0, 64)
+	}
+	return strconv.FormatFloat(v, 'g', 6, 64)
+}
+
+// share writes a fraction as a percentage, rounded down so that only all of it reads as 100%.
+func share(fraction float64) string {
+	return strconv.FormatFloat(math.Floor(fraction*1000+1e-9)/10, 'f', -1, 64) + "%"
+}
+
+// span writes a duration as exactly as a person cares to read it.
+func span(seconds float64) string {
+	d := time.Duration(seconds * float64(time.Second))
+	if d.Abs() < time.Second {
+		return d.Round(time.Millisecond).String()
+	}
+	if d.Abs() < 10*time.Second {
+		return d.Round(100 * time.Millisecond).String()
+	}
+	return d.Round(time.Second).String()
+}
