@@ -154,13 +154,17 @@ func (e *Engine) Step() time.Duration {
 	return e.wake
 }
 
-// checkLastCall freezes the round early on a node that is still without a majority's total.
+// checkLastCall freezes the round early on a node that is still without a majority's total. A carrier
+// thaws if its report has got into one after all, since members that the report lacks can get in no other way.
 func (r *round) checkLastCall() {
-	if r.freeze > r.lastCall && r.spread.rank.majority() == 0 && r.due(r.lastCall) {
+	switch majority := r.spread.rank.majority() > 0; {
+	case !majority && r.freeze > r.lastCall && r.due(r.lastCall):
 		r.freeze = r.lastCall
 		for _, u := range r.uplinks {
 			u.hangUp()
 		}
+	case majority && r.freeze == r.lastCall && slices.ContainsFunc(r.seats, (*seat).inUse):
+		r.freeze = r.Close + freezeAfter(r.Epochs.Length)
 	}
 }
 

@@ -29,6 +29,12 @@ func (s *seat) used() (used []version, reached bool) {
 	return nil, reached
 }
 
+// inUse reports whether the node's total holds one of this seat's reports.
+func (s *seat) inUse() bool {
+	used, _ := s.used()
+	return used != nil
+}
+
 // feed tells each member of the node's total. Those that chose this carrier as their
 // feeder get the total itself; the others get a hint, and pull it if their feeder fails.
 func (s *seat) feed() {

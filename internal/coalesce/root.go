@@ -171,9 +171,8 @@ func (r *round) handleInvite(in *wire.Reader) error {
 // healed after the freeze. So if another root is silent, this one checks that it still reaches
 // most of the fleet itself, and at the freeze gives its total the highest rank.
 func (s *seat) seal() {
-	used, _ := s.used()
 	notice := (s.freeze - s.Close) / 2
-	if used == nil || !s.punctual || s.spread.rank.urge == sealedUrge || !s.due(s.freeze-notice) {
+	if !s.inUse() || !s.punctual || s.spread.rank.urge == sealedUrge || !s.due(s.freeze-notice) {
 		return
 	}
 	for _, rival := range s.root.rivals[len(s.root.probes):] {
