@@ -18,6 +18,8 @@ const (
 	placedWithin = 3 * time.Second
 	// widerBy is how many more nodes of each region a repeated search asks.
 	widerBy = 3
+	// patientSearch is the one search that waits for slow nodes. It follows a second that left some unheard.
+	patientSearch = 3
 	// maxFetches bounds the breakdowns being fetched, and maxWaiters the callers who wait for one thing.
 	maxFetches = 256
 	maxWaiters = 1024
@@ -77,10 +79,12 @@ func (f *fetch) search() {
 	points, each := holderPoints(f.total)
 	mood := hasty
 	if f.searches++; f.searches == 1 {
-		points = points[:min(len(points), copies)]
+		points = atMost(points, copies)
 	} else {
 		each += widerBy
-		mood = temper(f.searches == 3)
+	}
+	if f.searches == patientSearch {
+		mood = patient
 	}
 	f.walks, f.unheard = len(points), false
 	for _, point := range points {
@@ -96,7 +100,7 @@ func (f *fetch) search() {
 			},
 			done: func([]*lead) {
 				f.walks--
-				f.unheard = f.unheard || slices.ContainsFunc(w.leads[:min(len(w.leads), each)], func(l *lead) bool { return !l.replied })
+				f.unheard = f.unheard || slices.ContainsFunc(atMost(w.leads, each), func(l *lead) bool { return !l.replied })
 				f.advance()
 			},
 		}
@@ -115,7 +119,7 @@ func (f *fetch) advance() {
 	case f.walks > 0:
 	case f.found && spent >= fetchFor:
 		f.finish(Breakdown{}, ErrCopy)
-	case f.searches == 1 || f.searches == 2 && f.unheard:
+	case f.searches == 1 || f.searches == patientSearch-1 && f.unheard:
 		f.search()
 	case f.found || k.Best(f.total.Epoch) != nil && spent < placedWithin:
 		k.after(searchGap, f.search)

@@ -1,23 +1,15 @@
 package recall
 
 import (
-	"encoding/binary"
 	"slices"
 	"time"
 
-	"peerstat/internal/ident"
 	"peerstat/internal/link"
-	"peerstat/internal/lot"
-	"peerstat/internal/member"
 	"peerstat/internal/total"
 	"peerstat/internal/wire"
 )
 
 const (
-	// An hour of totals is about 400 KB, too much to copy at every restart. So only the fleet's
-	// archivists refill unasked: about this many nodes, spread over archiveRegions. Others find them by lot.
-	archivists     = 6
-	archiveRegions = 3
 	// nearSources is how many neighbours a refill draws on besides the archivists.
 	nearSources = 6
 	maxSources  = 32
@@ -25,19 +17,12 @@ const (
 	pageEpochs = 32
 	// calmGap spaces the pages of a refill that nobody waits for, so a source sends one page an epoch.
 	calmGap = 10 * time.Second
-	// A node that has inherited an archive passes it on in turn if it stops within heirFor.
-	heirFor = 15 * time.Minute
 	// refillFor bounds how long a caller waits. Gaps that remain are tried again after retryGapsAfter.
 	refillFor      = 10 * time.Second
 	retryGapsAfter = 5 * time.Minute
 	// joinFor is how long a refill waits for a new process to join.
 	joinFor = 3 * time.Second
-	// maxEpochs is more than an archive ever spans.
-	maxEpochs = 1 << 12
 )
-
-// archiveLot does not change with time, or new archivists would copy the hour again and again.
-var archiveLot = lot.Lot{Point: 0x9e3779b97f4a7c15}
 
 // history is the state of filling the archive's gaps.
 type history struct {
@@ -106,40 +91,6 @@ func (k *Keeper) refillBy(joinBy time.Duration, done func()) {
 			k.refill()
 		}
 		done()
-	}
-}
-
-// archivePoints returns where the archivists are, and how many each region gives.
-func (k *Keeper) archivePoints() (points []ident.ID, each int) {
-	// An archivist with neighbours refills without crossing the world.
-	regions := k.Ledger.Regions()
-	if large := slices.DeleteFunc(slices.Clone(regions), func(r total.Region) bool { return r.Expected < archivists }); len(large) >= archiveRegions {
-		regions = large
-	}
-	points = ranked(archiveLot, regions, archiveRegions)
-	return points, share(archivists, len(points))
-}
-
-func (k *Keeper) isArchivist() bool {
-	if fleet := k.Ledger.Fleet(); fleet <= 3*archivists {
-		return fleet > 0
-	}
-	nearer := 0
-	for _, c := range k.Contacts.Home() {
-		if !c.Down && archiveLot.Compare(c.ID, k.Self.ID) < 0 {
-			nearer++
-		}
-	}
-	if nearer >= archivists {
-		return false
-	}
-	points, each := k.archivePoints()
-	return nearer < each && slices.ContainsFunc(points, func(p ident.ID) bool { return p.Region == k.Self.ID.Region })
-}
-
-func (k *Keeper) tendHistory() {
-	if k.isArchivist() && (k.hasGaps(k.history.checked) || k.Now.Mono >= k.history.retryAt && k.hasGaps(0)) {
-		k.refill()
 	}
 }
 
@@ -310,61 +261,4 @@ func (k *Keeper) serveTotals(q request) {
 		}
 		return append(wire.AppendInt(nil, n), body...)
 	})
-}
-
-// handOverHistory has the next in line take an archivist's place.
-func (k *Keeper) handOverHistory() {
-	if !k.isArchivist() && k.Now.Mono >= k.history.heirUntil || len(k.Archive.Entries()) == 0 {
-		return
-	}
-	heirs := slices.DeleteFunc(slices.Concat(k.Contacts.Home(), k.Contacts.Far()), func(c member.Contact) bool { return c.Down })
-	slices.SortFunc(heirs, func(a, b member.Contact) int { return archiveLot.Compare(a.ID, b.ID) })
-	for _, c := range heirs[:min(len(heirs), 2)] {
-		k.ask(c.Peer, opInherit, nil, hasty, patience, k.awaited())
-	}
-}
-
-// serveInherit answers once the node has refilled its archive, with the asker among the sources.
-func (k *Keeper) serveInherit(q request) {
-	if k.retiring || !k.Joined() {
-		q.decline()
-		return
-	}
-	k.history.heirUntil = k.Now.Mono + heirFor
-	f := k.refill()
-	f.add(q.from.Peer)
-	f.await(func() { q.answer(nil) })
-}
-
-// appendEpochs appends rising epochs as runs: each one's distance from the end of the last, then its length.
-func appendEpochs(b []byte, epochs []int64) []byte {
-	b = wire.AppendInt(b, len(epochs))
-	var end int64
-	for len(epochs) > 0 {
-		n := 1
-		for n < len(epochs) && epochs[n] == epochs[0]+int64(n) {
-			n++
-		}
-		b = wire.AppendInt(binary.AppendVarint(b, epochs[0]-end), n)
-		end, epochs = epochs[0]+int64(n), epochs[n:]
-	}
-	return b
-}
-
-func readEpochs(r *wire.Reader) []int64 {
-	var epochs []int64
-	var next int64
-	for left := r.Int(maxEpochs); left > 0; {
-		next += r.Varint()
-		n := r.Int(left)
-		if n == 0 {
-			r.Fail("empty run of epochs")
-			return nil
-		}
-		for left -= n; n > 0; n-- {
-			epochs = append(epochs, next)
-			next++
-		}
-	}
-	return epochs
 }

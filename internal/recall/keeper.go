@@ -8,7 +8,6 @@ import (
 	"peerstat/internal/ident"
 	"peerstat/internal/ledger"
 	"peerstat/internal/link"
-	"peerstat/internal/lot"
 	"peerstat/internal/member"
 	"peerstat/internal/total"
 )
@@ -160,34 +159,4 @@ func (k *Keeper) awaited() func(reply) {
 // jitter returns a share of d that depends on the process and on salt.
 func (k *Keeper) jitter(d time.Duration, salt int64) time.Duration {
 	return time.Duration(ident.Mix(k.Self.ID.Node, uint64(k.Boot), uint64(salt)) % uint64(d))
-}
-
-// ranked returns the lot's point in each of the n best regions.
-func ranked(l lot.Lot, regions []total.Region, n int) []ident.ID {
-	points := make([]ident.ID, len(regions))
-	for i, r := range regions {
-		points[i] = ident.ID{Region: ident.RegionOf(r.Name), Node: l.Point}
-	}
-	slices.SortFunc(points, l.Compare)
-	return points[:min(len(points), n)]
-}
-
-// share returns how many nodes each region gives when n are wanted from all.
-func share(n, regions int) int { return (n + regions - 1) / max(regions, 1) }
-
-// group calls done once it has been closed and everything added to it has finished.
-type group struct {
-	pending int
-	done    func()
-}
-
-func newGroup(done func()) *group { return &group{pending: 1, done: done} }
-
-func (g *group) add() { g.pending++ }
-
-// finish ends one thing that was added. One more call closes the group.
-func (g *group) finish() {
-	if g.pending--; g.pending == 0 {
-		g.done()
-	}
 }

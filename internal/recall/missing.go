@@ -67,7 +67,7 @@ func (k *Keeper) takeCensus(t *total.Total) {
 	})
 	rows := k.rowsToScan(t)
 	result.Truncated = len(rows) > maxScanned
-	for _, row := range rows[:min(len(rows), maxScanned)] {
+	for _, row := range atMost(rows, maxScanned) {
 		all.add()
 		k.scanRegion(t, row, func(f findings) {
 			result.add(row, f, int64((k.Now.Wall-wardLifetime)/time.Second))
@@ -126,7 +126,7 @@ func (k *Keeper) scanRegion(t *total.Total, row total.Region, done func(findings
 		hosts := slices.DeleteFunc(k.hostPoints(row.Name), func(p ident.ID) bool {
 			return !slices.ContainsFunc(regions, func(r total.Region) bool { return r.Counted > 0 && ident.RegionOf(r.Name) == p.Region })
 		})
-		for _, host := range hosts[:min(len(hosts), k.farCount()+1)] {
+		for _, host := range atMost(hosts, k.farCount()+1) {
 			all.add()
 			k.walk(&walk{target: host, want: hostFanOut, until: k.Now.Mono + patience, done: func(nearest []*lead) {
 				for _, l := range nearest {
@@ -173,7 +173,7 @@ func (m *Missing) add(row total.Region, f findings, agedOut int64) {
 		}
 	}
 	room := maxAbsentees - len(m.Nodes)
-	for _, o := range f.list[:min(len(f.list), room)] {
+	for _, o := range atMost(f.list, room) {
 		state := [...]State{silent: Silent, left: Left, restarted: Restarted, restartedSince: Restarted}[o.why]
 		m.Nodes = append(m.Nodes, Absentee{Name: o.name, Region: row.Name, LastSeen: time.Unix(o.seen, 0), State: state})
 	}

@@ -73,7 +73,7 @@ func (p *placing) forget(before time.Duration) {
 // Only the regions that the total counts take part, so each side of a partition keeps its own.
 func holderPoints(t *total.Total) (points []ident.ID, each int) {
 	counted := slices.DeleteFunc(t.Regions(), func(r total.Region) bool { return r.Counted == 0 })
-	return ranked(lot.For(t.Epoch, ident.Fleet), counted, holderRegions), share(copies, len(counted))
+	return ranked(lot.For(t.Epoch, ident.Fleet), counted, holderRegions), perRegion(copies, len(counted))
 }
 
 // place sees to it that a record's holders have it. A region that fails is replaced by the next.

@@ -6,9 +6,9 @@
 //     drawn by the epoch's lot hold them (shelf.go, place.go). Any node finds one of
 //     those and checks its copy against the total (walk.go, copy.go, breakdown.go).
 //   - Every node archives the totals that it sees. A restarted one fills the gaps
-//     when asked to, and a few archivists do so at once (archive.go, history.go).
+//     when asked to, and a few archivists do so at once (archive.go, history.go, archivist.go).
 //   - Every node leaves its name with a few watchers (watch.go), who check on it
-//     only when a query passes down the id prefixes of its region (probe.go, missing.go).
+//     only when a query passes down the id prefixes of its region (missing.go, scan.go, probe.go).
 //
 // Like the node that drives it, a Keeper is a pure state machine and is not safe
 // for concurrent use. Its callbacks run inside its own methods and must not call the node.

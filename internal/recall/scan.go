@@ -74,7 +74,7 @@ func (f *findings) add(more findings) {
 	}
 	f.list = merged
 	f.truncated = f.truncated || more.truncated || len(f.list) > maxFindings
-	f.list = f.list[:min(len(f.list), maxFindings)]
+	f.list = atMost(f.list, maxFindings)
 }
 
 // weight favours a goodbye, since other watchers may hear the same process a little later.
@@ -109,11 +109,10 @@ func readFindings(r *wire.Reader) findings {
 
 // delegate has one of the peers scan a cluster that they are in, and calls done by the given time.
 func (k *Keeper) delegate(peers []link.Peer, about question, cluster ident.Prefix, until time.Duration, done func(findings)) {
-	if len(peers) == 0 {
-		done(findings{})
-		return
+	var budget time.Duration
+	if len(peers) > 0 {
+		budget = until - k.Now.Mono - hopMargin - 2*k.Link.Timeout(peers[0])
 	}
-	budget := until - k.Now.Mono - hopMargin - 2*k.Link.Timeout(peers[0])
 	if budget <= 0 {
 		done(findings{})
 		return
@@ -183,7 +182,7 @@ func (k *Keeper) membersOf(cluster ident.Prefix) []link.Peer {
 		}
 	}
 	peers := slices.Concat(up, down, up)
-	return peers[:min(len(peers), delegateTries)]
+	return atMost(peers, delegateTries)
 }
 
 // judge returns the finding, if any, on a ward that has been checked.

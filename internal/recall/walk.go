@@ -46,7 +46,6 @@ type walk struct {
 // lead is a node that a walk has heard of.
 type lead struct {
 	link.Peer
-	boot                   uint32
 	asked, replied, failed bool
 	holds, retiring        bool
 }
@@ -66,7 +65,7 @@ func (k *Keeper) walk(w *walk) {
 }
 
 func (w *walk) learn(contacts []member.Contact) {
-	for _, c := range contacts[:min(len(contacts), maxLeads)] {
+	for _, c := range atMost(contacts, maxLeads) {
 		if c.ID.Region == w.target.Region && !slices.ContainsFunc(w.leads, func(l *lead) bool { return l.Peer == c.Peer }) {
 			w.leads = append(w.leads, &lead{Peer: c.Peer})
 		}
@@ -120,7 +119,7 @@ func (w *walk) ask(l *lead) {
 		flags := r.Byte()
 		contacts := k.Contacts.ReadContacts(r.Reader, r.from.ID.Region)
 		if l.replied, l.failed = r.ok(), !r.ok(); l.replied {
-			l.boot, l.holds, l.retiring = r.from.Boot, flags&holdsBit != 0, flags&retiringBit != 0
+			l.holds, l.retiring = flags&holdsBit != 0, flags&retiringBit != 0
 			w.learn(contacts)
 			if w.visit != nil && !w.finished {
 				w.visit(l)

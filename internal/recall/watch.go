@@ -72,6 +72,10 @@ func (w *watch) heard(from link.Sender, now time.Duration) {
 	}
 }
 
+func (w *watch) watchedBy(p link.Peer) bool {
+	return slices.ContainsFunc(w.watchers, func(o watcher) bool { return o.Peer == p })
+}
+
 // hostPoints returns where a region's far watchers are, best first.
 func (k *Keeper) hostPoints(region string) []ident.ID {
 	others := slices.DeleteFunc(k.Ledger.Regions(), func(r total.Region) bool { return r.Name == region })
@@ -116,7 +120,7 @@ func (k *Keeper) register() {
 		return true
 	})
 	for _, c := range near {
-		if kept < homeWatchers && !slices.ContainsFunc(w.watchers, func(o watcher) bool { return o.Peer == c.Peer }) {
+		if kept < homeWatchers && !w.watchedBy(c.Peer) {
 			kept++
 			k.registerWith(c.Peer, func() {})
 		}
@@ -128,15 +132,16 @@ func (k *Keeper) register() {
 
 func (k *Keeper) registerAbroad() {
 	w, hosts, n := &k.watch, k.hostPoints(k.Region), k.farCount()
-	if k.Now.Mono < w.farAt && slices.Equal(hosts[:min(len(hosts), n)], w.hosts[:min(len(w.hosts), n)]) {
+	if k.Now.Mono < w.farAt && slices.Equal(atMost(hosts, n), atMost(w.hosts, n)) {
 		return
 	}
 	w.hosts, w.farAt = hosts, k.refreshAt(farRefreshEvery)
-	w.watchers = slices.DeleteFunc(w.watchers, func(o watcher) bool { return o.ID.Region != k.Self.ID.Region })
+	abroad := func(o watcher) bool { return o.ID.Region != k.Self.ID.Region }
+	w.watchers = slices.DeleteFunc(w.watchers, abroad)
 	var next func()
 	next = func() {
 		if len(hosts) == 0 {
-			if len(w.hosts) > 0 && !slices.ContainsFunc(w.watchers, func(o watcher) bool { return o.ID.Region != k.Self.ID.Region }) {
+			if len(w.hosts) > 0 && !slices.ContainsFunc(w.watchers, abroad) {
 				w.farAt = min(w.farAt, k.Now.Mono+3*k.Epochs.Length)
 			}
 			return
@@ -165,7 +170,7 @@ func (k *Keeper) registerWith(p link.Peer, failed func()) {
 		w := &k.watch
 		if !r.ok() {
 			failed()
-		} else if !slices.ContainsFunc(w.watchers, func(o watcher) bool { return o.Peer == p }) {
+		} else if !w.watchedBy(p) {
 			w.watchers = append(w.watchers, watcher{p, r.from.Boot, k.refreshAt(refreshEvery)})
 		}
 	})

@@ -153,7 +153,7 @@ func thin(dst, es []entry, g guard, fineness float64) []entry {
 		for enough := lostThrough(j) / 8; lostThrough(x) < enough; {
 			x++
 		}
-		key := roundest(es[x].key, es[j].key)
+		key := Roundest(es[x].key, es[j].key)
 		for i = x; es[i].key < key; {
 			i++
 		}
@@ -165,10 +165,4 @@ func thin(dst, es []entry, g guard, fineness float64) []entry {
 		}
 	}
 	return append(dst, es[last])
-}
-
-// roundest returns the key from lo to hi with the most trailing zeros; lo is not 0.
-func roundest(lo, hi uint64) uint64 {
-	shift := bits.Len64((lo-1)^hi) - 1
-	return hi >> shift << shift
 }

@@ -50,10 +50,10 @@ func (s Sketch) Query(q float64) Quantile {
 		}
 	}
 	return Quantile{
-		Value:     valueOf(es[best].key),
+		Value:     ValueOf(es[best].key),
 		RankError: roundUp(least),
-		Low:       valueOf(es[low].key),
-		High:      valueOf(es[high].key),
+		Low:       ValueOf(es[low].key),
+		High:      ValueOf(es[high].key),
 	}
 }
 

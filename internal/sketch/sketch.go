@@ -13,7 +13,6 @@ package sketch
 import (
 	"cmp"
 	"errors"
-	"math"
 	"slices"
 )
 
@@ -26,7 +25,7 @@ const (
 
 // entry bounds the rank of one threshold.
 type entry struct {
-	key uint64 // the threshold, see keyOf
+	key uint64 // the threshold, see KeyOf
 	u   uint64 // at most this many readings lie below it
 	l   uint64 // at least this many lie at or below it
 }
@@ -38,29 +37,6 @@ type Sketch struct {
 	entries []entry
 }
 
-const (
-	zeroKey = 1 << 63
-	maxKey  = zeroKey + 0x7fefffffffffffff // math.MaxFloat64
-	minKey  = zeroKey - 0x7fefffffffffffff
-)
-
-// keyOf maps a finite float to an integer of the same order. Round floats map
-// to keys with many trailing zeros, on both sides of zero.
-func keyOf(v float64) uint64 {
-	magnitude := math.Float64bits(v) &^ zeroKey
-	if v < 0 {
-		return zeroKey - magnitude
-	}
-	return zeroKey + magnitude
-}
-
-func valueOf(key uint64) float64 {
-	if key < zeroKey {
-		return -math.Float64frombits(zeroKey - key)
-	}
-	return math.Float64frombits(key - zeroKey)
-}
-
 // Observation is a reading that occurred Weight times.
 type Observation struct {
 	Value  float64
@@ -68,7 +44,7 @@ type Observation struct {
 }
 
 // One returns the exact sketch of one reading.
-func One(v float64) Sketch { return Sketch{[]entry{{keyOf(v), 0, 1}}} }
+func One(v float64) Sketch { return Sketch{[]entry{{KeyOf(v), 0, 1}}} }
 
 // Exact returns the exact sketch of the observations, which it sorts in place.
 func Exact(obs []Observation) Sketch { return Sketch{appendExact(make([]entry, 0, len(obs)), obs)} }
@@ -78,7 +54,7 @@ func appendExact(entries []entry, obs []Observation) []entry {
 	slices.SortFunc(obs, func(a, b Observation) int { return cmp.Compare(a.Value, b.Value) })
 	var n uint64
 	for _, o := range obs {
-		key := keyOf(o.Value)
+		key := KeyOf(o.Value)
 		if last := len(entries) - 1; last >= 0 && entries[last].key == key {
 			entries[last].l += o.Weight
 		} else if o.Weight > 0 {
@@ -103,7 +79,7 @@ type Bound struct {
 func FromBounds(bounds []Bound) (Sketch, error) {
 	entries := make([]entry, len(bounds))
 	for i, b := range bounds {
-		entries[i] = entry{keyOf(b.Value), b.Below, b.AtOrBelow}
+		entries[i] = entry{KeyOf(b.Value), b.Below, b.AtOrBelow}
 	}
 	if err := check(entries); err != nil {
 		return Sketch{}, err
@@ -156,7 +132,7 @@ func (s Sketch) Min() float64 {
 	if len(s.entries) == 0 {
 		return 0
 	}
-	return valueOf(s.entries[0].key)
+	return ValueOf(s.entries[0].key)
 }
 
 // Max returns the exact highest reading, or 0 if there is none.
@@ -164,5 +140,5 @@ func (s Sketch) Max() float64 {
 	if len(s.entries) == 0 {
 		return 0
 	}
-	return valueOf(s.entries[len(s.entries)-1].key)
+	return ValueOf(s.entries[len(s.entries)-1].key)
 }

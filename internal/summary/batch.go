@@ -129,8 +129,10 @@ func (w *write) checkRoom(soFar uint64) error {
 	return nil
 }
 
+func finite(v float64) bool { return !math.IsNaN(v) && !math.IsInf(v, 0) }
+
 func checkValue(key Key, v float64) error {
-	if math.IsNaN(v) || math.IsInf(v, 0) {
+	if !finite(v) {
 		return refuse(key, ErrValue, "%v is not a finite number", v)
 	}
 	return nil

@@ -156,7 +156,7 @@ func (m *Metric) readTop(r *wire.Reader, nodes []string) {
 
 func readFloat(r *wire.Reader) float64 {
 	v := math.Float64frombits(r.Uint64())
-	if math.IsNaN(v) || math.IsInf(v, 0) {
+	if !finite(v) {
 		r.Fail("reading is not finite")
 	}
 	return v

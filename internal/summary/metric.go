@@ -30,21 +30,7 @@ type NodeValue struct {
 }
 
 func compareTop(a, b NodeValue) int {
-	if order := cmp.Compare(b.Value, a.Value); order != 0 {
-		return order
-	}
-	return strings.Compare(a.Node, b.Node)
-}
-
-// NewGauge returns a gauge with the given ranks and finite sum, for Assemble.
-func NewGauge(name string, ranks sketch.Sketch, sum float64) Metric {
-	return Metric{Key: Key{Gauge, name}, Nodes: int(ranks.Count()), ranks: ranks, sum: new(exact).set(sum)}
-}
-
-// NewCounter returns a counter whose total is from 0 to 2^128−1, for Assemble.
-func NewCounter(name string, nodes int, total *big.Int) Metric {
-	hi, lo := new(big.Int).DivMod(total, new(big.Int).Lsh(big.NewInt(1), 64), new(big.Int))
-	return Metric{Key: Key{Counter, name}, Nodes: nodes, total: uint128{hi.Uint64(), lo.Uint64()}}
+	return cmp.Or(cmp.Compare(b.Value, a.Value), strings.Compare(a.Node, b.Node))
 }
 
 // Count returns the number of observations of a distribution, and otherwise Nodes.

@@ -12,7 +12,6 @@
 package summary
 
 import (
-	"fmt"
 	"slices"
 
 	"peerstat/internal/ident"
@@ -60,19 +59,6 @@ type Summary struct {
 // Idle returns the summary of a node that sits out the epoch.
 func Idle(id ident.ID, epoch int64) *Summary {
 	return &Summary{Head: Head{Epoch: epoch, Prefix: id.Prefix(ident.LeafDepth), Idle: 1}}
-}
-
-// Assemble returns the summary with the given figures, for engines that compute
-// them by other means than Merge. See NewGauge and NewCounter.
-func Assemble(head Head, metrics ...Metric) (*Summary, error) {
-	s := &Summary{Head: head, Metrics: slices.Clone(metrics)}
-	slices.SortFunc(s.Metrics, func(a, b Metric) int { return a.compare(b.Key) })
-	for i := range s.Metrics {
-		if m := &s.Metrics[i]; m.Kind != Counter && m.Count() == 0 {
-			return nil, fmt.Errorf("%s has no readings", m.Key)
-		}
-	}
-	return Decode(s.Append(nil)) // the decoder holds every rule of validity
 }
 
 // Metric returns the named metric, or nil if the summary does not hold it.

@@ -79,18 +79,24 @@ func (r *Reader) Uint64() uint64 { return r.Fixed(8) }
 // Uvarint reads an unsigned varint.
 func (r *Reader) Uvarint() uint64 {
 	v, n := binary.Uvarint(r.rest)
-	if n <= 0 {
-		r.Fail("bad varint")
-		return 0
-	}
-	r.rest = r.rest[n:]
+	r.skipVarint(n)
 	return v
 }
 
 // Varint reads a zigzag varint.
 func (r *Reader) Varint() int64 {
-	v := r.Uvarint()
-	return int64(v>>1) ^ -int64(v&1)
+	v, n := binary.Varint(r.rest)
+	r.skipVarint(n)
+	return v
+}
+
+// skipVarint takes the length that encoding/binary found. With a bad one it has returned zero.
+func (r *Reader) skipVarint(n int) {
+	if n <= 0 {
+		r.Fail("bad varint")
+		return
+	}
+	r.rest = r.rest[n:]
 }
 
 // Int reads an unsigned varint and fails if it is above limit.

@@ -5,6 +5,8 @@ import (
 	"math"
 	"math/bits"
 	"slices"
+
+	"peerstat/internal/sketch"
 )
 
 // role says what the columns of a block add up.
@@ -99,8 +101,8 @@ func (o *own) versions() map[label]uint64 {
 	for name, x := range o.gauges {
 		_, exponent := math.Frexp(max(math.Abs(x), math.SmallestNonzeroFloat64))
 		v[label{roleSum, name}] = uint64(exponent + exponentBias)
-		v[label{roleMin, name}] = ^keyOf(x)
-		v[label{roleMax, name}] = keyOf(x)
+		v[label{roleMin, name}] = ^sketch.KeyOf(x)
+		v[label{roleMax, name}] = sketch.KeyOf(x)
 		v[label{roleCells, name}] = 0
 	}
 	return v
@@ -126,10 +128,10 @@ func (o *own) block(l label, version uint64, cuts []uint64) *block {
 	case l.role == roleSum:
 		mass[0] = 1
 		split(mass[1:], int64(math.Round(math.Ldexp(x, -unit(version)))))
-	case l.role == roleMin && version == ^keyOf(x), l.role == roleMax && version == keyOf(x):
+	case l.role == roleMin && version == ^sketch.KeyOf(x), l.role == roleMax && version == sketch.KeyOf(x):
 		mass[0] = 1
 	case l.role == roleCells:
-		mass[cellOf(cuts, keyOf(x))] = 1
+		mass[cellOf(cuts, sketch.KeyOf(x))] = 1
 	}
 	return &block{label: l, version: version, cuts: cuts, described: appendCuts(nil, cuts), mass: mass}
 }
@@ -158,20 +160,4 @@ func cellOf(cuts []uint64, key uint64) int {
 		i++
 	}
 	return i
-}
-
-// keyOf maps finite numbers to integers in the same order, with -0 as 0.
-func keyOf(x float64) uint64 {
-	if x < 0 {
-		return 1<<63 - math.Float64bits(-x)
-	}
-	return 1<<63 + math.Float64bits(math.Abs(x))
-}
-
-// valueOf is the inverse of keyOf.
-func valueOf(key uint64) float64 {
-	if key < 1<<63 {
-		return -math.Float64frombits(1<<63 - key)
-	}
-	return math.Float64frombits(key - 1<<63)
 }

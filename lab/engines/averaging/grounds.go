@@ -193,10 +193,13 @@ func join(digits []int64) *big.Int {
 // ranks turns the counts in a gauge's cells into rank bounds over n readings.
 func (p *pool) ranks(name string, n int64, sums map[label][]int64, grounds Grounds) (sketch.Sketch, bool) {
 	cells := p.find(label{roleCells, name})
-	if cells == nil || p.survey(cells) == nil {
+	if cells == nil {
 		return sketch.Sketch{}, false
 	}
 	s := p.survey(cells)
+	if s == nil {
+		return sketch.Sketch{}, false
+	}
 	atMin, atMax := sums[label{roleMin, name}][0], sums[label{roleMax, name}][0]
 	// below[i] readings are less than cut i.
 	below := make([]int64, len(s.Shares))
@@ -216,7 +219,7 @@ func (p *pool) ranks(name string, n int64, sums map[label][]int64, grounds Groun
 		atMin = n
 	}
 	floor := min(max(atMin, 1), n)
-	bounds := []sketch.Bound{{Value: valueOf(s.Min), AtOrBelow: uint64(floor)}}
+	bounds := []sketch.Bound{{Value: sketch.ValueOf(s.Min), AtOrBelow: uint64(floor)}}
 	top := max(n-max(atMax, 1), floor)
 	for i, cut := range s.Cuts {
 		if cut <= s.Min || cut >= s.Max {
@@ -227,10 +230,10 @@ func (p *pool) ranks(name string, n int64, sums map[label][]int64, grounds Groun
 		if i+1 < len(s.Cuts) && s.Cuts[i+1] == cut+1 {
 			floor = min(max(below[i+1], floor), top)
 		}
-		bounds = append(bounds, sketch.Bound{Value: valueOf(cut), Below: uint64(less), AtOrBelow: uint64(floor)})
+		bounds = append(bounds, sketch.Bound{Value: sketch.ValueOf(cut), Below: uint64(less), AtOrBelow: uint64(floor)})
 	}
 	if s.Min < s.Max {
-		bounds = append(bounds, sketch.Bound{Value: valueOf(s.Max), Below: uint64(top), AtOrBelow: uint64(n)})
+		bounds = append(bounds, sketch.Bound{Value: sketch.ValueOf(s.Max), Below: uint64(top), AtOrBelow: uint64(n)})
 	}
 	ranks, err := sketch.FromBounds(bounds)
 	return ranks, err == nil

@@ -2,8 +2,9 @@ package averaging
 
 import (
 	"cmp"
-	"math/bits"
 	"slices"
+
+	"peerstat/internal/sketch"
 )
 
 const (
@@ -94,7 +95,7 @@ func appendSplits(cuts, sample []uint64, share float64) []uint64 {
 		case weight > 0.8*widestCell: // one value this common needs a cell of its own
 			cuts, filled = append(cuts, key, key+1), 0
 		case filled > 0 && filled+weight/2 > aimedCell:
-			cuts, filled = append(cuts, roundest(sample[i-1], key)), weight
+			cuts, filled = append(cuts, sketch.Roundest(sample[i-1]+1, key)), weight
 		default:
 			filled += weight
 		}
@@ -102,9 +103,6 @@ func appendSplits(cuts, sample []uint64, share float64) []uint64 {
 	}
 	return cuts
 }
-
-// roundest returns the key above lo and at most hi that has the most trailing zeros.
-func roundest(lo, hi uint64) uint64 { return hi &^ (1<<(bits.Len64(lo^hi)-1) - 1) }
 
 // Bisection halves the range of values around each of some quantiles, one
 // count after another, and answers no others. It starts from the extremes.
@@ -143,7 +141,7 @@ func (b Bisection) Next(s *Survey) []uint64 {
 		cell, found := s.locate(q, b.Within)
 		cuts = append(cuts, s.Cuts[max(cell-1, 0):min(cell+1, len(s.Cuts))]...)
 		if lo, hi := s.bounds(cell); !found {
-			cuts = append(cuts, max(lo+1, keyOf(valueOf(lo)/2+valueOf(hi)/2)))
+			cuts = append(cuts, max(lo+1, sketch.KeyOf(sketch.ValueOf(lo)/2+sketch.ValueOf(hi)/2)))
 		}
 	}
 	slices.Sort(cuts)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"peerstat/internal/sketch"
 	"peerstat/internal/wire"
 )
 
@@ -38,7 +39,7 @@ func draw(shape func(*rand.Rand) float64, n int) []uint64 {
 	rng := rand.New(rand.NewPCG(uint64(n), 1))
 	keys := make([]uint64, n)
 	for i := range keys {
-		keys[i] = keyOf(shape(rng))
+		keys[i] = sketch.KeyOf(shape(rng))
 	}
 	return keys
 }

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"peerstat/internal/sketch"
 	"peerstat/internal/wire"
 )
 
@@ -43,7 +44,7 @@ func newPool(o own, open func(int) Account) *pool {
 		p.adopt(l, version, nil)
 	}
 	for name, x := range o.gauges {
-		p.samples[name] = sample{{keyOf(x), uint16(o.lots[0])}}
+		p.samples[name] = sample{{sketch.KeyOf(x), uint16(o.lots[0])}}
 	}
 	return p
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"peerstat/internal/sketch"
 	"peerstat/internal/wire"
 )
 
@@ -27,7 +28,7 @@ func testPool(lot uint64) *pool {
 func TestDamagedMessagesLeaveThePoolWellFormed(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 0))
 	sender := testPool(2)
-	sender.adopt(label{roleCells, "g"}, 1<<passShift, []uint64{keyOf(1.5), keyOf(3)})
+	sender.adopt(label{roleCells, "g"}, 1<<passShift, []uint64{sketch.KeyOf(1.5), sketch.KeyOf(3)})
 	good := sender.appendSample(sender.pay(nil, 0), "g", 1000, rng)
 	for range 5000 {
 		msg := slices.Clone(good[:len(good)-rng.IntN(20)])
