@@ -12,19 +12,13 @@ import (
 
 	"peerstat/api"
 	"peerstat/client"
+	"peerstat/internal/testtool"
 	"peerstat/lab/fleet"
 	"peerstat/lab/fleet/fleettest"
 	"peerstat/lab/scenario"
 )
 
 func TestMain(m *testing.M) { fleettest.Main(m) }
-
-func must(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 // urlOf never returns an empty address, which would mean the host's default agent.
 func urlOf(t testing.TB, f *fleet.Fleet, node int) string {
@@ -39,7 +33,7 @@ func urlOf(t testing.TB, f *fleet.Fleet, node int) string {
 func clientOf(t testing.TB, f *fleet.Fleet, node int) *client.Client {
 	t.Helper()
 	c, err := client.New(client.Config{Address: urlOf(t, f, node)})
-	must(t, err)
+	testtool.Must(t, err)
 	t.Cleanup(c.Close)
 	return c
 }
@@ -64,7 +58,7 @@ func TestOnRealProcesses(t *testing.T) {
 	f := fleettest.Start(t, s)
 	fleettest.Check(t, f, 2)
 	before, err := clientOf(t, f, 0).History(t.Context(), client.Query{})
-	if must(t, err); len(before) == 0 {
+	if testtool.Must(t, err); len(before) == 0 {
 		t.Fatal("the history is empty")
 	}
 
@@ -74,14 +68,14 @@ func TestOnRealProcesses(t *testing.T) {
 		}
 		for _, node := range batch {
 			for f.PID(node) != 0 {
-				must(t, f.SleepUntil(f.Now()+10*time.Millisecond))
+				testtool.Must(t, f.SleepUntil(f.Now()+10*time.Millisecond))
 			}
-			must(t, f.Revive(node, scenario.EmptyDisk))
+			testtool.Must(t, f.Revive(node, scenario.EmptyDisk))
 		}
-		must(t, f.SleepUntil(f.Now()+s.Epoch))
+		testtool.Must(t, f.SleepUntil(f.Now()+s.Epoch))
 	}
 	after, err := clientOf(t, f, nodes-1).History(t.Context(), client.Query{ByRegion: true})
-	must(t, err)
+	testtool.Must(t, err)
 	for _, old := range before {
 		if at := slices.IndexFunc(after, func(a api.Answer) bool { return a.Epoch == old.Epoch && a.Fingerprint == old.Fingerprint }); at < 0 {
 			t.Errorf("epoch %d is lost", old.Epoch)
@@ -114,11 +108,11 @@ func BenchmarkProcesses(b *testing.B) {
 	const nodes, dead, epochs = 1000, 30, 10
 	s := fleettest.Scenario(b, scenario.Options{Seed: 1, Nodes: nodes, Day: scenario.Lossy, Epoch: 10 * time.Second, Epochs: 100})
 	f := fleettest.Start(b, s)
-	must(b, f.SleepUntil(s.Calendar().Open(epochs)+2*time.Second))
+	testtool.Must(b, f.SleepUntil(s.Calendar().Open(epochs)+2*time.Second))
 	for i := range dead {
 		f.Kill(100 + 29*i)
 	}
-	must(b, f.SleepUntil(s.Calendar().Close(epochs)+2*time.Second))
+	testtool.Must(b, f.SleepUntil(s.Calendar().Close(epochs)+2*time.Second))
 	timed := func(name string, do func()) {
 		start := time.Now()
 		do()
@@ -126,21 +120,21 @@ func BenchmarkProcesses(b *testing.B) {
 	}
 	timed("missing", func() {
 		m, err := clientOf(b, f, 10).Missing(b.Context())
-		if must(b, err); len(m.Nodes) != dead {
+		if testtool.Must(b, err); len(m.Nodes) != dead {
 			b.Errorf("%d of %d are listed", len(m.Nodes), dead)
 		}
 	})
 	timed("breakdown", func() {
 		a, err := clientOf(b, f, 11).Answer(b.Context(), client.Query{ByRegion: true})
-		must(b, err)
+		testtool.Must(b, err)
 		checkRegions(b, a)
 	})
 	f.Kill(12)
-	must(b, f.Revive(12, scenario.SameDisk))
+	testtool.Must(b, f.Revive(12, scenario.SameDisk))
 	for _, byRegion := range []bool{false, true} {
 		timed(map[bool]string{false: "refill", true: "history-by-region"}[byRegion], func() {
 			past, err := clientOf(b, f, 12).History(b.Context(), client.Query{ByRegion: byRegion})
-			if must(b, err); len(past) < epochs-2 {
+			if testtool.Must(b, err); len(past) < epochs-2 {
 				b.Errorf("the history has %d answers", len(past))
 			}
 			for _, a := range past {

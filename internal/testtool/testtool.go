@@ -1,12 +1,38 @@
-// Package testtool finds the outside programs that some tests need. The suite passes with only Go
-// installed, because such a test skips; with PEERSTAT_REQUIRE_TOOLS=1, as in CI, it fails instead.
+// Package testtool holds what tests of real programs share: finding one, running it, and waiting.
+//
+// The suite passes with only Go installed, because a test that needs another program skips
+// without it. With PEERSTAT_REQUIRE_TOOLS=1, as in CI, it fails instead.
 package testtool
 
 import (
 	"os"
 	"os/exec"
 	"testing"
+	"time"
 )
+
+// Patience bounds every wait. It is no measure of speed.
+const Patience = 30 * time.Second
+
+// Must ends the test if there is an error.
+func Must(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// Eventually calls check until it is done, or ends the test with its last complaint.
+func Eventually(t testing.TB, check func() (done bool, complaint string)) {
+	t.Helper()
+	for deadline := time.Now().Add(Patience); ; time.Sleep(20 * time.Millisecond) {
+		if done, complaint := check(); done {
+			return
+		} else if time.Now().After(deadline) {
+			t.Fatal(complaint)
+		}
+	}
+}
 
 // Need returns the path of the program, or ends the test if it is not on PATH.
 func Need(t testing.TB, program string) string {

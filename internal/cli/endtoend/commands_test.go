@@ -16,6 +16,7 @@ import (
 
 	"peerstat/api"
 	"peerstat/client"
+	"peerstat/internal/testtool"
 )
 
 // startFleet starts two nodes in fra and one in ams, and waits until all are counted.
@@ -29,7 +30,7 @@ func startFleet(t *testing.T) (a, b, c *agent) {
 
 // inOneEpoch runs write at the start of an epoch, until it ends in the same one, and returns that epoch.
 func inOneEpoch(t *testing.T, a *agent, write func()) (epoch int64) {
-	eventually(t, func() (bool, string) {
+	testtool.Eventually(t, func() (bool, string) {
 		for epoch = a.openEpoch(t) + 1; a.openEpoch(t) < epoch; {
 			time.Sleep(5 * time.Millisecond)
 		}
@@ -42,14 +43,14 @@ func inOneEpoch(t *testing.T, a *agent, write func()) (epoch int64) {
 func TestRecordThenAnswer(t *testing.T) {
 	t.Parallel()
 	a, b, c := startFleet(t)
-	watch := start(t, c.command("answer", "--watch", "--json"))
+	watch := testtool.Start(t, c.command("answer", "--watch", "--json"))
 	epoch := inOneEpoch(t, a, func() {
 		a.expect(t, "record latency_ms=10 requests+=9223372036854775807", nil, 0, `^$`)
 		b.expect(t, "record latency_ms=5 latency_ms=20 requests+=9223372036854775807", nil, 0)
 		c.expect(t, "record latency_ms=41.7 requests+=1 requests+=2 rare=1", nil, 0)
 		c.expect(t, "record --stdin request_ms", strings.NewReader("1\n2\n3\n4\n5\n"), 0)
 	})
-	watch.await(t, fmt.Sprintf(`"epoch":%d,.*"counted":3,`, epoch))
+	watch.Await(t, fmt.Sprintf(`"epoch":%d,.*"counted":3,`, epoch))
 	ask := fmt.Sprint("answer --epoch ", epoch)
 	c.expect(t, ask+" -q p50,100%", nil, 0, `converged: 3 of 3 nodes counted \(100%\)`, `COVERAGE +p50 +p100 `,
 		`latency_ms +3 nodes +100% +20 +41.7 `, `request_ms +5 observations +33.3% +3 +5 `, `requests +3 nodes +100% +18,446,744,073,709,551,617 `)
@@ -57,12 +58,12 @@ func TestRecordThenAnswer(t *testing.T) {
 	c.expect(t, ask+" --min-coverage 90% latency_ms", nil, 0)
 
 	var answer api.Answer
-	must(t, json.Unmarshal([]byte(c.expect(t, ask+" --json", nil, 0)), &answer))
+	testtool.Must(t, json.Unmarshal([]byte(c.expect(t, ask+" --json", nil, 0)), &answer))
 	if got := answer.Counters["requests"].Sum.String(); got != "18446744073709551617" {
 		t.Errorf("the total in JSON is %s", got)
 	}
-	must(t, watch.Process.Signal(os.Interrupt))
-	if code := watch.exitCode(t); code != 0 {
+	watch.Signal(t, os.Interrupt)
+	if code := watch.ExitCode(t); code != 0 {
 		t.Errorf("an interrupted watch exited %d", code)
 	}
 }
@@ -70,14 +71,14 @@ func TestRecordThenAnswer(t *testing.T) {
 func TestALostRegionIsPartialUntilForgottenAndALeaverIsNotMissed(t *testing.T) {
 	t.Parallel()
 	a, b, c := startFleet(t)
-	c.kill()
+	c.Kill()
 	a.awaitCount(t, 2, 3)
 	a.expect(t, "answer", nil, 3, `PARTIAL: only 2 of 3 nodes counted \(66.6%\)`, `Missing regions: ams \(0 of 1\)`)
 	a.expect(t, "forget", nil, 2, "--region") // although PEERSTAT_REGION is set
 	a.expect(t, "forget --region ams", nil, 0)
 	a.awaitCount(t, 2, 2)
 	b.expect(t, "leave", nil, 0)
-	if code := b.exitCode(t); code != 0 {
+	if code := b.ExitCode(t); code != 0 {
 		t.Errorf("the agent that left exited %d", code)
 	}
 	a.awaitCount(t, 1, 1)
@@ -87,7 +88,7 @@ func TestALostRegionIsPartialUntilForgottenAndALeaverIsNotMissed(t *testing.T) {
 func TestANodeThatReachesNoPeerSaysWhy(t *testing.T) {
 	t.Parallel()
 	deaf, err := net.ListenPacket("udp", "127.0.0.1:0")
-	must(t, err)
+	testtool.Must(t, err)
 	defer deaf.Close()
 	a := startAgent(t, "edge", "fra", "--join", deaf.LocalAddr().String())
 	a.expect(t, "answer --wait 3s", nil, 4, `NOT CONVERGED: .*(peer|seed)`)
@@ -117,11 +118,11 @@ func TestUsageErrors(t *testing.T) {
 func TestTokenAndTLS(t *testing.T) {
 	t.Parallel()
 	token, ca := filepath.Join(t.TempDir(), "token"), filepath.Join(t.TempDir(), "ca.pem")
-	must(t, os.WriteFile(token, []byte("\ufeff0123456789abcdef0123456789abcdef\r\n"), 0o600))
+	testtool.Must(t, os.WriteFile(token, []byte("\ufeff0123456789abcdef0123456789abcdef\r\n"), 0o600))
 	a := startAgent(t, "edge", "fra", "--token-file", token)
 	front := httptest.NewTLSServer(httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: a.http}))
 	defer front.Close()
-	must(t, os.WriteFile(ca, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: front.Certificate().Raw}), 0o600))
+	testtool.Must(t, os.WriteFile(ca, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: front.Certificate().Raw}), 0o600))
 
 	a.expect(t, "status", nil, 1, "give the token with --token-file")
 	a.expect(t, "status --http "+front.URL, nil, 5, "--tls-ca")

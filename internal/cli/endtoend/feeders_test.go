@@ -49,15 +49,22 @@ func TestAStreamIsCountedExactly(t *testing.T) {
 	}
 }
 
+// startFeeder records the lines written to log. It returns once their counter shows, although the log is quiet.
+func (a *agent) startFeeder(t *testing.T, name string) (feeder *testtool.Process, log io.WriteCloser) {
+	t.Helper()
+	cmd := a.command("record", "--stdin", name, "--count", "lines")
+	log, err := cmd.StdinPipe()
+	testtool.Must(t, err)
+	feeder = testtool.Start(t, cmd)
+	a.awaitCounter(t, "lines")
+	return feeder, log
+}
+
 func TestAShortFirstLineIsNotHeldBack(t *testing.T) {
 	t.Parallel()
 	a := startAgent(t, "edge", "fra")
 	a.awaitCount(t, 1, 1)
-	cmd := a.command("record", "--stdin", "ms", "--count", "lines")
-	log, err := cmd.StdinPipe()
-	must(t, err)
-	start(t, cmd)
-	a.awaitCounter(t, "lines")
+	_, log := a.startFeeder(t, "ms")
 	if count, _ := observed(a.answersOf(t, func() { _, _ = io.WriteString(log, "7\n") }), "ms"); count != 1 {
 		t.Errorf("%d observations", count)
 	}
@@ -67,25 +74,21 @@ func TestAFollowedLogOutlivesARestartAndReportsTheGap(t *testing.T) {
 	t.Parallel()
 	a := startAgent(t, "edge", "fra")
 	a.awaitCount(t, 1, 1)
-	cmd := a.command("record", "--stdin", "ms", "--count", "lines")
-	log, err := cmd.StdinPipe()
-	must(t, err)
-	feeder := start(t, cmd)
-	a.awaitCounter(t, "lines") // although the log is quiet
-	a.kill()
-	feeder.await(t, "numbers are being lost")
+	feeder, log := a.startFeeder(t, "ms")
+	a.Kill()
+	feeder.Await(t, "numbers are being lost")
 	_, _ = io.WriteString(log, "1000\n")
 	time.Sleep(time.Second)
 	a = startAgent(t, "edge", "fra", "--http", a.http)
-	feeder.await(t, "taking numbers again")
+	feeder.Await(t, "taking numbers again")
 	a.awaitCount(t, 1, 1)
 	answers := a.answersOf(t, func() { _, _ = io.WriteString(log, "1\n2\n") })
 	if count, sum := observed(answers, "ms"); count != 2 || sum != 3 {
 		t.Errorf("%d observations with sum %v", count, sum)
 	}
-	must(t, feeder.Process.Signal(syscall.SIGTERM))
-	if code := feeder.exitCode(t); code != 5 || !strings.Contains(feeder.text(), "recorded 2 numbers; lost 1 number") {
-		t.Errorf("exit status %d:\n%s", code, feeder.text())
+	feeder.Signal(t, syscall.SIGTERM)
+	if code := feeder.ExitCode(t); code != 5 || !strings.Contains(feeder.Text(), "recorded 2 numbers; lost 1 number") {
+		t.Errorf("exit status %d:\n%s", code, feeder.Text())
 	}
 }
 
@@ -96,28 +99,24 @@ func TestWhatAPausedAgentMissedIsNotCountedLater(t *testing.T) {
 	t.Parallel()
 	a := startAgent(t, "edge", "fra", "--statsd", "127.0.0.1:0")
 	a.awaitCount(t, 1, 1)
-	udp, err := net.Dial("udp", a.await(t, ` statsd=(\S+)\s`))
-	must(t, err)
+	udp, err := net.Dial("udp", a.Await(t, ` statsd=(\S+)\s`))
+	testtool.Must(t, err)
 	defer udp.Close()
-	cmd := a.command("record", "--stdin", "logged", "--count", "lines")
-	log, err := cmd.StdinPipe()
-	must(t, err)
-	feeder := start(t, cmd)
-	a.awaitCounter(t, "lines")
+	feeder, log := a.startFeeder(t, "logged")
 	write := func(value int) {
 		_, logErr := fmt.Fprintln(log, value)
 		_, udpErr := fmt.Fprintf(udp, "timed:%d|ms", value)
-		must(t, errors.Join(logErr, udpErr))
+		testtool.Must(t, errors.Join(logErr, udpErr))
 	}
 	answers := a.answersOf(t, func() {
-		must(t, a.Process.Signal(syscall.SIGSTOP))
+		a.Signal(t, syscall.SIGSTOP)
 		for range 10 {
 			time.Sleep(100 * time.Millisecond)
 			write(1000)
 		}
 		time.Sleep(2 * time.Second)
-		must(t, a.Process.Signal(syscall.SIGCONT))
-		feeder.await(t, "taking numbers again")
+		a.Signal(t, syscall.SIGCONT)
+		feeder.Await(t, "taking numbers again")
 		a.awaitCount(t, 1, 1)
 		write(1)
 	})
@@ -127,8 +126,8 @@ func TestWhatAPausedAgentMissedIsNotCountedLater(t *testing.T) {
 		}
 	}
 	a.expect(t, "status", nil, 0, `statsd_late +10\n`)
-	must(t, log.Close())
-	feeder.await(t, "recorded 1 number; lost 10 numbers")
+	testtool.Must(t, log.Close())
+	feeder.Await(t, "recorded 1 number; lost 10 numbers")
 }
 
 func TestNginxRecipeWithFollow(t *testing.T) { testNginxRecipe(t, "--follow", true) }
@@ -139,7 +138,7 @@ func testNginxRecipe(t *testing.T, flag string, rotate bool) {
 	nginx := testtool.Need(t, "nginx")
 	t.Parallel()
 	manual, err := os.ReadFile("../../../docs/readings.md")
-	must(t, err)
+	testtool.Must(t, err)
 	dir := t.TempDir()
 	recipe := regexp.MustCompile("(?s)```nginx\n(.*?)```.*?```sh\n([^\n]*" + flag + ".*?)```").FindStringSubmatch(strings.ReplaceAll(string(manual), "/var/log/nginx", dir))
 
@@ -150,14 +149,14 @@ func testNginxRecipe(t *testing.T, flag string, rotate bool) {
 	}))
 	defer backend.Close()
 	free, err := net.Listen("tcp", "127.0.0.1:0")
-	must(t, err)
+	testtool.Must(t, err)
 	address := free.Addr().String()
-	must(t, free.Close())
+	testtool.Must(t, free.Close())
 	config := fmt.Sprintf(`daemon off; master_process off; pid nginx.pid; events {}
 		http { client_body_temp_path t; proxy_temp_path t; fastcgi_temp_path t; uwsgi_temp_path t; scgi_temp_path t;
 		%s server { listen %s; location / { proxy_pass %s; } } }`, recipe[1], address, backend.URL)
-	must(t, os.WriteFile(filepath.Join(dir, "nginx.conf"), []byte(config), 0o600))
-	server := start(t, exec.Command(nginx, "-p", dir, "-e", "stderr", "-c", "nginx.conf"))
+	testtool.Must(t, os.WriteFile(filepath.Join(dir, "nginx.conf"), []byte(config), 0o600))
+	server := testtool.Start(t, exec.Command(nginx, "-p", dir, "-e", "stderr", "-c", "nginx.conf"))
 	get := func(path string) error {
 		reply, err := http.Get("http://" + address + path)
 		if err != nil {
@@ -165,13 +164,13 @@ func testNginxRecipe(t *testing.T, flag string, rotate bool) {
 		}
 		return reply.Body.Close()
 	}
-	eventually(t, func() (bool, string) { return get("/before-the-feeder") == nil, server.text() })
+	testtool.Eventually(t, func() (bool, string) { return get("/before-the-feeder") == nil, server.Text() })
 
 	a := startAgent(t, "edge", "fra")
 	a.awaitCount(t, 1, 1)
 	shell := exec.Command("sh", "-c", recipe[2])
 	shell.Env = append(a.command().Env, "PATH="+filepath.Dir(binary)+":"+os.Getenv("PATH"))
-	feeder := start(t, shell)
+	feeder := testtool.Start(t, shell)
 	a.awaitCounter(t, "requests")
 
 	const requests = 300
@@ -180,30 +179,30 @@ func testNginxRecipe(t *testing.T, flag string, rotate bool) {
 		for i := range requests {
 			// As under logrotate, nginx goes on writing to the renamed file for a while.
 			if rotate && i == requests/2 {
-				must(t, os.Rename(log, log+".1"))
+				testtool.Must(t, os.Rename(log, log+".1"))
 			}
 			if rotate && i == requests/2+40 {
-				must(t, server.Process.Signal(syscall.SIGUSR1))
+				server.Signal(t, syscall.SIGUSR1)
 			}
-			must(t, get([]string{"/slow", "/a%20b?c=1,5", "/"}[min(i%30, 2)]))
+			testtool.Must(t, get([]string{"/slow", "/a%20b?c=1,5", "/"}[min(i%30, 2)]))
 		}
 		time.Sleep(time.Second) // Some tails look only once a second.
 	})
 	var logged float64
 	files, err := filepath.Glob(log + "*")
-	must(t, err)
+	testtool.Must(t, err)
 	for _, file := range files {
 		text, err := os.ReadFile(file)
-		must(t, err)
+		testtool.Must(t, err)
 		for _, m := range regexp.MustCompile(`(?m)"GET /[^b].* (\S+)$`).FindAllSubmatch(text, -1) {
 			seconds, err := strconv.ParseFloat(string(m[1]), 64)
-			must(t, err)
+			testtool.Must(t, err)
 			logged += seconds * 1000
 		}
 	}
 	count, sum := observed(answers, "request_ms")
 	if count != requests || counterTotal(answers, "requests") != requests || math.Abs(sum-logged) > 1e-6 || sum < 450 {
-		t.Errorf("%d observations with sum %v; the log has %d with sum %v\n%s", count, sum, requests, logged, feeder.text())
+		t.Errorf("%d observations with sum %v; the log has %d with sum %v\n%s", count, sum, requests, logged, feeder.Text())
 	}
 }
 
@@ -215,14 +214,14 @@ func TestStatsDAddsUpAcrossNodesTagsAndCloses(t *testing.T) {
 	const rounds = 100
 	answers := a.answersOf(t, func() {
 		for _, node := range []*agent{a, b} {
-			c, err := datadog.New(node.await(t, ` statsd=(\S+)\s`))
-			must(t, err)
+			c, err := datadog.New(node.Await(t, ` statsd=(\S+)\s`))
+			testtool.Must(t, err)
 			for i := range rounds {
 				tags := []string{fmt.Sprint("route:", i%7)}
-				must(t, errors.Join(c.Count("requests", 3, tags, 1), c.TimeInMilliseconds("ms", float64(i), tags, 1), c.Flush()))
+				testtool.Must(t, errors.Join(c.Count("requests", 3, tags, 1), c.TimeInMilliseconds("ms", float64(i), tags, 1), c.Flush()))
 				time.Sleep(10 * time.Millisecond)
 			}
-			must(t, errors.Join(c.Gauge("depth", 1, []string{"queue:a"}, 1), c.Close()))
+			testtool.Must(t, errors.Join(c.Gauge("depth", 1, []string{"queue:a"}, 1), c.Close()))
 		}
 	})
 	if count, sum := observed(answers, "ms"); count != 2*rounds || sum != rounds*(rounds-1) || counterTotal(answers, "requests") != 6*rounds {
@@ -240,7 +239,7 @@ func TestScrapeRecordsEachEpochsGrowthAndShowsFailures(t *testing.T) {
 	}))
 	defer endpoint.Close()
 	a := startAgent(t, "edge", "fra", "--scrape", endpoint.URL, "--scrape-gauge", "load,temp", "--scrape-counter", "hits")
-	eventually(t, func() (bool, string) {
+	testtool.Eventually(t, func() (bool, string) {
 		answers, err := a.client.History(t.Context(), client.Query{})
 		whole := 0
 		for _, answer := range answers {
@@ -254,7 +253,7 @@ func TestScrapeRecordsEachEpochsGrowthAndShowsFailures(t *testing.T) {
 	})
 	a.expect(t, "status", nil, 0, `scrape_selection.*--scrape-gauge 'temp\{zone="a"\}'`)
 	endpoint.Close()
-	eventually(t, func() (bool, string) {
+	testtool.Eventually(t, func() (bool, string) {
 		status := a.expect(t, "status", nil, 0)
 		return strings.Contains(status, "(scrape_failed): cannot scrape"), status
 	})

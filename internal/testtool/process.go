@@ -1,0 +1,93 @@
+package testtool
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"os/exec"
+	"regexp"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+)
+
+// Process is a program that runs until the test ends.
+type Process struct {
+	*exec.Cmd
+	// Exited is closed once ProcessState has the result.
+	Exited <-chan struct{}
+
+	output lockedBuffer
+}
+
+type lockedBuffer struct {
+	mu   sync.Mutex
+	text bytes.Buffer
+}
+
+func (b *lockedBuffer) Write(p []byte) (int, error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.text.Write(p)
+}
+
+// Start runs cmd in a process group of its own, and collects its standard output and error.
+func Start(t testing.TB, cmd *exec.Cmd) *Process {
+	t.Helper()
+	exited := make(chan struct{})
+	p := &Process{Cmd: cmd, Exited: exited}
+	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = &p.output, &p.output, &syscall.SysProcAttr{Setpgid: true}
+	Must(t, cmd.Start())
+	go func() {
+		_ = cmd.Wait()
+		close(exited)
+	}()
+	t.Cleanup(p.Kill)
+	return p
+}
+
+// Text returns all that the process has printed so far.
+func (p *Process) Text() string {
+	p.output.mu.Lock()
+	defer p.output.mu.Unlock()
+	return p.output.text.String()
+}
+
+// Signal signals the process alone.
+func (p *Process) Signal(t testing.TB, sig os.Signal) {
+	t.Helper()
+	Must(t, p.Process.Signal(sig))
+}
+
+// Kill ends the process and its children.
+func (p *Process) Kill() {
+	select {
+	case <-p.Exited:
+	default:
+		_ = syscall.Kill(-p.Process.Pid, syscall.SIGKILL)
+		<-p.Exited
+	}
+}
+
+// ExitCode waits for the process to end by itself.
+func (p *Process) ExitCode(t testing.TB) int {
+	t.Helper()
+	select {
+	case <-p.Exited:
+	case <-time.After(Patience):
+		t.Fatalf("%s has not exited:\n%s", p, p.Text())
+	}
+	return p.ProcessState.ExitCode()
+}
+
+// Await returns the last group of the pattern, once the process has printed it.
+func (p *Process) Await(t testing.TB, pattern string) string {
+	t.Helper()
+	var m []string
+	Eventually(t, func() (bool, string) {
+		m = regexp.MustCompile(pattern).FindStringSubmatch(p.Text())
+		return m != nil, fmt.Sprintf("%s has not printed %s:\n%s", p, pattern, p.Text())
+	})
+	return m[len(m)-1]
+}
