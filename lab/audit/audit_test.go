@@ -40,7 +40,7 @@ func TestShortAudit(t *testing.T) {
 		t.Fatalf("%d violations", report.Violations())
 	}
 	for _, promise := range judge.Promises {
-		if report.Tested[promise] == 0 && promise != judge.Latecomers { // it needs 10 s epochs
+		if report.Tested[promise] == 0 && !slices.Contains(beyondShort, promise) {
 			t.Errorf("never tested: %s", promise)
 		}
 	}
@@ -55,6 +55,24 @@ func TestShortAudit(t *testing.T) {
 				t.Errorf("want a violation of %q, got %v", plant.breaks, report.Broken)
 			}
 		})
+	}
+}
+
+// beyondShort are the promises that need 10 s epochs or a machine's clock.
+var beyondShort = []judge.Promise{judge.Latecomers, judge.WrongClocks, judge.MendedClocks}
+
+func TestClocksAreNotSetUnasked(t *testing.T) {
+	plan, err := record.LoadPlan("plans/machines.json")
+	must(t, err)
+	for want, config := range map[string]drive.Config{
+		"--set-clock":    {Hosts: make([]string, 40)},
+		"several":        {Hosts: make([]string, 1), SetClock: true},
+		"whole machines": {Hosts: make([]string, 10), SetClock: true},
+	} {
+		config.Plan, config.Origin, config.Keys = plan, 1, []string{"old", "new"} // a past origin leaves no step to take
+		if err := drive.Run(t.Context(), config); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("want an error about %s, got %v", want, err)
+		}
 	}
 }
 
@@ -111,6 +129,34 @@ var plants = []struct {
 	{"a silent side", judge.Sides, func(f *forgery) { f.silence(record.Numbered, cutNode, cutEpoch) }},
 	{"no answer at heavy loss", judge.HeavyLoss, func(f *forgery) { f.silence(record.Numbered, steady, lossEpoch) }},
 	{"a silent stream", judge.Watch, func(f *forgery) { f.silence(record.Watched, steady, calm) }},
+	{"a silent stream at heavy loss", judge.Watch, func(f *forgery) { f.silence(record.Watched, steady, lossEpoch) }},
+	{"an event sent twice", judge.Watch, func(f *forgery) { f.events = append(f.events, *f.last(record.Watched, settled)) }},
+	{"a late event with a young age", judge.Finality, func(f *forgery) {
+		late := *f.final(steady, cutEpoch)
+		late.Kind, late.Hash = record.Watched, f.final(cutNode, cutEpoch).Hash
+		late.At, late.Sent, late.Age, late.Final = late.At+record.Second, 0, 1, false
+		f.events = append(f.events, late)
+	}},
+	{"a wrong clock counted", judge.WrongClocks, func(f *forgery) { f.stepClock(steady, calm+0.5) }},
+	{"a mended clock left out", judge.MendedClocks, func(f *forgery) {
+		f.stepClock(steady, cutEpoch-1)
+		for i := range f.events { // everyone ends on the answer of the cut-off side
+			if e := &f.events[i]; e.Kind == record.Numbered && e.Epoch == f.origin+cutEpoch {
+				e.Hash = f.final(cutNode, cutEpoch).Hash
+			}
+		}
+	}},
+	{"a restarted node's own final", judge.CatchesUp, func(f *forgery) {
+		f.set(restartEpoch, "restarting", 9)
+		e := f.final(steady, restartEpoch)
+		e.Node, e.Process = restarted, f.final(restarted, settled).Process
+	}},
+	{"a whole region called short", judge.Shortfalls, func(f *forgery) {
+		f.set(calm, "short_regions", json.RawMessage(`[{"name":"r00","counted":8,"expected":9}]`))
+	}},
+	{"a newer answer passed over", judge.Fresh, func(f *forgery) {
+		f.first(record.Newest, settled+2).Hash = f.final(steady, settled).Hash
+	}},
 	{"a lighter replacement", judge.Replacements, func(f *forgery) {
 		f.add(settled, "counted", -1)
 		f.final(steady, settled).Kind = record.Watched
@@ -212,6 +258,13 @@ func (f *forgery) add(epoch int64, path string, amount int64) {
 		sum, _ := new(big.Int).SetString(string(old.(json.Number)), 10)
 		return sum.Add(sum, big.NewInt(amount))
 	})
+}
+
+// stepClock records that a node's clock was wrong for a moment.
+func (f *forgery) stepClock(node int, at float64) {
+	from := f.moment(at).Seconds()
+	fault := record.Fault{Do: record.Clock, Nodes: record.Nodes{node, node}, From: from, To: from + 0.1, Ahead: 4}
+	f.events = append(f.events, record.Event{Kind: record.Trouble, Fault: &fault})
 }
 
 // silence removes what a node said of an epoch in one way.

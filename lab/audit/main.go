@@ -52,6 +52,7 @@ func runCommand() *cobra.Command {
 	flags.IntVar(&config.Port, "port", 10000, "the first `port`; each agent of a machine takes three")
 	flags.IntVar(&config.Nice, "nice", 0, "lower the agents' priority by this `much`; hundreds of them can starve the proxy")
 	flags.Int64Var(&config.Origin, "origin", 0, "Unix `seconds` at which the plan's first epoch opens (default: the next epoch)")
+	flags.BoolVar(&config.SetClock, "set-clock", false, "let the plan set this machine's clock; only for a machine that does nothing else")
 	flags.StringVar(&keyFile, "keys", "", "`file` of two keys, the same on every machine (default: new ones)")
 	return cmd
 }

@@ -41,7 +41,7 @@ func (p *process) attend(ctx context.Context) {
 	p.eachEpoch(ctx, 0.55, 0.15, func(open int64) {
 		byNumber(record.Numbered, open-2, "")
 		switch turn := (p.number + int(open)) % max(p.Plan.Size()/3, 2); {
-		case p.plain(open) || open-2 < p.origin: // these two cost gossip, which a plain epoch measures
+		case p.plain(open) || p.plain(open-1) || open-2 < p.origin: // these two cost gossip, which a plain epoch measures
 		case turn == 0:
 			byNumber(record.Breakdown, open-2, "&by=region")
 		case turn == 1:
@@ -52,7 +52,7 @@ func (p *process) attend(ctx context.Context) {
 	p.eachEpoch(ctx, 0.8, 0.1, func(open int64) { p.sample(ctx, open) })
 }
 
-func (p *process) plain(epoch int64) bool { return epoch >= p.origin+int64(p.Plan.PlainFrom) }
+func (p *process) plain(epoch int64) bool { return p.Plan.Plain(epoch - p.origin) }
 
 // eachEpoch runs work in every epoch, at the node's own moment of the stretch that starts at from.
 func (p *process) eachEpoch(ctx context.Context, from, width float64, work func(open int64)) {
@@ -72,7 +72,7 @@ func (p *process) feed(ctx context.Context) {
 		spread := 0.25 * p.phase()
 		for i, at := range []float64{0.05 + spread, 0.35 + spread, 0.65 + spread, 0.998 + 0.004*rand.Float64()} {
 			due := p.Plan.Opens(epoch) + p.Plan.Span(at)
-			skip := i > 0 && (p.plain(epoch+1) || due < p.now()) || epoch < p.Plan.EpochAt(p.now())
+			skip := i > 0 && (p.plain(epoch) || p.plain(epoch+1) || due < p.now()) || epoch < p.Plan.EpochAt(p.now())
 			switch {
 			case skip || !p.sleepUntil(ctx, due):
 			case i == 0:

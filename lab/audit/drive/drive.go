@@ -23,16 +23,17 @@ import (
 
 // Config says what to run, and where.
 type Config struct {
-	Plan    *record.Plan
-	Binary  string
-	Hosts   []string // the plan's nodes are shared out evenly, in order
-	Machine int      // this one's place in Hosts
-	Port    int      // the first of three for each node of a machine
-	Origin  int64    // Unix seconds in the plan's epoch 0; 0 for the next epoch
-	Keys    []string // the old key and the new; made afresh if nil
-	Nice    int      // of the agents, so that they cannot starve the proxy and the clients
-	DataDir string
-	OutDir  string
+	Plan     *record.Plan
+	Binary   string
+	Hosts    []string // the plan's nodes are shared out evenly, in order
+	Machine  int      // this one's place in Hosts
+	Port     int      // the first of three for each node of a machine
+	Origin   int64    // Unix seconds in the plan's epoch 0; 0 for the next epoch
+	Keys     []string // the old key and the new; made afresh if nil
+	Nice     int      // of the agents, so that they cannot starve the proxy and the clients
+	SetClock bool     // the plan may set the machine's clock
+	DataDir  string
+	OutDir   string
 }
 
 // A node's three ports.
@@ -90,6 +91,9 @@ func (d *driver) prepare() (err error) {
 	if d.Machine < 0 || d.Machine >= len(d.Hosts) {
 		return fmt.Errorf("machine %d is not one of the %d hosts", d.Machine, len(d.Hosts))
 	}
+	if err := d.checkClockSteps(); err != nil {
+		return err
+	}
 	for len(d.Keys) < 2 {
 		key, err := exec.Command(d.Binary, "keygen").Output()
 		if err != nil {
@@ -132,6 +136,10 @@ func (d *driver) schedule(ctx context.Context) error {
 			d.at(ctx, step.At, func() error { return d.rekey(ctx, stage) })
 		case record.Cut, record.Mute, record.Deafen, record.Loss:
 			d.at(ctx, step.At, func() error { return d.impair(ctx, step) })
+		case record.Clock:
+			if step.Nodes.Has(d.Machine * d.share()) {
+				d.at(ctx, step.At, func() error { return d.stepClock(ctx, step) })
+			}
 		default:
 			for _, n := range d.nodes {
 				if when := step.At + step.Over*n.phase(); step.Nodes.Has(n.number) && d.moment(when) > d.now() {
@@ -175,7 +183,7 @@ func (d *driver) impair(ctx context.Context, step *record.Step) error {
 }
 
 func (d *driver) noteFault(step *record.Step, nodes record.Nodes, from record.Micros) {
-	fault := record.Fault{Do: step.Do, Nodes: nodes, From: from.Seconds(), To: d.now().Seconds(), Rate: step.Rate}
+	fault := record.Fault{Do: step.Do, Nodes: nodes, From: from.Seconds(), To: d.now().Seconds(), Rate: step.Rate, Ahead: step.Ahead}
 	d.log.Add(record.Event{Kind: record.Trouble, At: d.now(), Fault: &fault})
 }
 

@@ -85,6 +85,9 @@ func (n *node) suffer(ctx context.Context, step *record.Step) error {
 	}
 	switch step.Do {
 	case record.Snapshot:
+		if err := os.RemoveAll(n.disk() + ".old"); err != nil {
+			return err
+		}
 		err := os.CopyFS(n.disk()+".old", os.DirFS(n.disk()))
 		if errors.Is(err, fs.ErrNotExist) { // a file was renamed meanwhile; a crash can leave such a disk too
 			return nil

@@ -34,6 +34,7 @@ type process struct {
 	exitCode          int
 	writes            []*write
 	answers           map[int64][]*sighting // by epoch, in order of arrival
+	lastStreamed      *record.Event
 	samples, failures []*record.Event
 }
 
@@ -153,6 +154,9 @@ func (j *judge) add(e *record.Event, answers map[string]*answer) error {
 	case record.Watched, record.Newest, record.Numbered, record.Breakdown, record.History:
 		a := answers[e.Hash]
 		p.answers[a.body.Epoch] = append(p.answers[a.body.Epoch], &sighting{e, a})
+		if e.Kind == record.Watched {
+			p.lastStreamed = e
+		}
 	}
 	return nil
 }
@@ -164,4 +168,4 @@ func (j *judge) name(p *process) string {
 
 func (j *judge) elapsed(t micros) float64 { return float64(t-j.Opens(j.origin)) / float64(j.Span(1)) }
 
-func (j *judge) plain(epoch int64) bool { return epoch >= j.origin+int64(j.PlainFrom) }
+func (j *judge) plain(epoch int64) bool { return j.Plain(epoch - j.origin) }

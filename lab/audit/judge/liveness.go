@@ -25,7 +25,7 @@ func (j *judge) checkEpoch(epoch int64) {
 	agreed := j.checkSide(promise, epoch, groups[connected], &row)
 	if agreed != nil {
 		row.counted = agreed.body.Counted
-		for promise, owed := range map[Promise][]*process{Latecomers: groups[late], Stops: groups[handedOver]} {
+		for promise, owed := range map[Promise][]*process{Latecomers: groups[late], MendedClocks: groups[mended], Stops: groups[handedOver]} {
 			for _, p := range owed {
 				j.test(promise, j.omitted(agreed.answer, []*process{p}) == "", row.number, func() string {
 					return fmt.Sprintf("the final %s, with %d counted, omits %s (SIGTERM, if any, at %.3f)",
@@ -42,8 +42,27 @@ func (j *judge) checkEpoch(epoch int64) {
 			j.checkSide(Sides, epoch, side, &epochRow{number: row.number})
 		}
 	}
+	j.checkNewcomers(epoch)
 	j.measureUsage(epoch, &row)
 	j.rows = append(j.rows, row)
+}
+
+// checkNewcomers tests that a process which sat the epoch out, whatever disk it came back with,
+// gives as final only what a process that took part gave too.
+func (j *judge) checkNewcomers(epoch int64) {
+	given := map[string]bool{}
+	for _, p := range j.processes {
+		for _, s := range p.answers[epoch] {
+			given[s.Hash] = given[s.Hash] || p.started < j.Opens(epoch)
+		}
+	}
+	for _, p := range j.processes {
+		for _, s := range p.answers[epoch] {
+			if p.started >= j.Opens(epoch) && s.Final && s.body.hasFigures() && s.Kind != record.Breakdown {
+				j.testAnswer(CatchesUp, given[s.Hash], p, s, "counts %d of %d, which no older process gave", s.body.Counted, s.body.Expected)
+			}
+		}
+	}
 }
 
 // finalOf is the first final answer with figures that the process gave.

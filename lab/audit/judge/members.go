@@ -17,6 +17,8 @@ type body struct {
 	Gauges, Distributions             map[string]spread
 	Counters                          map[string]counter
 	Regions                           []body
+	Missing                           []body `json:"missing_regions"`
+	Short                             []body `json:"short_regions"`
 }
 
 func (b *body) hasFigures() bool { return b.Status == "converged" || b.Status == "partial" }
@@ -119,6 +121,9 @@ func (j *judge) examine(a *answer) {
 		j.compare(a, b, a.members)
 		j.checkRegions(a)
 		for p, writes := range a.members {
+			if j.wrongClock(p.node, b.Epoch) {
+				a.breaks(WrongClocks, "counts %s", j.name(p))
+			}
 			for _, w := range writes {
 				if w.At > j.Opens(b.Epoch+1)+slack || w.receipt != nil && w.receipt.At < j.Opens(b.Epoch)-slack {
 					a.breaks(RightEpoch, "holds a reading that %s took at %.3f", j.name(p), j.elapsed(w.At))
@@ -131,6 +136,34 @@ func (j *judge) examine(a *answer) {
 	}
 	if b.Epoch >= j.origin+record.Warmup && b.Expected != j.size {
 		a.breaks(Expected, "%s with %d of %d expected, in a fleet of %d", b.Status, b.Counted, b.Expected, j.size)
+	}
+	if b.Epoch >= j.origin+record.Warmup && a.attributed && a.unnamed == 0 {
+		j.checkShortfalls(a)
+	}
+}
+
+// checkShortfalls recomputes missing_regions and short_regions from the roll.
+func (j *judge) checkShortfalls(a *answer) {
+	counted := make([]int, len(j.Regions))
+	for p := range a.members {
+		counted[j.Region(p.node)]++
+	}
+	type shortfall struct {
+		missing           bool
+		counted, expected int
+	}
+	got, want, first := map[string]shortfall{}, map[string]shortfall{}, 0
+	for region, size := range j.Regions {
+		if counted[region] < size {
+			want[j.RegionName(first)] = shortfall{counted[region] == 0, counted[region], size}
+		}
+		first += size
+	}
+	for i, region := range slices.Concat(a.body.Missing, a.body.Short) {
+		got[region.Name] = shortfall{i < len(a.body.Missing), region.Counted, region.Expected}
+	}
+	if !maps.Equal(got, want) {
+		a.breaks(Shortfalls, "lists %v, want %v", got, want)
 	}
 }
 

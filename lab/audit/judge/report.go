@@ -24,6 +24,10 @@ const (
 	Restarts        Promise = "5 a restarted node sits out its epoch"
 	Sides           Promise = "a cut-off side answers for itself"
 	Latecomers      Promise = "a node back within 5 s of the close is counted"
+	WrongClocks     Promise = "a node with a wrong clock sits out"
+	MendedClocks    Promise = "a node is counted in the first epoch after its clock is set right"
+	CatchesUp       Promise = "a restarted node's finals of earlier epochs are its peers'"
+	Shortfalls      Promise = "missing and short regions are right"
 	HeavyLoss       Promise = "an answer at 30% loss"
 	Stops           Promise = "SIGTERM hands over and exits within 3 s"
 	Rotation        Promise = "keys rotate"
@@ -43,8 +47,8 @@ const (
 // Promises lists them in the report's order.
 var Promises = []Promise{
 	ExactlyOnce, Figures, RightEpoch, Quantiles, Converges, ConvergesBeyond, NoFigures, Restarts,
-	Sides, Latecomers, HeavyLoss, Stops, Rotation, Status, Expected, Fingerprints, Finality,
-	Replacements, Fresh, Watch, Regions, Receipts, Datagrams, Serves,
+	Sides, Latecomers, WrongClocks, MendedClocks, CatchesUp, HeavyLoss, Stops, Rotation, Status, Shortfalls,
+	Expected, Fingerprints, Finality, Replacements, Fresh, Watch, Regions, Receipts, Datagrams, Serves,
 }
 
 const examplesPerEpoch = 2

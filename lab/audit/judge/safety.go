@@ -20,6 +20,7 @@ func (j *judge) checkAnswers() {
 	prints := fingerprints{bySet: map[string]string{}, byPrint: map[string]string{}, sets: map[*answer]string{}}
 	for _, p := range j.processes {
 		for _, epoch := range slices.Sorted(maps.Keys(p.answers)) {
+			clocks := slices.ContainsFunc(j.faults, func(f fault) bool { return j.wrongClock(f.Nodes[0], epoch) })
 			for _, s := range p.answers[epoch] {
 				j.examine(s.answer)
 				applies := map[Promise]bool{
@@ -27,6 +28,7 @@ func (j *judge) checkAnswers() {
 					Expected:    s.body.hasFigures() && epoch >= j.origin+record.Warmup,
 					ExactlyOnce: s.attributed, Figures: s.attributed, Quantiles: s.attributed, RightEpoch: s.attributed,
 					Restarts: s.attributed && restarts[epoch], Regions: s.attributed && s.body.Regions != nil,
+					WrongClocks: s.attributed && clocks, Shortfalls: s.attributed && s.unnamed == 0 && epoch >= j.origin+record.Warmup,
 				}
 				for promise, tested := range applies {
 					if why := s.broken[promise]; tested || why != "" {
@@ -41,6 +43,7 @@ func (j *judge) checkAnswers() {
 				j.checkReply(p, s)
 			}
 			j.checkSequence(p, epoch)
+			j.checkStream(p, epoch)
 		}
 	}
 }
@@ -82,6 +85,9 @@ func (j *judge) checkReply(p *process, s *sighting) {
 		j.testAnswer(Serves, s.Code == code && (s.Epoch == 0 || s.Epoch == epoch), p, s,
 			"HTTP %d, %q, when asked for epoch %d", s.Code, s.body.Status, s.Epoch)
 	}
+	if s.Kind == record.Newest {
+		j.checkNewest(p, s)
+	}
 	if !figures {
 		return
 	}
@@ -94,42 +100,16 @@ func (j *judge) checkReply(p *process, s *sighting) {
 	}
 }
 
-// checkSequence tests how one process's answer for one epoch changed.
-func (j *judge) checkSequence(p *process, epoch int64) {
-	var final, watched *sighting
-	for _, s := range p.answers[epoch] {
-		forgotten := !s.body.hasFigures() && s.At > j.Opens(epoch+4)-slack // it is kept for three epochs
-		if s.Kind == record.Breakdown || forgotten {
-			continue
-		}
-		// A stream's reader may lag, so an event is dated by its own age, not by its arrival.
-		if final != nil && (s.Sent > final.At || s.Final || s.Age > (j.Span(1.5)+slack).Seconds()) {
-			same := s.Hash == final.Hash || !s.body.hasFigures() && !final.body.hasFigures()
-			j.testAnswer(Finality, same, p, s, "%q with %d counted, after the final %s answer %s, %q with %d (%s%s)",
-				s.body.Status, s.body.Counted, final.Kind, final.Hash, final.body.Status, final.body.Counted, s.body.Reason, final.body.Reason)
-		}
-		if final == nil && s.Final {
-			final = s
-		}
-		if s.Kind == record.Watched {
-			if watched != nil && watched.body.hasFigures() && j.standingsIn(epoch)[p] == connected {
-				j.testAnswer(Replacements, s.body.Counted >= watched.body.Counted || j.lostTroubled(watched.answer, s.answer), p, s,
-					"counts %d after %d, though the nodes dropped were connected", s.body.Counted, watched.body.Counted)
-			}
-			watched = s
+// checkNewest tests that the reply passes over no recent epoch for which the process had given figures.
+func (j *judge) checkNewest(p *process, s *sighting) {
+	if j.struck(p, s.Sent-j.Span(3), s.At, record.Clock) {
+		return
+	}
+	for epoch := j.EpochAt(s.At+slack) - 2; epoch < j.EpochAt(s.Sent); epoch++ {
+		if slices.ContainsFunc(p.answers[epoch], func(held *sighting) bool { return held.At < s.Sent && held.body.hasFigures() }) {
+			j.testAnswer(Fresh, s.body.hasFigures() && s.body.Epoch >= epoch, p, s, "passes over epoch %d", epoch-j.origin)
 		}
 	}
-}
-
-// lostTroubled reports whether a node that was not connected can be among those that next dropped.
-func (j *judge) lostTroubled(before, next *answer) bool {
-	standings := j.standingsIn(before.body.Epoch)
-	for p := range before.members {
-		if standings[p] != connected && (!next.attributed || next.members[p] == nil) {
-			return true
-		}
-	}
-	return before.unnamed > 0 && before.unnamed > next.unnamed
 }
 
 // checkProcess tests a process's receipts, its end, and that it served until then.

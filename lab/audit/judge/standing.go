@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"math"
 	"slices"
 
 	"peerstat/lab/audit/record"
@@ -14,6 +15,7 @@ const (
 	excused    standing = iota // started, killed, cut off or wrong about the time in the epoch
 	connected                  // up and on the majority side from the opening to the deadline
 	late                       // the same, but for a pause that ended within 5 s of the close
+	mended                     // the same, but its clock was set right under two epochs before the opening
 	handedOver                 // connected until a SIGTERM after the close
 	lossy                      // connected, but at 10% to 30% loss
 	cutOff                     // behind a two-way cut all along; cutOff+i is behind fault i
@@ -56,12 +58,15 @@ func (j *judge) standing(p *process, epoch int64) standing {
 		}
 		switch {
 		case f.Do == record.Loss && f.Rate <= 0.1:
+		case f.Do == record.Loss && f.Rate <= 0.3 && result == lossy:
 		case result != connected:
 			return excused
 		case f.Do == record.Loss && f.Rate <= 0.3:
 			result = lossy
 		case f.Do == record.Pause && j.EpochSeconds >= 10 && to <= closes+5*record.Second:
 			result = late
+		case f.Do == record.Clock && f.to <= opens-slack:
+			result = mended
 		case f.Do == record.Cut && f.from <= opens && to >= deadline+j.Span(0.2):
 			result = cutOff + standing(i)
 		default:
@@ -69,6 +74,13 @@ func (j *judge) standing(p *process, epoch int64) standing {
 		}
 	}
 	return result
+}
+
+// wrongClock reports whether the node's clock is known to have been over half a second off in the window.
+func (j *judge) wrongClock(node int, epoch int64) bool {
+	return slices.ContainsFunc(j.faults, func(f fault) bool {
+		return math.Abs(f.Ahead) > 0.5 && f.Nodes.Has(node) && f.from < j.Opens(epoch+1)-slack && f.to > j.Opens(epoch)+slack
+	})
 }
 
 // struck reports whether a fault of one of these kinds held for the process at some time in a stretch.

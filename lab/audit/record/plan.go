@@ -22,7 +22,7 @@ const (
 	Mute     Action = "mute"     // the group hears the rest, but is not heard
 	Deafen   Action = "deafen"   // the group is heard, but does not hear the rest
 	Loss     Action = "loss"     // what the group sends is lost at a higher rate
-	Clock    Action = "clock"    // the clock is wrong; only in a file of faults
+	Clock    Action = "clock"    // the clock of whole machines is wrong, then set right
 	Snapshot Action = "snapshot" // the disks are copied, for a later restart with an old one
 	Rekey    Action = "rekey"    // the next of a key rotation's three steps
 )
@@ -40,10 +40,11 @@ type Step struct {
 	At    float64 `json:"at"`
 	Do    Action  `json:"do"`
 	Nodes Nodes   `json:"nodes"`
-	For   float64 `json:"for,omitzero"`  // until it is undone
-	Over  float64 `json:"over,omitzero"` // spreads a kill, term or pause over this long
-	Disk  string  `json:"disk,omitzero"` // at the restart: "old", "empty", or else the same
-	Rate  float64 `json:"rate,omitzero"` // of a loss
+	For   float64 `json:"for,omitzero"`   // until it is undone
+	Over  float64 `json:"over,omitzero"`  // spreads a kill, term or pause over this long
+	Disk  string  `json:"disk,omitzero"`  // at the restart: "old", "empty", or else the same
+	Rate  float64 `json:"rate,omitzero"`  // of a loss
+	Ahead float64 `json:"ahead,omitzero"` // of a clock, in seconds; negative for behind
 }
 
 // Plan is a fleet and what happens to it. Every machine of a run has the same one.
@@ -51,6 +52,7 @@ type Plan struct {
 	EpochSeconds int     `json:"epoch_seconds"`
 	Epochs       int     `json:"epochs"`
 	PlainFrom    int     `json:"plain_from"`       // first epoch with one gauge and one counter
+	PlainUntil   int     `json:"plain_until"`      // first marked epoch after those; 0 for none
 	Regions      []int   `json:"regions"`          // sizes; nodes are numbered region by region
 	DelayMillis  float64 `json:"longest_delay_ms"` // one way; 0 for no proxy
 	Loss         float64 `json:"loss"`             // at the proxy
@@ -80,6 +82,11 @@ func (p *Plan) RegionName(node int) string { return fmt.Sprintf("r%02d", p.Regio
 // NodeName is the node's name.
 func NodeName(node int) string { return fmt.Sprintf("n%04d", node) }
 
+// Plain reports whether an epoch, counted from the origin, has one gauge and one counter.
+func (p *Plan) Plain(number int64) bool {
+	return number >= int64(p.PlainFrom) && (p.PlainUntil == 0 || number < int64(p.PlainUntil))
+}
+
 // Span converts a number of epochs to a length of time.
 func (p *Plan) Span(epochs float64) Micros { return Micros(epochs*float64(p.EpochSeconds)*1e6 + 0.5) }
 
@@ -104,6 +111,8 @@ func LoadPlan(path string) (*Plan, error) {
 	allowed := []Action{Kill, Term, Pause, Snapshot, Rekey}
 	if p.DelayMillis > 0 {
 		allowed = append(allowed, Cut, Mute, Deafen, Loss)
+	} else {
+		allowed = append(allowed, Clock)
 	}
 	for _, s := range p.Steps {
 		if !slices.Contains(allowed, s.Do) || !slices.Contains([]string{"", "same", "old", "empty"}, s.Disk) {
@@ -120,6 +129,7 @@ type Fault struct {
 	From  float64 `json:"from"`
 	To    float64 `json:"to"`
 	Rate  float64 `json:"rate,omitzero"`
+	Ahead float64 `json:"ahead,omitzero"` // given only if the clock was so wrong from From to To
 }
 
 // LoadFaults reads a list of faults that something other than the audit caused.
