@@ -15,6 +15,8 @@ const (
 	// A delay of up to maxPeak takes peakLasts to be forgotten. None counts for more than maxDelay.
 	maxPeak, maxDelay = 500 * time.Millisecond, 1500 * time.Millisecond
 	peakLasts         = 20 * time.Second
+	// freshFor is how long the latest round trips speak for the present.
+	freshFor = 3 * time.Second
 	// Tries to overdue peers, relayed ones included, are limited to overdueRate a second, in bursts of overdueBurst.
 	overdueRate, overdueBurst = 30, 60
 )
@@ -97,7 +99,11 @@ func (c *congestion) spend(now time.Duration) bool {
 	if c.spentUntil > now+overdueBurst*usual {
 		return false
 	}
-	c.spentUntil = max(c.spentUntil, now) + usual + 2*c.delay(now)
+	delay := c.delay(now)
+	if now < c.answeredAt+freshFor {
+		delay = min(delay, c.latest) // a past peak must not starve the relays of a node that depends on them
+	}
+	c.spentUntil = max(c.spentUntil, now) + usual + 2*delay
 	return true
 }
 
