@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -126,7 +127,7 @@ func ownAddress(ctx context.Context, r Resolver, bind netip.Addr, seeds []endpoi
 			}
 		}
 	}
-	addrs, err := net.InterfaceAddrs()
+	addrs, err := interfaceAddrs()
 	if err != nil {
 		return netip.Addr{}, fmt.Errorf("cannot list this machine's addresses, so name one: %w", err)
 	}
@@ -139,4 +140,30 @@ func ownAddress(ctx context.Context, r Resolver, bind netip.Addr, seeds []endpoi
 		return loopback, nil
 	}
 	return netip.Addr{}, errors.New("this machine has no address that peers could reach: name one, or use --bind 127.0.0.1 for a local trial")
+}
+
+// interfaceAddrs lists this machine's addresses, with those of running interfaces first.
+// The others, such as an idle bridge's, are as a rule out of the peers' reach.
+func interfaceAddrs() ([]net.Addr, error) {
+	all, err := net.InterfaceAddrs()
+	if err != nil {
+		return nil, err
+	}
+	interfaces, err := net.Interfaces()
+	if err != nil {
+		return nil, err
+	}
+	var running, idle []net.Addr
+	for _, i := range interfaces {
+		if i.Flags&net.FlagRunning == 0 {
+			addrs, _ := i.Addrs() // it may have gone meanwhile
+			idle = append(idle, addrs...)
+		}
+	}
+	for _, addr := range all {
+		if !slices.ContainsFunc(idle, func(other net.Addr) bool { return other.String() == addr.String() }) {
+			running = append(running, addr)
+		}
+	}
+	return append(running, idle...), nil
 }

@@ -45,6 +45,7 @@ func (a *Agent) Ready() (ready bool) {
 // Status returns the agent's account of itself, all but the Latest field.
 func (a *Agent) Status() api.Status {
 	a.diagnose()
+	a.socket.countOverflows()
 	s := api.Status{
 		Name: a.cfg.Name, Region: a.cfg.Region, Boot: a.boot, Network: a.cfg.Network, Version: a.cfg.Version,
 		Bind: a.bind.String(), Advertise: a.advertise.String(), Seeds: []string{},

@@ -32,7 +32,7 @@ const (
 // parseJoins reads the --join addresses, which may be set apart by commas or spaces.
 func parseJoins(texts []string) ([]endpoint, error) {
 	var seeds []endpoint
-	for _, text := range strings.Fields(strings.ReplaceAll(strings.Join(texts, ","), ",", " ")) {
+	for text := range strings.FieldsSeq(strings.ReplaceAll(strings.Join(texts, ","), ",", " ")) {
 		e, err := parseEndpoint(text, DefaultPort)
 		if err != nil {
 			return nil, err

@@ -12,11 +12,10 @@ import (
 
 	"peerstat/api"
 	"peerstat/internal/seal"
+	"peerstat/internal/udp"
 )
 
 const (
-	// socketBuffer rides out a burst while the process waits for a core. The kernel may grant less.
-	socketBuffer = 4 << 20
 	// silence is how long a node hears no peer before it looks for the cause.
 	silence = 5 * time.Second
 	// evidence is how many datagrams of one kind make a symptom.
@@ -26,7 +25,8 @@ const (
 // socket seals what the node sends and opens what it receives, and keeps the
 // evidence from which the agent tells why it hears no peer.
 type socket struct {
-	conn    *net.UDPConn
+	conn    *udp.Conn
+	sender  *udp.Sender
 	ring    atomic.Pointer[seal.Ring]
 	notices *notices
 	sealed  []byte // send's buffer
@@ -70,15 +70,13 @@ func listen(bind string, ring *seal.Ring, ns *notices) (*socket, error) {
 	if err != nil {
 		return nil, err
 	}
-	conn, err := net.ListenPacket("udp", e.String())
+	conn, err := udp.Listen(e.String())
 	if err != nil {
 		return nil, err
 	}
-	s := &socket{conn: conn.(*net.UDPConn), notices: ns}
+	s := &socket{conn: conn, notices: ns}
+	s.sender = udp.NewSender(conn, s.notSent)
 	s.ring.Store(ring)
-	// The default sizes work too, only less well in a flood.
-	_ = s.conn.SetReadBuffer(socketBuffer)
-	_ = s.conn.SetWriteBuffer(socketBuffer)
 	return s, nil
 }
 
@@ -88,7 +86,7 @@ func unmap(a netip.AddrPort) netip.AddrPort { return netip.AddrPortFrom(a.Addr()
 
 func tagOf(datagram []byte) uint64 { return binary.BigEndian.Uint64(datagram[len(datagram)-8:]) }
 
-// send is not safe for concurrent use.
+// send never waits for the network. It is not safe for concurrent use.
 func (s *socket) send(to netip.AddrPort, payload []byte) {
 	s.sealed = s.ring.Load().Seal(s.sealed[:0], payload)
 	s.mu.Lock()
@@ -96,12 +94,25 @@ func (s *socket) send(to netip.AddrPort, payload []byte) {
 	s.traffic.SentDatagrams++
 	s.traffic.SentBytes += uint64(len(s.sealed))
 	s.mu.Unlock()
-	if _, err := s.conn.WriteToUDPAddrPort(s.sealed, to); err != nil {
+	s.sender.Send(to, s.sealed)
+}
+
+func (s *socket) notSent(to netip.AddrPort, err error) {
+	if errors.Is(err, udp.ErrFull) {
+		s.notices.Drop("send_overflow", 1)
+	} else {
 		s.notices.Drop("send_failed", 1)
-		s.mu.Lock()
-		s.unsent.note(to)
-		s.sendError = err
-		s.mu.Unlock()
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.unsent.note(to)
+	s.sendError = err
+}
+
+// countOverflows brings the status up to date with the datagrams that the kernel had no room for.
+func (s *socket) countOverflows() {
+	if n := s.conn.Overflowed(); n > 0 {
+		s.notices.Drop("receive_overflow", n)
 	}
 }
 

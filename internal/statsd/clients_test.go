@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net"
 	"runtime"
+	"strings"
 	"testing"
 	"time"
 
@@ -71,22 +72,28 @@ func TestCactusLibrary(t *testing.T) {
 	}
 }
 
-// A listener that is not running stands for an agent that is paused.
-func TestEveryDatagramSentToAPausedListenerIsAccountedFor(t *testing.T) {
+// paused returns a listener with a small buffer, and a way to send to it.
+// While it is not running it stands for an agent that is paused.
+func paused(t *testing.T, epoch time.Duration) (*Listener, *localtest.Sink, func(line string)) {
+	t.Helper()
 	if runtime.GOOS != "linux" {
 		t.Skip("only Linux reports arrivals")
 	}
-	l, sink := listen(t, 100*time.Millisecond)
+	l, sink := listen(t, epoch)
 	conn, err := net.Dial("udp", l.Addr().String())
 	if err := errors.Join(err, l.conn.SetReadBuffer(8<<10)); err != nil {
 		t.Fatal(err)
 	}
-	defer conn.Close()
-	send := func(line string) {
+	t.Cleanup(func() { conn.Close() })
+	return l, sink, func(line string) {
 		if _, err := conn.Write([]byte(line)); err != nil {
 			t.Fatal(err)
 		}
 	}
+}
+
+func TestEveryDatagramSentToAPausedListenerIsAccountedFor(t *testing.T) {
+	l, sink, send := paused(t, 100*time.Millisecond)
 	time.Sleep(grace) // The kernel starts stamping datagrams a moment after it is asked to.
 	const sent = 500
 	for range sent {
@@ -96,10 +103,45 @@ func TestEveryDatagramSentToAPausedListenerIsAccountedFor(t *testing.T) {
 	go l.Run(t.Context())
 	eventually(t, sink, func() bool { return sink.Drops()[late.reason] > 0 })
 	eventually(t, sink, func() bool {
-		send("new:1|c") // The count of overflows comes with the next datagram that finds room.
-		return sink.Drops()[overflow.reason] > 0 && sink.Drops()[late.reason]+sink.Drops()[overflow.reason] >= sent
+		return sink.Drops()[overflow.reason] > 0 && sink.Drops()[late.reason]+sink.Drops()[overflow.reason] == sent
 	})
 	if sink.Peek().Metric(summary.Counter, "old") != nil {
 		t.Error("lines were carried into a later epoch")
 	}
+}
+
+func TestAGaugeThatMayHaveLostChangesMustBeSetAgain(t *testing.T) {
+	l, sink, send := paused(t, time.Hour)
+	send("open:0|g")
+	for range 500 {
+		send("open:+1|g")
+	}
+	go l.Run(t.Context())
+	eventually(t, sink, func() bool {
+		send("mark:1|g")
+		return sink.Peek().Metric(summary.Gauge, "mark") != nil
+	})
+	sink.CloseEpoch()
+	send("open:+1|g\ndone:1|c")
+	eventually(t, sink, func() bool { return sink.Peek().Metric(summary.Counter, "done") != nil })
+	if sink.Peek().Metric(summary.Gauge, "open") != nil || sink.Drops()[noBase.reason] != 1 {
+		t.Fatalf("the gauge stands at 501, and the readings are %s", localtest.Describe(sink.Peek()))
+	}
+	send("open:501|g\nopen:-1|g")
+	eventually(t, sink, func() bool { return strings.Contains(localtest.Describe(sink.Peek()), "gauge open=500") })
+}
+
+func TestTheLargestDatagramIsReadWhole(t *testing.T) {
+	l, sink := listen(t, time.Hour)
+	go l.Run(t.Context())
+	conn, err := net.Dial("udp", l.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	const largest, last = 65507, "last:12|c"
+	if _, err := conn.Write([]byte(strings.Repeat("\n", largest-len(last)) + last)); err != nil {
+		t.Skipf("this system sends no datagram so large: %v", err)
+	}
+	eventually(t, sink, func() bool { return localtest.Describe(sink.Peek()) == "counter last=12" })
 }

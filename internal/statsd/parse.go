@@ -11,12 +11,13 @@ type refusal struct{ reason, advice string }
 
 var (
 	malformed       = &refusal{"statsd_malformed", "a line must be NAME:VALUE|TYPE, then optionally |@RATE and |#TAGS"}
+	colonInTag      = &refusal{"statsd_malformed", "a tag that is written in the name cannot hold a colon; use _ instead, or put the tag after |#"}
 	unsupported     = &refusal{"statsd_unsupported_type", "only the types g, c, ms, h and d are taken"}
 	badValue        = &refusal{"statsd_bad_value", "a value must be a finite number, and a counter's below 2^63"}
 	badRate         = &refusal{"statsd_bad_rate", "a sample rate must be from 0.000001 to 1"}
 	negativeCounter = &refusal{"statsd_negative_counter", "counters only go up; send a gauge instead"}
 	taggedGauge     = &refusal{"statsd_tagged_gauge", "a node has one reading of a gauge, so send it without tags or put the tag in its name"}
-	noBase          = &refusal{"statsd_gauge_delta_without_base", "a signed gauge value is a change, and this gauge has not been set since the agent started; send it unsigned first"}
+	noBase          = &refusal{"statsd_gauge_delta_without_base", "a signed gauge value is a change, and this gauge has not been set since the agent started or last lost datagrams; send it unsigned first"}
 	ambiguousGauge  = &refusal{"statsd_ambiguous_gauge", "some clients mean a decrease by this and others a negative value; send the new value, or 0 and then a negative one"}
 	timestamped     = &refusal{"statsd_timestamped", "a line belongs to the epoch in which it arrives, so send it without a timestamp"}
 	// Datadog's libraries report on themselves by default, in enough counters to crowd out the user's.
@@ -71,6 +72,9 @@ func parse(text string) (line, *refusal) {
 		l.kind = gauge
 	case "c":
 		l.kind = counter
+		if tagged && strings.Contains(values, ":") { // In "n,peer=db:5432:1|c" the port is no amount.
+			return line{}, colonInTag
+		}
 	case "ms", "h", "d":
 		l.kind = timer
 	default:

@@ -47,6 +47,8 @@ type gathered struct {
 
 type gaugeState struct {
 	value float64
+	// known is set while value is what the sender has made it.
+	known bool
 	// changes is set once the sender has written a plus sign, which shows that its signs mean changes.
 	changes bool
 }
@@ -77,6 +79,20 @@ func (r *recorder) take(text string) *refusal {
 		return r.takeCounter(l)
 	default:
 		return r.takeTimer(l)
+	}
+}
+
+// skip records nothing of a line. A gauge still follows it, since later changes start from there.
+func (r *recorder) skip(text string) {
+	if l, refused := parse(text); refused == nil && l.kind == gauge {
+		_, _ = r.follow(l) // the line is counted as refused already
+	}
+}
+
+// forgetGauges is for when lines have been lost, any of which may have moved a gauge.
+func (r *recorder) forgetGauges() {
+	for _, state := range r.gauges {
+		state.known = false
 	}
 }
 
@@ -136,22 +152,32 @@ func (r *recorder) record(b summary.Batch) *refusal {
 }
 
 func (r *recorder) takeGauge(l line) *refusal {
+	value, refused := r.follow(l)
+	if refused != nil {
+		return refused
+	}
+	clear(r.gaugeBatch.Gauges)
+	r.gaugeBatch.Gauges[l.name] = value
+	return r.record(r.gaugeBatch)
+}
+
+// follow applies a line to its gauge's running value, and returns the result.
+func (r *recorder) follow(l line) (float64, *refusal) {
 	var next gaugeState
-	state, known := r.gauges[l.name]
-	if known {
+	if state, ok := r.gauges[l.name]; ok {
 		next = *state
 	}
 	ambiguous := false
 	for text := range strings.SplitSeq(l.values, ":") {
 		v, ok := number(text)
 		if !ok {
-			return badValue
+			return 0, badValue
 		}
 		switch sign := strings.TrimSpace(text)[0]; {
 		case sign != '+' && sign != '-':
-			next.value, known, ambiguous = v, true, false
-		case !known:
-			return noBase
+			next.value, next.known, ambiguous = v, true, false
+		case !next.known:
+			return 0, noBase
 		default:
 			// StatsD means a decrease by a minus sign and DogStatsD a negative value. From zero they agree.
 			next.changes = next.changes || sign == '+'
@@ -160,16 +186,14 @@ func (r *recorder) takeGauge(l line) *refusal {
 		}
 	}
 	if math.IsInf(next.value, 0) {
-		return badValue
+		return 0, badValue
 	}
 	// The running value follows every change, so that it is right should a plus sign come later.
 	*entry(r.gauges, l.name) = next
 	if ambiguous {
-		return ambiguousGauge
+		return 0, ambiguousGauge
 	}
-	clear(r.gaugeBatch.Gauges)
-	r.gaugeBatch.Gauges[l.name] = next.value
-	return r.record(r.gaugeBatch)
+	return next.value, nil
 }
 
 func (r *recorder) takeCounter(l line) *refusal {

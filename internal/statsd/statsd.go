@@ -18,15 +18,16 @@ import (
 
 	"peerstat/internal/clock"
 	"peerstat/internal/local"
+	"peerstat/internal/udp"
 )
 
 const (
 	maxDatagram = 64 << 10
-	// socketBuffer is asked of the kernel, to ride out bursts. Linux grants at most net.core.rmem_max.
-	socketBuffer = 4 << 20
 	// grace is how long a datagram may wait across a close and still go into the next epoch. Without it
 	// a busy sender would lose lines at every close; with no limit a paused agent would inflate an epoch.
 	grace = 250 * time.Millisecond
+	// reviewDelay is how long after a datagram the kernel is asked what it had no room for.
+	reviewDelay = 250 * time.Millisecond
 	// problemLife is how long a refusal is explained in the status.
 	problemLife = time.Minute
 	problemCode = "statsd_refused"
@@ -39,24 +40,26 @@ var (
 
 // Listener reads one socket.
 type Listener struct {
-	conn     *net.UDPConn
+	conn     *udp.Conn
+	reader   *udp.Reader
 	sink     local.Sink
 	epochs   clock.Epochs
 	recorder *recorder
-	// explaining is set while the status shows a problem.
-	explaining bool
+	// explainUntil is when the problem that the status shows is withdrawn, or zero if there is none.
+	explainUntil time.Time
 }
 
 // Listen opens the socket. Lines wait in it until Run is called.
 func Listen(address string, epoch time.Duration, sink local.Sink) (*Listener, error) {
-	config := net.ListenConfig{Control: askForArrivals}
-	packets, err := config.ListenPacket(context.Background(), "udp", address)
+	conn, err := udp.Listen(address)
 	if err != nil {
 		return nil, err
 	}
-	conn := packets.(*net.UDPConn)
-	_ = conn.SetReadBuffer(socketBuffer) // A smaller buffer works too.
-	l := &Listener{conn: conn, sink: sink, epochs: clock.Epochs{Length: epoch}}
+	reader, err := udp.NewReader(conn)
+	if err != nil {
+		return nil, errors.Join(err, conn.Close())
+	}
+	l := &Listener{conn: conn, reader: reader, sink: sink, epochs: clock.Epochs{Length: epoch}}
 	l.recorder = newRecorder(sink, rand.Uint64(), l.refuse)
 	return l, nil
 }
@@ -67,36 +70,43 @@ func (l *Listener) Addr() net.Addr { return l.conn.LocalAddr() }
 // Run records lines until ctx ends, and closes the socket.
 func (l *Listener) Run(ctx context.Context) {
 	context.AfterFunc(ctx, func() { _ = l.conn.Close() })
-	data, control := make([]byte, maxDatagram), make([]byte, 128)
-	var overflowed uint32
+	data := make([]byte, maxDatagram)
+	reviewDue := false
 	for {
-		n, controlLen, _, _, err := l.conn.ReadMsgUDPAddrPort(data, control)
+		n, arrival, err := l.reader.Read(data)
 		switch {
 		case errors.Is(err, net.ErrClosed):
 			return
 		case errors.Is(err, os.ErrDeadlineExceeded):
-			l.explaining = false
-			l.sink.Resolve(problemCode)
-			_ = l.conn.SetReadDeadline(time.Time{})
+			l.review()
+			reviewDue = false
+			_ = l.conn.SetReadDeadline(l.explainUntil)
 			continue
 		case err != nil:
 			l.sink.Drop("statsd_read_error", 1)
 			continue
 		}
-		a := readArrival(control[:controlLen])
-		if a.overflowed != overflowed {
-			l.refuse(overflow, uint64(a.overflowed-overflowed), "")
-			overflowed = a.overflowed
+		if !reviewDue {
+			reviewDue = true
+			_ = l.conn.SetReadDeadline(time.Now().Add(reviewDelay))
 		}
-		l.datagram(string(data[:n]), a.at, time.Now())
+		if arrival.AfterGap {
+			l.recorder.forgetGauges()
+		}
+		l.datagram(string(data[:n]), arrival.At, time.Now())
 	}
 }
 
-// arrival is what the kernel says about a datagram.
-type arrival struct {
-	at time.Time
-	// overflowed counts the datagrams that the socket has had no room for.
-	overflowed uint32
+// review withdraws an old problem and counts overflows. A socket overflows only
+// while it holds datagrams, so an idle one needs no review.
+func (l *Listener) review() {
+	if !l.explainUntil.IsZero() && !time.Now().Before(l.explainUntil) {
+		l.explainUntil = time.Time{}
+		l.sink.Resolve(problemCode)
+	}
+	if n := l.conn.Overflowed(); n > 0 {
+		l.refuse(overflow, n, "")
+	}
 }
 
 func (l *Listener) datagram(text string, arrived, now time.Time) {
@@ -107,7 +117,9 @@ func (l *Listener) datagram(text string, arrived, now time.Time) {
 			continue
 		}
 		refused := late
-		if !tooLate {
+		if tooLate {
+			l.recorder.skip(line)
+		} else {
 			refused = l.recorder.take(line)
 		}
 		if refused != nil {
@@ -120,14 +132,13 @@ func (l *Listener) datagram(text string, arrived, now time.Time) {
 // refuse counts a refusal, and explains at most one in each problemLife.
 func (l *Listener) refuse(r *refusal, n uint64, line string) {
 	l.sink.Drop(r.reason, n)
-	if l.explaining || r.advice == "" {
+	if !l.explainUntil.IsZero() || r.advice == "" {
 		return
 	}
 	what := "StatsD datagrams were lost"
 	if line != "" {
 		what = fmt.Sprintf("the StatsD line %.80q was refused", line)
 	}
-	l.explaining = true
+	l.explainUntil = time.Now().Add(problemLife)
 	l.sink.Report(problemCode, what+": "+r.advice)
-	_ = l.conn.SetReadDeadline(time.Now().Add(problemLife))
 }

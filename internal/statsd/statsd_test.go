@@ -36,6 +36,7 @@ func TestLines(t *testing.T) {
 	}{
 		{"last gauge wins", "a:1|g\na:2.5|g|@0.1", "gauge a=2.5", nil},
 		{"counters add across tags", "a:1|c|#x:1\na:2|c|#x:2\na,x=3:3|c\na;x=4:4|c\na#x=5:5|c", "counter a=15", nil},
+		{"a port in a tag is no amount", "a,peer=db:5432:1|c\na;peer=db:5432:1|c\na:1:2|c|#peer:db:5432", "counter a=3", drops{"statsd_malformed": 2}},
 		{"timers add across tags and types", "a:1|ms|#x:1\na:2|h\na:3:4|d|#x:2|c:abc|e:it-false|card:low", "distribution a=4 values, sum 10", nil},
 		{"rates weigh", "a:1|c|@0.1\nb:5|ms|#x|@0.25", "counter a=10; distribution b=4 values, sum 20", nil},
 		{"fractions add up", "a:0.5|c\na:0.25|c\na:0.25|c", "counter a=1", nil},
@@ -131,6 +132,18 @@ func TestALineHeldUpPastItsEpochIsRefused(t *testing.T) {
 	l.datagram("brief:1|c", closes.Add(-time.Millisecond), closes.Add(time.Millisecond))
 	l.datagram("held:1|c\nheld:1|c", closes.Add(-time.Millisecond), closes.Add(time.Second))
 	if got := localtest.Describe(sink.Peek()); got != "counter brief=1; counter same_epoch=1" || sink.Drops()["statsd_late"] != 2 {
+		t.Error(got, sink.Drops())
+	}
+}
+
+func TestALateLineStillMovesItsGauge(t *testing.T) {
+	closes := time.Unix(0, int64(clock.Epochs{Length: 10 * time.Second}.Close(100)))
+	l, sink := listen(t, 10*time.Second)
+	l.feed("changed:100|g\nset:100|g\nquiet:100|g")
+	sink.CloseEpoch()
+	l.datagram("changed:+50|g\nset:7|g\nquiet:+1|g", closes.Add(-time.Second), closes.Add(time.Second))
+	l.feed("changed:+1|g\nset:+1|g")
+	if got := localtest.Describe(sink.Peek()); got != "gauge changed=151; gauge set=8" || sink.Drops()["statsd_late"] != 3 {
 		t.Error(got, sink.Drops())
 	}
 }
