@@ -1,14 +1,12 @@
 package client
 
 import (
-	"bufio"
-	"bytes"
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"io"
 	"iter"
+	"mime"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -21,7 +19,6 @@ import (
 const (
 	// watchSilence is how long a stream may go without an event or a heartbeat, beyond the timeout.
 	watchSilence = 20 * time.Second
-	maxEvent     = 16 << 20
 	longestEpoch = time.Hour
 )
 
@@ -39,6 +36,8 @@ type Query struct {
 	MinCoverage float64
 	// ByRegion adds the breakdown by region, and each gauge's five highest nodes.
 	ByRegion bool
+	// RegionCounts adds each region's counted and expected nodes, which the node has at hand.
+	RegionCounts bool
 	// Wait holds the request for up to this long, until there is an answer.
 	Wait time.Duration
 	// Limit is how many of the newest answers History returns.
@@ -67,6 +66,9 @@ func (q Query) request(route string) request {
 	if q.ByRegion {
 		r.query.Set("by", "region")
 		r.wait += gathering
+	}
+	if q.RegionCounts {
+		r.query.Set("region_counts", "true")
 	}
 	if q.Wait != 0 {
 		r.query.Set("wait", q.Wait.String())
@@ -100,8 +102,8 @@ func (c *Client) History(ctx context.Context, q Query) ([]api.Answer, error) {
 }
 
 // Watch yields each answer as the node gets it, replacements for an epoch included. It uses the
-// query's Quantiles, Metrics and MinCoverage. Unless the caller breaks off, the sequence ends
-// with an error; it does not reconnect.
+// query's Quantiles, Metrics, MinCoverage and RegionCounts. Unless the caller breaks off, the
+// sequence ends with an error; it does not reconnect.
 func (c *Client) Watch(ctx context.Context, q Query) iter.Seq2[api.Answer, error] {
 	return func(yield func(api.Answer, error) bool) {
 		if err := c.watch(ctx, q, func(a api.Answer) bool { return yield(a, nil) }); err != nil {
@@ -121,26 +123,27 @@ func (c *Client) watch(ctx context.Context, q Query, yield func(api.Answer) bool
 		return c.unreachable(ctx, err)
 	}
 	defer func() { _ = reply.Body.Close() }()
-	if !strings.HasPrefix(reply.Header.Get("Content-Type"), "text/event-stream") || reply.StatusCode != http.StatusOK {
+	if media, _, _ := mime.ParseMediaType(reply.Header.Get("Content-Type")); media != "text/event-stream" || reply.StatusCode != http.StatusOK {
 		body, _ := io.ReadAll(io.LimitReader(reply.Body, maxEvent))
 		return c.refusal(reply.StatusCode, body)
 	}
-	lines := bufio.NewScanner(reply.Body)
-	lines.Buffer(nil, maxEvent)
-	for silence.Reset(c.timeout + watchSilence); lines.Scan(); silence.Reset(c.timeout + watchSilence) {
-		// An agent writes each answer on one line. All other lines are heartbeats or gaps.
-		data, ok := bytes.CutPrefix(lines.Bytes(), []byte("data:"))
-		if !ok {
-			continue
+	alive := func() { silence.Reset(c.timeout + watchSilence) }
+	for events := newEvents(reply.Body, alive); ; {
+		alive()
+		data, err := events.next()
+		if err == io.EOF {
+			err = errors.New("it ended the stream")
+		}
+		if err != nil {
+			return c.unreachable(ctx, err)
 		}
 		var a api.Answer
 		if err := json.Unmarshal(data, &a); err != nil {
-			return c.unreachable(ctx, cmp.Or(lines.Err(), err))
+			return c.unreachable(ctx, err)
 		}
 		silence.Stop() // A slow caller is not a silent agent.
 		if !yield(a) {
 			return nil
 		}
 	}
-	return c.unreachable(ctx, cmp.Or(lines.Err(), errors.New("it ended the stream")))
 }

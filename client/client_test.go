@@ -40,7 +40,7 @@ func reply(status int, body string) http.HandlerFunc {
 
 func TestAnswerSendsItsQueryAndKeepsEveryDigit(t *testing.T) {
 	c := dial(t, client.Config{Token: "secret"}, func(w http.ResponseWriter, r *http.Request) {
-		const want = "Bearer secret /v1/answer?by=region&epoch=0&metric=a%26b&metric=c&min_coverage=0.9&q=0.5%2C0.999&wait=1.5s"
+		const want = "Bearer secret /v1/answer?by=region&epoch=0&metric=a%26b&metric=c&min_coverage=0.9&q=0.5%2C0.999&region_counts=true&wait=1.5s"
 		if got := r.Header.Get("Authorization") + " " + r.URL.String(); got != want {
 			t.Errorf("got  %s\nwant %s", got, want)
 		}
@@ -48,7 +48,7 @@ func TestAnswerSendsItsQueryAndKeepsEveryDigit(t *testing.T) {
 	})
 	a, err := c.Answer(t.Context(), client.Query{
 		Epoch: new(int64(0)), Quantiles: []float64{0.5, 0.999}, Metrics: []string{"a&b", "c"},
-		MinCoverage: 0.9, ByRegion: true, Wait: 1500 * time.Millisecond,
+		MinCoverage: 0.9, ByRegion: true, RegionCounts: true, Wait: 1500 * time.Millisecond,
 	})
 	if err != nil || a.Status != api.Partial || a.Counters["c"].Sum.String() != "36893488147419103233" {
 		t.Errorf("got %+v, %v", a, err)
