@@ -34,7 +34,7 @@ type page struct {
 	types   map[string]string
 	started float64
 	series  int
-	// unterminated is set if the last line has no line feed.
+	// unterminated is set if the last line has no line feed, and is not the mark of the end.
 	unterminated bool
 }
 
@@ -45,10 +45,10 @@ type found struct {
 	examples []string
 }
 
-// readPage streams a page of the text format. Only the wanted metrics' sample lines reach the
-// parser, a chunk at a time and without their TYPE lines, so that a histogram's _count is a
-// series like any other and memory does not grow with the page.
-func readPage(body io.Reader, selectors []selector) (*page, error) {
+// readPage streams a page of the text format, or of OpenMetrics. Only the wanted metrics' sample
+// lines reach the parser, a chunk at a time and without their TYPE lines, so that a histogram's
+// _count is a series like any other and memory does not grow with the page.
+func readPage(body io.Reader, selectors []selector, openMetrics bool) (*page, error) {
 	p := &page{selectors: selectors, found: make([]found, len(selectors)), types: map[string]string{startMetric: ""}}
 	for i, s := range selectors {
 		p.types[s.metric] = ""
@@ -67,18 +67,19 @@ func readPage(body io.Reader, selectors []selector) (*page, error) {
 	parser := expfmt.NewTextParser(model.UTF8Validation)
 	var kept []byte
 	var parseErr error
+	ended := false
 	for parseErr == nil && lines.Scan() {
 		line := bytes.TrimSpace(bytes.TrimPrefix(lines.Bytes(), []byte("\ufeff")))
 		if comment, ok := bytes.CutPrefix(line, []byte("#")); ok {
+			ended = ended || string(comment) == " EOF"
 			p.noteType(comment)
 			continue
 		}
-		metric := line
-		if i := bytes.IndexAny(line, "{ \t"); i >= 0 {
-			metric = line[:i]
-		}
-		if _, wanted := p.types[string(metric)]; !wanted {
+		if _, wanted := p.types[string(metricOf(line))]; !wanted {
 			continue
+		}
+		if openMetrics {
+			line = upToValue(line)
 		}
 		if kept = append(append(kept, line...), '\n'); len(kept) >= chunk {
 			parseErr, kept = p.parse(&parser, kept), kept[:0]
@@ -93,7 +94,10 @@ func readPage(body io.Reader, selectors []selector) (*page, error) {
 		return nil, fmt.Errorf("the page is larger than %d MiB", maxBody>>20)
 	case parseErr != nil:
 		return nil, parseErr
+	case openMetrics && !ended:
+		return nil, errors.New("the page is cut off, since it is OpenMetrics and does not end with # EOF")
 	}
+	p.unterminated = p.unterminated && !ended
 	return p, p.parse(&parser, kept)
 }
 

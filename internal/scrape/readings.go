@@ -38,6 +38,8 @@ func (p *page) counter(i int, previous *page, remainder *float64) (*summary.Batc
 		return nil, errNoSeries
 	case p.types[s.metric] == "gauge":
 		return nil, errors.New("it is a gauge; choose it with --scrape-gauge")
+	case p.types[s.metric] == "summary":
+		return nil, fmt.Errorf("it is a summary's quantiles; choose one with --scrape-gauge, or count with %s_count", s.metric)
 	case previous == nil:
 		return nil, nil
 	}

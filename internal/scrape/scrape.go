@@ -11,8 +11,10 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"mime"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
@@ -162,6 +164,7 @@ func (s *Scraper) fetch(ctx context.Context) (*page, error) {
 		return nil, err
 	}
 	request.Header.Set("Accept", "text/plain;version=0.0.4")
+	request.Header.Set("Accept-Encoding", "identity")
 	p, err := s.read(request)
 	if errors.Is(err, context.DeadlineExceeded) {
 		return nil, fmt.Errorf("the page did not come in the %v before the close", s.lead())
@@ -181,7 +184,15 @@ func (s *Scraper) read(request *http.Request) (*page, error) {
 	if reply.StatusCode != http.StatusOK {
 		return nil, fmt.Errorf("it replied %d %s", reply.StatusCode, http.StatusText(reply.StatusCode))
 	}
-	p, err := readPage(reply.Body, s.selectors)
+	// Some endpoints have one format, whatever they are asked for. Most that name none write text.
+	media, _, _ := mime.ParseMediaType(reply.Header.Get("Content-Type"))
+	if media == "application/vnd.google.protobuf" {
+		return nil, errors.New("the page is in the protobuf format, although text was asked for")
+	}
+	if coding := reply.Header.Get("Content-Encoding"); slices.Contains([]string{"gzip", "deflate", "br", "zstd"}, coding) {
+		return nil, fmt.Errorf("the page is compressed with %.20s, although plain text was asked for", coding)
+	}
+	p, err := readPage(reply.Body, s.selectors, media == "application/openmetrics-text")
 	endsWithConnection := reply.ProtoMajor == 1 && reply.ContentLength < 0 && len(reply.TransferEncoding) == 0
 	if err == nil && p.unterminated && endsWithConnection {
 		return nil, errors.New("the page may have been cut off, since it has no length and does not end with a line feed")

@@ -235,7 +235,7 @@ func BenchmarkPage(b *testing.B) {
 			b.SetBytes(int64(page.Len()))
 			b.ReportAllocs()
 			for b.Loop() {
-				if _, err := readPage(strings.NewReader(page.String()), selectors); err != nil {
+				if _, err := readPage(strings.NewReader(page.String()), selectors, false); err != nil {
 					b.Fatal(err)
 				}
 			}
