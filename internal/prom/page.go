@@ -11,6 +11,7 @@ package prom
 import (
 	"bufio"
 	"net/http"
+	"strings"
 
 	dto "github.com/prometheus/client_model/go"
 	"github.com/prometheus/common/expfmt"
@@ -67,7 +68,10 @@ func (f family) add(value float64, labels ...*dto.LabelPair) {
 	f.Metric = append(f.Metric, m)
 }
 
-func label(name, value string) *dto.LabelPair { return &dto.LabelPair{Name: &name, Value: &value} }
+// label mends a value that is not UTF-8, for which Prometheus would refuse the whole page.
+func label(name, value string) *dto.LabelPair {
+	return &dto.LabelPair{Name: &name, Value: new(strings.ToValidUTF8(value, "\ufffd"))}
+}
 
 func oneIf(b bool) float64 {
 	if b {

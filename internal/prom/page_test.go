@@ -129,3 +129,8 @@ func TestHealth(t *testing.T) {
 		`peerstat_worst_wait_seconds`:                           0.9,
 	}, "peerstat_fleet_", "peerstat_answer_", "peerstat_forged")
 }
+
+func TestANetworkNameThatIsNotUTF8LeavesThePageValid(t *testing.T) {
+	s := &script{status: api.Status{Network: "caf\xe9"}, answers: []api.Answer{none}}
+	expect(t, get(t, s, "/metrics"), map[string]float64{"peerstat_info{name=\"\",region=\"\",network=\"caf\ufffd\",version=\"\"}": 1})
+}
