@@ -118,6 +118,26 @@ func TestFleetThroughAPartition(t *testing.T) {
 	page.sees("#p99 output", "111")
 }
 
+// startAgent returns the HTTP address of a new agent, which runs until kill is called or the test ends.
+func startAgent(t *testing.T, args ...string) (address string, kill func()) {
+	t.Helper()
+	line := fleettest.Command(t, args...)
+	cmd := exec.Command(line[0], line[1:]...)
+	log, err := cmd.StderrPipe()
+	must(t, err)
+	must(t, cmd.Start())
+	kill = func() { _, _ = cmd.Process.Kill(), cmd.Wait() } // it may have ended already
+	t.Cleanup(kill)
+	started, err := bufio.NewReader(log).ReadString('\n')
+	must(t, err)
+	go func() { _, _ = io.Copy(io.Discard, log) }()
+	found := regexp.MustCompile(` http=(\S+)`).FindStringSubmatch(started)
+	if found == nil {
+		t.Fatal(started)
+	}
+	return found[1], kill
+}
+
 func TestReadTokenAndAwkwardNames(t *testing.T) {
 	t.Parallel()
 	page := newTab(t)
@@ -128,24 +148,12 @@ func TestReadTokenAndAwkwardNames(t *testing.T) {
 		must(t, os.WriteFile(path, []byte(secret), 0o600))
 		args = append(args, "--"+flag+"="+path)
 	}
-	line := fleettest.Command(t, args...)
-	cmd := exec.CommandContext(t.Context(), line[0], line[1:]...)
-	log, err := cmd.StderrPipe()
-	must(t, err)
 	page.do(chromedp.Navigate("about:blank")) // so that the page can open before the first answer
-	must(t, cmd.Start())
-	t.Cleanup(func() { _ = cmd.Wait() }) // killed when the test ends
-	started, err := bufio.NewReader(log).ReadString('\n')
-	must(t, err)
-	go func() { _, _ = io.Copy(io.Discard, log) }()
-	address := regexp.MustCompile(` http=(\S+)`).FindStringSubmatch(started)
-	if address == nil {
-		t.Fatal(started)
-	}
+	address, kill := startAgent(t, args...)
 
-	page.do(chromedp.Navigate(fmt.Sprintf("http://anyone:%s@%s/", reader, address[1])))
+	page.do(chromedp.Navigate(fmt.Sprintf("http://anyone:%s@%s/", reader, address)))
 	page.sees("#banner", "Not converged.")
-	feed(t, client.Config{Address: address[1], Token: writer}, api.Readings{
+	feed(t, client.Config{Address: address, Token: writer}, api.Readings{
 		Gauges:        map[string]float64{markup: -0.25, "__proto__": 1e300},
 		Distributions: map[string][]float64{markup: {1, 2, 3, 4, 500}},
 		Counters:      map[string]uint64{"constructor": 1 << 62},
@@ -166,6 +174,6 @@ func TestReadTokenAndAwkwardNames(t *testing.T) {
 	}
 	page.await(`document.images.length === 1`)
 
-	must(t, cmd.Process.Kill())
+	kill()
 	page.sees("#banner", "Disconnected.")
 }

@@ -83,22 +83,27 @@ export class Feed {
   #connect() {
     const stream = (this.#stream = new EventSource(url("v1/watch", LIVE)));
     this.#heardAt = Date.now();
+    const streamed = new Set(); // the epochs that this stream has sent while the page catches up
     stream.onerror = () => this.#lost();
-    stream.onopen = () => this.#catchUp(stream).catch(() => stream === this.#stream && this.#lost());
+    stream.onopen = () => this.#catchUp(stream, streamed).catch(() => stream === this.#stream && this.#lost());
     stream.onmessage = (event) => {
       this.#heardAt = Date.now();
-      this.#put(JSON.parse(event.data));
+      const answer = JSON.parse(event.data);
+      if (!this.connected) streamed.add(answer.epoch);
+      this.#put(answer);
       this.#changed();
     };
   }
 
-  async #catchUp(stream) {
+  // A stream does not replay, so an answer held from an earlier one may have been replaced since.
+  async #catchUp(stream, streamed) {
+    const wanted = (a) => stream === this.#stream && !streamed.has(a.epoch) && (hasFigures(a) || !this.#answers.has(a.epoch));
     const [node, latest] = await Promise.all([get("v1/status"), get("v1/answer", LIVE)]);
-    if (!this.#answers.has(latest.epoch)) this.#put(latest);
+    if (wanted(latest)) this.#put(latest);
     if (hasFigures(latest)) {
       // The epoch before may not be final yet, and so not in the history.
       const before = await get("v1/answer", { ...LIVE, epoch: latest.epoch - 1 });
-      if (hasFigures(before) && !this.#answers.has(before.epoch)) this.#put(before);
+      if (hasFigures(before) && wanted(before)) this.#put(before);
     }
     if (stream !== this.#stream) return;
     this.node = node;
