@@ -3,14 +3,12 @@ package fleet
 import (
 	"context"
 	"fmt"
-	"net/http"
 	"os"
 	"os/exec"
 	"slices"
 	"strings"
 	"syscall"
 
-	"peerstat/api"
 	"peerstat/internal/clock"
 	"peerstat/lab/check"
 	"peerstat/lab/scenario"
@@ -111,7 +109,7 @@ func (f *Fleet) Leave(node int) {
 		f.tending.Go(func() {
 			ctx, cancel := f.during(p)
 			defer cancel()
-			if _, err := f.call(ctx, p, http.MethodPost, "/v1/leave", nil, new(api.Done)); err != nil {
+			if _, err := p.client.Leave(ctx); err != nil {
 				f.blame(ctx, node, err)
 			}
 		})

@@ -14,7 +14,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -63,7 +62,6 @@ type Fleet struct {
 	network  *network
 	relay    *relay.Relay
 	reaper   *reaper
-	client   *http.Client
 	machines []machine
 	recorder recorder
 
@@ -90,10 +88,7 @@ func Start(ctx context.Context, s *scenario.Scenario, o Options) (*Fleet, error)
 	if err != nil {
 		return nil, err
 	}
-	f := &Fleet{
-		options: o, plan: s, reaper: reaper, machines: make([]machine, len(s.Nodes)),
-		client: &http.Client{Transport: &http.Transport{}}, // no proxy, and no timeout: a paused agent answers late
-	}
+	f := &Fleet{options: o, plan: s, reaper: reaper, machines: make([]machine, len(s.Nodes))}
 	if err := f.openNetwork(); err != nil {
 		return nil, errors.Join(err, reaper.reap())
 	}
@@ -238,7 +233,6 @@ func (f *Fleet) shutDown() error {
 		}
 	}
 	f.tending.Wait()
-	f.client.CloseIdleConnections()
 	f.relay.Close()
 	return err
 }

@@ -128,6 +128,9 @@ func TestACrashFailsTheFleetWithTheAgentsLog(t *testing.T) {
 	if err := syscall.Kill(f.PID(1), syscall.SIGKILL); err != nil {
 		t.Fatal(err)
 	}
+	if log := f.Log(1); !strings.Contains(log, "name="+s.Nodes[1].Name) {
+		t.Errorf("the node's log is %q", log)
+	}
 	err := f.SleepUntil(time.Minute)
 	if err == nil || !strings.Contains(err.Error(), s.Nodes[1].Name) || !strings.Contains(err.Error(), "agent started") {
 		t.Errorf("got %v", err)

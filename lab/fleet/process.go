@@ -15,12 +15,15 @@ import (
 	"sync/atomic"
 	"time"
 
+	"peerstat/client"
 	"peerstat/lab/check"
 )
 
 const (
 	// startTimeout is how long an agent may take to open its sockets, on a busy machine.
 	startTimeout = 30 * time.Second
+	// replyTimeout is never reached: a paused agent answers late, and a request ends with its process.
+	replyTimeout = 365 * 24 * time.Hour
 	// logLines is how much of an agent's log is kept, enough for the head of a panic.
 	logLines = 200
 )
@@ -34,6 +37,7 @@ type process struct {
 	boot       uint32
 	serving    time.Time
 	listening  chan struct{}
+	client     *client.Client
 
 	// alive ends when the process has been waited for. Requests to it use this
 	// context, so that none reaches a later owner of its port.
@@ -72,6 +76,10 @@ func startProcess(ctx context.Context, cmd *exec.Cmd) (*process, error) {
 	defer cancel()
 	select {
 	case <-p.listening:
+		if p.client, err = client.New(client.Config{Address: p.url(), Timeout: replyTimeout}); err != nil {
+			p.kill()
+			return nil, err
+		}
 		return p, nil
 	case <-alive.Done():
 		return nil, p.obituary()

@@ -18,13 +18,15 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sys/unix"
+
+	"peerstat/internal/udp"
 )
 
 const (
 	// maxDatagram is above the largest legal datagram, so that an oversized one is noticed.
 	maxDatagram = 1500
-	// portBuffer holds a few thousand datagrams. The kernel may grant less.
-	portBuffer = 4 << 20
 	// maxHeld caps the copies waiting out their delay, at about 1.5 GB.
 	maxHeld = 1 << 20
 	// maxBacklog caps one sender's datagrams waiting to be counted.
@@ -70,7 +72,10 @@ type Relay struct {
 
 // port is one node's place on the relay.
 type port struct {
-	conn   *net.UDPConn
+	conn *udp.Conn
+	// reader gives the kernel's stamps. Delays count from those, so time spent
+	// queued for the relay is part of the delay and not added to it.
+	reader *udp.Reader
 	target atomic.Pointer[netip.AddrPort] // the node's own socket, nil while it is down
 
 	mu      sync.Mutex // guards the node's calls to Fate, and what follows
@@ -78,16 +83,28 @@ type port struct {
 	backlog []Datagram
 }
 
+func openPort() (*port, error) {
+	conn, err := udp.Listen("127.0.0.1:0")
+	if err != nil {
+		return nil, err
+	}
+	reader, err := udp.NewReader(conn)
+	if err != nil {
+		return nil, errors.Join(err, conn.Close())
+	}
+	return &port{conn: conn, reader: reader}, nil
+}
+
 // New opens a loopback port for each of n nodes and starts forwarding.
 func New(n int, network Network) (*Relay, error) {
 	r := &Relay{network: network, done: make(chan struct{})}
 	for range n {
-		conn, err := listen()
+		p, err := openPort()
 		if err != nil {
 			r.Close()
 			return nil, fmt.Errorf("opening relay port %d of %d: %w", len(r.ports)+1, n, err)
 		}
-		r.ports = append(r.ports, &port{conn: conn})
+		r.ports = append(r.ports, p)
 	}
 	for node := range r.ports {
 		r.running.Go(func() { r.read(node) })
@@ -128,9 +145,9 @@ func (r *Relay) Close() {
 
 // read takes the datagrams addressed to one node until its port closes.
 func (r *Relay) read(to int) {
-	buf, control := make([]byte, maxDatagram), make([]byte, 64)
+	buf := make([]byte, maxDatagram)
 	for {
-		n, controlLen, _, source, err := r.ports[to].conn.ReadMsgUDPAddrPort(buf, control)
+		n, arrival, err := r.ports[to].reader.Read(buf)
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
@@ -141,9 +158,9 @@ func (r *Relay) read(to int) {
 			r.oversized.Add(1)
 			continue
 		}
-		d := Datagram{To: to, At: arrival(control[:controlLen]), Payload: bytes.Clone(buf[:n])}
-		if !r.admit(d, source) {
-			r.admitLater(d, source)
+		d := Datagram{To: to, At: arrival.At, Payload: bytes.Clone(buf[:n])}
+		if !r.admit(d, arrival.From) {
+			r.admitLater(d, arrival.From)
 		}
 	}
 }
@@ -206,6 +223,21 @@ func (r *Relay) deliver(sender, receiver *port, payload []byte, due time.Time) {
 	case !errors.Is(err, net.ErrClosed):
 		r.overflow.Add(1)
 	}
+}
+
+// send sends a datagram without the lock that a UDPConn takes around each write.
+// The agent that a write wakes often preempts the writer, and on a busy node's
+// port every other write would queue behind that.
+func send(conn *udp.Conn, payload []byte, to netip.AddrPort) error {
+	raw, err := conn.SyscallConn()
+	if err != nil {
+		return err
+	}
+	var sendErr error
+	err = raw.Control(func(fd uintptr) {
+		sendErr = unix.Sendto(int(fd), payload, 0, &unix.SockaddrInet4{Addr: to.Addr().As4(), Port: int(to.Port())})
+	})
+	return errors.Join(err, sendErr)
 }
 
 func (r *Relay) countUntilClosed() {
