@@ -138,6 +138,7 @@ func (e *Engine) Step() time.Duration {
 			r.stepLeaf()
 			for _, s := range r.seats {
 				s.collect()
+				s.proxy()
 			}
 		}
 		for _, u := range r.uplinks {
@@ -173,7 +174,7 @@ func (r *round) frozen() bool { return r.Now.Mono >= r.freeze }
 
 // Handle implements engine.Engine.
 func (e *Engine) Handle(from link.Sender, kind link.Kind, body []byte) error {
-	if kind > link.KindClash {
+	if kind > link.KindProxy {
 		return link.ErrKind
 	}
 	in := wire.NewReader(body)
@@ -185,6 +186,8 @@ func (e *Engine) Handle(from link.Sender, kind link.Kind, body []byte) error {
 	switch kind {
 	case link.KindEnlist, link.KindPart, link.KindBusy:
 		return r.handleMember(from, kind, in)
+	case link.KindProxy:
+		return r.handleProxy(from, in)
 	case link.KindEnlisted:
 		return r.handleEnlisted(from, in)
 	case link.KindHint:

@@ -33,7 +33,7 @@ func (r *round) handleMember(from link.Sender, kind link.Kind, in *wire.Reader) 
 		if s == nil {
 			s = r.takeSeat(cluster)
 		}
-		slot, sender := s.admit(part, from, flags)
+		slot, sender := s.admit(part, from, kind, flags)
 		if sender == nil {
 			return link.ErrLimit
 		}
@@ -58,7 +58,7 @@ func (r *round) handleMember(from link.Sender, kind link.Kind, in *wire.Reader) 
 }
 
 func (r *round) enlisted(cluster, part ident.Prefix, s standing) []byte {
-	return append(appendDepth(appendDepth(r.message(), cluster), part), byte(s))
+	return appendHeader(r.message(), cluster, part, byte(s))
 }
 
 // consider decides whether to carry a cluster, and names the best other candidates.
@@ -70,7 +70,7 @@ func (r *round) consider(cluster ident.Prefix, seated, insisted bool) (standing,
 	others, better := r.best(l, names)
 	if cluster == ident.Fleet {
 		// The best of a region needs its runners-up only if there are too few regions to fill the roots.
-		if places = 1; better == 0 && r.mayCarry && len(r.Contacts.Far()) > 3*r.shape.Roots {
+		if places = 1; better == 0 && r.mayCarry && len(r.Ledger.Regions()) >= 2*r.shape.Roots {
 			others = others[:min(len(others), 1)]
 		}
 		others = append(others, r.betterRegions(l)...)
@@ -87,7 +87,7 @@ func (r *round) consider(cluster ident.Prefix, seated, insisted bool) (standing,
 }
 
 // admit finds or adds a part's slot and its sender, and extends the wait for the part.
-func (s *seat) admit(part ident.Prefix, from link.Sender, flags byte) (*slot, *sender) {
+func (s *seat) admit(part ident.Prefix, from link.Sender, kind link.Kind, flags byte) (*slot, *sender) {
 	at := slices.IndexFunc(s.slots, func(o *slot) bool { return o.part == part })
 	if at < 0 {
 		if at = len(s.slots); at == maxSlots {
@@ -107,6 +107,9 @@ func (s *seat) admit(part ident.Prefix, from link.Sender, flags byte) (*slot, *s
 	}
 	sender := slot.senders[at]
 	sender.flags |= flags
+	if kind == link.KindEnlist && s.closed && sender.giveUpAt != 0 {
+		return slot, sender // a node that hears no reply asks for ever, and must not be waited for as long
+	}
 	sender.lag = min(max(s.Now.Wall-from.Sent, 0), maxLag)
 	patience := minPatience
 	if part.Depth() == ident.LeafDepth {

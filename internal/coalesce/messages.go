@@ -24,6 +24,21 @@ func readCluster(in *wire.Reader, member ident.ID) ident.Prefix {
 	return member.Prefix(in.Int(ident.LeafDepth+1) - 1)
 }
 
+// appendHeader opens an exchange between a part and the cluster above. The last byte holds flags or a standing.
+func appendHeader(b []byte, cluster, part ident.Prefix, last byte) []byte {
+	return append(appendDepth(appendDepth(b, cluster), part), last)
+}
+
+// report is one revision of a part's summary.
+type report struct {
+	encoded        []byte
+	revision, urge int
+}
+
+func (r report) append(b []byte) []byte {
+	return wire.AppendBytes(wire.AppendInt(wire.AppendInt(b, r.revision), r.urge), r.encoded)
+}
+
 // Flags of the messages from a member to a carrier.
 const (
 	// flagInsist asks a node to carry although it knows better candidates.

@@ -57,7 +57,7 @@ func (r *round) takeSeat(cluster ident.Prefix) *seat {
 }
 
 func (s *seat) takeOffer(slot *slot, from *sender, in *wire.Reader) {
-	o := offer{revision: in.Int(1 << 20), urge: in.Int(sealedUrge - 1)}
+	o := offer{report: report{revision: in.Int(1 << 20), urge: in.Int(sealedUrge - 1)}}
 	encoded := in.Bytes(summary.MaxSize)
 	if s.cluster == ident.Fleet {
 		s.takeRegion(slot, in)

@@ -41,9 +41,10 @@ type sender struct {
 
 type offer struct {
 	summary.Head
-	encoded        []byte
-	version        version
-	revision, urge int
+	report
+	version version
+	// proxied is set once it has been handed to this node's own carriers.
+	proxied bool
 }
 
 // beats prefers the heavier version, then the more urgent. Content breaks ties, so that all carriers choose alike.

@@ -35,12 +35,6 @@ type uplink struct {
 	reviewed, announced rank
 }
 
-// report is the latest version of the part.
-type report struct {
-	summary        []byte
-	revision, urge int
-}
-
 // proof says which version of the part a total holds.
 type proof struct {
 	total uint64
@@ -64,8 +58,8 @@ func (r *round) uplinkFor(part ident.Prefix) *uplink {
 func (u *uplink) isLeaf() bool   { return u.part.Depth() == ident.LeafDepth }
 func (u *uplink) enlisted() bool { return len(u.carriers) > 0 }
 
-func (u *uplink) push(summary []byte, urge int) {
-	u.report = report{summary: summary, revision: u.report.revision + 1, urge: urge}
+func (u *uplink) push(encoded []byte, urge int) {
+	u.report = report{encoded: encoded, revision: u.report.revision + 1, urge: urge}
 }
 
 // hangUp stops all retries.
@@ -238,7 +232,7 @@ func (u *uplink) header(c *candidate, flags byte) []byte {
 	if u.Counted {
 		flags |= flagCounted
 	}
-	return append(appendDepth(appendDepth(u.message(), u.lot.Cluster), u.part), c.flags|flags)
+	return appendHeader(u.message(), u.lot.Cluster, u.part, c.flags|flags)
 }
 
 func (u *uplink) enlistment(c *candidate, flags byte) []byte {
@@ -249,8 +243,7 @@ func (u *uplink) enlistment(c *candidate, flags byte) []byte {
 }
 
 func (u *uplink) partMessage(c *candidate) []byte {
-	b := wire.AppendInt(wire.AppendInt(u.header(c, flagInsist), u.report.revision), u.report.urge)
-	b = wire.AppendBytes(b, u.report.summary)
+	b := u.report.append(u.header(c, flagInsist))
 	if u.lot.Cluster != ident.Fleet {
 		return b
 	}

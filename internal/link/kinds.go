@@ -33,6 +33,7 @@ const (
 	KindCompare     Kind = 38
 	KindInvite      Kind = 39
 	KindClash       Kind = 40
+	KindProxy       Kind = 41
 
 	// FirstLabKind and above are free for experimental engines.
 	FirstLabKind Kind = 96
@@ -44,6 +45,7 @@ var kindNames = [128]string{
 	KindLedger: "ledger", KindAsk: "ask", KindReply: "reply",
 	KindEnlist: "enlist", KindEnlisted: "enlisted", KindPart: "part", KindBusy: "busy",
 	KindHint: "hint", KindTotal: "total", KindCompare: "compare", KindInvite: "invite", KindClash: "clash",
+	KindProxy: "proxy",
 }
 
 func (k Kind) String() string {

@@ -25,6 +25,9 @@ const (
 	// Live contacts kept at each distance in the region and in each other region, besides one that is down.
 	perDistance = 3
 	perRegion   = 2
+	// leastFar live contacts are kept abroad however few the regions are. They are the only relays
+	// of a node that is cut off from its own region, and it cannot learn of others once they fail.
+	leastFar = 16
 	// MaxRegions bounds the regions of a network.
 	MaxRegions = 1024
 	// A region with under one in tinyShare of the fleet's nodes is spared random traffic.
@@ -191,8 +194,14 @@ func (t *Table) admit(list *[]Contact, at int, c Contact) bool {
 	}
 	start, end := t.group(*list, at, c.ID)
 	stalest, held := t.stalest(*list, start, end, c.Down)
+	abroad := leastFar
+	if list == &t.far && !c.Down {
+		abroad = Live(t.far)
+	}
 	switch {
-	case held < t.quota(c) && len(t.far) < MaxRegions*(perRegion+1):
+	case abroad > leastFar && held > perRegion:
+		*list = slices.Delete(*list, stalest, stalest+1) // it was kept while few regions were known
+	case abroad < leastFar || held < t.quota(c) && len(t.far) < MaxRegions*(perRegion+1):
 		// Where a contact has just failed, the next may too: replacing it is no progress.
 		gap := Live((*list)[start:end]) == end-start
 		*list = slices.Insert(*list, at, c)

@@ -141,3 +141,23 @@ func TestANodeThatNeverReachedAPeerGivesNoFigures(t *testing.T) {
 		f.check()
 	})
 }
+
+// A firewall that drops what comes in leaves nodes that ask to enlist for ever and never hear the reply.
+func TestDeafNodesDoNotKeepTheRestFromConverging(t *testing.T) {
+	each(t, map[string]int{"one in 25": 25, "one in 3": 3}, func(t *testing.T, every int) {
+		s := plan(t, scenario.Options{Nodes: 300, Layout: scenario.World, Day: scenario.Lossy, Warmup: 3})
+		var deaf []int
+		for m := 3; m < 300; m += every {
+			deaf = append(deaf, m)
+		}
+		s.Links = append(s.Links, scenario.LinkFault{
+			During: scenario.Span{From: s.Calendar().Close(3) - 8*time.Second, To: time.Hour},
+			From:   scenario.Everyone(), To: scenario.Nodes(deaf...), Loss: 1, OneWay: true,
+		})
+		f := start(t, s)
+		for epoch := int64(3); epoch <= 5; epoch++ {
+			f.want(epoch, without(f.all, deaf...), 300-len(deaf), 300)
+		}
+		t.Logf("the slowest waited %v", f.check().Wait.Max)
+	})
+}
