@@ -13,6 +13,7 @@ import (
 	"peerstat/lab/bench"
 	"peerstat/lab/check"
 	"peerstat/lab/engines"
+	"peerstat/lab/scenario"
 )
 
 // shownFailures is how many failing schedules are printed in full.
@@ -23,6 +24,7 @@ func fuzzCommand() *cobra.Command {
 		schedules int
 		seed      uint64
 		name      string
+		links     bool
 	)
 	cmd := &cobra.Command{
 		Use:   "fuzz",
@@ -40,10 +42,14 @@ func fuzzCommand() *cobra.Command {
 			}
 			seed = seedOrFresh(cmd, seed)
 			cmd.SetOut(cmd.OutOrStdout())
-			cmd.Printf("peerstat-lab fuzz --engine %s --schedules %d --seed %d\n", name, schedules, seed)
+			cmd.Printf("peerstat-lab fuzz --engine %s --broken-links=%t --schedules %d --seed %d\n", name, links, schedules, seed)
+			draw := scenario.Random
+			if links {
+				draw = scenario.BrokenLinks
+			}
 			t := tally{seeds: map[check.Rule][]failure{}}
 			began := time.Now()
-			err = bench.Fuzz(cmd.Context(), seed, schedules, factory, func(o bench.Outcome) {
+			err = bench.Fuzz(cmd.Context(), draw, seed, schedules, factory, func(o bench.Outcome) {
 				t.add(o)
 				switch {
 				case schedules == 1 && o.Report != nil:
@@ -61,6 +67,7 @@ func fuzzCommand() *cobra.Command {
 	}
 	cmd.Flags().IntVar(&schedules, "schedules", 1000, "how many to run")
 	cmd.Flags().Uint64Var(&seed, "seed", 0, "seed of the first schedule; the others count up from it (default: a fresh one)")
+	cmd.Flags().BoolVar(&links, "broken-links", false, "cut one region off from up to half of the nodes in every schedule")
 	engineFlag(cmd, &name)
 	return cmd
 }

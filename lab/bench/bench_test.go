@@ -11,16 +11,26 @@ import (
 )
 
 // TestRandomSchedules is a quick share of what peerstat-lab fuzz runs.
-func TestRandomSchedules(t *testing.T) {
-	const schedules = 150
+func TestRandomSchedules(t *testing.T) { wantSound(t, scenario.Random, "", 1, 150) }
+
+func TestBrokenLinks(t *testing.T) { wantSound(t, scenario.BrokenLinks, "--broken-links ", 1, 40) }
+
+// In these a carrier froze with the heaviest version, and a node had too few contacts abroad to find a relay.
+func TestSchedulesThatOnceFailed(t *testing.T) {
+	wantSound(t, scenario.Random, "", 3048818295, 1)
+	wantSound(t, scenario.Random, "", 902688, 1)
+}
+
+func wantSound(t *testing.T, draw func(uint64) *scenario.Scenario, flags string, first uint64, schedules int) {
+	t.Helper()
 	factory, err := engines.Find(engines.Default)
 	if err != nil {
 		t.Fatal(err)
 	}
 	run := 0
-	err = bench.Fuzz(t.Context(), 1, schedules, factory, func(o bench.Outcome) {
+	err = bench.Fuzz(t.Context(), draw, first, schedules, factory, func(o bench.Outcome) {
 		if run++; o.Failed() {
-			t.Errorf("replay with: go run ./cmd/peerstat-lab fuzz --schedules 1 --seed %d\n%s", o.Scenario.Seed, o)
+			t.Errorf("replay with: go run ./cmd/peerstat-lab fuzz %s--schedules 1 --seed %d\n%s", flags, o.Scenario.Seed, o)
 		}
 	})
 	if err != nil || run != schedules {

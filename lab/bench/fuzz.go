@@ -71,15 +71,15 @@ func try(ctx context.Context, s *scenario.Scenario, factory engine.Factory) (o O
 	return o
 }
 
-// Fuzz runs the random schedules whose seeds count up from first, on all cores.
+// Fuzz runs the schedules that draw makes of the seeds that count up from first, on all cores.
 // It calls each with one outcome at a time, in the order in which they finish.
-func Fuzz(ctx context.Context, first uint64, schedules int, factory engine.Factory, each func(Outcome)) error {
+func Fuzz(ctx context.Context, draw func(seed uint64) *scenario.Scenario, first uint64, schedules int, factory engine.Factory, each func(Outcome)) error {
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	var reporting sync.Mutex
 	for i := 0; i < schedules && ctx.Err() == nil; i++ {
 		group.Go(func() error {
-			o := Try(ctx, scenario.Random(first+uint64(i)), factory)
+			o := Try(ctx, draw(first+uint64(i)), factory)
 			reporting.Lock()
 			defer reporting.Unlock()
 			if ctx.Err() == nil {

@@ -21,6 +21,7 @@ const (
 	forLayout
 	forDay
 	forSchedule
+	forBrokenLinks
 )
 
 // dice is a SplitMix64 generator. It is a value, so that a pure function can

@@ -52,6 +52,25 @@ func Random(seed uint64) *Scenario {
 	return s
 }
 
+// BrokenLinks is Random with other faults of the network: through a close, one region's
+// datagrams do not reach up to half of the nodes, some of its own among them, and links may be slow too.
+func BrokenLinks(seed uint64) *Scenario {
+	s := Random(seed)
+	rng, nodes := s.stream(forBrokenLinks), len(s.Nodes)
+	g := &storm{s: s, rng: rng, nodes: nodes, first: s.Warmup + 1, epochs: 1}
+	s.Links = nil
+	if rng.IntN(2) == 0 {
+		g.link(LinkFault{Delay: 600 * time.Millisecond})
+	}
+	closes := s.Calendar().Close(g.first)
+	s.Links = append(s.Links, LinkFault{
+		During: Span{closes - between(rng, 0, s.Epoch*9/10), closes + s.Epoch*98/100},
+		From:   Regions(rng.IntN(min(2, len(s.Regions)))), To: Nodes(pick(rng, nodes, 1+rng.IntN(nodes/2))...),
+		Loss: 1, OneWay: rng.IntN(2) == 0,
+	})
+	return s
+}
+
 func oneOf[T any](rng *rand.Rand, options ...T) T { return options[rng.IntN(len(options))] }
 
 // storm adds faults to a scenario. Each of its methods without arguments adds one.
