@@ -1,63 +1,90 @@
 package cli
 
 import (
+	"math"
 	"os"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync"
 	"time"
 )
 
 const (
-	// Each core that the runtime uses costs threads and memory, even when idle.
+	// Each core that the runtime has once used costs threads and memory for good, even when idle.
 	restingProcs = 2
 	busyProcs    = 8
 
 	// restingGC keeps a resting agent's garbage to 2 MB, half of Go's default.
 	restingGC = 50
-	// Under load that would mean a hundred collections a second. The heap then gets room for
-	// gcInterval's garbage, up to maxGarbage.
-	gcInterval = 200 * time.Millisecond
-	maxGarbage = 24 << 20
+	// Under load that would mean a hundred collections a second. An agent is busy once it has made
+	// busyGarbage in gcInterval. The heap then gets room for that interval's garbage, up to maxGarbage.
+	gcInterval  = 200 * time.Millisecond
+	busyGarbage = 6 << 20
+	maxGarbage  = 24 << 20
 	// baseHeap is the least heap size to which the runtime applies the percentage.
 	baseHeap = 4 << 20
+	// calm is how long after it was last busy an agent gives its spare memory back. Left alone, the
+	// runtime would keep it until the room had filled, which takes a resting agent minutes.
+	calm = time.Second
 )
 
 // tuneRuntime fits the Go runtime to a process that is nearly always idle and now and
 // then very busy. Setting GOMAXPROCS or GOGC overrules its part.
 func tuneRuntime() {
-	p := &pacer{cores: runtime.GOMAXPROCS(0), collected: time.Now()}
-	p.pace(0, 0)
+	p := &pacer{cores: runtime.GOMAXPROCS(0), measured: time.Now()}
+	p.release = time.AfterFunc(math.MaxInt64, p.rest)
+	p.afterCollection()
 }
 
-// pacer judges the load by how fast garbage is made, once after each collection.
+// pacer judges the load by the garbage that it makes, once after each collection.
 type pacer struct {
-	cores     int
-	collected time.Time
+	cores   int
+	release *time.Timer
+
+	mu        sync.Mutex
+	measured  time.Time
 	allocated uint64
+	garbage   float64 // of about the last gcInterval
 }
 
-// pace sets the runtime for a load that makes so much garbage in gcInterval.
-func (p *pacer) pace(garbage float64, live uint64) {
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(max(int(100*min(garbage, maxGarbage)/float64(max(live, baseHeap))), restingGC))
-	}
-	if os.Getenv("GOMAXPROCS") == "" {
-		procs := restingProcs
-		if garbage > baseHeap*restingGC/100 {
-			procs = busyProcs
-		}
-		runtime.GOMAXPROCS(min(procs, p.cores))
+// recentGarbage adds what was made over the elapsed time to a sum that fades. For a steady load the sum is
+// one gcInterval's garbage. For a burst it is at most the burst's, however fast that was made.
+func recentGarbage(before float64, made uint64, elapsed time.Duration) float64 {
+	intervals := float64(max(elapsed, 1)) / float64(gcInterval)
+	faded := -math.Expm1(-intervals)
+	return before*(1-faded) + float64(made)*faded/intervals
+}
+
+func (p *pacer) afterCollection() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}}
+	metrics.Read(samples)
+	allocated, live := samples[0].Value.Uint64(), samples[1].Value.Uint64()
+	p.garbage = recentGarbage(p.garbage, allocated-p.allocated, time.Since(p.measured))
+	p.measured, p.allocated = time.Now(), allocated
+	if p.garbage < busyGarbage {
+		p.set(restingGC, restingProcs)
+	} else {
+		p.set(max(int(100*min(p.garbage, maxGarbage)/float64(max(live, baseHeap))), restingGC), busyProcs)
+		p.release.Reset(calm)
 	}
 	// This needs no timer: an unreachable object's cleanup runs once the collector has found it.
 	runtime.AddCleanup(new([32]byte), (*pacer).afterCollection, p)
 }
 
-func (p *pacer) afterCollection() {
-	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}}
-	metrics.Read(samples)
-	allocated := samples[0].Value.Uint64()
-	garbage := float64(allocated-p.allocated) * float64(gcInterval) / float64(max(time.Since(p.collected), 1))
-	p.collected, p.allocated = time.Now(), allocated
-	p.pace(garbage, samples[1].Value.Uint64())
+func (p *pacer) set(gcPercent, procs int) {
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(gcPercent)
+	}
+	if os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(min(procs, p.cores))
+	}
+}
+
+// rest collects twice, because a sync.Pool keeps its buffers through one collection.
+func (p *pacer) rest() {
+	runtime.GC()
+	debug.FreeOSMemory()
 }
