@@ -158,7 +158,11 @@ func (g *Gossip) offer(to ident.ID, plenty bool) []byte {
 	if !plenty {
 		chosen = g.sample(nil, chosen, offerNearest)
 	}
-	chosen = g.sample(chosen, g.home, offerHome*factor)
+	if to.Region == g.self.Region {
+		chosen = g.sample(chosen, g.home, offerHome*factor)
+	} else {
+		chosen = append(chosen, g.Nearest(g.self.Prefix(ident.RegionDepth), to.Node, offerHome*factor)...)
+	}
 	chosen = g.sample(chosen, g.far, (offerNearest+offerHome+offerFar)*factor-len(chosen))
 	b := binary.BigEndian.AppendUint32(wire.AppendBool(make([]byte, 0, 24*len(chosen)+8), g.hungry()), g.ledger.Digest())
 	return g.AppendContacts(b, chosen)

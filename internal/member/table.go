@@ -206,7 +206,7 @@ func (t *Table) admit(list *[]Contact, at int, c Contact) bool {
 		gap := Live((*list)[start:end]) == end-start
 		*list = slices.Insert(*list, at, c)
 		return gap
-	case stalest >= 0 && (c.Down || (*list)[stalest].Seen+staleAfter < c.Seen || list == &t.far && t.stranded()):
+	case stalest >= 0 && (c.Down || t.worth((*list)[stalest])+staleAfter < t.worth(c) || list == &t.far && t.stranded()):
 		*list = slices.Insert(*list, at, c)
 		if stalest >= at {
 			stalest++
@@ -214,6 +214,16 @@ func (t *Table) admit(list *[]Contact, at int, c Contact) bool {
 		*list = slices.Delete(*list, stalest, stalest+1)
 	}
 	return false
+}
+
+// worth is how fresh a contact counts as. Abroad, each leading bit that its hash shares with the node's
+// is worth staleAfter, so that nodes keep different contacts. By freshness alone, the few that
+// everyone learned first are heard most, stay freshest, and get a whole fleet's traffic.
+func (t *Table) worth(c Contact) time.Duration {
+	if c.ID.Region == t.self.Region || c.Down {
+		return c.Seen
+	}
+	return c.Seen + time.Duration(t.self.Shared(c.ID))*staleAfter
 }
 
 // alike counts the contacts that are up if c is, or down if c is.
@@ -260,7 +270,7 @@ func (t *Table) stalest(list []Contact, start, end int, down bool) (at, held int
 		if list[i].Down != down {
 			continue
 		}
-		if held++; nearer+held > Neighbours && (at < 0 || list[i].Seen < list[at].Seen) {
+		if held++; nearer+held > Neighbours && (at < 0 || t.worth(list[i]) < t.worth(list[at])) {
 			at = i
 		}
 	}
