@@ -118,11 +118,12 @@ func (s *seat) invite() {
 			missing = append(missing, part)
 			continue
 		}
-		reached += region.Expected
-		if slot := s.slots[at]; slot.best() == nil {
-			if awaited = true; s.Now.Mono >= slot.awaitedUntil() {
-				missing = append(missing, part)
-			}
+		slot := s.slots[at]
+		awaited = awaited || slot.best() == nil
+		if slot.best() == nil && s.Now.Mono >= slot.awaitedUntil() {
+			missing = append(missing, part)
+		} else {
+			reached += region.Expected
 		}
 	}
 	s.root.inviteAt = s.Now.Mono + inviteEvery/2 + s.jitter(inviteEvery)
