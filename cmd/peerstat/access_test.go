@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"peerstat/internal/seal"
+	"peerstat/internal/testtool"
 )
 
 func TestWebPagesCanNeitherWriteNorRead(t *testing.T) {
@@ -47,7 +48,7 @@ func TestTokensOverTLS(t *testing.T) {
 	lender := httptest.NewTLSServer(http.NotFoundHandler())
 	defer lender.Close()
 	key, err := x509.MarshalPKCS8PrivateKey(lender.TLS.Certificates[0].PrivateKey)
-	must(t, err)
+	testtool.Must(t, err)
 	pemFile := func(kind string, der []byte) string {
 		return writeFile(t, string(pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: der})))
 	}
@@ -73,13 +74,13 @@ func TestTokensOverTLS(t *testing.T) {
 		}
 	}
 
-	must(t, os.WriteFile(tokens, nil, 0o600))
+	testtool.Must(t, os.WriteFile(tokens, nil, 0o600))
 	p.signal(syscall.SIGHUP)
 	eventually(t, "the empty file is reported", func() bool { return strings.Contains(p.log(), "http_reload_failed") })
 	if try("") != refused || try("Bearer "+writer) != admitted {
 		t.Error("an empty token file changed who is admitted")
 	}
-	must(t, os.WriteFile(tokens, []byte(seal.NewKey()), 0o600))
+	testtool.Must(t, os.WriteFile(tokens, []byte(seal.NewKey()), 0o600))
 	p.signal(syscall.SIGHUP)
 	eventually(t, "the old token is refused", func() bool { return try("Bearer "+writer) == refused })
 }

@@ -14,6 +14,7 @@ import (
 	"peerstat/api"
 	"peerstat/internal/agent"
 	"peerstat/internal/seal"
+	"peerstat/internal/testtool"
 )
 
 // forward passes what arrives at front on to target, each datagram from a new port that takes no reply.
@@ -79,13 +80,13 @@ func TestAJoinNameFailsThenMisleadsThenHasSeveralAddresses(t *testing.T) {
 	n := newNetwork(t, 2).settle()
 	seed := netip.MustParseAddrPort(n.nodes[0].bind)
 	_, port, err := net.SplitHostPort(seed.String())
-	must(t, err)
+	testtool.Must(t, err)
 	resolver := new(names)
 	a, err := agent.New(t.Context(), agent.Config{
 		Name: "late", Region: "fra", Network: "default", Bind: "127.0.0.1:0", Join: []string{"seeds.test:" + port}, KeyFile: n.key,
 		Epoch: time.Second, Engine: shipped, Resolver: resolver, Log: slog.New(slog.DiscardHandler),
 	})
-	must(t, err)
+	testtool.Must(t, err)
 	defer a.Close()
 	go a.Run(t.Context())
 	unresolved := func() bool {
@@ -105,7 +106,7 @@ func TestAJoinNameFailsThenMisleadsThenHasSeveralAddresses(t *testing.T) {
 
 	nobody := netip.MustParseAddr("127.0.0.2")
 	mute, err := net.ListenPacket("udp", net.JoinHostPort(nobody.String(), port))
-	must(t, err)
+	testtool.Must(t, err)
 	defer mute.Close()
 	resolver.Store(&[]netip.Addr{nobody})
 	eventually(t, "the name resolves", func() bool { return !unresolved() })

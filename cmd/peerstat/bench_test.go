@@ -18,6 +18,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"peerstat/api"
+	"peerstat/internal/testtool"
 )
 
 // loadFor is how long each benchmark loads an agent, whatever -benchtime says.
@@ -116,7 +117,7 @@ func BenchmarkAgent(b *testing.B) {
 				wg.Go(func() { results[i] = l.run(b, p) })
 			}
 			target, err := net.ResolveUDPAddr("udp", p.bind)
-			must(b, err)
+			testtool.Must(b, err)
 			if conn := listenUDP(b); c.junk > 0 {
 				wg.Go(func() { flood(ctx, conn, target, c.junk) })
 			}
@@ -137,7 +138,7 @@ func BenchmarkAgent(b *testing.B) {
 			wg.Wait()
 			if stat, err := procfs.NewProc(p.cmd.Process.Pid); err == nil { // on Linux
 				status, err := stat.NewStatus()
-				must(b, err)
+				testtool.Must(b, err)
 				b.ReportMetric(float64(status.VmHWM)/1e6, "peak-MB")
 			}
 			p.kill()

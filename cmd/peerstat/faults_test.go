@@ -16,6 +16,7 @@ import (
 	"peerstat/api"
 	"peerstat/internal/seal"
 	"peerstat/internal/store"
+	"peerstat/internal/testtool"
 )
 
 // flood sends junk to target at rate a second until ctx ends, and returns how much it sent.
@@ -39,7 +40,7 @@ func TestAFloodOfJunkChangesNoAnswerAndGetsNoReply(t *testing.T) {
 	n := newNetwork(t, 3).settle()
 	conn := listenUDP(t)
 	target, err := net.ResolveUDPAddr("udp", n.nodes[0].bind)
-	must(t, err)
+	testtool.Must(t, err)
 	ctx, stop := context.WithCancel(t.Context())
 	sent, start := make(chan int, 1), time.Now()
 	go func() { sent <- flood(ctx, conn, target, 100_000) }()
@@ -50,7 +51,7 @@ func TestAFloodOfJunkChangesNoAnswerAndGetsNoReply(t *testing.T) {
 	if drops["wrong_key"] == 0 || drops["unknown_version"] == 0 || drops["bad_size"] == 0 {
 		t.Errorf("drops are not counted by reason: %v", drops)
 	}
-	must(t, conn.SetReadDeadline(time.Now().Add(50*time.Millisecond)))
+	testtool.Must(t, conn.SetReadDeadline(time.Now().Add(50*time.Millisecond)))
 	if size, _, err := conn.ReadFrom(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Errorf("junk got a reply of %d bytes, error %v", size, err)
 	}
@@ -65,10 +66,10 @@ func TestStalledWatchersDelayNothing(t *testing.T) {
 	p := n.nodes[0]
 	for range 4 {
 		conn, err := net.Dial("tcp", strings.TrimPrefix(p.url, "http://"))
-		must(t, err)
+		testtool.Must(t, err)
 		defer conn.Close()
 		_, err = fmt.Fprintf(conn, "GET /v1/watch?q=0%s HTTP/1.1\r\nHost: localhost\r\n\r\n", strings.Repeat(",0.123456789012345", 1000))
-		must(t, err)
+		testtool.Must(t, err)
 	}
 	var gauges []string
 	for i := range 20 {
@@ -101,7 +102,7 @@ func TestStalledWatchersDelayNothing(t *testing.T) {
 func TestBadDisksAreReportedAndDelayNothing(t *testing.T) {
 	t.Parallel()
 	n, dir := newNetwork(t, 0), t.TempDir()
-	must(t, os.WriteFile(filepath.Join(dir, store.FileName), []byte("peerstat\x01 torn"), 0o600))
+	testtool.Must(t, os.WriteFile(filepath.Join(dir, store.FileName), []byte("peerstat\x01 torn"), 0o600))
 	damaged := n.add("--data-dir", dir)
 	unusable := n.add("--data-dir", filepath.Join(n.key, "under a file"))
 	noRoom := []string{"sh", "-c", `ulimit -f 0 && exec "$@"`, "sh"}
@@ -114,7 +115,7 @@ func TestBadDisksAreReportedAndDelayNothing(t *testing.T) {
 	n.settle().check(n.feed(), n.feed())
 	for _, name := range []string{store.FileName, store.DamagedName} {
 		_, err := os.Stat(filepath.Join(dir, name))
-		must(t, err)
+		testtool.Must(t, err)
 	}
 }
 

@@ -20,6 +20,7 @@ import (
 
 	"peerstat/api"
 	"peerstat/internal/seal"
+	"peerstat/internal/testtool"
 )
 
 // These tests run the real program: the test binary starts itself with asProgram set.
@@ -43,13 +44,6 @@ func TestMain(m *testing.M) {
 	os.Exit(m.Run())
 }
 
-func must(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func eventually(t testing.TB, what string, ok func() bool) {
 	t.Helper()
 	for end := time.Now().Add(patience); !ok(); time.Sleep(20 * time.Millisecond) {
@@ -62,14 +56,14 @@ func eventually(t testing.TB, what string, ok func() bool) {
 func writeFile(t testing.TB, lines ...string) string {
 	t.Helper()
 	path := filepath.Join(t.TempDir(), "file")
-	must(t, os.WriteFile(path, []byte(strings.Join(lines, "\n")+"\n"), 0o600))
+	testtool.Must(t, os.WriteFile(path, []byte(strings.Join(lines, "\n")+"\n"), 0o600))
 	return path
 }
 
 func listenUDP(t testing.TB) net.PacketConn {
 	t.Helper()
 	conn, err := net.ListenPacket("udp", "127.0.0.1:0")
-	must(t, err)
+	testtool.Must(t, err)
 	t.Cleanup(func() { conn.Close() })
 	return conn
 }
@@ -107,8 +101,8 @@ func launch(t testing.TB, env []string, command ...string) *process {
 	p.cmd.Env = append(append(p.cmd.Env, asProgram+"=1", "GORACE=atexit_sleep_ms=0 halt_on_error=1"), env...)
 	p.cmd.Stderr = p
 	_, err := p.cmd.StdinPipe()
-	must(t, err)
-	must(t, p.cmd.Start())
+	testtool.Must(t, err)
+	testtool.Must(t, p.cmd.Start())
 	go func() {
 		_ = p.cmd.Wait() // ProcessState has the result
 		close(p.exited)
@@ -136,7 +130,7 @@ func (p *process) awaitStart() *process {
 
 func (p *process) signal(sig os.Signal) {
 	p.t.Helper()
-	must(p.t, p.cmd.Process.Signal(sig))
+	testtool.Must(p.t, p.cmd.Process.Signal(sig))
 }
 
 func (p *process) kill() {
@@ -158,16 +152,16 @@ func (p *process) exitStatus(within time.Duration) int {
 func (p *process) do(method, path, body string, headers ...string) (int, string) {
 	p.t.Helper()
 	r, err := http.NewRequest(method, p.url+path, strings.NewReader(body))
-	must(p.t, err)
+	testtool.Must(p.t, err)
 	for h := range slices.Chunk(headers, 2) {
 		r.Header.Set(h[0], h[1])
 	}
 	r.Host = r.Header.Get("Host")
 	reply, err := p.client.Do(r)
-	must(p.t, err)
+	testtool.Must(p.t, err)
 	defer reply.Body.Close()
 	text, err := io.ReadAll(reply.Body)
-	must(p.t, err)
+	testtool.Must(p.t, err)
 	return reply.StatusCode, string(text)
 }
 

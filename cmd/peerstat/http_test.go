@@ -12,20 +12,21 @@ import (
 	"time"
 
 	"peerstat/api"
+	"peerstat/internal/testtool"
 )
 
 // watch opens a stream now, and returns its answers. It fails the test if the stream ends.
 func (p *process) watch(query string) iter.Seq[api.Answer] {
 	p.t.Helper()
 	reply, err := p.client.Get(p.url + "/v1/watch" + query)
-	must(p.t, err)
+	testtool.Must(p.t, err)
 	p.t.Cleanup(func() { reply.Body.Close() })
 	lines := bufio.NewScanner(reply.Body)
 	return func(yield func(api.Answer) bool) {
 		for lines.Scan() {
 			if data, ok := strings.CutPrefix(lines.Text(), "data: "); ok {
 				var a api.Answer
-				must(p.t, json.Unmarshal([]byte(data), &a))
+				testtool.Must(p.t, json.Unmarshal([]byte(data), &a))
 				if !yield(a) {
 					return
 				}
@@ -86,7 +87,7 @@ func TestARefusedWriteTakesNothing(t *testing.T) {
 		}
 	}
 	unsized, err := p.client.Post(p.url+"/v1/readings", "", io.MultiReader(strings.NewReader(cases[len(cases)-1].body)))
-	must(t, err)
+	testtool.Must(t, err)
 	unsized.Body.Close()
 	if unsized.StatusCode != 413 {
 		t.Errorf("an oversized body of no stated length got %d", unsized.StatusCode)
@@ -181,7 +182,7 @@ func TestALostNodeHoldsRequestsAndSendsHeartbeatsButNoFigures(t *testing.T) {
 	}
 	quiet := newNetwork(t, 1, "--join", dead, "--epoch", "1h").nodes[0]
 	reply, err := quiet.client.Get(quiet.url + "/v1/watch")
-	must(t, err)
+	testtool.Must(t, err)
 	defer reply.Body.Close()
 	// Both requests outlast the 10 s in which a request must have arrived.
 	const wait = 11 * time.Second
@@ -192,7 +193,7 @@ func TestALostNodeHoldsRequestsAndSendsHeartbeatsButNoFigures(t *testing.T) {
 	lines := bufio.NewReader(reply.Body)
 	for beats := 0; beats < 4; {
 		line, err := lines.ReadString('\n')
-		must(t, err)
+		testtool.Must(t, err)
 		if line == ": heartbeat\n" {
 			beats++
 		}
@@ -205,7 +206,7 @@ func TestWatchersHaveACeilingThatLeavesRoomForWrites(t *testing.T) {
 	var streams []*http.Response
 	for range 256 {
 		reply, err := p.client.Get(p.url + "/v1/watch")
-		must(t, err)
+		testtool.Must(t, err)
 		defer reply.Body.Close()
 		streams = append(streams, reply)
 	}

@@ -13,6 +13,7 @@ import (
 	"peerstat/api"
 	"peerstat/internal/seal"
 	"peerstat/internal/store"
+	"peerstat/internal/testtool"
 )
 
 func TestKeysRotateWithEveryEpochComplete(t *testing.T) {
@@ -25,7 +26,7 @@ func TestKeysRotateWithEveryEpochComplete(t *testing.T) {
 	n.settle()
 	var epochs []int64
 	for step, keys := range [][]string{{old, next}, {next, old}, {next}} {
-		must(t, os.WriteFile(n.key, []byte(strings.Join(keys, "\r\n")), 0o600))
+		testtool.Must(t, os.WriteFile(n.key, []byte(strings.Join(keys, "\r\n")), 0o600))
 		for _, half := range [][]*process{n.nodes[:2], n.nodes[2:]} { // an epoch closes with the network half way
 			epochs = append(epochs, n.feed())
 			for _, p := range half {
@@ -48,13 +49,13 @@ func TestABadKeyFileLeavesTheOldKeys(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t, 2).settle()
 	good, err := os.ReadFile(n.key)
-	must(t, err)
-	must(t, os.WriteFile(n.key, good[:20], 0o600))
+	testtool.Must(t, err)
+	testtool.Must(t, os.WriteFile(n.key, good[:20], 0o600))
 	p := n.nodes[1]
 	p.signal(syscall.SIGHUP)
 	p.saysOnce("key_reload_failed")
 	n.check(n.feed())
-	must(t, os.WriteFile(n.key, good, 0o600))
+	testtool.Must(t, os.WriteFile(n.key, good, 0o600))
 	p.signal(syscall.SIGHUP)
 	eventually(t, "the problem is withdrawn", func() bool { return !p.has("key_reload_failed") })
 }
@@ -116,10 +117,10 @@ func TestASeedSaysWhyItOpensNothing(t *testing.T) {
 	n.start("--network", "other")
 	newer := listenUDP(t)
 	to, err := net.ResolveUDPAddr("udp", seed.bind)
-	must(t, err)
+	testtool.Must(t, err)
 	eventually(t, "the seed notices", func() bool {
 		_, err := newer.WriteTo(fmt.Appendf(nil, "%c%100s", seal.Version+1, ""), to)
-		must(t, err)
+		testtool.Must(t, err)
 		return seed.has("unknown_version")
 	})
 	seed.saysOnce("unknown_version")

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"peerstat/internal/testtool"
 )
 
 func TestMemoryIsGivenBackAfterABurst(t *testing.T) {
@@ -14,7 +16,7 @@ func TestMemoryIsGivenBackAfterABurst(t *testing.T) {
 	held := func() float64 {
 		_, page := p.do("GET", "/metrics", "")
 		bytes, err := strconv.ParseFloat(regexp.MustCompile(`\npeerstat_memory_bytes (\S+)`).FindStringSubmatch(page)[1], 64)
-		must(t, err)
+		testtool.Must(t, err)
 		return bytes / 1e6
 	}
 	before := held()

@@ -24,13 +24,6 @@ import (
 // patience bounds every wait. It is no measure of speed.
 const patience = 20 * time.Second
 
-func must(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func eventually(t *testing.T, a *Agent, what string, ok func() bool) {
 	t.Helper()
 	for end := time.Now().Add(patience); !ok(); time.Sleep(10 * time.Millisecond) {
@@ -70,10 +63,10 @@ var testKey = seal.NewKey()
 func prepare(t *testing.T, cfg Config) *Agent {
 	t.Helper()
 	cfg.KeyFile = filepath.Join(t.TempDir(), "key")
-	must(t, os.WriteFile(cfg.KeyFile, []byte(testKey), 0o600))
+	testtool.Must(t, os.WriteFile(cfg.KeyFile, []byte(testKey), 0o600))
 	cfg.Region, cfg.Epoch, cfg.Engine, cfg.Log = "fra", time.Second, coalesce.New, slog.New(slog.DiscardHandler)
 	a, err := New(t.Context(), cfg)
-	must(t, err)
+	testtool.Must(t, err)
 	t.Cleanup(a.Close)
 	return a
 }
@@ -108,9 +101,9 @@ func burst(a *Agent, to netip.AddrPort, n int) {
 func sink(t *testing.T) (netip.AddrPort, *atomic.Uint64) {
 	t.Helper()
 	conn, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
-	must(t, err)
+	testtool.Must(t, err)
 	t.Cleanup(func() { conn.Close() })
-	must(t, conn.SetReadBuffer(4<<20))
+	testtool.Must(t, conn.SetReadBuffer(4<<20))
 	received := new(atomic.Uint64)
 	go func() {
 		for buf := make([]byte, seal.MaxDatagram); ; received.Add(1) {
@@ -130,7 +123,7 @@ func TestAStalledLinkHoldsUpNothingAndItsDropsAreCounted(t *testing.T) {
 		return
 	}
 	a := start(t, Config{Name: "a", Bind: "127.0.0.1:0"})
-	must(t, a.socket.conn.SetWriteBuffer(stockBuffer))
+	testtool.Must(t, a.socket.conn.SetWriteBuffer(stockBuffer))
 	to, _ := sink(t)
 	const sent = 10_000
 	returned := make(chan struct{})
@@ -154,7 +147,7 @@ func TestABurstLargerThanTheSendBufferIsNotLost(t *testing.T) {
 		return
 	}
 	a := start(t, Config{Name: "a", Bind: "127.0.0.1:0"})
-	must(t, a.socket.conn.SetWriteBuffer(stockBuffer))
+	testtool.Must(t, a.socket.conn.SetWriteBuffer(stockBuffer))
 	to, received := sink(t)
 	const sent = 1500
 	for round := range uint64(3) {
@@ -169,7 +162,7 @@ func TestABurstLargerThanTheSendBufferIsNotLost(t *testing.T) {
 func dial(t *testing.T, a *Agent) net.Conn {
 	t.Helper()
 	conn, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(a.bind))
-	must(t, err)
+	testtool.Must(t, err)
 	t.Cleanup(func() { conn.Close() })
 	return conn
 }
@@ -178,12 +171,12 @@ func dial(t *testing.T, a *Agent) net.Conn {
 func TestEveryDatagramSentToAPausedAgentIsAccountedFor(t *testing.T) {
 	t.Parallel()
 	a := prepare(t, Config{Name: "a", Bind: "127.0.0.1:0"})
-	must(t, a.socket.conn.SetReadBuffer(8<<10))
+	testtool.Must(t, a.socket.conn.SetReadBuffer(8<<10))
 	conn := dial(t, a)
 	const sent = 500
 	for range sent {
 		_, err := conn.Write([]byte("short"))
-		must(t, err)
+		testtool.Must(t, err)
 	}
 	go a.Run(t.Context())
 	eventually(t, a, "each is read or counted as lost", func() bool {
@@ -200,7 +193,7 @@ func TestEmptyAndOversizeDatagramsAreRefused(t *testing.T) {
 	largest := a.socket.ring.Load().Seal(nil, make([]byte, link.MaxPayload))
 	for _, datagram := range [][]byte{{}, append(largest, 0), append(largest, make([]byte, 60_000)...)} {
 		_, err := conn.Write(datagram)
-		must(t, err)
+		testtool.Must(t, err)
 	}
 	eventually(t, a, "all are refused", func() bool { return a.Status().Drops["bad_size"] == 3 })
 	if traffic := a.Status().Traffic; traffic.ReceivedDatagrams > 0 {

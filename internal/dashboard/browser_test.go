@@ -20,13 +20,6 @@ func TestMain(m *testing.M) { fleettest.Main(m) }
 // patience bounds every wait. It is no measure of speed.
 const patience = time.Minute
 
-func must(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 // tab is a page in a headless Chromium.
 type tab struct {
 	t   *testing.T
@@ -66,14 +59,14 @@ func newTab(t *testing.T) tab {
 
 func (b tab) do(steps ...chromedp.Action[chromedp.Void]) {
 	b.t.Helper()
-	must(b.t, chromedp.Do(b.ctx, steps...))
+	testtool.Must(b.t, chromedp.Do(b.ctx, steps...))
 }
 
 // eval returns the value of an expression as text.
 func (b tab) eval(format string, args ...any) string {
 	b.t.Helper()
 	text, err := chromedp.Run(b.ctx, chromedp.Evaluate[string]("String("+fmt.Sprintf(format, args...)+")"))
-	must(b.t, err)
+	testtool.Must(b.t, err)
 	return text
 }
 

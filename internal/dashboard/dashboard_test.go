@@ -1,15 +1,12 @@
 package dashboard_test
 
 import (
-	"bufio"
 	"fmt"
-	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -20,6 +17,7 @@ import (
 	"peerstat/client"
 	"peerstat/internal/dashboard"
 	"peerstat/internal/seal"
+	"peerstat/internal/testtool"
 	"peerstat/lab/fleet"
 	"peerstat/lab/fleet/fleettest"
 	"peerstat/lab/scenario"
@@ -46,7 +44,7 @@ func TestServesOnlyItsFiles(t *testing.T) {
 func feed(t *testing.T, config client.Config, r api.Readings) {
 	t.Helper()
 	agent, err := client.New(config)
-	must(t, err)
+	testtool.Must(t, err)
 	go func() {
 		for last := int64(0); t.Context().Err() == nil; time.Sleep(100 * time.Millisecond) {
 			if s, err := agent.Status(t.Context()); err == nil && s.Epoch > last {
@@ -100,7 +98,7 @@ func TestFleetThroughAPartition(t *testing.T) {
 	page.sees("#p99 output", "108")
 	page.paints("coverage-chart", "warn-wash")
 
-	must(t, f.AwaitFinal(f.Epoch()-1)) // until then, a partial answer can still be replaced
+	testtool.Must(t, f.AwaitFinal(f.Epoch()-1)) // until then, a partial answer can still be replaced
 	f.Heal()
 	page.await(`banner.hidden`)
 	page.sees("#p99 output", "111")
@@ -122,20 +120,8 @@ func TestFleetThroughAPartition(t *testing.T) {
 func startAgent(t *testing.T, args ...string) (address string, kill func()) {
 	t.Helper()
 	line := fleettest.Command(t, args...)
-	cmd := exec.Command(line[0], line[1:]...)
-	log, err := cmd.StderrPipe()
-	must(t, err)
-	must(t, cmd.Start())
-	kill = func() { _, _ = cmd.Process.Kill(), cmd.Wait() } // it may have ended already
-	t.Cleanup(kill)
-	started, err := bufio.NewReader(log).ReadString('\n')
-	must(t, err)
-	go func() { _, _ = io.Copy(io.Discard, log) }()
-	found := regexp.MustCompile(` http=(\S+)`).FindStringSubmatch(started)
-	if found == nil {
-		t.Fatal(started)
-	}
-	return found[1], kill
+	agent := testtool.Start(t, exec.Command(line[0], line[1:]...))
+	return agent.Await(t, ` http=(\S+)\s`), agent.Kill
 }
 
 func TestReadTokenAndAwkwardNames(t *testing.T) {
@@ -145,7 +131,7 @@ func TestReadTokenAndAwkwardNames(t *testing.T) {
 	args := []string{"agent", "--name=" + markup, "--region=" + markup, "--epoch=2s", "--bind=127.0.0.1:0", "--http=127.0.0.1:0"}
 	for flag, secret := range map[string]string{"key-file": seal.NewKey(), "read-token-file": reader, "token-file": writer} {
 		path := filepath.Join(t.TempDir(), flag)
-		must(t, os.WriteFile(path, []byte(secret), 0o600))
+		testtool.Must(t, os.WriteFile(path, []byte(secret), 0o600))
 		args = append(args, "--"+flag+"="+path)
 	}
 	page.do(chromedp.Navigate("about:blank")) // so that the page can open before the first answer

@@ -16,6 +16,7 @@ import (
 	"peerstat/client"
 	"peerstat/internal/dashboard"
 	"peerstat/internal/seal"
+	"peerstat/internal/testtool"
 )
 
 // A program that follows the HTTP API with a plain EventSource gets whole answers, and resumes by itself.
@@ -23,7 +24,7 @@ func TestABrowsersEventSourceOutlastsARestart(t *testing.T) {
 	t.Parallel()
 	page := newTab(t)
 	key := filepath.Join(t.TempDir(), "key")
-	must(t, os.WriteFile(key, []byte(seal.NewKey()), 0o600))
+	testtool.Must(t, os.WriteFile(key, []byte(seal.NewKey()), 0o600))
 	args := []string{"agent", "--key-file=" + key, "--epoch=1s", "--bind=127.0.0.1:0"}
 	address, kill := startAgent(t, append(args, "--http=127.0.0.1:0")...)
 	const name = `data:é"\n😀`

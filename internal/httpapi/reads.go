@@ -32,6 +32,19 @@ func (s *Server) parse(w http.ResponseWriter, r *http.Request, known ...string) 
 	return q, err == nil
 }
 
+// startFetch gives a request its turn and its time to ask peers, or else refuses it.
+func (s *Server) startFetch(w http.ResponseWriter, r *http.Request) (ctx context.Context, done func(), ok bool) {
+	if !s.queue(w, r, s.fetches) {
+		return nil, nil, false
+	}
+	allow(w, fetchTimeout)
+	ctx, cancel := context.WithTimeout(r.Context(), fetchTimeout)
+	return ctx, func() {
+		cancel()
+		s.fetches.release()
+	}, true
+}
+
 // lookUp returns the answer that q asks for, as it stands.
 func (s *Server) lookUp(q query) agent.Answer {
 	if q.epoch != nil {
@@ -73,13 +86,11 @@ func (s *Server) answer(w http.ResponseWriter, r *http.Request) {
 		s.waiters.release()
 	}
 	if q.byRegion && page.HasFigures() {
-		if !s.queue(w, r, s.fetches) {
+		ctx, done, ok := s.startFetch(w, r)
+		if !ok {
 			return
 		}
-		defer s.fetches.release()
-		allow(w, fetchTimeout)
-		ctx, cancel := context.WithTimeout(r.Context(), fetchTimeout)
-		defer cancel()
+		defer done()
 		var err error
 		if page, err = s.view.ByRegion(ctx, a, q.Query); err != nil {
 			page = render.Refusal(a, "the breakdown by region is not available: "+err.Error())
@@ -194,13 +205,11 @@ func (s *Server) history(w http.ResponseWriter, r *http.Request) {
 }
 
 func (s *Server) missing(w http.ResponseWriter, r *http.Request) {
-	if !s.queue(w, r, s.fetches) {
+	ctx, done, ok := s.startFetch(w, r)
+	if !ok {
 		return
 	}
-	defer s.fetches.release()
-	allow(w, fetchTimeout)
-	ctx, cancel := context.WithTimeout(r.Context(), fetchTimeout)
-	defer cancel()
+	defer done()
 	found, err := s.agent.Missing(ctx)
 	if err != nil {
 		fail(w, http.StatusServiceUnavailable, "the list of missing nodes is not available: "+err.Error())

@@ -26,13 +26,6 @@ func TestMain(m *testing.M) { fleettest.Main(m) }
 // patience bounds every wait. It is no measure of speed.
 const patience = time.Minute
 
-func must(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 // prometheus is the address of a running server.
 type prometheus string
 
@@ -40,9 +33,9 @@ type prometheus string
 func startPrometheus(t *testing.T, program string, targets ...string) prometheus {
 	t.Helper()
 	example, err := os.ReadFile("../../deploy/prometheus/prometheus.yml")
-	must(t, err)
+	testtool.Must(t, err)
 	rules, err := filepath.Abs("../../deploy/prometheus/alerts.yml")
-	must(t, err)
+	testtool.Must(t, err)
 	config := strings.NewReplacer(
 		"15s", "250ms", "- alerts.yml", "- "+rules,
 		`"fra-1.example.net:7480", "iad-1.example.net:7480", "sin-1.example.net:7480"`, `"`+strings.Join(targets, `", "`)+`"`,
@@ -51,16 +44,16 @@ func startPrometheus(t *testing.T, program string, targets ...string) prometheus
 		t.Fatalf("the example's targets were not replaced:\n%s", config)
 	}
 	dir := t.TempDir()
-	must(t, os.WriteFile(filepath.Join(dir, "prometheus.yml"), []byte(config), 0o600))
+	testtool.Must(t, os.WriteFile(filepath.Join(dir, "prometheus.yml"), []byte(config), 0o600))
 
 	// Prometheus does not say which port it got for port 0.
 	free, err := net.Listen("tcp", "127.0.0.1:0")
-	must(t, err)
-	must(t, free.Close())
+	testtool.Must(t, err)
+	testtool.Must(t, free.Close())
 	cmd := exec.CommandContext(t.Context(), program, "--config.file=prometheus.yml", "--storage.tsdb.path=data",
 		"--web.listen-address="+free.Addr().String(), "--log.level=warn")
 	cmd.Dir, cmd.Stderr = dir, t.Output()
-	must(t, cmd.Start())
+	testtool.Must(t, cmd.Start())
 	t.Cleanup(func() { _ = cmd.Wait() }) // killed when the test ends
 	return prometheus(free.Addr().String())
 }
@@ -104,7 +97,7 @@ func TestPrometheusFollowsAFleetThroughAPartition(t *testing.T) {
 	instance := func(node int) string { return strings.TrimPrefix(f.URL(node), "http://") }
 	server := startPrometheus(t, program, instance(near), instance(far))
 	agent, err := client.New(client.Config{Address: f.URL(near)})
-	must(t, err)
+	testtool.Must(t, err)
 
 	const odd = `é"}\n{{.}},<b>`
 	go func() {
@@ -121,7 +114,7 @@ func TestPrometheusFollowsAFleetThroughAPartition(t *testing.T) {
 		got[s.Metric["__name__"]+" "+s.Metric["metric"]+" "+s.Metric["q"]] = s.value()
 	}
 	a, err := agent.Answer(t.Context(), client.Query{Epoch: new(int64(got["peerstat_answer_epoch  "])), Quantiles: []float64{0.99}})
-	must(t, err)
+	testtool.Must(t, err)
 	if a.Counted != 12 {
 		t.Fatalf("the scraped epoch's answer is %+v", a)
 	}
@@ -139,7 +132,7 @@ func TestPrometheusFollowsAFleetThroughAPartition(t *testing.T) {
 
 	lint := func(node int, path string) {
 		reply, err := http.Get(f.URL(node) + path)
-		must(t, err)
+		testtool.Must(t, err)
 		defer reply.Body.Close()
 		cmd := exec.Command(promtool, "check", "metrics")
 		cmd.Stdin = reply.Body
