@@ -16,7 +16,7 @@ import (
 const (
 	// maxBacklog is how many datagrams may wait for room in the kernel's buffer. With Linux's
 	// default settings that holds under 200 large ones, and a node with many metrics sends more at once.
-	maxBacklog = 2048
+	maxBacklog = 4096
 	// maxDelay is how long one may wait. By then the protocol has sent it again.
 	maxDelay = time.Second
 )
