@@ -70,3 +70,33 @@ Memory is the weak figure. Agents averaged 16 MB on the 40 machines, but the lar
 | One `--expect` for all nodes | Wrote the case with mixed values | Narrower: nothing showed that peers do not learn it. They do not, and `TestExpectIsNotLearnedByPeers` now says so. |
 | `wantSittingOut` for several machines | Ran the new clock test on the commit before the vote | As strict. All 24 cases fail there. |
 | The hello test's `Ahead` and `RoundTrip` | Worked out from the test's 5 ms delay and its frozen clock | Stricter. |
+
+## More clocks, heavy loss and stale machines
+
+A run at 03de4eb had one violation: one of 25 agents whose clocks stepped 4 s ahead together gave a `partial` answer with a reading
+of the wrong epoch. Two steps a run were too few for a fault that rare. A third checker, who had not read the product either, compared
+the documents with the rules again and added 16 epochs after the plain ones, leaving the first 58 as they were.
+
+- **Clocks.** Stepping them from outside dates a step only to a second, and at no chosen point of an epoch. The driver already kept
+  monotonic time, so it now sets the clock itself: 20 machines, by 1 to 30 s either way, up to seven at once, two whole sites among them.
+  Exact times allow two rules that the manual promised and nothing tested: a wrong clock sits out, and a mended one is counted in the next epoch.
+- **30% loss** had been only in the short plan's plain epochs, where an answer that lacks a node cannot be attributed. That is where
+  promises 1, 2 and 5 are most at risk. It is now in marked epochs of three plans, with restarts.
+- **Stale disks** had struck single nodes. A disk from before the key rotation is ignored as foreign, so the site that comes back
+  stale uses a later copy, which its agents accept.
+- **Dating stream events.** Arrival alone is unsound, and age alone takes the agent's word. The rule is now arrival again, unless
+  the age, a right clock and the stream's own order all say that the reader lagged. The record of an overloaded run, with no ages in it, gives no false alarm.
+
+The new rules found nothing new in the last record from 40 machines, nor in five clean ones from one machine.
+
+At bcd47c8, on 40 machines, the five promises held in 307,282 answers, and none counted a wrong clock. The one-machine plans passed.
+One rule broke, 4 times: **an agent whose clock was 12 s behind named a final epoch in its refusal.** Asked for its newest answer, it
+rightly said `not converged`, but labelled that with the last epoch closed by its own clock, which it had given as converged and final
+6 s before, and still gave by number. No figure was wrong. The step of minus one day could not show this, since it lands on an epoch that nobody held.
+
+### Changes after a failure
+
+| Change | Why | Second check |
+| --- | --- | --- |
+| A kill new to the short plan moved from 19.5 to 19.9, before it was committed | It struck at epoch 17's deadline, before the node could be asked for that final, and the rule for 30% loss blamed the node. No rule changed. | None |
+| `counted` need not be true in a receipt given while the clock is wrong, and must be false if the plan made it wrong | 100 false alarms at bcd47c8. A clock 30 s off names an epoch three away, in which the node is connected by true time. The rule then demanded `counted` of a node that rightly sat out. The same record passes the new rule, and faults planted both ways are found. | Not yet made |

@@ -137,7 +137,9 @@ var plants = []struct {
 		late.At, late.Sent, late.Age, late.Final = late.At+record.Second, 0, 1, false
 		f.events = append(f.events, late)
 	}},
-	{"a wrong clock counted", judge.WrongClocks, func(f *forgery) { f.stepClock(steady, calm+0.5) }},
+	{"a wrong clock counted", judge.WrongClocks, func(f *forgery) { f.stepClock(steady, calm) }},
+	{"a wrong clock's write said to count", judge.Receipts, func(f *forgery) { f.stepClock(steady, calm) }},
+	{"a connected node's write said not to count", judge.Receipts, func(f *forgery) { f.first(record.Receipt, calm+0.1).Counted = false }},
 	{"a mended clock left out", judge.MendedClocks, func(f *forgery) {
 		f.stepClock(steady, cutEpoch-1)
 		for i := range f.events { // everyone ends on the answer of the cut-off side
@@ -260,10 +262,10 @@ func (f *forgery) add(epoch int64, path string, amount int64) {
 	})
 }
 
-// stepClock records that a node's clock was wrong for a moment.
+// stepClock records that a node's clock was wrong for three quarters of an epoch.
 func (f *forgery) stepClock(node int, at float64) {
 	from := f.moment(at).Seconds()
-	fault := record.Fault{Do: record.Clock, Nodes: record.Nodes{node, node}, From: from, To: from + 0.1, Ahead: 4}
+	fault := record.Fault{Do: record.Clock, Nodes: record.Nodes{node, node}, From: from, To: f.moment(at + 0.75).Seconds(), Ahead: 4}
 	f.events = append(f.events, record.Event{Kind: record.Trouble, Fault: &fault})
 }
 

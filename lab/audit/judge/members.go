@@ -121,7 +121,7 @@ func (j *judge) examine(a *answer) {
 		j.compare(a, b, a.members)
 		j.checkRegions(a)
 		for p, writes := range a.members {
-			if j.wrongClock(p.node, b.Epoch) {
+			if j.wrongClock(p.node, j.Opens(b.Epoch), j.Opens(b.Epoch+1)) {
 				a.breaks(WrongClocks, "counts %s", j.name(p))
 			}
 			for _, w := range writes {

@@ -20,7 +20,7 @@ func (j *judge) checkAnswers() {
 	prints := fingerprints{bySet: map[string]string{}, byPrint: map[string]string{}, sets: map[*answer]string{}}
 	for _, p := range j.processes {
 		for _, epoch := range slices.Sorted(maps.Keys(p.answers)) {
-			clocks := slices.ContainsFunc(j.faults, func(f fault) bool { return j.wrongClock(f.Nodes[0], epoch) })
+			clocks := slices.ContainsFunc(j.faults, func(f fault) bool { return j.wrongClock(f.Nodes[0], j.Opens(epoch), j.Opens(epoch+1)) })
 			for _, s := range p.answers[epoch] {
 				j.examine(s.answer)
 				applies := map[Promise]bool{
@@ -126,11 +126,14 @@ func (j *judge) checkProcess(p *process) {
 		}
 		first, last := j.EpochAt(w.At-slack), j.EpochAt(r.At+slack)
 		wrongClock := j.struck(p, w.At-j.Span(3), r.At, record.Clock)
+		// A wrong clock's receipt may name any epoch, even one in which the node is connected.
+		owed := j.standingsIn(r.Epoch)[p] == connected && !j.struck(p, w.At, r.At, record.Clock)
+		barred := !wrongClock && p.started >= j.Opens(r.Epoch) || j.wrongClock(p.node, w.At, w.At) && j.wrongClock(p.node, r.At, r.At)
 		var ok bool
 		switch r.Code {
 		case http.StatusOK:
 			ok = (w.Epoch == 0 || w.Epoch == r.Epoch) && (wrongClock || first <= r.Epoch && r.Epoch <= last) &&
-				(r.Counted || j.standingsIn(r.Epoch)[p] != connected) && (!r.Counted || wrongClock || p.started < j.Opens(r.Epoch))
+				(r.Counted || !owed) && (!r.Counted || !barred)
 		case http.StatusConflict:
 			ok = w.Epoch != 0 && (wrongClock || first != w.Epoch || last != w.Epoch)
 		}

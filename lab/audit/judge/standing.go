@@ -76,10 +76,10 @@ func (j *judge) standing(p *process, epoch int64) standing {
 	return result
 }
 
-// wrongClock reports whether the node's clock is known to have been over half a second off in the window.
-func (j *judge) wrongClock(node int, epoch int64) bool {
+// wrongClock reports whether the node's clock is known to have been over half a second off at some time in a stretch.
+func (j *judge) wrongClock(node int, from, to micros) bool {
 	return slices.ContainsFunc(j.faults, func(f fault) bool {
-		return math.Abs(f.Ahead) > 0.5 && f.Nodes.Has(node) && f.from < j.Opens(epoch+1)-slack && f.to > j.Opens(epoch)+slack
+		return math.Abs(f.Ahead) > 0.5 && f.Nodes.Has(node) && f.from < to-slack && f.to > from+slack
 	})
 }
 
