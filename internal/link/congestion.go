@@ -58,7 +58,7 @@ func (r *reach) sample(roundTrip time.Duration) time.Duration {
 
 // sampleQueueing compares a round trip with the peer's usual one, unless that is itself longer than distance explains.
 func (e *Endpoint) sampleQueueing(from Peer, roundTrip time.Duration) {
-	usual, known := e.paths.peer(from.Addr)
+	usual, known := e.paths.peers.get(from.Addr)
 	c, peer, now := &e.congestion, from.ID, e.now.Mono
 	ceiling := farthest
 	if peer.Region == e.self.ID.Region {

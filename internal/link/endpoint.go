@@ -62,7 +62,8 @@ type Endpoint struct {
 	now        *clock.Time
 	owner      Owner
 	drops      map[string]uint64
-	recent     replayGuard
+	seen       recent[uint64, struct{}]
+	detours    []detour
 	paths      paths
 	congestion congestion
 
@@ -191,12 +192,14 @@ func (e *Endpoint) Receive(source netip.AddrPort, payload []byte) {
 		e.drop("malformed")
 		return
 	}
-	first := Kind(payload[len(payload)-r.Len()])
-	age := e.now.Wall - h.from.Sent
+	frames := payload[len(payload)-r.Len():]
+	first, age, repeat := Kind(frames[0]), e.now.Wall-h.from.Sent, e.repeats(h, frames)
 	switch {
-	case e.recent.repeats(payload, e.now.Mono):
+	case repeat && h.route != fromRelay && e.detour(h.from.Addr) == (Addr{}):
 		e.drop("replayed")
-	case first == kindHello || first == kindWelcome:
+	case repeat && h.route != fromRelay:
+		// The relayed copy came first.
+	case h.route == direct && (first == kindHello || first == kindWelcome):
 		e.receiveHandshake(AddrOf(source), h, r)
 	case age > maxAge || age < -maxLead:
 		e.drop("stale")
@@ -205,7 +208,12 @@ func (e *Endpoint) Receive(source netip.AddrPort, payload []byte) {
 	case h.to != e.check(e.self.ID):
 		e.drop("misaddressed")
 	default:
-		e.receiveFrames(h, r)
+		if h.route == fromRelay {
+			e.noteDetour(h.from.Addr, h.hop, repeat)
+		}
+		if !repeat {
+			e.receiveFrames(h, r)
+		}
 	}
 }
 
@@ -225,9 +233,6 @@ func (e *Endpoint) forward(h header, frames []byte) {
 }
 
 func (e *Endpoint) receiveFrames(h header, r *wire.Reader) {
-	if h.route == fromRelay {
-		e.noteDetour(h.from.Addr, h.hop)
-	}
 	e.owner.Heard(h.from)
 	for r.Len() > 0 {
 		kind, reliable, body := readFrame(r)

@@ -2,7 +2,6 @@ package link
 
 import (
 	"math"
-	"slices"
 	"time"
 )
 
@@ -17,9 +16,6 @@ const (
 	// Per-peer round trips are kept for one to two pathLifetimes, and for at most maxPaths peers.
 	pathLifetime = 15 * time.Second
 	maxPaths     = 4096
-	// detourLifetime is how long a relay is used after the peer last came through it.
-	detourLifetime = 4 * time.Second
-	maxDetours     = 256
 	// lossWindow is roughly how many transfers the loss estimate averages over.
 	lossWindow = 48
 	// falseAlarm is the accepted chance of calling a live peer overdue.
@@ -28,33 +24,10 @@ const (
 
 // paths is what a node has measured about the network.
 type paths struct {
-	young, old map[Addr]time.Duration
-	rotateAt   time.Duration
-	regions    map[uint32]time.Duration
-	detours    []detour
-	failure    float64 // share of round trips that fail
-	samples    int
-}
-
-// detour is a relay that has brought a datagram from a peer. Datagrams to the peer take it as well as the direct path.
-type detour struct {
-	peer, via Addr
-	until     time.Duration
-}
-
-func (e *Endpoint) noteDetour(peer, via Addr) {
-	p := &e.paths
-	p.detours = slices.DeleteFunc(p.detours, func(d detour) bool { return d.peer == peer || d.until <= e.now.Mono })
-	p.detours = append(p.detours[max(0, len(p.detours)-maxDetours):], detour{peer, via, e.now.Mono + detourLifetime})
-}
-
-func (e *Endpoint) detour(peer Addr) Addr {
-	for _, d := range e.paths.detours {
-		if d.peer == peer && e.now.Mono < d.until {
-			return d.via
-		}
-	}
-	return Addr{}
+	peers   recent[Addr, time.Duration]
+	regions map[uint32]time.Duration
+	failure float64 // share of round trips that fail
+	samples int
 }
 
 // smooth follows a rise faster than a fall, so that it sits near the top of the jitter.
@@ -65,14 +38,6 @@ func smooth(estimate, sample time.Duration) time.Duration {
 	return estimate - (estimate-sample)/4
 }
 
-func (p *paths) peer(a Addr) (time.Duration, bool) {
-	if d, ok := p.young[a]; ok {
-		return d, true
-	}
-	d, ok := p.old[a]
-	return d, ok
-}
-
 func (e *Endpoint) ahead(from Sender, roundTrip time.Duration) time.Duration {
 	return from.Sent + roundTrip/2 - e.now.Wall
 }
@@ -81,17 +46,16 @@ func (e *Endpoint) timed(h header, roundTrip time.Duration) {
 	from := h.from
 	e.owner.Timed(from.ID, e.ahead(from, roundTrip), roundTrip)
 	p, sample := &e.paths, min(roundTrip, longestRoundTrip)
-	if p.young == nil || e.now.Mono >= p.rotateAt || len(p.young) >= maxPaths {
-		p.young, p.old, p.rotateAt = map[Addr]time.Duration{}, p.young, e.now.Mono+pathLifetime
+	relayed, estimate := h.route != direct || e.detour(from.Addr) != (Addr{}), sample
+	if known, ok := p.peers.get(from.Addr); ok {
+		estimate = smooth(known, min(sample, 4*known+assumedNear))
 	}
-	if known, ok := p.peer(from.Addr); ok {
-		p.young[from.Addr] = smooth(known, min(sample, 4*known+assumedNear))
-	} else {
-		p.young[from.Addr] = sample
+	if relayed {
+		estimate = max(estimate, sample)
 	}
-	if h.route != direct || e.detour(from.Addr) != (Addr{}) {
-		p.young[from.Addr] = max(p.young[from.Addr], sample) // says nothing about the region
-		return
+	p.peers.put(from.Addr, estimate, e.now.Mono, pathLifetime, maxPaths)
+	if relayed {
+		return // it says nothing about the region
 	}
 	if p.regions == nil || len(p.regions) >= maxPaths {
 		p.regions = map[uint32]time.Duration{}
@@ -107,7 +71,7 @@ func (e *Endpoint) RoundTrip(to Peer) time.Duration {
 	if to == e.self {
 		return 0
 	}
-	if d, ok := e.paths.peer(to.Addr); ok {
+	if d, ok := e.paths.peers.get(to.Addr); ok {
 		return d
 	}
 	if d, ok := e.paths.regions[to.ID.Region]; ok {

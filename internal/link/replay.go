@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+
+	"peerstat/internal/ident"
 )
 
 const (
@@ -13,24 +15,19 @@ const (
 	// differ by more than this and their delay cannot complete an exchange, so
 	// neither can put a reading into the other's epochs.
 	maxLead = 750 * time.Millisecond
-	// maxRemembered bounds each generation of the replay guard.
+	// maxRemembered bounds the datagrams remembered, in each of two generations.
 	maxRemembered = 1 << 16
 )
 
-// replayGuard remembers datagrams for as long as their time stamps are accepted.
-type replayGuard struct {
-	young, old map[uint64]struct{}
-	rotateAt   time.Duration
-}
-
-// repeats reports whether the datagram was seen before, and remembers it.
-func (g *replayGuard) repeats(payload []byte, now time.Duration) bool {
-	if g.young == nil || now >= g.rotateAt || len(g.young) >= maxRemembered {
-		g.young, g.old, g.rotateAt = map[uint64]struct{}{}, g.young, now+maxAge+maxLead
+// repeats reports whether a datagram was seen before, and remembers it for as long as its time stamp
+// is accepted. Copies that reach their destination by different routes count as one.
+func (e *Endpoint) repeats(h header, frames []byte) bool {
+	if h.route == fromRelay {
+		h.route = direct
 	}
-	sum := xxhash.Sum64(payload)
-	_, young := g.young[sum]
-	_, old := g.old[sum]
-	g.young[sum] = struct{}{}
-	return young || old
+	var buf [fixedHeaderSize + 2*maxAddrSize]byte
+	sum := ident.Mix(xxhash.Sum64(h.append(buf[:0])), xxhash.Sum64(frames), 0)
+	_, seen := e.seen.get(sum)
+	e.seen.put(sum, struct{}{}, e.now.Mono, maxAge+maxLead, maxRemembered)
+	return seen
 }

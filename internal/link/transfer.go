@@ -198,7 +198,7 @@ func (e *Endpoint) tryRelays(t *Transfer) {
 	if relay, ok := e.owner.Relay(t.to, several && t.misses%2 == 1); ok {
 		e.sendFragments(t, relay.Addr)
 	}
-	if known := e.paths.detours; len(known) > 0 {
+	if known := e.detours; len(known) > 0 {
 		if d := known[(int(t.id)+t.misses)%len(known)]; d.peer != t.to.Addr && d.via != t.to.Addr && e.now.Mono < d.until {
 			e.sendFragments(t, d.via)
 		}
