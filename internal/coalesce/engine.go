@@ -101,6 +101,7 @@ func (e *Engine) Begin(in engine.Round) {
 	r.mayCarry = in.Counted || e.Now.Mono <= in.Close-engine.Lead+2*enlistAfter
 	r.leaf.enlistAt = in.Close - engine.Lead + enlistAfter + e.jitter(enlistAfter)
 	r.spread.compareAt = in.Close + reviewEvery + e.jitter(searchEvery)
+	r.spread.lastAt = r.freeze + e.Epochs.Length/10 + e.jitter(e.Epochs.Length/10)
 	e.rounds = append(e.rounds, r)
 }
 

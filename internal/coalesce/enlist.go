@@ -29,6 +29,7 @@ func (r *round) handleMember(from link.Sender, kind link.Kind, in *wire.Reader) 
 		standing = referred
 	}
 	var fellows []member.Contact
+	reply := kind == link.KindEnlist
 	if standing == accepted {
 		if s == nil {
 			s = r.takeSeat(cluster)
@@ -44,13 +45,19 @@ func (r *round) handleMember(from link.Sender, kind link.Kind, in *wire.Reader) 
 			standing = deeper
 		}
 		fellows = s.fellows(slot, sender)
+		// A member that only asks for its verdict again needs the other candidates' names but seldom.
+		if flags&flagAgain != 0 {
+			if reply = r.Now.Mono >= sender.nameAt; reply {
+				sender.nameAt = r.Now.Mono + remindEvery
+			}
+		}
 	}
 	if kind == link.KindEnlist {
 		if digest := in.Uint32(); in.Err() == nil && !r.closed {
 			r.Ledger.Compare(from.Peer, digest)
 		}
 	}
-	if in.Err() == nil && (kind == link.KindEnlist || standing != accepted) {
+	if in.Err() == nil && (reply || standing != accepted) {
 		b := r.Contacts.AppendContacts(r.enlisted(cluster, part, standing), better)
 		r.Link.Send(from.Peer, link.KindEnlisted, r.Contacts.AppendContacts(b, fellows))
 	}

@@ -19,6 +19,9 @@ type leaf struct {
 	version  version
 	// urgeAt is when to force a revision, or zero while none is needed.
 	urgeAt time.Duration
+	// urged is the digest of the total at the last urge, which is not repeated before remindAt.
+	urged    uint64
+	remindAt time.Duration
 	// clashed is set if another process has this node's name. Only one can be counted, so neither insists.
 	clashed bool
 }
@@ -88,7 +91,9 @@ func (r *round) stepLeaf() {
 	if l.urgeAt > r.freeze-2*urgeEvery {
 		l.urgeAt = clock.Never
 	}
-	if r.due(l.urgeAt) {
+	repeats := l.urged == r.spread.rank.digest && len(r.seats) == 0
+	if r.due(l.urgeAt) && (!repeats || r.due(min(l.remindAt, r.freeze-2*urgeEvery))) {
+		l.urged, l.remindAt = r.spread.rank.digest, r.Now.Mono+remindEvery
 		r.uplinks[0].push(l.own, int((r.Now.Mono-r.Close)/urgeUnit)+1)
 		l.urgeAt = 0
 		r.stepLeaf()

@@ -23,8 +23,8 @@ type root struct {
 	// rivals are the other roots that regions have named, and probes the comparisons sent to them.
 	rivals []link.Peer
 	probes []*link.Transfer
-	// polled is set once the regions have been asked whether this root still reaches them.
-	polled bool
+	// polled holds the regions' carriers that have been asked whether this root still reaches them.
+	polled map[*sender]bool
 }
 
 // takeRegion reads what a region's part carries besides its summary.
@@ -170,7 +170,8 @@ func (r *round) handleInvite(in *wire.Reader) error {
 // seal protects the majority's total from a root that was cut off just after the close. That
 // root may hold a heavier total which lacks a connected region, and it would win if the cut
 // healed after the freeze. So if another root is silent, this one checks that it still reaches
-// most of the fleet itself, and at the freeze gives its total the highest rank.
+// most of the fleet itself, and at the freeze gives its total the highest rank. It does the same for a
+// total that has replaced a heavier one, which a node that missed it until the freeze would refuse.
 func (s *seat) seal() {
 	notice := (s.freeze - s.Close) / 2
 	if !s.inUse() || !s.punctual || s.spread.rank.urge == sealedUrge || !s.due(s.freeze-notice) {
@@ -182,24 +183,33 @@ func (s *seat) seal() {
 	if !s.due(s.freeze - notice/3) {
 		return
 	}
-	if !s.root.polled && slices.ContainsFunc(s.root.probes, (*link.Transfer).Overdue) {
-		s.root.polled = true
-		for _, slot := range s.slots {
-			for _, from := range slot.senders {
+	if s.root.polled == nil && (s.spread.shrank || slices.ContainsFunc(s.root.probes, (*link.Transfer).Overdue)) {
+		s.root.polled = map[*sender]bool{}
+	}
+	if s.root.polled != nil && s.poll() && s.due(s.freeze) {
+		s.adopt(s.spread.total, sealedUrge)
+	}
+}
+
+// poll reports whether this root still reaches most of the fleet. It asks one carrier of
+// each region, and the others too once a quarter has replied: a cut-off root asks in vain.
+func (s *seat) poll() bool {
+	reached, expected := 0, s.spread.rank.expected
+	for _, slot := range s.slots {
+		if best := slot.best(); best != nil && slices.ContainsFunc(slot.senders, func(o *sender) bool { return s.root.polled[o] && o.check.Acked() }) {
+			reached += best.Counted
+		}
+	}
+	if total.Majority(reached, expected) {
+		return true
+	}
+	for _, slot := range s.slots {
+		for i, from := range slot.senders {
+			if !s.root.polled[from] && (i == 0 || total.Majority(2*reached, expected) || len(s.slots) <= maxFeeds) {
+				s.root.polled[from] = true
 				s.check(slot, from)
 			}
 		}
 	}
-	if !s.root.polled || !s.due(s.freeze) {
-		return
-	}
-	reached := 0
-	for _, slot := range s.slots {
-		if best := slot.best(); best != nil && slices.ContainsFunc(slot.senders, func(o *sender) bool { return o.check.Acked() }) {
-			reached += best.Counted
-		}
-	}
-	if total.Majority(reached, s.spread.rank.expected) {
-		s.adopt(s.spread.total, sealedUrge)
-	}
+	return false
 }

@@ -27,6 +27,8 @@ type sender struct {
 	// giveUpAt is when the seat stops waiting for it, and punctual whether it enlisted before the close.
 	giveUpAt time.Duration
 	punctual bool
+	// nameAt is when it may next be told of other candidates.
+	nameAt time.Duration
 	// offer is the latest version that it sent.
 	offer offer
 

@@ -22,6 +22,11 @@ type spread struct {
 	compareAt time.Duration
 	rumours   int
 	feeding   []feeding
+	// last is the comparison after the freeze, due at lastAt.
+	last   *link.Transfer
+	lastAt time.Duration
+	// shrank is set once a lighter total has replaced a heavier.
+	shrank bool
 	// passed identifies the last total and list that the node passed on, so that a repeated request does no harm.
 	passed [2]uint64
 }
@@ -48,6 +53,7 @@ func (r *round) adopt(t *total.Total, urge int) bool {
 		s.compareAt = r.Now.Mono + reviewEvery + r.jitter(r.Epochs.Length/comparesPerEpoch)
 	}
 	fresh := as.digest != s.rank.digest
+	s.shrank = s.shrank || as.counted < s.rank.counted
 	s.total, s.rank, s.since = t, as, r.Now.Mono
 	if fresh {
 		r.Publish(t)
@@ -67,6 +73,13 @@ func (r *round) stepSpread() {
 			}
 		}
 	}
+	// A node whose carriers have died hears of a late revision only by comparing, so one comparison must get through.
+	if s.total != nil && r.due(s.lastAt) && (s.last == nil || s.last.Overdue()) {
+		if peer, ok := r.partner(); ok {
+			s.last.Cancel()
+			s.last = r.Link.Deliver(peer, link.KindCompare, r.comparison(), link.Steady, r.Deadline)
+		}
+	}
 	if !r.due(s.compareAt) {
 		return
 	}
@@ -79,17 +92,22 @@ func (r *round) stepSpread() {
 	r.compare()
 }
 
-// compare sends the total's rank to a random peer. Only a region's carriers look abroad.
+// compare sends the total's rank to a random peer.
 func (r *round) compare() {
+	if peer, ok := r.partner(); ok {
+		r.Link.Send(peer, link.KindCompare, r.comparison())
+	}
+}
+
+// partner picks a peer to compare with. Only a region's carriers look abroad.
+func (r *round) partner() (link.Peer, bool) {
 	peer, ok := r.Contacts.Any()
 	if r.seatFor(r.Self.ID.Prefix(ident.RegionDepth)) != nil || r.spread.total == nil && r.Contacts.RegionSize() <= r.shape.Cell {
 		if far, found := r.Contacts.PickFar(); found && r.Rand.IntN(2) == 0 {
 			peer = far
 		}
 	}
-	if ok {
-		r.Link.Send(peer, link.KindCompare, r.comparison())
-	}
+	return peer, ok
 }
 
 func (r *round) handleCompare(from link.Sender, in *wire.Reader) error {

@@ -62,6 +62,9 @@ const (
 	reviewEvery = 900 * time.Millisecond
 	// urgeEvery is how long a node stays out of the total before it forces a revision, and again.
 	urgeEvery = 700 * time.Millisecond
+	// remindEvery is how often a member of a cell repeats an urge that has changed nothing. When a
+	// whole cell is left out, its carriers urge for it.
+	remindEvery = 3 * time.Second
 	// dismissAfter is how many checks, the later ones through relays, a carrier may miss before its version is set aside.
 	dismissAfter = 8
 	// urgeUnit is the unit of urge, which is time since the close.

@@ -31,8 +31,11 @@ type uplink struct {
 	// pull is the carrier that hinted at a total which the feeder has not brought.
 	pull   *candidate
 	pullAt time.Duration
-	// reviewed and announced are the last totals for which proof was asked, and which carriers were told of.
-	reviewed, announced rank
+	// reviewed is the digest of the last total for which proof was asked, and reviews how often it was.
+	reviewed uint64
+	reviews  int
+	// announced is the last total that carriers were told of.
+	announced rank
 }
 
 // proof says which version of the part a total holds.
@@ -147,8 +150,8 @@ func (u *uplink) sayBusy() {
 // whether they still live, and keeps looking for candidates that were silent.
 func (u *uplink) review() {
 	wanting := u.report.revision > 0 && !u.proven()
-	if wanting && u.reviewed != u.spread.rank {
-		u.reviewed, u.reviewAt = u.spread.rank, u.after(proofAfter)
+	if wanting && u.reviewed != u.spread.rank.digest {
+		u.reviewed, u.reviews, u.reviewAt = u.spread.rank.digest, 0, u.after(proofAfter)
 	}
 	if !wanting && !slices.ContainsFunc(u.candidates, (*candidate).neglected) || !u.due(u.reviewAt) {
 		return
@@ -160,9 +163,12 @@ func (u *uplink) review() {
 	for _, c := range u.candidates {
 		c.asked = c.asked && c.busy()
 	}
-	for _, c := range u.carriers {
-		c.again = wanting
+	// A cell has many members, so once each has asked all its carriers it asks them in turn, while they reply.
+	all := u.reviews == 0 || !u.isLeaf() || slices.ContainsFunc(u.candidates, func(c *candidate) bool { return c.failed })
+	for i, c := range u.carriers {
+		c.again = wanting && (all || i == u.reviews%len(u.carriers))
 	}
+	u.reviews++
 }
 
 // lastResort makes the region answer for itself when time is running out and no root has

@@ -39,13 +39,9 @@ type Answer struct {
 	Total *total.Total
 }
 
-// How long a first total that is newly partial, and one that counts fewer nodes than the answer, must
-// stand before it is shown. Such a total is often overtaken: its maker was paused, or could not
-// reach some nodes that others can.
-const (
-	doubtPartial = 700 * time.Millisecond
-	doubtLighter = 3 * time.Second
-)
+// doubtPartial is how long a first total that is newly partial must stand before it is shown.
+// Such a total is often overtaken: its maker was paused, or could not reach some nodes that others can.
+const doubtPartial = 700 * time.Millisecond
 
 // answers holds the totals of the epochs in flight. Final ones are in the archive.
 type answers struct {
@@ -102,7 +98,8 @@ func (n *Node) publish(t *total.Total) {
 	case d.shown == nil && n.answerFor(t).Status == Partial && !n.answers.foreseen(t):
 		d.showAt = min(d.showAt, n.now.Mono+min(doubtPartial, n.cfg.Epoch/4))
 	case d.shown != nil && t.Counted < d.shown.Counted:
-		d.showAt = n.now.Mono + min(doubtLighter, n.cfg.Epoch*3/10)
+		// So is a lighter one, and a count must not fall by mistake. It waits until revisions have stopped.
+		d.showAt = n.now.MonoAt(n.epochs.Deadline(t.Epoch)) - n.cfg.Epoch/5
 	default:
 		n.show(d)
 		return
@@ -203,14 +200,14 @@ func (n *Node) answerFor(t *total.Total) Answer {
 func (n *Node) noAnswer(epoch int64) Answer {
 	a := Answer{Epoch: epoch, Final: epoch <= n.answers.ended && epoch >= n.calendar.first}
 	switch {
-	case epoch >= n.calendar.open:
-		a.Reason = fmt.Sprintf("epoch %d has not closed yet", epoch)
-	case epoch < n.archive.Oldest(n.calendar.open):
-		a.Reason = "that epoch is too old to be kept"
 	case n.time.doubted():
 		a.Reason = n.clockMessage()
 	case n.adrift():
 		a.Reason = n.adriftMessage()
+	case epoch >= n.calendar.open:
+		a.Reason = fmt.Sprintf("epoch %d has not closed yet", epoch)
+	case epoch < n.archive.Oldest(n.calendar.open):
+		a.Reason = "that epoch is too old to be kept"
 	case !n.trusted():
 		a.Reason = "this node has not reached a peer yet: check --join, the key and the firewall"
 	case epoch < n.calendar.first && epoch < n.firstInFlight():
@@ -256,7 +253,12 @@ func (n *Node) Latest(now clock.Time) Answer {
 			return a
 		}
 	}
-	return n.noAnswer(n.calendar.open - 1)
+	// After a step back, the refusal must not name an epoch that has had its answer.
+	epoch := max(n.calendar.open-1, n.answers.ended+1)
+	for n.Answer(now, epoch).Total != nil {
+		epoch++
+	}
+	return n.noAnswer(epoch)
 }
 
 // History returns the final answers of the last hour, oldest first.

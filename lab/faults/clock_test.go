@@ -206,3 +206,16 @@ func TestAFleetWhoseClocksAllStepAnswersAgain(t *testing.T) {
 	f.Cut(scenario.Regions(1))
 	f.want(8, span(30, 40), 10, 40)
 }
+
+func TestARefusalAfterAStepBackNamesNoAnsweredEpoch(t *testing.T) {
+	t.Parallel()
+	f := start(t, inRegions(t, lossy, 20, 10))
+	answered := f.wantWhole(4, f.all).Epoch + 1
+	f.StepClock(9, -12*time.Second)
+	for range 20 {
+		f.until(f.Now() + time.Second)
+		if a := f.latest(9); a.Total == nil && a.Epoch <= answered {
+			t.Fatalf("it had answered up to epoch %d, and now says %+v", answered, a)
+		}
+	}
+}
