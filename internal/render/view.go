@@ -19,8 +19,9 @@ import (
 )
 
 const (
-	// The cache starts afresh when it would pass either ceiling. Its readers want
-	// the last two or three epochs, so it refills at once.
+	// Readers want the last cachedEpochs epochs, so older ones make way for each new rendering.
+	// The cache starts afresh when it would pass either ceiling, and refills at once.
+	cachedEpochs   = 3
 	maxCached      = 32
 	maxCachedBytes = 4 << 20
 	// breakdownTries covers an answer that is replaced while its breakdown is fetched.
@@ -33,7 +34,6 @@ type View struct {
 
 	mu    sync.Mutex
 	cache map[key]*rendering
-	bytes int
 }
 
 // key holds everything on which a rendering depends.
@@ -69,18 +69,28 @@ func (v *View) cached(k key) *rendering {
 	return v.cache[k]
 }
 
-func (v *View) remember(k key, r *rendering) {
+func sizeOf(k key, r *rendering) int {
 	before, after := r.json()
-	size := len(k.query) + 2*(len(before)+len(after)) // the values take about as much as their text
+	return len(k.query) + 2*(len(before)+len(after)) // the values take about as much as their text
+}
+
+func (v *View) remember(k key, r *rendering) {
+	size := sizeOf(k, r)
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if len(v.cache) == maxCached || v.bytes+size > maxCachedBytes {
+	held := 0
+	for other, rendered := range v.cache {
+		if other.epoch <= k.epoch-cachedEpochs {
+			delete(v.cache, other)
+		} else {
+			held += sizeOf(other, rendered)
+		}
+	}
+	if len(v.cache) == maxCached || held+size > maxCachedBytes {
 		clear(v.cache)
-		v.bytes = 0
 	}
 	if size <= maxCachedBytes {
 		v.cache[k] = r
-		v.bytes += size
 	}
 }
 
