@@ -40,7 +40,7 @@ and counts latency from when a request was due. Three interleaved rounds, with 1
 A profile put the route handlers at 18% of the time. The rest was net/http, system calls and the runtime, so
 trimming the handlers could not have closed the gap. Another HTTP library was not tried.
 
-## What was chosen
+## What was chosen first
 
 After each collection the agent looks at how fast it made garbage. At rest it runs on 2 cores with `GOGC=50`.
 Above 10 MB a second it takes 8 cores and room for 200 ms of garbage, at most 24 MB. The hook is an object's
@@ -52,6 +52,35 @@ the cores were paced, it was 7 to 61 ms: the target holds only on a host with ab
 
 Raw `sendto` and `recvfrom` calls would save a quarter of the resting CPU (see `real-processes.md`). They need
 `unsafe` and a version for each system, and the mean is under its target without them, so they were left out.
+
+## The pacer was what made the largest agents large
+
+The largest of 1,000 agents held 23 MB with 1 s epochs and about 40 MB with 80 metrics. A line written after each collection
+showed that it was not the protocol's state: the largest agent of a run with 80 metrics never had over
+about 3 MB live, but 19 MB of free heap. Two collections 10 ms apart, as it merged a total, had counted as 180 MB a second. That earned it the
+full 24 MB of room, and at rest it needed 20 s to fill that and collect again. Milder bursts earned eight cores, whose
+caches and threads cost about 1 MB for good.
+
+The pacer now keeps a fading sum of the garbage really made in the last 200 ms, so a burst counts for no more than its size,
+and it calls the agent busy at 6 MB. A second after the last busy collection a timer gives the spare memory back. The timer is set only
+by a load, so a resting agent still has none.
+
+Of the live heap with 80 metrics, half was the cache of rendered answers, which kept old epochs until it had 32 entries. It now keeps three
+epochs. That saved 0.4 MB of the mean in a run of 16 epochs.
+
+RSS in MB at the end of a run of 1,000 processes, mean / largest. It is the lab's program, of which 12 MB is the shared file. Other work had the host 12 to 88% busy.
+
+| | Before | After |
+| --- | --- | --- |
+| Ordinary day, 1 s epochs | 17.5 / 23.5, 17.5 / 22.7 | 17.5 / 18.2, 17.5 / 17.9 |
+| Bad day, 80 metrics | 21.1 / 45.3, 22.4 / 40.0, 20.8 / 39.8 | 19.2 / 25.7, 19.3 / 22.3, 19.0 / 21.3; with the smaller cache 18.4 / 21.4 |
+| Go's memory after ten bodies of 3 MB, from 7 MB | 43 MB after 20 s | under 13 MB after 2 s |
+
+The price is more collections: with 80 metrics the mean CPU rose from 0.32-0.36% of a core to 0.36-0.42%. The first run after the
+change had one epoch with a wait of 11 s, on a host that was 96% busy at worst. The next three had none (slowest 1%: 2.5, 1.6 and 1.6 s, against 3.3, 2.3 and 3.1 s
+before), so the pacer is neither blamed nor cleared. The target load's p99 of writes was 9.0, 8.8 and 2.8 ms, against 7.8, 11.6 and 7.5 ms in alternate runs.
+
+With many metrics the hour of history will add up to its ceiling of 16 MiB. No run lasted that long.
 
 ## Keeping gossip clear of everything else
 
