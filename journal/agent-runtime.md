@@ -62,8 +62,10 @@ full 24 MB of room, and at rest it needed 20 s to fill that and collect again. M
 caches and threads cost about 1 MB for good.
 
 The pacer now keeps a fading sum of the garbage really made in the last 200 ms, so a burst counts for no more than its size,
-and it calls the agent busy at 6 MB. A second after the last busy collection a timer gives the spare memory back. The timer is set only
-by a load, so a resting agent still has none.
+and it calls the agent busy at 6 MB. A second after the last busy collection a timer gives the spare memory back. A resting
+agent still has no timer. The first version set it only when busy. Under the race detector, which stands in well for a slow machine, large bodies never
+counted as that and their memory stayed, so 2 MB of growth in the live heap now sets it too. The table below is from before that;
+with it, the two days gave 17.5 / 18.0 and 18.4 / 21.5 MB.
 
 Of the live heap with 80 metrics, half was the cache of rendered answers, which kept old epochs until it had 32 entries. It now keeps three
 epochs. That saved 0.4 MB of the mean in a run of 16 epochs.

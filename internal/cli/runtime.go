@@ -24,9 +24,10 @@ const (
 	maxGarbage  = 24 << 20
 	// baseHeap is the least heap size to which the runtime applies the percentage.
 	baseHeap = 4 << 20
-	// calm is how long after it was last busy an agent gives its spare memory back. Left alone, the
-	// runtime would keep it until the room had filled, which takes a resting agent minutes.
-	calm = time.Second
+	// calm is how long after it was last busy, or its live heap had grown by swell, an agent gives its spare
+	// memory back. The runtime would keep it until the room had filled, which takes a resting agent minutes.
+	calm  = time.Second
+	swell = 2 << 20
 )
 
 // tuneRuntime fits the Go runtime to a process that is nearly always idle and now and
@@ -46,6 +47,7 @@ type pacer struct {
 	measured  time.Time
 	allocated uint64
 	garbage   float64 // of about the last gcInterval
+	rested    uint64  // the live heap when memory was last given back
 }
 
 // recentGarbage adds what was made over the elapsed time to a sum that fades. For a steady load the sum is
@@ -56,18 +58,24 @@ func recentGarbage(before float64, made uint64, elapsed time.Duration) float64 {
 	return before*(1-faded) + float64(made)*faded/intervals
 }
 
+func readHeap() (allocated, live uint64) {
+	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}}
+	metrics.Read(samples)
+	return samples[0].Value.Uint64(), samples[1].Value.Uint64()
+}
+
 func (p *pacer) afterCollection() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}}
-	metrics.Read(samples)
-	allocated, live := samples[0].Value.Uint64(), samples[1].Value.Uint64()
+	allocated, live := readHeap()
 	p.garbage = recentGarbage(p.garbage, allocated-p.allocated, time.Since(p.measured))
 	p.measured, p.allocated = time.Now(), allocated
 	if p.garbage < busyGarbage {
 		p.set(restingGC, restingProcs)
 	} else {
 		p.set(max(int(100*min(p.garbage, maxGarbage)/float64(max(live, baseHeap))), restingGC), busyProcs)
+	}
+	if p.garbage >= busyGarbage || live > p.rested+swell {
 		p.release.Reset(calm)
 	}
 	// This needs no timer: an unreachable object's cleanup runs once the collector has found it.
@@ -87,4 +95,7 @@ func (p *pacer) set(gcPercent, procs int) {
 func (p *pacer) rest() {
 	runtime.GC()
 	debug.FreeOSMemory()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	_, p.rested = readHeap()
 }
