@@ -8,6 +8,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"peerstat/internal/ident"
+	"peerstat/internal/link"
 	"peerstat/internal/summary"
 	"peerstat/internal/wire"
 )
@@ -83,11 +84,28 @@ func (s *seat) awaits() bool {
 	return len(s.reports) == 0 && slices.ContainsFunc(s.slots, func(o *slot) bool { return o.best() != nil || s.Now.Mono < o.awaitedUntil() })
 }
 
+// awaitArriving extends the wait for long parts that are still coming in. Under loss they take several round trips.
+func (s *seat) awaitArriving() {
+	if len(s.reports) > 0 {
+		return
+	}
+	for peer, until := range s.Link.Arriving(link.KindPart) {
+		for _, slot := range s.slots {
+			for _, from := range slot.senders {
+				if from.Peer == peer {
+					from.giveUpAt = max(from.giveUpAt, until+minPatience)
+				}
+			}
+		}
+	}
+}
+
 // collect reports the cluster once every part has come or stayed silent, and again when it has grown.
 func (s *seat) collect() {
 	if !s.closed {
 		return
 	}
+	s.awaitArriving()
 	offers := s.cover()
 	counted, urge, present := 0, 0, false
 	for i, o := range offers {

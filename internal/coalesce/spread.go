@@ -61,6 +61,16 @@ func (r *round) adopt(t *total.Total, urge int) bool {
 	return true
 }
 
+// fetching reports whether a long total is coming in from nearby. Asking for one meanwhile would only bring a second copy.
+func (r *round) fetching() bool {
+	for from, until := range r.Link.Arriving(link.KindTotal) {
+		if from.ID.Region == r.Self.ID.Region && !r.due(until) {
+			return true
+		}
+	}
+	return false
+}
+
 func (r *round) comparison() []byte { return r.spread.rank.append(r.message()) }
 
 func (r *round) stepSpread() {
@@ -80,7 +90,7 @@ func (r *round) stepSpread() {
 			s.last = r.Link.Deliver(peer, link.KindCompare, r.comparison(), link.Steady, r.Deadline)
 		}
 	}
-	if !r.due(s.compareAt) {
+	if !r.due(s.compareAt) || r.fetching() {
 		return
 	}
 	gap := r.Epochs.Length / comparesPerEpoch
@@ -119,7 +129,9 @@ func (r *round) handleCompare(from link.Sender, in *wire.Reader) error {
 	case theirs.beats(v.rank) && theirs.digest == v.rank.digest && r.spread.total != nil:
 		r.adopt(r.spread.total, theirs.urge)
 	case r.wants(theirs):
-		r.Link.Send(from.Peer, link.KindCompare, r.comparison())
+		if !r.fetching() {
+			r.Link.Send(from.Peer, link.KindCompare, r.comparison())
+		}
 	case v.rank.beats(theirs) && theirs.digest == v.rank.digest:
 		r.Link.Send(from.Peer, link.KindHint, v.append(r.message()))
 	case v.rank.beats(theirs):

@@ -105,7 +105,7 @@ func (u *uplink) step() {
 	if u.abandoned {
 		return
 	}
-	if u.pull != nil && u.due(u.pullAt) {
+	if u.pull != nil && u.due(u.pullAt) && !u.fetching() {
 		if u.wants(u.pull.has) {
 			u.pull.flags |= flagFeed
 			u.Link.Deliver(u.pull.Peer, link.KindEnlist, u.enlistment(u.pull, flagAgain|flagLacks), link.Eager, u.Deadline)
@@ -242,7 +242,7 @@ func (u *uplink) header(c *candidate, flags byte) []byte {
 }
 
 func (u *uplink) enlistment(c *candidate, flags byte) []byte {
-	if u.spread.total == nil {
+	if u.spread.total == nil && !u.fetching() {
 		flags |= flagLacks
 	}
 	return binary.BigEndian.AppendUint32(u.header(c, flags), u.Ledger.Digest())

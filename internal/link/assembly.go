@@ -3,6 +3,7 @@ package link
 import (
 	"bytes"
 	"encoding/binary"
+	"iter"
 	"slices"
 	"time"
 
@@ -30,11 +31,14 @@ func (s *fragmentSet) add(i uint8)      { s[i/8] |= 1 << (i % 8) }
 type assembly struct {
 	from           Sender
 	id             uint32
+	kind           Kind
 	count          uint8
 	missing        int
 	held           fragmentSet
 	fragments      [][]byte
 	ackAt, expires time.Duration
+	// grewAt is when the last new fragment came.
+	grewAt time.Duration
 }
 
 func (e *Endpoint) receiveFragment(from Sender, kind Kind, frame []byte) {
@@ -69,6 +73,7 @@ func (e *Endpoint) receiveFragment(from Sender, kind Kind, frame []byte) {
 		return
 	}
 	a.held.add(index)
+	a.kind, a.grewAt = kind, e.now.Mono
 	a.fragments[index] = bytes.Clone(r.Rest())
 	if a.missing--; a.missing > 0 {
 		return
@@ -77,6 +82,17 @@ func (e *Endpoint) receiveFragment(from Sender, kind Kind, frame []byte) {
 	a.fragments, a.ackAt = nil, e.now.Mono
 	if !e.handle(from, kind, body) {
 		e.assemblies = slices.DeleteFunc(e.assemblies, func(other *assembly) bool { return other == a })
+	}
+}
+
+// Arriving yields each peer whose message of this kind has come in part, and when its next fragment is overdue.
+func (e *Endpoint) Arriving(kind Kind) iter.Seq2[Peer, time.Duration] {
+	return func(yield func(Peer, time.Duration) bool) {
+		for _, a := range e.assemblies {
+			if a.kind == kind && a.missing > 0 && !yield(a.from.Peer, a.grewAt+e.Timeout(a.from.Peer)+ackDelay) {
+				return
+			}
+		}
 	}
 }
 
