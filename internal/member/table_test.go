@@ -140,3 +140,40 @@ func FuzzReadContacts(f *testing.F) {
 		}
 	})
 }
+
+// hearsay fills a table with the same nodes abroad as every other, the first two of them always the freshest.
+func hearsay(self ident.ID, regions int) *Table {
+	rng := rand.New(rand.NewPCG(1, 1))
+	table := NewTable(self, &clock.Time{Mono: time.Hour}, rng)
+	for i := range 200 * regions {
+		c := Contact{Peer: link.Peer{ID: ident.ID{Region: uint32(1 + i%regions), Node: rng.Uint64()}, Addr: address(i)}, Seen: time.Hour}
+		if i >= perRegion*regions {
+			c.Seen -= 10 * time.Second
+		}
+		table.Learn(c)
+	}
+	return table
+}
+
+func TestNodesKeepDifferentContactsAbroad(t *testing.T) {
+	_, rng := newTable()
+	holders := map[ident.ID]int{}
+	for range 200 {
+		for _, c := range hearsay(ident.ID{Node: rng.Uint64()}, 10).Far() {
+			holders[c.ID]++
+		}
+	}
+	for id, n := range holders {
+		if n > 25 {
+			t.Errorf("%d of 200 nodes keep %v", n, id)
+		}
+	}
+}
+
+func TestFewRegionsStillGiveEnoughRelays(t *testing.T) {
+	for regions, want := range map[int]int{1: leastFar, 3: leastFar, 20: 20 * perRegion} {
+		if got := len(hearsay(ident.ID{}, regions).Far()); got != want {
+			t.Errorf("%d contacts in %d other regions, want %d", got, regions, want)
+		}
+	}
+}
