@@ -59,8 +59,9 @@ func (r *round) startLeaf() {
 
 func (r *round) closeLeaf(own *summary.Summary) {
 	r.startLeaf()
-	// A node that sits out is worth no revision, so it reports only if it is on time.
-	if r.Counted = own.Counted > 0; r.Counted || r.uplinks[0].enlisted() && r.Now.Mono < r.Close+minPatience {
+	// A node that sits out is worth no revision, so it reports only if it is on time. One that
+	// is stopping does not, or a node that has left would be expected again.
+	if r.Counted = own.Counted > 0; r.Counted || !r.retired && r.uplinks[0].enlisted() && r.Now.Mono < r.Close+minPatience {
 		r.leaf.own = own.Append(nil)
 		r.leaf.version = versionOf(xxhash.Sum64(r.leaf.own))
 		r.uplinks[0].push(r.leaf.own, 0)

@@ -173,3 +173,15 @@ func TestExpectIsNotLearnedByPeers(t *testing.T) {
 	}
 	wantAll(8, span(0, 12))
 }
+
+// With short epochs a node is still handing over at the next close, and has already enlisted for it.
+func TestLeavingWithShortEpochsIsNotUndone(t *testing.T) {
+	t.Parallel()
+	f := start(t, inRegions(t, scenario.Options{Day: scenario.Lossy, Epoch: time.Second, Warmup: 6}, 10, 10, 10))
+	for i := range 20 {
+		epoch := int64(8 + 6*i)
+		f.until(f.midway(epoch))
+		f.Leave(29 - i)
+		f.wantWhole(epoch+3, span(0, 29-i))
+	}
+}
