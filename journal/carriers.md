@@ -75,8 +75,24 @@ The target is 100 KB, and we count the worst (node, epoch) of a run. The first v
 5. Retries to a dead peer carried the whole payload, through relays too. They are probes now.
 6. Far contacts were picked evenly by region, so at 200,000 nodes a one-node region got a fortieth of all far traffic.
 
-That meets the target on the ordinary day at 1,000 nodes, and in most bad-day epochs there. It is still missed in epochs with a cut
-or a heal, where several versions of the total cross the same few nodes, and at 200,000 nodes.
+That met the target on the ordinary day at 1,000 nodes. At 200,000 it was 180 KB, and at a million 567 KB. We took that for the carriers' work growing with the levels. It was not:
+splitting the busiest nodes' bytes by kind showed replies to swaps. Everyone held the same two contacts in each other region, the first that had spread from the seeds. Those were heard most, so they stayed
+freshest, so they were never replaced. Counting each leading bit that a contact's hash shares with the node's as 30 s of freshness took the busiest of 100,000 nodes from 113 KB to 70, and in the
+cold start from 11.9 MB to 105 KB.
+
+Then the bad day at 1,000 nodes, with seeds 1 to 16 and 24 epochs each:
+
+| change, each on top of the last | busiest node of the median run, KB | epochs of 384 with a node over 100 KB |
+| --- | --: | --: |
+| before | 196 | 81 |
+| contacts as above; a root that most regions have left stops inviting | 186 | 76 |
+| a datagram is handled once, and a healed path drops its relay; a root polls one carrier a region | 152 | 59 |
+| members of a cell that is left out repeat themselves less | 136 | 46 |
+| a root uses fewer helpers with longer lists (not kept) | 136 | 41 |
+
+After a heal, one relayed copy had made both ends send everything twice and answer each copy, for as long as they kept talking. The last row was no better on seeds 17 to 32 (124 and 33, against 122 and 34).
+
+The target is still missed at cuts and heals, most of all by a root in a region of one to three nodes. The lot favours those, since it draws regions and not nodes, and changing it would change the format.
 
 ## Joining with short epochs
 

@@ -34,7 +34,23 @@ permanently congested (a wait of 3.0 s instead of 1.3 s on the bad day). And aft
 stretched past the deadline: 8 of 10,000 random schedules failed, most of them so. Promises under ordinary faults
 matter more than grace under overload.
 
+## Long messages
+
+With 80 metrics a total is about 25 KB, yet at 10% loss nodes sent 95 KB of totals each. Nothing above the link knew that a message was half there. So carriers gave up on parts and revised later, and a node that got a hint pulled a second
+copy of a total that it was already receiving. The link now says what is arriving. On the bad day, with `--gauges 16 --counters 64 --epochs 8` and seeds 11 to 38:
+
+| version | wait of the median run | runs over 1.5 s | mean KB |
+| --- | --: | --: | --: |
+| before | 1.07 s | 2 | about 140 |
+| no second pull only | 1.08 s | 1 | about 122 |
+| also wait for parts, for three timeouts after the last fragment | 1.19 s | 9 | about 88 |
+| the same, but not at the roots | 1.08 s | 2 | about 120 |
+| **for one timeout, everywhere (shipped)** | 1.07 s | 1 | about 91 |
+
+Three timeouts cost a second whenever a far sender was cut off halfway. With this, 80 metrics at C = 30,000 settle, in 6 s. And once the budget for silent peers followed the present delay instead of the remembered peak,
+C = 15,000 took 4 to 6 s at the slowest 1%, where one epoch had had no answer (one seed).
+
 ## What is left
 
-At C = 8,000, or at 30,000 with 80 metrics, the fleet does not settle. Its traffic stays within a few times the normal, and it says `not converged` or
+At C = 8,000 the fleet does not settle. Its traffic stays within a few times the normal, and it says `not converged` or
 gives answers that are right but short. Totals are not paced, and they are most of the bytes then.

@@ -39,14 +39,46 @@ a node that is pressed now names three times as many. A node whose two contacts 
 its home never found a relay (5646), so a stranded node now keeps changing them. And a node said `counted: false` while one peer's clock disagreed,
 then was counted (1330).
 
+## Late, lighter totals
+
+Two of those rules were wrong in ways that took longer to show.
+
+**Refusing a lighter total after the freeze** stranded a node whose carriers had died, if its random comparisons all failed until then. With 30% of 300 nodes
+killed at the close (`go test ./lab/faults -run AThirdOfThe -seed S`, seeds 200 to 279, four moments each), survivors disagreed in 4 runs of 320. We thought of accepting a
+lighter total once several peers hold it, but after a heal nearly half of them can be from the wrong side. Instead the root seals a total that has replaced a heavier one, and each
+node retries one comparison after the freeze until it is acknowledged: 0 of 320.
+
+**Showing a lighter total after 3 s** let a count fall from 1,000 to 897 and rise again, on real processes with 80 metrics on a saturated host. No waiting time is long enough under
+overload, so it is now shown at 13 s, after revisions have stopped. The price is that an epoch with a rightful lighter total waits 13 s instead of about 7. With 80 metrics on the
+bad day that was 0 or 1 epoch in each batch of 224.
+
+**Stopping at 7 s** had a hole too (3048818295). A cut healed at 6.7 s, a carrier from the small side got its version in, and then it froze. Its version was the heaviest and its sender alive, so the region's
+connected member was out for good. Such a carrier now thaws.
+
+## Broken links
+
+Seed 902688 was the one real failure in 30,000 fresh schedules: a region just out of a 600 ms delay, and cut one way from half the fleet, some of its own nodes included. One seed is nothing to tune on, so
+we made that fault the rule (`fuzz --broken-links`, at first as a throwaway edit). It failed about once in 100 schedules with slow links, for four separate reasons:
+
+| cause | how we saw it | change |
+| --- | --- | --- |
+| The budget for silent peers was sized by a delay remembered for 20 s, which left a node one relayed try a second. | Misses rose by one for each review. | Size it by the present delay: 6 failures in 600 became 3. |
+| A member reached only a carrier whose version was lighter. | Carriers reported 13, 11 and 5 of 15 until the freeze. | That carrier hands urgent readings to its own carriers. Without this, 7 of 4,000 fail at 5e44e28; with it, 1. |
+| With two regions a node knew two nodes abroad, so two relays. | Every candidate stayed silent. | Keep at least 16. 902688 has passed since this and the next. |
+| Nodes that hear nothing ask to enlist for ever, and each request extended the carrier's wait. | 156 connected nodes ended on an answer that counted 1. | After the close a repeated request buys no time. |
+
+Our first guess, the budget, was the least of them. The last was the worst, since a firewall rule is enough to cause it, and no schedule had shown it in 40,000.
+Its test first demanded a wait under 3 s as well. That was our own figure and no promise, and with a third of a world-wide region deaf the mended system took 3.6 s, so the test demands convergence only.
+
 ## What is left
 
-Agreement by a deadline under arbitrary faults is impossible, and these rules narrow the window rather than close it. A node that misses a
-legitimate lighter total until the freeze keeps its heavier one. Every figure in both is still right for the nodes counted.
+Agreement by a deadline under arbitrary faults is impossible, and these rules narrow the window rather than close it. Every figure is still right for the nodes counted. These fail at 5e44e28:
 
-At 2c8ea3a, seeds 1 to 10,000 pass, but we had fixed failures among them. Of 20,000 fresh ones, two failed. 508747 was the simulator's fault: its feeder
-overflowed a counter on a wrong clock. **902688 is open.** A region is just out of a 600 ms delay and under a one-way cut from half the fleet, some of its own nodes included.
-Its members settle on different carriers, and the final answer omits a node that could reach the rest through a third.
+- `--broken-links` 7000822: a region under a one-way cut and a 600 ms delay has a node left out.
+- 110826116: after a 15 s one-way cut of a third of the fleet, 13 connected nodes end on another answer than the rest.
+- 110826827: four nodes of one world-wide region are cut off, find each candidate silent in turn, and have no answer by the last call.
+- With 1 s epochs (a throwaway edit of the schedules), 1 cold start in 2,000 let a count fall. Totals rank by the order of magnitude of their `expected`, and two roots stood either side of 256. Ranking by the
+  count's magnitude would instead keep latecomers out for good in a fleet of just that size.
 
 ## `expected`
 
@@ -54,6 +86,8 @@ A roster of names would be exact but O(N), so the ledger holds one count per reg
 totals, never from a total's own `expected`, or a stale root could undo a departure. Three seeds (29178, 30849, 1201) showed departures lost when
 the sides of a partition ended on different totals; the deeper fall is now the later. What a count cannot see is ten nodes dying
 while ten others join: `expected` stays level, which is what an operator would want anyway.
+
+Running the schedules with 1 s epochs showed a departure undone: the leaving node was still handing over at the next close, reported itself idle, and so was expected again. A stopping node now says nothing.
 
 ## Clocks that go wrong together
 
@@ -67,4 +101,8 @@ a peer disagrees, so a healthy fleet pays nothing.
 
 That passed two audits on separate machines and failed the third (03de4eb), by one answer in 247,929: one of 25 agents stepped 4 s ahead took 18 s to sit out, and
 first gave a `partial` answer with a reading of the wrong epoch. By our reading of the code, polls began only after a first sample, and a clock a few seconds ahead still hears its
-peers, so it felt connected while they ignored it. A node with no sample now polls too. The audit on separate machines has not been repeated since.
+peers, so it felt connected while they ignored it. A node with no sample now polls too, and the next audit, with 22 stepped machines, had no wrong figure.
+
+That still left it a race between polls and the first answer, and no polls at all for clocks that are cut off. But a process can see its own step against its monotonic clock. So it keeps
+the time at which it was last counted with a majority, and shows no minority's total while it is away from that. We did not extend this to a process that has never been counted with a majority:
+a site that restarts while cut off would then never answer for itself. Hearing a majority's total used to vouch for the clock, but a node that is 4 s ahead hears totals; only proof of inclusion does now.
