@@ -98,5 +98,28 @@ rightly said `not converged`, but labelled that with the last epoch closed by it
 
 | Change | Why | Second check |
 | --- | --- | --- |
-| A kill new to the short plan moved from 19.5 to 19.9, before it was committed | It struck at epoch 17's deadline, before the node could be asked for that final, and the rule for 30% loss blamed the node. No rule changed. | None |
-| `counted` need not be true in a receipt given while the clock is wrong, and must be false if the plan made it wrong | 100 false alarms at bcd47c8. A clock 30 s off names an epoch three away, in which the node is connected by true time. The rule then demanded `counted` of a node that rightly sat out. The same record passes the new rule, and faults planted both ways are found. | Not yet made |
+| A kill new to the short plan moved from 19.5 to 19.9, before it was committed | It struck at epoch 17's deadline, before the node could be asked for that final, and the rule for 30% loss blamed the node. No rule changed. | Sound. At 19.5 the false alarm recurs: the kill comes 0.2 s before the audit asks for the final. At 19.9 the node is still owed that answer, and the kill still falls in the 30% loss. The flaw in the rule remains, so any kill just after a deadline can raise a false alarm. |
+| `counted` need not be true in a receipt given while the clock is wrong, and must be false if the plan made it wrong | 100 false alarms at bcd47c8. A clock 30 s off names an epoch three away, in which the node is connected by true time. The rule then demanded `counted` of a node that rightly sat out. The same record passes the new rule, and faults planted both ways are found. | Sound. It drops only a demand that contradicted the manual, and adds the opposite one, which nothing had tested. The two reports of bcd47c8 test the same 266,101 receipts and differ only in those 100. Both planted faults are found. |
+
+## The repeat at 5e44e28
+
+A fourth checker, who had written neither the product nor the audit, repeated it unchanged. Two runs on 40 machines were planned,
+the second only if the first was clean. The first was not, so there was one.
+
+| Run | Answers with figures | Violations | Wait at p99, marked / plain | KB a node, marked / plain | Largest agent |
+| --- | --: | --: | --- | --- | --: |
+| 40 machines | 305,485 | **1** | 4.78 / 0.30 s | 17.6 / 5.8 | 16.5 MB |
+| `one-machine` | 92,036 | 0 | 4.36 s / none | 19.2 / none | 15.8 MB |
+| `one-machine-loss` | 45,022 | 0 | 0.68 s / none | 18.9 / none | 15.0 MB |
+| `one-machine-plain` | 45,000 | 0 | none / 0.46 s | none / 6.7 | 14.2 MB |
+| `short` | 2,004 | 0 | 1.68 / 0.10 s | 25.1 / 10.8 | 14.4 MB |
+
+No figure was wrong, and the mislabelled refusal of bcd47c8 did not recur.
+
+**An agent with a right clock sat out an epoch.** Its clock had been 2 s ahead from 61.1 to 63.3, and it was counted again in epoch 64.
+Its first receipt of epoch 65 said `counted`, the next three did not, and the final answer omitted it. It was back in 66. The 24 agents
+that shared its clock were counted, and it logged nothing. At the time 175 of the 1,000 clocks were wrong, 25 of them in its region.
+A guess, not tested: its poll of random clocks happened to draw mostly wrong ones.
+
+The rule that caught it is named for the first epoch after a clock is set right, but covers the second too. The rule for receipts
+did not: it asks nothing of `counted` in those two epochs.
