@@ -106,3 +106,15 @@ peers, so it felt connected while they ignored it. A node with no sample now pol
 That still left it a race between polls and the first answer, and no polls at all for clocks that are cut off. But a process can see its own step against its monotonic clock. So it keeps
 the time at which it was last counted with a majority, and shows no minority's total while it is away from that. We did not extend this to a process that has never been counted with a majority:
 a site that restarts while cut off would then never answer for itself. Hearing a majority's total used to vouch for the clock, but a node that is 4 s ahead hears totals; only proof of inclusion does now.
+
+The next audit (5e44e28) found the opposite fault: with 175 of 1,000 clocks wrong, one agent whose clock had just been set right blamed it, and sat out an epoch. Polling again cannot help, since a node's witnesses are its few
+contacts and stay the same. `TestRightClocksAreNotOutvotedByAMinority` made it common: 400 nodes, 96 wrong, and 152 just restarted or set right.
+
+| version | runs that lost a right node | nodes lost in such a run |
+| --- | --: | --- |
+| before | 64 of 64 | 7 to 51 |
+| peers say whether a majority has lately counted them, and only those vote; without any, wait for two polls | 11 of 64 | 1 or 2 |
+| that word lasts 15 s instead of 5, and the last supporter is not displaced | 6 of 128 | 1 |
+| **and without any, a third of the witnesses must dissent by plain count** | 1 of 128 | 1 |
+
+The word expires with the peer's anchor, after three epochs and 10 s. Otherwise the last few machines of a fleet whose time is being corrected would outvote all the rest for good.

@@ -56,6 +56,9 @@ type Owner interface {
 
 // Endpoint is one node's end of all its links.
 type Endpoint struct {
+	// Vouched is told to whoever says hello: most of the fleet has lately confirmed this node's clock.
+	Vouched bool
+
 	self       Peer
 	boot       uint32
 	epoch      time.Duration

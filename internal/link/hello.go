@@ -19,6 +19,8 @@ type Welcome struct {
 	Ahead, RoundTrip time.Duration
 	// AtSource is set if the reply went to the Hello's source, not to the advertised address.
 	AtSource bool
+	// Vouched is the peer's Endpoint.Vouched.
+	Vouched bool
 }
 
 // handshake is the body of both a Hello and its Welcome, so the reply is no longer than the request.
@@ -28,6 +30,7 @@ type handshake struct {
 	boot     uint32        // the asker's, like the rest
 	sent     time.Duration // monotonic
 	asked    Addr
+	vouched  bool // the sender's
 }
 
 // Hello asks whoever is at an address to identify itself. With atSource the reply
@@ -40,6 +43,7 @@ func (e *Endpoint) sendHandshake(to Addr, kind Kind, m handshake) {
 	b := binary.BigEndian.AppendUint32(nil, uint32(e.epoch.Milliseconds()))
 	b = binary.BigEndian.AppendUint32(wire.AppendBool(b, m.atSource), m.boot)
 	b = m.asked.Append(binary.AppendVarint(b, m.sent.Microseconds()))
+	b = wire.AppendBool(b, e.Vouched)
 	if kind == kindHello {
 		// The reply's header may hold a longer address than this one's.
 		b = append(b, make([]byte, maxAddrSize-len(e.self.Addr.Append(nil)))...)
@@ -52,6 +56,7 @@ func (e *Endpoint) receiveHandshake(source Addr, h header, frames *wire.Reader) 
 	r := wire.NewReader(body)
 	m := handshake{epoch: time.Duration(r.Uint32()) * time.Millisecond, atSource: r.Bool(), boot: r.Uint32()}
 	m.sent, m.asked = time.Duration(r.Varint())*time.Microsecond, ReadAddr(r)
+	m.vouched = r.Len() > 0 && r.Bool()
 	roundTrip := e.now.Mono - m.sent
 	sameEpoch := m.epoch == e.epoch.Truncate(time.Millisecond)
 	switch {
@@ -72,7 +77,7 @@ func (e *Endpoint) receiveHandshake(source Addr, h header, frames *wire.Reader) 
 			e.timed(h, roundTrip)
 		}
 		e.owner.Welcomed(Welcome{
-			From: h.from, Asked: m.asked, Epoch: m.epoch, AtSource: m.atSource,
+			From: h.from, Asked: m.asked, Epoch: m.epoch, AtSource: m.atSource, Vouched: m.vouched,
 			Ahead: e.ahead(h.from, roundTrip), RoundTrip: roundTrip,
 		})
 	}

@@ -152,6 +152,7 @@ func (n *Node) Tick(now clock.Time) {
 // Receive takes a plaintext datagram and keeps no part of it.
 func (n *Node) Receive(now clock.Time, from netip.AddrPort, payload []byte) {
 	n.advance(now)
+	n.link.Vouched = n.vouched()
 	n.link.Receive(from, payload)
 	n.step()
 }
@@ -243,7 +244,7 @@ func (o *owner) Relay(to link.Peer, unusual bool) (link.Peer, bool) {
 }
 
 func (o *owner) Timed(peer ident.ID, ahead, roundTrip time.Duration) {
-	o.time.sample(o.now.Mono, peer, ahead, roundTrip, false)
+	o.time.sample(o.now.Mono, peer, ahead, roundTrip, nil)
 }
 
 func (o *owner) Handle(from link.Sender, kind link.Kind, body []byte) error {
@@ -274,7 +275,7 @@ func (o *owner) Welcomed(w link.Welcome) {
 		n.reportClash(w.From.Addr)
 		n.contacts.Welcomed(w)
 	default:
-		n.time.sample(n.now.Mono, w.From.ID, w.Ahead, w.RoundTrip, true)
+		n.time.sample(n.now.Mono, w.From.ID, w.Ahead, w.RoundTrip, &w)
 		if n.time.agrees(w.From.ID) {
 			n.contacts.Welcomed(w)
 		}

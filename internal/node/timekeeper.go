@@ -18,6 +18,11 @@ const (
 	// quietPoll peers at most every quietPollGap, and otherwise all its witnesses every pollGap.
 	firstPoll, pollGap, quietPollGap = 300 * time.Millisecond, time.Second, 5 * time.Second
 	quietPoll                        = 3
+	// A peer's word that its clock is vouched for holds for wordLasts. If no witness gives it,
+	// the node waits for the replies to two polls before it lets the others outvote it.
+	wordLasts, twoPolls = 15 * time.Second, firstPoll + pollGap + clockLimit
+	// An anchor vouches for a clock for anchorEpochs and anchorLasts. After that, a majority that has stepped prevails.
+	anchorEpochs, anchorLasts = 3, 10 * time.Second
 	// secondOpinion is how long a node that peers contradict waits for others before it blames its own clock.
 	secondOpinion = 2 * time.Second
 )
@@ -27,6 +32,7 @@ const (
 //
 // Only peers that agree can work with the node, so a rack of wrong clocks would confirm
 // each other. The witnesses are therefore drawn from the whole fleet, by asking at random.
+// So few can happen to be mostly wrong, and so those that have lately been counted with a majority decide alone.
 type timekeeper struct {
 	latest []witness // one for each peer, newest last
 	// confirmed is set once any peer has agreed. off is set while too many disagree.
@@ -56,23 +62,43 @@ func (a anchor) drift(now clock.Time) time.Duration {
 // adrift reports whether the clock has left the time that the fleet vouched for. Only a majority's total ends that.
 func (n *Node) adrift() bool { return n.anchor.drift(n.now).Abs() > clockLimit }
 
+// vouched reports whether the node has lately been counted with a majority, by the time that its clock shows now.
+func (n *Node) vouched() bool {
+	return n.anchor != anchor{} && !n.adrift() && !n.time.off && n.now.Mono < n.anchor.Mono+anchorEpochs*n.cfg.Epoch+anchorLasts
+}
+
 type witness struct {
-	peer   ident.ID
-	ahead  time.Duration
-	agrees bool
+	peer         ident.ID
+	ahead        time.Duration
+	agrees       bool
+	vouchedUntil time.Duration
 }
 
 // sample takes a measurement of a peer's clock, which is uncertain by half the round trip.
-// Only a peer that was asked displaces another witness.
-func (k *timekeeper) sample(now time.Duration, peer ident.ID, ahead, roundTrip time.Duration, asked bool) {
+// Only a peer that was asked, and has sent a welcome, displaces another witness.
+func (k *timekeeper) sample(now time.Duration, peer ident.ID, ahead, roundTrip time.Duration, welcome *link.Welcome) {
 	if len(k.latest) == 0 {
 		k.since, k.doubtedAt, k.polledAt = now, now, now-pollGap+firstPoll
 	}
 	w := witness{peer: peer, ahead: ahead, agrees: ahead.Abs() <= clockLimit+roundTrip/2}
 	k.confirmed, k.disputed = k.confirmed || w.agrees, k.disputed || !w.agrees
-	k.latest = slices.DeleteFunc(k.latest, func(o witness) bool { return o.peer == peer })
-	if len(k.latest) == witnesses && asked {
-		k.latest = slices.Delete(k.latest, 0, 1)
+	if at := slices.IndexFunc(k.latest, func(o witness) bool { return o.peer == peer }); at >= 0 {
+		if welcome == nil && k.latest[at].agrees == w.agrees {
+			w.vouchedUntil = k.latest[at].vouchedUntil
+		}
+		k.latest = slices.Delete(k.latest, at, at+1)
+	}
+	if welcome != nil && welcome.Vouched {
+		w.vouchedUntil = now + wordLasts
+	}
+	if len(k.latest) == witnesses && welcome != nil {
+		// The oldest goes, but not the only one that vouches for this clock.
+		supports := func(o witness) bool { return o.agrees && now < o.vouchedUntil }
+		oldest := 0
+		if supports(k.latest[0]) && !supports(w) && !slices.ContainsFunc(k.latest[1:], supports) {
+			oldest = 1
+		}
+		k.latest = slices.Delete(k.latest, oldest, oldest+1)
 	}
 	if len(k.latest) < witnesses {
 		k.latest = append(k.latest, w)
@@ -83,6 +109,8 @@ func (k *timekeeper) sample(now time.Duration, peer ident.ID, ahead, roundTrip t
 // judge weighs each witness by the nodes of its region that it stands for.
 func (k *timekeeper) judge(now time.Duration) {
 	with, against, dissenters := 1.0, 0.0, 0 // the node has a vote too
+	vouched := func(w witness) bool { return now < w.vouchedUntil }
+	anyVouched := slices.ContainsFunc(k.latest, vouched)
 	if k.off || slices.ContainsFunc(k.latest, func(w witness) bool { return !w.agrees }) {
 		fellows := map[uint32]float64{}
 		for _, w := range k.latest {
@@ -91,6 +119,9 @@ func (k *timekeeper) judge(now time.Duration) {
 		for _, w := range k.latest {
 			nodes, _ := k.size(w.peer.Region)
 			weight := max(1, float64(nodes-1)/fellows[w.peer.Region])
+			if anyVouched && !vouched(w) {
+				weight = 0
+			}
 			if w.agrees {
 				with += weight
 			} else {
@@ -107,7 +138,9 @@ func (k *timekeeper) judge(now time.Duration) {
 		odds = 4
 	}
 	doubted := k.doubted()
-	k.off = dissenters > 1 && (against > odds*with || dissenters == len(k.latest))
+	// Without a vouched witness, the one or two that stand for large regions are too little to go by.
+	heard := k.off || anyVouched || now >= k.since+twoPolls && 3*dissenters > len(k.latest)
+	k.off = heard && dissenters > 1 && (against > odds*with || dissenters == len(k.latest))
 	if !doubted && k.doubted() {
 		k.doubtedAt = now
 	}

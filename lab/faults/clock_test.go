@@ -219,3 +219,40 @@ func TestARefusalAfterAStepBackNamesNoAnsweredEpoch(t *testing.T) {
 		}
 	}
 }
+
+// A node judges its clock by the few peers that it knows, and those may happen to be the wrong ones.
+func TestRightClocksAreNotOutvotedByAMinority(t *testing.T) {
+	each(t, map[string]bool{"just set right": false, "just restarted": true}, func(t *testing.T, restart bool) {
+		f := start(t, inRegions(t, lossy, 100, 80, 60, 50, 40, 30, 20, 20))
+		var wrong, fresh []int
+		for _, m := range f.all {
+			switch {
+			case m >= 380 || m%5 == 4:
+				wrong = append(wrong, m)
+			case m%5 < 2:
+				fresh = append(fresh, m)
+			}
+		}
+		f.until(f.midway(3))
+		for _, m := range wrong {
+			f.StepClock(m, 4*time.Second)
+		}
+		for _, m := range fresh {
+			if !restart {
+				f.StepClock(m, 2*time.Second)
+			}
+		}
+		f.until(f.midway(4))
+		for _, m := range fresh {
+			if restart {
+				f.restart(m, scenario.SameDisk)
+			} else {
+				f.StepClock(m, -2*time.Second)
+			}
+		}
+		for epoch := int64(5); epoch <= 6; epoch++ {
+			f.want(epoch, without(f.all, wrong...), 400-len(wrong), 400)
+		}
+		f.check()
+	})
+}
