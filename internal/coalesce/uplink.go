@@ -171,10 +171,10 @@ func (u *uplink) review() {
 	u.reviews++
 }
 
-// lastResort makes the region answer for itself when time is running out and no root has
-// taken its part. With short epochs there is no time to find the rest of a cut-off side.
+// lastResort makes the node carry its own part on when time is running out and nobody has taken it.
+// With short epochs or long links there is no time to find the rest of a cut-off side.
 func (u *uplink) lastResort() {
-	if u.lot.Cluster != ident.Fleet || u.report.revision == 0 || u.spread.total != nil || u.Link.Queueing() > pullAfter ||
+	if u.report.revision == 0 || u.spread.total != nil || u.Link.Queueing() > pullAfter && u.Link.Answered() ||
 		slices.ContainsFunc(u.carriers, func(c *candidate) bool { return c.took }) ||
 		!u.due(u.Close+(u.lastCall-u.Close)*6/10) {
 		return

@@ -93,6 +93,11 @@ func (c *congestion) delay(now time.Duration) time.Duration {
 	return max(c.faded(now), min(c.latest, maxDelay)-(now-c.answeredAt)/2)
 }
 
+func (c *congestion) fresh(now time.Duration) bool { return now < c.answeredAt+freshFor }
+
+// Answered reports whether any peer has replied lately. If none has, Queueing is only a memory.
+func (e *Endpoint) Answered() bool { return e.congestion.fresh(e.now.Mono) }
+
 // spend reports whether the budget allows one more datagram to an overdue peer.
 func (c *congestion) spend(now time.Duration) bool {
 	const usual = time.Second / overdueRate
@@ -100,7 +105,7 @@ func (c *congestion) spend(now time.Duration) bool {
 		return false
 	}
 	delay := c.delay(now)
-	if now < c.answeredAt+freshFor {
+	if c.fresh(now) {
 		delay = min(delay, c.latest) // a past peak must not starve the relays of a node that depends on them
 	}
 	c.spentUntil = max(c.spentUntil, now) + usual + 2*delay

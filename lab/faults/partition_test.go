@@ -151,13 +151,17 @@ func TestDeafNodesDoNotKeepTheRestFromConverging(t *testing.T) {
 			deaf = append(deaf, m)
 		}
 		s.Links = append(s.Links, scenario.LinkFault{
-			During: scenario.Span{From: s.Calendar().Close(3) - 8*time.Second, To: time.Hour},
+			During: scenario.Span{From: s.Calendar().Close(3) - 8*time.Second, To: s.Calendar().Close(7) + 5*time.Second},
 			From:   scenario.Everyone(), To: scenario.Nodes(deaf...), Loss: 1, OneWay: true,
 		})
 		f := start(t, s)
 		for epoch := int64(3); epoch <= 5; epoch++ {
 			f.want(epoch, without(f.all, deaf...), 300-len(deaf), 300)
+			for _, m := range deaf {
+				f.want(epoch, []int{m}, 1, 300)
+			}
 		}
+		f.wantWhole(9, f.all)
 		t.Logf("the slowest waited %v", f.check().Wait.Max)
 	})
 }
