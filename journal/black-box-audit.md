@@ -123,3 +123,35 @@ A guess, not tested: its poll of random clocks happened to draw mostly wrong one
 
 The rule that caught it is named for the first epoch after a clock is set right, but covers the second too. The rule for receipts
 did not: it asks nothing of `counted` in those two epochs.
+
+## The repeat at 205c114
+
+A fifth checker, who had written neither the product nor the audit, repeated it unchanged after the clock vote was mended. Two runs on 40 machines
+were planned, with one build, since earlier faults had shown only now and then. Each was made once. No rule broke in any run.
+
+| Run | Epochs, marked / plain | Answers with figures | Violations | Wait at p99, marked / plain | KB a node, marked / plain | Largest agent |
+| --- | --- | --: | --: | --- | --- | --: |
+| 40 machines, first | 60 / 12 | 311,526 | 0 | 8.38 / 0.29 s | 18.3 / 6.0 | 16.8 MB |
+| 40 machines, second | 60 / 12 | 306,561 | 0 | 6.91 / 0.25 s | 17.1 / 5.8 | 16.8 MB |
+| `one-machine` | 19 / 0 | 92,329 | 0 | 4.48 s / none | 18.5 / none | 15.7 MB |
+| `one-machine-loss` | 10 / 0 | 46,113 | 0 | 0.82 s / none | 19.6 / none | 15.5 MB |
+| `one-machine-plain` | 0 / 10 | 45,000 | 0 | none / 0.42 s | none / 6.6 | 13.9 MB |
+| `short` | 18 in all | 1,994 | 0 | 1.68 / 0.10 s | 21.0 / 9.5 | 15.3 MB |
+
+The rule that broke at 5e44e28 held in 775 tests in each run on 40 machines. That does not show the fault is gone: it had appeared once in
+several runs, and [the simulator still finds it](revisions.md#clocks-that-go-wrong-together) in 1 harsher run of 128.
+
+The marked wait on 40 machines is longer than at 5e44e28. One epoch sets that figure, and the faults from outside are timed only to within an epoch.
+In the first run a pause of 25 agents ended 6.5 s after the close of epoch 19, and in the second one ended 6.7 s after that of epoch 15. The first
+of those answers counted 964, so it took in only part of a machine; nothing is owed to nodes that come back after 5 s.
+
+CPU in plain epochs was 0.22% of a core in the first run and 0.15% in the second, with the same build on other machines. The first is over the target of 0.2%.
+
+### Tests changed since 5e44e28
+
+The audit itself did not change. The checker read the other two changes, but did not run them.
+
+| Change | Verdict |
+| --- | --- |
+| `TestRightClocksAreNotOutvotedByAMinority` | New. It demands the exact count in the first two epochs, and excuses no rule. |
+| `TestDeafNodesDoNotKeepTheRestFromConverging` ends its fault | Stricter. The fault still outlasts the deadline of every epoch that was tested before. Each deaf node must now answer for itself, and the fleet must be whole after the heal. |
