@@ -50,7 +50,7 @@ node retries one comparison after the freeze until it is acknowledged: 0 of 320.
 
 **Showing a lighter total after 3 s** let a count fall from 1,000 to 897 and rise again, on real processes with 80 metrics on a saturated host. No waiting time is long enough under
 overload, so it is now shown at 13 s, after revisions have stopped. The price is that an epoch with a rightful lighter total waits 13 s instead of about 7. With 80 metrics on the
-bad day that was 0 or 1 epoch in each batch of 224.
+bad day that was 0 or 1 epoch in each batch of 224. With two metrics at 10,000 nodes it was 1 epoch in 304, and 1 in 256 (of 6.6 s) before the change.
 
 **Stopping at 7 s** had a hole too (3048818295). A cut healed at 6.7 s, a carrier from the small side got its version in, and then it froze. Its version was the heaviest and its sender alive, so the region's
 connected member was out for good. Such a carrier now thaws.
@@ -69,15 +69,16 @@ we made that fault the rule (`fuzz --broken-links`, at first as a throwaway edit
 
 Our first guess, the budget, was the least of them. The last was the worst, since a firewall rule is enough to cause it, and no schedule had shown it in 40,000.
 Its test first demanded a wait under 3 s as well. That was our own figure and no promise, and with a third of a world-wide region deaf the mended system took 3.6 s, so the test demands convergence only.
+Once it also demanded that the deaf nodes answer for themselves, it failed as 110826827 did: over long links a cut-off node found each candidate silent in turn, level by level, until the last call. A part that
+nobody has taken by 60% of the last call is now carried by its own node at every level, not only the top. That also mended the small sides that had no answer with 1 s epochs (32 seeds).
 
 ## What is left
 
-Agreement by a deadline under arbitrary faults is impossible, and these rules narrow the window rather than close it. Every figure is still right for the nodes counted. These fail at 5e44e28:
+Agreement by a deadline under arbitrary faults is impossible, and these rules narrow the window rather than close it. Every figure is still right for the nodes counted. These fail at 205c114:
 
-- `--broken-links` 7000822: a region under a one-way cut and a 600 ms delay has a node left out.
-- 110826116: after a 15 s one-way cut of a third of the fleet, 13 connected nodes end on another answer than the rest.
-- 110826827: four nodes of one world-wide region are cut off, find each candidate silent in turn, and have no answer by the last call.
-- With 1 s epochs (a throwaway edit of the schedules), 1 cold start in 2,000 let a count fall. Totals rank by the order of magnitude of their `expected`, and two roots stood either side of 256. Ranking by the
+- `--broken-links` 14573857, 14575079, 14575398 and 14575734 leave a node out. That is 4 of 4,000 fresh seeds, while the 4,000 that we had worked on all pass: tuned seeds flatter.
+- 110826116: after a 15 s one-way cut of a third of the fleet, some connected nodes end on another answer than the rest.
+- With 1 s epochs (a throwaway edit of the schedules), 1 cold start in 2,000 let a count fall. Totals rank by the order of magnitude of their `expected`, and two roots probably stood either side of 256. Ranking by the
   count's magnitude would instead keep latecomers out for good in a fleet of just that size.
 
 ## `expected`
