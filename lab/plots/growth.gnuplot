@@ -25,7 +25,7 @@ do for [e = 1:words(engines)] {
 do for [figure in "wait kb"] {
 	if (figure eq "wait") {
 		set output "docs/images/wait.png"
-		set yrange [0.2:12]
+		set yrange [0.2:20]
 		set ytics (0.2, 0.5, 1, 2, 5, 10)
 		label = "wait at p99, seconds"
 		targets = "0.5 0.7 1.0"
