@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bytes"
 	"encoding/json"
 	"flag"
 	"fmt"
@@ -14,7 +13,6 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -77,21 +75,10 @@ type process struct {
 	bind, url string
 	client    *http.Client
 
-	mu     sync.Mutex
-	stderr bytes.Buffer
+	stderr testtool.Buffer
 }
 
-func (p *process) Write(b []byte) (int, error) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return p.stderr.Write(b)
-}
-
-func (p *process) log() string {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return p.stderr.String()
-}
+func (p *process) log() string { return p.stderr.String() }
 
 // launch starts a command that leads to the program.
 func launch(t testing.TB, env []string, command ...string) *process {
@@ -99,7 +86,7 @@ func launch(t testing.TB, env []string, command ...string) *process {
 	p := &process{t: t, cmd: exec.Command(command[0], command[1:]...), exited: make(chan struct{})}
 	p.cmd.Env = slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, "PEERSTAT_") })
 	p.cmd.Env = append(append(p.cmd.Env, asProgram+"=1", "GORACE=atexit_sleep_ms=0 halt_on_error=1"), env...)
-	p.cmd.Stderr = p
+	p.cmd.Stderr = &p.stderr
 	_, err := p.cmd.StdinPipe()
 	testtool.Must(t, err)
 	testtool.Must(t, p.cmd.Start())

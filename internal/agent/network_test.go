@@ -118,12 +118,18 @@ func sink(t *testing.T) (netip.AddrPort, *atomic.Uint64) {
 // stockBuffer is what a kernel with its default settings grants.
 const stockBuffer = 212992
 
+func startWithStockBuffer(t *testing.T) *Agent {
+	t.Helper()
+	a := start(t, Config{Name: "a", Bind: "127.0.0.1:0"})
+	testtool.Must(t, a.socket.conn.SetWriteBuffer(stockBuffer))
+	return a
+}
+
 func TestAStalledLinkHoldsUpNothingAndItsDropsAreCounted(t *testing.T) {
 	if !isolated(t, "tc qdisc add dev lo root tbf rate 8bit burst 2k limit 100m") {
 		return
 	}
-	a := start(t, Config{Name: "a", Bind: "127.0.0.1:0"})
-	testtool.Must(t, a.socket.conn.SetWriteBuffer(stockBuffer))
+	a := startWithStockBuffer(t)
 	to, _ := sink(t)
 	const sent = 10_000
 	returned := make(chan struct{})
@@ -146,8 +152,7 @@ func TestABurstLargerThanTheSendBufferIsNotLost(t *testing.T) {
 	if !isolated(t, "tc qdisc add dev lo root tbf rate 100mbit burst 32k limit 100m") {
 		return
 	}
-	a := start(t, Config{Name: "a", Bind: "127.0.0.1:0"})
-	testtool.Must(t, a.socket.conn.SetWriteBuffer(stockBuffer))
+	a := startWithStockBuffer(t)
 	to, received := sink(t)
 	const sent = 1500
 	for round := range uint64(3) {

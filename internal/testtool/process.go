@@ -18,18 +18,26 @@ type Process struct {
 	// Exited is closed once ProcessState has the result.
 	Exited <-chan struct{}
 
-	output lockedBuffer
+	output Buffer
 }
 
-type lockedBuffer struct {
+// Buffer collects what a process prints, and may be read meanwhile.
+type Buffer struct {
 	mu   sync.Mutex
 	text bytes.Buffer
 }
 
-func (b *lockedBuffer) Write(p []byte) (int, error) {
+func (b *Buffer) Write(p []byte) (int, error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	return b.text.Write(p)
+}
+
+// String returns all that has been written so far.
+func (b *Buffer) String() string {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.text.String()
 }
 
 // Start runs cmd in a process group of its own, and collects its standard output and error.
@@ -48,11 +56,7 @@ func Start(t testing.TB, cmd *exec.Cmd) *Process {
 }
 
 // Text returns all that the process has printed so far.
-func (p *Process) Text() string {
-	p.output.mu.Lock()
-	defer p.output.mu.Unlock()
-	return p.output.text.String()
-}
+func (p *Process) Text() string { return p.output.String() }
 
 // Signal signals the process alone.
 func (p *Process) Signal(t testing.TB, sig os.Signal) {
