@@ -35,6 +35,10 @@ type Answer struct {
 	// Repeat is set when Output is told of an answer only because it has turned final.
 	Repeat   bool
 	Expected int
+	// Departed is how many nodes stopped cleanly in the last hour, are no longer expected, and have not been replaced.
+	Departed int
+	// DepartedRegions are the regions that those stops left without a node, by name. The caller must not change them.
+	DepartedRegions []string
 	// UnreachedSeeds make the answer partial: the fleet has never reached most of its seeds, so it may be only a part.
 	UnreachedSeeds []string
 	// Total is nil when the status is NotConverged.
