@@ -33,6 +33,9 @@ type Batch struct {
 	// Incomplete are the metrics of which this node lost or doubts input in this epoch. For a
 	// gauge it takes back the reading with the batch's labels, until that is written again.
 	Incomplete []Key
+	// Missing are the metrics of which some input will not come in this epoch, whatever its labels.
+	// They are incomplete until the close, and a gauge keeps the readings that it has.
+	Missing []Key
 	// Lost says that the node lost input without knowing of which metrics.
 	Lost bool
 	// BestEffort is for input whose sender cannot be told of a refusal. A name that finds
@@ -44,10 +47,19 @@ type Batch struct {
 	prepared []write
 }
 
+// effect is what a write does to its metric.
+type effect uint8
+
+const (
+	adds      effect = iota
+	withdraws        // takes back one series of a gauge
+	flags            // makes the metric incomplete
+)
+
 // write is a batch's valid addition to one metric, or its doubt about one.
 type write struct {
 	Key
-	doubt  bool
+	effect effect
 	gauge  float64
 	amount uint64  // a counter's increase, or the number of observations
 	stream *stream // of a distribution or a histogram
@@ -81,7 +93,7 @@ func (b *Batch) writes() ([]write, error) {
 	if len(b.Labels.text) > maxLabelText {
 		return nil, fmt.Errorf("%w: the labels take more than %d bytes", ErrLabel, maxLabelText)
 	}
-	ws := make([]write, 0, len(b.Gauges)+len(b.Counters)+len(b.Distributions)+len(b.Weighted)+len(b.Histograms)+len(b.Incomplete))
+	ws := make([]write, 0, len(b.Gauges)+len(b.Counters)+len(b.Distributions)+len(b.Weighted)+len(b.Histograms)+len(b.Incomplete)+len(b.Missing))
 	for name, v := range b.Gauges {
 		ws = append(ws, write{Key: Key{Gauge, name}, gauge: v})
 	}
@@ -103,7 +115,14 @@ func (b *Batch) writes() ([]write, error) {
 	}
 	slices.SortFunc(ws, func(a, b write) int { return a.compare(b.Key) })
 	for _, key := range b.Incomplete { // last, so that a doubt outlasts the batch's own reading
-		ws = append(ws, write{Key: key, doubt: true})
+		if key.Kind == Gauge {
+			ws = append(ws, write{Key: key, effect: withdraws})
+		} else {
+			ws = append(ws, write{Key: key, effect: flags})
+		}
+	}
+	for _, key := range b.Missing {
+		ws = append(ws, write{Key: key, effect: flags})
 	}
 	for i := range ws {
 		if err := ws[i].complete(b); err != nil {
@@ -121,7 +140,7 @@ func (w *write) complete(b *Batch) error {
 	switch {
 	case w.Kind >= knownKinds:
 		return refuse(w.Key, ErrName, "there is no such kind")
-	case w.doubt:
+	case w.effect != adds:
 		return nil
 	case w.Kind == Gauge:
 		return checkValue(w.Key, w.gauge)

@@ -70,7 +70,7 @@ func (r *Readings) freeze(o Origin, labelled bool) *Summary {
 	refusals := Summary{MoreDropped: r.moreRefused}
 	for _, key := range r.refused {
 		if t := r.tallies[key]; t != nil {
-			t.incomplete = t.incomplete || key.Kind != Gauge
+			t.incomplete = true
 			continue
 		}
 		if refusals.refusers == nil {
@@ -121,8 +121,7 @@ func (t *tally) freeze(o Origin) Metric {
 			series, highest = append(series, Series{c.labels, c.figures(t.Kind)}), max(highest, c.gauge)
 		}
 	}
-	// A gauge that is wholly in doubt just has no reading. One that is partly so has a short sum.
-	m.Incomplete = oneIf(t.incomplete || o.Stopping && t.Kind != Gauge || len(series) > 0 && len(series) < len(t.cells))
+	m.Incomplete = oneIf(t.incomplete || o.Stopping && t.Kind != Gauge || len(series) < len(t.cells))
 	switch {
 	case len(series) == 0:
 		return m

@@ -118,7 +118,8 @@ func TestIncompleteNodesShow(t *testing.T) {
 	for _, m := range s.Metrics {
 		got += fmt.Sprintf("; %s=%v, %d nodes, %d whole, %d incomplete", m.Name, m.Sum(), m.Nodes, m.Whole(), m.Incomplete)
 	}
-	want := "3 1 1; back=5, 1 nodes, 1 whole, 0 incomplete; half=2, 1 nodes, 0 whole, 1 incomplete; " +
+	want := "3 1 1; back=5, 1 nodes, 1 whole, 0 incomplete; gone=0, 0 nodes, 0 whole, 1 incomplete; " +
+		"half=2, 1 nodes, 0 whole, 1 incomplete; " +
 		"kept=1, 1 nodes, 1 whole, 0 incomplete; c=7, 3 nodes, 1 whole, 3 incomplete; " +
 		"unwritten=0, 0 nodes, 0 whole, 1 incomplete; d=0, 0 nodes, 0 whole, 1 incomplete"
 	if got != want {

@@ -76,7 +76,7 @@ func (r *Readings) reserve(steps []step) error {
 			s.tally, s.fresh = r.admit(s.Key), true
 		}
 		if s.tally == nil {
-			if s.doubt || s.batch.BestEffort {
+			if s.effect != adds || s.batch.BestEffort {
 				continue
 			}
 			r.release(steps[:i])
@@ -153,7 +153,7 @@ func (r *Readings) flagRefused(steps []step) {
 		}
 		if t == nil {
 			r.refuse(s.Key)
-		} else if s.Kind != Gauge { // an earlier reading is still a reading
+		} else {
 			t.incomplete = true
 		}
 	}

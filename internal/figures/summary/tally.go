@@ -30,7 +30,7 @@ func (t *tally) extra() int { return max(t.cost-1, 0) }
 
 // take adds a write, and returns by how much extra has grown.
 func (t *tally) take(w *write, labels Labels) (growth int) {
-	if t.givenUp || w.doubt && t.Kind != Gauge {
+	if t.givenUp || w.effect == flags {
 		t.incomplete = true
 		return 0
 	}
@@ -41,7 +41,7 @@ func (t *tally) take(w *write, labels Labels) (growth int) {
 		}
 	}
 	c := t.cell(labels)
-	c.gauge, c.doubted = w.gauge, w.doubt
+	c.gauge, c.doubted = w.gauge, w.effect == withdraws
 	c.add(w.amount, w.stream)
 	return t.extra() - before
 }

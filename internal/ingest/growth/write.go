@@ -57,8 +57,8 @@ func (w *Write) Has(key summary.Key) bool { return w.byKey[key] != nil }
 // Metrics returns the parts in the order of their first use.
 func (w *Write) Metrics() []*Metric { return w.metrics }
 
-// Flag marks a counter or a histogram incomplete. A gauge in doubt is given no reading instead.
-func (m *Metric) Flag() { m.incomplete = m.Kind != summary.Gauge }
+// Flag marks the metric incomplete for the epoch. The readings that it has stay.
+func (m *Metric) Flag() { m.incomplete = true }
 
 // Refuse accounts for points that cannot be taken.
 func (m *Metric) Refuse(points int, err error) {
@@ -133,7 +133,7 @@ func (w *Write) Record(sink local.Sink, epoch *int64) (api.Receipt, error) {
 		if refusal, ok := errors.AsType[*summary.RefusedError](err); ok {
 			m.Refuse(len(m.batches), fmt.Errorf("%w: %s", refusal.Cause, refusal.Detail))
 			// The answer shows the metric as incomplete, or as dropped if its name has no room.
-			_, _ = sink.Record(epoch, &summary.Batch{Incomplete: []summary.Key{m.Key}, BestEffort: true})
+			_, _ = sink.Record(epoch, &summary.Batch{Missing: []summary.Key{m.Key}, BestEffort: true})
 		} else if err != nil {
 			return receipt, err
 		}
@@ -143,7 +143,7 @@ func (w *Write) Record(sink local.Sink, epoch *int64) (api.Receipt, error) {
 
 func (m *Metric) appendBatches(batches []*summary.Batch) []*summary.Batch {
 	if batches = append(batches, m.batches...); m.incomplete {
-		return append(batches, &summary.Batch{Incomplete: []summary.Key{m.Key}})
+		return append(batches, &summary.Batch{Missing: []summary.Key{m.Key}})
 	}
 	return batches
 }

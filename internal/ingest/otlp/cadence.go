@@ -48,7 +48,7 @@ func (e *export) uneven(f feed, span slowFeed) bool {
 func (e *export) await() {
 	promise := &summary.Promise{Feeder: "otlp"}
 	for f := range e.open.awaited {
-		promise.Otherwise = append(promise.Otherwise, &summary.Batch{Incomplete: []summary.Key{f.key}, BestEffort: true})
+		promise.Otherwise = append(promise.Otherwise, &summary.Batch{Missing: []summary.Key{f.key}, BestEffort: true})
 	}
 	_, _ = e.sink.Record(&e.open.epoch, &summary.Batch{Promise: promise}) // fails only if the epoch has closed
 }

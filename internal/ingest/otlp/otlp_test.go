@@ -321,7 +321,7 @@ func TestBadPointsAreCountedAndSpareTheRest(t *testing.T) {
 		if !regexp.MustCompile(`"rejectedDataPoints":\s*"1"`).Match(reply.Body.Bytes()) || !strings.Contains(reply.Body.String(), want) || reply.Code != http.StatusOK {
 			t.Errorf("%s: the reply is %d %s", want, reply.Code, reply.Body)
 		}
-		if got := r.close(); !regexp.MustCompile(`^counter good=1(; \w+ x=0( values)? incomplete)?$`).MatchString(got) {
+		if got := r.close(); !regexp.MustCompile(`^(gauge x=0 incomplete; )?counter good=1(; \w+ x=0( values)? incomplete)?$`).MatchString(got) {
 			t.Errorf("%s: recorded %q", want, got)
 		}
 	}

@@ -71,7 +71,7 @@ func TestOpenMetricsBackslashesAndDatedPoints(t *testing.T) {
 
 func TestOpenMetricsWithoutItsEndIsNotRecorded(t *testing.T) {
 	r := newRig(t, "temp", "")
-	if got := r.stepAs(t, openMetrics, "temp 1\n"); got != "" || !strings.Contains(r.sink.Problems()[codeFailed], "# EOF") {
+	if got := r.stepAs(t, openMetrics, "temp 1\n"); got != "gauge temp=0 incomplete" || !strings.Contains(r.sink.Problems()[codeFailed], "# EOF") {
 		t.Errorf("recorded %q with problems %v", got, r.sink.Problems())
 	}
 }

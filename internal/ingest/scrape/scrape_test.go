@@ -215,7 +215,8 @@ func TestQuietSeriesAreNoProblem(t *testing.T) {
 }
 
 func TestOldGaugesHaveNoReading(t *testing.T) {
-	script{steps: [][2]string{{"g 1 @@-86400", ""}, {"g 2 @@-30", ""}, {"g 3 @@99999", ""}, {"g 4 @@25", "gauge g=4"}}}.run(t, newRig(t, "g", ""))
+	const none = "gauge g=0 incomplete"
+	script{steps: [][2]string{{"g 1 @@-86400", none}, {"g 2 @@-30", ""}, {"g 3 @@99999", none}, {"g 4 @@25", "gauge g=4"}}}.run(t, newRig(t, "g", ""))
 }
 
 func TestSingleQuotesEscapeAsInPromQL(t *testing.T) {
@@ -250,7 +251,7 @@ unrelated{ this is broken
 func TestTypeLinesMayHaveAnyBlanksAndTabs(t *testing.T) {
 	for _, declaration := range []string{"#\tTYPE\tn\tcounter", "#  TYPE  n  counter", "#TYPE n counter"} {
 		r := newRig(t, "n", "")
-		if got := r.step(declaration + "\nn 1\n"); got != "" || !strings.Contains(r.sink.Problems()[codeSelection], "--scrape-counter") {
+		if got := r.step(declaration + "\nn 1\n"); got != "gauge n=0 incomplete" || !strings.Contains(r.sink.Problems()[codeSelection], "--scrape-counter") {
 			t.Errorf("%q: recorded %q with problems %v", declaration, got, r.sink.Problems())
 		}
 	}
@@ -258,13 +259,13 @@ func TestTypeLinesMayHaveAnyBlanksAndTabs(t *testing.T) {
 
 // A reply with no length ends when its connection does, so only the last line feed shows that it is whole.
 func TestAPageCutOffInANumberIsNotRecorded(t *testing.T) {
-	for page, want := range map[string]string{"temp 1234\n": "gauge temp=1234", "temp 12": ""} {
+	for page, want := range map[string]string{"temp 1234\n": "gauge temp=1234", "temp 12": "gauge temp=0 incomplete"} {
 		r := newRig(t, "temp", "")
 		got := r.serve(t.Context(), func(w http.ResponseWriter, _ *http.Request) {
 			w.Header().Set("Transfer-Encoding", "identity")
 			_, _ = io.WriteString(w, page)
 		})
-		if cutOff := strings.Contains(r.sink.Problems()[codeFailed], "cut off"); got != want || cutOff != (want == "") {
+		if cutOff := strings.Contains(r.sink.Problems()[codeFailed], "cut off"); got != want || cutOff != (page == "temp 12") {
 			t.Errorf("%q: recorded %q with problems %v", page, got, r.sink.Problems())
 		}
 	}
@@ -283,7 +284,11 @@ func TestABadSelectionNamesItsFixAndSparesTheRest(t *testing.T) {
 		{"d", "", "twice"},
 	} {
 		r := newRig(t, "good "+c.gauges, c.counters)
-		if got := r.step(page); strings.TrimSuffix(got, "; counter "+c.counters+"=0 incomplete") != "gauge good=1" || !strings.Contains(r.sink.Problems()[codeSelection], c.want) {
+		flagged := "counter " + c.counters + "=0 incomplete"
+		if c.gauges != "" {
+			flagged = "gauge " + c.gauges + "=0 incomplete"
+		}
+		if got := r.step(page); got != "gauge good=1; "+flagged && got != flagged+"; gauge good=1" || !strings.Contains(r.sink.Problems()[codeSelection], c.want) {
 			t.Errorf("%+v: recorded %q with problems %v", c, got, r.sink.Problems())
 		}
 	}
@@ -315,7 +320,7 @@ func TestFailures(t *testing.T) {
 		},
 	} {
 		r := newRig(t, "g", "n")
-		if got := r.serve(t.Context(), handler); got != "counter n=0 incomplete" || !strings.Contains(r.sink.Problems()[codeFailed], want) {
+		if got := r.serve(t.Context(), handler); got != "gauge g=0 incomplete; counter n=0 incomplete" || !strings.Contains(r.sink.Problems()[codeFailed], want) {
 			t.Errorf("%s: recorded %q with problems %v", want, got, r.sink.Problems())
 		}
 	}
@@ -330,7 +335,7 @@ func TestAStalledPageIsGivenUpAtTheClose(t *testing.T) {
 		w.(http.Flusher).Flush()
 		<-req.Context().Done()
 	})
-	if got != "" || !strings.Contains(r.sink.Problems()[codeFailed], "before the close") {
+	if got != "gauge g=0 incomplete" || !strings.Contains(r.sink.Problems()[codeFailed], "before the close") {
 		t.Errorf("recorded %q with problems %v", got, r.sink.Problems())
 	}
 }
