@@ -52,6 +52,7 @@ var underFaults = scenario.SeriesOptions{FirstReads: 5, StripeBytes: 4000}
 func seriesFlags(cmd *cobra.Command, o *scenario.SeriesOptions) {
 	cmd.Flags().IntVar(&o.CounterSeries, "series", 0,
 		"labelled counter series, from 100 to 100000, beside a twentieth as many distribution series (default: none, or the day's)")
+	cmd.Flags().IntVar(&o.PerNode, "series-per-node", 0, "instead of --series: labelled counter series that each node writes in an epoch, of 50 times as many")
 	cmd.Flags().IntVar(&o.FirstReads, "first-reads", o.FirstReads, "nodes that in each epoch read a labelled metric for the first time")
 	cmd.Flags().BoolVar(&o.AllRead, "all-read", false, "have every node watch every series, not one node in each region")
 	cmd.Flags().IntVar(&o.StripeBytes, "stripe-bytes", o.StripeBytes, "what simulated nodes make a stripe's total come to, or 0 for the agent's own size")
@@ -59,10 +60,10 @@ func seriesFlags(cmd *cobra.Command, o *scenario.SeriesOptions) {
 
 // seriesArguments is the inverse of seriesFlags.
 func seriesArguments(o scenario.SeriesOptions) string {
-	if o.CounterSeries == 0 {
+	if o.CounterSeries == 0 && o.PerNode == 0 {
 		return ""
 	}
-	return fmt.Sprintf(" --series %d --first-reads %d --stripe-bytes %d --all-read=%t", o.CounterSeries, o.FirstReads, o.StripeBytes, o.AllRead)
+	return fmt.Sprintf(" --series %d --series-per-node %d --first-reads %d --stripe-bytes %d --all-read=%t", o.CounterSeries, o.PerNode, o.FirstReads, o.StripeBytes, o.AllRead)
 }
 
 // seedOrFresh returns the --seed that was given, or else a new one that is short enough to retype.

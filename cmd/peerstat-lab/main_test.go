@@ -30,6 +30,19 @@ func TestBenchPrintsItsOwnCommandFirstAndTheFiguresLast(t *testing.T) {
 	}
 }
 
+func TestStarvedDayNamesTheShortEpochsAndExcusesThem(t *testing.T) {
+	// For ten seconds the whole fleet handles one event a second.
+	code, out, errs := execute("bench --day starved --nodes 12 --per-core 12 --cost 1ms --spike 1000 --series-per-node 1 --seed 1")
+	if code != 0 || !regexp.MustCompile(`whole: [567] of 8 epochs, in \S+ datagrams a node; not whole:( [345])+\n`).MatchString(out) {
+		t.Fatalf("exit %d:\n%s%s", code, out, errs)
+	}
+	command, _, _ := strings.Cut(strings.TrimPrefix(out, "peerstat-lab "), "\n")
+	_, figures, _ := strings.Cut(out, "\nwhole: ")
+	if _, again, _ := execute(command); !strings.HasSuffix(again, figures) {
+		t.Errorf("the printed command gives other figures:\n%s%s", out, again)
+	}
+}
+
 func TestBrokenPromiseFailsTheBench(t *testing.T) {
 	code, out, _ := execute("bench --engine pushsum --day loss --nodes 20 --epochs 1 --seed 1")
 	if code != 1 || !strings.Contains(out, "BROKEN") {
@@ -48,18 +61,24 @@ func TestFuzzReplaysOneSchedule(t *testing.T) {
 
 func TestBadFlagsAreNamed(t *testing.T) {
 	for line, want := range map[string]string{
-		"bench --on cloud":         "sim or processes",
-		"bench --engine warp":      "unknown engine",
-		"bench --loss 10":          "0.1 is 10%",
-		"bench --epochs 0":         "above zero",
-		"bench --nodes 1000000000": "nodes must be",
-		"bench --cores 100000":     "--cores",
-		"bench --mbit -1":          "bandwidth",
-		"bench --series 5":         "series must be",
-		"grid --role king":         "--role",
-		"grid --at=1m":             "--at",
-		"fuzz --mode wild":         "--mode",
-		"fuzz --schedules 0":       "at least 1",
+		"bench --on cloud":                       "sim or processes",
+		"bench --engine warp":                    "unknown engine",
+		"bench --loss 10":                        "0.1 is 10%",
+		"bench --epochs 0":                       "above zero",
+		"bench --nodes 1000000000":               "nodes must be",
+		"bench --cores 100000":                   "--cores",
+		"bench --mbit -1":                        "bandwidth",
+		"bench --series 5":                       "series must be",
+		"bench --series 100 --series-per-node 1": "not both",
+		"bench --series-per-node -1":             "series per node",
+		"bench --spike 10":                       "cost of an event",
+		"bench --day starved --spike 0.5":        "spike must be",
+		"bench --day starved --per-core -1":      "per core",
+		"bench --day starved --on processes":     "only in the simulator",
+		"grid --role king":                       "--role",
+		"grid --at=1m":                           "--at",
+		"fuzz --mode wild":                       "--mode",
+		"fuzz --schedules 0":                     "at least 1",
 	} {
 		if code, _, errs := execute(line); code == 0 || !strings.Contains(errs, want) {
 			t.Errorf("%s exits %d with %q", line, code, errs)

@@ -59,7 +59,14 @@ func Simulate(ctx context.Context, s *scenario.Scenario, o sim.Options, progress
 	rec.Notes = append(rec.Notes,
 		fmt.Sprintf("simulator: %.1f s for the slowest measured epoch, %.2f GB at most", slowest.Seconds(), float64(memory.Sys)/1e9),
 		fmt.Sprintf("protocol state: mean %.1f KB a node", float64(state)/1000))
-	return check.Run(rec), nil
+	return judge(rec), nil
+}
+
+func judge(rec *check.Record) *check.Report {
+	report := check.Run(rec)
+	report.ExcuseStarvation(rec.Scenario)
+	report.Notes = append(report.Notes, report.Wholeness())
+	return report
 }
 
 // Launch runs the scenario on real processes. Their command must take WitnessFlag.
@@ -77,5 +84,5 @@ func Launch(ctx context.Context, s *scenario.Scenario, o fleet.Options) (_ *chec
 	if rec.Merges, err = readWitnesses(witnesses); err != nil {
 		return nil, err
 	}
-	return check.Run(rec), nil
+	return judge(rec), nil
 }

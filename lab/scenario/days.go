@@ -32,10 +32,12 @@ const (
 	// Deploy has 10% loss and Real's links, and each node takes 50 small writes an epoch. In each epoch a
 	// twentieth of the nodes are stopped cleanly. Half of their successors start at once, and half 3 to 13 s later.
 	Deploy Day = "deploy"
+	// Starved is Lossy on shared cores, which other work keeps busy for ten seconds. See CPU.
+	Starved Day = "starved"
 )
 
 // Days names the days, for people.
-const Days = "ordinary, loss, bad, real, labelled, stall or deploy"
+const Days = "ordinary, loss, bad, real, labelled, stall, deploy or starved"
 
 // UsualBandwidth is that of the days that limit it.
 const UsualBandwidth = 100e6
@@ -59,6 +61,8 @@ type Options struct {
 	Loss   *float64      // [the day's]
 	// SeriesOptions add labelled series to any day.
 	SeriesOptions
+	// CPU makes computation take time on any day.
+	CPU CPU
 	// Bandwidth is in bits a second; zero means no limit [the day's].
 	Bandwidth *float64
 	// Gauges, Counters and Distributions are how many of each a node writes [1, 1 and 0, if all are zero].
@@ -78,7 +82,7 @@ func New(o Options) (*Scenario, error) {
 	switch day {
 	case Ordinary:
 		s.Loss = 0.005
-	case Lossy, Bad:
+	case Lossy, Bad, Starved:
 		s.Loss = 0.1
 	case Real, Labelled, Stall, Deploy:
 		s.Loss, s.Bandwidth = 0.1, UsualBandwidth
@@ -112,7 +116,10 @@ func New(o Options) (*Scenario, error) {
 	if err := s.lay(cmp.Or(o.Layout, Uneven), o.Nodes); err != nil {
 		return nil, err
 	}
-	if day == Labelled {
+	if err := s.setCPU(o.CPU, day); err != nil {
+		return nil, err
+	}
+	if day == Labelled && o.PerNode == 0 {
 		o.CounterSeries = cmp.Or(o.CounterSeries, UsualSeries)
 	}
 	if err := s.AddSeries(o.SeriesOptions); err != nil {

@@ -43,6 +43,8 @@ type Scenario struct {
 	Links []LinkFault
 	// Bandwidth is the bits a second that each machine's link carries each way; zero means no limit.
 	Bandwidth float64
+	// CPU is nil if computation takes no time.
+	CPU *CPU
 	// Events are sorted by time.
 	Events []Event
 

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"sort"
@@ -24,6 +25,9 @@ type Catalogue struct {
 type SeriesOptions struct {
 	// CounterSeries is how many there are, beside a twentieth as many distribution series.
 	CounterSeries int
+	// PerNode is the other way to ask for series: each node writes so many counter series an epoch, of 50 times
+	// as many. There are no distributions, and only a few readers.
+	PerNode int
 	// FirstReads is how many machines that are no readers read one metric in each epoch.
 	FirstReads int
 	// StripeBytes, if not zero, is what simulated nodes make a stripe's total come to.
@@ -77,16 +81,24 @@ const (
 	UsualSeries = 10_000
 
 	minSeries, maxSeries, mostFirstReads = 100, 100_000, 1000
+	// A node reports one in so many of the counter series.
+	counterShare = 50
+	fewReaders   = 3
 )
 
 // AddSeries gives the fleet series in 20 metrics with 2 to 4 labels, unless the options ask for none. A node reports
 // a 50th of the counter series and a 25th of the others, and one node in each region reads them all.
+// SeriesOptions.PerNode makes a lighter set.
 func (s *Scenario) AddSeries(o SeriesOptions) error {
 	counters, firstReads := o.CounterSeries, o.FirstReads
 	switch {
-	case counters == 0:
+	case counters == 0 && o.PerNode == 0:
 		return nil
-	case counters < minSeries || counters > maxSeries:
+	case counters != 0 && o.PerNode != 0:
+		return errors.New("give the number of series either for the fleet or per node, not both")
+	case o.PerNode < 0 || o.PerNode > maxSeries/counterShare:
+		return fmt.Errorf("series per node must be from 1 to %d, not %d", maxSeries/counterShare, o.PerNode)
+	case counters != 0 && (counters < minSeries || counters > maxSeries):
 		return fmt.Errorf("series must be from %d to %d, not %d", minSeries, maxSeries, counters)
 	case o.StripeBytes < 0:
 		return fmt.Errorf("a stripe's bytes must not be negative, as %d is", o.StripeBytes)
@@ -112,10 +124,15 @@ func (s *Scenario) AddSeries(o SeriesOptions) error {
 		}
 		c.addPool(series, max(take, 1), 0, 10)
 	}
-	add("edge_%02d_total", false, counterMetrics, counters, counters/50)
-	add("edge_%02d_ms", true, distributionMetrics, counters/20, counters/500)
+	counters += o.PerNode * counterShare
+	add("edge_%02d_total", false, counterMetrics, counters, counters/counterShare)
 	for region := range s.Regions {
 		c.Readers = append(c.Readers, slices.IndexFunc(s.Nodes, func(n Node) bool { return n.Region == region }))
+	}
+	if o.PerNode == 0 {
+		add("edge_%02d_ms", true, distributionMetrics, counters/20, counters/500)
+	} else {
+		c.Readers = c.Readers[:min(len(c.Readers), fewReaders)]
 	}
 	if o.AllRead {
 		c.Readers = make([]int, len(s.Nodes))
