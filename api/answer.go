@@ -4,7 +4,7 @@ package api
 type AnswerStatus string
 
 const (
-	// Converged answers count at least 90% of the expected nodes.
+	// Converged answers count at least 90% of the expected nodes, for every metric that was asked for.
 	Converged AnswerStatus = "converged"
 	// Partial answers count fewer. Every figure is right for those counted.
 	Partial AnswerStatus = "partial"
@@ -35,6 +35,10 @@ type Answer struct {
 	Expected int `json:"expected,omitzero"`
 	// Restarting is how many of the expected nodes are up but sit this epoch out.
 	Restarting int `json:"restarting,omitzero"`
+	// Departed is how many nodes stopped cleanly in the last hour, are no longer expected, and have not been replaced.
+	Departed int `json:"departed,omitzero"`
+	// DepartedRegions are those that such stops have left with no node.
+	DepartedRegions []string `json:"departed_regions,omitempty"`
 	// Feeding is how many counted nodes had any reading. It is in the JSON of every answer with figures.
 	Feeding *int `json:"feeding,omitzero"`
 	// Incomplete is how many counted nodes lost input without knowing of which metrics.
@@ -46,6 +50,8 @@ type Answer struct {
 	// LabelledCounted is set if some of the metrics asked for were collected from other nodes than Counted, and is the fewest
 	// that any were. A metric that is absent may then have been reported by a node that was left out.
 	LabelledCounted int `json:"labelled_counted,omitzero"`
+	// Warnings say in words why the figures may not be what the reader meant to ask for.
+	Warnings []string `json:"warnings,omitempty"`
 	// Window is set when the figures are over several epochs, of which Epoch is the last.
 	Window *Window `json:"window,omitzero"`
 	Metrics
@@ -57,10 +63,18 @@ type Answer struct {
 	ShortRegions []Region `json:"short_regions,omitempty"`
 	// RegionCounts is how many nodes each region has in Counted. It comes with region_counts=true.
 	RegionCounts map[string]int `json:"region_counts,omitempty"`
-	// Regions is the breakdown that by=region asks for, sorted by name. It adds up to this answer.
+	// Regions is the breakdown that by=region asks for, sorted by name or as sort= asks. It adds up to this answer.
 	Regions []RegionAnswer `json:"regions,omitempty"`
 	// RegionsError says why an answer in a History lacks the breakdown that was asked for.
 	RegionsError string `json:"regions_error,omitempty"`
+}
+
+// Covered returns the fewest nodes that any of the answer's metrics was collected from.
+func (a Answer) Covered() int {
+	if a.LabelledCounted > 0 {
+		return min(a.Counted, a.LabelledCounted)
+	}
+	return a.Counted
 }
 
 // Window says which epochs an answer spans.

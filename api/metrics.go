@@ -37,6 +37,10 @@ type Spread struct {
 	// Counted and Fingerprint are set when the metric covers another set of nodes than the answer.
 	Counted     int    `json:"counted,omitzero"`
 	Fingerprint string `json:"fingerprint,omitzero"`
+	// AbsentLabels are named by match= or by=, but no series of the metric has them.
+	AbsentLabels []string `json:"absent_labels,omitempty"`
+	// Folded is set on Other: how many of its values are there because folding gave up their labels.
+	Folded uint64 `json:"folded,omitzero"`
 	// Sum is null when it is unknown or beyond the range of a float64. Mean is right beyond that range too.
 	Sum *float64 `json:"sum"`
 	// SumAtMost is set with CountAtMost, if the sum has a proved upper bound.
@@ -52,7 +56,7 @@ type Spread struct {
 	Top []NodeReading `json:"top,omitempty"`
 	// Other holds what was folded, and the groups beyond top=. With Groups it adds up to the metric.
 	Other *Spread `json:"other,omitzero"`
-	// Groups come with by=, the highest Count first.
+	// Groups come with by=, the highest Count first, or with sort= the highest quantile.
 	Groups []Spread `json:"groups,omitzero"`
 }
 
@@ -78,6 +82,14 @@ type Share struct {
 	Share float64 `json:"share"`
 	Low   float64 `json:"low"`
 	High  float64 `json:"high"`
+	// Bucket is set when Le falls inside one of a histogram's buckets that has values.
+	Bucket *Bucket `json:"bucket,omitzero"`
+}
+
+// Bucket has the nearest limits at which a histogram's share is exact. An end that has none is nil.
+type Bucket struct {
+	Low  *float64 `json:"low"`
+	High *float64 `json:"high"`
 }
 
 // CountsNodes reports whether Nodes and Coverage say anything. For some groups they are not known.
@@ -101,6 +113,8 @@ type Counter struct {
 	// Counted and Fingerprint are set when the metric covers another set of nodes than the answer.
 	Counted     int    `json:"counted,omitzero"`
 	Fingerprint string `json:"fingerprint,omitzero"`
+	// AbsentLabels are named by match= or by=, but no series of the metric has them.
+	AbsentLabels []string `json:"absent_labels,omitempty"`
 	// Sum is exact unless SumAtMost is set. It is a JSON number in full digits, and may pass 2^64.
 	Sum *big.Int `json:"sum"`
 	// SumAtMost is set when folding may have taken some of the sum: the truth is from Sum up to it.

@@ -40,7 +40,9 @@ type Query struct {
 	Match string
 	// By gives each metric its groups by these labels. The name "region" is the same as ByRegion.
 	By []string
-	// Top keeps only so many of the heaviest groups.
+	// Sort orders groups and regions by this quantile, highest first. Without it the heaviest groups come first.
+	Sort *float64
+	// Top keeps only so many of the first groups.
 	Top int
 	// Window, up to an hour, asks for figures over that span, ending with Epoch or the newest.
 	Window time.Duration
@@ -83,6 +85,9 @@ func (q Query) request(route string) request {
 	}
 	for _, label := range q.By {
 		r.query.Add("by", strconv.Quote(label))
+	}
+	if q.Sort != nil {
+		r.query.Set("sort", strconv.FormatFloat(*q.Sort, 'g', -1, 64))
 	}
 	if q.Top != 0 {
 		r.query.Set("top", strconv.Itoa(q.Top))

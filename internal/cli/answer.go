@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"net/url"
-	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -21,6 +20,7 @@ type answerOptions struct {
 	epoch, after            int64
 	quantiles, by, match    []string
 	minCoverage, coverageOf string
+	sort                    string
 	json, watch             bool
 	// shown is the query as the agent will read it, which the tables follow.
 	shown query.Query
@@ -38,6 +38,7 @@ Exit status: 0 converged, 3 partial, 4 not converged, 5 agent unreachable,
 		Example: `  peerstat answer
   peerstat answer latency_ms -q p50,p99.9 --by region
   peerstat answer requests --by route,status --match 'status=~"5.."' --top 10
+  peerstat answer request_ms --by route --sort p99 --top 10
   peerstat answer request_ms --window 5m --le 250
   peerstat answer --json --min-coverage 95% --wait 15s`,
 	}
@@ -45,7 +46,8 @@ Exit status: 0 converged, 3 partial, 4 not converged, 5 agent unreachable,
 	flags.StringSliceVarP(&o.quantiles, "quantiles", "q", []string{"0.5", "0.99"}, "`list` of quantiles, each like 0.99, p99 or 99%")
 	flags.StringArrayVar(&o.by, "by", nil, "group by these `labels`, such as route,status; region also gives each gauge's five highest nodes")
 	flags.StringArrayVar(&o.match, "match", nil, "only the series that pass these PromQL `matchers`, such as 'status=~\"5..\"'")
-	flags.IntVar(&o.query.Top, "top", 0, "only this `number` of the heaviest groups")
+	flags.StringVar(&o.sort, "sort", "", "put the groups with the highest `quantile` first, such as p99, in place of the heaviest")
+	flags.IntVar(&o.query.Top, "top", 0, "only the first `number` of groups")
 	flags.DurationVar(&o.query.Window, "window", 0, "figures over this span, such as 5m, up to 1h")
 	flags.Float64SliceVar(&o.query.Le, "le", nil, "show the share of readings at or below these `limits`")
 	flags.BoolVar(&o.query.Own, "own", false, "show this node's own readings beside the fleet's")
@@ -94,16 +96,23 @@ Exit status: 0 converged, 3 partial, 4 not converged, 5 agent unreachable,
 // check completes the query from the flags that need parsing.
 func (o *answerOptions) check() (err error) {
 	for _, text := range o.quantiles {
-		q, err := parseFraction(text)
+		q, err := query.Fraction(text)
 		if err != nil {
 			return fmt.Errorf("-q: %w, such as 0.99, p99 or 99%%", err)
 		}
 		o.query.Quantiles = append(o.query.Quantiles, q)
 	}
 	if o.minCoverage != "" {
-		if o.query.MinCoverage, err = parseFraction(o.minCoverage); err != nil {
+		if o.query.MinCoverage, err = query.Fraction(o.minCoverage); err != nil {
 			return fmt.Errorf("--min-coverage: %w, such as 0.95 or 95%%", err)
 		}
+	}
+	if o.sort != "" {
+		sort, err := query.Fraction(o.sort)
+		if err != nil {
+			return fmt.Errorf("--sort: %w, such as p99 or 0.99", err)
+		}
+		o.query.Sort = &sort
 	}
 	if o.shown, err = query.Parse(url.Values{"by": o.by, "match": o.match, "metric": o.query.Metrics}.Encode()); err != nil {
 		return fmt.Errorf("--%w", err)
@@ -113,25 +122,14 @@ func (o *answerOptions) check() (err error) {
 	switch {
 	case !o.query.OfCounted && o.coverageOf != "expected":
 		return fmt.Errorf("--coverage-of takes expected or counted, not %q", o.coverageOf)
+	case o.query.Sort != nil && len(o.by) == 0:
+		return errors.New("--sort orders groups: name their labels too, as in --by route")
 	case o.query.Wait < 0:
 		return errors.New("--wait cannot be negative")
 	case o.watch && (o.query.Epoch != nil || o.query.After != nil || o.query.Wait != 0):
 		return errors.New("--watch shows every new answer, so it takes no --epoch, --after or --wait")
 	}
 	return nil
-}
-
-// parseFraction reads 0.99, p99 or 99%.
-func parseFraction(text string) (float64, error) {
-	number := strings.ToLower(strings.TrimSpace(text))
-	if percent := strings.TrimSuffix(strings.TrimPrefix(number, "p"), "%"); percent != number {
-		number = percent + "e-2" // Dividing 99.9 by 100 does not give 0.999.
-	}
-	v, err := strconv.ParseFloat(number, 64)
-	if err != nil || !(v >= 0 && v <= 1) {
-		return 0, fmt.Errorf("%q is not a share from 0 to 1", text)
-	}
-	return v, nil
 }
 
 func (o *answerOptions) follow(ctx context.Context, w io.Writer, agent *client.Client) error {

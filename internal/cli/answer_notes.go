@@ -64,6 +64,12 @@ func showCaveats(s *screen, a api.Answer) {
 	if a.Restarting > 0 {
 		s.linef("Sitting this epoch out after a start: %s", countOf(a.Restarting, "node"))
 	}
+	if a.Departed > 0 {
+		s.linef("Departed: %s, stopped in the last hour and no longer expected; peerstat missing lists them", countOf(a.Departed, "node"))
+	}
+	if len(a.DepartedRegions) > 0 {
+		s.linef("Departed regions: %s", strings.Join(a.DepartedRegions, ", "))
+	}
 	if a.Feeding != nil && *a.Feeding > 0 && *a.Feeding < a.Counted {
 		s.linef("Feeding: only %s of the counted nodes had any reading", whole(*a.Feeding))
 	}
@@ -86,6 +92,13 @@ func showCaveats(s *screen, a api.Answer) {
 			note(name, spreads[name].Incomplete, spreads[name].Counted)
 		}
 	}
+	for _, name := range slices.Sorted(maps.Keys(a.Histograms)) {
+		for _, part := range a.Histograms[name].Shares {
+			if b := part.Bucket; b != nil {
+				s.linef("Inside a bucket: the bounds of %s nearest to %s are %s and %s", name, figure(part.Le), bound(b.Low, "-Inf"), bound(b.High, "+Inf"))
+			}
+		}
+	}
 	for _, name := range slices.Sorted(maps.Keys(a.Counters)) {
 		note(name, a.Counters[name].Incomplete, a.Counters[name].Counted)
 	}
@@ -96,9 +109,19 @@ func showCaveats(s *screen, a api.Answer) {
 		}
 		s.linef("Left out: %s (%s)", strings.Join(dropped, ", "), d.Reason)
 	}
+	for _, warning := range a.Warnings {
+		s.linef("Warning: %s", warning)
+	}
 	if a.RegionsError != "" {
 		s.linef("No breakdown by region: %s", a.RegionsError)
 	}
+}
+
+func bound(v *float64, open string) string {
+	if v == nil {
+		return open
+	}
+	return figure(*v)
 }
 
 // verdict is an answer's status, with its count or its reason.
@@ -110,6 +133,9 @@ func verdict(a api.Answer) string {
 	switch {
 	case a.Status != api.Partial:
 		return "converged: " + counted
+	case a.Covered() < a.Counted:
+		return fmt.Sprintf("PARTIAL: labelled metrics cover only %s of %s (%s); %s counted in all",
+			whole(a.Covered()), countOf(a.Expected, "node"), share(float64(a.Covered())/float64(a.Expected)), whole(a.Counted))
 	case a.Counted < a.Expected:
 		return "PARTIAL: only " + counted
 	}

@@ -55,6 +55,14 @@ func (s Set) Matches(get func(label string) string) bool {
 	return true
 }
 
+// Labels returns the names that the matchers test.
+func (s Set) Labels() (names []string) {
+	for _, m := range s {
+		names = append(names, m.Label)
+	}
+	return names
+}
+
 // Until returns a set whose patterns pass nothing once done is closed. The caller must then discard what it chose.
 func (s Set) Until(done <-chan struct{}) Set {
 	s = slices.Clone(s)

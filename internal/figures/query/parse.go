@@ -24,7 +24,7 @@ const (
 	maxWait = 3 * time.Hour
 )
 
-// Parse reads a URL's query string. Every route takes q, metric, by, match, top, window and le, and
+// Parse reads a URL's query string. Every route takes q, metric, by, match, sort, top, window and le, and
 // this one also those in extra. Any other is refused: a misspelt min_coverage that was ignored would
 // pass answers that it was meant to stop. Without a q, Quantiles is nil.
 func Parse(raw string, extra ...string) (Query, error) {
@@ -34,7 +34,7 @@ func Parse(raw string, extra ...string) (Query, error) {
 		return q, fmt.Errorf("bad query: %w", err)
 	}
 	delete(values, "_") // what libraries add to defeat caches
-	known := append([]string{"q", "metric", "by", "match", "top", "window", "le"}, extra...)
+	known := append([]string{"q", "metric", "by", "match", "sort", "top", "window", "le"}, extra...)
 	for name := range values {
 		if !slices.Contains(known, name) {
 			return q, fmt.Errorf("unknown parameter %.64q: this route takes %s", name, strings.Join(known, ", "))
@@ -67,7 +67,9 @@ func (q *Query) check() error {
 	case len(q.Limits) > maxNumbers:
 		return fmt.Errorf("too many values of le: the limit is %d", maxNumbers)
 	case q.Top > 0 && len(q.By) == 0:
-		return errors.New("top keeps the heaviest groups: name their labels too, as in by=route")
+		return errors.New("top keeps the first groups: name their labels too, as in by=route")
+	case q.Sort != nil && len(q.By) == 0 && !q.ByRegion:
+		return errors.New("sort orders groups: name their labels too, as in by=route")
 	case q.Own && q.Window > 0:
 		return errors.New("own and window exclude each other: a node keeps its own readings only for the newest epochs")
 	}
@@ -117,6 +119,12 @@ func (q *Query) set(name, text string) (err error) {
 		}
 	case "limit":
 		q.Limit, err = positive(text)
+	case "sort":
+		v, err := Fraction(text)
+		if err != nil {
+			return errors.New("want a quantile, such as p99 or 0.99")
+		}
+		q.Sort = &v
 	case "top":
 		q.Top, err = positive(text)
 	case "region_counts":
@@ -185,6 +193,19 @@ func fraction(text, example string) (float64, error) {
 		return v, nil
 	}
 	return 0, errors.New("want a number from 0 to 1, such as " + example)
+}
+
+// Fraction reads 0.99, p99 or 99%.
+func Fraction(text string) (float64, error) {
+	number := strings.ToLower(strings.TrimSpace(text))
+	if percent := strings.TrimSuffix(strings.TrimPrefix(number, "p"), "%"); percent != number {
+		number = percent + "e-2" // Dividing 99.9 by 100 does not give 0.999.
+	}
+	v, err := strconv.ParseFloat(number, 64)
+	if err != nil || !(v >= 0 && v <= 1) {
+		return 0, fmt.Errorf("%q is not a share from 0 to 1", text)
+	}
+	return v, nil
 }
 
 func positive(text string) (int, error) {

@@ -29,7 +29,9 @@ type Query struct {
 	// By names the labels to group by. The breakdown by region is not one of them.
 	By       []string
 	ByRegion bool
-	// Top keeps only the heaviest groups; 0 is all.
+	// Sort orders groups and regions by this quantile, highest first. Without it the heaviest groups come first.
+	Sort *float64
+	// Top keeps only the first groups; 0 is all.
 	Top       int
 	Quantiles []float64
 	// Limits are the values at or below which the share of readings is wanted.
@@ -63,6 +65,16 @@ func (q Query) Names(has func(name string) bool) []string {
 		}
 	}
 	return names
+}
+
+// SetQuantiles gives q the default quantiles if it names none, and the one that it sorts by.
+func (q *Query) SetQuantiles(defaults []float64) {
+	if q.Quantiles == nil {
+		q.Quantiles = defaults
+	}
+	if q.Sort != nil && !slices.Contains(q.Quantiles, *q.Sort) {
+		q.Quantiles = append(slices.Clip(q.Quantiles), *q.Sort)
+	}
 }
 
 // Candidates returns every name that Metrics may stand for.

@@ -143,6 +143,17 @@ func (f *Figures) Share(le float64) sketch.Share {
 	return s.ranks.Share(le)
 }
 
+// Bucket returns the nearest limits at which Share is exact, if the readings are a histogram's and it is not exact at le.
+func (f *Figures) Bucket(le float64) (low, high float64, inside bool) {
+	h := f.values().buckets
+	if h == nil {
+		return 0, 0, false
+	}
+	low, high = h.Bucket(le)
+	share := h.Share(le)
+	return low, high, share.Low != share.High
+}
+
 // sumFigures adds readings of one kind without loss. The parts' nodes are distinct if
 // disjoint is set; otherwise Nodes is their highest.
 func sumFigures(parts []*Figures, disjoint bool) Figures {

@@ -2,6 +2,7 @@ package summary
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"peerstat/internal/figures/match"
@@ -11,15 +12,29 @@ import (
 type Selection struct {
 	// Total is all of them. Groups and Other add up to it.
 	Total Group
-	// Groups are sorted heaviest first: a counter's by sum, and others by count.
+	// Groups are in the order asked for.
 	Groups []Group
 	// Other is what is in no group, because it was folded or is past the top. It is nil if nothing is.
 	Other *Group
+	// Folded is how many of Other's readings were folded. It is 0 for a counter.
+	Folded uint64
+}
+
+// Lacks reports whether it is certain that no series has the label.
+func (m *Metric) Lacks(label string) bool {
+	return !slices.ContainsFunc(m.Series, func(s Series) bool { return s.Labels == collapsed || s.Labels.Get(label) != "" })
 }
 
 // Query returns the series that pass the matchers, grouped by the named labels if there
-// are any. If top is positive it lists no more groups than that.
+// are any. The heaviest groups come first: a counter's by sum, and others by count.
+// If top is positive it lists no more groups than that.
 func (m *Metric) Query(by []string, matchers match.Set, top int) Selection {
+	return m.SortedQuery(by, matchers, top, nil)
+}
+
+// SortedQuery is Query with the groups in order of a quantile, highest first, unless that is nil or m is a counter.
+// A group is judged by the readings that are known to belong to it.
+func (m *Metric) SortedQuery(by []string, matchers match.Set, top int, quantile *float64) Selection {
 	q := query{metric: m, by: by, matchers: matchers}
 	if len(by) == 0 && len(matchers) == 0 {
 		return Selection{Total: q.everything()}
@@ -60,8 +75,19 @@ func (m *Metric) Query(by []string, matchers match.Set, top int) Selection {
 	if len(by) == 0 {
 		return selection
 	}
+	if m.Kind != Counter {
+		for _, s := range other {
+			selection.Folded += s.weight.lo
+		}
+	}
+	if m.Kind != Counter && quantile != nil {
+		for i, b := range buckets {
+			g := q.group(b.labels, b.series, uint128{})
+			buckets[i].height = g.Height(*quantile)
+		}
+	}
 	slices.SortFunc(buckets, func(a, b bucket) int {
-		if c := b.weight.compare(a.weight); c != 0 {
+		if c := cmp.Or(b.height.Compare(a.height), b.weight.compare(a.weight)); c != 0 {
 			return c
 		}
 		return a.labels.Compare(b.labels)
@@ -85,6 +111,27 @@ type bucket struct {
 	labels Labels
 	series []*Series
 	weight uint128
+	height Height
+}
+
+// Height ranks readings by one quantile. Where buckets allow it no value, it goes by the top of its bracket and then the bottom.
+type Height struct{ high, low float64 }
+
+// Height returns the rank of the readings by their q-quantile. Having none is the lowest.
+func (f *Figures) Height(q float64) Height {
+	if f.weight.isZero() {
+		return Height{math.Inf(-1), math.Inf(-1)}
+	}
+	got := f.Quantile(q)
+	if got.HasValue {
+		return Height{got.Value, got.Value}
+	}
+	return Height{got.High, got.Low}
+}
+
+// Compare returns -1, 0 or 1 as h is below, level with or above other.
+func (h Height) Compare(other Height) int {
+	return cmp.Or(cmp.Compare(h.high, other.high), cmp.Compare(h.low, other.low))
 }
 
 // query keeps account of the folded series that may belong where they are not counted.

@@ -34,9 +34,7 @@ func (s *Server) parse(w http.ResponseWriter, r *http.Request, extra ...string) 
 		s.refuse(w, http.StatusBadRequest, "http_bad_request", err.Error())
 		return q, false
 	}
-	if q.Quantiles == nil {
-		q.Quantiles = defaultQuantiles
-	}
+	q.SetQuantiles(defaultQuantiles)
 	return q, s.hold(w, r, q.Size())
 }
 

@@ -61,9 +61,7 @@ func (s *server) fleet(w http.ResponseWriter, r *http.Request) (status int, err 
 	if err != nil {
 		return http.StatusBadRequest, err
 	}
-	if q.Quantiles == nil {
-		q.Quantiles = defaultQuantiles
-	}
+	q.SetQuantiles(defaultQuantiles)
 	// A number that is given twice would make a series appear twice.
 	q.Quantiles, q.Limits = distinct(q.Quantiles), distinct(q.Limits)
 

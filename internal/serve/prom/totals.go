@@ -82,8 +82,8 @@ func (ts *totals) run(ctx context.Context, epoch time.Duration) {
 
 // follow returns the tally of q's totals. To make room it drops one that no Prometheus is scraping.
 func (ts *totals) follow(q query.Query, byPrometheus bool) (*tally, error) {
-	q = query.Query{Metrics: q.Metrics, Match: q.Match, By: q.By, ByRegion: q.ByRegion, Top: q.Top, Limits: q.Limits}
-	key := fmt.Sprintf("%q %s %q %t %d %v", q.Metrics, q.Match.String(), q.By, q.ByRegion, q.Top, q.Limits)
+	q = query.Query{Metrics: q.Metrics, Match: q.Match, By: q.By, ByRegion: q.ByRegion, Sort: q.Sort, Top: q.Top, Limits: q.Limits}
+	key := fmt.Sprintf("%q %s %q %t %v %d %v", q.Metrics, q.Match.String(), q.By, q.ByRegion, valueOf(q.Sort), q.Top, q.Limits)
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
 	f := ts.followed[key]

@@ -43,7 +43,7 @@ func counts(a agent.Answer, regionCounts bool) api.Answer {
 		return out
 	}
 	out.Counted, out.Expected, out.WaitSeconds = a.Total.Counted, a.Expected, seconds(a.Wait)
-	out.UnreachedSeeds = a.UnreachedSeeds
+	out.UnreachedSeeds, out.Departed, out.DepartedRegions = a.UnreachedSeeds, a.Departed, a.DepartedRegions
 	out.Feeding, out.Incomplete, out.Fingerprint = new(a.Total.Feeding), a.Total.Incomplete, fingerprint(a.Total.Fingerprint)
 	if regionCounts {
 		out.RegionCounts = map[string]int{}
@@ -82,19 +82,24 @@ func build(ctx context.Context, r reading, q query.Query) (api.Answer, int, erro
 		return refused(r.Answer, reason), 0, nil
 	}
 	out.LabelledCounted = labelledCounted(figures, r.Window != nil)
+	if !total.NearlyAll(fewestCounted(figures), out.Expected) {
+		out.Status = api.Partial
+	}
 	if q.Match.Steps() > 0 {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeoutCause(ctx, matchLimit, errSlowMatch)
 		defer cancel()
 		q.Match = q.Match.Until(ctx.Done())
 	}
-	b := builder{Query: q, window: r.Window != nil}
+	b := newBuilder(q, r.Window != nil)
 	out.Metrics = b.metrics(figures, of, figures.Summaries[0].Head)
+	out.Warnings = b.doubts.warnings(q.Match.Labels())
+	b.named = nil // a node or a region may well lack a label that the fleet has
 	if r.own != nil {
 		own := series.Figures{Summaries: []*summary.Summary{r.own}, Selected: figures.Selected}
 		out.Own = new(b.metrics(own, expectation{nodes: 1}, r.own.Head))
 	}
-	for _, part := range r.Regions {
+	for _, part := range inOrder(r.Regions, figures, q) {
 		part.Figures.Selected = figures.Selected
 		b.addRegion(&out, part)
 	}
@@ -106,6 +111,11 @@ func build(ctx context.Context, r reading, q query.Query) (api.Answer, int, erro
 			query.ErrTooLarge, maxCost>>20)
 	}
 	return out, b.cost, nil
+}
+
+// fewestCounted returns the fewest nodes that the headline or any of the stripes counts.
+func fewestCounted(figures series.Figures) int {
+	return slices.MinFunc(figures.Summaries, func(a, b *summary.Summary) int { return a.Counted - b.Counted }).Counted
 }
 
 // labelledCounted returns the fewest nodes of any stripe that covers others than the headline, or 0 if none does.
@@ -209,6 +219,26 @@ func (b *builder) addRegion(out *api.Answer, r node.RegionFigures) {
 		whole.Top = highest(slices.Concat(whole.Top, gauge.Top))
 		out.Gauges[name] = whole
 	}
+}
+
+// inOrder returns the regions by name, or if q is sorted by the first of the fleet's metrics that has quantiles.
+func inOrder(regions []node.RegionFigures, fleet series.Figures, q query.Query) []node.RegionFigures {
+	if q.Sort == nil {
+		return regions
+	}
+	for first := range fleet.Metrics() {
+		if first.Kind == summary.Counter {
+			continue
+		}
+		heights := map[string]summary.Height{}
+		for _, r := range regions {
+			m, _ := r.Figures.Metric(first.Kind, first.Name)
+			chosen := cmp.Or(m, new(summary.Metric)).Query(nil, q.Match, 0)
+			heights[r.Name] = chosen.Total.Height(*q.Sort)
+		}
+		return slices.SortedStableFunc(slices.Values(regions), func(a, b node.RegionFigures) int { return heights[b.Name].Compare(heights[a.Name]) })
+	}
+	return regions
 }
 
 func keepThoseOf[V any](part, whole map[string]V) {

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"peerstat/api"
 	"peerstat/internal/agent"
 	"peerstat/internal/base/ident"
 	"peerstat/internal/figures/match"
@@ -60,6 +61,17 @@ func TestAnAnswerSaysThatAStripeLeftNodesOutEvenIfItHasNoMetric(t *testing.T) {
 		r.Figures.Summaries = append(r.Figures.Summaries, fleetOf(t, 1, stripes[0]), fleetOf(t, 1, stripes[1]))
 		if a, _, err := build(t.Context(), r, query.Query{}); err != nil || a.Counted != 12 || a.LabelledCounted != want {
 			t.Errorf("stripes of %v nodes give %+v and %v", stripes, a, err)
+		}
+	}
+}
+
+func TestAReplyIsPartialIfALabelledMetricCoversUnderNineTenths(t *testing.T) {
+	for stripe, want := range map[int]api.AnswerStatus{10: api.Converged, 9: api.Converged, 8: api.Partial, 6: api.Partial} {
+		r := readingOf(fleetOf(t, 1, 10))
+		r.Status, r.Expected = node.Converged, 10
+		r.Figures.Summaries = append(r.Figures.Summaries, fleetOf(t, 1, 10), fleetOf(t, 1, stripe))
+		if a, _, err := build(t.Context(), r, query.Query{}); err != nil || a.Status != want || a.Covered() != stripe {
+			t.Errorf("a stripe of %d nodes gives %+v and %v", stripe, a, err)
 		}
 	}
 }

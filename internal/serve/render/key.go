@@ -16,6 +16,7 @@ import (
 type key struct {
 	digest   uint64
 	expected int
+	departed int
 	status   node.AnswerStatus
 	final    bool
 	own      bool
@@ -38,7 +39,7 @@ type link struct {
 }
 
 func keyOf(r reading, q query.Query) key {
-	k := key{digest: r.Total.Digest, expected: r.Expected, status: r.Status, final: r.Final, own: r.own != nil, query: queryKey(q, r.Result)}
+	k := key{digest: r.Total.Digest, expected: r.Expected, departed: r.Departed, status: r.Status, final: r.Final, own: r.own != nil, query: queryKey(q, r.Result)}
 	summaries := r.Figures.Summaries
 	if w := r.Window; w != nil {
 		k.window = windowKey{w.FirstEpoch, w.Epochs, w.MissingEpochs, w.Counted, w.Expected, w.MostExpected, w.Partial}
@@ -56,13 +57,17 @@ func queryKey(q query.Query, r agent.Result) string {
 	for _, flag := range []bool{q.RegionCounts, q.OfCounted, r.Regions != nil} {
 		b = wire.AppendBool(b, flag)
 	}
-	for _, numbers := range [][]float64{{q.MinCoverage}, q.Quantiles, q.Limits} {
+	sort := -1.0
+	if q.Sort != nil {
+		sort = *q.Sort
+	}
+	for _, numbers := range [][]float64{{q.MinCoverage, sort}, q.Quantiles, q.Limits} {
 		b = wire.AppendInt(b, len(numbers))
 		for _, v := range numbers {
 			b = binary.BigEndian.AppendUint64(b, math.Float64bits(v))
 		}
 	}
-	for _, texts := range [][]string{q.Metrics, q.By, {q.Match.String()}, r.UnreachedSeeds} {
+	for _, texts := range [][]string{q.Metrics, q.By, {q.Match.String()}, r.UnreachedSeeds, r.DepartedRegions} {
 		b = wire.AppendInt(b, len(texts))
 		for _, text := range texts {
 			b = wire.AppendBytes(b, text)

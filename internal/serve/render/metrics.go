@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 
 	"peerstat/api"
@@ -18,7 +19,7 @@ const (
 	counterCost  = 250
 	spreadCost   = 450
 	quantileCost = 140
-	shareCost    = 120
+	shareCost    = 160
 	labelsCost   = 350
 	// seriesCost stands for the work of matching or grouping one series.
 	seriesCost = 100
@@ -29,6 +30,15 @@ type builder struct {
 	query.Query
 	window bool
 	cost   int
+	// named are the labels of Match and By, each once.
+	named  []string
+	doubts doubts
+}
+
+func newBuilder(q query.Query, window bool) *builder {
+	named := slices.Concat(q.Match.Labels(), q.By)
+	slices.Sort(named)
+	return &builder{Query: q, window: window, named: slices.Compact(named)}
 }
 
 func costOf(kind summary.Kind, q query.Query) int {
@@ -96,15 +106,27 @@ func (b *builder) metrics(figures series.Figures, of expectation, whom summary.H
 		} else if !b.window && s.Fingerprint != whom.Fingerprint {
 			n.counted, n.fingerprint = s.Counted, fingerprint(s.Fingerprint)
 		}
-		chosen := m.Query(b.By, b.Match, b.Top)
+		chosen := m.SortedQuery(b.By, b.Match, b.Top, b.Sort)
+		absent := b.doubts.absentLabels(m, b.named)
+		for _, label := range absent {
+			b.afford(textSize(label))
+		}
 		if m.Kind == summary.Counter {
 			c := counter(m, &chosen.Total, nil, n)
 			c.Groups, c.Other = groups(b, m, chosen, of.nodes, counter)
+			c.AbsentLabels = absent
 			out.Counters[m.Name] = c
 			continue
 		}
 		v := b.spread(m, &chosen.Total, nil, n)
 		v.Groups, v.Other = groups(b, m, chosen, of.nodes, b.spread)
+		v.AbsentLabels = absent
+		if v.Other != nil {
+			v.Other.Folded = chosen.Folded
+		}
+		if b.Sort != nil && chosen.Folded > 0 {
+			b.doubts.folded = append(b.doubts.folded, m.Name)
+		}
 		into := spreads[m.Kind]
 		if *into == nil {
 			*into = map[string]api.Spread{}
@@ -203,6 +225,9 @@ func (b *builder) spread(m *summary.Metric, g *summary.Group, labels map[string]
 		if !empty {
 			known := g.Share(le)
 			out.Shares[i] = api.Share{Le: le, Share: known.Value, Low: known.Low, High: known.High}
+			if low, high, inside := g.Bucket(le); inside {
+				out.Shares[i].Bucket = &api.Bucket{Low: finite(low), High: finite(high)}
+			}
 		}
 	}
 	return out

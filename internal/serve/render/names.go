@@ -75,6 +75,19 @@ func newCatalog() *catalog {
 	return c
 }
 
+// labelNames returns the names of the labels that any series of m has.
+func labelNames(m *summary.Metric) map[string]bool {
+	labels := map[string]bool{}
+	for i := range m.Series {
+		for name := range m.Series[i].Labels.All() {
+			if !labels[name] && utf8.ValidString(name) { // a name that was folded away is not text
+				labels[name] = true
+			}
+		}
+	}
+	return labels
+}
+
 // add lists a metric, unless it is there already.
 func (c *catalog) add(m *summary.Metric) {
 	const entryCost = 32
@@ -82,13 +95,9 @@ func (c *catalog) add(m *summary.Metric) {
 	if _, listed := names[m.Name]; listed || names == nil {
 		return
 	}
-	labels, bytes := map[string]bool{}, 2*entryCost+textSize(m.Name)
-	for i := range m.Series {
-		for name := range m.Series[i].Labels.All() {
-			if !labels[name] && utf8.ValidString(name) { // a name that was folded away is not text
-				labels[name], bytes = true, bytes+entryCost+textSize(name)
-			}
-		}
+	labels, bytes := labelNames(m), 2*entryCost+textSize(m.Name)
+	for name := range labels {
+		bytes += entryCost + textSize(name)
 	}
 	if c.bytes+bytes > maxCatalogBytes {
 		c.Truncated = true

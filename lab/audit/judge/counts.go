@@ -61,7 +61,11 @@ func (j *judge) expected(epoch int64) expectation {
 // checkCounts tests what an epoch's answer says of nodes.
 func (j *judge) checkCounts(a *answer) {
 	b := &a.body
-	converged := b.Counted*10 >= b.Expected*9 && len(b.UnreachedSeeds) == 0
+	covered := b.Counted
+	if b.LabelledCounted != nil {
+		covered = min(covered, *b.LabelledCounted)
+	}
+	converged := covered*10 >= b.Expected*9 && len(b.UnreachedSeeds) == 0
 	a.test(Status, b.Counted <= b.Expected && (b.Status == "converged") == converged, "%s with %d of %d", b.Status, b.Counted, b.Expected)
 	refusers := j.countedRefusers(a)
 	a.test(Incomplete, refusers.has(b.Incomplete), "says that %d nodes lost input, but %v of those counted refused a write", b.Incomplete, refusers)

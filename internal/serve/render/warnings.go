@@ -1,0 +1,82 @@
+package render
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+
+	"peerstat/internal/figures/summary"
+)
+
+// maxNamed is how many metrics or labels one warning names.
+const maxNamed = 8
+
+// doubts collects the reasons why the figures of an answer may not be what its reader meant to ask for.
+type doubts struct {
+	// lacking has, for each label that the query names, the metrics of which no series has it.
+	lacking map[string][]string
+	// labels are those that the lacking metrics do have.
+	labels map[string]bool
+	// metrics is how many have readings.
+	metrics int
+	// folded are the metrics that are sorted by a quantile and have readings in no group.
+	folded []string
+}
+
+// absentLabels returns those of the named labels that no series of m has, and notes them.
+func (d *doubts) absentLabels(m *summary.Metric, named []string) (absent []string) {
+	if len(named) == 0 || m.Nodes == 0 {
+		return nil
+	}
+	d.metrics++
+	for _, label := range named {
+		if m.Lacks(label) {
+			absent = append(absent, label)
+		}
+	}
+	if absent == nil {
+		return nil
+	}
+	if d.lacking == nil {
+		d.lacking, d.labels = map[string][]string{}, map[string]bool{}
+	}
+	for _, label := range absent {
+		d.lacking[label] = append(d.lacking[label], m.Name)
+	}
+	maps.Copy(d.labels, labelNames(m))
+	return absent
+}
+
+// warnings puts the doubts in words. It is usual to group several metrics by a label that only some have.
+func (d *doubts) warnings(matched []string) (list []string) {
+	for _, label := range slices.Sorted(maps.Keys(d.lacking)) {
+		switch metrics := d.lacking[label]; {
+		case len(metrics) == d.metrics && len(d.labels) == 0:
+			list = append(list, fmt.Sprintf("no series has the label %q, or any other", label))
+		case len(metrics) == d.metrics:
+			list = append(list, fmt.Sprintf("no series has the label %q; the labels are %s", label, some(slices.Sorted(maps.Keys(d.labels)))))
+		case slices.Contains(matched, label):
+			list = append(list, fmt.Sprintf("no series of %s has the label %q", some(metrics), label))
+		}
+	}
+	if len(d.folded) > 0 {
+		list = append(list, fmt.Sprintf(
+			"there were too many series of %s, so the groups with the fewest readings were folded into other; one of those may be higher than any listed",
+			some(d.folded)))
+	}
+	return list
+}
+
+// some lists the first few names.
+func some(names []string) string {
+	var items []string
+	for _, name := range names[:min(len(names), maxNamed)] {
+		items = append(items, strconv.Quote(name))
+	}
+	if more := len(names) - len(items); more > 0 {
+		items = append(items, fmt.Sprintf("and %d more", more))
+	}
+	return strings.Join(items, ", ")
+}
