@@ -59,6 +59,10 @@ type Traffic struct {
 	SentBytes         uint64 `json:"sent_bytes"`
 	ReceivedDatagrams uint64 `json:"received_datagrams"`
 	ReceivedBytes     uint64 `json:"received_bytes"`
+	// SentBytesByKind splits SentBytes by kind of message. The kinds may change between releases.
+	SentBytesByKind map[string]uint64 `json:"sent_bytes_by_kind,omitempty"`
+	// LatenessSeconds is the longest that the agent's own timers were overdue in the last minute.
+	LatenessSeconds float64 `json:"lateness_seconds"`
 }
 
 // Missing lists nodes that were counted once and are not now.
@@ -75,6 +79,8 @@ type Absentee struct {
 	Name     string    `json:"name"`
 	Region   string    `json:"region"`
 	LastSeen time.Time `json:"last_seen"`
-	// State is "restarted", "left" or "silent".
+	// State is "silent", "late", "restarted", "stopped" or "left".
 	State string `json:"state"`
+	// Reason says in words what is known of why the node is not counted.
+	Reason string `json:"reason,omitempty"`
 }

@@ -98,9 +98,9 @@ func (r *Report) printEpochs(line func(string, ...any)) {
 		shown = slices.Compact(shown)
 		line("the worst of %d epochs:", len(r.Epochs))
 	}
-	const row = "%-9v %-13v %8v %8v %9v %8v %8v %9v %9v %9v %9v %8v %8v"
+	const row = "%-9v %-13v %8v %8v %9v %8v %8v %9v %9v %9v %9v %8v %8v %9v %5v"
 	line(row, "epoch", "status", "counted", "expected", "connected", "holders", "versions",
-		"first p99", "lag p99", "wait p99", "wait max", "KB mean", "KB max")
+		"first p99", "lag p99", "wait p99", "wait max", "KB mean", "KB max", "datagrams", "whole")
 	for _, e := range shown {
 		label, counted := fmt.Sprint(e.Epoch), 0
 		if !e.Measured {
@@ -109,8 +109,13 @@ func (r *Report) printEpochs(line func(string, ...any)) {
 		if e.Answer.Figures != nil {
 			counted = e.Answer.Figures.Counted
 		}
+		whole := "NO"
+		if e.Whole() {
+			whole = "yes"
+		}
 		line(row, label, cmp.Or(e.Answer.Status, NotConverged), counted, e.Answer.Expected, e.Connected, e.Holders, e.Distinct,
-			Seconds(e.First.P99), Seconds(e.Lag.P99), Seconds(e.Wait.P99), Seconds(e.Wait.Max), kilobytes(e.Bytes.Mean), kilobytes(float64(e.Bytes.Busiest)))
+			Seconds(e.First.P99), Seconds(e.Lag.P99), Seconds(e.Wait.P99), Seconds(e.Wait.Max), kilobytes(e.Bytes.Mean), kilobytes(float64(e.Bytes.Busiest)),
+			fmt.Sprintf("%.1f", e.Bytes.Datagrams), whole)
 	}
 	line("")
 }

@@ -41,6 +41,8 @@ type Answer struct {
 	DepartedRegions []string
 	// UnreachedSeeds make the answer partial: the fleet has never reached most of its seeds, so it may be only a part.
 	UnreachedSeeds []string
+	// Doubt, if set, makes the answer partial. It says what sign there is of nodes that Expected may lack.
+	Doubt string
 	// Total is nil when the status is NotConverged.
 	Total *total.Total
 }

@@ -22,6 +22,9 @@ type standing struct {
 	refusal string
 	// unseeded are the answers given before the fleet had reached its seeds, by epoch.
 	unseeded map[int64]unseededAnswer
+	// strangers are the agents heard that the node cannot work with, and caller the last one heard while it knew of no other.
+	strangers []stranger
+	caller    stranger
 }
 
 type unseededAnswer struct {

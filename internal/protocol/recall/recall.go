@@ -47,6 +47,8 @@ type Absentee struct {
 	Name, Region string
 	LastSeen     time.Time
 	State        State
+	// Reason says in plain words what is known of the cause.
+	Reason string
 }
 
 // State says why a node is missing.
