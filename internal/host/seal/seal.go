@@ -15,6 +15,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
+	"fmt"
 	"slices"
 
 	siv "github.com/tink-crypto/tink-go/v2/daead/subtle"
@@ -34,6 +35,8 @@ var (
 	ErrSize    = errors.New("too short or too long to be a Peerstat datagram")
 	ErrVersion = errors.New("unknown format version")
 	ErrKey     = errors.New("sealed with another key or network name, or damaged")
+	// ErrRelease is ErrVersion for a datagram that a key does open: it comes from an agent of another release.
+	ErrRelease = fmt.Errorf("%w, under this network's key", ErrVersion)
 )
 
 // Ring is the keys of one network. The first seals, and all of them open.
@@ -48,6 +51,7 @@ func (r *Ring) add(key []byte, network string) error {
 	if err != nil {
 		return err
 	}
+	// Nor does this change in later formats, so that agents of two releases can tell that they share a key.
 	derived, err := hkdf.Key(sha256.New, key, nil, "peerstat datagram v2\x00"+network, siv.AESSIVKeySize)
 	if err != nil {
 		return err
@@ -72,18 +76,23 @@ func (r *Ring) Seal(dst, payload []byte) []byte {
 }
 
 // Open appends the datagram's payload to dst, which must not overlap it.
-// Its error is ErrSize, ErrVersion or ErrKey.
+// Its error is ErrSize, ErrKey, ErrVersion or ErrRelease.
 func (r *Ring) Open(dst, datagram []byte) ([]byte, error) {
 	if len(datagram) < Overhead || len(datagram) > MaxDatagram {
 		return nil, ErrSize
 	}
+	for _, c := range r.ciphers {
+		payload, err := c.DecryptDeterministically(datagram[1:], datagram[:1])
+		if err != nil {
+			continue
+		}
+		if datagram[0] != Version {
+			return nil, ErrRelease
+		}
+		return append(dst, payload...), nil
+	}
 	if datagram[0] != Version {
 		return nil, ErrVersion
-	}
-	for _, c := range r.ciphers {
-		if payload, err := c.DecryptDeterministically(datagram[1:], datagram[:1]); err == nil {
-			return append(dst, payload...), nil
-		}
 	}
 	return nil, ErrKey
 }

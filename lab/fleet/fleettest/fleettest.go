@@ -23,6 +23,10 @@ func Main(m *testing.M) {
 	if len(os.Args) > 1 && !strings.HasPrefix(os.Args[1], "-") {
 		os.Exit(cli.Execute(cli.Root(cli.AgentCommand(func() (engine.Factory, error) { return coalesce.New, nil }))))
 	}
+	// Under the race detector a process sleeps for a second at exit, which would count against an agent's time to stop.
+	if err := os.Setenv("GORACE", os.Getenv("GORACE")+" atexit_sleep_ms=0"); err != nil {
+		panic(err)
+	}
 	os.Exit(m.Run())
 }
 
