@@ -157,6 +157,8 @@ func (a *Agent) Run(ctx context.Context) {
 	go a.followAdvertised(background)
 	go a.socket.receive(func(from netip.AddrPort, payload []byte) {
 		a.drive(func(now clock.Time) { a.node.Receive(now, from, payload) })
+	}, func(from netip.AddrPort) {
+		a.drive(func(now clock.Time) { a.node.HeardStranger(now, from) })
 	})
 	go func() {
 		defer close(saved)
@@ -244,12 +246,16 @@ func (a *Agent) drive(call func(now clock.Time)) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	now := a.now()
+	if now.Mono > a.due && !a.finished {
+		a.socket.lateness.note(a.started.Add(now.Mono), now.Mono-a.due)
+	}
 	a.checkPromises(now)
 	call(now)
 	if a.node.Done() {
 		a.finish()
 	}
-	if next := a.node.Next(); next != a.due && !a.finished {
+	next := max(a.node.Next(), now.Mono)
+	if next != a.due && !a.finished {
 		a.due = next
 		a.timer.Reset(next - time.Since(a.started))
 	}

@@ -3,6 +3,8 @@ package agent
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
+	"maps"
 	"net"
 	"net/netip"
 	"slices"
@@ -11,8 +13,10 @@ import (
 	"time"
 
 	"peerstat/api"
+	"peerstat/internal/base/clock"
 	"peerstat/internal/host/seal"
 	"peerstat/internal/host/udp"
+	"peerstat/internal/protocol/link"
 )
 
 const (
@@ -30,6 +34,8 @@ type socket struct {
 	ring    atomic.Pointer[seal.Ring]
 	notices *notices
 	sealed  []byte // send's buffer
+	// lateness is kept here to be reported with the traffic.
+	lateness lateness
 
 	mu      sync.Mutex
 	traffic api.Traffic
@@ -75,6 +81,7 @@ func listen(bind string, ring *seal.Ring, ns *notices) (*socket, error) {
 		return nil, err
 	}
 	s := &socket{conn: conn, notices: ns}
+	s.traffic.SentBytesByKind = map[string]uint64{}
 	s.sender = udp.NewSender(conn, s.notSent)
 	s.ring.Store(ring)
 	return s, nil
@@ -93,6 +100,11 @@ func (s *socket) send(to netip.AddrPort, payload []byte) {
 	s.tags[s.traffic.SentDatagrams%uint64(len(s.tags))] = tagOf(s.sealed)
 	s.traffic.SentDatagrams++
 	s.traffic.SentBytes += uint64(len(s.sealed))
+	sealing := seal.Overhead // is charged to the first message, as the header is
+	link.Describe(payload, func(kind string, bytes int) {
+		s.traffic.SentBytesByKind[kind] += uint64(bytes + sealing)
+		sealing = 0
+	})
 	s.mu.Unlock()
 	s.sender.Send(to, s.sealed)
 }
@@ -117,8 +129,8 @@ func (s *socket) countOverflows() {
 }
 
 // receive passes each payload that opens to deliver, until the socket is closed.
-// Anything else is counted and gets no reply.
-func (s *socket) receive(deliver func(from netip.AddrPort, payload []byte)) {
+// Anything else is counted and gets no reply. An agent of another release is reported to stranger.
+func (s *socket) receive(deliver func(from netip.AddrPort, payload []byte), stranger func(from netip.AddrPort)) {
 	buf := make([]byte, seal.MaxDatagram+1) // one more, to tell a datagram that is too long
 	opened := make([]byte, 0, seal.MaxDatagram)
 	for {
@@ -135,6 +147,8 @@ func (s *socket) receive(deliver func(from netip.AddrPort, payload []byte)) {
 		s.account(from, buf[:n], err)
 		if err == nil {
 			deliver(from, payload)
+		} else if errors.Is(err, seal.ErrRelease) {
+			stranger(from)
 		}
 	}
 }
@@ -170,7 +184,10 @@ func (s *socket) heardPeer() bool {
 func (s *socket) counts() api.Traffic {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.traffic
+	traffic := s.traffic
+	traffic.SentBytesByKind = maps.Clone(traffic.SentBytesByKind)
+	traffic.LatenessSeconds = s.lateness.worst(time.Now()).Round(time.Microsecond).Seconds()
+	return traffic
 }
 
 // diagnose reports, or withdraws, the reasons for hearing no peer that only the socket
@@ -182,9 +199,23 @@ func (a *Agent) diagnose() {
 	a.set(s.wrongKey.lasting(), "wrong_key",
 		"datagrams arrive, the last from %s, but no key here opens any. Give this node the same --key-file and --network (here %q) as its peers",
 		s.wrongKey.addr, a.cfg.Network)
-	a.set(s.wrongVersion.lasting(), "unknown_version",
-		"datagrams arrive, the last from %s, but not in format version %d. Upgrade this agent to its peers' release, or stop the other program from sending to this port",
-		s.wrongVersion.addr, seal.Version)
+	a.diagnoseVersion(s.wrongVersion)
 	a.set(s.unsent.lasting(), "cannot_send",
 		"datagrams cannot be sent: %v. Check that --bind %s has a route to the peers, and the firewall", s.sendError, a.bind)
+}
+
+// diagnoseVersion reports an agent of another release even while peers are heard, since it splits the fleet.
+func (a *Agent) diagnoseVersion(wrongVersion symptom) {
+	var stranger netip.AddrPort
+	var heard bool
+	a.drive(func(now clock.Time) { stranger, heard = a.node.Stranger(now) })
+	if heard {
+		a.Report("unknown_version", fmt.Sprintf(
+			"the agent at %s has this network's key but another datagram format than %d, so the two cannot hear each other and answers are partial. "+
+				"Finish the upgrade or the rollback, or stop that agent", stranger, seal.Version))
+		return
+	}
+	a.set(wrongVersion.lasting(), "unknown_version",
+		"datagrams arrive, the last from %s, but not in format version %d. Upgrade this agent to its peers' release, or stop the other program from sending to this port",
+		wrongVersion.addr, seal.Version)
 }

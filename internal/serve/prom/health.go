@@ -41,6 +41,12 @@ func (s *server) health(w http.ResponseWriter, r *http.Request) {
 	bytes := p.counter("peerstat_gossip_bytes_total", "UDP payload sent, and received under a known key.")
 	bytes.add(float64(status.Traffic.SentBytes), sent)
 	bytes.add(float64(status.Traffic.ReceivedBytes), received)
+	kinds := p.counter("peerstat_gossip_message_bytes_total", "UDP payload sent, by kind of message.")
+	for _, kind := range slices.Sorted(maps.Keys(status.Traffic.SentBytesByKind)) {
+		kinds.add(float64(status.Traffic.SentBytesByKind[kind]), label("kind", kind))
+	}
+	p.gauge("peerstat_gossip_lateness_seconds", "The longest that this agent's own timers were overdue in the last minute.").
+		add(status.Traffic.LatenessSeconds)
 
 	if fresh(status.Latest) {
 		worst := 0.0
