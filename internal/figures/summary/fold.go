@@ -82,4 +82,6 @@ func sumFolds(shares []*Metric) (folds []fold) {
 }
 
 // cost is what a series takes of a budget. Very long labels count as several.
-func (l Labels) cost() int { return 1 + len(l.text)/512 }
+func (l Labels) cost() int { return costOf(len(l.text)) }
+
+func costOf(length int) int { return 1 + length/512 }

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"sync"
+
+	"github.com/cespare/xxhash/v2"
 )
 
 // folder gives one metric's series new labels, so that fewer of them are distinct.
@@ -14,37 +16,52 @@ type folder struct {
 	weights []uint128
 	folds   []fold
 
-	cost int // of the distinct labels
-	// shared are the labels with a folded value. No others belong to several series.
-	shared map[string]*labelSet
+	cost    int      // of the distinct labels
+	columns []column // in order of name, once the census is taken
 	*census
-}
-
-type labelSet struct {
-	labels Labels
-	series int
 }
 
 // census lists the values of all labels. A flood folds again and again, so its room is reused.
 type census struct {
 	places  map[string]int32 // in values, by pair
 	values  []value
-	members []member
-	order   []*value
+	members []member // series by series, and label by label
+	shapes  []shape  // of each series
+	// shared counts the series of each shape that has a folded value. No other shape belongs to several.
+	shared map[shape]int32
+}
+
+// shape stands for a set of labels while its values are being folded, so that its text is written only once.
+// Should two sets have one hash, the cost is too low by one series and no figure is affected.
+type shape struct {
+	hash   uint64 // the sum of its pairs' hashes
+	length int
+}
+
+// column is one label's values.
+type column struct {
+	name string
+	// kept are the places of those that are not folded: the lightest first, once any is.
+	kept []int32
+	// floor is that of the label's fold, once any is.
+	floor   uint128
+	folding bool
 }
 
 // value is one value of one label.
 type value struct {
 	pair   string
-	weight uint128 // with lost added once its label is chosen: the most that it can truly weigh
+	hash   uint64
+	weight uint128 // with lost added once its label is folding: the most that it can truly weigh
 	lost   uint128
 	last   int32 // its last member, plus one
+	folded bool
 }
 
-// member is a series that has a value, and the member before it, plus one.
-type member struct{ series, earlier int32 }
+// member is a series that has a value, and the value's member before it, plus one.
+type member struct{ series, value, earlier int32 }
 
-var censuses = sync.Pool{New: func() any { return &census{places: map[string]int32{}} }}
+var censuses = sync.Pool{New: func() any { return &census{places: map[string]int32{}, shared: map[shape]int32{}} }}
 
 // maxRounds bounds the work on series that have dozens of labels with many values each.
 const maxRounds = 32
@@ -52,136 +69,204 @@ const maxRounds = 32
 // foldLabels changes the distinct labels of a metric's series until what is left costs at
 // most room, and returns the metric's new folds. The caller adds up the series that have become alike.
 func foldLabels(labels []Labels, weights []uint128, folds []fold, room int) []fold {
-	f := folder{labels: labels, weights: weights, folds: slices.Clone(folds), shared: map[string]*labelSet{}}
-	f.census = censuses.Get().(*census)
+	f := folder{labels: labels, weights: weights, folds: slices.Clone(folds), census: censuses.Get().(*census)}
 	defer censuses.Put(f.census)
-	for _, l := range labels {
-		if f.cost += l.cost(); l.folded() {
-			f.shared[l.text] = &labelSet{l, 1}
-		}
-	}
-	for round := 0; f.cost > room; round++ {
-		label, most, next := f.widest()
-		if most == 0 || round == maxRounds {
-			f.collapse(room)
+	f.takeCensus()
+	for round := 0; f.cost > room && round < maxRounds; round++ {
+		widest, next := f.widest()
+		if widest == nil {
 			break
 		}
 		// Another label takes its turn once it has more values, or these have halved.
-		f.foldValues(label, min(next, most/2), room)
+		f.foldValues(widest, min(next, len(widest.kept)/2), room)
+	}
+	f.writeLabels()
+	f.writeFolds()
+	if f.cost > room {
+		f.collapse(room)
 	}
 	return f.folds
 }
 
-// widest takes a census. It returns the label with the most values, their number, and the next label's number.
-func (f *folder) widest() (label string, most, next int) {
+func (f *folder) takeCensus() {
 	clear(f.places)
-	f.values, f.members = f.values[:0], f.members[:0]
-	counts := map[string]int{}
+	clear(f.shared)
+	f.values, f.members, f.shapes = f.values[:0], f.members[:0], f.shapes[:0]
 	for i, l := range f.labels {
+		s, folded := shape{length: len(l.text)}, false
 		for pair := range l.pairs() {
-			at, known := f.places[pair]
-			if !known {
-				name, v, _ := cutLabel(pair)
-				if v == foldedValue {
-					continue
-				}
-				at = int32(len(f.values))
-				f.places[pair], f.values = at, append(f.values, value{pair: pair})
-				counts[name]++
-			}
+			at := f.place(pair)
 			v := &f.values[at]
-			f.members = append(f.members, member{int32(i), v.last})
+			f.members = append(f.members, member{int32(i), at, v.last})
 			v.weight, v.last = v.weight.plus(f.weights[i]), int32(len(f.members))
+			s.hash, folded = s.hash+v.hash, folded || v.folded
+		}
+		f.shapes, f.cost = append(f.shapes, s), f.cost+l.cost()
+		if folded {
+			f.shared[s] = 1
 		}
 	}
-	for _, name := range slices.Sorted(maps.Keys(counts)) {
-		if n := counts[name]; n > most {
-			label, most, next = name, n, most
+	columns := map[string]int{}
+	for at := range f.values {
+		if f.values[at].folded {
+			continue
+		}
+		name, _, _ := cutLabel(f.values[at].pair)
+		i, known := columns[name]
+		if !known {
+			i = len(f.columns)
+			columns[name], f.columns = i, append(f.columns, column{name: name})
+		}
+		f.columns[i].kept = append(f.columns[i].kept, int32(at))
+	}
+	slices.SortFunc(f.columns, func(a, b column) int { return strings.Compare(a.name, b.name) })
+}
+
+// place returns where a pair is among the values, to which it adds a new one.
+func (c *census) place(pair string) int32 {
+	at, known := c.places[pair]
+	if !known {
+		_, text, _ := cutLabel(pair)
+		at = int32(len(c.values))
+		c.places[pair] = at
+		c.values = append(c.values, value{pair: pair, hash: xxhash.Sum64String(pair), folded: text == foldedValue})
+	}
+	return at
+}
+
+// widest returns the label that keeps the most values, or nil if none keeps any, and the next label's number.
+func (f *folder) widest() (widest *column, next int) {
+	most := 0
+	for i := range f.columns {
+		n := len(f.columns[i].kept)
+		if n > most {
+			widest, most, next = &f.columns[i], n, most
 		} else {
 			next = max(next, n)
 		}
 	}
-	return label, most, next
+	return widest, next
 }
 
 // foldValues folds a label's lightest values until the series fit or only keep values are left.
-func (f *folder) foldValues(label string, keep, room int) {
-	at, found := findFold(f.folds, label)
-	if !found {
-		f.folds = slices.Insert(f.folds, at, fold{label: strings.Clone(label)})
+func (f *folder) foldValues(c *column, keep, room int) {
+	if !c.folding {
+		f.startFolding(c)
 	}
-	now := fold{label: f.folds[at].label, floor: f.folds[at].floor}
-	values, marker := f.lightestFirst(&f.folds[at]), pairOf(label, foldedValue)
-	var text []byte
-	for ; len(values) > keep && f.cost > room; values = values[1:] {
-		v := values[0]
-		if v.weight.compare(now.floor) > 0 {
-			now.floor = v.weight
+	marker := pairOf(c.name, foldedValue)
+	markerHash := xxhash.Sum64String(marker)
+	for ; len(c.kept) > keep && f.cost > room; c.kept = c.kept[1:] {
+		v := &f.values[c.kept[0]]
+		v.folded = true
+		if v.weight.compare(c.floor) > 0 {
+			c.floor = v.weight
 		}
 		for i := v.last; i > 0; i = f.members[i-1].earlier {
-			series := f.members[i-1].series
-			text = text[:0]
-			for pair := range f.labels[series].pairs() {
-				if pair == v.pair {
-					pair = marker
-				}
-				text = append(text, pair...)
-			}
-			f.labels[series] = f.relabel(f.labels[series], text)
+			s := &f.shapes[f.members[i-1].series]
+			f.leave(*s)
+			s.hash, s.length = s.hash-v.hash+markerHash, s.length-len(v.pair)+len(marker)
+			f.join(*s)
 		}
 	}
-	for _, v := range values {
-		if v.lost != now.floor {
-			now.credits = append(slices.Grow(now.credits, len(values)-len(now.credits)), credit{v.pair, now.floor.minus(v.lost)})
-		}
-	}
-	slices.SortFunc(now.credits, func(a, b credit) int { return strings.Compare(a.pair, b.pair) })
-	f.folds[at] = now
 }
 
-// lightestFirst returns the values of a fold's label, by the most that they can weigh.
+// startFolding sorts a label's values by the most that they can weigh.
 // Equal ones are in the order of their series, which is the same on every node of a merge.
-func (f *folder) lightestFirst(old *fold) []*value {
-	f.order = f.order[:0]
-	for i := range f.values {
-		v := &f.values[i]
-		if name, _, _ := cutLabel(v.pair); name == old.label {
-			v.lost, f.order = old.floor, append(f.order, v)
+func (f *folder) startFolding(c *column) {
+	var old fold
+	at, found := findFold(f.folds, c.name)
+	if found {
+		old = f.folds[at]
+	}
+	c.floor, c.folding = old.floor, true
+	for _, at := range c.kept {
+		f.values[at].lost = old.floor
+	}
+	for _, each := range old.credits {
+		at, known := f.places[each.pair]
+		if known {
+			f.values[at].lost = old.floor.minus(each.amount)
 		}
 	}
-	for _, c := range old.credits {
-		if at, known := f.places[c.pair]; known {
-			f.values[at].lost = old.floor.minus(c.amount)
-		}
-	}
-	for _, v := range f.order {
+	for _, at := range c.kept {
+		v := &f.values[at]
 		v.weight = v.weight.plus(v.lost)
 	}
-	slices.SortFunc(f.order, func(a, b *value) int {
+	slices.SortFunc(c.kept, func(i, j int32) int {
+		a, b := &f.values[i], &f.values[j]
 		if a.weight != b.weight {
 			return a.weight.compare(b.weight)
 		}
 		return int(a.last - b.last)
 	})
-	return f.order
 }
 
-// relabel accounts for one series' change to labels with a folded value, and returns those.
-func (f *folder) relabel(from Labels, text []byte) Labels {
-	if set := f.shared[from.text]; set == nil || set.series == 1 {
-		delete(f.shared, from.text)
-		f.cost -= from.cost()
-	} else {
-		set.series--
+// leave accounts for a series that gives up a shape.
+func (f *folder) leave(s shape) {
+	if f.shared[s] > 1 {
+		f.shared[s]--
+		return
 	}
-	to := f.shared[string(text)]
-	if to == nil {
-		to = &labelSet{labels: Labels{string(text)}}
-		f.shared[to.labels.text] = to
-		f.cost += to.labels.cost()
+	delete(f.shared, s)
+	f.cost -= costOf(s.length)
+}
+
+// join accounts for a series that takes a shape with a folded value.
+func (f *folder) join(s shape) {
+	before := len(f.shared)
+	f.shared[s]++
+	if len(f.shared) > before {
+		f.cost += costOf(s.length)
 	}
-	to.series++
-	return to.labels
+}
+
+// writeLabels gives each series the labels that folding has left it. Equal ones share their text.
+func (f *folder) writeLabels() {
+	written := make(map[shape]Labels, len(f.shared))
+	var text []byte
+	members := f.members
+	for i, s := range f.shapes {
+		text = text[:0]
+		for ; len(members) > 0 && members[0].series == int32(i); members = members[1:] {
+			v := &f.values[members[0].value]
+			if v.folded {
+				name, _, _ := cutLabel(v.pair)
+				text = appendLabel(text, name, foldedValue)
+			} else {
+				text = append(text, v.pair...)
+			}
+		}
+		if f.labels[i].text == string(text) {
+			continue
+		}
+		if written[s].text != string(text) {
+			written[s] = Labels{string(text)}
+		}
+		f.labels[i] = written[s]
+	}
+}
+
+// writeFolds states what the values of each label that was folded may have lost.
+func (f *folder) writeFolds() {
+	for _, c := range f.columns {
+		if !c.folding {
+			continue
+		}
+		now := fold{label: strings.Clone(c.name), floor: c.floor}
+		for _, at := range c.kept {
+			v := &f.values[at]
+			if v.lost != c.floor {
+				now.credits = append(slices.Grow(now.credits, len(c.kept)-len(now.credits)), credit{v.pair, c.floor.minus(v.lost)})
+			}
+		}
+		slices.SortFunc(now.credits, func(a, b credit) int { return strings.Compare(a.pair, b.pair) })
+		at, found := findFold(f.folds, c.name)
+		if found {
+			f.folds[at] = now
+		} else {
+			f.folds = slices.Insert(f.folds, at, now)
+		}
+	}
 }
 
 // collapse takes all labels from the lightest series. It is for when folding values is not
