@@ -7,38 +7,7 @@ import (
 
 	"peerstat/api"
 	"peerstat/internal/base/clock"
-	"peerstat/internal/figures/summary"
-	"peerstat/internal/protocol/node"
 )
-
-// Record adds all the batches to the open epoch, or none. If epoch is not nil it must be the open one.
-func (a *Agent) Record(epoch *int64, batches ...*summary.Batch) (api.Receipt, error) {
-	// Preparing is the costly part, so it is done outside the mutex, and on copies that leave the batches fit for reuse.
-	prepared, err := summary.Prepare(a.labelled(batches)...)
-	if err != nil {
-		return api.Receipt{}, err
-	}
-	var receipt node.Receipt
-	a.drive(func(now clock.Time) {
-		if receipt, err = a.node.Record(now, epoch, prepared...); err == nil {
-			a.keepPromises(now, batches)
-		}
-	})
-	return api.Receipt{Epoch: receipt.Epoch, Counted: receipt.Counted, Reason: receipt.Reason}, err
-}
-
-// labelled returns the batches with the agent's own labels.
-func (a *Agent) labelled(batches []*summary.Batch) []*summary.Batch {
-	if a.cfg.Labels.IsEmpty() {
-		return batches
-	}
-	copies, labelled := make([]summary.Batch, len(batches)), make([]*summary.Batch, len(batches))
-	for i, b := range batches {
-		copies[i], labelled[i] = *b, &copies[i]
-		copies[i].Labels = b.Labels.With(a.cfg.Labels)
-	}
-	return labelled
-}
 
 // Leave takes the node out of the network for good. It is counted once more, and then Run returns.
 func (a *Agent) Leave() {

@@ -20,6 +20,7 @@ type promises struct {
 type promise struct {
 	due       time.Duration // on the wall clock
 	otherwise []*summary.Batch
+	further   int // epochs, after the next one that it is overdue in
 }
 
 // keepPromises notes those of a write that was taken.
@@ -38,7 +39,7 @@ func (a *Agent) keepPromises(now clock.Time, batches []*summary.Batch) {
 			a.promises.byFeeder = map[string]promise{}
 			fallthrough
 		default:
-			a.promises.byFeeder[p.Feeder] = promise{now.Wall + p.Within, p.Otherwise}
+			a.promises.byFeeder[p.Feeder] = promise{now.Wall + p.Within, p.Otherwise, p.Further}
 		}
 	}
 }
@@ -53,15 +54,23 @@ func (a *Agent) checkPromises(now clock.Time) {
 		return
 	}
 	for feeder, p := range a.promises.byFeeder {
-		if p.due < closes {
-			a.breakPromise(before, p.otherwise)
+		if p.due >= closes {
+			continue
+		}
+		a.breakPromise(before, p.otherwise)
+		if p.further == 0 {
 			delete(a.promises.byFeeder, feeder)
+		} else {
+			p.further--
+			a.promises.byFeeder[feeder] = p
 		}
 	}
 }
 
 func (a *Agent) breakPromise(at clock.Time, otherwise []*summary.Batch) {
-	for _, b := range a.labelled(otherwise) {
-		_, _ = a.node.Record(at, nil, b) // One that is refused must not take the others with it.
+	for i := range otherwise { // One that is refused must not take the others with it.
+		if prepared, err := a.prepare(otherwise[i : i+1]); err == nil {
+			_, _ = a.node.Record(at, nil, prepared...)
+		}
 	}
 }

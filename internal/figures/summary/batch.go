@@ -36,6 +36,9 @@ type Batch struct {
 	// Missing are the metrics of which some input will not come in this epoch, whatever its labels.
 	// They are incomplete until the close, and a gauge keeps the readings that it has.
 	Missing []Key
+	// Refused are the metrics of a write that was not taken. They count as Missing if the node has
+	// them, or comes to in this epoch. Other names may be slips, and leave no trace.
+	Refused []Key
 	// Lost says that the node lost input without knowing of which metrics.
 	Lost bool
 	// BestEffort is for input whose sender cannot be told of a refusal. A name that finds
@@ -54,6 +57,8 @@ const (
 	adds      effect = iota
 	withdraws        // takes back one series of a gauge
 	flags            // makes the metric incomplete
+	doubts           // does so too, but only if the node has the metric
+	absorbs          // adds what Condense has gathered
 )
 
 // write is a batch's valid addition to one metric, or its doubt about one.
@@ -63,6 +68,7 @@ type write struct {
 	gauge  float64
 	amount uint64  // a counter's increase, or the number of observations
 	stream *stream // of a distribution or a histogram
+	part   *tally  // to absorb
 }
 
 // Prepare does the work of Readings.Add that needs no lock: it checks the batch
@@ -73,18 +79,6 @@ func (b *Batch) Prepare() (err error) {
 	return err
 }
 
-// Prepare returns prepared copies of the batches, which stay as they are.
-func Prepare(batches ...*Batch) ([]*Batch, error) {
-	copies, prepared := make([]Batch, len(batches)), make([]*Batch, len(batches))
-	for i, b := range batches {
-		copies[i], prepared[i] = *b, &copies[i]
-		if err := copies[i].Prepare(); err != nil {
-			return nil, err
-		}
-	}
-	return prepared, nil
-}
-
 // writes returns the batch's additions in order of key, or its first fault.
 func (b *Batch) writes() ([]write, error) {
 	if b.prepared != nil {
@@ -93,7 +87,7 @@ func (b *Batch) writes() ([]write, error) {
 	if len(b.Labels.text) > maxLabelText {
 		return nil, fmt.Errorf("%w: the labels take more than %d bytes", ErrLabel, maxLabelText)
 	}
-	ws := make([]write, 0, len(b.Gauges)+len(b.Counters)+len(b.Distributions)+len(b.Weighted)+len(b.Histograms)+len(b.Incomplete)+len(b.Missing))
+	ws := make([]write, 0, len(b.Gauges)+len(b.Counters)+len(b.Distributions)+len(b.Weighted)+len(b.Histograms)+len(b.Incomplete)+len(b.Missing)+len(b.Refused))
 	for name, v := range b.Gauges {
 		ws = append(ws, write{Key: Key{Gauge, name}, gauge: v})
 	}
@@ -123,6 +117,9 @@ func (b *Batch) writes() ([]write, error) {
 	}
 	for _, key := range b.Missing {
 		ws = append(ws, write{Key: key, effect: flags})
+	}
+	for _, key := range b.Refused {
+		ws = append(ws, write{Key: key, effect: doubts})
 	}
 	for i := range ws {
 		if err := ws[i].complete(b); err != nil {

@@ -41,3 +41,17 @@ func TestAWriteWithTooManyNamesFlagsItsGauges(t *testing.T) {
 		wantShort(t, r.Freeze(summary.Origin{}), depth, 5)
 	}
 }
+
+func TestARefusedNameIsFlaggedOnlyIfTheNodeHasIt(t *testing.T) {
+	key := func(name string) summary.Key { return summary.Key{Kind: summary.Counter, Name: name} }
+	roster := new(summary.Roster)
+	nodeAt(t, 0, epoch-1, roster, count(plain, "established", 1))
+	s := nodeAt(t, 0, epoch, roster, count(plain, "before", 2),
+		&summary.Batch{Refused: []summary.Key{key("established"), key("before"), key("after"), key("slip")}}, count(plain, "after", 3))
+	wantShort(t, s, key("established"), 0)
+	wantShort(t, s, key("before"), 2)
+	wantShort(t, s, key("after"), 3)
+	if s.Locate(key("slip")) != summary.Unreported {
+		t.Errorf("the slip shows in %+v", s)
+	}
+}

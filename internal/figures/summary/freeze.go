@@ -62,10 +62,8 @@ func (r *Readings) freeze(o Origin, labelled bool) *Summary {
 			}
 		}
 	}
-	for kind := Counter; kind < knownKinds; kind++ {
-		if labelled && r.kinds[kind].extra > kind.NodeLimit() {
-			r.fold(kind) // before the sketches are pruned
-		}
+	if labelled {
+		r.foldAll() // before the sketches are pruned
 	}
 	refusals := Summary{MoreDropped: r.moreRefused}
 	for _, key := range r.refused {

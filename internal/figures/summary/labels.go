@@ -181,6 +181,26 @@ func (l Labels) With(other Labels) Labels {
 	return Labels{string(append(append(text, a...), b...))}
 }
 
+// Under returns the labels of both sets. One of l's that other has too gains the prefix exported_, as in
+// Prometheus, so that sets which differ stay apart. The error wraps ErrLabel.
+func (l Labels) Under(other Labels) (Labels, error) {
+	for name := range other.All() {
+		value := l.Get(name)
+		if value == "" {
+			continue
+		}
+		free := exported + name
+		for l.Get(free) != "" || other.Get(free) != "" {
+			free = exported + free
+		}
+		if len(free) > MaxName {
+			return Labels{}, labelError(name, "the agent's --label has it too, and it is too long to gain the prefix "+exported)
+		}
+		l = l.With(Labels{pairOf(free, value)})
+	}
+	return l.With(other), nil
+}
+
 // Without returns the set less the named labels.
 func (l Labels) Without(names ...string) Labels { return l.filter(names, false) }
 

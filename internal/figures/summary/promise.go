@@ -13,4 +13,6 @@ type Promise struct {
 	// Otherwise is written to an epoch that closes after that. It is kept, so it must not be
 	// changed. If it is empty, the feeder has finished.
 	Otherwise []*Batch
+	// Further is for how many more epochs Otherwise is written, while the feeder stays silent.
+	Further int
 }

@@ -16,9 +16,13 @@ type Readings struct {
 	// refused are the first MaxDropped names that found no room.
 	refused     []Key
 	moreRefused bool
+	// doubted are the first maxDoubted names of refused writes that had no tally.
+	doubted map[Key]bool
 	// fleet is the Roster's Fleet, from when it was first needed.
 	fleet *Names
 }
+
+const maxDoubted = 1 << 12
 
 // usage is what one kind's metrics take of the node's limits.
 type usage struct {
@@ -35,6 +39,9 @@ type step struct {
 	tally *tally
 	fresh bool
 }
+
+// optional reports whether the rest of a write may be taken when this step's name finds no room.
+func (s *step) optional() bool { return s.batch.BestEffort || s.effect != adds && s.effect != absorbs }
 
 // Add takes all the batches, or returns an error and takes nothing. The error is a
 // *RefusedError, or wraps ErrLabel. A refusal for want of room shows in the summary.
@@ -55,12 +62,20 @@ func (r *Readings) Add(batches ...*Batch) error {
 		return err
 	}
 	for _, s := range steps {
-		if s.tally == nil {
+		switch {
+		case s.tally != nil:
+			r.kinds[s.Kind].extra += s.tally.take(s.write, s.batch.Labels)
+		case s.effect == doubts:
+			r.doubt(s.Key)
+		default:
 			r.refuse(s.Key)
-			continue
 		}
-		r.kinds[s.Kind].extra += s.tally.take(s.write, s.batch.Labels)
-		r.keepWithinBudget(s.Kind)
+		if s.effect != absorbs { // What is condensed is bounded, so one fold at the end will do.
+			r.keepWithinBudget(s.Kind)
+		}
+	}
+	for kind := range knownKinds {
+		r.keepWithinBudget(kind)
 	}
 	for _, b := range batches {
 		r.lost = r.lost || b.Lost
@@ -72,11 +87,12 @@ func (r *Readings) Add(batches ...*Batch) error {
 func (r *Readings) reserve(steps []step) error {
 	for i := range steps {
 		s := &steps[i]
-		if s.tally = r.tallies[s.Key]; s.tally == nil {
+		s.tally = r.tallies[s.Key]
+		if s.tally == nil && (s.effect != doubts || r.expects(s.Key)) {
 			s.tally, s.fresh = r.admit(s.Key), true
 		}
 		if s.tally == nil {
-			if s.effect != adds || s.batch.BestEffort {
+			if s.optional() {
 				continue
 			}
 			r.release(steps[:i])
@@ -119,9 +135,22 @@ func (r *Readings) admit(key Key) *tally {
 	if r.tallies == nil {
 		r.tallies = map[Key]*tally{}
 	}
-	t := &tally{Key: Key{key.Kind, strings.Clone(key.Name)}, established: established}
+	t := &tally{Key: Key{key.Kind, strings.Clone(key.Name)}, established: established, incomplete: r.doubted[key]}
 	r.tallies[t.Key] = t
 	return t
+}
+
+// expects reports whether a name is established, on this node or in the fleet.
+func (r *Readings) expects(key Key) bool { return r.Roster.has(key) || r.fleetNames().Has(key) }
+
+// doubt has a metric flagged if it comes to have a tally.
+func (r *Readings) doubt(key Key) {
+	if r.doubted == nil {
+		r.doubted = map[Key]bool{}
+	}
+	if len(r.doubted) < maxDoubted {
+		r.doubted[Key{key.Kind, strings.Clone(key.Name)}] = true
+	}
 }
 
 func (r *Readings) fleetNames() Names {
@@ -148,7 +177,7 @@ func (r *Readings) refuse(key Key) {
 func (r *Readings) flagRefused(steps []step) {
 	for _, s := range steps {
 		t := r.tallies[s.Key]
-		if t == nil && (r.Roster.has(s.Key) || r.fleetNames().Has(s.Key)) {
+		if t == nil && r.expects(s.Key) {
 			t = r.admit(s.Key)
 		}
 		if t == nil {
@@ -170,10 +199,21 @@ func (r *Readings) keepWithinBudget(kind Kind) {
 	switch {
 	case kind != Gauge && u.extra > max(u.foldAbove, 2*kind.NodeLimit()):
 		r.fold(kind)
-	case kind == Gauge && u.extra > maxGaugeSeries:
-		largest := slices.MaxFunc(r.sorted(kind), func(a, b *tally) int { return a.extra() - b.extra() })
-		u.extra -= largest.extra()
-		largest.giveUp()
+	case kind == Gauge:
+		for u.extra > maxGaugeSeries {
+			largest := slices.MaxFunc(r.sorted(kind), func(a, b *tally) int { return a.extra() - b.extra() })
+			u.extra -= largest.extra()
+			largest.giveUp()
+		}
+	}
+}
+
+// foldAll brings the kinds that can fold before the close within their budgets.
+func (r *Readings) foldAll() {
+	for kind := Counter; kind < knownKinds; kind++ {
+		if r.kinds[kind].extra > kind.NodeLimit() {
+			r.fold(kind)
+		}
 	}
 }
 

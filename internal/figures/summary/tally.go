@@ -30,11 +30,15 @@ func (t *tally) extra() int { return max(t.cost-1, 0) }
 
 // take adds a write, and returns by how much extra has grown.
 func (t *tally) take(w *write, labels Labels) (growth int) {
-	if t.givenUp || w.effect == flags {
+	if t.givenUp || w.effect == flags || w.effect == doubts {
 		t.incomplete = true
 		return 0
 	}
 	before := t.extra()
+	if w.effect == absorbs {
+		t.absorb(w.part)
+		return t.extra() - before
+	}
 	if t.sieve != nil {
 		if _, held := t.index[labels]; !held {
 			labels = t.sieve.sift(labels, w.amount, t.folds)

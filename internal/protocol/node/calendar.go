@@ -81,6 +81,9 @@ func (n *Node) Record(now clock.Time, epoch *int64, batches ...*summary.Batch) (
 	return Receipt{Epoch: c.open, Counted: reason == "", Reason: reason}, nil
 }
 
+// Roster returns a copy of the names that always find room, with which a large write can be condensed beside the node.
+func (n *Node) Roster() *summary.Roster { return n.roster.Snapshot() }
+
 // uncounted says why readings for the open epoch will be in no answer, or returns "".
 func (n *Node) uncounted() string {
 	switch other, outranked := n.clones.oldest(); {

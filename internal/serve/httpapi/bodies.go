@@ -3,6 +3,7 @@ package httpapi
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"peerstat/api"
 	"peerstat/internal/figures/summary"
@@ -66,6 +67,10 @@ func (w *writes) next(p *parser) (*summary.Batch, error) {
 		}
 		return err
 	})
+}
+
+func (w *writes) promised() bool {
+	return slices.ContainsFunc(w.batches, func(b *summary.Batch) bool { return b.Promise != nil })
 }
 
 func (w *writes) setEpoch(p *parser) error {

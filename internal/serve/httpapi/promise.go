@@ -12,6 +12,9 @@ const (
 	maxPromisedKeys = 64
 )
 
+// silentEpochs is for how long a feeder that has broken its promise is missed: as long as a stopped node is expected back.
+const silentEpochs = 6
+
 func (p *parser) promise() (*summary.Promise, error) {
 	if p.null() {
 		return nil, nil
@@ -39,7 +42,9 @@ func (p *parser) promise() (*summary.Promise, error) {
 		return nil, p.errorf("a promise needs a feeder of 1 to %d bytes, and may name %d metrics", maxFeederName, maxPromisedKeys)
 	}
 	// The prefix keeps a client from replacing the promise of a feeder inside the agent.
-	promise := &summary.Promise{Feeder: "http " + feeder, Within: time.Duration(min(max(seconds, -86400), 86400) * float64(time.Second))}
+	promise := &summary.Promise{
+		Feeder: "http " + feeder, Within: time.Duration(min(max(seconds, -86400), 86400) * float64(time.Second)), Further: silentEpochs - 1,
+	}
 	for _, key := range keys {
 		if err := summary.CheckName(key.Kind, key.Name); err != nil {
 			return nil, err

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"peerstat/api"
+	"peerstat/internal/figures/summary"
 	"peerstat/internal/protocol/node"
 )
 
@@ -15,23 +16,33 @@ func (s *Server) readings(w http.ResponseWriter, r *http.Request) {
 		s.refuse(w, http.StatusBadRequest, "http_bad_request", "this route takes no query parameters: the epoch and the readings go in the body")
 		return
 	}
-	s.withBody(w, r, func(body []byte) {
-		writes, err := decodeReadings(body)
-		var receipt api.Receipt
-		if err == nil {
-			receipt, err = s.agent.Record(writes.epoch, s.dropper.apply(writes.batches, time.Now())...)
-		}
-		if wrong, ok := errors.AsType[*node.WrongEpochError](err); ok {
+	s.withBody(w, r, func(body []byte) { s.record(w, body) })
+}
+
+func (s *Server) record(w http.ResponseWriter, body []byte) {
+	writes, err := decodeReadings(body)
+	var receipt api.Receipt
+	if err == nil {
+		receipt, err = s.agent.Record(writes.epoch, s.dropper.apply(writes.batches, time.Now())...)
+	}
+	wrong, misdated := errors.AsType[*node.WrongEpochError](err)
+	switch {
+	case err == nil:
+		reply(w, http.StatusOK, receipt)
+	case misdated:
+		// A feeder that makes promises writes again or flags what it loses, so this is no drop.
+		if !writes.promised() {
 			s.agent.Drop("http_wrong_epoch", 1)
-			reply(w, http.StatusConflict, api.Error{Message: err.Error(), Epoch: &wrong.Open})
-		} else if errors.Is(err, node.ErrStopping) {
-			s.refuse(w, http.StatusServiceUnavailable, "http_stopping", err.Error())
-		} else if err != nil {
-			s.refuse(w, http.StatusBadRequest, "http_bad_readings", err.Error())
-		} else {
-			reply(w, http.StatusOK, receipt)
 		}
-	})
+		reply(w, http.StatusConflict, api.Error{Message: err.Error(), Epoch: &wrong.Open})
+	case errors.Is(err, node.ErrStopping):
+		s.refuse(w, http.StatusServiceUnavailable, "http_stopping", err.Error())
+	default:
+		if !errors.Is(err, summary.ErrLimit) { // which the node has flagged
+			_, _ = s.agent.Record(writes.epoch, refusal(body)) // fails only if the epoch takes no writes
+		}
+		s.refuse(w, http.StatusBadRequest, "http_bad_readings", err.Error())
+	}
 }
 
 func (s *Server) leave(w http.ResponseWriter, _ *http.Request) {

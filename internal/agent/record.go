@@ -1,0 +1,54 @@
+package agent
+
+import (
+	"peerstat/api"
+	"peerstat/internal/base/clock"
+	"peerstat/internal/figures/summary"
+	"peerstat/internal/protocol/node"
+)
+
+// Record adds all the batches to the open epoch, or none. If epoch is not nil it must be the open one.
+func (a *Agent) Record(epoch *int64, batches ...*summary.Batch) (api.Receipt, error) {
+	prepared, err := a.prepare(batches)
+	if err != nil {
+		return api.Receipt{}, err
+	}
+	if summary.Bulky(prepared) {
+		prepared = a.condense(prepared)
+	}
+	var receipt node.Receipt
+	a.drive(func(now clock.Time) {
+		receipt, err = a.node.Record(now, epoch, prepared...)
+		if err == nil {
+			a.keepPromises(now, batches)
+		}
+	})
+	return api.Receipt{Epoch: receipt.Epoch, Counted: receipt.Counted, Reason: receipt.Reason}, err
+}
+
+// prepare returns prepared copies of the batches, with the agent's own labels. It needs no mutex.
+func (a *Agent) prepare(batches []*summary.Batch) (prepared []*summary.Batch, err error) {
+	copies, prepared := make([]summary.Batch, len(batches)), make([]*summary.Batch, len(batches))
+	for i, b := range batches {
+		copies[i], prepared[i] = *b, &copies[i]
+		if copies[i].Labels, err = b.Labels.Under(a.cfg.Labels); err != nil {
+			return nil, err
+		}
+		if err := copies[i].Prepare(); err != nil {
+			return nil, err
+		}
+	}
+	return prepared, nil
+}
+
+// condense folds a write of many series outside the mutex, and before its epoch is chosen.
+// So however long that takes, it holds up neither gossip nor the epoch's other readings.
+func (a *Agent) condense(batches []*summary.Batch) []*summary.Batch {
+	var roster *summary.Roster
+	a.drive(func(clock.Time) { roster = a.node.Roster() })
+	condensed, err := summary.Condense(roster, batches)
+	if err != nil {
+		return batches // The node refuses them too, before any folding, and flags their metrics.
+	}
+	return []*summary.Batch{condensed}
+}

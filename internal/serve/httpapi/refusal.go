@@ -1,0 +1,56 @@
+package httpapi
+
+import (
+	"peerstat/internal/figures/summary"
+)
+
+// maxRefusedNames is the most metrics that a refused body flags by name.
+const maxRefusedNames = 4096
+
+// refusal returns the batch that flags the metrics of a body that was not taken. If the body names some
+// and may name others that cannot be read, the batch also says that unknown input was lost.
+func refusal(body []byte) *summary.Batch {
+	found := map[summary.Key]bool{}
+	err := parse(body, func(p *parser) error {
+		if p.dec.PeekKind() != '[' {
+			return p.noteMetrics(found)
+		}
+		_, err := array(p, func(p *parser) (struct{}, error) { return struct{}{}, p.noteMetrics(found) })
+		return err
+	})
+	b := &summary.Batch{Lost: err != nil && len(found) > 0}
+	for key := range found {
+		b.Refused = append(b.Refused, key)
+	}
+	return b
+}
+
+// noteMetrics adds the metrics that one write names, whatever its values are.
+func (p *parser) noteMetrics(found map[summary.Key]bool) error {
+	return p.members(func(field string) error {
+		if field == "weighted" {
+			field = "distributions"
+		}
+		kind, isMetrics := kindsByField[field]
+		if !isMetrics {
+			return p.dec.SkipValue()
+		}
+		return p.members(func(name string) error {
+			if len(found) == maxRefusedNames {
+				return p.errorf("too many metrics")
+			}
+			if summary.CheckName(kind, name) == nil {
+				found[summary.Key{Kind: kind, Name: name}] = true
+			}
+			return p.dec.SkipValue()
+		})
+	})
+}
+
+// members is object, but passes over a value of any other kind.
+func (p *parser) members(member func(name string) error) error {
+	if p.dec.PeekKind() != '{' {
+		return p.dec.SkipValue()
+	}
+	return p.object(member)
+}
