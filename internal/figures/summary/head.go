@@ -18,7 +18,7 @@ const (
 	firstCount
 )
 
-const headCounts = 12
+const headCounts = 13
 
 // A filter of nodes has filterBits bits, of which each node sets up to three.
 const (
@@ -35,7 +35,7 @@ func FilterOf(id ident.ID) int {
 func (h *Head) counts() [headCounts]int {
 	return [...]int{
 		h.Counted ^ 1, h.Counted ^ h.Feeding, h.Idle, h.Stripes, h.Leaving, h.Incomplete, h.Stopping, h.Clones,
-		h.Epochs, int(h.Epoch - h.firstEpoch()), h.Starting, h.Stoppers,
+		h.Epochs, int(h.Epoch - h.firstEpoch()), h.Starting, h.Stoppers, oneIf(h.Strangers),
 	}
 }
 
@@ -76,7 +76,7 @@ func readHead(r *wire.Reader) (h Head, flags int) {
 	if h.Starting, h.Stoppers = c[10], c[11]&FullFilter; h.Epochs > 0 {
 		h.FirstEpoch = h.Epoch - int64(c[9])
 	}
-	h.Fingerprint = r.Uint64()
+	h.Strangers, h.Fingerprint = c[12] != 0, r.Uint64()
 	if max(h.Counted+h.Idle, h.Clones, h.Stripes) > MaxNodes || max(h.Leaving, h.Stopping, h.Starting) > h.Counted+h.Idle ||
 		max(h.Feeding, h.Incomplete) > h.mostNodes() || h.Epochs > min(c[9]+1, maxEpochs) {
 		r.Fail("counts contradict each other")

@@ -55,6 +55,8 @@ type Head struct {
 	Stoppers int
 	// Clones are further processes that were seen to use a covered node's identity.
 	Clones int
+	// Strangers is set if any covered node hears an agent that has the network's key and that it cannot work with.
+	Strangers bool
 	// Stripes is the number of stripes that the nodes propose: a power of two, or 0 if
 	// the headline holds everything. A merge takes the highest.
 	Stripes int
