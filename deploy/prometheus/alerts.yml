@@ -1,4 +1,5 @@
 # Rules for the jobs in prometheus.yml. The last rule is an example: put your metric and limit in it.
+# docs/runbook.md says what to do about each alert.
 # Fleets are told apart by their job, or by a target label named "fleet".
 groups:
   - name: peerstat
@@ -35,6 +36,19 @@ groups:
               / on (job, fleet) group_left count_over_time(job:peerstat_converged:max[15m]) > 0.5
           ) > metric_kind:peerstat_coverage:max / 0.8
 
+      # Present while over a tenth of the last hour's nodes, or a whole region, have stopped and are not replaced.
+      # Answers are then converged, but about the nodes that are left.
+      - record: job:peerstat_shrunk:group
+        expr: |
+          group by (job, fleet) (
+            peerstat_answer_departed_nodes > 0.1 * (peerstat_answer_departed_nodes + peerstat_answer_expected_nodes)
+            or peerstat_answer_departed_region
+          )
+
+      # The expected count, as the agents that have an answer see it. The job peerstat-slo keeps no epoch, so it is left out.
+      - record: job:peerstat_expected_nodes:max
+        expr: max by (job, fleet) (peerstat_answer_expected_nodes and on (job, instance) peerstat_answer_epoch)
+
       # Fires for each fleet by itself, also when none of its agents can be scraped.
       - alert: PeerstatNoAnswer
         expr: |
@@ -56,7 +70,9 @@ groups:
 
       # Restarted nodes sit out an epoch but are in reach, so a deploy in large batches is no partition.
       - alert: PeerstatPartition
-        expr: peerstat_answer_counted_nodes + peerstat_answer_restarting_nodes < 0.9 * peerstat_answer_expected_nodes
+        expr: |
+          (peerstat_answer_labelled_counted_nodes < peerstat_answer_counted_nodes or peerstat_answer_counted_nodes)
+          + peerstat_answer_restarting_nodes < 0.9 * peerstat_answer_expected_nodes
         for: 2m
         keep_firing_for: 1m
         labels:
@@ -99,6 +115,30 @@ groups:
           summary: No node of region {{ $labels.region }} is counted.
           description: It is cut off or down. If it is gone for good, run "peerstat forget".
 
+      # Nodes that stop cleanly are soon no longer expected, so no other alert sees a rollout from which they never return.
+      # A fall of over a quarter within 15 minutes starts it, and it holds while the fleet stays shrunk: an hour at most.
+      - alert: PeerstatFleetShrank
+        expr: |
+          (
+            max by (job, fleet) (peerstat_answer_departed_nodes) > 0.25 * max_over_time(job:peerstat_expected_nodes:max[15m])
+            and job:peerstat_expected_nodes:max < 0.75 * max_over_time(job:peerstat_expected_nodes:max[15m])
+          )
+          or (
+            max by (job, fleet) (peerstat_answer_departed_nodes)
+            and job:peerstat_shrunk:group
+            and on (job, fleet) ALERTS{alertname="PeerstatFleetShrank", alertstate="firing", region=""}
+          )
+          or max by (job, fleet, region) (peerstat_answer_departed_region and on (job, instance) peerstat_answer_epoch)
+        for: 2m
+        keep_firing_for: 1m
+        labels:
+          severity: warning
+        annotations:
+          summary: >-
+            {{ if $labels.region }}Every node of region {{ $labels.region }} has{{ else }}{{ $value }} nodes, over a quarter of the fleet, have{{ end }}
+            stopped and not come back.
+          description: Answers now describe the rest alone. Unless this is a planned scale-in, "peerstat missing" lists the nodes to look at.
+
       # When no node has any reading at all, it fires for up to a day.
       - alert: PeerstatFeedersSilent
         expr: |
@@ -111,11 +151,15 @@ groups:
           summary: Over a fifth of the nodes that reported {{ or $labels.metric "readings" }} have stopped.
           description: Quantiles and totals now describe the rest alone.
 
+      # The running total also has the epochs that fall between two scrapes.
       - alert: PeerstatIncomplete
         expr: |
           max by (job, fleet, metric, kind) (
-            (peerstat_fleet_incomplete_nodes or peerstat_partial_incomplete_nodes or peerstat_answer_incomplete_nodes)
-            / on (job, instance) group_left peerstat_answer_counted_nodes
+            (
+              rate(peerstat_incomplete_total[5m]) / on (job, instance) group_left () (rate(peerstat_answer_epochs_total[5m]) > 0)
+              or peerstat_fleet_incomplete_nodes or peerstat_partial_incomplete_nodes or peerstat_answer_incomplete_nodes
+            )
+            / on (job, instance) group_left () (peerstat_answer_counted_nodes > 0)
           ) > 0.05
         for: 15m
         labels:
@@ -156,12 +200,13 @@ groups:
           description: Run "peerstat status" there for the cause and the fix.
 
       # Present for a metric while a low p99 can be believed: the answer is converged, no region is
-      # missing from it, and the metric's feeders have not just fallen silent.
+      # missing from it, the fleet has not just shrunk, and the metric's feeders have not just fallen silent.
       - record: metric_kind:peerstat_trusted_coverage:max
         expr: |
           metric_kind:peerstat_coverage:max
           and on (job, fleet) (peerstat_answer_missing_regions == 0 and on (job, instance) peerstat_answer_status{status="converged"} == 1)
           unless metric_kind:peerstat_lost_coverage:max
+          unless on (job, fleet) job:peerstat_shrunk:group
 
       # The p99 of five minutes, where that of the last minute is as high: one blip does not page, and
       # the alert ends soon after the trouble does.
@@ -173,7 +218,7 @@ groups:
             or peerstat_partial_worst_p99
           )
 
-      # Cutting off the slow nodes makes p99 look better. So once this fires, it holds until an
+      # Cutting off or stopping the slow nodes makes p99 look better. So once this fires, it holds until an
       # answer that can be believed shows p99 under the limit.
       - alert: PeerstatP99High
         expr: |

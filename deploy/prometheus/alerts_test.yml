@@ -207,3 +207,82 @@ tests:
           - {labels: '{alertname="PeerstatMetricsDropped"}', value: 1}
           - {labels: '{alertname="PeerstatIncomplete",metric="requests"}', value: 1}
           - {labels: '{alertname="PeerstatInputDropped",reason="statsd_malformed"}', value: 1}
+
+  - name: a failed rollout fires, and a high p99 holds though the nodes that are left are fast
+    interval: 30s
+    input_series: # 66 nodes stop at 5m, and have departed from 6m to 66m. The job peerstat-slo sees that too.
+      - {series: 'peerstat_answer_status{instance="a",status="converged"}', values: 1x9 0x1 1x130}
+      - {series: 'peerstat_answer_status{instance="a",status="partial"}', values: 0x9 1x1 0x130}
+      - {series: 'peerstat_answer_epoch{instance="a"}', values: 1+3x142}
+      - {series: 'peerstat_answer_missing_regions{instance="a"}', values: 0x142}
+      - {series: 'peerstat_answer_expected_nodes{instance="a"}', values: 100x11 34x130}
+      - {series: 'peerstat_answer_departed_nodes{instance="a"}', values: 0x11 66x119 0x10}
+      - {series: 'peerstat_answer_expected_nodes{job="peerstat-slo",instance="a"}', values: 100x11 34x130}
+      - {series: 'peerstat_answer_departed_nodes{job="peerstat-slo",instance="a"}', values: 0x11 66x119 0x10}
+      - {series: 'peerstat_fleet_coverage_ratio{instance="a",metric="latency_ms",kind="gauge"}', values: 1x9 stale _ 1x130}
+      - {series: 'peerstat_fleet_worst_p99{instance="a",metric="latency_ms",kind="gauge"}', values: 900x9 stale _ 80x130}
+    alert_rule_test:
+      - eval_time: 8m
+        alertname: PeerstatFleetShrank
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: 66 nodes, over a quarter of the fleet, have stopped and not come back.
+              description: Answers now describe the rest alone. Unless this is a planned scale-in, "peerstat missing" lists the nodes to look at.
+    promql_expr_test:
+      - eval_time: 65m30s
+        expr: sum by (alertname) (count_over_time(ALERTS{alertstate="firing"}[66m]))
+        exp_samples:
+          - {labels: '{alertname="PeerstatP99High"}', value: 128} # every evaluation from 2m on
+          - {labels: '{alertname="PeerstatFleetShrank"}', value: 116} # every evaluation from 8m on
+      - {eval_time: 68m, expr: ALERTS, exp_samples: []}
+
+  - name: a small region that stops fires, and holds a high p99
+    interval: 30s
+    input_series:
+      - {series: 'peerstat_answer_status{instance="a",status="converged"}', values: 1x40}
+      - {series: 'peerstat_answer_epoch{instance="a"}', values: 1+3x40}
+      - {series: 'peerstat_answer_missing_regions{instance="a"}', values: 0x40}
+      - {series: 'peerstat_answer_expected_nodes{instance="a"}', values: 100x9 97x30}
+      - {series: 'peerstat_answer_departed_nodes{instance="a"}', values: 0x9 3x30}
+      - {series: 'peerstat_answer_departed_region{instance="a",region="syd"}', values: _x10 1x30}
+      - {series: 'peerstat_fleet_coverage_ratio{instance="a",metric="latency_ms",kind="gauge"}', values: 1x40}
+      - {series: 'peerstat_fleet_worst_p99{instance="a",metric="latency_ms",kind="gauge"}', values: 900x9 80x30}
+    promql_expr_test:
+      - eval_time: 20m
+        expr: group by (alertname, region) (ALERTS{alertstate="firing"})
+        exp_samples:
+          - {labels: '{alertname="PeerstatP99High"}', value: 1}
+          - {labels: '{alertname="PeerstatFleetShrank",region="syd"}', value: 1}
+
+  - name: a slow scale-in, and a third of the nodes that are back in under two minutes, are quiet
+    interval: 30s
+    input_series: # One fleet loses a node every 90 s for an hour.
+      - {series: 'peerstat_answer_status{fleet="evening",instance="a",status="converged"}', values: 1x120}
+      - {series: 'peerstat_answer_epoch{fleet="evening",instance="a"}', values: 1+3x120}
+      - {series: 'peerstat_answer_expected_nodes{fleet="evening",instance="a"}', values: 100-0.33x120}
+      - {series: 'peerstat_answer_departed_nodes{fleet="evening",instance="a"}', values: 0+0.33x120}
+      - {series: 'peerstat_answer_status{fleet="deploy",instance="b",status="converged"}', values: 1x120}
+      - {series: 'peerstat_answer_epoch{fleet="deploy",instance="b"}', values: 1+3x120}
+      - {series: 'peerstat_answer_expected_nodes{fleet="deploy",instance="b"}', values: 100x19 67x1 100x2 67x1 100x93}
+      - {series: 'peerstat_answer_departed_nodes{fleet="deploy",instance="b"}', values: 0x19 33x1 0x2 33x1 0x93}
+    promql_expr_test:
+      - {eval_time: 1h, expr: 'count_over_time(ALERTS{alertstate="firing"}[1h])', exp_samples: []}
+
+  - name: labelled metrics that keep lacking nodes fire, and so does input that is lost between scrapes
+    interval: 30s
+    input_series: # A third of the nodes are incomplete in one epoch of three, which is never the one that is scraped.
+      - {series: 'peerstat_answer_status{instance="a",status="partial"}', values: 1x40}
+      - {series: 'peerstat_answer_counted_nodes{instance="a"}', values: 100x40}
+      - {series: 'peerstat_answer_labelled_counted_nodes{instance="a"}', values: 60x40}
+      - {series: 'peerstat_answer_restarting_nodes{instance="a"}', values: 0x40}
+      - {series: 'peerstat_answer_expected_nodes{instance="a"}', values: 100x40}
+      - {series: 'peerstat_answer_epochs_total{instance="a"}', values: 0+3x40}
+      - {series: 'peerstat_partial_incomplete_nodes{instance="a",metric="queue",kind="gauge"}', values: 0x40}
+      - {series: 'peerstat_incomplete_total{instance="a",metric="queue",kind="gauge"}', values: 0+33x40}
+    promql_expr_test:
+      - eval_time: 20m
+        expr: group by (alertname, metric) (ALERTS{alertstate="firing"})
+        exp_samples:
+          - {labels: '{alertname="PeerstatPartition"}', value: 1}
+          - {labels: '{alertname="PeerstatIncomplete",metric="queue"}', value: 1}

@@ -25,7 +25,7 @@ scrape_configs:
       - targets: ["fra-1.example.net:7480", "iad-1.example.net:7480", "sin-1.example.net:7480"]
     # The first job has the rest, and alerts.yml would fire twice for it.
     metric_relabel_configs:
-      - {source_labels: [__name__], regex: ".*_total", action: keep}
+      - {source_labels: [__name__], regex: ".*_total|peerstat_answer_(expected_nodes|departed_.*)", action: keep}
 
   # Each agent's own health. Scrape as many agents as you care to watch.
   - job_name: peerstat-agent

@@ -3,15 +3,21 @@
 # Each scraped agent's totals cover the nodes that it can reach. So every ratio is taken within one
 # agent, and an alert fires if any agent's is too high: each side of a partition is judged by itself.
 groups:
-  # Two examples. For an objective of your own, copy three rules and give them a new "slo" label.
+  # Two examples. For an objective of your own, copy one's rules and give them a new "slo" label. Delete those that you do not use.
+  # An objective has events only while the series that tell good from bad exist, or it would seem to be met.
   - name: peerstat-objectives
     rules:
       # 99.9% of requests do not fail.
       - record: slo:objective:ratio
         expr: vector(0.999)
         labels: {slo: availability}
+      - record: job_slo:wanted:group
+        expr: group by (job, fleet) (up{job=~"peerstat-slo.*"})
+        labels: {slo: availability}
       - record: instance_slo:events:rate5m
-        expr: sum by (job, fleet, instance) (rate(peerstat_fleet_total{job=~"peerstat-slo.*", metric="requests"}[5m]))
+        expr: |
+          sum by (job, fleet, instance) (rate(peerstat_fleet_total{job=~"peerstat-slo.*", metric="requests"}[5m]))
+          and on (job, instance) peerstat_fleet_total{metric="requests", status!=""}
         labels: {slo: availability}
       - record: instance_slo:bad_events:rate5m
         expr: sum by (job, fleet, instance) (rate(peerstat_fleet_total{job=~"peerstat-slo.*", metric="requests", status=~"5.."}[5m]))
@@ -21,11 +27,22 @@ groups:
       - record: slo:objective:ratio
         expr: vector(0.99)
         labels: {slo: latency}
+      - record: job_slo:wanted:group
+        expr: group by (job, fleet) (up{job=~"peerstat-slo.*"})
+        labels: {slo: latency}
       - record: instance_slo:events:rate5m
-        expr: sum by (job, fleet, instance) (rate(peerstat_observations_total{job=~"peerstat-slo.*", metric="request_ms"}[5m]))
+        expr: |
+          sum by (job, fleet, instance) (rate(peerstat_observations_total{job=~"peerstat-slo.*", metric="request_ms"}[5m]))
+          and on (job, instance) peerstat_observations_above_total{metric="request_ms", le="300"}
         labels: {slo: latency}
       - record: instance_slo:bad_events:rate5m
         expr: sum by (job, fleet, instance) (rate(peerstat_observations_above_total{job=~"peerstat-slo.*", metric="request_ms", le="300"}[5m]))
+        labels: {slo: latency}
+      - record: instance_slo:undecided_events:rate5m
+        expr: |
+          sum by (job, fleet, instance, le, bucket_low, bucket_high) (
+            rate(peerstat_observations_undecided_total{job=~"peerstat-slo.*", metric="request_ms", le="300"}[5m])
+          )
         labels: {slo: latency}
 
       # The rules from here on serve every objective. Events are scaled up by the share of the fleet that
@@ -55,17 +72,23 @@ groups:
         expr: sum_over_time(instance_slo:burn:rate5m[3d]) / (sum_over_time(instance_slo:weight:rate5m[3d]) > 0)
 
       # 2% of a 30-day budget in an hour, or 5% in six. The short windows end the alert soon after the trouble.
+      # Stopping the nodes that fail would end it too, so once it fires it holds while alerts.yml says that the fleet has shrunk.
       - alert: PeerstatSLOFastBurn
         expr: |
           max by (job, fleet, slo) (
             (instance_slo:burn_rate:1h > 14.4 and instance_slo:burn_rate:5m > 14.4)
             or (instance_slo:burn_rate:6h > 6 and instance_slo:burn_rate:30m > 6 and instance_slo:events:rate5m)
           )
+          or (
+            max by (job, fleet, slo) (max_over_time(instance_slo:burn_rate:5m[2h]))
+            and on (job, fleet, slo) ALERTS{alertname="PeerstatSLOFastBurn", alertstate="firing"}
+            and on (job, fleet) job:peerstat_shrunk:group
+          )
         for: 2m
         labels:
           severity: critical
         annotations:
-          summary: The {{ $labels.slo }} objective's error budget is burning {{ $value | humanize }} times too fast.
+          summary: The {{ $labels.slo }} objective's error budget is burning {{ $value | humanize }} times too fast, or was before the fleet shrank.
           description: In a partition this may be true of one side only. instance_slo:burn_rate:5m shows which.
 
       # 10% of the budget in a day, or in three.
@@ -85,14 +108,39 @@ groups:
           summary: The {{ $labels.slo }} objective's error budget will not last the month.
           description: It is burning {{ $value | humanize }} times too fast.
 
-      - alert: PeerstatSLONoData
+      # The burn rates count only the events that are surely bad. This fires if those in the bucket that the limit
+      # falls inside may be enough to overspend the budget, and would raise the burn rate by over a quarter.
+      - alert: PeerstatSLOUndecided
         expr: |
-          group by (job, fleet, slo) (last_over_time(instance_slo:events:rate5m[1d]))
-          and on (slo) slo:objective:ratio
-          unless group by (job, fleet, slo) (instance_slo:events:rate5m)
+          max by (job, fleet, slo, le, bucket_low, bucket_high) (
+            (
+              instance_slo:undecided_events:rate5m / on (job, fleet, instance, slo) group_left () (instance_slo:events:rate5m > 0)
+              / on (slo) group_left () (1 - slo:objective:ratio)
+              > on (job, fleet, instance, slo) group_left () (0.25 * instance_slo:burn_rate:5m)
+            )
+            + on (job, fleet, instance, slo) group_left () instance_slo:burn_rate:5m
+          ) > 1
         for: 5m
         labels:
           severity: warning
         annotations:
-          summary: The {{ $labels.slo }} objective has lost its series, so it cannot alert.
-          description: No agent of the job {{ $labels.job }} can be scraped, or the metric is gone.
+          summary: The histogram's buckets cannot decide the {{ $labels.slo }} objective, whose burn rate may be up to {{ $value | humanize }}.
+          description: >-
+            The bounds nearest to {{ $labels.le }} are {{ $labels.bucket_low }} and {{ $labels.bucket_high }}.
+            Use one of them as the limit, or give the histogram a bucket at {{ $labels.le }}.
+
+      # For each job that lacks an objective's series, whether or not it ever had them, and for an objective that has no job.
+      - alert: PeerstatSLONoData
+        expr: |
+          (
+            group by (job, fleet, slo) (job_slo:wanted:group or last_over_time(instance_slo:events:rate5m[1d]))
+            and on (slo) slo:objective:ratio
+            unless group by (job, fleet, slo) (instance_slo:events:rate5m)
+          )
+          or (group by (slo) (slo:objective:ratio) unless on (slo) (job_slo:wanted:group or last_over_time(instance_slo:events:rate5m[1d])))
+        for: 5m
+        labels:
+          severity: warning
+        annotations:
+          summary: The {{ $labels.slo }} objective has no series, so it cannot alert.
+          description: No agent of the job {{ or $labels.job "peerstat-slo" }} can be scraped, or its page lacks the objective's metric, label or limit.

@@ -44,6 +44,8 @@ type Query struct {
 	RegionCounts bool
 	// Own adds the node's own readings.
 	Own bool
+	// CountsOnly leaves out every metric, so that nothing is fetched.
+	CountsOnly bool
 	// Once keeps the metrics from being fetched ahead in later epochs.
 	Once bool
 }

@@ -95,7 +95,7 @@ func (s *Server) event(ctx context.Context, result agent.Result, q query.Query) 
 
 // history streams its reply, so that an hour of large answers is never in memory at once.
 func (s *Server) history(w http.ResponseWriter, r *http.Request) {
-	q, ok := s.parse(w, r, "after", "limit")
+	q, ok := s.parse(w, r, "after", "limit", "counts_only")
 	if !ok || !s.queue(w, r, s.fetches, 1) {
 		return
 	}

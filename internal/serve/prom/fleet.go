@@ -15,7 +15,8 @@ func fresh(a api.Answer) bool {
 	return a.Status != api.NotConverged && a.AgeSeconds <= 2*a.EpochSeconds
 }
 
-func coverage(a api.Answer) float64 { return float64(a.Counted) / float64(max(a.Expected, 1)) }
+// coverage is the share of the expected nodes that every metric of a was collected from.
+func coverage(a api.Answer) float64 { return float64(a.Covered()) / float64(max(a.Expected, 1)) }
 
 // standing adds the series that say what kind of answer there is.
 func standing(p *page, a api.Answer, regions []api.Region) {
@@ -24,7 +25,7 @@ func standing(p *page, a api.Answer, regions []api.Region) {
 		status.add(oneIf(a.Status == s), label("status", strings.ReplaceAll(string(s), " ", "_")))
 	}
 	p.gauge("peerstat_answer_age_seconds", "Time since the close of the newest epoch with an answer; +Inf if there is none in the last hour.").add(a.AgeSeconds)
-	p.gauge("peerstat_answer_coverage_ratio", "Counted over expected nodes; 0 when not converged.").add(coverage(a))
+	p.gauge("peerstat_answer_coverage_ratio", "The fewest nodes that any metric on this page was collected from, over expected nodes; 0 when not converged.").add(coverage(a))
 	p.gauge("peerstat_answer_counted_nodes", "Nodes that the answer covers.").add(float64(a.Counted))
 	p.gauge("peerstat_answer_expected_nodes", "Nodes that the network is believed to have.").add(float64(a.Expected))
 	p.gauge("peerstat_answer_restarting_nodes", "Nodes that are in reach but sit the epoch out, having just started.").add(float64(a.Restarting))
@@ -33,6 +34,11 @@ func standing(p *page, a api.Answer, regions []api.Region) {
 		return
 	}
 	p.gauge("peerstat_answer_epoch", "The number of the epoch that this page describes.").add(float64(a.Epoch))
+	p.gauge("peerstat_answer_departed_nodes", "Nodes that stopped cleanly in the last hour, are no longer expected, and have not been replaced.").add(float64(a.Departed))
+	departed := p.gauge("peerstat_answer_departed_region", "1 for each region that such stops have left with no node.")
+	for _, name := range a.DepartedRegions {
+		departed.add(1, label("region", name))
+	}
 	if a.Feeding != nil {
 		p.gauge("peerstat_answer_feeding_nodes", "Counted nodes that had any reading.").add(float64(*a.Feeding))
 	}
@@ -185,6 +191,12 @@ func figures(p *page, a api.Answer, q query.Query) {
 		func(c *api.Counter) float64 { return float64(c.Incomplete) },
 		func(r row) float64 { return float64(r.spread.Incomplete) })
 	t.column("counted_nodes", "Nodes that a metric covers, where they are not the answer's.",
-		func(c *api.Counter) float64 { return only(c.Fingerprint != "", float64(c.Counted)) },
-		func(r row) float64 { return only(r.spread.Fingerprint != "", float64(r.spread.Counted)) })
+		func(c *api.Counter) float64 { return only(c.Counted > 0, float64(c.Counted)) },
+		func(r row) float64 { return only(r.spread.Counted > 0, float64(r.spread.Counted)) })
+	t.rows = metricRows(a, query.Query{})
+	t.each(t.gauge(t.prefix+"absent_label", "1 for each label of match or by that no series of a metric has."), func(f *family, r row) {
+		for _, name := range r.absentLabels() {
+			f.add(1, r.labels(), label("label", name))
+		}
+	})
 }

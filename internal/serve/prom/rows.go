@@ -24,7 +24,7 @@ type row struct {
 	name, kind string
 	// region is set under by=region, and group under any other by.
 	region, group labels
-	// rank is a group's place, from 0 for the heaviest. The other group has the last.
+	// rank is a group's place, from 0 for the first. The other group has the last.
 	rank    int
 	counter *api.Counter
 	spread  *api.Spread
@@ -32,6 +32,20 @@ type row struct {
 
 func (r row) labels() labels {
 	return label("metric", r.name) + label("kind", r.kind) + r.region + r.group
+}
+
+func (r row) incomplete() int {
+	if r.counter != nil {
+		return r.counter.Incomplete
+	}
+	return r.spread.Incomplete
+}
+
+func (r row) absentLabels() []string {
+	if r.counter != nil {
+		return r.counter.AbsentLabels
+	}
+	return r.spread.AbsentLabels
 }
 
 // quantileLabels adds what the quantiles are over.
@@ -121,7 +135,7 @@ func groupRows(a api.Answer, q query.Query) iter.Seq[row] {
 
 // labelNames returns names that every Prometheus takes, that differ, and that the page does not use itself.
 func labelNames(by []string) []string {
-	taken := []string{"metric", "kind", "q", "over", "le", "region", "peerstat_group"}
+	taken := []string{"metric", "kind", "q", "over", "le", "region", "peerstat_group", "bucket_low", "bucket_high"}
 	own := len(taken)
 	for _, name := range by {
 		name = strings.Map(func(r rune) rune {

@@ -30,22 +30,36 @@ const (
 // A series is a row's running totals. The values are replaced, never changed.
 type series struct {
 	seriesKey
-	// values are a counter's sum or the number of observations, then the most that folding
-	// may have taken from that, then for each limit the least and the most above it.
+	// The values of sums are a counter's sum or the number of observations, then the most that folding
+	// may have taken from that, then for each limit the least and the most above it. Other measures have one.
 	values []float64
 	// born is when it was first added to, and last the newest epoch that added to it.
 	born time.Time
 	last int64
-	// heavy says that it was within top= in that epoch.
-	heavy bool
+	// listed says that it was within top= in that epoch.
+	listed bool
 }
 
+// measure says what a series adds up.
+type measure uint8
+
+const (
+	sums measure = iota
+	// undecided is a histogram's observations in the bucket that a limit falls inside.
+	undecided
+	// incomplete is the nodes that lost some of a metric's input.
+	incomplete
+)
+
 type seriesKey struct {
+	measure    measure
 	name, kind string
 	labels     labels
 }
 
-func (k seriesKey) metric() seriesKey { return seriesKey{name: k.name, kind: k.kind} }
+func (k seriesKey) metric() seriesKey {
+	return seriesKey{measure: k.measure, name: k.name, kind: k.kind}
+}
 
 func (s series) size() int64 {
 	return int64(seriesOverhead + len(s.name) + len(s.labels) + 8*len(s.values))
@@ -73,7 +87,7 @@ type tally struct {
 // extent says how much a tally has added up.
 type extent struct {
 	epochs   int
-	coverage float64 // the sum of their counted over expected nodes
+	coverage float64 // the sum of their coverages
 }
 
 // plain reports whether the tally's counters are whole metrics. Then it leaves to the
@@ -147,7 +161,6 @@ func (t *tally) fetch(ctx context.Context, heads []api.Answer) (added bool) {
 		if w := a.Window; len(heads) > 1 && (w == nil || w.Epochs != len(heads) || w.MissingEpochs > 0) {
 			return
 		}
-		a.Counters = withoutHeadlines(a.Counters, heads)
 		t.add(a, heads)
 		added = true
 	})
@@ -179,6 +192,7 @@ func (t *tally) add(a api.Answer, heads []api.Answer) {
 	defer t.mu.Unlock()
 	for _, head := range heads {
 		t.added[head.Epoch] = true
+		head.LabelledCounted = a.LabelledCounted // of a window, its lowest epoch's
 		t.extent = extent{t.extent.epochs + 1, t.extent.coverage + coverage(head)}
 	}
 	if t.series == nil {
@@ -187,33 +201,70 @@ func (t *tally) add(a api.Answer, heads []api.Answer) {
 	if t.bytes.Load() > maxGroupBytes {
 		t.forget(func(s series) bool { return float64(a.Epoch-s.last)*a.EpochSeconds > kept.Seconds() })
 	}
-	now := time.Now()
-	for r := range groupRows(a, t.query) {
-		if r.kind == gaugeKind && len(t.query.Limits) == 0 {
-			continue
-		}
-		key := seriesKey{r.name, r.kind, r.region + r.group}
-		s, known := t.series[key]
-		if !known && r.group != "" && t.bytes.Load() > maxGroupBytes {
-			key.labels, r.group = r.region+otherGroup, otherGroup
-			s, known = t.series[key]
-		}
-		values := growth(r, len(t.query.Limits))
-		for i, v := range s.values {
-			values[i] += v
-		}
-		if s.values = values; !known {
-			if t.bytes.Load() > maxBytes {
-				continue
-			}
-			s.seriesKey, s.born = key, now
-			t.bytes.Add(s.size())
-		}
-		if a.Epoch >= s.last {
-			s.last, s.heavy = a.Epoch, r.rank < t.query.Top && r.group != otherGroup
-		}
-		t.series[key] = s
+	if !t.headline {
+		t.addIncomplete(a)
+		a.Counters = withoutHeadlines(a.Counters, heads)
 	}
+	for r := range groupRows(a, t.query) {
+		if r.kind != gaugeKind || len(t.query.Limits) > 0 {
+			t.addRow(r, a.Epoch)
+		}
+	}
+}
+
+func (t *tally) addIncomplete(a api.Answer) {
+	for r := range metricRows(a, t.query) {
+		if nodes := r.incomplete(); nodes > 0 {
+			t.grow(seriesKey{incomplete, r.name, r.kind, r.region}, []float64{float64(nodes)}, a.Epoch, true)
+		}
+	}
+}
+
+func (t *tally) addRow(r row, epoch int64) {
+	_, known := t.series[seriesKey{sums, r.name, r.kind, r.region + r.group}]
+	if !known && r.group != "" && t.bytes.Load() > maxGroupBytes {
+		r.group = otherGroup
+	}
+	listed := r.rank < t.query.Top && r.group != otherGroup
+	t.grow(seriesKey{sums, r.name, r.kind, r.region + r.group}, growth(r, len(t.query.Limits)), epoch, listed)
+	if r.kind != histogramKind {
+		return
+	}
+	for _, share := range r.spread.Shares {
+		if b := share.Bucket; b != nil {
+			bucket := numberLabel("le", share.Le) + boundLabel("bucket_low", b.Low, -1) + boundLabel("bucket_high", b.High, 1)
+			inside := math.Round(float64(r.spread.Count) * (share.High - share.Low))
+			t.grow(seriesKey{undecided, r.name, r.kind, r.region + r.group + bucket}, []float64{inside}, epoch, listed)
+		}
+	}
+}
+
+// boundLabel gives a bound that is nil as the infinity of that sign.
+func boundLabel(name string, bound *float64, sign int) labels {
+	if bound == nil {
+		return numberLabel(name, math.Inf(sign))
+	}
+	return numberLabel(name, *bound)
+}
+
+// grow adds an epoch's values to a series, and takes them over. A new series is left out if there is no room.
+func (t *tally) grow(key seriesKey, values []float64, epoch int64, listed bool) {
+	s, known := t.series[key]
+	if !known && t.bytes.Load() > maxBytes {
+		return
+	}
+	for i, v := range s.values {
+		values[i] += v
+	}
+	s.values = values
+	if !known {
+		s.seriesKey, s.born = key, time.Now()
+		t.bytes.Add(s.size())
+	}
+	if epoch >= s.last {
+		s.last, s.listed = epoch, listed
+	}
+	t.series[key] = s
 }
 
 // growth returns what a row adds to its series' values.
@@ -268,7 +319,7 @@ func (t *tally) snapshot() ([]series, extent) {
 		for _, s := range shown {
 			newest[s.metric()] = max(newest[s.metric()], s.last)
 		}
-		shown = slices.DeleteFunc(shown, func(s series) bool { return !s.heavy || s.last != newest[s.metric()] })
+		shown = slices.DeleteFunc(shown, func(s series) bool { return s.measure != incomplete && (!s.listed || s.last != newest[s.metric()]) })
 	}
 	return shown, t.extent
 }

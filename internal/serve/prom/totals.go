@@ -118,7 +118,7 @@ func (ts *totals) snapshot(t *tally) ([]series, extent) {
 		all = append(all, slices.DeleteFunc(headline, func(s series) bool { return !selects(t.query.Metrics, s.name) })...)
 	}
 	slices.SortFunc(all, func(a, b series) int {
-		return cmp.Or(cmp.Compare(a.name, b.name), cmp.Compare(a.kind, b.kind), cmp.Compare(a.labels, b.labels), a.born.Compare(b.born))
+		return cmp.Or(cmp.Compare(a.measure, b.measure), cmp.Compare(a.name, b.name), cmp.Compare(a.kind, b.kind), cmp.Compare(a.labels, b.labels), a.born.Compare(b.born))
 	})
 	// A counter that has labels in some epochs only is in both tallies.
 	for i := 1; i < len(all); i++ {
@@ -145,22 +145,27 @@ func (ts *totals) write(p *page, t *tally, s scrape) {
 				continue
 			}
 			var kind labels
-			if one.kind != counterKind {
+			if one.kind != counterKind || one.measure == incomplete {
 				kind = label("kind", one.kind)
 			}
 			f.add(s.counter(one.values[value], one.born), label("metric", one.name), kind, one.labels, more)
 		}
 	}
-	isCounter := func(one series) bool { return one.kind == counterKind }
-	isSpread := func(one series) bool { return !isCounter(one) }
+	isCounter := func(one series) bool { return one.measure == sums && one.kind == counterKind }
+	isSpread := func(one series) bool { return one.measure == sums && one.kind != counterKind }
+	isFolded := func(one series) bool { return one.measure == sums && one.values[1] > 0 }
+	isUndecided := func(one series) bool { return one.measure == undecided }
+	isIncomplete := func(one series) bool { return one.measure == incomplete }
 
 	p.counter("peerstat_answer_epochs_total", "Epochs whose final answers are in this page's totals.").add(float64(extent.epochs))
-	p.counter("peerstat_answer_coverage_total", "The sum of those answers' counted over expected nodes.").add(extent.coverage)
+	p.counter("peerstat_answer_coverage_total", "The sum over those answers of the fewest nodes that any metric was collected from, over expected nodes.").add(extent.coverage)
 	p.gauge("peerstat_answer_omitted_epochs", "Final answers since this process started whose labelled metrics are not in this page's totals.").
 		add(float64(max(ts.headline.epochs()-extent.epochs, 0)))
 	each(p.counter("peerstat_fleet_total", "A counter's sum over the final answers since this process started, partial ones included."), 0, isCounter, "")
 	each(p.counter("peerstat_observations_total", "The number of a metric's values in the final answers, partial ones included."), 0, isSpread, "")
-	each(p.counter("peerstat_folded_total", "The most that folding may have taken from a total."), 1, func(one series) bool { return one.values[1] > 0 }, "")
+	each(p.counter("peerstat_folded_total", "The most that folding may have taken from a total."), 1, isFolded, "")
+	each(p.counter("peerstat_incomplete_total", "The sum over those answers of the nodes that lost some of a metric's input."), 0, isIncomplete, "")
+	each(p.byLimit("peerstat_observations_undecided_total", "A histogram's values between the bounds nearest to le, which may be on either side of it."), 0, isUndecided, "")
 	for bound, f := range []*family{
 		p.byLimit("peerstat_observations_above_total", "At least this many of those values were above le."),
 		p.byLimit("peerstat_observations_maybe_above_total", "At most this many of those values were above le."),

@@ -193,3 +193,41 @@ func TestOtherQueriesNeverResetAScrapedOne(t *testing.T) {
 	}
 	expect(t, p.scrape("10.0.0.1", "/metrics/fleet?by=tenant"), map[string]float64{`peerstat_fleet_total{metric="m",tenant="0"}`: 1})
 }
+
+func TestTheRunningCoverageIsThatOfTheLabelledMetrics(t *testing.T) {
+	whole := api.Answer{Status: api.Converged, Counted: 10, Expected: 10}
+	s := running(whole, whole)
+	s.answers[2] = whole
+	s.fetch = func(a api.Answer, _ query.Query) (api.Answer, error) {
+		if a.Epoch > 1 {
+			a.Status, a.LabelledCounted = api.Partial, 5
+		}
+		return a, nil
+	}
+	expect(t, get(t, s, "/metrics/fleet"), map[string]float64{
+		`peerstat_answer_epochs_total`: 2, `peerstat_answer_coverage_total`: 1.5, `peerstat_answer_coverage_ratio`: 0.5,
+	})
+}
+
+func TestTotalsShowLossesInEpochsThatNoScrapeSaw(t *testing.T) {
+	a := counting(api.Converged, map[string]api.Counter{"m": {Sum: big.NewInt(1), Incomplete: 3}})
+	a.Gauges = map[string]api.Spread{"queue": {Incomplete: 2}}
+	expect(t, get(t, running(a, a, counting(api.Converged, sumOf(1))), "/metrics/fleet"), map[string]float64{
+		`peerstat_fleet_total{metric="m"}`:                       3,
+		`peerstat_incomplete_total{metric="m",kind="counter"}`:   6,
+		`peerstat_incomplete_total{metric="queue",kind="gauge"}`: 4,
+	})
+}
+
+func TestTotalsNameTheBucketThatALimitFallsInside(t *testing.T) {
+	a := api.Answer{Status: api.Converged}
+	a.Histograms = map[string]api.Spread{"m": {Count: 1000, Shares: []api.Share{
+		{Le: 250, Low: 0.5, High: 0.5},
+		{Le: 300, Low: 0.5, High: 0.9, Bucket: &api.Bucket{Low: new(250.0), High: new(500.0)}},
+		{Le: 600, Low: 0.9, High: 1, Bucket: &api.Bucket{Low: new(500.0)}},
+	}}}
+	expect(t, get(t, running(a, a), "/metrics/fleet?le=250,300,600"), map[string]float64{
+		`peerstat_observations_undecided_total{metric="m",kind="histogram",le="300",bucket_low="250",bucket_high="500"}`:  800,
+		`peerstat_observations_undecided_total{metric="m",kind="histogram",le="600",bucket_low="500",bucket_high="+Inf"}`: 200,
+	}, `peerstat_observations_undecided_total{metric="m",kind="histogram",le="250"`)
+}

@@ -164,6 +164,10 @@ func (v *View) read(ctx context.Context, q query.Query, use func(agent.Result) e
 
 // Read returns the page that q asks for. Its error is an *UnavailableError, or one that Query may return.
 func (v *View) Read(ctx context.Context, q query.Query) (page Page, err error) {
+	if q.CountsOnly {
+		a := v.Standing(q)
+		return newPage(encode(counts(a, q.RegionCounts)), a), nil
+	}
 	err = v.read(ctx, q, func(r agent.Result) (err error) {
 		page, err = v.Render(ctx, r, q)
 		return err
