@@ -45,6 +45,8 @@ type Answer struct {
 	Incomplete int `json:"incomplete,omitzero"`
 	// UnreachedSeeds keep the answer Partial until the fleet has once reached most of its seeds.
 	UnreachedSeeds []string `json:"unreached_seeds,omitempty"`
+	// Doubt keeps the answer Partial whatever it counts, and says what sign there is of nodes that it cannot count.
+	Doubt string `json:"doubt,omitempty"`
 	// Fingerprint is equal exactly when two answers cover the same processes in the same epoch. A window has none.
 	Fingerprint string `json:"fingerprint,omitzero"`
 	// LabelledCounted is set if some of the metrics asked for were collected from other nodes than Counted, and is the fewest

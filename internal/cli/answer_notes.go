@@ -145,6 +145,9 @@ func verdict(a api.Answer) string {
 func showShortfalls(s *screen, a api.Answer) {
 	showRegionList(s, "Missing regions", a.MissingRegions)
 	showRegionList(s, "Short regions", a.ShortRegions)
+	if a.Doubt != "" {
+		s.linef("There may be more nodes: %s", a.Doubt)
+	}
 	if len(a.UnreachedSeeds) > 0 {
 		s.linef("Seeds never reached, so there may be more nodes: %s", strings.Join(a.UnreachedSeeds, ", "))
 	}

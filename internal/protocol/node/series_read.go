@@ -207,7 +207,7 @@ func (n *Node) tryRead(r *read) bool {
 		}
 	}
 	switch {
-	case a.Total == nil && r.ask.Epoch != nil && !r.refilled && n.trusted() && a.Epoch < min(n.calendar.first, n.firstInFlight()):
+	case a.Total == nil && r.ask.Epoch != nil && !r.refilled && n.trusted() && !a.Final && a.Epoch < n.firstInFlight():
 		n.refillFor(r)
 	case a.Total == nil || state >= enough && !gathers:
 		r.done(result, nil)

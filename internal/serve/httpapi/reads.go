@@ -180,7 +180,7 @@ func (s *Server) missing(w http.ResponseWriter, r *http.Request) {
 	}
 	body := api.Missing{Nodes: []api.Absentee{}, Truncated: found.Truncated, MissingRegions: s.view.Counts().MissingRegions}
 	for _, n := range found.Nodes {
-		body.Nodes = append(body.Nodes, api.Absentee{Name: n.Name, Region: n.Region, LastSeen: n.LastSeen.UTC(), State: string(n.State)})
+		body.Nodes = append(body.Nodes, api.Absentee{Name: n.Name, Region: n.Region, LastSeen: n.LastSeen.UTC(), State: string(n.State), Reason: n.Reason})
 	}
 	reply(w, http.StatusOK, body)
 }

@@ -47,6 +47,7 @@ func standing(p *page, a api.Answer, regions []api.Region) {
 	}
 	p.gauge("peerstat_answer_incomplete_nodes", "Counted nodes that lost input without knowing of which metrics.").add(float64(a.Incomplete))
 	p.gauge("peerstat_answer_unreached_seeds", "Seeds that keep the answer partial, because the fleet has never reached most of them.").add(float64(len(a.UnreachedSeeds)))
+	p.gauge("peerstat_answer_doubted", "1 if the answer is partial because there is a sign of nodes that it cannot count.").add(oneIf(a.Doubt != ""))
 	p.gauge("peerstat_answer_metrics_dropped", "1 if the nodes reported more metrics than a network carries.").add(oneIf(a.Dropped != nil))
 	p.gauge("peerstat_answer_missing_regions", "Expected regions with no node counted.").add(float64(len(a.MissingRegions)))
 	if a.Window != nil {

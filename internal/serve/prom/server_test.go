@@ -26,15 +26,23 @@ func TestMain(m *testing.M) { fleettest.Main(m) }
 // patience bounds every wait. It is no measure of speed.
 const patience = time.Minute
 
+const shipped = "../../../deploy/prometheus"
+
 // prometheus is the address of a running server.
 type prometheus string
 
 // startPrometheus runs the shipped example and rules, with other targets and shorter intervals.
 func startPrometheus(t *testing.T, program, interval string, targets ...string) prometheus {
 	t.Helper()
-	example, err := os.ReadFile("../../../deploy/prometheus/prometheus.yml")
+	rules, err := filepath.Abs(shipped)
 	testtool.Must(t, err)
-	rules, err := filepath.Abs("../../../deploy/prometheus")
+	return startWithRules(t, program, rules, interval, targets...)
+}
+
+// startWithRules is startPrometheus with the rule files of a directory.
+func startWithRules(t *testing.T, program, rules, interval string, targets ...string) prometheus {
+	t.Helper()
+	example, err := os.ReadFile(shipped + "/prometheus.yml")
 	testtool.Must(t, err)
 	config := strings.NewReplacer(
 		"15s", interval, "- alerts.yml", "- "+rules+"/alerts.yml", "- slo.yml", "- "+rules+"/slo.yml",

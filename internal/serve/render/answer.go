@@ -43,7 +43,8 @@ func counts(a agent.Answer, regionCounts bool) api.Answer {
 		return out
 	}
 	out.Counted, out.Expected, out.WaitSeconds = a.Total.Counted, a.Expected, seconds(a.Wait)
-	out.UnreachedSeeds, out.Departed, out.DepartedRegions = a.UnreachedSeeds, a.Departed, a.DepartedRegions
+	out.UnreachedSeeds, out.Doubt = a.UnreachedSeeds, a.Doubt
+	out.Departed, out.DepartedRegions = a.Departed, a.DepartedRegions
 	out.Feeding, out.Incomplete, out.Fingerprint = new(a.Total.Feeding), a.Total.Incomplete, fingerprint(a.Total.Fingerprint)
 	if regionCounts {
 		out.RegionCounts = map[string]int{}

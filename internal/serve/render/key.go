@@ -67,7 +67,7 @@ func queryKey(q query.Query, r agent.Result) string {
 			b = binary.BigEndian.AppendUint64(b, math.Float64bits(v))
 		}
 	}
-	for _, texts := range [][]string{q.Metrics, q.By, {q.Match.String()}, r.UnreachedSeeds, r.DepartedRegions} {
+	for _, texts := range [][]string{q.Metrics, q.By, {q.Match.String(), r.Doubt}, r.UnreachedSeeds, r.DepartedRegions} {
 		b = wire.AppendInt(b, len(texts))
 		for _, text := range texts {
 			b = wire.AppendBytes(b, text)

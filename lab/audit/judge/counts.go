@@ -65,7 +65,7 @@ func (j *judge) checkCounts(a *answer) {
 	if b.LabelledCounted != nil {
 		covered = min(covered, *b.LabelledCounted)
 	}
-	converged := covered*10 >= b.Expected*9 && len(b.UnreachedSeeds) == 0
+	converged := covered*10 >= b.Expected*9 && len(b.UnreachedSeeds) == 0 && b.Doubt == ""
 	a.test(Status, b.Counted <= b.Expected && (b.Status == "converged") == converged, "%s with %d of %d", b.Status, b.Counted, b.Expected)
 	refusers := j.countedRefusers(a)
 	a.test(Incomplete, refusers.has(b.Incomplete), "says that %d nodes lost input, but %v of those counted refused a write", b.Incomplete, refusers)
