@@ -50,9 +50,6 @@ func TestTheSlowestGroupsAndAMisspeltLabel(t *testing.T) {
 	a.expect(t, answer+" --sort p99", nil, 2, "--by route")
 	a.expect(t, answer+" --by route --sort slowest", nil, 2, "such as p99")
 	a.expect(t, answer+` --match ruote="/busy"`, nil, 0, `no series has the label "ruote"; the labels are "route"`)
-	if history := a.fetch(t, "/v1/history?counts_only=true"); !strings.Contains(history, `"counted":1`) || strings.Contains(history, "gauges") {
-		t.Errorf("the history of counts is %s", history)
-	}
 }
 
 // The nodes die after the close, when an answer may count them although their labelled metrics have not left them.
@@ -81,6 +78,9 @@ func TestAShortLabelledTotalNeverPassesForWhole(t *testing.T) {
 	if answer.Status == api.NotConverged {
 		reader.expect(t, command, nil, 4)
 		return
+	}
+	if held := reader.fetch(t, fmt.Sprint("/v1/answer?held_only=true&epoch=", epoch)); !strings.Contains(held, fmt.Sprintf(`"counted":%d,`, answer.Counted)) {
+		t.Errorf("without a fetch the answer is %s", held)
 	}
 	sum := answer.Counters["errors"].Sum.Int64()
 	t.Logf("%d of %d errors are in an answer that counts %d nodes", sum, nodes, answer.Counted)

@@ -70,18 +70,12 @@ func (q *Query) check() error {
 		return errors.New("top keeps the first groups: name their labels too, as in by=route")
 	case q.Sort != nil && len(q.By) == 0 && !q.ByRegion:
 		return errors.New("sort orders groups: name their labels too, as in by=route")
-	case q.CountsOnly && q.shapesFigures():
-		return errors.New("counts_only leaves out every metric, so it takes no parameter about them")
+	case q.HeldOnly && (q.ByRegion || q.Window > 0):
+		return errors.New("held_only fetches nothing, so it takes no window and no by=region")
 	case q.Own && q.Window > 0:
 		return errors.New("own and window exclude each other: a node keeps its own readings only for the newest epochs")
 	}
 	return nil
-}
-
-// shapesFigures reports whether q says anything about which figures it wants.
-func (q *Query) shapesFigures() bool {
-	lists := len(q.Metrics) + len(q.Match) + len(q.By)
-	return lists > 0 || q.ByRegion || q.Window > 0 || q.Own || q.MinCoverage > 0
 }
 
 func (q *Query) set(name, text string) (err error) {
@@ -137,8 +131,8 @@ func (q *Query) set(name, text string) (err error) {
 		q.Top, err = positive(text)
 	case "region_counts":
 		q.RegionCounts, err = boolean(text)
-	case "counts_only":
-		q.CountsOnly, err = boolean(text)
+	case "held_only":
+		q.HeldOnly, err = boolean(text)
 	case "own":
 		q.Own, err = boolean(text)
 	}

@@ -44,7 +44,9 @@ type Query struct {
 	RegionCounts bool
 	// Own adds the node's own readings.
 	Own bool
-	// CountsOnly leaves out every metric, so that nothing is fetched.
+	// HeldOnly leaves out the metrics that the node would have to fetch.
+	HeldOnly bool
+	// CountsOnly leaves out every metric, so that nothing is fetched or decoded.
 	CountsOnly bool
 	// Once keeps the metrics from being fetched ahead in later epochs.
 	Once bool

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// heartbeat keeps proxies from closing a quiet stream, and lets a client tell it from a dead one.
+	// heartbeat is the longest silence. It keeps proxies from closing a quiet stream, and lets a client tell it from a dead one.
 	heartbeat = 5 * time.Second
 	// A history fetches up to historyFetches answers at once, if they are small enough to fit in historyBytes.
 	historyFetches = 16
@@ -59,6 +59,7 @@ func (s *Server) watch(w http.ResponseWriter, r *http.Request) {
 			if !result.Repeat {
 				page := s.event(r.Context(), result, q)
 				if told.news(result.Epoch, page) {
+					beats.Reset(heartbeat)
 					err = send(w, "data: ", page, "\n\n")
 				}
 				page.Release()
@@ -95,7 +96,7 @@ func (s *Server) event(ctx context.Context, result agent.Result, q query.Query) 
 
 // history streams its reply, so that an hour of large answers is never in memory at once.
 func (s *Server) history(w http.ResponseWriter, r *http.Request) {
-	q, ok := s.parse(w, r, "after", "limit", "counts_only")
+	q, ok := s.parse(w, r, "after", "limit", "held_only")
 	if !ok || !s.queue(w, r, s.fetches, 1) {
 		return
 	}

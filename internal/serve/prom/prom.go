@@ -42,11 +42,11 @@ type server struct {
 // Register adds /metrics and /metrics/fleet to mux, and keeps their totals until ctx ends.
 func Register(ctx context.Context, mux *http.ServeMux, source local.Source, epoch time.Duration) {
 	s := &server{
-		source: source, totals: newTotals(source), pages: make(chan struct{}, maxPages),
+		source: source, totals: newTotals(source, epoch), pages: make(chan struct{}, maxPages),
 		scrapers:   scrapers{seed: maphash.MakeSeed(), last: map[uint64]time.Time{}},
 		firstDrops: map[string]time.Time{},
 	}
-	go s.totals.run(ctx, epoch)
+	go s.totals.run(ctx)
 	mux.HandleFunc("GET /metrics", s.health)
 	mux.HandleFunc("GET /metrics/fleet", func(w http.ResponseWriter, r *http.Request) {
 		if status, err := s.fleet(w, r); err != nil {

@@ -29,6 +29,12 @@ func read(ctx context.Context, source local.Source, q query.Query, use func(api.
 	}
 }
 
+// countsOf returns the answer for an epoch, or the newest if that is nil, without the cost of its metrics.
+func countsOf(source local.Source, epoch *int64) api.Answer {
+	a, _ := source.Query(context.Background(), query.Query{Epoch: epoch, CountsOnly: true}) // waits for nothing, so it cannot fail
+	return a
+}
+
 // p99s are the highest p99 of each metric, by its labels.
 type p99s map[labels]float64
 

@@ -27,7 +27,7 @@ func (s *script) Query(_ context.Context, q query.Query) (api.Answer, error) {
 	if q.Epoch != nil {
 		a = s.Answer(*q.Epoch, nil)
 	}
-	if s.fetch != nil && a.Status != api.NotConverged {
+	if s.fetch != nil && !q.CountsOnly && a.Status != api.NotConverged {
 		return s.fetch(a, q)
 	}
 	return a, nil

@@ -105,7 +105,7 @@ func (t *tally) catchUp(ctx context.Context) {
 	case <-ctx.Done():
 		return
 	}
-	now, latest := time.Now(), t.source.Latest(nil)
+	now, latest := time.Now(), countsOf(t.source, nil)
 	length := latest.EpochSeconds
 	grace, furthest := retry.Seconds()+3*length, kept.Seconds()
 	ageOf := func(epoch int64) float64 { return latest.AgeSeconds + float64(latest.Epoch-epoch)*length }
@@ -118,8 +118,8 @@ func (t *tally) catchUp(ctx context.Context) {
 		if t.added[epoch] {
 			continue
 		}
-		if head := t.source.Answer(epoch, nil); head.Final && head.Status != api.NotConverged {
-			wanted = append(wanted, t.share(head))
+		if head := countsOf(t.source, &epoch); head.Final && head.Status != api.NotConverged {
+			wanted = append(wanted, t.withCounters(head))
 		}
 	}
 	for len(wanted) > 0 && ctx.Err() == nil {
@@ -137,11 +137,11 @@ func (t *tally) catchUp(ctx context.Context) {
 	}
 }
 
-// share keeps of a headline its counts, and its counters if the tally adds them or must leave them out.
-func (t *tally) share(head api.Answer) api.Answer {
+// withCounters gives an epoch's counts its headline's counters, if the tally adds them or must leave them out.
+func (t *tally) withCounters(head api.Answer) api.Answer {
 	a := api.Answer{Epoch: head.Epoch, EpochSeconds: head.EpochSeconds, Counted: head.Counted, Expected: head.Expected}
 	if t.plain() {
-		a.Counters = head.Counters
+		a.Counters = t.source.Answer(head.Epoch, nil).Counters
 	}
 	return a
 }

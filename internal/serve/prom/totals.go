@@ -19,6 +19,8 @@ const (
 	maxTallies = 32
 	// followFor is how long after a scrape its query is still read in every epoch.
 	followFor = 10 * time.Minute
+	// idlePeriod is how often an agent that nobody scrapes wakes to add up the headlines, which its history still holds.
+	idlePeriod = time.Minute
 )
 
 var errTallies = fmt.Errorf("this agent keeps totals for %d scrape jobs already: join some, or scrape another agent", maxTallies)
@@ -29,9 +31,13 @@ type totals struct {
 	started  time.Time
 	bytes    atomic.Int64
 	headline *tally
+	epoch    time.Duration
+	ticker   *time.Ticker
 
 	mu       sync.Mutex
 	followed map[string]*followed
+	// idle is set while no query is followed.
+	idle bool
 }
 
 type followed struct {
@@ -40,9 +46,9 @@ type followed struct {
 	asked, scraped time.Time
 }
 
-func newTotals(source local.Source) *totals {
+func newTotals(source local.Source, epoch time.Duration) *totals {
 	uptime := time.Duration(source.Status().UptimeSeconds * float64(time.Second))
-	ts := &totals{source: source, started: time.Now().Add(-uptime), followed: map[string]*followed{}}
+	ts := &totals{source: source, started: time.Now().Add(-uptime), epoch: epoch, ticker: time.NewTicker(epoch), followed: map[string]*followed{}}
 	ts.headline = ts.newTally(query.Query{})
 	ts.headline.headline = true
 	return ts
@@ -56,25 +62,32 @@ func (ts *totals) newTally(q query.Query) *tally {
 }
 
 // run reads each epoch as it becomes final, so that the totals do not depend on how often they are scraped.
-func (ts *totals) run(ctx context.Context, epoch time.Duration) {
-	ticker := time.NewTicker(epoch)
-	defer ticker.Stop()
+func (ts *totals) run(ctx context.Context) {
+	defer ts.ticker.Stop()
 	for {
 		select {
 		case <-ctx.Done():
 			return
-		case <-ticker.C:
+		case <-ts.ticker.C:
 		}
 		ts.headline.catchUp(ctx)
 		ts.mu.Lock()
+		ts.idle = true
 		for _, f := range ts.followed {
-			if time.Since(f.asked) < followFor && len(f.turn) == 0 {
+			if time.Since(f.asked) >= followFor {
+				continue
+			}
+			ts.idle = false
+			if len(f.turn) == 0 {
 				go func() {
 					ctx, cancel := context.WithTimeout(ctx, patience)
 					defer cancel()
 					f.catchUp(ctx)
 				}()
 			}
+		}
+		if ts.idle {
+			ts.ticker.Reset(max(ts.epoch, idlePeriod))
 		}
 		ts.mu.Unlock()
 	}
@@ -104,7 +117,12 @@ func (ts *totals) follow(q query.Query, byPrometheus bool) (*tally, error) {
 		f = &followed{tally: ts.newTally(q)}
 		ts.followed[key] = f
 	}
-	if f.asked = time.Now(); byPrometheus {
+	if ts.idle {
+		ts.idle = false
+		ts.ticker.Reset(ts.epoch)
+	}
+	f.asked = time.Now()
+	if byPrometheus {
 		f.scraped = f.asked
 	}
 	return f.tally, nil

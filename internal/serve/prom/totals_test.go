@@ -1,13 +1,16 @@
 package prom
 
 import (
+	"context"
 	"fmt"
 	"math/big"
 	"net/http"
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"peerstat/api"
@@ -230,4 +233,40 @@ func TestTotalsNameTheBucketThatALimitFallsInside(t *testing.T) {
 		`peerstat_observations_undecided_total{metric="m",kind="histogram",le="300",bucket_low="250",bucket_high="500"}`:  800,
 		`peerstat_observations_undecided_total{metric="m",kind="histogram",le="600",bucket_low="500",bucket_high="+Inf"}`: 200,
 	}, `peerstat_observations_undecided_total{metric="m",kind="histogram",le="250"`)
+}
+
+func TestAnAgentThatNobodyScrapesSeldomWakesAndLosesNoEpoch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const epochs = 1000 // far past the reach of a first scrape
+		s := &counted{script: running()}
+		p := pages{t, http.NewServeMux()}
+		Register(t.Context(), p.mux, s, 10*time.Second)
+		for range epochs {
+			time.Sleep(10 * time.Second)
+			synctest.Wait()
+			s.mu.Lock()
+			s.finish(counting(api.Converged, sumOf(1)))
+			s.mu.Unlock()
+		}
+		if s.wakes > epochs/5 {
+			t.Errorf("it woke %d times", s.wakes)
+		}
+		expect(t, p.scrape("", "/metrics/fleet"), map[string]float64{`peerstat_fleet_total{metric="m"}`: epochs})
+	})
+}
+
+// counted is a script that notes how often its newest answer is asked for.
+type counted struct {
+	*script
+	mu    sync.Mutex
+	wakes int
+}
+
+func (c *counted) Query(ctx context.Context, q query.Query) (api.Answer, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if q.Epoch == nil {
+		c.wakes++
+	}
+	return c.script.Query(ctx, q)
 }

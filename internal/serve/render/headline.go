@@ -12,12 +12,16 @@ import (
 
 // These methods give what every node holds, so they never wait. With a few quantiles it is small.
 
+// held returns an answer that has a total with those of the selected metrics that are in it.
+func held(a agent.Answer, selected []string) agent.Result {
+	return agent.Result{Answer: a, Figures: series.Figures{Summaries: []*summary.Summary{a.Total.Summary()}, Selected: selected}}
+}
+
 func headline(a agent.Answer, quantiles []float64) api.Answer {
 	if a.Total == nil {
 		return head(a)
 	}
-	r := agent.Result{Answer: a, Figures: series.Figures{Summaries: []*summary.Summary{a.Total.Summary()}}}
-	answer, _, err := build(context.Background(), reading{Result: r}, query.Query{Quantiles: quantiles})
+	answer, _, err := build(context.Background(), reading{Result: held(a, nil)}, query.Query{Quantiles: quantiles})
 	if err != nil {
 		return refused(a, err.Error())
 	}

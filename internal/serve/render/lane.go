@@ -15,8 +15,10 @@ import (
 const (
 	// queueLimit is how long a reader waits for its turn and for memory.
 	queueLimit = 5 * time.Second
-	// keepFor is the longest that a text is kept for further readers. Those of a new answer come together.
-	keepFor = 2 * time.Second
+	// Texts are kept for further readers until they pass idleBytes, and then for keepFor, since those of a new answer come together.
+	// A timer for every small text would cost a busy host more than rendering it does.
+	idleBytes = 32 << 10
+	keepFor   = 2 * time.Second
 )
 
 // lane renders one answer at a time, and bounds the bytes of those that readers hold.
@@ -27,6 +29,7 @@ type lane struct {
 
 	mu    sync.Mutex
 	texts map[key]*text
+	bytes int // of texts
 }
 
 func newLane(capacity int) *lane {
@@ -98,7 +101,9 @@ func (l *lane) kept(k key) *text {
 func (l *lane) keep(k key, t *text) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if len(l.texts) == 0 {
+	before := l.bytes
+	l.bytes += t.memory() + len(k.query)
+	if before <= idleBytes && l.bytes > idleBytes {
 		time.AfterFunc(keepFor, l.forget)
 	}
 	t.holders.Add(1)
@@ -112,5 +117,5 @@ func (l *lane) forget() {
 	for _, t := range l.texts {
 		t.Release()
 	}
-	l.texts = map[key]*text{}
+	l.texts, l.bytes = map[key]*text{}, 0
 }

@@ -58,7 +58,7 @@ func TestALaneSharesTextsAndBoundsThoseHeld(t *testing.T) {
 		held.Release()
 		free, err = l.reserve(ctx, 60)
 		testtool.Must(t, err)
-		l.keep(key{}, &text{lease: lease{free: free}})
+		l.keep(key{}, &text{lease: lease{free: free}, beforeAge: make([]byte, idleBytes+1)})
 		time.Sleep(keepFor + 1)
 		if l.kept(key{}) != nil || !l.memory.TryAcquire(100) {
 			t.Error("a text that nobody holds is kept for good")

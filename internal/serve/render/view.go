@@ -131,8 +131,11 @@ func (v *View) gather(ctx context.Context, q query.Query, cost int) (release fun
 // read calls use with the figures that q asks for, which it fetches if need be.
 func (v *View) read(ctx context.Context, q query.Query, use func(agent.Result) error) error {
 	a := v.Standing(q)
-	if a.Total == nil && q.Epoch == nil {
+	if a.Total == nil && (q.Epoch == nil || q.HeldOnly) {
 		return use(agent.Result{Answer: a})
+	}
+	if q.HeldOnly {
+		return use(held(a, q.Candidates()))
 	}
 	if a.Total != nil {
 		release, err := v.gather(ctx, q, gatherCost(a, q))
@@ -164,10 +167,6 @@ func (v *View) read(ctx context.Context, q query.Query, use func(agent.Result) e
 
 // Read returns the page that q asks for. Its error is an *UnavailableError, or one that Query may return.
 func (v *View) Read(ctx context.Context, q query.Query) (page Page, err error) {
-	if q.CountsOnly {
-		a := v.Standing(q)
-		return newPage(encode(counts(a, q.RegionCounts)), a), nil
-	}
 	err = v.read(ctx, q, func(r agent.Result) (err error) {
 		page, err = v.Render(ctx, r, q)
 		return err
@@ -243,6 +242,9 @@ func (v *View) laneOf(r reading, q query.Query) *lane {
 
 // Query implements local.Source.
 func (v *View) Query(ctx context.Context, q query.Query) (answer api.Answer, err error) {
+	if q.CountsOnly {
+		return counts(v.Standing(q), q.RegionCounts), nil
+	}
 	err = v.read(ctx, q, func(result agent.Result) error {
 		if result.Total == nil {
 			answer = headline(result.Answer, nil)
