@@ -32,6 +32,9 @@ const DefaultTimeout = 10 * time.Second
 // Concurrent calls leave such spares, and a write that met the close could not be repeated.
 const idleLimit = 5 * time.Second
 
+// continueLimit is how long Offer waits to be asked for its readings. A proxy may never ask.
+const continueLimit = time.Second
+
 // maxReply is the largest reply that is read, in bytes. An hour of breakdowns is the largest there is.
 const maxReply = 1 << 30
 
@@ -54,10 +57,12 @@ type Client struct {
 	http    *http.Client
 }
 
-// UnreachableError means that no agent replied. A write may or may not have been taken.
+// UnreachableError means that no agent replied. A write may or may not have been taken, unless Unsent is set.
 type UnreachableError struct {
 	URL string
 	Err error
+	// Unsent is set by Offer if the readings never left this process, so that it is safe to offer them again.
+	Unsent bool
 }
 
 func (e *UnreachableError) Error() string {
@@ -104,6 +109,7 @@ func New(cfg Config) (*Client, error) {
 			Transport: &http.Transport{
 				TLSClientConfig: cfg.TLS, // and no Proxy, which would see the token
 				IdleConnTimeout: idleLimit, MaxIdleConnsPerHost: 16,
+				ExpectContinueTimeout: continueLimit,
 			},
 			// An agent never redirects, and following would turn a write into a GET.
 			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
@@ -125,6 +131,21 @@ func (c *Client) RecordAll(ctx context.Context, writes []api.Readings) (api.Rece
 		writes = []api.Readings{}
 	}
 	return post[api.Receipt](ctx, c, "readings", writes)
+}
+
+// Offer is RecordAll for a feeder that keeps what is not taken. At the cost of a round trip, it sends the readings
+// only once the agent asks for them. So an agent that is down or stopping gives an error that says they are Unsent.
+func (c *Client) Offer(ctx context.Context, writes []api.Readings) (api.Receipt, error) {
+	encoded, err := json.Marshal(append([]api.Readings{}, writes...))
+	if err != nil {
+		return api.Receipt{}, err
+	}
+	body := &offer{text: bytes.NewReader(encoded)}
+	receipt, err := call[api.Receipt](ctx, c, request{route: "readings", body: encoded, offer: body})
+	if unreachable, ok := errors.AsType[*UnreachableError](err); ok {
+		unreachable.Unsent = body.withdraw()
+	}
+	return receipt, err
 }
 
 // Status returns the node's account of itself.
@@ -160,6 +181,8 @@ type request struct {
 	query url.Values
 	// body makes the request a POST, unless it is nil.
 	body []byte
+	// offer, if not nil, is read for the body.
+	offer *offer
 	// wait is how long the agent may rightly hold the request.
 	wait time.Duration
 }
@@ -207,6 +230,10 @@ func (c *Client) send(ctx context.Context, r request) (*http.Response, error) {
 	}
 	if r.body != nil {
 		req.Header.Set("Content-Type", "application/json")
+	}
+	if r.offer != nil {
+		req.Header.Set("Expect", "100-continue")
+		req.Body, req.GetBody = io.NopCloser(r.offer), nil
 	}
 	if c.token != "" {
 		req.Header.Set("Authorization", "Bearer "+c.token)

@@ -168,3 +168,19 @@ func TestAWildcardAddressMeansThisMachine(t *testing.T) {
 		c.Close()
 	}
 }
+
+func TestAnOfferIsUnsentUntilTheAgentAsksForIt(t *testing.T) {
+	for _, asks := range []bool{false, true} {
+		c := dial(t, client.Config{}, func(w http.ResponseWriter, r *http.Request) {
+			if asks {
+				_, _ = io.ReadAll(r.Body)
+			}
+			conn, _, _ := http.NewResponseController(w).Hijack()
+			conn.Close()
+		})
+		_, err := c.Offer(t.Context(), []api.Readings{{Counters: map[string]uint64{"c": 1}}})
+		if unreachable, ok := errors.AsType[*client.UnreachableError](err); !ok || unreachable.Unsent == asks {
+			t.Errorf("the agent asks: %v, and the error is %#v", asks, err)
+		}
+	}
+}

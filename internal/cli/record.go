@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"math"
 	"math/big"
@@ -72,12 +73,14 @@ or a key in a line of logfmt or JSON (rt, http.status).`,
 	})
 }
 
+var errSittingOut = errors.New("this node is sitting out")
+
 // counted returns a write's error, which it also has if it will reach no answer.
 func counted(receipt api.Receipt, err error) error {
 	if err != nil || receipt.Counted {
 		return err
 	}
-	return fmt.Errorf("this node is sitting out epoch %d, so the readings will reach no answer: %s",
+	return fmt.Errorf("%w epoch %d, so the readings will reach no answer: %s", errSittingOut,
 		receipt.Epoch, cmp.Or(receipt.Reason, "that is normal in the epoch of its start, and otherwise peerstat status says why"))
 }
 

@@ -189,18 +189,24 @@ func (r *logReader) group() *lineGroup {
 	return g
 }
 
-// take returns what has been gathered, and how many numbers that is, or lines if no number is read.
-// With no lines it adds zero to the counters, so that a quiet node is still in their coverage.
-func (r *logReader) take() (writes []api.Readings, n int) {
-	if len(r.groups) == 0 {
-		r.groups[""] = &lineGroup{labels: r.lastLabels}
+func (r *logReader) readings(g *lineGroup) api.Readings {
+	w := api.Readings{Labels: g.labels, Counters: map[string]uint64{r.numberCounter: uint64(len(g.numbers)), r.lineCounter: g.lines}}
+	delete(w.Counters, "")
+	if len(g.numbers) > 0 {
+		w.Distributions = map[string][]float64{r.distribution: g.numbers}
 	}
+	return w
+}
+
+// zeros adds nothing to the counters, so that a quiet node is still in their coverage.
+func (r *logReader) zeros() []api.Readings {
+	return []api.Readings{r.readings(&lineGroup{labels: r.lastLabels})}
+}
+
+// take returns what has been gathered, and how many numbers that is, or lines if no number is read.
+func (r *logReader) take() (writes []api.Readings, n int) {
 	for _, g := range r.groups {
-		w := api.Readings{Labels: g.labels, Counters: map[string]uint64{r.numberCounter: uint64(len(g.numbers)), r.lineCounter: g.lines}}
-		if delete(w.Counters, ""); len(g.numbers) > 0 {
-			w.Distributions = map[string][]float64{r.distribution: g.numbers}
-		}
-		writes, n = append(writes, w), n+len(g.numbers)
+		writes, n = append(writes, r.readings(g)), n+len(g.numbers)
 	}
 	if r.distribution == "" {
 		n = r.gathered

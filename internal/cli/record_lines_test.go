@@ -72,3 +72,13 @@ func TestLinesAreGatheredByTheirLabels(t *testing.T) {
 		t.Errorf("%d numbers in %q", numbers, got)
 	}
 }
+
+func TestAnEpochsNumberGivesItsLength(t *testing.T) {
+	for _, length := range []time.Duration{time.Second, 1001 * time.Millisecond, 10 * time.Second, 19 * time.Minute, 1201 * time.Second, time.Hour} {
+		for now := time.Unix(1_700_000_000, 0); now.Year() < 2100; now = now.Add(1009*time.Hour + 7919*time.Millisecond) {
+			if got := epochsWith(now.UnixNano()/int64(length), now).Length; got != length {
+				t.Fatalf("at %v, got %v for %v", now, got, length)
+			}
+		}
+	}
+}

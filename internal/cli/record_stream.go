@@ -3,10 +3,12 @@ package cli
 import (
 	"context"
 	"crypto/rand"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
-	"math"
+	"os"
+	"path/filepath"
 	"time"
 
 	"peerstat/api"
@@ -33,8 +35,8 @@ var errHeldUp = errors.New("the agent or this command was held up until their ep
 
 type chunkSource interface{ Next() (follow.Chunk, error) }
 
-// lineStream records the lines of its input. A bad line or an absent agent costs only the lines concerned,
-// since the input may be a log that is followed for months. Each loss makes the metrics
+// lineStream records the lines of its input, and keeps them while the agent is away. A bad line costs only
+// itself, since the input may be a log that is followed for months. Each loss makes the metrics
 // incomplete in its epoch, and is reported as it happens and again in the exit status.
 type lineStream struct {
 	lines    *logReader
@@ -44,9 +46,13 @@ type lineStream struct {
 	feeder   string
 	epochs   clock.Epochs
 
-	// since is a time before which no unsent line was written, and upTo the same for lines yet to be read.
+	// since is a time before which no gathered line was written, and upTo the same for lines yet to be read.
 	since, upTo time.Time
 	sent        time.Time
+	flow        flow
+	backlog     backlog
+	// absence is why the agent last took nothing.
+	absence error
 	// doubted is when input was last lost. untold is set until a write has said so.
 	doubted time.Time
 	untold  bool
@@ -56,7 +62,10 @@ type lineStream struct {
 	recorded, skipped, lost, named int
 	lastNamed                      time.Time
 	lastFailure                    error
-	failing                        bool
+	// failing is set from any warning about the agent until it takes lines again, and losing from one of loss.
+	failing, losing bool
+	// fed is set once any write has counted.
+	fed bool
 }
 
 func newLineStream(lines *logReader, agent *client.Client, warnings io.Writer) *lineStream {
@@ -65,16 +74,12 @@ func newLineStream(lines *logReader, agent *client.Client, warnings io.Writer) *
 
 // run follows the log at path, or else reads stdin.
 func (s *lineStream) run(ctx context.Context, path string, stdin io.Reader) error {
-	status, err := s.agent.Status(ctx)
+	// A read-only token or a bad counter shows now, and not with the log's first line.
+	receipt, err := s.agent.RecordAll(ctx, s.lines.zeros())
 	if err != nil {
 		return err
 	}
-	s.epochs.Length = max(time.Duration(math.Round(status.EpochSeconds*1e9)), time.Second)
-	// A read-only token or a bad counter shows now, and not with the log's first line.
-	writes, _ := s.lines.take()
-	if _, err := s.agent.RecordAll(ctx, writes); err != nil {
-		return err
-	}
+	s.epochs, s.fed = epochsWith(receipt.Epoch, time.Now()), receipt.Counted
 	if path == "" {
 		return s.forward(ctx, follow.NewPipe(ctx, stdin))
 	}
@@ -82,11 +87,29 @@ func (s *lineStream) run(ctx context.Context, path string, stdin io.Reader) erro
 	if err != nil {
 		return fmt.Errorf("--follow: %w", err)
 	}
-	defer func() { _ = log.Close() }()          // It was only read.
+	defer func() { _ = log.Close() }() // It was only read.
+	s.feeder = followerName(path, s.lines)
 	if s.sameEpoch(log.Written(), time.Now()) { // Some of this epoch's lines have been passed over.
 		s.doubt()
 	}
 	return s.forward(ctx, log)
+}
+
+// followerName is the same for a follower and its successor, which thus takes over its promise.
+func followerName(path string, lines *logReader) string {
+	host, _ := os.Hostname()     // Without it, two containers' followers may stand in for each other.
+	path, _ = filepath.Abs(path) // It has been opened.
+	return fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "%q %q %q %q", host, path, lines.names(), lines.labels)))
+}
+
+// epochsWith returns the calendar in which an epoch is open now. A feeder's token may not read the status, but
+// an epoch's number gives its length: to a millisecond up to twenty minutes, and to a second beyond.
+func epochsWith(open int64, now time.Time) clock.Epochs {
+	length := time.Duration(float64(now.UnixNano()) / (float64(max(open, 0)) + 0.5))
+	if length > 20*time.Minute {
+		return clock.Epochs{Length: length.Round(time.Second)}
+	}
+	return clock.Epochs{Length: max(length.Round(time.Millisecond), time.Second)}
 }
 
 func (s *lineStream) forward(ctx context.Context, source chunkSource) error {
@@ -97,14 +120,26 @@ func (s *lineStream) forward(ctx context.Context, source chunkSource) error {
 			if ctx.Err() != nil || !errors.Is(err, io.EOF) { // The rest of this epoch's lines will go unread.
 				s.doubt()
 			}
-			s.flush(writing, true)
+			s.finish(ctx)
 			return s.outcome(err)
 		}
 		s.take(writing, chunk)
-		if wait := time.Since(s.sent); wait >= streamHeartbeat || wait >= streamLinger && (s.lines.gathered > 0 || s.untold) {
-			s.flush(writing, false)
+		if s.due() {
+			s.flush(writing)
 		}
 	}
+}
+
+// due reports whether it is time to write.
+func (s *lineStream) due() bool {
+	wait := time.Since(s.sent)
+	switch {
+	case s.flow == catchingUp:
+		return true
+	case s.flow == flowing && (s.lines.gathered > 0 || s.untold):
+		return wait >= streamLinger
+	}
+	return wait >= streamHeartbeat
 }
 
 func (s *lineStream) take(ctx context.Context, chunk follow.Chunk) {
@@ -118,7 +153,7 @@ func (s *lineStream) take(ctx context.Context, chunk follow.Chunk) {
 		}
 	}
 	s.held = chunk.Held != ""
-	stale, dropped := s.stale(chunk.Since), 0
+	stale, dropped := s.flow == flowing && s.stale(chunk.Since), 0
 	for line, err := range s.splitter.lines(chunk.Text) {
 		if stale {
 			dropped++
@@ -136,7 +171,8 @@ func (s *lineStream) take(ctx context.Context, chunk follow.Chunk) {
 			s.name("skipped line %d: %v", s.splitter.number, err)
 		}
 		if s.lines.gathered == streamLines || s.lines.groupBytes >= streamGroupBytes {
-			s.flush(ctx, false)
+			s.pack()
+			s.flush(ctx)
 		}
 	}
 	if dropped > 0 {
@@ -160,55 +196,14 @@ func (s *lineStream) stale(since time.Time) bool {
 
 func (s *lineStream) doubt() { s.doubted, s.untold = time.Now(), true }
 
-// flush writes what has been gathered, and keeps the accounts.
-func (s *lineStream) flush(ctx context.Context, last bool) {
-	if s.lines.gathered == 0 {
-		s.since = time.Now()
-	}
-	s.sent = time.Now()
-	writes, n := s.lines.take()
-	if err := counted(s.send(ctx, writes, last)); err != nil {
-		s.fail(n, err)
-		return
-	}
-	if s.recorded += n; s.failing && !s.stale(s.upTo) {
-		s.failing = false
-		s.warnf("the agent is taking numbers again")
-	}
-}
-
-// send names the epoch, so that an agent which was paused does not take old numbers into a later one.
-// It tries again only after a refusal of that epoch, which took nothing.
-func (s *lineStream) send(ctx context.Context, writes []api.Readings, last bool) (api.Receipt, error) {
-	epoch := s.epochAt(time.Now())
-	for again := false; !s.stale(s.since); again = true {
-		names := s.lines.names()
-		note := api.Readings{Epoch: &epoch, Promise: &api.Promise{Feeder: s.feeder}}
-		if !last {
-			note.Promise.Otherwise, note.Promise.Seconds = names, time.Until(s.upTo.Add(streamStall)).Seconds()
-		}
-		if s.untold && (s.sameEpoch(s.doubted, time.Now()) || time.Since(s.doubted) < streamStall) {
-			note.Incomplete = &names
-		}
-		receipt, err := s.agent.RecordAll(ctx, append(writes, note))
-		refused, ok := errors.AsType[*client.RefusedError](err)
-		if again || !ok || refused.Reply.Epoch == nil {
-			s.untold = s.untold && err != nil
-			return receipt, err
-		}
-		epoch = *refused.Reply.Epoch
-	}
-	return api.Receipt{}, errHeldUp
-}
-
 // fail accounts for n numbers that will reach no answer.
 func (s *lineStream) fail(n int, cause error) {
 	if n > 0 {
 		s.lost, s.lastFailure = s.lost+n, cause
 		s.doubt()
 	}
-	if !s.failing {
-		s.failing = true
+	if !s.losing {
+		s.failing, s.losing = true, true
 		s.warnf("numbers are being lost: %v", cause)
 	}
 }

@@ -71,27 +71,6 @@ func TestAShortFirstLineIsNotHeldBack(t *testing.T) {
 	}
 }
 
-func TestAFollowedLogOutlivesARestartAndReportsTheGap(t *testing.T) {
-	t.Parallel()
-	a := countedAgent(t)
-	feeder, log := a.startFeeder(t, "ms")
-	a.Kill()
-	feeder.Await(t, "numbers are being lost")
-	_, _ = io.WriteString(log, "1000\n")
-	time.Sleep(time.Second) // the outage's length
-	a = startAgent(t, "edge", "fra", "--http", a.http)
-	feeder.Await(t, "taking numbers again")
-	a.awaitCount(t, 1, 1)
-	answers := a.answersOf(t, func() { _, _ = io.WriteString(log, "1\n2\n") })
-	if count, sum := observed(answers, "ms"); count != 2 || sum != 3 {
-		t.Errorf("%d observations with sum %v", count, sum)
-	}
-	feeder.Signal(t, syscall.SIGTERM)
-	if code := feeder.ExitCode(t); code != 5 || !strings.Contains(feeder.Text(), "recorded 2 numbers; lost 1 number") {
-		t.Errorf("exit status %d:\n%s", code, feeder.Text())
-	}
-}
-
 func TestWhatAPausedAgentMissedIsNotCountedLater(t *testing.T) {
 	t.Parallel()
 	a, udp := startStatsD(t, 1)

@@ -1,0 +1,134 @@
+package endtoend
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"peerstat/client"
+	"peerstat/internal/testtool"
+)
+
+// Each line is its own number, so the count and the sum together show that each counts once.
+func TestARollingRestartLosesNoLineOfALog(t *testing.T) {
+	t.Parallel()
+	stays := startAgent(t, "stays", "fra")
+	a := startAgent(t, "edge", "fra", "--join", stays.bind)
+	stays.awaitCount(t, 2, 2)
+	follower, _, add := a.startFollower(t)
+	written, truth := 0, map[int64]int64{}
+	writeFor := func(d time.Duration) {
+		for end := time.Now().Add(d); time.Now().Before(end); time.Sleep(5 * time.Millisecond) {
+			written++
+			truth[time.Now().Unix()]++
+			add(fmt.Sprintln(written))
+		}
+	}
+	answers := stays.answersOf(t, func() {
+		for _, down := range []time.Duration{0, 300 * time.Millisecond, 2500 * time.Millisecond} {
+			writeFor(1300 * time.Millisecond)
+			a.Signal(t, syscall.SIGTERM)
+			writeFor(100*time.Millisecond + down)
+			a.ExitCode(t)
+			a = startAgent(t, "edge", "fra", "--join", stays.bind, "--http", a.http)
+			testtool.Eventually(t, func() (bool, string) {
+				writeFor(100 * time.Millisecond)
+				status, err := a.client.Status(t.Context())
+				return status.Ready, fmt.Sprint("the agent is not ready: ", err)
+			})
+		}
+	})
+	if count, sum := observed(answers, "ms"); int(count) != written || int(sum) != written*(written+1)/2 {
+		t.Errorf("%d of %d lines, with sum %v\n%s", count, written, sum, follower.Text())
+	}
+	for _, answer := range answers {
+		// A line that is written within half a second of a close may count after it.
+		c := answer.Counters["lines"]
+		if c.Coverage > 0 && c.Sum.Int64() > truth[answer.Epoch]+100 {
+			t.Errorf("epoch %d passes for whole with %v lines, and %d were written in it", answer.Epoch, c.Sum, truth[answer.Epoch])
+		}
+	}
+	follower.Signal(t, syscall.SIGTERM)
+	if code := follower.ExitCode(t); code != 0 {
+		t.Errorf("exit status %d:\n%s", code, follower.Text())
+	}
+}
+
+func TestLinesThatWaitOutACrashCountLateAndFlagged(t *testing.T) {
+	t.Parallel()
+	a := countedAgent(t)
+	feeder, log := a.startFeeder(t, "ms")
+	a.Kill()
+	feeder.Await(t, "numbers are being kept")
+	_, _ = io.WriteString(log, "1000\n")
+	log.Close()
+	time.Sleep(time.Second) // the outage's length
+	a = startAgent(t, "edge", "fra", "--http", a.http, "--epoch", "2s")
+	answers := a.answersOf(t, func() {
+		if code := feeder.ExitCode(t); code != 0 {
+			t.Errorf("exit status %d:\n%s", code, feeder.Text())
+		}
+	})
+	if count, sum := observed(answers, "ms"); count != 1 || sum != 1000 || !flagged(answers, "lines") {
+		t.Errorf("%d observations with sum %v, and flagged is %v", count, sum, flagged(answers, "lines"))
+	}
+}
+
+func TestAFeederThatIsStoppedWithLinesInHandReportsThem(t *testing.T) {
+	t.Parallel()
+	a := countedAgent(t)
+	follower, _, add := a.startFollower(t)
+	a.answersOf(t, func() { add("1\n2\n") })
+	a.Kill()
+	follower.Await(t, "numbers are being kept")
+	add("1000\n")
+	follower.Signal(t, syscall.SIGTERM)
+	if code := follower.ExitCode(t); code != 5 || !strings.Contains(follower.Text(), "recorded 2 numbers; lost 1 number") {
+		t.Errorf("exit status %d:\n%s", code, follower.Text())
+	}
+}
+
+func TestAFollowerNeedsOnlyTheWriteToken(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	for _, name := range []string{"read", "write"} {
+		testtool.Must(t, os.WriteFile(filepath.Join(dir, name), []byte(name+"-token-of-this-test"), 0o600))
+	}
+	a := startAgent(t, "edge", "fra", "--read-token-file", filepath.Join(dir, "read"), "--write-token-file", filepath.Join(dir, "write"))
+	var err error
+	a.client, err = client.New(client.Config{Address: a.http, Token: "read-token-of-this-test"})
+	testtool.Must(t, err)
+	a.awaitCount(t, 1, 1)
+	answers := a.answersOf(t, func() {
+		a.expect(t, "record --stdin ms --token-file "+filepath.Join(dir, "write"), strings.NewReader("7\n"), 0, `^$`)
+	})
+	if count, _ := observed(answers, "ms"); count != 1 {
+		t.Errorf("%d observations", count)
+	}
+}
+
+// The follower is killed, and another feeder keeps the counter in the answer.
+func TestAKilledFollowerIsMissedUntilItsSuccessorStarts(t *testing.T) {
+	t.Parallel()
+	a := countedAgent(t)
+	follower, path, _ := a.startFollower(t)
+	a.startFollower(t)
+	time.Sleep(time.Second) // for both to make their promises
+	follower.Kill()
+	killed := inEpoch(0)
+	for _, answer := range a.answersOf(t, func() { inEpoch(0) }) {
+		if c := answer.Counters["lines"]; answer.Epoch < killed+5 && c.Coverage > 0 {
+			t.Errorf("epoch %d passes for whole: %+v", answer.Epoch, c)
+		}
+	}
+	testtool.Start(t, a.command("record", "--follow", path, "ms", "--count", "lines"))
+	testtool.Eventually(t, func() (bool, string) {
+		answer, err := a.client.Answer(t.Context(), client.Query{})
+		return answer.Counters["lines"].Coverage == 1, fmt.Sprint(answer, err)
+	})
+}
