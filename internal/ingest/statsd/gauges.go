@@ -2,6 +2,7 @@ package statsd
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"math"
 
@@ -9,7 +10,10 @@ import (
 )
 
 // maxGaugeBytes is about the most that gauges' running values take. A full table starts again empty.
-const maxGaugeBytes = 8 << 20
+const maxGaugeBytes = 12 << 20
+
+// settersBytes is the size of setters.
+const settersBytes = 168
 
 // Signs is what senders mean by the sign of a gauge's value. It is a flag's value.
 type Signs string
@@ -40,10 +44,11 @@ type gauge struct {
 	known bool
 	// changes is set once the sender's signs are known to mean changes.
 	changes bool
-	// sent and epoch are those of the last line. merged is set if two series became this one in that epoch.
-	sent   summary.Labels
-	epoch  int64
-	merged bool
+	// sent and epoch are those of the last line. merged is why two series are this one in that epoch, if they are.
+	sent    summary.Labels
+	epoch   int64
+	merged  *refusal
+	setters setters
 }
 
 type gauges struct {
@@ -55,7 +60,7 @@ type gauges struct {
 func (t *gauges) find(s *series, l *line) *gauge {
 	g, ok := t.held[s.identity]
 	if !ok {
-		if t.bytes += 2*len(l.text) + seriesBytes; t.bytes > maxGaugeBytes {
+		if t.bytes += 2*len(l.text) + seriesBytes + settersBytes; t.bytes > maxGaugeBytes {
 			clear(t.held)
 			t.bytes = 0
 		}
@@ -74,8 +79,12 @@ func (t *gauges) forget() {
 
 // follow applies a line to the running value, and says why that is no reading, if so.
 func (t *gauges) follow(g *gauge, s *series, l *line, epoch int64) *refusal {
-	other := g.sent != s.sent
-	g.merged, g.known = g.epoch == epoch && (g.merged || other), g.known && !other
+	if g.epoch != epoch {
+		g.merged = nil
+	} else if g.sent != s.sent {
+		g.merged = mergedGauge
+	}
+	g.known = g.known && g.sent == s.sent
 	g.sent, g.epoch = s.sent, epoch
 
 	v, ok := number(l.values)
@@ -86,10 +95,13 @@ func (t *gauges) follow(g *gauge, s *series, l *line, epoch int64) *refusal {
 	ambiguous := false
 	switch sign := bytes.TrimSpace(l.values)[0]; {
 	case sign != '+' && sign != '-' || t.signs == SignsValue:
-		g.value, g.known = v, true
+		if g.setters.note(l.sender, epoch) {
+			g.merged = cmp.Or(g.merged, sharedGauge)
+		}
+		g.value, g.known = v, g.merged != sharedGauge
 	case !g.known:
 		return noBase
-	default:
+	default: // Changes add up, whoever sends them.
 		// From zero the two meanings agree. The value follows every change, to be right should a plus sign come later.
 		g.changes = g.changes || sign == '+'
 		ambiguous = !g.changes && g.value != 0
@@ -101,8 +113,6 @@ func (t *gauges) follow(g *gauge, s *series, l *line, epoch int64) *refusal {
 		return badValue
 	case ambiguous:
 		return ambiguousGauge
-	case g.merged:
-		return mergedGauge
 	}
-	return nil
+	return g.merged
 }

@@ -1,6 +1,7 @@
 package statsd
 
 import (
+	"net/netip"
 	"sync"
 	"time"
 
@@ -11,7 +12,7 @@ const (
 	// maxInbox is how many bytes may wait for the recorder: over a tenth of a second at a million lines a second.
 	maxInbox = 8 << 20
 	// arrivalBytes is the size of an arrival.
-	arrivalBytes = 40
+	arrivalBytes = 72
 )
 
 // inbox passes datagrams from the socket's reader to the recorder. Linux's default buffer holds
@@ -33,6 +34,7 @@ type delivery struct {
 
 type arrival struct {
 	end       int // of the payload in text
+	from      netip.AddrPort
 	at        time.Time
 	discarded uint32
 }
@@ -52,7 +54,7 @@ func (in *inbox) put(datagrams []udp.Datagram) {
 	}
 	for _, d := range datagrams {
 		w.text = append(w.text, d.Payload...)
-		w.arrivals = append(w.arrivals, arrival{len(w.text), d.At, d.Discarded})
+		w.arrivals = append(w.arrivals, arrival{len(w.text), d.From, d.At, d.Discarded})
 	}
 	in.mu.Unlock()
 	select {

@@ -5,6 +5,8 @@ import (
 	"math"
 	"strconv"
 
+	"github.com/cespare/xxhash/v2"
+
 	"peerstat/internal/figures/summary"
 )
 
@@ -22,7 +24,8 @@ type line struct {
 	// mayHavePort says that the first of two packed values could as well be a port that ends the name.
 	mayHavePort bool
 	// stamp is the line's own time in Unix seconds, or zero.
-	stamp int64
+	stamp  int64
+	sender sender
 }
 
 // parse checks all of a line but its name, tags and values. With a refusal it still gives
@@ -84,8 +87,11 @@ func (l *line) readField(field []byte) *refusal {
 		if l.stamp, err = strconv.ParseInt(string(field[1:]), 10, 34); err != nil {
 			return timestamped
 		}
-	case bytes.HasPrefix(field, []byte("c:")), bytes.HasPrefix(field, []byte("e:")), bytes.HasPrefix(field, []byte("card:")):
-		// DogStatsD's notes on the sender's container.
+	case bytes.HasPrefix(field, []byte("c:")), bytes.HasPrefix(field, []byte("e:")): // DogStatsD's notes on the sender's container
+		if l.kind == summary.Gauge {
+			l.sender.container += xxhash.Sum64(field)
+		}
+	case bytes.HasPrefix(field, []byte("card:")): // and on the tags that Datadog's agent would add
 	default:
 		return malformed
 	}

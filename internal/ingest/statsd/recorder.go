@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math"
 	"math/rand/v2"
+	"net/netip"
 	"strconv"
 	"sync"
 	"time"
@@ -57,7 +58,7 @@ func (r *recorder) tooLate(arrived, now time.Time) bool {
 }
 
 // datagram gathers a datagram's lines.
-func (r *recorder) datagram(text []byte, arrived, now time.Time) {
+func (r *recorder) datagram(text []byte, from netip.AddrPort, arrived, now time.Time) {
 	epoch, tooLate := r.epochAt(arrived), r.tooLate(arrived, now)
 	for text := range bytes.Lines(bytes.Trim(bytes.TrimPrefix(text, []byte("\ufeff")), "\x00")) {
 		if text = bytes.TrimSpace(text); len(text) == 0 {
@@ -70,6 +71,7 @@ func (r *recorder) datagram(text []byte, arrived, now time.Time) {
 			r.flush(nil)
 		}
 		l, refused := parse(text)
+		l.sender.from = from
 		if l.stamp != 0 && r.epochAt(time.Unix(l.stamp, 0)) != epoch && l.stamp != arrived.Unix() {
 			refused = timestamped
 		}
@@ -103,7 +105,7 @@ func (r *recorder) take(l *line, refused *refusal, epoch int64, tooLate bool) *r
 		refused = r.takeTimer(s, l)
 	}
 	if refused != nil {
-		r.writer().doubt(s.identity)
+		r.writer().doubt(s.Key)
 	}
 	return refused
 }

@@ -23,6 +23,8 @@ var (
 	noBase          = &refusal{"statsd_gauge_delta_without_base", "a signed gauge value is a change, and this gauge has not been set since the agent started or last lost a line; send it unsigned first, or pass --statsd-signs values"}
 	ambiguousGauge  = &refusal{"statsd_ambiguous_gauge", "some clients mean a decrease by this and others a negative value; pass --statsd-signs changes or --statsd-signs values"}
 	mergedGauge     = &refusal{"statsd_merged_gauge", "--drop-label has made two series of this gauge one, and gauges do not add up; drop the label from other metrics only, as METRIC:LABEL"}
+	sharedGauge     = &refusal{"statsd_shared_gauge", "several senders set this gauge, and each would replace the others' value; give each a tag of its own, such as #pod:NAME"}
+	repeatedTag     = &refusal{"statsd_repeated_tag", "a tag has two values, and a label has one; rename either, or pass --drop-label"}
 	timestamped     = &refusal{"statsd_timestamped", "its timestamp is not in the open epoch"}
 	late            = &refusal{"statsd_late", "the agent was held up until the epoch in which this arrived had closed"}
 	overflow        = &refusal{"statsd_overflow_datagrams", "they came faster than the agent reads; put more lines in each, sample, or raise net.core.rmem_max"}

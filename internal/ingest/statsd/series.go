@@ -107,11 +107,20 @@ func (t *spellings) read(kind summary.Kind, name, tags string) *series {
 	if err == nil && kind == summary.Gauge {
 		s.sent, _ = summary.LabelsOf(slices.Clone(t.tags)) // The tag at fault may be one that is dropped.
 	}
+	kept := slices.DeleteFunc(t.tags, func(tag summary.Label) bool { return !t.rules.KeepsLabel(name, tag.Name) })
 	if err == nil {
-		s.labels, err = summary.LabelsOf(slices.DeleteFunc(t.tags, func(tag summary.Label) bool { return !t.rules.KeepsLabel(name, tag.Name) }))
+		s.labels, err = summary.LabelsOf(kept)
 	}
-	if err != nil {
+	switch {
+	case err != nil:
 		s.refused = refusalOf(err)
+	case contradicts(kept, s.labels):
+		s.refused = repeatedTag
 	}
 	return s
+}
+
+// contradicts reports whether a tag that LabelsOf was given has lost its value to another of its name.
+func contradicts(tags []summary.Label, labels summary.Labels) bool {
+	return slices.ContainsFunc(tags, func(tag summary.Label) bool { return tag.Value != "" && labels.Get(tag.Name) != tag.Value })
 }

@@ -156,7 +156,7 @@ func (l *Listener) deliver() bool {
 	oldest := now // of those that are taken
 	for _, a := range l.delivery.arrivals {
 		l.account(a.discarded)
-		r.datagram(l.delivery.text[start:a.end], a.at, now)
+		r.datagram(l.delivery.text[start:a.end], a.from, a.at, now)
 		start, upTo, l.heard = a.end, a.at, a.at
 		if a.at.Before(oldest) && !r.tooLate(a.at, now) {
 			oldest = a.at

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"net/netip"
 	"slices"
 	"strings"
 	"testing"
@@ -35,7 +36,11 @@ func listen(t testing.TB, epoch time.Duration, changes ...func(*Config)) (*Liste
 func (l *Listener) feed(text string) { l.datagram(text, time.Unix(1000, 0), time.Unix(1000, 0)) }
 
 func (l *Listener) datagram(text string, arrived, now time.Time) {
-	l.recorder.datagram([]byte(text), arrived, now)
+	l.datagramFrom("127.0.0.1:40000", text, arrived, now)
+}
+
+func (l *Listener) datagramFrom(from, text string, arrived, now time.Time) {
+	l.recorder.datagram([]byte(text), netip.MustParseAddrPort(from), arrived, now)
 	l.recorder.flush(nil)
 	l.recorder.writing.Wait()
 }
@@ -88,6 +93,8 @@ func TestLines(t *testing.T) {
 		{"lines cut short", "a:1|c\na:1\nb:1|c\nb:1|c:2|c\nc:1|c\nc:1|c|0.5", "counter a=1; counter b=1; counter c=1; incomplete a; incomplete b; incomplete c", drops{"statsd_malformed": 3}},
 		{"bad values", "a:NaN|g\na:|g\nt:1|ms\nt:1,5|ms\nt:1:x|d\nc:1|c\nc:1e19|c\nc:-1|c", "counter c=1; distribution t=1 values, sum 1; incomplete c; incomplete t", drops{"statsd_bad_value": 5, "statsd_negative_counter": 1}},
 		{"bad rates", "a:1|c\na:1|c|@0\na:1|c|@2\na:1|c|@x", "counter a=1; incomplete a", drops{"statsd_bad_rate": 3}},
+		{"a tag with two values", "a:1|c\na:3|c|#team:red,team:blue\nb,team=red:3|c|#team:blue", "counter a=1; incomplete a; incomplete b", drops{"statsd_repeated_tag": 2}},
+		{"a tag with one value twice", "a:3|c|#team:red,region:eu,team:red,region:eu", "counter a=3", nil},
 		{"other types", "a:x|s\n_e{1,1}:a|b\n_sc|a|0", "", drops{"statsd_unsupported_type": 3}},
 		{"timestamps", "a:1|c|T1000\na:1|c|T999", "counter a=1; incomplete a", drops{"statsd_timestamped": 1}},
 		{"the library's own", "datadog.dogstatsd.client.metrics:1|c", "", drops{"statsd_client_telemetry": 1}},
@@ -205,8 +212,13 @@ func TestALossMarksWhatTheEpochTakesBeforeAndAfter(t *testing.T) {
 	l.recorder.lose(1)
 	l.feed("after:1|c\nfresh:2|g")
 	s := sink.CloseEpoch()
-	if got := describe(s); got != "gauge fresh=2; counter after=1; counter before=1; incomplete after; incomplete before" || s.Incomplete != 1 {
+	if got := describe(s); got != "gauge fresh=2; gauge stale=1; counter after=1; counter before=1; incomplete after; incomplete before" || s.Incomplete != 1 {
 		t.Error(got, s.Incomplete)
+	}
+	for _, m := range s.Metrics { // A lost line may have been any gauge's only one of some series.
+		if m.Whole() != 0 {
+			t.Errorf("%s passes for whole", m.Key)
+		}
 	}
 	if l.feed("after:1|c"); describe(sink.Peek()) != "counter after=1" {
 		t.Error("in the next epoch:", describe(sink.Peek()))

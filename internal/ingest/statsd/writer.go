@@ -12,7 +12,7 @@ import (
 const (
 	// maxWrite is the most series in one write, which holds the node's mutex.
 	maxWrite = 256
-	// maxNoted is the most metrics and gauge series that an epoch's lists hold. It is above what a node keeps.
+	// maxNoted is the most metrics that an epoch's lists hold. It is above what a node keeps.
 	maxNoted = 1 << 14
 )
 
@@ -23,7 +23,7 @@ type writer struct {
 
 	// epoch is the one that last took a write, and the next four are of that epoch.
 	epoch int64
-	taken map[identity]struct{}
+	taken map[summary.Key]struct{}
 	// ifLost is what to write if lines are lost unread. It only grows, since the node keeps it for a promise.
 	ifLost []*summary.Batch
 	// lost is set once lines have been lost unread.
@@ -31,22 +31,24 @@ type writer struct {
 	// doubtedNames were in lines of no known kind.
 	doubtedNames map[string]struct{}
 
+	fed fed
+
 	// doubted are to be marked by the next write.
-	doubted map[identity]struct{}
+	doubted map[summary.Key]struct{}
 	// Reused from write to write.
 	together []sum
 	batches  []*summary.Batch
 }
 
 func newWriter(sink local.Sink) *writer {
-	w := &writer{sink: sink, refusals: refusals{sink: sink, counts: map[string]uint64{}}, doubted: map[identity]struct{}{}}
+	w := &writer{sink: sink, refusals: refusals{sink: sink, counts: map[string]uint64{}}, doubted: map[summary.Key]struct{}{}}
 	w.begin(0)
 	return w
 }
 
 func (w *writer) begin(epoch int64) {
 	w.epoch, w.lost, w.ifLost = epoch, false, []*summary.Batch{{Lost: true}}
-	w.taken, w.doubtedNames = map[identity]struct{}{}, map[string]struct{}{}
+	w.taken, w.doubtedNames = map[summary.Key]struct{}{}, map[string]struct{}{}
 }
 
 // record writes to the open epoch, and notices when that is a new one.
@@ -58,27 +60,17 @@ func (w *writer) record(batches ...*summary.Batch) error {
 	return err
 }
 
-// flagged is what can be incomplete: a gauge's series, and any other metric as a whole.
-func (id identity) flagged() identity {
-	if id.Kind != summary.Gauge {
-		id.labels = summary.Labels{}
-	}
-	return id
-}
-
-func (id identity) flag() *summary.Batch {
-	return &summary.Batch{Labels: id.labels, Incomplete: []summary.Key{id.Key}}
-}
+func flag(key summary.Key) *summary.Batch { return &summary.Batch{Missing: []summary.Key{key}} }
 
 // doubt has the next write mark the metric incomplete.
-func (w *writer) doubt(id identity) {
+func (w *writer) doubt(key summary.Key) {
 	if len(w.doubted) == maxNoted {
 		w.write(nil)
 	}
-	w.doubted[id.flagged()] = struct{}{}
+	w.doubted[key] = struct{}{}
 }
 
-// doubtName marks whichever counter or distribution has the name, or comes to have it in this epoch.
+// doubtName marks whichever metric has the name, or comes to have it in this epoch.
 func (w *writer) doubtName(name string) {
 	if name == "" || len(name) > summary.MaxName {
 		return
@@ -87,10 +79,10 @@ func (w *writer) doubtName(name string) {
 	if len(w.doubtedNames) < maxNoted {
 		w.doubtedNames[strings.Clone(name)] = struct{}{}
 	}
-	for _, kind := range []summary.Kind{summary.Counter, summary.Distribution} {
-		id := identity{Key: summary.Key{Kind: kind, Name: name}}
-		if _, ok := w.taken[id]; ok {
-			w.doubt(id)
+	for _, kind := range []summary.Kind{summary.Gauge, summary.Counter, summary.Distribution} {
+		key := summary.Key{Kind: kind, Name: name}
+		if _, ok := w.taken[key]; ok {
+			w.doubt(key)
 		}
 	}
 }
@@ -99,8 +91,8 @@ func (w *writer) doubtName(name string) {
 func (w *writer) lose() {
 	_ = w.record(w.ifLost[0]) // It has nothing to refuse.
 	w.lost = true
-	for id := range w.taken {
-		w.doubt(id)
+	for key := range w.taken {
+		w.doubt(key)
 	}
 	w.mark()
 }
@@ -115,15 +107,14 @@ func (w *writer) retire() {
 	_ = w.record(&summary.Batch{Promise: &summary.Promise{Feeder: "statsd"}})
 }
 
-// write records the sums, and marks what is doubted. Marks go first, as a gauge may have been set since.
+// write records the sums, and marks what is doubted.
 func (w *writer) write(gathered []sum) {
-	w.mark()
 	for some := range slices.Chunk(gathered, maxWrite) {
 		// A refusal flags all of a write's metrics, so only those that have room in this epoch go together.
 		w.together = w.together[:0]
 		epoch := w.epoch
 		for _, s := range some {
-			if _, ok := w.taken[s.flagged()]; ok {
+			if _, ok := w.taken[s.Key]; ok {
 				w.together = append(w.together, s)
 			} else {
 				w.writeAlone(s)
@@ -136,9 +127,14 @@ func (w *writer) write(gathered []sum) {
 			for _, s := range w.together {
 				w.writeAlone(s)
 			}
+			continue
+		}
+		for _, s := range w.together {
+			w.fed.note(s, epoch)
 		}
 	}
 	w.mark()
+	w.awaitSilent()
 	w.refusals.flush()
 }
 
@@ -146,15 +142,16 @@ func (w *writer) writeAlone(s sum) {
 	w.fill(0, s)
 	if err := w.record(w.batches[0]); err != nil {
 		w.refusals.add(refusalOf(err), s.lines, []byte(s.Name))
-		w.doubt(*s.identity)
+		w.doubt(s.Key)
 	} else {
-		w.note(s.flagged())
+		w.note(s.Key)
+		w.fed.note(s, w.epoch)
 	}
 }
 
 func (w *writer) mark() {
-	for id := range w.doubted {
-		_ = w.record(id.flag()) // If the name is refused, no figure has it.
+	for key := range w.doubted {
+		_ = w.record(flag(key)) // If the name is refused, no figure has it.
 	}
 	clear(w.doubted)
 }
@@ -183,14 +180,22 @@ func (w *writer) fill(i int, s sum) {
 }
 
 // note remembers that the epoch has taken something from StatsD.
-func (w *writer) note(id identity) {
-	// Gauge series leave half the room to metrics, of which a node takes fewer.
-	if _, ok := w.taken[id]; ok || len(w.taken) >= maxNoted || id.Kind == summary.Gauge && len(w.taken) >= maxNoted/2 {
+func (w *writer) note(key summary.Key) {
+	if _, ok := w.taken[key]; ok || len(w.taken) >= maxNoted {
 		return
 	}
-	id.Name = strings.Clone(id.Name)
-	w.taken[id], w.ifLost = struct{}{}, append(w.ifLost, id.flag())
-	if _, doubted := w.doubtedNames[id.Name]; id.Kind != summary.Gauge && (w.lost || doubted) {
-		w.doubt(id)
+	key.Name = strings.Clone(key.Name)
+	w.taken[key], w.ifLost = struct{}{}, append(w.ifLost, flag(key))
+	if _, doubted := w.doubtedNames[key.Name]; w.lost || doubted {
+		w.doubt(key)
+	}
+}
+
+// awaitSilent has the node flag, at the close, the gauges that still lack a series then.
+func (w *writer) awaitSilent() {
+	short, changed := w.fed.short()
+	if changed {
+		promise := &summary.Promise{Feeder: "statsd gauges", Otherwise: short}
+		_, _ = w.sink.Record(&w.fed.epoch, &summary.Batch{Promise: promise}) // fails only if the epoch has closed
 	}
 }

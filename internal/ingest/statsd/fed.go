@@ -1,0 +1,88 @@
+package statsd
+
+import (
+	"strings"
+
+	"peerstat/internal/figures/summary"
+)
+
+const (
+	// silentEpochs is for how long a series that has fallen silent is missed: as long as a stopped node is expected back.
+	silentEpochs = 6
+	// maxFed is the most series that are remembered. It is above what a node keeps apart.
+	maxFed = 1 << 14
+)
+
+// fed remembers the gauges' series that senders keep setting. StatsD has no goodbye, so one that is silent
+// in an epoch may have a reading that is not known, and its gauge's other series must not pass for all.
+type fed struct {
+	epoch  int64
+	series map[identity]feeding
+	// awaited counts, by name, the series that have recurred and are not yet set in this epoch.
+	awaited map[string]int
+	// begun are the gauges that have some series set in this epoch, and some awaited.
+	begun   map[string]*summary.Batch
+	changed bool
+}
+
+type feeding struct {
+	last     int64 // the epoch
+	recurred bool  // in more than one
+}
+
+// note takes what an epoch has been given.
+func (f *fed) note(s sum, epoch int64) {
+	if s.Kind != summary.Gauge {
+		return
+	}
+	if f.series == nil || epoch != f.epoch {
+		f.begin(epoch)
+	}
+	was, known := f.series[*s.identity]
+	switch {
+	case known && was.last == epoch:
+		return
+	case known:
+		f.series[*s.identity] = feeding{epoch, true}
+	case len(f.series) < maxFed:
+		f.series[identity{summary.Key{Kind: s.Kind, Name: strings.Clone(s.Name)}, s.labels}] = feeding{epoch, false}
+	}
+	if was.recurred {
+		f.awaited[s.Name]--
+	}
+	lacking, listed := f.awaited[s.Name] > 0, f.begun[s.Name] != nil
+	switch {
+	case lacking && !listed:
+		f.begun[s.Name], f.changed = flag(s.Key), true
+	case !lacking && listed:
+		delete(f.begun, s.Name)
+		f.changed = true
+	}
+}
+
+func (f *fed) begin(epoch int64) {
+	if f.series == nil {
+		f.series = map[identity]feeding{}
+	}
+	f.epoch, f.awaited, f.begun = epoch, map[string]int{}, map[string]*summary.Batch{}
+	for id, was := range f.series {
+		switch {
+		case was.last >= epoch || was.last < epoch-silentEpochs: // The clock may have been stepped.
+			delete(f.series, id)
+		case was.recurred:
+			f.awaited[id.Name]++
+		}
+	}
+}
+
+// short returns the flags of the gauges that lack a series so far, if they have changed since the last call.
+func (f *fed) short() (flags []*summary.Batch, changed bool) {
+	if !f.changed {
+		return nil, false
+	}
+	f.changed = false
+	for _, b := range f.begun {
+		flags = append(flags, b)
+	}
+	return flags, true
+}
