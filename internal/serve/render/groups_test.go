@@ -120,7 +120,11 @@ func TestASortedAnswerSaysThatFoldingMayHideASlowGroup(t *testing.T) {
 	for i := range 1000 {
 		batches = append(batches, on(t, timed(2+i%7, 5), "route", fmt.Sprint(i)))
 	}
-	a := ask(t, readingOf(fleetOf(t, 1, 1, batches...)), "metric=ms&by=route&sort=p99&top=3")
+	r := readingOf(fleetOf(t, 1, 1, batches...))
+	if a := ask(t, r, `metric=ms&by=route&sort=p99&match=route=~"s.*"`); len(a.Warnings) != 1 {
+		t.Errorf("with a pattern that the folded series may pass, it warns %q", a.Warnings)
+	}
+	a := ask(t, r, "metric=ms&by=route&sort=p99&top=3")
 	other := a.Distributions["ms"].Other
 	if other.Folded == 0 || other.Folded >= other.Count || other.Max != 9000 || len(a.Warnings) != 1 || !strings.Contains(a.Warnings[0], "folded") {
 		t.Errorf("the rest are %+v, and it warns %q", other, a.Warnings)

@@ -124,7 +124,7 @@ func (b *builder) metrics(figures series.Figures, of expectation, whom summary.H
 		if v.Other != nil {
 			v.Other.Folded = chosen.Folded
 		}
-		if b.Sort != nil && chosen.Folded > 0 {
+		if b.Sort != nil && (chosen.Folded > 0 || chosen.Total.Short()) {
 			b.doubts.folded = append(b.doubts.folded, m.Name)
 		}
 		into := spreads[m.Kind]

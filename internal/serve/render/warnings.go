@@ -63,7 +63,7 @@ func (d *doubts) warnings(matched []string) (list []string) {
 	}
 	if len(d.folded) > 0 {
 		list = append(list, fmt.Sprintf(
-			"there were too many series of %s, so the groups with the fewest readings were folded into other; one of those may be higher than any listed",
+			"there were too many series of %s, so the groups with the fewest readings were folded together; one of those may be higher than any listed",
 			some(d.folded)))
 	}
 	return list
