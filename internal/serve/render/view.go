@@ -19,7 +19,6 @@ import (
 	"peerstat/internal/figures/query"
 	"peerstat/internal/figures/summary"
 	"peerstat/internal/protocol/past"
-	"peerstat/internal/protocol/series"
 )
 
 const (
@@ -29,10 +28,6 @@ const (
 	// The texts that readers hold.
 	smallBytes = 4 << 20
 	largeBytes = 10 << 20
-	// gatherBytes bounds the figures that are decoded for one reader alone: breakdowns, windows and old epochs.
-	gatherBytes = 16 << 20
-	// gatherTurns bounds the queue for those bytes, at about as many turns as fit in queueLimit.
-	gatherTurns = 128
 	// readLimit bounds a read, within a client's usual patience, and gatherLimit a breakdown or a window.
 	readLimit   = 9 * time.Second
 	gatherLimit = 15 * time.Second
@@ -81,53 +76,6 @@ func (v *View) Standing(q query.Query) agent.Answer {
 	return v.agent.Latest()
 }
 
-// gatherCost estimates the bytes that reading q's figures takes, beyond those that readers share.
-func gatherCost(a agent.Answer, q query.Query) int {
-	const (
-		decodedFactor = 8
-		stripeBytes   = decodedFactor * series.StripeBytes
-		windowFactor  = 4
-		sharedEpochs  = 3
-	)
-	if !q.ByRegion && q.Window == 0 && a.Age < sharedEpochs*a.Length {
-		return 0
-	}
-	striped := a.Total.Stripes * stripeBytes
-	if len(q.Metrics) > 0 {
-		striped = min(striped, len(q.Candidates())*stripeBytes/3) // holders send only the metrics named
-	}
-	cost := decodedFactor*len(a.Total.Bytes()) + striped
-	if q.ByRegion {
-		cost *= 1 + len(a.Total.Regions())
-	}
-	if q.Window > 0 {
-		cost *= windowFactor + int(q.Window/(3*time.Minute))
-	}
-	return min(cost, gatherBytes*3/4) // which leaves room for small reads beside the largest
-}
-
-// gather waits until the bytes that reading q takes are free, and sets them aside.
-func (v *View) gather(ctx context.Context, q query.Query, cost int) (release func(), err error) {
-	if cost == 0 {
-		return func() {}, nil
-	}
-	pool := v.gathered
-	if q.ByRegion && q.Window > 0 {
-		pool = v.regionWindows
-	}
-	if err = query.ErrBusy; v.wanted.Add(int64(cost)) <= gatherTurns*gatherBytes {
-		err = acquire(ctx, pool, cost)
-	}
-	if err != nil {
-		v.wanted.Add(-int64(cost))
-		return nil, err
-	}
-	return func() {
-		pool.Release(int64(cost))
-		v.wanted.Add(-int64(cost))
-	}, nil
-}
-
 // read calls use with the figures that q asks for, which it fetches if need be.
 func (v *View) read(ctx context.Context, q query.Query, use func(agent.Result) error) error {
 	a := v.Standing(q)
@@ -138,7 +86,7 @@ func (v *View) read(ctx context.Context, q query.Query, use func(agent.Result) e
 		return use(held(a, q.Candidates()))
 	}
 	if a.Total != nil {
-		release, err := v.gather(ctx, q, gatherCost(a, q))
+		release, err := v.gather(ctx, q, v.costOfRead(ctx, a, q))
 		if err != nil {
 			return err
 		}

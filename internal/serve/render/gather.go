@@ -1,0 +1,102 @@
+package render
+
+import (
+	"context"
+	"time"
+
+	"peerstat/internal/agent"
+	"peerstat/internal/figures/query"
+	"peerstat/internal/figures/summary"
+	"peerstat/internal/protocol/series"
+)
+
+const (
+	// gatherBytes bounds the figures that are decoded for one reader alone: breakdowns, windows and old epochs.
+	gatherBytes = 16 << 20
+	// gatherTurns bounds the queue for those bytes, at about as many turns as fit in queueLimit.
+	gatherTurns = 128
+	// decodedFactor is how much larger figures are decoded than encoded, and windowFactor how many epochs' a window holds at once.
+	decodedFactor = 8
+	windowFactor  = 4
+)
+
+// costOfRead returns the bytes to set aside for reading q. The size of labelled metrics is not known until they are fetched, so
+// gatherCost assumes the worst of them. A breakdown that would have to queue on that assumption is measured instead.
+func (v *View) costOfRead(ctx context.Context, a agent.Answer, q query.Query) int {
+	cost := gatherCost(a, q)
+	if !q.ByRegion || a.Total.Stripes == 0 || int(v.wanted.Load())+cost <= gatherBytes {
+		return cost
+	}
+	ctx, cancel := context.WithTimeout(ctx, queueLimit)
+	defer cancel()
+	q.ByRegion, q.Once = false, true
+	_ = v.read(ctx, q, func(fleet agent.Result) error { // if it fails, the assumption stands
+		if fleet.Total != nil {
+			cost = min(cost, breakdownCost(fleet))
+		}
+		return nil
+	})
+	return cost
+}
+
+// breakdownCost returns the bytes of a breakdown in which every region has every series of the fleet's figures.
+func breakdownCost(fleet agent.Result) int {
+	const counterBytes, spreadBytes = 200, 2000
+	bytes := decodedFactor * len(fleet.Total.Bytes())
+	for m := range fleet.Figures.Metrics() {
+		if m.Kind == summary.Counter {
+			bytes += counterBytes * (1 + len(m.Series))
+		} else {
+			bytes += spreadBytes * (1 + len(m.Series))
+		}
+	}
+	if fleet.Window != nil {
+		bytes *= windowFactor
+	}
+	return bytes * (1 + len(fleet.Total.Regions()))
+}
+
+// gatherCost estimates the bytes that reading q's figures takes, beyond those that readers share.
+func gatherCost(a agent.Answer, q query.Query) int {
+	const (
+		stripeBytes  = decodedFactor * series.StripeBytes
+		sharedEpochs = 3
+	)
+	if !q.ByRegion && q.Window == 0 && a.Age < sharedEpochs*a.Length {
+		return 0
+	}
+	striped := a.Total.Stripes * stripeBytes
+	if len(q.Metrics) > 0 {
+		striped = min(striped, len(q.Candidates())*stripeBytes/3) // holders send only the metrics named
+	}
+	cost := decodedFactor*len(a.Total.Bytes()) + striped
+	if q.ByRegion {
+		cost *= 1 + len(a.Total.Regions())
+	}
+	if q.Window > 0 {
+		cost *= windowFactor + int(q.Window/(3*time.Minute))
+	}
+	return min(cost, gatherBytes*3/4) // which leaves room for small reads beside the largest
+}
+
+// gather waits until the bytes that reading q takes are free, and sets them aside.
+func (v *View) gather(ctx context.Context, q query.Query, cost int) (release func(), err error) {
+	if cost == 0 {
+		return func() {}, nil
+	}
+	pool := v.gathered
+	if q.ByRegion && q.Window > 0 {
+		pool = v.regionWindows
+	}
+	if err = query.ErrBusy; v.wanted.Add(int64(cost)) <= gatherTurns*gatherBytes {
+		err = acquire(ctx, pool, cost)
+	}
+	if err != nil {
+		v.wanted.Add(-int64(cost))
+		return nil, err
+	}
+	return func() {
+		pool.Release(int64(cost))
+		v.wanted.Add(-int64(cost))
+	}, nil
+}

@@ -1,0 +1,45 @@
+package render
+
+import (
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"peerstat/internal/agent"
+	"peerstat/internal/figures/query"
+	"peerstat/internal/host/seal"
+	"peerstat/internal/protocol/coalesce"
+	"peerstat/internal/testtool"
+)
+
+func TestASmallBreakdownIsServedWhileASlowOneHoldsTheMemory(t *testing.T) {
+	key := filepath.Join(t.TempDir(), "key")
+	testtool.Must(t, os.WriteFile(key, []byte(seal.NewKey()), 0o600))
+	a, err := agent.New(t.Context(), agent.Config{
+		Name: "a", Region: "fra", Network: "test", Bind: "127.0.0.1:0", KeyFile: key, Epoch: time.Second, Engine: coalesce.New, Log: slog.New(slog.DiscardHandler),
+	})
+	testtool.Must(t, err)
+	go a.Run(t.Context())
+	var epoch int64
+	testtool.Eventually(t, func() (bool, string) {
+		receipt, err := a.Record(nil, on(t, timed(1, 5), "route", "/"))
+		epoch = receipt.Epoch
+		return receipt.Counted, fmt.Sprint(receipt, err)
+	})
+	testtool.Eventually(t, func() (bool, string) { return a.Answer(epoch).Final, "the epoch is not final" })
+
+	v := NewView(a)
+	for _, window := range []time.Duration{0, time.Minute} {
+		q := query.Query{Epoch: &epoch, ByRegion: true, Window: window}
+		release, err := v.gather(t.Context(), q, gatherBytes-1<<20)
+		testtool.Must(t, err)
+		answer, err := v.Query(t.Context(), q)
+		if err != nil || len(answer.Regions) != 1 || answer.Regions[0].Distributions["ms"].Count != 1 {
+			t.Errorf("with a window of %v it gives %+v and %v", window, answer, err)
+		}
+		release()
+	}
+}
