@@ -20,8 +20,8 @@ func demoCommand() *cobra.Command {
 		Short: "Run a made-up fleet of real agents on this machine, and check its answers",
 		Long: `Run Lanternmesh, a made-up fleet of edge caches, as real agent processes on this
 machine, with loss and the delays between real cities. Each epoch's answer is
-printed beside the truth. Its quantiles are over nodes, and its wait runs from
-the close until 99% of the nodes hold it.
+printed beside the truth: the quantiles of latency_ms over nodes, the total of
+requests, and the wait from the close until 99% of the nodes hold it.
 
 While it runs, type "cut REGION", "heal", "regions" or "quit".
 

@@ -9,9 +9,13 @@ import (
 	"os"
 	"os/signal"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 )
+
+// signalEcho is how long further signals count as the first. timeout(1), for one, signals both its command and the process group.
+const signalEcho = time.Second
 
 // Root returns the peerstat command, with the given commands beside those that every build has.
 func Root(more ...*cobra.Command) *cobra.Command {
@@ -40,11 +44,11 @@ Every flag can also be set in the environment: --key-file as PEERSTAT_KEY_FILE.`
 }
 
 // Execute runs root and returns the exit status. SIGINT and SIGTERM cancel the
-// command's context, and a second signal ends the process at once.
+// command's context, and another signal after signalEcho ends the process at once.
 func Execute(root *cobra.Command) int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	context.AfterFunc(ctx, stop)
+	context.AfterFunc(ctx, func() { time.AfterFunc(signalEcho, stop) })
 
 	root.SilenceErrors, root.SilenceUsage = true, true
 	code := exitUsage // until the command line and the environment have been read

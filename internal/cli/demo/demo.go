@@ -7,6 +7,7 @@
 package demo
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -68,6 +69,8 @@ type demo struct {
 	// cut is the region that is cut off, or -1.
 	cut                      int
 	checked, answers, broken int
+	// firstBroken is repeated at the end, when its own line may be long out of sight.
+	firstBroken string
 }
 
 // Run runs a demonstration. Its error is ErrBroken if an answer was wrong or overdue.
@@ -132,12 +135,15 @@ func (c Config) scenario() (*scenario.Scenario, error) {
 func (d *demo) introduce() {
 	d.sayf("\nEvery node serves a dashboard and the same answers. Here is %s:", d.plan.Nodes[0].Name)
 	d.sayf("  dashboard  %s/", d.fleet.URL(0))
+	d.sayf("  by version %s/#spread=distributions/response_ms&counter=counters/responses&by=version", d.fleet.URL(0))
 	d.sayf("  answer     curl '%s/v1/answer?q=0.5,0.99'", d.fleet.URL(0))
-	d.sayf("  by route   curl '%s/v1/answer?metric=response_ms&by=route&q=0.99'", d.fleet.URL(0))
+	d.sayf("  by route   curl '%s/v1/answer?metric=response_ms&by=route&sort=p99'", d.fleet.URL(0))
 	d.sayf("  errors     curl '%s/v1/answer?metric=responses&by=route&match=status=%%22503%%22'", d.fleet.URL(0))
 	d.sayf("  canary     curl '%s/v1/answer?metric=response_ms&by=version&q=0.99'", d.fleet.URL(0))
 	d.sayf("%s", d.help())
-	d.sayf("\nNodes sit out the epoch that they start in, so the first answer comes in about %.0f s.", (d.lookAt(1) - d.fleet.Now()).Seconds())
+	d.sayf("\nEach row has the quantiles of the gauge %s over nodes, and the epoch's total of the counter %s.", d.plan.Gauges[0], d.plan.Counters[0])
+	d.sayf("The dashboard opens on the same two. The labelled response_ms and responses are other metrics, with other figures.")
+	d.sayf("Nodes sit out the epoch that they start in, so the first answer comes in about %.0f s.", (d.lookAt(1) - d.fleet.Now()).Seconds())
 }
 
 func (d *demo) lookAt(epoch int64) time.Duration {
@@ -199,12 +205,15 @@ func (d *demo) judge(epoch int64) {
 	if report.Measured {
 		d.show(epoch, rowsOf(record, report))
 	}
+	var first string
 	for _, v := range report.Violations {
 		v.Epoch += record.Base
 		d.sayf("BROKEN %s", v)
+		first = cmp.Or(first, v.String())
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	d.firstBroken = cmp.Or(d.firstBroken, first)
 	delete(d.shown, epoch)
 	d.answers += report.Answers
 	d.broken += len(report.Violations)
@@ -220,7 +229,7 @@ func (d *demo) sumUp() error {
 		if health.LateMax > d.Epoch/4 {
 			d.sayf("This machine stalled for up to %.1f s. That can explain an overdue answer, but never a wrong figure.", health.LateMax.Seconds())
 		}
-		return ErrBroken
+		return fmt.Errorf("%w, first in %s", ErrBroken, d.firstBroken)
 	}
 	if d.checked == 0 {
 		d.sayf("Stopped before any epoch after the warm-up had reached its deadline.")

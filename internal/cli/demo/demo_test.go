@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"regexp"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -118,6 +119,20 @@ func TestTypedCommands(t *testing.T) {
 	s.exits(0)
 }
 
+// timeout(1) signals its command and then the process group, so the command gets SIGTERM twice.
+func TestARepeatedSIGTERMEndsItCleanly(t *testing.T) {
+	s := start(t, "--nodes", "20", "--loss", "0.1")
+	s.await(`first answer comes`)
+	for range 10 {
+		if err := s.cmd.Process.Signal(syscall.SIGTERM); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(time.Millisecond)
+	}
+	s.await(`Stopped before`)
+	s.exits(0)
+}
+
 func TestBadFlagsAreExplained(t *testing.T) {
 	for flags, want := range map[string]string{
 		"--nodes 0":            `nodes must be from 1 to 5000`,
@@ -148,6 +163,7 @@ func TestAWrongAnswerFailsTheDemo(t *testing.T) {
 		}
 	}()
 	s.await(`BROKEN .*promise 1.*counter requests`)
+	s.await(`some answers broke a promise, first in epoch \d+: promise 1`)
 	s.exits(3)
 }
 

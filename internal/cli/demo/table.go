@@ -40,7 +40,8 @@ func (d *demo) show(epoch int64, rows []row) {
 	}
 	d.shown[epoch] = rows
 	if d.sinceHeader == 0 || d.sinceHeader >= headerEvery {
-		d.println("\n" + fmt.Sprintf(layout, "epoch", "side", "status", "count (up)", "p50 ms (true)", "p99 ms (true)", "requests (true)", "wait", "check"))
+		d.println("\n" + strings.TrimRight(fmt.Sprintf(layout, "", "", "", "", d.plan.Gauges[0], d.plan.Gauges[0], "", "", ""), " "))
+		d.println(fmt.Sprintf(layout, "epoch", "side", "status", "count (up)", "p50 ms (true)", "p99 ms (true)", "requests (true)", "wait", "check"))
 		d.sinceHeader = 0
 	}
 	for _, r := range rows {
