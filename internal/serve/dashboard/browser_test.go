@@ -2,8 +2,10 @@ package dashboard_test
 
 import (
 	"context"
+	"flag"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -19,6 +21,8 @@ import (
 
 func TestMain(m *testing.M) { fleettest.Main(m) }
 
+var pictures = flag.String("pictures", "", "save pictures of the tests' pages in this `folder`")
+
 // patience bounds every wait. It is no measure of speed.
 const patience = time.Minute
 
@@ -32,7 +36,7 @@ type tab struct {
 func newTab(t *testing.T, refusals ...int) tab {
 	t.Helper()
 	options := append(chromedp.DefaultExecAllocatorOptions[:],
-		chromedp.ExecPath(testtool.Need(t, "chromium")), chromedp.DisableGPU,
+		chromedp.ExecPath(testtool.Need(t, "chromium")), chromedp.DisableGPU, chromedp.WindowSize(1280, 900),
 		chromedp.Flag("disable-component-update", true), chromedp.Flag("disable-quic", true),
 		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"), // no other host exists
 		chromedp.Flag("no-sandbox", os.Geteuid() == 0))
@@ -64,6 +68,17 @@ func newTab(t *testing.T, refusals ...int) tab {
 func (b tab) do(steps ...chromedp.Action[chromedp.Void]) {
 	b.t.Helper()
 	testtool.Must(b.t, chromedp.Do(b.ctx, steps...))
+}
+
+// picture saves the whole page, if the flag asks for pictures.
+func (b tab) picture(name string) {
+	b.t.Helper()
+	if *pictures == "" {
+		return
+	}
+	png, err := chromedp.Run(b.ctx, chromedp.FullScreenshot(100))
+	testtool.Must(b.t, err)
+	testtool.Must(b.t, os.WriteFile(filepath.Join(*pictures, b.t.Name()+"-"+name+".png"), png, 0o600))
 }
 
 // eval returns the value of an expression as text.
@@ -129,7 +144,12 @@ func requests(text string) string {
 // paints returns once a chart has pixels of one of the style sheet's colours.
 func (b tab) paints(chart, colour string) {
 	b.t.Helper()
-	b.await(`(() => {
+	b.await("%s", painted(chart, colour))
+}
+
+// painted returns an expression for whether a chart has pixels of one of the style sheet's colours.
+func painted(chart, colour string) string {
+	return fmt.Sprintf(`(() => {
 		const canvas = document.querySelector("#%s canvas");
 		const rgb = parseInt(getComputedStyle(document.body).getPropertyValue("--%s").slice(1), 16);
 		const copy = new OffscreenCanvas(canvas.width, canvas.height).getContext("2d");

@@ -106,6 +106,28 @@ func TestAnAddressWithoutAnAgent(t *testing.T) {
 	}
 }
 
+// A past that comes late changes a chart's figures and not its times.
+func TestTheAxisFollowsFiguresThatComeLate(t *testing.T) {
+	t.Parallel()
+	page := newTab(t, http.StatusNotFound)
+	mux := http.NewServeMux()
+	dashboard.Register(mux)
+	server := httptest.NewServer(mux)
+	t.Cleanup(server.Close)
+	page.do(chromedp.Navigate(server.URL))
+	page.eval(`import("/assets/chart.js").then(({Chart}) => {
+		window.written = [];
+		CanvasRenderingContext2D.prototype.fillText = (text) => written.push(text);
+		const chart = new Chart(document.body.appendChild(document.createElement("div")), {height: 140});
+		const answers = (value) => [1, 2].map((epoch) => ({status: "converged", epoch, epoch_seconds: 10, value}));
+		window.show = (value) => chart.show(answers(value), [{label: "line", colour: "blue", figure: (a) => ({value: a.value})}]);
+		show(600);
+	})`)
+	page.await(`window.written?.includes("600")`)
+	page.eval(`show(6000)`)
+	page.await(`written.includes("6,000")`)
+}
+
 // markupRoute would be an element if a label reached the page as markup, and needs quoting in a filter.
 const markupRoute = `<img src=x onerror="alert(1)">\,é`
 
@@ -126,7 +148,7 @@ func TestLabelsOnAPhoneByKeyboard(t *testing.T) {
 	page := newTab(t, http.StatusBadRequest)
 	address, _ := startAgent(t, loneAgent(t)...)
 	feedRoutes(t, address)
-	page.do(chromedp.EmulateViewport(390, 800), chromedp.Navigate("http://"+address+"/#le=300"))
+	page.do(chromedp.EmulateViewport(390, 800), chromedp.Navigate("http://"+address+"/#counter=counters/hits&le=300"))
 	page.sees("#share output", "60%")
 	page.press("#by button", "route")
 	page.row("counter-groups", "/", "48,123,456,789", "48.12G")

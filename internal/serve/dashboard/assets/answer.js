@@ -6,6 +6,9 @@ import { NONE, between, count, errorBound, number, percent, several } from "./fo
 export const KINDS = { spread: ["distributions", "histograms", "gauges"], counter: ["counters"] };
 
 export const hasFigures = (answer) => answer.status !== "not converged";
+export const missingRegions = (answer) => (answer.missing_regions ?? []).map((r) => r.name);
+// covered returns the fewest nodes that any of an answer's metrics was collected from.
+export const covered = (answer) => Math.min(answer.counted, answer.labelled_counted ?? Infinity);
 export const closeTime = (answer) => (answer.epoch + 1) * answer.epoch_seconds;
 // spanOf returns the seconds that an answer's figures are over.
 export const spanOf = ({ window, epoch_seconds }) => (window ? window.epochs - window.missing_epochs : 1) * epoch_seconds;
@@ -23,13 +26,22 @@ export function metric(holder, choice) {
   return Object.hasOwn(all, name) ? all[name] : undefined;
 }
 
-export const groupName = (group) => Object.values(group.labels).map((value) => value || "(none)").join(" · ");
+// unfetched reports whether an epoch has an answer, but the page lacks its figures of the chosen metric.
+export const unfetched = (answer, choice) => Boolean(answer.unfetched?.includes(choice));
+
+export const groupName = (group, labels) => labels.map((label) => group.labels[label] || "(none)").join(" · ");
 export const groupKey = (group) => JSON.stringify(group.labels);
 
 // A figure is a value, or else the bounds that are known: {value} or {low, high}, with null for no bound.
 
 export function quantile(spread, q) {
   return spread?.count ? spread.quantiles.find((entry) => entry.q === q) : undefined;
+}
+
+// height ranks a group or a region by what its p99 is known to reach.
+export function height(spread) {
+  const at = quantile(spread, 0.99);
+  return at?.value ?? at?.low ?? -Infinity;
 }
 
 export function perSecond(counter, answer) {

@@ -62,10 +62,6 @@ export class Asked {
     this.#changed = changed;
   }
 
-  get subject() {
-    return this.#subject;
-  }
-
   get busy() {
     return Boolean(this.#running);
   }

@@ -6,18 +6,21 @@ import { showCharts } from "./charts.js";
 import { Controls } from "./controls.js";
 import { byId, say } from "./dom.js";
 import { Feed, age } from "./feed.js";
-import { showGroups, showTiles } from "./figures.js";
+import { showTiles } from "./figures.js";
 import { clock } from "./format.js";
+import { showGroups } from "./groups.js";
 import { everyEpoch, showIncidents } from "./incidents.js";
+import { Missing } from "./missing.js";
 import { Names } from "./names.js";
-import { Nodes } from "./nodes.js";
 import { showNotices } from "./notices.js";
-import { change, follow, moment, query, view } from "./view.js";
+import { Breakdown, showRegions } from "./regions.js";
+import { change, chosen, follow, moment, query, view } from "./view.js";
 
 const feed = new Feed(draw);
 const names = new Names(draw);
-const nodes = new Nodes(draw);
-const newestEpoch = () => feed.answers().at(-1)?.epoch ?? 0;
+const breakdown = new Breakdown(draw);
+const missing = new Missing(draw);
+const newestEpoch = () => feed.newestEpoch();
 const controls = new Controls(names, newestEpoch);
 // The stream has single epochs, for the charts. A past moment or a window is asked for beside it.
 const other = new Asked(draw);
@@ -39,7 +42,7 @@ function inView() {
 
 // chooseFirst gives each picker that has no metric the first on offer, and reports whether the view changed.
 function chooseFirst() {
-  const first = Object.entries(KINDS).filter(([id]) => !view[id]).map(([id, kinds]) => [id, names.choices(kinds)[0]]);
+  const first = Object.entries(KINDS).filter(([id]) => !view[id]).map(([id, kinds]) => [id, names.first(kinds)]);
   const found = first.filter(([, choice]) => choice);
   if (found.length) change(Object.fromEntries(found), { replace: true });
   return found.length > 0;
@@ -47,9 +50,9 @@ function chooseFirst() {
 
 function draw() {
   if (chooseFirst()) return;
-  feed.follow(query(), Number(view.range));
+  feed.follow(query(), chosen(), Number(view.range));
   const present = feed.connected && hasFigures(feed.current()) ? feed.current() : undefined;
-  if (feed.connected) names.keepUp(newestEpoch(), present?.feeding);
+  if (feed.connected) names.keepUp(newestEpoch(), present?.feeding > 0 && !(view.spread && view.counter));
   const seen = inView();
   const answer = seen.answer && hasFigures(seen.answer) ? seen.answer : undefined;
   drawn = feed.current().status;
@@ -59,17 +62,19 @@ function draw() {
   byId("start").hidden = !(names.version > 0 && names.empty && present?.feeding === 0);
   showNotices(seen, feed, range, names.error);
   controls.show(range);
-  showTiles(answer);
+  showTiles(answer, names.listedAt);
   showCharts(range, answer);
   showGroups(answer);
-  nodes.show(answer, present, range, Boolean(seen.answer ?? seen.error) && !feed.loading);
-  showIncidents(range, feed);
+  showRegions(answer, range);
+  breakdown.show(answer, newestEpoch());
+  missing.show(present);
+  showIncidents(range, feed.past.loading);
   showAge(answer);
 }
 
 function showAge(answer) {
   const opening = answer?.window && clock(answer.window.first_epoch * answer.epoch_seconds);
-  const what = opening ? `from ${opening} to` : "epoch closed";
+  const what = opening ? `from ${opening} to` : `epoch ${answer?.epoch} closed`;
   say(byId("epoch"), answer ? `${what} ${clock(closeTime(answer))}, ${Math.round(age(answer))} s ago` : "");
   byId("epoch").classList.toggle("past", Boolean(view.at && answer));
 }
@@ -78,6 +83,7 @@ say(byId("start-command"), `curl ${location.origin}${location.pathname}v1/readin
 follow(draw);
 draw();
 matchMedia("(prefers-color-scheme: dark)").onchange = draw;
+document.onvisibilitychange = draw;
 // Between answers the present ages, and goes stale.
 setInterval(() => {
   const { answer } = inView();

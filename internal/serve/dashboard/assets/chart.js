@@ -1,13 +1,13 @@
-// A time chart of answers, shaded where they lacked a region, or were partial or absent.
+// A time chart of answers, shaded where they lacked a region, were partial or absent, or lack the chart's metric.
 // uPlot is given every value as a share of the axis, so that no magnitude is beyond it.
 
-import { closeTime, words } from "./answer.js";
+import { closeTime, unfetched, words } from "./answer.js";
 import { clock, number, tickLabels } from "./format.js";
 import { toneOf } from "./incidents.js";
 import { place, timeTicks, valueTicks } from "./scale.js";
 
 const colour = (name) => getComputedStyle(document.documentElement).getPropertyValue(`--${name}`).trim();
-const SHADES = { lost: "lost-wash", partial: "warn-wash", absent: "bad-wash" };
+const SHADES = { lost: "lost-wash", partial: "warn-wash", absent: "bad-wash", unfetched: "grey-wash" };
 const FONT = "12px Inter, system-ui, sans-serif";
 const [DIGIT_PX, TIME_LABEL_PX] = [7.5, 76];
 
@@ -21,6 +21,7 @@ export class Chart {
   #ticks;
   #labels;
   #marked;
+  #choice;
 
   // format words a value, ticks fixes the axis, and choose is called with an epoch that is clicked.
   constructor(holder, options) {
@@ -29,19 +30,21 @@ export class Chart {
   }
 
   // show takes one answer for every epoch, oldest first, and lines of {label, colour, dash, figure(answer)}.
-  // The span from marked.first to marked.last, in epochs, is outlined.
-  show(answers, lines, marked) {
+  // The span from marked.first to marked.last, in epochs, is outlined. The choice is the metric that the lines are of, if they are of one.
+  show(answers, lines, marked, choice = "") {
     const look = (all) => JSON.stringify(all);
     const same = this.#plot && look(lines) === look(this.#lines);
-    [this.#answers, this.#lines, this.#marked] = [answers, lines, marked];
+    [this.#answers, this.#lines, this.#marked, this.#choice] = [answers, lines, marked, choice];
     this.#figures = lines.map((line) => answers.map(line.figure));
     const { ticks, format } = this.#options;
     const ends = this.#figures.flat().flatMap((f) => (f?.value == null ? [f?.low, f?.high] : [f.value]));
     this.#ticks = ticks ?? valueTicks(ends.filter(Number.isFinite));
     this.#labels = ticks ? ticks.map((v) => format(v)) : tickLabels(this.#ticks);
     const data = [answers.map(closeTime), ...this.#figures.map((line) => line.map((f) => (f?.value == null ? null : place(this.#ticks, f.value))))];
-    if (same) this.#plot.setData(data);
-    else this.#build(data);
+    if (!same) return this.#build(data);
+    this.#plot.setData(data);
+    // uPlot's own scale never changes, so it must be told that the ticks may have.
+    this.#plot.redraw(false, true);
   }
 
   #build(data) {
@@ -100,7 +103,7 @@ export class Chart {
     ctx.save();
     for (const [tone, name] of Object.entries(SHADES)) {
       ctx.fillStyle = colour(name);
-      for (const a of this.#answers) if (toneOf(a) === tone) column(a);
+      for (const a of this.#answers) if ((unfetched(a, this.#choice) ? "unfetched" : toneOf(a)) === tone) column(a);
     }
     ctx.globalAlpha = 0.3;
     this.#figures.forEach((figures, l) => {

@@ -1,35 +1,42 @@
 // The three charts, and the lines that the view asks of each.
 
-import { groupKey, groupName, hasFigures, metric, perSecond, quantile, split } from "./answer.js";
+import { groupKey, groupName, hasFigures, height, metric, perSecond, quantile, split, unfetched } from "./answer.js";
 import { Chart } from "./chart.js";
+import { colourOf, giveColours } from "./colours.js";
 import { byId, say } from "./dom.js";
 import { percent } from "./format.js";
-import { byLabels, change, view } from "./view.js";
+import { byLabels, change, slowestFirst, view } from "./view.js";
 
-const COLOURS = ["blue", "orange", "teal", "violet", "pink", "olive"];
+const [LINES, LEADERS] = [6, 3];
 
 const choose = (epoch) => change({ at: String(epoch) });
 const spreadChart = new Chart(byId("spread-chart"), { height: 200, choose });
 const counterChart = new Chart(byId("counter-chart"), { height: 140, choose });
 const coverageChart = new Chart(byId("coverage-chart"), { height: 140, choose, format: percent, ticks: [0, 0.5, 1] });
 
-// groupLines returns a line for each group that is heaviest over the whole range, in an order that keeps its colour.
-function groupLines(range, choice, figure) {
+// chartedGroups returns the groups of a metric that get a line: those that weigh most over the whole range, or that reach the
+// highest p99 in it. Old peaks must not hide a group that is slow now, so then the first few of the answer in view come before all.
+function chartedGroups(range, shown, choice) {
+  const byHeight = slowestFirst() && choice === view.spread;
   const groups = new Map();
   for (const a of range) {
     for (const g of metric(a, choice)?.groups ?? []) {
       const key = groupKey(g);
-      if (!groups.has(key)) groups.set(key, { label: groupName(g), weight: 0, byEpoch: new Map() });
-      groups.get(key).weight += g.quantiles ? g.count : g.sum;
-      groups.get(key).byEpoch.set(a.epoch, g);
+      if (!groups.has(key)) groups.set(key, { key, label: groupName(g, byLabels()), weight: 0, peak: -Infinity, byEpoch: new Map() });
+      const group = groups.get(key);
+      group.weight += g.quantiles ? g.count : g.sum;
+      if (byHeight) group.peak = Math.max(group.peak, height(g));
+      group.byEpoch.set(a.epoch, g);
     }
   }
+  const leaders = byHeight ? (metric(shown, choice)?.groups ?? []).slice(0, LEADERS).map(groupKey) : [];
   return [...groups.values()]
-    .sort((a, b) => b.weight - a.weight)
-    .slice(0, COLOURS.length)
-    .sort((a, b) => a.label.localeCompare(b.label))
-    .map(({ label, byEpoch }, i) => ({ label, colour: COLOURS[i], figure: (a) => figure(byEpoch.get(a.epoch), a) }));
+    .sort((a, b) => leaders.includes(b.key) - leaders.includes(a.key) || (byHeight && b.peak - a.peak) || b.weight - a.weight)
+    .slice(0, LINES)
+    .sort((a, b) => a.label.localeCompare(b.label));
 }
+
+const groupLines = (groups, figure) => groups.map(({ key, label, byEpoch }) => ({ label, colour: colourOf(key), figure: (a) => figure(byEpoch.get(a.epoch), a) }));
 
 // showCharts draws a range of answers, and marks the epochs of the answer in the tiles unless that is the newest alone.
 export function showCharts(range, shown) {
@@ -37,21 +44,24 @@ export function showCharts(range, shown) {
   const marked = last ? { first: shown?.window?.first_epoch ?? last, last } : undefined;
   const by = byLabels().length ? ` by ${byLabels().join(", ")}` : "";
   const [spread, counter] = [split(view.spread), split(view.counter)];
+  const [spreadGroups, counterGroups] = [view.spread, view.counter].map((choice) => chartedGroups(range, shown, choice));
+  giveColours([...spreadGroups, ...counterGroups].map((g) => g.key));
 
   const at = (q) => (a) => quantile(metric(a, view.spread), q);
   const quantiles = [{ label: "p50", colour: "blue", figure: at(0.5) }, { label: "p99", colour: "violet", figure: at(0.99) }];
-  spreadChart.show(range, by ? groupLines(range, view.spread, (g) => quantile(g, 0.99)) : quantiles, marked);
+  spreadChart.show(range, by ? groupLines(spreadGroups, (g) => quantile(g, 0.99)) : quantiles, marked, view.spread);
   const over = spread.kind === "gauges" ? "nodes" : "observations";
   say(byId("over"), spread.name ? `${by ? "p99" : "Quantiles"} of ${spread.name}${by}, over ${over}` : "Quantiles");
 
   const rate = [{ label: "per second", colour: "teal", figure: (a) => perSecond(metric(a, view.counter), a) }];
-  counterChart.show(range, by ? groupLines(range, view.counter, perSecond) : rate, marked);
+  counterChart.show(range, by ? groupLines(counterGroups, perSecond) : rate, marked, view.counter);
   say(byId("rate"), `${counter.name || "Total"} per second${by}`);
 
-  const share = (of) => (a) => (hasFigures(a) ? { value: of(a) } : undefined);
-  const whole = share((a) => metric(a, view.spread || view.counter)?.coverage ?? 0);
+  const covering = view.spread || view.counter;
+  const counted = (a) => (hasFigures(a) ? { value: a.counted / a.expected } : undefined);
+  const whole = (a) => (hasFigures(a) && !unfetched(a, covering) ? { value: metric(a, covering)?.coverage ?? 0 } : undefined);
   const coverage = [
-    { label: "counted", colour: "good", figure: share((a) => a.counted / a.expected) },
+    { label: "counted", colour: "good", figure: counted },
     { label: `with whole ${spread.name || counter.name || "readings"}`, colour: "blue", dash: [4, 6], figure: whole },
   ];
   coverageChart.show(range, coverage, marked);

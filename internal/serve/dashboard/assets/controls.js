@@ -6,6 +6,7 @@ import { clock } from "./format.js";
 import { byLabels, change, view } from "./view.js";
 
 const MORE = "more";
+const ORDERS = ["slowest", "heaviest"];
 const MOST_LABELS = 40;
 
 export class Controls {
@@ -27,6 +28,7 @@ export class Controls {
     }
     // A drag is one step for the browser's Back.
     byId("at").onchange = ({ target }) => change({ at: target.value === target.max ? "" : target.value }, { replace: Boolean(view.at) });
+    for (const order of ORDERS) byId(order).onclick = () => change({ order });
     byId("now").onclick = () => change({ at: "" });
   }
 
@@ -38,6 +40,7 @@ export class Controls {
       if (field.options && ![...field.options].some((o) => o.value === view[id])) field.add(new Option(view[id] + (id === "range" ? " s" : ""), view[id]));
       field.value = this.#typed[id] = view[id];
     }
+    for (const order of ORDERS) byId(order).ariaPressed = String(view.order === order);
     this.#showLabels();
     showMoment(range);
   }

@@ -1,25 +1,26 @@
-// The answers to one query: the agent's history, then its stream.
+// The answers to one query: the agent's stream, and beside it the past.
 
 import { hasFigures } from "./answer.js";
-import { Refusal, get, watch } from "./api.js";
+import { get, watch } from "./api.js";
+import { Past } from "./past.js";
 
 const HOUR = 3600;
 const RETRY_MS = 2000;
 // An agent sends a heartbeat every 5 s and something for every epoch, so a longer silence is a dead link.
 const SILENCE_MS = 12000;
 const SILENT_EPOCHS = 3;
-// The newest part of the history is fetched first, since labelled metrics come from peers, an epoch at a time.
-const FIRST_EPOCHS = 30;
 
 export class Feed {
-  #answers = new Map(); // by epoch; at most an hour of them
+  #live = new Map(); // the answers that came as the present, by epoch; at most an hour of them
+  #fresh = new Set(); // the epochs of those that came on this link. A stream does not replay, so others may have been replaced.
   #changed;
   #query;
-  #seconds;
+  #choices;
   #link; // aborts the stream and whatever is fetched beside it
   #retry;
   #heardAt;
 
+  past;
   // null while the first attempt for this query is under way
   connected = null;
   // why it is not connected
@@ -28,9 +29,6 @@ export class Feed {
   node;
   // the epochs' length before the agent came back with another
   formerLength;
-  // whether the history is still coming, and why it did not
-  loading = false;
-  historyError;
 
   // changed is called whenever there is news.
   constructor(changed) {
@@ -41,29 +39,55 @@ export class Feed {
     }, 500);
   }
 
-  // follow turns to a query, with so many seconds of its past, unless the feed has them already.
-  follow(query, seconds) {
-    const same = JSON.stringify(query) === JSON.stringify(this.#query);
-    if (same && seconds <= this.#seconds) return;
-    [this.#query, this.#seconds] = [query, seconds];
-    if (!same) {
-      this.#answers.clear();
+  // follow turns to a query for the chosen metrics, and fetches what is lacking of so many seconds of its past.
+  follow(query, choices, seconds) {
+    if (JSON.stringify([query, choices]) !== JSON.stringify([this.#query, this.#choices])) {
+      [this.#query, this.#choices] = [query, choices];
       this.connected = null;
+      this.#clear();
+      this.#connect();
     }
-    this.#connect();
+    if (!this.connected) return;
+    const newest = this.newestEpoch();
+    this.past.keepUp({
+      oldest: newest - Math.ceil(seconds / this.node.epoch_seconds),
+      newest,
+      present: this.#liveAnswers().findLast(hasFigures),
+      streamed: (epoch) => this.#fresh.has(epoch) && hasFigures(this.#live.get(epoch)),
+    });
   }
 
-  // answers returns all that are held, oldest first.
+  newestEpoch() {
+    return Math.max(0, ...this.#live.keys());
+  }
+
+  // answers returns the fullest that is held for each epoch, oldest first.
   answers() {
-    return [...this.#answers.values()].sort((a, b) => a.epoch - b.epoch);
+    const epochs = [...new Set([...this.past.epochs(), ...this.#live.keys()])].sort((a, b) => a - b);
+    return epochs.map((epoch) => {
+      const [live, past] = [this.#live.get(epoch), this.past.answer(epoch)];
+      if (past?.unfetched.length === 0) return past;
+      return live && hasFigures(live) ? live : (past ?? live);
+    });
   }
 
   // current returns the newest answer with figures unless it is stale, and else one that says why not.
   current() {
-    const all = this.answers();
+    const all = this.#liveAnswers();
     const best = all.findLast(hasFigures);
     if (best && age(best) <= 2 * best.epoch_seconds) return best;
     return { status: "not converged", reason: all.at(-1)?.reason ?? "no answer has come for the last two epochs" };
+  }
+
+  #liveAnswers() {
+    return [...this.#live.values()].sort((a, b) => a.epoch - b.epoch);
+  }
+
+  #clear() {
+    this.#live.clear();
+    this.#fresh.clear();
+    this.past?.hurry();
+    this.past = new Past(this.#query, this.#choices, this.#changed);
   }
 
   async #connect() {
@@ -71,18 +95,17 @@ export class Feed {
     this.#link?.abort();
     const { signal } = (this.#link = new AbortController());
     const fail = (error) => signal.aborted || this.#lost(error);
-    const live = [...this.#query, ["region_counts", true]];
-    const streamed = new Set(); // the epochs that this stream has sent while the page catches up
+    const params = [...this.#query, ["region_counts", true]];
     let catchingUp;
     this.#heardAt = Date.now();
+    this.#fresh.clear();
     try {
-      for await (const answer of watch(live, signal)) {
+      for await (const answer of watch(params, signal)) {
         if (signal.aborted) return;
         this.#heardAt = Date.now();
-        catchingUp ??= this.#catchUp(live, streamed, signal).catch(fail);
+        catchingUp ??= this.#catchUp(params, signal).catch(fail);
         if (!answer) continue;
-        if (!this.connected || this.loading) streamed.add(answer.epoch);
-        if (!this.#answers.has(answer.epoch) && this.connected) this.#askStatus(signal).then(this.#changed, fail);
+        if (!this.#live.has(answer.epoch) && this.connected) this.#askStatus(signal).then(this.#changed, fail);
         this.#put(answer);
         this.#changed();
       }
@@ -98,36 +121,26 @@ export class Feed {
     this.node = node;
   }
 
-  // A stream does not replay, so an answer held from an earlier one may have been replaced since.
-  async #catchUp(live, streamed, signal) {
+  // #catchUp fetches the epochs that may not be final yet, and so not in the history.
+  async #catchUp(params, signal) {
     // An agent that has restarted may have no figures for an epoch that had some.
-    const take = (a) => !streamed.has(a.epoch) && (hasFigures(a) || !this.#answers.has(a.epoch)) && this.#put(a);
-    const [latest] = await Promise.all([get("v1/answer", live, signal), this.#askStatus(signal)]);
+    const take = (a) => !this.#fresh.has(a.epoch) && (hasFigures(a) || !this.#live.has(a.epoch)) && this.#put(a);
+    const [latest] = await Promise.all([get("v1/answer", params, signal), this.#askStatus(signal)]);
     take(latest);
-    Object.assign(this, { connected: true, failure: undefined, loading: true, historyError: undefined });
+    Object.assign(this, { connected: true, failure: undefined });
     this.#changed();
-    try {
-      // The epoch before may not be final yet, and so not in the history.
-      if (hasFigures(latest)) take(await get("v1/answer", [...live, ["epoch", latest.epoch - 1]], signal));
-      const epochs = Math.ceil(this.#seconds / latest.epoch_seconds);
-      for (const span of new Set([Math.min(FIRST_EPOCHS, epochs), epochs])) {
-        const { answers } = await get("v1/history", [...this.#query, ["after", Math.max(latest.epoch - span - 1, 0)]], signal);
-        // The history has no counts of regions, which the present needs.
-        for (const a of answers) take({ ...a, region_counts: this.#answers.get(a.epoch)?.region_counts });
-        this.#changed();
-      }
-    } catch (error) {
-      if (!(error instanceof Refusal)) throw error;
-      this.historyError = error.message;
-    }
-    this.loading = false;
+    if (!hasFigures(latest)) return;
+    // If this fails, the history brings that epoch once it is final.
+    const before = await get("v1/answer", [...params, ["epoch", latest.epoch - 1]], signal).catch(() => undefined);
+    if (before && !signal.aborted) take(before);
     this.#changed();
   }
 
   #lost(failure) {
     this.#link.abort();
     this.#link = null;
-    Object.assign(this, { connected: false, failure, loading: false });
+    this.past.hurry();
+    Object.assign(this, { connected: false, failure });
     // The same bad query would be refused again.
     if (failure.status !== 400) this.#retry = setTimeout(() => this.#connect(), RETRY_MS);
     this.#changed();
@@ -136,10 +149,13 @@ export class Feed {
   #put(answer) {
     answer.receivedAt = Date.now();
     // The numbers of epochs of another length mean other times.
-    if (this.#answers.values().next().value?.epoch_seconds !== answer.epoch_seconds) this.#answers.clear();
-    this.#answers.set(answer.epoch, answer);
+    const held = this.#live.values().next().value;
+    if (held && held.epoch_seconds !== answer.epoch_seconds) this.#clear();
+    this.#live.set(answer.epoch, answer);
+    this.#fresh.add(answer.epoch);
     const oldest = answer.epoch - HOUR / answer.epoch_seconds;
-    for (const epoch of this.#answers.keys()) if (epoch < oldest) this.#answers.delete(epoch);
+    for (const kept of [this.#live, this.#fresh]) for (const epoch of kept.keys()) if (epoch < oldest) kept.delete(epoch);
+    this.past.forget(oldest);
   }
 }
 

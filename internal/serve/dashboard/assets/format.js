@@ -30,6 +30,13 @@ export function number(v) {
   return rounded(v, digits);
 }
 
+// parseNumber reads a number as this page writes one, such as 1,000.5, or returns undefined.
+// A comma or a space may only set thousands apart, so 0,5 is not taken for 5, or for 0.
+export function parseNumber(text) {
+  const plain = text.trim().replace("−", "-").replace(/^[+-]?[1-9]\d{0,2}([,_'\s]\d{3})+(?=\.|$)/, (digits) => digits.replace(/[,_'\s]/g, ""));
+  return /^[+-]?(\d+\.?\d*|\.\d+)(e[+-]?\d+)?$/i.test(plain) && Number.isFinite(Number(plain)) ? Number(plain) : undefined;
+}
+
 // tickLabels gives evenly spaced values the fewest digits that keep each true.
 export function tickLabels(ticks) {
   const slack = Math.abs(ticks[1] - ticks[0]) / 100;

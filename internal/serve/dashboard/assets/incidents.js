@@ -1,9 +1,9 @@
 // Since when: the stretches of time in which something was wrong.
 
-import { closeTime, hasFigures, metric, split } from "./answer.js";
+import { closeTime, covered, hasFigures, metric, missingRegions, split } from "./answer.js";
 import { byId, control, element, say, table } from "./dom.js";
-import { clock, count, list } from "./format.js";
-import { change, view } from "./view.js";
+import { clock, count, list, several } from "./format.js";
+import { change, chosen } from "./view.js";
 
 const MOST_ROWS = 50;
 
@@ -34,38 +34,58 @@ export function since(range, answer, test) {
   return `since ${clock(closeTime(before[start]))}${start === 0 ? " or earlier" : ""}`;
 }
 
-// troubles names what is wrong with an answer, in words that stay the same while it lasts.
+// troubles lists what is wrong with an answer. A trouble lasts while its key stays, and its words are given all of its answers.
 function troubles(a) {
-  if (!hasFigures(a)) return ["No answer"];
-  const missing = (a.missing_regions ?? []).map((r) => r.name);
-  const incomplete = [view.spread, view.counter].filter((choice) => metric(a, choice)?.incomplete).map((choice) => split(choice).name);
+  const plain = (key) => ({ key, words: () => key });
+  if (!hasFigures(a)) return [plain("No answer")];
+  const missing = missingRegions(a);
+  const incomplete = chosen().filter((choice) => metric(a, choice)?.incomplete).map((choice) => split(choice).name);
+  const short = a.expected - a.counted > (a.restarting ?? 0) ? "Nodes missing" : "Nodes restarting";
+  const shortRegions = (run) => [...new Set(run.flatMap((b) => b.short_regions.map((r) => r.name)))].sort();
   return [
-    a.status === "partial" && "Partial answer",
-    missing.length && `Nothing counted from ${list(missing, 4)}`,
-    incomplete.length && `Incomplete: ${list(incomplete)}`,
-    a.incomplete && "Nodes lost input",
-    a.feeding === 0 && "No readings",
+    a.status === "partial" && plain("Partial answer"),
+    missing.length && plain(`Nothing counted from ${list(missing, 4)}`),
+    a.short_regions && { key: short, words: (run) => `${short} in ${list(shortRegions(run), 4)}` },
+    a.departed && { key: "departed", words: (run) => `${several(Math.max(...run.map((b) => b.departed)), "nodes")} stopped and not replaced` },
+    incomplete.length && plain(`Incomplete: ${list(incomplete)}`),
+    a.incomplete && plain("Nodes lost input"),
+    a.feeding === 0 && plain("No readings"),
   ].filter(Boolean);
 }
 
-export function showIncidents(range, feed) {
+// runsOf returns each trouble's unbroken stretches in order of their start. They overlap, so a lasting trouble buries no other.
+function runsOf(range) {
   const runs = [];
+  let open = new Map();
   for (const a of range) {
-    const what = troubles(a).join(". ");
-    if (runs.at(-1)?.what === what) runs.at(-1).answers.push(a);
-    else runs.push({ what, answers: [a] });
+    const before = open;
+    open = new Map();
+    for (const { key, words } of troubles(a)) {
+      if (!before.has(key)) runs.push({ words, answers: [] });
+      open.set(key, before.get(key) ?? runs.at(-1));
+      open.get(key).answers.push(a);
+    }
   }
-  const rows = runs.filter((run) => run.what).slice(-MOST_ROWS).reverse().map(({ what, answers }) => {
-    const [first, last] = [answers[0], answers.at(-1)];
-    const worst = answers.reduce((a, b) => (b.counted < a.counted ? b : a));
+  return runs;
+}
+
+export function showIncidents(range, loading) {
+  const runs = runsOf(range);
+  const goTo = (key, a, text) => control(`${key} ${a.epoch}`, text, () => change({ at: String(a.epoch) }));
+  const rows = runs.slice(-MOST_ROWS).reverse().map(({ words, answers }) => {
+    const [first, last, what] = [answers[0], answers.at(-1), words(answers)];
+    const worst = answers.reduce((a, b) => (covered(b) < covered(a) ? b : a));
     return [
-      control(first.epoch, clock(closeTime(first)), () => change({ at: String(first.epoch) })),
+      goTo(what, first, clock(closeTime(first))),
       element("span", { className: "time" }, last === range.at(-1) ? "now" : clock(closeTime(last))),
       what,
-      hasFigures(worst) ? `${count(worst.counted)} / ${count(worst.expected)}` : "",
+      hasFigures(worst) ? goTo(`fewest of ${what}`, worst, `${count(covered(worst))} / ${count(worst.expected)}`) : "",
     ];
   });
   table("incidents", ["From", "To", "What", "Fewest"], rows, 3);
-  const quiet = range.length && !rows.length ? `None since ${clock(closeTime(range[0]))}.` : "";
-  say(byId("incidents-note"), feed.loading ? "Loading the history…" : quiet);
+  let note = "";
+  if (loading) note = "Loading the history…";
+  else if (runs.length > MOST_ROWS) note = `These are the newest ${MOST_ROWS} of ${count(runs.length)}.`;
+  else if (range.length > 0 && runs.length === 0) note = `None since ${clock(closeTime(range[0]))}.`;
+  say(byId("incidents-note"), note);
 }

@@ -1,8 +1,10 @@
 // The metrics and labels on offer. Listing them makes the agent fetch every series of the fleet once, so the page
-// asks when it opens and when a picker is used, and by itself only while readings come and it knows of no metric.
+// asks when it opens and when a picker is used, and by itself only while readings come and a picker has nothing to offer.
 
 import { KINDS, metric } from "./answer.js";
 import { get } from "./api.js";
+
+const MOST_EPOCHS_APART = 30;
 
 export class Names {
   #changed;
@@ -13,6 +15,8 @@ export class Names {
 
   // how many lists have come
   version = 0;
+  // when the last one did, in seconds
+  listedAt;
   error;
 
   constructor(changed) {
@@ -23,6 +27,12 @@ export class Names {
     return kinds.flatMap((kind) => Object.keys(this.#catalog[kind]).sort().map((name) => `${kind}/${name}`));
   }
 
+  // first returns the metric to open on. Those without labels come first: every node holds their whole hour, even in a cut.
+  first(kinds) {
+    const choices = this.choices(kinds);
+    return choices.find((choice) => this.labels(choice).length === 0) ?? choices[0];
+  }
+
   labels(choice) {
     return metric(this.#catalog, choice) ?? [];
   }
@@ -31,9 +41,12 @@ export class Names {
     return Object.values(this.#catalog).every((names) => Object.keys(names).length === 0);
   }
 
-  // keepUp asks if the page has no list yet, or has an empty one that the newest answer belies.
-  keepUp(epoch, feeding) {
-    if (this.#askedAt === undefined || (feeding && this.empty)) this.ask(epoch);
+  // keepUp asks if the page has no list yet, and again while it is looking for a metric. Only labelled metrics cost
+  // traffic to list, so it waits an epoch for each of those: looking then costs about as much as showing one.
+  keepUp(epoch, looking) {
+    const labelled = this.choices(Object.keys(this.#catalog)).filter((choice) => this.labels(choice).length > 0).length;
+    const due = Math.abs(epoch - this.#askedAt) >= Math.min(labelled, MOST_EPOCHS_APART);
+    if (this.#askedAt === undefined || (due && (looking || this.error))) this.ask(epoch);
   }
 
   // ask lists the newest epoch's metrics, at most once an epoch, or those of a window.
@@ -46,6 +59,7 @@ export class Names {
         for (const [name, labels] of Object.entries(catalog[kind] ?? {})) known[name] = [...new Set([...(known[name] ?? []), ...labels])];
       }
       this.version++;
+      this.listedAt = Date.now() / 1000;
       this.error = undefined;
     } catch (error) {
       this.error = error;

@@ -1,14 +1,16 @@
 // The status and the banner: what stands between the reader and a whole, current figure.
 
-import { hasFigures, metric, split } from "./answer.js";
+import { closeTime, covered, hasFigures, metric, missingRegions, split } from "./answer.js";
 import { Refusal } from "./api.js";
 import { byId, element, fill } from "./dom.js";
-import { count, list, several } from "./format.js";
+import { clock, count, list, several } from "./format.js";
 import { since } from "./incidents.js";
-import { faults, view } from "./view.js";
+import { chosen, faults, view } from "./view.js";
 
 // An agent sits out the epoch of its start, and the next one's answer may take until its deadline.
 const STARTING_EPOCHS = 3.5;
+// The share of the fleet whose departure is a warning, as for the alert PeerstatFleetShrank.
+const GRAVE_SHARE = 0.25;
 
 const notice = (tone, lead, text) => ({ tone, lead, text });
 
@@ -24,58 +26,101 @@ function failed(error) {
   return bad("refused", error.status === 429 ? "The agent is busy." : "The agent refuses this page.", error.message);
 }
 
-function withoutFigures(answer, node) {
-  if (!view.at && !node.ready && !node.problems?.length && node.uptime_seconds < STARTING_EPOCHS * node.epoch_seconds) {
+function withoutFigures(answer, node, past) {
+  if (!past && !node.ready && !node.problems?.length && node.uptime_seconds < STARTING_EPOCHS * node.epoch_seconds) {
     const text = `An agent's first answer comes within about ${count(2 * node.epoch_seconds)} s of its start, after its first whole epoch.`;
     return { status: "starting", tone: "info", notices: [notice("info", "Starting.", text)] };
   }
-  const text = `There are no ${view.at ? "figures for that moment" : "current figures"}: ${answer.reason}`;
+  const text = `There are no ${past ? "figures for that moment" : "current figures"}: ${answer.reason}`;
   return { status: answer.status, tone: "absent", notices: [notice("absent", "Not converged.", text)] };
 }
 
-function coverage(a, range) {
-  const missing = (a.missing_regions ?? []).map((r) => r.name);
-  const sentences = [`These figures cover ${a.window ? "as few as " : ""}${count(a.counted)} of ${count(a.expected)} nodes, and are right for those alone.`];
+// coverage says whom an answer lacks. The subject names its figures.
+function coverage(a, range, subject = "These figures") {
+  const missing = missingRegions(a);
+  const sentences = [`${subject} cover ${a.window ? "as few as " : ""}${count(covered(a))} of ${count(a.expected)} nodes, and are right for those alone.`];
+  if (covered(a) < a.counted) sentences.push(`The answer counts ${count(a.counted)}, but labelled metrics were collected from fewer.`);
   if (missing.length) {
     const when = since(range, a, (b) => missing.every((name) => b.missing_regions?.some((r) => r.name === name)));
     sentences.push(`Nothing is counted from ${list(missing)}${when && ` ${when}`}.`);
   } else if (since(range, a, (b) => b.status === "partial")) sentences.push(`It has been partial ${since(range, a, (b) => b.status === "partial")}.`);
   if (a.window?.missing_epochs) sentences.push(`${count(a.window.missing_epochs)} of the window's ${count(a.window.epochs)} epochs have no answer.`);
   if (a.unreached_seeds) sentences.push(`The fleet has never reached its seeds ${list(a.unreached_seeds)}.`);
+  if (a.doubt) sentences.push(`The fleet may be larger: ${a.doubt}.`);
   if (a.status === "partial") return notice("partial", "Partial answer.", sentences.join(" "));
   return missing.length > 0 && notice("lost", "Regions are missing.", sentences.join(" "));
 }
 
 function losses(a) {
-  const marked = [view.spread, view.counter].filter((choice) => metric(a, choice)?.incomplete);
+  const marked = chosen().filter((choice) => metric(a, choice)?.incomplete);
   const sentences = marked.map((choice) => `${several(metric(a, choice).incomplete, "nodes")} lost some input of ${split(choice).name}.`);
   if (a.incomplete) sentences.push(`${several(a.incomplete, "nodes")} lost input of unknown metrics.`);
   return sentences.length > 0 && notice("partial", "Incomplete.", `${sentences.join(" ")} Totals may be short.`);
+}
+
+// The fleet stops expecting a node that stopped cleanly, so only this shows that a converged answer is of fewer than before.
+function departures(a) {
+  if (!a.departed) return false;
+  const sentences = [`In the last hour, ${several(a.departed, "nodes")} stopped cleanly and no other took ${a.departed === 1 ? "its" : "their"} place.`];
+  sentences.push(`The fleet now expects ${count(a.expected)}.`);
+  if (a.departed_regions) sentences.push(`No node is left in ${list(a.departed_regions)}.`);
+  const grave = a.departed_regions || a.departed > (a.expected + a.departed) * GRAVE_SHARE;
+  return notice(grave ? "partial" : "info", "The fleet has shrunk.", sentences.join(" "));
+}
+
+// badge words an answer for the header. It is green only if every region is counted.
+function badge(a) {
+  if (a.status === "partial") return { status: a.status, tone: "partial" };
+  const missing = missingRegions(a).length;
+  return missing ? { status: `${a.status}, ${several(missing, "regions")} missing`, tone: "lost" } : { status: a.status, tone: "good" };
 }
 
 function withFigures(a, range) {
   const silent = a.feeding === 0 && !a.window && (view.spread || view.counter);
   const notices = [
     coverage(a, range),
+    departures(a),
     losses(a),
     silent && notice("partial", "No readings.", `No counted node has had any ${since(range, a, (b) => b.feeding === 0) || "in this epoch"}. Check the feeders.`),
     a.dropped && notice("partial", "Some metrics are left out.", a.dropped.reason),
+    ...(a.warnings ?? []).map((text) => notice("info", "Note:", `${text}.`)),
   ];
-  return { status: a.status, tone: a.status === "partial" ? "partial" : "good", notices };
+  return { ...badge(a), notices };
+}
+
+// besidePresent adds the present to the standing of a past moment, and gives it the header: looking back must not hide what is wrong now.
+function besidePresent(then, answer, feed, range) {
+  const present = feed.current();
+  const now = hasFigures(present) ? { ...badge(present), notices: [coverage(present, range, "The newest figures"), departures(present)] } : withoutFigures(present, feed.node, false);
+  const time = clock(closeTime({ epoch: Number(view.at), epoch_seconds: feed.node.epoch_seconds }));
+  const prefixed = (prefix, notices) => notices.filter(Boolean).map((n) => ({ ...n, lead: `${prefix}: ${n.lead}` }));
+  const notices = [
+    ...prefixed("Now", now.notices),
+    notice("info", `You are looking at ${time}.`, `${answer ? `That answer is ${answer.status}. ` : ""}Press Now to return to the present.`),
+    ...prefixed("Then", then.notices),
+  ];
+  return { status: `now: ${now.status}`, tone: now.tone, notices };
+}
+
+function unfetchedPast({ name, epochs, reason }) {
+  const text = `This agent cannot get ${name} for ${several(epochs, "epochs")}, which ${epochs === 1 ? "is" : "are"} shaded grey. The fleet did answer then, and the page will ask again.`;
+  return notice("info", "A chart lacks some of its past.", reason ? `${text} The agent says: ${reason}.` : text);
 }
 
 // showNotices takes the answer in view, or the error that came instead, or neither while it is awaited.
 export function showNotices({ answer, error }, feed, range, namesError) {
   let standing = { status: feed.node ? "loading" : "connecting", tone: "info", notices: [] };
   if (error) standing = failed(error);
-  else if (answer) standing = hasFigures(answer) ? withFigures(answer, range) : withoutFigures(answer, feed.node);
-  const { node, formerLength, connected, historyError } = feed;
+  else if (answer) standing = hasFigures(answer) ? withFigures(answer, range) : withoutFigures(answer, feed.node, Boolean(view.at));
+  const { node, formerLength, connected, past } = feed;
+  if (view.at && connected) standing = besidePresent(standing, answer, feed, range);
   const notices = [
     ...standing.notices,
     faults.length > 0 && notice("partial", "Part of the address is ignored.", faults.join(" ")),
     formerLength && notice("info", "New epoch length.", `The agent's epochs now last ${node.epoch_seconds} s, not ${formerLength} s, so the charts start afresh.`),
     ...(connected ? (node.problems ?? []) : []).filter((p) => p.message !== answer?.reason).map((p) => notice("partial", "This agent has a problem.", p.message)),
-    connected && historyError && notice("partial", "The charts lack their past.", historyError),
+    connected && past.error && notice("partial", "The charts lack their past.", past.error),
+    ...(connected ? past.failures(range) : []).map(unfetchedPast),
     connected && namesError && notice("partial", "The metrics cannot be listed.", namesError.message),
   ].filter(Boolean);
   Object.assign(byId("status"), { textContent: standing.status, className: standing.tone });

@@ -1,8 +1,9 @@
 // What the page shows. All of it lives in the address, so a view can be bookmarked, sent and undone.
 
 import { KINDS, split } from "./answer.js";
+import { parseNumber } from "./format.js";
 
-const DEFAULTS = { spread: "", counter: "", match: "", by: "", le: "", window: "", range: "3600", at: "", regions: "" };
+const DEFAULTS = { spread: "", counter: "", match: "", by: "", order: "slowest", le: "", window: "", range: "3600", at: "", regions: "" };
 const QUANTILES = "0.5,0.99";
 const TOP = 20;
 
@@ -12,6 +13,7 @@ const CHECKS = {
   counter: [(v) => KINDS.counter.includes(split(v).kind) && split(v).name, "counters/NAME"],
   range: [(v) => /^[1-9]\d*$/.test(v) && v <= 3600, "seconds, up to 3600"],
   at: [(v) => /^\d{1,15}$/.test(v), "an epoch's number"],
+  order: [(v) => ["slowest", "heaviest"].includes(v), "slowest or heaviest"],
   by: [(v) => !v.split(" ").includes("region"), "labels, and a region is none: break down by region instead"],
 };
 
@@ -51,21 +53,29 @@ export function change(fields, { replace = false } = {}) {
   changed();
 }
 
+export const chosen = () => [view.spread, view.counter].filter(Boolean);
 export const byLabels = () => view.by.split(" ").filter(Boolean);
 const quoted = (label) => (/^[a-z_]\w*$/i.test(label) ? label : JSON.stringify(label));
 
 // query returns the parameters for the chosen metrics alone. Without a metric the agent would fetch
 // every series of the fleet in every epoch, so until one is chosen it names none, with a bare comma.
 export function query({ grouped = true } = {}) {
-  const names = [view.spread, view.counter].filter(Boolean).map((choice) => split(choice).name);
+  const names = chosen().map((choice) => split(choice).name);
   const by = grouped ? byLabels().map((label) => ["by", quoted(label)]) : [];
   return [
     ["q", QUANTILES],
     ...(names.length ? names : [","]).map((name) => ["metric", name]),
-    ...(by.length ? [...by, ["top", TOP]] : []),
-    ...present("match", "le"),
+    ...(by.length ? [...by, ["top", TOP], ...(slowestFirst() ? [["sort", "p99"]] : [])] : []),
+    ...present("match"),
+    ...(limit() === undefined ? [] : [["le", limit()]]),
   ];
 }
+
+export const slowestFirst = () => view.order === "slowest";
+// limit returns the number in "Share up to", unless what was typed there is none.
+export const limit = () => parseNumber(view.le);
+// limitWords is that number as it was understood, with every digit.
+export const limitWords = () => limit()?.toLocaleString("en", { maximumSignificantDigits: 21, notation: Math.abs(limit()) < 1e21 ? "standard" : "scientific" });
 
 // moment returns the parameters that turn from the newest epoch to the one, or the window, in view.
 export const moment = () => [...(view.at ? [["epoch", view.at]] : []), ...present("window")];

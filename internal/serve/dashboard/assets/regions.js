@@ -1,0 +1,86 @@
+// Where: the regions' counts, and their figures.
+
+import { closeTime, hasFigures, height, metric, perSecond, quantile, shareWords, split, words } from "./answer.js";
+import { Asked, get } from "./api.js";
+import { byId, element, fill, say, table } from "./dom.js";
+import { clock, count, number } from "./format.js";
+import { since } from "./incidents.js";
+import { change, limit, limitWords, moment, query, view } from "./view.js";
+
+// A window by region takes a fetch for each of its epochs, so it is renewed only when this share of it is new.
+const WINDOW_STEP = 0.1;
+
+const lacking = (answer) => [...(answer?.short_regions ?? []), ...(answer?.missing_regions ?? [])];
+
+export function showRegions(answer, range) {
+  // An answer states a region's expected nodes only if they are more than it counts.
+  const regions = new Map(Object.entries(answer?.region_counts ?? {}).map(([name, n]) => [name, { name, counted: n, expected: n }]));
+  for (const r of lacking(answer)) regions.set(r.name, r);
+  const short = (r) => r.counted < r.expected;
+  const chip = (r) => {
+    const tone = !short(r) ? "whole" : r.counted > 0 ? "partial" : "absent";
+    const chip = element("li", { className: tone }, element("b", {}, r.name), element("span", {}, `${count(r.counted)} / ${count(r.expected)}`));
+    const alike = (a) => (r.counted > 0 ? lacking(a) : a.missing_regions ?? []).some((other) => other.name === r.name);
+    if (short(r)) chip.append(element("small", {}, since(range, answer, alike)));
+    return chip;
+  };
+  const departed = (answer?.departed_regions ?? []).filter((name) => !regions.has(name));
+  const gone = departed.map((name) => element("li", { className: "partial" }, element("b", {}, name), element("span", {}, "all stopped")));
+  fill(byId("regions"), [...gone, ...[...regions.values()].sort((a, b) => short(b) - short(a) || a.name.localeCompare(b.name)).map(chip)]);
+  say(byId("regions-note"), `counted / expected${answer && moment().length > 0 ? ` at ${clock(closeTime(answer))}` : ""}`);
+}
+
+// Breakdown is the table of each region's figures. While it is open, it follows the answer in the tiles.
+export class Breakdown {
+  #asked;
+
+  constructor(changed) {
+    this.#asked = new Asked(changed);
+    byId("break-down").onclick = () => change({ regions: view.regions ? "" : "1" });
+  }
+
+  // show takes the answer in view, if there is one, and the newest epoch.
+  show(answer, newest) {
+    const asked = this.#asked;
+    const params = [...query({ grouped: false }), ["by", "region"], ...moment().filter(([key]) => key !== "epoch")];
+    const subject = view.regions && answer ? JSON.stringify([params, view.at]) : null;
+    const failed = asked.error || (asked.reply && !hasFigures(asked.reply));
+    // It takes messages across the fleet, which a tab that nobody sees should not cause.
+    const version = document.hidden || !answer ? undefined : `${versionOf(answer)} ${failed ? newest : ""}`;
+    asked.ask(subject, version, (signal) => get("v1/answer", [...params, ["epoch", answer.epoch]], signal));
+    byId("break-down").ariaPressed = String(Boolean(view.regions));
+
+    const { reply, error } = asked;
+    let note = "";
+    if (error || (reply && !hasFigures(reply))) note = `No breakdown: ${error?.message ?? reply.reason}. The page will ask again.`;
+    else if (reply) note = `The ${reply.status} ${reply.window ? "window up to" : "answer of"} ${clock(closeTime(reply))}, highest p99 first.`;
+    else if (asked.busy) note = "Asking the regions…";
+    say(byId("breakdown-note"), note);
+    showFigures(reply);
+  }
+}
+
+// versionOf changes when a breakdown of an earlier answer will no longer do for this one.
+function versionOf({ epoch, window, fingerprint, status, missing_regions }) {
+  if (!window) return `${epoch} ${fingerprint}`;
+  return `${Math.floor(epoch / Math.ceil(window.epochs * WINDOW_STEP))} ${status} ${missing_regions?.length}`;
+}
+
+function showFigures(reply) {
+  const spread = (region) => metric(region, view.spread);
+  const ifShare = (cell) => (limit() === undefined ? [] : [cell]);
+  table(
+    "by-region",
+    ["Region", reply?.window ? "Fewest counted" : "Counted", "p50", "p99", ...ifShare(`≤ ${limitWords()}`), `${split(view.counter).name || "total"} per second`],
+    (reply?.regions ?? []).toSorted((a, b) => height(spread(b)) - height(spread(a)) || 0).map((r) => [
+      r.name,
+      `${count(r.counted)} / ${count(r.expected)}`,
+      words(quantile(spread(r), 0.5)),
+      words(quantile(spread(r), 0.99)),
+      ...ifShare(shareWords(spread(r))),
+      words(perSecond(metric(r, view.counter), reply)),
+    ]),
+  );
+  const top = spread(reply)?.top ?? [];
+  table("top", ["Highest nodes", "Region", split(view.spread).name], top.map((n) => [n.name, n.region, number(n.value)]), 2);
+}

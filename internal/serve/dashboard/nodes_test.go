@@ -1,0 +1,33 @@
+package dashboard_test
+
+import (
+	"slices"
+	"testing"
+
+	"peerstat/internal/testtool"
+	"peerstat/lab/scenario"
+)
+
+func TestOneDeadNodeAfterAnother(t *testing.T) {
+	t.Parallel()
+	page, s, f := openFleet(t)
+	// Two nodes of one region leave it equally short.
+	first := slices.IndexFunc(s.Nodes, func(n scenario.Node) bool { return n.Region != s.Nodes[0].Region && regionSize(s, n.Region) > 1 })
+	second := first + 1
+	if first < 0 || s.Nodes[second].Region != s.Nodes[first].Region {
+		t.Fatal("no other region has two nodes")
+	}
+	f.Kill(first)
+	page.sees("#counted", "91.6% of 12 expected")
+	page.sees("#status", "converged")
+	page.row("missing", s.Nodes[first].Name)
+	page.sees("#incidents", "Nodes missing in "+s.RegionName(first))
+
+	// The second dies in the first epoch that counts the other again, so no count changes.
+	testtool.Must(t, f.SleepUntil(s.Calendar().Open(f.Epoch()+1)))
+	testtool.Must(t, f.Revive(first, scenario.SameDisk))
+	testtool.Must(t, f.SleepUntil(s.Calendar().Open(f.Epoch()+1)+s.Epoch/2))
+	f.Kill(second)
+	page.row("missing", s.Nodes[second].Name)
+	page.await(`missing.tBodies[0].rows.length === 1`)
+}
