@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"peerstat/api"
+	"peerstat/internal/base/clock"
 	"peerstat/lab/check"
 	"peerstat/lab/scenario"
 )
@@ -120,9 +121,20 @@ func (r *recorder) answered(p *check.Process, at time.Duration, base int64, a *a
 		for i > 0 && p.Answers[i-1].At > at {
 			i--
 		}
+		// What the agent said before the deadline came before its final answer, even if that was read first.
+		final := slices.IndexFunc(p.Answers[:i], func(b check.Answer) bool { return b.Epoch == answer.Epoch && b.Final })
+		if final >= 0 && !a.Final && saidInTime(a) {
+			i, answer.At = final, p.Answers[final].At
+		}
 		p.Answers = slices.Insert(p.Answers, i, answer)
 	})
 	return nil
+}
+
+// saidInTime reports whether the agent dates an answer to before its epoch's deadline.
+func saidInTime(a *api.Answer) bool {
+	epochs := clock.Epochs{Length: time.Duration(a.EpochSeconds * float64(time.Second))}
+	return a.AgeSeconds <= (epochs.Deadline(0) - epochs.Close(0)).Seconds()
 }
 
 // share returns the value that the key has, and gives it this one if it has none.
