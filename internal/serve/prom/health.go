@@ -51,7 +51,7 @@ func (s *server) health(w http.ResponseWriter, r *http.Request) {
 	if fresh(status.Latest) {
 		worst := 0.0
 		for back := range int64(waitEpochs) {
-			worst = max(worst, s.source.Answer(status.Latest.Epoch-back, nil).WaitSeconds)
+			worst = max(worst, countsOf(s.source, new(status.Latest.Epoch-back)).WaitSeconds)
 		}
 		p.gauge("peerstat_wait_seconds", "Time from the close until this agent held its newest answer.").add(status.Latest.WaitSeconds)
 		p.gauge("peerstat_worst_wait_seconds", "The longest wait of the last six epochs.").add(worst)
