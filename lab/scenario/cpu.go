@@ -16,6 +16,8 @@ type CPU struct {
 	Spike float64
 	// PerCore machines with adjacent numbers share a core [UsualPerCore].
 	PerCore int
+	// Batch hands a node all its waiting datagrams at once, as the agent does. Each still costs Cost.
+	Batch bool
 }
 
 // The starved day's figures. 78 to a core is 25,000 agents on 320 cores.

@@ -33,3 +33,15 @@ func TestSharingACoreTakesTime(t *testing.T) {
 		t.Errorf("the wait is %v with a core each, and %v on one core", alone, shared)
 	}
 }
+
+func TestNodesThatTakeDatagramsInBatchesKeepEveryPromise(t *testing.T) {
+	report := func(batch bool) *check.Report {
+		cpu := scenario.CPU{Cost: 300 * time.Microsecond, Batch: batch}
+		s := build(t, scenario.Options{Seed: 1, Nodes: 78, Day: scenario.Real, Epochs: 4, CPU: cpu})
+		return check.Run(run(t, s, sim.Options{Engine: shipped(t)}))
+	}
+	batched, single := report(true), report(false)
+	if len(batched.Violations) > 0 || batched.Bytes.Datagrams == single.Bytes.Datagrams {
+		t.Errorf("one by one a node sends %v datagrams. In batches:\n%s", single.Bytes.Datagrams, batched)
+	}
+}
