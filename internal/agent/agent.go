@@ -19,6 +19,7 @@ import (
 
 	"peerstat/internal/base/clock"
 	"peerstat/internal/figures/summary"
+	"peerstat/internal/host/quiet"
 	"peerstat/internal/host/seal"
 	"peerstat/internal/protocol/engine"
 	"peerstat/internal/protocol/node"
@@ -67,7 +68,7 @@ type Agent struct {
 
 	mu         sync.Mutex
 	node       *node.Node
-	timer      *time.Timer
+	timer      *quiet.Timer
 	due        time.Duration // when the timer fires
 	finished   bool
 	promises   promises
@@ -113,14 +114,22 @@ func New(ctx context.Context, cfg Config) (*Agent, error) {
 	a.advertise.Store(&advertise)
 	a.node, err = node.New(node.Config{
 		Name: cfg.Name, Region: cfg.Region, Addr: advertise, Epoch: cfg.Epoch, Expect: cfg.Expect,
-		Seed: rand.Uint64(), Saved: a.keeper.load(), Engine: cfg.Engine, Offload: a.offload,
+		Seed: rand.Uint64(), Saved: a.keeper.load(), Engine: cfg.Engine,
+		Offload: func(job func(), done func(now clock.Time)) {
+			quiet.WakeMonitor()
+			a.offload(job, done)
+		},
 	}, a.now(), output{a})
 	if err != nil {
 		a.socket.conn.Close()
 		return nil, err
 	}
 	a.boot = a.node.Boot()
-	a.timer = time.AfterFunc(clock.Never, a.tick)
+	a.timer, err = quiet.NewTimer(a.tick)
+	if err != nil {
+		a.socket.conn.Close()
+		return nil, err
+	}
 	// Until Run has resolved the seeds, the node must not take itself for a network of one.
 	for _, e := range a.joins {
 		a.unresolved = append(a.unresolved, e.String())
@@ -155,8 +164,8 @@ func (a *Agent) Run(ctx context.Context) {
 	saved := make(chan struct{})
 	a.followSeeds(background, a.joins)
 	go a.followAdvertised(background)
-	go a.socket.receive(func(from netip.AddrPort, payload []byte) {
-		a.drive(func(now clock.Time) { a.node.Receive(now, from, payload) })
+	go a.socket.receive(func(batch []node.Datagram) {
+		a.drive(func(now clock.Time) { a.node.ReceiveAll(now, batch) })
 	}, func(from netip.AddrPort) {
 		a.drive(func(now clock.Time) { a.node.HeardStranger(now, from) })
 	})
@@ -211,7 +220,7 @@ func (a *Agent) finish() {
 		return
 	}
 	a.finished = true
-	a.timer.Stop()
+	a.timer.Close()
 	close(a.done)
 	for feed := range a.feeds {
 		a.endFeed(feed)
@@ -279,4 +288,9 @@ func (o output) Send(to netip.AddrPort, payload []byte) {
 
 func (o output) Problem(p node.Problem) { o.log.Warn(p.Message, "problem", p.Code) }
 
-func (o output) Answer(answer node.Answer) { o.publish(answer) }
+func (o output) Answer(answer node.Answer) {
+	if len(o.feeds)+len(o.watchers) > 0 {
+		quiet.WakeMonitor() // They may take long to render it.
+	}
+	o.publish(answer)
+}

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"peerstat/internal/base/clock"
+	"peerstat/internal/host/quiet"
 )
 
 const (
@@ -21,7 +22,7 @@ type oscillator struct{ nextReading, gained atomic.Int64 }
 
 func (o *oscillator) slewed(now time.Duration) time.Duration {
 	if int64(now) >= o.nextReading.Load() {
-		before, raw, after := readClock(unix.CLOCK_MONOTONIC), readClock(unix.CLOCK_MONOTONIC_RAW), readClock(unix.CLOCK_MONOTONIC)
+		before, raw, after := quiet.Clock(unix.CLOCK_MONOTONIC), quiet.Clock(unix.CLOCK_MONOTONIC_RAW), quiet.Clock(unix.CLOCK_MONOTONIC)
 		if after-before < slowReading {
 			o.gained.Store(int64(before - raw))
 			o.nextReading.Store(int64(now + readOscillatorEvery))
@@ -39,10 +40,4 @@ func readTogether(mono, wall func() time.Duration) clock.Time {
 		}
 		before = now.Mono
 	}
-}
-
-func readClock(id int32) time.Duration {
-	var t unix.Timespec
-	_ = unix.ClockGettime(id, &t) // Linux and macOS have both clocks.
-	return time.Duration(t.Nano())
 }

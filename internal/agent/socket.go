@@ -17,6 +17,7 @@ import (
 	"peerstat/internal/host/seal"
 	"peerstat/internal/host/udp"
 	"peerstat/internal/protocol/link"
+	"peerstat/internal/protocol/node"
 )
 
 const (
@@ -128,28 +129,33 @@ func (s *socket) countOverflows() {
 	}
 }
 
-// receive passes each payload that opens to deliver, until the socket is closed.
+// receive passes the payloads that open to deliver, as many at once as are waiting, until the socket is closed.
 // Anything else is counted and gets no reply. An agent of another release is reported to stranger.
-func (s *socket) receive(deliver func(from netip.AddrPort, payload []byte), stranger func(from netip.AddrPort)) {
+func (s *socket) receive(deliver func([]node.Datagram), stranger func(from netip.AddrPort)) {
 	buf := make([]byte, seal.MaxDatagram+1) // one more, to tell a datagram that is too long
-	opened := make([]byte, 0, seal.MaxDatagram)
+	var batch []node.Datagram
+	open := func(from netip.AddrPort, datagram []byte) {
+		payload, err := s.ring.Load().Open(nil, datagram)
+		s.account(from, datagram, err)
+		if err == nil {
+			batch = append(batch, node.Datagram{From: from, Payload: payload})
+		} else if errors.Is(err, seal.ErrRelease) {
+			stranger(from)
+		}
+	}
 	for {
-		n, from, err := s.conn.ReadFromUDPAddrPort(buf)
+		err := s.conn.ReadWaiting(buf, node.MaxBatch, open)
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
 		if err != nil {
 			s.notices.Drop("receive_failed", 1)
-			continue
 		}
-		from = unmap(from)
-		payload, err := s.ring.Load().Open(opened, buf[:n])
-		s.account(from, buf[:n], err)
-		if err == nil {
-			deliver(from, payload)
-		} else if errors.Is(err, seal.ErrRelease) {
-			stranger(from)
+		if len(batch) > 0 {
+			deliver(batch)
 		}
+		clear(batch)
+		batch = batch[:0]
 	}
 }
 

@@ -5,6 +5,7 @@
 package udp
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net"
@@ -13,7 +14,7 @@ import (
 	"sync/atomic"
 	"syscall"
 
-	"golang.org/x/sys/unix"
+	"peerstat/internal/host/quiet"
 )
 
 // socketBuffer rides out a burst while the process waits for a core, or the link for its turn.
@@ -57,16 +58,34 @@ func Listen(address string) (*Conn, error) {
 func (c *Conn) SendNow(to netip.AddrPort, datagram []byte) error {
 	var sent error
 	err := c.raw.Control(func(fd uintptr) {
-		if c.ipv4 && to.Addr().Is4() {
-			sent = unix.Sendto(int(fd), datagram, 0, &unix.SockaddrInet4{Addr: to.Addr().As4(), Port: int(to.Port())})
-		} else {
-			sent = unix.Sendto(int(fd), datagram, 0, &unix.SockaddrInet6{Addr: to.Addr().As16(), Port: int(to.Port())})
-		}
+		sent = quiet.SendTo(fd, c.ipv4 && to.Addr().Is4(), to, datagram)
 	})
 	if sent != nil {
 		return fmt.Errorf("to %s: %w", to, sent)
 	}
 	return err
+}
+
+// ReadWaiting waits for a datagram, and then passes all that are waiting, up to most, to each. They are cut off at the length
+// of buf, and valid only during the call. Sources have no zone, and IPv4 ones are not mapped.
+func (c *Conn) ReadWaiting(buf []byte, most int, each func(from netip.AddrPort, datagram []byte)) error {
+	var failed error
+	err := c.raw.Read(func(fd uintptr) (done bool) {
+		for read := range most {
+			n, from, err := quiet.ReceiveFrom(fd, buf)
+			if errors.Is(err, syscall.EAGAIN) {
+				return read > 0
+			}
+			if err != nil {
+				failed = err
+				return true
+			}
+			each(from, buf[:n])
+		}
+		quiet.WakeMonitor() // In a flood the caller never waits, so others run only by preempting it.
+		return true
+	})
+	return cmp.Or(err, failed)
 }
 
 // Discarded returns how many datagrams the kernel has discarded so far, as a rule for want of room.

@@ -1,0 +1,58 @@
+package quiet
+
+import (
+	"os"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// Clock reads one of the kernel's clocks, such as unix.CLOCK_MONOTONIC_RAW.
+func Clock(id int32) time.Duration {
+	var t unix.Timespec
+	_, _, _ = unix.RawSyscall(unix.SYS_CLOCK_GETTIME, uintptr(id), uintptr(unsafe.Pointer(&t)), 0) // fails only for an unknown id
+	return time.Duration(t.Nano())
+}
+
+// Timer is like the timer of time.AfterFunc. It is safe for concurrent use.
+type Timer struct {
+	file *os.File
+	raw  syscall.RawConn
+}
+
+// NewTimer returns a timer that is not set. It calls fire on a goroutine of its own, one call at a time.
+func NewTimer(fire func()) (*Timer, error) {
+	fd, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
+	if err != nil {
+		return nil, os.NewSyscallError("timerfd_create", err)
+	}
+	t := &Timer{file: os.NewFile(uintptr(fd), "timer")}
+	t.raw, _ = t.file.SyscallConn() // fails only for a nil file
+	go func() {
+		for t.raw.Read(expired) == nil {
+			fire()
+		}
+	}()
+	return t, nil
+}
+
+func expired(fd uintptr) bool {
+	var times uint64
+	_, _, errno := unix.RawSyscall(unix.SYS_READ, fd, uintptr(unsafe.Pointer(&times)), unsafe.Sizeof(times))
+	return errno == 0
+}
+
+// Reset makes the timer fire once after d, and not at the time that it was set to before.
+func (t *Timer) Reset(d time.Duration) {
+	const longest = 1 << 30 * time.Second                                               // fits a 32-bit Timespec
+	when := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(min(max(d, 1), longest)))} // Zero would mean never.
+	// This fails only once the timer is closed.
+	_ = t.raw.Control(func(fd uintptr) {
+		_, _, _ = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, fd, 0, uintptr(unsafe.Pointer(&when)), 0, 0, 0)
+	})
+}
+
+// Close stops the timer for good. It does not wait for a call of fire that is under way.
+func (t *Timer) Close() { _ = t.file.Close() }
