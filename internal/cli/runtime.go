@@ -7,13 +7,15 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
 const (
-	// Each core that the runtime has once used costs threads and memory for good, even when idle.
-	restingProcs = 2
-	busyProcs    = 8
+	// With a second core, the runtime wakes a second thread for each event, only for it to find nothing to do.
+	// So a resting agent has one, unless it has a socket that must be drained while it works.
+	restingProcs, drainingProcs = 1, 2
+	busyProcs                   = 8
 
 	// restingGC keeps a resting agent's garbage to 2 MB, half of Go's default.
 	restingGC = 50
@@ -33,17 +35,27 @@ const (
 	memoryLimit = 40 << 20
 )
 
+// draining is set once keepDraining has been called.
+var draining atomic.Bool
+
+// keepDraining keeps a second core for a socket whose senders never retry. On one core its
+// reader could wait 20 ms for a turn, and the kernel's buffer may hold less than that.
+func keepDraining() {
+	draining.Store(true)
+	setProcs(drainingProcs)
+}
+
 // tuneRuntime fits the Go runtime to a process that is nearly always idle and now and
 // then very busy. Setting GOMAXPROCS, GOGC or GOMEMLIMIT overrules its part.
 func tuneRuntime() {
-	p := &pacer{cores: runtime.GOMAXPROCS(0), measured: time.Now()}
+	setProcs(restingProcs)
+	p := &pacer{measured: time.Now()}
 	p.release = time.AfterFunc(math.MaxInt64, p.rest)
 	p.afterCollection()
 }
 
 // pacer judges the load by the garbage that it makes, once after each collection.
 type pacer struct {
-	cores   int
 	release *time.Timer
 
 	mu        sync.Mutex
@@ -82,9 +94,10 @@ func (p *pacer) afterCollection() {
 	p.garbage = recentGarbage(p.garbage, allocated-p.allocated, time.Since(p.measured))
 	p.measured, p.allocated = time.Now(), allocated
 	if p.garbage < busyGarbage {
-		p.set(restingGC, restingProcs)
+		setGC(restingGC)
 	} else {
-		p.set(max(int(100*min(p.garbage, maxGarbage)/float64(max(live, baseHeap))), restingGC), busyProcs)
+		setGC(max(int(100*min(p.garbage, maxGarbage)/float64(max(live, baseHeap))), restingGC))
+		setProcs(busyProcs)
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(int64(max(memoryLimit, live+live/4+besideHeap())))
@@ -96,16 +109,25 @@ func (p *pacer) afterCollection() {
 	runtime.AddCleanup(new([32]byte), (*pacer).afterCollection, p)
 }
 
-func (p *pacer) set(gcPercent, procs int) {
+func setGC(percent int) {
 	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(gcPercent)
-	}
-	if os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(min(procs, p.cores))
+		debug.SetGCPercent(percent)
 	}
 }
 
-// rest collects twice, because a sync.Pool keeps its buffers through one collection.
+// hostProcs is how many cores the process may use.
+var hostProcs = runtime.GOMAXPROCS(0)
+
+func setProcs(procs int) {
+	if draining.Load() {
+		procs = max(procs, drainingProcs)
+	}
+	if os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(min(procs, hostProcs))
+	}
+}
+
+// rest gives back the cores and the memory that a load took. It collects twice, because a sync.Pool keeps its buffers through one collection.
 func (p *pacer) rest() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -117,6 +139,7 @@ func (p *pacer) rest() {
 		}
 		debug.FreeOSMemory()
 	}
+	setProcs(restingProcs)
 	p.allocated, p.rested = readHeap()
 }
 
