@@ -68,7 +68,6 @@ func TestScrapedPagesGiveTheirTrueFigureOrNone(t *testing.T) {
 			return fmt.Sprintln("n", 900000+10*i)
 		}},
 		"two workers":  {selection: counter, says: "workers", page: func(i int) string { return fmt.Sprintln("n", 1000+5*i+i%2*49000) }},
-		"fractions":    {selection: counter, says: "--counter-scale", page: func(i int) string { return fmt.Sprintln("n", 0.1+0.4*float64(i)) }},
 		"a day old":    {selection: gauge, page: fixed(fmt.Sprintln("n 7", time.Now().Add(-24*time.Hour).UnixMilli()))},
 		"quotes":       {selection: counter + `{device!~'veth\\d+'}`, whole: 10, page: growing("n{device=\"eth0\"} %d\nn{device=\"veth7\"} %[1]d00\n")},
 		"not a gauge":  {selection: gauge + "=a_total", says: "--scrape-counter", page: growing("# TYPE a counter\na_total %d\n# EOF\n")},

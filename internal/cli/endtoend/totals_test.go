@@ -3,6 +3,7 @@ package endtoend
 import (
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -13,6 +14,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/prometheus/procfs"
 
 	"peerstat/api"
 	"peerstat/client"
@@ -122,9 +125,6 @@ func TestInstrumentedServices(t *testing.T) {
 			a := countedAgent(t)
 			requests, _ := startService(t, service, a.http, env...)
 			a.awaitTallies(t, requests, "otel.requests", "otel.explicit", "otel.exponential")
-			if name == "slow" {
-				a.expect(t, "status", nil, 0, `otlp_slow.*"cart" reports every`)
-			}
 		})
 	}
 	for _, encoding := range []string{"proto", "json"} {
@@ -210,5 +210,43 @@ func TestAPausedAgentShowsNoScrapedFigureThatIsShortOrMisdated(t *testing.T) {
 		if ms := answer.Counters["ms"]; ms.Sum != nil && (ms.Sum.Int64() > 1400 || ms.Sum.Int64() < 600 && ms.Incomplete == 0) {
 			t.Errorf("epoch %d has %+v", answer.Epoch, ms)
 		}
+	}
+}
+
+// The kernel's counters are much older than the exporter, which starts after the agent and then restarts.
+func TestNodeExporterGivesOnlyItsGrowth(t *testing.T) {
+	t.Parallel()
+	program := testtool.Need(t, "prometheus-node-exporter")
+	kernel := func() (switches, cpuSeconds float64, cores int) {
+		fs, err := procfs.NewDefaultFS()
+		testtool.Must(t, err)
+		stat, err := fs.Stat()
+		testtool.Must(t, err)
+		return float64(stat.ContextSwitches), stat.CPUTotal.User + stat.CPUTotal.Idle, len(stat.CPU)
+	}
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	testtool.Must(t, err)
+	address := listener.Addr().String()
+	switchesBefore, cpuBefore, cores := kernel()
+	a := countedAgent(t, "--scrape", "http://"+address+"/metrics", "--scrape-counter", `switches=node_context_switches_total,cpu=node_cpu_seconds_total{mode=~"user|idle"}`)
+	testtool.Must(t, listener.Close())
+	var answers []api.Answer
+	for range 2 {
+		after := a.openEpoch(t)
+		exporter := testtool.Start(t, exec.Command(program, "--web.listen-address", address, "--collector.disable-defaults", "--collector.stat", "--collector.cpu"))
+		testtool.Eventually(t, func() (bool, string) {
+			answers, err = a.client.History(t.Context(), client.Query{})
+			whole := slices.DeleteFunc(slices.Clone(answers), func(x api.Answer) bool { return x.Epoch <= after || x.Counters["cpu"].Coverage < 1 })
+			return len(whole) >= 3, fmt.Sprint(answers, err)
+		})
+		exporter.Kill()
+	}
+	switches, cpu, _ := kernel()
+	if got := float64(counterTotal(answers, "switches")); got == 0 || got > switches-switchesBefore {
+		t.Errorf("counted %v context switches of %v", got, switches-switchesBefore)
+	}
+	// The kernel's sum over cores is rounded apart from each core's.
+	if got := float64(counterTotal(answers, "cpu")); got == 0 || got > cpu-cpuBefore+float64(cores)/50 {
+		t.Errorf("counted %v seconds of %v", got, cpu-cpuBefore)
 	}
 }

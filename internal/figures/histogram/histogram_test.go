@@ -184,3 +184,22 @@ func FuzzDecode(f *testing.F) {
 		}
 	})
 }
+
+func TestSplitDividesEachBucketAndLosesNothing(t *testing.T) {
+	h, err := histogram.Explicit([]float64{1, 2, 3, 4}, []uint64{600, 0, 1, 59, 6})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, fraction := range []float64{0, 1.0 / 6, 0.5, 0.99, 1} {
+		part, rest := h.Split(fraction)
+		if merged := histogram.Merge(part, rest); string(merged.Append(nil)) != string(h.Append(nil)) {
+			t.Errorf("at %v, %v and %v are not %v", fraction, part, rest, h)
+		}
+		for le, n := range map[float64]float64{1: 600, 2: 600, 3: 601, 4: 660} {
+			share := part.Share(le)
+			if part.Count() > 0 && (share.High-share.Low > 1e-9 || math.Abs(share.Low*float64(part.Count())-fraction*n) > 0.501) {
+				t.Errorf("at %v, the part has %+v of its %d up to %v", fraction, share, part.Count(), le)
+			}
+		}
+	}
+}

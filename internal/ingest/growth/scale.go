@@ -11,9 +11,6 @@ import (
 	"unicode"
 )
 
-// tolerance is the share of a series' growth that rounding may take without the operator's say.
-const tolerance = 0.001
-
 // Scales holds the factors by which counters are multiplied, by name. It is a flag's value.
 type Scales map[string]float64
 
@@ -43,34 +40,6 @@ func (s *Scales) String() string {
 
 // Type names the value in a flag's usage.
 func (*Scales) Type() string { return "scales" }
-
-// Rounder makes whole numbers of growth.
-type Rounder struct {
-	scales Scales
-	// carried is what rounding has so far kept from each scaled counter: at most half a unit.
-	carried map[string]float64
-}
-
-// NewRounder returns a rounder that applies the scales.
-func NewRounder(scales Scales) *Rounder { return &Rounder{scales, map[string]float64{}} }
-
-func (r *Rounder) round(name string, amount float64) (uint64, error) {
-	whole := math.Round(amount)
-	factor, scaled := r.scales[name]
-	if scaled {
-		amount = amount*factor + r.carried[name]
-		whole = max(math.Floor(amount+0.5), 0)
-	}
-	switch {
-	case whole >= 1<<63:
-		return 0, errors.New("it grew by 2^63 or more at once")
-	case scaled:
-		r.carried[name] = amount - whole
-	case math.Abs(whole-amount) > tolerance*amount:
-		return 0, fmt.Errorf("it grows by fractions and counters are whole numbers; count thousandths with --counter-scale %.128s=1000", name)
-	}
-	return uint64(whole), nil
-}
 
 // CheckTotal returns an error unless v can be a counter's running total.
 func CheckTotal(v float64) error {

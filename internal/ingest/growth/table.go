@@ -12,7 +12,6 @@ import (
 	"iter"
 	"time"
 
-	"peerstat/internal/figures/histogram"
 	"peerstat/internal/figures/summary"
 )
 
@@ -35,15 +34,6 @@ const (
 	seriesSize, boundarySize = 200, 24
 )
 
-// Total is a running total, or the difference of two.
-type Total struct {
-	// Value is a counter's value, or a histogram's count.
-	Value float64
-	// Buckets and Sum are a histogram's. Sum is NaN if the source has none.
-	Buckets histogram.Histogram
-	Sum     float64
-}
-
 // Point is one report of a series. Its Value is finite and not negative.
 type Point struct {
 	// ID is a hash of all that tells the series from others.
@@ -52,8 +42,19 @@ type Point struct {
 	Total
 	// Start is when the total was zero, give or take Slack. At is when it had this value.
 	Start, Slack, At time.Duration
+	// Birth matters if the series is new to the table, or has a new Start.
+	Birth Birth
+	Layout
 	// Shared says that the source is known to be several processes behind one name.
 	Shared bool
+}
+
+// Layout is what a histogram's buckets do not show. It is zero for a counter.
+type Layout struct {
+	// Scale is an exponential histogram's. It gets finer only by a reset.
+	Scale int8
+	// Unbucketed is by how much the source's own count exceeds its buckets.
+	Unbucketed float64
 }
 
 // Verdict says how far a Step can be trusted.
@@ -62,8 +63,8 @@ type Verdict uint8
 const (
 	// Grew is all the growth since Step.From.
 	Grew Verdict = iota
-	// Restarted is the growth from zero. What the series gained before its reset was not seen.
-	Restarted
+	// Short is growth, but perhaps not all: the series has been reset, or its count has outrun its buckets.
+	Short
 	// Unbased has no growth, since it is not known what the series stood at before.
 	Unbased
 	// Doubted is at most the growth of a series that has fallen without a reset, or has leapt on trial.
@@ -83,6 +84,7 @@ type Step struct {
 type series struct {
 	key summary.Key
 	Total
+	Layout
 	// high is the highest value from which the series has fallen, and grew its last sure growth.
 	// base is its value at first sight, if it was older than that and has not been reset since.
 	high, grew, base float64
@@ -97,15 +99,16 @@ func (s *series) size() int { return seriesSize + boundarySize*s.Buckets.Len() }
 
 // Table holds the last point of each series.
 type Table struct {
-	since      time.Duration
-	series     map[uint64]*series
+	series map[uint64]*series
+	// busiest has, as of the last Sweep, the most that a series of each metric grew by at its last point.
+	busiest    map[summary.Key]float64
 	size, room int
 	forgotten  forgotten
 }
 
-// NewTable returns a table of about room bytes at most. Nothing that began after since has been counted yet.
-func NewTable(since time.Duration, room int) *Table {
-	return &Table{since: since, series: map[uint64]*series{}, room: room}
+// NewTable returns a table of about room bytes at most.
+func NewTable(room int) *Table {
+	return &Table{series: map[uint64]*series{}, busiest: map[summary.Key]float64{}, room: room}
 }
 
 // Knows reports whether the table holds the series.
@@ -118,51 +121,61 @@ func (t *Table) Skip(id uint64, now time.Duration) {
 	}
 }
 
-// Advance takes a point that arrives now. If the source is known to have had no such series at
-// some time, absent is the latest such time, and a new series counts from zero.
-func (t *Table) Advance(p Point, now, absent time.Duration) Step {
+// Last returns the last total of a series, if the table holds it.
+func (t *Table) Last(id uint64) (total Total, known bool) {
+	if s := t.series[id]; s != nil {
+		return s.Total, true
+	}
+	return Total{}, false
+}
+
+// Advance takes a point that arrives now.
+func (t *Table) Advance(p Point, now time.Duration) Step {
 	s := t.series[p.ID]
 	if s == nil {
-		return t.first(p, now, absent)
+		return t.first(p, now)
 	}
-	step := s.step(p, now, absent)
+	step := s.step(p, now, t.busiest[p.Key])
 	if s.seen = now; step.Verdict == Repeated {
 		return step
 	}
 	t.size -= s.size()
-	s.Total, s.at, s.idle = p.Total, p.At, step.Verdict == Grew && step.Value == 0
+	s.Total, s.Layout, s.at, s.idle = p.Total, p.Layout, p.At, step.Verdict == Grew && step.Value == 0
 	if p.Start != 0 {
 		s.start, s.newest = p.Start, max(s.newest, p.Start)
 	}
 	if t.size += s.size(); t.size > t.room {
-		t.forget(p.ID)
+		t.Forget(p.ID)
 	}
 	return step
 }
 
-func (t *Table) first(p Point, now, absent time.Duration) Step {
-	began := max(p.Start, absent)
-	step := Step{Total: p.Total, From: began, Seen: began}
-	young := t.since <= p.Start && p.Start <= now+Wobble
+// Believes reports whether a point's whole value passes for growth since its Birth.
+func (t *Table) Believes(p Point) bool { return p.Value <= p.Birth.believable(p.At, t.busiest[p.Key]) }
+
+// first takes a series that the table does not hold. Its value is growth only if its Birth is believable.
+func (t *Table) first(p Point, now time.Duration) Step {
+	step := Step{Total: p.Total, From: p.Birth.At, Seen: p.Birth.At}
 	switch {
 	case p.Value == 0:
 		step.From, step.Seen = p.At, now
-	case p.Start == p.At, // OpenTelemetry's way to say that the start is unknown
-		!young && absent == 0, t.forgotten.mayHold(p.ID, p.Start):
+	case !t.Believes(p), t.forgotten.mayHold(p.ID, p.Start):
 		step = Step{Verdict: Unbased}
+	case p.Unbucketed != 0:
+		step.Verdict = Short
 	}
-	s := &series{key: p.Key, Total: p.Total, start: p.Start, newest: p.Start, at: p.At, seen: now, idle: p.Value == 0}
+	s := &series{key: p.Key, Total: p.Total, Layout: p.Layout, start: p.Start, newest: p.Start, at: p.At, seen: now, idle: p.Value == 0}
 	if step.Verdict == Unbased && p.Start == 0 {
 		s.trial, s.base = trialPoints, p.Value
 	}
 	t.series[p.ID] = s
 	if t.size += s.size(); t.size > t.room {
-		t.forget(p.ID)
+		t.Forget(p.ID)
 	}
 	return step
 }
 
-func (s *series) step(p Point, now, absent time.Duration) Step {
+func (s *series) step(p Point, now time.Duration, busiest float64) Step {
 	buckets, ok := p.Buckets.Since(s.Buckets)
 	fell := !ok || p.Value < s.Value
 	switch {
@@ -171,9 +184,7 @@ func (s *series) step(p Point, now, absent time.Duration) Step {
 	case p.Shared:
 		return s.strike(maxStrikes)
 	case s.restarted(p, fell):
-		s.high, s.base, s.doubt, s.strikes, s.trial = 0, 0, 0, 0, 0
-		began := max(p.Start, absent, s.seen)
-		return Step{Total: p.Total, Verdict: Restarted, From: began, Seen: began}
+		return s.restart(p, fell, busiest)
 	case p.Value < s.Value && !s.mayHaveReset(p.Value):
 		return s.strike(workerStrikes)
 	case fell, p.At == s.at && now == s.seen, p.Start != 0 && s.start != 0 && (p.Start-s.start).Abs() > p.Slack:
@@ -181,6 +192,8 @@ func (s *series) step(p Point, now, absent time.Duration) Step {
 	case s.doubt > 0:
 		s.doubt--
 		return Step{Verdict: Doubted}
+	case s.Value == 0 && s.high == 0 && p.Value > s.believableRise(p, busiest):
+		return Step{Verdict: Unbased}
 	}
 	if s.calm++; s.calm == calmPoints {
 		s.calm, s.strikes = 0, max(s.strikes, 1)-1
@@ -198,7 +211,30 @@ func (s *series) step(p Point, now, absent time.Duration) Step {
 	} else {
 		s.grew = step.Value
 	}
+	if step.Verdict == Grew && (p.Unbucketed != s.Unbucketed || p.Scale > s.Scale && s.Value > 0) {
+		step.Verdict = Short
+	}
 	return step
+}
+
+// restart takes the first point after a new start time. If the total neither fell nor is dated
+// by the source, the new process may be observing the same one, and it is only a base.
+func (s *series) restart(p Point, fell bool, busiest float64) Step {
+	s.high, s.base, s.doubt, s.strikes, s.trial = 0, 0, 0, 0, 0
+	birth := p.Birth
+	if fell && birth.Evidence != Created {
+		birth = Birth{Appeared, p.Start}
+	}
+	birth.At = max(birth.At, s.seen)
+	if p.Value > birth.believable(p.At, busiest) {
+		return Step{Verdict: Unbased}
+	}
+	return Step{Total: p.Total, Verdict: Short, From: birth.At, Seen: birth.At}
+}
+
+// believableRise is the most that a series may leave zero by. Some exporters show 0 until they reach their backend.
+func (s *series) believableRise(p Point, busiest float64) float64 {
+	return Birth{max(p.Birth.Evidence, Appeared), s.at}.believable(p.At, busiest)
 }
 
 // mayHaveReset reports whether the series could have grown from zero to this value since its last point.
@@ -222,26 +258,37 @@ func (s *series) restarted(p Point, fell bool) bool {
 	return p.Start > s.newest && (moved && recent || fell && (moved || recent))
 }
 
-// Growing yields the metric of each series that last arrived at seen, unless it was standing still.
-func (t *Table) Growing(seen time.Duration) iter.Seq[summary.Key] {
-	return func(yield func(summary.Key) bool) {
+// Absentee is a series that a source no longer reports.
+type Absentee struct {
+	Key   summary.Key
+	Value float64
+	// Idle says that it was standing still.
+	Idle bool
+}
+
+// LastSeen yields the series that last arrived at seen.
+func (t *Table) LastSeen(seen time.Duration) iter.Seq[Absentee] {
+	return func(yield func(Absentee) bool) {
 		for _, s := range t.series {
-			if s.seen == seen && !s.idle && !yield(s.key) {
+			if s.seen == seen && !yield(Absentee{s.key, s.Value, s.idle}) {
 				return
 			}
 		}
 	}
 }
 
-// Sweep forgets the series that have long been silent.
+// Sweep forgets the series that have long been silent, and notes how busy the others are.
 func (t *Table) Sweep(now time.Duration) {
 	keep := retention
 	if t.size > t.room/2 {
 		keep = MaxAge
 	}
+	clear(t.busiest)
 	for id, s := range t.series {
 		if s.seen < now-keep {
-			t.forget(id)
+			t.Forget(id)
+		} else if s.grew > t.busiest[s.key] {
+			t.busiest[s.key] = s.grew
 		}
 	}
 }
@@ -249,8 +296,12 @@ func (t *Table) Sweep(now time.Duration) {
 // Full reports whether new series may find no room, and so give no growth.
 func (t *Table) Full() bool { return t.size > t.room-t.room/50 }
 
-func (t *Table) forget(id uint64) {
+// Forget removes a series. If it comes back, its first value is only a base.
+func (t *Table) Forget(id uint64) {
 	s := t.series[id]
+	if s == nil {
+		return
+	}
 	t.forgotten.add(id, s.seen)
 	t.size -= s.size()
 	delete(t.series, id)

@@ -1,15 +1,21 @@
 package growth
 
 import (
+	"math"
 	"math/rand/v2"
+	"strconv"
 	"testing"
 	"time"
+
+	"peerstat/internal/agent/local/localtest"
+	"peerstat/internal/figures/summary"
+	"peerstat/internal/testtool"
 )
 
 // Workers answer one port at random. Only before the first few falls can a jump between them pass for growth.
 func TestSharedPortsSoonGiveNoFigureAboveTheTruth(t *testing.T) {
 	for seed := range uint64(200) {
-		rng, table := rand.New(rand.NewPCG(seed, 1)), NewTable(time.Hour, 1<<20)
+		rng, table := rand.New(rand.NewPCG(seed, 1)), NewTable(1<<20)
 		workers := make([]float64, 2+rng.IntN(6))
 		for i := range workers {
 			workers[i] = float64(rng.IntN(1e6))
@@ -21,7 +27,7 @@ func TestSharedPortsSoonGiveNoFigureAboveTheTruth(t *testing.T) {
 				workers[w], grown = workers[w]+n, grown+n
 			}
 			now := time.Hour + time.Duration(i)*time.Second
-			step := table.Advance(Point{ID: 1, Total: Total{Value: workers[rng.IntN(len(workers))]}, At: now}, now, 0)
+			step := table.Advance(Point{ID: 1, Total: Total{Value: workers[rng.IntN(len(workers))]}, At: now}, now)
 			if i > 30 && (step.Value > grown || step.Verdict != Doubted) {
 				t.Fatalf("seed %d, point %d: %+v for a growth of %v", seed, i, step, grown)
 			}
@@ -31,13 +37,13 @@ func TestSharedPortsSoonGiveNoFigureAboveTheTruth(t *testing.T) {
 
 func TestTwoWorkersWithLikeTotalsStayInDoubtAfterTheFirstFall(t *testing.T) {
 	for seed := range uint64(100) {
-		rng, table := rand.New(rand.NewPCG(seed, 1)), NewTable(time.Hour, 1<<20)
+		rng, table := rand.New(rand.NewPCG(seed, 1)), NewTable(1<<20)
 		workers, fallen, last := [2]float64{100_000, 100_700}, false, 0.0
 		for i := range 300 {
 			workers[0], workers[1] = workers[0]+float64(rng.IntN(10)), workers[1]+float64(rng.IntN(10))
 			now, value := time.Hour+time.Duration(i)*time.Second, workers[rng.IntN(2)]
 			fallen, last = fallen || value < last, value
-			if step := table.Advance(Point{ID: 1, Total: Total{Value: value}, At: now}, now, 0); fallen && (step.Verdict != Doubted || step.Value > 0) {
+			if step := table.Advance(Point{ID: 1, Total: Total{Value: value}, At: now}, now); fallen && (step.Verdict != Doubted || step.Value > 0) {
 				t.Fatalf("seed %d, point %d: %+v", seed, i, step)
 			}
 		}
@@ -46,10 +52,10 @@ func TestTwoWorkersWithLikeTotalsStayInDoubtAfterTheFirstFall(t *testing.T) {
 
 func TestAForgottenSeriesDoesNotPassForNew(t *testing.T) {
 	const since = time.Hour
-	table := NewTable(since, 100*seriesSize)
+	table := NewTable(100 * seriesSize)
 	report := func(now, start time.Duration) (counted float64) {
 		for id := range uint64(300) {
-			counted += table.Advance(Point{ID: Mix(id, 0), Total: Total{Value: 5}, Start: start, At: now}, now, now-time.Second).Value
+			counted += table.Advance(Point{ID: Mix(id, 0), Total: Total{Value: 5}, Start: start, At: now, Birth: Birth{Appeared, now - time.Second}}, now).Value
 		}
 		return counted
 	}
@@ -73,6 +79,37 @@ func TestScalesFlag(t *testing.T) {
 	for _, bad := range []string{"a", "=1", "a=0", "a=-1", "a=NaN", "a=Inf", "a=1,000"} {
 		if s.Set(bad) == nil {
 			t.Errorf("%s is taken", bad)
+		}
+	}
+}
+
+// Each of a machine's cores spends an uneven share of each epoch in each mode.
+func TestFractionsAddUpInEachSeriesAndInTheTotal(t *testing.T) {
+	rng, rounder, sink := rand.New(rand.NewPCG(1, 1)), NewRounder(nil), localtest.NewSink()
+	truth, counted := map[string]float64{}, map[string]float64{}
+	var behind float64
+	for epoch := range 500 {
+		write := NewWrite(rounder)
+		for i := range 64 {
+			labels, _ := summary.NewLabels(map[string]string{"series": strconv.Itoa(i % 32)})
+			grown := math.Round(rng.Float64()*float64(i*i)) / 1000
+			write.Metric(summary.Key{Kind: summary.Counter, Name: "seconds"}).Add(labels, Total{Value: grown})
+			truth[labels.String()] += grown
+			behind += grown
+		}
+		_, err := write.Record(sink, nil)
+		testtool.Must(t, err)
+		for _, s := range sink.CloseEpoch().Metrics[0].Series {
+			counted[s.Labels.String()] += s.Sum()
+			behind -= s.Sum()
+		}
+		if behind < -dust || behind >= 1 {
+			t.Fatalf("after epoch %d the total is behind by %v", epoch, behind)
+		}
+		for labels, want := range truth {
+			if math.Abs(counted[labels]-want) > 1 {
+				t.Fatalf("after epoch %d %s has %v of %v", epoch, labels, counted[labels], want)
+			}
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package growth
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -29,9 +30,11 @@ type Metric struct {
 	Refused int
 	Err     error
 
-	rounder    *Rounder
-	batches    []*summary.Batch
-	gauges     map[summary.Labels]gauge
+	rounder *Rounder
+	batches []*summary.Batch
+	gauges  map[summary.Labels]gauge
+	// fractions has what each of a counter's series has grown by beyond its batches.
+	fractions  map[summary.Labels]float64
 	incomplete bool
 }
 
@@ -51,9 +54,6 @@ func (w *Write) Metric(key summary.Key) *Metric {
 	return m
 }
 
-// Has reports whether the metric has a part.
-func (w *Write) Has(key summary.Key) bool { return w.byKey[key] != nil }
-
 // Metrics returns the parts in the order of their first use.
 func (w *Write) Metrics() []*Metric { return w.metrics }
 
@@ -63,9 +63,13 @@ func (m *Metric) Flag() { m.incomplete = true }
 // Refuse accounts for points that cannot be taken.
 func (m *Metric) Refuse(points int, err error) {
 	m.Flag()
-	if m.Refused += points; m.Err == nil {
-		m.Err = err
-	}
+	m.Decline(points, err)
+}
+
+// Decline accounts for points that belong to no figure, and so leave none short.
+func (m *Metric) Decline(points int, err error) {
+	m.Refused += points
+	m.Err = cmp.Or(m.Err, err)
 }
 
 // Add adds growth to a counter or a histogram.
@@ -77,14 +81,34 @@ func (m *Metric) Add(labels summary.Labels, growth Total) {
 		}
 		b.Histograms = map[string]summary.Bucketed{m.Name: {Histogram: growth.Buckets, Sum: growth.Sum}}
 	} else {
-		whole, err := m.rounder.round(m.Name, growth.Value)
-		if err != nil {
-			m.Refuse(1, err)
+		whole, fraction := math.Modf(m.rounder.scale(m.Name, growth.Value))
+		if whole >= 1<<63 {
+			m.Refuse(1, errors.New("it grew by 2^63 or more at once"))
 			return
 		}
-		b.Counters = map[string]uint64{m.Name: whole}
+		b.Counters = map[string]uint64{m.Name: uint64(whole)}
+		m.addFraction(labels, fraction)
 	}
 	m.batches = append(m.batches, b)
+}
+
+func (m *Metric) addFraction(labels summary.Labels, fraction float64) {
+	if fraction == 0 {
+		return
+	}
+	if m.fractions == nil {
+		m.fractions = map[summary.Labels]float64{}
+	}
+	// Several of the source's series may have these labels.
+	carry, rest := math.Modf(m.fractions[labels] + fraction)
+	m.fractions[labels] = rest
+	if carry > 0 {
+		m.addOne(labels)
+	}
+}
+
+func (m *Metric) addOne(labels summary.Labels) {
+	m.batches = append(m.batches, &summary.Batch{Labels: labels, Counters: map[string]uint64{m.Name: 1}})
 }
 
 // Set gives a gauge's series a reading. NaN, which sources write for "none", gives it none.
@@ -119,6 +143,10 @@ func (m *Metric) Set(labels summary.Labels, id uint64, value float64) {
 func (w *Write) Record(sink local.Sink, epoch *int64) (api.Receipt, error) {
 	var all []*summary.Batch
 	for _, m := range w.metrics {
+		for _, labels := range w.rounder.share(m.Name, m.fractions) {
+			m.addOne(labels)
+		}
+		m.fractions = nil
 		all = m.appendBatches(all)
 	}
 	if len(all) == 0 {

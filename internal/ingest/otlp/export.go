@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"strconv"
 	"time"
 
 	collectorpb "go.opentelemetry.io/proto/slim/otlp/collector/metrics/v1"
@@ -15,49 +14,50 @@ import (
 
 	"peerstat/internal/figures/summary"
 	"peerstat/internal/ingest/growth"
+	"peerstat/internal/ingest/relabel"
 )
 
 const (
 	delta      = metricspb.AggregationTemporality_AGGREGATION_TEMPORALITY_DELTA
 	cumulative = metricspb.AggregationTemporality_AGGREGATION_TEMPORALITY_CUMULATIVE
 	noValue    = uint32(metricspb.DataPointFlags_DATA_POINT_FLAGS_NO_RECORDED_VALUE_MASK)
-	// maxInstances bounds the resources that may set one gauge with the same labels.
-	maxInstances = 256
 )
 
 // export is the reading of one request.
 type export struct {
-	*Receiver
-	write   *growth.Write
-	arrived time.Duration
-	open    *openEpoch
-	// spans has the longest time that any point of each feed covers.
-	spans map[feed]slowFeed
-	// newcomers wait until the known series have shown which resources have been heard before.
-	newcomers      []reading
-	doubts         growth.Notes
-	dated, undated bool
-	pairs          []summary.Label // reused from point to point
+	entry
+	// points counts those that have been read.
+	points int
+	// newcomers wait until the known series have shown which senders have been heard before.
+	newcomers []reading
+	doubts    growth.Notes
+	pairs     []summary.Label // reused from point to point
 }
 
-// resource is the process that points come from.
+// resource is a sender's part of a request.
 type resource struct {
-	id      uint64
-	service string
-	labels  []summary.Label
+	sender *sender
+	labels []summary.Label
+	// leftOut is what the export's method of that name returned, once it has been needed.
+	leftOut map[summary.Key]float64
 }
 
 // stream is one metric of one scope of a resource.
 type stream struct {
 	*growth.Metric
 	resource    *resource
-	id          uint64
+	hash        uint64
+	unit        string
 	temporality metricspb.AggregationTemporality
+	// twins counts the delta points so far by fingerprint. A Collector that removes an attribute sends equal ones, which all count.
+	twins map[uint64]uint64
 }
 
 // reading is a point that has been checked.
 type reading struct {
 	*stream
+	// id is a hash of the stream and the point's attributes.
+	id     uint64
 	labels summary.Labels
 	point  growth.Point
 }
@@ -70,18 +70,12 @@ type dataPoint interface {
 	GetFlags() uint32
 }
 
-func (e *export) read(request *collectorpb.ExportMetricsServiceRequest) {
+// read takes a request's points, and reports whether some awaited metric now lacks no report.
+func (e *export) read(request *collectorpb.ExportMetricsServiceRequest) (settled bool) {
+	senders := map[uint64]*sender{}
 	for _, rm := range request.GetResourceMetrics() {
-		from := &resource{service: "unnamed"}
-		for _, a := range rm.GetResource().GetAttributes() {
-			label := labelOf(a)
-			if from.id += growth.Hash(label.Name, label.Value); label.Name == "service.name" {
-				from.service = fmt.Sprintf("%.80s", label.Value)
-			}
-			if slices.Contains(e.cfg.Resource, label.Name) && len(from.labels) <= summary.MaxLabels {
-				from.labels = append(from.labels, label)
-			}
-		}
+		from := e.readResource(rm.GetResource().GetAttributes(), senders)
+		before := e.points
 		for _, sm := range rm.GetScopeMetrics() {
 			scope := growth.Hash(sm.GetScope().GetName(), sm.GetScope().GetVersion())
 			for _, a := range sm.GetScope().GetAttributes() {
@@ -89,20 +83,51 @@ func (e *export) read(request *collectorpb.ExportMetricsServiceRequest) {
 			}
 			for _, m := range sm.GetMetrics() {
 				if e.cfg.Rules.KeepsMetric(m.GetName()) {
-					e.readMetric(m, from, growth.Mix(from.id, scope))
+					e.readMetric(m, from, growth.Mix(from.sender.id, scope))
 				}
 			}
+		}
+		if e.points == before {
+			from.sender.hearNothing(e.now)
 		}
 	}
 	for _, r := range e.newcomers {
 		e.advance(r)
 	}
+	for _, from := range senders {
+		settled = e.settle(from) || settled
+	}
+	return settled
+}
+
+// readResource finds a resource's sender, and adds it to those of the request.
+func (e *export) readResource(attributes []*commonpb.KeyValue, senders map[uint64]*sender) *resource {
+	from, service := new(resource), "unnamed"
+	var id uint64
+	for _, a := range attributes {
+		label := labelOf(a)
+		id += growth.Hash(label.Name, label.Value)
+		if label.Name == "service.name" {
+			service = fmt.Sprintf("%.80s", label.Value)
+		}
+		if slices.Contains(e.cfg.Resource, label.Name) && len(from.labels) <= summary.MaxLabels {
+			from.labels = append(from.labels, label)
+		}
+	}
+	from.sender = cmp.Or(senders[id], e.senders[id])
+	if from.sender == nil {
+		from.sender = newSender(id, service, e.now)
+	}
+	senders[id] = from.sender
+	return from
 }
 
 func (e *export) readMetric(m *metricspb.Metric, from *resource, scope uint64) {
 	as := func(kind summary.Kind, temporality metricspb.AggregationTemporality) *stream {
-		id := growth.Mix(growth.Mix(scope, growth.Hash(m.GetName(), m.GetUnit())), uint64(kind))
-		return &stream{e.write.Metric(summary.Key{Kind: kind, Name: m.GetName()}), from, id, temporality}
+		return &stream{
+			Metric: e.write.Metric(summary.Key{Kind: kind, Name: m.GetName()}), resource: from, unit: unitOf(m.GetUnit()), temporality: temporality,
+			hash: growth.Mix(growth.Mix(scope, growth.Hash(m.GetName(), m.GetUnit())), uint64(kind)<<8|uint64(temporality)),
+		}
 	}
 	switch sum, explicit, exponential := m.GetSum(), m.GetHistogram(), m.GetExponentialHistogram(); {
 	case m.GetGauge() != nil:
@@ -116,47 +141,78 @@ func (e *export) readMetric(m *metricspb.Metric, from *resource, scope uint64) {
 	case exponential != nil:
 		readPoints(e, as(summary.Histogram, exponential.GetAggregationTemporality()), exponential.GetDataPoints(), exponentialOf)
 	case len(m.GetSummary().GetDataPoints()) > 0:
-		// As a gauge it is flagged nowhere, and so leaves no trace in the answer.
-		as(summary.Gauge, cumulative).Refuse(len(m.GetSummary().GetDataPoints()),
+		as(summary.Gauge, cumulative).Decline(len(m.GetSummary().GetDataPoints()),
 			errors.New("a summary's quantiles cannot be merged; send a histogram, or leave it out with --otlp-drop"))
 	}
 }
 
+// noteUnit flags a metric that this node takes in two units.
+func (e *export) noteUnit(s *stream) {
+	if s.unit == "" {
+		return
+	}
+	inUse := cmp.Or(s.resource.sender.interval, defaultInterval) + e.cfg.Epoch
+	if other := e.units.note(s.Key, s.unit, e.now, e.now+inUse); other != "" {
+		e.doubts.Add("%.128q comes in both %.20q and %.20q: give it one unit, or two names", s.Name, min(other, s.unit), max(other, s.unit))
+	}
+}
+
 func readPoints[P dataPoint](e *export, s *stream, points []P, totalOf func(point P, isDelta bool) (growth.Total, error)) {
+	e.noteUnit(s)
+	e.points += len(points)
 	for _, p := range points {
 		if p.GetFlags()&noValue != 0 {
+			s.Flag()
 			continue
 		}
 		r, err := e.check(s, p)
 		if err == nil {
 			r.point.Total, err = totalOf(p, s.temporality == delta)
 		}
+		if exponential, ok := dataPoint(p).(*metricspb.ExponentialHistogramDataPoint); ok {
+			r.point.Scale = int8(exponential.GetScale())
+		}
 		switch {
 		case err != nil:
-			if s.Refuse(1, err); s.Kind != summary.Gauge && s.temporality == cumulative {
-				e.table.Skip(r.point.ID, e.arrived)
+			s.Refuse(1, err)
+			if s.Kind != summary.Gauge && s.temporality == cumulative {
+				e.table.Skip(r.point.ID, e.now)
 			}
 		case s.Kind == summary.Gauge:
 			e.setGauge(r)
-		case s.temporality == delta:
-			e.add(r, r.point.Total, cmp.Or(r.point.Start, r.point.At))
-		case e.table.Knows(r.point.ID):
+		case s.temporality == cumulative && e.table.Knows(r.point.ID):
 			e.advance(r)
-		default:
+		case s.temporality == cumulative:
 			e.newcomers = append(e.newcomers, r)
+		case p.GetTimeUnixNano() == 0 || e.isNew(r): // Without times, two honest points can be alike.
+			e.addDelta(r)
 		}
 	}
+}
+
+// isNew reports whether a delta point has surely not been taken before.
+func (e *export) isNew(r reading) bool {
+	if r.point.At <= e.repeats.horizon {
+		r.Refuse(1, errors.New("a point came so late that it cannot be told from a repeat"))
+		return false
+	}
+	if r.twins == nil {
+		r.twins = map[uint64]uint64{}
+	}
+	hash := fingerprint(r.id, r.point)
+	r.twins[hash]++
+	isNew := e.repeats.take(growth.Mix(hash, r.twins[hash]), r.point.At, e.now)
+	if !isNew {
+		e.sink.Drop(codeRepeated, 1)
+	}
+	return isNew
 }
 
 // check reads all of a point but its value. The reading has its ID even if there is an error.
 func (e *export) check(s *stream, p dataPoint) (r reading, err error) {
 	nanoseconds := func(t uint64) time.Duration { return time.Duration(min(t, math.MaxInt64/2)) }
 	r = reading{stream: s, point: growth.Point{Key: s.Key, Start: nanoseconds(p.GetStartTimeUnixNano()), At: nanoseconds(p.GetTimeUnixNano())}}
-	if r.point.At == 0 {
-		r.point.At, e.undated = e.arrived, true
-	} else {
-		e.dated = true
-	}
+	r.point.At = cmp.Or(r.point.At, e.now)
 	var attributes uint64
 	e.pairs = append(e.pairs[:0], s.resource.labels...)
 	for _, a := range p.GetAttributes() {
@@ -164,11 +220,13 @@ func (e *export) check(s *stream, p dataPoint) (r reading, err error) {
 		e.pairs, attributes = append(e.pairs, label), attributes+growth.Hash(label.Name, label.Value)
 	}
 	// With its start in its identity, a reset is a new series, and workers that share a resource stay apart.
-	if r.point.ID = growth.Mix(s.id, attributes); s.Kind != summary.Gauge {
-		r.point.ID = growth.Mix(r.point.ID, uint64(r.point.Start))
+	r.id = growth.Mix(s.hash, attributes)
+	r.point.ID = growth.Mix(r.id, uint64(r.point.Start))
+	if s.unit != "" && len(e.pairs) < summary.MaxLabels {
+		e.pairs = append(e.pairs, summary.Label{Name: unitLabel, Value: relabel.Value(s.unit)})
 	}
 	e.pairs = slices.DeleteFunc(e.pairs, func(l summary.Label) bool { return !e.cfg.Rules.KeepsLabel(s.Name, l.Name) })
-	switch age := e.arrived - r.point.At; {
+	switch age := e.now - r.point.At; {
 	case s.temporality != delta && s.temporality != cumulative:
 		return r, errors.New("its aggregationTemporality is neither 1 (delta) nor 2 (cumulative)")
 	case age.Abs() > growth.MaxAge:
@@ -180,63 +238,4 @@ func (e *export) check(s *stream, p dataPoint) (r reading, err error) {
 	}
 	r.labels, err = summary.LabelsOf(e.pairs)
 	return r, err
-}
-
-// setGauge sets a series. Resources that the labels do not tell apart are numbered, so that none overwrites another.
-func (e *export) setGauge(r reading) {
-	key := gaugeSeries{r.Name, r.labels}
-	resources := e.open.gauges[key]
-	place := slices.Index(resources, r.resource.id)
-	if place < 0 {
-		if place = len(resources); place == maxInstances {
-			r.Refuse(1, fmt.Errorf("more than %d resources set it with the same labels", maxInstances))
-			return
-		}
-		put(e.open.gauges, key, append(resources, r.resource.id))
-	}
-	if place > 0 {
-		number, _ := summary.LabelsOf([]summary.Label{{Name: "otlp_instance", Value: strconv.Itoa(place + 1)}})
-		r.labels = r.labels.With(number)
-	}
-	r.Set(r.labels, r.point.ID, r.point.Value)
-}
-
-// advance adds the growth of a cumulative series.
-func (e *export) advance(r reading) {
-	var absent time.Duration
-	known := e.table.Knows(r.point.ID)
-	if !known {
-		absent = e.rounds.absent(r.resource.id, r.point, e.arrived)
-	}
-	switch step := e.table.Advance(r.point, e.arrived, absent); step.Verdict {
-	case growth.Repeated:
-	case growth.Grew:
-		if known && r.point.At > step.From {
-			e.rounds.note(r.resource.id, r.point, step.From, e.arrived)
-		}
-		e.add(r, step.Total, step.From)
-	case growth.Doubted:
-		e.doubts.Add("%.128q from the OTLP source %q fell or leapt with no new start time: give each process its own service.instance.id", r.Name, r.resource.service)
-		if r.Flag(); step.Value > 0 {
-			r.Add(r.labels, step.Total)
-		}
-	default:
-		if r.Flag(); e.table.Full() {
-			r.Refuse(1, errors.New("too many cumulative series are being followed; send deltas, or fewer attributes"))
-		}
-	}
-}
-
-// add adds growth that began at from.
-func (e *export) add(r reading, total growth.Total, from time.Duration) {
-	began := cmp.Or(e.open.began[report{r.id, from}], from)
-	put(e.open.began, report{r.id, r.point.At}, began)
-	// It may have been held up on its way, or be the second of two reports that each fill an epoch.
-	if r.Add(r.labels, total); growth.Slow(max(e.arrived-r.point.At, r.point.At-began), e.cfg.Epoch) {
-		r.Flag()
-	}
-	f := feed{r.resource.id, r.Key}
-	if span := r.point.At - from; span > e.spans[f].interval {
-		e.spans[f] = slowFeed{service: r.resource.service, interval: min(span, time.Hour), at: r.point.At, covered: r.point.At - began}
-	}
 }

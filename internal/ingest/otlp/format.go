@@ -22,7 +22,7 @@ const (
 
 const (
 	// A small body can decode into a great many objects, so their memory is estimated first, in bytes.
-	maxDecoded, messageSize, numberSize = 24 << 20, 100, 8
+	maxDecoded, messageSize, numberSize = 48 << 20, 100, 8
 	maxPoints, maxBuckets               = 25_000, 400_000
 	maxDepth                            = 32
 )

@@ -1,8 +1,9 @@
 // Package otlp takes OpenTelemetry metrics over HTTP, as the OTLP specification has it.
 //
 // A gauge, or a cumulative sum that may fall, is a gauge. Any other sum is a counter, and both
-// kinds of histogram are histograms. Growth goes into the epoch in which it arrives. If it spans
-// more than that epoch it is still taken, so that windows add up, and the metric is marked incomplete.
+// kinds of histogram are histograms. Each epoch takes one epoch's length of a series' growth, starting with the
+// epoch in which it arrives, and a gauge keeps its reading until the next is due. A metric is incomplete in an epoch that gets less.
+// A request that would be in no answer gets 503.
 // A request that cannot be read takes nothing. In one that can, each point that is not taken is counted in the reply.
 package otlp
 
@@ -25,7 +26,7 @@ const Path = "/v1/metrics"
 
 const (
 	// maxBody holds before and after decompression.
-	maxBody = 8 << 20
+	maxBody = 16 << 20
 	// A body over smallBody takes one of largeBodies places while it is read, and waits queueTime for it.
 	smallBody   = 16 << 10
 	largeBodies = 2

@@ -29,21 +29,49 @@ import (
 // begin is when the rig's receiver starts, in seconds since 1970. Its epochs last 10 s.
 const begin = 1_800_000_000
 
+const epochLength = 10 * time.Second
+
 type rig struct {
 	*Receiver
-	sink  *localtest.Sink
-	clock int
+	sink *node
+	// clock is the time since the receiver's start.
+	clock time.Duration
 	last  *summary.Summary
 }
 
+// node is a sink that keeps promises as an agent does, and may sit an epoch out.
+type node struct {
+	*localtest.Sink
+	now      func() time.Duration
+	promises map[string]summary.Promise // with Within counted from 1970
+	sitsOut  bool
+}
+
+func (n *node) Record(_ *int64, batches ...*summary.Batch) (api.Receipt, error) {
+	if n.sitsOut {
+		return api.Receipt{Reason: "this node sits out the epoch"}, nil
+	}
+	if p := batches[0].Promise; p != nil {
+		n.promises[p.Feeder] = summary.Promise{Within: n.now() + p.Within, Otherwise: p.Otherwise}
+	}
+	return n.Sink.Record(nil, batches...)
+}
+
 func newRig() *rig {
-	r := &rig{sink: localtest.NewSink()}
-	r.Receiver = newReceiver(Config{
-		Epoch: 10 * time.Second, Resource: []string{"service.name"}, Scales: growth.Scales{"scaled": 1000},
-		Rules: relabel.Rules{Drop: relabel.Patterns{"noise.*"}, DropLabels: relabel.Patterns{"user"}},
-	}, r.sink, func() time.Duration { return time.Duration(begin+r.clock) * time.Second })
-	r.clock = 9
+	r := new(rig)
+	r.sink = &node{Sink: localtest.NewSink(), now: func() time.Duration { return begin*time.Second + r.clock }}
+	r.start()
+	r.clock = 9 * time.Second
 	return r
+}
+
+// start gives the rig a new receiver.
+func (r *rig) start() {
+	r.sink.promises = map[string]summary.Promise{}
+	r.Receiver = newReceiver(Config{
+		Epoch: epochLength, Resource: []string{"service.name"}, Scales: growth.Scales{"scaled": 1000},
+		Rules: relabel.Rules{Drop: relabel.Patterns{"noise.*"}, DropLabels: relabel.Patterns{"user"}},
+	}, r.sink, r.sink.now)
 }
 
 func (r *rig) post(f format, coding string, body []byte) *httptest.ResponseRecorder {
@@ -54,10 +82,22 @@ func (r *rig) post(f format, coding string, body []byte) *httptest.ResponseRecor
 	return reply
 }
 
-// close ends the epoch. Requests come 9 s into each.
+// close fills the epoch and ends it. Requests come 9 s into each.
 func (r *rig) close() string {
-	r.clock += 10
-	r.sweep()
+	r.tick()
+	defer func() { r.clock += 9 * time.Second }()
+	return r.end()
+}
+
+// end moves the clock to the epoch's close, and returns what the epoch holds.
+func (r *rig) end() string {
+	r.clock = r.clock.Truncate(epochLength) + epochLength
+	for feeder, p := range r.sink.promises {
+		if p.Within < r.sink.now() {
+			_, _ = r.sink.Sink.Record(nil, p.Otherwise...)
+			delete(r.sink.promises, feeder)
+		}
+	}
 	r.last = r.sink.CloseEpoch()
 	return growthtest.Describe(r.last)
 }
@@ -110,6 +150,13 @@ func TestSeriesInEveryEncoding(t *testing.T) {
 	gauge := func(instance string, at, v int) string {
 		return request(instance, metric("g", "gauge", 0, point(0, at, fmt.Sprint(`"asInt": `, v))))
 	}
+	twoGauges := func(at int) string {
+		return request("a", metric("g", "gauge", 0, point(0, at, `"asInt": 5`), point(0, at, `"asInt": 9000`+failed)))
+	}
+	upDown := func(start, at, v int) string { return strings.Replace(cum(start, at, v), "true", "false", 1) }
+	timed := func(instance, unit string) string {
+		return request(instance, strings.Replace(metric("h", "histogram", 1, point(0, 8, `"count": 1`)), "{", `{"unit": "`+unit+`", `, 1))
+	}
 	exponential := func(at int, rest string) string {
 		return request("a", metric("h", "exponentialHistogram", 2, point(0, at, rest)))
 	}
@@ -137,19 +184,70 @@ func TestSeriesInEveryEncoding(t *testing.T) {
 		"fall with no new start":   {problem: codeDoubt, epochs: [][]string{{cum(1, 8, 900), "counter n=900"}, {cum(1, 18, 0), flagged}, {cum(1, 28, 930), flagged}}},
 		"out of order":             {epochs: [][]string{{cum(1, 8, 9), cum(1, 4, 5), "counter n=9"}, {cum(1, 18, 10), "counter n=1"}}},
 		"deltas, one sent twice":   {epochs: [][]string{{add("a", 0, 8, 3), add("b", 0, 8, 3), add("a", 0, 8, 3), "counter n=6"}}},
-		"two reports in one epoch": {epochs: [][]string{{add("a", -11, -1, 3), add("a", -1, 9, 3), "counter n=6 incomplete"}}},
+		"two reports in one epoch": {epochs: [][]string{{add("a", -11, -1, 3), add("a", -1, 9, 3), "counter n=3"}, {add("a", 9, 19, 4), "counter n=3"}, {"counter n=4"}}},
 		"held up":                  {epochs: [][]string{{add("a", -40, -30, 3), "counter n=3 incomplete"}}},
 		"a day old":                {problem: codeRejected, epochs: [][]string{{add("a", -86410, -86400, 3), flagged}}},
-		"slow beside fast": {problem: codeSlow, epochs: [][]string{
-			{add("slow", -22, 8, 30), add("fast", 0, 8, 1), "counter n=31 incomplete"}, {add("fast", 8, 18, 1), "counter n=1 incomplete"},
+		"slow beside fast": {epochs: [][]string{
+			{add("slow", -22, 8, 30), add("fast", 0, 8, 1), "counter n=11"}, {add("fast", 8, 18, 1), "counter n=11"}, {add("fast", 18, 28, 1), "counter n=11"},
 		}},
-		"slow once": {epochs: [][]string{{add("a", -22, 8, 30), "counter n=30 incomplete"}, {add("a", 8, 18, 1), "counter n=1"}}},
+		"slow once": {epochs: [][]string{
+			{add("a", -22, 8, 30), "counter n=10"}, {add("a", 8, 18, 1), "counter n=10"}, {add("a", 18, 28, 1), "counter n=12 incomplete"}, {add("a", 28, 38, 1), "counter n=1"},
+		}},
+		"a new process that observes an old total": {epochs: [][]string{{cum(1, 8, 5e9), flagged}, {cum(1, 18, 5e9+100), "counter n=100"}}},
+		"an observer that restarts": {problem: codeDoubt, epochs: [][]string{
+			{cum(-99, 8, 500), flagged}, {cum(-99, 18, 510), "counter n=10"}, {cum(19, 28, 520), "counter n=10 incomplete"}, {cum(19, 38, 530), "counter n=10"},
+		}},
+		"an observer that restarts on another total": {epochs: [][]string{
+			{cum(-99, 8, 500), flagged}, {cum(-99, 18, 510), "counter n=10"}, {cum(19, 28, 5e9), flagged}, {cum(19, 38, 5e9+10), "counter n=10"},
+		}},
+		"a job that runs again": {epochs: [][]string{{cum(1, 8, 5), "counter n=5"}, {""}, {cum(22, 28, 7), "counter n=7"}, {""}}},
+		"a series that began a month ago": {epochs: [][]string{
+			{cum(1, 8, 5), "counter n=5"}, {cum(1, 18, 10), "counter n=5"},
+			{request("a", total(1, 28, 15), metric("n", "sum", 2, point(-30*86400, 28, `"asInt": 40`+failed))), "counter n=5 incomplete"},
+		}},
+		"an old start time that shifts": {epochs: [][]string{
+			{cum(-99, 8, 500), flagged}, {cum(-99, 18, 510), "counter n=10"}, {cum(-98, 28, 520), flagged}, {cum(-98, 38, 530), "counter n=10"},
+		}},
+		"a young start time that wobbles": {epochs: [][]string{
+			{cum(1, 8, 10), "counter n=10"}, {cum(1, 18, 20), "counter n=10"}, {cum(2, 28, 30), flagged}, {cum(1, 38, 40), flagged}, {cum(1, 48, 50), "counter n=10"},
+		}},
+		"a young start time that jumps": {epochs: [][]string{{cum(1, 8, 10), "counter n=10"}, {cum(5, 18, 20), flagged}}},
+		"an attribute that changes": {epochs: [][]string{
+			{cum(1, 8, 10), "counter n=10"}, {cum(1, 18, 20), "counter n=10"}, {request("a", metric("n", "sum", 2, point(1, 28, `"asInt": 30`+failed))), flagged},
+		}},
+		"a resource that changes": {epochs: [][]string{{cum(1, 8, 10), "counter n=10"}, {request("b", total(1, 18, 20)), flagged}}},
+		"a total that starts at each last point": {problem: codeDoubt, epochs: [][]string{
+			{cum(1, 8, 10), "counter n=10"}, {cum(8, 18, 20), "counter n=10 incomplete"}, {cum(18, 28, 30), "counter n=10 incomplete"},
+		}},
+		"one delta in two batches": {epochs: [][]string{
+			{add("a", 0, 8, 10), request("a", metric("other", "sum", 1, point(0, 8, `"asInt": 1`)), metric("n", "sum", 1, point(0, 8, `"asDouble": 10`))), "counter n=10; counter other=1"},
+		}},
+		"equal deltas in one batch": {epochs: [][]string{{request("a", metric("n", "sum", 1, point(0, 8, `"asInt": 3`), point(0, 8, `"asInt": 3`))), "counter n=6"}}},
+		"deltas out of order":       {epochs: [][]string{{add("a", 0, 2, 1), add("a", 2, 4, 1), add("a", 6, 8, 1), add("a", 4, 6, 1), "counter n=4 incomplete"}}},
+		"two lost reports": {epochs: [][]string{
+			{add("a", 5, 7, 10), add("a", 7, 9, 10), "counter n=20"}, {add("a", 9, 11, 10), add("a", 15, 17, 10), add("a", 17, 19, 10), "counter n=30 incomplete"},
+		}},
+		"deltas now and then": {epochs: [][]string{{add("a", 2, 3, 1), "counter n=1"}, {""}, {add("a", 26, 27, 2), "counter n=2"}, {""}}},
+		"fractions": {epochs: [][]string{
+			{request("a", metric("n", "sum", 1, point(0, 8, `"asDouble": 2.5`))), "counter n=2"}, {request("a", metric("n", "sum", 1, point(8, 18, `"asDouble": 2.5`))), "counter n=3"},
+		}},
+		"no recorded value from one of two": {epochs: [][]string{
+			{cum(1, 8, 5), add("b", 0, 8, 1), "counter n=6"}, {request("a", metric("n", "sum", 2, point(1, 18, `"flags": 1`))), add("b", 8, 18, 1), "counter n=1 incomplete"},
+		}},
+		"up-down counters of two programs with one resource": {epochs: [][]string{
+			{upDown(1, 7, 100), upDown(2, 8, 28), "gauge n=28 incomplete"}, {upDown(1, 17, 100), upDown(2, 18, 28), "gauge n=128"},
+			{upDown(2, 28, 28), upDown(1, 27, 100), "gauge n=128"}, {upDown(2, 38, 28), "gauge n=28 incomplete"},
+		}},
+		"a gauge's series that is late": {epochs: [][]string{
+			{twoGauges(8), "gauge g=9005"}, {twoGauges(18), "gauge g=9005"}, {gauge("a", 28, 5), "gauge g=5 incomplete"}, {twoGauges(38), "gauge g=9005"},
+		}},
+		"two units": {problem: codeDoubt, epochs: [][]string{{timed("a", "s"), timed("b", "ms"), "histogram h=2 values incomplete"}}},
 		"gauges of two processes": {epochs: [][]string{
-			{gauge("a", 3, 1), gauge("b", 4, 20), gauge("a", 8, 2), "gauge g=22"}, {gauge("b", 18, 5), "gauge g=5"},
+			{gauge("a", 3, 1), gauge("b", 4, 20), gauge("a", 8, 2), "gauge g=22"}, {gauge("b", 18, 5), "gauge g=5 incomplete"},
 		}},
-		"up-down counter": {epochs: [][]string{{strings.Replace(cum(1, 8, -4), "true", "false", 1), "gauge n=-4"}}},
+		"up-down counter": {epochs: [][]string{{upDown(1, 8, -4), "gauge n=-4"}}},
 		"no recorded value, and a dropped name": {epochs: [][]string{
-			{request("a", metric("n", "sum", 2, point(1, 8, `"flags": 1`)), metric("noise.x", "summary", 0, "{}")), ""},
+			{request("a", metric("n", "sum", 2, point(1, 8, `"flags": 1`)), metric("noise.x", "summary", 0, "{}")), flagged},
 		}},
 		"scaled, with an exemplar": {epochs: [][]string{{request("a", metric("scaled", "sum", 1, point(1, 8,
 			`"asDouble": 0.4, "exemplars": [{"traceId": "5B8EFFF798038103D269B633813FC60C", "spanId": "eee19b7ec3c1b174"}]`))), "counter scaled=400"}}},
@@ -187,93 +285,20 @@ func TestSeriesInEveryEncoding(t *testing.T) {
 	}
 }
 
-func TestASlowSourceAddsUpAndIsNamed(t *testing.T) {
+func TestARepeatIsKnownHoweverManyPointsCameBefore(t *testing.T) {
 	r := newRig()
-	var sum float64
-	for epoch := range 19 {
-		if epoch%6 == 0 {
-			r.post(jsonFormat, "", []byte(request("a", metric("n", "sum", 2, point(1, 8+10*epoch, fmt.Sprint(`"asInt": `, 7+100*epoch))))))
-		}
-		if r.close() != "" {
-			sum += r.last.Metrics[0].Sum()
-		}
+	add := func(at int) *httptest.ResponseRecorder {
+		return r.post(jsonFormat, "", []byte(request("a", metric("n", "sum", 1, point(at-1, at, `"asInt": 3`)))))
 	}
-	if problem := r.sink.Problems()[codeSlow]; sum != 1807 || !strings.Contains(problem, `"cart" reports every 1m0s`) {
-		t.Errorf("the sum is %v, and the problem %q", sum, problem)
+	add(2)
+	for i := range uint64(2 * maxRemembered) {
+		r.repeats.take(i, (begin+5)*time.Second, r.now())
 	}
-	for range 9 {
-		r.close()
-	}
-	if problems := r.sink.Problems(); len(problems) > 0 {
-		t.Errorf("after the source has gone, the problems are %v", problems)
-	}
-}
-
-func TestAnIntervalThatDoesNotDivideTheEpochIsFlagged(t *testing.T) {
-	for interval := 1; interval <= 12; interval++ {
-		r, fits := newRig(), 10%interval == 0
-		for at, epoch := 1, 0; epoch < 12; epoch++ {
-			for ; at < 10*(epoch+1); at += interval { // The source counts one a second.
-				r.clock = at
-				r.post(jsonFormat, "", []byte(request("a", metric("n", "sum", 2, point(0, at, fmt.Sprint(`"asInt": `, at))))))
-			}
-			r.clock = 10 * epoch
-			got := r.close()
-			if flagged := got == "" || strings.HasSuffix(got, "incomplete"); epoch > 1 && (fits && got != "counter n=10" || !fits && !flagged) {
-				t.Errorf("every %d s: epoch %d has %q", interval, epoch, got)
-			}
-		}
-		if problem := r.sink.Problems()[codeSlow]; strings.Contains(problem, "does not divide the epoch") == fits {
-			t.Errorf("every %d s: the problem is %q", interval, problem)
-		}
-	}
-}
-
-// The source counts one a millisecond, and its reports are due at each close.
-func TestAReportThatJustMissesTheCloseIsFlagged(t *testing.T) {
-	var now time.Duration
-	sink := &promisingSink{Sink: localtest.NewSink()}
-	r := &rig{Receiver: newReceiver(Config{Epoch: 10 * time.Second}, sink, func() time.Duration { return begin*time.Second + now })}
-	var got []string
-	for i, jitter := 1, []time.Duration{-3, -3, 3, 3, -3, -3}; i <= 5*len(jitter); i++ {
-		at := time.Duration(i)*2*time.Second + jitter[(i-1)/5]*time.Millisecond
-		if at/(10*time.Second) != now/(10*time.Second) {
-			_, err := sink.Sink.Record(nil, sink.otherwise...)
-			testtool.Must(t, err)
-			sink.otherwise, got = nil, append(got, strings.TrimPrefix(growthtest.Describe(sink.CloseEpoch()), "counter n="))
-		}
-		now = at
-		r.post(jsonFormat, "", []byte(request("a", metric("n", "sum", 2,
-			fmt.Sprintf(`{"startTimeUnixNano": @0, "timeUnixNano": "%d", "asInt": %d}`, begin*time.Second+at, at.Milliseconds())))))
-	}
-	if want := []string{"9997", "10000", "8006 incomplete", "10000", "11994 incomplete"}; !slices.Equal(got, want) {
-		t.Errorf("got %q, want %q", got, want)
-	}
-}
-
-// promisingSink keeps what the last promise leaves for the close.
-type promisingSink struct {
-	*localtest.Sink
-	otherwise []*summary.Batch
-}
-
-func (s *promisingSink) Record(_ *int64, batches ...*summary.Batch) (api.Receipt, error) {
-	if p := batches[0].Promise; p != nil {
-		s.otherwise = p.Otherwise
-	}
-	return s.Sink.Record(nil, batches...)
-}
-
-func TestARepeatIsKnownHoweverManyRequestsCameBefore(t *testing.T) {
-	r := newRig()
-	for i := range maxEntries {
-		r.remember(uint64(i), time.Duration(i))
-	}
-	body := []byte(request("a", metric("n", "sum", 1, point(0, 8, `"asInt": 3`))))
-	r.post(jsonFormat, "", body)
-	r.post(jsonFormat, "", body)
-	if got := r.close(); got != "counter n=3" || len(r.bodies) > maxEntries {
-		t.Errorf("recorded %q, with %d requests remembered", got, len(r.bodies))
+	forgotten := add(2)
+	add(8)
+	add(8)
+	if got := r.close(); got != "counter n=6 incomplete" || !strings.Contains(forgotten.Body.String(), "told from a repeat") {
+		t.Errorf("recorded %q, and replied %s", got, forgotten.Body)
 	}
 }
 
@@ -283,8 +308,8 @@ func TestAnOldProcessesFirstUseOfAnInstrumentCounts(t *testing.T) {
 		r.post(jsonFormat, "", []byte(request("a", metric("n", "sum", 2, point(-99, 8+10*epoch, `"asInt": 1`)))))
 		r.close()
 	}
-	r.post(jsonFormat, "", []byte(request("a", metric("errors", "sum", 2, point(-98, 408, `"asInt": 5000`)))))
-	if got := r.close(); got != "counter errors=5000" {
+	r.post(jsonFormat, "", []byte(request("a", metric("errors", "sum", 2, point(-98, 408, `"asInt": 5000`)), metric("n", "sum", 2, point(-99, 408, `"asInt": 1`)))))
+	if got := r.close(); got != "counter errors=5000; counter n=0" {
 		t.Errorf("recorded %q", got)
 	}
 }
@@ -307,7 +332,6 @@ func TestBadPointsAreCountedAndSpareTheRest(t *testing.T) {
 		"aggregationTemporality": metric("x", "sum", 0, point(0, 8, `"asInt": 1`)),
 		"only go up":             metric("x", "sum", 1, point(0, 8, `"asInt": -1`)),
 		"a counter cannot":       metric("x", "sum", 2, point(0, 8, `"asDouble": "NaN"`)),
-		"--counter-scale x=1000": metric("x", "sum", 1, point(0, 8, `"asDouble": 0.4`)),
 		"neither asInt":          metric("x", "gauge", 0, point(0, 8, `"value": 1`)),
 		"after its time":         metric("x", "gauge", 0, point(-60, -50, `"asInt": 1`)),
 		"cannot be merged":       metric("x", "summary", 0, "{}"),
@@ -345,8 +369,8 @@ func TestABadRequestTakesNothingAndIsFlagged(t *testing.T) {
 		{jsonFormat, "", append(good("x"), '{'), 400, "not OTLP"},
 		{jsonFormat, "", []byte(strings.Repeat(`{"a":`, 1e4)), 400, "not OTLP"},
 		{protobufFormat, "", append(binary, binary[:9]...), 400, "not OTLP"},
-		{protobufFormat, "", make([]byte, maxBody+1), 413, "8 MiB"},
-		{protobufFormat, "gzip", zip(make([]byte, maxBody+1)), 413, "8 MiB"},
+		{protobufFormat, "", make([]byte, maxBody+1), 413, "16 MiB"},
+		{protobufFormat, "gzip", zip(make([]byte, maxBody+1)), 413, "16 MiB"},
 		{jsonFormat, "", []byte(request("a", metric("x", "sum", 1, slices.Repeat([]string{"{}"}, maxPoints+1)...))), 413, "25000 points"},
 		{protobufFormat, "", bytes.Repeat([]byte{10, 0}, 1e6), 413, "too many points"},
 		{jsonFormat, "", []byte(`{"resourceMetrics": [` + strings.Repeat("{},", 1e6) + "{}]}"), 413, "too many points"},
@@ -377,9 +401,10 @@ func FuzzRequest(f *testing.F) {
 		r := newRig()
 		for _, f := range []format{jsonFormat, protobufFormat, jsonFormat, protobufFormat} {
 			reply := r.post(f, "", body)
-			if got := r.close(); reply.Code != http.StatusOK && (got != "" || reply.Code >= 500) {
+			if got := growthtest.Describe(r.sink.Peek()); reply.Code != http.StatusOK && (got != "" || reply.Code >= 500) {
 				t.Fatalf("replied %d %q, and recorded %q", reply.Code, reply.Body, got)
 			}
+			r.close()
 		}
 	})
 }

@@ -3,6 +3,7 @@ package otlp
 import (
 	"compress/gzip"
 	"context"
+	"errors"
 	"maps"
 	"net/http"
 	"slices"
@@ -10,9 +11,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
 	collectorpb "go.opentelemetry.io/proto/slim/otlp/collector/metrics/v1"
 
+	"peerstat/api"
 	"peerstat/internal/agent/local"
 	"peerstat/internal/base/clock"
 	"peerstat/internal/figures/summary"
@@ -25,7 +26,7 @@ const (
 	codeRefused  = "otlp_refused"
 	codeRejected = "otlp_rejected"
 	codeDoubt    = "otlp_doubt"
-	codeSlow     = "otlp_slow"
+	codeSilent   = "otlp_silent"
 	codeBusy     = "otlp_busy"
 	codeRepeated = "otlp_repeated"
 )
@@ -35,8 +36,8 @@ const (
 	tableRoom = 24 << 20
 	// maxEntries bounds each of the receiver's maps.
 	maxEntries = 50_000
-	// problemTime is how long a problem outlasts its cause: two of an SDK's default intervals.
-	problemTime = 2 * time.Minute
+	// problemTime is how long a problem outlasts its cause.
+	problemTime = 2 * defaultInterval
 )
 
 // Config holds the operator's choices.
@@ -57,55 +58,21 @@ type Receiver struct {
 
 	mu       sync.Mutex
 	unzipper *gzip.Reader
-	table    *growth.Table
-	rounder  *growth.Rounder
-	rounds   rounds
-	// slow has the metrics that some resource reports less often than once an epoch, or out of step with it.
-	slow     map[feed]slowFeed
-	cadences map[feed]cadence
-	// bodies has when each request came, by its hash, so that one that is sent again counts once.
-	bodies map[uint64]time.Duration
+	// since is when the receiver began. Nothing that began later can have been counted by an earlier agent.
+	since   time.Duration
+	table   *growth.Table
+	rounder *growth.Rounder
+	senders map[uint64]*sender
+	// followed counts the senders' series.
+	followed int
+	origins  map[uint64]origin
+	repeats  repeats
+	units    units
 	// problems has when each problem was last reported.
 	problems map[string]time.Duration
 	open     openEpoch
-}
-
-// feed is one resource's part in one metric.
-type feed struct {
-	resource uint64
-	key      summary.Key
-}
-
-type slowFeed struct {
-	service             string
-	interval, at, until time.Duration
-	// covered is the time that the open epoch's reports span.
-	covered time.Duration
-}
-
-// openEpoch is what has come in during one epoch.
-type openEpoch struct {
-	epoch int64
-	// lost is set once a request has been refused unread. Then any metric that is taken may be short.
-	lost  bool
-	taken map[summary.Key]bool
-	// began has, for each report, when the first of this epoch's reports that lead up to it began.
-	began map[report]time.Duration
-	// awaited has the feeds whose last report of the epoch is still to come, and may be late.
-	awaited map[feed]bool
-	// gauges lists the resources that have set each series.
-	gauges map[gaugeSeries][]uint64
-}
-
-// report is a stream's points of one time.
-type report struct {
-	stream uint64
-	at     time.Duration
-}
-
-type gaugeSeries struct {
-	name   string
-	labels summary.Labels
+	// promised is set while the node may hold a promise of the receiver's, and stopped once it takes no more requests.
+	promised, stopped bool
 }
 
 // New returns a receiver. Run must be running while it serves.
@@ -116,40 +83,53 @@ func New(cfg Config, sink local.Sink) *Receiver {
 func newReceiver(cfg Config, sink local.Sink, now func() time.Duration) *Receiver {
 	return &Receiver{
 		cfg: cfg, sink: sink, now: now, large: make(chan struct{}, largeBodies),
-		table: growth.NewTable(now(), tableRoom), rounder: growth.NewRounder(cfg.Scales),
-		rounds: rounds{since: now(), by: map[writer]round{}}, slow: map[feed]slowFeed{}, cadences: map[feed]cadence{},
-		bodies: map[uint64]time.Duration{}, problems: map[string]time.Duration{},
+		since: now(), table: growth.NewTable(tableRoom), rounder: growth.NewRounder(cfg.Scales),
+		senders: map[uint64]*sender{}, origins: map[uint64]origin{}, units: units{}, problems: map[string]time.Duration{},
 	}
 }
 
-// Run forgets what is no longer needed, until ctx ends.
+// lead is how long before its close an epoch is filled.
+func (r *Receiver) lead() time.Duration {
+	return min(max(r.cfg.Epoch/5, 400*time.Millisecond), 2*time.Second)
+}
+
+// Run fills each epoch until ctx ends. Then it records all that it has acknowledged, and asks senders to try the next agent.
 func (r *Receiver) Run(ctx context.Context) {
-	for tick := time.Tick(r.cfg.Epoch); ; {
+	epochs := clock.Epochs{Length: r.cfg.Epoch}
+	for {
+		now := r.now() + r.lead()
 		select {
 		case <-ctx.Done():
+			r.stop()
 			return
-		case <-tick:
-			r.sweep()
+		case <-time.After(epochs.Close(epochs.At(now)) - now):
+			r.tick()
 		}
 	}
 }
 
-func (r *Receiver) sweep() {
+func (r *Receiver) tick() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.fill()
 	now := r.now()
 	r.table.Sweep(now)
-	r.rounds.sweep(now)
-	maps.DeleteFunc(r.bodies, func(_ uint64, seen time.Duration) bool { return now-seen > growth.MaxAge })
-	maps.DeleteFunc(r.slow, func(_ feed, f slowFeed) bool { return now > f.until })
-	maps.DeleteFunc(r.cadences, func(_ feed, c cadence) bool { return now-c.seen > 2*r.cfg.Epoch })
+	r.repeats.sweep(now)
+	r.units.sweep(now)
+	maps.DeleteFunc(r.origins, func(_ uint64, o origin) bool { return now-o.heard > growth.MaxAge })
 	for code, reported := range r.problems {
 		if now-reported > problemTime {
 			r.sink.Resolve(code)
 			delete(r.problems, code)
 		}
 	}
-	r.showSlow()
+}
+
+func (r *Receiver) stop() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.flush()
+	r.stopped = true
 }
 
 // put adds to a map unless it is full.
@@ -166,32 +146,20 @@ func (r *Receiver) report(code, message string) {
 	}
 }
 
-func (r *Receiver) showSlow() {
-	intervals := map[string]time.Duration{}
-	for _, f := range r.slow {
-		intervals[f.service] = max(intervals[f.service], f.interval)
+// refusal returns why nothing can be taken now, or nil. The caller holds the mutex.
+func (r *Receiver) refusal() error {
+	if r.stopped {
+		return errors.New("the agent is stopping")
 	}
-	var notes growth.Notes
-	for _, service := range slices.Sorted(maps.Keys(intervals)) {
-		fault := "does not divide the epoch"
-		if growth.Slow(intervals[service], r.cfg.Epoch) {
-			fault = "is less often than once an epoch"
-		}
-		notes.Add("the OTLP source %.80q reports every %v, which %s: read its metrics over a window, or set OTEL_METRIC_EXPORT_INTERVAL=%d",
-			service, intervals[service].Round(r.cfg.Epoch/100), fault, (r.cfg.Epoch / 5).Milliseconds())
-	}
-	growth.Show(r.sink, codeSlow, notes.String())
+	return uncounted(r.sink.Record(nil, &summary.Batch{}))
 }
 
-// reach returns what has come in during the epoch that is open now.
-func (r *Receiver) reach(now time.Duration) *openEpoch {
-	if epoch := (clock.Epochs{Length: r.cfg.Epoch}).At(now); epoch != r.open.epoch || r.open.taken == nil {
-		r.open = openEpoch{
-			epoch: epoch, taken: map[summary.Key]bool{}, began: map[report]time.Duration{},
-			awaited: map[feed]bool{}, gauges: map[gaugeSeries][]uint64{},
-		}
+// uncounted returns an error unless a write will be in an answer.
+func uncounted(receipt api.Receipt, err error) error {
+	if err == nil && !receipt.Counted {
+		return errors.New("this epoch's readings would reach no answer: " + receipt.Reason)
 	}
-	return &r.open
+	return err
 }
 
 // lose accounts for a request whose metrics are not known.
@@ -200,93 +168,46 @@ func (r *Receiver) lose(reason string) {
 	defer r.mu.Unlock()
 	r.sink.Drop(codeRefused, 1)
 	r.report(codeRefused, "an OTLP request was refused: "+reason)
-	if open := r.reach(r.now()); !open.lost {
-		open.lost = true
+	if e := r.enter(); !e.open.lost {
+		e.open.lost = true
 		_, _ = r.sink.Record(nil, &summary.Batch{Lost: true}) // fails only if the node takes no more writes
-		write := growth.NewWrite(r.rounder)
-		for key := range open.taken {
-			write.Metric(key).Flag()
-		}
-		_, _ = write.Record(r.sink, nil)
+		r.flag(slices.Collect(maps.Keys(e.open.taken)))
 	}
 }
 
-// take records a request. The caller holds the mutex.
+// take records a request. One that would not be counted changes nothing, so it can be sent again. The caller holds the mutex.
 func (r *Receiver) take(body []byte, f format) (*collectorpb.ExportMetricsServiceResponse, error) {
-	response, hash := new(collectorpb.ExportMetricsServiceResponse), xxhash.Sum64(body)
-	if _, repeated := r.bodies[hash]; repeated {
-		r.sink.Drop(codeRepeated, 1)
-		return response, nil
-	}
 	request, err := f.decode(body)
 	if err != nil {
 		return nil, err
 	}
-	now := r.now()
-	e := &export{Receiver: r, write: growth.NewWrite(r.rounder), arrived: now, open: r.reach(now), spans: map[feed]slowFeed{}}
-	e.read(request)
-	e.flagShort()
-	receipt, err := e.write.Record(r.sink, nil)
-	if err != nil {
+	if err := r.refusal(); err != nil {
 		return nil, &refusal{http.StatusServiceUnavailable, err.Error()}
 	}
-	if e.dated && !e.undated { // Without times, two honest requests can be alike.
-		r.remember(hash, now)
+	e := &export{entry: r.enter()}
+	settled := e.read(request)
+	err = e.record()
+	if settled {
+		e.await()
 	}
 	r.report(codeDoubt, e.doubts.String())
-	reasons, rejected := e.write.Explain()
-	if rejected > 0 {
-		r.sink.Drop(codeRejected, uint64(rejected))
-		r.report(codeRejected, reasons)
-	} else if !receipt.Counted {
-		reasons = strings.TrimSuffix("this epoch's readings will reach no answer: "+receipt.Reason, ": ")
+	reasons, rejected := e.explain()
+	if err != nil { // The node stopped counting within the request, and the series have moved on.
+		reasons, rejected = err.Error(), e.points
 	}
-	if reasons != "" {
+	response := new(collectorpb.ExportMetricsServiceResponse)
+	if rejected > 0 {
 		response.PartialSuccess = &collectorpb.ExportMetricsPartialSuccess{RejectedDataPoints: int64(rejected), ErrorMessage: strings.ToValidUTF8(reasons, "?")}
 	}
 	return response, nil
 }
 
-// remember notes a request. A repeat follows its original closely, so the older ones make room.
-func (r *Receiver) remember(hash uint64, now time.Duration) {
-	if len(r.bodies) == maxEntries {
-		middle := slices.Sorted(maps.Values(r.bodies))[maxEntries/2]
-		maps.DeleteFunc(r.bodies, func(_ uint64, seen time.Duration) bool { return seen <= middle })
+// explain shows in the status why points were refused, and returns that and their number.
+func (e entry) explain() (reasons string, points int) {
+	reasons, points = e.write.Explain()
+	if points > 0 {
+		e.sink.Drop(codeRejected, uint64(points))
+		e.report(codeRejected, reasons)
 	}
-	r.bodies[hash] = now
-}
-
-// flagShort flags the request's metrics to which another request, or a slow source, may have had more to add.
-func (e *export) flagShort() {
-	before, changed := len(e.slow), false
-	for f, span := range e.spans {
-		was := e.open.awaited[f]
-		uneven := e.uneven(f, span)
-		if changed = changed || was != e.open.awaited[f]; uneven {
-			e.write.Metric(f.key).Flag()
-		}
-		if growth.Slow(span.interval, e.cfg.Epoch) || uneven && !divides(span.interval, e.cfg.Epoch) {
-			span.until = e.arrived + span.interval*3/2
-			put(e.slow, f, span)
-			e.write.Metric(f.key).Flag()
-		} else {
-			delete(e.slow, f)
-		}
-	}
-	if changed {
-		e.await()
-	}
-	for f := range e.slow {
-		if e.write.Has(f.key) {
-			e.write.Metric(f.key).Flag()
-		}
-	}
-	if len(e.slow) != before {
-		e.showSlow()
-	}
-	for _, m := range e.write.Metrics() {
-		if put(e.open.taken, m.Key, true); e.open.lost {
-			m.Flag()
-		}
-	}
+	return reasons, points
 }

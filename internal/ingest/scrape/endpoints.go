@@ -18,6 +18,7 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"peerstat/internal/figures/summary"
+	"peerstat/internal/ingest/growth"
 )
 
 const (
@@ -25,7 +26,10 @@ const (
 	maxFile    = 1 << 20
 )
 
-var errURL = errors.New("it needs a URL such as http://127.0.0.1:9100/metrics")
+var (
+	errURL     = errors.New("it needs a URL such as http://127.0.0.1:9100/metrics")
+	errTooMany = fmt.Errorf("there are more than %d targets to scrape", maxTargets)
+)
 
 // endpoint is a page to scrape, and the labels that its series gain.
 type endpoint struct {
@@ -55,26 +59,44 @@ func parseURLs(lists []string) ([]endpoint, error) {
 	return endpoints, nil
 }
 
-// readFiles returns the endpoints in the file_sd files that the patterns match.
-func readFiles(patterns []string) ([]endpoint, error) {
-	var endpoints []endpoint
-	for _, pattern := range patterns {
-		paths := []string{pattern}
-		if strings.ContainsAny(pattern, "*?[") {
-			var err error
-			if paths, err = filepath.Glob(pattern); err != nil {
-				return nil, fmt.Errorf("%s: %w", pattern, err)
-			}
+// targetFiles are the file_sd files.
+type targetFiles struct {
+	patterns []string
+	// listed has, by path, what each file listed when it could last be read.
+	listed map[string][]endpoint
+}
+
+// read returns the endpoints that the files list. A file that cannot be read lists what it did before.
+func (f *targetFiles) read() (endpoints []endpoint, faults growth.Notes) {
+	listed := map[string][]endpoint{}
+	for _, pattern := range f.patterns {
+		paths, err := expandStars(pattern)
+		if err != nil {
+			faults.Add("--scrape-file: %v", err)
 		}
 		for _, path := range paths {
 			more, err := readFile(path)
 			if err != nil {
-				return nil, err
+				faults.Add("--scrape-file: %v", err)
+				more = f.listed[path]
 			}
-			endpoints = append(endpoints, more...)
+			listed[path], endpoints = more, append(endpoints, more...)
 		}
 	}
-	return endpoints, nil
+	f.listed = listed
+	return endpoints, faults
+}
+
+// expandStars returns the paths that a pattern stands for. Only * is special. No file need match it, but its folder must be readable.
+func expandStars(pattern string) ([]string, error) {
+	before, _, wild := strings.Cut(pattern, "*")
+	if !wild {
+		return []string{pattern}, nil
+	}
+	if _, err := os.ReadDir(filepath.Dir(before + "*")); err != nil {
+		return nil, err
+	}
+	return filepath.Glob(strings.NewReplacer(`\`, `\\`, "[", `\[`, "?", `\?`).Replace(pattern))
 }
 
 func readFile(path string) ([]endpoint, error) {

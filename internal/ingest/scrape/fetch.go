@@ -7,6 +7,7 @@ import (
 	"io"
 	"mime"
 	"net/http"
+	"net/http/httptrace"
 	"net/url"
 	"regexp"
 	"slices"
@@ -16,7 +17,7 @@ import (
 
 const (
 	textFormat = "text/plain;version=0.0.4"
-	// Only protobuf carries native histograms.
+	// Only protobuf carries native histograms and, from Go's library, each counter's own start time.
 	protobufFirst = "application/vnd.google.protobuf;proto=io.prometheus.client.MetricFamily;encoding=delimited," + textFormat + ";q=0.5"
 )
 
@@ -36,12 +37,13 @@ func newClient() *http.Client {
 
 // fetch reads the endpoint into the page. Its errors hold no part of the URL but the host.
 func (p *page) fetch(ctx context.Context, client *http.Client, endpoint *url.URL) error {
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) { p.socket = socketOf(got.Conn) }})
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, endpoint.String(), nil)
 	if err != nil {
 		return errURL
 	}
 	request.Header.Set("Accept", textFormat)
-	if slices.ContainsFunc(p.selectors, func(s selector) bool { return s.Kind == summary.Histogram }) {
+	if slices.ContainsFunc(p.selectors, func(s selector) bool { return s.Kind != summary.Gauge }) {
 		request.Header.Set("Accept", protobufFirst)
 	}
 	request.Header.Set("Accept-Encoding", "identity")

@@ -190,3 +190,31 @@ func FuzzPage(f *testing.F) {
 		}
 	})
 }
+
+func TestACountThatOutrunsItsBucketsIsFlagged(t *testing.T) {
+	page := func(buckets, count int) string {
+		return fmt.Sprintf("# TYPE h histogram\nh_bucket{le=\"+Inf\"} %d\nh_count %d\n", buckets, count)
+	}
+	script{steps: [][2]string{
+		{page(100, 100), "histogram h=0 values incomplete"}, {page(150, 160), "histogram h=50 values incomplete"}, {page(200, 210), "histogram h=50 values"},
+	}}.run(t, rigOf(t, Config{Histograms: []string{"h"}}))
+}
+
+// Go's library makes a schema finer only when it resets the histogram.
+func TestASchemaThatGetsFinerIsFlagged(t *testing.T) {
+	r := rigOf(t, Config{Histograms: []string{"h"}})
+	for _, step := range []struct {
+		schema int32
+		count  uint64
+		want   string
+	}{{0, 6, "0 values incomplete"}, {1, 20, "14 values incomplete"}, {1, 25, "5 values"}} {
+		var page bytes.Buffer
+		_, err := protodelim.MarshalTo(&page, &dto.MetricFamily{Name: new("h"), Type: dto.MetricType_HISTOGRAM.Enum(), Metric: []*dto.Metric{{Histogram: &dto.Histogram{
+			SampleCount: &step.count, Schema: &step.schema,
+			PositiveSpan: []*dto.BucketSpan{{Offset: new(int32(1)), Length: new(uint32(1))}}, PositiveDelta: []int64{int64(step.count)},
+		}}}})
+		if got := r.stepAs(t, protobuf, page.String()); err != nil || got != "histogram h="+step.want {
+			t.Errorf("%+v: recorded %q, %v", step, got, err)
+		}
+	}
+}

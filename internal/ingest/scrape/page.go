@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"net/netip"
 	"slices"
 	"strconv"
 	"strings"
@@ -40,6 +41,8 @@ type page struct {
 	types   map[string]string
 	created map[birth]time.Duration
 	process process
+	// socket is the address that replied.
+	socket netip.AddrPort
 	// markup is set if a line starts with <.
 	markup bool
 
@@ -65,7 +68,8 @@ type series struct {
 	id, birthID uint64
 	labels      summary.Labels
 	growth.Total
-	stamp time.Duration
+	layout growth.Layout
+	stamp  time.Duration
 	// buckets are a classic histogram's, until finish.
 	buckets []classicBucket
 	// parts has a bit for each part that has been seen.
@@ -214,7 +218,7 @@ func (s *series) take(kind summary.Kind, part part, from sample, le string) {
 	case from.buckets == nil:
 		err = errNoHistogram
 	default:
-		s.Total, err = totalOf(from.buckets)
+		s.Total, s.layout, err = totalOf(from.buckets)
 	}
 	s.stamp, s.parts, s.err = max(s.stamp, from.stamp), s.parts|1<<part, cmp.Or(s.err, err)
 }
@@ -230,7 +234,11 @@ func (p *page) finish() {
 			case sel.Kind == summary.Counter:
 				s.err = growth.CheckTotal(s.Value)
 			case s.parts&(1<<whole) == 0:
-				s.Buckets, s.err = classic(s.buckets, s.Value, s.parts&(1<<count) != 0)
+				counted := s.parts&(1<<count) != 0
+				s.Buckets, s.err = classic(s.buckets, s.Value, counted)
+				if counted {
+					s.layout.Unbucketed = s.Value - float64(s.Buckets.Count())
+				}
 				s.Value, s.buckets = float64(s.Buckets.Count()), nil
 			}
 		}

@@ -168,26 +168,29 @@ func countOf(h *dto.Histogram) float64 {
 func classicBuckets(h *dto.Histogram) []classicBucket {
 	buckets := make([]classicBucket, 0, len(h.GetBucket())+1)
 	for _, b := range h.GetBucket() {
-		if !math.IsInf(b.GetUpperBound(), 1) {
-			buckets = append(buckets, classicBucket{b.GetUpperBound(), cmp.Or(b.GetCumulativeCountFloat(), float64(b.GetCumulativeCount()))})
-		}
+		buckets = append(buckets, classicBucket{b.GetUpperBound(), cmp.Or(b.GetCumulativeCountFloat(), float64(b.GetCumulativeCount()))})
+	}
+	if slices.ContainsFunc(buckets, func(b classicBucket) bool { return math.IsInf(b.le, 1) }) {
+		return buckets
 	}
 	return append(buckets, classicBucket{math.Inf(1), countOf(h)})
 }
 
 // totalOf returns a histogram with its classic buckets, its native ones, or both.
-func totalOf(h *dto.Histogram) (growth.Total, error) {
+func totalOf(h *dto.Histogram) (growth.Total, growth.Layout, error) {
+	var layout growth.Layout
 	buckets, err := classic(classicBuckets(h), 0, false)
 	if err == nil && (h.GetZeroThreshold() > 0 || h.GetZeroCount() > 0 || h.GetZeroCountFloat() > 0 || len(h.GetPositiveSpan())+len(h.GetNegativeSpan()) > 0) {
 		var fine histogram.Histogram
 		fine, err = native(h)
-		buckets = fine.Refine(buckets)
+		buckets, layout.Scale = fine.Refine(buckets), int8(h.GetSchema())
 	}
+	layout.Unbucketed = countOf(h) - float64(buckets.Count())
 	total := growth.Total{Value: float64(buckets.Count()), Buckets: buckets, Sum: math.NaN()}
 	if h.SampleSum != nil {
 		total.Sum = h.GetSampleSum()
 	}
-	return total, err
+	return total, layout, err
 }
 
 func native(h *dto.Histogram) (histogram.Histogram, error) {

@@ -11,7 +11,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"net/http"
 	"slices"
 	"time"
@@ -56,12 +55,13 @@ type Scraper struct {
 	since time.Duration
 	// fixed are the endpoints of the URLs.
 	fixed   []endpoint
+	files   targetFiles
 	targets []*target
 	// seen has, by selector, whether any page has ever had the metric.
 	seen []bool
 }
 
-// New checks the configuration. It contacts no endpoint, and a file need not be there yet.
+// New checks the configuration. It contacts no endpoint, and a file need not be there, or be right, yet.
 func New(cfg Config, sink local.Sink) (*Scraper, error) {
 	return newScraper(cfg, sink, growth.Now)
 }
@@ -82,44 +82,30 @@ func newScraper(cfg Config, sink local.Sink, now func() time.Duration) (*Scraper
 		return nil, fmt.Errorf("--scrape: %w", err)
 	case len(fixed)+len(cfg.Files) == 0:
 		return nil, errors.New("--scrape-gauge, --scrape-counter and --scrape-histogram need --scrape URL or --scrape-file PATH")
+	case len(fixed) > maxTargets:
+		return nil, fmt.Errorf("--scrape: %w", errTooMany)
 	case len(selectors) == 0:
 		return nil, errors.New("scraping needs at least one --scrape-gauge, --scrape-counter or --scrape-histogram")
 	}
 	s := &Scraper{
 		cfg: cfg, sink: sink, plan: newPlan(selectors), client: newClient(), rounder: growth.NewRounder(cfg.Scales),
-		now: now, since: now(), fixed: fixed, seen: make([]bool, len(selectors)),
+		now: now, since: now(), fixed: fixed, files: targetFiles{patterns: cfg.Files}, seen: make([]bool, len(selectors)),
 	}
-	if _, err := s.discover(); err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, errEmpty) {
-		return nil, err
-	}
+	s.setTargets(nil)
 	return s, nil
 }
 
-// discover brings the targets up to date and returns those that have gone.
-// If a file cannot be read, the targets stay as they are.
-func (s *Scraper) discover() (gone []*target, err error) {
-	listed, err := readFiles(s.cfg.Files)
-	if err != nil {
-		if err = fmt.Errorf("--scrape-file: %w", err); s.targets != nil {
-			return nil, err
-		}
-	}
+// setTargets makes the fixed and the listed endpoints the targets, and returns those that have gone.
+func (s *Scraper) setTargets(listed []endpoint) (gone []*target) {
 	var targets, fresh []*target
-	urls := map[string]bool{}
-	for _, e := range slices.Concat(s.fixed, listed) {
-		if urls[e.url.String()] {
-			continue // Its counters would count twice.
-		}
-		if urls[e.url.String()] = true; len(urls) > maxTargets {
-			return nil, fmt.Errorf("there are more than %d targets to scrape", maxTargets)
-		}
+	for _, e := range distinct(s.fixed, listed) {
 		i := slices.IndexFunc(s.targets, func(t *target) bool {
 			return t.url.Host == e.url.Host && t.url.String() == e.url.String() && slices.Equal(t.labels, e.labels)
 		})
 		if i >= 0 {
 			targets = append(targets, s.targets[i])
 		} else {
-			fresh = append(fresh, &target{endpoint: e, table: growth.NewTable(s.since, tableRoom)})
+			fresh = append(fresh, &target{endpoint: e, table: growth.NewTable(tableRoom), since: s.since})
 		}
 	}
 	for _, t := range fresh {
@@ -131,7 +117,7 @@ func (s *Scraper) discover() (gone []*target, err error) {
 	}
 	gone = slices.DeleteFunc(s.targets, func(t *target) bool { return slices.Contains(targets, t) })
 	s.targets = targets
-	return gone, err
+	return gone
 }
 
 // lead is how long before the close a scrape usually starts. The last quarter of it is kept for recording.
@@ -176,7 +162,7 @@ func (s *Scraper) Run(ctx context.Context) {
 // start has a target scraped at a given time. The scrape ends with ctx, if not before.
 func (s *Scraper) start(ctx context.Context, t *target, at time.Duration) {
 	instance := ""
-	if len(s.fixed) > 1 || len(s.cfg.Files) > 0 {
+	if len(s.targets) > 1 || len(s.cfg.Files) > 0 {
 		instance = t.name
 	}
 	pending := make(chan scraped, 1)
@@ -235,7 +221,7 @@ func (s *Scraper) scrape(ctx context.Context, epoch int64) {
 func (s *Scraper) newRound(epoch int64) *round {
 	n := len(s.plan.selectors)
 	return &round{
-		Write: growth.NewWrite(s.rounder), plan: s.plan, epoch: epoch, length: s.cfg.Epoch,
+		Write: growth.NewWrite(s.rounder), plan: s.plan, targets: s.targets, epoch: epoch, length: s.cfg.Epoch,
 		present: make([]bool, n), matched: make([]bool, n),
 	}
 }
@@ -245,25 +231,26 @@ func (s *Scraper) refresh(r *round) {
 	if len(s.cfg.Files) == 0 {
 		return
 	}
-	gone, err := s.discover()
-	for _, t := range gone {
-		t.flagVanished(r)
-	}
-	if err != nil {
-		r.flagAll() // It may list targets that are not being scraped.
-		s.sink.Report(codeFile, err.Error())
+	listed, faults := s.files.read()
+	if len(distinct(s.fixed, listed)) > maxTargets {
+		faults.Add("--scrape-file: %v", errTooMany)
 	} else {
-		s.sink.Resolve(codeFile)
+		for _, gone := range s.setTargets(listed) {
+			gone.flagVanished(r)
+		}
+		r.targets = s.targets
 	}
+	if faults.String() != "" {
+		r.flagAll() // A file may list targets that are not being scraped.
+	}
+	growth.Show(s.sink, codeFile, faults.String())
 }
 
 // promise has the node flag the selections in an epoch, unless its scrapes are recorded in time, as they are not across a pause.
 func (s *Scraper) promise(epoch int64) {
 	flags := &summary.Batch{BestEffort: true}
 	for _, sel := range s.plan.selectors {
-		if sel.Kind != summary.Gauge {
-			flags.Incomplete = append(flags.Incomplete, sel.Key)
-		}
+		flags.Missing = append(flags.Missing, sel.Key)
 	}
 	due := clock.Epochs{Length: s.cfg.Epoch}.Close(epoch) - s.lead()
 	// It fails only if the node takes no more writes.

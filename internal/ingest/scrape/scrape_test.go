@@ -117,14 +117,32 @@ func TestCounters(t *testing.T) {
 	two := func(a, b int) string { return fmt.Sprintf("n{code=\"200\"} %d\nn{code=\"503\"} %d", a, b) }
 	one := func(a int) string { return fmt.Sprintf(`n{code="200"} %d`, a) }
 	for name, s := range map[string]script{
-		"first scrape":            {steps: [][2]string{{"n 100", flagged}, {"n 107", "counter n=7"}, {"n 107", "counter n=0"}}},
-		"failed scrape":           {steps: [][2]string{{"n 100", flagged}, {down, flagged}, {"n 300", flagged}, {"n 301", "counter n=1"}}},
-		"skipped scrape":          {steps: [][2]string{{"n 100", flagged}, {skipped, ""}, {"n 300", flagged}, {"n 301", "counter n=1"}}},
-		"no growth across a gap":  {steps: [][2]string{{"n 100", flagged}, {down, flagged}, {"n 100", "counter n=0"}}},
-		"a process that is young": {steps: [][2]string{{down, flagged}, {"n 8" + started + "@4", "counter n=8"}}},
-		"new series":              {steps: [][2]string{{one(5), flagged}, {two(15, 40), "counter n=50"}}},
-		"new series after a gap":  {steps: [][2]string{{one(5), flagged}, {down, flagged}, {two(5, 40), flagged}}},
-		"new metric":              {steps: [][2]string{{"other 1", ""}, {"n 5000", "counter n=5000"}}},
+		"first scrape":                     {steps: [][2]string{{"n 100", flagged}, {"n 107", "counter n=7"}, {"n 107", "counter n=0"}}},
+		"failed scrape":                    {steps: [][2]string{{"n 100", flagged}, {down, flagged}, {"n 300", flagged}, {"n 301", "counter n=1"}}},
+		"skipped scrape":                   {steps: [][2]string{{"n 100", flagged}, {skipped, ""}, {"n 300", flagged}, {"n 301", "counter n=1"}}},
+		"no growth across a gap":           {steps: [][2]string{{"n 100", flagged}, {down, flagged}, {"n 100", "counter n=0"}}},
+		"a process that is young":          {steps: [][2]string{{down, flagged}, {"n 8" + started + "@4", flagged}, {"n 9" + started + "@4", "counter n=1"}}},
+		"a series that is young":           {steps: [][2]string{{down, flagged}, {"n 80000\nn_created @4", "counter n=80000"}}},
+		"a young series that is too large": {steps: [][2]string{{down, flagged}, {"n 9e9\nn_created @4", flagged}}},
+		"a series from the future":         {steps: [][2]string{{"other 1", ""}, {"n 8\nn_created @900", flagged}}},
+		"an exporter that restarts": {steps: [][2]string{
+			{"n 52000000" + started + "@-900", flagged}, {"n 53300000" + started + "@4", flagged}, {"n 54600000" + started + "@4", "counter n=1300000"},
+		}},
+		"an exporter that restarts on another backend": {steps: [][2]string{{"n 9e9" + started + "@-900", flagged}, {"n 8e9" + started + "@4", flagged}}},
+		"a backend that comes up late":                 {steps: [][2]string{{"up 0", ""}, {"n 9000000000", flagged}, {"n 9000000100", "counter n=100"}}},
+		"a second backend that comes up late":          {steps: [][2]string{{one(5), flagged}, {two(15, 9e9), "counter n=10 incomplete"}}},
+		"a backend that reads 0 until it is up": {steps: [][2]string{
+			{"n 0" + started + "@-900", "counter n=0"}, {"n 9000000000" + started + "@-900", flagged}, {"n 9000000100" + started + "@-900", "counter n=100"},
+		}},
+		"a series that changes its labels": {steps: [][2]string{
+			{`n{host="a"} 500`, flagged}, {`n{host="b"} 510`, flagged}, {`n{host="b"} 520`, "counter n=10"},
+		}},
+		"a busy service's first errors": {steps: [][2]string{
+			{one(1e6) + started + "@-900", flagged}, {one(2e6) + started + "@-900", "counter n=1000000"}, {two(2e6, 1e6) + started + "@-900", "counter n=1000000"},
+		}},
+		"new series":             {steps: [][2]string{{one(5), flagged}, {two(15, 40), "counter n=50"}}},
+		"new series after a gap": {steps: [][2]string{{one(5), flagged}, {down, flagged}, {two(5, 40), flagged}}},
+		"new metric":             {steps: [][2]string{{"other 1", ""}, {"n 5000", "counter n=5000"}}},
 		"old series that the page hid": {steps: [][2]string{
 			{"other 1", ""}, {"other 1", ""}, {"n 5000\nn_created @-900", flagged}, {"n 5001\nn_created @-900", "counter n=1"},
 		}},
@@ -172,9 +190,9 @@ func TestCounters(t *testing.T) {
 		}},
 		"restart": {steps: [][2]string{
 			{two(100, 9) + started + "@-900", flagged}, {one(3) + started + "@5", "counter n=3 incomplete"},
-			{one(4) + started + "@6", "counter n=1"}, {two(5, 40) + started + "@5", "counter n=41 incomplete"}, {two(6, 41) + started + "@5", "counter n=2"},
+			{one(4) + started + "@6", "counter n=1"}, {two(5, 40) + started + "@5", "counter n=1 incomplete"}, {two(6, 41) + started + "@5", "counter n=2"},
 		}},
-		"restart that outgrew the base": {steps: [][2]string{{"n 10" + started + "@-900", flagged}, {"n 50" + started + "@3", "counter n=50 incomplete"}}},
+		"restart that outgrew the base": {steps: [][2]string{{"n 10" + started + "@-900", flagged}, {"n 50" + started + "@3", flagged}}},
 		"restart by a clock that is behind": {steps: [][2]string{
 			{"n 10" + started + "1000", flagged}, {"n 4" + started + "1010", "counter n=4 incomplete"}, {"n 5" + started + "1011", "counter n=1"},
 		}},
@@ -184,7 +202,7 @@ func TestCounters(t *testing.T) {
 		"declared a gauge":          {steps: [][2]string{{"# TYPE n gauge\nn 1", flagged}, {"# TYPE n gauge\nn 4", "counter n=3"}}},
 		"not a number":              {steps: [][2]string{{"n 1", flagged}, {"n NaN", flagged}, {"n 9", flagged}, {"n 10", "counter n=1"}}},
 		"not a number at first":     {steps: [][2]string{{"n NaN", flagged}, {"n 9000", flagged}, {"n 9001", "counter n=1"}}},
-		"fractions":                 {problem: codeSelection, steps: [][2]string{{"n 0.9", flagged}, {"n 1.3", flagged}, {"n 2.1", flagged}}},
+		"fractions":                 {steps: [][2]string{{"n 0.9", flagged}, {"n 1.3", "counter n=0"}, {"n 2.1", "counter n=1"}, {"n 12.9", "counter n=11"}}},
 		"negligible fractions":      {steps: [][2]string{{"n 0.1", flagged}, {"n 1234.3", "counter n=1234"}}},
 		"a day old":                 {problem: codeSelection, steps: [][2]string{{"n 1 @@-86400", flagged}, {"n 9 @@-86390", flagged}}},
 		"dated now":                 {steps: [][2]string{{"n 1 @@0", flagged}, {"n 9 @@9", "counter n=8"}}},
@@ -198,14 +216,9 @@ func TestCounters(t *testing.T) {
 }
 
 func TestAScaleKeepsFractions(t *testing.T) {
-	r := newRig(t, "", "seconds_sum")
-	r.step("seconds_sum 0.5")
-	if r.step("seconds_sum 0.9"); !strings.Contains(r.sink.Problems()[codeSelection], "--counter-scale seconds_sum=1000") {
-		t.Errorf("the problems are %v", r.sink.Problems())
-	}
 	script{steps: [][2]string{
 		{"seconds_sum 0.5", "counter ms=0 incomplete"}, {"seconds_sum 0.9", "counter ms=400"},
-		{"seconds_sum 0.9004", "counter ms=0"}, {"seconds_sum 0.9008", "counter ms=1"},
+		{"seconds_sum 0.9004", "counter ms=0"}, {"seconds_sum 0.9008", "counter ms=0"}, {"seconds_sum 0.901", "counter ms=1"},
 	}}.run(t, rigOf(t, Config{Counters: []string{"ms=seconds_sum"}, Scales: growth.Scales{"ms": 1000}}))
 }
 
@@ -216,7 +229,7 @@ func TestQuietSeriesAreNoProblem(t *testing.T) {
 
 func TestOldGaugesHaveNoReading(t *testing.T) {
 	const none = "gauge g=0 incomplete"
-	script{steps: [][2]string{{"g 1 @@-86400", none}, {"g 2 @@-30", ""}, {"g 3 @@99999", none}, {"g 4 @@25", "gauge g=4"}}}.run(t, newRig(t, "g", ""))
+	script{steps: [][2]string{{"g 1 @@-86400", none}, {"g 2 @@-30", "gauge g=0 incomplete"}, {"g 3 @@99999", none}, {"g 4 @@25", "gauge g=4"}}}.run(t, newRig(t, "g", ""))
 }
 
 func TestSingleQuotesEscapeAsInPromQL(t *testing.T) {

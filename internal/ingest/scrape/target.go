@@ -1,6 +1,7 @@
 package scrape
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,6 +20,8 @@ type target struct {
 	// name is the host and port, which hold no secret, numbered if targets share them.
 	name  string
 	table *growth.Table
+	// since is when the scraper began. An earlier agent may have counted what is older.
+	since time.Duration
 	// lead is how long before the close its scrapes start, if it needs more than the usual time.
 	lead time.Duration
 	// pending delivers the scrape that is under way, if there is one.
@@ -28,6 +31,9 @@ type target struct {
 	epoch   int64
 	at      time.Duration
 	process process
+	// sight tells its page from others. isCopy is set while another target, which is counted, has the same.
+	sight  sight
+	isCopy bool
 	// feeds has, by selector, whether any page has had the metric. It is nil until one is read.
 	feeds []bool
 }
@@ -42,9 +48,10 @@ type scraped struct {
 // round is one epoch's scrapes.
 type round struct {
 	*growth.Write
-	plan   *plan
-	epoch  int64
-	length time.Duration
+	plan    *plan
+	targets []*target
+	epoch   int64
+	length  time.Duration
 	// present and matched say, by selector, whether any page had the metric and a series that matches.
 	present, matched     []bool
 	pages                int
@@ -86,9 +93,22 @@ func earliest(epoch time.Duration) time.Duration { return epoch / 10 }
 
 // flagVanished flags the metrics of the series that were growing on the last page and have not been seen since.
 func (t *target) flagVanished(r *round) {
-	for key := range t.table.Growing(t.at) {
-		r.Metric(key).Flag()
+	for gone := range t.table.LastSeen(t.at) {
+		if !gone.Idle {
+			r.Metric(gone.Key).Flag()
+		}
 	}
+}
+
+// leastVanished returns, by metric, the lowest total above zero that was on the last page and has not been seen since.
+func (t *target) leastVanished() map[summary.Key]float64 {
+	least := map[summary.Key]float64{}
+	for gone := range t.table.LastSeen(t.at) {
+		if gone.Value > 0 {
+			least[gone.Key] = min(cmp.Or(least[gone.Key], gone.Value), gone.Value)
+		}
+	}
+	return least
 }
 
 // visit is the reading of one page.
@@ -99,15 +119,20 @@ type visit struct {
 	now    time.Duration
 	// opened is the earliest time at which growth can have begun and be this epoch's.
 	opened time.Duration
-	// absent is when a series that is not known was not there, or zero if that is in doubt.
-	absent time.Duration
+	// continues is set if the last page was surely of the same process.
+	continues bool
+	// vanished is the target's leastVanished, once the known series have been taken.
+	vanished map[summary.Key]float64
 	// shared is set if the page is another worker's than the last.
 	shared bool
 }
 
 // take adds a page's readings to the round.
 func (t *target) take(r *round, p *page, now time.Duration) {
-	v := visit{round: r, target: t, page: p, now: now, opened: now - r.length, absent: t.at, shared: p.process.runsBeside(t.process, t.at)}
+	if t.leaveOutCopy(r, p) {
+		return
+	}
+	v := visit{round: r, target: t, page: p, now: now, opened: now - r.length, shared: p.process.runsBeside(t.process, t.at)}
 	if t.feeds == nil {
 		t.feeds = make([]bool, len(p.found))
 	} else if t.epoch == r.epoch-1 {
@@ -119,7 +144,7 @@ func (t *target) take(r *round, p *page, now time.Duration) {
 		*series
 	}
 	var newcomers []newcomer
-	trusted := !v.shared && p.process.started >= t.process.started-growth.Wobble
+	trusted := t.at != 0 && !v.shared && (p.process.started-t.process.started).Abs() <= growth.Wobble
 	for i, f := range p.found {
 		sel := &p.selectors[i]
 		m := r.Metric(sel.Key)
@@ -138,9 +163,7 @@ func (t *target) take(r *round, p *page, now time.Duration) {
 				m.Refuse(1, fmt.Errorf("at %s, a sample is dated more than %v from now", t.name, growth.MaxAge))
 				t.table.Skip(s.id, now)
 			case sel.Kind == summary.Gauge:
-				if !v.stale(sel, s) {
-					m.Set(s.labels, s.id+growth.Hash("instance", t.name), s.Value)
-				}
+				v.set(sel, s)
 			case t.table.Knows(s.id):
 				trusted = v.grow(sel, s) != growth.Doubted && trusted
 			default:
@@ -148,8 +171,8 @@ func (t *target) take(r *round, p *page, now time.Duration) {
 			}
 		}
 	}
-	if !trusted {
-		v.absent = 0
+	if len(newcomers) > 0 {
+		v.continues, v.vanished = trusted, t.leastVanished()
 	}
 	for _, n := range newcomers {
 		v.grow(n.sel, n.series)
@@ -173,19 +196,46 @@ func (v *visit) noteSlow(sel *selector) {
 	v.slow.Add("%s renews %s less often than once an epoch, so read it over a window", v.target.name, sel.metric)
 }
 
+// set takes the reading of one of a gauge's series.
+func (v *visit) set(sel *selector, s *series) {
+	if v.stale(sel, s) {
+		v.Metric(sel.Key).Flag()
+		return
+	}
+	v.Metric(sel.Key).Set(s.labels, s.id+growth.Hash("instance", v.target.name), s.Value)
+}
+
+// birth returns the evidence that a series was lately zero. The process's own start is none:
+// an exporter's counters are those of the kernel, or of a backend.
+func (v *visit) birth(sel *selector, s *series, created time.Duration) growth.Birth {
+	last, vanished := v.target.at, v.vanished[sel.Key]
+	switch {
+	case created > v.now+growth.Wobble:
+		return growth.Birth{}
+	case created >= max(v.opened, v.target.since):
+		return growth.Birth{Evidence: growth.Created, At: created}
+	case !v.continues:
+		return growth.Birth{}
+	case created != 0 && created < last-v.length-growth.Wobble: // It was there, but the page did not show it.
+		return growth.Birth{}
+	case vanished > 0 && vanished <= s.Value: // It may be that series under other labels.
+		return growth.Birth{}
+	}
+	return growth.Birth{Evidence: growth.Appeared, At: last}
+}
+
 // grow adds the growth of one series.
 func (v *visit) grow(sel *selector, s *series) growth.Verdict {
-	point := growth.Point{ID: s.id, Key: sel.Key, Total: s.Total, Start: v.page.process.started, Slack: growth.Wobble, At: v.now, Shared: v.shared}
+	point := growth.Point{ID: s.id, Key: sel.Key, Total: s.Total, Layout: s.layout, Start: v.page.process.started, Slack: growth.Wobble, At: v.now, Shared: v.shared}
 	if s.stamp != 0 {
 		point.At = s.stamp
 	}
-	absent := v.absent
-	if created := v.page.created[birth{sel.family(), s.birthID}]; created != 0 {
-		if point.Start, point.Slack = created, 0; created < absent-v.length-growth.Wobble {
-			absent = 0 // It was there, but the page did not show it.
-		}
+	created := v.page.created[birth{sel.family(), s.birthID}]
+	if created != 0 {
+		point.Start, point.Slack = created, 0
 	}
-	step, m := v.target.table.Advance(point, v.now, absent), v.Metric(sel.Key)
+	point.Birth = v.birth(sel, s, created)
+	step, m := v.target.table.Advance(point, v.now), v.Metric(sel.Key)
 	switch {
 	case step.Verdict == growth.Doubted:
 		v.doubts.Add("%s at %s fell, leapt or came from another process, with no restart: if workers share that port, scrape each by itself", sel.metric, v.target.name)

@@ -119,3 +119,59 @@ func TestAURLsSecretsReachOnlyItsHost(t *testing.T) {
 		t.Error("scrapes may go through a proxy")
 	}
 }
+
+func TestAGaugeIsFlaggedWhileOneOfItsTargetsIsDown(t *testing.T) {
+	busy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, "load 9000\n") }))
+	r := rigOf(t, Config{URLs: []string{growing(t, 5), busy.URL}, Gauges: []string{"load"}})
+	both := r.serve(t.Context(), nil)
+	busy.Close()
+	if one := r.serve(t.Context(), nil); both != "gauge load=9005" || one != "gauge load=5 incomplete" {
+		t.Errorf("recorded %q and then %q", both, one)
+	}
+}
+
+func TestAPageThatIsListedTwiceCountsOnce(t *testing.T) {
+	var epoch atomic.Int64
+	page := serve(t, func(w http.ResponseWriter, _ *http.Request) { _, _ = fmt.Fprintln(w, "n", 1000+10*epoch.Load()) })
+	for other, want := range map[string]string{
+		strings.Replace(page, "127.0.0.1", "localhost", 1) + "/": "counter n=10",
+		strings.Replace(page, "//", "//user@", 1):                "counter n=10 incomplete",
+		page + "?2": "counter n=20",
+	} {
+		r := rigOf(t, Config{URLs: []string{page, other}, Counters: []string{"n"}})
+		for i := range 4 {
+			epoch.Add(1)
+			got, problem := r.serve(t.Context(), nil), r.sink.Problems()[codeDoubt]
+			if i > 0 && got != want || strings.Contains(problem, "same page") != strings.HasSuffix(want, "incomplete") {
+				t.Errorf("with %s, epoch %d has %q and the problem %q", other, i, got, problem)
+			}
+		}
+	}
+}
+
+func TestABadFileOfTargetsCostsOnlyItself(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "targets [old]")
+	testtool.Must(t, os.Mkdir(dir, 0o700))
+	write := func(name, text string) { testtool.Must(t, os.WriteFile(filepath.Join(dir, name), []byte(text), 0o600)) }
+	list := func(by int64) string {
+		return fmt.Sprintf(`[{"targets": [%q]}]`, strings.TrimPrefix(growing(t, by), "http://"))
+	}
+	write("a.json", "[{")
+	write("b.json", list(1))
+	write("[c].yml", list(20))
+	r := rigOf(t, Config{Files: []string{filepath.Join(dir, "*.json"), filepath.Join(dir, "[c].yml")}, Counters: []string{"n"}})
+	check := func(want, problem string) {
+		t.Helper()
+		r.serve(t.Context(), nil)
+		if got, have := r.serve(t.Context(), nil), r.sink.Problems()[codeFile]; got != want || !strings.Contains(have, problem) || (have == "") != (problem == "") {
+			t.Errorf("recorded %q with the problem %q, want %q and %q", got, have, want, problem)
+		}
+	}
+	check("counter n=21 incomplete", "a.json")
+	write("d.json", list(300))
+	check("counter n=321 incomplete", "a.json")
+	write("a.json", "[]")
+	check("counter n=321", "")
+	testtool.Must(t, os.RemoveAll(dir))
+	check("counter n=20 incomplete", "no such file")
+}

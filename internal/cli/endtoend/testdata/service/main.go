@@ -5,10 +5,13 @@ package main
 
 import (
 	"context"
+	"flag"
 	"fmt"
 	"log"
 	"net"
 	"net/http"
+	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -27,6 +30,9 @@ func must[T any](v T, err error) T {
 }
 
 func main() {
+	rate := flag.Float64("rate", 0, "serve this many quick requests a second too")
+	gauge := flag.Int64("gauge", 0, "the reading of otel.gauge")
+	flag.Parse()
 	ctx, bounds, labels := context.Background(), []float64{0.05, 0.3, 1}, []string{"status"}
 	requests := promauto.NewCounterVec(prometheus.CounterOpts{Name: "requests_total"}, labels)
 	histograms := []*prometheus.HistogramVec{
@@ -46,17 +52,21 @@ func main() {
 	exponential := must(meter.Float64Histogram("otel.exponential"))
 	must(meter.Int64UpDownCounter("otel.workers")).Add(ctx, 4)
 
+	var served atomic.Int64
+	must(meter.Int64ObservableGauge("otel.gauge", metric.WithInt64Callback(func(_ context.Context, o metric.Int64Observer) error {
+		o.Observe(*gauge)
+		return nil
+	})))
+	// Like a count of the kernel's, this total is older than the process.
+	must(meter.Int64ObservableCounter("otel.observed", metric.WithInt64Callback(func(_ context.Context, o metric.Int64Observer) error {
+		o.Observe(5e9 + served.Load())
+		return nil
+	})))
+
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
 	go func() { log.Fatal(http.Serve(listener, promhttp.Handler())) }()
 	fmt.Printf("listening on http://%s/metrics\n", listener.Addr())
-	for {
-		var status string
-		var seconds float64
-		var n int
-		if _, err := fmt.Scan(&status, &seconds, &n); err != nil {
-			must(0, provider.Shutdown(ctx))
-			return
-		}
+	serve := func(status string, seconds float64, n int64) {
 		with := metric.WithAttributes(attribute.String("status", status))
 		for range n {
 			requests.WithLabelValues(status).Inc()
@@ -66,6 +76,30 @@ func main() {
 			counter.Add(ctx, 1, with)
 			explicit.Record(ctx, seconds, with)
 			exponential.Record(ctx, seconds, with)
+		}
+		served.Add(n)
+	}
+	ended := make(chan struct{})
+	go func() {
+		defer close(ended)
+		var status string
+		var seconds float64
+		var n int64
+		for {
+			if _, err := fmt.Scan(&status, &seconds, &n); err != nil {
+				return
+			}
+			serve(status, seconds, n)
+		}
+	}()
+	for began, tick := time.Now(), time.Tick(10*time.Millisecond); ; {
+		select {
+		case <-tick:
+			serve("200", 0.01, max(int64(*rate*time.Since(began).Seconds())-served.Load(), 0))
+		case <-ended:
+			must(0, provider.Shutdown(ctx))
+			fmt.Println("served", served.Load())
+			return
 		}
 	}
 }

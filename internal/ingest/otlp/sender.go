@@ -1,0 +1,88 @@
+package otlp
+
+import (
+	"cmp"
+	"time"
+
+	"peerstat/internal/figures/summary"
+	"peerstat/internal/ingest/growth"
+)
+
+const (
+	// defaultInterval is how often the OpenTelemetry SDKs report, unless they are told otherwise.
+	defaultInterval = time.Minute
+	// A sender's silence is a loss for silentEpochs, but at most growth.MaxAge, and at least for silentReports of its intervals.
+	// After that it is taken to have gone for good.
+	silentEpochs, silentReports = 30, 3
+)
+
+// sender is a resource: one process, or several that its attributes do not tell apart.
+type sender struct {
+	id      uint64
+	service string
+	// series has, by stream and attributes, one series for each process.
+	series map[uint64][]*series
+	// anchors has one series of each metric of deltas. It is kept while it is idle, to record the metric's zeros and the sender's silence.
+	anchors map[summary.Key]*series
+
+	// first and until are the dates of its first and its latest report, and oldestStart the earliest start time in any.
+	first, until, oldestStart time.Duration
+	// met and heard are when the first and the latest report arrived.
+	met, heard time.Duration
+	// interval is the time between its reports, or zero if that is not known.
+	interval time.Duration
+	// feeding is set once more reports are to be expected. A job that reports once is never missed.
+	feeding bool
+	// sharedUntil is how long it is taken for several processes. One's report then says nothing of the others.
+	sharedUntil time.Duration
+	// replaced is when a process took over, by the sender's clock. Series that stopped before it are not missed.
+	replaced time.Duration
+	// isSuccessor is set once it has taken over from another sender.
+	isSuccessor bool
+}
+
+func newSender(id uint64, service string, now time.Duration) *sender {
+	return &sender{id: id, service: service, series: map[uint64][]*series{}, anchors: map[summary.Key]*series{}, met: now, heard: now}
+}
+
+func (s *sender) isShared(now time.Duration) bool { return now < s.sharedUntil }
+
+// patience is how long the sender's silence is a loss.
+func (s *sender) patience(epoch time.Duration) time.Duration {
+	return max(min(silentEpochs*epoch, growth.MaxAge), silentReports*cmp.Or(s.interval, defaultInterval))
+}
+
+// isOverdue reports whether a report should have come by now.
+func (s *sender) isOverdue(now time.Duration) bool {
+	return growth.Slow(now-s.heard, cmp.Or(s.interval, defaultInterval))
+}
+
+// hear takes the times of a point.
+func (s *sender) hear(p growth.Point, now time.Duration) {
+	s.first, s.until, s.heard = cmp.Or(s.first, p.At), max(s.until, p.At), now
+	if p.Start != 0 {
+		s.oldestStart = min(cmp.Or(s.oldestStart, p.Start), p.Start)
+	}
+}
+
+// hearNothing takes a report that has no point, and so no date.
+func (s *sender) hearNothing(now time.Duration) {
+	s.until, s.heard = s.until+now-s.heard, now
+}
+
+// passOn finds each silent sender a successor: another of its service, which was first heard after its last report.
+func passOn(senders map[uint64]*sender, now time.Duration) {
+	candidates := map[string][]*sender{}
+	for _, s := range senders {
+		if s.feeding && s.replaced < s.until && s.isOverdue(now) {
+			candidates[s.service] = append(candidates[s.service], s)
+		}
+	}
+	for _, next := range senders {
+		for _, old := range candidates[next.service] {
+			if !next.isSuccessor && old.replaced < old.until && old.heard < next.met {
+				old.replaced, next.isSuccessor = old.until, true
+			}
+		}
+	}
+}

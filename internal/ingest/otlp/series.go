@@ -1,0 +1,177 @@
+package otlp
+
+import (
+	"cmp"
+	"time"
+
+	"peerstat/internal/figures/summary"
+	"peerstat/internal/ingest/growth"
+)
+
+// series is one process's points of one metric with one set of attributes.
+type series struct {
+	key     summary.Key
+	labels  summary.Labels
+	sender  *sender
+	isDelta bool
+	// process tells it from the sender's others that have the same attributes.
+	process uint8
+
+	// start and at are the last point's times, and heard is when it arrived.
+	start, at, heard time.Duration
+	// interval and before are the last two spans between its points, or zero if they are not known.
+	interval, before time.Duration
+	// confirmed is set once a point has followed on from another.
+	confirmed bool
+	// born is the epoch of its first point.
+	born int64
+
+	pacer
+	// total is a cumulative series' ID in the table, and origin the start time that it has there.
+	total  uint64
+	origin time.Duration
+
+	// value is a gauge's last reading. It is contested until a second point shows
+	// that it is from another process than the series beside it, and not from the same with another start time.
+	value     float64
+	contested bool
+}
+
+// jitter is how far apart a sender may date the end of one point and the start of the next.
+const jitter = 50 * time.Millisecond
+
+// relation is how a point follows a series' last one.
+type relation uint8
+
+const (
+	// overlaps is a point of another process.
+	overlaps relation = iota
+	// shifts is the next point that is due, but its start time has moved a little.
+	shifts
+	// restarts begins after the last point.
+	restarts
+	// follows begins where the last point ended.
+	follows
+	// continues has the same start time.
+	continues
+)
+
+func (s *series) relate(p growth.Point) relation {
+	gap, span := p.Start-s.at, p.At-p.Start
+	switch {
+	case p.Start == s.start:
+		return continues
+	case -min(span/10, jitter) <= gap && gap <= 0, s.isDelta && gap.Abs() <= span/4:
+		return follows
+	case gap > 0:
+		return restarts
+	case s.isDelta:
+		return overlaps
+	case s.confirmed && (p.Start-s.start).Abs() <= growth.Wobble && p.At-s.at >= s.interval*3/4:
+		return shifts
+	}
+	return overlaps
+}
+
+// closest returns the series that a point most likely belongs to, or nil if it overlaps them all.
+func closest(all []*series, p growth.Point) (best *series, how relation) {
+	for _, s := range all {
+		r := s.relate(p)
+		if r > how || r == how && best != nil && (p.Start-s.at).Abs() < (p.Start-best.at).Abs() {
+			best, how = s, r
+		}
+	}
+	return best, how
+}
+
+// runsBeside reports whether two series' last points show two processes at work at once.
+func (s *series) runsBeside(other *series) bool {
+	overlap := min(s.at, other.at) - max(s.at-s.interval, other.at-other.interval)
+	return s != other && s.confirmed && other.confirmed && overlap > min(s.interval, other.interval)/4
+}
+
+// longest is the series' interval. A report out of turn, as when a program exits, does not shorten it.
+func (s *series) longest() time.Duration { return max(s.interval, s.before) }
+
+// period is the time between its points, as far as that is known.
+func (s *series) period() time.Duration { return cmp.Or(s.longest(), s.sender.interval) }
+
+// tolerance is by how much an epoch's share of the sender's time may differ from the epoch's length.
+// A sender that reports about once an epoch, and not by a timer, has a wide one: each report is an epoch's.
+func (s *series) tolerance(epoch time.Duration) time.Duration {
+	onTimer := (s.interval - s.before).Abs() <= s.interval/50
+	if !onTimer && (s.interval-epoch).Abs() <= epoch/4 {
+		return epoch / 4
+	}
+	return epoch / 20
+}
+
+// known returns the time up to which the series' growth is known. A report of deltas leaves out the series that did not grow.
+func (s *series) known(now time.Duration) time.Duration {
+	if s.isDelta && s.sender.feeding && !s.sender.isShared(now) && s.sender.until > s.at+s.interval/2 {
+		return s.sender.until
+	}
+	return s.at
+}
+
+// pay records what the open epoch is due of the series' growth.
+func (s *series) pay(m *growth.Metric, now, epoch time.Duration) {
+	until, known := s.opened+epoch, s.known(now)
+	s.catchingUp = s.catchingUp || len(s.waiting) > 0 && s.at-until > s.longest()+epoch/4
+	switch {
+	case s.catchingUp:
+		until = s.at - max(s.interval-epoch, 0)
+		m.Flag()
+	case known <= until+s.tolerance(epoch):
+		until = known
+	case len(s.waiting) == 0: // An idle series keeps up with its sender.
+		s.moveTo(max(known-max(s.period(), epoch), s.opened) + s.covered())
+		until = s.opened + epoch
+	}
+	s.record(m, until)
+}
+
+// record records the growth up to a time. An idle series gives a zero, which tells it from a silent one.
+func (s *series) record(m *growth.Metric, until time.Duration) {
+	if until > max(s.paid, s.at) && len(s.waiting) == 0 {
+		m.Add(s.labels, growth.Total{})
+	}
+	s.payUntil(until, func(p piece) {
+		if p.doubted {
+			m.Flag()
+		}
+		if !p.doubted || p.Value > 0 {
+			m.Add(s.labels, p.Total)
+		}
+	})
+}
+
+// isDue reports whether the series' next point should arrive before a close.
+func (s *series) isDue(closes, epoch time.Duration) bool {
+	return s.heard+s.period()+epoch/20 <= closes
+}
+
+// isMissed reports whether the series' silence is a loss.
+func (s *series) isMissed() bool { return s.sender.feeding && !s.isReplaced() }
+
+func (s *series) isReplaced() bool { return s.at <= s.sender.replaced }
+
+// isOver reports whether the series has stopped and can be forgotten.
+func (s *series) isOver(now, epoch time.Duration) bool {
+	const idleAnchor = time.Hour
+	silence, period := now-s.heard, max(s.period(), epoch)
+	leftOut := !s.sender.isShared(now) && s.sender.heard > s.heard+period/2
+	switch {
+	case len(s.waiting) > 0:
+		return false
+	case s.isReplaced():
+		return growth.Slow(silence, period)
+	case s.sender.anchors[s.key] == s:
+		return silence > idleAnchor || now-s.sender.heard > s.sender.patience(epoch)
+	case leftOut && s.isDelta:
+		return true
+	case leftOut:
+		return silence > silentReports*period+epoch
+	}
+	return silence > s.sender.patience(epoch)
+}
