@@ -36,6 +36,7 @@ type starter func(ctx context.Context, h host) error
 type host struct {
 	Sink   local.Sink
 	Source local.Source
+	Heirs  heirs
 	Epoch  time.Duration
 	Log    *slog.Logger
 	// Mux takes further routes. GET routes need the read token, and all others the write token.
@@ -45,6 +46,14 @@ type host struct {
 	Feeders *sync.WaitGroup
 	// DropLabels is --drop-label, which holds for every source.
 	DropLabels relabel.Patterns
+	// Checking is set for --check. Then ctx has ended already, and another agent may hold the ports.
+	Checking bool
+}
+
+// heirs passes a feeder's state from one process of the node to the next, across a clean and quick restart.
+type heirs interface {
+	Bequeath(feeder string, state []byte)
+	Inherit(feeder string) []byte
 }
 
 // ruleFlags declares --SOURCE-keep and --SOURCE-drop, and returns how to get the source's rules.
@@ -67,6 +76,9 @@ func statsdAddon(flags *pflag.FlagSet) starter {
 		if *address == "" {
 			return nil
 		}
+		if h.Checking {
+			*address = anyPort(*address, false)
+		}
 		listener, err := statsd.Listen(statsd.Config{Address: *address, Epoch: h.Epoch, Rules: rules(h), Signs: signs}, h.Sink)
 		if err != nil {
 			return fmt.Errorf("--statsd: %w", err)
@@ -80,7 +92,7 @@ func statsdAddon(flags *pflag.FlagSet) starter {
 // totalsAddon joins the two sources that keep running totals, which share a flag.
 func totalsAddon(flags *pflag.FlagSet) starter {
 	var scales growth.Scales
-	flags.Var(&scales, "counter-scale", "multiply a scraped or OTLP counter that grows by fractions: `NAME=FACTOR`, like cpu_seconds=1000; repeatable")
+	flags.Var(&scales, "counter-scale", "count a scraped or OTLP counter in a finer unit: `NAME=FACTOR`, like cpu_seconds=1000; repeatable")
 	scraping, receiving := scrapeAddon(flags, &scales), otlpAddon(flags, &scales)
 	return func(ctx context.Context, h host) error { return errors.Join(scraping(ctx, h), receiving(ctx, h)) }
 }
@@ -118,7 +130,11 @@ func otlpAddon(flags *pflag.FlagSet, scales *growth.Scales) starter {
 		}
 		receiver := otlp.New(cfg, h.Sink)
 		h.Mux.Handle(otlp.Path, receiver)
-		go receiver.Run(ctx)
+		receiver.Resume(h.Heirs.Inherit("otlp"))
+		h.Feeders.Go(func() {
+			receiver.Run(ctx)
+			h.Heirs.Bequeath("otlp", receiver.State())
+		})
 		return nil
 	}
 }

@@ -63,10 +63,6 @@ Every flag can also be set in the environment: --key-file as PEERSTAT_KEY_FILE.`
 			if err := o.prepare(cmd); err != nil {
 				return err
 			}
-			if o.check {
-				_, err = agent.LoadKeys(o.agent)
-				return errors.Join(err, o.http.Check())
-			}
 			if o.agent.Engine, err = chooseEngine(); err != nil {
 				return err
 			}
@@ -75,6 +71,9 @@ Every flag can also be set in the environment: --key-file as PEERSTAT_KEY_FILE.`
 				return err
 			}
 			defer flush()
+			if o.check {
+				log = slog.New(slog.DiscardHandler)
+			}
 			return o.run(cmd.Context(), log)
 		},
 	}
@@ -103,7 +102,7 @@ Every flag can also be set in the environment: --key-file as PEERSTAT_KEY_FILE.`
 		o.starters = append(o.starters, addon(f))
 	}
 	o.log.declare(f)
-	f.BoolVar(&o.check, "check", false, "only check the settings' names and the key, token and certificate files, as before a SIGHUP")
+	f.BoolVar(&o.check, "check", false, "only check that the agent could start with these settings and files; safe beside a running agent")
 	return cmd
 }
 
@@ -143,6 +142,8 @@ func stateHome() string {
 	return filepath.Join(home, "peerstat")
 }
 
+// run starts the agent and runs it. A check is the same start on other ports and with no saved
+// state, so it refuses whatever the start would. It ends before anything is sent or served.
 func (o *agentOptions) run(ctx context.Context, log *slog.Logger) (err error) {
 	hangups := hangup.Signals()
 	signal.Ignore(syscall.SIGPIPE) // the node outlives whatever reads its log
@@ -154,6 +155,9 @@ func (o *agentOptions) run(ctx context.Context, log *slog.Logger) (err error) {
 			return fmt.Errorf("pass --name, because the host name is unknown: %w", err)
 		}
 	}
+	if o.check {
+		cfg.Bind, cfg.DataDir, cfg.StateHome = anyPort(cfg.Bind, true), "", ""
+	}
 	node, err := agent.New(ctx, cfg)
 	if err != nil {
 		return err
@@ -161,7 +165,7 @@ func (o *agentOptions) run(ctx context.Context, log *slog.Logger) (err error) {
 	defer node.Close()
 	view := render.NewView(node)
 	o.http.DropLabels, o.http.Epoch = o.dropLabels, cfg.Epoch
-	server, err := httpapi.Listen(o.http, node, view, log)
+	server, err := o.listen(node, view, log)
 	if err != nil {
 		return err
 	}
@@ -171,10 +175,17 @@ func (o *agentOptions) run(ctx context.Context, log *slog.Logger) (err error) {
 	defer cancel()
 	bind, advertise := node.Addresses()
 	var feeders sync.WaitGroup
+	h := host{Sink: node, Source: view, Heirs: node, Epoch: cfg.Epoch, Log: log, Mux: server.Mux, Feeders: &feeders, DropLabels: o.dropLabels, Checking: o.check}
+	if o.check {
+		cancel()
+	}
 	for _, start := range o.starters {
-		if err := start(ctx, host{Sink: node, Source: view, Epoch: cfg.Epoch, Log: log, Mux: server.Mux, Feeders: &feeders, DropLabels: o.dropLabels}); err != nil {
+		if err := start(ctx, h); err != nil {
 			return err
 		}
+	}
+	if o.check {
+		return nil
 	}
 	log.Info("agent started", "name", cfg.Name, "region", cfg.Region, "boot", node.Boot(),
 		"bind", bind, "advertise", advertise, "http", server.Addr())
@@ -208,4 +219,16 @@ func (o *agentOptions) run(ctx context.Context, log *slog.Logger) (err error) {
 		log.Info("agent stopped")
 	}
 	return err
+}
+
+func (o *agentOptions) listen(node *agent.Agent, view *render.View, log *slog.Logger) (*httpapi.Server, error) {
+	if o.check {
+		elsewhere := o.http
+		elsewhere.Address = anyPort(o.http.Address, false)
+		// If that fails, so does the real address, and its error names the right port.
+		if server, err := httpapi.Listen(elsewhere, node, view, log); err == nil {
+			return server, nil
+		}
+	}
+	return httpapi.Listen(o.http, node, view, log)
 }

@@ -45,12 +45,6 @@ func (s *Server) Reload() error {
 	return nil
 }
 
-// Check returns the error that Reload would.
-func (cfg ListenConfig) Check() error {
-	_, err := readCredentials(cfg)
-	return err
-}
-
 func (s *Server) loadCredentials() error {
 	c, err := readCredentials(s.cfg)
 	if err == nil {

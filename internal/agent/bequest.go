@@ -1,0 +1,70 @@
+package agent
+
+import (
+	"encoding/binary"
+	"errors"
+	"os"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"peerstat/internal/base/wire"
+	"peerstat/internal/host/store"
+)
+
+// A bequest is what a feeder leaves at a clean stop for the node's next process, such as the running totals that it has counted up to.
+// It would count them twice if it reached any later process. So it is deleted when it is read, it is good only
+// for a restart that is too quick for another process to have run between, and a copy from a backup is ignored.
+
+const (
+	// A bequest is good for bequestEpochs, and at least for quickRestart.
+	bequestEpochs = 2
+	quickRestart  = 3 * time.Second
+	// bequestWait is how long a stop waits for the disk.
+	bequestWait = 300 * time.Millisecond
+)
+
+// Bequeath saves a feeder's state for the next process, if the node has a folder.
+func (a *Agent) Bequeath(feeder string, state []byte) {
+	if a.keeper.dir == "" || len(state) == 0 {
+		return
+	}
+	saved := make(chan struct{})
+	go func() {
+		defer close(saved)
+		dir := filepath.Join(a.keeper.dir, feeder)
+		var folder unix.Stat_t
+		err := errors.Join(os.MkdirAll(dir, 0o700), unix.Stat(dir, &folder))
+		if err == nil {
+			head := binary.AppendVarint(binary.AppendUvarint(nil, folder.Ino), time.Now().UnixNano())
+			err = store.Save(dir, a.owner(), append(head, state...))
+		}
+		if err != nil {
+			a.log.Warn("the next process will start its running totals afresh", "feeder", feeder, "error", err)
+		}
+	}()
+	awaitClose(saved, bequestWait)
+}
+
+// Inherit returns what the last process bequeathed to a feeder, or nil.
+func (a *Agent) Inherit(feeder string) []byte {
+	if a.keeper.dir == "" {
+		return nil
+	}
+	dir := filepath.Join(a.keeper.dir, feeder)
+	var folder, file unix.Stat_t
+	statErr := errors.Join(unix.Stat(dir, &folder), unix.Stat(filepath.Join(dir, store.FileName), &file))
+	state, loadErr := store.Load(dir, a.owner(), func([]byte) error { return nil })
+	if errors.Join(statErr, loadErr, os.RemoveAll(dir)) != nil {
+		return nil
+	}
+	r := wire.NewReader(state)
+	inode, saved := r.Uvarint(), time.Unix(0, r.Varint())
+	isOriginal := inode == folder.Ino && time.Unix(file.Ctim.Unix()).Sub(saved) < bequestWait
+	age := time.Since(saved)
+	if !isOriginal || age < 0 || age > max(bequestEpochs*a.cfg.Epoch, quickRestart) {
+		return nil
+	}
+	return r.Rest()
+}

@@ -1,0 +1,30 @@
+package cli
+
+import (
+	"net"
+	"net/netip"
+	"regexp"
+	"strconv"
+	"strings"
+)
+
+// anyPort returns an address with port 0 in place of its own, which a running agent holds. An
+// address that may leave its port out gains one. One that is malformed stays so, for its reader to refuse.
+func anyPort(address string, mayLackPort bool) string {
+	address = strings.TrimSpace(address)
+	host := strings.Trim(address, "[]")
+	_, notIP := netip.ParseAddr(host)
+	_, notNumber := strconv.Atoi(host)
+	if notIP == nil || notNumber != nil && !strings.Contains(host, ":") {
+		if mayLackPort {
+			return net.JoinHostPort(host, "0")
+		}
+		return address
+	}
+	return regexp.MustCompile(`:\d+/?$`).ReplaceAllStringFunc(address, func(port string) string {
+		if _, err := strconv.ParseUint(strings.Trim(port, ":/"), 10, 16); err != nil {
+			return port
+		}
+		return ":0"
+	})
+}

@@ -1,0 +1,213 @@
+package endtoend
+
+import (
+	"fmt"
+	"io"
+	"math"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"peerstat/api"
+	"peerstat/client"
+	"peerstat/internal/testtool"
+)
+
+// steadyService is the instrumented service, serving 150 requests a second by itself.
+type steadyService struct {
+	*testtool.Process
+	input io.Closer
+}
+
+func startSteadyService(t *testing.T, program, otlp string, gauge int, env ...string) steadyService {
+	cmd := exec.Command(program, "-rate", "150", "-gauge", strconv.Itoa(gauge))
+	cmd.Env = append(env, "OTEL_EXPORTER_OTLP_ENDPOINT=http://"+otlp, "OTEL_SERVICE_NAME=cart")
+	input, err := cmd.StdinPipe()
+	testtool.Must(t, err)
+	s := steadyService{testtool.Start(t, cmd), input}
+	s.Await(t, `listening on (\S+)\s`)
+	return s
+}
+
+// stop ends the service, and returns how many requests it has served.
+func (s steadyService) stop(t *testing.T) int64 {
+	testtool.Must(t, s.input.Close())
+	served, err := strconv.ParseInt(s.Await(t, `served (\d+)\s`), 10, 64)
+	testtool.Must(t, err)
+	return served
+}
+
+// Neither the agent's epoch nor any setting of the SDK is changed, so this takes three minutes, nearly all of it waiting.
+func TestTheSDKsDefaultIntervalGivesRightRatesGaugesAndWindows(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the SDK reports once a minute")
+	}
+	t.Parallel()
+	a, service := startAgent(t, "edge", "fra", "--epoch", "10s"), build(t, "service")
+	a.awaitCount(t, 1, 1)
+	// The two report in different epochs, and well inside them.
+	for _, gauge := range []int{80, 70} {
+		time.Sleep(time.Until(time.Now().Truncate(10 * time.Second).Add(13 * time.Second)))
+		startSteadyService(t, service, a.http, gauge)
+	}
+	second := a.openEpoch(t) + 12 // in which both have reported twice
+	var answers []api.Answer
+	testtool.Within(t, 4*time.Minute, func() (bool, string) {
+		time.Sleep(time.Second)
+		var err error
+		answers, err = a.client.History(t.Context(), client.Query{After: new(second - 7)})
+		return len(answers) >= 8, fmt.Sprint(answers, err)
+	})
+	near := func(got, want float64) bool { return math.Abs(got-want) <= want/50 }
+	for _, answer := range answers {
+		requests, latency := answer.Counters["otel.requests"], answer.Histograms["otel.explicit"]
+		if requests.Coverage != 1 || !near(float64(requests.Sum.Int64()), 3000) || latency.Coverage != 1 || !near(float64(latency.Count), 3000) {
+			t.Errorf("epoch %d has %+v and %+v", answer.Epoch, requests, latency)
+		}
+		// Until their second reports, two processes with one resource may be one whose start time moves.
+		for name, want := range map[string]float64{"otel.gauge": 150, "otel.workers": 8} {
+			gauge := answer.Gauges[name]
+			if (answer.Epoch >= second || gauge.Incomplete == 0) && (gauge.Coverage != 1 || *gauge.Sum != want) {
+				t.Errorf("epoch %d has the %s %+v", answer.Epoch, name, gauge)
+			}
+		}
+		if observed := answer.Counters["otel.observed"]; observed.Sum == nil || observed.Sum.Int64() > 3060 {
+			t.Errorf("epoch %d has %+v of a total that began at 5e9", answer.Epoch, observed)
+		}
+	}
+	window, err := a.client.Answer(t.Context(), client.Query{Window: time.Minute})
+	if requests := window.Counters["otel.requests"]; err != nil || requests.Coverage != 1 || !near(float64(requests.Sum.Int64()), 18000) {
+		t.Errorf("the last minute has %+v, %v", requests, err)
+	}
+}
+
+// postDelta sends a point of the counter n, and returns the reply's status, or 0.
+func postDelta(address string, from, to time.Time, value int) int {
+	reply, err := http.Post("http://"+address+"/v1/metrics", "application/json", strings.NewReader(fmt.Sprintf(
+		`{"resourceMetrics": [{"scopeMetrics": [{"metrics": [{"name": "n", "sum": {"aggregationTemporality": 1, "isMonotonic": true, "dataPoints": [
+		{"startTimeUnixNano": "%d", "timeUnixNano": "%d", "asInt": %d}]}}]}]}]}`, from.UnixNano(), to.UnixNano(), value)))
+	if err != nil {
+		return 0
+	}
+	defer reply.Body.Close()
+	return reply.StatusCode
+}
+
+// restartable is an agent that comes back on its HTTP port, with its folder.
+type restartable struct {
+	*agent
+	name, dir, seed string
+}
+
+func startRestartable(t *testing.T, name, seed string) *restartable {
+	r := &restartable{name: name, dir: filepath.Join(t.TempDir(), "data"), seed: seed}
+	r.start(t, "127.0.0.1:0")
+	return r
+}
+
+func (r *restartable) start(t *testing.T, http string) {
+	r.agent = startAgent(t, r.name, "fra", "--epoch", "2s", "--join", r.seed, "--data-dir", r.dir, "--http", http)
+}
+
+// restart stops the agent cleanly, calls between, and returns once the next process takes readings.
+func (r *restartable) restart(t *testing.T, between func()) {
+	r.Signal(t, syscall.SIGTERM)
+	r.ExitCode(t)
+	between()
+	r.start(t, r.http)
+	r.awaitOpen(t)
+}
+
+func (r *restartable) awaitOpen(t *testing.T) {
+	testtool.Eventually(t, func() (bool, string) {
+		status, err := r.client.Status(t.Context())
+		return status.Counted, fmt.Sprint(status, err)
+	})
+}
+
+// awaitTotal returns once a counter's final answers add up to want, and fails if they ever pass it.
+func (a *agent) awaitTotal(t *testing.T, name string, want int64) {
+	t.Helper()
+	testtool.Eventually(t, func() (bool, string) {
+		answers, err := a.client.History(t.Context(), client.Query{})
+		got := counterTotal(answers, name)
+		if got > want {
+			t.Fatalf("%s adds up to %d of %d", name, got, want)
+		}
+		return got == want, fmt.Sprintf("%s adds up to %d of %d: %v", name, got, want, err)
+	})
+}
+
+// Each agent has a real SDK, which sends running totals, and a sender of deltas that tries each until it is taken.
+func TestARollingRestartUnderOTLPTrafficLosesNothing(t *testing.T) {
+	t.Parallel()
+	service, witness := build(t, "service"), startAgent(t, "witness", "fra", "--epoch", "2s")
+	agents := []*restartable{startRestartable(t, "a", witness.bind), startRestartable(t, "b", witness.bind)}
+	witness.awaitCount(t, 3, 3)
+	var services []steadyService
+	stop, sent := make(chan struct{}), make(chan int64, len(agents))
+	for i, a := range agents {
+		services = append(services, startSteadyService(t, service, a.http, 1, "OTEL_METRIC_EXPORT_INTERVAL="+[]string{"500", "5000"}[i]))
+		go func(address string) {
+			var total int64
+			defer func() { sent <- total }()
+			for from, to := time.Now(), time.Now(); t.Context().Err() == nil; time.Sleep(100 * time.Millisecond) {
+				if postDelta(address, from, to, 7) != http.StatusOK {
+					continue
+				}
+				total, from, to = total+7, to, time.Now()
+				select {
+				case <-stop:
+					return
+				default:
+				}
+			}
+		}(a.http)
+	}
+	testtool.Eventually(t, func() (bool, string) {
+		answer, err := witness.client.Answer(t.Context(), client.Query{})
+		return answer.Counters["otel.requests"].Count == 2, fmt.Sprint(answer, err)
+	})
+	for _, a := range agents {
+		a.restart(t, func() {})
+		witness.awaitCount(t, 3, 3)
+	}
+	close(stop)
+	served := services[0].stop(t) + services[1].stop(t)
+	witness.awaitTotal(t, "n", <-sent+<-sent)
+	witness.awaitTotal(t, "otel.requests", served)
+}
+
+func TestAFolderFromABackupCountsNoRunningTotalTwice(t *testing.T) {
+	t.Parallel()
+	witness := startAgent(t, "witness", "fra", "--epoch", "2s")
+	a, backup := startRestartable(t, "a", witness.bind), t.TempDir()
+	witness.awaitCount(t, 2, 2)
+	a.awaitOpen(t)
+	start := time.Now().UnixNano()
+	post := func(total int) {
+		reply, err := http.Post("http://"+a.http+"/v1/metrics", "application/json", strings.NewReader(fmt.Sprintf(
+			`{"resourceMetrics": [{"scopeMetrics": [{"metrics": [{"name": "n", "sum": {"aggregationTemporality": 2, "isMonotonic": true, "dataPoints": [
+			{"startTimeUnixNano": "%d", "asInt": %d}]}}]}]}]}`, start, total)))
+		testtool.Must(t, err)
+		if reply.Body.Close(); reply.StatusCode != http.StatusOK {
+			t.Fatal(reply.Status)
+		}
+	}
+	post(10)
+	a.restart(t, func() { testtool.Must(t, os.CopyFS(backup, os.DirFS(a.dir))) })
+	post(110)
+	a.restart(t, func() {
+		testtool.Must(t, os.RemoveAll(a.dir))
+		testtool.Must(t, os.CopyFS(a.dir, os.DirFS(backup)))
+	})
+	post(1110) // only a base
+	post(1111)
+	witness.awaitTotal(t, "n", 111)
+}
