@@ -49,6 +49,16 @@ func TestAnAnswerReplacedWhileDisconnectedIsFetched(t *testing.T) {
 		return text
 	}
 	cut := make(chan struct{})
+	page.do(chromedp.Navigate(mockAgent(t, answer, cut)))
+	page.sees("#counted", "90% of 10 expected")
+	counted.Store(10)
+	cut <- struct{}{}
+	page.sees("#counted", "100% of 10 expected")
+}
+
+// mockAgent returns the address of an agent with one answer and a silent stream, which a value on cut ends.
+func mockAgent(t *testing.T, answer func() []byte, cut <-chan struct{}) string {
+	t.Helper()
 	mux := http.NewServeMux()
 	dashboard.Register(mux)
 	mux.HandleFunc("/v1/status", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, `{"epoch_seconds":3600}`) })
@@ -68,10 +78,5 @@ func TestAnAnswerReplacedWhileDisconnectedIsFetched(t *testing.T) {
 	})
 	server := httptest.NewServer(mux)
 	t.Cleanup(server.Close)
-
-	page.do(chromedp.Navigate(server.URL))
-	page.sees("#counted", "90% of 10 expected")
-	counted.Store(10)
-	cut <- struct{}{}
-	page.sees("#counted", "100% of 10 expected")
+	return server.URL
 }

@@ -2,9 +2,6 @@ package dashboard_test
 
 import (
 	"encoding/json"
-	"fmt"
-	"net/http"
-	"net/http/httptest"
 	"os/exec"
 	"strconv"
 	"strings"
@@ -14,7 +11,6 @@ import (
 
 	"peerstat/api"
 	"peerstat/client"
-	"peerstat/internal/serve/dashboard"
 	"peerstat/internal/testtool"
 	"peerstat/lab/fleet/fleettest"
 )
@@ -68,26 +64,7 @@ func TestLabelledMetricsFromFewerNodes(t *testing.T) {
 	page := newTab(t)
 	answer, err := json.Marshal(api.Answer{Status: api.Partial, Epoch: 100, EpochSeconds: 3600, Counted: 10, Expected: 10, LabelledCounted: 6})
 	testtool.Must(t, err)
-	mux := http.NewServeMux()
-	dashboard.Register(mux)
-	for route, body := range map[string]string{
-		"status": `{"epoch_seconds":3600}`, "names": `{}`, "missing": `{"nodes":[]}`, "history": `{"answers":[]}`, "answer": string(answer),
-	} {
-		mux.HandleFunc("/v1/"+route, func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, body) })
-	}
-	mux.HandleFunc("/v1/watch", func(w http.ResponseWriter, r *http.Request) {
-		w.Header().Set("Content-Type", "text/event-stream")
-		fmt.Fprint(w, ": heartbeat\n\n")
-		w.(http.Flusher).Flush()
-		select {
-		case <-r.Context().Done():
-		case <-t.Context().Done():
-		}
-	})
-	server := httptest.NewServer(mux)
-	t.Cleanup(server.Close)
-
-	page.do(chromedp.Navigate(server.URL + "/#counter=counters/errors"))
+	page.do(chromedp.Navigate(mockAgent(t, func() []byte { return answer }, nil) + "/#counter=counters/errors"))
 	page.sees("#status", "partial")
 	page.sees("#banner", "These figures cover 6 of 10 nodes")
 	page.sees("#total", "none of 6 nodes reported errors")

@@ -74,14 +74,20 @@ func TestANewcomersFirstMinutes(t *testing.T) {
 	page.await(`at.max - at.min < 100`)
 }
 
-func TestAnAddressWithoutAnAgent(t *testing.T) {
-	t.Parallel()
+func openWithoutAnAgent(t *testing.T) tab {
+	t.Helper()
 	page := newTab(t, http.StatusNotFound)
 	mux := http.NewServeMux()
 	dashboard.Register(mux)
 	server := httptest.NewServer(mux)
 	t.Cleanup(server.Close)
 	page.do(chromedp.Navigate(server.URL))
+	return page
+}
+
+func TestAnAddressWithoutAnAgent(t *testing.T) {
+	t.Parallel()
+	page := openWithoutAnAgent(t)
 	page.sees("#banner", "No agent here.")
 
 	for expression, want := range map[string]string{
@@ -109,12 +115,7 @@ func TestAnAddressWithoutAnAgent(t *testing.T) {
 // A past that comes late changes a chart's figures and not its times.
 func TestTheAxisFollowsFiguresThatComeLate(t *testing.T) {
 	t.Parallel()
-	page := newTab(t, http.StatusNotFound)
-	mux := http.NewServeMux()
-	dashboard.Register(mux)
-	server := httptest.NewServer(mux)
-	t.Cleanup(server.Close)
-	page.do(chromedp.Navigate(server.URL))
+	page := openWithoutAnAgent(t)
 	page.eval(`import("/assets/chart.js").then(({Chart}) => {
 		window.written = [];
 		CanvasRenderingContext2D.prototype.fillText = (text) => written.push(text);
