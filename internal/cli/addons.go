@@ -79,6 +79,7 @@ func statsdAddon(flags *pflag.FlagSet) starter {
 		if h.Checking {
 			*address = anyPort(*address, false)
 		}
+		keepDraining()
 		listener, err := statsd.Listen(statsd.Config{Address: *address, Epoch: h.Epoch, Rules: rules(h), Signs: signs}, h.Sink)
 		if err != nil {
 			return fmt.Errorf("--statsd: %w", err)
