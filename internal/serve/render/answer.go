@@ -79,18 +79,18 @@ func build(ctx context.Context, r reading, q query.Query) (api.Answer, int, erro
 		of = expectation{max(out.Expected, r.Window.MostExpected), r.Window.Lowest}
 	}
 	figures := selected(r.Figures, q)
+	if q.Match.Steps() > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeoutCause(ctx, matchLimit, errSlowMatch)
+		defer cancel()
+		q.Match = q.Match.Until(ctx.Done())
+	}
 	if reason := shortfall(out, figures, of, q); reason != "" {
 		return refused(r.Answer, reason), 0, nil
 	}
 	out.LabelledCounted = labelledCounted(figures, r.Window != nil)
 	if !total.NearlyAll(fewestCounted(figures), out.Expected) {
 		out.Status = api.Partial
-	}
-	if q.Match.Steps() > 0 {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeoutCause(ctx, matchLimit, errSlowMatch)
-		defer cancel()
-		q.Match = q.Match.Until(ctx.Done())
 	}
 	b := newBuilder(q, r.Window != nil)
 	out.Metrics = b.metrics(figures, of, figures.Summaries[0].Head)
@@ -165,6 +165,9 @@ func shortfall(a api.Answer, figures series.Figures, expected expectation, q que
 	lowest := map[string]node.Share{} // by name, over its kinds
 	for m := range figures.Metrics() {
 		share := expected.shareOf(m)
+		if m.MixedUnits(q.Match) != nil {
+			share.Whole = 0
+		}
 		if other, ok := lowest[m.Name]; !ok || coverage(share.Whole, share.Expected) < coverage(other.Whole, other.Expected) {
 			lowest[m.Name] = share
 		}

@@ -45,7 +45,7 @@ func bucketed(t *testing.T, counts ...uint64) summary.Batch {
 
 func ask(t *testing.T, r reading, parameters string) api.Answer {
 	t.Helper()
-	q, err := query.Parse(parameters)
+	q, err := query.Parse(parameters, "min_coverage")
 	testtool.Must(t, err)
 	q.SetQuantiles([]float64{0.5})
 	a, _, err := build(t.Context(), r, q)
@@ -158,5 +158,20 @@ func TestAShareInsideABucketNamesTheNearestBounds(t *testing.T) {
 	}
 	if inside, above := shares[2].Bucket, shares[3].Bucket; *inside.Low != 250 || *inside.High != 500 || *above.Low != 500 || above.High != nil {
 		t.Errorf("the buckets are %+v and %+v", inside, above)
+	}
+}
+
+func TestAMetricInTwoUnitsIsNotWhole(t *testing.T) {
+	r := readingOf(fleetOf(t, 1, 2,
+		on(t, timed(1, 0.2), summary.UnitLabel, "s", "service", "a"), on(t, timed(1, 200), summary.UnitLabel, "ms", "service", "b"), on(t, timed(1, 200))))
+	a := ask(t, r, "metric=ms")
+	if ms := a.Distributions["ms"]; ms.Coverage != 0 || ms.Incomplete != 2 || len(a.Warnings) != 1 || !strings.Contains(a.Warnings[0], `"ms", "s"`) {
+		t.Errorf("the metric is %+v, and it warns %q", ms, a.Warnings)
+	}
+	if a := ask(t, r, "metric=ms&min_coverage=0.5"); a.Status != api.NotConverged || a.Distributions != nil {
+		t.Errorf("with min_coverage it gives %+v", a)
+	}
+	if a := ask(t, r, `metric=ms&min_coverage=1&match=service!="a"`); a.Distributions["ms"].Coverage != 1 || a.Warnings != nil {
+		t.Errorf("one unit gives %+v", a)
 	}
 }

@@ -101,6 +101,10 @@ func (b *builder) metrics(figures series.Figures, of expectation, whom summary.H
 			n.reported = min(m.Nodes, m.Whole()+m.Incomplete, s.Counted)
 			n.intermittent = m.Whole()+m.Incomplete == 0
 		}
+		if units := m.MixedUnits(b.Match); units != nil {
+			n.incomplete, n.coverage = max(n.reported, n.incomplete), 0
+			b.doubts.noteUnits(m.Name, units)
+		}
 		if b.window && s.Counted != whom.Counted {
 			n.counted = s.Counted
 		} else if !b.window && s.Fingerprint != whom.Fingerprint {

@@ -23,6 +23,15 @@ type doubts struct {
 	metrics int
 	// folded are the metrics that are sorted by a quantile and have readings in no group.
 	folded []string
+	// mixed has a warning for each of the first few metrics that come in several units.
+	mixed []string
+}
+
+func (d *doubts) noteUnits(metric string, units []string) {
+	if len(d.mixed) < maxNamed {
+		d.mixed = append(d.mixed, fmt.Sprintf("%q comes in the units %s, which cannot be added; match one %s, or read its groups by that label",
+			metric, some(units), summary.UnitLabel))
+	}
 }
 
 // absentLabels returns those of the named labels that no series of m has, and notes them.
@@ -66,7 +75,7 @@ func (d *doubts) warnings(matched []string) (list []string) {
 			"there were too many series of %s, so the groups with the fewest readings were folded together; one of those may be higher than any listed",
 			some(d.folded)))
 	}
-	return list
+	return append(list, d.mixed...)
 }
 
 // some lists the first few names.
