@@ -23,6 +23,8 @@ type Status struct {
 	Joined bool `json:"joined"`
 	// Counted is whether the node takes part in the open epoch.
 	Counted bool `json:"counted"`
+	// LeftOut says why the latest answer does not count this node, if it is known not to.
+	LeftOut string `json:"left_out,omitempty"`
 	// Stopping is true after SIGTERM or a leave.
 	Stopping bool `json:"stopping"`
 	// Contacts are the peers in the node's tables that it believes to be up, and ContactsDown the rest.
@@ -65,7 +67,7 @@ type Traffic struct {
 	LatenessSeconds float64 `json:"lateness_seconds"`
 }
 
-// Missing lists nodes that were counted once and are not now.
+// Missing lists nodes that were counted once and are not now: those that are expected, and those that have lately stopped or left.
 type Missing struct {
 	Nodes []Absentee `json:"nodes"`
 	// Truncated is true when there may be more.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"peerstat/internal/base/clock"
+	"peerstat/internal/host/quiet"
 	"peerstat/internal/protocol/node"
 	"peerstat/internal/protocol/recall"
 )
@@ -110,6 +111,7 @@ func fetch[T any](ctx context.Context, a *Agent, start func(now clock.Time, done
 			r = <-results // what the node holds is still its answer
 		}
 	}
+	quiet.WakeMonitor() // the caller may render for long, and must not hold up gossip
 	return r.value, r.err
 }
 

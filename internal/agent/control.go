@@ -36,6 +36,7 @@ func (a *Agent) Ready() (ready bool) {
 // Status returns the agent's account of itself, all but the Latest field.
 func (a *Agent) Status() api.Status {
 	a.diagnose()
+	a.diagnoseStarvation()
 	a.socket.countOverflows()
 	s := api.Status{
 		Name: a.cfg.Name, Region: a.cfg.Region, Boot: a.boot, Network: a.cfg.Network, Version: a.cfg.Version,
@@ -47,6 +48,7 @@ func (a *Agent) Status() api.Status {
 		n := a.node.Status(now)
 		s.UptimeSeconds = now.Mono.Round(time.Millisecond).Seconds()
 		s.Epoch, s.Ready, s.Joined, s.Counted, s.Stopping = n.Epoch, n.Ready, n.Joined, n.Counted, n.Stopping
+		s.LeftOut = n.LeftOut
 		s.Contacts, s.ContactsDown, s.Loss, s.ClockOffsetSeconds = n.Contacts, n.ContactsDown, n.Loss, n.ClockOffset.Seconds()
 		for _, p := range n.Problems {
 			s.Problems = append(s.Problems, api.Problem{Code: p.Code, Message: p.Message})

@@ -75,3 +75,13 @@ func (ns *notices) snapshot() ([]api.Problem, map[string]uint64) {
 	}
 	return problems, maps.Clone(ns.drops)
 }
+
+// starvedAbove is more than a healthy agent's timers are ever late, and enough to make its answers late.
+const starvedAbove = 500 * time.Millisecond
+
+// diagnoseStarvation reports, or withdraws, that the process does not get to run when it asks to.
+func (a *Agent) diagnoseStarvation() {
+	late := a.socket.lateness.worst(time.Now())
+	a.set(late > starvedAbove, "starved", "this agent's timers ran up to %v late in the last minute, so its host is short of CPU "+
+		"or the process was paused. Answers may be late or lack this node. Give it more CPU or a higher priority", late.Round(10*time.Millisecond))
+}

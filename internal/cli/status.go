@@ -25,6 +25,9 @@ func statusCommand() *cobra.Command {
 func showStatus(s *screen, status api.Status) {
 	s.linef("Epoch %d %s", status.Latest.Epoch, verdict(status.Latest))
 	showShortfalls(s, status.Latest)
+	if status.LeftOut != "" {
+		s.linef("That answer does not count this node: %s.", status.LeftOut)
+	}
 	for _, p := range status.Problems {
 		s.linef("Problem (%s): %s", p.Code, p.Message)
 	}
@@ -32,7 +35,7 @@ func showStatus(s *screen, status api.Status) {
 	if status.Ready {
 		ready = "yes"
 	}
-	part := "counted in it"
+	part := "taking part"
 	switch {
 	case status.Stopping:
 		part = "stopping"

@@ -13,6 +13,8 @@ const (
 	observerSlack = 250 * time.Millisecond
 	// remembered is how long a silent node must stay in expected. It may age out later.
 	remembered = 5 * time.Minute
+	// stall is the shortest pause, or an epoch, after which a process may fetch the answers that it missed.
+	stall = 5 * time.Second
 	// These are how many epochs after it leaves or stops cleanly a node must be out of expected.
 	leaveLingers, stopLingers = 2, 6
 )
@@ -53,7 +55,7 @@ func (e *epochCheck) checkSequences() {
 				}
 			}
 			// A process that was not there for the epoch fetches the final answer when it is asked for it.
-			fetched := before.Figures == nil && a.Final && e.rec.Processes[i].Started >= e.open
+			fetched := before.Figures == nil && a.Final && (e.rec.Processes[i].Started >= e.open || e.stalled(i))
 			if a.Figures != nil && a.At > e.deadline+e.slack(i, a.At) && !e.wasPaused(i, a.At) && !fetched {
 				e.fail(Finality, "%s changed its answer %v after the deadline", e.name(i), a.At-e.deadline)
 			}
@@ -73,6 +75,13 @@ func (e *epochCheck) lostSomeone(before, after *verdict) bool {
 // slack is how far from true the process's idea of the deadline may be, as seen from outside.
 func (e *epochCheck) slack(process int, at time.Duration) time.Duration {
 	return observerSlack + e.clockError(e.rec.Processes[process].Node, scenario.Span{From: min(at, e.open), To: max(at, e.deadline) + 1})
+}
+
+// stalled reports whether the process woke after the epoch's close from a pause long enough to make it sit the epoch out.
+func (e *epochCheck) stalled(process int) bool {
+	return slices.ContainsFunc(e.rec.Processes[process].Pauses, func(pause scenario.Span) bool {
+		return pause.From < e.deadline && pause.To > e.close && pause.To-pause.From >= min(stall, e.s.Epoch)
+	})
 }
 
 // wasPaused reports whether a pause can have held back, until at, what the process said before the deadline.

@@ -256,3 +256,49 @@ func TestRightClocksAreNotOutvotedByAMinority(t *testing.T) {
 		f.check()
 	})
 }
+
+// The side has been cut off since its processes started, so no majority has ever vouched for their clocks.
+func TestAClockThatStepsBeforeAnyMajorityHasCountedItTakesNoReadings(t *testing.T) {
+	each(t, wrongClocks, func(t *testing.T, off time.Duration) {
+		f := unfed(t, 30, 10)
+		side, machine := span(30, 40), span(30, 35)
+		f.until(f.midway(7))
+		heal := f.Cut(scenario.Regions(1))
+		for _, m := range side {
+			f.restart(m, scenario.SameDisk)
+		}
+		f.want(9, side, 10, 40)
+		for _, m := range machine {
+			f.StepClock(m, off)
+		}
+		for f.Now() < f.midway(14) {
+			f.until(f.Now() + 500*ms)
+			for _, m := range machine {
+				if r := f.request(m, 1000); r.Counted {
+					t.Fatalf("at %v #%d says %+v", f.Now(), m, r)
+				}
+			}
+		}
+		for _, m := range machine {
+			f.StepClock(m, -off)
+		}
+		heal()
+		f.wantWhole(17, f.all)
+	})
+}
+
+// NTP often steps a clock just after the boot.
+func TestAClockThatIsPutRightJustAfterTheStartIsCounted(t *testing.T) {
+	each(t, map[string][]int{"one node": {9}, "most of a new fleet": span(2, 18), "all of it": span(0, 20)}, func(t *testing.T, wrong []int) {
+		s := inRegions(t, lossy, 12, 8)
+		for _, m := range wrong {
+			s.Nodes[m].Skew -= 3 * time.Second
+		}
+		f := start(t, s)
+		f.until(4 * time.Second)
+		for _, m := range wrong {
+			f.StepClock(m, 3*time.Second)
+		}
+		f.wantWhole(3, f.all)
+	})
+}

@@ -34,6 +34,8 @@ const (
 type Ledger struct {
 	// Unsure is set while the node may know only a part of the fleet, so that a majority proves nothing.
 	Unsure bool
+	// Recalled is set by whoever restores the ledger.
+	Recalled Recalled
 
 	epochs clock.Epochs
 	rows   []row // by name
@@ -49,7 +51,7 @@ type Ledger struct {
 	digest uint32
 	sum    int
 	sizes  []Sized
-	// pending is set if any row has changes.
+	// pending is set if any row has changes or peaks.
 	pending bool
 }
 
@@ -72,6 +74,11 @@ func (l *Ledger) Digest() uint32 { return l.digest }
 
 // Fleet returns the nodes expected in all regions.
 func (l *Ledger) Fleet() int { return l.sum }
+
+// HasFallen reports whether any region's count is known to have been lowered, or is about to be.
+func (l *Ledger) HasFallen() bool {
+	return len(l.departed) > 0 || slices.ContainsFunc(l.rows, func(r row) bool { return r.date > 0 || len(r.changes) > 0 })
+}
 
 // Seeded reports whether the fleet has once reached most of its seeds.
 func (l *Ledger) Seeded() bool { return l.seeded }
@@ -132,6 +139,15 @@ func (l *Ledger) Regions() []total.Region {
 	return regions
 }
 
+// RegionNames returns the regions that have nodes, or had until lately.
+func (l *Ledger) RegionNames() []string {
+	names := make([]string, len(l.rows))
+	for i := range l.rows {
+		names[i] = l.rows[i].name
+	}
+	return names
+}
+
 // Complete turns the rows of the regions heard from into a total's: it adds the silent regions and what
 // is expected. Clones are expected only for as long as they are seen, so the ledger does not keep them.
 func (l *Ledger) Complete(heard []total.Region) []total.Region {
@@ -156,9 +172,12 @@ func (l *Ledger) find(name string) (int, bool) {
 
 // changed moves the regions that have no nodes aside, and renews what is derived from the rows.
 func (l *Ledger) changed() {
+	for i := range l.rows {
+		l.rows[i].peaks = l.lately(l.rows[i])
+	}
 	l.rows = slices.DeleteFunc(l.rows, l.depart)
 	before := l.sizes
-	l.pending = slices.ContainsFunc(l.rows, func(r row) bool { return len(r.changes) > 0 })
+	l.pending = slices.ContainsFunc(l.rows, func(r row) bool { return len(r.changes)+len(r.peaks) > 0 })
 	l.digest, l.sum, l.sizes = uint32(xxhash.Sum64(l.append(nil, nil))), 0, make([]Sized, 0, len(l.rows))
 	for i := range l.rows {
 		if r, nodes := &l.rows[i], l.rows[i].expected(l.closed); nodes > 0 {
@@ -249,6 +268,7 @@ func (l *Ledger) Age(t *total.Total) {
 			if r.shortfall > 0 {
 				// The date stays before the changes that are still to be applied.
 				r.nodes, r.date = r.nodes-r.shortfall, max(l.closeOf(t.Epoch+1-StopEpochs), r.date)+1
+				r.peaks = r.peaks.less(r.shortfall)
 			}
 			r.shortfall = summary.MaxNodes
 		}

@@ -34,9 +34,9 @@ func (l *Ledger) rowOf(name string) row {
 	return row{name: name, id: ident.RegionOf(name)}
 }
 
-// depart remembers a region that has no nodes, and reports whether it is one.
+// depart remembers a region that has no nodes and no recent past, and reports whether it is one.
 func (l *Ledger) depart(r row) bool {
-	if r.nodes > 0 || len(r.changes) > 0 {
+	if r.nodes > 0 || len(r.changes)+len(r.peaks) > 0 {
 		return false
 	}
 	oldest := (l.epochs.Close(l.closed) - Memory).Milliseconds()
@@ -51,9 +51,14 @@ func (l *Ledger) depart(r row) bool {
 // It reports whether the count was taken.
 func (l *Ledger) merge(other row) bool {
 	r := l.rowOf(other.name)
-	taken := cmp.Or(cmp.Compare(other.date, r.date), cmp.Compare(other.nodes, r.nodes), cmp.Compare(other.returned, r.returned)) > 0
+	other.peaks = l.lately(other)
+	count := cmp.Or(cmp.Compare(other.date, r.date), cmp.Compare(other.nodes, r.nodes))
+	taken := cmp.Or(count, cmp.Compare(other.returned, r.returned)) > 0
 	if taken {
 		r.date, r.nodes, r.returned = other.date, other.nodes, other.returned
+	}
+	if cmp.Or(count, other.peaks.compare(r.peaks)) > 0 {
+		r.peaks, taken = other.peaks, true
 	}
 	for _, c := range other.changes {
 		r.note(c)
@@ -93,12 +98,14 @@ func (l *Ledger) Refusal(region string) string {
 	if _, found := l.find(region); found {
 		return ""
 	}
+	// A region that has no nodes gives way to a new one.
+	live := slices.DeleteFunc(slices.Clone(l.rows), func(r row) bool { return r.nodes == 0 })
 	id := ident.RegionOf(region)
-	if at := slices.IndexFunc(l.rows, func(r row) bool { return r.id == id }); at >= 0 {
+	if at := slices.IndexFunc(live, func(r row) bool { return r.id == id }); at >= 0 {
 		return fmt.Sprintf("the name of region %q has the same hash as that of %q, which the fleet has already: choose another --region",
-			region, l.rows[at].name)
+			region, live[at].name)
 	}
-	if len(l.rows) >= ident.MaxRegions {
+	if len(live) >= ident.MaxRegions {
 		return fmt.Sprintf("the fleet has %d regions, which is the limit, and %q is not one of them: "+
 			"choose one with --region, or free a place with 'peerstat forget'", ident.MaxRegions, region)
 	}
@@ -107,10 +114,14 @@ func (l *Ledger) Refusal(region string) string {
 
 // append appends the ledger, with the departed regions that are given.
 func (l *Ledger) append(b []byte, departed []row) []byte {
+	return l.appendRows(b, departed, (*row).append)
+}
+
+func (l *Ledger) appendRows(b []byte, departed []row, appendRow func(*row, []byte) []byte) []byte {
 	b = wire.AppendInt(wire.AppendBool(b, l.seeded), len(l.rows)+len(departed))
 	for _, list := range [][]row{departed, l.rows} {
 		for i := range list {
-			b = list[i].append(b)
+			b = appendRow(&list[i], b)
 		}
 	}
 	return b
@@ -144,40 +155,4 @@ func (l *Ledger) mergeRows(r *wire.Reader, seeded bool, wall time.Duration, read
 	l.seeded = l.seeded || seeded
 	l.changed()
 	return outdated, fell
-}
-
-// Save appends the ledger for a later process.
-func (l *Ledger) Save(b []byte) []byte { return l.append(b, l.departed) }
-
-// Restore takes in what Save wrote, but for the stops: the nodes may have come back unseen.
-func (l *Ledger) Restore(r *wire.Reader, wall time.Duration) {
-	seeded := r.Bool()
-	l.mergeRows(r, seeded, wall, func(r *wire.Reader) row {
-		saved := readRow(r)
-		for i, c := range saved.changes {
-			saved.changes[i] = change{epoch: c.epoch, left: c.left}
-		}
-		return saved
-	})
-}
-
-// DoubtBelow takes a restored ledger that expects fewer nodes than its process knew of. It was saved before a total
-// had shown the fleet, so having reached the seeds says nothing for its counts, and they must be reached again.
-func (l *Ledger) DoubtBelow(known int) {
-	if l.sum < known {
-		l.seeded = false
-		l.changed()
-	}
-}
-
-// RestoreFormat1 is Restore for saved state of format 1, whose fleet is taken to have reached its seeds.
-// Its counts lose their dates: in a slow upgrade, the nodes that are still to come age out those that have gone ahead.
-func (l *Ledger) RestoreFormat1(r *wire.Reader, wall time.Duration) {
-	l.mergeRows(r, true, wall, func(r *wire.Reader) row {
-		saved := readCount(r)
-		if saved.nodes > 0 {
-			saved.date = 0
-		}
-		return saved
-	})
 }

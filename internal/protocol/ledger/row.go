@@ -23,6 +23,7 @@ type row struct {
 	// returned is how many of the starts in changes have already cancelled a stop from before the date.
 	returned int
 	changes  []change // by epoch
+	peaks    peaks
 
 	// shortfall is the fewest nodes silent, for no known reason, in any epoch of this ageing period. It is not shared.
 	shortfall int
@@ -90,6 +91,9 @@ func (r *row) applyOldest(date int64) {
 	// Nodes that have been counted since are there, whether or not their starts were seen.
 	staying := r.nodes - oldest.left
 	r.date, r.nodes, r.returned = date, max(staying-oldest.stopped+back, min(staying, oldest.since), 0), r.returned+back
+	if r.peaks = r.peaks.less(oldest.left); r.nodes < staying {
+		r.peaks = r.peaks.with(peak{oldest.epoch, staying})
+	}
 }
 
 // appendCount appends what format 1 of the saved state also has.
@@ -102,7 +106,16 @@ func readCount(r *wire.Reader) row {
 	return row{name: name, id: ident.RegionOf(name), nodes: min(r.Int(math.MaxInt32/2), summary.MaxNodes), date: int64(r.Int(math.MaxInt))}
 }
 
-func (r *row) append(b []byte) []byte {
+func (r *row) append(b []byte) []byte { return r.peaks.append(r.appendFormat2(b)) }
+
+func readRow(r *wire.Reader) row {
+	read := readFormat2(r)
+	read.peaks = readPeaks(r)
+	return read
+}
+
+// appendFormat2 appends what format 2 of the saved state also has.
+func (r *row) appendFormat2(b []byte) []byte {
 	b = wire.AppendInt(r.appendCount(b), len(r.changes))
 	if len(r.changes) > 0 {
 		b = wire.AppendInt(b, r.returned)
@@ -117,7 +130,7 @@ func (r *row) append(b []byte) []byte {
 	return b
 }
 
-func readRow(r *wire.Reader) row {
+func readFormat2(r *wire.Reader) row {
 	read := readCount(r)
 	n := r.Int(maxChanges)
 	if n > 0 {

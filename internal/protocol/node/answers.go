@@ -35,14 +35,10 @@ type Answer struct {
 	// Repeat is set when Output is told of an answer only because it has turned final.
 	Repeat   bool
 	Expected int
-	// Departed is how many nodes stopped cleanly in the last hour, are no longer expected, and have not been replaced.
-	Departed int
-	// DepartedRegions are the regions that those stops left without a node, by name. The caller must not change them.
-	DepartedRegions []string
-	// UnreachedSeeds make the answer partial: the fleet has never reached most of its seeds, so it may be only a part.
-	UnreachedSeeds []string
-	// Doubt, if set, makes the answer partial. It says what sign there is of nodes that Expected may lack.
-	Doubt string
+	// These four are as in recall.Caveats. The caller must not change them.
+	Departed                        int
+	DepartedRegions, UnreachedSeeds []string
+	Doubt                           string
 	// Total is nil when the status is NotConverged.
 	Total *total.Total
 }
@@ -59,8 +55,6 @@ type answers struct {
 	names   *summary.Names
 	// ended is the last epoch whose deadline passed by a clock that could be trusted.
 	ended int64
-	// own are the epochs up to ended that the node took part in, so that what it has of them is final.
-	own spans
 	// reached is how many nodes the newest total saw.
 	reached int
 	// ready is set once a total is known to count this process.
@@ -70,6 +64,8 @@ type answers struct {
 type draft struct {
 	shown, latest *total.Total
 	showAt        time.Duration
+	// caveats are those of shown.
+	caveats recall.Caveats
 }
 
 func (a *answers) draft(epoch int64) *draft {
@@ -82,14 +78,14 @@ func (a *answers) draft(epoch int64) *draft {
 // foreseen reports whether a total counts about as many nodes as the previous epoch's answer, or more.
 func (a *answers) foreseen(t *total.Total) bool {
 	before := a.draft(t.Epoch - 1)
-	return before != nil && before.shown != nil && 10*t.Counted >= 9*before.shown.Counted
+	return before != nil && before.shown != nil && total.NearlyAll(t.Counted, before.shown.Counted)
 }
 
 // publish takes a total from the engine.
 func (n *Node) publish(t *total.Total) {
 	n.ledger.Raise(t)
 	// When most clocks have moved together, no peer is vouched for. They show their majority while they sit out.
-	majority := n.ledger.IsMajority(t)
+	majority := n.isSureMajority(t)
 	if majority && !total.Majority(t.Counted, t.Expected) {
 		n.second()
 	}
@@ -112,7 +108,7 @@ func (n *Node) publish(t *total.Total) {
 	switch {
 	case d.shown != nil && d.shown.Digest == t.Digest:
 		d.showAt = clock.Never
-	case d.shown == nil && n.answerFor(t).Status == Partial && !n.answers.foreseen(t):
+	case d.shown == nil && n.answerFor(t, n.caveats(t)).Status == Partial && !n.answers.foreseen(t):
 		d.showAt = min(d.showAt, n.now.Mono+min(doubtPartial, n.cfg.Epoch/4))
 	default:
 		n.show(d)
@@ -123,24 +119,31 @@ func (n *Node) publish(t *total.Total) {
 	}
 }
 
+func (n *Node) isSureMajority(t *total.Total) bool { return n.ledger.IsMajority(t) && !n.ledger.Unsure }
+
 // included takes proof that a total counts this process. Only then does a majority vouch for its
 // clock: a node that is a few seconds ahead still hears totals, though nobody hears it.
 func (n *Node) included(t *total.Total) {
 	// A minority's total may reach no ledger that holds the stop which this start cancels.
-	majority := n.ledger.IsMajority(t) && !n.ledger.Unsure
+	majority := n.isSureMajority(t)
+	n.recall.Attendance.Included(t.Epoch, t.Counted)
 	n.answers.ready, n.starting = true, n.starting && !majority
 	if at := slices.IndexFunc(n.calendar.flights, func(f *flight) bool { return f.epoch == t.Epoch }); at >= 0 {
 		n.calendar.flights[at].included = true
 	}
 	if k := &n.time; t.Epoch > k.counted && majority {
-		k.counted, n.anchor, n.link.Vouched = t.Epoch, anchor(n.now), true
+		k.counted, n.anchor, n.link.Vouched = t.Epoch, anchor{n.now, true}, true
 	}
 }
 
 func (n *Node) show(d *draft) {
-	d.shown, d.showAt = d.latest, clock.Never
-	n.noteUnreachedSeeds(d.shown)
-	n.out.Answer(n.answerFor(d.shown))
+	caveats := n.caveats(d.latest)
+	if d.shown != nil && caveats.Departed > d.caveats.Departed {
+		// They have departed from a later epoch, and this one still expects them.
+		caveats.Departed, caveats.DepartedRegions = d.caveats.Departed, d.caveats.DepartedRegions
+	}
+	d.shown, d.showAt, d.caveats = d.latest, clock.Never, caveats
+	n.out.Answer(n.answerFor(d.shown, d.caveats))
 }
 
 func (n *Node) stepAnswers() time.Duration {
@@ -156,6 +159,7 @@ func (n *Node) stepAnswers() time.Duration {
 
 // settle takes the best total so far of the epoch before the one that has just closed.
 func (n *Node) settle(closed int64) {
+	n.noteLateness()
 	var previous *total.Total
 	if d := n.answers.draft(closed - 1); d != nil {
 		previous = d.latest
@@ -177,6 +181,7 @@ func (n *Node) established() summary.Names {
 
 // finalize ends an epoch at its deadline, and any earlier one that a step of the clock has skipped.
 func (n *Node) finalize(epoch int64) {
+	n.noteLateness()
 	trusted := n.trusted()
 	// What seems to lie in the future is dropped only if the fleet vouches for the clock.
 	future := int64(math.MaxInt64)
@@ -187,9 +192,11 @@ func (n *Node) finalize(epoch int64) {
 		if d.latest.Epoch > epoch {
 			return d.latest.Epoch >= future
 		}
-		n.ledger.Age(d.latest)
+		if !hearsStrangers(d.latest) { // they may be the silent nodes
+			n.ledger.Age(d.latest)
+		}
 		if d.shown != nil {
-			e := n.entryOf(d.shown)
+			e := n.shownEntry(d)
 			n.archive.Add(e)
 			a := n.finalAnswer(e)
 			a.Repeat = true
@@ -199,8 +206,9 @@ func (n *Node) finalize(epoch int64) {
 	})
 	if trusted {
 		n.archive.Trim(n.calendar.open, future)
-		n.answers.own.endWith(max(min(n.answers.ended+1, epoch), n.calendar.first), epoch)
+		n.archive.End(epoch, epoch >= n.calendar.first)
 		n.answers.ended = epoch
+		n.judgePause(epoch)
 	}
 	e, ok := n.archive.Get(epoch)
 	if !ok || !e.Own {
@@ -210,19 +218,28 @@ func (n *Node) finalize(epoch int64) {
 	n.past.Final(epoch)
 }
 
-func (n *Node) answerFor(t *total.Total) Answer {
-	a := Answer{Epoch: t.Epoch, Status: Converged, Expected: t.Expected, Total: t, UnreachedSeeds: n.unreachedSeeds(t)}
+// shownEntry returns what a draft's answer is made from.
+func (n *Node) shownEntry(d *draft) recall.Entry {
+	e := n.entryOf(d.shown)
+	e.Caveats = d.caveats
+	return e
+}
+
+// answerFor depends on nothing that changes, so that a final answer does not.
+func (n *Node) answerFor(t *total.Total, c recall.Caveats) Answer {
+	a := Answer{Epoch: t.Epoch, Status: Converged, Expected: t.Expected, Total: t}
+	a.Departed, a.DepartedRegions, a.UnreachedSeeds, a.Doubt = c.Departed, c.DepartedRegions, c.UnreachedSeeds, c.Doubt
 	if n.cfg.Expect > 0 {
-		a.Expected = max(n.cfg.Expect, t.Counted)
+		a.Expected, a.Doubt = max(n.cfg.Expect, t.Counted), ""
 	}
-	if 10*t.Counted < 9*a.Expected || len(a.UnreachedSeeds) > 0 {
+	if !total.NearlyAll(t.Counted, a.Expected) || len(a.UnreachedSeeds) > 0 || a.Doubt != "" {
 		a.Status = Partial
 	}
 	return a
 }
 
 func (n *Node) noAnswer(epoch int64) Answer {
-	a := Answer{Epoch: epoch, Final: n.answers.own.has(epoch)}
+	a := Answer{Epoch: epoch, Final: n.archive.Attended(epoch)}
 	switch {
 	case n.time.doubted():
 		a.Reason = n.clockMessage()
@@ -238,7 +255,7 @@ func (n *Node) noAnswer(epoch int64) Answer {
 		a.Reason = "gossip did not settle before the deadline"
 	case epoch < n.calendar.first && epoch < n.firstInFlight():
 		a.Reason = "this node had not joined in time to get that epoch's answer"
-	case epoch < n.calendar.first:
+	case epoch < n.calendar.first || epoch <= n.answers.ended:
 		a.Reason = "this node sat out that epoch and has no answer from its peers yet"
 	default:
 		a.Reason = "gossip has not settled yet"
@@ -257,7 +274,7 @@ func (n *Node) answer(epoch int64) Answer {
 		return n.finalAnswer(e)
 	}
 	if d := n.answers.draft(epoch); d != nil && d.shown != nil {
-		return n.answerFor(d.shown)
+		return n.answerFor(d.shown, d.caveats)
 	}
 	return n.noAnswer(epoch)
 }
@@ -265,11 +282,11 @@ func (n *Node) answer(epoch int64) Answer {
 // serves reports whether an archived total is this node's answer. One fetched after the deadline is
 // only if the node sat the epoch out: otherwise it has said "not converged", and that is final.
 func (n *Node) serves(e recall.Entry) bool {
-	return e.Own || !n.answers.own.has(e.Epoch) && (e.Epoch <= n.answers.ended || e.Epoch < n.calendar.first)
+	return e.Own || !n.archive.Attended(e.Epoch) && (e.Epoch <= n.answers.ended || e.Epoch < max(n.calendar.first, n.firstInFlight()))
 }
 
 func (n *Node) finalAnswer(e recall.Entry) Answer {
-	a := n.answerFor(e.Total)
+	a := n.answerFor(e.Total, e.Caveats)
 	a.Final = true
 	return a
 }

@@ -3,7 +3,6 @@ package node
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"net/netip"
 	"slices"
 	"strings"
@@ -12,6 +11,7 @@ import (
 	"peerstat/internal/figures/total"
 	"peerstat/internal/protocol/ledger"
 	"peerstat/internal/protocol/link"
+	"peerstat/internal/protocol/recall"
 )
 
 // standing is the node's place in the fleet, by the ledger.
@@ -20,24 +20,33 @@ type standing struct {
 	digest uint32
 	// refusal says why the fleet has no place for the node's region.
 	refusal string
-	// unseeded are the answers given before the fleet had reached its seeds, by epoch.
-	unseeded map[int64]unseededAnswer
-	// strangers are the agents heard that the node cannot work with, and caller the last one heard while it knew of no other.
+	// joins are the seeds that the process was started with, or nil before they are known.
+	joins []string
+	// lateness is what the node has seen of its own timers.
+	lateness lateness
+	// strangers are the agents of other releases that are heard, and caller the last one heard while it knew of no other.
 	strangers []stranger
 	caller    stranger
 }
 
-type unseededAnswer struct {
-	digest uint64
-	seeds  []string
-}
-
 // SetSeeds replaces the addresses to join through, which may include the node's
 // own. Unresolved names the seeds whose addresses are not known yet.
+// The first call gives the seeds as they were configured.
 func (n *Node) SetSeeds(now clock.Time, addrs []netip.AddrPort, unresolved ...string) {
 	seeds := make([]link.Addr, len(addrs))
 	for i, a := range addrs {
 		seeds[i] = link.AddrOf(a)
+	}
+	if s := &n.standing; s.joins == nil {
+		s.joins = append([]string{}, unresolved...)
+		for _, a := range addrs {
+			s.joins = append(s.joins, a.String())
+		}
+		// State that was saved before a seed was added may be from before the fleet grew.
+		saved := n.ledger.Recalled.Seeds
+		if saved != nil && slices.ContainsFunc(s.joins, func(seed string) bool { return !slices.Contains(saved, seed) }) {
+			n.ledger.Doubt()
+		}
 	}
 	n.contacts.SetSeeds(seeds, unresolved)
 	n.Tick(now)
@@ -75,28 +84,18 @@ func (n *Node) followsCrash(epoch int64) bool {
 	return ok && heard >= n.now.MonoAt(n.ledger.HoldsStopsFrom(n.cfg.Region, epoch)) && !n.ledger.MayHaveStopped(n.cfg.Region, n.self.ID)
 }
 
-// noteUnreachedSeeds makes a total that is shown now stay partial, if the seeds have not been reached.
-func (n *Node) noteUnreachedSeeds(t *total.Total) {
-	s := &n.standing
-	maps.DeleteFunc(s.unseeded, func(epoch int64, _ unseededAnswer) bool { return epoch < n.archive.Oldest(n.calendar.open) })
-	if !n.ledger.Unsure {
-		return
-	}
-	if s.unseeded == nil {
-		s.unseeded = map[int64]unseededAnswer{}
-	}
-	s.unseeded[t.Epoch] = unseededAnswer{t.Digest, n.contacts.UnreachedSeeds()}
-}
-
-// unreachedSeeds returns the seeds behind which there may be nodes that a total does not expect.
-func (n *Node) unreachedSeeds(t *total.Total) []string {
-	if a, ok := n.standing.unseeded[t.Epoch]; ok && a.digest == t.Digest {
-		return a.seeds
+// caveats returns what is to be said beside a total that is shown now.
+func (n *Node) caveats(t *total.Total) recall.Caveats {
+	c := recall.Caveats{Doubt: n.doubt(t)}
+	for _, d := range n.ledger.Departures() {
+		if c.Departed += d.Nodes; d.Whole {
+			c.DepartedRegions = append(c.DepartedRegions, d.Region)
+		}
 	}
 	if n.ledger.Unsure {
-		return n.contacts.UnreachedSeeds()
+		c.UnreachedSeeds = n.contacts.UnreachedSeeds()
 	}
-	return nil
+	return c
 }
 
 // Forget makes the whole fleet expect only keep nodes in a region, whose others are gone for good.
@@ -126,16 +125,17 @@ func (n *Node) Forget(now clock.Time, region string, keep int) error {
 	return nil
 }
 
-// ForgetSeeds tells the whole fleet that the seeds it has not reached are gone.
+// ForgetSeeds tells the whole fleet that the seeds it has not reached are gone, and this node that its saved contacts are.
 func (n *Node) ForgetSeeds(now clock.Time) error {
 	n.advance(now)
 	defer n.step()
-	if !n.ledger.Unsure {
+	if !n.ledger.Unsure && !n.recallsMore(n.ledger.Fleet()) {
 		return errors.New("this node's answers wait for no seeds")
 	}
 	if !n.trusted() {
 		return fmt.Errorf("%s; for a fleet of one, leave out --join", n.obstacle())
 	}
+	n.ledger.Recalled.Nodes = 0
 	n.ledger.SetSeeded()
 	return nil
 }

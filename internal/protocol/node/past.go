@@ -47,7 +47,7 @@ func (n *Node) readPast(r *read, last Answer) {
 func (n *Node) finishPast(r *read, result Result, entries []recall.Entry) {
 	expected := make([]int, len(entries))
 	for i, e := range entries {
-		expected[i] = n.answerFor(e.Total).Expected
+		expected[i] = n.answerFor(e.Total, e.Caveats).Expected
 	}
 	if result.Window == nil || slices.Min(expected) == result.Window.MostExpected {
 		r.done(result, nil)
@@ -86,7 +86,7 @@ func (n *Node) entry(epoch int64) (recall.Entry, bool) {
 		return e, true
 	}
 	if d := n.answers.draft(epoch); d != nil && d.shown != nil {
-		return n.entryOf(d.shown), true
+		return n.shownEntry(d), true
 	}
 	return recall.Entry{}, false
 }
@@ -110,9 +110,9 @@ func (n *Node) windowOf(span recall.Span, entries []recall.Entry) *Window {
 	w.MissingEpochs = w.Epochs - len(entries)
 	w.Partial = w.MissingEpochs > 0
 	for i, e := range entries {
-		a := n.answerFor(e.Total)
+		a := n.answerFor(e.Total, e.Caveats)
 		w.MostExpected = max(w.MostExpected, a.Expected)
-		short := func(c recall.Cover) bool { return c.Counted > 0 && 10*c.Counted < 9*a.Expected }
+		short := func(c recall.Cover) bool { return c.Counted > 0 && !total.NearlyAll(c.Counted, a.Expected) }
 		if w.Partial = w.Partial || a.Status == Partial || slices.ContainsFunc(e.Covers, short); i == 0 || e.Counted < w.Counted {
 			w.Counted, w.Expected = e.Counted, a.Expected
 		}

@@ -15,6 +15,7 @@ import (
 
 // The layout of saved state is: version, Unix second, region, contacts, holders, ledger, whether the fleet takes
 // the node to be running, and the summaries that no peer took at a stop. Format 1 has only contacts and an older ledger.
+// The seeds and the whole ledger follow as a trailer. Earlier releases ignore that, so the state outlasts a rollback.
 const (
 	savedVersion = 2
 	// crashLasts is three times the longest gap between an agent's saves. Older state says nothing of how its process ended.
@@ -31,13 +32,13 @@ func (n *Node) Save() []byte {
 		contacts = slices.DeleteFunc(contacts, func(c member.Contact) bool { return c.Down || n.now.Mono-c.Seen > ledger.StopEpochs/2*n.cfg.Epoch })
 	}
 	b = n.contacts.AppendContacts(b, contacts)
-	b = n.ledger.Save(n.contacts.AppendContacts(b, n.contacts.Holders()))
+	b = n.ledger.SaveFormat2(n.contacts.AppendContacts(b, n.contacts.Holders()))
 	unplaced := n.unplaced()
 	b = wire.AppendInt(wire.AppendBool(b, !n.starting && n.exit.phase == running), len(unplaced))
 	for _, encoded := range unplaced {
 		b = wire.AppendBytes(b, encoded)
 	}
-	return b
+	return n.ledger.SaveTrailer(b, n.standing.joins)
 }
 
 // CheckSaved returns the error that New would for this Config.Saved.
@@ -59,7 +60,7 @@ func restore(b []byte, now clock.Time, contacts *member.Table, expected *ledger.
 		r.Fail("impossible time")
 	}
 	age, region := max(now.Wall-time.Duration(second)*time.Second, 0), r.Uint32()
-	known := 1
+	known, fallen := 1, false
 	for _, c := range contacts.ReadContacts(r, region) {
 		if !c.Down {
 			known++
@@ -71,10 +72,10 @@ func restore(b []byte, now clock.Time, contacts *member.Table, expected *ledger.
 	switch {
 	case age >= ledger.Memory:
 	case version == 1:
-		expected.RestoreFormat1(r, now.Wall)
+		fallen = expected.RestoreFormat1(r, now.Wall)
 	default:
 		contacts.RestoreHolders(contacts.ReadContacts(r, region))
-		expected.Restore(r, now.Wall)
+		fallen = expected.RestoreFormat2(r, now.Wall)
 		crashed = r.Bool() && age < crashLasts
 		for range r.Int(r.Len()) {
 			encoded := r.Bytes(r.Len())
@@ -83,10 +84,19 @@ func restore(b []byte, now clock.Time, contacts *member.Table, expected *ledger.
 				h.keep(s, slices.Clone(encoded))
 			}
 		}
+		if r.Len() > 0 {
+			expected.RestoreTrailer(r, now.Wall)
+		}
 	}
 	if r.Err() != nil {
 		return false, fmt.Errorf("saved state: %w", r.Err())
 	}
-	expected.DoubtBelow(known)
+	if expected.Fleet() < known {
+		// It may have been saved before a total had shown the fleet, so having reached the seeds says nothing for its counts.
+		expected.Doubt()
+		if !fallen {
+			expected.Recalled.Nodes = known
+		}
+	}
 	return crashed, nil
 }

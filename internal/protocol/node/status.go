@@ -22,6 +22,7 @@ const (
 	ProblemClash       = "name_clash"
 	ProblemNoPeers     = "no_peers"
 	ProblemRegion      = "region"
+	ProblemPaused      = "paused"
 )
 
 const (
@@ -34,6 +35,8 @@ type Status struct {
 	// Epoch is the open one, and Counted whether the node takes part in it.
 	Epoch   int64
 	Counted bool
+	// LeftOut says why the latest answer does not count the node, if it is known not to.
+	LeftOut string
 	// Joined is set while peers have confirmed the node's clock, or it is a network by itself.
 	Joined bool
 	// Ready is set once the node has been counted in an answer.
@@ -59,6 +62,9 @@ func (n *Node) Status(now clock.Time) Status {
 		Joined: n.trusted(), Ready: n.answers.ready, Stopping: n.exit.phase != running,
 		Contacts: live, ContactsDown: n.contacts.Len() - live,
 		ClockOffset: n.time.offset(), Loss: n.link.Loss(), Drops: maps.Clone(n.link.Drops()),
+	}
+	if t := n.latest().Total; t != nil {
+		s.LeftOut = n.recall.LeftOut(t.Epoch, t.Counted)
 	}
 	s.Problems = slices.Clone(n.problems)
 	return s
@@ -98,6 +104,7 @@ func (n *Node) obstacle() string {
 }
 
 func (n *Node) stepProblems() {
+	n.noteLateness()
 	lonely := n.contacts.Rounds() >= silentRounds && !n.contacts.Alone()
 	n.problems = slices.DeleteFunc(n.problems, func(p Problem) bool {
 		switch p.Code {
@@ -113,7 +120,7 @@ func (n *Node) stepProblems() {
 	switch {
 	case n.time.blamed(n.now.Mono) && n.problem(ProblemClock) < 0:
 		n.report(ProblemClock, n.clockMessage())
-	case lonely && len(n.problems) == 0 && !n.time.doubted():
+	case lonely && !slices.ContainsFunc(n.problems, func(p Problem) bool { return p.Code != ProblemPaused }) && !n.time.doubted():
 		n.report(ProblemNoPeers, "no peer answers: check that --join names running nodes, "+
 			"that they have the same key, --network and release, and that UDP is allowed both ways")
 	}
@@ -134,7 +141,7 @@ func (n *Node) clockMessage() string {
 func (n *Node) reportAdrift() { n.report(ProblemClock, n.adriftMessage()) }
 
 func (n *Node) adriftMessage() string {
-	return fmt.Sprintf("this node's clock has been stepped or slewed to %s the time that most of the fleet last confirmed, so in a minority it "+
+	return fmt.Sprintf("this node's clock has been stepped or slewed to %s the time that it started with or that most of the fleet last confirmed, so in a minority it "+
 		"sits out and gives no figures: correct the clock, for example with NTP, or if it is right now, restart the agent",
 		aheadOrBehind(n.anchor.drift(n.now)))
 }

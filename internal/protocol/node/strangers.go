@@ -1,11 +1,15 @@
 package node
 
 import (
+	"fmt"
 	"net/netip"
 	"slices"
 	"time"
 
 	"peerstat/internal/base/clock"
+	"peerstat/internal/base/wire"
+	"peerstat/internal/figures/summary"
+	"peerstat/internal/figures/total"
 	"peerstat/internal/protocol/link"
 	"peerstat/internal/protocol/member"
 )
@@ -17,8 +21,8 @@ const (
 	maxStrangers = 64
 )
 
-// stranger is an agent that has the network's key and that this node cannot work with, since it has another
-// datagram format or epoch length. Nothing says how many nodes it stands for, so no answer beside it is whole.
+// stranger is an agent that has the network's key and another release's datagram format.
+// Nothing says how many nodes it stands for, so no answer beside it is whole.
 type stranger struct {
 	addr  link.Addr
 	heard time.Duration
@@ -26,18 +30,15 @@ type stranger struct {
 
 // HeardStranger reports a datagram that was sealed with the network's key, in another format.
 func (n *Node) HeardStranger(now clock.Time, from netip.AddrPort) {
-	n.noteStranger(link.AddrOf(from), now.Mono)
-}
-
-func (n *Node) noteStranger(addr link.Addr, now time.Duration) {
+	addr := link.AddrOf(from)
 	others := slices.DeleteFunc(n.standing.strangers, func(s stranger) bool { return s.addr == addr })
-	n.standing.strangers = append(others[max(len(others)+1-maxStrangers, 0):], stranger{addr, now})
+	n.standing.strangers = append(others[max(len(others)+1-maxStrangers, 0):], stranger{addr, now.Mono})
 }
 
 // noteCaller takes the source of each datagram. A node that takes itself for a fleet of one has just learned better.
 func (n *Node) noteCaller(from netip.AddrPort) {
 	if n.contacts.Alone() {
-		n.standing.caller = stranger{link.AddrOf(from), n.now.Mono}
+		n.standing.caller = stranger{addr: link.AddrOf(from), heard: n.now.Mono}
 	}
 }
 
@@ -50,11 +51,37 @@ func (n *Node) strangers() []stranger {
 	return n.standing.strangers
 }
 
-// Stranger returns the address of the last agent heard that has the network's key and cannot be worked with, if there is one.
+// Stranger returns the address of the last agent heard that has the network's key and another format, if there is one.
 func (n *Node) Stranger(now clock.Time) (netip.AddrPort, bool) {
 	n.catchUp(now)
 	if list := n.strangers(); len(list) > 0 {
 		return list[len(list)-1].addr.AddrPort(), true
 	}
 	return netip.AddrPort{}, false
+}
+
+// hearsStrangers reports whether any of a total's nodes has heard one.
+func hearsStrangers(t *total.Total) bool {
+	encoded := wire.NewReader(t.Bytes()).Bytes(len(t.Bytes()))
+	head, err := summary.DecodeHead(encoded)
+	return err == nil && head.Strangers
+}
+
+// recallsMore reports whether the saved state listed twice the nodes that are expected, and the fleet knows of none that have gone.
+func (n *Node) recallsMore(expected int) bool {
+	return n.ledger.Recalled.Nodes > 0 && !total.Majority(expected, n.ledger.Recalled.Nodes) && !n.ledger.HasFallen()
+}
+
+// doubt says what sign there is of nodes that a total does not expect, or returns "".
+func (n *Node) doubt(t *total.Total) string {
+	switch caller := n.standing.caller; {
+	case hearsStrangers(t) || len(n.strangers()) > 0:
+		return "agents of another release are heard, and cannot be counted: finish the upgrade or the rollback"
+	case caller != stranger{} && n.now.Mono < caller.heard+strangerLasts && n.contacts.Alone():
+		return fmt.Sprintf("this node has no peer, but the agent at %v calls it: give it --join", caller.addr)
+	case n.recallsMore(t.Expected):
+		return fmt.Sprintf("this node's saved state lists %d nodes, and the others do not answer: if they are gone, run 'peerstat forget --seeds'",
+			n.ledger.Recalled.Nodes)
+	}
+	return ""
 }

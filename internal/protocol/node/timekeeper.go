@@ -122,6 +122,9 @@ func (k *timekeeper) wrong(vouched bool) bool {
 // pollClocks asks random peers for the time while no majority vouches for it, and returns when it next has work.
 func (n *Node) pollClocks() time.Duration {
 	k := &n.time
+	if n.anchor == (anchor{}) {
+		n.anchor = anchor{Time: n.now}
+	}
 	late := n.now.MonoAt(n.epochs.Close(k.counted+1)) + min(lateTotal, n.cfg.Epoch/2)
 	if n.now.Mono < late && !n.challenged() && !k.off && !n.astray() {
 		k.witnesses, k.gap = nil, 0
@@ -188,9 +191,12 @@ func (k *timekeeper) offset() time.Duration {
 	return -k.ahead
 }
 
-// anchor is the last reading of the clocks that a majority vouched for, or zero. It outlasts a step.
+// anchor is the last reading of the clocks that a majority vouched for, or else the process's first. It outlasts a step.
 // Clocks that go wrong together and are cut off have no witness against them, but each has left its anchor.
-type anchor clock.Time
+type anchor struct {
+	clock.Time
+	vouched bool
+}
 
 // drift returns how far the wall clock has been stepped since the anchor, or slewed by more than any oscillator needs.
 func (a anchor) drift(now clock.Time) time.Duration {
@@ -198,7 +204,7 @@ func (a anchor) drift(now clock.Time) time.Duration {
 		return 0
 	}
 	slewed, usual := now.Slewed-a.Slewed, (now.Mono-a.Mono)/oscillatorError
-	return now.StepSince(clock.Time(a)) + slewed - min(max(slewed, -usual), usual)
+	return now.StepSince(a.Time) + slewed - min(max(slewed, -usual), usual)
 }
 
 // adrift reports whether the clock has left the time that the fleet vouched for. Only a majority's total ends that.
@@ -214,13 +220,13 @@ func (n *Node) astray() bool {
 // second lets a node that is adrift be counted, so that a majority's total can vouch for it again.
 func (n *Node) second() {
 	if n.adrift() {
-		n.time.seconded = anchor(n.now)
+		n.time.seconded = anchor{Time: n.now}
 	}
 }
 
 // vouched reports whether the node has lately been in a majority's total, by the time that its clock shows now.
 func (n *Node) vouched() bool {
-	return n.anchor != anchor{} && !n.adrift() && !n.time.off && n.now.Mono < n.anchor.Mono+anchorEpochs*n.cfg.Epoch+anchorLasts
+	return n.anchor.vouched && !n.adrift() && !n.time.off && n.now.Mono < n.anchor.Mono+anchorEpochs*n.cfg.Epoch+anchorLasts
 }
 
 // stepped reports whether the wall clock has jumped since the last call into the node.

@@ -21,10 +21,24 @@ type Archive struct {
 	epochs  clock.Epochs
 	entries []Entry // oldest first
 	bytes   int
+	// attended are the epochs whose deadlines the node saw pass while it took part.
+	attended spans
 }
 
 // NewArchive returns an empty archive.
 func NewArchive(epochs clock.Epochs) *Archive { return &Archive{epochs: epochs} }
+
+// End is told of a deadline that the node can vouch for, and whether it took part in that epoch.
+func (a *Archive) End(epoch int64, attended bool) {
+	if attended {
+		a.attended.endWith(epoch, epoch)
+	} else {
+		a.attended.endWith(epoch+1, epoch)
+	}
+}
+
+// Attended reports whether the node took part in an epoch that has ended. What it had then is final, even if that was nothing.
+func (a *Archive) Attended(epoch int64) bool { return a.attended.has(epoch) }
 
 // Entries returns the totals, oldest first.
 func (a *Archive) Entries() []Entry { return a.entries }
@@ -76,6 +90,7 @@ func (a *Archive) Oldest(open int64) int64 {
 
 // Trim drops what is too old or too much, and what a clock that was ahead has left from the epoch future on.
 func (a *Archive) Trim(open, future int64) {
+	a.attended.joinBefore(a.Oldest(open))
 	a.entries = slices.DeleteFunc(a.entries, func(e Entry) bool {
 		drop := e.Epoch < a.Oldest(open) || e.Epoch >= future || a.bytes > maxArchiveBytes
 		if drop {

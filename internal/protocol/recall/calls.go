@@ -273,7 +273,7 @@ func (sv *Service) serve(o op, q request) error {
 	default:
 		q.decline()
 	}
-	if q.Err() == nil && o != opRegister && o != opLocate {
+	if q.Err() == nil && o != opRegister && o != opLocate && o != opPing {
 		c.served[id] = sv.Now.Mono
 	}
 	return q.Err()

@@ -16,6 +16,7 @@ import (
 type Entry struct {
 	*total.Total
 	Covers []Cover
+	Caveats
 	// Own is false for a total that was fetched after its deadline.
 	Own bool
 }
@@ -46,7 +47,7 @@ func (e Entry) append(b []byte) []byte {
 	for _, c := range e.Covers {
 		b = binary.BigEndian.AppendUint64(wire.AppendInt(b, c.Counted), c.Fingerprint)
 	}
-	return b
+	return e.Caveats.append(b)
 }
 
 func readEntry(r *wire.Reader) (Entry, bool) {
@@ -55,6 +56,7 @@ func readEntry(r *wire.Reader) (Entry, bool) {
 	for range r.Int(engine.MaxStripes) {
 		e.Covers = append(e.Covers, Cover{r.Int(summary.MaxNodes), r.Uint64()})
 	}
+	e.Caveats = readCaveats(r)
 	return e, err == nil && r.Err() == nil && (len(e.Covers) == 0) == (t.Stripes == 0)
 }
 

@@ -88,7 +88,7 @@ func (sv *Service) isGap(epoch int64) bool {
 // isOwed reports whether users would see a gap filled. A node that took part in an epoch and got no answer has said so for good.
 func (sv *Service) isOwed(epoch int64) bool {
 	e, _ := sv.Archive.Get(epoch)
-	return (e.Own || epoch < sv.FirstCounted()) && sv.isGap(epoch)
+	return (e.Own || !sv.Archive.Attended(epoch)) && sv.isGap(epoch)
 }
 
 // anyEpoch reports whether a final epoch in a span passes a test.
@@ -108,6 +108,8 @@ func (sv *Service) Refill(in Span, done func()) { sv.refillBy(sv.Now.Mono+joinFo
 func (sv *Service) refillBy(joinBy time.Duration, in Span, done func()) {
 	h := &sv.history
 	switch {
+	case sv.Starved:
+		done()
 	case !sv.Joined() && sv.Now.Mono < joinBy && len(sv.timers) < maxWaiters:
 		sv.After(joinFor/30, func() { sv.refillBy(joinBy, in, done) })
 	case sv.Joined() && sv.anyEpoch(Span{max(in.First, h.checked+1), in.Last}, sv.isOwed):

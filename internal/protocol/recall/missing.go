@@ -8,6 +8,7 @@ import (
 
 	"peerstat/internal/base/ident"
 	"peerstat/internal/figures/total"
+	"peerstat/internal/protocol/ledger"
 	"peerstat/internal/protocol/link"
 )
 
@@ -19,8 +20,6 @@ const (
 	maxScanned   = 256
 	// hostFanOut is how many nodes around each far watcher's place are asked, since the nearest may be new.
 	hostFanOut = 3
-	// A node is no longer expected stopEpochs after the epoch in which it stopped cleanly.
-	stopEpochs = 6
 )
 
 // census is the node's queries for missing nodes, and its part in those of others.
@@ -40,7 +39,7 @@ func (c *census) sweep(now time.Duration) {
 }
 
 // Missing calls done once with the nodes that t expects and does not count, and those that have lately
-// left. Only regions that are short are asked, one query runs at a time, and its result serves for a while.
+// left or departed. Only regions that are short are asked, one query runs at a time, and its result serves for a while.
 func (sv *Service) Missing(t *total.Total, done func(Missing)) {
 	c := &sv.census
 	switch {
@@ -67,19 +66,25 @@ func (sv *Service) takeCensus(t *total.Total) {
 			done(result)
 		}
 	})
+	departures := map[string]int{}
+	for _, d := range sv.Ledger.Departures() {
+		departures[d.Region] = d.Nodes
+	}
 	rows := sv.rowsToScan(t)
 	result.Truncated = len(rows) > maxScanned
 	for _, row := range atMost(rows, maxScanned) {
 		all.add()
-		sv.scanRegion(t, row, func(f findings) {
-			result.add(row, f, int64((sv.Now.Wall-watchFor)/time.Second), int64(sv.Epochs.Close(t.Epoch-stopEpochs)/time.Second))
+		sv.scanRegion(t, row, departures[row.Name] > 0, func(f findings) {
+			stoppedBy := int64(sv.Epochs.Close(t.Epoch-ledger.StopEpochs) / time.Second)
+			f.markDeparted(departures[row.Name], stoppedBy)
+			result.add(row, f, int64((sv.Now.Wall-watchFor)/time.Second), stoppedBy)
 			all.finish()
 		})
 	}
 	all.finish()
 }
 
-// rowsToScan returns the regions that are short, and then those that a node has lately left.
+// rowsToScan returns the regions that are short, and then those that a node has lately left or departed from.
 func (sv *Service) rowsToScan(t *total.Total) []total.Region {
 	regions := t.Regions()
 	rows := slices.DeleteFunc(slices.Clone(regions), func(r total.Region) bool { return r.Counted >= r.Expected })
@@ -94,30 +99,39 @@ func (sv *Service) rowsToScan(t *total.Total) []total.Region {
 			recent = append(recent, best.Total)
 		}
 	}
+	add := func(name string) {
+		named := func(o total.Region) bool { return o.Name == name }
+		if slices.ContainsFunc(rows, named) {
+			return
+		}
+		row := total.Region{Name: name}
+		if at := slices.IndexFunc(regions, named); at >= 0 {
+			row = regions[at]
+		}
+		rows = append(rows, row)
+	}
+	for _, d := range sv.Ledger.Departures() {
+		add(d.Region)
+	}
 	for _, past := range recent {
 		for _, r := range past.Regions() {
-			named := func(o total.Region) bool { return o.Name == r.Name }
-			if r.Leaving == 0 || slices.ContainsFunc(rows, named) {
-				continue
+			if r.Leaving > 0 {
+				add(r.Name)
 			}
-			row := total.Region{Name: r.Name}
-			if at := slices.IndexFunc(regions, named); at >= 0 {
-				row = regions[at]
-			}
-			rows = append(rows, row)
 		}
 	}
 	return rows
 }
 
-// scanRegion gathers the findings of a region's own watchers and, if it is small, of its far ones.
-func (sv *Service) scanRegion(t *total.Total, row total.Region, done func(findings)) {
+// scanRegion gathers the findings of a region's own watchers and, if it is small or has shrunk, of its far ones.
+func (sv *Service) scanRegion(t *total.Total, row total.Region, shrunk bool, done func(findings)) {
 	var found, far findings
 	all := newGroup(func() {
-		// Far watchers know only whom they cannot reach.
-		if row.Counted == 0 || found.counted != nil {
-			found.add(far)
+		if row.Counted > 0 && found.counted == nil {
+			// That a far watcher cannot reach a node says little by itself.
+			far.list = slices.DeleteFunc(far.list, func(o finding) bool { return o.why == silent })
 		}
+		found.add(far)
 		found.list = slices.DeleteFunc(found.list, func(o finding) bool { return counts(found.counted, ident.Of(row.Name, o.name)) })
 		done(found)
 	})
@@ -127,12 +141,12 @@ func (sv *Service) scanRegion(t *total.Total, row total.Region, done func(findin
 			all.finish()
 		}
 	}
-	about, until := question{ident.RegionOf(row.Name), t.Epoch}, sv.Now.Mono+censusFor
+	about, until := question{ident.RegionOf(row.Name), t.Epoch, t.Counted}, sv.Now.Mono+censusFor
 	if row.Counted+row.Idle > 0 {
 		all.add()
 		sv.enter(about, until, into(&found))
 	}
-	if row.Expected <= smallRegion {
+	if row.Expected <= smallRegion || shrunk {
 		regions := t.Regions()
 		hosts := slices.DeleteFunc(sv.hostPoints(row.Name), func(p ident.ID) bool {
 			return !slices.ContainsFunc(regions, func(r total.Region) bool { return r.Counted > 0 && ident.RegionOf(r.Name) == p.Region })
@@ -171,17 +185,39 @@ func (sv *Service) enter(about question, until time.Duration, done func(findings
 	})
 }
 
+// markDeparted picks so many of the stopped nodes as those that have departed. A start replaces the oldest
+// stop, so they are the last to stop before stoppedBy, and if the times fall short, the first after it.
+func (f *findings) markDeparted(nodes int, stoppedBy int64) {
+	var before, after []*finding
+	for i := range f.list {
+		if o := &f.list[i]; o.why == stopped && o.heard < stoppedBy {
+			before = append(before, o)
+		} else if o.why == stopped {
+			after = append(after, o)
+		}
+	}
+	slices.SortStableFunc(before, func(a, b *finding) int { return cmp.Compare(b.heard, a.heard) })
+	slices.SortStableFunc(after, func(a, b *finding) int { return cmp.Compare(a.heard, b.heard) })
+	for _, o := range atMost(slices.Concat(before, after), nodes) {
+		o.why = departed
+	}
+	f.truncated = f.truncated || len(before)+len(after) < nodes
+}
+
 // add lists a region's findings, as far as its row bears them out. A node that stopped cleanly before stoppedBy,
 // or has been silent since before agedOut, is no longer expected. One that has restarted since the close may have
-// been counted, and one that stopped may have been replaced. Those are listed only if the region's shortfall has room for them.
+// been counted, as may one that only lacks proof, and one that stopped may have been replaced. Those are listed only if the
+// region's shortfall has room for them.
 func (m *Missing) add(row total.Region, f findings, agedOut, stoppedBy int64) {
 	short := row.Expected - row.Counted
 	f.list = slices.DeleteFunc(f.list, func(o finding) bool { return o.why == present })
 	for _, doubtful := range []func(finding) bool{
 		func(o finding) bool { return o.why == stopped && o.heard < stoppedBy },
 		func(o finding) bool { return o.why == silent && o.seen < agedOut },
+		func(o finding) bool { return o.why == unheard },
 		func(o finding) bool { return o.why == restartedSince },
 		func(o finding) bool { return o.why == stopped },
+		func(o finding) bool { return o.why == paused },
 	} {
 		if f.absent() > short {
 			f.list = slices.DeleteFunc(f.list, doubtful)
@@ -189,17 +225,18 @@ func (m *Missing) add(row total.Region, f findings, agedOut, stoppedBy int64) {
 	}
 	room := maxAbsentees - len(m.Nodes)
 	for _, o := range atMost(f.list, room) {
-		state := [...]State{silent: Silent, stopped: Silent, left: Left, restarted: Restarted, restartedSince: Restarted}[o.why]
-		m.Nodes = append(m.Nodes, Absentee{Name: o.name, Region: row.Name, LastSeen: time.Unix(o.seen, 0), State: state})
+		m.Nodes = append(m.Nodes, Absentee{
+			Name: o.name, Region: row.Name, LastSeen: time.Unix(o.seen, 0), State: absences[o.why].state, Reason: o.why.reason(),
+		})
 	}
 	m.Truncated = m.Truncated || f.truncated || len(f.list) > room || f.absent() < short
 }
 
-// absent counts the nodes that have not left.
+// absent counts the nodes that are still expected.
 func (f findings) absent() int {
 	n := 0
 	for _, o := range f.list {
-		if o.why != left {
+		if o.why != left && o.why != departed {
 			n++
 		}
 	}

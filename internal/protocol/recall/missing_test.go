@@ -235,9 +235,9 @@ func TestMissingFollowsCleanStops(t *testing.T) {
 	w.needMissing(0, all(recall.Silent, 10, 11, 12))
 	w.Stop(13)
 	w.afterClose(10, 2*time.Second)
-	w.needMissing(0, all(recall.Silent, 10, 13))
+	w.needMissing(0, map[int]recall.State{10: recall.Silent, 11: recall.Stopped, 12: recall.Stopped, 13: recall.Silent})
 	w.afterClose(15, 2*time.Second)
-	w.needMissing(0, all(recall.Silent, 10))
+	w.needMissing(0, map[int]recall.State{10: recall.Silent, 11: recall.Stopped, 12: recall.Stopped, 13: recall.Stopped})
 }
 
 func TestMissingSurvivesARollingRestart(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"peerstat/internal/base/wire"
+	"peerstat/internal/figures/summary"
 	"peerstat/internal/protocol/link"
 )
 
@@ -25,23 +26,28 @@ type probe struct {
 	// ended is when the check did. If the watched node was neither up nor silent, nothing is known.
 	ended               time.Duration
 	running, up, silent bool
-	// first is the first epoch that the watched node's process takes part in.
-	first int64
+	// why is the watched node's own account of the epoch asked about.
+	about question
+	why   absence
 }
 
 // check calls done once the watched node has a recent probe.
-func (sv *Service) check(d *watched, done func()) {
+func (sv *Service) check(d *watched, about question, done func()) {
 	p := d.probe
 	switch {
 	case p != nil && p.running:
 		p.waiters = append(p.waiters, done)
-	case p != nil && sv.Now.Mono < p.ended+min(probeLifetime, sv.Epochs.Length/2) && (p.up || d.heard < p.ended):
+	case p != nil && sv.Now.Mono < p.ended+min(probeLifetime, sv.Epochs.Length/2) && (p.up && p.about.epoch == about.epoch || !p.up && d.heard < p.ended):
 		done()
 	default:
-		p = &probe{running: true, waiters: []func(){done}}
+		p = &probe{running: true, about: about, waiters: []func(){done}}
 		d.probe = p
-		sv.ask(d.Peer, opPing, nil, hasty, patience/2, func(r reply) {
-			if !sv.pinged(d, p, r) {
+		sv.ask(d.Peer, opPing, about.ping(), hasty, patience/2, func(r reply) {
+			switch {
+			case sv.pinged(d, p, r):
+			case sv.Starved:
+				p.end(sv.Now.Mono)
+			default:
 				sv.insist(d, p)
 			}
 		})
@@ -49,9 +55,9 @@ func (sv *Service) check(d *watched, done func()) {
 }
 
 func (sv *Service) pinged(d *watched, p *probe, r reply) bool {
-	first, retiring := r.Varint(), r.Bool()
+	why, retiring := absence(r.Int(int(present))), r.Bool()
 	if r.ok() && p.running {
-		if p.up, p.first = true, first; !retiring {
+		if p.up, p.why = true, why; !retiring {
 			d.gone = silent
 		}
 		p.end(sv.Now.Mono)
@@ -77,7 +83,7 @@ func (sv *Service) insist(d *watched, p *probe) {
 	ping := func(l *candidate) {
 		if l.ID == d.ID {
 			all.add()
-			sv.ask(l.Peer, opPing, nil, patient, began+wait-sv.Now.Mono, func(r reply) {
+			sv.ask(l.Peer, opPing, p.about.ping(), patient, began+wait-sv.Now.Mono, func(r reply) {
 				sv.pinged(d, p, r)
 				all.finish()
 			})
@@ -99,6 +105,10 @@ func (p *probe) end(now time.Duration) {
 	}
 }
 
+func (q question) ping() []byte { return wire.AppendInt(binary.AppendVarint(nil, q.epoch), q.counted) }
+
 func (sv *Service) servePing(q request) {
-	q.answer(wire.AppendBool(binary.AppendVarint(nil, sv.FirstCounted()), sv.retiring))
+	if epoch, counted := q.Varint(), q.Int(summary.MaxNodes); q.Err() == nil {
+		q.confirm(wire.AppendBool(wire.AppendInt(nil, int(sv.ownAbsence(epoch, counted))), sv.retiring))
+	}
 }

@@ -9,8 +9,9 @@
 //     copy against the total's fingerprint (fetch.go, walk.go, copy.go, serve.go).
 //   - Every node archives the totals that it sees. A restarted one fills the gaps
 //     when asked to, and a few archivists do so at once (archive.go, history.go, archivist.go).
-//   - Every node leaves its name with a few watchers (watch.go), who check on it
+//   - Every node leaves its name with a few watchers (watch.go, goodbye.go), who check on it
 //     only when a query passes down the id prefixes of its region (missing.go, scan.go, probe.go).
+//     A node that is up gives its own account (attendance.go).
 //
 // Like the node that drives it, a Service is a pure state machine and is not safe
 // for concurrent use. Its callbacks run inside its own methods and must not call the node.
@@ -35,7 +36,7 @@ type RegionPart struct {
 	Summary *summary.Summary
 }
 
-// Missing lists nodes that are expected but not counted.
+// Missing lists nodes that are expected but not counted, and those that have lately gone.
 type Missing struct {
 	Nodes []Absentee
 	// Truncated says that there may be more than are listed.
@@ -59,4 +60,8 @@ const (
 	Restarted State = "restarted"
 	Left      State = "left"
 	Silent    State = "silent"
+	// Late is a node that is up, and whose readings did not get into the answer.
+	Late State = "late"
+	// Stopped is a node that stopped cleanly, is no longer expected and has not been replaced.
+	Stopped State = "stopped"
 )

@@ -101,7 +101,7 @@ func (sv *Service) checkPartners() {
 	for _, id := range slices.SortedFunc(maps.Keys(due), ident.ID.Compare) {
 		p := due[id]
 		p.checkAt = sv.Now.Mono + checkEvery
-		sv.ask(p.Peer, opPing, nil, hasty, patience, func(r reply) {
+		sv.ask(p.Peer, opPing, question{}.ping(), hasty, patience, func(r reply) {
 			if !r.ok() {
 				if p.misses++; p.misses >= lostAfter {
 					sv.replace(id)

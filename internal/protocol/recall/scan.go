@@ -37,9 +37,31 @@ const (
 	restartedSince
 	// stopped is a process that said goodbye. Its node stays expected for a few epochs.
 	stopped
+	// paused is a process that is up, and did not run at the close.
+	paused
+	// unheard is one that is up, and knows of no reason why it is not counted.
+	unheard
 	// present overrules a watcher that cannot reach the node. Only small regions can afford to say it.
 	present
+	// departed is a stopped one that is no longer expected. The asker works it out, so it does not travel.
+	departed
 )
+
+var absences = [...]struct {
+	state  State
+	reason string
+}{
+	silent:         {Silent, "it does not answer: it has crashed, is paused, is cut off or has a wrong clock"},
+	left:           {Left, "it was told to leave"},
+	restarted:      {Restarted, "it sat out the epoch in which it started, or in which its clock or name was put right"},
+	restartedSince: {Restarted, "it has started again since"},
+	stopped:        {Silent, "it stopped cleanly, and is expected for a few more epochs"},
+	paused:         {Late, "its process did not run at the close: it was paused, or its host is short of CPU"},
+	unheard:        {Late, "its readings did not get through in time: it was cut off, or the network is slow or lossy"},
+	departed:       {Stopped, "it stopped cleanly, and has not come back"},
+}
+
+func (a absence) reason() string { return absences[a].reason }
 
 // finding is a watcher's word on a watched node.
 type finding struct {
@@ -53,12 +75,16 @@ type finding struct {
 type question struct {
 	region uint32
 	epoch  int64
+	// counted is how many nodes the asker's total has in all.
+	counted int
 }
 
 // findings is what some watchers have said.
 type findings struct {
 	list      []finding
 	truncated bool
+	// replied is set if they are what a peer sent.
+	replied bool
 	// counted, if not nil, lists who is in the total of a region that is small enough to have far watchers.
 	counted *summary.Manifest
 }
@@ -93,13 +119,15 @@ func (f *findings) add(more findings) {
 	f.list = atMost(f.list, maxFindings)
 }
 
-// weight favours a goodbye, since other watchers may hear the same process a little later.
-func (f finding) weight() int64 {
-	if f.why == silent {
-		return f.heard - int64(2*patience/time.Second)
+// weigh ranks accounts of a node by when it was last heard. It favours a goodbye, since other watchers may hear the same process a little later.
+func (a absence) weigh(heard time.Duration) time.Duration {
+	if a == silent {
+		return heard - 2*patience
 	}
-	return f.heard
+	return heard
 }
+
+func (f finding) weight() time.Duration { return f.why.weigh(time.Duration(f.heard) * time.Second) }
 
 func (f findings) append(b []byte) []byte {
 	b = wire.AppendInt(wire.AppendBool(b, f.truncated), len(f.list))
@@ -114,7 +142,7 @@ func (f findings) append(b []byte) []byte {
 }
 
 func readFindings(r *wire.Reader) findings {
-	f := findings{truncated: r.Bool()}
+	f := findings{truncated: r.Bool(), replied: true}
 	for range r.Int(maxFindings) {
 		o := finding{name: readName(r), why: absence(r.Int(int(present))), heard: r.Varint()}
 		o.seen = o.heard + r.Varint()
@@ -147,7 +175,7 @@ func (sv *Service) delegate(peers []link.Peer, about question, cluster ident.Pre
 			return
 		}
 		body := binary.AppendVarint(binary.BigEndian.AppendUint32(nil, about.region), about.epoch)
-		body = wire.AppendInt(cluster.Append(body), int(budget.Milliseconds()))
+		body = wire.AppendInt(cluster.Append(wire.AppendInt(body, about.counted)), int(budget.Milliseconds()))
 		c := &call{op: opScan, to: peers[0], temper: patient, until: until, ackBy: sv.Now.Mono + sv.silence(peers[0]), overdue: next}
 		c.done = func(r reply) {
 			open--
@@ -166,7 +194,7 @@ func (sv *Service) delegate(peers []link.Peer, about question, cluster ident.Pre
 
 // serveScan checks the node's own watched nodes, and passes the rest of the cluster on in parts that halve in size.
 func (sv *Service) serveScan(q request) {
-	about, cluster := question{q.Uint32(), q.Varint()}, ident.ReadPrefix(q.Reader)
+	about, cluster := question{q.Uint32(), q.Varint(), q.Int(summary.MaxNodes)}, ident.ReadPrefix(q.Reader)
 	budget := min(time.Duration(q.Int(math.MaxInt32))*time.Millisecond, censusFor)
 	if q.Err() != nil {
 		return
@@ -199,17 +227,31 @@ func (sv *Service) serveScan(q request) {
 	for _, d := range sv.watch.watching {
 		if d.ID.Region == about.region && !counts(cell, d.ID) {
 			all.add()
-			sv.check(d, func() { take(sv.judge(d, about.epoch)) })
+			sv.check(d, about, func() { take(sv.judge(d, about.epoch)) })
 		}
 	}
 	for depth := cluster.Depth(); depth < ident.LeafDepth; depth++ {
 		sibling := ident.ID{Region: sv.Self.ID.Region, Node: sv.Self.ID.Node ^ 1<<(63-depth)}.Prefix(depth + 1)
 		if members := sv.membersOf(sibling); len(members) > 0 {
 			all.add()
-			sv.delegate(members, about, sibling, sv.Now.Mono+budget, take)
+			sv.scanPart(members, about, sibling, sv.Now.Mono+budget, take)
 		}
 	}
 	all.finish()
+}
+
+// scanPart is delegate for the node's contacts in a cluster. If none replies, it looks for other members.
+func (sv *Service) scanPart(members []link.Peer, about question, cluster ident.Prefix, until time.Duration, done func(findings)) {
+	sv.delegate(members, about, cluster, until, func(f findings) {
+		if f.replied || sv.Starved {
+			done(f)
+			return
+		}
+		sv.walk(&walk{target: cluster.First(), want: 2, until: min(until, sv.Now.Mono+patience), done: func(nearest []*candidate) {
+			others := slices.DeleteFunc(peersOf(nearest), func(p link.Peer) bool { return !cluster.Has(p.ID) })
+			sv.delegate(others, about, cluster, until, done)
+		}})
+	})
 }
 
 // membersOf returns whom to try in a cluster: live contacts first.
@@ -232,10 +274,8 @@ func (sv *Service) judge(d *watched, epoch int64) findings {
 	switch p := d.probe; {
 	case p.silent:
 		f.why = d.gone
-	case p.up && p.first == epoch+1:
-		f.why = restarted
-	case p.up && p.first > epoch:
-		f.why = restartedSince
+	case p.up && p.about.epoch == epoch && p.why != present:
+		f.why = p.why
 	case p.up && (d.ID.Region != sv.Self.ID.Region || sv.Ledger.Expected(sv.Region) <= smallRegion):
 		f.why = present
 	default:

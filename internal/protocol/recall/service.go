@@ -49,6 +49,12 @@ type Host struct {
 // Service is one node's part in keeping and fetching.
 type Service struct {
 	Host
+	// Attendance is kept up by the node.
+	Attendance Attendance
+	// Starved is set by the node while its timers keep running late. Peers are then likely to be slow rather than
+	// gone, so the service starts nothing that can wait, and calls nobody silent.
+	Starved bool
+
 	calls   calls
 	timers  []timer
 	store   store
@@ -130,9 +136,14 @@ func (sv *Service) Next() time.Duration {
 func (sv *Service) tend() {
 	sv.calls.sweep(sv.Now.Mono)
 	sv.census.sweep(sv.Now.Mono)
-	if sv.Joined() && !sv.retiring {
-		sv.tendWatched()
+	if !sv.Joined() || sv.retiring {
+		return
+	}
+	sv.tendWatched()
+	if !sv.Starved || len(sv.watch.watchers) == 0 {
 		sv.register()
+	}
+	if !sv.Starved {
 		sv.tendHistory()
 		sv.checkPartners()
 	}

@@ -50,6 +50,14 @@ type candidate struct {
 	holds, retiring        bool
 }
 
+func peersOf(candidates []*candidate) []link.Peer {
+	peers := make([]link.Peer, len(candidates))
+	for i, c := range candidates {
+		peers[i] = c.Peer
+	}
+	return peers
+}
+
 func (sv *Service) walk(w *walk) {
 	w.service = sv
 	region := w.target.Prefix(ident.RegionDepth)

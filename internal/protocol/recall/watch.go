@@ -165,12 +165,12 @@ func (sv *Service) registerAbroad() {
 	}
 }
 
-func (sv *Service) asWatched(gone absence) []byte {
-	return sv.appendWatched(&watched{Peer: sv.Self, name: sv.Name, heard: sv.Now.Mono, seen: sv.Now.Mono, gone: gone})
+func (sv *Service) asWatched(gone absence) *watched {
+	return &watched{Peer: sv.Self, name: sv.Name, heard: sv.Now.Mono, seen: sv.Now.Mono, gone: gone}
 }
 
 func (sv *Service) registerWith(p link.Peer, failed func()) {
-	sv.ask(p, opRegister, sv.asWatched(silent), hasty, patience, func(r reply) {
+	sv.ask(p, opRegister, sv.appendWatched(sv.asWatched(silent)), hasty, patience, func(r reply) {
 		w := &sv.watch
 		if !r.ok() {
 			failed()
@@ -178,23 +178,6 @@ func (sv *Service) registerWith(p link.Peer, failed func()) {
 			w.watchers = append(w.watchers, watcher{p, r.from.Boot, sv.refreshAt(refreshEvery)})
 		}
 	})
-}
-
-// sayGoodbye tells the watchers, and passes the watched nodes to neighbours, since those that are gone cannot register again.
-func (sv *Service) sayGoodbye(forGood bool) {
-	gone := stopped
-	if forGood {
-		gone = left
-	}
-	for _, o := range sv.watch.watchers {
-		sv.ask(o.Peer, opRegister, sv.asWatched(gone), hasty, patience, sv.awaited())
-	}
-	if len(sv.watch.watching) == 0 {
-		return
-	}
-	for _, c := range sv.Contacts.Nearest(sv.Self.ID.Prefix(ident.RegionDepth), sv.Self.ID.Node, 2) {
-		sv.ask(c.Peer, opRegister, sv.appendWatched(sv.watch.watching...), hasty, patience, sv.awaited())
-	}
 }
 
 func (sv *Service) appendWatched(watching ...*watched) []byte {
@@ -226,7 +209,7 @@ func (sv *Service) serveRegister(q request) {
 		case d.ID == sv.Self.ID:
 		case at < 0:
 			w.watching = append(w.watching, d)
-		case d.ID == q.from.ID || d.heard > w.watching[at].heard+time.Second:
+		case d.ID == q.from.ID || d.gone.weigh(d.heard) > w.watching[at].gone.weigh(w.watching[at].heard)+time.Second:
 			d.seen = max(d.seen, w.watching[at].seen)
 			w.watching[at] = d
 		}
@@ -249,6 +232,9 @@ func (sv *Service) tendWatched() {
 		lifetime := max(watchFor, 2*minEpochs*sv.Epochs.Length)
 		if d.ID.Region != sv.Self.ID.Region && d.gone != left {
 			lifetime = farWatchFor
+		}
+		if d.gone == stopped {
+			lifetime = max(lifetime, sv.Ledger.DepartedFor()+2*sv.Epochs.Length)
 		}
 		return sv.Now.Mono-d.heard > lifetime
 	})

@@ -1,0 +1,73 @@
+package node
+
+import (
+	"fmt"
+	"time"
+)
+
+const (
+	// A node whose timers are lateBy overdue twice within starvedFor is starved, for that long. Once may be a pause.
+	lateBy, starvedFor = 250 * time.Millisecond, 10 * time.Second
+	// A process that does not run for stallAfter, or for an epoch, has stalled: its feeders may have given up on it.
+	stallAfter = 5 * time.Second
+	// stallShows is for how many epochs a pause that kept the node out of an answer stays a problem.
+	stallShows = 6
+)
+
+// lateness is what the node has seen of its own timers. Its times are monotonic.
+type lateness struct {
+	notedAt, lateUntil, starvedUntil time.Duration
+	// wokeAt is the end of the last stall, or zero.
+	wokeAt time.Duration
+	// pause is how long the process did not run, the last time that this was across a close.
+	pause time.Duration
+	// missed is the last epoch that such a pause kept the node out of.
+	missed int64
+}
+
+// noteLateness compares the present with the time at which the node asked to run.
+// It must come before an epoch's readings are frozen, and before the next are taken.
+func (n *Node) noteLateness() {
+	l, now := &n.standing.lateness, n.now.Mono
+	if late := now - max(n.next, l.notedAt); late >= lateBy {
+		n.noteLate(late)
+	}
+	l.notedAt, n.recall.Starved = now, n.starved()
+	if l.wokeAt == now && now != 0 {
+		for _, f := range n.calendar.flights {
+			f.spoiled = f.spoiled || f.own == nil && f.epoch <= n.epochs.At(n.now.Wall)
+		}
+	}
+}
+
+func (n *Node) noteLate(late time.Duration) {
+	l, now := &n.standing.lateness, n.now.Mono
+	if now < l.lateUntil {
+		l.starvedUntil = now + starvedFor
+	}
+	l.lateUntil = now + starvedFor
+	if late >= min(stallAfter, n.cfg.Epoch) {
+		l.wokeAt = now
+	}
+	// The node asks to run at each close, so a pause across one is late from then or sooner.
+	if first, open := n.epochs.At(n.now.Wall-late-time.Millisecond), n.epochs.At(n.now.Wall); first < open {
+		l.pause = late
+		n.recall.Attendance.Paused(first, open-1)
+	}
+}
+
+// starved reports whether the node's timers keep running late. Then slow peers are no news, and it does not ask after them.
+func (n *Node) starved() bool { return n.now.Mono < n.standing.lateness.starvedUntil }
+
+// judgePause reports a pause that has kept the node out of an epoch which has just ended.
+func (n *Node) judgePause(epoch int64) {
+	l := &n.standing.lateness
+	switch {
+	case epoch >= n.calendar.first && n.recall.Attendance.MissedForPause(epoch, n.ledger.Fleet()):
+		l.missed = epoch
+		n.report(ProblemPaused, fmt.Sprintf("this agent did not run for at least %v across a close, so epoch %d does not count it: "+
+			"look for a paused or throttled process, swapping, or a host that is short of CPU", l.pause.Round(100*time.Millisecond), epoch))
+	case epoch >= l.missed+stallShows || epoch < l.missed:
+		n.withdraw(ProblemPaused)
+	}
+}

@@ -1,0 +1,33 @@
+package recall
+
+import (
+	"peerstat/internal/base/ident"
+	"peerstat/internal/base/wire"
+	"peerstat/internal/figures/summary"
+)
+
+// Caveats are what a node knew of the fleet when it showed a total. They stay with it, so that a final answer never changes.
+type Caveats struct {
+	// Departed is how many nodes stopped cleanly in the last hour, are no longer expected, and have not been replaced.
+	Departed int
+	// DepartedRegions are the regions that those stops left without a node, by name.
+	DepartedRegions []string
+	// UnreachedSeeds make an answer partial: the fleet has never reached most of its seeds, so it may be only a part.
+	UnreachedSeeds []string
+	// Doubt, if set, makes an answer partial. It says what sign there is of nodes that the total does not expect.
+	Doubt string
+}
+
+func (c Caveats) append(b []byte) []byte {
+	return wire.AppendBytes(appendNames(appendNames(wire.AppendInt(b, c.Departed), c.DepartedRegions), c.UnreachedSeeds), c.Doubt)
+}
+
+func readCaveats(r *wire.Reader) Caveats {
+	texts := func() (list []string) {
+		for range r.Int(ident.MaxRegions) {
+			list = append(list, string(r.Bytes(r.Len())))
+		}
+		return list
+	}
+	return Caveats{r.Int(summary.MaxNodes), texts(), texts(), string(r.Bytes(r.Len()))}
+}
