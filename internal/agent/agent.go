@@ -48,6 +48,8 @@ type Config struct {
 
 	Engine   engine.Factory
 	Resolver Resolver
+	// BeforeLeave, if not nil, lets feeders record what they hold while the node's last epoch is open.
+	BeforeLeave func()
 	// Log must not block, because the node logs while it holds the mutex.
 	Log *slog.Logger
 }
