@@ -42,6 +42,29 @@ func quietFleet(t *testing.T, nodes int) *fleet.Fleet {
 	return fleettest.Start(t, fleettest.Scenario(t, scenario.Options{Seed: 3, Nodes: nodes, Epochs: 200, Loss: new(0.0)}))
 }
 
+func TestAFailedRolloutFiresAndHoldsALivePage(t *testing.T) {
+	t.Parallel()
+	const nodes, left = 9, 3
+	f := quietFleet(t, nodes)
+	server := watchQuickly(t, f)
+	for node := range nodes {
+		ms := 900
+		if node < left {
+			ms = 40
+		}
+		keepPosting(t, f.URL(node)+"/v1/readings", func() string { return fmt.Sprintf(`{"gauges": {"page_ms": %d}}`, ms) })
+	}
+	const paging = `ALERTS{alertname="PeerstatP99High", alertstate="firing"}`
+	server.await(t, `%s and on () job:peerstat_expected_nodes:max == %d`, paging, nodes)
+
+	for node := left; node < nodes; node++ {
+		f.Stop(node)
+	}
+	server.await(t, `ALERTS{alertname="PeerstatFleetShrank", alertstate="firing", region=""} and on () peerstat_answer_departed_nodes == %d`, nodes-left)
+	// The answer is converged and its p99 is low, as it would be after a recovery.
+	server.await(t, `%s and on () max_over_time(metric_kind:peerstat_lasting_p99:max{metric="page_ms"}[3s]) == 40`, paging)
+}
+
 func TestAnObjectiveThatCannotBeJudgedFires(t *testing.T) {
 	t.Parallel()
 	f := quietFleet(t, 2)
