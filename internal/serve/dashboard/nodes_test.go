@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/chromedp/chromedp"
+
 	"peerstat/internal/testtool"
 	"peerstat/lab/scenario"
 )
@@ -30,4 +32,31 @@ func TestOneDeadNodeAfterAnother(t *testing.T) {
 	f.Kill(second)
 	page.row("missing", s.Nodes[second].Name)
 	page.await(`missing.tBodies[0].rows.length === 1`)
+}
+
+func TestNodesThatStoppedOrLeft(t *testing.T) {
+	t.Parallel()
+	page, s, f := openFleet(t)
+	const leaver = 3
+	stopped := []int{8, 9, 10, 11}
+	f.Leave(leaver)
+	for _, node := range stopped {
+		f.Stop(node)
+	}
+	check := func() {
+		t.Helper()
+		page.sees("#counted", "100% of 7 expected; 4 more departed")
+		page.sees("#banner .partial", "4 nodes stopped cleanly")
+		page.sees("#banner", "No node is left in ")
+		page.sees("#regions", "all stopped")
+		page.sees("#incidents", "4 nodes stopped and not replaced")
+		page.row("missing", s.Nodes[leaver].Name, s.RegionName(leaver), "left")
+		for _, node := range stopped {
+			page.row("missing", s.Nodes[node].Name, s.RegionName(node), "stopped")
+		}
+	}
+	check()
+	page.picture("departed")
+	page.do(chromedp.Reload())
+	check()
 }
