@@ -26,17 +26,22 @@ func (a *Agent) Record(epoch *int64, batches ...*summary.Batch) (api.Receipt, er
 	return api.Receipt{Epoch: receipt.Epoch, Counted: receipt.Counted, Reason: receipt.Reason}, err
 }
 
-// prepare returns prepared copies of the batches, with the agent's own labels. It needs no mutex.
-func (a *Agent) prepare(batches []*summary.Batch) (prepared []*summary.Batch, err error) {
-	copies, prepared := make([]summary.Batch, len(batches)), make([]*summary.Batch, len(batches))
+// prepare returns the batches prepared and with the agent's own labels, and leaves them unchanged. It needs no mutex.
+func (a *Agent) prepare(batches []*summary.Batch) ([]*summary.Batch, error) {
+	prepared := make([]*summary.Batch, len(batches))
 	for i, b := range batches {
-		copies[i], prepared[i] = *b, &copies[i]
-		if copies[i].Labels, err = b.Labels.Under(a.cfg.Labels); err != nil {
+		labels, err := b.Labels.Under(a.cfg.Labels)
+		if err != nil {
 			return nil, err
 		}
-		if err := copies[i].Prepare(); err != nil {
-			return nil, err
+		if labels != b.Labels || !b.Prepared() {
+			b = new(*b)
+			b.Labels = labels
+			if err := b.Prepare(); err != nil {
+				return nil, err
+			}
 		}
+		prepared[i] = b
 	}
 	return prepared, nil
 }

@@ -67,17 +67,26 @@ type write struct {
 	effect effect
 	gauge  float64
 	amount uint64  // a counter's increase, or the number of observations
-	stream *stream // of a distribution or a histogram
+	stream *stream // of a histogram, or of a long list of observations
 	part   *tally  // to absorb
+	// A short list stays the batch's own, since those are cheaper to sort together, later.
+	values   []float64
+	weighted []Observation
 }
 
 // Prepare does the work of Readings.Add that needs no lock: it checks the batch
 // and condenses long lists of observations. It is optional, and returns the error
-// that Add would. The batch must not be changed afterwards.
-func (b *Batch) Prepare() (err error) {
-	b.prepared, err = b.writes()
+// that Add would. The batch then lets go of its maps, but not of their lists, which must not be changed before Add.
+func (b *Batch) Prepare() error {
+	writes, err := b.writes()
+	if err == nil {
+		*b = Batch{Labels: b.Labels, Lost: b.Lost, BestEffort: b.BestEffort, Promise: b.Promise, prepared: writes}
+	}
 	return err
 }
+
+// Prepared reports whether Prepare has succeeded.
+func (b *Batch) Prepared() bool { return b.prepared != nil }
 
 // writes returns the batch's additions in order of key, or its first fault.
 func (b *Batch) writes() ([]write, error) {
@@ -172,16 +181,14 @@ func (w *write) observe(values []float64, weighted []Observation) error {
 	if err := w.checkRoom(0); err != nil {
 		return err
 	}
-	w.stream = &stream{pending: make([]Observation, 0, min(len(values)+len(weighted), maxPending))}
-	for _, v := range values {
-		w.stream.observe(Observation{Value: v, Weight: 1})
+	if len(values)+len(weighted) < maxPending {
+		w.values, w.weighted = values, weighted
+		return nil
 	}
-	for _, o := range weighted {
-		w.stream.observe(o)
-	}
-	if len(values)+len(weighted) >= maxPending { // shorter lists are cheaper to sort together, later
-		w.stream.flush()
-	}
+	w.stream = &stream{pending: make([]Observation, 0, maxPending)}
+	w.stream.observeAll(values, weighted)
+	w.stream.flush()
+	w.stream.pending = nil
 	return nil
 }
 

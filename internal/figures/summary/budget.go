@@ -73,16 +73,54 @@ func (m *Metric) cost() (cost int) {
 	return cost
 }
 
+// maxCensus is about the most labels, counted series by series, that a node's gauge folds at once. Each takes up to 120 bytes.
+const maxCensus = 100_000
+
 // fold replaces the metric's series by ones that cost at most room.
 func (m *Metric) fold(room int, p plan) {
-	labels, weights := make([]Labels, len(m.Series)), make([]uint128, len(m.Series))
-	for i := range m.Series {
-		labels[i], weights[i] = m.Series[i].Labels, m.Series[i].weight
+	series := m.Series
+	if m.Kind == Gauge && m.Nodes == 1 && m.folds == nil {
+		// A node's gauges come to the close with every series, so they are folded a part at a time.
+		series = nil
+		for rest := m.Series; len(rest) > 0; {
+			n := partOf(rest, room)
+			series, rest = sumRuns(interleave([][]Series{series, rest[:n]}, compareSeries), false, 1, p), rest[n:]
+			if len(rest) > 0 {
+				series = m.foldSeries(series, room, p)
+			}
+		}
+	}
+	m.setSeries(m.foldSeries(series, room, p), m.Nodes)
+}
+
+// partOf returns how many of the series have maxCensus labels, but at least so many.
+func partOf(series []Series, least int) int {
+	labels := 0
+	for i := range series {
+		for range series[i].Labels.pairs() {
+			labels++
+		}
+		if labels > maxCensus && i >= least {
+			return i
+		}
+	}
+	return len(series)
+}
+
+// foldSeries returns what folding leaves of a sorted list, and adds what that loses to the metric's folds.
+func (m *Metric) foldSeries(series []Series, room int, p plan) []Series {
+	labels, weights := make([]Labels, len(series)), make([]uint128, len(series))
+	for i := range series {
+		labels[i], weights[i] = series[i].Labels, series[i].weight
 	}
 	m.folds = foldLabels(labels, weights, m.folds, room)
 
-	var kept, moved []Series
-	for i, s := range m.Series {
+	changed := 0
+	for i := range series {
+		changed += oneIf(series[i].Labels != labels[i])
+	}
+	kept, moved := make([]Series, 0, len(series)-changed), make([]Series, 0, changed)
+	for i, s := range series {
 		if s.Labels == labels[i] {
 			kept = append(kept, s)
 		} else {
@@ -90,7 +128,7 @@ func (m *Metric) fold(room int, p plan) {
 		}
 	}
 	slices.SortStableFunc(moved, func(a, b Series) int { return compareSeries(&a, &b) })
-	m.setSeries(sumRuns(interleave([][]Series{kept, moved}, compareSeries), false, m.Nodes, p), m.Nodes)
+	return sumRuns(interleave([][]Series{kept, moved}, compareSeries), false, m.Nodes, p)
 }
 
 const (
@@ -239,6 +277,23 @@ func (f *Figures) figuresSize() int {
 	default:
 		return 10 + s.ranks.Size()
 	}
+}
+
+// Memory estimates the bytes that the summary takes decoded. For counters that is twenty times its Size.
+func (s *Summary) Memory() int {
+	const perMetric, perSeries, perCredit = 160, 64, 32
+	bytes := s.Size()
+	for i := range s.Metrics {
+		m := &s.Metrics[i]
+		bytes += perMetric + perSeries*len(m.Series)
+		for j := range m.Series {
+			bytes += len(m.Series[j].Labels.text)
+		}
+		for _, f := range m.folds {
+			bytes += perCredit * len(f.credits)
+		}
+	}
+	return bytes
 }
 
 // Size estimates the bytes of the summary's encoding, without building it.

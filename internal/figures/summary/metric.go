@@ -114,7 +114,27 @@ func combineSeries(shares []*Metric, nodes int, p plan) []Series {
 	for i, s := range shares {
 		lists[i] = s.allSeries()
 	}
-	return sumRuns(interleave(lists, compareSeries), !p.window, nodes, p)
+	series := sumRuns(interleave(lists, compareSeries), !p.window, nodes, p)
+	if p.window {
+		copyLabels(series)
+	}
+	return series
+}
+
+// copyLabels gives the series one text of their own. A decoded metric's labels are one string, so a
+// window that folds would otherwise keep all of each epoch's for the sake of a few.
+func copyLabels(series []Series) {
+	length := 0
+	for i := range series {
+		length += len(series[i].Labels.text)
+	}
+	var text strings.Builder
+	text.Grow(length)
+	for i := range series {
+		start := text.Len()
+		text.WriteString(series[i].Labels.text)
+		series[i].Labels.text = text.String()[start:]
+	}
 }
 
 // sumRuns makes one series of each run of equally labelled ones, in a metric that has so many nodes.

@@ -48,7 +48,11 @@ func (s *step) optional() bool { return s.batch.BestEffort || s.effect != adds &
 // Add does not change a batch, and keeps nothing of it but its labels.
 func (r *Readings) Add(batches ...*Batch) error {
 	var room [8]step
-	steps := room[:0]
+	steps, prepared := room[:0], 0
+	for _, b := range batches {
+		prepared += len(b.prepared)
+	}
+	steps = slices.Grow(steps, prepared)
 	for _, b := range batches {
 		writes, err := b.writes()
 		if err != nil {

@@ -170,3 +170,53 @@ func BenchmarkFreezeAtCapacity(b *testing.B) {
 		readings.Freeze(summary.Origin{})
 	}
 }
+
+// BenchmarkWindowOfNewSeries times one step of a window whose every epoch has 25,000 series that no other has.
+func BenchmarkWindowOfNewSeries(b *testing.B) {
+	epochAt := func(at int64) *summary.Summary {
+		var leaves []*summary.Summary
+		for n := range 5 {
+			var readings summary.Readings
+			for i := range 5000 {
+				add(b, &readings, count(labels(b, "user", fmt.Sprintf("u%d-%d-%d", n, at, i)), fmt.Sprint("c", i%10), 1))
+			}
+			leaves = append(leaves, readings.Freeze(summary.Origin{ID: ident.ID{Node: uint64(n) << 60}, Epoch: at}))
+		}
+		total, err := summary.Merge(at, ident.Fleet, leaves, summary.Names{})
+		if err != nil {
+			b.Fatal(err)
+		}
+		return total
+	}
+	window, err := summary.Over(epochAt(1), epochAt(2), epochAt(3), epochAt(4))
+	next := epochAt(5).Append(nil)
+	for err == nil && b.Loop() {
+		_, err = summary.Over(window, decode(b, next))
+	}
+	if err != nil {
+		b.Fatal(err)
+	}
+}
+
+// BenchmarkSmallSummaries times the steps of a carrier of 16 nodes, each with so many of a fleet's counter series.
+func BenchmarkSmallSummaries(b *testing.B) {
+	for _, series := range []int{1, 10, 200} {
+		day := newLabelledDay(b, 20*series)
+		var leaves []*summary.Summary
+		for range 16 {
+			var batches []*summary.Batch
+			for _, i := range day.zipf(series, len(day.labels)) {
+				batches = append(batches, count(day.labels[i], fmt.Sprint("http_counter_", i%10), 1+day.r.Uint64N(500)))
+			}
+			leaves = append(leaves, day.freeze(0, batches))
+		}
+		benchmarkCodec(b, fmt.Sprint(series), leaves[0])
+		b.Run(fmt.Sprint(series, "/merge"), func(b *testing.B) {
+			for b.Loop() {
+				if _, err := summary.Merge(epoch, ident.Fleet, leaves, summary.Names{}); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
+	}
+}

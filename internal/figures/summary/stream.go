@@ -26,6 +26,15 @@ func (s *stream) observe(o Observation) {
 	}
 }
 
+func (s *stream) observeAll(values []float64, weighted []Observation) {
+	for _, v := range values {
+		s.observe(Observation{Value: v, Weight: 1})
+	}
+	for _, o := range weighted {
+		s.observe(o)
+	}
+}
+
 func (s *stream) flush() {
 	if len(s.pending) > 0 {
 		s.ranks.Add(s.pending)

@@ -47,16 +47,25 @@ func (t *tally) take(w *write, labels Labels) (growth int) {
 	c := t.cell(labels)
 	c.gauge, c.doubted = w.gauge, w.effect == withdraws
 	c.add(w.amount, w.stream)
+	if len(w.values)+len(w.weighted) > 0 {
+		c.open().observeAll(w.values, w.weighted)
+	}
 	return t.extra() - before
 }
 
 func (c *cell) add(amount uint64, s *stream) {
-	if c.amount += amount; s != nil {
-		if c.stream == nil {
-			c.stream = new(stream)
-		}
-		c.stream.absorb(s)
+	c.amount += amount
+	if s != nil {
+		c.open().absorb(s)
 	}
+}
+
+// open returns the cell's stream, which it makes if there is none.
+func (c *cell) open() *stream {
+	if c.stream == nil {
+		c.stream = new(stream)
+	}
+	return c.stream
 }
 
 // cell returns the cell with these labels, which it adds if there is none.

@@ -14,15 +14,29 @@ import (
 // That bounds its memory, and an hour is compacted only twice over.
 const minBatch, batchBytes = 8, 1 << 20
 
+// Counters take far more decoded than encoded, and new series in every epoch make each level as large as a window can be.
+// So an adder also adds up all that it has whenever it has been given sweepBytes, as they are in memory.
+const sweepBytes = 3 << 20
+
+// heavyBytes is the encoded size from which sums take turns, since each may need tens of megabytes.
+const heavyBytes = 64 << 10
+
 // adder adds up summaries of rising epochs.
 type adder struct {
 	// levels[0] are as they came, and each further level is made of batches of the one before.
 	levels [][]*summary.Summary
 	sizes  []int
-	err    error
+	// given is the memory of those added since the last sweep.
+	given int
+	err   error
 }
 
 func (a *adder) add(s *summary.Summary) {
+	bytes := s.Memory()
+	if a.given > 0 && a.given+bytes > sweepBytes {
+		a.sweep()
+	}
+	a.given += bytes
 	for level := 0; a.err == nil; level++ {
 		if level == len(a.levels) {
 			a.levels, a.sizes = append(a.levels, nil), append(a.sizes, 0)
@@ -35,6 +49,30 @@ func (a *adder) add(s *summary.Summary) {
 			s, a.levels[level], a.sizes[level] = s.Compact(), nil, 0
 		}
 	}
+}
+
+// sweep replaces all the summaries by their window.
+func (a *adder) sweep() {
+	if all := slices.Concat(a.levels...); len(all) > 1 && a.err == nil {
+		var s *summary.Summary
+		s, a.err = summary.Over(all...)
+		a.levels, a.sizes = [][]*summary.Summary{{s}}, []int{0}
+	}
+	a.given = 0
+}
+
+// offload runs a sum of so many encoded bytes beside the node, and then calls done.
+func (p *Reader) offload(bytes int, sum, done func()) {
+	if bytes < heavyBytes {
+		p.Recall.Offload(sum, done)
+		return
+	}
+	p.adding.Run(func(next func()) {
+		p.Recall.Offload(sum, func() {
+			done()
+			next()
+		})
+	})
 }
 
 // sum returns the window, or if none is wanted the only summary.

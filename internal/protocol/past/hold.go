@@ -67,7 +67,7 @@ func (p *Reader) rollUpLane(run []recall.Entry, lane engine.Lane, done func()) {
 				return
 			}
 			var encoded []byte
-			p.Recall.Offload(func() { encoded = rollupOf(epochs) }, func() {
+			p.offload(heavyBytes, func() { encoded = rollupOf(epochs) }, func() {
 				if encoded != nil {
 					p.Recall.Keep(figuresOf(run, lane), [][]byte{encoded})
 				}

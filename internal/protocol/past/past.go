@@ -52,10 +52,13 @@ type Reader struct {
 	Host
 	reads   []*read
 	rolling recall.Queue
+	adding  recall.Queue
 }
 
 // New returns a reader.
-func New(h Host) *Reader { return &Reader{Host: h, rolling: recall.Queue{AtOnce: 1}} }
+func New(h Host) *Reader {
+	return &Reader{Host: h, rolling: recall.Queue{AtOnce: 1}, adding: recall.Queue{AtOnce: 1}}
+}
 
 // Ask says what to read.
 type Ask struct {

@@ -289,7 +289,7 @@ func (r *read) addUp() {
 	slices.SortFunc(segments, func(a, b *segment) int { return int(a.entries[0].Epoch - b.entries[0].Epoch) })
 	var result Result
 	r.adding = true
-	r.reader.Recall.Offload(func() { result, err = r.sum(segments) }, func() { r.finish(result, err) })
+	r.reader.offload(r.bytes, func() { result, err = r.sum(segments) }, func() { r.finish(result, err) })
 }
 
 func (r *read) finish(result Result, err error) {

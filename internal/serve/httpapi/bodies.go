@@ -21,16 +21,22 @@ type writes struct {
 	batches []*summary.Batch
 }
 
-// decodeReadings reads one write, or an array of them.
-func decodeReadings(body []byte) (w writes, err error) {
-	err = parse(body, func(p *parser) (err error) {
-		if p.dec.PeekKind() == '[' {
-			w.batches, err = array(p, w.next)
+// decodeReadings reads one write, or an array of them. It keeps what take makes of each, as soon as that is read.
+func decodeReadings(body []byte, take func(*summary.Batch) ([]*summary.Batch, error)) (w writes, err error) {
+	one := func(p *parser) error {
+		b, err := w.next(p)
+		if err != nil {
 			return err
 		}
-		b, err := w.next(p)
-		w.batches = []*summary.Batch{b}
+		taken, err := take(b)
+		w.batches = append(w.batches, taken...)
 		return err
+	}
+	err = parse(body, func(p *parser) error {
+		if p.dec.PeekKind() == '[' {
+			return p.elements(one)
+		}
+		return one(p)
 	})
 	return w, err
 }

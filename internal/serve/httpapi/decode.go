@@ -63,22 +63,30 @@ func (p *parser) reset(body []byte) {
 }
 
 func array[V any](p *parser, value func(*parser) (V, error)) ([]V, error) {
+	var values []V
+	err := p.elements(func(p *parser) error {
+		v, err := value(p)
+		values = append(values, v)
+		return err
+	})
+	return values, err
+}
+
+// elements reads an array, or null.
+func (p *parser) elements(element func(*parser) error) error {
 	if p.null() {
-		return nil, nil
+		return nil
 	}
 	if _, err := p.expect('[', "an array"); err != nil {
-		return nil, err
+		return err
 	}
-	var values []V
 	for p.dec.PeekKind() != ']' {
-		v, err := value(p)
-		if err != nil {
-			return nil, err
+		if err := element(p); err != nil {
+			return err
 		}
-		values = append(values, v)
 	}
 	_, err := p.expect(']', "the end of the array")
-	return values, err
+	return err
 }
 
 // object reads an object, or null, which is how many encoders write an empty one.

@@ -14,14 +14,19 @@ import (
 	"peerstat/internal/figures/summary"
 )
 
+// decodeAll returns a body's writes as they are read.
+func decodeAll(body []byte) (writes, error) {
+	return decodeReadings(body, func(b *summary.Batch) ([]*summary.Batch, error) { return []*summary.Batch{b}, nil })
+}
+
 // decodeOne returns a body's first write.
 func decodeOne(body []byte) (*int64, *summary.Batch, error) {
-	w, err := decodeReadings(body)
+	w, err := decodeAll(body)
 	return w.epoch, append(w.batches, new(summary.Batch))[0], err
 }
 
 func TestAnArrayOfLabelledWrites(t *testing.T) {
-	w, err := decodeReadings([]byte(`[{"labels":{"route":"/é\n","region":"x","none":"","null":null},"counters":{"c":1}},
+	w, err := decodeAll([]byte(`[{"labels":{"route":"/é\n","region":"x","none":"","null":null},"counters":{"c":1}},
 		{"epoch":4,"incomplete":{"counters":["c"],"gauges":null}}]`))
 	if err != nil || len(w.batches) != 2 || *w.epoch != 4 {
 		t.Fatalf("decoded %+v, error %v", w, err)
@@ -33,7 +38,7 @@ func TestAnArrayOfLabelledWrites(t *testing.T) {
 		t.Errorf("incomplete are %v", got)
 	}
 	for n, taken := range map[int]bool{maxWrites: true, maxWrites + 1: false} {
-		if _, err := decodeReadings([]byte("[{}" + strings.Repeat(",{}", n-1) + "]")); (err == nil) != taken {
+		if _, err := decodeAll([]byte("[{}" + strings.Repeat(",{}", n-1) + "]")); (err == nil) != taken {
 			t.Errorf("%d writes: %v", n, err)
 		}
 	}
@@ -144,7 +149,7 @@ func FuzzReadings(f *testing.F) {
 	f.Add([]byte(`{"epoch":3,"gauges":{"g":1.5},"counters":{"c":1.20e2},"distributions":{"d":[1]},"weighted":{"d":[{"value":1,"weight":2}]}}`))
 	f.Add([]byte(`[{"labels":{"route":"/","status":"200"},"counters":{"c":1}},{"labels":{"a":""},"incomplete":{"gauges":["g"]}}]`))
 	f.Fuzz(func(t *testing.T, body []byte) {
-		got, err := decodeReadings(body)
+		got, err := decodeAll(body)
 		if err != nil {
 			if len(err.Error()) > 2000 {
 				t.Fatalf("an error of %d bytes", len(err.Error()))

@@ -23,7 +23,7 @@ func TestDroppedLabelsMergeCountersAndFlagGauges(t *testing.T) {
 		{9, `{"labels":{"pod":"b","region":"x"},"gauges":{"g":4}}`, `[{exported_region="x"} map[] map[] [gauge "g"]]`},
 		{13, `{"labels":{"pod":"b","region":"x"},"gauges":{"g":5}}`, `[{exported_region="x"} map[g:5] map[] []]`},
 	} {
-		w, err := decodeReadings([]byte(step.body))
+		w, err := decodeAll([]byte(step.body))
 		testtool.Must(t, err)
 		var got []string
 		for _, b := range d.apply(w.batches, start.Add(step.second*time.Second)) {

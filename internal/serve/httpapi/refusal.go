@@ -15,8 +15,7 @@ func refusal(body []byte) *summary.Batch {
 		if p.dec.PeekKind() != '[' {
 			return p.noteMetrics(found)
 		}
-		_, err := array(p, func(p *parser) (struct{}, error) { return struct{}{}, p.noteMetrics(found) })
-		return err
+		return p.elements(func(p *parser) error { return p.noteMetrics(found) })
 	})
 	b := &summary.Batch{Lost: err != nil && len(found) > 0}
 	for key := range found {

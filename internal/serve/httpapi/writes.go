@@ -19,11 +19,22 @@ func (s *Server) readings(w http.ResponseWriter, r *http.Request) {
 	s.withBody(w, r, func(body []byte) { s.record(w, body) })
 }
 
+// prepare puts a write into its compact form. A body's maps together would take ten times its text.
+func (s *Server) prepare(b *summary.Batch) ([]*summary.Batch, error) {
+	parts := s.dropper.apply([]*summary.Batch{b}, time.Now())
+	for _, part := range parts {
+		if err := part.Prepare(); err != nil {
+			return nil, err
+		}
+	}
+	return parts, nil
+}
+
 func (s *Server) record(w http.ResponseWriter, body []byte) {
-	writes, err := decodeReadings(body)
+	writes, err := decodeReadings(body, s.prepare)
 	var receipt api.Receipt
 	if err == nil {
-		receipt, err = s.agent.Record(writes.epoch, s.dropper.apply(writes.batches, time.Now())...)
+		receipt, err = s.agent.Record(writes.epoch, writes.batches...)
 	}
 	wrong, misdated := errors.AsType[*node.WrongEpochError](err)
 	switch {
