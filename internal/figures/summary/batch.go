@@ -66,12 +66,16 @@ type write struct {
 	Key
 	effect effect
 	gauge  float64
-	amount uint64  // a counter's increase, or the number of observations
-	stream *stream // of a histogram, or of a long list of observations
-	part   *tally  // to absorb
-	// A short list stays the batch's own, since those are cheaper to sort together, later.
+	amount uint64    // a counter's increase, or the number of observations
+	more   *observed // of a distribution or a histogram
+	part   *tally    // to absorb
+}
+
+// observed is a write's observations. Short lists stay the batch's own, since they are cheaper to sort together, later.
+type observed struct {
 	values   []float64
 	weighted []Observation
+	stream   *stream // in their place, for long ones and for a histogram
 }
 
 // Prepare does the work of Readings.Add that needs no lock: it checks the batch
@@ -154,8 +158,9 @@ func (w *write) complete(b *Batch) error {
 		return w.observe(b.Distributions[w.Name], b.Weighted[w.Name])
 	case w.Kind == Histogram:
 		h := b.Histograms[w.Name]
-		if w.stream = (&stream{buckets: &h.Histogram, sumUnknown: !finite(h.Sum) && w.amount > 0}); finite(h.Sum) {
-			w.stream.sum.sum.set(h.Sum)
+		w.more = &observed{stream: &stream{buckets: &h.Histogram, sumUnknown: !finite(h.Sum) && w.amount > 0}}
+		if finite(h.Sum) {
+			w.more.stream.sum.sum.set(h.Sum)
 		}
 	}
 	return w.checkRoom(0)
@@ -182,13 +187,13 @@ func (w *write) observe(values []float64, weighted []Observation) error {
 		return err
 	}
 	if len(values)+len(weighted) < maxPending {
-		w.values, w.weighted = values, weighted
+		w.more = &observed{values: values, weighted: weighted}
 		return nil
 	}
-	w.stream = &stream{pending: make([]Observation, 0, maxPending)}
-	w.stream.observeAll(values, weighted)
-	w.stream.flush()
-	w.stream.pending = nil
+	s := &stream{pending: make([]Observation, 0, maxPending)}
+	s.observeAll(values, weighted)
+	s.flush()
+	s.pending, w.more = nil, &observed{stream: s}
 	return nil
 }
 

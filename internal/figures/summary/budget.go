@@ -74,7 +74,7 @@ func (m *Metric) cost() (cost int) {
 }
 
 // maxCensus is about the most labels, counted series by series, that a node's gauge folds at once. Each takes up to 120 bytes.
-const maxCensus = 100_000
+const maxCensus = 50_000
 
 // fold replaces the metric's series by ones that cost at most room.
 func (m *Metric) fold(room int, p plan) {
@@ -84,7 +84,7 @@ func (m *Metric) fold(room int, p plan) {
 		series = nil
 		for rest := m.Series; len(rest) > 0; {
 			n := partOf(rest, room)
-			series, rest = sumRuns(interleave([][]Series{series, rest[:n]}, compareSeries), false, 1, p), rest[n:]
+			series, rest = p.sumSeries(false, 1, series, rest[:n]), rest[n:]
 			if len(rest) > 0 {
 				series = m.foldSeries(series, room, p)
 			}
@@ -97,9 +97,7 @@ func (m *Metric) fold(room int, p plan) {
 func partOf(series []Series, least int) int {
 	labels := 0
 	for i := range series {
-		for range series[i].Labels.pairs() {
-			labels++
-		}
+		labels += series[i].Labels.count()
 		if labels > maxCensus && i >= least {
 			return i
 		}
@@ -128,7 +126,7 @@ func (m *Metric) foldSeries(series []Series, room int, p plan) []Series {
 		}
 	}
 	slices.SortStableFunc(moved, func(a, b Series) int { return compareSeries(&a, &b) })
-	return sumRuns(interleave([][]Series{kept, moved}, compareSeries), false, m.Nodes, p)
+	return p.sumSeries(false, m.Nodes, kept, moved)
 }
 
 const (
@@ -164,7 +162,7 @@ func (s *Summary) shed(p plan) (dropped []Key) {
 			drop(func(m *Metric) bool { return new(bulk).add(m).longest > sketch.MaxEntries })
 			continue
 		}
-		if all.ceiling() <= limit {
+		if all.ceiling(all.labels/minPair) <= limit || all.ceiling(s.pairs()) <= limit {
 			return dropped
 		}
 		excess := max(len(s.Append(nil))-limit, all.labels-maxAllLabels)
@@ -212,14 +210,14 @@ func (s *Summary) shrink(excess, limit int, p plan) (victims map[Key]bool) {
 
 // bulk counts what metrics are made of.
 type bulk struct {
-	metrics, series, labels, sums, thresholds int
-	longest                                   int // sketch, in thresholds
+	metrics, series, credits, labels, sums, thresholds int
+	longest                                            int // sketch, in thresholds
 }
 
 func (b *bulk) add(m *Metric) *bulk {
 	b.metrics++
 	for _, f := range m.folds {
-		b.series += 3 + len(f.credits)
+		b.credits += 3 + len(f.credits)
 	}
 	if m.Series == nil {
 		b.addFigures(&m.Figures)
@@ -241,9 +239,22 @@ func (b *bulk) addFigures(f *Figures) {
 	}
 }
 
-// ceiling is a quick bound on the encoded size.
-func (b *bulk) ceiling() int {
-	return 900*(1+b.metrics) + 48*b.series + 3*b.labels + 320*b.sums + 48*b.thresholds
+// minPair is the least text that a label takes.
+const minPair = 4
+
+// ceiling is a quick bound on the encoded size, if the series have at most so many labels in all.
+func (b *bulk) ceiling(pairs int) int {
+	return 900*(1+b.metrics) + 28*b.series + 48*b.credits + b.labels + 8*pairs + 340*b.sums + 48*b.thresholds
+}
+
+// pairs counts the labels of all series.
+func (s *Summary) pairs() (n int) {
+	for i := range s.Metrics {
+		for _, series := range s.Metrics[i].Series {
+			n += series.Labels.count()
+		}
+	}
+	return n
 }
 
 // Size estimates the bytes that the metric adds to an encoded summary.
@@ -281,11 +292,14 @@ func (f *Figures) figuresSize() int {
 
 // Memory estimates the bytes that the summary takes decoded. For counters that is twenty times its Size.
 func (s *Summary) Memory() int {
-	const perMetric, perSeries, perCredit = 160, 64, 32
+	const perMetric, perSeries, perSpread, perCredit = 160, 64, 160, 32
 	bytes := s.Size()
 	for i := range s.Metrics {
 		m := &s.Metrics[i]
 		bytes += perMetric + perSeries*len(m.Series)
+		if m.spread != nil {
+			bytes += perSpread * (1 + len(m.Series))
+		}
 		for j := range m.Series {
 			bytes += len(m.Series[j].Labels.text)
 		}

@@ -72,3 +72,25 @@ func TestCondensingWhatFitsChangesNothing(t *testing.T) {
 		t.Errorf("got %+v, want %+v", got, want)
 	}
 }
+
+func TestAGaugeThatFoldsInPartsKeepsItsBounds(t *testing.T) {
+	r := rand.New(rand.NewPCG(34, 0))
+	summary.SetBudgets(t, 500, 2000)
+	tenants := rand.NewZipf(r, 1.2, 1, 5000)
+	var readings summary.Readings
+	var events []event
+	for i := range 60_000 {
+		e := event{
+			labels(t, "status", fmt.Sprint(200+i%3), "tenant", fmt.Sprint(tenants.Uint64()), "user", fmt.Sprint(i)),
+			summary.Observation{Value: float64(r.IntN(100)), Weight: 1},
+		}
+		events = append(events, e)
+		add(t, &readings, gauge(e.labels, "g", e.Value))
+	}
+	m := &decode(t, readings.Freeze(summary.Origin{}).Append(nil)).Metrics[0]
+	if len(m.Series) > 501 || m.Whole() != 1 || checkSelection(t, m, events, []string{"status"}, nil, 0) > 0 {
+		t.Errorf("%d series, whole on %d nodes, or a status is short", len(m.Series), m.Whole())
+	}
+	checkSelection(t, m, events, []string{"tenant"}, nil, 0)
+	checkSelection(t, m, events, nil, matchers(t, `tenant="900"`), 0)
+}

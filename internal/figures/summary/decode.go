@@ -24,7 +24,8 @@ func DecodeShort(b []byte, lookup func(digest uint64) (Names, bool)) (*Summary, 
 	}
 	head, flags := readHead(r)
 	s := &Summary{Head: head, headline: flags&isHeadline != 0}
-	d := decoder{context: context{summary: s}, r: r}
+	d := decoder{context: context{summary: s}, r: r, pairs: newPairReader()}
+	defer d.pairs.release()
 	if flags&hasTable != 0 {
 		digest, known := r.Uint64(), false
 		if r.Err() == nil && lookup != nil {
@@ -35,7 +36,7 @@ func DecodeShort(b []byte, lookup func(digest uint64) (Names, bool)) (*Summary, 
 		}
 	}
 	if flags&hasLabels != 0 {
-		d.readPairs(r)
+		d.pairs.readPairs(r)
 	}
 	const usual = 256
 	n := r.Int(r.Len() / 2)
@@ -54,10 +55,9 @@ func DecodeShort(b []byte, lookup func(digest uint64) (Names, bool)) (*Summary, 
 
 type decoder struct {
 	context
-	r *wire.Reader
-	// text and ends are room for one metric's labels, and labels is the length of all so far.
-	text   []byte
-	ends   []int
+	r     *wire.Reader
+	pairs *pairReader
+	// labels is the length of all series' labels so far.
 	labels int
 }
 
@@ -152,27 +152,26 @@ func (d *decoder) checkWeight(kind Kind, weight uint128, nodes int) {
 func (d *decoder) readSeries(kind Kind, nodes int) []Series {
 	r := d.r
 	series := make([]Series, r.Int(r.Len()/2))
-	d.text, d.ends = d.text[:0], d.ends[:0]
+	d.pairs.beginMetric()
 	for i := range series {
-		d.text = d.readLabels(r, d.text, i == 0)
-		d.ends = append(d.ends, len(d.text))
+		d.pairs.readLabels(r)
 		own := 1
 		if nodes > 1 {
 			own = r.Int(nodes)
 		}
-		if series[i].Figures = d.readFigures(kind, own, true); own == 0 || d.labels+len(d.text) > maxAllLabels {
+		if series[i].Figures = d.readFigures(kind, own, true); own == 0 || d.labels+len(d.pairs.text) > maxAllLabels {
 			r.Fail("a series of no node, or too many labels")
 		}
 		if r.Err() != nil {
 			return nil
 		}
 	}
-	if len(d.text) == 0 {
+	if len(d.pairs.text) == 0 {
 		r.Fail("series without labels")
 	}
-	text, start := string(d.text), 0
+	text, start := string(d.pairs.text), 0
 	d.labels += len(text)
-	for i, end := range d.ends {
+	for i, end := range d.pairs.ends {
 		if series[i].Labels, start = (Labels{text[start:end]}), end; i > 0 && compareSeries(&series[i-1], &series[i]) >= 0 {
 			r.Fail("series out of order")
 		}
@@ -188,15 +187,16 @@ func (d *decoder) readFolds(weight uint128) (folds []fold) {
 			r.Fail("bad fold")
 			return nil
 		}
-		id := 0
-		for j := range r.Int(r.Len()) {
-			id = d.readID(r, id)
+		id, n := int32(0), r.Int(min(r.Len()/2, len(d.pairs.bounds)))
+		f.credits = slices.Grow(f.credits, n)
+		for j := range n {
+			id = d.pairs.readID(r, id)
 			lost := readUint128(r)
-			if r.Err() != nil || lost.compare(f.floor) > 0 || j > 0 && d.pairs[id] <= f.credits[j-1].pair {
+			if r.Err() != nil || lost.compare(f.floor) > 0 || j > 0 && d.pairs.keep(id) <= f.credits[j-1].pair {
 				r.Fail("bad fold")
 				return nil
 			}
-			f.credits = append(f.credits, credit{d.pairs[id], f.floor.minus(lost)})
+			f.credits = append(f.credits, credit{d.pairs.keep(id), f.floor.minus(lost)})
 		}
 		folds = append(folds, f)
 	}

@@ -1,56 +1,97 @@
 package summary
 
 import (
+	"bytes"
 	"encoding/binary"
-	"maps"
 	"slices"
 	"strings"
+	"sync"
 	"unicode/utf8"
 
 	"peerstat/internal/base/wire"
 )
 
-// dictionary numbers the labels of one summary, each a pair of a name and a value, so that
-// each is spelt once. A series is then written as its differences from the one before.
-type dictionary struct {
-	pairs []string       // sorted
-	ids   map[string]int // of pairs, when writing
-	// previous and current are the ids of the last two series.
-	previous, current []int
+// A summary's dictionary numbers its labels, each a pair of a name and a value, so that each is spelt once.
+// A series is then written as its differences from the one before.
+
+// maxPooledPairs keeps large dictionaries out of the pools. A map takes as long to clear as it has ever been large.
+const maxPooledPairs = 1 << 10
+
+// pairWriter is a dictionary that is being written.
+type pairWriter struct {
+	// Pairs are numbered as they are first met, and places has their ids in the encoding, by those numbers.
+	numbers map[string]int32
+	pairs   []numberedPair // sorted
+	places  []int32
+	// script is what is to be written, in order: for a series how many labels it shares with the one before,
+	// how many follow, and their numbers; for a credit its number. next is how much has been.
+	script []int32
+	next   int
+	// ids are those of the last series.
+	ids []int32
 }
 
-func newDictionary(metrics []Metric) (d dictionary) {
-	note := func(pair string) {
-		if d.ids == nil {
-			d.ids = map[string]int{}
-		}
-		d.ids[pair] = 0
+type numberedPair struct {
+	text   string
+	number int32
+}
+
+var pairWriters = sync.Pool{New: func() any { return &pairWriter{numbers: map[string]int32{}} }}
+
+// newPairWriter returns the dictionary of some metrics, or nil if none is labelled. It must be released.
+func newPairWriter(metrics []Metric) *pairWriter {
+	if !slices.ContainsFunc(metrics, func(m Metric) bool { return m.Series != nil }) {
+		return nil
 	}
+	d := pairWriters.Get().(*pairWriter)
 	for i := range metrics {
-		m := &metrics[i]
-		for _, f := range m.folds {
-			for _, c := range f.credits {
-				note(c.pair)
-			}
-		}
-		previous := Labels{}
-		for j := range m.Series {
-			labels := m.Series[j].Labels
-			_, rest := labels.after(previous)
-			for pair := range rest.pairs() {
-				note(pair)
-			}
-			previous = labels
+		if m := &metrics[i]; m.Nodes > 0 && m.Series != nil { // as appendMetric writes them
+			d.noteMetric(m)
 		}
 	}
-	if d.ids != nil {
-		d.pairs = slices.AppendSeq(make([]string, 0, len(d.ids)), maps.Keys(d.ids))
-		slices.Sort(d.pairs)
-		for id, pair := range d.pairs {
-			d.ids[pair] = id
-		}
+	slices.SortFunc(d.pairs, func(a, b numberedPair) int { return strings.Compare(a.text, b.text) })
+	d.places = slices.Grow(d.places[:0], len(d.pairs))[:len(d.pairs)]
+	for id, pair := range d.pairs {
+		d.places[pair.number] = int32(id)
 	}
 	return d
+}
+
+func (d *pairWriter) release() {
+	if d == nil || len(d.pairs) > maxPooledPairs {
+		return
+	}
+	clear(d.numbers)
+	clear(d.pairs)
+	d.pairs, d.script, d.next = d.pairs[:0], d.script[:0], 0
+	pairWriters.Put(d)
+}
+
+func (d *pairWriter) noteMetric(m *Metric) {
+	previous := Labels{}
+	for i := range m.Series {
+		shared, rest := m.Series[i].Labels.after(previous)
+		d.script = append(d.script, int32(shared), 0)
+		start := len(d.script)
+		for pair := range rest.pairs() {
+			d.notePair(pair)
+		}
+		d.script[start-1], previous = int32(len(d.script)-start), m.Series[i].Labels
+	}
+	for _, f := range m.folds {
+		for _, c := range f.credits {
+			d.notePair(c.pair)
+		}
+	}
+}
+
+func (d *pairWriter) notePair(pair string) {
+	number, known := d.numbers[pair]
+	if !known {
+		number = int32(len(d.pairs))
+		d.numbers[pair], d.pairs = number, append(d.pairs, numberedPair{pair, number})
+	}
+	d.script = append(d.script, number)
 }
 
 // after returns how many labels l starts with that previous starts with too, and the rest.
@@ -66,16 +107,16 @@ func (l Labels) after(previous Labels) (shared int, rest Labels) {
 }
 
 // appendPairs writes each name, and then its values.
-func (d *dictionary) appendPairs(b []byte) []byte {
+func (d *pairWriter) appendPairs(b []byte) []byte {
 	for rest := d.pairs; len(rest) > 0; {
-		name, _, _ := cutLabel(rest[0])
+		name, _, _ := cutLabel(rest[0].text)
 		n, previous := 1, ""
-		for n < len(rest) && strings.HasPrefix(rest[n], rest[0][:1+len(name)]) {
+		for n < len(rest) && strings.HasPrefix(rest[n].text, rest[0].text[:1+len(name)]) {
 			n++
 		}
 		b = wire.AppendBytes(wire.AppendInt(b, n), name)
 		for _, pair := range rest[:n] {
-			_, value, _ := cutLabel(pair)
+			_, value, _ := cutLabel(pair.text)
 			b, previous = appendAfter(b, previous, value), value
 		}
 		rest = rest[n:]
@@ -83,81 +124,141 @@ func (d *dictionary) appendPairs(b []byte) []byte {
 	return append(b, 0)
 }
 
-func (d *dictionary) readPairs(r *wire.Reader) {
-	text := func(s string) bool { return s == foldedValue || s != "" && utf8.ValidString(s) }
-	var pair []byte
-	size := 0
-	for n := r.Int(r.Len()); n > 0; n = r.Int(r.Len()) {
-		name, value := string(r.Bytes(MaxName)), ""
-		for range n {
-			value = readAfter(r, value, MaxLabelValue)
-			if size += len(name) + len(value); !text(name) || !text(value) || size > maxAllLabels {
-				r.Fail("bad label")
-				return
-			}
-			pair = appendLabel(pair[:0], name, value)
-			d.pairs = append(d.pairs, string(pair))
-		}
-	}
+func (d *pairWriter) take() int32 {
+	d.next++
+	return d.script[d.next-1]
 }
 
-// base is what the id at a position is written as a difference from.
-func (d *dictionary) base(position int) int {
-	if position < len(d.previous) {
-		return d.previous[position]
-	}
-	return 0
-}
+// nextID returns the id of the next pair in the script.
+func (d *pairWriter) nextID() int32 { return d.places[d.take()] }
 
-// appendLabels writes a series' labels, after those of the previous series of its metric.
-func (d *dictionary) appendLabels(b []byte, previous, labels Labels) []byte {
-	if d.previous, d.current = d.current, d.previous; previous.IsEmpty() {
-		d.previous = d.previous[:0]
+// appendLabels writes the next series' labels. first says that it begins a metric.
+func (d *pairWriter) appendLabels(b []byte, first bool) []byte {
+	if first {
+		d.ids = d.ids[:0]
 	}
-	shared, rest := labels.after(previous)
-	d.current = append(d.current[:0], d.previous[:shared]...)
-	for pair := range rest.pairs() {
-		d.current = append(d.current, d.ids[pair])
-	}
-	b = wire.AppendInt(b, (len(d.current)-shared)*(len(d.previous)+1)+shared)
-	for i := shared; i < len(d.current); i++ {
-		b = binary.AppendVarint(b, int64(d.current[i]-d.base(i)))
+	shared, fresh, previous := int(d.take()), int(d.take()), d.ids
+	b = wire.AppendInt(b, fresh*(len(previous)+1)+shared)
+	d.ids = d.ids[:shared]
+	for i := shared; i < shared+fresh; i++ {
+		id := d.nextID()
+		b = binary.AppendVarint(b, int64(id-baseAt(previous, i)))
+		d.ids = append(d.ids, id)
 	}
 	return b
 }
 
-// readLabels appends the text of a series' labels. first says that it begins a metric.
-func (d *dictionary) readLabels(r *wire.Reader, text []byte, first bool) []byte {
-	if d.previous, d.current = d.current, d.previous; first {
-		d.previous = d.previous[:0]
+// baseAt is what the id at a position is written as a difference from.
+func baseAt(previous []int32, position int) int32 {
+	if position < len(previous) {
+		return previous[position]
 	}
-	shape := r.Int(maxLabelText * maxLabelText)
-	shared, fresh := shape%(len(d.previous)+1), shape/(len(d.previous)+1)
-	d.current = append(d.current[:0], d.previous[:shared]...)
-	for i := shared; i < shared+fresh && r.Err() == nil; i++ {
-		d.current = append(d.current, d.readID(r, d.base(i)))
-	}
-	if r.Err() != nil {
-		return text
-	}
-	start, last := len(text), ""
-	for _, id := range d.current {
-		name, _, _ := cutLabel(d.pairs[id])
-		if text = append(text, d.pairs[id]...); name <= last || len(text)-start > maxLabelText {
-			r.Fail("labels out of order, or too long")
-			break
-		}
-		last = name
-	}
-	return text
+	return 0
 }
 
-func (d *dictionary) readID(r *wire.Reader, base int) int {
-	id := int64(base) + r.Varint()
-	if id < 0 || id >= int64(len(d.pairs)) {
-		r.Fail("unknown label")
+// pairReader is a dictionary that is being read, and room for one metric's labels.
+type pairReader struct {
+	// pairs has them all, and bounds where each starts and the last ends. kept is a copy, once a part of it is to be kept.
+	pairs  []byte
+	bounds []int32
+	kept   string
+	// text has the labels of the metric's series so far, and ends where each series' end.
+	text []byte
+	ends []int
+	// ids are those of the last series, and lengths how long its text is up to each.
+	ids, lengths []int32
+}
+
+var pairReaders = sync.Pool{New: func() any { return new(pairReader) }}
+
+// newPairReader returns an empty dictionary. It must be released.
+func newPairReader() *pairReader {
+	d := pairReaders.Get().(*pairReader)
+	d.pairs, d.bounds = d.pairs[:0], append(d.bounds[:0], 0)
+	return d
+}
+
+func (d *pairReader) release() {
+	d.kept = ""
+	pairReaders.Put(d)
+}
+
+func (d *pairReader) pair(id int32) []byte { return d.pairs[d.bounds[id]:d.bounds[id+1]] }
+
+func (d *pairReader) name(id int32) []byte {
+	pair := d.pair(id)
+	return pair[1 : 1+int(pair[0])]
+}
+
+// keep returns a pair that outlives the dictionary.
+func (d *pairReader) keep(id int32) string {
+	if d.kept == "" {
+		d.kept = string(d.pairs)
 	}
-	return int(id)
+	return d.kept[d.bounds[id]:d.bounds[id+1]]
+}
+
+func (d *pairReader) readPairs(r *wire.Reader) {
+	isText := func(b []byte) bool { return string(b) == foldedValue || len(b) > 0 && utf8.Valid(b) }
+	size := 0
+	for n := r.Int(r.Len()); n > 0; n = r.Int(r.Len()) {
+		name := r.Bytes(MaxName)
+		if !isText(name) {
+			r.Fail("bad label")
+			return
+		}
+		var value []byte
+		for range n {
+			shared, rest := readDifference(r, len(value), MaxLabelValue)
+			d.pairs = append(append(append(d.pairs, byte(len(name))), name...), byte(shared+len(rest)-1))
+			start := len(d.pairs)
+			d.pairs = append(append(d.pairs, value[:shared]...), rest...)
+			value = d.pairs[start:]
+			size += len(name) + len(value)
+			if !isText(value) || size > maxAllLabels {
+				r.Fail("bad label")
+				return
+			}
+			d.bounds = append(d.bounds, int32(len(d.pairs)))
+		}
+	}
+}
+
+// beginMetric makes room for the labels of another metric's series.
+func (d *pairReader) beginMetric() { d.text, d.ends, d.ids = d.text[:0], d.ends[:0], d.ids[:0] }
+
+// readLabels adds a series' labels to text and ends.
+func (d *pairReader) readLabels(r *wire.Reader) {
+	previous, start := d.ids, len(d.text)
+	shape := r.Int(maxLabelText * maxLabelText)
+	shared, fresh := shape%(len(previous)+1), shape/(len(previous)+1)
+	if shared > 0 {
+		before := start - int(d.lengths[len(previous)-1])
+		d.text = append(d.text, d.text[before:before+int(d.lengths[shared-1])]...)
+	}
+	d.ids, d.lengths = d.ids[:shared], d.lengths[:shared]
+	for i := shared; i < shared+fresh; i++ {
+		id := d.readID(r, baseAt(previous, i))
+		if r.Err() != nil {
+			return
+		}
+		d.text = append(d.text, d.pair(id)...)
+		if i > 0 && bytes.Compare(d.name(id), d.name(d.ids[i-1])) <= 0 || len(d.text)-start > maxLabelText {
+			r.Fail("labels out of order, or too long")
+			return
+		}
+		d.ids, d.lengths = append(d.ids, id), append(d.lengths, int32(len(d.text)-start))
+	}
+	d.ends = append(d.ends, len(d.text))
+}
+
+func (d *pairReader) readID(r *wire.Reader, base int32) int32 {
+	id := int64(base) + r.Varint()
+	if id < 0 || id >= int64(len(d.bounds)-1) {
+		r.Fail("unknown label")
+		return 0
+	}
+	return int32(id)
 }
 
 func sharedLength(a, b string) int {
@@ -175,11 +276,17 @@ func appendAfter(b []byte, previous, text string) []byte {
 }
 
 func readAfter(r *wire.Reader, previous string, limit int) string {
+	shared, rest := readDifference(r, len(previous), limit)
+	return previous[:shared] + string(rest)
+}
+
+// readDifference reads what appendAfter wrote after a text of that length.
+func readDifference(r *wire.Reader, previous, limit int) (shared int, rest []byte) {
 	shape := r.Int((limit + 1) * (limit + 1))
-	shared, rest := shape%(len(previous)+1), r.Take(shape/(len(previous)+1))
+	shared, rest = shape%(previous+1), r.Take(shape/(previous+1))
 	if shared+len(rest) > limit {
 		r.Fail("text is too long")
-		return ""
+		return 0, nil
 	}
-	return previous[:shared] + string(rest)
+	return shared, rest
 }

@@ -31,8 +31,9 @@ func (s *Summary) Append(b []byte) []byte { return s.AppendShort(b, Names{}) }
 // AppendShort is Append, but gives the names that are in a table by their places in it,
 // if that saves enough. DecodeShort then needs the same table.
 func (s *Summary) AppendShort(b []byte, table Names) []byte {
-	e := encoder{summary: s, dictionary: newDictionary(s.Metrics)}
-	flags := isHeadline*oneIf(s.headline) | hasLabels*oneIf(e.pairs != nil) |
+	e := encoder{context: context{summary: s}, pairs: newPairWriter(s.Metrics)}
+	defer e.pairs.release()
+	flags := isHeadline*oneIf(s.headline) | hasLabels*oneIf(e.pairs != nil && len(e.pairs.pairs) > 0) |
 		hasAbsences*oneIf(s.cuts != nil || len(s.Dropped) > 0 || s.MoreDropped)
 	if s.savedBy(table) >= 8+leastSaving {
 		e.table, flags = table, flags|hasTable
@@ -41,7 +42,7 @@ func (s *Summary) AppendShort(b []byte, table Names) []byte {
 		b = binary.BigEndian.AppendUint64(b, table.digest)
 	}
 	if flags&hasLabels != 0 {
-		b = e.appendPairs(b)
+		b = e.pairs.appendPairs(b)
 	}
 	b = wire.AppendInt(b, len(s.Metrics))
 	for i := range s.Metrics {
@@ -69,14 +70,16 @@ func (s *Summary) savedBy(table Names) (saved int) {
 // context is what the earlier metrics of an encoding leave for the next one.
 type context struct {
 	summary *Summary
-	dictionary
-	table Names
-	place int // in the table, after the last name that was in it
-	last  Key
-	nodes []string // the top nodes that have been spelt
+	table   Names
+	place   int // in the table, after the last name that was in it
+	last    Key
+	nodes   []string // the top nodes that have been spelt
 }
 
-type encoder context
+type encoder struct {
+	context
+	pairs *pairWriter // nil without labels
+}
 
 func (e *encoder) appendMetric(b []byte, m *Metric) []byte {
 	place, listed := e.table.place(m.Key)
@@ -121,10 +124,10 @@ func (f *Figures) appendFigures(b []byte) []byte {
 
 func (e *encoder) appendSeries(b []byte, m *Metric) []byte {
 	b = wire.AppendInt(b, len(m.Series))
-	previous := Labels{}
 	for i := range m.Series {
 		s := &m.Series[i]
-		if b, previous = e.appendLabels(b, previous, s.Labels), s.Labels; m.Nodes > 1 {
+		b = e.pairs.appendLabels(b, i == 0)
+		if m.Nodes > 1 {
 			b = wire.AppendInt(b, s.Nodes)
 		}
 		b = s.appendFigures(b)
@@ -136,9 +139,9 @@ func (e *encoder) appendFolds(b []byte, folds []fold) []byte {
 	b = wire.AppendInt(b, len(folds))
 	for _, f := range folds {
 		b = wire.AppendInt(f.floor.append(wire.AppendBytes(b, f.label)), len(f.credits))
-		previous := 0
+		previous := int32(0)
 		for _, c := range f.credits {
-			id := e.ids[c.pair]
+			id := e.pairs.nextID()
 			b, previous = f.floor.minus(c.amount).append(binary.AppendVarint(b, int64(id-previous))), id
 		}
 	}

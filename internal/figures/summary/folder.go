@@ -23,7 +23,7 @@ type folder struct {
 
 // census lists the values of all labels. A flood folds again and again, so its room is reused.
 type census struct {
-	places  map[string]int32 // in values, by pair
+	places  map[uint64]int32 // in values, by the pair's hash, or by the next free number after it
 	values  []value
 	members []member // series by series, and label by label
 	shapes  []shape  // of each series
@@ -61,7 +61,7 @@ type value struct {
 // member is a series that has a value, and the value's member before it, plus one.
 type member struct{ series, value, earlier int32 }
 
-var censuses = sync.Pool{New: func() any { return &census{places: map[string]int32{}, shared: map[shape]int32{}} }}
+var censuses = sync.Pool{New: func() any { return &census{places: map[uint64]int32{}, shared: map[shape]int32{}} }}
 
 // maxRounds bounds the work on series that have dozens of labels with many values each.
 const maxRounds = 32
@@ -124,14 +124,23 @@ func (f *folder) takeCensus() {
 
 // place returns where a pair is among the values, to which it adds a new one.
 func (c *census) place(pair string) int32 {
-	at, known := c.places[pair]
+	at, hash, known := c.find(pair)
 	if !known {
 		_, text, _ := cutLabel(pair)
 		at = int32(len(c.values))
-		c.places[pair] = at
-		c.values = append(c.values, value{pair: pair, hash: xxhash.Sum64String(pair), folded: text == foldedValue})
+		c.places[hash] = at
+		c.values = append(c.values, value{pair: pair, hash: hash, folded: text == foldedValue})
 	}
 	return at
+}
+
+func (c *census) find(pair string) (at int32, hash uint64, known bool) {
+	for hash = xxhash.Sum64String(pair); ; hash++ {
+		at, known = c.places[hash]
+		if !known || c.values[at].pair == pair {
+			return at, hash, known
+		}
+	}
 }
 
 // widest returns the label that keeps the most values, or nil if none keeps any, and the next label's number.
@@ -183,7 +192,7 @@ func (f *folder) startFolding(c *column) {
 		f.values[at].lost = old.floor
 	}
 	for _, each := range old.credits {
-		at, known := f.places[each.pair]
+		at, _, known := f.find(each.pair)
 		if known {
 			f.values[at].lost = old.floor.minus(each.amount)
 		}

@@ -135,6 +135,13 @@ func (l Labels) pairs() iter.Seq[string] {
 	}
 }
 
+func (l Labels) count() (n int) {
+	for range l.pairs() {
+		n++
+	}
+	return n
+}
+
 // IsEmpty reports whether the set has no label.
 func (l Labels) IsEmpty() bool { return l.text == "" }
 

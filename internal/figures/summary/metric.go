@@ -110,11 +110,12 @@ func combine(shares []*Metric, p plan) Metric {
 }
 
 func combineSeries(shares []*Metric, nodes int, p plan) []Series {
-	lists := make([][]Series, len(shares))
-	for i, s := range shares {
-		lists[i] = s.allSeries()
+	var room [16][]Series
+	lists := room[:0]
+	for _, s := range shares {
+		lists = append(lists, s.allSeries())
 	}
-	series := sumRuns(interleave(lists, compareSeries), !p.window, nodes, p)
+	series := p.sumSeries(!p.window, nodes, lists...)
 	if p.window {
 		copyLabels(series)
 	}
@@ -135,21 +136,6 @@ func copyLabels(series []Series) {
 		text.WriteString(series[i].Labels.text)
 		series[i].Labels.text = text.String()[start:]
 	}
-}
-
-// sumRuns makes one series of each run of equally labelled ones, in a metric that has so many nodes.
-func sumRuns(runs [][]*Series, disjoint bool, nodes int, p plan) []Series {
-	series := make([]Series, len(runs))
-	var parts []*Figures
-	for i, run := range runs {
-		parts = parts[:0]
-		for _, s := range run {
-			parts = append(parts, &s.Figures)
-		}
-		series[i] = Series{run[0].Labels, p.sum(parts, disjoint, seriesBudget, nodes)}
-		series[i].pack()
-	}
-	return series
 }
 
 // sum adds figures and prunes them: a cluster's to a budget of bytes, and the fleet's to its error targets.

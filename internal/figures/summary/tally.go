@@ -46,9 +46,11 @@ func (t *tally) take(w *write, labels Labels) (growth int) {
 	}
 	c := t.cell(labels)
 	c.gauge, c.doubted = w.gauge, w.effect == withdraws
-	c.add(w.amount, w.stream)
-	if len(w.values)+len(w.weighted) > 0 {
-		c.open().observeAll(w.values, w.weighted)
+	if w.more == nil {
+		c.amount += w.amount
+	} else {
+		c.add(w.amount, w.more.stream)
+		c.open().observeAll(w.more.values, w.more.weighted)
 	}
 	return t.extra() - before
 }

@@ -1,0 +1,92 @@
+package summary
+
+import (
+	"strings"
+	"sync"
+)
+
+// runs is room for finding the equally labelled series of sorted lists. It is what interleave does for
+// any items, but series are many, and most recur from list to list: a run, once joined, is compared as one.
+type runs struct {
+	links []link
+	// heads are the first links of the runs, in sorted stretches that end at ends. spare takes the next round's.
+	heads, spare []int32
+	ends         []int
+	parts        []*Figures
+}
+
+// link is a series, and the next of its run or -1. Only a run's first link knows the last.
+type link struct {
+	*Series
+	next, last int32
+}
+
+var runPool = sync.Pool{New: func() any { return new(runs) }}
+
+// sumSeries makes one series of all that have equal labels in some sorted lists, for a metric that has so many nodes.
+func (p plan) sumSeries(disjoint bool, nodes int, lists ...[]Series) []Series {
+	r := runPool.Get().(*runs)
+	defer runPool.Put(r)
+	r.begin(lists)
+	for len(r.ends) > 1 {
+		r.mergePairs()
+	}
+	series := make([]Series, len(r.heads))
+	for i, head := range r.heads {
+		r.parts = r.parts[:0]
+		for at := head; at >= 0; at = r.links[at].next {
+			r.parts = append(r.parts, &r.links[at].Figures)
+		}
+		series[i] = Series{r.links[head].Labels, p.sum(r.parts, disjoint, seriesBudget, nodes)}
+		series[i].pack()
+	}
+	clear(r.links)
+	clear(r.parts[:cap(r.parts)])
+	return series
+}
+
+// begin makes each list a stretch of runs.
+func (r *runs) begin(lists [][]Series) {
+	r.links, r.heads, r.ends = r.links[:0], r.heads[:0], r.ends[:0]
+	for _, list := range lists {
+		for i := range list {
+			at := int32(len(r.links))
+			r.links = append(r.links, link{&list[i], -1, at})
+			if i > 0 && list[i].Labels == list[i-1].Labels {
+				r.join(r.heads[len(r.heads)-1], at)
+			} else {
+				r.heads = append(r.heads, at)
+			}
+		}
+		r.ends = append(r.ends, len(r.heads))
+	}
+}
+
+// join puts one run at the end of another.
+func (r *runs) join(first, second int32) {
+	head := &r.links[first]
+	r.links[head.last].next, head.last = second, r.links[second].last
+}
+
+// mergePairs halves the number of stretches.
+func (r *runs) mergePairs() {
+	merged, ends, start := r.spare[:0], r.ends[:0], 0
+	for i := 0; i < len(r.ends); i += 2 {
+		middle, end := r.ends[i], r.ends[min(i+1, len(r.ends)-1)]
+		a, b := r.heads[start:middle], r.heads[middle:end]
+		for len(a) > 0 && len(b) > 0 {
+			switch strings.Compare(r.links[a[0]].Labels.text, r.links[b[0]].Labels.text) {
+			case -1:
+				merged, a = append(merged, a[0]), a[1:]
+			case 1:
+				merged, b = append(merged, b[0]), b[1:]
+			default:
+				r.join(a[0], b[0])
+				b = b[1:]
+			}
+		}
+		merged = append(append(merged, a...), b...)
+		ends, start = append(ends, len(merged)), end
+	}
+	r.heads, r.spare, r.ends = merged, r.heads, ends
+}
