@@ -16,7 +16,7 @@ const minBatch, batchBytes = 8, 1 << 20
 
 // Counters take far more decoded than encoded, and new series in every epoch make each level as large as a window can be.
 // So an adder also adds up all that it has whenever it has been given sweepBytes, as they are in memory.
-const sweepBytes = 3 << 20
+const sweepBytes = 4 << 20
 
 // heavyBytes is the encoded size from which sums take turns, since each may need tens of megabytes.
 const heavyBytes = 64 << 10
@@ -61,18 +61,13 @@ func (a *adder) sweep() {
 	a.given = 0
 }
 
-// offload runs a sum of so many encoded bytes beside the node, and then calls done.
-func (p *Reader) offload(bytes int, sum, done func()) {
+// inTurn starts a sum of so many encoded bytes, which calls next when it has ended.
+func (p *Reader) inTurn(bytes int, start func(next func())) {
 	if bytes < heavyBytes {
-		p.Recall.Offload(sum, done)
-		return
+		start(func() {})
+	} else {
+		p.adding.Run(start)
 	}
-	p.adding.Run(func(next func()) {
-		p.Recall.Offload(sum, func() {
-			done()
-			next()
-		})
-	})
 }
 
 // sum returns the window, or if none is wanted the only summary.

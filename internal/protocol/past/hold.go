@@ -66,12 +66,15 @@ func (p *Reader) rollUpLane(run []recall.Entry, lane engine.Lane, done func()) {
 			if epochs[i], left = layers, left-1; left > 0 {
 				return
 			}
-			var encoded []byte
-			p.offload(heavyBytes, func() { encoded = rollupOf(epochs) }, func() {
-				if encoded != nil {
-					p.Recall.Keep(figuresOf(run, lane), [][]byte{encoded})
-				}
-				done()
+			p.adding.Run(func(next func()) {
+				var encoded []byte
+				p.Recall.Offload(func() { encoded = rollupOf(epochs) }, func() {
+					if encoded != nil {
+						p.Recall.Keep(figuresOf(run, lane), [][]byte{encoded})
+					}
+					next()
+					done()
+				})
 			})
 		})
 	}

@@ -16,6 +16,8 @@ import (
 const (
 	// readFor is how long a read fetches. What has not come by then is missing.
 	readFor = 12 * time.Second
+	// queueFor is how much longer it may wait for its turn to add up.
+	queueFor = 2 * time.Second
 	// awaitFor is how long it waits for the layers of an epoch in flight.
 	awaitFor = 8 * time.Second
 	// maxBytes bounds what one read holds encoded.
@@ -289,7 +291,18 @@ func (r *read) addUp() {
 	slices.SortFunc(segments, func(a, b *segment) int { return int(a.entries[0].Epoch - b.entries[0].Epoch) })
 	var result Result
 	r.adding = true
-	r.reader.offload(r.bytes, func() { result, err = r.sum(segments) }, func() { r.finish(result, err) })
+	r.reader.inTurn(r.bytes, func(next func()) {
+		done := func() {
+			r.finish(result, err)
+			next()
+		}
+		if r.reader.Now.Mono > r.until+queueFor { // Its readers have given up.
+			err = recall.ErrBusy
+			done()
+			return
+		}
+		r.reader.Recall.Offload(func() { result, err = r.sum(segments) }, done)
+	})
 }
 
 func (r *read) finish(result Result, err error) {
