@@ -5,6 +5,7 @@ import (
 
 	"peerstat/internal/base/clock"
 	"peerstat/internal/figures/summary"
+	"peerstat/internal/host/quiet"
 	"peerstat/internal/protocol/node"
 	"peerstat/internal/protocol/series"
 )
@@ -73,6 +74,7 @@ func (w *Watcher) take(r node.Result) {
 	}
 	w.epochs = append(w.epochs[len(w.epochs)-len(w.send):], r.Epoch)
 	if len(w.epochs) <= feedBacklog && (len(r.Figures.Summaries) <= 1 || r.Epoch-w.epochs[0] <= stripeBacklog) {
+		quiet.WakeMonitor()
 		w.send <- w.agent.datedResult(r)
 		return
 	}
@@ -99,6 +101,7 @@ func (w *Watcher) Close() {
 
 // offload is node.Config's Offload. It keeps long merges and decodes from holding up the socket and the writers.
 func (a *Agent) offload(job func(), done func(now clock.Time)) {
+	quiet.WakeMonitor()
 	go func() {
 		job()
 		a.drive(done)

@@ -34,30 +34,53 @@ type API struct {
 	Account string
 }
 
-// NodeLabels returns the labels of a node.
-func (a API) NodeLabels(ctx context.Context, node string) (map[string]string, error) {
+// Node is what decides whether an agent starts, and in which region.
+type Node struct {
+	Metadata struct{ Labels map[string]string }
+	Spec     struct{ Taints []struct{ Key string } }
+}
+
+// obstacles are the taints under which no agent should start. A DaemonSet cannot tolerate all taints but some.
+var obstacles = map[string]string{
+	"node.cloudprovider.kubernetes.io/uninitialized": "its cloud has not given it a zone yet",
+	"ToBeDeletedByClusterAutoscaler":                 "it is being removed",
+	"karpenter.sh/disrupted":                         "it is being removed",
+}
+
+// Obstacle says why no agent should start on the node now, or returns "".
+func (n Node) Obstacle() string {
+	for _, taint := range n.Spec.Taints {
+		if why := obstacles[taint.Key]; why != "" {
+			return why
+		}
+	}
+	return ""
+}
+
+// Node reads a node.
+func (a API) Node(ctx context.Context, node string) (Node, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	reply, err := a.get(ctx, "/api/v1/nodes/"+url.PathEscape(node))
 	if err != nil {
-		return nil, err
+		return Node{}, err
 	}
 	defer reply.Body.Close()
 	// A refusal is an object too, with a message.
 	var object struct {
 		Kind, Message string
-		Metadata      struct{ Labels map[string]string }
+		Node
 	}
 	err = json.NewDecoder(io.LimitReader(reply.Body, maxNode)).Decode(&object)
 	switch {
 	case reply.StatusCode != http.StatusOK:
-		return nil, fmt.Errorf("the API server replied %s: %q", reply.Status, object.Message)
+		return Node{}, fmt.Errorf("the API server replied %s: %q", reply.Status, object.Message)
 	case err != nil:
-		return nil, fmt.Errorf("reading the API server's reply: %w", err)
+		return Node{}, fmt.Errorf("reading the API server's reply: %w", err)
 	case object.Kind != "Node":
-		return nil, fmt.Errorf("the API server sent a %q, not a node", object.Kind)
+		return Node{}, fmt.Errorf("the API server sent a %q, not a node", object.Kind)
 	}
-	return object.Metadata.Labels, nil
+	return object.Node, nil
 }
 
 func (a API) get(ctx context.Context, path string) (*http.Response, error) {

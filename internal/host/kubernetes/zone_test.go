@@ -37,7 +37,7 @@ func TestNodeLabels(t *testing.T) {
 	}
 	refused := func(node, cause string) {
 		t.Helper()
-		if _, err := api.NodeLabels(t.Context(), node); err == nil || !strings.Contains(err.Error(), cause) {
+		if _, err := api.Node(t.Context(), node); err == nil || !strings.Contains(err.Error(), cause) {
 			t.Errorf("node %q: want an error with %q, got %v", node, cause, err)
 		}
 	}
@@ -48,7 +48,7 @@ func TestNodeLabels(t *testing.T) {
 	refused("", "not a node")
 	refused("cut", "unexpected EOF")
 	refused("other", "nodes is forbidden")
-	if labels, err := api.NodeLabels(t.Context(), "zoned"); err != nil || labels[ZoneLabel] != "eu-1a" {
-		t.Errorf("got %v, %v", labels, err)
+	if node, err := api.Node(t.Context(), "zoned"); err != nil || node.Metadata.Labels[ZoneLabel] != "eu-1a" {
+		t.Errorf("got %v, %v", node, err)
 	}
 }

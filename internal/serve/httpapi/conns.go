@@ -19,10 +19,10 @@ const (
 	maxReaderBytes = maxConnBytes - 4<<20
 )
 
-// conns is a listener that always has room for one more connection: at its ceiling it closes the one
-// that has been idle longest. So no number of idle or slow clients can lock a feeder out.
+// conns always has room for one more connection: at its ceiling it closes the one that has
+// been idle longest. So no number of idle or slow clients can lock a feeder out.
 type conns struct {
-	net.Listener
+	ports   []net.Listener
 	evicted func()
 
 	mu sync.Mutex
@@ -49,13 +49,19 @@ type conn struct {
 	token   digest // of the request that holds it
 }
 
-func (cs *conns) Accept() (net.Conn, error) {
-	raw, err := cs.Listener.Accept()
+// port is a listener whose connections share a ceiling with those of others.
+type port struct {
+	net.Listener
+	owner *conns
+}
+
+func (p port) Accept() (net.Conn, error) {
+	raw, err := p.Listener.Accept()
 	if err != nil {
 		return nil, err
 	}
-	c := &conn{Conn: raw, owner: cs}
-	cs.change(func() { c.move(&cs.others, connBytes) })
+	c := &conn{Conn: raw, owner: p.owner}
+	p.owner.change(func() { c.move(&p.owner.others, connBytes) })
 	return c, nil
 }
 

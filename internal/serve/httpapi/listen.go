@@ -28,8 +28,9 @@ type ListenConfig struct {
 	// DropLabels are removed from what is written, in epochs of length Epoch.
 	DropLabels relabel.Patterns
 	Epoch      time.Duration
-	// CertFile and KeyFile turn TLS on.
+	// CertFile and KeyFile turn TLS on: at SecureAddress if that is given, and otherwise at Address.
 	CertFile, KeyFile string
+	SecureAddress     string
 }
 
 // Listen opens the port on which Serve will serve a's answers, as view renders them.
@@ -42,27 +43,25 @@ func Listen(cfg ListenConfig, a *agent.Agent, view *render.View, log *slog.Logge
 	if https && cfg.CertFile == "" {
 		return nil, errors.New("--http: https needs --tls-cert and --tls-key")
 	}
+	switch {
+	case cfg.SecureAddress != "" && cfg.CertFile == "":
+		return nil, errors.New("--https needs --tls-cert and --tls-key")
+	case cfg.SecureAddress != "" && https:
+		return nil, errors.New("--http is plain beside --https: take https:// out of it")
+	}
 	if err := s.loadCredentials(); err != nil {
 		return nil, err
 	}
-	addr, err := net.ResolveTCPAddr("tcp", strings.TrimPrefix(address, "http://"))
-	if err != nil {
-		return nil, fmt.Errorf("--http: %w: write HOST:PORT", err)
+	s.conns = &conns{evicted: func() { a.Drop("http_idle_closed", 1) }}
+	if err := s.open("--http", strings.TrimPrefix(address, "http://"), cfg.CertFile != "" && cfg.SecureAddress == ""); err != nil {
+		return nil, err
 	}
-	if !addr.IP.IsLoopback() && len(s.credentials.Load().tokens) == 0 {
-		return nil, fmt.Errorf("--http %s can be reached from other machines, so it needs a token: "+
-			"make one with `peerstat keygen token` and pass --token-file token, or use 127.0.0.1:%d", cfg.Address, addr.Port)
-	}
-	l, err := net.ListenTCP("tcp", addr)
-	if err != nil {
-		return nil, fmt.Errorf("--http: %w", err)
-	}
-	s.conns = &conns{Listener: l, evicted: func() { a.Drop("http_idle_closed", 1) }}
-	s.listener = s.conns
-	if cfg.CertFile != "" {
-		s.listener = tls.NewListener(s.listener, &tls.Config{
-			GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return &s.credentials.Load().certificate, nil },
-		})
+	s.listener = s.conns.ports[0]
+	if cfg.SecureAddress != "" {
+		if err := s.open("--https", strings.TrimPrefix(strings.TrimSuffix(cfg.SecureAddress, "/"), "https://"), true); err != nil {
+			return nil, errors.Join(err, s.listener.Close())
+		}
+		log.Info("serving HTTPS", "https", s.conns.ports[1].Addr().String())
 	}
 	s.http = &http.Server{
 		Handler: s, ConnContext: withConn, MaxHeaderBytes: maxHeader, IdleTimeout: idleTimeout,
@@ -72,11 +71,41 @@ func Listen(cfg ListenConfig, a *agent.Agent, view *render.View, log *slog.Logge
 	return s, nil
 }
 
-// Addr returns the address that the server listens on.
+// open adds a port.
+func (s *Server) open(flag, address string, secure bool) error {
+	addr, err := net.ResolveTCPAddr("tcp", address)
+	if err != nil {
+		return fmt.Errorf("%s: %w: write HOST:PORT", flag, err)
+	}
+	if !addr.IP.IsLoopback() && len(s.credentials.Load().tokens) == 0 {
+		return fmt.Errorf("%s %s can be reached from other machines, so it needs a token: "+
+			"make one with `peerstat keygen token` and pass --token-file token, or use 127.0.0.1:%d", flag, address, addr.Port)
+	}
+	raw, err := net.ListenTCP("tcp", addr)
+	if err != nil {
+		return fmt.Errorf("%s: %w", flag, err)
+	}
+	var l net.Listener = port{raw, s.conns}
+	if secure {
+		l = tls.NewListener(l, &tls.Config{
+			GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return &s.credentials.Load().certificate, nil },
+		})
+	}
+	s.conns.ports = append(s.conns.ports, l)
+	return nil
+}
+
+// Addr returns the address that the server listens on for Address.
 func (s *Server) Addr() string { return s.listener.Addr().String() }
 
 // Serve serves until Close, and then returns http.ErrServerClosed.
-func (s *Server) Serve() error { return s.http.Serve(s.listener) }
+func (s *Server) Serve() error {
+	ended := make(chan error, len(s.conns.ports))
+	for _, l := range s.conns.ports {
+		go func() { ended <- s.http.Serve(l) }()
+	}
+	return <-ended
+}
 
 // Close gives the replies that are under way at most drain to finish.
 func (s *Server) Close(drain time.Duration) {
@@ -85,5 +114,7 @@ func (s *Server) Close(drain time.Duration) {
 	if s.http.Shutdown(ctx) != nil {
 		s.http.Close()
 	}
-	s.listener.Close()
+	for _, l := range s.conns.ports {
+		l.Close()
+	}
 }

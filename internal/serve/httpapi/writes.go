@@ -84,10 +84,15 @@ func forgotten(gone api.Forget) string {
 	return fmt.Sprintf("region %q is no longer expected", gone.Region)
 }
 
-func (s *Server) ready(w http.ResponseWriter, _ *http.Request) {
-	if s.agent.Ready() {
+// ready takes for=rollout from whatever restarts agents a few at a time. One with a new epoch length or datagram
+// format is counted only once others have been restarted too, so that must not wait for it.
+func (s *Server) ready(w http.ResponseWriter, r *http.Request) {
+	switch {
+	case s.agent.Ready():
 		reply(w, http.StatusOK, api.Done{Message: "ready"})
-	} else {
+	case r.URL.Query().Get("for") == "rollout" && s.agent.HasHeardStranger():
+		reply(w, http.StatusOK, api.Done{Message: "waiting for peers that have another --epoch or release to be restarted"})
+	default:
 		fail(w, http.StatusServiceUnavailable, "no answer has counted this node yet: if that lasts three epochs, see /v1/status")
 	}
 }
