@@ -30,6 +30,8 @@ type Conn struct {
 	// Uncounted is set if the kernel does not tell of overflows. A test may set it before NewReader.
 	Uncounted bool
 	suspected atomic.Uint32
+	// sinceWait counts the datagrams that ReadWaiting has read since it last found none.
+	sinceWait int
 
 	mu       sync.Mutex
 	reported uint32 // the kernel's count of overflows at the last call of Overflowed
@@ -67,24 +69,30 @@ func (c *Conn) SendNow(to netip.AddrPort, datagram []byte) error {
 }
 
 // ReadWaiting waits for a datagram, and then passes all that are waiting, up to most, to each. They are cut off at the length
-// of buf, and valid only during the call. Sources have no zone, and IPv4 ones are not mapped.
+// of buf, and valid only during the call. Sources have no zone, and IPv4 ones are not mapped. It is not safe for concurrent use.
 func (c *Conn) ReadWaiting(buf []byte, most int, each func(from netip.AddrPort, datagram []byte)) error {
 	var failed error
 	err := c.raw.Read(func(fd uintptr) (done bool) {
 		for read := range most {
 			n, from, err := quiet.ReceiveFrom(fd, buf)
 			if errors.Is(err, syscall.EAGAIN) {
+				if read == 0 {
+					c.sinceWait = 0
+				}
 				return read > 0
 			}
 			if err != nil {
 				failed = err
 				return true
 			}
+			c.sinceWait++
 			each(from, buf[:n])
 		}
-		quiet.WakeMonitor() // In a flood the caller never waits, so others run only by preempting it.
 		return true
 	})
+	if c.sinceWait >= most {
+		quiet.WakeMonitor() // While the caller never has to wait, others run only by preempting it.
+	}
 	return cmp.Or(err, failed)
 }
 

@@ -4,9 +4,13 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"runtime"
+	"runtime/debug"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"peerstat/internal/host/quiet"
 	"peerstat/internal/testtool"
 )
 
@@ -47,5 +51,30 @@ func TestWaitingDatagramsAreReadInOrderWithTheirSource(t *testing.T) {
 				t.Errorf("after Close a read gives %v", err)
 			}
 		})
+	}
+}
+
+func TestAReaderThatNeverWaitsLetsOthersRun(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	defer debug.SetGCPercent(debug.SetGCPercent(-1)) // A collection would wake the monitor too.
+	conn, err := Listen("127.0.0.1:0")
+	testtool.Must(t, err)
+	defer conn.Close()
+	var othersRan atomic.Bool
+	other, err := quiet.NewTimer(func() { othersRan.Store(true) })
+	testtool.Must(t, err)
+	defer other.Close()
+	self, buf := conn.LocalAddr().(*net.UDPAddr).AddrPort(), make([]byte, 1)
+	first, err := quiet.NewTimer(func() { _ = conn.SendNow(self, buf) })
+	testtool.Must(t, err)
+	defer first.Close()
+	first.Reset(100 * time.Millisecond) // by when the runtime's monitor sleeps
+	other.Reset(200 * time.Millisecond)
+	for began := time.Now(); !othersRan.Load(); {
+		testtool.Must(t, conn.ReadWaiting(buf, 64, func(netip.AddrPort, []byte) {}))
+		testtool.Must(t, conn.SendNow(self, buf))
+		if time.Since(began) > 10*time.Second {
+			t.Fatal("a timer waited for as long as datagrams kept coming")
+		}
 	}
 }
