@@ -236,7 +236,7 @@ func TestNodeExporterGivesOnlyItsGrowth(t *testing.T) {
 		exporter := testtool.Start(t, exec.Command(program, "--web.listen-address", address, "--collector.disable-defaults", "--collector.stat", "--collector.cpu"))
 		testtool.Eventually(t, func() (bool, string) {
 			answers, err = a.client.History(t.Context(), client.Query{})
-			whole := slices.DeleteFunc(slices.Clone(answers), func(x api.Answer) bool { return x.Epoch <= after || x.Counters["cpu"].Coverage < 1 })
+			whole := slices.DeleteFunc(slices.Clone(answers), func(x api.Answer) bool { return x.Epoch <= after || x.Counters["switches"].Coverage < 1 })
 			return len(whole) >= 3, fmt.Sprint(answers, err)
 		})
 		exporter.Kill()

@@ -22,7 +22,7 @@ const (
 
 const (
 	// A small body can decode into a great many objects, so their memory is estimated first, in bytes.
-	maxDecoded, messageSize, numberSize = 48 << 20, 100, 8
+	maxDecoded, messageSize, numberSize = 40 << 20, 100, 8
 	maxPoints, maxBuckets               = 25_000, 400_000
 	maxDepth                            = 32
 )
@@ -34,7 +34,7 @@ func (f format) decode(body []byte) (*collectorpb.ExportMetricsServiceRequest, e
 	if f == jsonFormat {
 		// The hexadecimal ids of exemplars happen to be valid base64 too, and are not used.
 		body = bytes.TrimPrefix(body, []byte("\ufeff"))
-		size = messageSize*bytes.Count(body, []byte("{")) + numberSize*bytes.Count(body, []byte(","))
+		size = messageSize*bytes.Count(body, []byte("{")) + numberSize*bytes.Count(body, []byte(",")) + len(body)/2
 		unmarshal = protojson.UnmarshalOptions{DiscardUnknown: true, RecursionLimit: maxDepth}.Unmarshal
 	} else {
 		size = decodedSize(body, request.ProtoReflect().Descriptor(), maxDepth)
@@ -63,12 +63,22 @@ func measure(request *collectorpb.ExportMetricsServiceRequest) (points, buckets 
 					buckets += len(p.GetBucketCounts())
 				}
 				for _, p := range exponential {
-					buckets += len(p.GetPositive().GetBucketCounts()) + len(p.GetNegative().GetBucketCounts())
+					buckets += filled(p.GetPositive().GetBucketCounts()) + filled(p.GetNegative().GetBucketCounts())
 				}
 			}
 		}
 	}
 	return points, buckets
+}
+
+// filled counts the buckets that are not empty. An exponential histogram's others take no memory.
+func filled(counts []uint64) (n int) {
+	for _, count := range counts {
+		if count > 0 {
+			n++
+		}
+	}
+	return n
 }
 
 // decodedSize estimates the memory that a message takes once decoded. It stops at the first fault, which decoding reports.

@@ -188,10 +188,14 @@ func TestSeriesInEveryEncoding(t *testing.T) {
 		"held up":                  {epochs: [][]string{{add("a", -40, -30, 3), "counter n=3 incomplete"}}},
 		"a day old":                {problem: codeRejected, epochs: [][]string{{add("a", -86410, -86400, 3), flagged}}},
 		"slow beside fast": {epochs: [][]string{
-			{add("slow", -22, 8, 30), add("fast", 0, 8, 1), "counter n=11"}, {add("fast", 8, 18, 1), "counter n=11"}, {add("fast", 18, 28, 1), "counter n=11"},
+			{""}, {""}, {add("slow", 0, 28, 28), add("fast", 20, 28, 1), "counter n=11"}, {add("fast", 28, 38, 1), "counter n=11"}, {add("fast", 38, 48, 1), "counter n=9"},
 		}},
+		"slow, and older than the agent": {epochs: [][]string{{add("a", -12, 8, 20), "counter n=10 incomplete"}, {"counter n=10 incomplete"}, {add("a", 8, 28, 20), "counter n=10"}}},
 		"slow once": {epochs: [][]string{
-			{add("a", -22, 8, 30), "counter n=10"}, {add("a", 8, 18, 1), "counter n=10"}, {add("a", 18, 28, 1), "counter n=12 incomplete"}, {add("a", 28, 38, 1), "counter n=1"},
+			{""}, {""}, {""}, {add("a", 8, 38, 30), "counter n=10"}, {add("a", 38, 48, 1), "counter n=10"}, {add("a", 48, 58, 1), "counter n=12 incomplete"}, {add("a", 58, 68, 1), "counter n=1"},
+		}},
+		"a busy process that restarts": {epochs: [][]string{
+			{cum(-99, 8, 9e6), flagged}, {cum(-99, 18, 10e6), "counter n=1000000"}, {cum(19, 28, 900_000), "counter n=900000"},
 		}},
 		"a new process that observes an old total": {epochs: [][]string{{cum(1, 8, 5e9), flagged}, {cum(1, 18, 5e9+100), "counter n=100"}}},
 		"an observer that restarts": {problem: codeDoubt, epochs: [][]string{
@@ -311,6 +315,25 @@ func TestAnOldProcessesFirstUseOfAnInstrumentCounts(t *testing.T) {
 	r.post(jsonFormat, "", []byte(request("a", metric("errors", "sum", 2, point(-98, 408, `"asInt": 5000`)), metric("n", "sum", 2, point(-99, 408, `"asInt": 1`)))))
 	if got := r.close(); got != "counter errors=5000; counter n=0" {
 		t.Errorf("recorded %q", got)
+	}
+}
+
+func TestAnOldTotalDoesNotCountHoweverLongItsSenderIsKnown(t *testing.T) {
+	const other = `, "attributes": [{"key": "k", "value": {"stringValue": "v"}}]`
+	for name, points := range map[string][]string{
+		"it began a month ago":     {point(-99, 408, `"asInt": 900`), point(-30*86400, 408, `"asInt": 700`+other)},
+		"its start time shifts":    {point(-98, 408, `"asInt": 900`)},
+		"its attribute is changed": {point(-99, 408, `"asInt": 900`+other)},
+	} {
+		r := newRig()
+		for epoch := range 40 {
+			r.post(jsonFormat, "", []byte(request("a", metric("n", "sum", 2, point(-99, 8+10*epoch, `"asInt": 900`)))))
+			r.close()
+		}
+		r.post(jsonFormat, "", []byte(request("a", metric("n", "sum", 2, points...))))
+		if got := r.close(); got != "counter n=0 incomplete" {
+			t.Errorf("%s: recorded %q", name, got)
+		}
 	}
 }
 

@@ -66,6 +66,8 @@ func (e *export) queue(s *series, r reading, p piece) {
 		p.from, p.doubted = p.to, true
 		s.moveTo(p.to)
 	}
+	// Until a whole interval has passed since the agent's start, other slow senders may not have been heard at all.
+	p.doubted = p.doubted || p.from < e.since && growth.Slow(p.to-p.from, e.cfg.Epoch)
 	s.waiting = append(s.waiting, p)
 	s.pay(r.Metric, e.now, e.cfg.Epoch)
 }
@@ -125,6 +127,9 @@ func (e *export) advance(r reading) {
 		p.Birth = e.birth(r, false)
 	case !e.mayBeOldTotal(s, how, p):
 		p.Birth = e.birth(r, true)
+		if s.confirmed && p.Birth.Evidence == growth.ProcessStarted {
+			p.Birth.Evidence = growth.Appeared // It has fallen, so it is no old total.
+		}
 	case e.isBelievableRise(s, p): // The rise is growth, whether or not the total began anew.
 		p.ID, p.Start, doubted = s.total, s.origin, true
 	}
