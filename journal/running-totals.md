@@ -4,6 +4,8 @@ Prometheus and OpenTelemetry sources send running totals. The first scraper took
 or had fallen a fresh base. That read an outage's first 5,000 failures as 0, a glitch to 0 and back as 900,030, and two workers on one port
 (1000, 50005, 1010, 50015) as 49,005 every other epoch, all at full coverage. Package `growth` now decides for both sources.
 
+[When a first value is growth](first-values.md) and [pacing OTLP](pacing-otlp.md) later replaced the rules here for new series, slow sources, fractions and repeats.
+
 ## A fall with no new start time
 
 | rule | glitch | two workers | true reset |
