@@ -12,6 +12,9 @@ import (
 // Leave takes the node out of the network for good. It is counted once more, and then Run returns.
 func (a *Agent) Leave() {
 	a.log.Info("leaving the network after the next close")
+	if a.cfg.BeforeLeave != nil {
+		a.cfg.BeforeLeave()
+	}
 	a.drive(a.node.Leave)
 }
 

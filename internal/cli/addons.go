@@ -44,6 +44,8 @@ type host struct {
 	// Feeders is waited for once ctx ends, and only then does the node hand over its readings.
 	// What runs in it records what it has buffered, and returns within half a second.
 	Feeders *sync.WaitGroup
+	// Leavers are called when the node is told to leave, and record what they hold while its last epoch is open.
+	Leavers *[]func()
 	// DropLabels is --drop-label, which holds for every source.
 	DropLabels relabel.Patterns
 	// Checking is set for --check. Then ctx has ended already, and another agent may hold the ports.
@@ -131,6 +133,7 @@ func otlpAddon(flags *pflag.FlagSet, scales *growth.Scales) starter {
 		}
 		receiver := otlp.New(cfg, h.Sink)
 		h.Mux.Handle(otlp.Path, receiver)
+		*h.Leavers = append(*h.Leavers, receiver.Leave)
 		receiver.Resume(h.Heirs.Inherit("otlp"))
 		h.Feeders.Go(func() {
 			receiver.Run(ctx)

@@ -158,6 +158,12 @@ func (o *agentOptions) run(ctx context.Context, log *slog.Logger) (err error) {
 	if o.check {
 		cfg.Bind, cfg.DataDir, cfg.StateHome = anyPort(cfg.Bind, true), "", ""
 	}
+	var leavers []func()
+	cfg.BeforeLeave = func() {
+		for _, leave := range leavers {
+			leave()
+		}
+	}
 	node, err := agent.New(ctx, cfg)
 	if err != nil {
 		return err
@@ -175,7 +181,10 @@ func (o *agentOptions) run(ctx context.Context, log *slog.Logger) (err error) {
 	defer cancel()
 	bind, advertise := node.Addresses()
 	var feeders sync.WaitGroup
-	h := host{Sink: node, Source: view, Heirs: node, Epoch: cfg.Epoch, Log: log, Mux: server.Mux, Feeders: &feeders, DropLabels: o.dropLabels, Checking: o.check}
+	h := host{
+		Sink: node, Source: view, Heirs: node, Epoch: cfg.Epoch, Log: log, Mux: server.Mux,
+		Feeders: &feeders, Leavers: &leavers, DropLabels: o.dropLabels, Checking: o.check,
+	}
 	if o.check {
 		cancel()
 	}

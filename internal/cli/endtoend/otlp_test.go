@@ -87,17 +87,23 @@ func TestTheSDKsDefaultIntervalGivesRightRatesGaugesAndWindows(t *testing.T) {
 	}
 }
 
-// postDelta sends a point of the counter n, and returns the reply's status, or 0.
-func postDelta(address string, from, to time.Time, value int) int {
-	reply, err := http.Post("http://"+address+"/v1/metrics", "application/json", strings.NewReader(fmt.Sprintf(
-		`{"resourceMetrics": [{"scopeMetrics": [{"metrics": [{"name": "n", "sum": {"aggregationTemporality": 1, "isMonotonic": true, "dataPoints": [
-		{"startTimeUnixNano": "%d", "timeUnixNano": "%d", "asInt": %d}]}}]}]}]}`, from.UnixNano(), to.UnixNano(), value)))
+// postOTLP sends the fields of one metric, and returns the reply's status, or 0.
+func postOTLP(address, metric string) int {
+	reply, err := http.Post("http://"+address+"/v1/metrics", "application/json", strings.NewReader(`{"resourceMetrics": [{"scopeMetrics": [{"metrics": [{`+metric+`}]}]}]}`))
 	if err != nil {
 		return 0
 	}
 	defer reply.Body.Close()
 	return reply.StatusCode
 }
+
+// postSum sends a point of the counter n.
+func postSum(address string, temporality int, from, to time.Time, value int) int {
+	return postOTLP(address, fmt.Sprintf(`"name": "n", "sum": {"aggregationTemporality": %d, "isMonotonic": true, "dataPoints": [
+		{"startTimeUnixNano": "%d", "timeUnixNano": "%d", "asInt": %d}]}`, temporality, from.UnixNano(), to.UnixNano(), value))
+}
+
+const delta, cumulative = 1, 2
 
 // restartable is an agent that comes back on its HTTP port, with its folder.
 type restartable struct {
@@ -158,7 +164,7 @@ func TestARollingRestartUnderOTLPTrafficLosesNothing(t *testing.T) {
 			var total int64
 			defer func() { sent <- total }()
 			for from, to := time.Now(), time.Now(); t.Context().Err() == nil; time.Sleep(100 * time.Millisecond) {
-				if postDelta(address, from, to, 7) != http.StatusOK {
+				if postSum(address, delta, from, to, 7) != http.StatusOK {
 					continue
 				}
 				total, from, to = total+7, to, time.Now()
@@ -190,24 +196,51 @@ func TestAFolderFromABackupCountsNoRunningTotalTwice(t *testing.T) {
 	a, backup := startRestartable(t, "a", witness.bind), t.TempDir()
 	witness.awaitCount(t, 2, 2)
 	a.awaitOpen(t)
-	start := time.Now().UnixNano()
-	post := func(total int) {
-		reply, err := http.Post("http://"+a.http+"/v1/metrics", "application/json", strings.NewReader(fmt.Sprintf(
-			`{"resourceMetrics": [{"scopeMetrics": [{"metrics": [{"name": "n", "sum": {"aggregationTemporality": 2, "isMonotonic": true, "dataPoints": [
-			{"startTimeUnixNano": "%d", "asInt": %d}]}}]}]}]}`, start, total)))
-		testtool.Must(t, err)
-		if reply.Body.Close(); reply.StatusCode != http.StatusOK {
-			t.Fatal(reply.Status)
+	start := time.Now()
+	report := func(total int) {
+		if code := postSum(a.http, cumulative, start, time.Now(), total); code != http.StatusOK {
+			t.Fatal(code)
 		}
 	}
-	post(10)
+	report(10)
 	a.restart(t, func() { testtool.Must(t, os.CopyFS(backup, os.DirFS(a.dir))) })
-	post(110)
+	report(110)
 	a.restart(t, func() {
 		testtool.Must(t, os.RemoveAll(a.dir))
 		testtool.Must(t, os.CopyFS(a.dir, os.DirFS(backup)))
 	})
-	post(1110) // only a base
-	post(1111)
+	report(1110) // only a base
+	report(1111)
 	witness.awaitTotal(t, "n", 111)
+}
+
+func TestANodeThatStopsOrLeavesRecordsTheRestOfASlowReport(t *testing.T) {
+	each(t, map[string]func(*testing.T, *agent){
+		"stop":  func(t *testing.T, a *agent) { a.Signal(t, syscall.SIGTERM) },
+		"leave": func(t *testing.T, a *agent) { a.expect(t, "leave", nil, 0) },
+	}, func(t *testing.T, end func(*testing.T, *agent)) {
+		witness := startAgent(t, "witness", "fra")
+		a := startAgent(t, "a", "fra", "--join", witness.bind)
+		witness.awaitCount(t, 2, 2)
+		if code := postSum(a.http, delta, time.Now().Add(-4*time.Minute), time.Now(), 24_000); code != http.StatusOK {
+			t.Fatal(code)
+		}
+		end(t, a)
+		witness.awaitTotal(t, "n", 24_000)
+	})
+}
+
+func TestUnitsThatDifferBetweenNodesAreFlagged(t *testing.T) {
+	t.Parallel()
+	a := startAgent(t, "a", "fra")
+	b := startAgent(t, "b", "fra", "--join", a.bind)
+	a.awaitCount(t, 2, 2)
+	testtool.Eventually(t, func() (bool, string) {
+		for node, unit := range map[*agent]string{a: "s", b: "ms"} {
+			postOTLP(node.http, fmt.Sprintf(`"name": "latency", "unit": %q, "histogram": {"aggregationTemporality": 1, "dataPoints": [{"count": 1, "sum": 0.2}]}`, unit))
+		}
+		answer, err := a.client.Answer(t.Context(), client.Query{By: []string{"otlp_unit"}})
+		latency := answer.Histograms["latency"]
+		return latency.Nodes == 2 && latency.Coverage == 0 && len(latency.Groups) == 2, fmt.Sprintf("%+v, %v", latency, err)
+	})
 }

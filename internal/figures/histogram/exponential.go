@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"math/bits"
+	"slices"
 )
 
 // The scales of OTLP, which include Prometheus's schemas.
@@ -51,7 +52,7 @@ func (e Exponential) Histogram() (Histogram, error) {
 	if b.err != nil {
 		return Histogram{}, b.err
 	}
-	return newHistogram(b.count, b.list), nil
+	return newHistogram(b.count, slices.Clone(b.list)), nil // A source's last histogram is kept, so it has no room to spare.
 }
 
 func (e Exponential) check() error {

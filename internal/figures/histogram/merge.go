@@ -34,7 +34,7 @@ func (h Histogram) Since(earlier Histogram) (gained Histogram, ok bool) {
 		return Histogram{}, false
 	}
 	count, ok := h.count-earlier.count, true
-	var list []boundary
+	list := make([]boundary, 0, h.Len())
 	var last uint64
 	align(h, earlier, func(now, then boundary) {
 		if now.exact() && then.exact() {

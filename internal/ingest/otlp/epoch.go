@@ -119,7 +119,7 @@ func (r *Receiver) fill() {
 	}
 	passOn(r.senders, e.now)
 	fed := map[summary.Key]bool{}
-	r.open.awaited = map[*sender]map[summary.Key][]*series{}
+	r.open.awaited, r.size = map[*sender]map[summary.Key][]*series{}, 0
 	for _, from := range r.senders {
 		e.forgetStopped(from)
 		awaited := map[summary.Key][]*series{}
@@ -132,6 +132,7 @@ func (r *Receiver) fill() {
 				if s.isMissed() || len(s.waiting) > 0 {
 					fed[s.key] = true
 				}
+				r.size += s.size()
 			}
 		}
 		if len(awaited) > 0 {
@@ -155,7 +156,7 @@ func (e entry) forgetStopped(from *sender) {
 			}
 			return over
 		})
-		from.series[id], e.followed = kept, e.followed-len(all)+len(kept)
+		from.series[id] = kept
 		if len(kept) == 0 {
 			delete(from.series, id)
 		}
@@ -232,9 +233,7 @@ func (r *Receiver) flush() {
 			for _, s := range all {
 				e.hold(id, s)
 				if len(s.waiting) > 0 {
-					m := e.write.Metric(s.key)
-					m.Flag()
-					s.record(m, s.at)
+					s.flush(e.write.Metric(s.key))
 				}
 			}
 		}

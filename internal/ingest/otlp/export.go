@@ -223,7 +223,7 @@ func (e *export) check(s *stream, p dataPoint) (r reading, err error) {
 	r.id = growth.Mix(s.hash, attributes)
 	r.point.ID = growth.Mix(r.id, uint64(r.point.Start))
 	if s.unit != "" && len(e.pairs) < summary.MaxLabels {
-		e.pairs = append(e.pairs, summary.Label{Name: unitLabel, Value: relabel.Value(s.unit)})
+		e.pairs = append(e.pairs, summary.Label{Name: summary.UnitLabel, Value: relabel.Value(s.unit)})
 	}
 	e.pairs = slices.DeleteFunc(e.pairs, func(l summary.Label) bool { return !e.cfg.Rules.KeepsLabel(s.Name, l.Name) })
 	switch age := e.now - r.point.At; {

@@ -15,6 +15,7 @@ import (
 	"io"
 	"mime"
 	"net/http"
+	"strconv"
 	"strings"
 	"time"
 
@@ -38,6 +39,14 @@ type refusal struct {
 	status  int
 	message string
 }
+
+// retryLater refuses a request that should be sent again after a time.
+type retryLater struct {
+	after   time.Duration
+	message string
+}
+
+func (r *retryLater) Error() string { return r.message }
 
 func (r *refusal) Error() string { return r.message }
 
@@ -63,16 +72,17 @@ func (r *Receiver) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 		f.send(w, http.StatusOK, f.encode(response))
 		return
 	}
+	if retry, ok := errors.AsType[*retryLater](err); ok {
+		w.Header().Set("Retry-After", strconv.Itoa(int(retry.after/time.Second)+1))
+		r.sink.Drop(codeBusy, 1)
+		f.fail(w, &refusal{http.StatusServiceUnavailable, retry.message})
+		return
+	}
 	refused, ok := errors.AsType[*refusal](err)
 	if !ok {
 		refused = &refusal{http.StatusBadRequest, err.Error()}
 	}
-	if refused.status == http.StatusServiceUnavailable {
-		w.Header().Set("Retry-After", "1")
-		r.sink.Drop(codeBusy, 1)
-	} else {
-		r.lose(refused.message) // The sender must not try again.
-	}
+	r.lose(refused.message) // The sender must not try again.
 	f.fail(w, refused)
 }
 
@@ -93,13 +103,13 @@ func (r *Receiver) export(request *http.Request, f format) (*collectorpb.ExportM
 		case r.large <- struct{}{}:
 			defer func() { <-r.large }()
 		case <-time.After(queueTime):
-			return nil, &refusal{http.StatusServiceUnavailable, "too many large requests at once"}
+			return nil, &retryLater{0, "too many large requests at once"}
 		}
 		body.Grow(int(max(request.ContentLength, 0)) + bytes.MinRead)
 		_, err = body.ReadFrom(io.LimitReader(request.Body, maxBody+1-int64(body.Len())))
 	}
 	if err != nil {
-		return nil, &refusal{http.StatusServiceUnavailable, "the body was not read to its end: " + err.Error()}
+		return nil, &retryLater{0, "the body was not read to its end: " + err.Error()}
 	}
 
 	// One request at a time is unpacked, which bounds memory and keeps each series in order.

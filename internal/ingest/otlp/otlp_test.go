@@ -51,8 +51,10 @@ func (n *node) Record(_ *int64, batches ...*summary.Batch) (api.Receipt, error) 
 	if n.sitsOut {
 		return api.Receipt{Reason: "this node sits out the epoch"}, nil
 	}
-	if p := batches[0].Promise; p != nil {
-		n.promises[p.Feeder] = summary.Promise{Within: n.now() + p.Within, Otherwise: p.Otherwise}
+	for _, b := range batches {
+		if p := b.Promise; p != nil {
+			n.promises[p.Feeder] = summary.Promise{Within: n.now() + p.Within, Otherwise: p.Otherwise}
+		}
 	}
 	return n.Sink.Record(nil, batches...)
 }

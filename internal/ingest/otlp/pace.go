@@ -29,6 +29,9 @@ type piece struct {
 	doubted bool
 }
 
+// size is about what the piece takes, in bytes.
+func (p piece) size() int { return 100 + 24*p.Buckets.Len() }
+
 // enter makes the epoch the one that is being filled.
 func (p *pacer) enter(epoch int64) {
 	if epoch != p.epoch {

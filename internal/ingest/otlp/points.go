@@ -13,8 +13,9 @@ import (
 )
 
 const (
-	// maxSeries bounds the series that are followed from report to report, and maxProcesses those of one sender with the same attributes.
-	maxSeries    = 100_000
+	// seriesRoom is the most that the series and their waiting growth take, in bytes.
+	seriesRoom = 32 << 20
+	// maxProcesses bounds one sender's series with the same attributes.
 	maxProcesses = 256
 )
 
@@ -23,7 +24,7 @@ var errTooMany = errors.New("too many series are being followed; send fewer attr
 // newSeries starts following a series. It returns nil if there is no room.
 func (e *export) newSeries(r reading) *series {
 	from, others := r.resource.sender, r.resource.sender.series[r.id]
-	if e.followed >= maxSeries || len(others) == maxProcesses {
+	if e.size >= seriesRoom || len(others) == maxProcesses {
 		return nil
 	}
 	s := &series{key: r.Key, labels: r.labels, sender: from, isDelta: r.temporality == delta, born: e.open.epoch}
@@ -31,7 +32,7 @@ func (e *export) newSeries(r reading) *series {
 		s.process++
 	}
 	e.senders[from.id], from.series[r.id] = from, append(others, s)
-	e.followed++
+	e.size += s.size()
 	return s
 }
 
@@ -70,6 +71,13 @@ func (e *export) queue(s *series, r reading, p piece) {
 	p.doubted = p.doubted || p.from < e.since && growth.Slow(p.to-p.from, e.cfg.Epoch)
 	s.waiting = append(s.waiting, p)
 	s.pay(r.Metric, e.now, e.cfg.Epoch)
+	switch {
+	case len(s.waiting) == 0:
+	case e.size >= seriesRoom:
+		s.flush(r.Metric)
+	default:
+		e.size += p.size()
+	}
 }
 
 // addDelta takes a point of a counter's or a histogram's deltas.

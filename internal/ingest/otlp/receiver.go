@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"maps"
-	"net/http"
 	"slices"
 	"strings"
 	"sync"
@@ -63,16 +62,18 @@ type Receiver struct {
 	table   *growth.Table
 	rounder *growth.Rounder
 	senders map[uint64]*sender
-	// followed counts the senders' series.
-	followed int
-	origins  map[uint64]origin
-	repeats  repeats
-	units    units
+	// size is what the senders' series took at the last fill, and what has been added since.
+	size    int
+	origins map[uint64]origin
+	repeats repeats
+	units   units
 	// problems has when each problem was last reported.
 	problems map[string]time.Duration
 	open     openEpoch
-	// promised is set while the node may hold a promise of the receiver's, and stopped once it takes no more requests.
-	promised, stopped bool
+	// promised is set while the node may hold a promise of the receiver's.
+	promised bool
+	// leaving is set in the node's last epoch, and stopped once it takes no more requests.
+	leaving, stopped bool
 }
 
 // New returns a receiver. Run must be running while it serves.
@@ -123,6 +124,14 @@ func (r *Receiver) tick() {
 			delete(r.problems, code)
 		}
 	}
+}
+
+// Leave says that the open epoch is the node's last. From now on no growth waits for a later one.
+func (r *Receiver) Leave() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.flush()
+	r.leaving = true
 }
 
 func (r *Receiver) stop() {
@@ -181,14 +190,18 @@ func (r *Receiver) take(body []byte, f format) (*collectorpb.ExportMetricsServic
 	if err != nil {
 		return nil, err
 	}
-	if err := r.refusal(); err != nil {
-		return nil, &refusal{http.StatusServiceUnavailable, err.Error()}
-	}
 	e := &export{entry: r.enter()}
+	if err := r.refusal(); err != nil {
+		// An SDK has time for one or two more tries, so the first must find the next epoch open.
+		return nil, &retryLater{e.open.closes - e.now, err.Error()}
+	}
 	settled := e.read(request)
 	err = e.record()
 	if settled {
 		e.await()
+	}
+	if r.leaving {
+		r.flush()
 	}
 	r.report(codeDoubt, e.doubts.String())
 	reasons, rejected := e.explain()

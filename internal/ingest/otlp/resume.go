@@ -32,7 +32,7 @@ func (r *Receiver) Resume(state []byte) {
 	last := newReceiver(r.cfg, r.sink, r.now)
 	last.carry(&c)
 	if c.In.Err() == nil {
-		r.since, r.table, r.senders, r.followed, r.repeats = last.since, last.table, last.senders, last.followed, last.repeats
+		r.since, r.table, r.senders, r.size, r.repeats = last.since, last.table, last.senders, last.size, last.repeats
 	}
 }
 
@@ -45,9 +45,9 @@ func (r *Receiver) carry(c *growth.Codec) {
 		if *s == nil {
 			*s = newSender(0, "", 0)
 		}
-		followed := (*s).carry(c)
+		size := (*s).carry(c)
 		if c.In != nil {
-			r.senders[(*s).id], r.followed = *s, r.followed+followed
+			r.senders[(*s).id], r.size = *s, r.size+size
 		}
 	})
 }
@@ -66,8 +66,8 @@ func (r *repeats) carry(c *growth.Codec) {
 	}
 }
 
-// carry returns the number of the sender's series.
-func (s *sender) carry(c *growth.Codec) int {
+// carry returns the size of the series that it has read.
+func (s *sender) carry(c *growth.Codec) (size int) {
 	growth.Number(c, &s.id)
 	c.Text(&s.service)
 	c.Times(&s.first, &s.until, &s.oldestStart, &s.met, &s.heard, &s.interval, &s.sharedUntil, &s.replaced)
@@ -92,11 +92,12 @@ func (s *sender) carry(c *growth.Codec) int {
 			return
 		}
 		e.paid, s.series[e.id] = e.at, append(s.series[e.id], e.series)
+		size += e.size()
 		if e.isDelta {
 			s.anchors[e.key] = e.series
 		}
 	})
-	return len(entries)
+	return size
 }
 
 func (s *series) carry(c *growth.Codec) {

@@ -249,8 +249,8 @@ func TestIdleDeltasAreZerosAndNotALoss(t *testing.T) {
 				}
 			}
 		}
-		if counted != sent || r.followed > 2 {
-			t.Errorf("every %d s: counted %v of %v, and %d series are followed", interval, counted, sent, r.followed)
+		if counted != sent || r.size > 1000 {
+			t.Errorf("every %d s: counted %v of %v, and the series take %d bytes", interval, counted, sent, r.size)
 		}
 	}
 }
@@ -259,7 +259,7 @@ func TestARequestThatWouldNotCountIsToBeSentAgain(t *testing.T) {
 	r, body := newRig(), []byte(request("a", metric("n", "sum", 1, point(0, 8, `"asInt": 3`)), metric("m", "sum", 2, point(1, 8, `"asInt": 4`))))
 	refused := func() {
 		t.Helper()
-		if reply := r.post(jsonFormat, "", body); reply.Code != http.StatusServiceUnavailable || reply.Header().Get("Retry-After") == "" {
+		if reply := r.post(jsonFormat, "", body); reply.Code != http.StatusServiceUnavailable || reply.Header().Get("Retry-After") != "2" {
 			t.Errorf("the reply is %d %v %s", reply.Code, reply.Header(), reply.Body)
 		}
 	}
@@ -329,8 +329,21 @@ func TestAStateThatIsCutShortIsIgnored(t *testing.T) {
 	state := r.State()
 	for n := range len(state) + 1 {
 		r.start()
-		if r.Resume(state[:n]); (r.followed == 6) != (n == len(state)) {
-			t.Fatalf("%d of %d bytes give %d series", n, len(state), r.followed)
+		if r.Resume(state[:n]); (r.size > 0) != (n == len(state)) {
+			t.Fatalf("%d of %d bytes give %d bytes of series", n, len(state), r.size)
 		}
+	}
+}
+
+func TestWithNoRoomASlowReportCountsAtOnceAndIsFlagged(t *testing.T) {
+	r := newTimedRig()
+	for range 7 {
+		r.close()
+	}
+	r.size = seriesRoom - 1
+	r.post(jsonFormat, "", []byte(request("a",
+		metric("first", "sum", 1, point(10, 70, `"asInt": 60`)), metric("second", "sum", 1, point(10, 70, `"asInt": 60`)), metric("third", "sum", 2, point(10, 70, `"asInt": 60`)))))
+	if got := r.close(); got != "counter first=60 incomplete; counter second=60 incomplete; counter third=0 incomplete" || r.size > 1000 {
+		t.Errorf("recorded %q, and the series take %d bytes", got, r.size)
 	}
 }

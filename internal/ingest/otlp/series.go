@@ -37,6 +37,18 @@ type series struct {
 	contested bool
 }
 
+// size is about what the series takes, in bytes.
+func (s *series) size() int {
+	size := 400
+	for name, value := range s.labels.All() {
+		size += len(name) + len(value)
+	}
+	for _, p := range s.waiting {
+		size += p.size()
+	}
+	return size
+}
+
 // jitter is how far apart a sender may date the end of one point and the start of the next.
 const jitter = 50 * time.Millisecond
 
@@ -129,6 +141,12 @@ func (s *series) pay(m *growth.Metric, now, epoch time.Duration) {
 		until = s.opened + epoch
 	}
 	s.record(m, until)
+}
+
+// flush records all the growth that is waiting, which is more than the epoch's own.
+func (s *series) flush(m *growth.Metric) {
+	m.Flag()
+	s.record(m, s.at)
 }
 
 // record records the growth up to a time. An idle series gives a zero, which tells it from a silent one.

@@ -9,9 +9,6 @@ import (
 	"peerstat/internal/ingest/growth"
 )
 
-// unitLabel keeps a metric's series apart by their unit, which no one node can compare with the rest of the fleet's.
-const unitLabel = "otlp_unit"
-
 // unitOf returns a unit without what OpenTelemetry calls annotations, as in {request}. It is empty for a plain number.
 func unitOf(unit string) string {
 	if unit == "1" || strings.HasPrefix(unit, "{") && strings.HasSuffix(unit, "}") {

@@ -112,10 +112,11 @@ func exponentialOf(p *metricspb.ExponentialHistogramDataPoint, isDelta bool) (gr
 }
 
 func bucketsOf(side *metricspb.ExponentialHistogramDataPoint_Buckets) []histogram.Bucket {
-	buckets := make([]histogram.Bucket, len(side.GetBucketCounts()))
+	buckets := make([]histogram.Bucket, 0, filled(side.GetBucketCounts()))
 	for i, count := range side.GetBucketCounts() {
-		// OTLP numbers a bucket by its lower end, and package histogram by its upper.
-		buckets[i] = histogram.Bucket{Index: int64(side.GetOffset()) + int64(i) + 1, Count: count}
+		if count > 0 { // OTLP numbers a bucket by its lower end, and package histogram by its upper.
+			buckets = append(buckets, histogram.Bucket{Index: int64(side.GetOffset()) + int64(i) + 1, Count: count})
+		}
 	}
 	return buckets
 }
