@@ -116,11 +116,7 @@ func New(ctx context.Context, cfg Config) (*Agent, error) {
 	a.advertise.Store(&advertise)
 	a.node, err = node.New(node.Config{
 		Name: cfg.Name, Region: cfg.Region, Addr: advertise, Epoch: cfg.Epoch, Expect: cfg.Expect,
-		Seed: rand.Uint64(), Saved: a.keeper.load(), Engine: cfg.Engine,
-		Offload: func(job func(), done func(now clock.Time)) {
-			quiet.WakeMonitor()
-			a.offload(job, done)
-		},
+		Seed: rand.Uint64(), Saved: a.keeper.load(), Engine: cfg.Engine, Offload: a.offload,
 	}, a.now(), output{a})
 	if err != nil {
 		a.socket.conn.Close()
@@ -291,7 +287,7 @@ func (o output) Send(to netip.AddrPort, payload []byte) {
 func (o output) Problem(p node.Problem) { o.log.Warn(p.Message, "problem", p.Code) }
 
 func (o output) Answer(answer node.Answer) {
-	if len(o.feeds)+len(o.watchers) > 0 {
+	if len(o.feeds) > 0 {
 		quiet.WakeMonitor() // They may take long to render it.
 	}
 	o.publish(answer)
