@@ -96,6 +96,7 @@ Every flag can also be set in the environment: --key-file as PEERSTAT_KEY_FILE.`
 	f.StringVar(&o.http.WriteTokenFile, "write-token-file", "", "`file` of feeders' tokens, which may only write readings")
 	f.StringVar(&o.http.CertFile, "tls-cert", "", "PEM certificate `file`, to serve HTTPS")
 	f.StringVar(&o.http.KeyFile, "tls-key", "", "PEM private key `file` of --tls-cert")
+	f.StringVar(&o.http.SecureAddress, "https", "", "TCP `address` for HTTPS with --tls-cert, which leaves --http plain")
 	f.Var(&o.dropLabels, "drop-label", "remove these `labels` from readings, as LABEL or METRIC:LABEL with * for any text; repeatable")
 	f.StringToStringVar(&o.labels, "label", nil, "add a label to all of this node's readings, as `NAME=VALUE`; repeatable")
 	for _, addon := range addons {
@@ -233,7 +234,7 @@ func (o *agentOptions) run(ctx context.Context, log *slog.Logger) (err error) {
 func (o *agentOptions) listen(node *agent.Agent, view *render.View, log *slog.Logger) (*httpapi.Server, error) {
 	if o.check {
 		elsewhere := o.http
-		elsewhere.Address = anyPort(o.http.Address, false)
+		elsewhere.Address, elsewhere.SecureAddress = anyPort(o.http.Address, false), anyPort(o.http.SecureAddress, false)
 		// If that fails, so does the real address, and its error names the right port.
 		if server, err := httpapi.Listen(elsewhere, node, view, log); err == nil {
 			return server, nil

@@ -18,6 +18,7 @@ func TestACheckRefusesWhateverTheStartWould(t *testing.T) {
 		"--scrape http://127.0.0.1:1 --scrape-counter rate(n[1m])", "--scrape-gauge n", "--scrape localhost:1 --scrape-gauge n",
 		"--statsd 8125", "--statsd 127.0.0.1:99999", "--epoch 5ms", "--expect -1", "--region=", "--join 7479", "--bind 7479", "--bind 127.0.0.1:x",
 		"--advertise 0.0.0.0", "--http 127.0.0.1", "--http 0.0.0.0:7480", "--http https://127.0.0.1:7480", "--tls-key " + keyFile, "--log-level loud",
+		"--https 127.0.0.1:7443",
 	} {
 		startCode, start := run(flags)
 		checkCode, check := run(flags + " --check")
