@@ -127,17 +127,19 @@ func (sv *Service) rowsToScan(t *total.Total) []total.Region {
 func (sv *Service) scanRegion(t *total.Total, row total.Region, shrunk bool, done func(findings)) {
 	var found, far findings
 	all := newGroup(func() {
-		if row.Counted > 0 && found.counted == nil {
+		both := findings{truncated: found.truncated, list: slices.Clone(found.list)}
+		both.add(far)
+		if row.Counted > 0 && (!found.replied || both.count(silent) > row.Expected-row.Counted) {
 			// That a far watcher cannot reach a node says little by itself.
 			far.list = slices.DeleteFunc(far.list, func(o finding) bool { return o.why == silent })
 		}
 		found.add(far)
-		found.list = slices.DeleteFunc(found.list, func(o finding) bool { return counts(found.counted, ident.Of(row.Name, o.name)) })
 		done(found)
 	})
 	into := func(sum *findings) func(findings) {
 		return func(f findings) {
 			sum.add(f)
+			sum.replied = sum.replied || f.replied
 			all.finish()
 		}
 	}
@@ -233,10 +235,11 @@ func (m *Missing) add(row total.Region, f findings, agedOut, stoppedBy int64) {
 }
 
 // absent counts the nodes that are still expected.
-func (f findings) absent() int {
-	n := 0
+func (f findings) absent() int { return len(f.list) - f.count(left) - f.count(departed) }
+
+func (f findings) count(why absence) (n int) {
 	for _, o := range f.list {
-		if o.why != left && o.why != departed {
+		if o.why == why {
 			n++
 		}
 	}

@@ -85,16 +85,15 @@ type findings struct {
 	truncated bool
 	// replied is set if they are what a peer sent.
 	replied bool
-	// counted, if not nil, lists who is in the total of a region that is small enough to have far watchers.
-	counted *summary.Manifest
 }
 
-// counts reports whether a manifest, which may be nil, proves that a node is counted.
-func counts(m *summary.Manifest, id ident.ID) bool {
-	if m == nil || !m.Cluster.Has(id) {
+// counts reports whether the engine knows that an epoch's total has a node.
+func (sv *Service) counts(epoch int64, id ident.ID) bool {
+	cell := sv.Cell(epoch)
+	if cell == nil || !cell.Cluster.Has(id) {
 		return false
 	}
-	presence, _, _ := m.Find(id.Prefix(ident.LeafDepth))
+	presence, _, _ := cell.Find(id.Prefix(ident.LeafDepth))
 	return presence == summary.Listed
 }
 
@@ -112,9 +111,7 @@ func (f *findings) add(more findings) {
 			best.seen = max(best.seen, o.seen)
 		}
 	}
-	if f.list = merged; f.counted == nil {
-		f.counted = more.counted
-	}
+	f.list = merged
 	f.truncated = f.truncated || more.truncated || len(f.list) > maxFindings
 	f.list = atMost(f.list, maxFindings)
 }
@@ -135,9 +132,6 @@ func (f findings) append(b []byte) []byte {
 		b = binary.AppendVarint(append(wire.AppendBytes(b, o.name), byte(o.why)), o.heard)
 		b = binary.AppendVarint(b, o.seen-o.heard)
 	}
-	if b = wire.AppendBool(b, f.counted != nil); f.counted != nil {
-		b = f.counted.Append(b)
-	}
 	return b
 }
 
@@ -147,9 +141,6 @@ func readFindings(r *wire.Reader) findings {
 		o := finding{name: readName(r), why: absence(r.Int(int(present))), heard: r.Varint()}
 		o.seen = o.heard + r.Varint()
 		f.list = append(f.list, o)
-	}
-	if r.Bool() {
-		f.counted = summary.ReadManifest(r)
 	}
 	if r.Err() != nil {
 		return findings{}
@@ -219,15 +210,16 @@ func (sv *Service) serveScan(q request) {
 		found.add(f)
 		all.finish()
 	}
-	// Every counted node knows who else in its cell is, and a node's watchers are its neighbours. Only the rest are pinged.
-	cell := sv.Cell(about.epoch)
-	if cell != nil && cell.Cluster == cluster && sv.Ledger.Expected(sv.Region) <= smallRegion {
-		found.counted = cell
-	}
+	// Only the watched nodes that are not known to be counted are pinged.
 	for _, d := range sv.watch.watching {
-		if d.ID.Region == about.region && !counts(cell, d.ID) {
+		switch {
+		case d.ID.Region != about.region:
+		case !sv.counts(about.epoch, d.ID):
 			all.add()
 			sv.check(d, about, func() { take(sv.judge(d, about.epoch)) })
+		case sv.hasFarWatchers(d):
+			now := int64(sv.Now.Wall / time.Second)
+			found.add(findings{list: []finding{{name: d.name, why: present, heard: now, seen: now}}})
 		}
 	}
 	for depth := cluster.Depth(); depth < ident.LeafDepth; depth++ {
@@ -267,6 +259,10 @@ func (sv *Service) membersOf(cluster ident.Prefix) []link.Peer {
 	return atMost(append(up, down...), delegateTries)
 }
 
+func (sv *Service) hasFarWatchers(d *watched) bool {
+	return d.ID.Region != sv.Self.ID.Region || sv.Ledger.Expected(sv.Region) <= smallRegion
+}
+
 // judge returns the finding, if any, on a watched node that has been checked.
 func (sv *Service) judge(d *watched, epoch int64) findings {
 	unix := func(mono time.Duration) int64 { return int64((sv.Now.Wall - sv.Now.Mono + mono) / time.Second) }
@@ -276,7 +272,7 @@ func (sv *Service) judge(d *watched, epoch int64) findings {
 		f.why = d.gone
 	case p.up && p.about.epoch == epoch && p.why != present:
 		f.why = p.why
-	case p.up && (d.ID.Region != sv.Self.ID.Region || sv.Ledger.Expected(sv.Region) <= smallRegion):
+	case p.up && sv.hasFarWatchers(d):
 		f.why = present
 	default:
 		return findings{}

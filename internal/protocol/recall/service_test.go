@@ -244,7 +244,7 @@ func FuzzMessages(f *testing.F) {
 		Entry{Total: wanted.total}.append([]byte{1}),
 		g.service.appendWatched(&watched{Peer: g.peer.Peer, name: "b"}),
 		wire.AppendInt(RegionPrefix("fra").Append(append(binary.BigEndian.AppendUint32(nil, ident.RegionOf("fra")), 2)), 5000),
-		findings{list: []finding{{"b", restarted, 7, 9}}, counted: held.manifest}.append(nil),
+		findings{list: []finding{{"b", restarted, 7, 9}}}.append(nil),
 	} {
 		f.Add(seed, uint8(0))
 		f.Add(seed, uint8(1))
