@@ -5,8 +5,11 @@ import (
 	"time"
 
 	"peerstat/internal/base/clock"
+	"peerstat/internal/figures/total"
+	"peerstat/internal/protocol/engine"
 	"peerstat/internal/protocol/node"
 	"peerstat/lab/scenario"
+	"peerstat/lab/sim"
 )
 
 // A minute into a cut, no node of the side is vouched for, and the nodes of the stepped machine agree with each other.
@@ -49,6 +52,19 @@ func TestAWriteThatAStepBackForgetsLeavesItsNodeIncomplete(t *testing.T) {
 	f.wantRequests(f.wantWhole(4, f.all), 1, 1)
 }
 
+// withoutAnswer returns an engine that keeps some epochs' totals from its node.
+func withoutAnswer(factory engine.Factory, lost func(epoch int64) bool) engine.Factory {
+	return func(h *engine.Host) engine.Engine {
+		publish := h.Publish
+		h.Publish = func(t *total.Total) {
+			if !lost(t.Epoch) {
+				publish(t)
+			}
+		}
+		return factory(h)
+	}
+}
+
 func TestAFinalRefusalStaysFinal(t *testing.T) {
 	stepAndBack := func(f *fleet, by time.Duration) {
 		f.StepClock(9, by)
@@ -66,11 +82,12 @@ func TestAFinalRefusalStaysFinal(t *testing.T) {
 	}, func(t *testing.T, fault func(f *fleet, twin int)) {
 		s := inRegions(t, lossy, 10)
 		twin := s.AddSpare(9, 0)
-		f := start(t, s)
-		f.until(f.midway(3))
-		f.Pause(9)
-		f.until(f.Deadline(3) + time.Second)
-		f.Resume(9)
+		var f *fleet
+		f = startWith(t, s, sim.Options{Configure: func(m int, cfg *node.Config) {
+			if m == 9 {
+				cfg.Engine = withoutAnswer(cfg.Engine, func(epoch int64) bool { return epoch == f.Base()+3 })
+			}
+		}})
 		for epoch := int64(6); epoch < 12; epoch++ {
 			f.until(f.midway(epoch))
 			f.With(9, func(n *node.Node, now clock.Time) { n.Refill(now, func() {}) })

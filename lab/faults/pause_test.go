@@ -43,11 +43,11 @@ func TestARegionThatWasPausedIsFlaggedAndRefilled(t *testing.T) {
 		f.wantRequests(f.wantWhole(20, f.all), 30, len(region))
 		f.wantRequests(f.wantWhole(21, f.all), 30, 0)
 		for _, m := range region {
-			if w := f.window(m, 21, 200*time.Second); w == nil || w.Epochs != 20 || w.MissingEpochs > 3 {
+			if w := f.window(m, 21, 200*time.Second); w == nil || w.Epochs != 20 || w.MissingEpochs != 0 {
 				t.Fatalf("#%d has the window %+v", m, w)
 			}
 		}
-		for epoch := int64(6); epoch < 18; epoch++ {
+		for epoch := int64(5); epoch < 19; epoch++ {
 			f.want(epoch, f.all, 20, 30)
 		}
 	})

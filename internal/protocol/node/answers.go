@@ -206,7 +206,7 @@ func (n *Node) finalize(epoch int64) {
 	})
 	if trusted {
 		n.archive.Trim(n.calendar.open, future)
-		n.archive.End(epoch, epoch >= n.calendar.first)
+		n.archive.End(epoch, epoch >= n.calendar.first && !n.sleptThrough(epoch))
 		n.answers.ended = epoch
 		n.judgePause(epoch)
 	}

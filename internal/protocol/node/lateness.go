@@ -59,6 +59,12 @@ func (n *Node) noteLate(late time.Duration) {
 // starved reports whether the node's timers keep running late. Then slow peers are no news, and it does not ask after them.
 func (n *Node) starved() bool { return n.now.Mono < n.standing.lateness.starvedUntil }
 
+// sleptThrough reports whether an epoch in flight had closed before the process woke from a stall.
+func (n *Node) sleptThrough(epoch int64) bool {
+	woke := n.standing.lateness.wokeAt
+	return woke != 0 && n.now.MonoAt(n.epochs.Close(epoch)) < woke
+}
+
 // judgePause reports a pause that has kept the node out of an epoch which has just ended.
 func (n *Node) judgePause(epoch int64) {
 	l := &n.standing.lateness

@@ -175,6 +175,7 @@ func (n *Node) Tick(now clock.Time) {
 // Receive takes a plaintext datagram and keeps no part of it.
 func (n *Node) Receive(now clock.Time, from netip.AddrPort, payload []byte) {
 	n.advance(now)
+	n.noteCaller(from)
 	n.link.Receive(from, payload)
 	n.step()
 }
