@@ -29,12 +29,6 @@ type transferKey struct {
 	boot, id uint32
 }
 
-// backlogKey names an acknowledgement, of all of a message or of its progress.
-type backlogKey struct {
-	transferKey
-	complete bool
-}
-
 // assembly is a long message being received. If its handler refuses it, it stays, and is offered again at each retry.
 type assembly struct {
 	layout
@@ -228,14 +222,6 @@ func (e *Endpoint) stepAssemblies() {
 
 // ack says that a message has been taken, or with progress how far it has come.
 func (e *Endpoint) ack(to Sender, id uint32, progress []byte) {
-	// The retries that waited through a pause come all at once, and one reply serves them.
-	if e.now.Mono < e.congestion.resumedAt+paused && e.now.Wall-to.Sent > paused {
-		key := backlogKey{transferKey{to.Addr, to.Boot, id}, len(progress) == 0}
-		if at, acked := e.backlog.get(key); acked && at >= e.congestion.resumedAt {
-			return
-		}
-		e.backlog.put(key, e.now.Mono, e.now.Mono, paused, maxTaken)
-	}
 	var buf [binary.MaxVarintLen32 + 4]byte
 	head := binary.BigEndian.AppendUint16(binary.AppendUvarint(buf[:0], uint64(id)), stamp(to.Sent))
 	e.queue(to.Peer, Addr{}, byte(kindAck), wire.AppendInt(head, len(progress)), progress)

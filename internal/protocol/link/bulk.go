@@ -15,7 +15,7 @@ const (
 	firstFlight, restAfter = 160 << 10, time.Minute
 	// pacerBurst is how far ahead of its rate the pacer may send.
 	pacerBurst = 4 * time.Millisecond
-	// While Queueing is above congested, every long message is paced, the others ahead of Bulk.
+	// While Queueing is above congested, lost datagrams are no reason to send spare ones.
 	congested = 100 * time.Millisecond
 	// turn is how many symbols a transfer sends before the next has its turn.
 	turn = 8
@@ -110,16 +110,14 @@ func (e *Endpoint) throttled(to Peer) bool {
 	return min(peer.current(e.now.Mono), e.pacer.current(e.now.Mono)) < topRate/8
 }
 
-// Narrow reports whether long messages have lately met a long queue on the node's own link.
-func (e *Endpoint) Narrow() bool { return e.pacer.current(e.now.Mono) < topRate/4 }
-
 // sampleBulk adjusts the rates to an acknowledgement. A queue on the way to one peer
 // slows only what goes there. Queues on the way to two in a row are taken to be this node's own.
 func (e *Endpoint) sampleBulk(t *Transfer, roundTrip time.Duration) {
 	s, p, now := t.split, &e.pacer, e.now.Mono
 	f := &s.flow
 	if f.least == 0 {
-		f.least, _ = e.paths.peers.get(t.to.Addr)
+		path, _ := e.paths.peers.get(t.to.Addr)
+		f.least = path.estimate
 	}
 	if f.least == 0 || roundTrip < f.least {
 		f.least = max(roundTrip, time.Millisecond)

@@ -76,12 +76,18 @@ func (e *Endpoint) tryRelays(t *Transfer) {
 	// One silent peer is most likely dead. Several suggest a broken network, which a relay further away may avoid.
 	several := slices.ContainsFunc(e.transfers, func(o *Transfer) bool { return o.Overdue() && o.to != t.to && o.until > e.now.Mono })
 	if relay, ok := e.owner.Relay(t.to, several && t.misses%2 == 1); ok {
-		e.sendTry(t, relay.Addr)
+		e.tryVia(t, relay.Addr)
 	}
 	if known := e.detours; len(known) > 0 {
 		if d := known[(int(t.id)+t.misses)%len(known)]; d.peer != t.to.Addr && d.via != t.to.Addr && e.now.Mono < d.until {
-			e.sendTry(t, d.via)
+			e.tryVia(t, d.via)
 		}
+	}
+}
+
+func (e *Endpoint) tryVia(t *Transfer, via Addr) {
+	if e.affordExtra() {
+		e.sendTry(t, via)
 	}
 }
 

@@ -7,8 +7,8 @@
 //
 // Send tries once. Deliver retries until the message is acknowledged, splits it under an
 // erasure code if it is long, and goes through a third node when the direct path stays silent.
-// A message may be handled more than once and out of order. A node sends less
-// while nobody hears it (hush.go), and while all that it hears is late (swamp.go).
+// A message may be handled more than once and out of order. Tell is Deliver to a parent
+// or a child. Every datagram is paid for from one allowance (allowance.go).
 //
 // Replies go to the advertised address in the header, never to the datagram's
 // source, so a replay cannot be aimed at anyone. Stale and repeated datagrams are
@@ -62,34 +62,28 @@ type Endpoint struct {
 	// Early, if set, is told who sent a datagram that was dropped for being stamped too far ahead.
 	Early func(from ident.ID)
 
-	self       Peer
-	boot       uint32
-	epoch      time.Duration
-	now        *clock.Time
-	owner      Owner
-	drops      map[string]uint64
-	seen       recent[uint64, uint8]
-	detours    []detour
-	paths      paths
-	congestion congestion
-	pacer      pacer
-	hush       hush
-	swamp      swamp
+	self      Peer
+	boot      uint32
+	epoch     time.Duration
+	now       *clock.Time
+	owner     Owner
+	drops     map[string]uint64
+	seen      recent[uint64, uint8]
+	detours   []detour
+	paths     paths
+	delay     delay
+	allowance allowance
+	pacer     pacer
 
 	outbox  []bundle
 	scratch []byte
 	local   []localMessage
 
 	transfers  []*Transfer // by id
-	repeated   []repeat    // by time
-	chatter    int
-	ackedAt    time.Duration
 	lastID     uint32
 	assemblies []*assembly
 	// taken says when each long message that has been handled was last acknowledged.
 	taken recent[transferKey, time.Duration]
-	// backlog says when the messages that waited through a pause were acknowledged.
-	backlog recent[backlogKey, time.Duration]
 }
 
 // bundle is a datagram being filled.
@@ -98,12 +92,7 @@ type bundle struct {
 	via    Addr
 	ask    bool
 	frames []byte
-	// probing is set if it looks for a working link, and bulky if it has a symbol of a bulky message.
-	probing, bulky bool
 }
-
-// cost returns about how many bytes the datagram takes on the network.
-func (b *bundle) cost() int { return len(b.frames) + usualEnvelope }
 
 type localMessage struct {
 	kind Kind
@@ -112,7 +101,7 @@ type localMessage struct {
 
 // New returns an endpoint that reads the time from now. Nodes with another epoch length are ignored.
 func New(self Peer, boot uint32, epoch time.Duration, now *clock.Time, owner Owner) *Endpoint {
-	return &Endpoint{self: self, boot: boot, epoch: epoch, now: now, owner: owner, congestion: congestion{wakeAt: clock.Never}}
+	return &Endpoint{self: self, boot: boot, epoch: epoch, now: now, owner: owner, delay: delay{wakeAt: clock.Never}}
 }
 
 // Self returns this node.
@@ -139,15 +128,18 @@ func (e *Endpoint) check(id ident.ID) uint16 {
 
 func (e *Endpoint) sender() Sender { return Sender{Peer: e.self, Boot: e.boot, Sent: e.now.Wall} }
 
-// Send queues a message of at most MaxBody bytes for one try. It copies the body.
-func (e *Endpoint) Send(to Peer, kind Kind, body []byte) {
-	if to == e.self {
+// Send queues a message of at most MaxBody bytes for one try, and reports whether the allowance let it. It copies the body.
+func (e *Endpoint) Send(to Peer, kind Kind, body []byte) bool {
+	switch {
+	case to == e.self:
 		e.local = append(e.local, localMessage{kind, append([]byte(nil), body...)})
-		return
-	}
-	if !kind.optional() || e.spares() {
+	case e.afford(to, len(body), nil):
 		e.queue(to, Addr{}, byte(kind), nil, body)
+	default:
+		e.drop("allowance")
+		return false
 	}
+	return true
 }
 
 // room returns how many bytes of frames fit in one of this node's datagrams, relayed or not.
@@ -160,13 +152,7 @@ func roomFrom(sender Addr) int {
 // queue adds a frame made of head and body to a datagram for the peer.
 func (e *Endpoint) queue(to Peer, via Addr, kind byte, head, body []byte) *bundle {
 	size := len(head) + len(body)
-	var b *bundle
-	for i := len(e.outbox) - 1; i >= max(0, len(e.outbox)-bundleSearch); i-- {
-		if o := &e.outbox[i]; o.to == to && o.via == via && len(o.frames)+frameOverhead+size <= e.room() {
-			b = o
-			break
-		}
-	}
+	b := e.waiting(to, via, size)
 	if b == nil {
 		e.outbox = append(e.outbox, bundle{to: to, via: via, frames: make([]byte, 0, size+32)})
 		b = &e.outbox[len(e.outbox)-1]
@@ -175,8 +161,18 @@ func (e *Endpoint) queue(to Peer, via Addr, kind byte, head, body []byte) *bundl
 	return b
 }
 
+// waiting returns a queued datagram that has room for a frame, or nil.
+func (e *Endpoint) waiting(to Peer, via Addr, size int) *bundle {
+	for i := len(e.outbox) - 1; i >= max(0, len(e.outbox)-bundleSearch); i-- {
+		if o := &e.outbox[i]; o.to == to && o.via == via && len(o.frames)+frameOverhead+size <= e.room() {
+			return o
+		}
+	}
+	return nil
+}
+
 // bundleSearch is how many queued datagrams are searched for one with room.
-const bundleSearch = 16
+const bundleSearch = 64
 
 // HandleLocal hands over the messages that the node sent to itself, and reports whether there were any.
 func (e *Endpoint) HandleLocal() bool {
@@ -191,23 +187,17 @@ func (e *Endpoint) HandleLocal() bool {
 // Flush transmits everything queued, and then what is due of the Bulk transfers.
 func (e *Endpoint) Flush() {
 	e.sendBulk()
-	e.testHearing()
 	for _, b := range e.outbox {
-		if !b.probing && !b.bulky && !e.affords(b.cost()) {
-			continue
-		}
 		d := e.detourTo(b.to.Addr)
 		h := header{from: e.sender(), to: e.check(b.to.ID), abroad: b.to.ID.Region != e.self.ID.Region, ask: b.ask || d != nil && d.deaf}
 		via := b.via
 		if via == (Addr{}) {
 			e.transmit(b.to.Addr, h, b.frames)
-			e.chatter += b.chatter()
 			via = e.relayTo(b.to.Addr)
 		}
 		if via != (Addr{}) {
 			h.route, h.hop = toRelay, b.to.Addr
 			e.transmit(via, h, b.frames)
-			e.chatter += b.chatter()
 		}
 	}
 	clear(e.outbox)
@@ -241,9 +231,6 @@ func (e *Endpoint) Receive(source netip.AddrPort, payload []byte) {
 	case h.route == direct && (first == kindHello || first == kindWelcome):
 		e.receiveHandshake(AddrOf(source), h, r)
 	case age > maxAge || age < -maxLead:
-		if age > 0 && h.route == direct {
-			e.noteLag(h.from)
-		}
 		if e.drop("stale"); age < 0 && h.to == e.check(e.self.ID) && e.Early != nil {
 			e.Early(h.from.ID)
 		}
@@ -260,10 +247,7 @@ func (e *Endpoint) Receive(source netip.AddrPort, payload []byte) {
 
 func (e *Endpoint) receiveFrames(h header, r *wire.Reader) {
 	e.owner.Heard(h.from)
-	e.hush.hear(h.from.Peer, h.from.ID.Region == e.self.ID.Region, e.now.Mono)
-	if h.route == direct {
-		e.noteLag(h.from)
-	}
+	e.earnReply(h.from.Addr)
 	for r.Len() > 0 {
 		kind, reliable, body := readFrame(r)
 		switch {
@@ -297,26 +281,4 @@ func (e *Endpoint) handle(from Sender, kind Kind, body []byte) bool {
 		e.drop("malformed")
 	}
 	return false
-}
-
-// usualEnvelope is about what a datagram costs beyond its frames.
-const usualEnvelope = 75
-
-// Bulky is the length above which a message's bytes follow the data, and not the protocol's doings.
-const Bulky = 4 << 10
-
-func (b *bundle) chatter() int {
-	if b.bulky {
-		return 0
-	}
-	return b.cost()
-}
-
-// Chatter returns about how many bytes the node has sent or queued in all, retries included, other than of Bulky messages.
-func (e *Endpoint) Chatter() int {
-	bytes := e.chatter
-	for i := range e.outbox {
-		bytes += e.outbox[i].chatter()
-	}
-	return bytes
 }

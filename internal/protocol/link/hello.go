@@ -36,6 +36,10 @@ type handshake struct {
 // Hello asks whoever is at an address to identify itself. With atSource the reply
 // goes to where the datagram came from, which tests the advertised address.
 func (e *Endpoint) Hello(to Addr, atSource bool) {
+	if !e.affordExtra() {
+		e.drop("allowance")
+		return
+	}
 	e.sendHandshake(to, kindHello, handshake{atSource: atSource, boot: e.boot, sent: e.now.Mono, asked: to})
 }
 
@@ -73,9 +77,6 @@ func (e *Endpoint) receiveHandshake(source Addr, h header, frames *wire.Reader) 
 			m.epoch = e.epoch
 		}
 		if sameEpoch && !m.atSource && h.from.Boot != e.boot {
-			if e.congestion.awakeFor(e.now.Mono, roundTrip) {
-				e.sampleQueueing(h.from.Peer, roundTrip)
-			}
 			e.timed(h, roundTrip)
 		}
 		e.owner.Welcomed(Welcome{

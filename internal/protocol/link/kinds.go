@@ -32,20 +32,15 @@ const (
 	KindAsk   Kind = 24
 	KindReply Kind = 25
 
-	// FirstEngineKind and above go to the engine. These are package coalesce's.
+	// FirstEngineKind and above go to the engine. These are package rollcall's.
 	FirstEngineKind Kind = 32
-	KindEnlist      Kind = 32
-	KindEnlisted    Kind = 33
-	KindPart        Kind = 34
-	KindBusy        Kind = 35
-	KindTotal       Kind = 36
-	KindRevision    Kind = 37
-	KindHave        Kind = 38
-	KindStray       Kind = 39
-	KindClash       Kind = 40
-	KindNames       Kind = 41
-	KindErrand      Kind = 42
-	LastEngineKind       = KindErrand
+	KindState       Kind = 32
+	KindOffer       Kind = 33
+	KindTotal       Kind = 34
+	KindProbe       Kind = 35
+	KindHints       Kind = 36
+	KindSearch      Kind = 37
+	LastEngineKind       = KindSearch
 
 	// FirstLabKind and above are free for experimental engines.
 	FirstLabKind Kind = 96
@@ -56,9 +51,7 @@ var kindNames = [128]string{
 	KindSwap: "swap", KindContacts: "contacts", KindGreet: "greet", KindGoodbye: "goodbye",
 	KindLedger: "ledger", KindCheck: "check", KindHandOver: "handover", KindClone: "clone", KindAsk: "ask", KindReply: "reply",
 	KindWant: "want", KindLayer: "layer", KindComing: "coming",
-	KindEnlist: "enlist", KindEnlisted: "enlisted", KindPart: "part", KindBusy: "busy",
-	KindTotal: "total", KindRevision: "revision", KindHave: "have", KindStray: "stray", KindClash: "clash", KindNames: "names",
-	KindErrand: "errand",
+	KindState: "state", KindOffer: "offer", KindTotal: "total", KindProbe: "probe", KindHints: "hints", KindSearch: "search",
 }
 
 func (k Kind) String() string {

@@ -26,11 +26,17 @@ const (
 
 // paths is what a node has measured about the network.
 type paths struct {
-	peers   recent[Addr, time.Duration]
+	peers   recent[Addr, peerPath]
 	regions map[uint32]regionPath
 	failure float64 // share of round trips that fail
 	samples int
 }
+
+// peerPath is the round trip to a peer: near the top of its jitter, and when nothing is queued.
+type peerPath struct{ estimate, floor time.Duration }
+
+// floorRise is how many samples it takes a floor to follow a path that has become longer.
+const floorRise = 16
 
 // regionPath is the round trip to a region. It rises only as far as two of its nodes bear out.
 type regionPath struct {
@@ -68,21 +74,20 @@ func (e *Endpoint) ahead(from Sender, roundTrip time.Duration) time.Duration {
 func (e *Endpoint) timed(h header, roundTrip time.Duration) {
 	from := h.from
 	e.owner.Timed(from.ID, e.ahead(from, roundTrip), roundTrip)
-	if !e.congestion.awakeFor(e.now.Mono, roundTrip) {
-		return
-	}
-	p, sample := &e.paths, min(roundTrip, longestRoundTrip)
-	relayed, estimate := h.route != direct || h.ask, sample
+	p, sample := &e.paths, min(e.delay.awake(e.now.Mono, roundTrip), longestRoundTrip)
+	relayed, path := h.route != direct || h.ask, peerPath{sample, min(sample, farthest)}
 	if known, ok := p.peers.get(from.Addr); ok {
-		estimate = smooth(known, min(sample, 4*known+assumedNear))
+		path.estimate = smooth(known.estimate, min(sample, 4*known.estimate+assumedNear))
+		path.floor = min(sample, known.floor+(sample-known.floor)/floorRise)
 	}
 	if relayed {
-		estimate = max(estimate, sample)
+		path.estimate = max(path.estimate, sample)
 	}
-	p.peers.put(from.Addr, estimate, e.now.Mono, pathLifetime, maxPaths)
+	p.peers.put(from.Addr, path, e.now.Mono, pathLifetime, maxPaths)
 	if relayed {
-		return // it says nothing about the region
+		return // it says nothing about the region, or about queues
 	}
+	e.delay.noteReply(from.ID, sample-path.floor, e.now.Mono)
 	if p.regions == nil || len(p.regions) >= maxPaths {
 		p.regions = map[uint32]regionPath{}
 	}
@@ -100,20 +105,13 @@ func (e *Endpoint) assumed(peer ident.ID) time.Duration {
 	return assumedFar
 }
 
-// Expect sets the round trip to a peer that has not been measured, from what its own messages have shown.
-func (e *Endpoint) Expect(to Peer, roundTrip time.Duration) {
-	if _, known := e.paths.peers.get(to.Addr); !known {
-		e.paths.peers.put(to.Addr, min(roundTrip, longestRoundTrip), e.now.Mono, pathLifetime, maxPaths)
-	}
-}
-
 // RoundTrip estimates the round trip to a peer: its own, else its region's, else a guess.
 func (e *Endpoint) RoundTrip(to Peer) time.Duration {
 	if to == e.self {
 		return 0
 	}
-	if d, ok := e.paths.peers.get(to.Addr); ok {
-		return d
+	if path, ok := e.paths.peers.get(to.Addr); ok {
+		return path.estimate
 	}
 	if region, ok := e.paths.regions[to.ID.Region]; ok {
 		return region.estimate
@@ -124,7 +122,11 @@ func (e *Endpoint) RoundTrip(to Peer) time.Duration {
 // Timeout returns how long to wait for a reply from a peer before trying again.
 func (e *Endpoint) Timeout(to Peer) time.Duration {
 	d := e.RoundTrip(to)
-	return d + d/8 + timeoutSlack + e.Queueing()*3/2
+	floor := d
+	if path, ok := e.paths.peers.get(to.Addr); ok {
+		floor = path.floor
+	}
+	return max(d+d/8, floor+e.Queueing()) + timeoutSlack
 }
 
 func (p *paths) countRoundTrip(failed bool) {

@@ -28,7 +28,7 @@ type split struct {
 	owed, first int
 	// open is set while the peer answers. Otherwise only a retry sends anything.
 	open bool
-	// paced is set if it goes through the pacer: it is Bulk, or the network is congested.
+	// paced is set if it goes through the pacer: it is Bulk, or has met a queue.
 	paced bool
 
 	// The newest acknowledgement echoed a symbol sent at echoAt, and had counted received symbols.

@@ -16,11 +16,9 @@ type Pace uint8
 const (
 	// Slow is for a peer believed to be down: overdue from the start, and tried every maxRetryGap.
 	Slow Pace = iota
-	// Wary is Steady, but probes before it sends a message of some length again.
-	Wary
 	// Steady retries at each timeout until the peer is overdue, then ever more rarely.
 	Steady
-	// Eager keeps the full rate for eagerTries.
+	// Eager keeps the full rate for tellTries.
 	Eager
 	// Doubled is Eager, and on a lossy path adds what usually saves a second round trip:
 	// parity to a long message, and to a short one, if the path is long too, a second copy.
@@ -44,15 +42,12 @@ const (
 	minSymbol = MaxBody / 3
 	// An overdue peer is probed in place of being sent a message longer than probeAbove.
 	probeAbove = 200
-	// eagerTries at 10% loss leave one of 200,000 nodes unheard once in 500 epochs.
-	eagerTries = 8
 	// maxRetryGap bounds how long a healed link goes unnoticed. It grows for transfers older than 8 s.
 	maxRetryGap = 800 * time.Millisecond
-	// A Doubled transfer repeats itself after spareGap if its timeout is above longPath and Loss above Lossy.
-	spareGap = 10 * time.Millisecond
-	longPath = 60 * time.Millisecond
-	// Lossy is the Loss above which single copies are not enough.
-	Lossy = 0.05
+	// A Doubled transfer repeats itself after spareGap if its timeout is above longPath and Loss above lossyAbove.
+	spareGap   = 10 * time.Millisecond
+	longPath   = 60 * time.Millisecond
+	lossyAbove = 0.05
 	// The transfers in flight are at most maxTransfers, of maxSending bytes in all. Beyond that the oldest is given up.
 	maxTransfers, maxSending = 8192, 64 << 20
 )
@@ -72,6 +67,11 @@ type Transfer struct {
 	spare              bool // the next send repeats the last try
 	overdue, acked     bool
 	answered           bool // the peer has answered a probe, so the next try is in full
+
+	// channel is set for Tell and Probe, which rest after limit tries. payer is the channel whose allowance pays.
+	channel, payer *Channel
+	limit          int
+	resting        bool
 }
 
 func (t *Transfer) live(now time.Duration) bool { return !t.acked && now < t.until }
@@ -108,48 +108,37 @@ func (t *Transfer) Cancel() {
 // Deliver sends a message of at most MaxMessage bytes until it is acknowledged or
 // the monotonic time until has come. It keeps the body, which must not change.
 func (e *Endpoint) Deliver(to Peer, kind Kind, body []byte, pace Pace, until time.Duration) *Transfer {
-	if to == e.self {
-		e.local = append(e.local, localMessage{kind, body})
+	return e.start(&Transfer{to: to, kind: kind, body: body, pace: pace, until: until, overdue: pace == Slow})
+}
+
+func (e *Endpoint) start(t *Transfer) *Transfer {
+	if t.to == e.self {
+		e.local = append(e.local, localMessage{t.kind, t.body})
 		return &Transfer{acked: true}
 	}
-	if len(body) > MaxMessage {
+	if len(t.body) > MaxMessage {
 		e.drop("over_limit")
 		return &Transfer{overdue: true}
 	}
-	e.makeRoom(len(body))
+	e.makeRoom(len(t.body))
 	e.lastID++
-	t := &Transfer{
-		to: to, kind: kind, body: body, pace: pace, id: e.lastID, started: e.now.Mono, until: until,
-		firstStamp: stamp(e.now.Wall), overdue: pace == Slow,
-	}
+	t.id, t.started, t.firstStamp = e.lastID, e.now.Mono, stamp(e.now.Wall)
 	e.transfers = append(e.transfers, t)
-	if len(body) > e.room()-frameOverhead-wholeOverhead {
-		t.split = newSplit(len(body), e.fragmentSize())
-		t.split.paced = pace == Bulk || e.throttled(to) || e.Queueing() > congested
+	if len(t.body) > e.room()-frameOverhead-wholeOverhead {
+		t.split = newSplit(len(t.body), e.fragmentSize())
+		t.split.paced = t.pace == Bulk || e.throttled(t.to)
 	}
-	if t.split == nil || t.overdue {
+	if t.split == nil || t.overdue || !e.afford(t.to, len(t.body), t.payer) {
 		e.try(t)
 		return t
+	}
+	if t.channel != nil {
+		t.channel.ask(e.now.Mono)
 	}
 	t.split.open, t.misses, t.next = true, 1, clock.Never
 	e.plan(t)
 	e.stepSplit(t)
 	return t
-}
-
-// Repeat sends a second copy of a message that has gone by Send, a little later, if datagrams are being lost.
-func (e *Endpoint) Repeat(to Peer, kind Kind, body []byte) {
-	if e.lossy() && to != e.self {
-		e.repeated = append(e.repeated, repeat{to, kind, body, e.now.Mono + spareGap})
-	}
-}
-
-// repeat is a message that is to be sent once more.
-type repeat struct {
-	to   Peer
-	kind Kind
-	body []byte
-	at   time.Duration
 }
 
 // makeRoom gives up the oldest transfers until another fits. Their owners see them as overdue.
@@ -184,9 +173,6 @@ func stamp(wall time.Duration) uint16 { return uint16(wall.Milliseconds()) }
 func (e *Endpoint) Step() {
 	e.noteWaking()
 	e.stepAssemblies()
-	for ; len(e.repeated) > 0 && e.repeated[0].at <= e.now.Mono; e.repeated = e.repeated[1:] {
-		e.Send(e.repeated[0].to, e.repeated[0].kind, e.repeated[0].body)
-	}
 	e.transfers = slices.DeleteFunc(e.transfers, func(t *Transfer) bool { return !t.live(e.now.Mono) })
 	for _, t := range e.transfers {
 		if t.split != nil {
@@ -213,79 +199,87 @@ func (e *Endpoint) Next() time.Duration {
 			next = min(next, due)
 		}
 	}
-	if len(e.repeated) > 0 {
-		next = min(next, e.repeated[0].at)
-	}
 	if e.nextBulk() != nil {
 		next = min(next, max(e.pacer.freeAt-pacerBurst/2, e.now.Mono))
 	}
 	for _, a := range e.assemblies {
 		next = min(next, a.ackAt)
 	}
-	e.congestion.wakeAt = next
+	e.delay.wakeAt = next
 	return next
 }
 
 // lossy reports whether datagrams are being lost, and not for want of bandwidth.
-func (e *Endpoint) lossy() bool { return e.Loss() > Lossy && e.Queueing() == 0 }
+func (e *Endpoint) lossy() bool { return e.Loss() > lossyAbove && e.Queueing() < congested }
 
 // try sends a transfer that has had no answer, and schedules the next try.
 func (e *Endpoint) try(t *Transfer) {
-	if (t.misses > 0 || t.kind.optional()) && !t.answered && !e.spares() {
-		t.next = e.now.Mono + e.swamp.lag/2 + t.stagger()
+	if t.channel != nil && t.misses >= t.limit {
+		e.Rest(t)
 		return
 	}
-	doubt := e.paths.triesToDoubt()
-	if !t.spare && t.misses >= doubt {
+	if !t.spare && t.misses >= e.paths.triesToDoubt() {
 		t.overdue = true
 	}
 	if t.split != nil {
 		t.split.open = false
 	}
-	if t.overdue && t.misses > 0 && !t.answered && !e.congestion.spend(e.now.Mono) {
-		t.next = e.now.Mono + maxRetryGap/4 + t.stagger()
+	if !e.afford(t.to, len(t.body)+wholeOverhead, t.payer) {
+		t.next = e.ExtraAt() + t.stagger()
 		return
 	}
 	e.sendTry(t, Addr{})
-	if t.overdue && t.misses > 0 && e.congestion.spend(e.now.Mono) {
-		e.tryRelays(t)
-	} else if via, ok := e.onlyRelay(); ok && t.misses == 0 && !t.overdue && via != t.to.Addr && e.detourTo(t.to.Addr) == nil {
-		e.sendTry(t, via)
-	}
-	if t.misses == 2*doubt {
-		e.owner.Silent(t.to)
+	if t.channel != nil {
+		t.channel.ask(e.now.Mono)
+	} else {
+		e.tryAround(t)
 	}
 	t.misses, t.answered = t.misses+1, false
-
-	gap := e.Timeout(t.to)
-	if t.spare = !t.spare && !t.overdue && t.pace >= Doubled && (gap > longPath && e.lossy() || gap > 2*farthest && e.Loss() > 0 && t.split == nil); t.spare {
+	t.spare = !t.spare && !t.overdue && t.pace >= Doubled && e.RoundTrip(t.to) > longPath && e.lossy()
+	switch {
+	case t.spare:
 		t.next = e.now.Mono + spareGap
-		return
+	case t.channel != nil:
+		t.next = e.now.Mono + e.channelGap(t)
+	default:
+		t.next = e.now.Mono + e.retryGap(t)
 	}
+}
+
+// tryAround sends through relays where the direct path may not work, and reports a peer that stays silent.
+func (e *Endpoint) tryAround(t *Transfer) {
+	via, depends := e.onlyRelay()
+	switch {
+	case t.overdue && t.misses > 0:
+		e.tryRelays(t)
+	case depends && t.misses == 0 && !t.overdue && via != t.to.Addr && e.detourTo(t.to.Addr) == nil:
+		e.tryVia(t, via)
+	}
+	if t.misses == 2*e.paths.triesToDoubt() {
+		e.owner.Silent(t.to)
+	}
+}
+
+func (e *Endpoint) retryGap(t *Transfer) time.Duration {
+	gap, doubt := e.Timeout(t.to), e.paths.triesToDoubt()
 	if t.split != nil {
 		gap = e.splitTimeout(t)
 	}
 	longest := max(maxRetryGap, gap, (e.now.Mono-t.started)/10)
-	if t.pace >= Eager {
-		doubt = max(doubt, eagerTries)
-	}
 	if t.pace == Slow {
-		gap = longest
-	} else if t.misses > doubt {
-		gap = min(gap<<min(t.misses-doubt, 10), longest)
+		return longest
 	}
-	if e.congestion.answeredAt < t.started && t.misses >= 2 {
-		// Nobody at all has answered, so the trouble is not loss.
-		gap = max(gap, min(e.now.Mono-t.started, longest))
+	if t.pace >= Eager {
+		doubt = max(doubt, tellTries)
 	}
-	t.next = e.now.Mono + gap
+	return min(gap<<min(max(t.misses-doubt, 0), 10), longest)
 }
 
 // sendTry sends one datagram: a probe, the message, or one more symbol, since the peer may only be slow.
 func (e *Endpoint) sendTry(t *Transfer, via Addr) {
 	var buf [wholeOverhead]byte
 	switch id := binary.AppendUvarint(buf[:0], uint64(t.id)); {
-	case (t.overdue || t.pace == Wary && t.misses > 0) && !t.answered && len(t.body) > probeAbove:
+	case t.overdue && !t.answered && len(t.body) > probeAbove:
 		e.queueTry(t, via, append(id, probe), nil)
 	case t.split == nil:
 		e.queueTry(t, via, append(id, whole), t.body)
@@ -296,8 +290,7 @@ func (e *Endpoint) sendTry(t *Transfer, via Addr) {
 
 func (e *Endpoint) queueTry(t *Transfer, via Addr, head, body []byte) {
 	b := e.queue(t.to, via, byte(t.kind)|reliableBit, head, body)
-	b.ask = b.ask || t.overdue && t.misses > 0 || via != Addr{}
-	b.bulky = b.bulky || t.split != nil && len(t.body) > Bulky
+	b.ask = b.ask || t.overdue && t.misses > 0 && t.channel == nil || via != Addr{}
 }
 
 // receiveAck takes the id, the echoed stamp, and the progress if the message is incomplete.
@@ -309,43 +302,42 @@ func (e *Endpoint) receiveAck(h header, body []byte) {
 		return
 	}
 	roundTrip, partial := time.Duration(stamp(e.now.Wall)-echo)*time.Millisecond, len(progress) > 0
-	e.ackedAt = max(e.ackedAt, e.now.Mono-roundTrip)
-	e.hush.acknowledged()
 	var t *Transfer
 	if i, found := slices.BinarySearchFunc(e.transfers, id, func(t *Transfer, id uint32) int { return cmp.Compare(t.id, id) }); found {
 		t = e.transfers[i]
 	}
 	// Another process's transfer of the same id began earlier, or went elsewhere.
 	ours := t != nil && t.live(e.now.Mono) && t.to == h.from.Peer && roundTrip <= e.now.Mono-t.started+time.Millisecond
-	switch {
-	case roundTrip > 2*maxAge || h.route != direct || h.ask || !e.congestion.awakeFor(e.now.Mono, roundTrip):
-	case ours && t.pace == Bulk && t.split != nil:
-		// Bulk answers for its own queues, which must not stretch the timeouts of other messages.
-		e.congestion.answeredAt = e.now.Mono
-		e.sampleBulk(t, roundTrip)
-	default:
-		if ours && t.split != nil {
-			e.sampleBulk(t, roundTrip)
-			t.split.paced = t.split.paced || e.throttled(t.to)
-		}
-		e.sampleQueueing(h.from.Peer, roundTrip) // a reply that comes too late says most
-	}
 	if !ours {
 		return
 	}
-	if t.split == nil || h.route != direct || t.overdue {
-		e.timed(h, roundTrip)
-		if t.pace != Slow && !partial && t.split == nil && h.route == direct {
-			e.paths.countRoundTrip(echo != t.firstStamp)
-		}
+	e.measure(t, h, roundTrip)
+	if t.pace != Slow && !partial && t.split == nil && h.route == direct && roundTrip < e.Timeout(t.to) {
+		e.paths.countRoundTrip(echo != t.firstStamp)
+	}
+	if t.channel != nil && h.route == direct && (!partial || t.split != nil) {
+		t.channel.answer(e.now.Mono)
 	}
 	switch {
 	case !partial:
 		t.acked, t.body, t.split = true, nil, nil
 	case t.split != nil:
 		e.progressed(t, progress, roundTrip)
-	case !t.answered && t.probed != echo:
+	case !t.answered && t.probed != echo && !t.resting:
 		// It stays overdue, since a peer can answer probes and still refuse the message.
 		t.answered, t.probed, t.next = true, echo, e.now.Mono
+	}
+}
+
+// measure takes the round trip of an acknowledgement. A long message answers for its own queues,
+// which must not stretch the timeouts of other messages.
+func (e *Endpoint) measure(t *Transfer, h header, roundTrip time.Duration) {
+	if t.split == nil || h.route != direct || t.overdue {
+		e.timed(h, roundTrip)
+		return
+	}
+	if !h.ask {
+		e.sampleBulk(t, e.delay.awake(e.now.Mono, roundTrip))
+		t.split.paced = t.split.paced || e.throttled(t.to)
 	}
 }

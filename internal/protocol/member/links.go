@@ -119,12 +119,19 @@ func (g *Gossip) greet(tried uint8) {
 			}
 			// A filling table still chooses among the nodes abroad.
 			if g.ungreeted = true; g.burst.sent < g.burst.limit && c.greetings <= tried && (c.ID.Region == g.self.Region || !g.hungry()) {
-				if c.greetings++; c.greetings <= greetTries {
-					g.burst.sent++
-					g.link.Send(c.Peer, link.KindGreet, []byte{greetHolds})
-				}
+				g.greetOne(c)
 			}
 		}
+	}
+}
+
+// greetOne sends one try. Greetings can wait, so a node that is late leaves its reserve to other messages.
+func (g *Gossip) greetOne(c *Contact) {
+	if c.greetings >= greetTries {
+		c.greetings++
+	} else if g.link.Punctual() && g.link.Send(c.Peer, link.KindGreet, []byte{greetHolds}) {
+		c.greetings++
+		g.burst.sent++
 	}
 }
 

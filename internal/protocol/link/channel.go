@@ -1,0 +1,80 @@
+package link
+
+import "time"
+
+// Channel is a lasting tie to one peer, such as a parent or a child. It has an allowance of its own,
+// and records whether the peer answers. Its messages take no relay, so an answer proves the direct path.
+type Channel struct {
+	Peer
+	allowance bucket
+	// unanswered counts the tries since the last acknowledgement. The first was made at askedAt.
+	unanswered          int
+	askedAt, answeredAt time.Duration
+	answered            bool
+}
+
+// Unanswered returns how many tries have been made since the last acknowledgement, and when the first was.
+func (c *Channel) Unanswered() (tries int, since time.Duration) { return c.unanswered, c.askedAt }
+
+// Answered returns when the peer last acknowledged anything, if it has since Forget.
+func (c *Channel) Answered() (at time.Duration, ok bool) { return c.answeredAt, c.answered }
+
+// Forget makes the peer untried again.
+func (c *Channel) Forget() { c.unanswered, c.answered = 0, false }
+
+func (c *Channel) ask(now time.Duration) {
+	if c.unanswered == 0 {
+		c.askedAt = now
+	}
+	c.unanswered++
+}
+
+func (c *Channel) answer(now time.Duration) { c.unanswered, c.answeredAt, c.answered = 0, now, true }
+
+const (
+	// tellTries at 10% loss leave one of 200,000 nodes unheard once in 500 epochs.
+	tellTries = 8
+	// A channel's tries are at most tellGap apart, unless the node is late itself, since a slow link loses datagrams too.
+	tellGap = 250 * time.Millisecond
+	// answerWithin is how long after its last try a channel's message may be acknowledged.
+	answerWithin = 4 * time.Second
+)
+
+// Tell is Deliver on a channel. It gives up after tellTries in a row that bring no progress.
+func (e *Endpoint) Tell(c *Channel, kind Kind, body []byte, until time.Duration) *Transfer {
+	t := &Transfer{to: c.Peer, kind: kind, body: body, pace: Doubled, until: until, channel: c, payer: c, limit: tellTries}
+	if len(body) > bulkAbove {
+		t.pace = Bulk
+	}
+	return e.start(t)
+}
+
+// bulkAbove is the length from which a channel's messages are paced.
+const bulkAbove = 32 << 10
+
+// Probe finds out whether a peer answers, in so many tries. The channel's own allowance does not pay for it.
+func (e *Endpoint) Probe(c *Channel, kind Kind, body []byte, tries int, until time.Duration) *Transfer {
+	return e.start(&Transfer{to: c.Peer, kind: kind, body: body, pace: Doubled, until: until, channel: c, limit: tries})
+}
+
+// Spent reports whether a channel's message has had all its tries, or its time. It may still be acknowledged.
+func (e *Endpoint) Spent(t *Transfer) bool {
+	return t != nil && !t.acked && (t.resting || e.now.Mono >= t.until)
+}
+
+// Rest stops the tries of a channel's message. An acknowledgement that is on its way still counts.
+func (e *Endpoint) Rest(t *Transfer) {
+	if t != nil && !t.acked {
+		t.resting, t.body, t.split = true, nil, nil
+		t.next, t.until = t.until, min(t.until, e.now.Mono+answerWithin)
+	}
+}
+
+// channelGap returns the time from one of a channel's tries to the next. It doubles once loss no longer explains the silence.
+func (e *Endpoint) channelGap(t *Transfer) time.Duration {
+	gap := min(e.Timeout(t.to), tellGap+3*e.Lateness())
+	if t.split != nil {
+		gap = e.splitTimeout(t)
+	}
+	return min(gap<<min(max(t.misses-tellTries/2-1, 0), tellTries), max(gap, maxRetryGap))
+}

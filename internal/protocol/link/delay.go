@@ -1,0 +1,103 @@
+package link
+
+import (
+	"slices"
+	"time"
+
+	"peerstat/internal/base/clock"
+	"peerstat/internal/base/ident"
+)
+
+const (
+	// farthest is the longest round trip that distance explains.
+	farthest = 400 * time.Millisecond
+	// jitter is the extra delay that is normal.
+	jitter = 15 * time.Millisecond
+	// A delay counts for at most maxDelay, and takes peakLasts to be forgotten, since queues build at each close.
+	maxDelay, peakLasts = 1500 * time.Millisecond, 20 * time.Second
+	// A node that is called this much later than it asked has been paused.
+	paused = 150 * time.Millisecond
+	// After a timer that is over punctual late, a node counts as late for lateFactor times as long, up to longestLate.
+	punctual, lateFactor, longestLate = 30 * time.Millisecond, 8, 2 * time.Second
+)
+
+// delay measures how late the node's own timers and its peers' replies are. Waits stretch with both.
+// Each goes by the median of the last three, since one pause or one slow peer says little.
+type delay struct {
+	timers, replies [3]time.Duration
+	// peers are those whose replies these are.
+	peers              [3]ident.ID
+	lateness, queueing peak
+	// wakeAt is when the endpoint asked to be called. It was last called far later at resumedAt, by pausedFor.
+	wakeAt, resumedAt, pausedFor time.Duration
+	// punctualAt is when the node no longer counts as late.
+	punctualAt time.Duration
+}
+
+// peak is the highest that a delay has lately been.
+type peak struct{ height, at time.Duration }
+
+func (p peak) faded(now time.Duration) time.Duration {
+	return time.Duration(float64(p.height) * max(1-float64(now-p.at)/float64(peakLasts), 0))
+}
+
+func (p *peak) note(samples [3]time.Duration, now time.Duration) {
+	slices.Sort(samples[:])
+	if median := min(samples[1], maxDelay); median > p.faded(now) {
+		*p = peak{median, now}
+	}
+}
+
+// CallBy says when the node will next call the endpoint at the latest. It follows Next.
+func (e *Endpoint) CallBy(at time.Duration) {
+	e.delay.wakeAt = min(e.delay.wakeAt, max(at, e.now.Mono))
+}
+
+// noteWaking measures how late the node is, if a timer was due.
+func (e *Endpoint) noteWaking() {
+	d, now := &e.delay, e.now.Mono
+	if now < d.wakeAt {
+		return
+	}
+	late := now - d.wakeAt
+	d.wakeAt, d.timers = clock.Never, [3]time.Duration{late, d.timers[0], d.timers[1]}
+	d.lateness.note(d.timers, now)
+	if late > paused {
+		d.resumedAt, d.pausedFor = now, late
+	}
+	if late > punctual && d.lateness.faded(now) > punctual/2 {
+		d.punctualAt = max(d.punctualAt, now+min(lateFactor*late, longestLate))
+	}
+}
+
+// awake returns a round trip without the node's own pause in it, which Lateness measures.
+func (d *delay) awake(now, roundTrip time.Duration) time.Duration {
+	overlap := min(d.resumedAt-(now-roundTrip), d.pausedFor)
+	return max(roundTrip-max(overlap, 0), 0)
+}
+
+// noteReply takes how much longer than usual a peer's reply took.
+func (d *delay) noteReply(peer ident.ID, excess, now time.Duration) {
+	at := slices.Index(d.peers[:len(d.peers)-1], peer)
+	if at < 0 {
+		at = len(d.peers) - 1
+	}
+	copy(d.peers[1:], d.peers[:at])
+	copy(d.replies[1:], d.replies[:at])
+	d.peers[0], d.replies[0] = peer, max(excess-jitter, 0)
+	d.queueing.note(d.replies, now)
+}
+
+// Lateness returns how late the node's own timers have lately been.
+func (e *Endpoint) Lateness() time.Duration { return e.delay.lateness.faded(e.now.Mono) }
+
+// Punctual reports whether the node's timers are on time just now.
+func (e *Endpoint) Punctual() bool { return e.now.Mono >= e.delay.punctualAt }
+
+// ResumedAt returns when the node last came back from a pause, or zero.
+func (e *Endpoint) ResumedAt() time.Duration { return e.delay.resumedAt }
+
+// Queueing returns how much longer than usual an exchange may take. It is zero on healthy hosts and links.
+func (e *Endpoint) Queueing() time.Duration {
+	return max(e.delay.queueing.faded(e.now.Mono), e.Lateness()-jitter)
+}
