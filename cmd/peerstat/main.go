@@ -5,12 +5,12 @@ import (
 	"os"
 
 	"peerstat/internal/cli"
-	"peerstat/internal/protocol/coalesce"
 	"peerstat/internal/protocol/engine"
+	"peerstat/internal/protocol/rollcall"
 )
 
 // shipped is the engine that agents run.
-var shipped engine.Factory = coalesce.New
+var shipped engine.Factory = rollcall.New
 
 func main() {
 	agent := cli.AgentCommand(func() (engine.Factory, error) { return shipped, nil })

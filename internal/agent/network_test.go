@@ -16,8 +16,8 @@ import (
 
 	"peerstat/internal/base/clock"
 	"peerstat/internal/host/seal"
-	"peerstat/internal/protocol/coalesce"
 	"peerstat/internal/protocol/link"
+	"peerstat/internal/protocol/rollcall"
 	"peerstat/internal/testtool"
 )
 
@@ -64,7 +64,7 @@ func prepare(t *testing.T, cfg Config) *Agent {
 	t.Helper()
 	cfg.KeyFile = filepath.Join(t.TempDir(), "key")
 	testtool.Must(t, os.WriteFile(cfg.KeyFile, []byte(testKey), 0o600))
-	cfg.Region, cfg.Epoch, cfg.Engine, cfg.Log = "fra", time.Second, coalesce.New, slog.New(slog.DiscardHandler)
+	cfg.Region, cfg.Epoch, cfg.Engine, cfg.Log = "fra", time.Second, rollcall.New, slog.New(slog.DiscardHandler)
 	a, err := New(t.Context(), cfg)
 	testtool.Must(t, err)
 	t.Cleanup(a.Close)

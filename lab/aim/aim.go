@@ -17,6 +17,8 @@ type Role string
 // The roles.
 const (
 	Roots Role = "roots"
+	// Gateways are the nodes through which one region reaches the roots.
+	Gateways Role = "gateways"
 	// Region is one region's carriers, and Cell one cell's.
 	Region Role = "region"
 	Cell   Role = "cell"
@@ -25,7 +27,7 @@ const (
 )
 
 // Roles lists the roles.
-func Roles() []Role { return []Role{Roots, Region, Cell, Best20} }
+func Roles() []Role { return []Role{Roots, Gateways, Region, Cell, Best20} }
 
 // Kind is how the nodes fail.
 type Kind string
@@ -70,6 +72,8 @@ func (c Cast) Holders(role Role, near int) (holders, others []int) {
 	switch role {
 	case Roots:
 		holders = c.Roots()
+	case Gateways:
+		members, holders = c.Region(near), c.Gateways(near)
 	case Best20:
 		holders = c.Best(20)
 	case Region:

@@ -7,8 +7,8 @@ import (
 	"testing"
 
 	"peerstat/internal/base/ident"
-	"peerstat/internal/protocol/coalesce"
 	"peerstat/internal/protocol/node"
+	"peerstat/internal/protocol/rollcall"
 	"peerstat/lab/aim"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
@@ -21,7 +21,7 @@ func TestRolesAreThoseOfTheShippedEngine(t *testing.T) {
 		t.Fatal(err)
 	}
 	mergers := map[uint64][]int{}
-	rec, err := sim.Run(t.Context(), s, sim.Options{Engine: coalesce.New, Cores: 1, Configure: func(machine int, cfg *node.Config) {
+	rec, err := sim.Run(t.Context(), s, sim.Options{Engine: rollcall.New, Cores: 1, Configure: func(machine int, cfg *node.Config) {
 		cfg.Trace = func(whole uint64, _ []uint64) { mergers[whole] = append(mergers[whole], machine) }
 	}})
 	if err != nil {

@@ -1,11 +1,13 @@
 package aim
 
 import (
+	"cmp"
 	"slices"
 
 	"peerstat/internal/base/ident"
-	"peerstat/internal/protocol/coalesce"
+	"peerstat/internal/protocol/ledger"
 	"peerstat/internal/protocol/lot"
+	"peerstat/internal/protocol/rollcall"
 	"peerstat/lab/scenario"
 )
 
@@ -16,6 +18,8 @@ type Cast struct {
 	epoch    int64
 	ids      []ident.ID
 	machines []int
+	// regions are as the fleet's ledger has them.
+	regions []ledger.Sized
 }
 
 // CastOf returns the cast of one of the scenario's epochs.
@@ -26,29 +30,43 @@ func CastOf(s *scenario.Scenario, epoch int64) Cast {
 			c.machines = append(c.machines, i)
 		}
 	}
+	for _, m := range c.machines {
+		at, found := slices.BinarySearchFunc(c.regions, c.ids[m].Region, func(r ledger.Sized, id uint32) int { return cmp.Compare(r.ID, id) })
+		if !found {
+			c.regions = slices.Insert(c.regions, at, ledger.Sized{ID: c.ids[m].Region})
+		}
+		c.regions[at].Nodes++
+	}
 	return c
 }
 
-// ranked returns a cluster's members, the best by its lot first.
+// struck is how many of a cluster's best nodes have its role: its parents, and the one that is next in line.
+const struck = 3
+
+// ranked returns a cluster's members, the best by the lot first.
 func (c Cast) ranked(cluster ident.Prefix) []int {
 	members := slices.DeleteFunc(slices.Clone(c.machines), func(m int) bool { return !cluster.Has(c.ids[m]) })
-	sizes, places := map[uint32]int{}, map[int]lot.Place{}
-	for _, m := range members {
-		sizes[c.ids[m].Region]++
+	draw, places := lot.Tree{Epoch: c.epoch}, map[uint32]lot.Place{}
+	for _, r := range c.regions {
+		places[r.ID] = draw.PlaceOf(r.ID, r.Nodes)
 	}
-	for _, m := range members {
-		places[m] = lot.Draw{Epoch: c.epoch}.PlaceOf(c.ids[m], cluster, sizes[c.ids[m].Region])
-	}
-	slices.SortFunc(members, func(a, b int) int { return places[a].Compare(places[b]) })
+	slices.SortFunc(members, func(a, b int) int {
+		one, other := c.ids[a], c.ids[b]
+		point := draw.Point(one.Region)
+		return cmp.Or(places[one.Region].Compare(places[other.Region]), cmp.Compare(one.Node^point, other.Node^point))
+	})
 	return members
 }
 
-// Roots returns the fleet's carriers: the best node of each of the best regions.
-func (c Cast) Roots() []int {
-	ranked := c.ranked(ident.Fleet)
-	best := slices.CompactFunc(slices.Clone(ranked), func(a, b int) bool { return c.ids[a].Region == c.ids[b].Region })
-	best = append(best, without(ranked, best)...) // roots share a region only if there are too few
-	return best[:min(coalesce.Default.Roots, len(best))]
+// Roots returns the root, its deputy and the next in line.
+func (c Cast) Roots() []int { return c.Carriers(c.ranked(ident.Fleet)) }
+
+// Gateways returns the nodes of the root's region that a machine's region sends to.
+func (c Cast) Gateways(machine int) []int {
+	members := c.Region(c.Roots()[0])
+	point := rollcall.Default.GatewayPoint(lot.Tree{Epoch: c.epoch}, c.regions, c.ids[machine].Region, c.ids[members[0]].Region)
+	slices.SortFunc(members, func(a, b int) int { return cmp.Compare(c.ids[a].Node^point, c.ids[b].Node^point) })
+	return c.Carriers(members)
 }
 
 // Region returns the members of a machine's region, its carriers first.
@@ -56,10 +74,8 @@ func (c Cast) Region(machine int) []int { return c.ranked(c.ids[machine].Prefix(
 
 // Cell returns the members of a machine's cell, its carriers first.
 func (c Cast) Cell(machine int) []int {
-	return c.ranked(coalesce.Default.CellOf(c.ids[machine], len(c.Region(machine))))
+	return c.ranked(c.ids[machine].Prefix(rollcall.Default.CellDepth(len(c.Region(machine)))))
 }
 
 // Carriers returns the carriers among what Region or Cell returned.
-func (c Cast) Carriers(members []int) []int {
-	return members[:min(coalesce.Default.Carriers, len(members))]
-}
+func (c Cast) Carriers(members []int) []int { return members[:min(struck, len(members))] }

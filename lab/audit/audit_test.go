@@ -10,8 +10,8 @@ import (
 	"testing"
 
 	"peerstat/internal/base/ident"
-	"peerstat/internal/protocol/coalesce"
 	"peerstat/internal/protocol/lot"
+	"peerstat/internal/protocol/rollcall"
 	"peerstat/lab/audit/drive"
 	"peerstat/lab/audit/judge"
 	"peerstat/lab/audit/record"

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"testing"
 
-	"peerstat/internal/protocol/coalesce"
+	"peerstat/internal/protocol/rollcall"
 	"peerstat/lab/check"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
@@ -20,12 +20,12 @@ func TestThreeWaysToAttributeAgree(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	rec, err := sim.Run(t.Context(), s, sim.Options{Engine: coalesce.New})
+	rec, err := sim.Run(t.Context(), s, sim.Options{Engine: rollcall.New})
 	if err != nil {
 		t.Fatal(err)
 	}
 	var file bytes.Buffer
-	if _, err := sim.Run(t.Context(), s, sim.Options{Engine: Witnessed(coalesce.New, &file), Cores: 1}); err != nil {
+	if _, err := sim.Run(t.Context(), s, sim.Options{Engine: Witnessed(rollcall.New, &file), Cores: 1}); err != nil {
 		t.Fatal(err)
 	}
 	written, err := readWitnesses(&file)

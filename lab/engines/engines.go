@@ -8,8 +8,8 @@ import (
 	"slices"
 	"strings"
 
-	"peerstat/internal/protocol/coalesce"
 	"peerstat/internal/protocol/engine"
+	"peerstat/internal/protocol/rollcall"
 	"peerstat/lab/engines/everylevel"
 	"peerstat/lab/engines/flow"
 	"peerstat/lab/engines/pushsum"
@@ -19,8 +19,8 @@ import (
 const Default = "default"
 
 var registry = map[string]engine.Factory{
-	Default:       coalesce.New,
-	"coalesce":    coalesce.New,
+	Default:       rollcall.New,
+	"whole-rolls": rollcall.Shape{Parents: rollcall.Default.Parents, Cell: rollcall.Default.Cell, Stride: rollcall.Default.Stride, WholeRolls: true}.New,
 	"everylevel":  everylevel.New,
 	"flow":        flow.New,
 	"flow-bisect": flow.NewBisecting,
@@ -30,14 +30,14 @@ var registry = map[string]engine.Factory{
 
 // Names lists the engines, separated by commas.
 func Names() string {
-	return strings.Join(slices.Sorted(maps.Keys(registry)), ", ") + ", coalesce:STRIDE,CELL,CARRIERS,ROOTS"
+	return strings.Join(slices.Sorted(maps.Keys(registry)), ", ") + ", rollcall:PARENTS,CELL,STRIDE"
 }
 
 // Find returns the named engine.
 func Find(name string) (engine.Factory, error) {
-	var s coalesce.Shape
-	if n, _ := fmt.Sscanf(name, "coalesce:%d,%d,%d,%d", &s.Stride, &s.Cell, &s.Carriers, &s.Roots); n == 4 &&
-		min(s.Stride, s.Cell, s.Carriers, s.Roots) > 0 && s.Stride <= 8 {
+	var s rollcall.Shape
+	if n, _ := fmt.Sscanf(name, "rollcall:%d,%d,%d", &s.Parents, &s.Cell, &s.Stride); n == 3 &&
+		min(s.Parents, s.Cell, s.Stride) > 0 && s.Stride <= 8 {
 		return s.New, nil
 	}
 	factory, known := registry[name]

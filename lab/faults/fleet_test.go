@@ -10,8 +10,8 @@ import (
 
 	"peerstat/internal/base/clock"
 	"peerstat/internal/figures/total"
-	"peerstat/internal/protocol/coalesce"
 	"peerstat/internal/protocol/node"
+	"peerstat/internal/protocol/rollcall"
 	"peerstat/lab/check"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
@@ -79,7 +79,7 @@ func start(t testing.TB, s *scenario.Scenario) *fleet { return startWith(t, s, s
 
 func startWith(t testing.TB, s *scenario.Scenario, o sim.Options) *fleet {
 	if o.Engine == nil {
-		o.Engine = coalesce.New
+		o.Engine = rollcall.New
 	}
 	o.Cores = cmp.Or(o.Cores, 1)
 	f := &fleet{World: sim.New(s, o), Epochs: s.Calendar(), t: t, s: s}

@@ -6,16 +6,13 @@ import (
 	"testing"
 	"time"
 
-	"peerstat/internal/protocol/coalesce"
 	"peerstat/lab/aim"
 	"peerstat/lab/check"
 	"peerstat/lab/scenario"
-	"peerstat/lab/sim"
 )
 
-// need is a case that the engine meets only with one of its rules.
+// need is a case that the tree alone does not meet.
 type need struct {
-	rule   coalesce.Rule
 	sizes  []int
 	script func(s stage)
 	// judge names the promise or target that a run has missed, if any.
@@ -25,17 +22,17 @@ type need struct {
 var fiveRegions = []int{12, 12, 12, 12, 12}
 
 var needs = map[string]need{
-	"supplements: a node is late": {coalesce.Supplements, fiveRegions, func(s stage) {
+	"supplements: a node is late": {fiveRegions, func(s stage) {
 		s.late(time.Second, s.bystander(0))
 	}, brokenPromise},
 
-	"polling: carriers die while they wait for a member": {coalesce.Polling, fiveRegions, func(s stage) {
+	"polling: carriers die while they wait for a member": {fiveRegions, func(s stage) {
 		m := last(s.rootless())
 		s.kill(-100*ms, s.bystander(m))
 		s.kill(50*ms, s.Carriers(s.Cell(m))...)
 	}, missedTarget},
 
-	"invitations: fifteen regions are cut off from the roots": {coalesce.Invitations, slices.Repeat([]int{2}, 36), func(s stage) {
+	"invitations: fifteen regions are cut off from the roots": {slices.Repeat([]int{2}, 36), func(s stage) {
 		var side []int
 		for _, m := range s.rootless()[18:] {
 			side = append(side, s.Nodes[m].Region)
@@ -43,52 +40,52 @@ var needs = map[string]need{
 		s.impair(scenario.Cut(scenario.Regions(side...), s.span(0, time.Minute)))
 	}, missedTarget},
 
-	"stand-ins: one carrier dies before the total comes down": {coalesce.StandIns, fiveRegions, func(s stage) {
+	"stand-ins: one carrier dies before the total comes down": {fiveRegions, func(s stage) {
 		s.kill(30*ms, s.Region(last(s.rootless()))[1])
 	}, missedBadDay},
 
-	"rumours: all of a region's carriers die before a revision": {coalesce.Rumours, fiveRegions, func(s stage) {
+	"rumours: all of a region's carriers die before a revision": {fiveRegions, func(s stage) {
 		s.kill(900*ms, s.Carriers(s.Region(last(s.rootless())))...)
 		s.late(time.Second, s.bystander(s.Roots()[0]))
 	}, missedTarget},
 
-	"searching: a node misses a revision, and those who know that die": {coalesce.Searching, fiveRegions, func(s stage) {
+	"searching: a node misses a revision, and those who know that die": {fiveRegions, func(s stage) {
 		m := last(s.rootless())
 		s.late(time.Second, s.bystander(s.Roots()[0]))
 		s.impair(scenario.Cut(scenario.Nodes(s.bystander(m)), s.span(900*ms, 4*time.Second)))
 		s.kill(2*time.Second, slices.Concat(s.Roots(), s.Carriers(s.Region(m)))...)
 	}, brokenPromise},
 
-	"strays: sixteen tails of five nodes each have three latecomers": {coalesce.Strays, slices.Repeat([]int{10}, 16), func(s stage) {
+	"strays: sixteen tails of five nodes each have three latecomers": {slices.Repeat([]int{10}, 16), func(s stage) {
 		for end := 10; end <= 160; end += 10 {
 			s.impair(scenario.Tail(s.span(-10*time.Second, time.Hour), 0, span(end-5, end)...)...)
 			s.late(4300*ms, span(end-5, end-2)...)
 		}
 	}, brokenPromise},
 
-	"floods: a node is late while six hang on a slow chain": {coalesce.Floods, []int{16}, func(s stage) {
+	"floods: a node is late while six hang on a slow chain": {[]int{16}, func(s stage) {
 		s.impair(scenario.Tail(s.span(-10*time.Second, time.Hour), scenario.SlowLink, s.Cell(0)[10:]...)...)
 		s.late(3*time.Second, s.Cell(0)[5])
 	}, brokenPromise},
 
-	"the last call: a node is back after six seconds": {coalesce.LastCall, fiveRegions, func(s stage) {
+	"the last call: a node is back after six seconds": {fiveRegions, func(s stage) {
 		s.late(6100*ms, s.bystander(0))
 	}, missedTarget},
 
-	"sealing: a root's side adds more latecomers than the rest, and returns too late": {coalesce.Sealing, fiveRegions, func(s stage) {
+	"sealing: a root's side adds more latecomers than the rest, and returns too late": {fiveRegions, func(s stage) {
 		home := s.Region(s.Roots()[0])
 		s.late(time.Second, home[len(home)-2], last(home), s.bystander(s.Roots()[1]))
 		s.impair(scenario.Cut(scenario.Nodes(home...), s.span(900*ms, 12*time.Second)))
 	}, brokenPromise},
 
 	// Nobody waits for a member that has not enlisted, so both sets of carriers have sent by then, and the total is not back.
-	"recounts: a cell's carriers and its region's die just after sending": {coalesce.Recounts, []int{70, 4, 4, 4}, func(s stage) {
+	"recounts: a cell's carriers and its region's die just after sending": {[]int{70, 4, 4, 4}, func(s stage) {
 		m := last(s.Region(0))
 		s.Add(scenario.Freeze(s.bystander(m), s.span(-5*time.Second, time.Second))...)
 		s.kill(60*ms, slices.Concat(s.Carriers(s.Cell(m)), s.Carriers(s.Region(m)))...)
 	}, brokenPromise},
 
-	"recounts: a region's carriers and the roots die before the total reaches it": {coalesce.Recounts, fiveRegions, func(s stage) {
+	"recounts: a region's carriers and the roots die before the total reaches it": {fiveRegions, func(s stage) {
 		m := last(s.rootless())
 		region := scenario.Regions(s.Nodes[m].Region)
 		s.late(time.Second, s.bystander(m))
@@ -97,12 +94,12 @@ var needs = map[string]need{
 	}, brokenPromise},
 }
 
-func TestEachRuleIsNeeded(t *testing.T) {
+func TestScriptedFailures(t *testing.T) {
 	each(t, needs, func(t *testing.T, n need) {
-		wantNeeded(t, n.rule, func(seed uint64, o sim.Options) string {
+		wantMet(t, func(seed uint64) string {
 			s := inRegions(t, scenario.Options{Seed: seed, Epochs: 1}, n.sizes...)
 			n.script(stage{s, aim.CastOf(s, s.Warmup)})
-			f := startWith(t, s, o)
+			f := start(t, s)
 			f.until(s.End())
 			return n.judge(f.Check())
 		})
@@ -124,12 +121,12 @@ func TestOneCarrierDiesBeforeARevision(t *testing.T) {
 }
 
 // Each of these nodes could add itself to the total, but only one fork of it prevails at a time.
-func TestStraysAreNeededWhenManyNodesHaveOneLinkAbroad(t *testing.T) {
+func TestManyNodesHaveOneLinkAbroad(t *testing.T) {
 	t.Parallel()
-	wantNeeded(t, coalesce.Strays, func(seed uint64, o sim.Options) string {
+	wantMet(t, func(seed uint64) string {
 		const every = 20
 		s := plan(t, scenario.Options{Seed: seed, Nodes: 300, Epochs: 1, Day: scenario.Lossy})
-		f := startWith(t, s, o)
+		f := start(t, s)
 		f.until(f.Open(s.Warmup))
 		for i := range 14 {
 			lonely := every*i + every/2
@@ -144,24 +141,14 @@ func TestStraysAreNeededWhenManyNodesHaveOneLinkAbroad(t *testing.T) {
 	})
 }
 
-// wantNeeded demands that every fleet meets a case with all the rules. Without the one, luck may save some fleets, but not all.
-func wantNeeded(t *testing.T, rule coalesce.Rule, run func(seed uint64, o sim.Options) (missed string)) {
+// wantMet demands that every fleet meets a case.
+func wantMet(t *testing.T, run func(seed uint64) (missed string)) {
 	t.Helper()
-	const fleets = 5
-	lacking, without := coalesce.Default, ""
-	lacking.Without = rule
-	for seed := range uint64(fleets) {
-		if missed := run(200+seed, sim.Options{}); missed != "" {
-			t.Errorf("fleet %d, with the rule: %s", seed+1, missed)
-		}
-		if without == "" {
-			without = run(200+seed, sim.Options{Engine: lacking.New})
+	for seed := range uint64(5) {
+		if missed := run(200 + seed); missed != "" {
+			t.Errorf("fleet %d: %s", seed+1, missed)
 		}
 	}
-	if without == "" {
-		t.Fatalf("all %d fleets do without the rule", fleets)
-	}
-	t.Log("without the rule:", without)
 }
 
 func brokenPromise(r *check.Report) string {

@@ -10,9 +10,9 @@ import (
 
 	"peerstat/internal/base/clock"
 	"peerstat/internal/figures/summary"
-	"peerstat/internal/protocol/coalesce"
 	"peerstat/internal/protocol/engine"
 	"peerstat/internal/protocol/node"
+	"peerstat/internal/protocol/rollcall"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
 )
@@ -62,7 +62,7 @@ func startLabelled(t *testing.T, o scenario.Options, sizes ...int) *labelled {
 				l.made[epoch] += len(made.Encoded)
 				layered(made)
 			}
-			return coalesce.New(h)
+			return rollcall.New(h)
 		}
 	}})
 	return l

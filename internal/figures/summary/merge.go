@@ -47,6 +47,7 @@ func add(epoch int64, into ident.Prefix, parts []*Summary, established Names) (*
 		s.Stopping += p.Stopping
 		s.Starting += p.Starting
 		s.Stoppers |= p.Stoppers
+		s.Strangers = s.Strangers || p.Strangers
 		s.Clones = min(s.Clones+p.Clones, MaxNodes)
 		s.Stripes = max(s.Stripes, p.Stripes)
 		s.Fingerprint += p.Fingerprint

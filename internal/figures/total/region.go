@@ -29,9 +29,10 @@ func RowOf(name string, h summary.Head) Region {
 	}
 }
 
-// Plus adds the counts of further nodes of the region. Expected stays, for the ledger to renew.
+// Plus adds the counts of further nodes of the region. Their Idle replaces the row's, since a node
+// that was idle may now be counted through its last process. Expected stays, for the ledger to renew.
 func (r Region) Plus(more Region) Region {
-	r.Counted, r.Idle = r.Counted+more.Counted, summary.IdleAfter(r.Idle, more.Stopping)
+	r.Counted, r.Idle = r.Counted+more.Counted, 0
 	added, stoppers := more.rare(), r.Stoppers|more.Stoppers
 	for i, n := range r.rare() {
 		*n += *added[i]

@@ -11,6 +11,7 @@ import (
 )
 
 // Revision is what turns one total into the next: a supplement to the fleet's summary, and its share of each region.
+// The Idle of a share is that of the whole region afterwards.
 type Revision struct {
 	Supplement summary.Part
 	Regions    []Region
@@ -32,6 +33,10 @@ func (t *Total) Revise(v Revision) (*Total, error) {
 		row.Expected = max(row.Expected, row.Present())
 		rows[at] = row
 	}
+	s.Idle = 0
+	for _, row := range rows {
+		s.Idle += row.Idle
+	}
 	return Decode(New(s, rows).encoded) // which refuses too many regions
 }
 
@@ -45,7 +50,7 @@ func (t *Total) AppendRevision(b, supplement []byte, regions []Region) []byte {
 	rows := t.Regions()
 	b = wire.AppendInt(wire.AppendBytes(b, supplement), len(regions))
 	for _, r := range regions {
-		if at, found := findRow(rows, r.Name); found && r == (Region{Name: r.Name, Counted: r.Counted}) {
+		if at, found := findRow(rows, r.Name); found && r == (Region{Name: r.Name, Counted: r.Counted, Idle: rows[at].Idle}) {
 			b = wire.AppendInt(wire.AppendInt(b, at+1), r.Counted)
 		} else {
 			b = r.Append(wire.AppendInt(b, 0))
@@ -61,7 +66,7 @@ func (t *Total) ReadRevision(b []byte, decode func([]byte) (*summary.Summary, er
 	v := Revision{Regions: make([]Region, r.Int(min(ident.MaxRegions, r.Len())))}
 	for i := range v.Regions {
 		if at := r.Int(len(rows)); at > 0 {
-			v.Regions[i] = Region{Name: rows[at-1].Name, Counted: r.Int(maxNodes)}
+			v.Regions[i] = Region{Name: rows[at-1].Name, Counted: r.Int(maxNodes), Idle: rows[at-1].Idle}
 		} else {
 			v.Regions[i] = ReadRegion(r)
 		}

@@ -51,8 +51,8 @@ type Retirer interface {
 
 // Lister is an Engine that can tell which of a node's neighbours are counted.
 type Lister interface {
-	// Cell returns who of the node's cell is in the total of an epoch in flight, or in one that it grew from. It may be nil.
-	Cell(epoch int64) *summary.Manifest
+	// Counts reports whether a node is known to be in the total of an epoch in flight.
+	Counts(epoch int64, id ident.ID) bool
 }
 
 // Factory makes a node's engine.
@@ -76,10 +76,8 @@ type Host struct {
 	Publish func(t *total.Total)
 	// Established returns the metric names in the last answer, for summary.Merge.
 	Established func() summary.Names
-	// Offered reports each part that a region sends this node as a root: the version that it goes onto, and
-	// its summary in an encoding that stands by itself. Rooted reports who is in each total that a root holds.
-	Offered func(lane Lane, onto uint64, head summary.Head, encoded []byte)
-	Rooted  func(epoch int64, lane Lane, fleet *summary.Manifest)
+	// Rooted reports the regions' shares of a total that this node has them all of, as encoded summaries in order of region.
+	Rooted func(epoch int64, lane Lane, fingerprint uint64, shares [][]byte)
 	// Outlined reports each better total of a stripe, and Layered the figures that this node adds to one.
 	Outlined func(o Outline)
 	Layered  func(l Layer)

@@ -61,5 +61,5 @@ type Striper interface {
 type Adopter interface {
 	// Adopt takes one other node's summary of itself, at any time after the lane has begun.
 	// It is counted once, however many nodes adopt it.
-	Adopt(epoch int64, lane Lane, leaf *summary.Summary)
+	Adopt(epoch int64, lane Lane, region string, leaf *summary.Summary)
 }

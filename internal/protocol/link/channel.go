@@ -8,16 +8,16 @@ type Channel struct {
 	Peer
 	allowance bucket
 	// unanswered counts the tries since the last acknowledgement. The first was made at askedAt.
-	unanswered          int
-	askedAt, answeredAt time.Duration
-	answered            bool
+	unanswered         int
+	askedAt, roundTrip time.Duration
+	answered           bool
 }
 
 // Unanswered returns how many tries have been made since the last acknowledgement, and when the first was.
 func (c *Channel) Unanswered() (tries int, since time.Duration) { return c.unanswered, c.askedAt }
 
-// Answered returns when the peer last acknowledged anything, if it has since Forget.
-func (c *Channel) Answered() (at time.Duration, ok bool) { return c.answeredAt, c.answered }
+// Answered returns the round trip of the peer's last acknowledgement, if there has been one since Forget.
+func (c *Channel) Answered() (roundTrip time.Duration, ok bool) { return c.roundTrip, c.answered }
 
 // Forget makes the peer untried again.
 func (c *Channel) Forget() { c.unanswered, c.answered = 0, false }
@@ -29,7 +29,9 @@ func (c *Channel) ask(now time.Duration) {
 	c.unanswered++
 }
 
-func (c *Channel) answer(now time.Duration) { c.unanswered, c.answeredAt, c.answered = 0, now, true }
+func (c *Channel) answer(roundTrip time.Duration) {
+	c.unanswered, c.roundTrip, c.answered = 0, roundTrip, true
+}
 
 const (
 	// tellTries at 10% loss leave one of 200,000 nodes unheard once in 500 epochs.

@@ -316,7 +316,7 @@ func (e *Endpoint) receiveAck(h header, body []byte) {
 		e.paths.countRoundTrip(echo != t.firstStamp)
 	}
 	if t.channel != nil && h.route == direct && (!partial || t.split != nil) {
-		t.channel.answer(e.now.Mono)
+		t.channel.answer(e.delay.awake(e.now.Mono, roundTrip))
 	}
 	switch {
 	case !partial:

@@ -36,12 +36,16 @@ func (d Draw) Point(cluster ident.Prefix) uint64 {
 // that before everyone else. Only the fleet's draw needs the size of the node's region.
 func (d Draw) PlaceOf(id ident.ID, cluster ident.Prefix, regionSize int) Place {
 	if cluster == ident.Fleet {
-		// Weighted rendezvous hashing: the least of exponential variates, each at its region's rate.
-		uniform := (float64(ident.Mix(uint64(d.Epoch), uint64(id.Region), uint64(d.Lane))>>11) + 0.5) / (1 << 53)
-		return Place{-math.Log(uniform) / float64(max(regionSize, 1)), id.Node ^ d.Point(id.Prefix(ident.RegionDepth))}
+		return Place{d.regionPlace(id.Region, regionSize).region, id.Node ^ d.Point(id.Prefix(ident.RegionDepth))}
 	}
 	if id.Region != cluster.First().Region {
 		return Place{1, id.Node}
 	}
 	return Place{0, id.Node ^ d.Point(cluster)}
+}
+
+// regionPlace is weighted rendezvous hashing: the least of exponential variates, each at its region's rate.
+func (d Draw) regionPlace(region uint32, size int) Place {
+	uniform := (float64(ident.Mix(uint64(d.Epoch), uint64(region), uint64(d.Lane))>>11) + 0.5) / (1 << 53)
+	return Place{region: -math.Log(uniform) / float64(max(size, 1))}
 }

@@ -80,7 +80,7 @@ func (n *Node) handleHandOver(from link.Sender, body []byte) error {
 	switch {
 	case err != nil:
 		return err
-	case !n.trusted() || s.Epoch < n.firstInFlight() || s.Epoch > n.calendar.open+1:
+	case !n.trusted() || n.regionOf(s) == "" || s.Epoch < n.firstInFlight() || s.Epoch > n.calendar.open+1:
 		err = link.ErrEpoch
 	case n.exit.phase != running || h.size()+len(body) > maxAdopted:
 		err = link.ErrLimit
@@ -100,11 +100,25 @@ func decodeLeaf(encoded []byte) (*summary.Summary, error) {
 	return s, err
 }
 
+// regionOf returns the name of a summary's region, or "" if the node does not know it.
+func (n *Node) regionOf(s *summary.Summary) string {
+	region := s.Prefix.First().Region
+	if region == n.self.ID.Region {
+		return n.cfg.Region
+	}
+	for _, r := range n.ledger.Sizes() {
+		if r.ID == region {
+			return r.Name
+		}
+	}
+	return ""
+}
+
 // adopt gives the engine the summaries kept for an epoch that has begun.
 func (n *Node) adopt(epoch int64) {
 	for _, l := range n.handOver.leaves {
 		if l.epoch == epoch && !l.given && !n.exit.stopping {
-			if s, err := decodeLeaf(l.encoded); err == nil {
+			if s, err := decodeLeaf(l.encoded); err == nil && n.regionOf(s) != "" {
 				n.adoptLanes(s)
 			}
 			l.given = true
@@ -116,6 +130,7 @@ func (n *Node) adopt(epoch int64) {
 // those every other one is abroad, since a whole region may be stopping.
 func (n *Node) startHandOver() {
 	h := &n.handOver
+	n.link.Stopping()
 	var home, far []link.Peer
 	for _, c := range slices.Concat(n.contacts.Home(), n.contacts.Far()) {
 		if !c.Down && c.ID.Region == n.self.ID.Region {

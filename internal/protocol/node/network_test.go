@@ -11,9 +11,9 @@ import (
 	"peerstat/internal/base/clock"
 	"peerstat/internal/base/wire"
 	"peerstat/internal/figures/summary"
-	"peerstat/internal/protocol/coalesce"
 	"peerstat/internal/protocol/link"
 	"peerstat/internal/protocol/node"
+	"peerstat/internal/protocol/rollcall"
 )
 
 const (
@@ -61,7 +61,7 @@ func address(host int) netip.AddrPort {
 func config(host int) node.Config {
 	return node.Config{
 		Name: fmt.Sprint("edge-", host), Region: []string{"fra", "fra", "sin"}[host%3],
-		Addr: address(host), Epoch: length, Seed: uint64(host), Engine: coalesce.New,
+		Addr: address(host), Epoch: length, Seed: uint64(host), Engine: rollcall.New,
 	}
 }
 

@@ -58,7 +58,7 @@ func impurities(t *testing.T, name string, source any) (found []string) {
 
 func TestTheProtocolTouchesNoClockSocketOrGoroutine(t *testing.T) {
 	const list = `{{if and .Module .Module.Main}}{{range .GoFiles}}{{$.Dir}}/{{.}}{{"\n"}}{{end}}{{end}}`
-	out, err := exec.Command("go", "list", "-deps", "-f", list, "peerstat/internal/protocol/node", "peerstat/internal/protocol/coalesce").Output()
+	out, err := exec.Command("go", "list", "-deps", "-f", list, "peerstat/internal/protocol/node", "peerstat/internal/protocol/rollcall").Output()
 	if err != nil || !strings.Contains(string(out), "/link/") {
 		t.Fatalf("go list: %v\n%s", err, out)
 	}

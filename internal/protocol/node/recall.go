@@ -23,10 +23,7 @@ func (n *Node) newRecall() *recall.Service {
 			}
 			return recall.Entry{}, false
 		},
-		Cell: func(epoch int64) *summary.Manifest {
-			if lister, ok := n.engine.(engine.Lister); ok {
-				return lister.Cell(epoch)
-			}
+		Cell: func(int64) *summary.Manifest {
 			return nil
 		},
 		Offload: n.offload,

@@ -122,7 +122,7 @@ func (n *Node) adoptLanes(leaf *summary.Summary) {
 	if adopter, ok := n.engine.(engine.Adopter); ok {
 		l := n.lanesOf(leaf.Epoch)
 		l.adopted = append(l.adopted, leaf)
-		adopter.Adopt(leaf.Epoch, engine.Headline, l.proposing(leaf.Headline(n.established())))
+		adopter.Adopt(leaf.Epoch, engine.Headline, n.regionOf(leaf), l.proposing(leaf.Headline(n.established())))
 	}
 }
 
@@ -178,7 +178,10 @@ func (n *Node) stepSeries() time.Duration {
 
 func (n *Node) stepSplit(l *lanes, s *split) time.Duration {
 	for ; s.adopted < len(l.adopted); s.adopted++ {
-		n.hand(l.adopted[s.adopted], s, n.engine.(engine.Adopter).Adopt)
+		leaf := l.adopted[s.adopted]
+		n.hand(leaf, s, func(epoch int64, lane engine.Lane, stripe *summary.Summary) {
+			n.engine.(engine.Adopter).Adopt(epoch, lane, n.regionOf(leaf), stripe)
+		})
 	}
 	switch {
 	case s.closed || l.own == nil:

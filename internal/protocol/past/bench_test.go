@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"peerstat/internal/base/clock"
-	"peerstat/internal/protocol/coalesce"
 	"peerstat/internal/protocol/engine"
 	"peerstat/internal/protocol/node"
+	"peerstat/internal/protocol/rollcall"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
 )
@@ -30,7 +30,7 @@ func BenchmarkWindows(b *testing.B) {
 				b.Fatal(err)
 			}
 			l := &windowLog{s: s, finals: map[figure]final{}, clocks: make([]*clock.Time, len(s.Nodes))}
-			l.World = sim.New(s, sim.Options{Engine: coalesce.New, Cores: 4, NoContacts: true, Configure: l.configure})
+			l.World = sim.New(s, sim.Options{Engine: rollcall.New, Cores: 4, NoContacts: true, Configure: l.configure})
 			random := rand.New(rand.NewPCG(seed, 0))
 			for epoch := int64(1); epoch <= epochs; epoch++ {
 				for i := range readsEach {
@@ -100,7 +100,7 @@ type windowLog struct {
 func (l *windowLog) configure(machine int, cfg *node.Config) {
 	cfg.Engine = func(h *engine.Host) engine.Engine {
 		l.clocks[machine] = h.Now
-		return coalesce.New(h)
+		return rollcall.New(h)
 	}
 }
 

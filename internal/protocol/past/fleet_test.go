@@ -8,8 +8,8 @@ import (
 
 	"peerstat/internal/base/clock"
 	"peerstat/internal/figures/summary"
-	"peerstat/internal/protocol/coalesce"
 	"peerstat/internal/protocol/node"
+	"peerstat/internal/protocol/rollcall"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
 )
@@ -46,7 +46,7 @@ func newFleet(t testing.TB, o scenario.Options, stripeBytes int) *fleet {
 
 func fleetOf(t testing.TB, s *scenario.Scenario, stripeBytes int) *fleet {
 	f := &fleet{t: t, s: s, wrote: map[int64][]int{}, routesIn: func(int64) int { return routes }}
-	f.World = sim.New(s, sim.Options{Engine: coalesce.New, Cores: 1, Unfed: true, NoContacts: true,
+	f.World = sim.New(s, sim.Options{Engine: rollcall.New, Cores: 1, Unfed: true, NoContacts: true,
 		Configure: func(_ int, cfg *node.Config) { cfg.StripeBytes = stripeBytes }})
 	for m := range s.Nodes {
 		f.all = append(f.all, m)

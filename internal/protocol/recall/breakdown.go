@@ -11,113 +11,21 @@ import (
 	"peerstat/internal/protocol/engine"
 )
 
-// rootParts is what the regions have sent this node as a root of one lane. Every root is sent
-// every part, so each can put together the breakdown of a total, whoever made or revised it.
-type rootParts struct {
-	epoch int64
-	lane  engine.Lane
-	parts []part // by region, and then by arrival
-	bytes int
-	// lacking is the manifest of the last total, until all its parts are here.
-	lacking *summary.Manifest
-}
-
-// part takes a region from one version to another.
-type part struct {
-	region   ident.Prefix
-	from, to uint64
-	encoded  []byte
-}
-
-func (sv *Service) partsOf(epoch int64, lane engine.Lane) *rootParts {
-	at := slices.IndexFunc(sv.roots, func(p *rootParts) bool { return p.epoch == epoch && p.lane == lane })
-	if at < 0 {
-		at, sv.roots = len(sv.roots), append(sv.roots, &rootParts{epoch: epoch, lane: lane})
-	}
-	return sv.roots[at]
-}
-
-// Offered is engine.Host's.
-func (sv *Service) Offered(lane engine.Lane, onto uint64, head summary.Head, encoded []byte) {
-	p, next := sv.partsOf(head.Epoch, lane), part{head.Prefix, onto, onto + head.Fingerprint, encoded}
-	at := slices.IndexFunc(p.parts, func(o part) bool { return o.region == next.region && o.from == next.from && o.to == next.to })
-	switch {
-	case head.Counted == 0:
-	case at >= 0:
-		// Carriers of the same nodes may differ in what they prune. All roots should choose alike.
-		if bytes.Compare(encoded, p.parts[at].encoded) > 0 {
-			p.parts[at] = next
-		}
-	case len(p.parts) < maxPieces && p.bytes+len(encoded) <= maxRecordBytes:
-		at, _ = slices.BinarySearchFunc(p.parts, next, func(a, b part) int { return a.region.Compare(b.region) })
-		p.parts, p.bytes = slices.Insert(p.parts, at, next), p.bytes+len(encoded)
-		sv.assemble(p)
-	}
-}
-
 // Rooted is engine.Host's.
-func (sv *Service) Rooted(epoch int64, lane engine.Lane, m *summary.Manifest) {
-	p := sv.partsOf(epoch, lane)
-	p.lacking = m
-	sv.assemble(p)
-}
-
-// assemble holds the breakdown of the last total, if all its parts have come.
-func (sv *Service) assemble(p *rootParts) {
-	if p.lacking == nil {
-		return
+func (sv *Service) Rooted(epoch int64, lane engine.Lane, fingerprint uint64, shares [][]byte) {
+	size := 0
+	for _, share := range shares {
+		size += len(share)
 	}
-	var pieces [][]byte
-	var version uint64
-	for rest := p.parts; len(rest) > 0; {
-		n := 1
-		for n < len(rest) && rest[n].region == rest[0].region {
-			n++
-		}
-		if presence, _, v := p.lacking.Find(rest[0].region); presence == summary.Listed {
-			chain := chainTo(v, rest[:n], map[uint64]bool{})
-			if chain == nil {
-				return
-			}
-			pieces, version = append(pieces, chain...), version+v
-		}
-		rest = rest[n:]
+	if len(shares) <= maxPieces && size <= maxRecordBytes {
+		sv.placeSoon(sv.hold(key{epoch: epoch, lane: lane, form: Regions, version: fingerprint}, shares, nil))
 	}
-	if version == p.lacking.Version {
-		p.lacking = nil
-		sv.placeSoon(sv.hold(key{epoch: p.epoch, lane: p.lane, form: Regions, version: version}, pieces, nil))
-	}
-}
-
-// chainTo returns a region's first part and the supplements that lead from it to a version, or nil.
-func chainTo(version uint64, parts []part, tried map[uint64]bool) [][]byte {
-	tried[version] = true
-	for _, p := range parts {
-		if p.to == version && p.from == 0 {
-			return [][]byte{p.encoded}
-		}
-	}
-	for _, p := range parts {
-		if p.to == version && !tried[p.from] {
-			if chain := chainTo(p.from, parts, tried); chain != nil {
-				return append(chain, p.encoded)
-			}
-		}
-	}
-	return nil
 }
 
 // known returns the pieces that this node has, and that a record may well contain.
 func (sv *Service) known(y key) (pieces [][]byte) {
 	if y.form != Regions || y.selection != 0 {
 		return nil
-	}
-	for _, p := range sv.roots {
-		if p.epoch == y.epoch && p.lane == y.lane {
-			for _, o := range p.parts {
-				pieces = append(pieces, o.encoded)
-			}
-		}
 	}
 	for _, r := range sv.store.records {
 		if r.epoch == y.epoch && r.lane == y.lane && r.form == Regions && r.selection == 0 {
@@ -137,6 +45,9 @@ func Sums(pieces [][]byte, keep func(summary.Key) bool) (sums []*summary.Summary
 		s, err := summary.Decode(piece)
 		if err != nil {
 			return nil, err
+		}
+		if s.Prefix != ident.Fleet {
+			s.Prefix = s.Prefix.First().Prefix(ident.RegionDepth)
 		}
 		if keep != nil {
 			s = s.Select(keep)

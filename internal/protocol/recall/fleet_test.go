@@ -9,10 +9,10 @@ import (
 	"peerstat/internal/base/clock"
 	"peerstat/internal/base/ident"
 	"peerstat/internal/figures/summary"
-	"peerstat/internal/protocol/coalesce"
 	"peerstat/internal/protocol/lot"
 	"peerstat/internal/protocol/node"
 	"peerstat/internal/protocol/recall"
+	"peerstat/internal/protocol/rollcall"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
 )
@@ -36,7 +36,7 @@ func newWorld(t testing.TB, o scenario.Options, prepare ...func(*scenario.Scenar
 	for _, f := range prepare {
 		f(s)
 	}
-	return &world{sim.New(s, sim.Options{Engine: coalesce.New, Cores: 1}), t, s}
+	return &world{sim.New(s, sim.Options{Engine: rollcall.New, Cores: 1}), t, s}
 }
 
 func (w *world) runTo(at time.Duration) {

@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"peerstat/internal/base/clock"
-	"peerstat/internal/protocol/coalesce"
 	"peerstat/internal/protocol/node"
 	"peerstat/internal/protocol/recall"
+	"peerstat/internal/protocol/rollcall"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
 )
@@ -22,7 +22,7 @@ func TestQueriesAmidRandomFaults(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			s := scenario.Random(seed)
-			w := &world{sim.New(s, sim.Options{Engine: coalesce.New, Cores: 1}), t, s}
+			w := &world{sim.New(s, sim.Options{Engine: rollcall.New, Cores: 1}), t, s}
 			for turn := 0; w.open() <= s.Last(); turn++ {
 				w.run(s.Epoch / 3)
 				if machine := turn * 31 % len(s.Nodes); w.Running(machine) && !w.paused(machine) {

@@ -58,7 +58,6 @@ type Service struct {
 	calls   calls
 	timers  []timer
 	store   store
-	roots   []*rootParts
 	cuts    map[key][]func([][]byte, error)
 	cutting Queue
 	placing placing

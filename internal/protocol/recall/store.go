@@ -176,7 +176,6 @@ func (sv *Service) overtaken(y key) bool {
 func (sv *Service) settle(epoch int64, final Entry) {
 	sv.ended = epoch
 	open := sv.Epochs.At(sv.Now.Wall)
-	sv.roots = slices.DeleteFunc(sv.roots, func(p *rootParts) bool { return p.epoch <= epoch || p.epoch > open+minEpochs })
 	if !sv.Joined() {
 		return
 	}

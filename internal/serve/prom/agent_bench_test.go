@@ -14,7 +14,7 @@ import (
 	"peerstat/internal/agent"
 	"peerstat/internal/figures/summary"
 	"peerstat/internal/host/seal"
-	"peerstat/internal/protocol/coalesce"
+	"peerstat/internal/protocol/rollcall"
 	"peerstat/internal/serve/prom"
 	"peerstat/internal/serve/render"
 	"peerstat/internal/testtool"
@@ -26,7 +26,7 @@ func BenchmarkPagesOfAnAgent(b *testing.B) {
 	key := filepath.Join(b.TempDir(), "key")
 	testtool.Must(b, os.WriteFile(key, []byte(seal.NewKey()), 0o600))
 	a, err := agent.New(b.Context(), agent.Config{
-		Name: "a", Region: "fra", Network: "bench", Bind: "127.0.0.1:0", KeyFile: key, Epoch: epoch, Engine: coalesce.New, Log: slog.New(slog.DiscardHandler),
+		Name: "a", Region: "fra", Network: "bench", Bind: "127.0.0.1:0", KeyFile: key, Epoch: epoch, Engine: rollcall.New, Log: slog.New(slog.DiscardHandler),
 	})
 	testtool.Must(b, err)
 	go a.Run(b.Context())

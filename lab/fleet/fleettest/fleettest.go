@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"peerstat/internal/cli"
-	"peerstat/internal/protocol/coalesce"
 	"peerstat/internal/protocol/engine"
+	"peerstat/internal/protocol/rollcall"
 	"peerstat/lab/check"
 	"peerstat/lab/fleet"
 	"peerstat/lab/scenario"
@@ -21,7 +21,7 @@ import (
 // Main acts as the peerstat command if the first argument is not a flag, and otherwise runs the tests.
 func Main(m *testing.M) {
 	if len(os.Args) > 1 && !strings.HasPrefix(os.Args[1], "-") {
-		os.Exit(cli.Execute(cli.Root(cli.AgentCommand(func() (engine.Factory, error) { return coalesce.New, nil }))))
+		os.Exit(cli.Execute(cli.Root(cli.AgentCommand(func() (engine.Factory, error) { return rollcall.New, nil }))))
 	}
 	// Under the race detector a process sleeps for a second at exit, which would count against an agent's time to stop.
 	if err := os.Setenv("GORACE", os.Getenv("GORACE")+" atexit_sleep_ms=0"); err != nil {

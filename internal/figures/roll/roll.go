@@ -1,0 +1,170 @@
+// Package roll says who is in a summary.
+//
+// A Roll is the keys of some nodes of one region. Two summaries whose rolls share no key share no
+// node, so they may be added, whatever routes they came by. A total is too large to carry its rolls,
+// so it has their Names.
+package roll
+
+import (
+	"math/bits"
+	"slices"
+	"sort"
+
+	"peerstat/internal/base/ident"
+)
+
+// Key is a node's hash, with the lowest bit set if the process sits the epoch out. So a process that
+// has handed over its readings and its idle successor are both heard, and only one can be counted.
+type Key uint64
+
+const idleBit Key = 1
+
+// KeyOf returns a node's key.
+func KeyOf(id ident.ID, counted bool) Key {
+	if counted {
+		return Key(id.Node) &^ idleBit
+	}
+	return Key(id.Node) | idleBit
+}
+
+// Roll is keys in rising order. It is immutable: operations return a new roll, or one of their operands.
+type Roll []Key
+
+// Of returns the roll of any keys.
+func Of(keys ...Key) Roll { return slices.Compact(slices.Sorted(slices.Values(keys))) }
+
+// Has reports whether the roll has a key.
+func (r Roll) Has(k Key) bool {
+	_, found := slices.BinarySearch(r, k)
+	return found
+}
+
+// Counted returns how many of the nodes are counted.
+func (r Roll) Counted() int {
+	counted := len(r)
+	for _, k := range r {
+		counted -= int(k & idleBit)
+	}
+	return counted
+}
+
+// Idle returns how many of the nodes sit out, and are not counted through another process.
+func (r Roll) Idle() (idle int) {
+	for i, k := range r {
+		if k&idleBit != 0 && (i == 0 || r[i-1] != k&^idleBit) {
+			idle++
+		}
+	}
+	return idle
+}
+
+// same reports whether two rolls are one in memory, which spares comparing them.
+func same(a, b Roll) bool { return len(a) == len(b) && (len(a) == 0 || &a[0] == &b[0]) }
+
+// from drops the keys below k. It gallops, so walking a long roll beside a short one is cheap.
+func (r Roll) from(k Key) Roll {
+	step := 1
+	for step < len(r) && r[step-1] < k {
+		r, step = r[step:], 2*step
+	}
+	at, _ := slices.BinarySearch(r[:min(step, len(r))], k)
+	return r[at:]
+}
+
+// Common returns how many keys two rolls share.
+func (r Roll) Common(other Roll) (n int) {
+	if same(r, other) {
+		return len(r)
+	}
+	if len(r) > len(other) {
+		r, other = other, r
+	}
+	for _, k := range r {
+		other = other.from(k)
+		if len(other) > 0 && other[0] == k {
+			n++
+		}
+	}
+	return n
+}
+
+// Holds reports whether the roll has every key of another.
+func (r Roll) Holds(other Roll) bool {
+	return len(other) == 0 || len(other) <= len(r) && r.Has(other[0]) && r.Common(other) == len(other)
+}
+
+// Minus returns the keys that another roll lacks.
+func (r Roll) Minus(other Roll) Roll { return r.filter(other, false) }
+
+// Both returns the keys that another roll has too.
+func (r Roll) Both(other Roll) Roll {
+	if len(r) > len(other) {
+		return other.filter(r, true)
+	}
+	return r.filter(other, true)
+}
+
+func (r Roll) filter(other Roll, shared bool) Roll {
+	n := r.Common(other)
+	if !shared {
+		n = len(r) - n
+	}
+	switch n {
+	case 0:
+		return nil
+	case len(r):
+		return r
+	}
+	kept := make(Roll, 0, n)
+	for _, k := range r {
+		other = other.from(k)
+		if (len(other) > 0 && other[0] == k) == shared {
+			kept = append(kept, k)
+		}
+	}
+	return kept
+}
+
+// Plus returns the keys of either roll.
+func (r Roll) Plus(other Roll) Roll {
+	if len(r) < len(other) {
+		r, other = other, r
+	}
+	more := other.Minus(r)
+	if len(more) == 0 {
+		return r
+	}
+	all := make(Roll, 0, len(r)+len(more))
+	for _, k := range more {
+		rest := r.from(k)
+		all, r = append(append(all, r[:len(r)-len(rest)]...), k), rest
+	}
+	return append(all, r...)
+}
+
+// Within returns the keys of a cluster of the roll's region.
+func (r Roll) Within(cluster ident.Prefix) Roll {
+	first, depth := Key(cluster.First().Node), cluster.Depth()
+	r = r.from(first)
+	return r[:sort.Search(len(r), func(i int) bool { return bits.LeadingZeros64(uint64(r[i]^first)) < depth })]
+}
+
+// Name is a hash of a roll, in NameSize bytes. That of the empty roll is zero.
+type Name uint64
+
+// NameSize is the bytes of a Name. A name only confirms a roll that peers have vouched for key by key.
+const NameSize = 6
+
+// Name returns the roll's name.
+func (r Roll) Name() Name {
+	var sum uint64
+	for _, k := range r {
+		// Keys are hashes already. Mixing keeps the idle bits of two from cancelling out.
+		hi, lo := bits.Mul64(uint64(k)^0x9e3779b97f4a7c15, uint64(k)^0xe7037ed1a0b428db)
+		sum += hi ^ lo
+	}
+	return Name(sum >> (64 - 8*NameSize))
+}
+
+// Admits reports whether more nodes provably are not in the roll of this name: known is that roll, and has none of them.
+func (n Name) Admits(known, more Roll) bool { return known.Name() == n && known.Common(more) == 0 }

@@ -1,0 +1,27 @@
+package lot
+
+import (
+	"math/bits"
+
+	"peerstat/internal/base/ident"
+)
+
+// Term is how many epochs the tree's lot lasts. Each region draws anew in an epoch of its own.
+const Term = 64
+
+// Tree is the lot for the tree of one lane in one epoch. All lanes have the same tree inside a region.
+type Tree struct {
+	Epoch int64
+	Lane  uint8
+}
+
+// Point returns the node hash that a region's best node is nearest to.
+func (t Tree) Point(region uint32) uint64 {
+	return ident.Mix(uint64((t.Epoch+int64(region%Term))/Term), uint64(region), 0)
+}
+
+// PlaceOf returns a region's place in the draw for the root. Larger regions are likelier to win.
+// Only the size's power of two counts, so that nodes agree while a region grows.
+func (t Tree) PlaceOf(region uint32, size int) Place {
+	return Draw{Epoch: t.Epoch / Term, Lane: t.Lane}.regionPlace(region, 1<<bits.Len(uint(size)))
+}

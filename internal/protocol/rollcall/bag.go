@@ -1,0 +1,141 @@
+package rollcall
+
+import (
+	"cmp"
+	"slices"
+
+	"peerstat/internal/base/ident"
+	"peerstat/internal/figures/roll"
+	"peerstat/internal/figures/summary"
+)
+
+// part is the encoded summary of some nodes of one region. It is immutable.
+type part struct {
+	roll    roll.Roll
+	head    summary.Head
+	encoded []byte
+}
+
+// pile is the parts of one region that a node has. They may overlap, and none is ever dropped, so
+// whatever a total or an upstream turns out to lack can be put together again.
+type pile struct {
+	region uint32
+	name   string
+	// parts are in falling order of size.
+	parts []*part
+	// held is the nodes of all the parts, and own those of the node's own and adopted ones.
+	held, own roll.Roll
+	// in is the nodes that are known to be in the total, held or not.
+	in roll.Roll
+	// withheld nodes came back after the last call.
+	withheld roll.Roll
+	// pending is the held nodes that are not known to be in the total, and not withheld.
+	pending roll.Roll
+}
+
+func (p *pile) update() { p.pending = p.held.Minus(p.in).Minus(p.withheld) }
+
+// cover returns parts that share no node and have only wanted ones, the largest first, and the wanted nodes that they leave.
+func (p *pile) cover(wanted roll.Roll) (parts []*part, left roll.Roll) {
+	for _, next := range p.parts {
+		if len(wanted) > 0 && wanted.Holds(next.roll) {
+			parts, wanted = append(parts, next), wanted.Minus(next.roll)
+		}
+	}
+	return parts, wanted
+}
+
+// bag is all the parts that a node has in one round, and what it knows of the total's roll.
+type bag struct {
+	// piles are in order of region.
+	piles        []*pile
+	parts, bytes int
+}
+
+func (b *bag) find(region uint32) (int, bool) {
+	return slices.BinarySearchFunc(b.piles, region, func(p *pile, region uint32) int { return cmp.Compare(p.region, region) })
+}
+
+// pile returns a region's pile, or nil if there are too many.
+func (b *bag) pile(region uint32) *pile {
+	at, found := b.find(region)
+	if !found && len(b.piles) >= ident.MaxRegions {
+		return nil
+	}
+	if !found {
+		b.piles = slices.Insert(b.piles, at, &pile{region: region})
+	}
+	return b.piles[at]
+}
+
+func (b *bag) in(region uint32) roll.Roll {
+	if at, found := b.find(region); found {
+		return b.piles[at].in
+	}
+	return nil
+}
+
+// add keeps a part, unless it has one of the same nodes. It returns nil if there is no room.
+func (b *bag) add(name string, more *part) *pile {
+	p := b.pile(ident.RegionOf(name))
+	if p == nil || b.parts >= maxParts || b.bytes+len(more.encoded) > maxPartBytes {
+		return nil
+	}
+	at, _ := slices.BinarySearchFunc(p.parts, len(more.roll), func(o *part, size int) int { return cmp.Compare(size, len(o.roll)) })
+	for ; at < len(p.parts) && len(p.parts[at].roll) == len(more.roll); at++ {
+		if slices.Equal(p.parts[at].roll, more.roll) {
+			return p
+		}
+	}
+	p.name, p.parts = name, slices.Insert(p.parts, at, more)
+	p.held, p.pending = p.held.Plus(more.roll), p.pending.Plus(more.roll.Minus(p.in).Minus(p.withheld))
+	b.parts, b.bytes = b.parts+1, b.bytes+len(more.encoded)
+	return p
+}
+
+// present returns how many nodes the parts have.
+func (b *bag) present() (nodes int) {
+	for _, p := range b.piles {
+		nodes += len(p.held)
+	}
+	return nodes
+}
+
+// known returns what is known of the total's roll.
+func (b *bag) known() (book roll.Book) {
+	for _, p := range b.piles {
+		book.Set(p.region, p.in)
+	}
+	return book
+}
+
+// holdsMostOf reports whether the parts have seven eighths of each of a book's rolls.
+func (b *bag) holdsMostOf(book roll.Book) bool {
+	for _, page := range book {
+		at, found := b.find(page.Region)
+		if !found || 8*b.piles[at].held.Common(page.Roll) < 7*len(page.Roll) {
+			return false
+		}
+	}
+	return len(book) > 0
+}
+
+// sum adds parts. It shares nothing with the node, so it may run beside it.
+func sum(epoch int64, into ident.Prefix, parts []*part, established summary.Names) (*summary.Summary, error) {
+	shares := make([]summary.Share, len(parts))
+	for i, p := range parts {
+		s, err := summary.Decode(p.encoded)
+		if err != nil {
+			return nil, err
+		}
+		shares[i] = summary.Share{Roll: p.roll, Summary: s}
+	}
+	return summary.Sum(epoch, into, shares, established)
+}
+
+func rollOf(parts []*part) (all roll.Roll) {
+	for _, p := range parts {
+		all = all.Plus(p.roll)
+	}
+	return all
+}

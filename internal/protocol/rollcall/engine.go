@@ -1,0 +1,154 @@
+// Package rollcall adds up an epoch along a lasting tree, in parts that say who is in them.
+//
+// Every part carries the roll of its nodes, and any node may add parts whose rolls share nothing. So
+// parts may take any route, any number of times. A node offers its upstreams what the total lacks, and
+// gives the total to peers that have a lighter one. A node with no upstream makes totals.
+//
+// A message only changes state, and Step does whatever the state calls for. docs/design.md has the whole.
+package rollcall
+
+import (
+	"slices"
+	"time"
+
+	"peerstat/internal/base/clock"
+	"peerstat/internal/base/ident"
+	"peerstat/internal/figures/roll"
+	"peerstat/internal/figures/summary"
+	"peerstat/internal/protocol/engine"
+)
+
+// Engine is one node's part in the aggregation.
+type Engine struct {
+	h     *engine.Host
+	alarm alarm
+	tree  *tree
+	// rounds are in order of beginning.
+	rounds []*round
+	ways   ways
+}
+
+// New is the engine.Factory of the shipped shape.
+func New(h *engine.Host) engine.Engine { return Default.New(h) }
+
+// New is the engine.Factory of a shape.
+func (s Shape) New(h *engine.Host) engine.Engine {
+	e := &Engine{h: h, alarm: alarm{now: &h.Now.Mono, length: h.Epochs.Length}}
+	e.tree = newTree(h, s, &e.alarm)
+	return e
+}
+
+// alarm finds the next time at which a step has work.
+type alarm struct {
+	now          *time.Duration
+	next, length time.Duration
+}
+
+// reached reports whether a time has come. If it has not, the engine is stepped when it does.
+func (a *alarm) reached(t time.Duration) bool {
+	if t <= *a.now {
+		return true
+	}
+	a.next = min(a.next, t)
+	return false
+}
+
+// scaled shortens a wait in proportion for epochs of under 4 s.
+func (a *alarm) scaled(d time.Duration) time.Duration {
+	const full = 4 * time.Second
+	return time.Duration(float64(d) * min(float64(a.length)/float64(full), 1))
+}
+
+func (e *Engine) round(epoch int64, lane engine.Lane) *round {
+	for _, r := range e.rounds {
+		if r.Epoch == epoch && r.lane == lane {
+			return r
+		}
+	}
+	return nil
+}
+
+// Begin implements engine.Engine.
+func (e *Engine) Begin(in engine.Round) {
+	e.tree.begin(in)
+	e.begin(in, engine.Headline)
+}
+
+// BeginStripe implements engine.Striper.
+func (e *Engine) BeginStripe(in engine.Round, lane engine.Lane) { e.begin(in, lane).Close = in.Close }
+
+func (e *Engine) begin(in engine.Round, lane engine.Lane) *round {
+	r := e.round(in.Epoch, lane)
+	if r == nil {
+		r = newRound(e, in, lane)
+		e.rounds = append(e.rounds, r)
+	}
+	return r
+}
+
+// Close implements engine.Engine.
+func (e *Engine) Close(epoch int64, own *summary.Summary) { e.CloseStripe(epoch, engine.Headline, own) }
+
+// CloseStripe implements engine.Striper.
+func (e *Engine) CloseStripe(epoch int64, lane engine.Lane, own *summary.Summary) {
+	if r := e.round(epoch, lane); r != nil && !r.hasOwn {
+		r.hasOwn, r.counted = true, own.Counted > 0
+		r.addLeaf(e.h.Region, own)
+	}
+}
+
+// Adopt implements engine.Adopter.
+func (e *Engine) Adopt(epoch int64, lane engine.Lane, region string, leaf *summary.Summary) {
+	if r := e.round(epoch, lane); r != nil {
+		r.addLeaf(region, leaf)
+	}
+}
+
+// Recount implements engine.Striper.
+func (e *Engine) Recount(epoch int64, lane engine.Lane) {
+	if r := e.round(epoch, lane); r != nil {
+		r.lose()
+	}
+}
+
+// End implements engine.Engine.
+func (e *Engine) End(epoch int64) {
+	e.endRounds(func(r *round) bool { return r.Epoch == epoch })
+	e.tree.forget(e.rounds)
+}
+
+func (e *Engine) endRounds(over func(*round) bool) {
+	for _, r := range e.rounds {
+		if over(r) {
+			r.end()
+		}
+	}
+	e.rounds = slices.DeleteFunc(e.rounds, func(r *round) bool { return r.phase == ended })
+}
+
+// Retire implements engine.Retirer.
+func (e *Engine) Retire() bool {
+	open := e.h.Epochs.At(e.h.Now.Wall)
+	e.endRounds(func(r *round) bool { return r.Epoch >= open })
+	return !slices.ContainsFunc(e.rounds, (*round).needed)
+}
+
+// Counts implements engine.Lister.
+func (e *Engine) Counts(epoch int64, id ident.ID) bool {
+	r := e.round(epoch, engine.Headline)
+	return r != nil && r.bag.in(id.Region).Has(roll.KeyOf(id, true))
+}
+
+// Step implements engine.Engine.
+func (e *Engine) Step() time.Duration {
+	e.alarm.next = clock.Never
+	if len(e.rounds) == 0 {
+		return clock.Never
+	}
+	e.tree.step(e.rounds)
+	// A total seals the epoch before it, so the newest goes first, and both share their datagrams.
+	for _, r := range slices.Backward(e.rounds) {
+		r.step()
+	}
+	return e.alarm.next
+}

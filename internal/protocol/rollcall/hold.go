@@ -1,0 +1,207 @@
+package rollcall
+
+import (
+	"slices"
+	"time"
+
+	"peerstat/internal/figures/roll"
+	"peerstat/internal/protocol/engine"
+	"peerstat/internal/protocol/link"
+)
+
+// holding is the heaviest total that a node has.
+type holding struct {
+	// total is nil until there is one.
+	total *version
+	rank  rank
+	bytes []byte
+	// giver is nil if the node made it. fromAbove is set if it came down the tree.
+	giver     *tie
+	fromAbove bool
+	// versions counts those that the node has held, since firstHeldAt. The latest came at heldAt.
+	versions            int
+	heldAt, firstHeldAt time.Duration
+	// hasMajority is set once a total has shown most of the fleet, at majorityAt. late is set if that was after the last call.
+	hasMajority, late bool
+	majorityAt        time.Duration
+	// included and brokenDown are the last versions for which the host was told so.
+	included, brokenDown *version
+}
+
+func (r *round) isMaker() bool { return r.total != nil && r.giver == nil }
+
+func (r *round) encoded() []byte {
+	if r.bytes == nil {
+		r.bytes = r.total.append(nil)
+	}
+	return r.bytes
+}
+
+// take holds a total that a peer has given.
+func (r *round) take(t *tie, h header, v *version, in roll.Book) {
+	r.fromAbove = t.isParent() || t.isMate()
+	if v == r.total {
+		r.mark(h.rank.sealed, h.rank.lost && h.rank.digest == v.digest)
+		return
+	}
+	if t.up == standby {
+		r.polling.checkLead = true
+	}
+	hadMajority := r.hasMajority
+	r.hold(v, t, in)
+	r.mark(h.rank.sealed, h.rank.lost)
+	if !t.isParent() && (!t.isMate() || len(r.ladder.parents) == 0) {
+		r.bridgeTo(t)
+	}
+	if r.hasMajority && !hadMajority && h.has(flagStale) {
+		r.withhold()
+	}
+}
+
+// hold makes a heavier total the node's own. Some nodes are known to be in it.
+func (r *round) hold(v *version, giver *tie, in roll.Book) {
+	r.dbg("HOLD %d+%d %x from #%d", v.counted, v.idle, uint16(v.digest), giver.num()) //DBG
+	related := r.total != nil && !r.rank.lost && v.find(r.total.digest) != nil
+	if r.total == nil {
+		r.firstHeldAt = r.now()
+	}
+	r.total, r.rank, r.bytes, r.giver = v, v.rank(), nil, giver
+	r.heldAt, r.pendingAt, r.versions = r.now(), r.now(), r.versions+1
+	if !related {
+		r.unlearn()
+	}
+	r.publish()
+	if !r.hasMajority && r.showsMajority() {
+		r.hasMajority, r.majorityAt = true, r.now()
+	}
+	r.learning++
+	r.learn(in)
+	r.scheduleCheck()
+}
+
+func (r *round) showsMajority() bool {
+	if r.lane == engine.Headline {
+		return r.h.Ledger.IsMajority(r.total.total)
+	}
+	return r.isMajority(r.rank)
+}
+
+// mark seals the total, or gives it up for lost. Neither is ever undone.
+func (r *round) mark(sealed, lost bool) {
+	if sealed && !r.rank.sealed || lost && !r.rank.lost {
+		r.heldAt = r.now()
+	}
+	if lost && !r.rank.lost {
+		r.rank.lost = true
+		r.unlearn()
+	}
+	r.rank.sealed = r.rank.sealed || sealed
+}
+
+// unlearn forgets who was in the last total, except where the new one names the same roll.
+func (r *round) unlearn() {
+	for _, p := range r.bag.piles {
+		if r.rank.lost || len(p.in) > 0 && p.in.Name() != r.total.names[p.region] {
+			p.in = nil
+			p.update()
+		}
+	}
+	for _, t := range r.ties {
+		t.belief.knows, t.asked = nil, nil
+		if t.lastNews != nil {
+			t.lastNews.in = nil
+		}
+	}
+	r.growth++
+}
+
+// learn takes nodes that are in the total.
+func (r *round) learn(in roll.Book) {
+	if r.rank.lost {
+		return
+	}
+	for _, page := range in {
+		if p := r.bag.pile(page.Region); p != nil && !p.in.Holds(page.Roll) {
+			p.in = p.in.Plus(page.Roll)
+			p.update()
+			r.learning++
+			r.growth++
+		}
+	}
+	self := r.h.Self.ID
+	if r.lane == engine.Headline && r.counted && r.included != r.total && r.bag.in(self.Region).Has(roll.KeyOf(self, true)) {
+		r.included = r.total
+		r.h.Included(r.total.total)
+	}
+}
+
+// withhold keeps what the node holds out of the total, since a revision this late might not reach everyone.
+func (r *round) withhold() {
+	r.late = true
+	for _, p := range r.bag.piles {
+		p.withheld = p.held
+		p.update()
+	}
+}
+
+// stale reports whether a node that gets its first majority's total from this one has come back too late.
+func (r *round) stale() bool {
+	return r.hasMajority && r.pastLastCall() && (r.late || r.now() > r.majorityAt+r.wait(freshFor, 2))
+}
+
+// scheduleCheck has the node check in with its upstreams at the next close, in the same datagrams as its offers.
+// A stripe's figures are at first on their maker alone, so its children check in sooner.
+func (r *round) scheduleCheck() {
+	next := r.Close + r.h.Epochs.Length
+	switch {
+	case r.lane != engine.Headline && r.giver != nil && r.giver.Peer == r.total.holder:
+		r.polling.checkAt = r.now() + r.alarm.scaled(stallAfter)
+	case !r.whole() && next > r.now():
+		r.polling.checkAt = next
+	default:
+		r.polling.checkAt = 0
+	}
+}
+
+func (r *round) publish() {
+	v := r.total
+	if r.lane == engine.Headline {
+		r.h.Publish(v.total)
+		return
+	}
+	from := r.h.Self
+	if r.giver != nil {
+		from = r.giver.Peer
+	}
+	r.h.Outlined(engine.Outline{
+		Epoch: r.Epoch, Lane: r.lane, Counted: v.counted, Fingerprint: v.fingerprint,
+		Layers: v.layers, Recount: v.recounts, Size: v.size, From: from, Root: v.holder,
+	})
+}
+
+// stepBreakdown hands the host the regions' shares of the total, on the root and its deputy.
+func (r *round) stepBreakdown() {
+	if r.brokenDown == r.total || r.rank.counted == 0 || len(r.ladder.parents) > 0 && !r.isMaker() {
+		return
+	}
+	var shares [][]byte
+	var fingerprint uint64
+	for _, p := range r.bag.piles {
+		parts, left := p.cover(p.in)
+		if left.Counted() > 0 {
+			return
+		}
+		for _, share := range slices.DeleteFunc(parts, func(p *part) bool { return p.head.Counted == 0 }) {
+			shares, fingerprint = append(shares, share.encoded), fingerprint+share.head.Fingerprint
+		}
+	}
+	if fingerprint == r.total.fingerprint {
+		r.brokenDown = r.total
+		r.h.Rooted(r.Epoch, r.lane, fingerprint, shares)
+	}
+}
+
+// holderIsSilent reports whether the node that gave a stripe's outline made it, and has gone.
+func (r *round) holderIsSilent() bool {
+	return r.giver != nil && r.total.holder != link.Peer{} && r.giver.Peer == r.total.holder && r.tree.health(r.giver.peer) == silent
+}

@@ -1,0 +1,302 @@
+package rollcall
+
+import (
+	"cmp"
+	"math/bits"
+	"slices"
+	"time"
+
+	"peerstat/internal/base/ident"
+	"peerstat/internal/protocol/engine"
+	"peerstat/internal/protocol/ledger"
+	"peerstat/internal/protocol/link"
+	"peerstat/internal/protocol/lot"
+	"peerstat/internal/protocol/member"
+)
+
+// ladder chooses a node's parents in one lane, among the nodes that the lot prefers to it. So parents form no circle.
+//
+// It climbs from the node's cell through ever wider clusters, and then through the better regions. The
+// parents are the best nodes of the first cluster that has enough better ones. The few better nodes
+// that it passes on the way are its mates: they carry the same cluster, and have the same children.
+type ladder struct {
+	*tree
+	lane engine.Lane
+	// want is how many parents the lane has.
+	want int
+	// rungs are the candidates of each cluster, the best first. The last is those abroad, listed once needed.
+	rungs               [][]candidate
+	stale, listedAbroad bool
+	// gateway is set while other regions send to this node. It then sends straight to its region's best.
+	gateway bool
+
+	choice
+	// changes counts those to the parents and mates, and tendedAt is what it was at the last look.
+	changes, tendedAt int
+	// orphanedAt is when the node last lost its last parent, and lostAt when it last lost any to silence.
+	orphanedAt, lostAt time.Duration
+	// losses counts the parents that have failed.
+	losses int
+}
+
+// choice is the outcome of a climb.
+type choice struct {
+	parents, mates []*peer
+	// rung is where the parents were found.
+	rung int
+	// unsure are the better candidates that have not been heard from yet, and passed those that are slow or silent.
+	unsure, passed []candidate
+}
+
+// candidate is a better node, in a cluster where the best are nearest to a point.
+type candidate struct {
+	link.Peer
+	cluster ident.Prefix
+	point   uint64
+}
+
+func nearer(point uint64, a, b link.Peer) int {
+	return cmp.Compare(a.ID.Node^point, b.ID.Node^point)
+}
+
+func newLadder(t *tree, lane engine.Lane) *ladder {
+	l := &ladder{tree: t, lane: lane, want: 1, stale: true, orphanedAt: t.now()}
+	if lane == engine.Headline {
+		l.want = t.shape.Parents
+	}
+	return l
+}
+
+func (l *ladder) lot() lot.Tree { return lot.Tree{Epoch: l.epoch, Lane: uint8(l.lane)} }
+
+func (l *ladder) setGateway(gateway bool) {
+	l.gateway = gateway && l.lane == engine.Headline
+}
+
+// regionSize is the ledger's, unless the contacts show far more, as when a fleet starts.
+func (t *tree) regionSize() int {
+	size, _ := t.h.Ledger.Size(t.h.Self.ID.Region)
+	if seen := t.h.Contacts.RegionSize(); seen > 3*size {
+		return seen
+	}
+	return size
+}
+
+// depthOf returns the depth of a rung's cluster.
+func (l *ladder) depthOf(rung int) int {
+	if l.gateway {
+		return ident.RegionDepth
+	}
+	return max(l.shape.CellDepth(l.regionSize())-rung*l.shape.Stride, ident.RegionDepth)
+}
+
+// known returns the contacts that are up, the hints, and the peers in use.
+func (l *ladder) known(contacts []member.Contact) []link.Peer {
+	known := slices.Clone(l.hints)
+	for _, c := range contacts {
+		if !c.Down {
+			known = append(known, c.Peer)
+		}
+	}
+	for _, p := range slices.Concat(l.parents, l.mates) {
+		known = append(known, p.Peer)
+	}
+	slices.SortFunc(known, func(a, b link.Peer) int {
+		return cmp.Or(a.ID.Compare(b.ID), a.Addr.AddrPort().Compare(b.Addr.AddrPort()))
+	})
+	return slices.Compact(known)
+}
+
+func (l *ladder) listHome() {
+	self := l.h.Self
+	point := l.lot().Point(self.ID.Region)
+	better := slices.DeleteFunc(l.known(l.h.Contacts.Home()), func(p link.Peer) bool {
+		return p.ID.Region != self.ID.Region || nearer(point, p, self) >= 0
+	})
+	slices.SortStableFunc(better, func(a, b link.Peer) int { return nearer(point, a, b) })
+	l.rungs, l.stale, l.listedAbroad = nil, false, false
+	for depth := ident.LeafDepth; depth > ident.RegionDepth; {
+		depth = l.depthOf(len(l.rungs))
+		cluster, rung := self.ID.Prefix(depth), []candidate(nil)
+		// A better node of a wider cluster is nearer to the point than all of a narrower one.
+		for ; len(better) > 0 && cluster.Has(better[len(better)-1].ID); better = better[:len(better)-1] {
+			rung = append(rung, candidate{better[len(better)-1], cluster, point})
+		}
+		slices.Reverse(rung)
+		l.rungs = append(l.rungs, rung)
+	}
+	l.rungs = append(l.rungs, nil)
+}
+
+func (l *ladder) listAbroad() {
+	type drawn struct {
+		candidate
+		place lot.Place
+	}
+	placeOf := func(region uint32) lot.Place {
+		size, _ := l.h.Ledger.Size(region)
+		return l.lot().PlaceOf(region, size)
+	}
+	var better []drawn
+	home := placeOf(l.h.Self.ID.Region)
+	for _, p := range l.known(l.h.Contacts.Far()) {
+		if place := placeOf(p.ID.Region); place.Compare(home) < 0 {
+			point := l.shape.GatewayPoint(l.lot(), l.h.Ledger.Sizes(), l.h.Self.ID.Region, p.ID.Region)
+			better = append(better, drawn{candidate{p, p.ID.Prefix(ident.RegionDepth), point}, place})
+		}
+	}
+	slices.SortStableFunc(better, func(a, b drawn) int { return cmp.Or(a.place.Compare(b.place), nearer(a.point, a.Peer, b.Peer)) })
+	top := len(l.rungs) - 1
+	for _, d := range better {
+		l.rungs[top] = append(l.rungs[top], d.candidate)
+	}
+	l.listedAbroad = true
+}
+
+// GatewayPoint returns the point in a better region to which another region sends. The regions
+// are dealt into groups, whose points are spread evenly and keep clear of the region's own.
+func (Shape) GatewayPoint(draw lot.Tree, regions []ledger.Sized, from, to uint32) uint64 {
+	groups := len(regions) / regionsPerGateway
+	if groups < 2 || draw.Lane != uint8(engine.Headline) {
+		return draw.Point(to)
+	}
+	place := 0
+	for _, r := range regions {
+		if r.ID < from {
+			place++
+		}
+	}
+	return draw.Point(to) ^ bits.Reverse64(uint64(place%groups+1))
+}
+
+// climb finds the best parents that answer. It stops early once it has met so many untried candidates.
+func (l *ladder) climb(width int) (c choice) {
+	for c.rung = range l.rungs {
+		abroad := c.rung == len(l.rungs)-1
+		if abroad && !l.listedAbroad {
+			l.listAbroad()
+		}
+		var found []*peer
+		for _, next := range l.rungs[c.rung] {
+			if len(found) == l.want || len(c.unsure) >= width {
+				break
+			}
+			switch p := l.peer(next.Peer); l.health(p) {
+			case live:
+				found = append(found, p)
+			case untried:
+				c.unsure = append(c.unsure, next)
+			default:
+				c.passed = append(c.passed, next)
+			}
+		}
+		if abroad {
+			c.parents = found
+			return c
+		}
+		all := slices.Concat(found, c.mates)
+		if len(all) >= l.want {
+			c.parents, c.mates = all[:l.want], all[l.want:]
+			return c
+		}
+		c.mates = all
+	}
+	return c
+}
+
+// step keeps the best parents that answer, and probes the candidates that may be better.
+func (l *ladder) step() {
+	failed := func(p *peer) bool { return l.health(p) != live }
+	lost := slices.ContainsFunc(l.parents, failed) || slices.ContainsFunc(l.mates, failed)
+	revived := slices.ContainsFunc(l.passed, func(c candidate) bool { return !failed(l.peer(c.Peer)) })
+	if !l.stale && !lost && !revived && len(l.unsure) == 0 {
+		return
+	}
+	if l.stale {
+		l.listHome()
+	}
+	kept := slices.DeleteFunc(slices.Clone(l.parents), failed)
+	if lost {
+		l.lostAt, l.losses = l.now(), l.losses+len(l.parents)-len(kept)
+	}
+	if lost && len(l.parents) == 0 {
+		l.losses += l.want // the root has failed
+	}
+	if len(l.parents) > 0 && len(kept) == 0 {
+		l.orphanedAt = l.now()
+	}
+	next := l.climb(l.width(len(kept) > 0))
+	if len(next.unsure) > 0 && len(next.parents) < l.want && len(kept) > 0 {
+		// Parents that work are kept until the climb has found better ones.
+		next.parents, next.rung = kept, l.rung
+		next.mates = slices.DeleteFunc(slices.Clone(l.mates), failed)
+	}
+	if !slices.Equal(next.parents, l.parents) || !slices.Equal(next.mates, l.mates) {
+		l.changes++
+	}
+	l.choice = next
+	for i, c := range l.unsure {
+		tries := silentTries
+		if len(l.passed)+i >= 2*probeWidth {
+			tries = briefTries
+		}
+		l.probe(l.peer(c.Peer), c, tries)
+	}
+}
+
+// width returns how many candidates may be probed at once.
+func (l *ladder) width(hasParent bool) int {
+	if hasParent {
+		return probeWidth
+	}
+	every := widenEvery + l.h.Link.Queueing()
+	doublings := min((l.now()-l.orphanedAt)/every, 10)
+	if len(l.unsure) >= probeWidth<<doublings && doublings < 10 {
+		l.alarm.reached(l.orphanedAt + (doublings+1)*every)
+	}
+	return probeWidth << doublings
+}
+
+// tend gives the best candidates that have failed another chance, and now and then asks a parent for better ones.
+func (l *ladder) tend() {
+	for _, c := range l.passed[:min(len(l.passed), retested)] {
+		p := l.peer(c.Peer)
+		p.retests++
+		if p.retests > forgetAfter && l.health(p) == silent {
+			l.giveUp(p)
+		} else {
+			l.probe(p, c, briefTries)
+		}
+	}
+	settled := l.changes == l.tendedAt && l.h.Rand.IntN(refreshOdds) > 0
+	l.tendedAt = l.changes
+	if settled || len(l.parents) == 0 || l.rung >= len(l.rungs) {
+		return
+	}
+	rung := l.rungs[l.rung]
+	if at := slices.IndexFunc(rung, func(c candidate) bool { return c.Peer == l.parents[0].Peer }); at >= 0 {
+		l.probe(l.parents[0], rung[at], silentTries)
+	}
+}
+
+// isTop reports whether the node has no better one to turn to.
+func (l *ladder) isTop() bool { return len(l.parents)+len(l.mates)+len(l.unsure) == 0 }
+
+// isHead reports whether the node carries its whole region.
+func (l *ladder) isHead() bool { return len(l.parents) == 0 || l.rung == len(l.rungs)-1 }
+
+// isLeaf reports whether the node carries nothing.
+func (l *ladder) isLeaf() bool { return len(l.parents) > 0 && l.rung == 0 && !l.gateway }
+
+// scope returns the depth of the cluster whose roll the node keeps. In a large region that is the
+// widest whose best cell it is in, so that those next in line can add to a total when the best fail.
+func (l *ladder) scope() int {
+	size := l.regionSize()
+	if size <= wholeRoll || l.isHead() || l.gateway {
+		return ident.RegionDepth
+	}
+	distance := l.h.Self.ID.Node ^ l.lot().Point(l.h.Self.ID.Region)
+	inCell := distance >> (64 - l.shape.CellDepth(size))
+	carried := l.shape.CellDepth(size) - min(bits.TrailingZeros64(inCell), l.shape.CellDepth(size))
+	return min(carried, depthFor(size, wholeRoll))
+}

@@ -1,0 +1,251 @@
+package rollcall
+
+import (
+	"encoding/binary"
+	"errors"
+	"math"
+
+	"peerstat/internal/base/ident"
+	"peerstat/internal/base/wire"
+	"peerstat/internal/figures/roll"
+	"peerstat/internal/figures/summary"
+	"peerstat/internal/protocol/engine"
+	"peerstat/internal/protocol/link"
+)
+
+// role is what a node is to one of its peers, in the direction of the root.
+type role uint8
+
+const (
+	none role = iota
+	// lead is the parent that gives the total. The standby gives it only if the lead may have failed.
+	lead
+	standby
+	// A mate carries the same cluster, and is offered only the node's own part.
+	mate
+	// A bridge has shown a heavier total than the tree brought.
+	bridge
+	roleBits = 3
+)
+
+// flags say what the sender's state is, and what it asks for.
+type flags uint16
+
+const (
+	// flagReady: it has offered all that it waited for.
+	flagReady flags = 1 << iota
+	// flagPoll: it lacks the total or its place in it. In a search, it wants a reply.
+	flagPoll
+	// flagResumed: it takes the receiver to remember earlier messages of the round.
+	flagResumed
+	flagSealed
+	// flagAnchored: it has a way to the total's maker that does not lead through the receiver.
+	flagAnchored
+	// flagReset: it lacks something that the receiver took it to have, and wants all again.
+	flagReset
+	// flagWhole: it wants rolls in full.
+	flagWhole
+	flagLost
+	// flagStale: the last call has passed, and its total is no news.
+	flagStale
+)
+
+// header opens every message of a round. Any message may be lost, repeated or late.
+type header struct {
+	epoch uint16
+	lane  engine.Lane
+	// role is the receiver's, for the sender.
+	role  role
+	flags flags
+	rank  rank
+	// serial orders the sender's messages in the round, and scope is its ladder's.
+	serial, scope int
+	// lead is the mark of the sender's lead. Only its standby is told.
+	lead uint16
+}
+
+func (h header) has(f flags) bool { return h.flags&f != 0 }
+
+func flagIf(set bool, f flags) flags {
+	if set {
+		return f
+	}
+	return 0
+}
+
+func (h header) append(b []byte) []byte {
+	f := h.flags | flagIf(h.rank.sealed, flagSealed) | flagIf(h.rank.lost, flagLost)
+	b = wire.AppendInt(append(binary.BigEndian.AppendUint16(b, h.epoch), byte(h.lane)), int(f)<<roleBits|int(h.role))
+	if h.role == standby {
+		b = binary.BigEndian.AppendUint16(b, h.lead)
+	}
+	b = wire.AppendInt(wire.AppendInt(wire.AppendInt(b, h.serial), h.scope), h.rank.present())
+	if h.rank.present() == 0 {
+		return b
+	}
+	return binary.BigEndian.AppendUint64(wire.AppendInt(wire.AppendInt(b, h.rank.idle), h.rank.recounts), h.rank.digest)
+}
+
+func readHeader(in *wire.Reader) header {
+	h := header{epoch: in.Uint16(), lane: engine.Lane(in.Int(2*engine.MaxStripes - 1))}
+	bits := in.Int(math.MaxInt32)
+	h.role, h.flags = min(role(bits&(1<<roleBits-1)), bridge), flags(bits>>roleBits)
+	if h.role == standby {
+		h.lead = in.Uint16()
+	}
+	h.serial, h.scope = in.Int(math.MaxInt32), in.Int(ident.LeafDepth)
+	if present := in.Int(summary.MaxNodes); present > 0 {
+		h.rank = rank{idle: in.Int(present), recounts: in.Int(maxRecount), digest: in.Uint64(), sealed: h.has(flagSealed), lost: h.has(flagLost)}
+		h.rank.counted = present - h.rank.idle
+	}
+	return h
+}
+
+// An offer is a header and parts.
+type offered struct {
+	region string
+	*part
+}
+
+func appendOffer(b []byte, parts []offered, base roll.Book) []byte {
+	b = wire.AppendInt(b, len(parts))
+	for _, p := range parts {
+		b = wire.AppendBytes(p.roll.Append(wire.AppendBytes(b, p.region), base.Of(ident.RegionOf(p.region))), p.encoded)
+	}
+	return b
+}
+
+func readOffer(in *wire.Reader, epoch int64, base roll.Book) (parts []offered, err error) {
+	for range in.Int(ident.MaxRegions) {
+		name := string(in.Bytes(ident.MaxName))
+		region, p := ident.RegionOf(name), &part{}
+		p.roll, err = roll.Read(in, base.Of(region))
+		if err != nil {
+			return nil, err
+		}
+		p.encoded = append(p.encoded, in.Bytes(summary.MaxSize)...)
+		p.head, err = summary.DecodeHead(p.encoded)
+		if err != nil || len(p.roll) == 0 || p.head.Epoch != epoch || !p.head.Covers(region, p.roll) {
+			return nil, wire.ErrMalformed
+		}
+		parts = append(parts, offered{name, p})
+	}
+	return parts, in.Err()
+}
+
+// news follows the header of every other message of a tie.
+type news struct {
+	// The sender's total is whole, or revisions onto an earlier one, or left out.
+	whole     []byte
+	onto      uint64
+	revisions [][]byte
+	// in are nodes that are in it.
+	in roll.Book
+	// wanted are nodes that the receiver has offered only together with others, and should offer apart.
+	wanted roll.Book
+}
+
+func (n news) hasTotal() bool { return len(n.whole)+len(n.revisions) > 0 }
+
+func (n news) append(b []byte, base roll.Book) []byte {
+	b = wire.AppendInt(wire.AppendBytes(b, n.whole), len(n.revisions))
+	if len(n.revisions) > 0 {
+		b = binary.BigEndian.AppendUint64(b, n.onto)
+	}
+	for _, revision := range n.revisions {
+		b = wire.AppendBytes(b, revision)
+	}
+	return appendBook(appendBook(b, n.wanted, nil), n.in, base)
+}
+
+// readNews returns all but the nodes that are in the total with roll.ErrBase. The result shares the reader's bytes.
+func readNews(in *wire.Reader, base roll.Book) (n news, err error) {
+	n.whole = in.Bytes(in.Len())
+	n.revisions = make([][]byte, in.Int(maxVersions))
+	if len(n.revisions) > 0 {
+		n.onto = in.Uint64()
+	}
+	for i := range n.revisions {
+		n.revisions[i] = in.Bytes(in.Len())
+	}
+	n.wanted, err = readBook(in, nil)
+	if err == nil {
+		n.in, err = readBook(in, base)
+	}
+	return n, errors.Join(err, in.Err())
+}
+
+func appendBook(b []byte, book, base roll.Book) []byte {
+	b = wire.AppendInt(b, len(book))
+	for _, page := range book {
+		b = page.Roll.Append(binary.BigEndian.AppendUint32(b, page.Region), base.Of(page.Region))
+	}
+	return b
+}
+
+func readBook(in *wire.Reader, base roll.Book) (book roll.Book, err error) {
+	for range in.Int(ident.MaxRegions) {
+		region := in.Uint32()
+		r, err := roll.Read(in, base.Of(region))
+		if err != nil {
+			return nil, err
+		}
+		book.Set(region, r)
+	}
+	return book, in.Err()
+}
+
+// Handle implements engine.Engine.
+func (e *Engine) Handle(from link.Sender, kind link.Kind, body []byte) error {
+	in := wire.NewReader(body)
+	switch {
+	case kind > link.LastEngineKind:
+		return link.ErrKind
+	case len(e.rounds) == 0:
+		return link.ErrEpoch
+	case kind == link.KindProbe:
+		return e.tree.takeProbe(from.Peer, in)
+	case kind == link.KindHints:
+		return e.tree.takeHints(in)
+	}
+	h := readHeader(in)
+	if in.Err() != nil {
+		return in.Err()
+	}
+	r := e.roundOf(h)
+	switch {
+	case r == nil:
+		return link.ErrEpoch
+	case kind == link.KindSearch:
+		r.takeSearch(from, h)
+		return nil
+	}
+	t := r.tie(from.Peer)
+	if t == nil {
+		return link.ErrLimit
+	}
+	r.dbg("recv %v from #%d role=%d flags=%b rank=%d/%x len=%d", kind, t.num(), h.role, h.flags, h.rank.weight(), uint16(h.rank.digest), len(body)) //DBG
+	r.takeHeader(t, from, h)
+	var err error
+	if kind == link.KindOffer {
+		err = r.takeOffer(t, in)
+	} else {
+		err = r.takeNews(t, h, in)
+	}
+	r.considerBridge(t, h)
+	if errors.Is(err, roll.ErrBase) {
+		t.asks |= flagReset | flagWhole
+		return nil
+	}
+	return err
+}
+
+// roundOf returns the round that a message is about. A node carries a stripe that it did not foresee for those that did.
+func (e *Engine) roundOf(h header) *round {
+	for _, r := range e.rounds {
+		if uint16(r.Epoch) == h.epoch && r.lane == engine.Headline {
+			return e.begin(r.Round, h.lane)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,180 @@
+package rollcall
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"peerstat/internal/base/ident"
+	"peerstat/internal/base/wire"
+	"peerstat/internal/figures/roll"
+	"peerstat/internal/protocol/link"
+)
+
+// stepNews sends a peer whatever it should know and does not. Newer news replaces what is still on its way.
+func (r *round) stepNews(t *tie) {
+	sent := t.lastNews
+	gives := r.givesTo(t)
+	changed := t.up != t.belief.role || t.up != none && !t.belief.greeted || len(t.wanted) > 0 || t.asks != 0 ||
+		t.isParent() && !t.belief.ready && r.phase == flowing && len(t.offers) == 0 && !r.merging
+	switch {
+	case gives && (sent == nil || !sent.gives || sent.rank != r.rank):
+	case changed:
+	case sent == nil && t.belief.learning != r.learning && r.teaches(t):
+	default:
+		return
+	}
+	if sent != nil && sent.Flowing() || r.tree.health(t.peer) == silent {
+		return
+	}
+	n := r.newsFor(t, gives)
+	if !gives && !changed && len(n.in) == 0 {
+		t.belief.learning = r.learning
+		return
+	}
+	r.dropNews(t)
+	h, kind := r.headerFor(t), link.KindState
+	if n.hasTotal() {
+		kind = link.KindTotal
+	}
+	h.flags, n.wanted = h.flags|t.asks, t.wanted
+	t.lastNews = &sentNews{
+		Transfer: r.link().Tell(&t.Channel, kind, n.append(h.append(nil), r.baseFor(t)), r.Deadline),
+		rank:     r.rank, gives: gives, in: n.in, learning: r.learning, wanted: t.wanted, asks: t.asks,
+	}
+	t.asks, t.wanted = 0, nil
+}
+
+// givesTo reports whether a peer should be sent the node's total now.
+func (r *round) givesTo(t *tie) bool {
+	if !r.rank.beats(t.belief.rank) {
+		return false
+	}
+	grace := r.heldAt + r.wait(3*r.link().RoundTrip(t.Peer)+offerGap, 2)
+	switch {
+	case t.down == lead || t.down == bridge || t.down != none && t.heard.flags&flagPoll != 0 && !t.belief.rank.exists():
+		return t.heard.any()
+	case t.down == standby:
+		return t.heard.any() && r.standsIn(t, grace)
+	case t.isMate():
+		return true
+	case t.isParent() && !r.fromAbove:
+		return r.hasMajority || t.belief.rank.exists()
+	}
+	// Two sides that have met stay in step.
+	return t.belief.rank.exists() && (!t.isParent() || r.alarm.reached(grace+pollAfter))
+}
+
+// standsIn reports whether the node must serve a child whose lead may lack the total, or may have forgotten the child.
+func (r *round) standsIn(child *tie, grace time.Duration) bool {
+	at := slices.IndexFunc(r.ties, func(t *tie) bool { return t.isMate() && t.mark() == child.heard.lead })
+	if at < 0 {
+		return true
+	}
+	lead := r.ties[at]
+	forgot := child.heard.at < lead.restartedAt
+	return (forgot || r.rank.beats(lead.belief.rank)) && r.alarm.reached(grace)
+}
+
+// teaches reports whether a peer that has the total should be told who is in it.
+func (r *round) teaches(t *tie) bool {
+	if r.total == nil || t.belief.rank.digest != r.rank.digest && t.belief.rank.exists() {
+		return false
+	}
+	if t.isParent() {
+		return t.upAt > r.firstHeldAt || t.heard.flags&flagPoll != 0 // a new parent may have to add to the total
+	}
+	return t.belief.rank.exists() && (t.down == lead || t.down == bridge || t.isMate() || t.heard.flags&flagPoll != 0)
+}
+
+func (r *round) newsFor(t *tie, gives bool) (n news) {
+	base := r.total.find(t.belief.rank.digest)
+	switch {
+	case !gives:
+	case base != nil:
+		n.onto, n.revisions = base.digest, r.total.revisionsSince(base)
+	default:
+		n.whole, t.belief.knows = r.encoded(), nil
+	}
+	if !gives && !r.teaches(t) {
+		return n
+	}
+	for _, p := range r.bag.piles {
+		n.in.Set(p.region, r.concerns(t, p, gives).Minus(t.belief.knows.Of(p.region)))
+	}
+	return n
+}
+
+// concerns returns the nodes of a pile that are in the total, and that a peer needs to know of.
+func (r *round) concerns(t *tie, p *pile, gives bool) roll.Roll {
+	offered := t.offered.Of(p.region)
+	switch {
+	case t.isMate() && t.down != bridge, t.isParent() && (gives || len(p.pending) > 0 || t.heard.flags&flagPoll != 0):
+		return p.in
+	case t.isParent():
+		return nil
+	case t.ID.Region == p.region && t.heard.scope > ident.RegionDepth:
+		return p.in.Within(t.ID.Prefix(t.heard.scope)).Plus(p.in.Both(offered))
+	case t.ID.Region == p.region, len(offered) > 0 && (t.isChild() || len(p.in) <= wholeRoll):
+		return p.in
+	}
+	return p.in.Both(offered)
+}
+
+func (r *round) takeNews(t *tie, h header, in *wire.Reader) error {
+	n, unread := readNews(in, r.base())
+	if unread != nil && !errors.Is(unread, roll.ErrBase) {
+		return unread
+	}
+	r.takeWanted(t, n.wanted)
+	if h.rank.beats(r.rank) {
+		v, err := r.versionIn(h, n)
+		if err != nil {
+			return err
+		}
+		if v == nil && n.hasTotal() {
+			t.asks |= flagReset
+		}
+		if v != nil {
+			r.take(t, h, v, n.in)
+		}
+	}
+	if r.total.find(h.rank.digest) != nil {
+		r.learn(n.in)
+		for _, page := range n.in {
+			t.belief.knows.Add(page.Region, page.Roll)
+		}
+	}
+	return unread
+}
+
+// versionIn returns the version that a message names, or nil if the node cannot derive it.
+func (r *round) versionIn(h header, n news) (v *version, err error) {
+	if r.total.find(h.rank.digest) != nil {
+		return r.total, nil // a seal is good for any total that has grown from the sealed one
+	}
+	if len(n.whole) > 0 {
+		v, err = readVersion(r.lane, n.whole)
+	} else {
+		v = r.total.find(n.onto)
+	}
+	for _, revision := range n.revisions {
+		if v != nil && err == nil {
+			v, err = r.revised(v, revision)
+		}
+	}
+	if err != nil || v == nil || v.digest != h.rank.digest {
+		return nil, err
+	}
+	return v, nil
+}
+
+// revised is version.revise, but returns a version that the node has already.
+func (r *round) revised(v *version, revision []byte) (*version, error) {
+	for known := r.total; known != nil; known = known.earlier {
+		if known.earlier == v && slices.Equal(known.revision, revision) {
+			return known, nil
+		}
+	}
+	return v.revise(revision)
+}

@@ -1,0 +1,230 @@
+package rollcall
+
+import (
+	"slices"
+	"time"
+
+	"peerstat/internal/base/ident"
+	"peerstat/internal/base/wire"
+	"peerstat/internal/figures/roll"
+	"peerstat/internal/figures/summary"
+	"peerstat/internal/protocol/link"
+)
+
+// offering spaces a node's offers out, so that parts which come together go on as one.
+type offering struct {
+	count int
+	at    time.Duration
+	// merged is set when sums have just been made, and are to go before anything that has come since.
+	merged bool
+}
+
+func (r *round) takeOffer(t *tie, in *wire.Reader) error {
+	parts, err := readOffer(in, r.Epoch, r.base())
+	if err != nil {
+		t.heard.flags &^= flagReady
+		return err
+	}
+	for _, o := range parts {
+		p := r.add(o.region, o.part)
+		if p == nil {
+			return link.ErrLimit
+		}
+		t.offered.Add(p.region, o.roll)
+		t.belief.holds.Add(p.region, o.roll)
+		t.belief.learning = 0
+		if p.withheld.Common(o.roll) > 0 {
+			p.withheld = p.withheld.Minus(o.roll)
+			p.update()
+		}
+	}
+	return nil
+}
+
+// takeWanted has nodes offered again, apart from the others.
+func (r *round) takeWanted(t *tie, wanted roll.Book) {
+	for _, page := range wanted {
+		t.belief.holds.Set(page.Region, t.belief.holds.Of(page.Region).Minus(page.Roll))
+		t.belief.growth = 0
+	}
+}
+
+// askApart asks for nodes that came only in parts which also have unwanted ones.
+func (r *round) askApart(p *pile, left roll.Roll) {
+	for _, t := range r.ties {
+		more := left.Both(t.offered.Of(p.region)).Minus(t.asked.Of(p.region))
+		if r.worthAdding(more) {
+			r.dbg("APART %d from #%d", len(more), t.num()) //DBG
+			t.asked.Add(p.region, more)
+			t.wanted.Add(p.region, more)
+		}
+	}
+}
+
+// takes returns the nodes of a pile that a peer should be offered now.
+func (r *round) takes(t *tie, p *pile) roll.Roll {
+	nodes := p.pending.Minus(t.belief.holds.Of(p.region))
+	if t.up == none || t.up == mate {
+		nodes = nodes.Both(p.own)
+	}
+	if !r.worthAdding(nodes) {
+		return nil
+	}
+	return nodes
+}
+
+// mayOffer reports whether a peer is one that the node sends parts to, and it is time.
+func (r *round) mayOffer(t *tie) bool {
+	switch {
+	case t.belief.growth == r.growth || t.up == none && t.down != mate:
+		return false
+	case r.pastLastCall() && !r.hasMajority && len(t.belief.holds) == 0:
+		return false // the fleet's total will tell whether the node is too late
+	case r.tree.health(t.peer) == silent:
+		return false
+	case t.up == none || t.up == mate:
+		return true
+	case t.up == bridge && len(r.ladder.parents) > 0 && r.bag.present() == 1:
+		return r.alarm.reached(t.upAt + r.alarm.scaled(bridgeAfter))
+	}
+	return r.phase == flowing
+}
+
+// stepOffers offers each upstream the pending nodes that it lacks, as one part for each region.
+func (r *round) stepOffers() {
+	if r.merging || r.frozen() || !slices.ContainsFunc(r.ties, r.mayOffer) {
+		return
+	}
+	o := &r.offering
+	gap := r.wait(min(offerGap<<min(o.count, 8), maxOfferGap), 1)
+	if o.count > 0 && !o.merged && !r.alarm.reached(o.at+gap) {
+		return
+	}
+	ups := slices.DeleteFunc(slices.Clone(r.ties), func(t *tie) bool { return !r.mayOffer(t) })
+	if !o.merged {
+		r.mergeFor(ups)
+	}
+	if r.merging {
+		return
+	}
+	o.merged = false
+	for _, t := range ups {
+		r.offer(t)
+	}
+}
+
+// mergeFor adds up, for each upstream and region, the parts that it is to get. Upstreams that lack the same share the sum.
+func (r *round) mergeFor(ups []*tie) {
+	var sums []partSum
+	for _, p := range r.bag.piles {
+		for _, t := range ups {
+			parts, left := p.cover(r.takes(t, p))
+			r.askApart(p, left)
+			if len(parts) > 1 && !slices.ContainsFunc(sums, func(s partSum) bool { return slices.Equal(s.parts, parts) }) {
+				sums = append(sums, partSum{pile: p, parts: parts})
+			}
+		}
+	}
+	if len(sums) == 0 {
+		return
+	}
+	var all []*part
+	for _, s := range sums {
+		all = append(all, s.parts...)
+	}
+	epoch, established := r.Epoch, r.h.Established()
+	r.merge(all, func() {
+		for i := range sums {
+			sums[i].add(epoch, established)
+		}
+	}, func() {
+		for _, s := range sums {
+			r.keepSum(s)
+		}
+		r.offering.merged = true
+	})
+}
+
+// partSum is the sum of some parts of one pile.
+type partSum struct {
+	pile   *pile
+	parts  []*part
+	result *part
+}
+
+func (s *partSum) add(epoch int64, established summary.Names) {
+	region := s.parts[0].head.Prefix.First().Prefix(ident.RegionDepth)
+	if whole, err := sum(epoch, region, s.parts, established); err == nil {
+		s.result = &part{roll: rollOf(s.parts), head: whole.Head, encoded: whole.Append(nil)}
+	}
+}
+
+func (r *round) keepSum(s partSum) {
+	if s.result != nil {
+		r.trace(s.result.head.Fingerprint, 0, s.parts)
+		r.bag.add(s.pile.name, s.result)
+	}
+}
+
+// merge runs a job on some parts and then done. A long one runs beside the node.
+func (r *round) merge(parts []*part, job, done func()) {
+	size := 0
+	for _, p := range parts {
+		size += len(p.encoded)
+	}
+	if size <= offloadAbove || r.h.Offload == nil {
+		job()
+		done()
+		return
+	}
+	r.merging = true
+	r.h.Offload(job, func() {
+		r.merging = false
+		if r.phase != ended {
+			done()
+		}
+	})
+}
+
+func (r *round) trace(whole, onto uint64, parts []*part) {
+	if r.h.Trace == nil {
+		return
+	}
+	prints := []uint64{onto}
+	for _, p := range parts {
+		prints = append(prints, p.head.Fingerprint)
+	}
+	r.h.Trace(whole, slices.DeleteFunc(prints, func(fingerprint uint64) bool { return fingerprint == 0 }))
+}
+
+// offer sends a peer the largest part of each region that it lacks. Any others go with the next offer.
+func (r *round) offer(t *tie) {
+	var parts []offered
+	size, complete := 0, true
+	for _, p := range r.bag.piles {
+		cover, _ := p.cover(r.takes(t, p))
+		if len(cover) == 0 {
+			continue
+		}
+		if len(parts) > 0 && size+len(cover[0].encoded) > link.MaxMessage/2 {
+			complete = false
+			break
+		}
+		parts, size, complete = append(parts, offered{p.name, cover[0]}), size+len(cover[0].encoded), complete && len(cover) == 1
+		t.belief.holds.Add(p.region, cover[0].roll)
+	}
+	if complete {
+		t.belief.growth = r.growth
+	} else {
+		r.alarm.reached(r.now() + offerGap)
+	}
+	if len(parts) == 0 {
+		return
+	}
+	r.dbg("offer to #%d parts=%d first=%d", t.num(), len(parts), len(parts[0].roll)) //DBG
+	body := appendOffer(r.headerFor(t).append(nil), parts, r.baseFor(t))
+	t.offers = append(t.offers, r.link().Tell(&t.Channel, link.KindOffer, body, r.Deadline))
+	if t.up != none && t.up != mate && r.offering.at != r.now() {
+		r.offering.at, r.offering.count = r.now(), r.offering.count+1
+	}
+}

@@ -1,0 +1,97 @@
+package rollcall
+
+import (
+	"time"
+
+	"peerstat/internal/protocol/engine"
+)
+
+// polling is how a node finds out that an upstream has failed, or that it has missed a total.
+type polling struct {
+	// at is when the node last polled or had reason to be content, and count how often it has polled since.
+	at    time.Duration
+	count int
+	// busyAt is when it last told its parents that it is still waiting.
+	busyAt time.Duration
+	// checkAt is when it checks in once, though it lacks nothing that it knows of.
+	checkAt time.Duration
+	// checkLead is set when the standby has brought a total.
+	checkLead bool
+	// resumedAt is the last pause that it has polled after.
+	resumedAt time.Duration
+}
+
+func (r *round) stepPolls() {
+	p := &r.polling
+	if r.phase == waiting {
+		// Waiting is not silence.
+		if r.alarm.reached(p.busyAt + r.wait(busyEvery, 1)) {
+			p.busyAt = r.now()
+			r.tellUpstreams(0)
+		}
+		return
+	}
+	if resumedAt := r.link().ResumedAt(); resumedAt > p.resumedAt && r.link().Punctual() {
+		p.resumedAt = resumedAt
+		if resumedAt > r.start() && !r.whole() {
+			p.checkAt = r.now()
+		}
+	}
+	if p.checkLead && r.alarm.reached(r.heldAt+r.wait(doubt, 2)) {
+		p.checkLead = false
+		for _, t := range r.ties {
+			if t.up == lead && r.rank.beats(t.belief.rank) {
+				t.belief.greeted = false
+			}
+		}
+	}
+	if p.checkAt > 0 && r.alarm.reached(p.checkAt) {
+		p.checkAt = 0
+		r.tellUpstreams(0)
+	}
+	if r.total != nil && (!r.wantsMore() || r.frozen()) {
+		p.count = 0
+		return
+	}
+	if r.alarm.reached(max(p.at, r.start(), r.offering.at, r.heldAt) + r.pollGap()) {
+		p.at, p.count = r.now(), p.count+1
+		r.tellUpstreams(flagPoll)
+		r.alarm.reached(p.at + r.pollGap())
+	}
+}
+
+func (r *round) pollGap() time.Duration {
+	gap := pollAfter
+	switch {
+	case len(r.ladder.parents) == 0:
+		gap = deputyPoll
+	case r.total == nil && r.ladder.isLeaf():
+		gap = leafPoll
+	}
+	if r.lane != engine.Headline {
+		gap *= 2
+	}
+	gap += gap * time.Duration(r.polling.count) / 3
+	return r.wait(r.alarm.scaled(min(gap, maxPollGap)), 5)
+}
+
+// tellUpstreams has the node's state sent to its parents and bridges, or to its mates if it has no parent.
+func (r *round) tellUpstreams(asks flags) {
+	for _, t := range r.ties {
+		if t.up == none || t.up == mate && len(r.ladder.parents) > 0 {
+			continue
+		}
+		// A message that is on its way tests the peer already.
+		if t.lastNews == nil && len(t.offers) == 0 {
+			t.belief.greeted, t.asks = false, t.asks|asks
+		}
+		if t.up == bridge {
+			r.tree.recheck(t.peer) // it may be the only way, so it is never given up
+		}
+	}
+}
+
+// whole reports whether the total has every node that the fleet expects, so that none can outweigh it.
+func (r *round) whole() bool {
+	return r.total != nil && !r.rank.lost && r.rank.counted >= r.h.Ledger.Fleet()
+}

@@ -1,0 +1,274 @@
+package rollcall
+
+import (
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"peerstat/internal/base/ident"
+	"peerstat/internal/base/wire"
+	"peerstat/internal/figures/roll"
+	"peerstat/internal/figures/summary"
+	"peerstat/internal/figures/total"
+	"peerstat/internal/protocol/engine"
+)
+
+// isRoot reports whether it falls to this node to make the next total.
+func (r *round) isRoot() bool {
+	if r.isMaker() && r.hasMajority {
+		return true
+	}
+	return r.ladder.isTop() && (r.isMaker() || !slices.ContainsFunc(r.ties, r.leadsOn))
+}
+
+// stalled reports whether the top of a region has waited so long that it should do the root's work itself.
+func (r *round) stalled() bool {
+	wait := r.alarm.scaled(stallAfter)
+	wait += time.Duration(r.h.Self.ID.Node % uint64(wait/2))
+	return r.ladder.isHead() && r.alarm.reached(max(r.start(), r.pendingAt)+r.wait(wait, 8))
+}
+
+// lose gives the total up, so that a root makes it afresh while there is time.
+func (r *round) lose() {
+	if r.total != nil && !r.rank.sealed && r.rank.recounts < maxRecount && r.now() < r.Close+r.h.Epochs.Length*8/10 {
+		r.fromAbove = false
+		r.mark(false, true)
+	}
+}
+
+func (r *round) stepRoot() {
+	if r.holderIsSilent() {
+		r.lose()
+	}
+	if r.phase != flowing || r.merging || r.frozen() || !r.wantsMore() || r.tried == [2]int{r.growth, r.learning} && !r.isRoot() {
+		return
+	}
+	root := r.isRoot()
+	if !root && !r.stalled() || !r.alarm.reached(r.makeAt()) {
+		return
+	}
+	if r.tried != [2]int{r.growth, r.learning} {
+		r.tried = [2]int{r.growth, r.learning}
+		r.make()
+	}
+	if root && !r.merging && r.total != nil && !r.isMaker() && r.wantsMore() {
+		r.seekRoll()
+	}
+}
+
+// seekRoll asks the children that have pending nodes who is in the total. If that brings nothing, the total is lost.
+func (r *round) seekRoll() {
+	if r.lane != engine.Headline || r.stalled() {
+		r.lose()
+		return
+	}
+	if !r.alarm.reached(r.soughtAt + r.wait(pollAfter, 4)) {
+		return
+	}
+	r.soughtAt = r.now()
+	r.alarm.reached(r.soughtAt + r.wait(pollAfter, 4))
+	for _, t := range r.ties {
+		if slices.ContainsFunc(t.offered, func(page roll.Page) bool { return r.worthAdding(r.bag.pile(page.Region).pending) }) {
+			t.asks |= flagPoll
+		}
+	}
+}
+
+// makeAt returns when a root makes its next total.
+func (r *round) makeAt() time.Duration {
+	quiet := r.grewAt + r.wait(r.alarm.scaled(lull), 2)
+	if r.total != nil && !r.rank.lost {
+		n := min(r.versions-1, 4)
+		gathered := min(r.grewAt+r.wait(r.alarm.scaled(min(lull/4<<n, lull)), 1), r.pendingAt+r.wait(r.alarm.scaled(min(gather<<n, maxGather)), 2))
+		return max(gathered, r.heldAt+r.wait(r.alarm.scaled(reviseGap), 2))
+	}
+	present, usual := r.bag.present(), r.h.Ledger.Fleet()
+	if r.total != nil {
+		// A recount that lacks nodes waits until the failovers have brought all that live.
+		if present >= r.rank.present() {
+			return r.heldAt + r.wait(r.alarm.scaled(reviseGap), 2)
+		}
+		return max(r.grewAt, r.heldAt) + r.wait(r.alarm.scaled(recountLull), 4)
+	}
+	if before := r.before(); before != nil && before.total != nil {
+		usual = min(usual, before.rank.present())
+	}
+	latest := r.start() + r.wait(r.alarm.scaled(longestWait), 6)
+	switch {
+	case usual > 0 && total.NearlyAll(present, usual):
+		return 0
+	case usual > 0 && r.isMajority(rank{counted: present}):
+		return min(quiet, latest)
+	}
+	return max(min(quiet, latest), r.start()+r.wait(r.alarm.scaled(minorityAfter), 6))
+}
+
+// recipe is the parts of a total or a revision, region by region.
+type recipe struct {
+	sums  []partSum
+	added roll.Book
+	// counted and idle are those of the parts.
+	counted, idle int
+}
+
+func (c *recipe) add(p *pile, parts []*part, added roll.Roll) {
+	c.sums = append(c.sums, partSum{pile: p, parts: parts, result: parts[0]})
+	c.added.Set(p.region, added)
+	c.counted, c.idle = c.counted+added.Counted(), c.idle+added.Idle()
+}
+
+// revisionRecipe returns the pending parts that are provably not in the total.
+func (r *round) revisionRecipe() (c recipe) {
+	v := r.total
+	if v == nil || v.counted == 0 || r.rank.lost || r.versions >= maxVersions || r.lane != engine.Headline && !r.isMaker() {
+		return c
+	}
+	for _, p := range r.bag.piles {
+		if !r.worthAdding(p.pending) {
+			continue
+		}
+		parts, left := p.cover(p.pending)
+		r.askApart(p, left)
+		// A stripe is revised only by its maker, whose own record is the roll.
+		added := p.pending.Minus(left)
+		if added.Counted() > 0 && (r.lane != engine.Headline || v.names[p.region].Admits(p.in, added)) {
+			c.add(p, parts, added)
+		}
+	}
+	return c
+}
+
+// freshRecipe returns all the parts.
+func (r *round) freshRecipe() (c recipe) {
+	for _, p := range r.bag.piles {
+		wanted := p.held.Minus(p.withheld)
+		parts, left := p.cover(wanted)
+		if len(parts) > 0 {
+			r.askApart(p, left)
+			c.add(p, parts, wanted.Minus(left))
+		}
+	}
+	return c
+}
+
+// make adds to the total what it lacks, or makes a new one if that is heavier.
+func (r *round) make() {
+	onto, c, recounts := r.total, r.revisionRecipe(), r.rank.recounts
+	if c.counted == 0 {
+		onto, c = nil, r.freshRecipe()
+		if r.rank.lost {
+			recounts++
+		}
+		if !(rank{counted: c.counted, idle: c.idle, recounts: recounts}).beats(r.rank) {
+			return
+		}
+	}
+	var all []*part
+	for _, s := range c.sums {
+		all = append(all, s.parts...)
+	}
+	var whole *summary.Summary
+	var encoded []byte
+	epoch, established := r.Epoch, r.h.Established()
+	r.merge(all, func() { whole, encoded = c.cook(epoch, established) }, func() {
+		for _, s := range c.sums {
+			if len(s.parts) > 1 {
+				r.keepSum(s)
+			}
+		}
+		if whole != nil && (onto == nil || onto == r.total && !r.rank.lost) {
+			r.adopt(c, onto, recounts, whole, encoded)
+		}
+	})
+}
+
+// cook returns the fleet's summary of the parts, and its encoding. It may run beside the node.
+func (c *recipe) cook(epoch int64, established summary.Names) (*summary.Summary, []byte) {
+	regions := make([]*part, len(c.sums))
+	for i := range c.sums {
+		s := &c.sums[i]
+		if len(s.parts) > 1 {
+			s.result = nil
+			s.add(epoch, established)
+		}
+		if s.result == nil {
+			return nil, nil
+		}
+		regions[i] = s.result
+	}
+	whole, err := sum(epoch, ident.Fleet, regions, established)
+	if err != nil {
+		return nil, nil
+	}
+	whole.Idle = c.idle
+	return whole, whole.Append(nil)
+}
+
+// adopt holds the total that a sum makes, if that is still heavier than the node's.
+func (r *round) adopt(c recipe, onto *version, recounts int, whole *summary.Summary, encoded []byte) {
+	var v *version
+	var err error
+	if r.lane == engine.Headline {
+		v, err = r.headlineOf(c, onto, recounts, whole, encoded)
+	} else {
+		v, err = r.outlineOf(onto, recounts, whole.Head, encoded)
+	}
+	if err != nil {
+		return
+	}
+	next := v.rank()
+	next.sealed = onto != nil && r.rank.sealed
+	if !next.beats(r.rank) {
+		return
+	}
+	regions := make([]*part, len(c.sums))
+	for i, s := range c.sums {
+		regions[i] = s.result
+	}
+	r.trace(v.fingerprint, v.fingerprint-whole.Fingerprint, regions)
+	if r.lane != engine.Headline {
+		r.h.Layered(engine.Layer{Epoch: r.Epoch, Lane: r.lane, Digest: v.layers[len(v.layers)-1], Encoded: encoded})
+	}
+	r.fromAbove = false
+	r.hold(v, nil, c.added)
+	r.mark(next.sealed, false)
+	// A majority's total proves that its maker is in touch with the fleet, so it seals the epoch before.
+	before := r.e.round(r.Epoch-1, r.lane)
+	if before != nil && r.hasMajority && before.hasMajority && !before.whole() && !before.rank.sealed && !before.rank.lost {
+		before.fromAbove = false
+		before.mark(true, false)
+		r.alarm.next = r.now()
+	}
+}
+
+func (r *round) headlineOf(c recipe, onto *version, recounts int, whole *summary.Summary, encoded []byte) (*version, error) {
+	v := &version{recounts: recounts, names: map[uint32]roll.Name{}}
+	var rows []total.Region
+	for _, s := range c.sums {
+		all := s.result.roll
+		if onto != nil {
+			all = all.Plus(s.pile.in)
+		}
+		row := total.RowOf(s.pile.name, s.result.head)
+		row.Idle, v.names[s.pile.region] = all.Idle(), all.Name()
+		rows = append(rows, row)
+	}
+	slices.SortFunc(rows, total.Region.Compare)
+	if onto != nil {
+		return onto.revise(v.appendNames(wire.AppendBytes(nil, onto.total.AppendRevision(nil, encoded, rows)), rows))
+	}
+	v.total = total.New(whole, r.h.Ledger.Complete(rows))
+	return v.finish(), nil
+}
+
+func (r *round) outlineOf(onto *version, recounts int, head summary.Head, encoded []byte) (*version, error) {
+	v := &version{recounts: recounts, counted: head.Counted, idle: head.Idle, fingerprint: head.Fingerprint, size: len(encoded), holder: r.h.Self}
+	if onto == nil {
+		v.layers = []uint64{xxhash.Sum64(encoded)}
+		return v.finish(), nil
+	}
+	v.counted, v.idle, v.fingerprint, v.size = v.counted+onto.counted, onto.idle, v.fingerprint+onto.fingerprint, v.size+onto.size
+	v.layers = append(slices.Clone(onto.layers), xxhash.Sum64(encoded))
+	return onto.revise(v.append(nil))
+}

@@ -1,0 +1,231 @@
+package rollcall
+
+import (
+	"slices"
+	"time"
+
+	"peerstat/internal/figures/roll"
+	"peerstat/internal/figures/summary"
+	"peerstat/internal/figures/total"
+	"peerstat/internal/protocol/engine"
+	"peerstat/internal/protocol/link"
+)
+
+// phase is how far a round has come on this node.
+type phase uint8
+
+const (
+	// Before the close a round only listens.
+	open phase = iota
+	// It then waits for the children of the last epoch, so that their parts go up as one.
+	waiting
+	// From then on it passes on whatever comes.
+	flowing
+	ended
+)
+
+// round is one lane of one epoch in flight.
+type round struct {
+	engine.Round
+	e      *Engine
+	h      *engine.Host
+	tree   *tree
+	alarm  *alarm
+	ladder *ladder
+	lane   engine.Lane
+
+	phase   phase
+	begunAt time.Duration
+	// hasOwn is set once the node's own summary is in the bag, and counted if that has its readings.
+	hasOwn, counted bool
+	// rolls is the last epoch's, against which this one's are written.
+	rolls roll.Book
+
+	bag bag
+	// growth counts changes to the pending nodes, and learning those to what is known of the total.
+	growth, learning int
+	// grewAt is when nodes last became pending, and pendingAt when the first did since the last total.
+	grewAt, pendingAt time.Duration
+	// merging is set while a sum runs beside the node.
+	merging bool
+	// tried is the growth and learning at which the node last tried to make a total.
+	tried [2]int
+	// soughtAt is when it last asked for a roll that it lacks.
+	soughtAt time.Duration
+
+	holding
+	tied   map[link.Peer]*tie
+	ties   []*tie
+	serial int
+	// climbed is the ladder's changes when the ties were last given their roles.
+	climbed int
+	// lead is the mark of the parent that has that role.
+	lead uint16
+
+	offering offering
+	polling  polling
+	search   search
+	rumours  rumours
+}
+
+func newRound(e *Engine, in engine.Round, lane engine.Lane) *round {
+	return &round{
+		Round: in, e: e, h: e.h, tree: e.tree, alarm: &e.alarm, ladder: e.tree.ladder(lane), lane: lane,
+		begunAt: e.h.Now.Mono, tied: map[link.Peer]*tie{}, climbed: -1, growth: 1, learning: 1,
+	}
+}
+
+func (r *round) now() time.Duration   { return r.h.Now.Mono }
+func (r *round) link() *link.Endpoint { return r.h.Link }
+
+// wait returns a wait, stretched by so many times the delay that starved hosts or full queues add.
+func (r *round) wait(d time.Duration, queues int) time.Duration {
+	return d + time.Duration(queues)*r.link().Queueing()
+}
+
+// start is when the round's work began here: at the close, or when the node joined.
+func (r *round) start() time.Duration { return max(r.Close, r.begunAt) }
+
+func (r *round) frozen() bool { return r.now() >= r.Deadline-freeze(r.h.Epochs.Length) }
+
+func (r *round) pastLastCall() bool {
+	return r.now() >= r.Deadline-r.h.Epochs.Length*3/2+lastCall(r.h.Epochs.Length)
+}
+
+// before returns the same lane of the epoch before, or failing that its headline, or nil.
+func (r *round) before() *round {
+	if before := r.e.round(r.Epoch-1, r.lane); before != nil {
+		return before
+	}
+	return r.e.round(r.Epoch-1, engine.Headline)
+}
+
+// base returns what the node knew of the last epoch's roll.
+func (r *round) base() roll.Book {
+	if r.rolls != nil {
+		return r.rolls
+	}
+	if before := r.e.round(r.Epoch-1, engine.Headline); before != nil {
+		r.rolls = before.bag.known()
+	}
+	return r.rolls
+}
+
+// addLeaf adds one node's summary of itself.
+func (r *round) addLeaf(region string, s *summary.Summary) {
+	leaf := &part{roll: roll.Roll{roll.KeyOf(s.Prefix.First(), s.Counted > 0)}, head: s.Head, encoded: s.Append(nil)}
+	if p := r.add(region, leaf); p != nil {
+		p.own = p.own.Plus(leaf.roll)
+	}
+}
+
+func (r *round) add(region string, more *part) *pile {
+	wanted, present := r.wantsMore(), r.bag.present()
+	p := r.bag.add(region, more)
+	r.growth++
+	if r.bag.present() > present {
+		r.grewAt = r.now()
+	}
+	if !wanted {
+		r.pendingAt = r.now()
+	}
+	return p
+}
+
+// worthAdding reports whether some nodes are worth a new total. One that sits out is not, once any is counted.
+func (r *round) worthAdding(nodes roll.Roll) bool {
+	return len(nodes) > 0 && (r.rank.counted == 0 || nodes.Counted() > 0)
+}
+
+// wantsMore reports whether the node holds any part that the total should get.
+func (r *round) wantsMore() bool {
+	return slices.ContainsFunc(r.bag.piles, func(p *pile) bool { return r.worthAdding(p.pending) })
+}
+
+// needed reports whether a node that is stopping still has work for others.
+func (r *round) needed() bool {
+	giving := func(t *tie) bool { return t.lastNews != nil && t.lastNews.gives && !t.lastNews.Overdue() }
+	return !r.frozen() && (r.total == nil || r.wantsMore() || slices.ContainsFunc(r.ties, giving))
+}
+
+func (r *round) isMajority(of rank) bool {
+	return total.Majority(of.present(), r.h.Ledger.Fleet()-r.h.Ledger.Stopped(r.Epoch))
+}
+
+func (r *round) end() {
+	for _, t := range r.ties {
+		r.forget(t)
+	}
+	r.phase = ended
+}
+
+func (r *round) step() {
+	if r.phase == open && r.alarm.reached(r.Close) {
+		r.phase, r.rumours.losses = waiting, r.ladder.losses
+		r.expectChildren()
+	}
+	if r.phase == open {
+		return
+	}
+	r.followLadder()
+	for _, t := range r.ties {
+		r.settle(t)
+	}
+	if r.phase == waiting && r.childrenAreIn() {
+		r.phase = flowing
+		r.dbg("FLOW %d", r.bag.present()) //DBG
+	}
+	r.stepSearch()
+	r.stepRoot()
+	r.stepOffers()
+	r.stepPolls()
+	for _, t := range r.ties {
+		r.stepNews(t)
+	}
+	r.stepRumours()
+	r.stepBreakdown()
+}
+
+// followLadder gives the ties the roles that the ladder has chosen.
+func (r *round) followLadder() {
+	l := r.ladder
+	if r.climbed == l.changes {
+		return
+	}
+	r.climbed = l.changes
+	r.dbg("LADDER parents=%v mates=%v rung=%d gw=%v", nums(l.parents), nums(l.mates), l.rung, l.gateway) //DBG
+	roles := map[*tie]role{}
+	for _, p := range l.mates {
+		roles[r.tie(p.Peer)] = mate
+	}
+	for i, p := range l.parents {
+		// The parents share their children. A trip abroad is too long to wait for a lead's failure.
+		roles[r.tie(p.Peer)] = standby
+		if i == int(r.h.Self.ID.Node>>1%uint64(len(l.parents))) || p.ID.Region != r.h.Self.ID.Region {
+			roles[r.tie(p.Peer)], r.lead = lead, p.mark()
+		}
+	}
+	for _, t := range r.ties {
+		next := roles[t]
+		if t.up != bridge || next == lead {
+			r.setRole(t, next)
+		}
+		if t.up == standby {
+			t.belief.greeted = false // its lead may have changed
+		}
+	}
+}
+
+func (r *round) setRole(t *tie, next role) {
+	if t.up == none {
+		t.upAt = r.now()
+	}
+	if next != t.up {
+		t.belief.growth = 0
+	}
+	t.up = next
+}
+
+func (r *round) hasChildAbroad() bool {
+	return slices.ContainsFunc(r.ties, func(t *tie) bool { return t.isChild() && t.ID.Region != r.h.Self.ID.Region })
+}

@@ -1,0 +1,72 @@
+package rollcall
+
+import (
+	"slices"
+
+	"peerstat/internal/base/ident"
+	"peerstat/internal/protocol/member"
+)
+
+// A node that has a total and its place in it sends nothing, so it cannot notice that its parents have died. Others
+// who notice a break in the tree show their total to nodes behind it. One that lacks it takes it, passes it up, and so finds the break too.
+
+// rumours is what a node has told of breaks in the tree.
+type rumours struct {
+	// losses is the ladder's count when the node last had parents that it trusted.
+	losses int
+	// left is how many more totals it tells of, and told the last of them.
+	left int
+	told rank
+}
+
+// rumourTotals is two, since the first total after a failover is often the one that the others have.
+const rumourTotals = 2
+
+// behindChild is how many contacts in a silent child's region are shown the total.
+const behindChild = 3
+
+func (r *round) stepRumours() {
+	u := &r.rumours
+	if r.ladder.losses >= u.losses+r.ladder.want {
+		u.losses, u.left, u.told = r.ladder.losses, rumourTotals, rank{}
+	}
+	if r.total == nil || !r.link().Punctual() {
+		return
+	}
+	if u.left > 0 && u.told != r.rank {
+		u.left, u.told = u.left-1, r.rank
+		r.show(r.siblings())
+	}
+	for _, t := range r.ties {
+		sent := t.lastNews
+		if !t.isChild() || sent == nil || !sent.gives || sent.bypassed || sent.Misses() < silentTries-1 || sent.Flowing() {
+			continue
+		}
+		sent.bypassed = true
+		for _, page := range t.offered {
+			if len(page.Roll) > 1 || page.Region != r.h.Self.ID.Region {
+				r.show(r.h.Contacts.Nearest(ident.ID{Region: page.Region}.Prefix(ident.RegionDepth), t.ID.Node, behindChild))
+			}
+		}
+	}
+}
+
+// siblings returns the contacts that may have had the same parents as this node, or have them further up.
+func (r *round) siblings() []member.Contact {
+	home := r.h.Contacts.Home()
+	switch {
+	case r.ladder.isLeaf():
+		return home[:min(len(home), member.Neighbours)]
+	case r.ladder.isHead() || r.ladder.gateway:
+		return slices.Concat(r.h.Contacts.Far(), home)
+	}
+	return home
+}
+
+func (r *round) show(to []member.Contact) {
+	for _, c := range to {
+		if !c.Down {
+			r.sendSearch(c.Peer, 0)
+		}
+	}
+}

@@ -1,0 +1,178 @@
+package rollcall
+
+import (
+	"slices"
+	"time"
+
+	"peerstat/internal/base/ident"
+	"peerstat/internal/figures/total"
+	"peerstat/internal/protocol/engine"
+	"peerstat/internal/protocol/link"
+)
+
+// search looks for a heavier total over links that the tree does not use. A peer that has one becomes a bridge.
+type search struct {
+	// links are those left of this pass. The next is probed at nextAt.
+	links  []link.Peer
+	passes int
+	nextAt time.Duration
+	// best is the heaviest total that a bridge has shown, at bridgedAt.
+	best      rank
+	bridgedAt time.Duration
+}
+
+// ways are the last peers that a search found, newest first. The next search tries them first.
+type ways []link.Peer
+
+func (w *ways) add(p link.Peer) {
+	rest := slices.DeleteFunc(*w, func(o link.Peer) bool { return o == p })
+	*w = slices.Insert(rest[:min(len(rest), maxWays-1)], 0, p)
+}
+
+// searches reports whether the node has reason to think that the fleet's total is elsewhere.
+func (r *round) searches() bool {
+	orphan := len(r.ladder.parents) == 0
+	headline := r.e.round(r.Epoch, engine.Headline)
+	switch {
+	case r.rank.sealed || r.whole():
+		return false
+	case orphan && r.ladder.lostAt >= r.Close && r.lane == engine.Headline && !slices.ContainsFunc(r.ties, r.leadsOn):
+	case r.total == nil:
+		if !orphan || r.lane != engine.Headline {
+			return false
+		}
+	case r.lane != engine.Headline && headline != nil && !total.NearlyAll(r.rank.counted, headline.rank.counted):
+	case r.showsMajority():
+		return false
+	}
+	return r.alarm.reached(r.start() + r.wait(r.alarm.scaled(searchAfter), 4))
+}
+
+func (r *round) stepSearch() {
+	s := &r.search
+	// The newest epoch searches for all.
+	if later := r.e.round(r.Epoch+1, engine.Headline); later != nil && later.phase != open {
+		r.borrowBridges(later)
+		if later.search.passes > 0 {
+			return
+		}
+	}
+	// A few probes may be due at once, but none is saved up.
+	s.nextAt = max(s.nextAt, r.now()-4*quickestProbe)
+	for r.searches() && r.alarm.reached(max(s.nextAt, r.link().ExtraAt())) {
+		if len(s.links) == 0 {
+			s.links, s.passes = r.linksToSearch(), s.passes+1
+		}
+		if len(s.links) == 0 {
+			s.nextAt = r.now() + trickle
+			continue
+		}
+		r.sendSearch(s.links[0], flagPoll)
+		s.links, s.nextAt = s.links[1:], s.nextAt+r.probeGap()
+	}
+}
+
+// probeGap grows with the side, since the larger that is, the more of its nodes are looking.
+func (r *round) probeGap() time.Duration {
+	side := max(r.rank.present(), r.bag.present())
+	if r.search.passes > searchPasses {
+		return r.wait(trickle, 2)
+	}
+	return r.wait(min(quickestProbe*time.Duration(r.search.passes)*time.Duration(1+side/8), slowestProbe), 1)
+}
+
+// linksToSearch returns the links in a new order, without those to regions that the total has all of.
+// The headline has joined whatever can be joined, so a stripe needs only its ties.
+func (r *round) linksToSearch() (links []link.Peer) {
+	if r.lane != engine.Headline {
+		for _, t := range r.e.round(r.Epoch, engine.Headline).ties {
+			links = append(links, t.Peer)
+		}
+		return links
+	}
+	links = r.h.Contacts.Links()
+	if r.total != nil {
+		for _, row := range r.total.total.Regions() {
+			region := ident.RegionOf(row.Name)
+			if row.Present() >= row.Expected && r.search.passes%2 == 0 {
+				links = slices.DeleteFunc(links, func(p link.Peer) bool { return p.ID.Region == region })
+			}
+		}
+	}
+	r.h.Rand.Shuffle(len(links), func(i, j int) { links[i], links[j] = links[j], links[i] })
+	return slices.Concat([]link.Peer(r.e.ways), []link.Peer(r.e.ways), links)
+}
+
+func (r *round) sendSearch(to link.Peer, f flags) {
+	r.link().Send(to, link.KindSearch, header{epoch: uint16(r.Epoch), lane: r.lane, flags: f, rank: r.rank}.append(nil))
+}
+
+func (r *round) takeSearch(from link.Sender, h header) {
+	if p := r.tree.peers[from.Peer]; p != nil {
+		r.tree.recheck(p)
+	}
+	if h.has(flagPoll) && r.rank.beats(h.rank) {
+		r.sendSearch(from.Peer, 0)
+	}
+	s := &r.search
+	// Replies come in a crowd when a cut heals. One bridge at a time is enough.
+	news := h.rank.beats(s.best) || r.now() > s.bridgedAt+r.wait(pollAfter, 2)
+	if !news || !r.wants(h.rank) && (h.has(flagPoll) || !h.rank.beats(r.rank)) {
+		return
+	}
+	if t := r.tie(from.Peer); t != nil {
+		s.best, s.bridgedAt = h.rank, r.now()
+		r.e.ways.add(from.Peer)
+		r.bridgeTo(t)
+		t.belief.greeted = false
+	}
+}
+
+// wants reports whether a peer's total is worth asking for. A minority's is not, while the tree may yet bring the fleet's.
+func (r *round) wants(theirs rank) bool {
+	return r.phase != open && theirs.beats(r.rank) && (r.total != nil || r.isMajority(theirs))
+}
+
+// considerBridge asks a peer for a heavier total that it has shown and would not give unasked.
+func (r *round) considerBridge(t *tie, h header) {
+	if !t.isParent() && !t.isMate() && r.wants(h.rank) {
+		r.bridgeTo(t)
+	}
+}
+
+// bridgeTo makes a peer an upstream for the rest of the round, in place of the oldest bridge if there are too many.
+func (r *round) bridgeTo(t *tie) {
+	if t.up == bridge || t.up == lead {
+		return
+	}
+	bridges := slices.DeleteFunc(slices.Clone(r.ties), func(o *tie) bool { return o.up != bridge || o == r.giver })
+	if len(bridges) >= maxBridges {
+		r.setRole(slices.MinFunc(bridges, func(a, b *tie) int { return int(a.upAt - b.upAt) }), none)
+	}
+	r.dbg("BRIDGE #%d", t.num()) //DBG
+	r.setRole(t, bridge)
+}
+
+// borrowBridges uses those that a later epoch has found, unless the total is settled.
+func (r *round) borrowBridges(later *round) {
+	if r.rank.sealed || r.whole() || later.search.bridgedAt == 0 || later.search.bridgedAt <= r.search.bridgedAt {
+		return
+	}
+	r.search.bridgedAt = later.search.bridgedAt
+	for _, t := range later.ties {
+		if t.up == bridge && r.tie(t.Peer) != nil {
+			r.bridgeTo(r.tie(t.Peer))
+		}
+	}
+}
+
+// leadsOn reports whether a peer is a bridge that answers, and has a way to the maker other than through this node.
+func (r *round) leadsOn(t *tie) bool {
+	below := t.isChild() || t.down == mate
+	return t.up == bridge && (!below || t.heard.flags&flagAnchored != 0) && r.tree.health(t.peer) != silent
+}
+
+// anchoredFor reports whether the node made its total, or has it from a peer that answers, other than this one.
+func (r *round) anchoredFor(t *tie) bool {
+	return r.isMaker() || r.giver != nil && r.giver != t && r.tree.health(r.giver.peer) != silent
+}

@@ -1,0 +1,209 @@
+package rollcall
+
+import (
+	"slices"
+	"time"
+
+	"peerstat/internal/figures/roll"
+	"peerstat/internal/protocol/link"
+)
+
+// tie is what a node knows of one peer in one round.
+type tie struct {
+	*peer
+	// up is what the peer is to this node, and down what this node is to the peer.
+	up, down role
+	// upAt is when it last became an upstream.
+	upAt time.Duration
+	// restartedAt is when the peer was last found to have lost its memory of the round.
+	restartedAt time.Duration
+
+	heard heard
+	// awaited is set for a child whose offer the node waits for. usual is what it offered in the last epoch.
+	awaited bool
+	usual   roll.Book
+	// familiar is set if the two were tied in the last epoch, and so have the same base for rolls.
+	familiar bool
+	// offered is the nodes that it has offered, and asked those of them that it has been asked for apart.
+	offered, asked roll.Book
+
+	belief belief
+	// asks are the requests for the next message, and wanted the nodes that it is to ask for.
+	asks   flags
+	wanted roll.Book
+	// lastNews is the news on its way, and offers are the offers.
+	lastNews *sentNews
+	offers   []*link.Transfer
+}
+
+// heard is what a peer has said of itself.
+type heard struct {
+	at     time.Duration
+	boot   uint32
+	serial int
+	flags  flags
+	scope  int
+	lead   uint16
+	// lag is how long after they were stamped its messages come: their trip, and the difference of the clocks.
+	lag time.Duration
+}
+
+func (h heard) any() bool { return h.serial > 0 }
+
+// belief is what a peer is taken to have. It is forgotten whenever that is in doubt, which only costs sending it again.
+type belief struct {
+	// acked is set once it has acknowledged anything.
+	acked bool
+	rank  rank
+	// role and ready are what it was last told. greeted is set once it has been told anything.
+	role           role
+	ready, greeted bool
+	// holds is the nodes that it has been offered, as of the round's growth.
+	holds  roll.Book
+	growth int
+	// knows is the nodes that it knows to be in the total, as of the round's learning.
+	knows    roll.Book
+	learning int
+}
+
+// sentNews is a message, and what the peer has once it is acknowledged.
+type sentNews struct {
+	*link.Transfer
+	rank     rank
+	gives    bool
+	in       roll.Book
+	learning int
+	wanted   roll.Book
+	asks     flags
+	// bypassed is set once others have been shown the total, since the peer does not answer.
+	bypassed bool
+}
+
+// mark tells a node from its mates.
+func (p *peer) mark() uint16 { return uint16(p.ID.Node) }
+
+func (t *tie) isChild() bool { return t.down == lead || t.down == standby }
+
+func (t *tie) isParent() bool { return t.up == lead || t.up == standby }
+
+func (t *tie) isMate() bool { return t.up == mate || t.down == mate }
+
+// tie returns the tie to a peer, or nil if there are too many.
+func (r *round) tie(at link.Peer) *tie {
+	if t := r.tied[at]; t != nil || len(r.ties) >= maxTies {
+		return t
+	}
+	t := &tie{peer: r.tree.peer(at), heard: heard{lag: r.link().RoundTrip(at) / 2}}
+	if before := r.before(); before != nil && before.tied[at] != nil {
+		last := before.tied[at]
+		t.familiar, t.heard.lag = last.belief.acked || last.heard.any(), last.heard.lag
+	}
+	r.tied[at], r.ties = t, append(r.ties, t)
+	return t
+}
+
+// forget drops the belief about a peer, and the messages that rest on it.
+func (r *round) forget(t *tie) {
+	for _, offer := range t.offers {
+		r.link().Rest(offer)
+	}
+	r.dropNews(t)
+	t.belief, t.offers = belief{}, nil
+}
+
+// dropNews stops the news on its way. Its requests go with the next.
+func (r *round) dropNews(t *tie) {
+	if sent := t.lastNews; sent != nil {
+		r.link().Rest(sent.Transfer)
+		t.asks, t.lastNews = t.asks|sent.asks, nil
+		for _, page := range sent.wanted {
+			t.wanted.Add(page.Region, page.Roll)
+		}
+	}
+}
+
+// settle takes the acknowledgements that have come.
+func (r *round) settle(t *tie) {
+	if slices.ContainsFunc(t.offers, r.link().Spent) {
+		r.forget(t)
+	}
+	if slices.ContainsFunc(t.offers, (*link.Transfer).Acked) {
+		t.belief.acked, t.offers = true, slices.DeleteFunc(t.offers, (*link.Transfer).Acked)
+	}
+	sent := t.lastNews
+	switch {
+	case sent == nil:
+	case sent.Acked():
+		t.belief.acked, t.belief.learning, t.lastNews = true, sent.learning, nil
+		if sent.gives && sent.rank.beats(t.belief.rank) {
+			t.belief.rank = sent.rank
+		}
+		for _, page := range sent.in {
+			t.belief.knows.Add(page.Region, page.Roll)
+		}
+	case r.link().Spent(sent.Transfer):
+		r.dropNews(t)
+		t.belief.greeted = false
+	}
+}
+
+// takeHeader notes a peer's state, unless it has sent a later one.
+func (r *round) takeHeader(t *tie, from link.Sender, h header) {
+	r.tree.recheck(t.peer)
+	r.settle(t)
+	if t.heard.any() && t.heard.boot != from.Boot {
+		r.forget(t)
+		t.heard, t.asked, t.restartedAt = heard{lag: t.heard.lag}, nil, r.now()
+	}
+	lag := r.h.Now.Wall - from.Sent
+	if !t.heard.any() {
+		r.noticeClone(t)
+		t.asks |= flagIf(h.has(flagResumed), flagReset)
+		t.heard.lag = lag
+	}
+	t.heard.at, t.heard.lag = r.now(), min(t.heard.lag, lag)
+	if h.serial <= t.heard.serial {
+		return
+	}
+	if h.has(flagReset) {
+		r.forget(t)
+		t.asked, t.restartedAt = nil, r.now()
+	}
+	t.heard.boot, t.heard.serial, t.heard.scope, t.heard.lead = from.Boot, h.serial, h.scope, h.lead
+	t.heard.flags = h.flags | t.heard.flags&flagWhole
+	t.down = h.role
+	if h.rank.beats(t.belief.rank) {
+		t.belief.rank = h.rank
+	}
+	if h.has(flagPoll) && h.rank.digest == r.rank.digest {
+		t.belief.knows, t.belief.learning = nil, 0
+	}
+}
+
+// noticeClone tells a peer of another process that has its id. It has moved, or it has a clone.
+func (r *round) noticeClone(t *tie) {
+	for _, other := range r.ties {
+		if other != t && other.ID == t.ID && other.heard.any() {
+			r.link().Send(t.Peer, link.KindClone, other.Addr.Append(nil))
+		}
+	}
+}
+
+// headerFor returns the header of the next message to a peer, and takes it to be told.
+func (r *round) headerFor(t *tie) header {
+	r.serial++
+	ready := r.phase >= flowing && len(t.offers) == 0 && !r.merging
+	t.belief.role, t.belief.ready, t.belief.greeted = t.up, ready, true
+	f := flagIf(ready, flagReady) | flagIf(t.belief.acked, flagResumed) | flagIf(r.anchoredFor(t), flagAnchored) |
+		flagIf(len(r.base()) == 0, flagWhole) | flagIf(r.stale(), flagStale)
+	return header{epoch: uint16(r.Epoch), lane: r.lane, role: t.up, flags: f, rank: r.rank, serial: r.serial, scope: r.ladder.scope(), lead: r.lead}
+}
+
+// baseFor returns what the rolls sent to a peer are written against.
+func (r *round) baseFor(t *tie) roll.Book {
+	near := t.ID.Region == r.h.Self.ID.Region && t.up != bridge && t.down != bridge
+	if r.tree.shape.WholeRolls || t.heard.flags&flagWhole != 0 || !near && !t.familiar {
+		return nil
+	}
+	return r.base()
+}

@@ -1,0 +1,212 @@
+package rollcall
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"peerstat/internal/base/clock"
+	"peerstat/internal/base/ident"
+	"peerstat/internal/base/wire"
+	"peerstat/internal/protocol/engine"
+	"peerstat/internal/protocol/link"
+)
+
+// health is what is known of whether a peer answers.
+type health uint8
+
+const (
+	untried health = iota
+	live
+	// slow peers answer, but too late to be parents.
+	slow
+	silent
+)
+
+// peer is another node, as all rounds and lanes know it.
+type peer struct {
+	link.Channel
+	probe *link.Transfer
+	// tries is how many must go unanswered for it to be silent.
+	tries int
+	// retests counts those that it has failed in a row.
+	retests int
+	// usedAt is when it was last looked up.
+	usedAt time.Duration
+}
+
+// tree is the node's knowledge of who may be its parent. It lasts from epoch to epoch, so on a calm day it sends nothing.
+type tree struct {
+	h     *engine.Host
+	shape Shape
+	alarm *alarm
+	peers map[link.Peer]*peer
+	// hints are candidates that peers have named, newest last.
+	hints   []link.Peer
+	ladders []*ladder
+	// epoch is the one whose lot is in force, and coming the next, from tendAt.
+	epoch, coming int64
+	tendAt        time.Duration
+	// gained is the contacts' Gained when the candidates were last listed.
+	gained int
+}
+
+func newTree(h *engine.Host, s Shape, a *alarm) *tree {
+	return &tree{h: h, shape: s, alarm: a, peers: map[link.Peer]*peer{}, tendAt: clock.Never}
+}
+
+func (t *tree) now() time.Duration { return t.h.Now.Mono }
+
+func (t *tree) peer(at link.Peer) *peer {
+	p := t.peers[at]
+	if p == nil {
+		p = &peer{Channel: link.Channel{Peer: at}, tries: silentTries}
+		t.peers[at] = p
+	}
+	p.usedAt = t.now()
+	return p
+}
+
+// health judges a peer by tries that were really made, and by a time that stretches with the node's own lateness.
+func (t *tree) health(p *peer) health {
+	tries, since := p.Unanswered()
+	if tries >= p.tries && t.alarm.reached(since+t.h.Link.Timeout(p.Peer)+doubt+2*t.h.Link.Queueing()) {
+		return silent
+	}
+	roundTrip, answered := p.Answered()
+	switch {
+	case !answered:
+		return untried
+	case roundTrip > slowTrip+4*t.h.Link.Queueing():
+		return slow
+	}
+	p.tries, p.retests = silentTries, 0
+	return live
+}
+
+// recheck probes a peer that has been given up on, since it has been heard or is needed. Only an answer brings it back.
+func (t *tree) recheck(p *peer) {
+	if t.health(p) == silent {
+		t.probe(p, candidate{}, briefTries)
+	}
+}
+
+func (t *tree) ladder(lane engine.Lane) *ladder {
+	at := slices.IndexFunc(t.ladders, func(l *ladder) bool { return l.lane == lane })
+	if at < 0 {
+		at, t.ladders = len(t.ladders), append(t.ladders, newLadder(t, lane))
+	}
+	return t.ladders[at]
+}
+
+// begin puts an epoch's lot in force, a little later so that the nodes' probes are spread out.
+func (t *tree) begin(in engine.Round) {
+	if t.coming == 0 || in.Epoch < t.coming || in.Close < t.now()+2*tendAfter {
+		t.epoch = in.Epoch
+		t.relist()
+	}
+	wait := t.alarm.scaled(tendAfter)
+	t.coming, t.tendAt = in.Epoch, t.now()+wait+time.Duration(t.h.Rand.Int64N(int64(wait)))
+}
+
+func (t *tree) relist() {
+	for _, l := range t.ladders {
+		l.stale = true
+	}
+}
+
+func (t *tree) step(rounds []*round) {
+	tend := t.alarm.reached(t.tendAt)
+	if tend {
+		t.epoch, t.tendAt = t.coming, clock.Never
+	}
+	if gained := t.h.Contacts.Gained(); tend || gained != t.gained {
+		t.gained = gained
+		t.relist()
+	}
+	for _, l := range t.ladders {
+		if tend {
+			l.setGateway(slices.ContainsFunc(rounds, func(r *round) bool { return r.ladder == l && r.hasChildAbroad() }))
+		}
+		l.step()
+		if tend {
+			l.tend()
+		}
+	}
+}
+
+// forget drops the ladders and peers that no round uses.
+func (t *tree) forget(rounds []*round) {
+	t.ladders = slices.DeleteFunc(t.ladders, func(l *ladder) bool {
+		return l.lane != engine.Headline && !slices.ContainsFunc(rounds, func(r *round) bool { return r.ladder == l })
+	})
+	for _, r := range rounds {
+		for _, tie := range r.ties {
+			tie.usedAt = t.now()
+		}
+	}
+	for at, p := range t.peers {
+		if p.usedAt+3*t.h.Epochs.Length < t.now() {
+			delete(t.peers, at)
+		}
+	}
+}
+
+// probe asks a candidate whether it is there, and for the nodes of a cluster that are nearest to a point.
+func (t *tree) probe(p *peer, c candidate, tries int) {
+	if p.probe == nil || p.probe.Acked() || t.h.Link.Spent(p.probe) {
+		body := binary.BigEndian.AppendUint64(c.cluster.Append(nil), c.point)
+		p.probe, p.tries = t.h.Link.Probe(&p.Channel, link.KindProbe, body, tries, t.now()+engine.Lead), tries
+	}
+}
+
+// hintsGiven is how many nodes a reply to a probe names.
+const hintsGiven = 4
+
+func (t *tree) takeProbe(from link.Peer, in *wire.Reader) error {
+	cluster, point := ident.ReadPrefix(in), in.Uint64()
+	if in.Err() != nil || cluster == ident.Fleet {
+		return in.Err()
+	}
+	var known []link.Peer
+	for _, c := range t.h.Contacts.Nearest(cluster, point, 2*hintsGiven) {
+		known = append(known, c.Peer)
+	}
+	for _, l := range t.ladders {
+		for _, p := range slices.Concat(l.parents, l.mates) {
+			known = append(known, p.Peer)
+		}
+	}
+	known = slices.DeleteFunc(known, func(at link.Peer) bool {
+		p := t.peers[at]
+		return at == from || !cluster.Has(at.ID) || p != nil && t.health(p) == silent
+	})
+	slices.SortFunc(known, func(a, b link.Peer) int { return nearer(point, a, b) })
+	known = slices.Compact(known)
+	var body []byte
+	for _, p := range known[:min(len(known), hintsGiven)] {
+		body = p.Append(body)
+	}
+	if len(body) > 0 {
+		t.h.Link.Send(from, link.KindHints, body)
+	}
+	return nil
+}
+
+func (t *tree) takeHints(in *wire.Reader) error {
+	for in.Len() > 0 {
+		hint := link.ReadPeer(in)
+		if in.Err() == nil && !slices.Contains(t.hints, hint) {
+			t.hints = append(t.hints[max(len(t.hints)+1-maxHints, 0):], hint)
+			t.relist()
+		}
+	}
+	return in.Err()
+}
+
+// giveUp takes a peer that has failed its retests off the lists. Contacts bring it back if it is heard of again.
+func (t *tree) giveUp(p *peer) {
+	t.hints = slices.DeleteFunc(t.hints, func(hint link.Peer) bool { return hint == p.Peer })
+	t.h.Contacts.Silent(p.Peer)
+	p.retests = 0
+}

@@ -1,0 +1,108 @@
+package rollcall
+
+import (
+	"time"
+
+	"peerstat/internal/base/ident"
+)
+
+// Shape is the shape of the tree. The nodes of a network should use the same.
+type Shape struct {
+	// Parents is how many each node sends its headline to. With two, one may die at any moment and cost no timeout.
+	// Stripes have bytes to save and seconds to spare, so they go to one.
+	Parents int
+	// Cell is the most nodes, on average, that share their parents.
+	Cell int
+	// Stride is how many id bits lie between one level and the next, so a cluster has up to 2^Stride parts.
+	Stride int
+	// WholeRolls sends every roll in full, and none as changes to the last epoch's.
+	WholeRolls bool
+}
+
+// Default is the shipped shape.
+var Default = Shape{Parents: 2, Cell: 20, Stride: 3}
+
+// CellDepth returns how many leading id bits the nodes of a cell share, in a region of the given size.
+func (s Shape) CellDepth(size int) int { return depthFor(size, s.Cell) }
+
+func depthFor(size, most int) int {
+	depth := ident.RegionDepth
+	for ; size > most; size /= 2 {
+		depth++
+	}
+	return depth
+}
+
+const (
+	// regionsPerGateway is how many regions send to the same nodes of the root's region. It spreads the root's traffic abroad.
+	regionsPerGateway = 5
+	// A node is told its region's roll, or in a larger region the wholeRoll keys around its own. The changes cost about 300 bytes.
+	wholeRoll = 1024
+
+	// A peer is silent once silentTries have gone unanswered for its timeout and doubt. At 10% loss one in 800 is wrongly, and comes back.
+	silentTries = 4
+	doubt       = 80 * time.Millisecond
+	// A candidate that is not among the first few is probed only briefTries times.
+	briefTries = 2
+	// A node probes probeWidth candidates at once, and twice as many for each widenEvery that it has had no parent.
+	probeWidth = 2
+	widenEvery = 50 * time.Millisecond
+	// slowTrip is a round trip that distance does not explain. Such a peer is no parent, and such a child is not waited for.
+	slowTrip = 700 * time.Millisecond
+	// A node looks its tree over between tendAfter and twice that after an epoch begins, well before the close.
+	tendAfter = 700 * time.Millisecond
+	// It then tries the best retested of its silent candidates, and forgets one that has failed that so often.
+	retested, forgetAfter = 3, 4
+	// A node whose parents have not changed asks one of them for better ones once in so many epochs.
+	refreshOdds = 8
+
+	// A parent waits patience for a child's offer, which is seven tries. A child that is itself waiting says so every busyEvery.
+	patience, busyEvery = 150 * time.Millisecond, 110 * time.Millisecond
+	// longestWait bounds the wait for children, however busy they say that they are.
+	longestWait = 1500 * time.Millisecond
+	// The gap between a node's offers doubles from offerGap to maxOfferGap.
+	offerGap, maxOfferGap = 10 * time.Millisecond, 160 * time.Millisecond
+	// bridgeAfter is how long a node with parents leaves its nodes to them, before it offers them to a bridge too.
+	bridgeAfter = 800 * time.Millisecond
+
+	// A node that lacks the total, or its place in it, polls after pollAfter, and ever more rarely up to maxPollGap.
+	// A leaf, of which there are many, waits leafPoll for its first total. The root's deputy waits only deputyPoll.
+	pollAfter, maxPollGap = 350 * time.Millisecond, 1500 * time.Millisecond
+	leafPoll, deputyPoll  = 900 * time.Millisecond, 120 * time.Millisecond
+
+	// A root that lacks many nodes waits for a lull. With a minority it also waits until minorityAfter, since the rest is usually on its way.
+	lull, minorityAfter = 170 * time.Millisecond, time.Second
+	// Revisions are at least reviseGap apart, since each wakes every node. A root gathers for the first
+	// for up to gather, and twice as long for each that follows, up to maxGather.
+	reviseGap, gather, maxGather = 250 * time.Millisecond, 150 * time.Millisecond, 1200 * time.Millisecond
+	// stallAfter is how long the top of a region waits for somebody else to add what it holds.
+	stallAfter = 2 * time.Second
+	// recountDrop is the most nodes that a recount may lack and still replace the total that was lost.
+	recountDrop = 64
+	// recountLull is how long such a recount waits for more.
+	recountLull = 1200 * time.Millisecond
+	// freshFor is how long a majority's total is news. Whoever it reaches without a longer gap was not late.
+	freshFor = 1500 * time.Millisecond
+
+	// A search begins searchAfter after the close. A lone node probes every quickestProbe, and the nodes of a large
+	// side down to every slowestProbe. After searchPasses over all links it goes on at one every trickle.
+	searchAfter                          = 500 * time.Millisecond
+	quickestProbe, slowestProbe, trickle = 2 * time.Millisecond, 30 * time.Millisecond, 200 * time.Millisecond
+	searchPasses                         = 4
+
+	// A merge of more than offloadAbove bytes runs beside the node.
+	offloadAbove = 32 << 10
+
+	// Ceilings for one node, and for one round.
+	maxHints, maxWays                            = 32, 4
+	maxTies, maxBridges, maxVersions, maxRecount = 4096, 4, 64, 8
+	maxParts, maxPartBytes                       = 1 << 15, 256 << 20
+)
+
+// lastCall returns how long after the close a node must be back to be counted: 5.7 s in a 10 s epoch.
+func lastCall(epoch time.Duration) time.Duration {
+	return max(epoch*57/100, min(epoch*8/10, 1500*time.Millisecond))
+}
+
+// freeze returns how long before the deadline totals stop being made, so that the last reaches everyone.
+func freeze(epoch time.Duration) time.Duration { return max(epoch*30/100, 500*time.Millisecond) }
