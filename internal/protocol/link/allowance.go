@@ -86,8 +86,15 @@ func (e *Endpoint) affordExtra() bool {
 	return a.reserve.take(reserveRate, now)
 }
 
-// ExtraAt returns when the node may next send a datagram that is neither a reply nor on a channel.
-func (e *Endpoint) ExtraAt() time.Duration {
+// SpareAt returns when the node may next send a datagram that can wait. It leaves a share of the reserve and the surplus to others.
+func (e *Endpoint) SpareAt() time.Duration {
+	a, reserve, surplus := &e.allowance, reserveRate, surplusRate
+	reserve.burst, surplus.burst = reserve.burst/4, surplus.burst*3/4
+	return max(e.now.Mono, min(a.reserve.freeAt(reserve), max(a.surplus.freeAt(surplus), e.delay.punctualAt)))
+}
+
+// extraAt returns when the node may next send a datagram that is neither a reply nor on a channel.
+func (e *Endpoint) extraAt() time.Duration {
 	a := &e.allowance
 	return max(e.now.Mono, min(a.reserve.freeAt(reserveRate), max(a.surplus.freeAt(surplusRate), e.delay.punctualAt)))
 }

@@ -74,7 +74,7 @@ func (e *Endpoint) Rest(t *Transfer) {
 
 // channelGap returns the time from one of a channel's tries to the next. It doubles once loss no longer explains the silence.
 func (e *Endpoint) channelGap(t *Transfer) time.Duration {
-	gap := min(e.Timeout(t.to), tellGap+3*e.Lateness())
+	gap := min(e.Timeout(t.to), tellGap) + 2*max(e.Lateness(), e.delay.timers[0])
 	if t.split != nil {
 		gap = e.splitTimeout(t)
 	}

@@ -80,6 +80,7 @@ type Endpoint struct {
 	local   []localMessage
 
 	transfers  []*Transfer // by id
+	ackedAt    time.Duration
 	lastID     uint32
 	assemblies []*assembly
 	// taken says when each long message that has been handled was last acknowledged.

@@ -36,7 +36,8 @@ type handshake struct {
 // Hello asks whoever is at an address to identify itself. With atSource the reply
 // goes to where the datagram came from, which tests the advertised address.
 func (e *Endpoint) Hello(to Addr, atSource bool) {
-	if !e.affordExtra() {
+	// A node whose clock the fleet vouches for only asks because its total is late, as it is on a starved host.
+	if e.Vouched && !e.Punctual() || !e.affordExtra() {
 		e.drop("allowance")
 		return
 	}

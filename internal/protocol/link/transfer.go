@@ -225,7 +225,7 @@ func (e *Endpoint) try(t *Transfer) {
 		t.split.open = false
 	}
 	if !e.afford(t.to, len(t.body)+wholeOverhead, t.payer) {
-		t.next = e.ExtraAt() + t.stagger()
+		t.next = e.extraAt() + t.stagger()
 		return
 	}
 	e.sendTry(t, Addr{})
@@ -275,11 +275,16 @@ func (e *Endpoint) retryGap(t *Transfer) time.Duration {
 	return min(gap<<min(max(t.misses-doubt, 0), 10), longest)
 }
 
+// unheard reports whether no peer at all has answered since a channel's message was first tried, so that loss is not the trouble.
+func (e *Endpoint) unheard(t *Transfer) bool {
+	return t.channel != nil && t.misses > 0 && !t.spare && e.ackedAt < t.started
+}
+
 // sendTry sends one datagram: a probe, the message, or one more symbol, since the peer may only be slow.
 func (e *Endpoint) sendTry(t *Transfer, via Addr) {
 	var buf [wholeOverhead]byte
 	switch id := binary.AppendUvarint(buf[:0], uint64(t.id)); {
-	case t.overdue && !t.answered && len(t.body) > probeAbove:
+	case (t.overdue || e.unheard(t)) && !t.answered && len(t.body) > probeAbove:
 		e.queueTry(t, via, append(id, probe), nil)
 	case t.split == nil:
 		e.queueTry(t, via, append(id, whole), t.body)
@@ -311,6 +316,7 @@ func (e *Endpoint) receiveAck(h header, body []byte) {
 	if !ours {
 		return
 	}
+	e.ackedAt = e.now.Mono
 	e.measure(t, h, roundTrip)
 	if t.pace != Slow && !partial && t.split == nil && h.route == direct && roundTrip < e.Timeout(t.to) {
 		e.paths.countRoundTrip(echo != t.firstStamp)

@@ -213,7 +213,10 @@ func (n *Node) freeze(f *flight) {
 			headline.Incomplete = 1
 		}
 	}
-	headline.Clones, headline.Strangers, f.readings = n.clones.count(), len(n.strangers()) > 0, summary.Readings{}
+	if headline.Counted > 0 {
+		headline.Clones = n.clones.count()
+	}
+	headline.Strangers, f.readings = len(n.strangers()) > 0, summary.Readings{}
 	head := headline.Head
 	head.Stripes = 0
 	f.headline, f.own = headline, sync.OnceValue(func() *summary.Summary {

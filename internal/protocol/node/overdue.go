@@ -39,7 +39,8 @@ type heldMessage struct {
 // holdIfOverdue reports whether a message must wait for a check of its sender's clock.
 func (n *Node) holdIfOverdue(from link.Sender, kind link.Kind, body []byte) bool {
 	age := n.now.Wall - from.Sent
-	if age <= overdueAfter {
+	// On a starved host every message is old, and a check of each would add to the load.
+	if age <= overdueAfter+2*n.link.Lateness() {
 		return false
 	}
 	at := slices.IndexFunc(n.checks, func(c *check) bool {
@@ -54,7 +55,7 @@ func (n *Node) holdIfOverdue(from link.Sender, kind link.Kind, body []byte) bool
 	case at < 0:
 		until := n.now.Mono + checkFor
 		at, n.checks = len(n.checks), append(n.checks, &check{
-			peer: from.Peer, age: age, until: until, transfer: n.link.Deliver(from.Peer, link.KindCheck, nil, link.Eager, until),
+			peer: from.Peer, age: age, until: until, transfer: n.link.Deliver(from.Peer, link.KindCheck, nil, link.Steady, until),
 		})
 	}
 	if c := n.checks[at]; c.size+len(body) <= maxHeld {

@@ -60,7 +60,6 @@ func (r *round) take(t *tie, h header, v *version, in roll.Book) {
 
 // hold makes a heavier total the node's own. Some nodes are known to be in it.
 func (r *round) hold(v *version, giver *tie, in roll.Book) {
-	r.dbg("HOLD %d+%d %x from #%d", v.counted, v.idle, uint16(v.digest), giver.num()) //DBG
 	related := r.total != nil && !r.rank.lost && v.find(r.total.digest) != nil
 	if r.total == nil {
 		r.firstHeldAt = r.now()
@@ -149,17 +148,10 @@ func (r *round) stale() bool {
 	return r.hasMajority && r.pastLastCall() && (r.late || r.now() > r.majorityAt+r.wait(freshFor, 2))
 }
 
-// scheduleCheck has the node check in with its upstreams at the next close, in the same datagrams as its offers.
-// A stripe's figures are at first on their maker alone, so its children check in sooner.
+// scheduleCheck has the children of a stripe's maker check in with it, since the figures are at first on it alone.
 func (r *round) scheduleCheck() {
-	next := r.Close + r.h.Epochs.Length
-	switch {
-	case r.lane != engine.Headline && r.giver != nil && r.giver.Peer == r.total.holder:
+	if r.lane != engine.Headline && r.giver != nil && r.giver.Peer == r.total.holder {
 		r.polling.checkAt = r.now() + r.alarm.scaled(stallAfter)
-	case !r.whole() && next > r.now():
-		r.polling.checkAt = next
-	default:
-		r.polling.checkAt = 0
 	}
 }
 

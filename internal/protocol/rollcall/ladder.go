@@ -206,15 +206,20 @@ func (l *ladder) climb(width int) (c choice) {
 
 // step keeps the best parents that answer, and probes the candidates that may be better.
 func (l *ladder) step() {
+	covered := slices.ContainsFunc(l.parents, func(p *peer) bool { return l.health(p) == live })
 	failed := func(p *peer) bool { return l.health(p) != live }
+	if covered && !l.stale && len(l.unsure) == 0 {
+		failed = func(p *peer) bool { return l.health(p) == slow || l.silentFor(p, l.alarm.scaled(replaceAfter)) }
+	}
 	lost := slices.ContainsFunc(l.parents, failed) || slices.ContainsFunc(l.mates, failed)
-	revived := slices.ContainsFunc(l.passed, func(c candidate) bool { return !failed(l.peer(c.Peer)) })
+	revived := slices.ContainsFunc(l.passed, func(c candidate) bool { return l.health(l.peer(c.Peer)) == live })
 	if !l.stale && !lost && !revived && len(l.unsure) == 0 {
 		return
 	}
 	if l.stale {
 		l.listHome()
 	}
+	failed = func(p *peer) bool { return l.health(p) != live }
 	kept := slices.DeleteFunc(slices.Clone(l.parents), failed)
 	if lost {
 		l.lostAt, l.losses = l.now(), l.losses+len(l.parents)-len(kept)
@@ -287,6 +292,14 @@ func (l *ladder) isHead() bool { return len(l.parents) == 0 || l.rung == len(l.r
 
 // isLeaf reports whether the node carries nothing.
 func (l *ladder) isLeaf() bool { return len(l.parents) > 0 && l.rung == 0 && !l.gateway }
+
+// height returns how many levels lie below the node.
+func (l *ladder) height() int {
+	if l.gateway {
+		return l.shape.CellDepth(l.regionSize())/l.shape.Stride + 1 + abroadLevels
+	}
+	return l.rung
+}
 
 // scope returns the depth of the cluster whose roll the node keeps. In a large region that is the
 // widest whose best cell it is in, so that those next in line can add to a total when the best fail.

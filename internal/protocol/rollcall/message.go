@@ -32,10 +32,8 @@ const (
 type flags uint16
 
 const (
-	// flagReady: it has offered all that it waited for.
-	flagReady flags = 1 << iota
 	// flagPoll: it lacks the total or its place in it. In a search, it wants a reply.
-	flagPoll
+	flagPoll flags = 1 << iota
 	// flagResumed: it takes the receiver to remember earlier messages of the round.
 	flagResumed
 	flagSealed
@@ -58,8 +56,8 @@ type header struct {
 	role  role
 	flags flags
 	rank  rank
-	// serial orders the sender's messages in the round, and scope is its ladder's.
-	serial, scope int
+	// serial orders the sender's messages in the round, and scope and height are its ladder's.
+	serial, scope, height int
 	// lead is the mark of the sender's lead. Only its standby is told.
 	lead uint16
 }
@@ -79,7 +77,7 @@ func (h header) append(b []byte) []byte {
 	if h.role == standby {
 		b = binary.BigEndian.AppendUint16(b, h.lead)
 	}
-	b = wire.AppendInt(wire.AppendInt(wire.AppendInt(b, h.serial), h.scope), h.rank.present())
+	b = wire.AppendInt(wire.AppendInt(wire.AppendInt(b, h.serial), h.scope<<4|min(h.height, 15)), h.rank.present())
 	if h.rank.present() == 0 {
 		return b
 	}
@@ -93,7 +91,8 @@ func readHeader(in *wire.Reader) header {
 	if h.role == standby {
 		h.lead = in.Uint16()
 	}
-	h.serial, h.scope = in.Int(math.MaxInt32), in.Int(ident.LeafDepth)
+	h.serial, bits = in.Int(math.MaxInt32), in.Int(ident.LeafDepth<<4)
+	h.scope, h.height = bits>>4, bits&15
 	if present := in.Int(summary.MaxNodes); present > 0 {
 		h.rank = rank{idle: in.Int(present), recounts: in.Int(maxRecount), digest: in.Uint64(), sealed: h.has(flagSealed), lost: h.has(flagLost)}
 		h.rank.counted = present - h.rank.idle
@@ -224,7 +223,6 @@ func (e *Engine) Handle(from link.Sender, kind link.Kind, body []byte) error {
 	if t == nil {
 		return link.ErrLimit
 	}
-	r.dbg("recv %v from #%d role=%d flags=%b rank=%d/%x len=%d", kind, t.num(), h.role, h.flags, h.rank.weight(), uint16(h.rank.digest), len(body)) //DBG
 	r.takeHeader(t, from, h)
 	var err error
 	if kind == link.KindOffer {

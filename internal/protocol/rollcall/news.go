@@ -15,8 +15,7 @@ import (
 func (r *round) stepNews(t *tie) {
 	sent := t.lastNews
 	gives := r.givesTo(t)
-	changed := t.up != t.belief.role || t.up != none && !t.belief.greeted || len(t.wanted) > 0 || t.asks != 0 ||
-		t.isParent() && !t.belief.ready && r.phase == flowing && len(t.offers) == 0 && !r.merging
+	changed := t.up != t.belief.role || t.up != none && !t.belief.greeted || len(t.wanted) > 0 || t.asks != 0
 	switch {
 	case gives && (sent == nil || !sent.gives || sent.rank != r.rank):
 	case changed:

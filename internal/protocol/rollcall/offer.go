@@ -22,7 +22,6 @@ type offering struct {
 func (r *round) takeOffer(t *tie, in *wire.Reader) error {
 	parts, err := readOffer(in, r.Epoch, r.base())
 	if err != nil {
-		t.heard.flags &^= flagReady
 		return err
 	}
 	for _, o := range parts {
@@ -54,7 +53,6 @@ func (r *round) askApart(p *pile, left roll.Roll) {
 	for _, t := range r.ties {
 		more := left.Both(t.offered.Of(p.region)).Minus(t.asked.Of(p.region))
 		if r.worthAdding(more) {
-			r.dbg("APART %d from #%d", len(more), t.num()) //DBG
 			t.asked.Add(p.region, more)
 			t.wanted.Add(p.region, more)
 		}
@@ -221,7 +219,6 @@ func (r *round) offer(t *tie) {
 	if len(parts) == 0 {
 		return
 	}
-	r.dbg("offer to #%d parts=%d first=%d", t.num(), len(parts), len(parts[0].roll)) //DBG
 	body := appendOffer(r.headerFor(t).append(nil), parts, r.baseFor(t))
 	t.offers = append(t.offers, r.link().Tell(&t.Channel, link.KindOffer, body, r.Deadline))
 	if t.up != none && t.up != mate && r.offering.at != r.now() {

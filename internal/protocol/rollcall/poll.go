@@ -11,8 +11,6 @@ type polling struct {
 	// at is when the node last polled or had reason to be content, and count how often it has polled since.
 	at    time.Duration
 	count int
-	// busyAt is when it last told its parents that it is still waiting.
-	busyAt time.Duration
 	// checkAt is when it checks in once, though it lacks nothing that it knows of.
 	checkAt time.Duration
 	// checkLead is set when the standby has brought a total.
@@ -24,11 +22,6 @@ type polling struct {
 func (r *round) stepPolls() {
 	p := &r.polling
 	if r.phase == waiting {
-		// Waiting is not silence.
-		if r.alarm.reached(p.busyAt + r.wait(busyEvery, 1)) {
-			p.busyAt = r.now()
-			r.tellUpstreams(0)
-		}
 		return
 	}
 	if resumedAt := r.link().ResumedAt(); resumedAt > p.resumedAt && r.link().Punctual() {
@@ -57,6 +50,13 @@ func (r *round) stepPolls() {
 		p.at, p.count = r.now(), p.count+1
 		r.tellUpstreams(flagPoll)
 		r.alarm.reached(p.at + r.pollGap())
+	}
+}
+
+// checkBefore has the epoch before check in with its upstreams, in the same datagrams as this one's offers.
+func (r *round) checkBefore() {
+	if before := r.e.round(r.Epoch-1, r.lane); before != nil && before.total != nil && !before.whole() {
+		before.polling.checkAt = r.now()
 	}
 }
 

@@ -173,7 +173,7 @@ func (r *round) step() {
 	}
 	if r.phase == waiting && r.childrenAreIn() {
 		r.phase = flowing
-		r.dbg("FLOW %d", r.bag.present()) //DBG
+		r.checkBefore()
 	}
 	r.stepSearch()
 	r.stepRoot()
@@ -193,7 +193,7 @@ func (r *round) followLadder() {
 		return
 	}
 	r.climbed = l.changes
-	r.dbg("LADDER parents=%v mates=%v rung=%d gw=%v", nums(l.parents), nums(l.mates), l.rung, l.gateway) //DBG
+	before := r.lead
 	roles := map[*tie]role{}
 	for _, p := range l.mates {
 		roles[r.tie(p.Peer)] = mate
@@ -210,8 +210,8 @@ func (r *round) followLadder() {
 		if t.up != bridge || next == lead {
 			r.setRole(t, next)
 		}
-		if t.up == standby {
-			t.belief.greeted = false // its lead may have changed
+		if t.up == standby && t.belief.acked && r.lead != before {
+			t.belief.greeted = false
 		}
 	}
 }

@@ -34,7 +34,7 @@ func (r *round) searches() bool {
 	orphan := len(r.ladder.parents) == 0
 	headline := r.e.round(r.Epoch, engine.Headline)
 	switch {
-	case r.rank.sealed || r.whole():
+	case r.rank.sealed || r.whole() || len(r.ladder.unsure) > 0:
 		return false
 	case orphan && r.ladder.lostAt >= r.Close && r.lane == engine.Headline && !slices.ContainsFunc(r.ties, r.leadsOn):
 	case r.total == nil:
@@ -59,7 +59,7 @@ func (r *round) stepSearch() {
 	}
 	// A few probes may be due at once, but none is saved up.
 	s.nextAt = max(s.nextAt, r.now()-4*quickestProbe)
-	for r.searches() && r.alarm.reached(max(s.nextAt, r.link().ExtraAt())) {
+	for r.searches() && r.alarm.reached(max(s.nextAt, r.link().SpareAt())) {
 		if len(s.links) == 0 {
 			s.links, s.passes = r.linksToSearch(), s.passes+1
 		}
@@ -149,7 +149,6 @@ func (r *round) bridgeTo(t *tie) {
 	if len(bridges) >= maxBridges {
 		r.setRole(slices.MinFunc(bridges, func(a, b *tie) int { return int(a.upAt - b.upAt) }), none)
 	}
-	r.dbg("BRIDGE #%d", t.num()) //DBG
 	r.setRole(t, bridge)
 }
 

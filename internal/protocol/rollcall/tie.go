@@ -38,12 +38,12 @@ type tie struct {
 
 // heard is what a peer has said of itself.
 type heard struct {
-	at     time.Duration
-	boot   uint32
-	serial int
-	flags  flags
-	scope  int
-	lead   uint16
+	at            time.Duration
+	boot          uint32
+	serial        int
+	flags         flags
+	scope, height int
+	lead          uint16
 	// lag is how long after they were stamped its messages come: their trip, and the difference of the clocks.
 	lag time.Duration
 }
@@ -55,9 +55,9 @@ type belief struct {
 	// acked is set once it has acknowledged anything.
 	acked bool
 	rank  rank
-	// role and ready are what it was last told. greeted is set once it has been told anything.
-	role           role
-	ready, greeted bool
+	// role is what it was last told, unless greeted is cleared.
+	role    role
+	greeted bool
 	// holds is the nodes that it has been offered, as of the round's growth.
 	holds  roll.Book
 	growth int
@@ -97,6 +97,9 @@ func (r *round) tie(at link.Peer) *tie {
 	if before := r.before(); before != nil && before.tied[at] != nil {
 		last := before.tied[at]
 		t.familiar, t.heard.lag = last.belief.acked || last.heard.any(), last.heard.lag
+		if before.lane == r.lane && last.belief.acked && last.up != bridge {
+			t.belief.role, t.belief.greeted = last.belief.role, true // it expects this node
+		}
 	}
 	r.tied[at], r.ties = t, append(r.ties, t)
 	return t
@@ -171,7 +174,7 @@ func (r *round) takeHeader(t *tie, from link.Sender, h header) {
 	}
 	t.heard.boot, t.heard.serial, t.heard.scope, t.heard.lead = from.Boot, h.serial, h.scope, h.lead
 	t.heard.flags = h.flags | t.heard.flags&flagWhole
-	t.down = h.role
+	t.down, t.heard.height = h.role, h.height
 	if h.rank.beats(t.belief.rank) {
 		t.belief.rank = h.rank
 	}
@@ -192,11 +195,10 @@ func (r *round) noticeClone(t *tie) {
 // headerFor returns the header of the next message to a peer, and takes it to be told.
 func (r *round) headerFor(t *tie) header {
 	r.serial++
-	ready := r.phase >= flowing && len(t.offers) == 0 && !r.merging
-	t.belief.role, t.belief.ready, t.belief.greeted = t.up, ready, true
-	f := flagIf(ready, flagReady) | flagIf(t.belief.acked, flagResumed) | flagIf(r.anchoredFor(t), flagAnchored) |
+	t.belief.role, t.belief.greeted = t.up, true
+	f := flagIf(t.belief.acked, flagResumed) | flagIf(r.anchoredFor(t), flagAnchored) |
 		flagIf(len(r.base()) == 0, flagWhole) | flagIf(r.stale(), flagStale)
-	return header{epoch: uint16(r.Epoch), lane: r.lane, role: t.up, flags: f, rank: r.rank, serial: r.serial, scope: r.ladder.scope(), lead: r.lead}
+	return header{epoch: uint16(r.Epoch), lane: r.lane, role: t.up, flags: f, rank: r.rank, serial: r.serial, scope: r.ladder.scope(), height: r.ladder.height(), lead: r.lead}
 }
 
 // baseFor returns what the rolls sent to a peer are written against.

@@ -69,8 +69,7 @@ func (t *tree) peer(at link.Peer) *peer {
 
 // health judges a peer by tries that were really made, and by a time that stretches with the node's own lateness.
 func (t *tree) health(p *peer) health {
-	tries, since := p.Unanswered()
-	if tries >= p.tries && t.alarm.reached(since+t.h.Link.Timeout(p.Peer)+doubt+2*t.h.Link.Queueing()) {
+	if t.silentFor(p, doubt) {
 		return silent
 	}
 	roundTrip, answered := p.Answered()
@@ -82,6 +81,12 @@ func (t *tree) health(p *peer) health {
 	}
 	p.tries, p.retests = silentTries, 0
 	return live
+}
+
+func (t *tree) silentFor(p *peer, doubt time.Duration) bool {
+	tries, since := p.Unanswered()
+	l := t.h.Link
+	return tries >= p.tries && t.alarm.reached(since+l.Timeout(p.Peer)+doubt+2*l.Queueing()+latenessFactor*l.Lateness())
 }
 
 // recheck probes a peer that has been given up on, since it has been heard or is needed. Only an answer brings it back.

@@ -42,6 +42,10 @@ const (
 	// A peer is silent once silentTries have gone unanswered for its timeout and doubt. At 10% loss one in 800 is wrongly, and comes back.
 	silentTries = 4
 	doubt       = 80 * time.Millisecond
+	// A node that is late itself waits latenessFactor times that longer, since its peers are likely to be later still.
+	latenessFactor = 10
+	// It is replaced at once only if the node has no other parent, and otherwise after replaceAfter.
+	replaceAfter = 600 * time.Millisecond
 	// A candidate that is not among the first few is probed only briefTries times.
 	briefTries = 2
 	// A node probes probeWidth candidates at once, and twice as many for each widenEvery that it has had no parent.
@@ -56,9 +60,11 @@ const (
 	// A node whose parents have not changed asks one of them for better ones once in so many epochs.
 	refreshOdds = 8
 
-	// A parent waits patience for a child's offer, which is seven tries. A child that is itself waiting says so every busyEvery.
-	patience, busyEvery = 150 * time.Millisecond, 110 * time.Millisecond
-	// longestWait bounds the wait for children, however busy they say that they are.
+	// A parent waits patience for a child's offer, which is seven tries. It adds perLevel for each level below the child.
+	// The trip from abroad to a gateway counts as abroadLevels.
+	patience, perLevel = 150 * time.Millisecond, 60 * time.Millisecond
+	abroadLevels       = 4
+	// longestWait bounds a root's wait for a lull.
 	longestWait = 1500 * time.Millisecond
 	// The gap between a node's offers doubles from offerGap to maxOfferGap.
 	offerGap, maxOfferGap = 10 * time.Millisecond, 160 * time.Millisecond

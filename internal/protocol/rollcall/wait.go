@@ -3,8 +3,6 @@ package rollcall
 import (
 	"slices"
 	"time"
-
-	"peerstat/internal/protocol/engine"
 )
 
 // expectChildren ties the node to its children and mates of the last epoch.
@@ -24,18 +22,15 @@ func (r *round) expectChildren() {
 		}
 		t.usual, t.awaited = last.offered, t.heard.lag < r.wait(slowTrip/2, 1)
 		if !t.heard.any() && before.lane == r.lane {
-			t.down = last.down
+			t.down, t.heard.height = last.down, last.heard.height
 		}
 	}
 }
 
 // childrenAreIn reports whether the node has nobody left to wait for.
 func (r *round) childrenAreIn() bool {
-	if r.alarm.reached(r.start() + r.wait(r.alarm.scaled(longestWait), 2)) {
-		return true
-	}
-	// A stripe that only peers have begun has no part of this node's to come.
-	if !r.hasOwn && (r.lane == engine.Headline || !r.alarm.reached(r.start()+r.wait(patience, 3))) {
+	// A node whose own summary does not come still carries the others.
+	if !r.hasOwn && !r.alarm.reached(r.start()+r.wait(patience, 3)) {
 		return false
 	}
 	// A process that has just started may have children that it does not know of.
@@ -49,20 +44,14 @@ func (r *round) childrenAreIn() bool {
 
 // waitsFor reports whether a child's offer may still come, and no other child has brought the same nodes.
 func (r *round) waitsFor(t *tie) bool {
-	isMate := t.isMate() && t.up != bridge
-	expected := t.awaited || t.isChild() && t.heard.any()
-	switch {
-	case !expected, t.heard.any() && !t.isChild() && !isMate:
-		return false
-	case t.heard.flags&flagReady != 0, isMate && len(t.offered) > 0:
+	if !t.awaited || len(t.offered) > 0 || t.heard.any() && t.down == none && t.up != mate {
 		return false
 	}
-	return !r.alarm.reached(r.patienceFor(t)) && !r.bag.holdsMostOf(t.usual)
-}
-
-func (r *round) patienceFor(t *tie) time.Duration {
-	if t.heard.any() {
-		return t.heard.at + r.wait(busyEvery+patience, 4)
+	// The waits of all levels run from the close, so each adds only the time for a few tries.
+	height := t.heard.height
+	if t.isMate() {
+		height = 0
 	}
-	return r.start() + max(t.heard.lag, 0) + r.wait(patience, 3)
+	wait := r.wait(patience+time.Duration(height)*perLevel, 3+height)
+	return !r.alarm.reached(r.start()+max(t.heard.lag, 0)+wait) && !r.bag.holdsMostOf(t.usual)
 }
