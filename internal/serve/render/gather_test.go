@@ -11,7 +11,7 @@ import (
 	"peerstat/internal/agent"
 	"peerstat/internal/figures/query"
 	"peerstat/internal/host/seal"
-	"peerstat/internal/protocol/coalesce"
+	"peerstat/internal/protocol/rollcall"
 	"peerstat/internal/testtool"
 )
 
@@ -19,7 +19,7 @@ func TestASmallBreakdownIsServedWhileASlowOneHoldsTheMemory(t *testing.T) {
 	key := filepath.Join(t.TempDir(), "key")
 	testtool.Must(t, os.WriteFile(key, []byte(seal.NewKey()), 0o600))
 	a, err := agent.New(t.Context(), agent.Config{
-		Name: "a", Region: "fra", Network: "test", Bind: "127.0.0.1:0", KeyFile: key, Epoch: time.Second, Engine: coalesce.New, Log: slog.New(slog.DiscardHandler),
+		Name: "a", Region: "fra", Network: "test", Bind: "127.0.0.1:0", KeyFile: key, Epoch: time.Second, Engine: rollcall.New, Log: slog.New(slog.DiscardHandler),
 	})
 	testtool.Must(t, err)
 	go a.Run(t.Context())
