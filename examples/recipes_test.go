@@ -22,6 +22,9 @@ import (
 
 func TestMain(m *testing.M) { fleettest.Main(m) }
 
+// Agents that have no tokens ignore these.
+const readToken, writeToken = "the-readers-of-this-test", "the-feeders-of-this-test"
+
 // blocks returns the code under a heading of the page, which must have just so many blocks.
 func blocks(t *testing.T, heading string, want int) (code []string) {
 	t.Helper()
@@ -73,7 +76,7 @@ func prints(t *testing.T, address, code string, patterns ...string) {
 // serve has a node report, five times a second, 100 requests of which 2 fail. They take as long as ms says, unless that is 0.
 func serve(t *testing.T, address string, ms *atomic.Int64) {
 	t.Helper()
-	agent, err := client.New(client.Config{Address: address})
+	agent, err := client.New(client.Config{Address: address, Token: writeToken})
 	testtool.Must(t, err)
 	write := func(tenant, status string, n uint64, took float64) api.Readings {
 		return api.Readings{
@@ -128,6 +131,7 @@ func startPrometheus(t *testing.T, config, near, far string) string {
 	testtool.Must(t, err)
 	testtool.Must(t, os.Symlink(rules, filepath.Join(dir, "slo.yml")))
 	config = edit(t, config, "15s", "1s", "fra-1:7480", strings.TrimPrefix(near, "http://"), "sin-1:7480", strings.TrimPrefix(far, "http://"))
+	testtool.Must(t, os.WriteFile(filepath.Join(dir, "read-token"), []byte(readToken+"\n"), 0o600))
 	testtool.Must(t, os.WriteFile(filepath.Join(dir, "prometheus.yml"), []byte(config), 0o600))
 	cmd := exec.Command(testtool.Need(t, "prometheus"), "--config.file=prometheus.yml", "--storage.tsdb.path=data", "--web.listen-address=127.0.0.1:0")
 	cmd.Dir = dir
@@ -172,4 +176,26 @@ func TestAlertAndControllerThroughAPartition(t *testing.T) {
 	if strings.Contains(large.Text(), "admit 0.") {
 		t.Errorf("the healthy side shed load:\n%s", large.Text())
 	}
+}
+
+func TestAlertAndControllerWithTokens(t *testing.T) {
+	t.Parallel()
+	testtool.Need(t, "promtool")
+	file := func(text string) string {
+		path := filepath.Join(t.TempDir(), "file")
+		testtool.Must(t, os.WriteFile(path, []byte(text), 0o600))
+		return path
+	}
+	readers := file("# for Prometheus\r\n" + readToken + " # and the controller\r\n")
+	agent := testtool.Start(t, shell(t, "127.0.0.1:0", "peerstat agent --epoch 1s --bind 127.0.0.1:0",
+		"PEERSTAT_KEY_FILE="+file(seal.NewKey()), "PEERSTAT_READ_TOKEN_FILE="+readers, "PEERSTAT_WRITE_TOKEN_FILE="+file(writeToken)))
+	address := agent.Await(t, ` http=(\S+)\s`)
+	var ms atomic.Int64
+	ms.Store(40)
+	serve(t, address, &ms)
+	controller := testtool.Start(t, shell(t, address, blocks(t, "A controller that sheds load", 1)[0], "PEERSTAT_TOKEN_FILE="+readers))
+	slo := blocks(t, "An SLO alert", 2)
+	alerts := edit(t, slo[1], "localhost:9090", startPrometheus(t, slo[0], address, address))
+	controller.Await(t, `admit 1.00: (converged), 1 of 1`)
+	prints(t, "", alerts, `ALERTS\{.*slo="availability"`)
 }

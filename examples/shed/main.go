@@ -1,6 +1,8 @@
 // Command shed is an example of a controller that runs on every node, beside its agent. It prints the share of
 // requests to admit, and lowers it while over 1% of those served take over 300 ms.
 //
+// Like the peerstat command, it finds the agent by PEERSTAT_HTTP and its token by PEERSTAT_TOKEN_FILE.
+//
 // It decides by a share and never by a total, so each side of a partition can judge itself. Like TCP it cuts by
 // a factor and recovers by a step, which brings nodes that started apart to the same setting.
 package main
@@ -10,6 +12,7 @@ import (
 	"fmt"
 	"log"
 	"os"
+	"strings"
 	"time"
 
 	"peerstat/api"
@@ -27,8 +30,29 @@ const (
 	patience = 2
 )
 
+// readToken returns the first token in a file, which may also have comments. An agent without tokens needs no file.
+func readToken(path string) (string, error) {
+	if path == "" {
+		return "", nil
+	}
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return "", err
+	}
+	for line := range strings.Lines(strings.TrimPrefix(string(text), "\ufeff")) {
+		if words := strings.Fields(line); len(words) > 0 && words[0][0] != '#' {
+			return words[0], nil
+		}
+	}
+	return "", fmt.Errorf("%s holds no token", path)
+}
+
 func main() {
-	agent, err := client.New(client.Config{Address: os.Getenv("PEERSTAT_HTTP")})
+	token, err := readToken(os.Getenv("PEERSTAT_TOKEN_FILE"))
+	if err != nil {
+		log.Fatal(err)
+	}
+	agent, err := client.New(client.Config{Address: os.Getenv("PEERSTAT_HTTP"), Token: token})
 	if err != nil {
 		log.Fatal(err)
 	}
