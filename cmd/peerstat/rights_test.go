@@ -168,7 +168,9 @@ func TestFeedersGetThroughACrowdOfConnections(t *testing.T) {
 		testtool.Must(t, exchange(fresh, bufio.NewReader(fresh), []byte(write)))
 		testtool.Must(t, exchange(regular, replies, []byte(write)))
 	}
-	if drops := get[api.Status](p, "/v1/status").Drops; drops["http_idle_closed"] == 0 {
-		t.Errorf("the drops are %v", drops)
-	}
+	// A reader, unlike a feeder, may be told to try again while the crowd is being turned away.
+	eventually(t, "the status shows closed connections", func() bool {
+		_, text := p.do("GET", "/v1/status", "")
+		return strings.Contains(text, `"http_idle_closed"`)
+	})
 }
