@@ -100,7 +100,7 @@ func startCluster(t *testing.T) *cluster {
 	if os.Geteuid() != 0 {
 		t.Skip("needs root, to give each pod a network and a file system")
 	}
-	for _, program := range []string{"etcd", "kube-apiserver", "kube-controller-manager", "kube-scheduler", "kubectl", "skopeo", "umoci", "ip"} {
+	for _, program := range []string{"etcd", "kube-apiserver", "kube-controller-manager", "kube-scheduler", "kubectl", "skopeo", "umoci", "ip", "openssl"} {
 		testtool.Need(t, program)
 	}
 	c := &cluster{t: t, dir: t.TempDir()}
@@ -148,15 +148,15 @@ func get[T any](c *cluster, path string) (object T) {
 	return object
 }
 
-// addNode registers a node, in a zone unless that is empty.
-func (c *cluster) addNode(name, zone string) {
+// addNode registers a node, in a zone unless that is empty, and with taints that are given as JSON.
+func (c *cluster) addNode(name, zone string, taints ...string) {
 	c.t.Helper()
 	labels := `"kubernetes.io/os":"linux"`
 	if zone != "" {
 		labels += fmt.Sprintf(`,"topology.kubernetes.io/zone":%q`, zone)
 	}
 	_, err := try(fmt.Appendf(nil, `{"apiVersion":"v1","kind":"Node","metadata":{"name":%q,"labels":{%s}},
-		"status":{"capacity":{"cpu":"1","memory":"1Gi","pods":"10"}}}`, name, labels), "kubectl", "create", "-f", "-")
+		"spec":{"taints":[%s]},"status":{"capacity":{"cpu":"1","memory":"1Gi","pods":"10"}}}`, name, labels, strings.Join(taints, ",")), "kubectl", "create", "-f", "-")
 	testtool.Must(c.t, err)
 	c.kubectl("taint", "node", name, "node.kubernetes.io/not-ready-")
 }
@@ -173,9 +173,11 @@ func (c *cluster) install(program, epoch string) string {
 		write(c.t, filepath.Join(dir, file), strings.Replace(string(text), "PEERSTAT_EPOCH=10s", "PEERSTAT_EPOCH="+epoch, 1))
 	}
 	testtool.Must(c.t, os.Mkdir(dir+"/secrets", 0o700))
-	for _, name := range []string{"key", "token", "read-token", "write-token"} {
-		run(c.t, program, "keygen", dir+"/secrets/"+name)
-	}
+	page, err := os.ReadFile("../../docs/kubernetes.md")
+	testtool.Must(c.t, err)
+	_, commands, _ := strings.Cut(string(page), "cd deploy/kubernetes\n")
+	commands, _, _ = strings.Cut(commands, "kubectl apply")
+	run(c.t, "env", "--chdir", dir, "PATH="+filepath.Dir(program)+":"+os.Getenv("PATH"), "sh", "-ec", commands)
 	c.apply(dir)
 	return dir
 }

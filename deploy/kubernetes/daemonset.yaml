@@ -17,11 +17,18 @@ spec:
       # Services would otherwise set variables, and one named peerstat-... sets PEERSTAT_ ones.
       enableServiceLinks: false
       terminationGracePeriodSeconds: 10
+      priorityClassName: peerstat
       nodeSelector: {kubernetes.io/os: linux}
-      # Name each taint. An agent that tolerates them all is put back on a node that is being
-      # removed, and starts on a new one before the cloud has given that its zone.
+      # Pods on a tainted node need their agent too. The init container waits while a node is new or is being removed.
       tolerations:
-        - {key: node-role.kubernetes.io/control-plane, operator: Exists, effect: NoSchedule}
+        - operator: Exists
+      # This label stops a node's agent cleanly, and keeps it off.
+      affinity:
+        nodeAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            nodeSelectorTerms:
+              - matchExpressions:
+                  - {key: peerstat/retired, operator: DoesNotExist}
       securityContext:
         runAsNonRoot: true
         runAsUser: 65532
@@ -56,7 +63,11 @@ spec:
             - {name: PEERSTAT_REGION_FILE, value: /run/peerstat/region}
             - {name: PEERSTAT_ADVERTISE, valueFrom: {fieldRef: {fieldPath: status.podIP}}}
             - {name: PEERSTAT_JOIN, value: peerstat-seeds}
+            # Plain HTTP is for this node's pods, and HTTPS for everyone else.
             - {name: PEERSTAT_HTTP, value: ":7480"}
+            - {name: PEERSTAT_HTTPS, value: ":7443"}
+            - {name: PEERSTAT_TLS_CERT, value: /etc/peerstat/tls.crt}
+            - {name: PEERSTAT_TLS_KEY, value: /etc/peerstat/tls.key}
             - {name: PEERSTAT_KEY_FILE, value: /etc/peerstat/key}
             - {name: PEERSTAT_TOKEN_FILE, value: /etc/peerstat/token}
             - {name: PEERSTAT_READ_TOKEN_FILE, value: /etc/peerstat/read-token}
@@ -66,13 +77,15 @@ spec:
           ports:
             - {name: gossip, containerPort: 7479, protocol: UDP}
             - {name: http, containerPort: 7480}
+            - {name: https, containerPort: 7443}
           # Health does not depend on peers, so a partition restarts nothing.
           livenessProbe:
             httpGet: {path: /healthz, port: http}
             timeoutSeconds: 5
             failureThreshold: 6
+          # A rollout stops at an agent that is not counted, unless its peers only have yet to get its epoch or release.
           readinessProbe:
-            httpGet: {path: /readyz, port: http}
+            httpGet: {path: "/readyz?for=rollout", port: http}
             periodSeconds: 5
             timeoutSeconds: 5
           volumeMounts:

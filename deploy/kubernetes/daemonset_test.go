@@ -1,15 +1,19 @@
 package kubernetes
 
 import (
+	"crypto/tls"
+	"crypto/x509"
 	"flag"
 	"fmt"
 	"os"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	apps "k8s.io/api/apps/v1"
+	core "k8s.io/api/core/v1"
 
 	"peerstat/api"
 	"peerstat/client"
@@ -25,6 +29,7 @@ var zones = []string{"eu-1a", "eu-1b", "eu-1a", "eu-1b", "eu-1c", ""}
 type fleet struct {
 	*kubelet
 	manifests string
+	epoch     time.Duration
 }
 
 func (f fleet) client(p *pod, token string) *client.Client {
@@ -56,7 +61,7 @@ func (f fleet) settle(what string, nodes int) {
 	rolledOut := time.Now()
 	f.until(func() (bool, string) {
 		for _, p := range f.pods {
-			if a := f.answer(p, client.Query{}); a.Status != api.Converged || a.Counted != nodes || a.Expected != nodes || a.Epoch < int64(rolledOut.UnixNano())/int64(*epoch) {
+			if a := f.answer(p, client.Query{}); a.Status != api.Converged || a.Counted != nodes || a.Expected != nodes || a.Epoch < int64(rolledOut.UnixNano())/int64(f.epoch) {
 				return false, fmt.Sprintf("after %s, %s answers %+v", what, p.Spec.NodeName, a)
 			}
 		}
@@ -143,20 +148,29 @@ func (f fleet) removeNodes(names ...string) {
 	f.until(func() (bool, string) {
 		return !slices.ContainsFunc(f.pods, func(p *pod) bool { return slices.Contains(names, p.Spec.NodeName) }), "an evicted pod is back"
 	})
+	for _, name := range names {
+		f.awaitObstacle(name, "being removed")
+	}
+	for _, p := range f.starting { // Their machines are switched off before the nodes are deleted.
+		p.process.Signal(f.t, syscall.SIGSTOP)
+	}
 	f.kubectl(append([]string{"delete", "node"}, names...)...)
 }
 
 func TestTheLifeOfADaemonSet(t *testing.T) {
 	c := startCluster(t)
-	f := fleet{kubelet: &kubelet{cluster: c, image: unpackImage(c), dns: resolver{cacheFor: 3 * *epoch}}}
+	f := fleet{kubelet: &kubelet{cluster: c, image: unpackImage(c), dns: resolver{cacheFor: 3 * *epoch}}, epoch: *epoch}
 	f.dns.serve(c)
 	for i, zone := range zones {
 		c.addNode(fmt.Sprint("node", i), zone)
 	}
+	c.kubectl("taint", "node", "node1", "nvidia.com/gpu=present:NoSchedule")
+	c.kubectl("taint", "node", "node2", "dedicated=database:NoExecute")
 	f.manifests = c.install(f.image.root+"/usr/bin/peerstat", epoch.String())
 	f.settle("a cold start", len(zones))
 	checkAgents(t, f)
 	checkAccess(t, f)
+	checkTLS(t, f)
 
 	run(t, "sh", "-c", `"$0" keygen >> "$1"`, f.image.root+"/usr/bin/peerstat", f.manifests+"/secrets/key")
 	before := slices.Clone(f.pods)
@@ -175,18 +189,31 @@ func TestTheLifeOfADaemonSet(t *testing.T) {
 	})
 	f.settle("deleting every pod, while DNS has their addresses", len(zones))
 
+	f.epoch *= 2
+	run(t, "sed", "-i", "s/PEERSTAT_EPOCH=.*/PEERSTAT_EPOCH="+f.epoch.String()+"/", f.manifests+"/kustomization.yaml")
+	c.apply(f.manifests)
+	f.settle("a rolling update to another epoch", len(zones))
+
 	f.underLoad(func() {
 		f.removeNodes("node3", "node4", "node5")
 		f.settle("a scale-in by half, and of two whole zones", 3)
-		c.kubectl("taint", "node", "node1", "node2", "retired:NoExecute")
+		c.kubectl("label", "node", "node1", "node2", "peerstat/retired=true")
 		f.settle("a scale-in to one node, by hand", 1)
 	})
 	f.awaitSave(f.pods[0]) // an older disk still expects the others, and a node that hears none of them gives no answer
 	f.pods[0].process.Kill()
 	f.startAgent(f.pods[0])
 	f.settle("a crash of that node's agent", 1)
-	c.addNode("node6", "eu-1b")
+
+	const uninitialized = "node.cloudprovider.kubernetes.io/uninitialized"
+	c.addNode("node6", "", `{"key":"`+uninitialized+`","effect":"NoSchedule"}`)
+	f.awaitObstacle("node6", "not given it a zone")
+	c.kubectl("label", "node", "node6", "topology.kubernetes.io/zone=eu-1b")
+	c.kubectl("taint", "node", "node6", uninitialized+"-")
 	f.settle("a scale-out", 2)
+	if out := f.exec(f.pods[1], "peerstat", "status"); !strings.Contains(out, "eu-1b") {
+		t.Errorf("the new node is not in its zone: %s", out)
+	}
 }
 
 // checkAgents requires each agent to have its node's name and zone, and no problem.
@@ -194,6 +221,9 @@ func checkAgents(t *testing.T, f fleet) {
 	for _, p := range f.pods {
 		reader := f.client(p, "read-token")
 		defer reader.Close()
+		if p.Spec.Priority == nil || *p.Spec.Priority < 1e9 {
+			t.Errorf("%s has no high priority", p.Name)
+		}
 		region := zones[p.Spec.NodeName[len("node")]-'0']
 		if region == "" {
 			region = "default"
@@ -218,5 +248,37 @@ func checkAccess(t *testing.T, f fleet) {
 	}
 	if _, err := os.Stat(f.pods[0].agent.root + "/var/run/secrets"); !os.IsNotExist(err) {
 		t.Errorf("the agent has a service account: %v", err)
+	}
+}
+
+// checkTLS requires every Service that crosses nodes, but for gossip, to lead to HTTPS with the certificate that the docs make.
+func checkTLS(t *testing.T, f fleet) {
+	certificate, err := os.ReadFile(f.manifests + "/secrets/tls.crt")
+	testtool.Must(t, err)
+	token, err := os.ReadFile(f.manifests + "/secrets/read-token")
+	testtool.Must(t, err)
+	trusted, read := x509.NewCertPool(), 0
+	trusted.AppendCertsFromPEM(certificate)
+	for _, service := range get[core.ServiceList](f.cluster, inNamespace+"/services").Items {
+		port := service.Spec.Ports[0]
+		if port.Protocol == core.ProtocolUDP || *service.Spec.InternalTrafficPolicy == core.ServiceInternalTrafficPolicyLocal {
+			continue
+		}
+		for _, p := range f.pods {
+			ports := p.Spec.Containers[0].Ports
+			target := ports[slices.IndexFunc(ports, func(c core.ContainerPort) bool { return c.Name == port.TargetPort.StrVal })]
+			reader, err := client.New(client.Config{
+				Address: fmt.Sprint(p.ip, ":", target.ContainerPort), Token: strings.TrimSpace(string(token)),
+				TLS: &tls.Config{RootCAs: trusted, ServerName: service.Name + ".peerstat.svc"},
+			})
+			testtool.Must(t, err)
+			_, err = reader.Status(t.Context())
+			testtool.Must(t, err)
+			reader.Close()
+			read++
+		}
+	}
+	if read == 0 {
+		t.Error("no Service leads to other nodes' agents")
 	}
 }

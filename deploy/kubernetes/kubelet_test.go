@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -20,8 +21,9 @@ type kubelet struct {
 	*cluster
 	image image
 	dns   resolver
-	pods  []*pod
-	made  int
+	// pods run the agent, and starting ones the init container.
+	pods, starting []*pod
+	made           int
 	// meanwhile, if set, runs after each look at the pods.
 	meanwhile func()
 }
@@ -52,7 +54,12 @@ func (k *kubelet) sync() {
 	k.dns.renew(k.cluster)
 	for _, wanted := range get[core.PodList](k.cluster, inNamespace+"/pods").Items {
 		at := slices.IndexFunc(k.pods, func(p *pod) bool { return p.UID == wanted.UID })
+		early := slices.IndexFunc(k.starting, func(p *pod) bool { return p.UID == wanted.UID })
 		switch {
+		case early >= 0:
+			if k.initialize(k.starting[early], wanted.DeletionTimestamp != nil) {
+				k.starting = slices.Delete(k.starting, early, early+1)
+			}
 		case at >= 0 && wanted.DeletionTimestamp != nil:
 			if k.stop(k.pods[at]) {
 				k.pods = slices.Delete(k.pods, at, at+1)
@@ -62,12 +69,12 @@ func (k *kubelet) sync() {
 		case at >= 0:
 			k.probe(k.pods[at])
 		case wanted.Spec.NodeName != "":
-			k.pods = append(k.pods, k.start(wanted))
+			k.starting = append(k.starting, k.start(wanted))
 		}
 	}
 }
 
-// start gives the pod a new address, runs its init containers to their end, and starts the agent.
+// start gives the pod a new address, and starts its init container.
 func (k *kubelet) start(wanted core.Pod) *pod {
 	k.made++
 	p := &pod{Pod: wanted, ip: fmt.Sprintf("10.88.1.%d", k.made), dir: filepath.Join(k.dir, wanted.Name)}
@@ -75,15 +82,40 @@ func (k *kubelet) start(wanted core.Pod) *pod {
 		ip -n $0 address add $2/16 dev eth0; ip -n $0 link set eth0 up; ip -n $0 link set lo up`, p.Name, fmt.Sprint("pod", k.made), p.ip)
 	k.report(p)
 	k.makeVolumes(p)
-	for _, spec := range p.Spec.InitContainers {
-		c := k.makeContainer(p, spec)
-		if out, err := k.command(c, c.args...).CombinedOutput(); err != nil {
-			k.t.Fatalf("the init container %s: %v: %s", spec.Name, err, out)
-		}
-	}
-	p.agent = k.makeContainer(p, p.Spec.Containers[0])
-	k.startAgent(p)
+	c := k.makeContainer(p, p.Spec.InitContainers[0])
+	p.process = testtool.Start(k.t, k.command(c, c.args...))
 	return p
+}
+
+// initialize starts the agent once the init container has ended. It reports whether the pod is past that, or gone.
+func (k *kubelet) initialize(p *pod, deleted bool) bool {
+	if deleted {
+		p.process.Kill()
+		run(k.t, "ip", "netns", "delete", p.Name)
+		k.remove(p.Pod)
+		return true
+	}
+	select {
+	case <-p.process.Exited:
+		if !p.process.ProcessState.Success() {
+			k.t.Fatalf("the init container of %s ended with %s", p.Name, p.process.ProcessState)
+		}
+		p.agent = k.makeContainer(p, p.Spec.Containers[0])
+		k.startAgent(p)
+		k.pods = append(k.pods, p)
+		return true
+	default:
+		return false
+	}
+}
+
+// awaitObstacle waits until the init container on a node says that it holds the agent back.
+func (k *kubelet) awaitObstacle(node, why string) {
+	k.t.Helper()
+	k.until(func() (bool, string) {
+		waits := func(p *pod) bool { return p.Spec.NodeName == node && strings.Contains(p.process.Text(), why) }
+		return slices.ContainsFunc(k.starting, waits), "no pod waits on " + node
+	})
 }
 
 func (k *kubelet) startAgent(p *pod) {

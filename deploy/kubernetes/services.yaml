@@ -10,7 +10,7 @@ spec:
   ports:
     - {name: gossip, port: 7479, protocol: UDP, targetPort: gossip}
 ---
-# A pod reaches the agent on its own node through this name.
+# A pod reaches the agent on its own node through this name. Its token never leaves the node.
 apiVersion: v1
 kind: Service
 metadata:
@@ -21,3 +21,14 @@ spec:
   publishNotReadyAddresses: true
   ports:
     - {name: http, port: 7480, targetPort: http}
+---
+# Prometheus, and whatever else reads from other nodes, finds the agents through this name.
+apiVersion: v1
+kind: Service
+metadata:
+  name: peerstat-tls
+spec:
+  # An agent that is not counted is the one whose metrics are needed most.
+  publishNotReadyAddresses: true
+  ports:
+    - {name: https, port: 7443, targetPort: https}

@@ -90,7 +90,7 @@ func (s *Server) ready(w http.ResponseWriter, r *http.Request) {
 	switch {
 	case s.agent.Ready():
 		reply(w, http.StatusOK, api.Done{Message: "ready"})
-	case r.URL.Query().Get("for") == "rollout" && s.agent.HasHeardStranger():
+	case r.URL.Query().Get("for") == "rollout" && s.agent.AwaitsRollout():
 		reply(w, http.StatusOK, api.Done{Message: "waiting for peers that have another --epoch or release to be restarted"})
 	default:
 		fail(w, http.StatusServiceUnavailable, "no answer has counted this node yet: if that lasts three epochs, see /v1/status")
