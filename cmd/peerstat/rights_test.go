@@ -15,7 +15,6 @@ import (
 	"syscall"
 	"testing"
 
-	"peerstat/api"
 	"peerstat/internal/host/seal"
 	"peerstat/internal/testtool"
 )
