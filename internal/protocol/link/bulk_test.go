@@ -41,7 +41,7 @@ func (n *network) bytesFrom(e *end) (bytes int) {
 func (n *network) warm(peers ...*end) {
 	for range 60 / len(peers) {
 		for _, p := range peers {
-			for t := n.a.Deliver(p.self, KindHave, nil, Eager, n.now.Mono+time.Minute); !t.Acked(); {
+			for t := n.a.Deliver(p.self, KindState, nil, Eager, n.now.Mono+time.Minute); !t.Acked(); {
 				n.run(10 * ms)
 			}
 			p.got = nil
@@ -53,7 +53,7 @@ func (n *network) warm(peers ...*end) {
 // timeTo returns how long a message takes to reach its handler, and then waits for its acknowledgement.
 func (n *network) timeTo(to *end, body []byte, pace Pace) time.Duration {
 	to.got = nil
-	began, t := n.now.Mono, n.a.Deliver(to.self, KindPart, body, pace, n.now.Mono+time.Minute)
+	began, t := n.now.Mono, n.a.Deliver(to.self, KindOffer, body, pace, n.now.Mono+time.Minute)
 	for len(to.got) == 0 && n.now.Mono < began+time.Minute {
 		n.run(ms)
 	}
@@ -109,7 +109,7 @@ func TestBulkSharesTheLinkAndYields(t *testing.T) {
 		// Together they need 4 s of the link, or 0.7 s of the fastest.
 		body, began := n.message(int(min(mbits, 16)*125_000)), n.now.Mono
 		for _, p := range peers {
-			n.a.Deliver(p.self, KindPart, body, Bulk, n.now.Mono+time.Minute)
+			n.a.Deliver(p.self, KindOffer, body, Bulk, n.now.Mono+time.Minute)
 		}
 		var done, small []time.Duration
 		for len(done) < len(peers) && n.now.Mono < began+time.Minute {
@@ -161,8 +161,8 @@ func TestOneSlowPeerStretchesNoOtherTimeout(t *testing.T) {
 	}
 	n.warm(n.b, quick)
 	for range 20 {
-		n.a.Deliver(slow.self, KindHave, nil, Eager, n.now.Mono+time.Minute)
-		n.a.Deliver(quick.self, KindHave, nil, Eager, n.now.Mono+time.Minute)
+		n.a.Deliver(slow.self, KindState, nil, Eager, n.now.Mono+time.Minute)
+		n.a.Deliver(quick.self, KindState, nil, Eager, n.now.Mono+time.Minute)
 		if n.run(300 * ms); n.a.Queueing() > 0 || n.a.Timeout(unknown.self) > 45*ms {
 			t.Fatalf("queueing is %v, and the region's timeout %v", n.a.Queueing(), n.a.Timeout(unknown.self))
 		}
@@ -174,7 +174,7 @@ func TestANodeDoesNotTakeItsOwnPauseForQueueing(t *testing.T) {
 	peers := []*end{n.b, n.add("fra"), n.add("fra")}
 	n.warm(peers...)
 	for _, p := range peers {
-		n.a.Deliver(p.self, KindHave, nil, Eager, n.now.Mono+time.Minute)
+		n.a.Deliver(p.self, KindState, nil, Eager, n.now.Mono+time.Minute)
 	}
 	n.run(8 * ms)
 	n.now.Mono, n.now.Wall = n.now.Mono+time.Second, n.now.Wall+time.Second

@@ -44,7 +44,7 @@ func TestRelaysFallOutOfUseWhenLossEnds(t *testing.T) {
 	chat := func(d time.Duration) {
 		for range d / (200 * ms) {
 			n.deliver(nil)
-			n.b.Deliver(n.a.self, KindPart, nil, Eager, n.now.Mono+time.Minute)
+			n.b.Deliver(n.a.self, KindOffer, nil, Eager, n.now.Mono+time.Minute)
 			n.run(200 * ms)
 		}
 	}

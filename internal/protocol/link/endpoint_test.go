@@ -17,7 +17,7 @@ func TestAReplayIsNeverHandledOrAnswered(t *testing.T) {
 		n.wantDelivered(n.deliver(body), body, time.Second)
 		// Other traffic turns the guard's generations over.
 		for stop := n.now.Mono + after; n.now.Mono < stop; n.run(250 * ms) {
-			n.relay.Send(n.b.self, KindHave, nil)
+			n.relay.Send(n.b.self, KindState, nil)
 		}
 		handled, sent := len(n.b.got), len(n.sent)
 		n.b.Receive(stranger, n.sent[0].payload)
@@ -30,9 +30,9 @@ func TestAReplayIsNeverHandledOrAnswered(t *testing.T) {
 
 func TestDatagramsForAnotherNodeOrEpochLengthAreDropped(t *testing.T) {
 	n := newNetwork(t, ipv4)
-	n.a.Send(Peer{ID: ident.Of("fra", "the address's last holder"), Addr: n.b.self.Addr}, KindHave, nil)
+	n.a.Send(Peer{ID: ident.Of("fra", "the address's last holder"), Addr: n.b.self.Addr}, KindState, nil)
 	n.relay.epoch = time.Second
-	n.relay.Send(n.b.self, KindHave, nil)
+	n.relay.Send(n.b.self, KindState, nil)
 	if n.run(20 * ms); len(n.b.got) > 0 || n.b.Drops()["misaddressed"] != 2 {
 		t.Errorf("handled %d; drops %v", len(n.b.got), n.b.Drops())
 	}
@@ -58,9 +58,9 @@ func TestAHelloCrossesWrongClocksAndEpochLengthsAndDrawsNoLargerReply(t *testing
 func TestSmallMessagesShareADatagramAndOwnOnesNeedNone(t *testing.T) {
 	n := newNetwork(t, ipv4)
 	for range 10 {
-		n.a.Send(n.b.self, KindHave, n.message(20))
+		n.a.Send(n.b.self, KindState, n.message(20))
 	}
-	n.a.Send(n.a.self, KindHave, nil)
+	n.a.Send(n.a.self, KindState, nil)
 	if n.run(20 * ms); len(n.sent) != 1 || len(n.b.got) != 10 || !n.a.HandleLocal() || len(n.a.got) != 1 {
 		t.Errorf("%d datagrams brought %d messages, and the sender got %d", len(n.sent), len(n.b.got), len(n.a.got))
 	}

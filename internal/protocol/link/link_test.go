@@ -98,7 +98,7 @@ func (n *network) message(size int) []byte {
 
 // deliver starts a transfer from a to b.
 func (n *network) deliver(body []byte) *Transfer {
-	return n.a.Deliver(n.b.self, KindPart, body, Eager, n.now.Mono+time.Minute)
+	return n.a.Deliver(n.b.self, KindOffer, body, Eager, n.now.Mono+time.Minute)
 }
 
 // wantDelivered runs until the transfer is acknowledged, and checks what b was handed.

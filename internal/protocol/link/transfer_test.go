@@ -23,7 +23,7 @@ func unreliable(t *testing.T, seed uint64) *network {
 func (n *network) wantLongestDelivered(midway func(*Transfer)) {
 	n.t.Helper()
 	body, deadline := n.message(MaxMessage), n.now.Mono+120*time.Second
-	transfer := n.a.Deliver(n.b.self, KindPart, body, Eager, deadline)
+	transfer := n.a.Deliver(n.b.self, KindOffer, body, Eager, deadline)
 	n.run(60 * ms)
 	midway(transfer)
 	n.wantDelivered(transfer, body, deadline-n.now.Mono)
@@ -65,8 +65,8 @@ func TestEverySizeFitsThroughARelayInEveryAddressFamily(t *testing.T) {
 			n.wantDelivered(n.deliver(body), body, time.Second)
 
 			// Once b knows the way round, it sends its other messages that way too.
-			n.b.Send(n.a.self, KindHave, n.message(min(size, MaxBody)))
-			n.b.Send(n.a.self, KindHave, n.message(size-MaxBody+12))
+			n.b.Send(n.a.self, KindState, n.message(min(size, MaxBody)))
+			n.b.Send(n.a.self, KindState, n.message(size-MaxBody+12))
 			if n.run(20 * ms); len(n.a.got) != 2 {
 				t.Fatalf("%v, %d bytes: %d of 2 messages came back", families, size, len(n.a.got))
 			}
@@ -134,6 +134,7 @@ func TestQueuesHaveCeilings(t *testing.T) {
 	n.fate = func(_, _ *end) []time.Duration { return make([]time.Duration, (len(n.sent)+1)%2) }
 	body := n.message(2 * n.a.fragmentSize())
 	for range maxTransfers + 10 {
+		n.a.allowance = allowance{} // as if each came from another sender
 		n.deliver(body)
 	}
 	if n.run(2 * ms); len(n.a.transfers) != maxTransfers || len(n.b.assemblies) != maxAssemblies {

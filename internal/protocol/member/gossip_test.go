@@ -94,12 +94,17 @@ func coldStart(t *testing.T, neighbours int) {
 			}
 			c.run(time.Minute)
 			c.sent = 0
-			if c.run(time.Minute); c.sent/6/len(ids) > 1500 {
+			c.run(45 * time.Second)
+			held, unknown := c.countHolders(15 * time.Second)
+			if c.sent/6/len(ids) > 1500 {
 				t.Errorf("in its second minute a node sends %d bytes in 10 s", c.sent/6/len(ids))
 			}
-			c.wantHoldersKnown(t)
 			c.sent = 0
-			if c.run(time.Minute); c.sent/6/len(ids) > 800 {
+			// The exceptions were admitted within the last second. They come in bursts, so one look would not do.
+			if more, moreUnknown := c.countHolders(15 * time.Second); unknown+moreUnknown > (held+more)/1000 {
+				t.Errorf("%d of %d contacts do not know that they are held", unknown+moreUnknown, held+more)
+			}
+			if c.run(45 * time.Second); c.sent/6/len(ids) > 800 {
 				t.Errorf("at rest a node sends %d bytes in 10 s", c.sent/6/len(ids))
 			}
 		})
@@ -121,22 +126,21 @@ func TestANodeIsAloneOnlyIfItsSeedsAreItself(t *testing.T) {
 	}
 }
 
-// wantHoldersKnown demands that every node has a link to each node that holds it.
-func (c *crowd) wantHoldersKnown(t *testing.T) {
-	links := map[*joined][]link.Peer{}
-	for _, j := range c.members {
-		links[j] = j.Links()
-	}
-	held, unknown := 0, 0
-	for _, j := range c.members {
-		for _, contact := range slices.Concat(j.Home(), j.Far()) {
-			if held++; !slices.Contains(links[c.at[contact.Addr.AddrPort()]], j.link.Self()) {
-				unknown++
+// countHolders runs the crowd. Every second it counts the contacts, and those that have no link to the node that holds them.
+func (c *crowd) countHolders(d time.Duration) (held, unknown int) {
+	for range d / time.Second {
+		c.run(time.Second)
+		links := map[*joined][]link.Peer{}
+		for _, j := range c.members {
+			links[j] = j.Links()
+		}
+		for _, j := range c.members {
+			for _, contact := range slices.Concat(j.Home(), j.Far()) {
+				if held++; !slices.Contains(links[c.at[contact.Addr.AddrPort()]], j.link.Self()) {
+					unknown++
+				}
 			}
 		}
 	}
-	// The exceptions were admitted within the last second.
-	if unknown > held/1000 {
-		t.Errorf("%d of %d contacts do not know that they are held", unknown, held)
-	}
+	return held, unknown
 }

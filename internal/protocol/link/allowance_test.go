@@ -1,0 +1,196 @@
+package link
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+func (n *network) datagramsFrom(e *end) (count int) {
+	for _, d := range n.sent {
+		if d.from == e {
+			count++
+		}
+	}
+	return count
+}
+
+func lost(_, _ *end) []time.Duration { return nil }
+
+// most returns how many datagrams a full bucket pays for in some time.
+func (r rate) most(d time.Duration) int { return r.burst + int(d/r.every) }
+
+// flood has a send a peer all that it may at this moment, each in a datagram of its own, and returns how many that were.
+func (n *network) flood(to *end) (sent int) {
+	for ; n.a.Send(to.self, KindState, nil); sent++ {
+		n.a.Flush()
+	}
+	return sent
+}
+
+// starve has a's next timers fire late.
+func (n *network) starve(late time.Duration, timers int) {
+	for range timers {
+		n.a.Next()
+		n.a.CallBy(n.now.Mono)
+		n.now.Mono, n.now.Wall = n.now.Mono+late, n.now.Wall+late
+		n.a.Step()
+	}
+}
+
+func TestUnaskedDatagramsKeepToTheReserveAndTheSurplus(t *testing.T) {
+	n := newNetwork(t, ipv4)
+	n.fate = lost
+	const lasts = 20 * time.Second
+	for range lasts / (100 * ms) {
+		n.flood(n.b)
+		n.run(100 * ms)
+	}
+	most := reserveRate.most(lasts) + surplusRate.most(lasts)
+	if sent := n.datagramsFrom(n.a); sent > most || sent < most*9/10 || n.a.Drops()["allowance"] == 0 {
+		t.Errorf("it sent %d datagrams of %d, and dropped %v", sent, most, n.a.Drops())
+	}
+}
+
+func TestNoNumberOfSilentPeersDrawsMoreThanTheAllowance(t *testing.T) {
+	const lasts = 20 * time.Second
+	for _, peers := range []int{10, 200} {
+		n := newNetwork(t, ipv4)
+		n.fate = lost
+		for range peers {
+			silent := n.add("fra").self
+			for range 10 {
+				n.a.Deliver(silent, KindOffer, n.message(700), Eager, lasts)
+				n.a.Probe(&Channel{Peer: silent}, KindProbe, nil, tellTries, lasts)
+			}
+		}
+		n.more = nil
+		n.run(lasts)
+		if sent, most := n.datagramsFrom(n.a), reserveRate.most(lasts)+surplusRate.most(lasts); sent > most {
+			t.Errorf("%d peers drew %d datagrams of %d", peers, sent, most)
+		}
+	}
+}
+
+func TestALateNodeSpendsOnlyItsReserveUntilItIsOnTimeAgain(t *testing.T) {
+	n := newNetwork(t, ipv4)
+	n.fate = lost
+	n.starve(100*ms, 3)
+	if sent := n.flood(n.b); n.a.Punctual() || sent != reserveRate.burst || n.a.SpareAt() <= n.now.Mono {
+		t.Errorf("punctual %t; it sent %d datagrams, and may spare one at %v", n.a.Punctual(), sent, n.a.SpareAt())
+	}
+	n.run(longestLate)
+	if sent := n.flood(n.b); !n.a.Punctual() || sent < surplusRate.burst {
+		t.Errorf("punctual %t; it sent %d datagrams", n.a.Punctual(), sent)
+	}
+}
+
+func TestOnePauseIsNotLatenessAndLatenessFades(t *testing.T) {
+	n := newNetwork(t, ipv4)
+	n.starve(time.Second, 1)
+	if !n.a.Punctual() || n.a.Lateness() > 0 || n.a.ResumedAt() != n.now.Mono {
+		t.Errorf("after one pause: punctual %t, lateness %v, resumed at %v", n.a.Punctual(), n.a.Lateness(), n.a.ResumedAt())
+	}
+	n.starve(time.Minute, 2)
+	if n.a.Lateness() != maxDelay || n.a.Timeout(n.b.self) < time.Second {
+		t.Errorf("after three: lateness %v, timeout %v", n.a.Lateness(), n.a.Timeout(n.b.self))
+	}
+	n.run(peakLasts)
+	if n.a.Lateness() > 0 || n.a.Queueing() > 0 {
+		t.Errorf("in the end: lateness %v, queueing %v", n.a.Lateness(), n.a.Queueing())
+	}
+}
+
+func TestAQueueStretchesWaitsAndOneSlowLinkDoesNot(t *testing.T) {
+	for _, delayed := range []int{1, 6} {
+		n := newNetwork(t, ipv4)
+		var peers []*end
+		for range 6 {
+			peers = append(peers, n.add("fra"))
+		}
+		n.warm(peers...)
+		n.fate = func(_, to *end) []time.Duration {
+			if slices.Contains(peers[:delayed], to) {
+				return []time.Duration{400*ms + n.now.Mono%(700*ms)/2}
+			}
+			return []time.Duration{5 * ms}
+		}
+		for _, p := range peers {
+			n.a.Deliver(p.self, KindState, nil, Eager, time.Minute)
+		}
+		n.run(time.Second)
+		if queueing := n.a.Queueing(); delayed == 1 && queueing > 0 || delayed > 1 && queueing < 300*ms {
+			t.Errorf("with %d peers delayed, queueing is %v", delayed, queueing)
+		}
+	}
+}
+
+func TestEachDatagramHeardPaysForOneReplyToItsSender(t *testing.T) {
+	for heard, want := range map[int]int{1: 1, 3: 3, 3 * maxReplies: maxReplies} {
+		n := newNetwork(t, ipv4)
+		n.flood(n.relay)
+		for range heard {
+			n.b.Send(n.a.self, KindState, n.message(8))
+			n.b.Flush()
+		}
+		n.run(10 * ms)
+		if other, replies := n.flood(n.relay), n.flood(n.b); other != 0 || replies != want {
+			t.Errorf("%d datagrams paid for %d replies, and for %d to another peer", heard, replies, other)
+		}
+	}
+}
+
+func TestANodeWithNothingLeftStillAcknowledgesAndFillsWaitingDatagrams(t *testing.T) {
+	n := newNetwork(t, ipv4)
+	n.flood(n.relay)
+	transfer := n.b.Deliver(n.a.self, KindState, nil, Eager, time.Minute)
+	n.run(15 * ms)
+	if !transfer.Acked() {
+		t.Error("it did not acknowledge")
+	}
+	n.flood(n.b)
+	n.run(surplusRate.every)
+	n.sent = nil
+	for i := range 10 {
+		if !n.a.Send(n.b.self, KindState, n.message(20)) {
+			t.Fatalf("message %d was refused", i)
+		}
+	}
+	n.a.Flush()
+	if len(n.sent) != 1 || n.flood(n.b) != 0 {
+		t.Errorf("one datagram's allowance paid for %d, or is not spent", len(n.sent))
+	}
+}
+
+func TestMessagesThatCanWaitLeaveAShareToOthers(t *testing.T) {
+	n := newNetwork(t, ipv4)
+	spared := 0
+	for ; n.a.SpareAt() <= n.now.Mono && n.a.Send(n.b.self, KindSearch, nil); spared++ {
+		n.a.Flush()
+	}
+	if left := n.flood(n.b); spared < surplusRate.burst/2 || left < reserveRate.burst/2 {
+		t.Errorf("%d datagrams could be spared, and left %d", spared, left)
+	}
+}
+
+func TestAStoppingNodeHasItsSurplusHoweverLateItIs(t *testing.T) {
+	n := newNetwork(t, ipv4)
+	n.flood(n.b)
+	n.starve(100*ms, 3)
+	n.a.Stopping()
+	if sent := n.flood(n.b); sent < surplusRate.burst {
+		t.Errorf("it sent %d datagrams", sent)
+	}
+}
+
+func TestATransferThatCannotBePaidForWaitsAndIsNotTakenForUnanswered(t *testing.T) {
+	n := newNetwork(t, ipv4)
+	n.flood(n.relay)
+	body := n.message(10)
+	transfer := n.deliver(body)
+	n.run(surplusRate.every / 2)
+	if len(n.b.got) > 0 || transfer.Misses() > 0 || transfer.Overdue() {
+		t.Errorf("%d copies came; %d misses, overdue %t", len(n.b.got), transfer.Misses(), transfer.Overdue())
+	}
+	n.wantDelivered(transfer, body, time.Second)
+}

@@ -1,0 +1,148 @@
+package link
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+// tell starts a message from a to b on a channel.
+func (n *network) tell(c *Channel, body []byte) *Transfer {
+	c.Peer = n.b.self
+	return n.a.Tell(c, KindOffer, body, n.now.Mono+time.Minute)
+}
+
+func TestAChannelCarriesEverySizeThroughLossAndRecordsTheAnswer(t *testing.T) {
+	for seed := range uint64(20) {
+		for _, size := range []int{0, 1130, 5000, 2 * bulkAbove} {
+			n, c := unreliable(t, seed), &Channel{}
+			body := n.message(size)
+			transfer := n.tell(c, body)
+			for !transfer.Acked() && n.now.Mono < 10*time.Second {
+				n.run(ms)
+				if n.a.Spent(transfer) {
+					transfer = n.tell(c, body)
+				}
+			}
+			n.wantDelivered(transfer, body, 0)
+			tries, _ := c.Unanswered()
+			if roundTrip, answered := c.Answered(); !answered || tries > 0 || roundTrip > time.Second {
+				t.Errorf("seed %d, %d bytes: answered %t in %v, with %d tries unanswered", seed, size, answered, roundTrip, tries)
+			}
+		}
+	}
+}
+
+func TestAChannelGivesUpAfterItsTriesAndTakesNoRelay(t *testing.T) {
+	for _, size := range []int{10, 1000, 5000} {
+		n, c := newNetwork(t, ipv4), &Channel{}
+		n.cutDirect()
+		n.run(time.Second)
+		transfer := n.tell(c, n.message(size))
+		n.run(10 * time.Second)
+		n.a.Step()
+		if tries, since := c.Unanswered(); tries != tellTries || since != time.Second || !n.a.Spent(transfer) {
+			t.Errorf("%d bytes: %d tries since %v; spent %t", size, tries, since, n.a.Spent(transfer))
+		}
+		if slices.ContainsFunc(n.sent, func(d datagram) bool { return d.to == n.relay }) || len(n.a.transfers) > 0 {
+			t.Errorf("%d bytes: it tried a relay, or keeps the transfer", size)
+		}
+	}
+}
+
+func TestAChannelSendsABodyAgainOnlyOnceAPeerAnswers(t *testing.T) {
+	n := newNetwork(t, ipv4)
+	n.run(ms)
+	working, body := n.fate, n.message(1000)
+	n.fate = lost
+	transfer := n.tell(&Channel{}, body)
+	if n.run(200 * ms); n.bytesFrom(n.a) > len(body)*3/2 || transfer.Misses() < 3 {
+		t.Errorf("%d bytes in %d tries", n.bytesFrom(n.a), transfer.Misses())
+	}
+	n.fate = working
+	n.wantDelivered(transfer, body, 2*time.Second)
+}
+
+func TestAChannelHasItsOwnAllowanceWhichProbesDoNotSpend(t *testing.T) {
+	n, c := newNetwork(t, ipv4), &Channel{}
+	n.flood(n.relay)
+	c.Peer, n.sent = n.b.self, nil
+	n.a.Probe(c, KindProbe, nil, 1, time.Minute)
+	n.a.Flush()
+	if tries, _ := c.Unanswered(); len(n.sent) > 0 || tries > 0 {
+		t.Errorf("a probe that nothing pays for sent %d datagrams, and counts as %d tries", len(n.sent), tries)
+	}
+	for range 3 * channelRate.burst {
+		n.tell(c, nil)
+		n.a.Flush()
+	}
+	if tries, _ := c.Unanswered(); len(n.sent) != channelRate.burst || tries != len(n.sent) {
+		t.Errorf("the channel sent %d datagrams, and counts %d tries", len(n.sent), tries)
+	}
+}
+
+func TestAChannelsAllowanceIsTheSameInAnEpochOfAnyShorterLength(t *testing.T) {
+	for _, epoch := range []time.Duration{time.Second, referenceEpoch} {
+		n, c := newNetwork(t, ipv4), &Channel{}
+		n.a.epoch = epoch
+		paid := 0
+		for ; n.now.Mono <= epoch; n.now.Mono += ms {
+			n.flood(n.relay)
+			for n.a.afford(n.b.self, 1, c) {
+				paid++
+			}
+		}
+		if want := channelRate.most(referenceEpoch); paid != want {
+			t.Errorf("in an epoch of %v it paid for %d datagrams, not %d", epoch, paid, want)
+		}
+	}
+}
+
+func TestAnAnswerStillCountsAfterTheLastTry(t *testing.T) {
+	for name, rest := range map[string]func(*network, *Transfer){
+		"rested": func(n *network, transfer *Transfer) { n.a.Rest(transfer) },
+		"spent":  func(n *network, _ *Transfer) { n.run(2 * time.Second) },
+	} {
+		n, c := newNetwork(t, ipv4), &Channel{}
+		n.fate = func(_, _ *end) []time.Duration { return []time.Duration{1200 * ms} }
+		transfer := n.tell(c, nil)
+		n.run(ms)
+		rest(n, transfer)
+		spent, sent := n.a.Spent(transfer), n.datagramsFrom(n.a)
+		n.run(3 * time.Second)
+		if _, answered := c.Answered(); !spent || !transfer.Acked() || !answered || n.datagramsFrom(n.a) != sent {
+			t.Errorf("%s: spent %t, acknowledged %t, answered %t, %d more datagrams", name, spent, transfer.Acked(), answered, n.datagramsFrom(n.a)-sent)
+		}
+	}
+}
+
+func TestAProbeMakesOnlyItsTriesAndForgetMakesThePeerUntried(t *testing.T) {
+	n := newNetwork(t, ipv4)
+	c, working := &Channel{Peer: n.b.self}, n.fate
+	n.fate = lost
+	probe := n.a.Probe(c, KindProbe, nil, 2, time.Minute)
+	n.run(5 * time.Second)
+	if tries, _ := c.Unanswered(); tries != 2 || len(n.sent) != 2 || !n.a.Spent(probe) {
+		t.Errorf("%d tries in %d datagrams; spent %t", tries, len(n.sent), n.a.Spent(probe))
+	}
+	n.fate = working
+	n.a.Probe(c, KindProbe, nil, 2, time.Minute)
+	n.run(20 * ms)
+	if roundTrip, answered := c.Answered(); !answered || roundTrip != 10*ms {
+		t.Errorf("answered %t in %v", answered, roundTrip)
+	}
+	c.Forget()
+	if _, answered := c.Answered(); answered {
+		t.Error("a forgotten peer has answered")
+	}
+}
+
+func TestARefusedMessageIsNoAnswer(t *testing.T) {
+	n, c := newNetwork(t, ipv4), &Channel{}
+	n.b.refusal = ErrEpoch
+	transfer := n.tell(c, n.message(1000))
+	n.run(10 * time.Second)
+	if _, answered := c.Answered(); answered || transfer.Acked() || !n.a.Spent(transfer) {
+		t.Errorf("answered %t, acknowledged %t, spent %t", answered, transfer.Acked(), n.a.Spent(transfer))
+	}
+}
