@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"encoding/binary"
 	"net/netip"
 	"reflect"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"peerstat/internal/base/clock"
+	"peerstat/internal/protocol/ledger"
 	"peerstat/internal/protocol/node"
 	"peerstat/internal/testtool"
 	"peerstat/lab/scenario"
@@ -58,16 +60,24 @@ func TestExpectOverrulesAnotherRelease(t *testing.T) {
 	f.wantWhole(4, f.all)
 }
 
-// Both nodes saved their state as the fleet started, before any total had shown it. They have no seeds.
+// backdated returns saved state as if it were older.
+func backdated(state []byte, by time.Duration) []byte {
+	second, size := binary.Varint(state[1:])
+	return append(binary.AppendVarint(state[:1:1], second-int64(by/time.Second)), state[1+size:]...)
+}
+
+// The two nodes have no seeds, and state so old that its counts are dropped.
 func TestSavedContactsThatDoNotAnswerMakeASidePartial(t *testing.T) {
 	each(t, map[string]bool{"until the cut heals": true, "until an operator says so": false}, func(t *testing.T, heals bool) {
-		f := start(t, inRegions(t, ordinary, 12))
+		saved := map[int][]byte{}
+		f := startWith(t, inRegions(t, ordinary, 12), sim.Options{Configure: func(m int, cfg *node.Config) { cfg.Saved = saved[m] }})
 		side := []int{4, 5}
 		f.until(f.midway(3))
 		heal := f.Cut(scenario.Nodes(side...))
 		f.s.Seeds = nil
 		for _, m := range side {
-			f.restart(m, scenario.OldDisk)
+			saved[m] = backdated(f.save(m), ledger.Memory)
+			f.restart(m, scenario.EmptyDisk)
 		}
 		f.wantDoubt(6, side, "saved state")
 		if heals {

@@ -15,6 +15,8 @@ import (
 const (
 	// rumourFanOut is how many peers hear of a fall from each node that learns it. Four reach 98% of a fleet.
 	rumourFanOut = 4
+	// rumourSpares is how many more may hear of it in place of those that are silent. A fall often follows an outage.
+	rumourSpares = 8
 	// offerEvery is the least time between ledgers sent unasked.
 	offerEvery = 500 * time.Millisecond
 	// latelyDeparted is how many of the last regions to depart go with every ledger.
@@ -31,6 +33,9 @@ type Sync struct {
 	now       *clock.Time
 	caughtUp  bool
 	nextOffer time.Duration
+	// rumours are those on their way, and spares how many may yet be replaced.
+	rumours []*link.Transfer
+	spares  int
 }
 
 // NewSync returns the sync for a ledger.
@@ -60,10 +65,10 @@ func (s *Sync) Compare(with link.Peer, digest uint32) {
 	}
 }
 
-func (s *Sync) send(to link.Peer, reply bool, outdated []row) {
+func (s *Sync) send(to link.Peer, reply bool, outdated []row) *link.Transfer {
 	departed := slices.Concat(outdated, s.departed[max(len(s.departed)-latelyDeparted, 0):])
 	body := s.append(binary.BigEndian.AppendUint32(wire.AppendBool(nil, reply), s.Digest()), departed)
-	s.link.Deliver(to, link.KindLedger, body, link.Steady, s.now.Mono+patience)
+	return s.link.Deliver(to, link.KindLedger, body, link.Steady, s.now.Mono+patience)
 }
 
 // Lower makes the whole fleet expect only so many nodes in a region, and reports whether that is fewer than before.
@@ -86,15 +91,32 @@ func (s *Sync) SetSeeded() {
 
 // spread tells a few peers of a fall, or that the seeds have been reached.
 func (s *Sync) spread() {
+	s.rumours, s.spares = nil, rumourSpares
 	for i := range rumourFanOut {
-		peer, ok := s.contacts.PickFar()
-		if !ok || i%2 == 1 {
-			peer, ok = s.contacts.Any()
-		}
-		if ok {
-			s.send(peer, false, nil)
+		s.tell(i%2 == 0)
+	}
+}
+
+func (s *Sync) tell(abroad bool) {
+	peer, ok := s.contacts.PickFar()
+	if !ok || !abroad {
+		peer, ok = s.contacts.Any()
+	}
+	if ok {
+		s.rumours = append(s.rumours, s.send(peer, false, nil))
+	}
+}
+
+// Step tells another peer for each that has not taken a rumour.
+func (s *Sync) Step() {
+	for _, t := range slices.Clone(s.rumours) {
+		if t.Overdue() && s.spares > 0 {
+			t.Cancel()
+			s.spares--
+			s.tell(false)
 		}
 	}
+	s.rumours = slices.DeleteFunc(s.rumours, func(t *link.Transfer) bool { return t.Acked() || t.Overdue() })
 }
 
 // Handle takes a peer's ledger.

@@ -54,6 +54,7 @@ func (n *Node) SetSeeds(now clock.Time, addrs []netip.AddrPort, unresolved ...st
 
 // stepStanding follows the ledger and the seeds.
 func (n *Node) stepStanding() {
+	n.ledger.Step()
 	if !n.ledger.Seeded() && n.ledger.CaughtUp() && n.contacts.HasSeeds() && n.contacts.ReachedMostSeeds() {
 		n.ledger.SetSeeded()
 	}

@@ -2,14 +2,19 @@ package recall
 
 import (
 	"slices"
+	"sync"
+	"time"
 
 	"peerstat/internal/base/ident"
-	"peerstat/internal/protocol/link"
 	"peerstat/internal/protocol/member"
 )
 
-// A node that stops leaves the names that it has with heirs of its neighbours, of whom it tries at most heirTries.
-const heirs, heirTries = 2, 2 * member.Neighbours
+const (
+	// A node that stops leaves the names that it has with heirs of its neighbours, of whom it tries at most heirTries.
+	heirs, heirTries = 2, 2 * member.Neighbours
+	// heirsWait lets it try them all, and then other regions, within the two seconds of a stop.
+	heirsWait = 150 * time.Millisecond
+)
 
 // sayGoodbye tells the watchers. The nodes that are gone cannot register again, so it also leaves
 // their names and its own with nodes that stay: at home, or if none does, where far watchers would be.
@@ -22,42 +27,40 @@ func (sv *Service) sayGoodbye(forGood bool) {
 		sv.ask(o.Peer, opRegister, sv.appendWatched(self), hasty, patience, sv.awaited())
 	}
 	names := append(slices.Clone(atMost(sv.watch.watching, maxWatched-1)), self)
-	near := sv.Contacts.Nearest(sv.Self.ID.Prefix(ident.RegionDepth), sv.Self.ID.Node, heirTries)
-	peers := make([]link.Peer, len(near))
-	for i, c := range near {
-		peers[i] = c.Peer
-	}
-	finished := sv.awaited()
-	sv.bequeath(names, peers, heirs, func(taken bool) {
-		if !taken {
-			sv.bequeathAbroad(names)
-		}
-		finished(reply{})
-	})
+	b := bequest{service: sv, names: names}
+	b.offer(sv.Contacts.Nearest(sv.Self.ID.Prefix(ident.RegionDepth), sv.Self.ID.Node, heirTries), heirs)
 }
 
-// bequeath offers names to some of the peers, and then to twice as many of the rest, until one has taken them.
-func (sv *Service) bequeath(names []*watched, peers []link.Peer, atOnce int, done func(taken bool)) {
-	if len(peers) == 0 {
-		done(false)
+// bequest is the names that a stopping node has, on their way to a neighbour.
+type bequest struct {
+	service *Service
+	names   []*watched
+	taken   bool
+}
+
+// offer asks some of the contacts, and then twice as many of the rest, until one has taken the names.
+func (b *bequest) offer(contacts []member.Contact, atOnce int) {
+	sv, asked := b.service, atMost(contacts, atOnce)
+	if b.taken {
 		return
 	}
-	asked, taken := atMost(peers, atOnce), false
-	all := newGroup(func() {
-		if taken {
-			done(true)
-		} else {
-			sv.bequeath(names, peers[len(asked):], 2*atOnce, done)
-		}
-	})
-	for _, p := range asked {
+	if len(asked) == 0 {
+		sv.bequeathAbroad(b.names)
+		return
+	}
+	next := sync.OnceFunc(func() { b.offer(contacts[len(asked):], 2*atOnce) })
+	all := newGroup(next)
+	for _, c := range asked {
 		all.add()
-		sv.ask(p, opRegister, sv.appendWatched(names...), hasty, patience, func(r reply) {
-			taken = taken || r.ok()
+		finished := sv.awaited()
+		sv.ask(c.Peer, opRegister, sv.appendWatched(b.names...), hasty, patience, func(r reply) {
+			b.taken = b.taken || r.ok()
 			all.finish()
+			finished(r)
 		})
 	}
 	all.finish()
+	sv.After(heirsWait, next)
 }
 
 // bequeathAbroad leaves each region's names where its far watchers would be. Those few nodes
@@ -75,7 +78,10 @@ func (sv *Service) bequeathAbroad(names []*watched) {
 		for _, host := range atMost(sv.hostPoints(region), sv.farCount()+1) {
 			finished := sv.awaited()
 			sv.walk(&walk{target: host, want: heirs, until: sv.Now.Mono + patience, done: func(nearest []*candidate) {
-				sv.bequeath(theirs, peersOf(nearest), heirs, func(bool) { finished(reply{}) })
+				for _, c := range nearest {
+					sv.ask(c.Peer, opRegister, sv.appendWatched(theirs...), hasty, patience, sv.awaited())
+				}
+				finished(reply{})
 			}})
 		}
 	}
