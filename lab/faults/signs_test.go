@@ -52,6 +52,27 @@ func (f *fleet) hearStranger(machine int, stranger netip.AddrPort, until time.Du
 	}
 }
 
+func TestOneNodeThatHearsAnotherReleaseMakesItsSidePartial(t *testing.T) {
+	t.Parallel()
+	f := start(t, inRegions(t, lossy, 30, 10))
+	f.wantWhole(3, f.all)
+	f.hearStranger(35, sim.Address(99), f.Close(6)+time.Second)
+	f.wantDoubt(6, f.all, "another release")
+	f.wantWhole(10, f.all)
+	f.wantDoubt(6, f.all, "another release")
+}
+
+func TestSilentNodesDoNotAgeOutWhileAnotherReleaseIsHeard(t *testing.T) {
+	t.Parallel()
+	f := start(t, inRegions(t, minutes, 10))
+	f.until(f.midway(3))
+	for _, m := range span(7, 10) {
+		f.Kill(m)
+	}
+	f.hearStranger(4, sim.Address(9), f.Close(60))
+	f.want(60, span(0, 7), 7, 10)
+}
+
 func TestExpectOverrulesAnotherRelease(t *testing.T) {
 	t.Parallel()
 	f := startWith(t, inRegions(t, lossy, 10), sim.Options{Configure: func(_ int, cfg *node.Config) { cfg.Expect = 10 }})
