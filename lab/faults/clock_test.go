@@ -1,11 +1,15 @@
 package faults
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
+	"peerstat/internal/figures/total"
+	"peerstat/internal/protocol/engine"
 	"peerstat/internal/protocol/node"
 	"peerstat/lab/scenario"
+	"peerstat/lab/sim"
 )
 
 func TestClocks250msApartAddAtMostHalfASecond(t *testing.T) {
@@ -301,4 +305,30 @@ func TestAClockThatIsPutRightJustAfterTheStartIsCounted(t *testing.T) {
 		}
 		f.wantWhole(3, f.all)
 	})
+}
+
+// No node is in a majority's total, so each has the same cause to ask the time as when every total is late.
+func TestLateTotalsCostOneClockCheckAnEpoch(t *testing.T) {
+	t.Parallel()
+	const nodes = 60
+	hellos := func(lost bool) float64 {
+		f := startWith(t, inRegions(t, ordinary, nodes), sim.Options{Configure: func(_ int, cfg *node.Config) {
+			factory, begun := cfg.Engine, int64(0)
+			cfg.Engine = func(h *engine.Host) engine.Engine {
+				included := h.Included
+				h.Included = func(t *total.Total) {
+					if begun = cmp.Or(begun, t.Epoch); !lost || t.Epoch < begun+2 {
+						included(t)
+					}
+				}
+				return factory(h)
+			}
+		}})
+		f.until(f.Deadline(8))
+		return f.check().Bytes.Kinds["hello"]
+	}
+	const helloBytes = 65
+	if calm, late := hellos(false), hellos(true); late > calm+1.2*helloBytes {
+		t.Errorf("a node sends %.0f bytes of hellos an epoch, and %.0f while it is in no total", calm, late)
+	}
 }

@@ -12,11 +12,15 @@ import (
 const (
 	// clockLimit is how far a node's clock may be from its peers', or step, before it sits out.
 	clockLimit = 500 * time.Millisecond
-	// A node that is in no majority's total by lateTotal after a close starts to ask for the time.
+	// A node that is in no majority's total by lateTotal after a close looks to its clock.
 	lateTotal = time.Second
-	// A poll asks pollPeers and is judged after pollTakes. While nobody disagrees, the gaps double up to slowestPoll.
+	// A node with cause for doubt polls pollPeers, and judges after pollTakes. The gaps double up to slowestPoll.
 	pollPeers              = 4
 	pollTakes, slowestPoll = 500 * time.Millisecond, 5 * time.Second
+	// A new process makes up to firstPolls before it is counted. They also measure its round trips to the regions.
+	firstPolls = 8
+	// Any other node that is left out asks one peer every spotCheck, since a late total is seldom its clock's fault.
+	spotCheck = 10 * time.Second
 	// At most maxWitnesses replies are remembered, for witnessLasts before the newest.
 	maxWitnesses, witnessLasts = 15, 15 * time.Second
 	// A majority's total vouches for a clock for anchorEpochs and anchorLasts. After that, a majority that has stepped prevails.
@@ -34,6 +38,7 @@ const (
 //
 // So a node that is in the latest such total is right. Any other asks random peers, and is wrong if
 // most of those that a majority has lately vouched for disagree, or if nobody at all agrees.
+// A total is most often late for the whole fleet at once, so lateness alone costs one question an epoch.
 type timekeeper struct {
 	// counted is the last epoch in which the node was in a majority's total.
 	counted   int64
@@ -45,7 +50,11 @@ type timekeeper struct {
 	ahead time.Duration
 	// gap is the time from the last poll to the next, or zero while the node needs none.
 	gap, polledAt time.Duration
-	judged        bool
+	// judging is set from a poll until its verdict.
+	judging bool
+	// polls counts them all, and spotAt is the next spot check, or zero while the node needs none.
+	polls  int
+	spotAt time.Duration
 	// early is the last peer whose datagram came from the future, at earlyAt. Two together challenge the
 	// clock: the node keeps its readings back until a vouched peer agrees, or until challengedUntil.
 	early                    ident.ID
@@ -127,32 +136,65 @@ func (n *Node) pollClocks() time.Duration {
 	}
 	late := n.now.MonoAt(n.epochs.Close(k.counted+1)) + min(lateTotal, n.cfg.Epoch/2)
 	if n.now.Mono < late && !n.challenged() && !k.off && !n.astray() {
-		k.witnesses, k.gap = nil, 0
+		k.witnesses, k.gap, k.judging, k.spotAt = nil, 0, false, 0
 		return late
 	}
-	takes := pollTakes + 4*n.link.Queueing()
-	if k.gap > 0 && !k.judged && n.now.Mono >= k.polledAt+takes {
+	judgeAt := k.polledAt + pollTakes + 4*n.link.Queueing()
+	if k.judging && n.now.Mono < judgeAt {
+		return judgeAt
+	}
+	if k.judging {
 		n.judgeClock()
 	}
-	if k.gap == 0 || k.judged && n.now.Mono >= k.polledAt+k.gap {
-		k.gap, k.polledAt, k.judged = min(max(2*k.gap, pollTakes), slowestPoll), n.now.Mono, false
-		n.askTheTime()
+	if !n.questionsClock(late) {
+		k.gap = 0
+		return n.spotCheck()
 	}
-	next := k.polledAt + k.gap
-	if !k.judged {
-		next = k.polledAt + takes
+	if k.gap == 0 || n.now.Mono >= k.polledAt+k.gap {
+		k.gap, k.polledAt, k.judging = min(max(2*k.gap, pollTakes), slowestPoll), n.now.Mono, true
+		k.polls++
+		n.askTheTime(pollPeers)
+		return n.now.Mono + pollTakes
 	}
 	if n.challenged() {
-		next = min(next, k.challengedUntil)
+		return min(k.polledAt+k.gap, k.challengedUntil)
 	}
-	return next
+	return k.polledAt + k.gap
+}
+
+// questionsClock reports whether a node whose total has been late since a time has any cause to think that its clock is why.
+func (n *Node) questionsClock(late time.Duration) bool {
+	k := &n.time
+	switch {
+	case n.challenged(), k.off, n.astray(), !k.confirmed:
+		return true
+	case slices.ContainsFunc(k.witnesses, func(w witness) bool { return !w.agrees && w.at+witnessLasts > n.now.Mono }):
+		return true
+	case k.counted == 0:
+		return k.polls < firstPolls
+	}
+	// A clock that is far off gets no acknowledgement. Nor does a node that is cut off, so that is worth one poll.
+	return k.agreedAt < late-lateTotal && k.polledAt < late && !n.starved()
+}
+
+// spotCheck asks one peer now and then, each node at a moment of its own, and returns when it next will.
+func (n *Node) spotCheck() time.Duration {
+	k := &n.time
+	switch {
+	case k.spotAt == 0:
+		k.spotAt = n.now.Mono + time.Duration(1+ident.Mix(n.self.ID.Node, uint64(n.boot), uint64(k.counted))%uint64(spotCheck))
+	case n.now.Mono >= k.spotAt:
+		k.spotAt, n.link.Vouched = n.now.Mono+spotCheck, n.vouched()
+		n.askTheTime(1)
+	}
+	return k.spotAt
 }
 
 func (n *Node) challenged() bool { return n.now.Mono < n.time.challengedUntil }
 
-func (n *Node) askTheTime() {
+func (n *Node) askTheTime(peers int) {
 	var asked []link.Addr
-	for range pollPeers {
+	for range peers {
 		if p, ok := n.contacts.Representative(); ok && !slices.Contains(asked, p.Addr) {
 			asked = append(asked, p.Addr)
 			n.link.Hello(p.Addr, false)
@@ -163,15 +205,15 @@ func (n *Node) askTheTime() {
 func (n *Node) judgeClock() {
 	k := &n.time
 	wrong := k.wrong(n.vouched())
-	if len(k.dissent()) > 0 {
-		k.gap = pollTakes
+	if wrong != k.off {
+		k.gap = pollTakes // a new verdict is soon checked
 	}
 	if wrong && !k.off {
 		// What was read by a wrong clock belongs to no epoch.
 		n.restartCalendar()
 		n.answers.open = slices.DeleteFunc(n.answers.open, func(d *draft) bool { return d.shown == nil })
 	}
-	k.off, k.judged = wrong, true
+	k.off, k.judging = wrong, false
 	n.link.Vouched = n.vouched()
 }
 
