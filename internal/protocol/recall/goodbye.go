@@ -12,12 +12,12 @@ import (
 const (
 	// A node that stops leaves the names that it has with heirs of its neighbours, of whom it tries at most heirTries.
 	heirs, heirTries = 2, 2 * member.Neighbours
-	// heirsWait lets it try them all, and then other regions, within the two seconds of a stop.
+	// heirsWait lets it try them all well within the two seconds of a stop.
 	heirsWait = 150 * time.Millisecond
 )
 
 // sayGoodbye tells the watchers. The nodes that are gone cannot register again, so it also leaves
-// their names and its own with nodes that stay: at home, or if none does, where far watchers would be.
+// their names and its own with nodes that stay: at home, and if those fail, where far watchers would be.
 func (sv *Service) sayGoodbye(forGood bool) {
 	self := sv.asWatched(stopped)
 	if forGood {
@@ -35,7 +35,8 @@ func (sv *Service) sayGoodbye(forGood bool) {
 type bequest struct {
 	service *Service
 	names   []*watched
-	taken   bool
+	// taken is set once a neighbour has them, and abroad once other regions are being tried.
+	taken, abroad bool
 }
 
 // offer asks some of the contacts, and then twice as many of the rest, until one has taken the names.
@@ -44,8 +45,12 @@ func (b *bequest) offer(contacts []member.Contact, atOnce int) {
 	if b.taken {
 		return
 	}
-	if len(asked) == 0 {
+	// Other regions are far, so it turns to them as soon as its first neighbours have failed.
+	if !b.abroad && (len(asked) == 0 || atOnce > heirs) {
+		b.abroad = true
 		sv.bequeathAbroad(b.names)
+	}
+	if len(asked) == 0 {
 		return
 	}
 	next := sync.OnceFunc(func() { b.offer(contacts[len(asked):], 2*atOnce) })
@@ -77,12 +82,14 @@ func (sv *Service) bequeathAbroad(names []*watched) {
 		}
 		for _, host := range atMost(sv.hostPoints(region), sv.farCount()+1) {
 			finished := sv.awaited()
-			sv.walk(&walk{target: host, want: heirs, until: sv.Now.Mono + patience, done: func(nearest []*candidate) {
-				for _, c := range nearest {
+			// The process may end before the walk does, so each node on the way gets the names.
+			sv.walk(&walk{
+				target: host, want: heirs, until: sv.Now.Mono + patience,
+				visit: func(c *candidate) {
 					sv.ask(c.Peer, opRegister, sv.appendWatched(theirs...), hasty, patience, sv.awaited())
-				}
-				finished(reply{})
-			}})
+				},
+				done: func([]*candidate) { finished(reply{}) },
+			})
 		}
 	}
 }

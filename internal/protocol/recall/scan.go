@@ -12,6 +12,7 @@ import (
 	"peerstat/internal/base/wire"
 	"peerstat/internal/figures/summary"
 	"peerstat/internal/protocol/link"
+	"peerstat/internal/protocol/member"
 )
 
 const (
@@ -224,7 +225,9 @@ func (sv *Service) serveScan(q request) {
 	}
 	for depth := cluster.Depth(); depth < ident.LeafDepth; depth++ {
 		sibling := ident.ID{Region: sv.Self.ID.Region, Node: sv.Self.ID.Node ^ 1<<(63-depth)}.Prefix(depth + 1)
-		if members := sv.membersOf(sibling); len(members) > 0 {
+		// Ids are spread evenly, so the other half of a cluster is seldom empty if this half is crowded.
+		crowded := member.Live(sv.Contacts.In(sv.Self.ID.Prefix(depth+1))) >= delegateTries
+		if members := sv.membersOf(sibling); len(members) > 0 || crowded {
 			all.add()
 			sv.scanPart(members, about, sibling, sv.Now.Mono+budget, take)
 		}
@@ -239,7 +242,7 @@ func (sv *Service) scanPart(members []link.Peer, about question, cluster ident.P
 			done(f)
 			return
 		}
-		sv.walk(&walk{target: cluster.First(), want: 2, until: min(until, sv.Now.Mono+patience), done: func(nearest []*candidate) {
+		sv.walk(&walk{target: cluster.First(), want: 2 * delegateTries, until: min(until, sv.Now.Mono+patience), done: func(nearest []*candidate) {
 			others := slices.DeleteFunc(peersOf(nearest), func(p link.Peer) bool { return !cluster.Has(p.ID) })
 			sv.delegate(others, about, cluster, until, done)
 		}})
