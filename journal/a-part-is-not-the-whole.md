@@ -24,7 +24,8 @@ The names were harder than the number. Three guesses were wrong, each found by s
 - That the later account of a node is the better. An heir that had heard the node a moment after its goodbye kept calling it silent, and 1 to 4 names of 6 to 60 were lost. A goodbye now outweighs six seconds.
 - That a scan reaches every survivor. With 60 of 80 stopped, one asker knew no live node in a quarter of the id space, and listed 40. It now looks for one.
 
-Trying the regions abroad one after another ran out of the 1.8 s that a stop has, when the first was dead. They are tried together.
+Trying the regions abroad one after another ran out of the 1.8 s that a stop has, when the first was dead. They are tried together, as soon as the first two neighbours
+have failed, and every node on the way gets the names. Waiting for each dead neighbour in turn had left the last node of a region no time, and it held all 40 names.
 
 ## Signs of others
 

@@ -27,7 +27,7 @@ With 15 real agents and one paused for 8 s across each close, 20 queries of 20 n
 A late total is seldom the clock's fault, and acknowledgements already carry the peer's time. So a node now polls only with a cause: a step, a peer that disagrees, or
 no acknowledgement since the close while its own timers are on time. Otherwise it asks one peer every 10 s, at a moment of its own.
 
-Simulated, with one seed, in bytes a node an epoch:
+Simulated, with one seed and the engine of c5aead8, in bytes a node an epoch:
 
 | | Before | After |
 | --- | --- | --- |

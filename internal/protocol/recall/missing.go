@@ -174,7 +174,7 @@ func (sv *Service) enter(about question, until time.Duration, done func(findings
 	target := ident.ID{Region: about.region, Node: sv.Self.ID.Node}
 	var members []link.Peer
 	sv.walk(&walk{
-		target: target, want: 2, temper: patient, until: sv.Now.Mono + patience,
+		target: target, want: delegateTries, temper: patient, until: sv.Now.Mono + patience,
 		stopped: func() bool { return len(members) > 0 },
 		visit: func(l *candidate) {
 			if l.ID.Region == about.region {
