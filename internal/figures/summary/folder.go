@@ -91,7 +91,13 @@ func foldLabels(labels []Labels, weights []uint128, folds []fold, room int) []fo
 func (f *folder) takeCensus() {
 	clear(f.places)
 	clear(f.shared)
-	f.values, f.members, f.shapes = f.values[:0], f.members[:0], f.shapes[:0]
+	// Growing by append would leave four times their size in garbage. Most series that fold have a value of their own.
+	members := 0
+	for _, l := range f.labels {
+		members += l.count()
+	}
+	f.values, f.shapes = slices.Grow(f.values[:0], len(f.labels)*9/8), slices.Grow(f.shapes[:0], len(f.labels))
+	f.members = slices.Grow(f.members[:0], members)
 	for i, l := range f.labels {
 		s, folded := shape{length: len(l.text)}, false
 		for pair := range l.pairs() {

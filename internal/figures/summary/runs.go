@@ -1,6 +1,7 @@
 package summary
 
 import (
+	"slices"
 	"strings"
 	"sync"
 )
@@ -47,7 +48,11 @@ func (p plan) sumSeries(disjoint bool, nodes int, lists ...[]Series) []Series {
 
 // begin makes each list a stretch of runs.
 func (r *runs) begin(lists [][]Series) {
-	r.links, r.heads, r.ends = r.links[:0], r.heads[:0], r.ends[:0]
+	n := 0
+	for _, list := range lists {
+		n += len(list)
+	}
+	r.links, r.heads, r.spare, r.ends = slices.Grow(r.links[:0], n), slices.Grow(r.heads[:0], n), slices.Grow(r.spare[:0], n), r.ends[:0]
 	for _, list := range lists {
 		for i := range list {
 			at := int32(len(r.links))

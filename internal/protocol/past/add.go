@@ -16,7 +16,7 @@ const minBatch, batchBytes = 8, 1 << 20
 
 // Counters take far more decoded than encoded, and new series in every epoch make each level as large as a window can be.
 // So an adder also adds up all that it has whenever it has been given sweepBytes, as they are in memory.
-const sweepBytes = 4 << 20
+const sweepBytes = 3 << 20
 
 // heavyBytes is the encoded size from which sums take turns, since each may need tens of megabytes.
 const heavyBytes = 64 << 10
@@ -32,11 +32,15 @@ type adder struct {
 }
 
 func (a *adder) add(s *summary.Summary) {
-	bytes := s.Memory()
-	if a.given > 0 && a.given+bytes > sweepBytes {
+	a.given += s.Memory()
+	a.push(s)
+	if a.given >= sweepBytes {
 		a.sweep()
 	}
-	a.given += bytes
+}
+
+// push puts a summary on the lowest level, and compacts the levels that then are full.
+func (a *adder) push(s *summary.Summary) {
 	for level := 0; a.err == nil; level++ {
 		if level == len(a.levels) {
 			a.levels, a.sizes = append(a.levels, nil), append(a.sizes, 0)
