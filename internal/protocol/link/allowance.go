@@ -10,15 +10,20 @@ import "time"
 //   - a datagram heard from the same peer, which covers acknowledgements and replies;
 //   - the allowance of its Channel, if it goes to a parent or a child;
 //   - the reserve, which is small;
-//   - the surplus, which only a node whose own timers are on time may spend.
+//   - the surplus, which only a node whose timers and replies are on time may spend.
+//
+// A node that nobody acknowledges soon has only the reserve. It is mute, deaf or cut off, or its
+// datagrams wait in a queue that more would only lengthen.
 //
 // A message that fits into a waiting datagram is free. So are the symbols of a long message that
 // its peer is taking, since acknowledgements open their window.
 var (
 	channelRate = rate{every: 500 * time.Millisecond, burst: 24}
 	reserveRate = rate{every: 400 * time.Millisecond, burst: 12}
-	// The surplus lets a node that is cut off try each of its links three times.
-	surplusRate = rate{every: 50 * time.Millisecond, burst: 500}
+	// The surplus lets a node that is cut off try each of its links five times.
+	surplusRate = rate{every: 50 * time.Millisecond, burst: 900}
+	// unheardRate is in bytes, and an acknowledgement from anyone fills its bucket.
+	unheardRate = rate{every: time.Millisecond, burst: 58_000}
 )
 
 const (
@@ -51,8 +56,8 @@ func (b *bucket) take(r rate, now time.Duration) bool {
 }
 
 type allowance struct {
-	replies          recent[Addr, uint8]
-	reserve, surplus bucket
+	replies                   recent[Addr, uint8]
+	reserve, surplus, unheard bucket
 	// stopping is set for a process's last seconds, in which it may spend the surplus however late it is.
 	stopping bool
 }
@@ -62,41 +67,64 @@ func (e *Endpoint) earnReply(from Addr) {
 	e.allowance.replies.put(from, min(owed+1, maxReplies), e.now.Mono, replyLasts, maxOwed)
 }
 
+// envelope is about what a datagram costs beyond its message.
+const envelope = 75
+
 // afford pays for a message of some size, and reports whether it could. The channel may be nil.
 func (e *Endpoint) afford(to Peer, size int, c *Channel) bool {
-	a, now := &e.allowance, e.now.Mono
 	if e.waiting(to, Addr{}, size) != nil {
 		return true
 	}
-	if owed, _ := a.replies.get(to.Addr); owed > 0 {
-		a.replies.put(to.Addr, owed-1, now, replyLasts, maxOwed)
-		return true
-	}
+	a, now := &e.allowance, e.now.Mono
 	scaled := channelRate
 	scaled.every = time.Duration(float64(scaled.every) * min(float64(e.epoch)/float64(referenceEpoch), 1))
-	return c != nil && c.allowance.take(scaled, now) || e.affordExtra()
+	owed, _ := a.replies.get(to.Addr)
+	switch {
+	case owed > 0 && (c == nil || e.heard()):
+		a.replies.put(to.Addr, owed-1, now, replyLasts, maxOwed)
+	case c != nil && e.heard() && c.allowance.take(scaled, now):
+	default:
+		return e.affordExtra(size)
+	}
+	if c != nil {
+		e.chargeUnheard(size)
+	}
+	return true
 }
 
 // affordExtra pays for a datagram that is neither a reply nor on a channel.
-func (e *Endpoint) affordExtra() bool {
+func (e *Endpoint) affordExtra(size int) bool {
 	a, now := &e.allowance, e.now.Mono
-	if (e.Punctual() || a.stopping) && a.surplus.take(surplusRate, now) {
+	if (e.Punctual() && e.heard() || a.stopping) && a.surplus.take(surplusRate, now) {
+		e.chargeUnheard(size)
 		return true
 	}
 	return a.reserve.take(reserveRate, now)
 }
 
+func (e *Endpoint) heard() bool { return e.allowance.unheard.freeAt(unheardRate) <= e.now.Mono }
+
+func (e *Endpoint) chargeUnheard(size int) {
+	bytes := min(size, MaxPayload) + envelope
+	e.allowance.unheard = bucket(max(time.Duration(e.allowance.unheard), e.now.Mono) + time.Duration(bytes)*unheardRate.every)
+}
+
+// surplusAt returns when the surplus, taken at a rate, next pays for a datagram.
+func (e *Endpoint) surplusAt(r rate) time.Duration {
+	return max(e.allowance.surplus.freeAt(r), e.delay.onTimeAt(), e.allowance.unheard.freeAt(unheardRate))
+}
+
 // SpareAt returns when the node may next send a datagram that can wait. It leaves a share of the reserve and the surplus to others.
 func (e *Endpoint) SpareAt() time.Duration {
 	a, reserve, surplus := &e.allowance, reserveRate, surplusRate
-	reserve.burst, surplus.burst = reserve.burst/4, surplus.burst*3/4
-	return max(e.now.Mono, min(a.reserve.freeAt(reserve), max(a.surplus.freeAt(surplus), e.delay.punctualAt)))
+	reserve.burst, surplus.burst = reserve.burst/4, surplus.burst*7/8
+	return max(e.now.Mono, min(a.reserve.freeAt(reserve), e.surplusAt(surplus)))
 }
 
 // extraAt returns when the node may next send a datagram that is neither a reply nor on a channel.
 func (e *Endpoint) extraAt() time.Duration {
 	a := &e.allowance
-	return max(e.now.Mono, min(a.reserve.freeAt(reserveRate), max(a.surplus.freeAt(surplusRate), e.delay.punctualAt)))
+	return max(e.now.Mono, min(a.reserve.freeAt(reserveRate), e.surplusAt(surplusRate)))
 }
 
 // Stopping fills the surplus for a process that is about to stop, and has readings to hand over.

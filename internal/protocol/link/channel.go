@@ -42,9 +42,10 @@ const (
 	answerWithin = 4 * time.Second
 )
 
-// Tell is Deliver on a channel. It gives up after tellTries in a row that bring no progress.
-func (e *Endpoint) Tell(c *Channel, kind Kind, body []byte, until time.Duration) *Transfer {
-	t := &Transfer{to: c.Peer, kind: kind, body: body, pace: Doubled, until: until, channel: c, payer: c, limit: tellTries}
+// Tell is Deliver on a channel. It gives up after tellTries in a row that bring no progress. On a long path
+// an urgent message goes twice at once even if nothing is being lost, so that silence shows within one round trip.
+func (e *Endpoint) Tell(c *Channel, kind Kind, body []byte, urgent bool, until time.Duration) *Transfer {
+	t := &Transfer{to: c.Peer, kind: kind, body: body, pace: Doubled, until: until, channel: c, payer: c, limit: tellTries, urgent: urgent}
 	if len(body) > bulkAbove {
 		t.pace = Bulk
 	}
@@ -56,7 +57,7 @@ const bulkAbove = 32 << 10
 
 // Probe finds out whether a peer answers, in so many tries. The channel's own allowance does not pay for it.
 func (e *Endpoint) Probe(c *Channel, kind Kind, body []byte, tries int, until time.Duration) *Transfer {
-	return e.start(&Transfer{to: c.Peer, kind: kind, body: body, pace: Doubled, until: until, channel: c, limit: tries})
+	return e.start(&Transfer{to: c.Peer, kind: kind, body: body, pace: Doubled, until: until, channel: c, limit: tries, urgent: true})
 }
 
 // Spent reports whether a channel's message has had all its tries, or its time. It may still be acknowledged.
@@ -74,7 +75,7 @@ func (e *Endpoint) Rest(t *Transfer) {
 
 // channelGap returns the time from one of a channel's tries to the next. It doubles once loss no longer explains the silence.
 func (e *Endpoint) channelGap(t *Transfer) time.Duration {
-	gap := min(e.Timeout(t.to), tellGap) + 2*max(e.Lateness(), e.delay.timers[0])
+	gap := min(e.Timeout(t.to), tellGap+e.Stretch()) + 2*e.Lateness()
 	if t.split != nil {
 		gap = e.splitTimeout(t)
 	}

@@ -17,6 +17,9 @@ const (
 	maxDelay, peakLasts = 1500 * time.Millisecond, 20 * time.Second
 	// A node that is called this much later than it asked has been paused.
 	paused = 150 * time.Millisecond
+	// Replies that are swamped later than usual show a queue that more datagrams would only lengthen.
+	// That is believed for swampLasts, or until replies are quick again. Afterwards it stretches waits by at most maxStretch.
+	swamped, swampLasts, maxStretch = 300 * time.Millisecond, 8 * time.Second, 250 * time.Millisecond
 	// After a timer that is over punctual late, a node counts as late for lateFactor times as long, up to longestLate.
 	punctual, lateFactor, longestLate = 30 * time.Millisecond, 8, 2 * time.Second
 )
@@ -30,8 +33,8 @@ type delay struct {
 	lateness, queueing peak
 	// wakeAt is when the endpoint asked to be called. It was last called far later at resumedAt, by pausedFor.
 	wakeAt, resumedAt, pausedFor time.Duration
-	// punctualAt is when the node no longer counts as late.
-	punctualAt time.Duration
+	// punctualAt is when the node no longer counts as late, and clearAt when its peers' replies no longer do.
+	punctualAt, clearAt time.Duration
 }
 
 // peak is the highest that a delay has lately been.
@@ -42,10 +45,14 @@ func (p peak) faded(now time.Duration) time.Duration {
 }
 
 func (p *peak) note(samples [3]time.Duration, now time.Duration) {
-	slices.Sort(samples[:])
-	if median := min(samples[1], maxDelay); median > p.faded(now) {
-		*p = peak{median, now}
+	if height := min(median(samples), maxDelay); height > p.faded(now) {
+		*p = peak{height, now}
 	}
+}
+
+func median(samples [3]time.Duration) time.Duration {
+	slices.Sort(samples[:])
+	return samples[1]
 }
 
 // CallBy says when the node will next call the endpoint at the latest. It follows Next.
@@ -86,13 +93,19 @@ func (d *delay) noteReply(peer ident.ID, excess, now time.Duration) {
 	copy(d.replies[1:], d.replies[:at])
 	d.peers[0], d.replies[0] = peer, max(excess-jitter, 0)
 	d.queueing.note(d.replies, now)
+	d.clearAt = 0
+	if median(d.replies) > swamped {
+		d.clearAt = now + swampLasts
+	}
 }
 
 // Lateness returns how late the node's own timers have lately been.
 func (e *Endpoint) Lateness() time.Duration { return e.delay.lateness.faded(e.now.Mono) }
 
-// Punctual reports whether the node's timers are on time just now.
-func (e *Endpoint) Punctual() bool { return e.now.Mono >= e.delay.punctualAt }
+// Punctual reports whether the node's timers and its peers' replies are on time just now.
+func (e *Endpoint) Punctual() bool { return e.now.Mono >= e.delay.onTimeAt() }
+
+func (d *delay) onTimeAt() time.Duration { return max(d.punctualAt, d.clearAt) }
 
 // ResumedAt returns when the node last came back from a pause, or zero.
 func (e *Endpoint) ResumedAt() time.Duration { return e.delay.resumedAt }
@@ -100,4 +113,12 @@ func (e *Endpoint) ResumedAt() time.Duration { return e.delay.resumedAt }
 // Queueing returns how much longer than usual an exchange may take. It is zero on healthy hosts and links.
 func (e *Endpoint) Queueing() time.Duration {
 	return max(e.delay.queueing.faded(e.now.Mono), e.Lateness()-jitter)
+}
+
+// Stretch returns what to add to a wait for each exchange in it. It is Queueing, unless that is only the memory of a link that turned slow.
+func (e *Endpoint) Stretch() time.Duration {
+	if e.now.Mono < e.delay.clearAt {
+		return e.Queueing()
+	}
+	return max(min(e.Queueing(), maxStretch), e.Lateness())
 }

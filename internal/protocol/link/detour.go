@@ -86,7 +86,7 @@ func (e *Endpoint) tryRelays(t *Transfer) {
 }
 
 func (e *Endpoint) tryVia(t *Transfer, via Addr) {
-	if e.affordExtra() {
+	if e.affordExtra(0) {
 		e.sendTry(t, via)
 	}
 }

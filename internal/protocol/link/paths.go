@@ -33,7 +33,7 @@ type paths struct {
 }
 
 // peerPath is the round trip to a peer: near the top of its jitter, and when nothing is queued.
-type peerPath struct{ estimate, floor time.Duration }
+type peerPath struct{ estimate, floor, last time.Duration }
 
 // floorRise is how many samples it takes a floor to follow a path that has become longer.
 const floorRise = 16
@@ -75,10 +75,14 @@ func (e *Endpoint) timed(h header, roundTrip time.Duration) {
 	from := h.from
 	e.owner.Timed(from.ID, e.ahead(from, roundTrip), roundTrip)
 	p, sample := &e.paths, min(e.delay.awake(e.now.Mono, roundTrip), longestRoundTrip)
-	relayed, path := h.route != direct || h.ask, peerPath{sample, min(sample, farthest)}
+	relayed, path := h.route != direct || h.ask, peerPath{sample, min(sample, farthest), sample}
 	if known, ok := p.peers.get(from.Addr); ok {
 		path.estimate = smooth(known.estimate, min(sample, 4*known.estimate+assumedNear))
 		path.floor = min(sample, known.floor+(sample-known.floor)/floorRise)
+		// A queue's length keeps changing, and a slow link's delay does not.
+		if sample > farthest && sample < longestRoundTrip && (sample-known.last).Abs() < jitter {
+			path.estimate, path.floor = sample, sample
+		}
 	}
 	if relayed {
 		path.estimate = max(path.estimate, sample)

@@ -69,9 +69,9 @@ type Transfer struct {
 	answered           bool // the peer has answered a probe, so the next try is in full
 
 	// channel is set for Tell and Probe, which rest after limit tries. payer is the channel whose allowance pays.
-	channel, payer *Channel
-	limit          int
-	resting        bool
+	channel, payer  *Channel
+	limit           int
+	resting, urgent bool
 }
 
 func (t *Transfer) live(now time.Duration) bool { return !t.acked && now < t.until }
@@ -224,7 +224,7 @@ func (e *Endpoint) try(t *Transfer) {
 	if t.split != nil {
 		t.split.open = false
 	}
-	if !e.afford(t.to, len(t.body)+wholeOverhead, t.payer) {
+	if !e.afford(t.to, e.trySize(t), t.payer) {
 		t.next = e.extraAt() + t.stagger()
 		return
 	}
@@ -235,7 +235,7 @@ func (e *Endpoint) try(t *Transfer) {
 		e.tryAround(t)
 	}
 	t.misses, t.answered = t.misses+1, false
-	t.spare = !t.spare && !t.overdue && t.pace >= Doubled && e.RoundTrip(t.to) > longPath && e.lossy()
+	t.spare = !t.spare && !t.overdue && t.pace >= Doubled && e.RoundTrip(t.to) > longPath && (e.lossy() || t.urgent && e.Queueing() < congested)
 	switch {
 	case t.spare:
 		t.next = e.now.Mono + spareGap
@@ -280,11 +280,23 @@ func (e *Endpoint) unheard(t *Transfer) bool {
 	return t.channel != nil && t.misses > 0 && !t.spare && e.ackedAt < t.started
 }
 
+// probes reports whether the next try only asks for an acknowledgement.
+func (e *Endpoint) probes(t *Transfer) bool {
+	return (t.overdue || e.unheard(t)) && !t.answered && len(t.body) > probeAbove
+}
+
+func (e *Endpoint) trySize(t *Transfer) int {
+	if e.probes(t) {
+		return wholeOverhead
+	}
+	return wholeOverhead + len(t.body)
+}
+
 // sendTry sends one datagram: a probe, the message, or one more symbol, since the peer may only be slow.
 func (e *Endpoint) sendTry(t *Transfer, via Addr) {
 	var buf [wholeOverhead]byte
 	switch id := binary.AppendUvarint(buf[:0], uint64(t.id)); {
-	case (t.overdue || e.unheard(t)) && !t.answered && len(t.body) > probeAbove:
+	case e.probes(t):
 		e.queueTry(t, via, append(id, probe), nil)
 	case t.split == nil:
 		e.queueTry(t, via, append(id, whole), t.body)
@@ -306,6 +318,7 @@ func (e *Endpoint) receiveAck(h header, body []byte) {
 		e.drop("malformed")
 		return
 	}
+	e.allowance.unheard = 0
 	roundTrip, partial := time.Duration(stamp(e.now.Wall)-echo)*time.Millisecond, len(progress) > 0
 	var t *Transfer
 	if i, found := slices.BinarySearchFunc(e.transfers, id, func(t *Transfer, id uint32) int { return cmp.Compare(t.id, id) }); found {
@@ -314,6 +327,9 @@ func (e *Endpoint) receiveAck(h header, body []byte) {
 	// Another process's transfer of the same id began earlier, or went elsewhere.
 	ours := t != nil && t.live(e.now.Mono) && t.to == h.from.Peer && roundTrip <= e.now.Mono-t.started+time.Millisecond
 	if !ours {
+		if !partial && roundTrip <= maxAge {
+			e.timed(h, roundTrip) // a reply that comes too late says most
+		}
 		return
 	}
 	e.ackedAt = e.now.Mono

@@ -20,8 +20,16 @@ func (t Tree) Point(region uint32) uint64 {
 	return ident.Mix(uint64((t.Epoch+int64(region%Term))/Term), uint64(region), 0)
 }
 
+// The headline's odds go by this power of a region's size. A large region has nodes to spare
+// for gateways, and a root that fails there is replaced without a trip abroad.
+const headlineBias = 3
+
 // PlaceOf returns a region's place in the draw for the root. Larger regions are likelier to win.
 // Only the size's power of two counts, so that nodes agree while a region grows.
 func (t Tree) PlaceOf(region uint32, size int) Place {
-	return Draw{Epoch: t.Epoch / Term, Lane: t.Lane}.regionPlace(region, 1<<bits.Len(uint(size)))
+	scale := bits.Len(uint(size))
+	if t.Lane == 0 {
+		scale *= headlineBias
+	}
+	return Draw{Epoch: t.Epoch / Term, Lane: t.Lane}.regionPlace(region, 1<<min(scale, 62))
 }

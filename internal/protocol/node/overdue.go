@@ -40,7 +40,7 @@ type heldMessage struct {
 func (n *Node) holdIfOverdue(from link.Sender, kind link.Kind, body []byte) bool {
 	age := n.now.Wall - from.Sent
 	// On a starved host every message is old, and a check of each would add to the load.
-	if age <= overdueAfter+2*n.link.Lateness() {
+	if age <= overdueAfter+2*n.link.Stretch() {
 		return false
 	}
 	at := slices.IndexFunc(n.checks, func(c *check) bool {

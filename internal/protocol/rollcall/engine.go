@@ -25,7 +25,6 @@ type Engine struct {
 	tree  *tree
 	// rounds are in order of beginning.
 	rounds []*round
-	ways   ways
 }
 
 // New is the engine.Factory of the shipped shape.

@@ -18,8 +18,8 @@ type holding struct {
 	// giver is nil if the node made it. fromAbove is set if it came down the tree.
 	giver     *tie
 	fromAbove bool
-	// versions counts those that the node has held, since firstHeldAt. The latest came at heldAt.
-	versions            int
+	// versions are those that the node has held, since firstHeldAt. The latest came at heldAt.
+	versions            []*version
 	heldAt, firstHeldAt time.Duration
 	// hasMajority is set once a total has shown most of the fleet, at majorityAt. late is set if that was after the last call.
 	hasMajority, late bool
@@ -48,12 +48,13 @@ func (r *round) take(t *tie, h header, v *version, in roll.Book) {
 		r.polling.checkLead = true
 	}
 	hadMajority := r.hasMajority
+	justMet := t.up == none || t.upAt >= r.lastCall()
 	r.hold(v, t, in)
 	r.mark(h.rank.sealed, h.rank.lost)
 	if !t.isParent() && (!t.isMate() || len(r.ladder.parents) == 0) {
 		r.bridgeTo(t)
 	}
-	if r.hasMajority && !hadMajority && h.has(flagStale) {
+	if r.hasMajority && !hadMajority && (h.has(flagLate) || h.has(flagStale) && justMet) {
 		r.withhold()
 	}
 }
@@ -65,7 +66,8 @@ func (r *round) hold(v *version, giver *tie, in roll.Book) {
 		r.firstHeldAt = r.now()
 	}
 	r.total, r.rank, r.bytes, r.giver = v, v.rank(), nil, giver
-	r.heldAt, r.pendingAt, r.versions = r.now(), r.now(), r.versions+1
+	r.heldAt, r.pendingAt = r.now(), r.now()
+	r.versions = append(r.versions[max(len(r.versions)+1-maxVersions, 0):], v)
 	if !related {
 		r.unlearn()
 	}
@@ -143,9 +145,9 @@ func (r *round) withhold() {
 	}
 }
 
-// stale reports whether a node that gets its first majority's total from this one has come back too late.
+// stale reports whether a node that gets its first majority's total from this one, and has only just reached it, is too late.
 func (r *round) stale() bool {
-	return r.hasMajority && r.pastLastCall() && (r.late || r.now() > r.majorityAt+r.wait(freshFor, 2))
+	return r.hasMajority && r.pastLastCall() && r.now() > r.majorityAt+r.wait(freshFor, 2)
 }
 
 // scheduleCheck has the children of a stripe's maker check in with it, since the figures are at first on it alone.

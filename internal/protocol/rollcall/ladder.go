@@ -133,14 +133,10 @@ func (l *ladder) listAbroad() {
 		candidate
 		place lot.Place
 	}
-	placeOf := func(region uint32) lot.Place {
-		size, _ := l.h.Ledger.Size(region)
-		return l.lot().PlaceOf(region, size)
-	}
 	var better []drawn
-	home := placeOf(l.h.Self.ID.Region)
+	home := l.placeOf(l.h.Self.ID.Region)
 	for _, p := range l.known(l.h.Contacts.Far()) {
-		if place := placeOf(p.ID.Region); place.Compare(home) < 0 {
+		if place := l.placeOf(p.ID.Region); place.Compare(home) < 0 {
 			point := l.shape.GatewayPoint(l.lot(), l.h.Ledger.Sizes(), l.h.Self.ID.Region, p.ID.Region)
 			better = append(better, drawn{candidate{p, p.ID.Prefix(ident.RegionDepth), point}, place})
 		}
@@ -229,12 +225,16 @@ func (l *ladder) step() {
 	}
 	if len(l.parents) > 0 && len(kept) == 0 {
 		l.orphanedAt = l.now()
+		if !l.isHead() {
+			l.orphanedAt += l.alarm.scaled(widenAfter)
+		}
 	}
 	next := l.climb(l.width(len(kept) > 0))
+	kept = slices.DeleteFunc(kept, l.isWorse)
 	if len(next.unsure) > 0 && len(next.parents) < l.want && len(kept) > 0 {
 		// Parents that work are kept until the climb has found better ones.
 		next.parents, next.rung = kept, l.rung
-		next.mates = slices.DeleteFunc(slices.Clone(l.mates), failed)
+		next.mates = slices.DeleteFunc(slices.DeleteFunc(slices.Clone(l.mates), failed), l.isWorse)
 	}
 	if !slices.Equal(next.parents, l.parents) || !slices.Equal(next.mates, l.mates) {
 		l.changes++
@@ -249,13 +249,27 @@ func (l *ladder) step() {
 	}
 }
 
+// isWorse reports whether the lot has stopped preferring a peer to this node.
+func (l *ladder) isWorse(p *peer) bool {
+	self := l.h.Self
+	if p.ID.Region == self.ID.Region {
+		return nearer(l.lot().Point(self.ID.Region), p.Peer, self) >= 0
+	}
+	return l.placeOf(p.ID.Region).Compare(l.placeOf(self.ID.Region)) >= 0
+}
+
+func (l *ladder) placeOf(region uint32) lot.Place {
+	size, _ := l.h.Ledger.Size(region)
+	return l.lot().PlaceOf(region, size)
+}
+
 // width returns how many candidates may be probed at once.
 func (l *ladder) width(hasParent bool) int {
 	if hasParent {
 		return probeWidth
 	}
 	every := widenEvery + l.h.Link.Queueing()
-	doublings := min((l.now()-l.orphanedAt)/every, 10)
+	doublings := min(max(l.now()-l.orphanedAt, 0)/every, 10)
 	if len(l.unsure) >= probeWidth<<doublings && doublings < 10 {
 		l.alarm.reached(l.orphanedAt + (doublings+1)*every)
 	}

@@ -46,6 +46,8 @@ const (
 	flagLost
 	// flagStale: the last call has passed, and its total is no news.
 	flagStale
+	// flagLate: it came back too late to be counted, and so did those that get the total through it.
+	flagLate
 )
 
 // header opens every message of a round. Any message may be lost, repeated or late.
@@ -223,6 +225,9 @@ func (e *Engine) Handle(from link.Sender, kind link.Kind, body []byte) error {
 	if t == nil {
 		return link.ErrLimit
 	}
+	if t.heard.boot == from.Boot && t.heard.taken>>uint(t.heard.serial-h.serial)&1 != 0 {
+		return nil // a retry
+	}
 	r.takeHeader(t, from, h)
 	var err error
 	if kind == link.KindOffer {
@@ -232,8 +237,10 @@ func (e *Engine) Handle(from link.Sender, kind link.Kind, body []byte) error {
 	}
 	r.considerBridge(t, h)
 	if errors.Is(err, roll.ErrBase) {
-		t.asks |= flagReset | flagWhole
-		return nil
+		t.asks, err = t.asks|flagReset|flagWhole, nil
+	}
+	if err == nil {
+		t.heard.taken |= 1 << uint(t.heard.serial-h.serial)
 	}
 	return err
 }

@@ -38,7 +38,7 @@ func (r *round) stepNews(t *tie) {
 	}
 	h.flags, n.wanted = h.flags|t.asks, t.wanted
 	t.lastNews = &sentNews{
-		Transfer: r.link().Tell(&t.Channel, kind, n.append(h.append(nil), r.baseFor(t)), r.Deadline),
+		Transfer: r.link().Tell(&t.Channel, kind, n.append(h.append(nil), r.baseFor(t)), t.up != none, r.Deadline),
 		rank:     r.rank, gives: gives, in: n.in, learning: r.learning, wanted: t.wanted, asks: t.asks,
 	}
 	t.asks, t.wanted = 0, nil
@@ -155,7 +155,7 @@ func (r *round) versionIn(h header, n news) (v *version, err error) {
 	if len(n.whole) > 0 {
 		v, err = readVersion(r.lane, n.whole)
 	} else {
-		v = r.total.find(n.onto)
+		v = r.version(n.onto)
 	}
 	for _, revision := range n.revisions {
 		if v != nil && err == nil {
@@ -166,6 +166,16 @@ func (r *round) versionIn(h header, n news) (v *version, err error) {
 		return nil, err
 	}
 	return v, nil
+}
+
+// version returns any that the node has held or derived, or nil.
+func (r *round) version(digest uint64) *version {
+	for _, held := range slices.Backward(r.versions) {
+		if v := held.find(digest); v != nil {
+			return v
+		}
+	}
+	return nil
 }
 
 // revised is version.revise, but returns a version that the node has already.

@@ -76,7 +76,7 @@ func (r *round) mayOffer(t *tie) bool {
 	switch {
 	case t.belief.growth == r.growth || t.up == none && t.down != mate:
 		return false
-	case r.pastLastCall() && !r.hasMajority && len(t.belief.holds) == 0:
+	case t.upAt >= r.lastCall() && !r.hasMajority:
 		return false // the fleet's total will tell whether the node is too late
 	case r.tree.health(t.peer) == silent:
 		return false
@@ -220,7 +220,7 @@ func (r *round) offer(t *tie) {
 		return
 	}
 	body := appendOffer(r.headerFor(t).append(nil), parts, r.baseFor(t))
-	t.offers = append(t.offers, r.link().Tell(&t.Channel, link.KindOffer, body, r.Deadline))
+	t.offers = append(t.offers, r.link().Tell(&t.Channel, link.KindOffer, body, true, r.Deadline))
 	if t.up != none && t.up != mate && r.offering.at != r.now() {
 		r.offering.at, r.offering.count = r.now(), r.offering.count+1
 	}

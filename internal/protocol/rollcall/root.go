@@ -79,7 +79,7 @@ func (r *round) seekRoll() {
 func (r *round) makeAt() time.Duration {
 	quiet := r.grewAt + r.wait(r.alarm.scaled(lull), 2)
 	if r.total != nil && !r.rank.lost {
-		n := min(r.versions-1, 4)
+		n := min(len(r.versions)-1, 4)
 		gathered := min(r.grewAt+r.wait(r.alarm.scaled(min(lull/4<<n, lull)), 1), r.pendingAt+r.wait(r.alarm.scaled(min(gather<<n, maxGather)), 2))
 		return max(gathered, r.heldAt+r.wait(r.alarm.scaled(reviseGap), 2))
 	}
@@ -121,7 +121,7 @@ func (c *recipe) add(p *pile, parts []*part, added roll.Roll) {
 // revisionRecipe returns the pending parts that are provably not in the total.
 func (r *round) revisionRecipe() (c recipe) {
 	v := r.total
-	if v == nil || v.counted == 0 || r.rank.lost || r.versions >= maxVersions || r.lane != engine.Headline && !r.isMaker() {
+	if v == nil || v.counted == 0 || r.rank.lost || len(r.versions) >= maxVersions || r.lane != engine.Headline && !r.isMaker() {
 		return c
 	}
 	for _, p := range r.bag.piles {

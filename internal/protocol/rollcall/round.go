@@ -54,9 +54,8 @@ type round struct {
 	soughtAt time.Duration
 
 	holding
-	tied   map[link.Peer]*tie
-	ties   []*tie
-	serial int
+	tied map[link.Peer]*tie
+	ties []*tie
 	// climbed is the ladder's changes when the ties were last given their roles.
 	climbed int
 	// lead is the mark of the parent that has that role.
@@ -80,7 +79,7 @@ func (r *round) link() *link.Endpoint { return r.h.Link }
 
 // wait returns a wait, stretched by so many times the delay that starved hosts or full queues add.
 func (r *round) wait(d time.Duration, queues int) time.Duration {
-	return d + time.Duration(queues)*r.link().Queueing()
+	return d + time.Duration(queues)*r.link().Stretch()
 }
 
 // start is when the round's work began here: at the close, or when the node joined.
@@ -88,9 +87,11 @@ func (r *round) start() time.Duration { return max(r.Close, r.begunAt) }
 
 func (r *round) frozen() bool { return r.now() >= r.Deadline-freeze(r.h.Epochs.Length) }
 
-func (r *round) pastLastCall() bool {
-	return r.now() >= r.Deadline-r.h.Epochs.Length*3/2+lastCall(r.h.Epochs.Length)
+func (r *round) lastCall() time.Duration {
+	return r.Deadline - r.h.Epochs.Length*3/2 + lastCall(r.h.Epochs.Length)
 }
+
+func (r *round) pastLastCall() bool { return r.now() >= r.lastCall() }
 
 // before returns the same lane of the epoch before, or failing that its headline, or nil.
 func (r *round) before() *round {
@@ -176,13 +177,13 @@ func (r *round) step() {
 		r.checkBefore()
 	}
 	r.stepSearch()
+	r.stepRumours()
 	r.stepRoot()
 	r.stepOffers()
 	r.stepPolls()
 	for _, t := range r.ties {
 		r.stepNews(t)
 	}
-	r.stepRumours()
 	r.stepBreakdown()
 }
 

@@ -2,13 +2,15 @@ package rollcall
 
 import (
 	"slices"
+	"time"
 
 	"peerstat/internal/base/ident"
+	"peerstat/internal/protocol/link"
 	"peerstat/internal/protocol/member"
 )
 
 // A node that has a total and its place in it sends nothing, so it cannot notice that its parents have died. Others
-// who notice a break in the tree show their total to nodes behind it. One that lacks it takes it, passes it up, and so finds the break too.
+// who notice a break in the tree show their total to nodes behind it. One that lacks it tests its parents, and so finds the break too.
 
 // rumours is what a node has told of breaks in the tree.
 type rumours struct {
@@ -17,23 +19,46 @@ type rumours struct {
 	// left is how many more totals it tells of, and told the last of them.
 	left int
 	told rank
+	// heard is a heavier total that a peer has shown. The node takes it from there at followAt, unless the tree has brought it.
+	heard    rank
+	from     link.Peer
+	followAt time.Duration
 }
 
-// rumourTotals is two, since the first total after a failover is often the one that the others have.
+// rumourTotals is how many revisions a node tells of after a failover. Whoever lacks the first total polls for it.
 const rumourTotals = 2
 
 // behindChild is how many contacts in a silent child's region are shown the total.
 const behindChild = 3
 
+// takeRumour has the node test its own upstreams first, since hundreds may have heard the same peer.
+func (r *round) takeRumour(from link.Peer, shown rank) {
+	u := &r.rumours
+	if !u.heard.beats(r.rank) {
+		u.followAt = r.now() + r.wait(r.alarm.scaled(followAfter), 3)
+		r.polling.checkAt = r.now()
+	}
+	if r.total == nil {
+		u.followAt = max(u.followAt, r.start()+r.wait(r.alarm.scaled(stallAfter), 3))
+	}
+	if !u.heard.beats(shown) {
+		u.heard, u.from = shown, from
+	}
+}
+
 func (r *round) stepRumours() {
 	u := &r.rumours
+	if u.heard.beats(r.rank) && r.alarm.reached(u.followAt) {
+		r.follow(u.from, u.heard)
+		u.heard = rank{}
+	}
 	if r.ladder.losses >= u.losses+r.ladder.want {
 		u.losses, u.left, u.told = r.ladder.losses, rumourTotals, rank{}
 	}
 	if r.total == nil || !r.link().Punctual() {
 		return
 	}
-	if u.left > 0 && u.told != r.rank {
+	if u.left > 0 && u.told != r.rank && (len(r.versions) > 1 || r.total.earlier != nil) {
 		u.left, u.told = u.left-1, r.rank
 		r.show(r.siblings())
 	}
@@ -58,7 +83,9 @@ func (r *round) siblings() []member.Contact {
 	case r.ladder.isLeaf():
 		return home[:min(len(home), member.Neighbours)]
 	case r.ladder.isHead() || r.ladder.gateway:
-		return slices.Concat(r.h.Contacts.Far(), home)
+		return slices.Concat(slices.CompactFunc(slices.Clone(r.h.Contacts.Far()), func(a, b member.Contact) bool {
+			return a.ID.Region == b.ID.Region
+		}), home)
 	}
 	return home
 }

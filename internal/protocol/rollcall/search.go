@@ -21,24 +21,19 @@ type search struct {
 	bridgedAt time.Duration
 }
 
-// ways are the last peers that a search found, newest first. The next search tries them first.
-type ways []link.Peer
-
-func (w *ways) add(p link.Peer) {
-	rest := slices.DeleteFunc(*w, func(o link.Peer) bool { return o == p })
-	*w = slices.Insert(rest[:min(len(rest), maxWays-1)], 0, p)
-}
-
 // searches reports whether the node has reason to think that the fleet's total is elsewhere.
 func (r *round) searches() bool {
-	orphan := len(r.ladder.parents) == 0
+	orphan := r.ladder.isTop()
 	headline := r.e.round(r.Epoch, engine.Headline)
 	switch {
 	case r.rank.sealed || r.whole() || len(r.ladder.unsure) > 0:
 		return false
 	case orphan && r.ladder.lostAt >= r.Close && r.lane == engine.Headline && !slices.ContainsFunc(r.ties, r.leadsOn):
 	case r.total == nil:
-		if !orphan || r.lane != engine.Headline {
+		overdue := func() bool {
+			return r.alarm.reached(r.start()+r.wait(r.alarm.scaled(stallAfter), 8)) && r.link().Punctual()
+		}
+		if r.lane != engine.Headline || !orphan && !overdue() {
 			return false
 		}
 	case r.lane != engine.Headline && headline != nil && !total.NearlyAll(r.rank.counted, headline.rank.counted):
@@ -57,9 +52,13 @@ func (r *round) stepSearch() {
 			return
 		}
 	}
+	r.useSlowCandidates()
 	// A few probes may be due at once, but none is saved up.
 	s.nextAt = max(s.nextAt, r.now()-4*quickestProbe)
 	for r.searches() && r.alarm.reached(max(s.nextAt, r.link().SpareAt())) {
+		if s.passes == 0 {
+			r.reuseBridges(r.before())
+		}
 		if len(s.links) == 0 {
 			s.links, s.passes = r.linksToSearch(), s.passes+1
 		}
@@ -72,10 +71,24 @@ func (r *round) stepSearch() {
 	}
 }
 
+// useSlowCandidates makes bridges of better nodes that answer slowly, if no other does and the node lacks most of the fleet.
+func (r *round) useSlowCandidates() {
+	if len(r.ladder.parents) > 0 || r.hasMajority || r.isMajority(rank{counted: r.bag.present()}) {
+		return
+	}
+	left := r.ladder.want
+	for _, c := range r.ladder.passed {
+		if left > 0 && r.tree.health(r.tree.peer(c.Peer)) == slow && r.tie(c.Peer) != nil {
+			r.bridgeTo(r.tie(c.Peer))
+			left--
+		}
+	}
+}
+
 // probeGap grows with the side, since the larger that is, the more of its nodes are looking.
 func (r *round) probeGap() time.Duration {
 	side := max(r.rank.present(), r.bag.present())
-	if r.search.passes > searchPasses {
+	if r.search.passes > searchPasses || r.hasMajority || r.search.passes > 1 && slices.ContainsFunc(r.ties, r.leadsOn) {
 		return r.wait(trickle, 2)
 	}
 	return r.wait(min(quickestProbe*time.Duration(r.search.passes)*time.Duration(1+side/8), slowestProbe), 1)
@@ -99,8 +112,12 @@ func (r *round) linksToSearch() (links []link.Peer) {
 			}
 		}
 	}
+	if r.search.passes < briefTries {
+		// The ladder has just tried these.
+		links = slices.DeleteFunc(links, func(p link.Peer) bool { return r.tree.peers[p] != nil && r.tree.health(r.tree.peers[p]) == silent })
+	}
 	r.h.Rand.Shuffle(len(links), func(i, j int) { links[i], links[j] = links[j], links[i] })
-	return slices.Concat([]link.Peer(r.e.ways), []link.Peer(r.e.ways), links)
+	return links
 }
 
 func (r *round) sendSearch(to link.Peer, f flags) {
@@ -114,16 +131,25 @@ func (r *round) takeSearch(from link.Sender, h header) {
 	if h.has(flagPoll) && r.rank.beats(h.rank) {
 		r.sendSearch(from.Peer, 0)
 	}
+	switch {
+	case r.phase == open || !h.rank.beats(r.rank):
+	case r.searches() && (r.wants(h.rank) || !h.has(flagPoll)):
+		r.follow(from.Peer, h.rank)
+	case r.wants(h.rank):
+		r.takeRumour(from.Peer, h.rank)
+	}
+}
+
+// follow makes a bridge of a peer that has shown a total. Replies come in a crowd when a cut heals, and one at a time is enough.
+func (r *round) follow(p link.Peer, shown rank) {
 	s := &r.search
-	// Replies come in a crowd when a cut heals. One bridge at a time is enough.
-	news := h.rank.beats(s.best) || r.now() > s.bridgedAt+r.wait(pollAfter, 2)
-	if !news || !r.wants(h.rank) && (h.has(flagPoll) || !h.rank.beats(r.rank)) {
+	if !shown.beats(s.best) && r.now() < s.bridgedAt+r.wait(pollAfter, 2) {
 		return
 	}
-	if t := r.tie(from.Peer); t != nil {
-		s.best, s.bridgedAt = h.rank, r.now()
-		r.e.ways.add(from.Peer)
+	if t := r.tie(p); t != nil {
+		s.best, s.bridgedAt = shown, r.now()
 		r.bridgeTo(t)
+		r.tree.recheck(t.peer)
 		t.belief.greeted = false
 	}
 }
@@ -158,8 +184,16 @@ func (r *round) borrowBridges(later *round) {
 		return
 	}
 	r.search.bridgedAt = later.search.bridgedAt
-	for _, t := range later.ties {
-		if t.up == bridge && r.tie(t.Peer) != nil {
+	r.reuseBridges(later)
+}
+
+// reuseBridges takes the bridges that have worked in another round, which may be nil.
+func (r *round) reuseBridges(other *round) {
+	if other == nil {
+		return
+	}
+	for _, t := range other.ties {
+		if t.up == bridge && r.tree.health(t.peer) != silent && r.tie(t.Peer) != nil {
 			r.bridgeTo(r.tie(t.Peer))
 		}
 	}

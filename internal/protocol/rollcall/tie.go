@@ -28,6 +28,8 @@ type tie struct {
 	offered, asked roll.Book
 
 	belief belief
+	// serial numbers the messages to it.
+	serial int
 	// asks are the requests for the next message, and wanted the nodes that it is to ask for.
 	asks   flags
 	wanted roll.Book
@@ -38,8 +40,10 @@ type tie struct {
 
 // heard is what a peer has said of itself.
 type heard struct {
-	at            time.Duration
-	boot          uint32
+	at   time.Duration
+	boot uint32
+	// taken has a bit for each message up to serial that has been handled, the latest lowest.
+	taken         uint64
 	serial        int
 	flags         flags
 	scope, height int
@@ -172,6 +176,7 @@ func (r *round) takeHeader(t *tie, from link.Sender, h header) {
 		r.forget(t)
 		t.asked, t.restartedAt = nil, r.now()
 	}
+	t.heard.taken <<= h.serial - t.heard.serial
 	t.heard.boot, t.heard.serial, t.heard.scope, t.heard.lead = from.Boot, h.serial, h.scope, h.lead
 	t.heard.flags = h.flags | t.heard.flags&flagWhole
 	t.down, t.heard.height = h.role, h.height
@@ -194,11 +199,11 @@ func (r *round) noticeClone(t *tie) {
 
 // headerFor returns the header of the next message to a peer, and takes it to be told.
 func (r *round) headerFor(t *tie) header {
-	r.serial++
+	t.serial++
 	t.belief.role, t.belief.greeted = t.up, true
 	f := flagIf(t.belief.acked, flagResumed) | flagIf(r.anchoredFor(t), flagAnchored) |
-		flagIf(len(r.base()) == 0, flagWhole) | flagIf(r.stale(), flagStale)
-	return header{epoch: uint16(r.Epoch), lane: r.lane, role: t.up, flags: f, rank: r.rank, serial: r.serial, scope: r.ladder.scope(), height: r.ladder.height(), lead: r.lead}
+		flagIf(len(r.base()) == 0, flagWhole) | flagIf(r.stale(), flagStale) | flagIf(r.late, flagLate)
+	return header{epoch: uint16(r.Epoch), lane: r.lane, role: t.up, flags: f, rank: r.rank, serial: t.serial, scope: r.ladder.scope(), height: r.ladder.height(), lead: r.lead}
 }
 
 // baseFor returns what the rolls sent to a peer are written against.

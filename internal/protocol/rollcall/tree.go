@@ -86,7 +86,8 @@ func (t *tree) health(p *peer) health {
 func (t *tree) silentFor(p *peer, doubt time.Duration) bool {
 	tries, since := p.Unanswered()
 	l := t.h.Link
-	return tries >= p.tries && t.alarm.reached(since+l.Timeout(p.Peer)+doubt+2*l.Queueing()+latenessFactor*l.Lateness())
+	enough := tries >= p.tries || tries >= briefTries && l.RoundTrip(p.Peer) > farTrip
+	return enough && t.alarm.reached(since+l.Timeout(p.Peer)+doubt+2*l.Queueing()+latenessFactor*l.Lateness())
 }
 
 // recheck probes a peer that has been given up on, since it has been heard or is needed. Only an answer brings it back.

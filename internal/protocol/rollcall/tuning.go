@@ -46,11 +46,12 @@ const (
 	latenessFactor = 10
 	// It is replaced at once only if the node has no other parent, and otherwise after replaceAfter.
 	replaceAfter = 600 * time.Millisecond
-	// A candidate that is not among the first few is probed only briefTries times.
-	briefTries = 2
+	// A candidate that is not among the first few is probed only briefTries times. So many suffice for a peer over farTrip away too.
+	briefTries, farTrip = 2, 60 * time.Millisecond
 	// A node probes probeWidth candidates at once, and twice as many for each widenEvery that it has had no parent.
-	probeWidth = 2
-	widenEvery = 50 * time.Millisecond
+	// Inside a region that begins only after widenAfter, since a queue looks the same at first.
+	probeWidth             = 2
+	widenEvery, widenAfter = 40 * time.Millisecond, 250 * time.Millisecond
 	// slowTrip is a round trip that distance does not explain. Such a peer is no parent, and such a child is not waited for.
 	slowTrip = 700 * time.Millisecond
 	// A node looks its tree over between tendAfter and twice that after an epoch begins, well before the close.
@@ -96,11 +97,14 @@ const (
 	quickestProbe, slowestProbe, trickle = 2 * time.Millisecond, 30 * time.Millisecond, 200 * time.Millisecond
 	searchPasses                         = 4
 
+	// followAfter is how long a total that a rumour shows is given to come down the tree.
+	followAfter = 200 * time.Millisecond
+
 	// A merge of more than offloadAbove bytes runs beside the node.
 	offloadAbove = 32 << 10
 
 	// Ceilings for one node, and for one round.
-	maxHints, maxWays                            = 32, 4
+	maxHints                                     = 32
 	maxTies, maxBridges, maxVersions, maxRecount = 4096, 4, 64, 8
 	maxParts, maxPartBytes                       = 1 << 15, 256 << 20
 )
