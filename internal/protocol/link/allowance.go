@@ -63,8 +63,12 @@ type allowance struct {
 }
 
 func (e *Endpoint) earnReply(from Addr) {
+	most := uint8(maxReplies)
+	if !e.Punctual() {
+		most = 1
+	}
 	owed, _ := e.allowance.replies.get(from)
-	e.allowance.replies.put(from, min(owed+1, maxReplies), e.now.Mono, replyLasts, maxOwed)
+	e.allowance.replies.put(from, min(owed+1, most), e.now.Mono, replyLasts, maxOwed)
 }
 
 // envelope is about what a datagram costs beyond its message.
@@ -76,20 +80,29 @@ func (e *Endpoint) afford(to Peer, size int, c *Channel) bool {
 		return true
 	}
 	a, now := &e.allowance, e.now.Mono
-	scaled := channelRate
-	scaled.every = time.Duration(float64(scaled.every) * min(float64(e.epoch)/float64(referenceEpoch), 1))
 	owed, _ := a.replies.get(to.Addr)
 	switch {
-	case owed > 0 && (c == nil || e.heard()):
+	case c == nil && owed > 0:
 		a.replies.put(to.Addr, owed-1, now, replyLasts, maxOwed)
-	case c != nil && e.heard() && c.allowance.take(scaled, now):
+	case c != nil && e.heard() && c.allowance.take(e.channelRate(), now):
+		e.chargeUnheard(size)
 	default:
 		return e.affordExtra(size)
 	}
-	if c != nil {
-		e.chargeUnheard(size)
-	}
 	return true
+}
+
+func (e *Endpoint) channelRate() rate {
+	scaled := channelRate
+	scaled.every = time.Duration(float64(scaled.every) * min(float64(e.epoch)/float64(referenceEpoch), 1))
+	return scaled
+}
+
+// refund gives a channel back the datagram that its peer has acknowledged, unless there is trouble.
+func (e *Endpoint) refund(c *Channel) {
+	if e.Punctual() {
+		c.allowance -= bucket(e.channelRate().every)
+	}
 }
 
 // affordExtra pays for a datagram that is neither a reply nor on a channel.

@@ -42,10 +42,22 @@ const (
 	answerWithin = 4 * time.Second
 )
 
-// Tell is Deliver on a channel. It gives up after tellTries in a row that bring no progress. On a long path
-// an urgent message goes twice at once even if nothing is being lost, so that silence shows within one round trip.
-func (e *Endpoint) Tell(c *Channel, kind Kind, body []byte, urgent bool, until time.Duration) *Transfer {
-	t := &Transfer{to: c.Peer, kind: kind, body: body, pace: Doubled, until: until, channel: c, payer: c, limit: tellTries, urgent: urgent}
+// Manner says how a channel's message is sent.
+type Manner uint8
+
+const (
+	// Urgent goes twice at once on a long path even if nothing is being lost, so that silence shows within one round trip.
+	Urgent Manner = 1 << iota
+	// Extra is for a peer that is neither a parent nor a child. The channel's own allowance does not pay for it.
+	Extra
+)
+
+// Tell is Deliver on a channel. It gives up after tellTries in a row that bring no progress.
+func (e *Endpoint) Tell(c *Channel, kind Kind, body []byte, m Manner, until time.Duration) *Transfer {
+	t := &Transfer{to: c.Peer, kind: kind, body: body, pace: Doubled, until: until, channel: c, limit: tellTries, urgent: m&Urgent != 0}
+	if m&Extra == 0 {
+		t.payer = c
+	}
 	if len(body) > bulkAbove {
 		t.pace = Bulk
 	}

@@ -74,6 +74,7 @@ type Endpoint struct {
 	delay     delay
 	allowance allowance
 	pacer     pacer
+	records   records
 
 	outbox  []bundle
 	scratch []byte
@@ -248,6 +249,7 @@ func (e *Endpoint) Receive(source netip.AddrPort, payload []byte) {
 
 func (e *Endpoint) receiveFrames(h header, r *wire.Reader) {
 	e.owner.Heard(h.from)
+	e.recordHeard(h)
 	e.earnReply(h.from.Addr)
 	for r.Len() > 0 {
 		kind, reliable, body := readFrame(r)

@@ -33,10 +33,15 @@ type paths struct {
 }
 
 // peerPath is the round trip to a peer: near the top of its jitter, and when nothing is queued.
-type peerPath struct{ estimate, floor, last time.Duration }
+type peerPath struct {
+	estimate, floor time.Duration
+	// last is a recent sample, taken at lastAt.
+	last, lastAt time.Duration
+}
 
 // floorRise is how many samples it takes a floor to follow a path that has become longer.
-const floorRise = 16
+// A queue is expected to change within steadyGap.
+const floorRise, steadyGap = 16, 100 * time.Millisecond
 
 // regionPath is the round trip to a region. It rises only as far as two of its nodes bear out.
 type regionPath struct {
@@ -75,12 +80,14 @@ func (e *Endpoint) timed(h header, roundTrip time.Duration) {
 	from := h.from
 	e.owner.Timed(from.ID, e.ahead(from, roundTrip), roundTrip)
 	p, sample := &e.paths, min(e.delay.awake(e.now.Mono, roundTrip), longestRoundTrip)
-	relayed, path := h.route != direct || h.ask, peerPath{sample, min(sample, farthest), sample}
+	relayed, path := h.route != direct || h.ask, peerPath{sample, min(sample, farthest), sample, e.now.Mono}
 	if known, ok := p.peers.get(from.Addr); ok {
 		path.estimate = smooth(known.estimate, min(sample, 4*known.estimate+assumedNear))
-		path.floor = min(sample, known.floor+(sample-known.floor)/floorRise)
+		path.floor = min(sample, known.floor+max(min(sample, farthest)-known.floor, 0)/floorRise)
 		// A queue's length keeps changing, and a slow link's delay does not.
-		if sample > farthest && sample < longestRoundTrip && (sample-known.last).Abs() < jitter {
+		if e.now.Mono < known.lastAt+steadyGap {
+			path.last, path.lastAt = known.last, known.lastAt
+		} else if sample > farthest && sample < longestRoundTrip && (sample-known.last).Abs() < jitter {
 			path.estimate, path.floor = sample, sample
 		}
 	}

@@ -68,6 +68,10 @@ type Transfer struct {
 	overdue, acked     bool
 	answered           bool // the peer has answered a probe, so the next try is in full
 
+	// These two are only for Outcome.
+	tries   int
+	ackedAt time.Duration
+
 	// channel is set for Tell and Probe, which rest after limit tries. payer is the channel whose allowance pays.
 	channel, payer  *Channel
 	limit           int
@@ -135,6 +139,7 @@ func (e *Endpoint) start(t *Transfer) *Transfer {
 	if t.channel != nil {
 		t.channel.ask(e.now.Mono)
 	}
+	e.recordTry(t)
 	t.split.open, t.misses, t.next = true, 1, clock.Never
 	e.plan(t)
 	e.stepSplit(t)
@@ -229,6 +234,7 @@ func (e *Endpoint) try(t *Transfer) {
 		return
 	}
 	e.sendTry(t, Addr{})
+	e.recordTry(t)
 	if t.channel != nil {
 		t.channel.ask(e.now.Mono)
 	} else {
@@ -277,7 +283,7 @@ func (e *Endpoint) retryGap(t *Transfer) time.Duration {
 
 // unheard reports whether no peer at all has answered since a channel's message was first tried, so that loss is not the trouble.
 func (e *Endpoint) unheard(t *Transfer) bool {
-	return t.channel != nil && t.misses > 0 && !t.spare && e.ackedAt < t.started
+	return t.channel != nil && t.misses > 0 && !t.spare && e.ackedAt <= t.started
 }
 
 // probes reports whether the next try only asks for an acknowledgement.
@@ -320,6 +326,7 @@ func (e *Endpoint) receiveAck(h header, body []byte) {
 	}
 	e.allowance.unheard = 0
 	roundTrip, partial := time.Duration(stamp(e.now.Wall)-echo)*time.Millisecond, len(progress) > 0
+	e.recordAck(h, roundTrip)
 	var t *Transfer
 	if i, found := slices.BinarySearchFunc(e.transfers, id, func(t *Transfer, id uint32) int { return cmp.Compare(t.id, id) }); found {
 		t = e.transfers[i]
@@ -334,10 +341,12 @@ func (e *Endpoint) receiveAck(h header, body []byte) {
 	}
 	e.ackedAt = e.now.Mono
 	e.measure(t, h, roundTrip)
+	t.ackedAt = e.now.Mono
 	if t.pace != Slow && !partial && t.split == nil && h.route == direct && roundTrip < e.Timeout(t.to) {
 		e.paths.countRoundTrip(echo != t.firstStamp)
 	}
 	if t.channel != nil && h.route == direct && (!partial || t.split != nil) {
+		e.refund(t.channel)
 		t.channel.answer(e.delay.awake(e.now.Mono, roundTrip))
 	}
 	switch {

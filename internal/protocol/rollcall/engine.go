@@ -20,11 +20,14 @@ import (
 
 // Engine is one node's part in the aggregation.
 type Engine struct {
-	h     *engine.Host
-	alarm alarm
-	tree  *tree
+	h      *engine.Host
+	alarm  alarm
+	tree   *tree
+	traces traces
 	// rounds are in order of beginning.
 	rounds []*round
+	// firstSerial is where the ties' numbers start. It rises when a round ends early, as after a step of the clock, since it may begin again.
+	firstSerial int
 }
 
 // New is the engine.Factory of the shipped shape.

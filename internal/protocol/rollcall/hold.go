@@ -61,6 +61,7 @@ func (r *round) take(t *tie, h header, v *version, in roll.Book) {
 
 // hold makes a heavier total the node's own. Some nodes are known to be in it.
 func (r *round) hold(v *version, giver *tie, in roll.Book) {
+	r.noteTotal(v, giver)
 	related := r.total != nil && !r.rank.lost && v.find(r.total.digest) != nil
 	if r.total == nil {
 		r.firstHeldAt = r.now()

@@ -126,7 +126,7 @@ func readOffer(in *wire.Reader, epoch int64, base roll.Book) (parts []offered, e
 		}
 		p.encoded = append(p.encoded, in.Bytes(summary.MaxSize)...)
 		p.head, err = summary.DecodeHead(p.encoded)
-		if err != nil || len(p.roll) == 0 || p.head.Epoch != epoch || !p.head.Covers(region, p.roll) {
+		if err != nil || len(p.roll) == 0 || p.head.Epoch != epoch || p.head.Epochs > 0 || !p.head.Covers(region, p.roll) {
 			return nil, wire.ErrMalformed
 		}
 		parts = append(parts, offered{name, p})
@@ -140,6 +140,7 @@ type news struct {
 	whole     []byte
 	onto      uint64
 	revisions [][]byte
+	maker     link.Addr
 	// in are nodes that are in it.
 	in roll.Book
 	// wanted are nodes that the receiver has offered only together with others, and should offer apart.
@@ -156,6 +157,9 @@ func (n news) append(b []byte, base roll.Book) []byte {
 	for _, revision := range n.revisions {
 		b = wire.AppendBytes(b, revision)
 	}
+	if n.hasTotal() {
+		b = n.maker.Append(b)
+	}
 	return appendBook(appendBook(b, n.wanted, nil), n.in, base)
 }
 
@@ -168,6 +172,9 @@ func readNews(in *wire.Reader, base roll.Book) (n news, err error) {
 	}
 	for i := range n.revisions {
 		n.revisions[i] = in.Bytes(in.Len())
+	}
+	if n.hasTotal() {
+		n.maker = link.ReadAddr(in)
 	}
 	n.wanted, err = readBook(in, nil)
 	if err == nil {

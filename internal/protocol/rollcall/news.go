@@ -38,9 +38,10 @@ func (r *round) stepNews(t *tie) {
 	}
 	h.flags, n.wanted = h.flags|t.asks, t.wanted
 	t.lastNews = &sentNews{
-		Transfer: r.link().Tell(&t.Channel, kind, n.append(h.append(nil), r.baseFor(t)), t.up != none, r.Deadline),
+		Transfer: r.link().Tell(&t.Channel, kind, n.append(h.append(nil), r.baseFor(t)), t.manner(), r.Deadline),
 		rank:     r.rank, gives: gives, in: n.in, learning: r.learning, wanted: t.wanted, asks: t.asks,
 	}
+	r.noteSent(t, t.lastNews.Transfer)
 	t.asks, t.wanted = 0, nil
 }
 
@@ -94,6 +95,9 @@ func (r *round) newsFor(t *tie, gives bool) (n news) {
 		n.onto, n.revisions = base.digest, r.total.revisionsSince(base)
 	default:
 		n.whole, t.belief.knows = r.encoded(), nil
+	}
+	if gives {
+		n.maker = r.total.maker
 	}
 	if !gives && !r.teaches(t) {
 		return n
@@ -165,6 +169,7 @@ func (r *round) versionIn(h header, n news) (v *version, err error) {
 	if err != nil || v == nil || v.digest != h.rank.digest {
 		return nil, err
 	}
+	v.maker = n.maker
 	return v, nil
 }
 

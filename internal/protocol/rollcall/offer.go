@@ -37,6 +37,7 @@ func (r *round) takeOffer(t *tie, in *wire.Reader) error {
 			p.update()
 		}
 	}
+	r.noteOffer(t)
 	return nil
 }
 
@@ -161,6 +162,22 @@ func (r *round) keepSum(s partSum) {
 	if s.result != nil {
 		r.trace(s.result.head.Fingerprint, 0, s.parts)
 		r.bag.add(s.pile.name, s.result)
+	} else {
+		r.dropUnreadable(s.pile)
+	}
+}
+
+// dropUnreadable runs after a sum has failed. A part is passed on without being decoded, so only a sum shows a bad one.
+func (r *round) dropUnreadable(p *pile) {
+	before := len(p.parts)
+	p.parts = slices.DeleteFunc(p.parts, func(held *part) bool {
+		_, err := summary.Decode(held.encoded)
+		return err != nil
+	})
+	if len(p.parts) < before {
+		p.held = rollOf(p.parts)
+		p.update()
+		r.growth++
 	}
 }
 
@@ -220,7 +237,8 @@ func (r *round) offer(t *tie) {
 		return
 	}
 	body := appendOffer(r.headerFor(t).append(nil), parts, r.baseFor(t))
-	t.offers = append(t.offers, r.link().Tell(&t.Channel, link.KindOffer, body, true, r.Deadline))
+	t.offers = append(t.offers, r.link().Tell(&t.Channel, link.KindOffer, body, t.manner(), r.Deadline))
+	r.noteSent(t, t.offers[len(t.offers)-1])
 	if t.up != none && t.up != mate && r.offering.at != r.now() {
 		r.offering.at, r.offering.count = r.now(), r.offering.count+1
 	}

@@ -173,7 +173,9 @@ func (r *round) make() {
 	epoch, established := r.Epoch, r.h.Established()
 	r.merge(all, func() { whole, encoded = c.cook(epoch, established) }, func() {
 		for _, s := range c.sums {
-			if len(s.parts) > 1 {
+			if whole == nil {
+				r.dropUnreadable(s.pile)
+			} else if len(s.parts) > 1 {
 				r.keepSum(s)
 			}
 		}
@@ -217,6 +219,7 @@ func (r *round) adopt(c recipe, onto *version, recounts int, whole *summary.Summ
 	if err != nil {
 		return
 	}
+	v.maker = r.h.Self.Addr
 	next := v.rank()
 	next.sealed = onto != nil && r.rank.sealed
 	if !next.beats(r.rank) {

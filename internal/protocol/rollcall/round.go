@@ -65,6 +65,7 @@ type round struct {
 	polling  polling
 	search   search
 	rumours  rumours
+	diary    diary
 }
 
 func newRound(e *Engine, in engine.Round, lane engine.Lane) *round {
@@ -154,8 +155,12 @@ func (r *round) isMajority(of rank) bool {
 }
 
 func (r *round) end() {
+	r.keepTrace()
 	for _, t := range r.ties {
 		r.forget(t)
+		if !r.frozen() {
+			r.e.firstSerial = max(r.e.firstSerial, t.serial)
+		}
 	}
 	r.phase = ended
 }

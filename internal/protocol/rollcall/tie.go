@@ -92,12 +92,23 @@ func (t *tie) isParent() bool { return t.up == lead || t.up == standby }
 
 func (t *tie) isMate() bool { return t.up == mate || t.down == mate }
 
+// manner gives the tree's own ties an allowance each, and tests an upstream quickly.
+func (t *tie) manner() (m link.Manner) {
+	if t.up != none {
+		m |= link.Urgent
+	}
+	if !t.isParent() && !t.isChild() && !t.isMate() {
+		m |= link.Extra
+	}
+	return m
+}
+
 // tie returns the tie to a peer, or nil if there are too many.
 func (r *round) tie(at link.Peer) *tie {
 	if t := r.tied[at]; t != nil || len(r.ties) >= maxTies {
 		return t
 	}
-	t := &tie{peer: r.tree.peer(at), heard: heard{lag: r.link().RoundTrip(at) / 2}}
+	t := &tie{peer: r.tree.peer(at), serial: r.e.firstSerial, heard: heard{lag: r.link().RoundTrip(at) / 2}}
 	if before := r.before(); before != nil && before.tied[at] != nil {
 		last := before.tied[at]
 		t.familiar, t.heard.lag = last.belief.acked || last.heard.any(), last.heard.lag
@@ -169,18 +180,19 @@ func (r *round) takeHeader(t *tie, from link.Sender, h header) {
 		t.heard.lag = lag
 	}
 	t.heard.at, t.heard.lag = r.now(), min(t.heard.lag, lag)
-	if h.serial <= t.heard.serial {
-		return
-	}
 	if h.has(flagReset) {
 		r.forget(t)
 		t.asked, t.restartedAt = nil, r.now()
+	}
+	t.heard.flags |= h.flags & flagWhole
+	if h.serial <= t.heard.serial {
+		return
 	}
 	t.heard.taken <<= h.serial - t.heard.serial
 	t.heard.boot, t.heard.serial, t.heard.scope, t.heard.lead = from.Boot, h.serial, h.scope, h.lead
 	t.heard.flags = h.flags | t.heard.flags&flagWhole
 	t.down, t.heard.height = h.role, h.height
-	if h.rank.beats(t.belief.rank) {
+	if h.rank.beats(t.belief.rank) || h.has(flagPoll) && !h.rank.exists() && t.belief.rank.exists() && t.lastNews == nil {
 		t.belief.rank = h.rank
 	}
 	if h.has(flagPoll) && h.rank.digest == r.rank.digest {
