@@ -13,12 +13,19 @@ type claim struct {
 	rank     rank
 }
 
+func (c claim) labelled() bool {
+	return slices.ContainsFunc(c.shares, func(m *Metric) bool { return m.Series != nil })
+}
+
 // rank orders metrics by their claim to a place, the lowest first: those of the last
 // answer, then those that are established on a node, and within each of these by hash.
 type rank uint64
 
 // newcomer is the lowest rank of a metric that is established nowhere.
 const newcomer rank = 2 << 32
+
+// guest is added to the rank of a labelled metric in a headline, so that it takes no other's place.
+const guest rank = 4 << 32
 
 func (p plan) rank(key Key, establishedOnNode bool) rank {
 	switch hash := rank(key.hash()); {
@@ -39,9 +46,9 @@ func (p plan) limit(kind Kind) int {
 }
 
 // admit chooses the metrics of a merge, in order of key, and returns the keys of those
-// left out. A headline leaves to the stripes all that is labelled or may not be whole.
+// left out. A headline leaves to the stripes all that may not be whole.
 // Elsewhere such a metric would be lost, so an established one stays and is incomplete.
-// Then the last in rank go, if there are more than the limit.
+// Then the last in rank go, if there are more than the limit. In a headline labelled metrics rank last.
 func admit(parts []*Summary, headline bool, p plan) (claims []claim, left []Key) {
 	lists := make([][]Metric, len(parts))
 	for i, part := range parts {
@@ -58,10 +65,13 @@ func admit(parts []*Summary, headline bool, p plan) (claims []claim, left []Key)
 				c.doubters++
 			}
 		}
-		if c.doubters > 0 && (headline || c.rank >= newcomer) ||
-			headline && slices.ContainsFunc(shares, func(m *Metric) bool { return m.Series != nil }) {
+		doubted := c.doubters > 0 && (headline || c.rank >= newcomer)
+		if doubted || p.unlabelled && c.labelled() {
 			left = append(left, key)
 			continue
+		}
+		if p.headline && c.labelled() {
+			c.rank |= guest
 		}
 		claims = append(claims, c)
 		perKind[key.Kind]++

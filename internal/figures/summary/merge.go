@@ -74,6 +74,8 @@ type plan struct {
 	established Names
 	// headline keeps to a headline's limits, and fleet makes what every reader receives.
 	headline, fleet bool
+	// unlabelled leaves all labelled metrics to the stripes.
+	unlabelled bool
 	// layers says that the parts are a total and its revisions, and window that they are epochs.
 	layers, window bool
 }
@@ -94,6 +96,9 @@ func (s *Summary) gather(parts []*Summary, p plan) {
 		}
 		m.Incomplete = min(m.Incomplete+c.doubters, s.mostNodes())
 		m.established = m.established && !s.headline
+	}
+	if p.headline && s.crowded() {
+		left = append(left, s.dropLabelled()...)
 	}
 	s.fold(p.room, p)
 	s.recordAbsences(append(left, s.shed(p)...), parts, p)

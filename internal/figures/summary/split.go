@@ -13,8 +13,68 @@ import (
 // who may propose more stripes before sharing it.
 func (s *Summary) Headline(established Names) *Summary {
 	h := &Summary{Head: s.Head, headline: true}
+	h.gather([]*Summary{s}, plan{established: established, headline: true, unlabelled: true})
+	return h
+}
+
+// A headline may hold labelled metrics too, while they are few. These ceilings act within an epoch, when
+// series have grown suddenly. A fleet that grows slowly has moved to stripes long before.
+const (
+	// maxFewSeries is the most series that a node puts into its headline, and so freezes without delay.
+	maxFewSeries = 512
+	// maxFewBytes is the most that a merged headline's labelled metrics come to.
+	maxFewBytes = 32 << 10
+)
+
+// HeadlineWithLabels is Headline, but keeps the labelled metrics if they are few. A merge keeps
+// one only if no part has left it out, so nodes need not agree on which of the two they use.
+func (s *Summary) HeadlineWithLabels(established Names) *Summary {
+	h := &Summary{Head: s.Head, headline: true}
 	h.gather([]*Summary{s}, plan{established: established, headline: true})
 	return h
+}
+
+// FreezeWithLabels is FreezeHeadline, but for HeadlineWithLabels.
+func (r *Readings) FreezeWithLabels(o Origin, established Names) (headline *Summary, rest func() *Summary) {
+	series := 0
+	for _, t := range r.tallies {
+		series += len(t.cells)
+	}
+	if series > maxFewSeries {
+		return r.FreezeHeadline(o, established)
+	}
+	s := r.Freeze(o)
+	return s.HeadlineWithLabels(established), func() *Summary { return s }
+}
+
+// crowded reports whether a headline's labelled metrics are too many, or so near its ceiling that they might be folded.
+func (s *Summary) crowded() bool {
+	labelled := 0
+	for i := range s.Metrics {
+		if m := &s.Metrics[i]; m.Series != nil {
+			labelled += m.Size()
+		}
+	}
+	return labelled > maxFewBytes || labelled > 0 && s.Size() > MaxHeadlineSize/2
+}
+
+// dropLabelled removes the labelled metrics, and returns their keys.
+func (s *Summary) dropLabelled() (keys []Key) {
+	for i := range s.Metrics {
+		if m := &s.Metrics[i]; m.Series != nil {
+			keys = append(keys, m.Key)
+		}
+	}
+	s.Metrics = slices.DeleteFunc(s.Metrics, func(m Metric) bool { return m.Series != nil })
+	return keys
+}
+
+// Unlabelled returns the summary with only its metrics that have no labels, as Select does.
+func (s *Summary) Unlabelled() *Summary {
+	plain := *s
+	plain.Metrics = slices.Clone(s.Metrics)
+	plain.dropLabelled()
+	return &plain
 }
 
 // StripeOf returns which of n stripes holds the metrics of that name, of all kinds.

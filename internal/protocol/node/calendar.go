@@ -197,9 +197,9 @@ func (n *Node) freeze(f *flight) {
 	headline, rest := whole.Headline(summary.Names{}), func() *summary.Summary { return whole }
 	if n.counts(f.epoch) && !n.astray() {
 		leaving, stopping := n.exit.leavesAfter(f.epoch), n.exit.stopping && f.epoch == n.exit.last
-		headline, rest = f.readings.FreezeHeadline(summary.Origin{
+		headline, rest = n.freezeReadings(f, summary.Origin{
 			ID: n.self.ID, Name: n.cfg.Name, Boot: n.boot, Epoch: f.epoch, Leaving: leaving, Stopping: stopping || f.spoiled,
-		}, n.established())
+		})
 		// The ledger takes a node off once, for leaving or for stopping.
 		if leaving || !stopping {
 			headline.Stopping = 0

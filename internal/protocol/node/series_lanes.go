@@ -22,9 +22,10 @@ const (
 // lanes is an epoch's headline and stripes, as the engine has been told of them.
 type lanes struct {
 	round engine.Round
-	// planned is the number of stripes that this node foresaw, and shown that in the latest total.
-	planned, shown int
-	splits         []*split
+	// planned is what this node foresaw, and shown the number of stripes in the latest total.
+	planned series.Layout
+	shown   int
+	splits  []*split
 	// own is this node's whole summary once the epoch has closed, and adopted are those of other nodes.
 	own     *summary.Summary
 	adopted []*summary.Summary
@@ -43,6 +44,8 @@ type split struct {
 type striping struct {
 	store *series.Store
 	plan  series.Plan
+	// last is the newest epoch's latest total.
+	last *total.Total
 	// again is set when the engine has been told something since its last step.
 	again bool
 }
@@ -86,9 +89,10 @@ func (n *Node) lanesOf(epoch int64) *lanes {
 // beginLanes begins an epoch's headline, and the stripes that the epochs before it lead the node to expect.
 func (n *Node) beginLanes(r engine.Round) {
 	l := n.lanesOf(r.Epoch)
-	l.round, l.planned = r, n.striping.plan.Stripes
+	l.round, l.planned = r, n.striping.plan.Next(n.striping.last)
+	l.planned.Apart = l.planned.Apart || n.cfg.StripeBytes != 0
 	n.engine.Begin(r)
-	n.beginSplit(l, l.planned, r.Close+min(stripeLag, n.cfg.Epoch/8))
+	n.beginSplit(l, l.planned.Stripes, r.Close+min(stripeLag, n.cfg.Epoch/8))
 }
 
 func (n *Node) beginSplit(l *lanes, stripes int, closeAt time.Duration) {
@@ -103,6 +107,14 @@ func (n *Node) beginSplit(l *lanes, stripes int, closeAt time.Duration) {
 		striper.BeginStripe(r, engine.Stripe(i, stripes))
 	}
 	n.striping.again = true
+}
+
+// freezeReadings returns the node's headline, and a function that returns its whole summary and may take long.
+func (n *Node) freezeReadings(f *flight, o summary.Origin) (*summary.Summary, func() *summary.Summary) {
+	if f.lanes.planned.Apart {
+		return f.readings.FreezeHeadline(o, n.established())
+	}
+	return f.readings.FreezeWithLabels(o, n.established())
 }
 
 // closeLanes gives the engine the node's headline at once. Its series are frozen beside the node.
@@ -122,14 +134,18 @@ func (n *Node) adoptLanes(leaf *summary.Summary) {
 	if adopter, ok := n.engine.(engine.Adopter); ok {
 		l := n.lanesOf(leaf.Epoch)
 		l.adopted = append(l.adopted, leaf)
-		adopter.Adopt(leaf.Epoch, engine.Headline, n.regionOf(leaf), l.proposing(leaf.Headline(n.established())))
+		headlineOf := leaf.HeadlineWithLabels
+		if l.planned.Apart {
+			headlineOf = leaf.Headline
+		}
+		adopter.Adopt(leaf.Epoch, engine.Headline, n.regionOf(leaf), l.proposing(headlineOf(n.established())))
 	}
 }
 
 // proposing makes a headline propose the planned number of stripes. One stripe, or none, is left to the data to show.
 func (l *lanes) proposing(h *summary.Summary) *summary.Summary {
-	if l.planned > 1 && h.Counted > 0 {
-		h.Stripes = l.planned
+	if l.planned.Stripes > 1 && h.Counted > 0 {
+		h.Stripes = l.planned.Stripes
 	}
 	return h
 }
@@ -139,6 +155,9 @@ func (n *Node) publishHeadline(t *total.Total) {
 	if l := n.lanesOf(t.Epoch); l != nil {
 		l.shown = series.Stripes(t.Stripes)
 		n.striping.plan.Headline(t.Epoch, l.shown)
+		if last := n.striping.last; last == nil || last.Epoch <= t.Epoch || n.lanesOf(last.Epoch) == nil {
+			n.striping.last = t
+		}
 	}
 	n.publish(t)
 }

@@ -3,12 +3,18 @@ package series
 import (
 	"math/bits"
 
+	"peerstat/internal/figures/summary"
+	"peerstat/internal/figures/total"
 	"peerstat/internal/protocol/engine"
 )
 
 // StripeBytes is what a stripe's total should come to. Each stripe costs every node a few KB an epoch,
 // and its busiest nodes send it about ten times.
 const StripeBytes = 160 << 10
+
+// Labelled metrics leave the headline once they come to manyBytes, and return at fewBytes. Around
+// there a stripe costs a node as many bytes as they do, and it always costs more datagrams.
+const fewBytes, manyBytes = 4 << 10, 6 << 10
 
 // Stripes returns the number of stripes that a headline's proposal stands for: none, or a power of two.
 func Stripes(proposed int) int {
@@ -18,18 +24,49 @@ func Stripes(proposed int) int {
 	return min(1<<bits.Len(uint(proposed-1)), engine.MaxStripes)
 }
 
-// Plan is the number of stripes that the next epoch should have. All nodes work it out from the same
+// Plan is how the next epoch's metrics should travel. All nodes work it out from the same totals and
 // outlines, so they begin the same stripes before the close. The zero value plans none.
 type Plan struct {
 	Stripes int
-	// epoch is the last that it has learnt from.
+	// epoch is the last that it has learnt from, and size the bytes of that one's stripes, if they are known.
 	epoch int64
+	size  int
+	// apart is that of the last Layout.
+	apart bool
 }
+
+// Layout is how an epoch's metrics travel.
+type Layout struct {
+	Stripes int
+	// Apart keeps labelled metrics out of the headline.
+	Apart bool
+}
+
+// Next returns the layout of an epoch that begins after a total, which may be nil. Labelled metrics that
+// have become few go both ways for one epoch, so the stripes end only once a headline has held everything.
+func (p *Plan) Next(last *total.Total) Layout {
+	switch {
+	case last == nil || last.Stripes == 0 && len(last.Bytes()) <= fewBytes:
+		p.apart = false
+	case last.Stripes == 0:
+		s := last.Summary()
+		p.apart = encodedSize(s)-encodedSize(s.Unlabelled()) > manyBytes
+	case p.size > 0:
+		rest := p.size - encodedSize(last.Summary().Unlabelled())
+		p.apart = rest > manyBytes || p.apart && rest > fewBytes
+	}
+	if p.apart {
+		return Layout{Stripes: max(p.Stripes, 1), Apart: true}
+	}
+	return Layout{Stripes: p.Stripes}
+}
+
+func encodedSize(s *summary.Summary) int { return len(s.Append(nil)) }
 
 // Headline takes the number of stripes in an epoch's total.
 func (p *Plan) Headline(epoch int64, stripes int) {
 	if epoch >= p.epoch && (stripes == 0 || p.Stripes == 0) {
-		*p = Plan{stripes, epoch}
+		p.Stripes, p.epoch, p.size = stripes, epoch, 0
 	}
 }
 
@@ -46,5 +83,5 @@ func (p *Plan) Measure(outlines []engine.Outline, stripeBytes int) {
 	if size < n*stripeBytes/3 || size > n*stripeBytes*3/2 {
 		n = Stripes(size/stripeBytes + 1)
 	}
-	*p = Plan{n, outlines[0].Epoch}
+	p.Stripes, p.epoch, p.size = n, outlines[0].Epoch, size
 }
