@@ -193,3 +193,76 @@ func TestAnAnswerNamesAWrongAdvertisedAddressUntilItMoves(t *testing.T) {
 	f.With(9, func(n *node.Node, now clock.Time) { n.Move(now, sim.Address(9)) })
 	f.wantWhole(3, f.all)
 }
+
+func TestThreeNodesTakeTheReadingsOfAllTheOthers(t *testing.T) {
+	each(t, map[string][]int{"one region": {300}, "six regions": {50, 50, 50, 50, 50, 50}}, func(t *testing.T, sizes []int) {
+		f := startWith(t, inRegions(t, ordinary, sizes...), sim.Options{Unfed: true})
+		f.until(f.midway(4) - 3*time.Second)
+		f.confirm(f.all)
+		f.stop(span(3, 300)...)
+		f.wantRequests(f.want(4, span(0, 3), 300, 300), 300, 297)
+	})
+}
+
+func TestAMinoritysTotalIsNoProofThatANodeIsCounted(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(40) {
+		f := startWith(t, inRegions(t, scenario.Options{Seed: seed}, 20, 20), sim.Options{Unfed: true})
+		f.until(f.midway(4))
+		f.confirm(f.all)
+		f.until(f.Close(4) - 100*ms)
+		heal := f.Cut(scenario.Nodes(30))
+		f.until(f.Close(4) + 4*time.Second)
+		heal()
+		f.stop(30)
+		if a := f.final(4, without(f.all, 30)); a.Total.Counted != 40 {
+			t.Errorf("seed %d: %d nodes are counted", seed, a.Total.Counted)
+		}
+	}
+}
+
+func TestSeriesWaitOnDiskWhileEveryNodeRestarts(t *testing.T) {
+	fleets := map[string][]int{"a fleet of one": {1}, "the whole fleet": {20, 10}}
+	each(t, map[string]int{"in the headline": 2, "in stripes": 600}, func(t *testing.T, routes int) {
+		within(t, fleets, func(t *testing.T, sizes []int) {
+			moments := map[string]time.Duration{"early": -8 * time.Second, "after the epoch has begun": -3500 * ms}
+			within(t, moments, func(t *testing.T, at time.Duration) {
+				f := unfed(t, sizes...)
+				for epoch := int64(2); epoch <= 3; epoch++ {
+					f.until(f.Close(epoch) + at)
+					for _, m := range f.all {
+						f.writeRoutes(m, routes)
+					}
+				}
+				f.stop(f.all...)
+				for _, m := range f.all {
+					f.Start(m, scenario.SameDisk)
+				}
+				for _, at := range []time.Duration{4 * time.Second, 16 * time.Second} {
+					f.until(f.Close(3) + at)
+					if sum, _ := hitsIn(f.readAll(3, len(f.all)-1).Figures); sum != routes*len(f.all) {
+						t.Errorf("after %v it reads %d hits, not %d", at, sum, routes*len(f.all))
+					}
+				}
+				f.wantRequests(f.wantWhole(3, f.all), len(f.all), len(f.all))
+			})
+		})
+	})
+}
+
+func TestAHandOverIsKeptByNodesThatHaveNotHeardOfItsRegion(t *testing.T) {
+	t.Parallel()
+	s := inRegions(t, ordinary, 10, 1)
+	s.Nodes[10].Spare = true
+	f := startWith(t, s, sim.Options{Unfed: true})
+	// It is in no total before the one that it hands its readings over for.
+	f.until(f.Open(3) - 300*ms)
+	f.Start(10, scenario.EmptyDisk)
+	f.until(f.Open(3) - 10*ms)
+	heal := f.Cut(scenario.Nodes(10))
+	f.until(f.Close(3) - 2*time.Second)
+	f.confirm(span(0, 11))
+	heal()
+	f.stop(10)
+	f.wantRequests(f.want(3, f.all, 11, 11), 11, 1)
+}

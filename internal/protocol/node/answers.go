@@ -128,9 +128,6 @@ func (n *Node) included(t *total.Total) {
 	majority := n.isSureMajority(t)
 	n.recall.Attendance.Included(t.Epoch, t.Counted)
 	n.answers.ready, n.starting = true, n.starting && !majority
-	if at := slices.IndexFunc(n.calendar.flights, func(f *flight) bool { return f.epoch == t.Epoch }); at >= 0 {
-		n.calendar.flights[at].included = true
-	}
 	if k := &n.time; t.Epoch > k.counted && majority {
 		k.counted, n.anchor, n.link.Vouched = t.Epoch, anchor{n.now, true}, true
 	}

@@ -35,8 +35,6 @@ type flight struct {
 	// headline and own are the readings once they are frozen. The first call of own may take long, and may run beside the node.
 	headline *summary.Summary
 	own      func() *summary.Summary
-	// included is set when a total is known to count them.
-	included bool
 	// confirmed is set once a receipt has said that a write counts.
 	confirmed bool
 	// spoiled is set if a write was turned away before it was certain that the node would be counted, or was forgotten.

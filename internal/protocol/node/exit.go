@@ -69,11 +69,21 @@ func (n *Node) keepOwn() {
 		if _, outranked := n.clones.oldest(); own.Idle > 0 && n.exit.leavesAfter(f.epoch) && !n.starting && !outranked {
 			own.Leaving, f.headline.Leaving = 1, 1
 		}
-		// Proof covers only the headline, which the stripes follow.
-		if proven := f.included && f.lanes.shown == 0; own.Counted+own.Leaving > 0 && !proven {
-			n.handOver.keep(own, own.Append(nil))
+		if own.Counted+own.Leaving > 0 && !n.delivered(f.epoch) {
+			n.handOver.keep(own, encodeLeaf(own, n.cfg.Region))
 		}
 	}
+}
+
+// delivered reports whether all of the node's readings are known to be in the fleet's total. A minority's
+// total may yet give way to one without them, and a headline says nothing of who is in its stripes.
+func (n *Node) delivered(epoch int64) bool {
+	lister, ok := n.engine.(engine.Lister)
+	d := n.answers.draft(epoch)
+	if !ok || d == nil || d.latest.Stripes > 0 {
+		return false
+	}
+	return n.isSureMajority(d.latest) && lister.Counts(epoch, n.self.ID)
 }
 
 // Leave takes the node out of the fleet for good. It is counted once more, in an

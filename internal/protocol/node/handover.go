@@ -24,8 +24,9 @@ const (
 
 // leaf is one node's encoded summary of itself for an epoch, which this node must get into the total.
 type leaf struct {
-	epoch   int64
-	node    ident.Prefix
+	epoch int64
+	node  ident.Prefix
+	// encoded ends with the name of its region, unless an earlier release saved it.
 	encoded []byte
 	// given is set once the engine has it.
 	given bool
@@ -80,7 +81,7 @@ func (n *Node) handleHandOver(from link.Sender, body []byte) error {
 	switch {
 	case err != nil:
 		return err
-	case !n.trusted() || n.regionOf(s) == "" || s.Epoch < n.firstInFlight() || s.Epoch > n.calendar.open+1:
+	case !n.trusted() || n.regionOf(&leaf{node: s.Prefix, encoded: body}) == "" || s.Epoch < n.firstInFlight() || s.Epoch > n.calendar.open+1:
 		err = link.ErrEpoch
 	case n.exit.phase != running || h.size()+len(body) > maxAdopted:
 		err = link.ErrLimit
@@ -92,6 +93,21 @@ func (n *Node) handleHandOver(from link.Sender, body []byte) error {
 	return err
 }
 
+// encodeLeaf returns a node's summary, its region's name and the length of that. Decoding ignores the last two.
+func encodeLeaf(own *summary.Summary, region string) []byte {
+	return append(append(own.Append(nil), region...), byte(len(region)))
+}
+
+// regionIn returns the name that ends a leaf, or "" unless it is that of the node's region.
+func regionIn(encoded []byte, node ident.Prefix) string {
+	end := len(encoded) - 1
+	name := string(encoded[max(end-int(encoded[end]), 0):end])
+	if len(name) > ident.MaxName || ident.RegionOf(name) != node.First().Region {
+		return ""
+	}
+	return name
+}
+
 func decodeLeaf(encoded []byte) (*summary.Summary, error) {
 	s, err := summary.Decode(encoded)
 	if err == nil && s.Prefix.Depth() != ident.LeafDepth {
@@ -100,9 +116,12 @@ func decodeLeaf(encoded []byte) (*summary.Summary, error) {
 	return s, err
 }
 
-// regionOf returns the name of a summary's region, or "" if the node does not know it.
-func (n *Node) regionOf(s *summary.Summary) string {
-	region := s.Prefix.First().Region
+// regionOf returns the name of a leaf's region, or "" if it has none and this node has not heard of it.
+func (n *Node) regionOf(l *leaf) string {
+	if name := regionIn(l.encoded, l.node); name != "" {
+		return name
+	}
+	region := l.node.First().Region
 	if region == n.self.ID.Region {
 		return n.cfg.Region
 	}
@@ -117,16 +136,21 @@ func (n *Node) regionOf(s *summary.Summary) string {
 // adopt gives the engine the summaries kept for an epoch that has begun.
 func (n *Node) adopt(epoch int64) {
 	for _, l := range n.handOver.leaves {
-		if l.epoch == epoch && !l.given && !n.exit.stopping {
-			if s, err := decodeLeaf(l.encoded); err == nil && n.regionOf(s) != "" {
-				n.adoptLanes(s)
-			}
-			l.given = true
+		if l.epoch != epoch || l.given || n.exit.stopping {
+			continue
+		}
+		region := n.regionOf(l)
+		if region == "" {
+			continue
+		}
+		l.given = true
+		if s, err := decodeLeaf(l.encoded); err == nil {
+			n.adoptLanes(adoptee{region, s})
 		}
 	}
 }
 
-// startHandOver chooses the peers. The nearest come first, since they share this node's carriers. After
+// startHandOver chooses the peers. The nearest come first, since they share this node's parents. After
 // those every other one is abroad, since a whole region may be stopping.
 func (n *Node) startHandOver() {
 	h := &n.handOver

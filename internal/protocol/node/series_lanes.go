@@ -28,7 +28,13 @@ type lanes struct {
 	splits  []*split
 	// own is this node's whole summary once the epoch has closed, and adopted are those of other nodes.
 	own     *summary.Summary
-	adopted []*summary.Summary
+	adopted []adoptee
+}
+
+// adoptee is another node's whole summary of itself.
+type adoptee struct {
+	region string
+	*summary.Summary
 }
 
 // split is one division of an epoch's series into stripes.
@@ -130,7 +136,7 @@ func (n *Node) closeLanes(f *flight) {
 }
 
 // adoptLanes takes another node's whole summary of itself, for an epoch that has begun.
-func (n *Node) adoptLanes(leaf *summary.Summary) {
+func (n *Node) adoptLanes(leaf adoptee) {
 	if adopter, ok := n.engine.(engine.Adopter); ok {
 		l := n.lanesOf(leaf.Epoch)
 		l.adopted = append(l.adopted, leaf)
@@ -138,7 +144,7 @@ func (n *Node) adoptLanes(leaf *summary.Summary) {
 		if l.planned.Apart {
 			headlineOf = leaf.Headline
 		}
-		adopter.Adopt(leaf.Epoch, engine.Headline, n.regionOf(leaf), l.proposing(headlineOf(n.established())))
+		adopter.Adopt(leaf.Epoch, engine.Headline, leaf.region, l.proposing(headlineOf(n.established())))
 	}
 }
 
@@ -198,8 +204,8 @@ func (n *Node) stepSeries() time.Duration {
 func (n *Node) stepSplit(l *lanes, s *split) time.Duration {
 	for ; s.adopted < len(l.adopted); s.adopted++ {
 		leaf := l.adopted[s.adopted]
-		n.hand(leaf, s, func(epoch int64, lane engine.Lane, stripe *summary.Summary) {
-			n.engine.(engine.Adopter).Adopt(epoch, lane, n.regionOf(leaf), stripe)
+		n.hand(leaf.Summary, s, func(epoch int64, lane engine.Lane, stripe *summary.Summary) {
+			n.engine.(engine.Adopter).Adopt(epoch, lane, leaf.region, stripe)
 		})
 	}
 	switch {
