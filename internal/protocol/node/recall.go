@@ -4,7 +4,7 @@ import (
 	"fmt"
 
 	"peerstat/internal/base/clock"
-	"peerstat/internal/figures/summary"
+	"peerstat/internal/base/ident"
 	"peerstat/internal/figures/total"
 	"peerstat/internal/protocol/engine"
 	"peerstat/internal/protocol/recall"
@@ -23,8 +23,9 @@ func (n *Node) newRecall() *recall.Service {
 			}
 			return recall.Entry{}, false
 		},
-		Cell: func(int64) *summary.Manifest {
-			return nil
+		Counts: func(epoch int64, id ident.ID) bool {
+			lister, ok := n.engine.(engine.Lister)
+			return ok && lister.Counts(epoch, id)
 		},
 		Offload: n.offload,
 	})

@@ -36,12 +36,17 @@ func (p *Reader) Final(epoch int64) {
 	}
 }
 
-// Keep holds those of an epoch's stripes that this node is drawn for, or made last. It is called at the deadline, or a stop before that.
+// Keep holds those of an epoch's stripes that this node is drawn for, and passes on those that it made last.
+// It is called at the deadline, or a stop before that.
 func (p *Reader) Keep(e recall.Entry) {
 	for _, lane := range lanesOf(e) {
 		layers := p.Series.Layers(e.Epoch, lane, nil, series.Peek)
-		if layers != nil && (p.Series.Outline(e.Epoch, lane).Root == p.Recall.Self || p.Recall.IsHolder(e.Total, lane)) {
-			p.Recall.Keep(figuresOf([]recall.Entry{e}, lane), layers)
+		switch q := figuresOf([]recall.Entry{e}, lane); {
+		case layers == nil:
+		case p.Recall.IsHolder(e.Total, lane):
+			p.Recall.Keep(q, layers)
+		case p.Series.Outline(e.Epoch, lane).Root == p.Recall.Self:
+			p.Recall.Entrust(q, layers)
 		}
 	}
 }

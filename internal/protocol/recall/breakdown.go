@@ -8,19 +8,7 @@ import (
 	"peerstat/internal/base/ident"
 	"peerstat/internal/figures/summary"
 	"peerstat/internal/figures/total"
-	"peerstat/internal/protocol/engine"
 )
-
-// Rooted is engine.Host's.
-func (sv *Service) Rooted(epoch int64, lane engine.Lane, fingerprint uint64, shares [][]byte) {
-	size := 0
-	for _, share := range shares {
-		size += len(share)
-	}
-	if len(shares) <= maxPieces && size <= maxRecordBytes {
-		sv.placeSoon(sv.hold(key{epoch: epoch, lane: lane, form: Regions, version: fingerprint}, shares, nil))
-	}
-}
 
 // known returns the pieces that this node has, and that a record may well contain.
 func (sv *Service) known(y key) (pieces [][]byte) {

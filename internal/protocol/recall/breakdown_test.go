@@ -9,9 +9,12 @@ import (
 	"time"
 
 	"peerstat/internal/base/clock"
+	"peerstat/internal/protocol/engine"
 	"peerstat/internal/protocol/node"
 	"peerstat/internal/protocol/recall"
+	"peerstat/internal/protocol/rollcall"
 	"peerstat/lab/scenario"
+	"peerstat/lab/sim"
 )
 
 func TestBreakdownFromAnyNode(t *testing.T) {
@@ -37,47 +40,112 @@ func TestBreakdownFromAnyNode(t *testing.T) {
 	}
 }
 
-func TestBreakdownOutlivesTwoRoots(t *testing.T) {
+func TestBreakdownOutlivesBothRootsAndTwoHolders(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, scenario.Options{Seed: 2, Nodes: 200, Day: scenario.Lossy})
 	for epoch := int64(2); epoch <= 11; epoch += 3 {
 		w.afterClose(epoch, 5*time.Second)
-		roots := w.roots(epoch)
-		spared := int(epoch/3) % 3
-		for _, root := range slices.Delete(slices.Clone(roots[:3]), spared, spared+1) {
-			w.Kill(root)
+		holders, spared := w.holders(epoch)[:3], int(epoch/3)%3
+		dead := slices.DeleteFunc(slices.Concat(w.roots(epoch)[:2], holders), func(m int) bool { return m == holders[spared] })
+		for _, err := range w.killAndRead(epoch, dead...) {
+			t.Errorf("epoch %d: %v", epoch, err)
 		}
-		w.needBreakdowns(roots[slices.IndexFunc(roots[8:], w.Running)+8], epoch)
 	}
 }
 
-func TestAHolderThatWasNoRootGetsTheBreakdownOnceTheRootsAreDone(t *testing.T) {
+func TestBreakdownOutlivesARootThatDiesWithItsAnswer(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, scenario.Options{Seed: 20, Nodes: 200, Day: scenario.Lossy})
+	for epoch := int64(2); epoch <= 11; epoch += 3 {
+		w.afterClose(epoch, 0)
+		root := w.roots(epoch)[0]
+		w.await("the answer", func() bool {
+			return !slices.ContainsFunc(w.holders(epoch), func(m int) bool { return w.Running(m) && w.Answer(m, epoch).Total == nil })
+		})
+		for _, err := range w.killAndRead(epoch, root) {
+			t.Errorf("epoch %d: %v", epoch, err)
+		}
+	}
+}
+
+func TestTheRootAndItsDeputyGiveOneCopyBetweenThem(t *testing.T) {
+	t.Parallel()
+	const first, last = 3, 6
+	run := func(factory engine.Factory) (w *world, sent int64) {
+		s, err := scenario.New(scenario.Options{Seed: 21, Nodes: 300, Loss: new(0.0), Gauges: 4, Epochs: last + 1})
+		if err != nil {
+			t.Fatal(err)
+		}
+		w = &world{sim.New(s, sim.Options{Engine: factory, Cores: 1}), t, s}
+		w.afterClose(last, 0)
+		for _, traffic := range w.Record().Traffic[first+1 : last+1] {
+			for _, root := range w.roots(first)[:2] {
+				sent += traffic.Sent[root]
+			}
+		}
+		return w, sent / (last - first)
+	}
+	_, without := run(func(h *engine.Host) engine.Engine {
+		h.Rooted = func(int64, engine.Lane, uint64, [][]byte) {}
+		return rollcall.New(h)
+	})
+	w, with := run(rollcall.New)
+	var size int64
+	w.With(0, func(n *node.Node, now clock.Time) {
+		n.Breakdown(now, w.Base()+first, func(b recall.Breakdown, _ error) { size = int64(sizeOf(b)) })
+	})
+	w.await("the breakdown", func() bool { return size > 0 })
+	if t.Logf("%d bytes an epoch for a breakdown of %d", with-without, size); with-without > size*5/4 {
+		t.Error("that is more than one copy")
+	}
+}
+
+func sizeOf(b recall.Breakdown) (size int) {
+	for _, r := range b.Regions {
+		size += len(r.Summary.Append(nil))
+	}
+	return size
+}
+
+func TestAFreshBreakdownTakesOneRoundTrip(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, scenario.Options{Seed: 22, Nodes: 300, Loss: new(0.0)})
+	for epoch := int64(2); epoch <= 9; epoch++ {
+		machine := int(epoch) * 31
+		w.afterClose(epoch, 0)
+		w.await("the answer", func() bool { return w.Answer(machine, epoch).Total != nil })
+		start := w.Now()
+		w.needBreakdowns(machine, epoch)
+		if took := w.Now() - start; took > 450*time.Millisecond {
+			t.Errorf("epoch %d took %v", epoch, took)
+		}
+	}
+}
+
+func TestARestartedHolderGetsTheBreakdown(t *testing.T) {
 	t.Parallel()
 	const epoch = 3
 	w := newWorld(t, scenario.Options{Seed: 19, Nodes: 600})
 	w.afterClose(epoch, 100*time.Millisecond)
-	roots := w.roots(epoch)
-	w.Kill(roots[2])
+	holders := w.holders(epoch)
+	w.Kill(holders[2])
 	w.afterClose(epoch, 900*time.Millisecond)
-	w.Start(roots[2], scenario.SameDisk)
+	w.Start(holders[2], scenario.SameDisk)
 	w.afterClose(epoch, 18*time.Second)
-	w.Kill(roots[0])
-	w.Kill(roots[1])
-	w.needBreakdowns(roots[20], epoch)
+	for _, err := range w.killAndRead(epoch, slices.Concat(w.roots(epoch)[:2], holders[:2])...) {
+		t.Error(err)
+	}
 }
 
 func TestBreakdownThatNobodyHoldsIsAnError(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, scenario.Options{Seed: 3, Nodes: 100})
 	w.afterClose(2, 16*time.Second)
-	roots := w.roots(2)
-	for _, root := range roots[:3] {
-		w.Kill(root)
-	}
 	start := w.Now()
-	failed := w.breakdowns(roots[10], 2, 50)
-	if !errors.Is(failed[2], recall.ErrNotHeld) || failed[50] == nil || w.Now()-start > 12*time.Second {
-		t.Errorf("after %v: %v", w.Now()-start, failed)
+	lost := w.killAndRead(2, slices.Concat(w.roots(2)[:2], w.holders(2)[:3])...)
+	future := w.killAndRead(50)
+	if !errors.Is(lost[2], recall.ErrNotHeld) || future[50] == nil || w.Now()-start > 12*time.Second {
+		t.Errorf("after %v: %v and %v", w.Now()-start, lost, future)
 	}
 }
 
@@ -232,10 +300,7 @@ func TestBreakdownThatEveryNodeWantsSpreadsTheLoad(t *testing.T) {
 				if pending--; err != nil {
 					t.Errorf("node %d: %v", machine, err)
 				}
-				size = 0
-				for _, r := range b.Regions {
-					size += len(r.Summary.Append(nil))
-				}
+				size = sizeOf(b)
 			})
 		})
 	}

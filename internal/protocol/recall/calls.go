@@ -32,8 +32,6 @@ const (
 	patience = 3 * time.Second
 	// pageSize is where a long reply ends, and calmPageSize where one does that nobody waits for.
 	pageSize, calmPageSize = 256 << 10, 40 << 10
-	// topUpSize is the most that a busy root gives another holder, unless that is one piece: the regions that another root has missed.
-	topUpSize = 1 << 10
 	// servedPerSecond bounds the bytes of pages that a node hands out.
 	servedPerSecond = 4 << 20
 	// maxDeferred bounds the pages that wait for a later second.

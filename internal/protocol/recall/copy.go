@@ -23,7 +23,7 @@ const (
 )
 
 // read asks for a record's pieces from start up to end. The reader names by hash the pieces
-// that it has, so a root that missed one region's part copies only that.
+// that it has, so a holder of an earlier version copies only what was added.
 type read struct {
 	key
 	names      []string
@@ -124,15 +124,11 @@ func (c *copying) read(start, end int, t temper) {
 			}
 			r.Fail("unasked referral")
 		}
+		r.Reader = readPacked(r.Reader)
 		n := c.readPage(r.Reader, start, end)
 		switch {
 		case c.failed || !r.ok():
 			c.fail()
-		case first && c.calm && n < len(c.pieces):
-			// The rest waits for the next close, when the source has done its work as a root.
-			sv.placing.calmAt = max(sv.placing.calmAt, sv.Now.MonoAt(sv.Epochs.Close(c.key.epoch+1))+placeAfter)
-			c.next = len(c.pieces)
-			c.read(n, c.next, patient)
 		case first:
 			c.stride, c.next = max(n*7/8, 1), n
 			c.proceed()

@@ -20,8 +20,8 @@ type site struct {
 	holders int
 }
 
-// sitesOf returns where a record's holders are, best first. The draw is that of the lane's roots, which have the
-// figures already. Only the regions that the total counts take part, so each side of a partition keeps its own.
+// sitesOf returns where a record's holders are, best first. Each epoch has its own draw, which spreads the history over
+// the fleet. Only the regions that the total counts take part, so each side of a partition keeps its own.
 func sitesOf(t *total.Total, y key) []site {
 	type drawn struct {
 		site
@@ -46,6 +46,24 @@ func sitesOf(t *total.Total, y key) []site {
 		}
 	}
 	return sites
+}
+
+func treeOf(y key) lot.Tree { return lot.Tree{Epoch: y.epoch, Lane: uint8(y.lane)} }
+
+// rootSite returns where the root and the deputy of a record's lane are, among the regions that a total has.
+func (sv *Service) rootSite(t *total.Total, y key) site {
+	tree := treeOf(y)
+	var best site
+	var bestPlace lot.Place
+	for _, r := range t.Regions() {
+		region := ident.RegionOf(r.Name)
+		size, _ := sv.Ledger.Size(region)
+		place := tree.PlaceOf(region, size)
+		if r.Present() > 0 && (best.holders == 0 || place.Compare(bestPlace) < 0) {
+			best, bestPlace = site{ident.ID{Region: region, Node: tree.Point(region)}, 2}, place
+		}
+	}
+	return best
 }
 
 func appendSites(b []byte, sites []site) []byte {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"peerstat/internal/base/ident"
+	"peerstat/internal/figures/total"
 	"peerstat/internal/protocol/link"
 )
 
@@ -76,10 +77,9 @@ func (sv *Service) Fetch(q Query, done func(pieces [][]byte, err error)) {
 	}
 	f := sv.fetching(y)
 	if f == nil && len(sv.fetches) < maxFetches {
-		f = &fetch{names: q.Names, service: sv, key: y, sites: sitesOf(q.Total, y), referrals: maxReferrals, started: sv.Now.Mono}
-		cutOff := sv.cutOff()
-		f.entrances, sv.fetches = sv.entrances(f.sites, cutOff), append(sv.fetches, f)
-		f.sites = slices.DeleteFunc(f.sites, func(s site) bool { return slices.Contains(cutOff, s.point.Region) })
+		f = &fetch{names: q.Names, service: sv, key: y, referrals: maxReferrals, started: sv.Now.Mono}
+		f.plan(q.Total)
+		sv.fetches = append(sv.fetches, f)
 		sv.After(0, f.advance)
 	}
 	if f == nil || len(f.waiters) >= maxWaiters {
@@ -89,6 +89,23 @@ func (sv *Service) Fetch(q Query, done func(pieces [][]byte, err error)) {
 	if f.waiters = append(f.waiters, done); q.Slow != nil {
 		f.impatient = append(f.impatient, q.Slow)
 	}
+}
+
+// plan lists the sites and their entrances. A lane's regions are at first only on its root, so that goes first for half an epoch.
+func (f *fetch) plan(t *total.Total) {
+	sv, cutOff := f.service, f.service.cutOff()
+	f.sites = sitesOf(t, f.key)
+	f.entrances = sv.entrances(f.sites, cutOff)
+	if f.key.form == Regions {
+		root := []site{sv.rootSite(t, f.key)}
+		at := len(f.entrances)
+		if sv.Now.Wall < sv.Epochs.Close(f.key.epoch)+sv.Epochs.Length/2 {
+			at = 0
+		}
+		f.sites = append(f.sites, root...)
+		f.entrances = slices.Insert(f.entrances, at, sv.entrances(root, cutOff)...)
+	}
+	f.sites = slices.DeleteFunc(f.sites, func(s site) bool { return slices.Contains(cutOff, s.point.Region) })
 }
 
 func (sv *Service) fetching(y key) *fetch {

@@ -13,6 +13,7 @@ import (
 	"peerstat/internal/protocol/node"
 	"peerstat/internal/protocol/recall"
 	"peerstat/internal/protocol/rollcall"
+	"peerstat/lab/aim"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
 )
@@ -170,20 +171,37 @@ func (w *world) regionsBySize() [][]int {
 	return members
 }
 
-// roots returns the best node of each region by an epoch's lot, best first.
+// roots returns an epoch's root and deputy, and those next in line, as far as they run.
 func (w *world) roots(epoch int64) []int {
+	return slices.DeleteFunc(aim.CastOf(w.s, epoch).Best(20), func(m int) bool { return !w.Running(m) })
+}
+
+// holders returns the best node of each region by an epoch's draw, best first.
+func (w *world) holders(epoch int64) []int {
 	id := func(i int) ident.ID { return ident.Of(w.s.Regions[w.s.Nodes[i].Region], w.s.Nodes[i].Name) }
 	members := w.members()
 	place := func(i int) lot.Place {
 		return lot.Draw{Epoch: w.Base() + epoch}.PlaceOf(id(i), ident.Fleet, len(members[w.s.Nodes[i].Region]))
 	}
 	order := func(a, b int) int { return place(a).Compare(place(b)) }
-	var roots []int
+	var holders []int
 	for _, region := range w.regionsBySize() {
-		roots = append(roots, slices.MinFunc(region, order))
+		holders = append(holders, slices.MinFunc(region, order))
 	}
-	slices.SortFunc(roots, order)
-	return roots
+	slices.SortFunc(holders, order)
+	return holders
+}
+
+// killAndRead kills some nodes, and has one that is far down the draw read an epoch's breakdown.
+func (w *world) killAndRead(epoch int64, machines ...int) map[int64]error {
+	w.t.Helper()
+	for _, m := range machines {
+		if w.Running(m) {
+			w.Kill(m)
+		}
+	}
+	others := w.holders(epoch)[8:]
+	return w.breakdowns(others[slices.IndexFunc(others, w.Running)], epoch)
 }
 
 // roll restarts every node, a batch at a time, each an epoch and a half after the last.

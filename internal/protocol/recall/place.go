@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"peerstat/internal/base/ident"
-	"peerstat/internal/base/wire"
 	"peerstat/internal/protocol/engine"
 	"peerstat/internal/protocol/link"
 )
@@ -34,27 +33,23 @@ func (sv *Service) placeSoon(r *record) {
 			sv.place(r)
 		}
 	}
-	switch {
-	case sv.retiring:
+	if sv.retiring {
 		place()
-	case r.tier == pending && r.lane != engine.Headline:
-		// A stripe's root is the busiest node of its epoch, so its regions wait for the deadline.
-	default:
+	} else {
 		sv.After(min(placeAfter+sv.jitter(placeAfter, r.epoch), sv.Epochs.Length/2), place)
 	}
 }
 
-// busy reports whether a record is the breakdown of an epoch that this node is still a root of, and so should spend little on.
-func (sv *Service) busy(r *record) bool {
-	return r != nil && r.tier == pending && !sv.retiring && sv.Ledger.Fleet() > smallFleet
-}
-
-// place sees to it that a record's holders have it. A site that fails is replaced by the next.
-// A busy node only tops up the other roots: it leaves a site where anyone is silent until the deadline.
-func (sv *Service) place(r *record) {
+// renewSites draws a record's sites afresh while its epoch is in flight, since a revision may add a region.
+func (sv *Service) renewSites(r *record) {
 	if best, inFlight := sv.Best(r.epoch); inFlight {
 		r.sites = sitesOf(best.Total, r.key)
 	}
+}
+
+// place sees to it that a record's holders have it. A site that fails is replaced by the next.
+func (sv *Service) place(r *record) {
+	sv.renewSites(r)
 	sv.placing.Run(func(done func()) {
 		sites, all := r.sites, newGroup(done)
 		var next func()
@@ -66,7 +61,7 @@ func (sv *Service) place(r *record) {
 			sites = sites[1:]
 			all.add()
 			sv.placeAt(r, s, func(ok bool) {
-				if !ok && !sv.busy(r) {
+				if !ok {
 					next()
 				}
 				all.finish()
@@ -79,16 +74,15 @@ func (sv *Service) place(r *record) {
 	})
 }
 
+// walkTo returns a walk to a record's holders at a site.
+func (sv *Service) walkTo(s site, r *record) *walk {
+	return &walk{target: s.point, want: max(s.holders, 1), about: r.key, until: sv.Now.Mono + 2*patience}
+}
+
 // placeAt offers a record to the holders at a site, and reports whether any takes it.
 func (sv *Service) placeAt(r *record, s site, done func(ok bool)) {
-	w := &walk{target: s.point, want: max(s.holders, 1), about: r.key, until: sv.Now.Mono + 2*patience}
-	w.stopped = func() bool {
-		return sv.busy(r) && slices.ContainsFunc(w.candidates, func(c *candidate) bool { return c.failed })
-	}
+	w := sv.walkTo(s, r)
 	w.done = func(nearest []*candidate) {
-		if w.stopped() {
-			nearest = nil
-		}
 		taken := false
 		all := newGroup(func() { done(taken) })
 		for _, c := range nearest {
@@ -97,7 +91,7 @@ func (sv *Service) placeAt(r *record, s site, done func(ok bool)) {
 				continue
 			}
 			all.add()
-			sv.offer(r, c.Peer, func(ok bool) {
+			sv.offer(r, c.Peer, sv.purposeOf(r), func(ok bool) {
 				taken = taken || ok
 				all.finish()
 			})
@@ -107,43 +101,73 @@ func (sv *Service) placeAt(r *record, s site, done func(ok bool)) {
 	sv.walk(w)
 }
 
-// offer has a peer copy a record. It does so at once if this node is stopping or the fleet is small. Otherwise
-// it takes its time over a breakdown, whose holder may be busy as a root, and over repairs, which come in bulk.
-func (sv *Service) offer(r *record, to link.Peer, done func(ok bool)) {
-	repair := sv.Now.Wall > sv.Epochs.Deadline(r.epoch+1)
-	calm := (r.form == Regions || repair) && !sv.retiring && sv.Ledger.Fleet() > smallFleet
-	sv.ask(to, opOffer, wire.AppendBool(appendSites(r.append(nil), r.sites), calm), hasty, 3*patience, func(re reply) {
-		if re.ok() {
+// purpose is why a record is offered. Numbers are part of the wire format.
+type purpose uint8
+
+const (
+	// sharing is between holders, who become partners.
+	sharing purpose = iota
+	// repairing is sharing that nobody waits for. It comes in bulk, so it is copied calmly and answered at once.
+	repairing
+	// mirroring is from a root to its deputy.
+	mirroring
+	// seeding is from a root to one holder, which shares the record with the others.
+	seeding
+)
+
+// purposeOf returns that of an offer to another holder. Nothing is calm if this node is stopping or the fleet is small.
+func (sv *Service) purposeOf(r *record) purpose {
+	if sv.Now.Wall > sv.Epochs.Deadline(r.epoch+1) && !sv.retiring && sv.Ledger.Fleet() > smallFleet {
+		return repairing
+	}
+	return sharing
+}
+
+// offer has a peer copy a record.
+func (sv *Service) offer(r *record, to link.Peer, why purpose, done func(ok bool)) {
+	sv.ask(to, opOffer, append(appendSites(r.append(nil), r.sites), byte(why)), hasty, 3*patience, func(re reply) {
+		if re.ok() && why <= repairing {
 			sv.addPartner(r, re.from)
 		}
 		done(re.ok())
 	})
 }
 
+// offered is a peer's offer of a record.
+type offered struct {
+	request
+	why purpose
+}
+
 // pull is an offered record being copied, and the offers of it.
 type pull struct {
 	key    key
 	calm   bool
-	offers []request
+	offers []offered
 }
 
-// serveOffer answers once the node holds the record or has failed to copy it. A calm offer is answered at once.
+// serveOffer answers once the node holds the record or has failed to copy it.
 func (sv *Service) serveOffer(q request) {
-	y, sites, calm := readKey(q.Reader), readSites(q.Reader), q.Bool()
+	y, sites := readKey(q.Reader), readSites(q.Reader)
+	o := offered{q, purpose(q.Int(int(seeding)))}
 	if q.Err() != nil {
 		return
 	}
+	calm := o.why == repairing
 	r, at := sv.store.records[y], slices.IndexFunc(sv.pulls, func(p *pull) bool { return p.key == y && p.calm == calm })
 	switch {
 	case sv.retiring || len(sv.pulls) >= maxPulls || at >= 0 && len(sv.pulls[at].offers) >= maxPartners:
 		q.decline()
 		return
+	case r != nil && r.rooted && o.why == seeding && sv.Ledger.Fleet() > smallFleet:
+		q.decline() // the other root is as busy
+		return
 	case r != nil:
-		sv.addPartner(sv.hold(y, r.pieces, sites), q.from)
+		sv.take(sv.hold(y, r.pieces, sites), o)
 	case at >= 0:
-		sv.pulls[at].offers = append(sv.pulls[at].offers, q)
+		sv.pulls[at].offers = append(sv.pulls[at].offers, o)
 	default:
-		p := &pull{y, calm, []request{q}}
+		p := &pull{y, calm, []offered{o}}
 		sv.pulls = append(sv.pulls, p)
 		sv.pull(p, sites, 0)
 	}
@@ -152,10 +176,22 @@ func (sv *Service) serveOffer(q request) {
 	}
 }
 
+// take does what an offer asks of a node that now holds the record.
+func (sv *Service) take(r *record, o offered) {
+	switch {
+	case o.why <= repairing:
+		sv.addPartner(r, o.from)
+	case o.why == mirroring:
+		sv.seedSoon(r)
+	case len(r.partners) < r.copies()-1:
+		sv.place(r)
+	}
+}
+
 // pull copies a record from the node that made one of its offers, or failing that the next.
 func (sv *Service) pull(p *pull, sites []site, offer int) {
 	c := &copying{service: sv, key: p.key, from: p.offers[offer].from.Peer, calm: p.calm}
-	c.stopped = func() bool { return sv.retiring || p.calm && (sv.overtaken(p.key) || sv.store.records[p.key] != nil) }
+	c.stopped = func() bool { return sv.retiring || p.calm && sv.store.records[p.key] != nil }
 	c.done = func(pieces [][]byte) {
 		if pieces == nil && offer+1 < len(p.offers) {
 			sv.pull(p, sites, offer+1)
@@ -163,12 +199,12 @@ func (sv *Service) pull(p *pull, sites []site, offer int) {
 		}
 		sv.pulls = slices.DeleteFunc(sv.pulls, func(o *pull) bool { return o == p })
 		taken := pieces != nil && !sv.retiring
-		for _, q := range p.offers {
+		for _, o := range p.offers {
 			if taken {
-				sv.addPartner(sv.hold(p.key, pieces, sites), q.from)
+				sv.take(sv.hold(p.key, pieces, sites), o)
 			}
 			if !p.calm {
-				q.send(taken, nil)
+				o.send(taken, nil)
 			}
 		}
 	}

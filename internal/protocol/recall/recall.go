@@ -1,9 +1,9 @@
 // Package recall holds what is too costly to gossip every epoch, and fetches it from peers
 // when someone asks: past totals, records of past figures, and the names of missing nodes.
 //
-//   - A record is a lane's regions, a stripe's layers or a minute's roll-up (record.go). Roots put
-//     the first together from the parts that they are sent (breakdown.go), and package past makes the others.
-//     Its holders are drawn as the lane's roots are (draw.go). They store it (store.go), see to it that
+//   - A record is a lane's regions, a stripe's layers or a minute's roll-up (record.go). Roots hand
+//     the first to a holder (seed.go), and package past makes the others.
+//     Its holders are drawn afresh for each epoch (draw.go). They store it (store.go), see to it that
 //     the others have it (place.go) and replace those that fail (repair.go).
 //   - Any node sends a read towards a holder, or failing that searches for one, and checks the
 //     copy against the total's fingerprint (fetch.go, walk.go, copy.go, serve.go).

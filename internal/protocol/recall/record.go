@@ -31,7 +31,7 @@ const (
 type Form uint8
 
 const (
-	// Regions are each region's first part of a lane's total, followed by its supplements.
+	// Regions are the shares of a lane's total, in order of region. A region may have several.
 	Regions Form = iota
 	// Layers are a stripe's first total, followed by its revisions.
 	Layers
@@ -112,7 +112,7 @@ func (y key) finalTier() tier {
 	return headlineRegions
 }
 
-// copies is how many nodes hold the record. A stripe's regions are large, and stay with its two roots.
+// copies is how many nodes hold the record. A stripe's regions are large, so fewer do.
 func (y key) copies() int {
 	if y.finalTier() == stripeRegions {
 		return 2
@@ -143,6 +143,8 @@ type record struct {
 	tier   tier
 	// sites are where its holders belong, once that is known.
 	sites []site
+	// rooted is set if this node has it as the lane's root or deputy.
+	rooted bool
 	// partners are the holders that this node has offered the record to or taken an offer from.
 	partners []ident.ID
 	// readers have lately copied the record, and are forgotten at readersUntil.

@@ -70,7 +70,7 @@ func (sv *Service) repair(from link.Sender) {
 	p.boot, p.quietUntil = from.Boot, sv.Now.Mono+sv.Epochs.Length
 	for _, r := range slices.Backward(sv.store.sorted()) {
 		if slices.Contains(r.partners, from.ID) && sv.repairable(r) {
-			sv.placing.Run(func(done func()) { sv.offer(r, from.Peer, func(bool) { done() }) })
+			sv.placing.Run(func(done func()) { sv.offer(r, from.Peer, sv.purposeOf(r), func(bool) { done() }) })
 		}
 	}
 }

@@ -88,16 +88,6 @@ type findings struct {
 	replied bool
 }
 
-// counts reports whether the engine knows that an epoch's total has a node.
-func (sv *Service) counts(epoch int64, id ident.ID) bool {
-	cell := sv.Cell(epoch)
-	if cell == nil || !cell.Cluster.Has(id) {
-		return false
-	}
-	presence, _, _ := cell.Find(id.Prefix(ident.LeafDepth))
-	return presence == summary.Listed
-}
-
 // add merges in more findings, keeping for each node the word of whoever heard from it last.
 func (f *findings) add(more findings) {
 	f.list = append(f.list, more.list...)
@@ -215,7 +205,7 @@ func (sv *Service) serveScan(q request) {
 	for _, d := range sv.watch.watching {
 		switch {
 		case d.ID.Region != about.region:
-		case !sv.counts(about.epoch, d.ID):
+		case !sv.Counts(about.epoch, d.ID):
 			all.add()
 			sv.check(d, about, func() { take(sv.judge(d, about.epoch)) })
 		case sv.hasFarWatchers(d):

@@ -110,9 +110,6 @@ func (sv *Service) servePieces(q request, m read, pieces [][]byte) {
 	limit := pageSize
 	if m.calm {
 		limit = calmPageSize
-		if sv.busy(sv.store.records[m.key]) && sv.Now.Wall < sv.Epochs.Close(m.epoch+1) && m.lacks(pieces) > topUpSize {
-			limit = 0 // one piece, after which the reader waits
-		}
 	}
 	if m.start >= min(m.end, len(pieces)) {
 		q.decline()
@@ -143,16 +140,6 @@ func (r *record) refer(reader link.Peer, may bool, now time.Duration) (earlier l
 	return link.Peer{}, false
 }
 
-// lacks returns the bytes of the pieces that the reader does not have.
-func (m read) lacks(pieces [][]byte) (size int) {
-	for _, piece := range pieces {
-		if !slices.Contains(m.known, xxhash.Sum64(piece)) {
-			size += len(piece)
-		}
-	}
-	return size
-}
-
 func (m read) page(pieces [][]byte, limit int) []byte {
 	var body []byte
 	n := 0
@@ -166,5 +153,6 @@ func (m read) page(pieces [][]byte, limit int) []byte {
 		}
 		n++
 	}
-	return append(wire.AppendInt(wire.AppendInt(wire.AppendBool(nil, false), len(pieces)), n), body...)
+	page := append(wire.AppendInt(wire.AppendInt(nil, len(pieces)), n), body...)
+	return appendPacked(wire.AppendBool(nil, false), page, m.form == Regions && len(page) > packAbove)
 }

@@ -6,7 +6,6 @@ import (
 
 	"peerstat/internal/base/clock"
 	"peerstat/internal/base/ident"
-	"peerstat/internal/figures/summary"
 	"peerstat/internal/protocol/ledger"
 	"peerstat/internal/protocol/link"
 	"peerstat/internal/protocol/member"
@@ -40,8 +39,8 @@ type Host struct {
 	FirstCounted func() int64
 	// Best returns the best totals known of an epoch, if it is in flight and has any.
 	Best func(epoch int64) (Entry, bool)
-	// Cell is engine.Lister's.
-	Cell func(epoch int64) *summary.Manifest
+	// Counts is engine.Lister's.
+	Counts func(epoch int64, id ident.ID) bool
 	// Offload runs a long job, and then done as a call on the node. It may run both at once.
 	Offload func(job, done func())
 }

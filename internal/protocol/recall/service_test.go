@@ -50,7 +50,7 @@ func newRig() *rig {
 		Self: self, Name: "a", Region: "fra", Epochs: epochs, Now: &g.now, Link: link.New(self, 1, epochs.Length, &g.now, g),
 		Contacts: contacts, Ledger: ledger.New(epochs), Archive: NewArchive(epochs),
 		Joined: func() bool { return true }, FirstCounted: func() int64 { return sampleEpoch + 3 },
-		Best: func(int64) (Entry, bool) { return Entry{}, false }, Cell: func(int64) *summary.Manifest { return nil },
+		Best: func(int64) (Entry, bool) { return Entry{}, false }, Counts: func(int64, ident.ID) bool { return false },
 		Offload: func(job, done func()) { job(); done() },
 	})
 	return g
@@ -68,10 +68,8 @@ func (g *rig) step(d time.Duration) {
 // sample is a total of two regions, each with one counted node of two, and what it was made of.
 type sample struct {
 	key
-	total    *total.Total
-	manifest *summary.Manifest
-	parts    []*summary.Summary
-	pieces   [][]byte
+	total  *total.Total
+	pieces [][]byte
 }
 
 func regionPart(t testing.TB, region, name string, epoch int64, boot uint32) *summary.Summary {
@@ -86,28 +84,23 @@ func regionPart(t testing.TB, region, name string, epoch int64, boot uint32) *su
 
 func newSample(t testing.TB, epoch int64, boot uint32) (s sample) {
 	t.Helper()
-	var parts []summary.Part
+	var parts []*summary.Summary
 	var rows []total.Region
 	for _, region := range []string{"fra", "gru"} {
 		part := regionPart(t, region, "a", epoch, boot)
-		parts, s.parts, s.pieces = append(parts, summary.Part{Summary: part}), append(s.parts, part), append(s.pieces, part.Append(nil))
+		parts, s.pieces = append(parts, part), append(s.pieces, part.Append(nil))
 		rows = append(rows, total.Region{Name: region, Counted: 1, Expected: 2})
 	}
-	whole, manifest, err := (&summary.Manifest{Cluster: ident.Fleet}).Grow(epoch, parts, summary.Names{})
+	whole, err := summary.Merge(epoch, ident.Fleet, parts, summary.Names{})
 	if err != nil {
 		t.Fatal(err)
 	}
-	s.total, s.manifest, s.key = total.New(whole.Summary, rows), manifest, key{epoch: epoch, version: whole.Fingerprint}
+	s.total, s.key = total.New(whole, rows), key{epoch: epoch, version: whole.Fingerprint}
 	return s
 }
 
 // root makes a service the root of a sample.
-func (s sample) root(sv *Service) {
-	for i, p := range s.parts {
-		sv.Offered(engine.Headline, 0, p.Head, s.pieces[i])
-	}
-	sv.Rooted(s.epoch, engine.Headline, s.manifest)
-}
+func (s sample) root(sv *Service) { sv.Rooted(s.epoch, engine.Headline, s.version, s.pieces) }
 
 func TestRegionsThatDoNotAddUpAreRefused(t *testing.T) {
 	good := newSample(t, sampleEpoch, 1)
@@ -128,27 +121,20 @@ func TestRegionsThatDoNotAddUpAreRefused(t *testing.T) {
 	}
 }
 
-// A root is sent a region's latecomers one by one and together, and before or after the total that another root made of them.
-func TestARootPutsTogetherWhatAnotherHasRevised(t *testing.T) {
-	sv, s := newRig().service, newSample(t, sampleEpoch, 1)
-	s.root(sv)
-	fra, b, c := s.parts[0], regionPart(t, "fra", "b", sampleEpoch, 1), regionPart(t, "fra", "c", sampleEpoch, 1)
-	manifest := s.manifest
-	for _, late := range []summary.Part{{Onto: fra.Fingerprint, Summary: b}, {Onto: fra.Fingerprint + b.Fingerprint, Summary: c}} {
-		var err error
-		if _, manifest, err = manifest.Grow(sampleEpoch, []summary.Part{late}, summary.Names{}); err != nil {
-			t.Fatal(err)
-		}
-	}
-	revised := key{epoch: sampleEpoch, version: manifest.Version}
-	sv.Offered(engine.Headline, fra.Fingerprint, c.Head, c.Append(nil)) // a fork that lost
-	sv.Offered(engine.Headline, fra.Fingerprint+b.Fingerprint, c.Head, c.Append(nil))
-	if sv.Rooted(sampleEpoch, engine.Headline, manifest); sv.lookUp(revised) != nil {
-		t.Fatal("the breakdown is held without one of its supplements")
-	}
-	sv.Offered(engine.Headline, fra.Fingerprint, b.Head, b.Append(nil))
-	if r := sv.lookUp(revised); r == nil || len(r.pieces) != 4 || !revised.matches(r.pieces) {
+func TestARootAddsItsRevisionToTheEarlierShares(t *testing.T) {
+	g, s := newRig(), newSample(t, sampleEpoch, 1)
+	s.root(g.service)
+	b, c := regionPart(t, "fra", "b", sampleEpoch, 1), regionPart(t, "gru", "c", sampleEpoch, 1)
+	revised := key{epoch: sampleEpoch, version: s.version + b.Fingerprint + c.Fingerprint}
+	g.service.Revised(s.total, revised.version, [][]byte{b.Append(nil), c.Append(nil)})
+	g.step(0)
+	r := g.service.lookUp(revised)
+	if r == nil || !revised.matches(r.pieces) {
 		t.Fatalf("the breakdown is %+v", r)
+	}
+	sums, err := Sums(r.pieces, nil)
+	if err != nil || len(sums) != 2 || sums[0].Counted != 2 || sums[1].Counted != 2 {
+		t.Errorf("the regions are %+v (%v)", sums, err)
 	}
 }
 
@@ -200,7 +186,7 @@ func TestOnlyTheFinalVersionIsKept(t *testing.T) {
 	won.root(sv)
 	lost.root(sv)
 	sv.Final(sampleEpoch, Entry{Total: won.total})
-	if left := sv.store.sorted(); len(left) != 1 || left[0].key != won.key || sv.store.used != [tiers]int{headlineRegions: left[0].size()} || len(sv.roots) > 0 {
+	if left := sv.store.sorted(); len(left) != 1 || left[0].key != won.key || sv.store.used != [tiers]int{headlineRegions: left[0].size()} {
 		t.Errorf("%d records of %v bytes are left", len(left), sv.store.used)
 	}
 }
@@ -236,7 +222,8 @@ func FuzzMessages(f *testing.F) {
 		held.append(wire.AppendInt(g.peer.ID.Append(nil), 3)),
 		read{key: held.key, names: []string{"a"}, end: 3, mayRefer: true}.append(nil),
 		read{key: wanted.key, end: 3, toward: &g.peer.ID}.append(binary.BigEndian.AppendUint32(g.peer.Append(nil), 7)),
-		wire.AppendBool(appendSites(wanted.append(nil), sitesOf(wanted.total, wanted.key)), true),
+		append(appendSites(wanted.append(nil), sitesOf(wanted.total, wanted.key)), byte(repairing)),
+		append(appendSites(wanted.append(nil), sitesOf(wanted.total, wanted.key)), byte(seeding)),
 		read{end: maxPieces}.page(wanted.pieces, pageSize),
 		read{end: 1}.page(wanted.pieces, pageSize),
 		g.peer.Append([]byte{1}),

@@ -104,7 +104,7 @@ func (sv *Service) hold(y key, pieces [][]byte, sites []site) *record {
 	if y.form == Regions && y.epoch > sv.ended {
 		r.tier = pending
 	}
-	if r = sv.store.put(r); r.sites == nil {
+	if r = sv.store.put(r); len(r.sites) == 0 {
 		r.sites = sites
 	}
 	return r
@@ -193,8 +193,14 @@ func (sv *Service) settle(epoch int64, final Entry) {
 	slices.SortFunc(settled, func(a, b *record) int { return a.compare(b.key) })
 	for _, r := range settled {
 		r.tier = r.finalTier()
-		if sv.store.put(r); r.epoch == epoch && final.Total != nil && len(r.partners) < r.copies()-1 {
-			r.sites = sitesOf(final.Total, r.key)
+		sv.store.put(r)
+		if r.epoch != epoch || final.Total == nil || len(r.partners) >= r.copies()-1 {
+			continue
+		}
+		r.sites = sitesOf(final.Total, r.key)
+		if r.rooted && len(r.partners) == 0 {
+			sv.release(r)
+		} else {
 			sv.placeSoon(r)
 		}
 	}
