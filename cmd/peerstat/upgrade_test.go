@@ -18,27 +18,34 @@ import (
 	"peerstat/internal/testtool"
 )
 
-// The files in testdata/format-1 were saved by four agents of the release with format 1,
-// at these ports of 127.0.0.1 and within a minute of this Unix time. They are never rewritten.
-var format1Ports = []uint16{34847, 33089, 56306, 57390}
+// savedFleet is the files that four agents of an earlier release saved, at some ports of 127.0.0.1 and within
+// a minute of a Unix time. They are never rewritten. All have the key of format 1.
+type savedFleet struct {
+	format byte
+	ports  []uint16
+	saved  int64
+}
 
-const format1Saved = 1799117076
+var savedFleets = []savedFleet{
+	{1, []uint16{34847, 33089, 56306, 57390}, 1799117076},
+	{2, []uint16{24801, 24802, 24803, 24804}, 1799155016},
+}
 
-// format1State returns a folder with one agent's state, as if it had just been saved by a fleet at these addresses.
-func format1State(t *testing.T, node int, fleet []net.PacketConn) string {
-	file, err := os.ReadFile(fmt.Sprintf("testdata/format-1/n%d", node))
+// state returns a folder with one agent's state, as if it had just been saved by a fleet at these addresses.
+func (s savedFleet) state(t *testing.T, node int, fleet []net.PacketConn) string {
+	file, err := os.ReadFile(fmt.Sprintf("testdata/format-%d/n%d", s.format, node))
 	testtool.Must(t, err)
 	file = file[:len(file)-crc32.Size]
-	for second := int64(format1Saved - 60); second <= format1Saved+60; second++ {
-		if old := binary.AppendVarint([]byte{1}, second); bytes.Contains(file, old) {
-			file = bytes.Replace(file, old, binary.AppendVarint([]byte{1}, time.Now().Unix()), 1)
+	for second := s.saved - 60; second <= s.saved+60; second++ {
+		if old := binary.AppendVarint([]byte{s.format}, second); bytes.Contains(file, old) {
+			file = bytes.Replace(file, old, binary.AppendVarint([]byte{s.format}, time.Now().Unix()), 1)
 			break
 		}
 	}
 	address := func(port uint16) []byte { return binary.BigEndian.AppendUint16([]byte{127, 0, 0, 1}, port) }
 	moved := slices.Clone(file)
-	for i, port := range format1Ports {
-		if at := bytes.Index(file, address(port)); at >= 0 {
+	for at := range file {
+		if i := slices.IndexFunc(s.ports, func(port uint16) bool { return bytes.HasPrefix(file[at:], address(port)) }); i >= 0 {
 			copy(moved[at:], address(fleet[i].LocalAddr().(*net.UDPAddr).AddrPort().Port()))
 		}
 	}
@@ -48,8 +55,15 @@ func format1State(t *testing.T, node int, fleet []net.PacketConn) string {
 	return dir
 }
 
-// It follows the changelog's procedure. Agents that are not upgraded yet ignore format 2, so silent sockets stand for them.
-func TestAnUpgradeFromFormat1NodeByNode(t *testing.T) {
+// It follows the changelog's procedure. Agents that are not upgraded yet ignore the new format, so silent sockets stand for them.
+func TestAnUpgradeNodeByNode(t *testing.T) {
+	t.Parallel()
+	for _, saved := range savedFleets {
+		t.Run(fmt.Sprint("from format ", saved.format), saved.upgrade)
+	}
+}
+
+func (s savedFleet) upgrade(t *testing.T) {
 	t.Parallel()
 	key, err := os.ReadFile("testdata/format-1/key")
 	testtool.Must(t, err)
@@ -58,7 +72,7 @@ func TestAnUpgradeFromFormat1NodeByNode(t *testing.T) {
 	// One seed is gone for good, which a fleet that has saved state does not wait for.
 	seeds := old[0].LocalAddr().String() + "," + listenUDP(t).LocalAddr().String()
 	for i, conn := range old {
-		dir := format1State(t, i, old)
+		dir := s.state(t, i, old)
 		conn.Close()
 		p := n.add("--name", fmt.Sprint("n", i), "--region", []string{"fra", "gru"}[i%2],
 			"--data-dir", dir, "--bind", conn.LocalAddr().String(), "--join", seeds)
