@@ -74,6 +74,7 @@ type Agent struct {
 	due        time.Duration // when the timer fires
 	finished   bool
 	promises   promises
+	tallies    tallies
 	seeds      []netip.AddrPort
 	unresolved []string
 	arrivals   [recentEpochs]arrival
@@ -123,6 +124,7 @@ func New(ctx context.Context, cfg Config) (*Agent, error) {
 		return nil, err
 	}
 	a.boot = a.node.Boot()
+	a.node.KeepTraces()
 	a.timer, err = quiet.NewTimer(a.tick)
 	if err != nil {
 		a.socket.conn.Close()
@@ -253,9 +255,12 @@ func (a *Agent) drive(call func(now clock.Time)) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	now := a.now()
+	var late time.Duration
 	if now.Mono > a.due && !a.finished {
-		a.socket.lateness.note(a.started.Add(now.Mono), now.Mono-a.due)
+		late = now.Mono - a.due
+		a.socket.lateness.note(a.started.Add(now.Mono), late)
 	}
+	a.tallyUp(now, late)
 	a.checkPromises(now)
 	call(now)
 	if a.node.Done() {

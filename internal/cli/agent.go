@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"runtime"
 	"sync"
 	"syscall"
 	"time"
@@ -38,6 +39,7 @@ type agentOptions struct {
 	labels     map[string]string
 	regionFile string
 	check      bool
+	profiles   bool
 }
 
 // AgentCommand returns the agent command. It calls chooseEngine once the flags are parsed.
@@ -103,6 +105,7 @@ Every flag can also be set in the environment: --key-file as PEERSTAT_KEY_FILE.`
 		o.starters = append(o.starters, addon(f))
 	}
 	o.log.declare(f)
+	f.BoolVar(&o.profiles, "profiles", false, "serve Go's profiles to operators, at /debug/pprof/")
 	f.BoolVar(&o.check, "check", false, "only check that the agent could start with these settings and files; safe beside a running agent")
 	return cmd
 }
@@ -149,6 +152,9 @@ func (o *agentOptions) run(ctx context.Context, log *slog.Logger) (err error) {
 	hangups := hangup.Signals()
 	signal.Ignore(syscall.SIGPIPE) // the node outlives whatever reads its log
 	tuneRuntime()
+	if !o.profiles {
+		runtime.MemProfileRate = 0 // the samples take memory, and nobody could read them
+	}
 	cfg := o.agent
 	cfg.Log, cfg.Resolver, cfg.Version = log, net.DefaultResolver, version()
 	if cfg.Name == "" {
@@ -177,6 +183,7 @@ func (o *agentOptions) run(ctx context.Context, log *slog.Logger) (err error) {
 		return err
 	}
 	defer server.Close(drainLimit)
+	server.ServeProfiles(o.profiles)
 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

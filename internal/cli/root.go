@@ -32,6 +32,8 @@ Every flag can also be set in the environment: --key-file as PEERSTAT_KEY_FILE.`
 		answerCommand(),
 		statusCommand(),
 		missingCommand(),
+		traceCommand(),
+		peersCommand(),
 		leaveCommand(),
 		forgetCommand(),
 		demoCommand(),

@@ -12,6 +12,8 @@ import (
 // anything is an operator's unless it is named here.
 func needs(r *http.Request) rights {
 	switch {
+	case strings.HasPrefix(r.URL.Path, profilesPath):
+		return operating
 	case r.Method == http.MethodGet || r.Method == http.MethodHead:
 		return reading
 	case r.URL.Path == "/v1/readings" || r.URL.Path == "/v1/metrics":

@@ -141,11 +141,8 @@ func (s *Server) await(ctx context.Context, q query.Query, done func(last bool) 
 }
 
 func (s *Server) names(w http.ResponseWriter, r *http.Request) {
-	for name := range r.URL.Query() {
-		if name != "window" && name != "_" {
-			s.refuse(w, http.StatusBadRequest, "http_bad_request", fmt.Sprintf("unknown parameter %.64q: this route takes window", name))
-			return
-		}
+	if !s.takesOnly(w, r, "window") {
+		return
 	}
 	q, ok := s.parse(w, r)
 	if !ok || !s.queue(w, r, s.fetches, 1) {

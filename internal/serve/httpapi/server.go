@@ -24,7 +24,7 @@ import (
 const (
 	maxWaiters  = 1024
 	maxWatchers = 256
-	// maxFetches bounds the histories and the lists of missing nodes.
+	// maxFetches bounds the histories, the traces, and the lists of peers and of missing nodes.
 	maxFetches = 16
 	// A body over smallBody is read only when it fits in maxBodyBytes. Decoded, it is many times
 	// larger, so only api.MaxBody bytes of such bodies are decoded at once.
@@ -59,7 +59,7 @@ func newServer(cfg ListenConfig, a *agent.Agent, view *render.View) *Server {
 		Mux: http.NewServeMux(), cfg: cfg, agent: a, view: view, dropper: newDropper(cfg.DropLabels, cfg.Epoch),
 		waiters:  newSlots(maxWaiters, "waiting requests"),
 		watchers: newSlots(maxWatchers, "watch streams"),
-		fetches:  newSlots(maxFetches, "histories and lists of missing nodes at once"),
+		fetches:  newSlots(maxFetches, "histories, traces and lists of nodes at once"),
 		bodies:   newSlots(maxBodyBytes, "bytes of large bodies"),
 		decodes:  newSlots(api.MaxBody, "bytes being decoded"),
 		lookups:  newSlots(1, "look-up of a client's user at once"),
@@ -73,6 +73,8 @@ func newServer(cfg ListenConfig, a *agent.Agent, view *render.View) *Server {
 		"GET /v1/history":   s.history,
 		"GET /v1/names":     s.names,
 		"GET /v1/missing":   s.missing,
+		"GET /v1/trace":     s.trace,
+		"GET /v1/peers":     s.peers,
 		"GET /v1/status":    func(w http.ResponseWriter, _ *http.Request) { reply(w, http.StatusOK, view.Status()) },
 		"POST /v1/leave":    s.leave,
 		"POST /v1/forget":   s.forget,
@@ -85,7 +87,7 @@ func newServer(cfg ListenConfig, a *agent.Agent, view *render.View) *Server {
 		})
 	}
 	s.Mux.HandleFunc("/v1/", func(w http.ResponseWriter, _ *http.Request) {
-		fail(w, http.StatusNotFound, "no such route: those under /v1/ are readings, metrics, answer, watch, history, names, missing, status, leave and forget")
+		fail(w, http.StatusNotFound, "no such route: those under /v1/ are readings, metrics, answer, watch, history, names, missing, status, trace, peers, leave and forget")
 	})
 	return s
 }
