@@ -21,9 +21,11 @@ func lost(_, _ *end) []time.Duration { return nil }
 func (r rate) most(d time.Duration) int { return r.burst + int(d/r.every) }
 
 // flood has a send a peer all that it may at this moment, each in a datagram of its own, and returns how many that were.
+// Meanwhile a is taken to be heard.
 func (n *network) flood(to *end) (sent int) {
 	for ; n.a.Send(to.self, KindState, nil); sent++ {
 		n.a.Flush()
+		n.a.allowance.unheard = 0
 	}
 	return sent
 }
@@ -49,6 +51,26 @@ func TestUnaskedDatagramsKeepToTheReserveAndTheSurplus(t *testing.T) {
 	most := reserveRate.most(lasts) + surplusRate.most(lasts)
 	if sent := n.datagramsFrom(n.a); sent > most || sent < most*9/10 || n.a.Drops()["allowance"] == 0 {
 		t.Errorf("it sent %d datagrams of %d, and dropped %v", sent, most, n.a.Drops())
+	}
+}
+
+func TestANodeThatIsNotAcknowledgedSoonHasOnlyItsReserveAndOneAcknowledgementEndsThat(t *testing.T) {
+	n := newNetwork(t, ipv4)
+	working := n.fate
+	n.fate = lost
+	for n.a.Send(n.relay.self, KindState, n.message(1000)) {
+		n.a.Flush()
+	}
+	if sent, most := n.bytesFrom(n.a), unheardRate.burst+(1+reserveRate.burst)*MaxPayload; sent > most {
+		t.Errorf("it sent %d bytes of %d", sent, most)
+	}
+	n.fate = working
+	body := n.message(10)
+	n.wantDelivered(n.tell(&Channel{}, body), body, time.Second)
+	for i := range 40 {
+		if !n.a.Send(n.relay.self, KindState, n.message(1000)) {
+			t.Fatalf("message %d was refused after the acknowledgement", i)
+		}
 	}
 }
 

@@ -9,7 +9,7 @@ import (
 // tell starts a message from a to b on a channel.
 func (n *network) tell(c *Channel, body []byte) *Transfer {
 	c.Peer = n.b.self
-	return n.a.Tell(c, KindOffer, body, n.now.Mono+time.Minute)
+	return n.a.Tell(c, KindOffer, body, 0, n.now.Mono+time.Minute)
 }
 
 func TestAChannelCarriesEverySizeThroughLossAndRecordsTheAnswer(t *testing.T) {
@@ -52,7 +52,6 @@ func TestAChannelGivesUpAfterItsTriesAndTakesNoRelay(t *testing.T) {
 
 func TestAChannelSendsABodyAgainOnlyOnceAPeerAnswers(t *testing.T) {
 	n := newNetwork(t, ipv4)
-	n.run(ms)
 	working, body := n.fate, n.message(1000)
 	n.fate = lost
 	transfer := n.tell(&Channel{}, body)
@@ -78,6 +77,33 @@ func TestAChannelHasItsOwnAllowanceWhichProbesDoNotSpend(t *testing.T) {
 	}
 	if tries, _ := c.Unanswered(); len(n.sent) != channelRate.burst || tries != len(n.sent) {
 		t.Errorf("the channel sent %d datagrams, and counts %d tries", len(n.sent), tries)
+	}
+}
+
+func TestAnExtraMessageDoesNotSpendItsChannelsAllowance(t *testing.T) {
+	n := newNetwork(t, ipv4)
+	n.flood(n.relay)
+	n.sent = nil
+	n.a.Tell(&Channel{Peer: n.b.self}, KindState, nil, Extra, time.Minute)
+	n.a.Flush()
+	if len(n.sent) > 0 {
+		t.Error("it was sent, though the reserve and the surplus are spent")
+	}
+}
+
+func TestAnUrgentMessageGoesTwiceOnlyOnALongPath(t *testing.T) {
+	for _, c := range []struct {
+		region string
+		manner Manner
+		copies int
+	}{{"syd", Urgent, 2}, {"syd", 0, 1}, {"fra", Urgent, 1}} {
+		n := newNetwork(t, ipv4)
+		n.fate = lost
+		n.a.Tell(&Channel{Peer: n.add(c.region).self}, KindState, nil, c.manner, time.Minute)
+		n.run(2 * spareGap)
+		if len(n.sent) != c.copies {
+			t.Errorf("%+v: %d copies", c, len(n.sent))
+		}
 	}
 }
 
