@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"os/exec"
@@ -69,19 +70,18 @@ func run(t *testing.T, binary, name string) (*record.Plan, []record.Event) {
 func TestTheLotIsTheProducts(t *testing.T) {
 	plan := &record.Plan{Regions: []int{700, 90, 40, 9, 3, 1}}
 	id := func(node int) ident.ID { return ident.Of(plan.RegionName(node), record.NodeName(node)) }
-	for epoch := range int64(20) {
-		ours, draw := record.Lot{Plan: plan, Epoch: epoch, Lane: int(epoch % 3)}, lot.Draw{Epoch: epoch, Lane: uint8(epoch % 3)}
+	for epoch := int64(0); epoch < 20*lot.Term; epoch += lot.Term - 3 {
+		ours, draw := record.Lot{Plan: plan, Epoch: epoch, Lane: int(epoch % 3)}, lot.Tree{Epoch: epoch, Lane: uint8(epoch % 3)}
+		place := func(node int) lot.Place { return draw.PlaceOf(id(node).Region, plan.Regions[plan.Region(node)]) }
+		distance := func(node int) uint64 { return id(node).Node ^ draw.Point(id(node).Region) }
 		for role, cluster := range map[record.Role]ident.Prefix{
-			record.Roots: ident.Fleet, record.Carriers: id(5).Prefix(ident.RegionDepth), record.Cell: coalesce.Default.CellOf(id(5), 700),
+			record.Roots: ident.Fleet, record.Carriers: id(5).Prefix(ident.RegionDepth), record.Cell: id(5).Prefix(rollcall.Default.CellDepth(700)),
 		} {
-			place := func(node int) lot.Place { return draw.PlaceOf(id(node), cluster, plan.Regions[plan.Region(node)]) }
-			want, count := rand.Perm(plan.Size()), coalesce.Default.Carriers
-			slices.SortFunc(want, func(a, b int) int { return place(a).Compare(place(b)) })
-			if role == record.Roots {
-				want, count = slices.CompactFunc(want, func(a, b int) bool { return plan.Region(a) == plan.Region(b) }), coalesce.Default.Roots
-			}
-			if got := ours.Holding(role, 5); !slices.Equal(got, want[:count]) {
-				t.Errorf("epoch %d: the %s are %v, want %v", epoch, role, got, want[:count])
+			want := slices.DeleteFunc(rand.Perm(plan.Size()), func(node int) bool { return !cluster.Has(id(node)) })
+			slices.SortFunc(want, func(a, b int) int { return cmp.Or(place(a).Compare(place(b)), cmp.Compare(distance(a), distance(b))) })
+			want = want[:rollcall.Default.Parents+1]
+			if got := ours.Holding(role, 5); !slices.Equal(got, want) {
+				t.Errorf("epoch %d: the %s are %v, want %v", epoch, role, got, want)
 			}
 		}
 	}

@@ -12,12 +12,8 @@ import (
 
 // Decode reads what Append wrote, and ignores any bytes after it. The result does not
 // alias b, and errors wrap wire.ErrMalformed. It limits the number of metrics and series
-// only by MaxSize. For the short form it returns an *UnknownNamesError.
-func Decode(b []byte) (*Summary, error) { return DecodeShort(b, nil) }
-
-// DecodeShort reads what AppendShort or Append wrote. If that used a table it calls
-// lookup, and returns an *UnknownNamesError unless lookup has it.
-func DecodeShort(b []byte, lookup func(digest uint64) (Names, bool)) (*Summary, error) {
+// only by MaxSize.
+func Decode(b []byte) (*Summary, error) {
 	r := wire.NewReader(b)
 	if len(b) > MaxSize {
 		r.Fail("summary is too long")
@@ -26,15 +22,6 @@ func DecodeShort(b []byte, lookup func(digest uint64) (Names, bool)) (*Summary, 
 	s := &Summary{Head: head, headline: flags&isHeadline != 0}
 	d := decoder{context: context{summary: s}, r: r, pairs: newPairReader()}
 	defer d.pairs.release()
-	if flags&hasTable != 0 {
-		digest, known := r.Uint64(), false
-		if r.Err() == nil && lookup != nil {
-			d.table, known = lookup(digest)
-		}
-		if r.Err() == nil && (!known || d.table.digest != digest) {
-			return nil, &UnknownNamesError{digest}
-		}
-	}
 	if flags&hasLabels != 0 {
 		d.pairs.readPairs(r)
 	}
@@ -72,16 +59,7 @@ func checkKey(r *wire.Reader, last, key Key) {
 }
 
 func (d *decoder) readKey(flags byte) Key {
-	key := Key{Kind: Kind(flags & kindMask)}
-	if flags&skipsInTable != 0 {
-		d.place += d.r.Int(d.table.Len())
-	}
-	if flags&inTable == 0 {
-		key.Name = readAfter(d.r, d.last.Name, MaxName)
-	} else if d.place < d.table.Len() && d.table.keys[d.place].Kind == key.Kind {
-		key = d.table.keys[d.place]
-		d.place++
-	}
+	key := Key{Kind: Kind(flags & kindMask), Name: readAfter(d.r, d.last.Name, MaxName)}
 	checkKey(d.r, d.last, key)
 	d.last = key
 	return key

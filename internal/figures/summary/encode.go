@@ -14,33 +14,19 @@ const (
 	isIncomplete                    // the numbers of incomplete nodes and of those that are not whole follow
 	isLabelled                      // series follow in place of figures
 	isEstablished                   // on some node
-	inTable                         // the name is in the table, by default next after the previous one
-	skipsInTable                    // so many names of the table come between
 	kindMask      = fewerNodes - 1
 )
-
-// leastSaving is what a table must save beyond its digest, to be worth the risk that the reader lacks it.
-const leastSaving = 24
 
 // recentNodes is how many top nodes a later gauge can refer back to.
 const recentNodes = 63
 
 // Append appends the summary's encoding, at most MaxSize bytes.
-func (s *Summary) Append(b []byte) []byte { return s.AppendShort(b, Names{}) }
-
-// AppendShort is Append, but gives the names that are in a table by their places in it,
-// if that saves enough. DecodeShort then needs the same table.
-func (s *Summary) AppendShort(b []byte, table Names) []byte {
+func (s *Summary) Append(b []byte) []byte {
 	e := encoder{context: context{summary: s}, pairs: newPairWriter(s.Metrics)}
 	defer e.pairs.release()
 	flags := isHeadline*oneIf(s.headline) | hasLabels*oneIf(e.pairs != nil && len(e.pairs.pairs) > 0) |
 		hasAbsences*oneIf(s.cuts != nil || len(s.Dropped) > 0 || s.MoreDropped)
-	if s.savedBy(table) >= 8+leastSaving {
-		e.table, flags = table, flags|hasTable
-	}
-	if b = s.appendHead(b, flags); flags&hasTable != 0 {
-		b = binary.BigEndian.AppendUint64(b, table.digest)
-	}
+	b = s.appendHead(b, flags)
 	if flags&hasLabels != 0 {
 		b = e.pairs.appendPairs(b)
 	}
@@ -54,24 +40,9 @@ func (s *Summary) AppendShort(b []byte, table Names) []byte {
 	return b
 }
 
-// savedBy returns about how many bytes of names a table would save.
-func (s *Summary) savedBy(table Names) (saved int) {
-	previous := ""
-	for i := 0; i < len(s.Metrics) && table.Len() > 0; i++ {
-		key := s.Metrics[i].Key
-		if table.Has(key) {
-			saved += 1 + len(key.Name) - sharedLength(previous, key.Name)
-		}
-		previous = key.Name
-	}
-	return saved
-}
-
 // context is what the earlier metrics of an encoding leave for the next one.
 type context struct {
 	summary *Summary
-	table   Names
-	place   int // in the table, after the last name that was in it
 	last    Key
 	nodes   []string // the top nodes that have been spelt
 }
@@ -82,19 +53,9 @@ type encoder struct {
 }
 
 func (e *encoder) appendMetric(b []byte, m *Metric) []byte {
-	place, listed := e.table.place(m.Key)
 	flags := int(m.Kind) | fewerNodes*oneIf(m.Nodes != e.summary.Counted) | isIncomplete*oneIf(m.Incomplete > 0 || m.whole != m.Nodes) |
-		isLabelled*oneIf(m.Series != nil) | isEstablished*oneIf(m.established) |
-		inTable*oneIf(listed) | skipsInTable*oneIf(listed && place != e.place)
-	b = append(b, byte(flags))
-	if flags&skipsInTable != 0 {
-		b = wire.AppendInt(b, place-e.place)
-	}
-	if listed {
-		e.place = place + 1
-	} else {
-		b = appendAfter(b, e.last.Name, m.Name)
-	}
+		isLabelled*oneIf(m.Series != nil) | isEstablished*oneIf(m.established)
+	b = appendAfter(append(b, byte(flags)), e.last.Name, m.Name)
 	if e.last = m.Key; flags&fewerNodes != 0 {
 		b = wire.AppendInt(b, m.Nodes)
 	}
@@ -172,7 +133,7 @@ func (s *Summary) appendAbsences(b []byte) []byte {
 			b = appendHashes(wire.AppendInt(appendHashes(b, c.from), len(c.spared)), c.spared...)
 		}
 	}
-	b = Names{keys: s.Dropped}.Append(b)
+	b = appendKeys(b, s.Dropped)
 	for _, key := range s.Dropped {
 		b = wire.AppendInt(b, s.refusers[key])
 	}

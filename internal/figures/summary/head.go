@@ -12,7 +12,7 @@ import (
 // head's counts follows, so that a count with its usual value costs nothing.
 const (
 	isHeadline = 1 << iota
-	hasTable
+	_          // unused. Saved summaries fix the places of the others.
 	hasLabels
 	hasAbsences
 	firstCount
@@ -55,7 +55,7 @@ func (h *Head) appendHead(b []byte, flags int) []byte {
 	return binary.BigEndian.AppendUint64(b, h.Fingerprint)
 }
 
-// DecodeHead reads only the head of an encoded summary, of the short form too.
+// DecodeHead reads only the head of an encoded summary.
 func DecodeHead(b []byte) (Head, error) {
 	r := wire.NewReader(b)
 	head, _ := readHead(r)
@@ -82,13 +82,4 @@ func readHead(r *wire.Reader) (h Head, flags int) {
 		r.Fail("counts contradict each other")
 	}
 	return h, flags
-}
-
-// TableOf returns the digest of the table of names that an encoded summary uses, or 0 if it uses none.
-func TableOf(b []byte) uint64 {
-	r := wire.NewReader(b)
-	if _, flags := readHead(r); flags&hasTable != 0 {
-		return r.Uint64()
-	}
-	return 0
 }

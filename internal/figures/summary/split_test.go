@@ -2,12 +2,10 @@ package summary_test
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
 
-	"peerstat/internal/base/ident"
 	"peerstat/internal/figures/summary"
 )
 
@@ -128,37 +126,5 @@ func TestSelectingAndExtendingCommute(t *testing.T) {
 	}
 	if !bytes.Equal(extend(base, more).Select(keep).Append(nil), extend(base.Select(keep), more.Select(keep)).Append(nil)) {
 		t.Error("the bytes differ")
-	}
-}
-
-func TestATableStandsInForNames(t *testing.T) {
-	names := func(from, to, step int) (batches []*summary.Batch) {
-		for i := from; i < to; i += step {
-			batches = append(batches, count(plain, fmt.Sprint(i, "_http_requests_total"), 1))
-		}
-		return batches
-	}
-	table, err := summary.DecodeNames(node(t, 0, names(0, 64, 1)...).Names().Append(nil))
-	if err != nil || table.Len() != 64 {
-		t.Fatal(table, err)
-	}
-	lookup := func(digest uint64) (summary.Names, bool) { return table, digest == table.Digest() }
-	for most, s := range map[int]*summary.Summary{36 + 2*64: node(t, 0, names(0, 64, 1)...), 200: node(t, 0, names(1, 70, 3)...)} {
-		short := s.AppendShort(nil, table)
-		got, err := summary.DecodeShort(short, lookup)
-		if err != nil || !bytes.Equal(got.Append(nil), s.Append(nil)) || len(short) > most {
-			t.Errorf("%d bytes, error %v", len(short), err)
-		}
-		if head, err := summary.DecodeHead(short); err != nil || head != s.Head {
-			t.Errorf("head %+v, error %v", head, err)
-		}
-		_, err = summary.Decode(short)
-		if unknown, ok := errors.AsType[*summary.UnknownNamesError](err); !ok || unknown.Digest != table.Digest() {
-			t.Errorf("without the table: %v", err)
-		}
-	}
-	two := leaf(t, ident.ID{}, "n", mainJob(1, 1))
-	if !bytes.Equal(two.AppendShort(nil, two.Names()), two.Append(nil)) {
-		t.Error("two short names use a table")
 	}
 }

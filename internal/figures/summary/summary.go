@@ -104,5 +104,5 @@ func (s *Summary) Names() Names {
 	for i := range s.Metrics {
 		keys[i] = s.Metrics[i].Key
 	}
-	return sortedNames(keys)
+	return Names{keys}
 }

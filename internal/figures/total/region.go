@@ -29,8 +29,8 @@ func RowOf(name string, h summary.Head) Region {
 	}
 }
 
-// Plus adds the counts of further nodes of the region. Their Idle replaces the row's, since a node
-// that was idle may now be counted through its last process. Expected stays, for the ledger to renew.
+// Plus adds the counts of further nodes of the region. Their Idle is that of the whole region, and replaces the
+// row's, since a node that was idle may now be counted through its last process. Expected stays.
 func (r Region) Plus(more Region) Region {
 	r.Counted, r.Idle = r.Counted+more.Counted, 0
 	added, stoppers := more.rare(), r.Stoppers|more.Stoppers

@@ -81,13 +81,3 @@ func (t *Total) ReadRevision(b []byte, decode func([]byte) (*summary.Summary, er
 
 // Compare orders rows by name.
 func (r Region) Compare(other Region) int { return strings.Compare(r.Name, other.Name) }
-
-// SummaryIn returns the encoded summary that opens a total, its short form or a revision.
-func SummaryIn(b []byte) []byte { return wire.NewReader(b).Bytes(len(b)) }
-
-// Recode returns a total's encoding with its summary in another form, such as the short one.
-func Recode(b []byte, recode func([]byte) ([]byte, error)) ([]byte, error) {
-	r := wire.NewReader(b)
-	encoded, err := recode(r.Bytes(len(b)))
-	return append(wire.AppendBytes(nil, encoded), r.Rest()...), err
-}

@@ -20,7 +20,7 @@ func first(ids []ident.ID, place func(i int) Place) int {
 	return best
 }
 
-func TestRootsAreDrawnInProportionToTheirRegions(t *testing.T) {
+func TestHoldersAreDrawnInProportionToTheirRegions(t *testing.T) {
 	const draws, nodes = 40_000, 1000
 	sizes := []int{600, 250, 100, 40, 9, 1}
 	var ids []ident.ID
@@ -30,7 +30,7 @@ func TestRootsAreDrawnInProportionToTheirRegions(t *testing.T) {
 	wins := make([]int, len(sizes))
 	for i := range draws {
 		d := Draw{Epoch: 180_000_000 + int64(i/4), Lane: uint8(i % 4)}
-		wins[first(ids, func(i int) Place { return d.PlaceOf(ids[i], ident.Fleet, sizes[i]) })]++
+		wins[first(ids, func(i int) Place { return d.PlaceOf(ids[i].Region, sizes[i]) })]++
 	}
 	for i, size := range sizes {
 		share := float64(size) / nodes
@@ -40,32 +40,34 @@ func TestRootsAreDrawnInProportionToTheirRegions(t *testing.T) {
 	}
 }
 
-func TestARegionsBestCarrierIsItsRootAndTheWorkMoves(t *testing.T) {
+func TestEveryNodeOfARegionHoldsInTurn(t *testing.T) {
 	var ids []ident.ID
 	for i := range 20 {
 		ids = append(ids, ident.Of("fra", fmt.Sprint("n", i)))
 	}
-	region, served := ids[0].Prefix(ident.RegionDepth), make([]bool, len(ids))
+	served := map[ident.ID]bool{}
 	for epoch := range int64(2000) {
-		d := Draw{Epoch: epoch}
-		carrier := first(ids, func(i int) Place { return d.PlaceOf(ids[i], region, 0) })
-		if root := first(ids, func(i int) Place { return d.PlaceOf(ids[i], ident.Fleet, len(ids)) }); root != carrier {
-			t.Fatalf("epoch %d: node %d carries the region, and node %d is its root", epoch, carrier, root)
-		}
-		served[carrier] = true
+		point := Draw{Epoch: epoch}.Point(ids[0].Region)
+		served[slices.MinFunc(ids, Lot{Point: point}.Compare)] = true
 	}
-	if slices.Contains(served, false) {
-		t.Errorf("some nodes never carried: %v", served)
+	if len(served) < len(ids) {
+		t.Errorf("only %d nodes were ever drawn", len(served))
 	}
 }
 
-func TestMembersComeBeforeTheirRegionAndThatBeforeTheRest(t *testing.T) {
-	member, neighbour, stranger := ident.ID{Region: 1, Node: 7 << 58}, ident.ID{Region: 1, Node: 8 << 58}, ident.ID{Region: 2, Node: 7 << 58}
-	cell := member.Prefix(3)
-	for epoch := range int64(200) {
-		d := Draw{Epoch: epoch}
-		if !slices.IsSortedFunc([]Place{d.PlaceOf(member, cell, 0), d.PlaceOf(neighbour, cell, 0), d.PlaceOf(stranger, cell, 0)}, Place.Compare) {
-			t.Fatalf("epoch %d has them in another order", epoch)
+func TestTheTreeIsDrawnOnceATerm(t *testing.T) {
+	const terms, region = 10, 12345
+	points, places := 0, 0
+	for epoch := range int64(terms * Term) {
+		now, next := Tree{Epoch: epoch}, Tree{Epoch: epoch + 1}
+		if now.Point(region) != next.Point(region) {
+			points++
 		}
+		if now.PlaceOf(region, 64) != next.PlaceOf(region, 127) {
+			places++
+		}
+	}
+	if points != terms || places != terms {
+		t.Errorf("in %d terms a region had %d new points and %d new places", terms, points, places)
 	}
 }

@@ -31,5 +31,5 @@ func (t Tree) PlaceOf(region uint32, size int) Place {
 	if t.Lane == 0 {
 		scale *= headlineBias
 	}
-	return Draw{Epoch: t.Epoch / Term, Lane: t.Lane}.regionPlace(region, 1<<min(scale, 62))
+	return Draw{Epoch: t.Epoch / Term, Lane: t.Lane}.PlaceOf(region, 1<<min(scale, 62))
 }

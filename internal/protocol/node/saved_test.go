@@ -92,3 +92,19 @@ func FuzzSaved(f *testing.F) {
 		}
 	})
 }
+
+// The file is what node 0 of six saved when it stopped in epoch 4, cut off, with plain and labelled readings.
+func TestReadingsSavedInFormat2AreCounted(t *testing.T) {
+	saved, err := os.ReadFile("testdata/saved-format-2")
+	if err != nil {
+		t.Fatal(err)
+	}
+	n := newNetwork(t, 6)
+	n.write(4)
+	n.until(4*length + 8*time.Second)
+	cfg := config(0)
+	cfg.Seed, cfg.Saved = 99, saved
+	n.start(cfg, 0)
+	n.until(5*length + 5*time.Second)
+	n.wantWhole(4)
+}

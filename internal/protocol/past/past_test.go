@@ -1,6 +1,7 @@
 package past_test
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"peerstat/internal/protocol/engine"
 	"peerstat/internal/protocol/lot"
 	"peerstat/internal/protocol/node"
+	"peerstat/lab/aim"
 	"peerstat/lab/scenario"
 )
 
@@ -101,11 +103,9 @@ func TestEachSideOfAPartitionHasItsOwnPast(t *testing.T) {
 
 // holders returns the nodes that are drawn for the only stripe of an epoch, in a fleet of one region.
 func (f *fleet) holders(epoch int64) []int {
-	place := func(m int) lot.Place {
-		id := ident.Of(f.s.Regions[0], f.s.Nodes[m].Name)
-		return lot.Draw{Epoch: f.Base() + epoch, Lane: uint8(engine.Stripe(0, 1))}.PlaceOf(id, ident.Fleet, 1)
-	}
-	return slices.SortedFunc(slices.Values(f.all), func(a, b int) int { return place(a).Compare(place(b)) })[:3]
+	point := lot.Draw{Epoch: f.Base() + epoch, Lane: uint8(engine.Stripe(0, 1))}.Point(ident.RegionOf(f.s.Regions[0]))
+	distance := func(m int) uint64 { return ident.Of(f.s.Regions[0], f.s.Nodes[m].Name).Node ^ point }
+	return slices.SortedFunc(slices.Values(f.all), func(a, b int) int { return cmp.Compare(distance(a), distance(b)) })[:3]
 }
 
 // apart returns an epoch that is third in its minute, and whose holders are not all those of the epochs at some offsets.
@@ -213,10 +213,7 @@ func TestRegionsAddUpAfterRevisionsAndAFailover(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(4) {
 		f := newFleet(t, scenario.Options{Seed: seed, Nodes: 60, Layout: scenario.World}, oneStripe)
-		place := func(m int) lot.Place {
-			return lot.Draw{Epoch: f.Base() + 4}.PlaceOf(ident.Of(f.s.Regions[0], f.s.Nodes[m].Name), ident.Fleet, 1)
-		}
-		byLot := slices.SortedFunc(slices.Values(f.all), func(a, b int) int { return place(a).Compare(place(b)) })
+		byLot := aim.CastOf(f.s, 4).Region(0)
 		early, late, reader := byLot[30], byLot[40], byLot[50]
 		f.after(4, -100*time.Millisecond)
 		f.Pause(early)

@@ -32,8 +32,9 @@ func sitesOf(t *total.Total, y key) []site {
 	var regions []drawn
 	for _, r := range t.Regions() {
 		if r.Counted > 0 {
-			point := ident.ID{Region: ident.RegionOf(r.Name), Node: draw.Point(RegionPrefix(r.Name))}
-			regions = append(regions, drawn{site{point: point}, draw.PlaceOf(point, ident.Fleet, r.Expected), r.Counted})
+			region := ident.RegionOf(r.Name)
+			point := ident.ID{Region: region, Node: draw.Point(region)}
+			regions = append(regions, drawn{site{point: point}, draw.PlaceOf(region, r.Expected), r.Counted})
 		}
 	}
 	slices.SortFunc(regions, func(a, b drawn) int { return a.place.Compare(b.place) })
@@ -85,7 +86,7 @@ func readSites(r *wire.Reader) []site {
 // IsHolder reports whether, as far as its contacts tell, this node is drawn to hold a stripe's layers.
 func (sv *Service) IsHolder(t *total.Total, lane engine.Lane) bool {
 	y := key{epoch: t.Epoch, lane: lane, form: Layers}
-	point := lot.Draw{Epoch: t.Epoch, Lane: uint8(lane)}.Point(sv.Self.ID.Prefix(ident.RegionDepth))
+	point := lot.Draw{Epoch: t.Epoch, Lane: uint8(lane)}.Point(sv.Self.ID.Region)
 	nearer := len(sv.nearer(point, y.copies()))
 	return !sv.retiring && nearer < y.copies() &&
 		slices.ContainsFunc(sitesOf(t, y), func(s site) bool { return s.point.Region == sv.Self.ID.Region && nearer < s.holders })

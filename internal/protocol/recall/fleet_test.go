@@ -1,6 +1,7 @@
 package recall_test
 
 import (
+	"cmp"
 	"math/big"
 	"slices"
 	"testing"
@@ -179,11 +180,10 @@ func (w *world) roots(epoch int64) []int {
 // holders returns the best node of each region by an epoch's draw, best first.
 func (w *world) holders(epoch int64) []int {
 	id := func(i int) ident.ID { return ident.Of(w.s.Regions[w.s.Nodes[i].Region], w.s.Nodes[i].Name) }
-	members := w.members()
-	place := func(i int) lot.Place {
-		return lot.Draw{Epoch: w.Base() + epoch}.PlaceOf(id(i), ident.Fleet, len(members[w.s.Nodes[i].Region]))
-	}
-	order := func(a, b int) int { return place(a).Compare(place(b)) }
+	members, draw := w.members(), lot.Draw{Epoch: w.Base() + epoch}
+	place := func(i int) lot.Place { return draw.PlaceOf(id(i).Region, len(members[w.s.Nodes[i].Region])) }
+	distance := func(i int) uint64 { return id(i).Node ^ draw.Point(id(i).Region) }
+	order := func(a, b int) int { return cmp.Or(place(a).Compare(place(b)), cmp.Compare(distance(a), distance(b))) }
 	var holders []int
 	for _, region := range w.regionsBySize() {
 		holders = append(holders, slices.MinFunc(region, order))

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"math"
+	"math/bits"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -14,17 +15,18 @@ type Role string
 
 // The roles. Those of a region or a cell are in the region of the step's first node.
 const (
-	Roots      Role = "roots"      // the best carrier of each of the three regions drawn first
-	Candidates Role = "candidates" // the best carrier of each region, in the order drawn, then the second best, up to 20
-	Carriers   Role = "carriers"   // the region's three
-	Cell       Role = "cell"       // the three carriers of that node's cell
+	Roots      Role = "roots"      // the root, its deputy and the next in line
+	Candidates Role = "candidates" // those and the ones that would stand in for them, up to 20
+	Carriers   Role = "carriers"   // the region's two parents and the next in line
+	Cell       Role = "cell"       // the same three of that node's cell
 )
 
 const (
 	carriersPerCluster = 3
 	bestCandidates     = 20
-	cellSize           = 64 // a larger cluster is split
-	bitsPerLevel       = 3
+	cellSize           = 20 // a larger cluster is halved
+	headlineBias       = 3  // the power of a region's size by which its odds go
+	term               = 64 // epochs for which a draw lasts
 )
 
 // Lot is the audit's own copy of the draw for one lane of one epoch.
@@ -43,8 +45,8 @@ func (l Lot) Holding(role Role, near int) []int {
 		ranked = l.nearest(near, 0)
 	case Cell:
 		depth := 0
-		for size := l.Plan.Regions[region]; size > cellSize; size >>= bitsPerLevel {
-			depth += bitsPerLevel
+		for size := l.Plan.Regions[region]; size > cellSize; size /= 2 {
+			depth++
 		}
 		ranked = l.nearest(near, depth)
 	case Roots:
@@ -56,33 +58,33 @@ func (l Lot) Holding(role Role, near int) []int {
 	return ranked[:min(len(ranked), carriersPerCluster)]
 }
 
-func (l Lot) candidates() (ranked []int) {
+func (l Lot) candidates() []int {
 	var regions [][]int
 	for region := range l.Plan.Regions {
 		regions = append(regions, l.nearest(l.Plan.First(region), 0))
 	}
 	variate := func(nodes []int) float64 {
-		uniform := (float64(mix(uint64(l.Epoch), l.regionHash(nodes[0]), uint64(l.Lane))>>11) + 0.5) / (1 << 53)
-		return -math.Log(uniform) / float64(len(nodes))
+		uniform := (float64(mix(uint64(l.Epoch/term), l.regionHash(nodes[0]), uint64(l.Lane))>>11) + 0.5) / (1 << 53)
+		scale := bits.Len(uint(len(nodes)))
+		if l.Lane == 0 {
+			scale *= headlineBias
+		}
+		return math.Ldexp(-math.Log(uniform), -scale)
 	}
 	slices.SortFunc(regions, func(a, b []int) int { return cmp.Compare(variate(a), variate(b)) })
-	for place := range bestCandidates {
-		for _, nodes := range regions {
-			ranked = append(ranked, nodes[min(place, len(nodes)):min(place+1, len(nodes))]...)
-		}
-	}
-	return ranked
+	return slices.Concat(regions...)
 }
 
-// nearest orders a region by distance from the point of the cluster that shares depth bits with a node.
-func (l Lot) nearest(node, depth int) []int {
-	prefix := l.nodeHash(node) &^ (math.MaxUint64 >> depth)
-	point := prefix | mix(uint64(l.Epoch), prefix, l.regionHash(node)<<16|uint64(l.Lane)<<8|uint64(depth))>>depth
-	region := l.Plan.Region(node)
-	nodes, distance := make([]int, l.Plan.Regions[region]), map[int]uint64{}
-	for i := range nodes {
-		nodes[i] = l.Plan.First(region) + i
-		distance[nodes[i]] = l.nodeHash(nodes[i]) ^ point
+// nearest orders the cluster that shares depth bits with a node by distance from its region's point.
+func (l Lot) nearest(node, depth int) (nodes []int) {
+	hash, region := l.regionHash(node), l.Plan.Region(node)
+	point := mix((uint64(l.Epoch)+hash%term)/term, hash, 0)
+	distance := map[int]uint64{}
+	for i := range l.Plan.Regions[region] {
+		other := l.Plan.First(region) + i
+		if bits.LeadingZeros64(l.nodeHash(other)^l.nodeHash(node)) >= depth {
+			nodes, distance[other] = append(nodes, other), l.nodeHash(other)^point
+		}
 	}
 	slices.SortFunc(nodes, func(a, b int) int { return cmp.Compare(distance[a], distance[b]) })
 	return nodes
