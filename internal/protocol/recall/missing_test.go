@@ -79,6 +79,30 @@ func TestMissingSaysWhoAndWhy(t *testing.T) {
 	}
 }
 
+// No total is whole here, so only the rolls can tell when a node was last up.
+func TestMissingDatesANodeOfARegionThatIsShort(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, scenario.Options{Seed: 24, Nodes: 200, Layout: scenario.World})
+	w.afterClose(3, 2*time.Second)
+	w.Kill(1)
+	w.afterClose(12, 4*time.Second)
+	dead := span(2, 11)
+	for _, machine := range dead {
+		w.Kill(int(machine))
+	}
+	closed := time.Unix(0, 0).Add(w.s.Calendar().Close(w.Base() + 12))
+	w.afterClose(15, 2*time.Second)
+	m := w.missing(0)
+	for _, a := range m.Nodes {
+		if off := a.LastSeen.Sub(closed); a.Name != w.s.Nodes[1].Name && (off < -time.Second || off > 5*time.Second) {
+			t.Errorf("%s was last seen %v after its last close", a.Name, off)
+		}
+	}
+	if len(m.Nodes) != len(dead)+1 {
+		t.Errorf("%d nodes are listed", len(m.Nodes))
+	}
+}
+
 func TestMissingNamesSmallRegionsThatAreGone(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, scenario.Options{Seed: 9, Nodes: 400, Day: scenario.Lossy})

@@ -221,12 +221,13 @@ func (sv *Service) serveRegister(q request) {
 	q.confirm(nil)
 }
 
-// tendWatched takes in what gossip has said of the watched nodes, and forgets those long gone.
+// tendWatched dates the watched nodes by the rolls of the epochs in flight, and forgets those long gone.
 func (sv *Service) tendWatched() {
+	open := sv.Epochs.At(sv.Now.Wall)
 	sv.watch.watching = slices.DeleteFunc(sv.watch.watching, func(d *watched) bool {
-		for _, c := range sv.Contacts.In(d.ID.Prefix(ident.LeafDepth)) {
-			if !c.Down {
-				d.seen = max(d.seen, c.Seen)
+		for epoch := open - 2; epoch < open && d.gone == silent; epoch++ {
+			if sv.Counts(epoch, d.ID) {
+				d.seen = max(d.seen, sv.Now.MonoAt(sv.Epochs.Close(epoch)))
 			}
 		}
 		lifetime := max(watchFor, 2*minEpochs*sv.Epochs.Length)
@@ -240,13 +241,16 @@ func (sv *Service) tendWatched() {
 	})
 }
 
-// seenIn dates the watched nodes by a final total. If that lacks no node of a region, then
+// seenIn dates the watched nodes of other regions, whose rolls this node lacks, by a final total. If that lacks no node of a region, then
 // a watched node that was up at the previous close was up at this one.
 func (sv *Service) seenIn(t *total.Total) {
 	closed := sv.Now.MonoAt(sv.Epochs.Close(t.Epoch))
 	// A watched node may have left unnoticed, or been replaced at once, so this holds only for a time.
 	follows := func(d *watched) bool {
-		return d.gone == silent && d.seen < closed && d.seen >= closed-sv.Epochs.Length*9/8 && closed-d.heard < watchFor
+		if d.ID.Region == sv.Self.ID.Region || d.gone != silent {
+			return false
+		}
+		return d.seen < closed && d.seen >= closed-sv.Epochs.Length*9/8 && closed-d.heard < watchFor
 	}
 	if !slices.ContainsFunc(sv.watch.watching, follows) {
 		return
