@@ -174,7 +174,7 @@ func TestAFleetIsUpgradedFromFormat2AndRolledBack(t *testing.T) {
 	f.startsFromState(0, true)
 	f.roll(true, 1, 2, 3, 4)
 	time.Sleep(*halfway)
-	f.nodes[2].prints("status", `PARTIAL: 5 of`, `Problem \(unknown_version\)`)
+	f.nodes[2].prints("status", `PARTIAL: only 5 of 8`, `Problem \(unknown_version\)`)
 	f.roll(true, 5, 6, 7)
 	f.awaitWhole()
 

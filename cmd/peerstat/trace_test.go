@@ -278,10 +278,30 @@ func TestANodeThatNobodyHearsDoesNotSayThatItIsCounted(t *testing.T) {
 	n.impose(func(from, _ int) (time.Duration, bool) { return 0, from != leaf })
 	trace := n.nodes[leaf].finalTrace(epoch)
 	acked := func(m api.TracedMessage) bool { return m.AckedSeconds != nil }
-	if trace.Counted || len(trace.Messages) == 0 || slices.ContainsFunc(trace.Messages, acked) {
+	if trace.Counted || slices.ContainsFunc(trace.Messages, acked) {
 		t.Errorf("its trace is %+v", trace)
 	}
-	n.nodes[leaf].prints(fmt.Sprint("trace --epoch ", epoch), `does not count this node: .*(cut off|may not arrive)`, `offer to .* no\n`)
+	patterns := []string{`does not count this node: .*(cut off|may not arrive)`}
+	// It sends no offer if it has given its parents up before the close.
+	if len(trace.Messages) > 0 {
+		patterns = append(patterns, `(offer|state) to .* no\n`)
+	}
+	n.nodes[leaf].prints(fmt.Sprint("trace --epoch ", epoch), patterns...)
+}
+
+func TestTheTracesOfASmallSideLeadToItsTop(t *testing.T) {
+	t.Parallel()
+	n := newFaultyNetwork(t, 5)
+	n.impose(func(from, to int) (time.Duration, bool) { return 0, from < 2 == (to < 2) })
+	eventually(t, "both nodes explain the split", func() bool {
+		epoch := time.Now().Unix() - 3
+		var reasons string
+		for _, p := range n.nodes[:2] {
+			reasons += get[api.Trace](p, "/v1/trace?epoch=%d", epoch).Reason
+		}
+		return strings.Count(reasons, "only in a total of 2 of the 5") == 2 && strings.Contains(reasons, "the network is split")
+	})
+	eventually(t, "the large side is counted", func() bool { return get[api.Trace](n.nodes[3], "/v1/trace").Counted })
 }
 
 func TestProfilesAreForOperatorsAndOnlyWhenAskedFor(t *testing.T) {

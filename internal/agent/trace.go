@@ -149,8 +149,8 @@ func (t traced) offersFate() string {
 		return fmt.Sprintf("%v took its offer %v after the close, so trace that node next", first.Addr, first.AckedAt.Round(time.Millisecond))
 	case t.traffic.ReceivedDatagrams == 0:
 		return "It heard nothing after the close, so it is cut off or its peers are down"
-	case len(offers) > 0:
-		return "It heard peers, but none acknowledged its offer, so what it sends may not arrive"
+	case len(offers) == 0 && slices.ContainsFunc(t.Messages, func(m engine.Message) bool { return m.Acked }):
+		return "It is at the top of the nodes that it reaches, so the rest are down or the network is split"
 	}
-	return "It had no parent that answers, so it offered its readings to nobody"
+	return "It heard peers, but none took its readings, so what it sends may not arrive"
 }
