@@ -188,6 +188,18 @@ func TestTheTracesOfAnEpochAgreeWithEachOtherAndWithTheAnswer(t *testing.T) {
 	}
 }
 
+func TestATraceHasEachStripesTotal(t *testing.T) {
+	n := newNetwork(t, 4).settle()
+	n.feedRoutes()
+	epoch := n.feedRoutes()
+	p := n.nodes[2]
+	stripes := p.finalTrace(epoch).Stripes
+	if len(stripes) == 0 || slices.ContainsFunc(stripes, func(s api.TracedTotal) bool { return s.Counted != 4 || s.Maker == "" }) {
+		t.Errorf("the stripes are %+v", stripes)
+	}
+	p.prints(fmt.Sprint("trace --epoch ", epoch), `STRIPE .*\n\d+ +\+\S+ +4 `)
+}
+
 func TestATraceSaysWhyANewNodeIsNotCounted(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t, 0)

@@ -3,6 +3,7 @@ package node_test
 import (
 	"math/rand/v2"
 	"reflect"
+	"runtime"
 	"testing"
 
 	"peerstat/internal/protocol/engine"
@@ -56,5 +57,30 @@ func TestTracesChangeNothingThatIsSentAndOldOnesGo(t *testing.T) {
 		if ended != engine.TracedEpochs {
 			t.Errorf("node %d keeps %d epochs", i, ended)
 		}
+	}
+}
+
+// An operation is one epoch of 30 nodes, after their traces have filled.
+func BenchmarkTraces(b *testing.B) {
+	for name, traced := range map[string]bool{"kept": true, "none": false} {
+		b.Run(name, func(b *testing.B) {
+			n := newNetwork(b, 30)
+			for _, h := range n.hosts {
+				if traced {
+					h.KeepTraces()
+				}
+			}
+			epoch := int64(0)
+			for ; epoch < 2*engine.TracedEpochs; epoch++ {
+				n.write(epoch)
+			}
+			runtime.GC()
+			var memory runtime.MemStats
+			runtime.ReadMemStats(&memory)
+			for ; b.Loop(); epoch++ {
+				n.write(epoch)
+			}
+			b.ReportMetric(float64(memory.HeapAlloc)/float64(len(n.hosts)), "heap-B/node")
+		})
 	}
 }
