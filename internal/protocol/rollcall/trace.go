@@ -103,6 +103,9 @@ func (r *round) account() engine.Trace {
 			m.Tries, m.AckedAt, m.Acked = m.transfer.Outcome()
 			m.AckedAt -= r.Close
 		}
+		if t := r.tied[m.Peer]; t != nil && m.Role == engine.NoRole {
+			m.Tie = t.public() // an offer may come before this node has given out its roles
+		}
 		trace.Messages = append(trace.Messages, m.Message)
 	}
 	for _, t := range r.ties {
