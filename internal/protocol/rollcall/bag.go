@@ -78,7 +78,8 @@ func (b *bag) in(region uint32) roll.Roll {
 // add keeps a part, unless it has one of the same nodes. It returns nil if there is no room.
 func (b *bag) add(name string, more *part) *pile {
 	p := b.pile(ident.RegionOf(name))
-	if p == nil || b.parts >= maxParts || b.bytes+len(more.encoded) > maxPartBytes {
+	size := len(more.encoded) + 8*len(more.roll)
+	if p == nil || b.parts >= maxParts || b.bytes+size > maxPartBytes {
 		return nil
 	}
 	at, _ := slices.BinarySearchFunc(p.parts, len(more.roll), func(o *part, size int) int { return cmp.Compare(size, len(o.roll)) })
@@ -89,7 +90,7 @@ func (b *bag) add(name string, more *part) *pile {
 	}
 	p.name, p.parts = name, slices.Insert(p.parts, at, more)
 	p.held, p.pending = p.held.Plus(more.roll), p.pending.Plus(more.roll.Minus(p.in).Minus(p.withheld))
-	b.parts, b.bytes = b.parts+1, b.bytes+len(more.encoded)
+	b.parts, b.bytes = b.parts+1, b.bytes+size
 	return p
 }
 

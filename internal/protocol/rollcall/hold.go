@@ -15,9 +15,10 @@ type holding struct {
 	total *version
 	rank  rank
 	bytes []byte
-	// giver is nil if the node made it. fromAbove is set if it came down the tree.
-	giver     *tie
-	fromAbove bool
+	// giver is nil if the node made it.
+	giver *tie
+	// joined is set if the node was on a side that lacked the fleet's total, and has it from outside the tree.
+	joined bool
 	// versions are those that the node has held, since firstHeldAt. The latest came at heldAt.
 	versions            []*version
 	heldAt, firstHeldAt time.Duration
@@ -26,6 +27,8 @@ type holding struct {
 	majorityAt        time.Duration
 	// included and brokenDown are the last versions for which the host was told so.
 	included, brokenDown *version
+	// sought is the state in which it last looked for the regions' shares.
+	sought state
 }
 
 func (r *round) isMaker() bool { return r.total != nil && r.giver == nil }
@@ -39,7 +42,10 @@ func (r *round) encoded() []byte {
 
 // take holds a total that a peer has given.
 func (r *round) take(t *tie, h header, v *version, in roll.Book) {
-	r.fromAbove = t.isParent() || t.isMate()
+	fromAbove := t.isParent() || t.isMate()
+	if !fromAbove {
+		r.showUpstreams()
+	}
 	if v == r.total {
 		r.mark(h.rank.sealed, h.rank.lost && h.rank.digest == v.digest)
 		return
@@ -51,7 +57,8 @@ func (r *round) take(t *tie, h header, v *version, in roll.Book) {
 	justMet := t.up == none || t.upAt >= r.lastCall()
 	r.hold(v, t, in)
 	r.mark(h.rank.sealed, h.rank.lost)
-	if !t.isParent() && (!t.isMate() || len(r.ladder.parents) == 0) {
+	r.joined = !fromAbove && (r.joined || !hadMajority && len(r.versions) > 1)
+	if r.joined || !t.isParent() && len(r.ladder.parents) == 0 {
 		r.bridgeTo(t)
 	}
 	if r.hasMajority && !hadMajority && (h.has(flagLate) || h.has(flagStale) && justMet) {
@@ -88,25 +95,22 @@ func (r *round) showsMajority() bool {
 	return r.isMajority(r.rank)
 }
 
-// mark seals the total, or gives it up for lost. Neither is ever undone.
+// mark seals the total, or gives it up for lost if there is time for a recount. A seal ends that.
 func (r *round) mark(sealed, lost bool) {
-	if sealed && !r.rank.sealed || lost && !r.rank.lost {
-		r.heldAt = r.now()
-	}
-	if lost && !r.rank.lost {
-		r.rank.lost = true
+	switch {
+	case sealed && !r.rank.sealed:
+		r.heldAt, r.rank.sealed, r.rank.lost = r.now(), true, false
+	case lost && !r.rank.lost && r.mayRecount():
+		r.heldAt, r.rank.lost = r.now(), true
 		r.unlearn()
 	}
-	r.rank.sealed = r.rank.sealed || sealed
 }
 
-// unlearn forgets who was in the last total, except where the new one names the same roll.
+// unlearn forgets who was in the last total.
 func (r *round) unlearn() {
 	for _, p := range r.bag.piles {
-		if r.rank.lost || len(p.in) > 0 && p.in.Name() != r.total.names[p.region] {
-			p.in = nil
-			p.update()
-		}
+		p.in = nil
+		p.update()
 	}
 	for _, t := range r.ties {
 		t.belief.knows, t.asked = nil, nil
@@ -179,6 +183,10 @@ func (r *round) stepBreakdown() {
 	if r.brokenDown == r.total || r.rank.counted == 0 || len(r.ladder.parents) > 0 && !r.isMaker() {
 		return
 	}
+	if r.sought == r.state() {
+		return
+	}
+	r.sought = r.state()
 	var shares [][]byte
 	var fingerprint uint64
 	for _, p := range r.bag.piles {

@@ -165,6 +165,13 @@ func (Shape) GatewayPoint(draw lot.Tree, regions []ledger.Sized, from, to uint32
 	return draw.Point(to) ^ bits.Reverse64(uint64(place%groups+1))
 }
 
+// sparesBest reports whether the best nodes of this node's cell carry a wider cluster too. The cell's nodes then send to the next best.
+func (l *ladder) sparesBest() bool {
+	cell := l.depthOf(0)
+	distance := l.h.Self.ID.Node ^ l.lot().Point(l.h.Self.ID.Region)
+	return cell > ident.RegionDepth && distance<<l.depthOf(1)>>(64-cell+l.depthOf(1)) == 0
+}
+
 // climb finds the best parents that answer. It stops early once it has met so many untried candidates.
 func (l *ladder) climb(width int) (c choice) {
 	for c.rung = range l.rungs {
@@ -173,8 +180,12 @@ func (l *ladder) climb(width int) (c choice) {
 			l.listAbroad()
 		}
 		var found []*peer
+		enough := l.want
+		if c.rung == 0 && l.sparesBest() {
+			enough += l.shape.Parents
+		}
 		for _, next := range l.rungs[c.rung] {
-			if len(found) == l.want || len(c.unsure) >= width {
+			if len(found) == enough || len(c.unsure) >= width {
 				break
 			}
 			switch p := l.peer(next.Peer); l.health(p) {
@@ -188,6 +199,10 @@ func (l *ladder) climb(width int) (c choice) {
 		}
 		if abroad {
 			c.parents = found
+			return c
+		}
+		if spared := l.shape.Parents; len(found) == l.want+spared {
+			c.parents = found[spared:]
 			return c
 		}
 		all := slices.Concat(found, c.mates)
@@ -224,10 +239,7 @@ func (l *ladder) step() {
 		l.losses += l.want // the root has failed
 	}
 	if len(l.parents) > 0 && len(kept) == 0 {
-		l.orphanedAt = l.now()
-		if !l.isHead() {
-			l.orphanedAt += l.alarm.scaled(widenAfter)
-		}
+		l.orphan()
 	}
 	next := l.climb(l.width(len(kept) > 0))
 	kept = slices.DeleteFunc(kept, l.isWorse)
@@ -246,6 +258,19 @@ func (l *ladder) step() {
 			tries = briefTries
 		}
 		l.probe(l.peer(c.Peer), c, tries)
+	}
+}
+
+// orphan starts a wider search for parents. Whatever took them may have taken candidates that answered earlier.
+func (l *ladder) orphan() {
+	l.orphanedAt = l.now()
+	if !l.isHead() {
+		l.orphanedAt += l.alarm.scaled(widenAfter)
+	}
+	for _, c := range l.known(slices.Concat(l.h.Contacts.Home(), l.h.Contacts.Far())) {
+		if p := l.peers[c]; p != nil && l.health(p) == live && !l.isWorse(p) && !slices.Contains(l.mates, p) {
+			p.Forget()
+		}
 	}
 }
 
@@ -311,6 +336,9 @@ func (l *ladder) isLeaf() bool { return len(l.parents) > 0 && l.rung == 0 && !l.
 func (l *ladder) height() int {
 	if l.gateway {
 		return l.shape.CellDepth(l.regionSize())/l.shape.Stride + 1 + abroadLevels
+	}
+	if l.sparesBest() && len(l.parents) > 0 {
+		return l.rung + 1
 	}
 	return l.rung
 }

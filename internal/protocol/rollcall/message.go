@@ -44,6 +44,8 @@ const (
 	// flagWhole: it wants rolls in full.
 	flagWhole
 	flagLost
+	// flagTeach: it wants to be told again who is in the total.
+	flagTeach
 	// flagStale: the last call has passed, and its total is no news.
 	flagStale
 	// flagLate: it came back too late to be counted, and so did those that get the total through it.
@@ -117,7 +119,7 @@ func appendOffer(b []byte, parts []offered, base roll.Book) []byte {
 }
 
 func readOffer(in *wire.Reader, epoch int64, base roll.Book) (parts []offered, err error) {
-	for range in.Int(ident.MaxRegions) {
+	for range in.Int(maxOffered) {
 		name := string(in.Bytes(ident.MaxName))
 		region, p := ident.RegionOf(name), &part{}
 		p.roll, err = roll.Read(in, base.Of(region))
@@ -143,6 +145,8 @@ type news struct {
 	maker     link.Addr
 	// in are nodes that are in it.
 	in roll.Book
+	// names are those of their regions' rolls, in the same order. Zero stands for none.
+	names []roll.Name
 	// wanted are nodes that the receiver has offered only together with others, and should offer apart.
 	wanted roll.Book
 }
@@ -160,6 +164,10 @@ func (n news) append(b []byte, base roll.Book) []byte {
 	if n.hasTotal() {
 		b = n.maker.Append(b)
 	}
+	b = wire.AppendInt(b, len(n.names))
+	for _, name := range n.names {
+		b = name.Append(b)
+	}
 	return appendBook(appendBook(b, n.wanted, nil), n.in, base)
 }
 
@@ -175,6 +183,9 @@ func readNews(in *wire.Reader, base roll.Book) (n news, err error) {
 	}
 	if n.hasTotal() {
 		n.maker = link.ReadAddr(in)
+	}
+	for range in.Int(min(ident.MaxRegions, in.Len())) {
+		n.names = append(n.names, roll.ReadName(in))
 	}
 	n.wanted, err = readBook(in, nil)
 	if err == nil {

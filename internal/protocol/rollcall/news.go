@@ -8,6 +8,7 @@ import (
 	"peerstat/internal/base/ident"
 	"peerstat/internal/base/wire"
 	"peerstat/internal/figures/roll"
+	"peerstat/internal/protocol/engine"
 	"peerstat/internal/protocol/link"
 )
 
@@ -52,17 +53,19 @@ func (r *round) givesTo(t *tie) bool {
 	}
 	grace := r.heldAt + r.wait(3*r.link().RoundTrip(t.Peer)+offerGap, 2)
 	switch {
-	case t.down == lead || t.down == bridge || t.down != none && t.heard.flags&flagPoll != 0 && !t.belief.rank.exists():
+	case t.down == lead || t.down == bridge || t.owed:
 		return t.heard.any()
 	case t.down == standby:
-		return t.heard.any() && r.standsIn(t, grace)
+		return t.heard.any() && t.ID.Region == r.h.Self.ID.Region && r.standsIn(t, grace)
 	case t.isMate():
 		return true
-	case t.isParent() && !r.fromAbove:
-		return r.hasMajority || t.belief.rank.exists()
+	case t.up == bridge:
+		return t.belief.rank.exists()
+	case t.isParent():
+		// It is on another side, or this node has brought the fleet's total to a minority.
+		return t.belief.rank.exists() && r.total.find(t.belief.rank.digest) == nil || r.joined && t != r.giver
 	}
-	// Two sides that have met stay in step.
-	return t.belief.rank.exists() && (!t.isParent() || r.alarm.reached(grace+pollAfter))
+	return false
 }
 
 // standsIn reports whether the node must serve a child whose lead may lack the total, or may have forgotten the child.
@@ -82,9 +85,9 @@ func (r *round) teaches(t *tie) bool {
 		return false
 	}
 	if t.isParent() {
-		return t.upAt > r.firstHeldAt || t.heard.flags&flagPoll != 0 // a new parent may have to add to the total
+		return t.upAt > r.firstHeldAt || t.heard.flags&flagTeach != 0 // a new parent may have to add to the total
 	}
-	return t.belief.rank.exists() && (t.down == lead || t.down == bridge || t.isMate() || t.heard.flags&flagPoll != 0)
+	return t.belief.rank.exists() && (t.down == lead || t.down == bridge || t.isMate() || t.heard.flags&flagTeach != 0)
 }
 
 func (r *round) newsFor(t *tie, gives bool) (n news) {
@@ -105,6 +108,11 @@ func (r *round) newsFor(t *tie, gives bool) (n news) {
 	for _, p := range r.bag.piles {
 		n.in.Set(p.region, r.concerns(t, p, gives).Minus(t.belief.knows.Of(p.region)))
 	}
+	if r.lane == engine.Headline {
+		for _, page := range n.in {
+			n.names = append(n.names, r.total.nameToTell(page.Region))
+		}
+	}
 	return n
 }
 
@@ -112,7 +120,7 @@ func (r *round) newsFor(t *tie, gives bool) (n news) {
 func (r *round) concerns(t *tie, p *pile, gives bool) roll.Roll {
 	offered := t.offered.Of(p.region)
 	switch {
-	case t.isMate() && t.down != bridge, t.isParent() && (gives || len(p.pending) > 0 || t.heard.flags&flagPoll != 0):
+	case t.isMate() && t.down != bridge, t.isParent() && (gives || len(p.pending) > 0 || t.heard.flags&flagTeach != 0):
 		return p.in
 	case t.isParent():
 		return nil
@@ -130,6 +138,9 @@ func (r *round) takeNews(t *tie, h header, in *wire.Reader) error {
 		return unread
 	}
 	r.takeWanted(t, n.wanted)
+	if h.rank.sealed && r.whole() && r.rank.counted > h.rank.counted {
+		r.mark(true, false) // a root that has missed the whole total has sealed a lighter one
+	}
 	if h.rank.beats(r.rank) {
 		v, err := r.versionIn(h, n)
 		if err != nil {
@@ -143,12 +154,26 @@ func (r *round) takeNews(t *tie, h header, in *wire.Reader) error {
 		}
 	}
 	if r.total.find(h.rank.digest) != nil {
+		r.learnNames(h.rank.digest, n)
 		r.learn(n.in)
 		for _, page := range n.in {
 			t.belief.knows.Add(page.Region, page.Roll)
 		}
 	}
 	return unread
+}
+
+// learnNames takes the names of rolls, which hold for that very total alone.
+func (r *round) learnNames(digest uint64, n news) {
+	if digest != r.total.digest || len(n.names) != len(n.in) {
+		return
+	}
+	for i, page := range n.in {
+		if r.total.names[page.Region] == unnamed && n.names[i] != 0 {
+			r.total.names[page.Region] = n.names[i]
+			r.learning++
+		}
+	}
 }
 
 // versionIn returns the version that a message names, or nil if the node cannot derive it.
@@ -168,6 +193,9 @@ func (r *round) versionIn(h header, n news) (v *version, err error) {
 	}
 	if err != nil || v == nil || v.digest != h.rank.digest {
 		return nil, err
+	}
+	if v.counted != h.rank.counted || v.idle != h.rank.idle || v.recounts != h.rank.recounts || v.total != nil && v.total.Epoch != r.Epoch {
+		return nil, wire.ErrMalformed
 	}
 	v.maker = n.maker
 	return v, nil

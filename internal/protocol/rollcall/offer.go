@@ -63,7 +63,9 @@ func (r *round) askApart(p *pile, left roll.Roll) {
 // takes returns the nodes of a pile that a peer should be offered now.
 func (r *round) takes(t *tie, p *pile) roll.Roll {
 	nodes := p.pending.Minus(t.belief.holds.Of(p.region))
-	if t.up == none || t.up == mate {
+	// The deputy has the same children as the root, so it offers their parts only once a total turns out to lack them.
+	deputy := t.up == mate && len(r.ladder.parents) == 0 && r.total != nil
+	if (t.up == none || t.up == mate) && !deputy {
 		nodes = nodes.Both(p.own)
 	}
 	if !r.worthAdding(nodes) {
@@ -119,6 +121,10 @@ func (r *round) mergeFor(ups []*tie) {
 		for _, t := range ups {
 			parts, left := p.cover(r.takes(t, p))
 			r.askApart(p, left)
+			if r.ladder.gateway {
+				// The node's mates send the same children by another way, and lack its own part.
+				parts = slices.DeleteFunc(parts, func(o *part) bool { return p.own.Holds(o.roll) })
+			}
 			if len(parts) > 1 && !slices.ContainsFunc(sums, func(s partSum) bool { return slices.Equal(s.parts, parts) }) {
 				sums = append(sums, partSum{pile: p, parts: parts})
 			}
@@ -212,21 +218,21 @@ func (r *round) trace(whole, onto uint64, parts []*part) {
 	r.h.Trace(whole, slices.DeleteFunc(prints, func(fingerprint uint64) bool { return fingerprint == 0 }))
 }
 
-// offer sends a peer the largest part of each region that it lacks. Any others go with the next offer.
+// offer sends a peer the parts that it lacks. What does not fit goes with the next offer.
 func (r *round) offer(t *tie) {
 	var parts []offered
 	size, complete := 0, true
 	for _, p := range r.bag.piles {
 		cover, _ := p.cover(r.takes(t, p))
-		if len(cover) == 0 {
-			continue
+		for _, next := range cover {
+			size += len(next.encoded)
+			if len(parts) >= maxOffered || len(parts) > 0 && size > link.MaxMessage/2 {
+				complete = false
+				break
+			}
+			parts = append(parts, offered{p.name, next})
+			t.belief.holds.Add(p.region, next.roll)
 		}
-		if len(parts) > 0 && size+len(cover[0].encoded) > link.MaxMessage/2 {
-			complete = false
-			break
-		}
-		parts, size, complete = append(parts, offered{p.name, cover[0]}), size+len(cover[0].encoded), complete && len(cover) == 1
-		t.belief.holds.Add(p.region, cover[0].roll)
 	}
 	if complete {
 		t.belief.growth = r.growth

@@ -1,6 +1,7 @@
 package rollcall
 
 import (
+	"slices"
 	"time"
 
 	"peerstat/internal/protocol/engine"
@@ -13,8 +14,9 @@ type polling struct {
 	count int
 	// checkAt is when it checks in once, though it lacks nothing that it knows of.
 	checkAt time.Duration
-	// checkLead is set when the standby has brought a total.
+	// checkLead is set once the standby has brought a total. Either parent may then have failed, or be on another side.
 	checkLead bool
+	checked   *version
 	// resumedAt is the last pause that it has polled after.
 	resumedAt time.Duration
 }
@@ -30,10 +32,10 @@ func (r *round) stepPolls() {
 			p.checkAt = r.now()
 		}
 	}
-	if p.checkLead && r.alarm.reached(r.heldAt+r.wait(doubt, 2)) {
-		p.checkLead = false
+	if p.checkLead && p.checked != r.total && r.alarm.reached(r.heldAt+r.wait(followAfter, 2)) {
+		p.checked = r.total
 		for _, t := range r.ties {
-			if t.up == lead && r.rank.beats(t.belief.rank) {
+			if t.isParent() && r.rank.beats(t.belief.rank) && (t.up == lead || t.belief.rank.exists()) {
 				t.belief.greeted = false
 			}
 		}
@@ -48,16 +50,35 @@ func (r *round) stepPolls() {
 	}
 	if r.alarm.reached(max(p.at, r.start(), r.offering.at, r.heldAt) + r.pollGap()) {
 		p.at, p.count = r.now(), p.count+1
-		r.tellUpstreams(flagPoll)
+		if r.giver != nil && !r.giver.isParent() && !r.giver.isMate() {
+			r.bridgeTo(r.giver) // the tree has not got the pending nodes in
+		}
+		r.tellUpstreams(flagPoll | flagIf(r.unsure(), flagTeach))
 		r.alarm.reached(p.at + r.pollGap())
+	}
+}
+
+// showUpstreams tells the parents of a total that did not come from them. One that lacks it then asks.
+func (r *round) showUpstreams() {
+	for _, t := range r.ties {
+		if t.isParent() {
+			t.belief.greeted = false
+		}
 	}
 }
 
 // checkBefore has the epoch before check in with its upstreams, in the same datagrams as this one's offers.
 func (r *round) checkBefore() {
-	if before := r.e.round(r.Epoch-1, r.lane); before != nil && before.total != nil && !before.whole() {
+	if before := r.e.round(r.Epoch-1, r.lane); before != nil && before.total != nil && (!before.whole() || len(before.versions) > 1) {
 		before.polling.checkAt = r.now()
 	}
+}
+
+// unsure reports whether some pending nodes may be in the total after all. Without their region's whole roll, the first poll takes it on trust.
+func (r *round) unsure() bool {
+	return r.total != nil && r.polling.count > 1 && slices.ContainsFunc(r.bag.piles, func(p *pile) bool {
+		return r.worthAdding(p.pending) && (r.lane != engine.Headline || p.in.Name() != r.total.names[p.region])
+	})
 }
 
 func (r *round) pollGap() time.Duration {
@@ -67,6 +88,8 @@ func (r *round) pollGap() time.Duration {
 		gap = deputyPoll
 	case r.total == nil && r.ladder.isLeaf():
 		gap = leafPoll
+	case r.crowded():
+		gap = maxGather
 	}
 	if r.lane != engine.Headline {
 		gap *= 2

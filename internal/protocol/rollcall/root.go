@@ -31,25 +31,29 @@ func (r *round) stalled() bool {
 
 // lose gives the total up, so that a root makes it afresh while there is time.
 func (r *round) lose() {
-	if r.total != nil && !r.rank.sealed && r.rank.recounts < maxRecount && r.now() < r.Close+r.h.Epochs.Length*8/10 {
-		r.fromAbove = false
+	if r.total != nil && !r.rank.lost && r.mayRecount() {
+		r.showUpstreams()
 		r.mark(false, true)
 	}
+}
+
+func (r *round) mayRecount() bool {
+	return !r.rank.sealed && r.rank.recounts < maxRecount && r.now() < r.Close+r.h.Epochs.Length*8/10
 }
 
 func (r *round) stepRoot() {
 	if r.holderIsSilent() {
 		r.lose()
 	}
-	if r.phase != flowing || r.merging || r.frozen() || !r.wantsMore() || r.tried == [2]int{r.growth, r.learning} && !r.isRoot() {
+	if r.phase != flowing || r.merging || r.frozen() || !r.wantsMore() || r.tried == r.state() && !r.isRoot() {
 		return
 	}
 	root := r.isRoot()
 	if !root && !r.stalled() || !r.alarm.reached(r.makeAt()) {
 		return
 	}
-	if r.tried != [2]int{r.growth, r.learning} {
-		r.tried = [2]int{r.growth, r.learning}
+	if r.tried != r.state() {
+		r.tried = r.state()
 		r.make()
 	}
 	if root && !r.merging && r.total != nil && !r.isMaker() && r.wantsMore() {
@@ -70,9 +74,19 @@ func (r *round) seekRoll() {
 	r.alarm.reached(r.soughtAt + r.wait(pollAfter, 4))
 	for _, t := range r.ties {
 		if slices.ContainsFunc(t.offered, func(page roll.Page) bool { return r.worthAdding(r.bag.pile(page.Region).pending) }) {
-			t.asks |= flagPoll
+			t.asks |= flagTeach
 		}
 	}
+}
+
+// crowded reports whether the first total lacked so many of the last epoch's nodes that a crowd may be coming back.
+func (r *round) crowded() bool {
+	before := r.before()
+	if !r.hasMajority || before == nil {
+		return false
+	}
+	first := r.versions[max(slices.IndexFunc(r.versions, func(v *version) bool { return r.isMajority(v.rank()) }), 0)]
+	return crowdShare*(before.rank.present()-first.rank().present()) > before.rank.present()
 }
 
 // makeAt returns when a root makes its next total.
@@ -80,6 +94,9 @@ func (r *round) makeAt() time.Duration {
 	quiet := r.grewAt + r.wait(r.alarm.scaled(lull), 2)
 	if r.total != nil && !r.rank.lost {
 		n := min(len(r.versions)-1, 4)
+		if r.crowded() {
+			n = 4
+		}
 		gathered := min(r.grewAt+r.wait(r.alarm.scaled(min(lull/4<<n, lull)), 1), r.pendingAt+r.wait(r.alarm.scaled(min(gather<<n, maxGather)), 2))
 		return max(gathered, r.heldAt+r.wait(r.alarm.scaled(reviseGap), 2))
 	}
@@ -97,7 +114,7 @@ func (r *round) makeAt() time.Duration {
 	latest := r.start() + r.wait(r.alarm.scaled(longestWait), 6)
 	switch {
 	case usual > 0 && total.NearlyAll(present, usual):
-		return 0
+		return r.apartUntil
 	case usual > 0 && r.isMajority(rank{counted: present}):
 		return min(quiet, latest)
 	}
@@ -116,6 +133,13 @@ func (c *recipe) add(p *pile, parts []*part, added roll.Roll) {
 	c.sums = append(c.sums, partSum{pile: p, parts: parts, result: parts[0]})
 	c.added.Set(p.region, added)
 	c.counted, c.idle = c.counted+added.Counted(), c.idle+added.Idle()
+}
+
+func (c *recipe) present() (nodes int) {
+	for _, page := range c.added {
+		nodes += len(page.Roll)
+	}
+	return nodes
 }
 
 // revisionRecipe returns the pending parts that are provably not in the total.
@@ -157,6 +181,12 @@ func (r *round) make() {
 	onto, c, recounts := r.total, r.revisionRecipe(), r.rank.recounts
 	if c.counted == 0 {
 		onto, c = nil, r.freshRecipe()
+		if r.total == nil && c.present() < r.bag.present() && r.apartUntil == 0 {
+			// The nodes that were asked for apart are a short trip away, and a revision costs every node a wake-up.
+			r.apartUntil, r.tried = r.now()+r.wait(doubt/2, 2), state{}
+			r.alarm.reached(r.apartUntil)
+			return
+		}
 		if r.rank.lost {
 			recounts++
 		}
@@ -233,13 +263,13 @@ func (r *round) adopt(c recipe, onto *version, recounts int, whole *summary.Summ
 	if r.lane != engine.Headline {
 		r.h.Layered(engine.Layer{Epoch: r.Epoch, Lane: r.lane, Digest: v.layers[len(v.layers)-1], Encoded: encoded})
 	}
-	r.fromAbove = false
+	r.showUpstreams()
 	r.hold(v, nil, c.added)
 	r.mark(next.sealed, false)
 	// A majority's total proves that its maker is in touch with the fleet, so it seals the epoch before.
 	before := r.e.round(r.Epoch-1, r.lane)
-	if before != nil && r.hasMajority && before.hasMajority && !before.whole() && !before.rank.sealed && !before.rank.lost {
-		before.fromAbove = false
+	if before != nil && r.hasMajority && before.hasMajority && !before.whole() && !before.rank.sealed {
+		before.showUpstreams()
 		before.mark(true, false)
 		r.alarm.next = r.now()
 	}

@@ -9,6 +9,7 @@ import (
 	"peerstat/internal/figures/total"
 	"peerstat/internal/protocol/engine"
 	"peerstat/internal/protocol/link"
+	"peerstat/internal/protocol/member"
 )
 
 // phase is how far a round has come on this node.
@@ -48,8 +49,10 @@ type round struct {
 	grewAt, pendingAt time.Duration
 	// merging is set while a sum runs beside the node.
 	merging bool
-	// tried is the growth and learning at which the node last tried to make a total.
-	tried [2]int
+	// tried is the state in which the node last tried to make a total.
+	tried state
+	// apartUntil is how long its first total waits for nodes that it has asked for apart.
+	apartUntil time.Duration
 	// soughtAt is when it last asked for a roll that it lacks.
 	soughtAt time.Duration
 
@@ -67,6 +70,11 @@ type round struct {
 	rumours  rumours
 	diary    diary
 }
+
+// state changes whenever the parts or the total do, so that work on them is not done twice.
+type state struct{ growth, learning int }
+
+func (r *round) state() state { return state{r.growth, r.learning} }
 
 func newRound(e *Engine, in engine.Round, lane engine.Lane) *round {
 	return &round{
@@ -205,9 +213,8 @@ func (r *round) followLadder() {
 		roles[r.tie(p.Peer)] = mate
 	}
 	for i, p := range l.parents {
-		// The parents share their children. A trip abroad is too long to wait for a lead's failure.
 		roles[r.tie(p.Peer)] = standby
-		if i == int(r.h.Self.ID.Node>>1%uint64(len(l.parents))) || p.ID.Region != r.h.Self.ID.Region {
+		if r.leads(i) {
 			roles[r.tie(p.Peer)], r.lead = lead, p.mark()
 		}
 	}
@@ -220,6 +227,16 @@ func (r *round) followLadder() {
 			t.belief.greeted = false
 		}
 	}
+}
+
+// leads reports whether one of the parents is to give the total. Parents share their children. Abroad,
+// a region's heads each take another and pass the total to each other, and a head that is alone takes all.
+func (r *round) leads(parent int) bool {
+	l := r.ladder
+	if !l.isHead() {
+		return parent == int(r.h.Self.ID.Node>>1%uint64(len(l.parents)))
+	}
+	return parent == len(l.mates)%len(l.parents) || len(l.mates) == 0 && member.Live(r.h.Contacts.Home()) == 0
 }
 
 func (r *round) setRole(t *tie, next role) {

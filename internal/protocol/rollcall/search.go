@@ -26,7 +26,7 @@ func (r *round) searches() bool {
 	orphan := r.ladder.isTop()
 	headline := r.e.round(r.Epoch, engine.Headline)
 	switch {
-	case r.rank.sealed || r.whole() || len(r.ladder.unsure) > 0:
+	case headline == nil || r.rank.sealed || r.whole() || len(r.ladder.unsure) > 0:
 		return false
 	case orphan && r.ladder.lostAt >= r.Close && r.lane == engine.Headline && !slices.ContainsFunc(r.ties, r.leadsOn):
 	case r.total == nil:
@@ -36,7 +36,7 @@ func (r *round) searches() bool {
 		if r.lane != engine.Headline || !orphan && !overdue() {
 			return false
 		}
-	case r.lane != engine.Headline && headline != nil && !total.NearlyAll(r.rank.counted, headline.rank.counted):
+	case r.lane != engine.Headline && !total.NearlyAll(r.rank.counted, headline.rank.counted):
 	case r.showsMajority():
 		return false
 	}
@@ -161,14 +161,19 @@ func (r *round) wants(theirs rank) bool {
 
 // considerBridge asks a peer for a heavier total that it has shown and would not give unasked.
 func (r *round) considerBridge(t *tie, h header) {
-	if !t.isParent() && !t.isMate() && r.wants(h.rank) {
+	switch {
+	case t.up == lead || t.up == bridge || t.isMate() || !r.wants(h.rank):
+	case h.rank.digest == r.rank.digest:
+	case len(r.ladder.parents) == 0 || r.total != nil && !r.hasMajority:
 		r.bridgeTo(t)
+	default:
+		r.takeRumour(t.Peer, h.rank)
 	}
 }
 
 // bridgeTo makes a peer an upstream for the rest of the round, in place of the oldest bridge if there are too many.
 func (r *round) bridgeTo(t *tie) {
-	if t.up == bridge || t.up == lead {
+	if t.up == bridge || t.up == lead || t.up == mate {
 		return
 	}
 	bridges := slices.DeleteFunc(slices.Clone(r.ties), func(o *tie) bool { return o.up != bridge || o == r.giver })

@@ -30,6 +30,8 @@ type tie struct {
 	belief belief
 	// serial numbers the messages to it.
 	serial int
+	// owed is set when it has polled for a total that the node has, until it has that.
+	owed bool
 	// asks are the requests for the next message, and wanted the nodes that it is to ask for.
 	asks   flags
 	wanted roll.Book
@@ -154,7 +156,7 @@ func (r *round) settle(t *tie) {
 	case sent.Acked():
 		t.belief.acked, t.belief.learning, t.lastNews = true, sent.learning, nil
 		if sent.gives && sent.rank.beats(t.belief.rank) {
-			t.belief.rank = sent.rank
+			t.belief.rank, t.owed = sent.rank, false
 		}
 		for _, page := range sent.in {
 			t.belief.knows.Add(page.Region, page.Roll)
@@ -195,7 +197,8 @@ func (r *round) takeHeader(t *tie, from link.Sender, h header) {
 	if h.rank.beats(t.belief.rank) || h.has(flagPoll) && !h.rank.exists() && t.belief.rank.exists() && t.lastNews == nil {
 		t.belief.rank = h.rank
 	}
-	if h.has(flagPoll) && h.rank.digest == r.rank.digest {
+	t.owed = h.has(flagPoll) && r.rank.beats(h.rank)
+	if h.has(flagTeach) && h.rank.digest == r.rank.digest {
 		t.belief.knows, t.belief.learning = nil, 0
 	}
 }
@@ -220,8 +223,13 @@ func (r *round) headerFor(t *tie) header {
 
 // baseFor returns what the rolls sent to a peer are written against.
 func (r *round) baseFor(t *tie) roll.Book {
-	near := t.ID.Region == r.h.Self.ID.Region && t.up != bridge && t.down != bridge
-	if r.tree.shape.WholeRolls || t.heard.flags&flagWhole != 0 || !near && !t.familiar {
+	home := r.h.Self.ID.Region
+	switch {
+	case r.tree.shape.WholeRolls || t.heard.flags&flagWhole != 0:
+		return nil
+	case !t.familiar && t.ID.Region == home:
+		return roll.Book{{Region: home, Roll: r.base().Of(home)}}
+	case !t.familiar:
 		return nil
 	}
 	return r.base()

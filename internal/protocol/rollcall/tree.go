@@ -189,18 +189,19 @@ func (t *tree) takeProbe(from link.Peer, in *wire.Reader) error {
 	})
 	slices.SortFunc(known, func(a, b link.Peer) int { return nearer(point, a, b) })
 	known = slices.Compact(known)
-	var body []byte
-	for _, p := range known[:min(len(known), hintsGiven)] {
+	known = known[:min(len(known), hintsGiven)]
+	body := wire.AppendInt(nil, len(known))
+	for _, p := range known {
 		body = p.Append(body)
 	}
-	if len(body) > 0 {
+	if len(known) > 0 {
 		t.h.Link.Send(from, link.KindHints, body)
 	}
 	return nil
 }
 
 func (t *tree) takeHints(in *wire.Reader) error {
-	for in.Len() > 0 {
+	for range in.Int(maxHints) {
 		hint := link.ReadPeer(in)
 		if in.Err() == nil && !slices.Contains(t.hints, hint) {
 			t.hints = append(t.hints[max(len(t.hints)+1-maxHints, 0):], hint)

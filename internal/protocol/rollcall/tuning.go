@@ -35,7 +35,7 @@ func depthFor(size, most int) int {
 
 const (
 	// regionsPerGateway is how many regions send to the same nodes of the root's region. It spreads the root's traffic abroad.
-	regionsPerGateway = 5
+	regionsPerGateway = 7
 	// A node is told its region's roll, or in a larger region the wholeRoll keys around its own. The changes cost about 300 bytes.
 	wholeRoll = 1024
 
@@ -51,7 +51,7 @@ const (
 	// A node probes probeWidth candidates at once, and twice as many for each widenEvery that it has had no parent.
 	// Inside a region that begins only after widenAfter, since a queue looks the same at first.
 	probeWidth             = 2
-	widenEvery, widenAfter = 40 * time.Millisecond, 250 * time.Millisecond
+	widenEvery, widenAfter = 20 * time.Millisecond, 250 * time.Millisecond
 	// slowTrip is a round trip that distance does not explain. Such a peer is no parent, and such a child is not waited for.
 	slowTrip = 700 * time.Millisecond
 	// A node looks its tree over between tendAfter and twice that after an epoch begins, well before the close.
@@ -82,6 +82,8 @@ const (
 	// Revisions are at least reviseGap apart, since each wakes every node. A root gathers for the first
 	// for up to gather, and twice as long for each that follows, up to maxGather.
 	reviseGap, gather, maxGather = 250 * time.Millisecond, 150 * time.Millisecond, 1200 * time.Millisecond
+	// While one node in crowdShare is missing, it gathers for maxGather from the first.
+	crowdShare = 8
 	// stallAfter is how long the top of a region waits for somebody else to add what it holds.
 	stallAfter = 2 * time.Second
 	// recountDrop is the most nodes that a recount may lack and still replace the total that was lost.
@@ -104,6 +106,7 @@ const (
 	offloadAbove = 32 << 10
 
 	// Ceilings for one node, and for one round.
+	maxOffered                                   = 2 * ident.MaxRegions
 	maxHints                                     = 32
 	maxTies, maxBridges, maxVersions, maxRecount = 4096, 4, 64, 8
 	maxParts, maxPartBytes                       = 1 << 15, 256 << 20

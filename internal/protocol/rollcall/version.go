@@ -52,7 +52,7 @@ type version struct {
 	counted, idle, recounts int
 	fingerprint, digest     uint64
 
-	// A headline has its figures, and the name of each region's roll.
+	// A headline has its figures, and the name of each region's roll, or unnamed. A node is told those that concern it.
 	total *total.Total
 	names map[uint32]roll.Name
 	// A stripe has its layers' digests and size, and the node that holds them.
@@ -66,6 +66,9 @@ type version struct {
 	earlier  *version
 	revision []byte
 }
+
+// unnamed stands for the name of a roll that a node has not been told. No roll has it, since a name is shorter.
+const unnamed = ^roll.Name(0)
 
 // find returns this version or the earlier one that has a digest, or nil.
 func (v *version) find(digest uint64) *version {
@@ -101,7 +104,7 @@ func (v *version) finish() *version {
 func (v *version) append(b []byte) []byte {
 	b = wire.AppendInt(b, v.recounts)
 	if v.total != nil {
-		return v.appendNames(wire.AppendBytes(b, v.total.Bytes()), v.total.Regions())
+		return wire.AppendBytes(b, v.total.Bytes())
 	}
 	b = binary.BigEndian.AppendUint64(wire.AppendInt(wire.AppendInt(b, v.counted), v.idle), v.fingerprint)
 	b = wire.AppendInt(wire.AppendInt(v.holder.Append(b), v.size), len(v.layers))
@@ -109,6 +112,13 @@ func (v *version) append(b []byte) []byte {
 		b = binary.BigEndian.AppendUint64(b, layer)
 	}
 	return b
+}
+
+func (v *version) nameToTell(region uint32) roll.Name {
+	if v.names[region] == unnamed {
+		return 0
+	}
+	return v.names[region]
 }
 
 func (v *version) appendNames(b []byte, rows []total.Region) []byte {
@@ -137,7 +147,11 @@ func readVersion(lane engine.Lane, b []byte) (*version, error) {
 			return nil, err
 		}
 		v.total, v.names = t, map[uint32]roll.Name{}
-		v.readNames(in, t.Regions())
+		for _, row := range t.Regions() {
+			if row.Present() > 0 {
+				v.names[ident.RegionOf(row.Name)] = unnamed
+			}
+		}
 		return v.finish(), in.Err()
 	}
 	v.counted, v.idle, v.fingerprint = in.Int(summary.MaxNodes), in.Int(summary.MaxNodes), in.Uint64()
