@@ -1,6 +1,7 @@
 package rollcall
 
 import (
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -27,7 +28,7 @@ func (f *fleet) root() *process {
 }
 
 // outsider is a peer whose messages a test writes.
-var outsider = link.Sender{Peer: link.Peer{ID: idOf(30)}}
+var outsider = link.Sender{Peer: link.Peer{ID: idOf(30), Addr: link.AddrOf(netip.MustParseAddrPort("10.0.0.200:7479"))}}
 
 func (p *process) hear(kind link.Kind, body []byte) error {
 	from := outsider
