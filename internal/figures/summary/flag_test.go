@@ -55,3 +55,17 @@ func TestARefusedNameIsFlaggedOnlyIfTheNodeHasIt(t *testing.T) {
 		t.Errorf("the slip shows in %+v", s)
 	}
 }
+
+func TestAGaugeThatLacksASeriesAtAStopIsFlagged(t *testing.T) {
+	a, b := labels(t, "queue", "a"), labels(t, "queue", "b")
+	r := summary.Readings{Roster: new(summary.Roster)}
+	nodeAt(t, 0, epoch-1, r.Roster, gauge(a, "short", 5), gauge(b, "short", 9000), gauge(a, "whole", 5))
+	add(t, &r, gauge(a, "short", 5))
+	add(t, &r, gauge(a, "whole", 5))
+	_, rest := r.FreezeHeadline(summary.Origin{Epoch: epoch, Stopping: true}, summary.Names{})
+	s := rest()
+	wantShort(t, s, summary.Key{Kind: summary.Gauge, Name: "short"}, 5)
+	if m := s.Metric(summary.Gauge, "whole"); m.Whole() != 1 {
+		t.Errorf("a gauge with all its series is %+v", m)
+	}
+}

@@ -16,7 +16,7 @@ type Origin struct {
 	Epoch   int64
 	Leaving bool
 	// Stopping says that the process stops cleanly before the close. It is then
-	// incomplete on all its metrics but gauges, those of the previous epoch too.
+	// incomplete on all its metrics but gauges, those of the previous epoch too, and on a gauge with fewer series than then.
 	Stopping bool
 	// Clones is how many other processes are known to use the node's identity.
 	Clones int
@@ -55,12 +55,7 @@ func (r *Readings) freeze(o Origin, labelled bool) *Summary {
 		Metrics: make([]Metric, 0, len(r.tallies)),
 	}
 	if o.Stopping && r.Roster != nil {
-		// What the node reported a moment ago, it would probably have reported in the rest of the epoch.
-		for _, e := range r.Roster.entries {
-			if e.Kind != Gauge && e.last == o.Epoch-1 && r.tallies[e.Key] == nil {
-				r.admit(e.Key)
-			}
-		}
+		r.flagUnfinished(o.Epoch)
 	}
 	if labelled {
 		r.foldAll() // before the sketches are pruned
@@ -95,8 +90,33 @@ func (r *Readings) freeze(o Origin, labelled bool) *Summary {
 	s.recordAbsences(left, []*Summary{&refusals}, plan{})
 	if r.Roster != nil {
 		r.Roster.note(s)
+		r.noteSeries()
 	}
 	return s
+}
+
+// flagUnfinished is for a stop: what the node reported a moment ago, it would probably have reported in the rest of the epoch.
+func (r *Readings) flagUnfinished(epoch int64) {
+	for _, e := range r.Roster.entries {
+		t := r.tallies[e.Key]
+		switch {
+		case e.last != epoch-1:
+		case e.Kind != Gauge && t == nil:
+			r.admit(e.Key)
+		case e.Kind == Gauge && t != nil && len(t.cells) < e.series:
+			t.incomplete = true
+		}
+	}
+}
+
+// noteSeries tells the Roster how many series each gauge has.
+func (r *Readings) noteSeries() {
+	for i := range r.Roster.entries {
+		e := &r.Roster.entries[i]
+		if t := r.tallies[e.Key]; e.Kind == Gauge && t != nil {
+			e.series = len(t.cells)
+		}
+	}
 }
 
 func (s *Summary) hasLabels() bool {

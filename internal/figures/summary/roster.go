@@ -18,6 +18,7 @@ type Roster struct {
 type rosterEntry struct {
 	Key
 	first, last int64 // epochs in which it was reported
+	series      int   // that a gauge had in the last
 }
 
 // A name that was reported in one epoch only may be a stray, so it is soon forgotten.
@@ -47,7 +48,7 @@ func (r *Roster) note(own *Summary) {
 		if at, found := r.find(key); found {
 			r.entries[at].last = now
 		} else {
-			fresh = append(fresh, rosterEntry{key, now, now})
+			fresh = append(fresh, rosterEntry{Key: key, first: now, last: now})
 		}
 	}
 	r.entries = slices.DeleteFunc(r.entries, func(e rosterEntry) bool {

@@ -77,6 +77,7 @@ const envelope = 75
 // afford pays for a message of some size, and reports whether it could. The channel may be nil.
 func (e *Endpoint) afford(to Peer, size int, c *Channel) bool {
 	if e.waiting(to, Addr{}, size) != nil {
+		e.chargeUnheard(size)
 		return true
 	}
 	a, now := &e.allowance, e.now.Mono
@@ -85,7 +86,7 @@ func (e *Endpoint) afford(to Peer, size int, c *Channel) bool {
 	case c == nil && owed > 0:
 		a.replies.put(to.Addr, owed-1, now, replyLasts, maxOwed)
 	case c != nil && e.heard() && c.allowance.take(e.channelRate(), now):
-		e.chargeUnheard(size)
+		e.chargeUnheard(size + envelope)
 	default:
 		return e.affordExtra(size)
 	}
@@ -109,7 +110,7 @@ func (e *Endpoint) refund(c *Channel) {
 func (e *Endpoint) affordExtra(size int) bool {
 	a, now := &e.allowance, e.now.Mono
 	if (e.Punctual() && e.heard() || a.stopping) && a.surplus.take(surplusRate, now) {
-		e.chargeUnheard(size)
+		e.chargeUnheard(size + envelope)
 		return true
 	}
 	return a.reserve.take(reserveRate, now)
@@ -118,7 +119,7 @@ func (e *Endpoint) affordExtra(size int) bool {
 func (e *Endpoint) heard() bool { return e.allowance.unheard.freeAt(unheardRate) <= e.now.Mono }
 
 func (e *Endpoint) chargeUnheard(size int) {
-	bytes := min(size, MaxPayload) + envelope
+	bytes := min(size, MaxPayload+envelope)
 	e.allowance.unheard = bucket(max(time.Duration(e.allowance.unheard), e.now.Mono) + time.Duration(bytes)*unheardRate.every)
 }
 

@@ -37,11 +37,13 @@ type peerPath struct {
 	estimate, floor time.Duration
 	// last is a recent sample, taken at lastAt.
 	last, lastAt time.Duration
+	// steady is how many such samples in a row have been long and alike.
+	steady int
 }
 
 // floorRise is how many samples it takes a floor to follow a path that has become longer.
-// A queue is expected to change within steadyGap.
-const floorRise, steadyGap = 16, 100 * time.Millisecond
+// A queue is expected to change within steadyGap, and not to look the same steadyTimes in a row.
+const floorRise, steadyGap, steadyTimes = 16, 100 * time.Millisecond, 3
 
 // regionPath is the round trip to a region. It rises only as far as two of its nodes bear out.
 type regionPath struct {
@@ -80,14 +82,17 @@ func (e *Endpoint) timed(h header, roundTrip time.Duration) {
 	from := h.from
 	e.owner.Timed(from.ID, e.ahead(from, roundTrip), roundTrip)
 	p, sample := &e.paths, min(e.delay.awake(e.now.Mono, roundTrip), longestRoundTrip)
-	relayed, path := h.route != direct || h.ask, peerPath{sample, min(sample, farthest), sample, e.now.Mono}
+	relayed, path := h.route != direct || h.ask, peerPath{sample, min(sample, farthest), sample, e.now.Mono, 0}
 	if known, ok := p.peers.get(from.Addr); ok {
 		path.estimate = smooth(known.estimate, min(sample, 4*known.estimate+assumedNear))
 		path.floor = min(sample, known.floor+max(min(sample, farthest)-known.floor, 0)/floorRise)
 		// A queue's length keeps changing, and a slow link's delay does not.
 		if e.now.Mono < known.lastAt+steadyGap {
-			path.last, path.lastAt = known.last, known.lastAt
+			path.last, path.lastAt, path.steady = known.last, known.lastAt, known.steady
 		} else if sample > farthest && sample < longestRoundTrip && (sample-known.last).Abs() < jitter {
+			path.steady = known.steady + 1
+		}
+		if path.steady >= steadyTimes {
 			path.estimate, path.floor = sample, sample
 		}
 	}

@@ -34,6 +34,29 @@ func (c *chatter) chat(d time.Duration) int {
 	return n.bytesFrom(n.a)
 }
 
+func TestANodeThatNobodyHearsSendsLittleUntilItIsHeard(t *testing.T) {
+	n := newNetwork(t, ipv4)
+	c := n.chatter(n.b, n.relay)
+	heard := c.chat(5 * time.Second)
+	working := n.fate
+	n.fate = func(from, to *end) []time.Duration {
+		if from == n.a {
+			return nil
+		}
+		return working(from, to)
+	}
+	mute := c.chat(5 * time.Second)
+	t.Logf("%d bytes while mute, and %d before", mute, heard)
+	if mute > heard/6 || n.a.Drops()["allowance"] == 0 {
+		t.Fail()
+	}
+	n.fate = working
+	c.chat(time.Second)
+	if again := c.chat(5 * time.Second); again < heard*9/10 {
+		t.Errorf("it sent %d bytes once heard again, and %d before", again, heard)
+	}
+}
+
 func TestAQueueHoldsRepairsBackAndASlowLinkDoesNot(t *testing.T) {
 	for name, path := range map[string]struct {
 		delay  func(now time.Duration) time.Duration
