@@ -78,6 +78,8 @@ type Host struct {
 	Established func() summary.Names
 	// Rooted reports the regions' shares of a total that this node has them all of, as encoded summaries in order of region.
 	Rooted func(epoch int64, lane Lane, fingerprint uint64, shares [][]byte)
+	// Revised reports the shares that this node has added to a headline, and the fingerprint that results.
+	Revised func(onto *total.Total, fingerprint uint64, added [][]byte)
 	// Outlined reports each better total of a stripe, and Layered the figures that this node adds to one.
 	Outlined func(o Outline)
 	Layered  func(l Layer)

@@ -133,7 +133,7 @@ func New(cfg Config, now clock.Time, out Output) (*Node, error) {
 		Link: n.link, Contacts: table, Ledger: n.ledger, Trace: cfg.Trace,
 		Outlined: n.outlined, Layered: n.layered, Offload: n.offload,
 		Publish: n.publishHeadline, Established: n.established, Clash: n.suspectClone,
-		Included: n.included, Rooted: n.recall.Rooted,
+		Included: n.included, Rooted: n.recall.Rooted, Revised: n.recall.Revised,
 	}
 	n.engine = cfg.Engine(n.host)
 	n.roster.Fleet = n.established

@@ -111,7 +111,7 @@ func (f *fleet) start(index, address int) *process {
 	h := &engine.Host{
 		Self: self, Boot: f.rng.Uint32(), Region: regionOf(index), Epochs: testEpochs, Now: &f.now, Rand: f.rng,
 		Contacts: member.NewTable(self.ID, &f.now, f.rng), Established: func() summary.Names { return summary.Names{} },
-		Publish: p.published, Included: p.included, Outlined: p.outlined, Rooted: p.rooted, Offload: p.offload,
+		Publish: p.published, Included: p.included, Outlined: p.outlined, Revised: func(*total.Total, uint64, [][]byte) {}, Rooted: p.rooted, Offload: p.offload,
 		Layered: func(l engine.Layer) { f.layers[l.Digest] = l.Encoded },
 	}
 	h.Link = link.New(self, h.Boot, epochLength, &f.now, (*owner)(p))

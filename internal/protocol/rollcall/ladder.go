@@ -150,7 +150,7 @@ func (l *ladder) listAbroad() {
 }
 
 // GatewayPoint returns the point in a better region to which another region sends. The regions
-// are dealt into groups, whose points are spread evenly and keep clear of the region's own.
+// are dealt into groups, whose points are spread evenly and pick the nodes that are least likely to carry a cell.
 func (Shape) GatewayPoint(draw lot.Tree, regions []ledger.Sized, from, to uint32) uint64 {
 	groups := len(regions) / regionsPerGateway
 	if groups < 2 || draw.Lane != uint8(engine.Headline) {
@@ -162,7 +162,7 @@ func (Shape) GatewayPoint(draw lot.Tree, regions []ledger.Sized, from, to uint32
 			place++
 		}
 	}
-	return draw.Point(to) ^ bits.Reverse64(uint64(place%groups+1))
+	return ^draw.Point(to) ^ bits.Reverse64(uint64(place%groups))
 }
 
 // sparesBest reports whether the best nodes of this node's cell carry a wider cluster too. The cell's nodes then send to the next best.
@@ -243,10 +243,21 @@ func (l *ladder) step() {
 	}
 	next := l.climb(l.width(len(kept) > 0))
 	kept = slices.DeleteFunc(kept, l.isWorse)
-	if len(next.unsure) > 0 && len(next.parents) < l.want && len(kept) > 0 {
-		// Parents that work are kept until the climb has found better ones.
+	if len(kept) > 0 && (l.now() >= l.close || len(next.unsure) > 0 && len(next.parents) < l.want) {
+		// Parents that work are kept while an epoch is being added up, and until the climb has found better ones.
+		for _, p := range next.parents {
+			if len(kept) < l.want && !slices.Contains(kept, p) {
+				kept = append(kept, p)
+			}
+		}
+		if len(kept) == l.want && l.now() >= l.close {
+			next.unsure = nil
+		}
 		next.parents, next.rung = kept, l.rung
-		next.mates = slices.DeleteFunc(slices.DeleteFunc(slices.Clone(l.mates), failed), l.isWorse)
+		if len(next.mates) == 0 {
+			next.mates = slices.DeleteFunc(slices.DeleteFunc(slices.Clone(l.mates), failed), l.isWorse)
+		}
+		next.mates = slices.DeleteFunc(next.mates, func(p *peer) bool { return slices.Contains(kept, p) })
 	}
 	if !slices.Equal(next.parents, l.parents) || !slices.Equal(next.mates, l.mates) {
 		l.changes++

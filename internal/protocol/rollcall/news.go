@@ -40,7 +40,7 @@ func (r *round) stepNews(t *tie) {
 	h.flags, n.wanted = h.flags|t.asks, t.wanted
 	t.lastNews = &sentNews{
 		Transfer: r.link().Tell(&t.Channel, kind, n.append(h.append(nil), r.baseFor(t)), t.manner(), r.Deadline),
-		rank:     r.rank, gives: gives, in: n.in, learning: r.learning, wanted: t.wanted, asks: t.asks,
+		at:       r.now(), rank: r.rank, gives: gives, in: n.in, learning: r.learning, wanted: t.wanted, asks: t.asks,
 	}
 	r.noteSent(t, t.lastNews.Transfer)
 	t.asks, t.wanted = 0, nil

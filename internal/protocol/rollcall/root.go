@@ -1,13 +1,13 @@
 package rollcall
 
 import (
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
 
 	"peerstat/internal/base/ident"
-	"peerstat/internal/base/wire"
 	"peerstat/internal/figures/roll"
 	"peerstat/internal/figures/summary"
 	"peerstat/internal/figures/total"
@@ -262,6 +262,12 @@ func (r *round) adopt(c recipe, onto *version, recounts int, whole *summary.Summ
 	r.trace(v.fingerprint, v.fingerprint-whole.Fingerprint, regions)
 	if r.lane != engine.Headline {
 		r.h.Layered(engine.Layer{Epoch: r.Epoch, Lane: r.lane, Digest: v.layers[len(v.layers)-1], Encoded: encoded})
+	} else if onto != nil {
+		added := make([][]byte, len(regions))
+		for i, share := range regions {
+			added[i] = share.encoded
+		}
+		r.h.Revised(onto.total, v.fingerprint, added)
 	}
 	r.showUpstreams()
 	r.hold(v, nil, c.added)
@@ -289,7 +295,11 @@ func (r *round) headlineOf(c recipe, onto *version, recounts int, whole *summary
 	}
 	slices.SortFunc(rows, total.Region.Compare)
 	if onto != nil {
-		return onto.revise(v.appendNames(wire.AppendBytes(nil, onto.total.AppendRevision(nil, encoded, rows)), rows))
+		next, err := onto.revise(onto.total.AppendRevision(nil, encoded, rows))
+		if err == nil {
+			maps.Copy(next.names, v.names)
+		}
+		return next, err
 	}
 	v.total = total.New(whole, r.h.Ledger.Complete(rows))
 	return v.finish(), nil

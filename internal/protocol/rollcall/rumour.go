@@ -64,7 +64,10 @@ func (r *round) stepRumours() {
 	}
 	for _, t := range r.ties {
 		sent := t.lastNews
-		if !t.isChild() || sent == nil || !sent.gives || sent.bypassed || sent.Misses() < silentTries-1 || sent.Flowing() {
+		if !t.isChild() || sent == nil || !sent.gives || sent.bypassed || sent.Misses() < briefTries || sent.Flowing() {
+			continue
+		}
+		if !r.alarm.reached(sent.at + r.link().Timeout(t.Peer) + r.wait(doubt/2, 2)) {
 			continue
 		}
 		sent.bypassed = true

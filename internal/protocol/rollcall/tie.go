@@ -75,6 +75,7 @@ type belief struct {
 // sentNews is a message, and what the peer has once it is acknowledged.
 type sentNews struct {
 	*link.Transfer
+	at       time.Duration
 	rank     rank
 	gives    bool
 	in       roll.Book

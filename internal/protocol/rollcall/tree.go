@@ -47,6 +47,8 @@ type tree struct {
 	// epoch is the one whose lot is in force, and coming the next, from tendAt.
 	epoch, coming int64
 	tendAt        time.Duration
+	// close is that of the epoch whose lot is in force, and nextClose that of the coming one.
+	close, nextClose time.Duration
 	// gained is the contacts' Gained when the candidates were last listed.
 	gained int
 }
@@ -108,11 +110,11 @@ func (t *tree) ladder(lane engine.Lane) *ladder {
 // begin puts an epoch's lot in force, a little later so that the nodes' probes are spread out.
 func (t *tree) begin(in engine.Round) {
 	if t.coming == 0 || in.Epoch < t.coming || in.Close < t.now()+2*tendAfter {
-		t.epoch = in.Epoch
+		t.epoch, t.close = in.Epoch, in.Close
 		t.relist()
 	}
 	wait := t.alarm.scaled(tendAfter)
-	t.coming, t.tendAt = in.Epoch, t.now()+wait+time.Duration(t.h.Rand.Int64N(int64(wait)))
+	t.coming, t.nextClose, t.tendAt = in.Epoch, in.Close, t.now()+wait+time.Duration(t.h.Rand.Int64N(int64(wait)))
 }
 
 func (t *tree) relist() {
@@ -124,7 +126,7 @@ func (t *tree) relist() {
 func (t *tree) step(rounds []*round) {
 	tend := t.alarm.reached(t.tendAt)
 	if tend {
-		t.epoch, t.tendAt = t.coming, clock.Never
+		t.epoch, t.close, t.tendAt = t.coming, t.nextClose, clock.Never
 	}
 	if gained := t.h.Contacts.Gained(); tend || gained != t.gained {
 		t.gained = gained

@@ -100,7 +100,7 @@ const (
 	searchPasses                         = 4
 
 	// followAfter is how long a total that a rumour shows is given to come down the tree.
-	followAfter = 200 * time.Millisecond
+	followAfter = 130 * time.Millisecond
 
 	// A merge of more than offloadAbove bytes runs beside the node.
 	offloadAbove = 32 << 10

@@ -121,19 +121,11 @@ func (v *version) nameToTell(region uint32) roll.Name {
 	return v.names[region]
 }
 
-func (v *version) appendNames(b []byte, rows []total.Region) []byte {
+// unname marks the regions of some rows as having nodes, whose roll's name is not known.
+func (v *version) unname(rows []total.Region) {
 	for _, row := range rows {
 		if row.Present() > 0 {
-			b = v.names[ident.RegionOf(row.Name)].Append(b)
-		}
-	}
-	return b
-}
-
-func (v *version) readNames(in *wire.Reader, rows []total.Region) {
-	for _, row := range rows {
-		if row.Present() > 0 {
-			v.names[ident.RegionOf(row.Name)] = roll.ReadName(in)
+			v.names[ident.RegionOf(row.Name)] = unnamed
 		}
 	}
 }
@@ -147,11 +139,7 @@ func readVersion(lane engine.Lane, b []byte) (*version, error) {
 			return nil, err
 		}
 		v.total, v.names = t, map[uint32]roll.Name{}
-		for _, row := range t.Regions() {
-			if row.Present() > 0 {
-				v.names[ident.RegionOf(row.Name)] = unnamed
-			}
-		}
+		v.unname(t.Regions())
 		return v.finish(), in.Err()
 	}
 	v.counted, v.idle, v.fingerprint = in.Int(summary.MaxNodes), in.Int(summary.MaxNodes), in.Uint64()
@@ -173,16 +161,15 @@ func (v *version) revise(revision []byte) (*version, error) {
 		next.earlier, next.revision = v, slices.Clone(revision)
 		return next, nil
 	}
-	in := wire.NewReader(revision)
-	more, err := v.total.ReadRevision(in.Bytes(len(revision)), summary.Decode)
+	more, err := v.total.ReadRevision(revision, summary.Decode)
 	if err != nil {
 		return nil, err
 	}
 	next := &version{recounts: v.recounts, names: maps.Clone(v.names), earlier: v, revision: slices.Clone(revision)}
-	next.readNames(in, more.Regions)
+	next.unname(more.Regions)
 	next.total, err = v.total.Revise(more)
 	if err != nil {
 		return nil, err
 	}
-	return next.finish(), in.Err()
+	return next.finish(), nil
 }
