@@ -2,7 +2,9 @@ package faults
 
 import (
 	"fmt"
+	"slices"
 	"testing"
+	"time"
 
 	"peerstat/internal/base/clock"
 	"peerstat/internal/figures/summary"
@@ -26,12 +28,76 @@ func (f *fleet) writeRoutes(machine, routes int) {
 	})
 }
 
+// ask returns the result of a read on one machine.
+func (f *fleet) ask(machine int, ask node.Ask) (result node.Result) {
+	f.t.Helper()
+	done := false
+	f.With(machine, func(n *node.Node, now clock.Time) {
+		n.Read(now, ask, func(r node.Result, err error) {
+			if result, done = r, true; err != nil || r.Total == nil {
+				f.t.Fatalf("#%d reads %+v, %v", machine, r.Answer, err)
+			}
+		})
+	})
+	for !done {
+		f.until(f.Now() + 20*ms)
+	}
+	return result
+}
+
 // hitsIn returns the sum of "hits" and its number of series.
 func hitsIn(figures series.Figures) (sum, routes int) {
 	if m, _ := figures.Metric(summary.Counter, "hits"); m != nil {
 		return int(m.Sum()), len(m.Series)
 	}
 	return 0, 0
+}
+
+func TestFewSeriesTravelInTheHeadlineAndManyInStripes(t *testing.T) {
+	t.Parallel()
+	// The series grow slowly, then suddenly in a merge, and then suddenly on each node. Each time they shrink again.
+	routes := []int{2: 0, 2, 2, 20, 20, 2, 2, 2, 150, 2, 2, 600, 0, 0}
+	stripes := []int{2: 0, 0, 0, 0, 1, 1, 0, 0, 1, 1, 0, 1, 4, 0}
+	const first = 2
+	f := unfed(t, 15, 10, 5)
+	var watched []node.Result
+	f.until(f.midway(1))
+	f.With(7, func(n *node.Node, now clock.Time) {
+		n.Watch(now, nil, func(r node.Result) { watched = append(watched, r) })
+	})
+	all := 0
+	for epoch := int64(first); epoch < int64(len(routes)); epoch++ {
+		f.until(f.midway(epoch))
+		for _, m := range f.all {
+			f.writeRoutes(m, routes[epoch])
+		}
+		f.until(f.Close(epoch) + 4*time.Second)
+		want := routes[epoch] * len(f.all)
+		all += want
+		r := f.ask(20, node.Ask{Epoch: new(f.Base() + epoch), ByRegion: true})
+		if sum, found := hitsIn(r.Figures); sum != want || found != want || r.Total.Stripes != stripes[epoch] {
+			t.Errorf("epoch %d: %d hits in %d series and %d stripes, not %d in %d", epoch, sum, found, r.Total.Stripes, want, stripes[epoch])
+		}
+		for _, region := range r.Regions {
+			if sum, _ := hitsIn(region.Figures); sum != routes[epoch]*region.Counted {
+				t.Errorf("epoch %d: %s has %d hits from %d nodes", epoch, region.Name, sum, region.Counted)
+			}
+		}
+	}
+	last := int64(len(routes) - 1)
+	f.wantWhole(last, f.all)
+	for epoch := int64(first); epoch <= last; epoch++ {
+		at := slices.IndexFunc(watched, func(r node.Result) bool { return r.Final && r.Epoch == f.Base()+epoch })
+		if sum, _ := hitsIn(watched[at].Figures); sum != routes[epoch]*len(f.all) {
+			t.Errorf("epoch %d: the watcher ended on %d hits", epoch, sum)
+		}
+	}
+	for _, metrics := range [][]string{nil, {"hits"}} {
+		r := f.ask(28, node.Ask{Epoch: new(f.Base() + last), Window: time.Duration(last-first+1) * f.Length, Metrics: metrics})
+		if sum, _ := hitsIn(r.Figures); sum != all || r.Window.Partial {
+			t.Errorf("the window of %v has %d hits of %d: %+v", metrics, sum, all, r.Window)
+		}
+	}
 }
 
 func TestSeriesAreWholeWhenNodesDisagreeOnHowTheyTravel(t *testing.T) {

@@ -53,8 +53,8 @@ type LinkFault struct {
 	Loss float64
 	// Burst, if set, makes losses come together: a sender loses all or nothing in each stretch this long.
 	Burst time.Duration
-	// Delay is added to every datagram.
-	Delay time.Duration
+	// Delay is added to every datagram, and by chance up to Jitter more.
+	Delay, Jitter time.Duration
 	// Duplicate is the chance that a datagram arrives twice.
 	Duplicate float64
 	// Replay is the chance that it arrives again much later, up to ReplayWithin.
@@ -101,6 +101,9 @@ func (s *Scenario) Fate(delays []time.Duration, from, to int, at time.Duration, 
 			return delays[:first]
 		}
 		path += f.Delay
+		if f.Jitter > 0 {
+			path += d.upTo(f.Jitter)
+		}
 		if d.chance(f.Duplicate) {
 			delays = append(delays, 0)
 		}
@@ -146,6 +149,7 @@ func (s *Scenario) describeLink(f LinkFault) string {
 	note(f.Loss >= 1, "cut")
 	note(f.Loss > 0 && f.Loss < 1, fmt.Sprintf("%.0f%% loss", 100*f.Loss))
 	note(f.Burst > 0, fmt.Sprintf("in bursts of %v", f.Burst.Round(time.Millisecond)))
+	note(f.Jitter > 0, fmt.Sprintf("up to %v of jitter", f.Jitter.Round(time.Millisecond)))
 	note(f.Delay > 0, fmt.Sprintf("%v slower", f.Delay.Round(time.Millisecond)))
 	note(f.Duplicate > 0, fmt.Sprintf("%.0f%% duplicated", 100*f.Duplicate))
 	note(f.Replay > 0, fmt.Sprintf("%.0f%% replayed within %v", 100*f.Replay, f.ReplayWithin.Round(time.Millisecond)))
