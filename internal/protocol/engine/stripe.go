@@ -5,7 +5,7 @@ import (
 	"peerstat/internal/protocol/link"
 )
 
-// Lane names one of an epoch's aggregations. Each has carriers of its own.
+// Lane names one of an epoch's aggregations. Each has a root of its own.
 type Lane uint8
 
 // Headline is the lane whose total goes to every node. All other lanes are stripes.
@@ -29,13 +29,11 @@ type Outline struct {
 	Layers []uint64
 	// Recount differs between outlines that were counted afresh. Their layers may be the same, and their holders not.
 	Recount int
-	// Size is the bytes of all the layers.
-	Size int
+	// Size is the bytes of all the layers, and Largest those of the largest.
+	Size, Largest int
 	// From is the peer that the outline came from, and Root the node that made its last layer.
 	// Following From from node to node leads to Root, over links that have worked in this epoch.
 	From, Root link.Peer
-	// Roots are all of the stripe's roots, if this node carries a region. Otherwise it knows of no others.
-	Roots []link.Peer
 }
 
 // Layer is the figures that a root has added to a stripe's total.

@@ -50,8 +50,6 @@ type split struct {
 type striping struct {
 	store *series.Store
 	plan  series.Plan
-	// last is the newest epoch's latest total.
-	last *total.Total
 	// again is set when the engine has been told something since its last step.
 	again bool
 }
@@ -95,7 +93,7 @@ func (n *Node) lanesOf(epoch int64) *lanes {
 // beginLanes begins an epoch's headline, and the stripes that the epochs before it lead the node to expect.
 func (n *Node) beginLanes(r engine.Round) {
 	l := n.lanesOf(r.Epoch)
-	l.round, l.planned = r, n.striping.plan.Next(n.striping.last)
+	l.round, l.planned = r, n.striping.plan.Next(r.Epoch)
 	l.planned.Apart = l.planned.Apart || n.cfg.StripeBytes != 0
 	n.engine.Begin(r)
 	n.beginSplit(l, l.planned.Stripes, r.Close+min(stripeLag, n.cfg.Epoch/8))
@@ -160,10 +158,7 @@ func (l *lanes) proposing(h *summary.Summary) *summary.Summary {
 func (n *Node) publishHeadline(t *total.Total) {
 	if l := n.lanesOf(t.Epoch); l != nil {
 		l.shown = series.Stripes(t.Stripes)
-		n.striping.plan.Headline(t.Epoch, l.shown)
-		if last := n.striping.last; last == nil || last.Epoch <= t.Epoch || n.lanesOf(last.Epoch) == nil {
-			n.striping.last = t
-		}
+		n.striping.plan.Headline(t)
 	}
 	n.publish(t)
 }
@@ -173,7 +168,7 @@ func (n *Node) outlined(o engine.Outline) {
 	n.striping.store.Outlined(o)
 	n.past.Outlined(o)
 	if l := n.lanesOf(o.Epoch); l != nil {
-		n.striping.plan.Measure(n.striping.store.Outlines(o.Epoch, l.shown), cmp.Or(n.cfg.StripeBytes, series.StripeBytes))
+		n.striping.plan.Measure(n.striping.store.Outlines(o.Epoch, l.shown), n.ledger.Fleet(), cmp.Or(n.cfg.StripeBytes, series.StripeBytes))
 	}
 }
 

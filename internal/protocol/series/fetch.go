@@ -212,7 +212,7 @@ func (s *Store) retry(f *fetch) {
 	l, st, next := f.layer, f.layer.stripe, through
 	f.failures++
 	switch silent := f.request.Overdue() || !f.request.Acked(); {
-	case f.asked == l.root && silent && l.passOver(), f.promised, f.mode == shared && silent && f.asked != l.root:
+	case f.promised, f.mode == shared && silent && f.asked != l.root:
 		next = held
 	case f.mode == through:
 		if silent && f.failures <= 2 {
@@ -238,15 +238,4 @@ func (s *Store) askAround(f *fetch) {
 			s.send(p, s.newRequest(f, through))
 		}
 	}
-}
-
-// passOver replaces a silent root by another, which has most likely made the same first layer. It does so once.
-func (l *layer) passOver() bool {
-	others := l.stripe.outline.Roots
-	at := slices.IndexFunc(others, func(p link.Peer) bool { return p != l.root })
-	if at < 0 || l.passedOver {
-		return false
-	}
-	l.root, l.passedOver = others[at], true
-	return true
 }

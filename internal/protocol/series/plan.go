@@ -1,6 +1,7 @@
 package series
 
 import (
+	"cmp"
 	"math/bits"
 
 	"peerstat/internal/figures/summary"
@@ -31,6 +32,8 @@ type Plan struct {
 	// epoch is the last that it has learnt from, and size the bytes of that one's stripes, if they are known.
 	epoch int64
 	size  int
+	// last is the last total that it has learnt from.
+	last *total.Total
 	// apart is that of the last Layout.
 	apart bool
 }
@@ -42,10 +45,13 @@ type Layout struct {
 	Apart bool
 }
 
-// Next returns the layout of an epoch that begins after a total, which may be nil. Labelled metrics that
-// have become few go both ways for one epoch, so the stripes end only once a headline has held everything.
-func (p *Plan) Next(last *total.Total) Layout {
-	switch {
+// Next returns the layout of an epoch that begins now. Labelled metrics that have become few go
+// both ways for one epoch, so the stripes end only once a headline has held everything.
+func (p *Plan) Next(epoch int64) Layout {
+	if p.epoch > epoch || p.last != nil && p.last.Epoch > epoch {
+		*p = Plan{} // the clock has been stepped back
+	}
+	switch last := p.last; {
 	case last == nil || last.Stripes == 0 && len(last.Bytes()) <= fewBytes:
 		p.apart = false
 	case last.Stripes == 0:
@@ -63,22 +69,33 @@ func (p *Plan) Next(last *total.Total) Layout {
 
 func encodedSize(s *summary.Summary) int { return len(s.Append(nil)) }
 
-// Headline takes the number of stripes in an epoch's total.
-func (p *Plan) Headline(epoch int64, stripes int) {
-	if epoch >= p.epoch && (stripes == 0 || p.Stripes == 0) {
-		p.Stripes, p.epoch, p.size = stripes, epoch, 0
+// Headline takes an epoch's total. A minority's can only show that stripes are needed.
+func (p *Plan) Headline(t *total.Total) {
+	first := t.Stripes > 0 && p.Stripes == 0
+	if t.Epoch < p.epoch || p.last != nil && t.Epoch < p.last.Epoch || !first && !total.Majority(t.Counted, t.Expected) {
+		return
+	}
+	p.last = t
+	if first || t.Stripes == 0 {
+		p.Stripes, p.epoch, p.size = Stripes(t.Stripes), t.Epoch, 0
 	}
 }
 
-// Measure takes the outlines of all of an epoch's stripes. Their number stays while their mean size is
-// from a third of stripeBytes to one and a half times it, so that it does not swing.
-func (p *Plan) Measure(outlines []engine.Outline, stripeBytes int) {
+// Measure takes the outlines of all of an epoch's stripes, and how many nodes it expects. The number of stripes stays while
+// their mean size is from a third of stripeBytes to one and a half times it, so that it does not swing.
+//
+// Trouble must not change the plan. So a stripe is as large as its largest layer, since each revision
+// repeats the labels, and stripes that lack most of the fleet can only show that the series have grown.
+func (p *Plan) Measure(outlines []engine.Outline, expected, stripeBytes int) {
 	if len(outlines) == 0 || outlines[0].Epoch < p.epoch {
 		return
 	}
-	n, size := len(outlines), 0
+	n, size, most := len(outlines), 0, true
 	for _, o := range outlines {
-		size += o.Size
+		size, most = size+cmp.Or(o.Largest, o.Size), most && total.Majority(o.Counted, expected)
+	}
+	if !most && size <= p.size {
+		return
 	}
 	if size < n*stripeBytes/3 || size > n*stripeBytes*3/2 {
 		n = Stripes(size/stripeBytes + 1)

@@ -1,6 +1,6 @@
 // Package series gets the metrics that are too many to send to every node to the nodes that read them.
 //
-// The engine adds up each stripe, leaves its figures at its roots as layers, and tells every node
+// The engine adds up each stripe, leaves its figures at its root as layers, and tells every node
 // the stripe's outline. A node that wants some of a stripe's metrics asks for each layer. The request
 // climbs the path that the outline came down until it meets a node that holds the layer or has asked
 // for it, and such a node serves a few readers and passes the rest on to those. So readers form a tree
@@ -82,7 +82,6 @@ type layer struct {
 	// root and from are those of the first outline of its recount that named the layer. Each knew of it before this node did.
 	root, from link.Peer
 	recount    int
-	passedOver bool
 	// most is what its stripe grew by in the first outline that named it.
 	most   int
 	pieces []*piece
@@ -175,7 +174,7 @@ func (s *Store) Outlined(o engine.Outline) {
 
 // reroute forgets where a layer was to be had, since a recount has made the same.
 func (s *Store) reroute(l *layer, o engine.Outline) {
-	l.root, l.from, l.recount, l.passedOver = o.Root, o.From, o.Recount, false
+	l.root, l.from, l.recount = o.Root, o.From, o.Recount
 	if l.sharing != nil {
 		l.readers = nil
 	}

@@ -13,6 +13,7 @@ import (
 	"peerstat/internal/base/clock"
 	"peerstat/internal/base/ident"
 	"peerstat/internal/figures/summary"
+	"peerstat/internal/figures/total"
 	"peerstat/internal/protocol/engine"
 	"peerstat/internal/protocol/link"
 )
@@ -203,15 +204,31 @@ func TestThePlanFollowsTheSizeWithoutSwinging(t *testing.T) {
 	var got []int
 	for epoch, size := range []int{10, 140, 390, 410, 590, 140, 610, 1e6, 90, 0} {
 		outlines := make([]engine.Outline, plan.Stripes)
-		outlines[0] = engine.Outline{Epoch: int64(epoch), Size: size}
-		plan.Measure(outlines, 100)
+		outlines[0] = engine.Outline{Epoch: int64(epoch), Size: 3 * size, Largest: size}
+		for i := range outlines {
+			outlines[i].Counted = 2
+		}
+		plan.Measure(outlines, 3, 100)
 		got = append(got, plan.Stripes)
 	}
 	if want := []int{1, 1, 4, 4, 4, 4, 8, engine.MaxStripes, 1, 1}; !slices.Equal(got, want) {
 		t.Errorf("got %v, want %v", got, want)
 	}
-	if plan.Headline(20, 0); plan.Stripes != 0 {
+	if plan.Headline(&total.Total{Epoch: 20, Counted: 2, Expected: 3}); plan.Stripes != 0 {
 		t.Error("stripes are planned after a total that has none")
+	}
+}
+
+func TestAMinorityOnlyRaisesThePlan(t *testing.T) {
+	var plan Plan
+	var got []int
+	for epoch, size := range []int{390, 10, 790} {
+		plan.Headline(&total.Total{Epoch: int64(epoch), Counted: 1, Expected: 3, Stripes: 1 - epoch%2})
+		plan.Measure([]engine.Outline{{Epoch: int64(epoch), Counted: 1, Size: size, Largest: size}}, 3, 100)
+		got = append(got, plan.Stripes)
+	}
+	if want := []int{4, 4, 8}; !slices.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
 	}
 }
 

@@ -194,7 +194,7 @@ func (s *Store) stepPassed() time.Duration {
 	})
 	for _, p := range failed {
 		l := s.find(p.key)
-		if l == nil || l.sharing == nil || p.hops >= maxHops || p.to == l.root && !l.passOver() {
+		if l == nil || l.sharing == nil || p.hops >= maxHops || p.to == l.root {
 			s.notify(p.request, false)
 			continue
 		}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"peerstat/internal/figures/summary"
+	"peerstat/internal/figures/total"
 	"peerstat/internal/protocol/engine"
 )
 
@@ -111,11 +112,11 @@ func (s *Store) Figures(headline *summary.Summary, selected []string, effort Eff
 
 func (s *Store) state(st *stripe, v *view, counted int) State {
 	switch {
-	case 10*st.outline.Counted < 9*counted && s.now() < st.outlinedAt+DoubtShort:
+	case !total.NearlyAll(st.outline.Counted, counted) && s.now() < st.outlinedAt+DoubtShort:
 		return Unknown
 	case slices.Equal(v.layers, st.outline.Layers):
 		return Current
-	case v.sum == nil || 10*v.sum.Counted < 9*st.outline.Counted:
+	case v.sum == nil || !total.NearlyAll(v.sum.Counted, st.outline.Counted):
 		return Absent
 	}
 	return Stale
