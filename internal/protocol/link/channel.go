@@ -87,7 +87,12 @@ func (e *Endpoint) Rest(t *Transfer) {
 
 // channelGap returns the time from one of a channel's tries to the next. It doubles once loss no longer explains the silence.
 func (e *Endpoint) channelGap(t *Transfer) time.Duration {
-	gap := min(e.Timeout(t.to), tellGap+e.Stretch()) + 2*e.Lateness()
+	// The peer's own round trip was measured at the last close, queues and all.
+	roundTrip := e.RoundTrip(t.to)
+	gap := min(roundTrip+roundTrip/8+timeoutSlack, tellGap) + 2*e.Lateness()
+	if !e.Punctual() {
+		gap = max(gap, e.Timeout(t.to))
+	}
 	if t.split != nil {
 		gap = e.splitTimeout(t)
 	}

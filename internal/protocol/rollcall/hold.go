@@ -141,6 +141,11 @@ func (r *round) learn(in roll.Book) {
 	}
 }
 
+// knows reports whether the node has the whole of a region's roll in the headline's total.
+func (r *round) knows(p *pile) bool {
+	return r.lane == engine.Headline && p.in.Name() == r.total.names[p.region]
+}
+
 // withhold keeps what the node holds out of the total, since a revision this late might not reach everyone.
 func (r *round) withhold() {
 	r.late = true

@@ -70,7 +70,8 @@ func newLadder(t *tree, lane engine.Lane) *ladder {
 func (l *ladder) lot() lot.Tree { return lot.Tree{Epoch: l.epoch, Lane: uint8(l.lane)} }
 
 func (l *ladder) setGateway(gateway bool) {
-	l.gateway = gateway && l.lane == engine.Headline
+	gateway = gateway && l.lane == engine.Headline
+	l.gateway, l.stale = gateway, l.stale || gateway != l.gateway
 }
 
 // regionSize is the ledger's, unless the contacts show far more, as when a fleet starts.
@@ -165,54 +166,53 @@ func (Shape) GatewayPoint(draw lot.Tree, regions []ledger.Sized, from, to uint32
 	return ^draw.Point(to) ^ bits.Reverse64(uint64(place%groups))
 }
 
-// sparesBest reports whether the best nodes of this node's cell carry a wider cluster too. The cell's nodes then send to the next best.
-func (l *ladder) sparesBest() bool {
-	cell := l.depthOf(0)
+// spared returns how many of a rung's best nodes carry wider clusters. The next best carry this one, so no node carries two levels.
+func (l *ladder) spared(rung int) (nodes int) {
 	distance := l.h.Self.ID.Node ^ l.lot().Point(l.h.Self.ID.Region)
-	return cell > ident.RegionDepth && distance<<l.depthOf(1)>>(64-cell+l.depthOf(1)) == 0
+	depth := l.depthOf(rung)
+	for wider := rung + 1; wider < len(l.rungs)-1 && distance<<l.depthOf(wider)>>(64-depth+l.depthOf(wider)) == 0; wider++ {
+		nodes += l.shape.Parents
+	}
+	return nodes
 }
 
 // climb finds the best parents that answer. It stops early once it has met so many untried candidates.
 func (l *ladder) climb(width int) (c choice) {
-	for c.rung = range l.rungs {
-		abroad := c.rung == len(l.rungs)-1
-		if abroad && !l.listedAbroad {
-			l.listAbroad()
-		}
-		var found []*peer
-		enough := l.want
-		if c.rung == 0 && l.sparesBest() {
-			enough += l.shape.Parents
-		}
-		for _, next := range l.rungs[c.rung] {
-			if len(found) == enough || len(c.unsure) >= width {
-				break
-			}
-			switch p := l.peer(next.Peer); l.health(p) {
-			case live:
-				found = append(found, p)
-			case untried:
-				c.unsure = append(c.unsure, next)
-			default:
-				c.passed = append(c.passed, next)
-			}
-		}
-		if abroad {
-			c.parents = found
+	var better []*peer
+	for c.rung = range len(l.rungs) - 1 {
+		spared := l.spared(c.rung)
+		better = slices.Concat(c.sift(l, spared+l.want, width+spared), better)
+		if len(better) >= spared+l.want {
+			c.parents = better[spared : spared+l.want]
+			c.mates = slices.DeleteFunc(c.mates, func(p *peer) bool { return slices.Contains(c.parents, p) })
 			return c
 		}
-		if spared := l.shape.Parents; len(found) == l.want+spared {
-			c.parents = found[spared:]
-			return c
-		}
-		all := slices.Concat(found, c.mates)
-		if len(all) >= l.want {
-			c.parents, c.mates = all[:l.want], all[l.want:]
-			return c
-		}
-		c.mates = all
+		c.mates = slices.Clone(better[min(spared, len(better)):])
 	}
+	if !l.listedAbroad {
+		l.listAbroad()
+	}
+	c.rung = len(l.rungs) - 1
+	c.parents = c.sift(l, l.want, width)
 	return c
+}
+
+// sift returns the best candidates of the rung that answer, and notes the better ones that do not, or have not been tried.
+func (c *choice) sift(l *ladder, enough, width int) (found []*peer) {
+	for _, next := range l.rungs[c.rung] {
+		if len(found) == enough || len(c.unsure) >= width {
+			break
+		}
+		switch p := l.peer(next.Peer); l.health(p) {
+		case live:
+			found = append(found, p)
+		case untried:
+			c.unsure = append(c.unsure, next)
+		default:
+			c.passed = append(c.passed, next)
+		}
+	}
+	return found
 }
 
 // step keeps the best parents that answer, and probes the candidates that may be better.
@@ -347,9 +347,6 @@ func (l *ladder) isLeaf() bool { return len(l.parents) > 0 && l.rung == 0 && !l.
 func (l *ladder) height() int {
 	if l.gateway {
 		return l.shape.CellDepth(l.regionSize())/l.shape.Stride + 1 + abroadLevels
-	}
-	if l.sparesBest() && len(l.parents) > 0 {
-		return l.rung + 1
 	}
 	return l.rung
 }

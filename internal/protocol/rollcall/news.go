@@ -120,13 +120,13 @@ func (r *round) newsFor(t *tie, gives bool) (n news) {
 func (r *round) concerns(t *tie, p *pile, gives bool) roll.Roll {
 	offered := t.offered.Of(p.region)
 	switch {
-	case t.isMate() && t.down != bridge, t.isParent() && (gives || len(p.pending) > 0 || t.heard.flags&flagTeach != 0):
+	case t.isMate() && (t.familiar && t.restartedAt == 0 || t.heard.flags&flagTeach != 0), t.isParent() && (gives || len(p.pending) > 0 || t.heard.flags&flagTeach != 0):
 		return p.in
 	case t.isParent():
 		return nil
 	case t.ID.Region == p.region && t.heard.scope > ident.RegionDepth:
 		return p.in.Within(t.ID.Prefix(t.heard.scope)).Plus(p.in.Both(offered))
-	case t.ID.Region == p.region, len(offered) > 0 && (t.isChild() || len(p.in) <= wholeRoll):
+	case t.ID.Region == p.region, len(offered) > 0 && !t.isMate() && (t.isChild() || len(p.in) <= wholeRoll):
 		return p.in
 	}
 	return p.in.Both(offered)

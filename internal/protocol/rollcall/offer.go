@@ -31,6 +31,7 @@ func (r *round) takeOffer(t *tie, in *wire.Reader) error {
 		}
 		t.offered.Add(p.region, o.roll)
 		t.belief.holds.Add(p.region, o.roll)
+		t.asked.Set(p.region, t.asked.Of(p.region).Minus(o.roll))
 		t.belief.learning = 0
 		if p.withheld.Common(o.roll) > 0 {
 			p.withheld = p.withheld.Minus(o.roll)
@@ -45,7 +46,7 @@ func (r *round) takeOffer(t *tie, in *wire.Reader) error {
 func (r *round) takeWanted(t *tie, wanted roll.Book) {
 	for _, page := range wanted {
 		t.belief.holds.Set(page.Region, t.belief.holds.Of(page.Region).Minus(page.Roll))
-		t.belief.growth = 0
+		t.belief.growth, t.apart = 0, true
 	}
 }
 
@@ -64,7 +65,7 @@ func (r *round) askApart(p *pile, left roll.Roll) {
 func (r *round) takes(t *tie, p *pile) roll.Roll {
 	nodes := p.pending.Minus(t.belief.holds.Of(p.region))
 	// The deputy has the same children as the root, so it offers their parts only once a total turns out to lack them.
-	deputy := t.up == mate && len(r.ladder.parents) == 0 && r.total != nil
+	deputy := t.up == mate && len(r.ladder.parents) == 0 && r.total != nil && (r.knows(p) || r.polling.count > 2)
 	if (t.up == none || t.up == mate) && !deputy {
 		nodes = nodes.Both(p.own)
 	}
@@ -85,10 +86,20 @@ func (r *round) mayOffer(t *tie) bool {
 		return false
 	case t.up == none || t.up == mate:
 		return true
+	case t.isParent() && !r.needsParent(t):
+		return false
 	case t.up == bridge && len(r.ladder.parents) > 0 && r.bag.present() == 1:
 		return r.alarm.reached(t.upAt + r.alarm.scaled(bridgeAfter))
 	}
 	return r.phase == flowing
+}
+
+// needsParent reports whether a parent is to be offered parts. All are for the first total, and when the best is in
+// doubt. Latecomers can afford a timeout, and two parents would add them up in different batches, which overlap.
+func (r *round) needsParent(t *tie) bool {
+	best := r.ladder.parents[0]
+	first := r.total == nil && r.now() < r.start()+r.wait(searchAfter, 8)
+	return first || t.peer == best || r.tree.health(best) == silent || r.polling.count > 0 || t.apart
 }
 
 // stepOffers offers each upstream the pending nodes that it lacks, as one part for each region.

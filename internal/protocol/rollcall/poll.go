@@ -54,7 +54,7 @@ func (r *round) stepPolls() {
 			r.bridgeTo(r.giver) // the tree has not got the pending nodes in
 		}
 		r.tellUpstreams(flagPoll | flagIf(r.unsure(), flagTeach))
-		r.alarm.reached(p.at + r.pollGap())
+		r.alarm.next = r.now() // for the offers to the standby
 	}
 }
 
@@ -76,8 +76,8 @@ func (r *round) checkBefore() {
 
 // unsure reports whether some pending nodes may be in the total after all. Without their region's whole roll, the first poll takes it on trust.
 func (r *round) unsure() bool {
-	return r.total != nil && r.polling.count > 1 && slices.ContainsFunc(r.bag.piles, func(p *pile) bool {
-		return r.worthAdding(p.pending) && (r.lane != engine.Headline || p.in.Name() != r.total.names[p.region])
+	return r.total != nil && (r.polling.count > 1 || len(r.ladder.parents) == 0) && slices.ContainsFunc(r.bag.piles, func(p *pile) bool {
+		return r.worthAdding(p.pending) && !r.knows(p)
 	})
 }
 

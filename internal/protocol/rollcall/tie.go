@@ -30,6 +30,8 @@ type tie struct {
 	belief belief
 	// serial numbers the messages to it.
 	serial int
+	// apart is set once it has asked for nodes apart.
+	apart bool
 	// owed is set when it has polled for a total that the node has, until it has that.
 	owed bool
 	// asks are the requests for the next message, and wanted the nodes that it is to ask for.
@@ -195,6 +197,9 @@ func (r *round) takeHeader(t *tie, from link.Sender, h header) {
 	t.heard.boot, t.heard.serial, t.heard.scope, t.heard.lead = from.Boot, h.serial, h.scope, h.lead
 	t.heard.flags = h.flags | t.heard.flags&flagWhole
 	t.down, t.heard.height = h.role, h.height
+	if t.isChild() && t.ID.Region != r.h.Self.ID.Region {
+		r.ladder.setGateway(true)
+	}
 	if h.rank.beats(t.belief.rank) || h.has(flagPoll) && !h.rank.exists() && t.belief.rank.exists() && t.lastNews == nil {
 		t.belief.rank = h.rank
 	}
