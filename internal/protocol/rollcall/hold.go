@@ -6,7 +6,6 @@ import (
 
 	"peerstat/internal/figures/roll"
 	"peerstat/internal/protocol/engine"
-	"peerstat/internal/protocol/link"
 )
 
 // holding is the heaviest total that a node has.
@@ -179,7 +178,7 @@ func (r *round) publish() {
 	}
 	r.h.Outlined(engine.Outline{
 		Epoch: r.Epoch, Lane: r.lane, Counted: v.counted, Fingerprint: v.fingerprint,
-		Layers: v.layers, Recount: v.recounts, Size: v.size, From: from, Root: v.holder,
+		Layers: v.layers, Recount: v.recounts, Size: v.size, Largest: v.largest, From: from, Root: v.holder,
 	})
 }
 
@@ -209,7 +208,16 @@ func (r *round) stepBreakdown() {
 	}
 }
 
-// holderIsSilent reports whether the node that gave a stripe's outline made it, and has gone.
-func (r *round) holderIsSilent() bool {
-	return r.giver != nil && r.total.holder != link.Peer{} && r.giver.Peer == r.total.holder && r.tree.health(r.giver.peer) == silent
+// holderIsGone reports whether the node that gave a stripe's outline made it, and has gone. A recount has every
+// reader fetch the figures again, and any of the holder's children may start one, so silence alone is not enough.
+func (r *round) holderIsGone() bool {
+	if r.giver == nil || r.giver.Peer != r.total.holder || r.rank.lost || !r.mayRecount() {
+		return false
+	}
+	holder := r.giver.peer
+	if tries, _ := holder.Unanswered(); tries < goneTries {
+		r.tree.recheck(holder)
+		return false
+	}
+	return r.tree.silentFor(holder, r.alarm.scaled(replaceAfter))
 }

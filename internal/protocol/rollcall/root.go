@@ -38,11 +38,11 @@ func (r *round) lose() {
 }
 
 func (r *round) mayRecount() bool {
-	return !r.rank.sealed && r.rank.recounts < maxRecount && r.now() < r.Close+r.h.Epochs.Length*8/10
+	return !r.rank.sealed && r.rank.recounts < maxRecount && r.now() < r.Deadline-r.h.Epochs.Length*7/10
 }
 
 func (r *round) stepRoot() {
-	if r.holderIsSilent() {
+	if r.holderIsGone() {
 		r.lose()
 	}
 	if r.phase != flowing || r.merging || r.frozen() || !r.wantsMore() || r.tried == r.state() && !r.isRoot() {
@@ -307,11 +307,12 @@ func (r *round) headlineOf(c recipe, onto *version, recounts int, whole *summary
 
 func (r *round) outlineOf(onto *version, recounts int, head summary.Head, encoded []byte) (*version, error) {
 	v := &version{recounts: recounts, counted: head.Counted, idle: head.Idle, fingerprint: head.Fingerprint, size: len(encoded), holder: r.h.Self}
+	v.largest = v.size
 	if onto == nil {
 		v.layers = []uint64{xxhash.Sum64(encoded)}
 		return v.finish(), nil
 	}
 	v.counted, v.idle, v.fingerprint, v.size = v.counted+onto.counted, onto.idle, v.fingerprint+onto.fingerprint, v.size+onto.size
-	v.layers = append(slices.Clone(onto.layers), xxhash.Sum64(encoded))
+	v.layers, v.largest = append(slices.Clone(onto.layers), xxhash.Sum64(encoded)), max(v.largest, onto.largest)
 	return onto.revise(v.append(nil))
 }

@@ -46,6 +46,8 @@ const (
 	latenessFactor = 10
 	// It is replaced at once only if the node has no other parent, and otherwise after replaceAfter.
 	replaceAfter = 600 * time.Millisecond
+	// The holder of a stripe's figures is given up only after goneTries.
+	goneTries = 12
 	// A candidate that is not among the first few is probed only briefTries times. So many suffice for a peer over farTrip away too.
 	briefTries, farTrip = 2, 60 * time.Millisecond
 	// A node probes probeWidth candidates at once, and twice as many for each widenEvery that it has had no parent.

@@ -55,10 +55,10 @@ type version struct {
 	// A headline has its figures, and the name of each region's roll, or unnamed. A node is told those that concern it.
 	total *total.Total
 	names map[uint32]roll.Name
-	// A stripe has its layers' digests and size, and the node that holds them.
-	layers []uint64
-	size   int
-	holder link.Peer
+	// A stripe has its layers' digests, the size of all and of the largest, and the node that holds them.
+	layers        []uint64
+	size, largest int
+	holder        link.Peer
 	// maker is only for traces. It is no part of the digest, so two nodes that make the same total agree.
 	maker link.Addr
 
@@ -107,7 +107,7 @@ func (v *version) append(b []byte) []byte {
 		return wire.AppendBytes(b, v.total.Bytes())
 	}
 	b = binary.BigEndian.AppendUint64(wire.AppendInt(wire.AppendInt(b, v.counted), v.idle), v.fingerprint)
-	b = wire.AppendInt(wire.AppendInt(v.holder.Append(b), v.size), len(v.layers))
+	b = wire.AppendInt(wire.AppendInt(wire.AppendInt(v.holder.Append(b), v.size), v.largest), len(v.layers))
 	for _, layer := range v.layers {
 		b = binary.BigEndian.AppendUint64(b, layer)
 	}
@@ -144,6 +144,7 @@ func readVersion(lane engine.Lane, b []byte) (*version, error) {
 	}
 	v.counted, v.idle, v.fingerprint = in.Int(summary.MaxNodes), in.Int(summary.MaxNodes), in.Uint64()
 	v.holder, v.size = link.ReadPeer(in), in.Int(math.MaxInt32)
+	v.largest = in.Int(v.size)
 	for range in.Int(maxVersions) {
 		v.layers = append(v.layers, in.Uint64())
 	}
