@@ -29,7 +29,8 @@ func (p *process) goClient() *client.Client {
 const hostile = "/\x1b[2J\n(all)  1"
 
 // feedLabelled has node i take (i+1) times the same requests, in the next epoch.
-func (n *network) feedLabelled() int64 {
+// Each also takes other series: with enough of them, all labelled metrics travel in stripes.
+func (n *network) feedLabelled(others int) int64 {
 	epoch := nextEpoch()
 	for i, p := range n.nodes {
 		k := uint64(i + 1)
@@ -39,14 +40,29 @@ func (n *network) feedLabelled() int64 {
 				Counters: map[string]uint64{"requests": k * requests}, Distributions: map[string][]float64{"ms": ms},
 			}
 		}
-		receipt, err := p.goClient().RecordAll(n.t.Context(), []api.Readings{
+		writes := []api.Readings{
 			write("/", "200", 900, 10, 20, 30), write("/cart", "200", 50, 300), write("/cart", "503", 12, 5000), write(hostile, "", 1),
-		})
+		}
+		for j := range others {
+			writes = append(writes, api.Readings{Epoch: &epoch, Labels: map[string]string{"user": fmt.Sprint(j)}, Counters: map[string]uint64{"other": 1}})
+		}
+		receipt, err := p.goClient().RecordAll(n.t.Context(), writes)
 		if err != nil || !receipt.Counted {
 			n.t.Fatalf("writing: %+v, %v", receipt, err)
 		}
 	}
 	return epoch
+}
+
+// inBothLayouts runs a test with too few other series for stripes, and with too many for a headline.
+func inBothLayouts(t *testing.T, test func(t *testing.T, others int)) {
+	t.Parallel()
+	for name, others := range map[string]int{"in the headline": 0, "in stripes": 600} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test(t, others)
+		})
+	}
 }
 
 // sums writes a counter as "total: values=sum ... other=sum".
@@ -65,13 +81,14 @@ func sums(c api.Counter) string {
 	return text
 }
 
-func TestGroupsMatchesAndSharesOnEveryRoute(t *testing.T) {
-	t.Parallel()
+func TestGroupsMatchesAndSharesOnEveryRoute(t *testing.T) { inBothLayouts(t, groupsMatchesAndSharesOnEveryRoute) }
+
+func groupsMatchesAndSharesOnEveryRoute(t *testing.T, others int) {
 	n := newNetwork(t, 2).settle()
 	p := n.nodes[0]
 	events := p.watch("?by=route&top=1&metric=requests")
-	n.feedLabelled() // a fleet learns from one epoch that it has labels
-	epoch := n.feedLabelled()
+	n.feedLabelled(others) // a fleet learns from one epoch that it has labels
+	epoch := n.feedLabelled(others)
 	p.final(epoch, "")
 	ask := func(q client.Query) api.Answer {
 		q.Epoch = &epoch
@@ -129,11 +146,12 @@ func TestGroupsMatchesAndSharesOnEveryRoute(t *testing.T) {
 	}
 }
 
-func TestGroupsByRegionAndOverAWindow(t *testing.T) {
-	t.Parallel()
+func TestGroupsByRegionAndOverAWindow(t *testing.T) { inBothLayouts(t, groupsByRegionAndOverAWindow) }
+
+func groupsByRegionAndOverAWindow(t *testing.T, others int) {
 	n := newNetwork(t, 2).settle()
-	n.feedLabelled()
-	first, last := n.feedLabelled(), n.feedLabelled()
+	n.feedLabelled(others)
+	first, last := n.feedLabelled(others), n.feedLabelled(others)
 	n.nodes[0].final(last, "")
 	a := n.nodes[0].final(last, `&by=region,route&match=status="200"`)
 	if len(a.Regions) != 2 || sums(a.Regions[0].Counters["requests"]) != "1900: /=1800 /cart=100" || sums(a.Regions[1].Counters["requests"]) != "950: /=900 /cart=50" {

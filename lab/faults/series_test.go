@@ -46,10 +46,16 @@ type sighting struct {
 	at time.Duration
 }
 
+// startLabelled returns a fleet whose series travel in stripes.
 func startLabelled(t *testing.T, o scenario.Options, sizes ...int) *labelled {
+	return startStriped(t, smallStripes, o, sizes...)
+}
+
+// startStriped is startLabelled with stripes of any size. With 0, the agent's own, the series fit the headline.
+func startStriped(t *testing.T, stripeBytes int, o scenario.Options, sizes ...int) *labelled {
 	l := &labelled{made: map[int64]int{}, makers: map[int64]map[engine.Lane][]int{}, seen: map[int][]sighting{}, hosts: map[int]*engine.Host{}}
 	l.fleet = startWith(t, inRegions(t, o, sizes...), sim.Options{Unfed: true, Configure: func(machine int, cfg *node.Config) {
-		cfg.StripeBytes = smallStripes
+		cfg.StripeBytes = stripeBytes
 		cfg.Engine = func(h *engine.Host) engine.Engine {
 			l.hosts[machine] = h
 			layered := h.Layered
@@ -139,21 +145,27 @@ func (l *labelled) read(epoch int64, machines []int, metrics ...string) []node.R
 }
 
 // whole reports whether every metric selected is over exactly these machines.
-func whole(r node.Result, machines []int) bool {
-	var sum uint64
-	for _, m := range machines {
-		sum += uint64(m + 1)
-	}
+func whole(r node.Result, machines []int) bool { return wholeOver(r, machines) }
+
+// wholeOver reports whether every metric selected is over exactly one of these sets of machines.
+func wholeOver(r node.Result, sets ...[]int) bool {
 	found, want := 0, len(r.Figures.Selected)
 	if want == 0 {
 		want = labelledMetrics + 2
 	}
 	for m, holder := range r.Figures.Metrics() {
-		series := uint64(labelledValues)
+		series := labelledValues
 		if m.Name == "requests" {
 			series = 1
 		}
-		if found++; holder.Counted != len(machines) || m.Sum() != float64(series*sum) {
+		fits := func(machines []int) bool {
+			sum := 0
+			for _, machine := range machines {
+				sum += machine + 1
+			}
+			return holder.Counted == len(machines) && m.Sum() == float64(series*sum)
+		}
+		if found++; !slices.ContainsFunc(sets, fits) {
 			return false
 		}
 	}
@@ -246,8 +258,8 @@ func TestStripesFollowTheDataAndOnlyReadersGetFigures(t *testing.T) {
 	if wait := l.wantSeen(4, []int{1}, l.all); wait > time.Second {
 		t.Errorf("the headline's watcher waited %v", wait)
 	}
-	// Two roots make each layer, and a third node keeps it for history. Headers, doubling and retries make that one copy cost up to four.
-	if sent := l.Record().Traffic[5].Kinds["layer"]; sent > 2*int64(l.made[4]) {
+	// One root makes each layer, and at least two more nodes keep it for history. Headers, doubling and retries make a copy cost up to four.
+	if sent := l.Record().Traffic[5].Kinds["layer"]; sent > 2*4*int64(l.made[4]) {
 		t.Errorf("%d bytes of figures were sent while nobody read any, and the roots made %d", sent, l.made[4])
 	}
 }

@@ -12,12 +12,9 @@ import (
 	"peerstat/internal/protocol/series"
 )
 
-const (
-	// stripeLag is how long after the headline stripes close, so that they take none of its bandwidth or CPU.
-	stripeLag = 300 * time.Millisecond
-	// Stripes that nobody foresaw close lateLead after the total that shows them, which leaves time to find carriers.
-	lateLead = 900 * time.Millisecond
-)
+// Stripes close with the headline, so that a crash seldom parts a node's series from it. Those
+// that nobody foresaw close lateLead after the total that shows them, when all nodes have begun them.
+const lateLead = 900 * time.Millisecond
 
 // lanes is an epoch's headline and stripes, as the engine has been told of them.
 type lanes struct {
@@ -96,7 +93,7 @@ func (n *Node) beginLanes(r engine.Round) {
 	l.round, l.planned = r, n.striping.plan.Next(r.Epoch)
 	l.planned.Apart = l.planned.Apart || n.cfg.StripeBytes != 0
 	n.engine.Begin(r)
-	n.beginSplit(l, l.planned.Stripes, r.Close+min(stripeLag, n.cfg.Epoch/8))
+	n.beginSplit(l, l.planned.Stripes, r.Close)
 }
 
 func (n *Node) beginSplit(l *lanes, stripes int, closeAt time.Duration) {
@@ -154,13 +151,21 @@ func (l *lanes) proposing(h *summary.Summary) *summary.Summary {
 	return h
 }
 
-// publishHeadline takes a total from the engine, which may show stripes that have not begun.
+// publishHeadline takes a total from the engine. It may show stripes that have not begun, or whose totals are here already.
 func (n *Node) publishHeadline(t *total.Total) {
-	if l := n.lanesOf(t.Epoch); l != nil {
-		l.shown = series.Stripes(t.Stripes)
-		n.striping.plan.Headline(t)
-	}
 	n.publish(t)
+	l := n.lanesOf(t.Epoch)
+	if l == nil {
+		return
+	}
+	l.shown = series.Stripes(t.Stripes)
+	n.striping.plan.Headline(t)
+	n.measureStripes(l)
+	for i := range l.shown {
+		if o := n.striping.store.Outline(t.Epoch, engine.Stripe(i, l.shown)); len(o.Layers) > 0 {
+			n.past.Outlined(o)
+		}
+	}
 }
 
 // outlined takes a stripe's total from the engine.
@@ -168,8 +173,13 @@ func (n *Node) outlined(o engine.Outline) {
 	n.striping.store.Outlined(o)
 	n.past.Outlined(o)
 	if l := n.lanesOf(o.Epoch); l != nil {
-		n.striping.plan.Measure(n.striping.store.Outlines(o.Epoch, l.shown), n.ledger.Fleet(), cmp.Or(n.cfg.StripeBytes, series.StripeBytes))
+		n.measureStripes(l)
 	}
+}
+
+func (n *Node) measureStripes(l *lanes) {
+	outlines := n.striping.store.Outlines(l.round.Epoch, l.shown)
+	n.striping.plan.Measure(outlines, n.ledger.Fleet(), cmp.Or(n.cfg.StripeBytes, series.StripeBytes))
 }
 
 // layered takes figures that this node has added to a stripe.

@@ -1,7 +1,6 @@
 package series
 
 import (
-	"cmp"
 	"math/bits"
 
 	"peerstat/internal/figures/summary"
@@ -92,7 +91,7 @@ func (p *Plan) Measure(outlines []engine.Outline, expected, stripeBytes int) {
 	}
 	n, size, most := len(outlines), 0, true
 	for _, o := range outlines {
-		size, most = size+cmp.Or(o.Largest, o.Size), most && total.Majority(o.Counted, expected)
+		size, most = size+o.Largest, most && total.Majority(o.Counted, expected)
 	}
 	if !most && size <= p.size {
 		return
