@@ -36,6 +36,8 @@ The likely cause is that a reply cancels its ask before the acknowledgement is r
 
 A test of a node that nobody hears first required an unacknowledged offer. In 1 run of 12 the node had given its parents up before the close, and so offered nothing. The reason now covers both.
 
+A reason first sent the reader to any peer that had taken the offer. Two mates take each other's, so on a small side of a split each would name the other, and the test of that failed once in 18 runs. Only upstreams and givers are named now.
+
 ## What it cannot do
 
 Nodes know each other by hashes, so peers are shown by address. A contact that the node has no need of is never tested, and its state may be minutes old.

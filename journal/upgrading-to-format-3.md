@@ -12,7 +12,7 @@ All of it was on real agents on one machine, the old ones built from c5aead8.
 Eight agents with epochs of 1 s were fed and read throughout, with a counter whose sum spells out who is in it. There were four schedules: an upgrade and a whole rollback, a rollback part-way with `--expect`, the same
 with no saved state, and an upgrade with the seeds last. Each stood mixed for 10 s at a time, as `cmd/peerstat/mixed_test.go` does, and once for 180 s. The long runs checked 122,526 answers. None had a wrong figure, and no new agent said `converged` for a part.
 
-Then 90 agents with epochs of 2 s changed release in ten shrinking batches, 50 s apart. That is the worst order, since those that stay are always a majority of those that they expect. Only the status was checked.
+Then 90 agents with epochs of 2 s changed release in ten shrinking batches, 50 s apart. That is a hard case, since those that stay are nearly always a majority of those that they expect. Only the status was checked.
 
 | Changed so far | Upgrade: new half | Upgrade: old half | Rollback: new half |
 | --- | --- | --- | --- |

@@ -305,13 +305,13 @@ func TestTheTracesOfASmallSideLeadToItsTop(t *testing.T) {
 	t.Parallel()
 	n := newFaultyNetwork(t, 5)
 	n.impose(func(from, to int) (time.Duration, bool) { return 0, from < 2 == (to < 2) })
-	eventually(t, "both nodes explain the split", func() bool {
+	testtool.Within(t, patience, func() (bool, string) {
 		epoch := time.Now().Unix() - 3
 		var reasons string
 		for _, p := range n.nodes[:2] {
-			reasons += get[api.Trace](p, "/v1/trace?epoch=%d", epoch).Reason
+			reasons += get[api.Trace](p, "/v1/trace?epoch=%d", epoch).Reason + "\n"
 		}
-		return strings.Count(reasons, "only in a total of 2 of the 5") == 2 && strings.Contains(reasons, "the network is split")
+		return strings.Count(reasons, "only in a total of 2 of the 5") == 2 && strings.Contains(reasons, "the network is split"), reasons
 	})
 	eventually(t, "the large side is counted", func() bool { return get[api.Trace](n.nodes[3], "/v1/trace").Counted })
 }

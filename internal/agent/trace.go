@@ -140,16 +140,24 @@ func (t traced) outcome() string {
 	return "its last total is not known to count it"
 }
 
+// offersFate names the next node towards the root, or says why there is none.
 func (t traced) offersFate() string {
-	offers := slices.DeleteFunc(slices.Clone(t.Messages), func(m engine.Message) bool { return m.Incoming || m.Kind != link.KindOffer })
-	acked := slices.DeleteFunc(slices.Clone(offers), func(m engine.Message) bool { return !m.Acked })
+	acked := slices.DeleteFunc(slices.Clone(t.Messages), func(m engine.Message) bool { return !m.Acked })
+	// Mates offer to each other, so following those would lead in a circle.
+	upstreams := []engine.Role{engine.Parent, engine.Standby, engine.Bridge}
+	taken := slices.IndexFunc(acked, func(m engine.Message) bool { return m.Kind == link.KindOffer && slices.Contains(upstreams, m.Role) })
+	var giver engine.Tie
+	if len(t.Totals) > 0 {
+		giver = t.Totals[len(t.Totals)-1].Giver
+	}
 	switch {
-	case len(acked) > 0:
-		first := slices.MinFunc(acked, func(a, b engine.Message) int { return cmp.Compare(a.AckedAt, b.AckedAt) })
-		return fmt.Sprintf("%v took its offer %v after the close, so trace that node next", first.Addr, first.AckedAt.Round(time.Millisecond))
+	case taken >= 0:
+		return fmt.Sprintf("%v took its offer %v after the close, so trace that node next", acked[taken].Addr, acked[taken].AckedAt.Round(time.Millisecond))
+	case t.Included && giver != engine.Tie{}:
+		return fmt.Sprintf("It got that total from %v, so trace that node next", giver.Addr)
 	case t.traffic.ReceivedDatagrams == 0:
 		return "It heard nothing after the close, so it is cut off or its peers are down"
-	case len(offers) == 0 && slices.ContainsFunc(t.Messages, func(m engine.Message) bool { return m.Acked }):
+	case len(acked) > 0:
 		return "It is at the top of the nodes that it reaches, so the rest are down or the network is split"
 	}
 	return "It heard peers, but none took its readings, so what it sends may not arrive"
