@@ -2,30 +2,49 @@
 
 One file for each design decision: the problem, the options that were tried, their numbers, and the wrong guesses. Each is true of
 the commit at which it was written. [The manual](../README.md#documentation) describes the present.
+An entry that speaks of carriers' seats, manifests or enlisting was written for [an earlier engine](#earlier-engines).
 
-## Choosing the engine
+## The engine
+
+| File | Question |
+| --- | --- |
+| [why-the-core-regressed](why-the-core-regressed.md) | Why did c5aead8 collapse under a load that 49d829f carried? |
+| [replacing-the-engine](replacing-the-engine.md) | Why was the engine replaced, and what did that gain and cost? |
+| [parents-and-rolls](parents-and-rolls.md) | Should a node send to one parent or to several? |
+| [how-rolls-travel](how-rolls-travel.md) | How does a part say who is in it, in few bytes? |
+| [one-allowance](one-allowance.md) | How much may a node send when things go wrong? |
+
+## Earlier engines
+
+These are about c5aead8 or earlier. The engines that they describe no longer ship, but the reasons for clusters, and against averaging, still hold.
 
 | File | Question |
 | --- | --- |
 | [baseline](baseline.md), [averaging-design](averaging-design.md), [averaging-failures](averaging-failures.md) | How far does push-sum go, and where does it fail? |
 | [free-coalescence](free-coalescence.md) | Why are clusters id prefixes? |
 | [every-level](every-level.md), [carriers](carriers.md) | Should every node work at every level, or a few drawn by lot? |
-| [engine-choice](engine-choice.md) | Which engine ships? |
+| [engine-choice](engine-choice.md) | Which of the first engines shipped? |
 | [revisions](revisions.md), [old-engine](old-engine.md) | How did the engine of 49d829f, whose totals could only be replaced, take latecomers, and what did it measure? |
-| [totals-that-only-grow](totals-that-only-grow.md) | How is a latecomer added to a total, exactly once? |
+| [totals-that-only-grow](totals-that-only-grow.md) | How did the engine of c5aead8 add a latecomer to a total, exactly once? |
 | [the-busiest-node](the-busiest-node.md) | Why did one node send 600 KB, and where did the long tails come from? |
-| [congestion](congestion.md), [overload-and-narrow-links](overload-and-narrow-links.md) | Why does a busy host or a narrow link make the protocol collapse? |
+| [congestion](congestion.md), [overload-and-narrow-links](overload-and-narrow-links.md) | Why did a busy host or a narrow link make the protocol collapse? |
 
 ## Nodes and fleets
 
 | File | Question |
 | --- | --- |
 | [elastic-fleet](elastic-fleet.md) | How do readings survive a stop, and how does `expected` follow a scale-in? |
+| [a-part-is-not-the-whole](a-part-is-not-the-whole.md) | How does a fleet notice that it has shrunk, or that it is only a part? |
+| [upgrading-to-format-3](upgrading-to-format-3.md) | What do the two halves of a fleet say during an upgrade or a rollback? |
 | [greetings](greetings.md) | How does a node learn who holds it as a contact? |
 | [timekeeper](timekeeper.md) | How does a node know that its clock is wrong? |
+| [pauses-and-late-timers](pauses-and-late-timers.md) | How does a node know that it was paused or starved, and when should it ask the time? |
+| [tracing-an-epoch](tracing-an-epoch.md) | What does an agent keep for `trace` and `peers`, and how does it tell a one-way cut? |
 | [keys-and-saved-state](keys-and-saved-state.md) | Whose state is on the disk, and why is no peer heard? |
 | [recall](recall.md), [windows](windows.md) | Where are breakdowns, names and the history of many series kept? |
+| [breakdowns-from-a-lasting-root](breakdowns-from-a-lasting-root.md) | How does a breakdown reach its holders without loading the root? |
 | [series](series.md) | Who gets the figures of many series, and by what route? |
+| [few-series](few-series.md) | When do labelled metrics travel in the headline? |
 | [erasure-coded-link](erasure-coded-link.md) | How small can an envelope be, and how does a long message cross a lossy ocean? |
 
 ## Figures
@@ -42,13 +61,20 @@ the commit at which it was written. [The manual](../README.md#documentation) des
 | File | Question |
 | --- | --- |
 | [wrong-figures](wrong-figures.md) | Which figures were wrong at full coverage, and which test holds each? |
+| [confirmed-writes](confirmed-writes.md) | Which writes were confirmed and then lost, or were short and passed for whole? |
+| [short-replies](short-replies.md) | Which replies passed for whole, when should a page hold, and what does reading cost? |
 | [following-a-log](following-a-log.md) | How is a log followed through rotations? |
 | [statsd-weights-and-signs](statsd-weights-and-signs.md), [statsd-at-a-million-lines](statsd-at-a-million-lines.md) | What do StatsD's rates and signs mean, and how is it read fast? |
 | [running-totals](running-totals.md), [scrape-in-bounded-memory](scrape-in-bounded-memory.md) | How does a running total become an epoch's growth, in little memory? |
+| [first-values](first-values.md) | When is a total's first value growth? It replaces the rule in running-totals. |
+| [pacing-otlp](pacing-otlp.md) | How does OTLP work at any export interval, and through restarts and repeats? |
 | [prometheus-pages](prometheus-pages.md), [dashboard](dashboard.md) | How are answers shown and alerted on? |
+| [dashboard-in-a-cut](dashboard-in-a-cut.md) | Why did a page inside a cut show no answers, and what does keeping it fresh cost? |
 | [agent-runtime](agent-runtime.md), [bounded-readers](bounded-readers.md), [memory-over-an-hour](memory-over-an-hour.md) | How does an agent stay small under load? |
+| [cheap-events](cheap-events.md) | Where did an agent's CPU go? It replaces agent-runtime's first choice of settings. |
 | [sockets-and-specifications](sockets-and-specifications.md) | What did the code wrongly assume of its formats and sockets? |
 | [packaging](packaging.md), [kubernetes](kubernetes.md) | How is it shipped? |
+| [the-demo-and-sigterm](the-demo-and-sigterm.md) | Why did the demo fail when it was ended? |
 
 ## Testing
 
