@@ -9,46 +9,99 @@ import (
 	"peerstat/internal/base/ident"
 	"peerstat/internal/protocol/node"
 	"peerstat/internal/protocol/rollcall"
+	"peerstat/internal/testtool"
 	"peerstat/lab/aim"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
 )
 
+// merges is a run's sums by their fingerprints: what each was made of, and who made it.
+type merges map[uint64]struct {
+	parts  []uint64
+	makers []int
+}
+
+// mostOf returns the makers of sums that have most of some marks and no other.
+func (m merges) mostOf(marks map[uint64]bool) (makers []int) {
+	var count func(sum uint64) (nodes int, inside bool)
+	count = func(sum uint64) (int, bool) {
+		if marks[sum] {
+			return 1, true
+		}
+		nodes, inside := 0, len(m[sum].parts) > 0
+		for _, part := range m[sum].parts {
+			n, in := count(part)
+			nodes, inside = nodes+n, inside && in
+		}
+		return nodes, inside
+	}
+	for sum, made := range m {
+		if nodes, inside := count(sum); inside && 2*nodes > len(marks) {
+			makers = append(makers, made.makers...)
+		}
+	}
+	return slices.Compact(slices.Sorted(slices.Values(makers)))
+}
+
 // A strike that misses tests nothing, so the roles are compared with the nodes that really merge:
 // as the fleet starts, and once the best of them is dead and the next in line has moved up.
 func TestRolesAreThoseOfTheShippedEngine(t *testing.T) {
+	t.Parallel()
 	for role, mergers := range map[aim.Role]int{aim.Roots: 1, aim.Region: 2, aim.Cell: 2} {
 		t.Run(string(role), func(t *testing.T) {
 			t.Parallel()
-			s, err := scenario.New(scenario.Options{Seed: 1, Nodes: 400, Loss: new(0.0), Epochs: 7})
-			if err != nil {
-				t.Fatal(err)
-			}
-			merged := map[uint64][]int{}
-			w := sim.New(s, sim.Options{Engine: rollcall.New, Cores: 1, Configure: func(machine int, cfg *node.Config) {
-				cfg.Trace = func(whole uint64, _ []uint64) { merged[whole] = append(merged[whole], machine) }
-			}})
-			for dead, epoch := 0, s.Warmup; ; dead, epoch = dead+1, epoch+3 {
-				if err := w.RunUntil(s.Calendar().Close(epoch) + s.Epoch/4); err != nil {
-					t.Fatal(err)
-				}
-				holders, others := aim.CastOf(s, epoch).Holders(role, 5)
-				holders = holders[dead:]
-				var fingerprint uint64
-				processes := w.Record().Processes
-				for _, m := range slices.Concat(holders, others) {
-					fingerprint += ident.Of(s.RegionName(m), s.Nodes[m].Name).Mark(processes[m].Boot, w.Base()+epoch)
-				}
-				said := slices.Sorted(slices.Values(holders[:mergers]))
-				if did := slices.Compact(slices.Sorted(slices.Values(merged[fingerprint]))); !slices.Equal(said, did) {
-					t.Errorf("epoch %d: %v are said to have the role, but %v merged its %d nodes", epoch, said, did, len(holders)+len(others))
-				}
-				if len(holders) == mergers {
-					return
-				}
-				w.Kill(holders[0])
-			}
+			checkRole(t, role, mergers)
 		})
+	}
+}
+
+// clustersOf returns a role's holders and then their dependants, for each cluster of the regions
+// that have several cells. The root's region is left out, since the root alone adds that up.
+func clustersOf(cast aim.Cast, role aim.Role, nodes int) (clusters [][]int) {
+	home := cast.Region(cast.Roots()[0])
+	for near := range nodes {
+		if slices.Contains(home, near) || len(cast.Region(near)) <= rollcall.Default.Cell {
+			continue
+		}
+		cluster := slices.Concat(cast.Holders(role, near))
+		if len(cluster) >= 8 && !slices.ContainsFunc(clusters, func(o []int) bool { return o[0] == cluster[0] }) {
+			clusters = append(clusters, cluster)
+		}
+	}
+	return clusters
+}
+
+func checkRole(t *testing.T, role aim.Role, mergers int) {
+	s, err := scenario.New(scenario.Options{Seed: 1, Nodes: 400, Loss: new(0.0), Epochs: 7})
+	testtool.Must(t, err)
+	merged := merges{}
+	w := sim.New(s, sim.Options{Engine: rollcall.New, Cores: 1, Configure: func(machine int, cfg *node.Config) {
+		cfg.Trace = func(whole uint64, parts []uint64) {
+			if made := merged[whole]; len(parts) > 1 {
+				made.parts, made.makers = parts, append(made.makers, machine)
+				merged[whole] = made
+			}
+		}
+	}})
+	clusters := clustersOf(aim.CastOf(s, s.Warmup), role, len(s.Nodes))
+	if len(clusters) == 0 {
+		t.Fatal("no cluster is large enough")
+	}
+	for _, epoch := range []int64{s.Warmup, s.Warmup + 3} {
+		testtool.Must(t, w.RunUntil(s.Calendar().Close(epoch)+s.Epoch/4))
+		processes := w.Record().Processes
+		for i, cluster := range clusters {
+			marks := map[uint64]bool{}
+			for _, m := range cluster {
+				marks[ident.Of(s.RegionName(m), s.Nodes[m].Name).Mark(processes[m].Boot, w.Base()+epoch)] = true
+			}
+			said, did := slices.Sorted(slices.Values(cluster[:mergers])), merged.mostOf(marks)
+			if !slices.Equal(said, did) {
+				t.Errorf("epoch %d: %v are said to have the role, but %v merged its %d nodes", epoch, said, did, len(marks))
+			}
+			w.Kill(cluster[0])
+			clusters[i] = cluster[1:]
+		}
 	}
 }
 

@@ -72,9 +72,15 @@ func (c Cast) Gateways(machine int) []int {
 // Region returns the members of a machine's region, its carriers first.
 func (c Cast) Region(machine int) []int { return c.ranked(c.ids[machine].Prefix(ident.RegionDepth)) }
 
-// Cell returns the members of a machine's cell, its carriers first.
+// Cell returns the members of a machine's cell, its carriers first. If its best carry a wider cluster, the next best carry the cell.
 func (c Cast) Cell(machine int) []int {
-	return c.ranked(c.ids[machine].Prefix(rollcall.Default.CellDepth(len(c.Region(machine)))))
+	id, shape := c.ids[machine], rollcall.Default
+	depth := shape.CellDepth(len(c.Region(machine)))
+	members, wider := c.ranked(id.Prefix(depth)), c.ranked(id.Prefix(max(depth-shape.Stride, ident.RegionDepth)))
+	if depth > ident.RegionDepth && members[0] == wider[0] && len(members) > 2*shape.Parents {
+		return slices.Concat(members[shape.Parents:], members[:shape.Parents])
+	}
+	return members
 }
 
 // Carriers returns the carriers among what Region or Cell returned.

@@ -215,7 +215,11 @@ func (r *round) holderIsGone() bool {
 		return false
 	}
 	holder := r.giver.peer
-	if tries, _ := holder.Unanswered(); tries < goneTries {
+	tries, since := holder.Unanswered()
+	if since > r.heldAt+r.alarm.scaled(stallAfter+replaceAfter) {
+		return false // it outlived the check, so others have copied its figures
+	}
+	if tries < goneTries {
 		r.tree.recheck(holder)
 		return false
 	}
