@@ -3,7 +3,6 @@ package roll
 import (
 	"encoding/binary"
 	"errors"
-	"slices"
 
 	"peerstat/internal/base/wire"
 )
@@ -17,27 +16,29 @@ const changesCost = 3
 // Append appends the roll: whole, or if that is shorter as its changes to a stretch of a base, which may be nil.
 //
 //	whole:    2n    n gaps between keys
-//	changes:  2n+1  first key of the stretch of n   places removed   keys added, whole   name of the result
+//	changes:  2n+1  first key kept   lengths of n runs kept, and of those dropped between   keys added, whole   name of the result
 func (r Roll) Append(b []byte, base Roll) []byte {
 	if len(r) <= changesCost || len(base) == 0 {
 		return r.appendWhole(b)
 	}
-	base = base.from(r[0])
-	end, found := slices.BinarySearch(base, r[len(r)-1])
-	if found {
-		end++
-	}
-	base = base[:end]
-	added, removed := r.Minus(base), base.Minus(r)
-	if changesCost+len(added)+len(removed)/4 >= len(r) {
+	added, kept := r.Minus(base), r.Both(base)
+	if changesCost+len(added) >= len(r) {
 		return r.appendWhole(b)
 	}
-	b = binary.BigEndian.AppendUint64(wire.AppendInt(b, 2*len(base)+1), uint64(base[0]))
-	b = wire.AppendInt(b, len(removed))
-	for _, k := range removed {
-		rest := base.from(k)
-		b, base = wire.AppendInt(b, len(base)-len(rest)), rest[1:]
+	var runs []byte
+	count, first := 0, kept[0]
+	for base = base.from(first); len(kept) > 0; count++ {
+		run := 0
+		for run < len(kept) && kept[run] == base[run] {
+			run++
+		}
+		base, kept, runs = base[run:], kept[run:], wire.AppendInt(runs, run)
+		if len(kept) > 0 {
+			rest := base.from(kept[0])
+			base, runs = rest, wire.AppendInt(runs, len(base)-len(rest))
+		}
 	}
+	b = append(binary.BigEndian.AppendUint64(wire.AppendInt(b, 2*count+1), uint64(first)), runs...)
 	return r.Name().Append(added.appendWhole(b))
 }
 
@@ -58,15 +59,13 @@ func Read(in *wire.Reader, base Roll) (Roll, error) {
 		return readWhole(in, form/2), in.Err()
 	}
 	base = base.from(Key(in.Uint64()))
-	base = base[:min(form/2, len(base))]
-	kept := base
-	if removed := in.Int(in.Len()); removed > 0 {
-		kept = make(Roll, 0, len(base))
-		for range removed {
-			skip := min(in.Int(mostKeys), len(base))
-			kept, base = append(kept, base[:skip]...), base[min(skip+1, len(base)):]
+	var kept Roll
+	for i := range min(form/2, in.Len()) {
+		if i > 0 {
+			base = base[min(in.Int(mostKeys), len(base)):]
 		}
-		kept = append(kept, base...)
+		run := min(in.Int(mostKeys), len(base))
+		kept, base = append(kept, base[:run]...), base[run:]
 	}
 	r := kept.Plus(readWhole(in, in.Int(2*mostKeys)/2))
 	if name := ReadName(in); in.Err() == nil && name != r.Name() {

@@ -23,7 +23,7 @@ var (
 	// The surplus lets a node that is cut off try each of its links five times.
 	surplusRate = rate{every: 50 * time.Millisecond, burst: 900}
 	// unheardRate is in bytes, and an acknowledgement from anyone fills its bucket.
-	unheardRate = rate{every: time.Millisecond, burst: 58_000}
+	unheardRate = rate{every: time.Millisecond, burst: 56_000}
 )
 
 const (
@@ -71,8 +71,8 @@ func (e *Endpoint) earnReply(from Addr) {
 	e.allowance.replies.put(from, min(owed+1, most), e.now.Mono, replyLasts, maxOwed)
 }
 
-// envelope is about what a datagram costs beyond its message.
-const envelope = 75
+// Envelope is about what a datagram costs beyond its message.
+const Envelope = 80
 
 // afford pays for a message of some size, and reports whether it could. The channel may be nil.
 func (e *Endpoint) afford(to Peer, size int, c *Channel) bool {
@@ -85,8 +85,9 @@ func (e *Endpoint) afford(to Peer, size int, c *Channel) bool {
 	switch {
 	case c == nil && owed > 0:
 		a.replies.put(to.Addr, owed-1, now, replyLasts, maxOwed)
+		e.chargeUnheard(size + Envelope)
 	case c != nil && e.heard() && c.allowance.take(e.channelRate(), now):
-		e.chargeUnheard(size + envelope)
+		e.chargeUnheard(size + Envelope)
 	default:
 		return e.affordExtra(size)
 	}
@@ -110,7 +111,7 @@ func (e *Endpoint) refund(c *Channel) {
 func (e *Endpoint) affordExtra(size int) bool {
 	a, now := &e.allowance, e.now.Mono
 	if (e.Punctual() && e.heard() || a.stopping) && a.surplus.take(surplusRate, now) {
-		e.chargeUnheard(size + envelope)
+		e.chargeUnheard(size + Envelope)
 		return true
 	}
 	return a.reserve.take(reserveRate, now)
@@ -119,7 +120,7 @@ func (e *Endpoint) affordExtra(size int) bool {
 func (e *Endpoint) heard() bool { return e.allowance.unheard.freeAt(unheardRate) <= e.now.Mono }
 
 func (e *Endpoint) chargeUnheard(size int) {
-	bytes := min(size, MaxPayload+envelope)
+	bytes := min(size, MaxPayload+Envelope)
 	e.allowance.unheard = bucket(max(time.Duration(e.allowance.unheard), e.now.Mono) + time.Duration(bytes)*unheardRate.every)
 }
 

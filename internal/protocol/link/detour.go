@@ -86,7 +86,7 @@ func (e *Endpoint) tryRelays(t *Transfer) {
 }
 
 func (e *Endpoint) tryVia(t *Transfer, via Addr) {
-	if e.affordExtra(0) {
+	if e.affordExtra(e.trySize(t)) {
 		e.sendTry(t, via)
 	}
 }

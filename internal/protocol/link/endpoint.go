@@ -90,10 +90,11 @@ type Endpoint struct {
 
 // bundle is a datagram being filled.
 type bundle struct {
-	to     Peer
-	via    Addr
-	ask    bool
-	frames []byte
+	to  Peer
+	via Addr
+	// direct keeps it from a relay that the peer has asked for.
+	ask, direct bool
+	frames      []byte
 }
 
 type localMessage struct {
@@ -154,9 +155,14 @@ func roomFrom(sender Addr) int {
 // queue adds a frame made of head and body to a datagram for the peer.
 func (e *Endpoint) queue(to Peer, via Addr, kind byte, head, body []byte) *bundle {
 	size := len(head) + len(body)
+	// The engine judges the direct path by what comes back on it, so its messages take no other.
+	direct := Kind(kind&^reliableBit).direct() && e.relayTo(to.Addr) != Addr{}
 	b := e.waiting(to, via, size)
+	if b != nil && b.direct != direct {
+		b = nil
+	}
 	if b == nil {
-		e.outbox = append(e.outbox, bundle{to: to, via: via, frames: make([]byte, 0, size+32)})
+		e.outbox = append(e.outbox, bundle{to: to, via: via, direct: direct, frames: make([]byte, 0, size+32)})
 		b = &e.outbox[len(e.outbox)-1]
 	}
 	b.frames = append(append(wire.AppendInt(append(b.frames, kind), size), head...), body...)
@@ -197,7 +203,7 @@ func (e *Endpoint) Flush() {
 			e.transmit(b.to.Addr, h, b.frames)
 			via = e.relayTo(b.to.Addr)
 		}
-		if via != (Addr{}) {
+		if via != (Addr{}) && !b.direct {
 			h.route, h.hop = toRelay, b.to.Addr
 			e.transmit(via, h, b.frames)
 		}

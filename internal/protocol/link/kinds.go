@@ -60,3 +60,5 @@ func (k Kind) String() string {
 	}
 	return "other"
 }
+
+func (k Kind) direct() bool { return k == KindSearch || k == KindProbe || k == KindHints }

@@ -39,7 +39,7 @@ func (r *round) stepNews(t *tie) {
 	}
 	h.flags, n.wanted = h.flags|t.asks, t.wanted
 	t.lastNews = &sentNews{
-		Transfer: r.link().Tell(&t.Channel, kind, n.append(h.append(nil), r.baseFor(t)), t.manner(), r.Deadline),
+		Transfer: r.tell(t, kind, n.append(h.append(nil), r.baseFor(t))),
 		at:       r.now(), rank: r.rank, gives: gives, in: n.in, learning: r.learning, wanted: t.wanted, asks: t.asks,
 	}
 	r.noteSent(t, t.lastNews.Transfer)
@@ -49,6 +49,10 @@ func (r *round) stepNews(t *tie) {
 // givesTo reports whether a peer should be sent the node's total now.
 func (r *round) givesTo(t *tie) bool {
 	if !r.rank.beats(t.belief.rank) {
+		return false
+	}
+	// However many totals are made, few leave a node that has sent its share: the last, or one that has stood a while.
+	if r.spent > share && t.belief.rank.exists() && !r.whole() && !r.rank.sealed && !r.alarm.reached(r.heldAt+r.alarm.scaled(maxGather+lull)) {
 		return false
 	}
 	grace := r.heldAt + r.wait(3*r.link().RoundTrip(t.Peer)+offerGap, 2)
@@ -70,7 +74,7 @@ func (r *round) givesTo(t *tie) bool {
 
 // standsIn reports whether the node must serve a child whose lead may lack the total, or may have forgotten the child.
 func (r *round) standsIn(child *tie, grace time.Duration) bool {
-	at := slices.IndexFunc(r.ties, func(t *tie) bool { return t.isMate() && t.mark() == child.heard.lead })
+	at := slices.IndexFunc(r.ties, func(t *tie) bool { return t.mark() == child.heard.lead && t.ID.Region == child.ID.Region })
 	if at < 0 {
 		return true
 	}

@@ -254,7 +254,7 @@ func (r *round) offer(t *tie) {
 		return
 	}
 	body := appendOffer(r.headerFor(t).append(nil), parts, r.baseFor(t))
-	t.offers = append(t.offers, r.link().Tell(&t.Channel, link.KindOffer, body, t.manner(), r.Deadline))
+	t.offers = append(t.offers, r.tell(t, link.KindOffer, body))
 	r.noteSent(t, t.offers[len(t.offers)-1])
 	if t.up != none && t.up != mate && r.offering.at != r.now() {
 		r.offering.at, r.offering.count = r.now(), r.offering.count+1

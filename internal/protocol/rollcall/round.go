@@ -59,6 +59,8 @@ type round struct {
 	holding
 	tied map[link.Peer]*tie
 	ties []*tie
+	// spent is about the bytes of the first datagram of each message sent.
+	spent int
 	// climbed is the ladder's changes when the ties were last given their roles.
 	climbed int
 	// lead is the mark of the parent that has that role.

@@ -102,10 +102,15 @@ func (t *tie) manner() (m link.Manner) {
 	if t.up != none {
 		m |= link.Urgent
 	}
-	if !t.isParent() && !t.isChild() && !t.isMate() {
+	if !t.isParent() && !t.isMate() && t.down == none {
 		m |= link.Extra
 	}
 	return m
+}
+
+func (r *round) tell(t *tie, kind link.Kind, body []byte) *link.Transfer {
+	r.spent += min(len(body), link.MaxBody) + link.Envelope
+	return r.link().Tell(&t.Channel, kind, body, t.manner(), r.Deadline)
 }
 
 // tie returns the tie to a peer, or nil if there are too many.

@@ -86,6 +86,8 @@ const (
 	reviseGap, gather, maxGather = 250 * time.Millisecond, 150 * time.Millisecond, 1200 * time.Millisecond
 	// While one node in crowdShare is missing, it gathers for maxGather from the first.
 	crowdShare = 8
+	// share is the bytes that a node sends in a round before it starts to skip revisions.
+	share = 32_000
 	// stallAfter is how long the top of a region waits for somebody else to add what it holds.
 	stallAfter = 2 * time.Second
 	// recountDrop is the most nodes that a recount may lack and still replace the total that was lost.
