@@ -31,8 +31,8 @@ func TestBenchPrintsItsOwnCommandFirstAndTheFiguresLast(t *testing.T) {
 }
 
 func TestStarvedDayNamesTheShortEpochsAndExcusesThem(t *testing.T) {
-	// For ten seconds the whole fleet handles one event a second.
-	code, out, errs := execute("bench --day starved --nodes 12 --per-core 12 --cost 1ms --spike 1000 --series-per-node 1 --seed 1")
+	// For ten seconds the whole fleet handles two events, so no engine can make that epoch whole.
+	code, out, errs := execute("bench --day starved --nodes 12 --per-core 12 --cost 5ms --spike 1000 --series-per-node 1 --seed 1")
 	if code != 0 || !regexp.MustCompile(`whole: [567] of 8 epochs, in \S+ datagrams a node; not whole:( [345])+\n`).MatchString(out) {
 		t.Fatalf("exit %d:\n%s%s", code, out, errs)
 	}

@@ -81,7 +81,9 @@ func sums(c api.Counter) string {
 	return text
 }
 
-func TestGroupsMatchesAndSharesOnEveryRoute(t *testing.T) { inBothLayouts(t, groupsMatchesAndSharesOnEveryRoute) }
+func TestGroupsMatchesAndSharesOnEveryRoute(t *testing.T) {
+	inBothLayouts(t, groupsMatchesAndSharesOnEveryRoute)
+}
 
 func groupsMatchesAndSharesOnEveryRoute(t *testing.T, others int) {
 	n := newNetwork(t, 2).settle()
