@@ -270,8 +270,6 @@ func (r *round) adopt(c recipe, onto *version, recounts int, whole *summary.Summ
 		r.h.Revised(onto.total, v.fingerprint, added)
 	}
 	r.showUpstreams()
-	if onto != nil && c.counted < 20 {
-		r.dbg("ADDED %x", c.added)
 	r.hold(v, nil, c.added)
 	r.mark(next.sealed, false)
 	// A majority's total proves that its maker is in touch with the fleet, so it seals the epoch before.
