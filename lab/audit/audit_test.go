@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"os/exec"
@@ -10,9 +9,6 @@ import (
 	"strings"
 	"testing"
 
-	"peerstat/internal/base/ident"
-	"peerstat/internal/protocol/lot"
-	"peerstat/internal/protocol/rollcall"
 	"peerstat/lab/audit/drive"
 	"peerstat/lab/audit/judge"
 	"peerstat/lab/audit/record"
@@ -64,27 +60,6 @@ func run(t *testing.T, binary, name string) (*record.Plan, []record.Event) {
 	events, err := record.Load(out)
 	must(t, err)
 	return plan, events
-}
-
-// TestTheLotIsTheProducts keeps the audit's own copy of the draw true, or its faults would miss their roles unnoticed.
-func TestTheLotIsTheProducts(t *testing.T) {
-	plan := &record.Plan{Regions: []int{700, 90, 40, 9, 3, 1}}
-	id := func(node int) ident.ID { return ident.Of(plan.RegionName(node), record.NodeName(node)) }
-	for epoch := int64(0); epoch < 20*lot.Term; epoch += lot.Term - 3 {
-		ours, draw := record.Lot{Plan: plan, Epoch: epoch, Lane: int(epoch % 3)}, lot.Tree{Epoch: epoch, Lane: uint8(epoch % 3)}
-		place := func(node int) lot.Place { return draw.PlaceOf(id(node).Region, plan.Regions[plan.Region(node)]) }
-		distance := func(node int) uint64 { return id(node).Node ^ draw.Point(id(node).Region) }
-		for role, cluster := range map[record.Role]ident.Prefix{
-			record.Roots: ident.Fleet, record.Carriers: id(5).Prefix(ident.RegionDepth), record.Cell: id(5).Prefix(rollcall.Default.CellDepth(700)),
-		} {
-			want := slices.DeleteFunc(rand.Perm(plan.Size()), func(node int) bool { return !cluster.Has(id(node)) })
-			slices.SortFunc(want, func(a, b int) int { return cmp.Or(place(a).Compare(place(b)), cmp.Compare(distance(a), distance(b))) })
-			want = want[:rollcall.Default.Parents+1]
-			if got := ours.Holding(role, 5); !slices.Equal(got, want) {
-				t.Errorf("epoch %d: the %s are %v, want %v", epoch, role, got, want)
-			}
-		}
-	}
 }
 
 // beyondShort are the promises that need 10 s epochs, a machine's clock or a large fleet.

@@ -19,12 +19,16 @@ const (
 	Candidates Role = "candidates" // those and the ones that would stand in for them, up to 20
 	Carriers   Role = "carriers"   // the region's two parents and the next in line
 	Cell       Role = "cell"       // the same three of that node's cell
+	Gateways   Role = "gateways"   // the same three of the root's region, to which that node's region sends
 )
 
 const (
-	carriersPerCluster = 3
+	parents            = 2
+	carriersPerCluster = parents + 1
 	bestCandidates     = 20
 	cellSize           = 20 // a larger cluster is halved
+	stride             = 3  // how many bits wider each cluster above a cell is
+	regionsPerGateway  = 7
 	headlineBias       = 3  // the power of a region's size by which its odds go
 	term               = 64 // epochs for which a draw lasts
 )
@@ -38,17 +42,15 @@ type Lot struct {
 
 // Holding returns the nodes that have a role, best first.
 func (l Lot) Holding(role Role, near int) []int {
-	region := l.Plan.Region(near)
 	var ranked []int
 	switch role {
 	case Carriers:
-		ranked = l.nearest(near, 0)
+		ranked = l.nearest(near, 0, l.point(near))
 	case Cell:
-		depth := 0
-		for size := l.Plan.Regions[region]; size > cellSize; size /= 2 {
-			depth++
-		}
-		ranked = l.nearest(near, depth)
+		ranked = l.cell(near)
+	case Gateways:
+		root := l.candidates()[0]
+		ranked = l.nearest(root, 0, l.gatewayPoint(near, root))
 	case Roots:
 		ranked = l.candidates()
 	case Candidates:
@@ -58,10 +60,40 @@ func (l Lot) Holding(role Role, near int) []int {
 	return ranked[:min(len(ranked), carriersPerCluster)]
 }
 
+// cell ranks a node's cell. The two best are left out if they carry a wider cluster, since the cell then spares them.
+func (l Lot) cell(node int) []int {
+	depth := 0
+	for size := l.Plan.Regions[l.Plan.Region(node)]; size > cellSize; size /= 2 {
+		depth++
+	}
+	ranked, wider := l.nearest(node, depth, l.point(node)), max(depth-stride, 0)
+	bestOfWider := bits.LeadingZeros64((l.nodeHash(node)^l.point(node))<<wider) >= depth-wider
+	if depth > 0 && bestOfWider && len(ranked) > 2*parents {
+		return ranked[parents:]
+	}
+	return ranked
+}
+
+// gatewayPoint is the point in the root's region to which a node's region sends. Regions are dealt into groups in the order of their hashes.
+func (l Lot) gatewayPoint(node, root int) uint64 {
+	groups := len(l.Plan.Regions) / regionsPerGateway
+	if groups < 2 || l.Lane != 0 {
+		return l.point(root)
+	}
+	place := 0
+	for region := range l.Plan.Regions {
+		if l.regionHash(l.Plan.First(region)) < l.regionHash(node) {
+			place++
+		}
+	}
+	return ^l.point(root) ^ bits.Reverse64(uint64(place%groups))
+}
+
 func (l Lot) candidates() []int {
 	var regions [][]int
 	for region := range l.Plan.Regions {
-		regions = append(regions, l.nearest(l.Plan.First(region), 0))
+		first := l.Plan.First(region)
+		regions = append(regions, l.nearest(first, 0, l.point(first)))
 	}
 	variate := func(nodes []int) float64 {
 		uniform := (float64(mix(uint64(l.Epoch/term), l.regionHash(nodes[0]), uint64(l.Lane))>>11) + 0.5) / (1 << 53)
@@ -75,11 +107,15 @@ func (l Lot) candidates() []int {
 	return slices.Concat(regions...)
 }
 
-// nearest orders the cluster that shares depth bits with a node by distance from its region's point.
-func (l Lot) nearest(node, depth int) (nodes []int) {
-	hash, region := l.regionHash(node), l.Plan.Region(node)
-	point := mix((uint64(l.Epoch)+hash%term)/term, hash, 0)
-	distance := map[int]uint64{}
+// point is the hash that the best node of a node's region is nearest to.
+func (l Lot) point(node int) uint64 {
+	hash := l.regionHash(node)
+	return mix((uint64(l.Epoch)+hash%term)/term, hash, 0)
+}
+
+// nearest orders the cluster that shares depth bits with a node by distance from a point.
+func (l Lot) nearest(node, depth int, point uint64) (nodes []int) {
+	region, distance := l.Plan.Region(node), map[int]uint64{}
 	for i := range l.Plan.Regions[region] {
 		other := l.Plan.First(region) + i
 		if bits.LeadingZeros64(l.nodeHash(other)^l.nodeHash(node)) >= depth {
