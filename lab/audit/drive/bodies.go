@@ -2,8 +2,6 @@ package drive
 
 import (
 	"encoding/json"
-	"fmt"
-	"sort"
 
 	"peerstat/lab/audit/record"
 )
@@ -40,20 +38,4 @@ func (d *driver) readingsBody(write *record.Event) []byte {
 	}
 	body, _ := json.Marshal(writes) // its numbers are finite
 	return body
-}
-
-// exportBody is an OTLP request with one delta histogram.
-func (d *driver) exportBody(export *record.Event) []byte {
-	point, bounds := d.Plan.Points(export, everything)[0], record.Bounds(export.Node)
-	counts, sum := make([]int, len(bounds)+1), 0.0
-	for _, v := range point.Values {
-		counts[sort.SearchFloat64s(bounds, v)]++
-		sum += v
-	}
-	boundsText, _ := json.Marshal(bounds)
-	countsText, _ := json.Marshal(counts)
-	return fmt.Appendf(nil, `{"resourceMetrics": [{"scopeMetrics": [{"metrics": [{"name": %q, "histogram": {
-		"aggregationTemporality": 1, "dataPoints": [{"startTimeUnixNano": "%d000", "timeUnixNano": "%d000",
-		"count": "%d", "sum": %v, "explicitBounds": %s, "bucketCounts": %s}]}}]}]}]}`,
-		point.Name, export.At-d.Plan.Span(0.1), export.At, len(point.Values), sum, boundsText, countsText)
 }

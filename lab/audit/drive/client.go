@@ -33,6 +33,7 @@ func (p *process) attend(ctx context.Context) {
 	p.pending.Go(func() { p.ask(ctx, record.Event{Kind: record.Newest}, p.headline) })
 
 	p.read(ctx)
+	p.meter(ctx)
 
 	refills := p.Plan.EpochAt(p.id) > p.origin+int64(p.Plan.Warmup) && p.number%(1+p.Plan.Size()/200) == 0
 	byNumber := func(kind record.Kind, epoch int64, query string) {
@@ -42,9 +43,13 @@ func (p *process) attend(ctx context.Context) {
 	p.eachEpoch(ctx, 0.55, 0.15, func(open int64) {
 		byNumber(record.Numbered, open-2, "")
 		switch turn := p.turn(open); {
-		case p.plain(open) || p.plain(open-1) || open-2 < p.origin: // these two cost gossip, which a plain epoch measures
+		case p.plain(open) || p.plain(open-1) || open-2 < p.origin: // these cost gossip, which a plain epoch measures
+		case p.catchesUp(open):
+			p.history(ctx)
+			p.ask(ctx, record.Event{Kind: record.Queried, Epoch: open - 2}, figures+p.window(record.HistoryLimit))
 		case turn == 0:
 			byNumber(record.Breakdown, open-2, "&by=region")
+			p.missing(ctx)
 		case turn == 1, refills && open == p.Plan.EpochAt(p.id)+2:
 			p.history(ctx)
 		}
@@ -52,6 +57,9 @@ func (p *process) attend(ctx context.Context) {
 	p.eachEpoch(ctx, 0.7, 0.1, func(open int64) { byNumber(record.Numbered, open-3, "") })
 	p.eachEpoch(ctx, 0.8, 0.1, func(open int64) { p.sample(ctx, open) })
 }
+
+// catchesUp reports whether the process woke from a long pause two epochs ago, and so is to be asked for what it missed.
+func (p *process) catchesUp(open int64) bool { return open == p.wokeIn.Load()+2 }
 
 func (p *process) plain(epoch int64) bool { return p.Plan.Plain(epoch - p.origin) }
 
@@ -96,33 +104,25 @@ func (p *process) feed(ctx context.Context) {
 func (p *process) write(ctx context.Context, epoch int64) {
 	write := p.stamp(record.Event{Kind: record.Write, Token: rand.Uint64N(1 << 60), Epoch: epoch})
 	write.Plain = p.plain(p.Plan.EpochAt(write.At))
-	p.post(ctx, write, "/v1/readings", p.readingsBody(&write))
-}
-
-func (p *process) export(ctx context.Context) {
-	export := p.stamp(record.Event{Kind: record.Export, Token: rand.Uint64N(1 << 60)})
-	p.post(ctx, export, "/v1/metrics", p.exportBody(&export))
-}
-
-func (p *process) post(ctx context.Context, write record.Event, path string, body []byte) {
+	body := p.readingsBody(&write)
 	p.log.Add(write)
 	var receipt struct {
 		Epoch   int64
 		Counted bool
 	}
-	if code, ok := request(ctx, p, http.MethodPost, path, body, &receipt); ok {
-		p.note(record.Event{Kind: record.Receipt, Token: write.Token, Code: code, Epoch: receipt.Epoch, Counted: receipt.Counted})
+	if reply, ok := request(ctx, p, http.MethodPost, "/v1/readings", body, &receipt); ok {
+		p.note(record.Event{Kind: record.Receipt, Token: write.Token, Code: reply.StatusCode, Epoch: receipt.Epoch, Counted: receipt.Counted})
 	}
 }
 
 func (p *process) ask(ctx context.Context, e record.Event, query string) {
 	var answer json.RawMessage
-	var ok bool
 	path := "/v1/answer?" + query
 	if e.Sent = p.now(); e.Epoch != 0 {
 		path += fmt.Sprint("&epoch=", e.Epoch)
 	}
-	if e.Code, ok = request(ctx, p, http.MethodGet, path, nil, &answer); ok {
+	if reply, ok := request(ctx, p, http.MethodGet, path, nil, &answer); ok {
+		e.Code = reply.StatusCode
 		p.log.AddAnswer(p.stamp(e), query, answer)
 	}
 }
@@ -130,12 +130,21 @@ func (p *process) ask(ctx context.Context, e record.Event, query string) {
 func (p *process) history(ctx context.Context) {
 	var history struct{ Answers []json.RawMessage }
 	sent := p.now()
-	code, ok := request(ctx, p, http.MethodGet, fmt.Sprint("/v1/history?", p.headline, "&limit=", record.HistoryLimit), nil, &history)
-	for _, answer := range history.Answers {
-		p.log.AddAnswer(p.stamp(record.Event{Kind: record.History, Sent: sent, Code: code}), p.headline, answer)
+	reply, ok := request(ctx, p, http.MethodGet, fmt.Sprint("/v1/history?", p.headline, "&limit=", record.HistoryLimit), nil, &history)
+	if !ok {
+		return
 	}
-	if ok {
-		p.note(record.Event{Kind: record.Listed, Sent: sent, Code: code})
+	for _, answer := range history.Answers {
+		p.log.AddAnswer(p.stamp(record.Event{Kind: record.History, Sent: sent, Code: reply.StatusCode}), p.headline, answer)
+	}
+	p.note(record.Event{Kind: record.Listed, Sent: sent, Code: reply.StatusCode})
+}
+
+func (p *process) missing(ctx context.Context) {
+	var list json.RawMessage
+	sent := p.now()
+	if reply, ok := request(ctx, p, http.MethodGet, "/v1/missing", nil, &list); ok {
+		p.note(record.Event{Kind: record.Missing, Sent: sent, Code: reply.StatusCode, Text: string(list)})
 	}
 }
 
@@ -195,7 +204,7 @@ func (p *process) send(ctx context.Context, method, path string, body []byte) (*
 }
 
 // request decodes a JSON reply, or records why there was none.
-func request[T any](ctx context.Context, p *process, method, path string, body []byte, into *T) (code int, ok bool) {
+func request[T any](ctx context.Context, p *process, method, path string, body []byte, into *T) (reply *http.Response, ok bool) {
 	sent := p.now()
 	reply, err := p.send(ctx, method, path, body)
 	if err == nil {
@@ -206,7 +215,7 @@ func request[T any](ctx context.Context, p *process, method, path string, body [
 	}
 	if err != nil {
 		p.note(record.Event{Kind: record.Failed, Sent: sent, Text: err.Error()})
-		return 0, false
+		return nil, false
 	}
-	return reply.StatusCode, true
+	return reply, true
 }

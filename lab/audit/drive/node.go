@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"math"
+	"math/rand/v2"
 	"net/http"
 	"os"
 	"os/exec"
@@ -13,6 +14,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"peerstat/lab/audit/record"
@@ -33,6 +35,7 @@ type process struct {
 	child  *os.Process
 	client *http.Client
 	ended  chan struct{}
+	wokeIn atomic.Int64 // the epoch in which its last pause of over an epoch ended
 }
 
 // phase is a fraction of the node's own. It spreads the fleet's work evenly over time.
@@ -99,7 +102,15 @@ func (n *node) suffer(ctx context.Context, step *record.Step) error {
 		n.sleepUntil(ctx, from+n.Plan.Span(step.For))
 		p.signal(syscall.SIGCONT)
 		n.noteFault(step, record.Nodes{n.number, n.number}, from)
+		if step.For > 1 {
+			p.wokeIn.Store(n.Plan.EpochAt(n.now()))
+		}
 		p.ask(ctx, record.Event{Kind: record.Newest}, p.headline)
+		return nil
+	case record.Busy:
+		from := n.now()
+		p.throttle(ctx, from+n.Plan.Span(step.For))
+		n.noteFault(step, record.Nodes{n.number, n.number}, from)
 		return nil
 	}
 	p.stop(step.Do)
@@ -114,6 +125,19 @@ func (n *node) suffer(ctx context.Context, step *record.Step) error {
 		return fmt.Errorf("restart with an %s disk: %w", step.Disk, err)
 	}
 	return n.start(ctx)
+}
+
+// A busy host runs a process for busySlice at a time, and makes it wait for up to busyWait in between.
+const busySlice, busyWait = record.Second / 500, record.Second * 3 / 2
+
+// throttle starves the process until a moment, as a host with far too much work would. It leaves the machine's other programs their share.
+func (p *process) throttle(ctx context.Context, until record.Micros) {
+	for ctx.Err() == nil && p.now() < until {
+		p.signal(syscall.SIGSTOP)
+		p.sleepUntil(ctx, min(p.now()+rand.N(busyWait), until))
+		p.signal(syscall.SIGCONT)
+		p.sleepUntil(ctx, p.now()+busySlice)
+	}
 }
 
 func (n *node) swapDisk(which string) error {

@@ -17,6 +17,9 @@ const (
 // headlineQuery is what every node watches and asks for. It names the metrics where the fleet has others.
 func headlineQuery(plan *record.Plan) string {
 	named := figures + "&metric=latency_ms," + record.Checksum
+	for _, node := range plan.Meters {
+		named += "," + record.MeterName(node)
+	}
 	switch {
 	case plan.LabelledRoll:
 		for batch := range record.Batches {
@@ -32,11 +35,14 @@ func headlineQuery(plan *record.Plan) string {
 	return named + ",steps,request_ms,bucketed_ms"
 }
 
-// queries are those that readers take in turn. A window's has the checksum, to tell which epochs it holds.
+// window asks for the checksum too, to tell which epochs it holds.
+func (d *driver) window(epochs float64) string {
+	return fmt.Sprintf("&window=%v&metric=%s,latency_ms", d.Plan.Span(epochs).Duration(), record.Checksum)
+}
+
+// queries are those that readers take in turn.
 func (d *driver) queries(epoch int64) []string {
-	window := func(epochs float64) string {
-		return fmt.Sprintf("&window=%v&metric=%s,latency_ms", d.Plan.Span(epochs).Duration(), record.Checksum)
-	}
+	window := d.window
 	if d.Plan.LabelledRoll {
 		return []string{figures + window(4)}
 	}

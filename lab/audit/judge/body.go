@@ -2,6 +2,7 @@ package judge
 
 import (
 	"iter"
+	"math"
 	"math/big"
 	"net/url"
 	"regexp"
@@ -18,6 +19,8 @@ type body struct {
 	Status, Reason, Doubt, Fingerprint, Name           string
 	Epoch                                              int64
 	Counted, Expected, Feeding, Incomplete, Restarting int
+	Departed                                           int
+	DepartedRegions                                    []string `json:"departed_regions"`
 	Gauges, Counters, Distributions, Histograms        map[string]*metric
 	Regions                                            []body
 	Missing                                            []body   `json:"missing_regions"`
@@ -32,6 +35,20 @@ type body struct {
 }
 
 func (b *body) hasFigures() bool { return b.Status == "converged" || b.Status == "partial" }
+
+// fewestApart is the fewest nodes that the answer says any of its metrics covers, if any covers other nodes than the answer.
+func (b *body) fewestApart() (fewest int, apart bool) {
+	fewest = math.MaxInt
+	if b.LabelledCounted != nil {
+		fewest = *b.LabelledCounted
+	}
+	for _, m := range b.metrics() {
+		if m.Fingerprint != "" {
+			fewest = min(fewest, m.Counted)
+		}
+	}
+	return fewest, fewest < math.MaxInt
+}
 
 func (b *body) kinds() map[record.MetricKind]map[string]*metric {
 	return map[record.MetricKind]map[string]*metric{

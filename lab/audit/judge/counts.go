@@ -1,7 +1,6 @@
 package judge
 
 import (
-	"cmp"
 	"net/http"
 	"slices"
 
@@ -58,17 +57,28 @@ func (j *judge) expected(epoch int64) expectation {
 	return expectation{regions, all}
 }
 
+// enough reports whether so many nodes make an answer converged.
+func enough(counted, expected int) bool { return counted*10 >= expected*9 }
+
+// checkStatus tests that an answer is converged exactly if it, and each metric that covers other nodes, counts enough.
+func checkStatus(a *answer) {
+	b := &a.body
+	whole := enough(b.Counted, b.Expected) && len(b.UnreachedSeeds) == 0 && b.Doubt == ""
+	fewest, apart := b.fewestApart()
+	promise := Status
+	if apart && whole {
+		promise, whole = LabelledStatus, enough(fewest, b.Expected)
+	}
+	a.test(promise, b.Counted <= b.Expected && (b.Status == "converged") == whole,
+		"%s with %d of %d, and %d in its shortest metric", b.Status, b.Counted, b.Expected, min(fewest, b.Counted))
+}
+
 // checkCounts tests what an epoch's answer says of nodes.
 func (j *judge) checkCounts(a *answer) {
 	b := &a.body
-	covered := b.Counted
-	if b.LabelledCounted != nil {
-		covered = min(covered, *b.LabelledCounted)
-	}
-	converged := covered*10 >= b.Expected*9 && len(b.UnreachedSeeds) == 0 && b.Doubt == ""
-	a.test(Status, b.Counted <= b.Expected && (b.Status == "converged") == converged, "%s with %d of %d", b.Status, b.Counted, b.Expected)
-	refusers := j.countedRefusers(a)
-	a.test(Incomplete, refusers.has(b.Incomplete), "says that %d nodes lost input, but %v of those counted refused a write", b.Incomplete, refusers)
+	checkStatus(a)
+	losers := j.countedLosers(a)
+	a.test(Incomplete, losers.has(b.Incomplete), "says that %d nodes lost input, but %v of those counted refused a write or slept", b.Incomplete, losers)
 	want, planned := j.expectations[b.Epoch]
 	if b.Epoch < j.origin+int64(j.Warmup) || !planned {
 		return
@@ -84,8 +94,9 @@ func (j *judge) checkCounts(a *answer) {
 	if all.least < j.size {
 		promise = ScaleIn
 	}
-	a.test(promise, all.has(b.Expected) && len(b.UnreachedSeeds) == 0,
-		"%s with %d of %d expected, want %v; unreached seeds %v", b.Status, b.Counted, b.Expected, all, b.UnreachedSeeds)
+	a.test(promise, all.has(b.Expected) && len(b.UnreachedSeeds) == 0 && b.Doubt == "",
+		"%s with %d of %d expected, want %v; unreached seeds %v, doubt %q", b.Status, b.Counted, b.Expected, all, b.UnreachedSeeds, b.Doubt)
+	j.checkDeparted(a, regions)
 	if a.cover == nil {
 		return
 	}
@@ -102,24 +113,6 @@ func (j *judge) checkCounts(a *answer) {
 	if a.cover.unnamed == 0 {
 		j.checkShortfalls(a, regions)
 	}
-}
-
-// countedRefusers is how many of an answer's nodes refused a write of its epoch. Of the nodes that no roll
-// names, the refusers can be left out only as far as the answer falls short of all that it could count.
-func (j *judge) countedRefusers(a *answer) (named span) {
-	epoch, c := a.body.Epoch, cmp.Or(a.cover, &cover{unnamed: a.body.Counted})
-	var others span
-	for p, r := range j.refusals[epoch] {
-		if c.members[p] != nil {
-			named.note(r.sure, true)
-		} else if j.mayCount(p, epoch) {
-			others.note(r.sure, true)
-		}
-	}
-	if others.least > 0 {
-		named.least += max(0, others.least-max(0, j.countable(epoch)-a.body.Counted))
-	}
-	return span{named.least, named.most + min(others.most, c.unnamed)}
 }
 
 // checkShortfalls recomputes missing_regions and short_regions from the roll.
@@ -150,7 +143,7 @@ func (j *judge) stoppedIn(p *process, epoch int64) (surely, possibly bool) {
 		return false, false
 	}
 	closes := j.Opens(epoch + 1)
-	prompt := !p.slowToStop() && !j.struck(p, p.signalled, closes, record.Pause)
+	prompt := !p.slowToStop() && !j.struck(p, p.signalled, closes, record.Pause, record.Busy)
 	refused := slices.ContainsFunc(p.writes, func(w *write) bool {
 		return w.receipt != nil && w.receipt.Code == http.StatusServiceUnavailable && w.receipt.At < closes-slack
 	})

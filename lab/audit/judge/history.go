@@ -41,6 +41,7 @@ type process struct {
 	answers           map[int64][]*sighting // by epoch, in order of arrival
 	lastStreamed      *record.Event
 	samples, failures []*record.Event
+	reports, listings []*record.Event // of its meter; of the missing nodes
 	histories, reads  []*record.Event // reads are all requests for answers, histories among them
 }
 
@@ -74,7 +75,7 @@ type judge struct {
 	faultsOf           [][]int // by node
 	standings          map[int64]map[*process]standing
 	expectations       map[int64]expectation
-	refusals           map[int64]map[*process]refusal
+	losses             map[int64]map[*process]loss
 	agreed             map[int64]*sighting // the final answer of most connected nodes
 	split              map[int64]bool      // the epochs that broke promise 3
 	carried            map[*process]bool   // the stops that a majority's final answer holds
@@ -92,7 +93,7 @@ func Check(events []record.Event, faults []record.Fault) (*Report, error) {
 		return nil, err
 	}
 	j.findStandings()
-	j.findRefusals()
+	j.findLosses()
 	withFigures := slices.DeleteFunc(slices.Clone(j.distinct), func(a *answer) bool { return !a.body.hasFigures() })
 	j.learnCovers(withFigures)
 	for epoch := j.origin + int64(j.Warmup); epoch < j.origin+int64(j.Epochs); epoch++ {
@@ -106,8 +107,11 @@ func Check(events []record.Event, faults []record.Fault) (*Report, error) {
 	j.checkAnswers()
 	for _, p := range j.processes {
 		j.checkProcess(p)
+		j.checkExports(p)
 		j.checkHistories(p)
+		j.checkListings(p)
 	}
+	j.checkMeters()
 	j.checkKeys()
 	return j.Report, nil
 }
@@ -209,6 +213,10 @@ func (j *judge) add(e *record.Event, answers map[string]*answer) error {
 		p.posted.receipt = e // a process has one write in flight
 	case record.Sample:
 		p.samples = append(p.samples, e)
+	case record.Metered:
+		p.reports = append(p.reports, e)
+	case record.Missing:
+		p.listings, p.reads = append(p.listings, e), append(p.reads, e)
 	case record.Listed:
 		p.histories, p.reads = append(p.histories, e), append(p.reads, e)
 	case record.Failed:

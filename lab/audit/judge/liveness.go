@@ -22,6 +22,9 @@ func (j *judge) checkEpoch(epoch int64) {
 	if row.connected*100 < j.running(epoch)*95 {
 		promise = ConvergesBeyond
 	}
+	if slices.ContainsFunc(groups[connected], func(p *process) bool { return j.struck(p, j.Opens(epoch-2), j.Opens(epoch), record.Busy) }) {
+		promise = Recovers
+	}
 	broken := j.Broken[promise]
 	agreed := j.checkSide(promise, epoch, groups[connected], &row)
 	j.split[epoch] = j.Broken[promise] > broken

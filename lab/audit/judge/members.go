@@ -35,7 +35,7 @@ type cover struct {
 	epoch     int64
 	members   map[*process][]*write // the processes whose readings it holds
 	unnamed   int                   // counted, but with no reading to tell who they are
-	exporters int                   // of those, how many may have sent only a histogram
+	exporters int                   // of those, how many may have had only OTLP data
 	digest    uint64                // of the members
 }
 
@@ -121,7 +121,7 @@ func (j *judge) attribute(a *answer, counted int, roll map[int]uint64) *cover {
 		switch {
 		case held == 0 && p != nil && len(sure) == 0:
 			withoutReadings++
-			if slices.ContainsFunc(p.exports, func(w *write) bool { return j.during(p, w, epoch) }) {
+			if slices.ContainsFunc(p.exports, func(w *write) bool { return j.during(p, w, epoch) }) || slices.Contains(j.Meters, node) {
 				c.exporters++
 			}
 		case held == 0:

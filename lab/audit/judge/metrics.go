@@ -86,7 +86,7 @@ func (j *judge) compareOver(a *answer, b *body, covers []*cover, wanted func(nam
 		stoppers = j.gather(all, c, b.Name, wanted)
 	}
 	for name, got := range b.metrics() {
-		if wanted(name) && all[name] == nil { // a node that stops may flag a metric that it has not yet written
+		if wanted(name) && all[name] == nil && !j.isMeter(name) { // a node that stops may flag a metric that it has not yet written
 			a.test(ExactlyOnce, got.Count == 0 && got.Sum.float() == 0, "%s has %s, which nobody wrote", b.Name, name)
 		}
 		a.test(ExactlyOnce, a.query.selects(name), "has %s, which was not asked for", name)

@@ -73,7 +73,7 @@ func (j *judge) checkReads(epoch int64, side, prompt []*process, row *epochRow) 
 }
 
 // checkHistories tests that a connected node's history has the majority's answer for each epoch
-// before its start, and lacks no epoch for which it or they had one.
+// before its start or during a pause, and lacks no epoch for which it or they had one.
 func (j *judge) checkHistories(p *process) {
 	for _, list := range p.histories {
 		newest := j.EpochAt(list.Sent-slack-j.Span(1.5)) - 1
@@ -81,9 +81,12 @@ func (j *judge) checkHistories(p *process) {
 			continue
 		}
 		for epoch := j.EpochAt(list.At+slack-j.Span(1.5)) - record.HistoryLimit; epoch <= newest; epoch++ {
-			want := finalOf(p, epoch)
-			if p.started > j.Deadline(epoch) {
+			promise, want := Histories, finalOf(p, epoch)
+			switch {
+			case p.started > j.Deadline(epoch):
 				want = j.agreed[epoch]
+			case j.sleptThrough(p, epoch):
+				promise, want = Refills, j.agreed[epoch]
 			}
 			if want == nil {
 				continue
@@ -94,7 +97,7 @@ func (j *judge) checkHistories(p *process) {
 					got = s.Hash
 				}
 			}
-			j.test(Histories, got == want.Hash && list.Code == http.StatusOK, epoch-j.origin, func() string {
+			j.test(promise, got == want.Hash && list.Code == http.StatusOK, epoch-j.origin, func() string {
 				return fmt.Sprintf("%s, asked at %.3f: HTTP %d has %s, want %s", j.name(p), j.elapsed(list.Sent), list.Code, got, want.Hash)
 			})
 		}

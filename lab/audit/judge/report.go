@@ -23,6 +23,13 @@ const (
 	ConvergesBeyond Promise = "3 the same with fewer connected"
 	NoFigures       Promise = "4 not converged has a reason and no figures"
 	Restarts        Promise = "5 a restarted node sits out its epoch"
+	Recovers        Promise = "overload passes: an epoch that opens after it is whole"
+	Refills         Promise = "a node that was paused fetches the answers that it missed"
+	Acknowledged    Promise = "OTLP data is counted if it got 200, or else gets 503 with Retry-After"
+	Meters          Promise = "an OTLP total's growth is counted once, through clean restarts"
+	Departed        Promise = "departed counts the stopped nodes that are no longer expected"
+	Listings        Promise = "the missing nodes that are listed as stopped are the departed"
+	LabelledStatus  Promise = "a reply or window is partial if a labelled metric covers under 90%"
 	Sides           Promise = "a cut-off side answers for itself"
 	Latecomers      Promise = "a node back within 5 s of the close is counted"
 	WrongClocks     Promise = "a node with a wrong clock sits out"
@@ -61,9 +68,9 @@ const (
 // Promises lists them in the report's order.
 var Promises = []Promise{
 	ExactlyOnce, Solved, Figures, RightEpoch, Quantiles, Converges, ConvergesBeyond, NoFigures, Restarts,
-	Sides, Latecomers, LastCall, WrongClocks, MendedClocks, CatchesUp, Histories, HeavyLoss, Stops, Rotation, Status, Incomplete,
-	Feeding, Shortfalls, Expected, ScaleIn, Fingerprints, OwnSets, Finality, Replacements, Fresh, Watch, Regions,
-	Shares, Histograms, Groups, Folding, Windows, Series, Available, Receipts, Datagrams, Serves,
+	Recovers, Sides, Latecomers, LastCall, WrongClocks, MendedClocks, CatchesUp, Histories, Refills, HeavyLoss, Stops, Rotation, Status, LabelledStatus, Incomplete,
+	Feeding, Shortfalls, Expected, ScaleIn, Departed, Listings, Fingerprints, OwnSets, Finality, Replacements, Fresh, Watch, Regions,
+	Shares, Histograms, Groups, Folding, Windows, Series, Available, Receipts, Acknowledged, Meters, Datagrams, Serves,
 }
 
 const examplesPerEpoch = 2

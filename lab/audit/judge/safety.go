@@ -87,13 +87,18 @@ func (j *judge) checkNewest(p *process, s *sighting) {
 	}
 }
 
-// checkProcess tests a process's receipts, its end, and that it served until then.
-func (j *judge) checkProcess(p *process) {
-	test := func(promise Promise, ok bool, at micros, format string, args ...any) {
+// testerOf returns a test of something that the process did at a moment.
+func (j *judge) testerOf(p *process) func(promise Promise, ok bool, at micros, format string, args ...any) {
+	return func(promise Promise, ok bool, at micros, format string, args ...any) {
 		j.test(promise, ok, j.EpochAt(at)-j.origin, func() string {
 			return fmt.Sprintf("%s at %.3f: ", j.name(p), j.elapsed(at)) + fmt.Sprintf(format, args...)
 		})
 	}
+}
+
+// checkProcess tests a process's receipts, its end, and that it served until then.
+func (j *judge) checkProcess(p *process) {
+	test := j.testerOf(p)
 	for _, w := range p.writes {
 		r := w.receipt
 		if r == nil {
@@ -116,14 +121,9 @@ func (j *judge) checkProcess(p *process) {
 		test(Receipts, ok || r.Code == http.StatusServiceUnavailable && r.At > p.signalled, w.At,
 			"a write naming epoch %d got HTTP %d, epoch %d, counted %v", w.Epoch, r.Code, r.Epoch, r.Counted)
 	}
-	for _, w := range p.exports {
-		if r := w.receipt; r != nil {
-			test(Receipts, r.Code == http.StatusOK || r.At > p.signalled, w.At, "an export got HTTP %d", r.Code)
-		}
-	}
 	for _, read := range p.reads { // a ceiling on reads at once is no excuse for a lone one
 		fillsCeiling := func(e *record.Event) bool {
-			large := e.Kind == record.Breakdown || e.Kind == record.Queried || e.Kind == record.Listed
+			large := e.Kind == record.Breakdown || e.Kind == record.Queried || e.Kind == record.Listed || e.Kind == record.Missing
 			served := e.Code == http.StatusOK || e.Code == http.StatusServiceUnavailable
 			return large && served && e.Sent < read.At && read.At < e.At+slack
 		}
@@ -132,7 +132,7 @@ func (j *judge) checkProcess(p *process) {
 		}
 	}
 	for _, f := range p.failures {
-		excuse := f.At > p.signalled || j.struck(p, f.At-j.Span(0.5), f.At, record.Pause, record.Kill)
+		excuse := f.At > p.signalled || j.struck(p, f.At-j.Span(0.5), f.At, record.Pause, record.Busy, record.Kill)
 		test(Serves, excuse, f.At, "%s", f.Text)
 	}
 	if p.exited != never {

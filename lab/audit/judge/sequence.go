@@ -63,7 +63,7 @@ func (j *judge) follows(p *process, s, final *sighting) bool {
 // checkSide passes over: any that took part and kept running, however bad its network was.
 func (j *judge) checkStream(p *process, epoch int64) {
 	stream, standing := p.stream(epoch), j.standingsIn(epoch)[p]
-	steady := !j.struck(p, j.Opens(epoch)-j.Span(2), j.Deadline(epoch)+j.Span(0.35), record.Clock, record.Pause)
+	steady := !j.struck(p, j.Opens(epoch)-j.Span(2), j.Deadline(epoch)+j.Span(0.35), record.Clock, record.Pause, record.Busy)
 	for i := 1; i < len(stream); i++ {
 		before, s := stream[i-1], stream[i]
 		if steady {

@@ -85,6 +85,14 @@ func (j *judge) standing(p *process, epoch int64) standing {
 	return result
 }
 
+// sleptThrough reports whether the process was paused from before an epoch's close until after its deadline.
+func (j *judge) sleptThrough(p *process, epoch int64) bool {
+	return slices.ContainsFunc(j.faultsOf[p.node], func(i int) bool {
+		f := &j.faults[i]
+		return f.Do == record.Pause && f.timed && p.started < f.from && f.from < j.Opens(epoch+1) && f.to > j.Deadline(epoch)+slack
+	})
+}
+
 func (p *process) wrote(epoch int64) bool { return len(p.counted[epoch]) > 0 }
 
 // wrongClock reports whether the node's clock is known to have been over half a second off at some time in a stretch.

@@ -2,7 +2,6 @@ package judge
 
 import (
 	"math/big"
-	"net/http"
 	"slices"
 
 	"peerstat/lab/audit/record"
@@ -77,66 +76,17 @@ func (j *judge) gather(into truths, c *cover, region string, wanted func(name st
 			readings.total.Add(&readings.total, new(big.Int).SetUint64(point.Amount))
 		}
 		stopped, mayHaveStopped := j.stoppedIn(p, c.epoch)
-		refusal, refused := j.refusals[c.epoch][p]
+		loss, mayHaveLost := j.losses[c.epoch][p]
 		for t, doubt := range doubted {
 			adds := t.kind != record.Gauge
-			surely, possibly := doubt || adds && (stopped || refusal.sure), doubt || refused || adds && mayHaveStopped
+			surely, possibly := doubt || adds && (stopped || loss.sure), doubt || mayHaveLost || adds && mayHaveStopped
 			t.nodes++
 			t.incomplete.note(surely, possibly)
 			t.whole.note(!possibly, !surely)
 		}
-		if mayHaveStopped || refused {
+		if mayHaveStopped || mayHaveLost {
 			stoppers++
 		}
 	}
 	return stoppers + c.unnamed
-}
-
-// refusal is a process's saying that writes of an epoch would not count. If it joins later in that
-// epoch, it is counted without those writes, and so has lost input.
-type refusal struct {
-	until micros // when it last said so
-	sure  bool   // not only before the opening, by a clock that ran ahead
-}
-
-func (j *judge) findRefusals() {
-	j.refusals = map[int64]map[*process]refusal{}
-	for _, p := range j.processes {
-		for _, w := range p.writes {
-			r := w.receipt
-			if r == nil || r.Code != http.StatusOK || r.Counted {
-				continue
-			}
-			if j.refusals[r.Epoch] == nil {
-				j.refusals[r.Epoch] = map[*process]refusal{}
-			}
-			early := w.At < j.Opens(r.Epoch) && j.struck(p, w.At, r.At, record.Clock)
-			j.refusals[r.Epoch][p] = refusal{r.At, j.refusals[r.Epoch][p].sure || !early}
-		}
-	}
-}
-
-// during reports whether the process may have taken an export in the epoch.
-func (j *judge) during(p *process, export *write, epoch int64) bool {
-	ended := p.lastSeen
-	if export.receipt != nil {
-		ended = export.receipt.At
-	}
-	return export.At <= j.Opens(epoch+1)+slack && ended >= j.Opens(epoch)-slack && (export.receipt == nil || export.receipt.Code == http.StatusOK)
-}
-
-// exported returns the histograms that the process took in the epoch. OTLP's reply names no epoch, so the time tells.
-func (j *judge) exported(into truths, p *process, epoch int64, wanted func(name string) bool) (points []record.Point) {
-	opens, closes := j.Opens(epoch), j.Opens(epoch+1)
-	for _, w := range p.exports {
-		if !j.during(p, w, epoch) {
-			continue
-		}
-		for _, point := range j.Points(w.Event, wanted) {
-			t := into.of(point)
-			t.unknown = t.unknown || w.receipt == nil || w.At < max(opens, j.refusals[epoch][p].until)+slack || w.receipt.At > closes-slack
-			points = append(points, point)
-		}
-	}
-	return points
 }

@@ -44,11 +44,12 @@ func (j *judge) checkWindow(a *answer) scope {
 	if !a.test(Windows, finals != nil, "is not the sum of %d of the node's final answers", epochs-b.Window.Missing) {
 		return unknown
 	}
-	lowest, whole := j.size, b.Window.Missing == 0
+	lowest := j.size
 	for _, final := range finals {
-		lowest, whole = min(lowest, final.body.Counted), whole && final.body.Status == "converged"
+		lowest = min(lowest, final.body.Counted)
 	}
-	a.test(Windows, b.Counted == lowest && (b.Status == "converged") == whole, "is %s with %d counted; its lowest epoch has %d", b.Status, b.Counted, lowest)
+	a.test(Windows, b.Counted == lowest, "has %d counted; its lowest epoch has %d", b.Counted, lowest)
+	j.checkWindowStatus(a, finals)
 	checkLowest(a, finals)
 	return func(name string) (covers []*cover) {
 		for _, final := range finals {
@@ -57,6 +58,43 @@ func (j *judge) checkWindow(a *answer) scope {
 			}
 		}
 		return covers
+	}
+}
+
+// checkWindowStatus tests that a window is partial exactly if an epoch is missing or partial, or had under 90% in a stripe that was asked for.
+func (j *judge) checkWindowStatus(a *answer, finals []*answer) {
+	b := &a.body
+	converged := b.Status == "converged"
+	whole, leastExpected, mostExpected := b.Window.Missing == 0, j.size, 0
+	for _, final := range finals {
+		f := &final.body
+		whole = whole && enough(f.Counted, f.Expected) && len(f.UnreachedSeeds) == 0 && f.Doubt == ""
+		leastExpected, mostExpected = min(leastExpected, f.Expected), max(mostExpected, f.Expected)
+	}
+	fewest, apart := b.fewestApart()
+	if !whole {
+		a.test(Windows, !converged, "is converged, though an epoch is missing or partial")
+		return
+	}
+	if apart { // the window does not say in which epoch its stripe was shortest
+		a.test(LabelledStatus, converged && enough(fewest, leastExpected) || !converged && !enough(fewest, mostExpected),
+			"is %s, with %d of %d to %d in its shortest stripe", b.Status, fewest, leastExpected, mostExpected)
+	} else {
+		a.test(Windows, converged, "is partial, though every epoch is converged")
+	}
+	for _, final := range finals {
+		every := j.followed(a.asker, final)
+		if every == nil {
+			continue
+		}
+		for name, m := range every.body.metrics() {
+			if !a.query.selects(name) || final.query.selects(name) {
+				continue
+			}
+			short := m.Fingerprint != "" && !enough(m.Counted, final.body.Expected)
+			a.test(LabelledStatus, !short || !converged, "is converged, though %s covered %d of %d in epoch %d",
+				name, m.Counted, final.body.Expected, final.body.Epoch-j.origin)
+		}
 	}
 }
 
@@ -96,8 +134,8 @@ func addingUpTo(total *big.Int, count int, answers []*answer, sums []*big.Int) (
 	return nil
 }
 
-// endedOn is the process's final answer, or nil if it had none. For an epoch before its time
-// that is the majority's, if there is just one.
+// endedOn is the process's final answer, or nil if it had none. For an epoch before its time,
+// or that it slept through, that is the majority's, if there is just one.
 func (j *judge) endedOn(p *process, epoch int64) (final *answer, known bool) {
 	if s := finalOf(p, epoch); s != nil {
 		return s.answer, true
@@ -107,7 +145,8 @@ func (j *judge) endedOn(p *process, epoch int64) (final *answer, known bool) {
 			return s.answer, true
 		}
 	}
-	if p.started > j.Opens(epoch) && j.agreed[epoch] != nil && !j.split[epoch] && j.standingsIn(j.EpochAt(p.up) + 1)[p] == connected {
+	joined := p.started > j.Opens(epoch) && j.standingsIn(j.EpochAt(p.up) + 1)[p] == connected
+	if (joined || j.sleptThrough(p, epoch)) && j.agreed[epoch] != nil && !j.split[epoch] {
 		return j.agreed[epoch].answer, true
 	}
 	asked := slices.ContainsFunc(p.answers[epoch], func(s *sighting) bool { return s.Kind == record.Numbered })
@@ -120,15 +159,22 @@ func (j *judge) endedCover(p *process, final *answer, name string) *cover {
 	if name == "" || final.query.selects(name) {
 		return final.cover
 	}
+	every := j.followed(p, final)
+	if every == nil {
+		return nil
+	}
+	if _, has := maps.Collect(every.body.metrics())[name]; !has && every.body.LabelledCounted != nil {
+		return nil
+	}
+	return j.coverOf(every, name)
+}
+
+// followed is a final answer with every series, as the process or else another reader ended on it, or nil.
+func (j *judge) followed(p *process, final *answer) *answer {
 	for _, reader := range append([]*process{p}, j.readers...) {
-		s := lastFollowed(reader, final.body.Epoch)
-		if s == nil || s.body.Fingerprint != final.body.Fingerprint {
-			continue
+		if s := lastFollowed(reader, final.body.Epoch); s != nil && s.body.Fingerprint == final.body.Fingerprint {
+			return s.answer
 		}
-		if _, has := maps.Collect(s.body.metrics())[name]; !has && s.body.LabelledCounted != nil {
-			return nil
-		}
-		return j.coverOf(s.answer, name)
 	}
 	return nil
 }

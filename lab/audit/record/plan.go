@@ -18,6 +18,7 @@ const (
 	Kill     Action = "kill"     // SIGKILL or power loss, then a restart
 	Term     Action = "term"     // SIGTERM, then a restart
 	Pause    Action = "pause"    // frozen, then woken
+	Busy     Action = "busy"     // starved of CPU, then left in peace
 	Cut      Action = "cut"      // no datagram passes between the group and the rest
 	Mute     Action = "mute"     // the group hears the rest, but is not heard
 	Deafen   Action = "deafen"   // the group is heard, but does not hear the rest
@@ -48,6 +49,7 @@ type Plan struct {
 	Regions      []int   `json:"regions"`          // sizes; nodes are numbered region by region
 	DelayMillis  float64 `json:"longest_delay_ms"` // one way; 0 for no proxy
 	Loss         float64 `json:"loss"`             // at the proxy
+	Meters       []int   `json:"meters,omitzero"`  // the nodes that also get a running total by OTLP, every other epoch
 	Steps        []Step  `json:"steps"`
 }
 
@@ -115,7 +117,7 @@ func LoadPlan(path string) (*Plan, error) {
 	if p.EpochSeconds < 1 || p.Warmup < 2 || p.Epochs <= p.Warmup || p.Size() < 1 || p.Size() > most {
 		return nil, fmt.Errorf("%s: want epoch_seconds from 1, a warmup from 2, more epochs than that, and 1 to %d nodes", path, most)
 	}
-	allowed := []Action{Kill, Term, Pause, Snapshot, Rekey}
+	allowed := []Action{Kill, Term, Pause, Busy, Snapshot, Rekey}
 	if p.DelayMillis > 0 {
 		allowed = append(allowed, Cut, Mute, Deafen, Loss, Slow)
 	} else {
@@ -146,7 +148,7 @@ type Fault struct {
 func LoadFaults(path string) ([]Fault, error) {
 	var faults []Fault
 	err := loadJSON(path, &faults)
-	allowed := []Action{Kill, Pause, Cut, Mute, Deafen, Loss, Slow, Clock}
+	allowed := []Action{Kill, Pause, Busy, Cut, Mute, Deafen, Loss, Slow, Clock}
 	for _, f := range faults {
 		if !slices.Contains(allowed, f.Do) || f.To < f.From {
 			err = errors.Join(err, fmt.Errorf("%s: %+v: want one of %v, and from before to", path, f, allowed))

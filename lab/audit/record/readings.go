@@ -82,6 +82,9 @@ const (
 // Exported is the histogram that is sent by OTLP.
 const Exported = "bucketed_ms"
 
+// MeterName is the name of the counter that a node's running total becomes.
+func MeterName(node int) string { return "meter" + strconv.Itoa(node) }
+
 // Bounds are the upper ends of a node's histogram buckets. All nodes have 50 and 100.
 func Bounds(node int) []float64 {
 	return [][]float64{{10, 25, 50, 100, 250, 1000}, {5, 20, 35, 50, 75, 100, 200, 400}}[node%2]

@@ -34,7 +34,9 @@ const (
 	Exit      Kind = "exit"      // Code
 	Write     Kind = "write"     // noted before it is sent: Token, Plain, and Epoch if it names one
 	Export    Kind = "export"    // the same for a histogram by OTLP: Token
-	Receipt   Kind = "receipt"   // Token, Code, Epoch, Counted
+	Receipt   Kind = "receipt"   // Token, Code, Epoch, Counted; for OTLP, Rejected and RetryAfter
+	Metered   Kind = "metered"   // a running total by OTLP, as Token: once before it is sent, and again with Sent and its reply
+	Missing   Kind = "missing"   // the reply of /v1/missing as Text: Sent, Code
 	Body      Kind = "body"      // Hash, Query, and as Text an answer without final, age and wait
 	Watched   Kind = "watched"   // an answer: Hash, Final
 	Newest    Kind = "newest"    // an answer: Hash, Final, Sent, Code
@@ -50,24 +52,26 @@ const (
 
 // Event is one line of a record.
 type Event struct {
-	Kind    Kind    `json:"kind"`
-	At      Micros  `json:"at"`
-	Node    int     `json:"node,omitzero"`
-	Process Micros  `json:"process,omitzero"` // when it was started
-	Sent    Micros  `json:"sent,omitzero"`
-	Age     float64 `json:"age,omitzero"` // an answer's age_seconds
-	Token   uint64  `json:"token,omitzero"`
-	Epoch   int64   `json:"epoch,omitzero"`
-	Code    int     `json:"code,omitzero"`
-	Plain   bool    `json:"plain,omitzero"`
-	Counted bool    `json:"counted,omitzero"`
-	Final   bool    `json:"final,omitzero"`
-	Hash    string  `json:"hash,omitzero"`
-	Text    string  `json:"text,omitzero"`
-	Query   string  `json:"query,omitzero"` // the parameters that shape an answer
-	Plan    *Plan   `json:"plan,omitzero"`
-	Fault   *Fault  `json:"fault,omitzero"`
-	Usage   *Usage  `json:"usage,omitzero"`
+	Kind       Kind    `json:"kind"`
+	At         Micros  `json:"at"`
+	Node       int     `json:"node,omitzero"`
+	Process    Micros  `json:"process,omitzero"` // when it was started
+	Sent       Micros  `json:"sent,omitzero"`
+	Age        float64 `json:"age,omitzero"` // an answer's age_seconds
+	Token      uint64  `json:"token,omitzero"`
+	Epoch      int64   `json:"epoch,omitzero"`
+	Code       int     `json:"code,omitzero"`
+	Plain      bool    `json:"plain,omitzero"`
+	Counted    bool    `json:"counted,omitzero"`
+	Rejected   bool    `json:"rejected,omitzero"` // by a partial success
+	RetryAfter bool    `json:"retry_after,omitzero"`
+	Final      bool    `json:"final,omitzero"`
+	Hash       string  `json:"hash,omitzero"`
+	Text       string  `json:"text,omitzero"`
+	Query      string  `json:"query,omitzero"` // the parameters that shape an answer
+	Plan       *Plan   `json:"plan,omitzero"`
+	Fault      *Fault  `json:"fault,omitzero"`
+	Usage      *Usage  `json:"usage,omitzero"`
 }
 
 // HistoryLimit is how many answers a history is asked for.

@@ -1,0 +1,124 @@
+package judge
+
+import (
+	"net/http"
+	"slices"
+
+	"peerstat/lab/audit/record"
+)
+
+// checkExports tests the replies to a process's OTLP requests. That what got 200 is in the answers is tested with the figures.
+func (j *judge) checkExports(p *process) {
+	for _, w := range p.exports {
+		if w.receipt != nil {
+			j.checkAcknowledged(p, w.At, w.receipt)
+		}
+	}
+	for _, r := range p.reports {
+		if r.Code != 0 {
+			j.checkAcknowledged(p, r.Sent, r)
+		}
+	}
+}
+
+func (j *judge) checkAcknowledged(p *process, sent micros, reply *record.Event) {
+	wrongClock := j.struck(p, sent-j.Span(3), reply.At, record.Clock)
+	starting := !wrongClock && p.started >= j.Opens(j.EpochAt(reply.At+slack))
+	barred := starting || j.wrongClock(p.node, sent, sent) && j.wrongClock(p.node, reply.At, reply.At)
+	owed := sent > p.up+joinTakes && j.standingsIn(j.EpochAt(sent - slack))[p] == connected && j.standingsIn(j.EpochAt(reply.At + slack))[p] == connected
+	var ok bool
+	switch reply.Code {
+	case http.StatusOK:
+		ok = !barred && !reply.Rejected
+	case http.StatusServiceUnavailable:
+		ok = !owed && reply.RetryAfter
+	}
+	j.testerOf(p)(Acknowledged, ok, sent, "an export got HTTP %d, rejected points %v, Retry-After %v", reply.Code, reply.Rejected, reply.RetryAfter)
+}
+
+func (j *judge) isMeter(name string) bool {
+	return slices.ContainsFunc(j.Meters, func(node int) bool { return name == record.MeterName(node) })
+}
+
+// checkMeters adds each meter's growth up over the connected nodes' final answers. It must never be ahead of
+// what was sent, and must end on all that was acknowledged, unless a fault may have lost some.
+func (j *judge) checkMeters() {
+	for _, node := range j.Meters {
+		lives := j.byNode[node]
+		test := j.testerOf(lives[len(lives)-1])
+		var reports []*record.Event
+		for _, p := range lives {
+			reports = append(reports, p.reports...)
+		}
+		counted, owed := uint64(0), j.restartsCleanly(node)
+		for epoch := j.origin + int64(j.Warmup); epoch < j.origin+int64(j.Epochs); epoch++ {
+			agreed := j.agreed[epoch]
+			owed = owed && agreed != nil && j.owedAPlace(node, epoch)
+			if agreed == nil {
+				continue
+			}
+			if m := agreed.body.Counters[record.MeterName(node)]; m != nil {
+				counted += m.Sum.whole().Uint64()
+			}
+			sent := sentBefore(reports, j.Opens(epoch+1)+slack)
+			test(Meters, counted <= sent, j.Opens(epoch), "the answers so far hold %d of its meter, which had reported %d", counted, sent)
+		}
+		taken := slices.DeleteFunc(reports, func(r *record.Event) bool { return r.Code != http.StatusOK })
+		if owed && len(taken) > 0 {
+			last := taken[len(taken)-1]
+			growth := last.Token - taken[0].Token
+			test(Meters, counted >= growth, last.At, "the answers hold %d of its meter, but %d was acknowledged", counted, growth)
+		}
+	}
+}
+
+func sentBefore(reports []*record.Event, t micros) (total uint64) {
+	for _, r := range reports {
+		if r.Sent < t {
+			total = r.Token
+		}
+	}
+	return total
+}
+
+// restartsCleanly reports whether each of the node's processes followed a clean stop within two epochs, and kept its disk.
+func (j *judge) restartsCleanly(node int) bool {
+	lives := j.byNode[node]
+	for i, next := range lives[1:] {
+		if !lives[i].termed || next.up-lives[i].signalled > j.Span(2)-slack {
+			return false
+		}
+	}
+	return !slices.ContainsFunc(j.Schedule(j.origin), func(s record.Step) bool { return s.Nodes.Has(node) && s.Disk != "" && s.Disk != "same" })
+}
+
+// owedAPlace reports whether the epoch's answer had to count whichever of the node's processes it could.
+func (j *judge) owedAPlace(node int, epoch int64) bool {
+	p, _, _ := j.writerOf(node, epoch)
+	return p == nil || slices.Contains([]standing{connected, late, handedOver}, j.standingsIn(epoch)[p])
+}
+
+// during reports whether the process may have taken an export in the epoch.
+func (j *judge) during(p *process, export *write, epoch int64) bool {
+	ended := p.lastSeen
+	if export.receipt != nil {
+		ended = export.receipt.At
+	}
+	return export.At <= j.Opens(epoch+1)+slack && ended >= j.Opens(epoch)-slack && (export.receipt == nil || export.receipt.Code == http.StatusOK)
+}
+
+// exported returns the histograms that the process took in the epoch. OTLP's reply names no epoch, so the time tells.
+func (j *judge) exported(into truths, p *process, epoch int64, wanted func(name string) bool) (points []record.Point) {
+	opens, closes := j.Opens(epoch), j.Opens(epoch+1)
+	for _, w := range p.exports {
+		if !j.during(p, w, epoch) {
+			continue
+		}
+		for _, point := range j.Points(w.Event, wanted) {
+			t := into.of(point)
+			t.unknown = t.unknown || w.receipt == nil || w.At < opens+slack || w.receipt.At > closes-slack
+			points = append(points, point)
+		}
+	}
+	return points
+}
