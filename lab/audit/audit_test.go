@@ -22,7 +22,7 @@ func TestShortAudit(t *testing.T) {
 		t.Fatalf("%v: %s", err, text)
 	}
 	untested := slices.DeleteFunc(slices.Clone(judge.Promises), func(p judge.Promise) bool { return slices.Contains(beyondShort, p) })
-	for name, plants := range map[string][]plant{"short": plants, "short-labelled": labelledPlants} {
+	for name, plants := range map[string][]plant{"short": plants, "short-labelled": labelledPlants, "short-overload": overloadPlants} {
 		plan, events := run(t, binary, name)
 		report, err := judge.Check(events, nil)
 		must(t, err)
@@ -39,7 +39,10 @@ func TestShortAudit(t *testing.T) {
 				plant.forge(f)
 				forged, err := judge.Check(f.events, nil)
 				must(t, err)
-				if forged.Broken[plant.breaks] <= report.Broken[plant.breaks] {
+				switch {
+				case plant.breaks == nothing && forged.Violations() > report.Violations():
+					t.Errorf("want no violation, got %v", forged.Broken)
+				case plant.breaks != nothing && forged.Broken[plant.breaks] <= report.Broken[plant.breaks]:
 					t.Errorf("want a violation of %q, got %v", plant.breaks, forged.Broken)
 				}
 			})

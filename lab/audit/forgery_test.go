@@ -81,6 +81,19 @@ func (f *forgery) readersQuery(pattern string) *record.Event {
 	return f.find(func(e record.Event) bool { return f.plan.Reader(e.Node) && f.answers(e, pattern) })
 }
 
+// convergedQuery is the first such answer that is converged, and has no metric over other nodes.
+func (f *forgery) convergedQuery(pattern string) *record.Event {
+	return f.find(func(e record.Event) bool {
+		return f.answers(e, pattern) && f.body(&e)["status"] == "converged" && f.body(&e)["labelled_counted"] == nil
+	})
+}
+
+func (f *forgery) epochOf(sighting *record.Event) int64 {
+	var answer struct{ Epoch int64 }
+	must(f.T, json.Unmarshal([]byte(f.text(sighting).Text), &answer))
+	return answer.Epoch
+}
+
 func (f *forgery) answers(e record.Event, pattern string) bool {
 	return e.Kind == record.Queried && e.Code == http.StatusOK && regexp.MustCompile(pattern).MatchString(f.text(&e).Query)
 }
@@ -122,6 +135,25 @@ func (f *forgery) set(epoch int64, path string, value any) {
 
 func (f *forgery) add(epoch int64, path string, amount int64) {
 	f.change(f.final(steady, epoch), path, plus(amount))
+}
+
+// addEverywhere changes the final answer of an epoch on every node that gave it.
+func (f *forgery) addEverywhere(epoch int64, path string, amount int64) {
+	final := f.final(steady, epoch)
+	genuine := final.Hash
+	f.change(final, path, plus(amount))
+	for i := range f.events {
+		if e := &f.events[i]; e.Hash == genuine && e.Kind != record.Body {
+			e.Hash = final.Hash
+		}
+	}
+}
+
+// exportReceipt is the first reply with a code that a node's export got after a moment.
+func (f *forgery) exportReceipt(node int, after float64, code int) *record.Event {
+	return f.find(func(e record.Event) bool {
+		return e.Kind == record.Receipt && e.Epoch == 0 && e.Node == node && e.Code == code && e.At > f.moment(after)
+	})
 }
 
 // stepClock records that a node's clock was wrong for three quarters of an epoch.

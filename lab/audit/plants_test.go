@@ -28,6 +28,9 @@ type plant struct {
 	forge  func(*forgery)
 }
 
+// nothing is what a plant breaks if the documents allow it.
+const nothing judge.Promise = ""
+
 var plants = []plant{
 	{"a node counted twice", judge.ExactlyOnce, func(f *forgery) { f.add(calm, "counters.roll0.sum", 4<<(steady*record.SlotBits)) }},
 	{"one write lost", judge.ExactlyOnce, func(f *forgery) { f.add(calm, "counters.roll0.sum", -1<<(steady*record.SlotBits)) }},
@@ -129,6 +132,7 @@ var plants = []plant{
 		f.set(calm, "gauges.steps.quantiles.3", json.RawMessage(`{"q":0.5,"value":0.5,"low":-3,"high":3,"rank_error":0.01}`))
 	}},
 	{"an observation lost from a histogram", judge.Histograms, func(f *forgery) { f.add(calm, "histograms.bucketed_ms.count", -1) }},
+	{"a repeated export counted twice", judge.Histograms, func(f *forgery) { f.add(calm, "histograms.bucketed_ms.count", 20) }},
 	{"a vague share at a common boundary", judge.Histograms, func(f *forgery) { f.set(calm, "histograms.bucketed_ms.shares.0.low", 0) }},
 	{"a stopped node called whole", judge.Incomplete, func(f *forgery) { f.set(stopEpoch, "distributions.request_ms.incomplete", 0) }},
 	{"a stopped node called restarting", judge.Feeding, func(f *forgery) { f.set(stopEpoch, "restarting", 3) }},
@@ -150,6 +154,8 @@ var plants = []plant{
 
 // In plans/short-labelled.json, the first epoch that no longer expects the nodes that stopped.
 const scaledIn = 11
+
+const labelledWindow = "window=12s.*by=tenant"
 
 var labelledPlants = []plant{
 	{"stopped nodes still expected", judge.ScaleIn, func(f *forgery) { f.add(scaledIn, "expected", 1) }},
@@ -187,5 +193,37 @@ var labelledPlants = []plant{
 		f.change(read, "gauges.pool_ms.fingerprint", to("other"))
 		f.change(read, "gauges.pool_ms.counted", to(1))
 	}},
+	{"converged over a short stripe", judge.LabelledStatus, func(f *forgery) {
+		f.change(f.convergedQuery("by=route,status,zone"), "labelled_counted", to(6))
+	}},
+	{"converged over a short metric", judge.LabelledStatus, func(f *forgery) {
+		read := f.convergedQuery("by=route,status,zone")
+		f.change(read, "gauges.pool_ms.fingerprint", to("other"))
+		f.change(read, "gauges.pool_ms.counted", to(6))
+	}},
+	{"partial over a stripe of 90%", judge.LabelledStatus, func(f *forgery) {
+		read := f.convergedQuery("by=route,status,zone")
+		f.change(read, "labelled_counted", to(11))
+		f.change(read, "status", to("partial"))
+	}},
+	{"a window converged over its own short stripe", judge.LabelledStatus, func(f *forgery) {
+		f.change(f.convergedQuery(labelledWindow), "labelled_counted", to(6))
+	}},
+	{"a window converged over a stripe that readers saw short", judge.LabelledStatus, func(f *forgery) {
+		epoch := f.convergedQuery(labelledWindow).Epoch
+		for i, e := range f.events {
+			if e.Kind == record.Followed && f.epochOf(&e) == epoch && f.body(&e)["status"] == "converged" {
+				f.change(&f.events[i], "counters.tenant_requests.fingerprint", to("other"))
+				f.change(&f.events[i], "counters.tenant_requests.counted", to(6))
+			}
+		}
+	}},
+	{"a window partial for no reason", judge.Windows, func(f *forgery) { f.change(f.convergedQuery(labelledWindow), "status", to("partial")) }},
+	{"a window rightly partial over a short stripe", nothing, func(f *forgery) {
+		read := f.convergedQuery(labelledWindow)
+		f.change(read, "labelled_counted", to(6))
+		f.change(read, "status", to("partial"))
+	}},
+	{"a doubt in a whole fleet", judge.Expected, func(f *forgery) { f.set(calm, "doubt", "another release") }},
 	{"a read that fails", judge.Available, func(f *forgery) { f.change(f.readersQuery("by=tenant&top=60"), "status", to("not converged")) }},
 }

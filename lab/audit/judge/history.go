@@ -223,10 +223,10 @@ func (j *judge) add(e *record.Event, answers map[string]*answer) error {
 		p.failures = append(p.failures, e)
 	case record.Watched, record.Newest, record.Numbered, record.Breakdown, record.History, record.Followed, record.Queried:
 		p.reads = append(p.reads, e)
-		if e.Code == http.StatusTooManyRequests {
+		a := answers[e.Hash]
+		if e.Code == http.StatusTooManyRequests || j.ranOutOfTime(p, e, a) {
 			break
 		}
-		a := answers[e.Hash]
 		if a.asker == nil {
 			a.asker, j.distinct = p, append(j.distinct, a)
 		}
@@ -236,6 +236,15 @@ func (j *judge) add(e *record.Event, answers map[string]*answer) error {
 		}
 	}
 	return nil
+}
+
+// patternsMayRun is how long a query's matchers may take before it gets 400.
+const patternsMayRun = 2 * record.Second
+
+// ranOutOfTime reports whether a query was refused because its process stalled while it was matching.
+func (j *judge) ranOutOfTime(p *process, read *record.Event, a *answer) bool {
+	slow := read.At-read.Sent >= patternsMayRun && j.struck(p, read.Sent, read.At, record.Pause, record.Busy)
+	return read.Code == http.StatusBadRequest && len(a.query.matchers) > 0 && slow
 }
 
 // name tells a process in a message, with its start in epochs since the origin.

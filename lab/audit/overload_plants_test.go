@@ -1,0 +1,66 @@
+package main
+
+import (
+	"net/http"
+	"slices"
+
+	"peerstat/lab/audit/judge"
+	"peerstat/lab/audit/record"
+)
+
+// What plans/short-overload.json does, in epochs since the origin.
+const (
+	sleeper       = 4 // a node that is paused for three epochs
+	sleptEpoch    = 4
+	wakingEpoch   = 6
+	latecomer     = 6 // a node that is stopped, and starts early in the waking epoch
+	meteredEpoch  = 8 // node 3 has restarted by then, and its meter grows
+	departedEpoch = 12
+	calmAgain     = 17 // the first epoch to open after the hosts were busy
+)
+
+var overloadPlants = []plant{
+	{"no answer after an overload", judge.Recovers, func(f *forgery) { f.silence(record.Numbered, steady, calmAgain) }},
+	{"a short answer after an overload", judge.Recovers, func(f *forgery) {
+		f.addEverywhere(calmAgain, "counters.roll0.sum", -f.writesOf(steady, calmAgain)<<(steady*record.SlotBits))
+		f.addEverywhere(calmAgain, "counted", -1)
+	}},
+	{"an epoch not refilled", judge.Refills, func(f *forgery) { f.silence(record.History, sleeper, sleptEpoch) }},
+	{"a window not refilled", judge.Available, func(f *forgery) {
+		read := f.find(func(e record.Event) bool { return e.Node == sleeper && f.answers(e, "window=18s") })
+		f.change(read, "window.missing_epochs", plus(1))
+	}},
+	{"a woken node called whole", judge.Incomplete, func(f *forgery) { f.set(wakingEpoch, "incomplete", 0) }},
+	{"departed nodes not stated", judge.Departed, func(f *forgery) { f.set(departedEpoch, "departed", 0) }},
+	{"departed while still expected", judge.Departed, func(f *forgery) { f.set(departedEpoch-1, "departed", 2) }},
+	{"a departed region not named", judge.Departed, func(f *forgery) { f.set(departedEpoch, "departed_regions", nil) }},
+	{"a running region called departed", judge.Departed, func(f *forgery) { f.set(departedEpoch, "departed_regions", []string{"r00", "r02"}) }},
+	{"a running node listed as stopped", judge.Listings, func(f *forgery) {
+		f.anywhere(record.Missing, calm).Text = `{"nodes": [{"name": "n0002", "state": "stopped"}]}`
+	}},
+	{"departed nodes not listed", judge.Listings, func(f *forgery) {
+		list := f.anywhere(record.Missing, calm)
+		list.Node, list.Process, list.Text = steady, f.final(steady, calm).Process, `{"nodes": []}`
+		list.Sent, list.At = f.moment(calmAgain+1.6), f.moment(calmAgain+1.7)
+	}},
+	{"an export taken in the epoch of a start", judge.Acknowledged, func(f *forgery) {
+		f.exportReceipt(latecomer, wakingEpoch, http.StatusServiceUnavailable).Code = http.StatusOK
+	}},
+	{"an export refused with no time to retry", judge.Acknowledged, func(f *forgery) {
+		f.exportReceipt(latecomer, wakingEpoch, http.StatusServiceUnavailable).RetryAfter = false
+	}},
+	{"an export refused by a connected node", judge.Acknowledged, func(f *forgery) {
+		reply := f.exportReceipt(steady, meteredEpoch, http.StatusOK)
+		reply.Code, reply.RetryAfter = http.StatusServiceUnavailable, true
+	}},
+	{"good points rejected", judge.Acknowledged, func(f *forgery) { f.exportReceipt(steady, calm, http.StatusOK).Rejected = true }},
+	{"growth lost after a restart", judge.Meters, func(f *forgery) { f.addEverywhere(meteredEpoch, "counters.meter3.sum", -100) }},
+	{"growth counted twice", judge.Meters, func(f *forgery) { f.addEverywhere(meteredEpoch, "counters.meter3.sum", 300) }},
+}
+
+// writesOf is how many of a node's writes were said to count in an epoch.
+func (f *forgery) writesOf(node int, epoch int64) int64 {
+	return int64(len(slices.DeleteFunc(slices.Clone(f.events), func(e record.Event) bool {
+		return e.Kind != record.Receipt || e.Node != node || e.Epoch != f.origin+epoch || !e.Counted
+	})))
+}
