@@ -142,7 +142,8 @@ func TestANodeThatNeverReachedAPeerGivesNoFigures(t *testing.T) {
 	})
 }
 
-// A firewall that drops what comes in leaves nodes that ask to enlist for ever and never hear the reply.
+// A firewall that drops what comes in leaves nodes that send for ever and never hear a reply.
+// They are not connected, so the others owe them no place, but may count those whose parts arrive.
 func TestDeafNodesDoNotKeepTheRestFromConverging(t *testing.T) {
 	each(t, map[string]int{"one in 25": 25, "one in 3": 3}, func(t *testing.T, every int) {
 		s := plan(t, scenario.Options{Nodes: 300, Layout: scenario.World, Day: scenario.Lossy, Warmup: 3})
@@ -155,13 +156,27 @@ func TestDeafNodesDoNotKeepTheRestFromConverging(t *testing.T) {
 			From:   scenario.Everyone(), To: scenario.Nodes(deaf...), Loss: 1, OneWay: true,
 		})
 		f := start(t, s)
+		hearing := without(f.all, deaf...)
 		for epoch := int64(3); epoch <= 5; epoch++ {
-			f.want(epoch, without(f.all, deaf...), 300-len(deaf), 300)
+			counted := f.final(epoch, hearing).Total.Counted
+			if counted < len(hearing) {
+				t.Errorf("epoch %d counts %d, but %d nodes hear", epoch, counted, len(hearing))
+			}
+			f.want(epoch, hearing, counted, 300)
 			for _, m := range deaf {
 				f.want(epoch, []int{m}, 1, 300)
 			}
 		}
 		f.wantWhole(9, f.all)
-		t.Logf("the slowest waited %v", f.check().Wait.Max)
+		// Deaf nodes could make up the number, so the checker must know each hearing node to be in the answer.
+		report := f.check()
+		for _, e := range report.Epochs[3:6] {
+			if !e.Owed || e.Connected != len(hearing) || e.Wait.Pairs != len(hearing) || e.Wait.Infinite > 0 {
+				t.Errorf("epoch %d: want all %d hearing nodes to end on an answer that counts them all, got %d connected, owed %v, %+v",
+					e.Epoch, len(hearing), e.Connected, e.Owed, e.Wait.Times)
+			}
+			t.Logf("epoch %d counts %d of the %d deaf nodes", e.Epoch, e.Answer.Figures.Counted-len(hearing), len(deaf))
+		}
+		t.Logf("the slowest waited %v", report.Wait.Max)
 	})
 }
