@@ -58,8 +58,8 @@ func (p *process) attend(ctx context.Context) {
 	p.eachEpoch(ctx, 0.8, 0.1, func(open int64) { p.sample(ctx, open) })
 }
 
-// catchesUp reports whether the process woke from a long pause two epochs ago, and so is to be asked for what it missed.
-func (p *process) catchesUp(open int64) bool { return open == p.wokeIn.Load()+2 }
+// catchesUp reports whether the process woke from a long pause three epochs ago, and so is to be asked for what it missed.
+func (p *process) catchesUp(open int64) bool { return open == p.wokeIn.Load()+3 }
 
 func (p *process) plain(epoch int64) bool { return p.Plan.Plain(epoch - p.origin) }
 

@@ -44,7 +44,7 @@ func (p *process) histogram(export *record.Event) string {
 		point.Name, export.At-p.Plan.Span(0.1), export.At, len(point.Values), sum, boundsText, countsText)
 }
 
-// meter is a sender that outlives the node's processes. Its total starts to grow with its first report, by 100 a second.
+// meter is a sender that outlives the node's processes. Its total starts to grow with its first report.
 func (p *process) meter(ctx context.Context) {
 	if !slices.Contains(p.Plan.Meters, p.number) {
 		return
@@ -57,7 +57,7 @@ func (p *process) meter(ctx context.Context) {
 			return
 		}
 		report := record.Event{Kind: record.Metered, Sent: p.now()}
-		report.Token = uint64((report.Sent - began) * 100 / record.Second)
+		report.Token = uint64((report.Sent - began) * record.MeterRate / record.Second)
 		p.note(report)
 		metric := fmt.Sprintf(`{"name": %q, "sum": {"aggregationTemporality": 2, "isMonotonic": true, "dataPoints": [{
 			"startTimeUnixNano": "%d000", "timeUnixNano": "%d000", "asInt": "%d"}]}}`,

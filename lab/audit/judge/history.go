@@ -111,7 +111,9 @@ func Check(events []record.Event, faults []record.Fault) (*Report, error) {
 		j.checkHistories(p)
 		j.checkListings(p)
 	}
-	j.checkMeters()
+	for _, node := range j.Meters {
+		j.checkMeter(node)
+	}
 	j.checkKeys()
 	return j.Report, nil
 }

@@ -40,34 +40,31 @@ func (j *judge) isMeter(name string) bool {
 	return slices.ContainsFunc(j.Meters, func(node int) bool { return name == record.MeterName(node) })
 }
 
-// checkMeters adds each meter's growth up over the connected nodes' final answers. It must never be ahead of
-// what was sent, and must end on all that was acknowledged, unless a fault may have lost some.
-func (j *judge) checkMeters() {
-	for _, node := range j.Meters {
-		lives := j.byNode[node]
-		test := j.testerOf(lives[len(lives)-1])
-		var reports []*record.Event
-		for _, p := range lives {
-			reports = append(reports, p.reports...)
+// checkMeter adds a meter's growth up over the connected nodes' final answers. It must never be ahead of what was sent.
+// Until a fault may have lost some, each epoch must also take an epoch's length of what has been acknowledged, to within 5%.
+func (j *judge) checkMeter(node int) {
+	lives := j.byNode[node]
+	test := j.testerOf(lives[len(lives)-1])
+	var reports []*record.Event
+	for _, p := range lives {
+		reports = append(reports, p.reports...)
+	}
+	perEpoch := uint64(record.MeterRate * j.EpochSeconds)
+	counted, due, owed := uint64(0), uint64(0), j.restartsCleanly(node)
+	for epoch := j.origin + int64(j.Warmup); epoch < j.origin+int64(j.Epochs); epoch++ {
+		agreed, closes := j.agreed[epoch], j.Opens(epoch+1)
+		owed = owed && agreed != nil && j.owedAPlace(node, epoch)
+		if agreed == nil {
+			continue
 		}
-		counted, owed := uint64(0), j.restartsCleanly(node)
-		for epoch := j.origin + int64(j.Warmup); epoch < j.origin+int64(j.Epochs); epoch++ {
-			agreed := j.agreed[epoch]
-			owed = owed && agreed != nil && j.owedAPlace(node, epoch)
-			if agreed == nil {
-				continue
-			}
-			if m := agreed.body.Counters[record.MeterName(node)]; m != nil {
-				counted += m.Sum.whole().Uint64()
-			}
-			sent := sentBefore(reports, j.Opens(epoch+1)+slack)
-			test(Meters, counted <= sent, j.Opens(epoch), "the answers so far hold %d of its meter, which had reported %d", counted, sent)
+		if m := agreed.body.Counters[record.MeterName(node)]; m != nil {
+			counted += m.Sum.whole().Uint64()
 		}
-		taken := slices.DeleteFunc(reports, func(r *record.Event) bool { return r.Code != http.StatusOK })
-		if owed && len(taken) > 0 {
-			last := taken[len(taken)-1]
-			growth := last.Token - taken[0].Token
-			test(Meters, counted >= growth, last.At, "the answers hold %d of its meter, but %d was acknowledged", counted, growth)
+		sent := sentBefore(reports, closes+slack)
+		test(Meters, counted <= sent, j.Opens(epoch), "the answers so far hold %d of its meter, which had reported %d", counted, sent)
+		due = min(due+perEpoch, takenBefore(reports, closes-slack))
+		if owed {
+			test(Meters, counted+perEpoch/20 >= due, j.Opens(epoch), "the answers so far hold %d of its meter, but %d was acknowledged and due", counted, due)
 		}
 	}
 }
@@ -79,6 +76,15 @@ func sentBefore(reports []*record.Event, t micros) (total uint64) {
 		}
 	}
 	return total
+}
+
+// takenBefore is the growth between the first report that got 200 and the last that did so before a moment.
+func takenBefore(reports []*record.Event, t micros) uint64 {
+	taken := slices.DeleteFunc(slices.Clone(reports), func(r *record.Event) bool { return r.Code != http.StatusOK || r.At >= t })
+	if len(taken) == 0 {
+		return 0
+	}
+	return taken[len(taken)-1].Token - taken[0].Token
 }
 
 // restartsCleanly reports whether each of the node's processes followed a clean stop within two epochs, and kept its disk.

@@ -82,6 +82,9 @@ const (
 // Exported is the histogram that is sent by OTLP.
 const Exported = "bucketed_ms"
 
+// MeterRate is how much a running total grows in a second.
+const MeterRate = 100
+
 // MeterName is the name of the counter that a node's running total becomes.
 func MeterName(node int) string { return "meter" + strconv.Itoa(node) }
 
