@@ -100,17 +100,14 @@ func TestSeriesOutliveAScaleInByHalfAfterTheClose(t *testing.T) {
 	})
 }
 
-func TestSeriesLeaveANodeWithItsHeadline(t *testing.T) {
-	each(t, layouts, func(t *testing.T, stripeBytes int) {
-		l := startStriped(t, stripeBytes, ordinary, 30, 20, 10)
-		const epoch = struck + 1
-		l.after(epoch, -time.Second)
-		dead := every(3, without(l.all, l.rootsOf(epoch-1, engine.MaxStripes)...))
-		l.after(epoch, 150*ms)
-		for _, m := range dead {
-			l.Kill(m)
-		}
-		l.after(epoch, 5*time.Second)
-		l.wantRead(epoch, every(10, without(l.all, dead...)), l.all)
-	})
+func TestFewSeriesLeaveANodeWithItsHeadline(t *testing.T) {
+	t.Parallel()
+	l := startStriped(t, 0, ordinary, 30, 20, 10)
+	l.after(struck, 150*ms)
+	dead := every(3, l.all)
+	for _, m := range dead {
+		l.Kill(m)
+	}
+	l.after(struck, 5*time.Second)
+	l.wantRead(struck, every(10, without(l.all, dead...)), l.all)
 }

@@ -12,9 +12,12 @@ import (
 	"peerstat/internal/protocol/series"
 )
 
-// Stripes close with the headline, so that a crash seldom parts a node's series from it. Those
-// that nobody foresaw close lateLead after the total that shows them, when all nodes have begun them.
-const lateLead = 900 * time.Millisecond
+const (
+	// stripeLag is how long after the headline stripes close. Without it starved hosts may never catch up.
+	stripeLag = 300 * time.Millisecond
+	// Stripes that nobody foresaw close lateLead after the total that shows them, when all nodes have begun them.
+	lateLead = 900 * time.Millisecond
+)
 
 // lanes is an epoch's headline and stripes, as the engine has been told of them.
 type lanes struct {
@@ -93,7 +96,7 @@ func (n *Node) beginLanes(r engine.Round) {
 	l.round, l.planned = r, n.striping.plan.Next(r.Epoch)
 	l.planned.Apart = l.planned.Apart || n.cfg.StripeBytes != 0
 	n.engine.Begin(r)
-	n.beginSplit(l, l.planned.Stripes, r.Close)
+	n.beginSplit(l, l.planned.Stripes, r.Close+min(stripeLag, n.cfg.Epoch/8))
 }
 
 func (n *Node) beginSplit(l *lanes, stripes int, closeAt time.Duration) {
