@@ -9,6 +9,8 @@ import (
 // CPU says how the machines share processors, and what their work costs. Only the simulator heeds it.
 // In Options, zero values mean the default in brackets.
 type CPU struct {
+	// FromStart charges the full cost while the fleet starts too.
+	FromStart bool
 	// Cost is the time that a tick or a received datagram takes. Sending a datagram takes half as long
 	// [UsualCost on the starved day, and nothing on the others].
 	Cost time.Duration
@@ -65,7 +67,7 @@ func (s *Scenario) setCPU(c CPU, day Day) error {
 // CostAt returns what an event costs at the given time.
 func (c *CPU) CostAt(now time.Duration) time.Duration {
 	switch {
-	case now < fullCostFrom:
+	case now < fullCostFrom && !c.FromStart:
 		return c.Cost / startDiscount
 	case SpikeSpan.Has(now):
 		return time.Duration(float64(c.Cost) * c.Spike)

@@ -119,6 +119,9 @@ func New(o Options) (*Scenario, error) {
 	if err := s.setCPU(o.CPU, day); err != nil {
 		return nil, err
 	}
+	if o.CPU.FromStart {
+		s.Launch = Span{0, s.Epoch}
+	}
 	if day == Labelled && o.PerNode == 0 {
 		o.CounterSeries = cmp.Or(o.CounterSeries, UsualSeries)
 	}

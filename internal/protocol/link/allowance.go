@@ -20,6 +20,8 @@ import "time"
 var (
 	channelRate = rate{every: 500 * time.Millisecond, burst: 24}
 	reserveRate = rate{every: 400 * time.Millisecond, burst: 12}
+	// probeRate is for finding parents, which must not wait behind all else that a starting node has to say.
+	probeRate = rate{every: 400 * time.Millisecond, burst: 16}
 	// The surplus lets a node that is cut off try each of its links five times.
 	surplusRate = rate{every: 50 * time.Millisecond, burst: 900}
 	// unheardRate is in bytes, and an acknowledgement from anyone fills its bucket.
@@ -56,8 +58,8 @@ func (b *bucket) take(r rate, now time.Duration) bool {
 }
 
 type allowance struct {
-	replies                   recent[Addr, uint8]
-	reserve, surplus, unheard bucket
+	replies                           recent[Addr, uint8]
+	reserve, probes, surplus, unheard bucket
 	// stopping is set for a process's last seconds, in which it may spend the surplus however late it is.
 	stopping bool
 }
@@ -105,6 +107,11 @@ func (e *Endpoint) refund(c *Channel) {
 	if e.Punctual() {
 		c.allowance -= bucket(e.channelRate().every)
 	}
+}
+
+// affordTry pays for a transfer's next datagram.
+func (e *Endpoint) affordTry(t *Transfer, size int) bool {
+	return e.afford(t.to, size, t.payer) || t.kind == KindProbe && e.allowance.probes.take(probeRate, e.now.Mono)
 }
 
 // affordExtra pays for a datagram that is neither a reply nor on a channel.

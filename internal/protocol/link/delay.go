@@ -13,7 +13,7 @@ const (
 	farthest = 400 * time.Millisecond
 	// jitter is the extra delay that is normal.
 	jitter = 15 * time.Millisecond
-	// A delay counts for at most maxDelay, and takes peakLasts to be forgotten, since queues build at each close.
+	// A delay counts for at most maxDelay, and takes two epochs, or at most peakLasts, to be forgotten, since queues build at each close.
 	maxDelay, peakLasts = 1500 * time.Millisecond, 20 * time.Second
 	// A node that is called this much later than it asked has been paused.
 	paused = 150 * time.Millisecond
@@ -38,15 +38,15 @@ type delay struct {
 }
 
 // peak is the highest that a delay has lately been.
-type peak struct{ height, at time.Duration }
+type peak struct{ height, at, lasts time.Duration }
 
 func (p peak) faded(now time.Duration) time.Duration {
-	return time.Duration(float64(p.height) * max(1-float64(now-p.at)/float64(peakLasts), 0))
+	return time.Duration(float64(p.height) * max(1-float64(now-p.at)/float64(max(p.lasts, 1)), 0))
 }
 
 func (p *peak) note(samples [3]time.Duration, now time.Duration) {
 	if height := min(median(samples), maxDelay); height > p.faded(now) {
-		*p = peak{height, now}
+		p.height, p.at = height, now
 	}
 }
 

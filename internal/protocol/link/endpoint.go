@@ -104,7 +104,8 @@ type localMessage struct {
 
 // New returns an endpoint that reads the time from now. Nodes with another epoch length are ignored.
 func New(self Peer, boot uint32, epoch time.Duration, now *clock.Time, owner Owner) *Endpoint {
-	return &Endpoint{self: self, boot: boot, epoch: epoch, now: now, owner: owner, delay: delay{wakeAt: clock.Never}}
+	fading := peak{lasts: min(2*epoch, peakLasts)}
+	return &Endpoint{self: self, boot: boot, epoch: epoch, now: now, owner: owner, delay: delay{wakeAt: clock.Never, lateness: fading, queueing: fading}}
 }
 
 // Self returns this node.

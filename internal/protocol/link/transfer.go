@@ -229,8 +229,8 @@ func (e *Endpoint) try(t *Transfer) {
 	if t.split != nil {
 		t.split.open = false
 	}
-	if !e.afford(t.to, e.trySize(t), t.payer) {
-		t.next = e.extraAt() + t.stagger()
+	if !e.affordTry(t, e.trySize(t)) {
+		t.next = min(e.extraAt(), e.now.Mono+probeRate.every) + t.stagger()
 		return
 	}
 	e.sendTry(t, Addr{})

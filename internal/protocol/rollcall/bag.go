@@ -50,6 +50,8 @@ type bag struct {
 	// piles are in order of region.
 	piles        []*pile
 	parts, bytes int
+	// counted is how many of the parts have any counted node.
+	counted int
 }
 
 func (b *bag) find(region uint32) (int, bool) {
@@ -90,6 +92,7 @@ func (b *bag) add(name string, more *part) *pile {
 	}
 	p.name, p.parts = name, slices.Insert(p.parts, at, more)
 	p.held, p.pending = p.held.Plus(more.roll), p.pending.Plus(more.roll.Minus(p.in).Minus(p.withheld))
+	b.counted += min(more.head.Counted, 1)
 	b.parts, b.bytes = b.parts+1, b.bytes+size
 	return p
 }

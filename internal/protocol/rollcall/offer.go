@@ -78,7 +78,10 @@ func (r *round) takes(t *tie, p *pile) roll.Roll {
 // mayOffer reports whether a peer is one that the node sends parts to, and it is time.
 func (r *round) mayOffer(t *tie) bool {
 	switch {
-	case t.belief.growth == r.growth || t.up == none && t.down != mate:
+	case t.up == bridge && r.strained():
+		r.alarm.reached(r.now() + maxOfferGap)
+		return false
+	case r.joinedLate() || t.belief.growth == r.growth || t.up == none && t.down != mate:
 		return false
 	case t.upAt >= r.lastCall() && !r.hasMajority:
 		return false // the fleet's total will tell whether the node is too late

@@ -48,6 +48,9 @@ func (r *round) stepPolls() {
 		p.count = 0
 		return
 	}
+	if r.joinedLate() && p.count >= briefTries {
+		return
+	}
 	if r.alarm.reached(max(p.at, r.start(), r.offering.at, r.heldAt) + r.pollGap()) {
 		p.at, p.count = r.now(), p.count+1
 		if r.giver != nil && !r.giver.isParent() && !r.giver.isMate() {

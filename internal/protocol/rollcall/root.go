@@ -26,7 +26,7 @@ func (r *round) isRoot() bool {
 func (r *round) stalled() bool {
 	wait := r.alarm.scaled(stallAfter)
 	wait += time.Duration(r.h.Self.ID.Node % uint64(wait/2))
-	return r.ladder.isHead() && r.alarm.reached(max(r.start(), r.pendingAt)+r.wait(wait, 8))
+	return r.ladder.isHead() && len(r.ladder.unsure) == 0 && !r.strained() && r.alarm.reached(max(r.start(), r.pendingAt)+r.wait(wait, 8))
 }
 
 // lose gives the total up, so that a root makes it afresh while there is time.
@@ -45,7 +45,7 @@ func (r *round) stepRoot() {
 	if r.holderIsGone() {
 		r.lose()
 	}
-	if r.phase != flowing || r.merging || r.frozen() || !r.wantsMore() || r.tried == r.state() && !r.isRoot() {
+	if r.phase != flowing || r.joinedLate() || r.merging || r.frozen() || !r.wantsMore() || r.tried == r.state() && !r.isRoot() {
 		return
 	}
 	root := r.isRoot()

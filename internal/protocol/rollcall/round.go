@@ -96,6 +96,15 @@ func (r *round) wait(d time.Duration, queues int) time.Duration {
 // start is when the round's work began here: at the close, or when the node joined.
 func (r *round) start() time.Duration { return max(r.Close, r.begunAt) }
 
+// joinedLate reports whether the epoch had closed before the node joined. It then only takes the total, since
+// the nodes of a fleet that is starting would each make their own, and flood each other with them.
+func (r *round) joinedLate() bool {
+	return r.begunAt > r.Close && r.bag.counted == 0
+}
+
+// strained reports whether the node is short of time and has parents. It then keeps to the tree.
+func (r *round) strained() bool { return len(r.ladder.parents) > 0 && !r.link().Punctual() }
+
 func (r *round) frozen() bool { return r.now() >= r.Deadline-freeze(r.h.Epochs.Length) }
 
 func (r *round) lastCall() time.Duration {

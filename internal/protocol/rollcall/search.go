@@ -26,6 +26,8 @@ func (r *round) searches() bool {
 	orphan := r.ladder.isTop()
 	headline := r.e.round(r.Epoch, engine.Headline)
 	switch {
+	case r.joinedLate() || r.strained():
+		return false
 	case headline == nil || r.rank.sealed || r.whole() || len(r.ladder.unsure) > 0:
 		return false
 	case orphan && r.ladder.lostAt >= r.Close && r.lane == engine.Headline && !slices.ContainsFunc(r.ties, r.leadsOn):
@@ -173,7 +175,7 @@ func (r *round) considerBridge(t *tie, h header) {
 
 // bridgeTo makes a peer an upstream for the rest of the round, in place of the oldest bridge if there are too many.
 func (r *round) bridgeTo(t *tie) {
-	if t.up == bridge || t.up == lead || t.up == mate {
+	if t.up == bridge || t.up == lead || t.up == mate || r.strained() {
 		return
 	}
 	bridges := slices.DeleteFunc(slices.Clone(r.ties), func(o *tie) bool { return o.up != bridge || o == r.giver })
@@ -194,7 +196,7 @@ func (r *round) borrowBridges(later *round) {
 
 // reuseBridges takes the bridges that have worked in another round, which may be nil.
 func (r *round) reuseBridges(other *round) {
-	if other == nil {
+	if other == nil || len(r.ladder.parents) > 0 && other.Epoch < r.Epoch && !other.joined {
 		return
 	}
 	for _, t := range other.ties {

@@ -112,7 +112,7 @@ const (
 	// Ceilings for one node, and for one round.
 	maxOffered                                   = 2 * ident.MaxRegions
 	maxHints                                     = 32
-	maxTies, maxBridges, maxVersions, maxRecount = 4096, 4, 64, 8
+	maxTies, maxBridges, maxVersions, maxRecount = 4096, 3, 64, 8
 	maxParts, maxPartBytes                       = 1 << 15, 256 << 20
 )
 
