@@ -34,7 +34,7 @@ var needs = map[string]need{
 
 	"invitations: fifteen regions are cut off from the roots": {slices.Repeat([]int{2}, 36), func(s stage) {
 		var side []int
-		for _, m := range s.rootless()[18:] {
+		for _, m := range s.rootless()[20:] {
 			side = append(side, s.Nodes[m].Region)
 		}
 		s.impair(scenario.Cut(scenario.Regions(side...), s.span(0, time.Minute)))
@@ -74,7 +74,7 @@ var needs = map[string]need{
 
 	"sealing: a root's side adds more latecomers than the rest, and returns too late": {fiveRegions, func(s stage) {
 		home := s.Region(s.Roots()[0])
-		s.late(time.Second, home[len(home)-2], last(home), s.bystander(s.Roots()[1]))
+		s.late(time.Second, home[len(home)-2], last(home), s.bystander(s.rootless()[0]))
 		s.impair(scenario.Cut(scenario.Nodes(home...), s.span(900*ms, 12*time.Second)))
 	}, brokenPromise},
 
@@ -211,7 +211,7 @@ func (s stage) late(until time.Duration, machines ...int) {
 // bystander returns the member of a machine's cell that is last in line to carry it.
 func (s stage) bystander(machine int) int { return last(s.Cell(machine)) }
 
-// rootless returns the best carrier of each region that has no root, in the order in which they would stand in.
+// rootless returns the best carrier of each region but the root's, in the order in which they would stand in.
 func (s stage) rootless() []int {
 	var leaders []int
 	for _, m := range s.Best(len(s.Nodes)) {
@@ -219,7 +219,7 @@ func (s stage) rootless() []int {
 			leaders = append(leaders, m)
 		}
 	}
-	return leaders[len(s.Roots()):]
+	return leaders[1:]
 }
 
 func last(machines []int) int { return machines[len(machines)-1] }

@@ -423,13 +423,17 @@ func FuzzRequest(f *testing.F) {
 	f.Add([]byte(text))
 	f.Add(asProtobuf(f, text))
 	f.Fuzz(func(t *testing.T, body []byte) {
-		r := newRig()
+		r, taken := newRig(), false
 		for _, f := range []format{jsonFormat, protobufFormat, jsonFormat, protobufFormat} {
 			reply := r.post(f, "", body)
+			taken = taken || reply.Code == http.StatusOK
 			if got := growthtest.Describe(r.sink.Peek()); reply.Code != http.StatusOK && (got != "" || reply.Code >= 500) {
 				t.Fatalf("replied %d %q, and recorded %q", reply.Code, reply.Body, got)
 			}
-			r.close()
+			// A request that was taken may leave shares to later epochs.
+			if got := r.close(); !taken && got != "" {
+				t.Fatalf("took no request, and recorded %q", got)
+			}
 		}
 	})
 }
