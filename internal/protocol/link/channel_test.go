@@ -65,6 +65,14 @@ func TestAChannelSendsABodyAgainOnlyOnceAPeerAnswers(t *testing.T) {
 func TestAChannelHasItsOwnAllowanceWhichProbesDoNotSpend(t *testing.T) {
 	n, c := newNetwork(t, ipv4), &Channel{}
 	n.flood(n.relay)
+	n.sent = nil
+	for range 3 * probeRate.burst {
+		n.a.Probe(&Channel{Peer: n.relay.self}, KindProbe, nil, 1, time.Minute)
+		n.a.Flush()
+	}
+	if len(n.sent) != probeRate.burst {
+		t.Errorf("the probes' own allowance paid for %d datagrams", len(n.sent))
+	}
 	c.Peer, n.sent = n.b.self, nil
 	n.a.Probe(c, KindProbe, nil, 1, time.Minute)
 	n.a.Flush()
