@@ -63,6 +63,9 @@ func (r *round) askApart(p *pile, left roll.Roll) {
 
 // takes returns the nodes of a pile that a peer should be offered now.
 func (r *round) takes(t *tie, p *pile) roll.Roll {
+	if r.floods(t) {
+		return p.held.Minus(p.withheld).Minus(t.belief.holds.Of(p.region))
+	}
 	nodes := p.pending.Minus(t.belief.holds.Of(p.region))
 	// The deputy has the same children as the root, so it offers their parts only once a total turns out to lack them.
 	deputy := t.up == mate && len(r.ladder.parents) == 0 && r.total != nil && (r.knows(p) || r.polling.count > 2)
@@ -75,19 +78,25 @@ func (r *round) takes(t *tie, p *pile) roll.Roll {
 	return nodes
 }
 
+// floods reports whether a peer gets every part, whichever way the total came and whoever is in it. Six slow
+// links take 4 s each way, which is too long to find out first that a heavier total at the far end lacks some.
+func (r *round) floods(t *tie) bool {
+	return (t.up == bridge || t.down == bridge) && r.bag.bytes < maxFlood && r.link().RoundTrip(t.Peer) > slowTrip
+}
+
 // mayOffer reports whether a peer is one that the node sends parts to, and it is time.
 func (r *round) mayOffer(t *tie) bool {
 	switch {
 	case t.up == bridge && r.strained():
 		r.alarm.reached(r.now() + maxOfferGap)
 		return false
-	case r.joinedLate() || t.belief.growth == r.growth || t.up == none && t.down != mate:
+	case r.joinedLate() || t.belief.growth == r.growth || t.up == none && t.down != mate && !r.floods(t):
 		return false
 	case t.upAt >= r.lastCall() && !r.hasMajority:
 		return false // the fleet's total will tell whether the node is too late
 	case r.tree.health(t.peer) == silent:
 		return false
-	case t.up == none || t.up == mate:
+	case t.up == none || t.up == mate || r.floods(t):
 		return true
 	case t.isParent() && !r.needsParent(t):
 		return false

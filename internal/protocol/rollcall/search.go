@@ -19,6 +19,8 @@ type search struct {
 	// best is the heaviest total that a bridge has shown, at bridgedAt.
 	best      rank
 	bridgedAt time.Duration
+	// followedAt is when a stripe last took the headline's bridges.
+	followedAt time.Duration
 }
 
 // searches reports whether the node has reason to think that the fleet's total is elsewhere.
@@ -54,6 +56,7 @@ func (r *round) stepSearch() {
 			return
 		}
 	}
+	r.followHeadline()
 	r.useSlowCandidates()
 	// A few probes may be due at once, but none is saved up.
 	s.nextAt = max(s.nextAt, r.now()-4*quickestProbe)
@@ -73,6 +76,23 @@ func (r *round) stepSearch() {
 	}
 }
 
+// followHeadline gives a stripe that has fallen behind the headline's bridges, which have joined whatever can be joined.
+func (r *round) followHeadline() {
+	headline := r.e.round(r.Epoch, engine.Headline)
+	if r.lane == engine.Headline || headline == nil || r.rank.counted >= headline.rank.counted || r.rank.sealed {
+		return
+	}
+	if r.hasMajority && !r.wantsMore() || !r.alarm.reached(r.start()+r.wait(r.alarm.scaled(longestWait), 4)) {
+		return
+	}
+	for _, t := range headline.ties {
+		if t.up == bridge && t.upAt >= r.search.followedAt && r.tree.health(t.peer) != silent && r.tie(t.Peer) != nil {
+			r.bridgeTo(r.tie(t.Peer))
+		}
+	}
+	r.search.followedAt = r.now()
+}
+
 // useSlowCandidates makes bridges of better nodes that answer slowly, if no other does and the node lacks most of the fleet.
 func (r *round) useSlowCandidates() {
 	if len(r.ladder.parents) > 0 || r.hasMajority || r.isMajority(rank{counted: r.bag.present()}) {
@@ -89,8 +109,11 @@ func (r *round) useSlowCandidates() {
 
 // probeGap grows with the side, since the larger that is, the more of its nodes are looking.
 func (r *round) probeGap() time.Duration {
-	side := max(r.rank.present(), r.bag.present())
-	if r.search.passes > searchPasses || r.hasMajority || r.search.passes > 1 && slices.ContainsFunc(r.ties, r.leadsOn) {
+	side := 1
+	if slices.ContainsFunc(r.ties, (*tie).hasOffered) || len(r.ladder.parents) > 0 {
+		side = max(r.rank.present(), r.bag.present())
+	}
+	if r.search.passes > searchPasses || r.hasMajority && slices.ContainsFunc(r.ties, (*tie).hasOffered) || r.search.passes > 1 && slices.ContainsFunc(r.ties, r.leadsOn) {
 		return r.wait(trickle, 2)
 	}
 	return r.wait(min(quickestProbe*time.Duration(r.search.passes)*time.Duration(1+side/8), slowestProbe), 1)

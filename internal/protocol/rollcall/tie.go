@@ -95,6 +95,8 @@ func (t *tie) isChild() bool { return t.down == lead || t.down == standby }
 
 func (t *tie) isParent() bool { return t.up == lead || t.up == standby }
 
+func (t *tie) hasOffered() bool { return len(t.offered) > 0 }
+
 func (t *tie) isMate() bool { return t.up == mate || t.down == mate }
 
 // manner gives the tree's own ties an allowance each, and tests an upstream quickly.

@@ -106,6 +106,9 @@ const (
 	// followAfter is how long a total that a rumour shows is given to come down the tree.
 	followAfter = 130 * time.Millisecond
 
+	// maxFlood is the most bytes of parts that go over a slow link unasked.
+	maxFlood = 40_000
+
 	// A merge of more than offloadAbove bytes runs beside the node.
 	offloadAbove = 32 << 10
 
