@@ -40,7 +40,7 @@ type Config struct {
 	KeyFile         string
 	// DataDir may be empty. The state is then saved in a folder of the node's own under StateHome, or not at all if that is empty too.
 	DataDir, StateHome string
-	// Labels are added to every reading, and win a clash.
+	// Labels are added to every reading. Its own label of the same name gains the prefix exported_.
 	Labels  summary.Labels
 	Epoch   time.Duration
 	Expect  int

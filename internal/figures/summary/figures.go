@@ -27,7 +27,7 @@ type spread struct {
 	buckets *histogram.Histogram // of a histogram, in place of ranks
 	sum     *exact               // nil for a single reading
 	// derived stands in for all the above in the total of a labelled metric.
-	// Carriers never read that, so it is worked out on first use and never sent.
+	// Nodes that only pass a summary on never read that, so it is worked out on first use and never sent.
 	derived func() *spread
 	// packed is the encoding, and stands in for them in a series. That takes a tenth of the memory,
 	// so a merge of many parts has only one series at a time in full. It has at most so many thresholds.

@@ -198,7 +198,7 @@ func BenchmarkWindowOfNewSeries(b *testing.B) {
 	}
 }
 
-// BenchmarkSmallSummaries times the steps of a carrier of 16 nodes, each with so many of a fleet's counter series.
+// BenchmarkSmallSummaries times the steps of a parent of 16 nodes, each with so many of a fleet's counter series.
 func BenchmarkSmallSummaries(b *testing.B) {
 	for _, series := range []int{1, 10, 200} {
 		day := newLabelledDay(b, 20*series)

@@ -86,7 +86,7 @@ func TestARefusedNameIsIncompleteWhereOthersTookIt(t *testing.T) {
 	}
 }
 
-// Carriers of a stripe do not know the last answer's names, so the nodes tell them.
+// The parents that merge a stripe do not know the last answer's names, so the nodes tell them.
 func TestStrayNamesPushNothingOutOfAMerge(t *testing.T) {
 	summary.SetBudgets(t, 200, 300)
 	var leaves []*summary.Summary
