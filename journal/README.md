@@ -13,6 +13,7 @@ An entry that speaks of carriers' seats, manifests or enlisting was written for 
 | [parents-and-rolls](parents-and-rolls.md) | Should a node send to one parent or to several? |
 | [how-rolls-travel](how-rolls-travel.md) | How does a part say who is in it, in few bytes? |
 | [one-allowance](one-allowance.md) | How much may a node send when things go wrong? |
+| [narrow-links-on-rolls](narrow-links-on-rolls.md) | How does a large headline cross narrow links? |
 
 ## Earlier engines
 
