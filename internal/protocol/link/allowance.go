@@ -20,7 +20,7 @@ import "time"
 var (
 	channelRate = rate{every: 500 * time.Millisecond, burst: 24}
 	reserveRate = rate{every: 400 * time.Millisecond, burst: 12}
-	// probeRate is for finding parents, which must not wait behind all else that a starting node has to say.
+	// probeRate is for finding parents and bridges, which must not wait behind all else that a starting node has to say.
 	probeRate = rate{every: 400 * time.Millisecond, burst: 16}
 	// The surplus lets a node that is cut off try each of its links five times.
 	surplusRate = rate{every: 50 * time.Millisecond, burst: 900}
@@ -111,7 +111,11 @@ func (e *Endpoint) refund(c *Channel) {
 
 // affordTry pays for a transfer's next datagram.
 func (e *Endpoint) affordTry(t *Transfer, size int) bool {
-	return e.afford(t.to, size, t.payer) || t.kind == KindProbe && e.allowance.probes.take(probeRate, e.now.Mono)
+	return e.afford(t.to, size, t.payer) || e.affordProbe(t.kind)
+}
+
+func (e *Endpoint) affordProbe(kind Kind) bool {
+	return (kind == KindProbe || kind == KindSearch) && e.allowance.probes.take(probeRate, e.now.Mono)
 }
 
 // affordExtra pays for a datagram that is neither a reply nor on a channel.
@@ -136,11 +140,11 @@ func (e *Endpoint) surplusAt(r rate) time.Duration {
 	return max(e.allowance.surplus.freeAt(r), e.delay.onTimeAt(), e.allowance.unheard.freeAt(unheardRate))
 }
 
-// SpareAt returns when the node may next send a datagram that can wait. It leaves a share of the reserve and the surplus to others.
-func (e *Endpoint) SpareAt() time.Duration {
-	a, reserve, surplus := &e.allowance, reserveRate, surplusRate
-	reserve.burst, surplus.burst = reserve.burst/4, surplus.burst*7/8
-	return max(e.now.Mono, min(a.reserve.freeAt(reserve), e.surplusAt(surplus)))
+// SearchAt returns when the node may next send a KindSearch. That leaves a share of the surplus and of the probes to others.
+func (e *Endpoint) SearchAt() time.Duration {
+	probes, surplus := probeRate, surplusRate
+	probes.burst, surplus.burst = probes.burst/2, surplus.burst*7/8
+	return max(e.now.Mono, min(e.allowance.probes.freeAt(probes), e.surplusAt(surplus)))
 }
 
 // extraAt returns when the node may next send a datagram that is neither a reply nor on a channel.

@@ -86,7 +86,8 @@ func (e *Endpoint) tryRelays(t *Transfer) {
 }
 
 func (e *Endpoint) tryVia(t *Transfer, via Addr) {
-	if e.affordExtra(e.trySize(t)) {
+	// A node that is hardly heard keeps what it has left for finding a way that works.
+	if e.allowance.unheard.freeAt(rate{unheardRate.every, unheardRate.burst / 4}) <= e.now.Mono && e.affordExtra(e.trySize(t)) {
 		e.sendTry(t, via)
 	}
 }

@@ -15,6 +15,7 @@ type search struct {
 	// links are those left of this pass. The next is probed at nextAt.
 	links  []link.Peer
 	passes int
+	begun  bool
 	nextAt time.Duration
 	// best is the heaviest total that a bridge has shown, at bridgedAt.
 	best      rank
@@ -25,12 +26,12 @@ type search struct {
 
 // searches reports whether the node has reason to think that the fleet's total is elsewhere.
 func (r *round) searches() bool {
-	orphan := r.ladder.isTop()
+	orphan := len(r.ladder.parents)+len(r.ladder.mates) == 0
 	headline := r.e.round(r.Epoch, engine.Headline)
 	switch {
 	case r.joinedLate() || r.strained():
 		return false
-	case headline == nil || r.rank.sealed || r.whole() || len(r.ladder.unsure) > 0:
+	case headline == nil || r.rank.sealed || r.whole():
 		return false
 	case orphan && r.ladder.lostAt >= r.Close && r.lane == engine.Headline && !slices.ContainsFunc(r.ties, r.leadsOn):
 	case r.total == nil:
@@ -60,10 +61,15 @@ func (r *round) stepSearch() {
 	r.useSlowCandidates()
 	// A few probes may be due at once, but none is saved up.
 	s.nextAt = max(s.nextAt, r.now()-4*quickestProbe)
-	for r.searches() && r.alarm.reached(max(s.nextAt, r.link().SpareAt())) {
-		if s.passes == 0 {
-			r.reuseBridges(r.before())
-		}
+	if !r.searches() {
+		return
+	}
+	if !s.begun {
+		s.begun = true
+		r.reuseBridges(r.before())
+	}
+	// The ladder's probes come first.
+	for len(r.ladder.unsure) == 0 && r.alarm.reached(max(s.nextAt, r.link().SearchAt())) {
 		if len(s.links) == 0 {
 			s.links, s.passes = r.linksToSearch(), s.passes+1
 		}
