@@ -63,6 +63,8 @@ type pacer struct {
 	freeAt time.Duration
 	// served is the id of the transfer whose turn it was last.
 	served uint32
+	// next is the oldest of the highest precedence that has symbols to send, or nil.
+	next *Transfer
 	// sharing is how many transfers have symbols to send to peers that answer.
 	sharing int
 	// flying is the bytes in flight to such peers, and earned what they may pass firstFlight by.
@@ -70,6 +72,8 @@ type pacer struct {
 	// queued is the last peer to report on its symbols, if they had met a queue.
 	queued Addr
 	peers  recent[Addr, throttle]
+	// narrowUntil is when the link no longer counts as narrow.
+	narrowUntil time.Duration
 }
 
 func (p *pacer) charge(now time.Duration, bytes int) {
@@ -82,7 +86,8 @@ func (p *pacer) charge(now time.Duration, bytes int) {
 
 // flow is what a Bulk transfer has measured of its path.
 type flow struct {
-	least time.Duration
+	// least may be the path's, and quickest is the transfer's own.
+	least, quickest time.Duration
 	// Of the first settled symbols, at least lost had been lost when loss was last judged.
 	settled, lost int
 	// received is the count in the last acknowledgement.
@@ -91,6 +96,9 @@ type flow struct {
 
 // window returns how many symbols of a Bulk transfer may be in flight.
 func (e *Endpoint) window(t *Transfer) int {
+	if e.Narrow() {
+		return e.fixedWindow(t)
+	}
 	peer, _ := e.pacer.peers.get(t.to.Addr)
 	rate := min(peer.current(e.now.Mono), e.pacer.current(e.now.Mono)/float64(max(e.pacer.sharing, 1)))
 	roundTrip := t.split.flow.least
@@ -114,6 +122,12 @@ func (e *Endpoint) throttled(to Peer) bool {
 // slows only what goes there. Queues on the way to two in a row are taken to be this node's own.
 func (e *Endpoint) sampleBulk(t *Transfer, roundTrip time.Duration) {
 	s, p, now := t.split, &e.pacer, e.now.Mono
+	if t.first {
+		e.sampleWidth(&s.flow, roundTrip)
+	}
+	if e.Narrow() {
+		return
+	}
 	f := &s.flow
 	if f.least == 0 {
 		path, _ := e.paths.peers.get(t.to.Addr)
@@ -153,23 +167,24 @@ func (e *Endpoint) sampleBulk(t *Transfer, roundTrip time.Duration) {
 
 // nextBulk returns the Bulk transfer whose turn it is, or nil if none has anything to send.
 func (e *Endpoint) nextBulk() *Transfer {
-	e.pacer.sharing, e.pacer.flying = 0, 0
-	urgent := false
+	e.pacer.sharing, e.pacer.flying, e.pacer.next = 0, 0, nil
 	for _, t := range e.transfers {
 		if s := t.split; s != nil && s.paced && s.open {
-			urgent = urgent || t.pace != Bulk && t.live(e.now.Mono) && s.owed > 0
+			if t.live(e.now.Mono) && s.owed > 0 && (e.pacer.next == nil || t.precedence() > e.pacer.next.precedence()) {
+				e.pacer.next = t
+			}
 			e.pacer.sharing += min(s.owed, 1)
-			e.pacer.flying += len(s.flights) * s.size
+			e.pacer.flying += (len(s.flights) - e.passed(s)) * s.size
 		}
 	}
-	if e.pacer.sharing == 0 {
+	if e.pacer.next == nil {
 		return nil
 	}
 	var first *Transfer
 	for _, t := range e.transfers {
 		switch {
-		case t.split == nil || !t.split.paced || urgent && t.pace == Bulk || !t.live(e.now.Mono) || first != nil && t.id <= e.pacer.served || !e.sendable(t):
-		case t.id > e.pacer.served:
+		case t.split == nil || !t.split.paced || t.precedence() < e.pacer.next.precedence() || !t.live(e.now.Mono) || first != nil && t.id <= e.pacer.served || !e.sendable(t):
+		case t.id > e.pacer.served || e.Narrow():
 			return t
 		default:
 			first = t

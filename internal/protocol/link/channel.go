@@ -50,6 +50,8 @@ const (
 	Urgent Manner = 1 << iota
 	// Extra is for a peer that is neither a parent nor a child. The channel's own allowance does not pay for it.
 	Extra
+	// First is paced if it takes several datagrams, and then goes ahead of all else that is.
+	First
 )
 
 // Tell is Deliver on a channel. It gives up after tellTries in a row that bring no progress.
@@ -58,7 +60,8 @@ func (e *Endpoint) Tell(c *Channel, kind Kind, body []byte, m Manner, until time
 	if m&Extra == 0 {
 		t.payer = c
 	}
-	if len(body) > bulkAbove {
+	t.first = m&First != 0 && len(body) > MaxBody
+	if t.first || len(body) > bulkAbove {
 		t.pace = Bulk
 	}
 	return e.start(t)

@@ -73,9 +73,9 @@ type Transfer struct {
 	ackedAt time.Duration
 
 	// channel is set for Tell and Probe, which rest after limit tries. payer is the channel whose allowance pays.
-	channel, payer  *Channel
-	limit           int
-	resting, urgent bool
+	channel, payer         *Channel
+	limit                  int
+	resting, urgent, first bool
 }
 
 func (t *Transfer) live(now time.Duration) bool { return !t.acked && now < t.until }
@@ -219,7 +219,7 @@ func (e *Endpoint) lossy() bool { return e.Loss() > lossyAbove && e.Queueing() <
 
 // try sends a transfer that has had no answer, and schedules the next try.
 func (e *Endpoint) try(t *Transfer) {
-	if t.channel != nil && t.misses >= t.limit {
+	if t.channel != nil && t.misses >= t.limit && !e.mayBeQueued(t) {
 		e.Rest(t)
 		return
 	}

@@ -78,6 +78,9 @@ func (r *round) hold(v *version, giver *tie, in roll.Book) {
 	if !related {
 		r.unlearn()
 	}
+	if v.total != nil {
+		r.weigh(v.total.Bytes())
+	}
 	r.publish()
 	if !r.hasMajority && r.showsMajority() {
 		r.hasMajority, r.majorityAt = true, r.now()

@@ -60,11 +60,14 @@ func nearer(point uint64, a, b link.Peer) int {
 }
 
 func newLadder(t *tree, lane engine.Lane) *ladder {
-	l := &ladder{tree: t, lane: lane, want: 1, stale: true, orphanedAt: t.now()}
+	return &ladder{tree: t, lane: lane, want: t.parentsIn(lane), stale: true, orphanedAt: t.now()}
+}
+
+func (t *tree) parentsIn(lane engine.Lane) int {
 	if lane == engine.Headline {
-		l.want = t.shape.Parents
+		return t.shape.Parents
 	}
-	return l
+	return 1
 }
 
 func (l *ladder) lot() lot.Tree { return lot.Tree{Epoch: l.epoch, Lane: uint8(l.lane)} }

@@ -50,6 +50,8 @@ const (
 	flagStale
 	// flagLate: it came back too late to be counted, and so did those that get the total through it.
 	flagLate
+	// flagNarrow: the headline is large, and its link or one above it is narrow.
+	flagNarrow
 )
 
 // header opens every message of a round. Any message may be lost, repeated or late.

@@ -26,7 +26,8 @@ func (r *round) isRoot() bool {
 func (r *round) stalled() bool {
 	wait := r.alarm.scaled(stallAfter)
 	wait += time.Duration(r.h.Self.ID.Node % uint64(wait/2))
-	return r.ladder.isHead() && len(r.ladder.unsure) == 0 && !r.strained() && r.alarm.reached(max(r.start(), r.pendingAt)+r.wait(wait, 8))
+	patient := r.strained() || r.tree.mayBeNarrow()
+	return r.ladder.isHead() && len(r.ladder.unsure) == 0 && !patient && r.alarm.reached(max(r.start(), r.pendingAt)+r.wait(wait, 8))
 }
 
 // lose gives the total up, so that a root makes it afresh while there is time.
@@ -49,7 +50,7 @@ func (r *round) stepRoot() {
 		return
 	}
 	root := r.isRoot()
-	if !root && !r.stalled() || !r.alarm.reached(r.makeAt()) {
+	if !root && !r.stalled() || r.gathering() || !r.alarm.reached(r.makeAt()) {
 		return
 	}
 	if r.tried != r.state() {
@@ -112,8 +113,13 @@ func (r *round) makeAt() time.Duration {
 		usual = min(usual, before.rank.present())
 	}
 	latest := r.start() + r.wait(r.alarm.scaled(longestWait), 6)
+	enough := total.NearlyAll(present, usual)
+	if r.tree.mayBeNarrow() {
+		// A revision would take seconds more, and a child's offers come one after another.
+		latest, enough = r.Close+r.h.Epochs.Length, present >= usual
+	}
 	switch {
-	case usual > 0 && total.NearlyAll(present, usual):
+	case usual > 0 && enough:
 		return r.apartUntil
 	case usual > 0 && r.isMajority(rank{counted: present}):
 		return min(quiet, latest)

@@ -90,7 +90,7 @@ func (r *round) link() *link.Endpoint { return r.h.Link }
 
 // wait returns a wait, stretched by so many times the delay that starved hosts or full queues add.
 func (r *round) wait(d time.Duration, queues int) time.Duration {
-	return d + time.Duration(queues)*r.link().Stretch()
+	return d + time.Duration(queues)*max(r.link().Stretch(), r.tree.ifNarrow(narrowStretch))
 }
 
 // start is when the round's work began here: at the close, or when the node joined.
@@ -135,6 +135,7 @@ func (r *round) base() roll.Book {
 // addLeaf adds one node's summary of itself.
 func (r *round) addLeaf(region string, s *summary.Summary) {
 	leaf := &part{roll: roll.Roll{roll.KeyOf(s.Prefix.First(), s.Counted > 0)}, head: s.Head, encoded: s.Append(nil)}
+	r.weigh(leaf.encoded)
 	if p := r.add(region, leaf); p != nil {
 		p.own = p.own.Plus(leaf.roll)
 	}
@@ -192,6 +193,7 @@ func (r *round) step() {
 	if r.phase == open {
 		return
 	}
+	r.rejoinLadder()
 	r.followLadder()
 	for _, t := range r.ties {
 		r.settle(t)
@@ -205,7 +207,7 @@ func (r *round) step() {
 	r.stepRoot()
 	r.stepOffers()
 	r.stepPolls()
-	for _, t := range r.ties {
+	for _, t := range r.byLoad() {
 		r.stepNews(t)
 	}
 	r.stepBreakdown()

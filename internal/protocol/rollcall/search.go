@@ -38,7 +38,7 @@ func (r *round) searches() bool {
 		overdue := func() bool {
 			return r.alarm.reached(r.start()+r.wait(r.alarm.scaled(stallAfter), 8)) && r.link().Punctual()
 		}
-		if r.lane != engine.Headline || !orphan && !overdue() {
+		if r.lane != engine.Headline || r.tree.mayBeNarrow() || !orphan && !overdue() {
 			return false
 		}
 	case r.lane != engine.Headline && !total.NearlyAll(r.rank.counted, headline.rank.counted):

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"peerstat/internal/figures/roll"
+	"peerstat/internal/protocol/engine"
 	"peerstat/internal/protocol/link"
 )
 
@@ -100,7 +101,10 @@ func (t *tie) hasOffered() bool { return len(t.offered) > 0 }
 func (t *tie) isMate() bool { return t.up == mate || t.down == mate }
 
 // manner gives the tree's own ties an allowance each, and tests an upstream quickly.
-func (t *tie) manner() (m link.Manner) {
+func (r *round) manner(t *tie) (m link.Manner) {
+	if r.lane == engine.Headline && r.tree.large {
+		m |= link.First
+	}
 	if t.up != none {
 		m |= link.Urgent
 	}
@@ -112,7 +116,7 @@ func (t *tie) manner() (m link.Manner) {
 
 func (r *round) tell(t *tie, kind link.Kind, body []byte) *link.Transfer {
 	r.spent += min(len(body), link.MaxBody) + link.Envelope
-	return r.link().Tell(&t.Channel, kind, body, t.manner(), r.Deadline)
+	return r.link().Tell(&t.Channel, kind, body, r.manner(t), r.Deadline)
 }
 
 // tie returns the tie to a peer, or nil if there are too many.
@@ -185,6 +189,7 @@ func (r *round) takeHeader(t *tie, from link.Sender, h header) {
 		r.forget(t)
 		t.heard, t.asked, t.restartedAt = heard{lag: t.heard.lag}, nil, r.now()
 	}
+	r.takeNarrow(t, h)
 	lag := r.h.Now.Wall - from.Sent
 	if !t.heard.any() {
 		r.noticeClone(t)
@@ -230,7 +235,8 @@ func (r *round) headerFor(t *tie) header {
 	t.serial++
 	t.belief.role, t.belief.greeted = t.up, true
 	f := flagIf(t.belief.acked, flagResumed) | flagIf(r.anchoredFor(t), flagAnchored) |
-		flagIf(len(r.base()) == 0, flagWhole) | flagIf(r.stale(), flagStale) | flagIf(r.late, flagLate)
+		flagIf(len(r.base()) == 0, flagWhole) | flagIf(r.stale(), flagStale) | flagIf(r.late, flagLate) |
+		flagIf(r.tree.narrowAbove(), flagNarrow)
 	return header{epoch: uint16(r.Epoch), lane: r.lane, role: t.up, flags: f, rank: r.rank, serial: t.serial, scope: r.ladder.scope(), height: r.ladder.height(), lead: r.lead}
 }
 
@@ -240,6 +246,8 @@ func (r *round) baseFor(t *tie) roll.Book {
 	switch {
 	case r.tree.shape.WholeRolls || t.heard.flags&flagWhole != 0:
 		return nil
+	case r.tree.mayBeNarrow():
+		return nil // the last total may have reached only one of the two, and a wrong guess has the figures sent again
 	case !t.familiar && t.ID.Region == home:
 		return roll.Book{{Region: home, Roll: r.base().Of(home)}}
 	case !t.familiar:

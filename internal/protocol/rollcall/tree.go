@@ -39,6 +39,7 @@ type peer struct {
 type tree struct {
 	h     *engine.Host
 	shape Shape
+	bulk
 	alarm *alarm
 	peers map[link.Peer]*peer
 	// hints are candidates that peers have named, newest last.
@@ -54,7 +55,7 @@ type tree struct {
 }
 
 func newTree(h *engine.Host, s Shape, a *alarm) *tree {
-	return &tree{h: h, shape: s, alarm: a, peers: map[link.Peer]*peer{}, tendAt: clock.Never}
+	return &tree{h: h, shape: s, bulk: bulk{usual: s}, alarm: a, peers: map[link.Peer]*peer{}, tendAt: clock.Never}
 }
 
 func (t *tree) now() time.Duration { return t.h.Now.Mono }
@@ -78,7 +79,7 @@ func (t *tree) health(p *peer) health {
 	switch {
 	case !answered:
 		return untried
-	case roundTrip > slowTrip+4*t.h.Link.Queueing():
+	case roundTrip > slowTrip+4*t.h.Link.Queueing()+t.ifNarrow(narrowTrip):
 		return slow
 	}
 	p.tries, p.retests = silentTries, 0
@@ -89,7 +90,7 @@ func (t *tree) silentFor(p *peer, doubt time.Duration) bool {
 	tries, since := p.Unanswered()
 	l := t.h.Link
 	enough := tries >= p.tries || tries >= briefTries && l.RoundTrip(p.Peer) > farTrip
-	return enough && t.alarm.reached(since+l.Timeout(p.Peer)+doubt+2*l.Queueing()+latenessFactor*l.Lateness())
+	return enough && t.alarm.reached(since+l.Timeout(p.Peer)+doubt+t.ifNarrow(narrowTrip)+2*l.Queueing()+latenessFactor*l.Lateness())
 }
 
 // recheck probes a peer that has been given up on, since it has been heard or is needed. Only an answer brings it back.
@@ -125,6 +126,7 @@ func (t *tree) relist() {
 
 func (t *tree) step(rounds []*round) {
 	tend := t.alarm.reached(t.tendAt)
+	t.fit(tend)
 	if tend {
 		t.epoch, t.close, t.tendAt = t.coming, t.nextClose, clock.Never
 	}
@@ -135,6 +137,7 @@ func (t *tree) step(rounds []*round) {
 	for _, l := range t.ladders {
 		if tend {
 			l.setGateway(slices.ContainsFunc(rounds, func(r *round) bool { return r.ladder == l && r.hasChildAbroad() }))
+			l.leaveBehind(rounds)
 		}
 		l.step()
 		if tend {

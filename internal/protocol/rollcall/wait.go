@@ -39,12 +39,15 @@ func (r *round) childrenAreIn() bool {
 	if unknown && !r.ladder.isLeaf() && !r.alarm.reached(r.start()+r.wait(patience, 3)) {
 		return false
 	}
-	return !slices.ContainsFunc(r.ties, r.waitsFor)
+	if r.reshaped() {
+		return (r.ladder.isLeaf() || r.alarm.reached(r.start()+patience)) && !r.gathering()
+	}
+	return !slices.ContainsFunc(r.ties, r.waitsFor) && !r.gathering()
 }
 
 // waitsFor reports whether a child's offer may still come, and no other child has brought the same nodes.
 func (r *round) waitsFor(t *tie) bool {
-	if !t.awaited || len(t.offered) > 0 || t.heard.any() && t.down == none && t.up != mate {
+	if !t.awaited || r.passesOn(t.Peer) || len(t.offered) > 0 || t.heard.any() && t.down == none && t.up != mate {
 		return false
 	}
 	// The waits of all levels run from the close, so each adds only the time for a few tries.
