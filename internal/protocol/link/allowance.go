@@ -89,6 +89,9 @@ func (e *Endpoint) afford(to Peer, size int, c *Channel) bool {
 		a.replies.put(to.Addr, owed-1, now, replyLasts, maxOwed)
 		e.chargeUnheard(size + Envelope)
 	case c != nil && e.heard() && c.allowance.take(e.channelRate(), now):
+		if e.Strained() {
+			c.allowance += bucket(time.Duration(min(size/MaxPayload, channelRate.burst)) * e.channelRate().every)
+		}
 		e.chargeUnheard(size + Envelope)
 	default:
 		return e.affordExtra(size)

@@ -20,6 +20,8 @@ const (
 	// Replies that are swamped later than usual show a queue that more datagrams would only lengthen.
 	// That is believed for swampLasts, or until replies are quick again. Afterwards it stretches waits by at most maxStretch.
 	swamped, swampLasts, maxStretch = 300 * time.Millisecond, 8 * time.Second, 250 * time.Millisecond
+	// strained is a lateness that a close on a crowded host does not explain.
+	strained = 120 * time.Millisecond
 	// After a timer that is over punctual late, a node counts as late for lateFactor times as long, up to longestLate.
 	punctual, lateFactor, longestLate = 30 * time.Millisecond, 8, 2 * time.Second
 )
@@ -122,3 +124,6 @@ func (e *Endpoint) Stretch() time.Duration {
 	}
 	return max(min(e.Queueing(), maxStretch), e.Lateness())
 }
+
+// Strained reports whether the node's timers have lately been far behind, or its peers' replies are now.
+func (e *Endpoint) Strained() bool { return e.Lateness() > strained || e.now.Mono < e.delay.clearAt }

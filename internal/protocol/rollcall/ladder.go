@@ -304,7 +304,7 @@ func (l *ladder) placeOf(region uint32) lot.Place {
 
 // width returns how many candidates may be probed at once.
 func (l *ladder) width(hasParent bool) int {
-	if hasParent {
+	if hasParent || l.h.Link.Strained() {
 		return probeWidth
 	}
 	every := widenEvery + l.h.Link.Queueing()

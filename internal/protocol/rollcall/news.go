@@ -89,7 +89,7 @@ func (r *round) teaches(t *tie) bool {
 		return false
 	}
 	if t.isParent() {
-		return t.upAt > r.firstHeldAt || t.heard.flags&flagTeach != 0 // a new parent may have to add to the total
+		return t.heard.flags&flagTeach != 0 // a new root has to add to the total
 	}
 	return t.belief.rank.exists() && (t.down == lead || t.down == bridge || t.isMate() || t.heard.flags&flagTeach != 0)
 }
@@ -124,8 +124,12 @@ func (r *round) newsFor(t *tie, gives bool) (n news) {
 func (r *round) concerns(t *tie, p *pile, gives bool) roll.Roll {
 	offered := t.offered.Of(p.region)
 	switch {
-	case t.isMate() && (t.familiar && t.restartedAt == 0 || t.heard.flags&flagTeach != 0), t.isParent() && (gives || len(p.pending) > 0 || t.heard.flags&flagTeach != 0):
+	case r.link().Strained() && p.region != t.ID.Region && t.heard.flags&flagTeach == 0 && !t.familiar:
+		return p.in.Both(offered)
+	case t.isMate() && (t.familiar && t.restartedAt == 0 || t.heard.flags&flagTeach != 0), t.isParent() && t.heard.flags&flagTeach != 0 && len(p.held) > 0:
 		return p.in
+	case t.isParent() && gives:
+		return p.in.Both(offered.Plus(t.belief.holds.Of(p.region)))
 	case t.isParent():
 		return nil
 	case t.ID.Region == p.region && t.heard.scope > ident.RegionDepth:

@@ -87,8 +87,7 @@ func (r *round) floods(t *tie) bool {
 // mayOffer reports whether a peer is one that the node sends parts to, and it is time.
 func (r *round) mayOffer(t *tie) bool {
 	switch {
-	case t.up == bridge && r.strained():
-		r.alarm.reached(r.now() + maxOfferGap)
+	case (t.up == bridge || t.up == none && t.down == bridge) && r.strained():
 		return false
 	case r.joinedLate() || t.belief.growth == r.growth || t.up == none && t.down != mate && !r.floods(t):
 		return false

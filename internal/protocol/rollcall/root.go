@@ -124,6 +124,9 @@ func (r *round) makeAt() time.Duration {
 	case usual > 0 && r.isMajority(rank{counted: present}):
 		return min(quiet, latest)
 	}
+	if r.strained() {
+		return r.lastCall()
+	}
 	return max(min(quiet, latest), r.start()+r.wait(r.alarm.scaled(minorityAfter), 6))
 }
 

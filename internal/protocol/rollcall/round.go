@@ -102,8 +102,15 @@ func (r *round) joinedLate() bool {
 	return r.begunAt > r.Close && r.bag.counted == 0
 }
 
-// strained reports whether the node is short of time and has parents. It then keeps to the tree.
-func (r *round) strained() bool { return len(r.ladder.parents) > 0 && !r.link().Punctual() }
+// strained reports whether the node's host or network has lately been overloaded. It then keeps to the tree, and
+// makes no minority's total in haste: every way around a break moves whole regions' parts and rolls, and so adds to the load.
+func (r *round) strained() bool {
+	if !r.link().Strained() {
+		return false
+	}
+	r.alarm.reached(r.now() + maxPollGap) // nothing else says when that ends
+	return true
+}
 
 func (r *round) frozen() bool { return r.now() >= r.Deadline-freeze(r.h.Epochs.Length) }
 

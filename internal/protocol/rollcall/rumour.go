@@ -55,7 +55,7 @@ func (r *round) stepRumours() {
 	if r.ladder.losses >= u.losses+r.ladder.want {
 		u.losses, u.left, u.told = r.ladder.losses, rumourTotals, rank{}
 	}
-	if r.total == nil || !r.link().Punctual() {
+	if r.total == nil || !r.link().Punctual() || r.link().Strained() {
 		return
 	}
 	if u.left > 0 && u.told != r.rank && (len(r.versions) > 1 || r.total.earlier != nil) {
