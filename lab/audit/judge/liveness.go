@@ -142,7 +142,7 @@ func (j *judge) checkSide(promise Promise, epoch int64, side []*process, row *ep
 		case final == nil && min(p.signalled, p.lastSeen) < j.Deadline(epoch)+j.Span(0.35):
 			continue // stopped before it could be asked
 		case final == nil:
-			j.test(promise, false, row.number, func() string { return j.name(p) + " has no final figures" + lastReason(p, epoch) })
+			j.test(promise, false, row.number, func() string { return j.name(p) + " has no final figures" + lastReason(p, record.Numbered, epoch) })
 		case omissions[final.Hash] != "":
 			j.testAnswer(promise, false, p, final, "counts %d and omits %s", final.body.Counted, omissions[final.Hash])
 		default:
@@ -170,9 +170,9 @@ func (j *judge) heldSince(p *process, epoch int64) (held *sighting) {
 	return held
 }
 
-func lastReason(p *process, epoch int64) string {
+func lastReason(p *process, kind record.Kind, epoch int64) string {
 	for _, s := range slices.Backward(p.answers[epoch]) {
-		if s.body.Reason != "" {
+		if s.Kind == kind && s.body.Reason != "" {
 			return ": " + s.body.Reason
 		}
 	}
