@@ -23,8 +23,8 @@ func TestTheLotIsTheProducts(t *testing.T) {
 	for region, size := range plan.Regions {
 		regions = append(regions, ledger.Sized{ID: id(plan.First(region)).Region, Nodes: size})
 	}
-	spared := 0
-	for epoch := int64(0); epoch < 40*lot.Term; epoch += lot.Term - 3 {
+	spared := map[int]bool{}
+	for epoch := int64(0); epoch < 200*lot.Term; epoch += lot.Term - 3 {
 		ours, draw := record.Lot{Plan: plan, Epoch: epoch, Lane: int(epoch % 3)}, lot.Tree{Epoch: epoch, Lane: uint8(epoch % 3)}
 		place := func(node int) lot.Place { return draw.PlaceOf(id(node).Region, plan.Regions[plan.Region(node)]) }
 		rank := func(cluster ident.Prefix, point func(region uint32) uint64) []int {
@@ -47,12 +47,15 @@ func TestTheLotIsTheProducts(t *testing.T) {
 		}))
 		depth := shape.CellDepth(plan.Regions[0])
 		cell := rank(id(near).Prefix(depth), draw.Point)
-		if cell[0] == rank(id(near).Prefix(depth-shape.Stride), draw.Point)[0] {
-			cell, spared = cell[shape.Parents:], spared+1
+		best := cell[0]
+		for _, wider := range []int{depth - shape.Stride, ident.RegionDepth} {
+			if best == rank(id(near).Prefix(wider), draw.Point)[0] {
+				cell, spared[wider] = cell[shape.Parents:], true
+			}
 		}
 		check(record.Cell, near, cell)
 	}
-	if spared == 0 {
-		t.Error("the cell never spared its best nodes")
+	if len(spared) < 2 {
+		t.Errorf("the cell's best nodes carried only the clusters of depth %v", spared)
 	}
 }

@@ -60,16 +60,18 @@ func (l Lot) Holding(role Role, near int) []int {
 	return ranked[:min(len(ranked), carriersPerCluster)]
 }
 
-// cell ranks a node's cell. The two best are left out if they carry a wider cluster, since the cell then spares them.
+// cell ranks a node's cell. It leaves out two of the best for each wider cluster that they carry, since no node carries two levels.
 func (l Lot) cell(node int) []int {
 	depth := 0
 	for size := l.Plan.Regions[l.Plan.Region(node)]; size > cellSize; size /= 2 {
 		depth++
 	}
-	ranked, wider := l.nearest(node, depth, l.point(node)), max(depth-stride, 0)
-	bestOfWider := bits.LeadingZeros64((l.nodeHash(node)^l.point(node))<<wider) >= depth-wider
-	if depth > 0 && bestOfWider && len(ranked) > 2*parents {
-		return ranked[parents:]
+	ranked, distance := l.nearest(node, depth, l.point(node)), l.nodeHash(node)^l.point(node)
+	for wider := depth; wider > 0 && len(ranked) > 2*parents; ranked = ranked[parents:] {
+		wider = max(wider-stride, 0)
+		if bits.LeadingZeros64(distance<<wider) < depth-wider {
+			break
+		}
 	}
 	return ranked
 }
