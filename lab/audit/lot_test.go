@@ -18,7 +18,11 @@ func TestTheLotIsTheProducts(t *testing.T) {
 	const near, abroad = 5, 800
 	plan := &record.Plan{Regions: append([]int{700, 90, 40, 9, 3, 1}, slices.Repeat([]int{4}, 16)...)}
 	shape := rollcall.Default
-	id := func(node int) ident.ID { return ident.Of(plan.RegionName(node), record.NodeName(node)) }
+	var ids []ident.ID
+	for node := range plan.Size() {
+		ids = append(ids, ident.Of(plan.RegionName(node), record.NodeName(node)))
+	}
+	id := func(node int) ident.ID { return ids[node] }
 	var regions []ledger.Sized
 	for region, size := range plan.Regions {
 		regions = append(regions, ledger.Sized{ID: id(plan.First(region)).Region, Nodes: size})
