@@ -58,6 +58,11 @@ func TestTheLotIsTheProducts(t *testing.T) {
 			}
 		}
 		check(record.Cell, near, cell)
+		branch := rank(id(near).Prefix(depth-shape.Stride), draw.Point)
+		if branch[0] == rank(id(near).Prefix(ident.RegionDepth), draw.Point)[0] {
+			branch = branch[shape.Parents:]
+		}
+		check(record.Branch, near, branch)
 	}
 	if len(spared) < 2 {
 		t.Errorf("the cell's best nodes carried only the clusters of depth %v", spared)

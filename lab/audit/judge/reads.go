@@ -59,7 +59,9 @@ func (j *judge) checkReads(epoch int64, side, prompt []*process, row *epochRow) 
 		last := lastFollowed(p, epoch)
 		if last == nil || !last.body.hasFigures() {
 			if min(p.signalled, p.lastSeen) > j.Deadline(epoch)+j.Span(0.35) {
-				j.test(Series, false, row.number, func() string { return j.name(p) + " did not end on every series" + lastReason(p, record.Followed, epoch) })
+				j.test(Series, false, row.number, func() string {
+					return j.name(p) + " did not end on every series" + lastReason(p, record.Followed, epoch)
+				})
 				row.series = append(row.series, math.Inf(1))
 			}
 			continue

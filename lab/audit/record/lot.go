@@ -19,6 +19,7 @@ const (
 	Candidates Role = "candidates" // those and the ones that would stand in for them, up to 20
 	Carriers   Role = "carriers"   // the region's two parents and the next in line
 	Cell       Role = "cell"       // the same three of that node's cell
+	Branch     Role = "branch"     // the same three of the cluster above that cell, which in a small region is all of it
 	Gateways   Role = "gateways"   // the same three of the root's region, to which that node's region sends
 )
 
@@ -47,7 +48,9 @@ func (l Lot) Holding(role Role, near int) []int {
 	case Carriers:
 		ranked = l.nearest(near, 0, l.point(near))
 	case Cell:
-		ranked = l.cell(near)
+		ranked = l.cluster(near, l.cellDepth(near))
+	case Branch:
+		ranked = l.cluster(near, max(l.cellDepth(near)-stride, 0))
 	case Gateways:
 		root := l.candidates()[0]
 		ranked = l.nearest(root, 0, l.gatewayPoint(near, root))
@@ -60,12 +63,15 @@ func (l Lot) Holding(role Role, near int) []int {
 	return ranked[:min(len(ranked), carriersPerCluster)]
 }
 
-// cell ranks a node's cell. It leaves out two of the best for each wider cluster that they carry, since no node carries two levels.
-func (l Lot) cell(node int) []int {
-	depth := 0
+func (l Lot) cellDepth(node int) (depth int) {
 	for size := l.Plan.Regions[l.Plan.Region(node)]; size > cellSize; size /= 2 {
 		depth++
 	}
+	return depth
+}
+
+// cluster ranks those that share depth bits with a node. It leaves out two of the best for each wider cluster that they carry, since no node carries two levels.
+func (l Lot) cluster(node, depth int) []int {
 	ranked, distance := l.nearest(node, depth, l.point(node)), l.nodeHash(node)^l.point(node)
 	for wider := depth; wider > 0 && len(ranked) > 2*parents; ranked = ranked[parents:] {
 		wider = max(wider-stride, 0)

@@ -127,7 +127,7 @@ func LoadPlan(path string) (*Plan, error) {
 		if !slices.Contains(allowed, s.Do) || !slices.Contains([]string{"", "same", "old", "empty"}, s.Disk) {
 			return nil, fmt.Errorf("%s: step at %v: want one of %v, and a disk that is same, old or empty", path, s.At, allowed)
 		}
-		if roles := []Role{Roots, Candidates, Carriers, Cell, Gateways}; s.Role != "" && !slices.Contains(roles, s.Role) {
+		if roles := []Role{Roots, Candidates, Carriers, Cell, Branch, Gateways}; s.Role != "" && !slices.Contains(roles, s.Role) {
 			return nil, fmt.Errorf("%s: step at %v: want a role of %v", path, s.At, roles)
 		}
 	}
