@@ -137,6 +137,12 @@ func (f *forgery) add(epoch int64, path string, amount int64) {
 	f.change(f.final(steady, epoch), path, plus(amount))
 }
 
+// setApart makes a metric say that it covers so many nodes, and other ones than its answer.
+func (f *forgery) setApart(sighting *record.Event, metric string, counted int) {
+	f.change(sighting, metric+".fingerprint", to("other"))
+	f.change(sighting, metric+".counted", to(counted))
+}
+
 // addEverywhere changes the final answer of an epoch on every node that gave it.
 func (f *forgery) addEverywhere(epoch int64, path string, amount int64) {
 	final := f.final(steady, epoch)

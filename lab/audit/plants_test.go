@@ -173,9 +173,7 @@ var labelledPlants = []plant{
 		f.change(f.queried("tenant_ms&by=status$"), "counters.tenant_requests.groups.0.sum_at_most", to(1e15))
 	}},
 	{"a stripe that lacks a node", judge.Series, func(f *forgery) {
-		read := f.readersQuery("by=route,status,zone")
-		f.change(read, "gauges.pool_ms.fingerprint", to("other"))
-		f.change(read, "gauges.pool_ms.counted", to(1))
+		f.setApart(f.readersQuery("by=route,status,zone"), "gauges.pool_ms", 1)
 	}},
 	{"a metric absent though its stripe has writers", judge.ExactlyOnce, func(f *forgery) {
 		read := f.queried("by=route,status,zone")
@@ -189,17 +187,13 @@ var labelledPlants = []plant{
 		f.change(read, "incomplete", to(5))
 	}},
 	{"a stripe's count not stated", judge.OwnSets, func(f *forgery) {
-		read := f.queried("by=route,status,zone")
-		f.change(read, "gauges.pool_ms.fingerprint", to("other"))
-		f.change(read, "gauges.pool_ms.counted", to(1))
+		f.setApart(f.queried("by=route,status,zone"), "gauges.pool_ms", 1)
 	}},
 	{"converged over a short stripe", judge.LabelledStatus, func(f *forgery) {
 		f.change(f.convergedQuery("by=route,status,zone"), "labelled_counted", to(6))
 	}},
 	{"converged over a short metric", judge.LabelledStatus, func(f *forgery) {
-		read := f.convergedQuery("by=route,status,zone")
-		f.change(read, "gauges.pool_ms.fingerprint", to("other"))
-		f.change(read, "gauges.pool_ms.counted", to(6))
+		f.setApart(f.convergedQuery("by=route,status,zone"), "gauges.pool_ms", 6)
 	}},
 	{"partial over a stripe of 90%", judge.LabelledStatus, func(f *forgery) {
 		read := f.convergedQuery("by=route,status,zone")
@@ -213,8 +207,7 @@ var labelledPlants = []plant{
 		epoch := f.convergedQuery(labelledWindow).Epoch
 		for i, e := range f.events {
 			if e.Kind == record.Followed && f.epochOf(&e) == epoch && f.body(&e)["status"] == "converged" {
-				f.change(&f.events[i], "counters.tenant_requests.fingerprint", to("other"))
-				f.change(&f.events[i], "counters.tenant_requests.counted", to(6))
+				f.setApart(&f.events[i], "counters.tenant_requests", 6)
 			}
 		}
 	}},
