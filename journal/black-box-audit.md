@@ -247,3 +247,56 @@ Also found, and open:
 - A scale-in by half, 2 to 8 s after a close, took seven labelled metrics of that epoch from 1,000 nodes to 879. They stated it. A recount after a stripe's holders had stopped is the likely cause.
 - A node that no majority has counted since its start still confirms writes after its clock is stepped.
 - The judge's `checkWindow` lacks the rule that a stripe under 90% makes a window `partial`, and flagged six right windows.
+
+## The check of the tree with rolls
+
+A sixth checker, who had written none of the product, extended the audit from the documents to what had been promised since ce6a046.
+
+### New rules, and the choices behind them
+
+| Rule | Options | Chosen |
+| --- | --- | --- |
+| Overload passes | Busy loops starve every other program on a shared machine, and an agent that mostly sleeps hardly notices them at equal priority. Lowering its priority cannot be undone without root. | The driver stops and continues each agent, 2 ms on and up to 1.5 s off. That lacks the feedback of a full host, where more work means more delay. The runs of 1,000 below had that too, unplanned. |
+| OTLP growth is not lost | I first compared the sum at the end of the run with the last report. A planted loss went unnoticed, because busy hosts later in the plan excused every sender. | Each epoch must take an epoch's length of what was acknowledged, until the first fault that may lose some. |
+| A paused node refills | I first asked for its window in the epoch in which it woke, when it is owed nothing. A planted gap went unnoticed. | It is asked an epoch later. |
+| A short stripe makes a window `partial` | The window's own `labelled_counted` is the agent's word. | That, and also what the readers of every series saw in each epoch. |
+
+Both unnoticed plants were in rules that had reported no violation on a real record. Without the plants I would have called them tested.
+
+The roles were checked against real agents as well as against the lot's code. Of 1,996 links to parents that 1,000 agents gave in `/v1/peers`,
+1,991 led to nodes that the audit names for that node's cell, branch, region or gateways. The first such comparison found that the audit had no role for the level between a cell and its region.
+
+### Rules changed after they failed
+
+| Change | Why |
+| --- | --- |
+| An export may get 503, and in the epoch of a start it must. | The documents now say so. The old rule demanded 200, which was how those points were lost. |
+| A node that wakes from a long pause is `incomplete`. | The documents now say so, and the rule demands it as well as allowing it. |
+| A query with matchers may get 400 if it took 2 s and its agent was paused or busy meanwhile. Such a read also explains another's 429. | The limit of 2 s is documented, and runs by the wall clock. The reply still blames a query that is fine. |
+| `TestDeafNodesDoNotKeepTheRestFromConverging` lets deaf nodes be counted. | No promise leaves them out. In the first epoch of the fault the tree counted 69 to 85 of 99, and later none. A count no longer shows that every hearing node is in, so the test demands that the checker know it. |
+
+At 24d9a40 the new test of deaf nodes broke promise 3 on 2 seeds of 5: an answer just after the heal lacked a node that had never been deaf.
+At f7d3390 it passed on 12 seeds of 12. The cause was not found, so it may only have moved.
+
+### The runs
+
+All had labelled series and 10% loss, on one machine of 32 cores that other work shared. No figure was wrong in any.
+
+| Agents, plan | Agent | Host | Answers | Violations |
+| --- | --- | --- | --: | --- |
+| 300, `one-machine-labelled` | 913d163 | Timers 0.03 s late | 49,509 | None |
+| 1,000, `one-machine-labelled-1000` | 24d9a40 | Full during the deploy | 216,020 | 2,919. Nineteen were the starved queries above, and the rest came with or after the deploy and the scale-in. |
+| 1,000, the deploy alone | 913d163 | Timers 0.1 to 0.35 s late | 77,128 | 171, all reads of series. The headline was whole. |
+| 1,000, `one-machine-labelled-1000` | 0bd1c20 | Timers 0.1 to 0.2 s late | 201,272 | 2,750, all but 14 with or after the deploy and the scale-in |
+
+**Lost parents on late hosts set off a storm of offers.** At 0bd1c20 a node sent about 30 KB of offers in a calm epoch, 144 rising to 461 KB during the deploy,
+and 1.5 to 2.8 MB in each of four epochs after the scale-in. Then it ended by itself. Meanwhile four final answers omitted connected nodes, writes that had been
+handed over were lost, and readers had no series for nine epochs. In one epoch, in which no node failed, a total of 491 gave way to one of 474.
+I first put all this down to the machine's other users. But 500 agents sent over ten times what 1,000 had sent before, and 300 on a host with CPU to spare showed
+the same shape, from about 20 to 99 KB. The cause is not traced. A guess is that nothing bounds how often a stripe's long parts are offered again.
+
+**Stripes are slow after an overload.** With 3 s epochs, the first headline after it was whole in 0.08 s, but its series took 3.2 to 3.9 s, against 0.6 s before.
+In one run of four, a reader missed the deadline of 4.5 s. Waits stretch with a lateness that fades over 20 s whatever the epoch's length, which is the likely cause.
+With 10 s epochs and 1,000 agents the series of that epoch took 8 to 9 s, and no rule broke.
+
+After an overload `/v1/missing` gave an empty, `truncated` list for three epochs, though two nodes had departed. The documents allow that.
