@@ -300,3 +300,5 @@ In one run of four, a reader missed the deadline of 4.5 s. Waits stretch with a 
 With 10 s epochs and 1,000 agents the series of that epoch took 8 to 9 s, and no rule broke.
 
 After an overload `/v1/missing` gave an empty, `truncated` list for three epochs, though two nodes had departed. The documents allow that.
+
+One write of about 120,000 at 0bd1c20 got EOF within 9 ms, from an agent that no fault had touched. It was not traced. The agent may have closed an idle connection just as the client reused it.
