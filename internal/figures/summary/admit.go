@@ -27,11 +27,12 @@ const newcomer rank = 2 << 32
 // guest is added to the rank of a labelled metric in a headline, so that it takes no other's place.
 const guest rank = 4 << 32
 
-func (p plan) rank(key Key, establishedOnNode bool) rank {
+// rank takes whether some part marks the metric as established.
+func (p plan) rank(key Key, marked bool) rank {
 	switch hash := rank(key.hash()); {
-	case p.established.Has(key):
+	case p.established.Has(key), marked && p.ofHeadlines:
 		return hash
-	case establishedOnNode && !p.headline:
+	case marked && !p.headline:
 		return 1<<32 | hash
 	default:
 		return newcomer | hash

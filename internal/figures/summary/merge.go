@@ -64,7 +64,7 @@ func add(epoch int64, into ident.Prefix, parts []*Summary, established Names) (*
 		p.layers = p.layers && part.Prefix == ident.Fleet
 		s.headline = s.headline || part.headline
 	}
-	p.headline = s.headline
+	p.headline, p.ofHeadlines = s.headline, s.headline
 	s.gather(parts, p)
 	return s, nil
 }
@@ -74,6 +74,9 @@ type plan struct {
 	established Names
 	// headline keeps to a headline's limits, and fleet makes what every reader receives.
 	headline, fleet bool
+	// ofHeadlines says that the parts are headlines. Those mark the metrics of the last
+	// answer, so that a node which has just started, and has no answer, keeps the same ones.
+	ofHeadlines bool
 	// unlabelled leaves all labelled metrics to the stripes.
 	unlabelled bool
 	// layers says that the parts are a total and its revisions, and window that they are epochs.
@@ -95,7 +98,9 @@ func (s *Summary) gather(parts []*Summary, p plan) {
 			m.whole = 0
 		}
 		m.Incomplete = min(m.Incomplete+c.doubters, s.mostNodes())
-		m.established = m.established && !s.headline
+		if s.headline {
+			m.established = !p.fleet && c.rank&^guest < newcomer
+		}
 	}
 	if p.headline && s.crowded() {
 		left = append(left, s.dropLabelled()...)

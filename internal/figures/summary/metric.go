@@ -20,7 +20,7 @@ type Metric struct {
 	Series []Series
 
 	whole       int    // see Whole
-	established bool   // on some node's Roster
+	established bool   // on some node's Roster, or in a headline's part, in the last answer
 	folds       []fold // sorted by label
 }
 

@@ -112,6 +112,28 @@ func TestStrayNamesPushNothingOutOfAMerge(t *testing.T) {
 	}
 }
 
+// A node that has just started has no answer, and may yet be the root.
+func TestAHeadlineKeepsItsNamesThoughNoParentKnowsThem(t *testing.T) {
+	usual := []string{"requests", "errors", "retries", "timeouts"}
+	var keys []summary.Key
+	var batches []*summary.Batch
+	for _, name := range usual {
+		keys, batches = append(keys, counter(name)), append(batches, count(plain, name, 1))
+	}
+	const nodes = 40
+	var parts []*summary.Summary
+	for i := range nodes {
+		flood := strays(fmt.Sprint("stray", i, "-"), summary.Counter.HeadlineLimit()/2)
+		parts = append(parts, node(t, i, append(flood, batches...)...).Headline(summary.NamesOf(keys...)))
+	}
+	total := tree{TB: t}.fleet(parts)
+	for _, name := range usual {
+		if m := total.Metric(summary.Counter, name); m == nil || m.Sum() != nodes {
+			t.Errorf("%s is %+v", name, m)
+		}
+	}
+}
+
 func TestSelectingAndExtendingCommute(t *testing.T) {
 	day := newLabelledDay(t, 10_000)
 	base := tree{TB: t}.fleet(day.leaves(0, 20))
