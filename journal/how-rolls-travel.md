@@ -1,0 +1,39 @@
+# How rolls travel
+
+Every figure here is simulated, unless it is said to be from real agents.
+
+## The problem
+
+A roll lists the nodes in a part, so it grows with the fleet, while the figures hardly do. The prototype's rolls cost 4 bytes a node, and its busiest node sent up to 2 MB an epoch at 25,000 nodes.
+Its 40-bit keys were too short to ship, and ours have 64 bits.
+
+A roll is also part of exactly-once. The prototype once applied a change to a roll that it lacked, and counted 233 nodes of 153.
+
+## The options
+
+| Option | Built? |
+| --- | --- |
+| Shard by region, and send every roll whole | Yes: `peerstat-lab bench --engine whole-rolls` |
+| Shard by region, and send changes since the last epoch | Yes. This ships. |
+| One roll for the whole fleet, whole or as changes | No. We have no figures for it, beyond the prototype's. |
+
+So the comparison measures what changes add to sharding, and not what sharding saves.
+
+## What was chosen
+
+**Sharding.** A part has nodes of one region. A node is told only its region's roll, or in a larger region the 1,024 keys around its own. Only the nodes that carry other regions' parts hold those regions' rolls.
+A total travels with no roll of its own, but with a 48-bit name for each region's. A maker adds a part only if the roll that it knows has that name.
+
+**Changes.** A roll is written as runs of the last epoch's roll, and then the added keys (4838cf8). A part is usually one stretch of that roll, so on a calm day it is one run, whatever its size.
+The name of the result follows. A receiver with another base gets another name, drops the roll and asks for it whole. That is the check that the prototype lacked.
+
+**A roll outlives its maker.** The deputy has the same children as the root, and so the same rolls. In a large region the nodes that are next in line keep the roll of the cluster that they would carry.
+If a roll is lost all the same, the total is recounted.
+
+## Wrong guesses
+
+- **That every total should carry all the regions' names.** Most nodes can use only their own region's. Telling a name only to those it concerns took a total from 1,022 bytes to about 820 (c7b3f96).
+- **That changes are always cheaper.** On [narrow links](narrow-links-on-rolls.md) the last total arrives after the next close, so the two ends had different bases, and the figures went again with the rolls. There rolls go whole.
+- **That whole rolls would be rare.** Two nodes that were not tied in the last epoch share no base for other regions, so rolls cross a new bridge whole. On [real dense hosts](replacing-the-engine.md#the-dense-days)
+  bridges multiplied, and a node sent about 100 KB of offers an epoch, against 0.4 KB when calm. In one such collapse the messages that say who is in the total were larger still, at up to 216 KB a node.
+  Rolls are now told upward only when asked for (7a403be), and a strained node uses no bridge.
