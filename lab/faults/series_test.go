@@ -258,8 +258,9 @@ func TestStripesFollowTheDataAndOnlyReadersGetFigures(t *testing.T) {
 	if wait := l.wantSeen(4, []int{1}, l.all); wait > time.Second {
 		t.Errorf("the headline's watcher waited %v", wait)
 	}
-	// One root makes each layer, and at least two more nodes keep it for history. Headers, doubling and retries make a copy cost up to four.
-	if sent := l.Record().Traffic[5].Kinds["layer"]; sent > 2*4*int64(l.made[4]) {
+	// Three holders fetch each layer for history. Headers, doubling and retries make a copy cost about twice its size.
+	const holders, mostPerCopy = 3, 2.5
+	if sent := l.Record().Traffic[5].Kinds["layer"]; float64(sent) > holders*mostPerCopy*float64(l.made[4]) {
 		t.Errorf("%d bytes of figures were sent while nobody read any, and the roots made %d", sent, l.made[4])
 	}
 }
