@@ -98,8 +98,15 @@ func TestALateNodeSpendsOnlyItsReserveUntilItIsOnTimeAgain(t *testing.T) {
 	n := newNetwork(t, ipv4)
 	n.fate = lost
 	n.starve(100*ms, 3)
-	if sent := n.flood(n.b); n.a.Punctual() || sent != reserveRate.burst || n.a.SpareAt() <= n.now.Mono {
-		t.Errorf("punctual %t; it sent %d datagrams, and may spare one at %v", n.a.Punctual(), sent, n.a.SpareAt())
+	if sent := n.flood(n.b); n.a.Punctual() || sent != reserveRate.burst {
+		t.Errorf("punctual %t; it sent %d datagrams", n.a.Punctual(), sent)
+	}
+	searches := 0
+	for ; n.a.SearchAt() <= n.now.Mono && n.a.Send(n.b.self, KindSearch, nil); searches++ {
+		n.a.Flush()
+	}
+	if searches != probeRate.burst/2 {
+		t.Errorf("it then sent %d searches, which have only their share of the probes", searches)
 	}
 	n.run(longestLate)
 	if sent := n.flood(n.b); !n.a.Punctual() || sent < surplusRate.burst {
@@ -187,7 +194,7 @@ func TestANodeWithNothingLeftStillAcknowledgesAndFillsWaitingDatagrams(t *testin
 func TestMessagesThatCanWaitLeaveAShareToOthers(t *testing.T) {
 	n := newNetwork(t, ipv4)
 	spared := 0
-	for ; n.a.SpareAt() <= n.now.Mono && n.a.Send(n.b.self, KindSearch, nil); spared++ {
+	for ; n.a.SearchAt() <= n.now.Mono && n.a.Send(n.b.self, KindSearch, nil); spared++ {
 		n.a.Flush()
 	}
 	if left := n.flood(n.b); spared < surplusRate.burst/2 || left < reserveRate.burst/2 {
