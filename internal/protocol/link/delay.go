@@ -20,8 +20,9 @@ const (
 	// Replies that are swamped later than usual show a queue that more datagrams would only lengthen.
 	// That is believed for swampLasts, or until replies are quick again. Afterwards it stretches waits by at most maxStretch.
 	swamped, swampLasts, maxStretch = 300 * time.Millisecond, 8 * time.Second, 250 * time.Millisecond
-	// strained is a lateness that a close on a crowded host does not explain.
-	strained = 120 * time.Millisecond
+	// Two timers that are this late show a busy host, and one only a pause. Most are on time even then,
+	// since a scheduler favours a process that has slept.
+	strained = 50 * time.Millisecond
 	// After a timer that is over punctual late, a node counts as late for lateFactor times as long, up to longestLate.
 	punctual, lateFactor, longestLate = 30 * time.Millisecond, 8, 2 * time.Second
 )
@@ -37,6 +38,8 @@ type delay struct {
 	wakeAt, resumedAt, pausedFor time.Duration
 	// punctualAt is when the node no longer counts as late, and clearAt when its peers' replies no longer do.
 	punctualAt, clearAt time.Duration
+	// strainUntil is when each of the last two timers that showed strain is forgotten, the latest first.
+	strainUntil [2]time.Duration
 }
 
 // peak is the highest that a delay has lately been.
@@ -71,6 +74,9 @@ func (e *Endpoint) noteWaking() {
 	late := now - d.wakeAt
 	d.wakeAt, d.timers = clock.Never, [3]time.Duration{late, d.timers[0], d.timers[1]}
 	d.lateness.note(d.timers, now)
+	if late > strained {
+		d.strainUntil = [2]time.Duration{now + d.lateness.lasts, d.strainUntil[0]}
+	}
 	if late > paused {
 		d.resumedAt, d.pausedFor = now, late
 	}
@@ -126,4 +132,4 @@ func (e *Endpoint) Stretch() time.Duration {
 }
 
 // Strained reports whether the node's timers have lately been far behind, or its peers' replies are now.
-func (e *Endpoint) Strained() bool { return e.Lateness() > strained || e.now.Mono < e.delay.clearAt }
+func (e *Endpoint) Strained() bool { return e.now.Mono < max(e.delay.strainUntil[1], e.delay.clearAt) }
