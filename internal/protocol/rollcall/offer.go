@@ -69,13 +69,19 @@ func (r *round) takes(t *tie, p *pile) roll.Roll {
 	nodes := p.pending.Minus(t.belief.holds.Of(p.region))
 	// The deputy has the same children as the root, so it offers their parts only once a total turns out to lack them.
 	deputy := t.up == mate && len(r.ladder.parents) == 0 && r.total != nil && (r.knows(p) || r.polling.count > 2)
-	if (t.up == none || t.up == mate) && !deputy {
+	if (t.up == none || t.up == mate) && !deputy || t.up == bridge && !r.leadsToMaker(t) {
 		nodes = nodes.Both(p.own)
 	}
 	if !r.worthAdding(nodes) {
 		return nil
 	}
 	return nodes
+}
+
+// leadsToMaker reports whether a bridge is the way by which the total came, or that way is unknown or broken.
+// Others' parts take that way alone, or every bridge would pass them on to three more.
+func (r *round) leadsToMaker(t *tie) bool {
+	return r.giver == nil || r.giver == t || r.tree.health(r.giver.peer) == silent
 }
 
 // floods reports whether a peer gets every part, whichever way the total came and whoever is in it. Six slow

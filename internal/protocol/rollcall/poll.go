@@ -112,6 +112,7 @@ func (r *round) tellUpstreams(asks flags) {
 			t.belief.greeted, t.asks = false, t.asks|asks
 		}
 		if t.up == bridge {
+			t.belief.growth = 0
 			r.tree.recheck(t.peer) // it may be the only way, so it is never given up
 		}
 	}
