@@ -51,8 +51,7 @@ func (r *round) givesTo(t *tie) bool {
 	if !r.rank.beats(t.belief.rank) {
 		return false
 	}
-	// However many totals are made, few leave a node that has sent its share: the last, or one that has stood a while.
-	if r.spent > share && t.belief.rank.exists() && !r.whole() && !r.rank.sealed && !r.alarm.reached(r.heldAt+r.alarm.scaled(maxGather+lull)) {
+	if r.skips(t) {
 		return false
 	}
 	grace := r.heldAt + r.wait(3*r.link().RoundTrip(t.Peer)+offerGap, 2)
@@ -70,6 +69,19 @@ func (r *round) givesTo(t *tie) bool {
 		return t.belief.rank.exists() && r.total.find(t.belief.rank.digest) == nil || r.joined && t != r.giver
 	}
 	return false
+}
+
+// skips reports whether a node that has sent its share holds a revision back from a peer, in case another follows.
+// The gap runs from the last that the peer got, so the levels' waits do not add up. Only a returning crowd is waited out.
+func (r *round) skips(t *tie) bool {
+	if r.spent <= share || !t.belief.rank.exists() || r.whole() || r.rank.sealed {
+		return false
+	}
+	since := t.givenAt
+	if r.crowded() {
+		since = r.heldAt
+	}
+	return !r.alarm.reached(since + r.alarm.scaled(maxGather+lull))
 }
 
 // standsIn reports whether the node must serve a child whose lead may lack the total, or may have forgotten the child.

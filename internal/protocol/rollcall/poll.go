@@ -17,6 +17,8 @@ type polling struct {
 	// checkLead is set once the standby has brought a total. Either parent may then have failed, or be on another side.
 	checkLead bool
 	checked   *version
+	// closed is set once it has made its last check.
+	closed bool
 	// resumedAt is the last pause that it has polled after.
 	resumedAt time.Duration
 }
@@ -40,6 +42,7 @@ func (r *round) stepPolls() {
 			}
 		}
 	}
+	r.checkLast()
 	if p.checkAt > 0 && r.alarm.reached(p.checkAt) {
 		p.checkAt = 0
 		r.tellUpstreams(0)
@@ -58,6 +61,20 @@ func (r *round) stepPolls() {
 		}
 		r.tellUpstreams(flagPoll | flagIf(r.unsure(), flagTeach))
 		r.alarm.next = r.now() // for the offers to the standby
+	}
+}
+
+// checkLast tests the lead once, when the latecomers are in. A node whose parents have died since
+// its last total would otherwise find that out only at the next close, which it may not live to see.
+func (r *round) checkLast() {
+	if r.polling.closed || !r.hasMajority || r.whole() || r.lane != engine.Headline || !r.alarm.reached(r.lastCall()+r.alarm.scaled(maxGather)) {
+		return
+	}
+	r.polling.closed = true
+	for _, t := range r.ties {
+		if t.up == lead && t.lastNews == nil && !r.rank.sealed {
+			t.belief.greeted = false
+		}
 	}
 }
 

@@ -16,6 +16,8 @@ type tie struct {
 	up, down role
 	// upAt is when it last became an upstream.
 	upAt time.Duration
+	// givenAt is when the last total that it acknowledged was sent.
+	givenAt time.Duration
 	// restartedAt is when the peer was last found to have lost its memory of the round.
 	restartedAt time.Duration
 
@@ -170,7 +172,7 @@ func (r *round) settle(t *tie) {
 	case sent.Acked():
 		t.belief.acked, t.belief.learning, t.lastNews = true, sent.learning, nil
 		if sent.gives && sent.rank.beats(t.belief.rank) {
-			t.belief.rank, t.owed = sent.rank, false
+			t.belief.rank, t.owed, t.givenAt = sent.rank, false, sent.at
 		}
 		for _, page := range sent.in {
 			t.belief.knows.Add(page.Region, page.Roll)
