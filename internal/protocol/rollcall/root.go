@@ -103,6 +103,9 @@ func (r *round) makeAt() time.Duration {
 	}
 	present, usual := r.bag.present(), r.h.Ledger.Fleet()
 	if r.total != nil {
+		if r.short == r.state() {
+			return r.recountBy()
+		}
 		// A recount that lacks nodes waits until the failovers have brought all that live.
 		if present >= r.rank.present() {
 			return r.heldAt + r.wait(r.alarm.scaled(reviseGap), 2)
@@ -128,6 +131,11 @@ func (r *round) makeAt() time.Duration {
 		return r.lastCall()
 	}
 	return max(min(quiet, latest), r.start()+r.wait(r.alarm.scaled(minorityAfter), 6))
+}
+
+// recountBy returns how long a recount waits for nodes that it has asked for apart. Readers take the first that comes.
+func (r *round) recountBy() time.Duration {
+	return max(r.grewAt, r.heldAt) + r.wait(r.alarm.scaled(2*recountLull), 4)
 }
 
 // recipe is the parts of a total or a revision, region by region.
@@ -194,6 +202,10 @@ func (r *round) make() {
 			// The nodes that were asked for apart are a short trip away, and a revision costs every node a wake-up.
 			r.apartUntil, r.tried = r.now()+r.wait(doubt/2, 2), state{}
 			r.alarm.reached(r.apartUntil)
+			return
+		}
+		if r.rank.lost && c.present() < r.bag.present() && !r.alarm.reached(r.recountBy()) {
+			r.short, r.tried = r.state(), state{}
 			return
 		}
 		if r.rank.lost {

@@ -53,6 +53,8 @@ type round struct {
 	tried state
 	// apartUntil is how long its first total waits for nodes that it has asked for apart.
 	apartUntil time.Duration
+	// short is the state in which a recount would have lacked such nodes.
+	short state
 	// soughtAt is when it last asked for a roll that it lacks.
 	soughtAt time.Duration
 
