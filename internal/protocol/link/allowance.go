@@ -131,6 +131,11 @@ func (e *Endpoint) affordExtra(size int) bool {
 	return a.reserve.take(reserveRate, now)
 }
 
+// hasPlenty reports whether the node has over half of its surplus.
+func (e *Endpoint) hasPlenty() bool {
+	return e.allowance.surplus.freeAt(rate{surplusRate.every, surplusRate.burst / 2}) <= e.now.Mono
+}
+
 func (e *Endpoint) heard() bool { return e.allowance.unheard.freeAt(unheardRate) <= e.now.Mono }
 
 func (e *Endpoint) chargeUnheard(size int) {

@@ -180,3 +180,27 @@ func TestARefusedMessageIsNoAnswer(t *testing.T) {
 		t.Errorf("answered %t, acknowledged %t, spent %t", answered, transfer.Acked(), n.a.Spent(transfer))
 	}
 }
+
+func TestASlowLinkGetsEarlyRepeatsOnlyFromANodeWithAllowanceToSpare(t *testing.T) {
+	for _, busy := range []bool{false, true} {
+		n := newNetwork(t, ipv4)
+		n.fate = func(_, _ *end) []time.Duration { return []time.Duration{500 * ms} }
+		var c Channel
+		for range 2 * steadyTimes {
+			n.tell(&c, nil)
+			n.run(2 * time.Second)
+		}
+		n.fate = lost
+		if busy {
+			n.flood(n.relay)
+		}
+		n.sent = nil
+		n.tell(&c, nil)
+		n.run(900 * ms)
+		early := n.datagramsFrom(n.a)
+		n.run(300 * ms)
+		if later := n.datagramsFrom(n.a); (early == 1) != busy || later <= early {
+			t.Errorf("busy %t: %d tries within the round trip, and %d just after", busy, early, later)
+		}
+	}
+}

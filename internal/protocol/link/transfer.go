@@ -223,6 +223,10 @@ func (e *Endpoint) try(t *Transfer) {
 		e.Rest(t)
 		return
 	}
+	if e.premature(t) && !e.hasPlenty() {
+		t.next, t.spare = t.started+e.RoundTrip(t.to), false
+		return
+	}
 	if !t.spare && t.misses >= e.paths.triesToDoubt() {
 		t.overdue = true
 	}
@@ -250,6 +254,13 @@ func (e *Endpoint) try(t *Transfer) {
 	default:
 		t.next = e.now.Mono + e.retryGap(t)
 	}
+}
+
+// premature reports whether a try would repeat a message on a slow link, before any answer can have come.
+// That saves a second if the first was lost, but a busy node would have no allowance left for first tries.
+func (e *Endpoint) premature(t *Transfer) bool {
+	roundTrip := e.RoundTrip(t.to)
+	return t.misses > 0 && roundTrip > farthest && e.now.Mono < t.started+roundTrip
 }
 
 // tryAround sends through relays where the direct path may not work, and reports a peer that stays silent.
