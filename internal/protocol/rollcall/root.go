@@ -19,7 +19,9 @@ func (r *round) isRoot() bool {
 	if r.isMaker() && r.hasMajority {
 		return true
 	}
-	return r.ladder.isTop() && (r.isMaker() || !slices.ContainsFunc(r.ties, r.leadsOn))
+	// The maker of a minority's total may have made this node its parent since, and then waits for it.
+	outweighs := !r.hasMajority && r.total != nil && r.isMajority(rank{counted: r.bag.present()})
+	return r.ladder.isTop() && (r.isMaker() || outweighs || !slices.ContainsFunc(r.ties, r.leadsOn))
 }
 
 // stalled reports whether the top of a region has waited so long that it should do the root's work itself.

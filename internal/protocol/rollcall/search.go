@@ -29,10 +29,13 @@ func (r *round) searches() bool {
 	orphan := len(r.ladder.parents)+len(r.ladder.mates) == 0
 	headline := r.e.round(r.Epoch, engine.Headline)
 	switch {
-	case r.joinedLate() || r.strained():
+	case r.strained() || headline == nil || r.rank.sealed || r.whole():
 		return false
-	case headline == nil || r.rank.sealed || r.whole():
-		return false
+	case r.joinedLate():
+		// A top has nobody to poll, so it asks each link once.
+		return r.ladder.isTop() && r.total == nil && (r.search.passes == 0 || r.search.passes == 1 && len(r.search.links) > 0)
+	case r.stranded():
+		return true
 	case orphan && r.ladder.lostAt >= r.Close && r.lane == engine.Headline && !slices.ContainsFunc(r.ties, r.leadsOn):
 	case r.total == nil:
 		overdue := func() bool {
@@ -46,6 +49,13 @@ func (r *round) searches() bool {
 		return false
 	}
 	return r.alarm.reached(r.start() + r.wait(r.alarm.scaled(searchAfter), 4))
+}
+
+// stranded reports whether the node has neither a parent nor the fleet's total, halfway to the last call.
+// Slow links stretch its climb and its other waits, which would otherwise outlast that.
+func (r *round) stranded() bool {
+	lacking := r.lane == engine.Headline && len(r.ladder.parents) == 0 && !r.hasMajority
+	return lacking && r.alarm.reached((r.Close+r.lastCall())/2)
 }
 
 func (r *round) stepSearch() {
@@ -69,7 +79,7 @@ func (r *round) stepSearch() {
 		r.reuseBridges(r.before())
 	}
 	// The ladder's probes come first.
-	for len(r.ladder.unsure) == 0 && r.alarm.reached(max(s.nextAt, r.link().SearchAt())) {
+	for (len(r.ladder.unsure) == 0 || r.stranded()) && r.searches() && r.alarm.reached(max(s.nextAt, r.link().SearchAt())) {
 		if len(s.links) == 0 {
 			s.links, s.passes = r.linksToSearch(), s.passes+1
 		}
