@@ -16,6 +16,8 @@ const (
 	maxHolders = 512
 	// maxLately is how many peers are remembered only for having been heard.
 	maxLately = 32
+	// In a fleet of up to smallFleet a node remembers all that it hears of, since it can afford to try them all.
+	smallFleet = 64
 	// New contacts are greeted after greetDelay, in which a filling table replaces many of them again.
 	// One that does not reply to greetTries, as far apart, is down.
 	// Link's retries would cost five times as much for a node that is only remembered by others.
@@ -55,7 +57,7 @@ func (l *latest) remove(in ident.Prefix) {
 }
 
 // Links returns every peer that may be the node's only way to the fleet, once each: its contacts,
-// up or down, the nodes that hold it as theirs, its seeds, and the peers lately heard.
+// up or down, the nodes that hold it as theirs, its seeds, the peers lately heard, and the rest of a small fleet.
 // The caller owns the slice.
 func (t *Table) Links() []link.Peer {
 	links := make([]link.Peer, 0, t.Len()+len(t.holders)+len(t.knownSeeds)+len(t.lately))
@@ -63,7 +65,7 @@ func (t *Table) Links() []link.Peer {
 	for _, c := range slices.Concat(t.home, t.far) {
 		links = append(links, c.Peer)
 	}
-	links = append(append(links, t.holders...), t.knownSeeds...)
+	links = append(append(append(links, t.holders...), t.knownSeeds...), t.heardOf...)
 	// Of two addresses for one node, the one lately heard stays.
 	slices.SortStableFunc(links, func(a, b link.Peer) int { return a.ID.Compare(b.ID) })
 	return slices.CompactFunc(links, func(a, b link.Peer) bool { return a.ID == b.ID })
@@ -73,6 +75,19 @@ func (t *Table) heldBy(p link.Peer) {
 	if p.ID != t.self {
 		t.holders.add(p, maxHolders)
 	}
+}
+
+// hearOf remembers a peer that may not become a contact, or not stay one.
+func (t *Table) hearOf(c Contact) {
+	if t.Size == nil || c.Down {
+		return
+	}
+	_, fleet := t.Size(c.ID.Region)
+	if fleet > smallFleet {
+		t.heardOf = nil
+		return
+	}
+	t.heardOf.add(c.Peer, smallFleet)
 }
 
 // Holders returns the nodes that have said that they hold this one, for AppendContacts.

@@ -58,8 +58,8 @@ type Table struct {
 	rand *rand.Rand
 	home []Contact // nearest first
 	far  []Contact // by region
-	// holders have said that this node is their contact or seed. Links adds them, the seeds and the peers lately heard.
-	holders, knownSeeds, lately latest
+	// holders have said that this node is their contact or seed. Links adds them, the seeds, and the peers lately heard or heard of.
+	holders, knownSeeds, lately, heardOf latest
 	// Size, if set, returns how many nodes a region and the fleet are believed to have.
 	Size func(region uint32) (nodes, fleet int)
 	// heardHome is when a peer in the node's region was last heard. A node that needs relays while it
@@ -180,6 +180,7 @@ func (t *Table) Learn(c Contact) {
 	}
 	list, at, found := t.find(c.ID)
 	if !found {
+		t.hearOf(c)
 		if t.admit(list, at, c) {
 			t.gained++
 		}
@@ -217,4 +218,5 @@ func (t *Table) Remove(p ident.Prefix) {
 	*list = slices.DeleteFunc(*list, func(c Contact) bool { return p.Has(c.ID) })
 	t.holders.remove(p)
 	t.lately.remove(p)
+	t.heardOf.remove(p)
 }
