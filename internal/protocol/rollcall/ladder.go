@@ -271,7 +271,12 @@ func (l *ladder) step() {
 		if len(l.passed)+i >= 2*probeWidth {
 			tries = briefTries
 		}
-		l.probe(l.peer(c.Peer), c, tries)
+		// One that has had its tries only waits for its timeout.
+		p := l.peer(c.Peer)
+		made, _ := p.Unanswered()
+		if made < p.tries {
+			l.probe(p, c, tries)
+		}
 	}
 }
 

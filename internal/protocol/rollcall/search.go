@@ -77,6 +77,7 @@ func (r *round) stepSearch() {
 	if !s.begun {
 		s.begun = true
 		r.reuseBridges(r.before())
+		r.resumeSearch(r.before())
 	}
 	// The ladder's probes come first.
 	for (len(r.ladder.unsure) == 0 || r.stranded()) && r.searches() && r.alarm.reached(max(s.nextAt, r.link().SearchAt())) {
@@ -89,6 +90,13 @@ func (r *round) stepSearch() {
 		}
 		r.sendSearch(s.links[0], flagPoll)
 		s.links, s.nextAt = s.links[1:], s.nextAt+r.probeGap()
+	}
+}
+
+// resumeSearch takes over the pass of a round that has found nothing, which may be nil. So each link has its turn before any has another.
+func (r *round) resumeSearch(before *round) {
+	if before != nil && r.lane == engine.Headline && !before.hasMajority && len(before.search.links) > 0 {
+		r.search.links, r.search.passes = before.search.links, 1
 	}
 }
 
@@ -162,7 +170,20 @@ func (r *round) linksToSearch() (links []link.Peer) {
 }
 
 func (r *round) sendSearch(to link.Peer, f flags) {
-	r.link().Send(to, link.KindSearch, header{epoch: uint16(r.Epoch), lane: r.lane, flags: f, rank: r.rank}.append(nil))
+	r.link().Send(to, link.KindSearch, r.searchBody(f))
+}
+
+func (r *round) searchBody(f flags) []byte {
+	return header{epoch: uint16(r.Epoch), lane: r.lane, flags: f, rank: r.rank}.append(nil)
+}
+
+// answerSearch shows a peer the total. A node that is alone can afford few tries of each link, so the answer to it is repeated if it is lost.
+func (r *round) answerSearch(to link.Peer, theirs rank) {
+	if theirs.present() > 1 || !r.hasMajority || r.link().Strained() {
+		r.sendSearch(to, 0)
+		return
+	}
+	r.link().Probe(&link.Channel{Peer: to}, link.KindSearch, r.searchBody(0), briefTries, r.Deadline)
 }
 
 func (r *round) takeSearch(from link.Sender, h header) {
@@ -170,7 +191,7 @@ func (r *round) takeSearch(from link.Sender, h header) {
 		r.tree.recheck(p)
 	}
 	if h.has(flagPoll) && r.rank.beats(h.rank) {
-		r.sendSearch(from.Peer, 0)
+		r.answerSearch(from.Peer, h.rank)
 	}
 	switch {
 	case r.phase == open || !h.rank.beats(r.rank):
