@@ -37,6 +37,8 @@ type ladder struct {
 	orphanedAt, lostAt time.Duration
 	// losses counts the parents that have failed.
 	losses int
+	// doubtedAt is when the best parent's last silence began, if it was long enough to look ahead.
+	doubtedAt time.Duration
 }
 
 // choice is the outcome of a climb.
@@ -220,6 +222,7 @@ func (c *choice) sift(l *ladder, enough, width int) (found []*peer) {
 
 // step keeps the best parents that answer, and probes the candidates that may be better.
 func (l *ladder) step() {
+	l.lookAhead()
 	covered := slices.ContainsFunc(l.parents, func(p *peer) bool { return l.health(p) == live })
 	failed := func(p *peer) bool { return l.health(p) != live }
 	if covered && !l.stale && len(l.unsure) == 0 {
@@ -280,6 +283,27 @@ func (l *ladder) step() {
 	}
 }
 
+// lookAhead tests those next in line once the best parent is in doubt, so that nodes which die together cost one timeout.
+func (l *ladder) lookAhead() {
+	if len(l.parents) == 0 || l.lane != engine.Headline || l.rung >= len(l.rungs) {
+		return
+	}
+	tries, since := l.parents[0].Unanswered()
+	if tries <= briefTries || since == l.doubtedAt || !l.h.Link.Punctual() || l.h.Link.Strained() {
+		return
+	}
+	l.doubtedAt = since
+	var line []candidate
+	for _, rung := range slices.Backward(l.rungs[:l.rung+1]) {
+		line = append(line, rung...)
+	}
+	for _, c := range line[:min(len(line), l.spared(l.rung)+2*l.want)] {
+		if p := l.peer(c.Peer); p != l.parents[0] && l.health(p) != silent {
+			l.probe(p, candidate{}, silentTries)
+		}
+	}
+}
+
 // orphan starts a wider search for parents. Whatever took them may have taken candidates that answered earlier.
 func (l *ladder) orphan() {
 	l.orphanedAt = l.now()
@@ -287,7 +311,7 @@ func (l *ladder) orphan() {
 		l.orphanedAt += l.alarm.scaled(widenAfter)
 	}
 	for _, c := range l.known(slices.Concat(l.h.Contacts.Home(), l.h.Contacts.Far())) {
-		if p := l.peers[c]; p != nil && l.health(p) == live && !l.isWorse(p) && !slices.Contains(l.mates, p) {
+		if p := l.peers[c]; p != nil && l.health(p) == live && !p.owesAnswer() && !l.isWorse(p) && !slices.Contains(l.mates, p) {
 			p.Forget()
 		}
 	}

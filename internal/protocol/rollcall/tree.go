@@ -35,6 +35,12 @@ type peer struct {
 	usedAt time.Duration
 }
 
+// owesAnswer reports whether the peer has yet to answer a try.
+func (p *peer) owesAnswer() bool {
+	tries, _ := p.Unanswered()
+	return tries > 0
+}
+
 // tree is the node's knowledge of who may be its parent. It lasts from epoch to epoch, so on a calm day it sends nothing.
 type tree struct {
 	h     *engine.Host
