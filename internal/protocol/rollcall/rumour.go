@@ -29,7 +29,7 @@ type rumours struct {
 const rumourTotals = 2
 
 // behindChild is how many contacts in a silent child's region are shown the total.
-const behindChild = 3
+const behindChild = 4
 
 // takeRumour has the node test its own upstreams first, since hundreds may have heard the same peer.
 func (r *round) takeRumour(from link.Peer, shown rank) {
@@ -73,10 +73,18 @@ func (r *round) stepRumours() {
 		sent.bypassed = true
 		for _, page := range t.offered {
 			if len(page.Roll) > 1 || page.Region != r.h.Self.ID.Region {
-				r.show(r.h.Contacts.Nearest(ident.ID{Region: page.Region}.Prefix(ident.RegionDepth), t.ID.Node, behindChild))
+				r.show(r.behind(t, page.Region))
 			}
 		}
 	}
+}
+
+// behind returns contacts in a region that may get their totals through a child. The very nearest are
+// the child, its mates and the next in line, which are tied to this node or may have failed with the child.
+func (r *round) behind(child *tie, region uint32) []member.Contact {
+	near := r.h.Contacts.Nearest(ident.ID{Region: region}.Prefix(ident.RegionDepth), child.ID.Node, 2*behindChild)
+	near = slices.DeleteFunc(near, func(c member.Contact) bool { return r.tied[c.Peer] != nil })
+	return near[max(len(near)-behindChild, 0):]
 }
 
 // siblings returns the contacts that may have had the same parents as this node, or have them further up.
