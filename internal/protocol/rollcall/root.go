@@ -59,9 +59,16 @@ func (r *round) stepRoot() {
 		r.tried = r.state()
 		r.make()
 	}
-	if root && !r.merging && r.total != nil && !r.isMaker() && r.wantsMore() {
+	if root && !r.merging && r.total != nil && r.wantsMore() && (!r.isMaker() || r.lacksRoll()) {
 		r.seekRoll()
 	}
+}
+
+// lacksRoll reports whether pending nodes wait for their region's roll. A node that has revised another's headline may lack some.
+func (r *round) lacksRoll() bool {
+	return r.lane == engine.Headline && !r.rank.lost && slices.ContainsFunc(r.bag.piles, func(p *pile) bool {
+		return r.worthAdding(p.pending) && !r.knows(p)
+	})
 }
 
 // seekRoll asks the children that have pending nodes who is in the total. If that brings nothing, the total is lost.
