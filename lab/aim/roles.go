@@ -72,13 +72,13 @@ func (c Cast) Gateways(machine int) []int {
 // Region returns the members of a machine's region, its carriers first.
 func (c Cast) Region(machine int) []int { return c.ranked(c.ids[machine].Prefix(ident.RegionDepth)) }
 
-// Cell returns the members of a machine's cell, its carriers first. If its best carry a wider cluster, the next best carry the cell.
+// Cell returns the members of a machine's cell, its carriers first. If its best carry wider clusters, the next best carry the cell.
 func (c Cast) Cell(machine int) []int {
 	id, shape := c.ids[machine], rollcall.Default
 	depth := shape.CellDepth(len(c.Region(machine)))
-	members, wider := c.ranked(id.Prefix(depth)), c.ranked(id.Prefix(max(depth-shape.Stride, ident.RegionDepth)))
-	if depth > ident.RegionDepth && members[0] == wider[0] && len(members) > 2*shape.Parents {
-		return slices.Concat(members[shape.Parents:], members[:shape.Parents])
+	members, spared := c.ranked(id.Prefix(depth)), shape.Spared(lot.Tree{Epoch: c.epoch}, id, depth)
+	if len(members) > spared+shape.Parents {
+		return slices.Concat(members[spared:], members[:spared])
 	}
 	return members
 }

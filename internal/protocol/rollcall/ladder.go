@@ -171,14 +171,20 @@ func (Shape) GatewayPoint(draw lot.Tree, regions []ledger.Sized, from, to uint32
 	return ^draw.Point(to) ^ bits.Reverse64(uint64(place%groups))
 }
 
-// spared returns how many of a rung's best nodes carry wider clusters. The next best carry this one, so no node carries two levels.
-func (l *ladder) spared(rung int) (nodes int) {
-	distance := l.h.Self.ID.Node ^ l.lot().Point(l.h.Self.ID.Region)
-	depth := l.depthOf(rung)
-	for wider := rung + 1; wider < len(l.rungs)-1 && distance<<l.depthOf(wider)>>(64-depth+l.depthOf(wider)) == 0; wider++ {
-		nodes += l.shape.Parents
+// Spared returns how many of the best nodes of a member's cluster carry wider ones. The next best carry this one, so no node carries two levels.
+func (s Shape) Spared(draw lot.Tree, member ident.ID, depth int) (nodes int) {
+	distance := member.Node ^ draw.Point(member.Region)
+	for wider := depth; wider > ident.RegionDepth; nodes += s.Parents {
+		wider = max(wider-s.Stride, ident.RegionDepth)
+		if distance<<wider>>(64-depth+wider) != 0 {
+			break
+		}
 	}
 	return nodes
+}
+
+func (l *ladder) spared(rung int) int {
+	return l.shape.Spared(l.lot(), l.h.Self.ID, l.depthOf(rung))
 }
 
 // climb finds the best parents that answer. It stops early once it has met so many untried candidates.
