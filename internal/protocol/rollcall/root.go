@@ -71,9 +71,10 @@ func (r *round) lacksRoll() bool {
 	})
 }
 
-// seekRoll asks the children that have pending nodes who is in the total. If that brings nothing, the total is lost.
+// seekRoll asks the children that have pending nodes who is in the total. If that brings nothing, the
+// total is lost, unless it is whole: a recount could then only lack nodes.
 func (r *round) seekRoll() {
-	if r.lane != engine.Headline || r.stalled() {
+	if r.lane != engine.Headline || r.stalled() && !r.whole() {
 		r.lose()
 		return
 	}
