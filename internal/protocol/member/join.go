@@ -161,6 +161,9 @@ func (j *Joiner) Step(fleet int) time.Duration {
 
 // askSeeds says hello to the seeds that have not replied, and returns when it next will.
 func (j *Joiner) askSeeds() time.Duration {
+	if j.seekSeeds {
+		j.seekSeeds, j.seedRounds, j.nextSeedRound = false, 0, j.now.Mono
+	}
 	if !j.connected() || len(j.reached) == len(j.seeds) || j.seedRounds >= seedTries && !j.NeedSeeds {
 		return clock.Never
 	}

@@ -182,3 +182,9 @@ func (g *Gossip) greeted(by link.Peer, r *wire.Reader) {
 		g.link.Send(by, link.KindGreet, reply)
 	}
 }
+
+// Seeds returns those that have replied.
+func (t *Table) Seeds() []link.Peer { return t.knownSeeds }
+
+// SeekSeeds has the seeds that never replied asked again. They may have started later than this node.
+func (t *Table) SeekSeeds() { t.seekSeeds = true }

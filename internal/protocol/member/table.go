@@ -60,6 +60,8 @@ type Table struct {
 	far  []Contact // by region
 	// holders have said that this node is their contact or seed. Links adds them, the seeds, and the peers lately heard or heard of.
 	holders, knownSeeds, lately, heardOf latest
+	// seekSeeds is set until the joiner has acted on SeekSeeds.
+	seekSeeds bool
 	// Size, if set, returns how many nodes a region and the fleet are believed to have.
 	Size func(region uint32) (nodes, fleet int)
 	// heardHome is when a peer in the node's region was last heard. A node that needs relays while it

@@ -76,6 +76,9 @@ func (r *round) stepSearch() {
 	}
 	if !s.begun {
 		s.begun = true
+		if len(r.ladder.parents) == 0 {
+			r.h.Contacts.SeekSeeds()
+		}
 		r.reuseBridges(r.before())
 		r.resumeSearch(r.before())
 	}
@@ -166,7 +169,8 @@ func (r *round) linksToSearch() (links []link.Peer) {
 		links = slices.DeleteFunc(links, func(p link.Peer) bool { return r.tree.peers[p] != nil && r.tree.health(r.tree.peers[p]) == silent })
 	}
 	r.h.Rand.Shuffle(len(links), func(i, j int) { links[i], links[j] = links[j], links[i] })
-	return links
+	// Where few links work, those to the seeds are the likeliest.
+	return slices.Concat(r.h.Contacts.Seeds(), links)
 }
 
 func (r *round) sendSearch(to link.Peer, f flags) {
