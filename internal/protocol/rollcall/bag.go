@@ -105,6 +105,14 @@ func (b *bag) present() (nodes int) {
 	return nodes
 }
 
+// pending returns how many nodes the parts have that the total is not known to.
+func (b *bag) pending() (nodes int) {
+	for _, p := range b.piles {
+		nodes += len(p.pending)
+	}
+	return nodes
+}
+
 // known returns what is known of the total's roll.
 func (b *bag) known() (book roll.Book) {
 	for _, p := range b.piles {

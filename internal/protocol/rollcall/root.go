@@ -28,6 +28,9 @@ func (r *round) isRoot() bool {
 func (r *round) stalled() bool {
 	wait := r.alarm.scaled(stallAfter)
 	wait += time.Duration(r.h.Self.ID.Node % uint64(wait/2))
+	if r.crowded() {
+		wait += r.alarm.scaled(crowdGather - maxGather)
+	}
 	patient := r.strained() || r.tree.mayBeNarrow()
 	return r.ladder.isHead() && len(r.ladder.unsure) == 0 && !patient && r.alarm.reached(max(r.start(), r.pendingAt)+r.wait(wait, 8))
 }
@@ -100,14 +103,24 @@ func (r *round) crowded() bool {
 	return crowdShare*(before.rank.present()-first.rank().present()) > before.rank.present()
 }
 
+// crowdIsIn returns when a root revises for a crowd. Each such revision is as large as a total, so there are few.
+func (r *round) crowdIsIn() time.Duration {
+	soonest := r.heldAt + r.wait(r.alarm.scaled(reviseGap), 2)
+	if r.rank.present()+r.bag.pending() >= r.before().rank.present() {
+		return soonest
+	}
+	quiet := r.grewAt + r.wait(r.alarm.scaled(crowdLull), 1)
+	return max(soonest, min(quiet, r.pendingAt+r.wait(r.alarm.scaled(crowdGather), 2)))
+}
+
 // makeAt returns when a root makes its next total.
 func (r *round) makeAt() time.Duration {
 	quiet := r.grewAt + r.wait(r.alarm.scaled(lull), 2)
 	if r.total != nil && !r.rank.lost {
-		n := min(len(r.versions)-1, 4)
 		if r.crowded() {
-			n = 4
+			return r.crowdIsIn()
 		}
+		n := min(len(r.versions)-1, 4)
 		gathered := min(r.grewAt+r.wait(r.alarm.scaled(min(lull/4<<n, lull)), 1), r.pendingAt+r.wait(r.alarm.scaled(min(gather<<n, maxGather)), 2))
 		return max(gathered, r.heldAt+r.wait(r.alarm.scaled(reviseGap), 2))
 	}
@@ -206,6 +219,9 @@ func (r *round) freshRecipe() (c recipe) {
 // make adds to the total what it lacks, or makes a new one if that is heavier.
 func (r *round) make() {
 	onto, c, recounts := r.total, r.revisionRecipe(), r.rank.recounts
+	if c.counted > 0 && r.crowded() && c.present() < r.bag.pending() && r.awaitsApart() {
+		return
+	}
 	if c.counted == 0 {
 		onto, c = nil, r.freshRecipe()
 		if r.total == nil && c.present() < r.bag.present() && r.apartUntil == 0 {
@@ -244,6 +260,18 @@ func (r *round) make() {
 			r.adopt(c, onto, recounts, whole, encoded)
 		}
 	})
+}
+
+// awaitsApart reports whether a crowd's revision still waits for nodes that were asked for apart, to save another.
+func (r *round) awaitsApart() bool {
+	if r.apartUntil <= r.heldAt {
+		r.apartUntil = r.now() + r.wait(r.alarm.scaled(lull), 2)
+	}
+	if r.alarm.reached(r.apartUntil) {
+		return false
+	}
+	r.tried = state{}
+	return true
 }
 
 // cook returns the fleet's summary of the parts, and its encoding. It may run beside the node.

@@ -229,6 +229,9 @@ func (r *round) followLadder() {
 		return
 	}
 	r.climbed = l.changes
+	if r.bag.bytes > heavyBag {
+		r.polling.count = 0 // new parents are not in doubt, so only the best gets so much
+	}
 	before := r.lead
 	roles := map[*tie]role{}
 	for _, p := range l.mates {

@@ -84,10 +84,13 @@ const (
 	// Revisions are at least reviseGap apart, since each wakes every node. A root gathers for the first
 	// for up to gather, and twice as long for each that follows, up to maxGather.
 	reviseGap, gather, maxGather = 250 * time.Millisecond, 150 * time.Millisecond, 1200 * time.Millisecond
-	// While one node in crowdShare is missing, it gathers for maxGather from the first.
-	crowdShare = 8
+	// If the first total lacks one node in crowdShare, it gathers until all are back, or for crowdGather, or until a crowdLull.
+	crowdShare             = 8
+	crowdGather, crowdLull = 2 * maxGather, 2 * maxOfferGap
 	// share is the bytes that a node sends in a round before it starts to skip revisions.
 	share = 32_000
+	// heavyBag is the bytes of parts that are too many to offer to two new parents at once.
+	heavyBag = share / 4
 	// stallAfter is how long the top of a region waits for somebody else to add what it holds.
 	stallAfter = 2 * time.Second
 	// recountDrop is the most nodes that a recount may lack and still replace the total that was lost.
