@@ -52,6 +52,9 @@ func (r *round) take(t *tie, h header, v *version, in roll.Book) {
 	if t.up == standby {
 		r.polling.checkLead = true
 	}
+	if t.up == lead {
+		r.askStandby(t)
+	}
 	hadMajority := r.hasMajority
 	justMet := t.up == none || t.upAt >= r.lastCall()
 	r.hold(v, t, in)
@@ -65,6 +68,18 @@ func (r *round) take(t *tie, h header, v *version, in roll.Book) {
 	}
 }
 
+// askStandby asks who is in a new total, if only the standby was offered some region. A parent tells of no others.
+func (r *round) askStandby(giver *tie) {
+	untold := func(page roll.Page) bool {
+		return len(giver.belief.holds.Of(page.Region)) == 0 && page.Region != r.h.Self.ID.Region
+	}
+	for _, t := range r.ties {
+		if t.up == standby && slices.ContainsFunc(t.belief.holds, untold) && !r.link().Strained() {
+			t.asks |= flagTeach
+		}
+	}
+}
+
 // hold makes a heavier total the node's own. Some nodes are known to be in it.
 func (r *round) hold(v *version, giver *tie, in roll.Book) {
 	r.noteTotal(v, giver)
@@ -73,7 +88,7 @@ func (r *round) hold(v *version, giver *tie, in roll.Book) {
 		r.firstHeldAt = r.now()
 	}
 	r.total, r.rank, r.bytes, r.giver = v, v.rank(), nil, giver
-	r.heldAt, r.pendingAt = r.now(), r.now()
+	r.heldAt, r.pendingAt, r.polling.count = r.now(), r.now(), 0
 	r.versions = append(r.versions[max(len(r.versions)+1-maxVersions, 0):], v)
 	if !related {
 		r.unlearn()

@@ -126,7 +126,9 @@ func (r *round) stepOffers() {
 	}
 	o := &r.offering
 	gap := r.wait(min(offerGap<<min(o.count, 8), maxOfferGap), 1)
-	if o.count > 0 && !o.merged && !r.alarm.reached(o.at+gap) {
+	// A revision waits for nodes that are asked for apart, on every level.
+	asked := !r.link().Strained() && slices.ContainsFunc(r.ties, func(t *tie) bool { return t.apart && r.mayOffer(t) })
+	if o.count > 0 && !o.merged && !asked && !r.alarm.reached(o.at+gap) {
 		return
 	}
 	ups := slices.DeleteFunc(slices.Clone(r.ties), func(t *tie) bool { return !r.mayOffer(t) })
@@ -263,7 +265,7 @@ func (r *round) offer(t *tie) {
 		}
 	}
 	if complete {
-		t.belief.growth = r.growth
+		t.belief.growth, t.apart = r.growth, false
 	} else {
 		r.alarm.reached(r.now() + offerGap)
 	}

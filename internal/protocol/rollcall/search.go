@@ -230,7 +230,7 @@ func (r *round) considerBridge(t *tie, h header) {
 	switch {
 	case t.up == lead || t.up == bridge || t.isMate() || !r.wants(h.rank):
 	case h.rank.digest == r.rank.digest:
-	case len(r.ladder.parents) == 0 || r.total != nil && !r.hasMajority:
+	case len(r.ladder.parents)+len(r.ladder.mates) == 0 || r.total != nil && !r.hasMajority:
 		r.bridgeTo(t)
 	default:
 		r.takeRumour(t.Peer, h.rank)

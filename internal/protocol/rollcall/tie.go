@@ -27,13 +27,15 @@ type tie struct {
 	usual   roll.Book
 	// familiar is set if the two were tied in the last epoch, and so have the same base for rolls.
 	familiar bool
+	// spokeOf is the regions that they spoke of then. The peer may lack the others' rolls.
+	spokeOf []uint32
 	// offered is the nodes that it has offered, and asked those of them that it has been asked for apart.
 	offered, asked roll.Book
 
 	belief belief
 	// serial numbers the messages to it.
 	serial int
-	// apart is set once it has asked for nodes apart.
+	// apart is set when it has asked for nodes apart, until they are offered.
 	apart bool
 	// owed is set when it has polled for a total that the node has, until it has that.
 	owed bool
@@ -130,6 +132,9 @@ func (r *round) tie(at link.Peer) *tie {
 	if before := r.before(); before != nil && before.tied[at] != nil {
 		last := before.tied[at]
 		t.familiar, t.heard.lag = last.belief.acked || last.heard.any(), last.heard.lag
+		for _, page := range slices.Concat(last.belief.holds, last.belief.knows) {
+			t.spokeOf = append(t.spokeOf, page.Region)
+		}
 		if before.lane == r.lane && last.belief.acked && last.up != bridge {
 			t.belief.role, t.belief.greeted = last.belief.role, true // it expects this node
 		}
@@ -250,10 +255,9 @@ func (r *round) baseFor(t *tie) roll.Book {
 		return nil
 	case r.tree.mayBeNarrow():
 		return nil // the last total may have reached only one of the two, and a wrong guess has the figures sent again
-	case !t.familiar && t.ID.Region == home:
-		return roll.Book{{Region: home, Roll: r.base().Of(home)}}
-	case !t.familiar:
-		return nil
 	}
-	return r.base()
+	return slices.DeleteFunc(slices.Clone(r.base()), func(page roll.Page) bool {
+		bothHome := page.Region == home && t.ID.Region == home
+		return !bothHome && !(t.familiar && slices.Contains(t.spokeOf, page.Region))
+	})
 }
