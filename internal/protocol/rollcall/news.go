@@ -77,11 +77,22 @@ func (r *round) skips(t *tie) bool {
 	if r.spent <= share || !t.belief.rank.exists() || r.whole() || r.rank.sealed {
 		return false
 	}
+	if r.rank == r.rumours.told {
+		return false // those who have been shown it would each fetch it from here
+	}
+	if r.bringsCrowd(t) {
+		return false
+	}
 	since := t.givenAt
 	if r.crowded() {
 		since = r.heldAt
 	}
 	return !r.alarm.reached(since + r.alarm.scaled(maxGather+lull))
+}
+
+// bringsCrowd reports whether a majority's total has one node in crowdShare more than a peer's, which few of an epoch's can.
+func (r *round) bringsCrowd(t *tie) bool {
+	return r.hasMajority && !r.link().Strained() && crowdShare*(r.rank.counted-t.belief.rank.counted) > r.rank.counted
 }
 
 // standsIn reports whether the node must serve a child whose lead may lack the total, or may have forgotten the child.
