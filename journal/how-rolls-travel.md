@@ -19,6 +19,21 @@ A roll is also part of exactly-once. The prototype once applied a change to a ro
 
 So the comparison measures what changes add to sharding, and not what sharding saves.
 
+These runs are of the real day at 3c8fa02, and every epoch was whole. At 1,000 nodes they have 16 epochs on each of the seeds 7101 to 7103, and at 10,000 they have 8 on seed 7100.
+Times are seconds at p99, and traffic is for one node in one epoch.
+
+| Nodes | Rolls | First | Lag | Mean KB | Busiest KB | Datagrams |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1,000 | **Changes** | 0.96, 0.77, 0.71 | 5.19, 0.72, 1.86 | 7.1, 6.0, 5.8 | 423, 93, 91 | 38, 34, 34 |
+| | Whole | 0.96, 0.71, 0.73 | 3.58, 1.69, 0.55 | 7.7, 7.3, 7.1 | 249, 118, 150 | 38, 37, 37 |
+| 10,000 | **Changes** | 2.78 | 6.13 | 9.9 | 3,001 | 47 |
+| | Whole | 2.85 | 7.37 | 63.3 | 34,818 | 124 |
+
+Changes save bytes, and no time that these runs can show. At 1,000 nodes they save about 1 KB a node, since a region's roll is short.
+At 10,000 the whole rolls had a storm in one epoch, of 319 KB a node, which sets their mean and their busiest. The six epochs before it cost 16 to 29 KB a node, which is still well above 9.9.
+
+Changes do not cure the busiest node, which sent 3 MB in its worst epoch at 10,000.
+
 ## What was chosen
 
 **Sharding.** A part has nodes of one region. A node is told only its region's roll, or in a larger region the 1,024 keys around its own. Only the nodes that carry other regions' parts hold those regions' rolls.

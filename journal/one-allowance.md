@@ -37,7 +37,7 @@ An estimate still decides who may spend the surplus. If it is wrong, the buckets
 - **That every datagram was paid for.** The symbols of long messages were free of the allowance. They still are while the peer is taking them, since its acknowledgements open their window, but on a strained node a long message now costs its channel by its length.
 - **That one reserve is enough.** A starting node's probes waited behind all else that it had to say. Probes got a reserve of their own, and searches may draw on half of it (a980f59).
 - **That a bound on datagrams bounds the load.** On [real dense hosts](replacing-the-engine.md#the-dense-days) the engine collapsed with the allowance in force, at 300 to 500 datagrams a node. Parts with whole rolls went over bridges. So a strained node now keeps to the tree as well.
-- **That the median of three timers shows a starved host.** It does in the simulator. A real scheduler wakes light sleepers on time, so most real nodes never counted as strained.
+- **That the median of three timers shows a starved host.** It does in the simulator. A real scheduler wakes light sleepers on time, so most real nodes never counted as strained. Two timers that are over 50 ms late within two epochs now suffice.
 
 ## What it costs
 

@@ -38,8 +38,29 @@ The next epoch's total seals the last with no vote, and the tree lasts, so nobod
 
 It was deleted, and not moved to the lab. It rested on the link's rules for hushing and swamping, which the allowance replaced, so it could not have run there as it was. It lives at c5aead8.
 
+## What it gained
+
+These figures are simulated. On the starved day at 4c55638, over ten seeds, the new engine was whole as often as 49d829f, on under half the datagrams. The wait is the p99 of the median of epochs 6 to 10.
+
+| An event costs | Whole epochs, both | Datagrams: now; 49d829f | Wait: now; 49d829f |
+| --- | --- | --- | --- |
+| 300 µs, with a spike | 70 of 80 | 21.6; 47.2 | 1.01 s; 1.04 s |
+| 400 µs | 80 of 80 | 20.8; 41.8 | 1.31 s; 1.43 s |
+| 800 µs | 80 of 80 | 22.7; 68.3 | 2.41 s; 5.27 s |
+
+On the bad day at 1,000 nodes it sends less, and is no faster. Each value is the median of 16 seeds of 16 epochs. The first two rows share their seeds, and so do the last two.
+
+| Engine | Wait, s | The worst seed's | First, s | Mean KB | Busiest KB |
+| --- | --- | --- | --- | --- | --- |
+| c5aead8 | 1.04, 1.07, 1.11 | 2.1 | 0.51, 0.53, 0.52 | 6.5, 6.6, 6.6 | 91, 91, 92 |
+| 3c8fa02 | 0.97, 0.90, 1.12 | 7.4 | 0.70, 0.70, 0.87 | 5.0, 4.9, 5.2 | 96, 99, 99 |
+| 49d829f | 0.58, 0.61, 0.63 | 0.82 | | 7.6, 7.6, 7.6 | 119, 131, 117 |
+| 3c8fa02 | 1.22, 1.07, 1.14 | 7.7 | 0.87, 0.75, 0.85 | 5.2, 5.0, 5.1 | 100, 95, 96 |
+
 ## What it cost
 
+- In those runs the first answer is later than c5aead8's, and the worst seed is far slower. One epoch of 1,536 was a storm of 54 totals and 526 KB a node, which ended by itself (`bench --day bad --epochs 16 --seed 7221`).
+- At 4c55638 it failed more random schedules than c5aead8 on the same seeds: 15 of 428, against 3. Promise 3 broke in 7 of them, against none. Two aimed runs of 100 broke it too, with slow nodes at the top of the tree.
 - Datagram format 3, so old and new agents [do not hear each other](upgrading-to-format-3.md) during the upgrade.
 - Exactly-once now rests on rolls and their 48-bit names, where it rested on prefixes and 64-bit fingerprints.
 - At 3c8fa02 the engine has 3,951 lines without its tests. That is smaller than 5,673, but not back to 2,314.
