@@ -9,8 +9,9 @@ import "time"
 //
 //   - a datagram heard from the same peer, which covers acknowledgements and replies;
 //   - the allowance of its Channel, if it goes to a parent or a child;
-//   - the reserve, which is small;
-//   - the surplus, which only a node whose timers and replies are on time may spend.
+//   - the surplus, which only a node whose timers and replies are on time may spend;
+//   - the probes' own allowance, if it looks for a parent or a bridge;
+//   - the reserve, which is small.
 //
 // A node that nobody acknowledges soon has only the reserve. It is mute, deaf or cut off, or its
 // datagrams wait in a queue that more would only lengthen.
@@ -77,7 +78,7 @@ func (e *Endpoint) earnReply(from Addr) {
 const Envelope = 80
 
 // afford pays for a message of some size, and reports whether it could. The channel may be nil.
-func (e *Endpoint) afford(to Peer, size int, c *Channel) bool {
+func (e *Endpoint) afford(to Peer, kind Kind, size int, c *Channel) bool {
 	if e.waiting(to, Addr{}, size) != nil {
 		e.chargeUnheard(size)
 		return true
@@ -94,7 +95,7 @@ func (e *Endpoint) afford(to Peer, size int, c *Channel) bool {
 		}
 		e.chargeUnheard(size + Envelope)
 	default:
-		return e.affordExtra(size)
+		return e.affordSurplus(size) || e.affordProbe(kind) || a.reserve.take(reserveRate, now)
 	}
 	return true
 }
@@ -114,7 +115,7 @@ func (e *Endpoint) refund(c *Channel) {
 
 // affordTry pays for a transfer's next datagram.
 func (e *Endpoint) affordTry(t *Transfer, size int) bool {
-	return e.afford(t.to, size, t.payer) || e.affordProbe(t.kind)
+	return e.afford(t.to, t.kind, size, t.payer)
 }
 
 func (e *Endpoint) affordProbe(kind Kind) bool {
@@ -123,12 +124,16 @@ func (e *Endpoint) affordProbe(kind Kind) bool {
 
 // affordExtra pays for a datagram that is neither a reply nor on a channel.
 func (e *Endpoint) affordExtra(size int) bool {
+	return e.affordSurplus(size) || e.allowance.reserve.take(reserveRate, e.now.Mono)
+}
+
+func (e *Endpoint) affordSurplus(size int) bool {
 	a, now := &e.allowance, e.now.Mono
 	if (e.Punctual() && e.heard() || a.stopping) && a.surplus.take(surplusRate, now) {
 		e.chargeUnheard(size + Envelope)
 		return true
 	}
-	return a.reserve.take(reserveRate, now)
+	return false
 }
 
 // hasPlenty reports whether the node has over half of its surplus.

@@ -122,7 +122,7 @@ func TestAChannelsAllowanceIsTheSameInAnEpochOfAnyShorterLength(t *testing.T) {
 		paid := 0
 		for ; n.now.Mono <= epoch; n.now.Mono += ms {
 			n.flood(n.relay)
-			for n.a.afford(n.b.self, 1, c) {
+			for n.a.afford(n.b.self, KindState, 1, c) {
 				paid++
 			}
 		}

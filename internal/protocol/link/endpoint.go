@@ -137,7 +137,7 @@ func (e *Endpoint) Send(to Peer, kind Kind, body []byte) bool {
 	switch {
 	case to == e.self:
 		e.local = append(e.local, localMessage{kind, append([]byte(nil), body...)})
-	case e.afford(to, len(body), nil) || e.affordProbe(kind):
+	case e.afford(to, kind, len(body), nil):
 		e.queue(to, Addr{}, byte(kind), nil, body)
 	default:
 		e.drop("allowance")

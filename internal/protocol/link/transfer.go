@@ -132,7 +132,7 @@ func (e *Endpoint) start(t *Transfer) *Transfer {
 		t.split = newSplit(len(t.body), e.fragmentSize())
 		t.split.paced = t.pace == Bulk || e.throttled(t.to)
 	}
-	if t.split == nil || t.overdue || !e.afford(t.to, len(t.body), t.payer) {
+	if t.split == nil || t.overdue || !e.afford(t.to, t.kind, len(t.body), t.payer) {
 		e.try(t)
 		return t
 	}
