@@ -42,7 +42,8 @@ func (r *round) encoded() []byte {
 // take holds a total that a peer has given.
 func (r *round) take(t *tie, h header, v *version, in roll.Book) {
 	fromAbove := t.isParent() || t.isMate()
-	if !fromAbove {
+	// A worse mate may have other parents, and so a total that this node's parents lack.
+	if !fromAbove || t.down == mate && r.total != nil && v != r.total {
 		r.showUpstreams()
 	}
 	if v == r.total {
