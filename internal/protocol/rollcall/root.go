@@ -140,6 +140,9 @@ func (r *round) makeAt() time.Duration {
 	}
 	latest := r.start() + r.wait(r.alarm.scaled(longestWait), 6)
 	enough := total.NearlyAll(present, usual)
+	if headline := r.e.round(r.Epoch, engine.Headline); r.lane != engine.Headline && headline != nil {
+		enough = enough && present >= headline.rank.counted // a revision has every reader fetch again
+	}
 	if r.tree.mayBeNarrow() {
 		// A revision would take seconds more, and a child's offers come one after another.
 		latest, enough = r.Close+r.h.Epochs.Length, present >= usual
