@@ -258,6 +258,7 @@ func (r *round) baseFor(t *tie) roll.Book {
 	}
 	return slices.DeleteFunc(slices.Clone(r.base()), func(page roll.Page) bool {
 		bothHome := page.Region == home && t.ID.Region == home
-		return !bothHome && !(t.familiar && slices.Contains(t.spokeOf, page.Region))
+		known := t.familiar && slices.Contains(t.spokeOf, page.Region)
+		return !bothHome && !known
 	})
 }
