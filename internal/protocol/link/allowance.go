@@ -61,6 +61,8 @@ func (b *bucket) take(r rate, now time.Duration) bool {
 type allowance struct {
 	replies                           recent[Addr, uint8]
 	reserve, probes, surplus, unheard bucket
+	// nextAck is when a node that is unheard may acknowledge a peer again.
+	nextAck recent[Addr, time.Duration]
 	// stopping is set for a process's last seconds, in which it may spend the surplus however late it is.
 	stopping bool
 }
@@ -111,6 +113,23 @@ func (e *Endpoint) refund(c *Channel) {
 	if e.Punctual() {
 		c.allowance -= bucket(e.channelRate().every)
 	}
+}
+
+// affordAck pays for acknowledging a whole message. A mute node is asked again and again, so
+// one that is on time and unheard answers each peer only once in tellGap.
+func (e *Endpoint) affordAck(to Peer) bool {
+	if e.waiting(to, Addr{}, 0) != nil || !e.Punctual() || e.Strained() {
+		return true
+	}
+	if !e.heard() {
+		next, _ := e.allowance.nextAck.get(to.Addr)
+		if e.now.Mono < next {
+			return false
+		}
+		e.allowance.nextAck.put(to.Addr, e.now.Mono+tellGap, e.now.Mono, tellGap, maxOwed)
+	}
+	e.chargeUnheard(Envelope)
+	return true
 }
 
 // affordTry pays for a transfer's next datagram.

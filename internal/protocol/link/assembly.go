@@ -222,6 +222,9 @@ func (e *Endpoint) stepAssemblies() {
 
 // ack says that a message has been taken, or with progress how far it has come.
 func (e *Endpoint) ack(to Sender, id uint32, progress []byte) {
+	if len(progress) == 0 && !e.affordAck(to.Peer) {
+		return
+	}
 	var buf [binary.MaxVarintLen32 + 4]byte
 	head := binary.BigEndian.AppendUint16(binary.AppendUvarint(buf[:0], uint64(id)), stamp(to.Sent))
 	e.queue(to.Peer, Addr{}, byte(kindAck), wire.AppendInt(head, len(progress)), progress)
