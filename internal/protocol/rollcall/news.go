@@ -24,7 +24,15 @@ func (r *round) stepNews(t *tie) {
 	default:
 		return
 	}
-	if sent != nil && sent.Flowing() || r.tree.health(t.peer) == silent {
+	if sent != nil && sent.Flowing() {
+		return
+	}
+	if r.tree.health(t.peer) == silent {
+		// Loss alone may have silenced a child, so each new total gives it another chance.
+		if gives && t.isChild() && t.retested != r.total {
+			t.retested = r.total
+			r.tree.recheck(t.peer)
+		}
 		return
 	}
 	n := r.newsFor(t, gives)

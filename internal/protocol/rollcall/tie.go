@@ -42,6 +42,8 @@ type tie struct {
 	// asks are the requests for the next message, and wanted the nodes that it is to ask for.
 	asks   flags
 	wanted roll.Book
+	// retested is the last total for which it was probed while silent.
+	retested *version
 	// lastNews is the news on its way, and offers are the offers.
 	lastNews *sentNews
 	offers   []*link.Transfer
