@@ -128,8 +128,8 @@ func (r *round) tellUpstreams(asks flags) {
 		if t.lastNews == nil && len(t.offers) == 0 {
 			t.belief.greeted, t.asks = false, t.asks|asks
 		}
+		t.belief.growth = 0 // what it is to be offered depends on the polls too
 		if t.up == bridge {
-			t.belief.growth = 0
 			r.tree.recheck(t.peer) // it may be the only way, so it is never given up
 		}
 	}
