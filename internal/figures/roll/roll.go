@@ -2,7 +2,7 @@
 //
 // A Roll is the keys of some nodes of one region. Two summaries whose rolls share no key share no
 // node, so they may be added, whatever routes they came by. A total is too large to carry its rolls,
-// so it has their Names.
+// so those who may add to it are told their Names.
 package roll
 
 import (

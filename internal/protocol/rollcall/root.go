@@ -349,6 +349,10 @@ func (r *round) headlineOf(c recipe, onto *version, recounts int, whole *summary
 	for _, s := range c.sums {
 		all := s.result.roll
 		if onto != nil {
+			// The sum may have run beside the node, which may have forgotten the roll since.
+			if !onto.names[s.pile.region].Admits(s.pile.in, all) {
+				return nil, roll.ErrBase
+			}
 			all = all.Plus(s.pile.in)
 		}
 		row := total.RowOf(s.pile.name, s.result.head)
