@@ -51,10 +51,11 @@ func (r *round) searches() bool {
 	return r.alarm.reached(r.start() + r.wait(r.alarm.scaled(searchAfter), 4))
 }
 
-// stranded reports whether the node has neither a parent nor the fleet's total, halfway to the last call.
+// stranded reports whether the node has neither a parent that answers nor the fleet's total, halfway to the last call.
 // Slow links stretch its climb and its other waits, which would otherwise outlast that.
 func (r *round) stranded() bool {
-	lacking := r.lane == engine.Headline && len(r.ladder.parents) == 0 && !r.hasMajority
+	heard := func(t *tie) bool { return t.isParent() && (t.belief.acked || t.heard.any()) }
+	lacking := r.lane == engine.Headline && !r.hasMajority && !slices.ContainsFunc(r.ties, heard) && (len(r.ladder.parents) == 0 || !r.tree.mayBeNarrow())
 	return lacking && r.alarm.reached((r.Close+r.lastCall())/2)
 }
 
