@@ -82,7 +82,7 @@ func (r *round) givesTo(t *tie) bool {
 // skips reports whether a node that has sent its share holds a revision back from a peer, in case another follows.
 // The gap runs from the last that the peer got, so the levels' waits do not add up. Only a returning crowd is waited out.
 func (r *round) skips(t *tie) bool {
-	if r.spent <= share || !t.belief.rank.exists() || r.whole() || r.rank.sealed {
+	if r.spent <= share || t.owed && !r.crowded() || !t.belief.rank.exists() || r.whole() || r.rank.sealed {
 		return false
 	}
 	if r.rank == r.rumours.told {

@@ -144,7 +144,11 @@ func (r *round) probeGap() time.Duration {
 	if r.search.passes > searchPasses || r.hasMajority && slices.ContainsFunc(r.ties, (*tie).hasOffered) || r.search.passes > 1 && slices.ContainsFunc(r.ties, r.leadsOn) {
 		return r.wait(trickle, 2)
 	}
-	return r.wait(min(quickestProbe*time.Duration(r.search.passes)*time.Duration(1+side/8), slowestProbe), 1)
+	gap := min(quickestProbe*time.Duration(r.search.passes)*time.Duration(1+side/8), slowestProbe)
+	if r.stranded() {
+		return gap // the allowance alone paces it
+	}
+	return r.wait(gap, 1)
 }
 
 // linksToSearch returns the links in a new order, without those to regions that the total has all of.
