@@ -63,11 +63,14 @@ type allowance struct {
 	reserve, probes, surplus, unheard bucket
 	// nextAck is when a node that is unheard may acknowledge a peer again.
 	nextAck recent[Addr, time.Duration]
+	// heardAt is when a datagram last came from anyone.
+	heardAt time.Duration
 	// stopping is set for a process's last seconds, in which it may spend the surplus however late it is.
 	stopping bool
 }
 
 func (e *Endpoint) earnReply(from Addr) {
+	e.allowance.heardAt = e.now.Mono
 	most := uint8(maxReplies)
 	if !e.Punctual() {
 		most = 1
@@ -97,6 +100,9 @@ func (e *Endpoint) afford(to Peer, kind Kind, size int, c *Channel) bool {
 		}
 		e.chargeUnheard(size + Envelope)
 	default:
+		if kind == KindSearch && now-a.heardAt > tellGap {
+			size -= Envelope / 2 // a node that hears nothing has no replies to pay for, and its one link may be the last that it tries
+		}
 		return e.affordSurplus(size) || e.affordProbe(kind) || a.reserve.take(reserveRate, now)
 	}
 	return true
