@@ -174,8 +174,11 @@ func (r *round) linksToSearch() (links []link.Peer) {
 		links = slices.DeleteFunc(links, func(p link.Peer) bool { return r.tree.peers[p] != nil && r.tree.health(r.tree.peers[p]) == silent })
 	}
 	r.h.Rand.Shuffle(len(links), func(i, j int) { links[i], links[j] = links[j], links[i] })
-	// Where few links work, those to the seeds are the likeliest.
-	return slices.Concat(r.h.Contacts.Seeds(), links)
+	// Where few links work, those to the seeds are the likeliest. The nodes of a large side would crowd them.
+	if len(r.ladder.parents) == 0 {
+		return slices.Concat(r.h.Contacts.Seeds(), links)
+	}
+	return links
 }
 
 func (r *round) sendSearch(to link.Peer, f flags) {
