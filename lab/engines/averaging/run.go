@@ -156,6 +156,9 @@ func (r *run) appendHeader(msg []byte, id uint32) []byte {
 	return binary.BigEndian.AppendUint32(binary.AppendVarint(msg, r.epoch), id)
 }
 
+// One message in ackEvery asks for an acknowledgement, since a node that gets none is taken to be mute and loses its allowance.
+const ackEvery = 4
+
 // send sends a link's next message.
 func (r *run) send(i int) {
 	e := &r.edges[i]
@@ -169,7 +172,12 @@ func (r *run) send(i int) {
 	}
 	e.seq++
 	msg = r.pool.pay(binary.AppendUvarint(msg, e.seq), i)
-	r.host.Link.Send(e.peer, kindMass, r.pool.appendSample(msg, r.sampling, link.MaxBody, r.host.Rand))
+	msg = r.pool.appendSample(msg, r.sampling, link.MaxBody, r.host.Rand)
+	if e.seq%ackEvery == 0 {
+		r.host.Link.Deliver(e.peer, kindMass, msg, link.Steady, r.host.Now.Mono+r.host.Link.Timeout(e.peer))
+		return
+	}
+	r.host.Link.Send(e.peer, kindMass, msg)
 }
 
 // takeMass handles an offer or a message of mass.
