@@ -86,6 +86,10 @@ An epoch *holds* if every prompt agent ends on one answer that counts every prom
 | ee22d7a, with 20,000 agents on 32 machines | 0 of 16 | Never; 261 to 316; 422 to 451; 81 to 91 ms | Never; 238 to 305; 382 to 419; 75 to 90 ms | Never whole |
 | 0bd1c20 | 7 of 16 | 0.68 to 0.79 s; 2.7 to 3.5; 12 to 18; 6 to 7 ms | 0.96 to 3.45 s; 5.4 to 11.3; 29 to 51; 13 to 16 ms | Never whole again, at 135 to 326 KB |
 | 7a403be | 0 of 10 | Never; 221; 455; 80 ms | Never; 131 to 176; 331 to 379; 68 to 75 ms | Never whole |
+| 7a403be with *strained* as two late timers | 10 of 12 | 1.45 to 4.95 s; 31 to 210; 70 to 357; 18 to 50 ms | 1.10 to 10.16 s; 5.8 to 13.7; 28 to 62; 11 to 21 ms | Whole at once |
+| f9cb9b6 | 16 of 16 | 0.57 to 0.81 s; 2.6 to 3.3; 10 to 15; 7 ms | 0.88 to 2.46 s; 5.8 to 10.9; 30 to 52; 13 to 17 ms | Whole at once |
+| 5d18770, 1 series a node | 16 of 16 | 0.89 to 1.13 s; 4.7 to 5.7; 16 to 20; 7 to 9 ms | 2.04 to 3.86 s; 9.9 to 15.7; 40 to 54; 16 to 19 ms | Whole at once |
+| deb1be2, 200 series a node | 15 of 16 | 1.01 to 1.16 s; 7.5 to 8.2; 28 to 30; 12 to 13 ms | 2.37 to 4.44 s; 12 to 20; 51 to 82; 18 to 23 ms | One epoch lacks 2,428 nodes; 2,576 writes failed |
 
 **ee22d7a collapsed as it started.** Every starting node made totals of the epochs that it had missed, and the bridges that they found flooded parts to every node. In 006ae87 a node that joins after a close
 only takes that epoch's total. Probes also got a reserve of their own, so that finding a parent does not wait behind all else that a starting node has to say.
@@ -94,3 +98,22 @@ only takes that epoch's total. Probes also got a reserve of their own, so that f
 
 **7a403be collapsed from the start.** It kept a strained node from searching and from using bridges. But *strained* meant that the median of the last three timers was over 120 ms late, and a real scheduler wakes light sleepers on time,
 so most nodes never counted as strained. Traces showed leaves with live parents that held three or four bridges abroad. Parts with whole rolls spread over those bridges, at about 100 KB of offers a node.
+
+**Two late timers made a better sign.** A node became strained after any two timers over 50 ms late within two epochs. The fleet then came through both a stormy start and the busy hosts. That run had two calm closes, four with kills, the busy hosts and five calm ones.
+Its records showed two more faults, in the epochs with kills:
+
+- A node that had sent its share held each revision for 1.4 s from when it got it. At 25,000 agents nearly every parent is over its share, so the waits of the levels added up: one revision reached its nodes at 4.5, 6, 7.5 and 9 s. The gap now runs from the last total that the child was given.
+- A node whose parents died after the first total found that out only at the next close, and 2% of those were killed first. Each node now tests its lead once, about 7 s after the close, unless its total is whole. That costs 2 datagrams a node (simulated: 34.8 to 37.1).
+
+We also stopped offering others' parts to every bridge. They now go only to the one by which the total came, since each bridge passed them on to three more.
+These three changes ran together, so we cannot say how much each gave. [Performance](../docs/performance.md#the-dense-day) has the later runs, and the one with 50,000 agents.
+
+**Wrong guesses.** We took the simulator's starved day as proof of recovery. It passed while the real fleet collapsed, probably because its CPU makes all nodes of a host late alike.
+We then had every searching node try the seeds first, which mended stars around a seed. On the real day a healed region then crowded a seed, and the busiest node sent over 100 KB (simulated). Counting rumours towards a node's share did nothing for that.
+Only a node with no parent tries the seeds first now.
+
+## What is still open
+
+- Promise 3 breaks more often than at c5aead8 in random schedules with shapes (simulated). The cases that we traced were stars of 70 to 220 nodes, in which many leaves each make a total.
+- The ceilings of 100 KB on the busiest node have no margin. A change to any random draw moves the real day, the mass stall and the mute roots between about 90 and 115 KB, and some seeds reach 168 KB. Acknowledgements, offers and totals each have a limit, but their sum has none.
+- The engine has about 4,800 lines, where the aim was 2,500.

@@ -175,7 +175,7 @@ func TestExpectIsNotLearnedByPeers(t *testing.T) {
 	wantAll(8, span(0, 12))
 }
 
-// With short epochs a node is still handing over at the next close, and has already enlisted for it.
+// With short epochs a node is still handing over at the next close, and has already begun that epoch.
 func TestLeavingWithShortEpochsIsNotUndone(t *testing.T) {
 	t.Parallel()
 	f := start(t, inRegions(t, scenario.Options{Day: scenario.Lossy, Epoch: time.Second, Warmup: 6}, 10, 10, 10))

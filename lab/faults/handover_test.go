@@ -64,7 +64,7 @@ func TestAStopHandsOverTheOpenEpoch(t *testing.T) {
 	each(t, map[string][]int{
 		"one node": {9}, "a region of one": {50}, "a whole region": span(30, 50), "all but two": span(2, 51),
 	}, func(t *testing.T, stopped []int) {
-		moments := map[string]time.Duration{"early": -9500 * ms, "after enlisting": -2 * time.Second, "at the close": -15 * ms}
+		moments := map[string]time.Duration{"early": -9500 * ms, "shortly before the close": -2 * time.Second, "at the close": -15 * ms}
 		within(t, moments, func(t *testing.T, at time.Duration) {
 			f := unfed(t, 30, 20, 1)
 			f.until(f.Close(3) + at)

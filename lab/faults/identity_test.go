@@ -19,7 +19,7 @@ func (f *fleet) move(from, to int, disk scenario.Disk) {
 
 func TestARestartAtANewAddressSitsOutOneEpoch(t *testing.T) {
 	each(t, disks, func(t *testing.T, disk scenario.Disk) {
-		within(t, map[string]time.Duration{"mid-window": -5 * time.Second, "after enlisting": -2 * time.Second, "at the close": -600 * ms},
+		within(t, map[string]time.Duration{"mid-window": -5 * time.Second, "shortly before the close": -2 * time.Second, "at the close": -600 * ms},
 			func(t *testing.T, at time.Duration) {
 				s := inRegions(t, lossy, 20, 10, 1)
 				near, alone := s.AddSpare(9, 0), s.AddSpare(30, 2)

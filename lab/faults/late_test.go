@@ -13,10 +13,10 @@ var mixed = []int{80, 20, 12, 5, 2, 1}
 
 func TestPausedNodesAreInTheFinalAnswer(t *testing.T) {
 	each(t, map[string]scenario.Span{
-		"from before enlisting": {From: -4500 * ms, To: 4900 * ms},
-		"from before the close": {From: -100 * ms, To: 4900 * ms},
-		"from after the close":  {From: 10 * ms, To: 4900 * ms},
-		"briefly":               {From: -50 * ms, To: 400 * ms},
+		"from well before the close": {From: -4500 * ms, To: 4900 * ms},
+		"from before the close":      {From: -100 * ms, To: 4900 * ms},
+		"from after the close":       {From: 10 * ms, To: 4900 * ms},
+		"briefly":                    {From: -50 * ms, To: 400 * ms},
 	}, func(t *testing.T, pause scenario.Span) {
 		f := start(t, inRegions(t, lossy, mixed...))
 		paused := []int{0, 7, 41, 85, 117, 119}

@@ -12,7 +12,7 @@ import (
 func TestEachSideOfAPartitionAnswersForItself(t *testing.T) {
 	each(t, map[string]time.Duration{
 		"cut as the window opens":   -10 * time.Second,
-		"cut while nodes enlist":    -3400 * ms,
+		"cut well before the close": -3400 * ms,
 		"cut just before the close": -100 * ms,
 	}, func(t *testing.T, at time.Duration) {
 		f := start(t, inRegions(t, lossy, 100, 40, 30, 20, 6, 3, 1))

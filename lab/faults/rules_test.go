@@ -78,7 +78,7 @@ var needs = map[string]need{
 		s.impair(scenario.Cut(scenario.Nodes(home...), s.span(900*ms, 12*time.Second)))
 	}, brokenPromise},
 
-	// Nobody waits for a member that has not enlisted, so both sets of carriers have sent by then, and the total is not back.
+	// Nobody waits for a child that it does not expect, so both sets of carriers have sent by then, and the total is not back.
 	"recounts: a cell's carriers and its region's die just after sending": {[]int{70, 4, 4, 4}, func(s stage) {
 		m := last(s.Region(0))
 		s.Add(scenario.Freeze(s.bystander(m), s.span(-5*time.Second, time.Second))...)

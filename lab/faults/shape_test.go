@@ -115,7 +115,7 @@ func TestAnHourLongEpoch(t *testing.T) {
 	}
 }
 
-// With 1 s epochs a node enlists for four of them the moment it joins, when it knows little more than its seed.
+// With 1 s epochs a node begins four of them the moment it joins, when it knows little more than its seed.
 func TestNodesThatJoinOneByOneAreAllCounted(t *testing.T) {
 	for seed := range uint64(150) {
 		s := inRegions(t, scenario.Options{Epoch: time.Second}, 4, 3)
