@@ -30,8 +30,8 @@ func (r *round) expectChildren() {
 // childrenAreIn reports whether the node has nobody left to wait for.
 func (r *round) childrenAreIn() bool {
 	// However stretched the waits are, the node's parts must leave before the last call.
-	// One that has only just started has its usual wait, which is short unless it is strained.
-	bounded := (r.begunAt <= r.Close || r.link().Strained()) && !r.tree.mayBeNarrow()
+	// One that has only just started has its usual wait, which is short unless it is late itself.
+	bounded := (r.begunAt <= r.Close || r.link().Lateness() > patience) && !r.tree.mayBeNarrow()
 	if bounded && r.alarm.reached(r.Close+(r.lastCall()-r.Close)*3/4) {
 		return true
 	}
