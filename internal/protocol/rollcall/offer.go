@@ -97,7 +97,7 @@ func (r *round) mayOffer(t *tie) bool {
 		return false
 	case r.joinedLate() || t.belief.growth == r.growth || t.up == none && t.down != mate && !r.floods(t):
 		return false
-	case t.upAt >= r.lastCall() && !r.hasMajority:
+	case t.upAt >= r.lastCall() && !r.hasMajority && !r.allLate(t):
 		return false // the fleet's total will tell whether the node is too late
 	case r.tree.health(t.peer) == silent:
 		return false
@@ -109,6 +109,11 @@ func (r *round) mayOffer(t *tie) bool {
 		return r.alarm.reached(t.upAt + r.alarm.scaled(bridgeAfter))
 	}
 	return r.phase == flowing
+}
+
+// allLate reports whether the node is starved and its parent lacks the fleet's total too. There may then be none to wait for.
+func (r *round) allLate(t *tie) bool {
+	return r.link().Lateness() > patience && t.isParent() && t.belief.rank.exists() && !r.isMajority(t.belief.rank)
 }
 
 // needsParent reports whether a parent is to be offered parts. All are for the first total, and when the best is in
