@@ -111,9 +111,9 @@ func (r *round) mayOffer(t *tie) bool {
 	return r.phase == flowing
 }
 
-// allLate reports whether the node is starved and its parent lacks the fleet's total too. There may then be none to wait for.
+// allLate reports whether the node is starved and its parent has not shown the fleet's total. There may then be none to wait for.
 func (r *round) allLate(t *tie) bool {
-	return r.link().Lateness() > patience && t.isParent() && t.belief.rank.exists() && !r.isMajority(t.belief.rank)
+	return r.link().Lateness() > patience && t.isParent() && !r.isMajority(t.belief.rank)
 }
 
 // needsParent reports whether a parent is to be offered parts. All are for the first total, and when the best is in
