@@ -114,6 +114,7 @@ Only a node with no parent tries the seeds first now.
 
 ## What is still open
 
-- Promise 3 breaks more often than at c5aead8 in random schedules with shapes (simulated). The cases that we traced were stars of 70 to 220 nodes, in which many leaves each make a total.
-- The ceilings of 100 KB on the busiest node have no margin. A change to any random draw moves the real day, the mass stall and the mute roots between about 90 and 115 KB, and some seeds reach 168 KB. Acknowledgements, offers and totals each have a limit, but their sum has none.
+- Promise 3 breaks more often than at c5aead8: in 37 of 3,008 random schedules at dc16e32, against 13 of 2,882 of the same seeds, in 9 more of which that lab crashed (simulated). So the engine ships without passing gate 4, since the last one collapses on real agents. The cases that we traced were stars of 70 to 220 nodes, in which many leaves each make a total.
+- The ceilings of 100 KB on the busiest node have no margin. They pass on the tests' own seeds and fail on most others, up to 168 KB, and any change to a random draw can tip them. Acknowledgements, offers and totals each have a limit, but their sum has none.
 - The engine has about 4,800 lines, where the aim was 2,500.
+- A fleet that was frozen until after the last call once ended on a total of one node, since each node waited for a majority's total before it offered to a new parent. Starved nodes now offer anyway. With `--nodes 12 --per-core 12 --cost 5ms --spike 1000`, one seed in six still loses the epoch in which the backlog clears.
