@@ -89,6 +89,7 @@ An epoch *holds* if every prompt agent ends on one answer that counts every prom
 | 7a403be with *strained* as two late timers | 10 of 12 | 1.45 to 4.95 s; 31 to 210; 70 to 357; 18 to 50 ms | 1.10 to 10.16 s; 5.8 to 13.7; 28 to 62; 11 to 21 ms | Whole at once |
 | f9cb9b6 | 16 of 16 | 0.57 to 0.81 s; 2.6 to 3.3; 10 to 15; 7 ms | 0.88 to 2.46 s; 5.8 to 10.9; 30 to 52; 13 to 17 ms | Whole at once |
 | 5d18770, 1 series a node | 16 of 16 | 0.89 to 1.13 s; 4.7 to 5.7; 16 to 20; 7 to 9 ms | 2.04 to 3.86 s; 9.9 to 15.7; 40 to 54; 16 to 19 ms | Whole at once |
+| edab2d7, with a limit on rumours that was dropped | 16 of 16 | 0.86 to 1.16 s; 2.9 to 3.7; 13 to 18; 6 to 9 ms | 1.59 to 2.31 s; 8.1 to 8.2; 39 to 43; 13 to 16 ms | Whole at once |
 | deb1be2, 200 series a node | 15 of 16 | 1.01 to 1.16 s; 7.5 to 8.2; 28 to 30; 12 to 13 ms | 2.37 to 4.44 s; 12 to 20; 51 to 82; 18 to 23 ms | One epoch lacks 2,428 nodes; 2,576 writes failed |
 
 **ee22d7a collapsed as it started.** Every starting node made totals of the epochs that it had missed, and the bridges that they found flooded parts to every node. In 006ae87 a node that joins after a close
