@@ -61,7 +61,8 @@ func (e *events) next() ([]byte, error) {
 		case string(field) == "event":
 			named = len(value) > 0 && string(value) != "message"
 		case string(field) == "data":
-			if data = append(append(data, value...), '\n'); len(data) > maxEvent {
+			data = append(append(data, value...), '\n')
+			if len(data) > maxEvent {
 				return nil, fmt.Errorf("an event is larger than %d MiB", maxEvent>>20)
 			}
 		}

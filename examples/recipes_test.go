@@ -100,8 +100,7 @@ func serve(t *testing.T, address string, ms *atomic.Int64) {
 func TestQuestions(t *testing.T) {
 	t.Parallel()
 	testtool.Need(t, "jq")
-	key := filepath.Join(t.TempDir(), "key")
-	testtool.Must(t, os.WriteFile(key, []byte(seal.NewKey()), 0o600))
+	key := testtool.File(t, seal.NewKey())
 	canary := blocks(t, "Canary against stable", 2)
 	var seed, address string
 	for i, node := range []struct {
@@ -181,14 +180,9 @@ func TestAlertAndControllerThroughAPartition(t *testing.T) {
 func TestAlertAndControllerWithTokens(t *testing.T) {
 	t.Parallel()
 	testtool.Need(t, "promtool")
-	file := func(text string) string {
-		path := filepath.Join(t.TempDir(), "file")
-		testtool.Must(t, os.WriteFile(path, []byte(text), 0o600))
-		return path
-	}
-	readers := file("# for Prometheus\r\n" + readToken + " # and the controller\r\n")
+	readers := testtool.File(t, "# for Prometheus\r\n"+readToken+" # and the controller\r\n")
 	agent := testtool.Start(t, shell(t, "127.0.0.1:0", "peerstat agent --epoch 1s --bind 127.0.0.1:0",
-		"PEERSTAT_KEY_FILE="+file(seal.NewKey()), "PEERSTAT_READ_TOKEN_FILE="+readers, "PEERSTAT_WRITE_TOKEN_FILE="+file(writeToken)))
+		"PEERSTAT_KEY_FILE="+testtool.File(t, seal.NewKey()), "PEERSTAT_READ_TOKEN_FILE="+readers, "PEERSTAT_WRITE_TOKEN_FILE="+testtool.File(t, writeToken)))
 	address := agent.Await(t, ` http=(\S+)\s`)
 	var ms atomic.Int64
 	ms.Store(40)

@@ -10,9 +10,13 @@ An entry that speaks of carriers' seats, manifests or enlisting was written for 
 | --- | --- |
 | [why-the-core-regressed](why-the-core-regressed.md) | Why did c5aead8 collapse under a load that 49d829f carried? |
 | [replacing-the-engine](replacing-the-engine.md) | Why was the engine replaced, and what did that gain and cost? |
+| [dense-days](dense-days.md) | How do real agents compare with earlier commits? |
 | [parents-and-rolls](parents-and-rolls.md) | Should a node send to one parent or to several? |
 | [how-rolls-travel](how-rolls-travel.md) | How does a part say who is in it, in few bytes? |
 | [one-allowance](one-allowance.md) | How much may a node send when things go wrong? |
+| [the-busiest-node-on-rolls](the-busiest-node-on-rolls.md) | Can the busiest node be held to 100 KB, and why did latecomers take so long? |
+| [stars-and-slow-paths](stars-and-slow-paths.md) | Why did stars, gateways and slow chains lose epochs? |
+| [the-full-size](the-full-size.md) | What grew faster than the fleet on the way to 200,000 nodes? |
 | [narrow-links-on-rolls](narrow-links-on-rolls.md) | How does a large headline cross narrow links? |
 
 ## Earlier engines
@@ -45,6 +49,7 @@ These are about c5aead8 or earlier. The engines that they describe no longer shi
 | [recall](recall.md), [windows](windows.md) | Where are breakdowns, names and the history of many series kept? |
 | [breakdowns-from-a-lasting-root](breakdowns-from-a-lasting-root.md) | How does a breakdown reach its holders without loading the root? |
 | [series](series.md) | Who gets the figures of many series, and by what route? |
+| [stripes-inside-a-cut](stripes-inside-a-cut.md), [stripes-through-a-deploy](stripes-through-a-deploy.md) | Why were labelled metrics missing inside a cut, and during deploys? |
 | [few-series](few-series.md) | When do labelled metrics travel in the headline? |
 | [erasure-coded-link](erasure-coded-link.md) | How small can an envelope be, and how does a long message cross a lossy ocean? |
 
@@ -61,7 +66,7 @@ These are about c5aead8 or earlier. The engines that they describe no longer shi
 
 | File | Question |
 | --- | --- |
-| [wrong-figures](wrong-figures.md) | Which figures were wrong at full coverage, and which test holds each? |
+| [wrong-figures](wrong-figures.md), [wrong-figures-checked](wrong-figures-checked.md) | Which figures were wrong at full coverage, which test holds each, and what does it show at c5aead8? |
 | [confirmed-writes](confirmed-writes.md) | Which writes were confirmed and then lost, or were short and passed for whole? |
 | [short-replies](short-replies.md) | Which replies passed for whole, when should a page hold, and what does reading cost? |
 | [following-a-log](following-a-log.md) | How is a log followed through rotations? |
@@ -73,6 +78,7 @@ These are about c5aead8 or earlier. The engines that they describe no longer shi
 | [dashboard-in-a-cut](dashboard-in-a-cut.md) | Why did a page inside a cut show no answers, and what does keeping it fresh cost? |
 | [agent-runtime](agent-runtime.md), [bounded-readers](bounded-readers.md), [memory-over-an-hour](memory-over-an-hour.md) | How does an agent stay small under load? |
 | [cheap-events](cheap-events.md) | Where did an agent's CPU go? It replaces agent-runtime's first choice of settings. |
+| [dense-writes](dense-writes.md) | Which writes does a busy host lose, and what does an agent cost? |
 | [sockets-and-specifications](sockets-and-specifications.md) | What did the code wrongly assume of its formats and sockets? |
 | [packaging](packaging.md), [kubernetes](kubernetes.md) | How is it shipped? |
 | [the-demo-and-sigterm](the-demo-and-sigterm.md) | Why did the demo fail when it was ended? |

@@ -302,3 +302,64 @@ With 10 s epochs and 1,000 agents the series of that epoch took 8 to 9 s, and no
 After an overload `/v1/missing` gave an empty, `truncated` list for three epochs, though two nodes had departed. The documents allow that.
 
 One write of about 120,000 at 0bd1c20 got EOF within 9 ms, from an agent that no fault had touched. It was not traced. The agent may have closed an idle connection just as the client reused it.
+
+## Preparing 40 machines, and a second look at changed tests
+
+A seventh checker, who had written none of the product, compared the promises with the rules again.
+
+| Gap | What was done |
+| --- | --- |
+| The labelled plan stopped at 2,544 nodes, since its roll was in the headline. | A labelled plan may use the labelled roll and the 16 batches. Readers follow every series `by=block`, which shows the roll in the same stream. |
+| Series were timed, but never demanded by the deadline. | They are now. The rule broke in its first run under load. |
+| The plans for 40 machines had no OTLP senders and no long pause. | They have both. |
+| Busy hosts excuse a meter for the rest of a run, and came before the deploy. So no large run had tested that a rolling restart loses nothing. | The plans for 40 machines have the deploy first. `one-machine-labelled-1000` still has the old order. |
+| A violation came with no trace. | The record keeps those of roots, readers and a few nodes that were left out. |
+
+Judging 160 labelled agents took 125 s of CPU, which would have been over an hour for 5,000. Most of it recomputed metrics that a stream repeats whenever another stripe is revised.
+Remembering each verdict, and adding up sorted floats as runs of integers, made it 35 s, with the same report.
+
+The roles were compared with traces. In both runs below, the node that made the calm epochs' totals was the first of the three that the plan then killed as roots.
+With 280 agents there were four stripes, so a kill aimed at lane 8 missed. The plan now strikes lanes 4, 8 and 16.
+
+### The planted loss that went unnoticed
+
+`growth lost after a restart` failed under load. It looked like a flaky test, and was a hole in the judge. If a stop ended within 0.3 s of the next opening, or the new process started
+before it and served after it, neither process had a standing in that epoch, and the meter was excused for good. A clean restart is now no excuse, whenever it falls.
+Two more plants force those two timings. With the old judge both go unnoticed, and in that run the original plant did too.
+
+### Tests that had changed
+
+| Change | How it was checked | Verdict |
+| --- | --- | --- |
+| An export may get 503. | A plant | **Looser than the manual.** It excused any node that was not connected until the deadline, so also one that a fault would strike 25 s later. Now only a start, a stop or a fault that has begun excuses it. |
+| A slow query may get 400. | Read | **Looser.** It excused any 400. Now the reply must name the limit on patterns, and the host must have been busy. |
+| A node that wakes from a long pause is `incomplete`. | Read | Sound. It demands the flag where the manual does. |
+| A meter is tested in every epoch. | Read | Stricter, but its 5% let that much be lost for good. The exact test at the end is back beside it. |
+| `aim.Cell` spares two nodes for each wider level. | Ran its test with the earlier code | Right, but **untested**: both passed, since no region had over 160 nodes. A test with two regions of 250 tells them apart. |
+| Unread layers may cost 7.5 times their bytes, and not twice. | Measured 12 seeds on both engines | As strict. Two roots made each layer, so the old limit was 4 layers for one copy, and the new is 2.5 for each of three. The cost itself rose, from 1.9 to 3.8 layers to 5.3 to 6.6. |
+| The rules' test lost the half that switched each rule off. | Switched off 14 methods in a copy of the engine | **Looser.** Ten rules are each needed by some scripted failure, and a test that builds such a copy can demand that. Three of the twelve failures passed with whichever was off, and none needs `floods`. |
+| A sender that pauses loses its late growth. | Tightened its two tests until they would fail | They follow the manual. One allowed a report more to be lost than the gap explains, and the other never read the reply that says "rejected". |
+
+One rule was changed after it failed. A pause of 31 s, new to the plans, caught a node 1 s after a deadline, before the audit had asked it for that final. Such a node is now judged by its stream.
+
+### The runs
+
+No machines could be had, so **the plans for 40 machines have still not run**, and no clock has been stepped under this engine. Both were rehearsed on 40 pretend machines on loopback, with 160 agents and no violation.
+They then ran on one machine, scaled down, with the proxy making the cuts and 10% loss, and one slow machine in place of the jitter. Other work kept the host's load at two to three times its cores.
+Each run was made once, and no figure was wrong in any.
+
+| Plan, agents | Agent | Proxy late, at worst | Answers | Violations |
+| --- | --- | --- | --: | --- |
+| Labelled, 280 | 41a5a38 | 1.7 s | 56,613 | 20: 15 of series, a window that lacked an epoch, 2 exits that took 3.3 s, and 2 nodes added after the last call |
+| Real, 600 | 6cd7270 | 3.6 s | 119,682 | 3: 2 nodes added after the last call, and a write that got EOF |
+| Labelled, 280 | 6f72dba | 0.5 s | 54,365 | 13, all of one stripe that lacked 5 connected nodes |
+| Labelled, 280 | 041cab7 | 0.6 s | 52,674 | None |
+| Real, 600 | c98850a | 0.4 s | 113,432 | None |
+
+- **Nodes that were mute until 11 s after a close were still added**, at 12 s, in the two runs with the latest proxy. Everyone did end on that total. Nothing was changed for this, so the later runs may only have missed it.
+- **Readers ended on different quantiles of the same nodes.** A scale-in made a stripe be counted afresh, and the new sketches reached only some readers in time.
+- **A stripe stayed short** when a region's three best nodes died at the close and the stripe's maker died 6.6 s after it.
+- **The EOF** came 10 s after two requests had overlapped. A likely cause is a spare connection that the client never used, which the agent closed after exactly one epoch. It now closes those sooner. The EOF was not reproduced.
+- For five epochs after a scale-in by half, agents without labels sent several times their usual bytes: about 30 KB against 5 KB with no loss. The cause was not sought.
+
+With the labelled roll, 14 to 20% of the labelled runs' answers had some figure that could not be tested, since no roll named its nodes. Every final answer that a connected node was owed had its nodes named.

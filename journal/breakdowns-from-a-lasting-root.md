@@ -37,6 +37,22 @@ A stripe has no deputy, and its regions are large. Its root gives one copy to a 
 On the labelled day at 300 nodes and 2,000 series, that is 279 KB of the busiest node's 1,829 KB. A stripe's root also used to keep
 the layers as a fourth holder. Over a term it would have come to ping about 190 partners, so it now only makes sure that they have them.
 
+## The courier
+
+On days with faults that design still cost the busiest node 13 to 55 KB an epoch. The root gave a whole copy to a deputy that lacked one share, another to the next in line while the deputy was paused, two more to the deputy when it woke, and one to a holder.
+
+| design | replies of the busiest root or deputy, before parity and retries |
+| --- | --- |
+| As above | Up to 41 KB on the real day, and 10.5 KB in a mass stall |
+| One copy at most: offers lapse, the deputy names the parts in its bag, and pages have no parity | 11 to 13 KB, and 13.7 KB in a stall. The deputy is as busy as the root, and still gave a copy. |
+| The root only names the shares, and a courier collects them from the gateways | 1 to 3 KB, but 8 KB in a stall. Regions then come in batches, and the root had added those up. |
+| The same, with foreign regions left in the parts that they came in | Shipped. 1 to 3 KB, and 3 to 5 KB in a stall. |
+
+A courier that was drawn afresh for each epoch could not be found by a root that took over and needed the earlier shares. It is now third behind the root in the lot, where that search looks anyway.
+
+A root that died with its answer lost the breakdown in 5 epochs of 192 before, and in none after. One loss on the way there had another cause: the holders had the record, but the reader's last search had begun before that, and waited 3 s for the dead root.
+Searches now go on until one has begun 3 s after the first.
+
 ## Reads
 
 For half an epoch after the close, a read goes first to the root's site. On the real day at 300 nodes, 54 reads that followed

@@ -59,6 +59,10 @@ It now sums what it holds by real memory, and heavy sums take turns. With fewer 
 
 We expected live data to be the whole story. With long labels 79 MB were live and 129 MB resident. The rest was garbage from lists that grew by `append`, and making them at their final size gave 111 MB.
 
+Long labels were still over the ceiling, at 128 to 132 MB. A fold's credits pointed into the text of each step's sum, so we expected those pinned texts to be the cause. Copying only what a fold leaves
+changed nothing that the noise did not hide: 125 and 132 MB. The live heap peaks at about 67 MB, in the middle of one sum, and the rest was the quarter of room that the runtime had for garbage.
+That room now shrinks to a sixteenth as the heap nears the ceiling. Long labels then took 113 and 114 MB, gauges 111 and short labels 99. Beside a run without that, the readers got 2% less.
+
 ## The hot paths
 
 A third of a large window's time was a trial encoding, to see whether it fitted. A tighter bound on the size spares that. The dictionary looks each label up once, and a merge compares a run of equal series as one.

@@ -21,14 +21,40 @@ and every total was exact. Without pauses 1.5% of epochs were flagged. Two real 
 
 ## What the queue needed
 
-- **A way to catch up.** The depth only grows, so after a pause of two minutes a series would be two minutes old for ever, unflagged. One that is more than an interval behind pays out at once, and
-  is flagged. That epoch holds more than its own growth. Dropping the excess, as the scraper does, would lose what was acknowledged.
+- **A way to catch up.** The depth only grows, so after a pause of two minutes a series would be two minutes old for ever, unflagged. At first one that was more than an interval behind paid out at once, and
+  was flagged. That put the epoch above the truth, and [was replaced](#growth-that-comes-late).
 - **Zeros for deltas.** An SDK leaves out a delta that is 0, so a later report from the same resource stands for it. That is unsound once two processes share the resource, which shows as two chains of reports that overlap.
 - **A wider tolerance for one case.** 5% flags a script that posts about once an epoch, and 25% lets an 8 s timer read 8, 8, 12. So the wide one holds only where the last two intervals differ.
 - **A second point for gauges.** Two start times on one gauge may be two processes, or one whose start slides. Adding them at once would inflate the second kind. A first attempt let the newer replace the older until the older start came again,
   but in delta mode every start is new, and two processes displaced each other for ever. Now each gets a series, and they share one reading, flagged, until each has followed on from itself.
 
 How long to miss a silent sender is a guess: a pause must be flagged throughout, and a scale-in should not be flagged for long. Thirty epochs is Prometheus's five minutes.
+
+## Growth that comes late
+
+Two aims meet here: no figure is above the truth, flagged or not, and what was acknowledged is kept. A steady sender has an epoch's worth of growth for every later epoch.
+So growth whose own epoch has closed has no place: it either inflates another epoch or is left out.
+
+| option | why not |
+| --- | --- |
+| Pay it all at once, and flag | A window that begins with that epoch is above the truth. This was built first. |
+| Never catch up | After a pause of two minutes every figure is two minutes old, for good. |
+| Keep it under a second name, or date it for windows alone | Whoever adds the epochs up still lacks it, and the dates would have to travel with every total. |
+| Take the last epoch's share of it | That is a guess, and too high if the growth came early in the gap. |
+| **Reject the report, and say so in the reply** | The gap's growth is lost, as with a scrape. Nothing acknowledged is. |
+
+The last was built, and the middle three only thought through. The decision has to be made when the report arrives, since the reply cannot be taken back.
+
+On a real agent, a sender of 200 an epoch that paused for five epochs used to give one of 1,102. It now gives flagged zeros, and then 201.
+
+There is one exception. If the agent was stopped, paused or not counted, it has told the sender to retry, or has acknowledged growth that it then could not hand out. Losing that would make every rolling restart lose counts.
+So it is still paid at once, in a flagged epoch, as is the queue at a stop and a follower's lines. No agent can meet both aims there.
+
+A first guess took a series' own interval for its usual delay. A Collector that batches for a minute would then lose most of a 2 s sender for ever. So a silence that recurs within five minutes counts as usual.
+A sender with no rhythm, such as a function that flushes after each call, still loses the report after its longest silence of that time.
+
+Running the seeded tests on 80 seeds, with a ceiling on every epoch, found three more faults. After a restart, a 60 s series could learn its interval too late to be owed its backlog, and then lost a report.
+And when two processes with one resource sent deltas, the later one's series could be taken for idle, or be forgotten, within an epoch, and then add a second share: 12,006 for 10,000, unflagged.
 
 ## Restarts
 
@@ -53,3 +79,7 @@ The Collector's default batch of 8,192 points with 12 attributes was over the li
 | 8,192 histograms of 16 buckets | 5.0 MB | 84 MB |
 | 8,192 exponential histograms, 20 of 160 buckets filled | 4.3 MB | 131 MB |
 | 12,500 sums as JSON, 16 requests at once | 10.3 MB | 118 MB |
+
+That last row was over the ceiling of 128 MB. The decoded request, the series' last totals, their waiting growth and all their writes were alive at once. Now each point is let go once it is read, and
+histograms are recorded 4 MiB at a time. With four batches that each cover three epochs, the peak for running totals fell from 128 MB to between 96 and 113.
+With 40 scattered buckets of 160 filled, which is near the limit on a request's buckets, it fell from 158 MB to 130, and to at most 127 in four runs with [less room for garbage](confirmed-writes.md#memory). What is left is mostly the decoded request, and only decoding it point by point would remove that.

@@ -107,13 +107,13 @@ Its records showed two more faults, in the epochs with kills:
 - A node whose parents died after the first total found that out only at the next close, and 2% of those were killed first. Each node now tests its lead once, about 7 s after the close, unless its total is whole. That costs 2 datagrams a node (simulated: 34.8 to 37.1).
 
 We also stopped offering others' parts to every bridge. They now go only to the one by which the total came, since each bridge passed them on to three more.
-These three changes ran together, so we cannot say how much each gave. [Performance](../docs/performance.md#the-dense-day) has the later runs, and the one with 50,000 agents.
+These three changes ran together, so we cannot say how much each gave. [The dense days](dense-days.md) has the later runs, and the one with 50,000 agents.
 
 **Wrong guesses.** We took the simulator's starved day as proof of recovery. It passed while the real fleet collapsed, probably because its CPU makes all nodes of a host late alike.
 We then had every searching node try the seeds first, which mended stars around a seed. On the real day a healed region then crowded a seed, and the busiest node sent over 100 KB (simulated). Counting rumours towards a node's share did nothing for that.
 Only a node with no parent tries the seeds first now.
 
-## What is still open
+## What was still open at 78fb152
 
 - Promise 3 breaks more often than at c5aead8: in 37 of 3,008 random schedules at dc16e32, against 13 of 2,882 of the same seeds, in 9 more of which that lab crashed (simulated). So the engine ships without passing gate 4, since the last one collapses on real agents. The cases that we traced were stars of 70 to 220 nodes, in which many leaves each make a total.
 - The ceilings of 100 KB on the busiest node have no margin. They pass on the tests' own seeds and fail on most others, up to 168 KB, and any change to a random draw can tip them. Acknowledgements, offers and totals each have a limit, but their sum has none.

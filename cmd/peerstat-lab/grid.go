@@ -110,7 +110,8 @@ func (f *gridFlags) run(cmd *cobra.Command) error {
 		if o.Report != nil {
 			r.Delays, r.busiest = o.Report.Delays, o.Report.Bytes.Busiest
 		}
-		if runs = append(runs, r); len(points) == 1 && o.Report != nil {
+		runs = append(runs, r)
+		if len(points) == 1 && o.Report != nil {
 			cmd.Printf("%s\n%s", o.Scenario, o.Report)
 		}
 		progress.count(o.Failed())
@@ -168,7 +169,8 @@ func (f *gridFlags) report(runs []gridRun) string {
 				if r.Role != aim.Role(role) || r.Kind != aim.Kind(kind) {
 					continue
 				}
-				if firsts = append(firsts, first(r)); r.Lag.Pairs > 0 {
+				firsts = append(firsts, first(r))
+				if r.Lag.Pairs > 0 {
 					lags = append(lags, lag(r))
 				}
 				if r.fault != "" {

@@ -86,7 +86,8 @@ func newProgress(cmd *cobra.Command, all int) *progress {
 }
 
 func (p *progress) count(failed bool) {
-	if p.done++; failed {
+	p.done++
+	if failed {
 		p.failed++
 	}
 	if p.done%max(p.all/20, 100) == 0 {

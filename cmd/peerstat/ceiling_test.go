@@ -54,11 +54,14 @@ func newSeries(format string) func(int) string {
 	}
 }
 
-const shortCounter = `{"labels":{"user":"u%d-%d"},"counters":{"requests":1}}`
+const (
+	shortCounter = `{"labels":{"user":"u%d-%d"},"counters":{"requests":1}}`
+	longCounter  = `{"labels":{"route":"/api/v2/accounts/%d/orders/%d/items","status":"200","method":"GET"},"counters":{"requests":1}}`
+)
 
 func TestWindowsOverNewSeriesExhaustNothing(t *testing.T) {
 	n := newNetwork(t, 5).settle() // not in parallel, since it is busy
-	peak, read := n.readWindows(time.Second, 20, shortCounter)
+	peak, read := n.readWindows(time.Second, 30, longCounter)
 	t.Logf("the peak is %.0f MB", peak)
 	if peak > memoryCeiling && !raceDetector() || read == 0 {
 		t.Errorf("an agent took %.0f MB, and the readers got %d bytes", peak, read)
@@ -69,7 +72,7 @@ func TestWindowsOverNewSeriesExhaustNothing(t *testing.T) {
 func BenchmarkWindowsOverNewSeries(b *testing.B) {
 	for name, format := range map[string]string{
 		"counters":    shortCounter,
-		"long-labels": `{"labels":{"route":"/api/v2/accounts/%d/orders/%d/items","status":"200","method":"GET"},"counters":{"requests":1}}`,
+		"long-labels": longCounter,
 		"gauges":      `{"labels":{"user":"u%d-%d"},"gauges":{"depth":7}}`,
 	} {
 		b.Run(name, func(b *testing.B) {

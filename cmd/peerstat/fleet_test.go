@@ -19,14 +19,6 @@ import (
 	"peerstat/internal/testtool"
 )
 
-// run returns what a command prints about an agent.
-func (p *process) run(command string) string {
-	p.t.Helper()
-	c := launch(p.t, nil, os.Args[0], command, "--http", p.url)
-	c.ExitWithin(p.t, patience)
-	return c.Text()
-}
-
 func TestAFailedRolloutIsNoticed(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t, 9).settle()

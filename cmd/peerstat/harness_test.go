@@ -9,7 +9,6 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -49,9 +48,7 @@ func eventually(t testing.TB, what string, ok func() bool) {
 
 func writeFile(t testing.TB, lines ...string) string {
 	t.Helper()
-	path := filepath.Join(t.TempDir(), "file")
-	testtool.Must(t, os.WriteFile(path, []byte(strings.Join(lines, "\n")+"\n"), 0o600))
-	return path
+	return testtool.File(t, strings.Join(lines, "\n")+"\n")
 }
 
 func listenUDP(t testing.TB) net.PacketConn {
@@ -92,6 +89,14 @@ func (p *process) awaitStart() *process {
 	p.client = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 64}, Timeout: patience}
 	p.t.Cleanup(p.client.CloseIdleConnections)
 	return p
+}
+
+// run returns what a command prints about an agent, whatever its exit status.
+func (p *process) run(args ...string) string {
+	p.t.Helper()
+	c := launch(p.t, nil, slices.Concat([]string{os.Args[0]}, args, []string{"--http", p.url})...)
+	c.ExitWithin(p.t, patience)
+	return c.Text()
 }
 
 // do sends a request, with headers given as name and value in turn.

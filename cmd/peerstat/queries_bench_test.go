@@ -64,7 +64,7 @@ func BenchmarkQueries(b *testing.B) {
 				return 0, err == nil && a.Status == api.Converged
 			})
 			run("command:by=route,status,tenant", func(epoch int64) (int, bool) {
-				text := p.answerCommand("--epoch", fmt.Sprint(epoch), "-q", fmt.Sprint("0.5,", quantile()), "--by", "route,status,tenant")
+				text := p.run("answer", "--epoch", fmt.Sprint(epoch), "-q", fmt.Sprint("0.5,", quantile()), "--by", "route,status,tenant")
 				return len(text), strings.Count(text, "\n") > series
 			})
 		})

@@ -1,14 +1,11 @@
 package main
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/json"
 	"fmt"
 	"maps"
 	"math/rand/v2"
-	"os"
-	"os/exec"
 	"slices"
 	"strings"
 	"testing"
@@ -139,7 +136,7 @@ func groupsMatchesAndSharesOnEveryRoute(t *testing.T, others int) {
 			t.Fatal("no event had the groups")
 		}
 	}
-	table := p.answerCommand("--epoch", fmt.Sprint(epoch), "requests", "--by", "route", "--match", `status!="200"`)
+	table := p.run("answer", "--epoch", fmt.Sprint(epoch), "requests", "--by", "route", "--match", `status!="200"`)
 	if want := `route                   OVER     COVERAGE  TOTAL  PER SECOND
 /cart                   2 nodes  100%      36     36
 "/\x1b[2J\n(all)  1"    2 nodes  100%      3      3
@@ -164,20 +161,9 @@ func groupsByRegionAndOverAWindow(t *testing.T, others int) {
 		sums(a.Counters["requests"]) != "5778: 200=5700 503=72 other=6" {
 		t.Errorf("the window is %+v", a)
 	}
-	if table := n.nodes[0].answerCommand("--epoch", fmt.Sprint(last), "--window", "2s", "requests"); !strings.Contains(table, "5,778  2,889") {
+	if table := n.nodes[0].run("answer", "--epoch", fmt.Sprint(last), "--window", "2s", "requests"); !strings.Contains(table, "5,778  2,889") {
 		t.Errorf("the table is\n%s", table)
 	}
-}
-
-// answerCommand runs peerstat answer against the agent, and returns what it prints.
-func (p *process) answerCommand(args ...string) string {
-	cmd := exec.Command(os.Args[0], append([]string{"answer", "--http", p.url}, args...)...)
-	var out bytes.Buffer
-	cmd.Env, cmd.Stdout, cmd.Stderr = append(os.Environ(), asProgram+"=1"), &out, &out
-	_, err := cmd.StdinPipe()
-	testtool.Must(p.t, err)
-	_ = cmd.Run() // the output tells the status
-	return out.String()
 }
 
 func TestAnArrayOfWritesIsTakenWholeOrNotAtAll(t *testing.T) {
@@ -216,7 +202,7 @@ func TestCoverageLeavesOutIncompleteNodesAndCanBeOfTheCounted(t *testing.T) {
 			t.Errorf("%s: %+v", query, a)
 		}
 	}
-	table := p.answerCommand("--epoch", fmt.Sprint(epoch), "--min-coverage", "30%", "--coverage-of", "counted")
+	table := p.run("answer", "--epoch", fmt.Sprint(epoch), "--min-coverage", "30%", "--coverage-of", "counted")
 	if !strings.Contains(table, "Feeding: only 2") || !strings.Contains(table, "1 node lost or doubt some input of doubted") {
 		t.Errorf("the table is\n%s", table)
 	}
@@ -286,7 +272,7 @@ func TestUnreachedSeedsAreShown(t *testing.T) {
 	n.start("--join", seeds)
 	var a api.Answer
 	eventually(t, "both are counted", func() bool { a = get[api.Answer](p, "/v1/answer"); return a.Counted == 2 })
-	if table := p.answerCommand(); a.Status != api.Partial || !slices.Contains(a.UnreachedSeeds, dead[0]) || !strings.Contains(table, dead[1]) {
+	if table := p.run("answer"); a.Status != api.Partial || !slices.Contains(a.UnreachedSeeds, dead[0]) || !strings.Contains(table, dead[1]) {
 		t.Errorf("the answer is %+v, and the table\n%s", a, table)
 	}
 }

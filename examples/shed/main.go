@@ -68,7 +68,8 @@ func main() {
 		}
 		if answer.Status == api.NotConverged {
 			// Hold through a gap, and then fail open: a broken monitor must not turn users away for good.
-			if blind++; blind > patience {
+			blind++
+			if blind > patience {
 				admit = min(admit+step, 1)
 			}
 			fmt.Printf("admit %.2f: no figures: %s\n", admit, answer.Reason)

@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// feedBacklog is how many answers a reader may fall behind before its feed is ended.
-	feedBacklog = 32
+	// watchBacklog is how many answers a reader may fall behind before its watcher is ended.
+	watchBacklog = 32
 	// recentEpochs is how many epochs' waits are remembered.
 	recentEpochs = 8
 )
@@ -115,54 +115,10 @@ func fetch[T any](ctx context.Context, a *Agent, start func(now clock.Time, done
 	return r.value, r.err
 }
 
-// Feed delivers each answer as the node gets it, and again, with Repeat set, when it turns final.
-type Feed struct {
-	// C is closed when the agent stops, or when its reader falls too far behind.
-	C     <-chan Answer
-	send  chan<- Answer
-	agent *Agent
-}
-
-// Subscribe returns a new feed. The caller bounds their number, and must close each.
-func (a *Agent) Subscribe() *Feed {
-	c := make(chan Answer, feedBacklog)
-	feed := &Feed{C: c, send: c, agent: a}
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	a.feeds[feed] = struct{}{}
-	if a.finished {
-		a.endFeed(feed)
-	}
-	return feed
-}
-
-// Close ends the feed.
-func (f *Feed) Close() {
-	f.agent.mu.Lock()
-	defer f.agent.mu.Unlock()
-	f.agent.endFeed(f)
-}
-
-func (a *Agent) endFeed(feed *Feed) {
-	if _, open := a.feeds[feed]; open {
-		delete(a.feeds, feed)
-		close(feed.send)
-	}
-}
-
-// publish never waits for a reader.
-func (a *Agent) publish(answer node.Answer) {
+// noteArrival keeps how long after its close an answer first came.
+func (a *Agent) noteArrival(answer node.Answer) {
 	d := a.dated(a.now(), answer)
 	if answer.Total != nil && d.Wait == 0 && !answer.Repeat {
-		d.Wait = d.Age
-		*a.arrivalOf(answer.Epoch) = arrival{answer.Epoch, answer.Total.Digest, d.Wait}
-	}
-	for feed := range a.feeds {
-		select {
-		case feed.send <- d:
-		default:
-			a.endFeed(feed)
-			a.Drop("stalled_watcher", 1)
-		}
+		*a.arrivalOf(answer.Epoch) = arrival{answer.Epoch, answer.Total.Digest, d.Age}
 	}
 }

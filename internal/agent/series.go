@@ -41,7 +41,7 @@ func (a *Agent) Own(epoch int64) (own *summary.Summary) {
 	return own
 }
 
-// Watcher is a Feed whose answers come with their figures, and only once every metric selected is held.
+// Watcher delivers each answer once every metric selected is held, and again, with Repeat set, when it turns final.
 type Watcher struct {
 	// C is closed when the agent stops, or when its reader falls too far behind.
 	C    <-chan Result
@@ -55,7 +55,7 @@ type Watcher struct {
 // Watch has the named metrics, or all if there are none, sent to this node in every epoch.
 // The caller bounds the number of watchers, and must close each.
 func (a *Agent) Watch(metrics []string) *Watcher {
-	c := make(chan Result, feedBacklog)
+	c := make(chan Result, watchBacklog)
 	w := &Watcher{C: c, send: c, agent: a}
 	a.drive(func(now clock.Time) {
 		a.watchers[w] = struct{}{}
@@ -73,7 +73,7 @@ func (w *Watcher) take(r node.Result) {
 		return
 	}
 	w.epochs = append(w.epochs[len(w.epochs)-len(w.send):], r.Epoch)
-	if len(w.epochs) <= feedBacklog && (len(r.Figures.Summaries) <= 1 || r.Epoch-w.epochs[0] <= stripeBacklog) {
+	if len(w.epochs) <= watchBacklog && (len(r.Figures.Summaries) <= 1 || r.Epoch-w.epochs[0] <= stripeBacklog) {
 		quiet.WakeMonitor()
 		w.send <- w.agent.datedResult(r)
 		return

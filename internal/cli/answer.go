@@ -149,7 +149,8 @@ func (o *answerOptions) follow(ctx context.Context, w io.Writer, agent *client.C
 
 func (o *answerOptions) print(w io.Writer, a api.Answer) error {
 	return output(w, a, o.json, func(s *screen, a api.Answer) {
-		if showAnswer(s, a, o.shown); o.watch {
+		showAnswer(s, a, o.shown)
+		if o.watch {
 			s.gap()
 		}
 	})

@@ -43,7 +43,8 @@ that are cut off, so it expects them until it is told otherwise.`,
 		setEnvName(cmd.Flags(), flag, "PEERSTAT_FORGET_"+strings.ToUpper(flag))
 	}
 	return withOrder(cmd, func(agent *client.Client, ctx context.Context) (api.Done, error) {
-		if gone.Region = strings.TrimSpace(gone.Region); (gone.Region != "") == gone.Seeds {
+		gone.Region = strings.TrimSpace(gone.Region)
+		if (gone.Region != "") == gone.Seeds {
 			return api.Done{}, usageErrorf("name the region with --region, or else pass --seeds; peerstat answer lists what is missing")
 		}
 		return agent.ForgetSome(ctx, gone)

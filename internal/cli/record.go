@@ -134,7 +134,8 @@ func parseReadings(args []string) (api.Readings, error) {
 		if !ok || !exact.IsInt() || exact.Sign() < 0 || !exact.Num().IsInt64() {
 			return r, fmt.Errorf("%s: a counter takes a whole number from 0 to 2^63-1, not %.80q", name, value)
 		}
-		if r.Counters[name] += exact.Num().Uint64(); r.Counters[name] > math.MaxInt64 {
+		r.Counters[name] += exact.Num().Uint64()
+		if r.Counters[name] > math.MaxInt64 {
 			return r, fmt.Errorf("%s adds up to more than 2^63-1", name)
 		}
 	}

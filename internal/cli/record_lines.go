@@ -134,17 +134,22 @@ func (r *logReader) add(text []byte) error {
 	var fault error
 	if r.distribution != "" {
 		v, found, fault = r.line.Number(&r.field, r.unit)
-		if !errors.Is(fault, logline.ErrNoKey) {
+		if errors.Is(fault, logline.ErrNoKey) {
+			r.keyMissed, fault = true, nil
+			if len(r.key) == len(r.labelFields) {
+				return nil // It has no label either. An application's log has other messages too.
+			}
+		} else {
 			r.keyFound = true
-		} else if r.keyMissed, fault = true, nil; len(r.key) == len(r.labelFields) {
-			return nil // It has no label either. An application's log has other messages too.
 		}
-		if v *= r.scale; math.IsInf(v, 0) {
+		v *= r.scale
+		if math.IsInf(v, 0) {
 			found, fault = false, errors.New("its number is too large once scaled")
 		}
 	}
 	g := r.group()
-	if g.lines, r.gathered = g.lines+1, r.gathered+1; found {
+	g.lines, r.gathered = g.lines+1, r.gathered+1
+	if found {
 		g.numbers = append(g.numbers, v)
 	}
 	return fault
@@ -234,7 +239,8 @@ func (s *lineSplitter) lines(chunk []byte) iter.Seq2[[]byte, error] {
 			}
 			end := bytes.IndexAny(chunk, "\r\n")
 			line, continued := chunk, s.inLong
-			if s.inLong, s.afterCR = end < 0, end >= 0 && chunk[end] == '\r'; end < 0 {
+			s.inLong, s.afterCR = end < 0, end >= 0 && chunk[end] == '\r'
+			if end < 0 {
 				chunk = nil
 			} else {
 				line, chunk = chunk[:end], chunk[end+1:]
@@ -243,7 +249,8 @@ func (s *lineSplitter) lines(chunk []byte) iter.Seq2[[]byte, error] {
 				continue
 			}
 			var err error
-			if s.number++; s.inLong || len(line) > follow.MaxLine {
+			s.number++
+			if s.inLong || len(line) > follow.MaxLine {
 				err = errLongLine
 			}
 			line = bytes.TrimSpace(bytes.TrimPrefix(line, []byte("\ufeff")))

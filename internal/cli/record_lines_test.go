@@ -44,7 +44,8 @@ func TestALineThatEndsInACarriageReturnIsNotHeldBack(t *testing.T) {
 	_, _ = io.WriteString(log, "7\r")
 	for deadline := time.Now().Add(10 * time.Second); time.Now().Before(deadline); {
 		chunk, err := pipe.Next()
-		if testtool.Must(t, err); string(chunk.Text) == "7\r" {
+		testtool.Must(t, err)
+		if string(chunk.Text) == "7\r" {
 			return
 		}
 	}
@@ -55,7 +56,8 @@ func TestLinesAreGatheredByTheirLabels(t *testing.T) {
 	var r logReader
 	testtool.Must(t, r.flags().Parse(strings.Fields("--field ms --count-lines n --label-field route=path,status")))
 	testtool.Must(t, r.configure([]string{"ms"}, map[string]string{"app": "shop"}))
-	if testtool.Must(t, r.add([]byte(`{"msg":"started"}`))); r.misspelt() == nil {
+	testtool.Must(t, r.add([]byte(`{"msg":"started"}`)))
+	if r.misspelt() == nil {
 		t.Error("no line has had the key, and that goes unsaid")
 	}
 	for _, line := range []string{`{"path":"/a?x=1","status":200,"ms":1}`, `path=/a status=200 ms=2`, `{"path":"/a","status":499}`, `  at main.go:1`} {

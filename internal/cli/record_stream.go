@@ -143,12 +143,14 @@ func (s *lineStream) due() bool {
 }
 
 func (s *lineStream) take(ctx context.Context, chunk follow.Chunk) {
-	if s.upTo = chunk.Since; chunk.Doubt != "" {
+	s.upTo = chunk.Since
+	if chunk.Doubt != "" {
 		s.doubt()
 		s.name("lines may have been missed: %s", chunk.Doubt)
 	}
 	if chunk.Held != "" {
-		if s.doubt(); !s.held {
+		s.doubt()
+		if !s.held {
 			s.name("lines are being held back, so they count in a later epoch: %s", chunk.Held)
 		}
 	}
@@ -210,7 +212,8 @@ func (s *lineStream) fail(n int, cause error) {
 
 // name reports a fault in the input, unless there are many.
 func (s *lineStream) name(format string, args ...any) {
-	if s.named++; s.named <= streamNamed || time.Since(s.lastNamed) >= time.Minute {
+	s.named++
+	if s.named <= streamNamed || time.Since(s.lastNamed) >= time.Minute {
 		s.lastNamed = time.Now()
 		s.warnf(format, args...)
 	}

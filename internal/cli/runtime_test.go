@@ -6,21 +6,54 @@ import (
 	"time"
 )
 
+const mb = 1 << 20
+
 func TestABurstOfGarbageIsNotTakenForALoad(t *testing.T) {
-	const mb = 1 << 20
-	garbage := 0.0
+	var g garbage
 	for range 4 { // as when a node merges a large total
-		garbage = recentGarbage(garbage, mb, 2*time.Millisecond)
+		g.add(mb, 2*time.Millisecond)
 	}
-	if garbage > 4*mb || garbage >= busyGarbage {
-		t.Errorf("4 MB in 8 ms count as %.1f MB", garbage/mb)
+	if g.burst > 4*mb || g.busy() {
+		t.Errorf("4 MB in 8 ms count as %.1f MB", g.burst/mb)
 	}
 	for _, step := range []time.Duration{time.Millisecond, 100 * time.Millisecond, time.Second} {
 		for range 2 * time.Second / step {
-			garbage = recentGarbage(garbage, uint64(100*mb*step.Seconds()), step)
+			g.add(uint64(100*mb*step.Seconds()), step)
 		}
-		if want := 100 * mb * gcInterval.Seconds(); math.Abs(garbage-want) > want/100 {
-			t.Errorf("100 MB a second, collected every %v, count as %.1f MB", step, garbage/mb)
+		if want := 100 * mb * busyInterval.Seconds(); math.Abs(g.burst-want) > want/100 {
+			t.Errorf("100 MB a second, collected every %v, count as %.1f MB", step, g.burst/mb)
+		}
+	}
+}
+
+func TestTheHeapsRoomFollowsItsGarbage(t *testing.T) {
+	var g garbage
+	for _, c := range []struct {
+		name            string
+		perMinute, live uint64
+		percent         int
+	}{
+		{"a quiet leaf", mb, mb, leastGC},
+		{"a leaf amid crashes", 3 * mb, mb, 75},
+		{"a parent", 30 * mb, mb, 100},
+		{"a reader of many series", 30 * mb, 16 * mb, leastGC},
+		{"a flood of writes", 60_000 * mb, mb, 600},
+		{"a quiet leaf again", mb, mb, leastGC},
+	} {
+		for range 60 * 20 {
+			g.add(c.perMinute/60, time.Second)
+		}
+		if got := g.percent(c.live); got < c.percent-1 || got > c.percent {
+			t.Errorf("%s gets %d%%, want %d%%", c.name, got, c.percent)
+		}
+	}
+}
+
+func TestTheMemoryLimitAlwaysLeavesRoom(t *testing.T) {
+	const beside = 8 * mb
+	for live, want := range map[uint64]uint64{mb: memoryLimit, 48 * mb: 68 * mb, 64 * mb: busyLimit, 160 * mb: 178 * mb} {
+		if got := limitFor(live, beside); got != want {
+			t.Errorf("a live heap of %d MB gets a limit of %d MB, want %d", live/mb, got/mb, want/mb)
 		}
 	}
 }

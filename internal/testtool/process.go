@@ -61,7 +61,8 @@ func Start(t testing.TB, cmd *exec.Cmd) *Process {
 		close(exited)
 	}()
 	t.Cleanup(func() {
-		if p.Kill(); t.Failed() {
+		p.Kill()
+		if t.Failed() {
 			text := p.Text()
 			t.Logf("%s printed:\n%s", p, text[max(len(text)-shownOutput, 0):])
 		}

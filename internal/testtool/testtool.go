@@ -7,6 +7,7 @@ package testtool
 import (
 	"os"
 	"os/exec"
+	"path/filepath"
 	"testing"
 	"time"
 )
@@ -22,6 +23,14 @@ func Must(t testing.TB, err error) {
 	}
 }
 
+// File returns the path of a new file that holds the text. Only its owner may read it, as a key or a token needs.
+func File(t testing.TB, text string) string {
+	t.Helper()
+	path := filepath.Join(t.TempDir(), "file")
+	Must(t, os.WriteFile(path, []byte(text), 0o600))
+	return path
+}
+
 // Eventually calls check until it is done, or ends the test with its last complaint.
 func Eventually(t testing.TB, check func() (done bool, complaint string)) {
 	t.Helper()
@@ -32,9 +41,11 @@ func Eventually(t testing.TB, check func() (done bool, complaint string)) {
 func Within(t testing.TB, limit time.Duration, check func() (done bool, complaint string)) {
 	t.Helper()
 	for deadline := time.Now().Add(limit); ; time.Sleep(20 * time.Millisecond) {
-		if done, complaint := check(); done {
+		done, complaint := check()
+		if done {
 			return
-		} else if time.Now().After(deadline) {
+		}
+		if time.Now().After(deadline) {
 			t.Fatal(complaint)
 		}
 	}

@@ -3,7 +3,6 @@
 package aim
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -106,14 +105,6 @@ type Strike struct {
 	Wakes time.Duration
 }
 
-func (k Strike) String() string {
-	text := fmt.Sprintf("%s %s at %v", k.Role, k.Kind, k.At)
-	if k.Wakes > 0 {
-		text += fmt.Sprintf(", a latecomer at %v", k.Wakes.Round(time.Millisecond))
-	}
-	return text
-}
-
 // Add adds the strike to a scenario that has not begun, and returns the machines that fail.
 func (k Strike) Add(s *scenario.Scenario, epoch int64) []int {
 	victims, others := CastOf(s, epoch).Holders(k.Role, k.Near)
@@ -164,7 +155,8 @@ func (k Strike) Draw(rng *rand.Rand, s *scenario.Scenario, latecomer bool) Strik
 		k.Delay = 2 * time.Second
 	}
 	if latecomer {
-		if k.Wakes = max(k.At, 900*time.Millisecond) + within(100*time.Millisecond, 500*time.Millisecond); k.Wakes > 5*time.Second {
+		k.Wakes = max(k.At, 900*time.Millisecond) + within(100*time.Millisecond, 500*time.Millisecond)
+		if k.Wakes > 5*time.Second {
 			k.Wakes = within(time.Second, 5*time.Second)
 		}
 	}

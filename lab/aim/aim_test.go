@@ -43,6 +43,17 @@ func (m merges) mostOf(marks map[uint64]bool) (makers []int) {
 	return slices.Compact(slices.Sorted(slices.Values(makers)))
 }
 
+// firstOf returns the makers of sums that have most of some marks as parts of their own. A member that carries a wider level may bring others too.
+func (m merges) firstOf(marks map[uint64]bool) (makers []int) {
+	for _, made := range m {
+		others := slices.DeleteFunc(slices.Clone(made.parts), func(part uint64) bool { return marks[part] })
+		if 2*(len(made.parts)-len(others)) > len(marks) {
+			makers = append(makers, made.makers...)
+		}
+	}
+	return slices.Compact(slices.Sorted(slices.Values(makers)))
+}
+
 // A strike that misses tests nothing, so the roles are compared with the nodes that really merge:
 // as the fleet starts, and once the best of them is dead and the next in line has moved up.
 func TestRolesAreThoseOfTheShippedEngine(t *testing.T) {
@@ -50,9 +61,26 @@ func TestRolesAreThoseOfTheShippedEngine(t *testing.T) {
 	for role, mergers := range map[aim.Role]int{aim.Roots: 1, aim.Region: 2, aim.Cell: 2} {
 		t.Run(string(role), func(t *testing.T) {
 			t.Parallel()
-			checkRole(t, role, mergers)
+			checkRole(t, fleetOf(t, 400), role, mergers, merges.mostOf)
 		})
 	}
+}
+
+// In a region of over 160 nodes, the best of one cell carry two wider levels, and leave the cell to the fifth and sixth.
+func TestCellsOfALargeRegionAreThoseOfTheShippedEngine(t *testing.T) {
+	t.Parallel()
+	s := fleetOf(t, 500)
+	s.Regions, s.Seeds = s.Regions[:2], []int{0, 1, 2}
+	for i := range s.Nodes {
+		s.Nodes[i].Region, s.Nodes[i].Place = i%2, i%2
+	}
+	checkRole(t, s, aim.Cell, 2, merges.firstOf)
+}
+
+func fleetOf(t *testing.T, nodes int) *scenario.Scenario {
+	s, err := scenario.New(scenario.Options{Seed: 1, Nodes: nodes, Loss: new(0.0), Epochs: 7})
+	testtool.Must(t, err)
+	return s
 }
 
 // clustersOf returns a role's holders and then their dependants, for each cluster of the regions
@@ -71,9 +99,7 @@ func clustersOf(cast aim.Cast, role aim.Role, nodes int) (clusters [][]int) {
 	return clusters
 }
 
-func checkRole(t *testing.T, role aim.Role, mergers int) {
-	s, err := scenario.New(scenario.Options{Seed: 1, Nodes: 400, Loss: new(0.0), Epochs: 7})
-	testtool.Must(t, err)
+func checkRole(t *testing.T, s *scenario.Scenario, role aim.Role, mergers int, makersOf func(merges, map[uint64]bool) []int) {
 	merged := merges{}
 	w := sim.New(s, sim.Options{Engine: rollcall.New, Cores: 1, Configure: func(machine int, cfg *node.Config) {
 		cfg.Trace = func(whole uint64, parts []uint64) {
@@ -95,7 +121,7 @@ func checkRole(t *testing.T, role aim.Role, mergers int) {
 			for _, m := range cluster {
 				marks[ident.Of(s.RegionName(m), s.Nodes[m].Name).Mark(processes[m].Boot, w.Base()+epoch)] = true
 			}
-			said, did := slices.Sorted(slices.Values(cluster[:mergers])), merged.mostOf(marks)
+			said, did := slices.Sorted(slices.Values(cluster[:mergers])), makersOf(merged, marks)
 			if !slices.Equal(said, did) {
 				t.Errorf("epoch %d: %v are said to have the role, but %v merged its %d nodes", epoch, said, did, len(marks))
 			}

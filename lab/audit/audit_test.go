@@ -28,7 +28,8 @@ func TestShortAudit(t *testing.T) {
 		must(t, err)
 		var text strings.Builder
 		report.Print(&text)
-		if t.Log("\n" + text.String()); report.Violations() > 0 {
+		t.Log("\n" + text.String())
+		if report.Violations() > 0 {
 			t.Errorf("%s: %d violations", name, report.Violations())
 		}
 		untested = slices.DeleteFunc(untested, func(p judge.Promise) bool { return report.Tested[p] > 0 })

@@ -37,7 +37,8 @@ func runCommand() *cobra.Command {
 			}
 			if keyFile != "" {
 				text, err := os.ReadFile(keyFile)
-				if config.Keys = strings.Fields(string(text)); len(config.Keys) != 2 {
+				config.Keys = strings.Fields(string(text))
+				if len(config.Keys) != 2 {
 					return errors.Join(err, fmt.Errorf("%s: want two keys from peerstat keygen", keyFile))
 				}
 			}

@@ -14,7 +14,8 @@ const (
 	sleptEpoch    = 4
 	wakingEpoch   = 6
 	latecomer     = 6 // a node that is stopped, and starts early in the waking epoch
-	meteredEpoch  = 8 // node 3 has restarted by then, and its meter grows
+	metered       = 3 // a node with a meter, which gets SIGTERM late in epoch 4
+	meteredEpoch  = 8 // it has restarted by then, and its meter grows
 	departedEpoch = 12
 	calmAgain     = 17 // the first epoch to open after the hosts were busy
 )
@@ -54,7 +55,19 @@ var overloadPlants = []plant{
 		reply.Code, reply.RetryAfter = http.StatusServiceUnavailable, true
 	}},
 	{"good points rejected", judge.Acknowledged, func(f *forgery) { f.exportReceipt(steady, calm, http.StatusOK).Rejected = true }},
-	{"growth lost after a restart", judge.Meters, func(f *forgery) { f.addEverywhere(meteredEpoch, "counters.meter3.sum", -100) }},
+	{"an export refused well before a stop", judge.Acknowledged, func(f *forgery) {
+		reply := f.exportReceipt(latecomer, 4, http.StatusOK)
+		reply.Code, reply.RetryAfter = http.StatusServiceUnavailable, true
+	}},
+	{"growth lost after a restart", judge.Meters, func(f *forgery) { f.loseGrowth() }},
+	{"growth lost after a restart whose stop ends in the next epoch", judge.Meters, func(f *forgery) {
+		f.retimeRestart(5.05, 5.06, 5.07)
+		f.loseGrowth()
+	}},
+	{"growth lost after a restart that straddles an opening", judge.Meters, func(f *forgery) {
+		f.retimeRestart(4.98, 4.99, 5.02)
+		f.loseGrowth()
+	}},
 	{"growth counted twice", judge.Meters, func(f *forgery) { f.addEverywhere(meteredEpoch, "counters.meter3.sum", 300) }},
 }
 
@@ -63,4 +76,29 @@ func (f *forgery) writesOf(node int, epoch int64) int64 {
 	return int64(len(slices.DeleteFunc(slices.Clone(f.events), func(e record.Event) bool {
 		return e.Kind != record.Receipt || e.Node != node || e.Epoch != f.origin+epoch || !e.Counted
 	})))
+}
+
+// loseGrowth takes a second's growth off node 3's meter after its restart. The loss shows only if that growth was due, so its
+// reports are dated to the middle of the epochs in which they were sent, however late a busy machine made their replies.
+func (f *forgery) loseGrowth() {
+	for i, e := range f.events {
+		if e.Kind == record.Metered && e.Node == metered && e.Code != 0 {
+			f.events[i].At = min(e.At, f.plan.Opens(f.plan.EpochAt(e.Sent))+f.plan.Span(0.6))
+		}
+	}
+	f.addEverywhere(meteredEpoch, "counters.meter3.sum", -record.MeterRate)
+}
+
+// retimeRestart moves the exit of node 3's first process, and the start of its second and the moment at which that serves.
+func (f *forgery) retimeRestart(exit, start, up float64) {
+	restart := func(kind record.Kind) *record.Event {
+		return f.find(func(e record.Event) bool { return e.Kind == kind && e.Node == metered && e.At > f.moment(4) })
+	}
+	second := restart(record.Start).Process
+	restart(record.Exit).At, restart(record.Up).At, restart(record.Start).At = f.moment(exit), f.moment(up), f.moment(start)
+	for i := range f.events {
+		if e := &f.events[i]; e.Node == metered && e.Process == second {
+			e.Process, e.At = f.moment(start), max(e.At, f.moment(start))
+		}
+	}
 }

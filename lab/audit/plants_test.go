@@ -175,6 +175,13 @@ var labelledPlants = []plant{
 	{"a stripe that lacks a node", judge.Series, func(f *forgery) {
 		f.setApart(f.readersQuery("by=route,status,zone"), "gauges.pool_ms", 1)
 	}},
+	{"series after the deadline", judge.Series, func(f *forgery) {
+		for i, e := range f.events {
+			if e.Kind == record.Followed && f.epochOf(&e) == f.origin+calm {
+				f.events[i].At += f.plan.Span(1.6)
+			}
+		}
+	}},
 	{"a metric absent though its stripe has writers", judge.ExactlyOnce, func(f *forgery) {
 		read := f.queried("by=route,status,zone")
 		f.change(read, "gauges", to(object{}))

@@ -51,7 +51,8 @@ func wantSound(t *testing.T, draw func(uint64) *scenario.Scenario, flags string,
 	}
 	run := 0
 	err = bench.Fuzz(t.Context(), draw, first, schedules, factory, func(o bench.Outcome) {
-		if run++; o.Failed() {
+		run++
+		if o.Failed() {
 			t.Errorf("replay with: go run ./cmd/peerstat-lab fuzz %s--schedules 1 --seed %d\n%s", flags, o.Scenario.Seed, o)
 		}
 	})

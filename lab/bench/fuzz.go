@@ -76,7 +76,8 @@ func try(ctx context.Context, s *scenario.Scenario, factory engine.Factory) (o O
 		}
 	}()
 	rec, err := sim.Run(ctx, s, sim.Options{Engine: factory, Cores: 1})
-	if o.Err = err; err == nil {
+	o.Err = err
+	if err == nil {
 		o.Report = check.Run(rec)
 	}
 	return o

@@ -150,12 +150,16 @@ func (s *search) find(f *Figures) set {
 			return base
 		}
 	}
+	if f.Regions == nil {
+		return s.findByRegions(f.Fingerprint)
+	}
 	return nil
 }
 
 // guess tries each way to spend exactly so many surprises on the gaps, after the choices made so far.
 func (s *search) guess(gaps []gap, choices []choice, surprises int, target uint64) ([]int, bool) {
-	if s.work--; s.work <= s.floor {
+	s.work--
+	if s.work <= s.floor {
 		return nil, false
 	}
 	if len(gaps) == 0 {

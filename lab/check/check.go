@@ -239,9 +239,13 @@ func (e *epochCheck) judgeFigures() {
 	var actual *truth
 	for _, v := range distinct {
 		f := v.figures
-		if last != nil && last.figures.Fingerprint == f.Fingerprint && last.figures.Counted == f.Counted {
+		alike := last != nil && last.figures.Fingerprint == f.Fingerprint && last.figures.Counted == f.Counted
+		if alike {
 			v.members, v.omitted, v.prompt = last.members, last.omitted, last.prompt
-		} else if v.members = e.attribute(f, search); v.members != nil {
+		} else {
+			v.members = e.attribute(f, search)
+		}
+		if !alike && v.members != nil {
 			v.omitted = e.side.connected.firstOutside(v.members)
 			v.prompt = e.side.prompt.firstOutside(v.members) < 0
 			e.checkMembers(v.members)

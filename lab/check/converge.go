@@ -66,7 +66,8 @@ func (e *epochCheck) checkConvergence() {
 					e.name(i), a.Figures.Counted, a.Expected, a.Figures.Fingerprint)
 			}
 		}
-		if holders[v]++; holders[v] == 1 {
+		holders[v]++
+		if holders[v] == 1 {
 			r.Off.note(a.Figures, ideal)
 		}
 		if r.Answer.Figures == nil || holders[v] > holders[e.verdicts[r.Answer.Figures]] {

@@ -145,7 +145,8 @@ func TestNodeThatStoppedIsExpectedForSixEpochs(t *testing.T) {
 		f.End = f.Scenario.End()
 		for f.epoch = epoch + 1; f.epoch <= f.Scenario.Last(); f.epoch++ {
 			a := f.answer(f.Scenario.Calendar().Close(f.epoch)+time.Second, f.figures(f.allBut(5)))
-			if a.Epoch, a.Final = f.epoch, false; f.epoch >= goneFrom {
+			a.Epoch, a.Final = f.epoch, false
+			if f.epoch >= goneFrom {
 				a.Expected--
 			}
 			for _, i := range f.allBut(5) {

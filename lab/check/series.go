@@ -55,7 +55,8 @@ func (e *epochCheck) gatherSeries() *seriesTruth {
 		}
 		for _, sample := range e.s.Samples(p.Node, e.epoch) {
 			m, values := c.Series[sample.Series].Metric, sample.Observations
-			if t.reporters[m].add(i); values == nil {
+			t.reporters[m].add(i)
+			if values == nil {
 				values = []float64{float64(sample.Amount)}
 			}
 			for _, v := range values {
@@ -98,7 +99,8 @@ func (t *seriesTruth) check(m *Metric) {
 	}
 	members, known := t.sets[m.Fingerprint]
 	if !known {
-		if members = t.attribute(&Figures{Counted: m.Counted, Fingerprint: m.Fingerprint}, t.search); members != nil {
+		members = t.attribute(&Figures{Counted: m.Counted, Fingerprint: m.Fingerprint}, t.search)
+		if members != nil {
 			t.checkMembers(members)
 		}
 		t.sets[m.Fingerprint] = members
@@ -134,7 +136,8 @@ func (t *seriesTruth) check(m *Metric) {
 		sum += g.Amount
 	}
 	if m.Other != nil {
-		if sum += m.Other.Amount; m.Other.Amount > 0 && !mayFold {
+		sum += m.Other.Amount
+		if m.Other.Amount > 0 && !mayFold {
 			t.fail(Folding, "%s by %v has %d in other, though nothing needs to fold", m.Name, m.By, m.Other.Amount)
 		}
 	}

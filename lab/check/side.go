@@ -92,7 +92,8 @@ func (e *epochCheck) findConnected(sd *side) {
 		if !f.During.Overlaps(e.life()) || f.Loss == 0 && f.Delay == 0 {
 			continue
 		}
-		if all = append(all, f); f.During.To > e.close+e.grace() {
+		all = append(all, f)
+		if f.During.To > e.close+e.grace() {
 			lasting = append(lasting, f)
 		}
 		if f.Loss > 0 {
@@ -117,7 +118,8 @@ func (e *epochCheck) findConnected(sd *side) {
 			sd.prompt.flip(i)
 		}
 	}
-	if sd.faults = all; len(all) > 0 {
+	sd.faults = all
+	if len(all) > 0 {
 		sd.prompt = e.graph(sd.prompt, all, 0).sides()[0]
 	}
 }

@@ -28,7 +28,8 @@ func (s *search) subsets(g gap, processes []int, k int) (c choice, few bool) {
 	const most = 1 << 16
 	ways := 1
 	for i := range min(k, len(processes)-k) {
-		if ways = ways * (len(processes) - i) / (i + 1); ways > most {
+		ways = ways * (len(processes) - i) / (i + 1)
+		if ways > most {
 			return nil, false
 		}
 	}
@@ -72,7 +73,8 @@ func (s *search) meet(choices []choice, target uint64) ([]int, bool) {
 			smaller = 1
 		}
 		halves[smaller] = append(halves[smaller], c)
-		if sizes[smaller] *= len(c); sizes[smaller] > maxHalf || len(c) == 0 {
+		sizes[smaller] *= len(c)
+		if sizes[smaller] > maxHalf || len(c) == 0 {
 			return nil, false
 		}
 	}

@@ -94,7 +94,8 @@ func (p *process) readLog(stderr io.Reader) {
 	lines := bufio.NewScanner(stderr)
 	for lines.Scan() {
 		p.mu.Lock()
-		if p.log = append(p.log, lines.Text()); len(p.log) > logLines {
+		p.log = append(p.log, lines.Text())
+		if len(p.log) > logLines {
 			p.log = p.log[1:]
 		}
 		p.mu.Unlock()

@@ -83,7 +83,8 @@ func (f *Fleet) readFirst(ctx context.Context, p *process, epoch int64, first sc
 	answer, err := p.client.Answer(ctx, client.Query{
 		Epoch: new(f.Base() + epoch), Quantiles: check.Quantiles(), Metrics: []string{first.Metric}, By: first.By,
 	})
-	if read.At = f.Now(); err != nil {
+	read.At = f.Now()
+	if err != nil {
 		answer = api.Answer{Status: api.NotConverged, Reason: err.Error()}
 	}
 	return f.recordRead(p, read, &answer, first.By)

@@ -98,7 +98,8 @@ func (h *histogram) count() (n int64) {
 func (h *histogram) atRank(rank int64) time.Duration {
 	most := time.Duration(h.max.Load())
 	for i := range len(h.buckets) - 1 {
-		if rank -= h.buckets[i].Load(); rank < 0 {
+		rank -= h.buckets[i].Load()
+		if rank < 0 {
 			return min(most, time.Duration(i+1)*latenessStep)
 		}
 	}

@@ -221,7 +221,8 @@ func (r *Relay) arrive(d Datagram, due time.Time) {
 	receiver.arriving.Lock()
 	wait, ok := r.network.Arrive(d, due)
 	receiver.arriving.Unlock()
-	switch due = due.Add(wait); {
+	due = due.Add(wait)
+	switch {
 	case !ok:
 	case time.Until(due) <= 0:
 		r.deliver(d, due)

@@ -24,7 +24,8 @@ func (s *Scenario) addDeploy(rng *rand.Rand) {
 			at := oneOf(rng, s.Calendar().Open(epoch)+between(rng, 0, s.Epoch), s.Calendar().Close(epoch)+between(rng, -s.Epoch/20, s.Epoch/20))
 			events = append(events, Event{At: at, Action: Stop, Node: node})
 			start := Event{Action: Start, Node: node, Disk: SameDisk, DiskOf: node}
-			if turn++; turn%2 == 0 {
+			turn++
+			if turn%2 == 0 {
 				start.At = at + StopWithin + between(rng, 0, s.Epoch)
 				events = append(events, start)
 				continue

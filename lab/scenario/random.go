@@ -191,7 +191,8 @@ func (g *storm) pause() {
 // stepClock puts a clock wrong and later right, and may restart the node meanwhile.
 // Wrong clocks stay a minority, since otherwise nobody can tell which are wrong.
 func (g *storm) stepClock() {
-	if g.wrongClocks++; 2*g.wrongClocks >= g.nodes {
+	g.wrongClocks++
+	if 2*g.wrongClocks >= g.nodes {
 		return
 	}
 	g.s.Epochs = 1 + g.epochs + 4 // a clock that is set right is owed a place only three epochs later

@@ -103,7 +103,8 @@ func (s *Scenario) Observations(node int, epoch int64, metric int) []float64 {
 func (s *Scenario) observe(d *dice, median float64) []float64 {
 	values := make([]float64, 1+d.Uint64()%199)
 	for i := range values {
-		if values[i] = s.value(d, median); s.Values == Latencies {
+		values[i] = s.value(d, median)
+		if s.Values == Latencies {
 			values[i] = math.Round(values[i]*1000) / 1000 // timers give microseconds
 		}
 	}

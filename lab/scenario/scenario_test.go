@@ -208,7 +208,8 @@ func TestLabelledDay(t *testing.T) {
 	counters, distributions, observations := 0, 0, 0
 	for node := range 100 {
 		for _, sample := range s.Samples(node, 3) {
-			if observations += len(sample.Observations); sample.Amount > 0 {
+			observations += len(sample.Observations)
+			if sample.Amount > 0 {
 				counters++
 			} else {
 				distributions++

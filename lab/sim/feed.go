@@ -38,7 +38,8 @@ func (m *machine) overflows(counters map[string]uint64) bool {
 		}
 		_, earlier := w.s.Readings(m.index, write.For)
 		for name, n := range earlier {
-			if totals[name] += n; totals[name] > math.MaxInt64 {
+			totals[name] += n
+			if totals[name] > math.MaxInt64 {
 				return true
 			}
 		}

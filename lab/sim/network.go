@@ -63,7 +63,8 @@ func (m *machine) Send(addr netip.AddrPort, payload []byte) {
 	}
 	var queued time.Duration
 	if capacity := sh.world.options.Capacity; capacity > 0 {
-		if queued = max(sh.busyUntil-sh.now, 0); queued > maxQueueing {
+		queued = max(sh.busyUntil-sh.now, 0)
+		if queued > maxQueueing {
 			return
 		}
 		sh.busyUntil = sh.now + queued + time.Second/time.Duration(capacity)

@@ -80,7 +80,8 @@ func (m *machine) read(first scenario.FirstRead) {
 	life.Reads = append(life.Reads, check.Read{Asked: first.At, At: clock.Never, Epoch: epoch})
 	m.node.Read(m.clock(), node.Ask{Epoch: new(w.base + epoch), Metrics: []string{first.Metric}}, func(r node.Result, err error) {
 		read := &life.Reads[at]
-		if read.At = m.shard.now; err != nil {
+		read.At = m.shard.now
+		if err != nil {
 			read.Failure = err.Error()
 			return
 		}

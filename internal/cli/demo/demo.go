@@ -126,7 +126,8 @@ func (c Config) scenario() (*scenario.Scenario, error) {
 	if err != nil {
 		return nil, err
 	}
-	if s.AddRoutes(); c.Cut != "" {
+	s.AddRoutes()
+	if c.Cut != "" {
 		_, err = findRegion(s, c.Cut)
 	}
 	return s, err

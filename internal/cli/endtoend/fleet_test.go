@@ -5,7 +5,6 @@ import (
 	"math"
 	"net/http"
 	"os"
-	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
@@ -27,8 +26,7 @@ func (a *agent) awaitOutput(t *testing.T, args, pattern string) {
 }
 
 func TestAMisconfiguredAgentConfirmsNothingAndNamesTheCause(t *testing.T) {
-	otherKey := filepath.Join(t.TempDir(), "key")
-	testtool.Must(t, os.WriteFile(otherKey, []byte(seal.NewKey()), 0o600))
+	otherKey := testtool.File(t, seal.NewKey())
 	each(t, map[string][3]string{
 		"key":   {"--key-file", otherKey, "key"},
 		"epoch": {"--epoch", "2s", "--epoch"},

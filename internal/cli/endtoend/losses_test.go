@@ -142,8 +142,7 @@ func TestEveryLineOnDiskIsCountedUnderCopytruncate(t *testing.T) {
 	t.Parallel()
 	a := countedAgent(t)
 	follower, path, add := a.startFollower(t)
-	config := filepath.Join(t.TempDir(), "config")
-	testtool.Must(t, os.WriteFile(config, []byte(path+" {\nrotate 9\ncopytruncate\n}\n"), 0o600))
+	config := testtool.File(t, path+" {\nrotate 9\ncopytruncate\n}\n")
 	written := 0
 	answers := a.answersOf(t, func() {
 		for range 5 {

@@ -1,6 +1,7 @@
 package endtoend
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"io"
 	"net/http"
@@ -53,8 +54,12 @@ func TestTheSlowestGroupsAndAMisspeltLabel(t *testing.T) {
 }
 
 // The nodes die after the close, when an answer may count them although their labelled metrics have not left them.
+// A few series travel with the headline, and many apart from it.
 func TestAShortLabelledTotalNeverPassesForWhole(t *testing.T) {
-	t.Parallel()
+	each(t, map[string]int{"few series": 0, "many series": 600}, killAfterTheClose)
+}
+
+func killAfterTheClose(t *testing.T, otherSeries int) {
 	const nodes, killed, length = 10, 4, 4 * time.Second
 	agents := []*agent{startAgent(t, "0", "fra", "--epoch", length.String())}
 	for i := 1; i < nodes; i++ {
@@ -64,8 +69,13 @@ func TestAShortLabelledTotalNeverPassesForWhole(t *testing.T) {
 	reader.awaitCount(t, nodes, nodes)
 	epoch := reader.openEpoch(t) + 1
 	time.Sleep(time.Until(time.Unix(0, epoch*int64(length)).Add(length / 8)))
+	writes := []api.Readings{{Epoch: &epoch, Labels: map[string]string{"code": "503"}, Counters: map[string]uint64{"errors": 1}}}
+	for i := range otherSeries {
+		route := fmt.Sprintf("/%x", sha256.Sum256(fmt.Append(nil, i)))
+		writes = append(writes, api.Readings{Epoch: &epoch, Labels: map[string]string{"route": route}, Counters: map[string]uint64{"hits": 1}})
+	}
 	for _, a := range agents {
-		_, err := a.client.Record(t.Context(), api.Readings{Epoch: &epoch, Labels: map[string]string{"code": "503"}, Counters: map[string]uint64{"errors": 1}})
+		_, err := a.client.RecordAll(t.Context(), writes)
 		testtool.Must(t, err)
 	}
 	time.Sleep(time.Until(time.Unix(0, (epoch+1)*int64(length)).Add(150 * time.Millisecond)))

@@ -5,21 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"peerstat/api"
 	"peerstat/client"
 	"peerstat/internal/testtool"
 )
-
-// finalOf returns an epoch's final answer.
-func (a *agent) finalOf(t *testing.T, epoch int64, q client.Query) (answer api.Answer) {
-	t.Helper()
-	q.Epoch = &epoch
-	testtool.Eventually(t, func() (bool, string) {
-		answer, _ = a.client.Answer(t.Context(), q)
-		return answer.Final, "the answer is not final"
-	})
-	return answer
-}
 
 func TestStatsDThatCannotBeKeptApartIsFlagged(t *testing.T) {
 	t.Parallel()
@@ -33,7 +21,7 @@ func TestStatsDThatCannotBeKeptApartIsFlagged(t *testing.T) {
 		send(t, other, "shared:28|g\nown:28|g|#pod:b")
 	}
 	send(t, udp, "contained:100|g|c:aa\ncontained:28|g|c:bb")
-	answer := a.finalOf(t, epoch, client.Query{})
+	answer := a.finalAnswer(t, client.Query{Epoch: &epoch})
 	for _, name := range []string{"shared", "contained"} {
 		if g := answer.Gauges[name]; g.Coverage != 0 || g.Incomplete != 1 {
 			t.Errorf("%s is %+v", name, g)
@@ -64,7 +52,7 @@ func TestAGaugeWhoseStatsDSourceFallsSilentIsFlagged(t *testing.T) {
 		}
 	}
 	for i, epoch := range epochs {
-		g := a.finalOf(t, epoch, client.Query{}).Gauges["depth"]
+		g := a.finalAnswer(t, client.Query{Epoch: &epoch}).Gauges["depth"]
 		if missed := epoch > epochs[2] && epoch <= epochs[2]+6; missed != (g.Coverage == 0) || i < 3 && g.Max != 9000 {
 			t.Errorf("in epoch %d the gauge is %+v", i, g)
 		}

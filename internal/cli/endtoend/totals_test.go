@@ -131,26 +131,26 @@ func TestInstrumentedServices(t *testing.T) {
 		t.Run("Collector "+encoding, func(t *testing.T) {
 			t.Parallel()
 			a := countedAgent(t)
-			requests, _ := startService(t, service, startCollector(t, a.http, encoding), often)
+			requests, _ := startService(t, service, startCollector(t, a.http, encoding, "timeout: 600ms, send_batch_size: 5, send_batch_max_size: 5"), often)
 			a.awaitTallies(t, requests, "otel.requests", "otel.explicit", "otel.exponential")
 		})
 	}
 }
 
 // startCollector starts an OpenTelemetry Collector that passes OTLP on to an agent, and returns its address.
-func startCollector(t *testing.T, agent, encoding string) string {
+func startCollector(t *testing.T, agent, encoding, batch string) string {
 	if os.Getenv("PEERSTAT_TEST_COLLECTOR") == "" {
 		t.Skip("building the Collector takes minutes; set PEERSTAT_TEST_COLLECTOR=1")
 	}
 	program, config := build(t, "otelcol"), filepath.Join(t.TempDir(), "config.yaml")
 	testtool.Must(t, os.WriteFile(config, fmt.Appendf(nil, `
 receivers: {otlp: {protocols: {http: {endpoint: "127.0.0.1:0"}}}}
-processors: {batch: {timeout: 600ms, send_batch_size: 5, send_batch_max_size: 5}}
+processors: {batch: {%s}}
 exporters: {otlp_http: {endpoint: "http://%s", encoding: %s}}
 service:
   telemetry: {metrics: {level: none}}
   pipelines: {metrics: {receivers: [otlp], processors: [batch], exporters: [otlp_http]}}
-`, agent, encoding), 0o600))
+`, batch, agent, encoding), 0o600))
 	return testtool.Start(t, exec.Command(program, "--config", "file:"+config)).Await(t, `(?s)"endpoint": "([^"]+)".*Everything is ready`)
 }
 
@@ -216,7 +216,6 @@ func TestAPausedAgentShowsNoScrapedFigureThatIsShortOrMisdated(t *testing.T) {
 // The kernel's counters are much older than the exporter, which starts after the agent and then restarts.
 func TestNodeExporterGivesOnlyItsGrowth(t *testing.T) {
 	t.Parallel()
-	program := testtool.Need(t, "prometheus-node-exporter")
 	kernel := func() (switches, cpuSeconds float64, cores int) {
 		fs, err := procfs.NewDefaultFS()
 		testtool.Must(t, err)
@@ -233,7 +232,7 @@ func TestNodeExporterGivesOnlyItsGrowth(t *testing.T) {
 	var answers []api.Answer
 	for range 2 {
 		after := a.openEpoch(t)
-		exporter := testtool.Start(t, exec.Command(program, "--web.listen-address", address, "--collector.disable-defaults", "--collector.stat", "--collector.cpu"))
+		exporter := startNodeExporter(t, address)
 		testtool.Eventually(t, func() (bool, string) {
 			answers, err = a.client.History(t.Context(), client.Query{})
 			whole := slices.DeleteFunc(slices.Clone(answers), func(x api.Answer) bool { return x.Epoch <= after || x.Counters["switches"].Coverage < 1 })

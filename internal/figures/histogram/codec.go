@@ -103,8 +103,9 @@ func Decode(b []byte) (h Histogram, rest []byte, err error) {
 		if head&inDoubt != 0 {
 			at.most += r.uint()
 		}
-		if r.failed || !finite(at.le) || i > 0 && at.le <= prev.le ||
-			at.least < prev.least || at.most < max(prev.most, at.least) || at.most > count {
+		boundRises := finite(at.le) && (i == 0 || at.le > prev.le)
+		countsFit := at.least >= prev.least && at.most >= max(prev.most, at.least) && at.most <= count
+		if r.failed || !boundRises || !countsFit {
 			return Histogram{}, nil, errEncoding
 		}
 		list[i], prev = at, at

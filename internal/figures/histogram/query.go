@@ -22,7 +22,8 @@ func (h Histogram) Query(q float64) Quantile {
 	if h.count == 0 {
 		return got
 	}
-	if q = min(q, 1); !(q > 0) {
+	q = min(q, 1)
+	if !(q > 0) {
 		q = 0
 	}
 	list := h.boundaries

@@ -93,7 +93,8 @@ func (q *Query) set(name, text string) (err error) {
 	case "min_coverage":
 		q.MinCoverage, err = fraction(text, "0.9 for 90%")
 	case "coverage_of":
-		if q.OfCounted = text == "counted"; !q.OfCounted && text != "expected" {
+		q.OfCounted = text == "counted"
+		if !q.OfCounted && text != "expected" {
 			return errors.New("want expected or counted")
 		}
 	case "metric":
@@ -147,7 +148,8 @@ func (q *Query) addBy(text string) error {
 			name, _ = strconv.Unquote(quoted)
 			rest = text[len(quoted):]
 		}
-		switch name = strings.TrimSpace(name); {
+		name = strings.TrimSpace(name)
+		switch {
 		case name == "" || strings.ContainsFunc(name, unicode.IsSpace):
 			return errors.New("want labels' names with commas between them, such as route,status")
 		case name == "region":
@@ -155,11 +157,13 @@ func (q *Query) addBy(text string) error {
 		case summary.ExportedName(name) != name:
 			return exportedError(name)
 		case !slices.Contains(q.By, name):
-			if q.By = append(q.By, name); len(q.By) > maxBy {
+			q.By = append(q.By, name)
+			if len(q.By) > maxBy {
 				return fmt.Errorf("too many labels: the limit is %d", maxBy)
 			}
 		}
-		if text = strings.TrimLeft(rest, ", "); text == "" {
+		text = strings.TrimLeft(rest, ", ")
+		if text == "" {
 			return nil
 		}
 	}
@@ -182,7 +186,8 @@ func (q *Query) addMatch(text string) error {
 			return exportedError(m.Label)
 		}
 	}
-	if q.Match = append(q.Match, ms...); q.Match.Size() > maxMatchBytes {
+	q.Match = append(q.Match, ms...)
+	if q.Match.Size() > maxMatchBytes {
 		return errors.New("the patterns are too large: use shorter ones, with smaller repeat counts")
 	}
 	return nil

@@ -97,7 +97,8 @@ func sweep(dst []entry, parts []Sketch) []entry {
 		for len(heap) > 0 && heap[0].key == key {
 			r, e := &heap[0], heap[0].entries[0]
 			l += e.l - r.l
-			if r.l, r.entries = e.l, r.entries[1:]; len(r.entries) > 0 {
+			r.l, r.entries = e.l, r.entries[1:]
+			if len(r.entries) > 0 {
 				r.key, u = r.entries[0].key, u+r.entries[0].u-e.u
 			} else {
 				*r, heap, u = heap[len(heap)-1], heap[:len(heap)-1], u+e.l-e.u

@@ -95,13 +95,15 @@ func (s *Summary) newCut(kind Kind, left []Key, parts []*Summary, established Na
 	for _, part := range parts {
 		if part.cuts != nil {
 			theirs := &part.cuts[kind]
-			if marked, spared = append(marked, theirs.marked...), append(spared, theirs.spared...); theirs.open {
+			marked, spared = append(marked, theirs.marked...), append(spared, theirs.spared...)
+			if theirs.open {
 				openFrom(theirs.from)
 			}
 		}
 	}
 	slices.Sort(marked)
-	if marked = slices.Compact(marked); len(marked) > maxMarks {
+	marked = slices.Compact(marked)
+	if len(marked) > maxMarks {
 		openFrom(marked[maxMarks])
 	}
 	if !c.open {

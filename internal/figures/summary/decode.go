@@ -73,7 +73,8 @@ func (d *decoder) readMetric() Metric {
 	if flags&fewerNodes != 0 {
 		nodes = r.Int(s.mostNodes())
 	}
-	if m.whole = nodes; flags&isIncomplete != 0 {
+	m.whole = nodes
+	if flags&isIncomplete != 0 {
 		m.Incomplete = r.Int(s.mostNodes())
 		m.whole -= r.Int(nodes)
 	}
@@ -96,7 +97,8 @@ func (d *decoder) readMetric() Metric {
 		m.setSeries(series, nodes)
 		m.folds = d.readFolds(m.weight)
 	}
-	if d.checkWeight(m.Kind, m.weight, nodes); m.Kind == Gauge && s.Prefix != ident.Fleet && r.Err() == nil {
+	d.checkWeight(m.Kind, m.weight, nodes)
+	if m.Kind == Gauge && s.Prefix != ident.Fleet && r.Err() == nil {
 		d.readTop(&m)
 	}
 	return m
@@ -137,7 +139,8 @@ func (d *decoder) readSeries(kind Kind, nodes int) []Series {
 		if nodes > 1 {
 			own = r.Int(nodes)
 		}
-		if series[i].Figures = d.readFigures(kind, own, true); own == 0 || d.labels+len(d.pairs.text) > maxAllLabels {
+		series[i].Figures = d.readFigures(kind, own, true)
+		if own == 0 || d.labels+len(d.pairs.text) > maxAllLabels {
 			r.Fail("a series of no node, or too many labels")
 		}
 		if r.Err() != nil {
@@ -150,7 +153,8 @@ func (d *decoder) readSeries(kind Kind, nodes int) []Series {
 	text, start := string(d.pairs.text), 0
 	d.labels += len(text)
 	for i, end := range d.pairs.ends {
-		if series[i].Labels, start = (Labels{text[start:end]}), end; i > 0 && compareSeries(&series[i-1], &series[i]) >= 0 {
+		series[i].Labels, start = (Labels{text[start:end]}), end
+		if i > 0 && compareSeries(&series[i-1], &series[i]) >= 0 {
 			r.Fail("series out of order")
 		}
 	}
@@ -216,12 +220,14 @@ func (s *Summary) readAbsences(r *wire.Reader) {
 	}
 	for i := range s.cuts {
 		c, n := &s.cuts[i], r.Int(math.MaxInt32)
-		if c.marked, c.open = readHashes(r, n>>1), n&1 != 0; c.open {
+		c.marked, c.open = readHashes(r, n>>1), n&1 != 0
+		if c.open {
 			c.from = r.Uint32()
 			c.spared = readHashes(r, r.Int(r.Len()))
 		}
 	}
-	if s.Dropped = readKeys(r, MaxDropped); s.Dropped != nil {
+	s.Dropped = readKeys(r, MaxDropped)
+	if s.Dropped != nil {
 		s.refusers = map[Key]int{}
 	}
 	for _, key := range s.Dropped {

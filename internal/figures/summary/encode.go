@@ -56,7 +56,8 @@ func (e *encoder) appendMetric(b []byte, m *Metric) []byte {
 	flags := int(m.Kind) | fewerNodes*oneIf(m.Nodes != e.summary.Counted) | isIncomplete*oneIf(m.Incomplete > 0 || m.whole != m.Nodes) |
 		isLabelled*oneIf(m.Series != nil) | isEstablished*oneIf(m.established)
 	b = appendAfter(append(b, byte(flags)), e.last.Name, m.Name)
-	if e.last = m.Key; flags&fewerNodes != 0 {
+	e.last = m.Key
+	if flags&fewerNodes != 0 {
 		b = wire.AppendInt(b, m.Nodes)
 	}
 	if flags&isIncomplete != 0 {
@@ -129,7 +130,8 @@ func (e *encoder) appendTop(b []byte, m *Metric) []byte {
 func (s *Summary) appendAbsences(b []byte) []byte {
 	b = wire.AppendBool(b, s.cuts != nil)
 	for _, c := range s.cuts {
-		if b = appendHashes(wire.AppendInt(b, len(c.marked)<<1|oneIf(c.open)), c.marked...); c.open {
+		b = appendHashes(wire.AppendInt(b, len(c.marked)<<1|oneIf(c.open)), c.marked...)
+		if c.open {
 			b = appendHashes(wire.AppendInt(appendHashes(b, c.from), len(c.spared)), c.spared...)
 		}
 	}

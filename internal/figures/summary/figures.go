@@ -160,7 +160,8 @@ func sumFigures(parts []*Figures, disjoint bool) Figures {
 	var f Figures
 	spreads := 0
 	for _, p := range parts {
-		if f.weight = f.weight.plus(p.weight); disjoint {
+		f.weight = f.weight.plus(p.weight)
+		if disjoint {
 			f.Nodes += p.Nodes
 		} else {
 			f.Nodes = max(f.Nodes, p.Nodes)
@@ -189,7 +190,8 @@ func sumSpreads(parts []*Figures) *spread {
 			continue
 		}
 		v := p.values()
-		if sum.add(v.exactSum(&single)); v.sum == unknownSum {
+		sum.add(v.exactSum(&single))
+		if v.sum == unknownSum {
 			s.sum = unknownSum
 		}
 		if v.buckets != nil {
@@ -198,7 +200,8 @@ func sumSpreads(parts []*Figures) *spread {
 			ranks = append(ranks, v.ranks)
 		}
 	}
-	if s.ranks = sketch.Merge(ranks...); buckets != nil {
+	s.ranks = sketch.Merge(ranks...)
+	if buckets != nil {
 		s.buckets = new(histogram.Merge(buckets...))
 	}
 	return s

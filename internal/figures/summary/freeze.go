@@ -153,7 +153,8 @@ func (t *tally) freeze(o Origin) Metric {
 		}
 		m.setSeries(series, 1)
 	}
-	if m.whole = 1 - m.Incomplete; t.Kind == Gauge {
+	m.whole = 1 - m.Incomplete
+	if t.Kind == Gauge {
 		m.Top = []NodeValue{{o.Name, highest + 0}} // -0 + 0 is 0
 	}
 	return m

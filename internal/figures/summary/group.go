@@ -81,7 +81,8 @@ func (g *Group) Quantile(q float64) Quantile {
 	}
 	q = min(max(q, 0), 1)
 	got.RankError = math.Ceil((got.RankError+max(q, 1-q)*e/(n+e)+slack)*1e6) / 1e6
-	if got.HasValue = got.HasValue && got.RankError <= sketch.MaxRankError && q > 0 && q < 1; !got.HasValue {
+	got.HasValue = got.HasValue && got.RankError <= sketch.MaxRankError && q > 0 && q < 1
+	if !got.HasValue {
 		got.Value = 0
 	}
 	got.Low, got.High = g.metric.Quantile(0).Low, g.metric.Quantile(1).High

@@ -73,7 +73,8 @@ func readHead(r *wire.Reader) (h Head, flags int) {
 	}
 	h.Counted, h.Feeding = c[0]^1, c[0]^1^c[1]
 	h.Idle, h.Stripes, h.Leaving, h.Incomplete, h.Stopping, h.Clones, h.Epochs = c[2], c[3], c[4], c[5], c[6], c[7], c[8]
-	if h.Starting, h.Stoppers = c[10], c[11]&FullFilter; h.Epochs > 0 {
+	h.Starting, h.Stoppers = c[10], c[11]&FullFilter
+	if h.Epochs > 0 {
 		h.FirstEpoch = h.Epoch - int64(c[9])
 	}
 	h.Strangers, h.Fingerprint = c[12] != 0, r.Uint64()

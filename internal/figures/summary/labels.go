@@ -150,7 +150,8 @@ func (l Labels) All() iter.Seq2[string, string] {
 	return func(yield func(name, value string) bool) {
 		for rest := l.text; rest != ""; {
 			var name, value string
-			if name, value, rest = cutLabel(rest); !yield(name, value) {
+			name, value, rest = cutLabel(rest)
+			if !yield(name, value) {
 				return
 			}
 		}
@@ -181,7 +182,8 @@ func (l Labels) With(other Labels) Labels {
 			text, a = appendLabel(text, nameA, valueA), restA
 			continue
 		}
-		if text, b = appendLabel(text, nameB, valueB), restB; nameA == nameB {
+		text, b = appendLabel(text, nameB, valueB), restB
+		if nameA == nameB {
 			a = restA
 		}
 	}

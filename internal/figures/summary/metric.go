@@ -115,27 +115,32 @@ func combineSeries(shares []*Metric, nodes int, p plan) []Series {
 	for _, s := range shares {
 		lists = append(lists, s.allSeries())
 	}
-	series := p.sumSeries(!p.window, nodes, lists...)
-	if p.window {
-		copyLabels(series)
-	}
-	return series
+	return p.sumSeries(!p.window, nodes, lists...)
 }
 
-// copyLabels gives the series one text of their own. A decoded metric's labels are one string, so a
-// window that folds would otherwise keep all of each epoch's for the sake of a few.
-func copyLabels(series []Series) {
-	length := 0
-	for i := range series {
-		length += len(series[i].Labels.text)
+// copyText gives the series and the folds one text of their own. A decoded metric's labels are one string, so a
+// window that folds would otherwise keep all of each epoch's for the sake of a few. Neither list may be shared.
+func (m *Metric) copyText() {
+	each := func(visit func(*string)) {
+		for i := range m.Series {
+			visit(&m.Series[i].Labels.text)
+		}
+		for i := range m.folds {
+			visit(&m.folds[i].label)
+			for j := range m.folds[i].credits {
+				visit(&m.folds[i].credits[j].pair)
+			}
+		}
 	}
+	length := 0
+	each(func(s *string) { length += len(*s) })
 	var text strings.Builder
 	text.Grow(length)
-	for i := range series {
+	each(func(s *string) {
 		start := text.Len()
-		text.WriteString(series[i].Labels.text)
-		series[i].Labels.text = text.String()[start:]
-	}
+		text.WriteString(*s)
+		*s = text.String()[start:]
+	})
 }
 
 // sum adds figures and prunes them: a cluster's to a budget of bytes, and the fleet's to its error targets.

@@ -16,9 +16,6 @@ func NamesOf(keys ...Key) Names {
 	return Names{slices.Compact(slices.SortedFunc(slices.Values(keys), Key.compare))}
 }
 
-// Len returns the number of metrics in the set.
-func (n Names) Len() int { return len(n.keys) }
-
 // Has reports whether the metric is in the set.
 func (n Names) Has(key Key) bool {
 	_, found := slices.BinarySearchFunc(n.keys, key, Key.compare)
@@ -39,7 +36,8 @@ func readKeys(r *wire.Reader, limit int) (keys []Key) {
 	for range r.Int(limit) {
 		key := Key{Kind: Kind(r.Byte())}
 		key.Name = readAfter(r, last.Name, MaxName)
-		if checkKey(r, last, key); r.Err() != nil {
+		checkKey(r, last, key)
+		if r.Err() != nil {
 			return nil
 		}
 		keys, last = append(keys, key), key

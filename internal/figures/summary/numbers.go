@@ -78,11 +78,13 @@ func (l *list) encode(ranks sketch.Sketch) (places int, ok bool) {
 	if placesOf(ranks.Min(), 0) > maxPlaces {
 		return 0, false
 	}
-	if l.obs, ok = ranks.Observations(l.obs[:0]); !ok {
+	l.obs, ok = ranks.Observations(l.obs[:0])
+	if !ok {
 		return 0, false
 	}
 	for _, o := range l.obs {
-		if places = placesOf(o.Value, places); places > maxPlaces {
+		places = placesOf(o.Value, places)
+		if places > maxPlaces {
 			return 0, false
 		}
 	}
@@ -93,7 +95,8 @@ func (l *list) encode(ranks sketch.Sketch) (places int, ok bool) {
 		if !exact {
 			return 0, false
 		}
-		if l.encoded = binary.AppendUvarint(l.encoded, uint64(n-previous)<<1|min(o.Weight-1, 1)); o.Weight > 1 {
+		l.encoded = binary.AppendUvarint(l.encoded, uint64(n-previous)<<1|min(o.Weight-1, 1))
+		if o.Weight > 1 {
 			l.encoded = binary.AppendUvarint(l.encoded, o.Weight)
 		}
 		previous = n
@@ -118,10 +121,12 @@ func (l *list) read(r *wire.Reader, places int) (count uint64) {
 	length, n := r.Int(min(r.Len(), sketch.MaxEntries)), r.Varint()
 	for range length {
 		step, weight := r.Uvarint(), uint64(1)
-		if n += int64(step >> 1); step&1 != 0 {
+		n += int64(step >> 1)
+		if step&1 != 0 {
 			weight = r.Uvarint()
 		}
-		if count += min(weight, sketch.MaxCount+1); count > sketch.MaxCount {
+		count += min(weight, sketch.MaxCount+1)
+		if count > sketch.MaxCount {
 			r.Fail("too many readings")
 			l.obs = l.obs[:0]
 			return 0
@@ -177,14 +182,16 @@ func readSpread(r *wire.Reader, kind Kind, packed bool) (s *spread, count uint64
 	case (form == formBuckets) != (kind == Histogram):
 		r.Fail("figures of another kind")
 	case form == formBuckets:
-		if s.sum, s.buckets = unknownSum, new(histogram.Histogram); rest != 0 {
+		s.sum, s.buckets = unknownSum, new(histogram.Histogram)
+		if rest != 0 {
 			s.sum = readExact(r)
 		}
 		*s.buckets, after, err = histogram.Decode(r.Rest())
 		resume(r, after, err)
 		return s, s.buckets.Count()
 	case form == formSketch:
-		if s.sum = readExact(r); packed {
+		s.sum = readExact(r)
+		if packed {
 			s.thresholds, count, after, err = sketch.Skim(r.Rest())
 		} else {
 			s.ranks, after, err = sketch.Decode(r.Rest())
@@ -193,7 +200,8 @@ func readSpread(r *wire.Reader, kind Kind, packed bool) (s *spread, count uint64
 	case form == formList && rest <= maxPlaces:
 		l := lists.Get().(*list)
 		defer lists.Put(l)
-		if s.sum = readExact(r); packed {
+		s.sum = readExact(r)
+		if packed {
 			count = l.read(r, int(rest))
 			s.thresholds = len(l.obs)
 		} else {

@@ -55,7 +55,8 @@ func (m *Metric) SortedQuery(by []string, matchers match.Set, top int, quantile 
 			passed = append(passed, s)
 		}
 		if !placed {
-			if q.doubt(s, labels, verdict); verdict == passes {
+			q.doubt(s, labels, verdict)
+			if verdict == passes {
 				other = append(other, s)
 			}
 		} else if len(by) > 0 {
@@ -258,13 +259,15 @@ func (q *query) everything() Group {
 func (q *query) group(labels Labels, series []*Series, missing uint128) Group {
 	m := q.metric
 	g := q.everything()
-	if g.Labels, g.missing = labels, missing; len(series) == max(len(m.Series), 1) {
+	g.Labels, g.missing = labels, missing
+	if len(series) == max(len(m.Series), 1) {
 		return g
 	}
 	parts := make([]*Figures, len(series))
 	most := 0 // nodes
 	for i, s := range series {
-		if parts[i], most = &s.Figures, most+s.Nodes; s.Folded() {
+		parts[i], most = &s.Figures, most+s.Nodes
+		if s.Folded() {
 			most = m.Nodes
 		}
 	}

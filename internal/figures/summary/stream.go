@@ -21,7 +21,8 @@ type stream struct {
 }
 
 func (s *stream) observe(o Observation) {
-	if s.pending = append(s.pending, o); len(s.pending) == maxPending {
+	s.pending = append(s.pending, o)
+	if len(s.pending) == maxPending {
 		s.flush()
 	}
 }

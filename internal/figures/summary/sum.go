@@ -72,7 +72,8 @@ func (a *adder) addSorted(obs []Observation) {
 			run = run.plus(uint128{hi, lo})
 		}
 		term.exp = exp
-		if run.into(&term.mantissa); first < 0 {
+		run.into(&term.mantissa)
+		if first < 0 {
 			term.mantissa.Neg(&term.mantissa)
 		}
 		a.add(&term)
@@ -165,7 +166,8 @@ func readUint128(r *wire.Reader) (a uint128) {
 	for shift := uint(0); shift < weightBits; shift += 7 {
 		b := r.Byte()
 		digit := uint64(b & 0x7f)
-		if a.lo |= digit << shift; shift < 64 {
+		a.lo |= digit << shift
+		if shift < 64 {
 			a.hi |= digit >> (64 - shift)
 		} else {
 			a.hi |= digit << (shift - 64)

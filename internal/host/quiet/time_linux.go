@@ -16,6 +16,15 @@ func Clock(id int32) time.Duration {
 	return time.Duration(t.Nano())
 }
 
+// slack is how much later than asked a thread's sleep may end. It does not apply to a Timer.
+const slack = time.Millisecond
+
+// SlowMonitor makes the monitor look in every millisecond, by giving all threads that much timer slack.
+// In a program that is linked with C it has no effect.
+func SlowMonitor() {
+	_, _, _ = syscall.AllThreadsSyscall(unix.SYS_PRCTL, unix.PR_SET_TIMERSLACK, uintptr(slack), 0)
+}
+
 // Timer is like the timer of time.AfterFunc. It is safe for concurrent use.
 type Timer struct {
 	file *os.File

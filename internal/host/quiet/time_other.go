@@ -16,6 +16,9 @@ func Clock(id int32) time.Duration {
 	return time.Duration(t.Nano())
 }
 
+// SlowMonitor does nothing here.
+func SlowMonitor() {}
+
 // Timer is the timer of time.AfterFunc.
 type Timer struct{ *time.Timer }
 

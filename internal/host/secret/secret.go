@@ -40,7 +40,8 @@ func ReadFile(path string) ([]Line, error) {
 	unixText := strings.NewReplacer("\r\n", "\n", "\r", "\n", "\t", " ").Replace(string(text))
 	for i, line := range strings.Split(unixText, "\n") {
 		line, _, _ = strings.Cut(" "+line, " #")
-		if line = strings.TrimSpace(line); line != "" {
+		line = strings.TrimSpace(line)
+		if line != "" {
 			lines = append(lines, Line{Number: i + 1, Text: line})
 		}
 	}

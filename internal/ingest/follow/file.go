@@ -82,7 +82,8 @@ func (f *file) lines(buffer []byte) ([]byte, error) {
 		end := marked + len(text)
 		f.offset, f.mark, f.active = f.offset+int64(len(text)), append(f.mark[:0], buffer[max(end-markBytes, 0):end]...), time.Now()
 		// A writer that does not append leaves a hole where the log was truncated.
-		if text = bytes.TrimLeft(text, "\x00"); len(text) > 0 {
+		text = bytes.TrimLeft(text, "\x00")
+		if len(text) > 0 {
 			return text, nil
 		}
 	}

@@ -77,7 +77,8 @@ func (p *Pipe) Next() (Chunk, error) {
 	} else if dry || now.After(p.behindUntil) {
 		p.since, p.behindUntil = p.called, time.Time{}
 	}
-	if p.called = now; errors.Is(p.err, io.EOF) {
+	p.called = now
+	if errors.Is(p.err, io.EOF) {
 		p.text = append(p.text, '\n')
 	}
 	p.given = len(wholeLines(p.text))

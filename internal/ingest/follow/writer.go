@@ -58,7 +58,8 @@ func (w *writer) judgeDates(text []byte, since time.Time) {
 		if at := dateOf(line); at.After(w.heard.Add(-dateUnit)) && since.Sub(at) > dateUnit+heldUp {
 			late++
 		}
-		if seen++; seen == datedLines {
+		seen++
+		if seen == datedLines {
 			break
 		}
 	}

@@ -22,7 +22,8 @@ func (n *Notes) Add(format string, args ...any) {
 		return
 	}
 	if note := fmt.Sprintf(format, args...); !slices.Contains(n.notes, note) {
-		if n.more = len(n.notes) == maxNotes; !n.more {
+		n.more = len(n.notes) == maxNotes
+		if !n.more {
 			n.notes = append(n.notes, note)
 		}
 	}

@@ -63,10 +63,12 @@ func TestAForgottenSeriesDoesNotPassForNew(t *testing.T) {
 	if first != 1500 || again != 0 || !table.Full() || len(table.series) > 100 {
 		t.Errorf("counted %v and then %v, with %d series", first, again, len(table.series))
 	}
-	if table.Sweep(3 * since); table.size != 0 || report(3*since, since) != 0 {
+	table.Sweep(3 * since)
+	if table.size != 0 || report(3*since, since) != 0 {
 		t.Errorf("swept series count again")
 	}
-	if table.Sweep(5 * since); report(5*since, 4*since) < 500 {
+	table.Sweep(5 * since)
+	if report(5*since, 4*since) < 500 {
 		t.Errorf("series that started anew do not count")
 	}
 }

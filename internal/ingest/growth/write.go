@@ -16,7 +16,12 @@ type Write struct {
 	rounder *Rounder
 	metrics []*Metric
 	byKey   map[summary.Key]*Metric
+	// histogramBytes is about what the histograms' batches take.
+	histogramBytes int
 }
+
+// A histogram's batch takes batchSize besides its boundaries, and a write spills at spillBytes.
+const batchSize, spillBytes = 1500, 4 << 20
 
 // NewWrite returns an empty write.
 func NewWrite(rounder *Rounder) *Write {
@@ -30,7 +35,7 @@ type Metric struct {
 	Refused int
 	Err     error
 
-	rounder *Rounder
+	write   *Write
 	batches []*summary.Batch
 	gauges  map[summary.Labels]gauge
 	// fractions has what each of a counter's series has grown by beyond its batches.
@@ -48,7 +53,7 @@ type gauge struct {
 func (w *Write) Metric(key summary.Key) *Metric {
 	m := w.byKey[key]
 	if m == nil {
-		m = &Metric{Key: key, rounder: w.rounder}
+		m = &Metric{Key: key, write: w}
 		w.metrics, w.byKey[key] = append(w.metrics, m), m
 	}
 	return m
@@ -80,8 +85,9 @@ func (m *Metric) Add(labels summary.Labels, growth Total) {
 			growth.Sum = math.NaN()
 		}
 		b.Histograms = map[string]summary.Bucketed{m.Name: {Histogram: growth.Buckets, Sum: growth.Sum}}
+		m.write.histogramBytes += batchSize + boundarySize*growth.Buckets.Len()
 	} else {
-		whole, fraction := math.Modf(m.rounder.scale(m.Name, growth.Value))
+		whole, fraction := math.Modf(m.write.rounder.scale(m.Name, growth.Value))
 		if whole >= 1<<63 {
 			m.Refuse(1, errors.New("it grew by 2^63 or more at once"))
 			return
@@ -157,20 +163,48 @@ func (w *Write) Record(sink local.Sink, epoch *int64) (api.Receipt, error) {
 		return receipt, err
 	}
 	for _, m := range w.metrics {
-		receipt, err = sink.Record(epoch, m.appendBatches(all[:0])...)
-		if refusal, ok := errors.AsType[*summary.RefusedError](err); ok {
-			m.Refuse(len(m.batches), fmt.Errorf("%w: %s", refusal.Cause, refusal.Detail))
-			// The answer shows the metric as incomplete, or as dropped if its name has no room.
-			_, _ = sink.Record(epoch, &summary.Batch{Missing: []summary.Key{m.Key}, BestEffort: true})
-		} else if err != nil {
+		receipt, err = m.record(sink, epoch)
+		if err != nil {
 			return receipt, err
 		}
 	}
 	return receipt, nil
 }
 
+// record records the metric by itself. A refusal is the metric's fault, and no error.
+func (m *Metric) record(sink local.Sink, epoch *int64) (api.Receipt, error) {
+	receipt, err := sink.Record(epoch, m.appendBatches(nil)...)
+	refusal, refused := errors.AsType[*summary.RefusedError](err)
+	if !refused {
+		return receipt, err
+	}
+	m.Refuse(len(m.batches), fmt.Errorf("%w: %s", refusal.Cause, refusal.Detail))
+	// The answer shows the metric as incomplete, or as dropped if its name has no room.
+	_, _ = sink.Record(epoch, &summary.Batch{Missing: []summary.Key{m.Key}, BestEffort: true})
+	return receipt, nil
+}
+
+// Spill records the histograms that have been added so far, if they take much memory.
+func (w *Write) Spill(sink local.Sink) {
+	if w.histogramBytes < spillBytes {
+		return
+	}
+	w.histogramBytes = 0
+	for _, m := range w.metrics {
+		if m.Kind != summary.Histogram || len(m.batches) == 0 {
+			continue
+		}
+		receipt, err := m.record(sink, nil)
+		if err != nil || !receipt.Counted {
+			m.Refuse(len(m.batches), cmp.Or(err, errors.New(receipt.Reason)))
+		}
+		m.batches = nil
+	}
+}
+
 func (m *Metric) appendBatches(batches []*summary.Batch) []*summary.Batch {
-	if batches = append(batches, m.batches...); m.incomplete {
+	batches = append(batches, m.batches...)
+	if m.incomplete {
 		return append(batches, &summary.Batch{Missing: []summary.Key{m.Key}})
 	}
 	return batches
@@ -180,7 +214,8 @@ func (m *Metric) appendBatches(batches []*summary.Batch) []*summary.Batch {
 func (w *Write) Explain() (reasons string, points int) {
 	var notes Notes
 	for _, m := range w.metrics {
-		if points += m.Refused; m.Err != nil {
+		points += m.Refused
+		if m.Err != nil {
 			notes.Add("%.128q is not recorded in full: %v", m.Name, m.Err)
 		}
 	}

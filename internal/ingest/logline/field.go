@@ -24,12 +24,14 @@ func (f *Field) Set(text string) error {
 	var err error
 	if f.word, err = strconv.Atoi(word); err != nil {
 		// A dot at the start is jq's way, and an equals sign at the end the log's.
-		if f.key = strings.TrimSuffix(strings.TrimPrefix(f.text, "."), "="); f.key == "" {
+		f.key = strings.TrimSuffix(strings.TrimPrefix(f.text, "."), "=")
+		if f.key == "" {
 			return errors.New("give a word's number, such as 7 or -1, or a key")
 		}
 		return nil
 	}
-	if f.part, _ = strconv.Atoi(part); hasPart && (f.part == 0 || f.word == 0) {
+	f.part, _ = strconv.Atoi(part)
+	if hasPart && (f.part == 0 || f.word == 0) {
 		return errors.New("a part of a word is N/M, such as 10/5; both count from 1, or from -1 at the end")
 	}
 	return nil
@@ -83,7 +85,8 @@ func (l *Line) get(f *Field) (string, error) {
 		return word, nil
 	}
 	parts := strings.Split(word, "/")
-	if i = position(f.part, len(parts)); i < 0 {
+	i = position(f.part, len(parts))
+	if i < 0 {
 		return "", fmt.Errorf("%.40q has too few parts for the field %s", word, f)
 	}
 	return parts[i], nil

@@ -100,7 +100,8 @@ func FuzzLine(f *testing.F) {
 	f.Fuzz(func(t *testing.T, text, place string) {
 		var l Line
 		var field Field
-		if l.Reset(text); field.Set(place) != nil {
+		l.Reset(text)
+		if field.Set(place) != nil {
 			return
 		}
 		label, _ := l.Label(&field)

@@ -194,7 +194,7 @@ func TestSeriesInEveryEncoding(t *testing.T) {
 		}},
 		"slow, and older than the agent": {epochs: [][]string{{add("a", -12, 8, 20), "counter n=10 incomplete"}, {"counter n=10 incomplete"}, {add("a", 8, 28, 20), "counter n=10"}}},
 		"slow once": {epochs: [][]string{
-			{""}, {""}, {""}, {add("a", 8, 38, 30), "counter n=10"}, {add("a", 38, 48, 1), "counter n=10"}, {add("a", 48, 58, 1), "counter n=12 incomplete"}, {add("a", 58, 68, 1), "counter n=1"},
+			{""}, {""}, {""}, {add("a", 8, 38, 30), "counter n=10"}, {add("a", 38, 48, 1), "counter n=10"}, {add("a", 48, 58, 1), "counter n=10"}, {"counter n=1"}, {"counter n=1"},
 		}},
 		"a busy process that restarts": {epochs: [][]string{
 			{cum(-99, 8, 9e6), flagged}, {cum(-99, 18, 10e6), "counter n=1000000"}, {cum(19, 28, 900_000), "counter n=900000"},
@@ -287,6 +287,30 @@ func TestSeriesInEveryEncoding(t *testing.T) {
 					t.Errorf("the problems are %v, want %q", problems, c.problem)
 				}
 			})
+		}
+	}
+}
+
+func TestGrowthOfClosedEpochsIsRejected(t *testing.T) {
+	for name, late := range map[string][]string{
+		"a delta that covers a gap":    {point(48, 78, `"asInt": 30`)},
+		"a delta that was overtaken":   {point(68, 78, `"asInt": 10`), point(48, 58, `"asInt": 10`)},
+		"a delta that covers too long": {point(-86400, 78, `"asInt": 86400`)},
+	} {
+		r := newRig()
+		for epoch := range 7 {
+			if epoch < 5 {
+				r.post(jsonFormat, "", []byte(request("a", metric("n", "sum", 1, point(10*epoch-2, 10*epoch+8, `"asInt": 10`)))))
+			}
+			r.close()
+		}
+		var reply *httptest.ResponseRecorder
+		for _, p := range late {
+			reply = r.post(jsonFormat, "", []byte(request("a", metric("n", "sum", 1, p))))
+		}
+		want := fmt.Sprintf("counter n=%d incomplete", 10*(len(late)-1))
+		if got := r.close(); got != want || !strings.Contains(reply.Body.String(), "rejectedDataPoints") {
+			t.Errorf("%s: recorded %q, and replied %s", name, got, reply.Body)
 		}
 	}
 }

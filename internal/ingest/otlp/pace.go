@@ -17,8 +17,6 @@ type pacer struct {
 	// paid is the time up to which growth has been recorded, and opened is what that was when the epoch opened.
 	paid, opened time.Duration
 	epoch        int64
-	// catchingUp is set in an epoch that takes more than its share, so that the series does not stay behind.
-	catchingUp bool
 }
 
 // piece is growth that has not been recorded yet, and the span over which it is spread.
@@ -35,7 +33,7 @@ func (p piece) size() int { return 100 + 24*p.Buckets.Len() }
 // enter makes the epoch the one that is being filled.
 func (p *pacer) enter(epoch int64) {
 	if epoch != p.epoch {
-		p.epoch, p.opened, p.catchingUp = epoch, p.paid, false
+		p.epoch, p.opened = epoch, p.paid
 	}
 }
 
@@ -44,6 +42,19 @@ func (p *pacer) covered() time.Duration { return p.paid - p.opened }
 
 // moveTo goes on from another time, without adding to what the epoch has taken.
 func (p *pacer) moveTo(at time.Duration) { p.opened, p.paid = at-p.covered(), at }
+
+// skip leaves a span out. The growth that is waiting takes its place, and so is doubted.
+func (p *pacer) skip(from, to time.Duration) {
+	if len(p.waiting) == 0 {
+		p.moveTo(to)
+		return
+	}
+	p.moveTo(p.paid + to - from)
+	for i := range p.waiting {
+		w := &p.waiting[i]
+		w.from, w.to, w.doubted = w.from+to-from, w.to+to-from, true
+	}
+}
 
 // payUntil records the growth up to a time.
 func (p *pacer) payUntil(until time.Duration, record func(piece)) {

@@ -1,10 +1,12 @@
 package otlp
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"math/rand/v2"
 	"net/http"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -21,8 +23,35 @@ type program struct {
 	isDelta         bool
 	// jitter is the most that a report is late by. None is sent from pauses until resumes.
 	jitter, pauses, resumes time.Duration
-	// last is the date of the last report that was taken.
-	last time.Duration
+	// batch is how often a Collector passes its reports on, if there is one. It holds those of a pause, too.
+	batch time.Duration
+	// last is the date of the last report that got 200, and rejected is the growth in those whose points were rejected.
+	last     time.Duration
+	rejected int64
+}
+
+// arrival returns when the report of a date reaches the agent, if it does.
+func (p *program) arrival(date time.Duration) (at time.Duration, arrives bool) {
+	isPaused := p.pauses <= date && date < p.resumes
+	switch {
+	case p.batch == 0:
+		return date, !isPaused
+	case isPaused:
+		date = p.resumes
+	}
+	return date + p.batch - (date-p.start)%p.batch, true
+}
+
+// send posts the report of a date. If that is refused, the next covers it.
+func (p *program) send(r *rig, date time.Duration) {
+	reply := r.post(jsonFormat, "", p.report(date))
+	if reply.Code != http.StatusOK {
+		return
+	}
+	if strings.Contains(reply.Body.String(), `\"n\" is not recorded`) {
+		p.rejected += countAt(date) - countAt(max(p.last, p.start))
+	}
+	p.last = date
 }
 
 func countAt(at time.Duration) int64 { return at.Milliseconds() / 2 }
@@ -67,11 +96,11 @@ func figuresOf(s *summary.Summary) (f figures) {
 	return f
 }
 
-// run has the programs report from the rig's time on, for some epochs. A report that is refused is not sent again, but the next covers it.
+// run has the programs report from the rig's time on, for some epochs.
 func (r *rig) run(rng *rand.Rand, epochs int, programs ...*program) (all []figures) {
 	type event struct {
-		at time.Duration
-		by *program
+		at, date time.Duration
+		by       *program
 	}
 	for range epochs {
 		opens := r.clock.Truncate(epochLength)
@@ -79,20 +108,21 @@ func (r *rig) run(rng *rand.Rand, epochs int, programs ...*program) (all []figur
 		for _, p := range programs {
 			for due := p.start + p.interval; due < opens+epochLength; due += p.interval {
 				// The same report must be as late whichever epoch asks.
-				at := due + time.Duration(rand.NewPCG(uint64(due), uint64(p.start)).Uint64()%uint64(p.jitter+1))
-				if r.clock <= at && at < opens+epochLength && (at < p.pauses || at >= p.resumes) {
-					events = append(events, event{at, p})
+				date := due + time.Duration(rand.NewPCG(uint64(due), uint64(p.start)).Uint64()%uint64(p.jitter+1))
+				at, arrives := p.arrival(date)
+				if arrives && r.clock <= at && at < opens+epochLength {
+					events = append(events, event{at, date, p})
 				}
 			}
 		}
 		rng.Shuffle(len(events), func(i, j int) { events[i], events[j] = events[j], events[i] })
-		slices.SortStableFunc(events, func(a, b event) int { return int(a.at - b.at) })
+		slices.SortStableFunc(events, func(a, b event) int { return cmp.Or(cmp.Compare(a.at, b.at), cmp.Compare(a.date, b.date)) })
 		for _, e := range events {
 			r.clock = max(r.clock, e.at)
 			if e.by == nil {
 				r.tick()
-			} else if r.post(jsonFormat, "", e.by.report(e.at)).Code == http.StatusOK {
-				e.by.last = e.at
+			} else {
+				e.by.send(r, e.date)
 			}
 		}
 		r.end()
@@ -127,14 +157,35 @@ func checkRightOrFlagged(t *testing.T, epochs []figures, programs float64) (flag
 	return flagged
 }
 
+// checkNeverAbove checks that no epoch, flagged or not, holds more than so many programs count in one.
+func checkNeverAbove(t *testing.T, epochs []figures, programs float64) {
+	t.Helper()
+	for i, f := range epochs {
+		if max(f.n, f.h) > 5000*programs*1.05 {
+			t.Errorf("epoch %d has %+v", i, f)
+		}
+	}
+}
+
 // checkTotals stops the receiver, and checks that all that the programs have sent is counted once.
 func (r *rig) checkTotals(t *testing.T, epochs []figures, programs ...*program) {
+	t.Helper()
+	for _, p := range programs {
+		if p.rejected > 0 {
+			t.Errorf("growth of %d was rejected", p.rejected)
+		}
+	}
+	r.checkAcknowledged(t, epochs, programs...)
+}
+
+// checkAcknowledged stops the receiver, and checks that all the growth that it has not rejected is counted once.
+func (r *rig) checkAcknowledged(t *testing.T, epochs []figures, programs ...*program) {
 	t.Helper()
 	r.stop()
 	r.end()
 	var sent, n, h float64
 	for _, p := range programs {
-		sent += float64(countAt(p.last) - countAt(p.start))
+		sent += float64(countAt(p.last) - countAt(p.start) - p.rejected)
 	}
 	for _, f := range append(epochs, figuresOf(r.last)) {
 		n, h = n+f.n, h+f.h
@@ -181,7 +232,7 @@ func TestReportsThatAreDueAtTheCloseLeaveOneShortEpoch(t *testing.T) {
 	}
 }
 
-func TestASenderThatPausesIsMissedAndLosesNothing(t *testing.T) {
+func TestASenderThatPausesIsMissedAndInflatesNoEpoch(t *testing.T) {
 	for _, interval := range []time.Duration{2 * time.Second, 7 * time.Second, epochLength, time.Minute} {
 		for seed := range uint64(12) {
 			t.Run(fmt.Sprint(interval, ", seed ", seed), func(t *testing.T) {
@@ -193,10 +244,85 @@ func TestASenderThatPausesIsMissedAndLosesNothing(t *testing.T) {
 				if checkRightOrFlagged(t, epochs[25:], 2) == 0 || checkRightOrFlagged(t, epochs[80:], 2) > 1 {
 					t.Errorf("the epochs have %+v", epochs)
 				}
-				r.checkTotals(t, epochs, a, b)
+				checkNeverAbove(t, epochs, 2)
+				if most := countAt(b.resumes - b.pauses + 2*interval + b.jitter); a.rejected > 0 || b.rejected > most {
+					t.Errorf("%d of the steady program's growth was rejected, and %d of the other's", a.rejected, b.rejected)
+				}
+				r.checkAcknowledged(t, epochs, a, b)
 			})
 		}
 	}
+}
+
+// Until its own second report, the later program looks like a series that the other's report has left out.
+func TestTwoProgramsWithOneResourceInflateNoEpochAtTheirStart(t *testing.T) {
+	for seed := range uint64(100) {
+		rng, r := rand.New(rand.NewPCG(seed, 11)), newTimedRig()
+		a, b := twoPrograms(rng, 1, 7*time.Second)
+		checkNeverAbove(t, r.run(rng, 4, a, b), 2)
+	}
+}
+
+// eachInterval runs a test on eight seeds, with a sender that is quicker than the epoch, as quick, and slower.
+func eachInterval(t *testing.T, test func(t *testing.T, interval time.Duration, seed uint64)) {
+	for _, interval := range []time.Duration{2 * time.Second, epochLength, time.Minute} {
+		for seed := range uint64(8) {
+			t.Run(fmt.Sprint(interval, ", seed ", seed), func(t *testing.T) { test(t, interval, seed) })
+		}
+	}
+}
+
+// The Collector loses its connection for a while, and then sends all the reports that it has held.
+func TestReportsThatWereHeldUpInflateNoEpoch(t *testing.T) {
+	eachInterval(t, func(t *testing.T, interval time.Duration, seed uint64) {
+		rng, r := rand.New(rand.NewPCG(seed, 8)), newTimedRig()
+		p, _ := twoPrograms(rng, seed, interval)
+		p.batch, p.pauses = 200*time.Millisecond, 5*time.Minute+time.Duration(rng.Int64N(int64(time.Minute)))
+		p.resumes = p.pauses + interval + time.Duration(rng.Int64N(int64(2*time.Minute)))
+		epochs := r.run(rng, 110, p)
+		checkNeverAbove(t, epochs, 1)
+		checkRightOrFlagged(t, epochs[25:100], 1)
+		if checkRightOrFlagged(t, epochs[100:], 1) > 1 {
+			t.Errorf("the epochs have %+v", epochs)
+		}
+		r.checkAcknowledged(t, epochs, p)
+	})
+}
+
+func TestACollectorThatSendsSeldomLosesNothingAfterItsFirstBatches(t *testing.T) {
+	for _, batch := range []time.Duration{5 * time.Second, epochLength, 30 * time.Second, time.Minute} {
+		for seed := range uint64(4) {
+			t.Run(fmt.Sprint(batch, ", seed ", seed), func(t *testing.T) {
+				rng, r := rand.New(rand.NewPCG(seed, 9)), newTimedRig()
+				p, _ := twoPrograms(rng, seed, 2*time.Second)
+				p.start, p.batch = p.start+epochLength, batch
+				epochs := r.run(rng, 15, p)
+				atFirst := p.rejected
+				epochs = append(epochs, r.run(rng, 90, p)...)
+				checkNeverAbove(t, epochs, 1)
+				if p.rejected > atFirst || batch <= epochLength && p.rejected > 0 {
+					t.Errorf("%d was rejected at first, and %d in all", atFirst, p.rejected)
+				}
+				r.checkAcknowledged(t, epochs, p)
+			})
+		}
+	}
+}
+
+// Here the agent is the cause of the gap, so it takes all the growth, in a flagged epoch.
+func TestAPausedAgentRejectsNothing(t *testing.T) {
+	eachInterval(t, func(t *testing.T, interval time.Duration, seed uint64) {
+		rng, r := rand.New(rand.NewPCG(seed, 10)), newTimedRig()
+		a, b := twoPrograms(rng, seed, interval)
+		before := r.run(rng, 20+rng.IntN(6), a, b)
+		r.clock += time.Duration(1+rng.IntN(12)) * epochLength
+		after := r.run(rng, 40, a, b)
+		checkRightOrFlagged(t, after, 2)
+		if checkRightOrFlagged(t, after[20:], 2) > 1 {
+			t.Errorf("the epochs have %v", after)
+		}
+		r.checkTotals(t, append(before, after...), a, b)
+	})
 }
 
 func TestASenderThatVanishesIsMissedUntilItIsGivenUpOrReplaced(t *testing.T) {
@@ -329,21 +455,25 @@ func TestAStateThatIsCutShortIsIgnored(t *testing.T) {
 	state := r.State()
 	for n := range len(state) + 1 {
 		r.start()
-		if r.Resume(state[:n]); (r.size > 0) != (n == len(state)) {
+		r.Resume(state[:n])
+		if (r.size > 0) != (n == len(state)) {
 			t.Fatalf("%d of %d bytes give %d bytes of series", n, len(state), r.size)
 		}
 	}
 }
 
-func TestWithNoRoomASlowReportCountsAtOnceAndIsFlagged(t *testing.T) {
+func TestWithNoRoomASlowReportIsRejected(t *testing.T) {
 	r := newTimedRig()
 	for range 7 {
 		r.close()
 	}
 	r.size = seriesRoom - 1
-	r.post(jsonFormat, "", []byte(request("a",
+	reply := r.post(jsonFormat, "", []byte(request("a",
 		metric("first", "sum", 1, point(10, 70, `"asInt": 60`)), metric("second", "sum", 1, point(10, 70, `"asInt": 60`)), metric("third", "sum", 2, point(10, 70, `"asInt": 60`)))))
-	if got := r.close(); got != "counter first=60 incomplete; counter second=60 incomplete; counter third=0 incomplete" || r.size > 1000 {
+	if !regexp.MustCompile(`"rejectedDataPoints":\s*"?3\b`).MatchString(reply.Body.String()) {
+		t.Errorf("the sender was told %d %s", reply.Code, reply.Body)
+	}
+	if got := r.close(); got != "counter first=0 incomplete; counter second=0 incomplete; counter third=0 incomplete" || r.size > 1000 {
 		t.Errorf("recorded %q, and the series take %d bytes", got, r.size)
 	}
 }

@@ -27,6 +27,8 @@ type series struct {
 	born int64
 
 	pacer
+	// owedLag is how far behind the agent's last absence has left it.
+	owedLag time.Duration
 	// total is a cumulative series' ID in the table, and origin the start time that it has there.
 	total  uint64
 	origin time.Duration
@@ -129,11 +131,10 @@ func (s *series) known(now time.Duration) time.Duration {
 // pay records what the open epoch is due of the series' growth.
 func (s *series) pay(m *growth.Metric, now, epoch time.Duration) {
 	until, known := s.opened+epoch, s.known(now)
-	s.catchingUp = s.catchingUp || len(s.waiting) > 0 && s.at-until > s.longest()+epoch/4
+	if len(s.waiting) > 0 && s.interval > 0 && s.at-until > s.longest()+slack(epoch) {
+		m.Flag() // The figures are older than the interval explains.
+	}
 	switch {
-	case s.catchingUp:
-		until = s.at - max(s.interval-epoch, 0)
-		m.Flag()
 	case known <= until+s.tolerance(epoch):
 		until = known
 	case len(s.waiting) == 0: // An idle series keeps up with its sender.

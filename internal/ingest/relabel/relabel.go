@@ -72,7 +72,8 @@ func match(pattern, name string) bool {
 	}
 	for ok {
 		var piece string
-		if piece, pattern, wild = strings.Cut(pattern, "*"); !wild {
+		piece, pattern, wild = strings.Cut(pattern, "*")
+		if !wild {
 			return strings.HasSuffix(name, piece)
 		}
 		_, name, ok = strings.Cut(name, piece)

@@ -166,7 +166,8 @@ func TestNativeHistograms(t *testing.T) {
 		}
 	}
 	whole := nativePage(t, 9)
-	if r.stepAs(t, protobuf, string(whole[:len(whole)-1])); !strings.Contains(r.sink.Problems()[codeFailed], "EOF") {
+	r.stepAs(t, protobuf, string(whole[:len(whole)-1]))
+	if !strings.Contains(r.sink.Problems()[codeFailed], "EOF") {
 		t.Errorf("a page that is cut off gives the problems %v", r.sink.Problems())
 	}
 }

@@ -30,7 +30,8 @@ func appendAsText(text, line []byte) []byte {
 	for ; i < len(line) && (line[i] != ' ' || inBraces || inQuotes || bytes.HasPrefix(line[i:], []byte(" {"))); i++ {
 		switch c := line[i]; {
 		case inQuotes && c == '\\':
-			if text = append(text, c); i+1 < len(line) && bytes.IndexByte([]byte(`\"n`), line[i+1]) >= 0 {
+			text = append(text, c)
+			if i+1 < len(line) && bytes.IndexByte([]byte(`\"n`), line[i+1]) >= 0 {
 				i++
 			}
 		case c == '"':
@@ -42,7 +43,8 @@ func appendAsText(text, line []byte) []byte {
 	}
 	rest, _, _ := bytes.Cut(line[i:], []byte("#"))
 	value, stamp, _ := bytes.Cut(bytes.TrimSpace(rest), []byte(" "))
-	if text = append(append(text, ' '), value...); len(stamp) == 0 {
+	text = append(append(text, ' '), value...)
+	if len(stamp) == 0 {
 		return text
 	}
 	at, err := strconv.ParseFloat(string(bytes.TrimSpace(stamp)), 64)

@@ -129,10 +129,12 @@ func (p *page) add(s sample) error {
 	}
 	for _, u := range uses {
 		sel, f := &p.selectors[u.selector], &p.found[u.selector]
-		if f.misnamed = f.misnamed || u.part == misnamed; u.part == misnamed || s.partOfWhole && u.part != whole {
+		f.misnamed = f.misnamed || u.part == misnamed
+		if u.part == misnamed || s.partOfWhole && u.part != whole {
 			continue
 		}
-		if f.present = true; !sel.matches(p.labels) {
+		f.present = true
+		if !sel.matches(p.labels) {
 			continue
 		}
 		if err := p.take(sel, f, u.part, s); err != nil {
@@ -166,7 +168,8 @@ func (p *page) take(sel *selector, f *found, part part, s sample) error {
 		p.series++
 	}
 	one.take(sel.Kind, part, s, valueOf(p.labels, "le"))
-	if p.samples += 1 + one.Buckets.Len(); p.series > maxSeries || p.samples > maxSamples {
+	p.samples += 1 + one.Buckets.Len()
+	if p.series > maxSeries || p.samples > maxSamples {
 		return fmt.Errorf("the selections match more than %d series or %d buckets; narrow %s with labels", maxSeries, maxSamples, sel.metric)
 	}
 	return nil
@@ -303,7 +306,8 @@ func hashLabels(labels []*dto.LabelPair) (all, withoutLE uint64) {
 			continue
 		}
 		h := growth.Hash(l.GetName(), l.GetValue())
-		if all += h; l.GetName() != "le" {
+		all += h
+		if l.GetName() != "le" {
 			withoutLE += h
 		}
 	}

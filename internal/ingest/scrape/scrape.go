@@ -142,7 +142,8 @@ func (s *Scraper) Run(ctx context.Context) {
 		if epoch == last { // The clock stepped back.
 			epoch++
 		}
-		if last = epoch; !s.reach(ctx, epochs.Open(epoch)+earliest(epochs.Length)) {
+		last = epoch
+		if !s.reach(ctx, epochs.Open(epoch)+earliest(epochs.Length)) {
 			return
 		}
 		closes := epochs.Close(epoch)
@@ -170,7 +171,8 @@ func (s *Scraper) start(ctx context.Context, t *target, at time.Duration) {
 	go func() {
 		s.reach(ctx, at)
 		result := scraped{page: s.plan.newPage(s.cfg.Rules, t.labels, instance), at: s.now()}
-		if result.err = result.page.fetch(ctx, s.client, t.url); result.err != nil && ctx.Err() != nil {
+		result.err = result.page.fetch(ctx, s.client, t.url)
+		if result.err != nil && ctx.Err() != nil {
 			result.err = ctx.Err()
 		}
 		result.took = s.now() - result.at

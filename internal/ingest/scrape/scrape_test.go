@@ -41,7 +41,8 @@ func newRig(t testing.TB, gauges, counters string) *rig {
 func rigOf(t testing.TB, cfg Config) *rig {
 	t.Helper()
 	r := &rig{sink: localtest.NewSink()}
-	if cfg.Epoch = 10 * time.Second; len(cfg.URLs)+len(cfg.Files) == 0 {
+	cfg.Epoch = 10 * time.Second
+	if len(cfg.URLs)+len(cfg.Files) == 0 {
 		cfg.URLs = []string{serve(t, func(w http.ResponseWriter, req *http.Request) { (*r.handler.Load())(w, req) })}
 	}
 	var err error

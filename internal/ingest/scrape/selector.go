@@ -36,7 +36,8 @@ func parseSelectors(kind summary.Kind, lists []string) ([]selector, error) {
 			if s.Name == "" {
 				s.Name = s.metric
 			}
-			if rest = rest[len(m[0]):]; strings.Contains(m[3], "{") {
+			rest = rest[len(m[0]):]
+			if strings.Contains(m[3], "{") {
 				var err error
 				if s.matchers, rest, err = match.Cut("{" + rest); err != nil {
 					return nil, fmt.Errorf("%s: %w", s.metric, err)

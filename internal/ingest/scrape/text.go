@@ -57,7 +57,8 @@ func (p *page) readText(body io.Reader, openMetrics, framed bool) error {
 		} else {
 			kept = append(kept, line...)
 		}
-		if kept = append(kept, '\n'); len(kept) >= chunk {
+		kept = append(kept, '\n')
+		if len(kept) >= chunk {
 			parseErr, kept = p.parse(kept, openMetrics), kept[:0]
 		}
 	}

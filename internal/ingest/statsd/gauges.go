@@ -26,7 +26,8 @@ const (
 
 // Set takes one of the two choices.
 func (s *Signs) Set(text string) error {
-	if *s = Signs(text); *s != SignsChange && *s != SignsValue {
+	*s = Signs(text)
+	if *s != SignsChange && *s != SignsValue {
 		return errors.New(`give "changes" or "values"`)
 	}
 	return nil
@@ -60,7 +61,8 @@ type gauges struct {
 func (t *gauges) find(s *series, l *line) *gauge {
 	g, ok := t.held[s.identity]
 	if !ok {
-		if t.bytes += 2*len(l.text) + seriesBytes + settersBytes; t.bytes > maxGaugeBytes {
+		t.bytes += 2*len(l.text) + seriesBytes + settersBytes
+		if t.bytes > maxGaugeBytes {
 			clear(t.held)
 			t.bytes = 0
 		}

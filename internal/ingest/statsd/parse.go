@@ -39,7 +39,8 @@ func parse(text []byte) (l line, refused *refusal) {
 	typ, rest, _ := cut(rest, '|')
 	l.name, _, _ = cut(head, ':')
 	typ = bytes.TrimSpace(typ)
-	if l.kind, l.typed = kindOf(typ); !hasType || len(l.name) == len(head) || bytes.IndexByte(typ, ':') >= 0 {
+	l.kind, l.typed = kindOf(typ)
+	if !hasType || len(l.name) == len(head) || bytes.IndexByte(typ, ':') >= 0 {
 		return l, malformed
 	}
 	if !l.typed {

@@ -61,7 +61,8 @@ func (r *recorder) tooLate(arrived, now time.Time) bool {
 func (r *recorder) datagram(text []byte, from netip.AddrPort, arrived, now time.Time) {
 	epoch, tooLate := r.epochAt(arrived), r.tooLate(arrived, now)
 	for text := range bytes.Lines(bytes.Trim(bytes.TrimPrefix(text, []byte("\ufeff")), "\x00")) {
-		if text = bytes.TrimSpace(text); len(text) == 0 {
+		text = bytes.TrimSpace(text)
+		if len(text) == 0 {
 			continue
 		}
 		if r.spellings.full() {
@@ -75,7 +76,8 @@ func (r *recorder) datagram(text []byte, from netip.AddrPort, arrived, now time.
 		if l.stamp != 0 && r.epochAt(time.Unix(l.stamp, 0)) != epoch && l.stamp != arrived.Unix() {
 			refused = timestamped
 		}
-		if refused = r.take(&l, refused, epoch, tooLate); refused != nil {
+		refused = r.take(&l, refused, epoch, tooLate)
+		if refused != nil {
 			r.writer().refusals.add(refused, 1, text)
 		}
 	}
@@ -91,7 +93,8 @@ func (r *recorder) take(l *line, refused *refusal, epoch int64, tooLate bool) *r
 	s := r.spellings.find(l)
 	switch {
 	case s.refused != nil:
-		if refused = s.refused; refused.advice == "" {
+		refused = s.refused
+		if refused.advice == "" {
 			return refused
 		}
 	case s.Kind == summary.Gauge:
@@ -129,7 +132,8 @@ func (r *recorder) flush(then func(*writer)) {
 	r.gathered, r.sums, r.written, r.observations = r.gathered[:0], r.written[:0], r.sums, 0
 	r.writing.Go(func() {
 		w.write(r.written)
-		if clear(r.written); then != nil {
+		clear(r.written)
+		if then != nil {
 			then(w)
 		}
 	})
@@ -154,7 +158,8 @@ func (r *recorder) takeGauge(s *series, l *line, refused *refusal, epoch int64, 
 		return late
 	}
 	sum := r.sumOf(s)
-	if sum.gauge, sum.doubted = g.value, refused != nil; refused == nil {
+	sum.gauge, sum.doubted = g.value, refused != nil
+	if refused == nil {
 		sum.lines++
 	}
 	return refused
@@ -215,7 +220,8 @@ func (r *recorder) round(x float64, s *series) uint64 {
 	if fraction == 0 {
 		return uint64(whole)
 	}
-	if s.debt += fraction; r.random.Float64() < s.debt {
+	s.debt += fraction
+	if r.random.Float64() < s.debt {
 		s.debt--
 		whole++
 	}

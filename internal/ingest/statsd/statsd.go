@@ -96,7 +96,8 @@ func (l *Listener) Run(ctx context.Context) {
 				time.Sleep(linger - time.Since(l.delivered))
 			}
 		}
-		if renew = nil; time.Since(l.heard) < quiet {
+		renew = nil
+		if time.Since(l.heard) < quiet {
 			renew = time.After(l.untilRenewal())
 		} else {
 			l.recorder.writer().retire()
@@ -141,7 +142,8 @@ func (l *Listener) read(ctx context.Context) {
 		if err != nil {
 			return
 		}
-		if l.inbox.put(datagrams); datagrams[0].At.After(stopped) {
+		l.inbox.put(datagrams)
+		if datagrams[0].At.After(stopped) {
 			return
 		}
 	}

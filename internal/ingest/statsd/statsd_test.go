@@ -172,7 +172,8 @@ func TestTheOperatorsChoices(t *testing.T) {
 		},
 	} {
 		l, sink := listen(t, time.Second, c.change)
-		if l.feed(c.lines); describe(sink.Peek()) != want {
+		l.feed(c.lines)
+		if describe(sink.Peek()) != want {
 			t.Errorf("got %q, want %q", describe(sink.Peek()), want)
 		}
 	}
@@ -220,7 +221,8 @@ func TestALossMarksWhatTheEpochTakesBeforeAndAfter(t *testing.T) {
 			t.Errorf("%s passes for whole", m.Key)
 		}
 	}
-	if l.feed("after:1|c"); describe(sink.Peek()) != "counter after=1" {
+	l.feed("after:1|c")
+	if describe(sink.Peek()) != "counter after=1" {
 		t.Error("in the next epoch:", describe(sink.Peek()))
 	}
 }

@@ -41,7 +41,8 @@ func appendTags(tags []summary.Label, list, separator string, marks ...string) [
 				break
 			}
 		}
-		if name = relabel.Name(name); name != "" {
+		name = relabel.Name(name)
+		if name != "" {
 			tags = append(tags, summary.Label{Name: name, Value: relabel.Value(strings.TrimSpace(value))})
 		}
 	}

@@ -51,7 +51,8 @@ func randomLedger(rng *rand.Rand) *Ledger {
 	l := New(epochs)
 	for epoch := first; epoch < first+rng.Int64N(60); epoch++ {
 		r := counted(fmt.Sprint("region", rng.IntN(3)), 1+rng.IntN(4))
-		if r.Leaving, r.Stopping, r.Starting = rng.IntN(2), rng.IntN(2), rng.IntN(2); rng.IntN(4) == 0 {
+		r.Leaving, r.Stopping, r.Starting = rng.IntN(2), rng.IntN(2), rng.IntN(2)
+		if rng.IntN(4) == 0 {
 			l.Lower(r.Name, rng.IntN(2), epochs.Close(epoch))
 		} else {
 			see(l, epoch, r)
@@ -89,13 +90,16 @@ func TestAFallOutlivesOldCopiesAndOldTotals(t *testing.T) {
 		var emptied []uint32
 		oldCopy.emptied = func(region uint32) { emptied = append(emptied, region) }
 		oldCopy.read(wire.NewReader(l.Save(nil)), epochs.Close(first+1))
-		if oldCopy.Advance(first+2, nil); !slices.Equal(emptied, []uint32{ident.RegionOf("fra")}) {
+		oldCopy.Advance(first+2, nil)
+		if !slices.Equal(emptied, []uint32{ident.RegionOf("fra")}) {
 			t.Errorf("%s: the old copy reports %v", name, emptied)
 		}
-		if l = merged(l, oldCopy, New(epochs)); l.Fleet() != 9 || len(l.Regions()) != 1 {
+		l = merged(l, oldCopy, New(epochs))
+		if l.Fleet() != 9 || len(l.Regions()) != 1 {
 			t.Errorf("%s: %+v", name, l.rows)
 		}
-		if see(l, first+3, counted("ams", 9), counted("fra", 1)); l.Expected("fra") != 1 {
+		see(l, first+3, counted("ams", 9), counted("fra", 1))
+		if l.Expected("fra") != 1 {
 			t.Errorf("%s: the region cannot come back: %+v", name, l.rows)
 		}
 	}
@@ -118,7 +122,8 @@ func TestAgeing(t *testing.T) {
 			l := New(epochs)
 			see(l, start, counted("ams", 10), counted("fra", 4))
 			for after := c.every; after <= hour; after += c.every {
-				if see(l, start+after, c.heard...); after < hour/4 && l.Fleet() != 14 {
+				see(l, start+after, c.heard...)
+				if after < hour/4 && l.Fleet() != 14 {
 					t.Fatalf("%s: nodes aged out after %d epochs", name, after)
 				}
 			}
@@ -144,7 +149,8 @@ func TestRegionsHaveACeilingAndEmptiedOnesExpire(t *testing.T) {
 	see(l, first, counted("ams", 1), counted("fra", 1))
 	l.Lower("fra", 0, epochs.Close(first))
 	later := New(epochs)
-	if later.Restore(wire.NewReader(l.Save(nil)), epochs.Close(first+2)+Memory); len(later.rows) != 1 || len(later.departed) != 0 {
+	later.Restore(wire.NewReader(l.Save(nil)), epochs.Close(first+2)+Memory)
+	if len(later.rows) != 1 || len(later.departed) != 0 {
 		t.Errorf("a forgotten region is kept for ever: %+v, %+v", later.rows, later.departed)
 	}
 }
@@ -238,7 +244,8 @@ func TestDepartedRegionsCostNothingAndStayDeparted(t *testing.T) {
 		t.Errorf("the ledger takes %d bytes, and says %q", size, l.Refusal("new"))
 	}
 	outdated, _ := l.read(wire.NewReader(old.append(nil, nil)), epochs.Close(first+2))
-	if old.read(wire.NewReader(l.append(nil, outdated)), epochs.Close(first+2)); l.Fleet() != 3 || old.Digest() != l.Digest() {
+	old.read(wire.NewReader(l.append(nil, outdated)), epochs.Close(first+2))
+	if l.Fleet() != 3 || old.Digest() != l.Digest() {
 		t.Errorf("after an exchange they have %+v and %+v", l.rows, old.rows)
 	}
 }

@@ -68,7 +68,8 @@ func (l *Ledger) RestoreFormat1(r *wire.Reader, wall time.Duration) (fallen bool
 func (l *Ledger) restoreUndated(r *wire.Reader, seeded bool, wall time.Duration, read func(*wire.Reader) row) (fallen bool) {
 	l.mergeRows(r, seeded, wall, func(r *wire.Reader) row {
 		saved := withoutStops(read(r))
-		if fallen = fallen || saved.date > 0; saved.nodes > 0 {
+		fallen = fallen || saved.date > 0
+		if saved.nodes > 0 {
 			saved.date = 0
 		}
 		return saved

@@ -110,7 +110,8 @@ func (e *Endpoint) receiveSymbol(from Sender, key transferKey, kind Kind, l layo
 		return
 	}
 	if a == nil {
-		if a = e.newAssembly(key, kind, l); a == nil {
+		a = e.newAssembly(key, kind, l)
+		if a == nil {
 			e.drop("over_limit")
 			return
 		}
@@ -122,7 +123,8 @@ func (e *Endpoint) receiveSymbol(from Sender, key transferKey, kind Kind, l layo
 		e.drop("malformed")
 		e.discard(a)
 	case grew:
-		if a.grewAt = e.now.Mono; a.missing == 0 {
+		a.grewAt = e.now.Mono
+		if a.missing == 0 {
 			e.offer(a)
 		}
 	}
@@ -166,11 +168,13 @@ func (a *assembly) add(block int, index uint8, symbol []byte) (bool, error) {
 		held[i] = bytes.Clone(symbol)
 	}
 	a.missing--
-	if a.needs[block]--; a.needs[block] > 0 {
+	a.needs[block]--
+	if a.needs[block] > 0 {
 		a.symbols[block] = held
 		return true, nil
 	}
-	if a.symbols[block] = nil; len(held) == k {
+	a.symbols[block] = nil
+	if len(held) == k {
 		return true, nil
 	}
 	for i := range k {

@@ -75,7 +75,8 @@ func (a Addr) senderSize() int { return 4 + int(bitIf(a.is6(), 12)+bitIf(a.port 
 func (h header) append(b []byte) []byte {
 	addr := h.from.Addr
 	flags := bitIf(h.ask, askBit) | bitIf(h.abroad, regionBit) | bitIf(addr.is6(), ipv6Bit) | bitIf(addr.port != usualPort, portBit)
-	if b = append(b, flags|byte(h.route)); h.route != direct {
+	b = append(b, flags|byte(h.route))
+	if h.route != direct {
 		b = h.hop.Append(b)
 	}
 	if h.abroad {

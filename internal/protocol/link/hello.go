@@ -37,7 +37,7 @@ type handshake struct {
 // goes to where the datagram came from, which tests the advertised address.
 func (e *Endpoint) Hello(to Addr, atSource bool) {
 	// A node whose clock the fleet vouches for only asks because its total is late, as it is on a starved host.
-	if e.Vouched && !e.Punctual() || !e.affordExtra(0) {
+	if e.Vouched && !e.Punctual() || !e.affordExtra(kindHello, 0) {
 		e.drop("allowance")
 		return
 	}

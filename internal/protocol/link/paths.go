@@ -103,7 +103,9 @@ func (e *Endpoint) timed(h header, roundTrip time.Duration) {
 	if relayed {
 		return // it says nothing about the region, or about queues
 	}
-	e.delay.noteReply(from.ID, sample-path.floor, e.now.Mono)
+	if roundTrip < 2*longestRoundTrip || e.delay.noteVerySlow(from.ID, e.now.Mono) || !e.Punctual() {
+		e.delay.noteReply(from.ID, sample-path.floor, e.now.Mono)
+	}
 	if p.regions == nil || len(p.regions) >= maxPaths {
 		p.regions = map[uint32]regionPath{}
 	}

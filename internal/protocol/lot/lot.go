@@ -12,14 +12,13 @@ import (
 
 // Lot ranks the members of a cluster.
 type Lot struct {
-	Cluster ident.Prefix
-	Point   uint64
+	Point uint64
 }
 
 // For returns a cluster's lot for an epoch.
 func For(epoch int64, cluster ident.Prefix) Lot {
 	first := cluster.First()
-	return Lot{cluster, ident.Mix(uint64(epoch), first.Node, uint64(first.Region)<<8|uint64(cluster.Depth()+1))}
+	return Lot{ident.Mix(uint64(epoch), first.Node, uint64(first.Region)<<8|uint64(cluster.Depth()+1))}
 }
 
 // Compare orders the better node first.

@@ -32,7 +32,8 @@ func (t *Table) admit(list *[]Contact, at int, c Contact) bool {
 		insert()
 		return gap
 	case stalest >= 0 && (c.Down || abroad && t.stranded() || t.replaces(c, (*list)[stalest])):
-		if insert(); stalest >= at {
+		insert()
+		if stalest >= at {
 			stalest++
 		}
 		*list = slices.Delete(*list, stalest, stalest+1)
@@ -107,7 +108,8 @@ func (t *Table) stalest(list []Contact, start, end int, down bool) (at, held int
 		if list[i].Down != down {
 			continue
 		}
-		if held++; nearer+held > Neighbours && (at < 0 || t.worth(list[i]) < t.worth(list[at])) {
+		held++
+		if nearer+held > Neighbours && (at < 0 || t.worth(list[i]) < t.worth(list[at])) {
 			at = i
 		}
 	}
@@ -121,7 +123,8 @@ func (t *Table) trimHome(down bool) {
 		if c.Down != down {
 			continue
 		}
-		if seen++; seen > Neighbours {
+		seen++
+		if seen > Neighbours {
 			start, end := t.group(t.home, i, c.ID)
 			if stalest, held := t.stalest(t.home, start, end, down); held > t.quota(c) {
 				t.home = slices.Delete(t.home, stalest, stalest+1)

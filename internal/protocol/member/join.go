@@ -23,7 +23,8 @@ const (
 	// lonelyAfter is the silence after which a node counts as unconnected again.
 	lonelyAfter = 2 * watchfulSwap
 	// A connected node asks each seed that has not replied to it seedTries times, or for as long as the fleet needs.
-	seedTries = 4
+	// That takes 17 s, since a seed may start later than the node, and be its only link.
+	seedTries = 10
 	// maxSeeds bounds the seed addresses.
 	maxSeeds = 64
 )
@@ -101,7 +102,8 @@ func (j *Joiner) connected() bool { return j.now.Mono < j.connectedUntil }
 func (j *Joiner) Heard(p link.Peer) {
 	lonely := !j.connected()
 	j.connectedUntil, j.rounds = j.now.Mono+lonelyAfter, 0
-	if j.Table.Heard(p); lonely {
+	j.Table.Heard(p)
+	if lonely {
 		j.Swap(p) // which also brings the peer's ledger and the time
 	}
 }

@@ -60,12 +60,11 @@ func (l *latest) remove(in ident.Prefix) {
 // up or down, the nodes that hold it as theirs, its seeds, the peers lately heard, and the rest of a small fleet.
 // The caller owns the slice.
 func (t *Table) Links() []link.Peer {
-	links := make([]link.Peer, 0, t.Len()+len(t.holders)+len(t.knownSeeds)+len(t.lately))
-	links = append(links, t.lately...)
+	var contacts []link.Peer
 	for _, c := range slices.Concat(t.home, t.far) {
-		links = append(links, c.Peer)
+		contacts = append(contacts, c.Peer)
 	}
-	links = append(append(append(links, t.holders...), t.knownSeeds...), t.heardOf...)
+	links := slices.Concat(t.lately, contacts, t.holders, t.knownSeeds, t.heardOf)
 	// Of two addresses for one node, the one lately heard stays.
 	slices.SortStableFunc(links, func(a, b link.Peer) int { return a.ID.Compare(b.ID) })
 	return slices.CompactFunc(links, func(a, b link.Peer) bool { return a.ID == b.ID })
@@ -133,7 +132,8 @@ func (g *Gossip) greet(tried uint8) {
 				continue
 			}
 			// A filling table still chooses among the nodes abroad.
-			if g.ungreeted = true; g.burst.sent < g.burst.limit && c.greetings <= tried && (c.ID.Region == g.self.Region || !g.hungry()) {
+			g.ungreeted = true
+			if g.burst.sent < g.burst.limit && c.greetings <= tried && (c.ID.Region == g.self.Region || !g.hungry()) {
 				g.greetOne(c)
 			}
 		}

@@ -11,7 +11,8 @@ func (t *Table) Pick(among []Contact) (link.Peer, bool) {
 	skip := t.rand.IntN(live)
 	for i := range among {
 		if !among[i].Down {
-			if skip--; skip < 0 {
+			skip--
+			if skip < 0 {
 				return among[i].Peer, true
 			}
 		}
@@ -23,7 +24,8 @@ func (t *Table) Pick(among []Contact) (link.Peer, bool) {
 // share of the fleet, whose few nodes would otherwise get as much traffic as all of a large one's.
 func (t *Table) PickFar() (p link.Peer, ok bool) {
 	for range 8 {
-		if p, ok = t.Pick(t.far); !ok || t.Size == nil {
+		p, ok = t.Pick(t.far)
+		if !ok || t.Size == nil {
 			break
 		}
 		if nodes, fleet := t.Size(p.ID.Region); t.rand.IntN(fleet+1) <= max(nodes, 1)*tinyShare {
@@ -42,7 +44,8 @@ func (t *Table) Representative() (chosen link.Peer, ok bool) {
 			known, _ := t.Size(region[0].ID.Region)
 			nodes = max(nodes, known)
 		}
-		if sum += nodes; t.rand.IntN(sum) < nodes {
+		sum += nodes
+		if t.rand.IntN(sum) < nodes {
 			chosen, ok = region[t.rand.IntN(len(region))].Peer, true
 		}
 	}

@@ -126,7 +126,8 @@ func (t *Table) RegionSize() int {
 	live := 0
 	for _, c := range t.home {
 		if !c.Down {
-			if live++; live == Neighbours {
+			live++
+			if live == Neighbours {
 				return int(min(Neighbours*math.Exp2(64)/float64(c.ID.Node^t.self.Node), 1<<30))
 			}
 		}
@@ -167,7 +168,8 @@ func (t *Table) Heard(p link.Peer) {
 	if p.ID.Region == t.self.Region {
 		t.heardHome, t.strandedUntil = t.now.Mono, 0
 	}
-	if t.heard = t.now.Mono; p.ID != t.self {
+	t.heard = t.now.Mono
+	if p.ID != t.self {
 		t.lately.add(p, maxLately)
 	}
 	t.Learn(Contact{Peer: p, Seen: t.now.Mono})

@@ -25,7 +25,8 @@ func (n *Node) readPast(r *read, last Answer) {
 				ask.Entries = append(ask.Entries, e)
 			}
 		}
-		if last = n.answer(last.Epoch); last.Total == nil {
+		last = n.answer(last.Epoch)
+		if last.Total == nil {
 			r.done(Result{Answer: last}, nil)
 			return
 		}
@@ -113,7 +114,8 @@ func (n *Node) windowOf(span recall.Span, entries []recall.Entry) *Window {
 		a := n.answerFor(e.Total, e.Caveats)
 		w.MostExpected = max(w.MostExpected, a.Expected)
 		short := func(c recall.Cover) bool { return c.Counted > 0 && !total.NearlyAll(c.Counted, a.Expected) }
-		if w.Partial = w.Partial || a.Status == Partial || slices.ContainsFunc(e.Covers, short); i == 0 || e.Counted < w.Counted {
+		w.Partial = w.Partial || a.Status == Partial || slices.ContainsFunc(e.Covers, short)
+		if i == 0 || e.Counted < w.Counted {
 			w.Counted, w.Expected = e.Counted, a.Expected
 		}
 	}

@@ -1,8 +1,6 @@
 package node
 
 import (
-	"fmt"
-
 	"peerstat/internal/base/clock"
 	"peerstat/internal/base/ident"
 	"peerstat/internal/figures/total"
@@ -27,6 +25,15 @@ func (n *Node) newRecall() *recall.Service {
 			lister, ok := n.engine.(engine.Lister)
 			return ok && lister.Counts(epoch, id)
 		},
+		Parts: func(epoch int64, lane engine.Lane) [][]byte {
+			if lister, ok := n.engine.(engine.Lister); ok {
+				return lister.Parts(epoch, lane)
+			}
+			return nil
+		},
+		Layers: func(epoch int64, lane engine.Lane) [][]byte {
+			return n.striping.store.Layers(epoch, lane, nil, series.Peek)
+		},
 		Offload: n.offload,
 	})
 }
@@ -39,20 +46,6 @@ func (n *Node) entryOf(t *total.Total) recall.Entry {
 		e.Covers[i] = recall.Cover{Counted: o.Counted, Fingerprint: o.Fingerprint}
 	}
 	return e
-}
-
-// Breakdown fetches the regions' summaries that an epoch's answer, or its entry in
-// History, was merged from. It calls done once, which must not call the node.
-func (n *Node) Breakdown(now clock.Time, epoch int64, done func(recall.Breakdown, error)) {
-	n.advance(now)
-	defer n.step()
-	if a := n.Answer(now, epoch); a.Total != nil {
-		n.recall.Breakdown(a.Total, done)
-	} else if e, ok := n.archive.Get(epoch); ok {
-		n.recall.Breakdown(e.Total, done)
-	} else {
-		done(recall.Breakdown{}, fmt.Errorf("epoch %d has no answer: %s", epoch, a.Reason))
-	}
 }
 
 // Missing asks the fleet which nodes the latest answer lacks. Without an answer the

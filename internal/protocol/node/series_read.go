@@ -201,7 +201,8 @@ func (n *Node) tryRead(r *read) bool {
 			effort = series.Peek
 		}
 		if earlier := n.answer(epoch); earlier.Total != nil {
-			if result, best = n.result(earlier, r.ask.Metrics, effort); best >= enough {
+			result, best = n.result(earlier, r.ask.Metrics, effort)
+			if best >= enough {
 				a, state = earlier, best
 			}
 		}
@@ -253,7 +254,8 @@ func (n *Node) prefetch() {
 	maps.DeleteFunc(r.asked, func(_ string, until time.Duration) bool { return until <= n.now.Mono })
 	names := slices.Collect(maps.Keys(r.asked))
 	for _, w := range r.watches {
-		if names = append(names, w.metrics...); len(w.metrics) == 0 {
+		names = append(names, w.metrics...)
+		if len(w.metrics) == 0 {
 			names = append(names, "")
 		}
 	}

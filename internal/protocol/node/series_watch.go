@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"peerstat/internal/base/clock"
-	"peerstat/internal/figures/summary"
 	"peerstat/internal/protocol/series"
 )
 
@@ -19,9 +18,9 @@ type Watch struct {
 
 type followed struct {
 	answer Answer
-	// told is set once the watcher has had this answer, and summaries are the figures that it last had.
-	told      bool
-	summaries []*summary.Summary
+	// told is set once the watcher has had this answer, and layers are those of the figures that it last had.
+	told   bool
+	layers []uint64
 	// A final answer waits for its figures until then.
 	until time.Duration
 }
@@ -58,10 +57,11 @@ func (w *Watch) follow(epoch int64) *followed {
 func (n *Node) stepWatch(w *Watch) (waits bool) {
 	w.following = slices.DeleteFunc(w.following, func(f *followed) bool {
 		r, state := n.result(f.answer, w.metrics, series.Follow)
-		switch same := slices.Equal(r.Figures.Summaries, f.summaries); {
+		switch {
 		case state >= series.Stale:
-			if r.Repeat = r.Repeat && sameCover(r.Figures.Summaries, f.summaries); !same || !f.told {
-				f.told, f.summaries = true, r.Figures.Summaries
+			same := slices.Equal(r.Figures.Layers, f.layers)
+			if !same || !f.told {
+				r.Repeat, f.told, f.layers = r.Repeat && same, true, r.Figures.Layers
 				w.each(r)
 			}
 		case f.answer.Final && n.now.Mono >= f.until:
@@ -75,11 +75,6 @@ func (n *Node) stepWatch(w *Watch) (waits bool) {
 	return waits
 }
 
-// sameCover reports whether the stripes among two lists of summaries count the same nodes.
-func sameCover(now, before []*summary.Summary) bool {
-	return len(now) < 2 || slices.EqualFunc(now, before, func(a, b *summary.Summary) bool { return a.Fingerprint == b.Fingerprint })
-}
-
 // Watch calls each whenever Output.Answer is called, but only once the node holds every metric
 // selected, and again when their figures are revised. Each must not call the node.
 func (n *Node) Watch(now clock.Time, metrics []string, each func(Result)) *Watch {
@@ -89,7 +84,7 @@ func (n *Node) Watch(now clock.Time, metrics []string, each func(Result)) *Watch
 	if a := n.latest(); a.Total != nil && !a.Final && a.Total.Stripes > 0 {
 		// Its stripes may be still to come. Figures that are here already are no news.
 		r, state := n.result(a, metrics, series.Follow)
-		w.following = []*followed{{answer: a, told: state >= series.Stale, summaries: r.Figures.Summaries}}
+		w.following = []*followed{{answer: a, told: state >= series.Stale, layers: r.Figures.Layers}}
 	}
 	n.reads.watches, n.reads.due = append(n.reads.watches, w), now.Mono
 	n.step()

@@ -128,7 +128,8 @@ func (n *Node) stepProblems() {
 
 // aheadOrBehind puts a clock's offset into words.
 func aheadOrBehind(offset time.Duration) string {
-	if offset = offset.Round(10 * time.Millisecond); offset < 0 {
+	offset = offset.Round(10 * time.Millisecond)
+	if offset < 0 {
 		return fmt.Sprintf("%v behind", -offset)
 	}
 	return fmt.Sprintf("%v ahead of", offset)

@@ -109,7 +109,7 @@ func eventful(t testing.TB, meddle func(number int, d datagram) []byte) *network
 	n.write(1)
 	n.until(24 * time.Second)
 	for _, h := range n.hosts {
-		h.Breakdown(n.clock(), base+1, func(recall.Breakdown, error) {})
+		h.Read(n.clock(), node.Ask{Epoch: new(base + 1), ByRegion: true}, func(node.Result, error) {})
 		h.Missing(n.clock(), func(recall.Missing) {})
 	}
 	n.until(25 * time.Second)

@@ -15,6 +15,20 @@ func (p *Reader) Outlined(o engine.Outline) {
 	}
 }
 
+// AskHolders is series.Host's. They may have fetched the layers before the root failed.
+func (p *Reader) AskHolders(epoch int64, lane engine.Lane) {
+	e, known := p.Recall.Best(epoch)
+	if !known {
+		e, known = p.Recall.Archive.Get(epoch)
+	}
+	if !known || e.Version(lane) == 0 {
+		return
+	}
+	p.Recall.Fetch(figuresOf([]recall.Entry{e}, lane), func(layers [][]byte, _ error) {
+		p.Recall.After(0, func() { p.Series.Take(epoch, lane, layers) })
+	})
+}
+
 func lanesOf(e recall.Entry) []engine.Lane {
 	lanes := make([]engine.Lane, len(e.Covers))
 	for i := range lanes {
@@ -68,7 +82,8 @@ func (p *Reader) rollUpLane(run []recall.Entry, lane engine.Lane, done func()) {
 	epochs, left := make([][][]byte, len(run)), len(run)
 	for i := range run {
 		p.Recall.Fetch(figuresOf(run[i:i+1], lane), func(layers [][]byte, _ error) {
-			if epochs[i], left = layers, left-1; left > 0 {
+			epochs[i], left = layers, left-1
+			if left > 0 {
 				return
 			}
 			p.adding.Run(func(next func()) {

@@ -126,7 +126,8 @@ func (p *Reader) Step() time.Duration {
 	next, shared, bytes := clock.Never, 0, 0
 	for i, r := range slices.Backward(p.reads) {
 		if r.waiters == nil {
-			if shared, bytes = shared+1, bytes+r.bytes; shared > maxShared || shared > 1 && bytes > sharedBytes || r.until <= p.Now.Mono {
+			shared, bytes = shared+1, bytes+r.bytes
+			if shared > maxShared || shared > 1 && bytes > sharedBytes || r.until <= p.Now.Mono {
 				p.reads = slices.Delete(p.reads, i, i+1)
 				continue
 			}

@@ -99,7 +99,8 @@ func (r *read) start() {
 			r.striped = slices.DeleteFunc(slices.Clone(r.Metrics), func(name string) bool { return !series.Striped(headline, name) })
 		}
 	}, func() {
-		if r.adding = false; err != nil {
+		r.adding = false
+		if err != nil {
 			r.finish(Result{}, err)
 		} else {
 			r.plan()
@@ -144,7 +145,8 @@ func (r *read) newSegment(run []recall.Entry) *segment {
 	for _, i := range slices.Sorted(maps.Keys(needed)) {
 		q := figuresOf(run, engine.Stripe(i, n))
 		// While its single epochs are looked after, a roll-up is not worth waiting for.
-		if q.Names = needed[i]; len(run) > 1 && r.reader.Now.Wall < r.reader.Epochs.Close(run[0].Epoch)+recall.SinglesFor {
+		q.Names = needed[i]
+		if len(run) > 1 && r.reader.Now.Wall < r.reader.Epochs.Close(run[0].Epoch)+recall.SinglesFor {
 			q.Slow = func() {
 				r.split(s, run)
 				r.advance()
@@ -177,11 +179,13 @@ func (r *read) advance() {
 	r.advancing = true
 	for len(r.queue) > 0 && r.busy < atOnce && r.bytes <= maxBytes {
 		w := r.queue[0]
-		if r.queue = r.queue[1:]; w.err == nil {
+		r.queue = r.queue[1:]
+		if w.err == nil {
 			r.fetch(w)
 		}
 	}
-	switch r.advancing = false; {
+	r.advancing = false
+	switch {
 	case r.bytes > maxBytes:
 		r.finish(Result{}, ErrTooLarge)
 	case r.until <= r.reader.Now.Mono || !slices.ContainsFunc(r.segments, func(s *segment) bool { return !s.settled() }):
@@ -193,7 +197,8 @@ func (r *read) fetch(w want) {
 	p, epoch := r.reader, w.Total.Epoch
 	r.busy += w.weight()
 	done := func(pieces [][]byte, err error) {
-		if r.busy -= w.weight(); r.fetching() && w.err == nil {
+		r.busy -= w.weight()
+		if r.fetching() && w.err == nil {
 			r.take(w, pieces, err)
 		}
 		r.advance()
@@ -238,7 +243,8 @@ func (p *Reader) await(q recall.Query, done func(recall.Cover, [][]byte, error))
 func (p *Reader) fetchRecent(q recall.Query, done func([][]byte, error)) {
 	ways, ended := 1, false
 	end := func(layers [][]byte, err error) {
-		if ways--; !ended && (ways == 0 || err == nil) {
+		ways--
+		if !ended && (ways == 0 || err == nil) {
 			ended = true
 			done(layers, err)
 		}
@@ -257,14 +263,16 @@ func (r *read) take(w want, pieces [][]byte, err error) {
 	for _, piece := range pieces {
 		r.bytes += len(piece)
 	}
-	switch w.wants, w.err = w.wants-1, err; {
+	w.wants, w.err = w.wants-1, err
+	switch {
 	case err != nil && w.Form == recall.Rollup:
 		r.split(w.segment, w.entries)
 	case err != nil:
 	case w.Form == recall.Regions:
 		w.regions[w.Lane] = pieces
 	default:
-		if w.figures[w.Lane] = pieces; r.ByRegion {
+		w.figures[w.Lane] = pieces
+		if r.ByRegion {
 			w.Form = recall.Regions
 			r.want(w.segment, w.Query)
 		}

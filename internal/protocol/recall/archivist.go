@@ -15,8 +15,8 @@ const (
 	// archivists refill unasked: about this many nodes, spread over archiveRegions. Others find them by lot.
 	archivists     = 6
 	archiveRegions = 3
-	// A node that has inherited an archive passes it on in turn if it stops within heirFor.
-	heirFor = 15 * time.Minute
+	// A node that has inherited an archive passes it on in turn if it stops within successorFor.
+	successorFor = 15 * time.Minute
 )
 
 // archiveLot does not change with time, or new archivists would copy the hour again and again.
@@ -62,12 +62,12 @@ func (sv *Service) tendHistory() {
 
 // handOverHistory has the next in line take an archivist's place.
 func (sv *Service) handOverHistory() {
-	if !sv.isArchivist() && sv.Now.Mono >= sv.history.heirUntil || len(sv.Archive.Entries()) == 0 {
+	if !sv.isArchivist() && sv.Now.Mono >= sv.history.successorUntil || len(sv.Archive.Entries()) == 0 {
 		return
 	}
-	heirs := slices.DeleteFunc(slices.Concat(sv.Contacts.Home(), sv.Contacts.Far()), func(c member.Contact) bool { return c.Down })
-	slices.SortFunc(heirs, func(a, b member.Contact) int { return archiveLot.Compare(a.ID, b.ID) })
-	for _, c := range atMost(heirs, 2) {
+	successors := slices.DeleteFunc(slices.Concat(sv.Contacts.Home(), sv.Contacts.Far()), func(c member.Contact) bool { return c.Down })
+	slices.SortFunc(successors, func(a, b member.Contact) int { return archiveLot.Compare(a.ID, b.ID) })
+	for _, c := range atMost(successors, 2) {
 		sv.ask(c.Peer, opInherit, nil, hasty, patience, sv.awaited())
 	}
 }
@@ -78,7 +78,7 @@ func (sv *Service) serveInherit(q request) {
 		q.decline()
 		return
 	}
-	sv.history.heirUntil = sv.Now.Mono + heirFor
+	sv.history.successorUntil = sv.Now.Mono + successorFor
 	f := sv.refill()
 	f.add(q.from.Peer)
 	f.await(Ever, func() { q.answer(nil) })

@@ -55,7 +55,16 @@ func TestBreakdownOutlivesBothRootsAndTwoHolders(t *testing.T) {
 
 func TestBreakdownOutlivesARootThatDiesWithItsAnswer(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, scenario.Options{Seed: 20, Nodes: 200, Day: scenario.Lossy})
+	for _, seed := range []uint64{20, 33, 34} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			killEachRootWithItsAnswer(t, seed)
+		})
+	}
+}
+
+func killEachRootWithItsAnswer(t *testing.T, seed uint64) {
+	w := newWorld(t, scenario.Options{Seed: seed, Nodes: 200, Day: scenario.Lossy})
 	for epoch := int64(2); epoch <= 11; epoch += 3 {
 		w.afterClose(epoch, 0)
 		root := w.roots(epoch)[0]
@@ -68,7 +77,7 @@ func TestBreakdownOutlivesARootThatDiesWithItsAnswer(t *testing.T) {
 	}
 }
 
-func TestTheRootAndItsDeputyGiveOneCopyBetweenThem(t *testing.T) {
+func TestTheRootAndItsDeputySendUnderHalfACopy(t *testing.T) {
 	t.Parallel()
 	const first, last = 3, 6
 	run := func(factory engine.Factory) (w *world, sent int64) {
@@ -86,23 +95,25 @@ func TestTheRootAndItsDeputyGiveOneCopyBetweenThem(t *testing.T) {
 		return w, sent / (last - first)
 	}
 	_, without := run(func(h *engine.Host) engine.Engine {
-		h.Rooted = func(int64, engine.Lane, uint64, [][]byte) {}
+		h.Rooted = func(engine.Breakdown) {}
 		return rollcall.New(h)
 	})
 	w, with := run(rollcall.New)
 	var size int64
 	w.With(0, func(n *node.Node, now clock.Time) {
-		n.Breakdown(now, w.Base()+first, func(b recall.Breakdown, _ error) { size = int64(sizeOf(b)) })
+		w.askBreakdown(n, now, first, func(b node.Result, _ error) { size = int64(sizeOf(b)) })
 	})
 	w.await("the breakdown", func() bool { return size > 0 })
-	if t.Logf("%d bytes an epoch for a breakdown of %d", with-without, size); with-without > size*5/4 {
-		t.Error("that is more than one copy")
+	if t.Logf("%d bytes an epoch for a breakdown of %d", with-without, size); with-without > size/2 {
+		t.Error("that is more than half a copy")
 	}
 }
 
-func sizeOf(b recall.Breakdown) (size int) {
+func sizeOf(b node.Result) (size int) {
 	for _, r := range b.Regions {
-		size += len(r.Summary.Append(nil))
+		for _, s := range r.Figures.Summaries {
+			size += len(s.Append(nil))
+		}
 	}
 	return size
 }
@@ -142,7 +153,7 @@ func TestBreakdownThatNobodyHoldsIsAnError(t *testing.T) {
 	w := newWorld(t, scenario.Options{Seed: 3, Nodes: 100})
 	w.afterClose(2, 16*time.Second)
 	start := w.Now()
-	lost := w.killAndRead(2, slices.Concat(w.roots(2)[:2], w.holders(2)[:3])...)
+	lost := w.killAndRead(2, slices.Concat(w.roots(2)[:4], w.holders(2)[:3])...)
 	future := w.killAndRead(50)
 	if !errors.Is(lost[2], recall.ErrNotHeld) || future[50] == nil || w.Now()-start > 12*time.Second {
 		t.Errorf("after %v: %v and %v", w.Now()-start, lost, future)
@@ -296,7 +307,7 @@ func TestBreakdownThatEveryNodeWantsSpreadsTheLoad(t *testing.T) {
 	pending, size := nodes, 0
 	for machine := range nodes {
 		w.With(machine, func(n *node.Node, now clock.Time) {
-			n.Breakdown(now, w.Base()+3, func(b recall.Breakdown, err error) {
+			w.askBreakdown(n, now, 3, func(b node.Result, err error) {
 				if pending--; err != nil {
 					t.Errorf("node %d: %v", machine, err)
 				}

@@ -22,41 +22,67 @@ const (
 	stripeRate = 6
 )
 
+// cause is why a record is read. Numbers are part of the wire format.
+type cause uint8
+
+const (
+	// asking is for a user who waits, so its pages carry parity.
+	asking cause = iota
+	// mending follows the offer of a repair. Its pages are small and far apart.
+	mending
+	// taking follows any other offer, and is served only while that stands.
+	taking
+	// collecting is taking, by a reader that may be sent to the sources of some pieces.
+	collecting
+)
+
 // read asks for a record's pieces from start up to end. The reader names by hash the pieces
 // that it has, so a holder of an earlier version copies only what was added.
 type read struct {
 	key
 	names      []string
 	start, end int
-	// calm asks for a small page, and mayRefer allows the reader to be sent on to an earlier one.
-	calm, mayRefer bool
-	known          []uint64
+	cause      cause
+	// mayRefer allows the reader to be sent on to an earlier one.
+	mayRefer bool
+	known    []uint64
 	// toward, if not nil, has a node that lacks the record pass the read on to one nearer to that point.
 	toward *ident.ID
 }
 
 func (m read) append(b []byte) []byte {
 	b = wire.AppendInt(wire.AppendInt(appendNames(m.key.append(b), m.names), m.start), m.end)
-	b = wire.AppendInt(wire.AppendBool(wire.AppendBool(b, m.calm), m.mayRefer), len(m.known))
-	for _, hash := range m.known {
-		b = binary.BigEndian.AppendUint64(b, hash)
-	}
-	if b = wire.AppendBool(b, m.toward != nil); m.toward != nil {
+	b = appendHashes(wire.AppendBool(append(b, byte(m.cause)), m.mayRefer), m.known)
+	b = wire.AppendBool(b, m.toward != nil)
+	if m.toward != nil {
 		b = m.toward.Append(b)
 	}
 	return b
 }
 
 func readRead(r *wire.Reader) read {
-	m := read{key: readKey(r), names: readNames(r), start: r.Int(maxPieces), end: r.Int(maxPieces), calm: r.Bool(), mayRefer: r.Bool()}
-	m.key, m.known = m.selecting(m.names), make([]uint64, r.Int(min(maxPieces, r.Len())))
-	for i := range m.known {
-		m.known[i] = r.Uint64()
-	}
+	m := read{key: readKey(r), names: readNames(r), start: r.Int(maxPieces), end: r.Int(maxPieces), cause: cause(r.Int(int(collecting))), mayRefer: r.Bool()}
+	m.key, m.known = m.selecting(m.names), readHashes(r)
 	if r.Bool() {
 		m.toward = new(ident.ReadID(r))
 	}
 	return m
+}
+
+func appendHashes(b []byte, hashes []uint64) []byte {
+	b = wire.AppendInt(b, len(hashes))
+	for _, hash := range hashes {
+		b = binary.BigEndian.AppendUint64(b, hash)
+	}
+	return b
+}
+
+func readHashes(r *wire.Reader) []uint64 {
+	hashes := make([]uint64, r.Int(min(maxPieces, r.Len())))
+	for i := range hashes {
+		hashes[i] = r.Uint64()
+	}
+	return hashes
 }
 
 // copying is a record being read from a peer, page by page.
@@ -69,7 +95,7 @@ type copying struct {
 	toward *ident.ID
 	// ackBy is that of the first call.
 	ackBy time.Duration
-	calm  bool
+	cause cause
 	// referrals is how many more times the reader may be sent on to an earlier one.
 	referrals int
 	// stopped ends the copy early. Done gets the checked pieces, or nil.
@@ -81,13 +107,21 @@ type copying struct {
 	hashes []uint64
 	pieces [][]byte
 	size   int
+	// elsewhere are the pieces that the peer has only named.
+	elsewhere []reference
 	// reading pages are on their way. The next begins at piece next, and has stride pieces.
 	reading, next, stride int
 	failed                bool
 }
 
+func (c *copying) calm() bool { return c.cause == mending }
+
 func (c *copying) start() {
-	c.known = c.service.known(c.key)
+	c.startWith(c.service.known(c.key))
+}
+
+func (c *copying) startWith(known [][]byte) {
+	c.known, c.hashes, c.pieces, c.size = known, nil, nil, 0
 	for _, piece := range c.known {
 		c.hashes = append(c.hashes, xxhash.Sum64(piece))
 	}
@@ -98,7 +132,7 @@ func (c *copying) start() {
 func (c *copying) read(start, end int, t temper) {
 	sv, first := c.service, c.pieces == nil
 	c.reading++
-	if wait := sv.placing.calmAt - sv.Now.Mono; c.calm && wait > 0 && !c.stopped() {
+	if wait := sv.placing.calmAt - sv.Now.Mono; c.calm() && wait > 0 && !c.stopped() {
 		sv.After(wait, func() {
 			c.reading--
 			c.read(start, end, t)
@@ -109,15 +143,17 @@ func (c *copying) read(start, end int, t temper) {
 		sv.After(0, c.fail)
 		return
 	}
-	if c.calm {
+	if c.calm() {
 		sv.placing.calmAt = sv.Now.Mono + sv.Link.Timeout(c.from) // by then the page has come, and set the pace
 	}
-	m := read{c.key, c.names, start, end, c.calm, first && c.referrals > 0, c.hashes, c.toward}
+	m := read{c.key, c.names, start, end, c.cause, first && c.referrals > 0, c.hashes, c.toward}
 	sv.call(&call{op: opRead, to: c.from, temper: t, passable: c.toward != nil, ackBy: c.ackBy, until: sv.Now.Mono + 2*patience, done: func(r reply) {
 		c.reading--
 		c.pace(r.Len())
-		if c.toward, c.ackBy, c.from = nil, 0, r.from.Peer; r.Bool() {
-			if c.from = link.ReadPeer(r.Reader); r.ok() && m.mayRefer {
+		c.toward, c.ackBy, c.from = nil, 0, r.from.Peer
+		if r.Bool() {
+			c.from = link.ReadPeer(r.Reader)
+			if r.ok() && m.mayRefer {
 				c.referrals--
 				c.read(start, end, t)
 				return
@@ -142,7 +178,7 @@ func (c *copying) read(start, end int, t temper) {
 
 // pace holds back the node's next calm page in proportion to the bytes of this one.
 func (c *copying) pace(size int) {
-	if p, wait := &c.service.placing, calmGap*time.Duration(size)/calmPageSize; c.calm {
+	if p, wait := &c.service.placing, calmGap*time.Duration(size)/calmPageSize; c.calm() {
 		if c.key.lane != engine.Headline {
 			wait /= stripeRate
 		}
@@ -159,19 +195,24 @@ func (c *copying) fail() {
 
 // proceed keeps several pages on their way, each of about as many pieces as the first.
 func (c *copying) proceed() {
-	for c.next < len(c.pieces) && (c.reading == 0 || c.reading < pagesAtOnce && !c.calm) {
+	for c.next < len(c.pieces) && (c.reading == 0 || c.reading < pagesAtOnce && !c.calm()) {
 		start := c.next
 		c.next = min(start+c.stride, len(c.pieces))
 		c.read(start, c.next, patient)
 	}
 	switch {
 	case c.reading > 0:
+	case len(c.elsewhere) > 0:
+		c.collect()
 	case c.key.matches(c.pieces):
 		c.done(c.pieces)
 	default:
 		c.fail()
 	}
 }
+
+// In a page each piece has a tag. It is spelt out, referred to its source, or one that the reader has named.
+const spelt, referred, firstKnown = 0, 1, 2
 
 // readPage takes at least one piece, and returns how many.
 func (c *copying) readPage(r *wire.Reader, start, end int) int {
@@ -183,12 +224,18 @@ func (c *copying) readPage(r *wire.Reader, start, end int) int {
 		r.Fail("wrong number of pieces")
 	}
 	for i := start; i < start+n && r.Err() == nil; i++ {
-		if at := r.Int(len(c.known)); at > 0 {
-			c.pieces[i] = c.known[at-1]
-		} else {
+		switch tag := r.Int(firstKnown + len(c.known) - 1); {
+		case tag == spelt:
 			c.pieces[i] = bytes.Clone(r.Bytes(link.MaxMessage))
+		case tag >= firstKnown:
+			c.pieces[i] = c.known[tag-firstKnown]
+		case c.cause == collecting:
+			c.elsewhere = append(c.elsewhere, reference{i, link.ReadPeer(r), r.Uint64()})
+		default:
+			r.Fail("an unasked reference")
 		}
-		if c.size += len(c.pieces[i]); c.size > maxRecordBytes {
+		c.size += len(c.pieces[i])
+		if c.size > maxRecordBytes {
 			r.Fail("the record is too large")
 		}
 	}

@@ -28,7 +28,7 @@ func sitesOf(t *total.Total, y key) []site {
 		place   lot.Place
 		counted int
 	}
-	draw := lot.Draw{Epoch: y.epoch, Lane: uint8(y.lane)}
+	draw := drawOf(y)
 	var regions []drawn
 	for _, r := range t.Regions() {
 		if r.Counted > 0 {
@@ -41,7 +41,8 @@ func sitesOf(t *total.Total, y key) []site {
 	sites := make([]site, min(len(regions), holderRegions))
 	spare := max(y.copies()-len(sites), 0)
 	for i := range sites {
-		if sites[i] = regions[i].site; i < y.copies() {
+		sites[i] = regions[i].site
+		if i < y.copies() {
 			more := min(spare, regions[i].counted-1)
 			sites[i].holders, spare = 1+more, spare-more
 		}
@@ -49,6 +50,7 @@ func sitesOf(t *total.Total, y key) []site {
 	return sites
 }
 
+func drawOf(y key) lot.Draw { return lot.Draw{Epoch: y.epoch, Lane: uint8(y.lane)} }
 func treeOf(y key) lot.Tree { return lot.Tree{Epoch: y.epoch, Lane: uint8(y.lane)} }
 
 // rootSite returns where the root and the deputy of a record's lane are, among the regions that a total has.
@@ -86,7 +88,7 @@ func readSites(r *wire.Reader) []site {
 // IsHolder reports whether, as far as its contacts tell, this node is drawn to hold a stripe's layers.
 func (sv *Service) IsHolder(t *total.Total, lane engine.Lane) bool {
 	y := key{epoch: t.Epoch, lane: lane, form: Layers}
-	point := lot.Draw{Epoch: t.Epoch, Lane: uint8(lane)}.Point(sv.Self.ID.Region)
+	point := drawOf(y).Point(sv.Self.ID.Region)
 	nearer := len(sv.nearer(point, y.copies()))
 	return !sv.retiring && nearer < y.copies() &&
 		slices.ContainsFunc(sitesOf(t, y), func(s site) bool { return s.point.Region == sv.Self.ID.Region && nearer < s.holders })

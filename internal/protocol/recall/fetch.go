@@ -16,7 +16,8 @@ const (
 	hedgeAfter = 80 * time.Millisecond
 	// fetchFor is how long new searches for a record are started.
 	fetchFor = 8 * time.Second
-	// A search that finds no holder of a new record, which may not have been placed yet, is repeated every searchGap until placedWithin.
+	// A search that finds no holder of a new record, which may not have been placed yet, is repeated every searchGap,
+	// until one has begun placedWithin after the first.
 	searchGap    = 400 * time.Millisecond
 	placedWithin = 3 * time.Second
 	// widerBy is how many more nodes of each site than its holders a search asks.
@@ -47,8 +48,9 @@ type fetch struct {
 	entrances []entrance
 	reads     int
 	entered   bool
-	// searches have been started, and walks of the last are under way.
+	// searches have been started, the last at searchedAt, and walks of that are under way.
 	searches, walks int
+	searchedAt      time.Duration
 	// holders have been found and not tried yet. found is set if there ever was one.
 	holders         []link.Peer
 	found, finished bool
@@ -86,7 +88,8 @@ func (sv *Service) Fetch(q Query, done func(pieces [][]byte, err error)) {
 		done(nil, ErrBusy)
 		return
 	}
-	if f.waiters = append(f.waiters, done); q.Slow != nil {
+	f.waiters = append(f.waiters, done)
+	if q.Slow != nil {
 		f.impatient = append(f.impatient, q.Slow)
 	}
 }
@@ -166,13 +169,19 @@ func (f *fetch) advance() {
 	case f.walks > 0:
 	case f.found && spent >= fetchFor:
 		f.finish(nil, ErrCopy)
-	case f.searches == 0 || f.searches == 1 && f.unheard:
+	case f.searches == 0 || f.unheard && (f.searches == 1 || sv.Link.Strained() && spent < fetchFor):
 		f.search()
-	case f.found || sv.Now.Wall < sv.Epochs.Deadline(f.key.epoch)+placedWithin && spent < placedWithin:
+	case f.found || f.mayBeNew():
 		sv.After(searchGap, f.search)
 	default:
 		f.finish(nil, ErrNotHeld)
 	}
+}
+
+// mayBeNew reports whether the record may have been on its way to its holders when they were last asked.
+func (f *fetch) mayBeNew() bool {
+	sv := f.service
+	return f.searchedAt < min(f.started, sv.Now.MonoAt(sv.Epochs.Deadline(f.key.epoch)))+placedWithin
 }
 
 // read returns the state of one more try at copying the record. Failed is called before the next is made.
@@ -182,7 +191,8 @@ func (f *fetch) read(from link.Peer, failed func()) *copying {
 		service: f.service, key: f.key, names: f.names, from: from, referrals: f.referrals,
 		stopped: func() bool { return f.finished },
 		done: func(pieces [][]byte) {
-			if f.reads--; f.finished {
+			f.reads--
+			if f.finished {
 				return
 			}
 			if pieces != nil {
@@ -203,7 +213,8 @@ func (f *fetch) enter() {
 	}
 	f.entrances, f.entered = f.entrances[1:], true
 	c, left := f.read(e.Peer, func() {}), len(f.entrances)
-	if c.toward = &e.point; e.cutOff {
+	c.toward = &e.point
+	if e.cutOff {
 		c.ackBy = sv.Now.Mono + sv.Link.Timeout(e.Peer) + hedgeAfter
 		c.start()
 		f.advance()
@@ -247,10 +258,11 @@ func (sv *Service) replyArriving(region uint32) bool {
 func (f *fetch) search() {
 	sv, mood := f.service, hasty
 	f.slow()
-	if f.searches++; f.searches == 2 && f.unheard {
+	f.searches++
+	if f.unheard && (f.searches == 2 || sv.Link.Strained()) {
 		mood = patient
 	}
-	f.walks, f.unheard = len(f.sites), false
+	f.walks, f.unheard, f.searchedAt = len(f.sites), false, sv.Now.Mono
 	for _, s := range f.sites {
 		var w *walk
 		w = &walk{

@@ -2,6 +2,7 @@ package recall_test
 
 import (
 	"cmp"
+	"errors"
 	"math/big"
 	"slices"
 	"testing"
@@ -67,6 +68,16 @@ func (w *world) await(what string, done func() bool) time.Duration {
 	return w.Now() - start
 }
 
+// askBreakdown starts a read of an epoch by region.
+func (w *world) askBreakdown(n *node.Node, now clock.Time, epoch int64, done func(node.Result, error)) {
+	n.Read(now, node.Ask{Epoch: new(w.Base() + epoch), ByRegion: true, Once: true}, func(r node.Result, err error) {
+		if err == nil && r.Total == nil {
+			err = errors.New(r.Reason)
+		}
+		done(r, err)
+	})
+}
+
 // breakdowns fetches some epochs' breakdowns, 16 at a time as the HTTP API does,
 // checks that each adds up, and returns the errors by epoch.
 func (w *world) breakdowns(machine int, epochs ...int64) map[int64]error {
@@ -74,10 +85,10 @@ func (w *world) breakdowns(machine int, epochs ...int64) map[int64]error {
 	failed := map[int64]error{}
 	for group := range slices.Chunk(epochs, 16) {
 		pending := len(group)
-		got := map[int64]recall.Breakdown{}
+		got := map[int64]node.Result{}
 		for _, epoch := range group {
 			w.With(machine, func(n *node.Node, now clock.Time) {
-				n.Breakdown(now, w.Base()+epoch, func(b recall.Breakdown, err error) {
+				w.askBreakdown(n, now, epoch, func(b node.Result, err error) {
 					if pending--; err != nil {
 						failed[epoch] = err
 					} else {
@@ -101,13 +112,15 @@ func (w *world) needBreakdowns(machine int, epochs ...int64) {
 	}
 }
 
-func (w *world) checkAddsUp(epoch int64, b recall.Breakdown) {
+func (w *world) checkAddsUp(epoch int64, b node.Result) {
 	w.t.Helper()
 	counted, fingerprint := 0, uint64(0)
 	for _, r := range b.Regions {
-		counted, fingerprint = counted+r.Summary.Counted, fingerprint+r.Summary.Fingerprint
-		if r.Summary.Prefix.First().Region != ident.RegionOf(r.Name) {
-			w.t.Errorf("epoch %d: the part named %s is of another region", epoch, r.Name)
+		for _, s := range r.Figures.Summaries {
+			counted, fingerprint = counted+s.Counted, fingerprint+s.Fingerprint
+			if s.Prefix.First().Region != ident.RegionOf(r.Name) || s.Counted != r.Counted {
+				w.t.Errorf("epoch %d: the part named %s is of another region", epoch, r.Name)
+			}
 		}
 	}
 	if b.Total.Epoch != w.Base()+epoch || counted != b.Total.Counted || fingerprint != b.Total.Fingerprint {
@@ -117,7 +130,7 @@ func (w *world) checkAddsUp(epoch int64, b recall.Breakdown) {
 	for _, name := range w.s.Counters {
 		sum := new(big.Int)
 		for _, r := range b.Regions {
-			if m := r.Summary.Metric(summary.Counter, name); m != nil {
+			if m, _ := r.Figures.Metric(summary.Counter, name); m != nil {
 				sum.Add(sum, m.Total())
 			}
 		}

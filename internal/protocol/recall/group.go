@@ -12,7 +12,8 @@ func (g *group) add() { g.pending++ }
 
 // finish ends one thing that was added. One more call closes the group.
 func (g *group) finish() {
-	if g.pending--; g.pending == 0 {
+	g.pending--
+	if g.pending == 0 {
 		g.done()
 	}
 }

@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// censusFor bounds a query's time.
-	censusFor = 8 * time.Second
+	// queryFor bounds a query's time.
+	queryFor = 8 * time.Second
 	// maxAbsentees bounds a result, and maxScanned the regions that a query asks about.
 	maxAbsentees = 10_000
 	maxScanned   = 256
@@ -22,8 +22,8 @@ const (
 	hostFanOut = 3
 )
 
-// census is the node's queries for missing nodes, and its part in those of others.
-type census struct {
+// missingQueries is the node's queries for missing nodes, and its part in those of others.
+type missingQueries struct {
 	waiters []func(Missing)
 	// result is for the total with this digest, and good until freshUntil.
 	result     Missing
@@ -32,7 +32,7 @@ type census struct {
 	scans      int
 }
 
-func (c *census) sweep(now time.Duration) {
+func (c *missingQueries) sweep(now time.Duration) {
 	if now >= c.freshUntil {
 		c.result = Missing{}
 	}
@@ -41,26 +41,27 @@ func (c *census) sweep(now time.Duration) {
 // Missing calls done once with the nodes that t expects and does not count, and those that have lately
 // left or departed. Only regions that are short are asked, one query runs at a time, and its result serves for a while.
 func (sv *Service) Missing(t *total.Total, done func(Missing)) {
-	c := &sv.census
+	c := &sv.missing
 	switch {
 	case c.digest == t.Digest && sv.Now.Mono < c.freshUntil:
 		done(c.result)
 	case len(c.waiters) >= maxWaiters:
 		done(Missing{Truncated: true})
 	default:
-		if c.waiters = append(c.waiters, done); len(c.waiters) == 1 {
-			sv.takeCensus(t)
+		c.waiters = append(c.waiters, done)
+		if len(c.waiters) == 1 {
+			sv.findMissing(t)
 		}
 	}
 }
 
-func (sv *Service) takeCensus(t *total.Total) {
+func (sv *Service) findMissing(t *total.Total) {
 	var result Missing
 	all := newGroup(func() {
 		slices.SortFunc(result.Nodes, func(a, b Absentee) int {
 			return cmp.Or(strings.Compare(a.Region, b.Region), strings.Compare(a.Name, b.Name))
 		})
-		c, waiters := &sv.census, sv.census.waiters
+		c, waiters := &sv.missing, sv.missing.waiters
 		c.waiters, c.result, c.digest, c.freshUntil = nil, result, t.Digest, sv.Now.Mono+min(tendEvery, sv.Epochs.Length)
 		for _, done := range waiters {
 			done(result)
@@ -143,7 +144,7 @@ func (sv *Service) scanRegion(t *total.Total, row total.Region, shrunk bool, don
 			all.finish()
 		}
 	}
-	about, until := question{ident.RegionOf(row.Name), t.Epoch, t.Counted}, sv.Now.Mono+censusFor
+	about, until := question{ident.RegionOf(row.Name), t.Epoch, t.Counted}, sv.Now.Mono+queryFor
 	if row.Counted+row.Idle > 0 {
 		all.add()
 		sv.enter(about, until, into(&found))
@@ -174,7 +175,7 @@ func (sv *Service) enter(about question, until time.Duration, done func(findings
 	target := ident.ID{Region: about.region, Node: sv.Self.ID.Node}
 	var members []link.Peer
 	sv.walk(&walk{
-		target: target, want: delegateTries, temper: patient, until: sv.Now.Mono + patience,
+		target: target, want: delegateTries, temper: patient, until: until - patience,
 		stopped: func() bool { return len(members) > 0 },
 		visit: func(l *candidate) {
 			if l.ID.Region == about.region {

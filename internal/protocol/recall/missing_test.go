@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -328,4 +329,20 @@ func (w *world) troubled(machine int, from, to time.Duration) bool {
 		}
 		return f.During.From <= to && f.During.To >= from && slices.Contains(cut.Regions, w.s.Nodes[machine].Region)
 	})
+}
+
+// In some regions every contact that the asker has is gone.
+func TestMissingNamesAllOfAScaleInByHalf(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, scenario.Options{Seed: 1, Nodes: 300, Day: scenario.Lossy})
+	order := rand.New(rand.NewPCG(1, 1)).Perm(300)
+	gone, stay := order[:150], order[150:]
+	w.afterClose(4, 2*time.Second)
+	for _, machine := range gone {
+		w.Stop(machine)
+	}
+	for epoch := int64(13); epoch <= 16; epoch++ {
+		w.afterClose(epoch, 3*time.Second)
+		w.needMissing(stay[epoch], all(recall.Stopped, gone...))
+	}
 }

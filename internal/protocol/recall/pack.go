@@ -11,7 +11,7 @@ import (
 )
 
 // A page of regions that is longer than packAbove is compressed, since each region spells the same names.
-const packAbove = 2 << 10
+const packAbove = 1 << 10
 
 var packers = sync.Pool{New: func() any {
 	w, _ := flate.NewWriter(nil, flate.BestSpeed) // the level is valid

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"peerstat/internal/base/ident"
-	"peerstat/internal/protocol/engine"
 	"peerstat/internal/protocol/link"
 )
 
@@ -22,22 +21,31 @@ const (
 type placing struct {
 	Queue
 	partners map[ident.ID]*partner
+	courier  courier
 	// calmAt is when the next page may be copied that nobody waits for.
 	calmAt time.Duration
 }
 
 // placeSoon places a record unless a revision overtakes it first, or the other holders have sought this one.
 func (sv *Service) placeSoon(r *record) {
-	place := func() {
-		if sv.current(r) && (len(r.partners) < r.copies()-1 || sv.retiring) {
+	sv.later(r, min(placeAfter+sv.jitter(placeAfter, r.epoch), sv.Epochs.Length/2), func() {
+		if len(r.partners) < r.copies()-1 {
 			sv.place(r)
 		}
-	}
+	})
+}
+
+// later has a record seen to after a time, if it is then still current. A node that is stopping hands it over instead.
+func (sv *Service) later(r *record, wait time.Duration, do func()) {
 	if sv.retiring {
-		place()
-	} else {
-		sv.After(min(placeAfter+sv.jitter(placeAfter, r.epoch), sv.Epochs.Length/2), place)
+		sv.handOver(r, func() {})
+		return
 	}
+	sv.After(wait, func() {
+		if sv.current(r) && !sv.retiring {
+			do()
+		}
+	})
 }
 
 // renewSites draws a record's sites afresh while its epoch is in flight, since a revision may add a region.
@@ -86,7 +94,7 @@ func (sv *Service) placeAt(r *record, s site, done func(ok bool)) {
 		taken := false
 		all := newGroup(func() { done(taken) })
 		for _, c := range nearest {
-			if c.Peer == sv.Self || c.holds && (sv.retiring || slices.Contains(r.partners, c.ID)) {
+			if c.Peer == sv.Self || c.holds && slices.Contains(r.partners, c.ID) {
 				taken = true
 				continue
 			}
@@ -109,28 +117,43 @@ const (
 	sharing purpose = iota
 	// repairing is sharing that nobody waits for. It comes in bulk, so it is copied calmly and answered at once.
 	repairing
-	// mirroring is from a root to its deputy.
+	// mirroring is from a root to its courier.
 	mirroring
-	// seeding is from a root to one holder, which shares the record with the others.
+	// seeding is from a courier or a root to one holder, which shares the record with the others.
 	seeding
+	// leaving is from a node that is stopping to one that takes its place.
+	leaving
 )
 
-// purposeOf returns that of an offer to another holder. Nothing is calm if this node is stopping or the fleet is small.
+// purposeOf returns that of an offer to another holder. Nothing is calm if the fleet is small.
 func (sv *Service) purposeOf(r *record) purpose {
-	if sv.Now.Wall > sv.Epochs.Deadline(r.epoch+1) && !sv.retiring && sv.Ledger.Fleet() > smallFleet {
+	if sv.Now.Wall > sv.Epochs.Deadline(r.epoch+1) && sv.Ledger.Fleet() > smallFleet {
 		return repairing
 	}
 	return sharing
 }
 
+func (r *record) offer(why purpose) []byte {
+	return append(appendSites(r.append(nil), r.sites), byte(why))
+}
+
 // offer has a peer copy a record.
 func (sv *Service) offer(r *record, to link.Peer, why purpose, done func(ok bool)) {
-	sv.ask(to, opOffer, append(appendSites(r.append(nil), r.sites), byte(why)), hasty, 3*patience, func(re reply) {
-		if re.ok() && why <= repairing {
+	sv.ask(to, opOffer, r.offer(why), hasty, 3*patience, func(re reply) {
+		switch {
+		case !re.ok():
+		case why <= repairing:
 			sv.addPartner(r, re.from)
+		case why == mirroring:
+			sv.placing.courier = courier{to, r.epoch}
 		}
 		done(re.ok())
 	})
+}
+
+// isOffering reports whether an offer to a node is waiting for its reply.
+func (sv *Service) isOffering(to ident.ID) bool {
+	return slices.ContainsFunc(sv.calls.open, func(c *call) bool { return c.op == opOffer && c.to.ID == to })
 }
 
 // offered is a peer's offer of a record.
@@ -149,12 +172,12 @@ type pull struct {
 // serveOffer answers once the node holds the record or has failed to copy it.
 func (sv *Service) serveOffer(q request) {
 	y, sites := readKey(q.Reader), readSites(q.Reader)
-	o := offered{q, purpose(q.Int(int(seeding)))}
+	o := offered{q, purpose(q.Int(int(leaving)))}
 	if q.Err() != nil {
 		return
 	}
 	calm := o.why == repairing
-	r, at := sv.store.records[y], slices.IndexFunc(sv.pulls, func(p *pull) bool { return p.key == y && p.calm == calm })
+	r, at := sv.lookUp(y), slices.IndexFunc(sv.pulls, func(p *pull) bool { return p.key == y && p.calm == calm })
 	switch {
 	case sv.retiring || len(sv.pulls) >= maxPulls || at >= 0 && len(sv.pulls[at].offers) >= maxPartners:
 		q.decline()
@@ -182,7 +205,9 @@ func (sv *Service) take(r *record, o offered) {
 	case o.why <= repairing:
 		sv.addPartner(r, o.from)
 	case o.why == mirroring:
-		sv.seedSoon(r)
+		sv.seedAfter(r, 1, func() {})
+	case o.why == leaving:
+		sv.succeed(r, o.from.ID)
 	case len(r.partners) < r.copies()-1:
 		sv.place(r)
 	}
@@ -190,7 +215,11 @@ func (sv *Service) take(r *record, o offered) {
 
 // pull copies a record from the node that made one of its offers, or failing that the next.
 func (sv *Service) pull(p *pull, sites []site, offer int) {
-	c := &copying{service: sv, key: p.key, from: p.offers[offer].from.Peer, calm: p.calm}
+	cause := collecting
+	if p.calm {
+		cause = mending
+	}
+	c := &copying{service: sv, key: p.key, from: p.offers[offer].from.Peer, cause: cause}
 	c.stopped = func() bool { return sv.retiring || p.calm && sv.store.records[p.key] != nil }
 	c.done = func(pieces [][]byte) {
 		if pieces == nil && offer+1 < len(p.offers) {
@@ -209,45 +238,4 @@ func (sv *Service) pull(p *pull, sites []site, offer int) {
 		}
 	}
 	c.start()
-}
-
-// handOverRecords places every held record without this node: the newest first, and a stripe's regions last.
-func (sv *Service) handOverRecords() {
-	records := sv.store.sorted()
-	for _, large := range []bool{false, true} {
-		for _, r := range slices.Backward(records) {
-			if r.tier != cached && sv.current(r) && large == (r.finalTier() == stripeRegions) {
-				sv.handOver(r)
-			}
-		}
-	}
-}
-
-// handOver spares a large fleet the copy of a stripe that all its other holders keep. They will repair it at leisure.
-func (sv *Service) handOver(r *record) {
-	if r.lane == engine.Headline || sv.Ledger.Fleet() <= smallFleet {
-		sv.place(r)
-		return
-	}
-	sv.placing.Run(func(done func()) {
-		holders := 0
-		all := newGroup(func() {
-			if holders < r.copies()-1 {
-				sv.place(r)
-			}
-			done()
-		})
-		for _, id := range r.partners {
-			if p := sv.placing.partners[id]; p != nil {
-				all.add()
-				sv.ask(p.Peer, opLocate, locate(id, 0, r.key), hasty, hedgeAfter+2*sv.Link.Timeout(p.Peer), func(re reply) {
-					if re.Byte() == holdsBit {
-						holders++
-					}
-					all.finish()
-				})
-			}
-		}
-		sv.After(0, all.finish)
-	})
 }

@@ -20,7 +20,8 @@ func (q *Queue) Run(job func(done func())) {
 	}
 	q.active++
 	job(func() {
-		if q.active--; len(q.waiting) == 0 {
+		q.active--
+		if len(q.waiting) == 0 {
 			q.waiting = nil
 			return
 		}

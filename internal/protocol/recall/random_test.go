@@ -65,7 +65,7 @@ func (w *world) askEverything(machine int) {
 	w.With(machine, func(n *node.Node, now clock.Time) {
 		latest := n.Latest(now).Epoch - w.Base()
 		n.Refill(now, func() {})
-		n.Breakdown(now, w.Base()+epoch, func(b recall.Breakdown, err error) {
+		w.askBreakdown(n, now, epoch, func(b node.Result, err error) {
 			if err == nil {
 				w.checkAddsUp(epoch, b)
 			}

@@ -2,9 +2,9 @@
 // when someone asks: past totals, records of past figures, and the names of missing nodes.
 //
 //   - A record is a lane's regions, a stripe's layers or a minute's roll-up (record.go). Roots hand
-//     the first to a holder (seed.go), and package past makes the others.
+//     the first to a holder (seed.go, collect.go), and package past makes the others.
 //     Its holders are drawn afresh for each epoch (draw.go). They store it (store.go), see to it that
-//     the others have it (place.go) and replace those that fail (repair.go).
+//     the others have it (place.go) and replace those that fail (repair.go) or stop (handover.go).
 //   - Any node sends a read towards a holder, or failing that searches for one, and checks the
 //     copy against the total's fingerprint (fetch.go, walk.go, copy.go, serve.go).
 //   - Every node archives the totals that it sees. A restarted one fills the gaps
@@ -17,24 +17,7 @@
 // for concurrent use. Its callbacks run inside its own methods and must not call the node.
 package recall
 
-import (
-	"time"
-
-	"peerstat/internal/figures/summary"
-	"peerstat/internal/figures/total"
-)
-
-// Breakdown is the summaries that a total was merged from.
-type Breakdown struct {
-	Total   *total.Total
-	Regions []RegionPart
-}
-
-// RegionPart is one region's summary.
-type RegionPart struct {
-	Name    string
-	Summary *summary.Summary
-}
+import "time"
 
 // Missing lists nodes that are expected but not counted, and those that have lately gone.
 type Missing struct {

@@ -66,7 +66,8 @@ type key struct {
 func (q Query) key() key { return key{q.Total.Epoch, q.Lane, q.Form, q.Version, 0}.selecting(q.Names) }
 
 func (y key) selecting(names []string) key {
-	if y.selection = 0; len(names) > 0 {
+	y.selection = 0
+	if len(names) > 0 {
 		y.selection = xxhash.Sum64(appendNames(nil, names))
 	}
 	return y
@@ -143,8 +144,12 @@ type record struct {
 	tier   tier
 	// sites are where its holders belong, once that is known.
 	sites []site
-	// rooted is set if this node has it as the lane's root or deputy.
+	// sources are the peers that gave a root each piece, and that have it until the deadline.
+	sources []link.Peer
+	// rooted is set if this node has it as the lane's root, deputy or courier.
 	rooted bool
+	// relieved is set once a headline's root or deputy has seen a holder have it. The rest is up to the courier.
+	relieved bool
 	// partners are the holders that this node has offered the record to or taken an offer from.
 	partners []ident.ID
 	// readers have lately copied the record, and are forgotten at readersUntil.

@@ -63,7 +63,8 @@ func (sv *Service) repair(from link.Sender) {
 	if p == nil {
 		return
 	}
-	if p.Peer, p.misses, p.checkAt = from.Peer, 0, sv.Now.Mono+checkEvery; p.boot == from.Boot || sv.Now.Mono < p.quietUntil || sv.retiring {
+	p.Peer, p.misses, p.checkAt = from.Peer, 0, sv.Now.Mono+checkEvery
+	if p.boot == from.Boot || sv.Now.Mono < p.quietUntil || sv.retiring {
 		return
 	}
 	// Two processes with one name would otherwise be offered everything in turn.
@@ -103,7 +104,8 @@ func (sv *Service) checkPartners() {
 		p.checkAt = sv.Now.Mono + checkEvery
 		sv.ask(p.Peer, opPing, question{}.ping(), hasty, patience, func(r reply) {
 			if !r.ok() {
-				if p.misses++; p.misses >= lostAfter {
+				p.misses++
+				if p.misses >= lostAfter {
 					sv.replace(id)
 				}
 			}

@@ -177,11 +177,11 @@ func (sv *Service) delegate(peers []link.Peer, about question, cluster ident.Pre
 // serveScan checks the node's own watched nodes, and passes the rest of the cluster on in parts that halve in size.
 func (sv *Service) serveScan(q request) {
 	about, cluster := question{q.Uint32(), q.Varint(), q.Int(summary.MaxNodes)}, ident.ReadPrefix(q.Reader)
-	budget := min(time.Duration(q.Int(math.MaxInt32))*time.Millisecond, censusFor)
+	budget := min(time.Duration(q.Int(math.MaxInt32))*time.Millisecond, queryFor)
 	if q.Err() != nil {
 		return
 	}
-	if cluster == ident.Fleet || !cluster.Has(sv.Self.ID) || !sv.Joined() || sv.retiring || sv.census.scans >= maxScans {
+	if cluster == ident.Fleet || !cluster.Has(sv.Self.ID) || !sv.Joined() || sv.retiring || sv.missing.scans >= maxScans {
 		q.decline()
 		return
 	}
@@ -190,11 +190,11 @@ func (sv *Service) serveScan(q request) {
 	answer := func() {
 		if !answered {
 			answered = true
-			sv.census.scans--
+			sv.missing.scans--
 			q.answer(found.append(nil))
 		}
 	}
-	sv.census.scans++
+	sv.missing.scans++
 	sv.After(budget, answer)
 	all := newGroup(answer)
 	take := func(f findings) {

@@ -10,56 +10,66 @@ import (
 	"peerstat/internal/figures/total"
 	"peerstat/internal/protocol/engine"
 	"peerstat/internal/protocol/link"
-	"peerstat/internal/protocol/member"
 )
 
 // This file takes a lane's regions from its root to their holders. The root and its deputy are the busiest nodes,
-// and stay so for many epochs. So the deputy gives one copy to one holder, which gives it to the rest.
+// and stay so for many epochs. So the root has a neighbour, the courier, collect the shares from the children that
+// brought them (collect.go). The courier gives one copy to one holder, which gives it to the rest.
 
-// The deputy is offered a headline's regions mirrorAfter they were put together. By then it has mostly done so itself.
-const mirrorAfter = 20 * time.Millisecond
+// The courier is so many places behind the root in the lot. It carries little, and a search around the root finds it.
+const courierRank = 3
 
-// Rooted is engine.Host's.
-func (sv *Service) Rooted(epoch int64, lane engine.Lane, fingerprint uint64, shares [][]byte) {
-	r := &record{key: key{epoch: epoch, lane: lane, form: Regions, version: fingerprint}, pieces: shares}
-	if len(shares) > maxPieces || r.size() > maxRecordBytes {
-		return
-	}
-	r = sv.hold(r.key, shares, nil)
-	if !r.rooted && lane == engine.Headline {
-		sv.After(mirrorAfter, func() { sv.mirror(r) })
-	}
-	sv.seedSoon(r)
+// In case the courier fails, a headline's root and deputy also turn to a holder, after backstop times as long.
+const backstop = 3
+
+// courier is the peer that took the last of an epoch's regions from this node.
+type courier struct {
+	link.Peer
+	epoch int64
 }
 
-// mirror has the best other node of the region copy what it lacks of a record, so that this one may fail.
-// If there is none, the nearest node abroad stands in.
+// Rooted is engine.Host's.
+func (sv *Service) Rooted(b engine.Breakdown) {
+	r := &record{key: key{epoch: b.Epoch, lane: b.Lane, form: Regions, version: b.Fingerprint}, pieces: b.Shares}
+	if len(r.pieces) > maxPieces || r.size() > maxRecordBytes {
+		return
+	}
+	if held := sv.store.records[r.key]; held != nil && held.tier != cached {
+		return
+	}
+	r = sv.hold(r.key, r.pieces, nil)
+	r.sources = b.Sources
+	if b.Lane != engine.Headline {
+		sv.seedAfter(r, 1, func() {})
+		return
+	}
+	if b.Made {
+		sv.After(0, func() { sv.mirror(r) })
+	}
+	sv.seedAfter(r, backstop, func() { r.relieved = true })
+}
+
+// mirror has a courier copy what it lacks of a record, so that this node may fail. If the region has none,
+// the nearest node abroad stands in. One that took an earlier version goes first, since it lacks least.
 func (sv *Service) mirror(r *record) {
-	home := sv.Contacts.Nearest(sv.Self.ID.Prefix(ident.RegionDepth), treeOf(r.key).Point(sv.Self.ID.Region), passTries)
-	abroad := slices.DeleteFunc(slices.Clone(sv.Contacts.Far()), func(c member.Contact) bool { return c.Down })
-	slices.SortStableFunc(abroad, func(a, b member.Contact) int { return cmp.Compare(sv.Link.Timeout(a.Peer), sv.Link.Timeout(b.Peer)) })
+	home := sv.Contacts.Nearest(sv.Self.ID.Prefix(ident.RegionDepth), treeOf(r.key).Point(sv.Self.ID.Region), courierRank)
+	slices.Reverse(home)
 	var best []link.Peer
-	for _, c := range atMost(slices.Concat(home, abroad), passTries) {
-		best = append(best, c.Peer)
+	if sv.placing.courier.epoch == r.epoch {
+		best = append(best, sv.placing.courier.Peer)
+	}
+	for _, p := range atMost(append(contactPeers(home), sv.nearestAbroad()...), passTries) {
+		if !slices.Contains(best, p) {
+			best = append(best, p)
+		}
 	}
 	sv.offerInTurn(r, best, mirroring, func(bool) {})
 }
 
-// seedSoon seeds a record unless a revision overtakes it first. The root lets its deputy go first, and then finds the holder served.
-func (sv *Service) seedSoon(r *record) {
-	if r.rooted {
-		return
-	}
+// seedAfter seeds a record once it has stood for so many waits, unless a revision overtakes it first.
+func (sv *Service) seedAfter(r *record, waits time.Duration, taken func()) {
 	r.rooted = true
-	if sv.retiring {
-		sv.place(r)
-		return
-	}
-	wait := min(placeAfter, sv.Epochs.Length/4)
-	if r.lane == engine.Headline && len(sv.nearer(treeOf(r.key).Point(sv.Self.ID.Region), 1)) == 0 {
-		wait *= 2
-	}
-	sv.After(wait, func() { sv.seed(r, func() {}) })
+	sv.later(r, waits*min(placeAfter, sv.Epochs.Length/4), func() { sv.seed(r, taken) })
 }
 
 // Revised is engine.Host's. A node that has taken over as root has only the shares that it added, so it fetches the rest.
@@ -70,7 +80,7 @@ func (sv *Service) Revised(onto *total.Total, fingerprint uint64, added [][]byte
 		}
 		sv.Fetch(Query{Total: onto, Version: onto.Fingerprint}, func(earlier [][]byte, err error) {
 			if err == nil {
-				sv.Rooted(onto.Epoch, engine.Headline, fingerprint, byRegion(slices.Concat(earlier, added)))
+				sv.Rooted(engine.Breakdown{Epoch: onto.Epoch, Fingerprint: fingerprint, Shares: byRegion(slices.Concat(earlier, added)), Made: true})
 			}
 		})
 	})
@@ -86,7 +96,11 @@ func byRegion(shares [][]byte) [][]byte {
 	return shares
 }
 
-// seed offers a record to its holders in turn, and calls taken once one of them has it.
+// heavyRegions is the bytes of regions that would hold up a stripe's layers.
+const heavyRegions = 256 << 10
+
+// seed offers a record to its holders in turn, and calls taken once one of them has it. A strained root keeps
+// a stripe's heavy regions, where reads also look: they are far larger than the layers that its readers are waiting for.
 func (sv *Service) seed(r *record, taken func()) {
 	sv.renewSites(r)
 	sv.seedAt(r, r.sites, taken)
@@ -94,6 +108,9 @@ func (sv *Service) seed(r *record, taken func()) {
 
 func (sv *Service) seedAt(r *record, sites []site, taken func()) {
 	if len(sites) == 0 || !sv.current(r) {
+		return
+	}
+	if r.finalTier() == stripeRegions && r.size() > heavyRegions && sv.Link.Strained() {
 		return
 	}
 	w := sv.walkTo(sites[0], r)
@@ -129,19 +146,20 @@ func (sv *Service) offerInTurn(r *record, peers []link.Peer, why purpose, done f
 func (sv *Service) Entrust(q Query, layers [][]byte) {
 	r := sv.hold(q.key(), layers, sitesOf(q.Total, q.key()))
 	r.rooted = true
-	if sv.retiring {
-		sv.place(r)
-	} else {
-		sv.After(min(placeAfter, sv.Epochs.Length/4), func() { sv.release(r) })
-	}
+	sv.later(r, min(placeAfter, sv.Epochs.Length/4), func() { sv.release(r) })
 }
 
 // release makes sure at the deadline that the holders have a root's record. Unless it is one of them, it then keeps it only as a reader would.
 func (sv *Service) release(r *record) {
-	sv.seed(r, func() {
+	letGo := func() {
 		if sv.current(r) && len(r.partners) == 0 {
 			sv.store.remove(r)
 			sv.cache(r.key, r.pieces)
 		}
-	})
+	}
+	if r.relieved {
+		letGo()
+	} else {
+		sv.seed(r, letGo)
+	}
 }

@@ -44,6 +44,8 @@ func (sv *Service) route(q request, m read) {
 	serve := func(pieces [][]byte, _ error) { sv.servePieces(q, m, pieces) }
 	selected, whole, f := sv.lookUp(m.key), sv.lookUp(m.selecting(nil)), sv.fetching(m.key)
 	switch {
+	case m.cause >= taking && !sv.isOffering(q.from.ID):
+		q.decline() // the reader was slow, and another has been offered the record since
 	case selected != nil:
 		serve(selected.pieces, nil)
 	case whole != nil:
@@ -87,14 +89,16 @@ func (sv *Service) cut(whole *record, m read, done func([][]byte, error)) {
 		if sv.cuts == nil {
 			sv.cuts = map[key][]func([][]byte, error){}
 		}
-		if sv.cuts[m.key] = append(waiters, done); waiters != nil {
+		sv.cuts[m.key] = append(waiters, done)
+		if waiters != nil {
 			return
 		}
 		pieces := whole.pieces
 		sv.cutting.Run(func(next func()) {
 			sv.Offload(func() { pieces = cut(pieces, m.names) }, func() {
 				waiters := sv.cuts[m.key]
-				if delete(sv.cuts, m.key); pieces != nil {
+				delete(sv.cuts, m.key)
+				if pieces != nil {
 					sv.cache(m.key, pieces)
 				}
 				for _, done := range waiters {
@@ -108,7 +112,7 @@ func (sv *Service) cut(whole *record, m read, done func([][]byte, error)) {
 
 func (sv *Service) servePieces(q request, m read, pieces [][]byte) {
 	limit := pageSize
-	if m.calm {
+	if m.cause == mending {
 		limit = calmPageSize
 	}
 	if m.start >= min(m.end, len(pieces)) {
@@ -116,7 +120,7 @@ func (sv *Service) servePieces(q request, m read, pieces [][]byte) {
 	} else if earlier, ok := sv.store.records[m.key].refer(q.from.Peer, m.mayRefer, sv.Now.Mono); ok {
 		q.answer(earlier.Append(wire.AppendBool(nil, true)))
 	} else {
-		q.answerPage(func() []byte { return m.page(pieces, limit) })
+		q.answerPage(m.cause, func() []byte { return m.page(pieces, sv.sourcesFor(m), limit) })
 	}
 }
 
@@ -140,16 +144,20 @@ func (r *record) refer(reader link.Peer, may bool, now time.Duration) (earlier l
 	return link.Peer{}, false
 }
 
-func (m read) page(pieces [][]byte, limit int) []byte {
+// page returns a read's first pieces. Those that have a source are only referred to.
+func (m read) page(pieces [][]byte, sources []link.Peer, limit int) []byte {
 	var body []byte
 	n := 0
-	for _, piece := range pieces[m.start:min(m.end, len(pieces))] {
-		at := slices.Index(m.known, xxhash.Sum64(piece))
-		if at < 0 && len(body) > n*binary.MaxVarintLen16 && len(body)+len(piece) > limit {
+	for i := m.start; i < min(m.end, len(pieces)); i++ {
+		hash := xxhash.Sum64(pieces[i])
+		if at := slices.Index(m.known, hash); at >= 0 {
+			body = wire.AppendInt(body, firstKnown+at)
+		} else if i < len(sources) && sources[i] != (link.Peer{}) {
+			body = binary.BigEndian.AppendUint64(sources[i].Append(append(body, referred)), hash)
+		} else if len(body) <= n*binary.MaxVarintLen16 || len(body)+len(pieces[i]) <= limit {
+			body = wire.AppendBytes(append(body, spelt), pieces[i])
+		} else {
 			break
-		}
-		if body = wire.AppendInt(body, at+1); at < 0 {
-			body = wire.AppendBytes(body, piece)
 		}
 		n++
 	}

@@ -51,6 +51,8 @@ func newRig() *rig {
 		Contacts: contacts, Ledger: ledger.New(epochs), Archive: NewArchive(epochs),
 		Joined: func() bool { return true }, FirstCounted: func() int64 { return sampleEpoch + 3 },
 		Best: func(int64) (Entry, bool) { return Entry{}, false }, Counts: func(int64, ident.ID) bool { return false },
+		Parts:   func(int64, engine.Lane) [][]byte { return nil },
+		Layers:  func(int64, engine.Lane) [][]byte { return nil },
 		Offload: func(job, done func()) { job(); done() },
 	})
 	return g
@@ -100,12 +102,14 @@ func newSample(t testing.TB, epoch int64, boot uint32) (s sample) {
 }
 
 // root makes a service the root of a sample.
-func (s sample) root(sv *Service) { sv.Rooted(s.epoch, engine.Headline, s.version, s.pieces) }
+func (s sample) root(sv *Service) {
+	sv.Rooted(engine.Breakdown{Epoch: s.epoch, Fingerprint: s.version, Shares: s.pieces, Made: true})
+}
 
 func TestRegionsThatDoNotAddUpAreRefused(t *testing.T) {
 	good := newSample(t, sampleEpoch, 1)
-	if b, err := breakdownOf(good.total, good.pieces); err != nil || len(b.Regions) != 2 || !good.matches(good.pieces) {
-		t.Fatal(b, err)
+	if sums, err := Sums(good.pieces, nil); err != nil || len(sums) != 2 || !good.matches(good.pieces) {
+		t.Fatal(sums, err)
 	}
 	fra, gru := good.pieces[0], good.pieces[1]
 	for name, pieces := range map[string][][]byte{
@@ -224,8 +228,8 @@ func FuzzMessages(f *testing.F) {
 		read{key: wanted.key, end: 3, toward: &g.peer.ID}.append(binary.BigEndian.AppendUint32(g.peer.Append(nil), 7)),
 		append(appendSites(wanted.append(nil), sitesOf(wanted.total, wanted.key)), byte(repairing)),
 		append(appendSites(wanted.append(nil), sitesOf(wanted.total, wanted.key)), byte(seeding)),
-		read{end: maxPieces}.page(wanted.pieces, pageSize),
-		read{end: 1}.page(wanted.pieces, pageSize),
+		read{end: maxPieces}.page(wanted.pieces, nil, pageSize),
+		read{end: 1}.page(wanted.pieces, nil, pageSize),
 		g.peer.Append([]byte{1}),
 		appendEpochs(nil, []int64{sampleEpoch - 1, sampleEpoch}),
 		Entry{Total: wanted.total}.append([]byte{1}),
@@ -241,16 +245,17 @@ func FuzzMessages(f *testing.F) {
 		sv, ended := g.service, 0
 		held.root(sv)
 		sv.Archive.Add(Entry{Total: held.total})
-		sv.Breakdown(wanted.total, func(b Breakdown, err error) {
-			if ended++; err == nil && (b.Total.Digest != wanted.total.Digest || len(b.Regions) != 2) {
-				t.Errorf("the breakdown is %+v", b)
+		sv.Fetch(Query{Total: wanted.total, Version: wanted.version}, func(pieces [][]byte, err error) {
+			ended++
+			if err == nil && (!wanted.matches(pieces) || len(pieces) != 2) {
+				t.Errorf("the breakdown is %x", pieces)
 			}
 		})
 		sv.Missing(wanted.total, func(Missing) { ended++ })
 		sv.Refill(Ever, func() { ended++ })
 		for round := range 4 {
 			g.step(time.Millisecond)
-			for o := range opPass + 2 {
+			for o := range opCollect + 2 {
 				_ = sv.Handle(g.peer, link.KindAsk, append([]byte{0, 0, byte(round), byte(o), byte(o)}, body...)) // most are malformed
 			}
 			for _, c := range slices.Clone(sv.calls.open) {
@@ -268,8 +273,27 @@ func FuzzMessages(f *testing.F) {
 		for range 100 {
 			g.step(300 * time.Millisecond)
 		}
-		if ended != 3 || sv.census.scans != 0 || len(sv.pulls)+len(sv.fetches) != 0 {
-			t.Errorf("%d of 3 queries ended; %d scans and %d pulls remain", ended, sv.census.scans, len(sv.pulls))
+		if ended != 3 || sv.missing.scans != 0 || len(sv.pulls)+len(sv.fetches) != 0 {
+			t.Errorf("%d of 3 queries ended; %d scans and %d pulls remain", ended, sv.missing.scans, len(sv.pulls))
 		}
 	})
+}
+
+func TestAStrainedRootKeepsAStripesHeavyRegions(t *testing.T) {
+	for _, late := range []time.Duration{0, 100 * time.Millisecond} {
+		for _, padding := range []int{0, heavyRegions} {
+			g, s := newRig(), newSample(t, sampleEpoch, 1)
+			sv, y := g.service, key{epoch: sampleEpoch, lane: engine.Stripe(0, 1), version: s.version}
+			for range 2 {
+				sv.Link.CallBy(g.now.Mono)
+				g.step(late)
+			}
+			before := sv.calls.lastID
+			sv.seed(sv.hold(y, append(s.pieces, make([]byte, padding)), sitesOf(s.total, y)), func() {})
+			g.step(0)
+			if sought := sv.calls.lastID > before; sought != (late == 0 || padding == 0) {
+				t.Errorf("with timers %v late and %d more bytes, it looks for holders: %v", late, padding, sought)
+			}
+		}
+	}
 }

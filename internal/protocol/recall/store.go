@@ -57,7 +57,8 @@ func (s *store) put(r *record) *record {
 	}
 	s.records[r.key] = r
 	used, limit := &s.used[r.tier], budgets[r.tier]
-	if *used += r.size(); *used > limit {
+	*used += r.size()
+	if *used > limit {
 		// Making more room than is needed spares a sort at each put.
 		for _, old := range s.sorted() {
 			if old != r && old.tier == r.tier && *used > limit-limit/16 {
@@ -104,7 +105,8 @@ func (sv *Service) hold(y key, pieces [][]byte, sites []site) *record {
 	if y.form == Regions && y.epoch > sv.ended {
 		r.tier = pending
 	}
-	if r = sv.store.put(r); len(r.sites) == 0 {
+	r = sv.store.put(r)
+	if len(r.sites) == 0 {
 		r.sites = sites
 	}
 	return r
@@ -121,20 +123,24 @@ func (sv *Service) lookUp(y key) *record {
 		r.readAt = sv.Now.Mono
 	}
 	if r == nil && y.form == Layers && y.selection == 0 {
-		return sv.earlier(y)
+		return sv.layersOf(y)
 	}
 	return r
 }
 
-// earlier returns the first layers of a later version, or nil. A node that was cut off between two revisions ends on those.
-func (sv *Service) earlier(y key) *record {
+// layersOf returns a stripe's layers from the node's own reads, or from a record of a later version, or nil.
+// A node that was cut off between two revisions ends on the first of those.
+func (sv *Service) layersOf(y key) *record {
+	versions := [][][]byte{sv.Layers(y.epoch, y.lane)}
 	for _, r := range sv.store.records {
-		if r.epoch != y.epoch || r.lane != y.lane || r.form != Layers || r.tier == cached {
-			continue
+		if r.epoch == y.epoch && r.lane == y.lane && r.form == Layers && r.tier != cached {
+			versions = append(versions, r.pieces)
 		}
-		for n := 1; n < len(r.pieces); n++ {
-			if y.matches(r.pieces[:n]) {
-				return &record{key: y, pieces: r.pieces[:n], tier: r.tier}
+	}
+	for _, layers := range versions {
+		for n := range layers {
+			if y.matches(layers[:n+1]) {
+				return &record{key: y, pieces: layers[:n+1], tier: stripeFigures}
 			}
 		}
 	}
@@ -185,14 +191,15 @@ func (sv *Service) settle(epoch int64, final Entry) {
 		case y.epoch < sv.Archive.Oldest(open) || y.epoch > open+minEpochs || r.tier == cached && sv.Now.Mono > r.readAt+cacheFor:
 			sv.store.remove(r)
 		case r.tier == pending && y.epoch <= epoch:
-			if sv.store.remove(r); y.epoch < epoch || final.Total == nil || final.Version(y.lane) == y.version {
+			sv.store.remove(r)
+			if y.epoch < epoch || final.Total == nil || final.Version(y.lane) == y.version {
 				settled = append(settled, r)
 			}
 		}
 	}
 	slices.SortFunc(settled, func(a, b *record) int { return a.compare(b.key) })
 	for _, r := range settled {
-		r.tier = r.finalTier()
+		r.tier, r.sources = r.finalTier(), nil
 		sv.store.put(r)
 		if r.epoch != epoch || final.Total == nil || len(r.partners) >= r.copies()-1 {
 			continue

@@ -13,7 +13,9 @@ import (
 
 const (
 	// maxSteps bounds the nodes that one walk asks. A region of 200,000 takes about six.
-	maxSteps = 40
+	maxSteps = 64
+	// A hasty walk asks at most hastyGuides nodes outside the region.
+	hastyGuides = 2
 	// A node names spareCandidates more contacts than a walk wants, and at most maxCandidates.
 	spareCandidates = 2
 	maxCandidates   = 16
@@ -37,10 +39,10 @@ type walk struct {
 	// done gets at most want nodes, nearest first.
 	done func([]*candidate)
 
-	service       *Service
-	candidates    []*candidate
-	steps, guides int
-	finished      bool
+	service            *Service
+	candidates, guides []*candidate
+	steps              int
+	finished           bool
 }
 
 // candidate is a node that a walk has heard of.
@@ -48,6 +50,18 @@ type candidate struct {
 	link.Peer
 	asked, replied, failed bool
 	holds, retiring        bool
+	// slow is set once it has had a round trip to reply.
+	slow bool
+}
+
+func (c *candidate) open() bool { return !c.replied && !c.failed }
+
+func contactPeers(contacts []member.Contact) []link.Peer {
+	peers := make([]link.Peer, len(contacts))
+	for i, c := range contacts {
+		peers[i] = c.Peer
+	}
+	return peers
 }
 
 func peersOf(candidates []*candidate) []link.Peer {
@@ -88,12 +102,15 @@ func (w *walk) step() {
 	stopped := w.stopped != nil && w.stopped()
 	mayAsk := w.service.Now.Mono < w.until && w.steps < maxSteps && !stopped
 	var nearest []*candidate
-	waiting := 0
+	// Those that are slow keep the walk going, but no longer keep others from being asked.
+	waiting, slow := 0, 0
 	for _, l := range w.candidates {
 		switch {
 		case len(nearest)+waiting == w.want || l.failed || l.retiring:
 		case l.replied:
 			nearest = append(nearest, l)
+		case l.slow:
+			slow++
 		case l.asked:
 			waiting++
 		case mayAsk:
@@ -101,33 +118,57 @@ func (w *walk) step() {
 			waiting++
 		}
 	}
-	if waiting > 0 && !stopped || mayAsk && len(nearest) == 0 && w.askGuide() {
+	lost := !slices.ContainsFunc(w.candidates, func(l *candidate) bool { return l.replied })
+	if lost && mayAsk && waiting == 0 {
+		w.askGuides()
+	}
+	guided := lost && slices.ContainsFunc(w.guides, (*candidate).open)
+	if !stopped && (waiting+slow > 0 || guided) {
 		return
 	}
 	w.finished = true
 	w.done(nearest)
 }
 
-// askGuide asks a node outside the region for a way in, since the node's own contacts there have failed.
-func (w *walk) askGuide() bool {
-	sv := w.service
-	guide, ok := sv.Contacts.Any()
-	if w.guides++; !ok || w.guides > 2 || slices.ContainsFunc(w.candidates, func(l *candidate) bool { return l.replied }) {
-		return false
+// askGuides asks nodes outside the region for a way in, since the node's own contacts there have failed.
+// After a mass stop most guides have none either, so a patient walk doubles their number. The last heard of go first.
+func (w *walk) askGuides() {
+	if slices.ContainsFunc(w.guides, func(l *candidate) bool { return l.open() && !l.slow }) {
+		return
 	}
-	w.ask(&candidate{Peer: guide})
-	return true
+	most := 2*len(w.guides) + 2
+	if w.temper == hasty {
+		most = min(len(w.guides)+1, hastyGuides)
+	}
+	contacts := w.service.Contacts
+	live := slices.DeleteFunc(slices.Concat(contacts.Home(), contacts.Far()), func(c member.Contact) bool { return c.Down })
+	slices.SortStableFunc(live, func(a, b member.Contact) int { return cmp.Compare(b.Seen, a.Seen) })
+	for _, c := range live {
+		asked := slices.ContainsFunc(w.guides, func(l *candidate) bool { return l.Peer == c.Peer })
+		if len(w.guides) < most && !asked && c.ID.Region != w.target.Region {
+			guide := &candidate{Peer: c.Peer}
+			w.guides = append(w.guides, guide)
+			w.ask(guide)
+		}
+	}
 }
 
 func (w *walk) ask(l *candidate) {
 	sv := w.service
 	l.asked = true
 	w.steps++
+	if w.temper == patient {
+		sv.After(sv.Link.Timeout(l.Peer)+hedgeAfter, func() {
+			l.slow = true
+			w.step()
+		})
+	}
 	body := locate(w.target, min(w.want+spareCandidates, maxCandidates), w.about)
 	sv.ask(l.Peer, opLocate, body, w.temper, min(patience, w.until-sv.Now.Mono), func(r reply) {
 		flags := r.Byte()
 		contacts := sv.Contacts.ReadContacts(r.Reader, r.from.ID.Region)
-		if l.replied, l.failed = r.ok(), !r.ok(); l.replied {
+		l.replied, l.failed = r.ok(), !r.ok()
+		if l.replied {
 			l.holds, l.retiring = flags&holdsBit != 0, flags&retiringBit != 0
 			w.learn(contacts)
 			if w.visit != nil && !w.finished {

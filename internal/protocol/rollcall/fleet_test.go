@@ -293,9 +293,9 @@ func (p *process) outlined(o engine.Outline) {
 	p.answers[answerKey{o.Epoch, o.Lane}] = p.nodesIn(o.Epoch, o.Counted, o.Fingerprint, p.f.decode(layers...)...)
 }
 
-func (p *process) rooted(epoch int64, lane engine.Lane, fingerprint uint64, shares [][]byte) {
-	want := p.answers[answerKey{epoch, lane}]
-	got := p.nodesIn(epoch, bits.OnesCount32(want), fingerprint, p.f.decode(shares...)...)
+func (p *process) rooted(b engine.Breakdown) {
+	want := p.answers[answerKey{b.Epoch, b.Lane}]
+	got := p.nodesIn(b.Epoch, bits.OnesCount32(want), b.Fingerprint, p.f.decode(b.Shares...)...)
 	p.demand(got == want, "the shares have nodes %b, and the total %b", got, want)
 }
 

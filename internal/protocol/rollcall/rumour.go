@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"peerstat/internal/base/ident"
+	"peerstat/internal/figures/total"
 	"peerstat/internal/protocol/link"
 	"peerstat/internal/protocol/member"
 )
@@ -19,6 +20,8 @@ type rumours struct {
 	// left is how many more totals it tells of, and told the last of them.
 	left int
 	told rank
+	// compared is set once it has shown a short total to the other regions.
+	compared bool
 	// heard is a heavier total that a peer has shown. The node takes it from there at followAt, unless the tree has brought it.
 	heard    rank
 	from     link.Peer
@@ -48,19 +51,28 @@ func (r *round) takeRumour(from link.Peer, shown rank) {
 
 func (r *round) stepRumours() {
 	u := &r.rumours
-	if u.heard.beats(r.rank) && r.alarm.reached(u.followAt) {
+	// A strained node makes no bridge, so it keeps what it has heard until it can.
+	if u.heard.beats(r.rank) && !r.strained() && r.alarm.reached(u.followAt) {
 		r.follow(u.from, u.heard)
 		u.heard = rank{}
 	}
 	if r.ladder.losses >= u.losses+r.ladder.want {
 		u.losses, u.left, u.told = r.ladder.losses, rumourTotals, rank{}
 	}
+	if r.total == nil && r.now() > r.ladder.lostAt+r.wait(searchAfter, 4) {
+		u.left = 0 // the break came before any total, so those behind it have polled and found it too
+	}
 	if r.total == nil || !r.link().Punctual() || r.link().Strained() {
 		return
 	}
-	if u.left > 0 && u.told != r.rank && (len(r.versions) > 1 || r.total.earlier != nil) {
+	changed := len(r.versions) > 1 || r.total.earlier != nil || r.rank.lost
+	if u.left > 0 && u.told != r.rank && changed {
 		u.left, u.told = u.left-1, r.rank
 		r.show(r.siblings())
+	}
+	if !u.compared && r.mayHaveRival() {
+		u.compared = true
+		r.compare()
 	}
 	for _, t := range r.ties {
 		sent := t.lastNews
@@ -76,6 +88,27 @@ func (r *round) stepRumours() {
 				r.show(r.behind(t, page.Region))
 			}
 		}
+	}
+}
+
+// mayHaveRival reports whether the head of a region has long had a majority's total that lacks many nodes. Parts
+// that went to one root before a break go to another after it, so both may have a majority, and neither side searches.
+func (r *round) mayHaveRival() bool {
+	short := r.hasMajority && !total.NearlyAll(r.rank.present(), r.running())
+	return short && r.ladder.isHead() && !r.rank.sealed && r.alarm.reached(r.heldAt+r.wait(r.alarm.scaled(2*stallAfter), 3))
+}
+
+// compare shows the total to each other region, and asks for a heavier one. A root tries all its links, since it may be alone.
+func (r *round) compare() {
+	var peers []link.Peer
+	for _, c := range r.siblings() {
+		peers = append(peers, c.Peer)
+	}
+	if r.ladder.isTop() {
+		peers = r.h.Contacts.Links()
+	}
+	for _, p := range peers {
+		r.sendSearch(p, flagPoll)
 	}
 }
 

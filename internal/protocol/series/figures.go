@@ -16,6 +16,8 @@ type Figures struct {
 	Summaries []*summary.Summary
 	// Selected are the names that were asked for. None means all.
 	Selected []string
+	// Layers are the digests of those that a Store has added the stripes up from. A recount may count the same nodes, and have others.
+	Layers []uint64
 
 	gaps []gap
 }

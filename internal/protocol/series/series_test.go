@@ -73,7 +73,7 @@ func newStar(t testing.TB, peers, values int, metrics ...string) *star {
 		self := link.Peer{ID: ident.Of(fmt.Sprint("region", i), "n"), Addr: link.AddrOf(netip.AddrPortFrom(netip.IPv6Loopback(), uint16(i)))}
 		p.Store = New(Host{
 			Now: &s.now, Link: link.New(self, 1, time.Second, &s.now, p),
-			Abroad:  func() (link.Peer, bool) { return link.Peer{}, false },
+			Abroad: func() (link.Peer, bool) { return link.Peer{}, false }, AskHolders: func(int64, engine.Lane) {},
 			Offload: func(job, done func()) { job(); done() }, Recount: func(int64, engine.Lane) { p.recounts++ },
 		})
 		s.peers = append(s.peers, p)

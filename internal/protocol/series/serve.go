@@ -73,7 +73,8 @@ func (s *Store) takeRequest(from link.Peer, q request) {
 	if e.handled == nil {
 		e.handled = map[requestID]struct{}{}
 	}
-	if e.handled[id] = struct{}{}; l.sharing == nil {
+	e.handled[id] = struct{}{}
+	if l.sharing == nil {
 		l.sharing = new(sharing)
 	}
 	s.route(l, q, from)
@@ -156,7 +157,8 @@ func (l *layer) readerOf(q request, avoid link.Peer) (link.Peer, bool) {
 			best = append(best, r.Peer)
 		}
 	}
-	if l.turn++; len(best) == 0 {
+	l.turn++
+	if len(best) == 0 {
 		return link.Peer{}, false
 	}
 	return best[l.turn%len(best)], true
@@ -252,7 +254,8 @@ func (s *Store) cut(l *layer, p *piece, m mask) {
 			smaller = newPiece(p.key, m, selected.Append(nil))
 		}
 	}, func() {
-		if l.cutting = false; smaller == nil {
+		l.cutting = false
+		if smaller == nil {
 			s.drop(l, p)
 		} else {
 			s.hold(l, smaller)
@@ -286,7 +289,8 @@ func (s *Store) stepClients() time.Duration {
 	})
 	for _, c := range s.clients {
 		if c.noticeAt <= now {
-			if c.noticeAt = now + noticeGap + s.host.Link.Queueing(); !c.transfer.Overdue() {
+			c.noticeAt = now + noticeGap + s.host.Link.Queueing()
+			if !c.transfer.Overdue() {
 				s.notify(c.request, true)
 			}
 		}

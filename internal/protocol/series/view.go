@@ -48,6 +48,8 @@ type view struct {
 	sum      *summary.Summary
 	layers   []uint64
 	building bool
+	// known is how many layers the stripe had when the view was first asked for. A first read waits for them all.
+	known int
 }
 
 // masks returns what a selection needs of each of the headline's stripes.
@@ -97,7 +99,8 @@ func (s *Store) Figures(headline *summary.Summary, selected []string, effort Eff
 		for _, v := range st.views {
 			if v.mask&m != 0 {
 				f.noteGaps(v.sum, i, len(needed), v.mask)
-				f.Summaries, state, m = append(f.Summaries, v.sum), min(state, s.state(st, v, headline.Counted)), m&^v.mask
+				f.Summaries, f.Layers = append(f.Summaries, v.sum), append(f.Layers, v.layers...)
+				state, m = min(state, s.state(st, v, headline.Counted)), m&^v.mask
 			}
 		}
 		if m != 0 {
@@ -118,6 +121,8 @@ func (s *Store) state(st *stripe, v *view, counted int) State {
 		return Current
 	case v.sum == nil || !total.NearlyAll(v.sum.Counted, st.outline.Counted):
 		return Absent
+	case len(v.layers) < min(v.known, len(st.outline.Layers)):
+		return Absent
 	}
 	return Stale
 }
@@ -128,7 +133,7 @@ func (s *Store) follow(st *stripe, m mask, effort Effort) {
 		lacking &^= v.mask
 	}
 	if lacking != 0 {
-		st.views = append(st.views, &view{mask: lacking})
+		st.views = append(st.views, &view{mask: lacking, known: len(st.outline.Layers)})
 	}
 	for _, v := range st.views {
 		if v.mask&m != 0 {
@@ -170,7 +175,8 @@ func (s *Store) update(st *stripe, v *view, effort Effort) {
 	var err error
 	v.building = true
 	s.host.Offload(func() { sum, err = addUp(base, pieces, v.mask, o, len(layers) == len(o.Layers)) }, func() {
-		if v.building = false; err != nil {
+		v.building = false
+		if err != nil {
 			s.discard(st, v, pieces)
 			return
 		}

@@ -10,6 +10,9 @@ import (
 
 	"peerstat/api"
 	"peerstat/client"
+	"peerstat/internal/base/ident"
+	"peerstat/internal/protocol/engine"
+	"peerstat/internal/protocol/lot"
 	"peerstat/internal/testtool"
 	"peerstat/lab/fleet/fleettest"
 	"peerstat/lab/scenario"
@@ -30,7 +33,11 @@ func TestAPageOpenedInsideACut(t *testing.T) {
 	}
 	testtool.Must(t, f.AwaitFinal(12))
 	healthy := f.Base() + 6
-	inside := slices.IndexFunc(s.Nodes, func(n scenario.Node) bool { return n.Region == s.Nodes[11].Region })
+	// The last nodes are regions of their own. The stripe's root has all its past, so it would lack nothing inside a cut.
+	inside := 11
+	for slices.Contains([]int{stripeRoot(s, f.Base()), stripeRoot(s, f.Base()+f.Epoch()+1)}, s.Nodes[inside].Region) {
+		inside--
+	}
 	f.Cut(scenario.Regions(s.Nodes[inside].Region))
 	testtool.Must(t, f.AwaitFinal(f.Epoch()+2))
 
@@ -55,6 +62,15 @@ func TestAPageOpenedInsideACut(t *testing.T) {
 	page.await(`!banner.innerText.includes("cannot get") && !%s`, painted("counter-chart", "grey-wash"))
 	page.press("#now", "")
 	page.row("by-region", s.RegionName(0), fmt.Sprintf("%[1]d / %[1]d", regionSize(s, s.Nodes[0].Region)))
+}
+
+// stripeRoot returns the region that adds up an epoch's only stripe.
+func stripeRoot(s *scenario.Scenario, epoch int64) int {
+	place := func(n scenario.Node) lot.Place {
+		tree := lot.Tree{Epoch: epoch, Lane: uint8(engine.Stripe(0, 1))}
+		return tree.PlaceOf(ident.RegionOf(s.Regions[n.Region]), regionSize(s, n.Region))
+	}
+	return slices.MinFunc(s.Nodes, func(a, b scenario.Node) int { return place(a).Compare(place(b)) }).Region
 }
 
 func regionSize(s *scenario.Scenario, region int) (nodes int) {

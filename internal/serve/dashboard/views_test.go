@@ -4,9 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
-	"os"
 	"os/exec"
-	"path/filepath"
 	"strings"
 	"testing"
 
@@ -22,8 +20,7 @@ import (
 // loneAgent returns the arguments of an agent that is a fleet by itself.
 func loneAgent(t *testing.T) []string {
 	t.Helper()
-	key := filepath.Join(t.TempDir(), "key")
-	testtool.Must(t, os.WriteFile(key, []byte(seal.NewKey()), 0o600))
+	key := testtool.File(t, seal.NewKey())
 	return []string{"agent", "--key-file=" + key, "--epoch=1s", "--bind=127.0.0.1:0", "--http=127.0.0.1:0"}
 }
 

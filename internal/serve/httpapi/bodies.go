@@ -19,9 +19,13 @@ const (
 type writes struct {
 	epoch   *int64
 	batches []*summary.Batch
+	// Each write's gauges and counters are read into these, since a map costs more than the rest of a write.
+	gauges   map[string]float64
+	counters map[string]uint64
 }
 
 // decodeReadings reads one write, or an array of them. It keeps what take makes of each, as soon as that is read.
+// That must not hold the write's maps, which the next write uses again.
 func decodeReadings(body []byte, take func(*summary.Batch) ([]*summary.Batch, error)) (w writes, err error) {
 	one := func(p *parser) error {
 		b, err := w.next(p)
@@ -57,13 +61,15 @@ func (w *writes) next(p *parser) (*summary.Batch, error) {
 		case "labels":
 			b.Labels, err = p.labels()
 		case "gauges":
-			b.Gauges, err = metrics(p, (*parser).float)
+			w.gauges, err = metrics(p, w.gauges, (*parser).float)
+			b.Gauges = w.gauges
 		case "counters":
-			b.Counters, err = metrics(p, (*parser).whole)
+			w.counters, err = metrics(p, w.counters, (*parser).whole)
+			b.Counters = w.counters
 		case "distributions":
-			b.Distributions, err = metrics(p, func(p *parser) ([]float64, error) { return array(p, (*parser).float) })
+			b.Distributions, err = metrics(p, nil, func(p *parser) ([]float64, error) { return array(p, (*parser).float) })
 		case "weighted":
-			b.Weighted, err = metrics(p, func(p *parser) ([]summary.Observation, error) { return array(p, (*parser).observation) })
+			b.Weighted, err = metrics(p, nil, func(p *parser) ([]summary.Observation, error) { return array(p, (*parser).observation) })
 		case "incomplete":
 			b.Incomplete, err = p.keys()
 		case "promise":
@@ -84,11 +90,15 @@ func (w *writes) setEpoch(p *parser) error {
 		return nil
 	}
 	n, err := p.whole()
-	if err == nil && w.epoch != nil && *w.epoch != int64(n) {
+	switch {
+	case err != nil:
+		return err
+	case w.epoch == nil:
+		w.epoch = new(int64(n))
+	case *w.epoch != int64(n):
 		return p.errorf("an earlier write names epoch %d: the writes of one request go to one epoch", *w.epoch)
 	}
-	w.epoch = new(int64(n))
-	return err
+	return nil
 }
 
 func (p *parser) labels() (summary.Labels, error) {
@@ -140,8 +150,13 @@ func (p *parser) countName() error {
 	return nil
 }
 
-func metrics[V any](p *parser, value func(*parser) (V, error)) (map[string]V, error) {
-	m := map[string]V{}
+// metrics reads an object of metrics. It empties and uses m, unless that is nil or so large that emptying it would be slow.
+func metrics[V any](p *parser, m map[string]V, value func(*parser) (V, error)) (map[string]V, error) {
+	const few = 8
+	if m == nil || len(m) > few {
+		m = map[string]V{}
+	}
+	clear(m)
 	return m, p.object(func(name string) (err error) {
 		if err = p.countName(); err == nil {
 			m[name], err = value(p)

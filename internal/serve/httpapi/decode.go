@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/go-json-experiment/json/jsontext"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -24,7 +25,12 @@ type parser struct {
 	body  []byte
 	// names counts the metrics that have been read.
 	names int
+	// recent are short strings that were read lately, by hash. The writes of a body repeat their fields, names and labels.
+	recent [256]string
 }
+
+// maxRecent is the longest string that a parser remembers.
+const maxRecent = 64
 
 var parsers = sync.Pool{New: func() any { return new(parser) }}
 
@@ -98,11 +104,11 @@ func (p *parser) object(member func(name string) error) error {
 		return err
 	}
 	for p.dec.PeekKind() != '}' {
-		name, err := p.expect('"', "a name")
+		name, err := p.str("a name")
 		if err != nil {
 			return err
 		}
-		if err := member(name.String()); err != nil {
+		if err := member(name); err != nil {
 			return err
 		}
 	}
@@ -129,18 +135,33 @@ func (p *parser) expect(kind jsontext.Kind, want string) (jsontext.Token, error)
 	return token, nil
 }
 
-func (p *parser) text() (string, error) {
-	token, err := p.expect('"', "a string")
+func (p *parser) text() (string, error) { return p.str("a string") }
+
+func (p *parser) str(want string) (string, error) {
+	quoted, err := p.literal('"', want)
 	if err != nil {
 		return "", err
 	}
-	return token.String(), nil
+	text := quoted[1 : len(quoted)-1]
+	if bytes.IndexByte(text, '\\') >= 0 {
+		text, _ = jsontext.AppendUnquote(nil, quoted) // The decoder has checked it.
+	}
+	if len(text) > maxRecent {
+		return string(text), nil
+	}
+	known := &p.recent[uint8(xxhash.Sum64(text))]
+	if *known != string(text) {
+		*known = string(text)
+	}
+	return *known, nil
 }
 
-// number returns the text of the next value, which must be a number.
-func (p *parser) number() ([]byte, error) {
-	if p.dec.PeekKind() != '0' {
-		_, err := p.expect('0', "a number")
+func (p *parser) number() ([]byte, error) { return p.literal('0', "a number") }
+
+// literal returns the text of the next value, which must be of that kind.
+func (p *parser) literal(kind jsontext.Kind, want string) ([]byte, error) {
+	if p.dec.PeekKind() != kind {
+		_, err := p.expect(kind, want)
 		return nil, err
 	}
 	text, err := p.dec.ReadValue()

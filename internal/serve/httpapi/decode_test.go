@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"math"
 	"math/big"
 	"reflect"
 	"strings"
 	"testing"
+	"time"
 
 	"peerstat/api"
 	"peerstat/internal/figures/summary"
@@ -16,13 +18,38 @@ import (
 
 // decodeAll returns a body's writes as they are read.
 func decodeAll(body []byte) (writes, error) {
-	return decodeReadings(body, func(b *summary.Batch) ([]*summary.Batch, error) { return []*summary.Batch{b}, nil })
+	return decodeReadings(body, func(b *summary.Batch) ([]*summary.Batch, error) {
+		b.Gauges, b.Counters = maps.Clone(b.Gauges), maps.Clone(b.Counters)
+		return []*summary.Batch{b}, nil
+	})
 }
 
 // decodeOne returns a body's first write.
 func decodeOne(body []byte) (*int64, *summary.Batch, error) {
 	w, err := decodeAll(body)
 	return w.epoch, append(w.batches, new(summary.Batch))[0], err
+}
+
+func TestAWriteHasNothingOfTheOneBefore(t *testing.T) {
+	var writes []string
+	var want []map[string]uint64
+	for i := range 2000 { // more names than the parser remembers, and writes of many sizes
+		counters := map[string]uint64{}
+		for j := range i % 12 {
+			counters[fmt.Sprint("c\"", strings.Repeat("é", j*4), (i+j)%700)] = uint64(i)
+		}
+		text, _ := json.Marshal(api.Readings{Counters: counters})
+		writes, want = append(writes, string(text)), append(want, counters)
+	}
+	w, err := decodeAll([]byte("[" + strings.Join(writes, ",") + "]"))
+	if err != nil || len(w.batches) != len(want) {
+		t.Fatalf("%d writes, error %v", len(w.batches), err)
+	}
+	for i, b := range w.batches {
+		if !maps.Equal(b.Counters, want[i]) {
+			t.Fatalf("write %d has %v, want %v", i, b.Counters, want[i])
+		}
+	}
 }
 
 func TestAnArrayOfLabelledWrites(t *testing.T) {
@@ -201,4 +228,22 @@ func BenchmarkDecodeObservations(b *testing.B) {
 		}
 	}
 	b.ReportMetric(float64(n*b.N)/b.Elapsed().Seconds(), "observations/s")
+}
+
+// BenchmarkDecodeSeries reads what a service with 200 labelled series writes in an epoch.
+func BenchmarkDecodeSeries(b *testing.B) {
+	var writes []string
+	for i := range 200 {
+		writes = append(writes, fmt.Sprintf(`{"counters":{"hits_%d":%d},"epoch":179915918,"labels":{"route":"/api/v1/route/%d","status":"%d"}}`,
+			i%16, 1+i%50, i*i%157, 200+i%4*100))
+	}
+	body := []byte("[" + strings.Join(writes, ",") + "]")
+	s := &Server{dropper: newDropper(nil, time.Second)}
+	b.SetBytes(int64(len(body)))
+	b.ReportAllocs()
+	for b.Loop() {
+		if _, err := decodeReadings(body, s.prepare); err != nil {
+			b.Fatal(err)
+		}
+	}
 }

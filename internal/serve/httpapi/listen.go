@@ -65,7 +65,7 @@ func Listen(cfg ListenConfig, a *agent.Agent, view *render.View, log *slog.Logge
 	}
 	s.http = &http.Server{
 		Handler: s, ConnContext: withConn, MaxHeaderBytes: maxHeader, IdleTimeout: idleTimeout,
-		ReadTimeout: clientTimeout, WriteTimeout: 2 * clientTimeout,
+		ReadHeaderTimeout: headTimeout, ReadTimeout: clientTimeout, WriteTimeout: 2 * clientTimeout,
 		ErrorLog: slog.NewLogLogger(log.Handler(), slog.LevelDebug),
 	}
 	return s, nil

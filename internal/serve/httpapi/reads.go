@@ -131,7 +131,8 @@ func (s *Server) await(ctx context.Context, q query.Query, done func(last bool) 
 		select {
 		case _, more := <-feed.C:
 			// A feed also ends when a slow read lets it fill.
-			if open = more || !s.agent.Status().Stopping; open && !more {
+			open = more || !s.agent.Status().Stopping
+			if open && !more {
 				feed = s.agent.Watch(q.Candidates())
 			}
 		case <-ctx.Done():

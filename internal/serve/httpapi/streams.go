@@ -135,7 +135,8 @@ func (s *Server) history(w http.ResponseWriter, r *http.Request) {
 		together = min(max(historyBytes/largest, 1), historyFetches, 2*together)
 	}
 	allow(w, 0)
-	if setJSON(w); before == opening {
+	setJSON(w)
+	if before == opening {
 		_, _ = io.WriteString(w, opening)
 	}
 	_, _ = io.WriteString(w, "]}\n") // fails only if the client has gone
@@ -149,7 +150,8 @@ func (s *Server) past(ctx, regionsCtx context.Context, answers []agent.Answer, q
 		wg.Go(func() {
 			q := q
 			q.Epoch, q.After = &a.Epoch, nil
-			if pages[i], errs[i] = s.view.ReadSpared(ctx, regionsCtx, q); errs[i] != nil {
+			pages[i], errs[i] = s.view.ReadSpared(ctx, regionsCtx, q)
+			if errs[i] != nil {
 				pages[i] = render.Refusal(a, errs[i].Error())
 			}
 		})

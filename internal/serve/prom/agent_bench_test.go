@@ -6,8 +6,6 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
-	"os"
-	"path/filepath"
 	"testing"
 	"time"
 
@@ -23,8 +21,7 @@ import (
 // BenchmarkPagesOfAnAgent scrapes an agent that has had some epochs of a distribution, a gauge and a counter.
 func BenchmarkPagesOfAnAgent(b *testing.B) {
 	const epoch = time.Second
-	key := filepath.Join(b.TempDir(), "key")
-	testtool.Must(b, os.WriteFile(key, []byte(seal.NewKey()), 0o600))
+	key := testtool.File(b, seal.NewKey())
 	a, err := agent.New(b.Context(), agent.Config{
 		Name: "a", Region: "fra", Network: "bench", Bind: "127.0.0.1:0", KeyFile: key, Epoch: epoch, Engine: rollcall.New, Log: slog.New(slog.DiscardHandler),
 	})

@@ -18,8 +18,8 @@ func fresh(a api.Answer) bool {
 // coverage is the share of the expected nodes that every metric of a was collected from.
 func coverage(a api.Answer) float64 { return float64(a.Covered()) / float64(max(a.Expected, 1)) }
 
-// standing adds the series that say what kind of answer there is.
-func standing(p *page, a api.Answer, regions []api.Region) {
+// answerState adds the series that say what kind of answer there is.
+func answerState(p *page, a api.Answer, regions []api.Region) {
 	status := p.gauge("peerstat_answer_status", "1 for the status of the newest answer, 0 for the others. A stale answer is not_converged.")
 	for _, s := range []api.AnswerStatus{api.Converged, api.Partial, api.NotConverged} {
 		status.add(oneIf(a.Status == s), label("status", strings.ReplaceAll(string(s), " ", "_")))

@@ -58,7 +58,8 @@ func (ss *scrapers) begin(r *http.Request) scrape {
 	key := maphash.String(ss.seed, host+" "+r.URL.RequestURI())
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
-	if s.previous = ss.last[key]; len(ss.last) == maxScrapers {
+	s.previous = ss.last[key]
+	if len(ss.last) == maxScrapers {
 		maps.DeleteFunc(ss.last, func(_ uint64, at time.Time) bool { return s.at.Sub(at) > followFor })
 	}
 	if len(ss.last) < maxScrapers || !s.previous.IsZero() {

@@ -81,7 +81,7 @@ func build(ctx context.Context, r reading, q query.Query) (api.Answer, int, erro
 	figures := selected(r.Figures, q)
 	if q.Match.Steps() > 0 {
 		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeoutCause(ctx, matchLimit, errSlowMatch)
+		ctx, cancel = withRunningLimit(ctx, matchLimit, errSlowMatch)
 		defer cancel()
 		q.Match = q.Match.Until(ctx.Done())
 	}

@@ -3,8 +3,6 @@ package render
 import (
 	"fmt"
 	"log/slog"
-	"os"
-	"path/filepath"
 	"testing"
 	"time"
 
@@ -16,8 +14,7 @@ import (
 )
 
 func TestASmallBreakdownIsServedWhileASlowOneHoldsTheMemory(t *testing.T) {
-	key := filepath.Join(t.TempDir(), "key")
-	testtool.Must(t, os.WriteFile(key, []byte(seal.NewKey()), 0o600))
+	key := testtool.File(t, seal.NewKey())
 	a, err := agent.New(t.Context(), agent.Config{
 		Name: "a", Region: "fra", Network: "test", Bind: "127.0.0.1:0", KeyFile: key, Epoch: time.Second, Engine: rollcall.New, Log: slog.New(slog.DiscardHandler),
 	})

@@ -66,8 +66,8 @@ func estimateCost(r reading, q query.Query) (cost int) {
 	return cost * copies
 }
 
-// afford adds to the cost, and reports whether to go on.
-func (b *builder) afford(cost int) bool {
+// spend adds to the cost, and reports whether to go on.
+func (b *builder) spend(cost int) bool {
 	b.cost += cost
 	return b.cost <= maxCost
 }
@@ -92,7 +92,7 @@ func (b *builder) metrics(figures series.Figures, of expectation, whom summary.H
 	out := api.Metrics{Gauges: map[string]api.Spread{}, Counters: map[string]api.Counter{}}
 	spreads := [...]*map[string]api.Spread{summary.Gauge: &out.Gauges, summary.Distribution: &out.Distributions, summary.Histogram: &out.Histograms}
 	for m, s := range figures.Metrics() {
-		if !b.afford(costOf(m.Kind, b.Query) + len(m.Name)) {
+		if !b.spend(costOf(m.Kind, b.Query) + len(m.Name)) {
 			break
 		}
 		share := of.shareOf(m)
@@ -113,7 +113,7 @@ func (b *builder) metrics(figures series.Figures, of expectation, whom summary.H
 		chosen := m.SortedQuery(b.By, b.Match, b.Top, b.Sort)
 		absent := b.doubts.absentLabels(m, b.named)
 		for _, label := range absent {
-			b.afford(textSize(label))
+			b.spend(textSize(label))
 		}
 		if m.Kind == summary.Counter {
 			c := counter(m, &chosen.Total, nil, n)
@@ -153,7 +153,7 @@ type nodes struct {
 func groups[M any](
 	b *builder, m *summary.Metric, chosen summary.Selection, expected int, render func(*summary.Metric, *summary.Group, map[string]string, nodes) M,
 ) (all []M, other *M) {
-	if len(b.By) == 0 || !b.afford(len(chosen.Groups)*(costOf(m.Kind, b.Query)+labelsCost*(1+len(b.By)/5))) {
+	if len(b.By) == 0 || !b.spend(len(chosen.Groups)*(costOf(m.Kind, b.Query)+labelsCost*(1+len(b.By)/5))) {
 		return nil, nil
 	}
 	all = make([]M, 0, len(chosen.Groups))
@@ -161,7 +161,8 @@ func groups[M any](
 		g := &chosen.Groups[i]
 		labels := make(map[string]string, len(b.By))
 		for _, name := range b.By {
-			if labels[name] = g.Labels.Get(name); !b.afford(textSize(name) + textSize(labels[name])) {
+			labels[name] = g.Labels.Get(name)
+			if !b.spend(textSize(name) + textSize(labels[name])) {
 				return nil, nil
 			}
 		}
@@ -172,7 +173,7 @@ func groups[M any](
 		}
 		all = append(all, render(m, g, labels, n))
 	}
-	if chosen.Other != nil && b.afford(costOf(m.Kind, b.Query)) {
+	if chosen.Other != nil && b.spend(costOf(m.Kind, b.Query)) {
 		other = new(render(m, chosen.Other, nil, nodes{}))
 	}
 	return all, other
@@ -218,7 +219,8 @@ func (b *builder) spread(m *summary.Metric, g *summary.Group, labels map[string]
 		got := api.Quantile{Q: q, Value: math.NaN(), RankError: 1, Low: math.Inf(-1), High: math.Inf(1)}
 		if !empty {
 			known := g.Quantile(q)
-			if got.RankError, got.Low, got.High = known.RankError, known.Low, known.High; known.HasValue {
+			got.RankError, got.Low, got.High = known.RankError, known.Low, known.High
+			if known.HasValue {
 				got.Value = known.Value
 			}
 		}

@@ -68,8 +68,8 @@ type UnavailableError struct {
 
 func (e *UnavailableError) Error() string { return e.reason }
 
-// Standing returns the node's answer for q's epoch, without fetching any figures.
-func (v *View) Standing(q query.Query) agent.Answer {
+// Headline returns the node's answer for q's epoch, without fetching any figures.
+func (v *View) Headline(q query.Query) agent.Answer {
 	if q.Epoch != nil {
 		return v.agent.Answer(*q.Epoch)
 	}
@@ -78,7 +78,7 @@ func (v *View) Standing(q query.Query) agent.Answer {
 
 // read calls use with the figures that q asks for, which it fetches if need be.
 func (v *View) read(ctx context.Context, q query.Query, use func(agent.Result) error) error {
-	a := v.Standing(q)
+	a := v.Headline(q)
 	if a.Total == nil && (q.Epoch == nil || q.HeldOnly) {
 		return use(agent.Result{Answer: a})
 	}
@@ -155,7 +155,8 @@ func (v *View) render(ctx context.Context, r reading, q query.Query) (Page, erro
 		return newPage(t, r.Answer), nil
 	}
 	err := l.inTurn(ctx, func() error {
-		if t = l.kept(k); t != nil {
+		t = l.kept(k)
+		if t != nil {
 			return nil
 		}
 		answer, _, err := build(ctx, r, q)
@@ -166,7 +167,8 @@ func (v *View) render(ctx context.Context, r reading, q query.Query) (Page, erro
 		if t.free, err = l.reserve(ctx, t.memory()+len(k.query)); err != nil {
 			return err
 		}
-		if t.holders.Add(1); r.regionsError == "" {
+		t.holders.Add(1)
+		if r.regionsError == "" {
 			l.keep(k, t)
 		}
 		return nil
@@ -191,7 +193,7 @@ func (v *View) laneOf(r reading, q query.Query) *lane {
 // Query implements local.Source.
 func (v *View) Query(ctx context.Context, q query.Query) (answer api.Answer, err error) {
 	if q.CountsOnly {
-		return counts(v.Standing(q), q.RegionCounts), nil
+		return counts(v.Headline(q), q.RegionCounts), nil
 	}
 	err = v.read(ctx, q, func(result agent.Result) error {
 		if result.Total == nil {

@@ -36,12 +36,15 @@ func (p *process) attend(ctx context.Context) {
 	p.meter(ctx)
 
 	refills := p.Plan.EpochAt(p.id) > p.origin+int64(p.Plan.Warmup) && p.number%(1+p.Plan.Size()/200) == 0
-	byNumber := func(kind record.Kind, epoch int64, query string) {
-		p.ask(ctx, record.Event{Kind: kind, Epoch: epoch}, p.headline+query)
+	byNumber := func(kind record.Kind, epoch int64, query string) (code int) {
+		return p.ask(ctx, record.Event{Kind: kind, Epoch: epoch}, p.headline+query)
 	}
 	p.eachEpoch(ctx, 0.15, 0.3, func(int64) { p.ask(ctx, record.Event{Kind: record.Newest}, p.headline) })
 	p.eachEpoch(ctx, 0.55, 0.15, func(open int64) {
-		byNumber(record.Numbered, open-2, "")
+		code := byNumber(record.Numbered, open-2, "")
+		if p.alwaysTraced(open-2) || code == http.StatusServiceUnavailable && p.mayTraceTrouble(open-2) {
+			p.trace(ctx, open-2)
+		}
 		switch turn := p.turn(open); {
 		case p.plain(open) || p.plain(open-1) || open-2 < p.origin: // these cost gossip, which a plain epoch measures
 		case p.catchesUp(open):
@@ -78,7 +81,7 @@ func (p *process) eachEpoch(ctx context.Context, from, width float64, work func(
 }
 
 // feed writes at once, then four times an epoch: first naming the epoch, last racing its close.
-// A plain epoch has only the first, and a fleet with a labelled roll the first and the last.
+// A plain epoch has only the first, and a light plan the first and the last.
 func (p *process) feed(ctx context.Context) {
 	p.write(ctx, 0)
 	for epoch := p.Plan.EpochAt(p.now()); ctx.Err() == nil; epoch++ {
@@ -86,7 +89,7 @@ func (p *process) feed(ctx context.Context) {
 		for i, at := range []float64{0.05 + spread, 0.35 + spread, 0.65 + spread, 0.998 + 0.004*rand.Float64()} {
 			due := p.Plan.Opens(epoch) + p.Plan.Span(at)
 			skip := i > 0 && (p.plain(epoch) || p.plain(epoch+1) || due < p.now()) || epoch < p.Plan.EpochAt(p.now()) ||
-				p.Plan.LabelledRoll && (i == 1 || i == 2)
+				p.Plan.Light() && (i == 1 || i == 2)
 			switch {
 			case skip || !p.sleepUntil(ctx, due):
 			case i == 0:
@@ -115,16 +118,19 @@ func (p *process) write(ctx context.Context, epoch int64) {
 	}
 }
 
-func (p *process) ask(ctx context.Context, e record.Event, query string) {
+// ask records an answer, and returns its HTTP code, or 0 if there was no reply.
+func (p *process) ask(ctx context.Context, e record.Event, query string) (code int) {
 	var answer json.RawMessage
 	path := "/v1/answer?" + query
-	if e.Sent = p.now(); e.Epoch != 0 {
+	e.Sent = p.now()
+	if e.Epoch != 0 {
 		path += fmt.Sprint("&epoch=", e.Epoch)
 	}
 	if reply, ok := request(ctx, p, http.MethodGet, path, nil, &answer); ok {
 		e.Code = reply.StatusCode
 		p.log.AddAnswer(p.stamp(e), query, answer)
 	}
+	return e.Code
 }
 
 func (p *process) history(ctx context.Context) {
@@ -167,6 +173,9 @@ func (p *process) sample(ctx context.Context, open int64) {
 		usage.CPUTicks, usage.ResidentKiB = field(14)+field(15), field(24)*int64(os.Getpagesize())/1024
 	}
 	p.note(record.Event{Kind: record.Sample, Epoch: open, Usage: &usage})
+	if usage.LeftOut != "" && p.mayTraceTrouble(open-1) {
+		p.trace(ctx, open-1)
+	}
 }
 
 func (p *process) watch(ctx context.Context, kind record.Kind, query string, opened func()) {

@@ -52,6 +52,7 @@ type driver struct {
 	log      *record.Writer
 	proxy    *proxy
 	nodes    []*node
+	tracing  *tracing
 	fail     context.CancelCauseFunc
 	pending  sync.WaitGroup
 }
@@ -111,6 +112,7 @@ func (d *driver) prepare() (err error) {
 			d.nodes = append(d.nodes, &node{driver: d, number: number})
 		}
 	}
+	d.tracing = newTracing(d.Plan, d.origin)
 	if err := errors.Join(os.MkdirAll(d.DataDir, 0o700), os.MkdirAll(d.OutDir, 0o755)); err != nil {
 		return err
 	}

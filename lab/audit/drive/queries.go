@@ -11,7 +11,6 @@ import (
 const (
 	figures      = "q=0,0.01,0.25,0.5,0.9,0.99,0.999,1&le=50,60,100"
 	groupFigures = "q=0.5,0.99&le=60"
-	rollByBlock  = "metric=" + record.Roll + "&by=block"
 )
 
 // headlineQuery is what every node watches and asks for. It names the metrics where the fleet has others.
@@ -25,14 +24,28 @@ func headlineQuery(plan *record.Plan) string {
 		for batch := range record.Batches {
 			named += "," + record.BatchName(batch)
 		}
-		return named
-	case !plan.Labelled:
+	case plan.Labelled:
+		for node := 0; node < plan.Size(); node += record.SlotsPerRoll {
+			named += "," + record.RollName(node)
+		}
+	default:
 		return figures
 	}
-	for node := 0; node < plan.Size(); node += record.SlotsPerRoll {
-		named += "," + record.RollName(node)
+	if plan.Light() {
+		return named
 	}
 	return named + ",steps,request_ms,bucketed_ms"
+}
+
+// everySeriesQuery is what readers follow. It shows the roll, wherever that is.
+func everySeriesQuery(plan *record.Plan) string {
+	switch {
+	case plan.Light():
+		return "metric=" + record.Roll + "&by=block"
+	case plan.LabelledRoll:
+		return figures + "&by=block"
+	}
+	return figures
 }
 
 // window asks for the checksum too, to tell which epochs it holds.
@@ -43,7 +56,7 @@ func (d *driver) window(epochs float64) string {
 // queries are those that readers take in turn.
 func (d *driver) queries(epoch int64) []string {
 	window := d.window
-	if d.Plan.LabelledRoll {
+	if d.Plan.Light() {
 		return []string{figures + window(4)}
 	}
 	all := []string{
@@ -72,11 +85,8 @@ func (d *driver) queries(epoch int64) []string {
 // series and puts three queries an epoch. About three others put one each, for which they hold nothing.
 func (p *process) read(ctx context.Context) {
 	reader := p.Plan.Reader(p.number)
-	switch {
-	case reader && p.Plan.LabelledRoll:
-		p.pending.Go(func() { p.watch(ctx, record.Followed, rollByBlock, func() {}) })
-	case reader && p.Plan.Labelled:
-		p.pending.Go(func() { p.watch(ctx, record.Followed, figures, func() {}) })
+	if reader && (p.Plan.Labelled || p.Plan.LabelledRoll) {
+		p.pending.Go(func() { p.watch(ctx, record.Followed, everySeriesQuery(p.Plan), func() {}) })
 	}
 	p.eachEpoch(ctx, 0.72, 0.2, func(open int64) {
 		epoch, queries := open-2, p.queries(open-2)

@@ -16,7 +16,7 @@ import (
 
 // body is an answer, or a region of one, as docs/http-api.md gives it.
 type body struct {
-	Status, Reason, Doubt, Fingerprint, Name           string
+	Status, Reason, Error, Doubt, Fingerprint, Name    string
 	Epoch                                              int64
 	Counted, Expected, Feeding, Incomplete, Restarting int
 	Departed                                           int

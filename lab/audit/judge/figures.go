@@ -65,11 +65,23 @@ func (c comparison) figures(got *metric, want *pool, promise Promise) {
 	}
 }
 
+// exactSum is quick for sorted values, whose runs of one exponent add up as integers.
 func exactSum(values []float64) (sum, mean float64) {
-	const exact = 2200 // bits that hold any sum of float64s
-	total, next, term := new(big.Float).SetPrec(exact), new(big.Float).SetPrec(exact), new(big.Float)
-	for _, v := range values {
-		total, next = next.Add(total, term.SetFloat64(v)), total
+	const exact, mantissaBits, longestRun = 2200, 53, 1 << 10 // 2,200 bits hold any sum of float64s, and 63 hold a run
+	total := new(big.Float).SetPrec(exact)
+	for rest := values; len(rest) > 0; {
+		_, exponent := math.Frexp(rest[0])
+		run, n := int64(0), 0
+		for ; n < min(len(rest), longestRun); n++ {
+			fraction, e := math.Frexp(rest[n])
+			if e != exponent {
+				break
+			}
+			run += int64(fraction * (1 << mantissaBits))
+		}
+		term := new(big.Float).SetInt64(run)
+		total.Add(total, term.SetMantExp(term, exponent-mantissaBits))
+		rest = rest[n:]
 	}
 	sum, _ = total.Float64()
 	mean, _ = total.Quo(total, big.NewFloat(float64(len(values)))).Float64()

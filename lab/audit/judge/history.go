@@ -12,6 +12,7 @@ import (
 	"math"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 
 	"peerstat/lab/audit/record"
@@ -79,8 +80,9 @@ type judge struct {
 	agreed             map[int64]*sighting // the final answer of most connected nodes
 	split              map[int64]bool      // the epochs that broke promise 3
 	carried            map[*process]bool   // the stops that a majority's final answer holds
-	countables         memo[int]
-	puzzles            memo[*puzzle]
+	countables         memo[int64, int]
+	puzzles            memo[int64, *puzzle]
+	verdicts           memo[claim, *answer]
 	mu                 sync.Mutex // of covers, while rolls are read
 	covers             map[epochSet[string]]*cover
 }
@@ -243,10 +245,10 @@ func (j *judge) add(e *record.Event, answers map[string]*answer) error {
 // patternsMayRun is how long a query's matchers may take before it gets 400.
 const patternsMayRun = 2 * record.Second
 
-// ranOutOfTime reports whether a query was refused because its process stalled while it was matching.
+// ranOutOfTime reports whether a query was refused because its process was starved while it was matching.
 func (j *judge) ranOutOfTime(p *process, read *record.Event, a *answer) bool {
-	slow := read.At-read.Sent >= patternsMayRun && j.struck(p, read.Sent, read.At, record.Pause, record.Busy)
-	return read.Code == http.StatusBadRequest && len(a.query.matchers) > 0 && slow
+	slow := read.At-read.Sent >= patternsMayRun && j.struck(p, read.Sent, read.At, record.Busy)
+	return read.Code == http.StatusBadRequest && strings.Contains(a.body.Error, "match takes over") && slow
 }
 
 // name tells a process in a message, with its start in epochs since the origin.

@@ -28,7 +28,8 @@ func (j *judge) checkEpoch(epoch int64) {
 	broken := j.Broken[promise]
 	agreed := j.checkSide(promise, epoch, groups[connected], &row)
 	j.split[epoch] = j.Broken[promise] > broken
-	if j.agreed[epoch] = agreed; agreed != nil {
+	j.agreed[epoch] = agreed
+	if agreed != nil {
 		row.counted = agreed.body.Counted
 		row.known = agreed.cover != nil
 		j.checkOthers(agreed, groups)
@@ -126,7 +127,8 @@ func (j *judge) checkSide(promise Promise, epoch int64, side []*process, row *ep
 	votes, omissions := map[string]int{}, map[string]string{}
 	for _, p := range side {
 		if final := finalOf(p, epoch); final != nil {
-			if votes[final.Hash]++; votes[final.Hash] == 1 {
+			votes[final.Hash]++
+			if votes[final.Hash] == 1 {
 				omissions[final.Hash] = j.omitted(final.cover, final.body.Counted, side)
 			}
 			if agreed == nil || votes[final.Hash] > votes[agreed.Hash] {
@@ -141,6 +143,9 @@ func (j *judge) checkSide(promise Promise, epoch int64, side []*process, row *ep
 		switch {
 		case final == nil && min(p.signalled, p.lastSeen) < j.Deadline(epoch)+j.Span(0.35):
 			continue // stopped before it could be asked
+		case final == nil && agreed != nil && j.pausedBeforeAsked(p, epoch):
+			j.test(promise, held != nil && held.Hash == agreed.Hash, row.number, func() string { return j.name(p) + " did not stream the final answer before its pause" })
+			continue
 		case final == nil:
 			j.test(promise, false, row.number, func() string { return j.name(p) + " has no final figures" + lastReason(p, record.Numbered, epoch) })
 		case omissions[final.Hash] != "":
@@ -149,7 +154,8 @@ func (j *judge) checkSide(promise Promise, epoch int64, side []*process, row *ep
 			j.testAnswer(promise, final.Hash == agreed.Hash, p, final, "counts %d of %d, but %d nodes ended on %s, with %d of %d",
 				final.body.Counted, final.body.Expected, votes[agreed.Hash], agreed.Hash, agreed.body.Counted, agreed.body.Expected)
 			streamed := held != nil && held.Hash == final.Hash && held.At <= j.Deadline(epoch)+slack
-			if j.testAnswer(Watch, streamed, p, final, "is not what the stream last sent by the deadline"); streamed {
+			j.testAnswer(Watch, streamed, p, final, "is not what the stream last sent by the deadline")
+			if streamed {
 				seconds = (held.At - j.Opens(epoch+1)).Seconds()
 			}
 		}
@@ -158,6 +164,14 @@ func (j *judge) checkSide(promise Promise, epoch int64, side []*process, row *ep
 		}
 	}
 	return agreed
+}
+
+// pausedBeforeAsked reports whether a pause that began just after the deadline lasted until the epoch could no longer be asked for.
+func (j *judge) pausedBeforeAsked(p *process, epoch int64) bool {
+	return slices.ContainsFunc(j.faultsOf[p.node], func(i int) bool {
+		f := &j.faults[i]
+		return f.Do == record.Pause && f.from < j.Deadline(epoch)+j.Span(0.35) && f.to > j.Opens(epoch+4)-slack
+	})
 }
 
 // heldSince is the event that brought the answer on which the process's stream ended.

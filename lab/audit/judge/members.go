@@ -23,7 +23,8 @@ type answer struct {
 
 func (a *answer) test(promise Promise, ok bool, format string, args ...any) bool {
 	if a.results[promise] == "" {
-		if a.results[promise] = ""; !ok {
+		a.results[promise] = ""
+		if !ok {
 			a.results[promise] = fmt.Sprintf(format, args...)
 		}
 	}
@@ -37,6 +38,7 @@ type cover struct {
 	unnamed   int                   // counted, but with no reading to tell who they are
 	exporters int                   // of those, how many may have had only OTLP data
 	digest    uint64                // of the members
+	writes    uint64                // the sum of their tokens
 }
 
 func (c *cover) counted() int { return len(c.members) + c.unnamed }
@@ -129,6 +131,9 @@ func (j *judge) attribute(a *answer, counted int, roll map[int]uint64) *cover {
 			ok = false
 		default:
 			c.members[p] = append(sure, unsure[:held-len(sure)]...)
+			for _, w := range c.members[p] {
+				c.writes += w.Token
+			}
 			digest.Write([]byte{byte(node >> 16), byte(node >> 8), byte(node)})
 		}
 	}

@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"encoding/json"
 	"maps"
 	"math"
 	"math/big"
@@ -64,16 +65,45 @@ func (j *judge) checkRegions(a *answer, over scope) {
 // compare tests every metric of b, which is the answer or one of its regions, and that none is absent.
 func (j *judge) compare(a *answer, b *body, over scope) {
 	usual := over("")
-	apart := map[string][]*cover{} // the metrics that cover other nodes
-	for name := range a.body.metrics() {
-		if covers := over(name); !slices.Equal(covers, usual) {
-			apart[name] = covers
+	everySeries := j.Labelled && len(a.query.metrics) == 0
+	done := map[string]bool{}
+	for name, m := range a.body.metrics() {
+		switch covers := over(name); {
+		case everySeries && covers != nil:
+			j.compareOnce(a, name, m, covers[0])
+		case !slices.Equal(covers, usual):
+			j.compareOver(a, b, covers, only(name))
+		default:
+			continue
 		}
+		done[name] = true
 	}
-	j.compareOver(a, b, usual, func(name string) bool { _, isApart := apart[name]; return a.query.selects(name) && !isApart })
-	for name, covers := range apart {
-		j.compareOver(a, b, covers, func(other string) bool { return other == name })
+	j.compareOver(a, b, usual, func(name string) bool { return a.query.selects(name) && !done[name] })
+}
+
+func only(name string) func(string) bool { return func(other string) bool { return other == name } }
+
+// claim is what an answer says of one metric, and all that decides whether that is right.
+type claim struct {
+	name, figures     string
+	epoch             int64
+	writes            uint64
+	unnamed, expected int
+}
+
+// compareOnce tests a metric of the stream of every series. Each revision of any stripe repeats the other stripes' metrics,
+// and recomputing those would be most of the judge's work.
+func (j *judge) compareOnce(a *answer, name string, m *metric, c *cover) {
+	figures, _ := json.Marshal(m) // it was parsed from JSON
+	verdict := j.verdicts.get(claim{name, string(figures), c.epoch, c.writes, c.unnamed, a.body.Expected}, func() *answer {
+		part := &answer{body: a.body, query: a.query, results: map[Promise]string{}}
+		j.compareOver(part, &part.body, []*cover{c}, only(name))
+		return part
+	})
+	for promise, why := range verdict.results {
+		a.test(promise, why == "", "%s", why)
 	}
+	a.partly, a.histogramInDoubt = a.partly || verdict.partly, a.histogramInDoubt || verdict.histogramInDoubt
 }
 
 func (j *judge) compareOver(a *answer, b *body, covers []*cover, wanted func(name string) bool) {
@@ -103,7 +133,8 @@ func (j *judge) compareOver(a *answer, b *body, covers []*cover, wanted func(nam
 		case got == nil:
 			a.test(ExactlyOnce, !slices.ContainsFunc(slices.Collect(maps.Keys(want.series)), a.query.matches), "lacks %s", c.name)
 		default:
-			if c.metric(got, want); a.query.window == 0 {
+			c.metric(got, want)
+			if a.query.window == 0 {
 				c.nodes(got, want, stoppers, b.Expected)
 			}
 		}
@@ -116,7 +147,7 @@ func (j *judge) stripeMayLack(a *answer, covers []*cover, region, name string) b
 		return false
 	}
 	wrote := func(w *write) bool {
-		points := j.Points(w.Event, func(other string) bool { return other == name })
+		points := j.Points(w.Event, only(name))
 		return slices.ContainsFunc(points, func(p record.Point) bool { return a.query.matches(p.Labels) })
 	}
 	for _, c := range covers {
@@ -163,7 +194,8 @@ func (c comparison) metric(got *metric, want *truth) {
 		if !c.query.matches(labels) {
 			continue
 		}
-		if all.add(series); len(c.query.by) > 0 {
+		all.add(series)
+		if len(c.query.by) > 0 {
 			key := c.query.group(labels)
 			if groups[key] == nil {
 				groups[key] = &pool{}
@@ -171,9 +203,15 @@ func (c comparison) metric(got *metric, want *truth) {
 			groups[key].add(series)
 		}
 	}
+	if len(groups) == 1 { // which is then sorted only once
+		for key := range groups {
+			groups[key] = all
+		}
+	}
 	whole := c
 	whole.mayFold = c.mayFold && len(c.query.matchers) > 0
-	if whole.figures(got, all, map[bool]Promise{true: ExactlyOnce, false: Figures}[c.kind == record.Counter]); len(c.query.by) > 0 {
+	whole.figures(got, all, map[bool]Promise{true: ExactlyOnce, false: Figures}[c.kind == record.Counter])
+	if len(c.query.by) > 0 {
 		c.groups(got, groups)
 	}
 }
@@ -220,7 +258,8 @@ func (c comparison) groups(got *metric, want map[record.Labels]*pool) {
 			"%s lacks %+v, which weighs %v, over %v", c.name, labels, truth.weight(), heaviest)
 		rest.add(truth)
 	}
-	if c.name += " other"; got.Other != nil && !c.mayFold {
+	c.name += " other"
+	if got.Other != nil && !c.mayFold {
 		c.figures(got.Other, rest, Groups)
 	}
 }

@@ -19,21 +19,21 @@ func inParallel(answers []*answer, work func(*answer)) {
 	workers.Wait()
 }
 
-// memo works a value out once for each epoch. It is safe for concurrent use.
-type memo[T any] struct {
+// memo works a value out once for each key. It is safe for concurrent use.
+type memo[K comparable, T any] struct {
 	mu     sync.Mutex
-	values map[int64]func() T
+	values map[K]func() T
 }
 
-func (m *memo[T]) get(epoch int64, work func() T) T {
+func (m *memo[K, T]) get(key K, work func() T) T {
 	m.mu.Lock()
 	if m.values == nil {
-		m.values = map[int64]func() T{}
+		m.values = map[K]func() T{}
 	}
-	if m.values[epoch] == nil {
-		m.values[epoch] = sync.OnceValue(work)
+	if m.values[key] == nil {
+		m.values[key] = sync.OnceValue(work)
 	}
-	value := m.values[epoch]
+	value := m.values[key]
 	m.mu.Unlock()
 	return value()
 }

@@ -48,7 +48,8 @@ func (j *judge) checkReads(epoch int64, side, prompt []*process, row *epochRow) 
 			if s.Kind != record.Queried || !j.owedFigures(p, epoch) || s.query.byRegion { // a breakdown may die with its holders
 				continue
 			}
-			if j.testAnswer(Available, s.body.hasFigures(), p, s, "%s", s.body.Reason); s.body.hasFigures() && s.body.Window == nil {
+			j.testAnswer(Available, s.body.hasFigures(), p, s, "%s", s.body.Reason)
+			if s.body.hasFigures() && s.body.Window == nil {
 				why := j.omittedByAny(s.answer, side)
 				j.testAnswer(Series, why == "", p, s, "omits %s", why)
 			}
@@ -68,6 +69,7 @@ func (j *judge) checkReads(epoch int64, side, prompt []*process, row *epochRow) 
 		}
 		why := j.omittedByAny(last.answer, side)
 		j.testAnswer(Series, why == "", p, last, "omits %s", why)
+		j.testAnswer(Series, last.At <= j.Deadline(epoch)+slack, p, last, "came after the deadline")
 		first = cmp.Or(first, last)
 		j.testAnswer(Series, last.Hash == first.Hash, p, last, "differs from %s, on which another reader ended", first.Hash)
 		row.series = append(row.series, j.firstToCount(p, record.Followed, epoch, prompt, row))

@@ -106,10 +106,12 @@ func newReport() *Report {
 }
 
 func (r *Report) test(promise Promise, ok bool, epoch int64, why func() string) {
-	if r.Tested[promise]++; ok {
+	r.Tested[promise]++
+	if ok {
 		return
 	}
-	if r.Broken[promise]++; r.examples[promise] == nil {
+	r.Broken[promise]++
+	if r.examples[promise] == nil {
 		r.examples[promise] = map[int64]*examples{}
 	}
 	e := r.examples[promise][epoch]
@@ -117,7 +119,8 @@ func (r *Report) test(promise Promise, ok bool, epoch int64, why func() string) 
 		e = &examples{}
 		r.examples[promise][epoch] = e
 	}
-	if e.count++; e.count <= examplesPerEpoch {
+	e.count++
+	if e.count <= examplesPerEpoch {
 		e.first = append(e.first, why())
 	}
 }

@@ -30,7 +30,8 @@ func (j *judge) checkAnswers() {
 						j.testAnswer(promise, false, p, s, "%s", why)
 					}
 				}
-				if j.answers++; s.partly {
+				j.answers++
+				if s.partly {
 					j.unattributed++
 				} else if s.histogramInDoubt {
 					j.inDoubt++

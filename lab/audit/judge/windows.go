@@ -53,7 +53,8 @@ func (j *judge) checkWindow(a *answer) scope {
 	checkLowest(a, finals)
 	return func(name string) (covers []*cover) {
 		for _, final := range finals {
-			if covers = append(covers, j.endedCover(asker, final, name)); covers[len(covers)-1] == nil {
+			covers = append(covers, j.endedCover(asker, final, name))
+			if covers[len(covers)-1] == nil {
 				return nil
 			}
 		}

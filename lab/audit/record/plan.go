@@ -43,7 +43,7 @@ type Plan struct {
 	Epochs       int     `json:"epochs"`
 	Warmup       int     `json:"warmup"`           // epochs after the cold start that need not count everyone; 2 if left out
 	Labelled     bool    `json:"labelled"`         // marked epochs also have labelled series
-	LabelledRoll bool    `json:"labelled_roll"`    // for large fleets: marked epochs have only the gauge, the checksums and a labelled roll
+	LabelledRoll bool    `json:"labelled_roll"`    // for large fleets: the roll is a labelled counter, and the tokens are also summed in batches
 	PlainFrom    int     `json:"plain_from"`       // first epoch with one gauge and one counter
 	PlainUntil   int     `json:"plain_until"`      // first marked epoch after those; 0 for none
 	Regions      []int   `json:"regions"`          // sizes; nodes are numbered region by region
@@ -91,6 +91,9 @@ func NodeName(node int) string { return fmt.Sprintf("n%04d", node) }
 func (p *Plan) Plain(number int64) bool {
 	return number >= int64(p.PlainFrom) && (p.PlainUntil == 0 || number < int64(p.PlainUntil))
 }
+
+// Light reports whether marked epochs have only the gauge, the checksums and the roll.
+func (p *Plan) Light() bool { return p.LabelledRoll && !p.Labelled }
 
 // Span converts a number of epochs to a length of time.
 func (p *Plan) Span(epochs float64) Micros { return Micros(epochs*float64(p.EpochSeconds)*1e6 + 0.5) }

@@ -1,7 +1,6 @@
 package record
 
 import (
-	"fmt"
 	"hash/crc32"
 	"math"
 	"math/rand/v2"
@@ -157,9 +156,12 @@ func (p *Plan) Points(write *Event, wanted func(name string) bool) []Point {
 		mark.Labels.Block = strconv.Itoa(node / SlotsPerRoll)
 		s.add(Counter, Roll, func(stream) []Point { return []Point{mark} })
 		s.add(Counter, BatchName(node), func(stream) []Point { return []Point{{Amount: token}} })
+	} else {
+		s.add(Counter, RollName(node), func(stream) []Point { return []Point{mark} })
+	}
+	if p.Light() {
 		return s.points
 	}
-	s.add(Counter, RollName(node), func(stream) []Point { return []Point{mark} })
 	if node%3 == 0 { // ties and negatives, on a part of the fleet
 		s.add(Gauge, "steps", func(r stream) []Point { return []Point{{Values: []float64{float64(r.IntN(7) - 3)}}} })
 	}
@@ -179,25 +181,38 @@ func (p *Plan) Points(write *Event, wanted func(name string) bool) []Point {
 	return s.points
 }
 
+// The judge makes each write's points many times, so their names are made once.
+var (
+	routes, zones           = numbered("/api/v2/catalogue/items/", 25), numbered("zone-", 5)
+	callCounters, callTimes = numbered("calls", 16), numbered("call_ms", 4)
+)
+
+func numbered(prefix string, n int) (names []string) {
+	for i := range n {
+		names = append(names, prefix+strconv.Itoa(i))
+	}
+	return names
+}
+
 func seriesLabels(i int) Labels {
-	return Labels{Route: fmt.Sprint("/api/v2/catalogue/items/", i%25), Status: []string{"200", "304", "404", "500", "503"}[i/25%5]}
+	return Labels{Route: routes[i%25], Status: []string{"200", "304", "404", "500", "503"}[i/25%5]}
 }
 
 // addSeries adds 200 of 10,000 counter series, 20 of 500 distribution series and a gauge by zone.
 // One node in a hundred also has more tenants than it can keep.
 func (s *source) addSeries() {
-	for m := range 16 {
-		s.add(Counter, fmt.Sprint("calls", m), func(r stream) (points []Point) {
+	for m, name := range callCounters {
+		s.add(Counter, name, func(r stream) (points []Point) {
 			for _, i := range r.zipf(12+m%2, 625) {
 				p := Point{Labels: seriesLabels(i), Amount: r.Uint64N(1000) + 1, Doubted: r.IntN(2000) == 0}
-				p.Labels.Zone = fmt.Sprint("zone-", i/125)
+				p.Labels.Zone = zones[i/125]
 				points = append(points, p)
 			}
 			return points
 		})
 	}
-	for m := range 4 {
-		s.add(Distribution, fmt.Sprint("call_ms", m), func(r stream) (points []Point) {
+	for _, name := range callTimes {
+		s.add(Distribution, name, func(r stream) (points []Point) {
 			for _, i := range r.zipf(5, 125) {
 				points = append(points, Point{Labels: seriesLabels(i), Values: r.latencies(1 + r.IntN(199))})
 			}
@@ -206,14 +221,14 @@ func (s *source) addSeries() {
 	}
 	s.add(Gauge, "pool_ms", func(r stream) (points []Point) {
 		for _, i := range r.zipf(2, 5) {
-			points = append(points, Point{Labels: Labels{Zone: fmt.Sprint("zone-", i)}, Values: r.latencies(1)})
+			points = append(points, Point{Labels: Labels{Zone: zones[i]}, Values: r.latencies(1)})
 		}
 		return points
 	})
 	if s.write.Node%100 != 2 {
 		return
 	}
-	tenant := func(i int) Labels { return Labels{Tenant: fmt.Sprint("t", i), Status: []string{"200", "503"}[i%2]} }
+	tenant := func(i int) Labels { return Labels{Tenant: "t" + strconv.Itoa(i), Status: []string{"200", "503"}[i%2]} }
 	s.add(Counter, FloodedCounter, func(r stream) (points []Point) {
 		for rank, i := range r.zipf(6000, 50_000) {
 			points = append(points, Point{Labels: tenant(i), Amount: uint64(1 + 20_000/(1+rank))})

@@ -48,6 +48,7 @@ const (
 	Queried   Kind = "queried"   // an answer to a reader's query, asked for by Epoch
 	Failed    Kind = "failed"    // a request or stream that ended badly: Sent, Text
 	Sample    Kind = "sample"    // Epoch, Usage
+	Trace     Kind = "trace"     // the reply of /v1/trace as Text, for whoever looks into a violation: Epoch
 )
 
 // Event is one line of a record.
@@ -83,6 +84,7 @@ const HeaderBytes = 28
 // Usage is what a process has used since it started.
 type Usage struct {
 	Keys    []string `json:"keys"`
+	LeftOut string   `json:"left_out,omitzero"` // why its latest answer lacks it
 	Traffic struct {
 		Datagrams int64 `json:"sent_datagrams"`
 		Bytes     int64 `json:"sent_bytes"`
@@ -168,7 +170,8 @@ func Load(dirs ...string) ([]Event, error) {
 	var reading sync.WaitGroup
 	for i, path := range paths {
 		reading.Go(func() {
-			if files[i], errs[i] = readFile(path); errs[i] != nil {
+			files[i], errs[i] = readFile(path)
+			if errs[i] != nil {
 				errs[i] = fmt.Errorf("%s: %w", path, errs[i])
 			}
 		})

@@ -85,7 +85,8 @@ func (r *run) step() time.Duration {
 		live := r.count(func(e edge) bool { return e.state != dropped })
 		r.nextSend = now + period/time.Duration(max(live, 1))
 		for range r.edges {
-			if r.turn = (r.turn + 1) % len(r.edges); r.edges[r.turn].state != dropped {
+			r.turn = (r.turn + 1) % len(r.edges)
+			if r.edges[r.turn].state != dropped {
 				r.send(r.turn)
 				break
 			}

@@ -59,7 +59,8 @@ func (l *ladder) probe(s *slot) time.Duration {
 	}
 	tries := int(math.Ceil(math.Log(falseSilence) / math.Log(min(max(l.Link.Loss(), 0.1), 0.5))))
 	to, up := l.Contacts.Pick(contactsIn(l.Contacts, s.cluster))
-	if s.silent = !up || s.misses >= tries; s.silent {
+	s.silent = !up || s.misses >= tries
+	if s.silent {
 		return clock.Never
 	}
 	w := want{about: s.cluster, flags: skipAhead}
@@ -68,7 +69,8 @@ func (l *ladder) probe(s *slot) time.Duration {
 	}
 	l.Link.Send(to, kindWant, l.encode(w))
 	gap := l.Link.Timeout(to)
-	if s.misses++; s.misses > 1 && s.misses < tries {
+	s.misses++
+	if s.misses > 1 && s.misses < tries {
 		gap = max(hurriedGap, gap/8)
 	}
 	s.probeAt = l.Now.Mono + gap
@@ -112,7 +114,8 @@ func (l *ladder) compare() {
 	l.askMissingMates()
 	to, up := l.Contacts.Pick(l.Contacts.Far())
 	if !up || l.Rand.IntN(l.Contacts.RegionSize()+1) > 2 && l.Rand.IntN(4) > 0 {
-		if to, up = l.Contacts.Any(); !up {
+		to, up = l.Contacts.Any()
+		if !up {
 			return
 		}
 	}

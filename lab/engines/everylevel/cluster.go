@@ -33,7 +33,8 @@ func clusterOf(id ident.ID, depth int) ident.Prefix {
 
 // locate is the inverse of clusterOf.
 func locate(p ident.Prefix) (id ident.ID, depth int) {
-	if id = p.First(); id.Region == groupRegion {
+	id = p.First()
+	if id.Region == groupRegion {
 		return ident.ID{Region: uint32(id.Node >> 32)}, max(p.Depth(), 0)
 	}
 	return id, regionDepth + p.Depth()

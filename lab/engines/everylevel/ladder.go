@@ -59,7 +59,8 @@ func (l *ladder) plan() {
 	cellDepth, live := regionDepth, 0
 	for _, c := range l.Contacts.Home() {
 		if !c.Down {
-			if live++; live == cellSize {
+			live++
+			if live == cellSize {
 				cellDepth += l.Self.ID.Shared(c.ID) + 1
 			}
 		}

@@ -143,7 +143,8 @@ func (r *run) request(from int) {
 			c.requests = 0
 		}
 	}
-	if c.requests++; r.rng.IntN(c.requests) == 0 {
+	c.requests++
+	if r.rng.IntN(c.requests) == 0 {
 		c.chosen, c.entry = from, entry
 	}
 }

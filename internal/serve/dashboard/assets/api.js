@@ -41,7 +41,10 @@ export async function* watch(params, signal) {
   const reply = await request("v1/watch", params, signal);
   if (!reply.ok || !reply.headers.get("Content-Type")?.startsWith("text/event-stream")) throw new Refusal(reply, await json(reply));
   const reader = reply.body.pipeThrough(new TextDecoderStream()).getReader();
-  for (let text = "", part; !(part = await reader.read()).done; ) {
+  let text = "";
+  for (;;) {
+    const part = await reader.read();
+    if (part.done) return;
     const events = (text + part.value).split("\n\n");
     text = events.pop();
     for (const event of events) yield event.startsWith("data: ") ? JSON.parse(event.slice("data: ".length)) : null;

@@ -94,7 +94,9 @@ export class Feed {
     clearTimeout(this.#retry);
     this.#link?.abort();
     const { signal } = (this.#link = new AbortController());
-    const fail = (error) => signal.aborted || this.#lost(error);
+    const fail = (error) => {
+      if (!signal.aborted) this.#lost(error);
+    };
     const params = [...this.#query, ["region_counts", true]];
     let catchingUp;
     this.#heardAt = Date.now();
@@ -124,7 +126,9 @@ export class Feed {
   // #catchUp fetches the epochs that may not be final yet, and so not in the history.
   async #catchUp(params, signal) {
     // An agent that has restarted may have no figures for an epoch that had some.
-    const take = (a) => !this.#fresh.has(a.epoch) && (hasFigures(a) || !this.#live.has(a.epoch)) && this.#put(a);
+    const take = (a) => {
+      if (!this.#fresh.has(a.epoch) && (hasFigures(a) || !this.#live.has(a.epoch))) this.#put(a);
+    };
     const [latest] = await Promise.all([get("v1/answer", params, signal), this.#askStatus(signal)]);
     take(latest);
     Object.assign(this, { connected: true, failure: undefined });

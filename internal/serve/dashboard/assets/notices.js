@@ -88,7 +88,7 @@ function withFigures(a, range) {
   return { ...badge(a), notices };
 }
 
-// besidePresent adds the present to the standing of a past moment, and gives it the header: looking back must not hide what is wrong now.
+// besidePresent adds the present to the verdict of a past moment, and gives it the header: looking back must not hide what is wrong now.
 function besidePresent(then, answer, feed, range) {
   const present = feed.current();
   const now = hasFigures(present) ? { ...badge(present), notices: [coverage(present, range, "The newest figures"), departures(present)] } : withoutFigures(present, feed.node, false);
@@ -109,13 +109,13 @@ function unfetchedPast({ name, epochs, reason }) {
 
 // showNotices takes the answer in view, or the error that came instead, or neither while it is awaited.
 export function showNotices({ answer, error }, feed, range, namesError) {
-  let standing = { status: feed.node ? "loading" : "connecting", tone: "info", notices: [] };
-  if (error) standing = failed(error);
-  else if (answer) standing = hasFigures(answer) ? withFigures(answer, range) : withoutFigures(answer, feed.node, Boolean(view.at));
+  let verdict = { status: feed.node ? "loading" : "connecting", tone: "info", notices: [] };
+  if (error) verdict = failed(error);
+  else if (answer) verdict = hasFigures(answer) ? withFigures(answer, range) : withoutFigures(answer, feed.node, Boolean(view.at));
   const { node, formerLength, connected, past } = feed;
-  if (view.at && connected) standing = besidePresent(standing, answer, feed, range);
+  if (view.at && connected) verdict = besidePresent(verdict, answer, feed, range);
   const notices = [
-    ...standing.notices,
+    ...verdict.notices,
     faults.length > 0 && notice("partial", "Part of the address is ignored.", faults.join(" ")),
     formerLength && notice("info", "New epoch length.", `The agent's epochs now last ${node.epoch_seconds} s, not ${formerLength} s, so the charts start afresh.`),
     ...(connected ? (node.problems ?? []) : []).filter((p) => p.message !== answer?.reason).map((p) => notice("partial", "This agent has a problem.", p.message)),
@@ -123,7 +123,7 @@ export function showNotices({ answer, error }, feed, range, namesError) {
     ...(connected ? past.failures(range) : []).map(unfetchedPast),
     connected && namesError && notice("partial", "The metrics cannot be listed.", namesError.message),
   ].filter(Boolean);
-  Object.assign(byId("status"), { textContent: standing.status, className: standing.tone });
+  Object.assign(byId("status"), { textContent: verdict.status, className: verdict.tone });
   byId("banner").hidden = notices.length === 0;
   fill(byId("banner"), notices.map(({ tone, lead, text }) => element("p", { className: `notice ${tone}` }, element("b", {}, lead), " ", text)));
 }

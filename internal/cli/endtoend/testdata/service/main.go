@@ -37,6 +37,7 @@ func main() {
 	requests := promauto.NewCounterVec(prometheus.CounterOpts{Name: "requests_total"}, labels)
 	histograms := []*prometheus.HistogramVec{
 		promauto.NewHistogramVec(prometheus.HistogramOpts{Name: "classic_seconds", Buckets: bounds}, labels),
+		promauto.NewHistogramVec(prometheus.HistogramOpts{Name: "default_seconds"}, labels),
 		// So few buckets make it coarsen its schema on the way.
 		promauto.NewHistogramVec(prometheus.HistogramOpts{Name: "native_seconds", NativeHistogramBucketFactor: 1.01, NativeHistogramMaxBucketNumber: 3}, labels),
 		promauto.NewHistogramVec(prometheus.HistogramOpts{Name: "both_seconds", Buckets: bounds, NativeHistogramBucketFactor: 1.1}, labels),

@@ -1,0 +1,97 @@
+package recall
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"peerstat/internal/base/wire"
+	"peerstat/internal/protocol/link"
+)
+
+// reference is a piece of a record that a root leaves to the child that brought it.
+type reference struct {
+	piece  int
+	source link.Peer
+	hash   uint64
+}
+
+// sourcesFor returns where a reader is to get each piece, or zero for those that this node sends.
+// Only sources in its own region are named, and none if all that the reader lacks fits into a datagram.
+func (sv *Service) sourcesFor(m read) []link.Peer {
+	r := sv.store.records[m.key]
+	if m.cause != collecting || r == nil {
+		return nil
+	}
+	sources, lacking := slices.Clone(r.sources), 0
+	for i, source := range sources {
+		if source.ID.Region != sv.Self.ID.Region {
+			sources[i] = link.Peer{}
+		}
+		if !slices.Contains(m.known, xxhash.Sum64(r.pieces[i])) {
+			lacking += len(r.pieces[i])
+		}
+	}
+	if lacking <= link.MaxBody {
+		return nil
+	}
+	return sources
+}
+
+// collect asks each source for its pieces. The peer that named them sends those that do not come.
+func (c *copying) collect() {
+	references := c.elsewhere
+	c.elsewhere = nil
+	all := newGroup(func() {
+		found := slices.DeleteFunc(slices.Clone(c.pieces), func(piece []byte) bool { return piece == nil })
+		if len(found) == len(c.pieces) {
+			c.proceed()
+			return
+		}
+		c.cause = taking
+		c.startWith(found)
+	})
+	for len(references) > 0 {
+		source := references[0].source
+		theirs := slices.DeleteFunc(slices.Clone(references), func(o reference) bool { return o.source != source })
+		references = slices.DeleteFunc(references, func(o reference) bool { return o.source == source })
+		all.add()
+		c.collectFrom(source, theirs, all.finish)
+	}
+	all.finish()
+}
+
+func (c *copying) collectFrom(source link.Peer, references []reference, done func()) {
+	hashes := make([]uint64, len(references))
+	for i, o := range references {
+		hashes[i] = o.hash
+	}
+	c.service.ask(source, opCollect, appendHashes(c.key.append(nil), hashes), hasty, patience/2, func(r reply) {
+		in := readPacked(r.Reader)
+		for in.Len() > 0 && in.Err() == nil {
+			piece := in.Bytes(link.MaxMessage)
+			if at := slices.Index(hashes, xxhash.Sum64(piece)); at >= 0 {
+				c.pieces[references[at].piece] = bytes.Clone(piece)
+			}
+		}
+		done()
+	})
+}
+
+// serveCollect sends those of the engine's parts that are asked for, as far as they fit into a page.
+func (sv *Service) serveCollect(q request) {
+	y, hashes := readKey(q.Reader), readHashes(q.Reader)
+	if q.Err() != nil {
+		return
+	}
+	q.answerPage(taking, func() []byte {
+		var page []byte
+		for _, part := range sv.Parts(y.epoch, y.lane) {
+			if len(page) < pageSize && slices.Contains(hashes, xxhash.Sum64(part)) {
+				page = wire.AppendBytes(page, part)
+			}
+		}
+		return appendPacked(nil, page, len(page) > packAbove)
+	})
+}

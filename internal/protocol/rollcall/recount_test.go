@@ -1,0 +1,72 @@
+package rollcall
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"peerstat/internal/figures/roll"
+	"peerstat/internal/figures/summary"
+	"peerstat/internal/protocol/engine"
+	"peerstat/internal/protocol/link"
+)
+
+func (p *process) stripe() *round { return p.round(secondEpoch, testLanes[1]) }
+
+func (f *fleet) stripeRoot() *process {
+	return f.processes[slices.IndexFunc(f.processes, func(p *process) bool { return p.stripe().ladder.isTop() })]
+}
+
+func TestARootWaitsForNoBridgeThatLeadsBackToIt(t *testing.T) {
+	f := settled(t, 20, -tick)
+	root := f.stripeRoot()
+	below := slices.IndexFunc(f.processes, func(p *process) bool {
+		return p != root && p.stripe().ladder.parents[0].Peer != root.h.Self
+	})
+	root.stripe().bridgeTo(root.stripe().tie(f.processes[below].h.Self))
+	f.until(closeOf(secondEpoch) + time.Second)
+	if counted := root.stripe().rank.counted; counted != 20 {
+		t.Errorf("after a second its total has %d nodes", counted)
+	}
+}
+
+// pairOf returns a part of the stripe that has two nodes of one region.
+func (f *fleet) pairOf(a, b int) *part {
+	var leaves []*part
+	for _, index := range []int{a, b} {
+		p := &process{f: f, index: index, Engine: &Engine{h: &engine.Host{Self: link.Peer{ID: idOf(index)}}}}
+		own := p.own(secondEpoch, testLanes[1])
+		leaves = append(leaves, &part{roll: roll.Of(roll.KeyOf(idOf(index), true)), head: own.Head, encoded: own.Append(nil)})
+	}
+	pair := partSum{parts: leaves}
+	pair.add(secondEpoch, summary.Names{})
+	return pair.result
+}
+
+// A recount waits for a lull if some node has come only in a part that overlaps another.
+// In a deploy there is none, since each new process offers its idle part.
+func TestIdleNewcomersDoNotPutARecountOff(t *testing.T) {
+	f := settled(t, 10, time.Second)
+	root := f.stripeRoot()
+	root.stripe().lose()
+	root.stripe().add(regionOf(30), f.pairOf(30, 25))
+	root.stripe().add(regionOf(30), f.pairOf(30, 28))
+	for index := 10; f.now.Mono < closeOf(secondEpoch)+12*time.Second; index++ {
+		root.Adopt(secondEpoch, testLanes[1], regionOf(index), summary.Idle(idOf(index), secondEpoch))
+		f.until(f.now.Mono + time.Second)
+	}
+	if rank := root.stripe().rank; rank.lost || rank.counted != 12 {
+		t.Errorf("the root ends on %+v", rank)
+	}
+}
+
+// A root that wakes from a pause finds another's total, and does not know who is in that.
+func TestAStripeThatCountsAsManyAsItsHeadlineIsNotRecountedForItsRolls(t *testing.T) {
+	f := settled(t, 10, time.Second)
+	r := f.stripeRoot().stripe()
+	r.unlearn()
+	r.seekRoll()
+	if r.rank.lost {
+		t.Error("it is given up")
+	}
+}

@@ -1,0 +1,31 @@
+package rollcall
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+func TestAStripeThatKnowsOfNoBetterNodeTakesItsMakerForACandidate(t *testing.T) {
+	f := settled(t, 10, time.Second)
+	root := f.stripeRoot()
+	r := f.processes[slices.IndexFunc(f.processes, func(p *process) bool { return p != root })].stripe()
+	r.ladder.choice, r.tree.hints = choice{}, nil
+	r.seekParent()
+	if !slices.Contains(r.tree.hints, root.h.Self) {
+		t.Errorf("its hints are %v", r.tree.hints)
+	}
+}
+
+func TestAStripeWhoseCandidatesWereAllSilentTriesThemAgain(t *testing.T) {
+	f := settled(t, 10, time.Second)
+	root := f.stripeRoot()
+	r := f.processes[slices.IndexFunc(f.processes, func(p *process) bool { return p != root })].stripe()
+	best := r.tree.peer(root.h.Self)
+	best.goneUntil, best.probe = f.now.Mono+time.Second, nil
+	r.ladder.choice = choice{passed: []candidate{{Peer: root.h.Self}}}
+	r.seekParent()
+	if best.probe == nil {
+		t.Error("the best was not probed")
+	}
+}
