@@ -1,0 +1,60 @@
+// Package known runs the tests that are expected to fail, each of which shows one of the README's known issues.
+//
+// Package testing cannot take a failure back, so the test's body runs in a second process of the same test program.
+// To see it fail by itself, set PEERSTAT_KNOWN_ISSUE to the test's full name.
+package known
+
+import (
+	"errors"
+	"os"
+	"os/exec"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+// direct names the test whose body this process runs.
+const direct = "PEERSTAT_KNOWN_ISSUE"
+
+// Bug runs a body that always fails, and prints something that matches the pattern symptom. The issue is the title of its entry in the README.
+// The test fails once the body passes, or fails in another way.
+func Bug(t *testing.T, issue, symptom string, body func(*testing.T)) {
+	t.Helper()
+	run(t, issue, symptom, body, t.Errorf)
+}
+
+// Race is Bug for a body that fails only now and then. It reports what it saw, and never fails.
+func Race(t *testing.T, issue, symptom string, body func(*testing.T)) {
+	t.Helper()
+	run(t, issue, symptom, body, t.Logf)
+}
+
+func run(t *testing.T, issue, symptom string, body func(*testing.T), unexpected func(format string, args ...any)) {
+	t.Helper()
+	if os.Getenv(direct) == t.Name() {
+		body(t)
+		return
+	}
+	cmd := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.run", only(t.Name()))
+	cmd.Env = append(cmd.Environ(), direct+"="+t.Name())
+	output, err := cmd.CombinedOutput()
+	shown := regexp.MustCompile(".*(?:" + symptom + ").*").Find(output)
+	_, failed := errors.AsType[*exec.ExitError](err)
+	switch {
+	case failed && shown != nil:
+		t.Logf("known issue %q: %s", issue, strings.TrimSpace(string(shown)))
+	case failed:
+		unexpected("known issue %q: the test failed without printing %q:\n%s", issue, symptom, output)
+	case err != nil:
+		t.Fatal(err)
+	case strings.Contains(string(output), "--- SKIP: "+t.Name()+" "):
+		t.Skipf("%s", output)
+	default:
+		unexpected("known issue %q did not show. If it is mended, make this an ordinary test and take the entry out of the README.", issue)
+	}
+}
+
+// only returns the pattern for -test.run that selects one test or subtest.
+func only(name string) string {
+	return "^" + strings.ReplaceAll(regexp.QuoteMeta(name), "/", "$/^") + "$"
+}
