@@ -1,0 +1,23 @@
+package recall
+
+import (
+	"testing"
+
+	"peerstat/internal/base/ident"
+	"peerstat/internal/base/wire"
+	"peerstat/internal/figures/summary"
+	"peerstat/internal/figures/total"
+	"peerstat/internal/testtool"
+)
+
+func TestAPeersPastTotalMustBeTheFleets(t *testing.T) {
+	leaf := new(summary.Readings).Freeze(summary.Origin{ID: ident.Of("sin", "a"), Name: "a", Epoch: 9})
+	fleet, err := summary.Merge(9, ident.Fleet, []*summary.Summary{leaf}, summary.Names{})
+	testtool.Must(t, err)
+	for s, want := range map[*summary.Summary]bool{fleet: true, leaf: false} {
+		sent := Entry{Total: total.New(s, []total.Region{{Name: "sin", Counted: 1, Expected: 1}})}
+		if _, taken := readEntry(wire.NewReader(sent.append(nil))); taken != want {
+			t.Errorf("a total of cluster %s is taken: %v", s.Prefix, taken)
+		}
+	}
+}
