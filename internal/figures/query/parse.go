@@ -11,7 +11,6 @@ import (
 	"time"
 	"unicode"
 
-	"peerstat/internal/figures/match"
 	"peerstat/internal/figures/summary"
 )
 
@@ -170,11 +169,11 @@ func (q *Query) addBy(text string) error {
 }
 
 func (q *Query) addMatch(text string) error {
-	ms, err := match.Parse(text)
+	ms, err := q.Match.With(text)
 	if err != nil {
 		return err
 	}
-	for _, m := range ms {
+	for _, m := range ms[len(q.Match):] {
 		// No series has these labels, so the answer would be a silent zero.
 		switch m.Label {
 		case "region":
@@ -186,7 +185,7 @@ func (q *Query) addMatch(text string) error {
 			return exportedError(m.Label)
 		}
 	}
-	q.Match = append(q.Match, ms...)
+	q.Match = ms
 	if q.Match.Size() > maxMatchBytes {
 		return errors.New("the patterns are too large: use shorter ones, with smaller repeat counts")
 	}

@@ -91,10 +91,10 @@ func (q Query) Candidates() []string {
 // Size estimates the bytes that holding q takes.
 func (q Query) Size() int {
 	size := q.Match.Size() + 8*(len(q.Quantiles)+len(q.Limits))
-	for _, names := range [][]string{q.Metrics, q.By} {
-		for _, name := range names {
-			size += 16 + len(name)
-		}
+	// An entry may stand for thousands of names, of which the reader and the node each keep a list.
+	const nameBytes = 64
+	for _, name := range slices.Concat(q.Names(func(string) bool { return false }), q.Metrics, q.By) {
+		size += nameBytes + len(name)
 	}
 	return size
 }

@@ -14,13 +14,15 @@ func needs(r *http.Request) rights {
 	switch {
 	case strings.HasPrefix(r.URL.Path, profilesPath):
 		return operating
-	case r.Method == http.MethodGet || r.Method == http.MethodHead:
+	case isRead(r):
 		return reading
 	case r.URL.Path == "/v1/readings" || r.URL.Path == "/v1/metrics":
 		return writing
 	}
 	return operating
 }
+
+func isRead(r *http.Request) bool { return r.Method == http.MethodGet || r.Method == http.MethodHead }
 
 func isProbe(r *http.Request) bool {
 	return needs(r) == reading && (r.URL.Path == "/healthz" || r.URL.Path == "/readyz")

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"peerstat/internal/agent"
+	"peerstat/internal/agent/local"
 	"peerstat/internal/ingest/relabel"
 	"peerstat/internal/serve/render"
 )
@@ -64,11 +65,16 @@ func Listen(cfg ListenConfig, a *agent.Agent, view *render.View, log *slog.Logge
 		log.Info("serving HTTPS", "https", s.conns.ports[1].Addr().String())
 	}
 	s.http = &http.Server{
-		Handler: s, ConnContext: withConn, MaxHeaderBytes: maxHeader, IdleTimeout: idleTimeout,
+		Handler: s, BaseContext: s.baseContext, ConnContext: withConn, MaxHeaderBytes: maxHeader, IdleTimeout: idleTimeout,
 		ReadHeaderTimeout: headTimeout, ReadTimeout: clientTimeout, WriteTimeout: 2 * clientTimeout,
 		ErrorLog: slog.NewLogLogger(log.Handler(), slog.LevelDebug),
 	}
 	return s, nil
+}
+
+// baseContext gives every route, also those that are added to Mux, the means to be charged for what it holds.
+func (s *Server) baseContext(net.Listener) context.Context {
+	return local.WithQueryReader(s.memory.Over(context.Background()), s.readQuery)
 }
 
 // open adds a port.

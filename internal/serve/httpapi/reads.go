@@ -25,19 +25,6 @@ const (
 	slowestClient = 512 << 10
 )
 
-var defaultQuantiles = []float64{0.5, 0.99}
-
-// parse reads a request's query and holds room for it, or else refuses the request.
-func (s *Server) parse(w http.ResponseWriter, r *http.Request, extra ...string) (query.Query, bool) {
-	q, err := query.Parse(r.URL.RawQuery, extra...)
-	if err != nil {
-		s.refuse(w, http.StatusBadRequest, "http_bad_request", err.Error())
-		return q, false
-	}
-	q.SetQuantiles(defaultQuantiles)
-	return q, s.hold(w, r, q.Size())
-}
-
 // refuseRead replies with an error of the view's.
 func (s *Server) refuseRead(w http.ResponseWriter, err error) {
 	if errors.Is(err, query.ErrTooLarge) {

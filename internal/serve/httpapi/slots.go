@@ -33,12 +33,17 @@ func (s *Server) take(w http.ResponseWriter, from slots, n int64) bool {
 
 // queue is take after waiting for a turn.
 func (s *Server) queue(w http.ResponseWriter, r *http.Request, from slots, n int64) bool {
+	return from.wait(r.Context(), n) || s.take(w, from, n)
+}
+
+// wait claims n slots, and reports whether they came free in time.
+func (from slots) wait(ctx context.Context, n int64) bool {
 	if from.TryAcquire(n) {
 		return true
 	}
-	ctx, cancel := context.WithTimeout(r.Context(), queueLimit)
+	ctx, cancel := context.WithTimeout(ctx, queueLimit)
 	defer cancel()
-	return from.Acquire(ctx, n) == nil || s.take(w, from, n)
+	return from.Acquire(ctx, n) == nil
 }
 
 func (s *Server) busy(w http.ResponseWriter, limit string) {
