@@ -21,7 +21,7 @@ const shownFailures = 10
 
 // modes are the ways to make a schedule of a seed.
 var modes = map[string]func(seed uint64) *scenario.Scenario{
-	"plain": scenario.Random, "broken-links": scenario.BrokenLinks, "shapes": scenario.Shaped, "mixed": aim.Mixed, "short": aim.Short,
+	"plain": scenario.Random, "broken-links": scenario.BrokenLinks, "shapes": scenario.Shaped, "mixed": aim.Mixed, "short": aim.Short, "stops": scenario.Stops,
 }
 
 func modeNames() string { return strings.Join(slices.Sorted(maps.Keys(modes)), ", ") }
@@ -33,6 +33,7 @@ func fuzzCommand() *cobra.Command {
 		seed       uint64
 		name, mode string
 		links      bool
+		thorough   bool
 	)
 	cmd := &cobra.Command{
 		Use:   "fuzz",
@@ -60,12 +61,13 @@ func fuzzCommand() *cobra.Command {
 			}
 			draw := func(seed uint64) *scenario.Scenario {
 				s := plain(seed)
+				s.Thorough = thorough
 				_ = s.AddSeries(series) // accepted above
 				return s
 			}
 			seed = seedOrFresh(cmd, seed)
 			cmd.SetOut(cmd.OutOrStdout())
-			cmd.Printf("peerstat-lab fuzz --engine %s --mode %s%s --schedules %d --seed %d\n", name, mode, seriesArguments(series), schedules, seed)
+			cmd.Printf("peerstat-lab fuzz --engine %s --mode %s%s --thorough=%t --schedules %d --seed %d\n", name, mode, seriesArguments(series), thorough, schedules, seed)
 			t := tally{seeds: map[check.Rule][]failure{}}
 			progress := newProgress(cmd, schedules)
 			err = bench.Fuzz(cmd.Context(), draw, seed, schedules, factory, func(o bench.Outcome) {
@@ -86,6 +88,7 @@ func fuzzCommand() *cobra.Command {
 	cmd.Flags().Uint64Var(&seed, "seed", 0, "seed of the first schedule; the others count up from it (default: a fresh one)")
 	cmd.Flags().BoolVar(&links, "broken-links", false, "short for --mode broken-links")
 	cmd.Flags().StringVar(&mode, "mode", "plain", "one of "+modeNames())
+	cmd.Flags().BoolVar(&thorough, "thorough", true, "run long jobs late, read windows, regions and past epochs, let series come and go, and demand more of a stop")
 	seriesFlags(cmd, &series)
 	engineFlag(cmd, &name)
 	return cmd

@@ -53,7 +53,7 @@ func wantSound(t *testing.T, draw func(uint64) *scenario.Scenario, flags string,
 	err = bench.Fuzz(t.Context(), draw, first, schedules, factory, func(o bench.Outcome) {
 		run++
 		if o.Failed() {
-			t.Errorf("replay with: go run ./cmd/peerstat-lab fuzz %s--schedules 1 --seed %d\n%s", flags, o.Scenario.Seed, o)
+			t.Errorf("replay with: go run ./cmd/peerstat-lab fuzz %s--thorough=%t --schedules 1 --seed %d\n%s", flags, o.Scenario.Thorough, o.Scenario.Seed, o)
 		}
 	})
 	if err != nil || run != schedules {

@@ -29,6 +29,7 @@ const (
 	Expectation  Rule = "expected and status"
 	Finality     Rule = "a final answer never changes"
 	Replacement  Rule = "a replacement counts fewer only after a failure"
+	Views        Rule = "windows and regions add up"
 	Unattributed Rule = "the counted processes could not be worked out"
 )
 
@@ -150,7 +151,12 @@ type epochCheck struct {
 	answers  [][]Answer
 	side     side
 	readings *readings
-	verdicts map[*Figures]*verdict
+	// series is nil if no metric has labels.
+	series *seriesTruth
+	// covers has the processes of each that has been looked for, with coverSearch.
+	covers      map[Cover]set
+	coverSearch *search
+	verdicts    map[*Figures]*verdict
 	// distinct lists the verdicts.
 	distinct []*verdict
 }
@@ -178,6 +184,7 @@ func (c *checker) check(epoch int64) *EpochReport {
 		byMark:   make(map[uint64]int, len(c.ids)),
 		answers:  make([][]Answer, len(c.ids)),
 		verdicts: map[*Figures]*verdict{},
+		covers:   map[Cover]set{},
 	}
 	for i, p := range c.rec.Processes {
 		e.marks[i] = c.ids[i].Mark(p.Boot, c.rec.Base+epoch)
@@ -189,11 +196,17 @@ func (c *checker) check(epoch int64) *EpochReport {
 	e.report.Answers = len(c.byEpoch[epoch])
 	e.side = e.findSide()
 	e.readings = e.gatherReadings()
+	e.coverSearch = e.newSearch()
+	if c.s.Labelled != nil {
+		e.series = e.gatherSeries()
+	}
 	e.judgeFigures()
 	e.checkSequences()
 	e.checkConvergence()
-	e.checkHandOvers()
 	e.checkReads()
+	e.checkOutlines()
+	e.checkReviews()
+	e.checkHandOvers()
 	e.measureDelays()
 	e.report.Bytes = c.rec.bytes(epoch, epoch)
 	return e.report

@@ -18,6 +18,7 @@ type Read struct {
 	// At is clock.Never while there is no reply.
 	At    time.Duration
 	Epoch int64
+	Final bool
 	// Failure says why there are no figures.
 	Failure string
 	Metrics []*Metric
@@ -77,10 +78,10 @@ func GroupKey(by []string, value func(label string) string) string {
 
 // checkReads tests every labelled metric that was read, and what the readers end on.
 func (e *epochCheck) checkReads() {
-	if e.s.Labelled == nil {
+	series := e.series
+	if series == nil {
 		return
 	}
-	series := e.gatherSeries()
 	var agreed *Read
 	for i, p := range e.rec.Processes {
 		var last *Read

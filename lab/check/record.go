@@ -30,6 +30,8 @@ type Record struct {
 	// Merges maps the fingerprint of a merged summary to those of its parts.
 	// It is a hint that the checker verifies, and nil where merges cannot be seen.
 	Merges map[uint64][]uint64
+	// Outlines holds, by epoch, whom each total of a stripe counted. It is nil where they cannot be seen.
+	Outlines map[int64][]Cover
 	// Contacts holds, by epoch and machine, the machines that it had as contacts when the epoch
 	// opened. Where it is nil, every working link counts, which demands no less of the nodes.
 	Contacts [][][]int32
@@ -58,7 +60,8 @@ type Process struct {
 	// Load is how many writes to scenario.LoadCounter it confirmed, by epoch.
 	Load map[int64]uint64
 	// Reads are all that it gave of labelled metrics, in order of time.
-	Reads []Read
+	Reads   []Read
+	Reviews []*Review
 	// Answers are all that it gave, in order of time, replacements too.
 	Answers []Answer
 }

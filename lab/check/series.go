@@ -23,8 +23,6 @@ type seriesTruth struct {
 	mayFold   bool
 	// covered holds the processes that each checked metric covers, or nil if they could not be worked out.
 	covered map[*Metric]set
-	sets    map[uint64]set
-	search  *search
 }
 
 // written is an observation, or what was added to a counter.
@@ -37,7 +35,7 @@ func (e *epochCheck) gatherSeries() *seriesTruth {
 	c := e.s.Labelled
 	t := &seriesTruth{
 		epochCheck: e, catalogue: c, written: make([][]written, len(c.Metrics)),
-		covered: map[*Metric]set{}, sets: map[uint64]set{}, search: e.newSearch(),
+		covered: map[*Metric]set{},
 	}
 	for range c.Metrics {
 		t.reporters = append(t.reporters, newSet(len(e.marks)))
@@ -97,14 +95,7 @@ func (t *seriesTruth) check(m *Metric) {
 	if _, done := t.covered[m]; done {
 		return
 	}
-	members, known := t.sets[m.Fingerprint]
-	if !known {
-		members = t.attribute(&Figures{Counted: m.Counted, Fingerprint: m.Fingerprint}, t.search)
-		if members != nil {
-			t.checkMembers(members)
-		}
-		t.sets[m.Fingerprint] = members
-	}
+	members := t.membersOf(m.Name, Cover{m.Counted, m.Fingerprint})
 	t.covered[m] = members
 	t.report.Series += len(m.Groups)
 	index := slices.IndexFunc(t.catalogue.Metrics, func(metric scenario.Metric) bool { return metric.Name == m.Name })
@@ -113,10 +104,7 @@ func (t *seriesTruth) check(m *Metric) {
 		t.fail(ExactlyOnce, "nobody wrote %.24s", m.Name)
 		return
 	case members == nil:
-		t.fail(Unattributed, "no set of processes was found for %s, with fingerprint %016x, counting %d", m.Name, m.Fingerprint, m.Counted)
 		return
-	case m.Counted != members.size():
-		t.fail(ExactlyOnce, "%s counts %d, but its fingerprint covers %d processes", m.Name, m.Counted, members.size())
 	}
 
 	whole, groups := t.split(index, m.By, members)
@@ -167,11 +155,16 @@ func (t *seriesTruth) split(metric int, by []string, members set) (whole sample,
 	return whole, groups
 }
 
-func (t *seriesTruth) checkGroup(name string, got Group, want sample, distribution, mayFold bool) {
-	amount := uint64(want.total())
+// amount is a counter's total, or a distribution's count.
+func (s sample) amount(distribution bool) uint64 {
 	if distribution {
-		amount = uint64(len(want.sorted))
+		return uint64(len(s.sorted))
 	}
+	return uint64(s.total())
+}
+
+func (t *seriesTruth) checkGroup(name string, got Group, want sample, distribution, mayFold bool) {
+	amount := want.amount(distribution)
 	switch exact := got.AtMost == got.Amount; {
 	case distribution != (got.Spread != nil):
 		t.fail(ExactlyOnce, "%s is of the wrong kind", name)

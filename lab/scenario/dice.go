@@ -26,6 +26,10 @@ const (
 	forShape
 	forSeries
 	forFirstRead
+	forJob
+	forEbb
+	forReview
+	forStops
 )
 
 // dice is a SplitMix64 generator. It is a value, so that a pure function can

@@ -37,6 +37,9 @@ type Scenario struct {
 	Labelled *Catalogue
 	// LoadEvery, if not zero, is how often each node also adds one to LoadCounter.
 	LoadEvery time.Duration
+	// Thorough makes the simulator run a node's long jobs late, as the agent does, and read past epochs, windows and regions.
+	// Labelled series then come and go, and the checker demands more of a clean stop.
+	Thorough bool
 
 	// Loss is the chance that any datagram is lost, before Links apply.
 	Loss  float64

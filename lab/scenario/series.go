@@ -172,7 +172,7 @@ func (s *Scenario) Samples(node int, epoch int64) (samples []Sample) {
 	if s.Labelled == nil {
 		return nil
 	}
-	d, median := s.roll(forSeries, uint64(node), uint64(epoch)), s.median(node, 0)
+	d, median, ebb := s.roll(forSeries, uint64(node), uint64(epoch)), s.median(node, 0), s.ebbs(epoch)
 	for _, p := range s.Labelled.pools {
 		if node%10 < p.fromNode || node%10 >= p.toNode {
 			continue
@@ -183,6 +183,9 @@ func (s *Scenario) Samples(node int, epoch int64) (samples []Sample) {
 				continue
 			}
 			drawn[i] = true
+			if ebb && i >= ebbSeries {
+				continue
+			}
 			sample, series := Sample{Series: i}, s.Labelled.Series[i]
 			if s.Labelled.Metrics[series.Metric].Distribution {
 				sample.Observations = s.observe(d, median*series.scale)

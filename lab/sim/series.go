@@ -68,7 +68,7 @@ func (m *machine) watchSeries() {
 		return
 	}
 	m.node.Watch(m.clock(), nil, func(r node.Result) {
-		read := check.Read{At: m.shard.now, Epoch: r.Epoch - w.base}
+		read := check.Read{At: m.shard.now, Epoch: r.Epoch - w.base, Final: r.Final}
 		read.Metrics, read.Failure = w.metricsOf(r, w.s.Labelled.Labels)
 		life.Reads = append(life.Reads, read)
 	})
@@ -80,7 +80,7 @@ func (m *machine) read(first scenario.FirstRead) {
 	life.Reads = append(life.Reads, check.Read{Asked: first.At, At: clock.Never, Epoch: epoch})
 	m.node.Read(m.clock(), node.Ask{Epoch: new(w.base + epoch), Metrics: []string{first.Metric}}, func(r node.Result, err error) {
 		read := &life.Reads[at]
-		read.At = m.shard.now
+		read.At, read.Final = m.shard.now, r.Final
 		if err != nil {
 			read.Failure = err.Error()
 			return
