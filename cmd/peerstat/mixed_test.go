@@ -6,6 +6,7 @@ import (
 	"math/bits"
 	"net"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -19,8 +20,11 @@ import (
 	"peerstat/internal/testtool"
 )
 
-// releasedVariable names a build of the last release with datagram format 2. .ci/run makes one if the checkout has the history.
+// releasedVariable names a folder of earlier releases' builds, each named by its commit. .ci/run makes one if the checkout has the history.
 const releasedVariable = "PEERSTAT_TEST_RELEASED"
+
+// These are the last releases with each datagram format.
+const format2, format3 = "c5aead8", "78fb152"
 
 var halfway = flag.Duration("halfway", (ledger.StopEpochs+4)*time.Second, "how long a mixed fleet stays as it is; by default until stopped nodes are no longer expected")
 
@@ -46,13 +50,13 @@ type member struct {
 	upgraded bool
 }
 
-func newMixedFleet(t *testing.T, size int, flags ...string) *mixedFleet {
-	released := os.Getenv(releasedVariable)
-	if released == "" {
-		t.Skipf("set %s to a build of the release with format 2", releasedVariable)
+func newMixedFleet(t *testing.T, release string, size int, flags ...string) *mixedFleet {
+	builds := os.Getenv(releasedVariable)
+	if builds == "" {
+		t.Skipf("set %s to a folder that has a build named %s", releasedVariable, release)
 	}
 	f := &mixedFleet{
-		network: newNetwork(t, 0), released: released, running: make([]atomic.Pointer[member], size),
+		network: newNetwork(t, 0), released: filepath.Join(builds, release), running: make([]atomic.Pointer[member], size),
 		expects: slices.Contains(flags, "--expect"), written: map[int64]uint64{},
 	}
 	f.nodes = make([]*process, size)
@@ -77,7 +81,7 @@ func newMixedFleet(t *testing.T, size int, flags ...string) *mixedFleet {
 		cancel()
 		clients.Wait()
 		t.Logf("%d answers were checked, and %d were of a part of the fleet, from new agents", f.answers, f.halves)
-		if f.halves == 0 {
+		if release == format2 && f.halves == 0 {
 			t.Error("no new agent was read while the fleet was mixed")
 		}
 	})
@@ -170,7 +174,7 @@ func (f *mixedFleet) judge(i int, upgraded bool, a api.Answer) {
 
 func TestAFleetIsUpgradedFromFormat2AndRolledBack(t *testing.T) {
 	t.Parallel()
-	f := newMixedFleet(t, 8)
+	f := newMixedFleet(t, format2, 8)
 	f.startsFromState(0, true)
 	f.roll(true, 1, 2, 3, 4)
 	time.Sleep(*halfway)
@@ -186,12 +190,25 @@ func TestAFleetIsUpgradedFromFormat2AndRolledBack(t *testing.T) {
 	f.awaitWhole()
 }
 
+// The two releases have one datagram format, so a fleet of both is whole.
+func TestAFleetIsUpgradedFromFormat3AndRolledBack(t *testing.T) {
+	t.Parallel()
+	f := newMixedFleet(t, format3, 8)
+	for _, upgraded := range []bool{true, false} {
+		f.startsFromState(0, upgraded)
+		f.roll(upgraded, 1, 2, 3)
+		f.awaitWhole()
+		f.roll(upgraded, 4, 5, 6, 7)
+		f.awaitWhole()
+	}
+}
+
 func TestAnUpgradeFromFormat2IsRolledBackPartWay(t *testing.T) {
 	t.Parallel()
 	for name, flags := range map[string][]string{"with --expect": {"--expect", "8"}, "with no saved state": {"--data-dir", ""}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			f := newMixedFleet(t, 8, flags...)
+			f := newMixedFleet(t, format2, 8, flags...)
 			f.roll(true, 0, 1, 2, 3, 4, 5)
 			time.Sleep(*halfway)
 			f.roll(false, 0, 1, 2)
@@ -204,7 +221,7 @@ func TestAnUpgradeFromFormat2IsRolledBackPartWay(t *testing.T) {
 
 func TestARegionIsUpgradedFromFormat2BeforeItsSeeds(t *testing.T) {
 	t.Parallel()
-	f := newMixedFleet(t, 8)
+	f := newMixedFleet(t, format2, 8)
 	f.roll(true, 7, 5, 3)
 	time.Sleep(*halfway)
 	f.roll(true, 1, 6, 4, 2)
