@@ -22,7 +22,8 @@ func TestAStripeWhoseCandidatesWereAllSilentTriesThemAgain(t *testing.T) {
 	root := f.stripeRoot()
 	r := f.processes[slices.IndexFunc(f.processes, func(p *process) bool { return p != root })].stripe()
 	best := r.tree.peer(root.h.Self)
-	best.goneUntil, best.probe = f.now.Mono+time.Second, nil
+	best.End(root.h.Boot)
+	best.probe = nil
 	r.ladder.choice = choice{passed: []candidate{{Peer: root.h.Self}}}
 	r.seekParent()
 	if best.probe == nil {
