@@ -25,7 +25,10 @@ type peak struct {
 
 // with returns the peaks after a fall from a count.
 func (p peaks) with(next peak) peaks {
-	p = slices.Concat(p.within(math.MinInt64, next.nodes), peaks{next})
+	if p = p.within(math.MinInt64, next.nodes); len(p) > 0 {
+		next.epoch = max(next.epoch, p[len(p)-1].epoch) // a clock may have been ahead
+	}
+	p = slices.Concat(p, peaks{next})
 	if len(p) <= maxPeaks {
 		return p
 	}
@@ -76,7 +79,7 @@ func (p peaks) append(b []byte) []byte {
 func readPeaks(r *wire.Reader) (p peaks) {
 	var epoch int64
 	for range r.Int(maxPeaks) {
-		epoch += int64(r.Int(math.MaxUint32))
+		epoch += int64(r.Int(int(maxEpoch - epoch)))
 		p = p.with(peak{epoch, r.Int(summary.MaxNodes)})
 	}
 	return p
