@@ -34,6 +34,48 @@ type file struct {
 	// info is from the last look. What was added later waits for the next.
 	info   os.FileInfo
 	active time.Time
+
+	standing standing
+	// follows is the file that was the log before this one, until this one's first line has been read.
+	follows *file
+	// moved is set while another file is the log, and writtenSinceMoved once this one has grown after that was seen.
+	moved, writtenSinceMoved bool
+}
+
+// standing is how sure it is that a file's lines are the log's.
+type standing uint8
+
+const (
+	seenAsLog standing = iota
+	// guessed is taken for a rotation by its name and its time.
+	guessed
+	// doubted was guessed, and has grown since, as another writer's log would.
+	doubted
+)
+
+// lastWritten returns the file, or if it is empty the one that it follows.
+func (f *file) lastWritten() *file {
+	if f.info.Size() == 0 {
+		return f.follows
+	}
+	return f
+}
+
+// beginsInsideALine reports whether the file's first line may be the rest of one that the file before it, which has been read, leaves unfinished.
+// It is not if that one's writer has stayed with it.
+func (f *file) beginsInsideALine() bool {
+	last := f.follows
+	if last == nil || last.offset >= last.info.Size() {
+		return false
+	}
+	return !last.writtenSinceMoved || last.info.ModTime().Before(f.info.ModTime())
+}
+
+// end returns the place at which the file ends.
+func (f *file) end() place {
+	mark := make([]byte, min(f.info.Size(), markBytes))
+	_, _ = f.ReadAt(mark, f.info.Size()-int64(len(mark))) // What cannot be read matches nothing.
+	return place{f.info.Size(), mark}
 }
 
 func open(path string) (*file, error) {

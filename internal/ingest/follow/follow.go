@@ -7,6 +7,7 @@
 package follow
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -48,6 +49,10 @@ type Log struct {
 	files  []*file
 	buffer []byte
 	folder os.FileInfo
+	// bystanders are the files that were beside the log at rotated.
+	bystanders []bystander
+	// listed are those that were beside it when it was last seen in place.
+	listed []neighbour
 	// looked is the time of the latest look at the files, and since that of the one before.
 	looked, since time.Time
 	// rotated is when the last file began to be the log.
@@ -73,9 +78,13 @@ func Open(ctx context.Context, path string) (*Log, error) {
 	// The writer may still have the file that was rotated last.
 	if rotations := l.rotations(time.Time{}); len(rotations) > 0 && !rotations[len(rotations)-1].zipped() {
 		if old, err := open(rotations[len(rotations)-1].path); err == nil {
-			l.files = []*file{old, f}
+			old.standing, l.files = guessed, []*file{old, f}
+			if f.info.Size() == 0 {
+				f.follows = old
+			}
 		}
 	}
+	l.noteBystanders()
 	for _, f := range l.files {
 		if err := f.skipToEnd(l.buffer); err != nil {
 			return nil, errors.Join(err, l.Close())
@@ -118,12 +127,35 @@ func (l *Log) Next() (Chunk, error) {
 // read takes lines from the oldest file that had any at the last look.
 func (l *Log) read() ([]byte, error) {
 	for _, f := range l.files {
-		if text, err := f.lines(l.buffer); err != nil || len(text) > 0 {
+		if text, err := l.linesOf(f); err != nil || len(text) > 0 {
 			return text, err
 		}
 	}
 	l.closeSpent() // Only now is all read that they had.
 	return nil, nil
+}
+
+// linesOf returns a file's next lines, without those that may not be whole lines of the log.
+func (l *Log) linesOf(f *file) ([]byte, error) {
+	for {
+		text, err := f.lines(l.buffer)
+		if err != nil || len(text) == 0 {
+			return nil, err
+		}
+		if f.beginsInsideALine() {
+			l.doubt, text = doubtCut, text[bytes.IndexAny(text, "\r\n")+1:]
+		}
+		f.follows = nil
+		if f.standing == doubted {
+			l.doubt = f.Name() + doubtGuessed
+			if l.current().info.Size() > 0 { // Otherwise the log's writer has most likely not reopened it.
+				text = nil
+			}
+		}
+		if len(text) > 0 {
+			return text, nil
+		}
+	}
 }
 
 // closeSpent closes the files that the writer has left. Until a later one has lines, it may only be quiet.
