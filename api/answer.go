@@ -51,6 +51,7 @@ type Answer struct {
 	Fingerprint string `json:"fingerprint,omitzero"`
 	// LabelledCounted is set if some of the metrics asked for were collected from other nodes than Counted, and is the fewest
 	// that any were. A metric that is absent may then have been reported by a node that was left out.
+	// Zero always means not set: metrics that were collected from no node make the answer NotConverged.
 	LabelledCounted int `json:"labelled_counted,omitzero"`
 	// Warnings say in words why the figures may not be what the reader meant to ask for.
 	Warnings []string `json:"warnings,omitempty"`

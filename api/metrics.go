@@ -93,10 +93,10 @@ type Bucket struct {
 }
 
 // CountsNodes reports whether Nodes and Coverage say anything. For some groups they are not known.
-func (s Spread) CountsNodes() bool { return s.Nodes+s.Incomplete > 0 || s.Intermittent }
+func (s Spread) CountsNodes() bool { return s.Nodes+s.Incomplete+s.Counted > 0 || s.Intermittent }
 
 // CountsNodes reports whether Count and Coverage say anything. For some groups they are not known.
-func (c Counter) CountsNodes() bool { return c.Count+c.Incomplete > 0 || c.Intermittent }
+func (c Counter) CountsNodes() bool { return c.Count+c.Incomplete+c.Counted > 0 || c.Intermittent }
 
 // Counter is the total of a counter, or of one of its groups.
 // A group has Labels, and none of the fields that count nodes.

@@ -231,9 +231,12 @@ func (r *read) fetch(w want) {
 // await fetches a stripe's layers as the readers of its epoch do, in whatever version the node has when they are here.
 func (p *Reader) await(q recall.Query, done func(recall.Cover, [][]byte, error)) {
 	p.Series.Await(q.Total.Epoch, q.Lane, q.Names, p.Now.Mono+awaitFor, func(o engine.Outline, layers [][]byte) {
-		if layers == nil {
+		switch {
+		case layers == nil:
 			done(recall.Cover{}, nil, errTooSlow)
-		} else {
+		case o.Counted == 0:
+			done(recall.Cover{}, nil, errNoTotal)
+		default:
 			done(recall.Cover{Counted: o.Counted, Fingerprint: o.Fingerprint}, layers, nil)
 		}
 	})

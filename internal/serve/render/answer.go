@@ -22,6 +22,9 @@ const matchLimit = 2 * time.Second
 
 var errSlowMatch = fmt.Errorf("%w: match takes over %v, so simplify its patterns, or name fewer metrics", query.ErrTooLarge, matchLimit)
 
+// fromNoNode is why figures that count no node are not given. Their zeros would pass for readings.
+const fromNoNode = "the labelled metrics of that epoch were collected from no node"
+
 // head returns what every answer has, figures or not.
 func head(a agent.Answer) api.Answer {
 	return api.Answer{
@@ -71,6 +74,9 @@ func region(r total.Region) api.Region {
 
 // build renders an answer that has a total, and returns its cost.
 func build(ctx context.Context, r reading, q query.Query) (api.Answer, int, error) {
+	if fewestCounted(r.Figures) == 0 {
+		return refused(r.Answer, fromNoNode), 0, nil
+	}
 	out := counts(r.Answer, q.RegionCounts)
 	out.RegionsError = r.regionsError
 	of := expectation{nodes: out.Expected}
