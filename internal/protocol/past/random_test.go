@@ -23,9 +23,6 @@ func TestWindowsAmidRandomFaults(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			s := scenario.Random(seed)
-			if len(s.Nodes) > 80 {
-				t.Skip("a large fleet takes too long")
-			}
 			f := fleetOf(t, s, smallStripes)
 			windows, compared := map[*node.Node][]node.Result{}, 0
 			for turn := 0; f.Now() < s.Calendar().Deadline(s.Last()+2); turn++ {
