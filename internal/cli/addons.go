@@ -56,6 +56,8 @@ type host struct {
 type heirs interface {
 	Bequeath(feeder string, state []byte)
 	Inherit(feeder string) []byte
+	// LastSaved is a time at which an earlier process ran, or zero.
+	LastSaved() time.Time
 }
 
 // ruleFlags declares --SOURCE-keep and --SOURCE-drop, and returns how to get the source's rules.
@@ -146,7 +148,12 @@ func otlpAddon(flags *pflag.FlagSet, scales *growth.Scales) starter {
 // displaysAddon serves the Prometheus pages and the dashboard. They have no flags.
 func displaysAddon(*pflag.FlagSet) starter {
 	return func(ctx context.Context, h host) error {
-		prom.Register(ctx, h.Mux, h.Source, h.Epoch)
+		totals := prom.Register(ctx, h.Mux, h.Source, h.Epoch)
+		totals.Resume(h.Heirs.Inherit("prometheus"), h.Heirs.LastSaved())
+		h.Feeders.Go(func() {
+			<-ctx.Done()
+			h.Heirs.Bequeath("prometheus", totals.State())
+		})
 		dashboard.Register(h.Mux)
 		return nil
 	}

@@ -1,6 +1,6 @@
 // Package local is what a running agent offers to the other parts of its process:
 // feeders write through a Sink and displays read through a Source. Both are safe
-// for concurrent use, and only Source.Query waits on the network.
+// for concurrent use, and only Source.Query and Source.Refill wait on the network.
 package local
 
 import (
@@ -30,6 +30,8 @@ type Source interface {
 	// the node must fetch, and is not converged if they cannot be had. The answer's memory is set aside until
 	// ctx ends, so pass a request's context. The error is query.ErrBusy, a query.ErrTooLarge or the context's.
 	Query(ctx context.Context, q query.Query) (api.Answer, error)
+	// Refill has the node fetch the final answers that it missed, and waits for that until ctx ends.
+	Refill(ctx context.Context)
 	// The next three give only the metrics that every node holds, and take only a few quantiles.
 
 	// Latest returns the newest answer that is at most two epochs old, or one that is not converged.

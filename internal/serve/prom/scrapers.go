@@ -1,13 +1,14 @@
 package prom
 
 import (
-	"hash/maphash"
 	"maps"
 	"net"
 	"net/http"
 	"strconv"
 	"sync"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 )
 
 const (
@@ -15,6 +16,8 @@ const (
 	patience = 5 * time.Second
 	// maxScrapers is how many pairs of a Prometheus and a page are remembered.
 	maxScrapers = 1024
+	// longestInterval is the longest between scrapes with which Prometheus still graphs a series well.
+	longestInterval = 2 * time.Minute
 )
 
 // timeoutOf returns the timeout that Prometheus, and what stands in for it, sends with a scrape.
@@ -44,9 +47,9 @@ func (s scrape) counter(value float64, born time.Time) float64 {
 
 // scrapers remembers when each Prometheus last scraped each page.
 type scrapers struct {
-	seed maphash.Seed
-	mu   sync.Mutex
-	last map[uint64]time.Time
+	started time.Time // the process
+	mu      sync.Mutex
+	last    map[uint64]time.Time
 }
 
 func (ss *scrapers) begin(r *http.Request) scrape {
@@ -55,14 +58,18 @@ func (ss *scrapers) begin(r *http.Request) scrape {
 		return s
 	}
 	host, _, _ := net.SplitHostPort(r.RemoteAddr)
-	key := maphash.String(ss.seed, host+" "+r.URL.RequestURI())
+	key := xxhash.Sum64String(host + " " + r.URL.RequestURI())
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
-	s.previous = ss.last[key]
+	previous, known := ss.last[key]
+	s.previous = previous
+	if !known && s.at.Sub(ss.started) < longestInterval {
+		s.previous = ss.started // It may have been scraping an earlier process, and must see each counter start again.
+	}
 	if len(ss.last) == maxScrapers {
 		maps.DeleteFunc(ss.last, func(_ uint64, at time.Time) bool { return s.at.Sub(at) > followFor })
 	}
-	if len(ss.last) < maxScrapers || !s.previous.IsZero() {
+	if len(ss.last) < maxScrapers || known {
 		ss.last[key] = s.at
 	}
 	return s

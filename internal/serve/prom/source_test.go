@@ -20,6 +20,15 @@ type script struct {
 	status  api.Status
 	// fetch, if set, turns an epoch's headline into the answer to a query.
 	fetch func(api.Answer, query.Query) (api.Answer, error)
+	// sleptThrough are epochs of which the node has no answer until it is refilled, which fails while it is cutOff.
+	sleptThrough map[int64]bool
+	cutOff       bool
+}
+
+func (s *script) Refill(context.Context) {
+	if !s.cutOff {
+		s.sleptThrough = nil
+	}
 }
 
 func (s *script) Query(_ context.Context, q query.Query) (api.Answer, error) {
@@ -49,6 +58,9 @@ func (s *script) Answer(epoch int64, _ []float64) api.Answer {
 	}
 	a.Epoch, a.EpochSeconds, a.Final = epoch, 10, epoch <= int64(len(s.answers))-2
 	a.AgeSeconds = float64(int64(len(s.answers))-epoch)*10 + 3
+	if s.sleptThrough[epoch] {
+		return api.Answer{Status: api.NotConverged, Epoch: epoch, EpochSeconds: 10, AgeSeconds: a.AgeSeconds}
+	}
 	return a
 }
 

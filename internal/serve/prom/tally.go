@@ -1,6 +1,7 @@
 package prom
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"math"
@@ -12,14 +13,15 @@ import (
 
 	"peerstat/api"
 	"peerstat/internal/agent/local"
+	"peerstat/internal/base/clock"
 	"peerstat/internal/figures/query"
 )
 
 const (
 	// longestWindow is the longest that starts exactly where it is asked to.
 	longestWindow = 10 * time.Minute
-	// retry is how long after it should have been added an epoch is still tried.
-	retry = time.Minute
+	// Epochs that have been final for longer than singlyFor are read in windows.
+	singlyFor = 75 * time.Second
 
 	// maxGroupBytes bounds all tallies together. Past it new groups go to their metric's
 	// other group, and past maxBytes new metrics are left out.
@@ -71,23 +73,30 @@ type tally struct {
 	query  query.Query
 	// headline marks the tally of the counters that come to every node unasked.
 	headline bool
-	started  time.Time     // the process
+	course   *course
 	bytes    *atomic.Int64 // of all tallies
 
-	// turn is held while catching up, and guards the two fields after it.
+	// turn is held while catching up, and guards the field after it.
 	turn     chan struct{}
-	added    map[int64]bool
-	caughtUp time.Time
+	failures map[int64]failure
 
 	mu     sync.Mutex
 	series map[seriesKey]series // nil once released
+	added  clock.EpochSet
 	extent extent
+	// frozen is set once the sums have been saved for the next process.
+	frozen bool
 }
+
+// failure says since when an epoch's figures could not be fetched, and when to try again.
+type failure struct{ since, retryAt time.Time }
 
 // extent says how much a tally has added up.
 type extent struct {
 	epochs   int
 	coverage float64 // the sum of their coverages
+	// last is the newest epoch that had ended when the tally last caught up.
+	last int64
 }
 
 // plain reports whether the tally's counters are whole metrics. Then it leaves to the
@@ -97,34 +106,21 @@ func (t *tally) plain() bool {
 }
 
 // catchUp adds the epochs that have become final, the newest first, until ctx ends.
-// One that stays out of reach is given up, since adding it late would show as a burst.
-func (t *tally) catchUp(ctx context.Context) {
+// It reports whether there are others, of which the node has no answer and its peers may.
+func (t *tally) catchUp(ctx context.Context) (gaps bool) {
 	select {
 	case t.turn <- struct{}{}:
 		defer func() { <-t.turn }()
 	case <-ctx.Done():
-		return
+		return false
 	}
-	now, latest := time.Now(), countsOf(t.source, nil)
-	length := latest.EpochSeconds
-	grace, furthest := retry.Seconds()+3*length, kept.Seconds()
-	ageOf := func(epoch int64) float64 { return latest.AgeSeconds + float64(latest.Epoch-epoch)*length }
-	oldest := min(now.Sub(t.started).Seconds(), min(now.Sub(t.caughtUp).Seconds(), furthest)+grace)
-	t.caughtUp = now
-	maps.DeleteFunc(t.added, func(epoch int64, _ bool) bool { return ageOf(epoch) > furthest+2*grace })
-
-	var wanted []api.Answer // the headlines of the epochs to add, the newest first
-	for epoch := latest.Epoch; ageOf(epoch) < oldest; epoch-- {
-		if t.added[epoch] {
-			continue
-		}
-		if head := countsOf(t.source, &epoch); head.Final && head.Status != api.NotConverged {
-			wanted = append(wanted, t.withCounters(head))
-		}
-	}
+	latest := countsOf(t.source, nil)
+	wanted, gaps := t.wanted(latest)
+	length, old := latest.EpochSeconds, endingAfter(latest, singlyFor)
+	untried := func(head api.Answer) bool { return t.failures[head.Epoch] == failure{} }
 	for len(wanted) > 0 && ctx.Err() == nil {
 		n := 1
-		for !t.headline && ageOf(wanted[0].Epoch) > grace && n < len(wanted) &&
+		for !t.headline && wanted[0].Epoch < old && untried(wanted[0]) && n < len(wanted) && untried(wanted[n]) &&
 			wanted[n].Epoch == wanted[0].Epoch-int64(n) && float64(n+1)*length <= longestWindow.Seconds() {
 			n++
 		}
@@ -134,6 +130,46 @@ func (t *tally) catchUp(ctx context.Context) {
 			}
 		}
 		wanted = wanted[n:]
+	}
+	return gaps
+}
+
+// wanted returns the headlines of the epochs to add now, the newest first, and whether there are gaps.
+func (t *tally) wanted(latest api.Answer) (heads []api.Answer, gaps bool) {
+	now, reach := time.Now(), t.course.reach(latest)
+	maps.DeleteFunc(t.failures, func(epoch int64, _ failure) bool { return epoch < reach.oldest })
+	for epoch := latest.Epoch; epoch >= reach.oldest; epoch-- {
+		if t.has(epoch) || now.Before(t.failures[epoch].retryAt) {
+			continue
+		}
+		switch head := countsOf(t.source, &epoch); {
+		case !head.Final:
+			gaps = gaps || epoch <= reach.last
+		case head.Status != api.NotConverged:
+			t.course.answered(epoch)
+			if epoch >= reach.first {
+				heads = append(heads, t.withCounters(head))
+			}
+		}
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.extent.last = reach.last
+	return heads, gaps
+}
+
+func (t *tally) has(epoch int64) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.added.Has(epoch)
+}
+
+// failed notes that some epochs could not be fetched. Each is tried ever more rarely, so that it holds up no other.
+func (t *tally) failed(heads []api.Answer) {
+	now := time.Now()
+	for _, head := range heads {
+		since := cmp.Or(t.failures[head.Epoch].since, now)
+		t.failures[head.Epoch] = failure{since, now.Add(now.Sub(since))}
 	}
 }
 
@@ -164,6 +200,9 @@ func (t *tally) fetch(ctx context.Context, heads []api.Answer) (added bool) {
 		t.add(a, heads)
 		added = true
 	})
+	if !added {
+		t.failed(heads)
+	}
 	return added
 }
 
@@ -190,10 +229,13 @@ func withoutHeadlines(counters map[string]api.Counter, heads []api.Answer) map[s
 func (t *tally) add(a api.Answer, heads []api.Answer) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	if t.frozen {
+		return
+	}
 	for _, head := range heads {
-		t.added[head.Epoch] = true
+		t.added.Add(head.Epoch, head.Epoch)
 		head.LabelledCounted = a.LabelledCounted // of a window, its lowest epoch's
-		t.extent = extent{t.extent.epochs + 1, t.extent.coverage + coverage(head)}
+		t.extent.epochs, t.extent.coverage = t.extent.epochs+1, t.extent.coverage+coverage(head)
 	}
 	if t.series == nil {
 		return
@@ -293,12 +335,6 @@ func (t *tally) forget(stale func(series) bool) {
 			delete(t.series, key)
 		}
 	}
-}
-
-func (t *tally) epochs() int {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return t.extent.epochs
 }
 
 // release gives back the tally's memory.

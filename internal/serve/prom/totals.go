@@ -21,6 +21,8 @@ const (
 	followFor = 10 * time.Minute
 	// idlePeriod is how often an agent that nobody scrapes wakes to add up the headlines, which its history still holds.
 	idlePeriod = time.Minute
+	// refillWait is how long a catch-up waits for the epochs that the node missed. A later one adds those that come later.
+	refillWait = time.Second
 )
 
 var errTallies = fmt.Errorf("this agent keeps totals for %d scrape jobs already: join some, or scrape another agent", maxTallies)
@@ -28,7 +30,7 @@ var errTallies = fmt.Errorf("this agent keeps totals for %d scrape jobs already:
 // totals keeps the running totals of the headline's counters, and of each query that is scraped.
 type totals struct {
 	source   local.Source
-	started  time.Time
+	course   course
 	bytes    atomic.Int64
 	headline *tally
 	epoch    time.Duration
@@ -48,16 +50,19 @@ type followed struct {
 
 func newTotals(source local.Source, epoch time.Duration) *totals {
 	uptime := time.Duration(source.Status().UptimeSeconds * float64(time.Second))
-	ts := &totals{source: source, started: time.Now().Add(-uptime), epoch: epoch, ticker: time.NewTicker(epoch), followed: map[string]*followed{}}
-	ts.headline = ts.newTally(query.Query{})
+	ts := &totals{
+		source: source, course: course{started: time.Now().Add(-uptime), owed: noEpoch},
+		epoch: epoch, ticker: time.NewTicker(epoch), followed: map[string]*followed{},
+	}
+	ts.headline = ts.newTally()
 	ts.headline.headline = true
 	return ts
 }
 
-func (ts *totals) newTally(q query.Query) *tally {
+func (ts *totals) newTally() *tally {
 	return &tally{
-		source: ts.source, query: q, started: ts.started, bytes: &ts.bytes,
-		turn: make(chan struct{}, 1), added: map[int64]bool{}, series: map[seriesKey]series{},
+		source: ts.source, course: &ts.course, bytes: &ts.bytes,
+		turn: make(chan struct{}, 1), failures: map[int64]failure{}, series: map[seriesKey]series{},
 	}
 }
 
@@ -82,7 +87,7 @@ func (ts *totals) run(ctx context.Context) {
 				go func() {
 					ctx, cancel := context.WithTimeout(ctx, patience)
 					defer cancel()
-					f.catchUp(ctx)
+					ts.catchUp(ctx, f.tally)
 				}()
 			}
 		}
@@ -91,6 +96,19 @@ func (ts *totals) run(ctx context.Context) {
 		}
 		ts.mu.Unlock()
 	}
+}
+
+// catchUp brings up to date all that a page with t's totals shows. Only an agent that is scraped asks its peers for the
+// epochs that it missed, since that copies the whole history.
+func (ts *totals) catchUp(ctx context.Context, t *tally) {
+	unhurried := context.WithoutCancel(ctx) // the headline's tally never waits for the network
+	if gaps := ts.headline.catchUp(unhurried); gaps {
+		refilling, cancel := context.WithTimeout(ctx, refillWait)
+		defer cancel()
+		ts.source.Refill(refilling)
+		ts.headline.catchUp(unhurried)
+	}
+	t.catchUp(ctx)
 }
 
 // follow returns the tally of q's totals. To make room it drops one that no Prometheus is scraping.
@@ -114,8 +132,11 @@ func (ts *totals) follow(q query.Query, byPrometheus bool) (*tally, error) {
 			ts.followed[idlest].release()
 			delete(ts.followed, idlest)
 		}
-		f = &followed{tally: ts.newTally(q)}
+		f = &followed{tally: ts.newTally()}
 		ts.followed[key] = f
+	}
+	if f.asked.IsZero() { // An inherited tally has only its key until now.
+		f.query = q
 	}
 	if ts.idle {
 		ts.idle = false
@@ -131,8 +152,9 @@ func (ts *totals) follow(q query.Query, byPrometheus bool) (*tally, error) {
 // snapshot returns t's series in order, with the headline's added in where they belong.
 func (ts *totals) snapshot(t *tally) ([]series, extent) {
 	all, extent := t.snapshot()
+	headline, newest := ts.headline.snapshot()
+	extent.last = newest.last // t may not have had its turn
 	if t.plain() {
-		headline, _ := ts.headline.snapshot()
 		all = append(all, slices.DeleteFunc(headline, func(s series) bool { return !selects(t.query.Metrics, s.name) })...)
 	}
 	slices.SortFunc(all, func(a, b series) int {
@@ -177,9 +199,9 @@ func (ts *totals) write(p *page, t *tally, s scrape) {
 
 	p.counter("peerstat_answer_epochs_total", "Epochs whose final answers are in this page's totals.").add(float64(extent.epochs))
 	p.counter("peerstat_answer_coverage_total", "The sum over those answers of the fewest nodes that any metric was collected from, over expected nodes.").add(extent.coverage)
-	p.gauge("peerstat_answer_omitted_epochs", "Final answers since this process started whose labelled metrics are not in this page's totals.").
-		add(float64(max(ts.headline.epochs()-extent.epochs, 0)))
-	each(p.counter("peerstat_fleet_total", "A counter's sum over the final answers since this process started, partial ones included."), 0, isCounter, "")
+	p.gauge("peerstat_answer_omitted_epochs", "Epochs that have ended and are not in this page's totals, including those that a restart may have lost.").
+		add(float64(ts.course.omitted(extent)))
+	each(p.counter("peerstat_fleet_total", "A counter's sum over the final answers, partial ones included."), 0, isCounter, "")
 	each(p.counter("peerstat_observations_total", "The number of a metric's values in the final answers, partial ones included."), 0, isSpread, "")
 	each(p.counter("peerstat_folded_total", "The most that folding may have taken from a total."), 1, isFolded, "")
 	each(p.counter("peerstat_incomplete_total", "The sum over those answers of the nodes that lost some of a metric's input."), 0, isIncomplete, "")

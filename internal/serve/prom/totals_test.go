@@ -54,12 +54,12 @@ func TestTotalsHoldEachFinalAnswerOnceAtAnyInterval(t *testing.T) {
 	}
 }
 
-func TestTotalsLeaveOutEpochsBeforeTheStartAndThoseNotFinal(t *testing.T) {
-	s := &script{status: api.Status{UptimeSeconds: 40}}
+func TestTotalsLeaveOutEpochsThatWereFinalAtTheStartAndThoseNotFinal(t *testing.T) {
+	s := &script{status: api.Status{UptimeSeconds: 30}}
 	for _, n := range []int64{1, 2, 4, 8, 16, 32} { // closed 53, 43, 33, 23, 13 and 3 s ago
 		s.answers = append(s.answers, counting(api.Converged, sumOf(n)))
 	}
-	expect(t, get(t, s, "/metrics/fleet"), map[string]float64{`peerstat_fleet_total{metric="m"}`: 12})
+	expect(t, get(t, s, "/metrics/fleet"), map[string]float64{`peerstat_fleet_total{metric="m"}`: 14, omitted: 1})
 }
 
 // The counter is in the headline in some epochs, and must be fetched in others.
@@ -115,7 +115,7 @@ func TestALateFirstScrapeReadsBackToTheStartInAFewWindows(t *testing.T) {
 			return a, nil
 		}
 		expect(t, get(t, s, "/metrics/fleet"), map[string]float64{
-			`peerstat_fleet_total{metric="m"}`: c.sum, `peerstat_answer_omitted_epochs`: float64(min(c.lost, 1)),
+			`peerstat_fleet_total{metric="m"}`: c.sum, omitted: float64(1 + min(c.lost, 1)), // One has no answer at all.
 		})
 		if reads > c.reads {
 			t.Errorf("it took %d reads", reads)

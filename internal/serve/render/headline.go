@@ -10,7 +10,7 @@ import (
 	"peerstat/internal/protocol/series"
 )
 
-// These methods give what every node holds, so they never wait. With a few quantiles it is small.
+// These methods give what every node holds, so none but Refill waits. With a few quantiles it is small.
 
 // held returns an answer that has a total with those of the selected metrics that are in it.
 func held(a agent.Answer, selected []string) agent.Result {
@@ -41,6 +41,11 @@ func (v *View) History(after int64, q []float64) []api.Answer {
 		answers = append(answers, headline(a, q))
 	}
 	return answers
+}
+
+// Refill implements local.Source.
+func (v *View) Refill(ctx context.Context) {
+	_ = v.agent.Refill(ctx) // fails only if ctx has ended or the agent is stopping
 }
 
 // Regions returns every expected region of an epoch's answer, sorted by name.

@@ -1,0 +1,164 @@
+package prom
+
+import (
+	"encoding/binary"
+	"math"
+	"time"
+
+	"peerstat/internal/base/clock"
+	"peerstat/internal/base/wire"
+)
+
+// stateFormat begins a bequest. One of another format is ignored, and its epochs count as omitted.
+const stateFormat = 1
+
+// Totals is the running totals of an agent's pages. A process passes them on to the next, which carries on from them.
+// So no counter falls at a restart, and an epoch that no scraper has seen yet is in the next scrape, whoever makes it.
+type Totals struct {
+	totals   *totals
+	scrapers *scrapers
+}
+
+// State ends the adding of epochs, so that no page shows more than it holds. It is nil if nobody has asked for the totals.
+func (k Totals) State() []byte {
+	ts := k.totals
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	if len(ts.followed) == 0 {
+		return nil
+	}
+	b := binary.AppendVarint([]byte{stateFormat}, int64(ts.epoch))
+	b = ts.headline.freeze(b)
+	b = wire.AppendInt(b, len(ts.followed))
+	for key, f := range ts.followed {
+		b = f.freeze(appendTime(wire.AppendBytes(b, key), f.scraped))
+	}
+	return k.scrapers.append(ts.course.append(b))
+}
+
+// Resume takes an earlier process's State, which may be nil, and a time at which that ran, which may be zero.
+// It is called before any page is served.
+func (k Totals) Resume(state []byte, ran time.Time) {
+	ts, r := k.totals, wire.NewReader(state)
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	ts.course.mu.Lock()
+	defer ts.course.mu.Unlock()
+	ts.course.predecessor = ran
+	if r.Byte() != stateFormat || r.Varint() != int64(ts.epoch) {
+		return
+	}
+	headline, jobs := readSums(r), map[string]savedJob{}
+	for range r.Int(maxTallies) {
+		key := string(r.Bytes(r.Len()))
+		jobs[key] = savedJob{readTime(r), readSums(r)}
+	}
+	first, owed, fixed := r.Varint(), r.Varint(), r.Bool()
+	scrapes := readScrapes(r)
+	if r.Err() != nil || !fixed {
+		return
+	}
+	ts.course.first, ts.course.owed, ts.course.fixed = first, owed, true
+	ts.headline.restore(headline)
+	for key, job := range jobs {
+		ts.followed[key] = &followed{tally: ts.newTally(), scraped: job.scraped}
+		ts.followed[key].restore(job.savedSums)
+	}
+	k.scrapers.last = scrapes
+}
+
+// savedSums is what a tally has added up.
+type savedSums struct {
+	added  clock.EpochSet
+	extent extent
+	series map[seriesKey]series
+}
+
+type savedJob struct {
+	scraped time.Time
+	savedSums
+}
+
+// freeze appends the tally's sums, and keeps them as they are.
+func (t *tally) freeze(b []byte) []byte {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.frozen = true
+	b = appendFloat(wire.AppendInt(t.added.Append(b), t.extent.epochs), t.extent.coverage)
+	b = wire.AppendInt(b, len(t.series))
+	for _, s := range t.series {
+		b = wire.AppendBytes(wire.AppendBytes(wire.AppendBytes(append(b, byte(s.measure)), s.name), s.kind), string(s.labels))
+		b = wire.AppendInt(wire.AppendBool(binary.AppendVarint(appendTime(b, s.born), s.last), s.listed), len(s.values))
+		for _, v := range s.values {
+			b = appendFloat(b, v)
+		}
+	}
+	return b
+}
+
+func readSums(r *wire.Reader) savedSums {
+	sums := savedSums{added: clock.ReadEpochSet(r), series: map[seriesKey]series{}}
+	sums.extent = extent{epochs: r.Int(math.MaxInt32), coverage: readFloat(r)}
+	text := func() string { return string(r.Bytes(r.Len())) }
+	for range r.Int(r.Len()) {
+		s := series{seriesKey: seriesKey{measure(r.Byte()), text(), text(), labels(text())}, born: readTime(r), last: r.Varint(), listed: r.Bool()}
+		s.values = make([]float64, r.Int(r.Len()))
+		for i := range s.values {
+			s.values[i] = readFloat(r)
+		}
+		sums.series[s.seriesKey] = s
+	}
+	return sums
+}
+
+func (t *tally) restore(sums savedSums) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.added, t.extent, t.series = sums.added, sums.extent, sums.series
+	for _, s := range t.series {
+		t.bytes.Add(s.size())
+	}
+}
+
+func (c *course) append(b []byte) []byte {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return wire.AppendBool(binary.AppendVarint(binary.AppendVarint(b, c.first), c.owed), c.fixed)
+}
+
+func (ss *scrapers) append(b []byte) []byte {
+	ss.mu.Lock()
+	defer ss.mu.Unlock()
+	b = wire.AppendInt(b, len(ss.last))
+	for key, at := range ss.last {
+		b = appendTime(binary.BigEndian.AppendUint64(b, key), at)
+	}
+	return b
+}
+
+func readScrapes(r *wire.Reader) map[uint64]time.Time {
+	last := map[uint64]time.Time{}
+	for range r.Int(maxScrapers) {
+		key := r.Uint64()
+		last[key] = readTime(r)
+	}
+	return last
+}
+
+func appendTime(b []byte, t time.Time) []byte {
+	return wire.AppendInt(binary.AppendVarint(b, t.Unix()), t.Nanosecond())
+}
+
+// readTime gives no time in the future, as a step of the clock between the processes would.
+func readTime(r *wire.Reader) time.Time {
+	t, now := time.Unix(r.Varint(), int64(r.Int(int(time.Second)))), time.Now()
+	if t.After(now) {
+		return now
+	}
+	return t
+}
+
+func appendFloat(b []byte, v float64) []byte {
+	return binary.BigEndian.AppendUint64(b, math.Float64bits(v))
+}
+func readFloat(r *wire.Reader) float64 { return math.Float64frombits(r.Uint64()) }

@@ -1,0 +1,131 @@
+package prom
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"peerstat/api"
+	"peerstat/internal/figures/query"
+)
+
+const (
+	omitted = `peerstat_answer_omitted_epochs`
+	ofM     = `peerstat_fleet_total{metric="m"}`
+)
+
+func ones(n int) []api.Answer {
+	return slices.Repeat([]api.Answer{counting(api.Converged, sumOf(1))}, n)
+}
+
+// resume starts a process that has what an earlier one left.
+func resume(t *testing.T, s *script, state []byte, ran time.Time) (pages, Totals) {
+	p := pages{t, http.NewServeMux()}
+	totals := Register(t.Context(), p.mux, s, time.Hour)
+	totals.Resume(state, ran)
+	return p, totals
+}
+
+func TestTotalsHoldEachEpochOnceThroughRestarts(t *testing.T) {
+	const path = "/metrics/fleet?by=tenant"
+	tenant := func(i int) string { return fmt.Sprintf(`peerstat_fleet_total{metric="m",tenant="%d"}`, i) }
+	wrote := func(i int) api.Answer { return counting(api.Converged, map[string]api.Counter{"m": grouped(1, i)}) }
+	s := running(wrote(0), wrote(0))
+	p, totals := resume(t, s, nil, time.Time{})
+	for _, host := range []string{"10.0.0.1", "10.0.0.2"} {
+		expect(t, p.scrape(host, path), map[string]float64{tenant(0): 2})
+	}
+	p.scrape("", "/metrics/fleet")
+	s.finish(wrote(0))
+	p.scrape("10.0.0.2", path) // The other scraper never sees this epoch from this process.
+	s.status.UptimeSeconds = 0
+	for restart := 1; restart <= 3; restart++ {
+		state := totals.State()
+		s.finish(wrote(0), wrote(restart))
+		expect(t, p.scrape("", path), map[string]float64{tenant(0): float64(2 + restart)}) // no more than it has passed on
+		s.sleptThrough = map[int64]bool{int64(len(s.answers)) - 2: true, int64(len(s.answers)) - 3: true}
+		p, totals = resume(t, s, state, time.Now())
+		for _, newSeries := range []float64{0, 1} {
+			for _, host := range []string{"10.0.0.1", "10.0.0.2"} {
+				expect(t, p.scrape(host, path), map[string]float64{
+					tenant(0): float64(3 + restart), tenant(restart): newSeries, `peerstat_answer_epochs_total`: float64(3 + 2*restart), omitted: 0,
+				})
+			}
+		}
+	}
+	expect(t, p.scrape("", "/metrics/fleet"), map[string]float64{ofM: 9, omitted: 0})
+}
+
+func TestTotalsThatStartAgainCountWhatARestartMayHaveLost(t *testing.T) {
+	_, whole := resume(t, running(ones(3)...), nil, time.Time{})
+	_, _ = whole.totals.follow(query.Query{}, true)
+	whole.totals.headline.catchUp(t.Context())
+	state := whole.State()
+	for name, c := range map[string]struct {
+		state   []byte
+		ran     time.Time
+		earlier int
+		omitted float64
+	}{
+		"a crash":           {nil, time.Now().Add(-140 * time.Second), 30, 18},
+		"a damaged bequest": {state[:len(state)-2], time.Now().Add(-140 * time.Second), 30, 18},
+		"a week away":       {nil, time.Now().Add(-7 * 24 * time.Hour), 400, 358},
+		"an empty disk":     {nil, time.Time{}, 30, 6},
+		"a new fleet":       {nil, time.Time{}, 0, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := running(ones(c.earlier + 2)...)
+			s.status.UptimeSeconds = 20
+			p, _ := resume(t, s, c.state, c.ran)
+			// Prometheus must see the fall, however far the counter has grown again by its first scrape.
+			expect(t, p.scrape("", "/metrics/fleet"), map[string]float64{ofM: 2, omitted: c.omitted})
+			expect(t, p.scrape("10.0.0.1", "/metrics/fleet"), map[string]float64{ofM: 0})
+			expect(t, p.scrape("10.0.0.1", "/metrics/fleet"), map[string]float64{ofM: 2})
+		})
+	}
+}
+
+func TestTotalsGetTheEpochsOfAPauseOrCountThemAsOmitted(t *testing.T) {
+	const slept = 15
+	s := running(ones(3)...)
+	p := serve(t, s)
+	expect(t, p.scrape("", "/metrics/fleet"), map[string]float64{ofM: 3, omitted: 0})
+	s.sleptThrough, s.cutOff = map[int64]bool{}, true
+	for epoch := range int64(slept) {
+		s.sleptThrough[4+epoch] = true
+	}
+	s.finish(ones(slept + 1)...)
+	expect(t, p.scrape("", "/metrics/fleet"), map[string]float64{ofM: 4, omitted: slept})
+	s.finish(ones(100)...)
+	expect(t, p.scrape("", "/metrics/fleet"), map[string]float64{ofM: 104, omitted: slept})
+	s.cutOff = false
+	expect(t, p.scrape("", "/metrics/fleet"), map[string]float64{ofM: 104 + slept, omitted: 0})
+}
+
+func TestAnEpochThatCannotBeFetchedIsTriedEverMoreRarely(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, tries := running(counting(api.Converged, nil)), 0
+		s.fetch = func(a api.Answer, q query.Query) (api.Answer, error) {
+			if q.Epoch == nil {
+				return a, nil
+			}
+			if tries++; tries < 8 {
+				return none, nil
+			}
+			a.Counters = sumOf(100)
+			return a, nil
+		}
+		p := serve(t, s)
+		for range 30 {
+			expect(t, p.scrape("", "/metrics/fleet"), map[string]float64{omitted: 1}, ofM)
+			time.Sleep(10 * time.Second)
+		}
+		time.Sleep(10 * time.Minute)
+		p.scrape("", "/metrics/fleet")
+		time.Sleep(20 * time.Minute)
+		expect(t, p.scrape("", "/metrics/fleet"), map[string]float64{ofM: 100, omitted: 0})
+	})
+}
