@@ -22,6 +22,9 @@ type rumours struct {
 	told rank
 	// compared is set once it has shown a short total to the other regions.
 	compared bool
+	// fellFrom is what the total counted before it was lost or gave way to a smaller one. The node tells of that at fallAt, unless that is 0.
+	fellFrom int
+	fallAt   time.Duration
 	// heard is a heavier total that a peer has shown. The node takes it from there at followAt, unless the tree has brought it.
 	heard    rank
 	from     link.Peer
@@ -70,6 +73,10 @@ func (r *round) stepRumours() {
 		u.left, u.told = u.left-1, r.rank
 		r.show(r.siblings())
 	}
+	if u.fallAt > 0 && r.alarm.reached(u.fallAt) {
+		u.fallAt = 0
+		r.tellOfFall()
+	}
 	if !u.compared && r.mayHaveRival() {
 		u.compared = true
 		r.compare()
@@ -88,6 +95,28 @@ func (r *round) stepRumours() {
 				r.show(r.behind(t, page.Region))
 			}
 		}
+	}
+}
+
+// noteFall is called before a total is given up, or replaced by one that counts fewer. The nodes that the
+// next one lacks may be alive behind a break, and content with the old. The tree is given its time first.
+func (r *round) noteFall() {
+	u := &r.rumours
+	u.fellFrom, u.fallAt = max(u.fellFrom, r.rank.counted), r.now()+r.wait(r.alarm.scaled(fallAfter), 3)
+}
+
+// tellOfFall shows the total around, unless it has all its nodes again. A node with no parent, or at either end
+// of a bridge, knows that the tree is of little use, and so tries all its links.
+func (r *round) tellOfFall() {
+	bridged := func(t *tie) bool { return t.up == bridge || t.down == bridge }
+	switch {
+	case !r.rank.lost && r.rank.counted >= r.rumours.fellFrom:
+	case len(r.ladder.parents) == 0 || slices.ContainsFunc(r.ties, bridged):
+		for _, p := range r.h.Contacts.Links() {
+			r.sendSearch(p, 0)
+		}
+	default:
+		r.show(r.siblings())
 	}
 }
 
