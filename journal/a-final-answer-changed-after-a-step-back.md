@@ -1,0 +1,11 @@
+# A final answer changed when all clocks stepped back
+
+**How it showed.** Six nodes had a final answer of 3,600 labelled hits. All their clocks stepped back 35 s, the fleet lived through the epoch again, and the same final answer then read 4,200.
+
+**Cause.** The node refused a second headline for an archived epoch, but took the new outlines of its stripes. Reads put the old headline beside the new series.
+
+**Fix.** An epoch that is in the archive takes no outline. The same cause had a second effect: writes to the relived epoch got `counted: true`, though no answer could hold them. They now get `false` and a reason.
+
+**Tests.** `TestAFinalAnswerKeepsItsSeriesWhenAllClocksStepBack` and `TestNoWriteIsConfirmedForAnEpochThatIsFinal`.
+
+**Cost.** After a step back, writes are not counted until the clock has passed the epochs that are final. They were not counted before either.

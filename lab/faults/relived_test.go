@@ -1,0 +1,61 @@
+package faults
+
+import (
+	"testing"
+	"time"
+
+	"peerstat/internal/base/clock"
+	"peerstat/internal/protocol/node"
+)
+
+// The fleet lives through an epoch for the second time. Its final headline stays, and so must the series beside it.
+func TestAFinalAnswerKeepsItsSeriesWhenAllClocksStepBack(t *testing.T) {
+	each(t, map[string]int{"a lone node": 1, "a fleet": 6}, func(t *testing.T, nodes int) {
+		const epoch, routes, step = 3, 600, 35 * time.Second
+		f := unfed(t, nodes)
+		f.until(f.midway(epoch))
+		for _, m := range f.all {
+			f.writeRoutes(m, routes)
+		}
+		f.wantWhole(epoch, f.all)
+		for _, m := range f.all {
+			f.StepClock(m, -step)
+		}
+		f.until(f.midway(epoch) + step)
+		for _, m := range f.all {
+			f.request(m, 1)
+		}
+		f.until(f.Close(epoch) + step + 5*time.Second)
+		for _, m := range f.all {
+			f.With(m, func(n *node.Node, now clock.Time) {
+				n.Read(now, node.Ask{Epoch: new(f.Base() + epoch)}, func(r node.Result, _ error) {
+					if sum, _ := hitsIn(r.Figures); r.Total != nil && sum != routes*nodes {
+						t.Errorf("#%d had a final answer of %d hits, and now says %s, final %t, with %d", m, routes*nodes, r.Status, r.Final, sum)
+					}
+				})
+			})
+		}
+		f.until(f.Now() + 15*time.Second)
+	})
+}
+
+func TestNoWriteIsConfirmedForAnEpochThatIsFinal(t *testing.T) {
+	each(t, map[string]int{"a lone node": 1, "a fleet": 6}, func(t *testing.T, nodes int) {
+		const epoch, step = 3, 35 * time.Second
+		f := unfed(t, nodes)
+		f.until(f.midway(epoch))
+		f.confirm(f.all)
+		f.wantWhole(epoch, f.all)
+		for _, m := range f.all {
+			f.StepClock(m, -step)
+		}
+		f.until(f.midway(epoch) + step)
+		for _, m := range f.all {
+			if r := f.request(m, 1); r.Counted || r.Epoch != f.Base()+epoch {
+				t.Errorf("#%d says %+v", m, r)
+			}
+		}
+		f.until(f.midway(epoch+4) + step)
+		f.confirm(f.all)
+	})
+}
