@@ -20,13 +20,16 @@ const (
 	missedCalls               = 4
 )
 
-// clones are the other processes that have this node's region and name. All but the oldest sit
-// out, so that each knows whether its readings count, and the oldest adds the rest to the expected nodes.
+// clones are the other processes that have this node's region and name. All but the oldest sit out, so that each knows whether
+// its readings count, and the one that is counted adds the rest to the expected nodes. But an epoch stays with a process that
+// has confirmed writes for it, as a younger one may have while the oldest was away.
 type clones struct {
 	// started is when this process did, in Unix milliseconds.
 	started  int64
 	others   []clone
 	nextCall time.Duration
+	// suspected are the last addresses that have been called.
+	suspected []link.Addr
 }
 
 type clone struct {
@@ -34,6 +37,8 @@ type clone struct {
 	// running is set once it has called. A process that is stopping does not, so its successor is no clone.
 	running, older bool
 	until          time.Duration
+	// Until it has called, or until awaitedUntil, it may have confirmed writes that this process does not know of.
+	awaitedUntil time.Duration
 }
 
 func (c *clones) count() (n int) {
@@ -58,8 +63,59 @@ func (n *Node) callGap() time.Duration { return min(max(n.cfg.Epoch/10, quickest
 // suspectClone starts calling an address at which another process may have this node's name.
 func (n *Node) suspectClone(addr link.Addr) {
 	c := &n.clones
-	if addr != n.self.Addr && !n.exit.stopping && len(c.others) < maxClones && !slices.ContainsFunc(c.others, func(o clone) bool { return o.addr == addr }) {
-		c.others, c.nextCall = append(c.others, clone{addr: addr, until: n.now.Mono + missedCalls*n.callGap()}), n.now.Mono
+	if addr == n.self.Addr || n.exit.stopping || len(c.others) >= maxClones || slices.ContainsFunc(c.others, func(o clone) bool { return o.addr == addr }) {
+		return
+	}
+	suspect := clone{addr: addr, until: n.now.Mono + missedCalls*n.callGap()}
+	// A node that has moved is told of its old address again and again, from its start on.
+	if !slices.Contains(c.suspected, addr) {
+		c.suspected = append(c.suspected[max(len(c.suspected)+1-maxClones, 0):], addr)
+		if n.answers.ready {
+			suspect.awaitedUntil = n.now.Mono + n.callGap()
+		}
+	}
+	c.others, c.nextCall = append(c.others, suspect), n.now.Mono
+}
+
+// openFlight returns the epoch that takes readings.
+func (n *Node) openFlight() *flight {
+	return n.calendar.flights[n.calendar.open-n.calendar.flights[0].epoch]
+}
+
+// claims reports whether this process has confirmed writes for the open epoch, and stands by them.
+func (n *Node) claims() bool { return n.openFlight().confirmed && n.counts(n.calendar.open) }
+
+// rival returns a clone because of which this process confirms no write now.
+func (n *Node) rival() (link.Addr, bool) {
+	at := slices.IndexFunc(n.clones.others, func(o clone) bool { return n.now.Mono < o.awaitedUntil })
+	if at >= 0 && !n.claims() {
+		return n.clones.others[at].addr, true
+	}
+	return n.clones.oldest()
+}
+
+// claim is what a clone's call says of the epoch that was open for it.
+type claim struct {
+	// stated is unset in a call from 78fb152, which yields to no claim.
+	stated, confirmed bool
+	epoch             int64
+}
+
+// settleClaim has one of two processes sit out the open epoch: the one that has confirmed nothing for it, or failing that the younger.
+func (n *Node) settleClaim(theirs claim, older bool) {
+	c := &n.calendar
+	confirmed := theirs.confirmed && theirs.epoch == c.open
+	yields := older
+	switch {
+	case confirmed && !n.claims():
+		yields = true
+	case confirmed:
+		n.openFlight().spoiled = true // Neither could know of the other, and one's writes are lost.
+	case n.claims() && theirs.stated:
+		yields = false
+	}
+	if yields {
+		c.first = max(c.first, c.open+1)
 	}
 }
 
@@ -70,7 +126,7 @@ func (n *Node) warnOfClone(p link.Peer) {
 	}
 }
 
-// handleClone takes another node's warning, or a clone's call: whether it is still running, when it started, and the clones that it hears.
+// handleClone takes another node's warning, or a clone's call: whether it is still running, when it started, the clones that it hears, and its claim.
 func (n *Node) handleClone(from link.Sender, body []byte) error {
 	r := wire.NewReader(body)
 	if from.ID != n.self.ID {
@@ -83,6 +139,10 @@ func (n *Node) handleClone(from link.Sender, body []byte) error {
 	heard := []link.Addr{from.Addr}
 	for range r.Int(maxClones) {
 		heard = append(heard, link.ReadAddr(r))
+	}
+	theirs := claim{stated: r.Len() > 0}
+	if theirs.stated {
+		theirs.epoch, theirs.confirmed = r.Varint(), r.Bool()
 	}
 	c := &n.clones
 	if r.Err() != nil || from.Boot == n.boot || n.exit.stopping {
@@ -100,10 +160,8 @@ func (n *Node) handleClone(from link.Sender, body []byte) error {
 			c.nextCall = n.now.Mono // so that the others hear of it
 		}
 		older := cmp.Or(cmp.Compare(started, c.started), cmp.Compare(from.Boot, n.boot)) < 0
-		c.others[at] = clone{from.Addr, true, older, n.now.Mono + missedCalls*n.callGap()}
-		if older {
-			n.calendar.first = max(n.calendar.first, n.calendar.open+1)
-		}
+		c.others[at] = clone{addr: from.Addr, running: true, older: older, until: n.now.Mono + missedCalls*n.callGap()}
+		n.settleClaim(theirs, older)
 		n.report(ProblemClash, n.clashMessage(from.Addr))
 	}
 	return nil
@@ -135,6 +193,7 @@ func (n *Node) callClones() {
 			body = o.addr.Append(body)
 		}
 	}
+	body = wire.AppendBool(binary.AppendVarint(body, n.calendar.open), n.openFlight().confirmed)
 	c.nextCall = n.now.Mono + n.callGap()
 	for _, o := range c.others {
 		n.link.Deliver(link.Peer{ID: n.self.ID, Addr: o.addr}, link.KindClone, body, link.Steady, c.nextCall)

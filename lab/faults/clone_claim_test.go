@@ -1,0 +1,66 @@
+package faults
+
+import (
+	"testing"
+	"time"
+
+	"peerstat/internal/figures/summary"
+	"peerstat/lab/scenario"
+	"peerstat/lab/sim"
+)
+
+const firstOfName = 5
+
+// replaced returns a fleet in which a second process took a name while the first was away, and has confirmed
+// 1,000 requests for epoch 8.
+func replaced(t *testing.T, seed uint64, away func(*fleet) (back func())) (f *fleet, twin int, back func()) {
+	s := inRegions(t, scenario.Options{Seed: seed, Day: scenario.Lossy}, 6, 3)
+	twin = s.AddSpare(firstOfName, 0)
+	f = startWith(t, s, sim.Options{Unfed: true, Unchecked: true})
+	f.until(f.midway(3))
+	back = away(f)
+	f.until(f.midway(5))
+	f.Start(twin, scenario.EmptyDisk)
+	f.until(f.Open(8) + time.Second)
+	if r := f.request(twin, 1000); !r.Counted {
+		t.Fatalf("the second process says %+v", r)
+	}
+	return f, twin, back
+}
+
+func pauseFirst(f *fleet) func() {
+	f.Pause(firstOfName)
+	return func() { f.Resume(firstOfName) }
+}
+
+func cutFirst(f *fleet) func() { return f.Cut(scenario.Nodes(firstOfName)) }
+
+func TestAnEpochStaysWithTheCloneThatConfirmedWritesForIt(t *testing.T) {
+	each(t, map[string]func(*fleet) func(){"a pause": pauseFirst, "a cut": cutFirst}, func(t *testing.T, away func(*fleet) func()) {
+		for seed := range uint64(8) {
+			f, twin, back := replaced(t, seed, away)
+			back()
+			f.until(f.Now() + 3*time.Second)
+			if r := f.request(firstOfName, 1); r.Counted {
+				t.Errorf("fleet %d: the first process confirms a write too", seed)
+			}
+			f.until(f.midway(9))
+			if first, second := f.request(firstOfName, 1), f.request(twin, 1000); !first.Counted || second.Counted {
+				t.Errorf("fleet %d: in the next epoch they say %+v and %+v", seed, first, second)
+			}
+			f.wantRequests(f.final(8, span(0, 3)), 1000, 0)
+			f.wantRequests(f.final(9, span(0, 3)), 1, 0)
+		}
+	})
+}
+
+// A process that is cut off answers for itself, and can know of no other.
+func TestAnEpochThatTwoClonesConfirmedWritesForIsIncomplete(t *testing.T) {
+	t.Parallel()
+	f, _, back := replaced(t, 0, cutFirst)
+	f.confirm([]int{firstOfName})
+	back()
+	if m := f.final(8, span(0, 3)).Total.Summary().Metric(summary.Counter, "requests"); m == nil || m.Total().Int64() != 1 || m.Incomplete != 1 {
+		t.Errorf("the requests are %+v", m)
+	}
+}
