@@ -5,6 +5,9 @@ import { NONE, between, count, errorBound, number, percent, several } from "./fo
 // The kinds of metric that each picker offers.
 export const KINDS = { spread: ["distributions", "histograms", "gauges"], counter: ["counters"] };
 
+// The share of nodes that a converged answer counts.
+const NEARLY_ALL = 0.9;
+
 export const hasFigures = (answer) => answer.status !== "not converged";
 export const missingRegions = (answer) => (answer.missing_regions ?? []).map((r) => r.name);
 // covered returns the fewest nodes that any of an answer's metrics was collected from.
@@ -12,6 +15,9 @@ export const covered = (answer) => Math.min(answer.counted, answer.labelled_coun
 export const closeTime = (answer) => (answer.epoch + 1) * answer.epoch_seconds;
 // spanOf returns the seconds that an answer's figures are over.
 export const spanOf = ({ window, epoch_seconds }) => (window ? window.epochs - window.missing_epochs : 1) * epoch_seconds;
+
+// lastingFigures reports whether asking again could bring nothing more. A final window still gains the epochs that were out of reach.
+export const lastingFigures = (answer) => hasFigures(answer) && answer.final && !answer.window?.missing_epochs;
 
 // A choice names a metric as "kind/name".
 export function split(choice) {
@@ -26,6 +32,18 @@ export function metric(holder, choice) {
   return Object.hasOwn(all, name) ? all[name] : undefined;
 }
 
+// reporters returns the nodes that reported a metric. For a window, that is the fewest of any epoch.
+export const reporters = (m) => (m.quantiles ? m.nodes : m.count);
+// A node whose feeder has died is still counted, so an answer's status does not show this.
+export const fewReport = (m, holder) => reporters(m) < NEARLY_ALL * (m.counted ?? holder.counted);
+export const isShort = (m, holder) => m.incomplete > 0 || fewReport(m, holder);
+
+// counterOf returns a counter that has a total. One that no node reported has none, which is not a total of 0.
+export function counterOf(holder, choice) {
+  const m = metric(holder, choice);
+  return m?.count || m?.sum || m?.intermittent ? m : undefined;
+}
+
 // unfetched reports whether an epoch has an answer, but the page lacks its figures of the chosen metric.
 export const unfetched = (answer, choice) => Boolean(answer.unfetched?.includes(choice));
 
@@ -34,8 +52,11 @@ export const groupKey = (group) => JSON.stringify(group.labels);
 
 // A figure is a value, or else the bounds that are known: {value} or {low, high}, with null for no bound.
 
+// mayHaveReadings is true too if all that pass a filter may have lost their labels by folding.
+export const mayHaveReadings = (spread) => Boolean(spread?.count || spread?.count_at_most);
+
 export function quantile(spread, q) {
-  return spread?.count ? spread.quantiles.find((entry) => entry.q === q) : undefined;
+  return mayHaveReadings(spread) ? spread.quantiles.find((entry) => entry.q === q) : undefined;
 }
 
 // height ranks a group or a region by what its p99 is known to reach.
@@ -51,7 +72,7 @@ export function perSecond(counter, answer) {
 }
 
 export function shareOf(spread) {
-  const share = spread?.count ? spread.shares?.[0] : undefined;
+  const share = mayHaveReadings(spread) ? spread.shares?.[0] : undefined;
   return share && (share.low === share.high ? { value: share.share } : { low: share.low, high: share.high });
 }
 
@@ -69,7 +90,21 @@ export function overWords(spread, kind, answer) {
   return spread.count_at_most ? `${countWords(spread.count, spread.count_at_most)} ${unit}` : several(spread.count, unit);
 }
 
+// shortfalls says how a metric falls short of the nodes that its answer or region counts.
+export function shortfalls(m, holder) {
+  const counted = m.counted ?? holder.counted;
+  const reported = m.intermittent ? "reported by no node in some epochs" : `reported by only ${count(reporters(m))} of ${several(counted, "nodes")}`;
+  return [
+    reporters(m) < counted && reported,
+    m.incomplete && `incomplete on ${several(m.incomplete, "nodes")}`,
+    m.counted && `of ${count(m.counted)} nodes counted`,
+  ].filter(Boolean);
+}
+
+export const lackingEpochs = ({ window }) => window?.missing_epochs > 0 && `lacks ${count(window.missing_epochs)} of ${several(window.epochs, "epochs")}`;
+
 export function errorWords(at) {
+  if (at.value == null && at.low == null && at.high == null) return "with no known bounds";
   if (at.value == null) return "known only within these bounds";
   return at.rank_error ? `rank ±${errorBound(at.rank_error)}` : "exact";
 }

@@ -12,10 +12,10 @@ export class Refusal extends Error {
 }
 
 // The base leaves out any user and password in the page's address, which fetch refuses.
-function request(path, params, signal) {
+function request(path, params, options) {
   const url = new URL(path, location.origin + location.pathname);
   url.search = new URLSearchParams(params);
-  return fetch(url, { cache: "no-store", headers: { "X-Requested-With": "fetch" }, signal });
+  return fetch(url, { cache: "no-store", headers: { "X-Requested-With": "fetch" }, ...options });
 }
 
 async function json(reply) {
@@ -29,7 +29,7 @@ async function json(reply) {
 
 // get returns a route's JSON. An answer that is not converged is a reply like any other.
 export async function get(path, params = [], signal = AbortSignal.timeout(TIMEOUT_MS)) {
-  const reply = await request(path, params, signal);
+  const reply = await request(path, params, { signal });
   const body = await json(reply);
   if (!body || (!reply.ok && !body.status)) throw new Refusal(reply, body);
   return body;
@@ -38,7 +38,8 @@ export async function get(path, params = [], signal = AbortSignal.timeout(TIMEOU
 // watch yields a stream's answers, and null for each heartbeat, of which the first comes at once.
 // An EventSource would hide both the heartbeats and the cause of a refusal.
 export async function* watch(params, signal) {
-  const reply = await request("v1/watch", params, signal);
+  // A stream keeps its connection, so whatever else waits for one goes first.
+  const reply = await request("v1/watch", params, { signal, priority: "low" });
   if (!reply.ok || !reply.headers.get("Content-Type")?.startsWith("text/event-stream")) throw new Refusal(reply, await json(reply));
   const reader = reply.body.pipeThrough(new TextDecoderStream()).getReader();
   let text = "";

@@ -1,6 +1,6 @@
 // The page: it asks for what the view needs, and draws what has come.
 
-import { KINDS, closeTime, hasFigures } from "./answer.js";
+import { KINDS, closeTime, hasFigures, lastingFigures } from "./answer.js";
 import { Asked, get } from "./api.js";
 import { showCharts } from "./charts.js";
 import { Controls } from "./controls.js";
@@ -16,6 +16,9 @@ import { showNotices } from "./notices.js";
 import { Breakdown, showRegions } from "./regions.js";
 import { change, chosen, follow, moment, query, view } from "./view.js";
 
+// A window up to now is asked for once the present has come, so it may be an epoch older than the present may.
+const STALE_WINDOW_EPOCHS = 3;
+
 const feed = new Feed(draw);
 const names = new Names(draw);
 const breakdown = new Breakdown(draw);
@@ -24,20 +27,30 @@ const newestEpoch = () => feed.newestEpoch();
 const controls = new Controls(names, newestEpoch);
 // The stream has single epochs, for the charts. A past moment or a window is asked for beside it.
 const other = new Asked(draw);
-let drawn; // the status of the present when the page was last drawn
+let drawn; // what was fresh when the page was last drawn
 
 // inView returns the answer for the tiles and tables, or the error that came instead, or neither while it is awaited.
 function inView() {
   const params = [...query(), ...moment(), ["region_counts", true]];
   const current = feed.current();
   const wanted = feed.connected && moment().length > 0;
-  // The present, and a moment that is not yet final, may change with every answer.
-  const settled = view.at && other.reply?.final && hasFigures(other.reply);
+  const settled = view.at && other.reply && lastingFigures(other.reply);
   const fetchAnswer = async (signal) => ({ ...(await get("v1/answer", params, signal)), receivedAt: Date.now() });
   other.ask(wanted ? JSON.stringify(params) : null, settled ? undefined : `${newestEpoch()} ${current.fingerprint}`, fetchAnswer);
   if (!feed.connected) return feed.connected === null ? {} : { error: feed.failure };
   if (!wanted || (!view.at && !hasFigures(current))) return { answer: current };
+  if (!view.at && other.reply && age(other.reply) > STALE_WINDOW_EPOCHS * other.reply.epoch_seconds) {
+    return { answer: { status: "not converged", reason: "the agent has not yet given a recent window" } };
+  }
   return { answer: other.reply, error: other.error };
+}
+
+const freshness = ({ answer }) => `${feed.current().status} ${answer?.status}`;
+
+// secondsWanted is how far back the page needs each epoch's answer: for the charts, and to say what a window lacks.
+function secondsWanted() {
+  const { window, epoch_seconds } = other.reply ?? {};
+  return Math.max(Number(view.range), window ? (newestEpoch() - window.first_epoch) * epoch_seconds : 0);
 }
 
 // chooseFirst gives each picker that has no metric the first on offer, and reports whether the view changed.
@@ -50,23 +63,25 @@ function chooseFirst() {
 
 function draw() {
   if (chooseFirst()) return;
-  feed.follow(query(), chosen(), Number(view.range));
+  feed.follow(query(), chosen(), secondsWanted());
   const present = feed.connected && hasFigures(feed.current()) ? feed.current() : undefined;
-  if (feed.connected) names.keepUp(newestEpoch(), present?.feeding > 0 && !(view.spread && view.counter));
+  const held = feed.answers();
+  const lastFed = held.findLast((a) => a.feeding > 0)?.epoch;
+  if (feed.connected) names.keepUp(newestEpoch(), lastFed, !(view.spread && view.counter));
   const seen = inView();
   const answer = seen.answer && hasFigures(seen.answer) ? seen.answer : undefined;
-  drawn = feed.current().status;
-  const range = everyEpoch(feed.answers(), Number(view.range));
+  drawn = freshness(seen);
+  const range = everyEpoch(held, Number(view.range), feed.past);
 
   say(byId("node"), feed.node ? `seen from ${feed.node.name} in ${feed.node.region}` : "");
   byId("start").hidden = !(names.version > 0 && names.empty && present?.feeding === 0);
-  showNotices(seen, feed, range, names.error);
+  showNotices(seen, feed, held, range, names.error);
   controls.show(range);
   showTiles(answer, names.listedAt);
   showCharts(range, answer);
   showGroups(answer);
   showRegions(answer, range);
-  breakdown.show(answer, newestEpoch());
+  breakdown.show(answer, present, newestEpoch());
   missing.show(present);
   showIncidents(range, feed.past.loading);
   showAge(answer);
@@ -87,6 +102,6 @@ document.onvisibilitychange = draw;
 // Between answers the present ages, and goes stale.
 setInterval(() => {
   const { answer } = inView();
-  if (feed.current().status !== drawn) draw();
+  if (freshness({ answer }) !== drawn) draw();
   else showAge(answer && hasFigures(answer) ? answer : undefined);
 }, 500);

@@ -1,8 +1,8 @@
-// A time chart of answers, shaded where they lacked a region, were partial or absent, or lack the chart's metric.
+// A time chart of answers, shaded where they lacked a region, were partial or absent, or lack the chart's metric or part of it.
 // uPlot is given every value as a share of the axis, so that no magnitude is beyond it.
 
-import { closeTime, unfetched, words } from "./answer.js";
-import { clock, number, tickLabels } from "./format.js";
+import { closeTime, words } from "./answer.js";
+import { clock, legible, number, tickLabels } from "./format.js";
 import { toneOf } from "./incidents.js";
 import { place, timeTicks, valueTicks } from "./scale.js";
 
@@ -76,7 +76,7 @@ export class Chart {
       series: [
         { label: "close", value: (plot, _, __, i) => clock(plot.data[0][i ?? resting()]) },
         ...this.#lines.map((line, l) => ({
-          label: line.label,
+          label: legible(line.label),
           stroke: () => colour(line.colour),
           width: 2,
           dash: line.dash,
@@ -103,7 +103,7 @@ export class Chart {
     ctx.save();
     for (const [tone, name] of Object.entries(SHADES)) {
       ctx.fillStyle = colour(name);
-      for (const a of this.#answers) if ((unfetched(a, this.#choice) ? "unfetched" : toneOf(a)) === tone) column(a);
+      for (const a of this.#answers) if (toneOf(a, this.#choice) === tone) column(a);
     }
     ctx.globalAlpha = 0.3;
     this.#figures.forEach((figures, l) => {

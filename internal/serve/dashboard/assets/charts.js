@@ -1,6 +1,6 @@
 // The three charts, and the lines that the view asks of each.
 
-import { groupKey, groupName, hasFigures, height, metric, perSecond, quantile, split, unfetched } from "./answer.js";
+import { counterOf, groupKey, groupName, hasFigures, height, metric, perSecond, quantile, split, unfetched } from "./answer.js";
 import { Chart } from "./chart.js";
 import { colourOf, giveColours } from "./colours.js";
 import { byId, say } from "./dom.js";
@@ -53,7 +53,7 @@ export function showCharts(range, shown) {
   const over = spread.kind === "gauges" ? "nodes" : "observations";
   say(byId("over"), spread.name ? `${by ? "p99" : "Quantiles"} of ${spread.name}${by}, over ${over}` : "Quantiles");
 
-  const rate = [{ label: "per second", colour: "teal", figure: (a) => perSecond(metric(a, view.counter), a) }];
+  const rate = [{ label: "per second", colour: "teal", figure: (a) => perSecond(counterOf(a, view.counter), a) }];
   counterChart.show(range, by ? groupLines(counterGroups, perSecond) : rate, marked, view.counter);
   say(byId("rate"), `${counter.name || "Total"} per second${by}`);
 

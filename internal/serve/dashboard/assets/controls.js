@@ -52,7 +52,7 @@ export class Controls {
     const choices = [...new Set([...this.#names.choices(KINDS[id]), view[id]])];
     const groups = KINDS[id].map((kind) => {
       const group = element("optgroup", { label: kind });
-      for (const choice of choices) if (split(choice).kind === kind) group.append(new Option(split(choice).name, choice));
+      for (const choice of choices) if (split(choice).kind === kind) group.append(element("option", { value: choice }, split(choice).name));
       return group;
     });
     const none = view[id] ? [] : [new Option("None yet", "")];
@@ -79,5 +79,5 @@ function showMoment(range) {
   if (range.length === 0 || slider.matches(":active")) return;
   const [first, last] = [range[0], range.at(-1)];
   Object.assign(slider, { min: first.epoch, max: last.epoch, value: view.at || last.epoch });
-  slider.ariaValueText = view.at ? clock(closeTime({ ...last, epoch: Number(view.at) })) : "now";
+  slider.ariaValueText = view.at ? clock(closeTime({ ...last, epoch: Math.min(Number(view.at), last.epoch) })) : "now";
 }

@@ -1,10 +1,12 @@
 // Elements. Names and labels reach the page only as text nodes.
 
+import { legible } from "./format.js";
+
 export const byId = (id) => document.getElementById(id);
 
 export function element(tag, properties, ...children) {
   const e = Object.assign(document.createElement(tag), properties);
-  e.append(...children);
+  e.append(...children.map((child) => (typeof child === "string" ? legible(child) : child)));
   return e;
 }
 
@@ -16,7 +18,7 @@ export function fill(parent, children) {
   if (children.length === parent.children.length && children.every((child, i) => child.isEqualNode(parent.children[i]))) return;
   const focused = parent.contains(document.activeElement) && document.activeElement;
   parent.replaceChildren(...children);
-  if (!focused) return;
+  if (!focused || focused === parent) return;
   const heir = [...parent.querySelectorAll("button")].find((button) => button.name === focused.name);
   (heir ?? Object.assign(parent.closest("section"), { tabIndex: -1 })).focus({ preventScroll: true });
 }
@@ -30,5 +32,5 @@ export function table(id, heads, rows, textColumns = 1) {
 }
 
 export function say(target, text) {
-  if (target.textContent !== text) target.textContent = text;
+  if (target.textContent !== legible(text)) target.textContent = legible(text);
 }

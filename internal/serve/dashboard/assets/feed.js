@@ -9,10 +9,13 @@ const RETRY_MS = 2000;
 // An agent sends a heartbeat every 5 s and something for every epoch, so a longer silence is a dead link.
 const SILENCE_MS = 12000;
 const SILENT_EPOCHS = 3;
+// A browser has six connections to one agent for all its tabs, and each stream holds one. If the agent's status takes this long,
+// the request may be waiting for one of those. The stream is then closed for as long again, which lets all that were waiting go first.
+const GIVE_WAY_MS = 1000;
 
 export class Feed {
   #live = new Map(); // the answers that came as the present, by epoch; at most an hour of them
-  #fresh = new Set(); // the epochs of those that came on this link. A stream does not replay, so others may have been replaced.
+  #fresh = new Set(); // the epochs of those that came on this stream. A stream does not replay, so others may have been replaced.
   #changed;
   #query;
   #choices;
@@ -50,7 +53,7 @@ export class Feed {
     if (!this.connected) return;
     const newest = this.newestEpoch();
     this.past.keepUp({
-      oldest: newest - Math.ceil(seconds / this.node.epoch_seconds),
+      oldest: newest - Math.ceil(Math.min(seconds, HOUR) / this.node.epoch_seconds),
       newest,
       present: this.#liveAnswers().findLast(hasFigures),
       streamed: (epoch) => this.#fresh.has(epoch) && hasFigures(this.#live.get(epoch)),
@@ -94,42 +97,57 @@ export class Feed {
     clearTimeout(this.#retry);
     this.#link?.abort();
     const { signal } = (this.#link = new AbortController());
+    this.#heardAt = Date.now();
+    while (!signal.aborted) {
+      await this.#takeTurn(signal);
+      await new Promise((resume) => setTimeout(resume, GIVE_WAY_MS));
+    }
+  }
+
+  // #takeTurn follows one stream until the link is lost, or the stream gives way.
+  async #takeTurn(signal) {
+    const turn = new AbortController();
+    const over = AbortSignal.any([signal, turn.signal]);
     const fail = (error) => {
       if (!signal.aborted) this.#lost(error);
     };
     const params = [...this.#query, ["region_counts", true]];
     let catchingUp;
-    this.#heardAt = Date.now();
     this.#fresh.clear();
     try {
-      for await (const answer of watch(params, signal)) {
-        if (signal.aborted) return;
+      for await (const answer of watch(params, over)) {
+        if (over.aborted) return;
         this.#heardAt = Date.now();
-        catchingUp ??= this.#catchUp(params, signal).catch(fail);
+        catchingUp ??= this.#catchUp(params, signal, turn).catch(fail);
         if (!answer) continue;
-        if (!this.#live.has(answer.epoch) && this.connected) this.#askStatus(signal).then(this.#changed, fail);
+        if (!this.#live.has(answer.epoch) && this.connected) this.#askStatus(signal, turn).then(this.#changed, fail);
         this.#put(answer);
+        this.#fresh.add(answer.epoch);
         this.#changed();
       }
       fail(new Error("the agent ended the stream"));
     } catch (error) {
-      fail(error);
+      if (!over.aborted) fail(error);
     }
   }
 
-  async #askStatus(signal) {
-    const node = await get("v1/status", [], signal);
+  async #askStatus(signal, turn) {
+    const giveWay = setTimeout(() => turn.abort(), GIVE_WAY_MS);
+    const node = await get("v1/status", [], signal).finally(() => clearTimeout(giveWay));
+    this.#heardAt = Date.now();
     if (this.node && this.node.epoch_seconds !== node.epoch_seconds) this.formerLength = this.node.epoch_seconds;
     this.node = node;
   }
 
   // #catchUp fetches the epochs that may not be final yet, and so not in the history.
-  async #catchUp(params, signal) {
-    // An agent that has restarted may have no figures for an epoch that had some.
+  async #catchUp(params, signal, turn) {
     const take = (a) => {
-      if (!this.#fresh.has(a.epoch) && (hasFigures(a) || !this.#live.has(a.epoch))) this.#put(a);
+      // An agent that has restarted may have no figures for an epoch that had some.
+      if (this.#fresh.has(a.epoch) || (!hasFigures(a) && this.#live.has(a.epoch))) return;
+      this.#put(a);
+      if (!turn.signal.aborted) this.#fresh.add(a.epoch);
     };
-    const [latest] = await Promise.all([get("v1/answer", params, signal), this.#askStatus(signal)]);
+    const [latest] = await Promise.all([get("v1/answer", params, signal), this.#askStatus(signal, turn)]);
     take(latest);
     Object.assign(this, { connected: true, failure: undefined });
     this.#changed();
@@ -156,7 +174,6 @@ export class Feed {
     const held = this.#live.values().next().value;
     if (held && held.epoch_seconds !== answer.epoch_seconds) this.#clear();
     this.#live.set(answer.epoch, answer);
-    this.#fresh.add(answer.epoch);
     const oldest = answer.epoch - HOUR / answer.epoch_seconds;
     for (const kept of [this.#live, this.#fresh]) for (const epoch of kept.keys()) if (epoch < oldest) kept.delete(epoch);
     this.past.forget(oldest);

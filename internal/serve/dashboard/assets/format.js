@@ -67,6 +67,10 @@ export function percent(ratio, roundingMode = "floor") {
 export const errorBound = (ratio) => bound.format(ratio);
 
 export const clock = (seconds) => (seconds == null ? NONE : time.format(seconds * 1000));
+
+// legible spells out the invisible characters that set the direction of text, since one in a name would reverse all that follows.
+// A filter reads the spelling as the character.
+export const legible = (text) => text.replace(/\p{Bidi_Control}/gu, (c) => `\\u${c.charCodeAt(0).toString(16).padStart(4, "0")}`);
 export const dated = (date) => (day.format(date) === day.format() ? "" : `${day.format(date)}, `) + time.format(date);
 
 // list names a few, and counts the rest.

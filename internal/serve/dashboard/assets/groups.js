@@ -52,7 +52,7 @@ export function showGroups(answer) {
   groupTable("counter-groups", view.counter, answer, [
     ["Total", (g) => countWords(g.sum, g.sum_at_most)],
     ["Per second", (g) => words(perSecond(g, answer))],
-    ["Share", (g, m) => (m.sum ? (g.sum_at_most ? "≥ " : "") + percent(g.sum / (m.sum_at_most ?? m.sum)) : NONE)],
+    ["Share", (g, m) => (m.sum ? (g.sum_at_most || m.sum_at_most ? "≥ " : "") + percent(g.sum / (m.sum_at_most ?? m.sum)) : NONE)],
   ]);
   say(byId("counter-other"), counter?.other ? "(other) holds the smaller totals, and any that lost their labels because the fleet has too many series." : "");
 }

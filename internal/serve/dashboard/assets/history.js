@@ -7,7 +7,7 @@ import { get } from "./api.js";
 export class History {
   #params;
   #changed;
-  #tries = new Map(); // by epoch: how many have failed, and the epoch from which the next is due
+  #tries = new Map(); // by epoch: how many have failed, the epoch from which the next is due, and whether the last was out of reach
   #running;
 
   // those that have figures, by epoch
@@ -28,6 +28,11 @@ export class History {
     return this.#tries.has(epoch);
   }
 
+  // outOfReach reports whether the epoch is lacking though the fleet may have had an answer for it.
+  outOfReach(epoch) {
+    return Boolean(this.#tries.get(epoch)?.outOfReach);
+  }
+
   // keepUp fetches the wanted epochs, which come oldest first, unless they are here or not yet due.
   // Each stage is an epoch: all that are due from there on are fetched before any of the next stage.
   keepUp(wanted, newest, stages = []) {
@@ -41,7 +46,7 @@ export class History {
   hurry() {
     this.#running?.abort();
     this.#running = undefined;
-    for (const epoch of this.#tries.keys()) this.#tries.set(epoch, { failed: 0, due: 0 });
+    for (const tries of this.#tries.values()) Object.assign(tries, { failed: 0, due: 0 });
   }
 
   forget(before) {
@@ -50,9 +55,9 @@ export class History {
 
   async #fetch(epochs, newest) {
     const { signal } = (this.#running = new AbortController());
-    let [answers, reason] = [[], undefined];
+    let [answers, lacks, reason] = [[], [{ first_epoch: 0, last_epoch: Infinity }], undefined];
     try {
-      ({ answers } = await get("v1/history", [...this.#params, ["after", Math.max(epochs[0] - 1, 0)]], signal));
+      ({ answers, lacks } = await get("v1/history", [...this.#params, ["after", Math.max(epochs[0] - 1, 0)]], signal));
       reason = answers.findLast((a) => !hasFigures(a))?.reason;
     } catch (error) {
       reason = error.message;
@@ -61,8 +66,9 @@ export class History {
     for (const a of answers.filter(hasFigures)) this.answers.set(a.epoch, { ...a, receivedAt: Date.now() });
     for (const epoch of epochs) {
       const failed = this.#tries.get(epoch)?.failed ?? 0;
+      const outOfReach = lacks?.some((span) => epoch >= span.first_epoch && epoch <= span.last_epoch);
       if (this.answers.has(epoch)) this.#tries.delete(epoch);
-      else this.#tries.set(epoch, { failed: failed + 1, due: newest + 2 ** failed });
+      else this.#tries.set(epoch, { failed: failed + 1, due: newest + 2 ** failed, outOfReach });
     }
     if (epochs.some((epoch) => !this.answers.has(epoch)) || this.#tries.size === 0) this.reason = reason;
     this.#running = undefined;

@@ -1,27 +1,31 @@
 // Since when: the stretches of time in which something was wrong.
 
-import { closeTime, covered, hasFigures, metric, missingRegions, split } from "./answer.js";
+import { closeTime, covered, fewReport, hasFigures, isShort, metric, missingRegions, split, unfetched } from "./answer.js";
 import { byId, control, element, say, table } from "./dom.js";
 import { clock, count, list, several } from "./format.js";
 import { change, chosen } from "./view.js";
 
 const MOST_ROWS = 50;
 
-export function toneOf(answer) {
-  if (!hasFigures(answer)) return "absent";
+// toneOf returns the shade of an epoch in the chart of a chosen metric, or in one of no metric.
+export function toneOf(answer, choice) {
+  if (unfetched(answer, choice)) return "unfetched";
+  if (!hasFigures(answer)) return answer.outOfReach ? "unfetched" : "absent";
   if (answer.status === "partial") return "partial";
-  return answer.missing_regions ? "lost" : "good";
+  if (answer.missing_regions) return "lost";
+  const m = metric(answer, choice);
+  return m && isShort(m, answer) ? "partial" : "good";
 }
 
 // everyEpoch returns the last seconds of answers, with each hole filled so that no line bridges it.
-export function everyEpoch(answers, seconds) {
+export function everyEpoch(answers, seconds, past) {
   const first = answers.find(hasFigures);
   if (!first) return [];
   const { epoch: last, epoch_seconds } = answers.at(-1);
   const held = new Map(answers.map((a) => [a.epoch, a]));
   const range = [];
   for (let epoch = Math.max(first.epoch, last - Math.floor(seconds / epoch_seconds)); epoch <= last; epoch++) {
-    range.push(held.get(epoch) ?? { epoch, epoch_seconds, status: "not converged" });
+    range.push(held.get(epoch) ?? { epoch, epoch_seconds, status: "not converged", outOfReach: past.outOfReach(epoch) });
   }
   return range;
 }
@@ -37,9 +41,10 @@ export function since(range, answer, test) {
 // troubles lists what is wrong with an answer. A trouble lasts while its key stays, and its words are given all of its answers.
 function troubles(a) {
   const plain = (key) => ({ key, words: () => key });
-  if (!hasFigures(a)) return [plain("No answer")];
+  if (!hasFigures(a)) return [plain(a.outOfReach ? "Not fetched" : "No answer")];
   const missing = missingRegions(a);
-  const incomplete = chosen().filter((choice) => metric(a, choice)?.incomplete).map((choice) => split(choice).name);
+  const named = (test) => chosen().filter((choice) => metric(a, choice) && test(metric(a, choice), a)).map((choice) => split(choice).name);
+  const [incomplete, scarce] = [named((m) => m.incomplete), named(fewReport)];
   const short = a.expected - a.counted > (a.restarting ?? 0) ? "Nodes missing" : "Nodes restarting";
   const shortRegions = (run) => [...new Set(run.flatMap((b) => b.short_regions.map((r) => r.name)))].sort();
   return [
@@ -48,6 +53,7 @@ function troubles(a) {
     a.short_regions && { key: short, words: (run) => `${short} in ${list(shortRegions(run), 4)}` },
     a.departed && { key: "departed", words: (run) => `${several(Math.max(...run.map((b) => b.departed)), "nodes")} stopped and not replaced` },
     incomplete.length && plain(`Incomplete: ${list(incomplete)}`),
+    scarce.length && plain(`Reported by under 90% of nodes: ${list(scarce)}`),
     a.incomplete && plain("Nodes lost input"),
     a.feeding === 0 && plain("No readings"),
   ].filter(Boolean);

@@ -1,5 +1,5 @@
 // The metrics and labels on offer. Listing them makes the agent fetch every series of the fleet once, so the page
-// asks when it opens and when a picker is used, and by itself only while readings come and a picker has nothing to offer.
+// asks when it opens and when a picker is used, and by itself only after new readings, while a picker has nothing to offer.
 
 import { KINDS, metric } from "./answer.js";
 import { get } from "./api.js";
@@ -9,6 +9,8 @@ const MOST_EPOCHS_APART = 30;
 export class Names {
   #changed;
   #askedAt; // the epoch
+  #lastFed; // the newest epoch that is known to have had readings
+  #listedFed; // what that was when the last list was asked for
   #busy = false;
   // Every name that was ever listed stays, so that a silent metric's past stays in reach.
   #catalog = Object.fromEntries(Object.values(KINDS).flat().map((kind) => [kind, Object.create(null)]));
@@ -41,9 +43,11 @@ export class Names {
     return Object.values(this.#catalog).every((names) => Object.keys(names).length === 0);
   }
 
-  // keepUp asks if the page has no list yet, and again while it is looking for a metric. Only labelled metrics cost
-  // traffic to list, so it waits an epoch for each of those: looking then costs about as much as showing one.
-  keepUp(epoch, looking) {
+  // keepUp asks if the page has no list yet, and again if it lacks a metric and learns of readings, even past ones. Only labelled
+  // metrics cost traffic to list, so it waits an epoch for each of those: looking then costs about as much as showing one.
+  keepUp(epoch, lastFed, lacking) {
+    this.#lastFed = lastFed;
+    const looking = lacking && lastFed !== undefined && lastFed !== this.#listedFed;
     const labelled = this.choices(Object.keys(this.#catalog)).filter((choice) => this.labels(choice).length > 0).length;
     const due = Math.abs(epoch - this.#askedAt) >= Math.min(labelled, MOST_EPOCHS_APART);
     if (this.#askedAt === undefined || (due && (looking || this.error))) this.ask(epoch);
@@ -53,11 +57,13 @@ export class Names {
   async ask(epoch, window) {
     if (!window && (this.#busy || epoch === this.#askedAt)) return;
     [this.#busy, this.#askedAt] = [true, epoch];
+    const fed = this.#lastFed;
     try {
       const catalog = await get("v1/names", window ? [["window", window]] : []);
       for (const [kind, known] of Object.entries(this.#catalog)) {
         for (const [name, labels] of Object.entries(catalog[kind] ?? {})) known[name] = [...new Set([...(known[name] ?? []), ...labels])];
       }
+      this.#listedFed = fed;
       this.version++;
       this.listedAt = Date.now() / 1000;
       this.error = undefined;

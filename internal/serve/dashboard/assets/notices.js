@@ -1,6 +1,6 @@
 // The status and the banner: what stands between the reader and a whole, current figure.
 
-import { closeTime, covered, hasFigures, metric, missingRegions, split } from "./answer.js";
+import { closeTime, covered, fewReport, hasFigures, metric, missingRegions, reporters, split } from "./answer.js";
 import { Refusal } from "./api.js";
 import { byId, element, fill } from "./dom.js";
 import { clock, count, list, several } from "./format.js";
@@ -35,16 +35,23 @@ function withoutFigures(answer, node, past) {
   return { status: answer.status, tone: "absent", notices: [notice("absent", "Not converged.", text)] };
 }
 
+// A window's answer names only the regions that its last epoch lacks.
+function everMissing(a, range) {
+  const within = range.filter((b) => b.epoch >= a.window.first_epoch && b.epoch < a.epoch);
+  return [...new Set([...within, a].flatMap(missingRegions))].sort();
+}
+
 // coverage says whom an answer lacks. The subject names its figures.
 function coverage(a, range, subject = "These figures") {
-  const missing = missingRegions(a);
+  const missing = a.window ? everMissing(a, range) : missingRegions(a);
   const sentences = [`${subject} cover ${a.window ? "as few as " : ""}${count(covered(a))} of ${count(a.expected)} nodes, and are right for those alone.`];
   if (covered(a) < a.counted) sentences.push(`The answer counts ${count(a.counted)}, but labelled metrics were collected from fewer.`);
-  if (missing.length) {
+  if (missing.length && a.window) sentences.push(`In some of the epochs, nothing is counted from ${list(missing)}.`);
+  else if (missing.length) {
     const when = since(range, a, (b) => missing.every((name) => b.missing_regions?.some((r) => r.name === name)));
     sentences.push(`Nothing is counted from ${list(missing)}${when && ` ${when}`}.`);
   } else if (since(range, a, (b) => b.status === "partial")) sentences.push(`It has been partial ${since(range, a, (b) => b.status === "partial")}.`);
-  if (a.window?.missing_epochs) sentences.push(`${count(a.window.missing_epochs)} of the window's ${count(a.window.epochs)} epochs have no answer.`);
+  if (a.window?.missing_epochs) sentences.push(`${count(a.window.missing_epochs)} of the window's ${count(a.window.epochs)} epochs are left out: they have no answer, or this agent cannot get it.`);
   if (a.unreached_seeds) sentences.push(`The fleet has never reached its seeds ${list(a.unreached_seeds)}.`);
   if (a.doubt) sentences.push(`The fleet may be larger: ${a.doubt}.`);
   if (a.status === "partial") return notice("partial", "Partial answer.", sentences.join(" "));
@@ -56,6 +63,15 @@ function losses(a) {
   const sentences = marked.map((choice) => `${several(metric(a, choice).incomplete, "nodes")} lost some input of ${split(choice).name}.`);
   if (a.incomplete) sentences.push(`${several(a.incomplete, "nodes")} lost input of unknown metrics.`);
   return sentences.length > 0 && notice("partial", "Incomplete.", `${sentences.join(" ")} Totals may be short.`);
+}
+
+function scarcities(a, range) {
+  return chosen().filter((choice) => metric(a, choice) && fewReport(metric(a, choice), a)).map((choice) => {
+    const m = metric(a, choice);
+    const when = a.window ? "in some epochs" : since(range, a, (b) => metric(b, choice) && fewReport(metric(b, choice), b));
+    const who = `${count(reporters(m))} of ${count(m.counted ?? a.counted)} counted nodes reported ${split(choice).name}`;
+    return notice("partial", "Not from every node.", `${who}${when && ` ${when}`}. Its figures leave out the others, so check their feeders if they should report it.`);
+  });
 }
 
 // The fleet stops expecting a node that stopped cleanly, so only this shows that a converged answer is of fewer than before.
@@ -79,8 +95,9 @@ function withFigures(a, range) {
   const silent = a.feeding === 0 && !a.window && (view.spread || view.counter);
   const notices = [
     coverage(a, range),
-    departures(a),
+    (view.at || !a.window) && departures(a), // a window up to now has those of the present
     losses(a),
+    ...scarcities(a, range),
     silent && notice("partial", "No readings.", `No counted node has had any ${since(range, a, (b) => b.feeding === 0) || "in this epoch"}. Check the feeders.`),
     a.dropped && notice("partial", "Some metrics are left out.", a.dropped.reason),
     ...(a.warnings ?? []).map((text) => notice("info", "Note:", `${text}.`)),
@@ -88,16 +105,23 @@ function withFigures(a, range) {
   return { ...badge(a), notices };
 }
 
-// besidePresent adds the present to the verdict of a past moment, and gives it the header: looking back must not hide what is wrong now.
+function lookingBack(answer, feed) {
+  const [epoch, newest] = [Number(view.at), feed.newestEpoch()];
+  const back = "Press Now to return to the present.";
+  if (epoch > newest + 1) return notice("partial", `Epoch ${view.at} is still to come.`, `In the address, at takes an epoch's number, such as ${newest}, and not a time. ${back}`);
+  const time = clock(closeTime({ epoch, epoch_seconds: feed.node.epoch_seconds }));
+  return notice("info", `You are looking at ${time}.`, `${answer ? `That answer is ${answer.status}. ` : ""}${back}`);
+}
+
+// besidePresent adds the present to the verdict of a past moment or a window, and gives it the header: looking back must not hide what is wrong now.
 function besidePresent(then, answer, feed, range) {
   const present = feed.current();
   const now = hasFigures(present) ? { ...badge(present), notices: [coverage(present, range, "The newest figures"), departures(present)] } : withoutFigures(present, feed.node, false);
-  const time = clock(closeTime({ epoch: Number(view.at), epoch_seconds: feed.node.epoch_seconds }));
   const prefixed = (prefix, notices) => notices.filter(Boolean).map((n) => ({ ...n, lead: `${prefix}: ${n.lead}` }));
   const notices = [
     ...prefixed("Now", now.notices),
-    notice("info", `You are looking at ${time}.`, `${answer ? `That answer is ${answer.status}. ` : ""}Press Now to return to the present.`),
-    ...prefixed("Then", then.notices),
+    view.at && lookingBack(answer, feed),
+    ...prefixed(view.at ? "Then" : "Over the window", then.notices),
   ];
   return { status: `now: ${now.status}`, tone: now.tone, notices };
 }
@@ -108,12 +132,14 @@ function unfetchedPast({ name, epochs, reason }) {
 }
 
 // showNotices takes the answer in view, or the error that came instead, or neither while it is awaited.
-export function showNotices({ answer, error }, feed, range, namesError) {
+// The held answers may reach further back than the charts' range, as a window may.
+export function showNotices({ answer, error }, feed, held, range, namesError) {
   let verdict = { status: feed.node ? "loading" : "connecting", tone: "info", notices: [] };
   if (error) verdict = failed(error);
-  else if (answer) verdict = hasFigures(answer) ? withFigures(answer, range) : withoutFigures(answer, feed.node, Boolean(view.at));
+  else if (answer) verdict = hasFigures(answer) ? withFigures(answer, held) : withoutFigures(answer, feed.node, Boolean(view.at));
   const { node, formerLength, connected, past } = feed;
-  if (view.at && connected) verdict = besidePresent(verdict, answer, feed, range);
+  const elsewhen = view.at || (view.window && hasFigures(feed.current()));
+  if (connected && elsewhen && error?.status !== 400) verdict = besidePresent(verdict, answer, feed, held);
   const notices = [
     ...verdict.notices,
     faults.length > 0 && notice("partial", "Part of the address is ignored.", faults.join(" ")),

@@ -38,6 +38,10 @@ export class Past {
     return this.#held.answers.keys();
   }
 
+  outOfReach(epoch) {
+    return this.#held.outOfReach(epoch);
+  }
+
   // answer puts an epoch's parts together. Its `unfetched` has the choices that are not here.
   answer(epoch) {
     const held = this.#held.answers.get(epoch);

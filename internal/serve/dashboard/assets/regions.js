@@ -1,11 +1,11 @@
 // Where: the regions' counts, and their figures.
 
-import { closeTime, hasFigures, height, metric, perSecond, quantile, shareWords, split, words } from "./answer.js";
+import { closeTime, counterOf, covered, hasFigures, height, lackingEpochs, metric, missingRegions, perSecond, quantile, shareWords, shortfalls, split, words } from "./answer.js";
 import { Asked, get } from "./api.js";
 import { byId, element, fill, say, table } from "./dom.js";
 import { clock, count, number } from "./format.js";
 import { since } from "./incidents.js";
-import { change, limit, limitWords, moment, query, view } from "./view.js";
+import { change, chosen, limit, limitWords, moment, query, view } from "./view.js";
 
 // A window by region takes a fetch for each of its epochs, so it is renewed only when this share of it is new.
 const WINDOW_STEP = 0.1;
@@ -33,52 +33,80 @@ export function showRegions(answer, range) {
 // Breakdown is the table of each region's figures. While it is open, it follows the answer in the tiles.
 export class Breakdown {
   #asked;
+  #retries = 0;
+  #backoff = {};
 
   constructor(changed) {
     this.#asked = new Asked(changed);
     byId("break-down").onclick = () => change({ regions: view.regions ? "" : "1" });
   }
 
-  // show takes the answer in view, if there is one, and the newest epoch.
-  show(answer, newest) {
+  // show takes the answer in view and the present one, if there are such, and the newest epoch.
+  show(answer, present, newest) {
     const asked = this.#asked;
     const params = [...query({ grouped: false }), ["by", "region"], ...moment().filter(([key]) => key !== "epoch")];
     const subject = view.regions && answer ? JSON.stringify([params, view.at]) : null;
     const failed = asked.error || (asked.reply && !hasFigures(asked.reply));
+    this.#retryIfShort(answer, JSON.stringify([subject, document.hidden, present?.status, present && missingRegions(present)]), newest);
     // It takes messages across the fleet, which a tab that nobody sees should not cause.
-    const version = document.hidden || !answer ? undefined : `${versionOf(answer)} ${failed ? newest : ""}`;
+    const version = document.hidden || !answer ? undefined : `${versionOf(answer)} ${failed ? newest : ""} ${this.#retries}`;
     asked.ask(subject, version, (signal) => get("v1/answer", [...params, ["epoch", answer.epoch]], signal));
     byId("break-down").ariaPressed = String(Boolean(view.regions));
 
     const { reply, error } = asked;
     let note = "";
     if (error || (reply && !hasFigures(reply))) note = `No breakdown: ${error?.message ?? reply.reason}. The page will ask again.`;
-    else if (reply) note = `The ${reply.status} ${reply.window ? "window up to" : "answer of"} ${clock(closeTime(reply))}, highest p99 first.`;
+    else if (reply) note = `The ${reply.status} ${reply.window ? "window up to" : "answer of"} ${clock(closeTime(reply))}, highest p99 first.${limitsOf(reply)}`;
     else if (asked.busy) note = "Asking the regions…";
     say(byId("breakdown-note"), note);
     showFigures(reply);
   }
+
+  // A window that lacks more epochs than the tiles do is asked for again at once, and then after one epoch, two, four and so on.
+  // That starts afresh in other circumstances, such as the end of a cut.
+  #retryIfShort(answer, circumstances, newest) {
+    if (circumstances !== this.#backoff.circumstances) this.#backoff = { circumstances, tries: 0, due: newest };
+    const short = this.#asked.reply?.window?.missing_epochs > answer?.window?.missing_epochs;
+    if (!short || this.#asked.busy || newest < this.#backoff.due) return;
+    this.#backoff.due = newest + 2 ** this.#backoff.tries++;
+    this.#retries++;
+  }
+}
+
+// limitsOf says how a breakdown falls short, which may be further than the tiles do.
+function limitsOf(reply) {
+  const limits = [lackingEpochs(reply), covered(reply) < reply.expected && `covers ${reply.window ? "as few as " : ""}${count(covered(reply))} of ${count(reply.expected)} nodes`].filter(Boolean);
+  return limits.length ? ` It ${limits.join(", and ")}.` : "";
 }
 
 // versionOf changes when a breakdown of an earlier answer will no longer do for this one.
-function versionOf({ epoch, window, fingerprint, status, missing_regions }) {
-  if (!window) return `${epoch} ${fingerprint}`;
-  return `${Math.floor(epoch / Math.ceil(window.epochs * WINDOW_STEP))} ${status} ${missing_regions?.length}`;
+function versionOf({ epoch, window, fingerprint, labelled_counted, final, status, missing_regions }) {
+  const part = window ? Math.floor(epoch / Math.ceil(window.epochs * WINDOW_STEP)) : [epoch, fingerprint, labelled_counted];
+  return `${part} ${status} ${missing_regions?.length} ${view.at && final}`;
+}
+
+function caveatsOf(region, choice) {
+  const m = metric(region, choice);
+  return (m ? shortfalls(m, region) : []).map((text) => `${split(choice).name}: ${text}`);
 }
 
 function showFigures(reply) {
   const spread = (region) => metric(region, view.spread);
   const ifShare = (cell) => (limit() === undefined ? [] : [cell]);
+  const caveats = (region) => chosen().flatMap((choice) => caveatsOf(region, choice)).join("; ");
+  const anyCaveat = reply?.regions?.some(caveats);
+  const ifCaveats = (cell) => (anyCaveat ? [cell] : []);
   table(
     "by-region",
-    ["Region", reply?.window ? "Fewest counted" : "Counted", "p50", "p99", ...ifShare(`≤ ${limitWords()}`), `${split(view.counter).name || "total"} per second`],
+    ["Region", reply?.window ? "Fewest counted" : "Counted", "p50", "p99", ...ifShare(`≤ ${limitWords()}`), `${split(view.counter).name || "total"} per second`, ...ifCaveats("Lacks")],
     (reply?.regions ?? []).toSorted((a, b) => height(spread(b)) - height(spread(a)) || 0).map((r) => [
       r.name,
       `${count(r.counted)} / ${count(r.expected)}`,
       words(quantile(spread(r), 0.5)),
       words(quantile(spread(r), 0.99)),
       ...ifShare(shareWords(spread(r))),
-      words(perSecond(metric(r, view.counter), reply)),
+      words(perSecond(counterOf(r, view.counter), reply)),
+      ...ifCaveats(element("span", { className: "doubt" }, caveats(r))),
     ]),
   );
   const top = spread(reply)?.top ?? [];
