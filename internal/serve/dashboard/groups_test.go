@@ -52,16 +52,22 @@ func TestASlowButLightGroup(t *testing.T) {
 	page.await(oneToOne, 12)
 }
 
-func TestFoldingIsOwnedUpTo(t *testing.T) {
-	t.Parallel()
-	page := newTab(t)
+// foldingAgent returns the address of an agent with so many tenants that the one named slow is folded.
+func foldingAgent(t *testing.T) string {
+	t.Helper()
 	address, _ := startAgent(t, append(loneAgent(t), "--epoch=2s")...)
 	writes := []api.Readings{tenant("slow", 1, 1, 9000)}
 	for i := range 3000 {
 		writes = append(writes, tenant(fmt.Sprint("t", i), 1, 2+200/(i+1), 10))
 	}
 	feed(t, client.Config{Address: address}, writes...)
-	page.do(chromedp.Navigate("http://" + address + "/#by=tenant"))
+	return "http://" + address
+}
+
+func TestFoldingIsOwnedUpTo(t *testing.T) {
+	t.Parallel()
+	page := newTab(t)
+	page.do(chromedp.Navigate(foldingAgent(t) + "/#by=tenant"))
 	page.sees("#spread-other", "the slowest group may be missing from this table")
 	page.picture("folded")
 }

@@ -3,12 +3,12 @@ package dashboard_test
 import (
 	"fmt"
 	"net/url"
+	"strings"
 	"testing"
 
 	"github.com/chromedp/chromedp"
 
 	"peerstat/api"
-	"peerstat/client"
 )
 
 // openCanned opens a view of the counter hits on a canned agent.
@@ -91,7 +91,7 @@ func TestAMetricWhoseFeedersDied(t *testing.T) {
 			a.Distributions = map[string]api.Spread{"ms": {
 				Count: uint64(5 * nodes), Nodes: nodes, Coverage: float64(nodes) / 10,
 				Quantiles: []api.Quantile{{Q: 0.5, Value: 9, Low: 9, High: 9}, {Q: 0.99, Value: p99, Low: p99, High: p99}},
-				Shares: []api.Share{{Le: 900, Share: 1, Low: 1, High: 1}},
+				Shares:    []api.Share{{Le: 900, Share: 1, Low: 1, High: 1}},
 			}}
 			if q.Has("by") {
 				a.Regions = []api.RegionAnswer{{Region: api.Region{Name: "fra", Counted: 10, Expected: 10}, Metrics: a.Metrics}}
@@ -136,13 +136,7 @@ func TestACounterFromNoNodeHasNoFigure(t *testing.T) {
 func TestAFilterOnAFoldedValue(t *testing.T) {
 	t.Parallel()
 	page := newTab(t)
-	address, _ := startAgent(t, append(loneAgent(t), "--epoch=2s")...)
-	writes := []api.Readings{tenant("slow", 1, 1, 9000)}
-	for i := range 3000 {
-		writes = append(writes, tenant(fmt.Sprint("t", i), 1, 2+200/(i+1), 10))
-	}
-	feed(t, client.Config{Address: address}, writes...)
-	page.do(chromedp.Navigate("http://" + address + `/#spread=distributions/ms&le=300&match=tenant="slow"`))
+	page.do(chromedp.Navigate(foldingAgent(t) + `/#spread=distributions/ms&le=300&match=tenant="slow"`))
 	page.sees("#p99", "over 0 to ")
 	page.says("#p99 output", "unknown")
 	page.says("#share output", "0% to 100%")
@@ -191,4 +185,27 @@ func TestEpochsThatTheAgentCannotGetAreNotCalledUnanswered(t *testing.T) {
 	page.paints("coverage-chart", "grey-wash")
 	agent.next(nil)
 	page.sees("#incidents-note", "None since")
+}
+
+// An epoch's first answer may be revised to count many more nodes, as at the end of a cut.
+func TestABetterPresentDoesNotFetchAWholeHistoryAgain(t *testing.T) {
+	t.Parallel()
+	counting := func(nodes int) func(*api.Answer, url.Values) {
+		return func(a *api.Answer, _ url.Values) {
+			if a.Epoch == firstCanned {
+				a.Counted = nodes
+			} else if a.Epoch < firstCanned-5 {
+				a.Status = api.NotConverged // the fleet is young
+			}
+		}
+	}
+	page, agent := openCanned(t, "", counting(8))
+	page.await(`at.min == %d`, firstCanned-5)
+	page.sees("#counted", "80% of 10")
+	page.eval(`(real => { window.asked = []; window.fetch = (url, options) => (asked.push(url.pathname), real(url, options)); })(fetch)`)
+	agent.change(func(s *script) { s.answer = counting(10) })
+	page.sees("#counted", "100% of 10")
+	if asked := page.eval(`asked`); strings.Contains(asked, "history") {
+		t.Errorf("the page asked for %s", asked)
+	}
 }

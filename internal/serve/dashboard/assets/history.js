@@ -33,6 +33,10 @@ export class History {
     return Boolean(this.#tries.get(epoch)?.outOfReach);
   }
 
+  get anyOutOfReach() {
+    return [...this.#tries.values()].some((tries) => tries.outOfReach);
+  }
+
   // keepUp fetches the wanted epochs, which come oldest first, unless they are here or not yet due.
   // Each stage is an epoch: all that are due from there on are fetched before any of the next stage.
   keepUp(wanted, newest, stages = []) {

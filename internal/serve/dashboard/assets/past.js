@@ -70,7 +70,7 @@ export class Past {
 
   // keepUp fetches what is lacking from one epoch to the newest. The present is the newest answer with figures, if there is one.
   keepUp({ oldest, newest, present, streamed }) {
-    if (present && this.#present && reachesFurther(present, this.#present)) this.hurry();
+    if (present && this.#present && reachesFurther(present, this.#present)) this.#hurryWhatPeersHave();
     this.#present = present ?? this.#present;
     const lacking = [];
     for (let epoch = oldest; epoch <= newest - FINAL_AFTER; epoch++) if (!streamed(epoch)) lacking.push(epoch);
@@ -87,6 +87,12 @@ export class Past {
 
   hurry() {
     for (const history of this.#all) history.hurry();
+  }
+
+  // Epochs that had no answer are no reason to ask again for all that the agent holds.
+  #hurryWhatPeersHave() {
+    if (this.#held.anyOutOfReach) this.#held.hurry();
+    for (const history of this.#metrics.values()) history.hurry();
   }
 
   forget(before) {
