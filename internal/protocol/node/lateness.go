@@ -10,6 +10,8 @@ const (
 	lateBy, starvedFor = 250 * time.Millisecond, 10 * time.Second
 	// A process that does not run for stallAfter, or for an epoch, has stalled: its feeders may have given up on it.
 	stallAfter = 5 * time.Second
+	// pulse is the longest that a node rests. A pause that ends before the next timer would otherwise go unseen.
+	pulse = time.Second
 	// stallShows is for how many epochs a pause that kept the node out of an answer stays a problem.
 	stallShows = 6
 )
@@ -17,28 +19,41 @@ const (
 // lateness is what the node has seen of its own timers. Its times are monotonic.
 type lateness struct {
 	notedAt, lateUntil, starvedUntil time.Duration
-	// wokeAt is the end of the last stall, or zero.
+	// wokeAt is the last time that a timer was late by a whole stall, or zero.
 	wokeAt time.Duration
+	// stalled is set from the end of a stall until the epochs that it touched are spoiled.
+	stalled bool
 	// pause is how long the process did not run, the last time that this was across a close.
 	pause time.Duration
 	// missed is the last epoch that such a pause kept the node out of.
 	missed int64
 }
 
-// noteLateness compares the present with the time at which the node asked to run.
-// It must come before an epoch's readings are frozen, and before the next are taken.
+// noteLateness compares the present with the times at which the node last ran and asked to run.
 func (n *Node) noteLateness() {
 	l, now := &n.standing.lateness, n.now.Mono
 	if late := now - max(n.next, l.notedAt); late >= lateBy {
 		n.noteLate(late)
 	}
+	// The pause may have begun at any moment since the last run.
+	l.stalled = l.stalled || now-l.notedAt > stallAfter
 	l.notedAt, n.recall.Starved = now, n.starved()
-	if l.wokeAt == now && now != 0 {
-		for _, f := range n.calendar.flights {
-			f.spoiled = f.spoiled || f.own == nil && f.epoch <= n.epochs.At(n.now.Wall)
-		}
+}
+
+// spoilStalled flags the epoch in which the node has just woken from a stall, and the earlier ones that are not frozen yet.
+func (n *Node) spoilStalled() {
+	l := &n.standing.lateness
+	if !l.stalled {
+		return
+	}
+	l.stalled = false
+	for _, f := range n.calendar.flights {
+		f.spoiled = f.spoiled || f.own == nil && f.epoch <= n.calendar.open
 	}
 }
+
+// nextPulse returns when the node must run again, even with nothing to do.
+func (n *Node) nextPulse() time.Duration { return n.standing.lateness.notedAt + pulse }
 
 func (n *Node) noteLate(late time.Duration) {
 	l, now := &n.standing.lateness, n.now.Mono
@@ -47,7 +62,7 @@ func (n *Node) noteLate(late time.Duration) {
 	}
 	l.lateUntil = now + starvedFor
 	if late >= min(stallAfter, n.cfg.Epoch) {
-		l.wokeAt = now
+		l.wokeAt, l.stalled = now, true
 	}
 	// The node asks to run at each close, so a pause across one is late from then or sooner.
 	if first, open := n.epochs.At(n.now.Wall-late-time.Millisecond), n.epochs.At(n.now.Wall); first < open {

@@ -104,7 +104,6 @@ func (n *Node) obstacle() string {
 }
 
 func (n *Node) stepProblems() {
-	n.noteLateness()
 	lonely := n.contacts.Rounds() >= silentRounds && !n.contacts.Alone()
 	n.problems = slices.DeleteFunc(n.problems, func(p Problem) bool {
 		switch p.Code {
