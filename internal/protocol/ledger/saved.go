@@ -35,7 +35,7 @@ func (l *Ledger) SaveTrailer(b []byte, seeds []string) []byte {
 	for _, seed := range seeds {
 		b = wire.AppendBytes(b, seed)
 	}
-	return l.Save(binary.AppendVarint(b, int64(l.epochs.Length)))
+	return l.appendSightings(l.Save(binary.AppendVarint(b, int64(l.epochs.Length))))
 }
 
 // RestoreTrailer follows RestoreFormat2, and gives the counts their dates back. A change of epoch length
@@ -50,6 +50,9 @@ func (l *Ledger) RestoreTrailer(r *wire.Reader, wall time.Duration) {
 		into = New(l.epochs) // only to check it
 	}
 	into.Restore(r, wall)
+	if r.Len() > 0 {
+		into.readSightings(r, wall)
+	}
 }
 
 // RestoreFormat2 takes in what SaveFormat2 wrote, and reports whether any count had been lowered.

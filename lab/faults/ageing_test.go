@@ -1,0 +1,33 @@
+package faults
+
+import (
+	"testing"
+	"time"
+
+	"peerstat/lab/scenario"
+)
+
+// No process lives for a whole ageing period, and in many epochs some have stopped while their successors sit out.
+func TestCrashedNodesAgeOutWhileTheOthersKeepRestarting(t *testing.T) {
+	each(t, disks, func(t *testing.T, disk scenario.Disk) {
+		f := unfed(t, 12)
+		live := span(0, 10)
+		f.until(f.midway(3))
+		f.Kill(10)
+		f.Kill(11)
+		end := f.Now() + 41*time.Minute
+		for next := 0; f.Now() < end; next += 2 {
+			f.until(f.midway(f.At(f.Now()) + 3))
+			pair := live[next%len(live):][:2]
+			f.stop(pair...)
+			f.until(f.Close(f.At(f.Now())) + time.Second)
+			for _, m := range pair {
+				f.Start(m, disk)
+			}
+			if a := f.latest(live[(next+2)%len(live)]); f.Now() < end-22*time.Minute && a.Expected < 12 {
+				t.Fatalf("at %v only %d are expected", f.Now(), a.Expected)
+			}
+		}
+		f.wantWhole(f.At(f.Now())+2, live)
+	})
+}
