@@ -4,6 +4,7 @@ import (
 	"crypto/hkdf"
 	"crypto/sha256"
 	"encoding/base64"
+	"encoding/binary"
 	"net"
 	"os"
 	"slices"
@@ -46,7 +47,7 @@ func TestAFailedRolloutIsNoticed(t *testing.T) {
 }
 
 // sealedAs returns a datagram as an agent with another format would seal it. Every release must derive its cipher so.
-func sealedAs(t *testing.T, version byte, keyFile, network string) []byte {
+func sealedAs(t *testing.T, version byte, keyFile, network string, sent time.Time) []byte {
 	text, err := os.ReadFile(keyFile)
 	testtool.Must(t, err)
 	key, err := base64.StdEncoding.DecodeString(strings.TrimSpace(string(text)))
@@ -55,7 +56,9 @@ func sealedAs(t *testing.T, version byte, keyFile, network string) []byte {
 	testtool.Must(t, err)
 	cipher, err := siv.NewAESSIV(derived)
 	testtool.Must(t, err)
-	sealed, err := cipher.EncryptDeterministically(make([]byte, 60), []byte{version})
+	// A header with no flags has its 40 bits of time after the sender's id, address and boot.
+	stamp := binary.BigEndian.AppendUint64(nil, uint64(sent.UnixMilli()))[3:]
+	sealed, err := cipher.EncryptDeterministically(slices.Concat(make([]byte, 17), stamp, make([]byte, 38)), []byte{version})
 	testtool.Must(t, err)
 	return append([]byte{version}, sealed...)
 }
@@ -66,15 +69,19 @@ func TestAnotherReleaseUnderTheSameKeyMakesAnswersPartial(t *testing.T) {
 	p, other := n.nodes[1], listenUDP(t)
 	to, err := net.ResolveUDPAddr("udp", p.bind)
 	testtool.Must(t, err)
-	send := func(network string) {
-		_, err := other.WriteTo(sealedAs(t, seal.Version-1, n.key, network), to)
+	send := func(network string, sent time.Time) {
+		_, err := other.WriteTo(sealedAs(t, seal.Version-1, n.key, network, sent), to)
 		testtool.Must(t, err)
 	}
-	send("another fleet")
+	send("another fleet", time.Now())
 	if a := p.final(nextEpoch(), ""); a.Status != api.Converged || p.has("unknown_version") {
 		t.Errorf("beside another fleet's release it says %+v", a)
 	}
-	send(p.status().Network)
+	send(p.status().Network, time.Now().Add(-time.Minute))
+	if a := p.final(nextEpoch(), ""); a.Status != api.Converged || p.has("unknown_version") {
+		t.Errorf("after a replay it says %+v", a)
+	}
+	send(p.status().Network, time.Now())
 	if a := p.final(nextEpoch(), ""); a.Status != api.Partial || !strings.Contains(a.Doubt, "another release") {
 		t.Errorf("it says %+v", a)
 	}

@@ -76,7 +76,7 @@ func (r *Ring) Seal(dst, payload []byte) []byte {
 }
 
 // Open appends the datagram's payload to dst, which must not overlap it.
-// Its error is ErrSize, ErrKey, ErrVersion or ErrRelease.
+// Its error is ErrSize, ErrKey, ErrVersion or ErrRelease. Only the last comes with a payload.
 func (r *Ring) Open(dst, datagram []byte) ([]byte, error) {
 	if len(datagram) < Overhead || len(datagram) > MaxDatagram {
 		return nil, ErrSize
@@ -87,7 +87,7 @@ func (r *Ring) Open(dst, datagram []byte) ([]byte, error) {
 			continue
 		}
 		if datagram[0] != Version {
-			return nil, ErrRelease
+			return append(dst, payload...), ErrRelease
 		}
 		return append(dst, payload...), nil
 	}

@@ -20,7 +20,7 @@ type Datagram struct {
 func (n *Node) ReceiveAll(now clock.Time, datagrams []Datagram) {
 	n.advance(now)
 	for _, d := range datagrams {
-		n.noteCaller(d.From)
+		n.noteCaller(d)
 		n.link.Receive(d.From, d.Payload)
 	}
 	n.step()

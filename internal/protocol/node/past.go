@@ -126,7 +126,7 @@ func (n *Node) windowOf(span recall.Span, entries []recall.Entry) *Window {
 func lowestRows(entries []recall.Entry) (rows []RegionFigures) {
 	compare := func(a RegionFigures, b total.Region) int { return a.Compare(b) }
 	for _, e := range entries {
-		for _, row := range e.Regions() {
+		for _, row := range e.Expecting(e.Least).Regions() {
 			at, found := slices.BinarySearchFunc(rows, row, compare)
 			if !found {
 				rows = slices.Insert(rows, at, RegionFigures{Region: row})

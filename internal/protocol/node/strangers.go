@@ -36,11 +36,18 @@ func (n *Node) HeardStranger(now clock.Time, from netip.AddrPort) {
 	n.answers.reviewed = ledgerState{}
 }
 
-// noteCaller takes the source of each datagram. A node that takes itself for a fleet of one has just learned better.
-func (n *Node) noteCaller(from netip.AddrPort) {
-	if n.contacts.Alone() {
-		n.standing.caller = stranger{addr: link.AddrOf(from), heard: n.now.Mono}
+// noteCaller takes each datagram. A node that takes itself for a fleet of one has just learned better, unless it is a replay.
+// Either clock may be wrong, so a caller whose time moves on counts too.
+func (n *Node) noteCaller(d Datagram) {
+	if !n.contacts.Alone() {
+		return
 	}
+	s := &n.standing
+	sent, fresh := link.SentAt(d.Payload, n.now.Wall)
+	if fresh || s.calledAt != 0 && sent > s.calledAt {
+		s.caller, n.answers.reviewed = stranger{addr: link.AddrOf(d.From), heard: n.now.Mono}, ledgerState{}
+	}
+	s.calledAt = max(s.calledAt, sent)
 }
 
 // strangers returns those heard lately whose addresses have not become working contacts since, the latest last.
