@@ -18,7 +18,7 @@ const (
 
 // lateness is what the node has seen of its own timers. Its times are monotonic.
 type lateness struct {
-	notedAt, lateUntil, starvedUntil time.Duration
+	ranAt, notedAt, lateUntil, starvedUntil time.Duration
 	// wokeAt is the last time that a timer was late by a whole stall, or zero.
 	wokeAt time.Duration
 	// stalled is set from the end of a stall until the epochs that it touched are spoiled.
@@ -35,9 +35,17 @@ func (n *Node) noteLateness() {
 	if late := now - max(n.next, l.notedAt); late >= lateBy {
 		n.noteLate(late)
 	}
-	// The pause may have begun at any moment since the last run.
-	l.stalled = l.stalled || now-l.notedAt > stallAfter
+	n.notePulse(now)
 	l.notedAt, n.recall.Starved = now, n.starved()
+}
+
+// notePulse looks for a stall, which may have begun at any moment since the last run.
+func (n *Node) notePulse(now time.Duration) {
+	l := &n.standing.lateness
+	if now-l.ranAt > stallAfter {
+		l.stalled, n.next = true, min(n.next, now)
+	}
+	l.ranAt = now
 }
 
 // spoilStalled flags the epoch in which the node has just woken from a stall, and the earlier ones that are not frozen yet.
@@ -53,7 +61,7 @@ func (n *Node) spoilStalled() {
 }
 
 // nextPulse returns when the node must run again, even with nothing to do.
-func (n *Node) nextPulse() time.Duration { return n.standing.lateness.notedAt + pulse }
+func (n *Node) nextPulse() time.Duration { return n.standing.lateness.ranAt + pulse }
 
 func (n *Node) noteLate(late time.Duration) {
 	l, now := &n.standing.lateness, n.now.Mono

@@ -33,7 +33,7 @@ func (n *Node) HeardStranger(now clock.Time, from netip.AddrPort) {
 	addr := link.AddrOf(from)
 	others := slices.DeleteFunc(n.standing.strangers, func(s stranger) bool { return s.addr == addr })
 	n.standing.strangers = append(others[max(len(others)+1-maxStrangers, 0):], stranger{addr, now.Mono})
-	n.answers.reviewed = ledgerState{}
+	n.answers.reviewed, n.next = ledgerState{}, min(n.next, now.Mono)
 }
 
 // noteCaller takes each datagram. A node that takes itself for a fleet of one has just learned better, unless it is a replay.
