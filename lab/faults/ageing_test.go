@@ -31,3 +31,30 @@ func TestCrashedNodesAgeOutWhileTheOthersKeepRestarting(t *testing.T) {
 		f.wantWhole(f.At(f.Now())+2, live)
 	})
 }
+
+// The ten that stay take the others' summaries, and are then paused until that epoch is over.
+func TestAMassStopThatNoTotalShowedLowersExpected(t *testing.T) {
+	each(t, map[string][]int{"all stop": nil, "some have crashed": span(10, 16)}, func(t *testing.T, crashed []int) {
+		f := unfed(t, 24, 16, 12, 8)
+		rest := span(0, 10)
+		f.until(f.midway(3))
+		for _, m := range crashed {
+			f.Kill(m)
+		}
+		f.until(f.Open(5) + 2*time.Second)
+		for _, m := range without(span(10, 60), crashed...) {
+			f.Stop(m)
+		}
+		f.until(f.Close(5) - time.Second)
+		for _, m := range rest {
+			f.Pause(m)
+		}
+		f.until(f.Deadline(5))
+		for _, m := range rest {
+			f.Resume(m)
+		}
+		if a := f.want(16, rest, 10, 10+len(crashed)); a.Departed != 50-len(crashed) {
+			t.Errorf("%d have departed", a.Departed)
+		}
+	})
+}

@@ -64,6 +64,7 @@ func (r *row) silent(epoch int64, regions []total.Region) int {
 
 // Age takes an epoch's final total. At the end of a period it stops expecting the nodes that were silent throughout.
 func (l *Ledger) Age(t *total.Total) {
+	l.countUnseen(t)
 	if !l.IsMajority(t) || l.Unsure {
 		return
 	}

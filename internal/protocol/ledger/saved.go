@@ -35,7 +35,8 @@ func (l *Ledger) SaveTrailer(b []byte, seeds []string) []byte {
 	for _, seed := range seeds {
 		b = wire.AppendBytes(b, seed)
 	}
-	return l.appendSightings(l.Save(binary.AppendVarint(b, int64(l.epochs.Length))))
+	b = l.Save(binary.AppendVarint(b, int64(l.epochs.Length)))
+	return wire.AppendBool(l.appendSightings(b), l.Copied())
 }
 
 // RestoreTrailer follows RestoreFormat2, and gives the counts their dates back. A change of epoch length
@@ -52,6 +53,7 @@ func (l *Ledger) RestoreTrailer(r *wire.Reader, wall time.Duration) {
 	into.Restore(r, wall)
 	if r.Len() > 0 {
 		into.readSightings(r, wall)
+		l.copied = r.Bool()
 	}
 }
 
@@ -92,4 +94,10 @@ func withoutStops(saved row) row {
 func (l *Ledger) Doubt() {
 	l.seeded = false
 	l.changed()
+}
+
+// DoubtCopy is Doubt for counts that were restored from a copy of saved state.
+func (l *Ledger) DoubtCopy() {
+	l.copied = true
+	l.Doubt()
 }

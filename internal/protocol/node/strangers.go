@@ -19,6 +19,8 @@ const (
 	strangerLasts = 30 * time.Second
 	// maxStrangers bounds those remembered. The one heard longest ago makes room.
 	maxStrangers = 64
+	// slowestSave is how long after the time in a state its file may be made. That time is of the last step, and a resting node takes one every 8 s.
+	slowestSave = 15 * time.Second
 )
 
 // stranger is an agent that has the network's key and another release's datagram format.
@@ -75,6 +77,12 @@ func hearsStrangers(t *total.Total) bool {
 	return err == nil && head.Strangers
 }
 
+// isCopy reports whether saved state lay in a file that was made well after it. It was then put back
+// from a backup, and says nothing of the nodes that have joined since.
+func isCopy(saved []byte, born time.Duration) bool {
+	return born > time.Duration(wire.NewReader(saved[1:]).Varint())*time.Second+slowestSave
+}
+
 // recallsMore reports whether the saved state listed twice the nodes that are expected, and the fleet knows of none that have gone.
 func (n *Node) recallsMore(expected int) bool {
 	return n.ledger.Recalled.Nodes > 0 && !total.Majority(expected, n.ledger.Recalled.Nodes) && !n.ledger.HasFallen()
@@ -87,6 +95,9 @@ func (n *Node) doubt(t *total.Total) string {
 		return "agents of another release are heard, and cannot be counted: finish the upgrade or the rollback"
 	case caller != stranger{} && n.now.Mono < caller.heard+strangerLasts && n.contacts.Alone():
 		return fmt.Sprintf("this node has no peer, but the agent at %v calls it: give it --join", caller.addr)
+	case n.ledger.Copied():
+		return "these nodes know the fleet only from saved state that was put back from a copy, and it may have grown since: " +
+			"if there are no others, run 'peerstat forget --seeds'"
 	case n.recallsMore(t.Expected):
 		return fmt.Sprintf("this node's saved state lists %d nodes, and the others do not answer: if they are gone, run 'peerstat forget --seeds'",
 			n.ledger.Recalled.Nodes)
