@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -90,7 +91,14 @@ func newMixedFleet(t *testing.T, release string, size int, flags ...string) *mix
 
 // restart stops a node if it runs, and starts it with one release or the other.
 func (f *mixedFleet) restart(i int, upgraded bool) *process {
-	if old := f.nodes[i]; old != nil {
+	switch old := f.nodes[i]; {
+	case old == nil:
+	case f.hasNoHeir(i):
+		old.Signal(f.t, syscall.SIGTERM)
+		if status := old.ExitWithin(f.t, 3*time.Second); status != 0 && (status != 6 || !strings.Contains(old.Text(), "readings are lost")) {
+			f.t.Errorf("exit status %d", status)
+		}
+	default:
 		old.stop()
 	}
 	program := f.released
@@ -109,6 +117,16 @@ func (f *mixedFleet) restart(i int, upgraded bool) *process {
 		}
 	})
 	return p
+}
+
+// hasNoHeir reports whether a node saves nothing, and is the last with its datagram format.
+func (f *mixedFleet) hasNoHeir(i int) bool {
+	for j := range f.running {
+		if f.running[j].Load().upgraded != (j == i) {
+			return false
+		}
+	}
+	return slices.Contains(f.flags[i], "")
 }
 
 // roll restarts nodes in turn, two epochs apart.

@@ -16,7 +16,8 @@ spec:
       serviceAccountName: peerstat
       # Services would otherwise set variables, and one named peerstat-... sets PEERSTAT_ ones.
       enableServiceLinks: false
-      terminationGracePeriodSeconds: 10
+      # A stop waits up to 27 s while its readings have no taker.
+      terminationGracePeriodSeconds: 30
       priorityClassName: peerstat
       nodeSelector: {kubernetes.io/os: linux}
       # Pods on a tainted node need their agent too. The init container waits while a node is new or is being removed.

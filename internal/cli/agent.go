@@ -54,8 +54,8 @@ serve each epoch's fleet-wide answer.
 A node is its region and name. It sits out the epoch in which it starts.
 
 SIGHUP reloads the key, token and certificate files; a bad file leaves the old ones in
-force. At SIGTERM the agent hands its readings to peers and exits within 3 s. The fleet
-expects it back for six epochs.
+force. At SIGTERM the agent saves its readings, hands them to peers and exits, as a rule
+within 3 s and always within 30 s. The fleet expects it back for six epochs.
 
 Every flag can also be set in the environment: --key-file as PEERSTAT_KEY_FILE.`,
 		Example: `  peerstat keygen key
@@ -230,6 +230,9 @@ func (o *agentOptions) run(ctx context.Context, log *slog.Logger) (err error) {
 		stop()
 	})
 	node.Run(running)
+	if err := node.Lost(); err != nil {
+		return &ExitError{Code: exitLost, Err: err}
+	}
 	select {
 	case err = <-failed:
 	default:

@@ -11,6 +11,8 @@ const (
 	exitPartial      = 3
 	exitNotConverged = 4
 	exitUnreachable  = 5
+	// exitLost is the agent's status when it could neither hand over nor save its readings.
+	exitLost = 6
 
 	// exitBroken is the demo's status when an answer broke a promise.
 	exitBroken = 3

@@ -25,6 +25,29 @@ func Claim(dir string) (release func(), err error) {
 	return func() { f.Close() }, nil
 }
 
+// stoppingName is a file that the folder's process keeps locked while it stops.
+const stoppingName = "stopping"
+
+// MarkStopping tells other processes, until release is called, that the folder will soon be free.
+func MarkStopping(dir string) (release func()) {
+	f, err := os.OpenFile(filepath.Join(dir, stoppingName), os.O_RDONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return func() {} // A successor then gives up early, and says why.
+	}
+	_ = syscall.Flock(int(f.Fd()), syscall.LOCK_EX)
+	return func() { f.Close() }
+}
+
+// IsStopping reports whether the process that has a folder has called MarkStopping.
+func IsStopping(dir string) bool {
+	f, err := os.Open(filepath.Join(dir, stoppingName))
+	if err != nil {
+		return false
+	}
+	defer f.Close()
+	return errors.Is(syscall.Flock(int(f.Fd()), syscall.LOCK_SH|syscall.LOCK_NB), syscall.EWOULDBLOCK)
+}
+
 var unsafeInName = regexp.MustCompile(`[^A-Za-z0-9_-]`)
 
 // ClaimUnder claims a folder in home that is named after the owner. Processes of one name that run at once each get their own.

@@ -3,7 +3,7 @@
 //	"peerstat" | version (1) | owner | state | CRC-32C of all before it (4)
 //
 // The file is replaced atomically, so a crash leaves the old one or the new one.
-// A node runs correctly without it: every error here is worth a report and no more.
+// A node runs correctly without it, but for the readings that it saves at a stop.
 package store
 
 import (
@@ -50,12 +50,20 @@ type Owner struct {
 	Keys []string
 }
 
-// Save replaces the state in dir, which it creates if need be.
+// Save replaces the state in dir, which it creates if need be. It returns once the state is on disk.
 func Save(dir string, owner Owner, state []byte) error {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
-	return renameio.WriteFile(filepath.Join(dir, FileName), encode(owner, state), 0o600, renameio.WithTempDir(dir))
+	if err := renameio.WriteFile(filepath.Join(dir, FileName), encode(owner, state), 0o600, renameio.WithTempDir(dir)); err != nil {
+		return err
+	}
+	// Until the folder is synced, a power loss may undo the rename.
+	folder, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(folder.Sync(), folder.Close())
 }
 
 // Load returns the state that owner saved in dir, or nil if there is none. If the

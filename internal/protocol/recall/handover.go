@@ -9,11 +9,14 @@ import (
 	"peerstat/internal/protocol/link"
 )
 
-// A node that stops has under two seconds, in which many others may be stopping too. So it does not look for
+// A node that stops has as a rule under two seconds, in which many others may be stopping too. So it does not look for
 // a record's holders. It gives the record to a neighbour, which does that at leisure or passes it on in turn.
 
 // A record is offered to at most successorsAtHome nodes of the region, and then to the nearest abroad.
 const successorsAtHome = 8
+
+// copyingFor is how long a successor may take to copy a record. Another is tried beside it long before.
+const copyingFor = 7 * patience
 
 // handOverRecords gives away every held record, the newest first.
 // A stripe's regions are large and seldom read, so they go last, and not at all from a strained node.
@@ -42,34 +45,95 @@ func (sv *Service) handOverRecords() {
 // handOver offers a record to one successor after another, until one has it. One that is overdue may yet take it.
 func (sv *Service) handOver(r *record, done func()) {
 	sv.renewSites(r)
+	b := &bequest{service: sv, body: r.offer(leaving)}
+	sv.succession.unplaced = append(sv.succession.unplaced, b)
 	sv.handOvers.Run(func(release func()) {
-		peers, body := sv.successors(r), r.offer(leaving)
-		open, taken := 0, false
-		finish := sync.OnceFunc(func() {
+		b.untried = sv.successors(r)
+		b.finish = sync.OnceFunc(func() {
 			done()
 			release()
 		})
-		var next func()
-		next = func() {
-			switch {
-			case taken || len(peers) == 0 && open == 0:
-				finish()
-			case len(peers) > 0:
-				replace := sync.OnceFunc(next)
-				c := &call{op: opOffer, to: peers[0], temper: patient, until: sv.Now.Mono + patience, overdue: replace}
-				c.done = func(re reply) {
-					open, taken = open-1, taken || re.ok()
-					replace()
-					if taken || len(peers) == 0 {
-						next()
-					}
-				}
-				peers, open = peers[1:], open+1
-				sv.call(c, body)
-			}
-		}
-		sv.After(0, next)
+		sv.After(0, b.next)
 	})
+}
+
+// succession is the state of a stopping node's records.
+type succession struct {
+	unplaced []*bequest
+	// stayers are peers that are known not to be stopping.
+	stayers []link.Peer
+}
+
+// bequest is a record on its way to a successor.
+type bequest struct {
+	service        *Service
+	body           []byte
+	untried, tried []link.Peer
+	// open are the offers that wait for a reply.
+	open []*call
+	// stranded is set while there is nobody left to try.
+	taken, stranded bool
+	finish          func()
+}
+
+// next makes the next offer. Once the best successor has failed, those that are known to stay come first.
+func (b *bequest) next() {
+	peers := b.untried
+	if len(b.tried) > 0 || len(peers) == 0 {
+		peers = slices.Concat(b.service.succession.stayers, peers)
+	}
+	at := slices.IndexFunc(peers, func(p link.Peer) bool { return !slices.Contains(b.tried, p) })
+	b.stranded = at < 0
+	switch {
+	case b.taken || b.stranded && len(b.open) == 0:
+		b.finish()
+	case !b.stranded:
+		b.offer(peers[at])
+	}
+}
+
+func (b *bequest) offer(to link.Peer) {
+	sv, replace := b.service, sync.OnceFunc(b.next)
+	c := &call{op: opOffer, to: to, temper: patient, until: sv.Now.Mono + copyingFor, overdue: replace}
+	b.tried, b.open = append(b.tried, to), append(b.open, c)
+	c.done = func(re reply) {
+		b.open = slices.DeleteFunc(b.open, func(o *call) bool { return o == c })
+		if re.ok() {
+			b.taken = true
+			sv.succession.unplaced = slices.DeleteFunc(sv.succession.unplaced, func(o *bequest) bool { return o == b })
+		}
+		replace()
+		if b.taken || b.stranded {
+			b.next()
+		}
+	}
+	sv.call(c, b.body)
+	sv.After(patience, replace)
+}
+
+// Stays names a peer that is not stopping. It is offered the records that have found no successor.
+func (sv *Service) Stays(peer link.Peer) {
+	sv.succession.stayers = append(sv.succession.stayers, peer)
+	for _, b := range slices.Clone(sv.succession.unplaced) {
+		if b.stranded {
+			sv.handing++
+			before := b.finish
+			b.finish = sync.OnceFunc(func() {
+				before()
+				sv.handing--
+			})
+			b.next()
+		}
+	}
+}
+
+// Unplaced returns how many records a stopping node has yet to give away.
+func (sv *Service) Unplaced() int { return len(sv.succession.unplaced) }
+
+// IsCopying reports whether a peer has got the offer of such a record, and has yet to say whether it has it.
+func (sv *Service) IsCopying(peer ident.ID) bool {
+	copying := func(c *call) bool { return c.to.ID == peer && c.transfer.Acked() }
+	return slices.ContainsFunc(sv.succession.unplaced, func(b *bequest) bool { return slices.ContainsFunc(b.open, copying) })
 }
 
 // successors returns the contacts that a search for a record would find first, and then any that are near.

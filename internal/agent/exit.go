@@ -1,0 +1,73 @@
+package agent
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"peerstat/internal/base/clock"
+	"peerstat/internal/protocol/node"
+)
+
+const (
+	// An ordinary stop is over after ordinaryStop, and lastSaveLimit more if the disk needs that.
+	ordinaryStop  = 2300 * time.Millisecond
+	lastSaveLimit = 300 * time.Millisecond
+	// StopLimit bounds a stop that waits for peers or the disk to take readings. A supervisor must allow a little more.
+	StopLimit = node.StopLimit + 4*time.Second
+)
+
+// ErrReadingsLost says that confirmed readings went with the process.
+var ErrReadingsLost = errors.New("confirmed readings are lost")
+
+// Lost returns ErrReadingsLost, with its cause, if Run has ended so.
+func (a *Agent) Lost() error { return a.lost }
+
+// awaitExit waits while the node hands over and the keeper saves, and reports readings that neither has made safe.
+func (a *Agent) awaitExit() error {
+	began := time.Now()
+	notice := time.AfterFunc(ordinaryStop+lastSaveLimit, func() {
+		a.log.Warn("the stop is waiting for peers or the disk to take this node's data", "at_most", StopLimit)
+	})
+	defer notice.Stop()
+	awaitClose(a.done, StopLimit-time.Second)
+	var left node.Unplaced
+	a.drive(func(clock.Time) {
+		left = a.node.Unplaced()
+		a.finish()
+	})
+	if left.Readings > 0 {
+		awaitClose(a.keeper.secured, StopLimit-time.Since(began))
+	}
+	awaitClose(a.keeper.ended, max(ordinaryStop-time.Since(began), lastSaveLimit))
+	if left.Records > 0 {
+		a.log.Info("no peer took some records of past figures: unless others hold them, windows and breakdowns will lack their epochs", "records", left.Records)
+	}
+	if left.Readings == 0 {
+		return nil
+	}
+	if left.ForGood {
+		return fmt.Errorf("%w: the node has left, but no peer took its last readings, so the fleet may still expect it", ErrReadingsLost)
+	}
+	if err := a.keeper.outcome(); err != nil {
+		return fmt.Errorf("%w: no peer took them, and they are not saved: %w", ErrReadingsLost, err)
+	}
+	a.log.Warn("no peer took the last readings: they count only if this agent is back, with its saved state, before their epoch ends")
+	return nil
+}
+
+func awaitClose(c <-chan struct{}, limit time.Duration) {
+	select {
+	case <-c:
+	case <-time.After(limit):
+	}
+}
+
+func isClosed(c <-chan struct{}) bool {
+	select {
+	case <-c:
+		return true
+	default:
+		return false
+	}
+}

@@ -1,0 +1,161 @@
+package agent
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"peerstat/internal/figures/summary"
+	"peerstat/internal/host/seal"
+	"peerstat/internal/host/store"
+	"peerstat/internal/protocol/rollcall"
+	"peerstat/internal/testtool"
+)
+
+const lastMetric = "last_words"
+
+// stoppable is an agent that a test runs and stops.
+type stoppable struct {
+	*Agent
+	t      *testing.T
+	cancel func()
+	ended  chan error
+}
+
+// runStoppable starts an agent whose epochs outlast any stall of a test. Write, if not nil, stands in for its disk.
+func runStoppable(t *testing.T, cfg Config, write func(string, store.Owner, []byte) error) *stoppable {
+	t.Helper()
+	if cfg.KeyFile == "" {
+		cfg.KeyFile = testtool.File(t, seal.NewKey())
+	}
+	cfg.Region, cfg.Bind, cfg.Epoch, cfg.Engine, cfg.Log = "fra", "127.0.0.1:0", 5*time.Second, rollcall.New, slog.New(slog.DiscardHandler)
+	a, err := New(t.Context(), cfg)
+	testtool.Must(t, err)
+	t.Cleanup(a.Close)
+	if write != nil {
+		a.keeper.write = write
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	s := &stoppable{Agent: a, t: t, cancel: cancel, ended: make(chan error, 1)}
+	go func() {
+		a.Run(ctx)
+		s.ended <- a.Lost()
+	}()
+	// The keeper must not write into a folder that is being removed.
+	t.Cleanup(func() {
+		a.Close()
+		<-a.keeper.ended
+	})
+	return s
+}
+
+func (s *stoppable) confirm() {
+	s.t.Helper()
+	testtool.Eventually(s.t, func() (bool, string) {
+		r, err := s.Record(nil, &summary.Batch{Counters: map[string]uint64{lastMetric: 1}})
+		return err == nil && r.Counted, r.Reason
+	})
+}
+
+func (s *stoppable) stop() error {
+	s.cancel()
+	return <-s.ended
+}
+
+func hasReadings(dir string) bool {
+	file, _ := os.ReadFile(filepath.Join(dir, store.FileName))
+	return bytes.Contains(file, []byte(lastMetric))
+}
+
+func TestAStopWaitsForASlowDiskToTakeTheReadings(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	s := runStoppable(t, Config{Name: "a", DataDir: dir}, func(dir string, owner store.Owner, state []byte) error {
+		if bytes.Contains(state, []byte(lastMetric)) && !hasReadings(dir) {
+			time.Sleep(ordinaryStop + time.Second)
+		}
+		return store.Save(dir, owner, state)
+	})
+	s.confirm()
+	if err := s.stop(); err != nil || !hasReadings(dir) {
+		t.Errorf("the stop gives %v, and the readings are saved: %t", err, hasReadings(dir))
+	}
+}
+
+func TestAStopThatLosesReadingsSaysSo(t *testing.T) {
+	t.Parallel()
+	full := func(string, store.Owner, []byte) error { return errors.New("no space left") }
+	for cause, dir := range map[string]string{"no space left": t.TempDir(), "no --data-dir": ""} {
+		t.Run(cause, func(t *testing.T) {
+			t.Parallel()
+			if err := runStoppable(t, Config{Name: "idle", DataDir: dir}, full).stop(); err != nil {
+				t.Errorf("with no readings the stop gives %v", err)
+			}
+			s := runStoppable(t, Config{Name: "a", DataDir: dir}, full)
+			s.confirm()
+			if err := s.stop(); !errors.Is(err, ErrReadingsLost) || !strings.Contains(err.Error(), cause) {
+				t.Errorf("the stop gives %v", err)
+			}
+		})
+	}
+}
+
+func TestReadingsAreSavedOverForeignState(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	testtool.Must(t, store.Save(dir, store.Owner{Name: "another"}, nil))
+	s := runStoppable(t, Config{Name: "a", DataDir: dir}, nil)
+	s.confirm()
+	if err := s.stop(); err != nil || !hasReadings(dir) {
+		t.Errorf("the stop gives %v, and the readings are saved: %t", err, hasReadings(dir))
+	}
+}
+
+// forsaken returns an agent with confirmed readings, whose only peer has crashed.
+func forsaken(t *testing.T, dir string) *stoppable {
+	t.Helper()
+	key := testtool.File(t, seal.NewKey())
+	peer := runStoppable(t, Config{Name: "peer", KeyFile: key}, nil)
+	s := runStoppable(t, Config{Name: "a", KeyFile: key, DataDir: dir, Join: []string{peer.bind.String()}}, nil)
+	testtool.Eventually(t, func() (bool, string) { return s.Ready() && peer.Ready(), "the two have not met" })
+	peer.Close()
+	s.confirm()
+	return s
+}
+
+// A supervisor may kill the process at any moment of its wait.
+func TestReadingsAreSavedBeforeTheHandOverEnds(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	s := forsaken(t, dir)
+	s.cancel()
+	<-s.keeper.secured
+	if waits := !isClosed(s.done); !waits || !hasReadings(dir) {
+		t.Errorf("the node still waits: %t; the readings are saved: %t", waits, hasReadings(dir))
+	}
+}
+
+func TestALeaveThatNobodyHearsIsAnError(t *testing.T) {
+	t.Parallel()
+	s := forsaken(t, t.TempDir())
+	s.Leave()
+	if err := <-s.ended; !errors.Is(err, ErrReadingsLost) {
+		t.Errorf("the leave gives %v", err)
+	}
+}
+
+func TestAStartWaitsForAPredecessorThatIsStopping(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	release, err := store.Claim(dir)
+	testtool.Must(t, err)
+	defer store.MarkStopping(dir)()
+	time.AfterFunc(predecessorStops+time.Second, release)
+	runStoppable(t, Config{Name: "a", DataDir: dir}, nil)
+}

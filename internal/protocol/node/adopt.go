@@ -1,0 +1,166 @@
+package node
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"peerstat/internal/base/ident"
+	"peerstat/internal/base/wire"
+	"peerstat/internal/figures/summary"
+	"peerstat/internal/protocol/link"
+)
+
+// maxAdopted bounds the bytes of summaries that a node keeps for others. Each is charged at least minAdopted.
+// Spare copies are taken only up to half of that, so that they never crowd out a summary that nobody has.
+const maxAdopted, minAdopted = 16 << 20, 4 << 10
+
+// A hand-over message that has no summary says one of these. Numbers are part of the wire format.
+const (
+	// takesNothing is from a node that is stopping. It is also what a message means that does not say.
+	takesNothing = iota
+	// knocks is takesNothing, and asks whether the receiver would take a summary.
+	knocks
+	// refusesOne is followed by the epoch and the node of a summary.
+	refusesOne
+)
+
+func handOverNote(says byte) []byte { return append(wire.AppendBytes(nil, ""), says) }
+
+// leaf is one node's encoded summary of itself for an epoch, which this node must get into the total.
+type leaf struct {
+	epoch int64
+	node  ident.Prefix
+	// encoded ends with the name of its region, unless an earlier release saved it.
+	encoded []byte
+	// precious is set if it has readings, or says that its node has left.
+	precious bool
+	// given is set once the engine has it, and counted once a majority's total is known to.
+	given, counted bool
+}
+
+// keep takes a node's summary of itself, unless it has that one already.
+func (h *handOver) keep(s *summary.Summary, encoded []byte) {
+	if !h.has(s) {
+		h.leaves = append(h.leaves, &leaf{epoch: s.Epoch, node: s.Prefix, encoded: encoded, precious: len(s.Metrics)+s.Leaving > 0})
+	}
+}
+
+func (h *handOver) has(s *summary.Summary) bool {
+	return slices.ContainsFunc(h.leaves, func(l *leaf) bool { return l.epoch == s.Epoch && l.node == s.Prefix })
+}
+
+func (h *handOver) hasRoom(bytes int, spare bool) bool {
+	for _, l := range h.leaves {
+		bytes += max(len(l.encoded), minAdopted)
+	}
+	return bytes <= maxAdopted/2 || bytes <= maxAdopted && !spare
+}
+
+// handleHandOver takes a summary from a peer that is stopping, or a note about one. Only a node that
+// will see to a summary acknowledges it. One that has yet to join says nothing, and so is asked again.
+func (n *Node) handleHandOver(from link.Sender, body []byte) error {
+	r := wire.NewReader(body)
+	encoded, says := r.Bytes(len(body)), byte(takesNothing)
+	if r.Len() > 0 {
+		says = r.Byte()
+	}
+	if r.Err() != nil {
+		return r.Err()
+	}
+	if len(encoded) == 0 && says == refusesOne {
+		epoch, node := r.Varint(), ident.ReadID(r)
+		if r.Err() == nil {
+			n.handOver.refusedBy(from.Peer, epoch, node)
+		}
+		return r.Err()
+	}
+	n.handOver.closedBy(from)
+	switch {
+	case len(encoded) == 0 && says != knocks:
+		return nil
+	case n.exit.stopping:
+		n.link.Send(from.Peer, link.KindHandOver, handOverNote(takesNothing))
+		return link.ErrLimit
+	case !n.trusted():
+		return link.ErrEpoch
+	case len(encoded) == 0:
+		return nil
+	}
+	return n.takeLeaf(from.Peer, encoded, says != 0)
+}
+
+func (n *Node) takeLeaf(from link.Peer, encoded []byte, spare bool) error {
+	h := &n.handOver
+	s, err := decodeLeaf(encoded)
+	switch {
+	case err != nil:
+		return err
+	case n.regionOf(&leaf{node: s.Prefix, encoded: encoded}) == "" || s.Epoch < n.firstInFlight() || s.Epoch > n.calendar.open+1:
+		err = link.ErrEpoch
+	case !h.has(s) && !h.hasRoom(len(encoded), spare):
+		err = link.ErrLimit
+	default:
+		h.keep(s, slices.Clone(encoded))
+		return nil
+	}
+	n.link.Send(from, link.KindHandOver, s.Prefix.First().Append(binary.AppendVarint(handOverNote(refusesOne), s.Epoch)))
+	return err
+}
+
+// encodeLeaf returns a node's summary, its region's name and the length of that. Decoding ignores the last two.
+func encodeLeaf(own *summary.Summary, region string) []byte {
+	return append(append(own.Append(nil), region...), byte(len(region)))
+}
+
+// regionIn returns the name that ends a leaf, or "" unless it is that of the node's region.
+func regionIn(encoded []byte, node ident.Prefix) string {
+	end := len(encoded) - 1
+	name := string(encoded[max(end-int(encoded[end]), 0):end])
+	if len(name) > ident.MaxName || ident.RegionOf(name) != node.First().Region {
+		return ""
+	}
+	return name
+}
+
+func decodeLeaf(encoded []byte) (*summary.Summary, error) {
+	s, err := summary.Decode(encoded)
+	if err == nil && s.Prefix.Depth() != ident.LeafDepth {
+		err = errors.New("a summary that is handed over must be one node's")
+	}
+	return s, err
+}
+
+// regionOf returns the name of a leaf's region, or "" if it has none and this node has not heard of it.
+func (n *Node) regionOf(l *leaf) string {
+	if name := regionIn(l.encoded, l.node); name != "" {
+		return name
+	}
+	region := l.node.First().Region
+	if region == n.self.ID.Region {
+		return n.cfg.Region
+	}
+	for _, r := range n.ledger.Sizes() {
+		if r.ID == region {
+			return r.Name
+		}
+	}
+	return ""
+}
+
+// adopt gives the engine the summaries kept for an epoch that has begun.
+func (n *Node) adopt(epoch int64) {
+	for _, l := range n.handOver.leaves {
+		if l.epoch != epoch || l.given || n.exit.stopping {
+			continue
+		}
+		region := n.regionOf(l)
+		if region == "" {
+			continue
+		}
+		l.given = true
+		if s, err := decodeLeaf(l.encoded); err == nil {
+			n.adoptLanes(adoptee{region, s})
+		}
+	}
+}

@@ -1,0 +1,150 @@
+package faults
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"peerstat/internal/base/clock"
+	"peerstat/internal/figures/summary"
+	"peerstat/internal/protocol/node"
+	"peerstat/lab/scenario"
+	"peerstat/lab/sim"
+)
+
+// writeLong writes series whose labels do not compress, for a summary of about 100 bytes each.
+func (f *fleet) writeLong(machine, series int) {
+	f.t.Helper()
+	random := rand.New(rand.NewPCG(1, 2))
+	batches := []*summary.Batch{{Counters: map[string]uint64{"requests": 1}}}
+	for range series {
+		value := ""
+		for range 6 {
+			value += fmt.Sprintf("%016x", random.Uint64())
+		}
+		labels, _ := summary.NewLabels(map[string]string{"route": value})
+		batches = append(batches, &summary.Batch{Labels: labels, Counters: map[string]uint64{"hits": 1}})
+	}
+	f.With(machine, func(n *node.Node, now clock.Time) {
+		if r, err := n.Record(now, nil, batches...); err != nil || !r.Counted {
+			f.t.Fatalf("#%d says %+v, %v", machine, r, err)
+		}
+	})
+}
+
+func (f *fleet) wantExited(machines ...int) {
+	f.t.Helper()
+	if at := slices.IndexFunc(machines, f.Running); at >= 0 {
+		f.t.Errorf("#%d is still running", machines[at])
+	}
+}
+
+func TestAMassStopOfLargeSummariesLosesNone(t *testing.T) {
+	const series = 2000
+	each(t, map[string]float64{"100 Mbit/s": 100e6, "5 Mbit/s": 5e6}, func(t *testing.T, bandwidth float64) {
+		f := startWith(t, inRegions(t, scenario.Options{Bandwidth: &bandwidth}, 8, 8, 8), sim.Options{Unfed: true, Unchecked: true})
+		stay := every(4, f.all)
+		f.until(f.Open(4) + time.Second)
+		for _, m := range f.all {
+			f.writeLong(m, series)
+		}
+		for _, m := range without(f.all, stay...) {
+			f.Stop(m)
+		}
+		f.wantRequests(f.want(4, stay, 24, 24), 24, 18)
+		if sum, _ := hitsIn(f.readAll(4, stay[0]).Figures); sum != 24*series {
+			t.Errorf("%d of %d hits are counted", sum, 24*series)
+		}
+		f.wantExited(without(f.all, stay...)...)
+	})
+}
+
+func TestAStopOutlastsACutOrAPauseOfItsPeers(t *testing.T) {
+	const stopper, routes = 7, 600
+	each(t, map[string]func(f *fleet) (heal func()){
+		"a cut": func(f *fleet) func() { return f.Cut(scenario.Nodes(stopper)) },
+		"it is not heard": func(f *fleet) func() {
+			return f.Impair(scenario.LinkFault{From: scenario.Nodes(stopper), To: scenario.Everyone(), OneWay: true, Loss: 1})
+		},
+		"a pause": func(f *fleet) func() {
+			for _, m := range without(f.all, stopper) {
+				f.Pause(m)
+			}
+			return func() {
+				for _, m := range without(f.all, stopper) {
+					f.Resume(m)
+				}
+			}
+		},
+	}, func(t *testing.T, fault func(f *fleet) func()) {
+		within(t, map[string]time.Duration{"mid-epoch": -8 * time.Second, "across the close": -time.Second}, func(t *testing.T, at time.Duration) {
+			f := startWith(t, inRegions(t, lossy, 8, 4), sim.Options{Unfed: true, Unchecked: true})
+			f.until(f.Close(4) + at)
+			f.writeRoutes(stopper, routes)
+			heal := fault(f)
+			f.Stop(stopper)
+			f.until(f.Now() + 4500*ms)
+			heal()
+			f.until(f.Now() + 3*time.Second)
+			f.wantExited(stopper)
+			f.wantRequests(f.want(4, without(f.all, stopper), 12, 12), 1, 1)
+			if sum, _ := hitsIn(f.readAll(4, 0).Figures); sum != routes {
+				t.Errorf("%d of %d hits are counted", sum, routes)
+			}
+		})
+	})
+}
+
+func TestAStopThatNobodyHearsEndsWhenItsReadingsCannotCount(t *testing.T) {
+	each(t, map[string]bool{"with readings": true, "with none": false}, func(t *testing.T, fed bool) {
+		f := unfed(t, 8, 4)
+		f.until(f.Open(4) + 100*ms)
+		limit := 2400 * ms
+		if fed {
+			f.confirm([]int{7})
+			limit = node.StopLimit
+		}
+		f.Cut(scenario.Nodes(7))
+		f.Stop(7)
+		f.until(f.Now() + limit)
+		f.wantExited(7)
+	})
+}
+
+func TestAFleetThatStopsNodeByNodeWaitsForNobody(t *testing.T) {
+	t.Parallel()
+	f := unfed(t, 3, 3, 3)
+	f.until(f.Open(4) + 100*ms)
+	f.confirm(f.all)
+	for _, m := range f.all {
+		f.stop(m)
+	}
+}
+
+// The closed epoch's total goes with the processes, so its readings must be saved though they were counted.
+func TestTheClosedEpochOutlivesARestartOfTheWholeFleet(t *testing.T) {
+	each(t, map[string]int{"in the headline": 2, "in stripes": 600}, func(t *testing.T, routes int) {
+		within(t, map[string]time.Duration{"together": 0, "one by one": 100 * ms}, func(t *testing.T, gap time.Duration) {
+			f := unfed(t, 3, 3, 3)
+			f.until(f.midway(4))
+			for _, m := range f.all {
+				f.writeRoutes(m, routes)
+			}
+			f.until(f.Close(4) + 2*time.Second)
+			for _, m := range f.all {
+				f.Stop(m)
+				f.until(f.Now() + gap)
+			}
+			f.stop(f.all...)
+			for _, m := range f.all {
+				f.Start(m, scenario.SameDisk)
+			}
+			f.wantRequests(f.wantWhole(4, f.all), 9, 0)
+			if sum, _ := hitsIn(f.readAll(4, 0).Figures); sum != 9*routes {
+				t.Errorf("%d of %d hits are counted", sum, 9*routes)
+			}
+		})
+	})
+}
