@@ -96,7 +96,7 @@ spec:
           # No limit on CPU: an agent works in a burst at each close, and throttling it delays the fleet.
           resources:
             requests: {cpu: 20m, memory: 64Mi}
-            limits: {memory: 256Mi}
+            limits: {memory: 512Mi}
           securityContext:
             allowPrivilegeEscalation: false
             capabilities: {drop: [ALL]}
