@@ -104,4 +104,12 @@ type RegionAnswer struct {
 // History holds the final answers of the last hour, oldest first.
 type History struct {
 	Answers []Answer `json:"answers"`
+	// Lacks are the epochs that this node missed and has not been able to get, though the fleet may have answers for them.
+	Lacks []Epochs `json:"lacks,omitempty"`
+}
+
+// Epochs are those from FirstEpoch to LastEpoch.
+type Epochs struct {
+	FirstEpoch int64 `json:"first_epoch"`
+	LastEpoch  int64 `json:"last_epoch"`
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"peerstat/api"
 	"peerstat/internal/base/clock"
 	"peerstat/internal/host/quiet"
 	"peerstat/internal/protocol/node"
@@ -73,6 +74,16 @@ func (a *Agent) History(after int64) (answers []Answer) {
 		}
 	})
 	return answers
+}
+
+// Lacks returns the epochs above after that are not in History, though the fleet may have answers for them.
+func (a *Agent) Lacks(after int64) (lacks []api.Epochs) {
+	a.drive(func(now clock.Time) {
+		for _, in := range a.node.Lacks(now, max(after, after+1)) {
+			lacks = append(lacks, api.Epochs{FirstEpoch: in.First, LastEpoch: in.Last})
+		}
+	})
+	return lacks
 }
 
 // Refill fetches from peers the final answers that History lacks.

@@ -67,3 +67,9 @@ func (n *Node) Refill(now clock.Time, done func()) {
 	n.recall.Refill(recall.Ever, done)
 	n.step()
 }
+
+// Lacks returns the final epochs from first on that are not in History, though the fleet may have answers for them.
+func (n *Node) Lacks(now clock.Time, first int64) []recall.Span {
+	n.catchUp(now)
+	return n.recall.Lacks(recall.Span{First: first, Last: recall.Ever.Last})
+}

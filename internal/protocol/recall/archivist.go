@@ -53,9 +53,9 @@ func (sv *Service) isArchivist() bool {
 func (sv *Service) tendHistory() {
 	gaps := Ever
 	if sv.Now.Mono < sv.history.retryAt {
-		gaps.First = sv.history.checked + 1
+		gaps = sv.unasked(Ever)
 	}
-	if sv.isArchivist() && sv.anyEpoch(gaps, sv.isGap) {
+	if sv.isArchivist() && (sv.anyEpoch(gaps, sv.isGap) || sv.isRetryDue(Ever)) {
 		sv.refill()
 	}
 }

@@ -120,15 +120,11 @@ func (sv *Service) fetching(y key) *fetch {
 
 // cutOff returns the regions of which the newest total has nobody. They get one quick try, and no search.
 func (sv *Service) cutOff() (regions []uint32) {
-	open := sv.Epochs.At(sv.Now.Wall)
-	for epoch := open - 1; epoch >= open-2; epoch-- {
-		if newest, ok := sv.Best(epoch); ok {
-			for _, r := range newest.Regions() {
-				if r.Present() == 0 && r.Name != sv.Region {
-					regions = append(regions, ident.RegionOf(r.Name))
-				}
+	if newest := sv.newest(); newest != nil {
+		for _, r := range newest.Regions() {
+			if r.Present() == 0 && r.Name != sv.Region {
+				regions = append(regions, ident.RegionOf(r.Name))
 			}
-			break
 		}
 	}
 	return regions

@@ -8,7 +8,7 @@
 //   - Any node sends a read towards a holder, or failing that searches for one, and checks the
 //     copy against the total's fingerprint (fetch.go, walk.go, copy.go, serve.go).
 //   - Every node archives the totals that it sees. A restarted one fills the gaps
-//     when asked to, and a few archivists do so at once (archive.go, history.go, archivist.go).
+//     when asked to, and a few archivists do so at once (archive.go, history.go, lacks.go, archivist.go).
 //   - Every node leaves its name with a few watchers (watch.go, goodbye.go), who check on it
 //     only when a query passes down the id prefixes of its region (missing.go, scan.go, probe.go).
 //     A node that is up gives its own account (attendance.go).

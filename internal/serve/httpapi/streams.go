@@ -2,12 +2,15 @@ package httpapi
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"io"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
+	"peerstat/api"
 	"peerstat/internal/agent"
 	"peerstat/internal/figures/query"
 	"peerstat/internal/serve/render"
@@ -106,9 +109,11 @@ func (s *Server) history(w http.ResponseWriter, r *http.Request) {
 		after = *q.After
 	}
 	_ = s.agent.Refill(r.Context()) // fails only if the client has gone or the agent is stopping
+	lacks := s.agent.Lacks(after) // first, so that an epoch which comes meanwhile is not left out of both
 	answers := s.agent.History(after)
-	if q.Limit > 0 {
-		answers = answers[max(len(answers)-q.Limit, 0):]
+	if q.Limit > 0 && len(answers) >= q.Limit {
+		answers = answers[len(answers)-q.Limit:]
+		lacks = slices.DeleteFunc(lacks, func(l api.Epochs) bool { return l.LastEpoch < answers[0].Epoch })
 	}
 	regionsCtx, cancel := context.WithTimeout(r.Context(), historyTimeout)
 	defer cancel()
@@ -139,7 +144,12 @@ func (s *Server) history(w http.ResponseWriter, r *http.Request) {
 	if before == opening {
 		_, _ = io.WriteString(w, opening)
 	}
-	_, _ = io.WriteString(w, "]}\n") // fails only if the client has gone
+	closing := "]"
+	if len(lacks) > 0 {
+		list, _ := json.Marshal(lacks) // numbers cannot fail
+		closing += `,"lacks":` + string(list)
+	}
+	_, _ = io.WriteString(w, closing+"}\n") // fails only if the client has gone
 }
 
 // past returns a page for each answer. One whose figures cannot be had says why, and so does the error.

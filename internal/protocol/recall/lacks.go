@@ -1,0 +1,155 @@
+package recall
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"peerstat/internal/base/ident"
+	"peerstat/internal/figures/total"
+	"peerstat/internal/protocol/member"
+)
+
+// A majority's total ends the search for an epoch, since no other side can have had more nodes. That peers have only a
+// minority's, or none, proves nothing by itself: they may have been away as well. So the refill then asks many more, and
+// believes what it has heard only if it was in reach of the fleet. Until then the epoch is lacking, and is asked for again.
+
+const (
+	// wideSources is how many contacts a refill asks when its first sources leave an epoch in doubt.
+	wideSources = 64
+	// A refill that leaves epochs unsettled is tried again after firstRetry, and then half as often each time.
+	firstRetry = time.Second
+)
+
+// isUnsettled reports whether an epoch is owed, and peers have not shown that they have no more of it.
+func (sv *Service) isUnsettled(epoch int64) bool {
+	return !sv.history.settled.Has(epoch) && sv.isOwed(epoch)
+}
+
+// isLacking reports whether the node has no answer for an epoch, and the fleet may.
+func (sv *Service) isLacking(epoch int64) bool {
+	_, has := sv.Archive.Get(epoch)
+	return !has && sv.isUnsettled(epoch)
+}
+
+// Lacks returns the final epochs in a span for which the node has no answer and the fleet may, oldest first.
+func (sv *Service) Lacks(in Span) []Span {
+	var lacks spans
+	final := sv.finalSpan()
+	for epoch := max(in.First, final.First); epoch <= min(in.Last, final.Last); epoch++ {
+		if sv.isLacking(epoch) {
+			lacks.endWith(epoch, epoch)
+		}
+	}
+	return lacks
+}
+
+// newest returns the best total of the last epoch in flight that has any, or nil.
+func (sv *Service) newest() *total.Total {
+	open := sv.Epochs.At(sv.Now.Wall)
+	for epoch := open - 1; epoch >= open-2; epoch-- {
+		if e, ok := sv.Best(epoch); ok {
+			return e.Total
+		}
+	}
+	return nil
+}
+
+// inReach returns how many nodes the newest total saw.
+func (sv *Service) inReach() (nodes int) {
+	if t := sv.newest(); t != nil {
+		for _, r := range t.Regions() {
+			nodes += r.Present()
+		}
+	}
+	return nodes
+}
+
+// hasHealed reports whether many more nodes are in reach than when the last refill asked.
+func (sv *Service) hasHealed() bool { return !total.NearlyAll(sv.history.reached, sv.inReach()) }
+
+// isRetryDue reports whether the unsettled epochs of a span are worth another refill.
+func (sv *Service) isRetryDue(in Span) bool {
+	return (sv.Now.Mono >= sv.history.againAt || sv.hasHealed()) && sv.anyEpoch(in, sv.isUnsettled)
+}
+
+// isWorthWaitingFor reports whether a refill is likely to settle more of a span. Inside a cut that is so only once.
+func (sv *Service) isWorthWaitingFor(in Span) bool {
+	if sv.anyEpoch(sv.unasked(in), sv.isOwed) {
+		return true
+	}
+	return sv.isRetryDue(in) && (sv.hasHealed() || total.NearlyAll(sv.inReach(), sv.Ledger.Fleet()))
+}
+
+// isSure reports whether a peer's entry can be taken whatever other peers have.
+func (f *refill) isSure(o stock) bool {
+	_, onlyStripes := f.service.Archive.Get(o.epoch)
+	return onlyStripes || f.service.isMajority(o.counted()) && !f.minority[o.epoch]
+}
+
+// isInDoubt reports whether an epoch is lacking, and no source so far has a majority's total of it.
+func (f *refill) isInDoubt(weights map[int64]int) bool {
+	return f.service.anyEpoch(f.Span, func(epoch int64) bool {
+		return f.service.isLacking(epoch) && !f.isSure(stock{epoch, weights[epoch]})
+	})
+}
+
+// widen asks a sample of all the contacts, and again those that have not replied. The ones that were down before
+// the newest total's close are not waited for, since that total tells what their absence is worth.
+func (f *refill) widen() {
+	sv := f.service
+	f.wide, f.sources = true, slices.DeleteFunc(f.sources, func(s *source) bool { return !s.answered })
+	f.reach = sv.inReach()
+	newest := sv.newest()
+	isGone := func(c member.Contact) bool {
+		return c.Down && newest != nil && c.Seen < sv.Now.MonoAt(sv.Epochs.Close(newest.Epoch))
+	}
+	place := func(c member.Contact) uint64 { return ident.Mix(c.ID.Node, sv.Self.ID.Node, uint64(sv.Now.Mono)) }
+	contacts := slices.Concat(sv.Contacts.Home(), sv.Contacts.Far())
+	slices.SortFunc(contacts, func(a, b member.Contact) int { return cmp.Compare(place(a), place(b)) })
+	for _, c := range contacts {
+		if !isGone(c) {
+			f.ask(&source{Peer: c.Peer, counts: true}, patient)
+		}
+	}
+	for _, c := range contacts {
+		if isGone(c) {
+			f.ask(&source{Peer: c.Peer}, hasty)
+		}
+	}
+}
+
+// hasHeard reports whether the refill has had the word of enough of the fleet, as a test of nodes among nodes has it.
+func (f *refill) hasHeard(enough func(nodes, of int) bool) bool {
+	sv := f.service
+	awaited, came := 0, 0
+	for _, s := range f.sources {
+		if s.counts || s.answered {
+			awaited++
+		}
+		if s.answered {
+			came++
+		}
+	}
+	return f.wide && f.listing == 0 && total.NearlyAll(came, awaited) && enough(max(came+1, f.reach), sv.Ledger.Fleet())
+}
+
+// end notes which epochs the refill has settled, and when to try again for the others.
+func (f *refill) end() {
+	sv, h := f.service, &f.service.history
+	heardAll := f.hasHeard(total.NearlyAll) || sv.Contacts.Len() == 0
+	for epoch := f.First; epoch <= f.Last; epoch++ {
+		_, has := sv.Archive.Get(epoch)
+		// Peers whose clocks or timers are a little behind have not archived the epoch that has just ended.
+		ripe := sv.Epochs.Deadline(epoch)+min(patience, sv.Epochs.Length/2) < f.began
+		if sv.isOwed(epoch) && (has && f.answered >= enoughSources || heardAll && ripe && !f.offered[epoch]) {
+			h.settled.Add(epoch, epoch)
+		}
+	}
+	h.pause = min(max(2*h.pause, firstRetry), retryGapsAfter)
+	if f.first || !total.NearlyAll(h.reached, f.reach) {
+		h.pause = firstRetry
+	}
+	h.running, h.asked, h.reached = nil, f.Last, f.reach
+	h.againAt, h.retryAt = sv.Now.Mono+h.pause, sv.Now.Mono+retryGapsAfter
+}
