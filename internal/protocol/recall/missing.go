@@ -2,6 +2,7 @@ package recall
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -71,25 +72,23 @@ func (sv *Service) findMissing(t *total.Total) {
 	for _, d := range sv.Ledger.Departures() {
 		departures[d.Region] = d.Nodes
 	}
-	rows := sv.rowsToScan(t)
+	recent := sv.recentTotals(t)
+	rows := sv.rowsToScan(t, recent)
 	result.Truncated = len(rows) > maxScanned
 	for _, row := range atMost(rows, maxScanned) {
 		all.add()
-		sv.scanRegion(t, row, departures[row.Name] > 0, func(f findings) {
+		sv.scanRegion(t, row, departures[row.Name], func(f findings) {
 			stoppedBy := int64(sv.Epochs.Close(t.Epoch-ledger.StopEpochs) / time.Second)
 			f.markDeparted(departures[row.Name], stoppedBy)
-			result.add(row, f, int64((sv.Now.Wall-watchFor)/time.Second), stoppedBy)
+			result.add(row, f, cutoffs{stoppedBy, int64((sv.Now.Wall - watchFor) / time.Second), sv.writtenOff(row.Name, recent)})
 			all.finish()
 		})
 	}
 	all.finish()
 }
 
-// rowsToScan returns the regions that are short, and then those that a node has lately left or departed from.
-func (sv *Service) rowsToScan(t *total.Total) []total.Region {
-	regions := t.Regions()
-	rows := slices.DeleteFunc(slices.Clone(regions), func(r total.Region) bool { return r.Counted >= r.Expected })
-	var recent []*total.Total
+// recentTotals returns the totals up to t of as long ago as nodes are watched, oldest first.
+func (sv *Service) recentTotals(t *total.Total) (recent []*total.Total) {
 	for _, e := range sv.Archive.Entries() {
 		if sv.Now.Wall-sv.Epochs.Close(e.Epoch) <= max(watchFor, minEpochs*sv.Epochs.Length) {
 			recent = append(recent, e.Total)
@@ -100,6 +99,33 @@ func (sv *Service) rowsToScan(t *total.Total) []total.Region {
 			recent = append(recent, best.Total)
 		}
 	}
+	return recent
+}
+
+// writtenOff returns the last close, in Unix seconds, at which a region was whole or had just come to expect fewer nodes.
+// A node that has been silent since before then may have been forgotten or replaced.
+func (sv *Service) writtenOff(region string, recent []*total.Total) int64 {
+	var later *total.Region
+	for i, t := range slices.Backward(recent) {
+		row, regions := total.Region{}, t.Regions()
+		if at := slices.IndexFunc(regions, func(r total.Region) bool { return r.Name == region }); at >= 0 {
+			row = regions[at]
+		}
+		switch {
+		case later != nil && later.Expected < row.Expected:
+			return int64(sv.Epochs.Close(recent[i+1].Epoch) / time.Second)
+		case row.Present() >= row.Expected:
+			return int64(sv.Epochs.Close(t.Epoch) / time.Second)
+		}
+		later = &row
+	}
+	return math.MinInt64
+}
+
+// rowsToScan returns the regions that are short, and then those that a node has lately left or departed from.
+func (sv *Service) rowsToScan(t *total.Total, recent []*total.Total) []total.Region {
+	regions := t.Regions()
+	rows := slices.DeleteFunc(slices.Clone(regions), func(r total.Region) bool { return r.Counted >= r.Expected })
 	add := func(name string) {
 		named := func(o total.Region) bool { return o.Name == name }
 		if slices.ContainsFunc(rows, named) {
@@ -125,11 +151,18 @@ func (sv *Service) rowsToScan(t *total.Total) []total.Region {
 }
 
 // scanRegion gathers the findings of a region's own watchers and, if it is small or has shrunk, of its far ones.
-func (sv *Service) scanRegion(t *total.Total, row total.Region, shrunk bool, done func(findings)) {
+func (sv *Service) scanRegion(t *total.Total, row total.Region, departures int, done func(findings)) {
 	var found, far findings
 	all := newGroup(func() {
 		both := findings{truncated: found.truncated, list: slices.Clone(found.list)}
 		both.add(far)
+		gone := both.count(stopped) + both.count(silent)
+		if row.Counted >= row.Expected && (gone == departures || gone < departures && found.replied) {
+			// In a mass stop some goodbyes reach no watcher that stays. But the region lacks no other node, and the numbers fit.
+			both.rename(silent, stopped)
+			done(both)
+			return
+		}
 		if row.Counted > 0 && (!found.replied || both.count(silent) > row.Expected-row.Counted) {
 			// That a far watcher cannot reach a node says little by itself.
 			far.list = slices.DeleteFunc(far.list, func(o finding) bool { return o.why == silent })
@@ -149,7 +182,7 @@ func (sv *Service) scanRegion(t *total.Total, row total.Region, shrunk bool, don
 		all.add()
 		sv.enter(about, until, into(&found))
 	}
-	if row.Expected <= smallRegion || shrunk {
+	if row.Expected <= smallRegion || departures > 0 {
 		regions := t.Regions()
 		hosts := slices.DeleteFunc(sv.hostPoints(row.Name), func(p ident.ID) bool {
 			return !slices.ContainsFunc(regions, func(r total.Region) bool { return r.Counted > 0 && ident.RegionOf(r.Name) == p.Region })
@@ -207,24 +240,34 @@ func (f *findings) markDeparted(nodes int, stoppedBy int64) {
 	f.truncated = f.truncated || len(before)+len(after) < nodes
 }
 
-// add lists a region's findings, as far as its row bears them out. A node that stopped cleanly before stoppedBy,
-// or has been silent since before agedOut, is no longer expected. One that has restarted since the close may have
-// been counted, as may one that only lacks proof, and one that stopped may have been replaced. Those are listed only if the
-// region's shortfall has room for them.
-func (m *Missing) add(row total.Region, f findings, agedOut, stoppedBy int64) {
+// cutoffs are Unix times. A node that stopped cleanly before stoppedBy, or has been silent since before agedOut,
+// is no longer expected. One that has been silent since before writtenOff may not be.
+type cutoffs struct{ stoppedBy, agedOut, writtenOff int64 }
+
+// dropWrittenOff drops up to n of the nodes that have been silent since before a time, the longest silent first.
+func (f *findings) dropWrittenOff(n int, before int64) {
+	old := slices.DeleteFunc(slices.Clone(f.list), func(o finding) bool { return o.why != silent || o.seen >= before })
+	slices.SortStableFunc(old, func(a, b finding) int { return cmp.Compare(a.seen, b.seen) })
+	old = atMost(old, max(n, 0))
+	f.list = slices.DeleteFunc(f.list, func(o finding) bool { return slices.Contains(old, o) })
+}
+
+// add lists a region's findings, as far as its row bears them out. Some nodes are no longer expected. One that has restarted
+// since the close may have been counted, as may one that only lacks proof, and one that stopped may have been replaced.
+// Those are listed only if the region's shortfall has room for them.
+func (m *Missing) add(row total.Region, f findings, c cutoffs) {
 	short := row.Expected - row.Counted
 	f.list = slices.DeleteFunc(f.list, func(o finding) bool { return o.why == present })
-	for _, doubtful := range []func(finding) bool{
-		func(o finding) bool { return o.why == stopped && o.heard < stoppedBy },
-		func(o finding) bool { return o.why == silent && o.seen < agedOut },
-		func(o finding) bool { return o.why == unheard },
-		func(o finding) bool { return o.why == restartedSince },
-		func(o finding) bool { return o.why == stopped },
-		func(o finding) bool { return o.why == paused },
-	} {
+	doubt := func(doubtful func(finding) bool) {
 		if f.absent() > short {
 			f.list = slices.DeleteFunc(f.list, doubtful)
 		}
+	}
+	doubt(func(o finding) bool { return o.why == stopped && o.heard < c.stoppedBy })
+	doubt(func(o finding) bool { return o.why == silent && o.seen < c.agedOut })
+	f.dropWrittenOff(f.absent()-short, c.writtenOff)
+	for _, why := range []absence{unheard, restartedSince, stopped, paused} {
+		doubt(func(o finding) bool { return o.why == why })
 	}
 	room := maxAbsentees - len(m.Nodes)
 	for _, o := range atMost(f.list, room) {
@@ -237,6 +280,14 @@ func (m *Missing) add(row total.Region, f findings, agedOut, stoppedBy int64) {
 
 // absent counts the nodes that are still expected.
 func (f findings) absent() int { return len(f.list) - f.count(left) - f.count(departed) }
+
+func (f *findings) rename(from, to absence) {
+	for i := range f.list {
+		if f.list[i].why == from {
+			f.list[i].why = to
+		}
+	}
+}
 
 func (f findings) count(why absence) (n int) {
 	for _, o := range f.list {

@@ -6,11 +6,13 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"peerstat/internal/base/ident"
 	"peerstat/internal/base/wire"
 	"peerstat/internal/figures/summary"
+	"peerstat/internal/figures/total"
 	"peerstat/internal/protocol/link"
 	"peerstat/internal/protocol/member"
 )
@@ -201,10 +203,13 @@ func (sv *Service) serveScan(q request) {
 		found.add(f)
 		all.finish()
 	}
-	// Only the watched nodes that are not known to be counted are pinged.
+	// Only the watched nodes that may be up, and are not known to be counted, are pinged.
+	lastStart := sync.OnceValue(func() time.Duration { return sv.lastStart(about) })
 	for _, d := range sv.watch.watching {
 		switch {
 		case d.ID.Region != about.region:
+		case !sv.Counts(about.epoch, d.ID) && d.gone != silent && d.goneAt > lastStart():
+			found.add(findings{list: []finding{sv.findingOn(d, d.gone)}})
 		case !sv.Counts(about.epoch, d.ID):
 			all.add()
 			sv.check(d, about, func() { take(sv.judge(d, about.epoch)) })
@@ -256,19 +261,39 @@ func (sv *Service) hasFarWatchers(d *watched) bool {
 	return d.ID.Region != sv.Self.ID.Region || sv.Ledger.Expected(sv.Region) <= smallRegion
 }
 
+// lastStart returns the monotonic time after which no process is known to have started in the region asked about, up to that
+// epoch. A node that said goodbye later is still gone. To ping each of those after a mass stop would use up the allowance.
+func (sv *Service) lastStart(about question) time.Duration {
+	for epoch := about.epoch; ; epoch-- {
+		e, known := sv.Best(epoch)
+		if !known {
+			e, known = sv.Archive.Get(epoch)
+		}
+		if !known || slices.ContainsFunc(e.Regions(), func(r total.Region) bool {
+			return r.Idle+r.Starting > 0 && ident.RegionOf(r.Name) == about.region
+		}) {
+			return sv.Now.MonoAt(sv.Epochs.Close(epoch))
+		}
+	}
+}
+
+func (sv *Service) findingOn(d *watched, why absence) finding {
+	unix := func(mono time.Duration) int64 { return int64((sv.Now.Wall - sv.Now.Mono + mono) / time.Second) }
+	return finding{name: d.name, why: why, heard: unix(d.heard), seen: unix(d.seen)}
+}
+
 // judge returns the finding, if any, on a watched node that has been checked.
 func (sv *Service) judge(d *watched, epoch int64) findings {
-	unix := func(mono time.Duration) int64 { return int64((sv.Now.Wall - sv.Now.Mono + mono) / time.Second) }
-	f := finding{name: d.name, heard: unix(d.heard), seen: unix(d.seen)}
+	var why absence
 	switch p := d.probe; {
 	case p.silent:
-		f.why = d.gone
+		why = d.gone
 	case p.up && p.about.epoch == epoch && p.why != present:
-		f.why = p.why
+		why = p.why
 	case p.up && sv.hasFarWatchers(d):
-		f.why = present
+		why = present
 	default:
 		return findings{}
 	}
-	return findings{list: []finding{f}}
+	return findings{list: []finding{sv.findingOn(d, why)}}
 }

@@ -56,8 +56,10 @@ type watched struct {
 	// heard is when it was last heard from, and seen when it is last known to have been up.
 	heard, seen time.Duration
 	// gone is what to call it if it does not answer: silent, stopped or left.
-	gone  absence
-	probe *probe
+	gone absence
+	// goneAt is when it was last heard from before this watcher was told that.
+	goneAt time.Duration
+	probe  *probe
 }
 
 func (w *watch) heard(from link.Sender, now time.Duration) {
@@ -194,6 +196,7 @@ func (sv *Service) serveRegister(q request) {
 	watching := make([]*watched, q.Int(maxWatched))
 	for i := range watching {
 		watching[i] = &watched{Peer: link.ReadPeer(q.Reader), name: readName(q.Reader), gone: absence(q.Int(int(stopped))), heard: ago(), seen: ago()}
+		watching[i].goneAt = watching[i].heard
 	}
 	if q.Err() != nil {
 		return

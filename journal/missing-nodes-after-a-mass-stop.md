@@ -1,0 +1,22 @@
+# The list of missing nodes after a mass stop
+
+**How it showed.** After 54 of 60 nodes had stopped cleanly, `/v1/missing` named as few as 24 of them, and said `truncated`. Separately, once three crashed nodes had been forgotten and two more went,
+it listed the three and one of the two, as if that were all.
+
+**The causes.**
+
+- Watchers pinged every node that they did not know to be counted, and insisted, through relays, even on those that had said goodbye. That used up their allowance, so their own replies came too late.
+- When many stop at once, some goodbyes reach only watchers that are stopping too. Those who stay have the name as `silent`, and only `stopped` nodes were taken for the departed.
+- Watchers are not told of `forget`, and cannot be: it gives a number, not names.
+
+**The fix.**
+
+- A node that has said goodbye is pinged only if a total shows a start in its region since, or the watcher lacks one of those totals.
+- If a region is whole, and its stopped and silent nodes together are no more than have departed, the silent ones are among the departed.
+- If a region has more silent nodes than it lacks, those that have been silent since before it was last whole, or last came to expect fewer, are dropped, the longest silent first.
+
+Keeping one quick ping and dropping only the insistence was tried first. Lists were still as short as 38, and a lost ping could have named a node that was back.
+
+**Tests.** `TestDepartedNodesAreNamedWhenNineInTenStop` and `TestForgottenNodesAreNotListedAsMissing`.
+
+**What remains.** A name is lost if all who hold it stop before passing it on. That befell one name in one of 24 simulated fleets, and the list then says `truncated`.
