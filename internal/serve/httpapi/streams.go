@@ -109,7 +109,7 @@ func (s *Server) history(w http.ResponseWriter, r *http.Request) {
 		after = *q.After
 	}
 	_ = s.agent.Refill(r.Context()) // fails only if the client has gone or the agent is stopping
-	lacks := s.agent.Lacks(after) // first, so that an epoch which comes meanwhile is not left out of both
+	lacks := s.agent.Lacks(after)   // first, so that an epoch which comes meanwhile is not left out of both
 	answers := s.agent.History(after)
 	if q.Limit > 0 && len(answers) >= q.Limit {
 		answers = answers[len(answers)-q.Limit:]
