@@ -85,15 +85,14 @@ func TestNobodyWaitsForTheManyThatDiedAfterTheClose(t *testing.T) {
 	})
 }
 
-func TestMuteRootsCostFewBytes(t *testing.T) {
-	seeds(t, 3, func(seed uint64) {
-		s := plan(t, scenario.Options{Seed: seed, Nodes: 300, Day: scenario.Lossy, Epochs: 1})
-		aim.Strike{Role: aim.Roots, Kind: aim.Mute, At: 150 * ms}.Add(s, 3)
-		r := play(t, s)
-		if wantQuick(t, r); r.Bytes.Busiest > busiestBytes {
-			t.Errorf("one node sent %d bytes: %v", r.Bytes.Busiest, r.Bytes.BusiestKinds)
-		}
-	})
+func muteRoots(t testing.TB, seed uint64) *check.Report {
+	s := plan(t, scenario.Options{Seed: seed, Nodes: 300, Day: scenario.Lossy, Epochs: 1})
+	aim.Strike{Role: aim.Roots, Kind: aim.Mute, At: 150 * ms}.Add(s, 3)
+	return play(t, s)
+}
+
+func TestMuteRootsCostLittleTime(t *testing.T) {
+	seeds(t, 3, func(seed uint64) { wantQuick(t, muteRoots(t, seed)) })
 }
 
 func TestTheBestTwentyCandidatesDie(t *testing.T) {

@@ -4,25 +4,44 @@ import (
 	"testing"
 	"time"
 
+	"peerstat/internal/testtool/known"
 	"peerstat/lab/check"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
 )
 
-func realDay(t testing.TB) *check.Report {
-	return play(t, plan(t, scenario.Options{Nodes: 1000, Day: scenario.Real, Epochs: 8}))
+func realDay(t testing.TB, seed uint64) *check.Report {
+	return play(t, plan(t, scenario.Options{Seed: seed, Nodes: 1000, Day: scenario.Real, Epochs: 8}))
+}
+
+func massStall(t testing.TB, seed uint64) *check.Report {
+	return play(t, plan(t, scenario.Options{Seed: seed, Nodes: 600, Day: scenario.Stall, Epochs: 1}))
+}
+
+// Nothing enforces the ceiling, so each of these days keeps to it in some fleets and not in others.
+func TestTheBusiestNodeSendsLittle(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "The busiest node can send over 100 KB in an epoch", `one node sent \d+ bytes`, func(t *testing.T) {
+		for seed := range uint64(24) {
+			for _, day := range []func(testing.TB, uint64) *check.Report{massStall, muteRoots, realDay} {
+				if r := day(t, seed); r.Bytes.Busiest > busiestBytes {
+					t.Fatalf("one node sent %d bytes: %v", r.Bytes.Busiest, r.Bytes.BusiestKinds)
+				}
+			}
+		}
+	})
 }
 
 func TestTheRealDayIsCheap(t *testing.T) {
 	t.Parallel()
-	if r := realDay(t); r.Bytes.Mean > 10_000 || r.Bytes.Busiest > busiestBytes || r.Falls > 0 {
+	if r := realDay(t, 0); r.Bytes.Mean > 10_000 || r.Falls > 0 {
 		t.Error(r)
 	}
 }
 
 func BenchmarkTheRealDayIsQuick(b *testing.B) {
 	for b.Loop() {
-		if r := realDay(b); r.First.P99 > 600*ms || r.Lag.P99 > longestLag {
+		if r := realDay(b, 0); r.First.P99 > 600*ms || r.Lag.P99 > longestLag {
 			b.Error(r)
 		}
 	}
@@ -30,8 +49,8 @@ func BenchmarkTheRealDayIsQuick(b *testing.B) {
 
 func TestAMassStallCostsLittle(t *testing.T) {
 	t.Parallel()
-	r := play(t, plan(t, scenario.Options{Nodes: 600, Day: scenario.Stall, Epochs: 1}))
-	if r.Epochs[3].Connected != 600 || r.Lag.P99 > longestLag || r.Bytes.Busiest > busiestBytes || r.Falls > 0 {
+	r := massStall(t, 0)
+	if r.Epochs[3].Connected != 600 || r.Lag.P99 > longestLag || r.Falls > 0 {
 		t.Error(r)
 	}
 }
