@@ -6,14 +6,16 @@ import (
 )
 
 // chatter is a node that has something new for each of some peers every 10 ms, on a channel and beside it.
+// Each peer has something for it just as often.
 type chatter struct {
 	n        *network
+	peers    []*end
 	channels []Channel
 	latest   []*Transfer
 }
 
 func (n *network) chatter(peers ...*end) *chatter {
-	c := &chatter{n: n, latest: make([]*Transfer, len(peers))}
+	c := &chatter{n: n, peers: peers, latest: make([]*Transfer, len(peers))}
 	for _, p := range peers {
 		c.channels = append(c.channels, Channel{Peer: p.self})
 	}
@@ -29,6 +31,7 @@ func (c *chatter) chat(d time.Duration) int {
 			n.a.Rest(c.latest[i])
 			c.latest[i] = n.a.Tell(&c.channels[i], KindState, n.message(200), 0, n.now.Mono+time.Minute)
 			n.a.Send(c.channels[i].Peer, KindSearch, n.message(200))
+			c.peers[i].Send(n.a.self, KindState, n.message(8))
 		}
 	}
 	return n.bytesFrom(n.a)
