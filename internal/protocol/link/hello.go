@@ -75,6 +75,7 @@ func (e *Endpoint) receiveHandshake(source Addr, h header, frames *wire.Reader) 
 		e.drop("stale")
 	default:
 		e.allowance.unheard = 0
+		e.followPeer(e.ahead(h.from, roundTrip), roundTrip)
 		if sameEpoch {
 			m.epoch = e.epoch
 		}

@@ -17,8 +17,13 @@ func (m *recent[K, V]) get(key K) (V, bool) {
 	return v, ok
 }
 
+// turns reports whether the next put forgets the older generation.
+func (m *recent[K, V]) turns(now time.Duration, size int) bool {
+	return m.young == nil || now >= m.rotateAt || len(m.young) >= size
+}
+
 func (m *recent[K, V]) put(key K, v V, now, lifetime time.Duration, size int) {
-	if m.young == nil || now >= m.rotateAt || len(m.young) >= size {
+	if m.turns(now, size) {
 		m.young, m.old, m.rotateAt = map[K]V{}, m.young, now+lifetime
 	}
 	m.young[key] = v
