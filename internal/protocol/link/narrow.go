@@ -21,10 +21,7 @@ func (e *Endpoint) Narrow() bool { return e.now.Mono < e.pacer.narrowUntil }
 
 // sampleWidth goes by how far one message's round trips grow, since a path that is merely slow delays all alike.
 func (e *Endpoint) sampleWidth(f *flow, roundTrip time.Duration) {
-	if f.quickest == 0 || roundTrip < f.quickest {
-		f.quickest = max(roundTrip, time.Millisecond)
-	}
-	if roundTrip > f.quickest+narrowQueue {
+	if roundTrip > f.least+narrowQueue {
 		e.pacer.narrowUntil, e.pacer.throttle = e.now.Mono+restAfter, throttle{}
 	}
 }

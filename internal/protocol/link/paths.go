@@ -147,6 +147,11 @@ func (e *Endpoint) Timeout(to Peer) time.Duration {
 	return max(d+d/8, floor+e.Queueing()) + timeoutSlack
 }
 
+// Distant reports whether an exchange with a peer takes longer than any distance explains, though the node is on time and its link is not narrow.
+func (e *Endpoint) Distant(to Peer) bool {
+	return e.Timeout(to) > farthest+farthest/8+timeoutSlack && e.Lateness() < strained && !e.Narrow()
+}
+
 func (p *paths) countRoundTrip(failed bool) {
 	sample := 0.0
 	if failed {
