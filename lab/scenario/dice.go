@@ -30,6 +30,7 @@ const (
 	forEbb
 	forReview
 	forStops
+	forSlowness
 )
 
 // dice is a SplitMix64 generator. It is a value, so that a pure function can
