@@ -156,20 +156,29 @@ func TestFeedersGetThroughACrowdOfConnections(t *testing.T) {
 	regular := dial("")
 	replies := bufio.NewReader(regular)
 	testtool.Must(t, exchange(regular, replies, []byte(write)))
+	const size, waiters = 2100, 1024
+	var crowd [size]net.Conn
 	for _, request := range []string{
 		"", "GET /v1/status HTTP/1.1\r\nHost: localhost\r\n\r\n", "GET /?" + strings.Repeat("x", 8000),
 		"GET /v1/answer?epoch=999999999999&wait=1h HTTP/1.1\r\nHost: localhost\r\n\r\n",
 	} {
-		for range 2100 {
-			dial(request)
+		for i := range crowd {
+			crowd[i] = dial(request)
 		}
 		fresh := dial("")
 		testtool.Must(t, exchange(fresh, bufio.NewReader(fresh), []byte(write)))
 		testtool.Must(t, exchange(regular, replies, []byte(write)))
 	}
-	// A reader, unlike a feeder, may be told to try again while the crowd is being turned away.
-	eventually(t, "the status shows closed connections", func() bool {
-		_, text := p.do("GET", "/v1/status", "")
-		return strings.Contains(text, `"http_idle_closed"`)
-	})
+	// A reader may get 429 while the agent is turning the last crowd away, but not from those that it lets wait.
+	var turnedAway atomic.Int64
+	for _, conn := range crowd {
+		go func() {
+			_, _ = conn.Read(make([]byte, 1)) // a refusal, or the end
+			turnedAway.Add(1)
+		}()
+	}
+	eventually(t, "only those that may wait are left", func() bool { return turnedAway.Load() >= size-waiters })
+	if drops := p.status().Drops; drops["http_idle_closed"] == 0 {
+		t.Errorf("the drops are %v", drops)
+	}
 }
