@@ -117,3 +117,15 @@ func TestANodeThatIsBackAfterSixSecondsRevisesNothing(t *testing.T) {
 		}
 	})
 }
+
+// In a region of over 160 nodes, the third and fourth best carry a level between the region and its cells. No role names them.
+func TestALatecomerIsCountedThoughAMiddleLevelsCarriersDied(t *testing.T) {
+	each(t, map[string]time.Duration{"at the close": 0, "as they add up": 50 * ms, "before a revision": 900 * ms}, func(t *testing.T, at time.Duration) {
+		s := inRegions(t, scenario.Options{Day: scenario.Lossy, Epochs: 1}, 200, 20)
+		st := stage{s, aim.CastOf(s, s.Warmup)}
+		ranked := st.Region(0)
+		st.kill(at, ranked[2:5]...)
+		st.late(time.Second, ranked[10])
+		wantQuick(t, play(t, s))
+	})
+}
