@@ -15,6 +15,8 @@ it listed the three and one of the two, as if that were all.
 - If a region is whole, and its stopped and silent nodes together are no more than have departed, the silent ones are among the departed.
 - If a region has more silent nodes than it lacks, those that have been silent since before it was last whole, or last came to expect fewer, are dropped, the longest silent first.
 
+The first form of the last rule also hid a crashed node once a newcomer had made its region whole, and `TestMissingSaysWhoAndWhy` failed. Being whole now counts only while the region is short again.
+
 Keeping one quick ping and dropping only the insistence was tried first. Lists were still as short as 38, and a lost ping could have named a node that was back.
 
 **Tests.** `TestDepartedNodesAreNamedWhenNineInTenStop` and `TestForgottenNodesAreNotListedAsMissing`.
