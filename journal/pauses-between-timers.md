@@ -17,6 +17,8 @@ The pulse is not one of the protocol's timers, so it has no part in judging whet
 
 `TestEveryPauseOfOverFiveSecondsIsFlagged`, `TestAnEpochThatANodeSleptThroughIsFlagged` and `TestANodeThatIsStoppedAsItWakesIsFlagged` show the three causes.
 
+The audit allowed the flag only in the epoch of the waking, and so failed whenever a sleeper was in time for the epoch before. It now demands the flag there too.
+
 ## The cost
 
 A resting agent wakes up to ten more times an epoch. A pause of 4 to 5 s may be flagged too, since nobody knows when in the last second it began.

@@ -38,7 +38,8 @@ func (j *judge) findRefusals(p *process) {
 	}
 }
 
-// findWakings notes the epochs in which the process woke from a pause of over 5 s, or of a whole epoch. Starvation can amount to one.
+// findWakings notes the epochs that a pause of over 5 s, or of a whole epoch, touched: the one in which
+// the process woke, and those across whose close it slept. Starvation can amount to such a pause.
 func (j *judge) findWakings(p *process) {
 	for _, i := range j.faultsOf[p.node] {
 		f := j.faults[i]
@@ -47,13 +48,11 @@ func (j *judge) findWakings(p *process) {
 			continue
 		}
 		exact := f.Do == record.Pause && f.timed
-		first, last := j.EpochAt(f.from), j.EpochAt(f.to+slack)
-		if exact {
-			first = j.EpochAt(f.to - slack)
-		}
-		long := f.to-f.from > longPause+slack || j.EpochAt(f.from+slack)+1 < first
-		for epoch := first; epoch <= last; epoch++ {
-			j.noteLoss(p, epoch, exact && long && first == last)
+		asleep, woke := j.EpochAt(f.from+slack), j.EpochAt(f.to-slack)
+		long := f.to-f.from > longPause+slack || asleep+1 < woke
+		for epoch := j.EpochAt(f.from); epoch <= j.EpochAt(f.to+slack); epoch++ {
+			sleptAcross, wokeIn := asleep <= epoch && epoch < woke, epoch == woke && woke == j.EpochAt(f.to+slack)
+			j.noteLoss(p, epoch, exact && long && (sleptAcross || wokeIn))
 		}
 	}
 }
