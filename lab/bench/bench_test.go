@@ -43,6 +43,23 @@ func TestSchedulesWithSeveralStripes(t *testing.T) {
 	}, "--mode mixed --series 500 ", 1, 8)
 }
 
+// In epoch 4 a stripe counts a node that the headline does not, and only that node reported one of its metrics.
+func TestAWindowIsTheSumOfEpochsWhoseLanesDiffer(t *testing.T) {
+	wantSound(t, thorough(t, aim.Mixed, scenario.SeriesOptions{CounterSeries: 200, FirstReads: 5, StripeBytes: 4000}), "--mode mixed --series 200 ", 5120157, 1)
+}
+
+// thorough draws schedules as the command does.
+func thorough(t *testing.T, draw func(uint64) *scenario.Scenario, series scenario.SeriesOptions) func(uint64) *scenario.Scenario {
+	return func(seed uint64) *scenario.Scenario {
+		s := draw(seed)
+		s.Thorough = true
+		if err := s.AddSeries(series); err != nil {
+			t.Error(err)
+		}
+		return s
+	}
+}
+
 func wantSound(t *testing.T, draw func(uint64) *scenario.Scenario, flags string, first uint64, schedules int) {
 	t.Helper()
 	factory, err := engines.Find(engines.Default)

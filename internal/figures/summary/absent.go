@@ -63,6 +63,9 @@ func (s *Summary) Locate(key Key) Place {
 	return Unreported
 }
 
+// MayHave reports whether any node that s counts may have been given a metric.
+func (s *Summary) MayHave(key Key) bool { return s.Locate(key) != Unreported }
+
 // recordAbsences sets what s says about metrics that it or its parts left out.
 func (s *Summary) recordAbsences(left []Key, parts []*Summary, p plan) {
 	if len(left) > 0 || slices.ContainsFunc(parts, func(part *Summary) bool { return part.cuts != nil }) {

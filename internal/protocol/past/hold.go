@@ -88,7 +88,7 @@ func (p *Reader) rollUpLane(run []recall.Entry, lane engine.Lane, done func()) {
 			}
 			p.adding.Run(func(next func()) {
 				var encoded []byte
-				p.Recall.Offload(func() { encoded = rollupOf(epochs) }, func() {
+				p.Recall.Offload(func() { encoded = rollupOf(run, lane, epochs) }, func() {
 					if encoded != nil {
 						p.Recall.Keep(figuresOf(run, lane), [][]byte{encoded})
 					}
@@ -101,10 +101,10 @@ func (p *Reader) rollUpLane(run []recall.Entry, lane engine.Lane, done func()) {
 }
 
 // rollupOf adds up the layers of some epochs. It returns nil unless all are there.
-func rollupOf(epochs [][][]byte) []byte {
+func rollupOf(run []recall.Entry, lane engine.Lane, epochs [][][]byte) []byte {
 	var a adder
-	for _, layers := range epochs {
-		sums, err := recall.Sums(layers, nil)
+	for i, layers := range epochs {
+		sums, err := recall.Sums(layers, within(run[i:i+1], lane, selects(nil)))
 		if err != nil || len(sums) != 1 {
 			return nil
 		}

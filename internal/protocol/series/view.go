@@ -99,7 +99,7 @@ func (s *Store) Figures(headline *summary.Summary, selected []string, effort Eff
 		for _, v := range st.views {
 			if v.mask&m != 0 {
 				f.noteGaps(v.sum, i, len(needed), v.mask)
-				f.Summaries, f.Layers = append(f.Summaries, v.sum), append(f.Layers, v.layers...)
+				f.Summaries, f.Layers = append(f.Summaries, within(headline, v.sum)), append(f.Layers, v.layers...)
 				state, m = min(state, s.state(st, v, headline.Counted)), m&^v.mask
 			}
 		}
@@ -111,6 +111,15 @@ func (s *Store) Figures(headline *summary.Summary, selected []string, effort Eff
 		return Figures{}, state
 	}
 	return f, state
+}
+
+// within leaves out of a stripe the metrics that only nodes outside the answer reported. A read
+// by name or over a window goes by the headline, and would not look for them.
+func within(headline, stripe *summary.Summary) *summary.Summary {
+	if stripe == nil || stripe.Fingerprint == headline.Fingerprint {
+		return stripe
+	}
+	return stripe.Select(headline.MayHave)
 }
 
 func (s *Store) state(st *stripe, v *view, counted int) State {
