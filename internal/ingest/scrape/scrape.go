@@ -238,7 +238,7 @@ func (s *Scraper) refresh(r *round) {
 		faults.Add("--scrape-file: %v", errTooMany)
 	} else {
 		for _, gone := range s.setTargets(listed) {
-			gone.flagVanished(r)
+			gone.flagVanished(r, nil)
 		}
 		r.targets = s.targets
 	}

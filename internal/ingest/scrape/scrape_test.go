@@ -198,15 +198,18 @@ func TestCounters(t *testing.T) {
 			{"n 10" + started + "1000", flagged}, {"n 4" + started + "1010", "counter n=4 incomplete"}, {"n 5" + started + "1011", "counter n=1"},
 		}},
 		"reset with a new _created": {steps: [][2]string{{"n 10\nn_created @-9", flagged}, {"n 4\nn_created @1", "counter n=4 incomplete"}}},
-		"gauge called _created":     {steps: [][2]string{{"n 10\nn_created 1", flagged}, {"n 12\nn_created 7", "counter n=2"}}},
-		"labels change order":       {steps: [][2]string{{`n{a="1",b="2"} 1`, flagged}, {`n{b="2",c="",a="1"} 4`, "counter n=3"}}},
-		"declared a gauge":          {steps: [][2]string{{"# TYPE n gauge\nn 1", flagged}, {"# TYPE n gauge\nn 4", "counter n=3"}}},
-		"not a number":              {steps: [][2]string{{"n 1", flagged}, {"n NaN", flagged}, {"n 9", flagged}, {"n 10", "counter n=1"}}},
-		"not a number at first":     {steps: [][2]string{{"n NaN", flagged}, {"n 9000", flagged}, {"n 9001", "counter n=1"}}},
-		"fractions":                 {steps: [][2]string{{"n 0.9", flagged}, {"n 1.3", "counter n=0"}, {"n 2.1", "counter n=1"}, {"n 12.9", "counter n=11"}}},
-		"negligible fractions":      {steps: [][2]string{{"n 0.1", flagged}, {"n 1234.3", "counter n=1234"}}},
-		"a day old":                 {problem: codeSelection, steps: [][2]string{{"n 1 @@-86400", flagged}, {"n 9 @@-86390", flagged}}},
-		"dated now":                 {steps: [][2]string{{"n 1 @@0", flagged}, {"n 9 @@9", "counter n=8"}}},
+		"a _created that is each scrape's time": {steps: [][2]string{
+			{"n 50000\nn_created @0", flagged}, {"n 50010\nn_created @10", "counter n=10 incomplete"}, {"n 50020\nn_created @20", "counter n=10 incomplete"},
+		}},
+		"gauge called _created": {steps: [][2]string{{"n 10\nn_created 1", flagged}, {"n 12\nn_created 7", "counter n=2"}}},
+		"labels change order":   {steps: [][2]string{{`n{a="1",b="2"} 1`, flagged}, {`n{b="2",c="",a="1"} 4`, "counter n=3"}}},
+		"declared a gauge":      {steps: [][2]string{{"# TYPE n gauge\nn 1", flagged}, {"# TYPE n gauge\nn 4", "counter n=3"}}},
+		"not a number":          {steps: [][2]string{{"n 1", flagged}, {"n NaN", flagged}, {"n 9", flagged}, {"n 10", "counter n=1"}}},
+		"not a number at first": {steps: [][2]string{{"n NaN", flagged}, {"n 9000", flagged}, {"n 9001", "counter n=1"}}},
+		"fractions":             {steps: [][2]string{{"n 0.9", flagged}, {"n 1.3", "counter n=0"}, {"n 2.1", "counter n=1"}, {"n 12.9", "counter n=11"}}},
+		"negligible fractions":  {steps: [][2]string{{"n 0.1", flagged}, {"n 1234.3", "counter n=1234"}}},
+		"a day old":             {problem: codeSelection, steps: [][2]string{{"n 1 @@-86400", flagged}, {"n 9 @@-86390", flagged}}},
+		"dated now":             {steps: [][2]string{{"n 1 @@0", flagged}, {"n 9 @@9", "counter n=8"}}},
 		"renewed every 20 s": {problem: codeSlow, steps: [][2]string{
 			{"n 1 @@0", flagged}, {"n 1 @@0", flagged}, {"n 21 @@20", "counter n=20 incomplete"}, {"n 21 @@20", flagged},
 		}},
@@ -231,6 +234,11 @@ func TestQuietSeriesAreNoProblem(t *testing.T) {
 func TestOldGaugesHaveNoReading(t *testing.T) {
 	const none = "gauge g=0 incomplete"
 	script{steps: [][2]string{{"g 1 @@-86400", none}, {"g 2 @@-30", "gauge g=0 incomplete"}, {"g 3 @@99999", none}, {"g 4 @@25", "gauge g=4"}}}.run(t, newRig(t, "g", ""))
+}
+
+func TestAGaugesSeriesThatVanishesIsMissedForAnEpoch(t *testing.T) {
+	const sms, mail = "g{queue=\"sms\"} 2\n", "g{queue=\"mail\"} 40\n"
+	script{steps: [][2]string{{sms + mail, "gauge g=42"}, {sms, "gauge g=2 incomplete"}, {sms, "gauge g=2"}}}.run(t, newRig(t, "g", ""))
 }
 
 func TestSingleQuotesEscapeAsInPromQL(t *testing.T) {
