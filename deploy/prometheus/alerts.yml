@@ -166,7 +166,7 @@ groups:
           severity: warning
         annotations:
           summary: Over 5% of the nodes keep losing input of {{ or $labels.metric "unknown metrics" }}.
-          description: Totals are short by what they lose. Run "peerstat status" on a node to see why.
+          description: Totals lack what they lose, or take it late. Run "peerstat status" on a node to see why.
 
       - alert: PeerstatMetricsDropped
         expr: max by (job, fleet) (max_over_time(peerstat_answer_metrics_dropped[5m])) == 1

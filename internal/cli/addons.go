@@ -52,10 +52,14 @@ type host struct {
 	Checking bool
 }
 
-// heirs passes a feeder's state from one process of the node to the next, across a clean and quick restart.
+// heirs passes a feeder's state from one process of the node to the next.
 type heirs interface {
+	// A bequest outlasts only a clean and quick restart.
 	Bequeath(feeder string, state []byte)
 	Inherit(feeder string) []byte
+	// A note outlasts any.
+	KeepNotes(ctx context.Context, feeder string, notes <-chan []byte)
+	LastNote(feeder string) []byte
 	// LastSaved is a time at which an earlier process ran, or zero.
 	LastSaved() time.Time
 }
@@ -146,6 +150,8 @@ func otlpAddon(flags *pflag.FlagSet, scales *growth.Scales) starter {
 		h.Mux.Handle(otlp.Path, receiver)
 		*h.Leavers = append(*h.Leavers, receiver.Leave)
 		receiver.Resume(h.Heirs.Inherit("otlp"))
+		receiver.Recall(h.Heirs.LastNote("otlp-senders"))
+		h.Feeders.Go(func() { h.Heirs.KeepNotes(ctx, "otlp-senders", receiver.Notes()) })
 		h.Feeders.Go(func() {
 			receiver.Run(ctx)
 			h.Heirs.Bequeath("otlp", receiver.State())

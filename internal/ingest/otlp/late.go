@@ -2,21 +2,17 @@ package otlp
 
 // This file decides what becomes of growth whose own epochs have closed.
 //
-// No epoch may hold more than an epoch's length of a series, so growth that comes late makes the series fall behind for good.
-// A report that would put it further behind than its sender's habits explain is therefore rejected, and is only a base.
-// The exception is growth that the agent itself has kept waiting, which it owes to the sender.
+// A steady sender has an epoch's worth for every later epoch, so such growth has no right place. It is kept, and counts at once
+// in an epoch that is flagged. Left to wait its turn, it would make all the series' later figures that much older.
 
 import (
-	"errors"
 	"time"
 
 	"peerstat/internal/ingest/growth"
 )
 
-// maxSpan is the most time that one report may cover.
+// maxSpan is the longest that one report is spread over.
 const maxSpan = time.Hour
-
-var errLate = errors.New("it came after a gap, and the epochs that it belongs to have closed")
 
 // rhythm is how long a sender is in the habit of being silent. A Collector that batches makes that longer than its reports' spans.
 type rhythm struct {
@@ -36,9 +32,17 @@ func (r *rhythm) note(silence, now time.Duration) {
 	r.last = silence
 }
 
+// habit returns the latest silence's like among the earlier ones, or zero.
+func (r *rhythm) habit() time.Duration {
+	if r.last > r.longest/2 {
+		return r.longest
+	}
+	return 0
+}
+
 // usual returns the span that the series' reports have had so far. Until two have followed on, the next one's may be usual too.
 func (s *series) usual(next time.Duration) time.Duration {
-	if s.confirmed && s.interval > 0 {
+	if s.confirmed && s.interval > 0 || next > maxSpan {
 		return s.longest()
 	}
 	return max(s.longest(), next)
@@ -55,19 +59,19 @@ func (e *export) lag(s *series, at time.Duration) time.Duration {
 // isOwed reports whether growth since a time has had to wait for the agent.
 func (e *export) isOwed(since time.Duration) bool { return since < e.absentUntil }
 
-// isOvertaken reports whether a delta belongs to a closed epoch, and comes after a later report of its sender's.
-func (e *export) isOvertaken(r reading) bool {
-	p := r.point
-	return r.resource.sender.until-p.At > (p.At-p.Start)/2 && p.At < e.open.closes-e.cfg.Epoch && !e.isOwed(p.Start)
+// isOvertaken reports whether a delta comes after a later report of its sender's, and has no place in its series' queue.
+func (e *export) isOvertaken(r reading, how relation) bool {
+	p, sender := r.point, r.resource.sender
+	if how == follows || sender.until-p.At <= (p.At-p.Start)/2 {
+		return false
+	}
+	return p.At < e.open.opens || how == overlaps && len(sender.series[r.id]) > 0 && !sender.isShared(e.now)
 }
 
-// admit makes way for a piece in its series' queue, or returns why there is none.
-func (e *export) admit(s *series, r reading, p piece, usual time.Duration) error {
+// catchUp has the open epoch take a series' backlog, if a piece would leave it further behind than its sender's habits explain.
+func (e *export) catchUp(s *series, r reading, p piece, usual time.Duration) {
 	epoch := e.cfg.Epoch
-	if p.to-p.from > maxSpan {
-		return errors.New("it covers more than an hour")
-	}
-	allowed := max(usual, s.sender.rhythm.longest) + slack(epoch)
+	allowed := max(usual, s.sender.rhythm.habit()) + slack(epoch)
 	if len(s.waiting) == 0 && s.paid < p.from && e.lag(s, p.to) > allowed {
 		s.moveTo(p.from) // Nothing is known of the time between.
 	}
@@ -75,16 +79,8 @@ func (e *export) admit(s *series, r reading, p piece, usual time.Duration) error
 	if e.isOwed(s.opened) {
 		s.owedLag = lag
 	}
-	switch {
-	case lag > usual+slack(epoch)/2 && lag <= s.owedLag+slack(epoch)/4:
-		// The epoch takes all the growth before this time too.
-		s.opened, s.owedLag = p.to-max(usual, e.now-(e.open.closes-epoch)), 0
+	if lag > allowed || lag > usual+slack(epoch)/2 && lag <= s.owedLag+slack(epoch)/4 {
+		s.opened, s.owedLag = p.to-max(usual, e.now-e.open.opens), 0
 		r.Flag()
-	case lag > allowed:
-		return errLate
 	}
-	if e.size >= seriesRoom && p.to > s.opened+epoch+s.tolerance(epoch) {
-		return errTooMany
-	}
-	return nil
 }

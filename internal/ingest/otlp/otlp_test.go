@@ -291,11 +291,11 @@ func TestSeriesInEveryEncoding(t *testing.T) {
 	}
 }
 
-func TestGrowthOfClosedEpochsIsRejected(t *testing.T) {
-	for name, late := range map[string][]string{
-		"a delta that covers a gap":    {point(48, 78, `"asInt": 30`)},
-		"a delta that was overtaken":   {point(68, 78, `"asInt": 10`), point(48, 58, `"asInt": 10`)},
-		"a delta that covers too long": {point(-86400, 78, `"asInt": 86400`)},
+func TestGrowthOfClosedEpochsIsKeptAndFlagged(t *testing.T) {
+	for want, late := range map[string][]string{
+		"counter n=30 incomplete":    {point(48, 78, `"asInt": 30`)},
+		"counter n=20 incomplete":    {point(68, 78, `"asInt": 10`), point(48, 58, `"asInt": 10`)},
+		"counter n=86400 incomplete": {point(-86400, 78, `"asInt": 86400`)},
 	} {
 		r := newRig()
 		for epoch := range 7 {
@@ -308,9 +308,8 @@ func TestGrowthOfClosedEpochsIsRejected(t *testing.T) {
 		for _, p := range late {
 			reply = r.post(jsonFormat, "", []byte(request("a", metric("n", "sum", 1, p))))
 		}
-		want := fmt.Sprintf("counter n=%d incomplete", 10*(len(late)-1))
-		if got := r.close(); got != want || !strings.Contains(reply.Body.String(), "rejectedDataPoints") {
-			t.Errorf("%s: recorded %q, and replied %s", name, got, reply.Body)
+		if got := r.close(); got != want || reply.Body.String() != "{}" {
+			t.Errorf("recorded %q, want %q, and replied %s", got, want, reply.Body)
 		}
 	}
 }

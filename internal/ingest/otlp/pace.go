@@ -56,6 +56,13 @@ func (p *pacer) skip(from, to time.Duration) {
 	}
 }
 
+// lose notes a span whose growth is lost. If growth waits before it, the epochs that reach it are flagged. Otherwise they have been.
+func (p *pacer) lose(hole piece) {
+	if len(p.waiting) > 0 {
+		p.waiting = append(p.waiting, hole)
+	}
+}
+
 // payUntil records the growth up to a time.
 func (p *pacer) payUntil(until time.Duration, record func(piece)) {
 	p.paid = max(p.paid, until)

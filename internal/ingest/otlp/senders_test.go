@@ -157,6 +157,21 @@ func checkRightOrFlagged(t *testing.T, epochs []figures, programs float64) (flag
 	return flagged
 }
 
+// checkLateGrowth checks that only the epochs in which growth comes late hold more than so many programs count in one,
+// that they are flagged, and that the epochs never add up to more than has happened.
+func checkLateGrowth(t *testing.T, epochs []figures, programs float64, from, to time.Duration) {
+	t.Helper()
+	var n, h float64
+	for i, f := range epochs {
+		closes := time.Duration(i+1) * epochLength
+		isLate := from < closes && closes-epochLength <= to && strings.HasSuffix(f.flagged, "nh")
+		n, h = n+f.n, h+f.h
+		if max(f.n, f.h) > 5000*programs*1.05 && !isLate || max(n, h) > programs*float64(countAt(closes)) {
+			t.Errorf("epoch %d has %+v", i, f)
+		}
+	}
+}
+
 // checkNeverAbove checks that no epoch, flagged or not, holds more than so many programs count in one.
 func checkNeverAbove(t *testing.T, epochs []figures, programs float64) {
 	t.Helper()
@@ -175,17 +190,11 @@ func (r *rig) checkTotals(t *testing.T, epochs []figures, programs ...*program) 
 			t.Errorf("growth of %d was rejected", p.rejected)
 		}
 	}
-	r.checkAcknowledged(t, epochs, programs...)
-}
-
-// checkAcknowledged stops the receiver, and checks that all the growth that it has not rejected is counted once.
-func (r *rig) checkAcknowledged(t *testing.T, epochs []figures, programs ...*program) {
-	t.Helper()
 	r.stop()
 	r.end()
 	var sent, n, h float64
 	for _, p := range programs {
-		sent += float64(countAt(p.last) - countAt(p.start) - p.rejected)
+		sent += float64(countAt(p.last) - countAt(p.start))
 	}
 	for _, f := range append(epochs, figuresOf(r.last)) {
 		n, h = n+f.n, h+f.h
@@ -232,7 +241,7 @@ func TestReportsThatAreDueAtTheCloseLeaveOneShortEpoch(t *testing.T) {
 	}
 }
 
-func TestASenderThatPausesIsMissedAndInflatesNoEpoch(t *testing.T) {
+func TestASenderThatPausesIsMissedAndLosesNothing(t *testing.T) {
 	for _, interval := range []time.Duration{2 * time.Second, 7 * time.Second, epochLength, time.Minute} {
 		for seed := range uint64(12) {
 			t.Run(fmt.Sprint(interval, ", seed ", seed), func(t *testing.T) {
@@ -244,11 +253,8 @@ func TestASenderThatPausesIsMissedAndInflatesNoEpoch(t *testing.T) {
 				if checkRightOrFlagged(t, epochs[25:], 2) == 0 || checkRightOrFlagged(t, epochs[80:], 2) > 1 {
 					t.Errorf("the epochs have %+v", epochs)
 				}
-				checkNeverAbove(t, epochs, 2)
-				if most := countAt(b.resumes - b.pauses + 2*interval + b.jitter); a.rejected > 0 || b.rejected > most {
-					t.Errorf("%d of the steady program's growth was rejected, and %d of the other's", a.rejected, b.rejected)
-				}
-				r.checkAcknowledged(t, epochs, a, b)
+				checkLateGrowth(t, epochs, 2, b.resumes, b.resumes+interval+b.jitter)
+				r.checkTotals(t, epochs, a, b)
 			})
 		}
 	}
@@ -273,23 +279,23 @@ func eachInterval(t *testing.T, test func(t *testing.T, interval time.Duration, 
 }
 
 // The Collector loses its connection for a while, and then sends all the reports that it has held.
-func TestReportsThatWereHeldUpInflateNoEpoch(t *testing.T) {
+func TestReportsThatWereHeldUpCountAtOnceAndAreFlagged(t *testing.T) {
 	eachInterval(t, func(t *testing.T, interval time.Duration, seed uint64) {
 		rng, r := rand.New(rand.NewPCG(seed, 8)), newTimedRig()
 		p, _ := twoPrograms(rng, seed, interval)
 		p.batch, p.pauses = 200*time.Millisecond, 5*time.Minute+time.Duration(rng.Int64N(int64(time.Minute)))
 		p.resumes = p.pauses + interval + time.Duration(rng.Int64N(int64(2*time.Minute)))
 		epochs := r.run(rng, 110, p)
-		checkNeverAbove(t, epochs, 1)
+		checkLateGrowth(t, epochs, 1, p.resumes, p.resumes+3*interval+p.batch)
 		checkRightOrFlagged(t, epochs[25:100], 1)
 		if checkRightOrFlagged(t, epochs[100:], 1) > 1 {
 			t.Errorf("the epochs have %+v", epochs)
 		}
-		r.checkAcknowledged(t, epochs, p)
+		r.checkTotals(t, epochs, p)
 	})
 }
 
-func TestACollectorThatSendsSeldomLosesNothingAfterItsFirstBatches(t *testing.T) {
+func TestACollectorThatSendsSeldomLosesNothingAndInflatesOnlyItsFirstEpochs(t *testing.T) {
 	for _, batch := range []time.Duration{5 * time.Second, epochLength, 30 * time.Second, time.Minute} {
 		for seed := range uint64(4) {
 			t.Run(fmt.Sprint(batch, ", seed ", seed), func(t *testing.T) {
@@ -297,13 +303,12 @@ func TestACollectorThatSendsSeldomLosesNothingAfterItsFirstBatches(t *testing.T)
 				p, _ := twoPrograms(rng, seed, 2*time.Second)
 				p.start, p.batch = p.start+epochLength, batch
 				epochs := r.run(rng, 15, p)
-				atFirst := p.rejected
 				epochs = append(epochs, r.run(rng, 90, p)...)
-				checkNeverAbove(t, epochs, 1)
-				if p.rejected > atFirst || batch <= epochLength && p.rejected > 0 {
-					t.Errorf("%d was rejected at first, and %d in all", atFirst, p.rejected)
+				checkLateGrowth(t, epochs, 1, 0, 14*epochLength)
+				if batch <= epochLength {
+					checkNeverAbove(t, epochs, 1)
 				}
-				r.checkAcknowledged(t, epochs, p)
+				r.checkTotals(t, epochs, p)
 			})
 		}
 	}

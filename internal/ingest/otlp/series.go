@@ -23,6 +23,8 @@ type series struct {
 	interval, before time.Duration
 	// confirmed is set once a point has followed on from another.
 	confirmed bool
+	// mislabelled is set from a restart under other choices until its next point. Nothing is recorded under its labels meanwhile.
+	mislabelled bool
 	// born is the epoch of its first point.
 	born int64
 
@@ -110,11 +112,13 @@ func (s *series) longest() time.Duration { return max(s.interval, s.before) }
 // period is the time between its points, as far as that is known.
 func (s *series) period() time.Duration { return cmp.Or(s.longest(), s.sender.interval) }
 
+// isSteady reports whether its last two intervals were a timer's.
+func (s *series) isSteady() bool { return s.before > 0 && (s.interval-s.before).Abs() <= s.interval/50 }
+
 // tolerance is by how much an epoch's share of the sender's time may differ from the epoch's length.
 // A sender that reports about once an epoch, and not by a timer, has a wide one: each report is an epoch's.
 func (s *series) tolerance(epoch time.Duration) time.Duration {
-	onTimer := (s.interval - s.before).Abs() <= s.interval/50
-	if !onTimer && (s.interval-epoch).Abs() <= epoch/4 {
+	if s.before > 0 && !s.isSteady() && !s.sender.hasTimer && (s.interval-epoch).Abs() <= epoch/4 {
 		return epoch / 4
 	}
 	return epoch / 20
@@ -137,7 +141,7 @@ func (s *series) pay(m *growth.Metric, now, epoch time.Duration) {
 	switch {
 	case known <= until+s.tolerance(epoch):
 		until = known
-	case len(s.waiting) == 0: // An idle series keeps up with its sender.
+	case len(s.waiting) == 0 && s.at <= s.opened: // An idle series keeps up with its sender.
 		s.moveTo(max(known-max(s.period(), epoch), s.opened) + s.covered())
 		until = s.opened + epoch
 	}
@@ -152,7 +156,7 @@ func (s *series) flush(m *growth.Metric) {
 
 // record records the growth up to a time. An idle series gives a zero, which tells it from a silent one.
 func (s *series) record(m *growth.Metric, until time.Duration) {
-	if until > max(s.paid, s.at) && len(s.waiting) == 0 {
+	if until > max(s.paid, s.at) && len(s.waiting) == 0 && !s.mislabelled {
 		m.Add(s.labels, growth.Total{})
 	}
 	s.payUntil(until, func(p piece) {
@@ -185,12 +189,12 @@ func (s *series) isOver(now, epoch time.Duration) bool {
 		return false
 	case s.isReplaced():
 		return growth.Slow(silence, period)
-	case s.sender.anchors[s.key] == s:
+	case s.isDelta && s.sender.anchors[s.key] == s:
 		return silence > idleAnchor || now-s.sender.heard > s.sender.patience(epoch)
 	case leftOut && s.isDelta:
 		return true
-	case leftOut:
-		return silence > silentReports*period+epoch
+	case leftOut && s.sender.heard-s.heard > (silentReports-1)*period && silence > silentReports*period+epoch:
+		return true
 	}
 	return silence > s.sender.patience(epoch)
 }

@@ -62,7 +62,7 @@ function losses(a) {
   const marked = chosen().filter((choice) => metric(a, choice)?.incomplete);
   const sentences = marked.map((choice) => `${several(metric(a, choice).incomplete, "nodes")} lost some input of ${split(choice).name}.`);
   if (a.incomplete) sentences.push(`${several(a.incomplete, "nodes")} lost input of unknown metrics.`);
-  return sentences.length > 0 && notice("partial", "Incomplete.", `${sentences.join(" ")} Totals may be short.`);
+  return sentences.length > 0 && notice("partial", "Incomplete.", `${sentences.join(" ")} Totals may be too low or too high.`);
 }
 
 function scarcities(a, range) {

@@ -1,0 +1,103 @@
+package otlp
+
+// This file gives gauges their readings, and finds those that may not add up.
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	"peerstat/internal/figures/summary"
+	"peerstat/internal/ingest/growth"
+)
+
+type gaugeSeries struct {
+	name   string
+	labels summary.Labels
+}
+
+// setter is a process that has set a gauge's series. id is the stream and the attributes that it did so with.
+type setter struct {
+	sender uint64
+	number uint8
+	id     uint64
+}
+
+// setGauge takes a point of a gauge, or of a cumulative sum that may fall.
+func (e *export) setGauge(r reading) {
+	sender := r.resource.sender
+	if r.point.Start >= r.point.At {
+		r.point.Start = 0
+	}
+	p := r.point
+	s, how := closest(sender.series[r.id], p)
+	isLater := func(other *series) bool { return other.start >= p.At-jitter && other.at > p.At }
+	if s != nil && p.At < s.at || s == nil && slices.ContainsFunc(sender.series[r.id], isLater) {
+		return // It has been overtaken.
+	}
+	if s == nil {
+		s = e.newSeries(r)
+	}
+	if s == nil {
+		e.reject(r, fmt.Errorf("%w, or from fewer processes with one resource", errTooMany))
+		return
+	}
+	e.arrive(s, r)
+	from := s.at
+	if how < follows && how != shifts {
+		from = e.recentStart(p)
+		sender.feeding = sender.feeding || from == p.At && p.Start != 0
+	}
+	if how == restarts && s.confirmed {
+		r.Flag() // The last process may still be running.
+	}
+	e.note(s, r, from, how >= follows)
+	s.value, s.contested = p.Value, how < follows && len(sender.series[r.id]) > 1
+	e.set(r.id, s)
+}
+
+// recentStart returns a point's start time if it may be that of the sender's interval, and otherwise its own time.
+func (e *export) recentStart(p growth.Point) time.Duration {
+	if growth.Slow(p.At-p.Start, defaultInterval) {
+		return p.At
+	}
+	return p.Start
+}
+
+// set gives a gauge its reading. Processes that the labels do not tell apart are numbered, so that none overwrites another.
+func (e entry) set(id uint64, s *series) {
+	m, key, by := e.write.Metric(s.key), gaugeSeries{s.key.Name, s.labels}, setter{s.sender.id, s.process, id}
+	e.enlist(s)
+	if s.contested {
+		by.number = 0
+		m.Flag()
+	}
+	setters := e.open.gauges[key]
+	place := slices.IndexFunc(setters, func(other setter) bool { return other.sender == by.sender && other.number == by.number })
+	if place >= 0 && setters[place].id != id {
+		m.Flag() // Two series have become one, perhaps in different requests.
+	}
+	if place < 0 {
+		place = len(setters)
+		if place == maxProcesses {
+			m.Refuse(1, fmt.Errorf("more than %d processes set it with the same labels", maxProcesses))
+			return
+		}
+		put(e.open.gauges, key, append(setters, by))
+	}
+	labels := s.labels
+	if place > 0 {
+		number, _ := summary.LabelsOf([]summary.Label{{Name: "otlp_instance", Value: strconv.Itoa(place + 1)}})
+		labels = labels.With(number)
+	}
+	m.Set(labels, id, s.value)
+}
+
+// hold gives a gauge its last reading until the next is due.
+func (e entry) hold(id uint64, s *series) {
+	isHeld := s.key.Kind == summary.Gauge && s.epoch != e.open.epoch && !s.isDue(e.open.closes, e.cfg.Epoch)
+	if isHeld && !s.isReplaced() && !s.mislabelled {
+		e.set(id, s)
+	}
+}

@@ -1,0 +1,142 @@
+package otlp
+
+// This file tells a process that has no saved state which services its predecessor was following.
+// It lacks the growth that was waiting, and would not otherwise miss a sender that has yet to report to it.
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"peerstat/internal/base/wire"
+	"peerstat/internal/figures/summary"
+	"peerstat/internal/ingest/growth"
+)
+
+const noteFormat = 1
+
+// feed is what one service sends.
+type feed struct {
+	senders  int
+	interval time.Duration
+	keys     map[summary.Key]bool
+	// until is when a service that is expected is given up.
+	until time.Duration
+}
+
+// feeds has them by service.
+type feeds map[string]*feed
+
+func (f feeds) add(service string, more feed) {
+	one := f[service]
+	if one == nil {
+		one = &feed{keys: map[summary.Key]bool{}}
+		put(f, service, one)
+	}
+	one.senders, one.interval = one.senders+more.senders, max(one.interval, more.interval)
+	maps.Copy(one.keys, more.keys)
+}
+
+func (f feeds) carry(c *growth.Codec) {
+	services := slices.Collect(maps.Keys(f))
+	growth.List(c, &services, func(service *string) {
+		c.Text(service)
+		f.add(*service, feed{})
+		one := cmp.Or(f[*service], &feed{keys: map[summary.Key]bool{}})
+		growth.Number(c, &one.senders)
+		c.Times(&one.interval, &one.until)
+		keys := slices.Collect(maps.Keys(one.keys))
+		growth.List(c, &keys, func(key *summary.Key) {
+			c.Key(key)
+			one.keys[*key] = true
+		})
+	})
+}
+
+// outgrows reports whether a note of the others would leave something unmissed.
+func (f feeds) outgrows(noted feeds) bool {
+	for service, one := range f {
+		last := noted[service]
+		if last == nil || one.senders > last.senders || growth.Slow(one.interval, last.interval) {
+			return true
+		}
+		for key := range one.keys {
+			if !last.keys[key] {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// Notes delivers what should be kept for Recall, whenever that changes. It is closed when Run returns.
+func (r *Receiver) Notes() <-chan []byte { return r.notes }
+
+// renewNote delivers a note if the last one says too little, or has for a minute said too much. The caller holds the mutex.
+func (r *Receiver) renewNote(fed feeds, now time.Duration) {
+	isStale := now-r.notedAt > time.Minute && r.noted.outgrows(fed)
+	if !isStale && !fed.outgrows(r.noted) {
+		return
+	}
+	c := growth.Codec{Out: []byte{noteFormat}}
+	fed.carry(&c)
+	r.noted, r.notedAt = fed, now
+	select {
+	case <-r.notes: // The disk is slow, and this note replaces that one.
+	default:
+	}
+	r.notes <- c.Out
+}
+
+// Recall expects the services in an earlier process's note, unless Resume has found them. A note of any age will do, since it can only flag.
+func (r *Receiver) Recall(note []byte) {
+	c, noted := growth.Codec{In: wire.NewReader(note)}, feeds{}
+	if c.In.Byte() != noteFormat {
+		return
+	}
+	noted.carry(&c)
+	if c.In.Err() != nil {
+		return
+	}
+	r.noted = noted
+	if r.resumed {
+		return
+	}
+	for service, one := range noted {
+		expected := *one
+		expected.until = r.now() + r.cfg.Epoch + patience(min(one.interval, maxSpan), r.cfg.Epoch)
+		r.expected[service] = &expected
+	}
+}
+
+// meet strikes a new sender off the expected. The epoch still lacks some of it, and a gauge is only held from its second point on.
+func (e entry) meet(from *sender) {
+	one := e.expected[from.service]
+	if one == nil {
+		return
+	}
+	from.feeding, from.interval = true, one.interval
+	for key := range one.keys {
+		var span time.Duration
+		if key.Kind == summary.Gauge {
+			span = one.interval
+		}
+		e.shortfalls.last(key, e.now+span+1)
+	}
+	one.senders--
+	if one.senders <= 0 {
+		delete(e.expected, from.service)
+	}
+}
+
+// expect flags the metrics of the services that have not all reported yet, and adds those to the fed.
+func (e entry) expect(fed feeds) {
+	maps.DeleteFunc(e.expected, func(_ string, one *feed) bool { return one.until <= e.open.opens })
+	for service, one := range e.expected {
+		fed.add(service, *one)
+		for key := range one.keys {
+			e.shortfalls.last(key, e.open.closes)
+		}
+	}
+}

@@ -1,0 +1,67 @@
+package otlp
+
+// This file finds the epochs in which a series and the one that took its place may both count.
+// Each is as old as its own interval, so they can meet in an epoch though they never ran together.
+
+import (
+	"slices"
+	"time"
+
+	"peerstat/internal/figures/summary"
+)
+
+// serviceMetric is a metric of all the processes of one service.
+type serviceMetric struct {
+	service string
+	summary.Key
+}
+
+func (s *series) serviceMetric() serviceMetric { return serviceMetric{s.sender.service, s.key} }
+
+// arrival is the first point of a metric's newest process, or of a gauge's newest series.
+type arrival struct {
+	sender           uint64
+	start, at, heard time.Duration
+}
+
+// mayReplace reports whether the newcomer may have taken a series' place. Only that one's next point shows that they run side by side.
+func (a arrival) mayReplace(s *series) bool {
+	isGauge, feeding := s.key.Kind == summary.Gauge, s.sender.feeding
+	switch {
+	case a.sender == s.sender.id:
+		return isGauge && feeding && a.at-s.at > max(s.period()/2, jitter)
+	case isGauge:
+		return s.at < a.start || feeding && (s.at < a.at || s.heard < a.heard)
+	}
+	hasExited := s.interval < s.before-s.before/20 // Its last report came out of turn.
+	return feeding && s.covered() > 0 && (s.at <= a.start+jitter || hasExited && s.at < a.at)
+}
+
+// arrive notes a series' point, which is about to be taken.
+func (e *export) arrive(s *series, r reading) {
+	if s.at == 0 && (s.key.Kind == summary.Gauge || !s.sender.feeding) {
+		put(e.arrivals, s.serviceMetric(), arrival{s.sender.id, r.point.Start, r.point.At, e.now})
+	}
+	_, isWatched := e.arrivals[s.serviceMetric()]
+	e.unsettled = e.unsettled || isWatched
+}
+
+// enlist makes the open epoch the one that a series is filling.
+func (e entry) enlist(s *series) {
+	if s.epoch != e.open.epoch {
+		s.enter(e.open.epoch)
+		e.open.fillers[s.serviceMetric()] = append(e.open.fillers[s.serviceMetric()], s)
+	}
+}
+
+// countedTwice returns the metrics of which the open epoch may hold both a series and its replacement.
+func (e entry) countedTwice() (keys []summary.Key) {
+	for metric, a := range e.arrivals {
+		if slices.ContainsFunc(e.open.fillers[metric], a.mayReplace) {
+			keys = append(keys, metric.Key)
+		} else if a.heard < e.open.opens {
+			delete(e.arrivals, metric)
+		}
+	}
+	return keys
+}

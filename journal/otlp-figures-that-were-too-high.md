@@ -1,0 +1,31 @@
+# OTLP figures that were too high
+
+Found by the review of 78fb152, and then by the seeded schedules of `TestFaultsGiveNoWrongFigureAndLoseNothingAcknowledged`.
+
+## How it showed
+
+| Input | Read, with no flag |
+| --- | --- |
+| A Collector's retries deliver held-up deltas newest first | 2,000 for 1,000 |
+| Traffic moves to a new series of the JavaScript SDK, which starts at its first measurement | 1,667 for 1,000 |
+| A process is replaced by one with another instance id | A gauge of 80 for 40 |
+| A sender's clock goes back | 150 for 100 |
+
+## The cause
+
+Each series has its own queue, from which an epoch takes one epoch's length. The sum is right only if all the queues are at the same time, and that time runs as the agent's does. Nothing kept them so.
+
+## The fix
+
+- A new or idle series is spread over its whole report, and starts at the time that the metric's other series have reached. One that gets out of step is brought back, in a flagged epoch.
+- A delta that has been overtaken gets no queue. It counts at once, flagged.
+- An epoch that holds a series and its possible replacement is flagged, until the older one reports again and so shows that both run.
+- A span that is neither the usual one, nor the time between two arrivals, is flagged in every epoch that takes some of it.
+
+The first rule at first let an old, idle series take the place of one that had begun within the epoch, which flagged sparse deltas for nothing. `TestIdleDeltasAreZerosAndNotALoss` caught that.
+
+`TestDeltasThatComeNewestFirstAreFlagged`, `TestASeriesWithAStartOfItsOwnKeepsStepWithTheOthers`, `TestAGaugeAndItsReplacementAreNotAddedWithoutAFlag` and `TestAStepOfASendersClockIsFlagged` show the bugs.
+
+## The cost
+
+A service that gains a process may have its gauges flagged until its older processes have reported again. A step of a sender's clock flags one interval.
