@@ -2,7 +2,8 @@ package growth
 
 import (
 	"cmp"
-	"math"
+	"container/heap"
+	"maps"
 	"slices"
 
 	"peerstat/internal/figures/summary"
@@ -11,52 +12,106 @@ import (
 const (
 	// dust is the error that sums of decimal fractions may have as floats.
 	dust = 1e-6
-	// maxCarried bounds the series whose fractions are carried. Past it they all start afresh.
+	// maxCarried bounds the series whose fractions are carried. Past it they start afresh.
 	maxCarried = 50_000
 )
 
-// Rounder makes whole numbers of growth, and carries what is left of each series to its next.
+// Rounder makes whole numbers of growth, and carries what is left of each counter and each series to later writes.
 type Rounder struct {
-	scales  Scales
-	carried map[counterSeries]float64
+	scales   Scales
+	counters map[string]*carry
+	series   int
 }
 
-type counterSeries struct {
-	name   string
+// carry is what one counter is owed.
+type carry struct {
+	total  float64
+	claims map[summary.Labels]*claim
+	queue  queue
+}
+
+// claim is what one series is owed, which is negative if it is ahead.
+type claim struct {
 	labels summary.Labels
+	owed   float64
+	place  int
 }
 
 // NewRounder returns a rounder that applies the scales.
-func NewRounder(scales Scales) *Rounder { return &Rounder{scales, map[counterSeries]float64{}} }
+func NewRounder(scales Scales) *Rounder {
+	return &Rounder{scales: scales, counters: map[string]*carry{}}
+}
 
 func (r *Rounder) scale(name string, amount float64) float64 {
 	return amount * cmp.Or(r.scales[name], 1)
 }
 
-// share returns the series of one counter that gain 1, given each one's new fraction. They are as many as
-// the fractions add up to, and those that are owed most. So neither a series nor the total drifts.
-func (r *Rounder) share(name string, fractions map[summary.Labels]float64) []summary.Labels {
-	if len(r.carried)+len(fractions) > maxCarried {
-		clear(r.carried)
+// share returns the series of one counter that gain 1, given some series' new fractions. They are as many as all its
+// fractions so far add up to, and those that are owed most, in this write or not. So neither a series nor the total drifts.
+func (r *Rounder) share(name string, fractions map[summary.Labels]float64) (gainers []summary.Labels) {
+	if len(fractions) == 0 {
+		return nil
 	}
-	type claim struct {
-		labels summary.Labels
-		owed   float64
+	r.makeRoom(len(fractions))
+	c := r.counters[name]
+	if c == nil {
+		c = &carry{claims: map[summary.Labels]*claim{}}
+		r.counters[name] = c
 	}
-	var claims []claim
-	var total float64
-	for labels, fraction := range fractions {
-		owed := r.carried[counterSeries{name, labels}] + fraction
-		claims, total = append(claims, claim{labels, owed}), total+owed
-	}
-	slices.SortFunc(claims, func(a, b claim) int { return cmp.Or(cmp.Compare(b.owed, a.owed), a.labels.Compare(b.labels)) })
-	var gainers []summary.Labels
-	for _, c := range claims {
-		if len(gainers) < int(math.Floor(total+dust)) {
-			gainers = append(gainers, c.labels)
-			c.owed--
+	for _, labels := range slices.SortedFunc(maps.Keys(fractions), summary.Labels.Compare) {
+		if c.claims[labels] == nil {
+			c.claims[labels] = &claim{labels: labels}
+			heap.Push(&c.queue, c.claims[labels])
+			r.series++
 		}
-		r.carried[counterSeries{name, c.labels}] = c.owed
+		c.owe(c.claims[labels], fractions[labels])
+	}
+	for c.total+dust >= 1 {
+		gainers = append(gainers, c.queue[0].labels)
+		c.owe(c.queue[0], -1)
 	}
 	return gainers
+}
+
+func (c *carry) owe(to *claim, amount float64) {
+	c.total, to.owed = c.total+amount, to.owed+amount
+	heap.Fix(&c.queue, to.place)
+}
+
+// makeRoom forgets the series if there are too many. The counters' totals stay, unless they are too many themselves.
+func (r *Rounder) makeRoom(more int) {
+	if r.series+more <= maxCarried {
+		return
+	}
+	r.series = 0
+	if len(r.counters) > maxCarried/2 {
+		clear(r.counters)
+	}
+	for _, c := range r.counters {
+		c.claims, c.queue = map[summary.Labels]*claim{}, nil
+	}
+}
+
+// queue is a heap whose first claim is the one that is owed most.
+type queue []*claim
+
+func (q *queue) Len() int { return len(*q) }
+
+func (q *queue) Less(i, j int) bool { return (*q)[i].owed > (*q)[j].owed }
+
+func (q *queue) Swap(i, j int) {
+	all := *q
+	all[i], all[j] = all[j], all[i]
+	all[i].place, all[j].place = i, j
+}
+
+func (q *queue) Push(x any) {
+	c := x.(*claim)
+	c.place, *q = len(*q), append(*q, c)
+}
+
+func (q *queue) Pop() any {
+	last := (*q)[len(*q)-1]
+	*q = (*q)[:len(*q)-1]
+	return last
 }

@@ -115,3 +115,38 @@ func TestFractionsAddUpInEachSeriesAndInTheTotal(t *testing.T) {
 		}
 	}
 }
+
+func TestFractionsAddUpAcrossWritesAndIdleSeries(t *testing.T) {
+	for name, c := range map[string]struct {
+		writes int
+		series func(epoch, write int) int
+	}{
+		"each series has its own write": {40, func(_, write int) int { return write }},
+		"other series grow each time":   {2, func(epoch, write int) int { return (2*epoch + write) % 200 }},
+		"no series grows twice":         {600, func(epoch, write int) int { return 600*epoch + write }},
+	} {
+		rounder, sink := NewRounder(nil), localtest.NewSink()
+		owed, behind := map[string]float64{}, 0.0
+		for epoch := range 120 {
+			for i := range c.writes {
+				write := NewWrite(rounder)
+				labels, _ := summary.NewLabels(map[string]string{"series": strconv.Itoa(c.series(epoch, i))})
+				write.Metric(summary.Key{Kind: summary.Counter, Name: "seconds"}).Add(labels, Total{Value: 0.45})
+				_, err := write.Record(sink, nil)
+				testtool.Must(t, err)
+				owed[labels.String()] += 0.45
+				behind += 0.45
+			}
+			for _, s := range sink.CloseEpoch().Metrics[0].Series {
+				owed[s.Labels.String()] -= s.Sum()
+				behind -= s.Sum()
+				if math.Abs(owed[s.Labels.String()]) > 1 {
+					t.Fatalf("%s: after epoch %d %s is owed %v", name, epoch, s.Labels, owed[s.Labels.String()])
+				}
+			}
+			if behind < -2*dust || behind >= 1 {
+				t.Fatalf("%s: after epoch %d the total is behind by %v", name, epoch, behind)
+			}
+		}
+	}
+}
