@@ -50,6 +50,8 @@ type gauge struct {
 	epoch   int64
 	merged  *refusal
 	setters setters
+	// place is as a series'. All the gauge's spellings share one sum, so that the last line wins.
+	place int
 }
 
 type gauges struct {

@@ -24,8 +24,8 @@ type recorder struct {
 	spellings spellings
 	gauges    gauges
 
-	gathered     []*series
-	sums         []sum // of gathered
+	sums         []sum
+	places       []*int // that point into sums
 	observations int
 	values       []summary.Observation // of one line
 
@@ -53,8 +53,9 @@ func (r *recorder) writer() *writer {
 
 func (r *recorder) epochAt(t time.Time) int64 { return r.epochs.At(time.Duration(t.UnixNano())) }
 
+// tooLate reports whether the last epoch that a line may go into has closed. The listener's promise was broken at that very close, so that epoch is flagged.
 func (r *recorder) tooLate(arrived, now time.Time) bool {
-	return now.Sub(arrived) > grace && r.epochAt(arrived) != r.epochAt(now)
+	return r.epochAt(arrived.Add(grace)) < r.epochAt(now)
 }
 
 // datagram gathers a datagram's lines.
@@ -114,22 +115,24 @@ func (r *recorder) take(l *line, refused *refusal, epoch int64, tooLate bool) *r
 }
 
 // sumOf returns the series' sum, which the next flush writes.
-func (r *recorder) sumOf(s *series) *sum {
-	if s.place == 0 {
-		r.gathered, r.sums = append(r.gathered, s), append(r.sums, sum{identity: &s.identity})
-		s.place = len(r.sums)
+func (r *recorder) sumOf(s *series) *sum { return r.sumAt(&s.place, s) }
+
+func (r *recorder) sumAt(place *int, s *series) *sum {
+	if *place == 0 {
+		r.places, r.sums = append(r.places, place), append(r.sums, sum{identity: &s.identity})
+		*place = len(r.sums)
 	}
-	return &r.sums[s.place-1]
+	return &r.sums[*place-1]
 }
 
 // flush starts to write what has been gathered, and has then called once that is done, unless it is nil.
 func (r *recorder) flush(then func(*writer)) {
 	w := r.writer()
-	for _, s := range r.gathered {
-		s.place = 0
+	for _, place := range r.places {
+		*place = 0
 	}
-	clear(r.gathered)
-	r.gathered, r.sums, r.written, r.observations = r.gathered[:0], r.written[:0], r.sums, 0
+	clear(r.places)
+	r.places, r.sums, r.written, r.observations = r.places[:0], r.written[:0], r.sums, 0
 	r.writing.Go(func() {
 		w.write(r.written)
 		clear(r.written)
@@ -143,7 +146,6 @@ func (r *recorder) flush(then func(*writer)) {
 func (r *recorder) lose(datagrams uint64) {
 	r.flush(nil)
 	r.writer().refusals.add(overflow, datagrams, nil)
-	r.gauges.forget()
 	r.writer().lose()
 }
 
@@ -157,7 +159,7 @@ func (r *recorder) takeGauge(s *series, l *line, refused *refusal, epoch int64, 
 	if tooLate { // The gauge has followed it, since later changes start from there.
 		return late
 	}
-	sum := r.sumOf(s)
+	sum := r.sumAt(&g.place, s)
 	sum.gauge, sum.doubted = g.value, refused != nil
 	if refused == nil {
 		sum.lines++

@@ -23,13 +23,11 @@ const (
 	readBatch   = 16
 	// socketBuffer holds 80,000 short datagrams while the process is held up. Linux grants at most net.core.rmem_max.
 	socketBuffer = 32 << 20
-	// grace is how long a datagram may wait across a close and still go into the next epoch. Without it
+	// grace is how long before a close a datagram may arrive and still go into the next epoch. Without it
 	// a busy sender would lose lines at every close; with no limit a paused agent would inflate an epoch.
 	grace = 250 * time.Millisecond
 	// linger is the least time between deliveries, in which a series' lines add up to one write.
 	linger = 10 * time.Millisecond
-	// quiet is how long after its last datagram the listener stops waking before each close.
-	quiet = 5 * time.Minute
 )
 
 // Config is what a listener is opened with.
@@ -49,10 +47,11 @@ type Listener struct {
 	recorder *recorder
 
 	delivery delivery
-	// delivered is when that was taken, and heard is when the last datagram arrived.
-	delivered, heard time.Time
-	// discarded is how many of the kernel's discards have been accounted for.
-	discarded uint32
+	// delivered is when that was taken.
+	delivered time.Time
+	// discarded is how many of the kernel's discards have been accounted for, and passed how many came before the last datagram.
+	// The first runs ahead while datagrams wait in the socket.
+	discarded, passed uint32
 }
 
 // Listen opens the socket. Lines wait in it until Run is called.
@@ -80,27 +79,20 @@ func (l *Listener) Run(ctx context.Context) {
 		l.read(ctx)
 		close(drained)
 	}()
-	var renew <-chan time.Time
 	for {
-		select {
-		case <-l.inbox.filled:
-		case <-renew:
-		case <-drained:
-			for l.deliver() {
-			}
-			l.recorder.writer().retire()
-			return
-		}
 		for l.deliver() {
 			if l.untilClose() > 2*linger {
 				time.Sleep(linger - time.Since(l.delivered))
 			}
 		}
-		renew = nil
-		if time.Since(l.heard) < quiet {
-			renew = time.After(l.untilRenewal())
-		} else {
+		select {
+		case <-l.inbox.filled:
+		case <-time.After(l.untilRenewal()): // However quiet it has been, a burst may come while the agent is held up.
+		case <-drained:
+			for l.deliver() {
+			}
 			l.recorder.writer().retire()
+			return
 		}
 	}
 }
@@ -158,8 +150,12 @@ func (l *Listener) deliver() bool {
 	oldest := now // of those that are taken
 	for _, a := range l.delivery.arrivals {
 		l.account(a.discarded)
+		if a.discarded != l.passed {
+			l.passed = a.discarded
+			r.gauges.forget()
+		}
 		r.datagram(l.delivery.text[start:a.end], a.from, a.at, now)
-		start, upTo, l.heard = a.end, a.at, a.at
+		start, upTo = a.end, a.at
 		if a.at.Before(oldest) && !r.tooLate(a.at, now) {
 			oldest = a.at
 		}

@@ -10,10 +10,12 @@ import (
 	"testing"
 	"time"
 
+	"peerstat/api"
 	"peerstat/internal/agent/local/localtest"
 	"peerstat/internal/base/clock"
 	"peerstat/internal/figures/summary"
 	"peerstat/internal/ingest/relabel"
+	"peerstat/internal/testtool"
 )
 
 // listen returns a listener that is not running yet.
@@ -67,6 +69,7 @@ func TestLines(t *testing.T) {
 		drops                drops
 	}{
 		{"last gauge wins", "a:1|g\na:2.5|g|@0.1", "gauge a=2.5", nil},
+		{"in whatever order its tags are", "a:5|g|#x:1,y:2\na:900|g|#y:2,x:1\na:0|g|#x:1,y:2", "gauge a=0", nil},
 		{"counters add across tags", "a:1|c|#x:1\na:2|c|#x:2\na,x=3:3|c\na;x=4:4|c\na#x=5:5|c", "counter a=15", nil},
 		{"a port in a tag is no amount", "a,peer=db:5432:1|c\na;peer=db:5432:1|c\na:1|c|#peer:db:5432\nms,peer=db:5432:7|ms", "counter a=3; distribution ms=1 values, sum 7", nil},
 		{"nor is one in a name", "hits.db:5432:1|c\nup.db:5432:1|g\ndb:query:7|ms\ndb:query:1:2|d", "gauge up.db:5432=1; counter hits.db:5432=1; distribution db:query=3 values, sum 10", nil},
@@ -249,9 +252,50 @@ func TestALineHeldUpPastItsEpochIsRefused(t *testing.T) {
 	l, sink := listen(t, 10*time.Second)
 	l.datagram("same_epoch:1|c", closes.Add(-9*time.Second), closes.Add(-time.Second))
 	l.datagram("brief:1|c", closes.Add(-time.Millisecond), closes.Add(time.Millisecond))
-	l.datagram("held:1|c\nheld:1|c", closes.Add(-time.Millisecond), closes.Add(time.Second))
+	l.datagram("held:1|c", closes.Add(-grace-time.Millisecond), closes.Add(time.Second))
+	l.datagram("held:1|c", closes.Add(-time.Millisecond), closes.Add(11*time.Second))
 	if got := describe(sink.Peek()); got != "counter brief=1; counter same_epoch=1" || sink.Drops()["statsd_late"] != 2 {
 		t.Error(got, sink.Drops())
+	}
+}
+
+// The listener's last promise has lasted across the close, so nothing would flag the loss of this line.
+func TestALineFromJustBeforeACloseIsKeptThroughAPause(t *testing.T) {
+	closes := time.Unix(0, int64(clock.Epochs{Length: 10 * time.Second}.Close(100)))
+	l, sink := listen(t, 10*time.Second)
+	l.datagram("a:1|c", closes.Add(-grace/2), closes.Add(time.Second))
+	if got := describe(sink.Peek()); got != "counter a=1" {
+		t.Error(got, sink.Drops())
+	}
+}
+
+// promised passes on the promises that would flag a loss.
+type promised struct {
+	*localtest.Sink
+	made chan struct{}
+}
+
+func (p promised) Record(epoch *int64, batches ...*summary.Batch) (api.Receipt, error) {
+	if slices.ContainsFunc(batches, func(b *summary.Batch) bool { return b.Promise != nil && len(b.Promise.Otherwise) > 0 }) {
+		select {
+		case p.made <- struct{}{}:
+		default:
+		}
+	}
+	return p.Sink.Record(epoch, batches...)
+}
+
+func TestAListenerThatHasHeardNothingPromisesAllTheSame(t *testing.T) {
+	sink := promised{localtest.NewSink(), make(chan struct{}, 1)}
+	l, err := Listen(Config{Address: "127.0.0.1:0", Epoch: time.Second}, sink)
+	testtool.Must(t, err)
+	go l.Run(t.Context())
+	for i := range 3 {
+		select {
+		case <-sink.made:
+		case <-time.After(20 * time.Second):
+			t.Fatalf("it made %d promises", i)
+		}
 	}
 }
 
