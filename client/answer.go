@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -147,7 +148,7 @@ func (c *Client) History(ctx context.Context, q Query) ([]api.Answer, error) {
 
 // Watch yields each answer as the node gets it, replacements for an epoch included. The query may
 // not have an Epoch, an After, a Wait or a Limit. Unless the caller breaks off, the
-// sequence ends with an error; it does not reconnect.
+// sequence ends with an error; it does not reconnect. That is a *RefusedError if the token has been revoked.
 func (c *Client) Watch(ctx context.Context, q Query) iter.Seq2[api.Answer, error] {
 	return func(yield func(api.Answer, error) bool) {
 		if err := c.watch(ctx, q, func(a api.Answer) bool { return yield(a, nil) }); err != nil {
@@ -179,7 +180,7 @@ func (c *Client) watch(ctx context.Context, q Query, yield func(api.Answer) bool
 			err = errors.New("it ended the stream")
 		}
 		if err != nil {
-			return c.unreachable(ctx, err)
+			return cmp.Or(c.revoked(stream), c.unreachable(ctx, err))
 		}
 		var a api.Answer
 		if err := json.Unmarshal(data, &a); err != nil {
@@ -190,4 +191,17 @@ func (c *Client) watch(ctx context.Context, q Query, yield func(api.Answer) bool
 			return nil
 		}
 	}
+}
+
+// revoked returns the agent's refusal if the token no longer reads. An agent ends such a token's streams without a word.
+func (c *Client) revoked(ctx context.Context) error {
+	if c.token == "" {
+		return nil
+	}
+	_, err := c.Status(ctx)
+	refused, ok := errors.AsType[*RefusedError](err)
+	if ok && (refused.StatusCode == http.StatusUnauthorized || refused.StatusCode == http.StatusForbidden) {
+		return refused
+	}
+	return nil
 }
