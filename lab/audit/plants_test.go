@@ -119,6 +119,13 @@ var plants = []plant{
 		read.Kind, read.Code = record.Breakdown, http.StatusTooManyRequests
 		f.events = append(f.events, *read)
 	}},
+	{"a read refused beside a bad request", judge.Serves, func(f *forgery) {
+		read := f.first(record.Newest, calm)
+		read.Code = http.StatusTooManyRequests
+		bad := *read
+		bad.Kind, bad.Code, bad.Hash = record.Missing, http.StatusBadRequest, ""
+		f.events = append(f.events, bad)
+	}},
 	{"a refused write not flagged", judge.Incomplete, func(f *forgery) {
 		write := *f.first(record.Write, calm+0.1)
 		write.At--

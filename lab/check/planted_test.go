@@ -49,6 +49,16 @@ func pause(from, to time.Duration) func(*fixture, *check.Process) {
 	return func(_ *fixture, p *check.Process) { p.Pauses = []scenario.Span{{From: from, To: to}} }
 }
 
+// wakeLate has process 5 sleep through the deadline, refuse, and then give final figures that lack some processes.
+func wakeLate(finalRefusal bool, lacking ...int) func(*fixture) {
+	return omit(func(f *fixture, p *check.Process) {
+		pause(closes-time.Second, deadline+time.Second)(f, p)
+		late := f.answer(deadline+3*time.Second, f.figures(f.allBut(lacking...)))
+		late.Final = true
+		p.Answers = []check.Answer{{At: deadline + 2*time.Second, Epoch: epoch, Status: check.NotConverged, Final: finalRefusal}, late}
+	})
+}
+
 func TestPlantedFaults(t *testing.T) {
 	const median = 4 // its index in check.Quantiles
 	const pass = check.Rule("")
@@ -123,6 +133,9 @@ func TestPlantedFaults(t *testing.T) {
 		{"final answer changes", check.Finality, func(f *fixture) {
 			f.Processes[3].Answers = append(f.Processes[3].Answers, f.answer(deadline+time.Millisecond, f.figures(f.allBut(5))))
 		}},
+		{"a stalled node fetches the answer", pass, wakeLate(false, 5)},
+		{"a stalled node makes an answer of its own", check.Finality, wakeLate(false, 5, 6)},
+		{"a stalled node's final refusal gives way", check.Finality, wakeLate(true, 5)},
 		{"final too soon", check.Finality, func(f *fixture) { f.Processes[3].Answers[0].Final = true }},
 		{"a latecomer is added", pass, func(f *fixture) { f.firstAnswer(f.figures(f.allBut(5))) }},
 		{"a replacement drops a healthy node", check.Replacement, func(f *fixture) {

@@ -55,7 +55,7 @@ func (e *epochCheck) checkSequences() {
 				}
 			}
 			// A process that was not there for the epoch fetches the final answer when it is asked for it.
-			fetched := before.Figures == nil && a.Final && (e.rec.Processes[i].Started >= e.open || e.stalled(i))
+			fetched := before.Figures == nil && a.Final && (e.rec.Processes[i].Started >= e.open || e.stalled(i) && e.givenBefore(a))
 			if a.Figures != nil && a.At > e.deadline+e.slack(i, a.At) && !e.wasPaused(i, a.At) && !fetched {
 				e.fail(Finality, "%s changed its answer %v after the deadline", e.name(i), a.At-e.deadline)
 			}
@@ -81,6 +81,13 @@ func (e *epochCheck) slack(process int, at time.Duration) time.Duration {
 func (e *epochCheck) stalled(process int) bool {
 	return slices.ContainsFunc(e.rec.Processes[process].Pauses, func(pause scenario.Span) bool {
 		return pause.From < e.deadline && pause.To > e.close && pause.To-pause.From >= min(stall, e.s.Epoch)
+	})
+}
+
+// givenBefore reports whether some process had already given the same figures. A stalled one may fetch an answer late, but not make one.
+func (e *epochCheck) givenBefore(a Answer) bool {
+	return slices.ContainsFunc(e.answers, func(answers []Answer) bool {
+		return slices.ContainsFunc(answers, func(b Answer) bool { return b.At < a.At && e.verdicts[b.Figures] == e.verdicts[a.Figures] })
 	})
 }
 

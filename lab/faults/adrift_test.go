@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"reflect"
 	"testing"
 	"time"
 
@@ -65,21 +66,63 @@ func withoutAnswer(factory engine.Factory, lost func(epoch int64) bool) engine.F
 	}
 }
 
+func stepAndBack(f *fleet, by time.Duration) {
+	f.StepClock(9, by)
+	f.until(f.Now() + 2*time.Second)
+	f.StepClock(9, -by)
+}
+
+// upsets make node 9 sit out for a while, and so forget which epochs it took part in.
+var upsets = map[string]func(f *fleet, twin int){
+	"a step ahead": func(f *fleet, _ int) { stepAndBack(f, 4*time.Second) },
+	"a step back":  func(f *fleet, _ int) { stepAndBack(f, -time.Hour) },
+	"an older clone": func(f *fleet, twin int) {
+		f.StepClock(twin, -time.Hour)
+		f.Start(twin, scenario.EmptyDisk)
+		f.StepClock(twin, time.Hour)
+	},
+}
+
+// A pause leaves a node without an answer, which it may fetch later. So it must not call its refusal final meanwhile.
+func TestWhatAPausedNodeCallsFinalStaysFinal(t *testing.T) {
+	each(t, upsets, func(t *testing.T, fault func(f *fleet, twin int)) {
+		within(t, map[string]int64{"refilled before it": 6, "refilled after it": 9}, func(t *testing.T, refillFrom int64) {
+			s := inRegions(t, lossy, 10)
+			twin := s.AddSpare(9, 0)
+			f := start(t, s)
+			f.until(f.midway(3))
+			f.Pause(9)
+			f.until(f.Deadline(3) + time.Second)
+			f.Resume(9)
+			var final node.Answer
+			watchUntil := func(end time.Duration) {
+				for ; f.Now() < end; f.until(f.Now() + 100*ms) {
+					a := f.Answer(9, 3)
+					if final.Final && !reflect.DeepEqual(a, final) {
+						t.Fatalf("at %v it says %+v after %+v", f.Now(), a, final)
+					}
+					final = a
+				}
+			}
+			for epoch := int64(6); epoch < 12; epoch++ {
+				watchUntil(f.midway(epoch))
+				if epoch >= refillFrom {
+					f.With(9, func(n *node.Node, now clock.Time) { n.Refill(now, func() {}) })
+				}
+				if epoch == 7 {
+					fault(f, twin)
+				}
+			}
+			if !final.Final {
+				t.Errorf("it ends on %+v", final)
+			}
+		})
+	})
+}
+
+// A running node that is cut off makes a total of its own, so to be left with none its engine must keep that back.
 func TestAFinalRefusalStaysFinal(t *testing.T) {
-	stepAndBack := func(f *fleet, by time.Duration) {
-		f.StepClock(9, by)
-		f.until(f.Now() + 2*time.Second)
-		f.StepClock(9, -by)
-	}
-	each(t, map[string]func(f *fleet, twin int){
-		"a step ahead": func(f *fleet, _ int) { stepAndBack(f, 4*time.Second) },
-		"a step back":  func(f *fleet, _ int) { stepAndBack(f, -time.Hour) },
-		"an older clone": func(f *fleet, twin int) {
-			f.StepClock(twin, -time.Hour)
-			f.Start(twin, scenario.EmptyDisk)
-			f.StepClock(twin, time.Hour)
-		},
-	}, func(t *testing.T, fault func(f *fleet, twin int)) {
+	each(t, upsets, func(t *testing.T, fault func(f *fleet, twin int)) {
 		s := inRegions(t, lossy, 10)
 		twin := s.AddSpare(9, 0)
 		var f *fleet

@@ -44,6 +44,7 @@ type process struct {
 	samples, failures []*record.Event
 	reports, listings []*record.Event // of its meter; of the missing nodes
 	histories, reads  []*record.Event // reads are all requests for answers, histories among them
+	outOfTime         []*record.Event // the reads whose patterns ran for as long as they may
 }
 
 // write is a write, with its receipt if one came.
@@ -228,7 +229,11 @@ func (j *judge) add(e *record.Event, answers map[string]*answer) error {
 	case record.Watched, record.Newest, record.Numbered, record.Breakdown, record.History, record.Followed, record.Queried:
 		p.reads = append(p.reads, e)
 		a := answers[e.Hash]
-		if e.Code == http.StatusTooManyRequests || j.ranOutOfTime(p, e, a) {
+		if j.ranOutOfTime(p, e, a) {
+			p.outOfTime = append(p.outOfTime, e)
+			break
+		}
+		if e.Code == http.StatusTooManyRequests {
 			break
 		}
 		if a.asker == nil {
