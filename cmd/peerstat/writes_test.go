@@ -147,3 +147,26 @@ func TestAWriteThatItsFeederRepeatsIsNoDrop(t *testing.T) {
 		}
 	}
 }
+
+func TestADoubtedGaugeKeepsItsReadingAndItsFlag(t *testing.T) {
+	t.Parallel()
+	const reading, doubt = `"gauges":{"g":9000}`, `"incomplete":{"gauges":["g"]}`
+	for _, flags := range [][]string{nil, {"--drop-label", "pod"}} {
+		p := newNetwork(t, 1, flags...).settle().nodes[0]
+		written := map[int64]string{}
+		for _, body := range []string{
+			"{" + doubt + "},{" + reading + "}",
+			"{" + reading + "},{" + doubt + "}",
+			"{" + reading + "," + doubt + "}",
+			"{" + reading + `,"promise":{"feeder":"gone","seconds":-5,"otherwise":{"gauges":["g"]}}}`,
+		} {
+			nextEpoch()
+			written[p.record("["+body+"]")] = body
+		}
+		for epoch, body := range written {
+			if g := p.final(epoch, "").Gauges["g"]; g.Max != 9000 || g.Incomplete != 1 {
+				t.Errorf("%v %s: %+v", flags, body, g)
+			}
+		}
+	}
+}

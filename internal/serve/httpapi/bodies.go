@@ -71,7 +71,7 @@ func (w *writes) next(p *parser) (*summary.Batch, error) {
 		case "weighted":
 			b.Weighted, err = metrics(p, nil, func(p *parser) ([]summary.Observation, error) { return array(p, (*parser).observation) })
 		case "incomplete":
-			b.Incomplete, err = p.keys()
+			b.Missing, err = p.keys()
 		case "promise":
 			b.Promise, err = p.promise()
 		default:

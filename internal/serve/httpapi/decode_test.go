@@ -61,7 +61,7 @@ func TestAnArrayOfLabelledWrites(t *testing.T) {
 	if got := w.batches[0].Labels.String(); got != `{exported_region="x",route="/é\n"}` {
 		t.Errorf("the labels are %s", got)
 	}
-	if got := w.batches[1].Incomplete; !reflect.DeepEqual(got, []summary.Key{{Kind: summary.Counter, Name: "c"}}) {
+	if got := w.batches[1].Missing; !reflect.DeepEqual(got, []summary.Key{{Kind: summary.Counter, Name: "c"}}) {
 		t.Errorf("incomplete are %v", got)
 	}
 	for n, taken := range map[int]bool{maxWrites: true, maxWrites + 1: false} {

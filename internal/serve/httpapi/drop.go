@@ -68,13 +68,8 @@ func (d *dropper) apply(batches []*summary.Batch, now time.Time) []*summary.Batc
 		for name, v := range b.Weighted {
 			put(&part(name).Weighted, name, v)
 		}
-		for _, key := range b.Incomplete {
-			p := part(key.Name)
-			p.Incomplete = append(p.Incomplete, key)
-		}
-		if b.Promise != nil {
-			b.Promise.Otherwise = d.apply(b.Promise.Otherwise, now)
-			out = append(out, &summary.Batch{Promise: b.Promise})
+		if len(b.Missing) > 0 || b.Promise != nil { // Neither depends on labels.
+			out = append(out, &summary.Batch{Missing: b.Missing, Promise: b.Promise})
 		}
 	}
 	return out

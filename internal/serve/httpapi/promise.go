@@ -49,7 +49,7 @@ func (p *parser) promise() (*summary.Promise, error) {
 		if err := summary.CheckName(key.Kind, key.Name); err != nil {
 			return nil, err
 		}
-		promise.Otherwise = append(promise.Otherwise, &summary.Batch{Incomplete: []summary.Key{key}})
+		promise.Otherwise = append(promise.Otherwise, &summary.Batch{Missing: []summary.Key{key}})
 	}
 	return promise, nil
 }
