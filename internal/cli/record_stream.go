@@ -62,6 +62,8 @@ type lineStream struct {
 	recorded, skipped, lost, named int
 	lastNamed                      time.Time
 	lastFailure                    error
+	// missed is the latest reason why lines may have been missed.
+	missed string
 	// failing is set from any warning about the agent until it takes lines again, and losing from one of loss.
 	failing, losing bool
 	// fed is set once any write has counted.
@@ -146,6 +148,7 @@ func (s *lineStream) take(ctx context.Context, chunk follow.Chunk) {
 	s.upTo = chunk.Since
 	if chunk.Doubt != "" {
 		s.doubt()
+		s.missed = chunk.Doubt
 		s.name("lines may have been missed: %s", chunk.Doubt)
 	}
 	if chunk.Held != "" {
@@ -237,6 +240,8 @@ func (s *lineStream) outcome(end error) error {
 		return fmt.Errorf("%s, and then: %w", recorded, end)
 	case s.lost > 0:
 		return fmt.Errorf("%s; lost %s: %w", recorded, countOf(s.lost, unit), s.lastFailure)
+	case s.missed != "":
+		return fmt.Errorf("%s; lines may have been missed: %s", recorded, s.missed)
 	case s.skipped > 0:
 		return errors.New(recorded)
 	}

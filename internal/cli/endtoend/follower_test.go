@@ -132,3 +132,16 @@ func TestAKilledFollowerIsMissedUntilItsSuccessorStarts(t *testing.T) {
 		return answer.Counters["lines"].Coverage == 1, fmt.Sprint(answer, err)
 	})
 }
+
+func TestAFollowerThatLeftALineOutFails(t *testing.T) {
+	t.Parallel()
+	follower, path, add := countedAgent(t).startFollower(t)
+	add("15")
+	testtool.Must(t, os.Rename(path, path+".1"))
+	testtool.Must(t, os.WriteFile(path, []byte("07\n"), 0o600))
+	follower.Await(t, "rotated inside a line")
+	follower.Signal(t, syscall.SIGTERM)
+	if code := follower.ExitWithin(t, time.Minute); code != 1 || !strings.Contains(follower.Text(), "; lines may have been missed") {
+		t.Errorf("it ends with %d and %s", code, follower.Text())
+	}
+}
