@@ -3,6 +3,7 @@ package agent
 import (
 	"time"
 
+	"peerstat/internal/agent/local"
 	"peerstat/internal/base/clock"
 	"peerstat/internal/figures/summary"
 )
@@ -15,12 +16,17 @@ type promises struct {
 	byFeeder map[string]promise
 	// last is the time of the latest call on the node.
 	last clock.Time
+	// noted is what the last of notes said.
+	noted map[string]notedPromise
+	notes local.Notes
 }
 
 type promise struct {
 	due       time.Duration // on the wall clock
 	otherwise []*summary.Batch
 	further   int // epochs, after the next one that it is overdue in
+	// lasting is set if it holds for more than one epoch, and so for the node's next process too.
+	lasting bool
 }
 
 // keepPromises notes those of a write that was taken.
@@ -33,13 +39,10 @@ func (a *Agent) keepPromises(now clock.Time, batches []*summary.Batch) {
 		delete(a.promises.byFeeder, p.Feeder)
 		switch {
 		case len(p.Otherwise) == 0:
-		case len(a.promises.byFeeder) == maxPromises:
+		case len(a.promises.byFeeder) >= maxPromises:
 			a.breakPromise(now, p.Otherwise)
-		case a.promises.byFeeder == nil:
-			a.promises.byFeeder = map[string]promise{}
-			fallthrough
 		default:
-			a.promises.byFeeder[p.Feeder] = promise{now.Wall + p.Within, p.Otherwise, p.Further}
+			a.promises.byFeeder[p.Feeder] = promise{now.Wall + p.Within, p.Otherwise, p.Further, p.Further > 0}
 		}
 	}
 }
@@ -65,6 +68,7 @@ func (a *Agent) checkPromises(now clock.Time) {
 			a.promises.byFeeder[feeder] = p
 		}
 	}
+	a.promises.renewNote(false)
 }
 
 func (a *Agent) breakPromise(at clock.Time, otherwise []*summary.Batch) {

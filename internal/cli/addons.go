@@ -98,6 +98,8 @@ func statsdAddon(flags *pflag.FlagSet) starter {
 			return fmt.Errorf("--statsd: %w", err)
 		}
 		h.Log.Info("taking StatsD", "statsd", listener.Addr().String())
+		listener.Recall(h.Heirs.LastNote("statsd-gauges"))
+		h.Feeders.Go(func() { h.Heirs.KeepNotes(ctx, "statsd-gauges", listener.Notes()) })
 		h.Feeders.Go(func() { listener.Run(ctx) })
 		return nil
 	}

@@ -7,6 +7,8 @@ import (
 	"strconv"
 	"strings"
 	"unicode/utf8"
+
+	"github.com/cespare/xxhash/v2"
 )
 
 // Ceilings on one set of labels.
@@ -144,6 +146,9 @@ func (l Labels) count() (n int) {
 
 // IsEmpty reports whether the set has no label.
 func (l Labels) IsEmpty() bool { return l.text == "" }
+
+// Hash is the same for equal sets, in every process.
+func (l Labels) Hash() uint64 { return xxhash.Sum64String(l.text) }
 
 // All yields the names and values, in order of name.
 func (l Labels) All() iter.Seq2[string, string] {

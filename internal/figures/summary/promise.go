@@ -14,5 +14,6 @@ type Promise struct {
 	// changed. If it is empty, the feeder has finished.
 	Otherwise []*Batch
 	// Further is for how many more epochs Otherwise is written, while the feeder stays silent.
+	// With any, the metrics that it has as Missing are missed through a restart of the agent too.
 	Further int
 }

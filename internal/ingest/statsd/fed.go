@@ -17,12 +17,20 @@ const (
 // in an epoch may have a reading that is not known, and its gauge's other series must not pass for all.
 type fed struct {
 	epoch  int64
-	series map[identity]feeding
+	series map[fedSeries]feeding
 	// awaited counts, by name, the series that have recurred and are not yet set in this epoch.
 	awaited map[string]int
 	// begun are the gauges that have some series set in this epoch, and some awaited.
 	begun   map[string]*summary.Batch
 	changed bool
+	// unnoted is set if the series that have recurred are no longer those of the last note.
+	unnoted bool
+}
+
+// fedSeries has its labels as a hash, which is the same in every process.
+type fedSeries struct {
+	name   string
+	labels uint64
 }
 
 type feeding struct {
@@ -38,14 +46,15 @@ func (f *fed) note(s sum, epoch int64) {
 	if f.series == nil || epoch != f.epoch {
 		f.begin(epoch)
 	}
-	was, known := f.series[*s.identity]
+	id := fedSeries{s.Name, s.labels.Hash()}
+	was, known := f.series[id]
 	switch {
 	case known && was.last == epoch:
 		return
 	case known:
-		f.series[*s.identity] = feeding{epoch, true}
+		f.series[id], f.unnoted = feeding{epoch, true}, f.unnoted || !was.recurred
 	case len(f.series) < maxFed:
-		f.series[identity{summary.Key{Kind: s.Kind, Name: strings.Clone(s.Name)}, s.labels}] = feeding{epoch, false}
+		f.series[fedSeries{strings.Clone(s.Name), id.labels}] = feeding{epoch, false}
 	}
 	if was.recurred {
 		f.awaited[s.Name]--
@@ -62,15 +71,16 @@ func (f *fed) note(s sum, epoch int64) {
 
 func (f *fed) begin(epoch int64) {
 	if f.series == nil {
-		f.series = map[identity]feeding{}
+		f.series = map[fedSeries]feeding{}
 	}
 	f.epoch, f.awaited, f.begun = epoch, map[string]int{}, map[string]*summary.Batch{}
 	for id, was := range f.series {
 		switch {
 		case was.last >= epoch || was.last < epoch-silentEpochs: // The clock may have been stepped.
 			delete(f.series, id)
+			f.unnoted = f.unnoted || was.recurred
 		case was.recurred:
-			f.awaited[id.Name]++
+			f.awaited[id.name]++
 		}
 	}
 }

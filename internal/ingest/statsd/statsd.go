@@ -52,6 +52,10 @@ type Listener struct {
 	// discarded is how many of the kernel's discards have been accounted for, and passed how many came before the last datagram.
 	// The first runs ahead while datagrams wait in the socket.
 	discarded, passed uint32
+
+	notes local.Notes
+	// noted is the epoch of the last note.
+	noted int64
 }
 
 // Listen opens the socket. Lines wait in it until Run is called.
@@ -65,7 +69,7 @@ func Listen(cfg Config, sink local.Sink) (*Listener, error) {
 	if err != nil {
 		return nil, errors.Join(err, conn.Close())
 	}
-	return &Listener{conn: conn, reader: reader, sink: sink, inbox: newInbox(), recorder: newRecorder(cfg, sink, rand.Uint64())}, nil
+	return &Listener{conn: conn, reader: reader, sink: sink, inbox: newInbox(), recorder: newRecorder(cfg, sink, rand.Uint64()), notes: local.NewNotes()}, nil
 }
 
 // Addr returns the socket's address.
@@ -91,7 +95,10 @@ func (l *Listener) Run(ctx context.Context) {
 		case <-drained:
 			for l.deliver() {
 			}
-			l.recorder.writer().retire()
+			w := l.recorder.writer()
+			w.retire()
+			l.renewNote(&w.fed)
+			close(l.notes)
 			return
 		}
 	}
@@ -172,6 +179,9 @@ func (l *Listener) deliver() bool {
 			w.lose()
 		}
 		w.promise(upTo.Add(grace))
+		if w.fed.epoch != l.noted {
+			l.renewNote(&w.fed)
+		}
 	})
 	return len(l.delivery.arrivals) > 0
 }
