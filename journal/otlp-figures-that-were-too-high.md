@@ -24,6 +24,19 @@ Each series has its own queue, from which an epoch takes one epoch's length. The
 
 The first rule at first let an old, idle series take the place of one that had begun within the epoch, which flagged sparse deltas for nothing. `TestIdleDeltasAreZerosAndNotALoss` caught that.
 
+Of the first 3,000 schedules 21 still failed, and 12,000 showed more. The test now always runs one seed of each kind:
+
+| Fault | Fix |
+| --- | --- |
+| After a backlog only the busy series caught up, and one that had gone idle paid out its old growth on top. This was most of them. | A series that the metric's latest has left behind catches up too. |
+| A series was put in step after it had given its share, and gave a second. | It is left alone, and brought back at the fill. |
+| A series appeared with growth that had been rejected under other attributes. | Its first span is flagged. |
+| A gauge's only point was rejected, and its sender then fell silent. Nothing missed it. | A sender's shortfalls last while it is missed. |
+| A repeat of a gauge's old point passed for a second process, or for a loss. | It is ignored. |
+| After a sender's clock went back, a repeat passed for a fall, and 16 reports were lost. | A lower total that is no later than the latest date is a repeat. |
+| A step of the clock was hidden by an equal delay at the agent's restart. | Times of arrival are no evidence across the agent's absence. |
+| One long silence stayed a habit for ever, and kept a series late and flagged. | Only a silence about as long renews the habit. |
+
 `TestDeltasThatComeNewestFirstAreFlagged`, `TestASeriesWithAStartOfItsOwnKeepsStepWithTheOthers`, `TestAGaugeAndItsReplacementAreNotAddedWithoutAFlag` and `TestAStepOfASendersClockIsFlagged` show the bugs.
 
 ## The cost

@@ -3,6 +3,7 @@ package otlp
 // This file gives gauges their readings, and finds those that may not add up.
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -11,6 +12,14 @@ import (
 	"peerstat/internal/figures/summary"
 	"peerstat/internal/ingest/growth"
 )
+
+var errLateGauge = errors.New("a gauge's point came more than an epoch after its time")
+
+// isSuperseded reports whether a gauge's point is no newer than one that has been taken, as a repeat is.
+func isSuperseded(r reading) bool {
+	s, how := closest(r.resource.sender.series[r.id], r.point)
+	return how == continues && r.point.At <= s.at
+}
 
 type gaugeSeries struct {
 	name   string
@@ -33,7 +42,7 @@ func (e *export) setGauge(r reading) {
 	p := r.point
 	s, how := closest(sender.series[r.id], p)
 	isLater := func(other *series) bool { return other.start >= p.At-jitter && other.at > p.At }
-	if s != nil && p.At < s.at || s == nil && slices.ContainsFunc(sender.series[r.id], isLater) {
+	if s != nil && p.At < s.at || slices.ContainsFunc(sender.series[r.id], isLater) {
 		return // It has been overtaken.
 	}
 	if s == nil {

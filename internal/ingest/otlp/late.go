@@ -26,18 +26,18 @@ func (r *rhythm) note(silence, now time.Duration) {
 	if now > r.expires {
 		r.longest = 0
 	}
-	if r.last > r.longest/2 {
+	if !growth.Slow(r.longest, r.last) {
 		r.longest, r.expires = max(r.longest, r.last), now+growth.MaxAge
 	}
 	r.last = silence
 }
 
-// habit returns the latest silence's like among the earlier ones, or zero.
-func (r *rhythm) habit() time.Duration {
-	if r.last > r.longest/2 {
+// habit returns the latest silence's like among the earlier ones if that is clearly longer than a usual span, and otherwise the span.
+func (r *rhythm) habit(usual time.Duration) time.Duration {
+	if r.last > r.longest/2 && growth.Slow(r.longest, usual) {
 		return r.longest
 	}
-	return 0
+	return usual
 }
 
 // usual returns the span that the series' reports have had so far. Until two have followed on, the next one's may be usual too.
@@ -71,7 +71,7 @@ func (e *export) isOvertaken(r reading, how relation) bool {
 // catchUp has the open epoch take a series' backlog, if a piece would leave it further behind than its sender's habits explain.
 func (e *export) catchUp(s *series, r reading, p piece, usual time.Duration) {
 	epoch := e.cfg.Epoch
-	allowed := max(usual, s.sender.rhythm.habit()) + slack(epoch)
+	allowed := s.sender.rhythm.habit(usual) + slack(epoch)
 	if len(s.waiting) == 0 && s.paid < p.from && e.lag(s, p.to) > allowed {
 		s.moveTo(p.from) // Nothing is known of the time between.
 	}

@@ -123,6 +123,7 @@ func (e entry) meet(from *sender) {
 			span = one.interval
 		}
 		e.shortfalls.last(key, e.now+span+1)
+		from.markUnfollowed(key, e.now)
 	}
 	one.senders--
 	if one.senders <= 0 {

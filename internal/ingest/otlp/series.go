@@ -19,6 +19,8 @@ type series struct {
 
 	// start and at are the last point's times, and heard is when it arrived.
 	start, at, heard time.Duration
+	// rejected is when a point of it last could not be taken.
+	rejected time.Duration
 	// interval and before are the last two spans between its points, or zero if they are not known.
 	interval, before time.Duration
 	// confirmed is set once a point has followed on from another.
@@ -183,7 +185,7 @@ func (s *series) isReplaced() bool { return s.at <= s.sender.replaced }
 func (s *series) isOver(now, epoch time.Duration) bool {
 	const idleAnchor = time.Hour
 	silence, period := now-s.heard, max(s.period(), epoch)
-	leftOut := !s.sender.isShared(now) && s.sender.heard > s.heard+period/2
+	leftOut := !s.sender.isShared(now) && s.sender.heard > max(s.heard, s.rejected)+period/2
 	switch {
 	case len(s.waiting) > 0:
 		return false

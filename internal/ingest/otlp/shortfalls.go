@@ -83,8 +83,35 @@ func (e *export) miss(r reading) {
 	if r.temporality == delta && 0 < p.Start && p.Start < p.At {
 		interval = max(interval, min(p.At-p.Start, maxSpan))
 	}
+	for _, s := range from.series[r.id] {
+		s.rejected = e.now
+	}
 	r.Flag()
+	from.markUnfollowed(r.Key, e.now)
 	e.shortfalls.note(r.Key, e.now, interval, e.cfg.Epoch)
+}
+
+// maxUnfollowed bounds the metrics that are marked for one sender. Any more are missed for one interval only.
+const maxUnfollowed = 1024
+
+func (s *sender) markUnfollowed(key summary.Key, now time.Duration) {
+	if _, held := s.unfollowed[key]; held || len(s.unfollowed) < maxUnfollowed {
+		s.unfollowed[key] = now
+	}
+}
+
+// prolong keeps up a sender's shortfalls while it is missed, since only its next report can show that they are over. It adds them to the fed.
+func (e entry) prolong(from *sender, fed map[summary.Key]bool) {
+	maps.DeleteFunc(from.unfollowed, func(_ summary.Key, seen time.Duration) bool {
+		return from.heard-seen > from.interval/2 || from.replaced >= from.until
+	})
+	for key := range from.unfollowed {
+		e.size += len(key.Name) + 64
+		if from.feeding {
+			e.shortfalls.last(key, e.open.closes)
+			fed[key] = true
+		}
+	}
 }
 
 // flagShortfalls flags them in the open epoch, even if nothing else is written to it.
