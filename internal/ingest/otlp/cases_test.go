@@ -354,3 +354,18 @@ func TestTheLastReleasesStateOpens(t *testing.T) {
 		}
 	}
 }
+
+func TestARepeatIsKnownAfterAStopThatIsTooLongForTheTotals(t *testing.T) {
+	s, report := script{}, request("a", metric("n", "sum", 1, point(2, 3, valued(100))))
+	s.post(3, report)
+	s.do(5, func(r *rig) {
+		r.stop()
+		note := <-r.Notes()
+		r.start()
+		r.Recall(note)
+	})
+	s.post(45, report)
+	if total := s.play(60).total("n"); total != 100 {
+		t.Errorf("the epochs add up to %v", total)
+	}
+}

@@ -2,6 +2,7 @@ package otlp
 
 // This file tells a process that has no saved state which services its predecessor was following.
 // It lacks the growth that was waiting, and would not otherwise miss a sender that has yet to report to it.
+// The last note before a clean stop also has the deltas that were taken, which are repeats however long the node is away.
 
 import (
 	"cmp"
@@ -79,9 +80,15 @@ func (r *Receiver) renewNote(fed feeds, now time.Duration) {
 	if !isStale && !fed.outgrows(r.noted) {
 		return
 	}
-	c := growth.Codec{Out: []byte{noteFormat}}
-	fed.carry(&c)
 	r.noted, r.notedAt = fed, now
+	r.deliverNote(new(repeats))
+}
+
+func (r *Receiver) deliverNote(taken *repeats) {
+	c := growth.Codec{Out: []byte{noteFormat}}
+	r.noted.carry(&c)
+	c.Times(&taken.horizon)
+	taken.carry(&c)
 	select {
 	case <-r.notes: // The disk is slow, and this note replaces that one.
 	default:
@@ -89,19 +96,25 @@ func (r *Receiver) renewNote(fed feeds, now time.Duration) {
 	r.notes <- c.Out
 }
 
-// Recall expects the services in an earlier process's note, unless Resume has found them. A note of any age will do, since it can only flag.
+// Recall expects the services in an earlier process's note, unless Resume has found them. A note of any age will do, since it can only flag, and know repeats.
 func (r *Receiver) Recall(note []byte) {
 	c, noted := growth.Codec{In: wire.NewReader(note)}, feeds{}
 	if c.In.Byte() != noteFormat {
 		return
 	}
+	var taken repeats
 	noted.carry(&c)
+	c.Times(&taken.horizon)
+	taken.carry(&c)
 	if c.In.Err() != nil {
 		return
 	}
 	r.noted = noted
 	if r.resumed {
 		return
+	}
+	if max(taken.horizon, taken.older.latest, taken.newer.latest) <= r.now() { // Otherwise its clock was wrong.
+		r.repeats = taken
 	}
 	for service, one := range noted {
 		expected := *one

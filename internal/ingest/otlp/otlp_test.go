@@ -229,7 +229,10 @@ func TestSeriesInEveryEncoding(t *testing.T) {
 			{add("a", 0, 8, 10), request("a", metric("other", "sum", 1, point(0, 8, `"asInt": 1`)), metric("n", "sum", 1, point(0, 8, `"asDouble": 10`))), "counter n=10; counter other=1"},
 		}},
 		"equal deltas in one batch": {epochs: [][]string{{request("a", metric("n", "sum", 1, point(0, 8, `"asInt": 3`), point(0, 8, `"asInt": 3`))), "counter n=6"}}},
-		"deltas out of order":       {epochs: [][]string{{add("a", 0, 2, 1), add("a", 2, 4, 1), add("a", 6, 8, 1), add("a", 4, 6, 1), "counter n=4 incomplete"}}},
+		"equal deltas of equal resources": {epochs: [][]string{
+			{strings.TrimSuffix(add("a", 0, 8, 3), "]}") + "," + strings.TrimPrefix(add("a", 0, 8, 3), `{"resourceMetrics": [`), "counter n=6"},
+		}},
+		"deltas out of order": {epochs: [][]string{{add("a", 0, 2, 1), add("a", 2, 4, 1), add("a", 6, 8, 1), add("a", 4, 6, 1), "counter n=4 incomplete"}}},
 		"two lost reports": {epochs: [][]string{
 			{add("a", 5, 7, 10), add("a", 7, 9, 10), "counter n=20"}, {add("a", 9, 11, 10), add("a", 15, 17, 10), add("a", 17, 19, 10), "counter n=30 incomplete"},
 		}},
