@@ -185,13 +185,21 @@ func FuzzDecode(f *testing.F) {
 	})
 }
 
+// owing is a rounding that keeps no account.
+type owing func() float64
+
+func (o owing) Owed(float64) float64 { return o() }
+
+func (owing) Owe(_, _ float64) {}
+
 func TestSplitDividesEachBucketAndLosesNothing(t *testing.T) {
 	h, err := histogram.Explicit([]float64{1, 2, 3, 4}, []uint64{600, 0, 1, 59, 6})
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, fraction := range []float64{0, 1.0 / 6, 0.5, 0.99, 1} {
-		part, rest := h.Split(fraction)
+	for _, count := range []uint64{0, 111, 333, 659, 666} {
+		fraction := float64(count) / 666
+		part, rest := h.Split(count, owing(func() float64 { return 0.5 }))
 		if merged := histogram.Merge(part, rest); string(merged.Append(nil)) != string(h.Append(nil)) {
 			t.Errorf("at %v, %v and %v are not %v", fraction, part, rest, h)
 		}
@@ -199,6 +207,34 @@ func TestSplitDividesEachBucketAndLosesNothing(t *testing.T) {
 			share := part.Share(le)
 			if part.Count() > 0 && (share.High-share.Low > 1e-9 || math.Abs(share.Low*float64(part.Count())-fraction*n) > 0.501) {
 				t.Errorf("at %v, the part has %+v of its %d up to %v", fraction, share, part.Count(), le)
+			}
+		}
+	}
+}
+
+func TestBothPartsSumsFitTheirBuckets(t *testing.T) {
+	rng, bounds := rand.New(rand.NewPCG(1, 1)), []float64{-10, 0, 5, 25, 100}
+	for range 5000 {
+		counts, sum := make([]uint64, len(bounds)+1), 0.0
+		for range 1 + rng.IntN(12) {
+			reading := []float64{-500, -3, 0, 1, 24, 30, 6000}[rng.IntN(7)]
+			bucket, _ := slices.BinarySearch(bounds, reading)
+			counts[bucket]++
+			sum += reading
+		}
+		h, err := histogram.Explicit(bounds, counts)
+		if err != nil {
+			t.Fatal(err)
+		}
+		part, rest := h.Split(rng.Uint64N(h.Count()+1), owing(rng.Float64))
+		if merged := histogram.Merge(part, rest); !bytes.Equal(merged.Append(nil), h.Append(nil)) {
+			t.Fatalf("%v and %v are not %v", part, rest, h)
+		}
+		share := h.SumOfPart(part, sum)
+		for one, sum := range map[*histogram.Histogram]float64{&part: share, &rest: sum - share} {
+			n := float64(one.Count())
+			if n == 0 && sum != 0 || n > 0 && (sum < n*one.Query(0).Low-1e-6 || sum > n*one.Query(1).High+1e-6) {
+				t.Fatalf("%v of %v is given the sum %v", *one, h, sum)
 			}
 		}
 	}

@@ -17,6 +17,8 @@ type pacer struct {
 	// paid is the time up to which growth has been recorded, and opened is what that was when the epoch opened.
 	paid, opened time.Duration
 	epoch        int64
+	// splitter is that of its metric in that epoch.
+	splitter *growth.Splitter
 }
 
 // piece is growth that has not been recorded yet, and the span over which it is spread.
@@ -31,10 +33,8 @@ type piece struct {
 func (p piece) size() int { return 100 + 24*p.Buckets.Len() }
 
 // enter makes the epoch the one that is being filled.
-func (p *pacer) enter(epoch int64) {
-	if epoch != p.epoch {
-		p.epoch, p.opened = epoch, p.paid
-	}
+func (p *pacer) enter(epoch int64, splitter *growth.Splitter) {
+	p.epoch, p.opened, p.splitter = epoch, p.paid, splitter
 }
 
 // covered is how much of the sender's time the epoch has taken.
@@ -72,7 +72,7 @@ func (p *pacer) payUntil(until time.Duration, record func(piece)) {
 			record(*w)
 		case w.from < p.paid:
 			part := *w
-			part.Total, w.Total = w.Split(float64(p.paid-w.from) / float64(w.to-w.from))
+			part.Total, w.Total = p.splitter.Split(w.Total, float64(p.paid-w.from)/float64(w.to-w.from))
 			w.from = p.paid
 			record(part)
 		}

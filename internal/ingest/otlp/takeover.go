@@ -49,7 +49,7 @@ func (e *export) arrive(s *series, r reading) {
 // enlist makes the open epoch the one that a series is filling.
 func (e entry) enlist(s *series) {
 	if s.epoch != e.open.epoch {
-		s.enter(e.open.epoch)
+		s.enter(e.open.epoch, e.splitterOf(s.key))
 		e.open.fillers[s.serviceMetric()] = append(e.open.fillers[s.serviceMetric()], s)
 	}
 }
