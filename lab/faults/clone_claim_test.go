@@ -64,3 +64,31 @@ func TestAnEpochThatTwoClonesConfirmedWritesForIsIncomplete(t *testing.T) {
 		t.Errorf("the requests are %+v", m)
 	}
 }
+
+// The older process stops before its first call of the epoch, and hands that epoch over.
+func TestACloneConfirmsNothingForTheEpochThatTheOlderStoppedIn(t *testing.T) {
+	each(t, map[string]bool{"in touch": false, "their link is cut": true}, func(t *testing.T, lost bool) {
+		for seed := range uint64(4) {
+			s := inRegions(t, scenario.Options{Seed: seed}, 6, 3)
+			twin := s.AddSpare(firstOfName, 0)
+			f := startWith(t, s, sim.Options{Unfed: true, Unchecked: true})
+			f.until(f.midway(2))
+			f.Start(twin, scenario.EmptyDisk)
+			f.until(f.Open(5) + 20*ms)
+			if lost {
+				 f.Impair(scenario.LinkFault{From: scenario.Nodes(firstOfName), To: scenario.Nodes(twin), Loss: 1})
+			}
+			f.confirm([]int{firstOfName})
+			f.Stop(firstOfName)
+			f.until(f.midway(5))
+			if r := f.request(twin, 1000); r.Counted {
+				t.Errorf("fleet %d: the second process confirms a write too", seed)
+			}
+			f.until(f.midway(6))
+			f.wantExited(firstOfName)
+			f.confirm([]int{twin})
+			f.wantRequests(f.final(5, span(0, 3)), 1, 1)
+			f.wantRequests(f.final(6, span(0, 3)), 1, 0)
+		}
+	})
+}

@@ -148,3 +148,16 @@ func TestTheClosedEpochOutlivesARestartOfTheWholeFleet(t *testing.T) {
 		})
 	})
 }
+
+func TestAStopWaitsWhileAsManyPeersAreSilentAsHaveStopped(t *testing.T) {
+	t.Parallel()
+	f := unfed(t, 3)
+	f.until(f.Open(4) + 100*ms)
+	f.confirm(f.all)
+	f.stop(1)
+	heal := f.Cut(scenario.Nodes(2))
+	f.Stop(2)
+	f.until(f.Now() + 4*time.Second)
+	heal()
+	f.wantRequests(f.final(4, []int{0}), 3, 2)
+}

@@ -23,6 +23,8 @@ const (
 	knocks
 	// refusesOne is followed by the epoch and the node of a summary.
 	refusesOne
+	// refers is takesNothing, and is followed by a peer that has taken a summary.
+	refers
 )
 
 func handOverNote(says byte) []byte { return append(wire.AppendBytes(nil, ""), says) }
@@ -76,6 +78,12 @@ func (n *Node) handleHandOver(from link.Sender, body []byte) error {
 		return r.Err()
 	}
 	n.handOver.closedBy(from)
+	if len(encoded) == 0 && says == refers && n.exit.stopping {
+		if stayer := link.ReadPeer(r); r.Err() == nil && stayer.ID != n.self.ID {
+			n.handOver.referredTo(stayer, n.now.Mono)
+		}
+		return r.Err()
+	}
 	switch {
 	case len(encoded) == 0 && says != knocks:
 		return nil

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -30,6 +31,8 @@ type clones struct {
 	nextCall time.Duration
 	// suspected are the last addresses that have been called.
 	suspected []link.Addr
+	// lastCalls are those that a stop waits for.
+	lastCalls map[link.Addr]*link.Transfer
 }
 
 type clone struct {
@@ -119,6 +122,16 @@ func (n *Node) settleClaim(theirs claim, older bool) {
 	}
 }
 
+// settleLastClaim is settleClaim for a process that stops, and so hands over the epoch that is open by its own clock.
+func (n *Node) settleLastClaim(theirs claim, older bool) {
+	switch c := &n.calendar; {
+	case !theirs.stated || theirs.epoch == c.open:
+		n.settleClaim(theirs, older)
+	case theirs.epoch == c.open+1 && older && !n.claims():
+		c.first = max(c.first, theirs.epoch+1)
+	}
+}
+
 // warnOfClone tells a peer that this node has known it at another address. It has moved, or it has a clone.
 func (n *Node) warnOfClone(p link.Peer) {
 	if other, ok := n.contacts.Elsewhere(p); ok {
@@ -145,11 +158,16 @@ func (n *Node) handleClone(from link.Sender, body []byte) error {
 		theirs.epoch, theirs.confirmed = r.Varint(), r.Bool()
 	}
 	c := &n.clones
+	if r.Err() == nil && !running {
+		delete(c.lastCalls, from.Addr)
+	}
 	if r.Err() != nil || from.Boot == n.boot || n.exit.stopping {
 		return r.Err()
 	}
+	older := cmp.Or(cmp.Compare(started, c.started), cmp.Compare(from.Boot, n.boot)) < 0
 	if !running {
 		c.others = slices.DeleteFunc(c.others, func(o clone) bool { return o.addr == from.Addr })
+		n.settleLastClaim(theirs, older)
 		return nil
 	}
 	for _, addr := range heard {
@@ -159,7 +177,6 @@ func (n *Node) handleClone(from link.Sender, body []byte) error {
 		if !c.others[at].running {
 			c.nextCall = n.now.Mono // so that the others hear of it
 		}
-		older := cmp.Or(cmp.Compare(started, c.started), cmp.Compare(from.Boot, n.boot)) < 0
 		c.others[at] = clone{addr: from.Addr, running: true, older: older, until: n.now.Mono + missedCalls*n.callGap()}
 		n.settleClaim(theirs, older)
 		n.report(ProblemClash, n.clashMessage(from.Addr))
@@ -186,6 +203,40 @@ func (n *Node) stepClones() time.Duration {
 }
 
 func (n *Node) callClones() {
+	c, body := &n.clones, n.callBody()
+	c.nextCall = n.now.Mono + n.callGap()
+	for _, o := range c.others {
+		n.call(o, body, c.nextCall)
+	}
+}
+
+func (n *Node) call(o clone, body []byte, until time.Duration) *link.Transfer {
+	return n.link.Deliver(link.Peer{ID: n.self.ID, Addr: o.addr}, link.KindClone, body, link.Steady, until)
+}
+
+// callClonesLast tells the clones that this process stops. One that has not heard would take the open epoch too once it found this one silent.
+func (n *Node) callClonesLast() {
+	c, body := &n.clones, n.callBody()
+	_, outranked := c.oldest()
+	c.lastCalls = map[link.Addr]*link.Transfer{}
+	for _, o := range c.others {
+		if call := n.call(o, body, n.exit.limit()); o.running && !outranked {
+			c.lastCalls[o.addr] = call
+		}
+	}
+	c.others = nil
+}
+
+// clonesAwaitedUntil returns how long a stop waits for a clone to get its last call, or zero.
+func (n *Node) clonesAwaitedUntil() time.Duration {
+	maps.DeleteFunc(n.clones.lastCalls, func(_ link.Addr, call *link.Transfer) bool { return call.Acked() })
+	if len(n.clones.lastCalls) == 0 {
+		return 0
+	}
+	return n.now.MonoAt(n.epochs.Close(n.exit.last))
+}
+
+func (n *Node) callBody() []byte {
 	c := &n.clones
 	body := wire.AppendInt(binary.AppendVarint(wire.AppendBool(nil, !n.exit.stopping), c.started), c.count())
 	for _, o := range c.others {
@@ -193,9 +244,5 @@ func (n *Node) callClones() {
 			body = o.addr.Append(body)
 		}
 	}
-	body = wire.AppendBool(binary.AppendVarint(body, n.calendar.open), n.openFlight().confirmed)
-	c.nextCall = n.now.Mono + n.callGap()
-	for _, o := range c.others {
-		n.link.Deliver(link.Peer{ID: n.self.ID, Addr: o.addr}, link.KindClone, body, link.Steady, c.nextCall)
-	}
+	return wire.AppendBool(binary.AppendVarint(body, n.calendar.open), n.openFlight().confirmed)
 }

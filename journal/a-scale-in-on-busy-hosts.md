@@ -1,0 +1,16 @@
+# A scale-in on busy hosts
+
+**Found by** the review of 78fb152.
+
+**How it showed.** On busy hosts, 45% of a fleet stopped just after a close. The answer lacked the writes of nodes that had not stopped, in 5 simulated fleets of 6.
+
+**Causes.** Slow peers were taken for gone, so each hand-over went to ever more of them. The engine [knew nothing of goodbyes](a-stop-is-not-a-crash.md), and on such hosts a parent's silence takes 3 s to show.
+With both mended, 16 of 60 fleets still lost writes. A stopping node acknowledged probes, so their senders chose it as the parent of a stripe that began after it had gone. And a goodbye had time for one try.
+
+**Fix.** Where replies queue, a silent peer widens a hand-over by one, and not at all once a peer has the summary. The goodbye also goes to every peer that was heard during the stop, and has time for four more exchanges.
+
+**What failed.** Saying goodbye to every contact left 10 of 60, against 5 without: the datagrams cost more than they saved.
+
+**Test.** `TestAScaleInOnBusyHostsKeepsTheClosedEpoch`.
+
+**Cost.** On busy hosts a stop takes longer by four times the queueing delay, up to 1.5 s.
