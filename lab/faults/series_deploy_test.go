@@ -67,6 +67,10 @@ func TestARecountThatComesWithTheDeadlineIsNoRepeat(t *testing.T) {
 	l.Resume(late)
 	l.after(epoch, 3*time.Second)
 	l.Stop(root)
+	// A goodbye starts no recount, but a reader that cannot get the figures does.
+	l.With(late, func(*node.Node, clock.Time) {
+		l.engines[late].(engine.Striper).Recount(l.Base()+epoch, engine.Stripe(0, 1))
+	})
 	for !recounted && l.Now() < l.Deadline(epoch) {
 		l.until(l.Now() + ms)
 	}

@@ -37,8 +37,9 @@ type labelled struct {
 	// made is the bytes of those layers, by epoch.
 	made map[int64]int
 	// seen is all that each watcher has been told.
-	seen  map[int][]sighting
-	hosts map[int]*engine.Host
+	seen    map[int][]sighting
+	hosts   map[int]*engine.Host
+	engines map[int]engine.Engine
 }
 
 type sighting struct {
@@ -53,7 +54,7 @@ func startLabelled(t *testing.T, o scenario.Options, sizes ...int) *labelled {
 
 // startStriped is startLabelled with stripes of any size. With 0, the agent's own, the series fit the headline.
 func startStriped(t *testing.T, stripeBytes int, o scenario.Options, sizes ...int) *labelled {
-	l := &labelled{made: map[int64]int{}, makers: map[int64]map[engine.Lane][]int{}, seen: map[int][]sighting{}, hosts: map[int]*engine.Host{}}
+	l := &labelled{made: map[int64]int{}, makers: map[int64]map[engine.Lane][]int{}, seen: map[int][]sighting{}, hosts: map[int]*engine.Host{}, engines: map[int]engine.Engine{}}
 	l.fleet = startWith(t, inRegions(t, o, sizes...), sim.Options{Unfed: true, Configure: func(machine int, cfg *node.Config) {
 		cfg.StripeBytes = stripeBytes
 		cfg.Engine = func(h *engine.Host) engine.Engine {
@@ -68,7 +69,8 @@ func startStriped(t *testing.T, stripeBytes int, o scenario.Options, sizes ...in
 				l.made[epoch] += len(made.Encoded)
 				layered(made)
 			}
-			return rollcall.New(h)
+			l.engines[machine] = rollcall.New(h)
+			return l.engines[machine]
 		}
 	}})
 	return l
