@@ -29,6 +29,20 @@ func TestSchedulesThatLeftNodesOut(t *testing.T) {
 	wantSound(t, scenario.Random, "", 110826116, 1)
 }
 
+// Thorough schedules demand every confirmed write of a node that stops or leaves, the labelled ones too.
+func TestSchedulesOfStopsAndRestarts(t *testing.T) {
+	for mode, draw := range map[string]func(uint64) *scenario.Scenario{"stops": scenario.Stops, "restarts": scenario.Restarts} {
+		wantSound(t, func(seed uint64) *scenario.Scenario {
+			s := draw(seed)
+			s.Thorough = true
+			if err := s.AddSeries(scenario.SeriesOptions{CounterSeries: 600, FirstReads: 5}); err != nil {
+				t.Error(err)
+			}
+			return s
+		}, "--mode "+mode+" --series 600 --stripe-bytes 0 ", 140, 12)
+	}
+}
+
 func TestAimedSchedules(t *testing.T) { wantSound(t, aim.Mixed, "--mode mixed ", 1, 30) }
 
 func TestSchedulesWithShortEpochs(t *testing.T) { wantSound(t, aim.Short, "--mode short ", 1, 20) }

@@ -2,6 +2,7 @@ package check
 
 import (
 	"slices"
+	"time"
 
 	"peerstat/lab/scenario"
 )
@@ -10,6 +11,9 @@ import (
 // They hand it to more than one peer, so that holds while no link is at fault and at most one other process fails.
 // A thorough scenario demands it in labelled metrics too, over slow links, and however many stop.
 func (e *epochCheck) checkHandOvers() {
+	if e.s.Thorough && e.side.connected.size() == 0 {
+		e.checkWholeRestart()
+	}
 	v := e.verdicts[e.report.Answer.Figures]
 	if v == nil || v.members == nil || e.failures() > 1 {
 		return
@@ -20,7 +24,7 @@ func (e *epochCheck) checkHandOvers() {
 	}
 	stopped := newSet(len(e.marks))
 	for i, p := range e.rec.Processes {
-		if !e.stoppedCleanly(i) || !e.confirmed(i) && p.Load[e.epoch] == 0 {
+		if !e.stoppedCleanly(i) || !e.confirmed(i) && p.Load[e.epoch] == 0 || e.tookCutForShutdown(i) {
 			continue
 		}
 		stopped.add(i)
@@ -33,22 +37,78 @@ func (e *epochCheck) checkHandOvers() {
 		}
 	}
 	if e.s.Thorough && e.series != nil {
-		e.checkSeriesHold(stopped)
+		e.checkSeriesHold(stopped, e.side.connected)
 	}
 }
 
-// inReach reports whether the epoch is over, and its links lost no more than promised and were at worst slow.
-func (e *epochCheck) inReach() bool {
-	broken := func(f *scenario.LinkFault) bool { return f.Loss > 0 || f.Delay > e.slowLink() }
-	return e.report.Measured && e.rec.End >= e.deadline && e.s.Loss <= promisedLoss && len(e.side.faults) <= 1 && !slices.ContainsFunc(e.side.faults, broken)
-}
-
-// checkSeriesHold demands that the connected readers' final series hold the readings of some stopped processes.
-func (e *epochCheck) checkSeriesHold(stopped set) {
+// checkWholeRestart demands the same of the successors, if every process stopped cleanly and was back on its own disk within an epoch of the close.
+func (e *epochCheck) checkWholeRestart() {
+	otherDisk := func(start scenario.Event) bool {
+		return start.Action == scenario.Start && start.Disk != scenario.SameDisk
+	}
+	if !e.inReach() || len(e.side.faults) > 0 || e.failures() > 0 || slices.ContainsFunc(e.s.Events, otherDisk) {
+		return
+	}
+	stopped, successors := newSet(len(e.marks)), newSet(len(e.marks))
+	for i, p := range e.rec.Processes {
+		if !e.ran(i) || p.Started >= e.open {
+			continue
+		}
+		next := slices.IndexFunc(e.rec.Processes, func(o *Process) bool {
+			return o.Node == p.Node && o.Started >= p.Ended && o.Started <= e.close+e.s.Epoch && o.Quitting == 0 && o.Ended > e.deadline
+		})
+		if !e.stoppedCleanly(i) || next < 0 {
+			return
+		}
+		successors.add(next)
+		if e.confirmed(i) {
+			stopped.add(i)
+		}
+	}
 	if stopped.size() == 0 {
 		return
 	}
-	for i := range e.side.connected.all() {
+	for i := range successors.all() {
+		a, _ := e.held(i)
+		if v := e.verdicts[a.Figures]; v == nil {
+			e.fail(HandOver, "the whole fleet restarted in time, and %s has no answer", e.name(i))
+		} else if v.members != nil && stopped.firstOutside(v.members) >= 0 {
+			e.fail(HandOver, "the whole fleet restarted in time, and %s ends on an answer without %s", e.name(i), e.name(stopped.firstOutside(v.members)))
+		}
+	}
+	if e.series != nil {
+		e.checkSeriesHold(stopped, successors)
+	}
+}
+
+// inReach reports whether the epoch is over, and its links lost no more than promised and were at worst slow, or cut until within the grace.
+func (e *epochCheck) inReach() bool {
+	broken := func(f *scenario.LinkFault) bool {
+		return f.Loss > 0 && (f.Loss < 1 || f.During.To > e.close+e.grace()) || f.Delay > e.slowLink()
+	}
+	return e.report.Measured && e.rec.End >= e.deadline && e.s.Loss <= promisedLoss && len(e.side.faults) <= 1 && !slices.ContainsFunc(e.side.faults, broken)
+}
+
+// tookCutForShutdown reports whether the process may have been cut off until its last second, and most of the fleet had been told to stop by then.
+// It cannot tell that from a stop of the whole fleet, in which its disk is the better place.
+func (e *epochCheck) tookCutForShutdown(process int) bool {
+	ended, stopping := e.rec.Processes[process].Ended, 0
+	for _, p := range e.rec.Processes {
+		if p.Quitting != 0 && p.Quitting < ended {
+			stopping++
+		}
+	}
+	goodbyes := scenario.Span{From: ended - time.Second, To: ended}
+	cut := func(f *scenario.LinkFault) bool { return f.Loss > 0 && f.During.Overlaps(goodbyes) }
+	return 2*stopping > e.identities && slices.ContainsFunc(e.side.faults, cut)
+}
+
+// checkSeriesHold demands that some readers' final series hold the readings of some stopped processes.
+func (e *epochCheck) checkSeriesHold(stopped, readers set) {
+	if stopped.size() == 0 {
+		return
+	}
+	for i := range readers.all() {
 		for _, r := range e.rec.Processes[i].Reads {
 			if r.Epoch != e.epoch || !r.Final {
 				continue
