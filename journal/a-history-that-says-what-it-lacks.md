@@ -1,5 +1,7 @@
 # A history that says what it lacks
 
+**Found by** the review of 78fb152.
+
 **How it showed.** A region woke from a pause of 43 s while the others stalled for 0.3 s. Its nodes' histories and windows then lacked those epochs for five minutes, and
 `/v1/history` did not say so. A node that restarted inside a cut took the cut-off side's answers for good, though the majority had better ones.
 

@@ -1,5 +1,7 @@
 # A leave lost its last writes
 
+**Found by** the review of 78fb152.
+
 **How it showed.** With no fault at all, an epoch ended on 3,000 of 3,600 labelled hits after one node ran `peerstat leave`. A node that was cut off at the close exited with status 0 and no warning.
 
 **Cause.** A leave had a way out of its own. It exited once it held any total, even its own minority's, and handed no summary over. A stripe that was counted afresh then lacked it.

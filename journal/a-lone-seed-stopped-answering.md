@@ -1,5 +1,7 @@
 # A lone seed stopped answering
 
+**Found by** the review of 78fb152.
+
 **How it showed.** A seed ran alone and confirmed writes. Its first peer died 11 to 20 ms into joining. The seed lost that epoch, and never answered again.
 
 **Cause.** A node answers if it knows of no other, or once a peer has confirmed its clock and its ledger. The dead peer had become a contact, and had confirmed nothing.

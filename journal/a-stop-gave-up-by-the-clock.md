@@ -1,5 +1,7 @@
 # A stop gave up by the clock
 
+**Found by** the review of 78fb152.
+
 **How it showed.** Of 24 real agents with 4,990 long series each, 18 got SIGTERM. In the first two of three trials 10 and 2 of them lost their confirmed writes, and the third lost some too, with no datagram dropped on purpose. So did agents on starved hosts, and one that was cut off for a few seconds.
 
 **Causes.**

@@ -1,5 +1,7 @@
 # A stop is not a crash
 
+**Found by** the review of 78fb152.
+
 **How it showed.** In a scale-in, a whole stripe of 160 nodes was replaced by a recount of 139. On busy hosts, children went on offering parts to parents that had exited.
 
 **Cause.** A goodbye went only to neighbours by id, and made its sender silent for half a second, after which it had to time out like a crashed node.

@@ -1,5 +1,7 @@
 # The list of missing nodes after a mass stop
 
+**Found by** the review of 78fb152.
+
 **How it showed.** After 54 of 60 nodes had stopped cleanly, `/v1/missing` named as few as 24 of them, and said `truncated`. Separately, once three crashed nodes had been forgotten and two more went,
 it listed the three and one of the two, as if that were all.
 

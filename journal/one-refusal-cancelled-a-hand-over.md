@@ -1,5 +1,7 @@
 # One refusal cancelled a whole hand-over
 
+**Found by** the review of 78fb152.
+
 **How it showed.** A node that stopped just before an old epoch's deadline lost its open epoch. So did every later stop of a node that had saved readings under a shorter `--epoch`.
 
 **Cause.** A refusal did not say what it refused. A peer that turned down one summary, as too old or as centuries ahead, was taken to have turned down all, and the transfers to it were cancelled.

@@ -1,5 +1,7 @@
 # Stripes and the last call
 
+**Found by** the review of 78fb152.
+
 **How it showed.** A site that was back within 5 s was in the headline, and its labelled writes were not. A stripe that began late counted 1 node of 40.
 When a whole fleet restarted, readings that it had saved were dropped if it was back later than about 5.5 s after the close.
 

@@ -1,5 +1,7 @@
 # Two clones confirmed writes for one epoch
 
+**Found by** the review of 78fb152.
+
 **How it showed.** A second agent took a node's name while the first was paused or cut off, and confirmed a write of 1,000. The first came back in mid-epoch and confirmed a write of 1. The answer said 1, under `converged`.
 
 **Cause.** When two processes of one name met, the younger always sat out the open epoch, whatever it had confirmed.

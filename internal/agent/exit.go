@@ -52,7 +52,7 @@ func (a *Agent) awaitExit() error {
 	if err := a.keeper.outcome(); err != nil {
 		return fmt.Errorf("%w: no peer took them, and they are not saved: %w", ErrReadingsLost, err)
 	}
-	a.log.Warn("no peer took the last readings: they count only if this agent is back, with its saved state, before their epoch ends")
+	a.log.Warn("no peer took the last readings: they count only if this agent is back, with its saved state, within one epoch of their close")
 	return nil
 }
 

@@ -1,0 +1,89 @@
+package faults
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"peerstat/internal/figures/summary"
+	"peerstat/internal/testtool/known"
+	"peerstat/lab/scenario"
+	"peerstat/lab/sim"
+)
+
+// wantSavedReadings stops whole fleets in mid-epoch, and starts them again some time after the close.
+func wantSavedReadings(t *testing.T, fleets uint64, routes int, back time.Duration) {
+	for seed := range fleets {
+		f := startWith(t, inRegions(t, scenario.Options{Seed: seed}, 8, 6, 6), sim.Options{Unfed: true, Unchecked: true})
+		f.until(f.Open(4) + 3*time.Second)
+		for _, m := range f.all {
+			f.writeRoutes(m, routes)
+		}
+		f.stop(f.all...)
+		f.until(f.Close(4) + back)
+		for _, m := range f.all {
+			f.Start(m, scenario.SameDisk)
+			f.until(f.Now() + 5*ms)
+		}
+		f.wantRequests(f.wantWhole(4, f.all), 20, 20)
+		if sum, _ := hitsIn(f.readAll(4, 0).Figures); sum != 20*routes {
+			t.Errorf("fleet %d: %d of %d hits are counted", seed, sum, 20*routes)
+		}
+	}
+}
+
+func TestSavedReadingsCountIfTheFleetIsBackInTime(t *testing.T) {
+	t.Parallel()
+	for routes, backs := range map[int][]time.Duration{
+		2:   {4000 * ms, 5500 * ms, 7400 * ms, 9000 * ms, 10000 * ms, 11000 * ms},
+		600: {4000 * ms, 5500 * ms, 7400 * ms, 9000 * ms, 10000 * ms},
+	} {
+		for _, back := range backs {
+			t.Run(fmt.Sprintf("%d series, %v after the close", routes, back), func(t *testing.T) {
+				t.Parallel()
+				wantSavedReadings(t, 3, routes, back)
+			})
+		}
+	}
+}
+
+// No total is made after 12 s. With a second left, a stripe is whole in about two fleets of three.
+func TestSavedReadingsCountUntilTheirEpochIsFinal(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "Saved readings are lost in the last seconds of their epoch", "hits are counted|has no final answer", func(t *testing.T) {
+		wantSavedReadings(t, 3, 600, 11*time.Second)
+		wantSavedReadings(t, 1, 2, 13*time.Second)
+	})
+}
+
+// Each node hands its readings to those that stop after it, so the last one has them all.
+func TestARestartOfTheWholeFleetOutlivesTheDiskOfTheLastToStop(t *testing.T) {
+	t.Parallel()
+	f := unfed(t, 3, 3, 3)
+	f.until(f.Open(4) + 100*ms)
+	f.confirm(span(0, 8))
+	for _, m := range f.all {
+		f.stop(m)
+	}
+	for _, m := range span(0, 8) {
+		f.Start(m, scenario.SameDisk)
+	}
+	f.Start(8, scenario.EmptyDisk)
+	if m := f.final(4, f.all).Total.Summary().Metric(summary.Counter, "requests"); m == nil || m.Total().Int64() != 8 {
+		t.Errorf("the requests are %+v", m)
+	}
+}
+
+// The new process has only its predecessor's readings, and its peers have nothing more to send.
+func TestARootThatRestartsGetsTheTotalThatItMade(t *testing.T) {
+	t.Parallel()
+	for machine := range 3 {
+		f := unfed(t, 3)
+		f.until(f.midway(3))
+		f.confirm(f.all)
+		f.until(f.Close(3) + time.Second)
+		f.stop(machine)
+		f.Start(machine, scenario.SameDisk)
+		f.wantRequests(f.wantWhole(3, f.all), 3, 0)
+	}
+}
