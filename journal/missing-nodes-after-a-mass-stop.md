@@ -19,8 +19,11 @@ it listed the three and one of the two, as if that were all.
 
 The first form of the last rule also hid a crashed node once a newcomer had made its region whole, and `TestMissingSaysWhoAndWhy` failed. Being whole now counts only while the region is short again.
 
+Over 36 more fleets the test still failed in several, with up to 10 names lacking: every neighbour that a node tried was stopping too. A node now also gives its names to the peers
+that have taken its readings, and so are known to stay. None of 48 fleets failed then.
+
 Keeping one quick ping and dropping only the insistence was tried first. Lists were still as short as 38, and a lost ping could have named a node that was back.
 
 **Tests.** `TestDepartedNodesAreNamedWhenNineInTenStop` and `TestForgottenNodesAreNotListedAsMissing`.
 
-**What remains.** A name is lost if all who hold it stop before passing it on. That befell one name in one of 24 simulated fleets, and the list then says `truncated`.
+**What remains.** A name is lost if all who hold it stop before passing it on. The list then says `truncated`.

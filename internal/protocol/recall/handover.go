@@ -62,6 +62,8 @@ type succession struct {
 	unplaced []*bequest
 	// stayers are peers that are known not to be stopping.
 	stayers []link.Peer
+	// names is nil until the node retires.
+	names *goodbye
 }
 
 // bequest is a record on its way to a successor.
@@ -111,9 +113,12 @@ func (b *bequest) offer(to link.Peer) {
 	sv.After(patience, replace)
 }
 
-// Stays names a peer that is not stopping. It is offered the records that have found no successor.
+// Stays names a peer that is not stopping. It is offered the names and records that have found no successor.
 func (sv *Service) Stays(peer link.Peer) {
 	sv.succession.stayers = append(sv.succession.stayers, peer)
+	if names := sv.succession.names; names != nil {
+		names.leaveWith(peer)
+	}
 	for _, b := range slices.Clone(sv.succession.unplaced) {
 		if b.stranded {
 			sv.handing++
