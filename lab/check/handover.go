@@ -19,7 +19,7 @@ func (e *epochCheck) checkHandOvers() {
 		return
 	}
 	ordinary := e.report.Owed && len(e.side.faults) == 0
-	if !ordinary && !(e.s.Thorough && e.inReach()) {
+	if owed := ordinary || e.s.Thorough && e.inReach(); !owed {
 		return
 	}
 	stopped := newSet(len(e.marks))
