@@ -76,7 +76,7 @@ func TestACloneConfirmsNothingForTheEpochThatTheOlderStoppedIn(t *testing.T) {
 			f.Start(twin, scenario.EmptyDisk)
 			f.until(f.Open(5) + 20*ms)
 			if lost {
-				 f.Impair(scenario.LinkFault{From: scenario.Nodes(firstOfName), To: scenario.Nodes(twin), Loss: 1})
+				f.Impair(scenario.LinkFault{From: scenario.Nodes(firstOfName), To: scenario.Nodes(twin), Loss: 1})
 			}
 			f.confirm([]int{firstOfName})
 			f.Stop(firstOfName)
