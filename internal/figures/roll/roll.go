@@ -58,6 +58,18 @@ func (r Roll) Idle() (idle int) {
 	return idle
 }
 
+// Nodes returns one key for each node, as if all were counted.
+func (r Roll) Nodes() Roll {
+	if r.Counted() == len(r) {
+		return r
+	}
+	nodes := make(Roll, len(r))
+	for i, k := range r {
+		nodes[i] = k &^ idleBit
+	}
+	return slices.Compact(nodes)
+}
+
 // same reports whether two rolls are one in memory, which spares comparing them.
 func same(a, b Roll) bool { return len(a) == len(b) && (len(a) == 0 || &a[0] == &b[0]) }
 

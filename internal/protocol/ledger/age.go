@@ -57,9 +57,14 @@ func (r *row) silent(epoch int64, regions []total.Region) int {
 	if !found || regions[at].Present() == 0 {
 		return 0
 	}
+	return max(r.unexplained(epoch, regions[at]), 0)
+}
+
+// unexplained returns by how much a row's count exceeds the nodes that a total shows and those known to have gone.
+func (r *row) unexplained(epoch int64, seen total.Region) int {
 	// A node that has stopped, and whose successor sits out, is both.
 	left, stopped := r.gone(epoch)
-	return max(r.nodes-left-regions[at].Counted-max(stopped, regions[at].Idle), 0)
+	return r.nodes - left - seen.Counted - max(stopped, seen.Idle)
 }
 
 // Age takes an epoch's final total. At the end of a period it stops expecting the nodes that were silent throughout.

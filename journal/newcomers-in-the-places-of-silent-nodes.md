@@ -1,0 +1,20 @@
+# Newcomers in the places of silent nodes
+
+**Found by** two testers, each by itself, on real agents.
+
+**How it showed.** Four nodes of twelve were cut off and kept running. Four of the others were then replaced as the manual advises, or rebooted for 80 s each. The answer became `converged`, 8 of 8.
+
+**The cause.** A region's count rose only to the nodes that one total showed. While it was short, a newcomer changed nothing, and the stop or leave that went with it was subtracted in full.
+
+**The fix.** Each node knows its own region's roll. It notes who drops out with no stop or leave to explain it, and who of those comes back. At each deadline it raises the region's count to
+those present and those still silent, and the ledger's merge spreads that. The ledger's own count bounds the silent ones, so `forget` and ageing remove them.
+
+**What was weighed.** Letting every start raise the count needs no rolls, but a crashed node that comes back on an empty disk would then be expected twice. Letting such a start only cancel a later
+stop has the same fault, and would leave 12 of 12 `converged` while 16 are running.
+
+**Tests.** `TestNewcomersDoNotTakeThePlacesOfSilentNodes` and `TestSilentNodesThatReturnOrAreForgottenKeepNoPlaces`.
+
+**Cost.** A crashed node that is replaced under a new name is now expected until it ages out, or is forgotten. A fleet that replaces over a tenth of its nodes in that way within half an hour is `partial`. No format changes.
+
+**What remains.** The names are in memory alone, so they are lost once every process that saw the nodes vanish has ended. `TestNewcomersKeepPlacesThatNoRunningProcessSawEmptied` is expected to fail.
+In a region of over 1,024 nodes, only the few at the top of its tree know the whole roll.

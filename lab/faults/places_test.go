@@ -1,0 +1,136 @@
+package faults
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"peerstat/internal/protocol/node"
+	"peerstat/internal/testtool/known"
+	"peerstat/lab/scenario"
+	"peerstat/lab/sim"
+)
+
+// short is a fleet of which four nodes of the first region are silent. Four spares have new names.
+type short struct {
+	*fleet
+	silent, rest, spares []int
+}
+
+func startShort(t *testing.T, silence func(f *fleet, silent []int), sizes ...int) *short {
+	s := inRegions(t, lossy, sizes...)
+	f := &short{silent: span(8, 12)}
+	f.rest = without(span(0, len(s.Nodes)), f.silent...)
+	for i := range 4 {
+		f.spares = append(f.spares, s.AddSpare(0, 0))
+		s.Nodes[f.spares[i]].Name = fmt.Sprint("new-", i)
+	}
+	f.fleet = startWith(t, s, sim.Options{Unfed: true})
+	f.until(f.midway(4))
+	silence(f.fleet, f.silent)
+	f.pass(3)
+	return f
+}
+
+func (f *short) pass(epochs int64) { f.until(f.midway(f.At(f.Now()) + epochs)) }
+
+func (f *short) startAll(machines []int, disk scenario.Disk) {
+	for _, m := range machines {
+		f.Start(m, disk)
+	}
+}
+
+func cutOff(f *fleet, silent []int) { f.Cut(scenario.Nodes(silent...)) }
+
+func crash(f *fleet, silent []int) {
+	for _, m := range silent {
+		f.Kill(m)
+	}
+}
+
+func TestNewcomersDoNotTakeThePlacesOfSilentNodes(t *testing.T) {
+	old := span(4, 8)
+	changes := map[string]func(f *short) (running []int){
+		"start a new one, then leave": func(f *short) []int {
+			for i, m := range old {
+				f.Start(f.spares[i], scenario.EmptyDisk)
+				f.pass(2)
+				f.Leave(m)
+			}
+			return append(without(f.rest, old...), f.spares...)
+		},
+		"blue and green": func(f *short) []int {
+			f.startAll(f.spares, scenario.EmptyDisk)
+			f.pass(12)
+			f.stop(old...)
+			return append(without(f.rest, old...), f.spares...)
+		},
+		"stop, then start a new one": func(f *short) []int {
+			for i, m := range old {
+				f.stop(m)
+				f.pass(1)
+				f.Start(f.spares[i], scenario.EmptyDisk)
+			}
+			return append(without(f.rest, old...), f.spares...)
+		},
+		"leave, then return": func(f *short) []int {
+			for _, m := range old {
+				f.Leave(m)
+				f.pass(3)
+				f.Start(m, scenario.SameDisk)
+				f.pass(2)
+			}
+			return f.rest
+		},
+		"slow reboots": func(f *short) []int {
+			for _, m := range old {
+				f.stop(m)
+				f.pass(8)
+				f.Start(m, scenario.SameDisk)
+				f.pass(2)
+			}
+			return f.rest
+		},
+	}
+	each(t, changes, func(t *testing.T, change func(*short) []int) {
+		within(t, map[string][]int{"one region": {12}, "three": {12, 6, 4}}, func(t *testing.T, sizes []int) {
+			within(t, map[string]func(*fleet, []int){"cut off": cutOff, "crashed": crash}, func(t *testing.T, silence func(*fleet, []int)) {
+				f := startShort(t, silence, sizes...)
+				running := change(f)
+				f.want(f.At(f.Now())+9, running, len(running), len(running)+len(f.silent))
+			})
+		})
+	})
+}
+
+func TestSilentNodesThatReturnOrAreForgottenKeepNoPlaces(t *testing.T) {
+	each(t, disks, func(t *testing.T, disk scenario.Disk) {
+		f := startShort(t, crash, 12, 6)
+		f.Start(f.spares[0], scenario.EmptyDisk)
+		f.pass(30)
+		f.startAll(f.silent[:2], disk)
+		running := slices.Concat(f.rest, f.spares[:1], f.silent[:2])
+		f.want(f.At(f.Now())+2, running, 17, 19)
+		if err := f.forget(12, 0, 11); err != nil {
+			t.Fatal(err)
+		}
+		f.Start(f.spares[1], scenario.EmptyDisk)
+		f.wantWhole(f.At(f.Now())+3, append(running, f.spares[1]))
+	})
+}
+
+func TestNewcomersKeepPlacesThatNoRunningProcessSawEmptied(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "Newcomers can take the places of silent nodes", "says converged", func(t *testing.T) {
+		f := startShort(t, cutOff, 12)
+		for _, m := range f.rest {
+			f.stop(m)
+			f.Start(m, scenario.SameDisk)
+			f.pass(2)
+		}
+		f.startAll(f.spares, scenario.EmptyDisk)
+		if a := f.final(f.At(f.Now())+3, f.rest); a.Status == node.Converged {
+			t.Errorf("with 16 nodes running, it says converged, %d of %d", a.Total.Counted, a.Expected)
+		}
+	})
+}
