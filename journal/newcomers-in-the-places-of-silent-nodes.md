@@ -12,6 +12,8 @@ those present and those still silent, and the ledger's merge spreads that. The l
 **What was weighed.** Letting every start raise the count needs no rolls, but a crashed node that comes back on an empty disk would then be expected twice. Letting such a start only cancel a later
 stop has the same fault, and would leave 12 of 12 `converged` while 16 are running.
 
+**What failed.** The first form counted a newcomer and the node that had stopped in the same epoch as two, and the newcomer then cancelled that stop too. Real agents showed 13 expected for 12.
+
 **Tests.** `TestNewcomersDoNotTakeThePlacesOfSilentNodes` and `TestSilentNodesThatReturnOrAreForgottenKeepNoPlaces`.
 
 **Cost.** A crashed node that is replaced under a new name is now expected until it ages out, or is forgotten. A fleet that replaces over a tenth of its nodes in that way within half an hour is `partial`. No format changes.

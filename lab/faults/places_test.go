@@ -73,6 +73,22 @@ func TestNewcomersDoNotTakeThePlacesOfSilentNodes(t *testing.T) {
 			}
 			return append(without(f.rest, old...), f.spares...)
 		},
+		"stop, and start a new one at once": func(f *short) []int {
+			for i, m := range old {
+				f.stop(m)
+				f.Start(f.spares[i], scenario.EmptyDisk)
+				f.pass(int64(1 + i%2))
+			}
+			return append(without(f.rest, old...), f.spares...)
+		},
+		"restart at once": func(f *short) []int {
+			for _, m := range old {
+				f.stop(m)
+				f.Start(m, scenario.SameDisk)
+				f.pass(1)
+			}
+			return f.rest
+		},
 		"leave, then return": func(f *short) []int {
 			for _, m := range old {
 				f.Leave(m)

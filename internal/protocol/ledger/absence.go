@@ -34,12 +34,14 @@ func (l *Ledger) KeepPlaces(t *total.Total, region string, keys roll.Roll) {
 	if !known || !heard || keys.Counted() != regions[i].Counted || keys.Idle() != regions[i].Idle || !l.IsMajority(t) || l.Unsure {
 		return
 	}
-	r, a := &l.rows[at], &l.absences
+	r, a, seen := &l.rows[at], &l.absences, regions[i]
+	// A newcomer reports its start in the next epoch, and so cancels a stop of this one.
+	seen.Idle = max(seen.Idle-seen.Stopping, 0)
 	// Those that have been forgotten, or have aged out, are no longer in the count.
 	a.limit(r.unexplained(a.epoch, a.row))
-	a.take(t.Epoch, regions[i], keys.Nodes())
-	if silent := a.silent(); silent > 0 && silent > r.unexplained(t.Epoch, regions[i]) && l.closeOf(t.Epoch) > r.date {
-		r.nodes += silent - r.unexplained(t.Epoch, regions[i])
+	a.take(t.Epoch, seen, keys.Nodes())
+	if taken := a.silent() - r.unexplained(t.Epoch, seen); taken > 0 && len(a.groups) > 0 && l.closeOf(t.Epoch) > r.date {
+		r.nodes += taken
 		l.changed()
 	}
 }
