@@ -22,7 +22,7 @@ func TestShortAudit(t *testing.T) {
 		t.Fatalf("%v: %s", err, text)
 	}
 	untested := slices.DeleteFunc(slices.Clone(judge.Promises), func(p judge.Promise) bool { return slices.Contains(beyondShort, p) })
-	for name, plants := range map[string][]plant{"short": plants, "short-labelled": labelledPlants, "short-overload": overloadPlants} {
+	for name, plants := range map[string][]plant{"short": plants, "short-labelled": labelledPlants, "short-overload": overloadPlants, "short-stops": stopPlants} {
 		plan, events := run(t, binary, name)
 		report, err := judge.Check(events, nil)
 		must(t, err)

@@ -22,10 +22,7 @@ const (
 
 var overloadPlants = []plant{
 	{"no answer after an overload", judge.Recovers, func(f *forgery) { f.silence(record.Numbered, steady, calmAgain) }},
-	{"a short answer after an overload", judge.Recovers, func(f *forgery) {
-		f.addEverywhere(calmAgain, "counters.roll0.sum", -f.writesOf(steady, calmAgain)<<(steady*record.SlotBits))
-		f.addEverywhere(calmAgain, "counted", -1)
-	}},
+	{"a short answer after an overload", judge.Recovers, func(f *forgery) { f.dropEverywhere(steady, calmAgain) }},
 	{"an epoch not refilled", judge.Refills, func(f *forgery) { f.silence(record.History, sleeper, sleptEpoch) }},
 	{"a window not refilled", judge.Available, func(f *forgery) {
 		read := f.find(func(e record.Event) bool { return e.Node == sleeper && f.answers(e, "window=18s") })

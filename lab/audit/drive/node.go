@@ -107,6 +107,9 @@ func (n *node) suffer(ctx context.Context, step *record.Step) error {
 		}
 		p.ask(ctx, record.Event{Kind: record.Newest}, p.headline)
 		return nil
+	case record.Leave:
+		n.current = nil
+		return p.leave(ctx)
 	case record.Busy:
 		from := n.now()
 		p.throttle(ctx, from+n.Plan.Span(step.For))
@@ -166,6 +169,19 @@ func (p *process) stop(how record.Action) {
 	} else {
 		p.signal(syscall.SIGKILL)
 	}
+}
+
+func (p *process) leave(ctx context.Context) error {
+	reply, err := p.send(ctx, http.MethodPost, "/v1/leave", nil)
+	if err != nil {
+		return err
+	}
+	defer reply.Body.Close()
+	if reply.StatusCode >= http.StatusMultipleChoices {
+		return fmt.Errorf("%s refused to leave: %s", record.NodeName(p.number), reply.Status)
+	}
+	p.note(record.Event{Kind: record.Signal, Text: string(record.Leave)})
+	return nil
 }
 
 // signal fails only if the process has ended, which the record shows.

@@ -36,7 +36,10 @@ func (j *judge) expected(epoch int64) expectation {
 	for node, lives := range j.byNode {
 		surely, possibly := true, true
 		for i, p := range lives {
-			if !p.termed || j.EpochAt(p.signalled-slack)+stopTakes > epoch {
+			if j.hasLeft(p, epoch) {
+				surely, possibly = false, !j.carried[p]
+			}
+			if !p.termed || p.left || j.EpochAt(p.signalled-slack)+stopTakes > epoch {
 				continue
 			}
 			stop, countedSince := j.EpochAt(p.signalled+slack), false
@@ -139,7 +142,7 @@ func (j *judge) checkShortfalls(a *answer, expected []span) {
 
 // stoppedIn reports whether the process took its SIGTERM before the epoch's close.
 func (j *judge) stoppedIn(p *process, epoch int64) (surely, possibly bool) {
-	if !p.termed {
+	if !p.termed || p.left {
 		return false, false
 	}
 	closes := j.Opens(epoch + 1)
@@ -150,6 +153,5 @@ func (j *judge) stoppedIn(p *process, epoch int64) (surely, possibly bool) {
 	return p.exited < closes-slack || refused || p.signalled < closes-slack && prompt, p.signalled < closes+slack
 }
 
-// slowToStop reports whether the process outlived its SIGTERM by over 3 s. That is a violation in itself,
-// and leaves open when it took the signal.
-func (p *process) slowToStop() bool { return p.exited-p.signalled > 3*record.Second }
+// slowToStop reports whether the process outlived its SIGTERM by over 3 s. That leaves open when it took the signal.
+func (p *process) slowToStop() bool { return p.exited-p.signalled > ordinaryStop }

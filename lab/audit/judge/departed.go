@@ -9,10 +9,20 @@ import (
 )
 
 // checkDeparted tests that every node which an answer no longer expects is called departed. Only
-// clean stops lower the expected count in a run, and a node is replaced only by its own restart.
+// clean stops and leaves lower the expected count in a run, and a node is replaced only by its own restart.
 func (j *judge) checkDeparted(a *answer, expected []span) {
 	b := &a.body
-	a.test(Departed, b.Expected+b.Departed == j.size, "expects %d and has %d departed, in a fleet of %d", b.Expected, b.Departed, j.size)
+	fleet, leftIn := span{j.size, j.size}, make([]int, len(expected))
+	for _, p := range j.processes {
+		if j.hasLeft(p, b.Epoch) {
+			fleet.least--
+			leftIn[j.Region(p.node)]++
+			if j.carried[p] && b.Counted*2 > b.Expected {
+				fleet.most--
+			}
+		}
+	}
+	a.test(Departed, fleet.has(b.Expected+b.Departed), "expects %d and has %d departed, in a fleet of %v", b.Expected, b.Departed, fleet)
 	found := 0
 	for region, want := range expected {
 		name := j.RegionName(j.First(region))
@@ -21,7 +31,7 @@ func (j *judge) checkDeparted(a *answer, expected []span) {
 			stillExpected := slices.ContainsFunc(slices.Concat(b.Missing, b.Short), func(r body) bool { return r.Name == name })
 			a.test(Departed, want.least == 0 && !stillExpected, "says that %s has departed, which must expect %v", name, want)
 		} else {
-			a.test(Departed, want.most > 0, "does not say that %s has departed", name)
+			a.test(Departed, want.most > 0 || leftIn[region] == j.Regions[region], "does not say that %s has departed", name)
 		}
 	}
 	a.test(Departed, found == len(b.DepartedRegions), "has the departed regions %v", b.DepartedRegions)
@@ -44,7 +54,7 @@ func (j *judge) checkListings(p *process) {
 		}
 		termed := map[string]bool{}
 		for _, other := range j.processes {
-			if other.termed && other.signalled < e.At {
+			if other.termed && !other.left && other.signalled < e.At {
 				termed[record.NodeName(other.node)] = true
 			}
 		}

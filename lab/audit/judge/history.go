@@ -33,7 +33,7 @@ type process struct {
 	started, up       micros
 	signalled, exited micros // never, if not recorded
 	lastSeen          micros
-	termed            bool
+	termed, left      bool // one that left counts as termed at its last close
 	exitCode          int
 	writes, exports   []*write
 	counted           map[int64][]*write // the writes whose receipt says so, by its epoch
@@ -204,7 +204,10 @@ func (j *judge) add(e *record.Event, answers map[string]*answer) error {
 		p.up = e.At
 	case record.Signal:
 		if p.signalled == never {
-			p.signalled, p.termed = e.At, e.Text == string(record.Term)
+			p.signalled, p.termed = e.At, e.Text != string(record.Kill)
+			if e.Text == string(record.Leave) {
+				p.signalled, p.left = j.Opens(j.EpochAt(e.At)+1)-record.Second/100, true
+			}
 		}
 	case record.Exit:
 		p.exited, p.exitCode = e.At, e.Code

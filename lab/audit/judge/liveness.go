@@ -49,7 +49,12 @@ func (j *judge) checkEpoch(epoch int64) {
 			}
 		}
 	}
-	j.checkNewcomers(epoch)
+	j.checkHandedSeries(epoch, groups[connected], groups[handedOver])
+	if j.restartedWhole(epoch) {
+		j.checkSaved(epoch, groups[handedOver])
+	} else {
+		j.checkNewcomers(epoch)
+	}
 	j.measureUsage(epoch, &row)
 	j.rows = append(j.rows, row)
 }

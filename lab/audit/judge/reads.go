@@ -92,7 +92,7 @@ func (j *judge) checkHistories(p *process) {
 			case j.sleptThrough(p, epoch):
 				promise, want = Refills, j.agreed[epoch]
 			}
-			if want == nil {
+			if want == nil || j.lostInRestart(p, epoch) {
 				continue
 			}
 			got := "nothing"

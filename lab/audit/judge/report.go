@@ -37,7 +37,9 @@ const (
 	CatchesUp       Promise = "a restarted node's finals of earlier epochs are its peers'"
 	Shortfalls      Promise = "missing and short regions are right"
 	HeavyLoss       Promise = "an answer at 30% loss"
-	Stops           Promise = "SIGTERM hands over the open epoch, and exits within 3 s"
+	Stops           Promise = "SIGTERM or leave hands over the open epoch, and exits within 3 s"
+	StoppedSeries   Promise = "the labelled writes of a node that stops or leaves are counted"
+	Saved           Promise = "a fleet that is back within an epoch of the close counts its saved readings"
 	Rotation        Promise = "keys rotate"
 	Status          Promise = "status and coverage match the counts"
 	Expected        Promise = "expected stays the fleet's size"
@@ -68,7 +70,7 @@ const (
 // Promises lists them in the report's order.
 var Promises = []Promise{
 	ExactlyOnce, Solved, Figures, RightEpoch, Quantiles, Converges, ConvergesBeyond, NoFigures, Restarts,
-	Recovers, Sides, Latecomers, LastCall, WrongClocks, MendedClocks, CatchesUp, Histories, Refills, HeavyLoss, Stops, Rotation, Status, LabelledStatus, Incomplete,
+	Recovers, Sides, Latecomers, LastCall, WrongClocks, MendedClocks, CatchesUp, Histories, Refills, HeavyLoss, Stops, StoppedSeries, Saved, Rotation, Status, LabelledStatus, Incomplete,
 	Feeding, Shortfalls, Expected, ScaleIn, Departed, Listings, Fingerprints, OwnSets, Finality, Replacements, Fresh, Watch, Regions,
 	Shares, Histograms, Groups, Folding, Windows, Series, Available, Receipts, Acknowledged, Meters, Datagrams, Serves,
 }

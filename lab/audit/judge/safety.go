@@ -140,7 +140,7 @@ func (j *judge) checkProcess(p *process) {
 		test(Serves, p.signalled <= p.exited || j.struck(p, p.exited, p.exited, record.Kill), p.exited, "exited unasked with status %d", p.exitCode)
 	}
 	if p.termed {
-		test(Stops, !p.slowToStop() && p.exitCode == 0, p.signalled,
+		test(Stops, p.exited-p.signalled <= j.stopMayTake(p) && p.exitCode == 0, p.signalled,
 			"exited %.2f s after SIGTERM with status %d", (p.exited - p.signalled).Seconds(), p.exitCode)
 	}
 	for _, s := range p.samples {

@@ -17,6 +17,7 @@ type Action string
 const (
 	Kill     Action = "kill"     // SIGKILL or power loss, then a restart
 	Term     Action = "term"     // SIGTERM, then a restart
+	Leave    Action = "leave"    // POST /v1/leave, for good
 	Pause    Action = "pause"    // frozen, then woken
 	Busy     Action = "busy"     // starved of CPU, then left in peace
 	Cut      Action = "cut"      // no datagram passes between the group and the rest
@@ -120,7 +121,7 @@ func LoadPlan(path string) (*Plan, error) {
 	if p.EpochSeconds < 1 || p.Warmup < 2 || p.Epochs <= p.Warmup || p.Size() < 1 || p.Size() > most {
 		return nil, fmt.Errorf("%s: want epoch_seconds from 1, a warmup from 2, more epochs than that, and 1 to %d nodes", path, most)
 	}
-	allowed := []Action{Kill, Term, Pause, Busy, Snapshot, Rekey}
+	allowed := []Action{Kill, Term, Leave, Pause, Busy, Snapshot, Rekey}
 	if p.DelayMillis > 0 {
 		allowed = append(allowed, Cut, Mute, Deafen, Loss, Slow)
 	} else {

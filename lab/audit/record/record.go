@@ -30,7 +30,7 @@ const (
 	Trouble   Kind = "trouble"   // Fault
 	Start     Kind = "start"     // noted before the process exists
 	Up        Kind = "up"        // it serves, and its watch stream is open
-	Signal    Kind = "signal"    // Text is Kill or Term
+	Signal    Kind = "signal"    // Text is Kill, Term, or Leave once that has been accepted
 	Exit      Kind = "exit"      // Code
 	Write     Kind = "write"     // noted before it is sent: Token, Plain, and Epoch if it names one
 	Export    Kind = "export"    // the same for a histogram by OTLP: Token

@@ -1,0 +1,88 @@
+package judge
+
+import (
+	"slices"
+
+	"peerstat/lab/audit/record"
+)
+
+// A stop takes longer than ordinaryStop only while some of its data has no taker.
+const ordinaryStop, longestStop = 3 * record.Second, 27 * record.Second
+
+// hasLeft reports whether the process left the fleet before an epoch.
+func (j *judge) hasLeft(p *process, epoch int64) bool { return p.left && p.signalled < j.Opens(epoch) }
+
+// stopMayTake returns how long the process may outlive its signal. When most of the fleet stops with it, its data may have no taker at first.
+func (j *judge) stopMayTake(p *process) micros {
+	together := 0
+	for _, other := range j.processes {
+		if other.termed && other.signalled < p.signalled+ordinaryStop && other.exited > p.signalled {
+			together++
+		}
+	}
+	if 2*together > j.size {
+		return longestStop
+	}
+	return ordinaryStop
+}
+
+func writersAmong(processes []*process, epoch int64) []*process {
+	return slices.DeleteFunc(slices.Clone(processes), func(p *process) bool { return !p.wrote(epoch) })
+}
+
+// checkHandedSeries tests that the readers' final labelled metrics hold what stopped processes had confirmed.
+func (j *judge) checkHandedSeries(epoch int64, readers, stopped []*process) {
+	owed := writersAmong(stopped, epoch)
+	if len(owed) == 0 || !j.Labelled && !j.LabelledRoll || j.plain(epoch) {
+		return
+	}
+	for _, p := range readers {
+		for _, s := range p.answers[epoch] {
+			final := s.Kind == record.Queried && !s.query.byRegion && s.body.Window == nil || s == lastFollowed(p, epoch)
+			if final && s.body.hasFigures() {
+				// Where no roll names the nodes, only their number can show a loss.
+				why := j.omittedByAny(s.answer, slices.Concat(owed, writersAmong(readers, epoch)))
+				j.testAnswer(StoppedSeries, why == "", p, s, "omits %s", why)
+			}
+		}
+	}
+}
+
+// restartedWhole reports whether no process that ran when an epoch opened lived until its deadline.
+func (j *judge) restartedWhole(epoch int64) bool {
+	return !slices.ContainsFunc(j.processes, func(p *process) bool { return p.started < j.Opens(epoch) && p.signalled > j.Deadline(epoch) })
+}
+
+// lostInRestart reports whether the whole fleet has restarted between an epoch's deadline and the start of a process. History is kept only in memory.
+func (j *judge) lostInRestart(p *process, epoch int64) bool {
+	for later := epoch + 1; j.Opens(later) < p.started; later++ {
+		if j.restartedWhole(later) && p.started > j.Deadline(epoch) {
+			return true
+		}
+	}
+	return false
+}
+
+// checkSaved tests that the successors of a whole fleet count what it had confirmed, if all were back in time on their own disks.
+func (j *judge) checkSaved(epoch int64, stopped []*process) {
+	var successors []*process
+	for _, p := range stopped {
+		lives := j.byNode[p.node]
+		next := lives[min(slices.Index(lives, p)+1, len(lives)-1)]
+		troubled := j.struck(next, j.Opens(epoch), j.Deadline(epoch), record.Kill, record.Pause, record.Busy, record.Cut, record.Mute, record.Deafen, record.Loss, record.Clock)
+		if next == p || next.up > j.Opens(epoch+2)-slack || next.signalled < j.Deadline(epoch)+j.Span(0.35) || troubled || !j.restartsCleanly(p.node) {
+			return
+		}
+		successors = append(successors, next)
+	}
+	owed := writersAmong(stopped, epoch)
+	for _, p := range successors {
+		final := finalOf(p, epoch)
+		j.test(Saved, final != nil, epoch-j.origin, func() string { return j.name(p) + " has no final figures" + lastReason(p, record.Numbered, epoch) })
+		if final != nil {
+			why := j.omittedByAny(final.answer, owed)
+			j.testAnswer(Saved, why == "", p, final, "omits %s", why)
+		}
+	}
+	j.checkHandedSeries(epoch, successors, stopped)
+}
