@@ -8,8 +8,10 @@
 
 **Fix.** The last call of a stopping process settles its epoch like any other. The stop waits until the clone has that call, or the epoch has closed.
 
+The same tester found the mirror of this: the younger, stopped before the older's first call, handed over an empty summary that displaced the older's. It now gives the epoch up as it stops.
+
 **What failed.** Having the younger give up any epoch in which it finds the older silent needs no wait. But after a crash it left a connected node out of one more epoch, which two tests refused.
 
-**Test.** `TestACloneConfirmsNothingForTheEpochThatTheOlderStoppedIn`.
+**Tests.** `TestACloneConfirmsNothingForTheEpochThatTheOlderStoppedIn` and `TestAStopOfTheYoungerCloneLeavesTheEpochToTheOlder`.
 
 **Cost.** A stop lasts until the close if a clone has just crashed.

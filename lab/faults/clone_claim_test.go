@@ -92,3 +92,20 @@ func TestACloneConfirmsNothingForTheEpochThatTheOlderStoppedIn(t *testing.T) {
 		}
 	})
 }
+
+// The younger process stops before the older's first call of the epoch, and has nothing to hand over.
+func TestAStopOfTheYoungerCloneLeavesTheEpochToTheOlder(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		s := inRegions(t, scenario.Options{Seed: seed}, 6, 3)
+		twin := s.AddSpare(firstOfName, 0)
+		f := startWith(t, s, sim.Options{Unfed: true, Unchecked: true})
+		f.until(f.midway(2))
+		f.Start(twin, scenario.EmptyDisk)
+		f.until(f.Open(5) + 20*ms)
+		f.stop(twin)
+		f.until(f.midway(5))
+		f.confirm([]int{firstOfName})
+		f.wantRequests(f.wantWhole(5, f.all), 1, 0)
+	}
+}
