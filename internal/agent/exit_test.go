@@ -159,3 +159,17 @@ func TestAStartWaitsForAPredecessorThatIsStopping(t *testing.T) {
 	time.AfterFunc(predecessorStops+time.Second, release)
 	runStoppable(t, Config{Name: "a", DataDir: dir}, nil)
 }
+
+// In a folder of its own it would lack the readings that its predecessor saves.
+func TestAStartWaitsForAPredecessorInTheDefaultFolder(t *testing.T) {
+	t.Parallel()
+	home := t.TempDir()
+	dir := store.FolderUnder(home, store.Owner{Region: "fra", Name: "a"}, 1)
+	release, err := store.Claim(dir)
+	testtool.Must(t, err)
+	defer store.MarkStopping(dir)()
+	time.AfterFunc(time.Second, release)
+	if s := runStoppable(t, Config{Name: "a", StateHome: home}, nil); s.keeper.dir != dir {
+		t.Errorf("it uses %s, and its predecessor %s", s.keeper.dir, dir)
+	}
+}

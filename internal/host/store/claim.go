@@ -50,15 +50,12 @@ func IsStopping(dir string) bool {
 
 var unsafeInName = regexp.MustCompile(`[^A-Za-z0-9_-]`)
 
-// ClaimUnder claims a folder in home that is named after the owner. Processes of one name that run at once each get their own.
-func ClaimUnder(home string, owner Owner) (dir string, release func()) {
+// FolderUnder returns a folder in home that is named after the owner. Processes of one name that run at once take one each, counting from 1.
+func FolderUnder(home string, owner Owner, nth int) string {
 	name := fmt.Sprintf("%.64s-%08x", unsafeInName.ReplaceAllString(owner.Region+"-"+owner.Name, "_"),
 		crc32.ChecksumIEEE([]byte(owner.Network+"\x00"+owner.Region+"\x00"+owner.Name)))
-	dir = filepath.Join(home, name)
-	for i := 2; ; i++ {
-		if release, err := Claim(dir); err == nil {
-			return dir, release
-		}
-		dir = filepath.Join(home, fmt.Sprintf("%s.%d", name, i))
+	if nth > 1 {
+		name = fmt.Sprintf("%s.%d", name, nth)
 	}
+	return filepath.Join(home, name)
 }
