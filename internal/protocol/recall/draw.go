@@ -22,7 +22,31 @@ type site struct {
 
 // sitesOf returns where a record's holders are, best first. Each epoch has its own draw, which spreads the history over
 // the fleet. Only the regions that the total counts take part, so each side of a partition keeps its own.
-func sitesOf(t *total.Total, y key) []site {
+func sitesOf(t *total.Total, y key) []site { return sitesAmong(t.Regions(), y) }
+
+// furtherSites returns where a record goes once its own sites have failed, as when their regions have been retired.
+// They are drawn from the other regions of the newest total.
+func (sv *Service) furtherSites(own []site, y key) []site {
+	newest := sv.newest()
+	if newest == nil {
+		return nil
+	}
+	return sitesAmong(slices.DeleteFunc(slices.Clone(newest.Regions()), func(r total.Region) bool {
+		return slices.ContainsFunc(own, func(s site) bool { return s.isIn(r) })
+	}), y)
+}
+
+func (s site) isIn(r total.Region) bool { return s.point.Region == ident.RegionOf(r.Name) }
+
+// hasLostSite reports whether the newest total has nobody in the region of some site.
+func (sv *Service) hasLostSite(sites []site) bool {
+	newest := sv.newest()
+	return newest != nil && slices.ContainsFunc(sites, func(s site) bool {
+		return !slices.ContainsFunc(newest.Regions(), func(r total.Region) bool { return s.isIn(r) && r.Counted > r.Leaving+r.Stopping })
+	})
+}
+
+func sitesAmong(rows []total.Region, y key) []site {
 	type drawn struct {
 		site
 		place   lot.Place
@@ -30,7 +54,7 @@ func sitesOf(t *total.Total, y key) []site {
 	}
 	draw := drawOf(y)
 	var regions []drawn
-	for _, r := range t.Regions() {
+	for _, r := range rows {
 		if r.Counted > 0 {
 			region := ident.RegionOf(r.Name)
 			point := ident.ID{Region: region, Node: draw.Point(region)}

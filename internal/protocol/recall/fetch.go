@@ -99,6 +99,9 @@ func (f *fetch) plan(t *total.Total) {
 	sv, cutOff := f.service, f.service.cutOff()
 	f.sites = sitesOf(t, f.key)
 	f.entrances = sv.entrances(f.sites, cutOff)
+	if sv.hasLostSite(f.sites) {
+		f.sites = append(f.sites, sv.furtherSites(f.sites, f.key)...)
+	}
 	if f.key.form == Regions {
 		root := []site{sv.rootSite(t, f.key)}
 		at := len(f.entrances)

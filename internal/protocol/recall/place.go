@@ -59,7 +59,7 @@ func (sv *Service) renewSites(r *record) {
 func (sv *Service) place(r *record) {
 	sv.renewSites(r)
 	sv.placing.Run(func(done func()) {
-		sites, all := r.sites, newGroup(done)
+		sites, all := slices.Concat(r.sites, sv.furtherSites(r.sites, r.key)), newGroup(done)
 		var next func()
 		next = func() {
 			if len(sites) == 0 {
@@ -75,7 +75,7 @@ func (sv *Service) place(r *record) {
 				all.finish()
 			})
 		}
-		for range r.copies() {
+		for range min(r.copies(), len(r.sites)) {
 			next()
 		}
 		sv.After(0, all.finish)
