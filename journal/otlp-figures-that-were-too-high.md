@@ -24,7 +24,7 @@ Each series has its own queue, from which an epoch takes one epoch's length. The
 
 The first rule at first let an old, idle series take the place of one that had begun within the epoch, which flagged sparse deltas for nothing. `TestIdleDeltasAreZerosAndNotALoss` caught that.
 
-Of the first 3,000 schedules 21 still failed, and 12,000 showed more. The test now always runs one seed of each kind:
+Of the first 3,000 schedules 21 still failed, and 30,000 showed more. The test now always runs one seed of each kind:
 
 | Fault | Fix |
 | --- | --- |
@@ -35,6 +35,9 @@ Of the first 3,000 schedules 21 still failed, and 12,000 showed more. The test n
 | A repeat of a gauge's old point passed for a second process, or for a loss. | It is ignored. |
 | After a sender's clock went back, a repeat passed for a fall, and 16 reports were lost. | A lower total that is no later than the latest date is a repeat. |
 | A step of the clock was hidden by an equal delay at the agent's restart. | Times of arrival are no evidence across the agent's absence. |
+| After a crash, a stale retry became a total's base, and growth that the last process had counted was counted again. | A gap that begins before the process did is only a new base. |
+| A new series was put in step, and then caught up by itself. | It goes by the series that it follows. |
+| A slow sender's last report, at its exit, got the tolerance of a script that has no timer. | That needs two short intervals. |
 | One long silence stayed a habit for ever, and kept a series late and flagged. | Only a silence about as long renews the habit. |
 
 `TestDeltasThatComeNewestFirstAreFlagged`, `TestASeriesWithAStartOfItsOwnKeepsStepWithTheOthers`, `TestAGaugeAndItsReplacementAreNotAddedWithoutAFlag` and `TestAStepOfASendersClockIsFlagged` show the bugs.

@@ -18,7 +18,13 @@ var errLateGauge = errors.New("a gauge's point came more than an epoch after its
 // isSuperseded reports whether a gauge's point is no newer than one that has been taken, as a repeat is.
 func isSuperseded(r reading) bool {
 	s, how := closest(r.resource.sender.series[r.id], r.point)
-	return how == continues && r.point.At <= s.at
+	return how == continues && r.point.At <= s.at || hasLater(r)
+}
+
+// hasLater reports whether a point has been taken that begins where this one ends, or after.
+func hasLater(r reading) bool {
+	at := r.point.At
+	return slices.ContainsFunc(r.resource.sender.series[r.id], func(s *series) bool { return s.start >= at-jitter && s.at > at })
 }
 
 type gaugeSeries struct {
@@ -41,8 +47,7 @@ func (e *export) setGauge(r reading) {
 	}
 	p := r.point
 	s, how := closest(sender.series[r.id], p)
-	isLater := func(other *series) bool { return other.start >= p.At-jitter && other.at > p.At }
-	if s != nil && p.At < s.at || slices.ContainsFunc(sender.series[r.id], isLater) {
+	if s != nil && p.At < s.at || hasLater(r) {
 		return // It has been overtaken.
 	}
 	if s == nil {

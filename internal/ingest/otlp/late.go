@@ -69,10 +69,10 @@ func (e *export) isOvertaken(r reading, how relation) bool {
 }
 
 // catchUp has the open epoch take a series' backlog, if a piece would leave it further behind than its sender's habits explain.
-func (e *export) catchUp(s *series, r reading, p piece, usual time.Duration) {
+func (e *export) catchUp(s *series, r reading, p piece, usual time.Duration, isInStep bool) {
 	epoch := e.cfg.Epoch
 	allowed := s.sender.rhythm.habit(usual) + slack(epoch)
-	if len(s.waiting) == 0 && s.paid < p.from && e.lag(s, p.to) > allowed {
+	if !isInStep && len(s.waiting) == 0 && s.paid < p.from && e.lag(s, p.to) > allowed {
 		s.moveTo(p.from) // Nothing is known of the time between.
 	}
 	lag := e.lag(s, p.to)

@@ -89,11 +89,7 @@ func (r *Receiver) deliverNote(taken *repeats) {
 	r.noted.carry(&c)
 	c.Times(&taken.horizon)
 	taken.carry(&c)
-	select {
-	case <-r.notes: // The disk is slow, and this note replaces that one.
-	default:
-	}
-	r.notes <- c.Out
+	r.notes.Put(c.Out)
 }
 
 // Recall expects the services in an earlier process's note, unless Resume has found them. A note of any age will do, since it can only flag, and know repeats.
@@ -129,7 +125,7 @@ func (e entry) meet(from *sender) {
 	if one == nil {
 		return
 	}
-	from.feeding, from.interval = true, one.interval
+	from.feeding, from.interval, from.notedInterval = true, one.interval, one.interval
 	for key := range one.keys {
 		var span time.Duration
 		if key.Kind == summary.Gauge {
@@ -142,6 +138,11 @@ func (e entry) meet(from *sender) {
 	if one.senders <= 0 {
 		delete(e.expected, from.service)
 	}
+}
+
+// mayHaveBeenCounted reports whether growth spans reports that an earlier process may have taken. Its base is then a stale retry.
+func (e entry) mayHaveBeenCounted(from *sender, step growth.Step, p growth.Point) bool {
+	return from.notedInterval > 0 && step.From != 0 && step.From < e.since && growth.Slow(p.At-step.From, from.notedInterval)
 }
 
 // expect flags the metrics of the services that have not all reported yet, and adds those to the fed.
