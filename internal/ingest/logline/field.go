@@ -52,6 +52,8 @@ type Line struct {
 	words []string
 	pairs []pair
 	json  jsonReader
+	// unread is why an object after the line's words is not among its pairs.
+	unread error
 }
 
 // Reset starts on a line that is not empty.

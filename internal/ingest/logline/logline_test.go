@@ -46,6 +46,12 @@ func TestNumbers(t *testing.T) {
 		{json, ".rt", "0.015"},
 		{json, "http.user", "none"},
 		{"2027-01-05T10:00:00Z stdout F " + json, "http.status", "200"},
+		{"INFO\tGET /users/{id}\t" + json, "ms", "41.5"},
+		{"INFO\tGET /search?q=x\t" + json, "ms", "41.5"},
+		{"level=info ms=7 " + json, "ms", "7"},
+		{`level=info body={"ms":1}`, "ms", "no such key"},
+		{`level=info got {"other":1} back`, "ms", "no such key"},
+		{"INFO\tGET /search?q=x\t" + json[:len(json)-1], "ms", "not whole JSON"},
 
 		{"200 0.400, 0.012", "-1", "several upstreams"},
 		{"200 0.400 : 0.012", "-1", "several upstreams"},

@@ -16,16 +16,8 @@ type pair struct{ key, value string }
 // value returns that of a key's last use in the line.
 func (l *Line) value(key string) (string, error) {
 	if len(l.pairs) == 0 {
-		// Syslog and container runtimes put a header, with no keys, before the object.
-		header, _, found := strings.Cut(l.text, "{")
-		if object := l.text[len(header):]; found && !strings.Contains(header, "=") && strings.HasPrefix(strings.TrimSpace(object[1:]), `"`) {
-			var err error
-			if l.pairs, err = l.json.pairs(l.pairs, object); err != nil {
-				l.pairs = l.pairs[:0]
-				return "", fmt.Errorf("it is not whole JSON: %w", err)
-			}
-		} else {
-			l.pairs = logfmtPairs(l.pairs, l.text)
+		if err := l.readPairs(); err != nil {
+			return "", err
 		}
 	}
 	for i := len(l.pairs) - 1; i >= 0; i-- {
@@ -33,7 +25,42 @@ func (l *Line) value(key string) (string, error) {
 			return l.pairs[i].value, nil
 		}
 	}
+	if name := key[strings.LastIndexByte(key, '.')+1:]; l.unread != nil && strings.Contains(l.text, name+`"`) {
+		return "", l.unread
+	}
 	return "", ErrNoKey
+}
+
+func (l *Line) readPairs() error {
+	l.unread = nil
+	// Syslog and container runtimes put a header, with no keys, before the object.
+	header, _, _ := strings.Cut(l.text, "{")
+	if rest := l.text[len(header):]; opensObject(rest) && !strings.Contains(header, "=") {
+		return l.readObject(rest)
+	}
+	// A message before an object may hold anything, as in zap's console format. The line's own keys come last, and so win.
+	for i := 1; i < len(l.text); i++ {
+		if l.text[i] == '{' && isBlank(rune(l.text[i-1])) && opensObject(l.text[i:]) {
+			l.unread = l.readObject(l.text[i:])
+			break
+		}
+	}
+	l.pairs = logfmtPairs(l.pairs, l.text)
+	return nil
+}
+
+func opensObject(text string) bool {
+	inside, found := strings.CutPrefix(text, "{")
+	return found && strings.HasPrefix(strings.TrimLeft(inside, " \t"), `"`)
+}
+
+func (l *Line) readObject(object string) (err error) {
+	l.pairs, err = l.json.pairs(l.pairs, object)
+	if err != nil {
+		l.pairs = l.pairs[:0]
+		return fmt.Errorf("it is not whole JSON: %w", err)
+	}
+	return nil
 }
 
 // logfmtPairs appends each key=value. Unlike a logfmt library it passes over other
