@@ -23,6 +23,8 @@ const (
 	quickRestart  = 3 * time.Second
 	// bequestWait is how long a stop waits for the disk.
 	bequestWait = 300 * time.Millisecond
+	// stampName is an empty file whose change time is the bequest's date. No copy can have that time.
+	stampName = "stamp"
 )
 
 // Bequeath saves a feeder's state for the next process, if the node has a folder.
@@ -34,11 +36,12 @@ func (a *Agent) Bequeath(feeder string, state []byte) {
 	go func() {
 		defer close(saved)
 		dir := filepath.Join(a.keeper.dir, feeder)
-		var folder unix.Stat_t
-		err := errors.Join(os.MkdirAll(dir, 0o700), unix.Stat(dir, &folder))
+		stampPath := filepath.Join(dir, stampName)
+		var folder, stamp unix.Stat_t
+		err := errors.Join(os.MkdirAll(dir, 0o700), unix.Stat(dir, &folder), os.WriteFile(stampPath, nil, 0o600), unix.Stat(stampPath, &stamp))
 		if err == nil {
-			head := binary.AppendVarint(binary.AppendUvarint(nil, folder.Ino), time.Now().UnixNano())
-			err = store.Save(dir, a.owner(), append(head, state...))
+			head := binary.AppendVarint(binary.AppendUvarint(nil, folder.Ino), stamp.Ctim.Nano())
+			err = store.Leave(dir, a.owner(), append(head, state...))
 		}
 		if err != nil {
 			a.log.Warn("the next process will start its running totals afresh", "feeder", feeder, "error", err)
@@ -53,17 +56,22 @@ func (a *Agent) Inherit(feeder string) []byte {
 		return nil
 	}
 	dir := filepath.Join(a.keeper.dir, feeder)
-	var folder, file unix.Stat_t
+	var folder, file, stamp unix.Stat_t
 	statErr := errors.Join(unix.Stat(dir, &folder), unix.Stat(filepath.Join(dir, store.FileName), &file))
+	hasStamp := unix.Stat(filepath.Join(dir, stampName), &stamp) == nil
 	state, loadErr := store.Load(dir, a.owner(), func([]byte) error { return nil })
 	if errors.Join(statErr, loadErr, os.RemoveAll(dir)) != nil {
 		return nil
 	}
 	r := wire.NewReader(state)
 	inode, saved := r.Uvarint(), time.Unix(0, r.Varint())
-	isOriginal := inode == folder.Ino && time.Unix(file.Ctim.Unix()).Sub(saved) < bequestWait
-	age := time.Since(saved)
+	isUnchanged := stamp.Ctim.Nano() == saved.UnixNano()
+	if !hasStamp { // The last release made none.
+		isUnchanged = time.Unix(file.Ctim.Unix()).Sub(saved) < bequestWait
+	}
+	isOriginal, age := inode == folder.Ino && isUnchanged, time.Since(saved)
 	if !isOriginal || age < 0 || age > max(bequestEpochs*a.cfg.Epoch, quickRestart) {
+		a.log.Info("the saved running totals are too old or a copy, so they start afresh", "feeder", feeder, "age", age.Round(time.Millisecond))
 		return nil
 	}
 	return r.Rest()

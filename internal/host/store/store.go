@@ -66,6 +66,11 @@ func Save(dir string, owner Owner, state []byte) error {
 	return errors.Join(folder.Sync(), folder.Close())
 }
 
+// Leave puts the state in dir for a process that starts soon. It does not wait for the disk, so a power loss may leave none, or a damaged one.
+func Leave(dir string, owner Owner, state []byte) error {
+	return os.WriteFile(filepath.Join(dir, FileName), encode(owner, state), 0o600)
+}
+
 // Load returns the state that owner saved in dir, or nil if there is none. If the
 // file is damaged, or check refuses its state, Load renames it to DamagedName.
 func Load(dir string, owner Owner, check func(state []byte) error) ([]byte, error) {

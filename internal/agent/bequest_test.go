@@ -1,0 +1,32 @@
+//go:build linux
+
+package agent
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"peerstat/internal/host/store"
+	"peerstat/internal/testtool"
+)
+
+func TestABequestIsTakenHoweverLateTheDiskFinishedItButNoCopyIs(t *testing.T) {
+	for want, file := range map[string]string{"totals": store.FileName, "": stampName} {
+		dir := t.TempDir()
+		a := prepare(t, Config{Name: "a", Bind: "127.0.0.1:0", DataDir: dir})
+		a.cfg.Epoch = time.Minute // so that a busy machine does not make the bequest too old
+		a.Bequeath("feeder", []byte("totals"))
+		testtool.Eventually(t, func() (bool, string) {
+			info, err := os.Stat(filepath.Join(dir, "feeder", store.FileName))
+			return err == nil && info.Size() > 0, "the bequest is not written"
+		})
+		time.Sleep(2 * bequestWait)
+		// This moves the change time, as a slow disk does for the state, and a copy for the stamp too.
+		testtool.Must(t, os.Chmod(filepath.Join(dir, "feeder", file), 0o400))
+		if got := string(a.Inherit("feeder")); got != want {
+			t.Errorf("with a later %s the bequest is %q", file, got)
+		}
+	}
+}
