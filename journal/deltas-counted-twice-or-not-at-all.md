@@ -8,5 +8,6 @@ They are safe at any age, so the last note of the senders now has them too. That
 After a crash the hashes are gone. Rejecting every point that is older than the process would lose a Collector's whole queue, to guard against a reply that was lost just before the crash. Such a point is taken, and its epoch is flagged.
 
 Two pods' equal points came in one request, under resources that a Collector had made equal, and read 100 for 200. Equal points were numbered within one metric's message. They are now numbered within the request.
+The tester then pointed out that a Collector sends the same bytes when it batches a report with its own retry, so that fix could count one twice. Such points both count, and are flagged.
 
 `TestARepeatIsKnownAfterAStopThatIsTooLongForTheTotals` and a case of `TestSeriesInEveryEncoding` show them.

@@ -369,3 +369,16 @@ func TestARepeatIsKnownAfterAStopThatIsTooLongForTheTotals(t *testing.T) {
 		t.Errorf("the epochs add up to %v", total)
 	}
 }
+
+func TestAGaugeThatWaitedForTheAgentIsFlaggedAndNotRejected(t *testing.T) {
+	s, report := script{}, func(at int) []string { return []string{metric("g", "gauge", 0, point(longAgo, at, valued(40)))} }
+	s.report("a", 3, 13, 10, report)
+	s.restart(41, func(*Config) {})
+	s.post(42, request("a", report(23)...))
+	s.do(43, func(r *rig) {
+		if drops := r.sink.Drops(); len(drops) > 0 {
+			t.Errorf("the drops are %v", drops)
+		}
+	})
+	s.play(50).wantRightOrFlagged(t, 0, "g", 40)
+}

@@ -119,6 +119,11 @@ func (r *Receiver) Recall(note []byte) {
 	}
 }
 
+// knows reports whether this process or the last has followed a sender's service.
+func (e entry) knows(from *sender) bool {
+	return e.senders[from.id] != nil || e.noted[from.service] != nil
+}
+
 // meet strikes a new sender off the expected. The epoch still lacks some of it, and a gauge is only held from its second point on.
 func (e entry) meet(from *sender) {
 	one := e.expected[from.service]

@@ -230,7 +230,7 @@ func TestSeriesInEveryEncoding(t *testing.T) {
 		}},
 		"equal deltas in one batch": {epochs: [][]string{{request("a", metric("n", "sum", 1, point(0, 8, `"asInt": 3`), point(0, 8, `"asInt": 3`))), "counter n=6"}}},
 		"equal deltas of equal resources": {epochs: [][]string{
-			{strings.TrimSuffix(add("a", 0, 8, 3), "]}") + "," + strings.TrimPrefix(add("a", 0, 8, 3), `{"resourceMetrics": [`), "counter n=6"},
+			{strings.TrimSuffix(add("a", 0, 8, 3), "]}") + "," + strings.TrimPrefix(add("a", 0, 8, 3), `{"resourceMetrics": [`), "counter n=6 incomplete"},
 		}},
 		"deltas out of order": {epochs: [][]string{{add("a", 0, 2, 1), add("a", 2, 4, 1), add("a", 6, 8, 1), add("a", 4, 6, 1), "counter n=4 incomplete"}}},
 		"two lost reports": {epochs: [][]string{
