@@ -112,19 +112,12 @@ func TestFewSeriesLeaveANodeWithItsHeadline(t *testing.T) {
 	l.wantRead(struck, every(10, without(l.all, dead...)), l.all)
 }
 
-// Stripes leave after the headline, so they lack a node that dies between the two, and must say so.
+// A strained node's stripes leave after its headline, so they lack a node that dies between the two, and must say so.
 func TestStripesCountExactlyTheNodesThatOutliveTheirHeadline(t *testing.T) {
 	t.Parallel()
 	l := startLabelled(t, ordinary, 30, 20, 10)
 	const epoch = struck + 1
-	l.after(epoch, -time.Second)
-	dead := every(3, without(l.all, l.rootsOf(epoch-1, engine.MaxStripes)...))
-	alive := without(l.all, dead...)
-	l.after(epoch, 150*ms)
-	for _, m := range dead {
-		l.Kill(m)
-	}
-	l.after(epoch, 5*time.Second)
+	alive := l.crashAfterTheClose(epoch, true)
 	l.wantRead(epoch, every(10, alive), l.all, "requests")
 	l.wantRead(epoch, every(10, alive), alive, "hits0", "hits3", "ms")
 }

@@ -19,19 +19,43 @@ func TestUnreadLayersCostAtMostTwiceTheirSize(t *testing.T) {
 	})
 }
 
+// crashAfterTheClose kills a third of the nodes 150 ms after an epoch's close, and returns the others 5 s after it.
+// With strained set, the timers of all the nodes have been late at the two closes before.
+func (l *labelled) crashAfterTheClose(epoch int64, strained bool) (alive []int) {
+	for before := epoch - 2; strained && before < epoch; before++ {
+		l.after(before, -100*ms)
+		for _, m := range l.all {
+			l.Pause(m)
+		}
+		l.after(before, 100*ms)
+		for _, m := range l.all {
+			l.Resume(m)
+		}
+	}
+	l.after(epoch, -time.Second)
+	dead := every(3, without(l.all, l.rootsOf(epoch-1, engine.MaxStripes)...))
+	l.after(epoch, 150*ms)
+	for _, m := range dead {
+		l.Kill(m)
+	}
+	l.after(epoch, 5*time.Second)
+	return without(l.all, dead...)
+}
+
+var striped = map[string]int{"in one stripe": 1 << 20, "in many stripes": smallStripes}
+
 func TestStripesLeaveANodeWithItsHeadline(t *testing.T) {
-	each(t, map[string]int{"in one stripe": 1 << 20, "in many stripes": smallStripes}, func(t *testing.T, stripeBytes int) {
-		known.Bug(t, "A crash just after a close loses only labelled readings", `read summaries of \[60 \d+.*not 60 nodes`, func(t *testing.T) {
+	each(t, striped, func(t *testing.T, stripeBytes int) {
+		l := startStriped(t, stripeBytes, ordinary, 30, 20, 10)
+		l.wantRead(struck+1, every(10, l.crashAfterTheClose(struck+1, false)), l.all)
+	})
+}
+
+func TestStripesLeaveAStrainedNodeWithItsHeadline(t *testing.T) {
+	each(t, striped, func(t *testing.T, stripeBytes int) {
+		known.Bug(t, "A crash just after a close can lose only labelled readings", `read summaries of \[60 \d+.*not 60 nodes`, func(t *testing.T) {
 			l := startStriped(t, stripeBytes, ordinary, 30, 20, 10)
-			const epoch = struck + 1
-			l.after(epoch, -time.Second)
-			dead := every(3, without(l.all, l.rootsOf(epoch-1, engine.MaxStripes)...))
-			l.after(epoch, 150*ms)
-			for _, m := range dead {
-				l.Kill(m)
-			}
-			l.after(epoch, 5*time.Second)
-			l.wantRead(epoch, every(10, without(l.all, dead...)), l.all)
+			l.wantRead(struck+1, every(10, l.crashAfterTheClose(struck+1, true)), l.all)
 		})
 	})
 }
