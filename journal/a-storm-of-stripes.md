@@ -1,0 +1,25 @@
+# A storm of stripes
+
+**Found by** the review of 78fb152.
+
+**How it showed.** `fuzz --mode shapes --series 2000 --seed 9106035` had not ended after 25 minutes of CPU. It has 246 nodes in one region that spans the world, at 30% loss, and the lab's small stripes.
+
+**Cause.** No node loops, and simulated time goes on. Distant parents fall silent there, so nodes search and make bridges, and each of 16 stripes does so for itself.
+A node then sends up to 750 datagrams a second, which the allowance permits, since each acknowledgement pays for another message.
+Every event steps all of a node's 34 rounds, so the simulator's work grows with the square of the stripes. A run reached 70 of its 85 s in 12 minutes of CPU, and was stopped. The same schedule with stripes of the agent's size has one, and ends in 13 s.
+
+The same happens when every link is 600 ms slower, since a slow peer is no parent. Thirty nodes then send about 30 times the datagrams of a calm epoch. Their answers are whole.
+
+**What failed.**
+
+| Tried | 60 nodes on slow links: most datagrams in a second, after the first | The schedule |
+| --- | --: | --- |
+| Nothing | 40,000 | |
+| A round borrows another's bridge only if it has room | Not run | No better |
+| Only if none of its own answers | 24,000, and half the CPU | Worse |
+| No early repeat on a slow link while over 32 messages are under way | 45,000 | No better, with the row above |
+| Stripes flood no parts over slow bridges | 22,000, and half the CPU | Not run. Slow chains need those floods. |
+
+None was kept. A cure would have the stripes of an epoch share one search and one set of bridges.
+
+**Test.** `TestManyStripesRaiseNoStormWhenTheTreeFails` in `lab/faults` is expected to fail.
