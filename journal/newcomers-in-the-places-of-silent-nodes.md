@@ -13,6 +13,7 @@ those present and those still silent, and the ledger's merge spreads that. The l
 stop has the same fault, and would leave 12 of 12 `converged` while 16 are running.
 
 **What failed.** The first form counted a newcomer and the node that had stopped in the same epoch as two, and the newcomer then cancelled that stop too. Real agents showed 13 expected for 12.
+It also wrote the silent nodes off when four reboots at once left no majority, since their stops were then applied all together.
 
 **Tests.** `TestNewcomersDoNotTakeThePlacesOfSilentNodes` and `TestSilentNodesThatReturnOrAreForgottenKeepNoPlaces`.
 

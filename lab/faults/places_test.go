@@ -98,6 +98,12 @@ func TestNewcomersDoNotTakeThePlacesOfSilentNodes(t *testing.T) {
 			}
 			return f.rest
 		},
+		"slow reboots together": func(f *short) []int {
+			f.stop(old...)
+			f.pass(8)
+			f.startAll(old, scenario.SameDisk)
+			return f.rest
+		},
 		"slow reboots": func(f *short) []int {
 			for _, m := range old {
 				f.stop(m)

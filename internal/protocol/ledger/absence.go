@@ -38,7 +38,11 @@ func (l *Ledger) KeepPlaces(t *total.Total, region string, keys roll.Roll) {
 	// A newcomer reports its start in the next epoch, and so cancels a stop of this one.
 	seen.Idle = max(seen.Idle-seen.Stopping, 0)
 	// Those that have been forgotten, or have aged out, are no longer in the count.
-	a.limit(r.unexplained(a.epoch, a.row))
+	before := a.row
+	if l.closeOf(a.epoch) <= r.date {
+		before.Counted -= before.Leaving + before.Stopping // nor are those that went then
+	}
+	a.limit(r.unexplained(a.epoch, before))
 	a.take(t.Epoch, seen, keys.Nodes())
 	if taken := a.silent() - r.unexplained(t.Epoch, seen); taken > 0 && len(a.groups) > 0 && l.closeOf(t.Epoch) > r.date {
 		r.nodes += taken
