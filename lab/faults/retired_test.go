@@ -1,6 +1,8 @@
 package faults
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -45,4 +47,35 @@ func TestHistoryOutlivesTheRegionsThatMadeIt(t *testing.T) {
 			}
 		})
 	})
+}
+
+// After a rolling deploy only the archivists hold the past, and those that are next in line stop with them.
+func TestHistoryOutlivesADeployAndThenAScaleIn(t *testing.T) {
+	for first := 0; first < 30; first += 6 {
+		t.Run(fmt.Sprint("three stay from #", first), func(t *testing.T) {
+			t.Parallel()
+			const last = 6
+			f := unfed(t, 30)
+			f.until(f.Deadline(last))
+			for batch := range slices.Chunk(f.all, 6) {
+				f.stop(batch...)
+				for _, m := range batch {
+					f.Start(m, scenario.SameDisk)
+				}
+				f.until(f.Now() + 2*f.Length)
+			}
+			f.until(f.Now() + 4*f.Length)
+			stay := span(first, first+3)
+			for _, m := range without(f.all, stay...) {
+				f.Stop(m)
+			}
+			f.until(f.Now() + 10*f.Length)
+			counted, _ := f.refilled(stay[0])
+			for epoch := int64(2); epoch <= last; epoch++ {
+				if counted[epoch] != len(f.all) {
+					t.Errorf("epoch %d counts %d in the history", epoch, counted[epoch])
+				}
+			}
+		})
+	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"peerstat/internal/base/ident"
 	"peerstat/internal/figures/total"
+	"peerstat/internal/protocol/link"
 	"peerstat/internal/protocol/lot"
 	"peerstat/internal/protocol/member"
 )
@@ -17,6 +18,8 @@ const (
 	archiveRegions = 3
 	// A node that has inherited an archive passes it on in turn if it stops within successorFor.
 	successorFor = 15 * time.Minute
+	// inheritors is how many are sought for an archive.
+	inheritors = 2
 )
 
 // archiveLot does not change with time, or new archivists would copy the hour again and again.
@@ -60,15 +63,16 @@ func (sv *Service) tendHistory() {
 	}
 }
 
-// handOverHistory has the next in line take an archivist's place.
+// handOverHistory has the next in line take an archivist's place. They are as a rule archivists too, and may be stopping as well.
 func (sv *Service) handOverHistory() {
 	if !sv.isArchivist() && sv.Now.Mono >= sv.history.successorUntil || len(sv.Archive.Entries()) == 0 {
 		return
 	}
 	successors := slices.DeleteFunc(slices.Concat(sv.Contacts.Home(), sv.Contacts.Far()), func(c member.Contact) bool { return c.Down })
 	slices.SortFunc(successors, func(a, b member.Contact) int { return archiveLot.Compare(a.ID, b.ID) })
-	for _, c := range atMost(successors, 2) {
-		sv.ask(c.Peer, opInherit, nil, hasty, patience, sv.awaited())
+	line := contactPeers(atMost(successors, successorsAtHome))
+	for i := range atMost(line, inheritors) {
+		sv.bequeath(opInherit, nil, func() []link.Peer { return line[i:] }, func() {})
 	}
 }
 

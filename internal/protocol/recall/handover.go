@@ -45,10 +45,15 @@ func (sv *Service) handOverRecords() {
 // handOver offers a record to one successor after another, until one has it. One that is overdue may yet take it.
 func (sv *Service) handOver(r *record, done func()) {
 	sv.renewSites(r)
-	b := &bequest{service: sv, body: r.offer(leaving)}
+	sv.bequeath(opOffer, r.offer(leaving), func() []link.Peer { return sv.successors(r) }, done)
+}
+
+// bequeath makes a request of one successor after another, and of the peers that stay, until one has done it.
+func (sv *Service) bequeath(op op, body []byte, successors func() []link.Peer, done func()) {
+	b := &bequest{service: sv, op: op, body: body}
 	sv.succession.unplaced = append(sv.succession.unplaced, b)
 	sv.handOvers.Run(func(release func()) {
-		b.untried = sv.successors(r)
+		b.untried = successors()
 		b.finish = sync.OnceFunc(func() {
 			done()
 			release()
@@ -66,9 +71,10 @@ type succession struct {
 	names *goodbye
 }
 
-// bequest is a record on its way to a successor.
+// bequest is a record, or the archive, on its way to a successor.
 type bequest struct {
 	service        *Service
+	op             op
 	body           []byte
 	untried, tried []link.Peer
 	// open are the offers that wait for a reply.
@@ -96,7 +102,7 @@ func (b *bequest) next() {
 
 func (b *bequest) offer(to link.Peer) {
 	sv, replace := b.service, sync.OnceFunc(b.next)
-	c := &call{op: opOffer, to: to, temper: patient, until: sv.Now.Mono + copyingFor, overdue: replace}
+	c := &call{op: b.op, to: to, temper: patient, until: sv.Now.Mono + copyingFor, overdue: replace}
 	b.tried, b.open = append(b.tried, to), append(b.open, c)
 	c.done = func(re reply) {
 		b.open = slices.DeleteFunc(b.open, func(o *call) bool { return o == c })
