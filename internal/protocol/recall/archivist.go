@@ -76,7 +76,7 @@ func (sv *Service) handOverHistory() {
 	}
 }
 
-// serveInherit answers once the node has refilled its archive, with the asker among the sources.
+// serveInherit refills the archive with the asker among the sources, and answers once that has no more to give.
 func (sv *Service) serveInherit(q request) {
 	if sv.retiring || !sv.Joined() {
 		q.decline()
@@ -85,5 +85,5 @@ func (sv *Service) serveInherit(q request) {
 	sv.history.successorUntil = sv.Now.Mono + successorFor
 	f := sv.refill()
 	f.add(q.from.Peer)
-	f.await(Ever, func() { q.answer(nil) })
+	f.await(&waiter{Span: Ever, giver: q.from.Peer, done: func() { q.answer(nil) }})
 }
