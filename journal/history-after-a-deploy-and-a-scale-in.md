@@ -8,6 +8,8 @@
 
 **The fix.** The archive is handed on as a record is: to one successor after another, and to any peer that is known to stay. The stop waits while one is copying it.
 
+**What failed.** At first the successor replied only when its whole refill had ended, which kept ordinary stops past 2.4 s. It now replies once it has all that the stopping node had.
+
 **Test.** `TestHistoryOutlivesADeployAndThenAScaleIn`.
 
 **Cost.** An archivist's stop may wait for its successor's refill. No format changes.

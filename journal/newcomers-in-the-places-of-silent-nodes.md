@@ -14,6 +14,7 @@ stop has the same fault, and would leave 12 of 12 `converged` while 16 are runni
 
 **What failed.** The first form counted a newcomer and the node that had stopped in the same epoch as two, and the newcomer then cancelled that stop too. Real agents showed 13 expected for 12.
 It also wrote the silent nodes off when four reboots at once left no majority, since their stops were then applied all together.
+And it went only by a majority's totals, so two testers got 6 of 6 from a deploy on one side of an even cut, and 8 of 8 after a blip. Every side now keeps places. Those that a minority kept give way to the ledger once it meets a majority, which may have seen the nodes replaced.
 
 **Tests.** `TestNewcomersDoNotTakeThePlacesOfSilentNodes` and `TestSilentNodesThatReturnOrAreForgottenKeepNoPlaces`.
 

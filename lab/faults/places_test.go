@@ -48,6 +48,18 @@ func crash(f *fleet, silent []int) {
 	}
 }
 
+// blip crashes the nodes while all the others are paused for two epochs.
+func blip(f *fleet, silent []int) {
+	for _, m := range f.all {
+		f.Pause(m)
+	}
+	crash(f, silent)
+	f.until(f.Now() + 2*f.Length)
+	for _, m := range without(f.all, silent...) {
+		f.Resume(m)
+	}
+}
+
 func TestNewcomersDoNotTakeThePlacesOfSilentNodes(t *testing.T) {
 	old := span(4, 8)
 	changes := map[string]func(f *short) (running []int){
@@ -116,13 +128,41 @@ func TestNewcomersDoNotTakeThePlacesOfSilentNodes(t *testing.T) {
 	}
 	each(t, changes, func(t *testing.T, change func(*short) []int) {
 		within(t, map[string][]int{"one region": {12}, "three": {12, 6, 4}}, func(t *testing.T, sizes []int) {
-			within(t, map[string]func(*fleet, []int){"cut off": cutOff, "crashed": crash}, func(t *testing.T, silence func(*fleet, []int)) {
+			within(t, map[string]func(*fleet, []int){"cut off": cutOff, "crashed": crash, "lost in a blip": blip}, func(t *testing.T, silence func(*fleet, []int)) {
 				f := startShort(t, silence, sizes...)
 				running := change(f)
 				f.want(f.At(f.Now())+9, running, len(running), len(running)+len(f.silent))
 			})
 		})
 	})
+}
+
+func TestASideWithNoMajorityKeepsThePlacesOfTheOther(t *testing.T) {
+	t.Parallel()
+	var heal func()
+	f := startShort(t, func(f *fleet, _ []int) { heal = f.Cut(scenario.Nodes(span(6, 12)...)) }, 12)
+	f.startAll(f.spares, scenario.EmptyDisk)
+	f.pass(3)
+	for _, m := range span(2, 6) {
+		f.Leave(m)
+	}
+	running := append(span(0, 2), f.spares...)
+	f.want(f.At(f.Now())+9, running, 6, 12)
+	heal()
+	f.wantWhole(f.At(f.Now())+9, append(running, span(6, 12)...))
+}
+
+func TestNodesThatWereCutOffExpectNoneThatWereReplacedMeanwhile(t *testing.T) {
+	t.Parallel()
+	var heal func()
+	f := startShort(t, func(f *fleet, silent []int) { heal = f.Cut(scenario.Nodes(silent...)) }, 12, 6)
+	old := span(4, 8)
+	f.stop(old...)
+	f.pass(1)
+	f.startAll(f.spares, scenario.EmptyDisk)
+	f.pass(3)
+	heal()
+	f.wantWhole(f.At(f.Now())+9, slices.Concat(without(f.rest, old...), f.silent, f.spares))
 }
 
 func TestSilentNodesThatReturnOrAreForgottenKeepNoPlaces(t *testing.T) {

@@ -12,7 +12,7 @@ import (
 
 // absences is who has vanished from a node's own region.
 type absences struct {
-	// epoch is that of the last majority's total whose roll was known. Row and present are the region's in it.
+	// epoch is that of the last total whose roll was known. Row and present are the region's in it.
 	epoch   int64
 	row     total.Region
 	present roll.Roll
@@ -24,14 +24,17 @@ type absences struct {
 type absence struct {
 	among  roll.Roll
 	silent int
+	// unsure is set if this node was not with a majority when they went. They may have been replaced on its side.
+	unsure bool
 }
 
-// KeepPlaces takes an epoch's final total with the roll of the node's own region, and raises that region's count if newcomers have filled the places of silent nodes.
+// KeepPlaces takes an epoch's final total with the roll of the node's own region, and raises
+// that region's count if newcomers have filled the places of silent nodes.
 func (l *Ledger) KeepPlaces(t *total.Total, region string, keys roll.Roll) {
 	at, known := l.find(region)
 	regions := t.Regions()
 	i, heard := slices.BinarySearchFunc(regions, total.Region{Name: region}, total.Region.Compare)
-	if !known || !heard || keys.Counted() != regions[i].Counted || keys.Idle() != regions[i].Idle || !l.IsMajority(t) || l.Unsure {
+	if !known || !heard || keys.Counted() != regions[i].Counted || keys.Idle() != regions[i].Idle || l.Unsure {
 		return
 	}
 	r, a, seen := &l.rows[at], &l.absences, regions[i]
@@ -42,25 +45,29 @@ func (l *Ledger) KeepPlaces(t *total.Total, region string, keys roll.Roll) {
 	if l.closeOf(a.epoch) <= r.date {
 		before.Counted -= before.Leaving + before.Stopping // nor are those that went then
 	}
-	a.limit(r.unexplained(a.epoch, before))
-	a.take(t.Epoch, seen, keys.Nodes())
-	if taken := a.silent() - r.unexplained(t.Epoch, seen); taken > 0 && len(a.groups) > 0 && l.closeOf(t.Epoch) > r.date {
+	a.limit(r.unexplained(a.epoch, before), false)
+	if a.take(t.Epoch, seen, keys.Nodes(), l.IsMajority(t)) {
+		a.limit(r.unexplained(t.Epoch, seen), true)
+	}
+	if taken := a.silent() - r.unexplained(t.Epoch, seen); taken > 0 && a.silent() > 0 && l.closeOf(t.Epoch) > r.date {
 		r.nodes += taken
 		l.changed()
 	}
 }
 
-func (a *absences) take(epoch int64, row total.Region, present roll.Roll) {
-	for i := range a.groups {
-		g := &a.groups[i]
-		g.silent, g.among = g.silent-g.among.Common(present), g.among.Minus(present)
+// take notes who has gone and who is back. It reports whether the node has rejoined a majority, whose count then settles the unsure groups.
+func (a *absences) take(epoch int64, row total.Region, present roll.Roll, majority bool) (rejoined bool) {
+	gap := epoch != a.epoch+1
+	for i, g := range a.groups {
+		back := g.among.Common(present)
+		a.groups[i].silent, a.groups[i].among = g.silent-back, g.among.Minus(present)
+		rejoined = rejoined || g.unsure && back > 0
 	}
-	// After a gap, nothing says how many stopped in it.
-	if gone := a.present.Minus(present); epoch == a.epoch+1 {
-		a.groups = append(a.groups, absence{gone, len(gone) - a.row.Leaving - a.row.Stopping})
-	}
+	gone := a.present.Minus(present)
+	a.groups = append(a.groups, absence{gone, len(gone) - a.row.Leaving - a.row.Stopping, gap || !majority})
 	a.groups = slices.DeleteFunc(a.groups, func(g absence) bool { return g.silent <= 0 })
 	a.epoch, a.row, a.present = epoch, row, present
+	return majority && (rejoined || gap)
 }
 
 func (a *absences) silent() (nodes int) {
@@ -70,11 +77,13 @@ func (a *absences) silent() (nodes int) {
 	return nodes
 }
 
-// limit writes off those that have been silent longest, until only so many are left.
-func (a *absences) limit(nodes int) {
+// limit writes off the nodes that have been silent longest, until only so many are left. To settle, it takes only the unsure, and is sure of the rest.
+func (a *absences) limit(nodes int, settle bool) {
 	excess := a.silent() - nodes
-	for i := 0; i < len(a.groups) && excess > 0; i++ {
-		off := min(excess, a.groups[i].silent)
-		a.groups[i].silent, excess = a.groups[i].silent-off, excess-off
+	for i, g := range a.groups {
+		if off := min(excess, g.silent); off > 0 && (g.unsure || !settle) {
+			a.groups[i].silent, excess = g.silent-off, excess-off
+		}
+		a.groups[i].unsure = g.unsure && !settle
 	}
 }
