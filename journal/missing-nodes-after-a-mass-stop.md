@@ -15,9 +15,9 @@ it listed the three and one of the two, as if that were all.
 
 - A node that has said goodbye is pinged only if a total shows a start in its region since, or the watcher lacks one of those totals.
 - If a region is whole, and its stopped and silent nodes together are no more than have departed, the silent ones are among the departed.
-- If a region has more silent nodes than it lacks, those that have been silent since before it was last whole, or last came to expect fewer, are dropped, the longest silent first.
+- If a region has more silent nodes than it lacks, those that have been silent since before it last came to expect fewer, for another reason than a leave or a stop, are dropped, the longest silent first.
 
-The first form of the last rule also hid a crashed node once a newcomer had made its region whole, and `TestMissingSaysWhoAndWhy` failed. Being whole now counts only while the region is short again.
+The first form of the last rule also took any fall, or a whole region, for a sign of forgotten nodes. A tester showed on real agents that it hid a crashed node whenever another was replaced: `TestACrashedNodeIsListedWhileAnotherIsReplaced`.
 
 Over 36 more fleets the test still failed in several, with up to 10 names lacking: every neighbour that a node tried was stopping too. A node now also gives its names to the peers
 that have taken its readings, and so are known to stay. None of 48 fleets failed then.

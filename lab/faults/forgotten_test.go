@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"peerstat/internal/protocol/recall"
+	"peerstat/lab/scenario"
+	"peerstat/lab/sim"
 )
 
 func TestForgottenNodesAreNotListedAsMissing(t *testing.T) {
@@ -25,6 +27,27 @@ func TestForgottenNodesAreNotListedAsMissing(t *testing.T) {
 		f.until(f.midway(13))
 		if listed, whole := f.missing(0, recall.Silent); !slices.Equal(listed, []int{dies, stops}) || !whole {
 			t.Errorf("%v are listed (whole: %v)", listed, whole)
+		}
+	})
+}
+
+func TestACrashedNodeIsListedWhileAnotherIsReplaced(t *testing.T) {
+	const dies, goes = 5, 7
+	each(t, map[string]func(*sim.World, int){"it stops": (*sim.World).Stop, "it leaves": (*sim.World).Leave}, func(t *testing.T, retire func(*sim.World, int)) {
+		s := inRegions(t, lossy, 12)
+		spare := s.AddSpare(goes, 0)
+		s.Nodes[spare].Name = "replacement"
+		f := start(t, s)
+		f.until(f.midway(4))
+		f.Kill(dies)
+		f.until(f.midway(6))
+		retire(f.World, goes)
+		f.Start(spare, scenario.EmptyDisk)
+		for epoch := int64(7); epoch < 16; epoch++ {
+			f.until(f.midway(epoch))
+			if listed, _ := f.missing(0, recall.Silent); !slices.Equal(listed, []int{dies}) {
+				t.Errorf("in epoch %d, %v are listed as silent", epoch, listed)
+			}
 		}
 	})
 }

@@ -80,7 +80,7 @@ func (sv *Service) findMissing(t *total.Total) {
 		sv.scanRegion(t, row, departures[row.Name], func(f findings) {
 			stoppedBy := int64(sv.Epochs.Close(t.Epoch-ledger.StopEpochs) / time.Second)
 			f.markDeparted(departures[row.Name], stoppedBy)
-			result.add(row, f, cutoffs{stoppedBy, int64((sv.Now.Wall - watchFor) / time.Second), sv.writtenOff(row, recent)})
+			result.add(row, f, cutoffs{stoppedBy, int64((sv.Now.Wall - watchFor) / time.Second), sv.writtenOff(row.Name, recent)})
 			all.finish()
 		})
 	}
@@ -102,23 +102,21 @@ func (sv *Service) recentTotals(t *total.Total) (recent []*total.Total) {
 	return recent
 }
 
-// writtenOff returns the last close, in Unix seconds, at which a region had just come to expect fewer nodes, or was whole.
-// A node that has been silent since before then may have been forgotten or replaced. Its replacement may also be
-// mere growth, so being whole counts only while the region is short again, and the node could displace another.
-func (sv *Service) writtenOff(now total.Region, recent []*total.Total) int64 {
-	var later *total.Region
-	for i, t := range slices.Backward(recent) {
-		row, regions := total.Region{}, t.Regions()
-		if at := slices.IndexFunc(regions, func(r total.Region) bool { return r.Name == now.Name }); at >= 0 {
-			row = regions[at]
+// writtenOff returns the last close, in Unix seconds, at which a region came to expect fewer nodes than
+// its leaves and stops explain. A node that has been silent since before then may have been forgotten.
+func (sv *Service) writtenOff(region string, recent []*total.Total) int64 {
+	rows := map[int64]total.Region{}
+	for _, t := range recent {
+		regions := t.Regions()
+		if at := slices.IndexFunc(regions, func(r total.Region) bool { return r.Name == region }); at >= 0 {
+			rows[t.Epoch] = regions[at]
 		}
-		switch {
-		case later != nil && later.Expected < row.Expected:
-			return int64(sv.Epochs.Close(recent[i+1].Epoch) / time.Second)
-		case now.Counted < now.Expected && row.Present() >= row.Expected:
-			return int64(sv.Epochs.Close(t.Epoch) / time.Second)
+	}
+	for i := len(recent) - 1; i > 0; i-- {
+		epoch, before := recent[i].Epoch, rows[recent[i-1].Epoch]
+		if before.Expected-rows[epoch].Expected > before.Leaving+before.Clones+rows[epoch-ledger.StopEpochs].Stopping {
+			return int64(sv.Epochs.Close(epoch) / time.Second)
 		}
-		later = &row
 	}
 	return math.MinInt64
 }
