@@ -204,3 +204,18 @@ func TestASlowLinkGetsEarlyRepeatsOnlyFromANodeWithAllowanceToSpare(t *testing.T
 		}
 	}
 }
+
+// The node's other children are behind a break, and have used up all that it may send unheard.
+func TestAnUnheardNodeStillServesAPeerThatAsks(t *testing.T) {
+	n := newNetwork(t, ipv4)
+	n.b.Send(n.a.self, KindState, nil)
+	n.run(100 * ms)
+	for n.a.Send(n.relay.self, KindState, n.message(1000)) {
+		n.a.Flush()
+	}
+	c := &Channel{}
+	n.tell(c, n.message(10))
+	if tries, _ := c.Unanswered(); tries != 1 {
+		t.Errorf("it has made %d tries", tries)
+	}
+}
