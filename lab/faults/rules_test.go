@@ -68,6 +68,27 @@ var needs = map[string]need{
 		s.late(3*time.Second, s.Cell(0)[5])
 	}, brokenPromise},
 
+	"search: a region reaches the fleet through one node": {fiveRegions, func(s stage) {
+		m := last(s.rootless())
+		s.impair(scenario.Gateway(s.span(-100*ms, time.Hour), 0, s.Nodes[m].Region, s.bystander(s.Roots()[0]))...)
+	}, missedTarget},
+
+	"the backstop: a fleet whose timers were late twice becomes a star": {[]int{20, 10}, func(s stage) {
+		for m := range 30 {
+			for _, at := range []time.Duration{-10 * time.Second, -5 * time.Second} {
+				s.Add(scenario.Freeze(m, s.span(at-10*ms, at+80*ms))...)
+			}
+		}
+		s.impair(scenario.Star(s.span(-time.Second, time.Hour), scenario.Nodes(s.bystander(0)))...)
+	}, brokenPromise},
+
+	"a way out: a region reaches the fleet through one node, whose links have just turned slow": {[]int{60, 8}, func(s stage) {
+		s.impair(scenario.Gateway(s.span(-50*ms, time.Hour), scenario.SlowLink, 0, s.bystander(67))...)
+		for _, m := range s.Cell(67)[:3] {
+			s.impair(scenario.LinkFault{During: s.span(100*ms, time.Hour), From: scenario.Nodes(m), To: scenario.Everyone(), Delay: scenario.SlowLink})
+		}
+	}, brokenPromise},
+
 	"the last call: a node is back after six seconds": {fiveRegions, func(s stage) {
 		s.late(6100*ms, s.bystander(0))
 	}, missedTarget},

@@ -45,7 +45,7 @@ func TestARecountReachesEverySpokeOfAStar(t *testing.T) {
 			return []time.Duration{tick}
 		}
 		reader := f.processes[(hub+7)%20]
-		reader.Recount(secondEpoch, testLanes[1])
+		reader.stripe().lose()
 		reader.step()
 		f.until(closeOf(secondEpoch) + 14*time.Second)
 		f.wantSame(secondEpoch)

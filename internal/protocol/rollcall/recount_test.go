@@ -70,3 +70,37 @@ func TestAStripeThatCountsAsManyAsItsHeadlineIsNotRecountedForItsRolls(t *testin
 		t.Error("it is given up")
 	}
 }
+
+// On slow links a reader may give up on figures that are still on their way.
+func TestAReadersImpatienceStartsNoRecount(t *testing.T) {
+	f := settled(t, 20, time.Second)
+	for _, p := range f.processes {
+		if !p.stripe().isMaker() {
+			p.Recount(secondEpoch, testLanes[1])
+			p.step()
+		}
+	}
+	f.until(closeOf(secondEpoch) + 9*time.Second)
+	for _, p := range f.processes {
+		if held := p.stripe().rank; held.lost || held.recounts > 0 {
+			t.Fatalf("node %d has %+v", p.index, held)
+		}
+	}
+}
+
+// The reader's own parent answers, and so does the process that has replaced the maker.
+func TestADoubtReachesAMakerThatHasRestarted(t *testing.T) {
+	f := settled(t, 20, 4*time.Second)
+	root := f.stripeRoot()
+	reader := f.processes[slices.IndexFunc(f.processes, func(p *process) bool { return p != root && p.stripe().giver.Peer != root.h.Self })]
+	f.restart(root)
+	f.handOver(root)
+	reader.Recount(secondEpoch, testLanes[1])
+	reader.step()
+	f.until(closeOf(secondEpoch) + 9*time.Second)
+	if held := reader.stripe().rank; held.recounts == 0 {
+		t.Errorf("the reader still has %+v", held)
+	}
+	f.wantSame(secondEpoch)
+	f.wantWhole(secondEpoch)
+}

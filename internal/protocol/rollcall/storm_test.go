@@ -94,7 +94,9 @@ func (f *fleet) storm(clones bool) {
 		},
 		func() {
 			p := f.anyLive()
-			p.Recount(p.closed, testLanes[f.rng.IntN(len(testLanes))])
+			if r := p.round(p.closed, testLanes[f.rng.IntN(len(testLanes))]); r != nil {
+				r.lose()
+			}
 			p.step()
 		},
 	}

@@ -1,0 +1,73 @@
+package rollcall
+
+import (
+	"time"
+
+	"peerstat/internal/protocol/engine"
+)
+
+// lose gives the total up, so that a root makes it afresh while there is time. Over slow links
+// that takes longer, and a reader who gives up there has more often been impatient than let down.
+func (r *round) lose() {
+	inTime := r.now()+5*r.link().Queueing() < r.recountsUntil()
+	if r.total != nil && !r.rank.lost && r.mayRecount() && inTime {
+		r.showUpstreams()
+		r.mark(false, true)
+	}
+}
+
+func (r *round) mayRecount() bool {
+	return !r.rank.sealed && r.rank.recounts < maxRecount && r.now() < r.recountsUntil()
+}
+
+// recountsUntil returns when a total can no longer be given up: 8 s after the close of a 10 s epoch.
+func (r *round) recountsUntil() time.Duration { return r.Deadline - r.h.Epochs.Length*7/10 }
+
+// doubtMaker tests the way to a stripe's maker, which alone can revise it, and may alone have its figures. Slowness
+// looks like its loss, and a recount may lack living nodes. So each node on the way tests the next, and only one that finds a break gives up.
+func (r *round) doubtMaker() {
+	if r.giver == nil || r.lane == engine.Headline {
+		return
+	}
+	if r.doubted != r.total {
+		r.doubted = r.total
+		r.giver.asks |= flagDoubt
+	}
+	r.tree.probe(r.giver.peer, candidate{}, silentTries)
+}
+
+func (r *round) stepRecount() {
+	if r.giver == nil || r.lane == engine.Headline || r.rank.lost || !r.mayRecount() {
+		return
+	}
+	if r.doubted != r.total && r.wantsMore() && r.mayBeRevised() && r.stalled() {
+		r.doubtMaker()
+	}
+	if r.giverIsGone() {
+		r.lose()
+	}
+}
+
+// giverIsGone reports whether the process that gave a stripe's outline has gone, if it made that or the maker is in doubt.
+// A recount has every reader fetch the figures again, so a short silence is not enough.
+func (r *round) giverIsGone() bool {
+	giver := r.giver.peer
+	tries, since := giver.Unanswered()
+	switch {
+	case r.doubted == r.total:
+		if giver.Ended() || giver.probe.Acked() && giver.Boot() != r.giverBoot {
+			return true
+		}
+	case giver.Peer != r.total.holder:
+		return false
+	case giver.Ended():
+		return false // it has handed its figures over
+	case since > r.heldAt+r.alarm.scaled(stallAfter+replaceAfter):
+		return false // it outlived the check, so others have copied its figures
+	}
+	if tries < goneTries {
+		r.tree.recheck(giver)
+		return false
+	}
+	return r.tree.silentFor(giver, r.alarm.scaled(replaceAfter))
+}

@@ -1,0 +1,53 @@
+# The backstop
+
+All figures are simulated, unless they say otherwise.
+
+## How it showed
+
+The review of 78fb152 found that seven nodes in a line ended on 5 of 7, and that stars, slow chains and gateways left living nodes out. Every way around a break waited for a sign of one.
+On 48767d1, 17 of 700 lines in a random order still ended short or split.
+
+## Causes
+
+We traced failing schedules message by message. For tuning we used shaped and mixed schedules of up to 90 nodes, most with slow links, which fail far more often than the average.
+
+| Cause | Fix |
+| --- | --- |
+| A node with a majority's total and its place in it never looks for a heavier one. | From 2 s it shows its rank over one link after another, until its total has every node. |
+| A gateway whose links have just turned slow takes them for a queue. It was shown the fleet's total at 2.4 s, and followed at 5.5 s or never. | Replies that are steadily late no longer count as strain in an overdue round. A node on a smaller side may make one bridge even before it can tell. |
+| The peer that brought the total is cut off, and pending nodes have no other way. | They go to any peer with the same total. |
+| A minority's maker got a parent that led back to it, and held ten pending nodes to the end. | A node that can make a heavier total does so after 2 to 3 s. |
+| A node offered latecomers only to its best parent, which had made it a bridge. | It then offers them to both. |
+| A region in a slow chain made both its bridges to one neighbour. | They go to different regions. |
+| A root spent all that it may send unheard on children behind a break, and left the hub's polls unanswered. | A datagram that is heard pays for a message on its sender's channel. |
+| A node behind a slow link was taken for a latecomer. | It has two round trips after the last call, and not one. |
+
+## What failed
+
+**Making a bridge of any peer that says it has a way to the maker.** That mended all 700 lines, but a new root took its own child for such a peer, stopped being the root, and never counted afresh.
+`TestScriptedFailures` caught it. A detour only gets parts.
+
+**Ignoring slow replies in every overdue round.** Behind one shared queue (`bench --day loss --nodes 200 --epochs 6 --capacity 6000`) that fed the queue.
+
+| An overdue round ignores slow replies | Runs with an epoch that is not whole | Worst mean, KB a node |
+| --- | --: | --: |
+| Never, as before | 0 of 40 | 19 |
+| Always | 3 of 12 | 72 |
+| If the node has a total | 3 of 12 | 59 |
+| If their median is steady, or the node has been on a smaller side | 5 of 40 | 81 |
+| **If they are steady themselves, and one bridge from a smaller side** | 2 of 40 | 33 |
+
+The median of the last three replies stays the same while others come and go, and so looked steady in a queue.
+In both runs that still fail, dozens of nodes have made totals before the round is overdue. With `--capacity 4500`, 57 of 60 epochs are whole, against 58 before.
+
+**Shortening an overdue round's waits.** Heads then made 47 totals in one epoch behind that queue.
+
+## Cost
+
+[Performance](../docs/performance.md) has the days. A fleet that lacks a node sends one more small datagram a second from each node, and up to five while it lacks one in twenty.
+The flag `detour` is new. Agents of 78fb152 ignore it.
+
+## Tests
+
+`TestSevenNodesInALineOfAnyOrderAreAllCounted`, and two cases in `TestScriptedFailures`, which `TestEachRuleIsNeeded` shows to fail without their rules.
+The backstop now meets the case by which that test showed search to be needed. So search has a case of its own, which demands a first answer within 2.5 s.
