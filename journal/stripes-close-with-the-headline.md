@@ -6,7 +6,7 @@
 
 **Cause.** Stripes closed 0.3 s after the headline, because [an earlier engine](few-series.md#how-long-after-the-headline-stripes-close) did not always recover from starved hosts without that.
 
-**Fix.** Only a node that is strained when an epoch begins keeps the lag. The engine has since got one allowance for all that it sends, and the starved day no longer tells the two apart.
+**Fix.** Only a node that is strained when an epoch begins keeps the lag. On the starved day that does no worse.
 
 | Starved day, 100 series a node, 3 seeds | Whole epochs with the lag on all nodes | On strained nodes only |
 | --- | --: | --: |
