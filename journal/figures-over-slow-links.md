@@ -18,11 +18,8 @@
 3. Parity is sent to a *distant* peer too: one whose exchanges take longer than distance explains, while the node is on time and its link is not narrow. A cut of Bulk's own rate still ends that.
 4. A reader whose outline came from a distant peer asks the root itself.
 
-| Every link gets | Epochs in which a watcher had no figures, or short ones, with the first fix alone | With all but the second |
-| --- | --: | --: |
-| Up to 600 ms of jitter | 11 of 12 | 0 of 8 |
-| 600 ms of delay | 5 of 12 | 0 of 8 |
-| 300 ms of each | 12 of 12 | 0 of 8 |
+In the link's test, 150 KB took up to 33 s before, and now takes at most a second and eight times the added delay.
+Fifty real agents with every datagram 500 ms late, at 10% loss, had whole labelled metrics in all 14 epochs of each of three runs.
 
 **What failed.**
 
@@ -33,6 +30,6 @@
 
 **Cost.** A lossy, slow link carries about a quarter more for long messages. The root of a stripe sends up to 4 MB an epoch in place of 500 KB while its readers are distant. No format changes.
 
-**Still open.** In the one epoch in which every link turns about 600 ms slower, all nodes lose their parents at once, and a stripe may end a node or two short of its headline. It says so in its own `counted`.
+**Still open.** In the one epoch in which every link turns about 600 ms slower, all nodes lose their parents at once, and a stripe may end short of its headline, in one run on 30 nodes of 48. It says so in its own `counted`.
 
 **Tests.** `TestBulkKeepsItsRateOnALinkThatTurnsSlow` in `link`. In `lab/faults`: `TestManySeriesAreReadAtEveryPromisedDelay`, `TestManySeriesAreReadForLongOverSlowLinks` and `TestSeriesAreWholeAtThePromisedDelay`.
