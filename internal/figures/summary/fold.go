@@ -42,10 +42,15 @@ type credit struct {
 
 // lost returns the most that the value in pair has lost.
 func (f *fold) lost(pair string) uint128 {
-	if i, found := slices.BinarySearchFunc(f.credits, pair, func(c credit, p string) int { return strings.Compare(c.pair, p) }); found {
+	if i, found := f.find(pair); found {
 		return f.floor.minus(f.credits[i].amount)
 	}
 	return f.floor
+}
+
+// find returns the place of a pair's credit.
+func (f *fold) find(pair string) (int, bool) {
+	return slices.BinarySearchFunc(f.credits, pair, func(c credit, p string) int { return strings.Compare(c.pair, p) })
 }
 
 func findFold(folds []fold, label string) (int, bool) {

@@ -63,6 +63,12 @@ type member struct{ series, value, earlier int32 }
 
 var censuses = sync.Pool{New: func() any { return &census{places: map[uint64]int32{}, shared: map[shape]int32{}} }}
 
+// release gives the room back, without the labels that it would keep alive.
+func (c *census) release() {
+	clear(c.values)
+	censuses.Put(c)
+}
+
 // maxRounds bounds the work on series that have dozens of labels with many values each.
 const maxRounds = 32
 
@@ -70,7 +76,7 @@ const maxRounds = 32
 // most room, and returns the metric's new folds. The caller adds up the series that have become alike.
 func foldLabels(labels []Labels, weights []uint128, folds []fold, room int) []fold {
 	f := folder{labels: labels, weights: weights, folds: slices.Clone(folds), census: censuses.Get().(*census)}
-	defer censuses.Put(f.census)
+	defer f.release()
 	f.takeCensus()
 	for round := 0; f.cost > room && round < maxRounds; round++ {
 		widest, next := f.widest()

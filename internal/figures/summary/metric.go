@@ -121,26 +121,41 @@ func combineSeries(shares []*Metric, nodes int, p plan) []Series {
 // copyText gives the series and the folds one text of their own. A decoded metric's labels are one string, so a
 // window that folds would otherwise keep all of each epoch's for the sake of a few. Neither list may be shared.
 func (m *Metric) copyText() {
-	each := func(visit func(*string)) {
-		for i := range m.Series {
-			visit(&m.Series[i].Labels.text)
-		}
-		for i := range m.folds {
-			visit(&m.folds[i].label)
-			for j := range m.folds[i].credits {
-				visit(&m.folds[i].credits[j].pair)
+	length := 0
+	for i := range m.Series {
+		length += len(m.Series[i].Labels.text)
+	}
+	var text strings.Builder
+	text.Grow(length)
+	for i := range m.Series {
+		start := text.Len()
+		text.WriteString(m.Series[i].Labels.text)
+		m.Series[i].Labels.text = text.String()[start:]
+	}
+	for i := range m.folds {
+		m.folds[i].copyText(m.Series)
+	}
+}
+
+// copyText makes the credits share the series' text, which has nearly all their pairs, and copies the rest.
+func (f *fold) copyText(series []Series) {
+	f.label = strings.Clone(f.label)
+	shared := make([]bool, len(f.credits))
+	for i := range series {
+		for pair := range series[i].Labels.pairs() {
+			if name, _, _ := cutLabel(pair); name != f.label {
+				continue
+			}
+			if at, found := f.find(pair); found {
+				f.credits[at].pair, shared[at] = pair, true
 			}
 		}
 	}
-	length := 0
-	each(func(s *string) { length += len(*s) })
-	var text strings.Builder
-	text.Grow(length)
-	each(func(s *string) {
-		start := text.Len()
-		text.WriteString(*s)
-		*s = text.String()[start:]
-	})
+	for at := range f.credits {
+		if !shared[at] {
+			f.credits[at].pair = strings.Clone(f.credits[at].pair)
+		}
+	}
 }
 
 // sum adds figures and prunes them: a cluster's to a budget of bytes, and the fleet's to its error targets.
