@@ -134,7 +134,8 @@ func (s *Server) history(w http.ResponseWriter, r *http.Request) {
 			before, largest = ",", max(largest, page.Len())
 			page.Release()
 		}
-		if err != nil || r.Context().Err() != nil {
+		// Each group may queue for seconds, and small pages would stay in the buffer until the last.
+		if err != nil || http.NewResponseController(w).Flush() != nil || r.Context().Err() != nil {
 			return
 		}
 		together = min(max(historyBytes/largest, 1), historyFetches, 2*together)
