@@ -2,7 +2,8 @@
 //
 // Work claims its bytes before it allocates them, and is refused if they do not come free in time.
 // Work that does not fit may still run alone, so nothing lawful is refused for ever, and claims
-// that wait for each other's bytes do not hang. Readers never keep a lone write waiting.
+// that wait for each other's bytes do not hang. Each purpose has a quarter that
+// the others cannot take from it, and readers never keep a lone write waiting.
 package budget
 
 import (
@@ -22,6 +23,9 @@ type Purpose int
 const (
 	Reading Purpose = iota
 	Writing
+	// Staying is for a stream or a waiting request. It may last for hours, so other work runs alone beside it.
+	Staying
+	purposes
 )
 
 // Budget is safe for concurrent use.
@@ -29,9 +33,9 @@ type Budget struct {
 	size int
 
 	mu   sync.Mutex
-	used int
+	used [purposes]int
 	// running counts the claims that hold bytes and wait for no more.
-	running [Writing + 1]int
+	running [purposes]int
 	queue   []*Claim
 }
 
@@ -58,8 +62,11 @@ func For(ctx context.Context, purpose Purpose) *Claim {
 	if !shared {
 		b = New(0)
 	}
-	return &Claim{budget: b, purpose: purpose}
+	return b.For(purpose)
 }
+
+// For returns an empty claim.
+func (b *Budget) For(purpose Purpose) *Claim { return &Claim{budget: b, purpose: purpose} }
 
 // Grow adds bytes to the claim. It waits for them until ctx ends, and then returns ErrBusy and keeps what it had.
 func (c *Claim) Grow(ctx context.Context, bytes int) error {
@@ -87,11 +94,17 @@ func (c *Claim) Grow(ctx context.Context, bytes int) error {
 	return err
 }
 
+// Held returns the claim's bytes.
+func (c *Claim) Held() int { return c.held }
+
 // Keep gives back all but so many of the claim's bytes.
 func (c *Claim) Keep(bytes int) {
+	if c.held <= bytes {
+		return
+	}
 	c.budget.change(func() {
 		c.pause()
-		c.resume(min(bytes, c.held))
+		c.resume(bytes)
 	})
 }
 
@@ -105,7 +118,7 @@ func (c *Claim) pause() {
 }
 
 func (c *Claim) resume(held int) {
-	c.budget.used += held - c.held
+	c.budget.used[c.purpose] += held - c.held
 	c.held = held
 	if held > 0 {
 		c.budget.running[c.purpose]++
@@ -117,34 +130,38 @@ func (b *Budget) change(f func()) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	f()
-	for _, purpose := range []Purpose{Writing, Reading} {
-		// Work that has begun goes first, since it frees its bytes by ending.
-		if !b.grant(purpose, true) || !b.grant(purpose, false) {
-			return
-		}
+	// Writes go in order, but one that has begun goes first, since it frees its bytes by ending.
+	blocked := false
+	for _, begun := range []bool{true, false} {
+		b.grant(func(c *Claim) bool {
+			if blocked || c.purpose != Writing || (c.held > 0) != begun {
+				return false
+			}
+			blocked = !b.admits(c)
+			return !blocked
+		})
 	}
+	// A small read does not wait behind a large one.
+	b.grant(func(c *Claim) bool { return c.purpose != Writing && b.admits(c) })
 }
 
-// grant serves one class of claims in order, and reports whether none of them is left waiting.
-func (b *Budget) grant(purpose Purpose, begun bool) (all bool) {
-	all = true
+// grant gives the waiting claims that are chosen their bytes, oldest first.
+func (b *Budget) grant(chosen func(*Claim) bool) {
 	b.queue = slices.DeleteFunc(b.queue, func(c *Claim) bool {
-		if !all || c.purpose != purpose || (c.held > 0) != begun {
+		if !chosen(c) {
 			return false
 		}
-		all = b.admits(c)
-		if all {
-			c.resume(c.held + c.wanted)
-			close(c.granted)
-		}
-		return all
+		c.resume(c.held + c.wanted)
+		close(c.granted)
+		return true
 	})
-	return all
 }
 
 func (b *Budget) admits(c *Claim) bool {
 	switch {
-	case b.used+c.wanted <= b.size:
+	case b.used[Reading]+b.used[Writing]+b.used[Staying]+c.wanted <= b.size:
+		return true
+	case b.used[c.purpose]+c.wanted <= b.size/4:
 		return true
 	case c.purpose == Writing:
 		return b.running[Writing] == 0

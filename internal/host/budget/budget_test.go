@@ -33,6 +33,9 @@ func TestWhoGetsMemory(t *testing.T) {
 		"a read waits for a read":            {work{Reading, 60}, work{Reading, 41}, false},
 		"a write waits for a write":          {work{Writing, 60}, work{Writing, 41}, false},
 		"a lone write does not wait":         {work{Reading, 100}, work{Writing, 50}, true},
+		"streams starve no read":             {work{Staying, 90}, work{Reading, 50}, true},
+		"a stream waits for a read":          {work{Reading, 90}, work{Staying, 26}, false},
+		"reads keep a quarter":               {work{Writing, 500}, work{Reading, 25}, true},
 		"what is too large takes everything": {work{Reading, 500}, work{Reading, 1}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -49,8 +52,8 @@ func TestWhoGetsMemory(t *testing.T) {
 				}
 				second.Release()
 				second.Release()
-				if b.used != 0 || b.running != [2]int{} || len(b.queue) != 0 {
-					t.Errorf("%d bytes, %v running and %d waiting are left", b.used, b.running, len(b.queue))
+				if b.used != [purposes]int{} || b.running != [purposes]int{} || len(b.queue) != 0 {
+					t.Errorf("%v bytes, %v running and %d waiting are left", b.used, b.running, len(b.queue))
 				}
 			})
 		})

@@ -74,7 +74,7 @@ func Listen(cfg ListenConfig, a *agent.Agent, view *render.View, log *slog.Logge
 
 // baseContext gives every route, also those that are added to Mux, the means to be charged for what it holds.
 func (s *Server) baseContext(net.Listener) context.Context {
-	return local.WithQueryReader(s.memory.Over(context.Background()), s.readQuery)
+	return local.WithQueryReader(s.view.Memory.Over(context.Background()), s.readQuery)
 }
 
 // open adds a port.

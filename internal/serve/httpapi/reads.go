@@ -44,13 +44,21 @@ func send(w http.ResponseWriter, before string, page render.Page, after string) 
 	return err
 }
 
+// awaited returns the answer whose figures q asks for.
+func (s *Server) awaited(q query.Query) agent.Answer {
+	a := s.view.Headline(q)
+	if q.After != nil && a.Epoch <= *q.After {
+		return agent.Answer{Length: a.Length, Answer: node.Answer{Epoch: *q.After + 1}}
+	}
+	return a
+}
+
 // lookUp returns the page that q asks for, as it stands.
 func (s *Server) lookUp(ctx context.Context, q query.Query) (render.Page, error) {
 	if q.After != nil {
 		a := s.agent.Latest()
 		if a.Epoch <= *q.After {
-			next := agent.Answer{Length: a.Length, Answer: node.Answer{Epoch: *q.After + 1}}
-			return render.Refusal(next, fmt.Sprintf("no epoch after %d has an answer yet", *q.After)), nil
+			return render.Refusal(s.awaited(q), fmt.Sprintf("no epoch after %d has an answer yet", *q.After)), nil
 		}
 		if a.Total != nil {
 			q.Epoch = &a.Epoch // or a read might settle for an older one that is at hand
@@ -72,17 +80,22 @@ func (s *Server) answer(w http.ResponseWriter, r *http.Request) {
 	done := func() bool { return err != nil || page.HasFigures() || q.Epoch != nil && page.Final() }
 	if !done() && s.waitOf(q) > 0 {
 		page.Release()
-		if !s.take(w, s.waiters, 1) {
+		leave, ok := s.stay(w, r, s.waiters, q)
+		if !ok {
 			return
 		}
-		s.await(r.Context(), q, func(last bool) bool {
+		stopped := s.await(r.Context(), q, func(last bool) bool {
 			if page, err = s.lookUp(r.Context(), q); done() || last {
 				return true
 			}
 			page.Release()
 			return false
 		})
-		s.waiters.Release(1)
+		leave()
+		if stopped && !done() {
+			page.Release()
+			page = render.Refusal(s.awaited(q), agent.ErrStopped.Error())
+		}
 	}
 	if err != nil {
 		s.refuseRead(w, err)
@@ -109,7 +122,8 @@ func (s *Server) waitOf(q query.Query) time.Duration {
 }
 
 // await calls done after each new answer until it is true, and a last time if the wait ends first.
-func (s *Server) await(ctx context.Context, q query.Query, done func(last bool) bool) {
+// It reports whether the agent's stop cut the wait short.
+func (s *Server) await(ctx context.Context, q query.Query, done func(last bool) bool) (stopped bool) {
 	feed := s.agent.Watch(q.Candidates())
 	defer func() { feed.Close() }()
 	ctx, cancel := context.WithTimeout(ctx, s.waitOf(q))
@@ -118,7 +132,8 @@ func (s *Server) await(ctx context.Context, q query.Query, done func(last bool) 
 		select {
 		case _, more := <-feed.C:
 			// A feed also ends when a slow read lets it fill.
-			open = more || !s.agent.Status().Stopping
+			stopped = !more && s.agent.Status().Stopping
+			open = !stopped
 			if open && !more {
 				feed = s.agent.Watch(q.Candidates())
 			}
@@ -126,6 +141,7 @@ func (s *Server) await(ctx context.Context, q query.Query, done func(last bool) 
 			open = false
 		}
 	}
+	return stopped
 }
 
 func (s *Server) names(w http.ResponseWriter, r *http.Request) {

@@ -7,6 +7,10 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+
+	"peerstat/internal/figures/query"
+	"peerstat/internal/host/budget"
+	"peerstat/internal/serve/render"
 )
 
 // queueLimit is how long a request waits for slots that are only ever held briefly.
@@ -44,6 +48,33 @@ func (from slots) wait(ctx context.Context, n int64) bool {
 	ctx, cancel := context.WithTimeout(ctx, queueLimit)
 	defer cancel()
 	return from.Acquire(ctx, n) == nil
+}
+
+// grow adds to a claim on the shared memory, or tells the client that it is in use.
+func (s *Server) grow(w http.ResponseWriter, r *http.Request, claim *budget.Claim, bytes int) bool {
+	ctx, cancel := context.WithTimeout(r.Context(), queueLimit)
+	defer cancel()
+	err := claim.Grow(ctx, bytes)
+	if err != nil {
+		s.busy(w, fmt.Sprintf("%d MiB for reads and bodies", render.SharedBytes>>20))
+	}
+	return err == nil
+}
+
+// stay claims a slot and the memory for a reader who stays, or tells the client that they are in use.
+func (s *Server) stay(w http.ResponseWriter, r *http.Request, from slots, q query.Query) (leave func(), ok bool) {
+	if !s.take(w, from, 1) {
+		return nil, false
+	}
+	claim := budget.For(r.Context(), budget.Staying)
+	if !s.grow(w, r, claim, heldBytes+q.Size()) {
+		from.Release(1)
+		return nil, false
+	}
+	return func() {
+		claim.Release()
+		from.Release(1)
+	}, true
 }
 
 func (s *Server) busy(w http.ResponseWriter, limit string) {

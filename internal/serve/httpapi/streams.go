@@ -28,10 +28,14 @@ const (
 
 func (s *Server) watch(w http.ResponseWriter, r *http.Request) {
 	q, ok := s.parse(w, r, "min_coverage", "coverage_of", "region_counts", "own")
-	if !ok || !s.take(w, s.watchers, 1) {
+	if !ok {
 		return
 	}
-	defer s.watchers.Release(1)
+	leave, ok := s.stay(w, r, s.watchers, q)
+	if !ok {
+		return
+	}
+	defer leave()
 	h := w.Header()
 	h.Set("Content-Type", "text/event-stream")
 	h.Set("Cache-Control", "no-store")

@@ -7,6 +7,7 @@ import (
 	"peerstat/internal/agent"
 	"peerstat/internal/figures/query"
 	"peerstat/internal/figures/summary"
+	"peerstat/internal/host/budget"
 	"peerstat/internal/protocol/series"
 )
 
@@ -18,6 +19,8 @@ const (
 	// decodedFactor is how much larger figures are decoded than encoded, and windowFactor how many epochs' a window holds at once.
 	decodedFactor = 8
 	windowFactor  = 4
+	// workFactor is how much more a read takes while it is fetched and added up than its figures do.
+	workFactor = 3
 )
 
 // costOfRead returns the bytes to set aside for reading q. The size of labelled metrics is not known until they are fetched, so
@@ -30,9 +33,9 @@ func (v *View) costOfRead(ctx context.Context, a agent.Answer, q query.Query) in
 	ctx, cancel := context.WithTimeout(ctx, queueLimit)
 	defer cancel()
 	q.ByRegion, q.Once = false, true
-	_ = v.read(ctx, q, func(fleet agent.Result) error { // if it fails, the assumption stands
+	_ = v.read(ctx, q, func(fleet reading) error { // if it fails, the assumption stands
 		if fleet.Total != nil {
-			cost = min(cost, breakdownCost(fleet))
+			cost = min(cost, breakdownCost(fleet.Result))
 		}
 		return nil
 	})
@@ -77,6 +80,45 @@ func gatherCost(a agent.Answer, q query.Query) int {
 		cost *= windowFactor + int(q.Window/(3*time.Minute))
 	}
 	return min(cost, gatherBytes*3/4) // which leaves room for small reads beside the largest
+}
+
+// fetch is the agent's Read, on the shared memory that a read of that cost takes. The caller releases that, unless it fails.
+// The node finishes a read whose reader has gone, so the memory stays claimed until it has.
+func (v *View) fetch(ctx context.Context, ask agent.Ask, cost int, limit time.Duration) (reading, error) {
+	claimed := v.Memory.For(budget.Reading)
+	if err := grow(ctx, claimed, workFactor*cost); err != nil {
+		return reading{}, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	if cost == 0 {
+		result, err := v.agent.Read(ctx, ask)
+		return reading{Result: result, claimed: claimed}, err
+	}
+	results, failures := make(chan agent.Result), make(chan error, 1)
+	go func() {
+		lasting, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*gatherLimit)
+		defer cancel()
+		result, err := v.agent.Read(lasting, ask)
+		if err != nil {
+			claimed.Release()
+			failures <- err
+			return
+		}
+		select {
+		case results <- result:
+		case <-ctx.Done():
+			claimed.Release()
+		}
+	}()
+	select {
+	case result := <-results:
+		return reading{Result: result, claimed: claimed}, nil
+	case err := <-failures:
+		return reading{}, err
+	case <-ctx.Done():
+		return reading{}, ctx.Err()
+	}
 }
 
 // gather waits until the bytes that reading q takes are free, and sets them aside.

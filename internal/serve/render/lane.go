@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"peerstat/internal/figures/query"
+	"peerstat/internal/host/budget"
 )
 
 const (
@@ -63,6 +64,16 @@ func acquire(ctx context.Context, s *semaphore.Weighted, n int) error {
 		return query.ErrBusy
 	}
 	return ctx.Err()
+}
+
+// grow waits for the memory that reads share with request bodies, but only as long as a reader should.
+func grow(ctx context.Context, c *budget.Claim, bytes int) error {
+	ctx, cancel := context.WithTimeout(ctx, queueLimit)
+	defer cancel()
+	if c.Grow(ctx, bytes) != nil {
+		return query.ErrBusy
+	}
+	return nil
 }
 
 // inTurn runs render while no other reader of the lane does.

@@ -27,7 +27,7 @@ func (v *View) Names(ctx context.Context, window time.Duration) (text []byte, er
 	}
 	answers = slices.DeleteFunc(answers, func(a agent.Answer) bool { return a.Total == nil || a.Total.Feeding == 0 })
 	slices.Reverse(answers)
-	list := func(r agent.Result) error {
+	list := func(r reading) error {
 		if r.Total == nil && len(answers) > 0 {
 			return &UnavailableError{r.Answer, "the names are not available: " + r.Reason}
 		}
@@ -50,7 +50,7 @@ func (v *View) Names(ctx context.Context, window time.Duration) (text []byte, er
 		})
 	}
 	if len(answers) == 0 {
-		err = list(agent.Result{})
+		err = list(reading{})
 		return text, err
 	}
 	// The newest epoch's labelled metrics may be still to come, and then a read of no epoch takes the one before.

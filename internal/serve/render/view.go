@@ -6,6 +6,7 @@
 package render
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,6 +19,7 @@ import (
 	"peerstat/internal/agent"
 	"peerstat/internal/figures/query"
 	"peerstat/internal/figures/summary"
+	"peerstat/internal/host/budget"
 	"peerstat/internal/protocol/past"
 )
 
@@ -28,6 +30,8 @@ const (
 	// The texts that readers hold.
 	smallBytes = 4 << 20
 	largeBytes = 10 << 20
+	// SharedBytes is what large reads, large request bodies, streams and waiting requests may take together.
+	SharedBytes = 48 << 20
 	// readLimit bounds a read, within a client's usual patience, and gatherLimit a breakdown or a window.
 	readLimit   = 9 * time.Second
 	gatherLimit = 15 * time.Second
@@ -35,6 +39,9 @@ const (
 
 // View renders one agent's answers. It is a local.Source.
 type View struct {
+	// Memory has SharedBytes. The view claims it for its reads, and the server for the rest.
+	Memory *budget.Budget
+
 	agent        *agent.Agent
 	small, large *lane
 	// A window by region takes many round trips and all of its semaphore, so those queue apart.
@@ -46,7 +53,7 @@ type View struct {
 // NewView returns the view of a's answers.
 func NewView(a *agent.Agent) *View {
 	return &View{
-		agent: a, small: newLane(smallBytes), large: newLane(largeBytes),
+		Memory: budget.New(SharedBytes), agent: a, small: newLane(smallBytes), large: newLane(largeBytes),
 		gathered: semaphore.NewWeighted(gatherBytes), regionWindows: semaphore.NewWeighted(gatherBytes),
 	}
 }
@@ -57,6 +64,8 @@ type reading struct {
 	own *summary.Summary
 	// regionsError says why the breakdown that was asked for is missing.
 	regionsError string
+	// claimed is the shared memory that the figures were read on, if any.
+	claimed *budget.Claim
 }
 
 // UnavailableError means that figures which exist could not be fetched.
@@ -77,16 +86,18 @@ func (v *View) Headline(q query.Query) agent.Answer {
 }
 
 // read calls use with the figures that q asks for, which it fetches if need be.
-func (v *View) read(ctx context.Context, q query.Query, use func(agent.Result) error) error {
+func (v *View) read(ctx context.Context, q query.Query, use func(reading) error) error {
 	a := v.Headline(q)
 	if a.Total == nil && (q.Epoch == nil || q.HeldOnly) {
-		return use(agent.Result{Answer: a})
+		return use(reading{Result: agent.Result{Answer: a}})
 	}
 	if q.HeldOnly {
-		return use(held(a, q.Candidates()))
+		return use(reading{Result: held(a, q.Candidates())})
 	}
+	cost := 0
 	if a.Total != nil {
-		release, err := v.gather(ctx, q, v.costOfRead(ctx, a, q))
+		cost = v.costOfRead(ctx, a, q)
+		release, err := v.gather(ctx, q, cost)
 		if err != nil {
 			return err
 		}
@@ -98,9 +109,10 @@ func (v *View) read(ctx context.Context, q query.Query, use func(agent.Result) e
 	} else if q.Window > 0 {
 		what, limit = "the window is", gatherLimit
 	}
-	limited, cancel := context.WithTimeout(ctx, limit)
-	defer cancel()
-	r, err := v.agent.Read(limited, agent.Ask{Epoch: q.Epoch, Metrics: q.Candidates(), Window: q.Window, ByRegion: q.ByRegion, Once: q.Once})
+	r, err := v.fetch(ctx, agent.Ask{Epoch: q.Epoch, Metrics: q.Candidates(), Window: q.Window, ByRegion: q.ByRegion, Once: q.Once}, cost, limit)
+	if errors.Is(err, query.ErrBusy) {
+		return err
+	}
 	if errors.Is(err, past.ErrTooLarge) {
 		return fmt.Errorf("%w: %w", query.ErrTooLarge, err)
 	}
@@ -110,13 +122,14 @@ func (v *View) read(ctx context.Context, q query.Query, use func(agent.Result) e
 	if err != nil {
 		return &UnavailableError{a, fmt.Sprintf("%s not available: %v", what, err)}
 	}
+	defer r.claimed.Release()
 	return use(r)
 }
 
 // Read returns the page that q asks for. Its error is an *UnavailableError, or one that Query may return.
 func (v *View) Read(ctx context.Context, q query.Query) (page Page, err error) {
-	err = v.read(ctx, q, func(r agent.Result) (err error) {
-		page, err = v.Render(ctx, r, q)
+	err = v.read(ctx, q, func(r reading) (err error) {
+		page, err = v.render(ctx, r, q)
 		return err
 	})
 	return page, err
@@ -132,8 +145,9 @@ func (v *View) ReadSpared(ctx, regionsCtx context.Context, q query.Query) (page 
 		return page, failure
 	}
 	q.ByRegion = false
-	err = v.read(ctx, q, func(r agent.Result) (err error) {
-		page, err = v.render(ctx, reading{Result: r, regionsError: failure.Error()}, q)
+	err = v.read(ctx, q, func(r reading) (err error) {
+		r.regionsError = failure.Error()
+		page, err = v.render(ctx, r, q)
 		return err
 	})
 	return page, err
@@ -154,7 +168,7 @@ func (v *View) render(ctx context.Context, r reading, q query.Query) (Page, erro
 	if t != nil {
 		return newPage(t, r.Answer), nil
 	}
-	err := l.inTurn(ctx, func() error {
+	err := v.inTurn(ctx, l, r, q, func() error {
 		t = l.kept(k)
 		if t != nil {
 			return nil
@@ -190,19 +204,36 @@ func (v *View) laneOf(r reading, q query.Query) *lane {
 	return v.large
 }
 
+// inTurn runs render in a lane's turn, and on the shared memory that r's answer takes. A small one needs none.
+// A read gives back what it has before it waits for more, and does so outside the turn, so readers never wait for each other in a ring.
+func (v *View) inTurn(ctx context.Context, l *lane, r reading, q query.Query, render func() error) error {
+	if l == v.small {
+		return l.inTurn(ctx, render)
+	}
+	claimed := cmp.Or(r.claimed, v.Memory.For(budget.Reading))
+	defer claimed.Release()
+	if cost := min(estimateCost(r, q), maxCost); cost > claimed.Held() {
+		claimed.Release()
+		if err := grow(ctx, claimed, cost); err != nil {
+			return err
+		}
+	}
+	return l.inTurn(ctx, render)
+}
+
 // Query implements local.Source.
 func (v *View) Query(ctx context.Context, q query.Query) (answer api.Answer, err error) {
 	if q.CountsOnly {
 		return counts(v.Headline(q), q.RegionCounts), nil
 	}
-	err = v.read(ctx, q, func(result agent.Result) error {
+	err = v.read(ctx, q, func(result reading) error {
 		if result.Total == nil {
 			answer = headline(result.Answer, nil)
 			return nil
 		}
-		r := v.withOwn(reading{Result: result}, q)
+		r := v.withOwn(result, q)
 		l := v.laneOf(r, q)
-		return l.inTurn(ctx, func() error {
+		return v.inTurn(ctx, l, r, q, func() error {
 			built, cost, err := build(ctx, r, q)
 			if err != nil {
 				return err
