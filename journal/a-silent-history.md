@@ -6,5 +6,6 @@
 so the client saw the sum of all those waits as one silence.
 
 **The fix.** Each group is sent before the next is read. A history under load is still slow as a whole, and an epoch whose turn does not come says so in its `reason`.
+On five loaded agents a single answer's waits could still add up to 27 s, and two reads got nothing in 30 s. So they now have one limit of 20 s together.
 
-**The test** is `TestAHistorySendsEachAnswerBeforeItWaitsForTheNext`.
+**The test** is `TestAHistorySendsEachAnswerBeforeItWaitsForTheNext`. The limit of 20 s has no test of its own.

@@ -27,11 +27,13 @@ func (v *View) Names(ctx context.Context, window time.Duration) (text []byte, er
 	}
 	answers = slices.DeleteFunc(answers, func(a agent.Answer) bool { return a.Total == nil || a.Total.Feeding == 0 })
 	slices.Reverse(answers)
+	waiting, cancel := context.WithTimeout(ctx, wholeLimit)
+	defer cancel()
 	list := func(r reading) error {
 		if r.Total == nil && len(answers) > 0 {
 			return &UnavailableError{r.Answer, "the names are not available: " + r.Reason}
 		}
-		return v.large.inTurn(ctx, func() error {
+		return v.large.inTurn(waiting, func() error {
 			c := newCatalog()
 			for m := range r.Figures.Metrics() {
 				c.add(m)
@@ -42,7 +44,7 @@ func (v *View) Names(ctx context.Context, window time.Duration) (text []byte, er
 				}
 			}
 			text = must(json.Marshal(c.Catalog))
-			free, err := v.large.reserve(ctx, cap(text))
+			free, err := v.large.reserve(waiting, cap(text))
 			if err == nil {
 				context.AfterFunc(ctx, free)
 			}
@@ -58,7 +60,7 @@ func (v *View) Names(ctx context.Context, window time.Duration) (text []byte, er
 	if answers[0].Epoch != v.agent.Latest().Epoch || answers[0].Final {
 		q.Epoch = &answers[0].Epoch
 	}
-	err = v.read(ctx, q, list)
+	err = v.read(waiting, q, list)
 	return text, err
 }
 

@@ -35,6 +35,8 @@ const (
 	// readLimit bounds a read, within a client's usual patience, and gatherLimit a breakdown or a window.
 	readLimit   = 9 * time.Second
 	gatherLimit = 15 * time.Second
+	// wholeLimit bounds a read together with all that it queues for.
+	wholeLimit = 20 * time.Second
 )
 
 // View renders one agent's answers. It is a local.Source.
@@ -128,6 +130,8 @@ func (v *View) read(ctx context.Context, q query.Query, use func(reading) error)
 
 // Read returns the page that q asks for. Its error is an *UnavailableError, or one that Query may return.
 func (v *View) Read(ctx context.Context, q query.Query) (page Page, err error) {
+	ctx, cancel := context.WithTimeout(ctx, wholeLimit)
+	defer cancel()
 	err = v.read(ctx, q, func(r reading) (err error) {
 		page, err = v.render(ctx, r, q)
 		return err
@@ -145,6 +149,8 @@ func (v *View) ReadSpared(ctx, regionsCtx context.Context, q query.Query) (page 
 		return page, failure
 	}
 	q.ByRegion = false
+	ctx, cancel := context.WithTimeout(ctx, readLimit)
+	defer cancel()
 	err = v.read(ctx, q, func(r reading) (err error) {
 		r.regionsError = failure.Error()
 		page, err = v.render(ctx, r, q)
