@@ -199,14 +199,24 @@ groups:
           summary: "{{ $labels.instance }} reports {{ $labels.code }}."
           description: Run "peerstat status" there for the cause and the fix.
 
-      # Present for a metric while a low p99 can be believed: the answer is converged, no region is
-      # missing from it, the fleet has not just shrunk, and the metric's feeders have not just fallen silent.
+      # The share of the last hour's nodes that are counted. Those that have stopped may have been the slow ones too.
+      - record: job:peerstat_counted_share:max
+        expr: |
+          max by (job, fleet) (
+            peerstat_answer_counted_nodes
+            / (peerstat_answer_expected_nodes + peerstat_answer_departed_nodes or peerstat_answer_expected_nodes)
+          )
+
+      # Present for a metric while a low p99 can be believed: the answer is converged, neither a region nor
+      # the hundredth of the nodes that decides p99 has gone missing from it, the fleet has not just shrunk,
+      # and the metric's feeders have not just fallen silent.
       - record: metric_kind:peerstat_trusted_coverage:max
         expr: |
           metric_kind:peerstat_coverage:max
           and on (job, fleet) (peerstat_answer_missing_regions == 0 and on (job, instance) peerstat_answer_status{status="converged"} == 1)
           unless metric_kind:peerstat_lost_coverage:max
           unless on (job, fleet) job:peerstat_shrunk:group
+          unless on (job, fleet) job:peerstat_counted_share:max < max_over_time(job:peerstat_counted_share:max[1h]) - 0.009
 
       # The p99 of five minutes, where that of the last minute is as high: one blip does not page, and
       # the alert ends soon after the trouble does.

@@ -131,15 +131,15 @@ func (ss *scrapers) append(b []byte) []byte {
 	defer ss.mu.Unlock()
 	b = wire.AppendInt(b, len(ss.last))
 	for key, at := range ss.last {
-		b = appendTime(binary.BigEndian.AppendUint64(b, key), at)
+		b = appendTime(binary.BigEndian.AppendUint64(b, uint64(key)), at)
 	}
 	return b
 }
 
-func readScrapes(r *wire.Reader) map[uint64]time.Time {
-	last := map[uint64]time.Time{}
+func readScrapes(r *wire.Reader) map[scraper]time.Time {
+	last := map[scraper]time.Time{}
 	for range r.Int(maxScrapers) {
-		key := r.Uint64()
+		key := scraper(r.Uint64())
 		last[key] = readTime(r)
 	}
 	return last

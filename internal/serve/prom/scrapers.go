@@ -2,8 +2,8 @@ package prom
 
 import (
 	"maps"
-	"net"
 	"net/http"
+	"net/netip"
 	"strconv"
 	"sync"
 	"time"
@@ -14,10 +14,12 @@ import (
 const (
 	// patience is how long a scrape waits for figures that must be fetched: half of Prometheus's default timeout.
 	patience = 5 * time.Second
-	// maxScrapers is how many pairs of a Prometheus and a page are remembered.
+	// maxScrapers is how many pairs of a connection and a page are remembered.
 	maxScrapers = 1024
 	// longestInterval is the longest between scrapes with which Prometheus still graphs a series well.
 	longestInterval = 2 * time.Minute
+	// goneAfter is how long a silent scraper keeps a new counter at zero.
+	goneAfter = longestInterval + patience
 )
 
 // timeoutOf returns the timeout that Prometheus, and what stands in for it, sends with a scrape.
@@ -31,13 +33,13 @@ func timeoutOf(r *http.Request) (timeout time.Duration, byPrometheus bool) {
 
 // A scrape is one request for a page.
 type scrape struct {
-	// previous is when the same Prometheus last scraped the same page, or zero.
+	// previous is a time since which every Prometheus that follows the page has scraped it, or zero.
 	at, previous time.Time
 }
 
-// counter returns what to show for a counter that began at born. PromQL's increase misses
-// all that a series holds in its first sample, which may be the whole of an outage. So a
-// Prometheus that is already scraping gets a zero first, and the value a scrape later.
+// counter returns what to show for a counter that began at born. PromQL's increase misses all that a series
+// holds in its first sample, which may be the whole of an outage, and counts it twice if a zero follows a value.
+// Neither an address nor a connection is sure to be one Prometheus, so all get a zero until each has had one.
 func (s scrape) counter(value float64, born time.Time) float64 {
 	if !s.previous.IsZero() && born.After(s.previous) {
 		return 0
@@ -45,11 +47,23 @@ func (s scrape) counter(value float64, born time.Time) float64 {
 	return value
 }
 
-// scrapers remembers when each Prometheus last scraped each page.
+// scraper is a connection that scrapes a page: 24 bits of the page's hash, 24 of the host's, and the port.
+type scraper uint64
+
+func scraperOf(r *http.Request) scraper {
+	from, _ := netip.ParseAddrPort(r.RemoteAddr) // Those without one pass for one scraper.
+	page, host := xxhash.Sum64String(r.URL.RequestURI())>>40, xxhash.Sum64String(from.Addr().String())>>40
+	return scraper(page<<40 | host<<16 | uint64(from.Port()))
+}
+
+func (s scraper) samePage(other scraper) bool        { return s>>40 == other>>40 }
+func (s scraper) samePageAndHost(other scraper) bool { return s>>16 == other>>16 }
+
+// scrapers remembers when each last scraped.
 type scrapers struct {
 	started time.Time // the process
 	mu      sync.Mutex
-	last    map[uint64]time.Time
+	last    map[scraper]time.Time
 }
 
 func (ss *scrapers) begin(r *http.Request) scrape {
@@ -57,20 +71,22 @@ func (ss *scrapers) begin(r *http.Request) scrape {
 	if _, byPrometheus := timeoutOf(r); !byPrometheus {
 		return s
 	}
-	host, _, _ := net.SplitHostPort(r.RemoteAddr)
-	key := xxhash.Sum64String(host + " " + r.URL.RequestURI())
+	this, knownHost := scraperOf(r), false
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
-	previous, known := ss.last[key]
-	s.previous = previous
-	if !known && s.at.Sub(ss.started) < longestInterval {
+	maps.DeleteFunc(ss.last, func(_ scraper, at time.Time) bool { return s.at.Sub(at) > goneAfter })
+	for other, at := range ss.last {
+		knownHost = knownHost || this.samePageAndHost(other)
+		if this.samePage(other) && (s.previous.IsZero() || at.Before(s.previous)) {
+			s.previous = at
+		}
+	}
+	isFirst := !knownHost && s.at.Sub(ss.started) < longestInterval
+	if isFirst && (s.previous.IsZero() || ss.started.Before(s.previous)) {
 		s.previous = ss.started // It may have been scraping an earlier process, and must see each counter start again.
 	}
-	if len(ss.last) == maxScrapers {
-		maps.DeleteFunc(ss.last, func(_ uint64, at time.Time) bool { return s.at.Sub(at) > followFor })
-	}
-	if len(ss.last) < maxScrapers || known {
-		ss.last[key] = s.at
+	if _, known := ss.last[this]; known || len(ss.last) < maxScrapers {
+		ss.last[this] = s.at
 	}
 	return s
 }

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -118,7 +119,10 @@ func serve(t testing.TB, s *script) pages {
 func (p pages) request(host, path string) *httptest.ResponseRecorder {
 	w, r := httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, path, nil)
 	if host != "" {
-		r.RemoteAddr = host + ":40000"
+		r.RemoteAddr = host
+		if !strings.Contains(host, ":") {
+			r.RemoteAddr += ":40000"
+		}
 		r.Header.Set("X-Prometheus-Scrape-Timeout-Seconds", "10")
 	}
 	p.mux.ServeHTTP(w, r)

@@ -194,7 +194,7 @@ func (t *tally) fetch(ctx context.Context, heads []api.Answer) (added bool) {
 		q.Window = time.Duration((float64(len(heads)) - 0.5) * heads[0].EpochSeconds * float64(time.Second)) // It is rounded up.
 	}
 	read(ctx, t.source, q, func(a api.Answer) {
-		if w := a.Window; len(heads) > 1 && (w == nil || w.Epochs != len(heads) || w.MissingEpochs > 0) {
+		if w := a.Window; len(heads) > 1 && (w == nil || w.Epochs != len(heads) || w.MissingEpochs > 0 || t.anyIncomplete(a)) {
 			return
 		}
 		t.add(a, heads)
@@ -252,6 +252,16 @@ func (t *tally) add(a api.Answer, heads []api.Answer) {
 			t.addRow(r, a.Epoch)
 		}
 	}
+}
+
+// anyIncomplete reports whether nodes lost input of any metric. A window gives only the most that did in one epoch, which cannot be added up.
+func (t *tally) anyIncomplete(a api.Answer) bool {
+	for r := range metricRows(a, t.query) {
+		if r.incomplete() > 0 {
+			return true
+		}
+	}
+	return false
 }
 
 func (t *tally) addIncomplete(a api.Answer) {

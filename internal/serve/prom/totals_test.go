@@ -139,9 +139,47 @@ func TestPrometheusSeesANewCounterAtZeroFirst(t *testing.T) {
 	s.status.Drops = map[string]uint64{"statsd_late": 5000}
 	both("", 5000)
 	both("10.0.0.1", 0)
-	both("10.0.0.1", 5000)
+	both("10.0.0.1", 0) // The other may be the same Prometheus, which must get no zero after a value.
 	both("10.0.0.2", 0)
+	both("10.0.0.1", 5000)
+	both("10.0.0.2", 5000)
 	both("10.0.0.3", 5000) // to a new Prometheus it is no news
+}
+
+func TestEachPrometheusOnOneHostGetsItsZero(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const fast, slow, gone = "10.0.0.1:1001", "10.0.0.1:1002", "10.0.0.1:1003"
+		s := running()
+		p := serve(t, s)
+		gets := func(from string, want float64) {
+			t.Helper()
+			time.Sleep(time.Second)
+			expect(t, p.scrape(from, "/metrics/fleet"), map[string]float64{`peerstat_fleet_total{metric="m"}`: want})
+		}
+		for _, from := range []string{fast, slow, gone} {
+			p.scrape(from, "/metrics/fleet")
+		}
+		s.finish(counting(api.Converged, sumOf(5000)))
+		gets(fast, 0)
+		gets(fast, 0)
+		gets(slow, 0)
+		time.Sleep(longestInterval + 5*time.Second)
+		gets(slow, 5000)
+		gets(gone, 5000)
+	})
+}
+
+func TestIncompleteNodesAreAddedUpOverEpochsThatAreReadLate(t *testing.T) {
+	const epochs = 16
+	short := map[string]api.Counter{"m": {Sum: big.NewInt(1), Incomplete: 1}}
+	s := running(slices.Repeat([]api.Answer{counting(api.Converged, short)}, epochs)...)
+	s.fetch = func(a api.Answer, q query.Query) (api.Answer, error) {
+		if q.Window > 0 {
+			a.Window = &api.Window{Epochs: int((q.Window + 9*time.Second) / (10 * time.Second))}
+		}
+		return a, nil
+	}
+	expect(t, get(t, s, "/metrics/fleet"), map[string]float64{`peerstat_incomplete_total{metric="m",kind="counter"}`: epochs})
 }
 
 func TestTotalsOfTheHeaviestGroupsIncludeTheirLightEpochs(t *testing.T) {
