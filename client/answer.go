@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"iter"
 	"mime"
@@ -139,11 +140,23 @@ func (c *Client) Answer(ctx context.Context, q Query) (api.Answer, error) {
 
 // History returns the final answers of the last hour, oldest first.
 // The query may not have an Epoch, a Wait, a MinCoverage, RegionCounts or Own.
+// If the agent has missed some epochs, it returns those that it has, and a *LacksError.
 func (c *Client) History(ctx context.Context, q Query) ([]api.Answer, error) {
 	r := q.request("history")
 	r.wait = 4 * gathering // for the many epochs
 	h, err := call[api.History](ctx, c, r)
+	if err == nil && len(h.Lacks) > 0 {
+		err = &LacksError{h.Lacks}
+	}
 	return h.Answers, err
+}
+
+// LacksError means that a history lacks epochs for which the fleet may have answers.
+type LacksError struct{ Epochs []api.Epochs }
+
+func (e *LacksError) Error() string {
+	return fmt.Sprintf("the agent has not been able to get some epochs from %d to %d: ask again, or ask another node",
+		e.Epochs[0].FirstEpoch, e.Epochs[len(e.Epochs)-1].LastEpoch)
 }
 
 // Watch yields each answer as the node gets it, replacements for an epoch included. The query may

@@ -16,10 +16,16 @@ import (
 // send starts a GET on a connection of its own, which is read only when its status is asked for.
 func (p *process) send(path string) (status func() int) {
 	p.t.Helper()
+	return p.sendHead("GET " + path + " HTTP/1.1")
+}
+
+// sendHead is send for any request line and headers.
+func (p *process) sendHead(head string) (status func() int) {
+	p.t.Helper()
 	conn, err := net.Dial("tcp", strings.TrimPrefix(p.url, "http://"))
 	testtool.Must(p.t, err)
 	p.t.Cleanup(func() { conn.Close() })
-	_, err = fmt.Fprintf(conn, "GET %s HTTP/1.1\r\nHost: localhost\r\n\r\n", path)
+	_, err = fmt.Fprintf(conn, "%s\r\nHost: localhost\r\n\r\n", head)
 	testtool.Must(p.t, err)
 	return func() int {
 		p.t.Helper()

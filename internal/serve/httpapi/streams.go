@@ -43,6 +43,7 @@ func (s *Server) watch(w http.ResponseWriter, r *http.Request) {
 	if r.Method == http.MethodHead {
 		return
 	}
+	heard := heardEpochs{upTo: s.agent.Latest().Epoch, beyond: map[int64]bool{}}
 	feed := s.agent.Watch(q.Candidates())
 	defer feed.Close()
 	beats := time.NewTicker(heartbeat)
@@ -53,6 +54,14 @@ func (s *Server) watch(w http.ResponseWriter, r *http.Request) {
 		return err
 	}
 	var told sentEvents
+	tell := func(epoch int64, page render.Page) error {
+		defer page.Release()
+		if !told.news(epoch, page) {
+			return nil
+		}
+		beats.Reset(heartbeat)
+		return send(w, "data: ", page, "\n\n")
+	}
 	for err := beat(); err == nil && http.NewResponseController(w).Flush() == nil; {
 		select {
 		case <-r.Context().Done():
@@ -63,13 +72,13 @@ func (s *Server) watch(w http.ResponseWriter, r *http.Request) {
 			if !open {
 				return
 			}
-			if !result.Repeat {
-				page := s.event(r.Context(), result, q)
-				if told.news(result.Epoch, page) {
-					beats.Reset(heartbeat)
-					err = send(w, "data: ", page, "\n\n")
-				}
-				page.Release()
+			missed, satOut := heard.passedOver(result), result.Total == nil && !result.Final
+			if satOut {
+				missed = append(missed, result.Epoch)
+			}
+			err = s.tellMissed(r.Context(), missed, q, tell)
+			if err == nil && !satOut && !result.Repeat {
+				err = tell(result.Epoch, s.event(r.Context(), result, q))
 			}
 		}
 	}

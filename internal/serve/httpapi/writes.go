@@ -16,7 +16,9 @@ func (s *Server) readings(w http.ResponseWriter, r *http.Request) {
 		s.refuse(w, http.StatusBadRequest, "http_bad_request", "this route takes no query parameters: the epoch and the readings go in the body")
 		return
 	}
-	s.withBody(w, r, func(body []byte) { s.record(w, body) })
+	if tooLarge := s.withBody(w, r, func(body []byte) { s.record(w, body) }); tooLarge {
+		_, _ = s.agent.Record(nil, &summary.Batch{Lost: true}) // fails only if the node takes no more writes
+	}
 }
 
 // prepare puts a write into its compact form. A body's maps together would take ten times its text.

@@ -1,0 +1,64 @@
+package httpapi
+
+// This file gives a stream its events for the epochs that the node missed, as it does while it is paused.
+
+import (
+	"context"
+	"maps"
+	"time"
+
+	"peerstat/internal/agent"
+	"peerstat/internal/figures/query"
+	"peerstat/internal/serve/render"
+)
+
+const (
+	// missedWait is how long a stream waits for the answers of missed epochs. It is less than a heartbeat.
+	missedWait = 3 * time.Second
+	// maxMissed is an hour of the usual epochs. A longer gap is more likely a step of the clock.
+	maxMissed = 360
+)
+
+// heardEpochs are those of which a stream's feed has said anything: all to upTo, and some beyond.
+type heardEpochs struct {
+	upTo   int64
+	beyond map[int64]bool
+}
+
+// passedOver notes a result, and returns the earlier epochs that have ended without one.
+// An epoch's first answer comes before the deadline of the one before, and the lack of an answer after it.
+func (h *heardEpochs) passedOver(r agent.Result) (missed []int64) {
+	ended := r.Epoch - 2
+	if r.Total == nil {
+		ended++
+	}
+	h.beyond[r.Epoch] = true
+	for epoch := max(h.upTo, ended-maxMissed) + 1; epoch <= ended; epoch++ {
+		if !h.beyond[epoch] {
+			missed = append(missed, epoch)
+		}
+	}
+	h.upTo = max(h.upTo, ended)
+	maps.DeleteFunc(h.beyond, func(epoch int64, _ bool) bool { return epoch <= h.upTo })
+	return missed
+}
+
+// tellMissed tells each epoch's answer if the node can fetch it soon, and else why there is none.
+func (s *Server) tellMissed(ctx context.Context, epochs []int64, q query.Query, tell func(int64, render.Page) error) error {
+	if len(epochs) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, missedWait)
+	defer cancel()
+	for _, epoch := range epochs {
+		q.Epoch = &epoch
+		page, err := s.view.ReadSpared(ctx, ctx, q)
+		if err != nil {
+			page = render.Refusal(s.agent.Answer(epoch), err.Error())
+		}
+		if err := tell(epoch, page); err != nil {
+			return err
+		}
+	}
+	return nil
+}
