@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"peerstat/internal/protocol/node"
 	"peerstat/internal/testtool/known"
@@ -57,6 +58,25 @@ func blip(f *fleet, silent []int) {
 	f.until(f.Now() + 2*f.Length)
 	for _, m := range without(f.all, silent...) {
 		f.Resume(m)
+	}
+}
+
+// afterRestarts cuts the nodes off in the epoch after others have stopped, which are back after some epochs.
+func afterRestarts(epochs int64) func(*fleet, []int) {
+	return func(f *fleet, silent []int) {
+		others, first := span(4, 7), f.At(f.Now())
+		f.stop(others...)
+		for epoch := first; epoch <= first+2; epoch++ {
+			f.until(max(f.midway(epoch), f.Now()))
+			for _, m := range others {
+				if epoch == first+epochs {
+					f.Start(m, scenario.SameDisk)
+				}
+			}
+			if epoch == first+1 {
+				cutOff(f, silent)
+			}
+		}
 	}
 }
 
@@ -128,7 +148,10 @@ func TestNewcomersDoNotTakeThePlacesOfSilentNodes(t *testing.T) {
 	}
 	each(t, changes, func(t *testing.T, change func(*short) []int) {
 		within(t, map[string][]int{"one region": {12}, "three": {12, 6, 4}}, func(t *testing.T, sizes []int) {
-			within(t, map[string]func(*fleet, []int){"cut off": cutOff, "crashed": crash, "lost in a blip": blip}, func(t *testing.T, silence func(*fleet, []int)) {
+			within(t, map[string]func(*fleet, []int){
+				"cut off": cutOff, "crashed": crash, "lost in a blip": blip,
+				"cut off after quick restarts": afterRestarts(0), "cut off after slow restarts": afterRestarts(2),
+			}, func(t *testing.T, silence func(*fleet, []int)) {
 				f := startShort(t, silence, sizes...)
 				running := change(f)
 				f.want(f.At(f.Now())+9, running, len(running), len(running)+len(f.silent))
@@ -163,6 +186,39 @@ func TestNodesThatWereCutOffExpectNoneThatWereReplacedMeanwhile(t *testing.T) {
 	f.pass(3)
 	heal()
 	f.wantWhole(f.At(f.Now())+9, slices.Concat(without(f.rest, old...), f.silent, f.spares))
+}
+
+func TestAFleetThatKeepsReplacingCrashedNodesKeepsItsMajority(t *testing.T) {
+	t.Parallel()
+	names := 0
+	f := startWith(t, inRegions(t, lossy, 12), sim.Options{Unfed: true, Configure: func(_ int, cfg *node.Config) {
+		names++
+		cfg.Name = fmt.Sprint("pod-", names)
+	}})
+	for epoch := int64(4); epoch < 34; epoch++ {
+		f.until(f.midway(epoch))
+		f.restart(8+int(epoch%4), scenario.EmptyDisk)
+	}
+	f.want(37, f.all, 12, 21)
+	f.wantWhole(f.At(f.Now()+41*time.Minute), f.all)
+}
+
+func TestARestartThatFailsOnceAddsNoNode(t *testing.T) {
+	t.Parallel()
+	f, some := unfed(t, 12), span(4, 7)
+	f.until(f.midway(4))
+	f.stop(some...)
+	for epoch := int64(5); epoch <= 8; epoch += 3 {
+		f.until(f.midway(epoch))
+		for _, m := range some {
+			f.Start(m, scenario.SameDisk)
+		}
+		if epoch == 5 {
+			f.until(f.midway(6))
+			crash(f, some)
+		}
+	}
+	f.wantWhole(18, f.all)
 }
 
 func TestSilentNodesThatReturnOrAreForgottenKeepNoPlaces(t *testing.T) {

@@ -58,16 +58,19 @@ func (r Roll) Idle() (idle int) {
 	return idle
 }
 
-// Nodes returns one key for each node, as if all were counted.
-func (r Roll) Nodes() Roll {
+// Split returns the nodes that are counted, and the others that sit out. Both have the keys of counted nodes.
+func (r Roll) Split() (counted, idle Roll) {
 	if r.Counted() == len(r) {
-		return r
+		return r, nil
 	}
-	nodes := make(Roll, len(r))
-	for i, k := range r {
-		nodes[i] = k &^ idleBit
+	for _, k := range r {
+		if k&idleBit == 0 {
+			counted = append(counted, k)
+		} else {
+			idle = append(idle, k&^idleBit)
+		}
 	}
-	return slices.Compact(nodes)
+	return counted, idle.Minus(counted)
 }
 
 // same reports whether two rolls are one in memory, which spares comparing them.

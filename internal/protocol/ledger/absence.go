@@ -12,10 +12,10 @@ import (
 
 // absences is who has vanished from a node's own region.
 type absences struct {
-	// epoch is that of the last total whose roll was known. Row and present are the region's in it.
+	// epoch is that of the last total whose roll was known. Row and counted are the region's in it.
 	epoch   int64
 	row     total.Region
-	present roll.Roll
+	counted roll.Roll
 	// groups are oldest first.
 	groups []absence
 }
@@ -30,44 +30,67 @@ type absence struct {
 
 // KeepPlaces takes an epoch's final total with the roll of the node's own region, and raises
 // that region's count if newcomers have filled the places of silent nodes.
-func (l *Ledger) KeepPlaces(t *total.Total, region string, keys roll.Roll) {
+func (s *Sync) KeepPlaces(t *total.Total, region string, keys roll.Roll) {
+	if s.keepPlaces(t, region, keys) {
+		s.spread() // No total shows this rise to the other regions.
+	}
+}
+
+func (l *Ledger) keepPlaces(t *total.Total, region string, keys roll.Roll) (raised bool) {
 	at, known := l.find(region)
 	regions := t.Regions()
 	i, heard := slices.BinarySearchFunc(regions, total.Region{Name: region}, total.Region.Compare)
 	if !known || !heard || keys.Counted() != regions[i].Counted || keys.Idle() != regions[i].Idle || l.Unsure {
-		return
+		return false
 	}
 	r, a, seen := &l.rows[at], &l.absences, regions[i]
-	// A newcomer reports its start in the next epoch, and so cancels a stop of this one.
-	seen.Idle = max(seen.Idle-seen.Stopping, 0)
+	counted, idle := keys.Split()
 	// Those that have been forgotten, or have aged out, are no longer in the count.
 	before := a.row
 	if l.closeOf(a.epoch) <= r.date {
 		before.Counted -= before.Leaving + before.Stopping // nor are those that went then
 	}
 	a.limit(r.unexplained(a.epoch, before), false)
-	if a.take(t.Epoch, seen, keys.Nodes(), l.IsMajority(t)) {
+	rejoined := a.take(t.Epoch, counted, seen.Starting, l.IsMajority(t))
+	// A silent node stays so until it is counted. A newcomer reports its start in the next epoch, and so cancels a stop of this one.
+	seen.Idle = max(seen.Idle-a.among(idle)-seen.Stopping, 0)
+	if a.row = seen; rejoined {
 		a.limit(r.unexplained(t.Epoch, seen), true)
 	}
-	if taken := a.silent() - r.unexplained(t.Epoch, seen); taken > 0 && a.silent() > 0 && l.closeOf(t.Epoch) > r.date {
-		r.nodes += taken
-		l.changed()
+	// Beyond 7/4 of those that are up, answers are partial anyway, and more would cost the majority that ageing needs.
+	taken := min(a.silent()-r.unexplained(t.Epoch, seen), (t.Counted+t.Idle)*7/4+l.Stopped(t.Epoch)-l.sum)
+	if taken <= 0 || a.silent() == 0 || l.closeOf(t.Epoch) <= r.date {
+		return false
 	}
+	r.nodes += taken
+	l.changed()
+	return true
 }
 
 // take notes who has gone and who is back. It reports whether the node has rejoined a majority, whose count then settles the unsure groups.
-func (a *absences) take(epoch int64, row total.Region, present roll.Roll, majority bool) (rejoined bool) {
+func (a *absences) take(epoch int64, counted roll.Roll, starts int, majority bool) (rejoined bool) {
 	gap := epoch != a.epoch+1
-	for i, g := range a.groups {
-		back := g.among.Common(present)
-		a.groups[i].silent, a.groups[i].among = g.silent-back, g.among.Minus(present)
+	// A start that brings no new name follows a stop, and that node has not gone.
+	stopped := max(a.row.Stopping-max(starts-len(counted.Minus(a.counted)), 0), 0)
+	for i, g := range slices.Backward(a.groups) {
+		back := g.among.Common(counted)
+		restarted := min(back, len(g.among)-g.silent, starts)
+		a.groups[i].silent, a.groups[i].among, starts = g.silent-back+restarted, g.among.Minus(counted), starts-restarted
 		rejoined = rejoined || g.unsure && back > 0
 	}
-	gone := a.present.Minus(present)
-	a.groups = append(a.groups, absence{gone, len(gone) - a.row.Leaving - a.row.Stopping, gap || !majority})
+	gone := a.counted.Minus(counted)
+	a.groups = append(a.groups, absence{gone, len(gone) - a.row.Leaving - stopped, gap || !majority})
 	a.groups = slices.DeleteFunc(a.groups, func(g absence) bool { return g.silent <= 0 })
-	a.epoch, a.row, a.present = epoch, row, present
+	a.epoch, a.counted = epoch, counted
 	return majority && (rejoined || gap)
+}
+
+// among returns how many of some nodes may be silent ones.
+func (a *absences) among(keys roll.Roll) (nodes int) {
+	for _, g := range a.groups {
+		nodes += min(g.among.Common(keys), g.silent)
+	}
+	return nodes
 }
 
 func (a *absences) silent() (nodes int) {
