@@ -25,5 +25,6 @@ After 1.8 s the node leaves the engine, so that no total waits for a process tha
 
 **Tests.** `TestAMassStopOfLargeSummariesLosesNone`, `TestAStopOnBusyHostsHandsOverTheOpenEpoch`, `TestAStopOutlastsACutOrAPauseOfItsPeers`, `TestTheClosedEpochOutlivesARestartOfTheWholeFleet`, `TestAStripeThatIsMadeDuringAStopOutlivesItsRoot`.
 
-**Cost.** The 18 large stops took 2.6 to 5.1 s, where they had taken 2.0 to 2.4 s. An agent with readings that nobody hears takes up to 22.5 s, so the unit and the DaemonSet allow 30 s. Every stop now sends the closed epoch's summary too.
+**Cost.** The 18 large stops took 2.6 to 5.1 s, where they had taken 2.0 to 2.4 s. Twenty ordinary stops in a fleet of 12 with 600 series took a median of 0.04 s, or 0.12 s at 10% loss, as at 78fb152.
+Stopping all 12 at once took 2.4 to 2.6 s, against 0.3 to 2.3 s. An agent with readings that nobody hears takes up to 22.5 s, so the unit and the DaemonSet allow 30 s. Every stop now sends the closed epoch's summary too.
 The hand-over message has new fields at its end, which 78fb152 ignores.

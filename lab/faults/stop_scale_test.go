@@ -4,36 +4,78 @@ import (
 	"testing"
 	"time"
 
+	"peerstat/internal/figures/summary"
+	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
 )
+
+// The spike covers the close of this epoch, which is also the first with series.
+const busyEpoch = 4
+
+// scaledInOnBusyHosts returns a fleet whose busy epoch is final, and the machines that stayed. If stop is set, about half have not.
+func scaledInOnBusyHosts(t *testing.T, o scenario.Options, stop bool) (f *tenanted, stay []int) {
+	o.CPU = scenario.CPU{Cost: 20 * time.Microsecond, Spike: 8, PerCore: 100, Batch: true}
+	f = startTenanted(t, o, 2000, 40, 40, 28, 16, 8, 4)
+	f.fed = busyEpoch - 1
+	f.after(2, 0)
+	var gone []int
+	for m := range 84 {
+		if f.random.IntN(2) == 0 && stop {
+			gone = append(gone, m)
+		}
+	}
+	stay = without(f.all, gone...)
+	f.watch(every(5, stay))
+	f.after(busyEpoch, 50*ms)
+	for _, m := range gone {
+		f.Stop(m)
+	}
+	f.after(busyEpoch+1, 8*time.Second)
+	return f, stay
+}
+
+func (f *tenanted) wantBusyEpochWhole(stay []int) {
+	f.t.Helper()
+	f.wantHits(busyEpoch)
+	f.want(busyEpoch, stay, len(f.all), len(f.all))
+}
 
 // The hosts keep up with the fleet's own work, as the case in which nobody stops shows. What a scale-in adds must not cost the epoch.
 func TestAScaleInOnBusyHostsKeepsTheClosedEpoch(t *testing.T) {
 	each(t, map[string]bool{"nobody stops": false, "about half stop": true}, func(t *testing.T, stop bool) {
 		inFleets(t, 6, func(t *testing.T, o scenario.Options) {
-			// The spike covers the close of this epoch, which is also the first with series.
-			const epoch = 4
-			o.CPU = scenario.CPU{Cost: 20 * time.Microsecond, Spike: 8, PerCore: 100, Batch: true}
-			f := startTenanted(t, o, 2000, 40, 40, 28, 16, 8, 4)
-			f.fed = epoch - 1
-			f.after(2, 0)
-			var gone []int
-			for m := range 84 {
-				if f.random.IntN(2) == 0 && stop {
-					gone = append(gone, m)
-				}
-			}
-			stay := without(f.all, gone...)
-			f.watch(every(5, stay))
-			f.after(epoch, 50*ms)
-			for _, m := range gone {
-				f.Stop(m)
-			}
-			f.after(epoch+1, 8*time.Second)
-			f.wantHits(epoch)
-			f.want(epoch, stay, len(f.all), len(f.all))
+			f, stay := scaledInOnBusyHosts(t, o, stop)
+			f.wantBusyEpochWhole(stay)
 		})
+	})
+}
+
+// In these fleets every node that some region's head knew in the stripe's best region has stopped.
+func TestAScaleInOnBusyHostsDoesNotSplitAStripe(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{279, 282, 303} {
+		f, _ := scaledInOnBusyHosts(t, scenario.Options{Day: scenario.Lossy, Seed: seed}, true)
+		counts := map[int]bool{}
+		for _, ended := range f.ended {
+			if hits, holder := ended[busyEpoch].Figures.Metric(summary.Counter, "hits"); hits != nil {
+				counts[holder.Counted] = true
+			}
+		}
+		if len(counts) != 1 {
+			t.Errorf("fleet %d: the watchers end on stripes of so many nodes: %v", seed, counts)
+		}
+	}
+}
+
+// One fleet in twenty shows this, and any change to the protocol changes which.
+func TestEveryScaleInOnBusyHostsKeepsTheClosedEpoch(t *testing.T) {
+	t.Parallel()
+	known.Race(t, "A large scale-in on overloaded hosts can leave nodes out of that epoch", "confirmed hits|want converged|another answer", func(t *testing.T) {
+		for _, seed := range []uint64{303, 314, 324} {
+			f, stay := scaledInOnBusyHosts(t, scenario.Options{Day: scenario.Lossy, Seed: seed}, true)
+			f.wantBusyEpochWhole(stay)
+		}
 	})
 }
 

@@ -3,6 +3,7 @@ package rollcall
 import (
 	"slices"
 
+	"peerstat/internal/base/ident"
 	"peerstat/internal/protocol/engine"
 )
 
@@ -10,7 +11,11 @@ import (
 // contacts have stopped. A bridge would also join the two, but none is used under strain.
 func (r *round) seekParent() {
 	headline := r.headline()
-	if r.lane == engine.Headline || headline == nil || !r.ladder.isTop() {
+	if r.lane == engine.Headline || headline == nil {
+		return
+	}
+	r.askForBestRegion(headline)
+	if !r.ladder.isTop() {
 		return
 	}
 	if headline.hasMajority && !r.polling.retested {
@@ -26,5 +31,24 @@ func (r *round) seekParent() {
 	if !slices.Contains(r.tree.hints, r.total.holder) {
 		r.tree.hint(r.total.holder)
 		r.alarm.next = r.now()
+	}
+}
+
+// askForBestRegion has the headline's giver name nodes of a stripe's best region, once those that the node knew there have failed.
+func (r *round) askForBestRegion(headline *round) {
+	l := r.ladder
+	if r.polling.askedBest || len(l.parents)+len(l.mates) > 0 || len(l.passed) == 0 || !headline.hasMajority || headline.giver == nil {
+		return
+	}
+	r.polling.askedBest = true
+	best := r.h.Self.ID.Region
+	for _, region := range r.h.Ledger.Sizes() {
+		if l.placeOf(region.ID).Compare(l.placeOf(best)) < 0 {
+			best = region.ID
+		}
+	}
+	if best != r.h.Self.ID.Region {
+		cluster := ident.ID{Region: best}.Prefix(ident.RegionDepth)
+		r.tree.probe(headline.giver.peer, candidate{cluster: cluster, point: l.lot().Point(best)}, silentTries)
 	}
 }
