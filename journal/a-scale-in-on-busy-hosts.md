@@ -10,13 +10,13 @@ With both mended, 16 of 60 fleets still lost writes. A stopping node acknowledge
 **Fix.** Where replies queue, a silent peer widens a hand-over by one, and not at all once a peer has the summary. The goodbye also goes to every peer that was heard during the stop, and has time for four more exchanges.
 
 A stripe could also split in two, since a region's head had lost all its contacts in the stripe's best region, and nobody searches under strain. It now asks the node that gave it the headline for others.
-That was 4 fleets of 150 before, and none after.
+That was 4 fleets of 150 before, and none after. Last, a stopping root left the engine after 1.8 s, just before its total was out. Where replies queue it now serves for longer, which took the failures from 8 of 150 to 3.
 
 **What failed.** Saying goodbye to every contact left 10 of 60, against 5 without: the datagrams cost more than they saved.
 
-**What is left.** In 8 fleets of 150 the answer or its stripe still lacks some nodes. Each candidate that has gone, and whose goodbye went to others, costs 3 s of silence, and two or three in a row outlast the freeze.
+**What is left.** In 3 fleets of 150 the answer or its stripe still lacks some nodes. Each candidate that has gone, and whose goodbye went to others, costs 3 s of silence, and two or three in a row outlast the freeze.
 Shorter waits or more probes are what made an earlier engine collapse under overload.
 
 **Tests.** `TestAScaleInOnBusyHostsKeepsTheClosedEpoch` and `TestAScaleInOnBusyHostsDoesNotSplitAStripe`. `TestEveryScaleInOnBusyHostsKeepsTheClosedEpoch` is expected to fail.
 
-**Cost.** On busy hosts a stop takes longer by four times the queueing delay, up to 1.5 s. A stripe's head that has lost its parents sends one more probe.
+**Cost.** On busy hosts a stop takes longer by four times the queueing delay, up to 1.5 s, for its goodbyes, and as much again if others still need it. A stripe's head that has lost its parents sends one more probe.

@@ -68,11 +68,11 @@ func TestAScaleInOnBusyHostsDoesNotSplitAStripe(t *testing.T) {
 	}
 }
 
-// One fleet in twenty shows this, and any change to the protocol changes which.
+// One fleet in fifty shows this, and any change to the protocol changes which.
 func TestEveryScaleInOnBusyHostsKeepsTheClosedEpoch(t *testing.T) {
 	t.Parallel()
 	known.Race(t, "A large scale-in on overloaded hosts can leave nodes out of that epoch", "confirmed hits|want converged|another answer", func(t *testing.T) {
-		for _, seed := range []uint64{303, 314, 324} {
+		for _, seed := range []uint64{211, 247, 283} {
 			f, stay := scaledInOnBusyHosts(t, scenario.Options{Day: scenario.Lossy, Seed: seed}, true)
 			f.wantBusyEpochWhole(stay)
 		}
