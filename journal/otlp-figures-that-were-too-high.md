@@ -42,6 +42,8 @@ Of the first 3,000 schedules 21 still failed, and 30,000 showed more. The test n
 
 `TestDeltasThatComeNewestFirstAreFlagged`, `TestASeriesWithAStartOfItsOwnKeepsStepWithTheOthers`, `TestAGaugeAndItsReplacementAreNotAddedWithoutAFlag` and `TestAStepOfASendersClockIsFlagged` show the bugs.
 
+The rules that kept series in step were later replaced by [one pace for all of them](one-pace-for-a-process.md).
+
 ## The cost
 
 A service that gains a process may have its gauges flagged until its older processes have reported again. A step of a sender's clock flags one interval.

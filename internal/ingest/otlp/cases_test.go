@@ -382,3 +382,12 @@ func TestAGaugeThatWaitedForTheAgentIsFlaggedAndNotRejected(t *testing.T) {
 	})
 	s.play(50).wantRightOrFlagged(t, 0, "g", 40)
 }
+
+func TestARepeatOfAProcessThatHasBeenReplacedChangesNothing(t *testing.T) {
+	s := script{}
+	for start, end := range map[int]int{3: 33, 33: 200} {
+		s.report("a", start+10, end, 10, func(at int) []string { return []string{metric("n", "sum", 2, point(start, at, valued(10*(at-start))))} })
+	}
+	s.post(104, request("a", metric("n", "sum", 2, point(3, 33, valued(300)))))
+	s.play(200).wantRight(t, 10, "n", 100)
+}

@@ -53,7 +53,7 @@ func slack(epoch time.Duration) time.Duration { return max(epoch, 2*time.Second)
 
 // lag returns how old a series' figures will be at the close, if it takes a report that is dated at.
 func (e *export) lag(s *series, at time.Duration) time.Duration {
-	return at + e.open.closes - e.now - (s.opened + e.cfg.Epoch)
+	return at + e.open.closes - e.now - (s.lane.opened + e.cfg.Epoch)
 }
 
 // isOwed reports whether growth since a time has had to wait for the agent.
@@ -68,19 +68,19 @@ func (e *export) isOvertaken(r reading, how relation) bool {
 	return p.At < e.open.opens || how == overlaps && len(sender.series[r.id]) > 0 && !sender.isShared(e.now)
 }
 
-// catchUp has the open epoch take a series' backlog, if a piece would leave it further behind than its sender's habits explain.
-func (e *export) catchUp(s *series, r reading, p piece, usual time.Duration, isInStep bool) {
-	epoch := e.cfg.Epoch
+// catchUp has the open epoch take a lane's backlog, if a new report would leave it further behind than its sender's habits explain.
+func (e *export) catchUp(s *series, r reading, p piece, usual time.Duration) {
+	epoch, l := e.cfg.Epoch, s.lane
 	allowed := s.sender.rhythm.habit(usual) + slack(epoch)
-	if !isInStep && len(s.waiting) == 0 && s.paid < p.from && e.lag(s, p.to) > allowed {
-		s.moveTo(p.from) // Nothing is known of the time between.
+	if l.isDrained() && l.paid < p.from && e.lag(s, p.to) > allowed {
+		l.moveTo(p.from) // Nothing is known of the time between.
 	}
 	lag := e.lag(s, p.to)
-	if e.isOwed(s.opened) {
-		s.owedLag = lag
+	if e.isOwed(l.opened) {
+		l.owedLag = lag
 	}
-	if lag > allowed || lag > usual+slack(epoch)/2 && lag <= s.owedLag+slack(epoch)/4 {
-		s.opened, s.owedLag = p.to-max(usual, e.now-e.open.opens), 0
+	if lag > allowed || lag > usual+slack(epoch)/2 && lag <= l.owedLag+slack(epoch)/4 {
+		l.opened, l.owedLag = p.to-max(usual, e.now-e.open.opens), 0
 		r.Flag()
 	}
 }

@@ -7,16 +7,25 @@ import (
 	"peerstat/internal/ingest/growth"
 )
 
-// pacer gives each epoch one epoch's length of a series' growth, whatever the sender's interval.
-// What a report covers beyond that waits for the next epochs. Its times are by the sender's clock.
+// lane gives each epoch one epoch's length of one process's growth of one metric, whatever its interval.
+// What a report covers beyond that waits in its series for the next epochs. Its times are by the sender's clock.
 //
 // An epoch that finds too little waiting is short. The next report then lands an epoch later than
 // it would have, so a sender whose reports fall near a close leaves one short epoch and no more.
-type pacer struct {
-	waiting []piece
-	// paid is the time up to which growth has been recorded, and opened is what that was when the epoch opened.
+type lane struct {
+	// from and at are the span of the latest report, unless it has had none.
+	from, at time.Duration
+	isEmpty  bool
+	// message is the one that began it.
+	message uint64
+	// start is the start time that a running total has kept from the report before, or zero.
+	start time.Duration
+	// paid is the time up to which growth is being recorded, and opened is what that was when the epoch opened.
 	paid, opened time.Duration
-	epoch        int64
+	// owedLag is how far behind the agent's last absence has left it.
+	owedLag time.Duration
+	// born is the epoch of its first report, and epoch the one that it is filling.
+	born, epoch int64
 	// splitter is that of its metric in that epoch.
 	splitter *growth.Splitter
 }
@@ -33,49 +42,34 @@ type piece struct {
 func (p piece) size() int { return 100 + 24*p.Buckets.Len() }
 
 // enter makes the epoch the one that is being filled.
-func (p *pacer) enter(epoch int64, splitter *growth.Splitter) {
-	p.epoch, p.opened, p.splitter = epoch, p.paid, splitter
+func (l *lane) enter(epoch int64, splitter *growth.Splitter) {
+	l.epoch, l.opened, l.splitter = epoch, l.paid, splitter
 }
 
-// covered is how much of the sender's time the epoch has taken.
-func (p *pacer) covered() time.Duration { return p.paid - p.opened }
+// isLedBy reports whether a point of this date is the first of a new report.
+func (l *lane) isLedBy(at time.Duration) bool { return l.isEmpty || at > l.at+jitter }
+
+// isDrained reports whether none of its time waits for a later epoch.
+func (l *lane) isDrained() bool { return l.paid >= l.at }
+
+// taken is how much of the sender's time the epoch has taken.
+func (l *lane) taken() time.Duration { return l.paid - l.opened }
 
 // moveTo goes on from another time, without adding to what the epoch has taken.
-func (p *pacer) moveTo(at time.Duration) { p.opened, p.paid = at-p.covered(), at }
+func (l *lane) moveTo(at time.Duration) { l.opened, l.paid = at-l.taken(), at }
 
-// skip leaves a span out. The growth that is waiting takes its place, and so is doubted.
-func (p *pacer) skip(from, to time.Duration) {
-	if len(p.waiting) == 0 {
-		p.moveTo(to)
-		return
-	}
-	p.moveTo(p.paid + to - from)
-	for i := range p.waiting {
-		w := &p.waiting[i]
-		w.from, w.to, w.doubted = w.from+to-from, w.to+to-from, true
-	}
-}
-
-// lose notes a span whose growth is lost. If growth waits before it, the epochs that reach it are flagged. Otherwise they have been.
-func (p *pacer) lose(hole piece) {
-	if len(p.waiting) > 0 {
-		p.waiting = append(p.waiting, hole)
-	}
-}
-
-// payUntil records the growth up to a time.
-func (p *pacer) payUntil(until time.Duration, record func(piece)) {
-	p.paid = max(p.paid, until)
-	for i := range p.waiting {
-		switch w := &p.waiting[i]; {
-		case w.to <= p.paid:
+// pay records the pieces' growth up to the lane's time, and returns what is left of them.
+func (l *lane) pay(waiting []piece, record func(piece)) []piece {
+	for i := range waiting {
+		switch w := &waiting[i]; {
+		case w.to <= l.paid:
 			record(*w)
-		case w.from < p.paid:
+		case w.from < l.paid:
 			part := *w
-			part.Total, w.Total = p.splitter.Split(w.Total, float64(p.paid-w.from)/float64(w.to-w.from))
-			w.from = p.paid
+			part.Total, w.Total = l.splitter.Split(w.Total, float64(l.paid-w.from)/float64(w.to-w.from))
+			w.from = l.paid
 			record(part)
 		}
 	}
-	p.waiting = slices.DeleteFunc(p.waiting, func(w piece) bool { return w.to <= p.paid })
+	return slices.DeleteFunc(waiting, func(w piece) bool { return w.to <= l.paid })
 }

@@ -25,6 +25,14 @@ import (
 
 var schedules = flag.Uint64("schedules", 150, "how many schedules of faults to run")
 
+// seedsWith returns the first seeds, and some that each showed a fault which those do not.
+func seedsWith(seeds ...uint64) []uint64 {
+	for seed := range *schedules {
+		seeds = append(seeds, seed)
+	}
+	return slices.Compact(slices.Sorted(slices.Values(seeds)))
+}
+
 // A schedule's faults strike from calmUntil to faultsUntil, once the agent has heard every sender twice. By healedFrom no flag is left.
 const calmUntil, faultsUntil, healedFrom, scheduleEnds = 200 * time.Second, 400 * time.Second, 900 * time.Second, 1000 * time.Second
 
@@ -333,12 +341,7 @@ func (tr *trial) checkFigures(opens time.Duration) {
 }
 
 func TestFaultsGiveNoWrongFigureAndLoseNothingAcknowledged(t *testing.T) {
-	// Each of these showed a fault that the first schedules do not.
-	seeds := []uint64{523, 1002, 1010, 1072, 1197, 1204, 1311, 1766, 2027, 2703, 3278, 4405, 4437, 5703, 6179, 6327, 6736, 8805, 10149, 14558, 15174, 16856, 17264, 19458, 23690}
-	for seed := range *schedules {
-		seeds = append(seeds, seed)
-	}
-	for _, seed := range slices.Compact(slices.Sorted(slices.Values(seeds))) {
+	for _, seed := range seedsWith(523, 1002, 1010, 1072, 1197, 1204, 1311, 1766, 2027, 2703, 3278, 4405, 4437, 5703, 6179, 6327, 6736, 8805, 10149, 14558, 15174, 16856, 17264, 19458, 23690) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			rng := rand.New(rand.NewPCG(seed, 12))

@@ -27,12 +27,13 @@ type series struct {
 	confirmed bool
 	// mislabelled is set from a restart under other choices until its next point. Nothing is recorded under its labels meanwhile.
 	mislabelled bool
-	// born is the epoch of its first point.
-	born int64
+	// epoch is the last one that it has been asked to fill.
+	epoch int64
 
-	pacer
-	// owedLag is how far behind the agent's last absence has left it.
-	owedLag time.Duration
+	// lane paces a counter or a histogram. waiting is its growth that has not been recorded, and given how far it has been.
+	lane    *lane
+	waiting []piece
+	given   time.Duration
 	// total is a cumulative series' ID in the table, and origin the start time that it has there.
 	total  uint64
 	origin time.Duration
@@ -129,47 +130,66 @@ func (s *series) tolerance(epoch time.Duration) time.Duration {
 
 // known returns the time up to which the series' growth is known. A report of deltas leaves out the series that did not grow.
 func (s *series) known(now time.Duration) time.Duration {
-	if s.isDelta && s.sender.feeding && !s.sender.isShared(now) && s.sender.until > s.at+s.interval/2 {
+	switch {
+	case !s.isDelta:
+		return s.at
+	case s.sender.feeding && !s.sender.isShared(now) && s.sender.until > s.lane.at+s.interval/2:
 		return s.sender.until
 	}
-	return s.at
+	return max(s.at, s.lane.at)
+}
+
+// covered is how much of the series' time the epoch has taken.
+func (s *series) covered(now time.Duration) time.Duration {
+	return min(s.lane.paid, s.known(now)) - s.lane.opened
 }
 
 // pay records what the open epoch is due of the series' growth.
 func (s *series) pay(m *growth.Metric, now, epoch time.Duration) {
-	until, known := s.opened+epoch, s.known(now)
-	if len(s.waiting) > 0 && s.interval > 0 && s.at-until > s.longest()+slack(epoch) {
+	l := s.lane
+	until, known := l.opened+epoch, s.known(now)
+	if len(s.waiting) > 0 && s.interval > 0 && s.at-until > max(s.longest(), s.sender.interval)+slack(epoch) {
 		m.Flag() // The figures are older than the interval explains.
 	}
 	switch {
 	case known <= until+s.tolerance(epoch):
 		until = known
-	case len(s.waiting) == 0 && s.at <= s.opened: // An idle series keeps up with its sender.
-		s.moveTo(max(known-max(s.period(), epoch), s.opened) + s.covered())
-		until = s.opened + epoch
+	case l.at <= l.opened: // An idle metric keeps up with its sender.
+		l.moveTo(max(known-max(s.period(), epoch), l.opened) + l.taken())
+		until = l.opened + epoch
 	}
-	s.record(m, until)
+	if min(max(until, l.paid), known) > max(s.given, s.at) && len(s.waiting) == 0 && !s.mislabelled {
+		m.Add(s.labels, growth.Total{}) // That tells an idle series from a silent one.
+	}
+	s.record(m, until, epoch)
+	s.given = min(l.paid, known)
 }
 
 // flush records all the growth that is waiting, which is more than the epoch's own.
-func (s *series) flush(m *growth.Metric) {
+func (s *series) flush(m *growth.Metric, epoch time.Duration) {
 	m.Flag()
-	s.record(m, s.at)
+	s.record(m, max(s.at, s.lane.at), epoch)
 }
 
-// record records the growth up to a time. An idle series gives a zero, which tells it from a silent one.
-func (s *series) record(m *growth.Metric, until time.Duration) {
-	if until > max(s.paid, s.at) && len(s.waiting) == 0 && !s.mislabelled {
-		m.Add(s.labels, growth.Total{})
-	}
-	s.payUntil(until, func(p piece) {
-		if p.doubted {
+// record records the growth up to a time, or as far as the lane's other series have.
+func (s *series) record(m *growth.Metric, until, epoch time.Duration) {
+	l := s.lane
+	l.paid = max(l.paid, until)
+	s.waiting = l.pay(s.waiting, func(p piece) {
+		if p.doubted || p.Value > 0 && p.from < l.opened-epoch/20 {
 			m.Flag()
 		}
 		if !p.doubted || p.Value > 0 {
 			m.Add(s.labels, p.Total)
 		}
 	})
+}
+
+// lose notes a span whose growth is lost. If growth waits before it, the epochs that reach it are flagged. Otherwise they have been.
+func (s *series) lose(hole piece) {
+	if s.lane.paid < hole.from {
+		s.waiting = append(s.waiting, hole)
+	}
 }
 
 // isDue reports whether the series' next point should arrive before a close.
@@ -194,8 +214,8 @@ func (s *series) isOver(now, epoch time.Duration) bool {
 		return growth.Slow(silence, period)
 	case s.isDelta && s.sender.anchors[s.key] == s:
 		return silence > idleAnchor || now-s.sender.heard > s.sender.patience(epoch)
-	case leftOut && s.isDelta:
-		return true
+	case leftOut && s.isDelta: // The last of a lane may be another process's, whose next report will show that.
+		return !isAbout(s.at, s.lane.at) || growth.Slow(silence, period)
 	case leftOut && s.sender.heard-s.heard > (silentReports-1)*period && silence > silentReports*period+epoch:
 		return true
 	}

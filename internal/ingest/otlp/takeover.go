@@ -34,7 +34,7 @@ func (a arrival) mayReplace(s *series) bool {
 		return s.at < a.start || feeding && (s.at < a.at || s.heard < a.heard)
 	}
 	hasExited := s.interval < s.before-s.before/20 // Its last report came out of turn.
-	return feeding && s.covered() > 0 && (s.at <= a.start+jitter || hasExited && s.at < a.at)
+	return feeding && s.lane.taken() > 0 && (s.at <= a.start+jitter || hasExited && s.at < a.at)
 }
 
 // arrive notes a series' point, which is about to be taken.
@@ -48,8 +48,11 @@ func (e *export) arrive(s *series, r reading) {
 
 // enlist makes the open epoch the one that a series is filling.
 func (e entry) enlist(s *series) {
+	if s.lane != nil && s.lane.epoch != e.open.epoch {
+		s.lane.enter(e.open.epoch, e.splitterOf(s.key))
+	}
 	if s.epoch != e.open.epoch {
-		s.enter(e.open.epoch, e.splitterOf(s.key))
+		s.epoch = e.open.epoch
 		e.open.fillers[s.serviceMetric()] = append(e.open.fillers[s.serviceMetric()], s)
 	}
 }

@@ -1,0 +1,138 @@
+package otlp
+
+// This file finds the lane of each point. If one series of a process were ahead of another, traffic that moves between them would count in both, or in neither.
+
+import (
+	"slices"
+	"time"
+
+	"peerstat/internal/figures/summary"
+)
+
+// maxLanes bounds the lanes of one sender's metric that a point is compared with.
+const maxLanes = 256
+
+// find returns the latest of some lanes that fits, or nil.
+func find(lanes []*lane, fits func(*lane) bool) (latest *lane) {
+	for _, l := range lanes {
+		if fits(l) && (latest == nil || l.at > latest.at) {
+			latest = l
+		}
+	}
+	return latest
+}
+
+func isAbout(a, b time.Duration) bool { return (a - b).Abs() <= jitter }
+
+// hasReportOf reports whether the lane's latest report is a point's. Workers that were forked together report within milliseconds of each other,
+// so a date that is only near counts within one message alone.
+func (l *lane) hasReportOf(r reading) bool {
+	return l.at == r.point.At || l.message == r.message && isAbout(l.at, r.point.At)
+}
+
+// laneOfReport returns the lane that has had other points of this one's report, or nil.
+func laneOfReport(r reading) *lane {
+	return find(r.resource.sender.lanes[r.Key], func(l *lane) bool { return l.hasReportOf(r) })
+}
+
+// laneOf returns the lane for a point that covers a span, or nil if it needs a new one. If the point is known to follow on in a series, that is given.
+func (e *export) laneOf(r reading, from time.Duration, followed *series) *lane {
+	sender, at := r.resource.sender, r.point.At
+	lanes := sender.lanes[r.Key]
+	if l := find(lanes, func(l *lane) bool { return l.hasReportOf(r) && isAbout(l.from, from) }); l != nil {
+		return l
+	}
+	if followed != nil && isAbout(followed.at, followed.lane.at) {
+		return followed.lane
+	}
+	latest := find(lanes, func(*lane) bool { return true })
+	if latest != nil && at <= latest.from+jitter && from < at && !sender.isShared(e.now) {
+		return latest // It has been overtaken.
+	}
+	if l := laneOfReport(r); l != nil || followed != nil || from >= at {
+		return l
+	}
+	if l := find(lanes, func(l *lane) bool { return isAbout(l.at, from) }); l != nil {
+		return l
+	}
+	// The process has been idle, has lost reports, or has been replaced.
+	if sender.isShared(e.now) {
+		return find(lanes, func(l *lane) bool { return l.at < from })
+	}
+	if latest == nil || latest.at > from+(at-from)/4 {
+		return nil
+	}
+	return latest
+}
+
+// place puts a series into a lane, or into a new one, and makes the open epoch the one that it fills.
+func (e *export) place(s *series, l *lane, from time.Duration) {
+	old := s.lane
+	if old != nil {
+		e.enlist(s)
+	}
+	switch {
+	case l == nil && old != nil: // It goes on by itself from the same time.
+		l = new(*old)
+		l.from, l.at, l.paid = s.at-s.interval, s.at, max(l.opened, min(l.paid, s.at))
+		s.sender.addLane(s.key, l)
+	case l == nil:
+		l = &lane{born: e.open.epoch, paid: from, from: from, at: from, isEmpty: true}
+		s.sender.addLane(s.key, l)
+	}
+	s.lane = l
+	e.enlist(s)
+	if old == nil || old == l {
+		return
+	}
+	if apart := (old.opened - l.opened).Abs(); apart > e.cfg.Epoch/20 {
+		e.shortfalls.last(s.key, e.open.closes+min(apart, s.period()))
+	}
+}
+
+func (s *sender) addLane(key summary.Key, l *lane) {
+	lanes := s.lanes[key]
+	s.lanes[key] = append(lanes[max(len(lanes)+1-maxLanes, 0):], l)
+}
+
+// sweepLanes forgets the lanes that have no series.
+func (s *sender) sweepLanes() {
+	inUse := map[*lane]bool{}
+	for one := range s.all() {
+		inUse[one.lane] = true
+	}
+	for key, lanes := range s.lanes {
+		s.lanes[key] = slices.DeleteFunc(lanes, func(l *lane) bool { return !inUse[l] })
+		if len(s.lanes[key]) == 0 {
+			delete(s.lanes, key)
+		}
+	}
+}
+
+// runsBeside reports whether another process has reported a metric within a span that follows on in a lane.
+func (s *sender) runsBeside(key summary.Key, l *lane, p piece) bool {
+	return isAbout(l.at, p.from) && slices.ContainsFunc(s.lanes[key], func(other *lane) bool {
+		return other != l && min(other.at, p.to)-max(other.from, p.from) > jitter
+	})
+}
+
+// seriesIn returns the series with an ID that a lane has, or nil.
+func (s *sender) seriesIn(l *lane, id uint64) *series {
+	for _, one := range s.series[id] {
+		if one.lane == l {
+			return one
+		}
+	}
+	return nil
+}
+
+// lead takes the first piece of a lane's next report, which sets the pace for the others.
+func (e *export) lead(s *series, r reading, p piece, usual time.Duration) {
+	l, sender, span := s.lane, s.sender, p.to-p.from
+	if s.isDelta && !l.isEmpty && sender.runsBeside(s.key, l, p) {
+		sender.sharedUntil = e.now + sender.patience(e.cfg.Epoch)
+	}
+	sender.hasTimer = sender.hasTimer || span > 0 && (span-(l.at-l.from)).Abs() <= span/50
+	e.catchUp(s, r, p, usual)
+	l.from, l.message, l.start, l.isEmpty = p.from, r.message, 0, false
+}
