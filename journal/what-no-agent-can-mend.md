@@ -1,6 +1,6 @@
-# Two OTLP faults that no agent can mend
+# Three OTLP faults that no agent can mend
 
-Found by the review of 78fb152.
+The first two were found by the review of 78fb152, and the third by a tester, on real agents.
 
 ## Growth that comes late
 
@@ -20,3 +20,10 @@ A Collector splits a report in two, and one request is lost. An SDK leaves out t
 OTLP numbers neither reports nor their parts. Flagging every series that is left out would flag a counter of errors for ever.
 
 `TestALostPartOfADeltaReportIsFlagged` is expected to fail.
+
+## A restart that does not look like one
+
+A process with no `service.instance.id` restarts, and its first total of a small series is no lower than the old one's last. It may have counted all that anew, or be observing the same total, as a host's counters are.
+Only the rise is sure to be growth, so the rest is left out and the epoch is flagged. The whole total counts if the new process has already reported without that series.
+
+`TestAProcessThatOutgrowsItsPredecessorAtOnceLosesNothing` is expected to fail.

@@ -391,3 +391,18 @@ func TestARepeatOfAProcessThatHasBeenReplacedChangesNothing(t *testing.T) {
 	s.post(104, request("a", metric("n", "sum", 2, point(3, 33, valued(300)))))
 	s.play(200).wantRight(t, 10, "n", 100)
 }
+
+// A new process that observes its predecessor's total sends the same bytes, and for it the rise is all the growth.
+func TestAProcessThatOutgrowsItsPredecessorAtOnceLosesNothing(t *testing.T) {
+	s := script{}
+	for at, p := range map[int]string{13: point(3, 13, valued(10)), 23: point(3, 23, valued(20)), 34: point(24, 34, valued(100))} {
+		s.post(at, request("", metric("n", "sum", 2, p)))
+	}
+	epochs := s.play(40)
+	epochs.wantRightOrFlagged(t, 30, "n", 100)
+	known.Bug(t, "A restarted OTLP process with no id can lose growth", "add up to 100 of 120", func(t *testing.T) {
+		if total := epochs.total("n"); total != 120 {
+			t.Errorf("the epochs add up to %v of 120", total)
+		}
+	})
+}
