@@ -12,7 +12,7 @@ import (
 	"peerstat/lab/sim"
 )
 
-// short is a fleet of which four nodes of the first region are silent. Four spares have new names.
+// short is a fleet of which four nodes of one region are silent. Four spares in it have new names.
 type short struct {
 	*fleet
 	silent, rest, spares []int
@@ -23,7 +23,7 @@ func startShort(t *testing.T, silence func(f *fleet, silent []int), sizes ...int
 	f := &short{silent: span(8, 12)}
 	f.rest = without(span(0, len(s.Nodes)), f.silent...)
 	for i := range 4 {
-		f.spares = append(f.spares, s.AddSpare(0, 0))
+		f.spares = append(f.spares, s.AddSpare(8, s.Nodes[8].Region))
 		s.Nodes[f.spares[i]].Name = fmt.Sprint("new-", i)
 	}
 	f.fleet = startWith(t, s, sim.Options{Unfed: true})
@@ -186,6 +186,35 @@ func TestNodesThatWereCutOffExpectNoneThatWereReplacedMeanwhile(t *testing.T) {
 	f.pass(3)
 	heal()
 	f.wantWhole(f.At(f.Now())+9, slices.Concat(without(f.rest, old...), f.silent, f.spares))
+}
+
+func TestANodeThatWasAwayKeepsNoPlacesThatTheFleetHasGivenUp(t *testing.T) {
+	const away = 11
+	mates := span(8, away)
+	each(t, map[string]func(f *fleet) (back func()){
+		"cut off": func(f *fleet) func() { return f.Cut(scenario.Nodes(away)) },
+		"paused":  func(f *fleet) func() { f.Pause(away); return func() { f.Resume(away) } },
+	}, func(t *testing.T, leave func(*fleet) func()) {
+		within(t, map[string]bool{"its mates are forgotten": true, "its mates stop": false}, func(t *testing.T, forgotten bool) {
+			f := startShort(t, func(*fleet, []int) {}, 8, 4)
+			if forgotten {
+				crash(f.fleet, mates)
+				f.pass(3)
+			}
+			back := leave(f.fleet)
+			f.pass(2)
+			if !forgotten {
+				f.stop(mates...)
+			} else if err := f.forget(0, 1, 1); err != nil {
+				t.Fatal(err)
+			}
+			f.pass(1)
+			f.startAll(f.spares[:3], scenario.EmptyDisk)
+			f.pass(3)
+			back()
+			f.wantWhole(f.At(f.Now())+9, slices.Concat(f.rest, []int{away}, f.spares[:3]))
+		})
+	})
 }
 
 func TestAFleetThatKeepsReplacingCrashedNodesKeepsItsMajority(t *testing.T) {

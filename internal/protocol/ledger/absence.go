@@ -16,6 +16,8 @@ type absences struct {
 	epoch   int64
 	row     total.Region
 	counted roll.Roll
+	// side is how many nodes that total counted, if it was a minority's.
+	side int
 	// groups are oldest first.
 	groups []absence
 }
@@ -50,12 +52,23 @@ func (l *Ledger) keepPlaces(t *total.Total, region string, keys roll.Roll) (rais
 	if l.closeOf(a.epoch) <= r.date {
 		before.Counted -= before.Leaving + before.Stopping // nor are those that went then
 	}
-	a.limit(r.unexplained(a.epoch, before), false)
-	rejoined := a.take(t.Epoch, counted, seen.Starting, l.IsMajority(t))
+	a.limit(r.unexplained(a.epoch, before))
+	majority, old := l.IsMajority(t), t.Counted
+	for _, region := range regions {
+		old -= region.Starting
+	}
+	healed := a.take(t.Epoch, counted, seen.Starting, majority) || a.side > 0 && old > a.side
 	// A silent node stays so until it is counted. A newcomer reports its start in the next epoch, and so cancels a stop of this one.
 	seen.Idle = max(seen.Idle-a.among(idle)-seen.Stopping, 0)
-	if a.row = seen; rejoined {
-		a.limit(r.unexplained(t.Epoch, seen), true)
+	a.row, a.side = seen, 0
+	if !majority {
+		a.side = t.Counted
+	} else if healed {
+		// While this node was away, the majority may have seen nodes replaced, or forgotten them.
+		a.limit(r.unexplained(t.Epoch, seen))
+		for i := range a.groups {
+			a.groups[i].unsure = false
+		}
 	}
 	// Beyond 7/4 of those that are up, answers are partial anyway, and more would cost the majority that ageing needs.
 	taken := min(a.silent()-r.unexplained(t.Epoch, seen), (t.Counted+t.Idle)*7/4+l.Stopped(t.Epoch)-l.sum)
@@ -67,8 +80,8 @@ func (l *Ledger) keepPlaces(t *total.Total, region string, keys roll.Roll) (rais
 	return true
 }
 
-// take notes who has gone and who is back. It reports whether the node has rejoined a majority, whose count then settles the unsure groups.
-func (a *absences) take(epoch int64, counted roll.Roll, starts int, majority bool) (rejoined bool) {
+// take notes who has gone and who is back. It reports whether this node has been away: it has missed an epoch, or sees unsure nodes again.
+func (a *absences) take(epoch int64, counted roll.Roll, starts int, majority bool) (away bool) {
 	gap := epoch != a.epoch+1
 	// A start that brings no new name follows a stop, and that node has not gone.
 	stopped := max(a.row.Stopping-max(starts-len(counted.Minus(a.counted)), 0), 0)
@@ -76,13 +89,13 @@ func (a *absences) take(epoch int64, counted roll.Roll, starts int, majority boo
 		back := g.among.Common(counted)
 		restarted := min(back, len(g.among)-g.silent, starts)
 		a.groups[i].silent, a.groups[i].among, starts = g.silent-back+restarted, g.among.Minus(counted), starts-restarted
-		rejoined = rejoined || g.unsure && back > 0
+		away = away || g.unsure && back > 0
 	}
 	gone := a.counted.Minus(counted)
-	a.groups = append(a.groups, absence{gone, len(gone) - a.row.Leaving - stopped, gap || !majority})
+	a.groups = append(a.groups, absence{gone, len(gone) - a.row.Leaving - stopped, !majority})
 	a.groups = slices.DeleteFunc(a.groups, func(g absence) bool { return g.silent <= 0 })
 	a.epoch, a.counted = epoch, counted
-	return majority && (rejoined || gap)
+	return away || gap
 }
 
 // among returns how many of some nodes may be silent ones.
@@ -100,13 +113,12 @@ func (a *absences) silent() (nodes int) {
 	return nodes
 }
 
-// limit writes off the nodes that have been silent longest, until only so many are left. To settle, it takes only the unsure, and is sure of the rest.
-func (a *absences) limit(nodes int, settle bool) {
+// limit writes off the nodes that have been silent longest, until only so many are left.
+func (a *absences) limit(nodes int) {
 	excess := a.silent() - nodes
 	for i, g := range a.groups {
-		if off := min(excess, g.silent); off > 0 && (g.unsure || !settle) {
+		if off := min(excess, g.silent); off > 0 {
 			a.groups[i].silent, excess = g.silent-off, excess-off
 		}
-		a.groups[i].unsure = g.unsure && !settle
 	}
 }
