@@ -398,7 +398,7 @@ func TestAProcessThatOutgrowsItsPredecessorAtOnceLosesNothing(t *testing.T) {
 	for at, p := range map[int]string{13: point(3, 13, valued(10)), 23: point(3, 23, valued(20)), 34: point(24, 34, valued(100))} {
 		s.post(at, request("", metric("n", "sum", 2, p)))
 	}
-	epochs := s.play(40)
+	epochs := s.play(50)
 	epochs.wantRightOrFlagged(t, 30, "n", 100)
 	known.Bug(t, "A restarted OTLP process with no id can lose growth", "add up to 100 of 120", func(t *testing.T) {
 		if total := epochs.total("n"); total != 120 {
