@@ -8,6 +8,8 @@
 
 **Fix.** A node always saves its own summaries. The rolls keep the copies from counting twice. It still drops those that it adopted and passed on, or a fleet's disks would hold the square of its size.
 
-**Test.** `TestARestartOfTheWholeFleetOutlivesTheDiskOfTheLastToStop`.
+Another tester found that the next process's first save, after 2 s, erased them, so that a crash then lost the epoch. It now keeps what it restored for as long as that can count.
+
+**Tests.** `TestARestartOfTheWholeFleetOutlivesTheDiskOfTheLastToStop` and `TestSavedReadingsOutliveACrashOfTheNextProcess`.
 
 **Cost.** After every clean restart the new process offers up to three summaries that a total may have already. The layout of the state is the same.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"peerstat/internal/figures/summary"
+	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
 )
@@ -108,4 +109,42 @@ func TestAStopOfTheYoungerCloneLeavesTheEpochToTheOlder(t *testing.T) {
 		f.confirm([]int{firstOfName})
 		f.wantRequests(f.wantWhole(5, f.all), 1, 0)
 	}
+}
+
+// A supervisor that stops a hung process wakes it too. It has not heard of its replacement by then.
+func TestAHungProcessThatIsStoppedLeavesTheEpochToItsReplacement(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(8) {
+		// What was sent to it meanwhile is lost, as when its socket is full.
+		f, _, back := replaced(t, seed, func(f *fleet) func() {
+			heal, resume := cutFirst(f), pauseFirst(f)
+			return func() {
+				heal()
+				resume()
+			}
+		})
+		back()
+		f.Stop(firstOfName)
+		f.wantRequests(f.final(8, span(0, 3)), 1000, 0)
+	}
+}
+
+func TestAReplacementThatJoinsLateConfirmsNothingForItsPredecessorsEpoch(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "A replacement that joins late can lose its first writes", "confirms a write too", func(t *testing.T) {
+		s := inRegions(t, ordinary, 6, 3)
+		twin := s.AddSpare(firstOfName, 0)
+		f := startWith(t, s, sim.Options{Unfed: true, Unchecked: true})
+		f.until(f.Open(5) - time.Second)
+		heal := f.Cut(scenario.Nodes(twin))
+		f.Start(twin, scenario.EmptyDisk)
+		f.until(f.Open(5) + 500*ms)
+		f.confirm([]int{firstOfName})
+		f.stop(firstOfName)
+		heal()
+		f.until(f.midway(5))
+		if r := f.request(twin, 1000); r.Counted {
+			t.Error("the second process confirms a write too")
+		}
+	})
 }

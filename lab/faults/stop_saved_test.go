@@ -87,3 +87,20 @@ func TestARootThatRestartsGetsTheTotalThatItMade(t *testing.T) {
 		f.wantRequests(f.wantWhole(3, f.all), 3, 0)
 	}
 }
+
+// The new processes save their state 2 s after they start.
+func TestSavedReadingsOutliveACrashOfTheNextProcess(t *testing.T) {
+	t.Parallel()
+	f := unfed(t, 3, 3, 3)
+	f.until(f.Open(4) + 100*ms)
+	f.confirm(f.all)
+	f.stop(f.all...)
+	for _, m := range f.all {
+		f.Start(m, scenario.SameDisk)
+	}
+	f.until(f.Now() + 3*time.Second)
+	for _, m := range f.all {
+		f.restart(m, scenario.SameDisk)
+	}
+	f.wantRequests(f.final(4, f.all), 9, 9)
+}

@@ -37,6 +37,8 @@ type leaf struct {
 	encoded []byte
 	// precious is set if it has readings, or says that its node has left.
 	precious bool
+	// restored is set if an earlier process saved it.
+	restored bool
 	// given is set once the engine has it, and counted once a majority's total is known to.
 	given, counted bool
 }

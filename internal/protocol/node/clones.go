@@ -97,6 +97,12 @@ func (n *Node) rival() (link.Addr, bool) {
 	return n.clones.oldest()
 }
 
+// mayBeReplaced reports whether the process has just woken from a stall, and so may have a clone that it has yet to hear of.
+func (n *Node) mayBeReplaced() bool {
+	woke := n.standing.lateness.wokeAt
+	return woke != 0 && n.now.Mono < woke+n.callGap()
+}
+
 // claim is what a clone's call says of the epoch that was open for it.
 type claim struct {
 	// stated is unset in a call from 78fb152, which yields to no claim.

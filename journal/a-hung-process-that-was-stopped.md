@@ -1,0 +1,16 @@
+# A hung process that was stopped
+
+**Found by** a tester, on real agents.
+
+**How it showed.** An agent hung, and was replaced under its name at another address. It then got SIGTERM and SIGCONT, as from systemd. The replacement's confirmed write was missing from a `converged` answer, with no flag, in 3 runs of 4.
+
+**Cause.** The old process began its stop before it had heard of the new one. It handed over an empty summary, which displaced the other's.
+
+**Fix.** A process that stops within a tenth of an epoch of waking from a stall hands over only the epochs for which it has confirmed writes.
+
+**Test.** `TestAHungProcessThatIsStoppedLeavesTheEpochToItsReplacement`.
+
+**Cost.** Such a stop, with nothing confirmed, counts as a crash: the node stays expected.
+
+**Not mended.** A pause of under 5 s is no stall. And the tester's second case stands: a replacement that joins only after the old process has handed the epoch over takes that epoch too.
+The peers that hold the old summary could tell it, but it may confirm a write before it meets one. No fix has been built. `TestAReplacementThatJoinsLateConfirmsNothingForItsPredecessorsEpoch` is expected to fail.
