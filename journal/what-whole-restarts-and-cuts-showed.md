@@ -8,6 +8,8 @@
 | Of three nodes one had stopped, and another stopped inside a cut of 4 s. It gave up after 1.8 s, and its writes were lost. | With one peer stopped and one silent, it took the fleet to be stopping. | It waits unless more have stopped than are silent. | `TestAStopWaitsWhileAsManyPeersAreSilentAsHaveStopped` |
 
 **What is left.** A node that is cut off while most of the fleet stops takes that for a stop of the whole fleet. It saves its readings and exits, so they count only if it is back in time.
-Waiting would be worse: an operator who stops all, waits and starts all would then be too late for every node's saved readings. The checker excuses such a node, which stayed out of reach.
+Waiting would be worse: an operator who stops all, waits and starts all would then be too late for every node's saved readings. `restarts` seeds 195 and 497 show it.
+So does a node that has been cut off for so long that its contacts are down, as a tester found on real agents, and one that hears of no survivor (`stops` seed 9300039, with series).
+`TestAStopOutlastsAnyCutThatHealsInTime` is expected to fail.
 
 **Cost.** One more stop may wait for up to 22.5 s.

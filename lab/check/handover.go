@@ -2,7 +2,6 @@ package check
 
 import (
 	"slices"
-	"time"
 
 	"peerstat/lab/scenario"
 )
@@ -24,7 +23,7 @@ func (e *epochCheck) checkHandOvers() {
 	}
 	stopped := newSet(len(e.marks))
 	for i, p := range e.rec.Processes {
-		if !e.stoppedCleanly(i) || !e.confirmed(i) && p.Load[e.epoch] == 0 || e.tookCutForShutdown(i) {
+		if !e.stoppedCleanly(i) || !e.confirmed(i) && p.Load[e.epoch] == 0 {
 			continue
 		}
 		stopped.add(i)
@@ -87,20 +86,6 @@ func (e *epochCheck) inReach() bool {
 		return f.Loss > 0 && (f.Loss < 1 || f.During.To > e.close+e.grace()) || f.Delay > e.slowLink()
 	}
 	return e.report.Measured && e.rec.End >= e.deadline && e.s.Loss <= promisedLoss && len(e.side.faults) <= 1 && !slices.ContainsFunc(e.side.faults, broken)
-}
-
-// tookCutForShutdown reports whether the process may have been cut off until its last second, and most of the fleet had been told to stop by then.
-// It cannot tell that from a stop of the whole fleet, in which its disk is the better place.
-func (e *epochCheck) tookCutForShutdown(process int) bool {
-	ended, stopping := e.rec.Processes[process].Ended, 0
-	for _, p := range e.rec.Processes {
-		if p.Quitting != 0 && p.Quitting < ended {
-			stopping++
-		}
-	}
-	goodbyes := scenario.Span{From: ended - time.Second, To: ended}
-	cut := func(f *scenario.LinkFault) bool { return f.Loss > 0 && f.During.Overlaps(goodbyes) }
-	return 2*stopping > e.identities && slices.ContainsFunc(e.side.faults, cut)
 }
 
 // checkSeriesHold demands that some readers' final series hold the readings of some stopped processes.

@@ -10,6 +10,7 @@ import (
 	"peerstat/internal/base/clock"
 	"peerstat/internal/figures/summary"
 	"peerstat/internal/protocol/node"
+	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
 )
@@ -160,4 +161,30 @@ func TestAStopWaitsWhileAsManyPeersAreSilentAsHaveStopped(t *testing.T) {
 	f.until(f.Now() + 4*time.Second)
 	heal()
 	f.wantRequests(f.final(4, []int{0}), 3, 2)
+}
+
+func TestAStopOutlastsAnyCutThatHealsInTime(t *testing.T) {
+	each(t, map[string]func(f *fleet) (heal func()){
+		"most of the fleet has stopped": func(f *fleet) func() {
+			f.until(f.Open(20) + 100*ms)
+			f.stop(span(2, 8)...)
+			return f.Cut(scenario.Nodes(8))
+		},
+		"it has long been cut off": func(f *fleet) func() {
+			f.until(f.midway(4))
+			heal := f.Cut(scenario.Nodes(8))
+			f.until(f.Open(20) + 100*ms)
+			return heal
+		},
+	}, func(t *testing.T, cut func(f *fleet) func()) {
+		known.Bug(t, "A stopping node that reaches no peer may exit too soon", "want 1 requests", func(t *testing.T) {
+			f := unfed(t, 9)
+			heal := cut(f)
+			f.confirm([]int{8})
+			f.Stop(8)
+			f.until(f.Now() + 4*time.Second)
+			heal()
+			f.wantRequests(f.final(20, []int{0}), 1, 1)
+		})
+	})
 }

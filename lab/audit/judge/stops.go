@@ -12,18 +12,15 @@ const ordinaryStop, longestStop = 3 * record.Second, 27 * record.Second
 // hasLeft reports whether the process left the fleet before an epoch.
 func (j *judge) hasLeft(p *process, epoch int64) bool { return p.left && p.signalled < j.Opens(epoch) }
 
-// stopMayTake returns how long the process may outlive its signal. When most of the fleet stops with it, its data may have no taker at first.
+// stopMayTake returns how long the process may outlive its signal. When the whole fleet stops, its data has no taker until a successor has joined.
 func (j *judge) stopMayTake(p *process) micros {
-	together := 0
-	for _, other := range j.processes {
-		if other.termed && other.signalled < p.signalled+ordinaryStop && other.exited > p.signalled {
-			together++
-		}
+	stays := func(other *process) bool {
+		return other.started < p.signalled-ordinaryStop && other.signalled > p.signalled+ordinaryStop
 	}
-	if 2*together > j.size {
-		return longestStop
+	if slices.ContainsFunc(j.processes, stays) {
+		return ordinaryStop
 	}
-	return ordinaryStop
+	return longestStop
 }
 
 func writersAmong(processes []*process, epoch int64) []*process {
