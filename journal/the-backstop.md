@@ -51,3 +51,14 @@ The flag `detour` is new. Agents of 78fb152 ignore it.
 
 `TestSevenNodesInALineOfAnyOrderAreAllCounted`, and two cases in `TestScriptedFailures`, which `TestEachRuleIsNeeded` shows to fail without their rules.
 The backstop now meets the case by which that test showed search to be needed. So search has a case of its own, which demands a first answer within 2.5 s.
+
+## What is left
+
+On real agents the line of seven was whole in 30 of 30 trials, and the star with series in two runs of two. A chain of seven regions whose links all turn 590 ms slower failed in 1 of 14 epochs:
+some nodes ended on 39 of 42, and others fell from 39 to 32. We could not make the simulator do that in 45 fleets built alike, and have not traced it.
+
+[Performance](../docs/performance.md#promises-under-simulated-faults) has the rates on fresh schedules. In one of them a star cut the root off with a total that lacked one node, and it did not find its one link among 39 at one try a second.
+We did not have every pass try the seeds first, since each node of a large fleet would then call them in every epoch.
+
+We mended nothing that is special to 1 s epochs or narrow links. The first leave [too little time](../docs/limits.md#beyond-the-promises) for a failure across the world. For the second we have no such argument: a leaner tree might do.
+`unconverged_test.go` in `lab/faults` has a test for each.

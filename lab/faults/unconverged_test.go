@@ -1,0 +1,100 @@
+package faults
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"peerstat/internal/testtool"
+	"peerstat/internal/testtool/known"
+	"peerstat/lab/aim"
+	"peerstat/lab/scenario"
+	"peerstat/lab/sim"
+)
+
+// untilOneFails is the body of a known issue that strikes only some fleets. It tries so many that no change can hide it by luck.
+// Issues that are too rare for that keep one fleet, and are races, since any change to the protocol may move them to another.
+func untilOneFails(fleets uint64, run func(t *testing.T, seed uint64)) func(*testing.T) {
+	return func(t *testing.T) {
+		for seed := uint64(0); seed < fleets && !t.Failed(); seed++ {
+			run(t, seed)
+		}
+	}
+}
+
+// longestChain plays an epoch in which seven regions fall into a chain, some time before the close. Every link then turns slower.
+func longestChain(t *testing.T, o scenario.Options, slower, before time.Duration) {
+	o.Day, o.Epochs = scenario.Lossy, 1
+	s := inRegions(t, o, slices.Repeat([]int{6}, 7)...)
+	var chain []scenario.Group
+	for region := range 7 {
+		chain = append(chain, scenario.Regions(region))
+	}
+	during := scenario.Span{From: s.Calendar().Close(s.Warmup) - before, To: s.End()}
+	all := scenario.LinkFault{During: during, From: scenario.Everyone(), To: scenario.Everyone(), Delay: slower}
+	s.Links = append(scenario.Chain(during, 0, chain...), all)
+	play(t, s)
+}
+
+func TestTheLongestSlowChainCountsEveryNode(t *testing.T) {
+	t.Parallel()
+	inFleets(t, 6, func(t *testing.T, o scenario.Options) {
+		longestChain(t, o, scenario.SlowLink, []time.Duration{6 * time.Second, 500 * ms}[o.Seed%2])
+	})
+}
+
+func TestTheLongestChainCountsEveryNodeOfAShortEpoch(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "Epochs of 1 s leave too little time to go round a fault", `promise 3`, untilOneFails(20, func(t *testing.T, seed uint64) {
+		longestChain(t, scenario.Options{Seed: seed, Epoch: time.Second, Warmup: 20}, 0, 10*ms)
+	}))
+}
+
+func TestHundredsOfMetricsCrossNarrowLinksInTime(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "Hundreds of metrics without labels can miss the deadline on narrow links", `promise 3`, untilOneFails(20, func(t *testing.T, seed uint64) {
+		play(t, plan(t, scenario.Options{
+			Seed: seed, Nodes: 60, Day: scenario.Lossy, Gauges: 64, Counters: 320, Distributions: 64, Epochs: 3, Bandwidth: new(2e6),
+		}))
+	}))
+}
+
+func TestADeepQueueLeavesNobodyOut(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "A deep queue that all nodes share can cost an epoch some nodes", `promise 3`, untilOneFails(60, func(t *testing.T, seed uint64) {
+		s := plan(t, scenario.Options{Seed: seed, Nodes: 200, Day: scenario.Lossy, Epochs: 4})
+		f := startWith(t, s, sim.Options{Capacity: 4500})
+		f.until(s.End())
+		f.check()
+	}))
+}
+
+func TestAStarThatFormsAfterTheFirstTotalCountsALatecomer(t *testing.T) {
+	t.Parallel()
+	s := inRegions(t, scenario.Options{Seed: 34, Day: scenario.Lossy, Epochs: 1}, 40, 30, 20, 10)
+	st := stage{s, aim.CastOf(s, s.Warmup)}
+	st.late(2*time.Second, st.bystander(last(st.rootless())))
+	st.impair(scenario.Star(st.span(700*ms, time.Hour), scenario.Nodes(s.Seeds[0]))...)
+	known.Race(t, "A star that forms after the first total can miss a latecomer", `promise 3`, func(t *testing.T) { play(t, s) })
+}
+
+func TestASlowChainWithSeriesCountsEveryNode(t *testing.T) {
+	t.Parallel()
+	s := scenario.Shaped(23020001)
+	testtool.Must(t, s.AddSeries(scenario.SeriesOptions{CounterSeries: 200, FirstReads: 5, StripeBytes: 4000}))
+	known.Race(t, "The longest chain of slow links can run out of time", `promise 3`, func(t *testing.T) { play(t, s) })
+}
+
+func TestNodesWithOneTotalExpectAsMany(t *testing.T) {
+	t.Parallel()
+	known.Race(t, "Nodes can end on the same figures and differ in `expected`", `promise 3`, func(t *testing.T) { play(t, scenario.Shaped(6410021)) })
+}
+
+func TestAnAnswerThatAClockStepCutShortStaysFinal(t *testing.T) {
+	t.Parallel()
+	known.Race(t, "A final answer can be replaced after a clock goes back", `a final answer never changes`, func(t *testing.T) {
+		s := aim.Mixed(6430856)
+		s.Thorough = true
+		play(t, s)
+	})
+}
