@@ -26,7 +26,7 @@ func TestAStreamHasAnEventForEveryEpochOfAPause(t *testing.T) {
 		if first == 0 && !a.Final && a.Status != api.NotConverged {
 			first = a.Epoch
 			p.Pause(t)
-			time.Sleep(6 * time.Second)
+			time.Sleep(8 * time.Second)
 			p.Signal(t, syscall.SIGCONT)
 			last = time.Now().Unix()
 		}
@@ -34,10 +34,17 @@ func TestAStreamHasAnEventForEveryEpochOfAPause(t *testing.T) {
 			break
 		}
 	}
+	fetched := 0
 	for epoch := first; epoch <= last; epoch++ {
+		if a := events[epoch]; a.Counted > 0 && epoch > first+1 && epoch < last-2 { // These ended while it slept.
+			fetched++
+		}
 		if a, told := events[epoch]; !told || a.Final && a.Status != p.final(epoch, "").Status {
 			t.Errorf("epoch %d of the pause has the event %+v", epoch-first, a)
 		}
+	}
+	if fetched == 0 {
+		t.Error("no epoch that it slept through has figures")
 	}
 }
 
