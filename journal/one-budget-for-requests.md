@@ -8,7 +8,7 @@ A window also kept each long label twice, and the last large sum while it made t
 **The fix.** They all claim from one budget of 48 MiB, and a read keeps its claim until the node has finished it. Work that does not fit runs alone, and streams do not count as company:
 in the first version they did, and a few hundred waiting requests would have had every large window refused for as long as they stayed. A window's labels are kept once.
 
-**What it did not achieve.** Under the mixed load the first version took 196 and 212 MB, and windows over long labels take 159 MB. At the mixed load's peak the live heap was 119 MB, of which the one window being added up had 16.
+**What it did not achieve.** The mixed load takes 181 to 189 MB, windows over long labels 159 MB, and two slow OTLP senders of the largest batches 130 to 139 MB. At the mixed load's peak the live heap was 119 MB, of which the one window being added up had 16.
 The rest was Prometheus's running totals (24 MB), a minute's roll-up (15), the closing of an epoch (14), a thousand connections (19, without their stacks) and the inputs' series. Those are data that was accepted, or ceilings that the manual states,
 so refusing more requests cannot reach 128 MB. The manual now gives the measured peaks, and the DaemonSet's limit is twice the worst, which was 381 MB.
 
