@@ -62,3 +62,6 @@ We did not have every pass try the seeds first, since each node of a large fleet
 
 We mended nothing that is special to 1 s epochs or narrow links. The first leave [too little time](../docs/limits.md#beyond-the-promises) for a failure across the world. For the second we have no such argument: a leaner tree might do.
 `unconverged_test.go` in `lab/faults` has a test for each.
+
+Four schedules that failed at 78fb152 still do. In mixed 811437 a node with a corrected clock waits for a majority. In mixed 812911 with series a whole stripe is given up just after its links turn slow.
+In shapes 1000672 a tail of five slow links is too late. In mixed 159, with 600 series and real stripes, a reader behind a slow gateway gets no figures in time. We made no attempt on these.

@@ -98,3 +98,15 @@ func TestAnAnswerThatAClockStepCutShortStaysFinal(t *testing.T) {
 		play(t, s)
 	})
 }
+
+func TestAStarThatTurnsSlowKeepsAWholeStripe(t *testing.T) {
+	t.Parallel()
+	s := aim.Mixed(812911)
+	testtool.Must(t, s.AddSeries(scenario.SeriesOptions{CounterSeries: 200, FirstReads: 5, StripeBytes: 4000}))
+	known.Race(t, "A recount over links that have just turned slow can lack a living node", `promise 3`, func(t *testing.T) { play(t, s) })
+}
+
+func TestANodeWhoseClockWasSetRightJoinsASmallRemnant(t *testing.T) {
+	t.Parallel()
+	known.Race(t, "A node whose clock was set right can sit out while there is no majority", `has no answer`, func(t *testing.T) { play(t, aim.Mixed(811437)) })
+}
