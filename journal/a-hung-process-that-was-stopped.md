@@ -6,7 +6,8 @@
 
 **Cause.** The old process began its stop before it had heard of the new one. It handed over an empty summary, which displaced the other's.
 
-**Fix.** A process that stops within a tenth of an epoch of waking from a stall hands over only the epochs for which it has confirmed writes.
+**Fix.** A process that stops within a tenth of an epoch of waking from a stall hands over only the epochs for which it has confirmed readings.
+The first form of this went by receipts. It passed in the simulator and failed on real agents, whose inputs take a receipt for no readings as they end.
 
 **Test.** `TestAHungProcessThatIsStoppedLeavesTheEpochToItsReplacement`.
 

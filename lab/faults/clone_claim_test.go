@@ -124,6 +124,10 @@ func TestAHungProcessThatIsStoppedLeavesTheEpochToItsReplacement(t *testing.T) {
 			}
 		})
 		back()
+		// An agent's inputs ask for a receipt as they end.
+		if _, err := f.Write(firstOfName, &summary.Batch{}); err != nil {
+			t.Fatal(err)
+		}
 		f.Stop(firstOfName)
 		f.wantRequests(f.final(8, span(0, 3)), 1000, 0)
 	}
