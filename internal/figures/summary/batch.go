@@ -92,12 +92,13 @@ func (b *Batch) Prepare() error {
 // Prepared reports whether Prepare has succeeded.
 func (b *Batch) Prepared() bool { return b.prepared != nil }
 
-// writes returns the batch's additions in order of key, or its first fault.
 // MayHaveReadings is false for a batch that only asks for a receipt, makes a promise or says that input was lost.
 func (b *Batch) MayHaveReadings() bool {
-	return len(b.prepared)+len(b.Gauges)+len(b.Counters)+len(b.Distributions)+len(b.Weighted)+len(b.Histograms) > 0
+	reading := func(w write) bool { return w.effect == adds || w.effect == absorbs }
+	return slices.ContainsFunc(b.prepared, reading) || len(b.Gauges)+len(b.Counters)+len(b.Distributions)+len(b.Weighted)+len(b.Histograms) > 0
 }
 
+// writes returns the batch's additions in order of key, or its first fault.
 func (b *Batch) writes() ([]write, error) {
 	if b.prepared != nil {
 		return b.prepared, nil
