@@ -77,14 +77,35 @@ func (r *Receiver) Notes() <-chan []byte { return r.notes }
 // renewNote delivers a note if the last one says too little, or has for a minute said too much. The caller holds the mutex.
 func (r *Receiver) renewNote(fed feeds, now time.Duration) {
 	isStale := now-r.notedAt > time.Minute && r.noted.outgrows(fed)
-	if !isStale && !fed.outgrows(r.noted) {
+	if !isStale && !r.isNoteDue && !fed.outgrows(r.noted) {
 		return
 	}
 	r.noted, r.notedAt = fed, now
 	r.deliverNote(new(repeats))
 }
 
+// noteAtOnce adds a series whose growth waits to the note, since a crash may come before the epoch is filled.
+func (e entry) noteAtOnce(s *series) {
+	from, more := s.sender, feed{interval: s.sender.longestInterval(), keys: map[summary.Key]bool{s.key: true}}
+	if one := e.noted[from.service]; from.isNoted && one != nil && one.keys[s.key] {
+		return
+	}
+	if !from.isNoted {
+		more.senders, from.isNoted = 1, true
+	}
+	e.noted.add(from.service, more)
+	e.isNoteDue = true
+}
+
+// deliverDueNote delivers what noteAtOnce has added, but not so often that many new senders would hold up the receiver.
+func (r *Receiver) deliverDueNote() {
+	if r.isNoteDue && r.now()-r.deliveredAt >= time.Second {
+		r.deliverNote(new(repeats))
+	}
+}
+
 func (r *Receiver) deliverNote(taken *repeats) {
+	r.isNoteDue, r.deliveredAt = false, r.now()
 	c := growth.Codec{Out: []byte{noteFormat}}
 	r.noted.carry(&c)
 	c.Times(&taken.horizon)
@@ -107,6 +128,9 @@ func (r *Receiver) Recall(note []byte) {
 	}
 	r.noted = noted
 	if r.resumed {
+		for _, from := range r.senders {
+			from.isNoted = true
+		}
 		return
 	}
 	if max(taken.horizon, taken.older.latest, taken.newer.latest) <= r.now() { // Otherwise its clock was wrong.
@@ -130,7 +154,7 @@ func (e entry) meet(from *sender) {
 	if one == nil {
 		return
 	}
-	from.feeding, from.interval, from.notedInterval = true, one.interval, one.interval
+	from.feeding, from.isNoted, from.interval, from.notedInterval = true, true, one.interval, one.interval
 	for key := range one.keys {
 		var span time.Duration
 		if key.Kind == summary.Gauge {

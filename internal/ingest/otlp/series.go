@@ -133,8 +133,8 @@ func (s *series) known(now time.Duration) time.Duration {
 	switch {
 	case !s.isDelta:
 		return s.at
-	case s.sender.feeding && !s.sender.isShared(now) && s.sender.until > s.lane.at+s.interval/2:
-		return s.sender.until
+	case s.sender.feeding && !s.sender.isShared(now):
+		return s.idleUntil()
 	}
 	return max(s.at, s.lane.at)
 }
@@ -206,6 +206,9 @@ func (s *series) isReplaced() bool { return s.at <= s.sender.replaced }
 func (s *series) isOver(now, epoch time.Duration) bool {
 	const idleAnchor = time.Hour
 	silence, period := now-s.heard, max(s.period(), epoch)
+	if s.longest() == 0 && !s.isReplaced() { // It may be on a timer of its own, or be another process's.
+		period = max(period, s.sender.longestInterval(), defaultInterval)
+	}
 	leftOut := !s.sender.isShared(now) && s.sender.heard > max(s.heard, s.rejected)+period/2
 	switch {
 	case len(s.waiting) > 0:

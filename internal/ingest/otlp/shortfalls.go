@@ -4,6 +4,7 @@ package otlp
 // Each epoch until its sender's next report would have had a share of it, so each of them is flagged.
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -78,7 +79,7 @@ func (e *export) miss(r reading) {
 	p, from := r.point, r.resource.sender
 	var interval time.Duration
 	if from.feeding {
-		interval = from.interval
+		interval = from.longestInterval()
 	}
 	if r.temporality == delta && 0 < p.Start && p.Start < p.At {
 		interval = max(interval, min(p.At-p.Start, maxSpan))
@@ -103,7 +104,7 @@ func (s *sender) markUnfollowed(key summary.Key, now time.Duration) {
 // prolong keeps up a sender's shortfalls while it is missed, since only its next report can show that they are over. It adds them to the fed.
 func (e entry) prolong(from *sender, fed map[summary.Key]bool) {
 	maps.DeleteFunc(from.unfollowed, func(_ summary.Key, seen time.Duration) bool {
-		return from.heard-seen > from.interval/2 || from.replaced >= from.until
+		return from.heard-seen > from.longestInterval()-cmp.Or(from.timers.quickest, from.interval)/2 || from.replaced >= from.until
 	})
 	for key := range from.unfollowed {
 		e.size += len(key.Name) + 64

@@ -1,0 +1,86 @@
+package otlp
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+)
+
+// restartFromDisk stops or kills the agent, and starts it with what its folder has.
+func (s script) restartFromDisk(at int, crashes bool) {
+	s.do(at, func(r *rig) {
+		var state, note []byte
+		if !crashes {
+			r.stop()
+			state = r.State()
+		}
+		select {
+		case note = <-r.Notes():
+		default:
+		}
+		r.start()
+		r.Resume(state)
+		r.Recall(note)
+	})
+}
+
+// withOtherService has another service count 100 an epoch in n, so that the metric is never absent.
+func withOtherService(seconds int) script {
+	s := script{}
+	for at := 2; at < seconds; at += 2 {
+		s.post(at, strings.Replace(request("b", metric("n", "sum", 1, point(at-2, at, valued(20)))), "cart", "kiosk", 1))
+	}
+	return s
+}
+
+// slowSum reports 100 an epoch in n, once a minute, from a process that starts at a time.
+func (s script) slowSum(start, until, temporality int) {
+	s.report("a", start+60, until, 60, func(at int) []string {
+		since := map[int]int{1: at - 60, 2: start}[temporality]
+		return []string{metric("n", "sum", temporality, point(since, at, valued(10*(at-since))))}
+	})
+}
+
+func TestAQuickMetricSaysNothingOfASlowOneOfItsSender(t *testing.T) {
+	for _, temporality := range []int{1, 2} {
+		for _, fault := range []string{"none", "stop", "crash"} {
+			for strikes := 250; strikes < 310; strikes += 10 {
+				t.Run(fmt.Sprint(temporality, " ", fault, " ", strikes), func(t *testing.T) {
+					s := withOtherService(600)
+					s.report("a", 8, 600, 5, func(at int) []string { return []string{metric("g", "gauge", 0, point(3, at, valued(1)))} })
+					s.slowSum(3, 600, temporality)
+					if fault != "none" {
+						s.restartFromDisk(strikes, fault == "crash")
+					}
+					epochs := s.play(600)
+					epochs.wantRightOrFlagged(t, 60, "n", 200)
+					epochs.wantRight(t, 500, "n", 200)
+					if total := epochs.total("n"); total > 5980+5400 {
+						t.Errorf("the epochs add up to %v", total)
+					}
+				})
+			}
+		}
+	}
+}
+
+func TestTheEpochsOfAFirstReportAreFlaggedAfterARestart(t *testing.T) {
+	for _, temporality := range []int{1, 2} {
+		for strikes, crashes := range map[int]bool{80: false, 65: true} {
+			s := withOtherService(300)
+			s.slowSum(3, 300, temporality)
+			s.restartFromDisk(strikes, crashes)
+			s.play(300).wantRightOrFlagged(t, 70, "n", 200)
+		}
+	}
+}
+
+func TestOldWorkersWithOneResourceAllGiveTheirGauges(t *testing.T) {
+	s := script{}
+	for worker := range 4 {
+		s.report("", 3+15*worker, 400, 60, func(at int) []string {
+			return []string{metric("g", "gauge", 0, point(longAgo-10*worker, at, valued(250)))}
+		})
+	}
+	s.play(400).wantRight(t, 200, "g", 1000)
+}
