@@ -38,6 +38,7 @@ Of the first 3,000 schedules 21 still failed, and 30,000 showed more. The test n
 | After a crash, a stale retry became a total's base, and growth that the last process had counted was counted again. | A gap that begins before the process did is only a new base. |
 | A new series was put in step, and then caught up by itself. | It goes by the series that it follows. |
 | A slow sender's last report, at its exit, got the tolerance of a script that has no timer. | That needs two short intervals. |
+| A backlog came out of order, so a later point became a new series' base, and the growth before it was lost. | After a gap the base is kept, and an older point adds the difference. |
 | One long silence stayed a habit for ever, and kept a series late and flagged. | Only a silence about as long renews the habit. |
 
 `TestDeltasThatComeNewestFirstAreFlagged`, `TestASeriesWithAStartOfItsOwnKeepsStepWithTheOthers`, `TestAGaugeAndItsReplacementAreNotAddedWithoutAFlag` and `TestAStepOfASendersClockIsFlagged` show the bugs.

@@ -84,3 +84,25 @@ func (e *export) catchUp(s *series, r reading, p piece, usual time.Duration) {
 		r.Flag()
 	}
 }
+
+// mayBeOutOfOrder reports whether a point comes after a gap in its sender's reports, which may yet be filled.
+func (e *export) mayBeOutOfOrder(r reading) bool {
+	from := r.resource.sender
+	return from.feeding && (growth.Slow(from.until-from.previous, from.cadence) || growth.Slow(r.point.At-from.until, from.interval))
+}
+
+// lowerBase counts the growth from an older point to a series' base, if no process of the agent can have counted it.
+func (e *export) lowerBase(s *series, r reading) {
+	p := r.point
+	if s.base == nil || p.Start != s.start || p.At >= s.base.to || p.At < e.since || e.table.MayHaveForgotten(p) {
+		return
+	}
+	buckets, ok := s.base.Buckets.Since(p.Buckets)
+	if !ok || p.Value > s.base.Value {
+		return
+	}
+	r.Add(r.labels, growth.Total{Value: s.base.Value - p.Value, Buckets: buckets, Sum: s.base.Sum - p.Sum})
+	r.Flag()
+	e.write.Spill(e.sink)
+	s.base = &piece{Total: p.Total, to: p.At}
+}

@@ -37,6 +37,8 @@ type series struct {
 	// total is a cumulative series' ID in the table, and origin the start time that it has there.
 	total  uint64
 	origin time.Duration
+	// base is its first point while older ones may still come, as from a backlog that is sent out of order.
+	base *piece
 
 	// value is a gauge's last reading. It is contested until a second point shows
 	// that it is from another process than the series beside it, and not from the same with another start time.
@@ -49,6 +51,9 @@ func (s *series) size() int {
 	size := 400
 	for name, value := range s.labels.All() {
 		size += len(name) + len(value)
+	}
+	if s.base != nil {
+		size += s.base.size()
 	}
 	for _, p := range s.waiting {
 		size += p.size()
