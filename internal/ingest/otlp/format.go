@@ -21,6 +21,8 @@ const (
 
 const maxPoints, maxBuckets = 25_000, 400_000
 
+var errManyPoints = tooLarge(fmt.Sprintf("the request has more than %d points or %d buckets", maxPoints, maxBuckets))
+
 func (f format) decode(body []byte) (*collectorpb.ExportMetricsServiceRequest, error) {
 	request := new(collectorpb.ExportMetricsServiceRequest)
 	unmarshal := proto.UnmarshalOptions{DiscardUnknown: true, RecursionLimit: maxDepth}.Unmarshal
@@ -33,7 +35,7 @@ func (f format) decode(body []byte) (*collectorpb.ExportMetricsServiceRequest, e
 		return nil, fmt.Errorf("the body is not OTLP metrics in %s: %.200s", f, err)
 	}
 	if points, buckets := measure(request); points > maxPoints || buckets > maxBuckets {
-		return nil, tooLarge(fmt.Sprintf("the request has more than %d points or %d buckets", maxPoints, maxBuckets))
+		return nil, errManyPoints
 	}
 	return request, nil
 }

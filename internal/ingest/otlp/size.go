@@ -3,64 +3,82 @@ package otlp
 // This file estimates the memory that a request takes once it is decoded. A small body can decode into a great many objects.
 
 import (
+	"strings"
+
 	collectorpb "go.opentelemetry.io/proto/slim/otlp/collector/metrics/v1"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/reflect/protoreflect"
 )
 
 const (
-	// These are in bytes. A point, and each object around it, takes outerSize. One inside it, such as an attribute, takes innerSize.
-	maxDecoded, outerSize, innerSize, numberSize = 40 << 20, 250, 100, 8
+	// These are in bytes. A point takes pointExtra more than other objects, which is claimed but does not count against maxDecoded.
+	maxDecoded, objectSize, pointExtra, numberSize = 40 << 20, 100, 150, 8
 	// pointDepth is how many objects deep a point is.
 	pointDepth = 6
 	maxDepth   = 32
 )
 
-func objectSize(depth int) int {
-	if depth <= pointDepth {
-		return outerSize
-	}
-	return innerSize
-}
+// estimate is of a request's bytes once decoded, and of its points but for those of summaries.
+type estimate struct{ size, points int }
 
-// decodedSize returns the estimate, or an error if that is too much.
+// decodedSize returns the bytes to claim, or an error if the request is too large.
 func (f format) decodedSize(body []byte) (size int, err error) {
+	var e estimate
 	if f == jsonFormat {
-		size = jsonSize(body)
+		e.addJSON(body)
 	} else {
-		size = messageSize(body, new(collectorpb.ExportMetricsServiceRequest).ProtoReflect().Descriptor(), 1)
+		e.addMessage(body, new(collectorpb.ExportMetricsServiceRequest).ProtoReflect().Descriptor(), 1)
 	}
-	if size > maxDecoded {
+	switch {
+	case e.size > maxDecoded:
 		return 0, tooLarge("the request has too many points and attributes")
+	case e.points > maxPoints:
+		return 0, errManyPoints
 	}
-	return size, nil
+	return e.size + pointExtra*e.points, nil
 }
 
-func jsonSize(body []byte) int {
-	size, depth, inText := len(body)/2, 0, false
+func (e *estimate) addJSON(body []byte) {
+	e.size += len(body) / 2
+	// texts has the last at each depth, which is the key of any object below it.
+	var texts [pointDepth][]byte
+	depth, textFrom := 0, 0
 	for i := 0; i < len(body); i++ {
 		switch c := body[i]; {
+		case c == '"' && textFrom == 0:
+			textFrom = i + 1
 		case c == '"':
-			inText = !inText
+			if 0 <= depth && depth < pointDepth {
+				texts[depth] = body[textFrom:i]
+			}
+			textFrom = 0
 		case c == '\\':
 			i++
-		case inText:
+		case textFrom > 0:
 		case c == '{':
 			depth++
-			size += objectSize(depth)
+			e.size += objectSize
+			if depth == pointDepth && holdsPoints(string(texts[depth-2]), string(texts[depth-1])) {
+				e.points++
+			}
 		case c == '}':
 			depth--
 		case c == ',':
-			size += numberSize
+			e.size += numberSize
 		}
 	}
-	return size
 }
 
-// messageSize stops at the first fault, which decoding reports.
-func messageSize(message []byte, kind protoreflect.MessageDescriptor, depth int) int {
-	size, fields := objectSize(depth), kind.Fields()
-	for len(message) > 0 && depth <= maxDepth && size <= maxDecoded {
+// holdsPoints reports whether a field of a kind of metric has points that count against maxPoints.
+func holdsPoints(kind, field string) bool {
+	return (field == "dataPoints" || field == "data_points") && !strings.EqualFold(kind, "summary")
+}
+
+// addMessage stops at the first fault, which decoding reports.
+func (e *estimate) addMessage(message []byte, kind protoreflect.MessageDescriptor, depth int) {
+	fields := kind.Fields()
+	e.size += objectSize
+	for len(message) > 0 && depth <= maxDepth && e.size <= maxDecoded {
 		number, wire, tag := protowire.ConsumeTag(message)
 		if tag < 0 {
 			break
@@ -74,16 +92,18 @@ func messageSize(message []byte, kind protoreflect.MessageDescriptor, depth int)
 			switch field := fields.ByNumber(number); {
 			case field == nil:
 			case field.Kind() == protoreflect.MessageKind:
-				size += messageSize(value, field.Message(), depth+1)
+				if holdsPoints(string(kind.Name()), string(field.Name())) {
+					e.points++
+				}
+				e.addMessage(value, field.Message(), depth+1)
 			case field.Kind() == protoreflect.Uint64Kind:
-				size += numberSize * len(value)
+				e.size += numberSize * len(value)
 			default:
-				size += len(value) + 2*numberSize
+				e.size += len(value) + 2*numberSize
 			}
 		} else {
-			size += numberSize
+			e.size += numberSize
 		}
 		message = message[tag+length:]
 	}
-	return size
 }
