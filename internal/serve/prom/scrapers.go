@@ -18,7 +18,7 @@ const (
 	maxScrapers = 1024
 	// longestInterval is the longest between scrapes with which Prometheus still graphs a series well.
 	longestInterval = 2 * time.Minute
-	// goneAfter is how long a silent scraper keeps a new counter at zero.
+	// goneAfter is how long a silent scraper keeps a new counter at zero for the others.
 	goneAfter = longestInterval + patience
 )
 
@@ -47,6 +47,13 @@ func (s scrape) counter(value float64, born time.Time) float64 {
 	return value
 }
 
+// await keeps the counters at zero that began after a scrape, if there was one.
+func (s *scrape) await(scraped time.Time) {
+	if !scraped.IsZero() && (s.previous.IsZero() || scraped.Before(s.previous)) {
+		s.previous = scraped
+	}
+}
+
 // scraper is a connection that scrapes a page: 24 bits of the page's hash, 24 of the host's, and the port.
 type scraper uint64
 
@@ -71,19 +78,24 @@ func (ss *scrapers) begin(r *http.Request) scrape {
 	if _, byPrometheus := timeoutOf(r); !byPrometheus {
 		return s
 	}
-	this, knownHost := scraperOf(r), false
+	this := scraperOf(r)
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
-	maps.DeleteFunc(ss.last, func(_ scraper, at time.Time) bool { return s.at.Sub(at) > goneAfter })
+	var own time.Time // the host's last scrape, however long ago
 	for other, at := range ss.last {
-		knownHost = knownHost || this.samePageAndHost(other)
-		if this.samePage(other) && (s.previous.IsZero() || at.Before(s.previous)) {
-			s.previous = at
+		if this.samePageAndHost(other) && at.After(own) {
+			own = at
+		}
+		if this.samePage(other) && s.at.Sub(at) <= goneAfter {
+			s.await(at)
 		}
 	}
-	isFirst := !knownHost && s.at.Sub(ss.started) < longestInterval
-	if isFirst && (s.previous.IsZero() || ss.started.Before(s.previous)) {
-		s.previous = ss.started // It may have been scraping an earlier process, and must see each counter start again.
+	if own.IsZero() && s.at.Sub(ss.started) < longestInterval {
+		own = ss.started // It may have been scraping an earlier process, and must see each counter start again.
+	}
+	s.await(own)
+	if len(ss.last) == maxScrapers {
+		maps.DeleteFunc(ss.last, func(_ scraper, at time.Time) bool { return s.at.Sub(at) > followFor })
 	}
 	if _, known := ss.last[this]; known || len(ss.last) < maxScrapers {
 		ss.last[this] = s.at

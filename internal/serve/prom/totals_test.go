@@ -169,6 +169,19 @@ func TestEachPrometheusOnOneHostGetsItsZero(t *testing.T) {
 	})
 }
 
+func TestAPrometheusThatScrapesRarelyGetsItsZero(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := running()
+		p := serve(t, s)
+		p.scrape("10.0.0.1:1000", "/metrics/fleet")
+		s.finish(counting(api.Converged, sumOf(5000)))
+		for i, want := range []float64{0, 5000, 5000} {
+			time.Sleep(5 * time.Minute)
+			expect(t, p.scrape(fmt.Sprint("10.0.0.1:", 1001-i%2), "/metrics/fleet"), map[string]float64{`peerstat_fleet_total{metric="m"}`: want})
+		}
+	})
+}
+
 func TestIncompleteNodesAreAddedUpOverEpochsThatAreReadLate(t *testing.T) {
 	const epochs = 16
 	short := map[string]api.Counter{"m": {Sum: big.NewInt(1), Incomplete: 1}}
