@@ -78,6 +78,9 @@ func (f *file) end() place {
 	return place{f.info.Size(), mark}
 }
 
+// sharesText reports whether either file is the other's beginning.
+func (f *file) sharesText(other *file) bool { return f.end().in(other) || other.end().in(f) }
+
 func open(path string) (*file, error) {
 	// Opening a pipe would block, so look first.
 	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {

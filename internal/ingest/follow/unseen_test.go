@@ -53,3 +53,25 @@ func TestRotationsToOtherNamesBetweenTwoLooksAreDoubted(t *testing.T) {
 		l.expect(format+" twice", rotate(), true)
 	}
 }
+
+func TestACopyThatIsMadeAtARenameIsNotReadAgain(t *testing.T) {
+	for _, of := range []string{"the old log", "an older rotation", "the new log"} {
+		l := newLog(t)
+		l.add(l.path+".3", l.numbered(9))
+		l.add(l.path+".2", l.numbered(9))
+		l.reopen()
+		copyIf := func(which, suffix string) {
+			if which == of {
+				l.run("cp", l.path+suffix, l.path+"-20270101")
+			}
+		}
+		want := l.add(l.path, l.numbered(3))
+		copyIf("the old log", "")
+		copyIf("an older rotation", ".3")
+		want += l.add(l.path, l.numbered(3))
+		testtool.Must(t, os.Rename(l.path, l.path+".1"))
+		want += l.add(l.path, l.numbered(4))
+		copyIf("the new log", "")
+		l.expect(of, want+l.add(l.path, l.numbered(2)), true)
+	}
+}
