@@ -209,3 +209,27 @@ func TestABetterPresentDoesNotFetchAWholeHistoryAgain(t *testing.T) {
 		t.Errorf("the page asked for %s", asked)
 	}
 }
+
+// The fleet shrank to the four nodes whose feeders lived, so the window's fewest reporters and fewest nodes agree.
+func TestDeadFeedersInAWindowOverAShrinkingFleet(t *testing.T) {
+	t.Parallel()
+	covering := func(share float64) func(*api.Answer, url.Values) {
+		return func(a *api.Answer, q url.Values) {
+			counter := hits(4, 400)
+			counter.Coverage = 1
+			if a.Window != nil {
+				counter.Coverage = share
+			}
+			a.Counted, a.Expected, a.Counters["hits"] = 4, 4, counter
+			if q.Has("by") {
+				a.Regions = []api.RegionAnswer{{Region: api.Region{Name: "fra", Counted: 4, Expected: 4}, Metrics: a.Metrics}}
+			}
+		}
+	}
+	page, agent := openCanned(t, "window=1000s&regions=1", covering(0.4))
+	for _, place := range []string{"#total .doubt", "#by-region .doubt", "#banner"} {
+		page.sees(place, "as few as 40% of the nodes")
+	}
+	agent.next(covering(1))
+	page.await(`banner.hidden && !document.querySelector(".doubt")`)
+}

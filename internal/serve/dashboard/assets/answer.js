@@ -34,8 +34,12 @@ export function metric(holder, choice) {
 
 // reporters returns the nodes that reported a metric. For a window, that is the fewest of any epoch.
 export const reporters = (m) => (m.quantiles ? m.nodes : m.count);
+// A window's fewest reporters and fewest nodes may be of different epochs. If the fleet's size changed, only coverage shows its thinnest epoch.
+const isThinnerElsewhere = (m, holder) => m.coverage < (reporters(m) - (m.incomplete ?? 0)) / Math.max(holder.expected, reporters(m));
+export const fewOfCounted = (m, holder) => reporters(m) < NEARLY_ALL * (m.counted ?? holder.counted);
 // A node whose feeder has died is still counted, so an answer's status does not show this.
-export const fewReport = (m, holder) => reporters(m) < NEARLY_ALL * (m.counted ?? holder.counted);
+export const fewReport = (m, holder) => fewOfCounted(m, holder) || (isThinnerElsewhere(m, holder) && m.coverage < NEARLY_ALL);
+export const thinnestWords = (m) => `as few as ${percent(m.coverage)} of the nodes then expected`;
 export const isShort = (m, holder) => m.incomplete > 0 || fewReport(m, holder);
 
 // counterOf returns a counter that has a total. One that no node reported has none, which is not a total of 0.
@@ -96,6 +100,7 @@ export function shortfalls(m, holder) {
   const reported = m.intermittent ? "reported by no node in some epochs" : `reported by only ${count(reporters(m))} of ${several(counted, "nodes")}`;
   return [
     reporters(m) < counted && reported,
+    isThinnerElsewhere(m, holder) && `in some epoch perhaps from ${thinnestWords(m)}`,
     m.incomplete && `incomplete on ${several(m.incomplete, "nodes")}`,
     m.counted && `of ${count(m.counted)} nodes counted`,
   ].filter(Boolean);

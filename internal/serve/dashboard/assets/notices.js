@@ -1,6 +1,6 @@
 // The status and the banner: what stands between the reader and a whole, current figure.
 
-import { closeTime, covered, fewReport, hasFigures, metric, missingRegions, reporters, split } from "./answer.js";
+import { closeTime, covered, fewOfCounted, fewReport, hasFigures, metric, missingRegions, reporters, split, thinnestWords } from "./answer.js";
 import { Refusal } from "./api.js";
 import { byId, element, fill } from "./dom.js";
 import { clock, count, list, several } from "./format.js";
@@ -69,7 +69,10 @@ function scarcities(a, range) {
   return chosen().filter((choice) => metric(a, choice) && fewReport(metric(a, choice), a)).map((choice) => {
     const m = metric(a, choice);
     const when = a.window ? "in some epochs" : since(range, a, (b) => metric(b, choice) && fewReport(metric(b, choice), b));
-    const who = `${count(reporters(m))} of ${count(m.counted ?? a.counted)} counted nodes reported ${split(choice).name}`;
+    const { name } = split(choice);
+    const who = fewOfCounted(m, a)
+      ? `${count(reporters(m))} of ${count(m.counted ?? a.counted)} counted nodes reported ${name}`
+      : `The fleet's size changed in this window, and ${name} may have come from ${thinnestWords(m)}`;
     return notice("partial", "Not from every node.", `${who}${when && ` ${when}`}. Its figures leave out the others, so check their feeders if they should report it.`);
   });
 }
