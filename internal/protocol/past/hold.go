@@ -3,6 +3,7 @@ package past
 import (
 	"slices"
 
+	"peerstat/internal/figures/summary"
 	"peerstat/internal/protocol/engine"
 	"peerstat/internal/protocol/recall"
 	"peerstat/internal/protocol/series"
@@ -103,8 +104,11 @@ func (p *Reader) rollUpLane(run []recall.Entry, lane engine.Lane, done func()) {
 // rollupOf adds up the layers of some epochs. It returns nil unless all are there.
 func rollupOf(run []recall.Entry, lane engine.Lane, epochs [][][]byte) []byte {
 	var a adder
+	stripes := len(run[0].Covers)
+	inLane := func(k summary.Key) bool { return engine.Stripe(summary.StripeOf(k.Name, stripes), stripes) == lane }
 	for i, layers := range epochs {
-		sums, err := recall.Sums(layers, within(run[i:i+1], lane, selects(nil)))
+		epoch := segment{entries: run[i : i+1], figures: map[engine.Lane][][]byte{lane: layers}}
+		sums, err := epoch.sums(lane, nil, inLane, true)
 		if err != nil || len(sums) != 1 {
 			return nil
 		}

@@ -4,7 +4,7 @@
 // Every node archives the headlines, and whom each stripe counted. A stripe's figures stay
 // with three holders, drawn by lot, who read it like any other node and roll up
 // each minute of it (hold.go). A read plans which records make up its epochs (plan.go), fetches
-// them all at once (read.go), and adds them up (add.go, regions.go). An epoch of which
+// them all at once (read.go), and adds them up (add.go, lanes.go, regions.go). An epoch of which
 // anything asked for cannot be had is left out whole, so every figure is over the same epochs.
 //
 // Like the node that drives it, a Reader is a pure state machine and is not safe for concurrent use.

@@ -61,6 +61,9 @@ func figuresOf(run []recall.Entry, lane engine.Lane) recall.Query {
 	q := recall.Query{Total: last.Total, Lane: lane, Form: recall.Rollup}
 	for _, e := range run {
 		q.Version = ident.Mix(q.Version, uint64(e.Epoch), e.Version(lane))
+		if countsOthers(e, lane) { // Some of its figures are then the headline's.
+			q.Version = ident.Mix(q.Version, uint64(e.Epoch), e.Fingerprint)
+		}
 	}
 	return q
 }

@@ -1,0 +1,52 @@
+package past
+
+import (
+	"slices"
+
+	"peerstat/internal/base/ident"
+	"peerstat/internal/figures/summary"
+	"peerstat/internal/protocol/engine"
+	"peerstat/internal/protocol/recall"
+)
+
+// An epoch's lanes may count different nodes. Its headline decides which metrics it has, and has the last word on those that it holds.
+
+// countsOthers reports whether a lane of an epoch counts other nodes than its headline.
+func countsOthers(e recall.Entry, lane engine.Lane) bool { return e.Version(lane) != e.Fingerprint }
+
+// sums returns a segment's figures in a lane, for the fleet and for each of some regions.
+// A window takes a metric from its stripe in all epochs if it must in any, so for a window the stripe is given the headline's figures.
+func (s *segment) sums(lane engine.Lane, regions map[ident.Prefix]bool, keep func(summary.Key) bool, window bool) ([]*summary.Summary, error) {
+	e := s.entries[0]
+	sums, err := recall.Sums(slices.Concat(s.figures[lane], s.regions[lane]), within(s.entries, lane, keep))
+	if err != nil {
+		return nil, err
+	}
+	sums = withAbsent(sums, e.Epoch, regions)
+	if !window || len(s.entries) > 1 || !countsOthers(e, lane) {
+		return sums, nil
+	}
+	held := within(s.entries, engine.Headline, keep)
+	headlines, err := recall.Sums(s.regions[engine.Headline], held)
+	headlines = append(headlines, e.Summary().Select(keep))
+	for i, sum := range sums {
+		sums[i] = sum.Select(func(k summary.Key) bool { return !held(k) })
+		if at := slices.IndexFunc(headlines, func(h *summary.Summary) bool { return h.Prefix == sum.Prefix }); at >= 0 {
+			sums[i] = sums[i].With(headlines[at])
+		}
+	}
+	return sums, err
+}
+
+// within narrows keep, for one epoch, to the metrics that its answer's own nodes may have reported. A stripe may count others too.
+// Of a headline's shares it keeps those that the fleet's holds, or adding up a region's pieces could push one of them out.
+func within(run []recall.Entry, lane engine.Lane, keep func(summary.Key) bool) func(summary.Key) bool {
+	if len(run) > 1 || lane != engine.Headline && !countsOthers(run[0], lane) {
+		return keep
+	}
+	headline := run[0].Summary()
+	if lane == engine.Headline {
+		return func(k summary.Key) bool { return keep(k) && headline.Locate(k) == summary.Held }
+	}
+	return func(k summary.Key) bool { return keep(k) && headline.MayHave(k) }
+}

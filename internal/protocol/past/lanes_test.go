@@ -1,0 +1,54 @@
+package past_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"peerstat/internal/base/clock"
+	"peerstat/internal/figures/summary"
+	"peerstat/internal/protocol/node"
+	"peerstat/lab/scenario"
+)
+
+// A node dies between an epoch's headline and its stripes. The metrics have labels in the other epochs, and none in that one.
+func TestAWindowTakesFromEachHeadlineWhatThatHolds(t *testing.T) {
+	t.Parallel()
+	const plain, victim, reader = 9, 5, 0
+	f := newFleet(t, scenario.Options{Seed: 1, Nodes: 12}, smallStripes)
+	f.routesIn = func(epoch int64) int {
+		if epoch == plain {
+			return 0
+		}
+		return 3
+	}
+	f.after(plain, -second)
+	for _, m := range f.all { // Another metric keeps the stripes in use.
+		f.With(m, func(n *node.Node, now clock.Time) {
+			for route := range 600 {
+				labels, _ := summary.NewLabels(map[string]string{"route": fmt.Sprint(route)})
+				if _, err := n.Record(now, nil, &summary.Batch{Labels: labels, Counters: map[string]uint64{"other": 1}}); err != nil {
+					t.Fatal(err)
+				}
+			}
+		})
+	}
+	f.after(plain, 10*time.Millisecond)
+	f.Kill(victim)
+	f.after(plain+1, 16*second)
+	one, err := f.read(reader, plain, node.Ask{})
+	if err != nil || one.Total == nil {
+		t.Fatal(err, one.Reason)
+	}
+	if one.Total.Counted < len(f.all) || !slices.ContainsFunc(one.Figures.Summaries, func(s *summary.Summary) bool { return s.Counted < len(f.all) }) {
+		t.Fatal("the crash did not fall between the headline and the stripes")
+	}
+	f.want(reader, plain, node.Ask{}, f.everyone(plain, plain))
+	for _, ask := range []node.Ask{{}, {ByRegion: true}, {Metrics: []string{"hits2", "ms"}}} {
+		ask.Window = 30 * second
+		f.want(reader, plain+1, ask, f.everyone(plain-1, plain+1))
+	}
+	f.after(plain+9, 3*second) // Its minute is rolled up by now.
+	f.want(reader+1, plain+9, node.Ask{Window: 160 * second}, f.everyone(plain-6, plain+9))
+}
