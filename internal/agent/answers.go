@@ -3,6 +3,7 @@ package agent
 import (
 	"context"
 	"errors"
+	"maps"
 	"time"
 
 	"peerstat/api"
@@ -12,12 +13,8 @@ import (
 	"peerstat/internal/protocol/recall"
 )
 
-const (
-	// watchBacklog is how many answers a reader may fall behind before its watcher is ended.
-	watchBacklog = 32
-	// recentEpochs is how many epochs' waits are remembered.
-	recentEpochs = 8
-)
+// watchBacklog is how many answers a reader may fall behind before its watcher is ended.
+const watchBacklog = 32
 
 // ErrStopped is the reply to a fetch that was under way when the agent stopped.
 var ErrStopped = errors.New("the agent is stopping")
@@ -33,20 +30,18 @@ type Answer struct {
 	Wait time.Duration
 }
 
+// arrival is when an epoch's answer came. It is kept as long as the answer, which must not change once it is final.
 type arrival struct {
-	epoch  int64
 	digest uint64
 	wait   time.Duration
 }
-
-func (a *Agent) arrivalOf(epoch int64) *arrival { return &a.arrivals[uint64(epoch)%recentEpochs] }
 
 func (a *Agent) dated(now clock.Time, answer node.Answer) Answer {
 	d := Answer{Answer: answer, Length: a.cfg.Epoch}
 	if calendar := (clock.Epochs{Length: a.cfg.Epoch}); answer.Epoch >= 0 && answer.Epoch < calendar.At(now.Wall) {
 		d.Age = now.Wall - calendar.Close(answer.Epoch)
 	}
-	if got := a.arrivalOf(answer.Epoch); answer.Total != nil && got.epoch == answer.Epoch && got.digest == answer.Total.Digest {
+	if got := a.arrivals[answer.Epoch]; answer.Total != nil && got.digest == answer.Total.Digest {
 		d.Wait = got.wait
 	}
 	return d
@@ -130,6 +125,11 @@ func fetch[T any](ctx context.Context, a *Agent, start func(now clock.Time, done
 func (a *Agent) noteArrival(answer node.Answer) {
 	d := a.dated(a.now(), answer)
 	if answer.Total != nil && d.Wait == 0 && !answer.Repeat {
-		*a.arrivalOf(answer.Epoch) = arrival{answer.Epoch, answer.Total.Digest, d.Age}
+		if a.arrivals == nil {
+			a.arrivals = map[int64]arrival{}
+		}
+		oldest := answer.Epoch - recall.Kept(a.cfg.Epoch) - 1
+		maps.DeleteFunc(a.arrivals, func(epoch int64, _ arrival) bool { return epoch < oldest })
+		a.arrivals[answer.Epoch] = arrival{answer.Total.Digest, d.Age}
 	}
 }

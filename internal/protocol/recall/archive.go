@@ -85,8 +85,11 @@ func (a *Archive) Add(e Entry) {
 
 // Oldest returns the first epoch that is kept while the given one is open.
 func (a *Archive) Oldest(open int64) int64 {
-	return open - 1 - max(int64(span/a.epochs.Length), minEpochs)
+	return open - 1 - Kept(a.epochs.Length)
 }
+
+// Kept returns how many epochs of some length an archive reaches back.
+func Kept(length time.Duration) int64 { return max(int64(span/length), minEpochs) }
 
 // Trim drops what is too old or too much, and what a clock that was ahead has left from the epoch future on.
 func (a *Archive) Trim(open, future int64) {
