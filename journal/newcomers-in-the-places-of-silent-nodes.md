@@ -21,7 +21,7 @@ Testers and tests then broke it in five more ways.
 | How | Now |
 | --- | --- |
 | A node that restarted, and crashed before it was counted, was taken for both stopped and silent: 12 of 15 with all up. | Only a node that was counted can go silent. |
-| Restarts in the epoch before explained the silent nodes away. | A start that brings no new name cancels its stop first. |
+| Restarts in the epoch before explained the silent nodes away, and newcomers' starts hid that paused nodes were back. | Starts are matched with names: new ones first, and then those that had stopped or left. |
 | A node that had been paused or cut off put back those that the fleet had forgotten, or seen replaced, meanwhile. | A node that has been away takes the ledger's word. |
 | Other regions heard of the rise too late, and ended an epoch on another `expected`. | It is spread as a rumour. |
 | A fleet that replaced a crashed node in every epoch came to expect 94 for 7. With no majority, none would ever have aged out. | The count is raised no further than 7/4 of the nodes that are up. |
@@ -31,4 +31,6 @@ Testers and tests then broke it in five more ways.
 **Cost.** A crashed node that is replaced under a new name is now expected until it ages out, or is forgotten. A fleet that replaces over a tenth of its nodes in that way within half an hour is `partial`. A rumour has one more byte, which 78fb152 ignores.
 
 **What remains.** The names are in memory alone, so they are lost once every process that saw the nodes vanish has ended. `TestNewcomersKeepPlacesThatNoRunningProcessSawEmptied` is expected to fail.
+The limit of 7/4 also lets newcomers take places while nearly half the fleet is silent: `TestNewcomersKeepPlacesWhileMostOfTheFleetIsSilent`. A fix left to try is to refuse only rises past the count at which the nodes vanished.
+One surge deploy beside two crashed nodes, with 4 s epochs, left `expected` one too high. That was not traced.
 In a region of over 1,024 nodes, only the few at the top of its tree know the whole roll.

@@ -62,9 +62,14 @@ func blip(f *fleet, silent []int) {
 }
 
 // afterRestarts cuts the nodes off in the epoch after others have stopped, which are back after some epochs.
-func afterRestarts(epochs int64) func(*fleet, []int) {
+func afterRestarts(epochs int64, leave bool) func(*fleet, []int) {
 	return func(f *fleet, silent []int) {
 		others, first := span(4, 7), f.At(f.Now())
+		for _, m := range others {
+			if leave {
+				f.Leave(m)
+			}
+		}
 		f.stop(others...)
 		for epoch := first; epoch <= first+2; epoch++ {
 			f.until(max(f.midway(epoch), f.Now()))
@@ -150,7 +155,8 @@ func TestNewcomersDoNotTakeThePlacesOfSilentNodes(t *testing.T) {
 		within(t, map[string][]int{"one region": {12}, "three": {12, 6, 4}}, func(t *testing.T, sizes []int) {
 			within(t, map[string]func(*fleet, []int){
 				"cut off": cutOff, "crashed": crash, "lost in a blip": blip,
-				"cut off after quick restarts": afterRestarts(0), "cut off after slow restarts": afterRestarts(2),
+				"cut off after leaves and restarts": afterRestarts(0, true),
+				"cut off after quick restarts":      afterRestarts(0, false), "cut off after slow restarts": afterRestarts(2, false),
 			}, func(t *testing.T, silence func(*fleet, []int)) {
 				f := startShort(t, silence, sizes...)
 				running := change(f)
@@ -217,6 +223,22 @@ func TestANodeThatWasAwayKeepsNoPlacesThatTheFleetHasGivenUp(t *testing.T) {
 	})
 }
 
+func TestAPauseDuringAReplacementAddsNoNode(t *testing.T) {
+	t.Parallel()
+	f, old, paused := startShort(t, func(*fleet, []int) {}, 12), span(4, 7), span(8, 10)
+	f.stop(old...)
+	f.pass(1)
+	f.startAll(f.spares[:3], scenario.EmptyDisk)
+	for _, m := range paused {
+		f.Pause(m)
+	}
+	f.pass(1)
+	for _, m := range paused {
+		f.Resume(m)
+	}
+	f.wantWhole(f.At(f.Now())+9, slices.Concat(without(f.rest, old...), f.silent, f.spares[:3]))
+}
+
 func TestAFleetThatKeepsReplacingCrashedNodesKeepsItsMajority(t *testing.T) {
 	t.Parallel()
 	names := 0
@@ -278,6 +300,23 @@ func TestNewcomersKeepPlacesThatNoRunningProcessSawEmptied(t *testing.T) {
 		f.startAll(f.spares, scenario.EmptyDisk)
 		if a := f.final(f.At(f.Now())+3, f.rest); a.Status == node.Converged {
 			t.Errorf("with 16 nodes running, it says converged, %d of %d", a.Total.Counted, a.Expected)
+		}
+	})
+}
+
+func TestNewcomersKeepPlacesWhileMostOfTheFleetIsSilent(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "Newcomers can take the places of silent nodes", "of 12 are expected", func(t *testing.T) {
+		f := startShort(t, func(f *fleet, _ []int) { crash(f, span(4, 12)) }, 12)
+		for i, m := range span(1, 4) {
+			f.Start(f.spares[i], scenario.EmptyDisk)
+			f.pass(2)
+			f.Leave(m)
+		}
+		f.pass(3)
+		f.startAll(span(4, 9), scenario.SameDisk)
+		if a := f.final(f.At(f.Now())+3, []int{0}); a.Expected < 12 {
+			t.Errorf("only %d of 12 are expected", a.Expected)
 		}
 	})
 }

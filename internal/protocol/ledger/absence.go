@@ -83,8 +83,14 @@ func (l *Ledger) keepPlaces(t *total.Total, region string, keys roll.Roll) (rais
 // take notes who has gone and who is back. It reports whether this node has been away: it has missed an epoch, or sees unsure nodes again.
 func (a *absences) take(epoch int64, counted roll.Roll, starts int, majority bool) (away bool) {
 	gap := epoch != a.epoch+1
-	// A start that brings no new name follows a stop, and that node has not gone.
-	stopped := max(a.row.Stopping-max(starts-len(counted.Minus(a.counted)), 0), 0)
+	// A start that brings no new name follows a stop or a leave, and that node has not gone.
+	arrived := counted.Minus(a.counted)
+	went := max(a.row.Leaving+a.row.Stopping-max(starts-len(arrived), 0), 0)
+	for _, g := range a.groups {
+		arrived = arrived.Minus(g.among)
+	}
+	// The starts that the newcomers leave over are of nodes that had stopped.
+	starts = max(starts-len(arrived), 0)
 	for i, g := range slices.Backward(a.groups) {
 		back := g.among.Common(counted)
 		restarted := min(back, len(g.among)-g.silent, starts)
@@ -92,7 +98,7 @@ func (a *absences) take(epoch int64, counted roll.Roll, starts int, majority boo
 		away = away || g.unsure && back > 0
 	}
 	gone := a.counted.Minus(counted)
-	a.groups = append(a.groups, absence{gone, len(gone) - a.row.Leaving - stopped, !majority})
+	a.groups = append(a.groups, absence{gone, len(gone) - went, !majority})
 	a.groups = slices.DeleteFunc(a.groups, func(g absence) bool { return g.silent <= 0 })
 	a.epoch, a.counted = epoch, counted
 	return away || gap
