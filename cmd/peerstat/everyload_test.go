@@ -47,9 +47,7 @@ func exportOf(sender, report int, start time.Time) string {
 
 // bearEveryLoad has everyCrowd read an agent while every input gets its largest bodies and new series in each epoch. It returns the peak.
 func bearEveryLoad(t testing.TB, nodes int, epoch time.Duration, epochs int) float64 {
-	socket := listenUDP(t)
-	statsd := socket.LocalAddr().String()
-	socket.Close()
+	statsd := testtool.LastingAddress(t)
 	n := newNetwork(t, 1, "--epoch", epoch.String(), "--statsd", statsd)
 	for range nodes - 1 {
 		n.add("--epoch", epoch.String())

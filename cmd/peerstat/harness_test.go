@@ -53,7 +53,7 @@ func writeFile(t testing.TB, lines ...string) string {
 
 func listenUDP(t testing.TB) net.PacketConn {
 	t.Helper()
-	conn, err := net.ListenPacket("udp", "127.0.0.1:0")
+	conn, err := net.ListenPacket("udp", testtool.LastingAddress(t)) // an agent may take it over
 	testtool.Must(t, err)
 	t.Cleanup(func() { conn.Close() })
 	return conn

@@ -93,7 +93,7 @@ func TestAnotherNetworkTakesOverADeadNodesAddress(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			n, dir := newNetwork(t, 2), t.TempDir()
-			dead := n.add("--name", "edge", "--region", "fra", "--data-dir", dir)
+			dead := n.add("--name", "edge", "--region", "fra", "--data-dir", dir, "--bind", testtool.LastingAddress(t))
 			n.settle()
 			eventually(t, "the state is saved", func() bool { _, err := os.Stat(filepath.Join(dir, store.FileName)); return err == nil })
 			dead.Kill()

@@ -4,7 +4,6 @@ import (
 	"context"
 	"flag"
 	"math/bits"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -61,15 +60,14 @@ func newMixedFleet(t *testing.T, release string, size int, flags ...string) *mix
 		expects: slices.Contains(flags, "--expect"), written: map[int64]uint64{},
 	}
 	f.nodes = make([]*process, size)
-	var ports []net.PacketConn
+	var addresses []string
 	for range size {
-		ports = append(ports, listenUDP(t))
+		addresses = append(addresses, testtool.LastingAddress(t))
 	}
-	seeds := ports[0].LocalAddr().String() + "," + ports[1].LocalAddr().String()
-	for i, port := range ports {
-		command := f.command("--bind", port.LocalAddr().String(), "--data-dir", t.TempDir(), "--join", seeds)
+	seeds := addresses[0] + "," + addresses[1]
+	for i, address := range addresses {
+		command := f.command("--bind", address, "--data-dir", t.TempDir(), "--join", seeds)
 		f.flags = append(f.flags, append(command[1:], flags...))
-		port.Close()
 		f.restart(i, false)
 	}
 	f.awaitWhole()

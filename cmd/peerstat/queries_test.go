@@ -264,7 +264,9 @@ func TestFoldedGroupsStateTrueBounds(t *testing.T) {
 
 func TestUnreachedSeedsAreShown(t *testing.T) {
 	t.Parallel()
-	n := newNetwork(t, 1)
+	n := newNetwork(t, 0)
+	n.add("--bind", testtool.LastingAddress(t))
+	n.settle()
 	dead := []string{listenUDP(t).LocalAddr().String(), listenUDP(t).LocalAddr().String()}
 	n.nodes[0].Kill()
 	seeds := n.nodes[0].bind + "," + strings.Join(dead, ",")

@@ -18,7 +18,7 @@ import (
 func TestARollingRestartLosesNoLineOfALog(t *testing.T) {
 	t.Parallel()
 	stays := startAgent(t, "stays", "fra")
-	a := startAgent(t, "edge", "fra", "--join", stays.bind)
+	a := startAgent(t, "edge", "fra", "--join", stays.bind, "--http", testtool.LastingAddress(t))
 	stays.awaitCount(t, 2, 2)
 	follower, _, add := a.startFollower(t)
 	written, truth := 0, map[int64]int64{}
@@ -61,7 +61,7 @@ func TestARollingRestartLosesNoLineOfALog(t *testing.T) {
 
 func TestLinesThatWaitOutACrashCountLateAndFlagged(t *testing.T) {
 	t.Parallel()
-	a := countedAgent(t)
+	a := countedAgent(t, "--http", testtool.LastingAddress(t))
 	feeder, log := a.startFeeder(t, "ms")
 	a.Kill()
 	feeder.Await(t, "numbers are being kept")

@@ -113,7 +113,7 @@ type restartable struct {
 
 func startRestartable(t *testing.T, name, seed string) *restartable {
 	r := &restartable{name: name, dir: filepath.Join(t.TempDir(), "data"), seed: seed}
-	r.start(t, "127.0.0.1:0")
+	r.start(t, testtool.LastingAddress(t))
 	return r
 }
 

@@ -21,7 +21,7 @@ import (
 func loneAgent(t *testing.T) []string {
 	t.Helper()
 	key := testtool.File(t, seal.NewKey())
-	return []string{"agent", "--key-file=" + key, "--epoch=1s", "--bind=127.0.0.1:0", "--http=127.0.0.1:0"}
+	return []string{"agent", "--key-file=" + key, "--epoch=1s", "--bind=127.0.0.1:0", "--http=" + testtool.LastingAddress(t)}
 }
 
 func TestANewcomersFirstMinutes(t *testing.T) {

@@ -1,0 +1,13 @@
+# Tests that failed now and then
+
+**Found by** the review of 78fb152, which ran the tests with real agents beside the simulations. The dashboard's are in [back-undone-by-a-reply](back-undone-by-a-reply.md).
+
+| Test | Cause | Fix |
+| --- | --- | --- |
+| `TestShortAudit/growth_lost_after_a_restart` | If a stopped process exited after the next epoch had opened, the audit ceased to demand that node's growth for good, and so missed the planted loss. | A restart across an opening is no excuse. The audit also demands that nothing is missing in the end. |
+| Several with a few real agents | The agents ran under `nice`, and starved beside browsers and simulations. | Only fleets of over 50 are niced, since only those can hold the relay up. |
+| `TestAReloadFailsOnABadFileAndNeverEndsTheAgent` | SIGHUP could come before the program had run any code of its own. | The test waits for the first of it. The unit restarts a process that ends so. |
+| Those that restart an agent on its address | Another test could be given the port meanwhile, and the agent then never started. | They take ports from below the kernel's range. |
+| Those with Prometheus | Another test could take the port that was freed for it. | Prometheus picks its own. |
+
+No limit, seed or assertion was loosened, and the agent is unchanged.
