@@ -149,7 +149,9 @@ func (j *judge) checkSide(promise Promise, epoch int64, side []*process, row *ep
 		case final == nil && min(p.signalled, p.lastSeen) < j.Deadline(epoch)+j.Span(0.35):
 			continue // stopped before it could be asked
 		case final == nil && agreed != nil && j.pausedBeforeAsked(p, epoch):
-			j.test(promise, held != nil && held.Hash == agreed.Hash, row.number, func() string { return j.name(p) + " did not stream the final answer before its pause" })
+			j.test(promise, held != nil && held.Hash == agreed.Hash && held.At <= j.Deadline(epoch)+slack, row.number, func() string {
+				return j.name(p) + " did not stream the final answer by the deadline"
+			})
 			continue
 		case final == nil:
 			j.test(promise, false, row.number, func() string { return j.name(p) + " has no final figures" + lastReason(p, record.Numbered, epoch) })
