@@ -92,11 +92,9 @@ func TestNodesWithOneTotalExpectAsMany(t *testing.T) {
 
 func TestAnAnswerThatAClockStepCutShortStaysFinal(t *testing.T) {
 	t.Parallel()
-	known.Race(t, "A final answer can be replaced after a clock goes back", `a final answer never changes`, func(t *testing.T) {
-		s := aim.Mixed(6430856)
-		s.Thorough = true
-		play(t, s)
-	})
+	s := aim.Mixed(6430856)
+	s.Thorough = true
+	play(t, s)
 }
 
 func TestAStarThatTurnsSlowKeepsAWholeStripe(t *testing.T) {
