@@ -87,6 +87,8 @@ func fuzzCommand() *cobra.Command {
 	}
 	cmd.Flags().IntVar(&schedules, "schedules", 1000, "how many to run")
 	cmd.Flags().Uint64Var(&seed, "seed", 0, "seed of the first schedule; the others count up from it (default: a fresh one)")
+	// --broken-links adds faults of single links to the schedules; its gain was not measured apart. It is off because a seed means one
+	// schedule in each mode, and plain is the first. Use it after a change to routing. See journal/scripted-faults.md.
 	cmd.Flags().BoolVar(&links, "broken-links", false, "short for --mode broken-links")
 	cmd.Flags().StringVar(&mode, "mode", "plain", "one of "+modeNames())
 	cmd.Flags().BoolVar(&thorough, "thorough", true, "run long jobs late, read windows, regions and past epochs, let series come and go, and demand more of a stop")

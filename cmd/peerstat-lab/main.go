@@ -54,6 +54,7 @@ func seriesFlags(cmd *cobra.Command, o *scenario.SeriesOptions) {
 		"labelled counter series, from 100 to 100000, beside a twentieth as many distribution series (default: none, or the day's)")
 	cmd.Flags().IntVar(&o.PerNode, "series-per-node", 0, "instead of --series: labelled counter series that each node writes in an epoch, of 50 times as many")
 	cmd.Flags().IntVar(&o.FirstReads, "first-reads", o.FirstReads, "nodes that in each epoch read a labelled metric for the first time")
+	// This is off by default: see scenario.SeriesOptions.AllRead, and journal/series.md.
 	cmd.Flags().BoolVar(&o.AllRead, "all-read", false, "have every node watch every series, not one node in each region")
 	cmd.Flags().IntVar(&o.StripeBytes, "stripe-bytes", o.StripeBytes, "what simulated nodes make a stripe's total come to, or 0 for the agent's own size")
 }

@@ -76,9 +76,14 @@ func ruleFlags(flags *pflag.FlagSet, source, title string) func(host) relabel.Ru
 }
 
 func statsdAddon(flags *pflag.FlagSet) starter {
+	// --statsd takes readings from programs that already speak StatsD: 1,000,000 lines a second on one core, with 4,000 tenants. It is off
+	// because it opens a port that asks for no token. Turn it on where such senders run. See journal/statsd-at-a-million-lines.md.
 	address := flags.String("statsd", "", "take StatsD lines on this UDP `address`, such as 127.0.0.1:8125; senders need no token")
 	rules := ruleFlags(flags, "statsd", "StatsD")
 	var signs statsd.Signs
+	// --statsd-signs gives a reading for a signed gauge that is otherwise refused; how often that happens was not measured. It is off
+	// because either meaning would give the other's users a wrong figure. Set it once you know which your senders mean. See
+	// journal/statsd-weights-and-signs.md.
 	flags.Var(&signs, "statsd-signs", "`meaning` of a gauge's sign: changes, as in StatsD, or values, as in DogStatsD (default: no reading while in doubt)")
 	return func(ctx context.Context, h host) error {
 		if *address == "" {
@@ -103,6 +108,8 @@ func statsdAddon(flags *pflag.FlagSet) starter {
 // totalsAddon joins the two sources that keep running totals, which share a flag.
 func totalsAddon(flags *pflag.FlagSet) starter {
 	var scales growth.Scales
+	// --counter-scale keeps a counter that grows by fractions from reading 0, 0, 1 for 0.4 an epoch; no other gain was measured. It is off
+	// because it changes the counter's unit. Set it for counters of seconds. See journal/running-totals.md.
 	flags.Var(&scales, "counter-scale", "count a scraped or OTLP counter in a finer unit: `NAME=FACTOR`, like cpu_seconds=1000; repeatable")
 	scraping, receiving := scrapeAddon(flags, &scales), otlpAddon(flags, &scales)
 	return func(ctx context.Context, h host) error { return errors.Join(scraping(ctx, h), receiving(ctx, h)) }
@@ -110,6 +117,8 @@ func totalsAddon(flags *pflag.FlagSet) starter {
 
 func scrapeAddon(flags *pflag.FlagSet, scales *growth.Scales) starter {
 	var cfg scrape.Config
+	// Scraping takes readings from programs that already serve Prometheus pages; there is no gain to measure. It is off because only the
+	// operator knows the pages and the series. Turn it on where such programs run. See journal/running-totals.md.
 	flags.StringArrayVar(&cfg.URLs, "scrape", nil, "read this Prometheus endpoint's `URL` each epoch; repeatable")
 	flags.StringArrayVar(&cfg.Files, "scrape-file", nil, "also read the endpoints that this Prometheus file_sd `file` lists, as it changes; repeatable")
 	flags.StringArrayVar(&cfg.Gauges, "scrape-gauge", nil, "record scraped series as a gauge: a `selection` like load=node_load1; repeatable")

@@ -50,12 +50,16 @@ Exit status: 0 converged, 3 partial, 4 not converged, 5 agent unreachable,
 	flags.IntVar(&o.query.Top, "top", 0, "only the first `number` of groups")
 	flags.DurationVar(&o.query.Window, "window", 0, "figures over this span, such as 5m, up to 1h")
 	flags.Float64SliceVar(&o.query.Le, "le", nil, "show the share of readings at or below these `limits`")
+	// --own sets this node beside the fleet; it has no measured gain and no journal entry. It is off because it makes replies
+	// differ from node to node. Use it to see whether this node is an outlier.
 	flags.BoolVar(&o.query.Own, "own", false, "show this node's own readings beside the fleet's")
 	flags.Int64Var(&o.epoch, "epoch", 0, "show the epoch of this `number`")
 	flags.Int64Var(&o.after, "after", 0, "wait for an epoch after this `number`")
 	flags.DurationVar(&o.query.Wait, "wait", 0, "wait up to this long for an answer")
 	flags.StringVar(&o.minCoverage, "min-coverage", "", "say not converged unless this `share` of the expected nodes reported each metric, like 0.95 or 95%")
 	flags.StringVar(&o.coverageOf, "coverage-of", "expected", "the `nodes` that --min-coverage is a share of: expected, or counted to pass on each side of a partition too")
+	// --watch and --json choose a form of output, so they have no measured gain and no journal entry. They are off because a person at a
+	// terminal expects one answer, as text. Use --watch to follow a fleet, and --json in scripts.
 	flags.BoolVar(&o.watch, "watch", false, "show each new answer until interrupted")
 	flags.BoolVar(&o.json, "json", false, "print JSON, one answer a line")
 	// PEERSTAT_EPOCH is the agent's epoch length.

@@ -40,6 +40,8 @@ func withClient(cmd *cobra.Command, run func(cmd *cobra.Command, agent *client.C
 
 // withReport makes cmd fetch one thing from an agent and show it, as JSON if --json is given.
 func withReport[T any](cmd *cobra.Command, fetch func(*client.Client, context.Context) (T, error), show func(*screen, T)) *cobra.Command {
+	// --json chooses a form of output, so it has no measured gain and no journal entry. It is off because people read text. Use it in
+	// scripts.
 	asJSON := cmd.Flags().Bool("json", false, "print JSON")
 	return withClient(cmd, func(cmd *cobra.Command, agent *client.Client, _ []string) error {
 		report, err := fetch(agent, cmd.Context())

@@ -36,6 +36,8 @@ or a key in a line of logfmt or JSON (rt, http.status).`,
       --count-lines requests --label-field route=7,status=9`,
 	}
 	flags := cmd.Flags()
+	// --stdin and --follow record many lines from one process; the gain was not measured. They are off because the command would then wait
+	// for lines, and not exit. Use them for a pipe or a log. See journal/following-a-log.md.
 	stdin := flags.Bool("stdin", false, "read a number from each line of standard input")
 	log := flags.String("follow", "", "read a number from each line that is added to this log `file`, across rotations")
 	labelArgs := flags.StringArray("label", nil, "give all readings this label, as `NAME=VALUE`; repeatable")

@@ -58,6 +58,8 @@ func Need(t testing.TB, program string) string {
 	if err == nil {
 		return path
 	}
+	// This keeps a missing tool from passing as a skip; it has no measured gain, and no journal entry. It is off so that the tests need
+	// only Go. Set it wherever .ci/tools has run, as .ci/run does.
 	if os.Getenv("PEERSTAT_REQUIRE_TOOLS") == "1" {
 		t.Fatalf("PEERSTAT_REQUIRE_TOOLS=1 and %s is missing: %v", program, err)
 	}

@@ -51,8 +51,12 @@ func runCommand() *cobra.Command {
 	flags.StringSliceVar(&config.Hosts, "hosts", []string{"127.0.0.1"}, "every machine's `addresses`, in the same order on each")
 	flags.IntVar(&config.Machine, "machine", 0, "this machine's `place` in --hosts, from 0")
 	flags.IntVar(&config.Port, "port", 10000, "the first `port`; each agent of a machine takes three")
+	// --nice keeps the proxy's loss and delay to the plan; without it, 1,000 agents made their network run up to 12 s late. It is off
+	// because other work on the machine then starves the agents. Set it for hundreds of agents. See journal/black-box-audit.md.
 	flags.IntVar(&config.Nice, "nice", 0, "lower the agents' priority by this `much`; hundreds of them can starve the proxy")
 	flags.Int64Var(&config.Origin, "origin", 0, "Unix `seconds` at which the plan's first epoch opens (default: the next epoch)")
+	// --set-clock tests real steps of the clock, which once showed 135 violations. It is off because a step disturbs every program on the
+	// machine. Turn it on only on one that does nothing else. See journal/black-box-audit.md.
 	flags.BoolVar(&config.SetClock, "set-clock", false, "let the plan set this machine's clock; only for a machine that does nothing else")
 	flags.StringVar(&keyFile, "keys", "", "`file` of two keys, the same on every machine (default: new ones)")
 	return cmd

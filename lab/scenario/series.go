@@ -33,6 +33,8 @@ type SeriesOptions struct {
 	// StripeBytes, if not zero, is what simulated nodes make a stripe's total come to.
 	StripeBytes int
 	// AllRead makes every machine a reader, which is what pushing every series to every node comes to.
+	// It is off because few nodes of a real fleet read: 200 nodes sent 392 KB each with it, against 143, and waited 1.77 s against 1.81.
+	// Turn it on to test the worst demand. See journal/series.md.
 	AllRead bool
 }
 

@@ -139,6 +139,8 @@ func TestInstrumentedServices(t *testing.T) {
 
 // startCollector starts an OpenTelemetry Collector that passes OTLP on to an agent, and returns its address.
 func startCollector(t *testing.T, agent, encoding, batch string) string {
+	// This tests against the real Collector, which once showed 0 of 8,192 points counted. It is off because the build takes three minutes
+	// of CPU. Set it after a change to OTLP; .ci/run does on four cores or more. See journal/wrong-figures-checked.md.
 	if os.Getenv("PEERSTAT_TEST_COLLECTOR") == "" {
 		t.Skip("building the Collector takes minutes; set PEERSTAT_TEST_COLLECTOR=1")
 	}
