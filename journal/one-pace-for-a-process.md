@@ -28,6 +28,18 @@ The same test then showed four smaller faults among workers with one resource:
 
 `TestWorkersThatRestartGiveNoWrongFigure` shows them all.
 
+## What the lanes broke
+
+The tester then found two inputs that 78fb152 had right, and that now gave 100 for 200 with no flag. The earlier rules for keeping step had broken them too.
+
+- **A part of every report comes an epoch late**, as from a Collector's batch processor. The lane took its series for idle, each time. It now goes back for the first such part, in flagged epochs, and stays that much further behind.
+  A lane of its own for the late part was thought through and dropped: traffic that moves between the parts would again count twice or not at all.
+- **One metric has series on two timers whose dates coincide.** A point now joins a report only if it did not begin well before it, and a series that keeps a shorter interval leaves the lane.
+
+`TestAPartOfEachReportThatComesLateIsWaitedFor` and `TestTheSeriesOfOneMetricMayBeOnTwoTimers` show them.
+
 ## The cost
+
+A part of a delta report that is late for the first time looks idle until it comes, as [a lost one](what-no-agent-can-mend.md) does. Parts that are later than the next report count at once, and stay flagged.
 
 Deltas of one metric that a script posts in separate requests, each with its own dates, look like several workers. One that it then leaves out is missed, as a silent sender is.

@@ -30,6 +30,13 @@ func (l *lane) hasReportOf(r reading) bool {
 	return l.at == r.point.At || l.message == r.message && isAbout(l.at, r.point.At)
 }
 
+func (l *lane) hasSpanLike(span time.Duration) bool { return (l.at - l.from - span).Abs() <= span/4 }
+
+// outpacesLane reports whether a series' next span is as short as its last, and so on a quicker timer than the report that it came with.
+func (s *series) outpacesLane(span time.Duration) bool {
+	return (span-s.interval).Abs() <= span/4 && s.lane.at-s.lane.from > span*3/2
+}
+
 // laneOfReport returns the lane that has had other points of this one's report, or nil.
 func laneOfReport(r reading) *lane {
 	return find(r.resource.sender.lanes[r.Key], func(l *lane) bool { return l.hasReportOf(r) })
@@ -42,15 +49,22 @@ func (e *export) laneOf(r reading, from time.Duration, followed *series) *lane {
 	if l := find(lanes, func(l *lane) bool { return l.hasReportOf(r) && isAbout(l.from, from) }); l != nil {
 		return l
 	}
-	if followed != nil && isAbout(followed.at, followed.lane.at) {
+	if followed != nil && isAbout(followed.at, followed.lane.at) && !followed.outpacesLane(at-from) {
 		return followed.lane
 	}
 	latest := find(lanes, func(*lane) bool { return true })
 	if latest != nil && at <= latest.from+jitter && from < at && !sender.isShared(e.now) {
 		return latest // It has been overtaken.
 	}
-	if l := laneOfReport(r); l != nil || followed != nil || from >= at {
+	if l := find(lanes, func(l *lane) bool { return followed == nil && isAbout(l.at, from) && l.hasSpanLike(at-from) }); l != nil {
 		return l
+	}
+	// A point that began well before its report did is on a slower timer.
+	if l := find(lanes, func(l *lane) bool { return l.hasReportOf(r) && (l.from == l.at || from >= l.from-(l.at-l.from)/2) }); l != nil {
+		return l
+	}
+	if followed != nil || from >= at {
+		return nil
 	}
 	if l := find(lanes, func(l *lane) bool { return isAbout(l.at, from) }); l != nil {
 		return l
@@ -133,6 +147,22 @@ func (e *export) lead(s *series, r reading, p piece, usual time.Duration) {
 		sender.sharedUntil = e.now + sender.patience(e.cfg.Epoch)
 	}
 	sender.hasTimer = sender.hasTimer || span > 0 && (span-(l.at-l.from)).Abs() <= span/50
-	e.catchUp(s, r, p, usual)
+	e.catchUp(s, r, p, usual+max(l.wait, l.lastWait))
+	l.heard, l.wait, l.lastWait = e.now, 0, l.wait
 	l.from, l.message, l.start, l.isEmpty = p.from, r.message, 0, false
+}
+
+// follow takes a further piece of a report. If its first epoch has closed without it, the lane goes back for it.
+// That leaves the lane so much further behind that a part which is as late again is in time.
+func (e *export) follow(s *series, p piece) {
+	l, span, epoch := s.lane, p.to-p.from, e.cfg.Epoch
+	late := l.opened - p.from
+	if !l.hasSpanLike(span) || late > span+2*epoch || l.heard == 0 {
+		return
+	}
+	l.wait = max(l.wait, min(e.now-l.heard+l.at-p.to, span+2*epoch))
+	if late > epoch/20 {
+		e.shortfalls.last(s.key, e.open.closes+late+l.taken()-epoch+jitter) // Until then its other series have given their growth already.
+		l.opened, l.paid = p.from, p.from
+	}
 }

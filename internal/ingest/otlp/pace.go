@@ -20,6 +20,8 @@ type lane struct {
 	message uint64
 	// start is the start time that a running total has kept from the report before, or zero.
 	start time.Duration
+	// heard is when that arrived. wait is how much later a part has come since, and lastWait the same for the report before.
+	heard, wait, lastWait time.Duration
 	// paid is the time up to which growth is being recorded, and opened is what that was when the epoch opened.
 	paid, opened time.Duration
 	// owedLag is how far behind the agent's last absence has left it.

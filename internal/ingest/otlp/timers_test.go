@@ -84,3 +84,50 @@ func TestOldWorkersWithOneResourceAllGiveTheirGauges(t *testing.T) {
 	}
 	s.play(400).wantRight(t, 200, "g", 1000)
 }
+
+// part returns one series' point of a report. It grows by 100 an epoch.
+func part(route string, temporality, at, interval int) string {
+	since := map[int]int{1: at - interval, 2: longAgo}[temporality]
+	return request("a", metric("n", "sum", temporality, point(since, at, valued(10*(at-since), "route", route))))
+}
+
+func TestAPartOfEachReportThatComesLateIsWaitedFor(t *testing.T) {
+	for _, temporality := range []int{1, 2} {
+		for _, interval := range []int{5, 10, 20, 60} {
+			for _, late := range []int{1, 6, 10} {
+				for phase := 1; phase < 10; phase += 4 {
+					t.Run(fmt.Sprint(temporality, " ", interval, " ", late, " ", phase), func(t *testing.T) {
+						s := script{}
+						for at := 60 + phase; at < 600; at += interval {
+							s.post(at, part("a", temporality, at, interval))
+							s.post(at+late, part("b", temporality, at, interval))
+						}
+						epochs := s.play(600)
+						epochs.wantRightOrFlagged(t, 80, "n", 200)
+						if late <= interval { // One that a later report overtakes stays flagged.
+							epochs.wantRight(t, 300, "n", 200)
+						}
+					})
+				}
+			}
+		}
+	}
+}
+
+func TestTheSeriesOfOneMetricMayBeOnTwoTimers(t *testing.T) {
+	for _, temporality := range []int{1, 2} {
+		for _, order := range [][]int{{5, 60}, {60, 5}} {
+			t.Run(fmt.Sprint(temporality, order), func(t *testing.T) {
+				s := script{}
+				for _, interval := range order {
+					for at := 63; at < 600; at += interval {
+						s.post(at, part(fmt.Sprint(interval), temporality, at, interval))
+					}
+				}
+				epochs := s.play(600)
+				epochs.wantRightOrFlagged(t, 70, "n", 200)
+				epochs.wantRight(t, 300, "n", 200)
+			})
+		}
+	}
+}
