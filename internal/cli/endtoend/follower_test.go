@@ -12,6 +12,7 @@ import (
 
 	"peerstat/client"
 	"peerstat/internal/testtool"
+	"peerstat/internal/testtool/known"
 )
 
 // Each line is its own number, so the count and the sum together show that each counts once.
@@ -144,4 +145,21 @@ func TestAFollowerThatLeftALineOutFails(t *testing.T) {
 	if code := follower.ExitWithin(t, time.Minute); code != 1 || !strings.Contains(follower.Text(), "; lines may have been missed") {
 		t.Errorf("it ends with %d and %s", code, follower.Text())
 	}
+}
+
+// The agent has no peer, so the open epoch goes with it.
+func TestAFollowerFailsIfACrashOfItsAgentLostLines(t *testing.T) {
+	t.Parallel()
+	known.Race(t, "A follower exits with 0 although its agent crashed with lines in hand", "exit status 0", func(t *testing.T) {
+		a := countedAgent(t, "--epoch", "5s")
+		feeder, log := a.startFeeder(t, "ms")
+		_, _ = io.WriteString(log, "1000\n")
+		time.Sleep(500 * time.Millisecond) // in which the agent takes the line
+		a.Kill()
+		startAgent(t, "edge", "fra", "--http", a.http)
+		log.Close()
+		if code := feeder.ExitCode(t); code == 0 {
+			t.Errorf("exit status %d", code)
+		}
+	})
 }
