@@ -94,6 +94,11 @@ func (f *fleet) storm(clones bool) {
 		},
 		func() {
 			p := f.anyLive()
+			p.Recount(p.closed, testLanes[f.rng.IntN(len(testLanes))])
+			p.step()
+		},
+		func() {
+			p := f.anyLive()
 			if r := p.round(p.closed, testLanes[f.rng.IntN(len(testLanes))]); r != nil {
 				r.lose()
 			}
