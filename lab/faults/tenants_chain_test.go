@@ -45,7 +45,7 @@ func TestFiguresFollowTheirOutlineAlongASlowChain(t *testing.T) {
 
 func TestManySeriesCrossTheLongestSlowChain(t *testing.T) {
 	t.Parallel()
-	known.Race(t, "Labelled metrics can miss the deadline on a long chain of slow links", `confirmed hits`, func(t *testing.T) {
+	known.Bug(t, "Labelled metrics can miss the deadline on a long chain of slow links", `confirmed hits`, func(t *testing.T) {
 		chained(t, 7, 0.1).wantHitsIn(5, 8)
 	})
 }

@@ -13,7 +13,7 @@ import (
 )
 
 // untilOneFails is the body of a known issue that strikes only some fleets. It tries so many that no change can hide it by luck.
-// Issues that are too rare for that keep one fleet, and are races, since any change to the protocol may move them to another.
+// Issues that are too rare for that keep one fleet. If one of those begins to pass, look for another before calling it mended.
 func untilOneFails(fleets uint64, run func(t *testing.T, seed uint64)) func(*testing.T) {
 	return func(t *testing.T) {
 		for seed := uint64(0); seed < fleets && !t.Failed(); seed++ {
@@ -75,19 +75,19 @@ func TestAStarThatFormsAfterTheFirstTotalCountsALatecomer(t *testing.T) {
 	st := stage{s, aim.CastOf(s, s.Warmup)}
 	st.late(2*time.Second, st.bystander(last(st.rootless())))
 	st.impair(scenario.Star(st.span(700*ms, time.Hour), scenario.Nodes(s.Seeds[0]))...)
-	known.Race(t, "A star that forms after the first total can miss a latecomer", `promise 3`, func(t *testing.T) { play(t, s) })
+	known.Bug(t, "A star that forms after the first total can miss a latecomer", `promise 3`, func(t *testing.T) { play(t, s) })
 }
 
 func TestASlowChainWithSeriesCountsEveryNode(t *testing.T) {
 	t.Parallel()
 	s := scenario.Shaped(23020001)
 	testtool.Must(t, s.AddSeries(scenario.SeriesOptions{CounterSeries: 200, FirstReads: 5, StripeBytes: 4000}))
-	known.Race(t, "The longest chain of slow links can run out of time", `promise 3`, func(t *testing.T) { play(t, s) })
+	known.Bug(t, "The longest chain of slow links can run out of time", `promise 3`, func(t *testing.T) { play(t, s) })
 }
 
 func TestNodesWithOneTotalExpectAsMany(t *testing.T) {
 	t.Parallel()
-	known.Race(t, "Nodes can end on the same figures and differ in `expected`", `promise 3`, func(t *testing.T) { play(t, scenario.Shaped(6410021)) })
+	known.Bug(t, "Nodes can end on the same figures and differ in `expected`", `promise 3`, func(t *testing.T) { play(t, scenario.Shaped(6410021)) })
 }
 
 func TestAnAnswerThatAClockStepCutShortStaysFinal(t *testing.T) {
@@ -101,10 +101,10 @@ func TestAStarThatTurnsSlowKeepsAWholeStripe(t *testing.T) {
 	t.Parallel()
 	s := aim.Mixed(812911)
 	testtool.Must(t, s.AddSeries(scenario.SeriesOptions{CounterSeries: 200, FirstReads: 5, StripeBytes: 4000}))
-	known.Race(t, "A recount over links that have just turned slow can lack a living node", `promise 3`, func(t *testing.T) { play(t, s) })
+	known.Bug(t, "A recount over links that have just turned slow can lack a living node", `promise 3`, func(t *testing.T) { play(t, s) })
 }
 
 func TestANodeWhoseClockWasSetRightJoinsASmallRemnant(t *testing.T) {
 	t.Parallel()
-	known.Race(t, "A node whose clock was set right can sit out while there is no majority", `has no answer`, func(t *testing.T) { play(t, aim.Mixed(811437)) })
+	known.Bug(t, "A node whose clock was set right can sit out while there is no majority", `has no answer`, func(t *testing.T) { play(t, aim.Mixed(811437)) })
 }
