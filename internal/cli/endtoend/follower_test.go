@@ -151,6 +151,7 @@ func TestAFollowerThatLeftALineOutFails(t *testing.T) {
 func TestAFollowerFailsIfACrashOfItsAgentLostLines(t *testing.T) {
 	t.Parallel()
 	known.Race(t, "A follower exits with 0 although its agent crashed with lines in hand", "exit status 0", func(t *testing.T) {
+		testtool.Must(t, os.Unsetenv("PEERSTAT_KNOWN_ISSUE")) // An agent would take it for a misspelt setting.
 		a := countedAgent(t, "--epoch", "5s")
 		feeder, log := a.startFeeder(t, "ms")
 		_, _ = io.WriteString(log, "1000\n")
