@@ -10,4 +10,7 @@ After a crash the hashes are gone. Rejecting every point that is older than the 
 Two pods' equal points came in one request, under resources that a Collector had made equal, and read 100 for 200. Equal points were numbered within one metric's message. They are now numbered within the request.
 The tester then pointed out that a Collector sends the same bytes when it batches a report with its own retry, so that fix could count one twice. Such points both count, and are flagged.
 
+Four workers with one resource and aligned dates now and then sent equal points in separate requests, and epochs read as little as 50% with no flag. Such a point still counts once,
+but is flagged once the sender has shown unequal points with the same dates. `TestAnEqualDeltaIsFlaggedWhereWorkersAreKnownToShareTheirDates` shows it.
+
 `TestARepeatIsKnownAfterAStopThatIsTooLongForTheTotals` and a case of `TestSeriesInEveryEncoding` show them.

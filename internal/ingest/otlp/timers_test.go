@@ -131,3 +131,15 @@ func TestTheSeriesOfOneMetricMayBeOnTwoTimers(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEqualDeltaIsFlaggedWhereWorkersAreKnownToShareTheirDates(t *testing.T) {
+	s := script{}
+	for worker := range 2 {
+		s.report("", 13, 100, 10, func(at int) []string {
+			return []string{metric("n", "sum", 1, point(at-10, at, valued(100+worker*(at-53)/10)))} // At 53 s they are equal.
+		})
+	}
+	epochs := s.play(100)
+	epochs.wantRightOrFlagged(t, 10, "n", 200)
+	epochs.wantRight(t, 80, "n", 200)
+}
