@@ -1,6 +1,6 @@
 # Journal
 
-One file for each design decision: the problem, the options that were tried, their numbers, and the wrong guesses. Each is true of
+One file for each design decision: the problem, the options that were tried, their numbers, and the wrong guesses. There is also one for each [bug](#bugs). Each is true of
 the commit at which it was written. [The manual](../README.md#documentation) describes the present.
 An entry that speaks of carriers' seats, manifests or enlisting was written for [an earlier engine](#earlier-engines).
 
@@ -91,3 +91,91 @@ These are about c5aead8 or earlier. The engines that they describe no longer shi
 | [checker](checker.md), [latecomers-in-the-lab](latecomers-in-the-lab.md) | Whom does an answer count, and how is its wait measured? |
 | [scripted-faults](scripted-faults.md) | What do random schedules miss? |
 | [black-box-audit](black-box-audit.md) | Do the promises hold when checked from outside? |
+
+## Bugs
+
+Each entry says who found the bug, how it showed, its cause and its test. The [known issues](../README.md#known-issues) list those that are still open.
+
+### Wrong figures and status
+
+| File | How it showed |
+| --- | --- |
+| [a-stripe-added-to-itself](a-stripe-added-to-itself.md) | A labelled metric counted every node twice. |
+| [a-total-of-zero-from-no-node](a-total-of-zero-from-no-node.md) | A total read 0 at full coverage. |
+| [recounts-that-dropped-living-nodes](recounts-that-dropped-living-nodes.md), [recounts-by-impatient-readers](recounts-by-impatient-readers.md) | A revision dropped living nodes. |
+| [a-final-answer-changed-after-a-step-back](a-final-answer-changed-after-a-step-back.md), [an-answer-whose-deadline-was-stepped-over](an-answer-whose-deadline-was-stepped-over.md) | A final answer changed after a step of the clock. |
+| [a-wait-that-vanished](a-wait-that-vanished.md) | A final answer lost its `wait_seconds`. |
+| [regions-that-did-not-add-up](regions-that-did-not-add-up.md) | Regions added up to more than the fleet. |
+| [a-window-short-of-its-epochs](a-window-short-of-its-epochs.md), [a-metric-from-outside-the-answer](a-metric-from-outside-the-answer.md) | A window was not the sum of its epochs. |
+| [pauses-between-timers](pauses-between-timers.md) | Long pauses were not flagged. |
+| [the-makers-ledger](the-makers-ledger.md), [rises-had-no-date](rises-had-no-date.md), [a-start-that-cancels-no-stop](a-start-that-cancels-no-stop.md) | `expected` was too low after restarts. |
+| [restored-disks-inside-a-cut](restored-disks-inside-a-cut.md), [state-that-was-a-minute-old](state-that-was-a-minute-old.md) | A cut-off part with old state said `converged`. |
+| [newcomers-in-the-places-of-silent-nodes](newcomers-in-the-places-of-silent-nodes.md) | Replacements erased silent nodes from `expected`. |
+| [ageing-through-restarts](ageing-through-restarts.md), [a-mass-stop-that-no-total-showed](a-mass-stop-that-no-total-showed.md) | `expected` never fell. |
+| [prometheus-totals-through-a-restart](prometheus-totals-through-a-restart.md), [two-prometheus-servers](two-prometheus-servers.md) | Prometheus missed growth, and a page ended too soon. |
+| [dashboard-short-figures](dashboard-short-figures.md), [a-short-window-after-a-scale-in](a-short-window-after-a-scale-in.md) | The dashboard showed short figures as whole. |
+| [gaps-that-gave-no-sign](gaps-that-gave-no-sign.md) | A stream, a history and a large write had gaps with no sign. |
+
+### Lost readings and history
+
+| File | How it showed |
+| --- | --- |
+| [a-stop-gave-up-by-the-clock](a-stop-gave-up-by-the-clock.md), [one-refusal-cancelled-a-hand-over](one-refusal-cancelled-a-hand-over.md) | A hand-over ended before its readings had a taker. |
+| [a-leave-lost-its-last-writes](a-leave-lost-its-last-writes.md) | `peerstat leave` lost writes. |
+| [a-stop-is-not-a-crash](a-stop-is-not-a-crash.md), [a-scale-in-on-busy-hosts](a-scale-in-on-busy-hosts.md), [stoppers-that-knew-no-survivor](stoppers-that-knew-no-survivor.md) | A scale-in lost readings. |
+| [the-last-save-was-abandoned](the-last-save-was-abandoned.md), [the-last-disk-had-the-only-copy](the-last-disk-had-the-only-copy.md), [a-rollback-lost-the-last-nodes-readings](a-rollback-lost-the-last-nodes-readings.md) | Readings were not saved, or not read back. |
+| [saved-readings-and-the-freeze](saved-readings-and-the-freeze.md), [what-whole-restarts-and-cuts-showed](what-whole-restarts-and-cuts-showed.md) | A restart of the whole fleet, or a stop inside a cut, lost readings. |
+| [two-clones-confirmed-one-epoch](two-clones-confirmed-one-epoch.md), [a-clone-that-stopped-before-its-call](a-clone-that-stopped-before-its-call.md), [a-hung-process-that-was-stopped](a-hung-process-that-was-stopped.md) | One of two processes of a name lost confirmed writes. |
+| [stripes-and-the-last-call](stripes-and-the-last-call.md), [stripes-close-with-the-headline](stripes-close-with-the-headline.md) | A counted node's labelled writes were left out. |
+| [a-lone-seed-stopped-answering](a-lone-seed-stopped-answering.md) | A seed lost its epoch when its first peer died. |
+| [leaves-and-the-default-folder](leaves-and-the-default-folder.md) | A leave was undone, and a start missed its predecessor's state. |
+| [a-doubt-that-deleted-a-gauge](a-doubt-that-deleted-a-gauge.md) | A broken promise took a gauge's reading back. |
+| [a-history-that-says-what-it-lacks](a-history-that-says-what-it-lacks.md), [history-after-a-deploy-and-a-scale-in](history-after-a-deploy-and-a-scale-in.md), [history-of-retired-regions](history-of-retired-regions.md) | The history lacked epochs. |
+| [missing-nodes-after-a-mass-stop](missing-nodes-after-a-mass-stop.md) | `/v1/missing` lacked names. |
+
+### Inputs
+
+| File | How it showed |
+| --- | --- |
+| [a-log-and-its-neighbours](a-log-and-its-neighbours.md), [copies-and-unseen-rotations](copies-and-unseen-rotations.md) | A followed log's lines counted twice, or not at all. |
+| [json-after-a-message](json-after-a-message.md) | Log lines were passed over. |
+| [old-totals-that-passed-for-growth](old-totals-that-passed-for-growth.md) | An old total counted as growth. |
+| [otlp-figures-that-were-too-high](otlp-figures-that-were-too-high.md), [one-pace-for-a-process](one-pace-for-a-process.md), [two-timers-in-one-resource](two-timers-in-one-resource.md) | OTLP figures were off, with no flag. |
+| [flags-that-covered-one-epoch](flags-that-covered-one-epoch.md), [feeders-forgotten-at-a-restart](feeders-forgotten-at-a-restart.md) | A loss was flagged too briefly. |
+| [short-jobs-and-long-intervals](short-jobs-and-long-intervals.md), [lone-events-in-one-epoch](lone-events-in-one-epoch.md) | OTLP lost short jobs, and spread reports unevenly. |
+| [deltas-counted-twice-or-not-at-all](deltas-counted-twice-or-not-at-all.md) | Repeats and equal points were confused. |
+| [bequests-on-a-slow-disk](bequests-on-a-slow-disk.md) | A slow disk lost running totals. |
+| [a-batch-of-many-resources](a-batch-of-many-resources.md) | A Collector's default batch was refused. |
+| [what-no-agent-can-mend](what-no-agent-can-mend.md) | Three OTLP faults stay open. |
+| [fractions-of-idle-series](fractions-of-idle-series.md) | Fractions did not add up. |
+| [statsd-lines-that-were-late-unflagged](statsd-lines-that-were-late-unflagged.md), [statsd-tags-in-any-order](statsd-tags-in-any-order.md) | StatsD lost lines, or ended on an older value. |
+
+### Late or short answers
+
+| File | How it showed |
+| --- | --- |
+| [the-backstop](the-backstop.md) | Lines, stars and slow gateways left nodes out. |
+| [figures-over-slow-links](figures-over-slow-links.md), [figures-along-a-slow-chain](figures-along-a-slow-chain.md), [a-path-that-is-a-circle](a-path-that-is-a-circle.md) | Labelled metrics did not reach their readers. |
+| [first-series-reshaped-the-tree](first-series-reshaped-the-tree.md) | The first epoch with series had a short headline. |
+| [holders-along-a-chain](holders-along-a-chain.md), [regions-past-the-headlines-limit](regions-past-the-headlines-limit.md) | Reads by region failed. |
+
+### Hangs, security and cost
+
+| File | How it showed |
+| --- | --- |
+| [totals-from-a-faulty-peer](totals-from-a-faulty-peer.md), [a-ledger-that-cannot-be-read-back](a-ledger-that-cannot-be-read-back.md) | A faulty peer could stop an agent, or spoil its state. |
+| [costly-patterns](costly-patterns.md), [one-budget-for-requests](one-budget-for-requests.md) | Requests took too much memory. |
+| [a-backlog-of-otlp](a-backlog-of-otlp.md), [a-silent-history](a-silent-history.md) | A stop or a read hung under load. |
+| [a-replayed-stranger](a-replayed-stranger.md), [replays-after-a-restart-or-a-step](replays-after-a-restart-or-a-step.md) | Replayed datagrams had an effect. |
+| [profiles-and-secrets](profiles-and-secrets.md) | Profiles outlived their token, and showed passwords. |
+| [a-revoked-watch-and-a-stopping-read](a-revoked-watch-and-a-stopping-read.md) | Errors named the wrong cause, and packaged links were dead. |
+| [dashboard-six-tabs](dashboard-six-tabs.md), [back-undone-by-a-reply](back-undone-by-a-reply.md), [dashboard-small-faults](dashboard-small-faults.md), [dashboard-history-fetched-twice](dashboard-history-fetched-twice.md) | The dashboard hung, lost its view, or fetched too much. |
+| [a-storm-of-stripes](a-storm-of-stripes.md), [what-unread-stripes-cost](what-unread-stripes-cost.md), [repairs-paid-by-inbound-traffic](repairs-paid-by-inbound-traffic.md), [the-ceiling-on-the-busiest-node](the-ceiling-on-the-busiest-node.md) | Nodes sent too much. |
+
+### Faults of the tests
+
+| File | How it showed |
+| --- | --- |
+| [what-the-simulator-hid](what-the-simulator-hid.md) | Clean schedules hid a double count and lost writes. |
+| [tests-that-were-loosened](tests-that-were-loosened.md), [two-excuses-in-the-checkers](two-excuses-in-the-checkers.md) | Tests and checkers had come to demand less. |
+| [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md) | Tests failed by chance. |

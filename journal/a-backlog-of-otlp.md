@@ -1,5 +1,7 @@
 # A backlog of OTLP held up a stop
 
+**Found by** the review of 78fb152.
+
 With 300 valid requests waiting, SIGTERM took 17.9 s, which is past the kill at 10 s. With 50,000 senders that had fallen silent, a request of one point took 7.8 s.
 Two bodies of 300,000 empty points took the agent to 136 MB.
 

@@ -1,6 +1,6 @@
 # A Collector's default batch got 413
 
-A tester found it, by sending the same batches to this code and to 78fb152.
+**Found by** a tester, who sent the same batches to this code and to 78fb152.
 
 **How it showed.** 8,192 points from as many resources, with 8 attributes each, got 413, which senders do not retry. 78fb152 took them.
 

@@ -1,6 +1,6 @@
 # A doubt deleted a gauge's reading
 
-A tester found it, on real agents.
+**Found by** a tester, on real agents.
 
 **How it showed.** A feeder wrote `latency_ms=9000` with a promise, got `counted: true`, and died. The answer was flagged, but its maximum was 10: the reading was gone, and in later epochs so were other writers'.
 And `incomplete` for a gauge, followed by a write of it, left no flag at all.

@@ -1,5 +1,7 @@
 # A final answer changed when all clocks stepped back
 
+**Found by** the review of 78fb152.
+
 **How it showed.** Six nodes had a final answer of 3,600 labelled hits. All their clocks stepped back 35 s, the fleet lived through the epoch again, and the same final answer then read 4,200.
 
 **Cause.** The node refused a second headline for an archived epoch, but took the new outlines of its stripes. Reads put the old headline beside the new series.

@@ -1,5 +1,7 @@
 # A ledger that cannot be read back
 
+**Found by** a fuzz test of the ledger.
+
 **How it showed.** Once [totals from a faulty peer](totals-from-a-faulty-peer.md) were refused, a fuzz target was written for the ledger itself. It gives a ledger rows that are well formed and odd, lets an hour pass, and reads the saved state back after every epoch. Most seeds failed. An agent in that state would not have opened its own file, and its peers would have refused its ledger.
 
 **Cause.** The reader bounded each field, and the ledger then worked on the fields until one left its bound.

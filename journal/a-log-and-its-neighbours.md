@@ -1,5 +1,7 @@
 # A followed log counted other files' lines, and its own twice
 
+**Found by** the review of 78fb152.
+
 Three faults, none of them flagged:
 
 | what | got | right |

@@ -1,5 +1,7 @@
 # A mass stop that no total showed
 
+**Found by** the review of 78fb152.
+
 ## How it showed
 
 Fifty of 60 real agents got SIGTERM on a busy host. The other ten had no answer for that epoch, and went on saying `partial`, 10 of 60.

@@ -1,5 +1,7 @@
 # A replayed datagram kept the fleet partial
 
+**Found by** the review of 78fb152.
+
 ## How it showed
 
 Someone without the key sent one recorded datagram of format 2 again every few seconds. Every answer of the fleet was `partial` meanwhile.

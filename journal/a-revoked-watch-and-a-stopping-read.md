@@ -1,6 +1,6 @@
 # A revoked watch, a read at a stop, and dead links
 
-The review of 78fb152 found these by using the program.
+**Found by** the review of 78fb152.
 
 **A watch whose token was revoked** ended with "cannot reach an agent". The agent ends such a stream without a word, since its status is long sent, and the client took every end for a lost connection.
 Now a client with a token asks for the status once when its stream ends, and reports a 401 or 403 as the cause. A last event that gave the reason would have broken readers who take every event for an answer.

@@ -1,6 +1,8 @@
 # A history that was silent for 30 s
 
-**How it showed.** The review of 78fb152 put every kind of client on one agent, and `/v1/history?by=route&metric=ms&limit=5` twice sent nothing until its client gave up after 30 s.
+**Found by** the review of 78fb152.
+
+**How it showed.** With every kind of client on one agent, `/v1/history?by=route&metric=ms&limit=5` twice sent nothing until its client gave up after 30 s.
 
 **The cause** was no hang. A history reads its epochs in groups, and under that load each group may queue for 5 s at several steps. Small answers stayed in the server's buffer until the reply was complete,
 so the client saw the sum of all those waits as one silence.

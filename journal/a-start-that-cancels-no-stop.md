@@ -1,5 +1,7 @@
 # A restart that cancelled no stop
 
+**Found by** the review of 78fb152.
+
 ## How it showed
 
 Of twelve nodes, four crashed. Four others were restarted cleanly, on disks that had missed the last save. A minute later the answer was `converged`, 8 of 8, with four `departed`.

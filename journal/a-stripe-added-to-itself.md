@@ -1,5 +1,7 @@
 # A stripe added to itself
 
+**Found by** the review of 78fb152.
+
 **How it showed.** On 16 real agents that were only paused, a final `converged` answer had a labelled sum of 30 for 15.
 
 **Cause.** A headline's revision had to pass `Admits`. A stripe's did not: its maker's own record of who was in the total was trusted.

@@ -1,5 +1,7 @@
 # A total of zero from no node
 
+**Found by** the review of 78fb152.
+
 **How it showed.** Nine agents with 600 series each all restarted a few seconds after a close. The final answer said 9 of 9 nodes and gave a total of 0, where 21,600 had been
 confirmed. Its status was `partial`, but no field said that anything was lacking, and Prometheus's page gave a coverage of 1.
 

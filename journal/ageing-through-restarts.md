@@ -1,5 +1,7 @@
 # Crashed nodes that never aged out
 
+**Found by** the review of 78fb152.
+
 ## How it showed
 
 Two crashed nodes were still expected after 41 minutes, while the others kept restarting.

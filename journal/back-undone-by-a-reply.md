@@ -1,5 +1,7 @@
 # Back was undone by a reply
 
+**Found by** the review of 78fb152.
+
 `TestANewcomersFirstMinutes` failed now and then: after the browser's Back, the page still showed the view that it had left.
 
 The page read its address on `hashchange`, which comes a task after the address has changed. If the list of names came in between, the page filled an empty picker,

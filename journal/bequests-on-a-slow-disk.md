@@ -1,6 +1,6 @@
 # A slow disk lost OTLP's totals at a clean restart
 
-Found by a tester, on real agents.
+**Found by** a tester, on real agents.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A follower counted a whole log again, missed a file, and exited 0
 
-A tester found all three, on real agents.
+**Found by** a tester, on real agents.
 
 **Two copies.** Someone copied the log to a dated name, and `copytruncate` later made a second copy. The count was 50,300 for 200. Every copy after the first was taken for a later truncation's, and read from its start.
 Now each copy starts at the place that had been reached, if it has it, and skips what it shares with the copy before. A copy without that place is read only if it is newer than the last look.

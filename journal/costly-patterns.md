@@ -1,5 +1,7 @@
 # A reader's patterns could exhaust an agent
 
+**Found by** the review of 78fb152.
+
 **How it showed.** 32 reads with `\pL` 5,000 times over took an agent to 694 MB, though each was refused. One read with `\S` 5,000 times took 11 s,
 and one with 1,000 wide ranges under `(?i)` 5.6 s. A thousand waiting scrapes with a pattern took 172 MB.
 

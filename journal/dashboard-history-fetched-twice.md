@@ -1,5 +1,7 @@
 # The dashboard fetched its whole history twice
 
+**Found by** a test of the dashboard, on a loaded machine.
+
 `TestFleetThroughAPartition` failed once on a loaded machine, because the page had made one request for history twice. Sixteen more runs with a log of requests did not show it, so the cause is inferred.
 
 When the present counts many more nodes than before, the page asks at once for all that it lacks, since a cut may have healed. Epochs that never had an answer counted as lacking,

@@ -1,5 +1,7 @@
 # The dashboard showed short figures as whole
 
+**Found by** the review of 78fb152.
+
 The API said what each figure lacked. The page did not pass all of it on, or did not ask again. The tests are in `short_test.go`, and each fails with the earlier page.
 Most use an agent with canned replies whose epochs pass on the test's word, since a real cut makes these states only by timing.
 

@@ -1,5 +1,7 @@
 # A sixth tab hung the dashboard
 
+**Found by** the review of 78fb152.
+
 Over HTTP/1.1 a browser has six connections to a host, and each tab's stream held one for good. With six tabs no other request could start. The sixth never loaded
 its figures, and the others kept old windows under a green badge, since their streams still ran.
 

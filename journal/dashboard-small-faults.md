@@ -1,5 +1,7 @@
 # Four small faults of the dashboard
 
+**Found by** the review of 78fb152.
+
 The tests are in `tabs_test.go`, and each fails with the earlier page.
 
 | How it showed | Cause | Now | Test |

@@ -1,6 +1,6 @@
 # Deltas that counted twice, or not at all
 
-Found by a tester, on real agents.
+**Found by** a tester, on real agents.
 
 A delta got 200, its agent stopped for 22 s, and the report was sent again: the window read 200 for 100. The hashes of the points that had been taken were saved only with the running totals, which are good for two epochs.
 They are safe at any age, so the last note of the senders now has them too. That writes up to 5 MB a second time at a stop.

@@ -1,5 +1,7 @@
 # The writes that a busy host loses, and what an agent costs
 
+**Found by** the dense day, on 25,000 real agents.
+
 With 200 labelled series on each of 25,000 agents, the dense day held 15 epochs of 16. The one after the busy hosts lacked 2,428 nodes, and 2,576 writes had failed.
 An agent also took 18 to 23 ms of CPU in an epoch with crashes, against a target of 15, and was 20 MB resident, against 16.
 

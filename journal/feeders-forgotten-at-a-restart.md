@@ -1,6 +1,6 @@
 # A restart forgot dead feeders
 
-A tester found it, on real agents.
+**Found by** a tester, on real agents.
 
 **How it showed.** One of a node's two followers was killed, and the agent was then restarted cleanly. The next epochs read 100 for 200 with no flag. A StatsD gauge whose high series fell silent across a restart had a maximum of 1 for 1,000, also unflagged.
 

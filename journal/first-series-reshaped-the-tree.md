@@ -1,5 +1,7 @@
 # The first series reshaped the tree
 
+**Found by** the review of 78fb152.
+
 **How it showed.** Under jitter, the headline was short or split in the first epoch with labelled series, in 27 fleets of 60.
 
 **Cause.** Until the fleet has planned stripes, labelled metrics ride in the headline, and could fill 32 KB of it. A headline of over 16 KB makes the tree lean at once, so nodes changed their parents in the middle of the round.

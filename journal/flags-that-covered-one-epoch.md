@@ -1,6 +1,6 @@
 # Flags that covered one epoch of six
 
-Found by the review of 78fb152.
+**Found by** the review of 78fb152.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Fractions that never added up
 
-Found by a tester, on real agents.
+**Found by** a tester, on real agents.
 
 ## How it showed
 

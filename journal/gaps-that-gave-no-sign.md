@@ -1,6 +1,6 @@
 # Three gaps that gave no sign
 
-A tester found these, on real agents.
+**Found by** a tester, on real agents.
 
 **A stream skipped epochs.** After a pause of 29 s it had no event for one epoch, and `not converged` for another that the history had. The node tells its watchers only of epochs in flight.
 The stream now notices epochs that ended unheard, and those that the node sat out, and reads each as any reader would, for 3 s in all. What has not come by then is `not converged` and not final.

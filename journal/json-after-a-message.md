@@ -1,6 +1,6 @@
 # JSON after a message was passed over
 
-Found by a tester, on real agents.
+**Found by** a tester, on real agents.
 
 zap's console format writes a message and then a JSON object. Where the message held `{` or `=`, as in `GET /users/{id}`, `record --follow --field rt` left the line out with no flag: 100 of 200 lines counted, and the maximum was 5 for 900.
 

@@ -1,6 +1,6 @@
 # Every series' lone event landed in one epoch
 
-Found by a tester, on real agents, with default settings and no fault.
+**Found by** a tester, on real agents, with default settings and no fault.
 
 ## How it showed
 

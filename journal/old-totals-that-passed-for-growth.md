@@ -1,6 +1,6 @@
 # Old totals that passed for growth
 
-Found by the review of 78fb152.
+**Found by** the review of 78fb152.
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # The parts' budgets added up
 
-**How it showed.** The review of 78fb152 put every kind of client on one agent. It took 286 MB, past the stated 132 MB and the DaemonSet's 256 MiB. Windows over long labels took 199 MB, and two OTLP senders 155 MB.
+**Found by** the review of 78fb152.
+
+**How it showed.** With every kind of client on it, one agent took 286 MB, past the stated 132 MB and the DaemonSet's 256 MiB. Windows over long labels took 199 MB, and two OTLP senders 155 MB.
 
 **The cause.** Windows, rendering, JSON bodies and OTLP each had a budget of their own, and streams and waiting requests had only a count. A read whose reader had gone went on, though its bytes had been given back.
 A window also kept each long label twice, and the last large sum while it made the next.

@@ -1,6 +1,6 @@
 # One pace for all the series of a process
 
-Found by a tester, on real agents, with no fault of the agent.
+**Found by** a tester, on real agents, with no fault of the agent.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # OTLP figures that were too high
 
-Found by the review of 78fb152, and then by the seeded schedules of `TestFaultsGiveNoWrongFigureAndLoseNothingAcknowledged`.
+**Found by** the review of 78fb152, and then by the seeded schedules of `TestFaultsGiveNoWrongFigureAndLoseNothingAcknowledged`.
 
 ## How it showed
 

@@ -1,5 +1,7 @@
 # Pauses that were not flagged
 
+**Found by** the review of 78fb152.
+
 ## How it showed
 
 A node that is paused for over 5 s must be `incomplete` in the epoch in which it wakes. About half of the pauses of 5.5 to 9.5 s were not.

@@ -1,5 +1,7 @@
 # A revoked token's trace went on, and the profiles showed passwords
 
+**Found by** the review of 78fb152.
+
 **How it showed.** After a reload that removed an operator's token, its `/debug/pprof/trace` kept streaming, and kept the new token from taking one.
 `/debug/pprof/cmdline` showed the passwords in `--scrape` URLs.
 

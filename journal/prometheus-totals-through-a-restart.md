@@ -1,5 +1,7 @@
 # Prometheus's totals through a restart or a pause
 
+**Found by** the review of 78fb152.
+
 **How it showed.** Six nodes reported 12,000 errors in one epoch, and the three scraped agents then restarted one after another. `peerstat_fleet_total` grew by 0 on each,
 and `peerstat_answer_omitted_epochs` stayed 0. After a pause of 150 s an agent lacked 6 epochs of 23, again with none omitted.
 

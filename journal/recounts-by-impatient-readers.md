@@ -1,6 +1,6 @@
 # Recounts by impatient readers
 
-The simulator's random schedules found both faults.
+**Found by** the simulator's random schedules.
 
 **How it showed.** On a chain of three slow links a stripe had all 15 nodes at 3.8 s, and ended on 13. Nothing had failed.
 In another fleet a stripe's maker restarted just before three paused nodes woke, and those were never added.

@@ -1,5 +1,7 @@
 # Recounts that dropped living nodes
 
+**Found by** the review of 78fb152.
+
 **How it showed.** A revision took a headline from 108 nodes to 106 with no failure. When a stripe's maker and a parent restarted, a node that never stopped was left out of the stripe, in 10 rounds of 240 on real agents.
 
 **Cause.** A recount may lack some nodes and still win, because the nodes that held what was lost are dead. Two things made that harmful.

@@ -1,5 +1,7 @@
 # Regions that did not add up
 
+**Found by** the review of 78fb152.
+
 **How it showed.** A node died between an epoch's headline and its stripe. `by=region` then gave regions that added up to 4,500, beside a fleet's total of 4,350.
 
 **The cause.** Each region had few enough series to keep them in its share of the headline, which counted 30 nodes. The fleet's merge had too many, so its figure came from

@@ -1,5 +1,7 @@
 # Restored disks inside a cut
 
+**Found by** the review of 78fb152.
+
 ## How it showed
 
 A fleet grew from 5 nodes to 20. The first five, which held all the seeds, were cut off and restarted on copies of their disks from before it grew. They said `converged`, 5 of 5.

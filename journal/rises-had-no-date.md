@@ -1,5 +1,7 @@
 # Rises had no date
 
+**Found by** the review of 78fb152.
+
 ## How it showed
 
 A fleet once shrank to three nodes. It was built anew with twelve, five of which crashed. One node then got its first disk back, and the fleet said `converged`, 7 of 7.

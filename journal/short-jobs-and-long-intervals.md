@@ -1,6 +1,6 @@
 # Short jobs and long intervals
 
-Found by the review of 78fb152.
+**Found by** the review of 78fb152.
 
 ## How it showed
 

@@ -1,5 +1,7 @@
 # Stars and slow paths
 
+**Found by** the simulator's random schedules, and the engine's own tests.
+
 Every figure here is simulated. A schedule is named by its mode and seed, as `peerstat-lab fuzz` takes them. Any change to the protocol changes what a seed does.
 
 ## The problem

@@ -1,6 +1,6 @@
 # StatsD lines that were dropped with no flag
 
-Found by a tester, on real agents.
+**Found by** a tester, on real agents.
 
 ## How it showed
 

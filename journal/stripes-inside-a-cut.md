@@ -1,5 +1,7 @@
 # Stripes inside a cut
 
+**Found by** a test of the dashboard, on a loaded machine.
+
 ## The problem
 
 The dashboard's `TestAPageOpenedInsideACut` failed under load. A minute after the heal, the page still shaded one epoch grey, and the agent said

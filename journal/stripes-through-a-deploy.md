@@ -1,5 +1,7 @@
 # Keeping stripes through a deploy
 
+**Found by** the audit, on real agents.
+
 ## The problem
 
 The audit of 1,000 labelled agents found 64 violations in readers' series and 29 in windows. They came from three events on hosts whose timers were 0.1 to 0.3 s late.

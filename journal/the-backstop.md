@@ -1,10 +1,12 @@
 # The backstop
 
+**Found by** the review of 78fb152.
+
 All figures are simulated, unless they say otherwise.
 
 ## How it showed
 
-The review of 78fb152 found that seven nodes in a line ended on 5 of 7, and that stars, slow chains and gateways left living nodes out. Every way around a break waited for a sign of one.
+Seven nodes in a line ended on 5 of 7, and stars, slow chains and gateways left living nodes out. Every way around a break waited for a sign of one.
 On 48767d1, 17 of 700 lines in a random order still ended short or split.
 
 ## Causes
@@ -60,7 +62,7 @@ some nodes ended on 39 of 42, and others fell from 39 to 32. We could not make t
 [Performance](../docs/performance.md#promises-under-simulated-faults) has the rates on fresh schedules. In one of them a star cut the root off with a total that lacked one node, and it did not find its one link among 39 at one try a second.
 We did not have every pass try the seeds first, since each node of a large fleet would then call them in every epoch.
 
-We mended nothing that is special to 1 s epochs or narrow links. The first leave [too little time](../docs/limits.md#beyond-the-promises) for a failure across the world. For the second we have no such argument: a leaner tree might do.
+We mended nothing that is special to 1 s epochs or narrow links. The first leave [too little time](../docs/limits.md#where-answers-come-late) for a failure across the world. For the second we have no such argument: a leaner tree might do.
 `unconverged_test.go` in `lab/faults` has a test for each.
 
 Four schedules that failed at 78fb152 still do. In mixed 811437 a node with a corrected clock waits for a majority. In mixed 812911 with series a whole stripe is given up just after its links turn slow.

@@ -1,5 +1,7 @@
 # The busiest node, with rolls
 
+**Found by** the simulator's fault tests, run on other seeds.
+
 All figures are simulated. The work starts from 78fb152. [The busiest node](the-busiest-node.md) has the same fight with the engine before.
 
 ## The problem

@@ -1,6 +1,8 @@
 # The ceiling on the busiest node
 
-The review of 78fb152 found that three fault tests, which hold the busiest node to 100 KB an epoch, passed by the luck of their seeds.
+**Found by** the review of 78fb152.
+
+Three fault tests, which hold the busiest node to 100 KB an epoch, passed by the luck of their seeds.
 Any change to the protocol draws those fleets afresh, so any change could fail them.
 
 At 48767d1, with `-seed` 1 to 8, the mass stall was over the ceiling 4 times (up to 130 KB), and the real day 3 times (up to 173 KB). The mute roots were over it in one fleet of ten (105 KB).

@@ -1,5 +1,7 @@
 # The full size
 
+**Found by** the simulator, with up to 200,000 nodes.
+
 Every figure here is simulated. CPU times are from a virtual machine that other work kept full, so they are rough.
 
 ## The problem

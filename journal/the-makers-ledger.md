@@ -1,5 +1,7 @@
 # A total that expects too few
 
+**Found by** the review of 78fb152.
+
 ## How it showed
 
 A fleet of 42 had lost half its nodes. The root restarted, caught up only with another node that knew as little, and made a total that expected 22. Every node said `converged`, 20 of 22.

@@ -1,5 +1,7 @@
 # Totals from a faulty peer
 
+**Found by** the review of 78fb152.
+
 **How it showed.** One message from a peer that has the key, and a bug, could stop an agent in two ways, and spoil its saved state in a third.
 
 **Cause.** `Total.Summary` panics if its bytes do not decode, on the ground that every total has been checked. Three were not.

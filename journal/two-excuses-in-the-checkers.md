@@ -1,6 +1,8 @@
 # Two excuses in the checkers
 
-The review of 78fb152 found two places where a checker had been made to accept more than it should.
+**Found by** the review of 78fb152.
+
+In two places a checker had been made to accept more than it should.
 
 **Any 400 excused a 429.** The audit allows a 429 only beside a large read that was being served. A read whose patterns run out of time is such a read, though it ends in 400, so every 400 had been counted.
 Now only those count. The planted fault "a read refused beside a bad request" shows it.

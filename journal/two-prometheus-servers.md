@@ -1,6 +1,6 @@
 # A second Prometheus missed a burst, and a page ended with its slow node
 
-A tester found these, on real agents and real Prometheus servers.
+**Found by** a tester, on real agents and real Prometheus servers.
 
 **The zero of a new series.** Two servers on one host scraped one page, and the slower saw growth of 0 for a burst of 12,000. The zero that starts a series was given once to each address, so one used up the other's.
 By the same rule, one server that came from two addresses could get a zero after a value, and count the total twice.

@@ -1,6 +1,6 @@
 # A sender with two timers, and other first reports
 
-Found by a tester, on real agents.
+**Found by** a tester, on real agents.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Three OTLP faults that no agent can mend
 
-The first two were found by the review of 78fb152, and the third by a tester, on real agents.
+**Found by** the review of 78fb152 (the first two), and a tester, on real agents (the third).
 
 ## Growth that comes late
 
