@@ -13,13 +13,14 @@ import (
 	"peerstat/api"
 	"peerstat/client"
 	"peerstat/internal/serve/dashboard"
+	"peerstat/internal/testtool"
 )
 
 // A program that follows the HTTP API with a plain EventSource gets whole answers, and resumes by itself.
 func TestABrowsersEventSourceOutlastsARestart(t *testing.T) {
 	t.Parallel()
 	page := newTab(t)
-	args := loneAgent(t)
+	args := append(loneAgent(t), "--http="+testtool.LastingAddress(t))
 	address, kill := startAgent(t, args...)
 	const name = `data:é"\n😀`
 	feed(t, client.Config{Address: address}, api.Readings{Gauges: map[string]float64{name: 7}})

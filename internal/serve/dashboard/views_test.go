@@ -21,14 +21,14 @@ import (
 func loneAgent(t *testing.T) []string {
 	t.Helper()
 	key := testtool.File(t, seal.NewKey())
-	return []string{"agent", "--key-file=" + key, "--epoch=1s", "--bind=127.0.0.1:0", "--http=" + testtool.LastingAddress(t)}
+	return []string{"agent", "--key-file=" + key, "--epoch=1s", "--bind=127.0.0.1:0", "--http=127.0.0.1:0"}
 }
 
 func TestANewcomersFirstMinutes(t *testing.T) {
 	t.Parallel()
 	testtool.Need(t, "curl")
 	page := newTab(t, http.StatusBadRequest)
-	args := loneAgent(t)
+	args := append(loneAgent(t), "--http="+testtool.LastingAddress(t))
 	address, kill := startAgent(t, args...)
 	page.do(chromedp.Navigate("http://" + address))
 	page.sees("#start", "No readings yet")
