@@ -94,8 +94,12 @@ func Kept(length time.Duration) int64 { return max(int64(span/length), minEpochs
 // Trim drops what is too old or too much, and what a clock that was ahead has left from the epoch future on.
 func (a *Archive) Trim(open, future int64) {
 	a.attended.joinBefore(a.Oldest(open))
+	a.remove(func(e Entry) bool { return e.Epoch < a.Oldest(open) || e.Epoch >= future || a.bytes > maxArchiveBytes })
+}
+
+func (a *Archive) remove(unwanted func(Entry) bool) {
 	a.entries = slices.DeleteFunc(a.entries, func(e Entry) bool {
-		drop := e.Epoch < a.Oldest(open) || e.Epoch >= future || a.bytes > maxArchiveBytes
+		drop := unwanted(e)
 		if drop {
 			a.bytes -= e.size()
 		}

@@ -54,6 +54,7 @@ func (sv *Service) isArchivist() bool {
 }
 
 func (sv *Service) tendHistory() {
+	sv.trimTrust()
 	gaps := Ever
 	if sv.Now.Mono < sv.history.retryAt {
 		gaps = sv.unasked(Ever)
@@ -65,7 +66,7 @@ func (sv *Service) tendHistory() {
 
 // handOverHistory has the next in line take an archivist's place. They are as a rule archivists too, and may be stopping as well.
 func (sv *Service) handOverHistory() {
-	if !sv.isArchivist() && sv.Now.Mono >= sv.history.successorUntil || len(sv.Archive.Entries()) == 0 {
+	if !sv.isArchivist() && sv.Now.Mono >= sv.history.successorUntil || len(sv.stocked()) == 0 {
 		return
 	}
 	successors := slices.DeleteFunc(slices.Concat(sv.Contacts.Home(), sv.Contacts.Far()), func(c member.Contact) bool { return c.Down })
@@ -84,6 +85,8 @@ func (sv *Service) serveInherit(q request) {
 	}
 	sv.history.successorUntil = sv.Now.Mono + successorFor
 	f := sv.refill()
-	f.add(q.from.Peer)
+	// It is asked afresh, since what it offered before may have been passed over.
+	f.sources = slices.DeleteFunc(f.sources, func(s *source) bool { return s.Peer == q.from.Peer })
+	f.ask(&source{Peer: q.from.Peer, counts: true, stopping: true}, hasty)
 	f.await(&waiter{Span: Ever, giver: q.from.Peer, done: func() { q.answer(nil) }})
 }

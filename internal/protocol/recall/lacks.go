@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"peerstat/internal/base/clock"
 	"peerstat/internal/base/ident"
 	"peerstat/internal/figures/total"
 	"peerstat/internal/protocol/member"
@@ -23,7 +24,13 @@ const (
 
 // isUnsettled reports whether an epoch is owed, and peers have not shown that they have no more of it.
 func (sv *Service) isUnsettled(epoch int64) bool {
-	return !sv.history.settled.Has(epoch) && sv.isOwed(epoch)
+	_, inTrust := sv.history.trust.Get(epoch)
+	return (!sv.history.settled.Has(epoch) || sv.hasOutgrown() || inTrust) && sv.isOwed(epoch)
+}
+
+// hasOutgrown reports whether the fleet has turned out larger than when gaps were settled, as it does for a seed on an empty disk.
+func (sv *Service) hasOutgrown() bool {
+	return !total.NearlyAll(sv.history.settledAmong, sv.Ledger.Fleet())
 }
 
 // isLacking reports whether the node has no answer for an epoch, and the fleet may.
@@ -82,9 +89,22 @@ func (sv *Service) isWorthWaitingFor(in Span) bool {
 }
 
 // isSure reports whether a peer's entry can be taken whatever other peers have.
+// A ledger from an old disk knows too few nodes, so the entry must also be a majority of the largest total.
 func (f *refill) isSure(o stock) bool {
 	_, onlyStripes := f.service.Archive.Get(o.epoch)
-	return onlyStripes || f.service.isMajority(o.counted()) && !f.minority[o.epoch]
+	return onlyStripes || total.Majority(o.counted(), max(f.service.Ledger.Fleet(), f.largest)) && !f.minority[o.epoch]
+}
+
+// isOutdone reports whether a source has had a better total than the one that the archive would begin an epoch with.
+// If that source fails, the epoch is left to the next refill.
+func (f *refill) isOutdone(o stock) bool {
+	_, onlyStripes := f.service.Archive.Get(o.epoch)
+	return !onlyStripes && o.counted() < f.offered[o.epoch]
+}
+
+// mayTake reports whether an entry may become the node's final answer now.
+func (f *refill) mayTake(o stock) bool {
+	return !f.isOutdone(o) && (f.isSure(o) || f.hasHeard(total.Majority))
 }
 
 // isInDoubt reports whether an epoch is lacking, and no source so far has a majority's total of it.
@@ -138,11 +158,14 @@ func (f *refill) hasHeard(enough func(nodes, of int) bool) bool {
 func (f *refill) end() {
 	sv, h := f.service, &f.service.history
 	heardAll := f.hasHeard(total.NearlyAll) || sv.Contacts.Len() == 0
+	if sv.hasOutgrown() {
+		h.settled, h.settledAmong = clock.EpochSet{}, sv.Ledger.Fleet()
+	}
 	for epoch := f.First; epoch <= f.Last; epoch++ {
 		_, has := sv.Archive.Get(epoch)
 		// Peers whose clocks or timers are a little behind have not archived the epoch that has just ended.
 		ripe := sv.Epochs.Deadline(epoch)+min(patience, sv.Epochs.Length/2) < f.began
-		if sv.isOwed(epoch) && (has && f.answered >= enoughSources || heardAll && ripe && !f.offered[epoch]) {
+		if sv.isOwed(epoch) && (has && f.answered >= enoughSources || heardAll && ripe && f.offered[epoch] == 0) {
 			h.settled.Add(epoch, epoch)
 		}
 	}
