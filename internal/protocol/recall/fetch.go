@@ -57,6 +57,7 @@ type fetch struct {
 	// unheard is set if a node in a holder's place was silent in the last search.
 	unheard   bool
 	referrals int
+	proxies   proxies
 }
 
 // entrance is a node in the region of a site.
@@ -72,6 +73,11 @@ func (sv *Service) Fetch(q Query, done func(pieces [][]byte, err error)) {
 	if len(q.Names) > maxNames {
 		q.Names = nil
 	}
+	sv.fetchAfter(nil, q, done)
+}
+
+// fetchAfter is Fetch, for a peer if some regions have been tried already.
+func (sv *Service) fetchAfter(tried []uint32, q Query, done func(pieces [][]byte, err error)) {
 	y := q.key()
 	if r := cmp.Or(sv.lookUp(y), sv.lookUp(y.selecting(nil))); r != nil {
 		done(r.pieces, nil)
@@ -79,8 +85,11 @@ func (sv *Service) Fetch(q Query, done func(pieces [][]byte, err error)) {
 	}
 	f := sv.fetching(y)
 	if f == nil && len(sv.fetches) < maxFetches {
-		f = &fetch{names: q.Names, service: sv, key: y, referrals: maxReferrals, started: sv.Now.Mono}
+		f = &fetch{names: q.Names, service: sv, key: y, referrals: maxReferrals, started: sv.Now.Mono, proxies: proxies{tried: tried}}
 		f.plan(q.Total)
+		if f.expectsProxies() {
+			f.entrances = nil // To try the sites in turn would use up the reader's time.
+		}
 		sv.fetches = append(sv.fetches, f)
 		sv.After(0, f.advance)
 	}
@@ -170,7 +179,8 @@ func (f *fetch) advance() {
 		f.finish(nil, ErrCopy)
 	case f.searches == 0 || f.unheard && (f.searches == 1 || sv.Link.Strained() && spent < fetchFor):
 		f.search()
-	case f.found || f.mayBeNew():
+	case f.proxies.open > 0:
+	case f.found || f.mayBeNew() || f.proxies.isWorthAnotherRound() && spent < fetchFor:
 		sv.After(searchGap, f.search)
 	default:
 		f.finish(nil, ErrNotHeld)
@@ -261,7 +271,7 @@ func (f *fetch) search() {
 	if f.unheard && (f.searches == 2 || sv.Link.Strained()) {
 		mood = patient
 	}
-	f.walks, f.unheard, f.searchedAt = len(f.sites), false, sv.Now.Mono
+	f.walks, f.unheard, f.searchedAt, f.proxies.walks = len(f.sites), false, sv.Now.Mono, nil
 	for _, s := range f.sites {
 		var w *walk
 		w = &walk{
@@ -276,10 +286,17 @@ func (f *fetch) search() {
 			done: func([]*candidate) {
 				f.walks--
 				f.unheard = f.unheard || slices.ContainsFunc(atMost(w.candidates, w.want), func(c *candidate) bool { return !c.replied })
+				if f.walks == 0 {
+					f.askProxies()
+				}
 				f.advance()
 			},
 		}
+		f.proxies.walks = append(f.proxies.walks, w)
 		sv.walk(w)
+	}
+	if f.expectsProxies() {
+		sv.After(proxyAfter, f.askProxies)
 	}
 	f.advance()
 }

@@ -1,0 +1,119 @@
+package recall
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"peerstat/internal/base/wire"
+	"peerstat/internal/protocol/member"
+)
+
+// Totals cross any chain of regions, but an ask goes through one relay at most. So a node that cannot reach
+// a region where a record may be has peers in other regions fetch it, which they may do in the same way.
+
+const (
+	// A node asks firstProxies for itself, and laterProxies for a peer. Each is in a region that has not been tried.
+	firstProxies, laterProxies = 4, 2
+	// A proxy asks once, and the reader's node up to firstRounds times.
+	firstRounds = 3
+	// proxyAfter is how long a search waits for its sites, if proxies are likely to be needed.
+	proxyAfter = 600 * time.Millisecond
+	// proxiesFor is how long into a fetch they are waited for. It leaves a read the time to say that nobody holds the record.
+	proxiesFor = fetchFor + 2*time.Second
+	// maxTried bounds those regions along one way, and so how far a request spreads.
+	maxTried = 13
+	// For proxiedFor after a proxy has helped, a fetch begins with the search that leads to them.
+	proxiedFor = time.Minute
+)
+
+// proxies is a fetch's use of other nodes.
+type proxies struct {
+	// tried are the regions in which some node is fetching the record for the same reader. It is empty on the reader's node.
+	tried []uint32
+	// walks are those of the last search.
+	walks []*walk
+	// rounds is how often proxies have been asked, and open how many have not replied.
+	rounds, open int
+}
+
+// silent returns the regions of the sites where nobody has replied.
+func (p *proxies) silent() (regions []uint32) {
+	for _, w := range p.walks {
+		if !slices.ContainsFunc(w.candidates, func(c *candidate) bool { return c.replied }) {
+			regions = append(regions, w.target.Region)
+		}
+	}
+	return regions
+}
+
+// isWorthAnotherRound reports whether the reader's node should search again, because a loss may have broken the way through its proxies.
+func (p *proxies) isWorthAnotherRound() bool {
+	return len(p.tried) == 0 && p.rounds > 0 && p.rounds < firstRounds && len(p.silent()) > 0
+}
+
+// expectsProxies reports whether there is a sign that some regions are out of reach.
+func (f *fetch) expectsProxies() bool {
+	return len(f.proxies.tried) > 0 || f.service.Now.Mono < f.service.proxiedUntil
+}
+
+// askProxies turns to the regions that were last heard from, if the search has left a site unseen.
+func (f *fetch) askProxies() {
+	sv, p := f.service, &f.proxies
+	silent, tried, most, rounds := p.silent(), slices.Clone(p.tried), laterProxies, 1
+	if len(tried) == 0 {
+		tried, most, rounds = []uint32{sv.Self.ID.Region}, firstProxies, firstRounds
+	}
+	if p.open > 0 {
+		rounds-- // The last is kept for when all have failed.
+	}
+	if p.rounds >= rounds || len(silent) == 0 || f.found || f.finished || sv.Starved || sv.Now.Mono >= f.started+proxiesFor {
+		return
+	}
+	var chosen []member.Contact
+	for _, c := range slices.SortedStableFunc(slices.Values(sv.Contacts.Far()), func(a, b member.Contact) int { return cmp.Compare(b.Seen, a.Seen) }) {
+		if !c.Down && len(chosen) < most && len(tried) < maxTried && !slices.Contains(tried, c.ID.Region) && !slices.Contains(silent, c.ID.Region) {
+			chosen, tried = append(chosen, c), append(tried, c.ID.Region)
+		}
+	}
+	body := wire.AppendInt(appendNames(f.key.append(nil), f.names), len(tried))
+	for _, region := range tried {
+		body = binary.BigEndian.AppendUint32(body, region)
+	}
+	p.rounds, p.open = p.rounds+min(len(chosen), 1), p.open+len(chosen)
+	for _, c := range chosen {
+		asking := &call{op: opFetch, to: c.Peer, temper: patient, until: f.started + proxiesFor, ackBy: sv.Now.Mono + sv.silence(c.Peer)}
+		asking.done = func(r reply) {
+			p.open--
+			if r.ok() {
+				f.holders, f.found, sv.proxiedUntil = append(f.holders, c.Peer), true, sv.Now.Mono+proxiedFor
+			}
+			f.advance()
+		}
+		sv.call(asking, body)
+	}
+}
+
+// serveFetch answers once the node has a record for the asker to read.
+func (sv *Service) serveFetch(q request) {
+	y, names := readKey(q.Reader), readNames(q.Reader)
+	tried := make([]uint32, q.Int(maxTried))
+	for i := range tried {
+		tried[i] = q.Uint32()
+	}
+	if q.Err() != nil {
+		return
+	}
+	e, known := sv.Best(y.epoch)
+	if !known {
+		e, known = sv.Archive.Get(y.epoch)
+	}
+	if !known || sv.Starved || sv.retiring {
+		q.decline()
+		return
+	}
+	sv.fetchAfter(tried, Query{Total: e.Total, Lane: y.lane, Form: y.form, Version: y.version, Names: names}, func(_ [][]byte, err error) {
+		q.send(err == nil, nil)
+	})
+}

@@ -1,0 +1,16 @@
+# Records along a chain
+
+**Found by** an outside check on real agents, in seven regions that each reach only their neighbours.
+
+**How it showed.** Answers were whole, but two in five reads of labelled metrics by region failed, and windows lacked epochs.
+
+**The cause.** A reader asks a record's holders directly or through one relay, and they may be six regions away.
+
+**The fix.** If a search finds a holders' region silent, the node asks peers in other regions to fetch the record, and reads it from them. They may do the same (`recall/proxy.go`).
+
+**What failed on the way.** Of 1,248 simulated reads at 10% loss, 44 still failed when each proxy first tried all sites in turn, which takes three seconds a hop.
+With a search at once it was 23, with proxies asked after 0.6 s it was 7, and with a last round after all have failed it is 3. Those remain a known issue.
+
+**Tests.** `TestAReadAlongAChainSucceedsByItsSecondTry`, and `TestLabelledMetricsAreReadByRegionAlongAChain` for what is left.
+
+**Cost.** A new operation, which 78fb152 declines. A read of a record that is lost with its region takes longer to fail, and sets off searches in up to 13 regions along each way. A starved node neither asks nor serves.
