@@ -24,6 +24,9 @@
 **Tests.** `TestSeedsThatRestartOnEmptyDisksFetchTheHistory`, `TestMassRestartsOnOldDisksDoNotSpreadACutSidesAnswers` and `TestAMinoritysAnswersOutliveThoseWhoSawThem`.
 The first passed without its fix until the restart came before the previous epoch's deadline: any later gap starts a refill of everything.
 
+**On the way.** `TestDepartedNodesAreNamedWhenNineInTenStop` began to fail in one fleet. The survivors' refills asked some 25 dead contacts each, which left a query for missing nodes too few datagrams.
+Before these fixes that happened in 3 fleets of 300. A refill now asks only those that it has lately heard, if they are the whole fleet. It still happened in 1 of 120.
+
 **Not a bug.** The same check found a restarted agent's Prometheus total too high by exactly one epoch. That was the epoch which had closed before the start and was not yet final, with which the totals are documented to begin.
 
 **Cost.** A node asks up to 64 peers for their lists once more when the fleet has grown. For an hour after a fleet has shrunk by half or more, a refill must reach most of the fleet, and lists the epochs in `lacks` until then.

@@ -87,6 +87,6 @@ func (sv *Service) serveInherit(q request) {
 	f := sv.refill()
 	// It is asked afresh, since what it offered before may have been passed over.
 	f.sources = slices.DeleteFunc(f.sources, func(s *source) bool { return s.Peer == q.from.Peer })
-	f.ask(&source{Peer: q.from.Peer, counts: true, stopping: true}, hasty)
+	f.ask(&source{Peer: q.from.Peer, counts: true, stopping: true}, patient)
 	f.await(&waiter{Span: Ever, giver: q.from.Peer, done: func() { q.answer(nil) }})
 }

@@ -18,6 +18,8 @@ import (
 const (
 	// wideSources is how many contacts a refill asks when its first sources leave an epoch in doubt.
 	wideSources = 64
+	// heardEpochs is how long a contact counts as lately heard.
+	heardEpochs = 4
 	// A refill that leaves epochs unsettled is tried again after firstRetry, and then half as often each time.
 	firstRetry = time.Second
 )
@@ -126,6 +128,11 @@ func (f *refill) widen() {
 	}
 	place := func(c member.Contact) uint64 { return ident.Mix(c.ID.Node, sv.Self.ID.Node, uint64(sv.Now.Mono)) }
 	contacts := slices.Concat(sv.Contacts.Home(), sv.Contacts.Far())
+	// If the whole fleet has been heard lately, the others are dead. To ask them would use up the node's allowance.
+	heard := slices.DeleteFunc(slices.Clone(contacts), func(c member.Contact) bool { return c.Down || c.Seen < sv.Now.Mono-heardEpochs*sv.Epochs.Length })
+	if newest != nil && len(heard)+1 >= max(sv.Ledger.Fleet(), f.reach) {
+		contacts = heard
+	}
 	slices.SortFunc(contacts, func(a, b member.Contact) int { return cmp.Compare(place(a), place(b)) })
 	for _, c := range contacts {
 		if !isGone(c) {
