@@ -10,7 +10,9 @@ Such a file now skips the text that it shares with any known one, and is flagged
 
 **Rotations under other names.** While the follower was held up, the log rotated twice to names such as `app-2027-01-06T05-40-01.000.log`. It counted 200 for 300 with no flag, since it knew only names that begin with the log's.
 Now it finds the old file by its inode, and doubts if a file of the same name but for its numbers has been written since the last look. If the old file has left the folder, it doubts whenever that look was over 250 ms ago.
-The file in between is not read: under a name that is only a guess, it may be another writer's log. Two rotations into another folder within 250 ms still go unseen.
+The file in between is not read: under a name that is only a guess, it may be another writer's log. Two rotations into another folder within 250 ms went unseen at first.
+Now the follower asks Linux where the old file has gone, and looks for such a file there too (`TestQuickRotationsIntoAnotherFolder`). A file that was deleted, or went to a third folder, leaves nothing to find.
+Doubting every such rotation would flag all logs that are rotated so, and that case is a known issue.
 
 **The exit status** was 0 after lines had been left out, since a doubt about the log only flagged the metrics. Now any such doubt makes it 1.
 

@@ -4,10 +4,13 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"peerstat/internal/testtool"
+	"peerstat/internal/testtool/known"
 )
 
 // copyTo copies the log, and dates the copy.
@@ -74,4 +77,48 @@ func TestACopyThatIsMadeAtARenameIsNotReadAgain(t *testing.T) {
 		copyIf("the new log", "")
 		l.expect(of, want+l.add(l.path, l.numbered(2)), true)
 	}
+}
+
+// rotateTo moves the log to a path in its folder's folder old, and returns the lines of the new log.
+func (l *testLog) rotateTo(name string) string {
+	path := filepath.Join(filepath.Dir(l.path), "old", name)
+	testtool.Must(l.t, os.MkdirAll(filepath.Dir(path), 0o700))
+	testtool.Must(l.t, os.Rename(l.path, path))
+	return l.add(l.path, l.numbered(5))
+}
+
+// In a bubble no time passes between two looks, and every file is newer than both.
+func TestQuickRotationsIntoAnotherFolder(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux tells where an open file has gone")
+	}
+	synctest.Test(t, func(t *testing.T) {
+		l := newLog(t)
+		want := l.rotateTo("access.log.1")
+		l.expect("once", want, false)
+		l.rotateTo("access.log.2")
+		l.expect("twice", l.rotateTo("access.log.3"), true)
+	})
+}
+
+func TestAnotherLogInTheFolderOfRotationsRaisesNoDoubt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newLog(t)
+		renamed := filepath.Join(filepath.Dir(l.path), "worker1.log")
+		testtool.Must(t, os.Rename(l.path, renamed))
+		l.path = renamed
+		want := l.rotateTo("worker1.log.1")
+		l.add(filepath.Join(filepath.Dir(l.path), "old", "worker2.log.1"), l.numbered(5))
+		l.expect("once", want, false)
+	})
+}
+
+func TestALogThatCameAndWentWithoutATraceIsDoubted(t *testing.T) {
+	known.Bug(t, "A followed log that is replaced twice within 250 ms can lose lines unflagged", `with the doubt ""`, func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
+			l := newLog(t)
+			l.rotateTo("1/access.log")
+			l.expect("twice", l.rotateTo("2/access.log"), true)
+		})
+	})
 }
