@@ -13,7 +13,9 @@ import (
 	"peerstat/internal/testtool"
 )
 
-func TestASmallBreakdownIsServedWhileASlowOneHoldsTheMemory(t *testing.T) {
+// withAFinalEpoch returns an agent that is alone, and an epoch in which it had a labelled reading.
+func withAFinalEpoch(t *testing.T) (*agent.Agent, int64) {
+	t.Helper()
 	key := testtool.File(t, seal.NewKey())
 	a, err := agent.New(t.Context(), agent.Config{
 		Name: "a", Region: "fra", Network: "test", Bind: "127.0.0.1:0", KeyFile: key, Epoch: time.Second, Engine: rollcall.New, Log: slog.New(slog.DiscardHandler),
@@ -27,7 +29,11 @@ func TestASmallBreakdownIsServedWhileASlowOneHoldsTheMemory(t *testing.T) {
 		return receipt.Counted, fmt.Sprint(receipt, err)
 	})
 	testtool.Eventually(t, func() (bool, string) { return a.Answer(epoch).Final, "the epoch is not final" })
+	return a, epoch
+}
 
+func TestASmallBreakdownIsServedWhileASlowOneHoldsTheMemory(t *testing.T) {
+	a, epoch := withAFinalEpoch(t)
 	v := NewView(a)
 	for _, window := range []time.Duration{0, time.Minute} {
 		q := query.Query{Epoch: &epoch, ByRegion: true, Window: window}

@@ -39,12 +39,23 @@ const (
 	wholeLimit = 20 * time.Second
 )
 
+// source is what a view asks of its agent.
+type source interface {
+	Answer(epoch int64) agent.Answer
+	Latest() agent.Answer
+	History(after int64) []agent.Answer
+	Own(epoch int64) *summary.Summary
+	Read(context.Context, agent.Ask) (agent.Result, error)
+	Refill(context.Context) error
+	Status() api.Status
+}
+
 // View renders one agent's answers. It is a local.Source.
 type View struct {
 	// Memory has SharedBytes. The view claims it for its reads, and the server for the rest.
 	Memory *budget.Budget
 
-	agent        *agent.Agent
+	agent        source
 	small, large *lane
 	// A window by region takes many round trips and all of its semaphore, so those queue apart.
 	gathered, regionWindows *semaphore.Weighted
