@@ -10,7 +10,7 @@ The cost is that a new series waits for the slowest scraper, and for two minutes
 since it may have scraped the last process. The tests are `TestEachPrometheusOnOneHostGetsItsZero` and `TestPrometheusSeesANewCounterAtZeroFirst`, which used to expect a value for one address before the other had its zero.
 
 That fix first forgot a scraper after those two minutes, so one that scraped more rarely lost its zero, which a tester found. An address now keeps its own last scrape (`TestAPrometheusThatScrapesRarelyGetsItsZero`).
-So a server that goes back to an address which it left over two minutes ago can again get a zero after a value. Nothing tells it from a second, slow server, which is the commoner case.
+That let a server which went back to an earlier address get a zero after a value, which [a later rule](no-zero-after-a-value.md) prevents.
 
 **`peerstat_incomplete_total` was 7 for 16** after a late first scrape. Old epochs are read in windows, and a window gives the most incomplete nodes of any epoch, not their sum.
 A window with any is now read epoch by epoch. That takes longer, and epochs that are no longer kept singly count as omitted. The test is `TestIncompleteNodesAreAddedUpOverEpochsThatAreReadLate`.

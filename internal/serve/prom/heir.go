@@ -130,17 +130,17 @@ func (ss *scrapers) append(b []byte) []byte {
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
 	b = wire.AppendInt(b, len(ss.last))
-	for key, at := range ss.last {
-		b = appendTime(binary.BigEndian.AppendUint64(b, uint64(key)), at)
+	for key, v := range ss.last {
+		b = appendTime(appendTime(binary.BigEndian.AppendUint64(b, uint64(key)), v.scraped), v.shown)
 	}
 	return b
 }
 
-func readScrapes(r *wire.Reader) map[scraper]time.Time {
-	last := map[scraper]time.Time{}
+func readScrapes(r *wire.Reader) map[scraper]visit {
+	last := map[scraper]visit{}
 	for range r.Int(maxScrapers) {
 		key := scraper(r.Uint64())
-		last[key] = readTime(r)
+		last[key] = visit{readTime(r), readTime(r)}
 	}
 	return last
 }
