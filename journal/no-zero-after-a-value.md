@@ -12,6 +12,7 @@ A burst that is missed is the lesser harm, and is a known issue. Waiting longer 
 
 **A scrape that timed out** used up its zero. Its closed connection also kept all later series at zero for two minutes. Now a scrape counts only if its page was written while the client still waited,
 and the host's next connection takes the place of a failed one (`TestAScrapeThatTimesOutKeepsItsZeroAndHoldsUpNoValue`). The agent cannot know of a reply that is lost later.
+After a pause it also writes `/metrics` before it notices that the client has gone. In ten of ten tries on a real agent, that connection still held a new series at zero.
 
 **With `top`**, a group that a burst brings onto the page starts at its whole total, so `increase()` misses the burst. A zero would count its earlier epochs as new.
 Its total before the burst would be right, but the group may be off the page again by the next scrape. It is a known issue.
