@@ -20,3 +20,8 @@ Bodies of up to 16 KiB claim nothing, or one slow upload would refuse them all.
 The cost: a burst that takes over 2 s to decode now gets 503 for its tail, and senders must retry. Points count for more in the limit on a decoded request.
 
 The tests are in `internal/ingest/otlp/backlog_test.go`.
+
+## Fifty thousand senders, again
+
+The later fixes of OTLP's figures made two small maps for each sender at every fill, 46 MB in all for 50,000. An agent near its limit of memory collects without pause, and a request of one point waited 2.0 s.
+The fill now makes no map for a sender, and allocates 10 MB. The longest wait was 0.9 and 0.8 s in two runs.
