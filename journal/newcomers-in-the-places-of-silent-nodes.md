@@ -21,7 +21,7 @@ Testers and tests then broke it in five more ways.
 | How | Now |
 | --- | --- |
 | A node that restarted, and crashed before it was counted, was taken for both stopped and silent: 12 of 15 with all up. | Only a node that was counted can go silent. |
-| Restarts in the epoch before explained the silent nodes away, and newcomers' starts hid that paused nodes were back. | Starts are matched with names: new ones first, and then those that had stopped or left. |
+| Restarts in the epoch before explained the silent nodes away, and newcomers' starts hid that paused nodes were back. | Starts are matched with names: new ones first, and then those that had stopped. Matching them with nodes that had left too made a random schedule expect one too many. |
 | A node that had been paused or cut off put back those that the fleet had forgotten, or seen replaced, meanwhile. | A node that has been away takes the ledger's word. |
 | Other regions heard of the rise too late, and ended an epoch on another `expected`. | It is spread as a rumour. |
 | A fleet that replaced a crashed node in every epoch came to expect 94 for 7. With no majority, none would ever have aged out. | The count is raised no further than 7/4 of the nodes that are up. |

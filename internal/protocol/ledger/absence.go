@@ -22,10 +22,10 @@ type absences struct {
 	groups []absence
 }
 
-// absence is the nodes that went after one epoch. So many of them are silent, and the others stopped or left.
+// absence is the nodes that went after one epoch. So many of them are silent or have stopped, and the others left.
 type absence struct {
-	among  roll.Roll
-	silent int
+	among           roll.Roll
+	silent, stopped int
 	// unsure is set if this node was not with a majority when they went. They may have been replaced on its side.
 	unsure bool
 }
@@ -93,12 +93,12 @@ func (a *absences) take(epoch int64, counted roll.Roll, starts int, majority boo
 	starts = max(starts-len(arrived), 0)
 	for i, g := range slices.Backward(a.groups) {
 		back := g.among.Common(counted)
-		restarted := min(back, len(g.among)-g.silent, starts)
-		a.groups[i].silent, a.groups[i].among, starts = g.silent-back+restarted, g.among.Minus(counted), starts-restarted
+		restarted := min(back, g.stopped, starts)
+		a.groups[i], starts = absence{g.among.Minus(counted), g.silent - back + restarted, g.stopped - restarted, g.unsure}, starts-restarted
 		away = away || g.unsure && back > 0
 	}
 	gone := a.counted.Minus(counted)
-	a.groups = append(a.groups, absence{gone, len(gone) - went, !majority})
+	a.groups = append(a.groups, absence{gone, len(gone) - went, min(went, a.row.Stopping), !majority})
 	a.groups = slices.DeleteFunc(a.groups, func(g absence) bool { return g.silent <= 0 })
 	a.epoch, a.counted = epoch, counted
 	return away || gap
