@@ -67,3 +67,6 @@ We mended nothing that is special to 1 s epochs or narrow links. The first leave
 
 Four schedules that failed at 78fb152 still do. In mixed 811437 a node with a corrected clock waits for a majority. In mixed 812911 with series a whole stripe is given up just after its links turn slow.
 In shapes 1000672 a tail of five slow links is too late. In mixed 159, with 600 series and real stripes, a reader behind a slow gateway gets no figures in time. We made no attempt on these.
+
+At 4808bcf one case of `TestSeriesAreWholeAtThePromisedDelay` failed on 60 nodes, with every link 600 ms slower, eight stripes and three paused nodes. Every node held every lane's whole total by the deadline, the reader by 8.9 s, but it could not fetch the figures in time.
+We did not trace the fetch. The case passed again at 1364647 with no fix aimed at it, so its margin is thin.
