@@ -47,6 +47,7 @@ In both runs that still fail, dozens of nodes have made totals before the round 
 ## Cost
 
 [Performance](../docs/performance.md) has the days. A fleet that lacks a node sends one more small datagram a second from each node, and up to five while it lacks one in twenty.
+Heavy loss costs far more. At 60%, each of 150 nodes sent 470 KB in the first lossy epoch, against 166 KB at 78fb152, and `TestHeavyLoss` is slow for it.
 The flag `detour` is new. Agents of 78fb152 ignore it.
 
 ## Tests
