@@ -113,6 +113,7 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | [newcomers-in-the-places-of-silent-nodes](newcomers-in-the-places-of-silent-nodes.md) | Replacements erased silent nodes from `expected`. |
 | [ageing-through-restarts](ageing-through-restarts.md), [a-mass-stop-that-no-total-showed](a-mass-stop-that-no-total-showed.md) | `expected` never fell. |
 | [prometheus-totals-through-a-restart](prometheus-totals-through-a-restart.md), [two-prometheus-servers](two-prometheus-servers.md) | Prometheus missed growth, and a page ended too soon. |
+| [no-zero-after-a-value](no-zero-after-a-value.md) | A Prometheus that changed its address counted a total twice. |
 | [dashboard-short-figures](dashboard-short-figures.md), [a-short-window-after-a-scale-in](a-short-window-after-a-scale-in.md) | The dashboard showed short figures as whole. |
 | [gaps-that-gave-no-sign](gaps-that-gave-no-sign.md) | A stream, a history and a large write had gaps with no sign. |
 
@@ -130,7 +131,7 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | [a-lone-seed-stopped-answering](a-lone-seed-stopped-answering.md) | A seed lost its epoch when its first peer died. |
 | [leaves-and-the-default-folder](leaves-and-the-default-folder.md) | A leave was undone, and a start missed its predecessor's state. |
 | [a-doubt-that-deleted-a-gauge](a-doubt-that-deleted-a-gauge.md) | A broken promise took a gauge's reading back. |
-| [a-history-that-says-what-it-lacks](a-history-that-says-what-it-lacks.md), [history-after-a-deploy-and-a-scale-in](history-after-a-deploy-and-a-scale-in.md), [history-of-retired-regions](history-of-retired-regions.md) | The history lacked epochs. |
+| [a-history-that-says-what-it-lacks](a-history-that-says-what-it-lacks.md), [history-after-a-deploy-and-a-scale-in](history-after-a-deploy-and-a-scale-in.md), [history-after-mass-restarts](history-after-mass-restarts.md), [history-of-retired-regions](history-of-retired-regions.md) | The history lacked epochs. |
 | [missing-nodes-after-a-mass-stop](missing-nodes-after-a-mass-stop.md) | `/v1/missing` lacked names. |
 
 ### Inputs
@@ -157,7 +158,7 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | [the-backstop](the-backstop.md) | Lines, stars and slow gateways left nodes out. |
 | [figures-over-slow-links](figures-over-slow-links.md), [figures-along-a-slow-chain](figures-along-a-slow-chain.md), [a-path-that-is-a-circle](a-path-that-is-a-circle.md) | Labelled metrics did not reach their readers. |
 | [first-series-reshaped-the-tree](first-series-reshaped-the-tree.md) | The first epoch with series had a short headline. |
-| [holders-along-a-chain](holders-along-a-chain.md), [regions-past-the-headlines-limit](regions-past-the-headlines-limit.md) | Reads by region failed. |
+| [holders-along-a-chain](holders-along-a-chain.md), [records-along-a-chain](records-along-a-chain.md), [regions-past-the-headlines-limit](regions-past-the-headlines-limit.md) | Reads by region failed. |
 
 ### Hangs, security and cost
 

@@ -7,5 +7,6 @@
 **Cause.** A stripe's layers can be copied hop by hop along its outline's path. Records of the past have no such path: a reader asks their holders directly, or through one relay.
 
 **Not fixed, and not tried.** A read would have to be passed on over several links, and its reply back, which the protocol cannot do. The read fails or states what it lacks, so no figure is wrong.
+[A later fix](records-along-a-chain.md) does that.
 
 **Test.** `TestLabelledMetricsAreReadByRegionAlongAChain` in `lab/faults` is expected to fail.

@@ -1,6 +1,6 @@
 # A Prometheus that changed its address could count a total twice
 
-These were found by reading the code, after [the fix for two servers](two-prometheus-servers.md), and then shown by tests.
+**Found by** a reading of the code, after [the fix for two servers](two-prometheus-servers.md). Tests then showed each fault.
 
 **A zero after a value.** An address that had not seen a series got its zero, even if the same server had had the value at another address. That happened at an address which it had left over two minutes ago,
 and at a new one within two minutes of a start. `increase()` takes the fall for a reset, and counts the whole total again.
