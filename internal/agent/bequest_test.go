@@ -16,7 +16,9 @@ func TestABequestIsTakenHoweverLateTheDiskFinishedItButNoCopyIs(t *testing.T) {
 	for want, file := range map[string]string{"totals": store.FileName, "": stampName} {
 		dir := t.TempDir()
 		a := prepare(t, Config{Name: "a", Bind: "127.0.0.1:0", DataDir: dir})
+		a.mu.Lock()
 		a.cfg.Epoch = time.Minute // so that a busy machine does not make the bequest too old
+		a.mu.Unlock()
 		a.Bequeath("feeder", []byte("totals"))
 		testtool.Eventually(t, func() (bool, string) {
 			info, err := os.Stat(filepath.Join(dir, "feeder", store.FileName))
