@@ -4,16 +4,24 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"sync/atomic"
 	"testing"
+)
+
+const firstPort, lastingPorts = 20_000, 12_768
+
+// Each process takes its ports in turn from a place of its own, so it is given none twice.
+var (
+	startPort = rand.N(int64(lastingPorts))
+	portsUsed atomic.Int64
 )
 
 // LastingAddress returns a free loopback address for a process that is to come back on it. Its
 // port is below those that the kernel hands out, so no other test is given it while the process is away.
 func LastingAddress(t testing.TB) string {
 	t.Helper()
-	const first, end = 20_000, 32_768
 	for range 100 {
-		address := fmt.Sprint("127.0.0.1:", first+rand.N(end-first))
+		address := fmt.Sprint("127.0.0.1:", firstPort+(startPort+portsUsed.Add(1))%lastingPorts)
 		udp, err := net.ListenPacket("udp", address)
 		if err != nil {
 			continue
