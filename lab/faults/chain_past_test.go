@@ -63,11 +63,9 @@ func TestAReadAlongAChainSucceedsByItsSecondTry(t *testing.T) {
 
 func TestLabelledMetricsAreReadByRegionAlongAChain(t *testing.T) {
 	t.Parallel()
-	known.Race(t, "A breakdown or a window can need a second try along a chain of regions", `reads by region failed`, func(t *testing.T) {
-		for seed := range uint64(4) {
-			if reads, once, _ := readAlongAChain(t, scenario.Options{Day: scenario.Lossy, Seed: seed}); once > 0 {
-				t.Fatalf("%d of %d reads by region failed", once, reads)
-			}
+	known.Bug(t, "A breakdown or a window can need a second try along a chain of regions", `reads by region failed`, untilOneFails(20, func(t *testing.T, seed uint64) {
+		if reads, once, _ := readAlongAChain(t, scenario.Options{Day: scenario.Lossy, Seed: seed}); once > 0 {
+			t.Errorf("%d of %d reads by region failed", once, reads)
 		}
-	})
+	}))
 }
