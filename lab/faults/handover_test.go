@@ -9,6 +9,7 @@ import (
 	"peerstat/internal/base/clock"
 	"peerstat/internal/figures/summary"
 	"peerstat/internal/protocol/node"
+	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
 )
@@ -39,7 +40,9 @@ func (f *fleet) confirm(machines []int) {
 
 func (f *fleet) wantRequests(a node.Answer, sum, incomplete int) {
 	f.t.Helper()
-	if m := a.Total.Summary().Metric(summary.Counter, "requests"); m == nil || m.Total().Int64() != int64(sum) || m.Incomplete != incomplete {
+	if m := a.Total.Summary().Metric(summary.Counter, "requests"); m != nil && m.Total().Int64() > int64(sum) {
+		known.Errorf(f.t, "there are more than %d requests in %+v", sum, m)
+	} else if m == nil || m.Total().Int64() < int64(sum) || m.Incomplete != incomplete {
 		f.t.Errorf("want %d requests with %d nodes incomplete, in %+v", sum, incomplete, m)
 	}
 }

@@ -68,14 +68,29 @@ func TestAScaleInOnBusyHostsDoesNotSplitAStripe(t *testing.T) {
 	}
 }
 
-// One fleet in fifty shows this, and any change to the protocol changes which.
+func keepsBusyEpoch(t *testing.T, seed uint64) {
+	f, stay := scaledInOnBusyHosts(t, scenario.Options{Day: scenario.Lossy, Seed: seed}, true)
+	f.wantBusyEpochWhole(stay)
+}
+
+// In these fleets a root that was stopping went just before its total was out.
+func TestAScaleInOnBusyHostsLetsTheRootFinish(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{303, 314, 324} {
+		keepsBusyEpoch(t, seed)
+	}
+}
+
+// One fleet in fifty shows this, and any change to the protocol changes which. Those that last did come first.
 func TestEveryScaleInOnBusyHostsKeepsTheClosedEpoch(t *testing.T) {
 	t.Parallel()
-	known.Race(t, "A large scale-in on overloaded hosts can leave nodes out of that epoch", "confirmed hits|want converged|another answer", func(t *testing.T) {
+	known.Bug(t, "A large scale-in on overloaded hosts can leave nodes out of that epoch", "confirmed hits|want converged|another answer", func(t *testing.T) {
 		for _, seed := range []uint64{211, 247, 283} {
-			f, stay := scaledInOnBusyHosts(t, scenario.Options{Day: scenario.Lossy, Seed: seed}, true)
-			f.wantBusyEpochWhole(stay)
+			if !t.Failed() {
+				keepsBusyEpoch(t, seed)
+			}
 		}
+		untilOneFails(200, keepsBusyEpoch)(t)
 	})
 }
 

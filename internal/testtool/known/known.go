@@ -29,6 +29,15 @@ func Race(t *testing.T, issue, symptom string, body func(*testing.T)) {
 	run(t, issue, symptom, body, t.Logf)
 }
 
+// unexcused marks a failure that no known issue covers.
+const unexcused = "no known issue excuses this"
+
+// Errorf is t.Errorf for a failure that must fail the test even beside the symptom in the body of Bug, such as a figure that is too high.
+func Errorf(t testing.TB, format string, args ...any) {
+	t.Helper()
+	t.Errorf(unexcused+": "+format, args...)
+}
+
 func run(t *testing.T, issue, symptom string, body func(*testing.T), unexpected func(format string, args ...any)) {
 	t.Helper()
 	if os.Getenv(direct) == t.Name() {
@@ -41,6 +50,8 @@ func run(t *testing.T, issue, symptom string, body func(*testing.T), unexpected 
 	shown := regexp.MustCompile(".*(?:" + symptom + ").*").Find(output)
 	_, failed := errors.AsType[*exec.ExitError](err)
 	switch {
+	case strings.Contains(string(output), unexcused):
+		unexpected("known issue %q: the test failed in another way too:\n%s", issue, output)
 	case failed && shown != nil:
 		t.Logf("known issue %q: %s", issue, strings.TrimSpace(string(shown)))
 	case failed:

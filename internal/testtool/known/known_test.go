@@ -16,6 +16,10 @@ func TestOnlyAFailureWithTheSymptomIsExpected(t *testing.T) {
 		"it panics":           {func(*testing.T) { panic("counted 30 for 15") }, ""},
 		"it passes":           {func(t *testing.T) { t.Log("counted 30 for 15") }, "did not show"},
 		"it fails otherwise":  {func(t *testing.T) { t.Fatal("no such file") }, "failed without printing"},
+		"it does worse too": {func(t *testing.T) {
+			t.Error("counted 30 for 15")
+			Errorf(t, "lost the file")
+		}, "in another way too"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			var complaint string
