@@ -13,5 +13,4 @@ The first form of this went by receipts. It passed in the simulator and failed o
 
 **Cost.** Such a stop, with nothing confirmed, counts as a crash: the node stays expected.
 
-**Not mended.** A pause of under 5 s is no stall. And the tester's second case stands: a replacement that joins only after the old process has handed the epoch over takes that epoch too.
-The peers that hold the old summary could tell it, but it may confirm a write before it meets one. No fix has been built. `TestAReplacementThatJoinsLateConfirmsNothingForItsPredecessorsEpoch` is expected to fail.
+**Not mended.** A pause of under 5 s is no stall. The tester's second case is [a replacement that joined late](a-replacement-that-joined-late.md).

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"peerstat/internal/figures/summary"
-	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
 )
@@ -134,21 +133,29 @@ func TestAHungProcessThatIsStoppedLeavesTheEpochToItsReplacement(t *testing.T) {
 }
 
 func TestAReplacementThatJoinsLateConfirmsNothingForItsPredecessorsEpoch(t *testing.T) {
-	t.Parallel()
-	known.Bug(t, "A replacement that joins late can lose its first writes", "confirms a write too", func(t *testing.T) {
-		s := inRegions(t, ordinary, 6, 3)
-		twin := s.AddSpare(firstOfName, 0)
-		f := startWith(t, s, sim.Options{Unfed: true, Unchecked: true})
-		f.until(f.Open(5) - time.Second)
-		heal := f.Cut(scenario.Nodes(twin))
-		f.Start(twin, scenario.EmptyDisk)
-		f.until(f.Open(5) + 500*ms)
-		f.confirm([]int{firstOfName})
-		f.stop(firstOfName)
-		heal()
-		f.until(f.midway(5))
-		if r := f.request(twin, 1000); r.Counted {
-			t.Error("the second process confirms a write too")
+	each(t, map[string][]int{"9 nodes": {6, 3}, "70 nodes": {50, 20}, "a region of one": {5, 1, 5}}, func(t *testing.T, regions []int) {
+		for seed := range uint64(6) {
+			s := inRegions(t, scenario.Options{Seed: seed, Day: scenario.Lossy}, regions...)
+			twin := s.AddSpare(firstOfName, s.Nodes[firstOfName].Region)
+			f := startWith(t, s, sim.Options{Unfed: true, Unchecked: true})
+			f.until(f.Open(5) - time.Second)
+			heal := f.Cut(scenario.Nodes(twin))
+			f.Start(twin, scenario.EmptyDisk)
+			f.until(f.Open(5) + 500*ms)
+			f.confirm([]int{firstOfName})
+			f.stop(firstOfName)
+			f.until(max(f.Now(), f.Open(5)+time.Duration(seed%2)*9700*ms)) // Every other one joins just before the close.
+			heal()
+			for ; f.Now() < f.Close(5)-10*ms; f.until(f.Now() + 5*ms) {
+				if f.request(twin, 1000).Counted {
+					t.Errorf("fleet %d: the second process confirms a write too, %v into the epoch", seed, f.Now()-f.Open(5))
+					break
+				}
+			}
+			f.until(f.midway(6))
+			f.confirm([]int{twin})
+			f.wantRequests(f.final(5, span(0, 3)), 1, 1)
+			f.wantRequests(f.final(6, span(0, 3)), 1, 0)
 		}
 	})
 }

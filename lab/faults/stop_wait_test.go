@@ -10,7 +10,6 @@ import (
 	"peerstat/internal/base/clock"
 	"peerstat/internal/figures/summary"
 	"peerstat/internal/protocol/node"
-	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
 )
@@ -177,14 +176,60 @@ func TestAStopOutlastsAnyCutThatHealsInTime(t *testing.T) {
 			return heal
 		},
 	}, func(t *testing.T, cut func(f *fleet) func()) {
-		known.Bug(t, "A stopping node that reaches no peer may exit too soon", "want 1 requests", func(t *testing.T) {
-			f := unfed(t, 9)
-			heal := cut(f)
-			f.confirm([]int{8})
-			f.Stop(8)
-			f.until(f.Now() + 4*time.Second)
-			heal()
-			f.wantRequests(f.final(20, []int{0}), 1, 1)
+		f := unfed(t, 9)
+		heal := cut(f)
+		f.confirm([]int{8})
+		f.Stop(8)
+		f.until(f.Now() + 4*time.Second)
+		heal()
+		f.wantRequests(f.final(20, []int{0}), 1, 1)
+	})
+}
+
+// Those that stop first hand over and go, and say goodbye only in their own region.
+func TestAFleetThatStopsWithinAMomentWaitsForNobody(t *testing.T) {
+	each(t, map[string][]int{"9 nodes": {3, 3, 3}, "48 nodes": {24, 12, 12}}, func(t *testing.T, regions []int) {
+		spreads := map[string]time.Duration{"at once": 0, "in 0.2 s": 200 * ms, "in 1 s": time.Second, "in 4 s": 4 * time.Second}
+		within(t, spreads, func(t *testing.T, spread time.Duration) {
+			f := unfed(t, regions...)
+			f.until(f.Open(4) + 100*ms)
+			f.confirm(f.all)
+			for _, at := range rand.New(rand.NewPCG(1, 2)).Perm(len(f.all)) {
+				f.Stop(f.all[at])
+				f.until(f.Now() + spread/time.Duration(len(f.all)))
+			}
+			f.until(f.Now() + scenario.StopWithin)
+			f.wantExited(f.all...)
 		})
 	})
+}
+
+// A peer that has just crashed looks like one that is out of reach.
+func TestTheWaitForASilentPeerLeavesTimeForARestart(t *testing.T) {
+	t.Parallel()
+	f := unfed(t, 9)
+	rest := without(f.all, 8)
+	f.until(f.midway(4))
+	f.confirm(rest)
+	f.Kill(8)
+	for _, m := range rest {
+		f.Stop(m)
+	}
+	f.until(f.Close(4) + 7*time.Second)
+	f.wantExited(rest...)
+	for _, m := range rest {
+		f.Start(m, scenario.SameDisk)
+	}
+	f.wantRequests(f.final(4, rest), 8, 8)
+}
+
+func TestAFleetThatStopsDoesNotWaitForANodeThatCrashedEarlier(t *testing.T) {
+	t.Parallel()
+	f := unfed(t, 9)
+	rest := without(f.all, 8)
+	f.until(f.midway(4))
+	f.Kill(8)
+	f.until(f.Open(9) + time.Second)
+	f.confirm(rest)
+	f.stop(rest...)
 }

@@ -41,6 +41,15 @@ func (t *Table) saidGoodbye(id ident.ID) {
 	}
 }
 
+// SaidGoodbye reports whether the last process that this node has heard of a contact's has said goodbye.
+func (c Contact) SaidGoodbye() bool { return c.processes.boot != 0 && !c.processes.latest.heard }
+
+// HasHeard reports whether this node has itself heard a contact.
+func (t *Table) HasHeard(id ident.ID) bool {
+	list, at, found := t.find(id)
+	return found && (*list)[at].processes.boot != 0
+}
+
 func (t *Table) readPredecessor(r *wire.Reader) {
 	at := t.now.Mono - time.Duration(r.Int(math.MaxInt32))*ageUnit
 	if r.Err() == nil && (!t.predecessor.heard || at > t.predecessor.at) {

@@ -25,6 +25,8 @@ const (
 	refusesOne
 	// refers is takesNothing, and is followed by a peer that has taken a summary.
 	refers
+	// namesGone is takesNothing, and is followed by nodes that have stopped.
+	namesGone
 )
 
 func handOverNote(says byte) []byte { return append(wire.AppendBytes(nil, ""), says) }
@@ -41,17 +43,23 @@ type leaf struct {
 	restored bool
 	// given is set once the engine has it, and counted once a majority's total is known to.
 	given, counted bool
+	// toldBoot is the last process of its node that is known to know of it.
+	toldBoot uint32
 }
 
 // keep takes a node's summary of itself, unless it has that one already.
 func (h *handOver) keep(s *summary.Summary, encoded []byte) {
-	if !h.has(s) {
+	if h.find(s) == nil {
 		h.leaves = append(h.leaves, &leaf{epoch: s.Epoch, node: s.Prefix, encoded: encoded, precious: len(s.Metrics)+s.Leaving > 0})
 	}
 }
 
-func (h *handOver) has(s *summary.Summary) bool {
-	return slices.ContainsFunc(h.leaves, func(l *leaf) bool { return l.epoch == s.Epoch && l.node == s.Prefix })
+// find returns the leaf of a summary's node and epoch, or nil.
+func (h *handOver) find(s *summary.Summary) *leaf {
+	if at := slices.IndexFunc(h.leaves, func(l *leaf) bool { return l.epoch == s.Epoch && l.node == s.Prefix }); at >= 0 {
+		return h.leaves[at]
+	}
+	return nil
 }
 
 func (h *handOver) hasRoom(bytes int, spare bool) bool {
@@ -87,6 +95,8 @@ func (n *Node) handleHandOver(from link.Sender, body []byte) error {
 		return r.Err()
 	}
 	switch {
+	case len(encoded) == 0 && says == namesGone:
+		return n.handOver.readGone(r)
 	case len(encoded) == 0 && says != knocks:
 		return nil
 	case n.exit.stopping:
@@ -97,10 +107,10 @@ func (n *Node) handleHandOver(from link.Sender, body []byte) error {
 	case len(encoded) == 0:
 		return nil
 	}
-	return n.takeLeaf(from.Peer, encoded, says != 0)
+	return n.takeLeaf(from, encoded, says != 0)
 }
 
-func (n *Node) takeLeaf(from link.Peer, encoded []byte, spare bool) error {
+func (n *Node) takeLeaf(from link.Sender, encoded []byte, spare bool) error {
 	h := &n.handOver
 	s, err := decodeLeaf(encoded)
 	switch {
@@ -108,13 +118,16 @@ func (n *Node) takeLeaf(from link.Peer, encoded []byte, spare bool) error {
 		return err
 	case n.regionOf(&leaf{node: s.Prefix, encoded: encoded}) == "" || s.Epoch < n.firstInFlight() || s.Epoch > n.calendar.open+1:
 		err = link.ErrEpoch
-	case !h.has(s) && !h.hasRoom(len(encoded), spare):
+	case h.find(s) == nil && !h.hasRoom(len(encoded), spare):
 		err = link.ErrLimit
 	default:
 		h.keep(s, slices.Clone(encoded))
+		if s.Prefix.First() == from.ID {
+			h.find(s).toldBoot = from.Boot
+		}
 		return nil
 	}
-	n.link.Send(from, link.KindHandOver, s.Prefix.First().Append(binary.AppendVarint(handOverNote(refusesOne), s.Epoch)))
+	n.link.Send(from.Peer, link.KindHandOver, s.Prefix.First().Append(binary.AppendVarint(handOverNote(refusesOne), s.Epoch)))
 	return err
 }
 

@@ -33,6 +33,7 @@ type clones struct {
 	suspected []link.Addr
 	// lastCalls are those that a stop waits for.
 	lastCalls map[link.Addr]*link.Transfer
+	arrival   arrival
 }
 
 type clone struct {
@@ -145,25 +146,39 @@ func (n *Node) warnOfClone(p link.Peer) {
 	}
 }
 
+// readClaim reads the end of a call or a warning.
+func readClaim(r *wire.Reader) claim {
+	if r.Len() == 0 {
+		return claim{}
+	}
+	return claim{stated: true, epoch: r.Varint(), confirmed: r.Bool()}
+}
+
+// handleWarning takes another node's word of a process with this node's name: where it runs, or which epoch it has handed over.
+func (n *Node) handleWarning(r *wire.Reader) error {
+	other, theirs := link.ReadAddr(r), readClaim(r)
+	switch {
+	case r.Err() != nil:
+	case !theirs.stated:
+		n.suspectClone(other)
+	case !n.exit.stopping:
+		n.settleLastClaim(theirs, true)
+	}
+	return r.Err()
+}
+
 // handleClone takes another node's warning, or a clone's call: whether it is still running, when it started, the clones that it hears, and its claim.
 func (n *Node) handleClone(from link.Sender, body []byte) error {
 	r := wire.NewReader(body)
 	if from.ID != n.self.ID {
-		if other := link.ReadAddr(r); r.Err() == nil {
-			n.suspectClone(other)
-		}
-		return r.Err()
+		return n.handleWarning(r)
 	}
 	running, started := r.Bool(), r.Varint()
 	heard := []link.Addr{from.Addr}
 	for range r.Int(maxClones) {
 		heard = append(heard, link.ReadAddr(r))
 	}
-	theirs := claim{stated: r.Len() > 0}
-	if theirs.stated {
-		theirs.epoch, theirs.confirmed = r.Varint(), r.Bool()
-	}
-	c := &n.clones
+	c, theirs := &n.clones, readClaim(r)
 	if r.Err() == nil && !running {
 		delete(c.lastCalls, from.Addr)
 	}

@@ -1,0 +1,141 @@
+package node
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"peerstat/internal/base/clock"
+	"peerstat/internal/base/ident"
+	"peerstat/internal/base/wire"
+	"peerstat/internal/protocol/link"
+	"peerstat/internal/protocol/member"
+)
+
+// A stopping node whose readings have no taker must tell peers that are out of reach from peers that have stopped.
+// The first are worth waiting for. To wait for the others only delays the restart that would count the saved readings.
+const (
+	// A node that has found no taker after shareAfter tells the peers that are stopping too who has gone.
+	shareAfter = 600 * time.Millisecond
+	// maxGone ids fit in one datagram.
+	maxGone = 80
+)
+
+// takeRoll finds the nodes that are known to have stopped, and the heirs that may be running.
+func (n *Node) takeRoll() {
+	h, gone := &n.handOver, map[ident.ID]bool{n.self.ID: true}
+	note := func(id ident.ID) {
+		if !gone[id] {
+			gone[id], h.gone = true, append(h.gone, id)
+		}
+	}
+	for _, l := range slices.Backward(h.leaves) {
+		note(l.node.First())
+	}
+	for _, c := range slices.Concat(n.contacts.Home(), n.contacts.Far()) {
+		if c.SaidGoodbye() {
+			note(c.ID)
+		}
+	}
+	for _, c := range n.lastCompany() {
+		if to := h.byPeer[c.Peer]; to != nil {
+			to.missed = !gone[c.ID]
+		}
+	}
+}
+
+// lastCompany returns the contacts that may have been running when a majority's total last counted this node, or since.
+// A crash may go unnoticed for long, so if they are more than that total had, the stale ones are left out.
+func (n *Node) lastCompany() []member.Contact {
+	company := slices.DeleteFunc(slices.Concat(n.contacts.Home(), n.contacts.Far()), func(c member.Contact) bool { return c.Down && c.Seen <= n.anchor.Mono })
+	slices.SortStableFunc(company, func(a, b member.Contact) int { return cmp.Compare(b.Seen, a.Seen) })
+	for len(company) >= max(n.handOver.fleet, 1) && company[len(company)-1].Seen < n.anchor.Mono-n.cfg.Epoch {
+		company = company[:len(company)-1]
+	}
+	return company
+}
+
+// shareGone tells the peers that are stopping too who has gone, while none is known to stay. It returns when it next has work.
+func (n *Node) shareGone() time.Duration {
+	h := &n.handOver
+	if len(h.gone) == 0 || slices.ContainsFunc(h.heirs, func(to *heir) bool { return to.stays && !to.closed }) {
+		return clock.Never
+	}
+	if at := n.exit.began + shareAfter; n.now.Mono < at {
+		return at
+	}
+	for _, to := range h.heirs {
+		if to.closed && !to.informed {
+			to.informed = true
+			n.link.Deliver(to.Peer, link.KindHandOver, goneNote(h.gone), link.Steady, n.now.Mono+hopeLasts)
+		}
+	}
+	return clock.Never
+}
+
+func goneNote(gone []ident.ID) []byte {
+	gone = gone[:min(len(gone), maxGone)]
+	note := wire.AppendInt(handOverNote(namesGone), len(gone))
+	for _, id := range gone {
+		note = id.Append(note)
+	}
+	return note
+}
+
+// readGone takes a stopping peer's word that others have stopped.
+func (h *handOver) readGone(r *wire.Reader) error {
+	gone := make([]ident.ID, r.Int(maxGone))
+	for i := range gone {
+		gone[i] = ident.ReadID(r)
+	}
+	if r.Err() != nil {
+		return r.Err()
+	}
+	for _, to := range h.heirs {
+		to.missed = to.missed && !slices.Contains(gone, to.ID)
+	}
+	return nil
+}
+
+// lastReturnAt returns the wall time until which a peer that was out of reach is waited for. One that is back within half an epoch of the close is owed a place.
+func (n *Node) lastReturnAt(epoch int64) time.Duration {
+	return n.epochs.Close(epoch) + n.cfg.Epoch*6/10
+}
+
+// awaitedUntil returns how long the readings that no heir has taken are worth waiting for, or zero.
+// That is for as long as they can count, if half of the heirs that were running have said nothing: this node may be
+// cut off, or they may be paused. If any heir at all is missed, it is until a peer's return would be too late, which still
+// leaves time for a restart. Otherwise the fleet is stopping, and once every heir has been tried only one that is heard gives any hope.
+func (n *Node) awaitedUntil() (until time.Duration) {
+	h := &n.handOver
+	for _, p := range h.parcels {
+		if !p.precious || p.taken() > 0 || n.expired(p.leaf) {
+			continue
+		}
+		hopeAt, dueAt, silent, stopped := n.link.ResumedAt(), time.Duration(0), 0, 0
+		for i, to := range h.heirs {
+			switch {
+			case to.closed || p.offers[i].refused:
+				stopped++
+				continue
+			case to.stopped:
+				stopped++
+			case !to.down:
+				silent++
+			}
+			hopeAt = max(hopeAt, to.heardAt)
+			if to.missed {
+				dueAt = max(dueAt, n.now.MonoAt(n.lastReturnAt(p.epoch)))
+			}
+			if p.offers[i].made {
+				dueAt = max(dueAt, n.passOverAt(p, i))
+			}
+		}
+		worth := n.now.MonoAt(n.lastTotalAt(p.epoch))
+		if silent < stopped || silent == 0 {
+			worth = min(worth, max(dueAt, n.hopeEnds(hopeAt)))
+		}
+		until = max(until, worth)
+	}
+	return until
+}
