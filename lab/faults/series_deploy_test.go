@@ -101,7 +101,8 @@ func TestWindowsOutliveADeployAndAScaleInOnBusyHosts(t *testing.T) {
 	for m := range s.Nodes {
 		at := calendar.Open(deploy) + time.Duration(rng.Int64N(int64(45*time.Second)))
 		s.Add(scenario.Event{At: at, Action: scenario.Stop, Node: m})
-		for wait := 200 * ms; wait <= scenario.StopWithin; wait += 200 * ms {
+		// A start is ignored while the old process runs, and on busy hosts a stop may take twice as long.
+		for wait := 200 * ms; wait <= 2*scenario.StopWithin; wait += 200 * ms {
 			s.Add(scenario.Event{At: at + wait, Action: scenario.Start, Node: m, Disk: scenario.SameDisk, DiskOf: m})
 		}
 		if m%2 == 0 {
@@ -110,6 +111,12 @@ func TestWindowsOutliveADeployAndAScaleInOnBusyHosts(t *testing.T) {
 		}
 	}
 	f := start(t, s)
+	f.until(f.Open(scaleIn))
+	for m := range s.Nodes {
+		if !f.Running(m) {
+			t.Fatalf("#%d has not restarted", m)
+		}
+	}
 	f.until(f.Deadline(last) + 2*time.Second)
 	ended, readers := 0, []int{1, 71, 95, 111, 123}
 	ask := node.Ask{Epoch: new(f.Base() + last), Window: (last - 2) * f.Length}
