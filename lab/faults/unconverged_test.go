@@ -87,7 +87,12 @@ func TestASlowChainWithSeriesCountsEveryNode(t *testing.T) {
 
 func TestNodesWithOneTotalExpectAsMany(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "Nodes can end on the same figures and differ in `expected`", `promise 3`, func(t *testing.T) { play(t, scenario.Shaped(6410021)) })
+	known.Bug(t, "Nodes can end on the same figures and differ in `expected`", `promise 3`, func(t *testing.T) {
+		// Any change to the protocol may change which schedules show it.
+		if play(t, scenario.Shaped(6410021)); !t.Failed() {
+			play(t, aim.Mixed(6430841))
+		}
+	})
 }
 
 func TestAnAnswerThatAClockStepCutShortStaysFinal(t *testing.T) {
