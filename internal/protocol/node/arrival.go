@@ -32,7 +32,8 @@ func (n *Node) stepArrival() {
 	a := &n.clones.arrival
 	if !a.joined && n.trusted() {
 		a.joined = true
-		if n.counts(n.calendar.open) {
+		// At a fleet's first start every node joins at once, and none has a predecessor.
+		if n.counts(n.calendar.open) && n.ledger.Fleet() > 1 {
 			a.waryUntil = n.now.Mono + 2*n.callGap()
 		}
 	}
