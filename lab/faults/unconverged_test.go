@@ -90,7 +90,7 @@ func TestNodesWithOneTotalExpectAsMany(t *testing.T) {
 	known.Bug(t, "Nodes can end on the same figures and differ in `expected`", `promise 3`, func(t *testing.T) {
 		// Any change to the protocol may change which schedules show it.
 		if play(t, scenario.Shaped(6410021)); !t.Failed() {
-			play(t, aim.Mixed(6430841))
+			play(t, aim.Mixed(6430816))
 		}
 	})
 }
