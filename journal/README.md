@@ -125,8 +125,8 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | [a-leave-lost-its-last-writes](a-leave-lost-its-last-writes.md) | `peerstat leave` lost writes. |
 | [a-stop-is-not-a-crash](a-stop-is-not-a-crash.md), [a-scale-in-on-busy-hosts](a-scale-in-on-busy-hosts.md), [stoppers-that-knew-no-survivor](stoppers-that-knew-no-survivor.md) | A scale-in lost readings. |
 | [the-last-save-was-abandoned](the-last-save-was-abandoned.md), [the-last-disk-had-the-only-copy](the-last-disk-had-the-only-copy.md), [a-rollback-lost-the-last-nodes-readings](a-rollback-lost-the-last-nodes-readings.md) | Readings were not saved, or not read back. |
-| [saved-readings-and-the-freeze](saved-readings-and-the-freeze.md), [what-whole-restarts-and-cuts-showed](what-whole-restarts-and-cuts-showed.md) | A restart of the whole fleet, or a stop inside a cut, lost readings. |
-| [two-clones-confirmed-one-epoch](two-clones-confirmed-one-epoch.md), [a-clone-that-stopped-before-its-call](a-clone-that-stopped-before-its-call.md), [a-hung-process-that-was-stopped](a-hung-process-that-was-stopped.md) | One of two processes of a name lost confirmed writes. |
+| [saved-readings-and-the-freeze](saved-readings-and-the-freeze.md), [what-whole-restarts-and-cuts-showed](what-whole-restarts-and-cuts-showed.md), [a-stop-that-took-a-cut-for-the-end](a-stop-that-took-a-cut-for-the-end.md) | A restart of the whole fleet, or a stop inside a cut, lost readings. |
+| [two-clones-confirmed-one-epoch](two-clones-confirmed-one-epoch.md), [a-clone-that-stopped-before-its-call](a-clone-that-stopped-before-its-call.md), [a-hung-process-that-was-stopped](a-hung-process-that-was-stopped.md), [a-replacement-that-joined-late](a-replacement-that-joined-late.md) | One of two processes of a name lost confirmed writes. |
 | [stripes-and-the-last-call](stripes-and-the-last-call.md), [stripes-close-with-the-headline](stripes-close-with-the-headline.md) | A counted node's labelled writes were left out. |
 | [a-lone-seed-stopped-answering](a-lone-seed-stopped-answering.md) | A seed lost its epoch when its first peer died. |
 | [leaves-and-the-default-folder](leaves-and-the-default-folder.md) | A leave was undone, and a start missed its predecessor's state. |
