@@ -129,6 +129,7 @@ func (c *course) append(b []byte) []byte {
 func (ss *scrapers) append(b []byte) []byte {
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
+	ss.frozen = true
 	b = wire.AppendInt(b, len(ss.last))
 	for key, v := range ss.last {
 		b = appendTime(appendTime(binary.BigEndian.AppendUint64(b, uint64(key)), v.scraped), v.shown)

@@ -84,6 +84,8 @@ type scrapers struct {
 	started time.Time // the process
 	mu      sync.Mutex
 	last    map[scraper]visit
+	// frozen is set once they are saved. No page may then show a value that the next process would hold at zero.
+	frozen bool
 }
 
 // begin starts a scrape, which end must follow once the page is flushed.
@@ -107,6 +109,10 @@ func (ss *scrapers) begin(r *http.Request) scrape {
 		if s.at.Sub(v.scraped) <= goneAfter {
 			s.await(v.scraped)
 		}
+	}
+	if ss.frozen {
+		s.previous = shown
+		return s
 	}
 	if own.IsZero() && s.at.Sub(ss.started) < longestInterval {
 		own = ss.started // It may have been scraping an earlier process, and must see each counter start again.

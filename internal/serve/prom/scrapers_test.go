@@ -135,3 +135,18 @@ func TestABurstThatListsAGroupShowsAsGrowth(t *testing.T) {
 		}
 	})
 }
+
+func TestASlowStopShowsNoValueThatTheNextProcessHoldsAtZero(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const from = "10.0.0.1:1000"
+		p, s, totals := scrapedBeforeABurst(t, from)
+		time.Sleep(time.Second)
+		p.scrape("10.0.0.2:1000", "/metrics/fleet?metric=m") // which adds the burst up
+		state := totals.State()
+		p.gets(from, 0)
+		p.gets(from, 0)
+		p, _ = resume(t, s, state, time.Now())
+		p.gets(from, 0)
+		p.gets(from, 5000)
+	})
+}
