@@ -231,5 +231,5 @@ func TestDeadFeedersInAWindowOverAShrinkingFleet(t *testing.T) {
 		page.sees(place, "as few as 40% of the nodes")
 	}
 	agent.next(covering(1))
-	page.await(`banner.hidden && !document.querySelector("#total .doubt")`)
+	page.await(`banner.hidden && !document.querySelector("#total .doubt, #by-region .doubt")`)
 }
