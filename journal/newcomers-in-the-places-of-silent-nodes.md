@@ -16,13 +16,14 @@ stop has the same fault, and would leave 12 of 12 `converged` while 16 are runni
 It also wrote the silent nodes off when four reboots at once left no majority, since their stops were then applied all together.
 And it went only by a majority's totals, so two testers got 6 of 6 from a deploy on one side of an even cut, and 8 of 8 after a blip. Every side now keeps places. Those that a minority kept give way to the ledger once it meets a majority, which may have seen the nodes replaced.
 
-Testers and tests then broke it in five more ways.
+Testers and tests then broke it in more ways.
 
 | How | Now |
 | --- | --- |
 | A node that restarted, and crashed before it was counted, was taken for both stopped and silent: 12 of 15 with all up. | Only a node that was counted can go silent. |
 | Restarts in the epoch before explained the silent nodes away, and newcomers' starts hid that paused nodes were back. | Starts are matched with names: new ones first, and then those that had stopped. Matching them with nodes that had left too made a random schedule expect one too many. |
 | A node that had been paused or cut off put back those that the fleet had forgotten, or seen replaced, meanwhile. | A node that has been away takes the ledger's word. |
+| A process that followed a leave reported no start. Once any that followed one did, a crashed node on an empty disk cancelled another's stop. | It does so only if its saved state allows that it left. |
 | Other regions heard of the rise too late, and ended an epoch on another `expected`. | It is spread as a rumour. |
 | A fleet that replaced a crashed node in every epoch came to expect 94 for 7. With no majority, none would ever have aged out. | The count is raised no further than 7/4 of the nodes that are up. |
 

@@ -239,6 +239,18 @@ func TestAPauseDuringAReplacementAddsNoNode(t *testing.T) {
 	f.wantWhole(f.At(f.Now())+9, slices.Concat(without(f.rest, old...), f.silent, f.spares[:3]))
 }
 
+func TestACrashBesideALeaveCancelsNoStop(t *testing.T) {
+	t.Parallel()
+	const leaves, stops, crashes = 9, 10, 11
+	f := unfed(t, 12)
+	f.until(f.midway(4))
+	f.Leave(leaves)
+	f.stop(stops)
+	f.until(f.midway(6))
+	f.restart(crashes, scenario.EmptyDisk)
+	f.wantWhole(14, without(f.all, leaves, stops))
+}
+
 func TestAFleetThatKeepsReplacingCrashedNodesKeepsItsMajority(t *testing.T) {
 	t.Parallel()
 	names := 0
