@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync/atomic"
+	"syscall"
 	"testing"
 )
 
@@ -20,6 +21,9 @@ var (
 // port is below those that the kernel hands out, so no other test is given it while the process is away.
 func LastingAddress(t testing.TB) string {
 	t.Helper()
+	// A child that was forked meanwhile would hold the trial sockets, and so the port, until it had started.
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
 	for range 100 {
 		address := fmt.Sprint("127.0.0.1:", firstPort+(startPort+portsUsed.Add(1))%lastingPorts)
 		udp, err := net.ListenPacket("udp", address)
