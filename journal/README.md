@@ -113,6 +113,7 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | [newcomers-in-the-places-of-silent-nodes](newcomers-in-the-places-of-silent-nodes.md) | Replacements erased silent nodes from `expected`. |
 | [ageing-through-restarts](ageing-through-restarts.md), [a-mass-stop-that-no-total-showed](a-mass-stop-that-no-total-showed.md) | `expected` never fell. |
 | [prometheus-totals-through-a-restart](prometheus-totals-through-a-restart.md), [two-prometheus-servers](two-prometheus-servers.md) | Prometheus missed growth, and a page ended too soon. |
+| [an-archive-in-the-making](an-archive-in-the-making.md) | A compressed rotation made an exact epoch `incomplete`. |
 | [no-zero-after-a-value](no-zero-after-a-value.md), [a-zero-after-a-slow-stop](a-zero-after-a-slow-stop.md) | A Prometheus got a zero after a value, and counted a total twice. |
 | [dashboard-short-figures](dashboard-short-figures.md), [a-short-window-after-a-scale-in](a-short-window-after-a-scale-in.md) | The dashboard showed short figures as whole. |
 | [gaps-that-gave-no-sign](gaps-that-gave-no-sign.md) | A stream, a history and a large write had gaps with no sign. |

@@ -28,6 +28,12 @@ type neighbour struct {
 
 func (n neighbour) zipped() bool { return strings.HasSuffix(n.path, ".gz") }
 
+// isBeingMadeOf reports whether it is the archive of a file that is still beside it. Its time is then the present.
+func (n neighbour) isBeingMadeOf(f *file) bool {
+	source, err := os.Stat(strings.TrimSuffix(n.path, ".gz"))
+	return n.zipped() && err == nil && os.SameFile(source, f.info)
+}
+
 // shape is the same for names that differ only in their numbers, or by compression.
 func (n neighbour) shape() string {
 	return digits.ReplaceAllString(strings.TrimSuffix(n.Name(), ".gz"), "0")

@@ -122,3 +122,16 @@ func TestALogThatCameAndWentWithoutATraceIsDoubted(t *testing.T) {
 		})
 	})
 }
+
+func TestAnArchiveThatIsBeingMadeIsNoSecondRotation(t *testing.T) {
+	for _, name := range []string{"access.log.1", "old/access.log.1", "access-2027-01-06T05-40-01.000.log"} {
+		l := newLog(t)
+		folder := filepath.Dir(l.path)
+		testtool.Must(t, os.Mkdir(filepath.Join(folder, "old"), 0o700))
+		want, rotated, now := l.add(l.path, l.numbered(3)), filepath.Join(folder, name), time.Now().Add(time.Second)
+		testtool.Must(t, os.Rename(l.path, rotated))
+		testtool.Must(t, os.WriteFile(rotated+".gz", []byte{0x1f, 0x8b}, 0o600))
+		testtool.Must(t, os.Chtimes(rotated+".gz", now, now))
+		l.expect(name, want+l.add(l.path, l.numbered(2)), false)
+	}
+}
