@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"runtime"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -22,8 +23,10 @@ var (
 func LastingAddress(t testing.TB) string {
 	t.Helper()
 	// A child that was forked meanwhile would hold the trial sockets, and so the port, until it had started.
-	syscall.ForkLock.RLock()
-	defer syscall.ForkLock.RUnlock()
+	if runtime.GOOS == "linux" { // Elsewhere net takes this lock itself.
+		syscall.ForkLock.RLock()
+		defer syscall.ForkLock.RUnlock()
+	}
 	for range 100 {
 		address := fmt.Sprint("127.0.0.1:", firstPort+(startPort+portsUsed.Add(1))%lastingPorts)
 		udp, err := net.ListenPacket("udp", address)
