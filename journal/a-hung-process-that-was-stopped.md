@@ -6,11 +6,14 @@
 
 **Cause.** The old process began its stop before it had heard of the new one. It handed over an empty summary, which displaced the other's.
 
-**Fix.** A process that stops within a tenth of an epoch of waking from a stall hands over only the epochs for which it has confirmed readings.
-The first form of this went by receipts. It passed in the simulator and failed on real agents, whose inputs take a receipt for no readings as they end.
+**Fix.** A process that is stopped just after it wakes from a stall, with no readings for the open epoch, runs on for up to 1 s, and so hears of a replacement. Only a write with readings claims an epoch.
 
-**Test.** `TestAHungProcessThatIsStoppedLeavesTheEpochToItsReplacement`.
+**What failed.** The first form went by receipts. It passed in the simulator and failed on real agents, whose inputs take a receipt for no readings as they end. A tester then found that an idle `--statsd` claimed the epoch in the same way, with no stop at all.
+The second form handed no empty summary over after a stall. The same tester found that this dropped the only record of a stop or a leave, so the node stayed expected.
 
-**Cost.** Such a stop, with nothing confirmed, counts as a crash: the node stays expected.
+**Tests.** `TestAHungProcessThatIsStoppedLeavesTheEpochToItsReplacement`, `TestAnEmptyWriteTakesNoEpochFromAReplacement` and `TestAStopJustAfterAStallIsNoCrash`.
 
-**Not mended.** A pause of under 5 s is no stall. The tester's second case is [a replacement that joined late](a-replacement-that-joined-late.md).
+**Cost.** Such a stop takes up to 1 s longer.
+
+**Not mended.** Input that waited for the hung process is taken before it hears of the other, and claims the epoch. To confirm nothing while it listens is yet to be tried. `TestInputThatWaitedForAHungProcessTakesNoEpochFromItsReplacement` is expected to fail.
+A pause of under 5 s is no stall. The tester's second case is [a replacement that joined late](a-replacement-that-joined-late.md).

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"peerstat/internal/figures/summary"
+	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
 )
@@ -34,6 +35,15 @@ func pauseFirst(f *fleet) func() {
 }
 
 func cutFirst(f *fleet) func() { return f.Cut(scenario.Nodes(firstOfName)) }
+
+// hangFirst is a pause in which what is sent to the process is lost, as when its socket is full.
+func hangFirst(f *fleet) func() {
+	heal, resume := cutFirst(f), pauseFirst(f)
+	return func() {
+		heal()
+		resume()
+	}
+}
 
 func TestAnEpochStaysWithTheCloneThatConfirmedWritesForIt(t *testing.T) {
 	each(t, map[string]func(*fleet) func(){"a pause": pauseFirst, "a cut": cutFirst}, func(t *testing.T, away func(*fleet) func()) {
@@ -114,14 +124,7 @@ func TestAStopOfTheYoungerCloneLeavesTheEpochToTheOlder(t *testing.T) {
 func TestAHungProcessThatIsStoppedLeavesTheEpochToItsReplacement(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(8) {
-		// What was sent to it meanwhile is lost, as when its socket is full.
-		f, _, back := replaced(t, seed, func(f *fleet) func() {
-			heal, resume := cutFirst(f), pauseFirst(f)
-			return func() {
-				heal()
-				resume()
-			}
-		})
+		f, _, back := replaced(t, seed, hangFirst)
 		back()
 		// An agent's inputs ask for a receipt as they end.
 		if _, err := f.Write(firstOfName, &summary.Batch{}); err != nil {
@@ -157,5 +160,44 @@ func TestAReplacementThatJoinsLateConfirmsNothingForItsPredecessorsEpoch(t *test
 			f.wantRequests(f.final(5, span(0, 3)), 1, 1)
 			f.wantRequests(f.final(6, span(0, 3)), 1, 0)
 		}
+	})
+}
+
+// An agent's inputs ask for a receipt as it wakes, though they have no readings.
+func TestAnEmptyWriteTakesNoEpochFromAReplacement(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		f, _, back := replaced(t, seed, hangFirst)
+		back()
+		if _, err := f.Write(firstOfName, &summary.Batch{}); err != nil {
+			t.Fatal(err)
+		}
+		f.wantRequests(f.final(8, span(0, 3)), 1000, 0)
+	}
+}
+
+func TestInputThatWaitedForAHungProcessTakesNoEpochFromItsReplacement(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "A hung agent that wakes can displace its replacement's writes", "want 1000 requests", func(t *testing.T) {
+		f, _, back := replaced(t, 0, hangFirst)
+		back()
+		f.request(firstOfName, 1)
+		f.Stop(firstOfName)
+		f.wantRequests(f.final(8, span(0, 3)), 1000, 0)
+	})
+}
+
+func TestAStopJustAfterAStallIsNoCrash(t *testing.T) {
+	each(t, map[string]bool{"a stop": false, "a leave": true}, func(t *testing.T, leaves bool) {
+		f := unfed(t, 6)
+		f.until(f.Open(4) + time.Second)
+		if leaves {
+			f.Leave(5)
+		}
+		f.Pause(5)
+		f.until(f.Now() + 7500*ms)
+		f.Resume(5)
+		f.stop(5)
+		f.wantWhole(11, span(0, 5))
 	})
 }

@@ -86,8 +86,8 @@ func (n *Node) openFlight() *flight {
 	return n.calendar.flights[n.calendar.open-n.calendar.flights[0].epoch]
 }
 
-// claims reports whether this process has confirmed writes for the open epoch, and stands by them.
-func (n *Node) claims() bool { return n.openFlight().confirmed && n.counts(n.calendar.open) }
+// claims reports whether this process has confirmed readings for the open epoch, and stands by them.
+func (n *Node) claims() bool { return n.openFlight().fed && n.counts(n.calendar.open) }
 
 // rival returns a clone because of which this process confirms no write now.
 func (n *Node) rival() (link.Addr, bool) {
@@ -98,10 +98,12 @@ func (n *Node) rival() (link.Addr, bool) {
 	return n.clones.oldest()
 }
 
-// mayBeReplaced reports whether the process has just woken from a stall, and so may have a clone that it has yet to hear of.
-func (n *Node) mayBeReplaced() bool {
-	woke := n.standing.lateness.wokeAt
-	return woke != 0 && n.now.Mono < woke+n.callGap()
+// listensUntil returns until when a process that has woken from a stall may have a clone that it has yet to hear of, or zero.
+func (n *Node) listensUntil() time.Duration {
+	if woke := n.standing.lateness.wokeAt; woke != 0 {
+		return woke + min(n.callGap(), time.Second)
+	}
+	return 0
 }
 
 // claim is what a clone's call says of the epoch that was open for it.
@@ -265,5 +267,5 @@ func (n *Node) callBody() []byte {
 			body = o.addr.Append(body)
 		}
 	}
-	return wire.AppendBool(binary.AppendVarint(body, n.calendar.open), n.openFlight().confirmed)
+	return wire.AppendBool(binary.AppendVarint(body, n.calendar.open), n.openFlight().fed)
 }
