@@ -7,7 +7,7 @@ import (
 )
 
 // A stop takes longer than ordinaryStop only while some of its data has no taker.
-const ordinaryStop, longestStop = 3 * record.Second, 27 * record.Second
+const ordinaryStop = 3 * record.Second
 
 // hasLeft reports whether the process left the fleet before an epoch.
 func (j *judge) hasLeft(p *process, epoch int64) bool { return p.left && p.signalled < j.Opens(epoch) }
@@ -20,7 +20,8 @@ func (j *judge) stopMayTake(p *process) micros {
 	if slices.ContainsFunc(j.processes, stays) {
 		return ordinaryStop
 	}
-	return longestStop
+	// Busy hosts may double it, and a silent peer is waited for until 0.6 epochs after the close.
+	return max(2*ordinaryStop, j.Opens(j.EpochAt(p.signalled)+1)+j.Span(0.6)+ordinaryStop-p.signalled)
 }
 
 func writersAmong(processes []*process, epoch int64) []*process {
