@@ -201,3 +201,27 @@ func TestAStopJustAfterAStallIsNoCrash(t *testing.T) {
 		f.wantWhole(11, span(0, 5))
 	})
 }
+
+func TestAReplacementThatJoinsLateInAFleetsFirstEpochConfirmsNothing(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "A late replacement in a fleet's first epoch can lose writes", "confirms a write too", untilOneFails(20, func(t *testing.T, seed uint64) {
+		s := inRegions(t, scenario.Options{Seed: seed, Day: scenario.Lossy}, 5, 1, 30)
+		twin := s.AddSpare(firstOfName, 1)
+		f := startWith(t, s, sim.Options{Unfed: true, Unchecked: true})
+		f.until(f.Open(1) - 100*ms)
+		heal := f.Cut(scenario.Nodes(twin))
+		f.Start(twin, scenario.EmptyDisk)
+		f.until(f.Open(1) + ms)
+		if !f.request(firstOfName, 1).Counted {
+			return
+		}
+		f.Stop(firstOfName)
+		f.until(f.Open(1) + 90*ms)
+		heal()
+		for ; f.Now() < f.Close(1)-10*ms && !t.Failed(); f.until(f.Now() + 5*ms) {
+			if f.request(twin, 1000).Counted {
+				t.Error("the second process confirms a write too")
+			}
+		}
+	}))
+}

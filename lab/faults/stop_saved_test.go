@@ -2,6 +2,7 @@ package faults
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -105,4 +106,26 @@ func TestSavedReadingsOutliveACrashOfTheNextProcess(t *testing.T) {
 		f.restart(m, scenario.SameDisk)
 	}
 	f.wantRequests(f.final(4, f.all), 9, 9)
+}
+
+func TestACrashBeforeAStopOfTheWholeFleetLeavesEightSecondsToRestart(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "A crash just before a stop of the whole fleet leaves little time to restart", "has no final answer", func(t *testing.T) {
+		f := unfed(t, 9)
+		rest := span(0, 8)
+		f.until(f.Open(4) + time.Second)
+		f.confirm(rest)
+		f.Kill(8)
+		for _, m := range rest {
+			f.Stop(m)
+		}
+		for slices.ContainsFunc(rest, f.Running) {
+			f.until(f.Now() + 100*ms)
+		}
+		f.until(f.Now() + 8*time.Second)
+		for _, m := range rest {
+			f.Start(m, scenario.SameDisk)
+		}
+		f.wantRequests(f.final(4, rest), 8, 8)
+	})
 }
