@@ -87,10 +87,12 @@ func TestASlowChainWithSeriesCountsEveryNode(t *testing.T) {
 
 func TestNodesWithOneTotalExpectAsMany(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "Nodes can end on the same figures and differ in `expected`", `promise 3|ends on 49 of 49 .* a different answer, 49 of 50`, func(t *testing.T) {
+	known.Bug(t, "Nodes can end on the same figures and differ in `expected`", `promise 3`, func(t *testing.T) {
 		// Any change to the protocol may change which schedules show it.
-		if play(t, scenario.Shaped(6410021)); !t.Failed() {
-			play(t, aim.Mixed(6430844))
+		for _, s := range []*scenario.Scenario{scenario.Shaped(8150314), scenario.Random(8100384), aim.Mixed(8120106)} {
+			if s.Thorough = true; !t.Failed() {
+				play(t, s)
+			}
 		}
 	})
 }
