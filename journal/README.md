@@ -133,6 +133,7 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | [leaves-and-the-default-folder](leaves-and-the-default-folder.md) | A leave was undone, and a start missed its predecessor's state. |
 | [a-doubt-that-deleted-a-gauge](a-doubt-that-deleted-a-gauge.md) | A broken promise took a gauge's reading back. |
 | [a-history-that-says-what-it-lacks](a-history-that-says-what-it-lacks.md), [history-after-a-deploy-and-a-scale-in](history-after-a-deploy-and-a-scale-in.md), [history-after-mass-restarts](history-after-mass-restarts.md), [history-of-retired-regions](history-of-retired-regions.md) | The history lacked epochs. |
+| [breakdowns-of-a-strained-stop](breakdowns-of-a-strained-stop.md) | A stop just after a stall loses an epoch's labelled breakdown. |
 | [missing-nodes-after-a-mass-stop](missing-nodes-after-a-mass-stop.md) | `/v1/missing` lacked names. |
 
 ### Inputs
