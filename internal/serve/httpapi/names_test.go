@@ -1,0 +1,70 @@
+package httpapi
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"reflect"
+	"testing"
+
+	"peerstat/api"
+	"peerstat/internal/figures/summary"
+	"peerstat/internal/testtool"
+)
+
+// finalWith writes batches into one epoch, and returns it once it is final.
+func (s served) finalWith(batches ...*summary.Batch) (epoch int64) {
+	s.t.Helper()
+	testtool.Eventually(s.t, func() (bool, string) {
+		receipt, err := s.agent.Record(nil, batches...)
+		epoch = receipt.Epoch
+		return receipt.Counted, fmt.Sprint(receipt, err)
+	})
+	testtool.Eventually(s.t, func() (bool, string) { return s.agent.Answer(epoch).Final, "the epoch is not final" })
+	return epoch
+}
+
+func (s served) wantNames(query string, want api.Catalog) {
+	s.t.Helper()
+	reply := s.get("/v1/names" + query)
+	var got api.Catalog
+	testtool.Must(s.t, json.NewDecoder(reply.Body).Decode(&got))
+	if reply.StatusCode != http.StatusOK || !reflect.DeepEqual(got, want) {
+		s.t.Errorf("%q gets %d and %+v, want %+v", query, reply.StatusCode, got, want)
+	}
+}
+
+// routes returns a batch for each of n series of a counter.
+func routes(t *testing.T, counter string, n int) (batches []*summary.Batch) {
+	for i := range n {
+		labels, err := summary.NewLabels(map[string]string{"route": fmt.Sprint("/", i), "status": "200"})
+		testtool.Must(t, err)
+		batches = append(batches, &summary.Batch{Labels: labels, Counters: map[string]uint64{counter: 1}})
+	}
+	return batches
+}
+
+func TestNamesListsTheMetricsAndTheirLabels(t *testing.T) {
+	t.Parallel()
+	type names = map[string][]string
+	s, labels := serve(t), []string{"route", "status"}
+	want := api.Catalog{Counters: names{}, Gauges: names{}, Distributions: names{}, Histograms: names{}}
+	s.wantNames("", want)
+
+	// So many series travel in stripes.
+	const many = 600
+	plain := &summary.Batch{
+		Counters: map[string]uint64{"requests": 1}, Gauges: map[string]float64{"load": 2}, Distributions: map[string][]float64{"ms": {3}},
+	}
+	s.finalWith(append(routes(t, "earlier", many), plain)...)
+	s.finalWith(routes(t, "later", many)...)
+	want.Counters, want.Gauges, want.Distributions = names{"requests": {}, "later": labels}, names{"load": {}}, names{"ms": {}}
+	s.wantNames("", want)
+
+	want.Counters["earlier"] = labels
+	s.wantNames("?window=10m", want)
+
+	if reply := s.get("/v1/names?metric=requests"); reply.StatusCode != http.StatusBadRequest {
+		t.Errorf("an unknown parameter gets %d", reply.StatusCode)
+	}
+}
