@@ -69,6 +69,11 @@ func masks(headline *summary.Summary, selected []string) []mask {
 	return needed
 }
 
+// InHeadline reports whether a selection needs none of the headline's stripes.
+func InHeadline(headline *summary.Summary, selected []string) bool {
+	return !slices.ContainsFunc(masks(headline, selected), func(m mask) bool { return m != 0 })
+}
+
 // Striped reports whether a metric of that name, of any kind, may have been left out of a headline.
 func Striped(headline *summary.Summary, name string) bool {
 	for _, kind := range kinds {

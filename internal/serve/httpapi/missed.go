@@ -48,11 +48,14 @@ func (s *Server) tellMissed(ctx context.Context, epochs []int64, q query.Query, 
 	if len(epochs) == 0 {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, missedWait)
+	soon, cancel := context.WithTimeout(ctx, missedWait)
 	defer cancel()
 	for _, epoch := range epochs {
 		q.Epoch = &epoch
-		page, err := s.view.ReadSpared(ctx, ctx, q)
+		page, err := s.view.ReadSpared(soon, soon, q)
+		if err != nil && s.view.Holds(q) { // The wait bounds only what must be fetched.
+			page, err = s.view.ReadSpared(ctx, soon, q)
+		}
 		if err != nil {
 			page = render.Refusal(s.agent.Answer(epoch), err.Error())
 		}

@@ -3,9 +3,14 @@ package httpapi
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"peerstat/internal/agent"
+	"peerstat/internal/figures/query"
+	"peerstat/internal/figures/summary"
 	"peerstat/internal/figures/total"
+	"peerstat/internal/serve/render"
+	"peerstat/internal/testtool"
 )
 
 func TestOnlyEpochsThatEndedUnheardArePassedOver(t *testing.T) {
@@ -30,5 +35,23 @@ func TestOnlyEpochsThatEndedUnheardArePassedOver(t *testing.T) {
 		if got := heard.passedOver(r); !slices.Equal(got, step.missed) {
 			t.Errorf("epoch %d passes over %v", step.epoch, got)
 		}
+	}
+}
+
+func TestAMissedEpochThatTheNodeHoldsIsToldHoweverLongTheOnesBeforeTook(t *testing.T) {
+	t.Parallel()
+	s := serve(t)
+	epoch := s.finalWith(&summary.Batch{Counters: map[string]uint64{"requests": 1}})
+	var told []bool
+	testtool.Must(t, s.tellMissed(t.Context(), []int64{epoch - 1000, epoch}, query.Query{}, func(of int64, page render.Page) error {
+		defer page.Release()
+		told = append(told, page.HasFigures())
+		if of < epoch {
+			time.Sleep(missedWait)
+		}
+		return nil
+	}))
+	if !slices.Equal(told, []bool{false, true}) {
+		t.Errorf("the events have figures: %v", told)
 	}
 }

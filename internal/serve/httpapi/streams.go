@@ -72,12 +72,12 @@ func (s *Server) watch(w http.ResponseWriter, r *http.Request) {
 			if !open {
 				return
 			}
-			missed, satOut := heard.passedOver(result), result.Total == nil && !result.Final
-			if satOut {
+			missed, fetchable := heard.passedOver(result), s.view.MayYetHave(result)
+			if fetchable {
 				missed = append(missed, result.Epoch)
 			}
 			err = s.tellMissed(r.Context(), missed, q, tell)
-			if err == nil && !satOut && !result.Repeat {
+			if err == nil && !fetchable && !result.Repeat {
 				err = tell(result.Epoch, s.event(r.Context(), result, q))
 			}
 		}

@@ -21,6 +21,7 @@ import (
 	"peerstat/internal/figures/summary"
 	"peerstat/internal/host/budget"
 	"peerstat/internal/protocol/past"
+	"peerstat/internal/protocol/series"
 )
 
 const (
@@ -98,6 +99,18 @@ func (v *View) Headline(q query.Query) agent.Answer {
 	return v.agent.Latest()
 }
 
+// Holds reports whether the node's answer for q's epoch has all that q selects, apart from a breakdown.
+func (v *View) Holds(q query.Query) bool {
+	a := v.Headline(q)
+	return a.Total != nil && q.Window == 0 && series.InHeadline(a.Total.Summary(), q.Candidates())
+}
+
+// MayYetHave reports whether a result has no figures, and a later read may. An epoch that has an answer
+// is never finally without its labelled metrics, since their holders may come within reach.
+func (v *View) MayYetHave(r agent.Result) bool {
+	return r.Total == nil && (!r.Final || v.agent.Answer(r.Epoch).Total != nil)
+}
+
 // read calls use with the figures that q asks for, which it fetches if need be.
 func (v *View) read(ctx context.Context, q query.Query, use func(reading) error) error {
 	a := v.Headline(q)
@@ -136,6 +149,7 @@ func (v *View) read(ctx context.Context, q query.Query, use func(reading) error)
 		return &UnavailableError{a, fmt.Sprintf("%s not available: %v", what, err)}
 	}
 	defer r.claimed.Release()
+	r.Final = r.Final && !v.MayYetHave(r.Result)
 	return use(r)
 }
 

@@ -50,3 +50,23 @@ func TestAReadsWaitsEndTogether(t *testing.T) {
 		time.Sleep(gatherLimit) // The node finishes the read.
 	})
 }
+
+// lostHolders is a source that has an answer, and cannot fetch its labelled metrics.
+type lostHolders struct{ *agent.Agent }
+
+func (lostHolders) Read(_ context.Context, ask agent.Ask) (r agent.Result, _ error) {
+	r.Epoch, r.Final, r.Reason = *ask.Epoch, true, "its holders are cut off"
+	return r, nil
+}
+
+func TestAFailedFetchIsNoFinalAnswer(t *testing.T) {
+	a, epoch := withAFinalEpoch(t)
+	v := NewView(a)
+	v.agent = lostHolders{a}
+	page, err := v.Read(t.Context(), query.Query{Epoch: &epoch})
+	testtool.Must(t, err)
+	defer page.Release()
+	if page.HasFigures() || page.Final() {
+		t.Errorf("it has figures: %v, and is final: %v", page.HasFigures(), page.Final())
+	}
+}
