@@ -12,7 +12,7 @@ Such a file now skips the text that it shares with any known one, and is flagged
 Now it finds the old file by its inode, and doubts if a file of the same name but for its numbers has been written since the last look. If the old file has left the folder, it doubts whenever that look was over 250 ms ago.
 The file in between is not read: under a name that is only a guess, it may be another writer's log. Two rotations into another folder within 250 ms went unseen at first.
 Now the follower asks Linux where the old file has gone, and looks for such a file there too (`TestQuickRotationsIntoAnotherFolder`). A file that was deleted, or went to a third folder, leaves nothing to find.
-Doubting every such rotation would flag all logs that are rotated so, and that case is a known issue.
+Doubting every such rotation would flag all logs that are rotated so, so now [the kernel counts them](logs-that-came-and-went.md).
 
 **The exit status** was 0 after lines had been left out, since a doubt about the log only flagged the metrics. Now any such doubt makes it 1.
 

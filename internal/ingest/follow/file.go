@@ -99,12 +99,6 @@ func open(path string) (*file, error) {
 
 func (f *file) deleted() bool { return f.info.Sys().(*syscall.Stat_t).Nlink == 0 }
 
-// whereNow returns the path that the file has been moved to. Only Linux tells.
-func (f *file) whereNow() string {
-	path, _ := os.Readlink(fmt.Sprint("/proc/self/fd/", f.Fd())) // Without a path the file is not found.
-	return path
-}
-
 // finished reports whether the file only takes up the disk.
 func (f *file) finished() bool { return f.deleted() && time.Since(f.active) > linger }
 

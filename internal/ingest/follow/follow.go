@@ -49,6 +49,9 @@ type Log struct {
 	files  []*file
 	buffer []byte
 	folder os.FileInfo
+	// arrived is how many files have been put at path since one was last seen there, as far as arrivals tells.
+	arrivals *arrivals
+	arrived  int
 	// bystanders are the files that were beside the log at rotated.
 	bystanders []bystander
 	// listed are those that were beside it when it was last seen in place.
@@ -70,9 +73,10 @@ type Log struct {
 func Open(ctx context.Context, path string) (*Log, error) {
 	now := time.Now()
 	l := &Log{ctx: ctx, path: path, buffer: make([]byte, markBytes+MaxLine), looked: now, since: now, rotated: now, writer: writer{heard: now}}
+	l.arrivals = watchArrivals(path)
 	f, err := open(path)
 	if err != nil {
-		return nil, err
+		return nil, errors.Join(err, l.Close())
 	}
 	l.files = []*file{f}
 	// The writer may still have the file that was rotated last.
@@ -186,6 +190,7 @@ func (l *Log) current() *file { return l.files[len(l.files)-1] }
 
 // Close closes the log's files.
 func (l *Log) Close() (err error) {
+	l.arrivals.close()
 	for _, f := range l.files {
 		err = errors.Join(err, f.Close())
 	}

@@ -17,7 +17,6 @@ var (
 	numberedName = regexp.MustCompile(`^[-._][0-9][-._:0-9T]*$`)
 	// rotatedName matches those that rotation adds: .1, -20270105, .2027-01-05T10_00 or .1800000000. A port or a process id is none.
 	rotatedName = regexp.MustCompile(`^[-._]([0-9]{1,3}($|[^0-9])|2[0-9]{3}[-._]?[0-9]{2}|[0-9]{8})`)
-	digits      = regexp.MustCompile(`[0-9]+`)
 )
 
 // neighbour is a file beside the log that has the log's name and a number.
@@ -34,11 +33,6 @@ func (n neighbour) isBeingMadeOf(f *file) bool {
 	return n.zipped() && err == nil && os.SameFile(source, f.info)
 }
 
-// shape is the same for names that differ only in their numbers, or by compression.
-func (n neighbour) shape() string {
-	return digits.ReplaceAllString(strings.TrimSuffix(n.Name(), ".gz"), "0")
-}
-
 // added returns what the neighbour's name adds to the log's.
 func (l *Log) added(name string) string {
 	added, ok := strings.CutPrefix(strings.TrimSuffix(name, ".gz"), filepath.Base(l.path))
@@ -49,15 +43,11 @@ func (l *Log) added(name string) string {
 }
 
 // neighbours lists them, with the last changed at the end.
-func (l *Log) neighbours() []neighbour {
-	return filesIn(filepath.Dir(l.path), func(name string) bool { return numberedName.MatchString(l.added(name)) })
-}
-
-// filesIn lists a folder's regular files whose names are wanted, with the last changed at the end.
-func filesIn(folder string, wanted func(name string) bool) (found []neighbour) {
+func (l *Log) neighbours() (found []neighbour) {
+	folder := filepath.Dir(l.path)
 	entries, _ := os.ReadDir(folder) // A log can be followed in a folder that cannot be listed.
 	for _, entry := range entries {
-		if !wanted(entry.Name()) {
+		if !numberedName.MatchString(l.added(entry.Name())) {
 			continue
 		}
 		if info, err := entry.Info(); err == nil && info.Mode().IsRegular() {

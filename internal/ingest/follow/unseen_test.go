@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"peerstat/internal/testtool"
-	"peerstat/internal/testtool/known"
 )
 
 // copyTo copies the log, and dates the copy.
@@ -107,6 +106,7 @@ func TestAnotherLogInTheFolderOfRotationsRaisesNoDoubt(t *testing.T) {
 		renamed := filepath.Join(filepath.Dir(l.path), "worker1.log")
 		testtool.Must(t, os.Rename(l.path, renamed))
 		l.path = renamed
+		l.reopen()
 		want := l.rotateTo("worker1.log.1")
 		l.add(filepath.Join(filepath.Dir(l.path), "old", "worker2.log.1"), l.numbered(5))
 		l.expect("once", want, false)
@@ -114,12 +114,10 @@ func TestAnotherLogInTheFolderOfRotationsRaisesNoDoubt(t *testing.T) {
 }
 
 func TestALogThatCameAndWentWithoutATraceIsDoubted(t *testing.T) {
-	known.Bug(t, "A followed log that is replaced twice within 250 ms can lose lines unflagged", `with the doubt ""`, func(t *testing.T) {
-		synctest.Test(t, func(t *testing.T) {
-			l := newLog(t)
-			l.rotateTo("1/access.log")
-			l.expect("twice", l.rotateTo("2/access.log"), true)
-		})
+	synctest.Test(t, func(t *testing.T) {
+		l := newLog(t)
+		l.rotateTo("1/access.log")
+		l.expect("twice", l.rotateTo("2/access.log"), true)
 	})
 }
 

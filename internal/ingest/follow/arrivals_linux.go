@@ -1,0 +1,105 @@
+package follow
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// maxLinks is how many links are followed on the way to the log, as in the kernel.
+	maxLinks = 40
+	arrival  = unix.IN_CREATE | unix.IN_MOVED_TO
+	// The kernel merges an event with an equal one before it. So the departure between two arrivals is asked for too:
+	// that of the name, or the fall in the link count of a file that is overwritten.
+	departure = unix.IN_DELETE | unix.IN_MOVED_FROM | unix.IN_ATTRIB
+)
+
+// arrivals counts the files that are put at a path. A look sees only the last of them, but inotify reports each.
+// One that cannot be watched, as on NFS or past the limit of watches, is not counted.
+type arrivals struct {
+	fd   int
+	path string
+	// way is each name that leads to the file: its own, its folders', and those of the links' targets.
+	way     map[entry]bool
+	watches map[int]bool
+	buffer  [16 << 10]byte
+}
+
+// entry is a name in a watched folder.
+type entry struct {
+	watch int
+	name  string
+}
+
+func watchArrivals(path string) *arrivals {
+	a := &arrivals{}
+	// If either fails, so does every later call, and nothing is counted.
+	a.fd, _ = unix.InotifyInit1(unix.IN_CLOEXEC | unix.IN_NONBLOCK)
+	a.path, _ = filepath.Abs(path)
+	a.watch()
+	return a
+}
+
+// watch follows the way that the path takes now.
+func (a *arrivals) watch() {
+	before := a.watches
+	a.way, a.watches = map[entry]bool{}, map[int]bool{}
+	for paths, links := []string{a.path}, 0; len(paths) > 0 && links < maxLinks; paths = paths[1:] {
+		for p := paths[0]; p != filepath.Dir(p); p = filepath.Dir(p) {
+			folder, _ := filepath.EvalSymlinks(filepath.Dir(p)) // One that has gone cannot be watched.
+			a.way[entry{a.add(folder), filepath.Base(p)}] = true
+			a.add(p)
+			if target, err := os.Readlink(p); err == nil {
+				if !filepath.IsAbs(target) {
+					target = filepath.Join(folder, target)
+				}
+				paths, links = append(paths, target), links+1
+			}
+		}
+	}
+	for watch := range before {
+		if !a.watches[watch] {
+			_, _ = unix.InotifyRmWatch(a.fd, uint32(watch)) // It may have gone with its file.
+		}
+	}
+}
+
+// add returns the number of a path's watch, or one that no event has.
+func (a *arrivals) add(path string) int {
+	watch, _ := unix.InotifyAddWatch(a.fd, path, arrival|departure|unix.IN_DONT_FOLLOW)
+	a.watches[watch] = true
+	return watch
+}
+
+// count returns how many have come since the last call. If the kernel's queue has overflowed, that is taken to be several.
+func (a *arrivals) count() (n int) {
+	for {
+		size, err := unix.Read(a.fd, a.buffer[:])
+		if err != nil {
+			break
+		}
+		for events := a.buffer[:size]; len(events) > 0; {
+			var event unix.InotifyEvent
+			head, _ := binary.Decode(events, binary.NativeEndian, &event) // The kernel gives whole events.
+			name := bytes.TrimRight(events[head:][:event.Len], "\x00")
+			switch {
+			case event.Mask&unix.IN_Q_OVERFLOW != 0:
+				n += math.MaxInt16
+			case event.Mask&arrival != 0 && a.way[entry{int(event.Wd), string(name)}]:
+				n++
+			}
+			events = events[head+int(event.Len):]
+		}
+	}
+	if n > 0 {
+		a.watch()
+	}
+	return n
+}
+
+func (a *arrivals) close() { _ = unix.Close(a.fd) } // It was only read.
