@@ -2,6 +2,7 @@
 // the standard library, so that any program may use it.
 //
 //	POST /v1/readings  Readings, or an array of them -> Receipt
+//	GET  /v1/exit      Exit, once the agent has stopped
 //	GET  /v1/answer    Answer
 //	GET  /v1/watch     Answer, one per Server-Sent Event
 //	GET  /v1/history   History
@@ -71,6 +72,15 @@ type Receipt struct {
 	// Counted is false when the node knows that the write will reach no answer, and Reason then says why.
 	Counted bool   `json:"counted"`
 	Reason  string `json:"reason,omitempty"`
+	// Boot tells the agent's process from its others. Only a write with a Promise gets it.
+	Boot uint32 `json:"boot,omitzero"`
+}
+
+// Exit is the last word of a process that has stopped or left. One that crashes has none.
+type Exit struct {
+	Boot uint32 `json:"boot"`
+	// HandedOver is false if no peer took some confirmed readings. They are then lost, or count only if the agent is back in time.
+	HandedOver bool `json:"handed_over"`
 }
 
 // Forget asks the network to stop expecting nodes that are gone.

@@ -16,6 +16,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net"
 	"net/http"
 	"net/url"
@@ -146,6 +147,12 @@ func (c *Client) Offer(ctx context.Context, writes []api.Readings) (api.Receipt,
 		unreachable.Unsent = body.withdraw()
 	}
 	return receipt, err
+}
+
+// AwaitExit waits until the agent has stopped, and takes the write token. With the Boot of its receipts,
+// a feeder can tell from this whether the writes that are not yet in a final answer outlived the process.
+func (c *Client) AwaitExit(ctx context.Context) (api.Exit, error) {
+	return call[api.Exit](ctx, c, request{route: "exit", wait: math.MaxInt64 - c.timeout})
 }
 
 // Status returns the node's account of itself.

@@ -1,10 +1,12 @@
 package agent
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"time"
 
+	"peerstat/api"
 	"peerstat/internal/base/clock"
 	"peerstat/internal/protocol/node"
 )
@@ -23,6 +25,16 @@ var ErrReadingsLost = errors.New("confirmed readings are lost")
 // Lost returns ErrReadingsLost, with its cause, if Run has ended so.
 func (a *Agent) Lost() error { return a.lost }
 
+// AwaitExit waits until Run has ended the node, and says how.
+func (a *Agent) AwaitExit(ctx context.Context) (api.Exit, error) {
+	select {
+	case <-a.exited:
+		return api.Exit{Boot: a.boot, HandedOver: a.handedOver}, nil
+	case <-ctx.Done():
+		return api.Exit{}, ctx.Err()
+	}
+}
+
 // awaitExit waits while the node hands over and the keeper saves, and reports readings that neither has made safe.
 func (a *Agent) awaitExit() error {
 	began := time.Now()
@@ -36,6 +48,7 @@ func (a *Agent) awaitExit() error {
 		left = a.node.Unplaced()
 		a.finish()
 	})
+	a.handedOver = left.Readings == 0
 	if left.Readings > 0 {
 		awaitClose(a.keeper.secured, StopLimit-time.Since(began))
 	}

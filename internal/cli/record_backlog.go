@@ -184,7 +184,7 @@ func (s *lineStream) send(ctx context.Context, p parcel, sent int, promise bool)
 		if late || s.untold && (s.sameEpoch(s.doubted, time.Now()) || time.Since(s.doubted) < streamStall) {
 			note.Incomplete = &names
 		}
-		err = counted(s.agent.Offer(ctx, append(p.writes, note)))
+		err = s.offer(ctx, p, note)
 		refused, ok := errors.AsType[*client.RefusedError](err)
 		if !ok || refused.Reply.Epoch == nil {
 			break
@@ -194,6 +194,16 @@ func (s *lineStream) send(ctx context.Context, p parcel, sent int, promise bool)
 	}
 	s.untold = s.untold && err != nil
 	return err
+}
+
+func (s *lineStream) offer(ctx context.Context, p parcel, note api.Readings) error {
+	sent := time.Now()
+	receipt, err := s.agent.Offer(ctx, append(p.writes, note))
+	_, s.unreachable = errors.AsType[*client.UnreachableError](err)
+	if err == nil {
+		s.confirmed(p, sent, receipt)
+	}
+	return counted(receipt, err)
 }
 
 // finish sends what is left and withdraws the promise. It waits for an agent that has been taking lines, until ctx ends.
@@ -214,4 +224,7 @@ func (s *lineStream) finish(ctx context.Context) {
 		s.fail(s.backlog.pop().numbers, s.absence)
 	}
 	s.beat(writing, false)
+	if s.unreachable {
+		s.agentEnded()
+	}
 }

@@ -51,8 +51,11 @@ type lineStream struct {
 	sent        time.Time
 	flow        flow
 	backlog     backlog
+	custody     custody
 	// absence is why the agent last took nothing.
 	absence error
+	// unreachable is set if no agent replied to the last write.
+	unreachable bool
 	// doubted is when input was last lost. untold is set until a write has said so.
 	doubted time.Time
 	untold  bool
@@ -82,6 +85,9 @@ func (s *lineStream) run(ctx context.Context, path string, stdin io.Reader) erro
 		return err
 	}
 	s.epochs, s.fed = epochsWith(receipt.Epoch, time.Now()), receipt.Counted
+	waiting, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
+	s.custody.exits = awaitExits(waiting, s.agent)
 	if path == "" {
 		return s.forward(ctx, follow.NewPipe(ctx, stdin))
 	}

@@ -12,7 +12,6 @@ import (
 
 	"peerstat/client"
 	"peerstat/internal/testtool"
-	"peerstat/internal/testtool/known"
 )
 
 // Each line is its own number, so the count and the sum together show that each counts once.
@@ -147,20 +146,44 @@ func TestAFollowerThatLeftALineOutFails(t *testing.T) {
 	}
 }
 
-// The agent has no peer, so the open epoch goes with it.
-func TestAFollowerFailsIfACrashOfItsAgentLostLines(t *testing.T) {
+// With epochs of 5 s, a confirmed line is in no final answer for at least 7 s.
+func TestAFollowerFailsIfItsAgentEndedWithLinesInHand(t *testing.T) {
 	t.Parallel()
-	known.Race(t, "A follower exits with 0 although its agent crashed with lines in hand", "exit status 0", func(t *testing.T) {
-		testtool.Must(t, os.Unsetenv("PEERSTAT_KNOWN_ISSUE")) // An agent would take it for a misspelt setting.
-		a := countedAgent(t, "--epoch", "5s")
-		feeder, log := a.startFeeder(t, "ms")
-		_, _ = io.WriteString(log, "1000\n")
-		time.Sleep(500 * time.Millisecond) // in which the agent takes the line
-		a.Kill()
-		startAgent(t, "edge", "fra", "--http", a.http)
-		log.Close()
-		if code := feeder.ExitCode(t); code == 0 {
-			t.Errorf("exit status %d", code)
-		}
-	})
+	for name, c := range map[string]struct {
+		signal     syscall.Signal
+		peer, back bool
+		says       string
+	}{
+		"crash":          {syscall.SIGKILL, true, true, "crashed"},
+		"crash_for_good": {syscall.SIGKILL, false, false, "crashed"},
+		"lone_stop":      {syscall.SIGTERM, false, false, "stopped with no peer"},
+		"stop":           {syscall.SIGTERM, true, true, ""},
+		"stop_for_good":  {syscall.SIGTERM, true, false, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			flags, nodes := []string{"--epoch", "5s", "--http", testtool.LastingAddress(t)}, 1
+			if c.peer {
+				flags, nodes = append(flags, "--join", startAgent(t, "stays", "fra", "--epoch", "5s").bind), 2
+			}
+			a := startAgent(t, "edge", "fra", flags...)
+			a.awaitCount(t, nodes, nodes)
+			feeder, log := a.startFeeder(t, "ms")
+			testtool.Eventually(t, func() (bool, string) {
+				_, _ = io.WriteString(log, "1000\n")
+				answer, err := a.client.Answer(t.Context(), client.Query{})
+				return answer.Distributions["ms"].Count > 0, fmt.Sprint("no answer has a line: ", err)
+			})
+			time.Sleep(500 * time.Millisecond) // in which the agent takes the last line
+			a.Signal(t, c.signal)
+			a.ExitWithin(t, time.Minute)
+			if c.back {
+				startAgent(t, "edge", "fra", flags...)
+			}
+			log.Close()
+			if code := feeder.ExitCode(t); (code == 0) != (c.says == "") || !strings.Contains(feeder.Text(), c.says) {
+				t.Errorf("exit status %d:\n%s", code, feeder.Text())
+			}
+		})
+	}
 }

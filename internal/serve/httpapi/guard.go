@@ -14,6 +14,8 @@ func needs(r *http.Request) rights {
 	switch {
 	case strings.HasPrefix(r.URL.Path, profilesPath):
 		return operating
+	case r.URL.Path == "/v1/exit":
+		return writing
 	case isRead(r):
 		return reading
 	case r.URL.Path == "/v1/readings" || r.URL.Path == "/v1/metrics":

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"peerstat/api"
+	"peerstat/internal/figures/query"
 	"peerstat/internal/figures/summary"
 	"peerstat/internal/protocol/node"
 )
@@ -41,6 +42,9 @@ func (s *Server) record(w http.ResponseWriter, body []byte) {
 	wrong, misdated := errors.AsType[*node.WrongEpochError](err)
 	switch {
 	case err == nil:
+		if writes.promised() {
+			receipt.Boot = s.agent.Boot()
+		}
 		reply(w, http.StatusOK, receipt)
 	case misdated:
 		// A feeder that makes promises writes again or flags what it loses, so this is no drop.
@@ -55,6 +59,19 @@ func (s *Server) record(w http.ResponseWriter, body []byte) {
 			_, _ = s.agent.Record(writes.epoch, refusal(body)) // fails only if the epoch takes no writes
 		}
 		s.refuse(w, http.StatusBadRequest, "http_bad_readings", err.Error())
+	}
+}
+
+// exit holds a feeder's request for as long as the agent runs. Only a crash leaves it without a reply.
+func (s *Server) exit(w http.ResponseWriter, r *http.Request) {
+	leave, ok := s.stay(w, r, s.waiters, query.Query{})
+	if !ok {
+		return
+	}
+	defer leave()
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Time{}) // if it fails, so does the write
+	if exit, err := s.agent.AwaitExit(r.Context()); err == nil {
+		reply(w, http.StatusOK, exit)
 	}
 }
 

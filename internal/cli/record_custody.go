@@ -1,0 +1,91 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"peerstat/api"
+	"peerstat/client"
+)
+
+const (
+	// exitRetry is how soon a failed wait for the agent's exit is begun again.
+	exitRetry = streamHeartbeat
+	// exitGrace is how long the last word of an agent that has gone may take to be read.
+	exitGrace = time.Second
+)
+
+// custody is what one process of the agent has confirmed. A crash loses it until its epoch's answer is final.
+type custody struct {
+	// boot is zero for an agent that is too old to say how it ends.
+	boot uint32
+	// final is when the last confirmed line is in a final answer. It is zero once the process has outlived that.
+	final time.Time
+	// exits has the last words of the agent's processes.
+	exits chan api.Exit
+}
+
+// awaitExits keeps a request open at the agent until ctx ends.
+func awaitExits(ctx context.Context, agent *client.Client) chan api.Exit {
+	exits := make(chan api.Exit, 1)
+	go func() {
+		for ctx.Err() == nil {
+			if exit, err := agent.AwaitExit(ctx); err == nil {
+				select {
+				case <-exits: // Nobody has written to that process since.
+				default:
+				}
+				exits <- exit
+			}
+			time.Sleep(exitRetry)
+		}
+	}()
+	return exits
+}
+
+// confirmed takes the receipt for a parcel that was sent at some time.
+func (s *lineStream) confirmed(p parcel, sent time.Time, receipt api.Receipt) {
+	c := &s.custody
+	if receipt.Boot != c.boot {
+		s.agentEnded()
+		c.boot = receipt.Boot
+	}
+	switch {
+	case p.numbers > 0 && receipt.Counted && c.boot != 0:
+		c.final = time.Unix(0, int64(s.epochs.Deadline(receipt.Epoch)))
+	case sent.After(c.final):
+		c.final = time.Time{}
+	}
+}
+
+// agentEnded accounts for the lines that were in the custody of a process which has gone.
+func (s *lineStream) agentEnded() {
+	c := &s.custody
+	if c.final.IsZero() {
+		return
+	}
+	c.final = time.Time{}
+	if err := c.handedOver(); err != nil {
+		s.missed = fmt.Sprintf("the agent confirmed some, and %v", err)
+		s.warnf("lines may have been missed: %s", s.missed)
+	}
+}
+
+func (c *custody) handedOver() error {
+	for grace := time.After(exitGrace); ; {
+		select {
+		case exit := <-c.exits:
+			switch {
+			case exit.Boot != c.boot:
+			case exit.HandedOver:
+				return nil
+			default:
+				return errors.New("stopped with no peer to take them, so they count only if it was back in time with its saved state")
+			}
+		case <-grace:
+			return errors.New("crashed or was lost from sight before their answer was final")
+		}
+	}
+}
