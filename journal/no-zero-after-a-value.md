@@ -1,6 +1,6 @@
 # A Prometheus that changed its address could count a total twice
 
-**Found by** a reading of the code, after [the fix for two servers](two-prometheus-servers.md). Tests then showed each fault.
+**Found by** a reading of the code, after [the fix for two servers](two-prometheus-servers.md). Tests then showed each fault. [One rule](first-samples.md) has since replaced these fixes.
 
 **A zero after a value.** An address that had not seen a series got its zero, even if the same server had had the value at another address. That happened at an address which it had left over two minutes ago,
 and at a new one within two minutes of a start. `increase()` takes the fall for a reset, and counts the whole total again.
@@ -15,7 +15,7 @@ and the host's next connection takes the place of a failed one (`TestAScrapeThat
 After a pause it also writes `/metrics` before it notices that the client has gone. In ten of ten tries on a real agent, that connection still held a new series at zero.
 
 **With `top`**, a group that a burst brings onto the page starts at its whole total, so `increase()` misses the burst. A zero would count its earlier epochs as new.
-Its total before the burst would be right, but the group may be off the page again by the next scrape. It is a known issue.
+Its total before the burst would be right, but the group may be off the page again by the next scrape.
 
 **A test that failed on a starved machine.** `TestObjectivesAndDashboardThroughAPartition` did so once, and that run was not traced. Pausing its agents for 5 s made a scrape time out, and the closed connection
 then held the burst at zero for longer than the test waits. That failed both of two runs before the fix for such scrapes, and neither of two after it. The test is unchanged.

@@ -47,6 +47,13 @@ func (s *EpochSet) Add(first, last int64) {
 	}
 }
 
+// AddAll adds the epochs of another set.
+func (s *EpochSet) AddAll(other EpochSet) {
+	for _, r := range other.runs {
+		s.Add(r.first, r.last)
+	}
+}
+
 // Append appends the set's encoding.
 func (s *EpochSet) Append(b []byte) []byte {
 	b = wire.AppendInt(b, len(s.runs))

@@ -3,6 +3,7 @@ package prom
 import (
 	"encoding/binary"
 	"math"
+	"sync/atomic"
 	"time"
 
 	"peerstat/internal/base/clock"
@@ -10,30 +11,37 @@ import (
 )
 
 // stateFormat begins a bequest. One of another format is ignored, and its epochs count as omitted.
-const stateFormat = 1
+const stateFormat = 2
 
 // Totals is the running totals of an agent's pages. A process passes them on to the next, which carries on from them.
 // So no counter falls at a restart, and an epoch that no scraper has seen yet is in the next scrape, whoever makes it.
 type Totals struct {
-	totals   *totals
-	scrapers *scrapers
+	totals *totals
+	// health is the scrapers of /metrics, whose counters start again with each process.
+	health *scrapers
 }
 
 // State ends the adding of epochs, so that no page shows more than it holds. It is nil if nobody has asked for the totals.
 func (k Totals) State() []byte {
 	ts := k.totals
+	k.health.mu.Lock()
+	defer k.health.mu.Unlock()
+	ts.scrapers.mu.Lock()
+	defer ts.scrapers.mu.Unlock()
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
 	if len(ts.followed) == 0 {
 		return nil
 	}
 	b := binary.AppendVarint([]byte{stateFormat}, int64(ts.epoch))
-	b = ts.headline.freeze(b)
+	ts.scrapers.frozen = true
+	received := ts.scrapers.received
+	b = ts.headline.freeze(b, received)
 	b = wire.AppendInt(b, len(ts.followed))
 	for key, f := range ts.followed {
-		b = f.freeze(appendTime(wire.AppendBytes(b, key), f.scraped))
+		b = f.freeze(appendTime(wire.AppendBytes(b, key), f.scraped), received)
 	}
-	return k.scrapers.append(ts.course.append(b))
+	return k.health.append(ts.scrapers.append(ts.course.append(b)))
 }
 
 // Resume takes an earlier process's State, which may be nil, and a time at which that ran, which may be zero.
@@ -45,6 +53,10 @@ func (k Totals) Resume(state []byte, ran time.Time) {
 	ts.course.mu.Lock()
 	defer ts.course.mu.Unlock()
 	ts.course.predecessor = ran
+	if !ran.IsZero() {
+		ts.scrapers.awaitUnknown()
+		k.health.awaitUnknown()
+	}
 	if r.Byte() != stateFormat || r.Varint() != int64(ts.epoch) {
 		return
 	}
@@ -54,7 +66,7 @@ func (k Totals) Resume(state []byte, ran time.Time) {
 		jobs[key] = savedJob{readTime(r), readSums(r)}
 	}
 	first, owed, fixed := r.Varint(), r.Varint(), r.Bool()
-	scrapes := readScrapes(r)
+	scrapers, health := ts.scrapers.read(r), k.health.read(r)
 	if r.Err() != nil || !fixed {
 		return
 	}
@@ -64,7 +76,7 @@ func (k Totals) Resume(state []byte, ran time.Time) {
 		ts.followed[key] = &followed{tally: ts.newTally(), scraped: job.scraped}
 		ts.followed[key].restore(job.savedSums)
 	}
-	k.scrapers.last = scrapes
+	ts.scrapers.known, k.health.known = scrapers, health
 }
 
 // savedSums is what a tally has added up.
@@ -80,7 +92,7 @@ type savedJob struct {
 }
 
 // freeze appends the tally's sums, and keeps them as they are.
-func (t *tally) freeze(b []byte) []byte {
+func (t *tally) freeze(b []byte, received moment) []byte {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.frozen = true
@@ -88,10 +100,8 @@ func (t *tally) freeze(b []byte) []byte {
 	b = wire.AppendInt(b, len(t.series))
 	for _, s := range t.series {
 		b = wire.AppendBytes(wire.AppendBytes(wire.AppendBytes(append(b, byte(s.measure)), s.name), s.kind), string(s.labels))
-		b = wire.AppendInt(wire.AppendBool(binary.AppendVarint(appendTime(b, s.born), s.last), s.listed), len(s.values))
-		for _, v := range s.values {
-			b = appendFloat(b, v)
-		}
+		b = appendFloats(appendFloats(wire.AppendBool(binary.AppendVarint(b, s.last), s.listed), s.values), s.before)
+		b = binary.AppendVarint(b, int64(s.forNextProcess(received)))
 	}
 	return b
 }
@@ -101,11 +111,8 @@ func readSums(r *wire.Reader) savedSums {
 	sums.extent = extent{epochs: r.Int(math.MaxInt32), coverage: readFloat(r)}
 	text := func() string { return string(r.Bytes(r.Len())) }
 	for range r.Int(r.Len()) {
-		s := series{seriesKey: seriesKey{measure(r.Byte()), text(), text(), labels(text())}, born: readTime(r), last: r.Varint(), listed: r.Bool()}
-		s.values = make([]float64, r.Int(r.Len()))
-		for i := range s.values {
-			s.values[i] = readFloat(r)
-		}
+		s := series{seriesKey: seriesKey{measure(r.Byte()), text(), text(), labels(text())}, last: r.Varint(), listed: r.Bool()}
+		s.values, s.before, s.at, s.needed = readFloats(r), readFloats(r), moment(r.Varint()), lastProcess
 		sums.series[s.seriesKey] = s
 	}
 	return sums
@@ -126,24 +133,32 @@ func (c *course) append(b []byte) []byte {
 	return wire.AppendBool(binary.AppendVarint(binary.AppendVarint(b, c.first), c.owed), c.fixed)
 }
 
+// forNextProcess returns when the debut began, as the next process counts.
+func (d debut) forNextProcess(received moment) moment {
+	if d.at != never && d.at <= received {
+		return longAgo
+	}
+	return min(d.at, lastProcess)
+}
+
+// append needs the mutex.
 func (ss *scrapers) append(b []byte) []byte {
-	ss.mu.Lock()
-	defer ss.mu.Unlock()
-	ss.frozen = true
-	b = wire.AppendInt(b, len(ss.last))
-	for key, v := range ss.last {
-		b = appendTime(appendTime(binary.BigEndian.AppendUint64(b, uint64(key)), v.scraped), v.shown)
+	b = wire.AppendInt(b, len(ss.known))
+	for _, one := range ss.known {
+		b = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, one.page), one.host)
+		b = appendTime(b, ss.began.Add(time.Duration(one.sent)))
 	}
 	return b
 }
 
-func readScrapes(r *wire.Reader) map[scraper]visit {
-	last := map[scraper]visit{}
-	for range r.Int(maxScrapers) {
-		key := scraper(r.Uint64())
-		last[key] = visit{readTime(r), readTime(r)}
+// read returns an earlier process's scrapers, whose connections have ended with it.
+func (ss *scrapers) read(r *wire.Reader) []scraper {
+	known, closed := make([]scraper, r.Int(maxScrapers)), new(atomic.Bool)
+	closed.Store(true)
+	for i := range known {
+		known[i] = scraper{page: r.Uint64(), host: r.Uint64(), closed: closed, sent: moment(readTime(r).Sub(ss.began))}
 	}
-	return last
+	return known
 }
 
 func appendTime(b []byte, t time.Time) []byte {
@@ -157,6 +172,21 @@ func readTime(r *wire.Reader) time.Time {
 		return now
 	}
 	return t
+}
+
+func appendFloats(b []byte, values []float64) []byte {
+	b = wire.AppendInt(b, len(values))
+	for _, v := range values {
+		b = appendFloat(b, v)
+	}
+	return b
+}
+
+func readFloats(r *wire.Reader) (values []float64) {
+	for range r.Int(r.Len()) {
+		values = append(values, readFloat(r))
+	}
+	return values
 }
 
 func appendFloat(b []byte, v float64) []byte {

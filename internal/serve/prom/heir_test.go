@@ -2,7 +2,6 @@ package prom
 
 import (
 	"fmt"
-	"net/http"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -23,7 +22,7 @@ func ones(n int) []api.Answer {
 
 // resume starts a process that has what an earlier one left.
 func resume(t *testing.T, s *script, state []byte, ran time.Time) (pages, Totals) {
-	p := pages{t, http.NewServeMux()}
+	p := newPages(t)
 	totals := Register(t.Context(), p.mux, s, time.Hour)
 	totals.Resume(state, ran)
 	return p, totals
@@ -48,12 +47,11 @@ func TestTotalsHoldEachEpochOnceThroughRestarts(t *testing.T) {
 		expect(t, p.scrape("", path), map[string]float64{tenant(0): float64(2 + restart)}) // no more than it has passed on
 		s.sleptThrough = map[int64]bool{int64(len(s.answers)) - 2: true, int64(len(s.answers)) - 3: true}
 		p, totals = resume(t, s, state, time.Now())
-		for _, newSeries := range []float64{0, 1} {
-			for _, host := range []string{"10.0.0.1", "10.0.0.2"} {
-				expect(t, p.scrape(host, path), map[string]float64{
-					tenant(0): float64(3 + restart), tenant(restart): newSeries, `peerstat_answer_epochs_total`: float64(3 + 2*restart), omitted: 0,
-				})
-			}
+		// A zero is known to have arrived when its connection asks again.
+		for i, newSeries := range []float64{0, 0, 0, 1, 1} {
+			expect(t, p.scrape(fmt.Sprint("10.0.0.", 1+i%2), path), map[string]float64{
+				tenant(0): float64(3 + restart), tenant(restart): newSeries, `peerstat_answer_epochs_total`: float64(3 + 2*restart), omitted: 0,
+			})
 		}
 	}
 	expect(t, p.scrape("", "/metrics/fleet"), map[string]float64{ofM: 9, omitted: 0})
@@ -79,10 +77,13 @@ func TestTotalsThatStartAgainCountWhatARestartMayHaveLost(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := running(ones(c.earlier + 2)...)
 			s.status.UptimeSeconds = 20
-			p, _ := resume(t, s, c.state, c.ran)
+			p, totals := resume(t, s, c.state, c.ran)
 			// Prometheus must see the fall, however far the counter has grown again by its first scrape.
 			expect(t, p.scrape("", "/metrics/fleet"), map[string]float64{ofM: 2, omitted: c.omitted})
 			expect(t, p.scrape("10.0.0.1", "/metrics/fleet"), map[string]float64{ofM: 0})
+			if !c.ran.IsZero() { // The earlier process's other scrapers are waited for.
+				totals.totals.scrapers.began = totals.totals.scrapers.began.Add(-goneAfter)
+			}
 			expect(t, p.scrape("10.0.0.1", "/metrics/fleet"), map[string]float64{ofM: 2})
 		})
 	}

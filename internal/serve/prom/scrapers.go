@@ -1,15 +1,17 @@
 package prom
 
 import (
-	"cmp"
-	"maps"
 	"net/http"
 	"net/netip"
+	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+
+	"peerstat/internal/agent/local"
 )
 
 const (
@@ -19,7 +21,7 @@ const (
 	maxScrapers = 1024
 	// longestInterval is the longest between scrapes with which Prometheus still graphs a series well.
 	longestInterval = 2 * time.Minute
-	// goneAfter is how long a silent scraper keeps a new counter at zero for the others.
+	// goneAfter is the longest that a Prometheus is waited for.
 	goneAfter = longestInterval + patience
 )
 
@@ -32,137 +34,121 @@ func timeoutOf(r *http.Request) (timeout time.Duration, byPrometheus bool) {
 	return time.Duration(min(seconds, kept.Seconds()) * float64(time.Second)), true
 }
 
-// A scrape is one request for a page.
+// A scrape is one request for a page. It is zero if the client is no Prometheus.
 type scrape struct {
-	// previous is the time after which a counter must have begun to be shown as zero. It is zero if the client is no Prometheus.
-	at, previous time.Time
+	at moment
+	// received is a moment from which on each Prometheus has received a page, or is not waited for.
+	received moment
+	// moved is set on a new connection, whose Prometheus may have had the same series from another page.
+	moved bool
+	// stranger is set if that Prometheus seems never to have had the page. What is on it already is no news.
+	stranger bool
 }
 
-// counter returns what to show for a counter that began at born. PromQL's increase misses all that a series
-// holds in its first sample, which may be the whole of an outage, and counts it twice if a zero follows a value.
-// Neither an address nor a connection is sure to be one Prometheus, so all get a zero until each has had one,
-// and none gets it once any has had the value.
-func (s scrape) counter(value float64, born time.Time) float64 {
-	if !s.previous.IsZero() && born.After(s.previous) {
-		return 0
-	}
-	return value
+func (s scrape) byPrometheus() bool { return s.at != never }
+
+// A scraper is a connection that scrapes a page. Prometheus closes it when a scrape fails, so each request shows that the page before arrived.
+type scraper struct {
+	page, host uint64
+	closed     *atomic.Bool
+	// sent is its last scrape, and received the one before.
+	sent, received moment
+	// replaces is how many closed connections of its host it may yet stand for.
+	replaces int
 }
 
-// await keeps the counters at zero that began after a scrape, if there was one.
-func (s *scrape) await(scraped time.Time) {
-	if !scraped.IsZero() && (s.previous.IsZero() || scraped.Before(s.previous)) {
-		s.previous = scraped
-	}
-}
-
-// scraper is a connection that scrapes a page: 24 bits of the page's hash, 24 of the host's, and the port.
-type scraper uint64
-
-func scraperOf(r *http.Request) scraper {
-	from, _ := netip.ParseAddrPort(r.RemoteAddr) // Those without one pass for one scraper.
-	page, host := xxhash.Sum64String(r.URL.RequestURI())>>40, xxhash.Sum64String(from.Addr().String())>>40
-	return scraper(page<<40 | host<<16 | uint64(from.Port()))
-}
-
-func (s scraper) samePage(other scraper) bool        { return s>>40 == other>>40 }
-func (s scraper) samePageAndHost(other scraper) bool { return s>>16 == other>>16 }
-
-// successor stands for the connection that will take the place of one whose scrape has failed.
-func (s scraper) successor() scraper { return s >> 16 << 16 }
-
-// visit is what is remembered of a scraper.
-type visit struct {
-	// scraped is when its last whole scrape began, or zero.
-	scraped time.Time
-	// shown is a time such that some Prometheus may have the value of each of the page's counters that began by then.
-	shown time.Time
-}
-
-// scrapers remembers when each last scraped.
+// scrapers knows how far the Prometheus servers have got. Neither an address nor a connection is sure to be a server
+// of its own, and several pages may have one series, so all move on together.
 type scrapers struct {
+	began   time.Time
 	started time.Time // the process
-	mu      sync.Mutex
-	last    map[scraper]visit
-	// frozen is set once they are saved. No page may then show a value that the next process would hold at zero.
+
+	mu sync.Mutex
+	// known has the oldest scrape first.
+	known          []scraper
+	last, received moment
+	// frozen is set once they are saved. No page may then show a total that the next process would hold back.
 	frozen bool
 }
 
-// begin starts a scrape, which end must follow once the page is flushed.
-func (ss *scrapers) begin(r *http.Request) scrape {
-	s := scrape{at: time.Now()}
+func newScrapers(started time.Time) *scrapers {
+	return &scrapers{began: time.Now(), started: started, last: lastProcess}
+}
+
+// serve calls show with a request's scrape, and returns that. No other is made meanwhile, so a later one has all that this one has.
+func (ss *scrapers) serve(r *http.Request, page string, show func(scrape)) scrape {
 	if _, byPrometheus := timeoutOf(r); !byPrometheus {
-		return s
+		show(scrape{})
+		return scrape{}
 	}
-	this := scraperOf(r)
+	from, _ := netip.ParseAddrPort(r.RemoteAddr) // Those without one pass for one host.
+	this := scraper{page: xxhash.Sum64String(page), host: xxhash.Sum64String(from.Addr().String()), closed: local.ConnectionClosed(r)}
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
-	var own, shown time.Time // own is the host's last scrape, however long ago
-	for other, v := range ss.last {
-		if !this.samePage(other) {
-			continue
-		}
-		shown = later(shown, v.shown)
-		if this.samePageAndHost(other) {
-			own = later(own, v.scraped)
-		}
-		if s.at.Sub(v.scraped) <= goneAfter {
-			s.await(v.scraped)
-		}
+	ss.last = max(ss.last+1, moment(time.Since(ss.began)))
+	this.sent = ss.last
+	s := scrape{at: ss.last, stranger: ss.isStranger(this)}
+	s.moved = ss.note(this)
+	if !ss.frozen {
+		ss.received = max(ss.received, ss.slowest())
 	}
-	if ss.frozen {
-		s.previous = shown
-		return s
-	}
-	if own.IsZero() && s.at.Sub(ss.started) < longestInterval {
-		own = ss.started // It may have been scraping an earlier process, and must see each counter start again.
-	}
-	s.await(own)
-	// Whoever has had a value may be this Prometheus, at another address.
-	s.previous = later(cmp.Or(s.previous, s.at), shown)
-	ss.note(this, s)
+	s.received = ss.received
+	show(s)
 	return s
 }
 
-// note makes a scraper known if there is room, and notes what its page is about to show.
-func (ss *scrapers) note(this scraper, s scrape) {
-	if len(ss.last) == maxScrapers {
-		maps.DeleteFunc(ss.last, func(_ scraper, v visit) bool { return s.at.Sub(v.scraped) > followFor })
-	}
-	if _, known := ss.last[this]; !known {
-		inherited := ss.last[this.successor()]
-		delete(ss.last, this.successor())
-		if len(ss.last) < maxScrapers {
-			ss.last[this] = inherited
-		}
-	}
-	for other, v := range ss.last {
-		if this.samePage(other) {
-			ss.last[other] = visit{v.scraped, s.previous}
-		}
-	}
+// awaited reports whether a scraper may still come back.
+func (ss *scrapers) awaited(other scraper) bool { return ss.last-other.sent <= moment(goneAfter) }
+
+// isStranger is false just after a start, when any Prometheus may have been scraping an earlier process.
+func (ss *scrapers) isStranger(this scraper) bool {
+	return time.Since(ss.started) >= longestInterval && !slices.ContainsFunc(ss.known, func(other scraper) bool {
+		return other.page == this.page && (other.host == this.host || ss.awaited(other))
+	})
 }
 
-// end takes the error of making or writing the page. After a scrape that fails, Prometheus may close its connection, and is still owed its zeros.
-func (ss *scrapers) end(r *http.Request, s scrape, err error) {
-	this := scraperOf(r)
-	ss.mu.Lock()
-	defer ss.mu.Unlock()
-	v, known := ss.last[this]
-	if _, byPrometheus := timeoutOf(r); !byPrometheus || !known {
-		return
+// note records a scrape, and reports whether its connection is new.
+func (ss *scrapers) note(this scraper) (isNew bool) {
+	i := slices.IndexFunc(ss.known, func(other scraper) bool { return other.page == this.page && other.closed == this.closed })
+	isNew, this.replaces = i < 0, 1
+	if !isNew {
+		this.received, this.replaces = ss.known[i].sent, ss.known[i].replaces
+		ss.known = slices.Delete(ss.known, i, i+1)
 	}
-	if err == nil && r.Context().Err() == nil {
-		ss.last[this] = visit{s.at, v.shown}
-		return
+	left := func(other scraper) bool {
+		return other.page == this.page && other.host == this.host && other.closed.Load()
 	}
-	delete(ss.last, this)
-	ss.last[this.successor()] = v
+	for i, other := range ss.known {
+		if left(other) {
+			this.replaces, ss.known[i].replaces = this.replaces+other.replaces, 0
+		}
+	}
+	ss.known = slices.DeleteFunc(ss.known, func(other scraper) bool {
+		replaced := left(other) && this.replaces > 0
+		if replaced {
+			this.replaces--
+		}
+		return replaced
+	})
+	if !isNew { // An agent that was held up may see the new connection before the old one's end, but not two scrapes before.
+		this.replaces = 0
+	}
+	ss.known = append(ss.known[max(len(ss.known)+1-maxScrapers, 0):], this)
+	return isNew
 }
 
-func later(a, b time.Time) time.Time {
-	if b.After(a) {
-		return b
+// slowest returns how far all have got who are still waited for.
+func (ss *scrapers) slowest() moment {
+	all := ss.last
+	for _, other := range ss.known {
+		if ss.awaited(other) {
+			all = min(all, other.received)
+		}
 	}
-	return a
+	return max(all, ss.last-moment(goneAfter))
+}
+
+// awaitUnknown waits for whoever may have scraped a process that left no list.
+func (ss *scrapers) awaitUnknown() {
+	ss.known = []scraper{{closed: new(atomic.Bool), sent: moment(ss.started.Sub(ss.began))}}
 }

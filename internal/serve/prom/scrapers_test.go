@@ -1,9 +1,6 @@
 package prom
 
 import (
-	"context"
-	"net/http"
-	"net/http/httptest"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -59,30 +56,46 @@ func TestAPrometheusOnANewAddressAfterAStartGetsNoZeroAfterAValue(t *testing.T) 
 	})
 }
 
-// tooLate takes a page whose reader gives up while it is written.
-type tooLate struct {
-	http.ResponseWriter
-	giveUp func()
-}
-
-func (w tooLate) Write(text []byte) (int, error) {
-	w.giveUp()
-	return len(text), nil
-}
-
 func TestAScrapeThatTimesOutKeepsItsZeroAndHoldsUpNoValue(t *testing.T) {
+	// An agent that was held up may see the next connection before the end of those that timed out.
+	for _, seenLate := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			p, _, _ := scrapedBeforeABurst(t, "10.0.0.1:1001", "10.0.0.1:1001")
+			failed := []string{"10.0.0.1:1001", "10.0.0.1:1002"}
+			for _, from := range failed {
+				p.gets(from, 0)
+				p.closed[from].Store(!seenLate)
+			}
+			p.gets("10.0.0.1:1003", 0)
+			for _, from := range failed {
+				p.hangUp(from)
+			}
+			p.gets("10.0.0.1:1003", 5000)
+		})
+	}
+}
+
+func TestAZeroThatIsLostOnItsWayIsSentAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		p, _, _ := scrapedBeforeABurst(t, "10.0.0.1:1001")
-		for _, from := range []string{"10.0.0.1:1001", "10.0.0.1:1002"} {
-			time.Sleep(time.Second)
-			ctx, cancel := context.WithCancel(t.Context())
-			r := httptest.NewRequestWithContext(ctx, http.MethodGet, fleetPage, nil)
-			r.RemoteAddr = from
-			r.Header.Set("X-Prometheus-Scrape-Timeout-Seconds", "10")
-			p.mux.ServeHTTP(tooLate{httptest.NewRecorder(), cancel}, r)
+		p, _, _ := scrapedBeforeABurst(t, "10.0.0.1:1001", "10.0.0.2")
+		p.gets("10.0.0.1:1001", 0) // It never arrives.
+		p.gets("10.0.0.2", 0)
+		p.gets("10.0.0.2", 0)
+		p.gets("10.0.0.1:1002", 0)
+	})
+}
+
+func TestAfterACrashTheSlowerPrometheusGetsItsZeroToo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := running(counting(api.Converged, sumOf(5000)))
+		s.status.UptimeSeconds = 20
+		p, _ := resume(t, s, nil, time.Now().Add(-time.Minute))
+		for range 60 {
+			p.gets("10.0.0.1", 0)
 		}
-		p.gets("10.0.0.1:1003", 0)
-		p.gets("10.0.0.1:1003", 5000)
+		p.gets("10.0.0.2", 0)
+		time.Sleep(longestInterval)
+		p.gets("10.0.0.1", 5000)
 	})
 }
 
@@ -111,29 +124,11 @@ func TestEveryPrometheusGetsAFirstZero(t *testing.T) {
 			p.gets("10.0.0.1", 5000)
 			first(t, p, "10.0.0.2")
 		},
-		"reply_lost": func(t *testing.T) {
-			p, _, _ := scrapedBeforeABurst(t, "10.0.0.1:1001")
-			p.gets("10.0.0.1:1001", 0) // It never arrives.
-			first(t, p, "10.0.0.1:1002")
-		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			known.Bug(t, "A Prometheus can miss a new series' first burst", symptom, func(t *testing.T) { synctest.Test(t, body) })
 		})
 	}
-}
-
-func TestABurstThatListsAGroupShowsAsGrowth(t *testing.T) {
-	known.Bug(t, "With `top`, `increase()` misses the burst that lists a group", "the first sample has the burst", func(t *testing.T) {
-		const path, light = fleetPage + "?by=tenant&top=1", `peerstat_fleet_total{metric="m",tenant="1"} `
-		s := running(counting(api.Converged, map[string]api.Counter{"m": grouped(2, 0)}))
-		p := serve(t, s)
-		before := p.scrape("10.0.0.1", path) + p.scrape("10.0.0.1", path)
-		s.finish(counting(api.Converged, map[string]api.Counter{"m": grouped(5000, 1)}))
-		if !strings.Contains(before, light) && strings.Contains(p.scrape("10.0.0.1", path), light+"5001\n") {
-			t.Error("the first sample has the burst")
-		}
-	})
 }
 
 func TestASlowStopShowsNoValueThatTheNextProcessHoldsAtZero(t *testing.T) {
@@ -147,6 +142,9 @@ func TestASlowStopShowsNoValueThatTheNextProcessHoldsAtZero(t *testing.T) {
 		p.gets(from, 0)
 		p, _ = resume(t, s, state, time.Now())
 		p.gets(from, 0)
+		for range 2 { // It is waited for too.
+			p.scrape("10.0.0.2:1000", "/metrics/fleet?metric=m")
+		}
 		p.gets(from, 5000)
 	})
 }

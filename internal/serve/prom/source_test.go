@@ -1,6 +1,7 @@
 package prom
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/big"
@@ -8,10 +9,12 @@ import (
 	"net/http/httptest"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"peerstat/api"
+	"peerstat/internal/agent/local"
 	"peerstat/internal/figures/query"
 )
 
@@ -107,10 +110,17 @@ func answer(status api.AnswerStatus, name string, p99 float64) api.Answer {
 type pages struct {
 	testing.TB
 	mux *http.ServeMux
+	// closed has the connections, by the client's address.
+	closed map[string]*atomic.Bool
 }
 
+func newPages(t testing.TB) pages { return pages{t, http.NewServeMux(), map[string]*atomic.Bool{}} }
+
+// hangUp closes a connection that has scraped.
+func (p pages) hangUp(from string) { p.closed[from].Store(true) }
+
 func serve(t testing.TB, s *script) pages {
-	p := pages{t, http.NewServeMux()}
+	p := newPages(t)
 	Register(t.Context(), p.mux, s, time.Hour)
 	return p
 }
@@ -123,6 +133,8 @@ func (p pages) request(host, path string) *httptest.ResponseRecorder {
 		if !strings.Contains(host, ":") {
 			r.RemoteAddr += ":40000"
 		}
+		p.closed[host] = cmp.Or(p.closed[host], new(atomic.Bool))
+		r = r.WithContext(local.WithConnection(r.Context(), p.closed[host]))
 		r.Header.Set("X-Prometheus-Scrape-Timeout-Seconds", "10")
 	}
 	p.mux.ServeHTTP(w, r)

@@ -35,12 +35,15 @@ type series struct {
 	// The values of sums are a counter's sum or the number of observations, then the most that folding
 	// may have taken from that, then for each limit the least and the most above it. Other measures have one.
 	values []float64
-	// born is when it was first added to, and last the newest epoch that added to it.
-	born time.Time
+	// last is the newest epoch that added to it.
 	last int64
 	// listed says that it was within top= in that epoch.
 	listed bool
+	debut
 }
+
+// firstLimit is where the values for the limits begin.
+const firstLimit = 2
 
 // measure says what a series adds up.
 type measure uint8
@@ -229,7 +232,8 @@ func withoutHeadlines(counters map[string]api.Counter, heads []api.Answer) map[s
 func (t *tally) add(a api.Answer, heads []api.Answer) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.frozen {
+	// Another tally's sums may have been taken over during the fetch.
+	if t.frozen || slices.ContainsFunc(heads, func(head api.Answer) bool { return t.added.Has(head.Epoch) }) {
 		return
 	}
 	for _, head := range heads {
@@ -310,7 +314,7 @@ func (t *tally) grow(key seriesKey, values []float64, epoch int64, listed bool) 
 	}
 	s.values = values
 	if !known {
-		s.seriesKey, s.born = key, time.Now()
+		s.seriesKey = key
 		t.bytes.Add(s.size())
 	}
 	if epoch >= s.last {
@@ -328,11 +332,11 @@ func growth(r row, limits int) []float64 {
 		}
 		return values
 	}
-	values, n := make([]float64, 2+2*limits), float64(r.spread.Count)
+	values, n := make([]float64, firstLimit+2*limits), float64(r.spread.Count)
 	values[0], values[1] = n, max(float64(r.spread.CountAtMost)-n, 0)
 	for i, share := range r.spread.Shares[:min(limits, len(r.spread.Shares))] {
 		if n > 0 {
-			values[2+2*i], values[3+2*i] = math.Round(n*(1-share.High)), math.Round(n*(1-share.Low))
+			values[firstLimit+2*i], values[firstLimit+2*i+1] = math.Round(n*(1-share.High)), math.Round(n*(1-share.Low))
 		}
 	}
 	return values
@@ -355,17 +359,28 @@ func (t *tally) release() {
 	t.series = nil
 }
 
-// snapshot returns the series to show.
-func (t *tally) snapshot() ([]series, extent) {
+// snapshot returns the series that a scrape shows of some metrics. Those of the metrics that are no news to it make no debut.
+func (t *tally) snapshot(s scrape, wanted, noNews func(metric string) bool) (shown []series, _ extent) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	shown := slices.AppendSeq(make([]series, 0, len(t.series)), maps.Values(t.series))
+	newest := map[seriesKey]int64{} // the last epoch of each metric
 	if t.query.Top > 0 {
-		newest := map[seriesKey]int64{} // the last epoch of each metric
-		for _, s := range shown {
-			newest[s.metric()] = max(newest[s.metric()], s.last)
+		for _, one := range t.series {
+			newest[one.metric()] = max(newest[one.metric()], one.last)
 		}
-		shown = slices.DeleteFunc(shown, func(s series) bool { return s.measure != incomplete && (!s.listed || s.last != newest[s.metric()]) })
+	}
+	for key, one := range t.series {
+		if !wanted(one.name) {
+			continue
+		}
+		listed := t.query.Top == 0 || one.measure == incomplete || one.listed && one.last == newest[one.metric()]
+		if s.byPrometheus() {
+			listed = one.step(s, listed, noNews(one.name), one.values)
+			t.series[key] = one
+		}
+		if listed {
+			shown = append(shown, one)
+		}
 	}
 	return shown, t.extent
 }

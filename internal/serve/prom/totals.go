@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"net/http"
 	"slices"
 	"strings"
 	"sync"
@@ -33,6 +34,7 @@ type totals struct {
 	course   course
 	bytes    atomic.Int64
 	headline *tally
+	scrapers *scrapers
 	epoch    time.Duration
 	ticker   *time.Ticker
 
@@ -44,6 +46,10 @@ type totals struct {
 
 type followed struct {
 	*tally
+	// key names the query, and grouping the part of it that gives a series its meaning.
+	key, grouping string
+	// resumed is set from a scrape that follows an hour without any, until the totals have carried on from others.
+	resumed bool
 	// asked is when anyone last asked for it, and scraped when a Prometheus did.
 	asked, scraped time.Time
 }
@@ -54,7 +60,7 @@ func newTotals(source local.Source, epoch time.Duration) *totals {
 		source: source, course: course{started: time.Now().Add(-uptime), owed: noEpoch},
 		epoch: epoch, ticker: time.NewTicker(epoch), followed: map[string]*followed{},
 	}
-	ts.headline = ts.newTally()
+	ts.headline, ts.scrapers = ts.newTally(), newScrapers(ts.course.started)
 	ts.headline.headline = true
 	return ts
 }
@@ -112,9 +118,10 @@ func (ts *totals) catchUp(ctx context.Context, t *tally) {
 }
 
 // follow returns the tally of q's totals. To make room it drops one that no Prometheus is scraping.
-func (ts *totals) follow(q query.Query, byPrometheus bool) (*tally, error) {
+func (ts *totals) follow(q query.Query, byPrometheus bool) (*followed, error) {
 	q = query.Query{Metrics: q.Metrics, Match: q.Match, By: q.By, ByRegion: q.ByRegion, Sort: q.Sort, Top: q.Top, Limits: q.Limits}
-	key := fmt.Sprintf("%q %s %q %t %v %d %v", q.Metrics, q.Match.String(), q.By, q.ByRegion, valueOf(q.Sort), q.Top, q.Limits)
+	grouping := fmt.Sprintf("%s %q %t", q.Match.String(), q.By, q.ByRegion)
+	key := fmt.Sprintf("%q %s %v %d %v", q.Metrics, grouping, valueOf(q.Sort), q.Top, q.Limits)
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
 	f := ts.followed[key]
@@ -136,7 +143,7 @@ func (ts *totals) follow(q query.Query, byPrometheus bool) (*tally, error) {
 		ts.followed[key] = f
 	}
 	if f.asked.IsZero() { // An inherited tally has only its key until now.
-		f.query = q
+		f.query, f.key, f.grouping = q, key, grouping
 	}
 	if ts.idle {
 		ts.idle = false
@@ -144,29 +151,41 @@ func (ts *totals) follow(q query.Query, byPrometheus bool) (*tally, error) {
 	}
 	f.asked = time.Now()
 	if byPrometheus {
+		f.resumed = f.resumed || time.Since(f.scraped) > kept
 		f.scraped = f.asked
 	}
-	return f.tally, nil
+	return f, nil
 }
 
-// snapshot returns t's series in order, with the headline's added in where they belong.
-func (ts *totals) snapshot(t *tally) ([]series, extent) {
-	all, extent := t.snapshot()
-	headline, newest := ts.headline.snapshot()
-	extent.last = newest.last // t may not have had its turn
-	if t.plain() {
-		all = append(all, slices.DeleteFunc(headline, func(s series) bool { return !selects(t.query.Metrics, s.name) })...)
+// snapshot returns the series of a scrape in order, with the headline's added in where they belong.
+func (ts *totals) snapshot(f *followed, s scrape) ([]series, extent) {
+	if s.moved {
+		for _, other := range ts.scrapedBeside(f, kept) {
+			f.keepUp(other.tally, s)
+		}
 	}
+	watching := ts.scrapedBeside(f, goneAfter)
+	all, extent := f.snapshot(s, func(string) bool { return true }, func(string) bool { return s.stranger })
+	headline, newest := ts.headline.snapshot(s, f.showsHeadline, func(metric string) bool {
+		return s.stranger && !slices.ContainsFunc(watching, func(other followed) bool { return other.asked.IsZero() || other.showsHeadline(metric) })
+	})
+	extent.last = newest.last // f may not have had its turn
+	all = append(all, headline...)
 	slices.SortFunc(all, func(a, b series) int {
-		return cmp.Or(cmp.Compare(a.measure, b.measure), cmp.Compare(a.name, b.name), cmp.Compare(a.kind, b.kind), cmp.Compare(a.labels, b.labels), a.born.Compare(b.born))
+		return cmp.Or(cmp.Compare(a.measure, b.measure), cmp.Compare(a.name, b.name), cmp.Compare(a.kind, b.kind), cmp.Compare(a.labels, b.labels))
 	})
 	// A counter that has labels in some epochs only is in both tallies.
 	for i := 1; i < len(all); i++ {
 		if all[i].seriesKey == all[i-1].seriesKey {
 			all[i-1].values = []float64{all[i-1].values[0] + all[i].values[0], 0}
+			all[i-1].debut = all[i-1].earlier(all[i].debut)
 		}
 	}
 	return slices.CompactFunc(all, func(a, b series) bool { return a.seriesKey == b.seriesKey }), extent
+}
+
+func (t *tally) showsHeadline(metric string) bool {
+	return t.plain() && selects(t.query.Metrics, metric)
 }
 
 func selects(metrics []string, name string) bool {
@@ -175,10 +194,11 @@ func selects(metrics []string, name string) bool {
 	})
 }
 
-// write adds t's totals for one scrape.
-func (ts *totals) write(p *page, t *tally, s scrape) {
-	all, extent := ts.snapshot(t)
-	all = slices.DeleteFunc(all, func(one series) bool { return one.born.After(s.at) })
+// write adds a query's totals for one scrape.
+func (ts *totals) write(p *page, r *http.Request, t *followed) {
+	var all []series
+	var extent extent
+	s := ts.scrapers.serve(r, t.key, func(s scrape) { all, extent = ts.snapshot(t, s) })
 	each := func(f *family, value int, has func(series) bool, more labels) {
 		for _, one := range all {
 			if !has(one) || p.failed {
@@ -188,7 +208,7 @@ func (ts *totals) write(p *page, t *tally, s scrape) {
 			if one.kind != counterKind || one.measure == incomplete {
 				kind = label("kind", one.kind)
 			}
-			f.add(s.counter(one.values[value], one.born), label("metric", one.name), kind, one.labels, more)
+			f.add(s.counter(one.debut, one.values, value), label("metric", one.name), kind, one.labels, more)
 		}
 	}
 	isCounter := func(one series) bool { return one.measure == sums && one.kind == counterKind }
@@ -211,7 +231,7 @@ func (ts *totals) write(p *page, t *tally, s scrape) {
 		p.byLimit("peerstat_observations_maybe_above_total", "At most this many of those values were above le."),
 	} {
 		for i, le := range t.query.Limits {
-			each(f, 2+2*i+bound, isSpread, numberLabel("le", le))
+			each(f, firstLimit+2*i+bound, isSpread, numberLabel("le", le))
 		}
 	}
 }

@@ -141,8 +141,8 @@ func TestPrometheusSeesANewCounterAtZeroFirst(t *testing.T) {
 	both("10.0.0.1", 0)
 	both("10.0.0.1", 0) // The other may be the same Prometheus, which must get no zero after a value.
 	both("10.0.0.2", 0)
+	both("10.0.0.2", 5000) // which shows that its zero has arrived
 	both("10.0.0.1", 5000)
-	both("10.0.0.2", 5000)
 	both("10.0.0.3", 5000) // to a new Prometheus it is no news
 }
 
@@ -290,7 +290,7 @@ func TestAnAgentThatNobodyScrapesSeldomWakesAndLosesNoEpoch(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const epochs = 1000 // far past the reach of a first scrape
 		s := &counted{script: running()}
-		p := pages{t, http.NewServeMux()}
+		p := newPages(t)
 		Register(t.Context(), p.mux, s, 10*time.Second)
 		for range epochs {
 			time.Sleep(10 * time.Second)

@@ -1,0 +1,27 @@
+# One rule for the first sample that Prometheus gets
+
+**Found by** a reading of the code, after [the last fix](no-zero-after-a-value.md). Tests then showed each fault.
+
+| Fault | Cause |
+| --- | --- |
+| A job whose URL was edited just after a start got 0 after 6, so `increase()` counted the total twice. | Each URL kept its own account of what it had shown. |
+| After over an hour, an edit made a fetched metric's total fall to that of the last hour. | Each query adds up its own totals, and a new one reads back an hour. |
+| A zero that was lost on its way was not sent again. | A page counted as received when it was written. |
+| After a crash, the slower of two servers got no zero. | The new process knew only the one that had come. |
+| With `top`, the burst that listed a group was missed. | The group came with its whole total. |
+
+**The rule.** A series shows what it had before it came onto the page, until every server has received a page with it. For a new series that is 0.
+A server has received a page when it asks again on the same connection, since Prometheus closes one on which a scrape failed. One mark, for all the fleet's pages, says how far all have got, and it never goes back.
+A new connection stands in for a closed one of its host. After a crash the unknown servers are waited for like known ones. A page that Prometheus begins to scrape takes over the totals that it shares with another of the same `by` and `match`.
+
+**What no agent can mend.** Server A has had a series' value. A request now comes from another address, or from one that has been silent for long. In one history it is A, which has moved or sits behind a proxy,
+and a 0 makes it count the total twice. In the other it is B, which last saw the page without the series, and the value makes it miss the burst. Prometheus sends no name, cookie or validator, so the bytes are the same.
+The agent can only put off A's value until B has come, and B may never come. So any wait has a limit, and a server that stays away for longer misses the burst. `TestEveryPrometheusGetsAFirstZero` is expected to fail.
+
+A 0 with a timestamp in the past would suit both histories. But a scraper that ignores timestamps would store it as the present, after the value, so it was not tried.
+
+**The cost.** With several jobs or servers a new series stays 0 for up to two of the longest interval, and not one. After a crash an agent's totals stay 0 for two minutes, which delays its burn-rate alerts; other scraped agents are not affected.
+A page with `top` has more groups than that for about two scrapes.
+
+**Tests.** `TestEachServerSeesEverySeriesRiseFromZeroToItsTotal` draws lost replies and restarts at random. The others are `TestAnEditOfAJobsParamsMakesNoTotalFall`,
+`TestAZeroThatIsLostOnItsWayIsSentAgain`, `TestAfterACrashTheSlowerPrometheusGetsItsZeroToo` and `TestAGroupThatABurstListsStaysUntilItsGrowthIsSeen`.
