@@ -16,10 +16,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math"
 	"net"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
@@ -123,15 +125,20 @@ func (c *Client) Close() { c.http.CloseIdleConnections() }
 
 // Record writes readings to the open epoch. Their JSON may take up to api.MaxBody bytes.
 func (c *Client) Record(ctx context.Context, r api.Readings) (api.Receipt, error) {
-	return post[api.Receipt](ctx, c, "readings", r)
+	encoded, err := json.Marshal(r)
+	if err != nil {
+		return api.Receipt{}, c.lose(ctx, err, r)
+	}
+	return call[api.Receipt](ctx, c, request{route: "readings", body: encoded})
 }
 
 // RecordAll writes readings with different labels in one request. The agent takes all of them or none.
 func (c *Client) RecordAll(ctx context.Context, writes []api.Readings) (api.Receipt, error) {
-	if writes == nil {
-		writes = []api.Readings{}
+	encoded, err := json.Marshal(append([]api.Readings{}, writes...))
+	if err != nil {
+		return api.Receipt{}, c.lose(ctx, err, writes...)
 	}
-	return post[api.Receipt](ctx, c, "readings", writes)
+	return call[api.Receipt](ctx, c, request{route: "readings", body: encoded})
 }
 
 // Offer is RecordAll for a feeder that keeps what is not taken. At the cost of a round trip, it sends the readings
@@ -139,7 +146,7 @@ func (c *Client) RecordAll(ctx context.Context, writes []api.Readings) (api.Rece
 func (c *Client) Offer(ctx context.Context, writes []api.Readings) (api.Receipt, error) {
 	encoded, err := json.Marshal(append([]api.Readings{}, writes...))
 	if err != nil {
-		return api.Receipt{}, err
+		return api.Receipt{}, c.lose(ctx, err, writes...)
 	}
 	body := &offer{text: bytes.NewReader(encoded)}
 	receipt, err := call[api.Receipt](ctx, c, request{route: "readings", body: encoded, offer: body})
@@ -147,6 +154,18 @@ func (c *Client) Offer(ctx context.Context, writes []api.Readings) (api.Receipt,
 		unreachable.Unsent = body.withdraw()
 	}
 	return receipt, err
+}
+
+// lose tells the agent of writes that cannot be sent, as with a NaN, so that their metrics are incomplete. It returns their error.
+func (c *Client) lose(ctx context.Context, cause error, writes ...api.Readings) error {
+	var lost api.Names
+	for _, w := range writes {
+		lost.Gauges = slices.AppendSeq(lost.Gauges, maps.Keys(w.Gauges))
+		lost.Counters = slices.AppendSeq(lost.Counters, maps.Keys(w.Counters))
+		lost.Distributions = slices.AppendSeq(slices.AppendSeq(lost.Distributions, maps.Keys(w.Distributions)), maps.Keys(w.Weighted))
+	}
+	_, _ = post[api.Receipt](ctx, c, "readings", api.Readings{Incomplete: &lost}) // The caller has an error either way.
+	return cause
 }
 
 // AwaitExit waits until the agent has stopped, and takes the write token. With the Boot of its receipts,

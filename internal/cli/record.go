@@ -2,11 +2,13 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"math"
 	"math/big"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -49,7 +51,7 @@ or a key in a line of logfmt or JSON (rt, http.status).`,
 		labels, err := parseRecordLabels(*labelArgs)
 		switch {
 		case err != nil:
-			return usageError(err)
+			return refuseReadings(cmd.Context(), agent, args, err)
 		case *stdin && *log != "":
 			return usageErrorf("give --stdin or --follow, not both")
 		case *stdin || *log != "":
@@ -68,7 +70,7 @@ or a key in a line of logfmt or JSON (rt, http.status).`,
 		}
 		readings, err := parseReadings(args)
 		if err != nil {
-			return usageError(err)
+			return refuseReadings(cmd.Context(), agent, args, err)
 		}
 		readings.Labels = labels
 		return counted(agent.Record(cmd.Context(), readings))
@@ -100,34 +102,64 @@ func parseRecordLabels(args []string) (map[string]string, error) {
 	return labels, err
 }
 
+// refuseLimit is how long a refused command waits for the agent to take note.
+const refuseLimit = 2 * time.Second
+
+// refuseReadings returns the error of a command that is refused for its content, and has the agent flag the metrics that it names.
+func refuseReadings(ctx context.Context, agent *client.Client, args []string, cause error) error {
+	var lost api.Names
+	for _, arg := range args {
+		switch key, _, err := splitReading(arg); {
+		case err != nil:
+		case key.Kind == summary.Counter:
+			lost.Counters = append(lost.Counters, key.Name)
+		default:
+			lost.Gauges = append(lost.Gauges, key.Name)
+		}
+	}
+	if len(lost.Counters)+len(lost.Gauges) > 0 {
+		ctx, cancel := context.WithTimeout(ctx, refuseLimit)
+		defer cancel()
+		_, _ = agent.Record(ctx, api.Readings{Incomplete: &lost}) // The command fails either way.
+	}
+	return usageError(cause)
+}
+
+const readingForms = "write GAUGE=NUMBER or COUNTER+=WHOLE with no spaces, as in: peerstat record latency_ms=41.7 requests+=1290"
+
+// splitReading returns an argument's metric, and the text of its value.
+func splitReading(arg string) (key summary.Key, value string, err error) {
+	left, value, found := strings.Cut(arg, "=")
+	name, isCounter := strings.CutSuffix(strings.TrimSpace(left), "+")
+	key = summary.Key{Kind: summary.Gauge, Name: strings.TrimSpace(name)}
+	if isCounter {
+		key.Kind = summary.Counter
+	}
+	switch {
+	case !found || key.Name == "":
+		return key, "", fmt.Errorf("%.80q is not a reading; %s", arg, readingForms)
+	case strings.HasSuffix(key.Name, "-"):
+		return key, "", fmt.Errorf("%.80q: a counter cannot go down; set a gauge instead", arg)
+	}
+	return key, strings.TrimSpace(value), summary.CheckName(key.Kind, key.Name)
+}
+
 func parseReadings(args []string) (api.Readings, error) {
-	const forms = "write GAUGE=NUMBER or COUNTER+=WHOLE with no spaces, as in: peerstat record latency_ms=41.7 requests+=1290"
 	r := api.Readings{Gauges: map[string]float64{}, Counters: map[string]uint64{}}
 	if len(args) == 0 {
-		return r, fmt.Errorf("nothing to record; %s", forms)
+		return r, fmt.Errorf("nothing to record; %s", readingForms)
 	}
 	for _, arg := range args {
-		left, value, found := strings.Cut(arg, "=")
-		name, isCounter := strings.CutSuffix(strings.TrimSpace(left), "+")
-		name, value = strings.TrimSpace(name), strings.TrimSpace(value)
-		if !found || name == "" {
-			return r, fmt.Errorf("%.80q is not a reading; %s", arg, forms)
-		}
-		if strings.HasSuffix(name, "-") {
-			return r, fmt.Errorf("%.80q: a counter cannot go down; set a gauge instead", arg)
-		}
-		kind := summary.Gauge
-		if isCounter {
-			kind = summary.Counter
-		}
-		if err := summary.CheckName(kind, name); err != nil {
+		key, value, err := splitReading(arg)
+		if err != nil {
 			return r, err
 		}
+		name := key.Name
 		v, err := logline.ParseNumber(value)
 		if err != nil {
 			return r, fmt.Errorf("%s: %w", name, err)
 		}
-		if !isCounter {
+		if key.Kind == summary.Gauge {
 			r.Gauges[name] = v
 			continue
 		}

@@ -57,7 +57,7 @@ process_start_time_seconds 1520430000.5 @%[1]d.789
 # EOF`
 	r := newRig(t, "temp", "n_total")
 	r.step(fmt.Sprintf(page, 1))
-	if got := r.step(fmt.Sprintf(page, 3)); got != "gauge temp=43.5; counter n_total=6" {
+	if got := r.step(fmt.Sprintf(page, 11)); got != "gauge temp=411.5; counter n_total=30" {
 		t.Errorf("recorded %q with problems %v", got, r.sink.Problems())
 	}
 }

@@ -209,7 +209,11 @@ func TestCounters(t *testing.T) {
 		"fractions":             {steps: [][2]string{{"n 0.9", flagged}, {"n 1.3", "counter n=0"}, {"n 2.1", "counter n=1"}, {"n 12.9", "counter n=11"}}},
 		"negligible fractions":  {steps: [][2]string{{"n 0.1", flagged}, {"n 1234.3", "counter n=1234"}}},
 		"a day old":             {problem: codeSelection, steps: [][2]string{{"n 1 @@-86400", flagged}, {"n 9 @@-86390", flagged}}},
-		"dated now":             {steps: [][2]string{{"n 1 @@0", flagged}, {"n 9 @@9", "counter n=8"}}},
+		"dated now":             {steps: [][2]string{{"n 1 @@0", flagged}, {"n 9 @@10", "counter n=8"}}},
+		"dated out of step": {problem: "scrape_slow", steps: [][2]string{
+			{"n 0 @@0", "counter n=0"}, {"n 70 @@7", "counter n=70 incomplete"}, {"n 190 @@19", "counter n=120 incomplete"},
+			{"n 290 @@29", "counter n=100"}, {"n 380 @@38", "counter n=90 incomplete"},
+		}},
 		"renewed every 20 s": {problem: codeSlow, steps: [][2]string{
 			{"n 1 @@0", flagged}, {"n 1 @@0", flagged}, {"n 21 @@20", "counter n=20 incomplete"}, {"n 21 @@20", flagged},
 		}},

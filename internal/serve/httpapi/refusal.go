@@ -1,14 +1,16 @@
 package httpapi
 
 import (
+	"bytes"
+
 	"peerstat/internal/figures/summary"
 )
 
 // maxRefusedNames is the most metrics that a refused body flags by name.
 const maxRefusedNames = 4096
 
-// refusal returns the batch that flags the metrics of a body that was not taken. If the body names some
-// and may name others that cannot be read, the batch also says that unknown input was lost.
+// refusal returns the batch that flags the metrics of a body that was not taken. If the body cannot be
+// read to its end it may name any, so the batch also says that unknown input was lost.
 func refusal(body []byte) *summary.Batch {
 	found := map[summary.Key]bool{}
 	err := parse(body, func(p *parser) error {
@@ -17,7 +19,7 @@ func refusal(body []byte) *summary.Batch {
 		}
 		return p.elements(func(p *parser) error { return p.noteMetrics(found) })
 	})
-	b := &summary.Batch{Lost: err != nil && len(found) > 0}
+	b := &summary.Batch{Lost: err != nil && len(bytes.TrimSpace(body)) > 0}
 	for key := range found {
 		b.Refused = append(b.Refused, key)
 	}

@@ -1,0 +1,26 @@
+package endtoend
+
+import (
+	"math"
+	"slices"
+	"testing"
+
+	"peerstat/api"
+)
+
+func TestReadingsThatNeverLeaveTheirWriterAreFlagged(t *testing.T) {
+	t.Parallel()
+	a := countedAgent(t)
+	answers := a.answersOf(t, func() {
+		a.expect(t, "record beside=1 negative+=-5", nil, 2, "whole number")
+		a.expect(t, "record mislabelled=1 --label q", nil, 2, "NAME=VALUE")
+		if _, err := a.client.Record(t.Context(), api.Readings{Gauges: map[string]float64{"nan": math.NaN()}}); err == nil {
+			t.Error("NaN was taken")
+		}
+	})
+	for _, name := range []string{"beside", "negative", "mislabelled", "nan"} {
+		if !slices.ContainsFunc(answers, func(a api.Answer) bool { return a.Gauges[name].Incomplete+a.Counters[name].Incomplete > 0 }) {
+			t.Errorf("%s is not flagged: %+v", name, answers)
+		}
+	}
+}
