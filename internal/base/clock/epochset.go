@@ -54,6 +54,26 @@ func (s *EpochSet) AddAll(other EpochSet) {
 	}
 }
 
+// Last returns the highest epoch, or 0 if there is none.
+func (s *EpochSet) Last() int64 {
+	if len(s.runs) == 0 {
+		return 0
+	}
+	return s.runs[len(s.runs)-1].last
+}
+
+// RemoveFrom removes the epochs from one on, and returns how many there were.
+func (s *EpochSet) RemoveFrom(first int64) (removed int) {
+	at := s.find(first)
+	gone := slices.Clone(s.runs[at:])
+	s.runs = s.runs[:at]
+	for _, r := range gone {
+		removed += int(r.last + 1 - max(r.first, first))
+		s.Add(r.first, first-1)
+	}
+	return removed
+}
+
 // Append appends the set's encoding.
 func (s *EpochSet) Append(b []byte) []byte {
 	b = wire.AppendInt(b, len(s.runs))

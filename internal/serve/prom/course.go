@@ -50,6 +50,9 @@ func (c *course) reach(latest api.Answer) reach {
 			c.owed = min(c.first, endingAfter(latest, min(time.Since(c.predecessor)+scrapeGap, kept)))
 		}
 	}
+	if last := endingAfter(latest, 0) - 1; c.first > last+1 && latest.Status != api.NotConverged { // The fleet's clocks have gone back.
+		c.first, c.owed = endingAfter(latest, time.Since(c.started)), noEpoch
+	}
 	oldest := c.first
 	if c.predecessor.IsZero() {
 		oldest -= int64(math.Ceil(scrapeGap.Seconds() / latest.EpochSeconds))
@@ -71,5 +74,5 @@ func (c *course) omitted(e extent) int64 {
 	if c.owed > e.last {
 		return 0
 	}
-	return max(e.last+1-c.owed-int64(e.epochs), 0)
+	return max(e.last+1-c.owed-int64(e.epochs-e.renumbered), 0)
 }

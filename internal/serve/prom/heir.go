@@ -97,6 +97,7 @@ func (t *tally) freeze(b []byte, received moment) []byte {
 	defer t.mu.Unlock()
 	t.frozen = true
 	b = appendFloat(wire.AppendInt(t.added.Append(b), t.extent.epochs), t.extent.coverage)
+	b = wire.AppendInt(b, t.extent.renumbered)
 	b = wire.AppendInt(b, len(t.series))
 	for _, s := range t.series {
 		b = wire.AppendBytes(wire.AppendBytes(wire.AppendBytes(append(b, byte(s.measure)), s.name), s.kind), string(s.labels))
@@ -108,7 +109,7 @@ func (t *tally) freeze(b []byte, received moment) []byte {
 
 func readSums(r *wire.Reader) savedSums {
 	sums := savedSums{added: clock.ReadEpochSet(r), series: map[seriesKey]series{}}
-	sums.extent = extent{epochs: r.Int(math.MaxInt32), coverage: readFloat(r)}
+	sums.extent = extent{epochs: r.Int(math.MaxInt32), coverage: readFloat(r), renumbered: r.Int(math.MaxInt32)}
 	text := func() string { return string(r.Bytes(r.Len())) }
 	for range r.Int(r.Len()) {
 		s := series{seriesKey: seriesKey{measure(r.Byte()), text(), text(), labels(text())}, last: r.Varint(), listed: r.Bool()}

@@ -130,3 +130,26 @@ func TestAnEpochThatCannotBeFetchedIsTriedEverMoreRarely(t *testing.T) {
 		expect(t, p.scrape("", "/metrics/fleet"), map[string]float64{ofM: 100, omitted: 0})
 	})
 }
+
+// The node drops the answers that then lie in the future, and their numbers come again.
+func TestTotalsGoOnAfterTheFleetsClocksGoBack(t *testing.T) {
+	for name, c := range map[string]struct{ before, ahead, back int }{
+		"to before the start": {400, 4, 360}, "into its own past": {0, 100, 30},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := running(append(slices.Repeat([]api.Answer{none}, c.before), ones(c.ahead)...)...)
+			s.status.UptimeSeconds = float64(10 * c.ahead)
+			p := serve(t, s)
+			total := samples(p.scrape("", fleetPage))[ofM]
+			s.answers = append(s.answers[:len(s.answers)-2-c.back], ones(2)...)
+			p.scrape("", fleetPage)
+			for range 2 * c.back {
+				s.finish(ones(1)...)
+				total++
+				expect(t, p.scrape("", fleetPage), map[string]float64{ofM: total, omitted: 0})
+			}
+			s.finish(none)
+			expect(t, p.scrape("", fleetPage), map[string]float64{ofM: total, omitted: 1})
+		})
+	}
+}

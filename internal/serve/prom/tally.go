@@ -98,6 +98,8 @@ type failure struct{ since, retryAt time.Time }
 type extent struct {
 	epochs   int
 	coverage float64 // the sum of their coverages
+	// renumbered is how many of them bore numbers that later epochs may bear again.
+	renumbered int
 	// last is the newest epoch that had ended when the tally last caught up.
 	last int64
 }
@@ -140,6 +142,9 @@ func (t *tally) catchUp(ctx context.Context) (gaps bool) {
 // wanted returns the headlines of the epochs to add now, the newest first, and whether there are gaps.
 func (t *tally) wanted(latest api.Answer) (heads []api.Answer, gaps bool) {
 	now, reach := time.Now(), t.course.reach(latest)
+	if latest.Status != api.NotConverged {
+		t.rewind(reach.last)
+	}
 	maps.DeleteFunc(t.failures, func(epoch int64, _ failure) bool { return epoch < reach.oldest })
 	for epoch := latest.Epoch; epoch >= reach.oldest; epoch-- {
 		if t.has(epoch) || now.Before(t.failures[epoch].retryAt) {
@@ -159,6 +164,31 @@ func (t *tally) wanted(latest api.Answer) (heads []api.Answer, gaps bool) {
 	defer t.mu.Unlock()
 	t.extent.last = reach.last
 	return heads, gaps
+}
+
+// rewind frees the numbers of the epochs that were added while the fleet's clocks were ahead, once the node has dropped their answers.
+// Their sums stay. The node keeps the answers of the next few, which must not be added again.
+func (t *tally) rewind(last int64) {
+	const mayKeep = 8
+	isFinal := func(epoch int64) bool {
+		head := countsOf(t.source, &epoch)
+		return head.Final && head.Status != api.NotConverged
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	highest := t.added.Last()
+	if highest <= last || t.frozen || isFinal(highest) {
+		return
+	}
+	kept := min(highest, last+mayKeep)
+	for kept > last && !isFinal(kept) {
+		kept--
+	}
+	t.extent.renumbered += t.added.RemoveFrom(kept + 1)
+	for key, s := range t.series {
+		s.last = min(s.last, kept)
+		t.series[key] = s
+	}
 }
 
 func (t *tally) has(epoch int64) bool {
