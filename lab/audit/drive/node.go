@@ -57,7 +57,7 @@ func (n *node) start(run context.Context) error {
 		return err
 	}
 	defer stderr.Close()
-	cmd.Stderr, cmd.SysProcAttr = stderr, diesWithParent()
+	cmd.Stderr, cmd.SysProcAttr = stderr, agentAttributes()
 
 	p := &process{node: n, id: n.now(), ended: make(chan struct{}), client: &http.Client{Transport: &http.Transport{}}}
 	p.note(record.Event{Kind: record.Start})

@@ -4,4 +4,4 @@ package drive
 
 import "syscall"
 
-func diesWithParent() *syscall.SysProcAttr { return nil }
+func agentAttributes() *syscall.SysProcAttr { return nil }
