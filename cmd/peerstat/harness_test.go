@@ -146,9 +146,22 @@ func (p *process) saysOnce(problem string) {
 func (p *process) write(epoch int64, fields string) {
 	p.t.Helper()
 	code, text := p.do("POST", "/v1/readings", fmt.Sprintf(`{"epoch":%d,%s}`, epoch, fields))
-	if want := fmt.Sprintf(`{"epoch":%d,"counted":true}`+"\n", epoch); code != 200 || text != want {
+	if want := fmt.Sprintf(`{"epoch":%d,"counted":true}`+"\n", epoch); code != 200 || p.withoutBoot(fields, text) != want {
 		p.t.Fatalf("writing to epoch %d: %d %s", epoch, code, text)
 	}
+}
+
+// withoutBoot returns a receipt without the process's number, which that of a write with a promise must have.
+func (p *process) withoutBoot(write, receipt string) string {
+	p.t.Helper()
+	if !strings.Contains(write, `"promise"`) {
+		return receipt
+	}
+	before, after, found := strings.Cut(receipt, `,"boot":`+p.Await(p.t, ` boot=(\d+)\s`))
+	if !found {
+		p.t.Errorf("the receipt %s does not name the process", receipt)
+	}
+	return before + after
 }
 
 // final returns an epoch's answer after its deadline.

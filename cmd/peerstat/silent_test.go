@@ -1,8 +1,11 @@
 package main
 
 import (
+	"bytes"
 	"fmt"
 	"net"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -15,7 +18,8 @@ func TestWhatFallsSilentAcrossARestartIsMissed(t *testing.T) {
 	for name, end := range map[string]func(*process){"stop": func(p *process) { p.stop() }, "crash": func(p *process) { p.Kill() }} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			n, flags := newNetwork(t, 0), []string{"--name", "fed", "--region", "fra", "--data-dir", t.TempDir(), "--statsd", "127.0.0.1:0"}
+			dir := t.TempDir()
+			n, flags := newNetwork(t, 0), []string{"--name", "fed", "--region", "fra", "--data-dir", dir, "--statsd", "127.0.0.1:0"}
 			feed := func(p *process, feeders ...string) int64 {
 				statsd, err := net.Dial("udp", p.Await(t, ` statsd=(\S+)\s`))
 				testtool.Must(t, err)
@@ -32,7 +36,13 @@ func TestWhatFallsSilentAcrossARestartIsMissed(t *testing.T) {
 			for range 3 {
 				feed(p, "alive", "gone")
 			}
-			p.final(feed(p, "alive", "gone"), "") // by when the notes are on disk
+			eventually(t, "both feeders and their series are noted", func() bool {
+				feed(p, "alive", "gone")
+				promises, _ := os.ReadFile(filepath.Join(dir, "promises", "state"))
+				gauges, _ := os.ReadFile(filepath.Join(dir, "statsd-gauges", "state"))
+				return bytes.Contains(promises, []byte("gone")) && bytes.Count(gauges, []byte("depth")) == 4
+			})
+			p.final(feed(p, "alive", "gone"), "")
 			end(p)
 			p = n.start(flags...)
 			var epochs []int64

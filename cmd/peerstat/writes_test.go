@@ -1,6 +1,7 @@
 package main
 
 import (
+	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"strings"
@@ -68,7 +69,7 @@ func TestALargeWriteIsTakenBesideTheNode(t *testing.T) {
 
 func receipt(t testing.TB, text string) (r api.Receipt) {
 	t.Helper()
-	if _, err := fmt.Sscanf(text, `{"epoch":%d,"counted":true}`, &r.Epoch); err != nil {
+	if err := json.Unmarshal([]byte(text), &r); err != nil || !r.Counted || r.Reason != "" {
 		t.Fatalf("the write got %.300s", text)
 	}
 	return r
