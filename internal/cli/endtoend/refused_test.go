@@ -24,3 +24,18 @@ func TestReadingsThatNeverLeaveTheirWriterAreFlagged(t *testing.T) {
 		}
 	}
 }
+
+func TestAWriteThatIsTooLargeTakesTheNodeOutOfItsMetricsCoverage(t *testing.T) {
+	t.Parallel()
+	a := countedAgent(t)
+	a.startFeeder(t, "ms")
+	answers := a.answersOf(t, func() {
+		if _, err := a.client.Record(t.Context(), api.Readings{Distributions: map[string][]float64{"ms": make([]float64, api.MaxBody/2)}}); err == nil {
+			t.Error("it was taken")
+		}
+	})
+	i := slices.IndexFunc(answers, func(a api.Answer) bool { return a.Incomplete > 0 })
+	if i < 0 || answers[i].Counters["lines"].Incomplete != 1 || answers[i].Counters["lines"].Coverage != 0 {
+		t.Errorf("the answers are %+v", answers)
+	}
+}

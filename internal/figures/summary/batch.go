@@ -41,6 +41,8 @@ type Batch struct {
 	Refused []Key
 	// Lost says that the node lost input without knowing of which metrics.
 	Lost bool
+	// LostAny is Lost for input that may have been of any metric. All those that the node has, or had in the epoch before, are incomplete.
+	LostAny bool
 	// BestEffort is for input whose sender cannot be told of a refusal. A name that finds
 	// no room is then dropped alone, and the rest is taken.
 	BestEffort bool
@@ -84,7 +86,7 @@ type observed struct {
 func (b *Batch) Prepare() error {
 	writes, err := b.writes()
 	if err == nil {
-		*b = Batch{Labels: b.Labels, Lost: b.Lost, BestEffort: b.BestEffort, Promise: b.Promise, prepared: writes}
+		*b = Batch{Labels: b.Labels, Lost: b.Lost, LostAny: b.LostAny, BestEffort: b.BestEffort, Promise: b.Promise, prepared: writes}
 	}
 	return err
 }

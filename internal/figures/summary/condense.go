@@ -40,6 +40,7 @@ func Condense(roster *Roster, batches []*Batch) (*Batch, error) {
 	draft.foldAll()
 	condensed := &Batch{
 		Lost:       draft.lost || draft.moreRefused,
+		LostAny:    draft.lostAny,
 		BestEffort: !slices.ContainsFunc(batches, func(b *Batch) bool { return !b.BestEffort }),
 		prepared:   make([]write, 0, len(draft.tallies)+len(draft.refused)),
 	}

@@ -57,6 +57,9 @@ func (r *Readings) freeze(o Origin, labelled bool) *Summary {
 	if o.Stopping && r.Roster != nil {
 		r.flagUnfinished(o.Epoch)
 	}
+	if r.lostAny {
+		r.flagAll(o.Epoch)
+	}
 	if labelled {
 		r.foldAll() // before the sketches are pruned
 	}
@@ -106,6 +109,19 @@ func (r *Readings) flagUnfinished(epoch int64) {
 		case e.Kind == Gauge && t != nil && len(t.cells) < e.series:
 			t.incomplete = true
 		}
+	}
+}
+
+func (r *Readings) flagAll(epoch int64) {
+	if r.Roster != nil {
+		for _, e := range r.Roster.entries {
+			if e.last == epoch-1 && r.tallies[e.Key] == nil {
+				r.admit(e.Key)
+			}
+		}
+	}
+	for _, t := range r.tallies {
+		t.incomplete = true
 	}
 }
 

@@ -10,9 +10,9 @@ type Readings struct {
 	// Roster has the names that always find room. It may be nil.
 	Roster *Roster
 
-	tallies map[Key]*tally
-	kinds   [knownKinds]usage
-	lost    bool
+	tallies       map[Key]*tally
+	kinds         [knownKinds]usage
+	lost, lostAny bool
 	// refused are the first MaxDropped names that found no room.
 	refused     []Key
 	moreRefused bool
@@ -82,7 +82,7 @@ func (r *Readings) Add(batches ...*Batch) error {
 		r.keepWithinBudget(kind)
 	}
 	for _, b := range batches {
-		r.lost = r.lost || b.Lost
+		r.lost, r.lostAny = r.lost || b.Lost || b.LostAny, r.lostAny || b.LostAny
 	}
 	return nil
 }

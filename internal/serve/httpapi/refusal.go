@@ -19,7 +19,7 @@ func refusal(body []byte) *summary.Batch {
 		}
 		return p.elements(func(p *parser) error { return p.noteMetrics(found) })
 	})
-	b := &summary.Batch{Lost: err != nil && len(bytes.TrimSpace(body)) > 0}
+	b := &summary.Batch{LostAny: err != nil && len(bytes.TrimSpace(body)) > 0}
 	for key := range found {
 		b.Refused = append(b.Refused, key)
 	}

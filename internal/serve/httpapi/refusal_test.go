@@ -11,7 +11,7 @@ func TestABodyThatBreaksOffBeforeItsMetricsIsALoss(t *testing.T) {
 		`{"counters":{"requests":-1}}`: false,
 		"":                             false,
 	} {
-		if b := refusal([]byte(body)); b.Lost != lost {
+		if b := refusal([]byte(body)); b.LostAny != lost {
 			t.Errorf("%s gives %+v", body, b)
 		}
 	}

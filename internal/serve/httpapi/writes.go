@@ -18,7 +18,7 @@ func (s *Server) readings(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	if tooLarge := s.withBody(w, r, func(body []byte) { s.record(w, body) }); tooLarge {
-		_, _ = s.agent.Record(nil, &summary.Batch{Lost: true}) // fails only if the node takes no more writes
+		_, _ = s.agent.Record(nil, &summary.Batch{LostAny: true}) // fails only if the node takes no more writes
 	}
 }
 
