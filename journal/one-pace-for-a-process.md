@@ -40,6 +40,6 @@ The tester then found two inputs that 78fb152 had right, and that now gave 100 f
 
 ## The cost
 
-A part of a delta report that is late for the first time looks idle until it comes, as [a lost one](what-no-agent-can-mend.md) does. Parts that are later than the next report count at once, and stay flagged.
+A part of a delta report that is late for the first time can look idle until it comes, as [a lost one](what-no-agent-can-mend.md) does. Parts that are later than the next report count at once, and stay flagged.
 
 Deltas of one metric that a script posts in separate requests, each with its own dates, look like several workers. One that it then leaves out is missed, as a silent sender is.

@@ -302,19 +302,77 @@ func TestAReportOfManyMinutesIsSpreadOverThem(t *testing.T) {
 	}
 }
 
-// A sender whose second route was idle for that minute sends the same bytes, and 50 is then right.
-func TestALostPartOfADeltaReportIsFlagged(t *testing.T) {
-	known.Bug(t, "A lost part of a delta report looks like idle series", "n is 50 with no flag", func(t *testing.T) {
+// partOfDeltas is one request of a report, with routes that each grew by so much.
+func partOfDeltas(name string, at, interval, first, routes, growth int) string {
+	points := make([]string, routes)
+	for i := range points {
+		points[i] = point(at-interval, at, valued(growth, "route", fmt.Sprint(first+i)))
+	}
+	return request("a", metric(name, "sum", 1, points...))
+}
+
+func TestALostOrLatePartOfABusyDeltaReportIsFlagged(t *testing.T) {
+	const lost = 1000
+	for _, interval := range []int{2, 5, 10, 20, 60} {
+		for _, late := range []int{lost, 6, 10, 25} {
+			for phase := 1; phase < 10; phase += 4 {
+				for name, want := range map[string]float64{"n": 2000, "other": 1000} {
+					t.Run(fmt.Sprint(interval, " ", late, " ", phase, " ", name), func(t *testing.T) {
+						s := script{}
+						for at := 60 + phase; at < 800; at += interval {
+							delay := 0
+							if at == 300+phase {
+								delay = late
+							}
+							s.post(at, partOfDeltas("n", at, interval, 0, 10, 10*interval))
+							s.post(at+delay, partOfDeltas(name, at, interval, 10, 10, 10*interval))
+						}
+						epochs := s.play(780)
+						epochs.wantRightOrFlagged(t, 130, name, want)
+						epochs.wantRight(t, 700, name, want)
+					})
+				}
+			}
+		}
+	}
+}
+
+// A sender whose last routes were idle for that minute sends the same bytes, and 50 is then right.
+func TestALostPartOfAQuietDeltaReportIsFlagged(t *testing.T) {
+	known.Bug(t, "A lost part of a delta report can look like idle series", "n is 50 with no flag", func(t *testing.T) {
 		s := script{}
 		for at := 63; at < 300; at += 60 {
-			for _, route := range []string{"/a", "/b"} {
-				if at != 183 || route == "/a" {
-					s.post(at, request("a", metric("n", "sum", 1, point(at-60, at, valued(300, "route", route)))))
-				}
+			s.post(at, partOfDeltas("n", at, 60, 0, 100, 3))
+			if at != 183 {
+				s.post(at, partOfDeltas("n", at, 60, 100, 100, 3))
 			}
 		}
 		s.play(300).wantRightOrFlagged(t, 120, "n", 100)
 	})
+}
+
+// A sender whose second route was idle for that minute sends the same bytes, and is flagged too.
+func TestALostPartOfADeltaReportIsFlagged(t *testing.T) {
+	s := script{}
+	for at := 63; at < 300; at += 60 {
+		for _, route := range []string{"/a", "/b"} {
+			if at != 183 || route == "/a" {
+				s.post(at, request("a", metric("n", "sum", 1, point(at-60, at, valued(300, "route", route)))))
+			}
+		}
+	}
+	s.play(300).wantRightOrFlagged(t, 120, "n", 100)
+}
+
+func TestAHistogramWithANewStartAndALowerBucketHasBegunAnew(t *testing.T) {
+	s := script{}
+	for at, c := range map[int][3]int{13: {3, 10, 0}, 23: {3, 20, 0}, 34: {24, 5, 95}} {
+		buckets := fmt.Sprintf(`"count": %d, "explicitBounds": [1], "bucketCounts": [%d, %d]`, c[1]+c[2], c[1], c[2])
+		s.post(at, request("", metric("h", "histogram", 2, point(c[0], at, buckets))))
+	}
+	if total := s.play(50).total("h"); total != 120 {
+		t.Errorf("the epochs add up to %v of 120", total)
+	}
 }
 
 func TestLateGrowthMakesNoEpochTooHigh(t *testing.T) {
