@@ -39,6 +39,9 @@ type setter struct {
 	id     uint64
 }
 
+// unpairedPoint is the times of a series' only point. With them its next point shows an interval that is longer than anyone waits for a newcomer.
+type unpairedPoint struct{ start, at time.Duration }
+
 // setGauge takes a point of a gauge, or of a cumulative sum that may fall.
 func (e *export) setGauge(r reading) {
 	sender := r.resource.sender
@@ -59,6 +62,12 @@ func (e *export) setGauge(r reading) {
 	}
 	e.arrive(s, r)
 	from := s.at
+	if first, had := e.unpaired[r.id]; had && s.at == 0 {
+		delete(e.unpaired, r.id)
+		if relation := (&series{start: first.start, at: first.at}).relate(p); relation >= follows && first.at < p.At {
+			from, how = first.at, relation
+		}
+	}
 	if how < follows && how != shifts {
 		from = e.recentStart(p)
 		sender.feeding = sender.feeding || from == p.At && p.Start != 0

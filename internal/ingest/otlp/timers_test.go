@@ -143,3 +143,20 @@ func TestAnEqualDeltaIsFlaggedWhereWorkersAreKnownToShareTheirDates(t *testing.T
 	epochs.wantRightOrFlagged(t, 10, "n", 200)
 	epochs.wantRight(t, 80, "n", 200)
 }
+
+func TestAGaugeIsHeldAtAnyIntervalUpToAnHour(t *testing.T) {
+	for _, interval := range []int{60, 360, 1800, 3600} {
+		for name, start := range map[string]func(at int) int{"old": func(int) int { return longAgo }, "moving": func(at int) int { return at - interval }} {
+			for _, beside := range []bool{false, true} {
+				t.Run(fmt.Sprint(interval, name, beside), func(t *testing.T) {
+					s, end := script{}, 3*interval
+					s.report("a", 3, end, interval, func(at int) []string { return []string{metric("g", "gauge", 2, point(start(at), at, valued(9000)))} })
+					if beside {
+						s.report("a", 5, end, 10, onlyOldSum)
+					}
+					s.play(end).wantRight(t, interval+10, "g", 9000)
+				})
+			}
+		}
+	}
+}
