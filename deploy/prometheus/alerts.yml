@@ -210,13 +210,18 @@ groups:
       # Present for a metric while a low p99 can be believed: the answer is converged, neither a region nor
       # the hundredth of the nodes that decides p99 has gone missing from it, the fleet has not just shrunk,
       # and no hundredth of the metric's feeders has fallen silent. Their usual share is one that a tenth of the last
-      # hour reached, since nodes with little traffic come and go.
+      # hour reached. Nodes with no observation may only be idle, unless some have lost input.
       - record: metric_kind:peerstat_trusted_coverage:max
         expr: |
           metric_kind:peerstat_coverage:max
           and on (job, fleet) (peerstat_answer_missing_regions == 0 and on (job, instance) peerstat_answer_status{status="converged"} == 1)
           unless metric_kind:peerstat_lost_coverage:max
-          unless metric_kind:peerstat_coverage:max < quantile_over_time(0.9, metric_kind:peerstat_coverage:max[1h]) - 0.009
+          unless (
+            metric_kind:peerstat_coverage:max < quantile_over_time(0.9, metric_kind:peerstat_coverage:max[1h]) - 0.009
+            and on (job, fleet, metric, kind) (
+              metric_kind:peerstat_coverage:max{kind="gauge"} or max_over_time(peerstat_fleet_incomplete_nodes[1h]) > 0
+            )
+          )
           unless on (job, fleet) job:peerstat_shrunk:group
           unless on (job, fleet) job:peerstat_counted_share:max < max_over_time(job:peerstat_counted_share:max[1h]) - 0.009
 

@@ -115,6 +115,23 @@ tests:
         exp_samples: [{labels: '{alertname="PeerstatP99High"}', value: 36}]
       - {eval_time: 21m, expr: ALERTS, exp_samples: []}
 
+  - name: a high p99 keeps firing while the one slow feeder of a distribution is dead
+    interval: 30s
+    input_series: # Its agent has no reading from 5m, and it is back and well at 20m.
+      - {series: 'peerstat_answer_status{instance="a",status="converged"}', values: 1x50}
+      - {series: 'peerstat_answer_missing_regions{instance="a"}', values: 0x50}
+      - {series: 'peerstat_answer_counted_nodes{instance="a"}', values: 100x50}
+      - {series: 'peerstat_answer_expected_nodes{instance="a"}', values: 100x50}
+      - {series: 'peerstat_answer_departed_nodes{instance="a"}', values: 0x50}
+      - {series: 'peerstat_fleet_coverage_ratio{instance="a",metric="latency_ms",kind="distribution"}', values: 1x9 0.99x29 1x10}
+      - {series: 'peerstat_fleet_worst_p99{instance="a",metric="latency_ms",kind="distribution"}', values: 900x9 80x40}
+      - {series: 'peerstat_fleet_incomplete_nodes{instance="a",metric="latency_ms",kind="distribution"}', values: 0x9 1x1 0x38}
+    promql_expr_test:
+      - eval_time: 19m30s
+        expr: sum by (alertname) (count_over_time(ALERTS{alertstate="firing"}[19m45s]))
+        exp_samples: [{labels: '{alertname="PeerstatP99High"}', value: 36}]
+      - {eval_time: 21m, expr: ALERTS, exp_samples: []}
+
   - name: a high p99 on the cut-off side fires though the other side is well
     interval: 30s
     input_series:

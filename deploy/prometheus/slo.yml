@@ -71,8 +71,16 @@ groups:
       - record: instance_slo:burn_rate:3d
         expr: sum_over_time(instance_slo:burn:rate5m[3d]) / (sum_over_time(instance_slo:weight:rate5m[3d]) > 0)
 
+      # The share of the fleet that the totals cover, on the side that has the most.
+      - record: job:peerstat_covered_share:max
+        expr: |
+          max by (job, fleet) (
+            rate(peerstat_answer_coverage_total{job=~"peerstat-slo.*"}[5m]) / (rate(peerstat_answer_epochs_total[5m]) > 0)
+          )
+
       # 2% of a 30-day budget in an hour, or 5% in six. The short windows end the alert soon after the trouble.
-      # Stopping the nodes that fail would end it too, so once it fires it holds while alerts.yml says that the fleet has shrunk.
+      # Losing the nodes that fail would end it too, so once it fires it holds while alerts.yml says that the fleet has shrunk,
+      # or the totals cover a hundredth less of it than they have in the last hour.
       - alert: PeerstatSLOFastBurn
         expr: |
           max by (job, fleet, slo) (
@@ -82,7 +90,10 @@ groups:
           or (
             max by (job, fleet, slo) (max_over_time(instance_slo:burn_rate:5m[2h]))
             and on (job, fleet, slo) ALERTS{alertname="PeerstatSLOFastBurn", alertstate="firing"}
-            and on (job, fleet) job:peerstat_shrunk:group
+            and on (job, fleet) (
+              job:peerstat_shrunk:group
+              or job:peerstat_covered_share:max < max_over_time(job:peerstat_covered_share:max[1h]) - 0.009
+            )
           )
         for: 2m
         labels:

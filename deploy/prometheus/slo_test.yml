@@ -146,3 +146,14 @@ tests:
     promql_expr_test:
       - {eval_time: 305m, expr: 'count_over_time(ALERTS{alertname="PeerstatSLOFastBurn",alertstate="firing"}[59m30s])', exp_samples: [{labels: '{alertname="PeerstatSLOFastBurn",alertstate="firing",job="peerstat-slo",severity="critical",slo="availability"}', value: 60}]}
       - {eval_time: 315m, expr: 'ALERTS{alertname="PeerstatSLOFastBurn"}', exp_samples: []}
+
+  - name: a page holds while the nodes that failed are down, though the nodes that are left do not fail
+    interval: 1m
+    input_series: # A third fail from 4h until they crash, 10 minutes later. They are back and well after 56 minutes.
+      - {series: 'peerstat_answer_coverage_total{job="peerstat-slo",instance="a"}', values: 0+6x250 1504+4x55 1730+6x14}
+      - {series: 'peerstat_fleet_total{job="peerstat-slo",instance="a",metric="requests",status="200"}', values: 0+10000x320}
+      - {series: 'peerstat_fleet_total{job="peerstat-slo",instance="a",metric="requests",status="503"}', values: _x239 0+5000x10 50000x70}
+      - {series: 'peerstat_answer_epochs_total{job="peerstat-slo",instance="a"}', values: 0+6x320}
+    promql_expr_test:
+      - {eval_time: 305m, expr: 'count_over_time(ALERTS{alertname="PeerstatSLOFastBurn",alertstate="firing"}[59m30s])', exp_samples: [{labels: '{alertname="PeerstatSLOFastBurn",alertstate="firing",job="peerstat-slo",severity="critical",slo="availability"}', value: 60}]}
+      - {eval_time: 315m, expr: 'ALERTS{alertname="PeerstatSLOFastBurn"}', exp_samples: []}
