@@ -2,6 +2,7 @@ package prom_test
 
 import (
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"os"
 	"regexp"
@@ -14,6 +15,7 @@ import (
 	"peerstat/api"
 	"peerstat/client"
 	"peerstat/internal/testtool"
+	"peerstat/lab/fleet"
 	"peerstat/lab/fleet/fleettest"
 	"peerstat/lab/scenario"
 )
@@ -79,6 +81,47 @@ func serveRequests(t *testing.T, url string, failing *atomic.Bool) {
 	}()
 }
 
+// refusedLateWrites returns the instances that were held up across a close, and so dropped one of the scenario's writes.
+func refusedLateWrites(f *fleet.Fleet) (instances []string) {
+	for _, p := range f.Record().Processes {
+		if n := len(p.Writes); n == 0 || p.Writes[n-1].For >= int64(n) {
+			instances = append(instances, strings.TrimPrefix(f.URL(p.Node), "http://"))
+		}
+	}
+	return instances
+}
+
+// countedBurst writes 5,000 requests of a new status, and returns that once the readers' final answers have them.
+// An agent that is held up may miss its epoch, and the burst is then made again under another status.
+func countedBurst(t *testing.T, writer string, readers ...string) (status string) {
+	t.Helper()
+	connect := func(url string) *client.Client {
+		agent, err := client.New(client.Config{Address: url})
+		testtool.Must(t, err)
+		t.Cleanup(agent.Close)
+		return agent
+	}
+	next := 429
+	testtool.Within(t, patience, func() (bool, string) {
+		status, next = strconv.Itoa(next), next+1
+		receipt, err := connect(writer).Record(t.Context(), api.Readings{Labels: map[string]string{"status": status}, Counters: map[string]uint64{"requests": 5000}})
+		testtool.Must(t, err)
+		for _, reader := range readers {
+			var a api.Answer
+			agent := connect(reader)
+			testtool.Eventually(t, func() (bool, string) {
+				a, err = agent.Answer(t.Context(), client.Query{Epoch: &receipt.Epoch, Metrics: []string{"requests"}})
+				return a.Final || a.AgeSeconds > 2*a.EpochSeconds && err == nil, fmt.Sprint("the answer is not final: ", err)
+			})
+			if requests := a.Counters["requests"]; !a.Final || a.Covered() < a.Expected || requests.Sum == nil {
+				return false, fmt.Sprintf("no burst's epoch has counted every node: %+v", a)
+			}
+		}
+		return true, ""
+	})
+	return status
+}
+
 func TestObjectivesAndDashboardThroughAPartition(t *testing.T) {
 	t.Parallel()
 	program := testtool.Need(t, "prometheus")
@@ -100,12 +143,12 @@ func TestObjectivesAndDashboardThroughAPartition(t *testing.T) {
 
 	// A healthy fleet has a burn rate, of 0, although no error has ever made a series.
 	server.await(t, `count(instance_slo:burn_rate:3d == 0) == 4`)
-	server.await(t, `absent(ALERTS{alertname=~"PeerstatSLO.*|PeerstatInputDropped"})`)
+	server.await(t, `absent(ALERTS{alertname=~"PeerstatSLO.*|PeerstatInputDropped"} unless ALERTS{reason="http_wrong_epoch", instance=~%q})`,
+		strings.Join(refusedLateWrites(f), "|"))
 
 	// One first burst, in one epoch, is whole in what Prometheus stores.
-	post(f.URL(2)+"/v1/readings", `{"labels": {"status": "429"}, "counters": {"requests": 5000}}`)
+	burst := fmt.Sprintf(`peerstat_fleet_total{metric="requests", status="%s"}`, countedBurst(t, f.URL(2), f.URL(near), f.URL(far)))
 	post(f.URL(near)+"/v1/readings", `not JSON`)
-	const burst = `peerstat_fleet_total{metric="requests", status="429"}`
 	server.await(t, `count(%s - min_over_time(%[1]s[5m]) == 5000) == 2`, burst)
 	server.await(t, `ALERTS{alertname="PeerstatInputDropped", alertstate="firing", reason="http_bad_readings"}`)
 	everyPanelShows()
