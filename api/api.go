@@ -72,8 +72,10 @@ type Receipt struct {
 	// Counted is false when the node knows that the write will reach no answer, and Reason then says why.
 	Counted bool   `json:"counted"`
 	Reason  string `json:"reason,omitempty"`
-	// Boot tells the agent's process from its others. Only a write with a Promise gets it.
+	// Only a write with a Promise gets these two. Boot tells the agent's process from its others.
 	Boot uint32 `json:"boot,omitzero"`
+	// LeftOut is the last epoch whose final answer may lack that process, as after a pause or a cut.
+	LeftOut int64 `json:"left_out,omitzero"`
 }
 
 // Exit is the last word of a process that has stopped or left. One that crashes has none.

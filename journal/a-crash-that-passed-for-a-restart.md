@@ -8,7 +8,10 @@ The next process cannot be asked: it may have no saved state, or never start. A 
 So the follower keeps `GET /v1/exit` open, which the agent answers as its last act, and its receipts name the process. Lines are safe once that process has outlived their answer's deadline, or has said that it handed everything over.
 If it is replaced, or is unreachable at the follower's end, with neither, the follower warns and exits with 1. A request that a proxy cuts is begun again, and raises no doubt.
 
-**The cost.** One more route, one more field in the receipts of writes with a promise, and an idle connection for each follower. An agent with no peer saves its readings at a stop, and they count if it is back in time with that state.
+A tester then found the same after a pause or a cut of 9 s, which the process outlives. So a receipt also names the last epoch in which no total of half the fleet is known to count the node.
+That includes epochs in which most of the fleet was down, which the node cannot tell from a cut.
+
+**The cost.** One more route, two more fields in the receipts of writes with a promise, and an idle connection for each follower. An agent with no peer saves its readings at a stop, and they count if it is back in time with that state.
 The follower cannot see whether it was, and exits with 1. With an agent of 78fb152 it behaves as before.
 
-**Test.** `TestAFollowerFailsIfItsAgentEndedWithLinesInHand`.
+**Tests.** `TestAFollowerFailsIfItsAgentEndedWithLinesInHand` and `TestAFollowerFailsIfItsAgentSleptThroughItsLinesEpoch`.

@@ -151,7 +151,7 @@ func (p *process) write(epoch int64, fields string) {
 	}
 }
 
-// withoutBoot returns a receipt without the process's number, which that of a write with a promise must have.
+// withoutBoot returns a receipt without what only that of a write with a promise has.
 func (p *process) withoutBoot(write, receipt string) string {
 	p.t.Helper()
 	if !strings.Contains(write, `"promise"`) {
@@ -161,7 +161,7 @@ func (p *process) withoutBoot(write, receipt string) string {
 	if !found {
 		p.t.Errorf("the receipt %s does not name the process", receipt)
 	}
-	return before + after
+	return before + regexp.MustCompile(`^,"left_out":\d+`).ReplaceAllString(after, "")
 }
 
 // final returns an epoch's answer after its deadline.

@@ -1,6 +1,8 @@
 package agent
 
 import (
+	"slices"
+
 	"peerstat/api"
 	"peerstat/internal/base/clock"
 	"peerstat/internal/figures/summary"
@@ -17,13 +19,18 @@ func (a *Agent) Record(epoch *int64, batches ...*summary.Batch) (api.Receipt, er
 		prepared = a.condense(prepared)
 	}
 	var receipt node.Receipt
+	var out api.Receipt
 	a.drive(func(now clock.Time) {
 		receipt, err = a.node.Record(now, epoch, prepared...)
 		if err == nil {
 			a.keepPromises(now, batches)
 		}
+		if slices.ContainsFunc(batches, func(b *summary.Batch) bool { return b.Promise != nil }) {
+			out.Boot, out.LeftOut = a.boot, a.node.LeftOut()
+		}
 	})
-	return api.Receipt{Epoch: receipt.Epoch, Counted: receipt.Counted, Reason: receipt.Reason}, err
+	out.Epoch, out.Counted, out.Reason = receipt.Epoch, receipt.Counted, receipt.Reason
+	return out, err
 }
 
 // prepare returns the batches prepared and with the agent's own labels, and leaves them unchanged. It needs no mutex.

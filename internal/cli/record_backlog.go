@@ -117,7 +117,7 @@ func (s *lineStream) beat(ctx context.Context, promise bool) {
 		s.taken(0)
 	case untaken(err):
 		s.wait(err)
-	default:
+	case !errors.Is(err, errHeldUp): // That loses no line, and the broken promise flags its epoch.
 		s.fail(0, err)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"peerstat/api"
@@ -17,12 +18,12 @@ const (
 	exitGrace = time.Second
 )
 
-// custody is what one process of the agent has confirmed. A crash loses it until its epoch's answer is final.
+// custody is what one process of the agent has confirmed. A crash, a pause or a cut can lose it until its epoch's answer is final.
 type custody struct {
 	// boot is zero for an agent that is too old to say how it ends.
 	boot uint32
-	// final is when the last confirmed line is in a final answer. It is zero once the process has outlived that.
-	final time.Time
+	// epochs have confirmed lines, and no final answer yet. The oldest is first.
+	epochs []int64
 	// exits has the last words of the agent's processes.
 	exits chan api.Exit
 }
@@ -52,24 +53,31 @@ func (s *lineStream) confirmed(p parcel, sent time.Time, receipt api.Receipt) {
 		s.agentEnded()
 		c.boot = receipt.Boot
 	}
-	switch {
-	case p.numbers > 0 && receipt.Counted && c.boot != 0:
-		c.final = time.Unix(0, int64(s.epochs.Deadline(receipt.Epoch)))
-	case sent.After(c.final):
-		c.final = time.Time{}
+	if len(c.epochs) > 0 && c.epochs[0] <= receipt.LeftOut {
+		s.missConfirmed(errors.New("was then paused or cut off, so that the fleet's answer may lack it"))
 	}
+	c.epochs = slices.DeleteFunc(c.epochs, func(epoch int64) bool {
+		return epoch <= receipt.LeftOut || sent.UnixNano() > int64(s.epochs.Deadline(epoch))
+	})
+	if p.numbers > 0 && receipt.Counted && c.boot != 0 && !slices.Contains(c.epochs, receipt.Epoch) {
+		c.epochs = append(c.epochs, receipt.Epoch)
+	}
+}
+
+func (s *lineStream) missConfirmed(cause error) {
+	s.missed = fmt.Sprintf("the agent confirmed some, and %v", cause)
+	s.name("lines may have been missed: %s", s.missed)
 }
 
 // agentEnded accounts for the lines that were in the custody of a process which has gone.
 func (s *lineStream) agentEnded() {
 	c := &s.custody
-	if c.final.IsZero() {
+	if len(c.epochs) == 0 {
 		return
 	}
-	c.final = time.Time{}
+	c.epochs = nil
 	if err := c.handedOver(); err != nil {
-		s.missed = fmt.Sprintf("the agent confirmed some, and %v", err)
-		s.warnf("lines may have been missed: %s", s.missed)
+		s.missConfirmed(err)
 	}
 }
 

@@ -187,3 +187,24 @@ func TestAFollowerFailsIfItsAgentEndedWithLinesInHand(t *testing.T) {
 		})
 	}
 }
+
+func TestAFollowerFailsIfItsAgentSleptThroughItsLinesEpoch(t *testing.T) {
+	t.Parallel()
+	const length = 3 * time.Second
+	stays := startAgent(t, "stays", "fra", "--epoch", "3s")
+	startAgent(t, "third", "fra", "--epoch", "3s", "--join", stays.bind)
+	a := startAgent(t, "edge", "fra", "--epoch", "3s", "--join", stays.bind)
+	a.awaitCount(t, 3, 3)
+	feeder, log := a.startFeeder(t, "ms")
+	time.Sleep(time.Until(time.Now().Truncate(length).Add(length + 200*time.Millisecond)))
+	_, _ = io.WriteString(log, "1000\n")
+	time.Sleep(time.Second) // in which the agent takes the line
+	a.Pause(t)
+	time.Sleep(5 * length / 2)
+	a.Signal(t, syscall.SIGCONT)
+	feeder.Await(t, "paused or cut off")
+	log.Close()
+	if code := feeder.ExitCode(t); code != 1 {
+		t.Errorf("exit status %d:\n%s", code, feeder.Text())
+	}
+}

@@ -47,6 +47,11 @@ func (a *Attendance) Paused(first, last int64) {
 // missed reports whether a total of so many nodes seems to lack this one. A total that has it may have been revised since, but not doubled.
 func (a *Attendance) missed(epoch int64, counted int) bool { return 2*a.of(epoch).among <= counted }
 
+// AmongHalf reports whether a total of at least half of so many nodes is known to count this one.
+func (a *Attendance) AmongHalf(epoch int64, expected int) bool {
+	return 2*a.of(epoch).among >= max(expected, 1)
+}
+
 // MissedForPause reports whether the process was paused at an epoch's close, and is not in its total of about so many nodes.
 func (a *Attendance) MissedForPause(epoch int64, counted int) bool {
 	return a.of(epoch).paused && a.missed(epoch, counted)

@@ -42,9 +42,6 @@ func (s *Server) record(w http.ResponseWriter, body []byte) {
 	wrong, misdated := errors.AsType[*node.WrongEpochError](err)
 	switch {
 	case err == nil:
-		if writes.promised() {
-			receipt.Boot = s.agent.Boot()
-		}
 		reply(w, http.StatusOK, receipt)
 	case misdated:
 		// A feeder that makes promises writes again or flags what it loses, so this is no drop.
