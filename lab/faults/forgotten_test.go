@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"peerstat/internal/protocol/recall"
+	"peerstat/internal/testtool"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
 )
@@ -49,5 +50,18 @@ func TestACrashedNodeIsListedWhileAnotherIsReplaced(t *testing.T) {
 				t.Errorf("in epoch %d, %v are listed as silent", epoch, listed)
 			}
 		}
+	})
+}
+
+func TestForgettingACrashedNodeLeavesTheDepartedOnes(t *testing.T) {
+	each(t, map[string]int64{"they have departed": 12, "they are still expected": 6}, func(t *testing.T, epoch int64) {
+		f, rest, stopped := unfed(t, 12), span(0, 6), span(7, 12)
+		f.until(f.midway(3))
+		f.stop(stopped...)
+		f.until(f.midway(epoch - 2))
+		f.Kill(6)
+		f.until(f.midway(epoch))
+		testtool.Must(t, f.forget(0, 0, 6))
+		f.wantDeparted(epoch+4, rest, stopped)
 	})
 }

@@ -62,6 +62,21 @@ func (p peaks) less(nodes int) peaks {
 	return p
 }
 
+// peaksAt returns a row's peaks once an operator has lowered it to a count. The nodes that had departed still have, unless the
+// whole region is given up, and so have those whose stops were yet to be applied.
+func (r *row) peaksAt(nodes int, closed int64) peaks {
+	if nodes == 0 {
+		return nil
+	}
+	_, stopped := r.gone(closed + 1)
+	stopped = min(stopped, r.expected(closed)-nodes)
+	p := r.peaks.less(r.nodes - nodes - stopped)
+	if stopped > 0 {
+		p = p.with(peak{closed, nodes + stopped})
+	}
+	return p
+}
+
 // compare orders two accounts of one count, so that every ledger keeps the same.
 func (p peaks) compare(other peaks) int {
 	return slices.CompareFunc(p, other, func(a, b peak) int { return cmp.Or(cmp.Compare(a.nodes, b.nodes), cmp.Compare(a.epoch, b.epoch)) })
