@@ -41,7 +41,7 @@ func counted(name string, n int) total.Region { return total.Region{Name: name, 
 func merged(ledgers ...*Ledger) *Ledger {
 	sum := New(epochs)
 	for _, l := range ledgers {
-		sum.read(wire.NewReader(l.Save(nil)), epochs.Open(first))
+		sum.read(wire.NewReader(l.Save(nil)), epochs.Open(first+hour))
 		sum.Advance(max(sum.closed, l.closed), nil)
 	}
 	return sum

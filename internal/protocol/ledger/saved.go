@@ -73,10 +73,6 @@ func (l *Ledger) RestoreFormat1(r *wire.Reader, wall time.Duration) (fallen bool
 func (l *Ledger) restoreUndated(r *wire.Reader, seeded bool, wall time.Duration, read func(*wire.Reader) row) (fallen bool) {
 	l.mergeRows(r, seeded, wall, func(r *wire.Reader) row {
 		saved := withoutStops(read(r))
-		// Epochs that were numbered under a shorter length would not come for centuries.
-		if len(saved.changes) > 0 && saved.changes[0].epoch > l.epochs.At(wall)+maxChanges {
-			saved.nodes, saved.changes, saved.returned = saved.expected(maxEpoch), nil, 0
-		}
 		fallen = fallen || saved.date > 0
 		if saved.nodes > 0 {
 			saved.date = 0
