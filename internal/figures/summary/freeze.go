@@ -16,7 +16,7 @@ type Origin struct {
 	Epoch   int64
 	Leaving bool
 	// Stopping says that the process stops cleanly before the close. It is then
-	// incomplete on all its metrics but gauges, those of the previous epoch too, and on a gauge with fewer series than then.
+	// incomplete on all its metrics but gauges, those of the previous epoch too, and on a gauge that lacked series then or has fewer now.
 	Stopping bool
 	// Clones is how many other processes are known to use the node's identity.
 	Clones int
@@ -106,7 +106,7 @@ func (r *Readings) flagUnfinished(epoch int64) {
 		case e.last != epoch-1:
 		case e.Kind != Gauge && t == nil:
 			r.admit(e.Key)
-		case e.Kind == Gauge && t != nil && len(t.cells) < e.series:
+		case e.Kind == Gauge && t != nil && (len(t.cells) < e.series || e.incomplete):
 			t.incomplete = true
 		}
 	}
@@ -125,12 +125,12 @@ func (r *Readings) flagAll(epoch int64) {
 	}
 }
 
-// noteSeries tells the Roster how many series each gauge has.
+// noteSeries tells the Roster how many series each gauge has, and whether it lacks some.
 func (r *Readings) noteSeries() {
 	for i := range r.Roster.entries {
 		e := &r.Roster.entries[i]
 		if t := r.tallies[e.Key]; e.Kind == Gauge && t != nil {
-			e.series = len(t.cells)
+			e.series, e.incomplete = len(t.cells), t.incomplete
 		}
 	}
 }

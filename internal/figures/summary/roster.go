@@ -19,6 +19,8 @@ type rosterEntry struct {
 	Key
 	first, last int64 // epochs in which it was reported
 	series      int   // that a gauge had in the last
+	// incomplete is set if that gauge lacked some then.
+	incomplete bool
 }
 
 // A name that was reported in one epoch only may be a stray, so it is soon forgotten.
