@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"net/netip"
 	"strings"
 	"sync"
 	"time"
@@ -50,6 +51,8 @@ type host struct {
 	DropLabels relabel.Patterns
 	// Checking is set for --check. Then ctx has ended already, and another agent may hold the ports.
 	Checking bool
+	// Bind is the address that gossip has taken.
+	Bind netip.AddrPort
 }
 
 // heirs passes a feeder's state from one process of the node to the next.
@@ -89,11 +92,10 @@ func statsdAddon(flags *pflag.FlagSet) starter {
 		if *address == "" {
 			return nil
 		}
-		if h.Checking {
-			*address = anyPort(*address, false)
-		}
 		keepDraining()
-		listener, err := statsd.Listen(statsd.Config{Address: *address, Epoch: h.Epoch, Rules: rules(h), Signs: signs}, h.Sink)
+		listener, err := besideRunning(h.Checking && !strings.HasSuffix(*address, fmt.Sprint(":", h.Bind.Port())), func() (*statsd.Listener, error) {
+			return statsd.Listen(statsd.Config{Address: *address, Epoch: h.Epoch, Rules: rules(h), Signs: signs}, h.Sink)
+		}, func() { *address = anyPort(*address, false) })
 		if err != nil {
 			return fmt.Errorf("--statsd: %w", err)
 		}

@@ -156,8 +156,8 @@ func stateHome() string {
 	return filepath.Join(home, "peerstat")
 }
 
-// run starts the agent and runs it. A check is the same start on other ports and with no saved
-// state, so it refuses whatever the start would. It ends before anything is sent or served.
+// run starts the agent and runs it. A check is the same start with no saved state, and on other ports
+// if its own are in use, so it refuses whatever the start would. It ends before anything is sent or served.
 func (o *agentOptions) run(ctx context.Context, log *slog.Logger) (err error) {
 	hangups := hangup.Signals()
 	signal.Ignore(syscall.SIGPIPE) // the node outlives whatever reads its log
@@ -173,7 +173,7 @@ func (o *agentOptions) run(ctx context.Context, log *slog.Logger) (err error) {
 		}
 	}
 	if o.check {
-		cfg.Bind, cfg.DataDir, cfg.StateHome = anyPort(cfg.Bind, true), "", ""
+		cfg.DataDir, cfg.StateHome = "", ""
 	}
 	var leavers []func()
 	cfg.BeforeLeave = func() {
@@ -181,7 +181,7 @@ func (o *agentOptions) run(ctx context.Context, log *slog.Logger) (err error) {
 			leave()
 		}
 	}
-	node, err := agent.New(ctx, cfg)
+	node, err := besideRunning(o.check, func() (*agent.Agent, error) { return agent.New(ctx, cfg) }, func() { cfg.Bind = anyPort(cfg.Bind, true) })
 	if err != nil {
 		return err
 	}
@@ -201,7 +201,7 @@ func (o *agentOptions) run(ctx context.Context, log *slog.Logger) (err error) {
 	var feeders sync.WaitGroup
 	h := host{
 		Sink: node, Source: view, Heirs: node, Epoch: cfg.Epoch, Log: log, Mux: server.Mux,
-		Feeders: &feeders, Leavers: &leavers, DropLabels: o.dropLabels, Checking: o.check,
+		Feeders: &feeders, Leavers: &leavers, DropLabels: o.dropLabels, Checking: o.check, Bind: bind,
 	}
 	if o.check {
 		cancel()
@@ -252,13 +252,9 @@ func (o *agentOptions) run(ctx context.Context, log *slog.Logger) (err error) {
 }
 
 func (o *agentOptions) listen(node *agent.Agent, view *render.View, log *slog.Logger) (*httpapi.Server, error) {
-	if o.check {
-		elsewhere := o.http
-		elsewhere.Address, elsewhere.SecureAddress = anyPort(o.http.Address, false), anyPort(o.http.SecureAddress, false)
-		// If that fails, so does the real address, and its error names the right port.
-		if server, err := httpapi.Listen(elsewhere, node, view, log); err == nil {
-			return server, nil
-		}
-	}
-	return httpapi.Listen(o.http, node, view, log)
+	return besideRunning(o.check && o.http.Address != o.http.SecureAddress,
+		func() (*httpapi.Server, error) { return httpapi.Listen(o.http, node, view, log) },
+		func() {
+			o.http.Address, o.http.SecureAddress = anyPort(o.http.Address, false), anyPort(o.http.SecureAddress, false)
+		})
 }

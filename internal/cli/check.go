@@ -1,12 +1,24 @@
 package cli
 
 import (
+	"errors"
 	"net"
 	"net/netip"
 	"regexp"
 	"strconv"
 	"strings"
+	"syscall"
 )
+
+// besideRunning opens something at its own ports. In a check, if they are in use, it does so again once elsewhere has changed them.
+func besideRunning[T any](checking bool, open func() (T, error), elsewhere func()) (T, error) {
+	opened, err := open()
+	if checking && errors.Is(err, syscall.EADDRINUSE) {
+		elsewhere()
+		return open()
+	}
+	return opened, err
+}
 
 // anyPort returns an address with port 0 in place of its own, which a running agent holds. An
 // address that may leave its port out gains one. One that is malformed stays so, for its reader to refuse.

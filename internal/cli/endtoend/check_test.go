@@ -14,11 +14,12 @@ func TestACheckRefusesWhateverTheStartWould(t *testing.T) {
 		p := testtool.Start(t, exec.Command(binary, strings.Fields("agent --key-file "+keyFile+" --bind 127.0.0.1:0 --http 127.0.0.1:0 "+flags)...))
 		return p.ExitCode(t), p.Text()
 	}
+	free := testtool.LastingAddress(t)
 	for _, flags := range []string{
 		"--scrape http://127.0.0.1:1 --scrape-counter rate(n[1m])", "--scrape-gauge n", "--scrape localhost:1 --scrape-gauge n",
 		"--statsd 8125", "--statsd 127.0.0.1:99999", "--epoch 5ms", "--expect -1", "--region=", "--join 7479", "--bind 7479", "--bind 127.0.0.1:x",
 		"--advertise 0.0.0.0", "--http 127.0.0.1", "--http 0.0.0.0:7480", "--http https://127.0.0.1:7480", "--tls-key " + keyFile, "--log-level loud",
-		"--https 127.0.0.1:7443",
+		"--https 127.0.0.1:7443", "--bind " + free + " --statsd " + free, "--bind " + free + "/", "--statsd " + free + "/",
 	} {
 		startCode, start := run(flags)
 		checkCode, check := run(flags + " --check")

@@ -17,12 +17,16 @@ const (
 	missedWait = 3 * time.Second
 	// maxMissed is an hour of the usual epochs. A longer gap is more likely a step of the clock.
 	maxMissed = 360
+	// inFlight is how many epochs' results may come out of order.
+	inFlight = 2
 )
 
 // heardEpochs are those of which a stream's feed has said anything: all to upTo, and some beyond.
 type heardEpochs struct {
 	upTo   int64
 	beyond map[int64]bool
+	// vouched is upTo as of the last answer with figures. The node's clock may have been ahead since.
+	vouched int64
 }
 
 // passedOver notes a result, and returns the earlier epochs that have ended without one.
@@ -32,6 +36,13 @@ func (h *heardEpochs) passedOver(r agent.Result) (missed []int64) {
 	if r.Total == nil {
 		ended++
 	}
+	switch {
+	case r.Total == nil && ended-h.upTo > maxMissed: // Only an answer shows that so much time has passed.
+		return nil
+	case r.Epoch < h.upTo-inFlight: // The clock has gone back.
+		h.upTo = min(h.vouched, ended)
+		clear(h.beyond)
+	}
 	h.beyond[r.Epoch] = true
 	for epoch := max(h.upTo, ended-maxMissed) + 1; epoch <= ended; epoch++ {
 		if !h.beyond[epoch] {
@@ -39,6 +50,9 @@ func (h *heardEpochs) passedOver(r agent.Result) (missed []int64) {
 		}
 	}
 	h.upTo = max(h.upTo, ended)
+	if r.Total != nil {
+		h.vouched = h.upTo
+	}
 	maps.DeleteFunc(h.beyond, func(epoch int64, _ bool) bool { return epoch <= h.upTo })
 	return missed
 }

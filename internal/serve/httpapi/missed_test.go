@@ -26,6 +26,14 @@ func TestOnlyEpochsThatEndedUnheardArePassedOver(t *testing.T) {
 		{17, false, []int64{14, 15, 16}},
 		{20, true, []int64{18}},
 		{21, true, []int64{19}},
+		{22, true, nil},
+		{2000, false, nil}, // The node's clock is far ahead,
+		{26, true, []int64{23, 24}},
+		{25, false, nil},
+		{27, true, nil},
+		{35, false, []int64{28, 29, 30, 31, 32, 33, 34}}, // and then a little.
+		{30, true, []int64{26, 27, 28}},
+		{33, true, []int64{29, 31}},
 	} {
 		var r agent.Result
 		r.Epoch = step.epoch

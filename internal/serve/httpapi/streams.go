@@ -43,7 +43,8 @@ func (s *Server) watch(w http.ResponseWriter, r *http.Request) {
 	if r.Method == http.MethodHead {
 		return
 	}
-	heard := heardEpochs{upTo: s.agent.Latest().Epoch, beyond: map[int64]bool{}}
+	latest := s.agent.Latest().Epoch
+	heard := heardEpochs{upTo: latest, vouched: latest, beyond: map[int64]bool{}}
 	feed := s.agent.Watch(q.Candidates())
 	defer feed.Close()
 	beats := time.NewTicker(heartbeat)
