@@ -1,7 +1,6 @@
 package faults
 
 import (
-	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -97,19 +96,7 @@ func TestWindowsOutliveADeployAndAScaleInOnBusyHosts(t *testing.T) {
 	o.CounterSeries = scenario.UsualSeries
 	s := inRegions(t, o, 70, 24, 16, 12, 10, 6, 5, 3, 2, 1, 1)
 	const deploy, scaleIn, last = 5, 11, 14
-	rng, calendar := rand.New(rand.NewPCG(s.Seed, 1)), s.Calendar()
-	for m := range s.Nodes {
-		at := calendar.Open(deploy) + time.Duration(rng.Int64N(int64(45*time.Second)))
-		s.Add(scenario.Event{At: at, Action: scenario.Stop, Node: m})
-		// A start is ignored while the old process runs, and on busy hosts a stop may take twice as long.
-		for wait := 200 * ms; wait <= 2*scenario.StopWithin; wait += 200 * ms {
-			s.Add(scenario.Event{At: at + wait, Action: scenario.Start, Node: m, Disk: scenario.SameDisk, DiskOf: m})
-		}
-		if m%2 == 0 {
-			at = calendar.Open(scaleIn) + 2*time.Second + time.Duration(rng.Int64N(int64(5*time.Second)))
-			s.Add(scenario.Event{At: at, Action: scenario.Stop, Node: m})
-		}
-	}
+	deployAndScaleIn(s, s.Calendar().Open(deploy), scaleIn, 2*scenario.StopWithin) // on busy hosts a stop may take twice as long
 	f := start(t, s)
 	f.until(f.Open(scaleIn))
 	for m := range s.Nodes {

@@ -223,3 +223,16 @@ func TestATransferThatCannotBePaidForWaitsAndIsNotTakenForUnanswered(t *testing.
 	}
 	n.wantDelivered(transfer, body, time.Second)
 }
+
+func TestAsksAboutThePastLeaveTheReserveToOthers(t *testing.T) {
+	n := newNetwork(t, ipv4)
+	n.fate = lost
+	n.starve(100*ms, 3)
+	asks := 0
+	for ; n.a.Send(n.b.self, KindAsk, nil); asks++ {
+		n.a.Flush()
+	}
+	if others := n.flood(n.b); asks != reserveRate.burst || others != reserveRate.burst {
+		t.Errorf("a late node sent %d asks, and then %d other datagrams", asks, others)
+	}
+}

@@ -182,3 +182,23 @@ func TestANodeDoesNotTakeItsOwnPauseForQueueing(t *testing.T) {
 		t.Errorf("queueing is %v, and the timeout %v", n.a.Queueing(), n.a.Timeout(n.b.self))
 	}
 }
+
+// Each reader that has its layer serves others, so a few that finish early are worth more than all finishing late.
+func TestACrowdOfLongMessagesOnALinkThatQueuesArrivesOneByOne(t *testing.T) {
+	n := newNetwork(t, ipv4)
+	var peers []*end
+	for range 4 * crowd {
+		peers = append(peers, n.add("fra"))
+	}
+	n.fate = n.path(10*ms, 0, 2)
+	n.warm(peers...)
+	body := n.message(100_000)
+	for _, p := range peers {
+		n.a.Deliver(p.self, KindLayer, body, Bulk, n.now.Mono+time.Minute)
+	}
+	// The link carries half of them in 6.4 s.
+	n.run(8 * time.Second)
+	if served := slices.DeleteFunc(peers, func(p *end) bool { return len(p.got) == 0 }); len(served) < crowd {
+		t.Errorf("%d have arrived", len(served))
+	}
+}

@@ -58,12 +58,14 @@ func (e *Endpoint) mayBeQueued(t *Transfer) bool {
 	return t.first && e.now.Mono < t.channel.askedAt+2*longestRoundTrip
 }
 
-// precedence is higher for the paced transfers that go first.
+// precedence is higher for the paced transfers that go first. A layer has a deadline, which a record of the past has not.
 func (t *Transfer) precedence() int {
 	switch {
 	case t.first:
-		return 2
+		return 3
 	case t.pace != Bulk:
+		return 2
+	case t.kind == KindLayer:
 		return 1
 	}
 	return 0

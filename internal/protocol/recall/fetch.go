@@ -234,7 +234,7 @@ func (f *fetch) enter() {
 	hedge = func() {
 		switch {
 		case f.finished || len(f.entrances) != left:
-		case c.toward == nil && !c.failed || sv.replyArriving(e.ID.Region):
+		case c.toward == nil && !c.failed || sv.backlogged() || sv.replyArriving(e.ID.Region):
 			sv.After(hedgeAfter, hedge)
 		case left > 0:
 			f.enter()

@@ -68,7 +68,7 @@ func (f *fetch) askProxies() {
 	if p.open > 0 {
 		rounds-- // The last is kept for when all have failed.
 	}
-	if p.rounds >= rounds || len(silent) == 0 || f.found || f.finished || sv.Starved || sv.Now.Mono >= f.started+proxiesFor {
+	if p.rounds >= rounds || len(silent) == 0 || f.found || f.finished || sv.Link.Starved() || sv.backlogged() || sv.Now.Mono >= f.started+proxiesFor {
 		return
 	}
 	var chosen []member.Contact
@@ -109,7 +109,7 @@ func (sv *Service) serveFetch(q request) {
 	if !known {
 		e, known = sv.Archive.Get(y.epoch)
 	}
-	if !known || sv.Starved || sv.retiring {
+	if !known || sv.Link.Starved() || sv.backlogged() || sv.retiring {
 		q.decline()
 		return
 	}

@@ -42,7 +42,7 @@ type walk struct {
 	service            *Service
 	candidates, guides []*candidate
 	steps              int
-	finished           bool
+	paused, finished   bool
 }
 
 // candidate is a node that a walk has heard of.
@@ -113,13 +113,16 @@ func (w *walk) step() {
 			slow++
 		case l.asked:
 			waiting++
+		case mayAsk && w.service.backlogged():
+			waiting++
+			w.pause()
 		case mayAsk:
 			w.ask(l)
 			waiting++
 		}
 	}
 	lost := !slices.ContainsFunc(w.candidates, func(l *candidate) bool { return l.replied })
-	if lost && mayAsk && waiting == 0 {
+	if lost && mayAsk && waiting == 0 && !w.service.backlogged() {
 		w.askGuides()
 	}
 	guided := lost && slices.ContainsFunc(w.guides, (*candidate).open)
@@ -128,6 +131,17 @@ func (w *walk) step() {
 	}
 	w.finished = true
 	w.done(nearest)
+}
+
+// pause has the walk go on once the node's other asks may have left.
+func (w *walk) pause() {
+	if !w.paused {
+		w.paused = true
+		w.service.After(hedgeAfter, func() {
+			w.paused = false
+			w.step()
+		})
+	}
 }
 
 // askGuides asks nodes outside the region for a way in, since the node's own contacts there have failed.

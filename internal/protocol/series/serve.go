@@ -97,7 +97,7 @@ func (s *Store) route(l *layer, q request, avoid link.Peer) {
 	expects := holds || q.mode != held && s.fetching(l, q.mask) != nil
 	other, known := l.readerOf(q, avoid)
 	switch up := s.upstream(l); {
-	case expects && (!known || q.mode == through || l.affords(q)):
+	case expects && (!known || (q.mode == through || l.affords(q)) && !s.swamped(l, q)):
 		s.promise(l, q)
 	case known && (expects || q.mode == shared):
 		q.mode = shared
@@ -120,15 +120,28 @@ func (l *layer) cost(m mask) int {
 	return size*min(bits.OnesCount64(uint64(m)), 4)/4 + requestCost
 }
 
-func (l *layer) affords(q request) bool {
-	served := 0
+// served counts the readers that have been promised all that a request wants.
+func (l *layer) served(q request) (n int) {
 	for _, r := range l.readers {
 		if r.served && r.mask.covers(q.mask) {
-			served++
+			n++
 		}
 	}
+	return n
+}
+
+// swamped reports whether a further reader would only delay those that the node has, who can serve it sooner.
+func (s *Store) swamped(l *layer, q request) bool {
+	owed := 0
+	for _, c := range s.clients {
+		owed += c.charged
+	}
+	return s.host.Link.Behind() && owed > budget && l.served(q) >= leastServed
+}
+
+func (l *layer) affords(q request) bool {
 	spent := l.stripe.epoch.spent + l.cost(q.mask)
-	return served < leastServed || spent <= budget || q.mode == held && spent <= retryBudget
+	return l.served(q) < leastServed || spent <= budget || q.mode == held && spent <= retryBudget
 }
 
 // readerOf picks another node that has asked for all that q does: one of the same region if there
