@@ -129,6 +129,19 @@ func TestASeedSaysWhyItOpensNothing(t *testing.T) {
 	eventually(t, "a true peer ends the suspicion", func() bool { return len(seed.status().Problems) == 0 })
 }
 
+// They hear each other, so neither lacks a peer.
+func TestTwoNodesWithTheWrongKeySaySo(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 0)
+	seeds := []string{testtool.LastingAddress(t), testtool.LastingAddress(t), testtool.LastingAddress(t)}
+	odd := []string{"--key-file", writeFile(t, seal.NewKey()), "--join", strings.Join(seeds, ",")}
+	first := n.add(append(odd, "--bind", seeds[0])...)
+	n.add(odd...)
+	eventually(t, "they meet", func() bool { return first.status().Joined })
+	n.start("--bind", seeds[1], "--join", seeds[0])
+	eventually(t, "the node notices", func() bool { return first.has("wrong_key") })
+}
+
 func TestBadStartsNameTheCause(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t, 0)

@@ -20,6 +20,7 @@ type outgrown struct {
 	// backups are from before it grew. Saved and born are what each machine's next process is started with.
 	backups, saved map[int][]byte
 	born           map[int]time.Duration
+	expect         int
 }
 
 func outgrow(t *testing.T) *outgrown {
@@ -28,7 +29,9 @@ func outgrow(t *testing.T) *outgrown {
 		s.Nodes[m].Spare = true
 	}
 	o := &outgrown{first: span(0, 5), backups: map[int][]byte{}, saved: map[int][]byte{}, born: map[int]time.Duration{}}
-	o.fleet = startWith(t, s, sim.Options{Unfed: true, Configure: func(m int, cfg *node.Config) { cfg.Saved, cfg.SavedBorn = o.saved[m], o.born[m] }})
+	o.fleet = startWith(t, s, sim.Options{Unfed: true, Configure: func(m int, cfg *node.Config) {
+		cfg.Saved, cfg.SavedBorn, cfg.Expect = o.saved[m], o.born[m], o.expect
+	}})
 	o.wantWhole(3, o.first)
 	for _, m := range o.first {
 		o.backups[m] = o.save(m)
@@ -85,6 +88,15 @@ func TestAnOperatorCanVouchForCopiedState(t *testing.T) {
 	o.wantDoubt(11, o.first, "forget --seeds")
 	o.With(3, func(n *node.Node, now clock.Time) { testtool.Must(t, n.ForgetSeeds(now)) })
 	o.wantWhole(14, o.first)
+}
+
+func TestExpectOverrulesCopiedStateWithASeedDown(t *testing.T) {
+	t.Parallel()
+	o := outgrow(t)
+	o.Kill(2)
+	o.first, o.expect = without(o.first, 2), 4
+	o.restore(true)
+	o.wantWhole(11, o.first)
 }
 
 // These five get the very inputs of a fleet that never grew, and was restarted as a whole.

@@ -109,8 +109,10 @@ func (n *Node) stepProblems() {
 		switch p.Code {
 		case ProblemClock:
 			return !n.time.doubted() && !n.adrift()
-		case ProblemNoPeers, ProblemUnreachable, ProblemEpochLength:
+		case ProblemNoPeers, ProblemUnreachable:
 			return n.contacts.Rounds() == 0
+		case ProblemEpochLength:
+			return n.contacts.Rounds() == 0 && !n.apart()
 		case ProblemClash:
 			return n.clones.count() == 0
 		}
@@ -146,8 +148,19 @@ func (n *Node) adriftMessage() string {
 		aheadOrBehind(n.anchor.drift(n.now)))
 }
 
+// Apart reports whether the node has had time to be counted with a majority, and lately has not been.
+// The peers that it hears may then only share its mistake.
+func (n *Node) Apart(now clock.Time) bool {
+	n.catchUp(now)
+	return n.apart()
+}
+
+func (n *Node) apart() bool {
+	return !n.vouched() && n.now.Mono > n.standing.born+anchorEpochs*n.cfg.Epoch
+}
+
 func (n *Node) reportEpochLength(w link.Welcome) {
-	if n.contacts.Rounds() > 1 {
+	if n.contacts.Rounds() > 1 || n.apart() {
 		n.report(ProblemEpochLength, fmt.Sprintf("this node has --epoch %v but its peer at %v has %v: use the same on every node",
 			n.cfg.Epoch, w.From.Addr, w.Epoch))
 	}

@@ -23,6 +23,9 @@ type Archive struct {
 	bytes   int
 	// attended are the epochs whose deadlines the node saw pass while it took part.
 	attended spans
+	// steady is the clocks as they were before the wall clock last jumped, and steadyUntil when that is forgotten.
+	steady      clock.Time
+	steadyUntil time.Duration
 }
 
 // NewArchive returns an empty archive.
@@ -91,10 +94,28 @@ func (a *Archive) Oldest(open int64) int64 {
 // Kept returns how many epochs of some length an archive reaches back.
 func Kept(length time.Duration) int64 { return max(int64(span/length), minEpochs) }
 
+// Stepped is told the last reading of the clocks before the wall clock jumped.
+func (a *Archive) Stepped(before clock.Time) {
+	before.Wall = a.aged(before)
+	a.steady, a.steadyUntil = before, before.Mono+span
+}
+
+// aged returns the time by which things grow old. A clock that has jumped ahead may come back, so for an hour the jump does not count.
+func (a *Archive) aged(now clock.Time) time.Duration {
+	if now.Mono >= a.steadyUntil {
+		return now.Wall
+	}
+	return min(now.Wall, a.steady.Wall+now.Mono-a.steady.Mono)
+}
+
+// firstKept returns the first epoch that is not too old to be kept.
+func (a *Archive) firstKept(now clock.Time) int64 { return a.Oldest(a.epochs.At(a.aged(now))) }
+
 // Trim drops what is too old or too much, and what a clock that was ahead has left from the epoch future on.
-func (a *Archive) Trim(open, future int64) {
-	a.attended.joinBefore(a.Oldest(open))
-	a.remove(func(e Entry) bool { return e.Epoch < a.Oldest(open) || e.Epoch >= future || a.bytes > maxArchiveBytes })
+func (a *Archive) Trim(now clock.Time, future int64) {
+	first := a.firstKept(now)
+	a.attended.joinBefore(first)
+	a.remove(func(e Entry) bool { return e.Epoch < first || e.Epoch >= future || a.bytes > maxArchiveBytes })
 }
 
 func (a *Archive) remove(unwanted func(Entry) bool) {

@@ -188,7 +188,7 @@ func (sv *Service) settle(epoch int64, final Entry) {
 	var settled []*record
 	for y, r := range sv.store.records {
 		switch {
-		case y.epoch < sv.Archive.Oldest(open) || y.epoch > open+minEpochs || r.tier == cached && sv.Now.Mono > r.readAt+cacheFor:
+		case y.epoch < sv.Archive.firstKept(*sv.Now) || y.epoch > open+minEpochs || r.tier == cached && sv.Now.Mono > r.readAt+cacheFor:
 			sv.store.remove(r)
 		case r.tier == pending && y.epoch <= epoch:
 			sv.store.remove(r)
@@ -211,7 +211,7 @@ func (sv *Service) settle(epoch int64, final Entry) {
 			sv.placeSoon(r)
 		}
 	}
-	sv.store.shedSingles(sv.Epochs.At(sv.Now.Wall-SinglesFor) - singlesGrace)
+	sv.store.shedSingles(sv.Epochs.At(sv.Archive.aged(*sv.Now)-SinglesFor) - singlesGrace)
 	sv.forgetPartners()
 	if epoch%rebuildEvery == 0 {
 		sv.store.records = maps.Collect(maps.All(sv.store.records))
