@@ -20,6 +20,20 @@ The same happens when every link is 600 ms slower, since a slow peer is no paren
 | No early repeat on a slow link while over 32 messages are under way | 45,000 | No better, with the row above |
 | Stripes flood no parts over slow bridges | 22,000, and half the CPU | Not run. Slow chains need those floods. |
 
-None was kept. A cure would have the stripes of an epoch share one search and one set of bridges.
+None was kept.
 
-**Test.** `TestManyStripesRaiseNoStormWhenTheTreeFails` in `lab/faults` is expected to fail.
+**Fix.** A count of the messages by role showed three multipliers. Each row adds to the one above, on 30 nodes with four stripes. A calm epoch takes 63 datagrams a node, and 2 KB of offers.
+
+| Change | Datagrams a node in the first slow epoch | In the next three | KB of offers in the first |
+| --- | --: | --: | --: |
+| None | 1,741 | 569 to 858 | 184 |
+| A message has three tries before its answer can have come, where it had eight | 1,528 | 536 to 621 | 168 |
+| Retries to one peer share datagrams | 1,382 | 529 to 581 | 164 |
+| A stripe searches only while it counts fewer nodes than its headline | 1,357 | 470 to 720 | 158 |
+| A stripe floods nothing if all the node's links are slow | 1,062 | 327 to 361 | 27 |
+
+**Rejected.** With no floods for the headline either, 16 of 36 chains whose links were all slow ended short. Keeping slow peers as parents where all are slow, and waiting longer for them, brought the later epochs down to about 200, but broke 3 of those 36 chains.
+
+**What is left.** Half of the first epoch's datagrams are the headline's, whatever the stripes. Until the first reply, after 1.2 s, a node cannot tell slow links from a star in which it is a spoke, and must find its one link in time.
+
+**Tests.** `TestStripesFloodNothingWhereAllLinksAreSlow` and `link.TestASlowLinkGetsFewRepeatsAndTheyShareDatagrams`. `TestManyStripesRaiseNoStormWhenTheTreeFails` is still expected to fail.

@@ -16,6 +16,6 @@ It also gave a request to its neighbour only as long as it thought the root need
 
 **Cost.** Nodes at the far end of a slow link between regions carry the layers though nobody reads them. No format changes.
 
-**Still open.** Across seven regions there are about 5 s to spare. At 10% loss one traced stripe had its whole total only after 11.8 s, and in the epoch in which the chain forms the bridges must first be found.
+That left stripes which were themselves late at 10% loss. [Relays](relays-along-slow-links.md) mended those.
 
-**Tests.** `TestFiguresFollowTheirOutlineAlongASlowChain` in `lab/faults`. `TestManySeriesCrossTheLongestSlowChain` is expected to fail.
+**Tests.** `TestFiguresFollowTheirOutlineAlongASlowChain` in `lab/faults`.

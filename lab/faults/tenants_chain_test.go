@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"peerstat/internal/figures/summary"
-	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
 )
 
@@ -45,7 +44,5 @@ func TestFiguresFollowTheirOutlineAlongASlowChain(t *testing.T) {
 
 func TestManySeriesCrossTheLongestSlowChain(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "Labelled metrics can miss the deadline on a long chain of slow links", `confirmed hits`, func(t *testing.T) {
-		chained(t, 7, 0.1).wantHitsIn(5, 8)
-	})
+	chained(t, 7, 0.1).wantHitsIn(5, 8)
 }

@@ -43,6 +43,20 @@ func TestTheLongestSlowChainCountsEveryNode(t *testing.T) {
 	})
 }
 
+// The two halves meet up to 5 s after the close, and each has made totals of its own by then.
+func TestTheLongestSlowChainCountsEveryNodeAfterACut(t *testing.T) {
+	t.Parallel()
+	inFleets(t, 12, func(t *testing.T, o scenario.Options) {
+		o.Seed, o.Epochs = o.Seed+23, 1
+		st := stage{Scenario: inRegions(t, o, slices.Repeat([]int{5}, 7)...)}
+		formed, healed := 300*ms-time.Duration(o.Seed*37%90)*100*ms, 2*time.Second+time.Duration(o.Seed*13%30)*100*ms
+		st.impair(scenario.Chain(st.span(formed, time.Hour), scenario.SlowLink, regions(7)...)...)
+		at := int(o.Seed % 6)
+		st.impair(scenario.LinkFault{During: st.span(-100*ms, healed), From: scenario.Regions(at), To: scenario.Regions(at + 1), Loss: 1})
+		play(t, st.Scenario)
+	})
+}
+
 func TestTheLongestChainCountsEveryNodeOfAShortEpoch(t *testing.T) {
 	t.Parallel()
 	known.Bug(t, "Epochs of 1 s leave too little time to go round a fault", `promise 3`, untilOneFails(20, func(t *testing.T, seed uint64) {
@@ -75,7 +89,7 @@ func TestAStarThatFormsAfterTheFirstTotalCountsALatecomer(t *testing.T) {
 	st := stage{s, aim.CastOf(s, s.Warmup)}
 	st.late(2*time.Second, st.bystander(last(st.rootless())))
 	st.impair(scenario.Star(st.span(700*ms, time.Hour), scenario.Nodes(s.Seeds[0]))...)
-	known.Bug(t, "A star that forms after the first total can miss a latecomer", `promise 3`, func(t *testing.T) { play(t, s) })
+	play(t, s)
 }
 
 func TestASlowChainWithSeriesCountsEveryNode(t *testing.T) {
@@ -108,7 +122,7 @@ func TestAStarThatTurnsSlowKeepsAWholeStripe(t *testing.T) {
 	t.Parallel()
 	s := aim.Mixed(812911)
 	testtool.Must(t, s.AddSeries(scenario.SeriesOptions{CounterSeries: 200, FirstReads: 5, StripeBytes: 4000}))
-	known.Bug(t, "A recount over links that have just turned slow can lack a living node", `promise 3`, func(t *testing.T) { play(t, s) })
+	play(t, s)
 }
 
 func TestANodeWhoseClockWasSetRightJoinsASmallRemnant(t *testing.T) {

@@ -30,6 +30,7 @@ type paths struct {
 	regions map[uint32]regionPath
 	failure float64 // share of round trips that fail
 	samples int
+	spell   spell
 }
 
 // peerPath is the round trip to a peer: near the top of its jitter, and when nothing is queued.

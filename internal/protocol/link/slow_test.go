@@ -34,3 +34,22 @@ func TestBulkKeepsItsRateOnALinkThatTurnsSlow(t *testing.T) {
 		}
 	}
 }
+
+func TestASlowLinkGetsFewRepeatsAndTheyShareDatagrams(t *testing.T) {
+	n, c := newNetwork(t, ipv4), &Channel{}
+	n.fate = func(_, _ *end) []time.Duration { return []time.Duration{650 * ms} }
+	for range 4 * steadyTimes {
+		n.tell(c, nil)
+		n.run(2 * time.Second)
+	}
+	n.sent, n.b.got = nil, nil
+	const messages = 8
+	for range messages {
+		n.tell(c, nil)
+		n.run(20 * ms)
+	}
+	n.run(3 * time.Second)
+	if sent, handled := n.datagramsFrom(n.a), len(n.b.got); handled > earlyTries*messages || sent > 2*messages {
+		t.Errorf("%d messages took %d tries in %d datagrams, and none was lost", messages, handled, sent)
+	}
+}

@@ -20,6 +20,18 @@ func (r *round) mayRecount() bool {
 	return !r.rank.sealed && r.rank.recounts < maxRecount && r.now() < r.recountsUntil()
 }
 
+// canRemake reports whether the node made the total, and holds all that it would take to make it again. It
+// does so however late it hears that others have given the total up, since their recount may lack living nodes.
+func (r *round) canRemake() bool {
+	return r.isMaker() && r.bag.present() >= r.rank.present() && !r.rank.sealed && r.rank.recounts < maxRecount && !r.frozen()
+}
+
+// canRestore reports whether a recount has dropped nodes, and this node holds more than it has. The
+// recount's maker may be too far away to add them in time, so this node counts afresh at once.
+func (r *round) canRestore() bool {
+	return r.rank.recounts > 0 && !r.rank.lost && r.rank.counted < r.rumours.fellFrom && r.bag.present() > r.rank.present()
+}
+
 // recountsUntil returns when a total can no longer be given up: 8 s after the close of a 10 s epoch.
 func (r *round) recountsUntil() time.Duration { return r.Deadline - r.h.Epochs.Length*7/10 }
 
@@ -49,7 +61,7 @@ func (r *round) stepRecount() {
 }
 
 // giverIsGone reports whether the process that gave a stripe's outline has gone, if it made that or the maker is in doubt.
-// A recount has every reader fetch the figures again, so a short silence is not enough.
+// A recount may lack living nodes, so a silence that a link which has just turned slow would explain is not enough.
 func (r *round) giverIsGone() bool {
 	giver := r.giver.peer
 	tries, since := giver.Unanswered()
@@ -69,5 +81,5 @@ func (r *round) giverIsGone() bool {
 		r.tree.recheck(giver)
 		return false
 	}
-	return r.tree.silentFor(giver, r.alarm.scaled(replaceAfter))
+	return r.tree.silentFor(giver, r.alarm.scaled(slowestReply))
 }

@@ -65,7 +65,8 @@ func (r *round) stepRumours() {
 	if r.total == nil && r.now() > r.ladder.lostAt+r.wait(searchAfter, 4) {
 		u.left = 0 // the break came before any total, so those behind it have polled and found it too
 	}
-	if r.total == nil || !r.link().Punctual() || r.link().Strained() {
+	heavyLoss := r.link().Patience(briefTries) > briefTries // every node then sees breaks all the time
+	if r.total == nil || !r.link().Punctual() || r.link().Strained() || heavyLoss {
 		return
 	}
 	changed := len(r.versions) > 1 || r.total.earlier != nil || r.rank.lost
