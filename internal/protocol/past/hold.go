@@ -43,10 +43,17 @@ func (p *Reader) Final(epoch int64) {
 	if e, _ := p.Recall.Archive.Get(epoch); e.Own {
 		p.Keep(e)
 	}
-	if (epoch+1)%p.perMinute() == 0 && p.Recall.HoldsLayers(recall.Span{First: epoch + 1 - p.perMinute(), Last: epoch}) {
+	minute := p.Recall.Archive.Minute(epoch)
+	// A roll-up that could not be made is tried again each minute, while its single epochs are looked after.
+	recent := recall.Span{First: min(p.Epochs.At(p.Now.Wall-recall.SinglesFor), minute.First), Last: epoch}
+	if epoch == minute.Last && p.Recall.HoldsLayers(recent) {
 		// Holders that had to be offered the last epoch have it by then.
 		p.Recall.After(rollupAfter/2, func() {
-			p.Recall.Refill(recall.Span{First: epoch + 1 - p.perMinute(), Last: epoch}, func() { p.rollUp(epoch) })
+			p.Recall.Refill(minute, func() {
+				for last := epoch; last >= recent.First; last -= p.Recall.Archive.PerMinute() {
+					p.rollUp(last)
+				}
+			})
 		})
 	}
 }
@@ -68,7 +75,7 @@ func (p *Reader) Keep(e recall.Entry) {
 
 // rollUp makes the roll-ups of a minute whose last epoch this node holds. Their holders are the same, and each makes its own.
 func (p *Reader) rollUp(epoch int64) {
-	for _, run := range p.minuteOf(epoch) {
+	for _, run := range p.Recall.Archive.RunsAround(epoch) {
 		for _, lane := range lanesOf(run[0]) {
 			if len(run) > 1 && p.Recall.Holds(figuresOf(run[len(run)-1:], lane)) && !p.Recall.Holds(figuresOf(run, lane)) {
 				run := slices.Clone(run)

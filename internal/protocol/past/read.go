@@ -113,7 +113,7 @@ func (r *read) needs(stripes int) map[int][]string {
 }
 
 func (r *read) plan() {
-	for _, run := range slices.Backward(r.reader.runs(r.Entries)) {
+	for _, run := range slices.Backward(r.reader.Recall.Archive.Runs(r.Entries)) {
 		if !r.ByRegion && r.reader.rolledUp(run) {
 			r.segments = append(r.segments, r.newSegment(run))
 		} else {

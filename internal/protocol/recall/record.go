@@ -150,6 +150,8 @@ type record struct {
 	rooted bool
 	// relieved is set once a headline's root or deputy has seen a holder have it. The rest is up to the courier.
 	relieved bool
+	// alone is set for layers that no roll-up stands for.
+	alone bool
 	// partners are the holders that this node has offered the record to or taken an offer from.
 	partners []ident.ID
 	// readers have lately copied the record, and are forgotten at readersUntil.
@@ -158,6 +160,9 @@ type record struct {
 	// readAt is when a cached record was last used, and zero for any other.
 	readAt time.Duration
 }
+
+// lasts reports whether windows need the record for the whole hour.
+func (r *record) lasts() bool { return r.form == Rollup || r.alone }
 
 func (r *record) size() int {
 	size := recordOverhead

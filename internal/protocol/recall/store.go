@@ -80,7 +80,7 @@ func (s *store) shedSingles(before int64) {
 		return
 	}
 	for _, r := range s.sorted() {
-		if r.tier == stripeFigures && r.form == Layers && r.epoch < before && s.used[stripeFigures] > singlesRoom {
+		if r.tier == stripeFigures && !r.lasts() && r.epoch < before && s.used[stripeFigures] > singlesRoom {
 			s.remove(r)
 		}
 	}
@@ -89,7 +89,7 @@ func (s *store) shedSingles(before int64) {
 // sorted returns the records, the least valuable first.
 func (s *store) sorted() []*record {
 	worth := func(r *record) int64 {
-		if r.form == Rollup {
+		if r.lasts() {
 			return r.epoch + s.rollupLead
 		}
 		return r.epoch
@@ -187,6 +187,7 @@ func (sv *Service) settle(epoch int64, final Entry) {
 	}
 	var settled []*record
 	for y, r := range sv.store.records {
+		r.alone = y.form == Layers && sv.Archive.standsAlone(y.epoch)
 		switch {
 		case y.epoch < sv.Archive.firstKept(*sv.Now) || y.epoch > open+minEpochs || r.tier == cached && sv.Now.Mono > r.readAt+cacheFor:
 			sv.store.remove(r)

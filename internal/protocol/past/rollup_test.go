@@ -1,0 +1,46 @@
+package past_test
+
+import (
+	"testing"
+	"time"
+
+	"peerstat/internal/protocol/node"
+	"peerstat/lab/scenario"
+)
+
+// Each node holds every epoch, and so has no room for single ones after twelve minutes.
+func TestAnEpochThatNoRollUpHoldsIsKept(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, scenario.Options{Seed: 9, Nodes: 3}, oneStripe)
+	alone := 11 + (6-f.Base()%6)%6 // the last of its minute
+	f.routesIn = func(epoch int64) int { return 700 * int(min(max(epoch+1-alone, 0), 1)) }
+	last := alone + 150
+	f.after(last, 3*second)
+	if before, first := f.Answer(0, alone-1).Total, f.Answer(0, alone).Total; before.Stripes != 0 || first.Stripes == 0 {
+		t.Fatalf("the stripes go from %d to %d", before.Stripes, first.Stripes)
+	}
+	if r, _ := f.read(0, alone+2, node.Ask{}); r.Total != nil {
+		t.Fatal("no single epoch has been dropped")
+	}
+	if r, err := f.read(0, last, node.Ask{Metrics: []string{"hits1"}, Window: 26 * time.Minute}); err != nil || r.Window == nil || r.Window.MissingEpochs > 0 {
+		t.Errorf("the window is %+v (%v)", r.Window, err)
+	}
+}
+
+func TestARollUpThatCouldNotBeMadeIsMadeLater(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, scenario.Options{Seed: 5, Nodes: 40, Layout: scenario.World}, oneStripe)
+	lost := f.apart(3)
+	f.after(lost+3, 14*second)
+	heal := f.Cut(scenario.Nodes(f.holders(lost)...))
+	f.after(lost+6, 5*second)
+	heal()
+	f.after(lost+14, 3*second)
+	f.restart(f.holders(lost)...)
+	f.after(lost+15, 3*second)
+	reader := f.holders(lost + 3)[0]
+	if r, _ := f.read(f.holders(lost)[0], lost, node.Ask{}); r.Total != nil {
+		t.Fatal("the epoch is not lost")
+	}
+	f.want(reader, lost+3, node.Ask{Window: time.Minute}, f.everyone(lost-2, lost+3))
+}
