@@ -16,5 +16,5 @@ This wait ends 0.6 epochs after the close. A node that has just crashed looks th
 
 **Tests.** `TestAStopOutlastsAnyCutThatHealsInTime`. `TestAFleetThatStopsWithinAMomentWaitsForNobody`, `TestAFleetThatStopsDoesNotWaitForANodeThatCrashedEarlier` and `TestTheWaitForASilentPeerLeavesTimeForARestart` bound the cost.
 
-**Cost.** If a node crashes within an epoch or two before the whole fleet stops, the rest wait up to 16 s, and then have about 3 s to be back. So may the last nodes of a fleet that is too large for all to know one another.
+**Cost.** If a node crashes within an epoch or two before the whole fleet stops, the rest wait for it, [now for half an epoch](a-crash-before-a-stop-of-the-fleet.md). So may the last nodes of a fleet that is too large for all to know one another.
 A stop in a minority waits likewise if no peer takes its readings.

@@ -108,16 +108,29 @@ func TestSavedReadingsOutliveACrashOfTheNextProcess(t *testing.T) {
 	f.wantRequests(f.final(4, f.all), 9, 9)
 }
 
+// A script waits for every exit, and takes eight seconds more to start the fleet again.
 func TestACrashBeforeAStopOfTheWholeFleetLeavesEightSecondsToRestart(t *testing.T) {
-	t.Parallel()
-	known.Bug(t, "A crash just before a stop of the whole fleet leaves little time to restart", "has no final answer", func(t *testing.T) {
-		f := unfed(t, 9)
-		rest := span(0, 8)
+	type fleetStop struct {
+		regions []int
+		crashes int
+		inTurn  bool
+	}
+	each(t, map[string]fleetStop{
+		"one of 9": {[]int{9}, 1, false}, "three of 9": {[]int{9}, 3, false}, "one of 3": {[]int{3}, 1, false},
+		"one of 9, and the rest stop in turn": {[]int{9}, 1, true}, "five of 100": {[]int{60, 20, 20}, 5, false},
+	}, func(t *testing.T, c fleetStop) {
+		f := unfed(t, c.regions...)
+		rest := f.all[:len(f.all)-c.crashes]
 		f.until(f.Open(4) + time.Second)
 		f.confirm(rest)
-		f.Kill(8)
+		for _, m := range without(f.all, rest...) {
+			f.Kill(m)
+		}
 		for _, m := range rest {
 			f.Stop(m)
+			if c.inTurn {
+				f.until(f.Now() + 300*ms)
+			}
 		}
 		for slices.ContainsFunc(rest, f.Running) {
 			f.until(f.Now() + 100*ms)
@@ -126,6 +139,6 @@ func TestACrashBeforeAStopOfTheWholeFleetLeavesEightSecondsToRestart(t *testing.
 		for _, m := range rest {
 			f.Start(m, scenario.SameDisk)
 		}
-		f.wantRequests(f.final(4, rest), 8, 8)
+		f.wantRequests(f.final(4, rest), len(rest), len(rest))
 	})
 }

@@ -233,3 +233,32 @@ func TestAFleetThatStopsDoesNotWaitForANodeThatCrashedEarlier(t *testing.T) {
 	f.confirm(rest)
 	f.stop(rest...)
 }
+
+func TestALoneSurvivorThatIsBackWithinHalfAnEpochTakesTheReadings(t *testing.T) {
+	t.Parallel()
+	f := unfed(t, 9)
+	f.until(f.Open(4) + time.Second)
+	f.confirm(f.all)
+	heal := f.Cut(scenario.Nodes(8))
+	for _, m := range span(0, 8) {
+		f.Stop(m)
+	}
+	f.until(f.Now() + 4*time.Second)
+	heal()
+	f.wantRequests(f.final(4, []int{8}), 9, 8)
+}
+
+// Most contacts of each node stop with it, but the fleet goes on.
+func TestARegionThatStopsInsideALongCutWaitsForTheHeal(t *testing.T) {
+	t.Parallel()
+	f, region := unfed(t, 40, 30, 30), span(0, 40)
+	f.until(f.Open(4) + time.Second)
+	f.confirm(region)
+	heal := f.Cut(scenario.Nodes(region...))
+	for _, m := range region {
+		f.Stop(m)
+	}
+	f.until(f.Close(4) + 3*time.Second)
+	heal()
+	f.wantRequests(f.final(4, span(40, 100)), 40, 40)
+}

@@ -8,6 +8,7 @@ import (
 	"peerstat/internal/base/clock"
 	"peerstat/internal/base/ident"
 	"peerstat/internal/base/wire"
+	"peerstat/internal/figures/total"
 	"peerstat/internal/protocol/link"
 	"peerstat/internal/protocol/member"
 )
@@ -19,6 +20,8 @@ const (
 	shareAfter = 600 * time.Millisecond
 	// maxGone ids fit in one datagram.
 	maxGone = 80
+	// Contacts that are missed are few if fewShare times as many have stopped. Those abroad are a larger share than that.
+	fewShare = 3
 )
 
 // takeRoll finds the nodes that are known to have stopped, and the heirs that may be running.
@@ -39,7 +42,7 @@ func (n *Node) takeRoll() {
 	}
 	for _, c := range n.lastCompany() {
 		if to := h.byPeer[c.Peer]; to != nil {
-			to.missed = !gone[c.ID]
+			to.company, to.missed = true, !gone[c.ID]
 		}
 	}
 }
@@ -102,12 +105,38 @@ func (n *Node) lastReturnAt(epoch int64) time.Duration {
 	return n.epochs.Close(epoch) + n.cfg.Epoch*6/10
 }
 
+// seesFleetStop reports whether the heirs that are missed have more likely crashed: none has been heard, and either most
+// of the fleet is stopping with this node, or they are few. A restart is then to be expected, unless this node leaves.
+func (n *Node) seesFleetStop() bool {
+	stopping, stopped, missed := 1, 0, 0
+	for _, to := range n.handOver.heirs {
+		switch {
+		case to.closed:
+			stopping++
+		case to.missed && to.heardAt != 0:
+			return false
+		}
+		switch {
+		case to.missed && !to.closed:
+			missed++
+		case to.company:
+			stopped++
+		}
+	}
+	few := stopped > 0 && fewShare*missed <= stopped
+	return !n.exit.forGood && (few || total.Majority(stopping, max(n.ledger.Fleet(), len(n.handOver.heirs)+1)))
+}
+
 // awaitedUntil returns how long the readings that no heir has taken are worth waiting for, or zero.
 // That is for as long as they can count, if half of the heirs that were running have said nothing: this node may be
-// cut off, or they may be paused. If any heir at all is missed, it is until a peer's return would be too late, which still
-// leaves time for a restart. Otherwise the fleet is stopping, and once every heir has been tried only one that is heard gives any hope.
+// cut off, or they may be paused. If any heir at all is missed, it is until a peer's return would be too late. But a stop
+// of the fleet waits for half an epoch at most, since the wait comes out of the time in which it must be back.
+// Otherwise, once every heir has been tried, only one that is heard gives any hope.
 func (n *Node) awaitedUntil() (until time.Duration) {
-	h := &n.handOver
+	h, fleetStops, longest := &n.handOver, n.seesFleetStop(), clock.Never
+	if fleetStops {
+		longest = n.exit.began + n.cfg.Epoch/2
+	}
 	for _, p := range h.parcels {
 		if !p.precious || p.taken() > 0 || n.expired(p.leaf) {
 			continue
@@ -125,14 +154,14 @@ func (n *Node) awaitedUntil() (until time.Duration) {
 			}
 			hopeAt = max(hopeAt, to.heardAt)
 			if to.missed {
-				dueAt = max(dueAt, n.now.MonoAt(n.lastReturnAt(p.epoch)))
+				dueAt = max(dueAt, min(longest, n.now.MonoAt(n.lastReturnAt(p.epoch))))
 			}
 			if p.offers[i].made {
 				dueAt = max(dueAt, n.passOverAt(p, i))
 			}
 		}
 		worth := n.now.MonoAt(n.lastTotalAt(p.epoch))
-		if silent < stopped || silent == 0 {
+		if silent < stopped || silent == 0 || fleetStops {
 			worth = min(worth, max(dueAt, n.hopeEnds(hopeAt)))
 		}
 		until = max(until, worth)
