@@ -15,5 +15,4 @@ The second form handed no empty summary over after a stall. The same tester foun
 
 **Cost.** Such a stop takes up to 1 s longer.
 
-**Not mended.** Input that waited for the hung process is taken before it hears of the other, and claims the epoch. To confirm nothing while it listens is yet to be tried. `TestInputThatWaitedForAHungProcessTakesNoEpochFromItsReplacement` is expected to fail.
-A pause of under 5 s is no stall. The tester's second case is [a replacement that joined late](a-replacement-that-joined-late.md).
+**Later.** Input that waited for the hung process still claimed the epoch, until [a woken process asked first](a-woken-process-asks-first.md). The tester's second case is [a replacement that joined late](a-replacement-that-joined-late.md).

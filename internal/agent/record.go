@@ -2,12 +2,16 @@ package agent
 
 import (
 	"slices"
+	"time"
 
 	"peerstat/api"
 	"peerstat/internal/base/clock"
 	"peerstat/internal/figures/summary"
 	"peerstat/internal/protocol/node"
 )
+
+// undecidedRetry is how often a write is tried while the node cannot say whether it would count.
+const undecidedRetry = 2 * time.Millisecond
 
 // Record adds all the batches to the open epoch, or none. If epoch is not nil it must be the open one.
 func (a *Agent) Record(epoch *int64, batches ...*summary.Batch) (api.Receipt, error) {
@@ -20,7 +24,7 @@ func (a *Agent) Record(epoch *int64, batches ...*summary.Batch) (api.Receipt, er
 	}
 	var receipt node.Receipt
 	var out api.Receipt
-	a.drive(func(now clock.Time) {
+	a.driveOnceDecided(func(now clock.Time) {
 		receipt, err = a.node.Record(now, epoch, prepared...)
 		if err == nil {
 			a.keepPromises(now, batches)
@@ -31,6 +35,20 @@ func (a *Agent) Record(epoch *int64, batches ...*summary.Batch) (api.Receipt, er
 	})
 	out.Epoch, out.Counted, out.Reason = receipt.Epoch, receipt.Counted, receipt.Reason
 	return out, err
+}
+
+// driveOnceDecided is drive, but just after a pause it waits while the node finds out whether it has been replaced.
+func (a *Agent) driveOnceDecided(call func(now clock.Time)) {
+	for called := false; ; time.Sleep(undecidedRetry) {
+		a.drive(func(now clock.Time) {
+			if called = !a.node.Undecided(now); called {
+				call(now)
+			}
+		})
+		if called {
+			return
+		}
+	}
 }
 
 // prepare returns the batches prepared and with the agent's own labels, and leaves them unchanged. It needs no mutex.

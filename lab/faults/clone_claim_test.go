@@ -4,7 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"peerstat/internal/base/clock"
 	"peerstat/internal/figures/summary"
+	"peerstat/internal/protocol/node"
 	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
@@ -177,13 +179,86 @@ func TestAnEmptyWriteTakesNoEpochFromAReplacement(t *testing.T) {
 }
 
 func TestInputThatWaitedForAHungProcessTakesNoEpochFromItsReplacement(t *testing.T) {
-	t.Parallel()
-	known.Bug(t, "A hung agent that wakes can displace its replacement's writes", "want 1000 requests", func(t *testing.T) {
-		f, _, back := replaced(t, 0, hangFirst)
-		back()
-		f.request(firstOfName, 1)
-		f.Stop(firstOfName)
-		f.wantRequests(f.final(8, span(0, 3)), 1000, 0)
+	each(t, map[string]bool{"it is stopped": true, "it runs on": false}, func(t *testing.T, stopped bool) {
+		for seed := range uint64(8) {
+			f, _, back := replaced(t, seed, hangFirst)
+			back()
+			if f.request(firstOfName, 1).Counted {
+				t.Errorf("fleet %d: the first process confirms a write too", seed)
+			}
+			if stopped {
+				f.Stop(firstOfName)
+			}
+			f.wantRequests(f.final(8, span(0, 3)), 1000, 0)
+		}
+	})
+}
+
+// Its empty summary of the closed epoch would race the other's, whose parents are slow to hear it.
+func TestAHungProcessThatWakesAtTheCloseLeavesThatEpochToItsReplacement(t *testing.T) {
+	each(t, map[string]bool{"the replacement has stopped": true, "it runs on": false}, func(t *testing.T, stopped bool) {
+		for seed := range uint64(8) {
+			f, twin, back := replaced(t, seed, hangFirst)
+			incomplete := 0
+			if stopped {
+				incomplete = 1
+				f.stop(twin)
+			} else {
+				f.Impair(scenario.LinkFault{From: scenario.Nodes(twin), To: scenario.Everyone(), OneWay: true, Delay: 50 * ms})
+			}
+			f.until(f.Close(8) + 10*time.Microsecond)
+			back()
+			f.Stop(firstOfName)
+			f.wantRequests(f.final(8, span(0, 3)), 1000, incomplete)
+		}
+	})
+}
+
+func TestAShortHangLetsOnlyOneProcessConfirmWrites(t *testing.T) {
+	hangs := map[string]time.Duration{"0.3 s": 300 * ms, "0.7 s": 700 * ms, "1.5 s": 1500 * ms, "4 s": 4 * time.Second}
+	each(t, hangs, func(t *testing.T, hang time.Duration) {
+		for seed := range uint64(8) {
+			s := inRegions(t, scenario.Options{Seed: seed, Day: scenario.Lossy}, 6, 3)
+			twin := s.AddSpare(firstOfName, 0)
+			f := startWith(t, s, sim.Options{Unfed: true, Unchecked: true})
+			f.until(f.Open(5) - 200*ms)
+			f.Pause(firstOfName)
+			f.Start(twin, scenario.EmptyDisk)
+			wakes, confirmed := f.Now()+hang, 0
+			f.until(wakes - 50*ms)
+			undecided := false
+			f.With(twin, func(n *node.Node, now clock.Time) { undecided = n.Undecided(now) })
+			if !undecided && f.request(twin, 1000).Counted {
+				confirmed += 1000
+			}
+			f.until(wakes)
+			f.Resume(firstOfName)
+			if f.request(firstOfName, 1).Counted {
+				confirmed++
+			}
+			f.wantRequests(f.final(5, span(0, 3)), confirmed, 0)
+		}
+	})
+}
+
+func TestAWriteThatWaitedForAPausedProcessCountsIfNobodyHasReplacedIt(t *testing.T) {
+	each(t, map[string]bool{"its peers answer": false, "it is cut off for a moment more": true}, func(t *testing.T, cut bool) {
+		f := unfed(t, 6, 3)
+		f.until(f.Open(5) - time.Second)
+		f.Pause(firstOfName)
+		f.until(f.Open(5) + 2*time.Second)
+		woke, limit, heal := f.Now(), 20*ms, func() {}
+		if cut {
+			limit, heal = 1100*ms, cutFirst(f)
+		}
+		f.Resume(firstOfName)
+		f.confirm([]int{firstOfName})
+		if took := f.Now() - woke; took > limit {
+			t.Errorf("the write took %v", took)
+		}
+		heal()
+		f.wantWhole(4, f.all)
+		f.wantRequests(f.wantWhole(5, f.all), 1, 0)
 	})
 }
 

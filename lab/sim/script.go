@@ -133,10 +133,20 @@ func (w *World) Status(machine int) (s node.Status) {
 func (w *World) Problems(machine int) []node.Problem { return w.machines[machine].problems }
 
 // Write gives a node readings of the test's own. The checker knows only the
-// scenario's, so use it with Options.Unfed and check the figures yourself.
+// scenario's, so use it with Options.Unfed and check the figures yourself. As an agent does, it lets time pass while the node is undecided.
 func (w *World) Write(machine int, b *summary.Batch) (r node.Receipt, err error) {
+	for w.undecided(machine) {
+		if err := w.RunUntil(w.now + undecidedRetry); err != nil {
+			return r, err
+		}
+	}
 	w.With(machine, func(n *node.Node, now clock.Time) { r, err = n.Record(now, nil, b) })
 	return r, err
+}
+
+func (w *World) undecided(machine int) (undecided bool) {
+	w.With(machine, func(n *node.Node, now clock.Time) { undecided = n.Undecided(now) })
+	return undecided
 }
 
 // Inject hands a node a datagram that no machine sent.

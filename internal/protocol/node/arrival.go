@@ -23,8 +23,13 @@ func (n *Node) unheardAdopters() []link.Peer {
 	if n.now.Mono >= n.clones.arrival.waryUntil || n.claims() {
 		return nil
 	}
-	nearest := n.liveContacts()
-	return slices.DeleteFunc(nearest[:min(len(nearest), adopters)], func(p link.Peer) bool { return n.contacts.HasHeard(p.ID) })
+	return slices.DeleteFunc(n.nearestContacts(), func(p link.Peer) bool { return n.contacts.HasHeard(p.ID) })
+}
+
+// nearestContacts returns the peers that any process of this name turns to first.
+func (n *Node) nearestContacts() []link.Peer {
+	live := n.liveContacts()
+	return live[:min(len(live), adopters)]
 }
 
 // stepArrival asks them for contacts. Each reply comes with any warning, and may name peers that are nearer still.
@@ -45,11 +50,11 @@ func (n *Node) stepArrival() {
 	}
 }
 
-// warnOfLeaf tells a process that another of its name has handed the open epoch to this node.
+// warnOfLeaf tells a process that another of its name has handed this node an epoch that it may yet put itself into.
 // The warning has the receiver's own address, so an earlier release ignores it.
 func (n *Node) warnOfLeaf(to link.Sender) {
 	for _, l := range n.handOver.leaves {
-		if l.epoch >= n.calendar.open && l.node.First() == to.ID && l.toldBoot != to.Boot && to.ID != n.self.ID && n.mayStillCount(l) {
+		if l.epoch >= n.calendar.open-1 && l.node.First() == to.ID && l.toldBoot != to.Boot && to.ID != n.self.ID && n.mayStillCount(l) {
 			l.toldBoot = to.Boot
 			body := wire.AppendBool(binary.AppendVarint(to.Addr.Append(nil), l.epoch), l.precious)
 			n.link.Deliver(to.Peer, link.KindClone, body, link.Steady, n.now.MonoAt(n.epochs.Close(l.epoch)))

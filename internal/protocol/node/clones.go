@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"peerstat/internal/base/clock"
 	"peerstat/internal/base/wire"
 	"peerstat/internal/protocol/link"
 )
@@ -29,11 +28,12 @@ type clones struct {
 	started  int64
 	others   []clone
 	nextCall time.Duration
-	// suspected are the last addresses that have been called.
+	// suspected are the last addresses that have been called in vain.
 	suspected []link.Addr
 	// lastCalls are those that a stop waits for.
 	lastCalls map[link.Addr]*link.Transfer
 	arrival   arrival
+	vigil     vigil
 }
 
 type clone struct {
@@ -41,8 +41,9 @@ type clone struct {
 	// running is set once it has called. A process that is stopping does not, so its successor is no clone.
 	running, older bool
 	until          time.Duration
-	// Until it has called, or until awaitedUntil, it may have confirmed writes that this process does not know of.
-	awaitedUntil time.Duration
+	// awaitedUntil is set while it is asked whether it has confirmed writes, and mayHaveReplaced if this process had just been away.
+	awaitedUntil    time.Duration
+	mayHaveReplaced bool
 }
 
 func (c *clones) count() (n int) {
@@ -74,9 +75,7 @@ func (n *Node) suspectClone(addr link.Addr) {
 	// A node that has moved is told of its old address again and again, from its start on.
 	if !slices.Contains(c.suspected, addr) {
 		c.suspected = append(c.suspected[max(len(c.suspected)+1-maxClones, 0):], addr)
-		if n.answers.ready {
-			suspect.awaitedUntil = n.now.Mono + n.callGap()
-		}
+		n.awaitClone(&suspect)
 	}
 	c.others, c.nextCall = append(c.others, suspect), n.now.Mono
 }
@@ -89,32 +88,37 @@ func (n *Node) openFlight() *flight {
 // claims reports whether this process has confirmed readings for the open epoch, and stands by them.
 func (n *Node) claims() bool { return n.openFlight().fed && n.counts(n.calendar.open) }
 
-// rival returns a clone because of which this process confirms no write now.
-func (n *Node) rival() (link.Addr, bool) {
-	at := slices.IndexFunc(n.clones.others, func(o clone) bool { return n.now.Mono < o.awaitedUntil })
-	if at >= 0 && !n.claims() {
-		return n.clones.others[at].addr, true
-	}
-	return n.clones.oldest()
-}
-
-// listensUntil returns until when a process that has woken from a stall may have a clone that it has yet to hear of, or zero.
-func (n *Node) listensUntil() time.Duration {
-	if woke := n.standing.lateness.wokeAt; woke != 0 {
-		return woke + min(n.callGap(), time.Second)
-	}
-	return 0
-}
-
 // claim is what a clone's call says of the epoch that was open for it.
 type claim struct {
 	// stated is unset in a call from 78fb152, which yields to no claim.
 	stated, confirmed bool
 	epoch             int64
+	// before is set if it has confirmed readings for the epoch before that.
+	before bool
+}
+
+// A call may ask for another at once, or be that reply. Numbers are part of the wire format.
+const (
+	callIsPlain = iota
+	callAsks
+	callReplies
+	// callIsOld is not sent. It stands for a call that ends before saying, as those of 78fb152 do.
+	callIsOld
+)
+
+// yieldClosed leaves a closed epoch to a process that has readings for it, if this one has yet to put itself into it.
+func (n *Node) yieldClosed(theirs claim) {
+	for _, f := range n.calendar.flights {
+		claimed := theirs.confirmed && f.epoch == theirs.epoch || theirs.before && f.epoch == theirs.epoch-1
+		if claimed && f.epoch < n.calendar.open && f.own == nil {
+			n.yieldThrough(f.epoch)
+		}
+	}
 }
 
 // settleClaim has one of two processes sit out the open epoch: the one that has confirmed nothing for it, or failing that the younger.
 func (n *Node) settleClaim(theirs claim, older bool) {
+	n.yieldClosed(theirs)
 	c := &n.calendar
 	confirmed := theirs.confirmed && theirs.epoch == c.open
 	yields := older
@@ -138,6 +142,8 @@ func (n *Node) settleLastClaim(theirs claim, older bool) {
 		n.settleClaim(theirs, older)
 	case theirs.epoch == c.open+1 && older && !n.claims():
 		c.first = max(c.first, theirs.epoch+1)
+	default:
+		n.yieldClosed(theirs)
 	}
 }
 
@@ -153,7 +159,7 @@ func readClaim(r *wire.Reader) claim {
 	if r.Len() == 0 {
 		return claim{}
 	}
-	return claim{stated: true, epoch: r.Varint(), confirmed: r.Bool()}
+	return claim{stated: true, epoch: r.Varint(), confirmed: r.Bool(), before: r.Len() > 0 && r.Bool()}
 }
 
 // handleWarning takes another node's word of a process with this node's name: where it runs, or which epoch it has handed over.
@@ -180,7 +186,10 @@ func (n *Node) handleClone(from link.Sender, body []byte) error {
 	for range r.Int(maxClones) {
 		heard = append(heard, link.ReadAddr(r))
 	}
-	c, theirs := &n.clones, readClaim(r)
+	c, theirs, manner := &n.clones, readClaim(r), byte(callIsOld)
+	if r.Len() > 0 {
+		manner = r.Byte()
+	}
 	if r.Err() == nil && !running {
 		delete(c.lastCalls, from.Addr)
 	}
@@ -197,11 +206,20 @@ func (n *Node) handleClone(from link.Sender, body []byte) error {
 		n.suspectClone(addr)
 	}
 	if at := slices.IndexFunc(c.others, func(o clone) bool { return o.addr == from.Addr }); at >= 0 {
-		if !c.others[at].running {
+		o := &c.others[at]
+		if !o.running {
 			c.nextCall = n.now.Mono // so that the others hear of it
 		}
-		c.others[at] = clone{addr: from.Addr, running: true, older: older, until: n.now.Mono + missedCalls*n.callGap()}
+		// Any other call may have waited in the socket since before the writes that it does not tell of.
+		if manner == callReplies || manner == callIsOld {
+			o.awaitedUntil = 0
+		}
+		o.running, o.older, o.until = true, older, n.now.Mono+missedCalls*n.callGap()
+		c.suspected = slices.DeleteFunc(c.suspected, func(addr link.Addr) bool { return addr == from.Addr })
 		n.settleClaim(theirs, older)
+		if manner == callAsks {
+			n.call(*o, callReplies, n.now.Mono+n.callGap())
+		}
 		n.report(ProblemClash, n.clashMessage(from.Addr))
 	}
 	return nil
@@ -214,36 +232,40 @@ func (n *Node) clashMessage(other link.Addr) string {
 
 // stepClones calls the clones when that is due, and returns when it next will be.
 func (n *Node) stepClones() time.Duration {
-	c := &n.clones
+	c, next := &n.clones, n.stepVigil()
 	c.others = slices.DeleteFunc(c.others, func(o clone) bool { return n.now.Mono >= o.until })
 	if len(c.others) == 0 {
-		return clock.Never
+		return next
 	}
 	if n.now.Mono >= c.nextCall {
 		n.callClones()
 	}
-	return c.nextCall
+	return min(next, c.nextCall)
 }
 
 func (n *Node) callClones() {
-	c, body := &n.clones, n.callBody()
+	c := &n.clones
 	c.nextCall = n.now.Mono + n.callGap()
 	for _, o := range c.others {
-		n.call(o, body, c.nextCall)
+		manner := byte(callIsPlain)
+		if o.awaitedUntil != 0 {
+			manner = callAsks
+		}
+		n.call(o, manner, c.nextCall)
 	}
 }
 
-func (n *Node) call(o clone, body []byte, until time.Duration) *link.Transfer {
-	return n.link.Deliver(link.Peer{ID: n.self.ID, Addr: o.addr}, link.KindClone, body, link.Steady, until)
+func (n *Node) call(o clone, manner byte, until time.Duration) *link.Transfer {
+	return n.link.Deliver(link.Peer{ID: n.self.ID, Addr: o.addr}, link.KindClone, append(n.callBody(), manner), link.Steady, until)
 }
 
 // callClonesLast tells the clones that this process stops. One that has not heard would take the open epoch too once it found this one silent.
 func (n *Node) callClonesLast() {
-	c, body := &n.clones, n.callBody()
+	c := &n.clones
 	_, outranked := c.oldest()
 	c.lastCalls = map[link.Addr]*link.Transfer{}
 	for _, o := range c.others {
-		if call := n.call(o, body, n.exit.limit()); o.running && !outranked {
+		if call := n.call(o, callIsPlain, n.exit.limit()); o.running && !outranked {
 			c.lastCalls[o.addr] = call
 		}
 	}
@@ -267,5 +289,7 @@ func (n *Node) callBody() []byte {
 			body = o.addr.Append(body)
 		}
 	}
-	return wire.AppendBool(binary.AppendVarint(body, n.calendar.open), n.openFlight().fed)
+	body = wire.AppendBool(binary.AppendVarint(body, n.calendar.open), n.openFlight().fed)
+	before := n.calendar.flight(n.calendar.open - 1)
+	return wire.AppendBool(body, before != nil && before.fed)
 }

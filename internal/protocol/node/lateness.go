@@ -69,6 +69,10 @@ func (n *Node) noteLate(late time.Duration) {
 		l.starvedUntil = now + starvedFor
 	}
 	l.lateUntil = now + starvedFor
+	// A replacement waits for a second to hear this process, so a starved host is spared the asking after less.
+	if late >= pulse || !n.starved() {
+		n.beginVigil()
+	}
 	if late >= min(stallAfter, n.cfg.Epoch) {
 		l.wokeAt, l.stalled = now, true
 	}
