@@ -58,12 +58,12 @@ func (e *Endpoint) mayBeQueued(t *Transfer) bool {
 	return t.first && e.now.Mono < t.channel.askedAt+2*longestRoundTrip
 }
 
-// precedence is higher for the paced transfers that go first. A layer has a deadline, which a record of the past has not.
-func (t *Transfer) precedence() int {
+// precedence is higher for the paced transfers that go first. A layer has a deadline, which a record of the past has not until its holder stops.
+func (e *Endpoint) precedence(t *Transfer) int {
 	switch {
 	case t.first:
 		return 3
-	case t.pace != Bulk:
+	case t.pace != Bulk, e.bequeaths(t):
 		return 2
 	case t.kind == KindLayer:
 		return 1
