@@ -16,6 +16,5 @@ To sit out every epoch that had opened before the join would be simpler, but wou
 
 **Cost.** Such a process says `counted: false` for a few more round trips, or for a fifth of an epoch if one of those peers is down. A restart costs each adopter one more small message.
 
-**Limit.** Before a fleet's first total nobody asks, though a peer that holds a summary still tells. When they did ask, the contacts of `fuzz --broken-links --thorough=false` seed 14575398
-came out differently, and a node behind a cut was left out of one answer. Why the search missed it there was not traced.
+**Limit.** At first nobody asked before a fleet's first total, which left the bug there, because the asking showed [a miss in the search](a-queue-that-nothing-disproved.md). All ask now, as `TestAReplacementThatJoinsLateInAFleetsFirstEpochConfirmsNothing` shows.
 If the new process reaches none of the peers that hold the summary in that time, it cannot know. Once it does, the epoch is marked `incomplete` on its side.

@@ -7,7 +7,6 @@ import (
 	"peerstat/internal/base/clock"
 	"peerstat/internal/figures/summary"
 	"peerstat/internal/protocol/node"
-	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
 )
@@ -279,7 +278,7 @@ func TestAStopJustAfterAStallIsNoCrash(t *testing.T) {
 
 func TestAReplacementThatJoinsLateInAFleetsFirstEpochConfirmsNothing(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "A late replacement in a fleet's first epoch can lose writes", "confirms a write too", untilOneFails(20, func(t *testing.T, seed uint64) {
+	for seed := range uint64(20) {
 		s := inRegions(t, scenario.Options{Seed: seed, Day: scenario.Lossy}, 5, 1, 30)
 		twin := s.AddSpare(firstOfName, 1)
 		f := startWith(t, s, sim.Options{Unfed: true, Unchecked: true})
@@ -288,7 +287,7 @@ func TestAReplacementThatJoinsLateInAFleetsFirstEpochConfirmsNothing(t *testing.
 		f.Start(twin, scenario.EmptyDisk)
 		f.until(f.Open(1) + ms)
 		if !f.request(firstOfName, 1).Counted {
-			return
+			continue
 		}
 		f.Stop(firstOfName)
 		f.until(f.Open(1) + 90*ms)
@@ -298,5 +297,5 @@ func TestAReplacementThatJoinsLateInAFleetsFirstEpochConfirmsNothing(t *testing.
 				t.Error("the second process confirms a write too")
 			}
 		}
-	}))
+	}
 }

@@ -37,8 +37,7 @@ func (n *Node) stepArrival() {
 	a := &n.clones.arrival
 	if !a.joined && n.trusted() {
 		a.joined = true
-		// At a fleet's first start every node joins at once, and none has a predecessor.
-		if n.counts(n.calendar.open) && n.ledger.Fleet() > 1 {
+		if n.counts(n.calendar.open) {
 			a.waryUntil = n.now.Mono + 2*n.callGap()
 		}
 	}

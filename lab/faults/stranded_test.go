@@ -1,0 +1,17 @@
+package faults
+
+import (
+	"testing"
+
+	"peerstat/lab/scenario"
+)
+
+// Some links turn slow 6 s before a close, and a region's are cut 4 s later. So no reply shows that there is no queue.
+func TestANodeThatTakesLostSlowLinksForAQueueIsCounted(t *testing.T) {
+	t.Parallel()
+	for _, losses := range []uint64{0, 11, 26, 34} {
+		s := scenario.BrokenLinks(14575398)
+		s.Seed, s.Epochs = s.Seed+losses, 2
+		play(t, s)
+	}
+}
