@@ -5,9 +5,9 @@
 **How it showed.** An agent hung and was replaced under its name. When it woke, it took the input that had waited in its sockets, and its summary displaced the replacement's confirmed writes, in 8 of 9 runs.
 With no input it did the same in 2 of 7, if it woke just after the close.
 
-**Cause.** A woken process put itself into epochs before it could have heard of the other. [The earlier fix](a-hung-process-that-was-stopped.md) delayed only a stop, and only after a stall of 5 s.
+**Cause.** A woken process put itself into epochs before it could have heard of the other. [The earlier fix](a-hung-process-that-was-stopped.md) delayed only a stop, and only after a timer that was 5 s late, which a second tester showed to miss some hangs of up to 9 s.
 
-**Fix.** A process whose timer is 250 ms late, or 1 s on a starved host, sends a check to its three nearest peers. Their warning of a clone comes with the acknowledgement, and the clone is then asked what it has confirmed.
+**Fix.** A process whose timer, or its pulse of one second, is 250 ms late, or 1 s on a starved host, sends a check to its three nearest peers. Their warning of a clone comes with the acknowledgement, and the clone is then asked what it has confirmed.
 Until then the process is *undecided* about each epoch for which it has no readings: writes wait, a closed epoch's summary is held back, and a stop is put off. That one rule replaces the stop's own.
 A new process waits a second for a namesake that it hears of, which covers pauses too short for the other to notice.
 

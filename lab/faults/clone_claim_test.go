@@ -299,3 +299,22 @@ func TestAReplacementThatJoinsLateInAFleetsFirstEpochConfirmsNothing(t *testing.
 		}
 	}
 }
+
+// The node may have no timer due between the start of the hang and the close, and its replacement has given up calling it.
+func TestAHangThatEndsJustBeforeACloseIsNoticed(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(8) {
+		s := inRegions(t, scenario.Options{Seed: seed}, 6, 3)
+		twin := s.AddSpare(firstOfName, 0)
+		f := startWith(t, s, sim.Options{Unfed: true, Unchecked: true})
+		f.until(f.Open(5) - 5500*ms + time.Duration(seed)*500*ms)
+		back := hangFirst(f)
+		f.Start(twin, scenario.EmptyDisk)
+		f.until(f.Open(5) - 100*ms)
+		back()
+		f.until(f.Open(5) + ms)
+		if second, first := f.request(twin, 1000), f.request(firstOfName, 1); first.Counted == second.Counted {
+			t.Errorf("fleet %d: they say %+v and %+v", seed, first, second)
+		}
+	}
+}

@@ -19,10 +19,12 @@ const (
 // lateness is what the node has seen of its own timers. Its times are monotonic.
 type lateness struct {
 	ranAt, notedAt, lateUntil, starvedUntil time.Duration
-	// wokeAt is the last time that a timer was late by a whole stall, or zero.
+	// wokeAt is the end of the last stall, or zero.
 	wokeAt time.Duration
 	// stalled is set from the end of a stall until the epochs that it touched are spoiled.
 	stalled bool
+	// woken is set from the end of a pause in which the process may have been replaced, until it asks whether it was.
+	woken bool
 	// pause is how long the process did not run, the last time that this was across a close.
 	pause time.Duration
 	// missed is the last epoch that such a pause kept the node out of.
@@ -36,6 +38,10 @@ func (n *Node) noteLateness() {
 		n.noteLate(late)
 	}
 	n.notePulse(now)
+	if l.woken {
+		l.woken = false
+		n.beginVigil()
+	}
 	l.notedAt, n.recall.Starved = now, n.starved()
 }
 
@@ -43,9 +49,21 @@ func (n *Node) noteLateness() {
 func (n *Node) notePulse(now time.Duration) {
 	l := &n.standing.lateness
 	if now-l.ranAt > stallAfter {
-		l.stalled, n.next = true, min(n.next, now)
+		l.wokeAt, l.stalled = now, true
+	}
+	if now-l.ranAt >= pulse+n.noticedPause() {
+		l.woken, n.next = true, min(n.next, now)
 	}
 	l.ranAt = now
+}
+
+// noticedPause returns how late the process must be to ask whether it has been replaced.
+// A replacement waits a second to hear it, so a starved host is spared the asking after less.
+func (n *Node) noticedPause() time.Duration {
+	if n.starved() {
+		return pulse
+	}
+	return lateBy
 }
 
 // spoilStalled flags the epoch in which the node has just woken from a stall, and the earlier ones that are not frozen yet.
@@ -69,10 +87,7 @@ func (n *Node) noteLate(late time.Duration) {
 		l.starvedUntil = now + starvedFor
 	}
 	l.lateUntil = now + starvedFor
-	// A replacement waits for a second to hear this process, so a starved host is spared the asking after less.
-	if late >= pulse || !n.starved() {
-		n.beginVigil()
-	}
+	l.woken = l.woken || late >= n.noticedPause()
 	if late >= min(stallAfter, n.cfg.Epoch) {
 		l.wokeAt, l.stalled = now, true
 	}
