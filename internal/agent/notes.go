@@ -2,7 +2,9 @@ package agent
 
 import (
 	"context"
+	"errors"
 	"path/filepath"
+	"time"
 
 	"peerstat/internal/host/store"
 )
@@ -18,24 +20,50 @@ func (a *Agent) KeepNotes(ctx context.Context, feeder string, notes <-chan []byt
 	saved := make(chan struct{})
 	go func() {
 		defer close(saved)
-		for note := range notes {
-			if err := store.Save(filepath.Join(a.keeper.dir, feeder), a.owner(), note); err != nil {
-				a.log.Warn("the next process will not know what this one was being sent", "feeder", feeder, "error", err)
-			}
-		}
+		a.saveNotes(feeder, notes)
 	}()
 	<-ctx.Done()
 	awaitClose(saved, bequestWait)
 }
 
-// LastNote returns the last note that an earlier process saved for a feeder, or nil.
+// saveNotes tries a note again until it is saved or replaced, since a steady feeder makes no other.
+func (a *Agent) saveNotes(feeder string, notes <-chan []byte) {
+	var note []byte
+	var retry <-chan time.Time
+	for open := true; open; {
+		select {
+		case next, ok := <-notes:
+			if open = ok; ok {
+				note = next
+			} else if retry == nil {
+				return
+			}
+		case <-retry:
+		}
+		retry = nil
+		if err := store.Save(filepath.Join(a.keeper.dir, feeder), a.owner(), note); err != nil {
+			a.set(true, "state_unsaved", "the list of feeders cannot be saved: %v. After a restart this node would not miss one that stays away. Free some space or make --data-dir writable", err)
+			retry = time.After(saveGap)
+		}
+	}
+}
+
+// LastNote returns the last note that an earlier process saved for a feeder, or nil. It may be older than all of today's keys.
 func (a *Agent) LastNote(feeder string) []byte {
 	if a.keeper.dir == "" {
 		return nil
 	}
-	note, err := store.Load(filepath.Join(a.keeper.dir, feeder), a.owner(), func([]byte) error { return nil })
-	if err != nil {
+	owner := a.owner()
+	owner.Keys = nil
+	note, err := store.Load(filepath.Join(a.keeper.dir, feeder), owner, func([]byte) error { return nil })
+	const cost = "This process will not miss a feeder that has not come back"
+	switch {
+	case errors.Is(err, store.ErrForeign):
 		a.log.Warn("this process does not know what the last one was being sent", "feeder", feeder, "error", err)
+	case errors.Is(err, store.ErrDamaged):
+		a.set(true, "state_damaged", "%v. %s. Check the disk; the notice ends at the next start", err, cost)
+	case err != nil:
+		a.set(true, "state_unreadable", "the list of feeders cannot be read: %v. %s. Check --data-dir and its permissions", err, cost)
 	}
 	return note
 }

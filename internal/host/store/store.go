@@ -46,7 +46,7 @@ var (
 // Owner says whose state a file holds.
 type Owner struct {
 	Network, Region, Name string
-	// Keys are key ids. An owner stays the same through a rotation, while any one id remains.
+	// Keys are key ids. An owner stays the same through a rotation, while any one id remains. With none, Load takes any.
 	Keys []string
 }
 
@@ -138,7 +138,7 @@ func decode(file []byte, owner Owner) ([]byte, error) {
 	}
 	text := func() string { return string(r.Bytes(maxFile)) }
 	network, region, name := text(), text(), text()
-	keyShared := false
+	keyShared := len(owner.Keys) == 0
 	for range r.Int(maxKeys) {
 		keyShared = slices.Contains(owner.Keys, text()) || keyShared
 	}
