@@ -8,11 +8,12 @@
 
 **Fix.** A process that started after the close has [no last call](stripes-and-the-last-call.md). In the last quarter of an epoch before the freeze, saved series begin a stripe at once.
 
-**What is left.** No total is made after 12 s. A node cannot tell a fleet that has wholly restarted from one in which some nodes ran on, and there a later revision might not reach
-every node by the deadline, so that connected nodes would end on different answers. Joining and adding up take about a second more.
-In simulated fleets of 20 in three regions the headline was whole up to 11 s after the close, and stripes up to 10.5 s. At 11 s a stripe was whole in 2 fleets of 9 before it began early, and in 13 of 18 after.
-The manual now says one epoch, and the rest is a known issue.
+**The freeze.** At first no total was made after 12 s, on the ground that a node cannot tell a fleet that has wholly restarted from one in which some nodes ran on. It can: those would give it a majority's total in which most nodes did not stop.
+A process that started after the close now goes on until 14.5 s unless it has such a total. In three simulated fleets of 20 in three regions, the headline was whole when they were back at 14 s, and stripes at 13.5 s. It had been 11 s and 10.5 s.
 
-**Tests.** `TestSavedReadingsCountIfTheFleetIsBackInTime`. `TestSavedReadingsCountUntilTheirEpochIsFinal` is expected to fail.
+**What no agent can mend.** An answer is final at 15 s. Before that a process must have its clock confirmed, its part must reach a root, and the total must come back, which is at least two round trips across the fleet. So some last moment is always too late.
+Where the fleet ran on, a later revision would reach its nodes in one history and be lost for 3 s in another, which its maker cannot tell apart, and in the second connected nodes would end on different answers. So the freeze stays there.
 
-**Cost.** Such a process may begin a stripe that no total needs.
+**Tests.** `TestSavedReadingsCountIfTheFleetIsBackInTime` and `TestSavedReadingsThatComeBackAfterTheFreezeUnsettleNoAnswer`. `TestSavedReadingsCountUntilTheirEpochIsFinal` is expected to fail.
+
+**Cost.** Such a process may begin a stripe that no total needs. Nodes that restart in the last second may end on different short answers, where they had none.

@@ -38,8 +38,8 @@ func wantSavedReadings(t *testing.T, fleets uint64, routes int, back time.Durati
 func TestSavedReadingsCountIfTheFleetIsBackInTime(t *testing.T) {
 	t.Parallel()
 	for routes, backs := range map[int][]time.Duration{
-		2:   {4000 * ms, 5500 * ms, 7400 * ms, 9000 * ms, 10000 * ms, 11000 * ms},
-		600: {4000 * ms, 5500 * ms, 7400 * ms, 9000 * ms, 10000 * ms},
+		2:   {4000 * ms, 5500 * ms, 7400 * ms, 9000 * ms, 10000 * ms, 11000 * ms, 12500 * ms, 13500 * ms},
+		600: {4000 * ms, 5500 * ms, 7400 * ms, 9000 * ms, 10000 * ms, 11000 * ms, 12500 * ms, 13000 * ms},
 	} {
 		for _, back := range backs {
 			t.Run(fmt.Sprintf("%d series, %v after the close", routes, back), func(t *testing.T) {
@@ -50,13 +50,29 @@ func TestSavedReadingsCountIfTheFleetIsBackInTime(t *testing.T) {
 	}
 }
 
-// No total is made after 12 s. With a second left, a stripe is whole in about two fleets of three.
+// Joining, adding up and spreading the total take about a second across the world.
 func TestSavedReadingsCountUntilTheirEpochIsFinal(t *testing.T) {
 	t.Parallel()
 	known.Bug(t, "Saved readings are lost in the last seconds of their epoch", "hits are counted|has no final answer", func(t *testing.T) {
-		wantSavedReadings(t, 3, 600, 11*time.Second)
-		wantSavedReadings(t, 1, 2, 13*time.Second)
+		wantSavedReadings(t, 3, 600, 14*time.Second)
+		wantSavedReadings(t, 1, 2, 14700*ms)
 	})
+}
+
+// A total that late might not reach all of those that ran on.
+func TestSavedReadingsThatComeBackAfterTheFreezeUnsettleNoAnswer(t *testing.T) {
+	t.Parallel()
+	for late := range 6 {
+		f := unfed(t, 3, 3)
+		f.until(f.Open(4) + time.Second)
+		f.confirm(f.all)
+		heal := f.Cut(scenario.Nodes(late))
+		f.Stop(late)
+		f.until(f.Close(4) + 13500*ms)
+		heal()
+		f.Start(late, scenario.SameDisk)
+		f.wantRequests(f.want(4, f.all, 5, 6), 5, 0)
+	}
 }
 
 // Each node hands its readings to those that stop after it, so the last one has them all.
