@@ -10,6 +10,8 @@
 The start cancels the predecessor's stop, and being counted makes a node expected that never was, so the leave takes off exactly one in every case.
 That replaces a rule for processes that follow a crash, which said it in an idle summary.
 
+A tester then found that a node which had not joined, or had a wrong clock, left with status 0 and told nobody. It cannot hand a summary over, so it now says that and exits with status 6 (`TestALeaveOfANodeThatHasNotJoinedIsAnError`).
+
 **What was not chosen.** An idle summary does not raise the count, so for a new name `expected` would end one too low. Waiting for the next epoch would make the stop as long as an epoch.
 
 **Tests.** `TestALeaveSurvivesAStopInTheEpochOfARestart` and `TestASuccessorConfirmsNothingForTheEpochThatALeaveHandedOver`.

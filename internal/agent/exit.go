@@ -22,7 +22,10 @@ const (
 // ErrReadingsLost says that confirmed readings went with the process.
 var ErrReadingsLost = errors.New("confirmed readings are lost")
 
-// Lost returns ErrReadingsLost, with its cause, if Run has ended so.
+// ErrLeaveLost says that the fleet was not told of a leave.
+var ErrLeaveLost = errors.New("the node took no part in its last epoch, so the fleet was not told that it left: if it is still expected, run 'peerstat forget' on another node")
+
+// Lost returns ErrReadingsLost, with its cause, or ErrLeaveLost, if Run has ended so.
 func (a *Agent) Lost() error { return a.lost }
 
 // AwaitExit waits until Run has ended the node, and says how.
@@ -55,6 +58,9 @@ func (a *Agent) awaitExit() error {
 	awaitClose(a.keeper.ended, max(ordinaryStop-time.Since(began), lastSaveLimit))
 	if left.Records > 0 {
 		a.log.Info("no peer took some records of past figures: unless others hold them, windows and breakdowns will lack their epochs", "records", left.Records)
+	}
+	if left.Readings == 0 && left.Unannounced {
+		return ErrLeaveLost
 	}
 	if left.Readings == 0 {
 		return nil

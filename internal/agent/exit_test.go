@@ -150,6 +150,16 @@ func TestALeaveThatNobodyHearsIsAnError(t *testing.T) {
 	}
 }
 
+func TestALeaveOfANodeThatHasNotJoinedIsAnError(t *testing.T) {
+	t.Parallel()
+	seed := prepare(t, Config{Name: "a seed with another key", Bind: "127.0.0.1:0"})
+	s := runStoppable(t, Config{Name: "a", Join: []string{seed.bind.String()}}, nil)
+	s.Leave()
+	if err := s.stop(); !errors.Is(err, ErrLeaveLost) {
+		t.Errorf("the leave gives %v", err)
+	}
+}
+
 func TestAStartWaitsForAPredecessorThatIsStopping(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
