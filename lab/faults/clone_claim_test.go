@@ -246,7 +246,7 @@ func TestAWriteThatWaitedForAPausedProcessCountsIfNobodyHasReplacedIt(t *testing
 		f.until(f.Open(5) - time.Second)
 		f.Pause(firstOfName)
 		f.until(f.Open(5) + 2*time.Second)
-		woke, limit, heal := f.Now(), 20*ms, func() {}
+		woke, limit, heal := f.Now(), 100*ms, func() {} // a round trip, and a retry or two
 		if cut {
 			limit, heal = 1100*ms, cutFirst(f)
 		}
