@@ -31,7 +31,4 @@ Testers and tests then broke it in more ways.
 
 **Cost.** A crashed node that is replaced under a new name is now expected until it ages out, or is forgotten. A fleet that replaces over a tenth of its nodes in that way within half an hour is `partial`. A rumour has one more byte, which 78fb152 ignores.
 
-**What remains.** The names are in memory alone, so they are lost once every process that saw the nodes vanish has ended. `TestNewcomersKeepPlacesThatNoRunningProcessSawEmptied` is expected to fail.
-The limit of 7/4 also lets newcomers take places while nearly half the fleet is silent: `TestNewcomersKeepPlacesWhileMostOfTheFleetIsSilent`. A fix left to try is to refuse only rises past the count at which the nodes vanished.
-One surge deploy beside two crashed nodes, with 4 s epochs, left `expected` one too high. That was not traced.
-In a region of over 1,024 nodes, only the few at the top of its tree know the whole roll.
+**What remained** was that the names were in memory alone, and that the limit of 7/4 let newcomers take places. [Both were mended later](names-that-outlast-processes.md).

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"peerstat/internal/testtool"
 	"peerstat/lab/scenario"
 )
 
@@ -56,5 +57,32 @@ func TestAMassStopThatNoTotalShowedLowersExpected(t *testing.T) {
 		if a := f.want(16, rest, 10, 10+len(crashed)); a.Departed != 50-len(crashed) {
 			t.Errorf("%d have departed", a.Departed)
 		}
+	})
+}
+
+// Three nodes are silent for most of a period, and two others from just before its end. Some node is missing in every epoch.
+func TestNodesThatAreSilentInTurnDoNotAgeOut(t *testing.T) {
+	each(t, map[string]bool{"the first are back": true, "the first are forgotten": false}, func(t *testing.T, back bool) {
+		f, first, second := unfed(t, 12, 6), span(9, 12), span(7, 9)
+		period := f.At(20 * time.Minute)
+		end := (f.Base()+3+2*period)/period*period - f.Base()
+		f.until(f.midway(end - period - 1))
+		crash(f, first)
+		f.until(f.midway(end - 12))
+		crash(f, second)
+		f.until(f.midway(end - 9))
+		running := without(f.all, second...)
+		if back {
+			for _, m := range first {
+				f.Start(m, scenario.SameDisk)
+			}
+		} else {
+			testtool.Must(t, f.forget(15, 0, 9))
+			running = without(running, first...)
+		}
+		for epoch := end - 3; epoch <= end+3; epoch++ {
+			f.want(epoch, running, len(running), len(running)+2)
+		}
+		f.wantWhole(end+period+3, running)
 	})
 }

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"peerstat/internal/protocol/node"
-	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
 )
@@ -262,7 +261,7 @@ func TestAFleetThatKeepsReplacingCrashedNodesKeepsItsMajority(t *testing.T) {
 		f.until(f.midway(epoch))
 		f.restart(8+int(epoch%4), scenario.EmptyDisk)
 	}
-	f.want(37, f.all, 12, 21)
+	f.want(37, f.all, 12, 42)
 	f.wantWhole(f.At(f.Now()+41*time.Minute), f.all)
 }
 
@@ -300,35 +299,96 @@ func TestSilentNodesThatReturnOrAreForgottenKeepNoPlaces(t *testing.T) {
 	})
 }
 
-func TestNewcomersKeepPlacesThatNoRunningProcessSawEmptied(t *testing.T) {
+func TestNewcomersKeepPlacesWhileMostOfTheFleetIsSilent(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "Newcomers can take the places of silent nodes", "says converged", func(t *testing.T) {
-		f := startShort(t, cutOff, 12)
-		for _, m := range f.rest {
-			f.stop(m)
-			f.Start(m, scenario.SameDisk)
-			f.pass(2)
+	f := startShort(t, func(f *fleet, _ []int) { crash(f, span(4, 12)) }, 12)
+	for i, m := range span(1, 4) {
+		f.Start(f.spares[i], scenario.EmptyDisk)
+		f.pass(2)
+		f.want(f.At(f.Now())-1, []int{0}, 5, 13)
+		f.Leave(m)
+	}
+	f.pass(3)
+	f.startAll(span(4, 9), scenario.SameDisk)
+	f.want(f.At(f.Now())+3, []int{0}, 9, 12)
+}
+
+func TestNewcomersGiveNoMajorityToASideThatHadNone(t *testing.T) {
+	t.Parallel()
+	f := startShort(t, func(f *fleet, _ []int) { f.Cut(scenario.Nodes(span(4, 12)...)) }, 12)
+	f.startAll(f.spares[:3], scenario.EmptyDisk)
+	f.want(f.At(f.Now()+41*time.Minute), append(span(0, 4), f.spares[:3]...), 7, 15)
+}
+
+func TestANodeThatLeftBesideSilentOnesComesBackAsANewcomer(t *testing.T) {
+	t.Parallel()
+	const leaver = 5
+	f := startShort(t, func(f *fleet, silent []int) {
+		f.Leave(leaver)
+		f.until(f.midway(f.At(f.Now()) + 1))
+		cutOff(f, silent)
+	}, 12)
+	f.Start(leaver, scenario.SameDisk)
+	f.want(f.At(f.Now())+3, f.rest, 8, 12)
+}
+
+// neverConverged runs up to an epoch's deadline, and demands of each final answer that it is partial and the same on all the machines.
+func (f *fleet) neverConverged(last int64, machines []int) {
+	f.t.Helper()
+	first := f.At(f.Now())
+	for epoch := first; epoch <= last; epoch++ {
+		if a := f.final(epoch, machines); a.Status != node.Partial {
+			f.t.Fatalf("epoch %d is %v, with %d of %d", epoch, a.Status, a.Total.Counted, a.Expected)
 		}
-		f.startAll(f.spares, scenario.EmptyDisk)
-		if a := f.final(f.At(f.Now())+3, f.rest); a.Status == node.Converged {
-			t.Errorf("with 16 nodes running, it says converged, %d of %d", a.Total.Counted, a.Expected)
+	}
+}
+
+func TestTheEpochThatFirstCountsNewcomersExpectsTheSilentNodesToo(t *testing.T) {
+	each(t, map[string]int64{"they vanish before": -1, "as the newcomers sit out": 0, "as the newcomers are counted": 1}, func(t *testing.T, cutAfter int64) {
+		f := startShort(t, func(*fleet, []int) {}, 12, 6)
+		begin := f.At(f.Now())
+		for epoch := begin; epoch <= begin+2; epoch++ {
+			f.until(f.midway(epoch))
+			if epoch == begin+1 {
+				f.startAll(f.spares, scenario.EmptyDisk)
+			}
+			if epoch == begin+1+cutAfter {
+				cutOff(f.fleet, f.silent)
+			}
+		}
+		f.neverConverged(begin+4, slices.Concat(f.rest, f.spares))
+	})
+}
+
+func TestANodeThatCrashedBesideAStopComesBackToItsPlace(t *testing.T) {
+	each(t, disks, func(t *testing.T, disk scenario.Disk) {
+		const stops, crashes = 10, 11
+		f := unfed(t, 12)
+		f.until(f.midway(4))
+		f.stop(stops)
+		f.until(f.Close(4) + time.Second)
+		f.Kill(crashes)
+		f.until(f.midway(30))
+		f.Start(crashes, disk)
+		for epoch := int64(31); epoch <= 33; epoch++ {
+			f.wantWhole(epoch, without(f.all, stops))
 		}
 	})
 }
 
-func TestNewcomersKeepPlacesWhileMostOfTheFleetIsSilent(t *testing.T) {
+// The region's own total has the leave. The cut heals after the last call, so its nodes end on the others' total, which has not.
+func TestALeaveThatOnlyACutOffSideCountedLeavesNoPlace(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "Newcomers can take the places of silent nodes", "of 12 are expected", func(t *testing.T) {
-		f := startShort(t, func(f *fleet, _ []int) { crash(f, span(4, 12)) }, 12)
-		for i, m := range span(1, 4) {
-			f.Start(f.spares[i], scenario.EmptyDisk)
-			f.pass(2)
-			f.Leave(m)
-		}
-		f.pass(3)
-		f.startAll(span(4, 9), scenario.SameDisk)
-		if a := f.final(f.At(f.Now())+3, []int{0}); a.Expected < 12 {
-			t.Errorf("only %d of 12 are expected", a.Expected)
-		}
-	})
+	const leaver = 29
+	f := unfed(t, 22, 8)
+	f.until(f.midway(4))
+	heal := f.Cut(scenario.Regions(1))
+	f.Leave(leaver)
+	f.until(f.Close(4) + 3*time.Second)
+	f.Kill(leaver)
+	f.until(f.Close(4) + 7*time.Second)
+	heal()
+	for epoch := int64(6); epoch <= 8; epoch++ {
+		f.wantWhole(epoch, without(f.all, leaver))
+	}
 }

@@ -56,5 +56,5 @@ func stopsAfterAClose(t *testing.T, seed uint64) {
 
 func TestABreakdownOutlivesStopsJustAfterItsClose(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "A stop on a host that has just stalled can lose a labelled breakdown", `has lost the breakdown`, untilOneFails(60, stopsAfterAClose))
+	known.Bug(t, "A stop on a host that has just stalled can lose a labelled breakdown", `has lost the breakdown`, untilOneFails(300, stopsAfterAClose))
 }

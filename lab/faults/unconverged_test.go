@@ -100,14 +100,10 @@ func TestASlowChainWithSeriesCountsEveryNode(t *testing.T) {
 }
 
 func TestNodesWithOneTotalExpectAsMany(t *testing.T) {
-	t.Parallel()
-	known.Bug(t, "Nodes can end on the same figures and differ in `expected`", `promise 3`, func(t *testing.T) {
-		// Any change to the protocol may change which schedules show it.
-		for _, s := range []*scenario.Scenario{scenario.Shaped(8150314), scenario.Random(8100384), aim.Mixed(8120106)} {
-			if s.Thorough = true; !t.Failed() {
-				play(t, s)
-			}
-		}
+	schedules := map[string]*scenario.Scenario{"shapes": scenario.Shaped(8150314), "plain": scenario.Random(8100384), "mixed": aim.Mixed(8120106)}
+	each(t, schedules, func(t *testing.T, s *scenario.Scenario) {
+		s.Thorough = true
+		play(t, s)
 	})
 }
 

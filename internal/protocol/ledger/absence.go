@@ -3,128 +3,191 @@ package ledger
 import (
 	"slices"
 
+	"peerstat/internal/base/ident"
+	"peerstat/internal/base/wire"
 	"peerstat/internal/figures/roll"
+	"peerstat/internal/figures/summary"
 	"peerstat/internal/figures/total"
 )
 
-// By counts alone, a newcomer cannot be told from a silent node that is back. It would take that node's place, and the next
-// stop or leave would then take the silent node out of the count. So a region's own nodes go by its rolls, and keep those places.
-
-// absences is who has vanished from a node's own region.
-type absences struct {
-	// epoch is that of the last total whose roll was known. Row and counted are the region's in it.
-	epoch   int64
-	row     total.Region
-	counted roll.Roll
-	// side is how many nodes that total counted, if it was a minority's.
+// muster is what one total shows of a region, by name.
+type muster struct {
+	epoch int64
+	row   total.Region
+	// counted and idle share no node.
+	counted, idle roll.Roll
+	// up is how many nodes the total shows in all regions, and old how many of them it counts that have not just started.
+	up, old int
+	// side is how many it counts, if it is a minority's.
 	side int
+}
+
+// absences is who was in a region at its last muster, and who had vanished from it by then. It is never changed in place.
+type absences struct {
+	muster
 	// groups are oldest first.
 	groups []absence
+	// held is set if this muster and the one before were both a majority's. It is not shared.
+	held bool
 }
 
 // absence is the nodes that went after one epoch. So many of them are silent or have stopped, and the others left.
 type absence struct {
+	// epoch is the last that is known to have counted them all.
+	epoch           int64
 	among           roll.Roll
 	silent, stopped int
-	// unsure is set if this node was not with a majority when they went. They may have been replaced on its side.
+	// stoppers is a filter of those that stopped.
+	stoppers int
+	// unsure is set if no majority saw them go. They may have been replaced on its side.
 	unsure bool
 }
 
-// KeepPlaces takes an epoch's final total with the roll of the node's own region, and raises
-// that region's count if newcomers have filled the places of silent nodes.
-func (s *Sync) KeepPlaces(t *total.Total, region string, keys roll.Roll) {
-	if s.keepPlaces(t, region, keys) {
-		s.spread() // No total shows this rise to the other regions.
-	}
-}
-
-func (l *Ledger) keepPlaces(t *total.Total, region string, keys roll.Roll) (raised bool) {
-	at, known := l.find(region)
-	regions := t.Regions()
-	i, heard := slices.BinarySearchFunc(regions, total.Region{Name: region}, total.Region.Compare)
-	if !known || !heard || keys.Counted() != regions[i].Counted || keys.Idle() != regions[i].Idle || l.Unsure {
-		return false
-	}
-	r, a, seen := &l.rows[at], &l.absences, regions[i]
-	counted, idle := keys.Split()
-	// Those that have been forgotten, or have aged out, are no longer in the count.
-	before := a.row
-	if l.closeOf(a.epoch) <= r.date {
-		before.Counted -= before.Leaving + before.Stopping // nor are those that went then
-	}
-	a.limit(r.unexplained(a.epoch, before))
-	majority, old := l.IsMajority(t), t.Counted
-	for _, region := range regions {
-		old -= region.Starting
-	}
-	healed := a.take(t.Epoch, counted, seen.Starting, majority) || a.side > 0 && old > a.side
-	// A silent node stays so until it is counted. A newcomer reports its start in the next epoch, and so cancels a stop of this one.
-	seen.Idle = max(seen.Idle-a.among(idle)-seen.Stopping, 0)
-	a.row, a.side = seen, 0
-	if !majority {
-		a.side = t.Counted
-	} else if healed {
-		// While this node was away, the majority may have seen nodes replaced, or forgotten them.
-		a.limit(r.unexplained(t.Epoch, seen))
-		for i := range a.groups {
-			a.groups[i].unsure = false
-		}
-	}
-	// Beyond 7/4 of those that are up, answers are partial anyway, and more would cost the majority that ageing needs.
-	taken := min(a.silent()-r.unexplained(t.Epoch, seen), (t.Counted+t.Idle)*7/4+l.Stopped(t.Epoch)-l.sum)
-	if taken <= 0 || a.silent() == 0 || l.closeOf(t.Epoch) <= r.date {
-		return false
-	}
-	r.nodes += taken
-	l.changed()
-	return true
-}
-
-// take notes who has gone and who is back. It reports whether this node has been away: it has missed an epoch, or sees unsure nodes again.
-func (a *absences) take(epoch int64, counted roll.Roll, starts int, majority bool) (away bool) {
-	gap := epoch != a.epoch+1
+// next returns the absences at a later muster. Went is who is known to have come and gone since, and leavers are some of their names.
+// Placeless is how many of the nodes that have arrived were not silent.
+func (a absences) next(m muster, went change, leavers roll.Roll) (next absences, placeless int) {
+	next = absences{muster: m, groups: slices.Clone(a.groups), held: a.side == 0 && m.side == 0}
+	arrived, gone := m.counted.Minus(a.counted), a.counted.Minus(m.counted)
 	// A start that brings no new name follows a stop or a leave, and that node has not gone.
-	arrived := counted.Minus(a.counted)
-	went := max(a.row.Leaving+a.row.Stopping-max(starts-len(arrived), 0), 0)
+	stayed := max(went.started-len(arrived), 0)
 	for _, g := range a.groups {
 		arrived = arrived.Minus(g.among)
 	}
-	// The starts that the newcomers leave over are of nodes that had stopped.
-	starts = max(starts-len(arrived), 0)
+	placeless = len(arrived)
 	for i, g := range slices.Backward(a.groups) {
-		back := g.among.Common(counted)
-		restarted := min(back, g.stopped, starts)
-		a.groups[i], starts = absence{g.among.Minus(counted), g.silent - back + restarted, g.stopped - restarted, g.unsure}, starts-restarted
-		away = away || g.unsure && back > 0
+		back := g.among.Both(m.counted)
+		// The starts that the newcomers leave over may be of nodes that had stopped.
+		restarted := min(g.mayHaveStopped(back), g.stopped, max(went.started-placeless, 0))
+		placeless += restarted
+		g.among, g.silent, g.stopped = g.among.Minus(back), g.silent-len(back)+restarted, g.stopped-restarted
+		next.groups[i] = g
 	}
-	gone := a.counted.Minus(counted)
-	a.groups = append(a.groups, absence{gone, len(gone) - went, min(went, a.row.Stopping), !majority})
-	a.groups = slices.DeleteFunc(a.groups, func(g absence) bool { return g.silent <= 0 })
-	a.epoch, a.counted = epoch, counted
-	return away || gap
+	leavers = leavers.Both(a.counted)
+	if len(leavers) > went.left {
+		leavers = nil // Some are of another epoch.
+	}
+	// A node that has left, and is back at once, has no place either.
+	rejoined := min(max(leavers.Common(m.counted), went.left-len(gone)), stayed)
+	g := absence{epoch: a.epoch, among: gone.Minus(leavers), stoppers: went.stoppers, unsure: m.side > 0}
+	g.stopped = min(max(went.stopped-stayed+rejoined, 0), g.mayHaveStopped(gone))
+	g.silent = min(len(gone)-went.left+rejoined-g.stopped, len(g.among))
+	next.groups = slices.DeleteFunc(append(next.groups, g), func(g absence) bool { return g.silent <= 0 })
+	return next, placeless + rejoined
 }
 
-// among returns how many of some nodes may be silent ones.
-func (a *absences) among(keys roll.Roll) (nodes int) {
-	for _, g := range a.groups {
-		nodes += min(g.among.Common(keys), g.silent)
+// mayHaveStopped returns how many of some nodes the filter holds. A key lacks the last bit of its node's hash.
+func (g absence) mayHaveStopped(keys roll.Roll) (nodes int) {
+	for _, k := range keys {
+		even, odd := summary.FilterOf(ident.ID{Node: uint64(k)}), summary.FilterOf(ident.ID{Node: uint64(k) | 1})
+		if g.stoppers&even == even || g.stoppers&odd == odd {
+			nodes++
+		}
 	}
 	return nodes
 }
 
-func (a *absences) silent() (nodes int) {
+// healedBy reports whether a muster is the first in which a side that had no majority meets one.
+func (a absences) healedBy(m muster) bool {
+	isBack := func(g absence) bool { return g.unsure && g.among.Common(m.counted) > 0 }
+	return m.side == 0 && (a.side > 0 && m.old > a.side || slices.ContainsFunc(a.groups, isBack))
+}
+
+// present returns the muster's row with only those idle nodes that add to the region. A silent node stays so
+// until it is counted. A newcomer reports its start in the next epoch, and so cancels a stop of this one.
+func (a absences) present() total.Region {
+	row := a.row
+	row.Idle = len(a.idle) - row.Stopping
+	for _, g := range a.groups {
+		row.Idle -= min(g.among.Common(a.idle), g.silent)
+	}
+	row.Idle = max(row.Idle, 0)
+	return row
+}
+
+func (a absences) silent() (nodes int) {
 	for _, g := range a.groups {
 		nodes += g.silent
 	}
 	return nodes
 }
 
-// limit writes off the nodes that have been silent longest, until only so many are left.
-func (a *absences) limit(nodes int) {
-	excess := a.silent() - nodes
-	for i, g := range a.groups {
-		if off := min(excess, g.silent); off > 0 {
-			a.groups[i].silent, excess = g.silent-off, excess-off
+// silentSince returns how many of the nodes that do not even sit out were counted in an epoch or later.
+func (a absences) silentSince(epoch int64) (nodes int) {
+	for _, g := range a.groups {
+		if g.epoch >= epoch {
+			nodes += max(g.silent-g.among.Common(a.idle), 0)
 		}
 	}
+	return nodes
+}
+
+// within returns the absences without the nodes that have been silent longest, so that only so many are left.
+func (a absences) within(nodes int) absences {
+	excess := a.silent() - max(nodes, 0)
+	for excess > 0 && excess >= a.groups[0].silent {
+		excess, a.groups = excess-a.groups[0].silent, a.groups[1:]
+	}
+	if excess > 0 {
+		a.groups = slices.Clone(a.groups)
+		a.groups[0].silent -= excess
+	}
+	return a
+}
+
+// anyOf is within for when nothing says which of the nodes are not silent. It keeps all their names.
+func (a absences) anyOf(nodes int) absences {
+	if nodes <= 0 || a.silent() <= nodes {
+		return a.within(nodes)
+	}
+	all := absence{epoch: a.groups[0].epoch, silent: nodes}
+	for _, g := range a.groups {
+		all.among, all.stopped, all.stoppers, all.unsure = all.among.Plus(g.among), all.stopped+g.stopped, all.stoppers|g.stoppers, all.unsure || g.unsure
+	}
+	a.groups = []absence{all}
+	return a
+}
+
+func (a absences) names() int {
+	names := len(a.counted) + len(a.idle)
+	for _, g := range a.groups {
+		names += len(g.among)
+	}
+	return names
+}
+
+func (a absences) append(b []byte) []byte {
+	b = a.idle.Append(a.counted.Append(a.row.Append(b), nil), nil)
+	for _, n := range []int{int(a.epoch), a.up, a.old, a.side, len(a.groups)} {
+		b = wire.AppendInt(b, n)
+	}
+	for _, g := range a.groups {
+		// Whatever a peer has sent, they stay within what the reader takes.
+		b = wire.AppendInt(wire.AppendInt(g.among.Append(b, nil), min(g.silent, len(g.among))), min(g.stopped, len(g.among)))
+		b = wire.AppendInt(b, g.stoppers)
+		b = wire.AppendInt(wire.AppendBool(b, g.unsure), int(a.epoch-g.epoch))
+	}
+	return b
+}
+
+func readAbsences(r *wire.Reader) (a absences) {
+	a.row, a.counted, a.idle = total.ReadRegion(r), readRoll(r), readRoll(r)
+	a.epoch, a.up, a.old, a.side = int64(r.Int(maxEpoch)), r.Int(summary.MaxNodes), r.Int(summary.MaxNodes), r.Int(summary.MaxNodes)
+	for range r.Int(min(maxNames, r.Len())) {
+		g := absence{among: readRoll(r)}
+		g.silent, g.stopped, g.stoppers, g.unsure = r.Int(len(g.among)), r.Int(summary.MaxNodes), r.Int(summary.FullFilter), r.Bool()
+		g.epoch = a.epoch - int64(r.Int(int(a.epoch)))
+		a.groups = append(a.groups, g)
+	}
+	if a.row.Counted != len(a.counted) {
+		r.Fail("a region's roll and its count differ")
+	}
+	return a
+}
+
+func readRoll(r *wire.Reader) roll.Roll {
+	keys, err := roll.Read(r, nil)
+	if err != nil {
+		r.Fail(err.Error())
+	}
+	return keys
 }

@@ -68,25 +68,45 @@ func (r *row) unexplained(epoch int64, seen total.Region) int {
 }
 
 // Age takes an epoch's final total. At the end of a period it stops expecting the nodes that were silent throughout.
-func (l *Ledger) Age(t *total.Total) {
+//
+// Counts cannot tell those from nodes that were silent in turn, so a region's own nodes spare the ones that they saw in
+// the period. Their fall has the same date as the other regions', and so the higher count prevails. Spared says that it must be spread.
+func (l *Ledger) Age(t *total.Total) (spared bool) {
 	l.countUnseen(t)
 	if !l.IsMajority(t) || l.Unsure {
-		return
+		return false
 	}
 	regions := t.Regions()
+	l.boundSurplus(t.Epoch, regions)
 	l.takeWatch(watch{t.Epoch, t.Epoch}, func(r *row) int { return r.silent(t.Epoch, regions) })
 	if l.watch.last != t.Epoch || l.watch.epochs() < l.periodEpochs() {
-		return
+		return false
 	}
+	// The date stays before the changes that are still to be applied.
+	date, surplus := l.closeOf(t.Epoch+1-StopEpochs)+1, l.surplus()
 	for i := range l.rows {
-		if r := &l.rows[i]; r.shortfall > 0 {
-			// The date stays before the changes that are still to be applied.
-			r.nodes, r.date = r.nodes-r.shortfall, max(l.closeOf(t.Epoch+1-StopEpochs), r.date)+1
-			r.peaks = r.peaks.less(r.shortfall)
+		r := &l.rows[i]
+		if r.date > date || r.date < date && r.shortfall == 0 {
+			continue
 		}
+		aged, least := r.shortfall, 0
+		if r.date == date {
+			aged, least = 0, -summary.MaxNodes // A peer was first, and may have taken too many.
+		}
+		if recent := r.absences.silentSince(l.watch.first); recent > 0 && r.absences.epoch >= t.Epoch {
+			most := max(r.silent(t.Epoch, regions)-recent, least)
+			aged, spared = min(aged, most), spared || most < aged
+		}
+		r.nodes, r.date, r.peaks, r.surplus = r.nodes-aged, date, r.peaks.less(aged), max(r.surplus-max(aged, 0), 0)
 	}
-	l.watch = noWatch
+	l.watch, l.aged.epoch, l.aged.nodes = noWatch, l.closed, surplus-l.surplus()
 	l.changed()
+	return spared
+}
+
+// isWriteOff reports whether a fall with some date was by ageing or by an operator. Those by stops and leaves are dated at a close.
+func (l *Ledger) isWriteOff(date int64) bool {
+	return date != l.closeOf(l.epochs.At(time.Duration(date+1)*time.Millisecond)-1)
 }
 
 // lacksWatch reports whether a total has silent nodes, and the ledger does not know since when.

@@ -32,4 +32,7 @@ func (l *Ledger) dropFuture(r *row, closed int64) {
 	if r.seen.epoch > closed+1 {
 		r.seen = sighting{}
 	}
+	if r.absences.epoch > closed+1 {
+		r.absences = absences{}
+	}
 }

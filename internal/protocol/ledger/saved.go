@@ -36,7 +36,14 @@ func (l *Ledger) SaveTrailer(b []byte, seeds []string) []byte {
 		b = wire.AppendBytes(b, seed)
 	}
 	b = l.Save(binary.AppendVarint(b, int64(l.epochs.Length)))
-	return wire.AppendBool(l.appendSightings(b), l.Copied())
+	b = l.appendSurplus(wire.AppendBool(l.appendSightings(b), l.Copied()))
+	var names []absences
+	for i := range l.rows {
+		if a := l.rows[i].absences; a.names() > 0 && a.names() <= maxNames {
+			names = append(names, a)
+		}
+	}
+	return appendNames(b, names)
 }
 
 // RestoreTrailer follows RestoreFormat2, and gives the counts their dates back. A change of epoch length
@@ -54,6 +61,14 @@ func (l *Ledger) RestoreTrailer(r *wire.Reader, wall time.Duration) {
 	if r.Len() > 0 {
 		into.readSightings(r, wall)
 		l.copied = r.Bool()
+	}
+	if r.Len() > 0 {
+		into.readSurplus(r)
+		for _, a := range readNames(r, l.epochs.At(wall)) {
+			if at, found := into.find(a.row.Name); found {
+				into.rows[at].absences = a
+			}
+		}
 	}
 }
 

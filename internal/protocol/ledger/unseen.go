@@ -77,7 +77,7 @@ func (l *Ledger) countUnseen(t *total.Total) {
 			known++
 		}
 	}
-	if l.Unsure || !total.Majority(known, l.sum) {
+	if l.Unsure || !total.Majority(known, l.sum-l.surplus()) {
 		return
 	}
 	for _, s := range l.unseen {

@@ -1,6 +1,12 @@
 package member
 
-import "peerstat/internal/protocol/link"
+import (
+	"slices"
+	"time"
+
+	"peerstat/internal/base/ident"
+	"peerstat/internal/protocol/link"
+)
 
 // Pick returns one of the live contacts at random.
 func (t *Table) Pick(among []Contact) (link.Peer, bool) {
@@ -57,6 +63,31 @@ func (t *Table) Representative() (chosen link.Peer, ok bool) {
 		consider(t.far[start:end])
 	}
 	return chosen, ok
+}
+
+// Several returns up to n live contacts at random, each at another address, from home and abroad in turn.
+func (t *Table) Several(n int) (peers []link.Peer) {
+	lists := [2][]Contact{slices.Clone(t.home), slices.Clone(t.far)}
+	for turn := 0; len(peers) < n && Live(lists[0])+Live(lists[1]) > 0; turn++ {
+		if p, ok := t.Pick(lists[turn%2]); ok {
+			peers = append(peers, p)
+			for i := range lists {
+				lists[i] = slices.DeleteFunc(lists[i], func(c Contact) bool { return c.Addr == p.Addr })
+			}
+		}
+	}
+	return peers
+}
+
+// Freshest returns the contact in a region that is last known to have been up, if that was within some time.
+func (t *Table) Freshest(region uint32, within time.Duration) (p link.Peer, ok bool) {
+	since := t.now.Mono - within
+	for _, c := range t.In(ident.ID{Region: region}.Prefix(ident.RegionDepth)) {
+		if !c.Down && c.Seen >= since {
+			p, ok, since = c.Peer, true, c.Seen
+		}
+	}
+	return p, ok
 }
 
 // Any returns a live contact at random, from the node's own region if it has one.

@@ -7,6 +7,7 @@ import (
 
 	"peerstat/internal/base/clock"
 	"peerstat/internal/figures/total"
+	"peerstat/internal/protocol/engine"
 	"peerstat/internal/protocol/ledger"
 )
 
@@ -15,6 +16,10 @@ import (
 
 // firstVerify is the gap after which a node that still expects more than a total compares ledgers again. Each later gap is twice the last.
 const firstVerify = 500 * time.Millisecond
+
+// The ledger is told who has vanished, and who sits out, settledPercent of an epoch after the close. That is after the last call, and
+// leaves time for a rise to reach the next total's maker. A peer's clock may be ahead, so such a rise can come from settlingPercent on.
+const settlingPercent, settledPercent = 58, 65
 
 // verifying is the progress of finding out whether this node has missed a fall, which also tells others of the nodes that they lack.
 type verifying struct{ at, gap time.Duration }
@@ -25,23 +30,63 @@ type ledgerState struct {
 	closed int64
 }
 
-// known returns the nodes that each region is known to have had in an epoch in flight.
-func (n *Node) known(epoch int64) []total.Region {
+// mustered is what the ledger was last told of a draft's nodes.
+type mustered struct {
+	total   uint64
+	keys    int
+	settled bool
+	// news counts the ledgers that the node had been sent.
+	news int
+}
+
+// muster tells the ledger who is in a draft's total, and returns when it next will unless that changes.
+func (n *Node) muster(d *draft) time.Duration {
+	lister, ok := n.engine.(engine.Lister)
+	if !ok {
+		return clock.Never
+	}
+	settlesAt := n.now.MonoAt(n.epochs.Close(d.latest.Epoch) + n.cfg.Epoch*settledPercent/100)
+	keys := lister.Roll(d.latest.Epoch)
+	m := mustered{d.latest.Digest, len(keys), n.now.Mono >= settlesAt, n.ledger.Received()}
+	switch {
+	case m == d.mustered:
+	case m.settled:
+		n.ledger.KeepPlaces(d.latest, keys)
+	default:
+		n.ledger.Foresee(d.latest, keys)
+	}
+	d.mustered = m
+	if m.settled {
+		return clock.Never
+	}
+	return settlesAt
+}
+
+// isSettling reports whether the ledger may have gained nodes that an epoch does not expect: those that sat it out, or came later.
+func (n *Node) isSettling(epoch int64) bool {
+	return n.now.Wall >= n.epochs.Close(epoch)+n.cfg.Epoch*settlingPercent/100
+}
+
+// known returns the nodes that each region is known to have had in the epoch of a total.
+func (n *Node) known(t *total.Total) []total.Region {
 	known := n.ledger.Regions()
-	if epoch >= n.calendar.open-1 {
+	if !n.isSettling(t.Epoch) {
 		return known
 	}
-	// The ledger has moved on to the next epoch. It may have gained newcomers, and lost nodes that this one still expects.
-	var next []total.Region
-	if d := n.answers.draft(epoch + 1); d != nil {
+	// The ledger has moved on. It may have gained newcomers, and lost nodes that this epoch still expects.
+	rows, next := t.Regions(), []total.Region(nil)
+	if d := n.answers.draft(t.Epoch + 1); d != nil {
 		next = d.latest.Regions()
 	}
 	for i, k := range known {
+		if at, found := slices.BinarySearchFunc(rows, k, total.Region.Compare); found {
+			known[i].Expected -= rows[at].Idle
+		}
 		if at, found := slices.BinarySearchFunc(next, k, total.Region.Compare); found {
 			known[i].Expected -= next[at].Idle + next[at].Starting
 		}
 	}
-	if f := n.calendar.flight(epoch); f != nil {
+	if f := n.calendar.flight(t.Epoch); f != nil {
 		known = append(known, ledger.RegionsOf(f.sizes)...)
 	}
 	slices.SortFunc(known, func(a, b total.Region) int { return cmp.Or(a.Compare(b), b.Expected-a.Expected) })
@@ -65,7 +110,7 @@ func (n *Node) review() {
 	}
 	n.answers.reviewed = state
 	if f := n.calendar.flight(state.closed); f != nil {
-		f.sizes = n.ledger.Sizes()
+		f.sizes = n.sizesFor(f)
 	}
 	for _, d := range n.answers.open {
 		if d.shown == nil {
@@ -74,6 +119,18 @@ func (n *Node) review() {
 			n.show(d, d.shown)
 		}
 	}
+}
+
+// sizesFor returns the ledger's counts for the last epoch to have closed. Once that is settling they only fall.
+func (n *Node) sizesFor(f *flight) []ledger.Sized {
+	if !n.isSettling(f.epoch) {
+		return n.ledger.Sizes()
+	}
+	sizes := slices.Clone(f.sizes)
+	for i, s := range sizes {
+		sizes[i].Nodes = min(s.Nodes, n.ledger.Expected(s.Name))
+	}
+	return sizes
 }
 
 // verify compares ledgers with contacts while a draft expects more than its total, and returns when it next will.

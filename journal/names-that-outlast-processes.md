@@ -1,0 +1,33 @@
+# Names of silent nodes that outlast processes
+
+**Found by** a tester, on real agents. It was what [the first fix](newcomers-in-the-places-of-silent-nodes.md) had left.
+
+**How it showed.** Four nodes of twelve were cut off, and the other eight were restarted one by one. Four newcomers then made the answer `converged`, 12 of 12, with 16 running.
+So they did if the silent nodes were a whole region, or nearly half the fleet.
+
+**The causes.** Only a process that had seen the nodes vanish knew their names. And the count was raised no further than 7/4 of the nodes that were up, after which the names were written off.
+
+**The fix.**
+
+- A region's account, which is its last roll and who had vanished by then, is saved, and goes to any new process that asks.
+- Each region leaves its account with a few nodes abroad. An absent region's roll is known to be empty, so they can go on with it. They give it back when the region has only new nodes.
+- Two accounts are joined by bringing the older up to the newer's roll. So a process that started late still learns whose places were taken. An account that has missed a fall of the count is dropped, which keeps old disks harmless.
+- The limit is gone. What it protected was the majority that ageing needs, so a majority need not outnumber the places that it keeps beyond 3/2 of its nodes. A side that had no majority gains none that way.
+
+**What was weighed.** Taking every start beside unnamed silent nodes for a newcomer would never be too low. But a region that comes back from an outage on empty disks would then be expected twice, and be `partial` for 20 to 40 minutes.
+
+**What failed.**
+
+| Try | What went wrong |
+| --- | --- |
+| Giving names back as a rumour | On overloaded hosts regions vanish from many totals. In a deploy of 148 simulated nodes the ledger took 83 KB a node in an epoch. Names now go straight to the region, at most three times an epoch, and never from a strained node: at most 6 KB. |
+| One surplus for the fleet, at 7/4 | Two regions that raised at once lost each other's share, and one absent node cost the majority. |
+| Trimming an account from its oldest names | The wrong name went, and its node came back as a newcomer. When nothing says which node is not silent, all names now stay, and only their number falls. |
+
+**Tests.** `places_names_test.go` and `places_test.go` in `lab/faults`.
+
+**Cost.** Saved state holds up to 8 bytes for each node of the own region, and up to 2,048 names of others. A new process gets as much once. A region sends its roll abroad four times when it changes, and once a minute otherwise.
+A fleet that keeps replacing crashed nodes under new names expects all of the last 20 to 40 minutes. Ledger messages and saved state have more additions, which 78fb152 ignores.
+
+**What remains.** Nodes that vanished before an upgrade from 78fb152 have no names. A new fleet of over 64 nodes leaves none abroad in its first minute: `TestARegionThatVanishesInALargeFleetsFirstMinuteKeepsItsPlaces` is expected to fail.
+In a region of over 1,024 nodes only the top of the tree knows the whole roll, and the next top does not get its account.

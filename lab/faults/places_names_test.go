@@ -1,0 +1,96 @@
+package faults
+
+import (
+	"slices"
+	"testing"
+
+	"peerstat/internal/testtool/known"
+	"peerstat/lab/scenario"
+)
+
+var regionSizes = map[string][]int{"one region": {12}, "three": {12, 10, 4}}
+
+func TestPlacesOutlastARollingRestart(t *testing.T) {
+	each(t, disks, func(t *testing.T, disk scenario.Disk) {
+		within(t, regionSizes, func(t *testing.T, sizes []int) {
+			f := startShort(t, cutOff, sizes...)
+			for _, m := range f.rest {
+				f.stop(m)
+				f.Start(m, disk)
+				f.pass(2)
+			}
+			f.startAll(f.spares, scenario.EmptyDisk)
+			running := slices.Concat(f.rest, f.spares)
+			f.want(f.At(f.Now())+1, running, len(running), len(running)+4)
+		})
+	})
+}
+
+// The newcomers start beside the others, so no total shows the region short of the silent nodes.
+func TestPlacesOutlastARestartOfAllWhoKnewThem(t *testing.T) {
+	ends := map[string]func(*fleet, []int){"crash": crash, "stop": func(f *fleet, machines []int) { f.stop(machines...) }}
+	each(t, ends, func(t *testing.T, end func(*fleet, []int)) {
+		within(t, regionSizes, func(t *testing.T, sizes []int) {
+			within(t, map[string]int64{"at once": 0, "soon": 2, "slowly": 9}, func(t *testing.T, down int64) {
+				f, mates := startShort(t, cutOff, sizes...), span(0, 8)
+				end(f.fleet, mates)
+				f.pass(down)
+				f.startAll(mates, scenario.SameDisk)
+				f.startAll(f.spares, scenario.EmptyDisk)
+				running := slices.Concat(f.rest, f.spares)
+				f.want(f.At(f.Now())+3, running, len(running), len(running)+4)
+			})
+		})
+	})
+}
+
+func TestARegionThatVanishesWholeKeepsItsPlaces(t *testing.T) {
+	each(t, map[string]int64{"soon": 1, "after all the others have lost their disks": 0}, func(t *testing.T, after int64) {
+		f := startShort(t, func(f *fleet, _ []int) { cutOff(f, span(8, 12)) }, 8, 4)
+		f.pass(after)
+		if after == 0 {
+			f.pass(10)
+			for _, m := range f.rest {
+				f.stop(m)
+				f.Start(m, scenario.EmptyDisk)
+				f.pass(2)
+			}
+		}
+		f.startAll(f.spares, scenario.EmptyDisk)
+		running := slices.Concat(f.rest, f.spares)
+		f.neverConverged(f.At(f.Now())+2, f.rest)
+		f.want(f.At(f.Now())+1, running, 12, 16)
+	})
+}
+
+func TestARegionThatComesBackWholeAddsNoPlaces(t *testing.T) {
+	each(t, disks, func(t *testing.T, disk scenario.Disk) {
+		f := startShort(t, crash, 8, 4)
+		f.pass(25)
+		for _, m := range f.silent {
+			f.Start(m, disk)
+			f.pass(1)
+		}
+		f.wantWhole(f.At(f.Now())+2, f.all)
+	})
+}
+
+func TestPlacesOutlastTheReplacementOfAllWhoKnewThem(t *testing.T) {
+	t.Parallel()
+	// Two of the region's four are silent. The other two are replaced at once, and then two more start.
+	f := startShort(t, func(f *fleet, _ []int) { cutOff(f, span(10, 12)) }, 8, 4)
+	f.stop(8, 9)
+	f.startAll(f.spares[:2], scenario.EmptyDisk)
+	f.pass(9)
+	f.startAll(f.spares[2:], scenario.EmptyDisk)
+	f.want(f.At(f.Now())+2, append(span(0, 8), f.spares...), 12, 14)
+}
+
+func TestARegionThatVanishesInALargeFleetsFirstMinuteKeepsItsPlaces(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "Newcomers can take the places of silent nodes whose names are lost", "70 of 70; want", func(t *testing.T) {
+		f := startShort(t, cutOff, 8, 4, 58)
+		f.startAll(f.spares, scenario.EmptyDisk)
+		f.want(f.At(f.Now())+3, f.rest, 70, 74)
+	})
+}
