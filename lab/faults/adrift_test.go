@@ -143,3 +143,25 @@ func TestAFinalRefusalStaysFinal(t *testing.T) {
 		}
 	})
 }
+
+// Most of the fleet has crashed. Two nodes on one machine start with its wrong clock, and may confirm it to each other.
+func TestAClockThatIsSetRightNeedsNoMajorityToJoinNodesThatKeptTheTime(t *testing.T) {
+	each(t, map[string][]int{"one node": {3}, "two that agree": {3, 4}}, func(t *testing.T, machine []int) {
+		within(t, map[string]time.Duration{"behind": -24 * time.Hour, "ahead": time.Hour}, func(t *testing.T, off time.Duration) {
+			f := unfed(t, 12)
+			f.until(f.midway(8))
+			crash(f, span(3, 12))
+			f.until(f.midway(14))
+			for _, m := range machine {
+				f.StepClock(m, off)
+				f.Start(m, scenario.SameDisk)
+			}
+			f.until(f.midway(16))
+			for _, m := range machine {
+				f.StepClock(m, -off)
+			}
+			running := append(span(0, 3), machine...)
+			f.want(19, running, len(running), 12)
+		})
+	})
+}

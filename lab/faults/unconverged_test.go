@@ -123,5 +123,5 @@ func TestAStarThatTurnsSlowKeepsAWholeStripe(t *testing.T) {
 
 func TestANodeWhoseClockWasSetRightJoinsASmallRemnant(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "A node whose clock was set right can sit out while there is no majority", `has no answer`, func(t *testing.T) { play(t, aim.Mixed(811437)) })
+	play(t, aim.Mixed(811437))
 }

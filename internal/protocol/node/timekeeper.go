@@ -6,6 +6,8 @@ import (
 
 	"peerstat/internal/base/clock"
 	"peerstat/internal/base/ident"
+	"peerstat/internal/figures/roll"
+	"peerstat/internal/protocol/engine"
 	"peerstat/internal/protocol/link"
 )
 
@@ -41,7 +43,9 @@ const (
 // A total is most often late for the whole fleet at once, so lateness alone costs one question an epoch.
 type timekeeper struct {
 	// counted is the last epoch in which the node was in a majority's total.
-	counted   int64
+	counted int64
+	// steady is the last epoch with a total that counted any node.
+	steady    int64
 	witnesses []witness // one for each peer, newest last
 	// confirmed is set once any peer has agreed, last at agreedAt. off is the last poll's verdict.
 	confirmed, off      bool
@@ -131,7 +135,7 @@ func (k *timekeeper) wrong(vouched bool) bool {
 // pollClocks asks random peers for the time while no majority vouches for it, and returns when it next has work.
 func (n *Node) pollClocks() time.Duration {
 	k := &n.time
-	if n.anchor == (anchor{}) {
+	if n.anchor == (anchor{}) && n.trusted() || n.isSetRight() {
 		n.anchor = anchor{Time: n.now}
 	}
 	late := n.now.MonoAt(n.epochs.Close(k.counted+1)) + min(lateTotal, n.cfg.Epoch/2)
@@ -233,7 +237,7 @@ func (k *timekeeper) offset() time.Duration {
 	return -k.ahead
 }
 
-// anchor is the last reading of the clocks that a majority vouched for, or else the process's first. It outlasts a step.
+// anchor is the last reading of the clocks that a majority vouched for, or else the first by which the process took part. It outlasts a step.
 // Clocks that go wrong together and are cut off have no witness against them, but each has left its anchor.
 type anchor struct {
 	clock.Time
@@ -257,6 +261,17 @@ func (n *Node) adrift() bool { return n.anchor.drift(n.now).Abs() > clockLimit }
 func (n *Node) astray() bool {
 	seconded := n.time.seconded
 	return n.adrift() && (seconded == anchor{} || seconded.drift(n.now).Abs() > clockLimit) && !n.contacts.Alone()
+}
+
+// isSetRight reports whether a clock that no majority has ever vouched for has been stepped to the time of nodes that have kept theirs.
+// A total that counts any node is of those, and this node, which sits out, is in it only if they hear it.
+func (n *Node) isSetRight() bool {
+	k := &n.time
+	if n.anchor.vouched || !n.adrift() || len(k.witnesses) == 0 || len(k.dissent()) > 0 {
+		return false
+	}
+	lister, ok := n.engine.(engine.Lister)
+	return ok && lister.Roll(k.steady).Has(roll.KeyOf(n.self.ID, false))
 }
 
 // second lets a node that is adrift be counted, so that a majority's total can vouch for it again.
