@@ -28,6 +28,8 @@ const (
 const (
 	// silentRounds of hellos, about three seconds' worth, make a node say that nobody answers.
 	silentRounds = 9
+	// unansweredPolls for the time take a second and a half.
+	unansweredPolls = 3
 )
 
 // Status is what an operator needs to explain a missing answer.
@@ -109,7 +111,9 @@ func (n *Node) stepProblems() {
 		switch p.Code {
 		case ProblemClock:
 			return !n.time.doubted() && !n.adrift()
-		case ProblemNoPeers, ProblemUnreachable:
+		case ProblemUnreachable:
+			return n.contacts.Rounds() == 0 && !n.isUnanswered()
+		case ProblemNoPeers:
 			return n.contacts.Rounds() == 0
 		case ProblemEpochLength:
 			return n.contacts.Rounds() == 0 && !n.apart()
@@ -166,9 +170,25 @@ func (n *Node) reportEpochLength(w link.Welcome) {
 	}
 }
 
+// isUnanswered reports whether no reply has ever come to the advertised address. Peers may
+// still be heard, at the address that they remember, and the node then makes no rounds of hellos.
+func (n *Node) isUnanswered() bool {
+	return !n.time.confirmed && len(n.time.witnesses) == 0 && n.time.polls >= unansweredPolls
+}
+
+// testAddress asks such peers for a reply at the source.
+func (n *Node) testAddress() {
+	if !n.isUnanswered() || n.contacts.Rounds() >= silentRounds {
+		return
+	}
+	if peer, ok := n.contacts.Representative(); ok {
+		n.link.Hello(peer.Addr, true)
+	}
+}
+
 func (n *Node) reportUnreachable() {
 	// One such reply proves little: the earlier ones may have been lost, or the peer may have just started.
-	if n.contacts.Rounds() >= silentRounds-1 && n.sourceReplied {
+	if (n.contacts.Rounds() >= silentRounds-1 || n.isUnanswered()) && n.sourceReplied {
 		n.report(ProblemUnreachable, fmt.Sprintf("peers hear this node but cannot reach it at %v: "+
 			"set --advertise to an address that they can reach, and let UDP in there", n.self.Addr))
 	}

@@ -158,6 +158,7 @@ func (n *Node) pollClocks() time.Duration {
 		k.gap, k.polledAt, k.judging = min(max(2*k.gap, pollTakes), slowestPoll), n.now.Mono, true
 		k.polls++
 		n.askTheTime(pollPeers)
+		n.testAddress()
 		return n.now.Mono + pollTakes
 	}
 	if n.challenged() {
