@@ -21,6 +21,9 @@ The two cases do differ in one place outside the protocol. Each save makes a new
 The agent gives the node the file's birth time. If that is over 15 s after the state's time, the ledger is marked as copied. Answers are then `partial`, nothing ages out, and reaching the seeds proves nothing.
 The mark passes to peers that know no better, and is saved. It ends on meeting any ledger that is not in doubt, or with `peerstat forget --seeds`. So restoring some nodes of a running fleet changes no answer.
 
+A tester then got `converged`, 4 of 4 in a fleet of 12, from a backup that was made right after a stop and later moved into place. Its file was no younger than its state.
+So each save now writes the file's own birth time into it, to the nanosecond, and a file that was made later is a copy too. The inode would not do: it is used again at once, and on some file systems it changes at each mount.
+
 The time of the last change would not do: `chown` moves it, and containers run that at each start.
 
 `TestNodesOnCopiedStateWaitForOneThatKnowsTheFleet` and `TestAnAgentDoubtsStateThatIsOlderThanItsFile` show it.
@@ -29,6 +32,15 @@ The time of the last change would not do: `chown` moves it, and containers run t
 
 An image of a whole disk keeps its files' birth times, some file systems record none, and an empty disk has no file. `TestNodesOnDiskImagesFromBeforeTheFleetGrewArePartial` is expected to fail.
 Seeds in several regions, or `--expect`, prevent it.
+
+The argument above was reviewed for anything else that could tell the two fleets apart:
+
+| Sign | Why it does not |
+| --- | --- |
+| The age of the state | A fleet that was switched off for as long has the same, and would stay `partial` until an operator came. |
+| Saved contacts, rolls, or seeds that the state lacks | They are used already, and an image from before the growth has none. |
+| A datagram from the others | It needs a cut that is open inwards. In a simulated one, the five had the fleet's ledger from their second answer on. |
+| The machine's uptime or boot id | Both fleets have just booted. |
 
 ## The cost
 

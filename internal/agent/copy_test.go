@@ -5,6 +5,8 @@ package agent
 import (
 	"context"
 	"encoding/binary"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -41,6 +43,19 @@ func TestAnAgentDoubtsStateThatIsOlderThanItsFile(t *testing.T) {
 	if answer.Status != node.Converged {
 		t.Fatalf("on its own state it says %+v", answer)
 	}
+
+	// This backup is made at once, and later moved into place.
+	path := filepath.Join(cfg.DataDir, store.FileName)
+	file, err := os.ReadFile(path)
+	testtool.Must(t, err)
+	time.Sleep(20 * time.Millisecond) // Birth times go by the kernel's tick.
+	testtool.Must(t, os.WriteFile(path+".bak", file, 0o600))
+	testtool.Must(t, os.Rename(path, path+".own"))
+	testtool.Must(t, os.Rename(path+".bak", path))
+	if _, answer = live(); answer.Status != node.Partial || !strings.Contains(answer.Doubt, "copy") {
+		t.Errorf("on a cold backup it says %+v", answer)
+	}
+	testtool.Must(t, os.Rename(path+".own", path))
 
 	state, err := store.Load(cfg.DataDir, a.owner(), node.CheckSaved)
 	testtool.Must(t, err)

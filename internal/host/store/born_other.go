@@ -4,5 +4,5 @@ package store
 
 import "time"
 
-// Born returns zero: only on Linux is it known when the state's file was made.
-func Born(string) time.Duration { return 0 }
+// born returns zero: only on Linux is it known when a file was made.
+func born(string) time.Duration { return 0 }

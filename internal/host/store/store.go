@@ -1,6 +1,6 @@
 // Package store keeps a node's saved state in its data directory.
 //
-//	"peerstat" | version (1) | owner | state | CRC-32C of all before it (4)
+//	"peerstat" | version (1) | owner | state | when the file was made, if known | CRC-32C of all before it (4)
 //
 // The file is replaced atomically, so a crash leaves the old one or the new one.
 // A node runs correctly without it, but for the readings that it saves at a stop.
@@ -17,6 +17,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/google/renameio/v2"
 
@@ -55,7 +56,15 @@ func Save(dir string, owner Owner, state []byte) error {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
-	if err := renameio.WriteFile(filepath.Join(dir, FileName), encode(owner, state), 0o600, renameio.WithTempDir(dir)); err != nil {
+	file, err := renameio.NewPendingFile(filepath.Join(dir, FileName), renameio.WithTempDir(dir), renameio.WithPermissions(0o600), renameio.WithExistingPermissions())
+	if err != nil {
+		return err
+	}
+	defer file.Cleanup() //nolint:errcheck // It does nothing once the file is in place.
+	if _, err := file.Write(encodeBorn(owner, state, born(file.Name()))); err != nil {
+		return err
+	}
+	if err := file.CloseAtomicallyReplace(); err != nil {
 		return err
 	}
 	// Until the folder is synced, a power loss may undo the rename.
@@ -111,7 +120,9 @@ func read(path string) ([]byte, error) {
 
 func checksum(b []byte) uint32 { return crc32.Checksum(b, crc32.MakeTable(crc32.Castagnoli)) }
 
-func encode(owner Owner, state []byte) []byte {
+func encode(owner Owner, state []byte) []byte { return encodeBorn(owner, state, 0) }
+
+func encodeBorn(owner Owner, state []byte, born time.Duration) []byte {
 	b := append([]byte(magic), version)
 	for _, s := range []string{owner.Network, owner.Region, owner.Name} {
 		b = wire.AppendBytes(b, s)
@@ -121,20 +132,28 @@ func encode(owner Owner, state []byte) []byte {
 		b = wire.AppendBytes(b, id)
 	}
 	b = wire.AppendBytes(b, state)
+	if born != 0 {
+		b = binary.AppendVarint(b, int64(born))
+	}
 	return binary.BigEndian.AppendUint32(b, checksum(b))
 }
 
 func decode(file []byte, owner Owner) ([]byte, error) {
+	state, _, err := decodeBorn(file, owner)
+	return state, err
+}
+
+func decodeBorn(file []byte, owner Owner) (state []byte, born time.Duration, err error) {
 	end := len(file) - sumSize
 	if end <= len(magic) || !bytes.HasPrefix(file, []byte(magic)) {
-		return nil, fmt.Errorf("%w: it does not start as a state file does", ErrDamaged)
+		return nil, 0, fmt.Errorf("%w: it does not start as a state file does", ErrDamaged)
 	}
 	if checksum(file[:end]) != binary.BigEndian.Uint32(file[end:]) {
-		return nil, fmt.Errorf("%w: wrong checksum", ErrDamaged)
+		return nil, 0, fmt.Errorf("%w: wrong checksum", ErrDamaged)
 	}
 	r := wire.NewReader(file[len(magic):end])
 	if v := r.Byte(); v != version {
-		return nil, fmt.Errorf("%w: it has format %d, and this program reads format %d", ErrForeign, v, version)
+		return nil, 0, fmt.Errorf("%w: it has format %d, and this program reads format %d", ErrForeign, v, version)
 	}
 	text := func() string { return string(r.Bytes(maxFile)) }
 	network, region, name := text(), text(), text()
@@ -142,14 +161,17 @@ func decode(file []byte, owner Owner) ([]byte, error) {
 	for range r.Int(maxKeys) {
 		keyShared = slices.Contains(owner.Keys, text()) || keyShared
 	}
-	state := r.Bytes(maxFile)
+	state = r.Bytes(maxFile)
+	if r.Len() > 0 {
+		born = time.Duration(r.Varint())
+	}
 	switch {
 	case r.Err() != nil:
-		return nil, fmt.Errorf("%w: %w", ErrDamaged, r.Err())
+		return nil, 0, fmt.Errorf("%w: %w", ErrDamaged, r.Err())
 	case network != owner.Network || region != owner.Region || name != owner.Name:
-		return nil, fmt.Errorf("%w: it was saved by node %q of region %q in network %q", ErrForeign, name, region, network)
+		return nil, 0, fmt.Errorf("%w: it was saved by node %q of region %q in network %q", ErrForeign, name, region, network)
 	case !keyShared:
-		return nil, fmt.Errorf("%w: it was saved under another network key", ErrForeign)
+		return nil, 0, fmt.Errorf("%w: it was saved under another network key", ErrForeign)
 	}
-	return state, nil
+	return state, born, nil
 }
