@@ -14,6 +14,9 @@
 A server has received a page when it asks again on the same connection, since Prometheus closes one on which a scrape failed. One mark, for all the fleet's pages, says how far all have got, and it never goes back.
 A new connection stands in for a closed one of its host. After a crash the unknown servers are waited for like known ones. A page that Prometheus begins to scrape takes over the totals that it shares with another of the same `by` and `match`.
 
+A tester broke the first version with a job that was edited just after a clean restart: it got 0, and then the whole inherited total. Any page in a start's first two minutes was taken for one that the last process had served,
+and that process's queries were not known until they were asked again. They are now saved (`TestAJobThatIsEditedOrAddedJustAfterARestartGetsNoOldTotalAsGrowth`).
+
 **What no agent can mend.** Server A has had a series' value. A request now comes from another address, or from one that has been silent for long. In one history it is A, which has moved or sits behind a proxy,
 and a 0 makes it count the total twice. In the other it is B, which last saw the page without the series, and the value makes it miss the burst. Prometheus sends no name, cookie or validator, so the bytes are the same.
 The agent can only put off A's value until B has come, and B may never come. So any wait has a limit, and a server that stays away for longer misses the burst. `TestEveryPrometheusGetsAFirstZero` is expected to fail.

@@ -8,10 +8,11 @@ import (
 
 	"peerstat/internal/base/clock"
 	"peerstat/internal/base/wire"
+	"peerstat/internal/figures/query"
 )
 
 // stateFormat begins a bequest. One of another format is ignored, and its epochs count as omitted.
-const stateFormat = 2
+const stateFormat = 3
 
 // Totals is the running totals of an agent's pages. A process passes them on to the next, which carries on from them.
 // So no counter falls at a restart, and an epoch that no scraper has seen yet is in the next scrape, whoever makes it.
@@ -38,8 +39,8 @@ func (k Totals) State() []byte {
 	received := ts.scrapers.received
 	b = ts.headline.freeze(b, received)
 	b = wire.AppendInt(b, len(ts.followed))
-	for key, f := range ts.followed {
-		b = f.freeze(appendTime(wire.AppendBytes(b, key), f.scraped), received)
+	for _, f := range ts.followed {
+		b = f.freeze(appendTime(wire.AppendBytes(b, f.params), f.scraped), received)
 	}
 	return k.health.append(ts.scrapers.append(ts.course.append(b)))
 }
@@ -62,8 +63,8 @@ func (k Totals) Resume(state []byte, ran time.Time) {
 	}
 	headline, jobs := readSums(r), map[string]savedJob{}
 	for range r.Int(maxTallies) {
-		key := string(r.Bytes(r.Len()))
-		jobs[key] = savedJob{readTime(r), readSums(r)}
+		params := string(r.Bytes(r.Len()))
+		jobs[params] = savedJob{readTime(r), readSums(r)}
 	}
 	first, owed, fixed := r.Varint(), r.Varint(), r.Bool()
 	scrapers, health := ts.scrapers.read(r), k.health.read(r)
@@ -72,10 +73,14 @@ func (k Totals) Resume(state []byte, ran time.Time) {
 	}
 	ts.course.first, ts.course.owed, ts.course.fixed = first, owed, true
 	ts.headline.restore(headline)
-	for key, job := range jobs {
-		ts.followed[key] = &followed{tally: ts.newTally(), scraped: job.scraped}
-		ts.followed[key].restore(job.savedSums)
+	for params, job := range jobs {
+		if q, err := query.Parse(params); err == nil {
+			f := ts.newFollowed(q, params)
+			f.restore(job.savedSums)
+			f.scraped, ts.followed[f.key] = job.scraped, f
+		}
 	}
+	ts.scrapers.started = time.Time{} // The totals have not started again.
 	ts.scrapers.known, k.health.known = scrapers, health
 }
 

@@ -59,7 +59,7 @@ func TestTotalsHoldEachEpochOnceThroughRestarts(t *testing.T) {
 
 func TestTotalsThatStartAgainCountWhatARestartMayHaveLost(t *testing.T) {
 	_, whole := resume(t, running(ones(3)...), nil, time.Time{})
-	_, _ = whole.totals.follow(query.Query{}, true)
+	_, _ = whole.totals.follow(query.Query{}, "", true)
 	whole.totals.headline.catchUp(t.Context())
 	state := whole.State()
 	for name, c := range map[string]struct {

@@ -167,3 +167,28 @@ func TestAGroupThatABurstListsStaysUntilItsGrowthIsSeen(t *testing.T) {
 		expect(t, p.scrape("10.0.0.1", path), map[string]float64{light: before + 5001})
 	}
 }
+
+func TestAJobThatIsEditedOrAddedJustAfterARestartGetsNoOldTotalAsGrowth(t *testing.T) {
+	both := sumOf(1000)
+	both["other"] = both["m"]
+	s := running(slices.Repeat([]api.Answer{counting(api.Converged, both)}, 20)...)
+	p, totals := resume(t, s, nil, time.Time{})
+	p.scrape("10.0.0.1", fleetPage+"?metric=other")
+	s.status.UptimeSeconds = 0
+	p, _ = resume(t, s, totals.State(), time.Now())
+	for _, params := range []string{"?metric=m,other", "?by=tenant"} {
+		expect(t, p.scrape("10.0.0.1", fleetPage+params), map[string]float64{ofM: 20_000})
+	}
+}
+
+func TestAnEditAtARestartMakesNoTotalFall(t *testing.T) {
+	s := labelled(24 * time.Hour)
+	p, totals := resume(t, s, nil, time.Time{})
+	var total float64
+	for range 500 {
+		s.finish(counting(api.Converged, nil))
+		total = samples(p.scrape("10.0.0.1", fleetPage+"?metric=m"))[ofM]
+	}
+	p, _ = resume(t, s, totals.State(), time.Now())
+	expect(t, p.scrape("10.0.0.1", fleetPage+"?metric=m,other"), map[string]float64{ofM: total})
+}

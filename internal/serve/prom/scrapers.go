@@ -61,7 +61,7 @@ type scraper struct {
 // of its own, and several pages may have one series, so all move on together.
 type scrapers struct {
 	began   time.Time
-	started time.Time // the process
+	started time.Time // the counters
 
 	mu sync.Mutex
 	// known has the oldest scrape first.

@@ -39,7 +39,7 @@ func (ts *totals) carryOn(ctx context.Context, f *followed) {
 	others := ts.scrapedBeside(f, followFor)
 	slices.SortFunc(others, func(a, b followed) int { return a.scraped.Compare(b.scraped) })
 	for _, other := range others {
-		if !other.asked.IsZero() && other.grouping == f.grouping {
+		if other.grouping == f.grouping {
 			other.catchUp(ctx)
 			f.takeOver(other.copy(), other.query.Limits)
 		}

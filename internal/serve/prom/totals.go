@@ -48,6 +48,8 @@ type followed struct {
 	*tally
 	// key names the query, and grouping the part of it that gives a series its meaning.
 	key, grouping string
+	// params is what the next process reads the query from.
+	params string
 	// resumed is set from a scrape that follows an hour without any, until the totals have carried on from others.
 	resumed bool
 	// asked is when anyone last asked for it, and scraped when a Prometheus did.
@@ -117,15 +119,23 @@ func (ts *totals) catchUp(ctx context.Context, t *tally) {
 	t.catchUp(ctx)
 }
 
+// newFollowed returns empty totals for a query, which was read from params.
+func (ts *totals) newFollowed(q query.Query, params string) *followed {
+	f := &followed{tally: ts.newTally(), params: params, grouping: fmt.Sprintf("%s %q %t", q.Match.String(), q.By, q.ByRegion)}
+	f.key = fmt.Sprintf("%q %s %v %d %v", q.Metrics, f.grouping, valueOf(q.Sort), q.Top, distinct(q.Limits))
+	f.query = query.Query{Metrics: q.Metrics, Match: q.Match, By: q.By, ByRegion: q.ByRegion, Sort: q.Sort, Top: q.Top, Limits: distinct(q.Limits)}
+	return f
+}
+
 // follow returns the tally of q's totals. To make room it drops one that no Prometheus is scraping.
-func (ts *totals) follow(q query.Query, byPrometheus bool) (*followed, error) {
-	q = query.Query{Metrics: q.Metrics, Match: q.Match, By: q.By, ByRegion: q.ByRegion, Sort: q.Sort, Top: q.Top, Limits: q.Limits}
-	grouping := fmt.Sprintf("%s %q %t", q.Match.String(), q.By, q.ByRegion)
-	key := fmt.Sprintf("%q %s %v %d %v", q.Metrics, grouping, valueOf(q.Sort), q.Top, q.Limits)
+func (ts *totals) follow(q query.Query, params string, byPrometheus bool) (*followed, error) {
+	f := ts.newFollowed(q, params)
+	key := f.key
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
-	f := ts.followed[key]
-	if f == nil {
+	if known := ts.followed[key]; known != nil {
+		f = known
+	} else {
 		if len(ts.followed) == maxTallies {
 			var idlest string
 			for key, f := range ts.followed {
@@ -139,11 +149,7 @@ func (ts *totals) follow(q query.Query, byPrometheus bool) (*followed, error) {
 			ts.followed[idlest].release()
 			delete(ts.followed, idlest)
 		}
-		f = &followed{tally: ts.newTally()}
 		ts.followed[key] = f
-	}
-	if f.asked.IsZero() { // An inherited tally has only its key until now.
-		f.query, f.key, f.grouping = q, key, grouping
 	}
 	if ts.idle {
 		ts.idle = false
@@ -167,7 +173,7 @@ func (ts *totals) snapshot(f *followed, s scrape) ([]series, extent) {
 	watching := ts.scrapedBeside(f, goneAfter)
 	all, extent := f.snapshot(s, func(string) bool { return true }, func(string) bool { return s.stranger })
 	headline, newest := ts.headline.snapshot(s, f.showsHeadline, func(metric string) bool {
-		return s.stranger && !slices.ContainsFunc(watching, func(other followed) bool { return other.asked.IsZero() || other.showsHeadline(metric) })
+		return s.stranger && !slices.ContainsFunc(watching, func(other followed) bool { return other.showsHeadline(metric) })
 	})
 	extent.last = newest.last // f may not have had its turn
 	all = append(all, headline...)
