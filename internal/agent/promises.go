@@ -52,6 +52,7 @@ func (a *Agent) keepPromises(now clock.Time, batches []*summary.Batch) {
 func (a *Agent) checkPromises(now clock.Time) {
 	before, epochs := a.promises.last, clock.Epochs{Length: a.cfg.Epoch}
 	a.promises.last = now
+	a.promises.followStep(now.Wall - before.Wall - (now.Mono - before.Mono))
 	closes := epochs.Close(epochs.At(before.Wall))
 	if now.Wall < closes {
 		return
@@ -69,6 +70,18 @@ func (a *Agent) checkPromises(now clock.Time) {
 		}
 	}
 	a.promises.renewNote(false)
+}
+
+// followStep keeps a step back of the clock from putting the promises off.
+func (p *promises) followStep(step time.Duration) {
+	const noise = 100 * time.Millisecond
+	if step > -noise {
+		return
+	}
+	for feeder, one := range p.byFeeder {
+		one.due += step
+		p.byFeeder[feeder] = one
+	}
 }
 
 func (a *Agent) breakPromise(at clock.Time, otherwise []*summary.Batch) {

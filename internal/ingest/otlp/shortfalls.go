@@ -68,6 +68,16 @@ func (s *shortfalls) sweep(now time.Duration) {
 	maps.DeleteFunc(s.of, func(_ summary.Key, one shortfall) bool { return now > one.until+growth.MaxAge })
 }
 
+// doubtSpans flags every metric until the reports that span a step of the clock have come, and have been spread.
+func (r *Receiver) doubtSpans(now time.Duration) {
+	r.steps.Forget()
+	longest := defaultInterval
+	for _, from := range r.senders {
+		longest = max(longest, from.longestInterval())
+	}
+	r.shortfalls.ofAny.renew(now, 2*longest, r.cfg.Epoch)
+}
+
 // reject refuses a point, and flags its metric for as long as it would have counted.
 func (e *export) reject(r reading, err error) {
 	r.Refuse(1, err)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 )
 
 // restartFromDisk stops or kills the agent, and starts it with what its folder has.
@@ -159,4 +160,17 @@ func TestAGaugeIsHeldAtAnyIntervalUpToAnHour(t *testing.T) {
 			}
 		}
 	}
+}
+
+// The report at 223 s is dated 40 s after the last, and has the growth of 60.
+func TestAStepOfAllClocksIsFlagged(t *testing.T) {
+	s := script{}
+	s.report("a", 3, 183, 60, onlyOldSum)
+	s.do(200, func(r *rig) { r.steps.Offset = func() time.Duration { return -20 * time.Second } })
+	s.report("a", 223, 600, 60, func(at int) []string {
+		return []string{metric("n", "sum", 2, point(longAgo, at, valued(10*(at+20-longAgo))))}
+	})
+	epochs := s.play(600)
+	epochs.wantRightOrFlagged(t, 70, "n", 100)
+	epochs.wantRight(t, 400, "n", 100)
 }

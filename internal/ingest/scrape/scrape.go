@@ -53,6 +53,7 @@ type Scraper struct {
 	// now is the wall clock, and since is when the scraper began.
 	now   func() time.Duration
 	since time.Duration
+	steps *growth.Steps
 	// fixed are the endpoints of the URLs.
 	fixed   []endpoint
 	files   targetFiles
@@ -89,7 +90,7 @@ func newScraper(cfg Config, sink local.Sink, now func() time.Duration) (*Scraper
 	}
 	s := &Scraper{
 		cfg: cfg, sink: sink, plan: newPlan(selectors), client: newClient(), rounder: growth.NewRounder(cfg.Scales),
-		now: now, since: now(), fixed: fixed, files: targetFiles{patterns: cfg.Files}, seen: make([]bool, len(selectors)),
+		now: now, since: now(), steps: growth.NewSteps(), fixed: fixed, files: targetFiles{patterns: cfg.Files}, seen: make([]bool, len(selectors)),
 	}
 	s.setTargets(nil)
 	return s, nil
@@ -125,11 +126,11 @@ func (s *Scraper) lead() time.Duration {
 	return min(max(s.cfg.Epoch/5, 500*time.Millisecond), 10*time.Second)
 }
 
-// reach waits until the clock shows wall, and reports whether ctx is still alive.
+// reach waits until the clock shows wall, and reports whether ctx is still alive. Only a step back of the clock makes that over two epochs.
 func (s *Scraper) reach(ctx context.Context, wall time.Duration) bool {
 	select {
 	case <-ctx.Done():
-	case <-time.After(wall - s.now()):
+	case <-time.After(min(wall-s.now(), 2*s.cfg.Epoch)):
 	}
 	return ctx.Err() == nil
 }
@@ -184,6 +185,9 @@ func (s *Scraper) start(ctx context.Context, t *target, at time.Duration) {
 func (s *Scraper) scrape(ctx context.Context, epoch int64) {
 	r := s.newRound(epoch)
 	s.refresh(r)
+	if s.steps.Seen(s.cfg.Epoch) {
+		s.startAfresh()
+	}
 	// Pages are taken as they come, so that little is left to do when a slow one is given up.
 	type arrival struct {
 		*target
@@ -214,9 +218,21 @@ func (s *Scraper) scrape(ctx context.Context, epoch int64) {
 			t.fail(r, err)
 		}
 	}
+	if s.steps.Seen(s.cfg.Epoch) {
+		r.flagAll()
+	}
 	s.record(r)
 	for t, result := range results {
 		t.pace(result, s.lead(), s.cfg.Epoch)
+	}
+}
+
+// startAfresh makes each next total a base, since nothing that was dated by the old clock can be compared with it.
+func (s *Scraper) startAfresh() {
+	s.steps.Forget()
+	s.since = s.now()
+	for _, t := range s.targets {
+		t.table, t.since, t.pending, t.epoch, t.at = growth.NewTable(tableRoom), s.since, nil, 0, 0
 	}
 }
 
