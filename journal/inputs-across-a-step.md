@@ -9,8 +9,9 @@
 | After a step back of an hour the scraper slept for that hour, and nothing was flagged. | Its next sleep, and its promise, were reckoned by the wall clock. |
 
 Both inputs now compare the wall clock with the monotonic one. After a step the scraper starts from new bases, and OTLP's metrics are flagged until the reports that span it have been spread.
+That was not enough: a sleep that began before the step ended at the wrong moment, so the new base was 14 s before the next scrape. Now any two scrapes that are over 5%, and half a second, from an epoch apart are flagged.
 No sleep of the scraper lasts over two epochs, and every feeder's promise moves back with the clock.
 
 **The cost.** Each step of over 250 ms, at the usual epoch, loses one scrape's growth and flags OTLP for about two minutes. Slewing is no step.
 
-**Tests.** `TestGrowthAcrossAStepOfTheClockIsFlagged`, `TestAStepOfAllClocksIsFlagged`, `TestAStepBackDoesNotPutTheScraperToSleep` and `TestAStepBackOfTheClockPutsOffNoPromise`.
+**Tests.** `TestGrowthAcrossAStepOfTheClockIsFlagged`, `TestGrowthBetweenScrapesThatAreNotAnEpochApartIsFlagged`, `TestAStepOfAllClocksIsFlagged`, `TestAStepBackDoesNotPutTheScraperToSleep` and `TestAStepBackOfTheClockPutsOffNoPromise`.

@@ -23,3 +23,15 @@ func TestAStepBackDoesNotPutTheScraperToSleep(t *testing.T) {
 		}
 	})
 }
+
+// A sleep that began before a step of the clock ends at the wrong moment of its epoch.
+func TestGrowthBetweenScrapesThatAreNotAnEpochApartIsFlagged(t *testing.T) {
+	for _, late := range []time.Duration{-4 * time.Second, 1500 * time.Millisecond} {
+		r := newRig(t, "", "n")
+		onTime := r.scraper.now
+		r.scraper.now = func() time.Duration { return onTime() + late }
+		r.step("n 1000")
+		r.scraper.now = onTime
+		script{steps: [][2]string{{"n 2400", "counter n=1400 incomplete"}, {"n 3400", "counter n=1000"}}}.run(t, r)
+	}
+}

@@ -121,9 +121,12 @@ func (s *Scraper) setTargets(listed []endpoint) (gone []*target) {
 	return gone
 }
 
+// leastLead leaves a scrape of a short epoch time to be late.
+const leastLead = 500 * time.Millisecond
+
 // lead is how long before the close a scrape usually starts. The last quarter of it is kept for recording.
 func (s *Scraper) lead() time.Duration {
-	return min(max(s.cfg.Epoch/5, 500*time.Millisecond), 10*time.Second)
+	return min(max(s.cfg.Epoch/5, leastLead), 10*time.Second)
 }
 
 // reach waits until the clock shows wall, and reports whether ctx is still alive. Only a step back of the clock makes that over two epochs.
