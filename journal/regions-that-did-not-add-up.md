@@ -1,17 +1,17 @@
 # Regions that did not add up
 
-**Found by** the review of 78fb152.
+**Found by** a tester, on real agents: one of 1,560 reads failed with "the regions' figures that peers hold do not add up", with no fault. Names were churning across the headline's limits.
+The simulator showed it in 29 of 100 such fleets. The read was refused, so no figure was wrong.
 
-**How it showed.** A node died between an epoch's headline and its stripe. `by=region` then gave regions that added up to 4,500, beside a fleet's total of 4,350.
+**The cause.** A headline that leaves out over 128 names of a kind says only that any name above some hash may be missing. A sum drops a metric that one of its parts may lack.
+A region's pieces and epochs were added by that rule, though the fleet's headline had proved the metric whole in all of them.
 
-**The cause.** Each region had few enough series to keep them in its share of the headline, which counted 30 nodes. The fleet's merge had too many, so its figure came from
-the stripe, which counted 29. Each summary was asked for a metric on its own, and gave the first that it had.
+That left 4 of 300 fleets. There the shares were other sums of the same nodes than those in the total, made with other established names, and had really left the metric to its stripe.
 
-**The fix.** A region's share of a metric comes from the lane that the fleet's figure comes from. After that every breakdown is added up, counters by their totals and other kinds by
-their counts, and the read fails if any differs. That also covers a region which only a stripe counts, and whose name the headline therefore lacks.
+**The fix.** A headline's shares are added with no cuts, for the metrics that the headline holds (`Summary.Vouched`). If they still do not add up, the read is made again with the shares of the stripes that count the same nodes. None of 600 fleets fails.
 
-**A second fault** turned up beside it. A window added up a region over only the epochs in which it was counted. So a region that was cut off for two of seven epochs had
-`counted: 0` beside metrics at full coverage. A region now has an empty share of each epoch that lacks it, and its metrics are those of its lowest epoch.
+**What failed on the way.** To have a root name exactly the parts that it added, and a deputy check its own, left 2 of 500. Two roots can make different totals of the same nodes, and a record is named only by its nodes.
 
-**Tests.** `TestRegionsAddUpThoughAStripeCountsOtherNodes`, `TestABreakdownFailsIfItCannotNameARegionThatHasFigures` and `TestARegionsMetricsInAWindowAreOfItsLowestEpoch`.
-`TestWindowsAmidRandomFaults` no longer skips its fleets of over 80 nodes.
+**Tests.** `TestRegionsAddUpWhileNamesChurn`.
+
+**Cost.** Such a read fetches twice.

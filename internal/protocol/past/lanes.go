@@ -18,7 +18,7 @@ func countsOthers(e recall.Entry, lane engine.Lane) bool { return e.Version(lane
 // A window takes a metric from its stripe in all epochs if it must in any, so for a window the stripe is given the headline's figures.
 func (s *segment) sums(lane engine.Lane, regions map[ident.Prefix]bool, keep func(summary.Key) bool, window bool) ([]*summary.Summary, error) {
 	e := s.entries[0]
-	sums, err := recall.Sums(slices.Concat(s.figures[lane], s.regions[lane]), within(s.entries, lane, keep))
+	sums, err := s.own(lane, within(s.entries, lane, keep))
 	if err != nil {
 		return nil, err
 	}
@@ -27,15 +27,41 @@ func (s *segment) sums(lane engine.Lane, regions map[ident.Prefix]bool, keep fun
 		return sums, nil
 	}
 	held := within(s.entries, engine.Headline, keep)
-	headlines, err := recall.Sums(s.regions[engine.Headline], held)
+	headlines, err := s.own(engine.Headline, held)
 	headlines = append(headlines, e.Summary().Select(keep))
 	for i, sum := range sums {
-		sums[i] = sum.Select(func(k summary.Key) bool { return !held(k) })
-		if at := slices.IndexFunc(headlines, func(h *summary.Summary) bool { return h.Prefix == sum.Prefix }); at >= 0 {
-			sums[i] = sums[i].With(headlines[at])
-		}
+		sums[i] = withFrom(sum.Select(func(k summary.Key) bool { return !held(k) }), headlines)
 	}
 	return sums, err
+}
+
+// own returns what has been fetched of a lane. With viaStripes, the headline's shares are those of each stripe that counts the same nodes.
+func (s *segment) own(lane engine.Lane, keep func(summary.Key) bool) ([]*summary.Summary, error) {
+	sums, err := recall.Sums(slices.Concat(s.figures[lane], s.regions[lane]), keep)
+	if err != nil || lane != engine.Headline || !s.viaStripes {
+		return sums, err
+	}
+	for _, stripe := range lanesOf(s.entries[0]) {
+		if countsOthers(s.entries[0], stripe) {
+			continue
+		}
+		shares, err := recall.Sums(s.regions[stripe], keep)
+		if err != nil {
+			return nil, err
+		}
+		for i, sum := range sums {
+			sums[i] = withFrom(sum, shares)
+		}
+	}
+	return sums, nil
+}
+
+// withFrom returns a sum with the metrics that one of some others has for its cluster.
+func withFrom(sum *summary.Summary, others []*summary.Summary) *summary.Summary {
+	if at := slices.IndexFunc(others, func(o *summary.Summary) bool { return o.Prefix == sum.Prefix }); at >= 0 {
+		return sum.With(others[at])
+	}
+	return sum
 }
 
 // within narrows keep, for one epoch, to the metrics that its answer's own nodes may have reported. A stripe may count others too.

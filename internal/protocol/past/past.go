@@ -68,6 +68,8 @@ type Ask struct {
 	Metrics []string
 	// Window is unset if there is one entry, and its own summaries are wanted.
 	Window, ByRegion bool
+	// viaStripes takes the regions' shares from the stripes, also of the metrics that the headlines hold.
+	viaStripes bool
 }
 
 // Result is the figures of some epochs. It is immutable.
@@ -90,7 +92,7 @@ func (r Result) size() (bytes int) {
 
 // hash is equal for asks that have the same result.
 func (a Ask) hash() uint64 {
-	b := wire.AppendInt(wire.AppendBool(wire.AppendBool(nil, a.Window), a.ByRegion), len(a.Metrics))
+	b := wire.AppendInt(wire.AppendBool(wire.AppendBool(wire.AppendBool(nil, a.Window), a.ByRegion), a.viaStripes), len(a.Metrics))
 	for _, name := range a.Metrics {
 		b = wire.AppendBytes(b, name)
 	}
@@ -106,6 +108,18 @@ func (a Ask) hash() uint64 {
 // Read calls done once. Its error is that of the last epoch to be left out, if none is left.
 func (p *Reader) Read(ask Ask, done func(Result, error)) {
 	ask.Metrics = slices.Compact(slices.Sorted(slices.Values(ask.Metrics)))
+	p.read(ask, func(result Result, err error) {
+		if !errors.Is(err, errRegionsDiffer) {
+			done(result, err)
+			return
+		}
+		// Two sums of the same nodes may leave different metrics to the stripes, and the shares may be those of the other.
+		ask.viaStripes = true
+		p.read(ask, done)
+	})
+}
+
+func (p *Reader) read(ask Ask, done func(Result, error)) {
 	hash := ask.hash()
 	switch at := slices.IndexFunc(p.reads, func(r *read) bool { return r.hash == hash }); {
 	case at < 0 && len(p.reads) < maxReads:

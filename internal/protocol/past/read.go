@@ -55,6 +55,7 @@ type segment struct {
 	entries []recall.Entry
 	// figures and regions are the pieces of its records, by lane.
 	figures, regions map[engine.Lane][][]byte
+	viaStripes       bool
 	// wants counts what has not come yet. After an error nothing of the segment is used.
 	wants int
 	err   error
@@ -139,9 +140,12 @@ func (r *read) split(s *segment, run []recall.Entry) {
 func (r *read) fetching() bool { return !r.adding && r.waiters != nil }
 
 func (r *read) newSegment(run []recall.Entry) *segment {
-	s := &segment{entries: slices.Clone(run), figures: map[engine.Lane][][]byte{}, regions: map[engine.Lane][][]byte{}}
+	s := &segment{entries: slices.Clone(run), viaStripes: r.viaStripes, figures: map[engine.Lane][][]byte{}, regions: map[engine.Lane][][]byte{}}
 	n := len(run[0].Covers)
 	needed := r.needs(n)
+	if r.viaStripes {
+		needed = needs(r.Metrics, len(r.Metrics) == 0, n)
+	}
 	for _, i := range slices.Sorted(maps.Keys(needed)) {
 		q := figuresOf(run, engine.Stripe(i, n))
 		// While its single epochs are looked after, a roll-up is not worth waiting for.

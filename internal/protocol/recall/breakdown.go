@@ -23,7 +23,7 @@ func (sv *Service) known(y key) (pieces [][]byte) {
 }
 
 // Sums decodes a record's pieces, and returns each cluster's summary with its supplements added.
-// If keep is not nil they have only the metrics that it picks.
+// If keep is not nil they have only the metrics that it picks. Of a headline's shares it must pick only those that the total holds.
 func Sums(pieces [][]byte, keep func(summary.Key) bool) (sums []*summary.Summary, err error) {
 	for _, piece := range pieces {
 		s, err := summary.Decode(piece)
@@ -34,7 +34,7 @@ func Sums(pieces [][]byte, keep func(summary.Key) bool) (sums []*summary.Summary
 			s.Prefix = s.Prefix.First().Prefix(ident.RegionDepth)
 		}
 		if keep != nil {
-			s = s.Select(keep)
+			s = s.Select(keep).Vouched()
 		}
 		last := len(sums) - 1
 		if last < 0 || sums[last].Prefix != s.Prefix {
