@@ -110,6 +110,9 @@ func (n *Node) windowOf(span recall.Span, entries []recall.Entry) *Window {
 	w := &Window{FirstEpoch: span.First, Epochs: int(span.Last - span.First + 1)}
 	w.MissingEpochs = w.Epochs - len(entries)
 	w.Partial = w.MissingEpochs > 0
+	for _, row := range lowestRows(entries) {
+		w.Regions = append(w.Regions, row.Region)
+	}
 	for i, e := range entries {
 		a := n.answerFor(e.Total, e.Caveats)
 		w.MostExpected = max(w.MostExpected, a.Expected)

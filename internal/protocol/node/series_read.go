@@ -64,6 +64,8 @@ type Window struct {
 	Counted, Expected int
 	// MostExpected is the most nodes that any epoch expected.
 	MostExpected int
+	// Regions are, in order of name, each region's row in the epoch that counted the fewest of its nodes.
+	Regions []total.Region
 	// Lowest is set if the epochs expected different numbers. It has the metrics that are in every epoch's headline.
 	Lowest map[summary.Key]Share
 }

@@ -23,7 +23,10 @@ func TestARegionsMetricsInAWindowAreOfItsLowestEpoch(t *testing.T) {
 	if err != nil || r.Window.MissingEpochs > 0 || f.s.Nodes[reader].Region == away {
 		t.Fatalf("the window is %+v: %v", r.Window, err)
 	}
-	for _, region := range r.Regions {
+	for i, region := range r.Regions {
+		if r.Window.Regions[i] != region.Region {
+			t.Errorf("the window has the row %+v, and its breakdown %+v", r.Window.Regions[i], region.Region)
+		}
 		for _, name := range []string{"requests", "hits0"} {
 			m, of := region.Figures.Metric(summary.Counter, name)
 			if (region.Counted == 0) != (region.Name == f.s.Regions[away]) || m.Whole() != region.Counted || of.Counted != region.Counted {

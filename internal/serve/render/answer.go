@@ -49,11 +49,21 @@ func counts(a agent.Answer, regionCounts bool) api.Answer {
 	out.UnreachedSeeds, out.Doubt = a.UnreachedSeeds, a.Doubt
 	out.Departed, out.DepartedRegions = a.Departed, a.DepartedRegions
 	out.Feeding, out.Incomplete, out.Fingerprint = new(a.Total.Feeding), a.Total.Incomplete, fingerprint(a.Total.Fingerprint)
+	rows := a.Total.Regions()
+	for _, r := range rows {
+		out.Restarting += r.Idle
+	}
+	setRegions(&out, rows, regionCounts)
+	return out
+}
+
+// setRegions has an answer name the regions that lack nodes.
+func setRegions(out *api.Answer, rows []total.Region, regionCounts bool) {
+	out.MissingRegions, out.ShortRegions = nil, nil
 	if regionCounts {
 		out.RegionCounts = map[string]int{}
 	}
-	for _, r := range a.Total.Regions() {
-		out.Restarting += r.Idle
+	for _, r := range rows {
 		if r.Counted == 0 && r.Expected > 0 {
 			out.MissingRegions = append(out.MissingRegions, region(r))
 		} else if r.Counted < r.Expected {
@@ -63,7 +73,6 @@ func counts(a agent.Answer, regionCounts bool) api.Answer {
 			out.RegionCounts[r.Name] = r.Counted
 		}
 	}
-	return out
 }
 
 func fingerprint(f uint64) string { return fmt.Sprintf("%016x", f) }
@@ -82,6 +91,7 @@ func build(ctx context.Context, r reading, q query.Query) (api.Answer, int, erro
 	of := expectation{nodes: out.Expected}
 	if r.Window != nil {
 		addWindow(&out, r.Result)
+		setRegions(&out, r.Window.Regions, q.RegionCounts)
 		of = expectation{max(out.Expected, r.Window.MostExpected), r.Window.Lowest}
 	}
 	figures := selected(r.Figures, q)

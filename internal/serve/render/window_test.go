@@ -1,6 +1,7 @@
 package render
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -31,5 +32,19 @@ func TestAWindowsCoverageIsNeverAboveItsLowestEpochs(t *testing.T) {
 	testtool.Must(t, err)
 	if !strings.Contains(a.Reason, "6 of 12 expected") {
 		t.Errorf("with min_coverage it says %+v", a)
+	}
+}
+
+func TestAWindowNamesTheRegionsThatAnyOfItsEpochsLacks(t *testing.T) {
+	window, err := summary.Over(fleetOf(t, 1, 6, &summary.Batch{}), fleetOf(t, 2, 9, &summary.Batch{}))
+	testtool.Must(t, err)
+	r := readingOf(window)
+	r.Window = &node.Window{Epochs: 2, Counted: 6, Expected: 9, Regions: []total.Region{
+		{Name: "a", Counted: 4, Expected: 4}, {Name: "b", Counted: 2, Expected: 3}, {Name: "c", Expected: 2},
+	}}
+	a, _, err := build(t.Context(), r, query.Query{RegionCounts: true})
+	testtool.Must(t, err)
+	if got := fmt.Sprint(a.RegionCounts); got != "map[a:4 b:2]" || len(a.MissingRegions) != 1 || a.MissingRegions[0].Name != "c" || len(a.ShortRegions) != 1 || a.ShortRegions[0].Name != "b" {
+		t.Errorf("it counts %s, with %+v missing and %+v short", got, a.MissingRegions, a.ShortRegions)
 	}
 }
