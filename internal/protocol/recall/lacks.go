@@ -11,7 +11,7 @@ import (
 	"peerstat/internal/protocol/member"
 )
 
-// A majority's total ends the search for an epoch, since no other side can have had more nodes. That peers have only a
+// A majority's total ends the search for an epoch, unless its holders were cut off before it could be revised. That peers have only a
 // minority's, or none, proves nothing by itself: they may have been away as well. So the refill then asks many more, and
 // believes what it has heard only if it was in reach of the fleet. Until then the epoch is lacking, and is asked for again.
 
@@ -90,11 +90,30 @@ func (sv *Service) isWorthWaitingFor(in Span) bool {
 	return sv.isRetryDue(in) && (sv.hasHealed() || total.NearlyAll(sv.inReach(), sv.Ledger.Fleet()))
 }
 
-// isSure reports whether a peer's entry can be taken whatever other peers have.
-// A ledger from an old disk knows too few nodes, so the entry must also be a majority of the largest total.
-func (f *refill) isSure(o stock) bool {
+// fleet returns how many nodes there may have been. A ledger from an old disk knows too few.
+func (f *refill) fleet() int { return max(f.service.Ledger.Fleet(), f.largest) }
+
+// isWhole reports whether no other peer's entry can count more nodes for this node.
+func (f *refill) isWhole(o stock) bool {
 	_, onlyStripes := f.service.Archive.Get(o.epoch)
-	return onlyStripes || total.Majority(o.counted(), max(f.service.Ledger.Fleet(), f.largest)) && !f.minority[o.epoch]
+	return onlyStripes || o.counted() >= f.fleet()
+}
+
+// isSure reports whether the sources' best entry can be taken without asking any further.
+func (f *refill) isSure(o stock) bool {
+	if _, onlyStripes := f.service.Archive.Get(o.epoch); onlyStripes {
+		return true
+	}
+	return total.Majority(o.counted(), f.fleet()) && !f.minority[o.epoch] && (f.isWhole(o) || !f.wasCutOffIn(o.epoch+1))
+}
+
+// wasCutOffIn reports whether the best that is known of an epoch is a minority's total. The sources may then have missed a revision of the one before.
+func (f *refill) wasCutOffIn(epoch int64) bool {
+	counted := f.offered[epoch]
+	if e, inFlight := f.service.Best(epoch); inFlight {
+		counted = e.Counted
+	}
+	return counted > 0 && !total.Majority(counted, f.fleet())
 }
 
 // isOutdone reports whether a source has had a better total than the one that the archive would begin an epoch with.

@@ -1,0 +1,14 @@
+# A refill of an unrevised total
+
+**Found by** two testers, on real agents.
+
+**How it showed.** A region was cut off between an epoch's first total and its revision. A node that restarted there, long after the heal, had 40 of 43 in its history for good, while most of the fleet had 43.
+
+**The cause.** A refill took any majority's total as soon as three peers had said what they have, and its neighbours are the first to reply. The reasoning was that no other side can have more nodes. A side that missed a revision has a majority's total too.
+
+**The fix.** Only a total of the whole fleet is taken that early. Any other waits for all the sources, which now include a node in each of up to six other regions.
+If the best that they have of the next epoch is a minority's total, they were cut off in time to miss a revision. The epoch is then in doubt like a minority's, and the history says that it lacks it until the node reaches most of the fleet.
+
+**Tests.** `TestARefillDoesNotTakeTheTotalThatACutLeftUnrevised`, with a restart inside the cut and one after it.
+
+**Cost.** Up to six more small asks in a refill. A total that lacks any node comes a trip across the world later, or up to 3 s later if a source is dead.
