@@ -68,7 +68,7 @@ func (a *Archive) Between(in Span) []Entry {
 // wants reports whether a peer's entry would add anything. A total that is here is final, but may lack stripes.
 func (a *Archive) wants(theirs stock) bool {
 	e, has := a.Get(theirs.epoch)
-	return !has || theirs.weight > e.stock().weight && theirs.counted() == e.Counted
+	return !has || theirs.complete && !e.complete() && theirs.counted == e.Counted
 }
 
 // Add stores an entry, or if its epoch has the same total takes the stripes that it lacks.

@@ -1,6 +1,7 @@
 package recall
 
 import (
+	"slices"
 	"testing"
 
 	"peerstat/internal/base/ident"
@@ -18,6 +19,16 @@ func TestAPeersPastTotalMustBeTheFleets(t *testing.T) {
 		sent := Entry{Total: total.New(s, []total.Region{{Name: "sin", Counted: 1, Expected: 1}})}
 		if _, taken := readEntry(wire.NewReader(sent.append(nil))); taken != want {
 			t.Errorf("a total of cluster %s is taken: %v", s.Prefix, taken)
+		}
+	}
+}
+
+func TestAnInventoryIsReadWithOrWithoutItsLacks(t *testing.T) {
+	of := &total.Total{Epoch: 9, Counted: 9}
+	b := appendInventory(nil, []Entry{{Total: of, Covers: []Cover{{1, 7}, {10, 8}}}})
+	for lack, sent := range map[int][]byte{8: b, untold: b[:len(b)-1]} {
+		if got := readInventory(wire.NewReader(sent)); !slices.Equal(got, []stock{{9, weight{9, true, lack}}}) {
+			t.Errorf("%x is read as %+v", sent, got)
 		}
 	}
 }

@@ -93,23 +93,20 @@ func (sv *Service) isWorthWaitingFor(in Span) bool {
 // fleet returns how many nodes there may have been. A ledger from an old disk knows too few.
 func (f *refill) fleet() int { return max(f.service.Ledger.Fleet(), f.largest) }
 
-// isWhole reports whether no other peer's entry can count more nodes for this node.
-func (f *refill) isWhole(o stock) bool {
-	_, onlyStripes := f.service.Archive.Get(o.epoch)
-	return onlyStripes || o.counted() >= f.fleet()
-}
+// isWhole reports whether no other peer's entry can count more nodes, in the headline or in a stripe.
+func (f *refill) isWhole(o stock) bool { return o.counted >= f.fleet() && o.lack == 0 }
 
 // isSure reports whether the sources' best entry can be taken without asking any further.
 func (f *refill) isSure(o stock) bool {
 	if _, onlyStripes := f.service.Archive.Get(o.epoch); onlyStripes {
 		return true
 	}
-	return total.Majority(o.counted(), f.fleet()) && !f.minority[o.epoch] && (f.isWhole(o) || !f.wasCutOffIn(o.epoch+1))
+	return total.Majority(o.counted, f.fleet()) && !f.minority[o.epoch] && (f.isWhole(o) || !f.wasCutOffIn(o.epoch+1))
 }
 
 // wasCutOffIn reports whether the best that is known of an epoch is a minority's total. The sources may then have missed a revision of the one before.
 func (f *refill) wasCutOffIn(epoch int64) bool {
-	counted := f.offered[epoch]
+	counted := f.offered[epoch].counted
 	if e, inFlight := f.service.Best(epoch); inFlight {
 		counted = e.Counted
 	}
@@ -120,7 +117,7 @@ func (f *refill) wasCutOffIn(epoch int64) bool {
 // If that source fails, the epoch is left to the next refill.
 func (f *refill) isOutdone(o stock) bool {
 	_, onlyStripes := f.service.Archive.Get(o.epoch)
-	return !onlyStripes && o.counted() < f.offered[o.epoch]
+	return !onlyStripes && f.offered[o.epoch].exceeds(o.weight)
 }
 
 // mayTake reports whether an entry may become the node's final answer now.
@@ -129,7 +126,7 @@ func (f *refill) mayTake(o stock) bool {
 }
 
 // isInDoubt reports whether an epoch is lacking, and no source so far has a majority's total of it.
-func (f *refill) isInDoubt(weights map[int64]int) bool {
+func (f *refill) isInDoubt(weights map[int64]weight) bool {
 	return f.service.anyEpoch(f.Span, func(epoch int64) bool {
 		return f.service.isLacking(epoch) && !f.isSure(stock{epoch, weights[epoch]})
 	})
@@ -191,7 +188,7 @@ func (f *refill) end() {
 		_, has := sv.Archive.Get(epoch)
 		// Peers whose clocks or timers are a little behind have not archived the epoch that has just ended.
 		ripe := sv.Epochs.Deadline(epoch)+min(patience, sv.Epochs.Length/2) < f.began
-		if sv.isOwed(epoch) && (has && f.answered >= enoughSources || heardAll && ripe && f.offered[epoch] == 0) {
+		if sv.isOwed(epoch) && (has && f.answered >= enoughSources || heardAll && ripe && f.offered[epoch].coarse() == 0) {
 			h.settled.Add(epoch, epoch)
 		}
 	}

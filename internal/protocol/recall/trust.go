@@ -17,13 +17,13 @@ func (f *refill) isToTrust(s *source, o stock) bool {
 		return false
 	}
 	kept, has := f.service.history.trust.Get(o.epoch)
-	return !has || kept.stock().weight < o.weight
+	return !has || o.exceeds(kept.stock().weight)
 }
 
 // entrust keeps an entry in trust, in place of a lesser one.
 func (sv *Service) entrust(e Entry) {
 	trust := sv.history.trust
-	trust.remove(func(o Entry) bool { return o.Epoch == e.Epoch && o.Counted < e.Counted })
+	trust.remove(func(o Entry) bool { return o.Epoch == e.Epoch && e.stock().exceeds(o.stock().weight) })
 	if trust.bytes+e.size() <= maxArchiveBytes {
 		trust.Add(e)
 	}
