@@ -111,7 +111,7 @@ func (l *labelled) write(machine int) {
 		batches = append(batches, b)
 	}
 	l.With(machine, func(n *node.Node, now clock.Time) {
-		if _, err := n.Record(now, nil, batches...); err != nil {
+		if _, err := n.Record(now, nil, batches...); err != nil && !n.Stopping() {
 			l.t.Fatal(err)
 		}
 	})

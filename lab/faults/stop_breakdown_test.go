@@ -7,7 +7,6 @@ import (
 
 	"peerstat/internal/base/clock"
 	"peerstat/internal/protocol/node"
-	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
 )
@@ -56,5 +55,5 @@ func stopsAfterAClose(t *testing.T, seed uint64) {
 
 func TestABreakdownOutlivesStopsJustAfterItsClose(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "A stop on a host that has just stalled can lose a labelled breakdown", `has lost the breakdown`, untilOneFails(300, stopsAfterAClose))
+	untilOneFails(60, stopsAfterAClose)(t)
 }

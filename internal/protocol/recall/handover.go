@@ -19,7 +19,7 @@ const successorsAtHome = 8
 const copyingFor = 7 * patience
 
 // handOverRecords gives away every held record, the newest first.
-// A stripe's regions are large and seldom read, so they go last, and not at all from a strained node.
+// A stripe's regions are large and seldom read, so they go last.
 func (sv *Service) handOverRecords() {
 	var regions []*record
 	sv.handing++
@@ -35,7 +35,7 @@ func (sv *Service) handOverRecords() {
 		case r.finalTier() != stripeRegions:
 			rest.add()
 			sv.handOver(r, rest.finish)
-		case !sv.Link.Strained():
+		default:
 			regions = append(regions, r)
 		}
 	}

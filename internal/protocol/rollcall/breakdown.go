@@ -1,6 +1,11 @@
 package rollcall
 
-import "peerstat/internal/protocol/engine"
+import (
+	"maps"
+	"slices"
+
+	"peerstat/internal/protocol/engine"
+)
 
 // Parts implements engine.Lister.
 func (e *Engine) Parts(epoch int64, lane engine.Lane) (parts [][]byte) {
@@ -14,6 +19,31 @@ func (e *Engine) Parts(epoch int64, lane engine.Lane) (parts [][]byte) {
 		}
 	}
 	return parts
+}
+
+// summandsOnto returns the summands of the total that a recipe makes, or nil if another node made the one that it revises.
+func (c *recipe) summandsOnto(onto *version) map[uint32][]*part {
+	summands := map[uint32][]*part{}
+	if onto != nil {
+		if onto.summands == nil {
+			return nil
+		}
+		maps.Copy(summands, onto.summands)
+	}
+	for _, s := range c.sums {
+		summands[s.pile.region] = append(slices.Clip(summands[s.pile.region]), s.result)
+	}
+	return summands
+}
+
+// partsIn returns the parts of a pile that make up a total, and whether it has found them all.
+// The largest parts first give the fewest shares, but may overlap those that the total was made of and leave a gap.
+func (v *version) partsIn(p *pile) (parts []*part, whole bool) {
+	if v.summands != nil {
+		return v.summands[p.region], true
+	}
+	parts, left := p.cover(p.in)
+	return parts, left.Counted() == 0
 }
 
 // sharesOf returns a region's shares of a total that has some of its parts. Those of a headline are left as
