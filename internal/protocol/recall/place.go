@@ -29,7 +29,7 @@ type placing struct {
 // placeSoon places a record unless a revision overtakes it first, or the other holders have sought this one.
 func (sv *Service) placeSoon(r *record) {
 	sv.later(r, min(placeAfter+sv.jitter(placeAfter, r.epoch), sv.Epochs.Length/2), func() {
-		if len(r.partners) < r.copies()-1 {
+		if r.lacksPartners() {
 			sv.place(r)
 		}
 	})
@@ -58,6 +58,8 @@ func (sv *Service) renewSites(r *record) {
 // place sees to it that a record's holders have it. A site that fails is replaced by the next.
 func (sv *Service) place(r *record) {
 	sv.renewSites(r)
+	r.placePause = max(2*r.placePause, checkEvery)
+	r.placeAt = sv.Now.Mono + r.placePause
 	sv.placing.Run(func(done func()) {
 		sites, all := slices.Concat(r.sites, sv.furtherSites(r.sites, r.key)), newGroup(done)
 		var next func()
@@ -201,6 +203,9 @@ func (sv *Service) serveOffer(q request) {
 
 // take does what an offer asks of a node that now holds the record.
 func (sv *Service) take(r *record, o offered) {
+	if o.why != mirroring {
+		r.rooted, r.relieved = false, false // The giver relies on this copy, so it is no longer a root's to let go.
+	}
 	switch {
 	case o.why <= repairing:
 		sv.addPartner(r, o.from)
@@ -208,7 +213,7 @@ func (sv *Service) take(r *record, o offered) {
 		sv.seedAfter(r, 1, func() {})
 	case o.why == leaving:
 		sv.succeed(r, o.from.ID)
-	case len(r.partners) < r.copies()-1:
+	case r.lacksPartners():
 		sv.place(r)
 	}
 }

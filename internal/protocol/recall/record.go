@@ -154,6 +154,8 @@ type record struct {
 	alone bool
 	// partners are the holders that this node has offered the record to or taken an offer from.
 	partners []ident.ID
+	// While it lacks partners it is placed again at placeAt, which is placePause after the last try.
+	placeAt, placePause time.Duration
 	// readers have lately copied the record, and are forgotten at readersUntil.
 	readers      []link.Peer
 	readersUntil time.Duration
@@ -163,6 +165,17 @@ type record struct {
 
 // lasts reports whether windows need the record for the whole hour.
 func (r *record) lasts() bool { return r.form == Rollup || r.alone }
+
+func (r *record) lacksPartners() bool { return len(r.partners) < r.copies()-1 }
+
+// counted returns how many nodes a record of one epoch counts.
+func (r *record) counted() (nodes int) {
+	for _, piece := range r.pieces {
+		head, _ := summary.DecodeHead(piece)
+		nodes += head.Counted
+	}
+	return nodes
+}
 
 func (r *record) size() int {
 	size := recordOverhead

@@ -15,9 +15,11 @@ const (
 	// A holder that has crashed is offered a record again if its size times its age in epochs
 	// is at most repairBytes for each thousand nodes of the fleet, or if windows need it.
 	repairBytes = 256 << 10
-	// The partners of records that windows need are pinged every checkEvery, and replaced if they miss lostAfter pings.
+	// The partners of such records are pinged every checkEvery, and replaced if they miss lostAfter pings.
 	checkEvery = 15 * time.Second
 	lostAfter  = 2
+	// maxReplaced bounds the records that are placed again each time that a node looks over its duties.
+	maxReplaced = 16
 )
 
 // partner is the process of another holder, as last seen.
@@ -88,12 +90,12 @@ func (sv *Service) repairable(r *record) bool {
 	return sv.needed(r) || sv.Ledger.Fleet() <= smallFleet || age*int64(r.size()) <= repairBytes*int64(max(sv.Ledger.Fleet()/1000, 1))
 }
 
-// checkPartners pings the quiet partners of the records that windows need. The reply of a new process leads to repair.
+// checkPartners pings the quiet partners of the records that are worth a repair. The reply of a new process leads to repair.
 func (sv *Service) checkPartners() {
 	due := map[ident.ID]*partner{}
 	for _, r := range sv.store.records {
 		for _, id := range r.partners {
-			if p := sv.placing.partners[id]; p != nil && p.checkAt <= sv.Now.Mono && sv.needed(r) {
+			if p := sv.placing.partners[id]; p != nil && p.checkAt <= sv.Now.Mono && sv.repairable(r) {
 				due[id] = p
 			}
 		}
@@ -115,8 +117,21 @@ func (sv *Service) checkPartners() {
 // replace finds another holder for what a partner that is gone held.
 func (sv *Service) replace(id ident.ID) {
 	for _, r := range slices.Backward(sv.store.sorted()) {
-		if at := slices.Index(r.partners, id); at >= 0 && sv.needed(r) {
+		if at := slices.Index(r.partners, id); at >= 0 && sv.repairable(r) {
 			r.partners = slices.Delete(r.partners, at, at+1)
+			sv.place(r)
+		}
+	}
+}
+
+// placeAgain looks for the holders that records lack, the newest first. A try may have failed, and a
+// holder that knows only some of the others cannot see to it that the rest are replaced.
+func (sv *Service) placeAgain() {
+	left := maxReplaced
+	for _, r := range slices.Backward(sv.store.sorted()) {
+		kept := r.tier != cached && r.tier != pending
+		if left > 0 && kept && r.lacksPartners() && len(r.partners)+1 < sv.Ledger.Fleet() && r.placeAt <= sv.Now.Mono && sv.repairable(r) {
+			left--
 			sv.place(r)
 		}
 	}

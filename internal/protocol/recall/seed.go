@@ -51,6 +51,7 @@ func (sv *Service) Rooted(b engine.Breakdown) {
 
 // mirror has a courier copy what it lacks of a record, so that this node may fail. If the region has none,
 // the nearest node abroad stands in. One that took an earlier version goes first, since it lacks least.
+// If none takes it, the root does the courier's work.
 func (sv *Service) mirror(r *record) {
 	home := sv.Contacts.Nearest(sv.Self.ID.Prefix(ident.RegionDepth), treeOf(r.key).Point(sv.Self.ID.Region), courierRank)
 	slices.Reverse(home)
@@ -63,7 +64,11 @@ func (sv *Service) mirror(r *record) {
 			best = append(best, p)
 		}
 	}
-	sv.offerInTurn(r, best, mirroring, func(bool) {})
+	sv.offerInTurn(r, best, mirroring, func(taken bool) {
+		if !taken {
+			sv.seedAfter(r, 1, func() { r.relieved = true })
+		}
+	})
 }
 
 // seedAfter seeds a record once it has stood for so many waits, unless a revision overtakes it first.
@@ -73,17 +78,24 @@ func (sv *Service) seedAfter(r *record, waits time.Duration, taken func()) {
 }
 
 // Revised is engine.Host's. A node that has taken over as root has only the shares that it added, so it fetches the rest.
+// Those may be on their way from a root that has stopped, so it tries for as long as the epoch lasts. A stop waits for a try.
 func (sv *Service) Revised(onto *total.Total, fingerprint uint64, added [][]byte) {
-	sv.After(0, func() {
+	var try func()
+	try = func() {
 		if sv.store.records[key{epoch: onto.Epoch, version: fingerprint}] != nil {
 			return
 		}
+		sv.handing++
 		sv.Fetch(Query{Total: onto, Version: onto.Fingerprint}, func(earlier [][]byte, err error) {
+			sv.handing--
 			if err == nil {
 				sv.Rooted(engine.Breakdown{Epoch: onto.Epoch, Fingerprint: fingerprint, Shares: byRegion(slices.Concat(earlier, added)), Made: true})
+			} else if onto.Epoch > sv.ended {
+				sv.After(placeAfter, try)
 			}
 		})
-	})
+	}
+	sv.After(0, try)
 }
 
 // byRegion sorts checked shares by region.
@@ -152,7 +164,7 @@ func (sv *Service) Entrust(q Query, layers [][]byte) {
 // release makes sure at the deadline that the holders have a root's record. Unless it is one of them, it then keeps it only as a reader would.
 func (sv *Service) release(r *record) {
 	letGo := func() {
-		if sv.current(r) && len(r.partners) == 0 {
+		if sv.current(r) && r.rooted && len(r.partners) == 0 {
 			sv.store.remove(r)
 			sv.cache(r.key, r.pieces)
 		}

@@ -5,6 +5,8 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"peerstat/internal/protocol/engine"
 )
 
 // tier is a share of the store with a budget of its own.
@@ -170,12 +172,17 @@ func (sv *Service) Keep(q Query, pieces [][]byte) {
 
 // current reports whether a record is stored, and of the total that its lane has ended on or may yet.
 func (sv *Service) current(r *record) bool {
-	return sv.store.records[r.key] == r && !sv.overtaken(r.key)
+	return sv.store.records[r.key] == r && !sv.overtaken(r)
 }
 
-func (sv *Service) overtaken(y key) bool {
-	best, inFlight := sv.Best(y.epoch)
-	return inFlight && y.form == Regions && best.Version(y.lane) != y.version
+// overtaken reports whether a better version of a breakdown has taken its place. A headline's may be
+// revised by a node that has none of its shares, so it stands until this node has the revision's.
+func (sv *Service) overtaken(r *record) bool {
+	best, inFlight := sv.Best(r.epoch)
+	if !inFlight || r.form != Regions || !best.outdoes(r) {
+		return false
+	}
+	return r.lane != engine.Headline || sv.store.records[key{epoch: r.epoch, version: best.Fingerprint}] != nil
 }
 
 // settle drops, at an epoch's deadline, its other versions and whatever is too old. Final has no total if the node has no answer.
@@ -193,7 +200,7 @@ func (sv *Service) settle(epoch int64, final Entry) {
 			sv.store.remove(r)
 		case r.tier == pending && y.epoch <= epoch:
 			sv.store.remove(r)
-			if y.epoch < epoch || final.Total == nil || final.Version(y.lane) == y.version {
+			if y.epoch < epoch || final.Total == nil || !final.outdoes(r) {
 				settled = append(settled, r)
 			}
 		}
@@ -202,7 +209,7 @@ func (sv *Service) settle(epoch int64, final Entry) {
 	for _, r := range settled {
 		r.tier, r.sources = r.finalTier(), nil
 		sv.store.put(r)
-		if r.epoch != epoch || final.Total == nil || len(r.partners) >= r.copies()-1 {
+		if r.epoch != epoch || final.Total == nil || !r.lacksPartners() {
 			continue
 		}
 		r.sites = sitesOf(final.Total, r.key)
