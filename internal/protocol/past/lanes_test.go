@@ -23,6 +23,12 @@ func TestAWindowTakesFromEachHeadlineWhatThatHolds(t *testing.T) {
 		}
 		return 3
 	}
+	for epoch := int64(plain - 2); epoch < plain; epoch++ { // A strained node's stripes close 0.3 s after its headline.
+		f.after(epoch, -100*time.Millisecond)
+		f.Pause(victim)
+		f.after(epoch, 100*time.Millisecond)
+		f.Resume(victim)
+	}
 	f.after(plain, -second)
 	for _, m := range f.all { // Another metric keeps the stripes in use.
 		f.With(m, func(n *node.Node, now clock.Time) {
@@ -34,7 +40,7 @@ func TestAWindowTakesFromEachHeadlineWhatThatHolds(t *testing.T) {
 			}
 		})
 	}
-	f.after(plain, 10*time.Millisecond)
+	f.after(plain, 250*time.Millisecond)
 	f.Kill(victim)
 	f.after(plain+1, 16*second)
 	one, err := f.read(reader, plain, node.Ask{})
