@@ -148,10 +148,17 @@ func (sv *Service) IsCopying(peer ident.ID) bool {
 }
 
 // successors returns the contacts that a search for a record would find first, and then any that are near.
+// For a stripe's regions the other holders come before those, since one that stays need not copy them.
 func (sv *Service) successors(r *record) []link.Peer {
+	var holders []link.Peer
+	for _, id := range r.partners {
+		if p := sv.placing.partners[id]; p != nil && p.misses == 0 && r.finalTier() == stripeRegions {
+			holders = append(holders, p.Peer)
+		}
+	}
 	point := drawOf(r.key).Point(sv.Self.ID.Region)
 	home := sv.Contacts.Nearest(sv.Self.ID.Prefix(ident.RegionDepth), point, successorsAtHome)
-	return append(contactPeers(home), atMost(sv.nearestAbroad(), successorsAtHome)...)
+	return slices.Concat(holders, contactPeers(home), atMost(sv.nearestAbroad(), successorsAtHome))
 }
 
 // nearestAbroad returns the live contacts in other regions, the quickest to answer first.
@@ -166,7 +173,11 @@ func (sv *Service) nearestAbroad() (peers []link.Peer) {
 }
 
 // succeed takes the place of a node that is stopping. Its next process is often back before the holders are looked for.
+// One of those can be found already, so while it is strained it leaves the next copy to placeAgain.
 func (sv *Service) succeed(r *record, leaver ident.ID) {
+	wasHolder := slices.Contains(r.partners, leaver)
 	r.partners = slices.DeleteFunc(r.partners, func(id ident.ID) bool { return id == leaver })
-	sv.placeSoon(r)
+	if !wasHolder || !sv.Link.Strained() {
+		sv.placeSoon(r)
+	}
 }

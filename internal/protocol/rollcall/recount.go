@@ -16,6 +16,11 @@ func (r *round) lose() {
 	}
 }
 
+// awaitsRecount reports whether a stripe has been given up for nodes that its headline counts. A seal would leave those out for good.
+func (r *round) awaitsRecount() bool {
+	return r.lane != engine.Headline && r.rank.lost && r.mayBeRevised()
+}
+
 func (r *round) mayRecount() bool {
 	return !r.rank.sealed && r.rank.recounts < maxRecount && r.now() < r.recountsUntil()
 }
@@ -32,8 +37,17 @@ func (r *round) canRestore() bool {
 	return r.rank.recounts > 0 && !r.rank.lost && r.rank.counted < r.rumours.fellFrom && r.bag.present() > r.rank.present()
 }
 
-// recountsUntil returns when a total can no longer be given up: 8 s after the close of a 10 s epoch.
-func (r *round) recountsUntil() time.Duration { return r.Deadline - r.h.Epochs.Length*7/10 }
+// recountsUntil returns when a total can no longer be given up. A stripe that counts
+// fewer than its headline has longer, since it may only just have learnt that.
+func (r *round) recountsUntil() time.Duration {
+	if r.lane != engine.Headline && r.mayBeRevised() {
+		return r.frozenAt() - r.h.Epochs.Length/10
+	}
+	return r.fallsUntil()
+}
+
+// fallsUntil returns when a recount begins too late to be trusted with fewer nodes: 8 s after the close of a 10 s epoch.
+func (r *round) fallsUntil() time.Duration { return r.Deadline - r.h.Epochs.Length*7/10 }
 
 // doubtMaker tests the way to a stripe's maker, which alone can revise it, and may alone have its figures. Slowness
 // looks like its loss, and a recount may lack living nodes. So each node on the way tests the next, and only one that finds a break gives up.
