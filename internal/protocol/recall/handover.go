@@ -24,8 +24,13 @@ func (sv *Service) handOverRecords() {
 	var regions []*record
 	sv.handing++
 	rest := newGroup(func() {
+		turns := &Queue{AtOnce: 1}
 		for _, r := range regions {
-			sv.handOver(r, func() {})
+			if r.size() > heavyRegions && len(r.partners) == 0 {
+				turns.Run(func(next func()) { sv.handOver(r, next) })
+			} else {
+				sv.handOver(r, func() {})
+			}
 		}
 		sv.handing--
 	})
