@@ -111,8 +111,8 @@ func byRegion(shares [][]byte) [][]byte {
 // heavyRegions is the bytes of regions that would hold up a stripe's layers.
 const heavyRegions = 256 << 10
 
-// seed offers a record to its holders in turn, and calls taken once one of them has it. A strained root keeps
-// a stripe's heavy regions, where reads also look: they are far larger than the layers that its readers are waiting for.
+// seed offers a record to its holders in turn, and calls taken once one of them has it. Until the deadline a strained root
+// keeps a stripe's heavy regions, where reads also look: they are far larger than the layers that its readers are waiting for.
 func (sv *Service) seed(r *record, taken func()) {
 	sv.renewSites(r)
 	sv.seedAt(r, r.sites, taken)
@@ -122,7 +122,7 @@ func (sv *Service) seedAt(r *record, sites []site, taken func()) {
 	if len(sites) == 0 || !sv.current(r) {
 		return
 	}
-	if r.finalTier() == stripeRegions && r.size() > heavyRegions && sv.Link.Strained() {
+	if r.tier == pending && r.lane != engine.Headline && r.size() > heavyRegions && sv.Link.Strained() {
 		return
 	}
 	w := sv.walkTo(sites[0], r)
