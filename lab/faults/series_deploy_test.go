@@ -205,3 +205,27 @@ func TestAFirstReadWaitsForTheRevisionsThatItKnowsOf(t *testing.T) {
 	l.after(struck, 8*time.Second)
 	l.wantRead(struck, l.all, l.all)
 }
+
+// The next root learns only from the headline's revision, which it may itself make late, that the stripe lacks a node.
+func TestAStripeCountsALatecomerThoughItsMakerHasStopped(t *testing.T) {
+	each(t, map[string]time.Duration{"5 s": 5 * time.Second, "10 s": 10 * time.Second}, func(t *testing.T, length time.Duration) {
+		const epoch = 5
+		for seed := range uint64(20) {
+			l := startStriped(t, 1<<20, scenario.Options{Seed: seed, Epoch: length, Warmup: 3, Loss: new(0.0)}, 6)
+			l.after(epoch, -length/5)
+			root := l.rootsOf(epoch-1, 1)[0]
+			late, stop := without(l.all, root)[seed%5], l.Close(epoch)+length/10
+			cues := []cue{
+				{l.Close(epoch) - 100*ms, func() { l.Pause(late) }},
+				{stop, func() { l.Stop(root) }},
+				{l.Close(epoch) + length*time.Duration(30+seed)/100, func() { l.Resume(late) }},
+			}
+			for wait := 50 * ms; wait < scenario.StopWithin; wait += 50 * ms { // A start is ignored while the old process runs.
+				cues = append(cues, cue{stop + wait, func() { l.Start(root, scenario.SameDisk) }})
+			}
+			l.perform(cues)
+			l.after(epoch+3, 0)
+			l.wantRead(epoch, []int{late}, l.all)
+		}
+	})
+}

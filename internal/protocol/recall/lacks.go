@@ -174,7 +174,10 @@ func (f *refill) hasHeard(enough func(nodes, of int) bool) bool {
 			came++
 		}
 	}
-	return f.wide && f.listing == 0 && total.NearlyAll(came, awaited) && enough(max(came+1, f.reach), sv.Ledger.Fleet())
+	// After a scale-in a new process has many contacts that have gone, and the newest total shows that they are not worth waiting for.
+	replied := total.NearlyAll(came, awaited) || f.reach > 0 && total.NearlyAll(came+1, f.reach)
+	running := sv.Ledger.Fleet() - sv.Ledger.Stopped(sv.Epochs.At(sv.Now.Wall))
+	return f.wide && f.listing == 0 && replied && enough(max(came+1, f.reach), running)
 }
 
 // end notes which epochs the refill has settled, and when to try again for the others.
