@@ -3,6 +3,8 @@ package node
 import (
 	"fmt"
 	"time"
+
+	"peerstat/internal/base/clock"
 )
 
 const (
@@ -19,6 +21,8 @@ const (
 // lateness is what the node has seen of its own timers. Its times are monotonic.
 type lateness struct {
 	ranAt, notedAt, lateUntil, starvedUntil time.Duration
+	// awakeAt is the last call of Awake that came on time.
+	awakeAt time.Duration
 	// wokeAt is the end of the last stall, or zero.
 	wokeAt time.Duration
 	// stalled is set from the end of a stall until the epochs that it touched are spoiled.
@@ -45,10 +49,20 @@ func (n *Node) noteLateness() {
 	l.notedAt, n.recall.Starved = now, n.starved()
 }
 
+// AwakeEvery is how often a host should call Awake.
+const AwakeEvery = 200 * time.Millisecond
+
+// Awake tells the node that its process is running. Between its own timers it could not tell when a pause began, and would take a shorter one for a stall.
+func (n *Node) Awake(now clock.Time) {
+	if l := &n.standing.lateness; now.Mono <= max(l.ranAt, l.awakeAt)+pulse && now.Mono < n.next {
+		l.awakeAt = now.Mono
+	}
+}
+
 // notePulse looks for a stall, which may have begun at any moment since the last run.
 func (n *Node) notePulse(now time.Duration) {
 	l := &n.standing.lateness
-	if now-l.ranAt > stallAfter {
+	if now-max(l.ranAt, l.awakeAt) > stallAfter {
 		l.wokeAt, l.stalled = now, true
 	}
 	if now-l.ranAt >= pulse+n.noticedPause() {
