@@ -11,7 +11,7 @@ import (
 // Agents at rest have no timer but their pulse, and each is paused at another moment of that.
 func TestAPauseOfUnderFiveSecondsFlagsNothing(t *testing.T) {
 	t.Parallel()
-	const agents, epoch, pause = 8, 10 * time.Second, 4300 * time.Millisecond
+	const agents, epoch, pause = 8, 10 * time.Second, 4450 * time.Millisecond
 	n := newNetwork(t, 0)
 	for range agents {
 		n.add("--epoch", epoch.String())
@@ -33,8 +33,8 @@ func TestAPauseOfUnderFiveSecondsFlagsNothing(t *testing.T) {
 	pauses.Wait()
 	time.Sleep(time.Until(opens.Add(2 * epoch)))
 	// On a busy machine a pause may have been longer than was meant.
-	a, longest := all[0].final(opens.Unix()/int64(epoch.Seconds()), ""), slices.Max(took)
-	if a.Counted != agents || a.Incomplete > 0 && longest < pause+200*time.Millisecond {
-		t.Errorf("after pauses of up to %v it counts %d, of which %d incomplete", longest, a.Counted, a.Incomplete)
+	long := slices.DeleteFunc(slices.Clone(took), func(d time.Duration) bool { return d < pause+150*time.Millisecond })
+	if a := all[0].final(opens.Unix()/int64(epoch.Seconds()), ""); a.Counted != agents || a.Incomplete > len(long) {
+		t.Errorf("after pauses of %v it counts %d, of which %d incomplete", took, a.Counted, a.Incomplete)
 	}
 }
