@@ -123,3 +123,27 @@ func TestARollingRestartLeavesNobodyDeparted(t *testing.T) {
 		f.wantDeparted(22, f.all, nil)
 	})
 }
+
+// Watchers abroad have no roll of the region, and ask the new process. Accounts are dated in whole seconds.
+func TestANodeThatIsCountedThroughItsRestartIsNotMissing(t *testing.T) {
+	t.Parallel()
+	const dead, restarts = 4, 5
+	f := start(t, inRegions(t, scenario.Options{Loss: new(0.0)}, 7, 7, 6))
+	f.until(f.midway(2))
+	f.Kill(dead)
+	for epoch := int64(4); epoch < 24; epoch += 2 {
+		f.until(f.midway(epoch))
+		f.stop(restarts)
+		f.Start(restarts, scenario.SameDisk)
+		for asker := 7; asker < 17; asker++ {
+			f.until(max(f.Now(), f.Close(epoch)+2*time.Second))
+			f.until(f.Now().Truncate(time.Second) + time.Second + time.Duration(epoch/2%10)*100*ms)
+			if f.latest(asker).Epoch != f.Base()+epoch {
+				break
+			}
+			if listed, _ := f.missing(asker, recall.Restarted); len(listed) > 0 {
+				t.Fatalf("epoch %d counts %d nodes, and #%d lists %v", epoch, f.latest(asker).Total.Counted, asker, listed)
+			}
+		}
+	}
+}

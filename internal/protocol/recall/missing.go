@@ -11,6 +11,7 @@ import (
 	"peerstat/internal/figures/total"
 	"peerstat/internal/protocol/ledger"
 	"peerstat/internal/protocol/link"
+	"peerstat/internal/protocol/member"
 )
 
 const (
@@ -182,6 +183,16 @@ func (sv *Service) scanRegion(t *total.Total, row total.Region, departures int, 
 		sv.enter(about, until, into(&found))
 	}
 	if row.Expected <= smallRegion || departures > 0 {
+		askFar := func(p link.Peer) {
+			all.add()
+			sv.delegate([]link.Peer{p}, about, p.ID.Prefix(ident.LeafDepth), until, into(&far))
+		}
+		// In a mass stop the names go to whoever stays, and the ways to the far watchers' places lead through nodes that have gone.
+		if departures > row.Present() {
+			for _, p := range sv.survivors(about.region) {
+				askFar(p)
+			}
+		}
 		regions := t.Regions()
 		hosts := slices.DeleteFunc(sv.hostPoints(row.Name), func(p ident.ID) bool {
 			return !slices.ContainsFunc(regions, func(r total.Region) bool { return r.Counted > 0 && ident.RegionOf(r.Name) == p.Region })
@@ -191,15 +202,29 @@ func (sv *Service) scanRegion(t *total.Total, row total.Region, departures int, 
 			// Only a relay may reach these nodes, and one that has just replied through it can be asked at once.
 			sv.walk(&walk{
 				target: host, want: hostFanOut, temper: patient, until: sv.Now.Mono + patience*3/2,
-				visit: func(c *candidate) {
-					all.add()
-					sv.delegate([]link.Peer{c.Peer}, about, c.ID.Prefix(ident.LeafDepth), until, into(&far))
-				},
-				done: func([]*candidate) { all.finish() },
+				visit: func(c *candidate) { askFar(c.Peer) },
+				done:  func([]*candidate) { all.finish() },
 			})
 		}
 	}
 	all.finish()
+}
+
+// survivors returns this node, and the live contacts that it has last heard of in a region and outside it.
+func (sv *Service) survivors(region uint32) []link.Peer {
+	contacts := slices.Concat(sv.Contacts.Home(), sv.Contacts.Far())
+	slices.SortStableFunc(contacts, func(a, b member.Contact) int { return cmp.Compare(b.Seen, a.Seen) })
+	var inside, outside []link.Peer
+	for _, c := range contacts {
+		switch {
+		case c.Down:
+		case c.ID.Region == region:
+			inside = append(inside, c.Peer)
+		default:
+			outside = append(outside, c.Peer)
+		}
+	}
+	return slices.Concat(atMost(inside, 2*delegateTries), atMost(outside, hostFanOut), []link.Peer{sv.Self})
 }
 
 // enter has some member scan a whole region.

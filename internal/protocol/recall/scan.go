@@ -214,8 +214,9 @@ func (sv *Service) serveScan(q request) {
 			all.add()
 			sv.check(d, about, func() { take(sv.judge(d, about.epoch)) })
 		case sv.hasFarWatchers(d):
-			now := int64(sv.Now.Wall / time.Second)
-			found.add(findings{list: []finding{{name: d.name, why: present, heard: now, seen: now}}})
+			// The roll is proof, so it is dated after all that other watchers may hear during the query.
+			now, later := int64(sv.Now.Wall/time.Second), int64((sv.Now.Wall+queryFor)/time.Second)
+			found.add(findings{list: []finding{{name: d.name, why: present, heard: later, seen: now}}})
 		}
 	}
 	for depth := cluster.Depth(); depth < ident.LeafDepth; depth++ {
