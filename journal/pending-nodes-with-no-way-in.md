@@ -10,5 +10,6 @@
 | Seven nodes in a line ended on six. | A node's parent led back to it, and it turns to a mate only after three polls. In a small fleet those are so rare that it revised the total first, and then lacked a roll. | Two polls are enough once they have taken 2 s. | `TestSevenNodesInALineOfAnyOrderAreAllCounted` |
 | After a scale-in on busy hosts, a stripe ended on 83 of 96. | The regions' order changed, and a new root had the pending nodes. Strain kept it from the only way to the maker. | A strained root may offer to the peer that brought the total. | `TestAScaleInOnBusyHostsLetsTheRootFinish` |
 | The same fleet once ended on 95, with all 96 on the root. | The last node was only in a part that overlapped others, and its sender had stopped. | A root tries a few other ways to add up a region. | `rollcall.TestARootFindsACoverThatItsLargestPartHides` |
+| With roots that turned 2 s slower, the last answer came after 10 s in over half of all fleets. | The old root got all parts at 6 s, and made a rival total, which took seconds more to replace the fleet's. Making it sooner only left time for a rival revision. | After the last call, a node that has been shown the fleet's total over so slow a link makes none. | `TestRootsThatTurnVerySlowAtTheClose` |
 
 **Cost.** A stripe whose root dies is counted afresh 0.7 s later. A minority's parts may be offered to a parent that turns out not to need them.

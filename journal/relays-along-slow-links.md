@@ -19,6 +19,9 @@ While a round relays, its total is not sealed or given up for lost, since either
 
 **What failed.** At first any slow tie started a relay. Behind one shared queue every link looks slow, and floods lengthened the queue. Now the link must lead to another region, and the node's ties at home must be quick.
 
+**Still open.** Chains with regions of one node broke promise 3 in 21 of 120 fleets with series. A lone node takes its slow links for a queue. If the chain forms just after the first total, it also has no sign of the break, and needs seconds to sweep its links, while the stripe is counted afresh.
+Judging slowness by each peer's own replies gave 15, believing it sooner 13, and a later last call changed nothing. We kept none of them, since each weakens the guard against real queues for little gain. `TestASlowChainWithSeriesCountsEveryNode` is expected to fail.
+
 **Cost.** A node on such a way takes in and passes on the fleet's parts, up to 4 MB an epoch for each of its flooded ties. The flag `relay` is new. Agents of 78fb152 ignore it, and flood as before.
 
 **Tests.** `TestManySeriesCrossTheLongestSlowChain` and `TestTheLongestSlowChainCountsEveryNodeAfterACut`.

@@ -92,11 +92,31 @@ func TestAStarThatFormsAfterTheFirstTotalCountsALatecomer(t *testing.T) {
 	play(t, s)
 }
 
+func playWithSeries(t *testing.T, s *scenario.Scenario) {
+	t.Helper()
+	testtool.Must(t, s.AddSeries(scenario.SeriesOptions{CounterSeries: 200, FirstReads: 5, StripeBytes: 4000}))
+	play(t, s)
+}
+
+// Some regions of these chains have one node.
 func TestASlowChainWithSeriesCountsEveryNode(t *testing.T) {
 	t.Parallel()
-	s := scenario.Shaped(23020001)
-	testtool.Must(t, s.AddSeries(scenario.SeriesOptions{CounterSeries: 200, FirstReads: 5, StripeBytes: 4000}))
-	known.Bug(t, "The longest chain of slow links can run out of time", `promise 3`, func(t *testing.T) { play(t, s) })
+	known.Bug(t, "The longest chain of slow links can run out of time", `promise 3`, func(t *testing.T) {
+		playWithSeries(t, scenario.Shaped(23020001))
+		untilOneFails(40, func(t *testing.T, seed uint64) {
+			st := stage{Scenario: inRegions(t, scenario.Options{Seed: seed, Day: scenario.Lossy, Epochs: 1}, 12, 1, 2, 1, 1, 3, 2)}
+			st.impair(scenario.Chain(st.span(300*ms, time.Hour), scenario.SlowLink, regions(7)...)...)
+			playWithSeries(t, st.Scenario)
+		})(t)
+	})
+}
+
+// Four such epochs have begun by the time that a total shows the need for stripes. Nothing fails.
+func TestTheFirstStripesOfShortEpochsAreWhole(t *testing.T) {
+	t.Parallel()
+	s := aim.Short(6510090)
+	s.Events, s.Links, s.Epochs = nil, nil, 4
+	playWithSeries(t, s)
 }
 
 func TestNodesWithOneTotalExpectAsMany(t *testing.T) {
@@ -116,9 +136,7 @@ func TestAnAnswerThatAClockStepCutShortStaysFinal(t *testing.T) {
 
 func TestAStarThatTurnsSlowKeepsAWholeStripe(t *testing.T) {
 	t.Parallel()
-	s := aim.Mixed(812911)
-	testtool.Must(t, s.AddSeries(scenario.SeriesOptions{CounterSeries: 200, FirstReads: 5, StripeBytes: 4000}))
-	play(t, s)
+	playWithSeries(t, aim.Mixed(812911))
 }
 
 func TestANodeWhoseClockWasSetRightJoinsASmallRemnant(t *testing.T) {
