@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -46,6 +47,9 @@ func (l *Ledger) follow(r *row, a absences, m muster) absences {
 	placeless = max(min(placeless, went.started), placeless-unnamed)
 	// That many are expected beside those counted, before any rise.
 	places := r.beside(m.epoch, m.row.Counted)
+	if missed || a.healedBy(m) {
+		places = r.unexplained(m.epoch, total.Region{Counted: m.row.Counted}) // Some names may be of nodes that stopped unseen.
+	}
 	switch {
 	case a.healedBy(m):
 		// The majority may have seen nodes replaced, or forgotten them.
@@ -98,7 +102,10 @@ func (r *row) since(from, to muster) (went change) {
 
 // keep raises a region's count until it has a place for each silent node, and reports whether it rose.
 func (l *Ledger) keep(r *row, a absences) bool {
-	taken := min(a.silent()-r.beside(a.epoch, a.present().Present()), summary.MaxNodes-r.nodes)
+	// An idle node takes the place of one that has stopped, if there is any.
+	_, stopped := r.gone(a.epoch)
+	short, idle := a.silent()-r.beside(a.epoch, a.row.Counted), a.present().Idle
+	taken := min(short+idle, max(short, 0)+max(idle-stopped, 0), summary.MaxNodes-r.nodes)
 	if taken <= 0 || a.silent() == 0 || l.closeOf(a.epoch) <= r.date {
 		return false
 	}
@@ -123,7 +130,8 @@ func (l *Ledger) join(r *row, other absences) {
 	case !slices.Equal(own.counted, other.counted):
 		return // They are of two sides.
 	}
-	if other.silent() > own.silent() || other.silent() == own.silent() && other.epoch > r.absences.epoch {
+	// Of two with as many, the one with fewer names has fewer among them that have stopped or left.
+	if cmp.Or(other.silent()-own.silent(), own.names()-other.names(), cmp.Compare(other.epoch, r.absences.epoch)) > 0 {
 		own = other
 	}
 	r.absences = own
