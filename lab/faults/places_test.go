@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"peerstat/internal/protocol/node"
+	"peerstat/internal/testtool"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
 )
@@ -391,4 +392,40 @@ func TestALeaveThatOnlyACutOffSideCountedLeavesNoPlace(t *testing.T) {
 	for epoch := int64(6); epoch <= 8; epoch++ {
 		f.wantWhole(epoch, without(f.all, leaver))
 	}
+}
+
+func TestNodesThatLeftInSuccessiveEpochsComeBackAsNewcomers(t *testing.T) {
+	t.Parallel()
+	f, first, crashed := unfed(t, 12), span(7, 9), span(10, 12)
+	f.until(f.midway(4))
+	for _, m := range first {
+		f.Leave(m)
+	}
+	f.until(f.midway(5))
+	f.Leave(9)
+	crash(f, crashed)
+	f.until(f.midway(8))
+	for _, m := range first {
+		f.Start(m, scenario.SameDisk)
+	}
+	f.want(10, span(0, 9), 9, 11)
+}
+
+// They report no start, so they cancel neither of the stops.
+func TestForgottenNodesThatReturnBesidePendingStopsTakeNoPlaces(t *testing.T) {
+	t.Parallel()
+	f, forgotten, stopped, crashed := unfed(t, 12), span(6, 8), span(8, 10), span(10, 12)
+	f.until(f.midway(4))
+	crash(f, forgotten)
+	f.until(f.midway(6))
+	testtool.Must(t, f.forget(0, 0, 10))
+	f.until(f.midway(7))
+	crash(f, crashed)
+	f.until(f.midway(9))
+	f.stop(stopped...)
+	f.until(f.midway(11))
+	for _, m := range forgotten {
+		f.Start(m, scenario.SameDisk)
+	}
+	f.want(18, span(0, 8), 8, 10)
 }

@@ -29,6 +29,8 @@ type absences struct {
 	groups []absence
 	// held is set if this muster and the one before were both a majority's. It is not shared.
 	held bool
+	// newcomers is how many nodes this muster is the first to count that have no place, and cancel no stop. Nor is that shared.
+	newcomers int
 }
 
 // absence is the nodes that went after one epoch. So many of them are silent or have stopped, and the others left.
@@ -57,29 +59,29 @@ func (a absences) next(m muster, went change, leavers roll.Roll) (next absences,
 	for i, g := range slices.Backward(a.groups) {
 		back := g.among.Both(m.counted)
 		// The starts that the newcomers leave over may be of nodes that had stopped.
-		restarted := min(g.mayHaveStopped(back), g.stopped, max(went.started-placeless, 0))
+		restarted := min(mayHaveStopped(g.stoppers, back), g.stopped, max(went.started-placeless, 0))
 		placeless += restarted
 		g.among, g.silent, g.stopped = g.among.Minus(back), g.silent-len(back)+restarted, g.stopped-restarted
 		next.groups[i] = g
 	}
-	leavers = leavers.Both(a.counted)
-	if len(leavers) > went.left {
-		leavers = nil // Some are of another epoch.
+	left := leavers.Both(gone)
+	if len(left) > went.left {
+		left = nil // Some have been back since.
 	}
 	// A node that has left, and is back at once, has no place either.
-	rejoined := min(max(leavers.Common(m.counted), went.left-len(gone)), stayed)
-	g := absence{epoch: a.epoch, among: gone.Minus(leavers), stoppers: went.stoppers, unsure: m.side > 0}
-	g.stopped = min(max(went.stopped-stayed+rejoined, 0), g.mayHaveStopped(gone))
+	rejoined := min(max(leavers.Common(m.counted)-m.row.Leaving, went.left-len(gone), 0), went.left-len(left), stayed)
+	g := absence{epoch: a.epoch, among: gone.Minus(left), stoppers: went.stoppers, unsure: m.side > 0}
+	g.stopped = min(max(went.stopped-stayed+rejoined, 0), mayHaveStopped(g.stoppers, gone))
 	g.silent = min(len(gone)-went.left+rejoined-g.stopped, len(g.among))
 	next.groups = slices.DeleteFunc(append(next.groups, g), func(g absence) bool { return g.silent <= 0 })
 	return next, placeless + rejoined
 }
 
-// mayHaveStopped returns how many of some nodes the filter holds. A key lacks the last bit of its node's hash.
-func (g absence) mayHaveStopped(keys roll.Roll) (nodes int) {
+// mayHaveStopped returns how many of some nodes a filter of stoppers holds. A key lacks the last bit of its node's hash.
+func mayHaveStopped(stoppers int, keys roll.Roll) (nodes int) {
 	for _, k := range keys {
 		even, odd := summary.FilterOf(ident.ID{Node: uint64(k)}), summary.FilterOf(ident.ID{Node: uint64(k) | 1})
-		if g.stoppers&even == even || g.stoppers&odd == odd {
+		if stoppers&even == even || stoppers&odd == odd {
 			nodes++
 		}
 	}

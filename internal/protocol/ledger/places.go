@@ -59,11 +59,18 @@ func (l *Ledger) follow(r *row, a absences, m muster) absences {
 	case !missed:
 		_, stopped := r.gone(a.epoch)
 		cancelled := min(went.started, stopped+went.stopped)
-		places += min(placeless, max(went.started, placeless)-cancelled)
+		next.newcomers = min(placeless, max(went.started, placeless)-cancelled)
 	case l.compared >= m.epoch:
-		places += max(placeless-went.left-went.stopped, 0)
+		next.newcomers = max(placeless-went.left-went.stopped, 0)
 	}
-	return next.anyOf(places)
+	next = next.anyOf(places + next.newcomers)
+	// One whose own stop is pending has its place, though its start was missed.
+	stoppers := 0
+	for _, c := range r.changes {
+		stoppers |= c.stoppers
+	}
+	next.newcomers = min(next.newcomers, placeless-mayHaveStopped(stoppers, m.counted.Minus(a.counted)))
+	return next
 }
 
 // standing returns the absences without the nodes that have been forgotten, or have aged out, and so are no longer in the count.
@@ -78,8 +85,8 @@ func (l *Ledger) standing(r *row, a absences) absences {
 	return a.within(r.beside(a.epoch, present.Present()))
 }
 
-// beside returns how many nodes a row expects beside some. Those that have stopped are among them: a start cancels a stop
-// before it needs a place, and a node whose start was missed must not be taken for two.
+// beside returns how many nodes a row expects beside some. Those that have stopped are among them,
+// since a node whose start was missed must not be taken for two.
 func (r *row) beside(epoch int64, nodes int) int {
 	left, _ := r.gone(epoch)
 	return r.nodes - left - nodes
@@ -105,7 +112,9 @@ func (l *Ledger) keep(r *row, a absences) bool {
 	// An idle node takes the place of one that has stopped, if there is any.
 	_, stopped := r.gone(a.epoch)
 	short, idle := a.silent()-r.beside(a.epoch, a.row.Counted), a.present().Idle
-	taken := min(short+idle, max(short, 0)+max(idle-stopped, 0), summary.MaxNodes-r.nodes)
+	taken := min(short+idle, max(short, 0)+max(idle-stopped, 0))
+	// A counted one that has cancelled no stop cannot, since that place is about to go.
+	taken = min(max(taken, min(short+stopped, a.newcomers)), summary.MaxNodes-r.nodes)
 	if taken <= 0 || a.silent() == 0 || l.closeOf(a.epoch) <= r.date {
 		return false
 	}
