@@ -8,4 +8,7 @@ So each report of a slower sender was its first, and its reading was in one epoc
 The agent now keeps the two times of such a point for an hour, and the next point that follows on gives the interval. Counters never had the fault, since their totals are kept as long.
 Until that second point the sender looks like a job that reports once, which is not missed.
 
-**Test.** `TestAGaugeIsHeldAtAnyIntervalUpToAnHour`.
+That widened an older fault, which a second tester found. A series that came in two reports of a quick gauge, minutes apart, was held for as long again, with no flag.
+Now a held reading is flagged once its metric has been reported without it, unless two equal intervals show that it has its own timer.
+
+**Tests.** `TestAGaugeIsHeldAtAnyIntervalUpToAnHour` and `TestAGaugesSeriesThatCameTwiceDoesNotPassForCurrent`.

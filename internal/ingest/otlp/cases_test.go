@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"math/rand/v2"
 	"os"
 	"slices"
 	"strings"
@@ -335,6 +336,44 @@ func TestALostOrLatePartOfABusyDeltaReportIsFlagged(t *testing.T) {
 			}
 		}
 	}
+}
+
+// Each request adds 1,500 bytes, and a route has two in a report on average.
+func TestAFewLargeDeltasAreNoBusySeries(t *testing.T) {
+	s, random, flagged := script{}, rand.New(rand.NewPCG(1, 1)), 0
+	s.report("a", 13, 5000, 10, func(at int) []string {
+		var routes [5]int
+		for range 5 + random.IntN(11) {
+			routes[random.IntN(len(routes))] += 1500
+		}
+		var points []string
+		for route, bytes := range routes {
+			if bytes > 0 {
+				points = append(points, point(at-10, at, valued(bytes, "route", fmt.Sprint(route))))
+			}
+		}
+		return []string{metric("n", "sum", 1, points...)}
+	})
+	s.play(5000).each(30, "n", func(_ int, _ float64, flag bool) {
+		if flag {
+			flagged++
+		}
+	})
+	if flagged > 5 {
+		t.Errorf("%d of 500 epochs are flagged", flagged)
+	}
+}
+
+func TestALostPartOfADeltaReportIsFlaggedSoonAfterARestart(t *testing.T) {
+	s := script{}
+	for at := 13; at < 300; at += 10 {
+		s.post(at, partOfDeltas("n", at, 10, 0, 5, 200))
+		if at != 223 {
+			s.post(at, partOfDeltas("n", at, 10, 5, 5, 200))
+		}
+	}
+	s.restart(200, func(*Config) {})
+	s.play(300).wantRightOrFlagged(t, 210, "n", 2000)
 }
 
 // A sender whose last routes were idle for that minute sends the same bytes, and 50 is then right.

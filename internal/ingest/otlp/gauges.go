@@ -76,6 +76,9 @@ func (e *export) setGauge(r reading) {
 		r.Flag() // The last process may still be running.
 	}
 	e.note(s, r, from, how >= follows)
+	if anchor := sender.anchors[s.key]; anchor == nil || s.at > anchor.at {
+		sender.anchors[s.key] = s
+	}
 	s.value, s.contested = p.Value, how < follows && len(sender.series[r.id]) > 1
 	e.set(r.id, s)
 }
@@ -122,5 +125,14 @@ func (e entry) hold(id uint64, s *series) {
 	isHeld := s.key.Kind == summary.Gauge && s.epoch != e.open.epoch && !s.isDue(e.open.closes, e.cfg.Epoch)
 	if isHeld && !s.isReplaced() && !s.mislabelled {
 		e.set(id, s)
+		if s.mayHaveEnded(e.now) {
+			e.write.Metric(s.key).Flag()
+		}
 	}
+}
+
+// mayHaveEnded reports whether a gauge has been reported since without this series, which has not shown that it has a timer of its own.
+func (s *series) mayHaveEnded(now time.Duration) bool {
+	latest := s.sender.anchors[s.key]
+	return latest != nil && latest.at-s.at > max(latest.period()/2, jitter) && !s.isSteady() && !s.sender.isShared(now)
 }

@@ -174,3 +174,17 @@ func TestAStepOfAllClocksIsFlagged(t *testing.T) {
 	epochs.wantRightOrFlagged(t, 70, "n", 100)
 	epochs.wantRight(t, 400, "n", 100)
 }
+
+func TestAGaugesSeriesThatCameTwiceDoesNotPassForCurrent(t *testing.T) {
+	for _, gap := range []int{30, 120, 260, 1000} {
+		s, again := script{}, 103+gap
+		s.report("a", 3, 2*again, 10, func(at int) []string {
+			points := []string{point(longAgo, at, valued(5, "queue", "main"))}
+			if at == 103 || at == again {
+				points = append(points, point(longAgo, at, valued(9000, "queue", "burst")))
+			}
+			return []string{metric("depth", "gauge", 2, points...)}
+		})
+		s.play(2*again).wantRightOrFlagged(t, again+5, "depth", 5)
+	}
+}

@@ -3,12 +3,17 @@ package otlp
 // A report of deltas leaves out the series that did not grow, so a part of it that is lost or late looks like idle series.
 // But busy series seldom fall idle all at once, so a report that is short by their growth is doubted.
 
-import "time"
+import (
+	"time"
+
+	"peerstat/internal/figures/summary"
+)
 
 const (
 	// A busy series has grown by busyGrowth in each of its sender's last busyReports, or in all if there have been fewer, but in two at least.
-	// Chance does not take that to nothing.
-	busyGrowth, busyReports = 20, 5
+	// Chance does not take so many events to nothing. A sum may be of a few large ones, such as bytes, so it must also be steady:
+	// at least steadyShare of the higher of two reports in a row.
+	busyGrowth, busyReports, steadyShare = 20, 5, 0.75
 	// missedShare is how much of a report's growth may fall idle in the next without a doubt.
 	missedShare = 0.05
 )
@@ -64,9 +69,9 @@ func (s *series) attend(p piece) {
 	switch {
 	case p.Value < busyGrowth:
 		s.run = 0
-	case s.sender.first == 0 || isAbout(s.sender.first, p.to):
+	case s.sender.first == 0 || isAbout(s.sender.first, p.to) || followsOn && s.run == 0 && s.value >= busyGrowth: // A restart keeps the value alone.
 		s.run = busyReports - 1
-	case followsOn:
+	case followsOn && (s.key.Kind == summary.Histogram || min(s.value, p.Value) >= steadyShare*max(s.value, p.Value)):
 		s.run = min(s.run+1, busyReports)
 	default:
 		s.run = 1
