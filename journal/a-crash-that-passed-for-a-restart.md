@@ -10,6 +10,7 @@ If it is replaced, or is unreachable at the follower's end, with neither, the fo
 
 A tester then found the same after a pause or a cut of 9 s, which the process outlives. So a receipt also names the last epoch in which no total of half the fleet is known to count the node.
 That includes epochs in which most of the fleet was down, which the node cannot tell from a cut.
+A node that could receive but not send took its own total for proof, so it must also have had an acknowledgement since the close (`TestANodeKnowsOfEachEpochThatLeavesItOut`).
 
 **The cost.** One more route, two more fields in the receipts of writes with a promise, and an idle connection for each follower. An agent with no peer saves its readings at a stop, and they count if it is back in time with that state.
 The follower cannot see whether it was, and exits with 1. With an agent of 78fb152 it behaves as before.
