@@ -12,10 +12,13 @@
 
 **The rule.** A series shows what it had before it came onto the page, until every server has received a page with it. For a new series that is 0.
 A server has received a page when it asks again on the same connection, since Prometheus closes one on which a scrape failed. One mark, for all the fleet's pages, says how far all have got, and it never goes back.
-A new connection stands in for a closed one of its host. After a crash the unknown servers are waited for like known ones. A page that Prometheus begins to scrape takes over the totals that it shares with another of the same `by` and `match`.
+A new connection stands in for a closed one of its host. A note on disk tells the process after a crash whom to wait for. A page that Prometheus begins to scrape takes over the totals that it shares with another of the same `by` and `match`.
 
 A tester broke the first version with a job that was edited just after a clean restart: it got 0, and then the whole inherited total. Any page in a start's first two minutes was taken for one that the last process had served,
 and that process's queries were not known until they were asked again. They are now saved (`TestAJobThatIsEditedOrAddedJustAfterARestartGetsNoOldTotalAsGrowth`).
+
+That version also waited two minutes after any crash, for servers that might exist. A second crash in that time then lost all the totals since the first, so the note took its place.
+And after a restart it showed every group on a page with `top`, if another job had them (`TestAPageWithoutTopListsNoGroupOnOneWithIt`).
 
 **What no agent can mend.** Server A has had a series' value. A request now comes from another address, or from one that has been silent for long. In one history it is A, which has moved or sits behind a proxy,
 and a 0 makes it count the total twice. In the other it is B, which last saw the page without the series, and the value makes it miss the burst. Prometheus sends no name, cookie or validator, so the bytes are the same.
@@ -23,7 +26,7 @@ The agent can only put off A's value until B has come, and B may never come. So 
 
 A 0 with a timestamp in the past would suit both histories. But a scraper that ignores timestamps would store it as the present, after the value, so it was not tried.
 
-**The cost.** With several jobs or servers a new series stays 0 for up to two of the longest interval, and not one. After a crash an agent's totals stay 0 for two minutes, which delays its burn-rate alerts; other scraped agents are not affected.
+**The cost.** With several jobs or servers a new series stays 0 for up to two of the longest interval, and not one.
 A page with `top` has more groups than that for about two scrapes.
 
 **Tests.** `TestEachServerSeesEverySeriesRiseFromZeroToItsTotal` draws lost replies and restarts at random. The others are `TestAnEditOfAJobsParamsMakesNoTotalFall`,

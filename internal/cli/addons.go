@@ -168,6 +168,9 @@ func otlpAddon(flags *pflag.FlagSet, scales *growth.Scales) starter {
 func displaysAddon(*pflag.FlagSet) starter {
 	return func(ctx context.Context, h host) error {
 		totals := prom.Register(ctx, h.Mux, h.Source, h.Epoch)
+		notes := totals.Notes()
+		h.Feeders.Go(func() { h.Heirs.KeepNotes(ctx, "prometheus-scrapers", notes) })
+		totals.Recall(h.Heirs.LastNote("prometheus-scrapers"))
 		totals.Resume(h.Heirs.Inherit("prometheus"), h.Heirs.LastSaved())
 		h.Feeders.Go(func() {
 			<-ctx.Done()

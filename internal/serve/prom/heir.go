@@ -3,7 +3,6 @@ package prom
 import (
 	"encoding/binary"
 	"math"
-	"sync/atomic"
 	"time"
 
 	"peerstat/internal/base/clock"
@@ -35,7 +34,10 @@ func (k Totals) State() []byte {
 		return nil
 	}
 	b := binary.AppendVarint([]byte{stateFormat}, int64(ts.epoch))
-	ts.scrapers.frozen = true
+	if ts.scrapers.notes != nil {
+		close(ts.scrapers.notes)
+	}
+	ts.scrapers.frozen, ts.scrapers.notes = true, nil
 	received := ts.scrapers.received
 	b = ts.headline.freeze(b, received)
 	b = wire.AppendInt(b, len(ts.followed))
@@ -44,6 +46,12 @@ func (k Totals) State() []byte {
 	}
 	return k.health.append(ts.scrapers.append(ts.course.append(b)))
 }
+
+// Notes delivers what should be kept for Recall. It is called before any page is served, and State closes it.
+func (k Totals) Notes() <-chan []byte { return k.totals.scrapers.notes }
+
+// Recall takes an earlier process's note of who was scraping it. It comes before Resume, whose list is better.
+func (k Totals) Recall(note []byte) { k.totals.scrapers.recall(note) }
 
 // Resume takes an earlier process's State, which may be nil, and a time at which that ran, which may be zero.
 // It is called before any page is served.
@@ -54,10 +62,6 @@ func (k Totals) Resume(state []byte, ran time.Time) {
 	ts.course.mu.Lock()
 	defer ts.course.mu.Unlock()
 	ts.course.predecessor = ran
-	if !ran.IsZero() {
-		ts.scrapers.awaitUnknown()
-		k.health.awaitUnknown()
-	}
 	if r.Byte() != stateFormat || r.Varint() != int64(ts.epoch) {
 		return
 	}
@@ -159,10 +163,9 @@ func (ss *scrapers) append(b []byte) []byte {
 
 // read returns an earlier process's scrapers, whose connections have ended with it.
 func (ss *scrapers) read(r *wire.Reader) []scraper {
-	known, closed := make([]scraper, r.Int(maxScrapers)), new(atomic.Bool)
-	closed.Store(true)
+	known := make([]scraper, r.Int(maxScrapers))
 	for i := range known {
-		known[i] = scraper{page: r.Uint64(), host: r.Uint64(), closed: closed, sent: moment(readTime(r).Sub(ss.began))}
+		known[i] = scraper{page: r.Uint64(), host: r.Uint64(), closed: closedConnection(), sent: moment(readTime(r).Sub(ss.began))}
 	}
 	return known
 }

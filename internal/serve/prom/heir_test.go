@@ -77,13 +77,10 @@ func TestTotalsThatStartAgainCountWhatARestartMayHaveLost(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := running(ones(c.earlier + 2)...)
 			s.status.UptimeSeconds = 20
-			p, totals := resume(t, s, c.state, c.ran)
+			p, _ := resume(t, s, c.state, c.ran)
 			// Prometheus must see the fall, however far the counter has grown again by its first scrape.
 			expect(t, p.scrape("", "/metrics/fleet"), map[string]float64{ofM: 2, omitted: c.omitted})
 			expect(t, p.scrape("10.0.0.1", "/metrics/fleet"), map[string]float64{ofM: 0})
-			if !c.ran.IsZero() { // The earlier process's other scrapers are waited for.
-				totals.totals.scrapers.began = totals.totals.scrapers.began.Add(-goneAfter)
-			}
 			expect(t, p.scrape("10.0.0.1", "/metrics/fleet"), map[string]float64{ofM: 2})
 		})
 	}

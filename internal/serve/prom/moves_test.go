@@ -138,10 +138,14 @@ func TestEachServerSeesEverySeriesRiseFromZeroToItsTotal(t *testing.T) {
 }
 
 func TestAPageWithoutTopListsNoGroupOnOneWithIt(t *testing.T) {
-	p := serve(t, running(counting(api.Converged, map[string]api.Counter{"m": grouped(3, 0)})))
-	for port := range 3 {
+	s := running(counting(api.Converged, map[string]api.Counter{"m": grouped(3, 0)}))
+	p, totals := resume(t, s, nil, time.Time{})
+	for round := range 9 {
+		if round%3 == 2 {
+			p, totals = resume(t, s, totals.State(), time.Now())
+		}
 		p.scrape("10.0.0.1", fleetPage+"?by=tenant")
-		if shown := samples(p.scrape(fmt.Sprint("10.0.0.1:", port), fleetPage+"?by=tenant&top=1")); len(shown) != 1 {
+		if shown := samples(p.scrape(fmt.Sprint("10.0.0.1:", round), fleetPage+"?by=tenant&top=1")); len(shown) != 1 {
 			t.Errorf("the page has %v", shown)
 		}
 	}

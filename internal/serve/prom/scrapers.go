@@ -1,6 +1,7 @@
 package prom
 
 import (
+	"encoding/binary"
 	"net/http"
 	"net/netip"
 	"slices"
@@ -69,6 +70,9 @@ type scrapers struct {
 	last, received moment
 	// frozen is set once they are saved. No page may then show a total that the next process would hold back.
 	frozen bool
+	// notes, if not nil, takes what a process that follows a crash needs. noted is what the last one said.
+	notes local.Notes
+	noted [][2]uint64
 }
 
 func newScrapers(started time.Time) *scrapers {
@@ -89,6 +93,7 @@ func (ss *scrapers) serve(r *http.Request, page string, show func(scrape)) scrap
 	this.sent = ss.last
 	s := scrape{at: ss.last, stranger: ss.isStranger(this)}
 	s.moved = ss.note(this)
+	ss.renewNote()
 	if !ss.frozen {
 		ss.received = max(ss.received, ss.slowest())
 	}
@@ -148,7 +153,32 @@ func (ss *scrapers) slowest() moment {
 	return max(all, ss.last-moment(goneAfter))
 }
 
-// awaitUnknown waits for whoever may have scraped a process that left no list.
-func (ss *scrapers) awaitUnknown() {
-	ss.known = []scraper{{closed: new(atomic.Bool), sent: moment(ss.started.Sub(ss.began))}}
+// renewNote lists the hosts and pages that have lately scraped this process, if they have changed.
+func (ss *scrapers) renewNote() {
+	var heard [][2]uint64
+	for _, one := range ss.known {
+		if one.sent > lastProcess && ss.awaited(one) {
+			heard = append(heard, [2]uint64{one.page, one.host})
+		}
+	}
+	slices.SortFunc(heard, func(a, b [2]uint64) int { return slices.Compare(a[:], b[:]) })
+	if ss.notes != nil && !slices.Equal(heard, ss.noted) {
+		note, _ := binary.Append(nil, binary.BigEndian, heard) // Numbers cannot fail.
+		ss.notes.Put(note)
+		ss.noted = heard
+	}
+}
+
+// recall waits for those in an earlier process's note, which may be of any age.
+func (ss *scrapers) recall(note []byte) {
+	const size = 16
+	for pair := range slices.Chunk(note[:min(len(note)/size, maxScrapers)*size], size) {
+		ss.known = append(ss.known, scraper{page: binary.BigEndian.Uint64(pair), host: binary.BigEndian.Uint64(pair[size/2:]), closed: closedConnection()})
+	}
+}
+
+func closedConnection() *atomic.Bool {
+	closed := new(atomic.Bool)
+	closed.Store(true)
+	return closed
 }

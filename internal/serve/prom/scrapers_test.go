@@ -87,15 +87,15 @@ func TestAZeroThatIsLostOnItsWayIsSentAgain(t *testing.T) {
 
 func TestAfterACrashTheSlowerPrometheusGetsItsZeroToo(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := running(counting(api.Converged, sumOf(5000)))
+		_, s, crashed := scrapedBeforeABurst(t, "10.0.0.1", "10.0.0.2")
 		s.status.UptimeSeconds = 20
-		p, _ := resume(t, s, nil, time.Now().Add(-time.Minute))
+		p, totals := resume(t, s, nil, time.Now())
+		totals.Recall(<-crashed.Notes())
 		for range 60 {
 			p.gets("10.0.0.1", 0)
 		}
 		p.gets("10.0.0.2", 0)
-		time.Sleep(longestInterval)
-		p.gets("10.0.0.1", 5000)
+		p.gets("10.0.0.2", 5000) // Nobody else is waited for.
 	})
 }
 

@@ -3,7 +3,6 @@ package prom
 // Prometheus keeps a job's series when its params are edited, or changed back. So pages must agree on the series that they share.
 
 import (
-	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -99,7 +98,10 @@ func (t *tally) keepUp(other *tally, s scrape) {
 	defer t.mu.Unlock()
 	for key, own := range t.series {
 		if theirs := other.series[key]; own.held(s) && !theirs.held(s) {
-			own.at, own.needed = theirs.at, cmp.Or(own.needed, longAgo)
+			if own.at == never {
+				own.needed = longAgo // It stays off the page unless it is listed.
+			}
+			own.at = theirs.at
 			t.series[key] = own
 		}
 	}
