@@ -10,5 +10,7 @@
 | `record --stdin` got SIGTERM with 470 lines in its pipe, and exited with 0. | It stopped reading at once. | It reads until the pipe is dry, and fails if that takes over a second or leaves half a line. `TestAPipeThatIsStoppedGivesWhatItHoldsOrADoubt` |
 | A page that renews its dated samples every 7 s gave 700 for 1,000, unflagged. | Only a span that was too long was flagged. | So is any that is over 5%, and 250 ms, from an epoch. `TestCounters` |
 
+A second tester found the same for a compressed body, one that breaks off, a misspelt field and `n-=5`. Those flag too.
+
 **The cost.** A stray request to `/v1/readings` that is not JSON flags that node's epoch. A mistyped `record` flags the names that it gives, even new ones. A stop of `record --stdin` takes 0.1 to 1 s longer.
 A page whose samples are dated by their own timer is incomplete in most epochs.

@@ -109,8 +109,8 @@ const refuseLimit = 2 * time.Second
 func refuseReadings(ctx context.Context, agent *client.Client, args []string, cause error) error {
 	var lost api.Names
 	for _, arg := range args {
-		switch key, _, err := splitReading(arg); {
-		case err != nil:
+		switch key, _, _ := splitReading(arg); {
+		case summary.CheckName(key.Kind, key.Name) != nil:
 		case key.Kind == summary.Counter:
 			lost.Counters = append(lost.Counters, key.Name)
 		default:
@@ -127,7 +127,7 @@ func refuseReadings(ctx context.Context, agent *client.Client, args []string, ca
 
 const readingForms = "write GAUGE=NUMBER or COUNTER+=WHOLE with no spaces, as in: peerstat record latency_ms=41.7 requests+=1290"
 
-// splitReading returns an argument's metric, and the text of its value.
+// splitReading returns an argument's metric, and the text of its value. It gives the metric with an error too, if there is one.
 func splitReading(arg string) (key summary.Key, value string, err error) {
 	left, value, found := strings.Cut(arg, "=")
 	name, isCounter := strings.CutSuffix(strings.TrimSpace(left), "+")
@@ -137,9 +137,9 @@ func splitReading(arg string) (key summary.Key, value string, err error) {
 	}
 	switch {
 	case !found || key.Name == "":
-		return key, "", fmt.Errorf("%.80q is not a reading; %s", arg, readingForms)
+		return summary.Key{}, "", fmt.Errorf("%.80q is not a reading; %s", arg, readingForms)
 	case strings.HasSuffix(key.Name, "-"):
-		return key, "", fmt.Errorf("%.80q: a counter cannot go down; set a gauge instead", arg)
+		return summary.Key{Kind: summary.Counter, Name: strings.TrimRight(key.Name, "- ")}, "", fmt.Errorf("%.80q: a counter cannot go down; set a gauge instead", arg)
 	}
 	return key, strings.TrimSpace(value), summary.CheckName(key.Kind, key.Name)
 }

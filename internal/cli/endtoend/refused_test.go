@@ -13,12 +13,13 @@ func TestReadingsThatNeverLeaveTheirWriterAreFlagged(t *testing.T) {
 	a := countedAgent(t)
 	answers := a.answersOf(t, func() {
 		a.expect(t, "record beside=1 negative+=-5", nil, 2, "whole number")
+		a.expect(t, "record lowered-=5", nil, 2, "cannot go down")
 		a.expect(t, "record mislabelled=1 --label q", nil, 2, "NAME=VALUE")
 		if _, err := a.client.Record(t.Context(), api.Readings{Gauges: map[string]float64{"nan": math.NaN()}}); err == nil {
 			t.Error("NaN was taken")
 		}
 	})
-	for _, name := range []string{"beside", "negative", "mislabelled", "nan"} {
+	for _, name := range []string{"beside", "negative", "lowered", "mislabelled", "nan"} {
 		if !slices.ContainsFunc(answers, func(a api.Answer) bool { return a.Gauges[name].Incomplete+a.Counters[name].Incomplete > 0 }) {
 			t.Errorf("%s is not flagged: %+v", name, answers)
 		}

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"bytes"
+	"slices"
 
 	"peerstat/internal/figures/summary"
 )
@@ -33,6 +34,9 @@ func (p *parser) noteMetrics(found map[summary.Key]bool) error {
 			field = "distributions"
 		}
 		kind, isMetrics := kindsByField[field]
+		if !isMetrics && !slices.Contains([]string{"epoch", "labels", "incomplete", "promise"}, field) {
+			return p.errorf("an unknown field may hold metrics")
+		}
 		if !isMetrics {
 			return p.dec.SkipValue()
 		}

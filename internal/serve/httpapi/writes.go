@@ -17,7 +17,7 @@ func (s *Server) readings(w http.ResponseWriter, r *http.Request) {
 		s.refuse(w, http.StatusBadRequest, "http_bad_request", "this route takes no query parameters: the epoch and the readings go in the body")
 		return
 	}
-	if tooLarge := s.withBody(w, r, func(body []byte) { s.record(w, body) }); tooLarge {
+	if lost := s.withBody(w, r, func(body []byte) { s.record(w, body) }); lost {
 		_, _ = s.agent.Record(nil, &summary.Batch{LostAny: true}) // fails only if the node takes no more writes
 	}
 }
