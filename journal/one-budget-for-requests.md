@@ -16,5 +16,17 @@ so refusing more requests cannot reach 128 MB. The manual now gives the measured
 
 **The cost.** Large bodies now compete with reads and with each other. In the ten minutes of that worst load, on two cores shared with its clients, 99 of 121 large OTLP reports got 503 and 6 of 488 writes got 429.
 
+**A ceiling on everything, tried and dropped.** A claim was granted only while the live heap, the stacks and the claim together stayed under a ceiling. That takes in all accepted data, with no list of its kinds.
+Each row is one run of `BenchmarkEveryLoadAtOnce`, on three cores that other tests shared for part of the time.
+
+| Ceiling | Peak | Writes refused | OTLP reports refused | Read |
+| --- | --- | --- | --- | --- |
+| None | 401 MB | 4 of 488 | 93 of 121 | 1,528 MB |
+| 160 MiB | 270 MB | 142 of 478 | 120 of 122 | 275 MB |
+| 84 MiB | 233 MB | 231 of 478 | 120 of 120 | 11 MB |
+
+Windows over long labels took 140 MB with the lower ceiling as without, and lawful writes were refused. What a claim lets in goes on growing after it ends, as the epoch is closed, copied and rolled up,
+and peers' series, StatsD and small writes ask for none. So the ceiling lost up to half of the writes and still missed 128 MB by far. To hold that figure, the protocol would have to drop data that it had confirmed.
+
 **Tests.** `TestLargeReadsAreRefusedWhileTheSharedMemoryIsFull`, `TestLargeWritesAreRefusedWhileOthersFillTheSharedMemory`, `TestWhoGetsMemory` and `TestAWindowKeepsEachLabelsTextOnce`.
 `TestEveryLoadAtOnceExhaustsNothing` and `TestWindowsOverLongLabelsExhaustNothing` are expected to fail.
