@@ -1,4 +1,4 @@
-# Three tests that depended on their surroundings
+# Four tests that depended on their surroundings
 
 **Found by** single failures of the test suite, and a reading of its limits.
 
@@ -9,3 +9,6 @@ A small script showed that, and that a process with a group of its own stays pau
 and it can leave the test's one burst out of the answer. The test now excuses that alert only for an agent that did refuse such a write, and makes the burst again if its epoch lacked a node. It then passed 12 of 12.
 
 **`TestWhatFallsSilentAcrossARestartIsMissed`** took it for granted that its notes reach the disk within 2.5 s. It now waits for them.
+
+**`TestAFleetIsUpgradedFromFormat2AndRolledBack`** once took a right answer for wrong. A node stopped before its epoch's write, so its half had a flagged counter with no reading, and the check asked for a minimum all the same.
+Such an answer must now be flagged, and have no gauge.

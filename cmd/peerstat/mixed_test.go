@@ -183,7 +183,11 @@ func (f *mixedFleet) judge(i int, upgraded bool, a api.Answer) {
 	in, g := uint64(sum/a.Epoch), a.Gauges["g"]
 	nodes := bits.OnesCount64(in)
 	once := sum%a.Epoch == 0 && in&^f.written[a.Epoch] == 0
-	if !once || nodes > a.Counted || g.Count != uint64(nodes) || g.Min != float64(bits.TrailingZeros64(in)/2) || g.Max != float64(bits.Len64(in)/2) {
+	extremes := g.Min == float64(bits.TrailingZeros64(in)/2) && g.Max == float64(bits.Len64(in)/2)
+	if nodes == 0 { // A node that stops before its write flags the counter, which then has no reading.
+		extremes = a.Counters["c"].Incomplete > 0
+	}
+	if !once || nodes > a.Counted || g.Count != uint64(nodes) || !extremes {
 		f.t.Errorf("node %d has a wrong figure: %+v", i, a)
 	}
 }
