@@ -20,6 +20,8 @@ and that process's queries were not known until they were asked again. They are 
 That version also waited two minutes after any crash, for servers that might exist. A second crash in that time then lost all the totals since the first, so the note took its place.
 And after a restart it showed every group on a page with `top`, if another job had them (`TestAPageWithoutTopListsNoGroupOnOneWithIt`).
 
+A new page first kept its own epochs beside the totals that it took over, and so lost those that the old page had yet to fetch. It now takes the epochs with the totals (`TestAnEditedJobAddsTheEpochsThatItsOldPageLacks`).
+
 **What no agent can mend.** Server A has had a series' value. A request now comes from another address, or from one that has been silent for long. In one history it is A, which has moved or sits behind a proxy,
 and a 0 makes it count the total twice. In the other it is B, which last saw the page without the series, and the value makes it miss the burst. Prometheus sends no name, cookie or validator, so the bytes are the same.
 The agent can only put off A's value until B has come, and B may never come. So any wait has a limit, and a server that stays away for longer misses the burst. `TestEveryPrometheusGetsAFirstZero` is expected to fail.

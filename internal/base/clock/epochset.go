@@ -54,6 +54,11 @@ func (s *EpochSet) AddAll(other EpochSet) {
 	}
 }
 
+// HasAll reports whether every epoch of another set is in this one.
+func (s *EpochSet) HasAll(other EpochSet) bool {
+	return !slices.ContainsFunc(other.runs, func(r run) bool { return !s.Has(r.first) || s.runs[s.find(r.first)].last < r.last })
+}
+
 // Last returns the highest epoch, or 0 if there is none.
 func (s *EpochSet) Last() int64 {
 	if len(s.runs) == 0 {

@@ -196,3 +196,18 @@ func TestAnEditAtARestartMakesNoTotalFall(t *testing.T) {
 	p, _ = resume(t, s, totals.State(), time.Now())
 	expect(t, p.scrape("10.0.0.1", fleetPage+"?metric=m,other"), map[string]float64{ofM: total})
 }
+
+func TestAnEditedJobAddsTheEpochsThatItsOldPageLacks(t *testing.T) {
+	s := labelled(24 * time.Hour)
+	p := serve(t, s)
+	total := samples(p.scrape("10.0.0.1", fleetPage+"?metric=m,large"))[ofM]
+	whole := s.fetch
+	s.fetch = func(a api.Answer, q query.Query) (api.Answer, error) {
+		if selects(q.Metrics, "large") {
+			return a, query.ErrBusy
+		}
+		return whole(a, q)
+	}
+	s.finish(slices.Repeat([]api.Answer{counting(api.Converged, nil)}, 3)...)
+	expect(t, p.scrape("10.0.0.1", fleetPage+"?metric=m"), map[string]float64{ofM: total + 3, omitted: 0})
+}

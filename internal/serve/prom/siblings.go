@@ -6,10 +6,11 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 )
 
-// siblingWait is how long a new page waits for the tallies that it carries on from.
+// siblingWait is how long a new page waits for the tally that it carries on from.
 const siblingWait = time.Second
 
 // scrapedBeside returns copies of the other queries that a Prometheus has scraped within some time.
@@ -24,7 +25,7 @@ func (ts *totals) scrapedBeside(f *followed, within time.Duration) (others []fol
 	return others
 }
 
-// carryOn gives a query that Prometheus has just begun to scrape the totals of those that have the same series. It has read back only an hour itself.
+// carryOn gives a query that Prometheus has just begun to scrape the totals of one that has the same series. It has read back only an hour itself.
 func (ts *totals) carryOn(ctx context.Context, f *followed) {
 	ts.mu.Lock()
 	resumed := f.resumed
@@ -33,16 +34,32 @@ func (ts *totals) carryOn(ctx context.Context, f *followed) {
 	if !resumed {
 		return
 	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), siblingWait)
-	defer cancel()
-	others := ts.scrapedBeside(f, followFor)
-	slices.SortFunc(others, func(a, b followed) int { return a.scraped.Compare(b.scraped) })
-	for _, other := range others {
-		if other.grouping == f.grouping {
-			other.catchUp(ctx)
-			f.takeOver(other.copy(), other.query.Limits)
+	// Pages that share a series have the same total, so the one that shares the most will do.
+	var closest *followed
+	most := 0
+	for _, other := range ts.scrapedBeside(f, followFor) {
+		if shared := len(f.wantedOf(other.copy())); other.grouping == f.grouping && shared > most {
+			closest, most = &other, shared
 		}
 	}
+	if closest == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), siblingWait)
+	defer cancel()
+	closest.catchUp(ctx)
+	f.takeOver(closest.copy(), closest.query.Limits)
+	f.catchUp(ctx)
+}
+
+// wantedOf returns those of another tally's series that this one's page has too.
+func (t *tally) wantedOf(other savedSums) []series {
+	return slices.DeleteFunc(slices.Collect(maps.Values(other.series)), func(s series) bool {
+		hasLimit := func(le float64) bool { return strings.Contains(string(s.labels), string(numberLabel("le", le))) }
+		return !selects(t.query.Metrics, s.name) ||
+			s.measure == undecided && !slices.ContainsFunc(t.query.Limits, hasLimit) ||
+			s.measure == sums && s.kind == gaugeKind && len(t.query.Limits) == 0
+	})
 }
 
 func (t *tally) copy() savedSums {
@@ -53,28 +70,32 @@ func (t *tally) copy() savedSums {
 	return sums
 }
 
-// takeOver replaces the series that another tally has too. Their debuts are for keepUp.
+// takeOver goes on from another tally's epochs, with its series. Their debuts are for keepUp.
+// If that one lacks an epoch, it will be added again, so the sums that have it already must go.
 func (t *tally) takeOver(other savedSums, limits []float64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	shares := false
-	for key, own := range t.series {
-		theirs, has := other.series[key]
-		if !has || t.frozen {
-			continue
+	if t.frozen || t.series == nil {
+		return
+	}
+	if !other.added.HasAll(t.added) {
+		t.forget(func(series) bool { return true })
+	}
+	t.added, t.extent = other.added, other.extent
+	for _, theirs := range t.wantedOf(other) {
+		own, has := t.series[theirs.seriesKey]
+		if !has {
+			own = series{seriesKey: theirs.seriesKey, last: theirs.last, values: make([]float64, len(theirs.values))}
+			if own.measure == sums && own.kind != counterKind {
+				own.values = make([]float64, firstLimit+2*len(t.query.Limits))
+			}
+			t.bytes.Add(own.size())
 		}
-		shares = true
 		own.debut, own.values = debut{}, t.rearranged(own.values, theirs.values, limits)
 		if theirs.before != nil {
 			own.before = t.rearranged(own.values, theirs.before, limits)
 		}
-		t.series[key] = own
-	}
-	if shares {
-		t.added.AddAll(other.added)
-		if other.extent.epochs > t.extent.epochs {
-			t.extent = other.extent
-		}
+		t.series[own.seriesKey] = own
 	}
 }
 
