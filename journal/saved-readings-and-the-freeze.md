@@ -8,8 +8,12 @@
 
 **Fix.** A process that started after the close has [no last call](stripes-and-the-last-call.md). In the last quarter of an epoch before the freeze, saved series begin a stripe at once.
 
-**The freeze.** At first no total was made after 12 s, on the ground that a node cannot tell a fleet that has wholly restarted from one in which some nodes ran on. It can: those would give it a majority's total in which most nodes did not stop.
-A process that started after the close now goes on until 14.5 s unless it has such a total. In three simulated fleets of 20 in three regions, the headline was whole when they were back at 14 s, and stripes at 13.5 s. It had been 11 s and 10.5 s.
+**The freeze.** At first no total was made after 12 s, on the ground that a node cannot tell a fleet that has wholly restarted from one in which some nodes ran on. It can: those would give it a majority's total, and say that it is old news.
+A node now goes on until 14.5 s unless it had a majority's total in good time, or was given an old one. In three simulated fleets of 20 in three regions, the headline was whole when they were back at 14 s, and stripes at 13.5 s. It had been 11 s and 10.5 s.
+
+**What failed.** At first only new processes went on, and only while most of the total's nodes said that they had stopped. A tester found both halves wrong on real agents.
+A node that had run on was frozen, and the late total displaced its writes. And the summaries of an epoch that closed before the stop do not say that their nodes stopped.
+`TestALateRestartKeepsTheNodesThatRanOn` and `TestALateRestartKeepsTheEpochThatClosedBeforeTheStop` show them.
 
 **What no agent can mend.** An answer is final at 15 s. Before that a process must have its clock confirmed, its part must reach a root, and the total must come back, which is at least two round trips across the fleet. So some last moment is always too late.
 Where the fleet ran on, a later revision would reach its nodes in one history and be lost for 3 s in another, which its maker cannot tell apart, and in the second connected nodes would end on different answers. So the freeze stays there.
