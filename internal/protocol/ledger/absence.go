@@ -29,8 +29,9 @@ type absences struct {
 	groups []absence
 	// held is set if this muster and the one before were both a majority's. It is not shared.
 	held bool
-	// newcomers is how many nodes this muster is the first to count that have no place, and cancel no stop. Nor is that shared.
-	newcomers int
+	// newcomers is how many nodes this muster is the first to count that have no place, and cancel no stop.
+	// Outlived is how many had stopped, and are counted again with no start. Nor are those shared.
+	newcomers, outlived int
 }
 
 // absence is the nodes that went after one epoch. So many of them are silent or have stopped, and the others left.
@@ -69,9 +70,11 @@ func (a absences) next(m muster, went change, leavers roll.Roll) (next absences,
 		left = nil // Some have been back since.
 	}
 	// A node that has left, and is back at once, has no place either.
-	rejoined := min(max(leavers.Common(m.counted)-m.row.Leaving, went.left-len(gone), 0), went.left-len(left), stayed)
+	rejoined := max(min(leavers.Common(m.counted)-m.row.Leaving, went.left-len(left), stayed), went.left-len(gone), 0)
 	g := absence{epoch: a.epoch, among: gone.Minus(left), stoppers: went.stoppers, unsure: m.side > 0}
-	g.stopped = min(max(went.stopped-stayed+rejoined, 0), mayHaveStopped(g.stoppers, gone))
+	stopped := max(went.stopped-max(stayed-rejoined, 0), 0)
+	g.stopped = min(stopped, mayHaveStopped(g.stoppers, gone))
+	next.outlived = stopped - g.stopped
 	g.silent = min(len(gone)-went.left+rejoined-g.stopped, len(g.among))
 	next.groups = slices.DeleteFunc(append(next.groups, g), func(g absence) bool { return g.silent <= 0 })
 	return next, placeless + rejoined

@@ -146,9 +146,11 @@ func (s *Sync) KeepPlaces(t *total.Total, keys roll.Roll) {
 	}
 	before, a := r.absences, s.follow(r, r.absences, m)
 	r.absences = a
+	cancelled := s.cancelOutlived(r, a)
 	unnamed := r.unexplained(a.epoch, a.row) > a.silent()
 	maps.DeleteFunc(s.leavers, func(_ roll.Key, epoch int64) bool { return epoch < t.Epoch })
-	if s.keep(r, a) {
+	if s.keep(r, a) || cancelled {
+		s.changed()
 		s.spreadRise()
 	}
 	s.deposit(a, a.silent() != before.silent() || !slices.Equal(a.counted, before.counted) || a.row.Starting+a.row.Stopping > 0)

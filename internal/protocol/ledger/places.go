@@ -47,21 +47,28 @@ func (l *Ledger) follow(r *row, a absences, m muster) absences {
 	placeless = max(min(placeless, went.started), placeless-unnamed)
 	// That many are expected beside those counted, before any rise.
 	places := r.beside(m.epoch, m.row.Counted)
-	if missed || a.healedBy(m) {
-		places = r.unexplained(m.epoch, total.Region{Counted: m.row.Counted}) // Some names may be of nodes that stopped unseen.
-	}
+	_, pending := r.gone(m.epoch)
+	gone := len(a.counted) - a.counted.Common(m.counted)
 	switch {
 	case a.healedBy(m):
+		places -= pending
 		// The majority may have seen nodes replaced, or forgotten them.
 		for i := range next.groups {
 			next.groups[i].unsure = false
 		}
 	case !missed:
 		_, stopped := r.gone(a.epoch)
-		cancelled := min(went.started, stopped+went.stopped)
+		cancelled := min(went.started, stopped+went.stopped-next.outlived)
 		next.newcomers = min(placeless, max(went.started, placeless)-cancelled)
-	case l.compared >= m.epoch:
-		next.newcomers = max(placeless-went.left-went.stopped, 0)
+	default:
+		// Any node that has gone may have stopped unseen, and have been replaced. Only a ledger that is up to date says how many did.
+		places -= min(pending, gone)
+		if l.compared >= m.epoch {
+			next.newcomers = max(placeless-went.left-min(went.stopped, gone), 0)
+		}
+	}
+	if missed {
+		next.outlived = 0
 	}
 	next = next.anyOf(places + next.newcomers)
 	// One whose own stop is pending has its place, though its start was missed.
@@ -105,6 +112,14 @@ func (r *row) since(from, to muster) (went change) {
 		}
 	}
 	return went
+}
+
+// cancelOutlived takes back the stops of nodes that another process of their name has outlived, and reports whether there were any.
+func (l *Ledger) cancelOutlived(r *row, a absences) bool {
+	if _, pending := r.gone(a.epoch); pending == 0 || a.outlived == 0 || l.closeOf(a.epoch) <= r.date {
+		return false
+	}
+	return r.note(change{epoch: a.epoch, started: min(a.row.Starting+a.outlived, summary.MaxNodes)})
 }
 
 // keep raises a region's count until it has a place for each silent node, and reports whether it rose.
