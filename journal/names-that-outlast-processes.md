@@ -24,7 +24,17 @@ So they did if the silent nodes were a whole region, or nearly half the fleet.
 | One surplus for the fleet, at 7/4 | Two regions that raised at once lost each other's share, and one absent node cost the majority. |
 | Trimming an account from its oldest names | The wrong name went, and its node came back as a newcomer. When nothing says which node is not silent, all names now stay, and only their number falls. |
 
-**Tests.** `places_names_test.go` and `places_test.go` in `lab/faults`.
+A tester on real agents, and random churn in the simulator, then made `expected` too low in more ways.
+
+| How | Now |
+| --- | --- |
+| Nodes left in two epochs running, beside a crash. The later goodbyes made a node drop the names of all leavers. | Only those that have gone are compared with the total's number. |
+| An account that did not know who had left replaced one that did. | Of two with as many silent nodes, the one with fewer names is kept. |
+| A node came back with no start to report, and took a pending stop for its place. | It raises the count, unless the stop may be its own. |
+| A process stopped or left while another of its name ran on, which had no start left to report. | The region's nodes see that the name is still counted, and cancel the stop or add the place. |
+| Newcomers started with a quick restart of the whole fleet. Every stop was taken to have been replaced. | Only nodes that have gone can have been. |
+
+**Tests.** `places_names_test.go`, `places_namesakes_test.go` and `places_test.go` in `lab/faults`.
 
 **Cost.** Saved state holds up to 8 bytes for each node of the own region, and up to 2,048 names of others. A new process gets as much once. A region sends its roll abroad four times when it changes, and once a minute otherwise.
 A fleet that keeps replacing crashed nodes under new names expects all of the last 20 to 40 minutes. Ledger messages and saved state have more additions, which 78fb152 ignores.

@@ -25,6 +25,8 @@ const (
 	spotCheck = 10 * time.Second
 	// At most maxWitnesses replies are remembered, for witnessLasts before the newest.
 	maxWitnesses, witnessLasts = 15, 15 * time.Second
+	// A verdict that a vouched peer has given stands for verdictLasts, unless that peer or other vouched ones take it back.
+	verdictLasts = time.Minute
 	// A majority's total vouches for a clock for anchorEpochs and anchorLasts. After that, a majority that has stepped prevails.
 	anchorEpochs, anchorLasts = 3, 10 * time.Second
 	// An oscillator is off by at most one part in oscillatorError, which is also the most that NTP corrects for good.
@@ -63,6 +65,8 @@ type timekeeper struct {
 	// clock: the node keeps its readings back until a vouched peer agrees, or until challengedUntil.
 	early                    ident.ID
 	earlyAt, challengedUntil time.Duration
+	// contradicted is the last vouched peer that disagreed, unless it has agreed since.
+	contradicted witness
 	// seconded is when the fleet last spoke for a clock that was adrift, or zero.
 	seconded anchor
 }
@@ -100,7 +104,14 @@ func (k *timekeeper) welcomed(now time.Duration, w link.Welcome) bool {
 		k.challengedUntil = 0
 	}
 	k.witnesses = slices.DeleteFunc(k.witnesses, func(o witness) bool { return o.peer == w.From.ID || o.at+witnessLasts < now })
-	k.witnesses = append(k.witnesses[max(len(k.witnesses)+1-maxWitnesses, 0):], witness{w.From.ID, now, w.Ahead, agrees, w.Vouched})
+	reply := witness{w.From.ID, now, w.Ahead, agrees, w.Vouched}
+	k.witnesses = append(k.witnesses[max(len(k.witnesses)+1-maxWitnesses, 0):], reply)
+	switch {
+	case !agrees && w.Vouched:
+		k.contradicted = reply
+	case agrees && w.From.ID == k.contradicted.peer:
+		k.contradicted = witness{}
+	}
 	return agrees
 }
 
@@ -116,7 +127,7 @@ func (k *timekeeper) dissent() (ahead []time.Duration) {
 }
 
 // wrong applies the rule to the witnesses. The node has a vote too if it is vouched for.
-func (k *timekeeper) wrong(vouched bool) bool {
+func (k *timekeeper) wrong(now time.Duration, vouched bool) bool {
 	margin := 0
 	if vouched {
 		margin = 1
@@ -129,7 +140,9 @@ func (k *timekeeper) wrong(vouched bool) bool {
 		}
 	}
 	alone := len(k.dissent()) > 1 && (!k.confirmed || k.agreedAt+witnessLasts < k.witnesses[len(k.witnesses)-1].at)
-	return margin < 0 || alone
+	// The few replies of some polls may all be from clocks that are as wrong.
+	stands := k.off && margin == 0 && k.contradicted.vouched && now < k.contradicted.at+verdictLasts
+	return margin < 0 || alone || stands
 }
 
 // pollClocks asks random peers for the time while no majority vouches for it, and returns when it next has work.
@@ -209,7 +222,7 @@ func (n *Node) askTheTime(peers int) {
 
 func (n *Node) judgeClock() {
 	k := &n.time
-	wrong := k.wrong(n.vouched())
+	wrong := k.wrong(n.now.Mono, n.vouched())
 	if wrong != k.off {
 		k.gap = pollTakes // a new verdict is soon checked
 	}
@@ -234,6 +247,9 @@ func (k *timekeeper) blamed(now time.Duration) bool {
 func (k *timekeeper) offset() time.Duration {
 	if ahead := k.dissent(); k.doubted() && len(ahead) > 0 {
 		return -ahead[len(ahead)/2]
+	}
+	if k.off && k.contradicted.vouched {
+		return -k.contradicted.ahead
 	}
 	return -k.ahead
 }
