@@ -29,7 +29,7 @@ const (
 
 // The errors of Fetch.
 var (
-	ErrNotHeld = errors.New("no node within reach holds it: its holders have crashed or are cut off")
+	ErrNotHeld = errors.New("no node within reach holds it: its holders have crashed, are cut off, or had no room to keep it")
 	ErrCopy    = errors.New("its holders are busy or hard to reach: ask again")
 	ErrBusy    = errors.New("this node is fetching too many at once: ask again")
 )

@@ -18,8 +18,11 @@ const successorsAtHome = 8
 // copyingFor is how long a successor may take to copy a record. Another is tried beside it long before.
 const copyingFor = 7 * patience
 
+// isBulky reports whether a record is a stripe's regions, which are seldom read, and too large to copy at a moment's notice.
+func (r *record) isBulky() bool { return r.finalTier() == stripeRegions && r.size() > calmPageSize }
+
 // handOverRecords gives away every held record, the newest first.
-// A stripe's regions are large and seldom read, so they go last.
+// Bulky ones go last. Those that no other node has take turns, or none might arrive in time.
 func (sv *Service) handOverRecords() {
 	var regions []*record
 	sv.handing++
@@ -37,7 +40,7 @@ func (sv *Service) handOverRecords() {
 	for _, r := range slices.Backward(sv.store.sorted()) {
 		switch {
 		case r.tier == cached || !sv.current(r):
-		case r.finalTier() != stripeRegions:
+		case !r.isBulky():
 			rest.add()
 			sv.handOver(r, rest.finish)
 		default:
@@ -153,11 +156,11 @@ func (sv *Service) IsCopying(peer ident.ID) bool {
 }
 
 // successors returns the contacts that a search for a record would find first, and then any that are near.
-// For a stripe's regions the other holders come before those, since one that stays need not copy them.
+// For a bulky one the other holders come before those, since one that stays need not copy it.
 func (sv *Service) successors(r *record) []link.Peer {
 	var holders []link.Peer
 	for _, id := range r.partners {
-		if p := sv.placing.partners[id]; p != nil && p.misses == 0 && r.finalTier() == stripeRegions {
+		if p := sv.placing.partners[id]; p != nil && p.misses == 0 && r.isBulky() {
 			holders = append(holders, p.Peer)
 		}
 	}
@@ -180,6 +183,7 @@ func (sv *Service) nearestAbroad() (peers []link.Peer) {
 // succeed takes the place of a node that is stopping. Its next process is often back before the holders are looked for.
 // One of those can be found already, so while it is strained it leaves the next copy to placeAgain.
 func (sv *Service) succeed(r *record, leaver ident.ID) {
+	r.inherited = true
 	wasHolder := slices.Contains(r.partners, leaver)
 	r.partners = slices.DeleteFunc(r.partners, func(id ident.ID) bool { return id == leaver })
 	if !wasHolder || !sv.Link.Strained() {

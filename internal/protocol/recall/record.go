@@ -150,6 +150,8 @@ type record struct {
 	rooted bool
 	// relieved is set once a headline's root or deputy has seen a holder have it. The rest is up to the courier.
 	relieved bool
+	// inherited is set if a node that was stopping has left it here.
+	inherited bool
 	// alone is set for layers that no roll-up stands for.
 	alone bool
 	// partners are the holders that this node has offered the record to or taken an offer from.

@@ -175,14 +175,15 @@ func (sv *Service) current(r *record) bool {
 	return sv.store.records[r.key] == r && !sv.overtaken(r)
 }
 
-// overtaken reports whether a better version of a breakdown has taken its place. A headline's may be
-// revised by a node that has none of its shares, so it stands until this node has the revision's.
+// overtaken reports whether a better version of a breakdown has taken its place. After a stop a headline may be
+// revised by a node that has none of its shares, so what is handed over stands until this node has the revision's.
 func (sv *Service) overtaken(r *record) bool {
 	best, inFlight := sv.Best(r.epoch)
 	if !inFlight || r.form != Regions || !best.outdoes(r) {
 		return false
 	}
-	return r.lane != engine.Headline || sv.store.records[key{epoch: r.epoch, version: best.Fingerprint}] != nil
+	awaited := r.lane == engine.Headline && (r.inherited || sv.retiring)
+	return !awaited || sv.store.records[key{epoch: r.epoch, version: best.Fingerprint}] != nil
 }
 
 // settle drops, at an epoch's deadline, its other versions and whatever is too old. Final has no total if the node has no answer.
