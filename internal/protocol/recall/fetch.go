@@ -285,6 +285,9 @@ func (f *fetch) search() {
 			},
 			done: func([]*candidate) {
 				f.walks--
+				if len(w.candidates) > 0 && !w.hasReplies() && !f.finished {
+					sv.reachOf(s.point.Region).silentAt = sv.Now.Mono
+				}
 				f.unheard = f.unheard || slices.ContainsFunc(atMost(w.candidates, w.want), func(c *candidate) bool { return !c.replied })
 				if f.walks == 0 {
 					f.askProxies()
@@ -293,7 +296,12 @@ func (f *fetch) search() {
 			},
 		}
 		f.proxies.walks = append(f.proxies.walks, w)
-		sv.walk(w)
+		// To try a region again for each record would use up the allowance, and then the ways that work would seem silent too.
+		if f.expectsProxies() && sv.isOutOfReach(s.point.Region) && (len(f.proxies.tried) > 0 || f.proxies.rounds == 0) {
+			sv.After(0, func() { w.done(nil) })
+		} else {
+			sv.walk(w)
+		}
 	}
 	if f.expectsProxies() {
 		sv.After(proxyAfter, f.askProxies)

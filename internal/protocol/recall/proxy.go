@@ -3,10 +3,13 @@ package recall
 import (
 	"cmp"
 	"encoding/binary"
+	"maps"
 	"slices"
 	"time"
 
+	"peerstat/internal/base/ident"
 	"peerstat/internal/base/wire"
+	"peerstat/internal/protocol/link"
 	"peerstat/internal/protocol/member"
 )
 
@@ -28,6 +31,45 @@ const (
 	proxiedFor = time.Minute
 )
 
+// reach is what a node has last seen of another region.
+type reach struct {
+	// Peer was heard at heardAt. A search found nobody there at silentAt.
+	link.Peer
+	heardAt, silentAt time.Duration
+}
+
+func (sv *Service) reachOf(region uint32) *reach {
+	if sv.reaches[region] == nil {
+		if len(sv.reaches) >= ident.MaxRegions {
+			clear(sv.reaches)
+		}
+		sv.reaches[region] = new(reach)
+	}
+	return sv.reaches[region]
+}
+
+// isOutOfReach reports whether a search has lately found a region silent, and nobody there has been heard since.
+func (sv *Service) isOutOfReach(region uint32) bool {
+	r := sv.reachOf(region)
+	return region != sv.Self.ID.Region && r.silentAt > r.heardAt && sv.Now.Mono < r.silentAt+proxiedFor
+}
+
+// waysAbroad returns peers in other regions, those that the node itself has last heard first. The news of other contacts may have come by gossip.
+func (sv *Service) waysAbroad() (peers []link.Peer) {
+	heard := slices.SortedFunc(maps.Values(sv.reaches), func(a, b *reach) int { return cmp.Or(cmp.Compare(b.heardAt, a.heardAt), a.ID.Compare(b.ID)) })
+	for _, r := range heard {
+		if r.heardAt != 0 && sv.Now.Mono < r.heardAt+proxiedFor {
+			peers = append(peers, r.Peer)
+		}
+	}
+	for _, c := range slices.SortedStableFunc(slices.Values(sv.Contacts.Far()), func(a, b member.Contact) int { return cmp.Compare(b.Seen, a.Seen) }) {
+		if !c.Down {
+			peers = append(peers, c.Peer)
+		}
+	}
+	return peers
+}
+
 // proxies is a fetch's use of other nodes.
 type proxies struct {
 	// tried are the regions in which some node is fetching the record for the same reader. It is empty on the reader's node.
@@ -41,17 +83,21 @@ type proxies struct {
 // silent returns the regions of the sites where nobody has replied.
 func (p *proxies) silent() (regions []uint32) {
 	for _, w := range p.walks {
-		if !slices.ContainsFunc(w.candidates, func(c *candidate) bool { return c.replied }) {
+		if !w.hasReplies() {
 			regions = append(regions, w.target.Region)
 		}
 	}
 	return regions
 }
 
-// isWorthAnotherRound reports whether the reader's node should search again, because a loss may have broken the way through its proxies.
+// isWorthAnotherRound reports whether the reader's node should search again, because a loss may have broken the way through its proxies,
+// or it has been too busy to ask any.
 func (p *proxies) isWorthAnotherRound() bool {
-	return len(p.tried) == 0 && p.rounds > 0 && p.rounds < firstRounds && len(p.silent()) > 0
+	return len(p.tried) == 0 && p.rounds < firstRounds && len(p.silent()) > 0
 }
+
+// missesHolder reports whether even a patient search has not heard from some node in a holder's place.
+func (f *fetch) missesHolder() bool { return f.unheard && f.searches > 1 }
 
 // expectsProxies reports whether there is a sign that some regions are out of reach.
 func (f *fetch) expectsProxies() bool {
@@ -68,12 +114,19 @@ func (f *fetch) askProxies() {
 	if p.open > 0 {
 		rounds-- // The last is kept for when all have failed.
 	}
-	if p.rounds >= rounds || len(silent) == 0 || f.found || f.finished || sv.Link.Starved() || sv.backlogged() || sv.Now.Mono >= f.started+proxiesFor {
+	if p.rounds >= rounds || len(silent) == 0 && !f.missesHolder() || f.found || f.finished || sv.Link.Starved() || sv.backlogged() || sv.Now.Mono >= f.started+proxiesFor {
 		return
 	}
-	var chosen []member.Contact
-	for _, c := range slices.SortedStableFunc(slices.Values(sv.Contacts.Far()), func(a, b member.Contact) int { return cmp.Compare(b.Seen, a.Seen) }) {
-		if !c.Down && len(chosen) < most && len(tried) < maxTried && !slices.Contains(tried, c.ID.Region) && !slices.Contains(silent, c.ID.Region) {
+	ways := sv.waysAbroad()
+	promising := slices.DeleteFunc(slices.Clone(ways), func(p link.Peer) bool {
+		return sv.isOutOfReach(p.ID.Region) || slices.Contains(silent, p.ID.Region) && sv.reachOf(p.ID.Region).heardAt < f.searchedAt
+	})
+	if len(promising) > 0 { // Otherwise it is more likely this node that has been short of allowance.
+		ways = promising
+	}
+	var chosen []link.Peer
+	for _, c := range ways {
+		if len(chosen) < most && len(tried) < maxTried && !slices.Contains(tried, c.ID.Region) {
 			chosen, tried = append(chosen, c), append(tried, c.ID.Region)
 		}
 	}
@@ -83,11 +136,11 @@ func (f *fetch) askProxies() {
 	}
 	p.rounds, p.open = p.rounds+min(len(chosen), 1), p.open+len(chosen)
 	for _, c := range chosen {
-		asking := &call{op: opFetch, to: c.Peer, temper: patient, until: f.started + proxiesFor, ackBy: sv.Now.Mono + sv.silence(c.Peer)}
+		asking := &call{op: opFetch, to: c, temper: patient, until: f.started + proxiesFor, ackBy: sv.Now.Mono + sv.silence(c)}
 		asking.done = func(r reply) {
 			p.open--
 			if r.ok() {
-				f.holders, f.found, sv.proxiedUntil = append(f.holders, c.Peer), true, sv.Now.Mono+proxiedFor
+				f.holders, f.found, sv.proxiedUntil = append(f.holders, c), true, sv.Now.Mono+proxiedFor
 			}
 			f.advance()
 		}

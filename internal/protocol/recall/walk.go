@@ -95,6 +95,10 @@ func (w *walk) learn(contacts []member.Contact) {
 	slices.SortStableFunc(w.candidates, func(a, b *candidate) int { return cmp.Compare(a.ID.Node^w.target.Node, b.ID.Node^w.target.Node) })
 }
 
+func (w *walk) hasReplies() bool {
+	return slices.ContainsFunc(w.candidates, func(l *candidate) bool { return l.replied })
+}
+
 func (w *walk) step() {
 	if w.finished {
 		return
@@ -121,7 +125,7 @@ func (w *walk) step() {
 			waiting++
 		}
 	}
-	lost := !slices.ContainsFunc(w.candidates, func(l *candidate) bool { return l.replied })
+	lost := !w.hasReplies()
 	if lost && mayAsk && waiting == 0 && !w.service.backlogged() {
 		w.askGuides()
 	}
