@@ -26,9 +26,33 @@ func TestAPeersPastTotalMustBeTheFleets(t *testing.T) {
 func TestAnInventoryIsReadWithOrWithoutItsLacks(t *testing.T) {
 	of := &total.Total{Epoch: 9, Counted: 9}
 	b := appendInventory(nil, []Entry{{Total: of, Covers: []Cover{{1, 7}, {10, 8}}}})
-	for lack, sent := range map[int][]byte{8: b, untold: b[:len(b)-1]} {
-		if got := readInventory(wire.NewReader(sent)); !slices.Equal(got, []stock{{9, weight{9, true, lack}}}) {
+	for want, sent := range map[weight][]byte{{9, true, 8, false}: b, {9, true, 0, true}: b[:len(b)-1]} {
+		if got := readInventory(wire.NewReader(sent)); !slices.Equal(got, []stock{{9, want}}) {
 			t.Errorf("%x is read as %+v", sent, got)
+		}
+	}
+}
+
+// An earlier release does not say what its stripes lack.
+func TestARefillJudgesAnUntoldEntryByItself(t *testing.T) {
+	entry := func(inStripe int) stock {
+		return Entry{Total: &total.Total{Epoch: 9, Counted: 9}, Covers: []Cover{{inStripe, 7}}}.stock()
+	}
+	untold := stock{9, weight{counted: 9, complete: true, untold: true}}
+	f := &refill{service: newRig().service, Span: Ever, offered: map[int64]weight{}}
+	for _, o := range []stock{entry(5), untold, untold} {
+		f.sources = append(f.sources, &source{stock: []stock{o}})
+		f.note(o)
+	}
+	for i, step := range []struct {
+		seen, best stock
+	}{{entry(1), untold}, {entry(8), entry(8)}} {
+		if weights, _ := f.best(); weights[9] != untold.weight {
+			t.Fatalf("it would take %+v before it has seen source %d", weights[9], i+1)
+		}
+		putOff := f.reweigh(f.sources[i+1], step.seen)
+		if weights, _ := f.best(); !putOff || weights[9] != step.best.weight {
+			t.Errorf("after %+v the best is %+v", step.seen, weights[9])
 		}
 	}
 }

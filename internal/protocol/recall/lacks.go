@@ -94,7 +94,7 @@ func (sv *Service) isWorthWaitingFor(in Span) bool {
 func (f *refill) fleet() int { return max(f.service.Ledger.Fleet(), f.largest) }
 
 // isWhole reports whether no other peer's entry can count more nodes, in the headline or in a stripe.
-func (f *refill) isWhole(o stock) bool { return o.counted >= f.fleet() && o.lack == 0 }
+func (f *refill) isWhole(o stock) bool { return o.counted >= f.fleet() && o.atLeast().lack == 0 }
 
 // isSure reports whether the sources' best entry can be taken without asking any further.
 func (f *refill) isSure(o stock) bool {
