@@ -177,3 +177,21 @@ func TestFlagsComeFromTheEnvironmentUnlessGiven(t *testing.T) {
 		t.Errorf("the status is %+v", s)
 	}
 }
+
+func TestAnotherNodesDiskIsStillReportedOnceItHasBeenReplaced(t *testing.T) {
+	t.Parallel()
+	n, dir := newNetwork(t, 2), t.TempDir()
+	first := n.add("--name", "old", "--data-dir", dir)
+	n.settle()
+	first.Signal(t, syscall.SIGTERM)
+	first.ExitWithin(t, 3*time.Second)
+
+	n.nodes = n.nodes[:2]
+	second := n.add("--name", "successor", "--data-dir", dir)
+	eventually(t, "the state is replaced", func() bool {
+		state, _ := os.ReadFile(filepath.Join(dir, store.FileName))
+		return strings.Contains(string(state), "successor")
+	})
+	time.Sleep(100 * time.Millisecond)
+	second.saysOnce("state_foreign")
+}
