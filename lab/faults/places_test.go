@@ -429,3 +429,20 @@ func TestForgottenNodesThatReturnBesidePendingStopsTakeNoPlaces(t *testing.T) {
 	}
 	f.want(18, span(0, 8), 8, 10)
 }
+
+// A goodbye goes to sixteen neighbours, so no node hears them all.
+func TestManyNodesThatLeftALargeRegionComeBackAsNewcomers(t *testing.T) {
+	t.Parallel()
+	f, leavers, crashed := unfed(t, 60), span(50, 58), span(58, 60)
+	f.until(f.midway(4))
+	for _, m := range leavers {
+		f.Leave(m)
+	}
+	f.until(f.midway(5))
+	crash(f, crashed)
+	f.until(f.midway(7))
+	for _, m := range leavers {
+		f.Start(m, scenario.EmptyDisk)
+	}
+	f.want(9, span(0, 58), 58, 60)
+}

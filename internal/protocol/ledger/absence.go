@@ -139,6 +139,23 @@ func (a absences) within(nodes int) absences {
 	return a
 }
 
+// hidesLeavers reports whether any of the names may be of a node that has left.
+func (a absences) hidesLeavers() bool {
+	return slices.ContainsFunc(a.groups, func(g absence) bool { return len(g.among) > g.silent+g.stopped })
+}
+
+// narrowedBy returns the absences without the names that another account of the same nodes knows not to be silent.
+func (a absences) narrowedBy(other absences) absences {
+	a.groups = slices.Clone(a.groups)
+	for i, g := range a.groups {
+		at := slices.IndexFunc(other.groups, func(o absence) bool { return o.epoch == g.epoch && o.silent == g.silent })
+		if at >= 0 && g.among.Common(other.groups[at].among) >= g.silent {
+			a.groups[i].among = g.among.Both(other.groups[at].among)
+		}
+	}
+	return a
+}
+
 // anyOf is within for when nothing says which of the nodes are not silent. It keeps all their names.
 func (a absences) anyOf(nodes int) absences {
 	if nodes <= 0 || a.silent() <= nodes {

@@ -24,6 +24,8 @@ const (
 	heldEpochs = 30
 	// Once it has been away for lostEpochs, each holder passes them on to one contact an epoch, for pooledEpochs.
 	lostEpochs = 3
+	// Only a leaver's neighbours hear its goodbye. If others vanish beside it, a node pools what it knows with so many peers in turn.
+	leaverAsks = 6
 	// passesPerEpoch bounds how often a node passes on other regions' names.
 	passesPerEpoch = 3
 )
@@ -39,6 +41,8 @@ type naming struct {
 	firstDeposit int64
 	// asks counts the tries in a row that have left silent nodes unnamed.
 	asks int
+	// leaverAsks is how many more peers it may ask who has left.
+	leaverAsks int
 	// received counts the messages that brought names, or were the first ledger of an epoch.
 	received int
 	// lost counts the epochs for which it has held the names of a region that is away.
@@ -154,6 +158,10 @@ func (s *Sync) KeepPlaces(t *total.Total, keys roll.Roll) {
 		s.spreadRise()
 	}
 	s.deposit(a, a.silent() != before.silent() || !slices.Equal(a.counted, before.counted) || a.row.Starting+a.row.Stopping > 0)
+	if before.row.Leaving > 0 {
+		s.naming.leaverAsks = leaverAsks
+	}
+	s.askForLeavers()
 	switch n := &s.naming; {
 	case !unnamed:
 		n.asks = 0
@@ -207,6 +215,18 @@ func (s *Sync) deposit(a absences, changed bool) {
 		if peer, ok := s.contacts.PickFar(); ok {
 			s.send(peer, s.message(note{names: []absences{a}}))
 		}
+	}
+}
+
+func (s *Sync) askForLeavers() {
+	if s.naming.leaverAsks == 0 {
+		return
+	}
+	s.naming.leaverAsks--
+	if r := s.home(); r == nil || !r.absences.hidesLeavers() {
+		s.naming.leaverAsks = 0
+	} else if !s.link.Strained() {
+		s.ask(false)
 	}
 }
 
@@ -272,6 +292,9 @@ func (s *Sync) takeNames(list []absences) (rose bool) {
 		}
 		s.join(r, other)
 		rose = r == s.home() && s.keep(r, r.absences) || rose
+	}
+	if len(list) > 0 {
+		s.askForLeavers()
 	}
 	return rose
 }

@@ -156,9 +156,9 @@ func (l *Ledger) join(r *row, other absences) {
 	}
 	// Of two with as many, the one with fewer names has fewer among them that have stopped or left.
 	if cmp.Or(other.silent()-own.silent(), own.names()-other.names(), cmp.Compare(other.epoch, r.absences.epoch)) > 0 {
-		own = other
+		own, other = other, own
 	}
-	r.absences = own
+	r.absences = own.narrowedBy(other)
 }
 
 // leavers are the nodes of the own region that have lately said that they leave, each with the epoch that was open then.
