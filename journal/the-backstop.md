@@ -47,7 +47,7 @@ In both runs that still fail, dozens of nodes have made totals before the round 
 ## Cost
 
 [Performance](../docs/performance.md) has the days. A fleet that lacks a node sends one more small datagram a second from each node, and up to five while it lacks one in twenty.
-Heavy loss costs far more. At 60%, each of 150 nodes sent 470 KB in the first lossy epoch, against 166 KB at 78fb152, and `TestHeavyLoss` is slow for it.
+Heavy loss cost far more. At 60%, each of 150 nodes sent 470 KB in the first lossy epoch, against 166 KB at 78fb152, until [silence took more tries](silence-under-heavy-loss.md).
 The flag `detour` is new. Agents of 78fb152 ignore it.
 
 ## Tests
@@ -55,7 +55,9 @@ The flag `detour` is new. Agents of 78fb152 ignore it.
 `TestSevenNodesInALineOfAnyOrderAreAllCounted`, and two cases in `TestScriptedFailures`, which `TestEachRuleIsNeeded` shows to fail without their rules.
 The backstop now meets the case by which that test showed search to be needed. So search has a case of its own, which demands a first answer within 2.5 s.
 
-## What is left
+## What was left
+
+[Relays](relays-along-slow-links.md) and [other ways in](pending-nodes-with-no-way-in.md) have since mended several of these.
 
 On real agents the line of seven was whole in 30 of 30 trials, and the star with series in two runs of two. A chain of seven regions whose links all turn 590 ms slower failed in 1 of 14 epochs:
 some nodes ended on 39 of 42, and others fell from 39 to 32. We could not make the simulator do that in 45 fleets built alike, and have not traced it.

@@ -1,0 +1,30 @@
+# Shared queues and narrow links
+
+**Found by** the simulator. Both are still open, and each has a test in `lab/faults/unconverged_test.go` that is expected to fail.
+
+## A deep queue
+
+**How it shows.** When 200 nodes share a network that carries 4,500 datagrams a second, 10 of 30 fleets ended an epoch short, nearly always one of the first two after their cold start.
+
+**Cause.** A fleet's start alone fills that network. A queue that stays full looks like a steady slow link, so the nodes' memory of it fades. At the next close they retry too early, the queue grows to 2 s, and nodes that hear no answer search: 260 probes each in one traced epoch.
+
+| Tried, on 80 nodes and 1,800 datagrams a second | KB a node and epoch in 16 fleets: median, and most |
+| --- | --: |
+| Nothing | 10, 18 |
+| A retry always waits for the link's timeout | 9, 16 |
+| It waits twice the measured queueing more | 9, 19 |
+| **Its gap doubles while nobody at all answers** | 8, 11 |
+
+The last was kept. It makes a collapse rarer where the fleet has settled. With 200 nodes at 4,500, 6 of 20 fleets still fail, against 7 of the same 20 before.
+
+**Why a slower search is no cure.** A node that hears nothing after a close may be behind a full queue, or a spoke of a star with one working link among about 100. It has received the same bytes, which are none.
+The spoke must try them all before the last call, and more than once at 10% loss. Even one pass by each of 200 nodes in those 5 s is 4,000 datagrams a second, before any reply. That does not rule out a cure which keeps the queue from filling in the first place.
+
+## Narrow links
+
+**How it shows.** With 448 metrics on links of 2 Mbit/s, a node has no answer in some epoch in half of the fleets or more. It is most often the root of the stripe that the distributions travel in.
+
+**Cause.** Regions' parts are added up only on the root, which keeps them for the breakdown. So with 29 regions a stripe's root takes in 28 parts of about 57 KB. That is 7 s of its link at 10% loss, and the headline's total has to get through the same queue.
+With twice the metrics that alone takes 14 s, past the freeze, so no timing could help. Only adding regions up on the way would, and their shares would then have to be kept elsewhere.
+
+**What failed.** Stripes that wait for the headline's total on narrow links, until the last call at most, broke 5 of 6 fleets against 3. We did not try having the stripe's root slow its senders.
