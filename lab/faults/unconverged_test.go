@@ -43,6 +43,29 @@ func TestTheLongestSlowChainCountsEveryNode(t *testing.T) {
 	})
 }
 
+// chainWithJitter plays an epoch before which seven regions fall into a chain. Every link then takes up to the promised delay more, some of it by chance.
+func chainWithJitter(t *testing.T, o scenario.Options, jitter time.Duration) {
+	o.Day, o.Epochs = scenario.Lossy, 1
+	st := stage{Scenario: inRegions(t, o, slices.Repeat([]int{6}, 7)...)}
+	during := st.span(-4*time.Second, time.Hour)
+	st.impair(scenario.Chain(during, 0, regions(7)...)...)
+	st.impair(scenario.LinkFault{During: during, From: scenario.Everyone(), To: scenario.Everyone(), Delay: scenario.SlowLink - jitter, Jitter: jitter})
+	play(t, st.Scenario)
+}
+
+// No real link is quite steady, and that must not make it pass for a queue.
+func TestTheLongestSlowChainCountsEveryNodeWithSomeJitter(t *testing.T) {
+	t.Parallel()
+	inFleets(t, 12, func(t *testing.T, o scenario.Options) { chainWithJitter(t, o, 30*ms) })
+}
+
+func TestTheLongestSlowChainCountsEveryNodeWithMuchJitter(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "The longest chain of slow links can run out of time", `promise 3`, untilOneFails(60, func(t *testing.T, seed uint64) {
+		chainWithJitter(t, scenario.Options{Seed: seed}, 300*ms)
+	}))
+}
+
 // The two halves meet up to 5 s after the close, and each has made totals of its own by then.
 func TestTheLongestSlowChainCountsEveryNodeAfterACut(t *testing.T) {
 	t.Parallel()
