@@ -4,7 +4,7 @@
 
 **How it showed.** Nodes ended an epoch on one total and differed by one in `expected`, in 6 of 3,000 schedules. It then stayed one too high. A deploy of 148 nodes expected up to 151.
 
-**A wrong guess** was that news of leaves spread slowly. In all six schedules that were traced, the region's own nodes had raised the count to keep a place, though no node had joined.
+**A wrong guess** was that slow news of leaves caused it. In all six schedules that were traced, the region's own nodes had raised the count to keep a place, though no node had joined.
 
 **The causes.**
 
@@ -18,6 +18,9 @@ Stoppers are told by the total's filter, and leavers by their goodbyes.
 
 A counted newcomer raises the count as soon as a total has it. One that sits out does so after the last call, and only for later epochs, so the next total has the rise.
 It goes to eight peers at distinct addresses, since a node that misses it has no sign of that. With four picked at random, a fleet of seven that replaced a node in every epoch differed in about one epoch of 50.
+
+Running the new tests on other seeds showed two more faults. A side with no majority raised the count after the last call, and the answer fell back at the next close, in 5 seeds of 200: such a rise now stays with its epoch.
+And a leave that only a cut-off side had counted reached the others late, in 24 of 100: a node that sees a total which has missed a leave now spreads it.
 
 **Tests.** `TestANodeThatCrashedBesideAStopComesBackToItsPlace`, `TestALeaveThatOnlyACutOffSideCountedLeavesNoPlace`, `TestTheEpochThatFirstCountsNewcomersExpectsTheSilentNodesToo` and `TestNodesWithOneTotalExpectAsMany`.
 

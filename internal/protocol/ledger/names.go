@@ -88,7 +88,7 @@ func (s *Sync) Foresee(t *total.Total, keys roll.Roll) {
 	// An idle node may be the successor of one whose readings are still on their way.
 	m.idle = nil
 	if m.side == 0 && s.keep(r, s.follow(r, r.absences, m)) {
-		s.spreadRise()
+		s.spreadWidely()
 	}
 }
 
@@ -155,7 +155,7 @@ func (s *Sync) KeepPlaces(t *total.Total, keys roll.Roll) {
 	maps.DeleteFunc(s.leavers, func(_ roll.Key, epoch int64) bool { return epoch < t.Epoch })
 	if s.keep(r, a) || cancelled {
 		s.changed()
-		s.spreadRise()
+		s.spreadWidely()
 	}
 	s.deposit(a, a.silent() != before.silent() || !slices.Equal(a.counted, before.counted) || a.row.Starting+a.row.Stopping > 0)
 	if before.row.Leaving > 0 {

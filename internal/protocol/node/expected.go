@@ -99,6 +99,7 @@ func (n *Node) catchUpWith(t *total.Total) {
 	more := func(r total.Region) bool { return r.Expected-r.Clones > max(n.ledger.Expected(r.Name), r.Present()) }
 	if t.Epoch >= n.calendar.open-1 && slices.ContainsFunc(t.Regions(), more) {
 		n.ledger.Verify()
+		n.ledger.TellOfLeaves(t)
 	}
 }
 
@@ -121,14 +122,22 @@ func (n *Node) review() {
 	}
 }
 
-// sizesFor returns the ledger's counts for the last epoch to have closed. Once that is settling they only fall.
+// sizesFor returns the ledger's counts for the last epoch to have closed. Once that is settling, they do not rise for nodes that sat it out.
 func (n *Node) sizesFor(f *flight) []ledger.Sized {
 	if !n.isSettling(f.epoch) {
 		return n.ledger.Sizes()
 	}
+	var rows []total.Region
+	if d := n.answers.draft(f.epoch); d != nil {
+		rows = d.latest.Regions()
+	}
 	sizes := slices.Clone(f.sizes)
 	for i, s := range sizes {
-		sizes[i].Nodes = min(s.Nodes, n.ledger.Expected(s.Name))
+		expected := n.ledger.Expected(s.Name)
+		sizes[i].Nodes = min(s.Nodes, expected)
+		if at, found := slices.BinarySearchFunc(rows, total.Region{Name: s.Name}, total.Region.Compare); found {
+			sizes[i].Nodes = max(sizes[i].Nodes, expected-rows[at].Idle)
+		}
 	}
 	return sizes
 }
