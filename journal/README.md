@@ -104,52 +104,72 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | [a-total-of-zero-from-no-node](a-total-of-zero-from-no-node.md) | A total read 0 at full coverage. |
 | [recounts-that-dropped-living-nodes](recounts-that-dropped-living-nodes.md), [recounts-by-impatient-readers](recounts-by-impatient-readers.md) | A revision dropped living nodes. |
 | [a-final-answer-changed-after-a-step-back](a-final-answer-changed-after-a-step-back.md), [an-answer-whose-deadline-was-stepped-over](an-answer-whose-deadline-was-stepped-over.md) | A final answer changed after a step of the clock. |
+| [an-old-answer-as-the-newest](an-old-answer-as-the-newest.md), [totals-after-a-step-back](totals-after-a-step-back.md) | After all clocks went back, an old answer passed for the newest, and Prometheus's totals stood still. |
+| [a-verdict-that-was-forgotten](a-verdict-that-was-forgotten.md), [a-clock-that-crept](a-clock-that-crept.md) | A node with a wrong clock confirmed writes. |
 | [a-wait-that-vanished](a-wait-that-vanished.md) | A final answer lost its `wait_seconds`. |
 | [regions-that-did-not-add-up](regions-that-did-not-add-up.md) | Regions added up to more than the fleet. |
 | [a-window-short-of-its-epochs](a-window-short-of-its-epochs.md), [a-metric-from-outside-the-answer](a-metric-from-outside-the-answer.md) | A window was not the sum of its epochs. |
+| [a-windows-missing-regions](a-windows-missing-regions.md) | A window did not name a region that it lacked. |
 | [pauses-between-timers](pauses-between-timers.md) | Long pauses were not flagged. |
 | [the-makers-ledger](the-makers-ledger.md), [rises-had-no-date](rises-had-no-date.md), [a-start-that-cancels-no-stop](a-start-that-cancels-no-stop.md) | `expected` was too low after restarts. |
 | [restored-disks-inside-a-cut](restored-disks-inside-a-cut.md), [state-that-was-a-minute-old](state-that-was-a-minute-old.md) | A cut-off part with old state said `converged`. |
-| [newcomers-in-the-places-of-silent-nodes](newcomers-in-the-places-of-silent-nodes.md) | Replacements erased silent nodes from `expected`. |
+| [newcomers-in-the-places-of-silent-nodes](newcomers-in-the-places-of-silent-nodes.md), [names-that-outlast-processes](names-that-outlast-processes.md) | Replacements erased silent nodes from `expected`. |
+| [rises-with-no-newcomer](rises-with-no-newcomer.md) | `expected` rose with no newcomer, or too late with one. |
+| [a-fall-dated-in-the-future](a-fall-dated-in-the-future.md) | `expected` could not rise after a clock was set right. |
+| [nodes-that-were-silent-in-turn](nodes-that-were-silent-in-turn.md) | Nodes aged out 95 s after their crash. |
+| [a-forget-that-erased-the-departed](a-forget-that-erased-the-departed.md) | `forget` erased `departed`. |
+| [expect-on-copied-state](expect-on-copied-state.md) | `--expect` did not overrule the doubt about copied state. |
 | [ageing-through-restarts](ageing-through-restarts.md), [a-mass-stop-that-no-total-showed](a-mass-stop-that-no-total-showed.md) | `expected` never fell. |
 | [prometheus-totals-through-a-restart](prometheus-totals-through-a-restart.md), [two-prometheus-servers](two-prometheus-servers.md) | Prometheus missed growth, and a page ended too soon. |
 | [an-archive-in-the-making](an-archive-in-the-making.md) | A compressed rotation made an exact epoch `incomplete`. |
 | [no-zero-after-a-value](no-zero-after-a-value.md), [a-zero-after-a-slow-stop](a-zero-after-a-slow-stop.md) | A Prometheus got a zero after a value, and counted a total twice. |
+| [first-samples](first-samples.md) | Prometheus missed a first burst, or an edited job's totals jumped. |
+| [a-page-that-ended-with-a-hang](a-page-that-ended-with-a-hang.md) | A page ended when the slow service hung. |
 | [dashboard-short-figures](dashboard-short-figures.md), [a-short-window-after-a-scale-in](a-short-window-after-a-scale-in.md) | The dashboard showed short figures as whole. |
 | [gaps-that-gave-no-sign](gaps-that-gave-no-sign.md) | A stream, a history and a large write had gaps with no sign. |
+| [no-answer-after-a-final-one](no-answer-after-a-final-one.md) | A stream said `not converged` for an answer that its node held. |
+| [two-claims-of-the-manual](two-claims-of-the-manual.md) | The manual promised too much of folded regions, and of rolling deploys. |
 
 ### Lost readings and history
 
 | File | How it showed |
 | --- | --- |
 | [a-stop-gave-up-by-the-clock](a-stop-gave-up-by-the-clock.md), [one-refusal-cancelled-a-hand-over](one-refusal-cancelled-a-hand-over.md) | A hand-over ended before its readings had a taker. |
-| [a-leave-lost-its-last-writes](a-leave-lost-its-last-writes.md) | `peerstat leave` lost writes. |
+| [a-leave-lost-its-last-writes](a-leave-lost-its-last-writes.md), [a-leave-in-the-epoch-of-a-start](a-leave-in-the-epoch-of-a-start.md) | `peerstat leave` lost writes, or ended as a plain stop. |
 | [a-stop-is-not-a-crash](a-stop-is-not-a-crash.md), [a-scale-in-on-busy-hosts](a-scale-in-on-busy-hosts.md), [stoppers-that-knew-no-survivor](stoppers-that-knew-no-survivor.md) | A scale-in lost readings. |
 | [the-last-save-was-abandoned](the-last-save-was-abandoned.md), [the-last-disk-had-the-only-copy](the-last-disk-had-the-only-copy.md), [a-rollback-lost-the-last-nodes-readings](a-rollback-lost-the-last-nodes-readings.md) | Readings were not saved, or not read back. |
-| [saved-readings-and-the-freeze](saved-readings-and-the-freeze.md), [what-whole-restarts-and-cuts-showed](what-whole-restarts-and-cuts-showed.md), [a-stop-that-took-a-cut-for-the-end](a-stop-that-took-a-cut-for-the-end.md) | A restart of the whole fleet, or a stop inside a cut, lost readings. |
-| [two-clones-confirmed-one-epoch](two-clones-confirmed-one-epoch.md), [a-clone-that-stopped-before-its-call](a-clone-that-stopped-before-its-call.md), [a-hung-process-that-was-stopped](a-hung-process-that-was-stopped.md), [a-replacement-that-joined-late](a-replacement-that-joined-late.md) | One of two processes of a name lost confirmed writes. |
-| [stripes-and-the-last-call](stripes-and-the-last-call.md), [stripes-close-with-the-headline](stripes-close-with-the-headline.md) | A counted node's labelled writes were left out. |
+| [saved-readings-and-the-freeze](saved-readings-and-the-freeze.md), [what-whole-restarts-and-cuts-showed](what-whole-restarts-and-cuts-showed.md), [a-stop-that-took-a-cut-for-the-end](a-stop-that-took-a-cut-for-the-end.md), [a-crash-before-a-stop-of-the-fleet](a-crash-before-a-stop-of-the-fleet.md) | A restart of the whole fleet, or a stop inside a cut, lost readings. |
+| [two-clones-confirmed-one-epoch](two-clones-confirmed-one-epoch.md), [a-clone-that-stopped-before-its-call](a-clone-that-stopped-before-its-call.md), [a-hung-process-that-was-stopped](a-hung-process-that-was-stopped.md), [a-replacement-that-joined-late](a-replacement-that-joined-late.md), [a-woken-process-asks-first](a-woken-process-asks-first.md), [older-successors](older-successors.md) | One of two processes of a name lost confirmed writes. |
+| [stripes-and-the-last-call](stripes-and-the-last-call.md), [stripes-close-with-the-headline](stripes-close-with-the-headline.md), [a-latecomer-after-its-stripes-maker](a-latecomer-after-its-stripes-maker.md), [stripes-of-short-epochs](stripes-of-short-epochs.md) | A counted node's labelled writes were left out. |
 | [a-lone-seed-stopped-answering](a-lone-seed-stopped-answering.md) | A seed lost its epoch when its first peer died. |
 | [leaves-and-the-default-folder](leaves-and-the-default-folder.md) | A leave was undone, and a start missed its predecessor's state. |
 | [a-doubt-that-deleted-a-gauge](a-doubt-that-deleted-a-gauge.md) | A broken promise took a gauge's reading back. |
 | [a-history-that-says-what-it-lacks](a-history-that-says-what-it-lacks.md), [history-after-a-deploy-and-a-scale-in](history-after-a-deploy-and-a-scale-in.md), [history-after-mass-restarts](history-after-mass-restarts.md), [history-of-retired-regions](history-of-retired-regions.md) | The history lacked epochs. |
-| [breakdowns-of-a-strained-stop](breakdowns-of-a-strained-stop.md) | A stop just after a stall loses an epoch's labelled breakdown. |
-| [missing-nodes-after-a-mass-stop](missing-nodes-after-a-mass-stop.md) | `/v1/missing` lacked names. |
+| [a-refill-after-a-scale-in](a-refill-after-a-scale-in.md), [an-epoch-without-a-roll-up](an-epoch-without-a-roll-up.md) | A window lacked epochs. |
+| [a-refill-of-an-unrevised-total](a-refill-of-an-unrevised-total.md) | A restarted node took a cut-off side's short answer into its history. |
+| [a-history-that-aged-with-the-clock](a-history-that-aged-with-the-clock.md) | A jump of all clocks emptied the history. |
+| [breakdowns-of-a-strained-stop](breakdowns-of-a-strained-stop.md), [records-lost-to-clean-exits](records-lost-to-clean-exits.md), [a-stop-behind-a-cut-rate](a-stop-behind-a-cut-rate.md) | Clean stops lost an epoch's labelled breakdown, or other records. |
+| [missing-nodes-after-a-mass-stop](missing-nodes-after-a-mass-stop.md), [names-that-the-survivors-had](names-that-the-survivors-had.md) | `/v1/missing` lacked names. |
+| [a-counted-node-listed-as-restarted](a-counted-node-listed-as-restarted.md) | `/v1/missing` listed a node that was counted. |
 
 ### Inputs
 
 | File | How it showed |
 | --- | --- |
-| [a-log-and-its-neighbours](a-log-and-its-neighbours.md), [copies-and-unseen-rotations](copies-and-unseen-rotations.md) | A followed log's lines counted twice, or not at all. |
+| [a-log-and-its-neighbours](a-log-and-its-neighbours.md), [copies-and-unseen-rotations](copies-and-unseen-rotations.md), [logs-that-came-and-went](logs-that-came-and-went.md) | A followed log's lines counted twice, or not at all. |
 | [json-after-a-message](json-after-a-message.md) | Log lines were passed over. |
+| [a-crash-that-passed-for-a-restart](a-crash-that-passed-for-a-restart.md) | A follower exited with 0 after its agent had lost its lines. |
+| [losses-before-the-agent](losses-before-the-agent.md) | Refused writes, a stopped pipe and dated samples lost input with no flag. |
+| [inputs-across-a-step](inputs-across-a-step.md) | Scraping and OTLP took a step of the clock for time. |
 | [old-totals-that-passed-for-growth](old-totals-that-passed-for-growth.md) | An old total counted as growth. |
 | [otlp-figures-that-were-too-high](otlp-figures-that-were-too-high.md), [one-pace-for-a-process](one-pace-for-a-process.md), [two-timers-in-one-resource](two-timers-in-one-resource.md) | OTLP figures were off, with no flag. |
-| [flags-that-covered-one-epoch](flags-that-covered-one-epoch.md), [feeders-forgotten-at-a-restart](feeders-forgotten-at-a-restart.md) | A loss was flagged too briefly. |
+| [flags-that-covered-one-epoch](flags-that-covered-one-epoch.md), [feeders-forgotten-at-a-restart](feeders-forgotten-at-a-restart.md), [notes-after-a-key-rotation](notes-after-a-key-rotation.md), [a-flag-that-a-stop-cleared](a-flag-that-a-stop-cleared.md) | A loss was flagged too briefly. |
 | [short-jobs-and-long-intervals](short-jobs-and-long-intervals.md), [lone-events-in-one-epoch](lone-events-in-one-epoch.md) | OTLP lost short jobs, and spread reports unevenly. |
+| [gauges-that-report-seldom](gauges-that-report-seldom.md) | An OTLP gauge was not held, or was held for too long. |
 | [deltas-counted-twice-or-not-at-all](deltas-counted-twice-or-not-at-all.md) | Repeats and equal points were confused. |
 | [bequests-on-a-slow-disk](bequests-on-a-slow-disk.md) | A slow disk lost running totals. |
 | [a-batch-of-many-resources](a-batch-of-many-resources.md) | A Collector's default batch was refused. |
-| [what-no-agent-can-mend](what-no-agent-can-mend.md) | Three OTLP faults stay open. |
+| [what-no-agent-can-mend](what-no-agent-can-mend.md) | Three OTLP faults stay open in part. |
 | [fractions-of-idle-series](fractions-of-idle-series.md) | Fractions did not add up. |
 | [statsd-lines-that-were-late-unflagged](statsd-lines-that-were-late-unflagged.md), [statsd-tags-in-any-order](statsd-tags-in-any-order.md) | StatsD lost lines, or ended on an older value. |
 
@@ -158,7 +178,12 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | File | How it showed |
 | --- | --- |
 | [the-backstop](the-backstop.md) | Lines, stars and slow gateways left nodes out. |
+| [relays-along-slow-links](relays-along-slow-links.md), [jitter-is-no-queue](jitter-is-no-queue.md) | A chain of slow links ended short. |
+| [pending-nodes-with-no-way-in](pending-nodes-with-no-way-in.md), [a-queue-that-nothing-disproved](a-queue-that-nothing-disproved.md) | A connected node ended outside the total. |
+| [queues-and-narrow-links](queues-and-narrow-links.md) | Shared queues and narrow links can cost an epoch some nodes. |
+| [a-clock-that-was-set-right](a-clock-that-was-set-right.md) | A node sat out after its clock was set right. |
 | [figures-over-slow-links](figures-over-slow-links.md), [figures-along-a-slow-chain](figures-along-a-slow-chain.md), [a-path-that-is-a-circle](a-path-that-is-a-circle.md) | Labelled metrics did not reach their readers. |
+| [readers-that-never-caught-up](readers-that-never-caught-up.md) | Readers had no labelled metrics for epochs after an overload. |
 | [first-series-reshaped-the-tree](first-series-reshaped-the-tree.md) | The first epoch with series had a short headline. |
 | [holders-along-a-chain](holders-along-a-chain.md), [records-along-a-chain](records-along-a-chain.md), [regions-past-the-headlines-limit](regions-past-the-headlines-limit.md) | Reads by region failed. |
 
@@ -172,8 +197,10 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | [a-replayed-stranger](a-replayed-stranger.md), [replays-after-a-restart-or-a-step](replays-after-a-restart-or-a-step.md) | Replayed datagrams had an effect. |
 | [profiles-and-secrets](profiles-and-secrets.md) | Profiles outlived their token, and showed passwords. |
 | [a-revoked-watch-and-a-stopping-read](a-revoked-watch-and-a-stopping-read.md) | Errors named the wrong cause, and packaged links were dead. |
+| [two-nodes-that-shared-a-mistake](two-nodes-that-shared-a-mistake.md), [an-unreachable-node-that-was-heard](an-unreachable-node-that-was-heard.md), [a-foreign-disk-that-nobody-saw](a-foreign-disk-that-nobody-saw.md) | `status` did not name a problem. |
+| [a-check-on-other-ports](a-check-on-other-ports.md) | `--check` passed ports that the start refused, and a stream lost its place. |
 | [dashboard-six-tabs](dashboard-six-tabs.md), [back-undone-by-a-reply](back-undone-by-a-reply.md), [dashboard-small-faults](dashboard-small-faults.md), [dashboard-history-fetched-twice](dashboard-history-fetched-twice.md) | The dashboard hung, lost its view, or fetched too much. |
-| [a-storm-of-stripes](a-storm-of-stripes.md), [what-unread-stripes-cost](what-unread-stripes-cost.md), [repairs-paid-by-inbound-traffic](repairs-paid-by-inbound-traffic.md), [the-ceiling-on-the-busiest-node](the-ceiling-on-the-busiest-node.md) | Nodes sent too much. |
+| [a-storm-of-stripes](a-storm-of-stripes.md), [what-unread-stripes-cost](what-unread-stripes-cost.md), [repairs-paid-by-inbound-traffic](repairs-paid-by-inbound-traffic.md), [the-ceiling-on-the-busiest-node](the-ceiling-on-the-busiest-node.md), [silence-under-heavy-loss](silence-under-heavy-loss.md) | Nodes sent too much. |
 
 ### Faults of the tests
 
@@ -181,4 +208,4 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | --- | --- |
 | [what-the-simulator-hid](what-the-simulator-hid.md) | Clean schedules hid a double count and lost writes. |
 | [tests-that-were-loosened](tests-that-were-loosened.md), [two-excuses-in-the-checkers](two-excuses-in-the-checkers.md) | Tests and checkers had come to demand less. |
-| [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md) | Tests failed by chance. |
+| [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md), [a-pause-that-did-not-hold](a-pause-that-did-not-hold.md) | Tests failed by chance. |

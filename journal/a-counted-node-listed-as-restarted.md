@@ -9,3 +9,5 @@
 **The fix.** The new process looks for itself in the roll before it says so. An account from the roll outranks any other.
 
 **Tests.** `TestANodeThatIsCountedThroughItsRestartIsNotMissing`.
+
+**Cost.** None is known.

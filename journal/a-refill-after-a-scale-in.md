@@ -7,3 +7,5 @@
 **The fix.** It is also enough if nine in ten of the nodes that the newest total saw have replied. Nodes that are known to have stopped need not be outnumbered.
 
 **Tests.** `TestNoRecordIsLostToCleanExits`, whose eighth fleet failed so.
+
+**Cost.** None is known.

@@ -9,3 +9,5 @@
 **The fix.** They come from the same rows as the breakdown's.
 
 **Tests.** `TestAWindowNamesTheRegionsThatAnyOfItsEpochsLacks` and `TestARegionsMetricsInAWindowAreOfItsLowestEpoch`.
+
+**Cost.** A window's three fields no longer describe the present, so a region that is back stays named until its absence has left the window.

@@ -6,4 +6,4 @@
 
 **The cause**, from reading: a strained node hands over no stripe's regions, however small they are.
 
-**It is open.** The fix to try is to skip only those that are heavy, as a strained root does when it places them. `TestABreakdownOutlivesStopsJustAfterItsClose` is expected to fail.
+**It was mended later.** [Records lost to clean exits](records-lost-to-clean-exits.md) has the other causes, the fix and its cost. The test is `TestABreakdownOutlivesStopsJustAfterItsClose`.

@@ -12,3 +12,5 @@ That widened an older fault, which a second tester found. A series that came in 
 Now a held reading is flagged once its metric has been reported without it, unless two equal intervals show that it has its own timer.
 
 **Tests.** `TestAGaugeIsHeldAtAnyIntervalUpToAnHour` and `TestAGaugesSeriesThatCameTwiceDoesNotPassForCurrent`.
+
+**Cost.** The times of up to 50,000 series are kept for an hour. A gauge's series that comes irregularly is flagged while it is held.

@@ -12,3 +12,5 @@ Each closed its stripes only after its own total, at 0.5 s, which left half a se
 **Still open.** Promise 3 broke in 5 of 60 schedules of 1 s epochs with series, where it had in 19 of 150. [The time](../docs/limits.md#where-answers-come-late) cannot suffice for every fault.
 
 **Test.** `TestTheFirstStripesOfShortEpochsAreWhole`.
+
+**Cost.** None is known.

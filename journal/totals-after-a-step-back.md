@@ -9,3 +9,5 @@ Now the first epoch is worked out anew if an answer shows it to be in the future
 So the few that it keeps are not added twice, and nor are those of one node whose clock goes back and returns.
 
 **Test.** `TestTotalsGoOnAfterTheFleetsClocksGoBack`.
+
+**Cost.** The saved totals have one more number. What was added while the clocks were ahead stays in them.

@@ -22,6 +22,7 @@ A Collector splits a report in two, and one request is lost or late. An SDK leav
 That shows only that the two must be treated alike. Both can be flagged, where idleness is rare. So a report is now doubted if it falls short of the one before by over 5%, for want of series that were busy.
 A first version asked only that such series be absent, and flagged traffic that had moved to another route. A second took two reports in a row for busy, and flagged a bursty counter.
 A tester broke the third with a counter of bytes, which one request made busy: it was flagged in one epoch of seven. So a sum must now be steady too (`TestAFewLargeDeltasAreNoBusySeries`).
+The same tester lost a part just after a clean restart, and got 1,000 for 2,000 with no flag, since the new process had forgotten which series were busy. It now goes by their saved last values (`TestALostPartOfADeltaReportIsFlaggedSoonAfterARestart`).
 
 What is left is a part whose series are quiet, bursty or new, or whose loss is hidden by a rise in the others. Honest senders leave such series out of most reports, so a flag for them would never clear.
 
