@@ -49,7 +49,8 @@ func (j *judge) checkListings(p *process) {
 	for _, e := range p.listings {
 		var list listing
 		if e.Code != http.StatusOK || json.Unmarshal([]byte(e.Text), &list) != nil {
-			test(Listings, !j.owedFigures(p, j.EpochAt(e.Sent)-1) || e.Code == http.StatusTooManyRequests, e.At, "got HTTP %d: %.200s", e.Code, e.Text)
+			stopping := e.Code == http.StatusServiceUnavailable && e.At > p.signalled
+			test(Listings, !j.owedFigures(p, j.EpochAt(e.Sent)-1) || e.Code == http.StatusTooManyRequests || stopping, e.At, "got HTTP %d: %.200s", e.Code, e.Text)
 			continue
 		}
 		termed := map[string]bool{}
