@@ -11,4 +11,7 @@ The same befell a whole minute whose roll-up had failed, since each holder tried
 
 **Tests.** `TestAnEpochThatNoRollUpHoldsIsKept` and `TestARollUpThatCouldNotBeMadeIsMadeLater` in `internal/protocol/past`.
 
+**A second case**, which another tester found. A roll-up's version depends on its maker's answers, so a node that had been cut off for two epochs could use nobody's. Once the single epochs had gone, its windows lacked that whole minute.
+The holders of a minority's epoch now make that side's roll-up. `TestANodeThatWasCutOffHasARollUpOfItsOwn` shows it.
+
 **Cost.** A minute that has lost an epoch is asked for up to ten times by each of three holders.

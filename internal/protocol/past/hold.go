@@ -4,10 +4,13 @@ import (
 	"slices"
 
 	"peerstat/internal/figures/summary"
+	"peerstat/internal/figures/total"
 	"peerstat/internal/protocol/engine"
 	"peerstat/internal/protocol/recall"
 	"peerstat/internal/protocol/series"
 )
+
+const tinySide = 8
 
 // Outlined takes a stripe's better total. Its holders fetch each layer at once, since the root that made it may fail.
 func (p *Reader) Outlined(o engine.Outline) {
@@ -46,7 +49,7 @@ func (p *Reader) Final(epoch int64) {
 	minute := p.Recall.Archive.Minute(epoch)
 	// A roll-up that could not be made is tried again each minute, while its single epochs are looked after.
 	recent := recall.Span{First: min(p.Epochs.At(p.Now.Wall-recall.SinglesFor), minute.First), Last: epoch}
-	if epoch == minute.Last && p.Recall.HoldsLayers(recent) {
+	if epoch == minute.Last && (p.Recall.HoldsLayers(recent) || slices.ContainsFunc(p.Recall.Archive.Between(recent), isTinySide)) {
 		// Holders that had to be offered the last epoch have it by then.
 		p.Recall.After(rollupAfter/2, func() {
 			p.Recall.Refill(minute, func() {
@@ -77,13 +80,29 @@ func (p *Reader) Keep(e recall.Entry) {
 func (p *Reader) rollUp(epoch int64) {
 	for _, run := range p.Recall.Archive.RunsAround(epoch) {
 		for _, lane := range lanesOf(run[0]) {
-			if len(run) > 1 && p.Recall.Holds(figuresOf(run[len(run)-1:], lane)) && !p.Recall.Holds(figuresOf(run, lane)) {
+			if len(run) > 1 && p.makes(run, lane) && !p.Recall.Holds(figuresOf(run, lane)) {
 				run := slices.Clone(run)
 				p.rolling.Run(func(done func()) { p.rollUpLane(run, lane, done) })
 			}
 		}
 	}
 }
+
+// makes reports whether a roll-up is this node's to make. The holders of the last epoch know only
+// the answers of their own side, so those of a cut-off side's epoch make that side's.
+func (p *Reader) makes(run []recall.Entry, lane engine.Lane) bool {
+	for i, e := range run {
+		if isTinySide(e) || (i == len(run)-1 || isMinority(e)) && p.Recall.Holds(figuresOf(run[i:i+1], lane)) {
+			return true
+		}
+	}
+	return false
+}
+
+func isMinority(e recall.Entry) bool { return e.Own && !total.Majority(e.Counted, e.Expected) }
+
+// isTinySide reports whether an answer is that of so few nodes that they may have drawn holders beyond the cut.
+func isTinySide(e recall.Entry) bool { return isMinority(e) && e.Counted <= tinySide }
 
 // rollUpLane makes nothing if an epoch cannot be had.
 func (p *Reader) rollUpLane(run []recall.Entry, lane engine.Lane, done func()) {

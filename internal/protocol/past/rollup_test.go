@@ -1,6 +1,7 @@
 package past_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -43,4 +44,25 @@ func TestARollUpThatCouldNotBeMadeIsMadeLater(t *testing.T) {
 		t.Fatal("the epoch is not lost")
 	}
 	f.want(reader, lost+3, node.Ask{Window: time.Minute}, f.everyone(lost-2, lost+3))
+}
+
+func TestANodeThatWasCutOffHasARollUpOfItsOwn(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, scenario.Options{Seed: 5, Nodes: 40, Layout: scenario.World}, oneStripe)
+	lost := f.apart(3)
+	holders := slices.Concat(f.holders(lost), f.holders(lost+3))
+	reader := slices.IndexFunc(f.all, func(m int) bool { return !slices.Contains(holders, m) })
+	f.after(lost-2, -time.Second)
+	heal := f.Cut(scenario.Nodes(reader))
+	f.after(lost-1, 6*second)
+	heal()
+	f.after(lost+14, 3*second)
+	f.restart(f.holders(lost)...)
+	f.after(lost+25, 3*second)
+	if own := f.Answer(reader, lost-2).Total; own.Counted != 1 {
+		t.Fatalf("its answer in the cut counts %d", own.Counted)
+	}
+	if r, err := f.read(reader, lost+3, node.Ask{Window: time.Minute}); err != nil || r.Window == nil || r.Window.MissingEpochs > 0 {
+		t.Errorf("the window is %+v (%v)", r.Window, err)
+	}
 }
