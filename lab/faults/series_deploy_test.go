@@ -8,6 +8,7 @@ import (
 	"peerstat/internal/base/clock"
 	"peerstat/internal/protocol/engine"
 	"peerstat/internal/protocol/node"
+	"peerstat/internal/testtool/known"
 	"peerstat/lab/aim"
 	"peerstat/lab/scenario"
 )
@@ -206,26 +207,36 @@ func TestAFirstReadWaitsForTheRevisionsThatItKnowsOf(t *testing.T) {
 	l.wantRead(struck, l.all, l.all)
 }
 
+// latecomerAfterItsMaker restarts a stripe's maker soon after a close, while another node is paused for 0.3 to 0.5 epochs.
 // The next root learns only from the headline's revision, which it may itself make late, that the stripe lacks a node.
+func latecomerAfterItsMaker(length time.Duration) func(t *testing.T, seed uint64) {
+	return func(t *testing.T, seed uint64) {
+		const epoch = 5
+		l := startStriped(t, 1<<20, scenario.Options{Seed: seed, Epoch: length, Warmup: 3, Loss: new(0.0)}, 6)
+		l.after(epoch, -length/5)
+		root := l.rootsOf(epoch-1, 1)[0]
+		late, stop := without(l.all, root)[seed%5], l.Close(epoch)+length/10
+		cues := []cue{
+			{l.Close(epoch) - 100*ms, func() { l.Pause(late) }},
+			{stop, func() { l.Stop(root) }},
+			{l.Close(epoch) + length*time.Duration(30+seed%20)/100, func() { l.Resume(late) }},
+		}
+		for wait := 50 * ms; wait < scenario.StopWithin; wait += 50 * ms { // A start is ignored while the old process runs.
+			cues = append(cues, cue{stop + wait, func() { l.Start(root, scenario.SameDisk) }})
+		}
+		l.perform(cues)
+		l.after(epoch+3, 0)
+		l.wantRead(epoch, []int{late}, l.all)
+	}
+}
+
 func TestAStripeCountsALatecomerThoughItsMakerHasStopped(t *testing.T) {
 	each(t, map[string]time.Duration{"5 s": 5 * time.Second, "10 s": 10 * time.Second}, func(t *testing.T, length time.Duration) {
-		const epoch = 5
-		for seed := range uint64(20) {
-			l := startStriped(t, 1<<20, scenario.Options{Seed: seed, Epoch: length, Warmup: 3, Loss: new(0.0)}, 6)
-			l.after(epoch, -length/5)
-			root := l.rootsOf(epoch-1, 1)[0]
-			late, stop := without(l.all, root)[seed%5], l.Close(epoch)+length/10
-			cues := []cue{
-				{l.Close(epoch) - 100*ms, func() { l.Pause(late) }},
-				{stop, func() { l.Stop(root) }},
-				{l.Close(epoch) + length*time.Duration(30+seed)/100, func() { l.Resume(late) }},
-			}
-			for wait := 50 * ms; wait < scenario.StopWithin; wait += 50 * ms { // A start is ignored while the old process runs.
-				cues = append(cues, cue{stop + wait, func() { l.Start(root, scenario.SameDisk) }})
-			}
-			l.perform(cues)
-			l.after(epoch+3, 0)
-			l.wantRead(epoch, []int{late}, l.all)
-		}
+		untilOneFails(20, latecomerAfterItsMaker(length))(t)
 	})
+}
+
+func TestAStripeOfAShortEpochAlwaysCountsALatecomer(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "With short epochs a restart of a stripe's root can lose a latecomer's labelled writes", `not 6 nodes`, untilOneFails(500, latecomerAfterItsMaker(3*time.Second)))
 }

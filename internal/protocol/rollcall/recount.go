@@ -16,9 +16,13 @@ func (r *round) lose() {
 	}
 }
 
-// awaitsRecount reports whether a stripe has been given up for nodes that its headline counts. A seal would leave those out for good.
+// awaitsRecount reports whether a stripe lacks nodes that its headline counts, or may be about to. A seal would leave those out for good.
 func (r *round) awaitsRecount() bool {
-	return r.lane != engine.Headline && r.rank.lost && r.mayBeRevised()
+	headline := r.headline()
+	if r.lane == engine.Headline || headline == nil || !r.rank.lost && !r.wantsMore() {
+		return false
+	}
+	return r.mayBeRevised() || !headline.whole() && headline.wantsMore()
 }
 
 func (r *round) mayRecount() bool {
