@@ -18,6 +18,19 @@
 
 **Still open.** The two are separate messages to different parents, so a crash can always fall between them. Only a headline that waited for its stripes could not be parted from them, and it would be as slow as they are.
 
+**Tried since: a deposit.** At each close a node gave its whole summary to some neighbours, who adopted it as they do at a stop. The table has ten strained fleets of 60, a third of which crash 150 ms after the close.
+
+| Neighbours | Fleets whose stripe lacks nodes | Nodes that it lacks | Bytes a node sends in the epoch |
+| --: | --: | --: | --: |
+| 0 | 10 | 20 | 4,200 |
+| 1 | 10 | 3 to 13 | 6,800 |
+| 3 | 4 | 1 or 2 | 11,700 |
+
+It nearly triples the traffic of every epoch, for a window that is widest on hosts that have no CPU for it. And it does not close the window, since the neighbours can crash too.
+
+**Why no rule closes it.** Some node gets the headline's part of a node and not its stripes, or else every node would carry all the series. Let all that have the stripes crash, and that one live. The stripes are then gone, and the headline has the node.
+To count the headline afresh without it throws confirmed readings away, and a crash in that recount parts the two again. What is left is to refuse labelled metrics that count other nodes, which would withhold figures that are right for their stated `counted`.
+
 **Cost.** No format changes. A node of an earlier release sends its stripes 0.3 s after its peers, so during an upgrade stripes may be revised more often.
 
-**Tests.** `TestStripesLeaveANodeWithItsHeadline` in `lab/faults`. Its twin for strained nodes is expected to fail.
+**Tests.** `TestStripesLeaveANodeWithItsHeadline` in `lab/faults`. It has no loss: at 0.5% a lost datagram held a stripe on a node that then crashed in 3 of 90 fleets. That twin, and the one for strained nodes, are expected to fail.

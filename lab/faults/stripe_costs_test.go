@@ -6,6 +6,7 @@ import (
 
 	"peerstat/internal/protocol/engine"
 	"peerstat/internal/testtool/known"
+	"peerstat/lab/scenario"
 )
 
 func TestUnreadLayersCostAtMostTwiceTheirSize(t *testing.T) {
@@ -46,9 +47,18 @@ var striped = map[string]int{"in one stripe": 1 << 20, "in many stripes": smallS
 
 func TestStripesLeaveANodeWithItsHeadline(t *testing.T) {
 	each(t, striped, func(t *testing.T, stripeBytes int) {
-		l := startStriped(t, stripeBytes, ordinary, 30, 20, 10)
+		l := startStriped(t, stripeBytes, scenario.Options{Loss: new(0.0)}, 30, 20, 10)
 		l.wantRead(struck+1, every(10, l.crashAfterTheClose(struck+1, false)), l.all)
 	})
+}
+
+// The headline has two parents and a stripe one, so a lost datagram holds up only the stripe.
+func TestStripesLeaveANodeWithItsHeadlineThoughDatagramsAreLost(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "A crash just after a close can lose only labelled readings", `read summaries of \[60 \d+.*not 60 nodes`, untilOneFails(200, func(t *testing.T, seed uint64) {
+		l := startStriped(t, 1<<20, scenario.Options{Seed: seed}, 30, 20, 10)
+		l.wantRead(struck+1, every(10, l.crashAfterTheClose(struck+1, false)), l.all)
+	}))
 }
 
 func TestStripesLeaveAStrainedNodeWithItsHeadline(t *testing.T) {
