@@ -39,7 +39,7 @@ func (a *Agent) Record(epoch *int64, batches ...*summary.Batch) (api.Receipt, er
 
 // driveOnceDecided is drive, but just after a pause it waits while the node finds out whether it has been replaced.
 func (a *Agent) driveOnceDecided(call func(now clock.Time)) {
-	for called := false; ; time.Sleep(undecidedRetry) {
+	for called := false; ; a.awaitDecision() {
 		a.drive(func(now clock.Time) {
 			if called = !a.node.Undecided(now); called {
 				call(now)
@@ -48,6 +48,15 @@ func (a *Agent) driveOnceDecided(call func(now clock.Time)) {
 		if called {
 			return
 		}
+	}
+}
+
+func (a *Agent) awaitDecision() {
+	for undecided := true; undecided; {
+		time.Sleep(undecidedRetry)
+		a.mu.Lock()
+		undecided = a.node.StillUndecided() && !a.finished
+		a.mu.Unlock()
 	}
 }
 

@@ -65,19 +65,10 @@ func (n *Node) notePulse(now time.Duration) {
 	if now-max(l.ranAt, l.awakeAt) > stallAfter {
 		l.wokeAt, l.stalled = now, true
 	}
-	if now-l.ranAt >= pulse+n.noticedPause() {
+	if now-l.ranAt >= pulse+lateBy {
 		l.woken, n.next = true, min(n.next, now)
 	}
 	l.ranAt = now
-}
-
-// noticedPause returns how late the process must be to ask whether it has been replaced.
-// A replacement waits a second to hear it, so a starved host is spared the asking after less.
-func (n *Node) noticedPause() time.Duration {
-	if n.starved() {
-		return pulse
-	}
-	return lateBy
 }
 
 // spoilStalled flags the epoch in which the node has just woken from a stall, and the earlier ones that are not frozen yet.
@@ -101,7 +92,7 @@ func (n *Node) noteLate(late time.Duration) {
 		l.starvedUntil = now + starvedFor
 	}
 	l.lateUntil = now + starvedFor
-	l.woken = l.woken || late >= n.noticedPause()
+	l.woken = true
 	if late >= min(stallAfter, n.cfg.Epoch) {
 		l.wokeAt, l.stalled = now, true
 	}

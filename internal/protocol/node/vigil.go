@@ -11,6 +11,8 @@ import (
 // vigil is the care that a process takes when it wakes from a pause. Another of its name may have taken its place meanwhile, and
 // confirmed writes. The peers nearest to the name would know, and their warning comes with the acknowledgement of any message.
 type vigil struct {
+	// owed is set from the pause until there is cause to ask.
+	owed bool
 	// until bounds the wait, since those peers may be down.
 	until time.Duration
 	asks  []*link.Transfer
@@ -19,26 +21,34 @@ type vigil struct {
 // listensFor is how long a peer or a clone is given to answer, beyond its round trip.
 func (n *Node) listensFor() time.Duration { return min(n.callGap(), time.Second) }
 
-// beginVigil asks the nearest peers and the known clones afresh.
+// beginVigil asks the known clones afresh. The peers are asked only once their answer is needed.
 func (n *Node) beginVigil() {
-	if n.exit.stopping {
+	v := &n.clones.vigil
+	v.owed, v.until = true, max(v.until, n.now.Mono+n.listensFor())
+	for i := range n.clones.others {
+		if o := &n.clones.others[i]; o.running || o.awaitedUntil != 0 {
+			n.awaitClone(o)
+		}
+	}
+}
+
+// askBeforeTaking asks the nearest peers, if the process has woken and is about to take an epoch.
+// On a starved host every process keeps waking, and the asking would prolong the overload.
+func (n *Node) askBeforeTaking(f *flight) {
+	v := &n.clones.vigil
+	if !v.owed || !n.isUntaken(f) || n.exit.stopping || len(v.asks) > 0 {
 		return
 	}
-	v, nearest := &n.clones.vigil, n.nearestContacts()
-	for _, ask := range v.asks {
-		ask.Cancel()
+	v.owed = false
+	if n.starved() {
+		return
 	}
-	*v = vigil{until: n.now.Mono + n.listensFor()}
+	nearest := n.nearestContacts()
 	for _, p := range nearest {
 		v.until = max(v.until, n.now.Mono+n.listensFor()+n.link.RoundTrip(p))
 	}
 	for _, p := range nearest {
 		v.asks = append(v.asks, n.link.Deliver(p, link.KindCheck, nil, link.Steady, v.until))
-	}
-	for i := range n.clones.others {
-		if o := &n.clones.others[i]; o.running || o.awaitedUntil != 0 {
-			n.awaitClone(o)
-		}
 	}
 }
 
@@ -78,15 +88,27 @@ func (c *clones) awaitsAny() bool {
 // isUndecided reports whether the process has no readings for an epoch, and has yet to find out if another of its name has.
 func (n *Node) isUndecided(f *flight) bool {
 	listens := len(n.clones.vigil.asks) > 0 || n.clones.awaitsAny()
-	return listens && f.epoch <= n.calendar.open && n.counts(f.epoch) && !f.fed && f.own == nil
+	return listens && n.isUntaken(f)
+}
+
+func (n *Node) isUntaken(f *flight) bool {
+	return f.epoch <= n.calendar.open && n.counts(f.epoch) && !f.fed && f.own == nil
 }
 
 // Undecided reports whether a write should wait, since the node cannot yet say whether it would count.
 // That takes a round trip as a rule, and a second or two if peers are silent. Record would not count it.
 func (n *Node) Undecided(now clock.Time) bool {
 	n.catchUp(now)
-	return n.isUndecided(n.openFlight())
+	if n.clones.vigil.owed && n.isUntaken(n.openFlight()) && !n.starved() {
+		n.advance(now)
+		n.askBeforeTaking(n.openFlight())
+		n.step()
+	}
+	return n.StillUndecided()
 }
+
+// StillUndecided is Undecided as of the last call. A write that waits asks this, since running the node would add to a busy host's load.
+func (n *Node) StillUndecided() bool { return n.isUndecided(n.openFlight()) }
 
 // yieldThrough has the process sit out an epoch and those before it, unless it has readings for one that is not frozen yet.
 func (n *Node) yieldThrough(epoch int64) {
