@@ -14,6 +14,7 @@ A node now goes on until 14.5 s unless it had a majority's total in good time, o
 **What failed.** At first only new processes went on, and only while most of the total's nodes said that they had stopped. A tester found both halves wrong on real agents.
 A node that had run on was frozen, and the late total displaced its writes. And the summaries of an epoch that closed before the stop do not say that their nodes stopped.
 `TestALateRestartKeepsTheNodesThatRanOn` and `TestALateRestartKeepsTheEpochThatClosedBeforeTheStop` show them.
+To drop that test of stopped nodes altogether then lost the last of a fleet whose first nodes were back early, so a new process goes by either sign (`TestALateRestartOfTheLastNodesJoinsTheTotalOfTheFirst`).
 
 **What no agent can mend.** An answer is final at 15 s. Before that a process must have its clock confirmed, its part must reach a root, and the total must come back, which is at least two round trips across the fleet. So some last moment is always too late.
 Where the fleet ran on, a later revision would reach its nodes in one history and be lost for 3 s in another, which its maker cannot tell apart, and in the second connected nodes would end on different answers. So the freeze stays there.

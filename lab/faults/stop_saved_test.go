@@ -99,6 +99,23 @@ func TestALateRestartKeepsTheNodesThatRanOn(t *testing.T) {
 	})
 }
 
+func TestALateRestartOfTheLastNodesJoinsTheTotalOfTheFirst(t *testing.T) {
+	each(t, lateRestarts, func(t *testing.T, back time.Duration) {
+		f := unfed(t, 4, 3, 3)
+		f.until(f.Open(4) + time.Second)
+		for _, m := range f.all {
+			f.writeRoutes(m, 2)
+		}
+		f.stop(f.all...)
+		late := []int{3, 6, 8, 9}
+		for _, m := range without(f.all, late...) {
+			f.until(max(f.Now(), f.Close(4)+2*time.Second))
+			f.Start(m, scenario.SameDisk)
+		}
+		f.wantRoutesAfterRestart(late, back, 2, len(f.all))
+	})
+}
+
 func TestALateRestartKeepsTheEpochThatClosedBeforeTheStop(t *testing.T) {
 	each(t, lateRestarts, func(t *testing.T, back time.Duration) {
 		for _, routes := range []int{2, 600} {
