@@ -32,6 +32,8 @@ type absences struct {
 	// newcomers is how many nodes this muster is the first to count that have no place, and cancel no stop.
 	// Outlived is how many had stopped, and are counted again with no start. Nor are those shared.
 	newcomers, outlived int
+	// stoppers went as they stopped, and are not back. They are kept only while any stop is pending, and are not shared.
+	stoppers roll.Roll
 }
 
 // absence is the nodes that went after one epoch. So many of them are silent or have stopped, and the others left.
@@ -60,7 +62,7 @@ func (a absences) next(m muster, went change, leavers roll.Roll) (next absences,
 	for i, g := range slices.Backward(a.groups) {
 		back := g.among.Both(m.counted)
 		// The starts that the newcomers leave over may be of nodes that had stopped.
-		restarted := min(mayHaveStopped(g.stoppers, back), g.stopped, max(went.started-placeless, 0))
+		restarted := min(len(mayHaveStopped(g.stoppers, back)), g.stopped, max(went.started-placeless, 0))
 		placeless += restarted
 		g.among, g.silent, g.stopped = g.among.Minus(back), g.silent-len(back)+restarted, g.stopped-restarted
 		next.groups[i] = g
@@ -73,22 +75,23 @@ func (a absences) next(m muster, went change, leavers roll.Roll) (next absences,
 	rejoined := max(min(leavers.Common(m.counted)-m.row.Leaving, went.left-len(left), stayed), went.left-len(gone), 0)
 	g := absence{epoch: a.epoch, among: gone.Minus(left), stoppers: went.stoppers, unsure: m.side > 0}
 	stopped := max(went.stopped-max(stayed-rejoined, 0), 0)
-	g.stopped = min(stopped, mayHaveStopped(g.stoppers, gone))
+	stoppers := mayHaveStopped(g.stoppers, gone)
+	g.stopped, next.stoppers = min(stopped, len(stoppers)), a.stoppers.Minus(m.counted).Plus(stoppers)
 	next.outlived = stopped - g.stopped
 	g.silent = min(len(gone)-went.left+rejoined-g.stopped, len(g.among))
 	next.groups = slices.DeleteFunc(append(next.groups, g), func(g absence) bool { return g.silent <= 0 })
 	return next, placeless + rejoined
 }
 
-// mayHaveStopped returns how many of some nodes a filter of stoppers holds. A key lacks the last bit of its node's hash.
-func mayHaveStopped(stoppers int, keys roll.Roll) (nodes int) {
+// mayHaveStopped returns those of some nodes that a filter of stoppers holds. A key lacks the last bit of its node's hash.
+func mayHaveStopped(stoppers int, keys roll.Roll) (held roll.Roll) {
 	for _, k := range keys {
 		even, odd := summary.FilterOf(ident.ID{Node: uint64(k)}), summary.FilterOf(ident.ID{Node: uint64(k) | 1})
 		if stoppers&even == even || stoppers&odd == odd {
-			nodes++
+			held = append(held, k)
 		}
 	}
-	return nodes
+	return held
 }
 
 // healedBy reports whether a muster is the first in which a side that had no majority meets one.

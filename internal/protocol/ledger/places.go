@@ -72,12 +72,23 @@ func (l *Ledger) follow(r *row, a absences, m muster) absences {
 	}
 	next = next.anyOf(places + next.newcomers)
 	// One whose own stop is pending has its place, though its start was missed.
+	next.newcomers = min(next.newcomers, placeless-len(r.pendingAmong(a, m.counted.Minus(a.counted))))
+	if pending == 0 {
+		next.stoppers = nil
+	}
+	return next
+}
+
+// pendingAmong returns those of some nodes whose stops may be pending: by name if the absences have them all, or else by the filters.
+func (r *row) pendingAmong(a absences, keys roll.Roll) roll.Roll {
+	if _, pending := r.gone(a.epoch + 1); len(a.stoppers) >= pending {
+		return keys.Both(a.stoppers)
+	}
 	stoppers := 0
 	for _, c := range r.changes {
 		stoppers |= c.stoppers
 	}
-	next.newcomers = min(next.newcomers, placeless-mayHaveStopped(stoppers, m.counted.Minus(a.counted)))
-	return next
+	return mayHaveStopped(stoppers, keys)
 }
 
 // standing returns the absences without the nodes that have been forgotten, or have aged out, and so are no longer in the count.
@@ -158,6 +169,7 @@ func (l *Ledger) join(r *row, other absences) {
 	if cmp.Or(other.silent()-own.silent(), own.names()-other.names(), cmp.Compare(other.epoch, r.absences.epoch)) > 0 {
 		own, other = other, own
 	}
+	own.stoppers = own.stoppers.Plus(other.stoppers)
 	r.absences = own.narrowedBy(other)
 }
 
