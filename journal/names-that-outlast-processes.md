@@ -31,7 +31,7 @@ A tester on real agents, and random churn in the simulator, then made `expected`
 | Nodes left in two epochs running, beside a crash. The later goodbyes made a node drop the names of all leavers. | Only those that have gone are compared with the total's number. |
 | In a region of 40, six nodes left beside two crashes, and no node heard all six goodbyes. | A node that cannot name the leavers asks up to six peers in turn, and keeps only the names that both take for silent. |
 | An account that did not know who had left replaced one that did. | Of two with as many silent nodes, the one with fewer names is kept. |
-| A node came back with no start to report, and took a pending stop for its place. | It raises the count, unless the stop may be its own. |
+| A node came back with no start to report, and took a pending stop for its place. | It raises the count, unless the stop may be its own. That goes by name where possible, since the filter was wrong in 3 seeds of 100. |
 | A process stopped or left while another of its name ran on, which had no start left to report. | The region's nodes see that the name is still counted, and cancel the stop or add the place. |
 | Newcomers started with a quick restart of the whole fleet. Every stop was taken to have been replaced. | Only nodes that have gone can have been. |
 

@@ -20,7 +20,8 @@ A counted newcomer raises the count as soon as a total has it. One that sits out
 It goes to eight peers at distinct addresses, since a node that misses it has no sign of that. With four picked at random, a fleet of seven that replaced a node in every epoch differed in about one epoch of 50.
 
 Running the new tests on other seeds showed two more faults. A side with no majority raised the count after the last call, and the answer fell back at the next close, in 5 seeds of 200: such a rise now stays with its epoch.
-And a leave that only a cut-off side had counted reached the others late, in 24 of 100: a node that sees a total which has missed a leave now spreads it.
+And a leave that only a cut-off side had counted reached the others late, in 24 of 100: a node that sees a total which has missed a leave now spreads it,
+and so does one that learns of a leave from a peer's ledger. Asking alone had left one node of 243 without it, in one draw of 24.
 
 **Tests.** `TestANodeThatCrashedBesideAStopComesBackToItsPlace`, `TestALeaveThatOnlyACutOffSideCountedLeavesNoPlace`, `TestTheEpochThatFirstCountsNewcomersExpectsTheSilentNodesToo` and `TestNodesWithOneTotalExpectAsMany`.
 

@@ -144,6 +144,8 @@ func TestTheFirstStripesOfShortEpochsAreWhole(t *testing.T) {
 
 func TestNodesWithOneTotalExpectAsMany(t *testing.T) {
 	schedules := map[string]*scenario.Scenario{"shapes": scenario.Shaped(8150314), "plain": scenario.Random(8100384), "mixed": aim.Mixed(8120106)}
+	schedules["a late leave"] = aim.Mixed(8120106)
+	schedules["a late leave"].Seed += 3 * 7919
 	each(t, schedules, func(t *testing.T, s *scenario.Scenario) {
 		s.Thorough = true
 		play(t, s)
