@@ -115,6 +115,7 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | [restored-disks-inside-a-cut](restored-disks-inside-a-cut.md), [state-that-was-a-minute-old](state-that-was-a-minute-old.md) | A cut-off part with old state said `converged`. |
 | [newcomers-in-the-places-of-silent-nodes](newcomers-in-the-places-of-silent-nodes.md), [names-that-outlast-processes](names-that-outlast-processes.md) | Replacements erased silent nodes from `expected`. |
 | [rises-with-no-newcomer](rises-with-no-newcomer.md) | `expected` rose with no newcomer, or too late with one. |
+| [a-return-that-cancels-anothers-stop](a-return-that-cancels-anothers-stop.md) | A node that has stopped can leave `expected` five epochs early. |
 | [a-fall-dated-in-the-future](a-fall-dated-in-the-future.md) | `expected` could not rise after a clock was set right. |
 | [nodes-that-were-silent-in-turn](nodes-that-were-silent-in-turn.md) | Nodes aged out 95 s after their crash. |
 | [a-forget-that-erased-the-departed](a-forget-that-erased-the-departed.md) | `forget` erased `departed`. |

@@ -42,3 +42,4 @@ A fleet that keeps replacing crashed nodes under new names expects all of the la
 
 **What remains.** Nodes that vanished before an upgrade from 78fb152 have no names. A new fleet of over 64 nodes leaves none abroad in its first minute: `TestARegionThatVanishesInALargeFleetsFirstMinuteKeepsItsPlaces` is expected to fail.
 In a region of over 1,024 nodes only the top of the tree knows the whole roll, and the next top does not get its account.
+Under heavy random churn the simulator ended with `expected` one too high in 2 of its last 100 runs, until it aged out. With leaves beside a pause and stops, real agents ended one off in 4 runs of 4, before the last of the fixes above. Neither was traced.

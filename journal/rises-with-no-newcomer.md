@@ -3,6 +3,7 @@
 **Found by** the simulator's random schedules, and a simulated deploy on overloaded hosts.
 
 **How it showed.** Nodes ended an epoch on one total and differed by one in `expected`, in 6 of 3,000 schedules. It then stayed one too high. A deploy of 148 nodes expected up to 151.
+A tester, on real agents, showed the other side of the last cause below. Four nodes of twelve crashed in the first epoch that counted four newcomers, and its final answer was `converged`, 12 of 12.
 
 **A wrong guess** was that slow news of leaves caused it. In all six schedules that were traced, the region's own nodes had raised the count to keep a place, though no node had joined.
 
