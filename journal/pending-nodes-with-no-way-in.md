@@ -12,4 +12,6 @@
 | The same fleet once ended on 95, with all 96 on the root. | The last node was only in a part that overlapped others, and its sender had stopped. | A root tries a few other ways to add up a region. | `rollcall.TestARootFindsACoverThatItsLargestPartHides` |
 | With roots that turned 2 s slower, the last answer came after 10 s in over half of all fleets. | The old root got all parts at 6 s, and made a rival total, which took seconds more to replace the fleet's. Making it sooner only left time for a rival revision. | After the last call, a node that has been shown the fleet's total over so slow a link makes none. | `TestRootsThatTurnVerySlowAtTheClose` |
 
+**Still open.** With other draws of loss, schedule 812911 failed in 7 of 60 before, and in 1 or 2 now. In the one that we traced, the hub had the whole recount at 9.8 s, and six spokes never got it. `TestEveryStarThatTurnsSlowKeepsAWholeStripe` is expected to fail.
+
 **Cost.** A stripe whose root dies is counted afresh 0.7 s later. A minority's parts may be offered to a parent that turns out not to need them.

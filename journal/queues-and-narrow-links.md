@@ -15,7 +15,7 @@
 | It waits twice the measured queueing more | 9, 19 |
 | **Its gap doubles while nobody at all answers** | 8, 11 |
 
-The last was kept. It makes a collapse rarer where the fleet has settled. With 200 nodes at 4,500, 6 of 20 fleets still fail, against 7 of the same 20 before.
+The last was kept, but not for what goes up once the node has the fleet's total, since it delayed a latecomer's failover past its target. The figures are from before that. It makes a collapse rarer where the fleet has settled. With 200 nodes at 4,500, 6 of 20 fleets still fail, against 7 of the same 20 before.
 
 **Why a slower search is no cure.** A node that hears nothing after a close may be behind a full queue, or a spoke of a star with one working link among about 100. It has received the same bytes, which are none.
 The spoke must try them all before the last call, and more than once at 10% loss. Even one pass by each of 200 nodes in those 5 s is 4,000 datagrams a second, before any reply. That does not rule out a cure which keeps the queue from filling in the first place.

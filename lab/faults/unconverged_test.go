@@ -164,6 +164,16 @@ func TestAStarThatTurnsSlowKeepsAWholeStripe(t *testing.T) {
 	playWithSeries(t, aim.Mixed(812911))
 }
 
+// It is the same schedule, with other draws of what is lost. The one that last showed it comes first.
+func TestEveryStarThatTurnsSlowKeepsAWholeStripe(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "A recount over links that have just turned slow can lack a living node", `promise 3`, untilOneFails(200, func(t *testing.T, draw uint64) {
+		s := aim.Mixed(812911)
+		s.Seed += (44 + draw) * 7919
+		playWithSeries(t, s)
+	}))
+}
+
 func TestANodeWhoseClockWasSetRightJoinsASmallRemnant(t *testing.T) {
 	t.Parallel()
 	play(t, aim.Mixed(811437))
