@@ -241,18 +241,25 @@ func TestAShortHangLetsOnlyOneProcessConfirmWrites(t *testing.T) {
 }
 
 func TestAWriteThatWaitedForAPausedProcessCountsIfNobodyHasReplacedIt(t *testing.T) {
-	each(t, map[string]bool{"its peers answer": false, "it is cut off for a moment more": true}, func(t *testing.T, cut bool) {
-		f := unfed(t, 6, 3)
+	type waking struct {
+		loss  *float64
+		cut   bool
+		limit time.Duration
+	}
+	each(t, map[string]waking{
+		"its peers answer": {new(0.0), false, 20 * ms}, "a datagram may be lost": {nil, false, 100 * ms}, "it is cut off for a moment more": {nil, true, 1100 * ms},
+	}, func(t *testing.T, c waking) {
+		f := startWith(t, inRegions(t, scenario.Options{Loss: c.loss}, 6, 3), sim.Options{Unfed: true})
 		f.until(f.Open(5) - time.Second)
 		f.Pause(firstOfName)
 		f.until(f.Open(5) + 2*time.Second)
-		woke, limit, heal := f.Now(), 100*ms, func() {} // a round trip, and a retry or two
-		if cut {
-			limit, heal = 1100*ms, cutFirst(f)
+		woke, heal := f.Now(), func() {}
+		if c.cut {
+			heal = cutFirst(f)
 		}
 		f.Resume(firstOfName)
 		f.confirm([]int{firstOfName})
-		if took := f.Now() - woke; took > limit {
+		if took := f.Now() - woke; took > c.limit {
 			t.Errorf("the write took %v", took)
 		}
 		heal()
@@ -303,11 +310,11 @@ func TestAReplacementThatJoinsLateInAFleetsFirstEpochConfirmsNothing(t *testing.
 // The node may have no timer due between the start of the hang and the close, and its replacement has given up calling it.
 func TestAHangThatEndsJustBeforeACloseIsNoticed(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(8) {
+	for seed := range uint64(40) {
 		s := inRegions(t, scenario.Options{Seed: seed}, 6, 3)
 		twin := s.AddSpare(firstOfName, 0)
 		f := startWith(t, s, sim.Options{Unfed: true, Unchecked: true})
-		f.until(f.Open(5) - 5500*ms + time.Duration(seed)*500*ms)
+		f.until(f.Open(5) - 5500*ms + time.Duration(seed%8)*500*ms)
 		back := hangFirst(f)
 		f.Start(twin, scenario.EmptyDisk)
 		f.until(f.Open(5) - 100*ms)
