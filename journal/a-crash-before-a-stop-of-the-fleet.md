@@ -7,7 +7,9 @@
 **Cause.** [A stop waited for any contact that was unaccounted for](a-stop-that-took-a-cut-for-the-end.md) until 0.6 epochs after the close. That used up most of the time in which saved readings count.
 
 **Fix.** The wait is half an epoch from the stop's start if the fleet is seen to stop: a majority says so, or three contacts have stopped for each that is missed.
-A node that leaves, or has heard one of the missed, waits as before. Saved readings count for over 4 s longer than at 78fb152, so a restart has about as much time as it had there, or more.
+A node that leaves waits as before. Saved readings count for over 4 s longer than at 78fb152, so a restart has about as much time as it had there, or more.
+
+One lost refusal had the same effect as a crash, since its sender exited without another word. It is now retried, for as long as a goodbye (`TestALostRefusalDoesNotHoldUpAStopOfTheFleet`).
 
 **What was not chosen.** To wait only if several are missed leaves the bug for two crashes. Not to wait at all loses the readings whenever a lone survivor is away for 2 s.
 

@@ -262,3 +262,20 @@ func TestARegionThatStopsInsideALongCutWaitsForTheHeal(t *testing.T) {
 	heal()
 	f.wantRequests(f.final(4, span(40, 100)), 40, 40)
 }
+
+// A node that has been refused by all exits at once, and says goodbye only in its own region. Here each of those abroad is unheard by one node for a moment.
+func TestALostRefusalDoesNotHoldUpAStopOfTheFleet(t *testing.T) {
+	each(t, map[string]time.Duration{"0.2 s": 200 * ms, "0.3 s": 300 * ms, "0.4 s": 400 * ms, "0.5 s": 500 * ms, "0.6 s": 600 * ms}, func(t *testing.T, unheard time.Duration) {
+		f := unfed(t, 20, 10)
+		f.until(f.Open(3) + time.Second)
+		f.confirm(f.all)
+		heal := f.Impair(scenario.LinkFault{From: scenario.Regions(1), To: scenario.Nodes(6), OneWay: true, Loss: 1})
+		for _, m := range f.all {
+			f.Stop(m)
+		}
+		f.until(f.Now() + unheard)
+		heal()
+		f.until(f.Now() + scenario.StopWithin)
+		f.wantExited(f.all...)
+	})
+}

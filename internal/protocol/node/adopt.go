@@ -100,7 +100,7 @@ func (n *Node) handleHandOver(from link.Sender, body []byte) error {
 	case len(encoded) == 0 && says != knocks:
 		return nil
 	case n.exit.stopping:
-		n.link.Send(from.Peer, link.KindHandOver, handOverNote(takesNothing))
+		n.refuse(from.Peer)
 		return link.ErrLimit
 	case !n.trusted():
 		return link.ErrEpoch

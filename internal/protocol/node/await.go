@@ -105,16 +105,13 @@ func (n *Node) lastReturnAt(epoch int64) time.Duration {
 	return n.epochs.Close(epoch) + n.cfg.Epoch*6/10
 }
 
-// seesFleetStop reports whether the heirs that are missed have more likely crashed: none has been heard, and either most
+// seesFleetStop reports whether the heirs that are missed have more likely crashed: either most
 // of the fleet is stopping with this node, or they are few. A restart is then to be expected, unless this node leaves.
 func (n *Node) seesFleetStop() bool {
 	stopping, stopped, missed := 1, 0, 0
 	for _, to := range n.handOver.heirs {
-		switch {
-		case to.closed:
+		if to.closed {
 			stopping++
-		case to.missed && to.heardAt != 0:
-			return false
 		}
 		switch {
 		case to.missed && !to.closed:
