@@ -21,6 +21,7 @@ That version also waited two minutes after any crash, for servers that might exi
 And after a restart it showed every group on a page with `top`, if another job had them (`TestAPageWithoutTopListsNoGroupOnOneWithIt`).
 
 A new page first kept its own epochs beside the totals that it took over, and so lost those that the old page had yet to fetch. It now takes the epochs with the totals (`TestAnEditedJobAddsTheEpochsThatItsOldPageLacks`).
+That fix took from one page only, which let a job's totals fall when it gained another job's metrics. Now the other pages give their series too, and those of a page that lags start again from 0 (`TestAJobThatGainsAnotherJobsMetricsKeepsItsOwnTotals`).
 
 **What no agent can mend.** Server A has had a series' value. A request now comes from another address, or from one that has been silent for long. In one history it is A, which has moved or sits behind a proxy,
 and a 0 makes it count the total twice. In the other it is B, which last saw the page without the series, and the value makes it miss the burst. Prometheus sends no name, cookie or validator, so the bytes are the same.

@@ -2,6 +2,7 @@ package prom
 
 import (
 	"fmt"
+	"maps"
 	"math/big"
 	"math/rand/v2"
 	"slices"
@@ -210,4 +211,24 @@ func TestAnEditedJobAddsTheEpochsThatItsOldPageLacks(t *testing.T) {
 	}
 	s.finish(slices.Repeat([]api.Answer{counting(api.Converged, nil)}, 3)...)
 	expect(t, p.scrape("10.0.0.1", fleetPage+"?metric=m"), map[string]float64{ofM: total + 3, omitted: 0})
+}
+
+func TestAJobThatGainsAnotherJobsMetricsKeepsItsOwnTotals(t *testing.T) {
+	s := labelled(24 * time.Hour)
+	counts := s.fetch
+	s.fetch = func(a api.Answer, q query.Query) (api.Answer, error) {
+		a, err := counts(a, q)
+		a.Counters["x"], a.Counters["y"] = a.Counters["m"], a.Counters["m"]
+		maps.DeleteFunc(a.Counters, func(name string, _ api.Counter) bool { return !selects(q.Metrics, name) })
+		return a, err
+	}
+	p := serve(t, s)
+	var total float64
+	for range 500 {
+		s.finish(counting(api.Converged, nil))
+		total = samples(p.scrape("10.0.0.1", fleetPage+"?metric=m"))[ofM]
+		p.scrape("10.0.0.1", fleetPage+"?metric=x,y")
+	}
+	s.finish(counting(api.Converged, nil))
+	expect(t, p.scrape("10.0.0.1", fleetPage+"?metric=m,x,y"), map[string]float64{ofM: total + 1, `peerstat_fleet_total{metric="x"}`: total + 1})
 }

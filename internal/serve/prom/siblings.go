@@ -8,9 +8,11 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"peerstat/internal/base/clock"
 )
 
-// siblingWait is how long a new page waits for the tally that it carries on from.
+// siblingWait is how long a new page waits for the tallies that it carries on from.
 const siblingWait = time.Second
 
 // scrapedBeside returns copies of the other queries that a Prometheus has scraped within some time.
@@ -25,7 +27,7 @@ func (ts *totals) scrapedBeside(f *followed, within time.Duration) (others []fol
 	return others
 }
 
-// carryOn gives a query that Prometheus has just begun to scrape the totals of one that has the same series. It has read back only an hour itself.
+// carryOn gives a query that Prometheus has just begun to scrape the totals of those that have the same series. It has read back only an hour itself.
 func (ts *totals) carryOn(ctx context.Context, f *followed) {
 	ts.mu.Lock()
 	resumed := f.resumed
@@ -34,22 +36,23 @@ func (ts *totals) carryOn(ctx context.Context, f *followed) {
 	if !resumed {
 		return
 	}
-	// Pages that share a series have the same total, so the one that shares the most will do.
-	var closest *followed
-	most := 0
-	for _, other := range ts.scrapedBeside(f, followFor) {
-		if shared := len(f.wantedOf(other.copy())); other.grouping == f.grouping && shared > most {
-			closest, most = &other, shared
-		}
-	}
-	if closest == nil {
-		return
-	}
+	others := slices.DeleteFunc(ts.scrapedBeside(f, followFor), func(other followed) bool {
+		return other.grouping != f.grouping || len(f.wantedOf(other.copy())) == 0
+	})
+	slices.SortFunc(others, func(a, b followed) int { return b.scraped.Compare(a.scraped) })
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), siblingWait)
 	defer cancel()
-	closest.catchUp(ctx)
-	f.takeOver(closest.copy(), closest.query.Limits)
-	f.catchUp(ctx)
+	// Any of them may be the job's old page. The first gives the epochs, and pages that share a series have the same total.
+	taken := map[seriesKey]bool{}
+	for i, other := range others {
+		other.catchUp(ctx)
+		sums := other.copy()
+		if i == 0 {
+			f.takeEpochs(sums)
+		}
+		f.takeSeries(sums, other.query.Limits, taken)
+		f.catchUp(ctx)
+	}
 }
 
 // wantedOf returns those of another tally's series that this one's page has too.
@@ -70,19 +73,50 @@ func (t *tally) copy() savedSums {
 	return sums
 }
 
-// takeOver goes on from another tally's epochs, with its series. Their debuts are for keepUp.
-// If that one lacks an epoch, it will be added again, so the sums that have it already must go.
-func (t *tally) takeOver(other savedSums, limits []float64) {
+// takeEpochs goes on from another tally's epochs. If that one lacks an epoch, it will be added again, so the sums that have it already must go.
+func (t *tally) takeEpochs(other savedSums) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.frozen || t.series == nil {
+	if t.frozen {
 		return
 	}
 	if !other.added.HasAll(t.added) {
 		t.forget(func(series) bool { return true })
 	}
-	t.added, t.extent = other.added, other.extent
-	for _, theirs := range t.wantedOf(other) {
+	t.added, t.extent = clock.EpochSet{}, other.extent
+	t.added.AddAll(other.added)
+}
+
+// agreesWith reports whether another tally has added the same recent epochs. The caller holds the mutex.
+func (t *tally) agreesWith(other savedSums) bool {
+	const recent = 60
+	last := max(t.added.Last(), other.added.Last())
+	for epoch := last - recent; epoch <= last; epoch++ {
+		if t.added.Has(epoch) != other.added.Has(epoch) {
+			return false
+		}
+	}
+	return true
+}
+
+// takeSeries takes those of another tally that are not yet taken. Their debuts are for keepUp.
+// If they are of other epochs they start again from nothing, which Prometheus takes for the reset that it is.
+func (t *tally) takeSeries(other savedSums, limits []float64, taken map[seriesKey]bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.frozen || t.series == nil {
+		return
+	}
+	wanted := slices.DeleteFunc(t.wantedOf(other), func(s series) bool { return taken[s.seriesKey] })
+	if !t.agreesWith(other) {
+		t.forget(func(s series) bool {
+			_, shared := other.series[s.seriesKey]
+			return shared && !taken[s.seriesKey]
+		})
+		return
+	}
+	for _, theirs := range wanted {
+		taken[theirs.seriesKey] = true
 		own, has := t.series[theirs.seriesKey]
 		if !has {
 			own = series{seriesKey: theirs.seriesKey, last: theirs.last, values: make([]float64, len(theirs.values))}
