@@ -16,6 +16,7 @@ With 30 ms of jitter the simulator failed in 14 of 80 fleets.
 | Twice the scatter too, in setting a peer's usual round trip | 0 |
 
 **What failed.** The last row took a queue that empties abruptly for a slow link, and sent repairs into it at the full rate. `link.TestAQueueHoldsRepairsBackAndASlowLinkDoesNot` caught that.
+On starved hosts the wider margin lost a second epoch on some seeds, so a node whose own timers are late keeps the 15 ms.
 
 **Cost.** A queue whose length changes by under 4% passes for a slow link.
 

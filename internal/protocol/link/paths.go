@@ -90,7 +90,7 @@ func (e *Endpoint) timed(h header, roundTrip time.Duration) {
 		// A queue's length keeps changing, and a slow link's delay does not.
 		if e.now.Mono < known.lastAt+steadyGap {
 			path.last, path.lastAt, path.steady = known.last, known.lastAt, known.steady
-		} else if sample > farthest && sample < longestRoundTrip && alike(sample, known.last, jitter) {
+		} else if sample > farthest && sample < longestRoundTrip && e.delay.alike(sample, known.last, jitter, e.now.Mono) {
 			path.steady = known.steady + 1
 		}
 		if path.steady >= steadyTimes {
