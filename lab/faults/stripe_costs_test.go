@@ -54,11 +54,12 @@ func TestStripesLeaveANodeWithItsHeadline(t *testing.T) {
 
 // The headline has two parents and a stripe one, so a lost datagram holds up only the stripe.
 func TestStripesLeaveANodeWithItsHeadlineThoughDatagramsAreLost(t *testing.T) {
-	t.Parallel()
-	known.Bug(t, "A crash just after a close can lose only labelled readings", `read summaries of \[60 \d+.*not 60 nodes`, untilOneFails(200, func(t *testing.T, seed uint64) {
-		l := startStriped(t, 1<<20, scenario.Options{Seed: seed}, 30, 20, 10)
-		l.wantRead(struck+1, every(10, l.crashAfterTheClose(struck+1, false)), l.all)
-	}))
+	each(t, striped, func(t *testing.T, stripeBytes int) {
+		known.Bug(t, "A crash just after a close can lose only labelled readings", `read summaries of \[60 \d+.*not 60 nodes`, untilOneFails(200, func(t *testing.T, seed uint64) {
+			l := startStriped(t, stripeBytes, scenario.Options{Seed: seed}, 30, 20, 10)
+			l.wantRead(struck+1, every(10, l.crashAfterTheClose(struck+1, false)), l.all)
+		}))
+	})
 }
 
 func TestStripesLeaveAStrainedNodeWithItsHeadline(t *testing.T) {
