@@ -23,5 +23,5 @@ It now asks only when a write, a close or a stop needs the answer, and not while
 
 **Limit.** A process that wakes inside a cut gets the same silence whether or not it has been replaced, and confirms writes after a second, as any node that is cut off does.
 
-**Still open.** The second check showed that sparing starved hosts lets the loss back in: after a stall of 1.5 s and then a hang of 7 s, both processes confirmed writes in 5 of 8 fleets.
+**Still open.** Sparing starved hosts lets the loss back in: after a stall of 1.5 s and then a hang of 7 s, both processes confirmed writes in 5 of 8 fleets.
 `TestAHangSoonAfterAStallTakesNoEpochFromItsReplacement` is expected to fail. Left to try: spare only a host that has stalled several times.

@@ -34,4 +34,4 @@ To count the headline afresh without it throws confirmed readings away, and a cr
 **Cost.** No format changes. A node of an earlier release sends its stripes 0.3 s after its peers, so during an upgrade stripes may be revised more often.
 
 **Tests.** `TestStripesLeaveANodeWithItsHeadline` in `lab/faults`. It has no loss: at 0.5% a lost datagram held a stripe on a node that then crashed in 3 of 90 fleets. That twin, and the one for strained nodes, are expected to fail.
-The second check found that loss is not the only cause: with none, the case of many stripes still fails on 8 of 30 other seeds. The twin has both cases.
+Loss is not the only cause: with none, the case of many stripes still fails on 8 of 30 other seeds. The twin has both cases.
