@@ -96,7 +96,7 @@ rightly said `not converged`, but labelled that with the last epoch closed by it
 
 ### Changes after a failure
 
-| Change | Why | Second check |
+| Change | Why | Verdict |
 | --- | --- | --- |
 | A kill new to the short plan moved from 19.5 to 19.9, before it was committed | It struck at epoch 17's deadline, before the node could be asked for that final, and the rule for 30% loss blamed the node. No rule changed. | Sound. At 19.5 the false alarm recurs: the kill comes 0.2 s before the audit asks for the final. At 19.9 the node is still owed that answer, and the kill still falls in the 30% loss. The flaw in the rule remains, so any kill just after a deadline can raise a false alarm. |
 | `counted` need not be true in a receipt given while the clock is wrong, and must be false if the plan made it wrong | 100 false alarms at bcd47c8. A clock 30 s off names an epoch three away, in which the node is connected by true time. The rule then demanded `counted` of a node that rightly sat out. The same record passes the new rule, and faults planted both ways are found. | Sound. It drops only a demand that contradicted the manual, and adds the opposite one, which nothing had tested. The two reports of bcd47c8 test the same 266,101 receipts and differ only in those 100. Both planted faults are found. |
