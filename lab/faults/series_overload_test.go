@@ -4,11 +4,13 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"peerstat/internal/base/clock"
 	"peerstat/internal/protocol/node"
+	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
 )
 
@@ -79,4 +81,22 @@ func (f *fleet) readThePast(open int64) {
 			f.With(m, func(n *node.Node, now clock.Time) { n.Read(now, ask, func(node.Result, error) {}) })
 		}
 	}
+}
+
+func TestADeployOnSaturatedHostsLosesNoReading(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "A fast deploy on saturated hosts loses readings", `had confirmed is not in the answer`, untilOneFails(8, func(t *testing.T, seed uint64) {
+		o := scenario.Options{Seed: seed, Day: scenario.Lossy, Epochs: 6, CPU: scenario.CPU{Cost: 3 * ms, Spike: 1, PerCore: 15, Batch: true}}
+		o.CounterSeries = scenario.UsualSeries
+		s := inRegions(t, o, 20, 12, 8, 6, 4, 4, 2, 2, 2)
+		s.Thorough = true
+		deployAndScaleIn(s, s.Calendar().Open(4), 20, 4*scenario.StopWithin)
+		f := start(t, s)
+		f.until(f.Deadline(8) + time.Second)
+		for _, v := range f.Check().Violations {
+			if strings.Contains(fmt.Sprint(v), "had confirmed") {
+				t.Error(v)
+			}
+		}
+	}))
 }
