@@ -186,6 +186,7 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | [a-clock-that-was-set-right](a-clock-that-was-set-right.md) | A node sat out after its clock was set right. |
 | [figures-over-slow-links](figures-over-slow-links.md), [figures-along-a-slow-chain](figures-along-a-slow-chain.md), [a-path-that-is-a-circle](a-path-that-is-a-circle.md) | Labelled metrics did not reach their readers. |
 | [a-deploy-on-saturated-hosts](a-deploy-on-saturated-hosts.md) | A fast deploy with no CPU to spare loses readings. It is open. |
+| [a-spike-that-outlasted-its-span](a-spike-that-outlasted-its-span.md) | The simulator starved a core long after the spike had ended. |
 | [readers-that-never-caught-up](readers-that-never-caught-up.md) | Readers had no labelled metrics for epochs after an overload. |
 | [first-series-reshaped-the-tree](first-series-reshaped-the-tree.md) | The first epoch with series had a short headline. |
 | [holders-along-a-chain](holders-along-a-chain.md), [records-along-a-chain](records-along-a-chain.md), [regions-past-the-headlines-limit](regions-past-the-headlines-limit.md) | Reads by region failed. |

@@ -31,9 +31,15 @@ func TestBenchPrintsItsOwnCommandFirstAndTheFiguresLast(t *testing.T) {
 }
 
 func TestStarvedDayNamesTheShortEpochsAndExcusesThem(t *testing.T) {
-	// For ten seconds the whole fleet handles two events, so no engine can make that epoch whole.
-	code, out, errs := execute("bench --day starved --nodes 12 --per-core 12 --cost 5ms --spike 1000 --series-per-node 1 --seed 1")
-	if code != 0 || !regexp.MustCompile(`whole: [567] of 8 epochs, in \S+ datagrams a node; not whole:( [345])+\n`).MatchString(out) {
+	// For ten seconds the whole fleet handles two events.
+	const starved = "bench --day starved --nodes 12 --per-core 12 --cost 5ms --spike 1000 --series-per-node 1 --seed 1"
+	code, out, errs := execute(starved)
+	if code != 0 || !regexp.MustCompile(`whole: [5-8] of 8 epochs, in \S+ datagrams a node(; not whole:( [345])+)?\n`).MatchString(out) {
+		t.Fatalf("exit %d:\n%s%s", code, out, errs)
+	}
+	// An epoch of 5 s closes and is final within those, so no engine can make it whole.
+	code, out, errs = execute(starved + " --epoch 5s --epochs 14")
+	if code != 0 || !regexp.MustCompile(`whole: 1[0-3] of 14 epochs, in \S+ datagrams a node; not whole:( 8)? 9( 10)?( 11)?\n`).MatchString(out) {
 		t.Fatalf("exit %d:\n%s%s", code, out, errs)
 	}
 	command, _, _ := strings.Cut(strings.TrimPrefix(out, "peerstat-lab "), "\n")
