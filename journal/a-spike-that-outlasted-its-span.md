@@ -11,4 +11,4 @@ Epoch 4 can then be whole, since a fleet with no total makes them until just bef
 
 **Test.** `TestWorkThatOutlastsTheSpikeEndsAtTheUsualPace` in `lab/scenario`.
 
-**Cost.** The old fault magnified every datagram that was sent in the spike. That is how this test caught the first form of [the asking after a pause](a-woken-process-asks-first.md), which would now fail only 2 of its 30 seeds. The starved day at its usual size showed that one too.
+**Cost.** The old fault magnified every datagram that was sent in the spike. That is how this test caught the first form of [the asking after a pause](a-woken-process-asks-first.md). The first command now shows that bug on 2 of 30 seeds at 9d7a73b, and on none just before its fix. The second check found that the run with 5 s epochs shows it there on all 30.
