@@ -78,8 +78,8 @@ func (s *search) prepare() {
 	const doubt = 50 * time.Millisecond
 	s.suspects = newSet(len(s.marks))
 	for i, p := range s.rec.Processes {
-		// A process that stops cleanly has handed the epoch over.
-		if handsOver := p.Quitting != 0 && p.Quitting > s.open-doubt; p.Started >= s.open+doubt || p.Ended <= s.close-doubt && !handsOver {
+		// A process that stops cleanly hands over the epoch in which it acts on the signal. A slow disk can put that off.
+		if handsOver := p.Quitting != 0 && p.Ended > s.open-doubt; p.Started >= s.open+doubt || p.Ended <= s.close-doubt && !handsOver {
 			continue
 		}
 		s.candidates = append(s.candidates, i)

@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -85,7 +86,8 @@ func TestOnRealProcesses(t *testing.T) {
 	}
 
 	f.Kill(dead)
-	fleettest.Check(t, f, f.Epoch())
+	killedIn := f.Epoch()
+	fleettest.Check(t, f, killedIn)
 	run := func(args ...string) string {
 		line := fleettest.Command(t, append(args, "--http", urlOf(t, f, 0))...)
 		out, err := exec.CommandContext(t.Context(), line[0], line[1:]...).CombinedOutput()
@@ -98,7 +100,9 @@ func TestOnRealProcesses(t *testing.T) {
 	if out := run("missing"); !regexp.MustCompile(row).MatchString(out) || strings.Count(out, " ago)") != 1 {
 		t.Errorf("peerstat missing says:\n%s", out)
 	}
-	if out := run("answer", "--by", "region"); !strings.Contains(out, s.Regions[s.Nodes[1].Region]) || !strings.Contains(out, s.Regions[s.Nodes[2].Region]) {
+	// A newer answer may still be revised, and so be partial.
+	final := strconv.FormatInt(f.Base()+killedIn, 10)
+	if out := run("answer", "--by", "region", "--epoch", final); !strings.Contains(out, s.Regions[s.Nodes[1].Region]) || !strings.Contains(out, s.Regions[s.Nodes[2].Region]) {
 		t.Errorf("peerstat answer --by region says:\n%s", out)
 	}
 }

@@ -30,14 +30,15 @@ func (k Totals) State() []byte {
 	defer ts.scrapers.mu.Unlock()
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
+	if ts.scrapers.notes != nil {
+		close(ts.scrapers.notes)
+		ts.scrapers.notes = nil
+	}
 	if len(ts.followed) == 0 {
 		return nil
 	}
 	b := binary.AppendVarint([]byte{stateFormat}, int64(ts.epoch))
-	if ts.scrapers.notes != nil {
-		close(ts.scrapers.notes)
-	}
-	ts.scrapers.frozen, ts.scrapers.notes = true, nil
+	ts.scrapers.frozen = true
 	received := ts.scrapers.received
 	b = ts.headline.freeze(b, received)
 	b = wire.AppendInt(b, len(ts.followed))

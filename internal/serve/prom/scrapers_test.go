@@ -99,6 +99,23 @@ func TestAfterACrashTheSlowerPrometheusGetsItsZeroToo(t *testing.T) {
 	})
 }
 
+// A stop waits for the end of the notes before it hands over any reading.
+func TestTheNotesEndWithTheStateThoughNobodyScraped(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, s, _ := scrapedBeforeABurst(t)
+		_, totals := resume(t, s, nil, time.Now())
+		notes := totals.Notes()
+		if state := totals.State(); state != nil {
+			t.Fatalf("it has a state of %d bytes", len(state))
+		}
+		select {
+		case <-notes:
+		default:
+			t.Error("the notes have not ended")
+		}
+	})
+}
+
 func TestEveryPrometheusGetsAFirstZero(t *testing.T) {
 	const symptom = "the first sample is 5000"
 	first := func(t *testing.T, p pages, from string) {
