@@ -88,5 +88,5 @@ func (sv *Service) serveInherit(q request) {
 	// It is asked afresh, since what it offered before may have been passed over.
 	f.sources = slices.DeleteFunc(f.sources, func(s *source) bool { return s.Peer == q.from.Peer })
 	f.ask(&source{Peer: q.from.Peer, counts: true, stopping: true}, patient)
-	f.await(&waiter{Span: Ever, giver: q.from.Peer, done: func() { q.answer(nil) }})
+	f.await(&waiter{Span: Ever, giver: q.from.Peer, done: func() { q.answer(nil) }}, sv.Now.Mono+refillFor)
 }

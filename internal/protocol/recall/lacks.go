@@ -180,6 +180,11 @@ func (f *refill) hasHeard(enough func(nodes, of int) bool) bool {
 	return f.wide && f.listing == 0 && replied && enough(max(came+1, f.reach), running)
 }
 
+// ripeAt returns the wall time by which peers whose clocks or timers are a little behind have archived an epoch too.
+func (sv *Service) ripeAt(epoch int64) time.Duration {
+	return sv.Epochs.Deadline(epoch) + min(patience, sv.Epochs.Length/2)
+}
+
 // end notes which epochs the refill has settled, and when to try again for the others.
 func (f *refill) end() {
 	sv, h := f.service, &f.service.history
@@ -189,8 +194,7 @@ func (f *refill) end() {
 	}
 	for epoch := f.First; epoch <= f.Last; epoch++ {
 		_, has := sv.Archive.Get(epoch)
-		// Peers whose clocks or timers are a little behind have not archived the epoch that has just ended.
-		ripe := sv.Epochs.Deadline(epoch)+min(patience, sv.Epochs.Length/2) < f.began
+		ripe := sv.ripeAt(epoch) < f.began
 		if sv.isOwed(epoch) && (has && f.answered >= enoughSources || heardAll && ripe && f.offered[epoch].coarse() == 0) {
 			h.settled.Add(epoch, epoch)
 		}
