@@ -60,7 +60,10 @@ func (a *Agent) Inherit(feeder string) []byte {
 	statErr := errors.Join(unix.Stat(dir, &folder), unix.Stat(filepath.Join(dir, store.FileName), &file))
 	hasStamp := unix.Stat(filepath.Join(dir, stampName), &stamp) == nil
 	state, loadErr := store.Load(dir, a.owner(), func([]byte) error { return nil })
-	if errors.Join(statErr, loadErr, os.RemoveAll(dir)) != nil {
+	removeErr := os.Remove(filepath.Join(dir, store.FileName))
+	// The folder may have others' files too, and then stays.
+	_, _ = unix.Unlink(filepath.Join(dir, stampName)), unix.Rmdir(dir)
+	if errors.Join(statErr, loadErr, removeErr) != nil {
 		return nil
 	}
 	r := wire.NewReader(state)

@@ -32,3 +32,24 @@ func TestABequestIsTakenHoweverLateTheDiskFinishedItButNoCopyIs(t *testing.T) {
 		}
 	}
 }
+
+func TestTakingABequestDeletesNothingElse(t *testing.T) {
+	dir := t.TempDir()
+	a := prepare(t, Config{Name: "a", Bind: "127.0.0.1:0", DataDir: dir})
+	testtool.Must(t, os.MkdirAll(filepath.Join(dir, "folder", "wal"), 0o700))
+	others := []string{filepath.Join(dir, "folder", "wal", "0001"), filepath.Join(dir, "program")}
+	for _, path := range others {
+		testtool.Must(t, os.WriteFile(path, []byte("kept"), 0o600))
+	}
+	testtool.Must(t, store.Leave(filepath.Join(dir, "folder"), a.owner(), []byte("totals")))
+	a.Inherit("folder")
+	a.Inherit("program")
+	for _, path := range others {
+		if text, err := os.ReadFile(path); string(text) != "kept" {
+			t.Errorf("%s has %q: %v", path, text, err)
+		}
+	}
+	if _, err := os.Stat(filepath.Join(dir, "folder", store.FileName)); err == nil {
+		t.Error("the bequest could be taken twice")
+	}
+}

@@ -171,10 +171,10 @@ func displaysAddon(*pflag.FlagSet) starter {
 		notes := totals.Notes()
 		h.Feeders.Go(func() { h.Heirs.KeepNotes(ctx, "prometheus-scrapers", notes) })
 		totals.Recall(h.Heirs.LastNote("prometheus-scrapers"))
-		totals.Resume(h.Heirs.Inherit("prometheus"), h.Heirs.LastSaved())
+		totals.Resume(h.Heirs.Inherit("prometheus-totals"), h.Heirs.LastSaved())
 		h.Feeders.Go(func() {
 			<-ctx.Done()
-			h.Heirs.Bequeath("prometheus", totals.State())
+			h.Heirs.Bequeath("prometheus-totals", totals.State())
 		})
 		dashboard.Register(h.Mux)
 		return nil
