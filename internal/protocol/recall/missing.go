@@ -26,7 +26,12 @@ const (
 
 // missingQueries is the node's queries for missing nodes, and its part in those of others.
 type missingQueries struct {
+	// waiters wait for the query under way, which is for the total with the digest asked.
 	waiters []func(Missing)
+	asked   uint64
+	// later have come with another total, of which next is the last. They wait for a query of their own.
+	later []func(Missing)
+	next  *total.Total
 	// result is for the total with this digest, and good until freshUntil.
 	result     Missing
 	digest     uint64
@@ -47,27 +52,34 @@ func (sv *Service) Missing(t *total.Total, done func(Missing)) {
 	switch {
 	case c.digest == t.Digest && sv.Now.Mono < c.freshUntil:
 		done(c.result)
-	case len(c.waiters) >= maxWaiters:
+	case len(c.waiters)+len(c.later) >= maxWaiters:
 		done(Missing{Truncated: true})
-	default:
+	case len(c.waiters) > 0 && c.asked == t.Digest:
 		c.waiters = append(c.waiters, done)
-		if len(c.waiters) == 1 {
-			sv.findMissing(t)
-		}
+	default:
+		c.later, c.next = append(c.later, done), t
+		sv.findMissing()
 	}
 }
 
-func (sv *Service) findMissing(t *total.Total) {
+// findMissing begins the next query, if there is one and none is under way.
+func (sv *Service) findMissing() {
+	c, t := &sv.missing, sv.missing.next
+	if t == nil || len(c.waiters) > 0 {
+		return
+	}
+	c.waiters, c.asked, c.later, c.next = c.later, t.Digest, nil, nil
 	var result Missing
 	all := newGroup(func() {
 		slices.SortFunc(result.Nodes, func(a, b Absentee) int {
 			return cmp.Or(strings.Compare(a.Region, b.Region), strings.Compare(a.Name, b.Name))
 		})
-		c, waiters := &sv.missing, sv.missing.waiters
+		waiters := c.waiters
 		c.waiters, c.result, c.digest, c.freshUntil = nil, result, t.Digest, sv.Now.Mono+min(tendEvery, sv.Epochs.Length)
 		for _, done := range waiters {
 			done(result)
 		}
+		sv.findMissing()
 	})
 	departures := map[string]int{}
 	for _, d := range sv.Ledger.Departures() {

@@ -13,6 +13,7 @@ import (
 	"peerstat/internal/base/ident"
 	"peerstat/internal/figures/total"
 	"peerstat/internal/protocol/lot"
+	"peerstat/internal/protocol/node"
 	"peerstat/internal/protocol/recall"
 	"peerstat/lab/scenario"
 )
@@ -81,6 +82,23 @@ func TestMissingSaysWhoAndWhy(t *testing.T) {
 }
 
 // No total is whole here, so only the rolls can tell when a node was last up.
+func TestMissingGivesNoCallerTheListOfAnOlderAnswer(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, scenario.Options{Seed: 8, Nodes: 12})
+	w.afterClose(3, 2*time.Second)
+	w.Kill(5)
+	w.afterClose(5, 2*time.Second)
+	w.Kill(7)
+	w.afterClose(6, -100*time.Millisecond)
+	answered := false
+	w.With(0, func(n *node.Node, now clock.Time) { n.Missing(now, func(recall.Missing) { answered = true }) })
+	w.await("the next answer", func() bool { return w.Answer(0, 6).Total != nil })
+	if answered {
+		t.Fatal("the first query is over")
+	}
+	w.needMissing(0, all(recall.Silent, 5, 7))
+}
+
 func TestMissingDatesANodeOfARegionThatIsShort(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, scenario.Options{Seed: 24, Nodes: 200, Layout: scenario.World})
