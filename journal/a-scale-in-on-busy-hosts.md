@@ -14,8 +14,7 @@ That was 4 fleets of 150 before, and none after. Last, a stopping root left the 
 
 **What failed.** Saying goodbye to every contact left 10 of 60, against 5 without: the datagrams cost more than they saved.
 
-**What is left.** In 3 fleets of 150 the answer or its stripe still lacks some nodes. Each candidate that has gone, and whose goodbye went to others, costs 3 s of silence, and two or three in a row outlast the freeze.
-Shorter waits or more probes are what made an earlier engine collapse under overload.
+**What was left.** In 3 fleets of 150 the answer or its stripe still lacked some nodes, until [their causes were traced](a-scale-in-and-its-lost-goodbyes.md).
 
 **Tried later, and not kept.** Four failing fleets were traced. Strained nodes probed candidates that had gone two at a time, offered to a parent whose goodbye was lost, or ended with two roots.
 With one more probe for each goodbye, an early notice to a stopping node's children, and a fresh probe before a change of parent, 1 fleet of 250 was short. When three quarters stopped, 25 of 40 still were.

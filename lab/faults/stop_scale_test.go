@@ -15,13 +15,18 @@ const busyEpoch = 4
 
 // scaledInOnBusyHosts returns a fleet whose busy epoch is final, and the machines that stayed. If stop is set, about half have not.
 func scaledInOnBusyHosts(t *testing.T, o scenario.Options, stop bool) (f *tenanted, stay []int) {
+	return scaledInTo(t, o, stop, 2)
+}
+
+// scaledInTo keeps about one in so many of the nodes of the three largest regions.
+func scaledInTo(t *testing.T, o scenario.Options, stop bool, oneIn int) (f *tenanted, stay []int) {
 	o.CPU = scenario.CPU{Cost: 20 * time.Microsecond, Spike: 8, PerCore: 100, Batch: true}
 	f = startTenanted(t, o, 2000, 40, 40, 28, 16, 8, 4)
 	f.fed = busyEpoch - 1
 	f.after(2, 0)
 	var gone []int
 	for m := range 84 {
-		if f.random.IntN(2) == 0 && stop {
+		if f.random.IntN(oneIn) < oneIn-1 && stop {
 			gone = append(gone, m)
 		}
 	}
@@ -81,17 +86,18 @@ func TestAScaleInOnBusyHostsLetsTheRootFinish(t *testing.T) {
 	}
 }
 
-// One fleet in fifty shows this, and any change to the protocol changes which. Those that last did come first.
+// In these fleets the best nodes of a stripe had all stopped, a goodbye was lost, or a stripe had two roots.
+func TestAScaleInOnBusyHostsFindsNewParentsInTime(t *testing.T) {
+	each(t, map[string]uint64{"324": 324, "219": 219, "223": 223, "321": 321}, keepsBusyEpoch)
+}
+
+// A scale-in by half shows this too, but so seldom that any change to the protocol could hide it.
 func TestEveryScaleInOnBusyHostsKeepsTheClosedEpoch(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "A large scale-in on overloaded hosts can leave nodes out of that epoch", "confirmed hits|want converged|another answer", func(t *testing.T) {
-		for _, seed := range []uint64{324, 211, 247, 283} {
-			if !t.Failed() {
-				keepsBusyEpoch(t, seed)
-			}
-		}
-		untilOneFails(200, keepsBusyEpoch)(t)
-	})
+	known.Bug(t, "A large scale-in on overloaded hosts can leave nodes out of that epoch", "confirmed hits|want converged|another answer", untilOneFails(100, func(t *testing.T, seed uint64) {
+		f, stay := scaledInTo(t, scenario.Options{Day: scenario.Lossy, Seed: seed}, true, 6)
+		f.wantBusyEpochWhole(stay)
+	}))
 }
 
 // Most of those that stop have never heard of the one that stays.

@@ -88,6 +88,7 @@ func (n *Node) handleHandOver(from link.Sender, body []byte) error {
 		return r.Err()
 	}
 	n.handOver.closedBy(from)
+	n.takeNotice(from)
 	if len(encoded) == 0 && says == refers && n.exit.stopping {
 		if stayer := link.ReadPeer(r); r.Err() == nil && stayer.ID != n.self.ID {
 			n.handOver.referredTo(stayer, n.now.Mono)

@@ -18,6 +18,7 @@ func (r *round) seekParent() {
 	if !r.ladder.isTop() {
 		return
 	}
+	r.hintHeadlinePeers(headline)
 	if headline.hasMajority && !r.polling.retested {
 		r.polling.retested = true
 		for _, c := range r.ladder.passed[:min(len(r.ladder.passed), retested)] {
@@ -31,6 +32,19 @@ func (r *round) seekParent() {
 	if !slices.Contains(r.tree.hints, r.total.holder) {
 		r.tree.hint(r.total.holder)
 		r.alarm.next = r.now()
+	}
+}
+
+// hintHeadlinePeers makes candidates of the better nodes that the headline has heard, when all that the contacts named have stopped.
+func (r *round) hintHeadlinePeers(headline *round) {
+	if !r.tree.isShaken() || len(r.ladder.passed) == 0 {
+		return
+	}
+	for _, t := range headline.ties {
+		if t.heard.any() && !t.hinted && r.tree.health(t.peer) != silent && !r.ladder.isWorse(t.peer) {
+			t.hinted, r.alarm.next = true, r.now()
+			r.tree.hint(t.Peer)
+		}
 	}
 }
 

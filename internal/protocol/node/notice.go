@@ -1,0 +1,68 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"peerstat/internal/base/clock"
+	"peerstat/internal/protocol/engine"
+	"peerstat/internal/protocol/link"
+)
+
+// On busy hosts a goodbye has time for a try or two, and a child that misses it waits for its parent until the epoch is lost.
+// So there a node tells its children as soon as it begins to stop, and each takes the goodbye as said once that is due.
+
+// maxNotices bounds the peers whose goodbye a node waits for.
+const maxNotices = 64
+
+// notice is a peer's word that it is stopping. It will have left the engine by goneAt.
+type notice struct {
+	from   link.Sender
+	goneAt time.Duration
+}
+
+// repliesQueue reports whether hosts are so busy that a silent peer is more likely slow than gone.
+func (n *Node) repliesQueue() bool { return n.link.Queueing() > adopterPatience/3 }
+
+// giveNotice tells each peer that sends its parts to this node, once.
+func (n *Node) giveNotice(r engine.Retirer) {
+	x := &n.exit
+	if !n.repliesQueue() {
+		return
+	}
+	for _, p := range r.Dependants() {
+		if !slices.Contains(x.noticed, p) {
+			x.noticed = append(x.noticed, p)
+			n.link.Deliver(p, link.KindHandOver, handOverNote(takesNothing), link.Steady, x.limit())
+		}
+	}
+}
+
+// takeNotice takes any message that only a stopping process sends.
+func (n *Node) takeNotice(from link.Sender) {
+	known := slices.ContainsFunc(n.notices, func(o notice) bool { return o.from.Peer == from.Peer })
+	if !known && len(n.notices) < maxNotices {
+		n.notices = append(n.notices, notice{from, n.now.MonoAt(min(from.Sent, n.now.Wall)) + handOverFor + longestTries})
+	}
+}
+
+// dropNotice forgets the notice of a process whose successor is heard.
+func (n *Node) dropNotice(heard link.Sender) {
+	n.notices = slices.DeleteFunc(n.notices, func(o notice) bool { return o.from.Peer == heard.Peer && o.from.Boot != heard.Boot })
+}
+
+// stepNotices tells the engine of the peers that have gone by now, and returns when it next will.
+func (n *Node) stepNotices() time.Duration {
+	next := clock.Never
+	n.notices = slices.DeleteFunc(n.notices, func(o notice) bool {
+		if n.now.Mono < o.goneAt {
+			next = min(next, o.goneAt)
+			return false
+		}
+		if r, ok := n.engine.(engine.Retirer); ok {
+			r.Retired(o.from)
+		}
+		return true
+	})
+	return next
+}

@@ -1,0 +1,23 @@
+# A scale-in and its lost goodbyes
+
+**Found by** the simulator, in the fleets that [the first fixes](a-scale-in-on-busy-hosts.md) left failing.
+
+**How it showed.** About half of 96 nodes on saturated hosts stopped just after a close. In 3 fleets of 150 the answer or its stripe lacked up to 23 nodes.
+
+| Fleet | Cause | Fix |
+| --- | --- | --- |
+| 324 | A stripe's five best nodes had all gone. A strained node tried two at a time, at 3 s a pair. | It probes one more for each goodbye of the last epoch, up to ten. A goodbye is no sign of overload, as silence is. |
+| 324 again | The one goodbye that mattered was lost, and a region's head offered to its dead parent for 6 s. | On busy hosts a node tells its children as soon as it begins to stop. They take the goodbye as said when it is due. |
+| 219 | Every contact in a stripe's best region had gone, so it had two roots. | A root that has lost candidates tries the better nodes that its headline has heard. |
+| 223 | At the next epoch's lot, a node left a parent that worked for one that had answered long before, and had gone. | After goodbyes, under strain, candidates are probed again first. |
+| 321 | The next root deferred to a bridge that led to the root that had stopped, and under strain offered it nothing. | It does the root's work. |
+
+**What failed.** To keep parents through the next lot took the failures from 4 of 150 to 13 of 250.
+Children at first guessed the goodbye's time from their own queueing delay. They then left a root that was still at work, and the total forked, so the notice now runs for the longest that a root serves.
+
+**What is left.** 1 fleet of 250 is short, and 25 of 40 if three quarters stop. Two causes were seen before the last fix and have no mend of their own: a headline whose rolls go with its makers, which a strained root does not count afresh, and a stripe whose two roots never meet.
+Both need the search or the recount that strain turns off.
+
+**Tests.** `TestAScaleInOnBusyHostsFindsNewParentsInTime`. `TestEveryScaleInOnBusyHostsKeepsTheClosedEpoch` is expected to fail, now with three quarters stopping, since half shows it too seldom.
+
+**Cost.** On busy hosts a stop sends one small message to each child, and an orphan up to eight more probes.
