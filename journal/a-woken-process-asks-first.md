@@ -15,13 +15,10 @@ Writes wait and are not refused, since nearly every pause has no replacement, an
 Only a call that replies to the question ends the wait, since any other may have lain in the socket since before the clone's first write.
 
 **What failed.** At first it asked at every waking, on starved hosts too, and a waiting write ran the node every 2 ms. Together they broke "overload passes": twelve nodes on one core that was swamped for 10 s had half as many whole epochs.
-It now asks only when a write, a close or a stop needs the answer, and not while its timers have been late twice in 10 s. So a hang of under 10 s on a host that is starved already is not covered.
+It now asks only when a write, a close or a stop needs the answer. [A starved host](a-hang-on-a-starved-host.md) asks only after its longer pauses.
 
 **Tests.** `TestInputThatWaitedForAHungProcessTakesNoEpochFromItsReplacement`, `TestAHungProcessThatWakesAtTheCloseLeavesThatEpochToItsReplacement`, `TestAShortHangLetsOnlyOneProcessConfirmWrites` and `TestAWriteThatWaitedForAPausedProcessCountsIfNobodyHasReplacedIt`.
 
 **Cost.** Three small exchanges after a pause. The first write to an epoch then waits a round trip, or a second if a neighbour is down. A clone's call has two more bytes.
 
 **Limit.** A process that wakes inside a cut gets the same silence whether or not it has been replaced, and confirms writes after a second, as any node that is cut off does.
-
-**Still open.** Sparing starved hosts lets the loss back in: after a stall of 1.5 s and then a hang of 7 s, both processes confirmed writes in 5 of 8 fleets.
-`TestAHangSoonAfterAStallTakesNoEpochFromItsReplacement` is expected to fail. Left to try: spare only a host that has stalled several times.

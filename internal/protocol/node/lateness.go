@@ -29,6 +29,8 @@ type lateness struct {
 	stalled bool
 	// woken is set from the end of a pause in which the process may have been replaced, until it asks whether it was.
 	woken bool
+	// unseen is the longest that the process may not have run, since its lateness was last noted.
+	unseen time.Duration
 	// pause is how long the process did not run, the last time that this was across a close.
 	pause time.Duration
 	// missed is the last epoch that such a pause kept the node out of.
@@ -44,8 +46,9 @@ func (n *Node) noteLateness() {
 	n.notePulse(now)
 	if l.woken {
 		l.woken = false
-		n.beginVigil()
+		n.beginVigil(l.unseen)
 	}
+	l.unseen = 0
 	l.notedAt, n.recall.Starved = now, n.starved()
 }
 
@@ -62,7 +65,8 @@ func (n *Node) Awake(now clock.Time) {
 // notePulse looks for a stall, which may have begun at any moment since the last run.
 func (n *Node) notePulse(now time.Duration) {
 	l := &n.standing.lateness
-	if now-max(l.ranAt, l.awakeAt) > stallAfter {
+	l.unseen = max(l.unseen, now-max(l.ranAt, l.awakeAt))
+	if l.unseen > stallAfter {
 		l.wokeAt, l.stalled = now, true
 	}
 	if now-l.ranAt >= pulse+lateBy {

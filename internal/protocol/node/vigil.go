@@ -8,6 +8,9 @@ import (
 	"peerstat/internal/protocol/link"
 )
 
+// longestListen is the longest that a new process waits for a namesake, and so the longest pause that can do no harm.
+const longestListen = time.Second
+
 // vigil is the care that a process takes when it wakes from a pause. Another of its name may have taken its place meanwhile, and
 // confirmed writes. The peers nearest to the name would know, and their warning comes with the acknowledgement of any message.
 type vigil struct {
@@ -19,12 +22,15 @@ type vigil struct {
 }
 
 // listensFor is how long a peer or a clone is given to answer, beyond its round trip.
-func (n *Node) listensFor() time.Duration { return min(n.callGap(), time.Second) }
+func (n *Node) listensFor() time.Duration { return min(n.callGap(), longestListen) }
 
 // beginVigil asks the known clones afresh. The peers are asked only once their answer is needed.
-func (n *Node) beginVigil() {
+// On a starved host every process keeps waking, and to ask each time would prolong the overload. So there
+// it asks only after a pause that a replacement would not have waited out.
+func (n *Node) beginVigil(pause time.Duration) {
 	v := &n.clones.vigil
-	v.owed, v.until = true, max(v.until, n.now.Mono+n.listensFor())
+	v.owed = v.owed || pause >= longestListen || !n.starved()
+	v.until = max(v.until, n.now.Mono+n.listensFor())
 	for i := range n.clones.others {
 		if o := &n.clones.others[i]; o.running || o.awaitedUntil != 0 {
 			n.awaitClone(o)
@@ -33,16 +39,12 @@ func (n *Node) beginVigil() {
 }
 
 // askBeforeTaking asks the nearest peers, if the process has woken and is about to take an epoch.
-// On a starved host every process keeps waking, and the asking would prolong the overload.
 func (n *Node) askBeforeTaking(f *flight) {
 	v := &n.clones.vigil
 	if !v.owed || !n.isUntaken(f) || n.exit.stopping || len(v.asks) > 0 {
 		return
 	}
 	v.owed = false
-	if n.starved() {
-		return
-	}
 	nearest := n.nearestContacts()
 	for _, p := range nearest {
 		v.until = max(v.until, n.now.Mono+n.listensFor()+n.link.RoundTrip(p))
@@ -99,7 +101,7 @@ func (n *Node) isUntaken(f *flight) bool {
 // That takes a round trip as a rule, and a second or two if peers are silent. Record would not count it.
 func (n *Node) Undecided(now clock.Time) bool {
 	n.catchUp(now)
-	if n.clones.vigil.owed && n.isUntaken(n.openFlight()) && !n.starved() {
+	if n.clones.vigil.owed && n.isUntaken(n.openFlight()) {
 		n.advance(now)
 		n.askBeforeTaking(n.openFlight())
 		n.step()
