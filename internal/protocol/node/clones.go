@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -24,7 +25,7 @@ const (
 // its readings count, and the one that is counted adds the rest to the expected nodes. But an epoch stays with a process that
 // has confirmed writes for it, as a younger one may have while the oldest was away.
 type clones struct {
-	// started is when this process did, in Unix milliseconds.
+	// started is when this process did, in Unix milliseconds, or just after a replacement that it has deferred to.
 	started  int64
 	others   []clone
 	nextCall time.Duration
@@ -44,6 +45,9 @@ type clone struct {
 	// awaitedUntil is set while it is asked whether it has confirmed writes, and mayHaveReplaced if this process had just been away.
 	awaitedUntil    time.Duration
 	mayHaveReplaced bool
+	// deferred is set from then until it calls, if this process had no readings for the open epoch. It is called as by a younger
+	// one meanwhile, since a process of 78fb152 drops the writes that it has confirmed as soon as it hears an older.
+	deferred bool
 }
 
 func (c *clones) count() (n int) {
@@ -188,7 +192,7 @@ func (n *Node) handleClone(from link.Sender, body []byte) error {
 	}
 	c, theirs, manner := &n.clones, readClaim(r), byte(callIsOld)
 	if r.Len() > 0 {
-		manner = r.Byte()
+		manner, started = r.Byte(), r.Varint()
 	}
 	if r.Err() == nil && !running {
 		delete(c.lastCalls, from.Addr)
@@ -210,11 +214,15 @@ func (n *Node) handleClone(from link.Sender, body []byte) error {
 		if !o.running {
 			c.nextCall = n.now.Mono // so that the others hear of it
 		}
+		if o.deferred && !theirs.stated && !older {
+			c.started, older = started+1, true
+			n.yieldThrough(n.calendar.open)
+		}
 		// Any other call may have waited in the socket since before the writes that it does not tell of.
 		if manner == callReplies || manner == callIsOld {
 			o.awaitedUntil = 0
 		}
-		o.running, o.older, o.until = true, older, n.now.Mono+missedCalls*n.callGap()
+		o.running, o.older, o.deferred, o.until = true, older, false, n.now.Mono+missedCalls*n.callGap()
 		c.suspected = slices.DeleteFunc(c.suspected, func(addr link.Addr) bool { return addr == from.Addr })
 		n.settleClaim(theirs, older)
 		if manner == callAsks {
@@ -256,7 +264,12 @@ func (n *Node) callClones() {
 }
 
 func (n *Node) call(o clone, manner byte, until time.Duration) *link.Transfer {
-	return n.link.Deliver(link.Peer{ID: n.self.ID, Addr: o.addr}, link.KindClone, append(n.callBody(), manner), link.Steady, until)
+	shown := n.clones.started
+	if o.deferred {
+		shown = math.MaxInt64
+	}
+	body := binary.AppendVarint(append(n.callBody(shown), manner), n.clones.started)
+	return n.link.Deliver(link.Peer{ID: n.self.ID, Addr: o.addr}, link.KindClone, body, link.Steady, until)
 }
 
 // callClonesLast tells the clones that this process stops. One that has not heard would take the open epoch too once it found this one silent.
@@ -281,9 +294,9 @@ func (n *Node) clonesAwaitedUntil() time.Duration {
 	return n.now.MonoAt(n.epochs.Close(n.exit.last))
 }
 
-func (n *Node) callBody() []byte {
+func (n *Node) callBody(started int64) []byte {
 	c := &n.clones
-	body := wire.AppendInt(binary.AppendVarint(wire.AppendBool(nil, !n.exit.stopping), c.started), c.count())
+	body := wire.AppendInt(binary.AppendVarint(wire.AppendBool(nil, !n.exit.stopping), started), c.count())
 	for _, o := range c.others {
 		if o.running {
 			body = o.addr.Append(body)

@@ -58,6 +58,7 @@ func (n *Node) askBeforeTaking(f *flight) {
 func (n *Node) awaitClone(o *clone) {
 	o.awaitedUntil, o.until = n.now.Mono+n.listensFor(), max(o.until, n.now.Mono+missedCalls*n.callGap())
 	o.mayHaveReplaced, n.clones.nextCall = n.now.Mono < n.clones.vigil.until, n.now.Mono
+	o.deferred = o.mayHaveReplaced && (n.epochs.At(n.now.Wall) > n.calendar.open || !n.claims())
 }
 
 // stepVigil ends the waits that are over, and returns when the next will be.
