@@ -14,8 +14,9 @@
 
 **What failed.** To keep parents through the next lot took the failures from 4 of 150 to 13 of 250.
 Children at first guessed the goodbye's time from their own queueing delay. They then left a root that was still at work, and the total forked, so the notice now runs for the longest that a root serves.
+On an earlier base a stripe's root then took 6 to 7 s to hand its heavy regions over in `TestWindowsOutliveADeployAndAScaleInOnBusyHosts`, which allows 6 s, so the fixes were held back for a time.
 
-**What is left.** 1 fleet of 250 is short, and 25 of 40 if three quarters stop. Two causes were seen before the last fix and have no mend of their own: a headline whose rolls go with its makers, which a strained root does not count afresh, and a stripe whose two roots never meet.
+**What is left.** On fresh seeds 2 fleets of 100 are short when half stop, with these fixes or without. When three quarters stop it is 14 of 40, against 25. Two causes were seen before the last fix and have no mend of their own: a headline whose rolls go with its makers, which a strained root does not count afresh, and a stripe whose two roots never meet.
 Both need the search or the recount that strain turns off.
 
 **Tests.** `TestAScaleInOnBusyHostsFindsNewParentsInTime`. `TestEveryScaleInOnBusyHostsKeepsTheClosedEpoch` is expected to fail, now with three quarters stopping, since half shows it too seldom.

@@ -16,10 +16,6 @@ That was 4 fleets of 150 before, and none after. Last, a stopping root left the 
 
 **What was left.** In 3 fleets of 150 the answer or its stripe still lacked some nodes, until [their causes were traced](a-scale-in-and-its-lost-goodbyes.md).
 
-**Tried later, and not kept.** Four failing fleets were traced. Strained nodes probed candidates that had gone two at a time, offered to a parent whose goodbye was lost, or ended with two roots.
-With one more probe for each goodbye, an early notice to a stopping node's children, and a fresh probe before a change of parent, 1 fleet of 250 was short. When three quarters stopped, 25 of 40 still were.
-But a stripe's root then took 6 to 7 s to hand its heavy regions over, and `TestWindowsOutliveADeployAndAScaleInOnBusyHosts` allows 6 s. Sending two at a time, and a shorter goodbye, did not cure that.
-
 **Tests.** `TestAScaleInOnBusyHostsKeepsTheClosedEpoch` and `TestAScaleInOnBusyHostsDoesNotSplitAStripe`. `TestEveryScaleInOnBusyHostsKeepsTheClosedEpoch` is expected to fail.
 
 **Cost.** On busy hosts a stop takes longer by four times the queueing delay, up to 1.5 s, for its goodbyes, and as much again if others still need it. A stripe's head that has lost its parents sends one more probe.
