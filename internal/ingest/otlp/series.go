@@ -16,6 +16,8 @@ type series struct {
 	isDelta bool
 	// process tells it from the sender's others that have the same attributes.
 	process uint8
+	// types is that of its last point, or zero if it has had none since a restart.
+	types uint64
 
 	// start and at are the last point's times, and heard is when it arrived.
 	start, at, heard time.Duration

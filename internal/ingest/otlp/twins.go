@@ -1,0 +1,72 @@
+package otlp
+
+// This file is for series that OpenTelemetry keeps apart, but whose attributes read the same, such as 200 and "200".
+//
+// A series' ID is a hash of its attributes' text, which is what saved totals have. So the first of such twins keeps that ID, and only the others add their types.
+
+import (
+	"slices"
+
+	commonpb "go.opentelemetry.io/proto/slim/otlp/common/v1"
+
+	"peerstat/internal/ingest/growth"
+)
+
+// typesOf returns a hash of what the attributes' text does not show. It is the same in any order.
+func typesOf(attributes []*commonpb.KeyValue) (hash uint64) {
+	for _, a := range attributes {
+		hash += growth.Mix(growth.Hash(a.GetKey(), ""), typeOf(a.GetValue()))
+	}
+	return hash
+}
+
+func typeOf(value *commonpb.AnyValue) (hash uint64) {
+	switch v := value.GetValue().(type) {
+	case *commonpb.AnyValue_StringValue:
+		return 1
+	case *commonpb.AnyValue_BoolValue:
+		return 2
+	case *commonpb.AnyValue_IntValue:
+		return 3
+	case *commonpb.AnyValue_DoubleValue:
+		return 4
+	case *commonpb.AnyValue_BytesValue:
+		return 5
+	case *commonpb.AnyValue_KvlistValue:
+		return growth.Mix(6, typesOf(v.KvlistValue.GetValues()))
+	case *commonpb.AnyValue_ArrayValue:
+		hash = 7
+		for _, item := range v.ArrayValue.GetValues() {
+			hash = growth.Mix(hash, typeOf(item))
+		}
+	}
+	return hash
+}
+
+// tellApart gives a gauge's or a running total's point an ID of its own, if its process has another series that reads the same.
+func (e *export) tellApart(r reading) reading {
+	all, typed := r.resource.sender.series, r
+	typed.identify(growth.Mix(r.id, r.types))
+	if len(all[typed.id]) > 0 || e.table.Knows(typed.point.ID) {
+		return typed
+	}
+	at := slices.IndexFunc(all[r.id], func(s *series) bool { return s.start == r.point.Start && s.types != 0 && s.types != r.types })
+	if at < 0 {
+		return r
+	}
+	// Types are not saved, so after a restart the twin that came first may have taken this one's total.
+	if twin := all[r.id][at]; e.isOwed(twin.at - twin.interval) {
+		e.table.Skip(typed.point.ID, e.now)
+	}
+	return typed
+}
+
+// doubtTwin flags a point if its report has had another that nothing tells from it, as when a Collector removes an attribute. Only one of them can count.
+func (e *export) doubtTwin(r reading) {
+	hash := growth.Mix(growth.Mix(r.point.ID, r.types), uint64(r.point.At))
+	if e.reportOf[hash] == r.resource {
+		e.doubts.Add("%.128q from the OTLP source %q has two series with the same attributes: keep the one that tells them apart", r.Name, r.resource.sender.service)
+		e.miss(r)
+	}
+	e.reportOf[hash] = r.resource
+}
