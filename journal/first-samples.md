@@ -34,3 +34,6 @@ A page with `top` has more groups than that for about two scrapes.
 
 **Tests.** `TestEachServerSeesEverySeriesRiseFromZeroToItsTotal` draws lost replies and restarts at random. The others are `TestAnEditOfAJobsParamsMakesNoTotalFall`,
 `TestAZeroThatIsLostOnItsWayIsSentAgain`, `TestAfterACrashTheSlowerPrometheusGetsItsZeroToo` and `TestAGroupThatABurstListsStaysUntilItsGrowthIsSeen`.
+
+**A limit that fell.** A reading of the code found that an edited job took each series whole from the page that was scraped last. If that was another job's with other `le`, the edited job's own limits
+kept only their last hour, and `peerstat_observations_above_total` fell, which `increase()` counts as growth. Each limit is now taken from the latest page that has it (`TestAnEditedJobKeepsTheLimitsThatAnotherJobLacks`).

@@ -232,3 +232,32 @@ func TestAJobThatGainsAnotherJobsMetricsKeepsItsOwnTotals(t *testing.T) {
 	s.finish(counting(api.Converged, nil))
 	expect(t, p.scrape("10.0.0.1", fleetPage+"?metric=m,x,y"), map[string]float64{ofM: total + 1, `peerstat_fleet_total{metric="x"}`: total + 1})
 }
+
+func TestAnEditedJobKeepsTheLimitsThatAnotherJobLacks(t *testing.T) {
+	const above = `peerstat_observations_above_total{metric="m",kind="distribution",le="2"}`
+	s := labelled(24 * time.Hour)
+	counts := s.fetch
+	s.fetch = func(a api.Answer, q query.Query) (api.Answer, error) {
+		a, err := counts(a, q)
+		spread := api.Spread{Count: 10 * a.Counters["m"].Sum.Uint64()}
+		for _, le := range q.Limits {
+			spread.Shares = append(spread.Shares, api.Share{Le: le, Low: 0.9, High: 0.9})
+		}
+		a.Counters, a.Distributions = nil, map[string]api.Spread{"m": spread}
+		return a, err
+	}
+	p := serve(t, s)
+	var page string
+	for range 500 {
+		s.finish(counting(api.Converged, nil))
+		page = p.scrape("10.0.0.1", fleetPage+"?metric=m&le=2")
+		p.scrape("10.0.0.1", fleetPage+"?metric=m&le=1")
+	}
+	var total float64
+	_, rest, _ := strings.Cut(page, above)
+	if _, err := fmt.Sscan(rest, &total); err != nil || total < 500 {
+		t.Fatalf("the page has %v: %v", total, err)
+	}
+	s.finish(counting(api.Converged, nil))
+	expect(t, p.scrape("10.0.0.1", fleetPage+"?metric=m,x&le=2"), map[string]float64{above: total + 1})
+}

@@ -4,6 +4,7 @@ package prom
 
 import (
 	"context"
+	"iter"
 	"maps"
 	"slices"
 	"strings"
@@ -43,7 +44,7 @@ func (ts *totals) carryOn(ctx context.Context, f *followed) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), siblingWait)
 	defer cancel()
 	// Any of them may be the job's old page. The first gives the epochs, and pages that share a series have the same total.
-	taken := map[seriesKey]bool{}
+	taken := map[part]bool{}
 	for i, other := range others {
 		other.catchUp(ctx)
 		sums := other.copy()
@@ -99,50 +100,90 @@ func (t *tally) agreesWith(other savedSums) bool {
 	return true
 }
 
-// takeSeries takes those of another tally that are not yet taken. Their debuts are for keepUp.
+// A part is those of a series' values that pages have or lack together: a limit's, or all before the limits. It is known by the index of its first.
+type part struct {
+	seriesKey
+	first int
+}
+
+// sharedParts yields each part of one of this tally's series that a tally with some limits has too, and where that one has it.
+func (t *tally) sharedParts(s series, limits []float64) iter.Seq2[part, int] {
+	return func(yield func(part, int) bool) {
+		if !yield(part{s.seriesKey, 0}, 0) || len(s.values) <= firstLimit {
+			return
+		}
+		for i, le := range t.query.Limits {
+			if j := slices.Index(limits, le); j >= 0 && !yield(part{s.seriesKey, firstLimit + 2*i}, firstLimit+2*j) {
+				return
+			}
+		}
+	}
+}
+
+// withPart returns a copy of the values, with one part from others. Where those end, it is zero.
+func withPart(values []float64, first int, others []float64, from int) []float64 {
+	values = slices.Clone(values)
+	to := values[first:min(first+2, len(values))]
+	clear(to)
+	copy(to, others[min(from, len(others)):])
+	return values
+}
+
+// takeSeries takes those parts of another tally's series that are not yet taken. Their debuts are for keepUp.
 // If they are of other epochs they start again from nothing, which Prometheus takes for the reset that it is.
-func (t *tally) takeSeries(other savedSums, limits []float64, taken map[seriesKey]bool) {
+func (t *tally) takeSeries(other savedSums, limits []float64, taken map[part]bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.frozen || t.series == nil {
 		return
 	}
-	wanted := slices.DeleteFunc(t.wantedOf(other), func(s series) bool { return taken[s.seriesKey] })
-	if !t.agreesWith(other) {
+	agrees := t.agreesWith(other)
+	if !agrees {
 		t.forget(func(s series) bool {
 			_, shared := other.series[s.seriesKey]
-			return shared && !taken[s.seriesKey]
+			return shared && !taken[part{s.seriesKey, 0}]
 		})
-		return
 	}
-	for _, theirs := range wanted {
-		taken[theirs.seriesKey] = true
+	for _, theirs := range t.wantedOf(other) {
 		own, has := t.series[theirs.seriesKey]
-		if !has {
+		switch {
+		case !agrees && !has:
+			continue
+		case !agrees:
+			theirs.values, theirs.before = nil, nil
+		case !has:
 			own = series{seriesKey: theirs.seriesKey, last: theirs.last, values: make([]float64, len(theirs.values))}
 			if own.measure == sums && own.kind != counterKind {
 				own.values = make([]float64, firstLimit+2*len(t.query.Limits))
 			}
 			t.bytes.Add(own.size())
 		}
-		own.debut, own.values = debut{}, t.rearranged(own.values, theirs.values, limits)
-		if theirs.before != nil {
-			own.before = t.rearranged(own.values, theirs.before, limits)
+		if !taken[part{own.seriesKey, 0}] {
+			own.debut = debut{}
+			if theirs.before != nil {
+				own.before = own.values
+			}
+		}
+		for p, from := range t.sharedParts(own, limits) {
+			if !taken[p] {
+				taken[p] = agrees
+				own.take(p.first, theirs, from)
+			}
 		}
 		t.series[own.seriesKey] = own
 	}
 }
 
-// rearranged returns a series' own values with those in their place that another tally has, for its own limits.
-func (t *tally) rearranged(own, theirs, limits []float64) []float64 {
-	values := slices.Clone(own)
-	copy(values[:min(len(values), firstLimit)], theirs)
-	for i, le := range t.query.Limits {
-		if j := slices.Index(limits, le); j >= 0 && len(values) > firstLimit {
-			copy(values[firstLimit+2*i:][:2], theirs[firstLimit+2*j:])
-		}
+// take replaces one part of the series with a part of another.
+func (s *series) take(first int, theirs series, from int) {
+	s.values = withPart(s.values, first, theirs.values, from)
+	switch {
+	case s.before == nil:
+	case theirs.before == nil:
+		s.before = withPart(s.before, first, theirs.values, from)
+	default:
+		s.before = withPart(s.before, first, theirs.before, from)
 	}
-	return values
 }
 
 // keepUp ends the hold on each series whose total a Prometheus may have had from another tally.
