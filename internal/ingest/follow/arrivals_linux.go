@@ -3,6 +3,7 @@ package follow
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"math"
 	"os"
 	"path/filepath"
@@ -27,7 +28,9 @@ type arrivals struct {
 	// way is each name that leads to the file: its own, its folders', and those of the links' targets.
 	way     map[entry]bool
 	watches map[int]bool
-	buffer  [16 << 10]byte
+	// gap is the name at which the way ends, if nothing has that name.
+	gap    entry
+	buffer [16 << 10]byte
 }
 
 // entry is a name in a watched folder.
@@ -48,13 +51,18 @@ func watchArrivals(path string) *arrivals {
 // watch follows the way that the path takes now.
 func (a *arrivals) watch() {
 	before := a.watches
-	a.way, a.watches = map[entry]bool{}, map[int]bool{}
+	a.way, a.watches, a.gap = map[entry]bool{}, map[int]bool{}, entry{}
 	for paths, links := []string{a.path}, 0; len(paths) > 0 && links < maxLinks; paths = paths[1:] {
 		for p := paths[0]; p != filepath.Dir(p); p = filepath.Dir(p) {
 			folder, _ := filepath.EvalSymlinks(filepath.Dir(p)) // One that has gone cannot be watched.
-			a.way[entry{a.add(folder), filepath.Base(p)}] = true
+			name := entry{a.add(folder), filepath.Base(p)}
+			a.way[name] = true
 			a.add(p)
-			if target, err := os.Readlink(p); err == nil {
+			target, err := os.Readlink(p)
+			if errors.Is(err, os.ErrNotExist) && name.watch >= 0 {
+				a.gap = name
+			}
+			if err == nil {
 				if !filepath.IsAbs(target) {
 					target = filepath.Join(folder, target)
 				}
@@ -78,28 +86,38 @@ func (a *arrivals) add(path string) int {
 
 // count returns how many have come since the last call. If the kernel's queue has overflowed, that is taken to be several.
 func (a *arrivals) count() (n int) {
+	touched, watched := map[entry]bool{}, a.watches
+	for more := a.read(touched); more > 0; more = a.read(touched) {
+		n += more
+		a.watch()
+	}
+	if n > 0 && watched[a.gap.watch] && !touched[a.gap] { // The last was a link to a name that no file has had meanwhile.
+		n--
+	}
+	return n
+}
+
+// read takes the events that wait, notes their names, and returns how many are arrivals on the way.
+func (a *arrivals) read(touched map[entry]bool) (n int) {
 	for {
 		size, err := unix.Read(a.fd, a.buffer[:])
 		if err != nil {
-			break
+			return n
 		}
 		for events := a.buffer[:size]; len(events) > 0; {
 			var event unix.InotifyEvent
 			head, _ := binary.Decode(events, binary.NativeEndian, &event) // The kernel gives whole events.
-			name := bytes.TrimRight(events[head:][:event.Len], "\x00")
+			name := entry{int(event.Wd), string(bytes.TrimRight(events[head:][:event.Len], "\x00"))}
+			touched[name] = true
 			switch {
 			case event.Mask&unix.IN_Q_OVERFLOW != 0:
 				n += math.MaxInt16
-			case event.Mask&arrival != 0 && a.way[entry{int(event.Wd), string(name)}]:
+			case event.Mask&arrival != 0 && a.way[name]:
 				n++
 			}
 			events = events[head+int(event.Len):]
 		}
 	}
-	if n > 0 {
-		a.watch()
-	}
-	return n
 }
 
 func (a *arrivals) close() { _ = unix.Close(a.fd) } // It was only read.

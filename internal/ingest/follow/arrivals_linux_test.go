@@ -70,3 +70,25 @@ func TestWhereArrivalsAreNotToldOnlyARotationBesideTheLogIsTrusted(t *testing.T)
 	l.expect("beside it", l.add(l.path, l.numbered(5)), false)
 	l.expect("elsewhere", l.rotateTo("access.log"), true)
 }
+
+func TestALinkThatMovesBeforeItsTargetIsThereIsDoubtedOnlyIfThatHasGone(t *testing.T) {
+	for _, target := range []string{"is yet to come", "came and went", "was there and went"} {
+		l := newLog(t)
+		next := l.path + ".20270107"
+		if target == "was there and went" {
+			l.add(next, "")
+			l.expect(target, "", false)
+		}
+		testtool.Must(t, os.Symlink(next, l.path+".next"))
+		testtool.Must(t, os.Rename(l.path+".next", l.path))
+		hasGone := target != "is yet to come"
+		if hasGone {
+			l.add(l.path, l.numbered(5))
+			testtool.Must(t, os.Remove(next))
+		}
+		l.expect(target, "", hasGone)
+		l.add(l.path, "")
+		l.expect(target, "", false)
+		l.expect(target, l.add(l.path, l.numbered(5)), false)
+	}
+}

@@ -133,3 +133,16 @@ func TestAnArchiveThatIsBeingMadeIsNoSecondRotation(t *testing.T) {
 		l.expect(name, want+l.add(l.path, l.numbered(2)), false)
 	}
 }
+
+// So does logrotate's renamecopy, if a look comes between its rename and its copy.
+func TestACopyOfTheLastLogIsNoTruncationOfTheEmptyOne(t *testing.T) {
+	l := newLog(t)
+	l.expect("before", l.add(l.path, l.numbered(5)), false)
+	testtool.Must(t, os.Rename(l.path, l.path+".tmp"))
+	l.add(l.path, "")
+	l.expect("renamed", "", false)
+	l.run("cp", l.path+".tmp", l.path+".1")
+	testtool.Must(t, os.Remove(l.path+".tmp"))
+	l.expect("copied", l.add(l.path, l.numbered(2)), true)
+	l.expect("after", l.add(l.path, l.numbered(2)), false)
+}
