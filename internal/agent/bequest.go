@@ -72,8 +72,10 @@ func (a *Agent) Inherit(feeder string) []byte {
 	if !hasStamp { // The last release made none.
 		isUnchanged = time.Unix(file.Ctim.Unix()).Sub(saved) < bequestWait
 	}
+	// The last release leaves alone the bequests that it does not know.
+	isPassedOver := hasStamp && store.IsOfEarlierRelease(a.keeper.dir, a.owner())
 	isOriginal, age := inode == folder.Ino && isUnchanged, time.Since(saved)
-	if !isOriginal || age < 0 || age > max(bequestEpochs*a.cfg.Epoch, quickRestart) {
+	if !isOriginal || isPassedOver || age < 0 || age > max(bequestEpochs*a.cfg.Epoch, quickRestart) {
 		a.log.Info("the saved running totals are too old or a copy, so they start afresh", "feeder", feeder, "age", age.Round(time.Millisecond))
 		return nil
 	}

@@ -19,11 +19,7 @@ func TestABequestIsTakenHoweverLateTheDiskFinishedItButNoCopyIs(t *testing.T) {
 		a.mu.Lock()
 		a.cfg.Epoch = time.Minute // so that a busy machine does not make the bequest too old
 		a.mu.Unlock()
-		a.Bequeath("feeder", []byte("totals"))
-		testtool.Eventually(t, func() (bool, string) {
-			info, err := os.Stat(filepath.Join(dir, "feeder", store.FileName))
-			return err == nil && info.Size() > 0, "the bequest is not written"
-		})
+		bequeath(t, a, dir)
 		time.Sleep(2 * bequestWait)
 		// This moves the change time, as a slow disk does for the state, and a copy for the stamp too.
 		testtool.Must(t, os.Chmod(filepath.Join(dir, "feeder", file), 0o400))
@@ -52,4 +48,32 @@ func TestTakingABequestDeletesNothingElse(t *testing.T) {
 	if _, err := os.Stat(filepath.Join(dir, "folder", store.FileName)); err == nil {
 		t.Error("the bequest could be taken twice")
 	}
+}
+
+func TestABequestIsNotTakenOnceAnEarlierReleaseHasRun(t *testing.T) {
+	// Leave writes a state as 78fb152 does, with no birth.
+	for want, save := range map[string]func(string, store.Owner, []byte) error{"totals": store.Save, "": store.Leave} {
+		dir := t.TempDir()
+		a := prepare(t, Config{Name: "a", Bind: "127.0.0.1:0", DataDir: dir})
+		a.mu.Lock()
+		a.cfg.Epoch = time.Minute
+		a.mu.Unlock()
+		bequeath(t, a, dir)
+		testtool.Must(t, save(dir, a.owner(), []byte("state")))
+		if store.Born(dir) == 0 {
+			t.Skip("this file system does not say when a file was made")
+		}
+		if got := string(a.Inherit("feeder")); got != want {
+			t.Errorf("the bequest is %q, not %q", got, want)
+		}
+	}
+}
+
+func bequeath(t *testing.T, a *Agent, dir string) {
+	t.Helper()
+	a.Bequeath("feeder", []byte("totals"))
+	testtool.Eventually(t, func() (bool, string) {
+		info, err := os.Stat(filepath.Join(dir, "feeder", store.FileName))
+		return err == nil && info.Size() > 0, "the bequest is not written"
+	})
 }

@@ -12,11 +12,21 @@ func Born(dir string) time.Duration { return born(filepath.Join(dir, FileName)) 
 // IsCopy reports whether the state's file was made later than the moment that Save wrote into it.
 // That also finds a copy that was made at once. The files of 78fb152 do not say.
 func IsCopy(dir string, owner Owner) bool {
+	said, ok := statedBirth(dir, owner)
+	return ok && said != 0 && Born(dir) > said+time.Millisecond
+}
+
+// IsOfEarlierRelease reports whether the state does not say when its file was made, though the file system knows.
+func IsOfEarlierRelease(dir string, owner Owner) bool {
+	said, ok := statedBirth(dir, owner)
+	return ok && said == 0 && Born(dir) != 0
+}
+
+func statedBirth(dir string, owner Owner) (said time.Duration, ok bool) {
 	file, err := read(filepath.Join(dir, FileName))
 	if err != nil {
-		return false
+		return 0, false
 	}
-	_, said, err := decodeBorn(file, owner)
-	made := Born(dir)
-	return err == nil && said != 0 && made > said+time.Millisecond
+	_, said, err = decodeBorn(file, owner)
+	return said, err == nil
 }
