@@ -167,9 +167,9 @@ func TestAStarThatTurnsSlowKeepsAWholeStripe(t *testing.T) {
 // It is the same schedule, with other draws of what is lost. The one that last showed it comes first.
 func TestEveryStarThatTurnsSlowKeepsAWholeStripe(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "A recount over links that have just turned slow can lack a living node", `promise 3`, untilOneFails(200, func(t *testing.T, draw uint64) {
+	known.Bug(t, "A star whose hub turns slow can end short", `promise 3`, untilOneFails(200, func(t *testing.T, draw uint64) {
 		s := aim.Mixed(812911)
-		s.Seed += (44 + draw) * 7919
+		s.Seed += (100 + draw) * 7919
 		playWithSeries(t, s)
 	}))
 }

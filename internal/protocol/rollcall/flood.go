@@ -84,7 +84,10 @@ func (r *round) holdsAll() bool {
 
 // floodCover returns the largest parts of a pile that have nodes which a peer lacks. Parts that
 // were cut to what it lacks would overlap those that take other ways, and could not be added up.
+// Each goes once. A peer that asks for some of its nodes apart would take it for the reply, and ask again for ever.
 func (r *round) floodCover(t *tie, p *pile) []*part {
 	parts, _ := p.cover(p.held.Minus(p.withheld))
-	return slices.DeleteFunc(parts, func(o *part) bool { return t.belief.holds.Of(p.region).Holds(o.roll) })
+	return slices.DeleteFunc(parts, func(o *part) bool {
+		return t.belief.holds.Of(p.region).Holds(o.roll) || slices.Contains(t.belief.spanned, o)
+	})
 }
