@@ -5,6 +5,7 @@ import (
 	"peerstat/internal/base/ident"
 	"peerstat/internal/figures/total"
 	"peerstat/internal/protocol/engine"
+	"peerstat/internal/protocol/link"
 	"peerstat/internal/protocol/recall"
 	"peerstat/internal/protocol/series"
 )
@@ -30,6 +31,12 @@ func (n *Node) newRecall() *recall.Service {
 				return lister.Parts(epoch, lane)
 			}
 			return nil
+		},
+		Giver: func() (link.Peer, bool) {
+			if lister, ok := n.engine.(engine.Lister); ok {
+				return lister.Giver()
+			}
+			return link.Peer{}, false
 		},
 		Layers: func(epoch int64, lane engine.Lane) [][]byte {
 			return n.striping.store.Layers(epoch, lane, nil, series.Peek)

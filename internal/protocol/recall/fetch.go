@@ -277,7 +277,14 @@ func (f *fetch) search() {
 		w = &walk{
 			target: s.point, want: max(s.holders, 1) + widerBy, about: f.key, temper: mood, until: sv.Now.Mono + patience,
 			stopped: func() bool { return f.finished },
+			missed: func() {
+				f.proxies.failed++
+				f.askGiver()
+			},
 			visit: func(c *candidate) {
+				if c.Peer != sv.Self {
+					f.proxies.replied++
+				}
 				if c.holds {
 					f.holders, f.found = append(f.holders, c.Peer), true
 					f.advance()

@@ -19,6 +19,8 @@ import (
 const (
 	// A node asks firstProxies for itself, and laterProxies for a peer. Each is in a region that has not been tried.
 	firstProxies, laterProxies = 4, 2
+	// A node turns to the giver of its total once fewReached asks have failed, and two more for each that has not.
+	fewReached = 3
 	// A proxy asks once, and the reader's node up to firstRounds times.
 	firstRounds = 3
 	// proxyAfter is how long a search waits for its sites, if proxies are likely to be needed.
@@ -78,6 +80,9 @@ type proxies struct {
 	walks []*walk
 	// rounds is how often proxies have been asked, and open how many have not replied.
 	rounds, open int
+	// replied and failed count the other nodes that searches have asked. giver is the last that askGiver has turned to.
+	replied, failed int
+	giver           link.Peer
 }
 
 // silent returns the regions of the sites where nobody has replied.
@@ -130,22 +135,43 @@ func (f *fetch) askProxies() {
 			chosen, tried = append(chosen, c), append(tried, c.ID.Region)
 		}
 	}
+	p.rounds += min(len(chosen), 1)
+	for _, c := range chosen {
+		f.askProxy(c, tried)
+	}
+}
+
+// askGiver turns to the peer that brought the newest total, once most nodes that a search has asked are silent. That
+// link is known to work, and so is each on the way to the root, however few others do.
+func (f *fetch) askGiver() {
+	sv, p := f.service, &f.proxies
+	giver, ok := sv.Giver()
+	if !ok || giver == p.giver || p.failed < fewReached+2*p.replied || f.found || f.finished || sv.Link.Starved() {
+		return
+	}
+	p.giver = giver
+	tried := p.tried
+	if len(tried) == 0 {
+		tried = []uint32{sv.Self.ID.Region}
+	}
+	f.askProxy(giver, tried)
+}
+
+// askProxy has a peer fetch the record, and tells it the regions that have been tried.
+func (f *fetch) askProxy(peer link.Peer, tried []uint32) {
+	sv, p := f.service, &f.proxies
 	body := wire.AppendInt(appendNames(f.key.append(nil), f.names), len(tried))
 	for _, region := range tried {
 		body = binary.BigEndian.AppendUint32(body, region)
 	}
-	p.rounds, p.open = p.rounds+min(len(chosen), 1), p.open+len(chosen)
-	for _, c := range chosen {
-		asking := &call{op: opFetch, to: c, temper: patient, until: f.started + proxiesFor, ackBy: sv.Now.Mono + sv.silence(c)}
-		asking.done = func(r reply) {
-			p.open--
-			if r.ok() {
-				f.holders, f.found, sv.proxiedUntil = append(f.holders, c), true, sv.Now.Mono+proxiedFor
-			}
-			f.advance()
+	p.open++
+	sv.call(&call{op: opFetch, to: peer, temper: patient, until: f.started + proxiesFor, ackBy: sv.Now.Mono + sv.silence(peer), done: func(r reply) {
+		p.open--
+		if r.ok() {
+			f.holders, f.found, sv.proxiedUntil = append(f.holders, peer), true, sv.Now.Mono+proxiedFor
 		}
-		sv.call(asking, body)
-	}
+		f.advance()
+	}}, body)
 }
 
 // serveFetch answers once the node has a record for the asker to read.

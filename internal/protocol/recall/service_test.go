@@ -53,6 +53,7 @@ func newRig() *rig {
 		Best: func(int64) (Entry, bool) { return Entry{}, false }, Counts: func(int64, ident.ID) bool { return false },
 		Parts:   func(int64, engine.Lane) [][]byte { return nil },
 		Layers:  func(int64, engine.Lane) [][]byte { return nil },
+		Giver:   func() (link.Peer, bool) { return link.Peer{}, false },
 		Offload: func(job, done func()) { job(); done() },
 	})
 	return g

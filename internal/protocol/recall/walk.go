@@ -34,6 +34,8 @@ type walk struct {
 	until  time.Duration
 	// visit, if not nil, is told of each node that replies.
 	visit func(*candidate)
+	// missed, if not nil, is told of each that does not.
+	missed func()
 	// stopped, if not nil, ends the walk early.
 	stopped func() bool
 	// done gets at most want nodes, nearest first.
@@ -192,6 +194,8 @@ func (w *walk) ask(l *candidate) {
 			if w.visit != nil && !w.finished {
 				w.visit(l)
 			}
+		} else if w.missed != nil && !w.finished {
+			w.missed()
 		}
 		w.step()
 	})
