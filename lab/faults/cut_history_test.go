@@ -1,0 +1,46 @@
+package faults
+
+import (
+	"testing"
+	"time"
+
+	"peerstat/internal/testtool/known"
+	"peerstat/lab/scenario"
+)
+
+// wantTheMajoritysHistory restarts the six nodes of a cut's larger side one after another, and reads their history after the heal.
+func wantTheMajoritysHistory(t *testing.T, o scenario.Options, gap time.Duration) {
+	const inside = 7
+	f, majority := start(t, inRegions(t, o, 3, 3, 3)), span(0, 6)
+	f.until(f.midway(5))
+	heal := f.Cut(scenario.Regions(2))
+	f.until(f.midway(10))
+	for _, m := range majority {
+		f.restart(m, scenario.SameDisk)
+		f.until(f.Now() + gap)
+	}
+	f.until(f.Now() + 3*f.Length)
+	heal()
+	f.until(f.Now() + 4*f.Length)
+	for _, m := range majority {
+		counted, _ := f.refilled(m)
+		if counted[3] != len(f.all) {
+			known.Errorf(t, "#%d has lost an answer from before the cut: %v", m, counted)
+		}
+		if counted[inside] != len(majority) {
+			t.Errorf("#%d has an answer of %d nodes for an epoch of the cut", m, counted[inside])
+		}
+	}
+}
+
+func TestASidesHistoryOutlivesItsRollingRestartInsideACut(t *testing.T) {
+	t.Parallel()
+	inFleets(t, 4, func(t *testing.T, o scenario.Options) { wantTheMajoritysHistory(t, o, 6*time.Second) })
+}
+
+func TestASidesHistoryOutlivesARestartOfAllOfIt(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "A side of a cut that restarts all at once loses its history", `has an answer of 3 nodes`, func(t *testing.T) {
+		wantTheMajoritysHistory(t, lossy, 0)
+	})
+}
