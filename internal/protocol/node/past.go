@@ -30,9 +30,12 @@ func (n *Node) readPast(r *read, last Answer) {
 			r.done(Result{Answer: last}, nil)
 			return
 		}
+		lacks := len(n.recall.Lacks(span)) > 0
 		n.past.Read(ask, func(found past.Result, err error) {
 			switch {
 			case err == nil:
+				// A window may yet gain the epochs that are out of reach.
+				last.Final = last.Final && !lacks && len(found.Entries) == len(ask.Entries)
 				n.finishPast(r, n.pastResult(r.ask, last, span, found), found.Entries)
 			case ask.Window || ask.ByRegion:
 				r.done(Result{}, err)
