@@ -53,6 +53,16 @@ func TestNumbers(t *testing.T) {
 		{`level=info got {"other":1} back`, "ms", "no such key"},
 		{"INFO\tGET /search?q=x\t" + json[:len(json)-1], "ms", "not whole JSON"},
 
+		{`rt=9 path=/a"b status=500`, "rt", "9"},
+		{`msg="say "hi" to x" rt=9 size=27"`, "rt", "9"},
+		{`body={"msg":"a rt=1"} rt=9`, "rt", "9"},
+		{`path=/a"b status=500`, "rt", "no such key"},
+		{`path=/a"b status=500 rt=9`, "rt", "stray quote"},
+		{`path=/a"b rt=9 size=27"`, "rt", "stray quote"},
+		{`path=/?q=" rt=9 agent="-"`, "rt", "stray quote"},
+		{`"GET /a"b HTTP/1.1" 200 rt=9`, "rt", "stray quote"},
+		{`rt=9 path=/a"b msg="not rt=1 at all"`, "rt", "stray quote"},
+
 		{"200 0.400, 0.012", "-1", "several upstreams"},
 		{"200 0.400 : 0.012", "-1", "several upstreams"},
 		{"200 0.400 : 0.012", "2", "several upstreams"},

@@ -13,12 +13,17 @@ import (
 
 type pair struct{ key, value string }
 
+var errStrayQuote = errors.New("a stray quote leaves it unclear which words are keys; have the writer escape its values")
+
 // value returns that of a key's last use in the line.
 func (l *Line) value(key string) (string, error) {
 	if len(l.pairs) == 0 {
 		if err := l.readPairs(); err != nil {
 			return "", err
 		}
+	}
+	if hasKey(l.unsure, key) {
+		return "", errStrayQuote
 	}
 	for i := len(l.pairs) - 1; i >= 0; i-- {
 		if l.pairs[i].key == key {
@@ -32,7 +37,7 @@ func (l *Line) value(key string) (string, error) {
 }
 
 func (l *Line) readPairs() error {
-	l.unread = nil
+	l.unread, l.unsure = nil, ""
 	// Syslog and container runtimes put a header, with no keys, before the object.
 	header, _, _ := strings.Cut(l.text, "{")
 	if rest := l.text[len(header):]; opensObject(rest) && !strings.Contains(header, "=") {
@@ -45,7 +50,7 @@ func (l *Line) readPairs() error {
 			break
 		}
 	}
-	l.pairs = logfmtPairs(l.pairs, l.text)
+	l.pairs, l.unsure = logfmtPairs(l.pairs, l.text)
 	return nil
 }
 
@@ -65,10 +70,14 @@ func (l *Line) readObject(object string) (err error) {
 
 // logfmtPairs appends each key=value. Unlike a logfmt library it passes over other
 // words and quoted text, with which nginx's lines begin.
-func logfmtPairs(pairs []pair, text string) []pair {
+// It stops at a word whose stray quote may hide keys, and returns the text from there on.
+func logfmtPairs(pairs []pair, text string) (_ []pair, unsure string) {
 	for text != "" {
-		var word string
-		word, text = cutWord(text)
+		word, rest, isStray := cutWord(text)
+		if blank := strings.IndexFunc(word, isBlank); isStray && blank >= 0 && strings.Contains(word[blank:], "=") {
+			break
+		}
+		text = rest
 		key, value, found := strings.Cut(word, "=")
 		if !found || !isKey(key) {
 			continue
@@ -82,23 +91,38 @@ func logfmtPairs(pairs []pair, text string) []pair {
 		}
 		pairs = append(pairs, pair{key, value})
 	}
-	return pairs
+	return pairs, text
 }
 
-// cutWord cuts at the first blank that is not in quotes.
-func cutWord(text string) (word, rest string) {
+// hasKey reports whether a word of the text begins with the key, in quotes or not.
+func hasKey(text, key string) bool {
+	for word := range strings.FieldsFuncSeq(text, isBlank) {
+		if strings.HasPrefix(word, key+"=") {
+			return true
+		}
+	}
+	return false
+}
+
+// cutWord cuts at the first blank that is not in quotes. A quote is stray if it stays open, or does not stand at the edge of a value.
+func cutWord(text string) (word, rest string, isStray bool) {
+	isEdge := func(i int, marks string) bool {
+		return i < 0 || i == len(text) || strings.IndexByte(marks, text[i]) >= 0
+	}
 	quoted := false
 	for i := 0; i < len(text); i++ {
 		switch c := text[i]; {
 		case c == '\\' && quoted:
 			i++
+		case c == '"' && quoted:
+			quoted, isStray = false, isStray || !isEdge(i+1, " \t:,;)]}")
 		case c == '"':
-			quoted = !quoted
+			quoted, isStray = true, isStray || !isEdge(i-1, "=:,;([{")
 		case !quoted && isBlank(rune(c)):
-			return text[:i], text[i+1:]
+			return text[:i], text[i+1:], isStray
 		}
 	}
-	return text, ""
+	return text, "", isStray || quoted
 }
 
 type jsonReader struct {

@@ -1,0 +1,12 @@
+# A log line with a stray quote was passed over
+
+**Found by** a tester, on real agents.
+
+In `path=/a"b status=500 rt=900` the quote opened a text that never closed, so the line seemed to have none of the keys. It was passed over, with no flag and exit status 0.
+
+A quote is now stray if it stays open, or does not stand at the edge of a value. If its word may hide keys, nothing from there on is trusted, and a line that has a wanted key there is unreadable.
+Reading past such a quote was rejected: in a line that was cut short, as in `msg="slow: rt=5`, that would take a number from a message.
+
+**Test.** The cases with stray quotes in `TestNumbers`.
+
+**Cost.** Such a line flags its epoch and makes the exit status 1, as any unreadable one does.
