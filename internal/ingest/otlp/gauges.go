@@ -45,9 +45,6 @@ type unpairedPoint struct{ start, at time.Duration }
 // setGauge takes a point of a gauge, or of a cumulative sum that may fall.
 func (e *export) setGauge(r reading) {
 	sender := r.resource.sender
-	if r.point.Start >= r.point.At {
-		r.point.Start = 0
-	}
 	p := r.point
 	s, how := closest(sender.series[r.id], p)
 	if s != nil && p.At < s.at || hasLater(r) {

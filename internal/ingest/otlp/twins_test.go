@@ -81,6 +81,9 @@ func TestSeriesThatNothingTellsApartAreFlaggedInEveryEpoch(t *testing.T) {
 		"gauges": func(at int) [][]string {
 			return [][]string{{metric("n", "gauge", 0, point(3, at, valued(50)), point(3, at, valued(50)))}}
 		},
+		"observed gauges of two types": func(at int) [][]string {
+			return [][]string{{metric("n", "gauge", 0, withStatus(asText, at, at-1, at, 50), withStatus(asNumber, at, at-1, at, 50))}}
+		},
 		"gauges of two types": func(at int) [][]string {
 			return [][]string{{metric("n", "gauge", 0, withStatus(asText, 3, at-1, at, 50), withStatus(asNumber, 3, at-1, at, 50))}}
 		},
@@ -92,7 +95,11 @@ func TestSeriesThatNothingTellsApartAreFlaggedInEveryEpoch(t *testing.T) {
 					s.post(at+i, request("a", metrics...))
 				}
 			}
-			s.play(400).wantRightOrFlagged(t, 60, "n", 100)
+			from := 60
+			if name == "observed gauges of two types" { // With no start time, its first report may be a job's only one.
+				from = 120
+			}
+			s.play(400).wantRightOrFlagged(t, from, "n", 100)
 		})
 	}
 }
