@@ -24,6 +24,7 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"peerstat/api"
 )
@@ -126,7 +127,7 @@ func (c *Client) Close() { c.http.CloseIdleConnections() }
 // Record writes readings to the open epoch. Their JSON may take up to api.MaxBody bytes.
 func (c *Client) Record(ctx context.Context, r api.Readings) (api.Receipt, error) {
 	encoded, err := json.Marshal(r)
-	if err != nil {
+	if err := cmp.Or(err, checkLabels(r)); err != nil {
 		return api.Receipt{}, c.lose(ctx, err, r)
 	}
 	return call[api.Receipt](ctx, c, request{route: "readings", body: encoded})
@@ -135,7 +136,7 @@ func (c *Client) Record(ctx context.Context, r api.Readings) (api.Receipt, error
 // RecordAll writes readings with different labels in one request. The agent takes all of them or none.
 func (c *Client) RecordAll(ctx context.Context, writes []api.Readings) (api.Receipt, error) {
 	encoded, err := json.Marshal(append([]api.Readings{}, writes...))
-	if err != nil {
+	if err := cmp.Or(err, checkLabels(writes...)); err != nil {
 		return api.Receipt{}, c.lose(ctx, err, writes...)
 	}
 	return call[api.Receipt](ctx, c, request{route: "readings", body: encoded})
@@ -145,7 +146,7 @@ func (c *Client) RecordAll(ctx context.Context, writes []api.Readings) (api.Rece
 // only once the agent asks for them. So an agent that is down or stopping gives an error that says they are Unsent.
 func (c *Client) Offer(ctx context.Context, writes []api.Readings) (api.Receipt, error) {
 	encoded, err := json.Marshal(append([]api.Readings{}, writes...))
-	if err != nil {
+	if err := cmp.Or(err, checkLabels(writes...)); err != nil {
 		return api.Receipt{}, c.lose(ctx, err, writes...)
 	}
 	body := &offer{text: bytes.NewReader(encoded)}
@@ -154,6 +155,18 @@ func (c *Client) Offer(ctx context.Context, writes []api.Readings) (api.Receipt,
 		unreachable.Unsent = body.withdraw()
 	}
 	return receipt, err
+}
+
+// checkLabels refuses values that are not UTF-8. JSON would replace their bad bytes, and so make different series one.
+func checkLabels(writes ...api.Readings) error {
+	for _, w := range writes {
+		for name, value := range w.Labels {
+			if !utf8.ValidString(value) {
+				return fmt.Errorf("the label %.80q has the value %.80q, which is not valid UTF-8", name, value)
+			}
+		}
+	}
+	return nil
 }
 
 // lose tells the agent of writes that cannot be sent, as with a NaN, so that their metrics are incomplete. It returns their error.

@@ -184,3 +184,23 @@ func TestAnOfferIsUnsentUntilTheAgentAsksForIt(t *testing.T) {
 		}
 	}
 }
+
+func TestALabelThatIsNotTextIsRefusedAndFlagsItsMetrics(t *testing.T) {
+	bodies := make(chan string, 1)
+	c := dial(t, client.Config{}, func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		bodies <- string(body)
+		_, _ = io.WriteString(w, "{}")
+	})
+	bad := api.Readings{Labels: map[string]string{"queue": "caf\xe9"}, Gauges: map[string]float64{"depth": 1}}
+	for name, write := range map[string]func() (api.Receipt, error){
+		"Record":    func() (api.Receipt, error) { return c.Record(t.Context(), bad) },
+		"RecordAll": func() (api.Receipt, error) { return c.RecordAll(t.Context(), []api.Readings{{}, bad}) },
+		"Offer":     func() (api.Receipt, error) { return c.Offer(t.Context(), []api.Readings{bad}) },
+	} {
+		_, err := write()
+		if sent := <-bodies; err == nil || !strings.Contains(err.Error(), `"queue"`) || sent != `{"incomplete":{"gauges":["depth"]}}` {
+			t.Errorf("%s sent %s, and returned %v", name, sent, err)
+		}
+	}
+}

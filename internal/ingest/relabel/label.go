@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"unicode"
+	"unicode/utf8"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -19,12 +20,12 @@ func Name(text string) string {
 }
 
 // Value makes any text fit to be a label's value, so that an odd URL does not cost its reading.
-// Long values are cut short, and end in a hash that keeps them apart.
+// Long values are cut short, and bytes that are not UTF-8 are replaced. Both kinds end in a hash that keeps them apart.
 func Value(text string) string {
-	text = strings.ToValidUTF8(text, "\ufffd")
-	if len(text) <= summary.MaxLabelValue {
+	if len(text) <= summary.MaxLabelValue && utf8.ValidString(text) {
 		return text
 	}
 	end := fmt.Sprintf("~%016x", xxhash.Sum64String(text))
-	return strings.ToValidUTF8(text[:summary.MaxLabelValue-len(end)], "") + end
+	text = strings.ToValidUTF8(text, "\ufffd")
+	return strings.ToValidUTF8(text[:min(len(text), summary.MaxLabelValue-len(end))], "") + end
 }

@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 	"unicode/utf8"
+
+	"peerstat/internal/figures/summary"
 )
 
 func TestRules(t *testing.T) {
@@ -44,4 +46,13 @@ func FuzzMatch(f *testing.F) {
 			t.Errorf("%q on %q", pattern, name)
 		}
 	})
+}
+
+func TestValuesThatAreNotTextStayApart(t *testing.T) {
+	for _, before := range []string{"caf", strings.Repeat("é\xff", 300)} {
+		a, b := Value(before+"\xe9"), Value(before+"\xe8")
+		if _, err := summary.NewLabels(map[string]string{"a": a, "b": b}); a == b || err != nil {
+			t.Errorf("%q and %q: %v", a, b, err)
+		}
+	}
 }

@@ -138,7 +138,7 @@ func TestTagsInEveryDialect(t *testing.T) {
 		"api.hits,route=/a:1|c|# peer: db:5432 ,":      both,
 		"Users#index#env=prod:1|c":                     `Users#index{env="prod"}`,
 		"a;q=x,y:1|c":                                  `a{exported_q="x,y"}`,
-		"a:1|c|#canary,env=prod,url:/?a=b,the os:\xff": `a{canary="true",env="prod",the_os="�",url="/?a=b"}`,
+		"a:1|c|#canary,env=prod,url:/?a=b,the os:\xff": `a{canary="true",env="prod",the_os="�~95634172a60b7544",url="/?a=b"}`,
 	} {
 		l, _ := parse([]byte(text))
 		s := newRecorder(Config{}, nil, 1).spellings.find(&l)
