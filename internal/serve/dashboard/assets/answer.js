@@ -16,8 +16,8 @@ export const closeTime = (answer) => (answer.epoch + 1) * answer.epoch_seconds;
 // spanOf returns the seconds that an answer's figures are over.
 export const spanOf = ({ window, epoch_seconds }) => (window ? window.epochs - window.missing_epochs : 1) * epoch_seconds;
 
-// lastingFigures reports whether asking again could bring nothing more.
-export const lastingFigures = (answer) => hasFigures(answer) && answer.final;
+// lastingFigures reports whether asking again could bring nothing more. A window that lacks epochs is always asked for again.
+export const lastingFigures = (answer) => hasFigures(answer) && answer.final && !answer.window?.missing_epochs;
 
 // A choice names a metric as "kind/name".
 export function split(choice) {
