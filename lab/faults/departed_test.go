@@ -9,7 +9,6 @@ import (
 	"peerstat/internal/base/clock"
 	"peerstat/internal/protocol/node"
 	"peerstat/internal/protocol/recall"
-	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
 )
 
@@ -152,15 +151,18 @@ func TestANodeThatIsCountedThroughItsRestartIsNotMissing(t *testing.T) {
 // The first two are counted again in the epoch in which their stops fall due.
 func TestNodesThatStopAreExpectedThoughDepartedOnesReturn(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "A departed node that returns cuts another's five epochs short", "10 of 10; want partial", func(t *testing.T) {
+	within(t, disks, func(t *testing.T, disk scenario.Disk) {
 		f, first, second := unfed(t, 12), span(8, 10), span(10, 12)
 		f.until(f.midway(4))
 		f.stop(first...)
 		f.until(f.midway(9))
 		for _, m := range first {
-			f.Start(m, scenario.SameDisk)
+			f.Start(m, disk)
 		}
 		f.stop(second...)
-		f.want(10, span(0, 10), 10, 12)
+		for epoch := int64(10); epoch <= 14; epoch++ {
+			f.want(epoch, span(0, 10), 10, 12)
+		}
+		f.wantDeparted(16, span(0, 10), second)
 	})
 }

@@ -3,6 +3,7 @@ package faults
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
@@ -10,8 +11,7 @@ import (
 )
 
 func TestNodesThatLeaveAndReturnInsideACutTakeNoPlaces(t *testing.T) {
-	t.Parallel()
-	known.Bug(t, "Nodes that leave and return inside a cut can take crashed nodes' places", `1[45] of 1[45]; want`, untilOneFails(20, func(t *testing.T, seed uint64) {
+	seeds(t, 10, func(seed uint64) {
 		s := inRegions(t, scenario.Options{Seed: seed}, 10, 6)
 		newcomers, crashed, leavers := span(8, 10), span(6, 8), span(4, 6)
 		for _, m := range newcomers {
@@ -36,5 +36,96 @@ func TestNodesThatLeaveAndReturnInsideACutTakeNoPlaces(t *testing.T) {
 		f.until(f.midway(12))
 		heal()
 		f.want(18, append(without(f.all, crashed...), newcomers...), 14, 16)
-	}))
+	})
+}
+
+func TestNewcomersOnTwoSidesWithNoMajorityTakeNoPlaces(t *testing.T) {
+	t.Parallel()
+	const crashed = 13
+	s := inRegions(t, lossy, 16)
+	s.Nodes[14].Spare, s.Nodes[15].Spare = true, true
+	f := startWith(t, s, sim.Options{Unfed: true})
+	f.until(f.midway(4))
+	f.Kill(crashed)
+	heal := f.Cut(scenario.Nodes(append(span(6, 13), 15)...))
+	f.until(f.midway(6))
+	f.Start(14, scenario.EmptyDisk)
+	f.Start(15, scenario.EmptyDisk)
+	f.until(f.Close(7) + time.Second)
+	heal()
+	for epoch := int64(9); epoch <= 16; epoch++ {
+		f.want(epoch, without(span(0, 16), crashed), 15, 16)
+	}
+}
+
+// Neither side has a majority, so the stop reaches the ledger by name, and the start that should cancel it does not.
+func TestARestartInsideACutTakesNoPlace(t *testing.T) {
+	each(t, map[string]time.Duration{"early": time.Second, "later": 3 * time.Second, "near the deadline": 4500 * ms}, func(t *testing.T, healAfter time.Duration) {
+		const restarts = 8
+		f, leavers, crashed := unfed(t, 12, 4), span(4, 6), span(9, 12)
+		f.until(f.midway(4))
+		crash(f, crashed)
+		f.until(f.midway(5))
+		heal := f.Cut(scenario.Nodes(6, 7, restarts, 15))
+		f.until(f.midway(6))
+		for _, m := range leavers {
+			f.Leave(m)
+		}
+		f.until(f.midway(7))
+		f.stop(restarts)
+		f.until(f.midway(8))
+		f.Start(restarts, scenario.SameDisk)
+		f.until(f.Close(10) + healAfter)
+		heal()
+		for epoch := int64(12); epoch <= 18; epoch++ {
+			if a := f.want(epoch, without(f.all, slices.Concat(leavers, crashed)...), 11, 14); a.Departed != 0 {
+				t.Errorf("%d have departed", a.Departed)
+			}
+		}
+	})
+}
+
+func TestASilentNodeThatReturnsCancelsNoStop(t *testing.T) {
+	t.Parallel()
+	const crashes, stops = 10, 11
+	f := unfed(t, 13)
+	f.until(f.midway(4))
+	f.Kill(crashes)
+	f.until(f.midway(6))
+	f.Leave(12) // Once the count has fallen, the node cannot tell that it had not stopped.
+	f.until(f.midway(14))
+	f.stop(stops)
+	f.until(f.midway(15))
+	f.Start(crashes, scenario.EmptyDisk)
+	f.wantDeparted(22, span(0, stops), []int{stops})
+}
+
+// The side's own total has one stop, and the majority's has another in the same epoch.
+func TestNodesThatWereCutOffTakeNoStoppedNodeForSilent(t *testing.T) {
+	t.Parallel()
+	const restarts, stops = 10, 11
+	f := unfed(t, 12)
+	f.until(f.midway(4))
+	heal := f.Cut(scenario.Nodes(9, restarts))
+	f.until(f.midway(5))
+	f.stop(restarts, stops)
+	f.Start(restarts, scenario.SameDisk)
+	f.until(f.midway(7))
+	heal()
+	f.wantWhole(14, span(0, stops))
+}
+
+func TestLeavesOnBothSidesOfACutAddUp(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "Nodes that go on both sides of a cut can stay expected", "10 of 11; want", func(t *testing.T) {
+		f := unfed(t, 12)
+		f.until(f.midway(4))
+		heal := f.Cut(scenario.Nodes(8, 9, 10))
+		f.until(f.midway(5))
+		f.Leave(10)
+		f.Leave(11)
+		f.until(f.midway(7))
+		heal()
+		f.wantWhole(14, span(0, 10))
+	})
 }

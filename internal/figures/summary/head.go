@@ -31,6 +31,9 @@ func FilterOf(id ident.ID) int {
 	return 1<<(uint16(id.Node)%filterBits) | 1<<(uint16(id.Node>>16)%filterBits) | 1<<(uint16(id.Node>>32)%filterBits)
 }
 
+// LeaverFilterOf is FilterOf for a node that leaves. It has other bits, so that one filter holds both kinds and tells them apart.
+func LeaverFilterOf(id ident.ID) int { return FilterOf(ident.ID{Node: id.Node >> 8}) }
+
 // counts returns the head's counts, each in a form that is usually 0.
 func (h *Head) counts() [headCounts]int {
 	return [...]int{

@@ -51,7 +51,7 @@ type Head struct {
 	// Of the counted and idle nodes, Stopping ones stopped cleanly and handed their readings over,
 	// and Starting ones are processes that no total has shown before.
 	Stopping, Starting int
-	// Stoppers is a Bloom filter of the stopping nodes: the union of their FilterOf.
+	// Stoppers is a Bloom filter of the nodes that stop or leave: the union of their FilterOf or LeaverFilterOf.
 	Stoppers int
 	// Clones are further processes that were seen to use a covered node's identity.
 	Clones int

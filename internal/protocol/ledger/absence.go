@@ -3,7 +3,6 @@ package ledger
 import (
 	"slices"
 
-	"peerstat/internal/base/ident"
 	"peerstat/internal/base/wire"
 	"peerstat/internal/figures/roll"
 	"peerstat/internal/figures/summary"
@@ -27,31 +26,47 @@ type absences struct {
 	muster
 	// groups are oldest first.
 	groups []absence
-	// held is set if this muster and the one before were both a majority's. It is not shared.
+	exits  exits
+	// date is that of the last fall of the count that it has been fitted to.
+	date int64
+
+	// The rest is not shared.
+	// held is set if this muster and the one before were both a majority's.
 	held bool
+	// firm is set if the muster is a majority's, and the ledger has had time to learn of every stop that a majority has seen.
+	// Until then so many of the silent nodes are doubtful: they may have been replaced, and are given no new place.
+	firm     bool
+	doubtful int
+	// firmIn is the last epoch in which it was firm.
+	firmIn int64
+	// whole is set if the account that it follows had a name for every silent node.
+	whole bool
 	// newcomers is how many nodes this muster is the first to count that have no place, and cancel no stop.
-	// Outlived is how many had stopped, and are counted again with no start. Nor are those shared.
+	// Outlived is how many had stopped, and are counted again with no start.
 	newcomers, outlived int
-	// stoppers went as they stopped, and are not back. They are kept only while any stop is pending, and are not shared.
-	stoppers roll.Roll
+	// back were silent, and the last of them was counted again in the epoch backIn.
+	back   roll.Roll
+	backIn int64
 }
 
-// absence is the nodes that went after one epoch. So many of them are silent or have stopped, and the others left.
+// absence is the nodes that went after one epoch. So many of them are silent, and so many have stopped or left.
+// The others are no longer in the count.
 type absence struct {
 	// epoch is the last that is known to have counted them all.
-	epoch           int64
-	among           roll.Roll
-	silent, stopped int
-	// stoppers is a filter of those that stopped.
-	stoppers int
+	epoch         int64
+	among         roll.Roll
+	silent, ended int
 	// unsure is set if no majority saw them go. They may have been replaced on its side.
 	unsure bool
 }
 
-// next returns the absences at a later muster. Went is who is known to have come and gone since, and leavers are some of their names.
-// Placeless is how many of the nodes that have arrived were not silent.
-func (a absences) next(m muster, went change, leavers roll.Roll) (next absences, placeless int) {
-	next = absences{muster: m, groups: slices.Clone(a.groups), held: a.side == 0 && m.side == 0}
+// next returns the absences at a later muster. Went is who is known to have come and gone since.
+// Placeless is how many of the nodes that have arrived were not silent, and stops is those that have gone by stopping.
+func (a absences) next(m muster, went change) (next absences, placeless int, stops exit) {
+	next = absences{muster: m, groups: slices.Clone(a.groups), exits: a.exits, date: a.date, firmIn: a.firmIn, held: a.side == 0 && m.side == 0}
+	if m.epoch < a.backIn+StopEpochs {
+		next.back, next.backIn = a.back.Both(m.counted), a.backIn
+	}
 	arrived, gone := m.counted.Minus(a.counted), a.counted.Minus(m.counted)
 	// A start that brings no new name follows a stop or a leave, and that node has not gone.
 	stayed := max(went.started-len(arrived), 0)
@@ -61,38 +76,48 @@ func (a absences) next(m muster, went change, leavers roll.Roll) (next absences,
 	placeless = len(arrived)
 	for i, g := range slices.Backward(a.groups) {
 		back := g.among.Both(m.counted)
-		// The starts that the newcomers leave over may be of nodes that had stopped.
-		restarted := min(len(mayHaveStopped(g.stoppers, back)), g.stopped, max(went.started-placeless, 0))
+		if len(back) == 0 {
+			continue
+		}
+		// The starts that the newcomers leave over may be of nodes that had stopped or left.
+		restarted := min(len(back), g.ended, max(went.started-placeless, 0))
 		placeless += restarted
-		g.among, g.silent, g.stopped = g.among.Minus(back), g.silent-len(back)+restarted, g.stopped-restarted
-		next.groups[i] = g
+		g.among, g.silent, g.ended = g.among.Minus(back), g.silent-len(back)+restarted, g.ended-restarted
+		next.groups[i], next.back, next.backIn = g, next.back.Plus(back), m.epoch
 	}
-	left := leavers.Both(gone)
-	if len(left) > went.left {
-		left = nil // Some have been back since.
+	stoppers, leavers := went.stoppersAmong(a.counted), went.leaversAmong(a.counted)
+	missed := m.epoch > a.epoch+1
+	if len(leavers) < went.left && !missed {
+		leavers = a.counted // A leaver of 78fb152 is in no filter.
 	}
+	// goneOf returns how many of some nodes that ended have gone. Starts that nothing else explains show that more have stayed.
+	chance := stayed - max(went.stopped-stoppers.Common(gone), 0) - max(went.left-leavers.Common(gone), 0)
+	goneOf := func(nodes int, among roll.Roll) int {
+		most := min(nodes, among.Common(gone))
+		fewer := max(min(chance, most, among.Common(m.counted)-(nodes-most)), 0)
+		chance -= fewer
+		return most - fewer
+	}
+	stopped := goneOf(went.stopped, stoppers)
+	left := goneOf(went.left, leavers)
 	// A node that has left, and is back at once, has no place either.
-	rejoined := max(min(leavers.Common(m.counted)-m.row.Leaving, went.left-len(left), stayed), went.left-len(gone), 0)
-	g := absence{epoch: a.epoch, among: gone.Minus(left), stoppers: went.stoppers, unsure: m.side > 0}
-	stopped := max(went.stopped-max(stayed-rejoined, 0), 0)
-	stoppers := mayHaveStopped(g.stoppers, gone)
-	g.stopped, next.stoppers = min(stopped, len(stoppers)), a.stoppers.Minus(m.counted).Plus(stoppers)
-	next.outlived = stopped - g.stopped
-	g.silent = min(len(gone)-went.left+rejoined-g.stopped, len(g.among))
-	next.groups = slices.DeleteFunc(append(next.groups, g), func(g absence) bool { return g.silent <= 0 })
-	return next, placeless + rejoined
+	rejoined := went.left - left
+	next.outlived = max(went.stopped-stopped-max(stayed-rejoined, 0), 0)
+	stops = exit{away: stoppers.Both(gone), waiting: stopped}
+	if missed {
+		// A silent node may have been back, and have gone again.
+		next, _, _ = next.ending(m.epoch, went.left-left, went.leaversAmong, m.counted)
+		next, _, _ = next.ending(m.epoch, went.stopped-stopped, went.stoppersAmong, m.counted)
+	}
+	ended := stops.away.Plus(leavers.Both(gone))
+	next.groups = append(next.groups,
+		absence{epoch: a.epoch, among: ended, silent: len(ended) - stopped - left, ended: stopped + left, unsure: m.side > 0},
+		absence{epoch: a.epoch, among: gone.Minus(ended), silent: len(gone) - len(ended), unsure: m.side > 0})
+	next.groups = slices.DeleteFunc(next.groups, absence.isOver)
+	return next, placeless + rejoined, stops
 }
 
-// mayHaveStopped returns those of some nodes that a filter of stoppers holds. A key lacks the last bit of its node's hash.
-func mayHaveStopped(stoppers int, keys roll.Roll) (held roll.Roll) {
-	for _, k := range keys {
-		even, odd := summary.FilterOf(ident.ID{Node: uint64(k)}), summary.FilterOf(ident.ID{Node: uint64(k) | 1})
-		if stoppers&even == even || stoppers&odd == odd {
-			held = append(held, k)
-		}
-	}
-	return held
-}
+func (g absence) isOver() bool { return g.silent <= 0 }
 
 // healedBy reports whether a muster is the first in which a side that had no majority meets one.
 func (a absences) healedBy(m muster) bool {
@@ -142,23 +167,6 @@ func (a absences) within(nodes int) absences {
 	return a
 }
 
-// hidesLeavers reports whether any of the names may be of a node that has left.
-func (a absences) hidesLeavers() bool {
-	return slices.ContainsFunc(a.groups, func(g absence) bool { return len(g.among) > g.silent+g.stopped })
-}
-
-// narrowedBy returns the absences without the names that another account of the same nodes knows not to be silent.
-func (a absences) narrowedBy(other absences) absences {
-	a.groups = slices.Clone(a.groups)
-	for i, g := range a.groups {
-		at := slices.IndexFunc(other.groups, func(o absence) bool { return o.epoch == g.epoch && o.silent == g.silent })
-		if at >= 0 && g.among.Common(other.groups[at].among) >= g.silent {
-			a.groups[i].among = g.among.Both(other.groups[at].among)
-		}
-	}
-	return a
-}
-
 // anyOf is within for when nothing says which of the nodes are not silent. It keeps all their names.
 func (a absences) anyOf(nodes int) absences {
 	if nodes <= 0 || a.silent() <= nodes {
@@ -166,19 +174,21 @@ func (a absences) anyOf(nodes int) absences {
 	}
 	all := absence{epoch: a.groups[0].epoch, silent: nodes}
 	for _, g := range a.groups {
-		all.among, all.stopped, all.stoppers, all.unsure = all.among.Plus(g.among), all.stopped+g.stopped, all.stoppers|g.stoppers, all.unsure || g.unsure
+		all.among, all.ended, all.unsure = all.among.Plus(g.among), all.ended+g.ended, all.unsure || g.unsure
 	}
 	a.groups = []absence{all}
 	return a
 }
 
-func (a absences) names() int {
-	names := len(a.counted) + len(a.idle)
+// suspects returns how many names the silent nodes are among.
+func (a absences) suspects() (names int) {
 	for _, g := range a.groups {
 		names += len(g.among)
 	}
 	return names
 }
+
+func (a absences) names() int { return len(a.counted) + len(a.idle) + a.suspects() + a.exits.names() }
 
 func (a absences) append(b []byte) []byte {
 	b = a.idle.Append(a.counted.Append(a.row.Append(b), nil), nil)
@@ -187,9 +197,8 @@ func (a absences) append(b []byte) []byte {
 	}
 	for _, g := range a.groups {
 		// Whatever a peer has sent, they stay within what the reader takes.
-		b = wire.AppendInt(wire.AppendInt(g.among.Append(b, nil), min(g.silent, len(g.among))), min(g.stopped, len(g.among)))
-		b = wire.AppendInt(b, g.stoppers)
-		b = wire.AppendInt(wire.AppendBool(b, g.unsure), int(a.epoch-g.epoch))
+		b = wire.AppendInt(wire.AppendInt(g.among.Append(b, nil), min(g.silent, len(g.among))), min(g.ended, len(g.among)))
+		b = wire.AppendInt(wire.AppendBool(wire.AppendInt(b, 0), g.unsure), int(a.epoch-g.epoch))
 	}
 	return b
 }
@@ -199,7 +208,9 @@ func readAbsences(r *wire.Reader) (a absences) {
 	a.epoch, a.up, a.old, a.side = int64(r.Int(maxEpoch)), r.Int(summary.MaxNodes), r.Int(summary.MaxNodes), r.Int(summary.MaxNodes)
 	for range r.Int(min(maxNames, r.Len())) {
 		g := absence{among: readRoll(r)}
-		g.silent, g.stopped, g.stoppers, g.unsure = r.Int(len(g.among)), r.Int(summary.MaxNodes), r.Int(summary.FullFilter), r.Bool()
+		g.silent, g.ended = r.Int(len(g.among)), r.Int(len(g.among))
+		r.Int(summary.FullFilter) // unused. Saved accounts fix the places of the others.
+		g.unsure = r.Bool()
 		g.epoch = a.epoch - int64(r.Int(int(a.epoch)))
 		a.groups = append(a.groups, g)
 	}

@@ -1,7 +1,7 @@
 package ledger
 
 import (
-	"maps"
+	"math"
 	"slices"
 
 	"peerstat/internal/base/ident"
@@ -24,8 +24,6 @@ const (
 	heldEpochs = 30
 	// Once it has been away for lostEpochs, each holder passes them on to one contact an epoch, for pooledEpochs.
 	lostEpochs = 3
-	// Only a leaver's neighbours hear its goodbye. If others vanish beside it, a node pools what it knows with so many peers in turn.
-	leaverAsks = 6
 	// passesPerEpoch bounds how often a node passes on other regions' names.
 	passesPerEpoch = 3
 )
@@ -41,8 +39,6 @@ type naming struct {
 	firstDeposit int64
 	// asks counts the tries in a row that have left silent nodes unnamed.
 	asks int
-	// leaverAsks is how many more peers it may ask who has left.
-	leaverAsks int
 	// received counts the messages that brought names, or were the first ledger of an epoch.
 	received int
 	// lost counts the epochs for which it has held the names of a region that is away.
@@ -51,13 +47,6 @@ type naming struct {
 
 // Received changes whenever a peer has said something that may bear on the places.
 func (s *Sync) Received() int { return s.naming.received }
-
-// Left notes that a peer has said that it leaves for good.
-func (s *Sync) Left(id ident.ID) {
-	if id.Region == s.link.Self().ID.Region && len(s.leavers) < maxNames {
-		s.leavers[roll.KeyOf(id, true)] = s.closed + 1
-	}
-}
 
 func (s *Sync) home() *row {
 	if at := slices.IndexFunc(s.rows, func(r row) bool { return r.id == s.link.Self().ID.Region }); at >= 0 {
@@ -87,7 +76,7 @@ func (s *Sync) Foresee(t *total.Total, keys roll.Roll) {
 	}
 	// An idle node may be the successor of one whose readings are still on their way.
 	m.idle = nil
-	if m.side == 0 && s.keep(r, s.follow(r, r.absences, m)) {
+	if m.side == 0 && s.settle(r, s.follow(r, r.absences, m)) {
 		s.spreadWidely()
 	}
 }
@@ -150,19 +139,14 @@ func (s *Sync) KeepPlaces(t *total.Total, keys roll.Roll) {
 	}
 	before, a := r.absences, s.follow(r, r.absences, m)
 	r.absences = a
-	cancelled := s.cancelOutlived(r, a)
 	unnamed := r.unexplained(a.epoch, a.row) > a.silent()
-	maps.DeleteFunc(s.leavers, func(_ roll.Key, epoch int64) bool { return epoch < t.Epoch })
-	if s.keep(r, a) || cancelled {
-		s.changed()
+	if s.settle(r, a) {
 		s.spreadWidely()
 	}
 	s.deposit(a, a.silent() != before.silent() || !slices.Equal(a.counted, before.counted) || a.row.Starting+a.row.Stopping > 0)
-	if before.row.Leaving > 0 {
-		s.naming.leaverAsks = leaverAsks
-	}
-	s.askForLeavers()
 	switch n := &s.naming; {
+	case a.side == 0 && !a.firm && a.doubtful > 0:
+		s.Verify()
 	case !unnamed:
 		n.asks = 0
 	case s.closed >= n.asked+int64(n.asks*n.asks):
@@ -218,18 +202,6 @@ func (s *Sync) deposit(a absences, changed bool) {
 	}
 }
 
-func (s *Sync) askForLeavers() {
-	if s.naming.leaverAsks == 0 {
-		return
-	}
-	s.naming.leaverAsks--
-	if r := s.home(); r == nil || !r.absences.hidesLeavers() {
-		s.naming.leaverAsks = 0
-	} else if !s.link.Strained() {
-		s.ask(false)
-	}
-}
-
 func (s *Sync) ask(abroad bool) {
 	s.naming.asked = s.closed
 	if peer, ok := s.pick(abroad); ok {
@@ -266,17 +238,22 @@ func appendNames(b []byte, list []absences) []byte {
 	for _, a := range list {
 		b = a.append(b)
 	}
+	for _, a := range list {
+		b = a.exits.append(wire.AppendInt(b, int(a.date)), a.epoch)
+	}
 	return b
 }
 
 // readNames reads what appendNames wrote, but for any that are too long, or from after an epoch.
 func readNames(r *wire.Reader, last int64) (list []absences) {
 	for range r.Int(min(ident.MaxRegions, r.Len())) {
-		if a := readAbsences(r); r.Err() == nil && a.epoch <= last && a.names() <= maxNames {
-			list = append(list, a)
-		}
+		list = append(list, readAbsences(r))
 	}
-	return list
+	for i := 0; i < len(list) && r.Len() > 0; i++ {
+		list[i].date = int64(r.Int(math.MaxInt))
+		list[i].exits = readExits(r, list[i].epoch)
+	}
+	return slices.DeleteFunc(list, func(a absences) bool { return r.Err() != nil || a.epoch > last || a.names() > maxNames })
 }
 
 // takeNames joins a peer's absences to the node's own. It reports whether a count rose.
@@ -293,8 +270,9 @@ func (s *Sync) takeNames(list []absences) (rose bool) {
 		s.join(r, other)
 		rose = r == s.home() && s.keep(r, r.absences) || rose
 	}
-	if len(list) > 0 {
-		s.askForLeavers()
+	// The peer's ledger may have leaves or falls that this one lacked.
+	if r := s.home(); r != nil && r.absences.firm && r.absences.epoch >= s.closed-1 {
+		rose = s.keep(r, s.standing(r, r.absences)) || rose
 	}
 	return rose
 }

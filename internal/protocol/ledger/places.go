@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 
 	"peerstat/internal/figures/roll"
@@ -37,20 +36,23 @@ func (l *Ledger) musterOf(t *total.Total, regions []total.Region, name string, k
 func (l *Ledger) follow(r *row, a absences, m muster) absences {
 	missed := m.epoch > a.epoch+1
 	if missed && r.date > l.closeOf(a.epoch) {
-		return absences{muster: m} // Nothing says whom the count has fallen by.
+		return l.fitted(r, absences{muster: m}) // Nothing says whom the count has fallen by.
 	}
 	went := r.since(a.muster, m)
 	a = l.standing(r, a)
-	next, placeless := a.next(m, went, l.leavers.keys())
+	next, placeless, stops := a.next(m, went)
 	// One that reports no start may be a silent node that this account has no name for.
 	unnamed := max(r.unexplained(a.epoch, total.Region{Counted: a.row.Counted})-a.silent(), 0)
 	placeless = max(min(placeless, went.started), placeless-unnamed)
+	next.exits, next.whole = l.exitsAt(r, a, m, stops, min(placeless, went.started)), unnamed <= len(a.idle)
+	next = r.explained(next)
 	// That many are expected beside those counted, before any rise.
 	places := r.beside(m.epoch, m.row.Counted)
 	_, pending := r.gone(m.epoch)
 	gone := len(a.counted) - a.counted.Common(m.counted)
+	healed := a.healedBy(m)
 	switch {
-	case a.healedBy(m):
+	case healed:
 		places -= pending
 		// The majority may have seen nodes replaced, or forgotten them.
 		for i := range next.groups {
@@ -70,29 +72,37 @@ func (l *Ledger) follow(r *row, a absences, m muster) absences {
 	if missed {
 		next.outlived = 0
 	}
-	next = next.anyOf(places + next.newcomers)
-	// One whose own stop is pending has its place, though its start was missed.
-	next.newcomers = min(next.newcomers, placeless-len(r.pendingAmong(a, m.counted.Minus(a.counted))))
-	if pending == 0 {
-		next.stoppers = nil
+	// Only a majority's side can have replaced nodes, which this ledger may not know yet.
+	behind := missed || healed && total.Majority(m.old-a.old, l.sum-l.surplus()-l.Stopped(m.epoch))
+	switch {
+	case next.date != r.date:
+		next = l.fitted(r, next.anyOf(places+next.newcomers))
+	case m.side == 0 && !behind:
+		next.firm, next.firmIn = true, m.epoch
 	}
+	next.doubtful = max(next.silent()-max(places+next.newcomers, 0), 0)
+	// One whose own stop is pending has its place, though its start was missed.
+	next.newcomers = min(next.newcomers, placeless-len(r.pendingAmong(m.counted.Minus(a.counted))))
 	return next
 }
 
-// pendingAmong returns those of some nodes whose stops may be pending: by name if the absences have them all, or else by the filters.
-func (r *row) pendingAmong(a absences, keys roll.Roll) roll.Roll {
-	if _, pending := r.gone(a.epoch + 1); len(a.stoppers) >= pending {
-		return keys.Both(a.stoppers)
-	}
-	stoppers := 0
+// pendingAmong returns those of some nodes whose stops may be pending.
+func (r *row) pendingAmong(keys roll.Roll) (stoppers roll.Roll) {
 	for _, c := range r.changes {
-		stoppers |= c.stoppers
+		stoppers = stoppers.Plus(c.stoppersAmong(keys))
 	}
-	return mayHaveStopped(stoppers, keys)
+	return stoppers
 }
 
-// standing returns the absences without the nodes that have been forgotten, or have aged out, and so are no longer in the count.
+// standing returns the absences without the nodes that are no longer in the count. They lose none to a fall that they know the
+// cause of. So if the count is too low, because two sides have each added a place or a start was missed, it is raised again.
 func (l *Ledger) standing(r *row, a absences) absences {
+	if l.knowsFall(r, a) {
+		a.date = r.date
+		return r.explained(a)
+	}
+	a = r.explained(a)
+	a.firm, a.doubtful = false, 0
 	present := a.present()
 	if !l.isWriteOff(r.date) {
 		present.Idle = 0 // The last fall was by a stop, and they may be its successors.
@@ -100,7 +110,15 @@ func (l *Ledger) standing(r *row, a absences) absences {
 	if l.closeOf(a.epoch) <= r.date {
 		present.Counted -= present.Leaving + present.Stopping // nor are those that went then
 	}
-	return a.within(r.beside(a.epoch, present.Present()))
+	return l.fitted(r, a.within(r.beside(a.epoch, present.Counted+max(present.Idle, r.waiting(a)))))
+}
+
+// fitted takes absences that have been cut down to a row's count. That makes up for a fall only if a majority's muster has followed it.
+func (l *Ledger) fitted(r *row, a absences) absences {
+	if a.side == 0 && l.closeOf(a.epoch) > r.date {
+		a.date = r.date
+	}
+	return a
 }
 
 // beside returns how many nodes a row expects beside some. Those that have stopped are among them,
@@ -125,23 +143,36 @@ func (r *row) since(from, to muster) (went change) {
 	return went
 }
 
-// cancelOutlived takes back the stops of nodes that another process of their name has outlived, and reports whether there were any.
-func (l *Ledger) cancelOutlived(r *row, a absences) bool {
-	if _, pending := r.gone(a.epoch); pending == 0 || a.outlived == 0 || l.closeOf(a.epoch) <= r.date {
-		return false
+// settle makes a row agree with an account that has just followed a muster, and reports whether that changed it.
+func (l *Ledger) settle(r *row, a absences) bool {
+	restored := r.restoreStops(a)
+	rose := l.keep(r, a)
+	if !l.cancelStops(r, a) && !restored {
+		return rose
 	}
-	return r.note(change{epoch: a.epoch, started: min(a.row.Starting+a.outlived, summary.MaxNodes)})
+	l.changed()
+	return true
 }
 
 // keep raises a region's count until it has a place for each silent node, and reports whether it rose.
 func (l *Ledger) keep(r *row, a absences) bool {
 	// An idle node takes the place of one that has stopped, if there is any.
 	_, stopped := r.gone(a.epoch)
+	if !a.firm {
+		a = a.anyOf(a.silent() - a.doubtful)
+	}
 	short, idle := a.silent()-r.beside(a.epoch, a.row.Counted), a.present().Idle
 	taken := min(short+idle, max(short, 0)+max(idle-stopped, 0))
 	// A counted one that has cancelled no stop cannot, since that place is about to go.
-	taken = min(max(taken, min(short+stopped, a.newcomers)), summary.MaxNodes-r.nodes)
-	if taken <= 0 || a.silent() == 0 || l.closeOf(a.epoch) <= r.date {
+	taken = max(taken, min(short+stopped, a.newcomers))
+	if a.silent() == 0 {
+		taken = 0
+	}
+	if a.firm {
+		taken = max(taken, short+min(stopped, r.waiting(a)))
+	}
+	taken = min(taken, summary.MaxNodes-r.nodes)
+	if taken <= 0 || l.closeOf(a.epoch) <= r.date {
 		return false
 	}
 	if a.held {
@@ -157,6 +188,7 @@ func (l *Ledger) keep(r *row, a absences) bool {
 func (l *Ledger) join(r *row, other absences) {
 	own := l.standing(r, r.absences)
 	other = l.standing(r, other)
+	other.doubtful = max(other.silent()-max(r.beside(other.epoch, other.row.Counted), 0), 0)
 	switch {
 	case own.epoch < other.epoch:
 		own = l.follow(r, own, other.muster)
@@ -166,15 +198,8 @@ func (l *Ledger) join(r *row, other absences) {
 		return // They are of two sides.
 	}
 	// Of two with as many, the one with fewer names has fewer among them that have stopped or left.
-	if cmp.Or(other.silent()-own.silent(), own.names()-other.names(), cmp.Compare(other.epoch, r.absences.epoch)) > 0 {
-		own, other = other, own
+	if cmp.Or(other.silent()-own.silent(), own.suspects()-other.suspects(), other.exits.names()-own.exits.names(), cmp.Compare(other.epoch, r.absences.epoch)) > 0 {
+		own = other
 	}
-	own.stoppers = own.stoppers.Plus(other.stoppers)
-	r.absences = own.narrowedBy(other)
+	r.absences = own
 }
-
-// leavers are the nodes of the own region that have lately said that they leave, each with the epoch that was open then.
-// A total says only how many left, and one that comes back must not pass for a silent node.
-type leavers map[roll.Key]int64
-
-func (l leavers) keys() roll.Roll { return roll.Of(slices.Collect(maps.Keys(l))...) }

@@ -101,6 +101,9 @@ func (l *Ledger) restoreUndated(r *wire.Reader, seeded bool, wall time.Duration,
 func withoutStops(saved row) row {
 	for i, c := range saved.changes {
 		saved.changes[i] = change{epoch: c.epoch, left: c.left}
+		if c.left > 0 {
+			saved.changes[i].stoppers = c.stoppers
+		}
 	}
 	return saved
 }
