@@ -1,11 +1,17 @@
 # A clock that crept
 
-**Found by** a tester, on real agents. It is open.
+**Found by** a tester, on real agents.
 
 **How it showed.** A node's clock took two steps of 0.35 s, two epochs apart. It was then 0.7 s off, and still confirmed writes and was counted. One step of 0.7 s makes it sit out.
 
-**Cause.** A node that is in the majority's total asks nobody the time, and each such total renews the time that steps are measured from. What bounds the error is that peers drop datagrams from over 0.75 s ahead. A simulated node that was 1.05 s behind was counted, and one at 1.4 s was not.
+**Cause.** A node that was in the majority's total asked nobody the time, and each such total renewed the time that steps are measured from. Every acknowledgement measured the clock, but those that disagreed were thrown away.
 
-**Not tried.** A few measurements in a row that disagree could start a poll. But a verdict drops the node's confirmed writes, and in a fleet whose clocks are spread over 0.6 s the poll could go against a node that does no harm. That needs a test of such fleets first.
+**The fix.** One that disagrees starts a survey of random peers. The usual poll of four would not do: crept clocks are vouched for too, so two of them could outvote a right one.
+A survey asks up to 24 peers, and the node gives way only to most of them, and to more than half of the fleet or at least eight. It takes writes until the open epoch closes, and sits out once they are in the total.
 
-**Test.** `TestAClockThatIsOffBySmallStepsSitsOut` in `lab/faults` is expected to fail.
+**What failed.** Waiting for two peers that disagree, with a minute's rest after a survey, left two nodes of a drifted region of eight counted seven epochs later.
+
+**Tests.** `clock_creep_test.go` in `lab/faults`.
+
+**Cost.** A node that hears a wrong clock asks four peers, at most every 15 s, and up to 24 if any of them disagrees. A fleet whose clocks agree sends nothing more.
+Where no side has most of the fleet, as with two nodes or two equal halves, nobody sits out until datagrams stop passing at 0.75 s.

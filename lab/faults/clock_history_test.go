@@ -7,7 +7,6 @@ import (
 
 	"peerstat/internal/base/clock"
 	"peerstat/internal/protocol/node"
-	"peerstat/internal/testtool/known"
 )
 
 func TestTheHistoryOutlivesAJumpOfAllClocksAhead(t *testing.T) {
@@ -57,16 +56,4 @@ func TestNoAnswerFromBeforeTheClocksWentBackPassesForTheNewest(t *testing.T) {
 	if fresh == 0 {
 		t.Error("there has been no answer since")
 	}
-}
-
-func TestAClockThatIsOffBySmallStepsSitsOut(t *testing.T) {
-	t.Parallel()
-	known.Bug(t, "A clock that goes wrong in small steps is still counted", "says converged, 6 of 6", func(t *testing.T) {
-		f := start(t, inRegions(t, ordinary, 6))
-		for _, epoch := range []int64{3, 5} {
-			f.until(f.midway(epoch))
-			f.StepClock(5, 350*ms)
-		}
-		f.want(9, f.all[:5], 5, 6)
-	})
 }

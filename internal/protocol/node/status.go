@@ -140,8 +140,10 @@ func aheadOrBehind(offset time.Duration) string {
 	return fmt.Sprintf("%v ahead of", offset)
 }
 
-func (n *Node) clockMessage() string {
-	return fmt.Sprintf("this node's clock is %s its peers', so it sits out: set the clock, for example with NTP", aheadOrBehind(n.time.offset()))
+func (n *Node) clockMessage() string { return clockOffBy(n.time.offset()) }
+
+func clockOffBy(ahead time.Duration) string {
+	return fmt.Sprintf("this node's clock is %s its peers', so it sits out: set the clock, for example with NTP", aheadOrBehind(ahead))
 }
 
 func (n *Node) reportAdrift() { n.report(ProblemClock, n.adriftMessage()) }

@@ -69,6 +69,7 @@ type timekeeper struct {
 	contradicted witness
 	// seconded is when the fleet last spoke for a clock that was adrift, or zero.
 	seconded anchor
+	creep    creep
 }
 
 type witness struct {
@@ -92,6 +93,7 @@ func (k *timekeeper) heardEarly(now time.Duration, from ident.ID) {
 		k.challengedUntil = now + secondOpinion
 	}
 	k.early, k.earlyAt = from, now
+	k.creep.dispute(now)
 }
 
 // welcomed is sample for the reply to a hello, which comes however wrong either clock is.
@@ -103,16 +105,22 @@ func (k *timekeeper) welcomed(now time.Duration, w link.Welcome) bool {
 	if agrees && w.Vouched {
 		k.challengedUntil = 0
 	}
-	k.witnesses = slices.DeleteFunc(k.witnesses, func(o witness) bool { return o.peer == w.From.ID || o.at+witnessLasts < now })
 	reply := witness{w.From.ID, now, w.Ahead, agrees, w.Vouched}
+	k.creep.note(reply)
+	k.take(reply)
+	return agrees
+}
+
+// take adds a reply to the witnesses.
+func (k *timekeeper) take(reply witness) {
+	k.witnesses = slices.DeleteFunc(k.witnesses, func(o witness) bool { return o.peer == reply.peer || o.at+witnessLasts < reply.at })
 	k.witnesses = append(k.witnesses[max(len(k.witnesses)+1-maxWitnesses, 0):], reply)
 	switch {
-	case !agrees && w.Vouched:
+	case !reply.agrees && reply.vouched:
 		k.contradicted = reply
-	case agrees && w.From.ID == k.contradicted.peer:
+	case reply.agrees && reply.peer == k.contradicted.peer:
 		k.contradicted = witness{}
 	}
-	return agrees
 }
 
 // dissent returns how far ahead the clocks that disagree are, in order.
@@ -161,7 +169,7 @@ func (n *Node) pollClocks() time.Duration {
 		return judgeAt
 	}
 	if k.judging {
-		n.judgeClock()
+		n.blameClock(k.wrong(n.now.Mono, n.vouched()))
 	}
 	if !n.questionsClock(late) {
 		k.gap = 0
@@ -220,9 +228,8 @@ func (n *Node) askTheTime(peers int) {
 	}
 }
 
-func (n *Node) judgeClock() {
+func (n *Node) blameClock(wrong bool) {
 	k := &n.time
-	wrong := k.wrong(n.now.Mono, n.vouched())
 	if wrong != k.off {
 		k.gap = pollTakes // a new verdict is soon checked
 	}

@@ -1,0 +1,76 @@
+package faults
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"peerstat/internal/figures/summary"
+	"peerstat/internal/protocol/node"
+)
+
+// creep moves some clocks by so much in all, in three steps that end in epoch 7.
+func (f *fleet) creep(machines []int, by time.Duration) {
+	for _, epoch := range []int64{3, 5, 7} {
+		f.until(f.midway(epoch))
+		for _, m := range machines {
+			f.StepClock(m, by/3)
+		}
+	}
+}
+
+func TestAClockThatIsOffBySmallStepsSitsOut(t *testing.T) {
+	type drift struct{ sizes, off []int }
+	each(t, map[string]time.Duration{"ahead": 700 * ms, "behind": -700 * ms, "far behind": -900 * ms}, func(t *testing.T, by time.Duration) {
+		within(t, map[string]drift{
+			"one of three": {[]int{3}, []int{2}}, "one of six": {[]int{6}, []int{5}}, "two of six": {[]int{6}, span(4, 6)},
+			"one of forty": {[]int{30, 10}, []int{20}}, "a region": {[]int{20, 8}, span(20, 28)},
+		}, func(t *testing.T, c drift) {
+			f := unfed(t, c.sizes...)
+			rest := without(f.all, c.off...)
+			f.creep(c.off, by)
+			f.want(14, rest, len(rest), len(f.all))
+			f.wantNoComplaints(rest)
+			for _, m := range c.off {
+				if !f.shows(m, node.ProblemClock) {
+					t.Errorf("#%d reports %v", m, f.Status(m).Problems)
+				}
+				f.StepClock(m, -by/2)
+			}
+			f.wantWhole(19, f.all)
+		})
+	})
+}
+
+func TestAClockThatCreepsAwayLosesNoConfirmedWrite(t *testing.T) {
+	t.Parallel()
+	const off, last = 5, 14
+	f := unfed(t, 6)
+	f.creep([]int{off}, 690*ms)
+	confirmed := map[int64]bool{}
+	for ; f.Now() < f.Close(last); f.until(f.Now() + time.Second) {
+		r, err := f.Write(off, &summary.Batch{Counters: map[string]uint64{"requests": 1}})
+		if err == nil && r.Counted {
+			confirmed[r.Epoch-f.Base()] = true
+		}
+	}
+	for epoch := int64(7); epoch <= last; epoch++ {
+		if counted := f.final(epoch, span(0, off)).Total.Counted; confirmed[epoch] && counted != 6 {
+			t.Errorf("epoch %d has a confirmed write, and counts %d nodes", epoch, counted)
+		}
+	}
+	if !confirmed[7] || confirmed[last] {
+		t.Errorf("it confirmed writes for %v", confirmed)
+	}
+}
+
+// Neither half can be said to have the fleet's time.
+func TestHalfOfTheClocksPutNoOthersOut(t *testing.T) {
+	t.Parallel()
+	f := unfed(t, 8)
+	f.creep(span(4, 8), 600*ms)
+	f.wantWhole(20, f.all)
+	if slices.ContainsFunc(f.all, func(m int) bool { return f.shows(m, node.ProblemClock) }) {
+		t.Error("a node blames its clock")
+	}
+}
