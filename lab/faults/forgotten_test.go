@@ -2,7 +2,9 @@ package faults
 
 import (
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"peerstat/internal/protocol/recall"
 	"peerstat/internal/testtool"
@@ -63,5 +65,44 @@ func TestForgettingACrashedNodeLeavesTheDepartedOnes(t *testing.T) {
 		f.until(f.midway(epoch))
 		testtool.Must(t, f.forget(0, 0, 6))
 		f.wantDeparted(epoch+4, rest, stopped)
+	})
+}
+
+func TestForgetDoesNotTakeNodesThatHaveJustGoneForRunning(t *testing.T) {
+	each(t, map[string]bool{"it left": true, "it stopped": false}, func(t *testing.T, leaves bool) {
+		f := unfed(t, 7)
+		f.until(f.midway(3))
+		f.Kill(6)
+		f.until(f.midway(5))
+		if leaves {
+			f.Leave(5)
+		}
+		f.stop(5)
+		f.until(f.Close(5) + 3*time.Second)
+		if !leaves {
+			if err := f.forget(0, 0, 5); err == nil || strings.Contains(err.Error(), "--keep") {
+				t.Fatalf("beside a stop it says %v", err)
+			}
+			f.until(f.Now() + f.Length)
+		}
+		testtool.Must(t, f.forget(0, 0, 5))
+		f.wantWhole(9, span(0, 5))
+	})
+}
+
+// The stopping node reaches only #6, which takes its summary and its goodbye, and later crashes.
+func TestANodeWhoseGoodbyeIsLostIsListedAsStopped(t *testing.T) {
+	seeds(t, 5, func(seed uint64) {
+		const stops, crashes = 7, 6
+		f := start(t, inRegions(t, scenario.Options{Seed: seed}, 8))
+		f.until(f.midway(3))
+		f.Impair(scenario.LinkFault{From: scenario.Nodes(stops), To: scenario.Nodes(span(0, crashes)...), Loss: 1})
+		f.stop(stops)
+		f.until(f.midway(6))
+		f.Kill(crashes)
+		f.want(11, span(0, crashes), 6, 7)
+		if listed, whole := f.missing(0, recall.Stopped); !slices.Equal(listed, []int{stops}) || !whole {
+			t.Errorf("%v are listed as stopped (whole: %v)", listed, whole)
+		}
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"peerstat/internal/base/ident"
+	"peerstat/internal/figures/summary"
 	"peerstat/internal/figures/total"
 	"peerstat/internal/protocol/ledger"
 	"peerstat/internal/protocol/link"
@@ -92,6 +93,7 @@ func (sv *Service) findMissing() {
 		all.add()
 		sv.scanRegion(t, row, departures[row.Name], func(f findings) {
 			stoppedBy := int64(sv.Epochs.Close(t.Epoch-ledger.StopEpochs) / time.Second)
+			sv.markGoodbyes(f, row.Name, recent)
 			f.markDeparted(departures[row.Name], stoppedBy)
 			result.add(row, f, cutoffs{stoppedBy, int64((sv.Now.Wall - watchFor) / time.Second), sv.writtenOff(row.Name, recent)})
 			all.finish()
@@ -255,6 +257,38 @@ func (sv *Service) enter(about question, until time.Duration, done func(findings
 			sv.delegate(members, about, target.Prefix(ident.RegionDepth), until, done)
 		},
 	})
+}
+
+// markGoodbyes finds the silent nodes whose goodbyes reached no watcher that is left. Such a node was last seen in an epoch
+// whose total has its stop or its leave. A filter can hold a node by chance, so it is believed only if the numbers fit.
+func (sv *Service) markGoodbyes(f findings, region string, recent []*total.Total) {
+	starts := 0 // Any of them may be a return.
+	for _, t := range slices.Backward(recent) {
+		regions := t.Regions()
+		at, found := slices.BinarySearchFunc(regions, total.Region{Name: region}, total.Region.Compare)
+		if !found {
+			continue
+		}
+		mark := func(why absence, nodes int, filterOf func(ident.ID) int) {
+			if nodes <= 0 {
+				return
+			}
+			var held []*finding
+			for i, o := range f.list {
+				filter, seen := filterOf(ident.Of(region, o.name)), time.Duration(o.seen+1)*time.Second
+				lastIn := seen > sv.Epochs.Open(t.Epoch) && seen <= sv.Epochs.Close(t.Epoch+1)
+				if (o.why == silent || o.why == why) && lastIn && regions[at].Stoppers&filter == filter {
+					held = append(held, &f.list[i])
+				}
+			}
+			for i := 0; len(held) <= nodes && i < len(held); i++ {
+				held[i].why = why
+			}
+		}
+		mark(stopped, regions[at].Stopping-starts, summary.FilterOf)
+		mark(left, regions[at].Leaving-starts, summary.LeaverFilterOf)
+		starts += regions[at].Starting
+	}
 }
 
 // markDeparted picks so many of the stopped nodes as those that have departed. A start replaces the oldest
