@@ -3,7 +3,7 @@
 **Found by** a tester, on real agents, and by random churn in the simulator.
 
 **How it showed.** Two nodes of 14 had crashed. Two others ran `leave` inside a cut and started again, while two newcomers joined on the other side. After the heal the answers were `converged`, 14 of 14, for 16.
-A restart inside a cut that left no majority made `expected` one too low too, and so did one newcomer on each side of such a cut.
+A restart inside a cut that left no majority made `expected` one too low too. So did one newcomer on each side of such a cut, and with no cut, a node that left in two epochs running beside a crash.
 
 **The causes.** Each side had added two places, and a merge keeps only the higher count. In the restart, the stop reached the ledger by name, and its start did not.
 What made both last is that a region's account of silent nodes gave way to the count: whenever that fell, it dropped as many names, the oldest first.
@@ -27,7 +27,7 @@ What made both last is that a region's account of silent nodes gave way to the c
 
 A node that had left and came back on an empty disk reported no start, and could pass for a crashed one. It now finds itself in the filter.
 
-**Tests.** `places_cut_leave_test.go` and `TestRandomTurnoverTakesNoSilentNodesPlace` in `lab/faults`.
+**Tests.** `places_cut_leave_test.go`, `TestANodeThatLeavesTwiceTakesOnlyItsOwnPlace` and `TestRandomTurnoverTakesNoSilentNodesPlace` in `lab/faults`.
 
 **Cost.** A wrong name now raises the count by itself, so mistakes are on the high side, and last until it ages out. A leaver's summary has up to four more bytes. An account has one more addition, which 78fb152 ignores.
 

@@ -56,3 +56,22 @@ func TestNewcomersBesideAQuickRestartOfTheWholeFleetTakeNoPlaces(t *testing.T) {
 		f.want(epoch+4, running, len(running), len(running)+4)
 	})
 }
+
+// The second process sits out the first's last epoch, so it says in the next that it leaves.
+func TestANodeThatLeavesTwiceTakesOnlyItsOwnPlace(t *testing.T) {
+	t.Parallel()
+	const leaves, crashes = 6, 7
+	f := unfed(t, 8)
+	f.until(f.Open(4) + 3*time.Second)
+	f.Leave(leaves)
+	f.stop(leaves)
+	f.Start(leaves, scenario.SameDisk)
+	f.until(f.Now() + 2*time.Second)
+	f.Leave(leaves)
+	f.stop(leaves)
+	f.until(f.midway(5))
+	f.Kill(crashes)
+	for epoch := int64(6); epoch <= 13; epoch++ {
+		f.want(epoch, span(0, leaves), 6, 7)
+	}
+}
