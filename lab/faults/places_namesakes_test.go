@@ -62,13 +62,18 @@ func TestANodeThatLeavesTwiceTakesOnlyItsOwnPlace(t *testing.T) {
 	t.Parallel()
 	const leaves, crashes = 6, 7
 	f := unfed(t, 8)
-	f.until(f.Open(4) + 3*time.Second)
-	f.Leave(leaves)
-	f.stop(leaves)
-	f.Start(leaves, scenario.SameDisk)
-	f.until(f.Now() + 2*time.Second)
-	f.Leave(leaves)
-	f.stop(leaves)
+	f.until(f.Open(4) + time.Second)
+	for turn := range 2 {
+		if turn > 0 {
+			f.Start(leaves, scenario.SameDisk)
+			f.until(f.Now() + 2*time.Second)
+		}
+		f.Leave(leaves)
+		f.Stop(leaves)
+		for f.Running(leaves) {
+			f.until(f.Now() + 100*ms)
+		}
+	}
 	f.until(f.midway(5))
 	f.Kill(crashes)
 	for epoch := int64(6); epoch <= 13; epoch++ {
