@@ -34,3 +34,13 @@ func TestALatecomerIsCountedThoughOthersRevisedASlowRootsTotal(t *testing.T) {
 		return s
 	}))
 }
+
+// Of four nodes on slow links one reaches only one other, and takes the slowness for a queue. Its headline finds that link at 7 s.
+func TestAStripeTakesTheWayOutThatItsHeadlineFound(t *testing.T) {
+	t.Parallel()
+	for draw := range uint64(20) {
+		s := aim.Mixed(9220173)
+		s.Seed, s.Thorough = s.Seed+draw*7919, true
+		playWithSeries(t, s)
+	}
+}
