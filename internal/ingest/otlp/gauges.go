@@ -46,7 +46,7 @@ type unpairedPoint struct{ start, at time.Duration }
 func (e *export) setGauge(r reading) {
 	sender := r.resource.sender
 	p := r.point
-	s, how := closest(sender.series[r.id], p)
+	s, how := e.seriesOf(r)
 	if s != nil && p.At < s.at || hasLater(r) {
 		return // It has been overtaken.
 	}

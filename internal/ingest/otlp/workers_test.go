@@ -46,7 +46,7 @@ func (p pool) life(rng *rand.Rand, id string, start, end time.Duration) (all []d
 	return all
 }
 
-func (p pool) deliveries(rng *rand.Rand) (all []delivery) {
+func (p pool) deliveries(rng *rand.Rand, life func(rng *rand.Rand, id string, start, end time.Duration) []delivery) (all []delivery) {
 	for worker := range p.workers {
 		start := within(rng, time.Second, epochLength)
 		if p.isForked {
@@ -60,11 +60,23 @@ func (p pool) deliveries(rng *rand.Rand) (all []delivery) {
 			if p.hasIDs {
 				id = fmt.Sprint(worker, " ", start)
 			}
-			all, start = append(all, p.life(rng, id, start, end)...), end+10*time.Millisecond
+			all, start = append(all, life(rng, id, start, end)...), end+10*time.Millisecond
 		}
 	}
 	slices.SortStableFunc(all, byArrival)
 	return all
+}
+
+// playEpoch delivers an epoch's reports, and returns its figures.
+func (tr *trial) playEpoch(opens time.Duration) figures {
+	tr.deliver(opens + epochLength - tr.lead())
+	tr.tick()
+	tr.deliver(opens + epochLength)
+	tr.clock = opens
+	tr.end()
+	f := figuresOf(tr.last)
+	tr.counted += f.n
+	return f
 }
 
 func TestWorkersThatRestartGiveNoWrongFigure(t *testing.T) {
@@ -76,16 +88,10 @@ func TestWorkersThatRestartGiveNoWrongFigure(t *testing.T) {
 				workers: max(1, rng.IntN(4)), interval: []time.Duration{2, 5, 10, 15, 30, 60}[rng.IntN(6)] * time.Second, routes: 1 + 3*rng.IntN(2),
 				isDelta: rng.IntN(2) == 0, hasIDs: rng.IntN(2) == 0, restarts: rng.IntN(5) < 3, isForked: rng.IntN(4) == 0,
 			}
-			tr := &trial{rig: newTimedRig(), t: t, pending: p.deliveries(rng)}
+			tr := &trial{rig: newTimedRig(), t: t, pending: p.deliveries(rng, p.life)}
 			want, flagged := 5000*float64(p.workers), 0
 			for opens := time.Duration(0); opens < poolEnds; opens += epochLength {
-				tr.deliver(opens + epochLength - tr.lead())
-				tr.tick()
-				tr.deliver(opens + epochLength)
-				tr.clock = opens
-				tr.end()
-				f := figuresOf(tr.last)
-				tr.counted += f.n
+				f := tr.playEpoch(opens)
 				switch {
 				case opens < calmUntil:
 				case f.flagged != "gh":

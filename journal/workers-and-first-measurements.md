@@ -1,0 +1,20 @@
+# One worker's first error made another's gauges vanish
+
+**Found by** a tester, on real agents with two workers on the JavaScript SDK, whose default resource has no id. Their up-down counters read 7 for 14 for a minute, with no flag. Counters with changing labels were wrong too.
+
+That SDK starts each series at its first measurement. The agent took a series that begins after another's last point for a sign of a restart, and so ended all the resource's older series.
+A model of such workers, with random intervals, routes and restarts, had a wrong unflagged figure in 15 of 150 schedules, and showed five more causes.
+
+| Fault | Rule now |
+| --- | --- |
+| A first use ended the other workers' series, or took one over. | A report in which any series keeps its start time is no new process's. Among several workers, only a series whose next report is due can be taken over or ended. |
+| The series of a restarted process's first report had different spans, so that epochs were up to 55% too high. One process was enough. | They all begin with the earliest of them. |
+| A first use passed for an old total under a moved start time or other attributes, and its growth was lost, flagged. | It is compared with the sender's interval, and only with its own worker's series. |
+| A delta that began just after another worker's report was paced as that worker's. | Among several workers it begins with its report, unless it follows on exactly. |
+| A total that is dated anew in each report passed for a new job each time, and counted whole: 4,350 for 290. | Beside a series that goes on, only its rise counts. |
+
+None of 2,000 schedules now has a wrong figure. With cumulative sums and no restarts, flagged epochs fell from about 1 in 10 to 1 in 250.
+
+**Tests.** `TestSeriesThatStartAtTheirFirstUseGiveNoWrongFigure`, `TestAWorkersFirstErrorEndsNoSeriesOfAnother` and `TestATotalThatIsDatedAnewPassesForNoOtherWorkers`.
+
+**Cost.** If one of several workers is replaced by a process that reports before the old one was due, the old one's series are missed, and so flagged, until they are given up.
