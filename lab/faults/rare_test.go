@@ -44,3 +44,24 @@ func TestAStripeTakesTheWayOutThatItsHeadlineFound(t *testing.T) {
 		playWithSeries(t, s)
 	}
 }
+
+// A node wakes 9.6 s after the close, in a region that reaches the fleet over two slow links. Only its stripes are counted.
+func TestAVeryLateRevisionOfAStripeReachesEveryReader(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "A very late node can leave readers behind slow links on other labelled figures", `ends on other series`, untilOneFails(100, func(t *testing.T, draw uint64) {
+		s := scenario.Shaped(9230429)
+		s.Seed, s.Thorough = s.Seed+draw*7919, true
+		playWithSeries(t, s)
+	}))
+}
+
+// In the first, two nodes at the end of a slow line try their links for 10 s. In the second, a slow node that was paused takes a star for overload.
+func TestANodeWithFewSlowLinksFindsTheFleetInTime(t *testing.T) {
+	each(t, map[string]uint64{"a line": 9200773, "a star": 9200897}, func(t *testing.T, seed uint64) {
+		known.Bug(t, "A node whose few working links are slow can find the fleet too late", `promise 3`, inDraws(100, func() *scenario.Scenario {
+			s := aim.Mixed(seed)
+			s.Thorough = true
+			return s
+		}))
+	})
+}
