@@ -41,5 +41,4 @@ A tester on real agents, and random churn in the simulator, then made `expected`
 A fleet that keeps replacing crashed nodes under new names expects all of the last 20 to 40 minutes. Ledger messages and saved state have more additions, which 78fb152 ignores.
 
 **What remains.** Nodes that vanished before an upgrade from 78fb152 have no names. A new fleet of over 64 nodes leaves none abroad in its first minute: `TestARegionThatVanishesInALargeFleetsFirstMinuteKeepsItsPlaces` is expected to fail.
-In a region of over 1,024 nodes only the top of the tree knows the whole roll, and the next top does not get its account.
-Under heavy random churn the simulator ended with `expected` one too high in 2 of its last 100 runs, until it aged out. With leaves beside a pause and stops, real agents ended one off in 4 runs of 4, before the last of the fixes above. Neither was traced.
+Large regions have [their own entry](names-at-the-top-of-a-large-region.md), and what random churn still showed [has another](names-that-outrank-the-count.md).

@@ -4,8 +4,11 @@ import (
 	"slices"
 	"testing"
 
+	"peerstat/internal/base/ident"
+	"peerstat/internal/protocol/lot"
 	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
+	"peerstat/lab/sim"
 )
 
 var regionSizes = map[string][]int{"one region": {12}, "three": {12, 10, 4}}
@@ -93,4 +96,28 @@ func TestARegionThatVanishesInALargeFleetsFirstMinuteKeepsItsPlaces(t *testing.T
 		f.startAll(f.spares, scenario.EmptyDisk)
 		f.want(f.At(f.Now())+3, f.rest, 70, 74)
 	})
+}
+
+// Twenty nodes crash before the draw, and twenty in its epoch. The newcomers start after it.
+func TestPlacesInALargeRegionOutlastItsTop(t *testing.T) {
+	t.Parallel()
+	const nodes, draw = 1030, 3
+	var s *scenario.Scenario
+	top := func(epoch int64) uint64 { return lot.Tree{Epoch: s.Base() + epoch}.Point(ident.RegionOf(s.Regions[0])) }
+	for seed := uint64(0); s == nil || top(draw-1) == top(draw); seed++ {
+		s = inRegions(t, scenario.Options{Seed: seed}, nodes+20)
+	}
+	for _, m := range span(nodes, nodes+20) {
+		s.Nodes[m].Spare = true
+	}
+	f := startWith(t, s, sim.Options{Unfed: true})
+	f.until(f.midway(draw - 1))
+	crash(f, span(nodes-20, nodes))
+	f.until(f.midway(draw))
+	crash(f, span(nodes-40, nodes-20))
+	f.until(f.midway(draw + 1))
+	for _, m := range span(nodes, nodes+20) {
+		f.Start(m, scenario.EmptyDisk)
+	}
+	f.want(draw+2, span(0, nodes-40), nodes-20, nodes+20)
 }

@@ -125,7 +125,8 @@ func (s *Sync) KeepPlaces(t *total.Total, keys roll.Roll) {
 		return
 	}
 	regions := t.Regions()
-	if t.Epoch > s.naming.kept {
+	isNew := t.Epoch > s.naming.kept
+	if isNew {
 		s.naming.kept = t.Epoch
 		s.followAbroad(t, regions)
 	}
@@ -135,6 +136,9 @@ func (s *Sync) KeepPlaces(t *total.Total, keys roll.Roll) {
 	}
 	m, known := s.musterOf(t, regions, r.name, keys)
 	if !known {
+		if isNew {
+			s.handOverTop(r, t, m)
+		}
 		return
 	}
 	before, a := r.absences, s.follow(r, r.absences, m)
@@ -204,13 +208,26 @@ func (s *Sync) deposit(a absences, changed bool) {
 
 func (s *Sync) ask(abroad bool) {
 	s.naming.asked = s.closed
-	if peer, ok := s.pick(abroad); ok {
+	peer, ok := s.pick(abroad)
+	if r := s.home(); r != nil && r.nodes > largeRegion {
+		if top := s.nearTop(s.closed); len(top) > 0 {
+			peer, ok = top[s.naming.asks%len(top)].Peer, true
+		}
+	}
+	if ok {
 		s.send(peer, s.message(note{reply: true, asks: true}))
 	}
 }
 
 // namesFor returns the absences that a peer may need, as far as they fit: those of its region, of this node's, and of any that has silent nodes.
 func (s *Sync) namesFor(peer link.Peer) (list []absences) {
+	if r := s.home(); r != nil && r.id == peer.ID.Region && r.absences.names() > maxNames {
+		a := r.absences
+		if a.silent() == 0 || a.epoch < s.closed-1 || a.names() > maxTopNames || !s.mayPassNames() {
+			return nil
+		}
+		return []absences{a}
+	}
 	room := maxNames
 	for _, near := range []bool{true, false} {
 		for i := range s.rows {
@@ -253,7 +270,7 @@ func readNames(r *wire.Reader, last int64) (list []absences) {
 		list[i].date = int64(r.Int(math.MaxInt))
 		list[i].exits = readExits(r, list[i].epoch)
 	}
-	return slices.DeleteFunc(list, func(a absences) bool { return r.Err() != nil || a.epoch > last || a.names() > maxNames })
+	return slices.DeleteFunc(list, func(a absences) bool { return r.Err() != nil || a.epoch > last || a.names() > maxTopNames })
 }
 
 // takeNames joins a peer's absences to the node's own. It reports whether a count rose.
