@@ -2,17 +2,45 @@ package faults
 
 import (
 	"testing"
+	"time"
 
-	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
+	"peerstat/lab/sim"
 )
 
-// Of 87 nodes, 77 leave and nine are stopped, while eleven of them are cut off for five seconds across the close.
+// loneSurvivor stops all but one of 120 nodes, four of them inside a cut.
+func loneSurvivor(t *testing.T, o scenario.Options, waves bool) {
+	f := startWith(t, inRegions(t, o, 120), sim.Options{Unfed: true, Unchecked: true})
+	f.until(f.Close(3) - time.Second)
+	f.confirm(f.all)
+	heal := f.Cut(scenario.Nodes(span(0, 4)...))
+	for _, m := range span(0, 119) {
+		if !waves || m < 100 {
+			f.Stop(m)
+		}
+	}
+	f.until(f.Close(3) + 1500*ms)
+	for _, m := range span(100, 119) {
+		f.Stop(m)
+	}
+	f.until(f.Close(3) + 4500*ms)
+	heal()
+	if a := f.final(3, []int{119}); a.Total.Counted != 120 {
+		t.Errorf("the survivor counts %d nodes", a.Total.Counted)
+	}
+}
+
+// Those in the cut know only some of the fleet, and all that could tell them of the survivor have gone by the heal.
 func TestNodesThatStopInACutFindALoneSurvivor(t *testing.T) {
+	each(t, map[string]bool{"at once": false, "in two waves": true}, func(t *testing.T, waves bool) {
+		inFleets(t, 4, func(t *testing.T, o scenario.Options) { loneSurvivor(t, o, waves) })
+	})
+}
+
+// Of 168 nodes all but one stop, in two waves and at 10% loss. The last are referred to the survivor when their retries have used up their allowance.
+func TestAStopIsNotKeptFromItsOnlyHeirByThoseThatHaveGone(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "Nodes that stop in a cut may not find the fleet's last survivor", "what it had confirmed is not in the answer", untilOneFails(40, func(t *testing.T, draw uint64) {
-		s := scenario.Restarts(9376035)
-		s.Thorough, s.Seed = true, s.Seed+draw*7919
-		play(t, s)
-	}))
+	s := scenario.Stops(9140678)
+	s.Thorough = true
+	play(t, s)
 }

@@ -27,6 +27,8 @@ const (
 	refers
 	// namesGone is takesNothing, and is followed by nodes that have stopped.
 	namesGone
+	// namesUnheard is takesNothing, and is followed by peers that have not answered.
+	namesUnheard
 )
 
 func handOverNote(says byte) []byte { return append(wire.AppendBytes(nil, ""), says) }
@@ -62,6 +64,10 @@ func (h *handOver) find(s *summary.Summary) *leaf {
 	return nil
 }
 
+func (h *handOver) hasAdopted(node ident.ID) bool {
+	return slices.ContainsFunc(h.leaves, func(l *leaf) bool { return l.node.First() == node })
+}
+
 func (h *handOver) hasRoom(bytes int, spare bool) bool {
 	for _, l := range h.leaves {
 		bytes += max(len(l.encoded), minAdopted)
@@ -91,13 +97,15 @@ func (n *Node) handleHandOver(from link.Sender, body []byte) error {
 	n.takeNotice(from)
 	if len(encoded) == 0 && says == refers && n.exit.stopping {
 		if stayer := link.ReadPeer(r); r.Err() == nil && stayer.ID != n.self.ID {
-			n.handOver.referredTo(stayer, n.now.Mono)
+			n.noteRunning(stayer)
 		}
 		return r.Err()
 	}
 	switch {
 	case len(encoded) == 0 && says == namesGone:
 		return n.handOver.readGone(r)
+	case len(encoded) == 0 && says == namesUnheard:
+		return n.seekUnheard(r)
 	case len(encoded) == 0 && says != knocks:
 		return nil
 	case n.exit.stopping:

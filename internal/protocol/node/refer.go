@@ -1,0 +1,105 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"peerstat/internal/base/wire"
+	"peerstat/internal/protocol/link"
+)
+
+// When nearly all of a large fleet stops, many nodes know none of those that stay. One that has found such a peer
+// refers the others to it. Those that it cannot reach may be cut off until it has gone, so it has that peer call them.
+const (
+	// Peers that stay are scarce if scarceShare others are stopping or have stopped for each.
+	scarceShare = 10
+	// maxUnheard peers fit in one datagram, and a node calls at most maxSought at a time.
+	maxUnheard, maxSought = 32, 256
+)
+
+// sought is a peer that is called for a node that has stopped.
+type sought struct {
+	link.Peer
+	call  *link.Transfer
+	until time.Duration
+}
+
+// sortHeirs returns the heirs that stay and those that are stopping too, and whether there are some of the first, but few.
+func (h *handOver) sortHeirs() (stayers, stopping []*heir, scarce bool) {
+	for _, to := range h.heirs {
+		if to.closed {
+			stopping = append(stopping, to)
+		} else if to.stays {
+			stayers = append(stayers, to)
+		}
+	}
+	return stayers, stopping, len(stayers) > 0 && len(stopping)+len(h.gone) >= scarceShare*len(stayers)
+}
+
+// referToStayer tells the peers that are stopping too of one that stays.
+func (n *Node) referToStayer() {
+	stayers, stopping, scarce := n.handOver.sortHeirs()
+	if !scarce {
+		return
+	}
+	for i, to := range stopping {
+		if !to.referred {
+			to.referred = true
+			n.link.Send(to.Peer, link.KindHandOver, stayers[i%len(stayers)].Append(handOverNote(refers)))
+		}
+	}
+}
+
+// nameUnheard tells the peers that stay of the heirs that may be running, and have said nothing.
+func (n *Node) nameUnheard() {
+	stayers, _, scarce := n.handOver.sortHeirs()
+	unheard := slices.DeleteFunc(slices.Clone(n.handOver.heirs), func(to *heir) bool {
+		wanted := to.sought || scarce && to.missed
+		return to.heardAt != 0 || !wanted
+	})
+	for some := range slices.Chunk(unheard, maxUnheard) {
+		note := wire.AppendInt(handOverNote(namesUnheard), len(some))
+		for _, to := range some {
+			note = to.Append(note)
+		}
+		for _, to := range stayers[:min(len(stayers), adopters)] {
+			n.exit.goodbyes = append(n.exit.goodbyes, n.link.Deliver(to.Peer, link.KindHandOver, note, link.Eager, n.goodbyesEnd()))
+		}
+	}
+}
+
+// seekUnheard calls the peers that such a note names. One that is stopping offers its readings to whoever it hears.
+func (n *Node) seekUnheard(r *wire.Reader) error {
+	h, unheard := &n.handOver, make([]link.Peer, r.Int(maxUnheard))
+	for i := range unheard {
+		unheard[i] = link.ReadPeer(r)
+	}
+	if r.Err() != nil || n.exit.stopping {
+		return r.Err()
+	}
+	h.sought = slices.DeleteFunc(h.sought, func(s sought) bool { return s.until <= n.now.Mono })
+	until := min(n.now.MonoAt(n.lastReturnAt(n.calendar.open)), n.now.Mono+StopLimit)
+	for _, p := range unheard {
+		called := slices.ContainsFunc(h.sought, func(s sought) bool { return s.Peer == p })
+		if !called && len(h.sought) < maxSought && p.ID != n.self.ID && !h.hasAdopted(p.ID) {
+			n.link.Favour(p, until)
+			h.sought = append(h.sought, sought{p, n.link.Deliver(p, link.KindCheck, nil, link.Slow, until), until})
+		}
+	}
+	return nil
+}
+
+// inheritSought makes heirs of the peers that a node still calls when it stops too, so that it names them in its turn.
+func (n *Node) inheritSought() {
+	h := &n.handOver
+	for _, s := range h.sought {
+		if s.call.Acked() || s.until <= n.now.Mono || h.hasAdopted(s.ID) {
+			continue
+		}
+		s.call.Cancel()
+		if h.byPeer[s.Peer] == nil {
+			h.add(&heir{Peer: s.Peer, down: true})
+		}
+		h.byPeer[s.Peer].sought = true
+	}
+}
