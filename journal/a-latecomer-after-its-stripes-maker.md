@@ -10,8 +10,10 @@ In 14 of 32 trials the headline counted six nodes, and the labelled metrics five
 
 **The fix.** A stripe that counts fewer than its headline may be given up until 1.1 epochs after the close, and its root does not seal it while it holds a node that the headline has or may get. Such a late recount replaces it only if it counts more nodes. A root that is stopping does not wait for its stripes' parts.
 
-**Still open.** The headline's revision may come after even that. It did in 1 of 300 fleets with 5 s epochs, and 2 of about 130 with 3 s. The cause is the restarted root's wait of 2 to 3 s before it counts afresh, which does not shrink with epochs of over 4 s. A shorter one has not been tried.
+**A circle.** With 3 s epochs 38 of 200 fleets still lost the writes. The restarted root got its predecessor's total from a peer, and took that peer for a way to the maker. The peer's way led back to the root, so each waited for the other until one had stalled for 2 to 3 s.
+A total names its maker, so a node that finds its own name there now does the root's work at once, and gives up a stripe that lacks nodes. Doing so for stripes alone left 22 of 300, since the headline's revision was as late.
+None of 2,400 fleets then failed, with epochs of 2 to 10 s, and with or without 10% loss.
 
-**Tests.** `TestAStripeCountsALatecomerThoughItsMakerHasStopped`, and `TestAStripeOfAShortEpochAlwaysCountsALatecomer` for what is left.
+**Tests.** `TestAStripeCountsALatecomerThoughItsMakerHasStopped` and `TestAStripeOfAShortEpochAlwaysCountsALatecomer`.
 
 **Cost.** No format changes. Nodes of 78fb152 take no part in a late recount, so during an upgrade it may fail as before.

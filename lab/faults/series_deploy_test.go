@@ -8,7 +8,6 @@ import (
 	"peerstat/internal/base/clock"
 	"peerstat/internal/protocol/engine"
 	"peerstat/internal/protocol/node"
-	"peerstat/internal/testtool/known"
 	"peerstat/lab/aim"
 	"peerstat/lab/scenario"
 )
@@ -238,5 +237,5 @@ func TestAStripeCountsALatecomerThoughItsMakerHasStopped(t *testing.T) {
 
 func TestAStripeOfAShortEpochAlwaysCountsALatecomer(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "With short epochs a restart of a stripe's root can lose a latecomer's labelled writes", `not 6 nodes`, untilOneFails(500, latecomerAfterItsMaker(3*time.Second)))
+	untilOneFails(500, latecomerAfterItsMaker(3*time.Second))(t)
 }

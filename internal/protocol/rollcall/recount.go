@@ -73,7 +73,7 @@ func (r *round) stepRecount() {
 	if r.doubted != r.total && r.wantsMore() && r.mayBeRevised() && r.stalled() {
 		r.doubtMaker()
 	}
-	if r.giverIsGone() {
+	if r.giverIsGone() || r.succeedsMaker() && r.wantsMore() && r.mayBeRevised() {
 		r.lose()
 	}
 }
