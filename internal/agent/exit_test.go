@@ -160,6 +160,18 @@ func TestALeaveOfANodeThatHasNotJoinedIsAnError(t *testing.T) {
 	}
 }
 
+// A leave in the first epoch puts the hand-over off for longer than a successor waits for a process that is not stopping.
+func TestAFolderIsMarkedBeforeTheHandOverBegins(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	a := prepare(t, Config{Name: "a", Bind: "127.0.0.1:0", DataDir: dir})
+	go a.keeper.run()
+	close(a.keeper.asked)
+	testtool.Eventually(t, func() (bool, string) { return store.IsStopping(dir), "the folder is not marked" })
+	a.Close()
+	<-a.keeper.ended
+}
+
 func TestAStartWaitsForAPredecessorThatIsStopping(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
