@@ -40,5 +40,9 @@ A tester on real agents, and random churn in the simulator, then made `expected`
 **Cost.** Saved state holds up to 8 bytes for each node of the own region, and up to 2,048 names of others. A new process gets as much once. A region sends its roll abroad four times when it changes, and once a minute otherwise.
 A fleet that keeps replacing crashed nodes under new names expects all of the last 20 to 40 minutes. Ledger messages and saved state have more additions, which 78fb152 ignores.
 
-**What remains.** Nodes that vanished before an upgrade from 78fb152 have no names. A new fleet of over 64 nodes leaves none abroad in its first minute: `TestARegionThatVanishesInALargeFleetsFirstMinuteKeepsItsPlaces` is expected to fail.
+Saved state of 78fb152 has no account, but it has contacts, and in a region of up to 32 those are all its nodes. So after two vain requests for names, a node takes the contacts that are not there for the silent ones:
+`TestNodesThatVanishedBeforeAnUpgradeKeepTheirPlaces`.
+
+**What remains.** In a larger region the contacts need not hold them. A newcomer and a silent node that returns on an empty disk then send the same bytes, but for a name that nobody has, and the first needs one more place.
+Always adding that place would expect twice the nodes that come late in an upgrade from datagram format 2, or in a restart of a whole fleet. A new fleet of over 64 nodes leaves none abroad in its first minute: `TestARegionThatVanishesInALargeFleetsFirstMinuteKeepsItsPlaces` is expected to fail.
 Large regions have [their own entry](names-at-the-top-of-a-large-region.md), and what random churn still showed [has another](names-that-outrank-the-count.md).

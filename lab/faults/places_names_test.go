@@ -1,11 +1,13 @@
 package faults
 
 import (
+	"regexp"
 	"slices"
 	"testing"
 
 	"peerstat/internal/base/ident"
 	"peerstat/internal/protocol/lot"
+	"peerstat/internal/protocol/node"
 	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
@@ -96,6 +98,44 @@ func TestARegionThatVanishesInALargeFleetsFirstMinuteKeepsItsPlaces(t *testing.T
 		f.startAll(f.spares, scenario.EmptyDisk)
 		f.want(f.At(f.Now())+3, f.rest, 70, 74)
 	})
+}
+
+// upgrade crashes four nodes of a region. It then restarts the others from saved state that has no names, and starts four newcomers.
+func upgrade(t *testing.T, nodes int) {
+	s := inRegions(t, lossy, nodes+4)
+	rest, silent, spares := span(0, nodes-4), span(nodes-4, nodes), span(nodes, nodes+4)
+	for _, m := range spares {
+		s.Nodes[m].Spare = true
+	}
+	f := startWith(t, s, sim.Options{Unfed: true, Configure: func(_ int, cfg *node.Config) {
+		// The trailer begins with the number of seeds and the length of the first, which is the only text with a dot.
+		if seed := regexp.MustCompile(`(\d+\.){3}\d+:\d+`).FindIndex(cfg.Saved); seed != nil {
+			cfg.Saved = cfg.Saved[:seed[0]-2]
+		}
+	}})
+	f.until(f.midway(4))
+	crash(f, silent)
+	f.until(f.midway(7))
+	f.stop(rest...)
+	f.until(f.midway(10))
+	for _, m := range rest {
+		f.Start(m, scenario.SameDisk)
+	}
+	f.until(f.midway(16))
+	for _, m := range spares {
+		f.Start(m, scenario.EmptyDisk)
+	}
+	f.want(19, slices.Concat(rest, spares), nodes, nodes+4)
+}
+
+func TestNodesThatVanishedBeforeAnUpgradeKeepTheirPlaces(t *testing.T) {
+	t.Parallel()
+	upgrade(t, 12)
+}
+
+func TestNodesThatVanishedFromALargerRegionBeforeAnUpgradeKeepTheirPlaces(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "Newcomers can take the places of silent nodes whose names are lost", "40 of 40; want", func(t *testing.T) { upgrade(t, 40) })
 }
 
 // Twenty nodes crash before the draw, and twenty in its epoch. The newcomers start after it.

@@ -9,6 +9,7 @@ import (
 	"peerstat/internal/figures/roll"
 	"peerstat/internal/figures/total"
 	"peerstat/internal/protocol/link"
+	"peerstat/internal/protocol/member"
 )
 
 // The names of silent nodes must outlast the processes that saw them vanish. So they are saved, a new process asks for them, and
@@ -24,6 +25,8 @@ const (
 	heldEpochs = 30
 	// Once it has been away for lostEpochs, each holder passes them on to one contact an epoch, for pooledEpochs.
 	lostEpochs = 3
+	// After vainAsks for names, a node turns to its contacts.
+	vainAsks = 2
 	// passesPerEpoch bounds how often a node passes on other regions' names.
 	passesPerEpoch = 3
 )
@@ -153,10 +156,36 @@ func (s *Sync) KeepPlaces(t *total.Total, keys roll.Roll) {
 		s.Verify()
 	case !unnamed:
 		n.asks = 0
+	case n.asks >= vainAsks && s.nameFromContacts(r):
 	case s.closed >= n.asked+int64(n.asks*n.asks):
 		s.ask(n.asks%2 == 1)
 		n.asks++
 	}
+}
+
+// nameFromContacts names the silent nodes that no account has, as after an upgrade from 78fb152, and reports whether it could.
+// In a small region they are among the contacts that are not there. The others of those have gone, and take no place.
+func (s *Sync) nameFromContacts(r *row) bool {
+	a := r.absences
+	if !a.firm || r.nodes > 2*member.Neighbours {
+		return false
+	}
+	var keys []roll.Key
+	for _, c := range s.contacts.Home() {
+		keys = append(keys, roll.KeyOf(c.ID, true))
+	}
+	g := absence{among: roll.Of(keys...).Minus(a.counted).Minus(a.idle), silent: r.unexplained(a.epoch, a.row) - a.silent()}
+	for _, known := range a.groups {
+		g.among = g.among.Minus(known.among)
+	}
+	for _, e := range a.exits {
+		g.among = g.among.Minus(e.away)
+	}
+	if g.isOver() || len(g.among) < g.silent {
+		return false
+	}
+	r.absences.groups = slices.Concat([]absence{g}, a.groups)
+	return true
 }
 
 // followAbroad goes on with the names of the regions in which a total counts no node, and drops old ones of the others.
