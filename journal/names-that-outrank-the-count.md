@@ -23,6 +23,7 @@ What made both last is that a region's account of silent nodes gave way to the c
 | Keeping names only while a node stayed with the majority | Where no side had one, every node cut its account down at the heal. The restart on real agents was still one too low. |
 | Taking an epoch's stops as seen if the numbers agreed | A side's own stop hid the majority's, whose node passed for silent and got a second place. The filters are compared too. |
 | Setting a gap's leaves only against the nodes that went in it | A silent node that had returned and left again stayed silent in an old disk's account. |
+| Keeping whichever of two accounts had more silent nodes | One that was worked out across a pause, from filters that were nearly full, had wrong names, and spread them. The one with no gap is now kept. |
 | Trusting no fall just after a heal | Three old leaves fell due at once, and two crashed nodes were dropped. |
 
 A node that had left and came back on an empty disk reported no start, and could pass for a crashed one. It now finds itself in the filter.

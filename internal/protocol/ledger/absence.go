@@ -29,6 +29,8 @@ type absences struct {
 	exits  exits
 	// date is that of the last fall of the count that it has been fitted to.
 	date int64
+	// from is the epoch since which it has followed a majority with no gap, and has not been cut down. Its older groups are less sure.
+	from int64
 
 	// The rest is not shared.
 	// held is set if this muster and the one before were both a majority's.
@@ -63,7 +65,7 @@ type absence struct {
 // next returns the absences at a later muster. Went is who is known to have come and gone since.
 // Placeless is how many of the nodes that have arrived were not silent, and stops is those that have gone by stopping.
 func (a absences) next(m muster, went change) (next absences, placeless int, stops exit) {
-	next = absences{muster: m, groups: slices.Clone(a.groups), exits: a.exits, date: a.date, firmIn: a.firmIn, held: a.side == 0 && m.side == 0}
+	next = absences{muster: m, groups: slices.Clone(a.groups), exits: a.exits, date: a.date, from: a.from, firmIn: a.firmIn, held: a.side == 0 && m.side == 0}
 	if m.epoch < a.backIn+StopEpochs {
 		next.back, next.backIn = a.back.Both(m.counted), a.backIn
 	}
@@ -154,9 +156,22 @@ func (a absences) silentSince(epoch int64) (nodes int) {
 	return nodes
 }
 
+// silentBefore returns how many of the nodes were last counted before an epoch.
+func (a absences) silentBefore(epoch int64) (nodes int) {
+	for _, g := range a.groups {
+		if g.epoch < epoch {
+			nodes += g.silent
+		}
+	}
+	return nodes
+}
+
 // within returns the absences without the nodes that have been silent longest, so that only so many are left.
 func (a absences) within(nodes int) absences {
 	excess := a.silent() - max(nodes, 0)
+	if excess > 0 {
+		a.from = a.epoch
+	}
 	for excess > 0 && excess >= a.groups[0].silent {
 		excess, a.groups = excess-a.groups[0].silent, a.groups[1:]
 	}
@@ -176,7 +191,7 @@ func (a absences) anyOf(nodes int) absences {
 	for _, g := range a.groups {
 		all.among, all.ended, all.unsure = all.among.Plus(g.among), all.ended+g.ended, all.unsure || g.unsure
 	}
-	a.groups = []absence{all}
+	a.groups, a.from = []absence{all}, a.epoch
 	return a
 }
 
@@ -214,6 +229,7 @@ func readAbsences(r *wire.Reader) (a absences) {
 		g.epoch = a.epoch - int64(r.Int(int(a.epoch)))
 		a.groups = append(a.groups, g)
 	}
+	a.from = a.epoch
 	if a.row.Counted != len(a.counted) {
 		r.Fail("a region's roll and its count differ")
 	}

@@ -153,7 +153,7 @@ func (s *Sync) KeepPlaces(t *total.Total, keys roll.Roll) {
 	s.deposit(a, a.silent() != before.silent() || !slices.Equal(a.counted, before.counted) || a.row.Starting+a.row.Stopping > 0)
 	switch n := &s.naming; {
 	case a.side == 0 && !a.firm && a.doubtful > 0:
-		s.Verify()
+		s.ask(false) // A peer may know who was replaced.
 	case !unnamed:
 		n.asks = 0
 	case n.asks >= vainAsks && s.nameFromContacts(r):
@@ -285,7 +285,7 @@ func appendNames(b []byte, list []absences) []byte {
 		b = a.append(b)
 	}
 	for _, a := range list {
-		b = a.exits.append(wire.AppendInt(b, int(a.date)), a.epoch)
+		b = a.exits.append(wire.AppendInt(wire.AppendInt(b, int(a.date)), int(a.epoch-a.from)), a.epoch)
 	}
 	return b
 }
@@ -297,6 +297,7 @@ func readNames(r *wire.Reader, last int64) (list []absences) {
 	}
 	for i := 0; i < len(list) && r.Len() > 0; i++ {
 		list[i].date = int64(r.Int(math.MaxInt))
+		list[i].from = list[i].epoch - int64(r.Int(int(list[i].epoch)))
 		list[i].exits = readExits(r, list[i].epoch)
 	}
 	return slices.DeleteFunc(list, func(a absences) bool { return r.Err() != nil || a.epoch > last || a.names() > maxTopNames })

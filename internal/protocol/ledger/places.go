@@ -36,7 +36,7 @@ func (l *Ledger) musterOf(t *total.Total, regions []total.Region, name string, k
 func (l *Ledger) follow(r *row, a absences, m muster) absences {
 	missed := m.epoch > a.epoch+1
 	if missed && r.date > l.closeOf(a.epoch) {
-		return l.fitted(r, absences{muster: m}) // Nothing says whom the count has fallen by.
+		return l.fitted(r, absences{muster: m, from: m.epoch}) // Nothing says whom the count has fallen by.
 	}
 	went := r.since(a.muster, m)
 	a = l.standing(r, a)
@@ -71,6 +71,9 @@ func (l *Ledger) follow(r *row, a absences, m muster) absences {
 	}
 	if missed {
 		next.outlived = 0
+	}
+	if missed || healed || !next.held {
+		next.from = m.epoch
 	}
 	// Only a majority's side can have replaced nodes, which this ledger may not know yet.
 	behind := missed || healed && total.Majority(m.old-a.old, l.sum-l.surplus()-l.Stopped(m.epoch))
@@ -183,7 +186,7 @@ func (l *Ledger) keep(r *row, a absences) bool {
 	return true
 }
 
-// join takes another node's absences for a region if they name more silent nodes.
+// join takes another node's absences for a region if they are the better.
 // It brings the older account up to the other's muster, so that a process which started late learns whose places were taken.
 func (l *Ledger) join(r *row, other absences) {
 	own := l.standing(r, r.absences)
@@ -197,8 +200,13 @@ func (l *Ledger) join(r *row, other absences) {
 	case !slices.Equal(own.counted, other.counted):
 		return // They are of two sides.
 	}
+	// What an account has followed with no gap is surer than what the other has worked out. Of earlier nodes, more are safer.
 	// Of two with as many, the one with fewer names has fewer among them that have stopped or left.
-	if cmp.Or(other.silent()-own.silent(), own.suspects()-other.suspects(), other.exits.names()-own.exits.names(), cmp.Compare(other.epoch, r.absences.epoch)) > 0 {
+	sure := min(own.from, other.from)
+	if cmp.Or(
+		other.silentBefore(sure)-own.silentBefore(sure), cmp.Compare(own.from, other.from), other.silent()-own.silent(),
+		own.suspects()-other.suspects(), other.exits.names()-own.exits.names(), cmp.Compare(other.epoch, r.absences.epoch),
+	) > 0 {
 		own = other
 	}
 	r.absences = own
