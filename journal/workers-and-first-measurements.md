@@ -13,7 +13,14 @@ A model of such workers, with random intervals, routes and restarts, had a wrong
 | A delta that began just after another worker's report was paced as that worker's. | Among several workers it begins with its report, unless it follows on exactly. |
 | A total that is dated anew in each report passed for a new job each time, and counted whole: 4,350 for 290. | Beside a series that goes on, only its rise counts. |
 
-None of 2,000 schedules now has a wrong figure. With cumulative sums and no restarts, flagged epochs fell from about 1 in 10 to 1 in 250.
+None of 2,000 such schedules had a wrong figure after that. With cumulative sums and no restarts, flagged epochs fell from about 1 in 10 to 1 in 250.
+
+Real workers then still read 667 and 1,430 for 1,000: that SDK's times are whole milliseconds, and two workers often began a series in the same one, which the model did not.
+A point that comes out of turn, or that fits several series, now waits for the rest of its request. The other points show which process's report it is in, and which reports were other processes'.
+A last report, which is all out of turn, may not show that, and is then flagged. A process that has been heard before is also no longer suspected of having moved from another resource with the same start time.
+
+A tester also saw 1,276 for 1,000 when a process exited soon after its first report. A series that was new in the last one was spread over the process's whole life.
+It may as well have been in a lost part of the first, so it is flagged (`TestASeriesThatIsNewInAnEarlyLastReportGivesNoWrongFigure`).
 
 **Tests.** `TestSeriesThatStartAtTheirFirstUseGiveNoWrongFigure`, `TestAWorkersFirstErrorEndsNoSeriesOfAnother` and `TestATotalThatIsDatedAnewPassesForNoOtherWorkers`.
 

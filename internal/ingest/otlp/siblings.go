@@ -4,22 +4,89 @@ package otlp
 // Some SDKs start each series at its first measurement, so a series that begins after another's last point may be either's.
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"peerstat/internal/figures/summary"
+	"peerstat/internal/ingest/growth"
 )
 
-// noteProcess takes a gauge's or a running total's point, before its series does.
-func (from *resource) noteProcess(r reading) {
-	s, how := closest(from.sender.series[r.id], r.point)
-	if how != continues || r.point.Start == 0 {
-		return
+// noteProcess takes what a gauge's or a running total's point shows of its process, before its series takes it.
+// It reports false if the point may be another process's than that of the series with its start time, since two can begin in one millisecond.
+func (from *resource) noteProcess(r reading) (isPlaced bool) {
+	p, all := r.point, from.sender.series[r.id]
+	same := slices.DeleteFunc(slices.Clone(all), func(s *series) bool { return s.start != p.Start })
+	switch {
+	case p.Start == 0:
+		return true
+	case len(same) > 1, len(same) == 1 && same[0].at < p.At && !same[0].isDueBy(p.At):
+		return false
+	case len(same) == 1:
+		from.noteBefore(same[0].at)
 	}
-	if from.before == nil {
-		from.before = map[time.Duration]bool{}
+	for _, s := range all {
+		if s.start != p.Start && (len(same) == 1 || s.relate(p) == overlaps) {
+			mark(&from.beside, s.at)
+		}
 	}
-	from.before[s.at] = true
+	return true
+}
+
+func (from *resource) noteBefore(date time.Duration) {
+	mark(&from.before, date)
+	from.earliestBefore = min(cmp.Or(from.earliestBefore, date), date)
+}
+
+func mark(dates *map[time.Duration]bool, date time.Duration) {
+	if *dates == nil {
+		*dates = map[time.Duration]bool{}
+	}
+	(*dates)[date] = true
+}
+
+// startingWith returns the series that have a point's attributes and start time, unless they are known to be other processes'.
+func startingWith(r reading) (same []*series) {
+	for _, s := range r.resource.sender.series[r.id] {
+		if s.start == r.point.Start && !r.resource.isBeside(s, r) {
+			same = append(same, s)
+		}
+	}
+	return same
+}
+
+// isBeside reports whether a series last came in another process's report than that of a point.
+func (from *resource) isBeside(s *series, r reading) bool {
+	return r.point.Start != 0 && s.at < r.point.At && from.beside[s.at] && !from.before[s.at]
+}
+
+// placeUnplaced takes the points that have waited for the rest of their reports.
+func (e *export) placeUnplaced() {
+	for _, r := range e.unplaced {
+		if same := startingWith(r); len(same) == 1 {
+			r.resource.noteBefore(same[0].at)
+		}
+	}
+	for _, r := range e.unplaced {
+		if e.mayBeNewHere(r) {
+			e.miss(r)
+		}
+		switch {
+		case r.Kind == summary.Gauge:
+			e.setGauge(r)
+		case len(startingWith(r)) > 0:
+			e.advance(r)
+		default: // The total that has its ID is another's.
+			r.point.ID = growth.Mix(r.point.ID, uint64(r.point.At))
+			e.newcomers = append(e.newcomers, r)
+		}
+	}
+}
+
+// mayBeNewHere reports whether a point that passes for a known series' began after what may have been its own process's last report.
+func (e *export) mayBeNewHere(r reading) bool {
+	from := r.resource
+	return from.sender.isShared(e.now) && from.goesOn() && from.earliestBefore <= r.point.Start && len(startingWith(r)) > 0
 }
 
 // goesOn reports whether the resource's process has been heard before.
@@ -27,21 +94,20 @@ func (from *resource) goesOn() bool { return len(from.before) > 0 }
 
 // seriesOf returns the series that a gauge's or a running total's point belongs to or takes the place of, or nil.
 func (e *export) seriesOf(r reading) (*series, relation) {
-	all := r.resource.sender.series[r.id]
-	s, how := closest(all, r.point)
-	if how == continues || how == overlaps {
-		return s, how
+	if same := startingWith(r); len(same) > 0 {
+		isOwn := func(s *series) bool { return s.at == r.point.At || r.resource.before[s.at] }
+		if own := slices.IndexFunc(same, isOwn); own >= 0 {
+			return same[own], continues
+		}
+		return slices.MinFunc(same, func(a, b *series) int { return cmp.Compare(a.at, b.at) }), continues
 	}
-	return closest(slices.DeleteFunc(slices.Clone(all), func(other *series) bool { return e.mayRunBeside(other, r) }), r.point)
+	isOthers := func(s *series) bool { return s.start == r.point.Start || e.mayRunBeside(s, r) }
+	return closest(slices.DeleteFunc(slices.Clone(r.resource.sender.series[r.id]), isOthers), r.point)
 }
 
 // mayRunBeside reports whether a series may be that of another process than a point's, which is still running.
 func (e *export) mayRunBeside(s *series, r reading) bool {
-	from, interval := s.sender, s.sender.interval
-	if s.before > 0 {
-		interval = s.longest()
-	}
-	isDue := s.at <= dueBy(r.point.At, interval)
+	from, isDue := s.sender, s.isDueBy(r.point.At)
 	switch {
 	case r.Kind == summary.Gauge:
 		return s.relate(r.point) == restarts && from.feeding && !isDue
@@ -51,6 +117,14 @@ func (e *export) mayRunBeside(s *series, r reading) bool {
 		return from.isShared(e.now) || !isDue
 	}
 	return from.isShared(e.now) && !isDue
+}
+
+// isDueBy reports whether the series' next point should have been dated by a time. Its first span says nothing of its interval.
+func (s *series) isDueBy(at time.Duration) bool {
+	if s.before == 0 {
+		return s.at <= dueBy(at, s.sender.interval)
+	}
+	return s.at <= dueBy(at, s.longest())
 }
 
 // dueBy returns the latest date of a report whose process should have sent the next by a time.

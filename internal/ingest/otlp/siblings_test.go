@@ -19,6 +19,10 @@ type siblings struct {
 	pool
 	// turn is how long all traffic stays with one route. There is no end of routes if the pool has only one.
 	turn time.Duration
+	// collides has workers often begin a route in the same millisecond.
+	collides bool
+	// hasOneStart dates the totals by their process's start instead, as Go's SDK does.
+	hasOneStart bool
 }
 
 // tracked is the series of one instrument, by their attribute.
@@ -70,13 +74,21 @@ func (p siblings) life(rng *rand.Rand, id string, start, end time.Duration) (all
 	start += time.Duration(rng.Int64N(1e6)) // No agent tells processes apart whose series have the very same start.
 	gauge.add(0, start, 75)
 	for now, last := start+step, start; last < end; {
+		reported := last
 		last = min(last+p.interval+time.Duration(rng.Int64N(6e6)), end)
 		for ; now < last; now += step {
 			route := int(now / p.turn)
 			if p.routes > 1 {
 				route %= p.routes
 			}
-			requests.add(route, now, 10)
+			used := now
+			if p.collides && now%p.turn < step && now-step > reported {
+				used = now.Truncate(p.turn) + time.Duration(rng.IntN(3))*time.Millisecond
+			}
+			if p.hasOneStart && !p.isDelta {
+				used = start
+			}
+			requests.add(route, min(used, now), 10)
 			if rng.IntN(3000) == 0 {
 				errors.add(rng.IntN(4), now, 1)
 			}
@@ -90,7 +102,7 @@ func (p siblings) life(rng *rand.Rand, id string, start, end time.Duration) (all
 }
 
 func TestSeriesThatStartAtTheirFirstUseGiveNoWrongFigure(t *testing.T) {
-	for _, seed := range seedsWith(374, 588, 613, 705, 772, 914) {
+	for _, seed := range seedsWith(786, 1560, 1900, 1901) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			rng := rand.New(rand.NewPCG(seed, 14))
@@ -98,8 +110,15 @@ func TestSeriesThatStartAtTheirFirstUseGiveNoWrongFigure(t *testing.T) {
 				workers: 1 + rng.IntN(3), interval: []time.Duration{5, 10, 30, 60}[rng.IntN(4)] * time.Second, routes: 1 + 3*rng.IntN(2),
 				isDelta: rng.IntN(2) == 0, hasIDs: rng.IntN(4) == 0, restarts: rng.IntN(4) == 0, isForked: rng.IntN(4) == 0,
 			}}
+			p.collides = rng.IntN(2) == 0
+			if seed%5 == 2 {
+				p.restarts, p.isBrief, p.hasOneStart = true, rng.IntN(4) > 0, rng.IntN(2) == 0
+			}
 			tr := &trial{rig: newTimedRig(), t: t, pending: p.deliveries(rng, p.life)}
-			want, flagged := float64(p.workers), 0
+			want, flagged, allowed := float64(p.workers), 0, 0.1
+			if p.isBrief && p.interval == epochLength { // It passes for a sender with no timer.
+				allowed = 0.26
+			}
 			for opens := time.Duration(0); opens < poolEnds; opens += epochLength {
 				f := tr.playEpoch(opens)
 				switch {
@@ -108,7 +127,7 @@ func TestSeriesThatStartAtTheirFirstUseGiveNoWrongFigure(t *testing.T) {
 					t.Errorf("%+v: at %v g is %v with no flag", p, opens, f.g)
 				case strings.Contains(f.flagged, "n"):
 					flagged++
-				case math.Abs(f.n-5000*want) > 500*want:
+				case math.Abs(f.n-5000*want) > 5000*want*allowed:
 					t.Errorf("%+v: at %v n is %v with no flag", p, opens, f.n)
 				}
 				if happened := 5000 * want * float64(tr.clock) / float64(epochLength); tr.counted > happened {
@@ -154,6 +173,25 @@ func TestATotalThatIsDatedAnewPassesForNoOtherWorkers(t *testing.T) {
 		}
 		if total := s.play(300).total("n"); total > 290 {
 			t.Errorf("with %d workers the epochs add up to %v", len(workers), total)
+		}
+	}
+}
+
+func TestASeriesThatIsNewInAnEarlyLastReportGivesNoWrongFigure(t *testing.T) {
+	for _, interval := range []int{30, 60} {
+		for exits := 2; exits < interval; exits += 3 {
+			t.Run(fmt.Sprint(interval, exits), func(t *testing.T) {
+				s, first := withOtherService(200), 20+interval
+				old := func(at int) string { return point(20, at, valued(10*interval, "route", "old")) }
+				s.post(first, request("a", metric("n", "sum", 2, old(first))))
+				s.post(first+exits, request("a", metric("n", "sum", 2, old(first+exits), point(20, first+exits, valued(10*exits, "route", "new")))))
+				epochs := s.play(200)
+				epochs.each(first, "n", func(opens int, value float64, flagged bool) {
+					if opens+10 <= first+interval+exits && !flagged && math.Abs(value-200) > 5 || !flagged && value > 205 {
+						t.Errorf("at %d s n is %v with no flag", opens, value)
+					}
+				})
+			})
 		}
 	}
 }

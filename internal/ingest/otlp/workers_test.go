@@ -22,6 +22,8 @@ type pool struct {
 	isDelta, hasIDs, restarts bool
 	// isForked starts the workers together, just before a close.
 	isForked bool
+	// isBrief has each process that restarts do so within its second interval.
+	isBrief bool
 }
 
 const poolEnds = 700 * time.Second
@@ -56,6 +58,9 @@ func (p pool) deliveries(rng *rand.Rand, life func(rng *rand.Rand, id string, st
 			end, id := poolEnds, ""
 			if p.restarts {
 				end = min(end, start+within(rng, 80*time.Second, 250*time.Second))
+			}
+			if p.restarts && p.isBrief {
+				end = min(poolEnds, start+within(rng, p.interval, 2*p.interval))
 			}
 			if p.hasIDs {
 				id = fmt.Sprint(worker, " ", start)
