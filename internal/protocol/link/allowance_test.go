@@ -114,6 +114,30 @@ func TestALateNodeSpendsOnlyItsReserveUntilItIsOnTimeAgain(t *testing.T) {
 	}
 }
 
+// A scheduler favours a process that has slept, so on a saturated host most of an idle node's timers are only a little late.
+func TestSlightLatenessOnAStrainedHostIsStarvation(t *testing.T) {
+	for _, c := range []struct {
+		stalls  int
+		usually time.Duration
+		starved bool
+	}{{2, punctual, true}, {1, punctual, false}, {2, time.Millisecond, false}} {
+		n := newNetwork(t, ipv4)
+		for range c.stalls {
+			n.starve(c.usually, 3)
+			n.starve(2*strained, 1)
+		}
+		n.starve(c.usually, 3)
+		n.run(longestLate)
+		if n.a.Starved() != c.starved {
+			t.Errorf("%+v: starved is %t", c, n.a.Starved())
+		}
+		n.run(peakLasts)
+		if n.a.Starved() {
+			t.Errorf("%+v: it stays starved", c)
+		}
+	}
+}
+
 func TestOnePauseIsNotLatenessAndLatenessFades(t *testing.T) {
 	n := newNetwork(t, ipv4)
 	n.starve(time.Second, 1)
