@@ -66,3 +66,30 @@ func TestALayerThatIsStillBeingAddedUpAtAStopIsLeftToTheNextRoot(t *testing.T) {
 	f.until(closeOf(secondEpoch) + 5*time.Second)
 	f.wantWhole(secondEpoch)
 }
+
+func TestOnlyALeafMayGoBeforeTheTotal(t *testing.T) {
+	f := settled(t, 20, tick)
+	var parents []link.Peer
+	for _, p := range f.processes {
+		for _, r := range p.rounds {
+			for _, parent := range r.ladder.parents {
+				parents = append(parents, parent.Peer)
+			}
+		}
+	}
+	free := 0
+	for _, p := range f.processes {
+		switch {
+		case p.Retire():
+			t.Errorf("node %d is relieved with no total", p.index)
+		case p.Carries():
+		case slices.Contains(parents, p.h.Self):
+			t.Errorf("node %d has children, and carries nothing", p.index)
+		default:
+			free++
+		}
+	}
+	if free == 0 {
+		t.Error("every node must wait")
+	}
+}
