@@ -70,8 +70,24 @@ func (j *judge) checkReply(p *process, s *sighting) {
 	}
 	if deadline := j.Deadline(epoch); !j.struck(p, j.Opens(epoch), s.At, record.Clock) {
 		early, overdue := s.Final && s.At < deadline-slack, !s.Final && s.Sent > deadline+slack
+		if w := s.body.Window; w != nil && w.Missing > 0 {
+			// It may yet gain an epoch, and surely may if the process has given that epoch's answer.
+			early, overdue = early || s.Final && p.gaveFigures(w.First, epoch, s.Sent) > w.Epochs-w.Missing, false
+		}
 		j.testAnswer(Finality, !early && !overdue, p, s, "final is %v", s.Final)
 	}
+}
+
+// gaveFigures returns for how many epochs from first to last the process had given figures before a moment.
+func (p *process) gaveFigures(first, last int64, before micros) (epochs int) {
+	for epoch := first; epoch <= last; epoch++ {
+		if slices.ContainsFunc(p.answers[epoch], func(held *sighting) bool {
+			return held.At < before && held.body.hasFigures() && held.body.Window == nil
+		}) {
+			epochs++
+		}
+	}
+	return epochs
 }
 
 // checkNewest tests that the reply passes over no recent epoch for which the process had given figures.
@@ -80,9 +96,7 @@ func (j *judge) checkNewest(p *process, s *sighting) {
 		return
 	}
 	for epoch := j.EpochAt(s.At+slack) - 2; epoch < j.EpochAt(s.Sent); epoch++ {
-		if slices.ContainsFunc(p.answers[epoch], func(held *sighting) bool {
-			return held.At < s.Sent && held.body.hasFigures() && held.body.Window == nil
-		}) {
+		if p.gaveFigures(epoch, epoch, s.Sent) > 0 {
 			j.testAnswer(Fresh, s.body.hasFigures() && s.body.Epoch >= epoch, p, s, "passes over epoch %d", epoch-j.origin)
 		}
 	}
