@@ -78,6 +78,14 @@ func (e *export) setGauge(r reading) {
 	}
 	s.value, s.contested = p.Value, how < follows && len(sender.series[r.id]) > 1
 	e.set(r.id, s)
+	if e.holdsLater(s) {
+		e.noteAtOnce(s)
+	}
+}
+
+// holdsLater reports whether a series is a gauge's whose reading will stand in the next epoch too.
+func (e entry) holdsLater(s *series) bool {
+	return s.key.Kind == summary.Gauge && !s.isReplaced() && !s.isDue(e.open.closes+e.cfg.Epoch, e.cfg.Epoch)
 }
 
 // recentStart returns a point's start time if it may be that of the sender's interval, and otherwise its own time.

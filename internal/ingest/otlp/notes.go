@@ -84,7 +84,7 @@ func (r *Receiver) renewNote(fed feeds, now time.Duration) {
 	r.deliverNote(new(repeats))
 }
 
-// noteAtOnce adds a series whose growth waits to the note, since a crash may come before the epoch is filled.
+// noteAtOnce adds a series whose growth or reading waits to the note, since a crash may come before the epoch is filled.
 func (e entry) noteAtOnce(s *series) {
 	from, more := s.sender, feed{interval: s.sender.longestInterval(), keys: map[summary.Key]bool{s.key: true}}
 	if one := e.noted[from.service]; from.isNoted && one != nil && one.keys[s.key] {

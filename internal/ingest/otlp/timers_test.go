@@ -188,3 +188,17 @@ func TestAGaugesSeriesThatCameTwiceDoesNotPassForCurrent(t *testing.T) {
 		s.play(2*again).wantRightOrFlagged(t, again+5, "depth", 5)
 	}
 }
+
+func TestAGaugeThatWasBeingHeldIsMissedAfterACrash(t *testing.T) {
+	for _, strikes := range []int{65, 69, 85} {
+		s := script{}
+		s.report("a", 63, 400, 60, func(at int) []string { return []string{metric("g", "gauge", 0, point(3, at, valued(7)))} })
+		for at := 2; at < 400; at += 2 {
+			s.post(at, strings.Replace(request("b", metric("g", "gauge", 0, point(0, at, valued(7)))), "cart", "kiosk", 1))
+		}
+		s.restartFromDisk(strikes, true)
+		epochs := s.play(400)
+		epochs.wantRightOrFlagged(t, strikes+5, "g", 14)
+		epochs.wantRight(t, 300, "g", 14)
+	}
+}
