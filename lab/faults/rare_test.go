@@ -65,3 +65,11 @@ func TestANodeWithFewSlowLinksFindsTheFleetInTime(t *testing.T) {
 		}))
 	})
 }
+
+// A node restarts 10 s after a close, behind slow links. It gets that epoch's headline, and of its stripe has only a total of no node.
+func TestAStripeOfNoNodeIsNotReadAsAnEpochsLabelledMetrics(t *testing.T) {
+	t.Parallel()
+	s := scenario.Slowed(9345119)
+	s.Thorough = true
+	playWithSeries(t, s)
+}

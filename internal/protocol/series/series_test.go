@@ -265,3 +265,16 @@ func TestAMetricThatAStripeOfOtherNodesLacksIsNotLeftOut(t *testing.T) {
 		t.Errorf("over other nodes, the metrics are %q", got)
 	}
 }
+
+func TestATotalOfNoNodeGivesNoFigures(t *testing.T) {
+	s := newStar(t, 1, 600, "hits")
+	idle := summary.Idle(ident.Of("fra", "b"), testEpoch).Append(nil)
+	s.layer.Digest, s.layer.Encoded = xxhash.Sum64(idle), idle
+	o := s.outline(0)
+	o.Counted = 0
+	s.peers[0].Layered(s.layer)
+	s.peers[0].Outlined(o)
+	if holders := s.read(s.peers, 2*DoubtShort); holders > 0 {
+		t.Error("a stripe that counts no node was read for a headline that counts one")
+	}
+}

@@ -94,7 +94,8 @@ func (s *Store) Figures(headline *summary.Summary, selected []string, effort Eff
 			continue
 		}
 		st := s.epoch(headline.Epoch).stripe(engine.Stripe(i, len(needed)))
-		if !st.outlined() {
+		// A node that sits out may have made a total of itself alone, which says nothing of the headline's nodes.
+		if !st.outlined() || st.outline.Counted == 0 && headline.Counted > 0 {
 			state = Unknown
 			continue
 		}
