@@ -4,7 +4,8 @@
 
 In `path=/a"b status=500 rt=900` the quote opened a text that never closed, so the line seemed to have none of the keys. It was passed over, with no flag and exit status 0.
 
-A quote is now stray if it stays open, or does not stand at the edge of a value. If its word may hide keys, nothing from there on is trusted, and a line that has a wanted key there is unreadable.
+A quote is now stray if it stays open, or does not stand at the edge of a value. A line is unreadable if a wanted key is in such a quote's word, or anywhere after it while the line's quotes do not pair up.
+The first version trusted nothing after such a word. A second tester showed that it dropped sound lines, such as `ip|"GET /s?q=1 HTTP/1.1"|200 rt=3`.
 Reading past such a quote was rejected: in a line that was cut short, as in `msg="slow: rt=5`, that would take a number from a message.
 
 **Test.** The cases with stray quotes in `TestNumbers`.

@@ -54,8 +54,8 @@ type Line struct {
 	json  jsonReader
 	// unread is why an object after the line's words is not among its pairs.
 	unread error
-	// unsure is the line from a word with a stray quote on. Which of its words are keys is not known.
-	unsure string
+	// unsure has the parts of the line in which stray quotes leave it unclear which words are keys.
+	unsure []string
 }
 
 // Reset starts on a line that is not empty.

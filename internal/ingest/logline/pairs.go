@@ -2,9 +2,11 @@ package logline
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -22,7 +24,7 @@ func (l *Line) value(key string) (string, error) {
 			return "", err
 		}
 	}
-	if hasKey(l.unsure, key) {
+	if slices.ContainsFunc(l.unsure, func(text string) bool { return hasKey(text, key) }) {
 		return "", errStrayQuote
 	}
 	for i := len(l.pairs) - 1; i >= 0; i-- {
@@ -37,7 +39,7 @@ func (l *Line) value(key string) (string, error) {
 }
 
 func (l *Line) readPairs() error {
-	l.unread, l.unsure = nil, ""
+	l.unread, l.unsure = nil, nil
 	// Syslog and container runtimes put a header, with no keys, before the object.
 	header, _, _ := strings.Cut(l.text, "{")
 	if rest := l.text[len(header):]; opensObject(rest) && !strings.Contains(header, "=") {
@@ -70,12 +72,16 @@ func (l *Line) readObject(object string) (err error) {
 
 // logfmtPairs appends each key=value. Unlike a logfmt library it passes over other
 // words and quoted text, with which nginx's lines begin.
-// It stops at a word whose stray quote may hide keys, and returns the text from there on.
-func logfmtPairs(pairs []pair, text string) (_ []pair, unsure string) {
+// It also returns the words whose stray quotes may hide keys. If a quote stays open, that is all from the first of them on.
+func logfmtPairs(pairs []pair, text string) (_ []pair, unsure []string) {
+	var fromFirst string
 	for text != "" {
-		word, rest, isStray := cutWord(text)
+		word, rest, isStray, isOpen := cutWord(text)
 		if blank := strings.IndexFunc(word, isBlank); isStray && blank >= 0 && strings.Contains(word[blank:], "=") {
-			break
+			unsure, fromFirst = append(unsure, word), cmp.Or(fromFirst, text)
+		}
+		if isOpen {
+			unsure = []string{fromFirst}
 		}
 		text = rest
 		key, value, found := strings.Cut(word, "=")
@@ -91,7 +97,7 @@ func logfmtPairs(pairs []pair, text string) (_ []pair, unsure string) {
 		}
 		pairs = append(pairs, pair{key, value})
 	}
-	return pairs, text
+	return pairs, unsure
 }
 
 // hasKey reports whether a word of the text begins with the key, in quotes or not.
@@ -105,7 +111,7 @@ func hasKey(text, key string) bool {
 }
 
 // cutWord cuts at the first blank that is not in quotes. A quote is stray if it stays open, or does not stand at the edge of a value.
-func cutWord(text string) (word, rest string, isStray bool) {
+func cutWord(text string) (word, rest string, isStray, isOpen bool) {
 	isEdge := func(i int, marks string) bool {
 		return i < 0 || i == len(text) || strings.IndexByte(marks, text[i]) >= 0
 	}
@@ -119,10 +125,10 @@ func cutWord(text string) (word, rest string, isStray bool) {
 		case c == '"':
 			quoted, isStray = true, isStray || !isEdge(i-1, "=:,;([{")
 		case !quoted && isBlank(rune(c)):
-			return text[:i], text[i+1:], isStray
+			return text[:i], text[i+1:], isStray, false
 		}
 	}
-	return text, "", isStray || quoted
+	return text, "", isStray || quoted, quoted
 }
 
 type jsonReader struct {
