@@ -9,6 +9,9 @@ Spreading it over the interval would not do, since the callback may observe a to
 
 The same SDK starts an ordinary series at its first measurement, which may come in the millisecond of the report. So a value of 1 is not doubted. Nor is a histogram, which no instrument observes.
 
-**Tests.** `TestADeltaOfUnknownStartIsFlaggedUntilTheNextReport` and `TestASingleEventOfUnknownStartIsNotFlagged`.
+A second tester found that a handler which adds and flushes at once was now incomplete for good. So the doubt ends once the sender has reported the metric at least once an epoch for over an epoch.
+Two reports would not do: they may be the first of two workers. A value too large to be believed of a new series is always doubted.
 
-**Cost.** A script that dates its deltas so is now incomplete for a minute after each. It should send no start time.
+**Tests.** `TestAHandlerThatFlushesAtOnceIsSoonWhole`, `TestADeltaOfUnknownStartIsFlaggedUntilTheNextReport` and `TestASingleEventOfUnknownStartIsNotFlagged`.
+
+**Cost.** A job or a script that dates its deltas so, and reports less than once an epoch, is now incomplete for a minute after each. It should send no start time.

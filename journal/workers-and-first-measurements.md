@@ -17,6 +17,7 @@ None of 2,000 such schedules had a wrong figure after that. With cumulative sums
 
 Real workers then still read 667 and 1,430 for 1,000: that SDK's times are whole milliseconds, and two workers often began a series in the same one, which the model did not.
 A point that comes out of turn, or that fits several series, now waits for the rest of its request. The other points show which process's report it is in, and which reports were other processes'.
+The next real run was wrong in the workers' first reports, which the model had not judged. A gauge with no start time had made the sender's interval seem half a second, and deltas were matched before the resource was known to be shared.
 A last report, which is all out of turn, may not show that, and is then flagged. A process that has been heard before is also no longer suspected of having moved from another resource with the same start time.
 
 A tester also saw 1,276 for 1,000 when a process exited soon after its first report. A series that was new in the last one was spread over the process's whole life.

@@ -122,7 +122,7 @@ func (e *export) mayRunBeside(s *series, r reading) bool {
 // isDueBy reports whether the series' next point should have been dated by a time. Its first span says nothing of its interval.
 func (s *series) isDueBy(at time.Duration) bool {
 	if s.before == 0 {
-		return s.at <= dueBy(at, s.sender.interval)
+		return s.at <= dueBy(at, max(s.interval, s.sender.longestInterval()))
 	}
 	return s.at <= dueBy(at, s.longest())
 }
@@ -137,16 +137,29 @@ func (e *export) noteRestart(r reading) {
 		return
 	}
 	if from.isShared(e.now) {
-		ended = min(ended, dueBy(r.point.At, from.interval))
+		ended = min(ended, dueBy(r.point.At, from.longestInterval()))
 	}
 	from.replaced = max(from.replaced, ended)
+}
+
+// overlapsReport reports whether a delta's report, which is of a usual length, began before another of its metric ended.
+func overlapsReport(r reading) bool {
+	from, start, at := r.resource.sender, r.earliest[r.point.At], r.point.At
+	return !growth.Slow(at-start, from.longestInterval()) &&
+		slices.ContainsFunc(from.lanes[r.Key], func(l *lane) bool { return start+jitter < l.at && l.at < at && !l.hasReportOf(r) })
 }
 
 // startOfDelta returns the start of a point's report if it may be any of several processes', since its own start does not tell which.
 func (e *export) startOfDelta(r reading) time.Duration {
 	p, from := r.point, r.resource.sender
-	goesOn := func(s *series) bool { return p.Start == s.at || p.Start == s.start }
-	if p.Start == 0 || p.Start >= p.At || !from.isShared(e.now) || slices.ContainsFunc(from.series[r.id], goesOn) {
+	mayBeAnys := from.isShared(e.now) || overlapsReport(r)
+	for _, s := range from.series[r.id] {
+		if p.Start == s.at || p.Start == s.start && s.isDueBy(p.At) {
+			return p.Start
+		}
+		mayBeAnys = mayBeAnys || p.Start == s.start
+	}
+	if p.Start == 0 || p.Start >= p.At || !mayBeAnys {
 		return p.Start
 	}
 	return r.earliest[p.At]

@@ -23,6 +23,8 @@ type siblings struct {
 	collides bool
 	// hasOneStart dates the totals by their process's start instead, as Go's SDK does.
 	hasOneStart bool
+	// hasBareGauge adds a gauge with no start time, in which all the workers look like one quick process.
+	hasBareGauge bool
 }
 
 // tracked is the series of one instrument, by their attribute.
@@ -95,6 +97,9 @@ func (p siblings) life(rng *rand.Rand, id string, start, end time.Duration) (all
 		}
 		metrics := slices.Concat(requests.report("n", last, p.isDelta), errors.report("e", last, p.isDelta),
 			[]string{strings.Replace(gauge.report("g", last, false)[0], "true", "false", 1)})
+		if p.hasBareGauge {
+			metrics = append(metrics, metric("bare", "gauge", 0, fmt.Sprintf(`{"timeUnixNano": "%d", "asInt": 1}`, begin*time.Second+last)))
+		}
 		rng.Shuffle(len(metrics), func(i, j int) { metrics[i], metrics[j] = metrics[j], metrics[i] })
 		all = append(all, delivery{at: last, body: request(id, metrics...)})
 	}
@@ -102,7 +107,7 @@ func (p siblings) life(rng *rand.Rand, id string, start, end time.Duration) (all
 }
 
 func TestSeriesThatStartAtTheirFirstUseGiveNoWrongFigure(t *testing.T) {
-	for _, seed := range seedsWith(786, 1560, 1900, 1901) {
+	for _, seed := range seedsWith(340, 593, 786, 988, 1560, 1900, 1901) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			rng := rand.New(rand.NewPCG(seed, 14))
@@ -110,7 +115,7 @@ func TestSeriesThatStartAtTheirFirstUseGiveNoWrongFigure(t *testing.T) {
 				workers: 1 + rng.IntN(3), interval: []time.Duration{5, 10, 30, 60}[rng.IntN(4)] * time.Second, routes: 1 + 3*rng.IntN(2),
 				isDelta: rng.IntN(2) == 0, hasIDs: rng.IntN(4) == 0, restarts: rng.IntN(4) == 0, isForked: rng.IntN(4) == 0,
 			}}
-			p.collides = rng.IntN(2) == 0
+			p.collides, p.hasBareGauge = rng.IntN(2) == 0, seed%3 == 1
 			if seed%5 == 2 {
 				p.restarts, p.isBrief, p.hasOneStart = true, rng.IntN(4) > 0, rng.IntN(2) == 0
 			}
@@ -122,11 +127,14 @@ func TestSeriesThatStartAtTheirFirstUseGiveNoWrongFigure(t *testing.T) {
 			for opens := time.Duration(0); opens < poolEnds; opens += epochLength {
 				f := tr.playEpoch(opens)
 				switch {
-				case opens < calmUntil:
+				case opens < p.interval+2*epochLength: // Some worker has yet to report.
+				case opens < calmUntil && p.isForked: // Its second report may miss a close, and one that has reported once is not missed.
 				case !strings.Contains(f.flagged, "g") && f.g != 75*want:
 					t.Errorf("%+v: at %v g is %v with no flag", p, opens, f.g)
 				case strings.Contains(f.flagged, "n"):
-					flagged++
+					if opens >= calmUntil {
+						flagged++
+					}
 				case math.Abs(f.n-5000*want) > 5000*want*allowed:
 					t.Errorf("%+v: at %v n is %v with no flag", p, opens, f.n)
 				}

@@ -125,3 +125,17 @@ func TestASingleEventOfUnknownStartIsNotFlagged(t *testing.T) {
 	s.post(35, request("a", metric("n", "sum", 1, point(35, 35, valued(1)))))
 	s.play(100).wantRight(t, 10, "n", 100)
 }
+
+func TestAHandlerThatFlushesAtOnceIsSoonWhole(t *testing.T) {
+	s := script{}
+	s.report("a", 1, 200, 1, func(at int) []string { return []string{metric("n", "sum", 1, point(at, at, valued(5)))} })
+	s.play(200).wantRight(t, 20, "n", 50)
+}
+
+func TestTheFirstDeltasOfWorkersThatOnlyObserveAreFlagged(t *testing.T) {
+	s := withOtherService(200)
+	for first := 65; first < 69; first++ {
+		s.post(first, request("", metric("n", "sum", 1, point(first, first, valued(600)))))
+	}
+	s.play(120).wantRightOrFlagged(t, 60, "n", 500)
+}
