@@ -45,14 +45,35 @@ func TestAStripeTakesTheWayOutThatItsHeadlineFound(t *testing.T) {
 	}
 }
 
+// inDrawsWithSeries is inDraws for a thorough schedule with series.
+func inDrawsWithSeries(t *testing.T, schedule func(uint64) *scenario.Scenario, seed uint64) {
+	untilOneFails(100, func(t *testing.T, draw uint64) {
+		s := schedule(seed)
+		s.Seed, s.Thorough = s.Seed+draw*7919, true
+		playWithSeries(t, s)
+	})(t)
+}
+
 // A node wakes 9.6 s after the close, in a region that reaches the fleet over two slow links. Only its stripes are counted.
 func TestAVeryLateRevisionOfAStripeReachesEveryReader(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "A very late node can leave readers behind slow links on other labelled figures", `ends on other series`, untilOneFails(100, func(t *testing.T, draw uint64) {
-		s := scenario.Shaped(9230429)
-		s.Seed, s.Thorough = s.Seed+draw*7919, true
-		playWithSeries(t, s)
-	}))
+	known.Bug(t, "A very late node can leave readers behind slow links on other labelled figures", `ends on other series`, func(t *testing.T) {
+		inDrawsWithSeries(t, scenario.Shaped, 9230429)
+	})
+}
+
+func TestAStripeCountsItsRootThoughAStarFormsAsItIsAddedUp(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "A star that forms just after a close can leave a stripe's root out", `ends on series that lack`, func(t *testing.T) {
+		inDrawsWithSeries(t, scenario.Shaped, 9430149)
+	})
+}
+
+func TestStripesAreWholeWhereEveryLinkIsSlow(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "Labelled metrics can end short while every link is slow", `promise 3`, func(t *testing.T) {
+		inDrawsWithSeries(t, scenario.Slowed, 9345117)
+	})
 }
 
 // In the first, two nodes at the end of a slow line try their links for 10 s. In the second, a slow node that was paused takes a star for overload.
