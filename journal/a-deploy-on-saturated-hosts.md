@@ -1,14 +1,48 @@
 # A deploy on saturated hosts
 
-**Found by** the audit of 1,000 labelled agents, on real agents. It is open.
+**Found by** the audit of 1,000 labelled agents, on real agents. Four needless costs are gone, and the bug is still open.
 
 **How it showed.** All agents restart in 45 s on 32 cores. At 0f52883 five epochs then were not whole, and 1,319 of 5,264 checks of a stop failed, many only for taking over 3 s.
 The same plan had 668 at 43ad421, and none at 78fb152. Each is one run, and the machine is at its limit in all three.
 
-**Cause.** Traced in part. A node sent 520 to 830 KB in an epoch of the deploy, against 330 to 420 KB at 78fb152, and 1.4 MB against 0.6 in the scale-in. Stops now hand over more records and wait for them, and at 43ad421 each start made about 100 asks for history.
+**Causes.** We profiled 130 to 190 agents beside as many of 78fb152, and counted their datagrams by kind.
 
-**Tried.** [Serving readers in turn](readers-that-never-caught-up.md) ended a collapse that outlasted the deploy. It did not make the deploy itself cheaper.
+| Cause | Fix |
+| --- | --- |
+| An ordinary timer looked for pauses five times a second, and woke the runtime's monitor thread each time. That thread's CPU had doubled in a calm fleet. | It is a quiet timer. |
+| While stops were pending, the engine summed them and decoded the headline's regions many times for each datagram. Its step took twice the CPU. | Each is worked out when it changes. |
+| A scheduler favours a process that has slept. So most nodes of a saturated host were only 15 to 45 ms late, and the backstop took the host for healthy. They sent up to 180 searches an epoch, and made stripes of a few nodes, which then overlapped the root's. | A node whose timers have shown strain is starved from 15 ms. A starved reader does not ask the holders for a layer that it has been promised. |
+| Nearly half of all stops waited to the limit for a stripe's total, though most carried nothing for others. | A leaf goes once peers have its summaries, unless one of them is stopping too. |
 
-**Left to try.** Count the deploy's bytes by kind on real agents, and put off refills and the repair of records while a host is strained.
+**What it gave.** Below saturation, 130 agents each took 750 ms of CPU in the five epochs of a deploy, and as many of 78fb152 on the same cores took 762. Before, they had taken a fifth more than 78fb152 on cores that were saturated.
 
-**Test.** `TestADeployOnSaturatedHostsLosesNoReading` in `lab/faults` is expected to fail.
+These are means of six simulated deploys of 90 labelled nodes, at 15 to a core and 700 µs an event. Other fixes also lie between the last two columns.
+
+| | `78fb152` | Before | After |
+| --- | --: | --: | --: |
+| Datagrams a node and epoch | 443 | 440 | 414 |
+| Nodes that the stripes lacked, over six epochs | 172 | 12.5 | 8.5 |
+| Readers with no series, of about 147 | 115 | 31 | 14 |
+| Stops over 3 s | 1 | 21 | 9 |
+
+**What is left.** On real agents the outcome turns on a few per cent of CPU, so other work on the machine decides a run. With 160 agents on three cores, two runs lost nothing, before the last condition on leaves was added.
+Two later runs collapsed, and so did 78fb152 beside them. The headline kept every stopped node's writes, which 78fb152's did not. But in the run that we counted, stripes lacked up to 133 nodes, and those of 78fb152 up to 89. 78 and 149 checks of a stop failed for its length, against 23 and 40.
+A stripe has one parent at each level, a fifth of the nodes stop in each epoch, and on such hosts each lost parent takes seconds to show. The audit of 1,000 agents has not been repeated here.
+
+**What failed.**
+
+- Letting every leaf go early. In a scale-in by half on busy hosts, 7 of 240 simulated fleets lost writes, against 1.
+- Remembering the stops in the ledger. It asks for them in the middle of a merge, and got a stale sum.
+- Asking only the first sources for history on a starved host. In a fleet's first hour a start asks about 77 peers, against 23 at 78fb152. This saved a quarter of those, but each later read would ask again.
+- Offering large layers to their other holders first at a stop. It saved under 2% of the bytes, and a holder that has crashed would use up most of the stop.
+- Copying from the holders only the layers that a reader lacks. With the two above it took such copies from 26 to 18 KB a node and epoch, and is worth another try.
+  One case of `TestSeriesAreWholeAtThePromisedDelay` then failed, through a weakness that was there before. A reader's request to the root came to nothing, it asked along the outline's path only after 3 s, and the layer did not come down the last link in time.
+
+**Wrong guesses.** Saves and start-up work each take about 1% of the CPU. Hand-overs of summaries cost less than at 78fb152.
+
+**Left to try.** Nodes that have missed totals pass ledgers around as rumours, about 30 KB each in an epoch of the large audit. A stop offers a stripe's regions to another successor every 3 s, even while the first is copying them.
+
+**Cost.** On a host that is only a little late, the backstop, relays and proxies stay off for up to two epochs after its last strain.
+
+**Tests.** `TestSlightLatenessOnAStrainedHostIsStarvation` in `link`, and `TestOnlyALeafMayGoBeforeTheTotal` in `rollcall`. The two savings of CPU change no behaviour, and only a profile shows them.
+`TestADeployOnSaturatedHostsLosesNoReading` in `lab/faults` is expected to fail.
