@@ -23,6 +23,12 @@ A last report, which is all out of turn, may not show that, and is then flagged.
 A tester also saw 1,276 for 1,000 when a process exited soon after its first report. A series that was new in the last one was spread over the process's whole life.
 It may as well have been in a lost part of the first, so it is flagged (`TestASeriesThatIsNewInAnEarlyLastReportGivesNoWrongFigure`).
 
+A second tester found three faults in restarts, of which these rules had caused the first two.
+
+- A process that came back with a shorter interval counted beside its predecessor, which was not yet due: 14 for 7, with no flag. A report that may be a new process's first now flags the older series' metrics until they are due (`TestAProcessThatReturnsWithAShorterIntervalIsNotCountedBesideItself`).
+- A worker's old total that came back with a new start passed for another worker's, and counted again. An overdue series no longer passes for a running worker's (`TestAWorkersOldTotalThatReturnsWithANewStartGivesOnlyItsRise`).
+- A series that began late, followed by an early last report, made the sender's interval seem a third as long. The next process's first report then read 3,000 for 1,000. A first span no longer shortens the interval (`TestASeriesThatBeganLateShortensNoSpanOfTheNextProcess`).
+
 **Tests.** `TestSeriesThatStartAtTheirFirstUseGiveNoWrongFigure`, `TestAWorkersFirstErrorEndsNoSeriesOfAnother` and `TestATotalThatIsDatedAnewPassesForNoOtherWorkers`.
 
 **Cost.** If one of several workers is replaced by a process that reports before the old one was due, the old one's series are missed, and so flagged, until they are given up.

@@ -26,6 +26,9 @@ func (from *resource) noteProcess(r reading) (isPlaced bool) {
 		from.noteBefore(same[0].at)
 	}
 	for _, s := range all {
+		if s.relate(p) == restarts {
+			from.began = max(from.began, p.Start)
+		}
 		if s.start != p.Start && (len(same) == 1 || s.relate(p) == overlaps) {
 			mark(&from.beside, s.at)
 		}
@@ -111,7 +114,7 @@ func (e *export) mayRunBeside(s *series, r reading) bool {
 	switch {
 	case r.Kind == summary.Gauge:
 		return s.relate(r.point) == restarts && from.feeding && !isDue
-	case r.resource.before[s.at], r.point.Start == s.at:
+	case r.resource.before[s.at], r.point.Start == s.at, growth.Slow(r.point.At-s.at, s.timer()):
 		return false
 	case r.resource.goesOn():
 		return from.isShared(e.now) || !isDue
@@ -119,12 +122,15 @@ func (e *export) mayRunBeside(s *series, r reading) bool {
 	return from.isShared(e.now) && !isDue
 }
 
-// isDueBy reports whether the series' next point should have been dated by a time. Its first span says nothing of its interval.
-func (s *series) isDueBy(at time.Duration) bool {
+// isDueBy reports whether the series' next point should have been dated by a time.
+func (s *series) isDueBy(at time.Duration) bool { return s.at <= dueBy(at, s.timer()) }
+
+// timer is the time between its process's reports of it. A series' first span does not show that, as it may have begun late.
+func (s *series) timer() time.Duration {
 	if s.before == 0 {
-		return s.at <= dueBy(at, max(s.interval, s.sender.longestInterval()))
+		return max(s.interval, s.sender.longestInterval())
 	}
-	return s.at <= dueBy(at, s.longest())
+	return s.longest()
 }
 
 // dueBy returns the latest date of a report whose process should have sent the next by a time.
@@ -140,6 +146,24 @@ func (e *export) noteRestart(r reading) {
 		ended = min(ended, dueBy(r.point.At, from.longestInterval()))
 	}
 	from.replaced = max(from.replaced, ended)
+}
+
+// doubtPredecessors takes a request's resources, of which some may be new processes. The older series that are still followed may be those of the ones that they replaced,
+// which only their next points would disprove. Until then both would count.
+func (e *export) doubtPredecessors(resources []*resource) {
+	latest := map[*sender]time.Duration{}
+	for _, from := range resources {
+		if from.began > latest[from.sender] && !from.goesOn() && from.sender.feeding {
+			latest[from.sender] = from.began
+		}
+	}
+	for from, began := range latest {
+		for s := range from.all() {
+			if s.at < began && !s.isReplaced() && !s.isDue(e.open.closes, e.cfg.Epoch) {
+				e.shortfalls.last(s.key, s.heard+s.period())
+			}
+		}
+	}
 }
 
 // overlapsReport reports whether a delta's report, which is of a usual length, began before another of its metric ended.

@@ -153,7 +153,7 @@ func TestAWorkersFirstErrorEndsNoSeriesOfAnother(t *testing.T) {
 	s := script{}
 	for start, failed := range map[int]int{2: 190, 12: 244} {
 		s.report("", start+60, 500, 60, func(at int) []string {
-			metrics := []string{strings.Replace(metric("g", "sum", 2, point(start, at, valued(7))), "true", "false", 1)}
+			metrics := []string{upDown("g", point(start, at, valued(7)))}
 			if at > failed {
 				metrics = append(metrics, metric("errors", "sum", 2, point(failed, at, valued(1))))
 			}

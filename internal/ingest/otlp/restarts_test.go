@@ -1,0 +1,77 @@
+package otlp
+
+// This file has restarts of processes that share their resource with their predecessors.
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+)
+
+func upDown(name string, points ...string) string {
+	return strings.Replace(metric(name, "sum", 2, points...), "true", "false", 1)
+}
+
+func TestAProcessThatReturnsWithAShorterIntervalIsNotCountedBesideItself(t *testing.T) {
+	for _, workers := range []int{1, 2} {
+		for _, counts := range []bool{false, true} {
+			t.Run(fmt.Sprint(workers, counts), func(t *testing.T) {
+				s := script{}
+				for w := range workers {
+					for _, life := range [][3]int{{1 + w, 185, 60}, {186 + w, 700, 5}} {
+						s.report("", life[0]+life[2], life[1], life[2], func(at int) []string {
+							metrics := []string{upDown("g", point(life[0], at, valued(7)))}
+							if counts {
+								metrics = append(metrics, metric("n", "sum", 2, point(life[0], at, valued(10*(at-life[0])))))
+							}
+							return metrics
+						})
+					}
+				}
+				epochs := s.play(700)
+				epochs.wantRightOrFlagged(t, 130, "g", float64(7*workers))
+				epochs.wantRight(t, 600, "g", float64(7*workers))
+				if counts {
+					epochs.wantRightOrFlagged(t, 130, "n", float64(100*workers))
+				}
+			})
+		}
+	}
+}
+
+func TestAWorkersOldTotalThatReturnsWithANewStartGivesOnlyItsRise(t *testing.T) {
+	s := script{}
+	for _, start := range []int{1, 4} {
+		s.report("", start+10, 300, 10, func(at int) []string {
+			metrics := []string{metric("other", "sum", 2, point(start, at, valued(at)))}
+			switch {
+			case start == 4 || at < 90:
+				return append(metrics, metric("n", "sum", 2, point(start, at, valued(10*(at-start)))))
+			case at > 100:
+				return append(metrics, metric("n", "sum", 2, point(91, at, valued(10*(at-start)))))
+			}
+			return metrics
+		})
+	}
+	epochs := s.play(300)
+	epochs.wantRight(t, 150, "n", 200)
+	if total := epochs.total("n"); total > 2*2900 {
+		t.Errorf("the epochs add up to %v", total)
+	}
+}
+
+func TestASeriesThatBeganLateShortensNoSpanOfTheNextProcess(t *testing.T) {
+	for _, late := range []int{28, 43, 58} {
+		s := script{}
+		for _, at := range []int{63, 78} {
+			s.post(at, request("", metric("n", "sum", 2, point(3, at, valued(10*(at-3), "status", "200"))),
+				upDown("g", point(3, at, valued(1, "route", "a")), point(late, at, valued(1, "route", "b")))))
+		}
+		s.report("", 138, 300, 60, func(at int) []string {
+			return []string{metric("n", "sum", 2, point(78, at, valued(1, "status", "503")), point(79, at, valued(10*(at-78), "status", "200")))}
+		})
+		epochs := s.play(300)
+		epochs.wantNeverAbove(t, "n", 100)
+		epochs.wantRightOrFlagged(t, 60, "n", 100)
+	}
+}
