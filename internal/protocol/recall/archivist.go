@@ -72,7 +72,8 @@ func (sv *Service) handOverHistory() {
 	successors := slices.DeleteFunc(slices.Concat(sv.Contacts.Home(), sv.Contacts.Far()), func(c member.Contact) bool { return c.Down })
 	slices.SortFunc(successors, func(a, b member.Contact) int { return archiveLot.Compare(a.ID, b.ID) })
 	line := contactPeers(atMost(successors, successorsAtHome))
-	for i := range atMost(line, inheritors) {
+	// With none in line it waits for a peer that turns out to stay.
+	for i := range min(max(len(line), 1), inheritors) {
 		sv.bequeath(opInherit, nil, func() []link.Peer { return line[i:] }, func() {})
 	}
 }

@@ -127,6 +127,18 @@ func (b *bequest) offer(to link.Peer) {
 	sv.After(patience, replace)
 }
 
+// giveAnotherChance forgets that a peer has declined, as a new process does until it has joined.
+func (b *bequest) giveAnotherChance(peer link.Peer) {
+	if !slices.ContainsFunc(b.open, func(c *call) bool { return c.to == peer }) {
+		b.tried = slices.DeleteFunc(b.tried, func(p link.Peer) bool { return p == peer })
+	}
+}
+
+// isUnheeded reports whether several offers are open, and none has arrived. Each may have gone to a node that has stopped.
+func (b *bequest) isUnheeded() bool {
+	return !b.stranded && len(b.open) > 1 && !slices.ContainsFunc(b.open, func(c *call) bool { return c.transfer.Acked() })
+}
+
 // Stays names a peer that is not stopping. It is offered the names and records that have found no successor.
 func (sv *Service) Stays(peer link.Peer) {
 	sv.succession.stayers = append(sv.succession.stayers, peer)
@@ -134,7 +146,10 @@ func (sv *Service) Stays(peer link.Peer) {
 		names.leaveWith(peer)
 	}
 	for _, b := range slices.Clone(sv.succession.unplaced) {
-		if b.stranded {
+		b.giveAnotherChance(peer)
+		if b.op == opInherit && b.isUnheeded() {
+			b.next()
+		} else if b.stranded {
 			sv.handing++
 			before := b.finish
 			b.finish = sync.OnceFunc(func() {

@@ -1,0 +1,16 @@
+# An heir that had yet to join
+
+**Found by** a tester, on real agents.
+
+**How it showed.** All but two or three of 30 nodes stopped, and those restarted in turn, each as soon as the one before was serving. The whole history was lost, with no `lacks`, in 4 of 7 fleets at 10% loss.
+
+**Cause.** The last node with the history offered it to a new process, which declined since it had not joined, and was never asked again. A node with no contact that it took to be up made no offer at all.
+
+**Fix.** A peer that takes a stopping node's readings has joined, so it is then offered again whatever it declined. The history waits for such a peer even if there was nobody to offer it to at first.
+That still lost it in 1 of 4 real fleets and 1 of 60 simulated ones, where the offers to nodes that had stopped had yet to time out. So the history goes to such a peer at once if none of them has arrived. None of 200 simulated fleets then lost it.
+
+**Limit.** A stop does not wait long for the history's sake. If no new process joins within its 1.8 s, or while its readings keep it waiting, that is a stop of the whole fleet.
+
+**Test.** `TestHistoryOutlivesAMassStopAndAQuickRestartOfTheSurvivors`.
+
+**Cost.** At most one more offer of a record to each peer that stays.
