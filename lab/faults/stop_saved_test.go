@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"peerstat/internal/figures/summary"
+	"peerstat/internal/testtool"
 	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
@@ -229,4 +230,13 @@ func TestACrashBeforeAStopOfTheWholeFleetLeavesEightSecondsToRestart(t *testing.
 		}
 		f.wantRequests(f.final(4, rest), len(rest), len(rest))
 	})
+}
+
+// All 67 nodes stop 7.3 s after a close. The first to be back meet others that are still stopping, and have an outline of that epoch's stripe.
+func TestAWholeRestartCountsAStripeAfreshThoughItsOutlineLingers(t *testing.T) {
+	t.Parallel()
+	s := scenario.Restarts(9335028)
+	testtool.Must(t, s.AddSeries(scenario.SeriesOptions{CounterSeries: 200, FirstReads: 5, StripeBytes: 4000}))
+	s.Thorough = true
+	play(t, s)
 }
