@@ -19,6 +19,26 @@ On an earlier base a stripe's root then took 6 to 7 s to hand its heavy regions 
 **What is left.** On fresh seeds 2 fleets of 100 are short when half stop, with these fixes or without. When three quarters stop it is 14 of 40, against 25. Two causes were seen before the last fix and have no mend of their own: a headline whose rolls go with its makers, which a strained root does not count afresh, and a stripe whose two roots never meet.
 Both need the search or the recount that strain turns off.
 
+**Tried since, and not kept.** Traces of the fleets that still fail show no one break. The stripe's root is found after 7 to 9 s, and then revises up to a dozen times, since each stopped node's summary comes by three adopters in parts that overlap. The last one or two nodes miss the freeze.
+These were tried where three quarters stop, on two sets of seeds.
+
+| After goodbyes, under strain | Short, of 40 | Short, of 60 |
+| --- | --: | --: |
+| As it is | 16 | 22 |
+| Three more probes for each goodbye | 18 | |
+| A head that holds more than the total counts afresh before the freeze | 17 | |
+| A head that holds a majority makes the first total at the last call | 18 | |
+| A head that has stalled does the root's work (a) | 17 | |
+| A peer is silent after 3 times the node's lateness, not 10 (b) | 15 | |
+| A stopping node tells its adopters of all that it found stopping (c) | 14 | |
+| No parts are added up on the way | 16 | |
+| Adopters pass summaries on as they came (d) | 13 | 18 |
+| a and b | | 20 |
+| c and d | | 14 |
+| a, b, c and d | | 13 |
+
+None comes near a cure, and the single ones are within the spread between draws. Most of them add load where hosts have no CPU to spare, and a deploy has goodbyes too. The pair c and d is the one to try further.
+
 **Tests.** `TestAScaleInOnBusyHostsFindsNewParentsInTime`. `TestEveryScaleInOnBusyHostsKeepsTheClosedEpoch` is expected to fail, now with three quarters stopping, since half shows it too seldom.
 
 **Cost.** On busy hosts a stop sends one small message to each child, and an orphan up to eight more probes.

@@ -19,6 +19,10 @@ To drop that test of stopped nodes altogether then lost the last of a fleet whos
 **What no agent can mend.** An answer is final at 15 s. Before that a process must have its clock confirmed, its part must reach a root, and the total must come back, which is at least two round trips across the fleet. So some last moment is always too late.
 Where the fleet ran on, a later revision would reach its nodes in one history and be lost for 3 s in another, which its maker cannot tell apart, and in the second connected nodes would end on different answers. So the freeze stays there.
 
+No other place for those readings is right either. Take two histories that are the same until a moment before the deadline. In one the node then starts, and in the other it never does.
+Its peers have heard the same bytes by the deadline, so they end on the same answer, and in the second that cannot have the readings. To add them afterwards would change a final answer. To put them into a later epoch would make that one too high, and count the node twice in it.
+Nor could the receipt have said `false`, since it was given before anyone knew of the stop. A later deadline would only move the last moment.
+
 **Tests.** `TestSavedReadingsCountIfTheFleetIsBackInTime` and `TestSavedReadingsThatComeBackAfterTheFreezeUnsettleNoAnswer`. `TestSavedReadingsCountUntilTheirEpochIsFinal` is expected to fail.
 
 **Cost.** Such a process may begin a stripe that no total needs. Nodes that restart in the last second may end on different short answers, where they had none.

@@ -28,6 +28,9 @@
 
 It nearly triples the traffic of every epoch, for a window that is widest on hosts that have no CPU for it. And it does not close the window, since the neighbours can crash too.
 
+**Tried since: two parents for stripes,** as the headline has, so that one lost datagram holds up neither. At 0.5% loss that took the short fleets from 3 of 60 to none with one stripe, and from 18 to 10 with many.
+It raised a node's bytes from 7.7 to 11.8 KB an epoch, with 200 nodes of 100 series each, and does nothing for a strained node's lag. It was not kept, since every epoch would pay for it and the loss would remain.
+
 **Why no rule closes it.** Some node gets the headline's part of a node and not its stripes, or else every node would carry all the series. Let all that have the stripes crash, and that one live. The stripes are then gone, and the headline has the node.
 To count the headline afresh without it throws confirmed readings away, and a crash in that recount parts the two again. What is left is to refuse labelled metrics that count other nodes, which would withhold figures that are right for their stated `counted`.
 
