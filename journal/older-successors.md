@@ -14,6 +14,7 @@ In the second, the woken process [asked its replacement what it had confirmed](a
 
 **Fixes.** The stop waits until that epoch has opened, so any successor sits it out as the epoch of its start. The sign on disk is no longer needed.
 A tester then found that a successor on the same folder gave up after 4 s, since the folder was marked as stopping only once the hand-over began. It now is at the signal (`TestAFolderIsMarkedBeforeTheHandOverBegins`).
+Another tester started 78fb152 at another address during the wait, and it lost the next epoch's writes in 10 runs of 10. The leaver now stops at once when it hears a namesake, and hands over nothing (`TestALeaveThatWaitsGivesWayToASuccessorElsewhere`).
 
 A woken process with no readings for the open epoch calls a namesake as the younger, and puts its true start where 78fb152 does not read.
 If the reply is from 78fb152 it stays the younger for good. To take the name back at a close would race with the other's first write.

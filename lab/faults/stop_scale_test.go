@@ -88,7 +88,7 @@ func TestAScaleInOnBusyHostsLetsTheRootFinish(t *testing.T) {
 
 // In these fleets the best nodes of a stripe had all stopped, a goodbye was lost, or a stripe had two roots.
 func TestAScaleInOnBusyHostsFindsNewParentsInTime(t *testing.T) {
-	each(t, map[string]uint64{"324": 324, "219": 219, "223": 223, "321": 321}, keepsBusyEpoch)
+	each(t, map[string]uint64{"324": 324, "219": 219, "223": 223, "321": 321, "211": 211, "247": 247, "283": 283}, keepsBusyEpoch)
 }
 
 // A scale-in by half shows this too, but so seldom that any change to the protocol could hide it.
