@@ -14,7 +14,7 @@ What made both last is that a region's account of silent nodes gave way to the c
 - Leavers are in that filter too, with other bits. That replaces the names that neighbours took from goodbyes, and the asking of six peers for them.
 - An account is cut down to the count only after `forget`, ageing, or a fall whose cause it has not seen.
 - In every epoch of a majority, the count is raised until it holds the counted nodes, the silent ones and the stops that are still open. A stop that would take it lower is cancelled.
-- After a heal or a gap that waits for one epoch, since the ledger may not know yet whom the majority has replaced. It does not wait if the other side had no majority.
+- After a heal or a gap that waits for three epochs, in which the node asks peers for a better account, and its ledger learns whom the majority has replaced. It does not wait if the other side had no majority.
 
 **What failed.**
 
@@ -24,6 +24,7 @@ What made both last is that a region's account of silent nodes gave way to the c
 | Taking an epoch's stops as seen if the numbers agreed | A side's own stop hid the majority's, whose node passed for silent and got a second place. The filters are compared too. |
 | Setting a gap's leaves only against the nodes that went in it | A silent node that had returned and left again stayed silent in an old disk's account. |
 | Keeping whichever of two accounts had more silent nodes | One that was worked out across a pause, from filters that were nearly full, had wrong names, and spread them. The one with no gap is now kept. |
+| Taking every node that was back, and in the filter, for a missed leaver | In a region of 259 the filter held six by chance, so six leavers stayed silent. No more are taken than have reported a start. |
 | Trusting no fall just after a heal | Three old leaves fell due at once, and two crashed nodes were dropped. |
 
 A node that had left and came back on an empty disk reported no start, and could pass for a crashed one. It now finds itself in the filter.
@@ -34,3 +35,5 @@ A node that had left and came back on an empty disk reported no start, and could
 
 **What remains.** An epoch's leaves, stops and starts each merge by the larger number, since two totals may hold the same node. So leaves on both sides of a cut count only once: `TestLeavesOnBothSidesOfACutAddUp` is expected to fail.
 The filter could tell the two sets apart only by chance, and a wrong guess would make `expected` too low.
+A node that crashes in the epoch of others' leaves or stops is in their filter by chance, once in 800 beside one and once in five beside eight. If it returns with a start, it is taken for one of them, and `expected` is one too high.
+Taking it for silent would be one too low whenever it really is one of them.

@@ -47,8 +47,14 @@ type absences struct {
 	// Outlived is how many had stopped, and are counted again with no start.
 	newcomers, outlived int
 	// back were silent, and the last of them was counted again in the epoch backIn.
-	back   roll.Roll
+	back   returners
 	backIn int64
+}
+
+// returners are nodes that are counted. At most so many have reported a start, and so may have left or stopped before.
+type returners struct {
+	nodes  roll.Roll
+	starts int
 }
 
 // absence is the nodes that went after one epoch. So many of them are silent, and so many have stopped or left.
@@ -67,7 +73,7 @@ type absence struct {
 func (a absences) next(m muster, went change) (next absences, placeless int, stops exit) {
 	next = absences{muster: m, groups: slices.Clone(a.groups), exits: a.exits, date: a.date, from: a.from, firmIn: a.firmIn, held: a.side == 0 && m.side == 0}
 	if m.epoch < a.backIn+StopEpochs {
-		next.back, next.backIn = a.back.Both(m.counted), a.backIn
+		next.back, next.backIn = returners{a.back.nodes.Both(m.counted), a.back.starts}, a.backIn
 	}
 	arrived, gone := m.counted.Minus(a.counted), a.counted.Minus(m.counted)
 	// A start that brings no new name follows a stop or a leave, and that node has not gone.
@@ -85,7 +91,10 @@ func (a absences) next(m muster, went change) (next absences, placeless int, sto
 		restarted := min(len(back), g.ended, max(went.started-placeless, 0))
 		placeless += restarted
 		g.among, g.silent, g.ended = g.among.Minus(back), g.silent-len(back)+restarted, g.ended-restarted
-		next.groups[i], next.back, next.backIn = g, next.back.Plus(back), m.epoch
+		next.groups[i], next.back.nodes, next.backIn = g, next.back.nodes.Plus(back), m.epoch
+	}
+	if len(next.back.nodes) > 0 {
+		next.back.starts += went.started
 	}
 	stoppers, leavers := went.stoppersAmong(a.counted), went.leaversAmong(a.counted)
 	missed := m.epoch > a.epoch+1
@@ -108,8 +117,8 @@ func (a absences) next(m muster, went change) (next absences, placeless int, sto
 	stops = exit{away: stoppers.Both(gone), waiting: stopped}
 	if missed {
 		// A silent node may have been back, and have gone again.
-		next, _, _ = next.ending(m.epoch, went.left-left, went.leaversAmong, m.counted)
-		next, _, _ = next.ending(m.epoch, went.stopped-stopped, went.stoppersAmong, m.counted)
+		next, _, _ = next.ending(m.epoch, went.left-left, went.leaversAmong, returners{m.counted, went.started})
+		next, _, _ = next.ending(m.epoch, went.stopped-stopped, went.stoppersAmong, returners{m.counted, went.started})
 	}
 	ended := stops.away.Plus(leavers.Both(gone))
 	next.groups = append(next.groups,

@@ -133,8 +133,8 @@ func (r *row) explained(a absences) absences {
 
 // ending returns the absences once so many nodes are known to have ended in an epoch. They are among those that a filter holds,
 // and only those that are not back were silent. It also returns which of the silent nodes they may be, and how many they are.
-func (a absences) ending(epoch int64, nodes int, among func(roll.Roll) roll.Roll, back roll.Roll) (rest absences, maybe roll.Roll, ended int) {
-	if nodes -= len(among(back)); nodes <= 0 {
+func (a absences) ending(epoch int64, nodes int, among func(roll.Roll) roll.Roll, back returners) (rest absences, maybe roll.Roll, ended int) {
+	if nodes -= min(len(among(back.nodes)), back.starts); nodes <= 0 {
 		return a, nil, 0
 	}
 	for _, g := range a.groups {
@@ -142,18 +142,24 @@ func (a absences) ending(epoch int64, nodes int, among func(roll.Roll) roll.Roll
 			maybe = maybe.Plus(among(g.among))
 		}
 	}
-	a.groups = slices.Clone(a.groups)
-	for i, g := range slices.Backward(a.groups) {
-		n := min(g.among.Common(maybe), nodes-ended)
-		if len(maybe) <= nodes {
-			g.among = g.among.Minus(maybe)
-		} else {
+	var groups []absence
+	for _, g := range slices.Backward(a.groups) {
+		held := g.among.Both(maybe)
+		n := min(len(held), nodes-ended)
+		switch {
+		case len(maybe) <= nodes:
+			g.among = g.among.Minus(held)
+		case g.silent == len(g.among):
+			groups = append(groups, absence{g.epoch, held, len(held) - n, n, g.unsure})
+			g.among = g.among.Minus(held)
+		default:
 			g.ended += n
 		}
 		g.silent = min(g.silent, len(g.among)-g.ended)
-		a.groups[i], ended = g, ended+n
+		groups, ended = append(groups, g), ended+n
 	}
-	a.groups = slices.DeleteFunc(a.groups, absence.isOver)
+	slices.Reverse(groups)
+	a.groups = slices.DeleteFunc(groups, absence.isOver)
 	return a, maybe, ended
 }
 

@@ -13,6 +13,9 @@ import (
 // stop or leave would then take the silent node out of the count. So whoever knows a region's roll notes who has vanished,
 // and keeps the count above those present by that many. Only a node that arrives, and was not silent, can raise it so.
 
+// doubtEpochs is for how long after a gap an account gives no new place to the nodes that it has worked out to be silent. It asks peers meanwhile.
+const doubtEpochs = 3
+
 // musterOf returns what a total shows of a region. It fails unless keys are that region's whole roll, or no node of it is counted.
 func (l *Ledger) musterOf(t *total.Total, regions []total.Region, name string, keys roll.Roll) (m muster, known bool) {
 	m = muster{epoch: t.Epoch, row: total.Region{Name: name}, up: t.Counted + t.Idle, old: t.Counted}
@@ -80,7 +83,7 @@ func (l *Ledger) follow(r *row, a absences, m muster) absences {
 	switch {
 	case next.date != r.date:
 		next = l.fitted(r, next.anyOf(places+next.newcomers))
-	case m.side == 0 && !behind:
+	case m.side == 0 && !behind && (a.firm || healed || m.epoch >= next.from+doubtEpochs):
 		next.firm, next.firmIn = true, m.epoch
 	}
 	next.doubtful = max(next.silent()-max(places+next.newcomers, 0), 0)
