@@ -14,7 +14,7 @@ What made both last is that a region's account of silent nodes gave way to the c
 - Leavers are in that filter too, with other bits. That replaces the names that neighbours took from goodbyes, and the asking of six peers for them.
 - An account is cut down to the count only after `forget`, ageing, or a fall whose cause it has not seen.
 - In every epoch of a majority, the count is raised until it holds the counted nodes, the silent ones and the stops that are still open. A stop that would take it lower is cancelled.
-- After a heal or a gap that waits for three epochs, in which the node asks peers for a better account, and its ledger learns whom the majority has replaced. It does not wait if the other side had no majority.
+- That waits for one epoch after a heal, and three after a gap, in which the node asks peers for a better account, and its ledger learns whom the majority has replaced. It does not wait if the other side had no majority.
 
 **What failed.**
 
@@ -25,6 +25,7 @@ What made both last is that a region's account of silent nodes gave way to the c
 | Setting a gap's leaves only against the nodes that went in it | A silent node that had returned and left again stayed silent in an old disk's account. |
 | Keeping whichever of two accounts had more silent nodes | One that was worked out across a pause, from filters that were nearly full, had wrong names, and spread them. The one with no gap is now kept. |
 | Taking every node that was back, and in the filter, for a missed leaver | In a region of 259 the filter held six by chance, so six leavers stayed silent. No more are taken than have reported a start. |
+| Setting each newly learned stop against the newest names | Stops that were pooled a few at a time went to names that earlier ones had explained, and five stoppers stayed silent. |
 | Trusting no fall just after a heal | Three old leaves fell due at once, and two crashed nodes were dropped. |
 
 A node that had left and came back on an empty disk reported no start, and could pass for a crashed one. It now finds itself in the filter.

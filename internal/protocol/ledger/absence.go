@@ -41,6 +41,8 @@ type absences struct {
 	doubtful int
 	// firmIn is the last epoch in which it was firm.
 	firmIn int64
+	// sureFrom is the first in which it can be so after a gap.
+	sureFrom int64
 	// whole is set if the account that it follows had a name for every silent node.
 	whole bool
 	// newcomers is how many nodes this muster is the first to count that have no place, and cancel no stop.
@@ -71,7 +73,10 @@ type absence struct {
 // next returns the absences at a later muster. Went is who is known to have come and gone since.
 // Placeless is how many of the nodes that have arrived were not silent, and stops is those that have gone by stopping.
 func (a absences) next(m muster, went change) (next absences, placeless int, stops exit) {
-	next = absences{muster: m, groups: slices.Clone(a.groups), exits: a.exits, date: a.date, from: a.from, firmIn: a.firmIn, held: a.side == 0 && m.side == 0}
+	next = absences{
+		muster: m, groups: slices.Clone(a.groups), exits: a.exits, date: a.date, from: a.from, firmIn: a.firmIn, sureFrom: a.sureFrom,
+		held: a.side == 0 && m.side == 0,
+	}
 	if m.epoch < a.backIn+StopEpochs {
 		next.back, next.backIn = returners{a.back.nodes.Both(m.counted), a.back.starts}, a.backIn
 	}

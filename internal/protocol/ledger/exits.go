@@ -145,7 +145,7 @@ func (a absences) ending(epoch int64, nodes int, among func(roll.Roll) roll.Roll
 	var groups []absence
 	for _, g := range slices.Backward(a.groups) {
 		held := g.among.Both(maybe)
-		n := min(len(held), nodes-ended)
+		n := min(len(held), len(g.among)-g.ended, nodes-ended)
 		switch {
 		case len(maybe) <= nodes:
 			g.among = g.among.Minus(held)

@@ -73,17 +73,17 @@ func (l *Ledger) follow(r *row, a absences, m muster) absences {
 		}
 	}
 	if missed {
-		next.outlived = 0
+		next.outlived, next.sureFrom = 0, m.epoch+doubtEpochs
 	}
 	if missed || healed || !next.held {
 		next.from = m.epoch
 	}
 	// Only a majority's side can have replaced nodes, which this ledger may not know yet.
-	behind := missed || healed && total.Majority(m.old-a.old, l.sum-l.surplus()-l.Stopped(m.epoch))
+	behind := healed && total.Majority(m.old-a.old, l.sum-l.surplus()-l.Stopped(m.epoch))
 	switch {
 	case next.date != r.date:
 		next = l.fitted(r, next.anyOf(places+next.newcomers))
-	case m.side == 0 && !behind && (a.firm || healed || m.epoch >= next.from+doubtEpochs):
+	case m.side == 0 && !behind && m.epoch >= next.sureFrom:
 		next.firm, next.firmIn = true, m.epoch
 	}
 	next.doubtful = max(next.silent()-max(places+next.newcomers, 0), 0)
