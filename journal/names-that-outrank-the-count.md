@@ -38,3 +38,5 @@ A node that had left and came back on an empty disk reported no start, and could
 The filter could tell the two sets apart only by chance, and a wrong guess would make `expected` too low.
 A node that crashes in the epoch of others' leaves or stops is in their filter by chance, once in 800 beside one and once in five beside eight. If it returns with a start, it is taken for one of them, and `expected` is one too high.
 Taking it for silent would be one too low whenever it really is one of them.
+That is new for leaves, whose goodbyes used to name them. Random schedules had shown no such rise in 3,000, and then showed five in about 2,500. Two still do: `fuzz --series 200` with `--mode slow --seed 9345016` and `--mode shapes --seed 9430402`.
+A goodbye reaches only sixteen neighbours, and any node that lacks the name adds the place, so taking the names back would not mend it in a larger region.

@@ -117,7 +117,7 @@ func TestNodesThatWereCutOffTakeNoStoppedNodeForSilent(t *testing.T) {
 
 func TestLeavesOnBothSidesOfACutAddUp(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "Nodes that go on both sides of a cut can stay expected", "10 of 11; want", func(t *testing.T) {
+	known.Bug(t, "Nodes that have gone can stay expected", "10 of 11; want", func(t *testing.T) {
 		f := unfed(t, 12)
 		f.until(f.midway(4))
 		heal := f.Cut(scenario.Nodes(8, 9, 10))
