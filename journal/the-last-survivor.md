@@ -14,9 +14,10 @@ Those calls, and hand-overs to a peer that is known to be running, have a reserv
 
 **What failed.** The calls alone left 6 of the 40 draws short. A reserve for peers that had been heard left 7 of 60, since a peer that is only referred to has not been, and the last to stop saw too few others stopping to pass the list on.
 The survivor's calls need the reserve too, since it is searching for a fleet that has gone.
+A second check then found one draw of the 40 still short. Three nodes stayed, and one knew neither of the others, so they held different summaries in two totals until after the freeze. The list now names the other survivors too.
 
 **Limit.** A node is still not found if none of those that stop last among few survivors has it as a contact, or has been told of it. It then saves its readings.
 
-**Tests.** `TestNodesThatStopInACutFindALoneSurvivor` and `TestAStopIsNotKeptFromItsOnlyHeirByThoseThatHaveGone`.
+**Tests.** `TestNodesThatStopInACutFindALoneSurvivor`, `TestAFewSurvivorsOfACutAndAMassLeaveCountAll` and `TestAStopIsNotKeptFromItsOnlyHeirByThoseThatHaveGone`.
 
 **Cost.** Only when about nine in ten stop: one datagram to each of up to three survivors, which send each silent node about one a second for up to 1.6 epochs. 78fb152 takes the new note for a refusal, and calls nobody.

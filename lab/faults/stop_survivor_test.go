@@ -44,3 +44,12 @@ func TestAStopIsNotKeptFromItsOnlyHeirByThoseThatHaveGone(t *testing.T) {
 	s.Thorough = true
 	play(t, s)
 }
+
+// Of 87 nodes, 77 leave and nine are stopped, while eleven of them are cut off for five seconds across the close. Two of the nine restart.
+func TestAFewSurvivorsOfACutAndAMassLeaveCountAll(t *testing.T) {
+	each(t, map[string]uint64{"some know no survivor": 0, "the survivors do not know each other": 6}, func(t *testing.T, draw uint64) {
+		s := scenario.Restarts(9376035)
+		s.Thorough, s.Seed = true, s.Seed+draw*7919
+		play(t, s)
+	})
+}

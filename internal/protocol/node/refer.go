@@ -50,13 +50,16 @@ func (n *Node) referToStayer() {
 	}
 }
 
-// nameUnheard tells the peers that stay of the heirs that may be running, and have said nothing.
+// nameUnheard tells the peers that stay of the heirs that may be running and have said nothing, and of each other.
 func (n *Node) nameUnheard() {
 	stayers, _, scarce := n.handOver.sortHeirs()
 	unheard := slices.DeleteFunc(slices.Clone(n.handOver.heirs), func(to *heir) bool {
 		wanted := to.sought || scarce && to.missed
 		return to.heardAt != 0 || !wanted
 	})
+	if len(stayers) > 1 && (scarce || len(unheard) > 0) {
+		unheard = append(unheard, stayers...) // They may not know each other, and would each make a total.
+	}
 	for some := range slices.Chunk(unheard, maxUnheard) {
 		note := wire.AppendInt(handOverNote(namesUnheard), len(some))
 		for _, to := range some {
