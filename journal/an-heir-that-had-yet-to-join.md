@@ -9,8 +9,9 @@
 **Fix.** A peer that takes a stopping node's readings has joined, so it is then offered again whatever it declined. The history waits for such a peer even if there was nobody to offer it to at first.
 That still lost it in 1 of 4 real fleets and 1 of 60 simulated ones, where the offers to nodes that had stopped had yet to time out. So the history goes to such a peer at once if none of them has arrived. None of 200 simulated fleets then lost it.
 
-**Limit.** A stop does not wait long for the history's sake. If no new process joins within its 1.8 s, or while its readings keep it waiting, that is a stop of the whole fleet.
+**Still open.** Real agents on a busy machine still lost it in 4 of 4 fleets with two survivors. Each offer to a node that had stopped took about 2 s to time out, so the stop ended before it had tried the one peer that ran, or while that was still copying.
+A stop waits for a silent peer only for the sake of confirmed readings. Left to try: the same wait for a history that no peer has taken, and offers to all contacts at once when the first have failed. That wait would lengthen every stop of a whole fleet, whose saved readings need the time.
 
-**Test.** `TestHistoryOutlivesAMassStopAndAQuickRestartOfTheSurvivors`.
+**Tests.** `TestHistoryOutlivesAMassStopAndAQuickRestartOfTheSurvivors`. `TestHistoryOutlivesARestartOfTheSurvivorsThatAreSlowToJoin` is expected to fail.
 
 **Cost.** At most one more offer of a record to each peer that stays.

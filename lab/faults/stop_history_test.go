@@ -4,40 +4,52 @@ import (
 	"testing"
 	"time"
 
+	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
 )
 
-// Each survivor is stopped as soon as the one before has started again, and so before that has joined.
+// wantHistoryAfterSurvivorsRestart stops all but a few of 30 nodes. Each of those is stopped as soon as the one before has
+// started again, and so before that has joined. Their links are slower by a delay meanwhile.
+func wantHistoryAfterSurvivorsRestart(t *testing.T, o scenario.Options, stay int, delay time.Duration) {
+	f := startWith(t, inRegions(t, o, 30), sim.Options{Unchecked: true, Unfed: delay > time.Second})
+	f.until(f.Open(6) + 7*time.Second)
+	stopAndWait := func(machines ...int) {
+		for _, m := range machines {
+			f.Stop(m)
+		}
+		for _, m := range machines {
+			for f.Running(m) {
+				f.until(f.Now() + 10*ms)
+			}
+		}
+	}
+	stopAndWait(span(stay, 30)...)
+	heal := f.Impair(scenario.LinkFault{From: scenario.Everyone(), To: scenario.Everyone(), Delay: delay})
+	for m := range stay {
+		stopAndWait(m)
+		f.Start(m, scenario.SameDisk)
+		f.until(f.Now() + 5*ms)
+	}
+	heal()
+	for _, m := range span(stay, 30) {
+		f.Start(m, scenario.SameDisk)
+	}
+	f.until(f.Now() + 3*f.Length)
+	if counted, _ := f.refilled(0); counted[2] != 30 || counted[3] != 30 {
+		t.Errorf("the history has answers of so many nodes: %v", counted)
+	}
+}
+
 func TestHistoryOutlivesAMassStopAndAQuickRestartOfTheSurvivors(t *testing.T) {
 	each(t, map[string]int{"two stay": 2, "three stay": 3}, func(t *testing.T, stay int) {
-		inFleets(t, 4, func(t *testing.T, o scenario.Options) {
-			f := startWith(t, inRegions(t, o, 30), sim.Options{Unchecked: true})
-			f.until(f.Open(6) + 7*time.Second)
-			stopAndWait := func(machines ...int) {
-				for _, m := range machines {
-					f.Stop(m)
-				}
-				for _, m := range machines {
-					for f.Running(m) {
-						f.until(f.Now() + 10*ms)
-					}
-				}
-			}
-			stopAndWait(span(stay, 30)...)
-			f.Impair(scenario.LinkFault{From: scenario.Everyone(), To: scenario.Everyone(), Delay: 50 * ms})
-			for m := range stay {
-				stopAndWait(m)
-				f.Start(m, scenario.SameDisk)
-				f.until(f.Now() + 5*ms)
-			}
-			for _, m := range span(stay, 30) {
-				f.Start(m, scenario.SameDisk)
-			}
-			f.until(f.Now() + 3*f.Length)
-			if counted, _ := f.refilled(0); counted[2] != 30 || counted[3] != 30 {
-				t.Errorf("the history has answers of so many nodes: %v", counted)
-			}
-		})
+		inFleets(t, 4, func(t *testing.T, o scenario.Options) { wantHistoryAfterSurvivorsRestart(t, o, stay, 50*ms) })
+	})
+}
+
+func TestHistoryOutlivesARestartOfTheSurvivorsThatAreSlowToJoin(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "A quick restart of a mass stop's last survivors can lose the history", "the history has answers", func(t *testing.T) {
+		wantHistoryAfterSurvivorsRestart(t, lossy, 2, 600*ms)
 	})
 }
