@@ -7,11 +7,14 @@
 **Cause.** A node that was in the majority's total asked nobody the time, and each such total renewed the time that steps are measured from. Every acknowledgement measured the clock, but those that disagreed were thrown away.
 
 **The fix.** One that disagrees starts a survey of random peers. The usual poll of four would not do: crept clocks are vouched for too, so two of them could outvote a right one.
-A survey asks up to 24 peers, and the node gives way only to most of them, and to more than half of the fleet or at least eight. It takes writes until the open epoch closes, and sits out once they are in the total.
+A survey asks up to 48 peers. The node gives way only to more than half of the fleet, or to a lead that an even split gives once in a thousand surveys. It takes writes until the open epoch closes, and sits out once they are in the total.
 
 **What failed.** Waiting for two peers that disagree, with a minute's rest after a survey, left two nodes of a drifted region of eight counted seven epochs later.
+Giving way to eight of fifteen replies put out nodes with a right clock, when 9 of 20 or 10 of 24 had drifted. A tester saw it in 5 of 22 fleets of real agents.
 
 **Tests.** `clock_creep_test.go` in `lab/faults`.
 
-**Cost.** A node that hears a wrong clock asks four peers, at most every 15 s, and up to 24 if any of them disagrees. A fleet whose clocks agree sends nothing more.
+**Cost.** A node that hears a wrong clock asks four peers, at most every 15 s, and up to 48 if any of them disagrees. A fleet whose clocks agree sends nothing more.
 Where no side has most of the fleet, as with two nodes or two equal halves, nobody sits out until datagrams stop passing at 0.75 s.
+
+**What remains.** A sample cannot show quickly that a large minority is one, and a node has too few contacts to ask a whole large fleet. `TestManyClocksThatCreepTogetherSitOut` is expected to fail.

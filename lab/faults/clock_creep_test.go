@@ -7,6 +7,8 @@ import (
 
 	"peerstat/internal/figures/summary"
 	"peerstat/internal/protocol/node"
+	"peerstat/internal/testtool/known"
+	"peerstat/lab/scenario"
 )
 
 // creep moves some clocks by so much in all, in three steps that end in epoch 7.
@@ -73,4 +75,28 @@ func TestHalfOfTheClocksPutNoOthersOut(t *testing.T) {
 	if slices.ContainsFunc(f.all, func(m int) bool { return f.shows(m, node.ProblemClock) }) {
 		t.Error("a node blames its clock")
 	}
+}
+
+func TestALargeMinorityOfClocksPutsNoOtherOut(t *testing.T) {
+	seeds(t, 8, func(seed uint64) {
+		f := start(t, inRegions(t, scenario.Options{Seed: seed}, 11, 9))
+		f.creep(span(11, 20), 660*ms)
+		for f.Now() < f.Close(25) {
+			f.until(f.Now() + time.Second)
+			for m := range 11 {
+				if f.shows(m, node.ProblemClock) {
+					t.Fatalf("#%d reports %v", m, f.Status(m).Problems)
+				}
+			}
+		}
+	})
+}
+
+func TestManyClocksThatCreepTogetherSitOut(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "Many clocks that drift together are still counted", `of 48; want partial, 26 of 48`, func(t *testing.T) {
+		f := unfed(t, 26, 22)
+		f.creep(span(26, 48), 660*ms)
+		f.want(12, span(0, 26), 26, 48)
+	})
 }

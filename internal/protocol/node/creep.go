@@ -5,14 +5,19 @@ import (
 	"time"
 
 	"peerstat/internal/base/clock"
+	"peerstat/internal/base/ident"
 )
 
 // A clock that creeps away is in every majority's total, and so is vouched for, until datagrams no longer pass. But each
 // acknowledgement measures it. The peers that disagree may be the wrong ones, and are vouched for too, so one poll is too small to judge by.
 const (
 	// A survey is up to surveyPolls polls, and ends early if firstReplies all agree. No other follows it for surveyRest.
-	surveyPolls, firstReplies = 6, 3
+	surveyPolls, firstReplies = 12, 3
 	surveyRest                = 15 * time.Second
+	// A lead among n replies counts if its square is sureLead times n. Where the fleet is split evenly, one survey in a thousand has that.
+	sureLead = 10
+	// A poll makes up to surveyDraws to find peers that have not replied.
+	surveyDraws = 64
 )
 
 // creep finds out whether a clock that the fleet vouches for has left its time.
@@ -39,18 +44,23 @@ func (c *creep) isUnanimous() bool {
 	return len(c.replies) >= firstReplies && !slices.ContainsFunc(c.replies, func(w witness) bool { return !w.agrees })
 }
 
+func (c *creep) hasHeard(peer ident.ID) bool {
+	return slices.ContainsFunc(c.replies, func(w witness) bool { return w.peer == peer })
+}
+
 func (c *creep) note(reply witness) {
-	if c.polls > 0 && reply.vouched && !slices.ContainsFunc(c.replies, func(w witness) bool { return w.peer == reply.peer }) {
+	if c.polls > 0 && reply.vouched && !c.hasHeard(reply.peer) {
 		c.replies = append(c.replies, reply)
 	}
 }
 
 // verdict returns how far the clock is ahead, if most of a fleet of so many nodes disagree with it in one direction.
+// Either that many have replied, or they lead by more than chance would give.
 func (c *creep) verdict(nodes int) (ahead time.Duration, off bool) {
-	voters := max(len(c.replies)+1, min(nodes, maxWitnesses))
+	voters := len(c.replies) + 1
 	for _, behind := range []bool{true, false} {
 		against := slices.DeleteFunc(slices.Clone(c.replies), func(w witness) bool { return w.agrees || w.ahead > 0 != behind })
-		if 2*len(against) > voters {
+		if lead := 2*len(against) - voters; lead > 0 && (2*len(against) > nodes || lead*lead >= sureLead*voters) {
 			return -against[0].ahead, true
 		}
 	}
@@ -79,18 +89,35 @@ func (n *Node) stepCreep() time.Duration {
 	case c.polls == 0:
 	case n.now.Mono < c.nextAt:
 		return c.nextAt
-	case c.polls > 1 && !c.isUnanimous():
-		n.askTheTime(pollPeers)
-		c.polls, c.nextAt = c.polls-1, n.now.Mono+pollTakes+4*n.link.Queueing()
-		return c.nextAt
 	default:
-		ahead, off := c.verdict(n.answers.reached)
-		if !off {
-			*c = creep{nextAt: n.now.Mono + surveyRest}
-			break
-		}
-		c.polls, c.last, c.ahead = 0, n.calendar.open, ahead
-		return n.stepCreep()
+		return n.survey()
 	}
 	return clock.Never
+}
+
+// survey judges the replies so far, and polls again if they settle nothing. It returns when it next has work.
+func (n *Node) survey() time.Duration {
+	c := &n.time.creep
+	switch ahead, off := c.verdict(n.ledger.Fleet()); {
+	case off:
+		c.polls, c.last, c.ahead = 0, n.calendar.open, ahead
+		return n.stepCreep()
+	case c.polls > 1 && !c.isUnanimous():
+		n.askOthers()
+		c.polls, c.nextAt = c.polls-1, n.now.Mono+pollTakes+4*n.link.Queueing()
+		return c.nextAt
+	}
+	*c = creep{nextAt: n.now.Mono + surveyRest}
+	return clock.Never
+}
+
+// askOthers polls peers that the survey has not heard.
+func (n *Node) askOthers() {
+	var asked []ident.ID
+	for draws := 0; draws < surveyDraws && len(asked) < pollPeers; draws++ {
+		if p, ok := n.contacts.Representative(); ok && !slices.Contains(asked, p.ID) && !n.time.creep.hasHeard(p.ID) {
+			asked = append(asked, p.ID)
+			n.link.Hello(p.Addr, false)
+		}
+	}
 }
