@@ -11,7 +11,7 @@ The same plan had 668 at 43ad421, and none at 78fb152. Each is one run, and the 
 | --- | --- |
 | An ordinary timer looked for pauses five times a second, and woke the runtime's monitor thread each time. That thread's CPU had doubled in a calm fleet. | It is a quiet timer. |
 | While stops were pending, the engine summed them and decoded the headline's regions many times for each datagram. Its step took twice the CPU. | Each is worked out when it changes. |
-| A scheduler favours a process that has slept. So most nodes of a saturated host were only 15 to 45 ms late, and the backstop took the host for healthy. They sent up to 180 searches an epoch, and made stripes of a few nodes, which then overlapped the root's. | A node whose timers have shown strain is starved from 15 ms. A starved reader does not ask the holders for a layer that it has been promised. |
+| A scheduler favours a process that has slept. So most nodes of a saturated host were only 15 to 45 ms late, and the backstop took the host for healthy. They sent up to 180 searches an epoch, and made stripes of a few nodes, which then overlapped the root's. | A node whose timers have shown strain is starved from 15 ms, until none has been late for 4 s. Without that end, two short pauses kept the backstop off for a whole epoch, and a scripted star lost nodes. A starved reader does not ask the holders for a layer that it has been promised. |
 | Nearly half of all stops waited to the limit for a stripe's total, though most carried nothing for others. | A leaf goes once peers have its summaries, unless one of them is stopping too. |
 
 **What it gave.** Below saturation, 130 agents each took 750 ms of CPU in the five epochs of a deploy, and as many of 78fb152 on the same cores took 762. Before, they had taken a fifth more than 78fb152 on cores that were saturated.
