@@ -22,6 +22,8 @@ func (from *resource) noteProcess(r reading) (isPlaced bool) {
 		return true
 	case len(same) > 1, len(same) == 1 && same[0].at < p.At && !same[0].isDueBy(p.At):
 		return false
+	case len(same) == 1 && same[0].before == 0 && from.sender.isShared(same[0].heard): // Another worker's timer may be just behind.
+		return false
 	case len(same) == 1:
 		from.noteBefore(same[0].at)
 	}

@@ -107,7 +107,7 @@ func (p siblings) life(rng *rand.Rand, id string, start, end time.Duration) (all
 }
 
 func TestSeriesThatStartAtTheirFirstUseGiveNoWrongFigure(t *testing.T) {
-	for _, seed := range seedsWith(340, 593, 786, 988, 1560, 1900, 1901) {
+	for _, seed := range seedsWith(340, 593, 786, 988, 1450, 1560, 1900, 1901) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			rng := rand.New(rand.NewPCG(seed, 14))
