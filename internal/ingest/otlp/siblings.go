@@ -161,7 +161,7 @@ func (e *export) doubtPredecessors(resources []*resource) {
 	}
 	for from, began := range latest {
 		for s := range from.all() {
-			if s.at < began && !s.isReplaced() && !s.isDue(e.open.closes, e.cfg.Epoch) {
+			if s.at < began && !s.isDue(e.open.closes, e.cfg.Epoch) {
 				e.shortfalls.last(s.key, s.heard+s.period())
 			}
 		}

@@ -12,6 +12,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"peerstat/internal/testtool/known"
 )
 
 // siblings is a pool whose workers also have an up-down counter g of 75, and now and then count an error in e.
@@ -107,45 +109,59 @@ func (p siblings) life(rng *rand.Rand, id string, start, end time.Duration) (all
 }
 
 func TestSeriesThatStartAtTheirFirstUseGiveNoWrongFigure(t *testing.T) {
-	for _, seed := range seedsWith(340, 593, 786, 988, 1450, 1560, 1900, 1901) {
+	for _, seed := range seedsWith(340, 593, 786, 988, 1450, 1560, 1900, 1901, 4502) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			rng := rand.New(rand.NewPCG(seed, 14))
-			p := siblings{turn: []time.Duration{7, 23, 100}[rng.IntN(3)] * time.Second, pool: pool{
-				workers: 1 + rng.IntN(3), interval: []time.Duration{5, 10, 30, 60}[rng.IntN(4)] * time.Second, routes: 1 + 3*rng.IntN(2),
-				isDelta: rng.IntN(2) == 0, hasIDs: rng.IntN(4) == 0, restarts: rng.IntN(4) == 0, isForked: rng.IntN(4) == 0,
-			}}
-			p.collides, p.hasBareGauge = rng.IntN(2) == 0, seed%3 == 1
-			if seed%5 == 2 {
-				p.restarts, p.isBrief, p.hasOneStart = true, rng.IntN(4) > 0, rng.IntN(2) == 0
-			}
-			tr := &trial{rig: newTimedRig(), t: t, pending: p.deliveries(rng, p.life)}
-			want, flagged, allowed := float64(p.workers), 0, 0.1
-			if p.isBrief && p.interval == epochLength { // It passes for a sender with no timer.
-				allowed = 0.26
-			}
-			for opens := time.Duration(0); opens < poolEnds; opens += epochLength {
-				f := tr.playEpoch(opens)
-				switch {
-				case opens < p.interval+2*epochLength: // Some worker has yet to report.
-				case opens < calmUntil && p.isForked: // Its second report may miss a close, and one that has reported once is not missed.
-				case !strings.Contains(f.flagged, "g") && f.g != 75*want:
-					t.Errorf("%+v: at %v g is %v with no flag", p, opens, f.g)
-				case strings.Contains(f.flagged, "n"):
-					if opens >= calmUntil {
-						flagged++
-					}
-				case math.Abs(f.n-5000*want) > 5000*want*allowed:
-					t.Errorf("%+v: at %v n is %v with no flag", p, opens, f.n)
-				}
-				if happened := 5000 * want * float64(tr.clock) / float64(epochLength); tr.counted > happened {
-					t.Fatalf("%+v: by %v the epochs hold %v of %v", p, tr.clock, tr.counted, happened)
-				}
-			}
-			if !p.restarts && !p.isDelta && flagged > 6 {
-				t.Errorf("%+v: %d epochs are flagged", p, flagged)
-			}
+			checkSiblings(t, seed)
 		})
+	}
+}
+
+func TestWorkersThatEachReportTwiceGiveNoWrongFigure(t *testing.T) {
+	for _, seed := range []uint64{2952, 4682} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			known.Bug(t, "Short-lived OTLP workers with no id can pass for each other", "with no flag", func(t *testing.T) { checkSiblings(t, seed) })
+		})
+	}
+}
+
+// checkSiblings draws a pool, and judges its epochs.
+func checkSiblings(t *testing.T, seed uint64) {
+	t.Helper()
+	rng := rand.New(rand.NewPCG(seed, 14))
+	p := siblings{turn: []time.Duration{7, 23, 100}[rng.IntN(3)] * time.Second, pool: pool{
+		workers: 1 + rng.IntN(3), interval: []time.Duration{5, 10, 30, 60}[rng.IntN(4)] * time.Second, routes: 1 + 3*rng.IntN(2),
+		isDelta: rng.IntN(2) == 0, hasIDs: rng.IntN(4) == 0, restarts: rng.IntN(4) == 0, isForked: rng.IntN(4) == 0,
+	}}
+	p.collides, p.hasBareGauge = rng.IntN(2) == 0, seed%3 == 1
+	if seed%5 == 2 {
+		p.restarts, p.isBrief, p.hasOneStart = true, rng.IntN(4) > 0, rng.IntN(2) == 0
+	}
+	tr := &trial{rig: newTimedRig(), t: t, pending: p.deliveries(rng, p.life)}
+	want, flagged, allowed := float64(p.workers), 0, 0.1
+	if p.isBrief && p.interval == epochLength { // It passes for a sender with no timer.
+		allowed = 0.26
+	}
+	for opens := time.Duration(0); opens < poolEnds; opens += epochLength {
+		f := tr.playEpoch(opens)
+		switch {
+		case opens < p.interval+2*epochLength: // Some worker has yet to report.
+		case opens < calmUntil && p.isForked: // Its second report may miss a close, and one that has reported once is not missed.
+		case !strings.Contains(f.flagged, "g") && f.g != 75*want:
+			t.Errorf("%+v: at %v g is %v with no flag", p, opens, f.g)
+		case strings.Contains(f.flagged, "n"):
+			if opens >= calmUntil {
+				flagged++
+			}
+		case math.Abs(f.n-5000*want) > 5000*want*allowed:
+			t.Errorf("%+v: at %v n is %v with no flag", p, opens, f.n)
+		}
+		if happened := 5000 * want * float64(tr.clock) / float64(epochLength); tr.counted > happened {
+			t.Fatalf("%+v: by %v the epochs hold %v of %v", p, tr.clock, tr.counted, happened)
+		}
+	}
+	if !p.restarts && !p.isDelta && flagged > 6 {
+		t.Errorf("%+v: %d epochs are flagged", p, flagged)
 	}
 }
 
