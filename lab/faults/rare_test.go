@@ -79,7 +79,7 @@ func TestStripesAreWholeWhereEveryLinkIsSlow(t *testing.T) {
 // In the first, two nodes at the end of a slow line try their links for 10 s. In the second, a slow node that was paused takes a star for overload.
 func TestANodeWithFewSlowLinksFindsTheFleetInTime(t *testing.T) {
 	each(t, map[string]uint64{"a line": 9200773, "a star": 9200897}, func(t *testing.T, seed uint64) {
-		known.Bug(t, "A node whose few working links are slow can find the fleet too late", `promise 3`, inDraws(100, func() *scenario.Scenario {
+		known.Bug(t, "A node with few working links can find the fleet too late", `promise 3`, inDraws(100, func() *scenario.Scenario {
 			s := aim.Mixed(seed)
 			s.Thorough = true
 			return s
