@@ -109,7 +109,7 @@ func (p siblings) life(rng *rand.Rand, id string, start, end time.Duration) (all
 }
 
 func TestSeriesThatStartAtTheirFirstUseGiveNoWrongFigure(t *testing.T) {
-	for _, seed := range seedsWith(340, 593, 786, 988, 1450, 1560, 1900, 1901, 4502) {
+	for _, seed := range seedsWith(340, 374, 588, 593, 613, 705, 772, 786, 914, 988, 1450, 1560, 1900, 1901, 4502) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			checkSiblings(t, seed)
