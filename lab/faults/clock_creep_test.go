@@ -100,3 +100,13 @@ func TestManyClocksThatCreepTogetherSitOut(t *testing.T) {
 		f.want(12, span(0, 26), 26, 48)
 	})
 }
+
+func TestAClockThatIsOffByTwoStepsSitsOutWithinFourEpochs(t *testing.T) {
+	t.Parallel()
+	f := start(t, inRegions(t, ordinary, 6))
+	for _, epoch := range []int64{3, 5} {
+		f.until(f.midway(epoch))
+		f.StepClock(5, 350*ms)
+	}
+	f.want(9, f.all[:5], 5, 6)
+}

@@ -11,7 +11,8 @@ import (
 )
 
 func TestNodesThatLeaveAndReturnInsideACutTakeNoPlaces(t *testing.T) {
-	seeds(t, 10, func(seed uint64) {
+	t.Parallel()
+	untilOneFails(20, func(t *testing.T, seed uint64) {
 		s := inRegions(t, scenario.Options{Seed: seed}, 10, 6)
 		newcomers, crashed, leavers := span(8, 10), span(6, 8), span(4, 6)
 		for _, m := range newcomers {
@@ -36,7 +37,7 @@ func TestNodesThatLeaveAndReturnInsideACutTakeNoPlaces(t *testing.T) {
 		f.until(f.midway(12))
 		heal()
 		f.want(18, append(without(f.all, crashed...), newcomers...), 14, 16)
-	})
+	})(t)
 }
 
 func TestNewcomersOnTwoSidesWithNoMajorityTakeNoPlaces(t *testing.T) {
