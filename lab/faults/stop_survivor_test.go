@@ -53,3 +53,19 @@ func TestAFewSurvivorsOfACutAndAMassLeaveCountAll(t *testing.T) {
 		play(t, s)
 	})
 }
+
+func TestANodeThatAllHaveRefusedWaitsToBeReferred(t *testing.T) {
+	t.Parallel()
+	inFleets(t, 12, func(t *testing.T, o scenario.Options) {
+		f := startWith(t, inRegions(t, o, 70), sim.Options{Unfed: true, Unchecked: true})
+		f.until(f.midway(3))
+		f.confirm(f.all)
+		for _, m := range span(0, 69) {
+			f.Stop(m)
+			f.until(f.Now() + time.Duration(o.Seed%4)*ms)
+		}
+		if a := f.final(3, []int{69}); a.Total.Counted != 70 {
+			t.Errorf("the survivor counts %d nodes", a.Total.Counted)
+		}
+	})
+}

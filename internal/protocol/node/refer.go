@@ -50,6 +50,11 @@ func (n *Node) referToStayer() {
 	}
 }
 
+// awaitsReferral reports whether readings have no taker, and the fleet has nodes that this one has not been able to ask.
+func (n *Node) awaitsReferral() bool {
+	return n.ledger.Fleet() > len(n.handOver.heirs)+1 && slices.ContainsFunc(n.unplaced(), func(l *leaf) bool { return l.precious })
+}
+
 // nameUnheard tells the peers that stay of the heirs that may be running and have said nothing, and of each other.
 func (n *Node) nameUnheard() {
 	stayers, _, scarce := n.handOver.sortHeirs()
