@@ -10,7 +10,7 @@ A lone agent took 310 ms to exit, against 7 ms for 78fb152.
 **Cause.** A stop first lets its feeders save their notes, for up to 300 ms. The notes of Prometheus's pages never ended if nobody had scraped the agent, so every such stop waited in full.
 Meanwhile the agent had neither saved nor handed over its readings, and went on into the next epoch if one opened. It was rightly counted there.
 
-**Fix.** The notes end at every stop. A slow disk can still put a stop off by that long, so the checker's search now considers any stopping process that was alive at the opening.
+**Fix.** The notes end at every stop. A slow disk can still put a stop off by that long, so the checker's search now considers a process that was told to stop up to 300 ms before the opening.
 It still demands that the marks add up and that the figures are those processes' readings.
 
 **The same test's other failure.** It asked `peerstat answer` for the newest epoch half a second after its close, and demanded exit status 0 of an answer that could still be revised. In 2 of 48 runs on

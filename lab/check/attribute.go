@@ -76,10 +76,13 @@ func (e *epochCheck) newSearch() *search { return &search{epochCheck: e, work: w
 func (s *search) prepare() {
 	// On real processes a signal or a start is only known to within a little.
 	const doubt = 50 * time.Millisecond
+	// A stop first gives its feeders this long to save their state.
+	const feedersSave = 300 * time.Millisecond
 	s.suspects = newSet(len(s.marks))
 	for i, p := range s.rec.Processes {
-		// A process that stops cleanly hands over the epoch in which it acts on the signal. A slow disk can put that off.
-		if handsOver := p.Quitting != 0 && p.Ended > s.open-doubt; p.Started >= s.open+doubt || p.Ended <= s.close-doubt && !handsOver {
+		// A process that stops cleanly hands over the epoch in which it acts on the signal.
+		handsOver := p.Quitting != 0 && min(p.Quitting+feedersSave, p.Ended) > s.open-doubt
+		if p.Started >= s.open+doubt || p.Ended <= s.close-doubt && !handsOver {
 			continue
 		}
 		s.candidates = append(s.candidates, i)
