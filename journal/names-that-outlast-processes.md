@@ -46,6 +46,6 @@ Saved state of 78fb152 has no account, but it has contacts, and in a region of u
 **What remains.** In a larger region the contacts need not hold them. A newcomer and a silent node that returns on an empty disk then send the same bytes, but for a name that nobody has, and the first needs one more place.
 Always adding that place would expect twice the nodes that come late in an upgrade from datagram format 2, or in a restart of a whole fleet. A new fleet of over 64 nodes leaves none abroad in its first minute: `TestARegionThatVanishesInALargeFleetsFirstMinuteKeepsItsPlaces` is expected to fail.
 d87a71e mended that by dropping the wait, and was taken back. Its few more datagrams change which ones every large simulated fleet loses, and three tests then failed:
-`TestSlowNodesAreInTheFinalAnswer`, `TestANodeThatTakesLostSlowLinksForAQueueIsCounted` and `TestEachRuleIsNeeded/ways_out`. The first two show rare faults of the engine, which must be mended first.
+`TestSlowNodesAreInTheFinalAnswer`, `TestANodeThatTakesLostSlowLinksForAQueueIsCounted` and `TestEachRuleIsNeeded/ways_out`. The first showed [a regression](a-hang-on-a-starved-host.md) that is now mended, and the second [a rare fault](a-queue-that-nothing-disproved.md) that is not. In the third, no fleet then needed the rule.
 `TestNodesThatVanishedFromALargerRegionBeforeAnUpgradeKeepTheirPlaces` is expected to fail too.
 Large regions have [their own entry](names-at-the-top-of-a-large-region.md), and what random churn still showed [has another](names-that-outrank-the-count.md).
