@@ -30,4 +30,8 @@ To ask after those pauses too gave 10 fleets of the 200 over three short epochs.
 
 **Tests.** `TestAHangSoonAfterAStallTakesNoEpochFromItsReplacement`. `TestAProcessThatIsCutOffTakesNoEpochFromItsReplacement` is expected to fail.
 
+**A regression.** At first the duty to ask was fixed at the waking, when a host's first short pause had not yet shown it to be starved. A node that ran for 20 ms in every 700 then spent its time asking,
+and was left out of an epoch in 35 of 60 simulated fleets. It had no readings for that epoch. Starvation is now judged when the node is about to ask: `TestSlowNodesAreCountedInEveryFleet`.
+The simulator also overstated each pause, since it never told a node that it was awake, as an agent does every 200 ms. It now does so before a pause.
+
 **A fault of the simulator.** A write that waited was tried again until the close by true time. A node whose clock was ahead then took it into the next epoch, and said so, but the checker counted it in neither. It now waits only until the close by either clock.

@@ -37,7 +37,15 @@ func TestPausedNodesAreInTheFinalAnswer(t *testing.T) {
 
 func TestSlowNodesAreInTheFinalAnswer(t *testing.T) {
 	t.Parallel()
-	f := start(t, inRegions(t, lossy, mixed...))
+	countSlowNodes(t, lossy)
+}
+
+func TestSlowNodesAreCountedInEveryFleet(t *testing.T) {
+	inFleets(t, 8, countSlowNodes)
+}
+
+func countSlowNodes(t *testing.T, o scenario.Options) {
+	f := start(t, inRegions(t, o, mixed...))
 	slow := []int{3, 41, 85, 119}
 	// A starved process runs for 20 ms in every 700.
 	for f.until(f.Open(3)); f.Now() < f.Close(5); f.until(f.Now() + 20*ms) {

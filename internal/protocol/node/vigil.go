@@ -14,8 +14,8 @@ const longestListen = time.Second
 // vigil is the care that a process takes when it wakes from a pause. Another of its name may have taken its place meanwhile, and
 // confirmed writes. The peers nearest to the name would know, and their warning comes with the acknowledgement of any message.
 type vigil struct {
-	// owed is set from the pause until there is cause to ask.
-	owed bool
+	// owed is set from the pause until there is cause to ask, and long if a replacement would not have waited the pause out.
+	owed, long bool
 	// until bounds the wait, since those peers may be down.
 	until time.Duration
 	asks  []*link.Transfer
@@ -25,11 +25,9 @@ type vigil struct {
 func (n *Node) listensFor() time.Duration { return min(n.callGap(), longestListen) }
 
 // beginVigil asks the known clones afresh. The peers are asked only once their answer is needed.
-// On a starved host every process keeps waking, and to ask each time would prolong the overload. So there
-// it asks only after a pause that a replacement would not have waited out.
 func (n *Node) beginVigil(pause time.Duration) {
 	v := &n.clones.vigil
-	v.owed = v.owed || pause >= longestListen || !n.starved()
+	v.owed, v.long = true, v.owed && v.long || pause > longestListen
 	v.until = max(v.until, n.now.Mono+n.listensFor())
 	for i := range n.clones.others {
 		if o := &n.clones.others[i]; o.running || o.awaitedUntil != 0 {
@@ -38,13 +36,23 @@ func (n *Node) beginVigil(pause time.Duration) {
 	}
 }
 
+// owesAsking reports whether the process has woken and has yet to ask. On a starved host every process
+// keeps waking, and to ask each time would prolong the overload. So there it asks only after a long pause.
+func (n *Node) owesAsking() bool {
+	v := &n.clones.vigil
+	return v.owed && (v.long || !n.starved())
+}
+
 // askBeforeTaking asks the nearest peers, if the process has woken and is about to take an epoch.
 func (n *Node) askBeforeTaking(f *flight) {
 	v := &n.clones.vigil
 	if !v.owed || !n.isUntaken(f) || n.exit.stopping || len(v.asks) > 0 {
 		return
 	}
-	v.owed = false
+	asks := n.owesAsking()
+	if v.owed = false; !asks {
+		return
+	}
 	nearest := n.nearestContacts()
 	for _, p := range nearest {
 		v.until = max(v.until, n.now.Mono+n.listensFor()+n.link.RoundTrip(p))
@@ -102,7 +110,7 @@ func (n *Node) isUntaken(f *flight) bool {
 // That takes a round trip as a rule, and a second or two if peers are silent. Record would not count it.
 func (n *Node) Undecided(now clock.Time) bool {
 	n.catchUp(now)
-	if n.clones.vigil.owed && n.isUntaken(n.openFlight()) {
+	if n.owesAsking() && n.isUntaken(n.openFlight()) {
 		n.advance(now)
 		n.askBeforeTaking(n.openFlight())
 		n.step()
