@@ -26,10 +26,9 @@ func TestARestartedNodeFindsTheOneContactThatItReaches(t *testing.T) {
 }
 
 // The root's region turns slow just after the close, and a node that was paused is back 4.8 s after it.
-// It takes a rare order of rival revisions, which any change of the protocol draws anew.
 func TestALatecomerIsCountedThoughOthersRevisedASlowRootsTotal(t *testing.T) {
 	t.Parallel()
-	known.Race(t, "A latecomer can be left out when the root's region turns slow", `promise 3`, inDraws(2, func() *scenario.Scenario {
+	known.Bug(t, "A latecomer can be left out when the root's region turns slow", `promise 3`, inDraws(100, func() *scenario.Scenario {
 		s := aim.Mixed(9100897)
 		s.Thorough = true
 		return s
