@@ -115,8 +115,8 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | [restored-disks-inside-a-cut](restored-disks-inside-a-cut.md), [state-that-was-a-minute-old](state-that-was-a-minute-old.md) | A cut-off part with old state said `converged`. |
 | [newcomers-in-the-places-of-silent-nodes](newcomers-in-the-places-of-silent-nodes.md), [names-that-outlast-processes](names-that-outlast-processes.md) | Replacements erased silent nodes from `expected`. |
 | [rises-with-no-newcomer](rises-with-no-newcomer.md) | `expected` rose with no newcomer, or too late with one. |
-| [a-return-that-cancels-anothers-stop](a-return-that-cancels-anothers-stop.md) | A node that has stopped can leave `expected` five epochs early. |
-| [a-leave-and-a-return-inside-a-cut](a-leave-and-a-return-inside-a-cut.md) | `expected` can fall after a heal. |
+| [a-return-that-cancels-anothers-stop](a-return-that-cancels-anothers-stop.md) | A node that had stopped left `expected` five epochs early. |
+| [a-leave-and-a-return-inside-a-cut](a-leave-and-a-return-inside-a-cut.md) | `expected` fell after a heal. |
 | [a-fall-dated-in-the-future](a-fall-dated-in-the-future.md) | `expected` could not rise after a clock was set right. |
 | [nodes-that-were-silent-in-turn](nodes-that-were-silent-in-turn.md) | Nodes aged out 95 s after their crash. |
 | [a-forget-that-erased-the-departed](a-forget-that-erased-the-departed.md) | `forget` erased `departed`. |
@@ -131,6 +131,11 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | [gaps-that-gave-no-sign](gaps-that-gave-no-sign.md) | A stream, a history and a large write had gaps with no sign. |
 | [no-answer-after-a-final-one](no-answer-after-a-final-one.md) | A stream said `not converged` for an answer that its node held. |
 | [two-claims-of-the-manual](two-claims-of-the-manual.md) | The manual promised too much of folded regions, and of rolling deploys. |
+| [a-stripe-of-no-node](a-stripe-of-no-node.md) | A restarted node gave a final answer without its labelled metrics. |
+| [a-final-window-that-changed](a-final-window-that-changed.md) | A final window changed. |
+| [names-that-outrank-the-count](names-that-outrank-the-count.md), [names-at-the-top-of-a-large-region](names-at-the-top-of-a-large-region.md) | Leaves and newcomers took silent nodes out of `expected`. |
+| [a-forget-that-cancelled-a-leave](a-forget-that-cancelled-a-leave.md) | `forget` advised a count that undid a leave. |
+| [a-bequest-that-outlived-a-rollback](a-bequest-that-outlived-a-rollback.md) | Prometheus counted its totals twice after a short rollback. |
 
 ### Lost readings and history
 
@@ -153,6 +158,13 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | [breakdowns-of-a-strained-stop](breakdowns-of-a-strained-stop.md), [records-lost-to-clean-exits](records-lost-to-clean-exits.md), [a-stop-behind-a-cut-rate](a-stop-behind-a-cut-rate.md) | Clean stops lost an epoch's labelled breakdown, or other records. |
 | [missing-nodes-after-a-mass-stop](missing-nodes-after-a-mass-stop.md), [names-that-the-survivors-had](names-that-the-survivors-had.md) | `/v1/missing` lacked names. |
 | [a-counted-node-listed-as-restarted](a-counted-node-listed-as-restarted.md) | `/v1/missing` listed a node that was counted. |
+| [a-start-that-deleted-others-files](a-start-that-deleted-others-files.md) | A start deleted other programs' files in `--data-dir`. |
+| [a-scale-in-and-its-lost-goodbyes](a-scale-in-and-its-lost-goodbyes.md) | A large scale-in on overloaded hosts leaves nodes out. It is open in part. |
+| [a-hang-on-a-starved-host](a-hang-on-a-starved-host.md) | A hung agent displaced its replacement's writes. |
+| [an-outline-that-outlived-its-figures](an-outline-that-outlived-its-figures.md) | A restart of the whole fleet lost an epoch's labelled metrics. |
+| [an-heir-that-had-yet-to-join](an-heir-that-had-yet-to-join.md), [history-of-a-side-that-restarts](history-of-a-side-that-restarts.md) | Restarts of all its holders can lose the history. Both are open. |
+| [an-epoch-that-ended-during-a-refill](an-epoch-that-ended-during-a-refill.md) | A history lacked the epoch that had just become final. |
+| [the-missing-nodes-of-an-older-answer](the-missing-nodes-of-an-older-answer.md), [a-stop-whose-goodbye-was-lost](a-stop-whose-goodbye-was-lost.md) | `/v1/missing` gave an older answer's list, or lacked a stopped node. |
 
 ### Inputs
 
@@ -174,6 +186,11 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | [what-no-agent-can-mend](what-no-agent-can-mend.md) | Three OTLP faults stay open in part. |
 | [fractions-of-idle-series](fractions-of-idle-series.md) | Fractions did not add up. |
 | [statsd-lines-that-were-late-unflagged](statsd-lines-that-were-late-unflagged.md), [statsd-tags-in-any-order](statsd-tags-in-any-order.md) | StatsD lost lines, or ended on an older value. |
+| [attributes-that-read-the-same](attributes-that-read-the-same.md), [labels-that-are-not-text](labels-that-are-not-text.md) | Two series were taken for one. |
+| [a-delta-of-unknown-start](a-delta-of-unknown-start.md), [workers-and-first-measurements](workers-and-first-measurements.md) | OTLP's first reports and workers with no id gave wrong figures. |
+| [a-stray-quote](a-stray-quote.md) | A log line was passed over with no flag. |
+| [a-copy-that-passed-for-a-truncation](a-copy-that-passed-for-a-truncation.md), [a-link-to-no-file-yet](a-link-to-no-file-yet.md) | A rotation made lines count twice, or failed the follower. |
+| [two-waits-at-a-stop](two-waits-at-a-stop.md) | A stopping agent named either of two waits. |
 
 ### Late or short answers
 
@@ -190,6 +207,9 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | [readers-that-never-caught-up](readers-that-never-caught-up.md) | Readers had no labelled metrics for epochs after an overload. |
 | [first-series-reshaped-the-tree](first-series-reshaped-the-tree.md) | The first epoch with series had a short headline. |
 | [holders-along-a-chain](holders-along-a-chain.md), [records-along-a-chain](records-along-a-chain.md), [regions-past-the-headlines-limit](regions-past-the-headlines-limit.md) | Reads by region failed. |
+| [reads-down-a-tail](reads-down-a-tail.md) | Reads failed at the end of a line of nodes. |
+| [a-stripe-behind-its-headlines-way-out](a-stripe-behind-its-headlines-way-out.md), [stripes-that-end-short](stripes-that-end-short.md) | A stripe lacked a node that its headline counted. It is open in part. |
+| [one-contact-in-reach](one-contact-in-reach.md), [few-working-links](few-working-links.md), [a-latecomer-and-a-slow-root](a-latecomer-and-a-slow-root.md) | A connected node can find the fleet too late. These are open. |
 
 ### Hangs, security and cost
 
@@ -205,6 +225,8 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | [a-check-on-other-ports](a-check-on-other-ports.md) | `--check` passed ports that the start refused, and a stream lost its place. |
 | [dashboard-six-tabs](dashboard-six-tabs.md), [back-undone-by-a-reply](back-undone-by-a-reply.md), [dashboard-small-faults](dashboard-small-faults.md), [dashboard-history-fetched-twice](dashboard-history-fetched-twice.md) | The dashboard hung, lost its view, or fetched too much. |
 | [a-storm-of-stripes](a-storm-of-stripes.md), [what-unread-stripes-cost](what-unread-stripes-cost.md), [repairs-paid-by-inbound-traffic](repairs-paid-by-inbound-traffic.md), [the-ceiling-on-the-busiest-node](the-ceiling-on-the-busiest-node.md), [silence-under-heavy-loss](silence-under-heavy-loss.md) | Nodes sent too much. |
+| [relays-that-asked-for-ever](relays-that-asked-for-ever.md) | Relays on a slow chain flooded each other without end. |
+| [a-stop-that-idled](a-stop-that-idled.md) | Each stop began 300 ms late, and a test failed now and then. |
 
 ### Faults of the tests
 
