@@ -161,7 +161,7 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | [a-start-that-deleted-others-files](a-start-that-deleted-others-files.md) | A start deleted other programs' files in `--data-dir`. |
 | [a-scale-in-and-its-lost-goodbyes](a-scale-in-and-its-lost-goodbyes.md) | A large scale-in on overloaded hosts leaves nodes out. It is open in part. |
 | [a-hang-on-a-starved-host](a-hang-on-a-starved-host.md) | A hung agent displaced its replacement's writes. |
-| [an-outline-that-outlived-its-figures](an-outline-that-outlived-its-figures.md) | A restart of the whole fleet lost an epoch's labelled metrics. |
+| [an-outline-that-outlived-its-figures](an-outline-that-outlived-its-figures.md), [a-restart-just-after-the-next-close](a-restart-just-after-the-next-close.md) | A restart of the whole fleet lost an epoch's labelled metrics. |
 | [an-heir-that-had-yet-to-join](an-heir-that-had-yet-to-join.md), [history-of-a-side-that-restarts](history-of-a-side-that-restarts.md) | Restarts of all its holders can lose the history. Both are open. |
 | [an-epoch-that-ended-during-a-refill](an-epoch-that-ended-during-a-refill.md) | A history lacked the epoch that had just become final. |
 | [the-missing-nodes-of-an-older-answer](the-missing-nodes-of-an-older-answer.md), [a-stop-whose-goodbye-was-lost](a-stop-whose-goodbye-was-lost.md) | `/v1/missing` gave an older answer's list, or lacked a stopped node. |

@@ -132,6 +132,26 @@ func TestALateRestartKeepsTheEpochThatClosedBeforeTheStop(t *testing.T) {
 	})
 }
 
+// By then the epoch's total is settled, so nobody hands its readings over. Its stripes go with the processes.
+func TestARestartJustAfterTheNextCloseKeepsTheEpochBefore(t *testing.T) {
+	each(t, map[string]time.Duration{"all after the close": 10050 * ms, "most before it": 9900 * ms}, func(t *testing.T, first time.Duration) {
+		for _, routes := range []int{2, 600} {
+			f := unfed(t, 3, 3, 3)
+			f.until(f.midway(4))
+			for _, m := range f.all {
+				f.writeRoutes(m, routes)
+			}
+			f.until(f.Close(4) + first)
+			for _, m := range f.all[:6] {
+				f.Stop(m)
+			}
+			f.until(f.Close(4) + 10100*ms)
+			f.stop(f.all...)
+			f.wantRoutesAfterRestart(f.all, 13*time.Second, routes, 0)
+		}
+	})
+}
+
 // A total that late might not reach all of those that ran on.
 func TestSavedReadingsThatComeBackAfterTheFreezeUnsettleNoAnswer(t *testing.T) {
 	t.Parallel()
