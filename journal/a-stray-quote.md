@@ -4,8 +4,9 @@
 
 In `path=/a"b status=500 rt=900` the quote opened a text that never closed, so the line seemed to have none of the keys. It was passed over, with no flag and exit status 0.
 
-A quote is now stray if it stays open, or does not stand at the edge of a value. A line is unreadable if a wanted key is in such a quote's word, or anywhere after it while the line's quotes do not pair up.
+A quote is now stray if it stays open, or does not stand at the edge of a value. A line is unreadable if a wanted key is in such a quote's word, between two such words, or anywhere after it while the line's quotes do not pair up.
 The first version trusted nothing after such a word. A second tester showed that it dropped sound lines, such as `ip|"GET /s?q=1 HTTP/1.1"|200 rt=3`.
+The second trusted what lay between two such words, where the quotes are inside out. A third tester got 9 for 3 from `rt=3 item=15" n=1 msg="retry rt=9 seen" alt=17"`.
 Reading past such a quote was rejected: in a line that was cut short, as in `msg="slow: rt=5`, that would take a number from a message.
 
 **Test.** The cases with stray quotes in `TestNumbers`.

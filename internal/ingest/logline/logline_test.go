@@ -66,6 +66,8 @@ func TestNumbers(t *testing.T) {
 		{`path=/?q=" rt=9 agent="-"`, "rt", "stray quote"},
 		{`"GET /a"b HTTP/1.1" 200 rt=9`, "rt", "stray quote"},
 		{`rt=9 path=/a"b msg="not rt=1 at all"`, "rt", "stray quote"},
+		{`rt=3 path=/a"b status=200 msg="retry after rt=9 was seen" ref=/a"b`, "rt", "stray quote"},
+		{`rt=3 item=15" n=1 msg="retry rt=9 seen" alt=17"`, "rt", "stray quote"},
 
 		{"200 0.400, 0.012", "-1", "several upstreams"},
 		{"200 0.400 : 0.012", "-1", "several upstreams"},

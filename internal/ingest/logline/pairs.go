@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -24,7 +23,7 @@ func (l *Line) value(key string) (string, error) {
 			return "", err
 		}
 	}
-	if slices.ContainsFunc(l.unsure, func(text string) bool { return hasKey(text, key) }) {
+	if hasKey(l.unsure, key) {
 		return "", errStrayQuote
 	}
 	for i := len(l.pairs) - 1; i >= 0; i-- {
@@ -39,7 +38,7 @@ func (l *Line) value(key string) (string, error) {
 }
 
 func (l *Line) readPairs() error {
-	l.unread, l.unsure = nil, nil
+	l.unread, l.unsure = nil, ""
 	// Syslog and container runtimes put a header, with no keys, before the object.
 	header, _, _ := strings.Cut(l.text, "{")
 	if rest := l.text[len(header):]; opensObject(rest) && !strings.Contains(header, "=") {
@@ -72,16 +71,18 @@ func (l *Line) readObject(object string) (err error) {
 
 // logfmtPairs appends each key=value. Unlike a logfmt library it passes over other
 // words and quoted text, with which nginx's lines begin.
-// It also returns the words whose stray quotes may hide keys. If a quote stays open, that is all from the first of them on.
-func logfmtPairs(pairs []pair, text string) (_ []pair, unsure []string) {
+// It also returns all from the first to the last word whose stray quotes may hide keys, since between those a quoted
+// value may have passed for keys. If a quote stays open, that runs to the end.
+func logfmtPairs(pairs []pair, text string) (_ []pair, unsure string) {
 	var fromFirst string
 	for text != "" {
 		word, rest, isStray, isOpen := cutWord(text)
 		if blank := strings.IndexFunc(word, isBlank); isStray && blank >= 0 && strings.Contains(word[blank:], "=") {
-			unsure, fromFirst = append(unsure, word), cmp.Or(fromFirst, text)
+			fromFirst = cmp.Or(fromFirst, text)
+			unsure = strings.TrimSuffix(fromFirst, rest)
 		}
 		if isOpen {
-			unsure = []string{fromFirst}
+			unsure = fromFirst
 		}
 		text = rest
 		key, value, found := strings.Cut(word, "=")
