@@ -44,3 +44,4 @@ A goodbye reaches only sixteen neighbours, and any node that lacks the name adds
 **A regression that is open.** A tester cut off 2 of 14 real agents for three epochs, in which the majority had a stop, two crashes, a newcomer and a leave. `expected` stayed one too high, 3 times of 3, and was right before this fix.
 In the simulator the count rises in the epoch of the heal, while the stop that the newcomer should cancel is still pending. Why is not traced. The fix stays, since the faults that it mends were too low.
 `TestNodesThatWereCutOffAddNoPlaceForAStopOrALeaveThatTheyMissed` is expected to fail.
+Another tester's random churn, heavy on leaves and returns, left `expected` one too high in 6 of 17 runs, some with no cut. The code before this fix was right on the four of those that were tried.
