@@ -4,6 +4,7 @@
 
 **How it showed.** All agents restart in 45 s on 32 cores. At 0f52883 five epochs then were not whole, and 1,319 of 5,264 checks of a stop failed, many only for taking over 3 s.
 The same plan had 668 at 43ad421, and none at 78fb152. Each is one run, and the machine is at its limit in all three.
+At 5a13369, with those costs gone, it had 119, all for taking over 3 s, and lost no reading. That is one run too. Smaller fleets on fewer cores still lose labelled readings.
 
 **Causes.** We profiled 130 to 190 agents beside as many of 78fb152, and counted their datagrams by kind.
 
@@ -42,7 +43,7 @@ A stripe has one parent at each level, a fifth of the nodes stop in each epoch, 
 
 **Left to try.** Nodes that have missed totals pass ledgers around as rumours, about 30 KB each in an epoch of the large audit. A stop offers a stripe's regions to another successor every 3 s, even while the first is copying them.
 
-**Cost.** On a host that is only a little late, the backstop, relays and proxies stay off for up to two epochs after its last strain.
+**Cost.** On a host that is only a little late, the backstop, relays and proxies stay off for up to two epochs after its last strain, while some timer is late in every 4 s.
 
 **Tests.** `TestSlightLatenessOnAStrainedHostIsStarvation` in `link`, and `TestOnlyALeafMayGoBeforeTheTotal` in `rollcall`. The two savings of CPU change no behaviour, and only a profile shows them.
 `TestADeployOnSaturatedHostsLosesNoReading` in `lab/faults` is expected to fail.
