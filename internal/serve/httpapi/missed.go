@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// missedWait is how long a stream waits for the answers of missed epochs. It is less than a heartbeat.
+	// missedWait is how long a stream tries for the answers of missed epochs.
 	missedWait = 3 * time.Second
 	// maxMissed is an hour of the usual epochs. A longer gap is more likely a step of the clock.
 	maxMissed = 360
@@ -57,11 +57,67 @@ func (h *heardEpochs) passedOver(r agent.Result) (missed []int64) {
 	return missed
 }
 
+// missedEpochs fetches a stream's missed epochs in turn, beside its feed, so that no newer answer waits for them.
+type missedEpochs struct {
+	server *Server
+	query  query.Query
+	// waiting are yet to be fetched, and owed are those of which the feed has told nothing since.
+	waiting []int64
+	owed    map[int64]bool
+	// fetched brings the pages of the fetch under way. It is nil if there is none.
+	fetched chan *missedPage
+}
+
+type missedPage struct {
+	epoch int64
+	page  render.Page
+}
+
+func (m *missedEpochs) add(epochs ...int64) {
+	for _, epoch := range epochs {
+		if !m.owed[epoch] {
+			m.waiting, m.owed[epoch] = append(m.waiting, epoch), true
+		}
+	}
+}
+
+// fetch starts on the waiting epochs if it is idle. Whatever comes from the channel must be given to take.
+func (m *missedEpochs) fetch(ctx context.Context) <-chan *missedPage {
+	if m.fetched != nil || len(m.waiting) == 0 {
+		return m.fetched
+	}
+	epochs, fetched := m.waiting, make(chan *missedPage)
+	m.waiting, m.fetched = nil, fetched
+	go func() {
+		defer close(fetched)
+		_ = m.server.tellMissed(ctx, epochs, m.query, func(epoch int64, page render.Page) error { // fails only if the stream has ended
+			select {
+			case fetched <- &missedPage{epoch, page}:
+				return nil
+			case <-ctx.Done():
+				page.Release()
+				return ctx.Err()
+			}
+		})
+	}()
+	return fetched
+}
+
+// take reports whether a fetched page is still to be told. Nil is the end of a fetch.
+func (m *missedEpochs) take(p *missedPage) bool {
+	if p == nil {
+		m.fetched = nil
+		return false
+	}
+	owed := m.owed[p.epoch]
+	if delete(m.owed, p.epoch); !owed {
+		p.page.Release()
+	}
+	return owed
+}
+
 // tellMissed tells each epoch's answer if the node can fetch it soon, and else why there is none.
 func (s *Server) tellMissed(ctx context.Context, epochs []int64, q query.Query, tell func(int64, render.Page) error) error {
-	if len(epochs) == 0 {
-		return nil
-	}
 	soon, cancel := context.WithTimeout(ctx, missedWait)
 	defer cancel()
 	for _, epoch := range epochs {

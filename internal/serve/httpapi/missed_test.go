@@ -1,7 +1,12 @@
 package httpapi
 
 import (
+	"context"
+	"fmt"
+	"net/http/httptest"
+	"regexp"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -61,5 +66,55 @@ func TestAMissedEpochThatTheNodeHoldsIsToldHoweverLongTheOnesBeforeTook(t *testi
 	}))
 	if !slices.Equal(told, []bool{false, true}) {
 		t.Errorf("the events have figures: %v", told)
+	}
+}
+
+// unanswered is an agent whose peers never reply.
+type unanswered struct{ *agent.Agent }
+
+func (unanswered) Read(ctx context.Context, _ agent.Ask) (agent.Result, error) {
+	<-ctx.Done()
+	return agent.Result{}, ctx.Err()
+}
+
+// firstEvent is a client that goes away after one event.
+type firstEvent struct {
+	*httptest.ResponseRecorder
+	leave func()
+}
+
+func (w firstEvent) Flush() {
+	if strings.Contains(w.Body.String(), "data: ") {
+		w.leave()
+	}
+}
+
+func TestNoAnswerOnAStreamWaitsForTheFetchOfAMissedEpoch(t *testing.T) {
+	t.Parallel()
+	running := serve(t).agent
+	s := &Server{agent: running, view: render.NewView(unanswered{running})}
+	var missed agent.Result
+	missed.Epoch = time.Now().Unix() - 5
+	live := resultOf(t, missed.Epoch+1, 1, 0)
+	feed := make(chan agent.Result, 2)
+	feed <- missed
+	feed <- live
+	ctx, leave := context.WithCancel(t.Context())
+	defer leave()
+	w := firstEvent{httptest.NewRecorder(), leave}
+	s.stream(ctx, w, query.Query{}, missed.Epoch-1, feed)
+	epochs := regexp.MustCompile(`"epoch":(\d+)`)
+	if first := epochs.FindStringSubmatch(w.Body.String()); first == nil || first[1] != fmt.Sprint(live.Epoch) {
+		t.Errorf("the stream does not begin with epoch %d:\n%s", live.Epoch, w.Body)
+	}
+
+	// A feed's end does not cut off what is owed.
+	feed = make(chan agent.Result, 1)
+	feed <- missed
+	close(feed)
+	whole := httptest.NewRecorder()
+	s.stream(t.Context(), whole, query.Query{}, missed.Epoch-1, feed)
+	if all := epochs.FindAllStringSubmatch(whole.Body.String(), -1); len(all) != 1 || all[0][1] != fmt.Sprint(missed.Epoch) {
+		t.Errorf("the stream does not tell epoch %d once:\n%s", missed.Epoch, whole.Body)
 	}
 }

@@ -44,9 +44,17 @@ func (s *Server) watch(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	latest := s.agent.Latest().Epoch
-	heard := heardEpochs{upTo: latest, vouched: latest, beyond: map[int64]bool{}}
 	feed := s.agent.Watch(q.Candidates())
 	defer feed.Close()
+	s.stream(r.Context(), w, q, latest, feed.C)
+}
+
+// stream sends the events for a feed that began after the latest epoch, until either the feed or the client ends.
+func (s *Server) stream(ctx context.Context, w http.ResponseWriter, q query.Query, latest int64, feed <-chan agent.Result) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	heard := heardEpochs{upTo: latest, vouched: latest, beyond: map[int64]bool{}}
+	missed := missedEpochs{server: s, query: q, owed: map[int64]bool{}}
 	beats := time.NewTicker(heartbeat)
 	defer beats.Stop()
 	beat := func() error {
@@ -64,22 +72,30 @@ func (s *Server) watch(w http.ResponseWriter, r *http.Request) {
 		return send(w, "data: ", page, "\n\n")
 	}
 	for err := beat(); err == nil && http.NewResponseController(w).Flush() == nil; {
+		fetched := missed.fetch(ctx)
+		if feed == nil && fetched == nil {
+			return
+		}
 		select {
-		case <-r.Context().Done():
+		case <-ctx.Done():
 			return
 		case <-beats.C:
 			err = beat()
-		case result, open := <-feed.C:
+		case m := <-fetched:
+			if missed.take(m) {
+				err = tell(m.epoch, m.page)
+			}
+		case result, open := <-feed:
 			if !open {
-				return
+				feed = nil
+				break
 			}
-			missed, fetchable := heard.passedOver(result), s.view.MayYetHave(result)
-			if fetchable {
-				missed = append(missed, result.Epoch)
-			}
-			err = s.tellMissed(r.Context(), missed, q, tell)
-			if err == nil && !fetchable && !result.Repeat {
-				err = tell(result.Epoch, s.event(r.Context(), result, q))
+			missed.add(heard.passedOver(result)...)
+			if s.view.MayYetHave(result) {
+				missed.add(result.Epoch)
+			} else if !result.Repeat {
+				delete(missed.owed, result.Epoch)
+				err = tell(result.Epoch, s.event(ctx, result, q))
 			}
 		}
 	}

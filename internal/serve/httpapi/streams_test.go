@@ -14,6 +14,17 @@ import (
 	"peerstat/internal/testtool"
 )
 
+// resultOf returns the answer of a fleet of one.
+func resultOf(t *testing.T, epoch int64, requests uint64, starting int) agent.Result {
+	var readings summary.Readings
+	testtool.Must(t, readings.Add(&summary.Batch{Counters: map[string]uint64{"requests": requests}}))
+	s := readings.Freeze(summary.Origin{ID: ident.Of("fra", "a"), Name: "a", Epoch: epoch})
+	var r agent.Result
+	r.Epoch, r.Status, r.Expected, r.Figures.Summaries = epoch, node.Converged, 1, []*summary.Summary{s}
+	r.Total = total.New(s, []total.Region{{Name: "fra", Counted: 1, Starting: starting}})
+	return r
+}
+
 func TestAStreamSendsNoEventForATotalThatLooksLikeTheLast(t *testing.T) {
 	view := render.NewView(new(agent.Agent))
 	var told sentEvents
@@ -23,12 +34,7 @@ func TestAStreamSendsNoEventForATotalThatLooksLikeTheLast(t *testing.T) {
 		starting int
 		news     bool
 	}{{7, 1, 0, true}, {7, 1, 1, false}, {8, 1, 0, true}, {7, 1, 0, false}, {7, 2, 0, true}, {7, 1, 0, true}} {
-		var readings summary.Readings
-		testtool.Must(t, readings.Add(&summary.Batch{Counters: map[string]uint64{"requests": c.requests}}))
-		s := readings.Freeze(summary.Origin{ID: ident.Of("fra", "a"), Name: "a", Epoch: c.epoch})
-		var r agent.Result
-		r.Epoch, r.Status, r.Expected, r.Figures.Summaries = c.epoch, node.Converged, 1, []*summary.Summary{s}
-		r.Total = total.New(s, []total.Region{{Name: "fra", Counted: 1, Starting: c.starting}})
+		r := resultOf(t, c.epoch, c.requests, c.starting)
 		r.Age, r.Wait = time.Duration(i)*time.Second, time.Duration(i)*time.Second
 		page, err := view.Render(t.Context(), r, query.Query{})
 		testtool.Must(t, err)

@@ -65,7 +65,7 @@ type View struct {
 }
 
 // NewView returns the view of a's answers.
-func NewView(a *agent.Agent) *View {
+func NewView(a source) *View {
 	return &View{
 		Memory: budget.New(SharedBytes), agent: a, small: newLane(smallBytes), large: newLane(largeBytes),
 		gathered: semaphore.NewWeighted(gatherBytes), regionWindows: semaphore.NewWeighted(gatherBytes),
