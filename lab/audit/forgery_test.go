@@ -88,6 +88,15 @@ func (f *forgery) convergedQuery(pattern string) *record.Event {
 	})
 }
 
+// lateWindow is a window of three epochs, dated to after the last one's deadline, that lacks so many of them.
+func (f *forgery) lateWindow(missing int) *record.Event {
+	read := f.find(func(e record.Event) bool { return f.answers(e, "window=6s") && f.body(&e)["window"] != nil })
+	read.Sent = f.plan.Deadline(f.epochOf(read) + 1)
+	read.At = read.Sent + 1
+	f.change(read, "window.missing_epochs", to(missing))
+	return read
+}
+
 func (f *forgery) epochOf(sighting *record.Event) int64 {
 	var answer struct{ Epoch int64 }
 	must(f.T, json.Unmarshal([]byte(f.text(sighting).Text), &answer))

@@ -153,6 +153,8 @@ var plants = []plant{
 		f.events = slices.DeleteFunc(slices.Clone(f.events), func(e record.Event) bool { return e.Kind == record.History && e.Sent == list.Sent })
 	}},
 	{"a window of other epochs", judge.Windows, func(f *forgery) { f.change(f.queried("window"), "counters.requests.sum", plus(1)) }},
+	{"a whole window that is never final", judge.Finality, func(f *forgery) { f.lateWindow(0).Final = false }},
+	{"a final window without epochs that its node has", judge.Finality, func(f *forgery) { f.lateWindow(3).Final = true }},
 	{"a window's wrong maximum", judge.Figures, func(f *forgery) { f.change(f.queried("window=6s"), "gauges.latency_ms.max", to(1)) }},
 	{"a window's wrong coverage", judge.Windows, func(f *forgery) { f.change(f.queried("window=6s"), "gauges.latency_ms.coverage", to(0.01)) }},
 	{"a set of its own without labels", judge.OwnSets, func(f *forgery) { f.set(calm, "gauges.latency_ms.fingerprint", "other") }},
