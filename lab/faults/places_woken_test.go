@@ -48,18 +48,16 @@ func TestNodesThatWakeAfterChurnExpectAsManyAsTheRest(t *testing.T) {
 
 func TestACrashedNodeIsMissingThoughANewcomerSitsOut(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "A newcomer can hide a crashed node from the missing list", "the whole list is", func(t *testing.T) {
-		const nodes, crashes = 8, 6
-		f := withNewcomer(t, 1, nodes)
-		f.until(f.Open(4) + 2*time.Second)
-		f.Start(nodes, scenario.EmptyDisk)
-		f.until(f.Open(4) + 7*time.Second)
-		f.Kill(crashes)
-		f.until(f.Close(4) + 200*ms)
-		f.Start(crashes, scenario.SameDisk)
-		f.until(f.Close(4) + 3500*ms)
-		if listed, whole := f.missing(0, recall.Restarted); whole && !slices.Contains(listed, crashes) {
-			t.Errorf("the whole list is %v", listed)
-		}
-	})
+	const nodes, crashes = 8, 6
+	f := withNewcomer(t, 1, nodes)
+	f.until(f.Open(4) + 2*time.Second)
+	f.Start(nodes, scenario.EmptyDisk)
+	f.until(f.Open(4) + 7*time.Second)
+	f.Kill(crashes)
+	f.until(f.Close(4) + 200*ms)
+	f.Start(crashes, scenario.SameDisk)
+	f.until(f.Close(4) + 3500*ms)
+	if listed, whole := f.missing(0, recall.Restarted); !whole || !slices.Contains(listed, crashes) {
+		t.Errorf("the list is %v (whole: %v)", listed, whole)
+	}
 }

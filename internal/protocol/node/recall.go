@@ -3,6 +3,7 @@ package node
 import (
 	"peerstat/internal/base/clock"
 	"peerstat/internal/base/ident"
+	"peerstat/internal/figures/roll"
 	"peerstat/internal/figures/total"
 	"peerstat/internal/protocol/engine"
 	"peerstat/internal/protocol/link"
@@ -25,6 +26,12 @@ func (n *Node) newRecall() *recall.Service {
 		Counts: func(epoch int64, id ident.ID) bool {
 			lister, ok := n.engine.(engine.Lister)
 			return ok && lister.Counts(epoch, id)
+		},
+		Roll: func(epoch int64) roll.Roll {
+			if lister, ok := n.engine.(engine.Lister); ok {
+				return lister.Roll(epoch)
+			}
+			return nil
 		},
 		Parts: func(epoch int64, lane engine.Lane) [][]byte {
 			if lister, ok := n.engine.(engine.Lister); ok {

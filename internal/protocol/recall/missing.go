@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"peerstat/internal/base/ident"
+	"peerstat/internal/figures/roll"
 	"peerstat/internal/figures/summary"
 	"peerstat/internal/figures/total"
 	"peerstat/internal/protocol/ledger"
@@ -94,6 +95,7 @@ func (sv *Service) findMissing() {
 		sv.scanRegion(t, row, departures[row.Name], func(f findings) {
 			stoppedBy := int64(sv.Epochs.Close(t.Epoch-ledger.StopEpochs) / time.Second)
 			sv.markGoodbyes(f, row.Name, recent)
+			sv.dropCountedLeavers(&f, t.Epoch, row)
 			f.markDeparted(departures[row.Name], stoppedBy)
 			result.add(row, f, cutoffs{stoppedBy, int64((sv.Now.Wall - watchFor) / time.Second), sv.writtenOff(row.Name, recent)})
 			all.finish()
@@ -167,10 +169,14 @@ func (sv *Service) rowsToScan(t *total.Total, recent []*total.Total) []total.Reg
 // scanRegion gathers the findings of a region's own watchers and, if it is small or has shrunk, of its far ones.
 func (sv *Service) scanRegion(t *total.Total, row total.Region, departures int, done func(findings)) {
 	var found, far findings
+	var keys roll.Roll
 	all := newGroup(func() {
-		both := findings{truncated: found.truncated, list: slices.Clone(found.list)}
+		found.dropCounted(row.Name, keys)
+		far.dropCounted(row.Name, keys)
+		found.proven = keys != nil || row.Counted == 0
+		both := findings{truncated: found.truncated, proven: found.proven, list: slices.Clone(found.list)}
 		both.add(far)
-		gone := both.count(stopped) + both.count(silent)
+		gone := both.count(stopped, silent)
 		if row.Counted >= row.Expected && (gone == departures || gone < departures && found.replied) {
 			// In a mass stop some goodbyes reach no watcher that stays. But the region lacks no other node, and the numbers fit.
 			both.rename(silent, stopped)
@@ -194,7 +200,15 @@ func (sv *Service) scanRegion(t *total.Total, row total.Region, departures int, 
 	about, until := question{ident.RegionOf(row.Name), t.Epoch, t.Counted}, sv.Now.Mono+queryFor
 	if row.Counted+row.Idle > 0 {
 		all.add()
-		sv.enter(about, until, into(&found))
+		sv.enter(about.region, until, func(members []link.Peer) {
+			region := RegionPrefix(row.Name)
+			all.add()
+			sv.delegate(members, about, region, until, into(&found))
+			sv.fetchRoll(t, row, slices.Concat(members, sv.membersOf(region)), until, func(r roll.Roll) {
+				keys = r
+				all.finish()
+			})
+		})
 	}
 	if row.Expected <= smallRegion || departures > 0 {
 		askFar := func(p link.Peer) {
@@ -241,21 +255,18 @@ func (sv *Service) survivors(region uint32) []link.Peer {
 	return slices.Concat(atMost(inside, 2*delegateTries), atMost(outside, hostFanOut), []link.Peer{sv.Self})
 }
 
-// enter has some member scan a whole region.
-func (sv *Service) enter(about question, until time.Duration, done func(findings)) {
-	target := ident.ID{Region: about.region, Node: sv.Self.ID.Node}
+// enter finds a member of a region that is up, or a few.
+func (sv *Service) enter(region uint32, until time.Duration, done func(members []link.Peer)) {
 	var members []link.Peer
 	sv.walk(&walk{
-		target: target, want: delegateTries, temper: patient, until: until - patience,
+		target: ident.ID{Region: region, Node: sv.Self.ID.Node}, want: delegateTries, temper: patient, until: until - patience,
 		stopped: func() bool { return len(members) > 0 },
 		visit: func(l *candidate) {
-			if l.ID.Region == about.region {
+			if l.ID.Region == region {
 				members = append(members, l.Peer)
 			}
 		},
-		done: func([]*candidate) {
-			sv.delegate(members, about, target.Prefix(ident.RegionDepth), until, done)
-		},
+		done: func([]*candidate) { done(members) },
 	})
 }
 
@@ -291,6 +302,15 @@ func (sv *Service) markGoodbyes(f findings, region string, recent []*total.Total
 	}
 }
 
+// dropCountedLeavers stands in for a roll that has gone with its region's last node. A node that leaves is counted up to the epoch that says so.
+func (sv *Service) dropCountedLeavers(f *findings, epoch int64, row total.Region) {
+	f.drop(func(o finding) bool {
+		filter, heard := summary.LeaverFilterOf(ident.Of(row.Name, o.name)), time.Duration(o.heard)*time.Second
+		leftInIt := row.Leaving > 0 && row.Stoppers&filter == filter && heard+time.Second > sv.Epochs.Open(epoch)
+		return !f.proven && o.why == left && (leftInIt || heard >= sv.Epochs.Close(epoch))
+	})
+}
+
 // markDeparted picks so many of the stopped nodes as those that have departed. A start replaces the oldest
 // stop, so they are the last to stop before stoppedBy, and if the times fall short, the first after it.
 func (f *findings) markDeparted(nodes int, stoppedBy int64) {
@@ -319,25 +339,33 @@ func (f *findings) dropWrittenOff(n int, before int64) {
 	old := slices.DeleteFunc(slices.Clone(f.list), func(o finding) bool { return o.why != silent || o.seen >= before })
 	slices.SortStableFunc(old, func(a, b finding) int { return cmp.Compare(a.seen, b.seen) })
 	old = atMost(old, max(n, 0))
-	f.list = slices.DeleteFunc(f.list, func(o finding) bool { return slices.Contains(old, o) })
+	f.drop(func(o finding) bool { return slices.Contains(old, o) })
 }
 
-// add lists a region's findings, as far as its row bears them out. Some nodes are no longer expected. One that has restarted
-// since the close may have been counted, as may one that only lacks proof, and one that stopped may have been replaced.
-// Those are listed only if the region's shortfall has room for them.
+// add lists a region's findings, as far as its row bears them out. Some nodes are no longer expected, and one that stopped
+// may have been replaced. Without the roll, one that has restarted since the close may have been counted, as may one that only
+// lacks proof. Those are listed only if the region's shortfall has room for them.
 func (m *Missing) add(row total.Region, f findings, c cutoffs) {
 	short := row.Expected - row.Counted
-	f.list = slices.DeleteFunc(f.list, func(o finding) bool { return o.why == present })
-	doubt := func(doubtful func(finding) bool) {
-		if f.absent() > short {
-			f.list = slices.DeleteFunc(f.list, doubtful)
-		}
+	f.drop(func(o finding) bool { return o.why == present })
+	// surplus is how many more are listed than the region lacks, not counting some kinds.
+	surplus := func(apart ...absence) int { return f.absent() - f.count(apart...) - short }
+	is := func(why absence) func(finding) bool { return func(o finding) bool { return o.why == why } }
+	doubt := func(doubtful func(finding) bool, apart ...absence) bool {
+		return surplus(apart...) > 0 && f.drop(doubtful)
 	}
 	doubt(func(o finding) bool { return o.why == stopped && o.heard < c.stoppedBy })
 	doubt(func(o finding) bool { return o.why == silent && o.seen < c.agedOut })
-	f.dropWrittenOff(f.absent()-short, c.writtenOff)
-	for _, why := range []absence{unheard, restartedSince, stopped, paused} {
-		doubt(func(o finding) bool { return o.why == why })
+	f.dropWrittenOff(surplus(), c.writtenOff)
+	if f.proven && short > 0 {
+		doubt(is(stopped), restartedSince)
+	} else {
+		unproven := false
+		for _, why := range []absence{unheard, restartedSince, stopped, paused} {
+			unproven = doubt(is(why)) && why != stopped || unproven
+		}
+		// One that sits out may be a newcomer, which is no part of the shortfall.
+		f.truncated = f.truncated || unproven && surplus(restarted) < 0
 	}
 	room := maxAbsentees - len(m.Nodes)
 	for _, o := range atMost(f.list, room) {
@@ -349,7 +377,7 @@ func (m *Missing) add(row total.Region, f findings, c cutoffs) {
 }
 
 // absent counts the nodes that are still expected.
-func (f findings) absent() int { return len(f.list) - f.count(left) - f.count(departed) }
+func (f findings) absent() int { return len(f.list) - f.count(left, departed) }
 
 func (f *findings) rename(from, to absence) {
 	for i := range f.list {
@@ -359,9 +387,16 @@ func (f *findings) rename(from, to absence) {
 	}
 }
 
-func (f findings) count(why absence) (n int) {
+// drop reports whether there was anything to drop.
+func (f *findings) drop(unwanted func(finding) bool) bool {
+	before := len(f.list)
+	f.list = slices.DeleteFunc(f.list, unwanted)
+	return len(f.list) < before
+}
+
+func (f findings) count(kinds ...absence) (n int) {
 	for _, o := range f.list {
-		if o.why == why {
+		if slices.Contains(kinds, o.why) {
 			n++
 		}
 	}

@@ -11,7 +11,7 @@
 //     when asked to, and a few archivists do so at once (archive.go, history.go, lacks.go, archivist.go).
 //   - Every node leaves its name with a few watchers (watch.go, goodbye.go), who check on it
 //     only when a query passes down the id prefixes of its region (missing.go, scan.go, probe.go).
-//     A node that is up gives its own account (attendance.go).
+//     A node that is up gives its own account (attendance.go), and the region's roll has the last word (roll.go).
 //
 // Like the node that drives it, a Service is a pure state machine and is not safe
 // for concurrent use. Its callbacks run inside its own methods and must not call the node.

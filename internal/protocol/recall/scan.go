@@ -66,6 +66,8 @@ var absences = [...]struct {
 
 func (a absence) reason() string { return absences[a].reason }
 
+func (a absence) isNewProcess() bool { return a == restarted || a == restartedSince }
+
 // finding is a watcher's word on a watched node.
 type finding struct {
 	name string
@@ -88,6 +90,8 @@ type findings struct {
 	truncated bool
 	// replied is set if they are what a peer sent.
 	replied bool
+	// proven is set if the region's whole roll lacks every one of them.
+	proven bool
 }
 
 // add merges in more findings, keeping for each node the word of whoever heard from it last.
@@ -200,8 +204,13 @@ func (sv *Service) serveScan(q request) {
 	sv.After(budget, answer)
 	all := newGroup(answer)
 	take := func(f findings) {
+		f.dropCounted(sv.Region, sv.Roll(about.epoch))
 		found.add(f)
 		all.finish()
+	}
+	// A new process may have no watcher yet.
+	if why := sv.ownAccount(about.epoch, about.counted); about.region == sv.Self.ID.Region && why.isNewProcess() {
+		found.add(findings{list: []finding{sv.findingOn(sv.asWatched(why), why)}})
 	}
 	// Only the watched nodes that may be up, and are not known to be counted, are pinged.
 	lastStart := sync.OnceValue(func() time.Duration { return sv.lastStart(about) })

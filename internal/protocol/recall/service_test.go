@@ -11,6 +11,7 @@ import (
 	"peerstat/internal/base/clock"
 	"peerstat/internal/base/ident"
 	"peerstat/internal/base/wire"
+	"peerstat/internal/figures/roll"
 	"peerstat/internal/figures/summary"
 	"peerstat/internal/figures/total"
 	"peerstat/internal/protocol/engine"
@@ -51,6 +52,7 @@ func newRig() *rig {
 		Contacts: contacts, Ledger: ledger.New(epochs), Archive: NewArchive(epochs),
 		Joined: func() bool { return true }, FirstCounted: func() int64 { return sampleEpoch + 3 },
 		Best: func(int64) (Entry, bool) { return Entry{}, false }, Counts: func(int64, ident.ID) bool { return false },
+		Roll:    func(int64) roll.Roll { return nil },
 		Parts:   func(int64, engine.Lane) [][]byte { return nil },
 		Layers:  func(int64, engine.Lane) [][]byte { return nil },
 		Giver:   func() (link.Peer, bool) { return link.Peer{}, false },
