@@ -26,7 +26,7 @@ groups:
           )
           and on (job, fleet) job:peerstat_converged:max
 
-      # What that share was, present once it has suddenly fallen by a fifth from over a half. The average
+      # What that share was, present once it has suddenly fallen by a fifth, from over a half or from a steady level. The average
       # follows the slow decline of a quiet night, so after a fall the rule keeps its own value, for an hour.
       - record: metric_kind:peerstat_lost_coverage:max
         expr: |
@@ -34,6 +34,10 @@ groups:
             (metric_kind:peerstat_lost_coverage:max unless metric_kind:peerstat_lost_coverage:max offset 1h)
             or sum_over_time(metric_kind:peerstat_coverage:max[15m])
               / on (job, fleet) group_left count_over_time(job:peerstat_converged:max[15m]) > 0.5
+            or (
+              min_over_time(metric_kind:peerstat_coverage:max[15m] offset 1m) > 0.9 * max_over_time(metric_kind:peerstat_coverage:max[15m] offset 1m)
+              and metric_kind:peerstat_coverage:max offset 15m
+            )
           ) > metric_kind:peerstat_coverage:max / 0.8
 
       # Present while over a tenth of the last hour's nodes, or a whole region, have stopped and are not replaced.
@@ -210,12 +214,14 @@ groups:
       # Present for a metric while a low p99 can be believed: the answer is converged, neither a region nor
       # the hundredth of the nodes that decides p99 has gone missing from it, the fleet has not just shrunk,
       # and no hundredth of the metric's feeders has fallen silent. Their usual share is one that a tenth of the last
-      # hour reached. Nodes with no observation may only be idle, unless some have lost input.
+      # hour reached. Nodes with no observation may only be idle, unless they are a fifth or some have lost input.
+      # A metric that is fed only between scrapes has a p99 and no coverage.
       - record: metric_kind:peerstat_trusted_coverage:max
         expr: |
-          metric_kind:peerstat_coverage:max
+          (metric_kind:peerstat_coverage:max or 0 * metric_kind:peerstat_worst_p99:max)
           and on (job, fleet) (peerstat_answer_missing_regions == 0 and on (job, instance) peerstat_answer_status{status="converged"} == 1)
           unless metric_kind:peerstat_lost_coverage:max
+          unless metric_kind:peerstat_coverage:max < 0.8 * quantile_over_time(0.9, metric_kind:peerstat_coverage:max[1h])
           unless (
             metric_kind:peerstat_coverage:max < quantile_over_time(0.9, metric_kind:peerstat_coverage:max[1h]) - 0.009
             and on (job, fleet, metric, kind) (
@@ -235,14 +241,22 @@ groups:
             or peerstat_partial_worst_p99
           )
 
+      # The most that the newest answer's p99 can be, or the last minute's worst where that is lower or the answer has none.
+      - record: metric_kind:peerstat_present_p99:max
+        expr: |
+          max by (job, fleet, metric, kind) (peerstat_fleet_quantile_high{q="0.99"} or peerstat_fleet_quantile{q="0.99"})
+            < metric_kind:peerstat_worst_p99:max
+          or metric_kind:peerstat_worst_p99:max
+          or max by (job, fleet, metric, kind) (peerstat_fleet_quantile_high{q="0.99"})
+
       # Cutting off or stopping the slow nodes makes p99 look better. So once this fires, it holds until an
-      # answer that can be believed shows p99 under the limit.
+      # answer that can be believed shows p99 under the limit. The limit stands in two places.
       - alert: PeerstatP99High
         expr: |
           metric_kind:peerstat_lasting_p99:max{metric="latency_ms"} > 500
           or (
             max by (job, fleet, metric, kind) (ALERTS{alertname="PeerstatP99High", alertstate="firing"})
-            unless metric_kind:peerstat_trusted_coverage:max
+            unless (metric_kind:peerstat_present_p99:max <= 500 and metric_kind:peerstat_trusted_coverage:max)
           )
         for: 2m
         labels:

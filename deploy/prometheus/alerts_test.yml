@@ -132,6 +132,90 @@ tests:
         exp_samples: [{labels: '{alertname="PeerstatP99High"}', value: 36}]
       - {eval_time: 21m, expr: ALERTS, exp_samples: []}
 
+  - name: a high p99 keeps firing when the slow node comes back as slow as it was
+    interval: 30s
+    input_series: # It is down from 5m to 15m, and well at 25m.
+      - {series: 'peerstat_answer_status{instance="a",status="converged"}', values: 1x80}
+      - {series: 'peerstat_answer_missing_regions{instance="a"}', values: 0x80}
+      - {series: 'peerstat_answer_counted_nodes{instance="a"}', values: 100x9 99x19 100x50}
+      - {series: 'peerstat_answer_expected_nodes{instance="a"}', values: 100x80}
+      - {series: 'peerstat_fleet_coverage_ratio{instance="a",metric="latency_ms",kind="gauge"}', values: 1x9 0.99x19 1x50}
+      - {series: 'peerstat_fleet_quantile{instance="a",metric="latency_ms",kind="gauge",q="0.99"}', values: 900x9 80x19 900x19 80x30}
+      - {series: 'peerstat_fleet_worst_p99{instance="a",metric="latency_ms",kind="gauge"}', values: 900x9 80x19 900x19 80x30}
+      - {series: 'peerstat_recent_p99{instance="a",metric="latency_ms",kind="gauge"}', values: 900x9 80x25 900x13 80x30}
+    promql_expr_test:
+      - eval_time: 24m30s
+        expr: sum by (alertname) (count_over_time(ALERTS{alertstate="firing"}[24m45s]))
+        exp_samples: [{labels: '{alertname="PeerstatP99High"}', value: 46}]
+      - {eval_time: 26m, expr: ALERTS, exp_samples: []}
+
+  - name: a high p99 ends with a low answer, though each minute still has a blip
+    interval: 30s
+    input_series:
+      - {series: 'peerstat_answer_status{instance="a",status="converged"}', values: 1x80}
+      - {series: 'peerstat_answer_missing_regions{instance="a"}', values: 0x80}
+      - {series: 'peerstat_fleet_coverage_ratio{instance="a",metric="latency_ms",kind="gauge"}', values: 1x80}
+      - {series: 'peerstat_fleet_quantile{instance="a",metric="latency_ms",kind="gauge",q="0.99"}', values: 900x19 80x60}
+      - {series: 'peerstat_fleet_worst_p99{instance="a",metric="latency_ms",kind="gauge"}', values: 900x80}
+      - {series: 'peerstat_recent_p99{instance="a",metric="latency_ms",kind="gauge"}', values: 900x29 80x50}
+    promql_expr_test:
+      - eval_time: 14m30s
+        expr: sum by (alertname) (count_over_time(ALERTS{alertstate="firing"}[14m45s]))
+        exp_samples: [{labels: '{alertname="PeerstatP99High"}', value: 26}]
+      - {eval_time: 16m, expr: ALERTS, exp_samples: []}
+
+  - name: a histogram's high p99 keeps firing when it has only a bracket
+    interval: 30s
+    input_series: # It has no value from 5m, and is surely low from 20m.
+      - {series: 'peerstat_answer_status{instance="a",status="converged"}', values: 1x80}
+      - {series: 'peerstat_answer_missing_regions{instance="a"}', values: 0x80}
+      - {series: 'peerstat_fleet_coverage_ratio{instance="a",metric="latency_ms",kind="histogram"}', values: 1x80}
+      - {series: 'peerstat_fleet_worst_p99{instance="a",metric="latency_ms",kind="histogram"}', values: 1000x9 stale}
+      - {series: 'peerstat_fleet_quantile_high{instance="a",metric="latency_ms",kind="histogram",q="0.99"}', values: 1000x9 5000x29 250x40}
+    promql_expr_test:
+      - eval_time: 19m30s
+        expr: sum by (alertname) (count_over_time(ALERTS{alertstate="firing"}[19m45s]))
+        exp_samples: [{labels: '{alertname="PeerstatP99High"}', value: 36}]
+      - {eval_time: 21m, expr: ALERTS, exp_samples: []}
+
+  - name: a quarter of the feeders of a metric that few nodes report fire, and do not clear a high p99
+    interval: 30s
+    input_series: # One of four in a fleet of ten dies at 20m, and is back and well at 30m.
+      - {series: 'peerstat_answer_status{instance="a",status="converged"}', values: 1x80}
+      - {series: 'peerstat_answer_missing_regions{instance="a"}', values: 0x80}
+      - {series: 'peerstat_fleet_coverage_ratio{instance="a",metric="latency_ms",kind="distribution"}', values: 0.4x39 0.3x19 0.4x20}
+      - {series: 'peerstat_fleet_worst_p99{instance="a",metric="latency_ms",kind="distribution"}', values: 900x39 80x40}
+    promql_expr_test:
+      - eval_time: 29m30s
+        expr: sum by (alertname) (count_over_time(ALERTS{alertstate="firing"}[29m45s]))
+        exp_samples: [{labels: '{alertname="PeerstatP99High"}', value: 56}, {labels: '{alertname="PeerstatFeedersSilent"}', value: 10}]
+      - {eval_time: 31m, expr: ALERTS, exp_samples: []}
+
+  - name: a high p99 holds if a quarter of its few feeders die soon after they began
+    interval: 30s
+    input_series:
+      - {series: 'peerstat_answer_status{instance="a",status="converged"}', values: 1x80}
+      - {series: 'peerstat_answer_missing_regions{instance="a"}', values: 0x80}
+      - {series: 'peerstat_fleet_coverage_ratio{instance="a",metric="latency_ms",kind="distribution"}', values: 0.4x9 0.3x19 0.4x50}
+      - {series: 'peerstat_fleet_worst_p99{instance="a",metric="latency_ms",kind="distribution"}', values: 900x9 80x70}
+    promql_expr_test:
+      - eval_time: 14m30s
+        expr: sum by (alertname) (count_over_time(ALERTS{alertstate="firing"}[14m45s]))
+        exp_samples: [{labels: '{alertname="PeerstatP99High"}', value: 26}]
+      - {eval_time: 16m, expr: ALERTS, exp_samples: []}
+
+  - name: a high p99 of a metric that is fed only between scrapes fires, and ends
+    interval: 30s
+    input_series:
+      - {series: 'peerstat_answer_status{instance="a",status="converged"}', values: 1x80}
+      - {series: 'peerstat_answer_missing_regions{instance="a"}', values: 0x80}
+      - {series: 'peerstat_fleet_worst_p99{instance="a",metric="latency_ms",kind="gauge"}', values: 900x19 80x60}
+    promql_expr_test:
+      - eval_time: 9m30s
+        expr: sum by (alertname) (count_over_time(ALERTS{alertstate="firing"}[9m45s]))
+        exp_samples: [{labels: '{alertname="PeerstatP99High"}', value: 16}]
+      - {eval_time: 11m, expr: ALERTS, exp_samples: []}
+
   - name: a high p99 on the cut-off side fires though the other side is well
     interval: 30s
     input_series:

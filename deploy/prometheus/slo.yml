@@ -80,7 +80,7 @@ groups:
 
       # 2% of a 30-day budget in an hour, or 5% in six. The short windows end the alert soon after the trouble.
       # Losing the nodes that fail would end it too, so once it fires it holds while alerts.yml says that the fleet has shrunk,
-      # or the totals cover a hundredth less of it than they have in the last hour.
+      # a hundredth of its nodes have departed, or the totals cover a hundredth less of it than they have in the last hour.
       - alert: PeerstatSLOFastBurn
         expr: |
           max by (job, fleet, slo) (
@@ -92,6 +92,7 @@ groups:
             and on (job, fleet, slo) ALERTS{alertname="PeerstatSLOFastBurn", alertstate="firing"}
             and on (job, fleet) (
               job:peerstat_shrunk:group
+              or peerstat_answer_departed_nodes > 0.009 * (peerstat_answer_departed_nodes + peerstat_answer_expected_nodes)
               or job:peerstat_covered_share:max < max_over_time(job:peerstat_covered_share:max[1h]) - 0.009
             )
           )

@@ -147,6 +147,18 @@ tests:
       - {eval_time: 305m, expr: 'count_over_time(ALERTS{alertname="PeerstatSLOFastBurn",alertstate="firing"}[59m30s])', exp_samples: [{labels: '{alertname="PeerstatSLOFastBurn",alertstate="firing",job="peerstat-slo",severity="critical",slo="availability"}', value: 60}]}
       - {eval_time: 315m, expr: 'ALERTS{alertname="PeerstatSLOFastBurn"}', exp_samples: []}
 
+  - name: a page holds while a twelfth of the nodes have departed, though the nodes that are left do not fail
+    interval: 1m
+    input_series: # They fail from 4h until they stop, 10 minutes later. They have departed for an hour from then.
+      - {series: 'peerstat_answer_coverage_total{job="peerstat-slo",instance="a"}', values: 0+6x320}
+      - {series: 'peerstat_fleet_total{job="peerstat-slo",instance="a",metric="requests",status="200"}', values: 0+10000x320}
+      - {series: 'peerstat_fleet_total{job="peerstat-slo",instance="a",metric="requests",status="503"}', values: _x239 0+5000x10 50000x70}
+      - {series: 'peerstat_answer_departed_nodes{job="peerstat-slo",instance="a"}', values: 0x249 1x60 0x9}
+      - {series: 'peerstat_answer_expected_nodes{job="peerstat-slo",instance="a"}', values: 12x249 11x70}
+    promql_expr_test:
+      - {eval_time: 305m, expr: 'count_over_time(ALERTS{alertname="PeerstatSLOFastBurn",alertstate="firing"}[59m30s])', exp_samples: [{labels: '{alertname="PeerstatSLOFastBurn",alertstate="firing",job="peerstat-slo",severity="critical",slo="availability"}', value: 60}]}
+      - {eval_time: 315m, expr: 'ALERTS{alertname="PeerstatSLOFastBurn"}', exp_samples: []}
+
   - name: a page holds while the nodes that failed are down, though the nodes that are left do not fail
     interval: 1m
     input_series: # A third fail from 4h until they crash, 10 minutes later. They are back and well after 56 minutes.

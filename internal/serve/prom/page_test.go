@@ -209,6 +209,25 @@ func TestRecentP99IsOfAWindow(t *testing.T) {
 	expect(t, get(t, s, "/metrics/fleet"), map[string]float64{`peerstat_recent_p99{metric="m",kind="gauge",over="nodes"}`: 200})
 }
 
+func TestAMetricThatTheNewestAnswerLacksKeepsItsP99s(t *testing.T) {
+	idle := api.Answer{Status: api.Converged, Counted: 95, Expected: 100}
+	s := &script{answers: []api.Answer{idle, idle, answer(api.Converged, "m", 800), idle, idle}, status: api.Status{UptimeSeconds: 60}}
+	s.fetch = func(a api.Answer, q query.Query) (api.Answer, error) {
+		if q.Window == recentWindow && slices.Contains(q.Metrics, "m") {
+			a = answer(api.Converged, "m", 700)
+		}
+		return a, nil
+	}
+	p := serve(t, s)
+	p.scrape("", "/metrics/fleet")
+	expect(t, p.scrape("", "/metrics/fleet"), map[string]float64{
+		`peerstat_fleet_worst_p99{metric="m",kind="gauge",over="nodes"}`: 800,
+		`peerstat_recent_p99{metric="m",kind="gauge",over="nodes"}`:      700,
+	})
+	s.answers = append(s.answers, slices.Repeat([]api.Answer{idle}, 30)...)
+	expect(t, p.scrape("", "/metrics/fleet"), map[string]float64{"peerstat_answer_counted_nodes": 95}, "peerstat_fleet_worst_p99", "peerstat_recent_p99")
+}
+
 func TestRefusals(t *testing.T) {
 	for path, c := range map[string]struct {
 		err    error

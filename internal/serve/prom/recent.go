@@ -18,6 +18,8 @@ const (
 	kept = time.Hour
 	// recentWindow is the span of peerstat_recent_p99.
 	recentWindow = 5 * time.Minute
+	// maxLately bounds the names that a tally remembers for that.
+	maxLately = 1024
 )
 
 // read passes the answer to q to use, if it has figures, and then frees its memory.
@@ -57,15 +59,52 @@ func (highest p99s) write(f *family) {
 	}
 }
 
-// recentP99s adds the p99s that look further back than latest, the answer to q. A scrape
-// sees only one epoch of several, so these are the ones to alert on.
-func recentP99s(ctx context.Context, p *page, source local.Source, latest api.Answer, q query.Query) {
-	past := query.Query{Epoch: &latest.Epoch, Match: q.Match, Quantiles: []float64{p99}}
-	for r := range metricRows(latest, query.Query{}) {
-		if r.spread != nil {
-			past.Metrics = append(past.Metrics, r.name)
+// lately has the metrics with quantiles that the answers of the last recentWindow had, and the last epoch of each.
+type lately map[string]int64
+
+func (l *lately) note(a api.Answer) {
+	if *l == nil {
+		*l = lately{}
+	}
+	maps.DeleteFunc(*l, func(_ string, last int64) bool { return !isRecent(last, a) })
+	for _, name := range withQuantiles(a) {
+		if last, known := (*l)[name]; known || len(*l) < maxLately {
+			(*l)[name] = max(last, a.Epoch)
 		}
 	}
+}
+
+func isRecent(epoch int64, now api.Answer) bool {
+	return float64(now.Epoch-epoch)*now.EpochSeconds < recentWindow.Seconds()
+}
+
+func withQuantiles(a api.Answer) (names []string) {
+	for r := range metricRows(a, query.Query{}) {
+		if r.spread != nil {
+			names = append(names, r.name)
+		}
+	}
+	return names
+}
+
+// withQuantiles returns the metrics that may have a recent p99. One that is fed seldom is not in every answer.
+func (t *tally) withQuantiles(latest api.Answer) []string {
+	names := withQuantiles(latest)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for name, last := range t.lately {
+		if isRecent(last, latest) {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+// recentP99s adds some metrics' p99s that look further back than latest, the answer to q. A scrape
+// sees only one epoch of several, so these are the ones to alert on.
+func recentP99s(ctx context.Context, p *page, source local.Source, latest api.Answer, q query.Query, metrics []string) {
+	past := query.Query{Epoch: &latest.Epoch, Metrics: metrics, Match: q.Match, Quantiles: []float64{p99}}
 	if len(past.Metrics) == 0 {
 		return
 	}

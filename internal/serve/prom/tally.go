@@ -87,6 +87,7 @@ type tally struct {
 	series map[seriesKey]series // nil once released
 	added  clock.EpochSet
 	extent extent
+	lately lately
 	// frozen is set once the sums have been saved for the next process.
 	frozen bool
 }
@@ -279,6 +280,7 @@ func (t *tally) add(a api.Answer, heads []api.Answer) {
 	}
 	if !t.headline {
 		t.addIncomplete(a)
+		t.lately.note(a)
 		a.Counters = withoutHeadlines(a.Counters, heads)
 	}
 	for r := range groupRows(a, t.query) {
@@ -386,7 +388,7 @@ func (t *tally) release() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.forget(func(series) bool { return true })
-	t.series = nil
+	t.series, t.lately = nil, nil
 }
 
 // snapshot returns the series that a scrape shows of some metrics. Those of the metrics that are no news to it make no debut.
