@@ -21,6 +21,8 @@ type Archive struct {
 	epochs  clock.Epochs
 	entries []Entry // oldest first
 	bytes   int
+	// floor is the epoch after the newest that has had to make room.
+	floor int64
 	// attended are the epochs whose deadlines the node saw pass while it took part.
 	attended spans
 	// steady is the clocks as they were before the wall clock last jumped, and steadyUntil when that is forgotten.
@@ -88,8 +90,13 @@ func (a *Archive) Add(e Entry) {
 
 // Oldest returns the first epoch that is kept while the given one is open.
 func (a *Archive) Oldest(open int64) int64 {
-	return open - 1 - Kept(a.epochs.Length)
+	if a.floor >= open { // The clock has gone back.
+		return a.hourBefore(open)
+	}
+	return max(a.hourBefore(open), a.floor)
 }
+
+func (a *Archive) hourBefore(open int64) int64 { return open - 1 - Kept(a.epochs.Length) }
 
 // Kept returns how many epochs of some length an archive reaches back.
 func Kept(length time.Duration) int64 { return max(int64(span/length), minEpochs) }
@@ -109,16 +116,32 @@ func (a *Archive) aged(now clock.Time) time.Duration {
 }
 
 // firstKept returns the first epoch that is not too old to be kept.
-func (a *Archive) firstKept(now clock.Time) int64 { return a.Oldest(a.epochs.At(a.aged(now))) }
+func (a *Archive) firstKept(now clock.Time) int64 { return a.hourBefore(a.epochs.At(a.aged(now))) }
 
 // Trim drops what is too old or too much, and what a clock that was ahead has left from the epoch future on.
 func (a *Archive) Trim(now clock.Time, future int64) {
 	first := a.firstKept(now)
 	a.attended.joinBefore(first)
-	a.remove(func(e Entry) bool { return e.Epoch < first || e.Epoch >= future || a.bytes > maxArchiveBytes })
+	if a.remove(func(e Entry) bool { return e.Epoch >= future }) {
+		a.floor = 0
+	}
+	a.remove(func(e Entry) bool { return e.Epoch < first })
+	a.fit(maxArchiveBytes)
 }
 
-func (a *Archive) remove(unwanted func(Entry) bool) {
+// fit drops the oldest entries until the rest take at most so many bytes.
+func (a *Archive) fit(bytes int) {
+	a.remove(func(e Entry) bool {
+		if a.bytes > bytes {
+			a.floor = max(a.floor, e.Epoch+1)
+		}
+		return a.bytes > bytes
+	})
+}
+
+// remove reports whether it has dropped anything.
+func (a *Archive) remove(unwanted func(Entry) bool) bool {
+	before := len(a.entries)
 	a.entries = slices.DeleteFunc(a.entries, func(e Entry) bool {
 		drop := unwanted(e)
 		if drop {
@@ -126,4 +149,5 @@ func (a *Archive) remove(unwanted func(Entry) bool) {
 		}
 		return drop
 	})
+	return len(a.entries) < before
 }
