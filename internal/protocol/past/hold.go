@@ -140,9 +140,9 @@ func rollupOf(run []recall.Entry, lane engine.Lane, epochs [][][]byte) []byte {
 		}
 		a.add(sums[0])
 	}
-	rollup, err := a.sum(true)
+	rollup, err := a.rollup()
 	if err != nil {
 		return nil
 	}
-	return slices.Clone(rollup.Compact().Append(nil)) // without the spare capacity
+	return slices.Clone(rollup.Append(nil)) // without the spare capacity
 }

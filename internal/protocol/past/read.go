@@ -61,6 +61,8 @@ type segment struct {
 	err   error
 	// singles are the same epochs one by one, which are fetched too if the roll-up is slow to come.
 	singles []*segment
+	// run is the first epoch of the run that this single one is compacted with, if any.
+	run *int64
 }
 
 func (s *segment) whole() bool { return s.err == nil && s.wants == 0 }
@@ -124,9 +126,15 @@ func (r *read) plan() {
 	r.advance()
 }
 
+// singles returns a run's epochs one by one. They are compacted as its roll-up is, so that a window is the same from either.
 func (r *read) singles(run []recall.Entry) (singles []*segment) {
+	var first *int64
+	if len(run) > 1 && !r.ByRegion {
+		first = new(run[0].Epoch)
+	}
 	for i := range slices.Backward(run) {
-		singles = append(singles, r.newSegment(run[i:i+1]))
+		s := r.newSegment(run[i : i+1])
+		s.run, singles = first, append(singles, s)
 	}
 	return singles
 }

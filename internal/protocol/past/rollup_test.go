@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"peerstat/internal/figures/summary"
 	"peerstat/internal/protocol/node"
 	"peerstat/lab/scenario"
 )
@@ -25,6 +26,31 @@ func TestAnEpochThatNoRollUpHoldsIsKept(t *testing.T) {
 	}
 	if r, err := f.read(0, last, node.Ask{Metrics: []string{"hits1"}, Window: 26 * time.Minute}); err != nil || r.Window == nil || r.Window.MissingEpochs > 0 {
 		t.Errorf("the window is %+v (%v)", r.Window, err)
+	}
+}
+
+func TestAFinalWindowIsTheSameFromItsRollUp(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, scenario.Options{Seed: 5, Nodes: 300, Layout: scenario.World}, oneStripe)
+	last := 11 + (6-f.Base()%6)%6 // the last of its minute
+	quantiles := func(after time.Duration, ask node.Ask) (all []summary.Quantile) {
+		f.runTo(max(f.s.Calendar().Deadline(last)+after, f.Now()))
+		r := f.want(0, last, ask, f.everyone(last-int64(ask.Window/f.s.Epoch)+1, last))
+		m, _ := r.Figures.Metric(summary.Distribution, "ms")
+		if !r.Final || len(m.Series) == 0 {
+			t.Fatalf("the window has %d series, and is final: %v", len(m.Series), r.Final)
+		}
+		for q := 0.05; q < 1; q += 0.05 {
+			all = append(all, m.Quantile(q), m.Series[0].Quantile(q))
+		}
+		return all
+	}
+	asks := []node.Ask{{Window: time.Minute}, {Window: 80 * time.Second, Metrics: []string{"ms"}}}
+	fromSingles := [][]summary.Quantile{quantiles(second, asks[0]), quantiles(second, asks[1])}
+	for i, ask := range asks {
+		if later := quantiles(time.Minute, ask); !slices.Equal(later, fromSingles[i]) {
+			t.Errorf("%+v went from %v to %v", ask, fromSingles[i], later)
+		}
 	}
 }
 
