@@ -10,6 +10,7 @@ import (
 
 	"peerstat/internal/host/store"
 	"peerstat/internal/testtool"
+	"peerstat/internal/testtool/known"
 )
 
 func TestABequestIsTakenHoweverLateTheDiskFinishedItButNoCopyIs(t *testing.T) {
@@ -67,6 +68,21 @@ func TestABequestIsNotTakenOnceAnEarlierReleaseHasRun(t *testing.T) {
 			t.Errorf("the bequest is %q, not %q", got, want)
 		}
 	}
+}
+
+func TestABequestIsNotTakenOnceAProcessHasRunOnAnotherFolder(t *testing.T) {
+	known.Bug(t, "A change of folder that is undone at once counts growth twice", "the third process inherits", func(t *testing.T) {
+		dir := t.TempDir()
+		a := prepare(t, Config{Name: "a", Bind: "127.0.0.1:0", DataDir: dir})
+		a.mu.Lock()
+		a.cfg.Epoch = time.Minute
+		a.mu.Unlock()
+		bequeath(t, a, dir)
+		prepare(t, Config{Name: "a", Bind: "127.0.0.1:0", DataDir: t.TempDir()}).Inherit("feeder")
+		if got := a.Inherit("feeder"); got != nil {
+			t.Errorf("the third process inherits %q", got)
+		}
+	})
 }
 
 func bequeath(t *testing.T, a *Agent, dir string) {
