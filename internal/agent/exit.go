@@ -55,7 +55,9 @@ func (a *Agent) awaitExit() error {
 	if left.Readings > 0 {
 		awaitClose(a.keeper.secured, StopLimit-time.Since(began))
 	}
-	awaitClose(a.keeper.ended, max(ordinaryStop-time.Since(began), lastSaveLimit))
+	savedBy := time.Now().Add(max(ordinaryStop-time.Since(began), lastSaveLimit))
+	awaitClose(a.keeper.ended, time.Until(savedBy))
+	awaitClose(a.history.ended, min(time.Until(savedBy), lastSaveLimit))
 	if left.Records > 0 {
 		a.log.Info("no peer took some records of past figures: unless others hold them, windows and breakdowns will lack their epochs", "records", left.Records)
 	}

@@ -75,7 +75,14 @@ func start(t *testing.T, cfg Config) *Agent {
 	t.Helper()
 	a := prepare(t, cfg)
 	go a.Run(t.Context())
+	t.Cleanup(func() { crash(a) })
 	return a
+}
+
+// crash ends a running agent where it stands, and waits for the last write of its history.
+func crash(a *Agent) {
+	a.Close()
+	<-a.history.ended
 }
 
 func awaitCount(t *testing.T, agents ...*Agent) {

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
 )
 
@@ -25,7 +24,7 @@ func wantTheMajoritysHistory(t *testing.T, o scenario.Options, gap time.Duration
 	for _, m := range majority {
 		counted, _ := f.refilled(m)
 		if counted[3] != len(f.all) {
-			known.Errorf(t, "#%d has lost an answer from before the cut: %v", m, counted)
+			t.Errorf("#%d has lost an answer from before the cut: %v", m, counted)
 		}
 		if counted[inside] != len(majority) {
 			t.Errorf("#%d has an answer of %d nodes for an epoch of the cut", m, counted[inside])
@@ -40,7 +39,5 @@ func TestASidesHistoryOutlivesItsRollingRestartInsideACut(t *testing.T) {
 
 func TestASidesHistoryOutlivesARestartOfAllOfIt(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "A side of a cut that restarts all at once loses its history", `has an answer of 3 nodes`, func(t *testing.T) {
-		wantTheMajoritysHistory(t, lossy, 0)
-	})
+	inFleets(t, 4, func(t *testing.T, o scenario.Options) { wantTheMajoritysHistory(t, o, 0) })
 }

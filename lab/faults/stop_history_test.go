@@ -4,15 +4,20 @@ import (
 	"testing"
 	"time"
 
+	"peerstat/internal/protocol/node"
 	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
 )
 
 // wantHistoryAfterSurvivorsRestart stops all but a few of 30 nodes. Each of those is stopped as soon as the one before has
-// started again, and so before that has joined. Their links are slower by a delay meanwhile.
-func wantHistoryAfterSurvivorsRestart(t *testing.T, o scenario.Options, stay int, delay time.Duration) {
-	f := startWith(t, inRegions(t, o, 30), sim.Options{Unchecked: true, Unfed: delay > time.Second})
+// started again, and so before that has joined. Their links are slower by a delay meanwhile. Unless the history is saved, it must be handed over.
+func wantHistoryAfterSurvivorsRestart(t *testing.T, o scenario.Options, stay int, delay time.Duration, saved bool) {
+	f := startWith(t, inRegions(t, o, 30), sim.Options{Unchecked: true, Unfed: delay > time.Second, Configure: func(_ int, c *node.Config) {
+		if !saved {
+			c.History = nil
+		}
+	}})
 	f.until(f.Open(6) + 7*time.Second)
 	stopAndWait := func(machines ...int) {
 		for _, m := range machines {
@@ -43,13 +48,18 @@ func wantHistoryAfterSurvivorsRestart(t *testing.T, o scenario.Options, stay int
 
 func TestHistoryOutlivesAMassStopAndAQuickRestartOfTheSurvivors(t *testing.T) {
 	each(t, map[string]int{"two stay": 2, "three stay": 3}, func(t *testing.T, stay int) {
-		inFleets(t, 4, func(t *testing.T, o scenario.Options) { wantHistoryAfterSurvivorsRestart(t, o, stay, 50*ms) })
+		inFleets(t, 4, func(t *testing.T, o scenario.Options) { wantHistoryAfterSurvivorsRestart(t, o, stay, 50*ms, false) })
 	})
 }
 
 func TestHistoryOutlivesARestartOfTheSurvivorsThatAreSlowToJoin(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "A quick restart of a mass stop's last survivors can lose the history", "the history has answers", func(t *testing.T) {
-		wantHistoryAfterSurvivorsRestart(t, lossy, 2, 600*ms)
+	wantHistoryAfterSurvivorsRestart(t, lossy, 2, 600*ms, true)
+}
+
+func TestAnUnsavedHistoryOutlivesARestartOfTheSurvivorsThatAreSlowToJoin(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "With no lasting disks, a quick restart of a mass stop's last survivors can lose the history", "the history has answers", func(t *testing.T) {
+		wantHistoryAfterSurvivorsRestart(t, lossy, 2, 600*ms, false)
 	})
 }

@@ -13,7 +13,11 @@ func Born(dir string) time.Duration { return born(filepath.Join(dir, FileName)) 
 // That also finds a copy that was made at once. The files of 78fb152 do not say.
 func IsCopy(dir string, owner Owner) bool {
 	said, ok := statedBirth(dir, owner)
-	return ok && said != 0 && Born(dir) > said+time.Millisecond
+	return ok && isCopy(filepath.Join(dir, FileName), said)
+}
+
+func isCopy(path string, said time.Duration) bool {
+	return said != 0 && born(path) > said+time.Millisecond
 }
 
 // IsOfEarlierRelease reports whether the state does not say when its file was made, though the file system knows.

@@ -87,3 +87,6 @@ func (n *Node) Lacks(now clock.Time, first int64) []recall.Span {
 	n.catchUp(now)
 	return n.recall.Lacks(recall.Span{First: first, Last: recall.Ever.Last})
 }
+
+// Stock returns the final totals that are worth saving for the next process, oldest first.
+func (n *Node) Stock() []recall.Entry { return n.recall.Stock() }

@@ -45,6 +45,7 @@ type read struct {
 	striped  []string
 	segments []*segment
 	queue    []want
+	outage   outage
 	// busy is the weight of the fetches under way, and bytes what they have brought, or the result's size.
 	busy, bytes       int
 	advancing, adding bool
@@ -116,6 +117,7 @@ func (r *read) needs(stripes int) map[int][]string {
 }
 
 func (r *read) plan() {
+	r.outage = lastOutage(r.Entries)
 	for _, run := range slices.Backward(r.reader.Recall.Archive.Runs(r.Entries)) {
 		if !r.ByRegion && r.reader.rolledUp(run) {
 			r.segments = append(r.segments, r.newSegment(run))
@@ -192,6 +194,9 @@ func (r *read) advance() {
 	for len(r.queue) > 0 && r.busy < atOnce && r.bytes <= maxBytes {
 		w := r.queue[0]
 		r.queue = r.queue[1:]
+		if w.err == nil && r.outage.hasLost(w.Total.Epoch) {
+			w.err = recall.ErrNotHeld
+		}
 		if w.err == nil {
 			r.fetch(w)
 		}
@@ -279,6 +284,7 @@ func (r *read) take(w want, pieces [][]byte, err error) {
 		r.bytes += len(piece)
 	}
 	w.wants, w.err = w.wants-1, err
+	r.outage.note(w.Total.Epoch, err)
 	switch {
 	case err != nil && w.Form == recall.Rollup:
 		r.split(w.segment, w.entries)

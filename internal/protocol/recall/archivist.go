@@ -66,7 +66,7 @@ func (sv *Service) tendHistory() {
 
 // handOverHistory has the next in line take an archivist's place. They are as a rule archivists too, and may be stopping as well.
 func (sv *Service) handOverHistory() {
-	if !sv.isArchivist() && sv.Now.Mono >= sv.history.successorUntil || len(sv.stocked()) == 0 {
+	if !sv.isArchivist() && sv.Now.Mono >= sv.history.successorUntil || len(sv.Stock()) == 0 {
 		return
 	}
 	successors := slices.DeleteFunc(slices.Concat(sv.Contacts.Home(), sv.Contacts.Far()), func(c member.Contact) bool { return c.Down })

@@ -9,6 +9,7 @@
 //     copy against the total's fingerprint (fetch.go, walk.go, copy.go, serve.go).
 //   - Every node archives the totals that it sees. A restarted one fills the gaps
 //     when asked to, and a few archivists do so at once (archive.go, history.go, lacks.go, archivist.go).
+//     What stopping peers and the disk give it is kept in trust until then (trust.go, saved.go).
 //   - Every node leaves its name with a few watchers (watch.go, goodbye.go), who check on it
 //     only when a query passes down the id prefixes of its region (missing.go, scan.go, probe.go).
 //     A node that is up gives its own account (attendance.go), and the region's roll has the last word (roll.go).

@@ -9,7 +9,10 @@ import (
 
 // A stopping peer may have the last copy of a minority's total, when its heir cannot yet tell whether there is a better one.
 // The heir keeps such a total in trust. It offers it to peers and hands it on like any other, but does not answer with it
-// until a refill has heard enough of the fleet.
+// until a refill has heard enough of the fleet. The same goes for what its own last process saved (saved.go).
+
+// trustBytes is the room that is left for trust beside a full archive.
+const trustBytes = 4 << 20
 
 // isToTrust reports whether a source's entry is to be fetched at once, though it may not be archived.
 func (f *refill) isToTrust(s *source, o stock) bool {
@@ -29,27 +32,39 @@ func (sv *Service) entrust(e Entry) {
 	}
 }
 
-// redeem archives what is in trust and has proved to be the best.
+// noteTrust takes account of what is in trust, as of a source's inventory.
+func (f *refill) noteTrust() {
+	f.service.trimTrust()
+	for _, e := range f.service.history.trust.Entries() {
+		f.note(e.stock())
+		f.noteMinority(e)
+	}
+}
+
+// redeem archives what is in trust and has proved to be the best. Until most of the fleet has been heard, it leaves to the sources what they have too.
 func (f *refill) redeem() {
 	sv := f.service
-	if !f.hasHeard(total.Majority) {
+	if f.listing > 0 || len(sv.history.trust.Entries()) == 0 {
 		return
 	}
+	heard := f.hasHeard(total.Majority)
+	weights, _ := f.best()
 	for _, e := range sv.history.trust.Between(f.Span) {
-		if !f.isOutdone(e.stock()) {
+		if o := e.stock(); f.mayTake(o) && (heard || o.exceeds(weights[o.epoch])) {
 			sv.Archive.Add(e)
 		}
 	}
 	sv.trimTrust()
 }
 
-// trimTrust drops what the archive has an answer for, and what is too old.
+// trimTrust drops what the archive has an answer for, and what is too old or too much. Age is judged only by a clock that peers have confirmed.
 func (sv *Service) trimTrust() {
-	final := sv.finalSpan()
-	sv.history.trust.remove(func(e Entry) bool {
+	final, joined, trust := sv.finalSpan(), sv.Joined(), sv.history.trust
+	trust.remove(func(e Entry) bool {
 		_, archived := sv.Archive.Get(e.Epoch)
-		return archived || !final.has(e.Epoch)
+		return archived || joined && !final.has(e.Epoch)
 	})
+	trust.fit(max(maxArchiveBytes-sv.Archive.bytes, trustBytes))
 }
 
 // stockOf returns the entry of an epoch that peers are offered.
@@ -60,8 +75,8 @@ func (sv *Service) stockOf(epoch int64) (Entry, bool) {
 	return sv.history.trust.Get(epoch)
 }
 
-// stocked returns all the entries that peers are offered, oldest first.
-func (sv *Service) stocked() []Entry {
+// Stock returns all the entries that peers are offered and that are worth saving, oldest first.
+func (sv *Service) Stock() []Entry {
 	sv.trimTrust()
 	entries := slices.Concat(sv.Archive.Entries(), sv.history.trust.Entries())
 	slices.SortFunc(entries, func(a, b Entry) int { return cmp.Compare(a.Epoch, b.Epoch) })

@@ -51,7 +51,7 @@ func (j *judge) restartedWhole(epoch int64) bool {
 	return !slices.ContainsFunc(j.processes, func(p *process) bool { return p.started < j.Opens(epoch) && p.signalled > j.Deadline(epoch) })
 }
 
-// lostInRestart reports whether the whole fleet has restarted between an epoch's deadline and the start of a process. History is kept only in memory.
+// lostInRestart reports whether the whole fleet has restarted between an epoch's deadline and the start of a process. Only nodes that keep their disks then have its answer.
 func (j *judge) lostInRestart(p *process, epoch int64) bool {
 	for later := epoch + 1; j.Opens(later) < p.started; later++ {
 		if j.restartedWhole(later) && p.started > j.Deadline(epoch) {

@@ -1,0 +1,124 @@
+package agent
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"syscall"
+
+	"peerstat/internal/base/clock"
+	"peerstat/internal/host/store"
+	"peerstat/internal/protocol/recall"
+)
+
+// historyName is the folder of the data directory that has a file for each final answer.
+const historyName = "history"
+
+// savedHistory keeps the node's history on disk, for when no process that has it is left.
+// One goroutine writes it, beside the state's, so it holds up neither gossip nor a stop's readings.
+type savedHistory struct {
+	agent *Agent
+	// shelf is empty if nothing is saved.
+	shelf store.Shelf
+	// files is what each file holds. That is zero for one which is of no use.
+	files map[int64]recall.Edition
+	// keys are those that the files were written under.
+	keys []string
+	// outdated holds a token while the node may have more.
+	outdated chan struct{}
+	// abandoned is set once the disk has been full.
+	abandoned atomic.Bool
+	ended     chan struct{}
+}
+
+func (h *savedHistory) epochs() clock.Epochs { return clock.Epochs{Length: h.agent.cfg.Epoch} }
+
+// load returns what the node's earlier processes saved in a data directory, oldest first.
+func (h *savedHistory) load(dir string) (entries []recall.Entry) {
+	if dir == "" {
+		return nil
+	}
+	owner := h.agent.owner()
+	h.shelf, h.files, h.keys = store.Shelf(filepath.Join(dir, historyName)), map[int64]recall.Edition{}, owner.Keys
+	epochs, failure := h.shelf.Numbers()
+	slices.Sort(epochs)
+	for _, epoch := range epochs {
+		data, err := h.shelf.Get(epoch, owner)
+		h.files[epoch] = recall.Edition{}
+		if e, ok := recall.ReadSaved(data, h.epochs()); ok && e.Epoch == epoch {
+			entries, h.files[epoch] = append(entries, e), e.Edition()
+		} else if err != nil && !errors.Is(err, store.ErrForeign) {
+			failure = fmt.Errorf("%s: epoch %d: %w", h.shelf, epoch, err)
+		}
+	}
+	if failure != nil {
+		h.agent.log.Warn("some of the saved history cannot be read, as after a power loss: only peers can give those answers", "error", failure)
+	}
+	return entries
+}
+
+// run saves at each epoch's deadline, and when the node is done.
+func (h *savedHistory) run() {
+	defer close(h.ended)
+	for last := false; !last && h.shelf != ""; {
+		select {
+		case <-h.outdated:
+		case <-h.agent.done:
+			last = true
+		}
+		err := h.save()
+		if h.makeRoom(err) || h.abandoned.Load() {
+			return
+		}
+		h.agent.set(err != nil, "history_unsaved", "the history cannot be saved: %v. Answers are unaffected, but it is lost if all nodes stop together. Make --data-dir writable", err)
+	}
+}
+
+// save writes the files that are out of date, the newest first, and then deletes those that the node has dropped.
+func (h *savedHistory) save() error {
+	var entries []recall.Entry
+	h.agent.drive(func(clock.Time) { entries = h.agent.node.Stock() })
+	// A start with the wrong key or epoch length gets no answer, and must not cost the right one its history.
+	if len(entries) == 0 {
+		return nil
+	}
+	owner, dropped := h.agent.owner(), maps.Clone(h.files)
+	if !slices.Equal(owner.Keys, h.keys) {
+		h.keys = owner.Keys
+		for epoch := range h.files {
+			h.files[epoch] = recall.Edition{}
+		}
+	}
+	for _, e := range slices.Backward(entries) {
+		delete(dropped, e.Epoch)
+		if h.files[e.Epoch] == e.Edition() || h.abandoned.Load() {
+			continue
+		}
+		h.files[e.Epoch] = recall.Edition{}
+		if err := h.shelf.Put(e.Epoch, owner, e.Save(h.epochs())); err != nil {
+			return err
+		}
+		h.files[e.Epoch] = e.Edition()
+	}
+	for epoch := range dropped {
+		if err := h.shelf.Remove(epoch); err != nil {
+			return err
+		}
+		delete(h.files, epoch)
+	}
+	return nil
+}
+
+// makeRoom gives up the saved history if an error says that the disk is full, since readings and running totals need it more.
+// It reports whether it has done so now.
+func (h *savedHistory) makeRoom(err error) bool {
+	isFull := errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+	if !isFull || h.shelf == "" || h.abandoned.Swap(true) {
+		return false
+	}
+	h.agent.set(true, "history_unsaved", "the history is no longer saved: %v. Answers are unaffected, but it is lost if all nodes stop together. Free some space and restart the agent", errors.Join(err, h.shelf.Clear()))
+	return true
+}

@@ -1,0 +1,81 @@
+//go:build linux
+
+package agent
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"syscall"
+	"testing"
+
+	"peerstat/internal/host/store"
+	"peerstat/internal/testtool"
+)
+
+// withSavedHistory returns a lone agent once it has saved a few answers.
+func withSavedHistory(t *testing.T) *Agent {
+	t.Helper()
+	a := start(t, Config{Name: "a", Bind: "127.0.0.1:0", DataDir: t.TempDir()})
+	t.Cleanup(func() { end(a) })
+	eventually(t, a, "answers are saved", func() bool {
+		epochs, _ := a.history.shelf.Numbers()
+		return len(epochs) >= 3
+	})
+	return a
+}
+
+// end is crash, and waits for the state's last write too.
+func end(a *Agent) {
+	crash(a)
+	<-a.keeper.ended
+}
+
+func digests(a *Agent) map[int64]uint64 {
+	digests := map[int64]uint64{}
+	for _, answer := range a.History(0) {
+		digests[answer.Epoch] = answer.Total.Digest
+	}
+	return digests
+}
+
+func TestASuccessorHasTheSavedAnswersButForADamagedOne(t *testing.T) {
+	t.Parallel()
+	a := withSavedHistory(t)
+	want := digests(a)
+	end(a)
+	epochs, err := a.history.shelf.Numbers()
+	testtool.Must(t, err)
+	damaged := slices.Min(epochs)
+	testtool.Must(t, os.Truncate(filepath.Join(string(a.history.shelf), strconv.FormatInt(damaged, 10)), 40))
+	want[damaged] = 0
+
+	next := start(t, a.cfg)
+	t.Cleanup(func() { end(next) })
+	eventually(t, next, "the history is back", func() bool {
+		testtool.Must(t, next.Refill(t.Context()))
+		got := digests(next)
+		for epoch, digest := range want {
+			if got[epoch] != digest {
+				return false
+			}
+		}
+		return true
+	})
+}
+
+func TestTheSavedHistoryGivesWayOnAFullDisk(t *testing.T) {
+	t.Parallel()
+	a := prepare(t, Config{Name: "a", Bind: "127.0.0.1:0", DataDir: t.TempDir()})
+	testtool.Must(t, a.history.shelf.Put(1, a.owner(), nil))
+	a.keeper.write = func(string, store.Owner, []byte) error {
+		if epochs, _ := a.history.shelf.Numbers(); len(epochs) > 0 {
+			return syscall.ENOSPC
+		}
+		return nil
+	}
+	if err := a.keeper.save(); err != nil || !hasProblem(a, "history_unsaved") {
+		t.Errorf("the save ends with %v, and the history's problem is reported: %v", err, hasProblem(a, "history_unsaved"))
+	}
+}

@@ -1,0 +1,110 @@
+package faults
+
+import (
+	"testing"
+	"time"
+
+	"peerstat/internal/protocol/node"
+	"peerstat/lab/scenario"
+	"peerstat/lab/sim"
+)
+
+func (f *fleet) killAll() {
+	for _, m := range f.all {
+		f.Kill(m)
+	}
+}
+
+func (f *fleet) startAll(machines []int, disk scenario.Disk) {
+	for _, m := range machines {
+		f.Start(m, disk)
+	}
+}
+
+// Most nodes come back on empty disks, and one of those reads.
+func TestHistoryOutlivesACrashOfTheWholeFleet(t *testing.T) {
+	each(t, map[string][]int{"one node": {1}, "three": {3}, "forty": {20, 10, 10}}, func(t *testing.T, sizes []int) {
+		inFleets(t, 2, func(t *testing.T, o scenario.Options) {
+			f := start(t, inRegions(t, o, sizes...))
+			f.until(f.midway(8))
+			f.killAll()
+			f.until(f.midway(12))
+			kept := (len(f.all) + 3) / 4
+			f.startAll(f.all[:kept], scenario.SameDisk)
+			f.startAll(f.all[kept:], scenario.EmptyDisk)
+			f.until(f.midway(15))
+			counted, lacks := f.refilled(len(f.all) - 1)
+			for epoch := int64(3); epoch < 12; epoch++ {
+				if want := map[bool]int{true: len(f.all)}[epoch <= 6]; counted[epoch] != want || lacks[epoch] {
+					t.Errorf("epoch %d has an answer of %d nodes (lacking: %v), want %d", epoch, counted[epoch], lacks[epoch], want)
+				}
+			}
+		})
+	})
+}
+
+// The whole fleet crashes inside a cut, and the smaller side is back long before the other.
+func TestASavedAnswerOfAMinorityGivesWayToTheMajoritys(t *testing.T) {
+	t.Parallel()
+	inFleets(t, 4, func(t *testing.T, o scenario.Options) {
+		const before, inside = 3, 7
+		f, majority, minority := start(t, inRegions(t, o, 3, 3, 3)), span(3, 9), span(0, 3)
+		f.until(f.midway(5))
+		heal := f.Cut(scenario.Regions(0))
+		f.until(f.midway(10))
+		f.killAll()
+		heal()
+		f.startAll(minority, scenario.SameDisk)
+		f.until(f.midway(14))
+		for _, m := range minority {
+			if counted, lacks := f.refilled(m); counted[before] != len(f.all) || counted[inside] != 0 || !lacks[inside] {
+				t.Errorf("while the majority is down #%d has %v, and lacks %v", m, counted, lacks)
+			}
+		}
+		f.startAll(majority, scenario.SameDisk)
+		f.until(f.Now() + 3*f.Length)
+		for _, m := range f.all {
+			if counted, _ := f.refilled(m); counted[before] != len(f.all) || counted[inside] != len(majority) {
+				t.Errorf("#%d ends with %v", m, counted)
+			}
+		}
+	})
+}
+
+// The fleet's clocks were ahead, and are set right while it is down. It comes to the same epochs again, with one node fewer.
+func TestSavedAnswersFromTheFutureAreDropped(t *testing.T) {
+	t.Parallel()
+	f := startWith(t, inRegions(t, ordinary, 5), sim.Options{Unchecked: true, Unfed: true})
+	f.until(f.midway(16))
+	f.killAll()
+	for _, m := range f.all {
+		f.StepClock(m, -10*f.Length)
+	}
+	f.startAll(span(0, 4), scenario.SameDisk)
+	f.until(f.midway(26))
+	f.restart(3, scenario.SameDisk)
+	f.until(f.midway(28))
+	if counted, _ := f.refilled(3); counted[3] != 5 || counted[6] != 0 || counted[12] != 4 {
+		t.Errorf("the history has answers of so many nodes: %v", counted)
+	}
+}
+
+// The records of past figures have gone with the processes, though their totals are back.
+func TestAWindowDoesNotSeekEveryRecordFromBeforeACrashOfTheWholeFleet(t *testing.T) {
+	t.Parallel()
+	const crash = 200
+	f := startWith(t, inRegions(t, scenario.Options{Day: scenario.Lossy, Epochs: crash + 10}, 8, 8, 8), sim.Options{Unchecked: true})
+	f.until(f.midway(crash))
+	f.killAll()
+	f.startAll(f.all, scenario.SameDisk)
+	f.until(f.midway(crash + 6))
+	ask := node.Ask{Epoch: new(f.Base() + crash + 4), Window: 30 * time.Minute}
+	if w := f.ask(1, ask).Window; w.MissingEpochs > 2 {
+		t.Errorf("the window lacks %d epochs", w.MissingEpochs)
+	}
+	ask.ByRegion = true
+	began := f.Now()
+	if w := f.ask(1, ask).Window; w.Epochs-w.MissingEpochs != 4 || f.Now()-began > 5*time.Second {
+		t.Errorf("after %v the window by region is %+v", f.Now()-began, w)
+	}
+}
