@@ -1,12 +1,23 @@
 # A node that was away expected one too few
 
-**Found by** a tester, on real agents. It is open.
+**Found by** a tester, on real agents.
 
 **How it showed.** A node left and was replaced, another left and returned, and a third crashed and restarted. Three nodes that were paused through that epoch ended on `converged` 32 of 35, and the rest on `partial` 32 of 36.
 That was so in 6 of 6 fleets. With 78fb152 every node was too low.
 
-**Likely cause.** The total itself has the low count. Nodes that stayed up overrule it from their own ledger once they have mustered it, and one that has just woken, restarted or fetched the epoch does not. That is not traced.
+**Cause.** A total lacks the places of the newcomers that it is the first to count beside silent nodes. Their region adds those a moment later, and each node's answer takes them from its ledger.
+After the last call the ledger also gains nodes that sat the epoch out, so an answer took every idle or later starting node off the ledger's count. A node that had stayed up remembered the count from before.
+One that woke or restarted had the right ledger, and took too many off. It also used the next epoch's count, which lacks the nodes that had gone since.
 
-**Left to try.** Have the total's maker keep the places before it makes the total.
+**Fix.** The starts that a total counts come first: an answer keeps as much of a rise as they can explain. The count that it goes by is that of the total's own epoch.
 
-**Test.** `TestNodesThatWakeAfterChurnExpectAsManyAsTheRest` is expected to fail.
+**What failed.** Taking nothing off on a node that had been away was never too low, but made it expect more than the rest in 7 random fleets of 10.
+Going by that count on every node expected both a leaver and its successor, which real agents showed. A node that had the total early remembers the count, and needs no more than the present one.
+The total's maker cannot keep the places first, since it has no other region's names.
+
+**Tests.** `places_woken_test.go` and `TestNodesThatRestartInRandomChurnExpectAsManyAsTheRest`. In 600 fleets of the latter, some node expected fewer than one that stayed up in 138 before, and in none after.
+
+**Cost.** Beside silent nodes, a newcomer that sits an epoch out may be expected in it, as it is where none is silent.
+
+**What remains.** The places travel as a rumour, which was up to 20 ms behind the total with no loss. A node that is cut off in between has the same bytes whether the starts were newcomers, or silent nodes on empty disks.
+Expecting a place for each start would make every node `partial` after a scale-out, until it had heard that no rumour will come. `TestANodeThatIsCutOffAsItGetsATotalExpectsAsManyAsTheRest` is expected to fail.

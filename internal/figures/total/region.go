@@ -99,3 +99,11 @@ func readCounts(r *wire.Reader) Region {
 	}
 	return row
 }
+
+// RowIn returns a region's row among rows that are sorted by name. It is empty if they have none.
+func RowIn(rows []Region, name string) Region {
+	if at, found := findRow(rows, name); found {
+		return rows[at]
+	}
+	return Region{Name: name}
+}

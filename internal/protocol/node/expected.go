@@ -48,6 +48,7 @@ func (n *Node) muster(d *draft) time.Duration {
 	settlesAt := n.now.MonoAt(n.epochs.Close(d.latest.Epoch) + n.cfg.Epoch*settledPercent/100)
 	keys := lister.Roll(d.latest.Epoch)
 	m := mustered{d.latest.Digest, len(keys), n.now.Mono >= settlesAt, n.ledger.Received()}
+	d.early = d.early || !n.isSettling(d.latest.Epoch) && n.ledger.IsMajority(d.latest)
 	switch {
 	case m == d.mustered:
 	case m.settled:
@@ -69,22 +70,24 @@ func (n *Node) isSettling(epoch int64) bool {
 
 // known returns the nodes that each region is known to have had in the epoch of a total.
 func (n *Node) known(t *total.Total) []total.Region {
-	known := n.ledger.Regions()
 	if !n.isSettling(t.Epoch) {
-		return known
+		return n.ledger.Regions()
 	}
-	// The ledger has moved on. It may have gained newcomers, and lost nodes that this epoch still expects.
-	rows, next := t.Regions(), []total.Region(nil)
+	// The ledger has moved on, and may have gained nodes that came later.
+	known, rows, next := n.ledger.RegionsIn(t.Epoch), t.Regions(), []total.Region(nil)
 	if d := n.answers.draft(t.Epoch + 1); d != nil {
 		next = d.latest.Regions()
 	}
+	d := n.answers.draft(t.Epoch)
 	for i, k := range known {
-		if at, found := slices.BinarySearchFunc(rows, k, total.Region.Compare); found {
-			known[i].Expected -= rows[at].Idle
+		row, after := total.RowIn(rows, k.Name), total.RowIn(next, k.Name)
+		// A node that was away cannot tell whom a rise was for, so the starts that the epoch counts come first.
+		withStarts := min(k.Expected, row.Expected-row.Clones+row.Starting)
+		if d != nil && d.early {
+			// Its flight has the count from before any node went, and the ledger may have those and their successors too.
+			withStarts = min(withStarts, n.ledger.Expected(k.Name))
 		}
-		if at, found := slices.BinarySearchFunc(next, k, total.Region.Compare); found {
-			known[i].Expected -= next[at].Idle + next[at].Starting
-		}
+		known[i].Expected = max(k.Expected-row.Idle-after.Idle-after.Starting, withStarts)
 	}
 	if f := n.calendar.flight(t.Epoch); f != nil {
 		known = append(known, ledger.RegionsOf(f.sizes)...)
