@@ -36,12 +36,4 @@ A node that had left and came back on an empty disk reported no start, and could
 
 **What remains.** An epoch's leaves, stops and starts each merge by the larger number, since two totals may hold the same node. So leaves on both sides of a cut count only once: `TestLeavesOnBothSidesOfACutAddUp` is expected to fail.
 The filter could tell the two sets apart only by chance, and a wrong guess would make `expected` too low.
-A node that crashes in the epoch of others' leaves or stops is in their filter by chance, once in 800 beside one and once in five beside eight. If it returns with a start, it is taken for one of them, and `expected` is one too high.
-Taking it for silent would be one too low whenever it really is one of them.
-That is new for leaves, whose goodbyes used to name them. Random schedules had shown no such rise in 3,000, and then showed five in about 2,500. Two still do: `fuzz --series 200` with `--mode slow --seed 9345016` and `--mode shapes --seed 9430402`.
-A goodbye reaches only sixteen neighbours, and any node that lacks the name adds the place, so taking the names back would not mend it in a larger region.
-
-**A regression that is open.** A tester cut off 2 of 14 real agents for three epochs, in which the majority had a stop, two crashes, a newcomer and a leave. `expected` stayed one too high, 3 times of 3, and was right before this fix.
-In the simulator the count rises in the epoch of the heal, while the stop that the newcomer should cancel is still pending. Why is not traced. The fix stays, since the faults that it mends were too low.
-`TestNodesThatWereCutOffAddNoPlaceForAStopOrALeaveThatTheyMissed` is expected to fail.
-Another tester's random churn, heavy on leaves and returns, left `expected` one too high in 6 of 17 runs, some with no cut. The code before this fix was right on the four of those that were tried.
+It also left `expected` too high in ways that have [their own entry](places-that-nobody-was-owed.md).

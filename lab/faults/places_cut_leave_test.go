@@ -133,23 +133,21 @@ func TestLeavesOnBothSidesOfACutAddUp(t *testing.T) {
 
 func TestNodesThatWereCutOffAddNoPlaceForAStopOrALeaveThatTheyMissed(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "Nodes that have gone can stay expected", "11 of 14; want", func(t *testing.T) {
-		const stops, leaves, newcomer = 4, 13, 14
-		crashed := []int{3, 8}
-		s := inRegions(t, lossy, 15)
-		s.Nodes[newcomer].Spare = true
-		f := startWith(t, s, sim.Options{Unfed: true})
-		f.until(f.midway(4))
-		heal := f.Cut(scenario.Nodes(1, 11))
-		f.Stop(stops)
-		f.Kill(crashed[0])
-		f.until(f.midway(5))
-		f.Start(newcomer, scenario.EmptyDisk)
-		f.Kill(crashed[1])
-		f.until(f.midway(6))
-		f.Leave(leaves)
-		f.until(f.midway(7))
-		heal()
-		f.want(16, without(span(0, 15), append(crashed, stops, leaves)...), 11, 13)
-	})
+	const stops, leaves, newcomer = 4, 13, 14
+	crashed := []int{3, 8}
+	s := inRegions(t, lossy, 15)
+	s.Nodes[newcomer].Spare = true
+	f := startWith(t, s, sim.Options{Unfed: true})
+	f.until(f.midway(4))
+	heal := f.Cut(scenario.Nodes(1, 11))
+	f.Stop(stops)
+	f.Kill(crashed[0])
+	f.until(f.midway(5))
+	f.Start(newcomer, scenario.EmptyDisk)
+	f.Kill(crashed[1])
+	f.until(f.midway(6))
+	f.Leave(leaves)
+	f.until(f.midway(7))
+	heal()
+	f.want(16, without(span(0, 15), append(crashed, stops, leaves)...), 11, 13)
 }

@@ -72,7 +72,7 @@ type absence struct {
 
 // next returns the absences at a later muster. Went is who is known to have come and gone since.
 // Placeless is how many of the nodes that have arrived were not silent, and stops is those that have gone by stopping.
-func (a absences) next(m muster, went change) (next absences, placeless int, stops exit) {
+func (a absences) next(m muster, went change, said farewells) (next absences, placeless int, stops exit) {
 	next = absences{
 		muster: m, groups: slices.Clone(a.groups), exits: a.exits, date: a.date, from: a.from, firmIn: a.firmIn, sureFrom: a.sureFrom,
 		held: a.side == 0 && m.side == 0,
@@ -105,6 +105,9 @@ func (a absences) next(m muster, went change) (next absences, placeless int, sto
 	missed := m.epoch > a.epoch+1
 	if len(leavers) < went.left && !missed {
 		leavers = a.counted // A leaver of 78fb152 is in no filter.
+	}
+	if !missed {
+		stoppers, leavers = narrowed(stoppers, said.stoppers, went.stopped), narrowed(leavers, said.leavers, went.left)
 	}
 	// goneOf returns how many of some nodes that ended have gone. Starts that nothing else explains show that more have stayed.
 	chance := stayed - max(went.stopped-stoppers.Common(gone), 0) - max(went.left-leavers.Common(gone), 0)

@@ -151,6 +151,7 @@ func (s *Sync) KeepPlaces(t *total.Total, keys roll.Roll) {
 		s.spreadWidely()
 	}
 	s.deposit(a, a.silent() != before.silent() || !slices.Equal(a.counted, before.counted) || a.row.Starting+a.row.Stopping > 0)
+	s.askWhoWent(r)
 	switch n := &s.naming; {
 	case a.side == 0 && !a.firm && a.doubtful > 0:
 		s.ask(false) // A peer may know who was replaced.

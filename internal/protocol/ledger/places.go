@@ -43,7 +43,7 @@ func (l *Ledger) follow(r *row, a absences, m muster) absences {
 	}
 	went := r.since(a.muster, m)
 	a = l.standing(r, a)
-	next, placeless, stops := a.next(m, went)
+	next, placeless, stops := a.next(m, went, l.goodbyes.of(a.epoch))
 	// One that reports no start may be a silent node that this account has no name for.
 	unnamed := max(r.unexplained(a.epoch, total.Region{Counted: a.row.Counted})-a.silent(), 0)
 	placeless = max(min(placeless, went.started), placeless-unnamed)
@@ -79,7 +79,8 @@ func (l *Ledger) follow(r *row, a absences, m muster) absences {
 		next.from = m.epoch
 	}
 	// Only a majority's side can have replaced nodes, which this ledger may not know yet.
-	behind := healed && total.Majority(m.old-a.old, l.sum-l.surplus()-l.Stopped(m.epoch))
+	// The total may lack the nodes of this side.
+	behind := healed && total.Majority(m.old-max(a.old-gone, 0), l.sum-l.surplus()-l.Stopped(m.epoch))
 	switch {
 	case next.date != r.date:
 		next = l.fitted(r, next.anyOf(places+next.newcomers))
@@ -169,8 +170,10 @@ func (l *Ledger) keep(r *row, a absences) bool {
 	}
 	short, idle := a.silent()-r.beside(a.epoch, a.row.Counted), a.present().Idle
 	taken := min(short+idle, max(short, 0)+max(idle-stopped, 0))
-	// A counted one that has cancelled no stop cannot, since that place is about to go.
-	taken = max(taken, min(short+stopped, a.newcomers))
+	// A counted one that has cancelled no stop cannot, since that place is about to go. A firm account knows by name which stops stand.
+	if !a.firm {
+		taken = max(taken, min(short+stopped, a.newcomers))
+	}
 	if a.silent() == 0 {
 		taken = 0
 	}

@@ -42,6 +42,7 @@ func (j *joined) Heard(from link.Sender)                       { j.Joiner.Heard(
 func (j *joined) Timed(ident.ID, time.Duration, time.Duration) {}
 func (j *joined) Digest() uint32                               { return 0 }
 func (j *joined) Compare(link.Peer, uint32)                    {}
+func (j *joined) Goodbye(ident.ID, bool)                       {}
 
 func newCrowd(nodes int, region func(i int) int) (c *crowd, ids []ident.ID) {
 	c = &crowd{now: clock.Time{Wall: 1e18}, rng: rand.New(rand.NewPCG(1, 1)), at: map[netip.AddrPort]*joined{}}

@@ -1,0 +1,91 @@
+package faults
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"peerstat/internal/base/ident"
+	"peerstat/internal/figures/summary"
+	"peerstat/internal/testtool/known"
+	"peerstat/lab/scenario"
+)
+
+// crashBesideLeaves has five nodes leave, and crashes one that their filter holds by chance. That one is back on an empty disk.
+// A bystander restarts meanwhile, and so has not heard the goodbyes.
+func crashBesideLeaves(t *testing.T, nodes int) {
+	const bystander = 3
+	f := unfed(t, nodes)
+	filterOf := func(m int) int { return summary.LeaverFilterOf(ident.Of(f.s.Regions[0], f.s.Nodes[m].Name)) }
+	random := rand.New(rand.NewPCG(1, 1))
+	var leavers []int
+	crashes, filter := bystander+1, 0
+	for filter&filterOf(crashes) != filterOf(crashes) {
+		some := span(bystander+1, nodes)
+		random.Shuffle(len(some), func(i, j int) { some[i], some[j] = some[j], some[i] })
+		crashes, leavers, filter = some[0], some[1:6], 0
+		for _, m := range leavers {
+			filter |= filterOf(m)
+		}
+	}
+	f.until(f.midway(4))
+	for _, m := range leavers {
+		f.Leave(m)
+	}
+	f.until(f.Open(5) + 3*time.Second)
+	f.Kill(crashes)
+	f.restartCleanly([]int{bystander})
+	f.until(f.midway(7))
+	f.Start(crashes, scenario.EmptyDisk)
+	f.wantWhole(12, without(f.all, leavers...))
+}
+
+func TestACrashedNodeIsNotTakenForOneThatLeft(t *testing.T) {
+	t.Parallel()
+	crashBesideLeaves(t, 16)
+}
+
+func TestACrashedNodeOfALargerRegionIsNotTakenForOneThatLeft(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "Nodes that have gone can stay expected", "55 of 56; want", func(t *testing.T) { crashBesideLeaves(t, 60) })
+}
+
+// No node of its region sees the stop, and another's start cancels it. So the stop that is pending when the node is back has another name.
+func TestANodeWhoseStartIsLostTakesThePlaceOfItsStop(t *testing.T) {
+	t.Parallel()
+	const restarts, stops = 6, 7
+	f := unfed(t, 6, 2)
+	f.until(f.midway(4))
+	f.Kill(restarts)
+	f.until(f.midway(8))
+	f.stop(stops)
+	f.until(f.midway(9))
+	f.Start(restarts, scenario.SameDisk)
+	f.until(f.midway(12))
+	f.restartCleanly([]int{restarts})
+	f.Start(stops, scenario.SameDisk)
+	f.until(f.midway(13))
+	f.Kill(stops)
+	f.Start(stops, scenario.SameDisk)
+	f.until(f.midway(14))
+	f.Pause(restarts)
+	f.until(f.midway(16))
+	f.Resume(restarts)
+	f.wantWhole(17, f.all)
+	f.wantWhole(24, f.all)
+}
+
+func TestACrashedNodeThatStopsInItsFirstEpochIsNoLongerExpected(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "Nodes that have gone can stay expected", "7 of 8; want", func(t *testing.T) {
+		const goes = 7
+		f := unfed(t, 8)
+		f.until(f.midway(4))
+		f.Kill(goes)
+		f.until(f.Open(6) + time.Second)
+		f.Start(goes, scenario.SameDisk)
+		f.until(f.midway(6))
+		f.stop(goes)
+		f.wantWhole(14, span(0, goes))
+	})
+}
