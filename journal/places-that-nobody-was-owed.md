@@ -24,3 +24,4 @@ Of 600 fleets of `TestNodesThatRestartInRandomChurnExpectAsManyAsTheRest`, 8 end
 
 - A goodbye reaches sixteen neighbours, so in a larger region most nodes go by the filter. Taking a doubtful node for silent instead would be too low whenever it really had left. A wider filter needs a new datagram format.
 - A process that is stopped in its first epoch is in no total, and nor is its stop. Reporting it would take a second place away whenever the process before it had stopped too.
+- Saved state drops pending stops, so a restart of the whole fleet forgets those of the last five epochs. The same disk could be an old one, from before those nodes came back and were cut off, and its stops would then take running nodes out of `expected`.

@@ -60,6 +60,17 @@ func TestStateIsSavedAsSoonAsTheFleetGrows(t *testing.T) {
 	wantOnDisk(t, a, func(n *node.Node) bool { return n.FleetSize() == 2 })
 }
 
+func TestStateIsSavedAsSoonAsTheFleetShrinks(t *testing.T) {
+	t.Parallel()
+	k := &keeper{outdated: make(chan struct{}, 1), expects: 15}
+	if k.expect(15); len(k.outdated) > 0 {
+		t.Error("it saves though the fleet is as it was")
+	}
+	if k.expect(13); len(k.outdated) == 0 {
+		t.Error("a power loss would bring back the two nodes that have gone")
+	}
+}
+
 func TestStateIsSavedAsSoonAsTheKeysChange(t *testing.T) {
 	t.Parallel()
 	a := inALull(t)

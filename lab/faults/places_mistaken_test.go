@@ -89,3 +89,18 @@ func TestACrashedNodeThatStopsInItsFirstEpochIsNoLongerExpected(t *testing.T) {
 		f.wantWhole(14, span(0, goes))
 	})
 }
+
+func TestAScaleInOutlastsARestartOfTheWholeFleet(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "Nodes that have gone can stay expected", "13 of 15; want", func(t *testing.T) {
+		f, rest := unfed(t, 15), span(0, 13)
+		f.until(f.midway(4))
+		f.stop(13, 14)
+		f.until(f.midway(6))
+		f.stop(rest...)
+		for _, m := range rest {
+			f.Start(m, scenario.SameDisk)
+		}
+		f.wantWhole(16, rest)
+	})
+}
