@@ -12,8 +12,10 @@ So the asker guessed by numbers: it listed a node that had restarted since the c
 Where there is no roll, in a region of over 1,024 or among agents of 78fb152, each hop drops the nodes that its own part of the roll counts, and the list is `truncated` if it rests on a node that sits out and a doubtful one was dropped.
 A region's last node takes the roll with it when it leaves, so a leave is also judged by its time. A new process gives its own account in a scan, since it may have no watcher yet.
 
+A newcomer could also fill the place of a crashed node whose watchers had all crashed too, so that a short list was not `truncated`. A process now says if neither its disk nor a peer knows of an earlier one, and it then fills no place.
+
 **What failed.** At first a node that had restarted since was still dropped if silent ones filled the shortfall. In 2 of 300 simulated fleets one of those had left, and its goodbye was lost.
 
-**Tests.** `TestACrashedNodeIsMissingThoughANewcomerSitsOut`, and `TestTheMissingListFitsTheAnswerThroughChurn`. In 300 fleets of the second, lists omitted a node 1,061 times and named a counted one 12 times. Now none does.
+**Tests.** `TestACrashedNodeIsMissingThoughANewcomerSitsOut`, `TestNewcomersDoNotStandForCrashedNodesWhoseNamesAreLost` and `TestTheMissingListFitsTheAnswerThroughChurn`. In 300 fleets of the last, lists omitted a node 1,061 times and named a counted one 12 times. Now none does.
 
-**Cost.** One more ask for each region that is scanned, with a reply of under 8 bytes a node. A newcomer that starts after the close is listed as `restarted` if its region is short.
+**Cost.** One more ask for each region that is scanned, with a reply of under 8 bytes a node. A newcomer that starts after the close is listed as `restarted` if its region is short. A node that is back on an empty disk, and that no peer remembers, makes the list `truncated` while it sits out.

@@ -82,3 +82,26 @@ func TestTheMissingListFitsTheAnswerThroughChurn(t *testing.T) {
 		})
 	})
 }
+
+// So many crash that some lose all their watchers. Newcomers that sit out must not pass for those.
+func TestNewcomersDoNotStandForCrashedNodesWhoseNamesAreLost(t *testing.T) {
+	t.Parallel()
+	inFleets(t, 8, func(t *testing.T, o scenario.Options) {
+		const nodes, stay, newcomers = 40, 16, 8
+		s := inRegions(t, o, nodes+newcomers)
+		for m := nodes; m < nodes+newcomers; m++ {
+			s.Nodes[m].Spare = true
+		}
+		f := startWith(t, s, sim.Options{Unfed: true, Unchecked: true})
+		f.until(f.Open(5) + 2*time.Second)
+		f.startAll(span(nodes, nodes+newcomers), scenario.EmptyDisk)
+		f.until(f.Open(5) + 7*time.Second)
+		for _, m := range span(stay, nodes) {
+			f.Kill(m)
+		}
+		f.until(f.Close(5) + 6*time.Second)
+		if listed, whole := f.missing(0, recall.Silent); whole && len(listed) < nodes-stay {
+			t.Errorf("the whole list has %d of %d", len(listed), nodes-stay)
+		}
+	})
+}

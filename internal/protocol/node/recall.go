@@ -17,6 +17,7 @@ func (n *Node) newRecall() *recall.Service {
 		Link: n.link, Contacts: n.contacts.Table, Ledger: n.ledger.Ledger, Archive: n.archive,
 		Joined:       n.trusted,
 		FirstCounted: func() int64 { return n.calendar.first },
+		MayBeNew:     n.mayBeNew,
 		Best: func(epoch int64) (recall.Entry, bool) {
 			if d := n.answers.draft(epoch); d != nil {
 				return n.entryOf(d.latest), true

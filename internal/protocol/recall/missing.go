@@ -357,6 +357,8 @@ func (m *Missing) add(row total.Region, f findings, c cutoffs) {
 	doubt(func(o finding) bool { return o.why == stopped && o.heard < c.stoppedBy })
 	doubt(func(o finding) bool { return o.why == silent && o.seen < c.agedOut })
 	f.dropWrittenOff(surplus(), c.writtenOff)
+	// A newcomer is no part of the shortfall. Any stop that it has replaced is still listed here.
+	f.truncated = f.truncated || surplus() < f.newcomers()
 	if f.proven && short > 0 {
 		doubt(is(stopped), restartedSince)
 	} else {
@@ -378,6 +380,10 @@ func (m *Missing) add(row total.Region, f findings, c cutoffs) {
 
 // absent counts the nodes that are still expected.
 func (f findings) absent() int { return len(f.list) - f.count(left, departed) }
+
+func (f findings) newcomers() int {
+	return len(slices.DeleteFunc(slices.Clone(f.list), func(o finding) bool { return !o.isNew }))
+}
 
 func (f *findings) rename(from, to absence) {
 	for i := range f.list {

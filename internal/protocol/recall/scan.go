@@ -74,6 +74,8 @@ type finding struct {
 	why  absence
 	// heard and seen are the watched node's, in Unix seconds.
 	heard, seen int64
+	// isNew is the node's own word that the fleet may not have expected it.
+	isNew bool
 }
 
 // question asks which nodes of a region an epoch does not count.
@@ -105,7 +107,7 @@ func (f *findings) add(more findings) {
 		if len(merged) == 0 || merged[len(merged)-1].name != o.name {
 			merged = append(merged, o)
 		} else if best := &merged[len(merged)-1]; best.why == o.why {
-			best.seen = max(best.seen, o.seen)
+			best.seen, best.isNew = max(best.seen, o.seen), best.isNew || o.isNew
 		}
 	}
 	f.list = merged
@@ -129,6 +131,9 @@ func (f findings) append(b []byte) []byte {
 		b = binary.AppendVarint(append(wire.AppendBytes(b, o.name), byte(o.why)), o.heard)
 		b = binary.AppendVarint(b, o.seen-o.heard)
 	}
+	for _, o := range f.list {
+		b = wire.AppendBool(b, o.isNew)
+	}
 	return b
 }
 
@@ -138,6 +143,11 @@ func readFindings(r *wire.Reader) findings {
 		o := finding{name: readName(r), why: absence(r.Int(int(present))), heard: r.Varint()}
 		o.seen = o.heard + r.Varint()
 		f.list = append(f.list, o)
+	}
+	if r.Len() > 0 { // An earlier release does not say.
+		for i := range f.list {
+			f.list[i].isNew = r.Bool()
+		}
 	}
 	if r.Err() != nil {
 		return findings{}
@@ -208,9 +218,11 @@ func (sv *Service) serveScan(q request) {
 		found.add(f)
 		all.finish()
 	}
-	// A new process may have no watcher yet.
+	// A new process may have no watcher yet, and only it can tell whether it is a newcomer.
 	if why := sv.ownAccount(about.epoch, about.counted); about.region == sv.Self.ID.Region && why.isNewProcess() {
-		found.add(findings{list: []finding{sv.findingOn(sv.asWatched(why), why)}})
+		own := sv.findingOn(sv.asWatched(why), why)
+		own.isNew = sv.MayBeNew()
+		found.add(findings{list: []finding{own}})
 	}
 	// Only the watched nodes that may be up, and are not known to be counted, are pinged.
 	lastStart := sync.OnceValue(func() time.Duration { return sv.lastStart(about) })

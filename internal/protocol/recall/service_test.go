@@ -52,11 +52,12 @@ func newRig() *rig {
 		Contacts: contacts, Ledger: ledger.New(epochs), Archive: NewArchive(epochs),
 		Joined: func() bool { return true }, FirstCounted: func() int64 { return sampleEpoch + 3 },
 		Best: func(int64) (Entry, bool) { return Entry{}, false }, Counts: func(int64, ident.ID) bool { return false },
-		Roll:    func(int64) roll.Roll { return nil },
-		Parts:   func(int64, engine.Lane) [][]byte { return nil },
-		Layers:  func(int64, engine.Lane) [][]byte { return nil },
-		Giver:   func() (link.Peer, bool) { return link.Peer{}, false },
-		Offload: func(job, done func()) { job(); done() },
+		MayBeNew: func() bool { return false },
+		Roll:     func(int64) roll.Roll { return nil },
+		Parts:    func(int64, engine.Lane) [][]byte { return nil },
+		Layers:   func(int64, engine.Lane) [][]byte { return nil },
+		Giver:    func() (link.Peer, bool) { return link.Peer{}, false },
+		Offload:  func(job, done func()) { job(); done() },
 	})
 	return g
 }
@@ -238,7 +239,7 @@ func FuzzMessages(f *testing.F) {
 		Entry{Total: wanted.total}.append([]byte{1}),
 		g.service.appendWatched(&watched{Peer: g.peer.Peer, name: "b"}),
 		wire.AppendInt(RegionPrefix("fra").Append(append(binary.BigEndian.AppendUint32(nil, ident.RegionOf("fra")), 2)), 5000),
-		findings{list: []finding{{"b", restarted, 7, 9}}}.append(nil),
+		findings{list: []finding{{"b", restarted, 7, 9, true}}}.append(nil),
 	} {
 		f.Add(seed, uint8(0))
 		f.Add(seed, uint8(1))
