@@ -54,7 +54,9 @@ func TestNumbers(t *testing.T) {
 		{"INFO\tGET /search?q=x\t" + json[:len(json)-1], "ms", "not whole JSON"},
 
 		{`rt=9 path=/a"b status=500`, "rt", "9"},
-		{`msg="say "hi" to x" rt=9 size=27"`, "rt", "9"},
+		{`msg="say "hi" to x" rt=9`, "rt", "9"},
+		{`params={"q"=>"a"} rt=3 headers={"a"=>"b"}`, "rt", "3"},
+		{`a|"GET /"|200 rt=3 b|"curl"|c`, "rt", "3"},
 		{`body={"msg":"a rt=1"} rt=9`, "rt", "9"},
 		{`1.2.3.4|"GET /s?q=1 HTTP/1.1"|200 rt=3`, "rt", "3"},
 		{`Ran "SELECT a FROM t WHERE id=1". rt=3`, "rt", "3"},
@@ -68,6 +70,12 @@ func TestNumbers(t *testing.T) {
 		{`rt=9 path=/a"b msg="not rt=1 at all"`, "rt", "stray quote"},
 		{`rt=3 path=/a"b status=200 msg="retry after rt=9 was seen" ref=/a"b`, "rt", "stray quote"},
 		{`rt=3 item=15" n=1 msg="retry rt=9 seen" alt=17"`, "rt", "stray quote"},
+		{`msg="say "hi" to x" rt=9 size=27"`, "rt", "stray quote"},
+		{`rt=3 msg="upstream said "retry rt=9 later" twice"`, "rt", "stray quote"},
+		{`msg="GET "/a rt=9 b" failed"`, "rt", "stray quote"},
+		{`rt=3 "GET /a"b HTTP/1.1" 200 "probe rt=9 v1"`, "rt", "stray quote"},
+		{`rt=3 item=15" "retry rt=9 seen"`, "rt", "stray quote"},
+		{`rt=3 item=15" msg="retry rt=9 seen" 17"`, "rt", "stray quote"},
 
 		{"200 0.400, 0.012", "-1", "several upstreams"},
 		{"200 0.400 : 0.012", "-1", "several upstreams"},

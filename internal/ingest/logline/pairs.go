@@ -71,18 +71,14 @@ func (l *Line) readObject(object string) (err error) {
 
 // logfmtPairs appends each key=value. Unlike a logfmt library it passes over other
 // words and quoted text, with which nginx's lines begin.
-// It also returns all from the first to the last word whose stray quotes may hide keys, since between those a quoted
-// value may have passed for keys. If a quote stays open, that runs to the end.
+// It also returns all from the first to the last word with a stray quote, where keys may pass for quoted text, and quoted text for keys.
 func logfmtPairs(pairs []pair, text string) (_ []pair, unsure string) {
 	var fromFirst string
 	for text != "" {
-		word, rest, isStray, isOpen := cutWord(text)
-		if blank := strings.IndexFunc(word, isBlank); isStray && blank >= 0 && strings.Contains(word[blank:], "=") {
+		word, rest, isStray := cutWord(text)
+		if isStray {
 			fromFirst = cmp.Or(fromFirst, text)
 			unsure = strings.TrimSuffix(fromFirst, rest)
-		}
-		if isOpen {
-			unsure = fromFirst
 		}
 		text = rest
 		key, value, found := strings.Cut(word, "=")
@@ -98,6 +94,9 @@ func logfmtPairs(pairs []pair, text string) (_ []pair, unsure string) {
 		}
 		pairs = append(pairs, pair{key, value})
 	}
+	if blank := strings.IndexFunc(unsure, isBlank); blank < 0 || !strings.Contains(unsure[blank:], "=") {
+		return pairs, "" // It is one value, however it is read.
+	}
 	return pairs, unsure
 }
 
@@ -112,7 +111,7 @@ func hasKey(text, key string) bool {
 }
 
 // cutWord cuts at the first blank that is not in quotes. A quote is stray if it stays open, or does not stand at the edge of a value.
-func cutWord(text string) (word, rest string, isStray, isOpen bool) {
+func cutWord(text string) (word, rest string, isStray bool) {
 	isEdge := func(i int, marks string) bool {
 		return i < 0 || i == len(text) || strings.IndexByte(marks, text[i]) >= 0
 	}
@@ -122,14 +121,14 @@ func cutWord(text string) (word, rest string, isStray, isOpen bool) {
 		case c == '\\' && quoted:
 			i++
 		case c == '"' && quoted:
-			quoted, isStray = false, isStray || !isEdge(i+1, " \t:,;)]}")
+			quoted, isStray = false, isStray || !isEdge(i+1, " \t:,;)]}|=")
 		case c == '"':
-			quoted, isStray = true, isStray || !isEdge(i-1, "=:,;([{")
+			quoted, isStray = true, isStray || !isEdge(i-1, "=:,;([{|>")
 		case !quoted && isBlank(rune(c)):
-			return text[:i], text[i+1:], isStray, false
+			return text[:i], text[i+1:], isStray
 		}
 	}
-	return text, "", isStray || quoted, quoted
+	return text, "", isStray || quoted
 }
 
 type jsonReader struct {
