@@ -45,9 +45,15 @@ type node struct {
 	now      func() time.Duration
 	promises map[string]summary.Promise // with Within counted from 1970
 	sitsOut  bool
+	// stall, if it is set, runs before the next write.
+	stall func()
 }
 
 func (n *node) Record(_ *int64, batches ...*summary.Batch) (api.Receipt, error) {
+	if stall := n.stall; stall != nil {
+		n.stall = nil
+		stall()
+	}
 	if n.sitsOut {
 		return api.Receipt{Reason: "this node sits out the epoch"}, nil
 	}

@@ -1,0 +1,36 @@
+package otlp
+
+// This file has calls on the node that a starved host holds up past a close.
+
+import (
+	"testing"
+	"time"
+)
+
+func oneSecondOf(name string, at int) string {
+	return metric(name, "sum", 1, point(at-1, at, valued(20)))
+}
+
+func TestAFillThatIsHeldUpFlagsNoMetricThatItDidNotWrite(t *testing.T) {
+	r := newTimedRig()
+	r.clock = 4 * time.Second
+	r.post(jsonFormat, "", []byte(request("a", oneSecondOf("n", 4))))
+	r.clock, r.sink.stall = 8*time.Second, func() { r.end(); r.end() }
+	r.tick()
+	r.clock = 24 * time.Second
+	r.post(jsonFormat, "", []byte(request("a", oneSecondOf("n", 24))))
+	r.clock = 28 * time.Second
+	r.close()
+	timeline{20: r.last}.wantRight(t, 20, "n", 20)
+}
+
+func TestAWriteThatIsHeldUpIsFlaggedWhereItLands(t *testing.T) {
+	r := newTimedRig()
+	r.clock, r.sink.stall = 9*time.Second, func() { r.end() }
+	r.post(jsonFormat, "", []byte(request("a", oneSecondOf("n", 9))))
+	r.clock = 18 * time.Second
+	r.close()
+	if value, flagged := (timeline{10: r.last}).figure(10, "n"); value != 20 || !flagged {
+		t.Errorf("n is %v (flagged: %v)", value, flagged)
+	}
+}
