@@ -257,7 +257,7 @@ func (s *Scraper) refresh(r *round) {
 		faults.Add("--scrape-file: %v", errTooMany)
 	} else {
 		for _, gone := range s.setTargets(listed) {
-			gone.flagVanished(r, nil)
+			gone.flagVanished(r, nil, true)
 		}
 		r.targets = s.targets
 	}

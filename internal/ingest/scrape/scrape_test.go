@@ -193,6 +193,12 @@ func TestCounters(t *testing.T) {
 			{two(100, 9) + started + "@-900", flagged}, {one(3) + started + "@5", "counter n=3 incomplete"},
 			{one(4) + started + "@6", "counter n=1"}, {two(5, 40) + started + "@5", "counter n=1 incomplete"}, {two(6, 41) + started + "@5", "counter n=2"},
 		}},
+		"restart that takes an idle series with it": {steps: [][2]string{
+			{"n 7" + started + "@-900", flagged}, {"n 7" + started + "@-900", "counter n=0"}, {"other 1" + started + "@15", flagged},
+		}},
+		"restart before a series' first use": {steps: [][2]string{
+			{"n 7" + started + "@-900", flagged}, {"n 7" + started + "@-900", "counter n=0"}, {"other 1" + started + "@-900", ""}, {"other 1" + started + "@25", flagged},
+		}},
 		"restart that outgrew the base": {steps: [][2]string{{"n 10" + started + "@-900", flagged}, {"n 50" + started + "@3", flagged}}},
 		"restart by a clock that is behind": {steps: [][2]string{
 			{"n 10" + started + "1000", flagged}, {"n 4" + started + "1010", "counter n=4 incomplete"}, {"n 5" + started + "1011", "counter n=1"},
@@ -238,6 +244,12 @@ func TestQuietSeriesAreNoProblem(t *testing.T) {
 func TestOldGaugesHaveNoReading(t *testing.T) {
 	const none = "gauge g=0 incomplete"
 	script{steps: [][2]string{{"g 1 @@-86400", none}, {"g 2 @@-30", "gauge g=0 incomplete"}, {"g 3 @@99999", none}, {"g 4 @@25", "gauge g=4"}}}.run(t, newRig(t, "g", ""))
+}
+
+func TestAnIdleCounterThatVanishesAsAnotherFallsIsMissed(t *testing.T) {
+	script{problem: codeDoubt, steps: [][2]string{
+		{"a 0\nb 0", "counter a=0; counter b=0"}, {"a 9\nb 0", "counter a=9; counter b=0"}, {"a 1", "counter a=0 incomplete; counter b=0 incomplete"},
+	}}.run(t, newRig(t, "", "a,b"))
 }
 
 func TestAGaugesSeriesThatVanishesIsMissedForAnEpoch(t *testing.T) {
