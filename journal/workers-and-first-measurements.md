@@ -29,8 +29,7 @@ A second tester found three faults in restarts, of which these rules had caused 
 - A worker's old total that came back with a new start passed for another worker's, and counted again. An overdue series no longer passes for a running worker's (`TestAWorkersOldTotalThatReturnsWithANewStartGivesOnlyItsRise`).
 - A series that began late, followed by an early last report, made the sender's interval seem a third as long. The next process's first report then read 3,000 for 1,000. A first span no longer shortens the interval (`TestASeriesThatBeganLateShortensNoSpanOfTheNextProcess`).
 
-**Still open.** In 2 of 5,000 schedules an epoch is short with no flag. In both, workers with no id exit within two intervals of 60 s. A resource counts as shared only once two workers have each reported twice, which such pools seldom do.
-Flagging even the series that pass for replaced, until they are due, mended a third such schedule but not these, whose exact cause is not traced (`TestWorkersThatEachReportTwiceGiveNoWrongFigure`).
+Two of 5,000 schedules were still short with no flag after that. [Workers that come and go](workers-that-come-and-go.md) has their cause.
 
 **Tests.** `TestSeriesThatStartAtTheirFirstUseGiveNoWrongFigure`, `TestAWorkersFirstErrorEndsNoSeriesOfAnother` and `TestATotalThatIsDatedAnewPassesForNoOtherWorkers`.
 

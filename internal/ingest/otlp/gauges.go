@@ -69,6 +69,7 @@ func (e *export) setGauge(r reading) {
 		from = e.recentStart(p)
 		sender.feeding = sender.feeding || from == p.At && p.Start != 0
 	}
+	r.resource.followsOn = r.resource.followsOn || how == follows
 	if how == restarts && s.confirmed {
 		r.Flag() // The last process may still be running.
 	}

@@ -3,6 +3,7 @@ package otlp
 // This file finds the lane of each point. If one series of a process were ahead of another, traffic that moves between them would count in both, or in neither.
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -45,8 +46,11 @@ func laneOfReport(r reading) *lane {
 // laneOf returns the lane for a point that covers a span, or nil if it needs a new one. If the point is known to follow on in a series, that is given.
 func (e *export) laneOf(r reading, from time.Duration, followed *series) *lane {
 	sender, at := r.resource.sender, r.point.At
-	lanes := sender.lanes[r.Key]
+	lanes := lanesFor(r, followed)
 	if l := find(lanes, func(l *lane) bool { return l.hasReportOf(r) && isAbout(l.from, from) }); l != nil {
+		return l
+	}
+	if l := laneBefore(lanes, r); l != nil && (followed == nil || followed.lane.at != from) {
 		return l
 	}
 	if followed != nil && isAbout(followed.at, followed.lane.at) && !followed.outpacesLane(at-from) {
@@ -165,4 +169,33 @@ func (e *export) follow(s *series, p piece) {
 		e.shortfalls.last(s.key, e.open.closes+late+l.taken()-epoch+jitter) // Until then its other series have given their growth already.
 		l.opened, l.paid = p.from, p.from
 	}
+}
+
+// lanesFor returns the lanes that a point may be in. A delta is not in one that has had its series for the same date from another process.
+func lanesFor(r reading, followed *series) []*lane {
+	p, sender := r.point, r.resource.sender
+	var others map[*lane]bool
+	for _, s := range sender.series[r.id] {
+		if s.isDelta && s.at == p.At && s.lane.message != r.message && (s.start != p.Start || followed != nil && followed.at == p.Start) {
+			mark(&others, s.lane)
+		}
+	}
+	if others == nil {
+		return sender.lanes[r.Key]
+	}
+	return slices.DeleteFunc(slices.Clone(sender.lanes[r.Key]), func(l *lane) bool { return others[l] })
+}
+
+// laneBefore returns the lane whose last report ended just where a delta begins, or nil. Of several, it is one that was about as long.
+// Workers that were forked together report within milliseconds of each other, so a lane that ended only about then may be another's.
+func laneBefore(lanes []*lane, r reading) *lane {
+	p := r.point
+	endsThere := func(l *lane) bool { return r.temporality == delta && l.at == p.Start }
+	return cmp.Or(find(lanes, func(l *lane) bool { return endsThere(l) && l.hasSpanLike(p.At-p.Start) }), find(lanes, endsThere))
+}
+
+// startsWithALane reports whether a delta's start shows its lane: the one that ended there, or that other points of its message have taken on from there.
+func startsWithALane(r reading) bool {
+	start := r.point.Start
+	return slices.ContainsFunc(r.resource.sender.lanes[r.Key], func(l *lane) bool { return l.at == start || l.message == r.message && l.from == start })
 }

@@ -57,3 +57,19 @@ func (r *repeats) sweep(now time.Duration) {
 		r.turn()
 	}
 }
+
+// doubtRepeat flags a delta that has been left out as a retry, if it may as well be another process's, or other events' of the same instant.
+func (e *export) doubtRepeat(r reading) {
+	p, from := r.point, r.resource
+	isInstant := p.Start == 0 || p.Start == p.At
+	switch {
+	case isInstant && p.At%time.Millisecond == 0:
+		r.Flag()
+	case !from.hasID, from.amongOthers[p.At], e.now < from.sender.alignedUntil:
+		e.miss(r)
+	default:
+		return
+	}
+	e.doubts.Add("%.128q from the OTLP source %q has equal deltas with the same dates, which count once as they may be retries: send cumulative sums or finer dates, and give each process its own service.instance.id",
+		r.Name, from.sender.service)
+}

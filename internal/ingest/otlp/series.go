@@ -95,7 +95,7 @@ func (s *series) relate(p growth.Point) relation {
 		return restarts
 	case s.isDelta:
 		return overlaps
-	case s.confirmed && (p.Start-s.start).Abs() <= growth.Wobble && p.At-s.at >= s.interval*3/4:
+	case s.confirmed && (p.Start-s.start).Abs() <= growth.Wobble && p.At-s.at >= s.longest()*3/4:
 		return shifts
 	}
 	return overlaps

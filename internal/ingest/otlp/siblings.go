@@ -43,11 +43,11 @@ func (from *resource) noteBefore(date time.Duration) {
 	from.earliestBefore = min(cmp.Or(from.earliestBefore, date), date)
 }
 
-func mark(dates *map[time.Duration]bool, date time.Duration) {
-	if *dates == nil {
-		*dates = map[time.Duration]bool{}
+func mark[K comparable](set *map[K]bool, key K) {
+	if *set == nil {
+		*set = map[K]bool{}
 	}
-	(*dates)[date] = true
+	(*set)[key] = true
 }
 
 // startingWith returns the series that have a point's attributes and start time, unless they are known to be other processes'.
@@ -144,7 +144,7 @@ func (e *export) noteRestart(r reading) {
 	if r.resource.goesOn() {
 		return
 	}
-	if from.isShared(e.now) {
+	if from.isShared(e.now) || len(r.resource.beside) > 0 {
 		ended = min(ended, dueBy(r.point.At, from.longestInterval()))
 	}
 	from.replaced = max(from.replaced, ended)
@@ -164,6 +164,22 @@ func (e *export) doubtPredecessors(resources []*resource) {
 			if s.at < began && !s.isDue(e.open.closes, e.cfg.Epoch) {
 				e.shortfalls.last(s.key, s.heard+s.period())
 			}
+		}
+	}
+}
+
+// doubtPools flags all of a sender's metrics if a new process has joined others of its resource, until each has had time for two reports.
+// Only those show for sure which series are whose.
+func (e *export) doubtPools(resources []*resource) {
+	joined := map[*sender]bool{}
+	for _, from := range resources {
+		if len(from.beside) > 0 && len(from.amongOthers) > 0 && !from.goesOn() && !from.followsOn && from.sender.feeding {
+			joined[from.sender] = true
+		}
+	}
+	for from := range joined {
+		for key := range from.anchors {
+			e.shortfalls.last(key, e.now+2*from.longestInterval())
 		}
 	}
 }
@@ -189,4 +205,14 @@ func (e *export) startOfDelta(r reading) time.Duration {
 		return p.Start
 	}
 	return r.earliest[p.At]
+}
+
+// predecessorOf returns the series that a delta most likely belongs to. One that ended just where it begins goes before one with the same start,
+// since two processes can report in one millisecond.
+func predecessorOf(r reading) (*series, relation) {
+	all := r.resource.sender.series[r.id]
+	if i := slices.IndexFunc(all, func(s *series) bool { return s.at == r.point.Start }); i >= 0 {
+		return all[i], follows
+	}
+	return closest(all, r.point)
 }

@@ -12,8 +12,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"peerstat/internal/testtool/known"
 )
 
 // siblings is a pool whose workers also have an up-down counter g of 75, and now and then count an error in e.
@@ -117,11 +115,9 @@ func TestSeriesThatStartAtTheirFirstUseGiveNoWrongFigure(t *testing.T) {
 	}
 }
 
-func TestWorkersThatEachReportTwiceGiveNoWrongFigure(t *testing.T) {
-	for _, seed := range []uint64{2952, 4682} {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			known.Bug(t, "Short-lived OTLP workers with no id can pass for each other", "with no flag", func(t *testing.T) { checkSiblings(t, seed) })
-		})
+func TestWorkersThatComeAndGoGiveNoWrongFigure(t *testing.T) {
+	for _, seed := range []uint64{2952, 4682, 7267, 8632, 19192, 25377, 33217, 35397, 43672, 47842, 74427} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { checkSiblings(t, seed) })
 	}
 }
 
