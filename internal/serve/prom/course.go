@@ -28,8 +28,10 @@ type course struct {
 	first int64
 	fixed bool
 	// owed is the first epoch that counts as omitted unless it is added. Those before first may have reached no scraper.
-	// With no sign of a predecessor the fleet may be new, so it is the first of the last scrapeGap that has an answer.
+	// With no sign of a predecessor the fleet may be new, so it is the first of the last scrapeGap that has an answer, or may have one at a peer.
 	owed int64
+	// isFleetOlder is set once an epoch that opened before the process started has an answer.
+	isFleetOlder bool
 }
 
 // reach is the epochs that a catch-up looks at: from oldest to last. It adds those from first on.
@@ -64,7 +66,16 @@ func (c *course) reach(latest api.Answer) reach {
 func (c *course) answered(epoch int64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.fixed, c.owed = true, min(c.owed, epoch)
+	c.fixed, c.owed, c.isFleetOlder = true, min(c.owed, epoch), c.isFleetOlder || epoch <= c.first+1
+}
+
+// lacks notes an epoch within reach that has ended, and whose answer the node has yet to get from its peers.
+func (c *course) lacks(epoch int64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.isFleetOlder {
+		c.owed = min(c.owed, epoch)
+	}
 }
 
 // omitted returns how many of the epochs that are owed are not in an extent.

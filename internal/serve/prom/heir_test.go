@@ -86,6 +86,16 @@ func TestTotalsThatStartAgainCountWhatARestartMayHaveLost(t *testing.T) {
 	}
 }
 
+func TestTotalsOnAnEmptyDiskCountTheLastMinuteAsOmittedThoughNoPeerGivesIt(t *testing.T) {
+	s := running(ones(32)...)
+	s.status.UptimeSeconds, s.cutOff, s.sleptThrough = 20, true, map[int64]bool{}
+	for epoch := range int64(31) {
+		s.sleptThrough[epoch] = true
+	}
+	p, _ := resume(t, s, nil, time.Time{})
+	expect(t, p.scrape("", "/metrics/fleet"), map[string]float64{ofM: 2, omitted: 6})
+}
+
 func TestTotalsGetTheEpochsOfAPauseOrCountThemAsOmitted(t *testing.T) {
 	const slept = 15
 	s := running(ones(3)...)

@@ -152,9 +152,10 @@ func (t *tally) wanted(latest api.Answer) (heads []api.Answer, gaps bool) {
 			continue
 		}
 		switch head := countsOf(t.source, &epoch); {
-		case !head.Final:
-			gaps = gaps || epoch <= reach.last
-		case head.Status != api.NotConverged:
+		case !head.Final && epoch <= reach.last:
+			gaps = true
+			t.course.lacks(epoch)
+		case head.Final && head.Status != api.NotConverged:
 			t.course.answered(epoch)
 			if epoch >= reach.first {
 				heads = append(heads, t.withCounters(head))
