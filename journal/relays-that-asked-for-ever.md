@@ -14,7 +14,7 @@ Those were relays too, and replied with their own largest parts. Any offer of a 
 
 **A wrong guess.** `shapes` 9130311 and 9130318 ran out of time too. They raise no storm: a star of 279 nodes at 30% loss is just slow to simulate.
 
-**What remains** is finite. When a star of 247 nodes with a few slow ones healed (`mixed` 9220267 with series), most nodes relayed for two seconds. That took about 200 KB a node, and 36 MB on the busiest.
+**What remained** was [a burst when a star healed](relays-that-spread.md).
 
 **Test.** `TestRelaysDoNotAskEachOtherForTheSameNodesForEver`. The change redrew the losses of `TestEveryStarThatTurnsSlowKeepsAWholeStripe`, which now fails in 2 of 160 draws.
 Neither has a recount. In the one that we traced, the root of a stripe held a bare majority's total behind the hub, and its own part reached the other root only at 8 s.

@@ -12,16 +12,22 @@ import (
 // some nodes. So over slow links parts go unasked, whichever way the total came and whoever is in it.
 //
 // Two nodes of a region may each have a slow link to another, and the way between them leads through the tree.
-// All nodes on such ways relay: they flood their upstreams, and those below them that relay too.
+// All nodes on such ways relay: they flood their parents and slow bridges, and those below them that relay too.
 
 // floods reports whether a peer gets every part.
 func (r *round) floods(t *tie) bool {
-	if r.relays && (t.up != none && t.up != mate || t.relaysBelow()) {
+	if r.relaysTo(t) && t.up != mate || r.relays && t.relaysBelow() {
 		return true
 	}
 	// Where all links are slow the tree is no longer than any other way, and each stripe would flood all its bridges.
 	affordable := r.bag.bytes < maxFlood && (r.lane == engine.Headline || !r.tree.allSlow)
 	return (t.up == bridge || t.down == bridge) && affordable && r.link().RoundTrip(t.Peer) > slowTrip && !r.strained()
+}
+
+// relaysTo reports whether an upstream is to relay too. A node has several quick bridges, which have
+// several each and lead in circles, so by them relaying would spread to the whole fleet and keep itself going.
+func (r *round) relaysTo(t *tie) bool {
+	return r.relays && t.up != none && (t.up != bridge || r.isSlow(t, slowTrip))
 }
 
 func (t *tie) relaysBelow() bool { return t.down != none && t.heard.flags&flagRelay != 0 }
