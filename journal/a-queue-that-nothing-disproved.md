@@ -15,6 +15,6 @@ And it may offer its nodes to the bridge that gave it a total, strained or not.
 
 **Test.** `TestANodeThatTakesLostSlowLinksForAQueueIsCounted`.
 
-**Still open.** 4 of 120 draws of the losses leave out one node, which has not been traced. `TestANodeThatTakesLostSlowLinksForAQueueIsCountedInEveryDraw` is expected to fail.
+**Still open.** A node with [few working links](few-working-links.md) can still be left out.
 
 **Cost.** Behind a real queue a cell's carrier may search as its leaves already did, within the same allowance.

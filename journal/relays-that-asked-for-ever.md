@@ -16,7 +16,7 @@ Those were relays too, and replied with their own largest parts. Any offer of a 
 
 **What remained** was [a burst when a star healed](relays-that-spread.md).
 
-**Test.** `TestRelaysDoNotAskEachOtherForTheSameNodesForEver`. The change redrew the losses of `TestEveryStarThatTurnsSlowKeepsAWholeStripe`, which now fails in 2 of 160 draws.
+**Test.** `TestRelaysDoNotAskEachOtherForTheSameNodesForEver`. The change redrew the losses of `TestEveryStarThatTurnsSlowKeepsAWholeStripe`, which then failed in 2 of 160 draws.
 Neither has a recount. In the one that we traced, the root of a stripe held a bare majority's total behind the hub, and its own part reached the other root only at 8 s.
 
 **Cost.** None measured.

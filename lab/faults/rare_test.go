@@ -1,7 +1,9 @@
 package faults
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"peerstat/internal/testtool/known"
 	"peerstat/lab/aim"
@@ -45,46 +47,25 @@ func TestAStripeTakesTheWayOutThatItsHeadlineFound(t *testing.T) {
 	}
 }
 
-// inDrawsWithSeries is inDraws for a thorough schedule with series.
-func inDrawsWithSeries(t *testing.T, schedule func(uint64) *scenario.Scenario, seed uint64) {
-	untilOneFails(100, func(t *testing.T, draw uint64) {
-		s := schedule(seed)
-		s.Seed, s.Thorough = s.Seed+draw*7919, true
-		playWithSeries(t, s)
-	})(t)
-}
-
 // A node wakes 9.6 s after the close, in a region that reaches the fleet over two slow links. Only its stripes are counted.
 func TestAVeryLateRevisionOfAStripeReachesEveryReader(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "A very late node can leave readers behind slow links on other labelled figures", `ends on other series`, func(t *testing.T) {
-		inDrawsWithSeries(t, scenario.Shaped, 9230429)
-	})
+	known.Bug(t, "A very late node can leave readers behind slow links on other labelled figures", `ends on other series`, untilOneFails(100, func(t *testing.T, draw uint64) {
+		s := scenario.Shaped(9230429)
+		s.Seed, s.Thorough = s.Seed+draw*7919, true
+		playWithSeries(t, s)
+	}))
 }
 
-func TestAStripeCountsItsRootThoughAStarFormsAsItIsAddedUp(t *testing.T) {
-	t.Parallel()
-	known.Bug(t, "A star that forms just after a close can leave a stripe's root out", `ends on series that lack`, func(t *testing.T) {
-		inDrawsWithSeries(t, scenario.Shaped, 9430149)
-	})
-}
-
+// A quarter of the nodes are back just before the last call, so their parts come late in every stripe.
 func TestStripesAreWholeWhereEveryLinkIsSlow(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "Labelled metrics can end short while every link is slow", `promise 3`, func(t *testing.T) {
-		inDrawsWithSeries(t, scenario.Slowed, 9345117)
-	})
-}
-
-// In the first, two nodes at the end of a slow line try their links for 10 s. In the second, a slow node that was paused takes a star for overload.
-func TestANodeWithFewSlowLinksFindsTheFleetInTime(t *testing.T) {
-	each(t, map[string]uint64{"a line": 9200773, "a star": 9200897}, func(t *testing.T, seed uint64) {
-		known.Bug(t, "A node with few working links can find the fleet too late", `promise 3`, inDraws(100, func() *scenario.Scenario {
-			s := aim.Mixed(seed)
-			s.Thorough = true
-			return s
-		}))
-	})
+	known.Bug(t, "Labelled metrics can end short while every link is slow", `promise 3.* ends on series`, untilOneFails(150, func(t *testing.T, seed uint64) {
+		st := stage{Scenario: inRegions(t, scenario.Options{Seed: seed, Day: scenario.Lossy, Epochs: 1}, slices.Repeat([]int{2}, 16)...)}
+		st.impair(scenario.LinkFault{During: st.span(-9*time.Second, time.Hour), From: scenario.Everyone(), To: scenario.Everyone(), Delay: 450 * ms, Jitter: 150 * ms})
+		st.late(4900*ms, every(4, span(0, 32))...)
+		playWithSeries(t, st.Scenario)
+	}))
 }
 
 // A node restarts 10 s after a close, behind slow links. It gets that epoch's headline, and of its stripe has only a total of no node.

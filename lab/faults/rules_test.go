@@ -3,6 +3,7 @@ package faults
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -115,9 +116,17 @@ var needs = map[string]need{
 	}, brokenPromise},
 }
 
+// fleetsFor returns how many fleets play a case. In two, only about one fleet in four needs the rule, and five could all do without.
+func fleetsFor(name string) uint64 {
+	if strings.Contains(name, "a_way_out") || strings.Contains(name, "recounts:_a_region") {
+		return 24
+	}
+	return 5
+}
+
 func TestScriptedFailures(t *testing.T) {
 	each(t, needs, func(t *testing.T, n need) {
-		wantMet(t, func(seed uint64) string {
+		wantMet(t, fleetsFor(t.Name()), func(seed uint64) string {
 			s := inRegions(t, scenario.Options{Seed: seed, Epochs: 1}, n.sizes...)
 			n.script(stage{s, aim.CastOf(s, s.Warmup)})
 			f := start(t, s)
@@ -144,7 +153,7 @@ func TestOneCarrierDiesBeforeARevision(t *testing.T) {
 // Each of these nodes could add itself to the total, but only one fork of it prevails at a time.
 func TestManyNodesHaveOneLinkAbroad(t *testing.T) {
 	t.Parallel()
-	wantMet(t, func(seed uint64) string {
+	wantMet(t, 5, func(seed uint64) string {
 		const every = 20
 		s := plan(t, scenario.Options{Seed: seed, Nodes: 300, Epochs: 1, Day: scenario.Lossy})
 		f := start(t, s)
@@ -163,9 +172,9 @@ func TestManyNodesHaveOneLinkAbroad(t *testing.T) {
 }
 
 // wantMet demands that every fleet meets a case.
-func wantMet(t *testing.T, run func(seed uint64) (missed string)) {
+func wantMet(t *testing.T, fleets uint64, run func(seed uint64) (missed string)) {
 	t.Helper()
-	for seed := range uint64(5) {
+	for seed := range fleets {
 		if missed := run(200 + seed); missed != "" {
 			t.Errorf("fleet %d: %s", seed+1, missed)
 		}

@@ -164,13 +164,15 @@ func TestAStarThatTurnsSlowKeepsAWholeStripe(t *testing.T) {
 	playWithSeries(t, aim.Mixed(812911))
 }
 
-// It is the same schedule, with other draws of what is lost. The one that last showed it comes first.
+// The hub is paused until just before the last call, and comes back to slow links.
 func TestEveryStarThatTurnsSlowKeepsAWholeStripe(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "A star whose hub turns slow can end short", `promise 3`, untilOneFails(200, func(t *testing.T, draw uint64) {
-		s := aim.Mixed(812911)
-		s.Seed += (100 + draw) * 7919
-		playWithSeries(t, s)
+	known.Bug(t, "A star whose hub turns slow can end short", `promise 3`, untilOneFails(100, func(t *testing.T, seed uint64) {
+		st := stage{Scenario: inRegions(t, scenario.Options{Seed: seed, Day: scenario.Lossy, Epochs: 1}, 11, 11, 11)}
+		st.impair(scenario.Star(st.span(-100*ms, time.Hour), scenario.Nodes(0))...)
+		st.impair(scenario.LinkFault{During: st.span(4*time.Second, time.Hour), From: scenario.Nodes(0), To: scenario.Everyone(), Delay: scenario.SlowLink})
+		st.late(4900*ms, 0)
+		playWithSeries(t, st.Scenario)
 	}))
 }
 

@@ -260,3 +260,24 @@ func TestAsksAboutThePastLeaveTheReserveToOthers(t *testing.T) {
 		t.Errorf("a late node sent %d asks, and then %d other datagrams", asks, others)
 	}
 }
+
+// A node that has lost its parents may have a hundred candidates to probe, each of which waits for the next datagram that it can afford.
+func TestProbesThatWaitLeaveASearchItsTurn(t *testing.T) {
+	n := newNetwork(t, ipv4)
+	n.cutDirect()
+	n.flood(n.b)
+	for range 100 {
+		n.a.Probe(&Channel{Peer: n.add("fra").self}, KindProbe, nil, tellTries, n.now.Mono+time.Minute)
+		n.a.Flush()
+	}
+	searches := 0
+	for range 4000 {
+		n.run(ms)
+		if n.a.SearchAt() <= n.now.Mono && n.a.Send(n.b.self, KindSearch, nil) {
+			searches++
+		}
+	}
+	if searches < 5 || searches > 10 {
+		t.Errorf("it sent %d searches in 4 s", searches)
+	}
+}

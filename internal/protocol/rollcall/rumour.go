@@ -22,6 +22,12 @@ type rumours struct {
 	told rank
 	// compared is set once it has shown a short total to the other regions.
 	compared bool
+	// unshown are the links left of a pass that shows a total which no peer has. The last of the passes began at shownAt.
+	unshown []link.Peer
+	passes  int
+	shownAt time.Duration
+	// affordAt is when the pass goes on, after the allowance has run out.
+	affordAt time.Duration
 	// fellFrom is what the total counted before it was lost or gave way to a smaller one. The node tells of that at fallAt, unless that is 0.
 	fellFrom int
 	fallAt   time.Duration
@@ -78,6 +84,7 @@ func (r *round) stepRumours() {
 		u.fallAt = 0
 		r.tellOfFall()
 	}
+	r.stepUnheard()
 	if !u.compared && r.mayHaveRival() {
 		u.compared = true
 		r.compare()
@@ -126,6 +133,30 @@ func (r *round) tellOfFall() {
 func (r *round) mayHaveRival() bool {
 	short := r.hasMajority && !total.NearlyAll(r.rank.present(), r.running())
 	return short && r.ladder.isHead() && !r.rank.sealed && r.alarm.reached(r.heldAt+r.wait(r.alarm.scaled(2*stallAfter), 3))
+}
+
+// stepUnheard has a maker show a majority's total over all its links, a few times, while no peer has it. The
+// others are making one without this node, and may lack so little that they hardly look for it.
+func (r *round) stepUnheard() {
+	u := &r.rumours
+	has := func(t *tie) bool {
+		return !r.rank.beats(t.belief.rank) || t.givenAt > 0 && r.tree.health(t.peer) != silent
+	}
+	if !r.reigns() || len(r.ties) == 0 || slices.ContainsFunc(r.ties, has) || !r.overdue() {
+		return
+	}
+	nextPass := func() time.Duration { return max(r.heldAt, u.shownAt) + r.wait(r.alarm.scaled(slowestReply), 3) }
+	if len(u.unshown) == 0 && u.passes < silentTries && r.alarm.reached(nextPass()) {
+		u.unshown, u.passes, u.shownAt = r.h.Contacts.Links(), u.passes+1, r.now()
+		r.alarm.reached(nextPass())
+	}
+	for len(u.unshown) > 0 && r.alarm.reached(u.affordAt) {
+		if r.link().Send(u.unshown[0], link.KindSearch, r.searchBody(0)) {
+			u.unshown = u.unshown[1:]
+		} else {
+			u.affordAt = r.now() + trickle
+		}
+	}
 }
 
 // compare shows the total to each other region, and asks for a heavier one. A root tries all its links, since it may be alone.
