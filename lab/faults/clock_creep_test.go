@@ -93,11 +93,49 @@ func TestALargeMinorityOfClocksPutsNoOtherOut(t *testing.T) {
 }
 
 func TestManyClocksThatCreepTogetherSitOut(t *testing.T) {
+	type drift struct{ sizes, off, down []int }
+	within(t, map[string]drift{
+		"a region":                   {sizes: []int{26, 22}, off: span(26, 48)},
+		"a third of a large fleet":   {sizes: []int{40, 40, 40}, off: span(80, 120)},
+		"parts of regions":           {sizes: []int{15, 15}, off: span(9, 21)},
+		"while nearly half are down": {sizes: []int{20}, off: span(8, 11), down: span(11, 20)},
+	}, func(t *testing.T, c drift) {
+		f := unfed(t, c.sizes...)
+		rest := without(f.all, slices.Concat(c.off, c.down)...)
+		f.until(f.midway(2))
+		crash(f, c.down)
+		f.creep(c.off, 660*ms)
+		f.want(12, rest, len(rest), len(f.all))
+	})
+}
+
+// The clocks that have moved are the fleet's now.
+func TestMostClocksThatCreepTogetherStayIn(t *testing.T) {
+	seeds(t, 4, func(seed uint64) {
+		f := start(t, inRegions(t, scenario.Options{Seed: seed, Day: scenario.Lossy}, 12, 12, 6))
+		moved := span(0, 24)
+		f.creep(moved, 660*ms)
+		for f.Now() < f.Close(16) {
+			f.until(f.Now() + time.Second)
+			if at := slices.IndexFunc(moved, func(m int) bool { return f.shows(m, node.ProblemClock) }); at >= 0 {
+				t.Fatalf("#%d reports %v", at, f.Status(at).Problems)
+			}
+		}
+	})
+}
+
+// The clocks move no faster than NTP may correct a right one.
+func TestManyClocksThatCreepUnseenSitOut(t *testing.T) {
 	t.Parallel()
 	known.Bug(t, "Many clocks that drift together are still counted", `of 48; want partial, 26 of 48`, func(t *testing.T) {
-		f := unfed(t, 26, 22)
-		f.creep(span(26, 48), 660*ms)
-		f.want(12, span(0, 26), 26, 48)
+		f, off := unfed(t, 26, 22), span(26, 48)
+		for epoch := int64(3); epoch < 150; epoch++ {
+			f.until(f.midway(epoch))
+			for _, m := range off {
+				f.Slew(m, 4500*time.Microsecond)
+			}
+		}
+		f.want(154, span(0, 26), 26, 48)
 	})
 }
 

@@ -16,8 +16,12 @@ const (
 	surveyRest                = 15 * time.Second
 	// A lead among n replies counts if its square is sureLead times n. Where the fleet is split evenly, one survey in a thousand has that.
 	sureLead = 10
+	// One whose square is likelyLead times its variance is likely. An even split gives that in about one survey in twenty.
+	likelyLead = 3
 	// A poll makes up to surveyDraws to find peers that have not replied.
 	surveyDraws = 64
+	// A clock's own small moves fade over movesLast.
+	movesLast = 30 * time.Minute
 )
 
 // creep finds out whether a clock that the fleet vouches for has left its time.
@@ -67,6 +71,47 @@ func (c *creep) verdict(nodes int) (ahead time.Duration, off bool) {
 	return 0, false
 }
 
+// noteMoved takes an anchor that is about to be renewed. A clock that was adrift has been judged already, and starts afresh.
+func (k *timekeeper) noteMoved(from anchor, now clock.Time) {
+	drift := from.drift(now)
+	if !from.vouched || drift.Abs() > clockLimit {
+		k.moved = 0
+		return
+	}
+	k.moved = time.Duration(float64(k.moved)*max(1-float64(now.Mono-from.Mono)/float64(movesLast), 0)) + drift
+	if k.moved.Abs() > clockLimit {
+		k.creep.dispute(now.Mono) // All the peers that it talks to may have moved with it.
+	}
+}
+
+// moversVerdict is verdict for a survey that has ended with no sure lead. A node whose own clock has moved away from those that
+// disagree needs only a likely one. Few of its contacts are abroad, so each region's replies stand for all its nodes.
+func (n *Node) moversVerdict() (ahead time.Duration, off bool) {
+	moved := n.time.moved + n.anchor.drift(n.now)
+	if moved.Abs() < clockLimit/2 {
+		return 0, false
+	}
+	votes := append(slices.Clone(n.time.creep.replies), witness{peer: n.self.ID, agrees: true})
+	var lead, variance float64
+	for _, region := range n.ledger.Sizes() {
+		var voters, against float64
+		for _, w := range votes {
+			if w.peer.Region != region.ID {
+				continue
+			}
+			voters++
+			if !w.agrees && w.ahead < 0 == (moved > 0) {
+				against, ahead = against+1, -w.ahead
+			}
+		}
+		if nodes := float64(region.Nodes); voters > 0 {
+			margin := (2*against - voters) / voters
+			lead, variance = lead+nodes*margin, variance+nodes*max(nodes-voters, 0)*(1-margin*margin)/voters
+		}
+	}
+	return ahead, lead > 0 && lead*lead >= likelyLead*variance
+}
+
 // refuses reports whether the node takes no readings for an epoch.
 func (c *creep) refuses(epoch int64) bool { return c.last > 0 && epoch > c.last }
 
@@ -98,7 +143,11 @@ func (n *Node) stepCreep() time.Duration {
 // survey judges the replies so far, and polls again if they settle nothing. It returns when it next has work.
 func (n *Node) survey() time.Duration {
 	c := &n.time.creep
-	switch ahead, off := c.verdict(n.ledger.Fleet()); {
+	ahead, off := c.verdict(n.ledger.Fleet())
+	if !off && c.polls == 1 {
+		ahead, off = n.moversVerdict()
+	}
+	switch {
 	case off:
 		c.polls, c.last, c.ahead = 0, n.calendar.open, ahead
 		return n.stepCreep()

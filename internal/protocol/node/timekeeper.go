@@ -70,6 +70,8 @@ type timekeeper struct {
 	// seconded is when the fleet last spoke for a clock that was adrift, or zero.
 	seconded anchor
 	creep    creep
+	// moved is how far the clock has lately been stepped or slewed while the fleet vouched for it.
+	moved time.Duration
 }
 
 type witness struct {
