@@ -130,7 +130,7 @@ func (s *series) isSteady() bool { return s.before > 0 && (s.interval-s.before).
 // tolerance is by how much an epoch's share of the sender's time may differ from the epoch's length.
 // A sender that reports about once an epoch, and not by a timer, has a wide one: each report is an epoch's.
 func (s *series) tolerance(epoch time.Duration) time.Duration {
-	isIrregular := s.before > 0 && s.before < 5*epoch/2 && !s.isSteady() && !s.sender.hasTimer
+	isIrregular := s.before > 0 && max(s.before, s.sender.interval) < 5*epoch/2 && !s.isSteady() && !s.sender.hasTimer
 	if isIrregular && (s.interval-epoch).Abs() <= epoch/4 {
 		return epoch / 4
 	}

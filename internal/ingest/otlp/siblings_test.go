@@ -116,7 +116,7 @@ func TestSeriesThatStartAtTheirFirstUseGiveNoWrongFigure(t *testing.T) {
 }
 
 func TestWorkersThatComeAndGoGiveNoWrongFigure(t *testing.T) {
-	for _, seed := range []uint64{2952, 4682, 7267, 8632, 19192, 25377, 33217, 35397, 43672, 47842, 74427} {
+	for _, seed := range []uint64{2952, 4682, 7267, 8632, 19192, 25377, 33217, 35397, 43672, 47842, 74427, 127522} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { checkSiblings(t, seed) })
 	}
 }
