@@ -21,6 +21,7 @@ So they did if the silent nodes were a whole region, or nearly half the fleet.
 | Try | What went wrong |
 | --- | --- |
 | Giving names back as a rumour | On overloaded hosts regions vanish from many totals. In a deploy of 148 simulated nodes the ledger took 83 KB a node in an epoch. Names now go straight to the region, at most three times an epoch, and never from a strained node: at most 6 KB. |
+| Leaving no names abroad in the first minute of a fleet of over 64 | It spared a few messages, and a region that vanished then lost its places: `TestARegionThatVanishesInALargeFleetsFirstMinuteKeepsItsPlaces`. Sending them changes which datagrams a large simulated fleet loses, which showed [a hang](a-hang-on-a-starved-host.md) and [a rare miss](a-queue-that-nothing-disproved.md) of the engine. |
 | One surplus for the fleet, at 7/4 | Two regions that raised at once lost each other's share, and one absent node cost the majority. |
 | Trimming an account from its oldest names | The wrong name went, and its node came back as a newcomer. When nothing says which node is not silent, all names now stay, and only their number falls. |
 
@@ -44,8 +45,5 @@ Saved state of 78fb152 has no account, but it has contacts, and in a region of u
 `TestNodesThatVanishedBeforeAnUpgradeKeepTheirPlaces`.
 
 **What remains.** In a larger region the contacts need not hold them. A newcomer and a silent node that returns on an empty disk then send the same bytes, but for a name that nobody has, and the first needs one more place.
-Always adding that place would expect twice the nodes that come late in an upgrade from datagram format 2, or in a restart of a whole fleet. A new fleet of over 64 nodes leaves none abroad in its first minute: `TestARegionThatVanishesInALargeFleetsFirstMinuteKeepsItsPlaces` is expected to fail.
-d87a71e mended that by dropping the wait, and was taken back. Its few more datagrams change which ones every large simulated fleet loses, and three tests then failed:
-`TestSlowNodesAreInTheFinalAnswer`, `TestANodeThatTakesLostSlowLinksForAQueueIsCounted` and `TestEachRuleIsNeeded/ways_out`. The first showed [a regression](a-hang-on-a-starved-host.md) that is now mended, and the second [a rare fault](a-queue-that-nothing-disproved.md) that is not. In the third, no fleet then needed the rule.
-`TestNodesThatVanishedFromALargerRegionBeforeAnUpgradeKeepTheirPlaces` is expected to fail too.
+Always adding that place would expect twice the nodes that come late in an upgrade from datagram format 2, or in a restart of a whole fleet. `TestNodesThatVanishedFromALargerRegionBeforeAnUpgradeKeepTheirPlaces` is expected to fail.
 Large regions have [their own entry](names-at-the-top-of-a-large-region.md), and what random churn still showed [has another](names-that-outrank-the-count.md).

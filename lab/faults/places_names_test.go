@@ -93,11 +93,9 @@ func TestPlacesOutlastTheReplacementOfAllWhoKnewThem(t *testing.T) {
 
 func TestARegionThatVanishesInALargeFleetsFirstMinuteKeepsItsPlaces(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "Newcomers can take the places of silent nodes whose names are lost", "70 of 70; want", func(t *testing.T) {
-		f := startShort(t, cutOff, 8, 4, 58)
-		f.startAll(f.spares, scenario.EmptyDisk)
-		f.want(f.At(f.Now())+3, f.rest, 70, 74)
-	})
+	f := startShort(t, cutOff, 8, 4, 58)
+	f.startAll(f.spares, scenario.EmptyDisk)
+	f.want(f.At(f.Now())+3, f.rest, 70, 74)
 }
 
 // upgrade crashes four nodes of a region. It then restarts the others from saved state that has no names, and starts four newcomers.

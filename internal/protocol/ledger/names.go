@@ -19,8 +19,6 @@ const (
 	maxNames = 2048
 	// A region leaves its names with depositors² nodes when they change, and with one more every depositEpochs.
 	depositors, depositEpochs = 2, 6
-	// A new fleet of over smallFleet nodes has enough to do, and its rolls keep changing. So it first waits for depositEpochs.
-	smallFleet = 64
 	// They are held for heldEpochs, or for as long as the region is away.
 	heldEpochs = 30
 	// Once it has been away for lostEpochs, each holder passes them on to one contact an epoch, for pooledEpochs.
@@ -38,8 +36,6 @@ type naming struct {
 	// passed counts the turns that it has taken in the epoch passedIn.
 	passed   int
 	passedIn int64
-	// firstDeposit is the epoch from which the node takes its turns at leaving names abroad.
-	firstDeposit int64
 	// asks counts the tries in a row that have left silent nodes unnamed.
 	asks int
 	// received counts the messages that brought names, or were the first ledger of an epoch.
@@ -220,8 +216,7 @@ func (s *Sync) deposit(a absences, changed bool) {
 	at, counted := slices.BinarySearch(a.counted, roll.KeyOf(s.link.Self().ID, true))
 	senders := 0
 	switch {
-	case a.epoch < s.naming.firstDeposit && s.sum > smallFleet:
-	case changed, a.epoch == s.naming.firstDeposit:
+	case changed:
 		senders = depositors
 	case a.epoch%depositEpochs == 0:
 		senders = 1
