@@ -134,7 +134,7 @@ func (t *tally) restore(sums savedSums) {
 	defer t.mu.Unlock()
 	t.added, t.extent, t.series = sums.added, sums.extent, sums.series
 	for _, s := range t.series {
-		t.bytes.Add(s.size())
+		t.charge(s.size())
 	}
 }
 

@@ -156,7 +156,7 @@ func (t *tally) takeSeries(other savedSums, limits []float64, taken map[part]boo
 			if own.measure == sums && own.kind != counterKind {
 				own.values = make([]float64, firstLimit+2*len(t.query.Limits))
 			}
-			t.bytes.Add(own.size())
+			t.charge(own.size())
 		}
 		if !taken[part{own.seriesKey, 0}] {
 			own.debut = debut{}

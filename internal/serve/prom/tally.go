@@ -23,10 +23,12 @@ const (
 	// Epochs that have been final for longer than singlyFor are read in windows.
 	singlyFor = 75 * time.Second
 
-	// maxGroupBytes bounds all tallies together. Past it new groups go to their metric's
+	// maxGroupBytes bounds all tallies together. Near it new groups go to their metric's
 	// other group, and past maxBytes new metrics are left out.
 	maxGroupBytes, maxBytes = 16 << 20, 20 << 20
-	seriesOverhead          = 160
+	// A tally always has room for ownBytes. Beyond that it takes at most greed times what it leaves, so that no job crowds out a smaller one.
+	ownBytes, greed = 128 << 10, 8
+	seriesOverhead  = 160
 )
 
 // A series is a row's running totals. The values are replaced, never changed.
@@ -85,6 +87,7 @@ type tally struct {
 
 	mu     sync.Mutex
 	series map[seriesKey]series // nil once released
+	size   int64                // of those
 	added  clock.EpochSet
 	extent extent
 	lately lately
@@ -276,7 +279,7 @@ func (t *tally) add(a api.Answer, heads []api.Answer) {
 	if t.series == nil {
 		return
 	}
-	if t.bytes.Load() > maxGroupBytes {
+	if t.isCrowded() {
 		t.forget(func(s series) bool { return float64(a.Epoch-s.last)*a.EpochSeconds > kept.Seconds() })
 	}
 	if !t.headline {
@@ -311,7 +314,7 @@ func (t *tally) addIncomplete(a api.Answer) {
 
 func (t *tally) addRow(r row, epoch int64) {
 	_, known := t.series[seriesKey{sums, r.name, r.kind, r.region + r.group}]
-	if !known && r.group != "" && t.bytes.Load() > maxGroupBytes {
+	if !known && r.group != "" && t.isCrowded() {
 		r.group = otherGroup
 	}
 	listed := r.rank < t.query.Top && r.group != otherGroup
@@ -339,7 +342,7 @@ func boundLabel(name string, bound *float64, sign int) labels {
 // grow adds an epoch's values to a series, and takes them over. A new series is left out if there is no room.
 func (t *tally) grow(key seriesKey, values []float64, epoch int64, listed bool) {
 	s, known := t.series[key]
-	if !known && t.bytes.Load() > maxBytes {
+	if !known && t.size > ownBytes && t.bytes.Load() > maxBytes {
 		return
 	}
 	for i, v := range s.values {
@@ -348,7 +351,7 @@ func (t *tally) grow(key seriesKey, values []float64, epoch int64, listed bool) 
 	s.values = values
 	if !known {
 		s.seriesKey = key
-		t.bytes.Add(s.size())
+		t.charge(s.size())
 	}
 	if epoch >= s.last {
 		s.last, s.listed = epoch, listed
@@ -375,10 +378,19 @@ func growth(r row, limits int) []float64 {
 	return values
 }
 
+// charge accounts for series that come or go. The caller holds the mutex.
+func (t *tally) charge(bytes int64) {
+	t.size += bytes
+	t.bytes.Add(bytes)
+}
+
+// isCrowded reports whether the tally has no room for new groups. The caller holds the mutex.
+func (t *tally) isCrowded() bool { return t.size > max(ownBytes, greed*(maxGroupBytes-t.bytes.Load())) }
+
 func (t *tally) forget(stale func(series) bool) {
 	for key, s := range t.series {
 		if stale(s) {
-			t.bytes.Add(-s.size())
+			t.charge(-s.size())
 			delete(t.series, key)
 		}
 	}

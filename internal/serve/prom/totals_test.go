@@ -231,6 +231,23 @@ func TestEndlessLabelValuesCostBoundedMemoryAndStillAddUp(t *testing.T) {
 	}
 }
 
+func TestJobsWithEndlessLabelValuesLeaveAnotherItsNewGroups(t *testing.T) {
+	const groups, epochs = 20000, 6
+	s := running()
+	for i := range epochs {
+		s.finish(counting(api.Converged, map[string]api.Counter{"m": grouped(groups, i*groups)}))
+	}
+	p := serve(t, s)
+	for _, flood := range []string{"top=20", "top=21", "top=22", "top=23"} {
+		p.scrape("", "/metrics/fleet?by=tenant&"+flood)
+	}
+	s.fetch = func(a api.Answer, _ query.Query) (api.Answer, error) {
+		a.Counters = map[string]api.Counter{"m": grouped(1, 0)}
+		return a, nil
+	}
+	expect(t, p.scrape("", "/metrics/fleet?by=tenant"), map[string]float64{`peerstat_fleet_total{metric="m",tenant="0"}`: epochs})
+}
+
 func TestOtherQueriesNeverResetAScrapedOne(t *testing.T) {
 	s := running(counting(api.Converged, map[string]api.Counter{"m": grouped(1, 0)}))
 	p := serve(t, s)
