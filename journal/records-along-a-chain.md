@@ -15,6 +15,9 @@ Later changes brought it back to 24 of 832. Every fetch searched all the silent 
 A node now remembers for a minute which regions were silent, prefers proxies that it has heard itself, and asks again if it was too busy to ask any. That leaves 7 of 1,664, all of which the second try gets.
 In those a lost datagram or a spent allowance breaks the way at some hop, and the 10 s do not last for another round. To follow the path that the total came down would avoid the search, and has not been tried.
 
+The failed fetches end with 1 to 5 s of their read left. To fetch once more in that time took 19 failures of 3,328 down to 5, most of which then ran out of time.
+It was not kept: it cures nothing, and it doubles the searches for every record that is really out of reach.
+
 **Tests.** `TestAReadAlongAChainSucceedsByItsSecondTry`, and `TestLabelledMetricsAreReadByRegionAlongAChain` for what is left.
 
 **Cost.** A new operation, which 78fb152 declines. A read of a record that is lost with its region takes longer to fail, and sets off searches in up to 13 regions along each way. A starved node neither asks nor serves.
