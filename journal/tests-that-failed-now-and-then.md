@@ -9,5 +9,6 @@
 | `TestAReloadFailsOnABadFileAndNeverEndsTheAgent` | SIGHUP could come before the program had run any code of its own. | The test waits for the first of it. The unit restarts a process that ends so. |
 | Those that restart an agent on its address | Another test could be given the port meanwhile, and the agent then never started. | They take ports from below the kernel's range. |
 | Those with Prometheus | Another test could take the port that was freed for it. | Prometheus picks its own. |
+| `TestAStarvedNodeIsFound` | It pauses a node 20 ms after a close. On a busy host the node had yet to speak, and so was listed as a silent child an epoch earlier, as the manual says. | The test takes that epoch too, if it did not count the node. |
 
 No limit, seed or assertion was loosened, and the agent is unchanged.
