@@ -36,10 +36,14 @@ type peer struct {
 	star       *star
 	sent       int
 	recounts   int
+	mute       bool
 }
 
 func (p *peer) Transmit(to netip.AddrPort, payload []byte) {
 	payload, p.sent = bytes.Clone(payload), p.sent+len(payload)
+	if p.mute {
+		return
+	}
 	p.star.flying = append(p.star.flying, func() { p.star.peers[to.Port()].host.Link.Receive(to, payload) })
 }
 
@@ -187,15 +191,39 @@ func TestALayerThatNobodyHoldsIsCountedAfresh(t *testing.T) {
 	}
 }
 
-func TestHistoryHasNoNodeAskForARecount(t *testing.T) {
+func TestHistoryHasNoNodeAskForARecountOfWhatMayStillBeHad(t *testing.T) {
 	s := newStar(t, 2, 10, "a")
-	s.peers[1].Layers(testEpoch, s.layer.Lane, nil, Spare)
-	s.read(nil, 5*time.Second)
-	if len(s.peers[0].fetches) == 0 || s.peers[0].recounts+s.peers[1].recounts > 0 {
-		t.Error("the outline's path was not asked, or a recount was")
+	root, holder := s.peers[0], s.peers[1]
+	root.Layered(s.layer)
+	root.mute = true
+	holder.Layers(testEpoch, s.layer.Lane, nil, Spare)
+	if s.read(nil, 10*time.Second); root.sent == 0 || root.recounts+holder.recounts > 0 {
+		t.Error("the silent root was not asked, or a recount was")
 	}
-	if s.read(s.peers[1:], 2*time.Second); s.peers[0].recounts+s.peers[1].recounts == 0 {
+	if s.read(s.peers[1:], 5*time.Second); holder.recounts == 0 {
 		t.Error("a reader that came later had no recount")
+	}
+
+	s = newStar(t, 2, 10, "a")
+	root, holder = s.peers[0], s.peers[1]
+	holder.Layers(testEpoch, s.layer.Lane, nil, Spare)
+	s.read(nil, 1500*time.Millisecond)
+	root.Take(testEpoch, s.layer.Lane, [][]byte{s.layer.Encoded})
+	if s.read(nil, 5*time.Second); holder.Layers(testEpoch, s.layer.Lane, nil, Peek) == nil || root.recounts+holder.recounts > 0 {
+		t.Error("a layer that a new root got from its holders was not served, or a recount was asked for")
+	}
+}
+
+func TestHistoryHasALayerThatIsGoneCountedAfresh(t *testing.T) {
+	s := newStar(t, 1, 10, "a")
+	if s.read(nil, 3*time.Second); s.peers[0].recounts == 0 {
+		t.Error("the root's next process asked for no recount")
+	}
+	s = newStar(t, 2, 10, "a")
+	s.peers[0].Store = New(s.peers[0].host) // It has not had the outline.
+	s.peers[1].Layers(testEpoch, s.layer.Lane, nil, Spare)
+	if s.read(nil, 3*time.Second); s.peers[1].recounts == 0 {
+		t.Error("a holder that is refused asked for no recount")
 	}
 }
 

@@ -33,7 +33,7 @@ type Effort uint8
 const (
 	// Peek fetches nothing.
 	Peek Effort = iota
-	// Spare fetches layers for history. It never has a stripe counted afresh, which may count fewer. Only Layers takes it.
+	// Spare fetches layers for history. It is slower than a reader to have a stripe counted afresh. Only Layers takes it.
 	Spare
 	// Follow fetches them and their revisions.
 	Follow
