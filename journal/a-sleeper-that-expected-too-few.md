@@ -18,6 +18,7 @@ The total's maker cannot keep the places first, since it has no other region's n
 **Tests.** `places_woken_test.go` and `TestNodesThatRestartInRandomChurnExpectAsManyAsTheRest`. In 600 fleets of the latter, some node expected fewer than one that stayed up in 138 before, and in none after.
 
 **Cost.** Beside silent nodes, a newcomer that sits an epoch out may be expected in it, as it is where none is silent.
+A node that was away may expect both a leaver and its successor in that epoch, and so say `partial` where the rest say `converged`. Two of six runs of random churn on real agents had such epochs.
 
 **What remains.** The places travel as a rumour, which was up to 20 ms behind the total with no loss. A node that is cut off in between has the same bytes whether the starts were newcomers, or silent nodes on empty disks.
 Expecting a place for each start would make every node `partial` after a scale-out, until it had heard that no rumour will come. `TestANodeThatIsCutOffAsItGetsATotalExpectsAsManyAsTheRest` is expected to fail.

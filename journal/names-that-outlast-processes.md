@@ -46,4 +46,14 @@ Saved state of 78fb152 has no account, but it has contacts, and in a region of u
 
 **What remains.** In a larger region the contacts need not hold them. A newcomer and a silent node that returns on an empty disk then send the same bytes, but for a name that nobody has, and the first needs one more place.
 Always adding that place would expect twice the nodes that come late in an upgrade from datagram format 2, or in a restart of a whole fleet. `TestNodesThatVanishedFromALargerRegionBeforeAnUpgradeKeepTheirPlaces` is expected to fail.
+
+Two fixes were tried on simulated upgrades, and neither was kept.
+
+| Try | With four silent nodes, and four newcomers | With eight nodes that were only late, after twenty had departed |
+| --- | --- | --- |
+| A place with no name is never given to a node that reports a start | Right in regions of 40, 100 and 300 | All eight were expected twice, so 40 running nodes were `partial` until they aged out |
+| Naming from contacts in regions of any size | Two, three and none of the four places were kept | Departed contacts were named, and five to seven places added |
+
+A late node with its own disk knows that it is no newcomer, but its summary has no field in which to say so. Letting only a process with no saved state add the place was not built: in a new fleet every process is one, and would add a place for each straggler that had not been counted yet.
+
 Large regions have [their own entry](names-at-the-top-of-a-large-region.md), and what random churn still showed [has another](names-that-outrank-the-count.md).

@@ -18,10 +18,12 @@ Letting such a node hold back until a better account arrives was not built, sinc
 **Tests.** `TestNodesThatWereCutOffAddNoPlaceForAStopOrALeaveThatTheyMissed` and `places_mistaken_test.go`.
 Of 600 fleets of `TestNodesThatRestartInRandomChurnExpectAsManyAsTheRest`, 8 ended too high before and 3 after. With cuts and pauses too it was 7 and 6. None ended too low.
 
+On real agents the cut was right in 5 runs of 5. Of six runs of random churn, one ended too high, by a stop in a first epoch.
+
 **Cost.** Three requests for names, for up to four epochs, from a node that cannot tell who went. A strained node sends none.
 
 **What remains.** Each has a test that is expected to fail.
 
-- A goodbye reaches sixteen neighbours, so in a larger region most nodes go by the filter. Taking a doubtful node for silent instead would be too low whenever it really had left. A wider filter needs a new datagram format.
+- A goodbye reaches sixteen neighbours, so in a larger region most nodes go by the filter. Taking a doubtful node for silent instead would be too low whenever it really had left. A wider filter needs a new datagram format. `fuzz --series 200` shows it with `--mode slow --seed 9345016`, `--mode shapes --seed 9430402` and `--mode mixed --seed 9520340`, in regions of 66 to 160.
 - A process that is stopped in its first epoch is in no total, and nor is its stop. Reporting it would take a second place away whenever the process before it had stopped too.
 - Saved state drops pending stops, so a restart of the whole fleet forgets those of the last five epochs. The same disk could be an old one, from before those nodes came back and were cut off, and its stops would then take running nodes out of `expected`.
