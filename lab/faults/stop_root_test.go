@@ -1,6 +1,8 @@
 package faults
 
 import (
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -46,6 +48,39 @@ func TestAnUnreadStripeOutlivesARootThatCrashesAndIsBackAtOnce(t *testing.T) {
 				if r := l.read(epoch, rest[:1])[0]; !wholeOver(r, rest, l.all) {
 					t.Errorf("fleet %d, %v after the total: the read has %s", seed, late, describe(r))
 				}
+			}
+		}
+	})
+}
+
+// Every node has the revised outline, and none the new layer. The root's silence is sure only after the usual time for a recount.
+func TestAnUnreadStripeOutlivesARootThatDiesWithALateRevision(t *testing.T) {
+	each(t, map[string]time.Duration{"at 4.6 s": 4600 * ms, "at 5 s": 5 * time.Second}, func(t *testing.T, back time.Duration) {
+		const epoch = struck + 1
+		for seed := range uint64(18) {
+			sizes := [][]int{{3, 3, 3}, {1, 1, 1, 1, 1, 1, 1, 1, 1}, {2, 2, 2, 3}}[seed%3]
+			l := startLabelled(t, scenario.Options{Seed: seed, Loss: new(0.0)}, sizes...)
+			for region := range sizes {
+				l.Impair(scenario.LinkFault{From: scenario.Regions(region), To: scenario.Regions(region).Others(), OneWay: true, Delay: 60 * ms})
+			}
+			l.after(epoch, -200*ms)
+			late := (l.rootsOf(epoch-1, 1)[0] + 4) % len(l.all)
+			l.Pause(late)
+			l.until(l.Close(epoch) + back)
+			l.Resume(late)
+			lane := slices.Min(slices.Collect(maps.Keys(l.makers[epoch])))
+			made := len(l.makers[epoch][lane])
+			root := l.makers[epoch][lane][made-1]
+			for !slices.Contains(l.makers[epoch][lane][made:], root) && l.Now() < l.Deadline(epoch) {
+				l.until(l.Now() + 5*ms)
+			}
+			l.until(l.Now() + 220*ms)
+			l.Kill(root)
+			l.until(l.Deadline(epoch) + 2*time.Second)
+			l.fed = epoch + 2
+			rest := without(l.all, root)
+			if r := l.read(epoch, without(rest, late)[:1])[0]; !wholeOver(r, rest, l.all) {
+				t.Errorf("fleet %d: the read has %s", seed, describe(r))
 			}
 		}
 	})

@@ -50,8 +50,18 @@ func (r *round) recountsUntil() time.Duration {
 	return r.fallsUntil()
 }
 
-// fallsUntil returns when a recount begins too late to be trusted with fewer nodes: 8 s after the close of a 10 s epoch.
-func (r *round) fallsUntil() time.Duration { return r.Deadline - r.h.Epochs.Length*7/10 }
+// fallsUntil returns when a recount begins too late to be trusted with fewer nodes. A stripe's late revision puts that off
+// by up to 2 s: if its maker has died with the new layer, nobody can read the stripe at all.
+func (r *round) fallsUntil() time.Duration {
+	until, tenth := r.usuallyFallsUntil(), r.h.Epochs.Length/10
+	if r.lane != engine.Headline && r.total != nil && len(r.total.layers) > 1 {
+		return min(max(until, r.heldAt+5*tenth), until+2*tenth)
+	}
+	return until
+}
+
+// usuallyFallsUntil is 8 s after the close of a 10 s epoch.
+func (r *round) usuallyFallsUntil() time.Duration { return r.Deadline - r.h.Epochs.Length*7/10 }
 
 // doubtMaker tests the way to a stripe's maker, which alone can revise it, and may alone have its figures. Slowness
 // looks like its loss, and a recount may lack living nodes. So each node on the way tests the next, and only one that finds a break gives up.
@@ -72,6 +82,9 @@ func (r *round) stepRecount() {
 	}
 	if r.doubted != r.total && r.wantsMore() && r.mayBeRevised() && r.stalled() {
 		r.doubtMaker()
+	}
+	if r.doubted != r.total && !r.mayBeRevised() && r.now() >= r.usuallyFallsUntil() {
+		return // no fetch has failed, so the figures may well have been copied
 	}
 	if r.giverIsGone() || r.succeedsMaker() && r.wantsMore() && r.mayBeRevised() {
 		r.lose()
