@@ -10,10 +10,15 @@ Each process's reports are paced in a lane. A delta was matched to a series with
 | Fault | Rule now |
 | --- | --- |
 | Workers a few seconds apart swapped lanes before the resource was known to be shared. | A delta goes on from the report that ended exactly where it begins, if there is one. |
-| Two reports that ended in one millisecond went into one lane. When one worker then exited, the other's next report passed for a sender that never moves its start. | A lane takes each series once for a date, unless the starts are equal too and no other lane is waiting. |
-| A lane that had lost its worker so was missed for five minutes. That was the flag on two steady workers that lasted for over 150 s. | The same two rules. Flagged epochs of steady pools fell from 10.8% to 4.3%, where pools with ids have 2.6%. |
+| Two reports that ended in one millisecond went into one lane. When one worker then exited, the other's next report passed for a sender that never moves its start. | A lane takes each series once for a date, if the starts differ a little or another lane is waiting. |
+| A lane that had lost its worker so was missed for five minutes. That was the flag on two steady workers that lasted for over 150 s. | The same two rules. Flagged epochs of steady pools fell from 10.8% to 4.5%, where pools with ids have 2.7%. |
 
 A first version let a delta take another worker's series along to its own lane, so that the other worker was no longer missed. An older test caught that.
+A second took twins for two workers if a Collector had split them over two requests and one began later, and flagged most of their epochs. Two workers' starts must now be within 50 ms.
+
+Comparing old and new on such inputs showed two older faults, both mended.
+After the agent's restart, a pool's idle series passed for silent workers, and were flagged for five minutes. They are no longer saved.
+The second of two twins whose start never moves was spread over its whole life, with no flag. It now has the first one's span.
 
 ## Running totals
 
@@ -24,6 +29,6 @@ The other two had a rare series end all of another worker's, in a report that sh
 In one of a further 6,000, a last report 11 s after the one before passed for a sender that reports once an epoch, and its epoch was 11% too high. The sender's own interval now rules that out.
 In another, a worker's second report just missed a close. That epoch is short with no flag, since a process that has reported once looks like a job that has ended, as the manual says.
 
-**Tests.** `TestWorkersWhoseDeltasEndTogetherStayApart` and `TestWorkersThatComeAndGoGiveNoWrongFigure`.
+**Tests.** `TestWorkersWhoseDeltasEndTogetherStayApart`, `TestWorkersThatComeAndGoGiveNoWrongFigure`, `TestTwinsPassForNoOtherWorkers` and `TestAWorkersIdleDeltaIsNotMissedAfterTheAgentsRestart`.
 
-**Cost.** A pool with no ids is flagged for two intervals after each restart, and so for good if its workers are short-lived. A `service.instance.id` for each process prevents that.
+**Cost.** A pool with no ids is flagged for two intervals after each restart, and so for good if its workers are short-lived. In the model's pools with one restart in 500 s, flagged figures rose from 15 to 18% to 23%. A `service.instance.id` for each process prevents that.

@@ -81,3 +81,38 @@ func TestWorkersWhoseDeltasEndTogetherStayApart(t *testing.T) {
 		})
 	}
 }
+
+func TestAWorkersIdleDeltaIsNotMissedAfterTheAgentsRestart(t *testing.T) {
+	s := script{}
+	for _, first := range []int{12, 14} {
+		s.report("", first, 400, 10, func(at int) []string {
+			return []string{metric("n", "sum", 1, point(at-10, at, valued(100)), point(at-10, at, valued(1, "status", strconv.Itoa(at/10%4))))}
+		})
+	}
+	s.restart(109, func(*Config) {})
+	s.play(400).wantRight(t, 130, "n", 202)
+}
+
+// A Collector that removes an attribute leaves twins, and may split them over two requests.
+func TestTwinsPassForNoOtherWorkers(t *testing.T) {
+	t.Run("one began late", func(t *testing.T) {
+		s := script{}
+		for at := 33; at < 400; at += 30 {
+			early, late := point(at-30, at, valued(3000)), point(at-9, at, valued(1))
+			if at == 123 {
+				s.post(at, request("a", metric("n", "sum", 1, early)))
+				s.post(at, request("a", metric("n", "sum", 1, late)))
+			} else {
+				s.post(at, request("a", metric("n", "sum", 1, early, late)))
+			}
+		}
+		s.play(400).wantRight(t, 60, "n", 1000)
+	})
+	t.Run("their start never moves", func(t *testing.T) {
+		s := script{}
+		s.report("a", 33, 400, 30, func(at int) []string {
+			return []string{metric("n", "sum", 1, point(3, at, valued(1200)), point(3, at, valued(1800)))}
+		})
+		s.play(400).wantRight(t, 60, "n", 1000)
+	})
+}

@@ -176,7 +176,9 @@ func lanesFor(r reading, followed *series) []*lane {
 	p, sender := r.point, r.resource.sender
 	var others map[*lane]bool
 	for _, s := range sender.series[r.id] {
-		if s.isDelta && s.at == p.At && s.lane.message != r.message && (s.start != p.Start || followed != nil && followed.at == p.Start) {
+		// With an equal or a far later start it may be a twin, whose attributes a Collector has removed.
+		isSibling := s.start != p.Start && isAbout(s.start, p.Start) || followed != nil && followed.at == p.Start
+		if s.isDelta && s.at == p.At && s.lane.message != r.message && isSibling {
 			mark(&others, s.lane)
 		}
 	}

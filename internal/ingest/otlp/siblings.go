@@ -216,3 +216,9 @@ func predecessorOf(r reading) (*series, relation) {
 	}
 	return closest(all, r.point)
 }
+
+// mayBeAligned reports whether a delta with the start of its series' last may be another process's, whose reports had the same dates until then.
+func (e *export) mayBeAligned(r reading) bool {
+	from := r.resource.sender
+	return e.now < from.alignedUntil && !growth.Slow(r.point.At-r.point.Start, from.longestInterval())
+}
