@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"peerstat/internal/testtool/known"
 )
 
 func upDown(name string, points ...string) string {
@@ -74,4 +76,16 @@ func TestASeriesThatBeganLateShortensNoSpanOfTheNextProcess(t *testing.T) {
 		epochs.wantNeverAbove(t, "n", 100)
 		epochs.wantRightOrFlagged(t, 60, "n", 100)
 	}
+}
+
+func TestAProcessWhoseSecondReportIsLateIsMissed(t *testing.T) {
+	known.Bug(t, "An OTLP process is not missed before its second report", "with no flag", func(t *testing.T) {
+		s := script{}
+		total := func(start, at int) string { return metric("n", "sum", 2, point(start, at, valued(10*(at-start)))) }
+		s.report("a", 12, 200, 10, func(at int) []string { return []string{total(2, at)} })
+		for _, at := range []int{69, 100, 130, 160, 190} {
+			s.post(at, request("b", total(39, at)))
+		}
+		s.play(200).wantRightOrFlagged(t, 60, "n", 200)
+	})
 }
