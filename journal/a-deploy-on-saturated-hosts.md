@@ -41,7 +41,11 @@ A stripe has one parent at each level, a fifth of the nodes stop in each epoch, 
 
 **Wrong guesses.** Saves and start-up work each take about 1% of the CPU. Hand-overs of summaries cost less than at 78fb152.
 
-**Left to try.** Nodes that have missed totals pass ledgers around as rumours, about 30 KB each in an epoch of the large audit. A stop offers a stripe's regions to another successor every 3 s, even while the first is copying them.
+**Left to try.** Nodes that have missed totals pass ledgers around as rumours, about 30 KB each in an epoch of the large audit.
+
+**Tried since.** A stop offered a stripe's regions to another successor every 3 s, even while the first was copying them. It now does so only once that is silent, and hands two over at a time.
+In six simulated deploys on busy hosts, that took the three longest stops from 8, 8.1 and 17.7 s to 5.5, 6.3 and 15.6 s, with no limit on the turns. `TestWindowsOutliveADeployAndAScaleInOnBusyHosts` had failed for it.
+Having stopping nodes [keep their places](a-scale-in-that-keeps-its-tree.md) in a deploy too made no clear difference: 12 to 15 of 32 fleets lost readings by its variants, against 17.
 
 **Cost.** On a host that is only a little late, the backstop, relays and proxies stay off for up to two epochs after its last strain, while some timer is late in every 4 s.
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"sync"
+	"time"
 
 	"peerstat/internal/base/ident"
 	"peerstat/internal/protocol/link"
@@ -15,19 +16,19 @@ import (
 // A record is offered to at most successorsAtHome nodes of the region, and then to the nearest abroad.
 const successorsAtHome = 8
 
-// copyingFor is how long a successor may take to copy a record. Another is tried beside it long before.
-const copyingFor = 7 * patience
+// copyingFor is how long a successor may take to copy a record. Another is tried beside it once it has been silent for copyingGap.
+const copyingFor, copyingGap = 7 * patience, patience / 3
 
 // isBulky reports whether a record is a stripe's regions, which are seldom read, and too large to copy at a moment's notice.
 func (r *record) isBulky() bool { return r.finalTier() == stripeRegions && r.size() > calmPageSize }
 
 // handOverRecords gives away every held record, the newest first.
-// Bulky ones go last. Those that no other node has take turns, or none might arrive in time.
+// Bulky ones go last. Those that no other node has go two at a time, or none might arrive in time.
 func (sv *Service) handOverRecords() {
 	var regions []*record
 	sv.handing++
 	rest := newGroup(func() {
-		turns := &Queue{AtOnce: 1}
+		turns := &Queue{AtOnce: 2}
 		for _, r := range regions {
 			if r.size() > heavyRegions && len(r.partners) == 0 {
 				turns.Run(func(next func()) { sv.handOver(r, next) })
@@ -87,6 +88,8 @@ type bequest struct {
 	untried, tried []link.Peer
 	// open are the offers that wait for a reply.
 	open []*call
+	// heardAt is when the first of those peers was last heard.
+	heardAt time.Duration
 	// stranded is set while there is nobody left to try.
 	taken, stranded bool
 	finish          func()
@@ -124,7 +127,26 @@ func (b *bequest) offer(to link.Peer) {
 		}
 	}
 	sv.call(c, b.body)
-	sv.After(patience, replace)
+	sv.After(patience, func() { b.hedge(c, replace) })
+}
+
+// hedge tries another successor, unless this one has the offer and is still heard. A second copy would only slow the first.
+func (b *bequest) hedge(c *call, replace func()) {
+	sv := b.service
+	if len(b.open) == 1 && b.open[0] == c && c.transfer.Acked() && sv.Now.Mono < b.heardAt+copyingGap {
+		sv.After(copyingGap, func() { b.hedge(c, replace) })
+		return
+	}
+	replace()
+}
+
+// heardSuccessor takes a datagram as a sign that a peer is still copying what it has been offered.
+func (sv *Service) heardSuccessor(from link.Peer) {
+	for _, b := range sv.succession.unplaced {
+		if len(b.open) > 0 && b.open[0].to == from {
+			b.heardAt = sv.Now.Mono
+		}
+	}
 }
 
 // giveAnotherChance forgets that a peer has declined, as a new process does until it has joined.
