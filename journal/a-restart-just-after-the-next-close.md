@@ -10,9 +10,16 @@
 
 **What failed.** Asking at each save whether it could still count. A stop's last save can come after that moment, and two nodes of nine then dropped it.
 
-**What remains.** On real agents 4 of 16 such restarts still lacked some nodes' labelled readings. Those nodes' stops had taken 1.8 s, so they were back 12 s after the close, when the others had made their last total.
-That is the known issue of [saved readings](saved-readings-and-the-freeze.md).
+**Three more causes.** Two testers then lost labelled readings in 17 of 23 such restarts, with all agents back by 13.3 s. We had wrongly filed that under [saved readings](saved-readings-and-the-freeze.md).
 
-**Test.** `TestARestartJustAfterTheNextCloseKeepsTheEpochBefore`.
+| Cause | Fix |
+| --- | --- |
+| New processes took the whole headline from old ones that were still stopping. So they froze at 12 s, though the stripe had no total any more. | In a new process a stripe goes on until 14.5 s, unless it has had a majority's total in good time or as old news. |
+| Only a node's own settled summary was saved, so that of a node which had stopped or left went with its adopters. | Adopted ones are saved too. |
+| An agent with no data folder neither saved its settled summary nor handed it over. | It hands it over. If the whole fleet stops at once and none is back in time to take it, it is still lost. |
+
+On real agents that epoch was then whole in 24 of 24 restarts, against 7 of 24 beside them.
+
+**Tests.** `TestARestartJustAfterTheNextCloseKeepsTheEpochBefore`, `TestAQuickRestartAfterTheNextCloseKeepsTheLabelledReadings` and `TestANodeWithNoDiskHandsOverASettledEpoch`.
 
 **Cost.** A fifth of all stops save one more summary. A whole fleet that stops later still, in an epoch's last 3 s, loses it with the rest of its history.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"peerstat/internal/figures/summary"
+	"peerstat/internal/protocol/node"
 	"peerstat/internal/testtool"
 	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
@@ -150,6 +151,79 @@ func TestARestartJustAfterTheNextCloseKeepsTheEpochBefore(t *testing.T) {
 			f.wantRoutesAfterRestart(f.all, 13*time.Second, routes, 0)
 		}
 	})
+}
+
+// restartEach stops some machines, and starts each again some time after its own exit.
+func (f *fleet) restartEach(machines []int, down func(machine int) time.Duration) {
+	backAt := map[int]time.Duration{}
+	for _, m := range machines {
+		f.Stop(m)
+	}
+	for left := machines; len(left) > 0; f.until(f.Now() + 10*ms) {
+		for _, m := range left {
+			if backAt[m] == 0 && !f.Running(m) {
+				backAt[m] = f.Now() + down(m)
+			}
+			if backAt[m] != 0 && backAt[m] <= f.Now() {
+				f.Start(m, scenario.SameDisk)
+				left = without(left, m)
+			}
+		}
+	}
+}
+
+// The first to be back get the epoch's headline from those that are still stopping, but its stripes go with the old processes.
+func TestAQuickRestartAfterTheNextCloseKeepsTheLabelledReadings(t *testing.T) {
+	const routes, gone = 600, 8
+	each(t, map[string]func(f *fleet){
+		"all were running": func(*fleet) {},
+		"one had stopped":  func(f *fleet) { f.Stop(gone) },
+		"one had left":     func(f *fleet) { f.Leave(gone) },
+	}, func(t *testing.T, before func(f *fleet)) {
+		within(t, map[string]time.Duration{"10.05 s": 10050 * ms, "10.2 s": 10200 * ms, "11 s": 11 * time.Second}, func(t *testing.T, at time.Duration) {
+			for seed := range uint64(2) {
+				f := startWith(t, inRegions(t, scenario.Options{Seed: seed}, 3, 3, 3), sim.Options{Unfed: true, Unchecked: true})
+				f.until(f.midway(4))
+				for _, m := range f.all {
+					f.writeRoutes(m, routes)
+				}
+				before(f)
+				f.until(f.Close(4) + at)
+				running := slices.DeleteFunc(slices.Clone(f.all), func(m int) bool { return !f.Running(m) })
+				f.restartEach(running, func(m int) time.Duration { return min(time.Duration(m)*250*ms, f.Close(4)+13*time.Second-f.Now()) })
+				back := f.Now() - f.Close(4)
+				f.until(f.Deadline(4) + time.Second)
+				if sum, _ := hitsIn(f.readAll(4, 0).Figures); sum != routes*len(f.all) {
+					t.Errorf("fleet %d is back after %v, and %d of %d hits are counted", seed, back, sum, routes*len(f.all))
+				}
+			}
+		})
+	})
+}
+
+// Nothing saves its summary, so it hands that over though the total is settled.
+func TestANodeWithNoDiskHandsOverASettledEpoch(t *testing.T) {
+	t.Parallel()
+	const routes, diskless = 600, 8
+	f := startWith(t, inRegions(t, ordinary, 3, 3, 3), sim.Options{
+		Unfed: true, Unchecked: true, Configure: func(m int, cfg *node.Config) { cfg.Unsaved = m == diskless },
+	})
+	f.until(f.midway(4))
+	for _, m := range f.all {
+		f.writeRoutes(m, routes)
+	}
+	f.until(f.Close(4) + 10200*ms)
+	f.Stop(diskless)
+	f.until(f.Now() + 500*ms)
+	f.stop(f.all...)
+	f.Start(diskless, scenario.EmptyDisk)
+	for _, m := range without(f.all, diskless) {
+		f.Start(m, scenario.SameDisk)
+	}
+	f.until(f.Deadline(4) + time.Second)
+	if sum, _ := hitsIn(f.readAll(4, 0).Figures); sum != routes*len(f.all) {
+		t.Errorf("%d of %d hits are counted", sum, routes*len(f.all))
+	}
 }
 
 // A total that late might not reach all of those that ran on.
