@@ -37,7 +37,7 @@ These were tried where three quarters stop, on two sets of seeds.
 | c and d | | 14 |
 | a, b, c and d | | 13 |
 
-None comes near a cure, and the single ones are within the spread between draws. Most of them add load where hosts have no CPU to spare, and a deploy has goodbyes too. The pair c and d is the one to try further.
+None comes near a cure, and the single ones are within the spread between draws. Most of them add load where hosts have no CPU to spare, and a deploy has goodbyes too. What helped was for the stopping nodes to [keep their places](a-scale-in-that-keeps-its-tree.md).
 
 **Tests.** `TestAScaleInOnBusyHostsFindsNewParentsInTime`. `TestEveryScaleInOnBusyHostsKeepsTheClosedEpoch` is expected to fail, now with three quarters stopping, since half shows it too seldom.
 

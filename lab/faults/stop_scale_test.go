@@ -15,11 +15,11 @@ const busyEpoch = 4
 
 // scaledInOnBusyHosts returns a fleet whose busy epoch is final, and the machines that stayed. If stop is set, about half have not.
 func scaledInOnBusyHosts(t *testing.T, o scenario.Options, stop bool) (f *tenanted, stay []int) {
-	return scaledInTo(t, o, stop, 2)
+	return scaledInTo(t, o, stop, 2, 50*ms)
 }
 
-// scaledInTo keeps about one in so many of the nodes of the three largest regions.
-func scaledInTo(t *testing.T, o scenario.Options, stop bool, oneIn int) (f *tenanted, stay []int) {
+// scaledInTo keeps about one in so many of the nodes of the three largest regions. The rest stop some time after the close.
+func scaledInTo(t *testing.T, o scenario.Options, stop bool, oneIn int, at time.Duration) (f *tenanted, stay []int) {
 	o.CPU = scenario.CPU{Cost: 20 * time.Microsecond, Spike: 8, PerCore: 100, Batch: true}
 	f = startTenanted(t, o, 2000, 40, 40, 28, 16, 8, 4)
 	f.fed = busyEpoch - 1
@@ -32,7 +32,7 @@ func scaledInTo(t *testing.T, o scenario.Options, stop bool, oneIn int) (f *tena
 	}
 	stay = without(f.all, gone...)
 	f.watch(every(5, stay))
-	f.after(busyEpoch, 50*ms)
+	f.after(busyEpoch, at)
 	for _, m := range gone {
 		f.Stop(m)
 	}
@@ -91,11 +91,30 @@ func TestAScaleInOnBusyHostsFindsNewParentsInTime(t *testing.T) {
 	each(t, map[string]uint64{"324": 324, "219": 219, "223": 223, "321": 321, "211": 211, "247": 247, "283": 283}, keepsBusyEpoch)
 }
 
-// A scale-in by half shows this too, but so seldom that any change to the protocol could hide it.
+// Those that stay could not rebuild the tree in time, so those that stop keep their places until the epoch is added up.
+// Without that over half of these fleets lose readings. A rare one still does, which is the next test's.
+func TestAScaleInByThreeQuartersOnBusyHostsSeldomLosesReadings(t *testing.T) {
+	t.Parallel()
+	var short []uint64
+	for seed := range uint64(10) {
+		f, _ := scaledInTo(t, scenario.Options{Day: scenario.Lossy, Seed: seed}, true, 6, 50*ms)
+		for _, ended := range f.ended {
+			if hits, _ := ended[busyEpoch].Figures.Metric(summary.Counter, "hits"); hits == nil || int(hits.Sum()) != f.hits[busyEpoch] {
+				short = append(short, seed)
+				break
+			}
+		}
+	}
+	if len(short) > 2 {
+		t.Errorf("the fleets %v end on other than the confirmed hits", short)
+	}
+}
+
+// The hand-overs of an epoch that is about to close take the CPU that its totals need.
 func TestEveryScaleInOnBusyHostsKeepsTheClosedEpoch(t *testing.T) {
 	t.Parallel()
 	known.Bug(t, "A large scale-in on overloaded hosts can leave nodes out of that epoch", "confirmed hits|want converged|another answer", untilOneFails(100, func(t *testing.T, seed uint64) {
-		f, stay := scaledInTo(t, scenario.Options{Day: scenario.Lossy, Seed: seed}, true, 6)
+		f, stay := scaledInTo(t, scenario.Options{Day: scenario.Lossy, Seed: seed}, true, 6, -500*ms)
 		f.wantBusyEpochWhole(stay)
 	}))
 }

@@ -29,6 +29,8 @@ const (
 	namesGone
 	// namesUnheard is takesNothing, and is followed by peers that have not answered.
 	namesUnheard
+	// givesNotice is takesNothing, and says that the sender is giving up its place in the tree.
+	givesNotice
 )
 
 func handOverNote(says byte) []byte { return append(wire.AppendBytes(nil, ""), says) }
@@ -41,6 +43,8 @@ type leaf struct {
 	encoded []byte
 	// precious is set if it has readings, or says that its node has left.
 	precious bool
+	// labelled is set if it has series.
+	labelled bool
 	// restored is set if an earlier process saved it.
 	restored bool
 	// given is set once the engine has it, and counted once a majority's total is known to.
@@ -52,8 +56,12 @@ type leaf struct {
 // keep takes a node's summary of itself, unless it has that one already.
 func (h *handOver) keep(s *summary.Summary, encoded []byte) {
 	if h.find(s) == nil {
-		h.leaves = append(h.leaves, &leaf{epoch: s.Epoch, node: s.Prefix, encoded: encoded, precious: len(s.Metrics)+s.Leaving > 0})
+		h.leaves = append(h.leaves, &leaf{epoch: s.Epoch, node: s.Prefix, encoded: encoded, precious: len(s.Metrics)+s.Leaving > 0, labelled: hasSeries(s)})
 	}
+}
+
+func hasSeries(s *summary.Summary) bool {
+	return slices.ContainsFunc(s.Metrics, func(m summary.Metric) bool { return m.Series != nil })
 }
 
 // find returns the leaf of a summary's node and epoch, or nil.
@@ -94,7 +102,6 @@ func (n *Node) handleHandOver(from link.Sender, body []byte) error {
 		return r.Err()
 	}
 	n.handOver.closedBy(from)
-	n.takeNotice(from)
 	if len(encoded) == 0 && says == refers && n.exit.stopping {
 		if stayer := link.ReadPeer(r); r.Err() == nil && stayer.ID != n.self.ID {
 			n.noteRunning(stayer)
@@ -106,6 +113,9 @@ func (n *Node) handleHandOver(from link.Sender, body []byte) error {
 		return n.handOver.readGone(r)
 	case len(encoded) == 0 && says == namesUnheard:
 		return n.seekUnheard(r)
+	case len(encoded) == 0 && says == givesNotice:
+		n.takeNotice(from)
+		return nil
 	case len(encoded) == 0 && says != knocks:
 		return nil
 	case n.exit.stopping:

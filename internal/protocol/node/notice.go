@@ -10,7 +10,7 @@ import (
 )
 
 // On busy hosts a goodbye has time for a try or two, and a child that misses it waits for its parent until the epoch is lost.
-// So there a node tells its children as soon as it begins to stop, and each takes the goodbye as said once that is due.
+// So there a node tells its children as soon as it gives up its place, and each takes the goodbye as said once that is due.
 
 // maxNotices bounds the peers whose goodbye a node waits for.
 const maxNotices = 64
@@ -33,12 +33,12 @@ func (n *Node) giveNotice(r engine.Retirer) {
 	for _, p := range r.Dependants() {
 		if !slices.Contains(x.noticed, p) {
 			x.noticed = append(x.noticed, p)
-			n.link.Deliver(p, link.KindHandOver, handOverNote(takesNothing), link.Steady, x.limit())
+			n.link.Deliver(p, link.KindHandOver, handOverNote(givesNotice), link.Steady, x.limit())
 		}
 	}
 }
 
-// takeNotice takes any message that only a stopping process sends.
+// takeNotice takes a peer's word that it is giving up its place.
 func (n *Node) takeNotice(from link.Sender) {
 	known := slices.ContainsFunc(n.notices, func(o notice) bool { return o.from.Peer == from.Peer })
 	if !known && len(n.notices) < maxNotices {
