@@ -19,6 +19,9 @@ const successorsAtHome = 8
 // copyingFor is how long a successor may take to copy a record. Another is tried beside it once it has been silent for copyingGap.
 const copyingFor, copyingGap = 7 * patience, patience / 3
 
+// A successor gives up a copy as soon as the stopping node is slow. If there is no other, it is asked up to offersAgain times more.
+const offersAgain = 8
+
 // isBulky reports whether a record is a stripe's regions, which are seldom read, and too large to copy at a moment's notice.
 func (r *record) isBulky() bool { return r.finalTier() == stripeRegions && r.size() > calmPageSize }
 
@@ -86,6 +89,9 @@ type bequest struct {
 	op             op
 	body           []byte
 	untried, tried []link.Peer
+	// willing are the peers that have tried to copy it and failed, and failures how often any has.
+	willing  []link.Peer
+	failures int
 	// open are the offers that wait for a reply.
 	open []*call
 	// heardAt is when the first of those peers was last heard.
@@ -102,6 +108,9 @@ func (b *bequest) next() {
 		peers = slices.Concat(b.service.succession.stayers, peers)
 	}
 	at := slices.IndexFunc(peers, func(p link.Peer) bool { return !slices.Contains(b.tried, p) })
+	if at < 0 && len(b.willing) > 0 {
+		peers, at, b.willing = b.willing, 0, b.willing[1:]
+	}
 	b.stranded = at < 0
 	switch {
 	case b.taken || b.stranded && len(b.open) == 0:
@@ -120,6 +129,9 @@ func (b *bequest) offer(to link.Peer) {
 		if re.ok() {
 			b.taken = true
 			sv.succession.unplaced = slices.DeleteFunc(sv.succession.unplaced, func(o *bequest) bool { return o == b })
+		}
+		if re.tried && b.failures < offersAgain {
+			b.willing, b.failures = append(b.willing, to), b.failures+1
 		}
 		replace()
 		if b.taken || b.stranded {

@@ -237,8 +237,12 @@ func (sv *Service) pull(p *pull, sites []site, offer int) {
 			if taken {
 				sv.take(sv.hold(p.key, pieces, sites), o)
 			}
-			if !p.calm {
+			switch {
+			case p.calm:
+			case taken || sv.retiring:
 				o.send(taken, nil)
+			default:
+				o.fail()
 			}
 		}
 	}
