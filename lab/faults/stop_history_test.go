@@ -54,12 +54,15 @@ func TestHistoryOutlivesAMassStopAndAQuickRestartOfTheSurvivors(t *testing.T) {
 
 func TestHistoryOutlivesARestartOfTheSurvivorsThatAreSlowToJoin(t *testing.T) {
 	t.Parallel()
-	wantHistoryAfterSurvivorsRestart(t, lossy, 2, 600*ms, true)
+	for _, delay := range []time.Duration{600 * ms, 3 * time.Second} {
+		wantHistoryAfterSurvivorsRestart(t, lossy, 2, delay, true)
+	}
 }
 
+// A round trip outlasts the search of a stop, so no new process can have joined before that ends.
 func TestAnUnsavedHistoryOutlivesARestartOfTheSurvivorsThatAreSlowToJoin(t *testing.T) {
 	t.Parallel()
 	known.Bug(t, "With no lasting disks, a quick restart of a mass stop's last survivors can lose the history", "the history has answers", func(t *testing.T) {
-		wantHistoryAfterSurvivorsRestart(t, lossy, 2, 600*ms, false)
+		wantHistoryAfterSurvivorsRestart(t, lossy, 2, 3*time.Second, false)
 	})
 }
