@@ -35,6 +35,8 @@ One file written at the stop would have been simpler, but a crash would lose it,
 **What went wrong on the way.** Stripes and breakdowns are not saved, and a window over totals that had come back searched for each of their records. In a simulated fleet of 30 an hour's window took its whole 12 s, where it had taken none.
 A read now gives up on the records from before an epoch in which all may have stopped, once it has sought twelve in vain and found none. That takes about 2.5 s.
 
+A tester found that a rotation whose steps were restarts wrote no file again, since only a change within one process was noticed. A start now writes again each file that names other keys than its own.
+
 **Tests.** `TestASidesHistoryOutlivesARestartOfAllOfIt`, those of `lab/faults/saved_history_test.go`, and `TestASuccessorHasTheSavedAnswersButForADamagedOne`.
 
 **Cost.** One small file written and one deleted in each epoch, with no sync. A start reads them all. A restarted node holds its hour in memory even if nobody asks for it.

@@ -23,7 +23,7 @@ type savedHistory struct {
 	agent *Agent
 	// shelf is empty if nothing is saved.
 	shelf store.Shelf
-	// files is what each file holds. That is zero for one which is of no use.
+	// files is what each file holds. That is zero for one which is of no use, or was written under other keys.
 	files map[int64]recall.Edition
 	// keys are those that the files were written under.
 	keys []string
@@ -46,10 +46,13 @@ func (h *savedHistory) load(dir string) (entries []recall.Entry) {
 	epochs, failure := h.shelf.Numbers()
 	slices.Sort(epochs)
 	for _, epoch := range epochs {
-		data, err := h.shelf.Get(epoch, owner)
+		data, sameKeys, err := h.shelf.Get(epoch, owner)
 		h.files[epoch] = recall.Edition{}
 		if e, ok := recall.ReadSaved(data, h.epochs()); ok && e.Epoch == epoch {
-			entries, h.files[epoch] = append(entries, e), e.Edition()
+			entries = append(entries, e)
+			if sameKeys {
+				h.files[epoch] = e.Edition()
+			}
 		} else if err != nil && !errors.Is(err, store.ErrForeign) {
 			failure = fmt.Errorf("%s: epoch %d: %w", h.shelf, epoch, err)
 		}
@@ -60,9 +63,10 @@ func (h *savedHistory) load(dir string) (entries []recall.Entry) {
 	return entries
 }
 
-// run saves at each epoch's deadline, and when the node is done.
+// run saves at the start, when the keys change, at each epoch's deadline, and when the node is done.
 func (h *savedHistory) run() {
 	defer close(h.ended)
+	outdate(h.outdated)
 	for last := false; !last && h.shelf != ""; {
 		select {
 		case <-h.outdated:

@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"testing"
 
+	"peerstat/internal/host/seal"
 	"peerstat/internal/host/store"
 	"peerstat/internal/testtool"
 )
@@ -63,6 +64,27 @@ func TestASuccessorHasTheSavedAnswersButForADamagedOne(t *testing.T) {
 		}
 		return true
 	})
+}
+
+func TestTheSavedHistoryFollowsAKeyThatCameWithARestart(t *testing.T) {
+	t.Parallel()
+	a := withSavedHistory(t)
+	end(a)
+	epochs, err := a.history.shelf.Numbers()
+	testtool.Must(t, err)
+	cfg := a.cfg
+	testtool.Must(t, os.WriteFile(cfg.KeyFile, []byte(seal.NewKey()+"\n"+testKey), 0o600))
+	next, err := New(t.Context(), cfg)
+	testtool.Must(t, err)
+	t.Cleanup(next.Close)
+	testtool.Must(t, next.history.save())
+	rotated := next.owner()
+	rotated.Keys = slices.DeleteFunc(slices.Clone(rotated.Keys), func(id string) bool { return slices.Contains(a.owner().Keys, id) })
+	for _, epoch := range epochs {
+		if _, _, err := next.history.shelf.Get(epoch, rotated); err != nil || len(rotated.Keys) != 1 {
+			t.Errorf("with only the keys %v: %v", rotated.Keys, err)
+		}
+	}
 }
 
 func TestTheSavedHistoryGivesWayOnAFullDisk(t *testing.T) {

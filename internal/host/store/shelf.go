@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"io/fs"
 	"os"
@@ -44,17 +45,17 @@ func (s Shelf) Put(number int64, owner Owner, data []byte) error {
 	return errors.Join(err, file.Close())
 }
 
-// Get returns what owner put in a file.
-func (s Shelf) Get(number int64, owner Owner) ([]byte, error) {
+// Get returns what owner put in a file, and whether that was under the keys that it has now.
+func (s Shelf) Get(number int64, owner Owner) (data []byte, sameKeys bool, err error) {
 	file, err := read(s.path(number))
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	data, said, err := decodeBorn(file, owner)
 	if err == nil && isCopy(s.path(number), said) {
-		return nil, ErrForeign
+		return nil, false, ErrForeign
 	}
-	return data, err
+	return data, bytes.HasPrefix(file, header(owner)), err
 }
 
 // Remove deletes a file, if it is there.

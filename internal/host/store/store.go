@@ -122,7 +122,7 @@ func checksum(b []byte) uint32 { return crc32.Checksum(b, crc32.MakeTable(crc32.
 
 func encode(owner Owner, state []byte) []byte { return encodeBorn(owner, state, 0) }
 
-func encodeBorn(owner Owner, state []byte, born time.Duration) []byte {
+func header(owner Owner) []byte {
 	b := append([]byte(magic), version)
 	for _, s := range []string{owner.Network, owner.Region, owner.Name} {
 		b = wire.AppendBytes(b, s)
@@ -131,7 +131,11 @@ func encodeBorn(owner Owner, state []byte, born time.Duration) []byte {
 	for _, id := range owner.Keys {
 		b = wire.AppendBytes(b, id)
 	}
-	b = wire.AppendBytes(b, state)
+	return b
+}
+
+func encodeBorn(owner Owner, state []byte, born time.Duration) []byte {
+	b := wire.AppendBytes(header(owner), state)
 	if born != 0 {
 		b = binary.AppendVarint(b, int64(born))
 	}
