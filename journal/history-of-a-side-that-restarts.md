@@ -36,6 +36,7 @@ One file written at the stop would have been simpler, but a crash would lose it,
 A read now gives up on the records from before an epoch in which all may have stopped, once it has sought twelve in vain and found none. That takes about 2.5 s.
 
 A tester found that a rotation whose steps were restarts wrote no file again, since only a change within one process was noticed. A start now writes again each file that names other keys than its own.
+The tester also lost everything to a wrong key or epoch length that was pushed to the whole fleet and soon undone, since the first answer deleted the files of no use. Those now stay until they are an hour old.
 
 **Tests.** `TestASidesHistoryOutlivesARestartOfAllOfIt`, those of `lab/faults/saved_history_test.go`, and `TestASuccessorHasTheSavedAnswersButForADamagedOne`.
 

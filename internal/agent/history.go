@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"peerstat/internal/base/clock"
 	"peerstat/internal/host/store"
@@ -25,6 +26,8 @@ type savedHistory struct {
 	shelf store.Shelf
 	// files is what each file holds. That is zero for one which is of no use, or was written under other keys.
 	files map[int64]recall.Edition
+	// spared has the time until which each file of no use is kept. A wrong key or epoch length may yet be put right.
+	spared map[int64]time.Time
 	// keys are those that the files were written under.
 	keys []string
 	// outdated holds a token while the node may have more.
@@ -43,6 +46,8 @@ func (h *savedHistory) load(dir string) (entries []recall.Entry) {
 	}
 	owner := h.agent.owner()
 	h.shelf, h.files, h.keys = store.Shelf(filepath.Join(dir, historyName)), map[int64]recall.Edition{}, owner.Keys
+	h.spared = map[int64]time.Time{}
+	kept := time.Duration(recall.Kept(h.agent.cfg.Epoch)) * h.agent.cfg.Epoch
 	epochs, failure := h.shelf.Numbers()
 	slices.Sort(epochs)
 	for _, epoch := range epochs {
@@ -53,7 +58,10 @@ func (h *savedHistory) load(dir string) (entries []recall.Entry) {
 			if sameKeys {
 				h.files[epoch] = e.Edition()
 			}
-		} else if err != nil && !errors.Is(err, store.ErrForeign) {
+			continue
+		}
+		h.spared[epoch] = time.Now().Add(kept - h.shelf.Age(epoch))
+		if err != nil && !errors.Is(err, store.ErrForeign) {
 			failure = fmt.Errorf("%s: epoch %d: %w", h.shelf, epoch, err)
 		}
 	}
@@ -85,7 +93,7 @@ func (h *savedHistory) run() {
 func (h *savedHistory) save() error {
 	var entries []recall.Entry
 	h.agent.drive(func(clock.Time) { entries = h.agent.node.Stock() })
-	// A start with the wrong key or epoch length gets no answer, and must not cost the right one its history.
+	// A node that has dropped everything may have a wrong clock.
 	if len(entries) == 0 {
 		return nil
 	}
@@ -107,7 +115,11 @@ func (h *savedHistory) save() error {
 		}
 		h.files[e.Epoch] = e.Edition()
 	}
+	maps.DeleteFunc(h.spared, func(_ int64, until time.Time) bool { return time.Now().After(until) })
 	for epoch := range dropped {
+		if _, isSpared := h.spared[epoch]; isSpared {
+			continue
+		}
 		if err := h.shelf.Remove(epoch); err != nil {
 			return err
 		}

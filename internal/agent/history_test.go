@@ -3,12 +3,14 @@
 package agent
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"syscall"
 	"testing"
+	"time"
 
 	"peerstat/internal/host/seal"
 	"peerstat/internal/host/store"
@@ -84,6 +86,23 @@ func TestTheSavedHistoryFollowsAKeyThatCameWithARestart(t *testing.T) {
 		if _, _, err := next.history.shelf.Get(epoch, rotated); err != nil || len(rotated.Keys) != 1 {
 			t.Errorf("with only the keys %v: %v", rotated.Keys, err)
 		}
+	}
+}
+
+func TestAnotherKeysSavedHistoryIsKeptForItsHour(t *testing.T) {
+	t.Parallel()
+	dir, other := t.TempDir(), store.Owner{Region: "fra", Name: "a", Keys: []string{"another"}}
+	shelf, old := store.Shelf(filepath.Join(dir, historyName)), time.Now().Add(-2*time.Hour)
+	testtool.Must(t, errors.Join(shelf.Put(1, other, nil), shelf.Put(2, other, nil), os.Chtimes(filepath.Join(string(shelf), "1"), old, old)))
+	a := start(t, Config{Name: "a", Bind: "127.0.0.1:0", DataDir: dir})
+	t.Cleanup(func() { end(a) })
+	has := func(epoch int64) bool {
+		epochs, _ := shelf.Numbers()
+		return slices.Contains(epochs, epoch)
+	}
+	eventually(t, a, "the old file goes", func() bool { return !has(1) })
+	if end(a); !has(2) {
+		t.Error("the recent file has gone too")
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"time"
 )
 
 // Shelf is a folder of numbered files, each in the state's envelope. It is for data that peers hold too, so it does not
@@ -56,6 +57,15 @@ func (s Shelf) Get(number int64, owner Owner) (data []byte, sameKeys bool, err e
 		return nil, false, ErrForeign
 	}
 	return data, bytes.HasPrefix(file, header(owner)), err
+}
+
+// Age returns how long ago a file was written, or zero if that is not known or lies ahead.
+func (s Shelf) Age(number int64) time.Duration {
+	info, err := os.Stat(s.path(number))
+	if err != nil {
+		return 0
+	}
+	return max(time.Since(info.ModTime()), 0)
 }
 
 // Remove deletes a file, if it is there.
