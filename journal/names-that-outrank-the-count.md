@@ -30,6 +30,9 @@ What made both last is that a region's account of silent nodes gave way to the c
 
 A node that had left and came back on an empty disk reported no start, and could pass for a crashed one. It now finds itself in the filter.
 
+Random churn later showed one more case, in 1 fleet of 1,100. After a cut of over six epochs with no majority, both sides' leaves fell due at once, before any account was sure of a majority. Each took that for a fall of unknown cause, and dropped a crashed node: `converged`, 13 of 13, for 14.
+An account now loses no name to a change that it had explained before its own ledger applied it.
+
 **Tests.** `places_cut_leave_test.go`, `TestANodeThatLeavesTwiceTakesOnlyItsOwnPlace` and `TestRandomTurnoverTakesNoSilentNodesPlace` in `lab/faults`.
 
 **Cost.** A wrong name now raises the count by itself, so mistakes are on the high side, and last until it ages out. A leaver's summary has up to four more bytes. An account has one more addition, which 78fb152 ignores.

@@ -151,3 +151,24 @@ func TestNodesThatWereCutOffAddNoPlaceForAStopOrALeaveThatTheyMissed(t *testing.
 	heal()
 	f.want(16, without(span(0, 15), append(crashed, stops, leaves)...), 11, 13)
 }
+
+// Each side adds a place, of which a merge keeps one. Both leaves then fall due as soon as there is a majority.
+func TestLeavesAndReturnsInALongCutWithNoMajorityTakeNoPlace(t *testing.T) {
+	each(t, map[string]time.Duration{"early": time.Second, "midway": 5 * time.Second, "late": 9 * time.Second}, func(t *testing.T, healAfter time.Duration) {
+		const crashed = 13
+		f := unfed(t, 14)
+		f.until(f.midway(4))
+		f.Kill(crashed)
+		heal := f.Cut(scenario.Nodes(span(6, 13)...))
+		for i, m := range []int{5, 12} {
+			f.until(f.midway(6 + 2*int64(i)))
+			f.Leave(m)
+			f.restartCleanly([]int{m})
+		}
+		f.until(f.Close(16) + healAfter)
+		heal()
+		for epoch := int64(18); epoch <= 24; epoch++ {
+			f.want(epoch, span(0, crashed), 13, 14)
+		}
+	})
+}
