@@ -9,6 +9,7 @@ import (
 	"peerstat/internal/protocol/node"
 	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
+	"peerstat/lab/sim"
 )
 
 // creep moves some clocks by so much in all, in three steps that end in epoch 7.
@@ -147,4 +148,53 @@ func TestAClockThatIsOffByTwoStepsSitsOutWithinFourEpochs(t *testing.T) {
 		f.StepClock(5, 350*ms)
 	}
 	f.want(9, f.all[:5], 5, 6)
+}
+
+// runAway slews some clocks to 1.5 s ahead at so much a second, and calls each in every quarter of a second until some time after.
+func (f *fleet) runAway(machines []int, rate time.Duration, each func()) {
+	for ahead, end := time.Duration(0), f.Now()+12*f.Length; f.Now() < end; f.until(f.Now() + 250*ms) {
+		if ahead += rate / 4; ahead <= 1500*ms {
+			for _, m := range machines {
+				f.Slew(m, rate/4)
+			}
+		}
+		each()
+	}
+}
+
+func TestClocksThatRunAheadPutNoOtherOut(t *testing.T) {
+	each(t, map[string]time.Duration{"slowly": 20 * ms, "as fast as chrony": 83 * ms}, func(t *testing.T, rate time.Duration) {
+		for seed := range uint64(10) {
+			f, right := startWith(t, inRegions(t, scenario.Options{Seed: seed, Day: scenario.Lossy}, 5, 5, 5), sim.Options{Unfed: true, Unchecked: true}), span(0, 10)
+			f.until(f.Open(4) + time.Duration(seed)*time.Second)
+			f.runAway(span(10, 15), rate, func() {
+				if a := f.Answer(0, f.At(f.Now()-f.Deadline(0))); a.Total == nil || a.Total.Counted < len(right) {
+					t.Fatalf("fleet %d: #0 says %+v", seed, a)
+				}
+				if m := slices.IndexFunc(right, func(m int) bool { return f.shows(m, node.ProblemClock) }); m >= 0 {
+					t.Fatalf("fleet %d: #%d reports %v", seed, m, f.Status(m).Problems)
+				}
+			})
+		}
+	})
+}
+
+func TestAClockThatRunsAheadLosesNoConfirmedWrite(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "A clock that is slewed quickly loses its node's confirmed writes", "has a confirmed write", func(t *testing.T) {
+		const off = 5
+		f := startWith(t, inRegions(t, ordinary, 6), sim.Options{Unfed: true, Unchecked: true})
+		f.until(f.midway(3))
+		confirmed := map[int64]bool{}
+		f.runAway([]int{off}, 83*ms, func() {
+			if r, err := f.Write(off, &summary.Batch{Counters: map[string]uint64{"requests": 1}}); err == nil && r.Counted {
+				confirmed[r.Epoch-f.Base()] = true
+			}
+		})
+		for epoch := range int64(12) {
+			if a := f.Answer(0, epoch); confirmed[epoch] && a.Total.Counted != 6 {
+				t.Errorf("epoch %d has a confirmed write, and counts %d nodes", epoch, a.Total.Counted)
+			}
+		}
+	})
 }

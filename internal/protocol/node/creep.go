@@ -20,6 +20,10 @@ const (
 	likelyLead = 3
 	// A poll makes up to surveyDraws to find peers that have not replied.
 	surveyDraws = 64
+	// A clock with which loneAgainst peers disagree, and none agrees, needs no survey.
+	loneAgainst = 8
+	// A clock that is slewed away has lost its vouching before it is off by runsAwayBy.
+	runsAwayBy = 2 * time.Second
 	// A clock's own small moves fade over movesLast.
 	movesLast = 30 * time.Minute
 )
@@ -84,11 +88,31 @@ func (k *timekeeper) noteMoved(from anchor, now clock.Time) {
 	}
 }
 
+// movedBy returns how far the clock has lately been stepped or slewed, or 0 if that is too little to make it the likelier to be wrong.
+func (n *Node) movedBy() time.Duration {
+	if moved := n.time.moved + n.anchor.drift(n.now); moved.Abs() >= clockLimit/2 {
+		return moved
+	}
+	return 0
+}
+
+// standsFirm reports whether a poll that goes against the clock is left to a survey. Peers whose clocks run away are still vouched
+// for, and may be most of one poll. So a vouched clock that has not moved gives way at once only to most of the fleet, or if nobody agrees.
+func (n *Node) standsFirm() bool {
+	k := &n.time
+	against := k.dissent()
+	if len(against) > 0 && against[len(against)/2].Abs() > runsAwayBy {
+		return false // The machine has stood still, perhaps with other agents on it.
+	}
+	isAlone := len(against) == len(k.witnesses) && len(against) >= loneAgainst
+	return n.vouched() && n.movedBy() == 0 && 2*len(against) <= n.handOver.fleet && !isAlone
+}
+
 // moversVerdict is verdict for a survey that has ended with no sure lead. A node whose own clock has moved away from those that
 // disagree needs only a likely one. Few of its contacts are abroad, so each region's replies stand for all its nodes.
 func (n *Node) moversVerdict() (ahead time.Duration, off bool) {
-	moved := n.time.moved + n.anchor.drift(n.now)
-	if moved.Abs() < clockLimit/2 {
+	moved := n.movedBy()
+	if moved == 0 {
 		return 0, false
 	}
 	votes := append(slices.Clone(n.time.creep.replies), witness{peer: n.self.ID, agrees: true})

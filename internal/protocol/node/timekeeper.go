@@ -171,7 +171,7 @@ func (n *Node) pollClocks() time.Duration {
 		return judgeAt
 	}
 	if k.judging {
-		n.blameClock(k.wrong(n.now.Mono, n.vouched()))
+		n.blameClock(k.wrong(n.now.Mono, n.vouched()) && !n.standsFirm())
 	}
 	if !n.questionsClock(late) {
 		k.gap = 0
