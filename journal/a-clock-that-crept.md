@@ -18,10 +18,10 @@ Giving way to eight of fifteen replies put out nodes with a right clock, when 9 
 Where no side has most of the fleet, as with two nodes or two equal halves, nobody sits out until datagrams stop passing at 0.75 s.
 
 **Many clocks together.** A tester then saw 18 of 22 crept nodes, in a fleet of 48, still confirm writes five epochs on. A survey runs out of contacts abroad, so a crept region mostly heard itself, and nodes that talked only to their own region began none.
-But a node can see its own wall clock being stepped or slewed against the monotonic one. One that has lately moved by half a second now starts a survey itself. One that has moved by half that, away from the peers that disagree, weighs each region's replies by its size, and gives way to a lead of 1.7 standard errors.
+But a node can see its own wall clock being stepped or slewed against the monotonic one. One that has lately moved by half a second now starts a survey itself. One that has moved by half that, away from the peers that disagree, weighs each region's replies by its counted nodes, and gives way to a lead of 1.7 standard errors.
 A clock that has not moved still needs a sure lead. On real agents, 9 of 20, 10 of 24 and 10 of 30 sat out from the second epoch, and no right clock did. One of the 29 was back for one epoch.
 
-Giving way to any lead at all failed: when 60 clocks of 100 moved, and so were the fleet's, up to 25 nodes sat out. With the margin one did, in one of six such fleets.
+Weighing by the expected nodes let crashed ones vote, and a tester saw the living majority sit out and come back for minutes. Giving way to any lead at all failed too: when 60 clocks of 100 moved, and so were the fleet's, up to 25 nodes sat out. With the margin one did, in one of six such fleets.
 
 **What remains.** A node knows about 30 of a large region, and such a sample cannot tell 22 of 48 from 26 of 48. Nor can it see its own clock move if that is no faster than NTP corrects a right one.
 Counting every node's vote would need a field in the summary, and so a new datagram format. `TestManyClocksThatCreepUnseenSitOut` is expected to fail.

@@ -198,3 +198,18 @@ func TestAClockThatRunsAheadLosesNoConfirmedWrite(t *testing.T) {
 		}
 	})
 }
+
+// By the numbers that are expected, the regions that have not moved would be the majority.
+func TestNodesThatAreDownOutvoteNoClock(t *testing.T) {
+	t.Parallel()
+	f, moved := unfed(t, 7, 5, 5), span(0, 7)
+	f.until(f.midway(2))
+	crash(f, slices.Concat(span(8, 12), span(14, 17)))
+	f.creep(moved, 660*ms)
+	for f.Now() < f.Close(16) {
+		f.until(f.Now() + time.Second)
+		if m := slices.IndexFunc(moved, func(m int) bool { return f.shows(m, node.ProblemClock) }); m >= 0 {
+			t.Fatalf("#%d reports %v", m, f.Status(m).Problems)
+		}
+	}
+}

@@ -109,18 +109,19 @@ func (n *Node) standsFirm() bool {
 }
 
 // moversVerdict is verdict for a survey that has ended with no sure lead. A node whose own clock has moved away from those that
-// disagree needs only a likely one. Few of its contacts are abroad, so each region's replies stand for all its nodes.
+// disagree needs only a likely one. Few of its contacts are abroad, so each region's replies stand for all its nodes that were lately counted.
 func (n *Node) moversVerdict() (ahead time.Duration, off bool) {
 	moved := n.movedBy()
-	if moved == 0 {
+	if moved == 0 || n.answers.settled == nil {
 		return 0, false
 	}
 	votes := append(slices.Clone(n.time.creep.replies), witness{peer: n.self.ID, agrees: true})
 	var lead, variance float64
-	for _, region := range n.ledger.Sizes() {
+	for _, region := range n.answers.settled.Regions() {
+		id := ident.RegionOf(region.Name)
 		var voters, against float64
 		for _, w := range votes {
-			if w.peer.Region != region.ID {
+			if w.peer.Region != id {
 				continue
 			}
 			voters++
@@ -128,7 +129,7 @@ func (n *Node) moversVerdict() (ahead time.Duration, off bool) {
 				against, ahead = against+1, -w.ahead
 			}
 		}
-		if nodes := float64(region.Nodes); voters > 0 {
+		if nodes := float64(region.Counted); voters > 0 {
 			margin := (2*against - voters) / voters
 			lead, variance = lead+nodes*margin, variance+nodes*max(nodes-voters, 0)*(1-margin*margin)/voters
 		}
