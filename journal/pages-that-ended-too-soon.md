@@ -12,6 +12,8 @@
 
 **What was dropped.** Holding while the minute's worst p99 is high would keep a page open on one blip a minute. Reading every metric for the last minute would fetch old stripes of counters at each scrape.
 
-**Tests.** `TestAMetricThatTheNewestAnswerLacksKeepsItsP99s`, and the cases in `alerts_test.yml` and `slo_test.yml`, of which six fail with the former rules.
+**What a second tester broke.** At first a page could end on the minute's worst p99 where that was lower than the newest bracket. It was then that of the epochs which lacked the slow node. And a metric that was fed only between scrapes was believed whatever its feeders did. The newest answer now decides if it has the metric, and the page has a minute's coverage to judge feeders by.
 
-**Cost.** The limit of `PeerstatP99High` stands twice in its rule. A page for a metric with few and changing feeders may end later, by an hour at most.
+**Tests.** `TestAMetricThatTheNewestAnswerLacksKeepsItsP99s`, and the cases in `alerts_test.yml` and `slo_test.yml`.
+
+**Cost.** A page may end up to a minute later. The limit of `PeerstatP99High` stands twice in its rule. A page for a metric with few and changing feeders may end later, by an hour at most.

@@ -211,14 +211,18 @@ groups:
             / (peerstat_answer_expected_nodes + peerstat_answer_departed_nodes or peerstat_answer_expected_nodes)
           )
 
+      # Feeders that write less often than every epoch show only in a minute's coverage.
+      - record: metric_kind:peerstat_minute_coverage:max
+        expr: max by (job, fleet, metric, kind) (peerstat_fleet_minute_coverage_ratio)
+
       # Present for a metric while a low p99 can be believed: the answer is converged, neither a region nor
       # the hundredth of the nodes that decides p99 has gone missing from it, the fleet has not just shrunk,
       # and no hundredth of the metric's feeders has fallen silent. Their usual share is one that a tenth of the last
       # hour reached. Nodes with no observation may only be idle, unless they are a fifth or some have lost input.
-      # A metric that is fed only between scrapes has a p99 and no coverage.
+      # The same goes for the minute's coverage, which is all that a metric has if it is fed only between scrapes.
       - record: metric_kind:peerstat_trusted_coverage:max
         expr: |
-          (metric_kind:peerstat_coverage:max or 0 * metric_kind:peerstat_worst_p99:max)
+          (metric_kind:peerstat_coverage:max or metric_kind:peerstat_minute_coverage:max)
           and on (job, fleet) (peerstat_answer_missing_regions == 0 and on (job, instance) peerstat_answer_status{status="converged"} == 1)
           unless metric_kind:peerstat_lost_coverage:max
           unless metric_kind:peerstat_coverage:max < 0.8 * quantile_over_time(0.9, metric_kind:peerstat_coverage:max[1h])
@@ -228,6 +232,8 @@ groups:
               metric_kind:peerstat_coverage:max{kind="gauge"} or max_over_time(peerstat_fleet_incomplete_nodes[1h]) > 0
             )
           )
+          unless metric_kind:peerstat_minute_coverage:max < 0.8 * quantile_over_time(0.9, metric_kind:peerstat_minute_coverage:max[1h])
+          unless metric_kind:peerstat_minute_coverage:max{kind="gauge"} < 0.991 * quantile_over_time(0.9, metric_kind:peerstat_minute_coverage:max[1h])
           unless on (job, fleet) job:peerstat_shrunk:group
           unless on (job, fleet) job:peerstat_counted_share:max < max_over_time(job:peerstat_counted_share:max[1h]) - 0.009
 
@@ -241,13 +247,11 @@ groups:
             or peerstat_partial_worst_p99
           )
 
-      # The most that the newest answer's p99 can be, or the last minute's worst where that is lower or the answer has none.
+      # The newest answer's p99, or the top of its bracket. Only where that answer lacks the metric is it the last minute's worst.
       - record: metric_kind:peerstat_present_p99:max
         expr: |
-          max by (job, fleet, metric, kind) (peerstat_fleet_quantile_high{q="0.99"} or peerstat_fleet_quantile{q="0.99"})
-            < metric_kind:peerstat_worst_p99:max
+          max by (job, fleet, metric, kind) (peerstat_fleet_quantile{q="0.99"} or peerstat_fleet_quantile_high{q="0.99"})
           or metric_kind:peerstat_worst_p99:max
-          or max by (job, fleet, metric, kind) (peerstat_fleet_quantile_high{q="0.99"})
 
       # Cutting off or stopping the slow nodes makes p99 look better. So once this fires, it holds until an
       # answer that can be believed shows p99 under the limit. The limit stands in two places.

@@ -210,11 +210,39 @@ tests:
       - {series: 'peerstat_answer_status{instance="a",status="converged"}', values: 1x80}
       - {series: 'peerstat_answer_missing_regions{instance="a"}', values: 0x80}
       - {series: 'peerstat_fleet_worst_p99{instance="a",metric="latency_ms",kind="gauge"}', values: 900x19 80x60}
+      - {series: 'peerstat_fleet_minute_coverage_ratio{instance="a",metric="latency_ms",kind="gauge"}', values: 0.33x80}
     promql_expr_test:
       - eval_time: 9m30s
         expr: sum by (alertname) (count_over_time(ALERTS{alertstate="firing"}[9m45s]))
         exp_samples: [{labels: '{alertname="PeerstatP99High"}', value: 16}]
       - {eval_time: 11m, expr: ALERTS, exp_samples: []}
+
+  - name: a high p99 of a metric that is fed only between scrapes keeps firing while its slow feeder is dead
+    interval: 30s
+    input_series:
+      - {series: 'peerstat_answer_status{instance="a",status="converged"}', values: 1x80}
+      - {series: 'peerstat_answer_missing_regions{instance="a"}', values: 0x80}
+      - {series: 'peerstat_fleet_worst_p99{instance="a",metric="latency_ms",kind="gauge"}', values: 900x19 80x60}
+      - {series: 'peerstat_fleet_minute_coverage_ratio{instance="a",metric="latency_ms",kind="gauge"}', values: 0.33x19 0.22x19 0.33x40}
+    promql_expr_test:
+      - eval_time: 19m30s
+        expr: sum by (alertname) (count_over_time(ALERTS{alertstate="firing"}[19m45s]))
+        exp_samples: [{labels: '{alertname="PeerstatP99High"}', value: 36}]
+      - {eval_time: 21m, expr: ALERTS, exp_samples: []}
+
+  - name: a histogram's high p99 keeps firing on a high bracket, though the minute's worst is low
+    interval: 30s
+    input_series: # From 5m only a low epoch has a value, and all are surely low from 20m.
+      - {series: 'peerstat_answer_status{instance="a",status="converged"}', values: 1x80}
+      - {series: 'peerstat_answer_missing_regions{instance="a"}', values: 0x80}
+      - {series: 'peerstat_fleet_coverage_ratio{instance="a",metric="latency_ms",kind="histogram"}', values: 1x80}
+      - {series: 'peerstat_fleet_worst_p99{instance="a",metric="latency_ms",kind="histogram"}', values: 1000x9 50x70}
+      - {series: 'peerstat_fleet_quantile_high{instance="a",metric="latency_ms",kind="histogram",q="0.99"}', values: 1000x9 5000x29 250x40}
+    promql_expr_test:
+      - eval_time: 19m30s
+        expr: sum by (alertname) (count_over_time(ALERTS{alertstate="firing"}[19m45s]))
+        exp_samples: [{labels: '{alertname="PeerstatP99High"}', value: 36}]
+      - {eval_time: 21m, expr: ALERTS, exp_samples: []}
 
   - name: a high p99 on the cut-off side fires though the other side is well
     interval: 30s

@@ -223,6 +223,7 @@ func TestAMetricThatTheNewestAnswerLacksKeepsItsP99s(t *testing.T) {
 	expect(t, p.scrape("", "/metrics/fleet"), map[string]float64{
 		`peerstat_fleet_worst_p99{metric="m",kind="gauge",over="nodes"}`: 800,
 		`peerstat_recent_p99{metric="m",kind="gauge",over="nodes"}`:      700,
+		`peerstat_fleet_minute_coverage_ratio{metric="m",kind="gauge"}`:  0.5 / 6,
 	})
 	s.answers = append(s.answers, slices.Repeat([]api.Answer{idle}, 30)...)
 	expect(t, p.scrape("", "/metrics/fleet"), map[string]float64{"peerstat_answer_counted_nodes": 95}, "peerstat_fleet_worst_p99", "peerstat_recent_p99")

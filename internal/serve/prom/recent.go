@@ -110,18 +110,29 @@ func recentP99s(ctx context.Context, p *page, source local.Source, latest api.An
 	}
 	worst, recent := p99s{}, p99s{}
 	worst.include(latest)
-	for back := range int64(math.Ceil(60 / latest.EpochSeconds)) {
+	covered, epochs := map[labels]float64{}, math.Ceil(60/latest.EpochSeconds)
+	for back := range int64(epochs) {
 		one := past
 		one.Epoch = new(latest.Epoch - back)
 		read(ctx, source, one, func(a api.Answer) {
-			if a.Status == latest.Status {
-				worst.include(a)
+			if a.Status != latest.Status {
+				return
+			}
+			worst.include(a)
+			for r := range metricRows(a, query.Query{}) {
+				if r.spread != nil {
+					covered[label("metric", r.name)+label("kind", r.kind)] += r.spread.Coverage
+				}
 			}
 		})
 	}
 	past.Window = recentWindow
 	read(ctx, source, past, recent.include)
 	worst.write(p.gauge(prefixOf(latest)+"worst_p99", "The highest p99 of the last minute's answers that have this status."))
+	coverage := p.gauge(prefixOf(latest)+"minute_coverage_ratio", "The mean coverage of the last minute's epochs, with 0 for each that has another status.")
+	for _, metric := range slices.Sorted(maps.Keys(covered)) {
+		coverage.add(covered[metric]/epochs, metric)
+	}
 	recent.write(p.gauge("peerstat_recent_p99", "The p99 of all the readings in the last five minutes' answers, partial ones included."))
 }
 
