@@ -54,8 +54,8 @@ type Line struct {
 	json  jsonReader
 	// unread is why an object after the line's words is not among its pairs.
 	unread error
-	// unsure is the part of the line in which stray quotes leave it unclear which words are keys.
-	unsure string
+	// unsure are the parts of the line in which quotes leave it unclear which words are keys.
+	unsure []string
 }
 
 // Reset starts on a line that is not empty.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -23,7 +24,7 @@ func (l *Line) value(key string) (string, error) {
 			return "", err
 		}
 	}
-	if hasKey(l.unsure, key) {
+	if slices.ContainsFunc(l.unsure, func(part string) bool { return hasKey(part, key) }) {
 		return "", errStrayQuote
 	}
 	for i := len(l.pairs) - 1; i >= 0; i-- {
@@ -38,7 +39,7 @@ func (l *Line) value(key string) (string, error) {
 }
 
 func (l *Line) readPairs() error {
-	l.unread, l.unsure = nil, ""
+	l.unread, l.unsure = nil, l.unsure[:0]
 	// Syslog and container runtimes put a header, with no keys, before the object.
 	header, _, _ := strings.Cut(l.text, "{")
 	if rest := l.text[len(header):]; opensObject(rest) && !strings.Contains(header, "=") {
@@ -51,7 +52,7 @@ func (l *Line) readPairs() error {
 			break
 		}
 	}
-	l.pairs, l.unsure = logfmtPairs(l.pairs, l.text)
+	l.pairs, l.unsure = logfmtPairs(l.pairs, l.unsure, l.text)
 	return nil
 }
 
@@ -71,17 +72,22 @@ func (l *Line) readObject(object string) (err error) {
 
 // logfmtPairs appends each key=value. Unlike a logfmt library it passes over other
 // words and quoted text, with which nginx's lines begin.
-// It also returns all from the first to the last word with a stray quote, where keys may pass for quoted text, and quoted text for keys.
-func logfmtPairs(pairs []pair, text string) (_ []pair, unsure string) {
-	var fromFirst string
+// It also returns the parts of the line in which keys may pass for quoted text, or quoted text for keys.
+func logfmtPairs(pairs []pair, unsure []string, text string) ([]pair, []string) {
+	// quoted is all from the first word with a quote to the last. If any quote is stray, no one knows which of them pair up.
+	var fromFirst, quoted string
+	hasStray := false
 	for text != "" {
-		word, rest, isStray := cutWord(text)
-		if isStray {
+		w, rest := cutWord(text)
+		if strings.Contains(w.text, `"`) {
 			fromFirst = cmp.Or(fromFirst, text)
-			unsure = strings.TrimSuffix(fromFirst, rest)
+			quoted, hasStray = fromFirst[:len(fromFirst)-len(rest)], hasStray || w.hasStray
+		}
+		if w.quotes > 0 && !w.isSurelyText(rest) {
+			unsure = append(unsure, afterFirstBlank(w.text))
 		}
 		text = rest
-		key, value, found := strings.Cut(word, "=")
+		key, value, found := strings.Cut(w.text, "=")
 		if !found || !isKey(key) {
 			continue
 		}
@@ -94,10 +100,15 @@ func logfmtPairs(pairs []pair, text string) (_ []pair, unsure string) {
 		}
 		pairs = append(pairs, pair{key, value})
 	}
-	if blank := strings.IndexFunc(unsure, isBlank); blank < 0 || !strings.Contains(unsure[blank:], "=") {
-		return pairs, "" // It is one value, however it is read.
+	// With no second key, it is one value however it is read.
+	if hasStray && strings.Contains(afterFirstBlank(quoted), "=") {
+		unsure = append(unsure, quoted)
 	}
 	return pairs, unsure
+}
+
+func afterFirstBlank(text string) string {
+	return strings.TrimLeftFunc(text, func(r rune) bool { return !isBlank(r) })
 }
 
 // hasKey reports whether a word of the text begins with the key, in quotes or not.
@@ -108,27 +119,6 @@ func hasKey(text, key string) bool {
 		}
 	}
 	return false
-}
-
-// cutWord cuts at the first blank that is not in quotes. A quote is stray if it stays open, or does not stand at the edge of a value.
-func cutWord(text string) (word, rest string, isStray bool) {
-	isEdge := func(i int, marks string) bool {
-		return i < 0 || i == len(text) || strings.IndexByte(marks, text[i]) >= 0
-	}
-	quoted := false
-	for i := 0; i < len(text); i++ {
-		switch c := text[i]; {
-		case c == '\\' && quoted:
-			i++
-		case c == '"' && quoted:
-			quoted, isStray = false, isStray || !isEdge(i+1, " \t:,;)]}|=")
-		case c == '"':
-			quoted, isStray = true, isStray || !isEdge(i-1, "=:,;([{|>")
-		case !quoted && isBlank(rune(c)):
-			return text[:i], text[i+1:], isStray
-		}
-	}
-	return text, "", isStray || quoted
 }
 
 type jsonReader struct {
