@@ -4,9 +4,15 @@
 
 A series that vanished was missed only if it had been growing, since exporters let idle ones expire. That was so even when the page showed a new process.
 
-Now an idle series may expire only while its process goes on. A new start time also flags every counter and histogram that the target has ever shown, since the old process may have counted in a series that no page had.
-A restart that shows in no start time and in no total that falls looks like an expiry.
+Now an idle series may expire only while its process goes on. The first fix also flagged, at a new start time, the totals that the target had shown.
+A second tester lost the 500 errors in three more ways: the replacement had another port in the file of targets, the restart showed only in a new `_created`, or they were the process's first errors.
+So any sign that a process has ended now flags every selected counter and histogram. A restart that shows in no start time and in no selected total looks like an expiry.
 
-**Tests.** Two cases of `TestCounters`: "restart that takes an idle series with it" and "restart before a series' first use".
+Some pages reset a total at every scrape, and workers that share a port fall at many. They would spoil other targets' metrics for good, so a target flags all only for the first three restarts after 30 calm epochs.
 
-**Cost.** One flagged epoch at such a restart, as at any other.
+**Still open.** A scrape that fails flags only what the target has had or declared in a `TYPE` line. A service that died of its first errors and an exporter that never has any give the same bytes.
+Flagging all was rejected, since one dead exporter would then spoil every other target's metrics. `TestFirstErrorsAreMissedWhileTheirTargetIsDown` is expected to fail.
+
+**Tests.** Two cases of `TestCounters`, `TestEverySignOfARestartFlagsAllTotals`, `TestATargetThatLeavesItsFileFlagsAllTotalsOnce` and `TestATotalThatIsResetAllTheTimeSpoilsNoOtherForGood`.
+
+**Cost.** A restart, or a target's leaving its file, flags one epoch of the node's scraped counters and histograms, also those of other targets.

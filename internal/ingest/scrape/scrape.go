@@ -257,7 +257,8 @@ func (s *Scraper) refresh(r *round) {
 		faults.Add("--scrape-file: %v", errTooMany)
 	} else {
 		for _, gone := range s.setTargets(listed) {
-			gone.flagVanished(r, nil, true)
+			gone.flagVanished(r, nil, false)
+			r.flagTotals(nil)
 		}
 		r.targets = s.targets
 	}

@@ -1,0 +1,80 @@
+package scrape
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"peerstat/internal/testtool"
+	"peerstat/internal/testtool/known"
+)
+
+func TestEverySignOfARestartFlagsAllTotals(t *testing.T) {
+	const started, both = "\nprocess_start_time_seconds ", "counter a=%d incomplete; counter b=0 incomplete"
+	for name, s := range map[string]script{
+		"a new start time": {steps: [][2]string{
+			{"a 0" + started + "@-900", "counter a=0"}, {"a 0" + started + "@5", fmt.Sprintf(both, 0)}, {"a 2" + started + "@5", "counter a=2"},
+		}},
+		"a fall": {steps: [][2]string{
+			{"a 0", "counter a=0"}, {"a 9", "counter a=9"}, {"a 1", fmt.Sprintf(both, 0)},
+			{"a 2", "counter a=0 incomplete"}, {"a 3", "counter a=0 incomplete"}, {"a 4", "counter a=1"},
+		}},
+		"a fall with a new _created": {steps: [][2]string{
+			{"a 0\na_created @-900\nb 0", "counter a=0; counter b=0"}, {"a 9\na_created @-900\nb 0", "counter a=9; counter b=0"},
+			{"a 1\na_created @15", fmt.Sprintf(both, 1)}, {"a 2\na_created @15", "counter a=1"},
+		}},
+		"a new _created alone": {steps: [][2]string{
+			{"a 0\na_created @-900", "counter a=0"}, {"a 5\na_created @5", fmt.Sprintf(both, 5)}, {"a 6\na_created @5", "counter a=1"},
+		}},
+		"but not a reset in a process that goes on": {steps: [][2]string{
+			{"a 0\na_created @-900" + started + "@-900", "counter a=0"}, {"a 5\na_created @5" + started + "@-900", "counter a=5 incomplete"},
+		}},
+		"a failed scrape of a page that declared the metric": {problem: codeFailed, steps: [][2]string{
+			{"a 0\n# TYPE b counter\n", "counter a=0"}, {down, fmt.Sprintf(both, 0)},
+		}},
+	} {
+		t.Run(name, func(t *testing.T) { s.run(t, newRig(t, "", "a,b")) })
+	}
+}
+
+func TestATotalThatIsResetAllTheTimeSpoilsNoOtherForGood(t *testing.T) {
+	for _, every := range []int{1, 2, 5} {
+		r := newRig(t, "", "a,b")
+		for i := range 60 {
+			got := r.step(fmt.Sprintf("a %d\na_created @%d\nb %d", 1+i%every, 10*(i-i%every)-5, i))
+			if i > 20 && !strings.HasSuffix(got, "counter b=1") {
+				t.Fatalf("with a reset every %d, scrape %d gave %q", every, i+1, got)
+			}
+		}
+		for range calmEpochs {
+			r.step("a 9\na_created @585\nb 60")
+		}
+		if got := r.step("a 1\na_created @900\nb 60"); !strings.HasSuffix(got, "b=0 incomplete") {
+			t.Errorf("a restart after a calm gave %q", got)
+		}
+	}
+}
+
+func TestATargetThatLeavesItsFileFlagsAllTotalsOnce(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "targets.yml")
+	idle := strings.TrimPrefix(serve(t, func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, "a 0\n") }), "http://")
+	r := rigOf(t, Config{Files: []string{path}, Counters: []string{"a,b"}})
+	for i, step := range [][2]string{{"- targets: [" + idle + "]", "counter a=0"}, {"[]", "counter a=0 incomplete; counter b=0 incomplete"}, {"[]", ""}} {
+		testtool.Must(t, os.WriteFile(path, []byte(step[0]), 0o600))
+		if got := r.serve(t.Context(), nil); got != step[1] {
+			t.Errorf("file %d gave %q, want %q", i+1, got, step[1])
+		}
+	}
+}
+
+func TestFirstErrorsAreMissedWhileTheirTargetIsDown(t *testing.T) {
+	known.Bug(t, "A scraped service's first errors can go unmissed", "gave", func(t *testing.T) {
+		script{problem: codeFailed, steps: [][2]string{
+			{"requests 0", "counter requests=0"}, {down, "counter errors=0 incomplete; counter requests=0 incomplete"},
+		}}.run(t, newRig(t, "", "errors,requests"))
+	})
+}
