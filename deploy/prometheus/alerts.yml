@@ -12,6 +12,18 @@ groups:
       - record: metric_kind:peerstat_worst_p99:max
         expr: max by (job, fleet, metric, kind) (peerstat_fleet_worst_p99 or peerstat_partial_worst_p99)
 
+      # The expected count, as the agents that have an answer see it. The job peerstat-slo keeps no epoch, so it is left out.
+      - record: job:peerstat_expected_nodes:max
+        expr: max by (job, fleet) (peerstat_answer_expected_nodes and on (job, instance) peerstat_answer_epoch)
+
+      # The share of the last hour's nodes that are counted. Those that have stopped may have been the slow ones too.
+      - record: job:peerstat_counted_share:max
+        expr: |
+          max by (job, fleet) (
+            peerstat_answer_counted_nodes
+            / (peerstat_answer_expected_nodes + peerstat_answer_departed_nodes or peerstat_answer_expected_nodes)
+          )
+
       # The share of the fleet that reports each metric, with 0 for one that has gone within the hour,
       # and with no metric the share that has any reading. A counter of errors is silent on a good day.
       - record: metric_kind:peerstat_coverage:max
@@ -26,18 +38,27 @@ groups:
           )
           and on (job, fleet) job:peerstat_converged:max
 
-      # What that share was, present once it has suddenly fallen by a fifth, from over a half or from a steady level. The average
+      # What that share was, present once it has suddenly fallen by a fifth, and not because the fleet grew. The average
       # follows the slow decline of a quiet night, so after a fall the rule keeps its own value, for an hour.
+      # A share of under a half must have been steady, and have fallen by more than the nodes that are away explain.
       - record: metric_kind:peerstat_lost_coverage:max
         expr: |
           (
             (metric_kind:peerstat_lost_coverage:max unless metric_kind:peerstat_lost_coverage:max offset 1h)
-            or sum_over_time(metric_kind:peerstat_coverage:max[15m])
-              / on (job, fleet) group_left count_over_time(job:peerstat_converged:max[15m]) > 0.5
             or (
-              min_over_time(metric_kind:peerstat_coverage:max[15m] offset 1m) > 0.9 * max_over_time(metric_kind:peerstat_coverage:max[15m] offset 1m)
-              and metric_kind:peerstat_coverage:max offset 15m
+              sum_over_time(metric_kind:peerstat_coverage:max[15m])
+                / on (job, fleet) group_left count_over_time(job:peerstat_converged:max[15m]) > 0.5
+              or (
+                min_over_time(metric_kind:peerstat_coverage:max[15m] offset 2m)
+                  > 0.9 * max_over_time(metric_kind:peerstat_coverage:max[15m] offset 2m)
+                  > (
+                    max_over_time(metric_kind:peerstat_coverage:max[1m])
+                    + on (job, fleet) group_left () (1 - min_over_time(job:peerstat_counted_share:max[5m]))
+                  ) / 0.8
+                and metric_kind:peerstat_coverage:max offset 15m
+              )
             )
+            unless on (job, fleet) job:peerstat_expected_nodes:max > 1.1 * min_over_time(job:peerstat_expected_nodes:max[17m])
           ) > metric_kind:peerstat_coverage:max / 0.8
 
       # Present while over a tenth of the last hour's nodes, or a whole region, have stopped and are not replaced.
@@ -48,10 +69,6 @@ groups:
             peerstat_answer_departed_nodes > 0.1 * (peerstat_answer_departed_nodes + peerstat_answer_expected_nodes)
             or peerstat_answer_departed_region
           )
-
-      # The expected count, as the agents that have an answer see it. The job peerstat-slo keeps no epoch, so it is left out.
-      - record: job:peerstat_expected_nodes:max
-        expr: max by (job, fleet) (peerstat_answer_expected_nodes and on (job, instance) peerstat_answer_epoch)
 
       # Fires for each fleet by itself, also when none of its agents can be scraped.
       - alert: PeerstatNoAnswer
@@ -202,14 +219,6 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} reports {{ $labels.code }}."
           description: Run "peerstat status" there for the cause and the fix.
-
-      # The share of the last hour's nodes that are counted. Those that have stopped may have been the slow ones too.
-      - record: job:peerstat_counted_share:max
-        expr: |
-          max by (job, fleet) (
-            peerstat_answer_counted_nodes
-            / (peerstat_answer_expected_nodes + peerstat_answer_departed_nodes or peerstat_answer_expected_nodes)
-          )
 
       # Feeders that write less often than every epoch show only in a minute's coverage.
       - record: metric_kind:peerstat_minute_coverage:max

@@ -184,12 +184,29 @@ tests:
       - {series: 'peerstat_answer_status{instance="a",status="converged"}', values: 1x80}
       - {series: 'peerstat_answer_missing_regions{instance="a"}', values: 0x80}
       - {series: 'peerstat_fleet_coverage_ratio{instance="a",metric="latency_ms",kind="distribution"}', values: 0.4x39 0.3x19 0.4x20}
+      - {series: 'peerstat_answer_counted_nodes{instance="a"}', values: 10x80}
+      - {series: 'peerstat_answer_expected_nodes{instance="a"}', values: 10x80}
       - {series: 'peerstat_fleet_worst_p99{instance="a",metric="latency_ms",kind="distribution"}', values: 900x39 80x40}
     promql_expr_test:
       - eval_time: 29m30s
         expr: sum by (alertname) (count_over_time(ALERTS{alertstate="firing"}[29m45s]))
-        exp_samples: [{labels: '{alertname="PeerstatP99High"}', value: 56}, {labels: '{alertname="PeerstatFeedersSilent"}', value: 10}]
+        exp_samples: [{labels: '{alertname="PeerstatP99High"}', value: 56}, {labels: '{alertname="PeerstatFeedersSilent"}', value: 8}]
       - {eval_time: 31m, expr: ALERTS, exp_samples: []}
+
+  - name: a deploy of a small tier, and another tier that joins, are no silent feeders
+    interval: 30s
+    input_series: # From 20m, three of ten nodes restart in turn. In the other fleet four feeders get two neighbours.
+      - {series: 'peerstat_answer_status{fleet="deploy",instance="a",status="converged"}', values: 1x80}
+      - {series: 'peerstat_answer_counted_nodes{fleet="deploy",instance="a"}', values: 10x40 9x3 10 9x3 10 9x3 10x25}
+      - {series: 'peerstat_answer_expected_nodes{fleet="deploy",instance="a"}', values: 10x80}
+      - {series: 'peerstat_fleet_coverage_ratio{fleet="deploy",instance="a",metric="latency_ms",kind="gauge"}', values: 0.3x39 0.2x15 0.3x24}
+      - {series: 'peerstat_answer_status{fleet="growth",instance="b",status="converged"}', values: 1x80}
+      - {series: 'peerstat_answer_epoch{fleet="growth",instance="b"}', values: 1+3x80}
+      - {series: 'peerstat_answer_counted_nodes{fleet="growth",instance="b"}', values: 4x39 6x40}
+      - {series: 'peerstat_answer_expected_nodes{fleet="growth",instance="b"}', values: 4x39 6x40}
+      - {series: 'peerstat_fleet_coverage_ratio{fleet="growth",instance="b",metric="latency_ms",kind="gauge"}', values: 1x39 0.667x40}
+    promql_expr_test:
+      - {eval_time: 40m, expr: 'count_over_time(ALERTS[40m])', exp_samples: []}
 
   - name: a high p99 holds if a quarter of its few feeders die soon after they began
     interval: 30s

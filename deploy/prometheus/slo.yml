@@ -78,9 +78,19 @@ groups:
             rate(peerstat_answer_coverage_total{job=~"peerstat-slo.*"}[5m]) / (rate(peerstat_answer_epochs_total[5m]) > 0)
           )
 
-      # 2% of a 30-day budget in an hour, or 5% in six. The short windows end the alert soon after the trouble.
-      # Losing the nodes that fail would end it too, so once it fires it holds while alerts.yml says that the fleet has shrunk,
+      # Present while the last five minutes' rates may lack the nodes that fail: alerts.yml says that the fleet has shrunk,
       # a hundredth of its nodes have departed, or the totals cover a hundredth less of it than they have in the last hour.
+      - record: job:peerstat_lacking_nodes:group
+        expr: |
+          group by (job, fleet) (
+            max_over_time(job:peerstat_shrunk:group[290s])
+            or max_over_time(peerstat_answer_departed_nodes[290s]) > 0.009 * (peerstat_answer_departed_nodes + peerstat_answer_expected_nodes)
+            or job:peerstat_covered_share:max < max_over_time(job:peerstat_covered_share:max[1h]) - 0.009
+          )
+
+      # 2% of a 30-day budget in an hour, or 5% in six. The short windows end the alert soon after the trouble.
+      # Losing the nodes that fail would end it too, so once it fires it holds while nodes are lacking.
+      # For an hour after that the longer windows lack them, and the shortest decides.
       - alert: PeerstatSLOFastBurn
         expr: |
           max by (job, fleet, slo) (
@@ -88,13 +98,11 @@ groups:
             or (instance_slo:burn_rate:6h > 6 and instance_slo:burn_rate:30m > 6 and instance_slo:events:rate5m)
           )
           or (
-            max by (job, fleet, slo) (max_over_time(instance_slo:burn_rate:5m[2h]))
-            and on (job, fleet, slo) ALERTS{alertname="PeerstatSLOFastBurn", alertstate="firing"}
-            and on (job, fleet) (
-              job:peerstat_shrunk:group
-              or peerstat_answer_departed_nodes > 0.009 * (peerstat_answer_departed_nodes + peerstat_answer_expected_nodes)
-              or job:peerstat_covered_share:max < max_over_time(job:peerstat_covered_share:max[1h]) - 0.009
+            (
+              max by (job, fleet, slo) (max_over_time(instance_slo:burn_rate:5m[2h])) and on (job, fleet) job:peerstat_lacking_nodes:group
+              or max by (job, fleet, slo) (instance_slo:burn_rate:5m) > 6 and on (job, fleet) max_over_time(job:peerstat_lacking_nodes:group[1h])
             )
+            and on (job, fleet, slo) ALERTS{alertname="PeerstatSLOFastBurn", alertstate="firing"}
           )
         for: 2m
         labels:

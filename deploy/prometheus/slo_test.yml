@@ -159,6 +159,18 @@ tests:
       - {eval_time: 305m, expr: 'count_over_time(ALERTS{alertname="PeerstatSLOFastBurn",alertstate="firing"}[59m30s])', exp_samples: [{labels: '{alertname="PeerstatSLOFastBurn",alertstate="firing",job="peerstat-slo",severity="critical",slo="availability"}', value: 60}]}
       - {eval_time: 315m, expr: 'ALERTS{alertname="PeerstatSLOFastBurn"}', exp_samples: []}
 
+  - name: a page holds when the node that failed is back, and still fails
+    interval: 1m
+    input_series: # The burn rate is 9. That node is stopped from 20m to 35m, and well from 50m.
+      - {series: 'peerstat_answer_coverage_total{job="peerstat-slo",instance="a"}', values: 0+6x70}
+      - {series: 'peerstat_fleet_total{job="peerstat-slo",instance="a",metric="requests",status="200"}', values: 0+9910x70}
+      - {series: 'peerstat_fleet_total{job="peerstat-slo",instance="a",metric="requests",status="503"}', values: 0+90x20 1800x14 1890+90x14 3150x19}
+      - {series: 'peerstat_answer_departed_nodes{job="peerstat-slo",instance="a"}', values: 0x20 1x14 0x34}
+      - {series: 'peerstat_answer_expected_nodes{job="peerstat-slo",instance="a"}', values: 12x20 11x14 12x34}
+    promql_expr_test:
+      - {eval_time: 50m, expr: 'sum(count_over_time(ALERTS{alertname="PeerstatSLOFastBurn",alertstate="firing"}[39m30s]))', exp_samples: [{labels: '{}', value: 40}]}
+      - {eval_time: 56m, expr: 'ALERTS{alertname="PeerstatSLOFastBurn"}', exp_samples: []}
+
   - name: a page holds while the nodes that failed are down, though the nodes that are left do not fail
     interval: 1m
     input_series: # A third fail from 4h until they crash, 10 minutes later. They are back and well after 56 minutes.
