@@ -201,3 +201,9 @@ func startsWithALane(r reading) bool {
 	start := r.point.Start
 	return slices.ContainsFunc(r.resource.sender.lanes[r.Key], func(l *lane) bool { return l.at == start || l.message == r.message && l.from == start })
 }
+
+// hasLostLane reports whether another worker has taken the series' lane on without it, while a lane waits about where a delta begins.
+// A series that starts at its first measurement does not show which of some forked workers' lanes is its own, and any will do.
+func (s *series) hasLostLane(r reading) bool {
+	return !isAbout(s.at, s.lane.at) && slices.ContainsFunc(s.sender.lanes[r.Key], func(l *lane) bool { return isAbout(l.at, r.point.Start) })
+}

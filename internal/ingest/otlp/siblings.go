@@ -17,6 +17,7 @@ import (
 func (from *resource) noteProcess(r reading) (isPlaced bool) {
 	p, all := r.point, from.sender.series[r.id]
 	same := slices.DeleteFunc(slices.Clone(all), func(s *series) bool { return s.start != p.Start })
+	from.latestStart = max(from.latestStart, p.Start)
 	switch {
 	case p.Start == 0:
 		return true
@@ -169,11 +170,15 @@ func (e *export) doubtPredecessors(resources []*resource) {
 }
 
 // doubtPools flags all of a sender's metrics if a new process has joined others of its resource, until each has had time for two reports.
-// Only those show for sure which series are whose.
+// Only those show for sure which series are whose. One whose series all began before the sender's first report has replaced none.
 func (e *export) doubtPools(resources []*resource) {
 	joined := map[*sender]bool{}
 	for _, from := range resources {
-		if len(from.beside) > 0 && len(from.amongOthers) > 0 && !from.goesOn() && !from.followsOn && from.sender.feeding {
+		isNew := !from.goesOn() && !from.followsOn && from.sender.feeding
+		joins := len(from.beside) > 0 && len(from.amongOthers) > 0 && from.latestStart >= from.sender.first
+		// One that follows a whole pool may be the first of several.
+		succeeds := from.began != 0 && from.sender.isShared(e.now)
+		if isNew && (joins || succeeds) {
 			joined[from.sender] = true
 		}
 	}
