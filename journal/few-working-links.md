@@ -13,6 +13,9 @@ The line failed in 2 of 8 draws of its losses before, and in none of 30 after. T
 
 **Cost.** A small side that is cut off, and whose nodes have found each other, makes up to two more passes over its links. On the starved day 70 of 80 epochs were whole, as before.
 
+**A doubt.** On real agents on a busy machine, sudden chains of seven slow regions ended short in 8 of 42 with these changes and [those to relays](relays-that-spread.md), and in 3 of 35 without. So few runs cannot tell that from chance.
+Simulated chains that took as long ended short in 18 of 280 with them, and in 23 without, so we kept them. A labelled star and a labelled chain of real agents each passed their one run.
+
 ## Not fixed
 
 **A link that begins to work late**, as in `shapes` 9510933, whose hub was paused until 4.2 s. The spokes have spent their allowance by then, and the hub's one pass over its links loses a tenth.
@@ -24,3 +27,5 @@ More passes need more allowance for a node that nobody acknowledges, which is al
 
 To keep those stripes back too looked plain. But a node that wakes so late often gets into the headline before it learns that it is late: in 3 of 8 fleets built so, the headline had it and some stripes did not.
 The rule could leave out more confirmed writes, only so that readers agree, so we did not make it. `TestAVeryLateRevisionOfAStripeReachesEveryReader` is expected to fail.
+
+**`mixed` 9930801, with series,** left out one spoke of a star of 242 that formed just after the close. We have not traced it. In `shapes` 9931496, with series, a spoke of such a star found the fleet at 6.1 s, after the last call.

@@ -9,3 +9,7 @@ Pacing that as a search did not do: a node that nobody acknowledges then gets th
 
 **`slow` 9345009, 9345034 and 9345117.** Every link was 450 to 600 ms slower, partly by jitter. In the first, a stripe came in four layers, and a reader's requests for them took up to 7 s each at 10% loss, so it had none whole by the deadline.
 In the others a stripe lacked a living node, which we have not traced. `TestStripesAreWholeWhereEveryLinkIsSlow` is expected to fail.
+
+**`shapes` 9912035** had a reader two slow links from the fleet. It asked for a stripe's last layer at 7.3 s, and again at 10.1 s and 12.9 s, and had it at 15.3 s. We did not trace why the first two asks brought nothing.
+
+**`shapes` 9931016** left a node behind a slow gateway out of the labelled metrics. We have not traced it.
