@@ -13,7 +13,8 @@
 | The filter of an epoch's leavers and stoppers has 28 bits. Beside four of them it holds about one other node in twenty. If that one crashed, and came back with a start, it was taken for a leaver, and the leaver for silent. | A node that has heard as many goodbyes as nodes went goes by those. In a region of up to 32, one that has not asks three neighbours for their accounts. |
 
 **What failed.** Goodbyes alone mended none of four fleets that had the third cause: a process that had restarted meanwhile had not heard them, and added the place.
-Letting such a node hold back until a better account arrives was not built, since where no node has one it would leave `expected` too low.
+At first the goodbyes of nodes that were still counted were taken too. In a scale-in of 10 nodes and then 20, the second wave's stood in for missed ones of the first, and a tester saw `partial`, 40 of 46: `TestAScaleInOfTwoWavesLeavesNoNodeExpected`.
+Letting a node that lacks goodbyes hold back until a better account arrives was not built, since where no node has one it would leave `expected` too low.
 
 **Tests.** `TestNodesThatWereCutOffAddNoPlaceForAStopOrALeaveThatTheyMissed` and `places_mistaken_test.go`.
 Of 600 fleets of `TestNodesThatRestartInRandomChurnExpectAsManyAsTheRest`, 8 ended too high before and 5 after. With cuts and pauses too it was 7 and 4. None ended too low.

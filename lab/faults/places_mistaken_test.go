@@ -9,6 +9,7 @@ import (
 	"peerstat/internal/figures/summary"
 	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
+	"peerstat/lab/sim"
 )
 
 // crashBesideLeaves has five nodes leave, and crashes one that their filter holds by chance. That one is back on an empty disk.
@@ -102,5 +103,30 @@ func TestAScaleInOutlastsARestartOfTheWholeFleet(t *testing.T) {
 			f.Start(m, scenario.SameDisk)
 		}
 		f.wantWhole(16, rest)
+	})
+}
+
+// The second wave's goodbyes are heard before the first wave's filter is read, and that holds many of them by chance.
+func TestAScaleInOfTwoWavesLeavesNoNodeExpected(t *testing.T) {
+	seeds(t, 4, func(seed uint64) {
+		f := startWith(t, inRegions(t, scenario.Options{Seed: seed}, 70), sim.Options{Unfed: true})
+		for i, wave := range [][]int{span(60, 70), span(40, 60)} {
+			f.until(f.Open(4+int64(i)) + 7*time.Second)
+			f.stop(wave...)
+		}
+		f.wantWhole(13, span(0, 40))
+	})
+}
+
+func TestACrashBeforeARestartIsCountedLowersNothing(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "A restarted node that crashes before it is counted passes for stopped", "8 of 8; want", func(t *testing.T) {
+		const crashes = 8
+		f := unfed(t, 9)
+		f.until(f.midway(4))
+		f.restartCleanly([]int{crashes})
+		f.until(f.midway(5))
+		f.Kill(crashes)
+		f.want(12, span(0, crashes), 8, 9)
 	})
 }

@@ -107,7 +107,9 @@ func (a absences) next(m muster, went change, said farewells) (next absences, pl
 		leavers = a.counted // A leaver of 78fb152 is in no filter.
 	}
 	if !missed {
-		stoppers, leavers = narrowed(stoppers, said.stoppers, went.stopped), narrowed(leavers, said.leavers, went.left)
+		// The goodbye of a node that is still counted may be for another epoch.
+		stoppers = narrowed(stoppers, said.stoppers.Both(gone), went.stopped)
+		leavers = narrowed(leavers, said.leavers.Both(gone), went.left)
 	}
 	// goneOf returns how many of some nodes that ended have gone. Starts that nothing else explains show that more have stayed.
 	chance := stayed - max(went.stopped-stoppers.Common(gone), 0) - max(went.left-leavers.Common(gone), 0)
