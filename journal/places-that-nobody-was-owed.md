@@ -17,7 +17,7 @@ At first the goodbyes of nodes that were still counted were taken too. In a scal
 Letting a node that lacks goodbyes hold back until a better account arrives was not built, since where no node has one it would leave `expected` too low.
 
 **Tests.** `TestNodesThatWereCutOffAddNoPlaceForAStopOrALeaveThatTheyMissed` and `places_mistaken_test.go`.
-Of 600 fleets of `TestNodesThatRestartInRandomChurnExpectAsManyAsTheRest`, 8 ended too high before and 5 after. With cuts and pauses too it was 7 and 4. None ended too low.
+Of 600 fleets of `TestNodesThatRestartInRandomChurnExpectAsManyAsTheRest`, 8 ended too high before and 6 after. None ended too low.
 
 On real agents the cut was right in 5 runs of 5. Of six runs of random churn, one ended too high, by a stop in a first epoch.
 
