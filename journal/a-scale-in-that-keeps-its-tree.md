@@ -19,6 +19,8 @@ These are fleets of 40 that were short, on the same seeds.
 
 The ranges are over several builds that differed in other ways.
 
+On real agents, 42 of 56 on one core stopped just after a close, five times. All five epochs were far short before, and two after. That build also had [an adopter abroad](adopters-in-one-region.md).
+
 **What failed.**
 
 - Deciding at the signal (30 and 30 short). The hosts are busy because of the scale-in, and that shows only after some 300 ms.
