@@ -16,6 +16,8 @@ Each version had been tested only on the lines that broke the last. Generated li
 In `q=" msg=" rt=9 seen"` the first two quotes are a sound value's, so the line gives 9: a writer that means just that sends the same bytes.
 Reading past such a quote was rejected: in a line that was cut short, as in `msg="slow: rt=5`, that would take a number from a message.
 
+A third tester found that `msg=\"retry rt=9 later\"` had come to pass for keys. An escaped quote that begins a value, with no pair in its word, is now stray too.
+
 **Tests.** The cases with stray quotes in `TestNumbers`. `TestEveryLineOfAWriterThatEscapesIsRead` and `TestALineWithUnescapedQuotesIsRightOrFlaggedUnlessItLooksSound` generate lines from a seed.
 
 **Cost.** Such a line flags its epoch and makes the exit status 1, as any unreadable one does. That includes a sound key between a stray quote and any other, as in `msg="say "hi" to x" rt=9 ua="curl"`, and quoted text in the middle of a word that names a wanted key, as in `a|"curl rt=8"|b rt=3`.

@@ -82,6 +82,7 @@ func TestNumbers(t *testing.T) {
 		{`rt=3 msg="bad header "="x" rt=9 seen"`, "rt", "stray quote"},
 		{`rt=3 msg="rule a=>"|x| rt=9 y=>"z" end"`, "rt", "stray quote"},
 		{`rt=3 msg="no 15" screen, retry rt=9 later"`, "rt", "stray quote"},
+		{`rt=3 msg=\"retry rt=9 later\"`, "rt", "stray quote"},
 		{`rt=3 msg="bad char ": retry rt=9 later"`, "rt", "stray quote"},
 		{`rt=3 msg="said "x rt=9 y="z"`, "rt", "stray quote"},
 		{`rt=3 msg="GET "/a rt=9 b/" failed"`, "rt", "stray quote"},

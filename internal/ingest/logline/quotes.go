@@ -18,22 +18,26 @@ type quotedWord struct {
 }
 
 func cutWord(text string) (w quotedWord, rest string) {
-	isOpen := false
+	// isLoose is set by an escaped quote that begins a value, until its pair. Unpaired, it may open text that was escaped once too often.
+	isOpen, isLoose := false, false
 	for i := 0; i < len(text); i++ {
 		switch c := text[i]; {
 		case c == '\\' && i+1 < len(text) && !isBlank(rune(text[i+1])):
 			i++
+			if !isOpen && text[i] == '"' {
+				isLoose = !isLoose && (i == 1 || text[i-2] == '=')
+			}
 		case c == '"' && isOpen:
 			w.quotes, isOpen, w.hasStray = w.quotes+1, false, w.hasStray || !mayClose(text[i+1:])
 			w.end = i + 1
 		case c == '"':
 			w.quotes, isOpen, w.hasStray = w.quotes+1, true, w.hasStray || !mayOpen(text[:i], text[i+1:])
 		case !isOpen && isBlank(rune(c)):
-			w.text = text[:i]
+			w.text, w.hasStray = text[:i], w.hasStray || isLoose
 			return w, text[i+1:]
 		}
 	}
-	w.text, w.hasStray = text, w.hasStray || isOpen
+	w.text, w.hasStray = text, w.hasStray || isOpen || isLoose
 	return w, ""
 }
 
