@@ -5,12 +5,13 @@ import (
 	"time"
 
 	"peerstat/lab/scenario"
+	"peerstat/lab/sim"
 )
 
 // wantTheMajoritysHistory restarts the six nodes of a cut's larger side one after another, and reads their history after the heal.
-func wantTheMajoritysHistory(t *testing.T, o scenario.Options, gap time.Duration) {
+func wantTheMajoritysHistory(t *testing.T, o scenario.Options, gap time.Duration, with sim.Options) {
 	const inside = 7
-	f, majority := start(t, inRegions(t, o, 3, 3, 3)), span(0, 6)
+	f, majority := startWith(t, inRegions(t, o, 3, 3, 3), with), span(0, 6)
 	f.until(f.midway(5))
 	heal := f.Cut(scenario.Regions(2))
 	f.until(f.midway(10))
@@ -34,10 +35,12 @@ func wantTheMajoritysHistory(t *testing.T, o scenario.Options, gap time.Duration
 
 func TestASidesHistoryOutlivesItsRollingRestartInsideACut(t *testing.T) {
 	t.Parallel()
-	inFleets(t, 4, func(t *testing.T, o scenario.Options) { wantTheMajoritysHistory(t, o, 6*time.Second) })
+	inFleets(t, 4, func(t *testing.T, o scenario.Options) {
+		wantTheMajoritysHistory(t, o, 6*time.Second, sim.Options{Configure: withNoSavedHistory})
+	})
 }
 
 func TestASidesHistoryOutlivesARestartOfAllOfIt(t *testing.T) {
 	t.Parallel()
-	inFleets(t, 4, func(t *testing.T, o scenario.Options) { wantTheMajoritysHistory(t, o, 0) })
+	inFleets(t, 4, func(t *testing.T, o scenario.Options) { wantTheMajoritysHistory(t, o, 0, sim.Options{}) })
 }

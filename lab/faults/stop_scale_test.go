@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -99,9 +100,11 @@ func TestAScaleInByThreeQuartersOnBusyHostsSeldomLosesReadings(t *testing.T) {
 	for seed := range uint64(10) {
 		f, _ := scaledInTo(t, scenario.Options{Day: scenario.Lossy, Seed: seed}, true, 6, 50*ms)
 		for _, ended := range f.ended {
-			if hits, _ := ended[busyEpoch].Figures.Metric(summary.Counter, "hits"); hits == nil || int(hits.Sum()) != f.hits[busyEpoch] {
+			switch hits, _ := ended[busyEpoch].Figures.Metric(summary.Counter, "hits"); {
+			case hits != nil && int(hits.Sum()) > f.hits[busyEpoch]:
+				t.Errorf("fleet %d ends on %v hits, of %d", seed, hits.Sum(), f.hits[busyEpoch])
+			case (hits == nil || int(hits.Sum()) < f.hits[busyEpoch]) && !slices.Contains(short, seed):
 				short = append(short, seed)
-				break
 			}
 		}
 	}

@@ -39,7 +39,9 @@ func newWorld(t testing.TB, o scenario.Options, prepare ...func(*scenario.Scenar
 	for _, f := range prepare {
 		f(s)
 	}
-	return &world{sim.New(s, sim.Options{Engine: rollcall.New, Cores: 1}), t, s}
+	// These tests are of what peers keep for one another, so no node has a history on its disk.
+	unsaved := func(_ int, c *node.Config) { c.History = nil }
+	return &world{sim.New(s, sim.Options{Engine: rollcall.New, Cores: 1, Configure: unsaved}), t, s}
 }
 
 func (w *world) runTo(at time.Duration) {
