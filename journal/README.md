@@ -134,9 +134,15 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | [a-stripe-of-no-node](a-stripe-of-no-node.md) | A restarted node gave a final answer without its labelled metrics. |
 | [a-final-window-that-changed](a-final-window-that-changed.md) | A final window changed. |
 | [names-that-outrank-the-count](names-that-outrank-the-count.md), [names-at-the-top-of-a-large-region](names-at-the-top-of-a-large-region.md) | Leaves and newcomers took silent nodes out of `expected`. |
-| [a-sleeper-that-expected-too-few](a-sleeper-that-expected-too-few.md), [a-newcomer-that-hid-a-crash](a-newcomer-that-hid-a-crash.md) | After churn, `expected` or `/v1/missing` can be wrong for an epoch. Both are open. |
+| [a-sleeper-that-expected-too-few](a-sleeper-that-expected-too-few.md), [a-newcomer-that-hid-a-crash](a-newcomer-that-hid-a-crash.md) | After churn, `expected` or `/v1/missing` was wrong for an epoch. The first is open in part. |
 | [a-forget-that-cancelled-a-leave](a-forget-that-cancelled-a-leave.md) | `forget` advised a count that undid a leave. |
 | [a-bequest-that-outlived-a-rollback](a-bequest-that-outlived-a-rollback.md) | Prometheus counted its totals twice after a short rollback. |
+| [a-bequest-and-another-folder](a-bequest-and-another-folder.md) | A change of folder that is undone counts growth twice. It is open. |
+| [places-that-nobody-was-owed](places-that-nobody-was-owed.md), [a-fall-that-was-not-saved](a-fall-that-was-not-saved.md) | `expected` stayed too high. It is open in part. |
+| [a-crash-that-passed-for-a-stop](a-crash-that-passed-for-a-stop.md) | A crash just after a restart passed for a stop. |
+| [a-final-window-from-its-roll-up](a-final-window-from-its-roll-up.md) | A final window's quantiles changed. |
+| [pages-that-ended-too-soon](pages-that-ended-too-soon.md) | Pages ended, or never fired, while the trouble lasted. |
+| [one-job-filled-all-totals](one-job-filled-all-totals.md), [omitted-epochs-on-an-empty-disk](omitted-epochs-on-an-empty-disk.md) | Prometheus's totals were short, with no sign. |
 
 ### Lost readings and history
 
@@ -163,8 +169,12 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | [a-scale-in-and-its-lost-goodbyes](a-scale-in-and-its-lost-goodbyes.md) | A large scale-in on overloaded hosts leaves nodes out. It is open in part. |
 | [a-hang-on-a-starved-host](a-hang-on-a-starved-host.md) | A hung agent displaced its replacement's writes. |
 | [an-outline-that-outlived-its-figures](an-outline-that-outlived-its-figures.md), [a-restart-just-after-the-next-close](a-restart-just-after-the-next-close.md) | A restart of the whole fleet lost an epoch's labelled metrics. |
-| [an-heir-that-had-yet-to-join](an-heir-that-had-yet-to-join.md), [history-of-a-side-that-restarts](history-of-a-side-that-restarts.md) | Restarts of all its holders can lose the history. Both are open. |
+| [an-heir-that-had-yet-to-join](an-heir-that-had-yet-to-join.md), [history-of-a-side-that-restarts](history-of-a-side-that-restarts.md) | Restarts of all its holders lost the history. With no lasting disks that is open. |
 | [an-epoch-that-ended-during-a-refill](an-epoch-that-ended-during-a-refill.md) | A history lacked the epoch that had just become final. |
+| [an-unread-stripe-and-its-roots-successor](an-unread-stripe-and-its-roots-successor.md), [a-root-that-died-with-a-late-revision](a-root-that-died-with-a-late-revision.md) | One crash lost an epoch's labelled metrics for every node. |
+| [a-full-history](a-full-history.md), [a-stop-that-stalled](a-stop-that-stalled.md) | A full history fetched nothing, and a stop gave up its records. |
+| [clocks-that-ran-ahead](clocks-that-ran-ahead.md) | Clocks that ran ahead cost nodes their writes. |
+| [a-scale-in-that-keeps-its-tree](a-scale-in-that-keeps-its-tree.md), [adopters-in-one-region](adopters-in-one-region.md), [a-heal-on-starved-hosts](a-heal-on-starved-hosts.md) | Confirmed writes missed their epoch. These are open, in whole or in part. |
 | [the-missing-nodes-of-an-older-answer](the-missing-nodes-of-an-older-answer.md), [a-stop-whose-goodbye-was-lost](a-stop-whose-goodbye-was-lost.md) | `/v1/missing` gave an older answer's list, or lacked a stopped node. |
 
 ### Inputs
@@ -192,6 +202,10 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | [a-stray-quote](a-stray-quote.md) | A log line was passed over with no flag. |
 | [a-copy-that-passed-for-a-truncation](a-copy-that-passed-for-a-truncation.md), [a-link-to-no-file-yet](a-link-to-no-file-yet.md) | A rotation made lines count twice, or failed the follower. |
 | [two-waits-at-a-stop](two-waits-at-a-stop.md) | A stopping agent named either of two waits. |
+| [workers-that-come-and-go](workers-that-come-and-go.md), [pools-that-start-and-crash](pools-that-start-and-crash.md) | OTLP workers with no id gave wrong figures, or stayed flagged. |
+| [equal-deltas](equal-deltas.md) | Equal deltas were dropped with no flag. They are still dropped. |
+| [a-fill-that-was-held-up](a-fill-that-was-held-up.md) | A starved agent flagged a whole epoch. |
+| [a-restart-behind-an-idle-counter](a-restart-behind-an-idle-counter.md) | A scraped service's restart was not flagged. It is open in part. |
 
 ### Late or short answers
 
@@ -211,6 +225,9 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | [reads-down-a-tail](reads-down-a-tail.md) | Reads failed at the end of a line of nodes. |
 | [a-stripe-behind-its-headlines-way-out](a-stripe-behind-its-headlines-way-out.md), [stripes-that-end-short](stripes-that-end-short.md) | A stripe lacked a node that its headline counted. It is open in part. |
 | [one-contact-in-reach](one-contact-in-reach.md), [few-working-links](few-working-links.md), [a-latecomer-and-a-slow-root](a-latecomer-and-a-slow-root.md) | A connected node can find the fleet too late. These are open. |
+| [halves-of-a-slow-tree](halves-of-a-slow-tree.md), [a-call-from-a-dead-namesake](a-call-from-a-dead-namesake.md), [a-lone-node-whose-clock-came-back](a-lone-node-whose-clock-came-back.md) | Connected nodes were left out, or sat out. These are open. |
+| [a-request-on-a-slow-link](a-request-on-a-slow-link.md) | A reader behind slow links missed the deadline. |
+| [a-stream-held-up-by-a-missed-epoch](a-stream-held-up-by-a-missed-epoch.md) | A stream was seconds late, and a test failed now and then. |
 
 ### Hangs, security and cost
 
@@ -227,6 +244,7 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | [dashboard-six-tabs](dashboard-six-tabs.md), [back-undone-by-a-reply](back-undone-by-a-reply.md), [dashboard-small-faults](dashboard-small-faults.md), [dashboard-history-fetched-twice](dashboard-history-fetched-twice.md) | The dashboard hung, lost its view, or fetched too much. |
 | [a-storm-of-stripes](a-storm-of-stripes.md), [what-unread-stripes-cost](what-unread-stripes-cost.md), [repairs-paid-by-inbound-traffic](repairs-paid-by-inbound-traffic.md), [the-ceiling-on-the-busiest-node](the-ceiling-on-the-busiest-node.md), [silence-under-heavy-loss](silence-under-heavy-loss.md) | Nodes sent too much. |
 | [relays-that-asked-for-ever](relays-that-asked-for-ever.md) | Relays on a slow chain flooded each other without end. |
+| [relays-that-spread](relays-that-spread.md) | Nodes flooded each other after a heal. |
 | [a-stop-that-idled](a-stop-that-idled.md) | Each stop began 300 ms late, and a test failed now and then. |
 
 ### Faults of the tests
