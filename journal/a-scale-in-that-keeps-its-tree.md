@@ -29,6 +29,8 @@ On real agents, 42 of 56 on one core stopped just after a close, five times. All
 - Holding the closed epoch's summary back (0 and 24), or having adopters hold it for 5 s (0 and 3, within the spread).
 - Keeping the place for one or two stopping peers. A deploy has those, and it lost as much as before.
 
+**What a tester broke.** "Added up" meant all that the ledger expects, so one crashed node and some jitter made every batch wait its 15 s. It now means as many as the epoch before had, less those that stopped in it. `TestABatchThatStopsDoesNotWaitForANodeThatHasCrashed` shows that.
+
 **What is left.** Before a close, the hand-overs and their overlapping copies take CPU that the totals need, so a few fleets are still short.
 
 **Tests.** `TestAScaleInByThreeQuartersOnBusyHostsSeldomLosesReadings`. `TestEveryScaleInOnBusyHostsKeepsTheClosedEpoch` is expected to fail, and now stops the nodes before the close.

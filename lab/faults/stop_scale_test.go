@@ -113,6 +113,27 @@ func TestAScaleInByThreeQuartersOnBusyHostsSeldomLosesReadings(t *testing.T) {
 	}
 }
 
+// Jitter looks like a queue, so the nodes keep their places until the epoch is added up. It never has the one that crashed before.
+func TestABatchThatStopsDoesNotWaitForANodeThatHasCrashed(t *testing.T) {
+	inFleets(t, 4, func(t *testing.T, o scenario.Options) {
+		f := startWith(t, inRegions(t, o, 6, 6, 6), sim.Options{Unfed: true})
+		f.Impair(scenario.LinkFault{From: scenario.Everyone(), To: scenario.Everyone(), Delay: 75 * ms, Jitter: 150 * ms})
+		f.until(f.midway(3))
+		f.Kill(17)
+		f.until(f.Close(5) - 200*ms)
+		f.confirm(span(0, 17))
+		batch := span(7, 17)
+		for _, m := range batch {
+			f.Stop(m)
+		}
+		f.until(f.Now() + 7*time.Second)
+		if left := slices.DeleteFunc(batch, func(m int) bool { return !f.Running(m) }); len(left) > 0 {
+			t.Errorf("%v are still running", left)
+		}
+		f.wantRequests(f.want(5, span(0, 7), 17, 18), 17, 10)
+	})
+}
+
 // The hand-overs of an epoch that is about to close take the CPU that its totals need.
 func TestEveryScaleInOnBusyHostsKeepsTheClosedEpoch(t *testing.T) {
 	t.Parallel()

@@ -70,8 +70,15 @@ func (n *Node) unfinishedUntil() (until time.Duration) {
 
 // isAddedUp reports whether an epoch's headline has all the nodes that were running, and each stripe as many.
 func (n *Node) isAddedUp(f *flight) bool {
-	d := n.answers.draft(f.epoch)
-	if d == nil || d.latest.Counted+d.latest.Idle < n.ledger.Fleet()-n.ledger.Stopped(f.epoch) {
+	d, running := n.answers.draft(f.epoch), n.ledger.Fleet()-n.ledger.Stopped(f.epoch)
+	if before, ok := n.entry(f.epoch - 1); ok { // The ledger still has the nodes that have crashed.
+		stayed := 0
+		for _, r := range before.Regions() {
+			stayed += r.Present() - r.Stopping - r.Leaving
+		}
+		running = min(running, stayed)
+	}
+	if d == nil || d.latest.Counted+d.latest.Idle < running {
 		return false
 	}
 	outlines := n.striping.store.Outlines(f.epoch, f.lanes.shown)
