@@ -13,7 +13,7 @@
 **What was dropped.** Holding while the minute's worst p99 is high would keep a page open on one blip a minute. Reading every metric for the last minute would fetch old stripes of counters at each scrape.
 
 **What a second tester broke.** At first a page could end on the minute's worst p99 where that was lower than the newest bracket. It was then that of the epochs which lacked the slow node. And a metric that was fed only between scrapes was believed whatever its feeders did. The newest answer now decides if it has the metric, and the page has a minute's coverage to judge feeders by.
-The new warning about few feeders also fired in a paced deploy, and the old one when other nodes joined, so it now allows for nodes that are away or new. `PeerstatSLOFastBurn` ended when its failing node came back, since the rates still lacked it. It now waits for five minutes' rate.
+The new warning about few feeders also fired in a paced deploy, and the old one when other nodes joined, so it now allows for nodes that are away or new. Turning it off after any growth, as a first try did, hid real falls. `PeerstatSLOFastBurn` ended when its failing node came back, since the rates still lacked it. It now waits for five minutes' rate.
 
 **Tests.** `TestAMetricThatTheNewestAnswerLacksKeepsItsP99s`, and the cases in `alerts_test.yml` and `slo_test.yml`.
 

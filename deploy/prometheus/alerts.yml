@@ -58,7 +58,12 @@ groups:
                 and metric_kind:peerstat_coverage:max offset 15m
               )
             )
-            unless on (job, fleet) job:peerstat_expected_nodes:max > 1.1 * min_over_time(job:peerstat_expected_nodes:max[17m])
+            unless (
+              metric_kind:peerstat_coverage:max * on (job, fleet) group_left () job:peerstat_expected_nodes:max
+              >= 0.8 * max_over_time(metric_kind:peerstat_coverage:max[17m])
+                * on (job, fleet) group_left () min_over_time(job:peerstat_expected_nodes:max[17m])
+              and on (job, fleet) job:peerstat_expected_nodes:max > min_over_time(job:peerstat_expected_nodes:max[17m])
+            )
           ) > metric_kind:peerstat_coverage:max / 0.8
 
       # Present while over a tenth of the last hour's nodes, or a whole region, have stopped and are not replaced.

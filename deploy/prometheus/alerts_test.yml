@@ -208,6 +208,17 @@ tests:
     promql_expr_test:
       - {eval_time: 40m, expr: 'count_over_time(ALERTS[40m])', exp_samples: []}
 
+  - name: feeders that die soon after a node has joined fire
+    interval: 30s
+    input_series: # A seventh node joins at 20m, and five feeders die at 21m.
+      - {series: 'peerstat_answer_status{instance="a",status="converged"}', values: 1x60}
+      - {series: 'peerstat_answer_epoch{instance="a"}', values: 1+3x60}
+      - {series: 'peerstat_answer_counted_nodes{instance="a"}', values: 6x39 7x20}
+      - {series: 'peerstat_answer_expected_nodes{instance="a"}', values: 6x39 7x20}
+      - {series: 'peerstat_fleet_coverage_ratio{instance="a",metric="latency_ms",kind="gauge"}', values: 1x41 0.29x18}
+    promql_expr_test:
+      - {eval_time: 26m, expr: 'count(ALERTS{alertname="PeerstatFeedersSilent",alertstate="firing"})', exp_samples: [{labels: '{}', value: 1}]}
+
   - name: a high p99 holds if a quarter of its few feeders die soon after they began
     interval: 30s
     input_series:
