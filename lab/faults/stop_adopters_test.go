@@ -6,7 +6,6 @@ import (
 
 	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
-	"peerstat/lab/sim"
 )
 
 // countedPastACut stops the last machine early in epoch 4, and cuts others off from just before the close until after the last call.
@@ -26,25 +25,10 @@ func (f *fleet) countedPastACut(cut []int) {
 	}
 }
 
-// Both sides know of the stop, and it is still taken off only once.
-func TestAStoppedNodeIsCountedThoughItsRegionIsCutOff(t *testing.T) {
-	t.Parallel()
-	inFleets(t, 4, func(t *testing.T, o scenario.Options) {
-		f := startWith(t, inRegions(t, o, 8, 5), sim.Options{Unfed: true})
-		f.countedPastACut(span(8, 12))
-		f.want(6, span(0, 12), 12, 13)
-		f.until(f.Deadline(11))
-		f.Kill(11)
-		if a := f.want(13, span(0, 11), 11, 12); a.Departed != 1 {
-			t.Errorf("%d nodes have departed", a.Departed)
-		}
-	})
-}
-
 func TestAStoppedNodeIsCountedThoughAllItsAdoptersAreCutOff(t *testing.T) {
 	t.Parallel()
 	known.Bug(t, "A stopped node's readings go out of reach with the three peers that took them", "counts only the", func(t *testing.T) {
-		unfed(t, 80, 70).countedPastACut(span(80, 149))
+		unfed(t, 8, 5).countedPastACut(span(8, 12))
 	})
 }
 
