@@ -37,4 +37,4 @@ Meanwhile a fleet that is corrected together dropped writes that would have coun
 **Not tried.** The writes that are already confirmed can only be saved by delivering them. The node could close that epoch, and stamp its datagrams, by the time that the fleet last vouched for. That changes every use of the wall clock in the node and the link.
 
 **A whole fleet can lose writes too.** With no limit, and all six clocks slewed together, an epoch with confirmed writes ended short or with no answer in 6 of 10 simulated fleets at 60 ms a second, and in 2 of 10 at 83.
-By reading, those clocks move over half a second between two totals, so the nodes are adrift at the close and sit out, as after a step. This has not been run on real agents.
+By reading, those clocks move over half a second between two totals, so the nodes are adrift at the close and sit out, as after a step. This has not been run on real agents. `TestClocksThatAllRunAheadLoseNoConfirmedWrite` is expected to fail.

@@ -185,18 +185,32 @@ func TestAClockThatRunsAheadLosesNoConfirmedWrite(t *testing.T) {
 		const off = 5
 		f := startWith(t, inRegions(t, ordinary, 6), sim.Options{Unfed: true, Unchecked: true})
 		f.until(f.midway(3))
-		confirmed := map[int64]bool{}
-		f.runAway([]int{off}, 83*ms, func() {
-			if r, err := f.Write(off, &summary.Batch{Counters: map[string]uint64{"requests": 1}}); err == nil && r.Counted {
-				confirmed[r.Epoch-f.Base()] = true
-			}
-		})
-		for epoch := range int64(12) {
-			if a := f.Answer(0, epoch); confirmed[epoch] && a.Total.Counted != 6 {
-				t.Errorf("epoch %d has a confirmed write, and counts %d nodes", epoch, a.Total.Counted)
-			}
+		f.wantWritesThroughARunaway([]int{off}, 83*ms)
+	})
+}
+
+func TestClocksThatAllRunAheadLoseNoConfirmedWrite(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "A clock that is slewed quickly loses its node's confirmed writes", "has a confirmed write", untilOneFails(10, func(t *testing.T, seed uint64) {
+		f := startWith(t, inRegions(t, scenario.Options{Seed: seed}, 6), sim.Options{Unfed: true, Unchecked: true})
+		f.until(f.Open(4) + time.Duration(seed)*time.Second)
+		f.wantWritesThroughARunaway(f.all, 60*ms)
+	}))
+}
+
+// wantWritesThroughARunaway writes to the last machine while some clocks run ahead, and demands that each epoch with a confirmed write is whole.
+func (f *fleet) wantWritesThroughARunaway(machines []int, rate time.Duration) {
+	confirmed := map[int64]bool{}
+	f.runAway(machines, rate, func() {
+		if r, err := f.Write(len(f.all)-1, &summary.Batch{Counters: map[string]uint64{"requests": 1}}); err == nil && r.Counted {
+			confirmed[r.Epoch-f.Base()] = true
 		}
 	})
+	for epoch := range int64(12) {
+		if a := f.Answer(0, epoch); confirmed[epoch] && (a.Total == nil || a.Total.Counted != len(f.all)) {
+			f.t.Errorf("epoch %d has a confirmed write, and its answer is %+v", epoch, a)
+		}
+	}
 }
 
 // By the numbers that are expected, the regions that have not moved would be the majority.
