@@ -118,15 +118,24 @@ func TestAScaleInOfTwoWavesLeavesNoNodeExpected(t *testing.T) {
 	})
 }
 
+// crashAfterRestart restarts a node in the middle of an epoch, and kills it so many tenths of an epoch after that one's opening.
+func crashAfterRestart(t *testing.T, tenths time.Duration) {
+	t.Helper()
+	const crashes = 8
+	f := unfed(t, 9)
+	f.until(f.midway(4))
+	f.restartCleanly([]int{crashes})
+	f.until(f.Open(4) + f.Length*tenths/10)
+	f.Kill(crashes)
+	f.want(12, span(0, crashes), 8, 9)
+}
+
 func TestACrashBeforeARestartIsCountedLowersNothing(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "A restarted node that crashes before it is counted passes for stopped", "8 of 8; want", func(t *testing.T) {
-		const crashes = 8
-		f := unfed(t, 9)
-		f.until(f.midway(4))
-		f.restartCleanly([]int{crashes})
-		f.until(f.midway(5))
-		f.Kill(crashes)
-		f.want(12, span(0, crashes), 8, 9)
-	})
+	crashAfterRestart(t, 15)
+}
+
+func TestACrashInTheEpochOfARestartLowersNothing(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "A restarted node that crashes before a total shows it passes for stopped", "8 of 8; want", func(t *testing.T) { crashAfterRestart(t, 9) })
 }

@@ -73,6 +73,16 @@ func (r Roll) Split() (counted, idle Roll) {
 	return counted, idle.Minus(counted)
 }
 
+// SittingOut returns the nodes of which a process sits out, even if another is counted. They have the keys of counted nodes.
+func (r Roll) SittingOut() (nodes Roll) {
+	for _, k := range r {
+		if k&idleBit != 0 {
+			nodes = append(nodes, k&^idleBit)
+		}
+	}
+	return nodes
+}
+
 // same reports whether two rolls are one in memory, which spares comparing them.
 func same(a, b Roll) bool { return len(a) == len(b) && (len(a) == 0 || &a[0] == &b[0]) }
 

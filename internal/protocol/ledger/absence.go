@@ -15,6 +15,8 @@ type muster struct {
 	row   total.Region
 	// counted and idle share no node.
 	counted, idle roll.Roll
+	// begun have a process that sits out, whether or not another is counted. It is not shared.
+	begun roll.Roll
 	// up is how many nodes the total shows in all regions, and old how many of them it counts that have not just started.
 	up, old int
 	// side is how many it counts, if it is a minority's.
@@ -136,6 +138,22 @@ func (a absences) next(m muster, went change, said farewells) (next absences, pl
 		absence{epoch: a.epoch, among: gone.Minus(ended), silent: len(gone) - len(ended), unsure: m.side > 0})
 	next.groups = slices.DeleteFunc(next.groups, absence.isOver)
 	return next, placeless + rejoined, stops
+}
+
+// relapsed returns the absences once some nodes, which were seen to start in an epoch, have vanished. Those that had stopped are silent now.
+func (a absences) relapsed(epoch int64, nodes roll.Roll) absences {
+	for _, g := range a.groups {
+		nodes = nodes.Minus(g.among)
+	}
+	g := absence{epoch: epoch}
+	for _, e := range a.exits {
+		g.among = g.among.Plus(e.away.Both(nodes))
+	}
+	if a.exits, g.silent = a.exits.without(g.among); g.silent > 0 {
+		g.silent = min(g.silent, len(g.among))
+		a.groups = append(slices.Clip(a.groups), g)
+	}
+	return a
 }
 
 func (g absence) isOver() bool { return g.silent <= 0 }

@@ -26,6 +26,7 @@ func (l *Ledger) musterOf(t *total.Total, regions []total.Region, name string, k
 		return m, false
 	}
 	m.counted, m.idle = keys.Split()
+	m.begun = keys.SittingOut()
 	for _, r := range regions {
 		m.old = max(m.old-r.Starting, 0)
 	}
@@ -48,6 +49,9 @@ func (l *Ledger) follow(r *row, a absences, m muster) absences {
 	unnamed := max(r.unexplained(a.epoch, total.Region{Counted: a.row.Counted})-a.silent(), 0)
 	placeless = max(min(placeless, went.started), placeless-unnamed)
 	next.exits, next.whole = l.exitsAt(r, a, m, stops, min(placeless, went.started)), unnamed <= len(a.idle)
+	if next.held && !missed {
+		next = next.relapsed(a.epoch, a.begun.Minus(m.counted).Minus(m.idle))
+	}
 	next = r.explained(next)
 	// That many are expected beside those counted, before any rise.
 	places := r.beside(m.epoch, m.row.Counted)

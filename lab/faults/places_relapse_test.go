@@ -1,0 +1,43 @@
+package faults
+
+import (
+	"fmt"
+	"testing"
+
+	"peerstat/lab/scenario"
+)
+
+// The last node is started again in the epoch of its stop or a later one, and is seen to sit that epoch out.
+// Another has stopped for good and a third is silent, so the start must cancel one stop, and only one.
+func TestANodeThatSatAnEpochOutHasUndoneItsStop(t *testing.T) {
+	t.Parallel()
+	const silent, stops, restarts = 9, 10, 11
+	for _, startsIn := range []int64{4, 5, 7} {
+		for _, then := range []string{"crashes", "is cut off", "stops"} {
+			t.Run(fmt.Sprintf("it starts in epoch %d and %s", startsIn, then), func(t *testing.T) {
+				t.Parallel()
+				f := unfed(t, 12)
+				f.until(f.midway(3))
+				f.Kill(silent)
+				f.until(f.Open(4) + f.Length/10)
+				f.stop(stops, restarts)
+				f.until(f.midway(startsIn))
+				f.Start(restarts, scenario.SameDisk)
+				f.until(f.midway(startsIn + 1))
+				switch then {
+				case "crashes":
+					f.Kill(restarts)
+					f.want(16, span(0, silent), 9, 11)
+				case "is cut off":
+					heal := f.Cut(scenario.Nodes(restarts))
+					f.until(f.midway(startsIn + 2))
+					heal()
+					f.want(16, span(0, silent), 10, 11)
+				case "stops":
+					f.stop(restarts)
+					f.want(16, span(0, silent), 9, 10)
+				}
+			})
+		}
+	}
+}
