@@ -14,9 +14,9 @@ Idle nodes could count towards the floor below which no stop takes a region. But
 
 **Cost.** A process that sits one epoch out, and stops cleanly in the next without being counted in it, is taken for silent and [stays expected](places-that-nobody-was-owed.md).
 
-**Still open.** A process that crashes before the close of its first epoch is in no total. Only the peers that it greeted know of it, and no fix by their word was tried. Who sat out is not saved or passed on, so an account must follow both totals itself.
+**Still open.** A process that crashes before the close of its first epoch is in no total. Only the peers that it greeted know of it, and no fix by their word was tried. Who sat out is not saved or passed on, so an account must follow both totals itself. So the stops also stand if the whole region is cut off in the epoch after its restarts, as a tester saw on real agents.
 
 **On real agents** the node kept its place in 4 of 5 runs. In the other, on cores shared with 170 more agents, no total showed it as `restarting`, and `expected` fell; why it was late was not traced.
 In a fleet mixed with 78fb152 it kept its place when the rest of its region was upgraded, and lost it as before when that was not (one run each).
 
-**Tests.** `TestACrashBeforeARestartIsCountedLowersNothing` and `TestANodeThatSatAnEpochOutHasUndoneItsStop` fail without the fix. `TestACrashInTheEpochOfARestartLowersNothing` is expected to fail.
+**Tests.** `TestACrashBeforeARestartIsCountedLowersNothing` and `TestANodeThatSatAnEpochOutHasUndoneItsStop` fail without the fix. `TestACrashInTheEpochOfARestartLowersNothing` and `TestARegionThatIsCutOffAfterARestartKeepsItsPlaces` are expected to fail.

@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"testing"
 
+	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
+	"peerstat/lab/sim"
 )
 
 // The last node is started again in the epoch of its stop or a later one, and is seen to sit that epoch out.
@@ -40,4 +42,16 @@ func TestANodeThatSatAnEpochOutHasUndoneItsStop(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestARegionThatIsCutOffAfterARestartKeepsItsPlaces(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "A restarted node that crashes before a total shows it passes for stopped", "26 of 28; want", func(t *testing.T) {
+		f := startWith(t, inRegions(t, scenario.Options{Seed: 1}, 26, 4), sim.Options{Unfed: true})
+		f.until(f.midway(4))
+		f.restartCleanly([]int{28, 29})
+		f.until(f.midway(5))
+		f.Cut(scenario.Nodes(span(26, 30)...))
+		f.want(12, span(0, 26), 26, 30)
+	})
 }
