@@ -25,6 +25,8 @@ type series struct {
 	rejected time.Duration
 	// interval and before are the last two spans between its points, or zero if they are not known.
 	interval, before time.Duration
+	// pace is the time between its process's reports of deltas, or zero if that is not known. A span may be shorter.
+	pace time.Duration
 	// confirmed is set once a point has followed on from another.
 	confirmed bool
 	// mislabelled is set from a restart under other choices until its next point. Nothing is recorded under its labels meanwhile.
