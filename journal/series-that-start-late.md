@@ -15,4 +15,7 @@ The third is older, and open too (`TestACrashIsMissedThoughTheNextProcessIsSlowT
 The successor's first span is shorter than usual, so it passes for a series that starts late. Its report's late date does tell them apart, if the sender has a steady timer.
 Judging by that date alone was considered and not tried: it would also flag healthy senders that stall or keep no timer.
 
+The same tester saw an older fault: after a worker of deltas was replaced, its pool's observable gauge was right, but flagged for all 26 epochs of the run (`TestAPoolsGaugeIsSoonTrustedAfterAWorkerIsReplaced`).
+In a model the flags end after about five minutes. The cause was not traced, and nothing was tried.
+
 **Cost.** Eight bytes a series. The time between reports is not kept across an agent's restart; the sender's interval stands in for it at first.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -93,5 +94,27 @@ func TestACrashIsMissedThoughTheNextProcessIsSlowToServe(t *testing.T) {
 		next := p.life(rand.New(rand.NewPCG(1, 1)), "", crash+epochLength, poolEnds)
 		next = append(next, delivery{at: crash + epochLength, body: request("", metric("n", "sum", 1, pointOver(crash+boot, crash+epochLength, 4750, 0)))})
 		checkCrash(t, playStints(t, p, []stint{{start, crash}}, next...), 5000)
+	})
+}
+
+func TestAPoolsGaugeIsSoonTrustedAfterAWorkerIsReplaced(t *testing.T) {
+	known.Bug(t, "Healthy OTLP workers with no id can stay flagged", "is flagged", func(t *testing.T) {
+		const s = time.Second
+		var reports []delivery
+		for _, st := range []stint{{2 * s, 47 * s}, {47 * s, poolEnds}, {5500 * time.Millisecond, poolEnds}} {
+			life := reportsFrom(st.start, func(i int, last, at time.Duration) []string {
+				observed := last
+				if i == 0 {
+					observed = at
+				}
+				return []string{metric("n", "sum", 1, pointOver(last, at, 5000, 0)), metric("g", "gauge", 0, pointOver(observed, at, 7, 0))}
+			})
+			reports = append(reports, slices.DeleteFunc(life, func(d delivery) bool { return d.at >= st.crash })...)
+		}
+		for i, f := range playStints(t, pool{}, nil, reports...)[12:] {
+			if f.flagged != "h" {
+				t.Fatalf("epoch %d is flagged: %+v", 12+i, f)
+			}
+		}
 	})
 }
