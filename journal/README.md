@@ -139,7 +139,7 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | [a-bequest-that-outlived-a-rollback](a-bequest-that-outlived-a-rollback.md) | Prometheus counted its totals twice after a short rollback. |
 | [a-bequest-and-another-folder](a-bequest-and-another-folder.md) | A change of folder that is undone counts growth twice. It is open. |
 | [places-that-nobody-was-owed](places-that-nobody-was-owed.md), [a-fall-that-was-not-saved](a-fall-that-was-not-saved.md) | `expected` stayed too high. It is open in part. |
-| [a-crash-that-passed-for-a-stop](a-crash-that-passed-for-a-stop.md) | A crash just after a restart passed for a stop. |
+| [a-crash-that-passed-for-a-stop](a-crash-that-passed-for-a-stop.md) | A crash or a cut just after a restart passed for a stop. It is open in part. |
 | [a-final-window-from-its-roll-up](a-final-window-from-its-roll-up.md) | A final window's quantiles changed. |
 | [pages-that-ended-too-soon](pages-that-ended-too-soon.md) | Pages ended, or never fired, while the trouble lasted. |
 | [one-job-filled-all-totals](one-job-filled-all-totals.md), [omitted-epochs-on-an-empty-disk](omitted-epochs-on-an-empty-disk.md) | Prometheus's totals were short, with no sign. |
@@ -173,7 +173,7 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | [an-epoch-that-ended-during-a-refill](an-epoch-that-ended-during-a-refill.md) | A history lacked the epoch that had just become final. |
 | [an-unread-stripe-and-its-roots-successor](an-unread-stripe-and-its-roots-successor.md), [a-root-that-died-with-a-late-revision](a-root-that-died-with-a-late-revision.md) | One crash lost an epoch's labelled metrics for every node. |
 | [a-full-history](a-full-history.md), [a-stop-that-stalled](a-stop-that-stalled.md) | A full history fetched nothing, and a stop gave up its records. |
-| [clocks-that-ran-ahead](clocks-that-ran-ahead.md) | Clocks that ran ahead cost nodes their writes. |
+| [clocks-that-ran-ahead](clocks-that-ran-ahead.md) | Clocks that ran ahead cost nodes their writes. It is open in part. |
 | [a-scale-in-that-keeps-its-tree](a-scale-in-that-keeps-its-tree.md), [adopters-in-one-region](adopters-in-one-region.md), [a-heal-on-starved-hosts](a-heal-on-starved-hosts.md) | Confirmed writes missed their epoch. These are open, in whole or in part. |
 | [the-missing-nodes-of-an-older-answer](the-missing-nodes-of-an-older-answer.md), [a-stop-whose-goodbye-was-lost](a-stop-whose-goodbye-was-lost.md) | `/v1/missing` gave an older answer's list, or lacked a stopped node. |
 
