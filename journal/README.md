@@ -165,6 +165,7 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | [breakdowns-of-a-strained-stop](breakdowns-of-a-strained-stop.md), [records-lost-to-clean-exits](records-lost-to-clean-exits.md), [a-stop-behind-a-cut-rate](a-stop-behind-a-cut-rate.md) | Clean stops lost an epoch's labelled breakdown, or other records. |
 | [missing-nodes-after-a-mass-stop](missing-nodes-after-a-mass-stop.md), [names-that-the-survivors-had](names-that-the-survivors-had.md) | `/v1/missing` lacked names. |
 | [a-counted-node-listed-as-restarted](a-counted-node-listed-as-restarted.md) | `/v1/missing` listed a node that was counted. |
+| [a-counted-node-listed-as-silent](a-counted-node-listed-as-silent.md) | `/v1/missing` rarely lists a counted node. It is open. |
 | [a-start-that-deleted-others-files](a-start-that-deleted-others-files.md) | A start deleted other programs' files in `--data-dir`. |
 | [a-scale-in-and-its-lost-goodbyes](a-scale-in-and-its-lost-goodbyes.md) | A large scale-in on overloaded hosts leaves nodes out. It is open in part. |
 | [a-hang-on-a-starved-host](a-hang-on-a-starved-host.md) | A hung agent displaced its replacement's writes. |
@@ -203,6 +204,7 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | [a-copy-that-passed-for-a-truncation](a-copy-that-passed-for-a-truncation.md), [a-link-to-no-file-yet](a-link-to-no-file-yet.md) | A rotation made lines count twice, or failed the follower. |
 | [two-waits-at-a-stop](two-waits-at-a-stop.md) | A stopping agent named either of two waits. |
 | [workers-that-come-and-go](workers-that-come-and-go.md), [pools-that-start-and-crash](pools-that-start-and-crash.md), [series-that-start-late](series-that-start-late.md) | OTLP workers with no id gave wrong figures, or stayed flagged. |
+| [a-crash-after-a-lost-report](a-crash-after-a-lost-report.md) | An OTLP sender's crash is not flagged. It is open. |
 | [equal-deltas](equal-deltas.md) | Equal deltas were dropped with no flag. They are still dropped. |
 | [a-fill-that-was-held-up](a-fill-that-was-held-up.md) | A starved agent flagged a whole epoch. |
 | [a-restart-behind-an-idle-counter](a-restart-behind-an-idle-counter.md) | A scraped service's restart was not flagged. It is open in part. |
