@@ -140,12 +140,10 @@ func TestAWorkerThatHasNeverReportedTwiceInARowIsMissed(t *testing.T) {
 }
 
 func TestACrashIsMissedThoughTheSenderOnceLostAReport(t *testing.T) {
-	known.Bug(t, "An OTLP sender that has lost a report can crash unflagged", "with no flag", func(t *testing.T) {
-		const s = time.Second
-		for start := s; start < 10*s; start += s {
-			p, rng, crash := pool{interval: 10 * s, routes: 1}, rand.New(rand.NewPCG(1, 1)), start+180*s+1600*time.Millisecond
-			first := slices.DeleteFunc(p.life(rng, "", start, poolEnds), func(d delivery) bool { return d.at >= crash })
-			checkCrash(t, playStints(t, p, []stint{{crash + 400*time.Millisecond, poolEnds}}, slices.Delete(first, 1, 2)...), 5000)
-		}
-	})
+	const s = time.Second
+	for start := s; start < 10*s; start += s {
+		p, rng, crash := pool{interval: 10 * s, routes: 1}, rand.New(rand.NewPCG(1, 1)), start+180*s+1600*time.Millisecond
+		first := slices.DeleteFunc(p.life(rng, "", start, poolEnds), func(d delivery) bool { return d.at >= crash })
+		checkCrash(t, playStints(t, p, []stint{{crash + 400*time.Millisecond, poolEnds}}, slices.Delete(first, 1, 2)...), 5000)
+	}
 }

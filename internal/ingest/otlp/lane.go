@@ -152,6 +152,7 @@ func (e *export) lead(s *series, r reading, p piece, usual time.Duration) {
 	}
 	sender.hasTimer = sender.hasTimer || span > 0 && (span-(l.at-l.from)).Abs() <= span/50
 	e.catchUp(s, r, p, usual+max(l.wait, l.lastWait))
+	l.beat.note(p.to, span)
 	l.heard, l.wait, l.lastWait = e.now, 0, l.wait
 	l.from, l.message, l.start, l.isEmpty = p.from, r.message, 0, false
 }

@@ -54,13 +54,13 @@ func (n *node) Record(_ *int64, batches ...*summary.Batch) (api.Receipt, error) 
 		n.stall = nil
 		stall()
 	}
-	if n.sitsOut {
-		return api.Receipt{Reason: "this node sits out the epoch"}, nil
-	}
 	for _, b := range batches {
 		if p := b.Promise; p != nil {
 			n.promises[p.Feeder] = summary.Promise{Within: n.now() + p.Within, Otherwise: p.Otherwise}
 		}
+	}
+	if n.sitsOut {
+		return api.Receipt{Reason: "this node sits out the epoch"}, nil
 	}
 	return n.Sink.Record(nil, batches...)
 }

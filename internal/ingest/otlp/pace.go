@@ -27,6 +27,7 @@ type lane struct {
 	// owedLag is how far behind the agent's last absence has left it.
 	owedLag time.Duration
 	turnout turnout
+	beat    beat
 	// born is the epoch of its first report, and epoch the one that it is filling.
 	born, epoch int64
 	// splitter is that of its metric in that epoch.

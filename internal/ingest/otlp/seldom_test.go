@@ -88,13 +88,11 @@ func TestAGaugeThatSkipsReportsIsNoNewWorkerThoughNoDeltaFollowsOn(t *testing.T)
 }
 
 func TestACrashIsMissedThoughTheNextProcessIsSlowToServe(t *testing.T) {
-	known.Bug(t, "A quick restart of an OTLP sender of deltas can lose growth unflagged", "with no flag", func(t *testing.T) {
-		const start, crash, boot = 3 * time.Second, 184500 * time.Millisecond, 500 * time.Millisecond
-		p := pool{interval: epochLength, routes: 1, isDelta: true}
-		next := p.life(rand.New(rand.NewPCG(1, 1)), "", crash+epochLength, poolEnds)
-		next = append(next, delivery{at: crash + epochLength, body: request("", metric("n", "sum", 1, pointOver(crash+boot, crash+epochLength, 4750, 0)))})
-		checkCrash(t, playStints(t, p, []stint{{start, crash}}, next...), 5000)
-	})
+	const start, crash, boot = 3 * time.Second, 184500 * time.Millisecond, 500 * time.Millisecond
+	p := pool{interval: epochLength, routes: 1, isDelta: true}
+	next := p.life(rand.New(rand.NewPCG(1, 1)), "", crash+epochLength, poolEnds)
+	next = append(next, delivery{at: crash + epochLength, body: request("", metric("n", "sum", 1, pointOver(crash+boot, crash+epochLength, 4750, 0)))})
+	checkCrash(t, playStints(t, p, []stint{{start, crash}}, next...), 5000)
 }
 
 func TestAPoolsGaugeIsSoonTrustedAfterAWorkerIsReplaced(t *testing.T) {

@@ -29,6 +29,8 @@ type series struct {
 	pace time.Duration
 	// confirmed is set once a point has followed on from another.
 	confirmed bool
+	// adjoins is set if its last point began at the very end of the one before.
+	adjoins bool
 	// mislabelled is set from a restart under other choices until its next point. Nothing is recorded under its labels meanwhile.
 	mislabelled bool
 	// epoch is the last one that it has been asked to fill.
