@@ -1,6 +1,9 @@
 package scrape
 
 import (
+	"fmt"
+	"net/http"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -33,5 +36,37 @@ func TestGrowthBetweenScrapesThatAreNotAnEpochApartIsFlagged(t *testing.T) {
 		r.step("n 1000")
 		r.scraper.now = onTime
 		script{steps: [][2]string{{"n 2400", "counter n=1400 incomplete"}, {"n 3400", "counter n=1000"}}}.run(t, r)
+	}
+}
+
+// Both counters grow by 100 a second, and the target reads them when it replies.
+func TestGrowthBetweenRepliesThatAreNotAnEpochApartIsFlagged(t *testing.T) {
+	r := newRig(t, "", "n,newcomer")
+	var waited atomic.Int64
+	onTime := r.scraper.now
+	r.scraper.now = func() time.Duration { return onTime() + time.Duration(waited.Load())*time.Millisecond }
+	for i, step := range []struct {
+		millis int64
+		want   string
+	}{
+		{0, "counter n=0"},
+		{300, "counter n=1030"},
+		{1300, "counter n=1100 incomplete; counter newcomer=1100 incomplete"},
+		{1300, "counter n=1000; counter newcomer=1000"},
+		{0, "counter n=870 incomplete; counter newcomer=870 incomplete"},
+		{0, "counter n=1000; counter newcomer=1000"},
+	} {
+		waited.Store(0)
+		got := r.serve(t.Context(), func(w http.ResponseWriter, _ *http.Request) {
+			waited.Store(step.millis)
+			total := 1000*int64(i) + step.millis/10
+			_, _ = fmt.Fprintf(w, "process_start_time_seconds 1\nn %d\n", total)
+			if i >= 2 {
+				_, _ = fmt.Fprintf(w, "newcomer %d\n", total-1030)
+			}
+		})
+		if got != step.want {
+			t.Errorf("scrape %d gave %q, want %q", i+1, got, step.want)
+		}
 	}
 }

@@ -183,7 +183,7 @@ func FuzzPage(f *testing.F) {
 				continue
 			}
 			round := r.scraper.newRound(r.epoch)
-			r.scraper.targets[0].take(round, p, r.scraper.now())
+			r.scraper.targets[0].take(round, scraped{page: p, at: r.scraper.now()})
 			if _, err := round.Record(r.sink, nil); err != nil {
 				t.Fatal(err)
 			}

@@ -208,9 +208,9 @@ func (s *Scraper) scrape(ctx context.Context, epoch int64) {
 	for range s.targets {
 		a := <-arrivals
 		if a.err == nil {
-			a.take(r, a.page, a.scraped.at)
+			a.take(r, a.scraped)
 		}
-		results[a.target] = scraped{took: a.took, err: a.err}
+		results[a.target] = scraped{took: a.scraped.took, err: a.err}
 	}
 	if errors.Is(ctx.Err(), context.Canceled) {
 		return

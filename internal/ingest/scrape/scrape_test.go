@@ -150,7 +150,13 @@ func TestCounters(t *testing.T) {
 		"series that skips a scrape": {steps: [][2]string{
 			{two(1, 50), flagged}, {two(2, 52), "counter n=3"}, {one(3), "counter n=1 incomplete"}, {two(4, 90), "counter n=1 incomplete"}, {two(5, 91), "counter n=2"},
 		}},
-		"idle series that expires": {steps: [][2]string{{two(1, 50), flagged}, {two(2, 50), "counter n=1"}, {one(3), "counter n=1"}, {two(4, 50), "counter n=1"}}},
+		"idle series that expires": {steps: [][2]string{
+			{two(1, 50), flagged}, {two(2, 50), "counter n=1"}, {one(3), "counter n=1"}, {two(4, 50), "counter n=1 incomplete"}, {two(5, 50), "counter n=1"},
+		}},
+		"series that comes back at 0": {steps: [][2]string{{two(0, 0), "counter n=0"}, {one(3), "counter n=3"}, {two(4, 0), "counter n=1"}}},
+		"idle series that comes back with its _created": {steps: [][2]string{
+			{"n 1\nn_created @-900", flagged}, {"n 1\nn_created @-900", "counter n=0"}, {"other 1", ""}, {"n 1\nn_created @-900", "counter n=0"},
+		}},
 		"fall that is hidden in the sum": {steps: [][2]string{
 			{two(1, 91000), flagged}, {two(2, 92000), "counter n=1001"}, {two(3, 1000), "counter n=1 incomplete"},
 			{two(4, 2000), "counter n=1 incomplete"}, {two(5, 3000), "counter n=1 incomplete"}, {two(6, 4000), "counter n=1001"},
