@@ -27,6 +27,8 @@ const (
 	streamStall = 500 * time.Millisecond
 	// streamHeartbeat is how often a quiet log renews its promise, which lasts for streamStall.
 	streamHeartbeat = 200 * time.Millisecond
+	// fileDateError is how early a file's date may be. Dates in whole seconds lose no more across a close at a whole second.
+	fileDateError = 500 * time.Millisecond
 	// streamNamed is how many faults in the input are named before only one a minute is.
 	streamNamed = 5
 )
@@ -97,10 +99,16 @@ func (s *lineStream) run(ctx context.Context, path string, stdin io.Reader) erro
 	}
 	defer func() { _ = log.Close() }() // It was only read.
 	s.feeder = followerName(path, s.lines)
-	if s.sameEpoch(log.Written(), time.Now()) { // Some of this epoch's lines have been passed over.
+	if s.mayBeOfOpenEpoch(log.Written(), time.Now()) { // Those lines have been passed over.
 		s.doubt()
 	}
 	return s.forward(ctx, log)
+}
+
+// mayBeOfOpenEpoch reports whether a line that a file dates so may belong in the epoch that is open now. One from just
+// before a close may count after it, so a follower that is killed then has broken no promise by that close.
+func (s *lineStream) mayBeOfOpenEpoch(written, now time.Time) bool {
+	return !written.IsZero() && s.epochAt(written.Add(streamStall+fileDateError)) >= s.epochAt(now)
 }
 
 // followerName is the same for a follower and its successor, which thus takes over its promise.

@@ -208,3 +208,21 @@ func TestAFollowerFailsIfItsAgentSleptThroughItsLinesEpoch(t *testing.T) {
 		t.Errorf("exit status %d:\n%s", code, feeder.Text())
 	}
 }
+
+// The promise of the follower that is killed lasts across the close, and its successor takes it over before the next.
+func TestLinesBetweenTwoFollowersAreMissedAcrossAClose(t *testing.T) {
+	t.Parallel()
+	a := countedAgent(t)
+	follower, path, add := a.startFollower(t)
+	a.answersOf(t, func() { add("1\n") })
+	answers := a.answersOf(t, func() {
+		inEpoch(900 * time.Millisecond)
+		follower.Kill()
+		add("2\n")
+		time.Sleep(200 * time.Millisecond)
+		testtool.Start(t, a.command("record", "--follow", path, "ms", "--count", "lines"))
+	})
+	if !flagged(answers, "lines") {
+		t.Errorf("no epoch is flagged, and %d of 1 lines counted", counterTotal(answers, "lines"))
+	}
+}

@@ -65,6 +65,8 @@ type Log struct {
 	writer  writer
 	// grown is how many bytes the last look found added.
 	grown int64
+	// written is what Written returns.
+	written time.Time
 	// ended is set once the last look has been taken.
 	ended bool
 }
@@ -80,7 +82,11 @@ func Open(ctx context.Context, path string) (*Log, error) {
 	}
 	l.files = []*file{f}
 	// The writer may still have the file that was rotated last.
-	if rotations := l.rotations(time.Time{}); len(rotations) > 0 && !rotations[len(rotations)-1].zipped() {
+	rotations := l.rotations(time.Time{})
+	if len(rotations) > 0 {
+		l.written = rotations[len(rotations)-1].ModTime()
+	}
+	if len(rotations) > 0 && !rotations[len(rotations)-1].zipped() {
 		if old, err := open(rotations[len(rotations)-1].path); err == nil {
 			old.standing, l.files = guessed, []*file{old, f}
 			if f.info.Size() == 0 {
@@ -93,19 +99,15 @@ func Open(ctx context.Context, path string) (*Log, error) {
 		if err := f.skipToEnd(l.buffer); err != nil {
 			return nil, errors.Join(err, l.Close())
 		}
+		if f.info.Size() > 0 && f.info.ModTime().After(l.written) {
+			l.written = f.info.ModTime()
+		}
 	}
 	return l, nil
 }
 
 // Written returns when the lines that Open passed over were last added to, or zero if there were none.
-func (l *Log) Written() (last time.Time) {
-	for _, f := range l.files {
-		if f.info.Size() > 0 && f.info.ModTime().After(last) {
-			last = f.info.ModTime()
-		}
-	}
-	return last
-}
+func (l *Log) Written() time.Time { return l.written }
 
 // Next returns a chunk. Once ctx has ended it gives what the log had by then, and then io.EOF.
 func (l *Log) Next() (Chunk, error) {

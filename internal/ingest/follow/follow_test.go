@@ -238,3 +238,15 @@ func TestOnlyAFileCanBeFollowed(t *testing.T) {
 		}
 	}
 }
+
+func TestLinesThatWereArchivedBeforeOpenHaveTheirDate(t *testing.T) {
+	l := newLog(t)
+	l.run("gzip", "--suffix", ".1.gz", l.path)
+	l.add(l.path, "")
+	next, err := Open(t.Context(), l.path)
+	testtool.Must(t, err)
+	defer next.Close()
+	if got, want := next.Written(), l.Written(); want.Sub(got).Abs() > time.Second {
+		t.Errorf("the last line is dated %v, want %v", got, want)
+	}
+}
