@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"peerstat/internal/agent/local"
+	"peerstat/internal/figures/summary"
 	"peerstat/internal/ingest/growth"
 	"peerstat/internal/ingest/otlp"
 	"peerstat/internal/ingest/relabel"
@@ -94,7 +95,8 @@ func statsdAddon(flags *pflag.FlagSet) starter {
 		}
 		keepDraining()
 		listener, err := besideRunning(h.Checking && !strings.HasSuffix(*address, fmt.Sprint(":", h.Bind.Port())), func() (*statsd.Listener, error) {
-			return statsd.Listen(statsd.Config{Address: *address, Epoch: h.Epoch, Rules: rules(h), Signs: signs}, h.Sink)
+			cfg := statsd.Config{Address: *address, Epoch: h.Epoch, Rules: rules(h), Signs: signs}
+			return statsd.Listen(cfg, cfg.Rules.Sink(h.Sink, summary.ByStatsD))
 		}, func() { *address = anyPort(*address, false) })
 		if err != nil {
 			return fmt.Errorf("--statsd: %w", err)
@@ -133,7 +135,7 @@ func scrapeAddon(flags *pflag.FlagSet, scales *growth.Scales) starter {
 			return nil
 		}
 		cfg.Epoch, cfg.Scales, cfg.Rules = h.Epoch, *scales, relabel.Rules{DropLabels: h.DropLabels}
-		scraper, err := scrape.New(cfg, h.Sink)
+		scraper, err := scrape.New(cfg, cfg.Rules.Sink(h.Sink, summary.ByScrape))
 		if err != nil {
 			return err
 		}
@@ -150,7 +152,7 @@ func otlpAddon(flags *pflag.FlagSet, scales *growth.Scales) starter {
 		for _, name := range *resource {
 			cfg.Resource = append(cfg.Resource, strings.TrimSpace(name))
 		}
-		receiver := otlp.New(cfg, h.Sink)
+		receiver := otlp.New(cfg, cfg.Rules.Sink(h.Sink, summary.ByOTLP))
 		h.Mux.Handle(otlp.Path, receiver)
 		*h.Leavers = append(*h.Leavers, receiver.Leave)
 		receiver.Resume(h.Heirs.Inherit("otlp"))

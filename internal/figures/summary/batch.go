@@ -18,6 +18,17 @@ type Bucketed struct {
 	Sum       float64
 }
 
+// Input is a set of the ways by which readings reach a node.
+type Input uint8
+
+// The inputs.
+const (
+	ByHTTP Input = 1 << iota
+	ByStatsD
+	ByScrape
+	ByOTLP
+)
+
 // Batch is one write. A distribution may be in both Distributions and Weighted. One
 // with no observations is ignored. An empty histogram counts the node as reporting it.
 type Batch struct {
@@ -46,6 +57,9 @@ type Batch struct {
 	// BestEffort is for input whose sender cannot be told of a refusal. A name that finds
 	// no room is then dropped alone, and the rest is taken.
 	BestEffort bool
+	// Input, if not zero, is the way by which the batch's gauges came. A series that two inputs
+	// set in one epoch has no reading, as if it were Incomplete.
+	Input Input
 	// Promise, if not nil, says when the feeder will write again.
 	Promise *Promise
 
@@ -86,7 +100,7 @@ type observed struct {
 func (b *Batch) Prepare() error {
 	writes, err := b.writes()
 	if err == nil {
-		*b = Batch{Labels: b.Labels, Lost: b.Lost, LostAny: b.LostAny, BestEffort: b.BestEffort, Promise: b.Promise, prepared: writes}
+		*b = Batch{Labels: b.Labels, Lost: b.Lost, LostAny: b.LostAny, BestEffort: b.BestEffort, Input: b.Input, Promise: b.Promise, prepared: writes}
 	}
 	return err
 }

@@ -59,7 +59,7 @@ func (t *tally) absorb(part *tally) {
 	t.incomplete = t.incomplete || part.incomplete
 	for _, each := range part.cells {
 		c := t.cell(each.labels)
-		c.gauge, c.doubted = each.gauge, each.doubted
+		c.set(each.gauge, each.doubted, each.inputs)
 		c.add(each.amount, each.stream)
 	}
 	if part.folded {

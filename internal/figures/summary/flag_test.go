@@ -69,3 +69,22 @@ func TestAGaugeThatLacksASeriesAtAStopIsFlagged(t *testing.T) {
 		t.Errorf("a gauge with all its series is %+v", m)
 	}
 }
+
+func TestAGaugesSeriesThatTwoInputsSetHasNoReading(t *testing.T) {
+	depth, a, b := summary.Key{Kind: summary.Gauge, Name: "depth"}, labels(t, "queue", "a"), labels(t, "queue", "b")
+	by := func(input summary.Input, l summary.Labels, v float64) *summary.Batch {
+		batch := gauge(l, "depth", v)
+		batch.Input = input
+		return batch
+	}
+	first, second, other := by(summary.ByStatsD, a, 900), by(summary.ByHTTP, a, 5), by(summary.ByOTLP, b, 7)
+	withdrawn := &summary.Batch{Labels: a, Incomplete: []summary.Key{depth}, Input: summary.ByStatsD}
+	for _, batches := range [][]*summary.Batch{
+		{first, second}, {first, second, second}, {withdrawn, second}, {first, condense(t, second)}, {condense(t, first), second},
+	} {
+		wantShort(t, node(t, 0, append(batches, other)...), depth, 7)
+	}
+	if m := node(t, 0, by(summary.ByHTTP, a, 900), second, other).Metric(depth.Kind, depth.Name); m.Sum() != 12 || m.Incomplete != 0 {
+		t.Errorf("with one input for each series the gauge is %+v", m)
+	}
+}

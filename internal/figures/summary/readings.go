@@ -68,7 +68,7 @@ func (r *Readings) Add(batches ...*Batch) error {
 	for _, s := range steps {
 		switch {
 		case s.tally != nil:
-			r.kinds[s.Kind].extra += s.tally.take(s.write, s.batch.Labels)
+			r.kinds[s.Kind].extra += s.tally.take(s.write, s.batch.Labels, s.batch.Input)
 		case s.effect == doubts:
 			r.doubt(s.Key)
 		default:

@@ -1,6 +1,9 @@
 package summary
 
-import "slices"
+import (
+	"math/bits"
+	"slices"
+)
 
 // tally is all that a node has taken of one metric in an epoch.
 type tally struct {
@@ -21,7 +24,8 @@ type tally struct {
 type cell struct {
 	labels  Labels
 	gauge   float64
-	doubted bool // the gauge has been taken back
+	doubted bool  // the gauge has been taken back
+	inputs  Input // that have set the gauge
 	amount  uint64
 	stream  *stream
 }
@@ -29,7 +33,7 @@ type cell struct {
 func (t *tally) extra() int { return max(t.cost-1, 0) }
 
 // take adds a write, and returns by how much extra has grown.
-func (t *tally) take(w *write, labels Labels) (growth int) {
+func (t *tally) take(w *write, labels Labels, input Input) (growth int) {
 	if t.givenUp || w.effect == flags || w.effect == doubts {
 		t.incomplete = true
 		return 0
@@ -45,7 +49,7 @@ func (t *tally) take(w *write, labels Labels) (growth int) {
 		}
 	}
 	c := t.cell(labels)
-	c.gauge, c.doubted = w.gauge, w.effect == withdraws
+	c.set(w.gauge, w.effect == withdraws, input)
 	if w.more == nil {
 		c.amount += w.amount
 	} else {
@@ -53,6 +57,12 @@ func (t *tally) take(w *write, labels Labels) (growth int) {
 		c.open().observeAll(w.more.values, w.more.weighted)
 	}
 	return t.extra() - before
+}
+
+// set replaces a gauge's reading.
+func (c *cell) set(gauge float64, doubted bool, inputs Input) {
+	c.inputs |= inputs
+	c.gauge, c.doubted = gauge, doubted || bits.OnesCount8(uint8(c.inputs)) > 1
 }
 
 func (c *cell) add(amount uint64, s *stream) {

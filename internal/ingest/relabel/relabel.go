@@ -2,7 +2,7 @@
 //
 // What these rules remove was not wanted, so it is no loss and flags nothing. Counters and distributions
 // add up over a dropped label. Gauges cannot: a source that finds two series of a gauge made
-// one must mark the gauge incomplete.
+// one must mark the gauge incomplete. The node finds those of different sources, which write through Rules.Sink.
 package relabel
 
 import (
@@ -29,9 +29,23 @@ func (r Rules) KeepsMetric(name string) bool {
 // KeepsLabel reports whether the metric keeps the label, which is named as the source sent it.
 func (r Rules) KeepsLabel(metric, label string) bool {
 	return !slices.ContainsFunc(r.DropLabels, func(pattern string) bool {
-		colon := strings.LastIndexByte(pattern, ':') // Prometheus allows colons in a metric's name only.
-		return match(pattern[colon+1:], label) && (colon < 0 || match(pattern[:colon], metric))
+		labels, applies := labelsToDrop(pattern, metric)
+		return applies && match(labels, label)
 	})
+}
+
+// MayMerge reports whether the metric may lose a label, and so have two series made one.
+func (r Rules) MayMerge(metric string) bool {
+	return slices.ContainsFunc(r.DropLabels, func(pattern string) bool {
+		_, applies := labelsToDrop(pattern, metric)
+		return applies
+	})
+}
+
+// labelsToDrop returns the part of one of DropLabels that matches labels, and whether the rest matches the metric.
+func labelsToDrop(pattern, metric string) (labels string, applies bool) {
+	colon := strings.LastIndexByte(pattern, ':') // Prometheus allows colons in a metric's name only.
+	return pattern[colon+1:], colon < 0 || match(pattern[:colon], metric)
 }
 
 // Patterns match whole names, with * for any text. It is a flag's value, and

@@ -36,6 +36,12 @@ type origin struct {
 	written, clashed time.Time
 }
 
+// partKey is what the metrics of one batch have in common.
+type partKey struct {
+	labels summary.Labels
+	input  summary.Input
+}
+
 // apply returns the batches, split wherever their metrics keep different labels.
 func (d *dropper) apply(batches []*summary.Batch, now time.Time) []*summary.Batch {
 	if len(d.rules.DropLabels) == 0 {
@@ -43,14 +49,17 @@ func (d *dropper) apply(batches []*summary.Batch, now time.Time) []*summary.Batc
 	}
 	out := make([]*summary.Batch, 0, len(batches))
 	for _, b := range batches {
-		parts := map[summary.Labels]*summary.Batch{}
+		parts := map[partKey]*summary.Batch{}
 		part := func(metric string) *summary.Batch {
-			labels := d.kept(metric, b.Labels)
-			if parts[labels] == nil {
-				parts[labels] = &summary.Batch{Labels: labels}
-				out = append(out, parts[labels])
+			key := partKey{labels: d.kept(metric, b.Labels)}
+			if d.rules.MayMerge(metric) {
+				key.input = summary.ByHTTP
 			}
-			return parts[labels]
+			if parts[key] == nil {
+				parts[key] = &summary.Batch{Labels: key.labels, Input: key.input}
+				out = append(out, parts[key])
+			}
+			return parts[key]
 		}
 		for name, v := range b.Gauges {
 			if p := part(name); d.clashes(name, b.Labels, p.Labels, now) {
