@@ -211,6 +211,7 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | [a-restart-behind-an-idle-counter](a-restart-behind-an-idle-counter.md) | A scraped service's restart was not flagged. It is open in part. |
 | [a-series-that-came-back](a-series-that-came-back.md), [replies-out-of-step](replies-out-of-step.md) | Scraped growth was lost, or in the wrong epoch, with no flag. |
 | [two-followers-across-a-close](two-followers-across-a-close.md) | A follower's restart lost lines with no flag. |
+| [a-log-of-equal-lines](a-log-of-equal-lines.md) | A new log passed for a copy of the last. |
 | [one-gauge-from-two-inputs](one-gauge-from-two-inputs.md) | `--drop-label` let one input's gauge replace another's. |
 
 ### Late or short answers

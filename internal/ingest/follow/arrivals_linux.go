@@ -29,8 +29,10 @@ type arrivals struct {
 	way     map[entry]bool
 	watches map[int]bool
 	// gap is the name at which the way ends, if nothing has that name.
-	gap    entry
-	buffer [16 << 10]byte
+	gap entry
+	// created is set if the last to come was made under its name, and not moved there.
+	created bool
+	buffer  [16 << 10]byte
 }
 
 // entry is a name in a watched folder.
@@ -113,7 +115,7 @@ func (a *arrivals) read(touched map[entry]bool) (n int) {
 			case event.Mask&unix.IN_Q_OVERFLOW != 0:
 				n += math.MaxInt16
 			case event.Mask&arrival != 0 && a.way[name]:
-				n++
+				n, a.created = n+1, event.Mask&unix.IN_CREATE != 0
 			}
 			events = events[head+int(event.Len):]
 		}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"peerstat/internal/testtool"
@@ -90,5 +91,24 @@ func TestALinkThatMovesBeforeItsTargetIsThereIsDoubtedOnlyIfThatHasGone(t *testi
 		l.add(l.path, "")
 		l.expect(target, "", false)
 		l.expect(target, l.add(l.path, l.numbered(5)), false)
+	}
+}
+
+func TestANewLogWithTheSameLinesIsDoubted(t *testing.T) {
+	for name, remove := range map[string]func(path string) error{
+		"deleted": os.Remove,
+		"moved":   func(path string) error { return os.Rename(path, filepath.Join(t.TempDir(), "log")) },
+	} {
+		for _, lines := range []int{1, 1000} {
+			l, same := newLog(t), strings.Repeat("disk full\n", lines)
+			testtool.Must(t, remove(l.path))
+			l.add(l.path, "")
+			l.expect(name, "", false)
+			l.expect(name, l.add(l.path, same), false)
+			testtool.Must(t, remove(l.path))
+			l.add(l.path, same)
+			l.expect(name+" and written again", "", true)
+			l.expect(name+" and added to", l.add(l.path, same), false)
+		}
 	}
 }

@@ -3,7 +3,7 @@
 package follow
 
 // arrivals counts nothing: only Linux reports each file that is put at a path.
-type arrivals struct{}
+type arrivals struct{ created bool }
 
 func watchArrivals(string) *arrivals { return &arrivals{} }
 

@@ -250,3 +250,21 @@ func TestLinesThatWereArchivedBeforeOpenHaveTheirDate(t *testing.T) {
 		t.Errorf("the last line is dated %v, want %v", got, want)
 	}
 }
+
+func TestAShortLogThatIsMovedAwayForOneWithTheSameLinesIsDoubted(t *testing.T) {
+	const same = "disk full\n"
+	for _, isRead := range []bool{true, false} {
+		l := newLog(t)
+		testtool.Must(t, os.Rename(l.path, l.path+".1"))
+		l.add(l.path, "")
+		l.expect("rotated", "", false)
+		l.add(l.path, same)
+		if isRead {
+			l.expect("written", same, false)
+		}
+		l.add(l.path+".next", same)
+		testtool.Must(t, os.Rename(l.path, filepath.Join(t.TempDir(), "log")))
+		testtool.Must(t, os.Rename(l.path+".next", l.path))
+		l.expect("replaced", map[bool]string{false: same}[isRead], true)
+	}
+}
