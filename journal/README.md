@@ -205,6 +205,8 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | [two-waits-at-a-stop](two-waits-at-a-stop.md) | A stopping agent named either of two waits. |
 | [workers-that-come-and-go](workers-that-come-and-go.md), [pools-that-start-and-crash](pools-that-start-and-crash.md), [series-that-start-late](series-that-start-late.md) | OTLP workers with no id gave wrong figures, or stayed flagged. |
 | [a-crash-after-a-lost-report](a-crash-after-a-lost-report.md), [a-crash-before-a-slow-boot](a-crash-before-a-slow-boot.md) | An OTLP sender's crash was not flagged. |
+| [a-restart-over-a-first-report](a-restart-over-a-first-report.md) | An agent's restart lost a new OTLP process's growth, and counters' fractions. |
+| [missed-after-one-report](missed-after-one-report.md) | An OTLP process was not missed before its second report. It is open in part. |
 | [a-gauge-that-a-stop-left-out](a-gauge-that-a-stop-left-out.md) | An OTLP gauge was absent with no flag at the agent's stop. |
 | [equal-deltas](equal-deltas.md) | Equal deltas were dropped with no flag. They are still dropped. |
 | [a-fill-that-was-held-up](a-fill-that-was-held-up.md) | A starved agent flagged a whole epoch. |

@@ -15,7 +15,7 @@ Flagging only the growth after a hole left an epoch unflagged that lay wholly in
 **Still open.** The last fault remains where workers report about 50 ms apart, which is how near two dates must be to pass for one (`TestWorkersThatReportSomeTensOfMillisecondsApartAreNotFlagged`).
 In a model of 150 steady pools, spread over 4, 80 or 300 ms, those that ended flagged fell from 131 to 38. Nothing more was tried.
 
-A rerun of random pools on real agents showed an older fault, also open (`TestAWorkerThatHasNeverReportedTwiceInARowIsMissed`). Two workers lost their second reports and one its fourth, and three epochs read half with no flag.
-A resource counts as shared only once overlapping reports follow on from earlier ones, which keeps jobs from passing for a pool. Counting any overlap was considered and not tried: it would have every job that runs beside a steady sender missed for five minutes.
+A rerun of random pools on real agents showed an older fault, [since mended](missed-after-one-report.md). Two workers lost their second reports and one its fourth, and three epochs read half with no flag.
+A resource counted as shared only once overlapping reports followed on from earlier ones, which kept jobs from passing for a pool. Counting any overlap was considered and not tried: it would have every job that runs beside a steady sender missed for five minutes.
 
 **Cost.** A pool that crashes as a whole is flagged from its first newcomer on. If fewer workers come back, the others are missed only for those two intervals. The figures after that are those of the workers that run.

@@ -28,7 +28,7 @@ That mended the two, but 25 of 10,000 other pools with restarts were wrong, in m
 The other two had a rare series end all of another worker's, in a report that showed that both were running. One more in 15,000 had a new process's growth spread over time before its predecessor's last report.
 In one of a further 6,000, a last report 11 s after the one before passed for a sender that reports once an epoch, and its epoch was 11% too high. The sender's own interval now rules that out.
 In another, a worker's second report just missed a close. That epoch is short with no flag, since a process that has reported once looks like a job that has ended.
-That is **still open** (`TestAProcessWhoseSecondReportIsLateIsMissed`). At the close the agent has had the same one request from a job, whose epoch is whole, and from a worker, whose epoch is short. Flagging both would flag every job's metrics after each run.
+That is [open in part](missed-after-one-report.md) (`TestAProcessWhoseSecondReportIsLateIsMissed`). At the close the agent has had the same one request from a job, whose epoch is whole, and from a worker, whose epoch is short. Flagging both would flag every job's metrics after each run.
 
 **Tests.** `TestWorkersWhoseDeltasEndTogetherStayApart`, `TestWorkersThatComeAndGoGiveNoWrongFigure`, `TestTwinsPassForNoOtherWorkers` and `TestAWorkersIdleDeltaIsNotMissedAfterTheAgentsRestart`.
 

@@ -2,7 +2,9 @@ package growth
 
 import (
 	"encoding/binary"
+	"maps"
 	"math"
+	"slices"
 	"time"
 
 	"peerstat/internal/base/wire"
@@ -150,4 +152,29 @@ func (s *series) carry(c *Codec) {
 	Number(c, &s.doubt)
 	Number(c, &s.strikes)
 	Number(c, &s.trial)
+}
+
+// Carry writes the fractions that are owed, or reads them into a new rounder.
+func (r *Rounder) Carry(c *Codec) {
+	names := slices.Collect(maps.Keys(r.counters))
+	List(c, &names, func(name *string) {
+		c.Text(name)
+		counter := r.carryOf(*name)
+		total, claims := counter.total, slices.Clone(counter.queue)
+		c.Floats(&total)
+		List(c, (*[]*claim)(&claims), func(one **claim) {
+			if c.In != nil {
+				*one = new(claim)
+			}
+			c.Labels(&(*one).labels)
+			c.Floats(&(*one).owed)
+			if c.In != nil {
+				counter.owe(r.claimOf(counter, (*one).labels), (*one).owed)
+			}
+		})
+		counter.total = total
+		if c.In != nil && !(math.Abs(total) <= 1) {
+			c.In.Fail("a counter is owed more than a fraction")
+		}
+	})
 }

@@ -53,24 +53,31 @@ func (r *Rounder) share(name string, fractions map[summary.Labels]float64) (gain
 		return nil
 	}
 	r.makeRoom(len(fractions))
-	c := r.counters[name]
-	if c == nil {
-		c = &carry{claims: map[summary.Labels]*claim{}}
-		r.counters[name] = c
-	}
+	c := r.carryOf(name)
 	for _, labels := range slices.SortedFunc(maps.Keys(fractions), summary.Labels.Compare) {
-		if c.claims[labels] == nil {
-			c.claims[labels] = &claim{labels: labels}
-			heap.Push(&c.queue, c.claims[labels])
-			r.series++
-		}
-		c.owe(c.claims[labels], fractions[labels])
+		c.owe(r.claimOf(c, labels), fractions[labels])
 	}
 	for c.total+dust >= 1 {
 		gainers = append(gainers, c.queue[0].labels)
 		c.owe(c.queue[0], -1)
 	}
 	return gainers
+}
+
+func (r *Rounder) carryOf(name string) *carry {
+	if r.counters[name] == nil {
+		r.counters[name] = &carry{claims: map[summary.Labels]*claim{}}
+	}
+	return r.counters[name]
+}
+
+func (r *Rounder) claimOf(c *carry, labels summary.Labels) *claim {
+	if c.claims[labels] == nil {
+		c.claims[labels] = &claim{labels: labels}
+		heap.Push(&c.queue, c.claims[labels])
+		r.series++
+	}
+	return c.claims[labels]
 }
 
 func (c *carry) owe(to *claim, amount float64) {
@@ -83,10 +90,15 @@ func (r *Rounder) makeRoom(more int) {
 	if r.series+more <= maxCarried {
 		return
 	}
-	r.series = 0
 	if len(r.counters) > maxCarried/2 {
 		clear(r.counters)
 	}
+	r.ForgetSeries()
+}
+
+// ForgetSeries keeps only what each counter is owed as a whole.
+func (r *Rounder) ForgetSeries() {
+	r.series = 0
 	for _, c := range r.counters {
 		c.claims, c.queue = map[summary.Labels]*claim{}, nil
 	}

@@ -131,12 +131,10 @@ func TestWorkersThatReportSomeTensOfMillisecondsApartAreNotFlagged(t *testing.T)
 }
 
 func TestAWorkerThatHasNeverReportedTwiceInARowIsMissed(t *testing.T) {
-	known.Bug(t, "An OTLP process is not missed before its second report", "with no flag", func(t *testing.T) {
-		p, rng := pool{interval: 30 * time.Second, routes: 1, isDelta: true}, rand.New(rand.NewPCG(1, 1))
-		first, second := p.life(rng, "", 5*time.Second, poolEnds), p.life(rng, "", 5*time.Second+3*time.Millisecond, poolEnds)
-		// Both lose their second reports, and one its fourth.
-		checkCrash(t, playStints(t, p, nil, slices.Concat(first[:1], first[2:], second[:1], second[2:3], second[4:])...), 10000)
-	})
+	p, rng := pool{interval: 30 * time.Second, routes: 1, isDelta: true}, rand.New(rand.NewPCG(1, 1))
+	first, second := p.life(rng, "", 5*time.Second, poolEnds), p.life(rng, "", 5*time.Second+3*time.Millisecond, poolEnds)
+	// Both lose their second reports, and one its fourth.
+	checkCrash(t, playStints(t, p, nil, slices.Concat(first[:1], first[2:], second[:1], second[2:3], second[4:])...), 10000)
 }
 
 func TestACrashIsMissedThoughTheSenderOnceLostAReport(t *testing.T) {

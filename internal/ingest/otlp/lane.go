@@ -134,6 +134,14 @@ func (s *sender) runsBeside(key summary.Key, l *lane, p piece) bool {
 	})
 }
 
+// hasTwinOf reports whether another process has reported a metric for a span that overlaps a report's, and is as long. Then both are on timers, though neither may have followed on.
+func (s *sender) hasTwinOf(key summary.Key, l *lane, p piece) bool {
+	span := p.to - p.from
+	return slices.ContainsFunc(s.lanes[key], func(other *lane) bool {
+		return other != l && min(other.at, p.to)-max(other.from, p.from) > jitter && (other.at-other.from-span).Abs() <= span/50
+	})
+}
+
 // seriesIn returns the series with an ID that a lane has, or nil.
 func (s *sender) seriesIn(l *lane, id uint64) *series {
 	for _, one := range s.series[id] {
@@ -147,7 +155,7 @@ func (s *sender) seriesIn(l *lane, id uint64) *series {
 // lead takes the first piece of a lane's next report, which sets the pace for the others.
 func (e *export) lead(s *series, r reading, p piece, usual time.Duration) {
 	l, sender, span := s.lane, s.sender, p.to-p.from
-	if s.isDelta && !l.isEmpty && sender.runsBeside(s.key, l, p) {
+	if s.isDelta && (!l.isEmpty && sender.runsBeside(s.key, l, p) || sender.hasTwinOf(s.key, l, p)) {
 		sender.sharedUntil = e.now + sender.patience(e.cfg.Epoch)
 	}
 	sender.hasTimer = sender.hasTimer || span > 0 && (span-(l.at-l.from)).Abs() <= span/50

@@ -89,3 +89,47 @@ func TestAProcessWhoseSecondReportIsLateIsMissed(t *testing.T) {
 		s.play(200).wantRightOrFlagged(t, 60, "n", 200)
 	})
 }
+
+func TestAProcessWhoseFirstReportSpansAKnownIntervalIsMissed(t *testing.T) {
+	total := func(start, at int) string { return metric("n", "sum", 2, point(start, at, valued(10*(at-start)))) }
+	// One is that of the service's other process, and one the default.
+	for _, interval := range []int{30, 60} {
+		for _, fault := range []string{"late", "lost", "crash"} {
+			t.Run(fmt.Sprint(interval, fault), func(t *testing.T) {
+				s, first := script{}, 129
+				s.report("a", 32, 330, 30, func(at int) []string { return []string{total(2, at)} })
+				s.post(first, request("b", total(first-interval, first)))
+				next := map[string]int{"late": first + interval + 1, "lost": first + 2*interval, "crash": 999}[fault]
+				s.report("b", next, 330, interval, func(at int) []string { return []string{total(first-interval, at)} })
+				s.play(330).wantRightOrFlagged(t, 120, "n", 200)
+			})
+		}
+	}
+}
+
+func TestAJobThatIsShorterThanItsServicesIntervalIsNotMissed(t *testing.T) {
+	total := func(start, at int) string { return metric("n", "sum", 2, point(start, at, valued(10*(at-start)))) }
+	s := script{}
+	s.report("a", 32, 330, 30, func(at int) []string { return []string{total(2, at)} })
+	s.post(129, request("b", total(109, 129)))
+	s.play(330).wantRight(t, 150, "n", 100)
+}
+
+func TestAnOldTotalInAProcessesFirstDeltaIsFlagged(t *testing.T) {
+	const rate = 1_000_000
+	for _, interval := range []int{2, 10, 60} {
+		s := script{}
+		for _, life := range [][2]int{{3, 183}, {184, 500}} {
+			s.report("", life[0]+interval, life[1], interval, func(at int) []string {
+				growth := rate * interval
+				if at == life[0]+interval {
+					growth += 5e9
+				}
+				return []string{metric("n", "sum", 1, point(at-interval, at, valued(growth)))}
+			})
+		}
+		epochs := s.play(500)
+		epochs.wantRightOrFlagged(t, 3+interval, "n", 10*rate)
+		epochs.wantRight(t, 330, "n", 10*rate)
+	}
+}

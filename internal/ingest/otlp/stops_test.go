@@ -1,8 +1,11 @@
 package otlp
 
-// This file tests the epochs around the agent's restart that are not filled.
+// This file tests the epochs around the agent's restart.
 
-import "testing"
+import (
+	"fmt"
+	"testing"
+)
 
 // twoGauges has two processes report a gauge of 7, in the first and the sixth second of each epoch.
 func twoGauges(until int) script {
@@ -33,4 +36,49 @@ func TestAnEpochThatCountsOnlyAfterItsFillIsFlagged(t *testing.T) {
 	s.do(69, func(r *rig) { r.sink.sitsOut = false })
 	s.post(69, request("a", metric("g", "gauge", 0, point(0, 69, valued(7)))))
 	s.play(70).wantRightOrFlagged(t, 60, "g", 14)
+}
+
+func TestARestartOverAProcessesFirstReportLosesNothing(t *testing.T) {
+	for _, interval := range []int{10, 30, 60} {
+		for _, instance := range []string{"a", "b"} {
+			t.Run(fmt.Sprint(interval, instance), func(t *testing.T) {
+				s, ends := script{}, 135+6*interval
+				total := func(start int) func(int) []string {
+					return func(at int) []string { return []string{metric("n", "sum", 2, point(start, at, valued(10*(at-start))))} }
+				}
+				s.report("a", 2+interval, ends, interval, total(2))
+				s.restart(134+interval, func(*Config) {})
+				s.report(instance, 135+2*interval, ends, interval, total(135))
+				s.do(ends+1, (*rig).stop)
+				epochs := s.play(ends + 15)
+				if got, want := epochs.total("n"), float64(10*((ends-2)/interval*interval+6*interval)); got != want {
+					t.Errorf("the epochs add up to %v of %v", got, want)
+				}
+				epochs.wantRightOrFlagged(t, 140+2*interval, "n", 200)
+			})
+		}
+	}
+}
+
+func TestAYoungTotalThatMovesToAnotherResourceAcrossARestartCountsOnce(t *testing.T) {
+	s := script{}
+	s.post(65, request("a", metric("n", "sum", 2, point(5, 65, valued(600)))))
+	s.restart(100, func(*Config) {})
+	s.post(125, request("b", metric("n", "sum", 2, point(5, 125, valued(1200)))))
+	if got := s.play(300).total("n"); got > 1200 {
+		t.Errorf("the epochs add up to %v", got)
+	}
+}
+
+func TestARestartKeepsFractions(t *testing.T) {
+	s := script{}
+	s.report("a", 11, 301, 10, func(at int) []string {
+		return []string{metric("n", "sum", 2, point(1, at, fmt.Sprint(`"asDouble": `, 0.015*float64(at-1))))}
+	})
+	for at := 45; at < 300; at += 50 {
+		s.restart(at, func(*Config) {})
+	}
+	if got := s.play(310).total("n"); got != 4 {
+		t.Errorf("the epochs add up to %v of 4.5", got)
+	}
 }

@@ -50,6 +50,16 @@ func (e *export) doubtUndated(r reading) {
 	}
 }
 
+// mayBeObservedTotal reports whether a sum's delta is its process's first, and too large to pass for growth.
+// Go's SDK gives an observable counter's whole total as that, under the process's start time. It comes before the series has taken the point.
+func (e *export) mayBeObservedTotal(s *series, r reading, last time.Duration) bool {
+	p, from := r.point, r.resource
+	isFirst := from.sender.first == 0 || isAbout(from.sender.first, p.At)
+	hasRestarted := last != 0 && isAbout(s.at, last) && from.earliestStart > last && p.Value > 2*s.value
+	p.Birth = growth.Birth{Evidence: growth.Created, At: p.Start}
+	return r.Kind == summary.Counter && (isFirst || hasRestarted) && !e.table.Believes(p)
+}
+
 // flagRuns flags each metric that may be on a slow timer until its next report is due, and forgets the runs that are over. At a stop it flags the later epochs too.
 func (e entry) flagRuns(isLast bool) {
 	for key, one := range e.runs {
