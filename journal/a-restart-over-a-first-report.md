@@ -9,8 +9,10 @@
 **The fix.** If the agent has been away since a total began, it may be one interval older. The same goes for a worker that joins others of its resource.
 That would have let a young total count twice if its resource changed across the restart, so the next process now knows under which resource each young total came.
 
+That passed the tests, and the real run lost as much as before. An agent that had no sender yet saved no state, so the next did not know that nothing had been counted. It now always saves one.
+
 **Fractions.** The same tester restarted an agent every five epochs under a counter that grew by 0.15 in each, and 0 of 3.75 were counted. The carried fractions were not saved. They now follow the rest of the state's postscript, which 78fb152 passes over.
 
-**Tests.** `TestARestartOverAProcessesFirstReportLosesNothing`, `TestAYoungTotalThatMovesToAnotherResourceAcrossARestartCountsOnce` and `TestARestartKeepsFractions`.
+**Tests.** `TestARestartOverAProcessesFirstReportLosesNothing`, `TestARestartOverTheFirstReportOfAllLosesNothing`, `TestAYoungTotalThatMovesToAnotherResourceAcrossARestartCountsOnce` and `TestARestartKeepsFractions`.
 
-**Cost.** Such a report is spread over both its intervals, so the process's figures are older until they catch up in a flagged epoch. The saved state has the labels of each series with a fraction twice.
+**Cost.** Such a report is spread over both its intervals, so the process's figures are older until they catch up in a flagged epoch. Every clean stop writes a small file. The saved state has the labels of each series with a fraction twice.

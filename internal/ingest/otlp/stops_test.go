@@ -60,6 +60,16 @@ func TestARestartOverAProcessesFirstReportLosesNothing(t *testing.T) {
 	}
 }
 
+func TestARestartOverTheFirstReportOfAllLosesNothing(t *testing.T) {
+	s := script{}
+	s.restart(64, func(*Config) {})
+	s.report("a", 125, 185, 60, func(at int) []string { return []string{metric("n", "sum", 2, point(5, at, valued(10*(at-5))))} })
+	s.do(186, (*rig).stop)
+	if got := s.play(190).total("n"); got != 1800 {
+		t.Errorf("the epochs add up to %v of 1800", got)
+	}
+}
+
 func TestAYoungTotalThatMovesToAnotherResourceAcrossARestartCountsOnce(t *testing.T) {
 	s := script{}
 	s.post(65, request("a", metric("n", "sum", 2, point(5, 65, valued(600)))))
