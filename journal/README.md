@@ -137,7 +137,7 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | [a-sleeper-that-expected-too-few](a-sleeper-that-expected-too-few.md), [a-newcomer-that-hid-a-crash](a-newcomer-that-hid-a-crash.md) | After churn, `expected` or `/v1/missing` was wrong for an epoch. The first is open in part. |
 | [a-forget-that-cancelled-a-leave](a-forget-that-cancelled-a-leave.md) | `forget` advised a count that undid a leave. |
 | [a-bequest-that-outlived-a-rollback](a-bequest-that-outlived-a-rollback.md) | Prometheus counted its totals twice after a short rollback. |
-| [a-bequest-and-another-folder](a-bequest-and-another-folder.md) | A change of folder that is undone counts growth twice. It is open. |
+| [a-bequest-and-another-folder](a-bequest-and-another-folder.md) | A change of folder that is undone counts growth twice. It is open for OTLP. |
 | [places-that-nobody-was-owed](places-that-nobody-was-owed.md), [a-fall-that-was-not-saved](a-fall-that-was-not-saved.md) | `expected` stayed too high. It is open in part. |
 | [a-crash-that-passed-for-a-stop](a-crash-that-passed-for-a-stop.md) | A crash or a cut just after a restart passed for a stop. It is open in part. |
 | [a-final-window-from-its-roll-up](a-final-window-from-its-roll-up.md) | A final window's quantiles changed. |

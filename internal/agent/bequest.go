@@ -27,6 +27,9 @@ const (
 	stampName = "stamp"
 )
 
+// BequestLife is for how long after a stop its bequests may be taken.
+func (a *Agent) BequestLife() time.Duration { return max(bequestEpochs*a.cfg.Epoch, quickRestart) }
+
 // Bequeath saves a feeder's state for the next process, if the node has a folder.
 func (a *Agent) Bequeath(feeder string, state []byte) {
 	if a.keeper.dir == "" || len(state) == 0 {
@@ -75,7 +78,7 @@ func (a *Agent) Inherit(feeder string) []byte {
 	// The last release leaves alone the bequests that it does not know.
 	isPassedOver := hasStamp && store.IsOfEarlierRelease(a.keeper.dir, a.owner())
 	isOriginal, age := inode == folder.Ino && isUnchanged, time.Since(saved)
-	if !isOriginal || isPassedOver || age < 0 || age > max(bequestEpochs*a.cfg.Epoch, quickRestart) {
+	if !isOriginal || isPassedOver || age < 0 || age > a.BequestLife() {
 		a.log.Info("the saved running totals are too old or a copy, so they start afresh", "feeder", feeder, "age", age.Round(time.Millisecond))
 		return nil
 	}

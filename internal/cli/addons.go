@@ -61,6 +61,7 @@ type heirs interface {
 	// A bequest outlasts only a clean and quick restart.
 	Bequeath(feeder string, state []byte)
 	Inherit(feeder string) []byte
+	BequestLife() time.Duration
 	// A note outlasts any.
 	KeepNotes(ctx context.Context, feeder string, notes <-chan []byte)
 	LastNote(feeder string) []byte
@@ -173,6 +174,7 @@ func displaysAddon(*pflag.FlagSet) starter {
 		notes := totals.Notes()
 		h.Feeders.Go(func() { h.Heirs.KeepNotes(ctx, "prometheus-scrapers", notes) })
 		totals.Recall(h.Heirs.LastNote("prometheus-scrapers"))
+		totals.Withhold(h.Heirs.BequestLife())
 		totals.Resume(h.Heirs.Inherit("prometheus-totals"), h.Heirs.LastSaved())
 		h.Feeders.Go(func() {
 			<-ctx.Done()

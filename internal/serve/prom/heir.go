@@ -45,8 +45,16 @@ func (k Totals) State() []byte {
 	for _, f := range ts.followed {
 		b = f.freeze(appendTime(wire.AppendBytes(b, f.params), f.scraped), received)
 	}
-	return k.health.append(ts.scrapers.append(ts.course.append(b)))
+	b = k.health.append(ts.scrapers.append(ts.course.append(b)))
+	if left := time.Until(ts.withheldUntil); left > 0 {
+		b = binary.AppendVarint(b, int64(left))
+	}
+	return b
 }
+
+// Withhold keeps the totals from Prometheus for as long as an earlier process's State stays good. It comes before Resume, which ends it if it has that State.
+// One may lie in another folder. If Prometheus saw the totals start again, and a later process went on from there, it would count them all twice.
+func (k Totals) Withhold(life time.Duration) { k.totals.withheldUntil = time.Now().Add(life) }
 
 // Notes delivers what should be kept for Recall. It is called before any page is served, and State closes it.
 func (k Totals) Notes() <-chan []byte { return k.totals.scrapers.notes }
@@ -73,9 +81,14 @@ func (k Totals) Resume(state []byte, ran time.Time) {
 	}
 	first, owed, fixed := r.Varint(), r.Varint(), r.Bool()
 	scrapers, health := ts.scrapers.read(r), k.health.read(r)
+	var withheld time.Duration
+	if r.Len() > 0 {
+		withheld = time.Duration(r.Varint())
+	}
 	if r.Err() != nil || !fixed {
 		return
 	}
+	ts.withheldUntil = time.Now().Add(min(withheld, time.Until(ts.withheldUntil)))
 	ts.course.first, ts.course.owed, ts.course.fixed = first, owed, true
 	ts.headline.restore(headline)
 	for params, job := range jobs {

@@ -160,3 +160,40 @@ func TestTotalsGoOnAfterTheFleetsClocksGoBack(t *testing.T) {
 		})
 	}
 }
+
+func TestTotalsDoNotFallAndComeBackWhenAChangeOfFolderIsUndone(t *testing.T) {
+	const life = 20 * time.Second
+	for _, restarts := range []int{0, 1} { // on the other folder
+		synctest.Test(t, func(t *testing.T) {
+			s := running(ones(8)...)
+			start := func(state []byte) (pages, Totals) {
+				p := newPages(t)
+				totals := Register(t.Context(), p.mux, s, time.Hour)
+				totals.Withhold(life)
+				totals.Resume(state, time.Time{})
+				return p, totals
+			}
+			p, first := start(nil)
+			expect(t, p.scrape("10.0.0.1", fleetPage), nil, ofM, `peerstat_answer_epochs_total`)
+			expect(t, p.scrape("", fleetPage), map[string]float64{ofM: 8})
+			time.Sleep(life)
+			for _, want := range []float64{0, 8} {
+				expect(t, p.scrape("10.0.0.1", fleetPage), map[string]float64{ofM: want})
+			}
+			state := first.State()
+			s.status.UptimeSeconds = 0
+			var other []byte
+			for range 1 + restarts {
+				p, second := start(other)
+				s.finish(ones(1)...)
+				for range 3 {
+					time.Sleep(3 * time.Second)
+					expect(t, p.scrape("10.0.0.1", fleetPage), nil, ofM)
+				}
+				other = second.State()
+			}
+			p, _ = start(state)
+			expect(t, p.scrape("10.0.0.1", fleetPage), map[string]float64{ofM: float64(9 + restarts)})
+		})
+	}
+}

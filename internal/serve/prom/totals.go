@@ -37,6 +37,8 @@ type totals struct {
 	scrapers *scrapers
 	epoch    time.Duration
 	ticker   *time.Ticker
+	// withheldUntil is when Prometheus may first have them.
+	withheldUntil time.Time
 
 	mu       sync.Mutex
 	followed map[string]*followed
@@ -204,6 +206,10 @@ func selects(metrics []string, name string) bool {
 func (ts *totals) write(p *page, r *http.Request, t *followed) {
 	var all []series
 	var extent extent
+	if _, byPrometheus := timeoutOf(r); byPrometheus && time.Now().Before(ts.withheldUntil) {
+		ts.scrapers.serve(r, t.key, func(scrape) {}) // It is waited for from now on.
+		return
+	}
 	s := ts.scrapers.serve(r, t.key, func(s scrape) { all, extent = ts.snapshot(t, s) })
 	each := func(f *family, value int, has func(series) bool, more labels) {
 		for _, one := range all {
