@@ -34,6 +34,25 @@ func (r row) labels() labels {
 	return label("metric", r.name) + label("kind", r.kind) + r.region + r.group
 }
 
+// key is that of the row's sums.
+func (r row) key() seriesKey { return seriesKey{sums, r.name, r.kind, r.region + r.group} }
+
+func (r row) otherKey() seriesKey {
+	r.group = otherGroup
+	return r.key()
+}
+
+// other returns a metric's other group, and whether it has one.
+func (r row) other() (row, bool) {
+	if r.counter != nil {
+		r.counter = r.counter.Other
+	} else {
+		r.spread = r.spread.Other
+	}
+	r.group = otherGroup
+	return r, r.counter != nil || r.spread != nil
+}
+
 func (r row) incomplete() int {
 	if r.counter != nil {
 		return r.counter.Incomplete
@@ -102,11 +121,11 @@ func groupRows(a api.Answer, q query.Query) iter.Seq[row] {
 	}
 	return func(yield func(row) bool) {
 		for metric := range metricRows(a, q) {
-			r, groups, other := metric, 0, metric
+			r, groups := metric, 0
 			if metric.counter != nil {
-				groups, other.counter = len(metric.counter.Groups), metric.counter.Other
+				groups = len(metric.counter.Groups)
 			} else {
-				groups, other.spread = len(metric.spread.Groups), metric.spread.Other
+				groups = len(metric.spread.Groups)
 			}
 			for r.rank = range groups {
 				if metric.counter != nil {
@@ -120,9 +139,10 @@ func groupRows(a api.Answer, q query.Query) iter.Seq[row] {
 					return
 				}
 			}
-			other.group, other.rank = otherGroup, groups
+			other, hasOther := metric.other()
+			other.rank = groups
 			switch {
-			case other.counter != nil || other.spread != nil:
+			case hasOther:
 				if !yield(other) {
 					return
 				}

@@ -288,11 +288,15 @@ func (t *tally) add(a api.Answer, heads []api.Answer) {
 		a.Counters = withoutHeadlines(a.Counters, heads)
 	}
 	for r := range groupRows(a, t.query) {
-		if r.kind != gaugeKind || len(t.query.Limits) > 0 {
+		if t.addsUp(r) {
 			t.addRow(r, a.Epoch)
 		}
 	}
+	t.boundUnlisted(a)
 }
+
+// addsUp reports whether a row has totals. A gauge's are only counts by limit.
+func (t *tally) addsUp(r row) bool { return r.kind != gaugeKind || len(t.query.Limits) > 0 }
 
 // anyIncomplete reports whether nodes lost input of any metric. A window gives only the most that did in one epoch, which cannot be added up.
 func (t *tally) anyIncomplete(a api.Answer) bool {
@@ -313,12 +317,16 @@ func (t *tally) addIncomplete(a api.Answer) {
 }
 
 func (t *tally) addRow(r row, epoch int64) {
-	_, known := t.series[seriesKey{sums, r.name, r.kind, r.region + r.group}]
+	_, known := t.series[r.key()]
 	if !known && r.group != "" && t.isCrowded() {
 		r.group = otherGroup
 	}
 	listed := r.rank < t.query.Top && r.group != otherGroup
-	t.grow(seriesKey{sums, r.name, r.kind, r.region + r.group}, growth(r, len(t.query.Limits)), epoch, listed)
+	values := growth(r, len(t.query.Limits))
+	if !known && r.group != otherGroup {
+		values[1] += t.unlistedSoFar(r)
+	}
+	t.grow(r.key(), values, epoch, listed)
 	if r.kind != histogramKind {
 		return
 	}
