@@ -214,6 +214,8 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | [a-series-that-came-back](a-series-that-came-back.md), [replies-out-of-step](replies-out-of-step.md) | Scraped growth was lost, or in the wrong epoch, with no flag. |
 | [two-followers-across-a-close](two-followers-across-a-close.md) | A follower's restart lost lines with no flag. |
 | [a-log-of-equal-lines](a-log-of-equal-lines.md) | A new log passed for a copy of the last. |
+| [groups-that-were-folded-away](groups-that-were-folded-away.md) | A short total on Prometheus's page looked exact. |
+| [a-window-that-was-told-once](a-window-that-was-told-once.md) | A window's stream did not end on the final answer. |
 | [one-gauge-from-two-inputs](one-gauge-from-two-inputs.md) | `--drop-label` let one input's gauge replace another's. |
 
 ### Late or short answers

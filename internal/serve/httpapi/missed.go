@@ -63,10 +63,20 @@ type missedEpochs struct {
 	query  query.Query
 	// waiting are yet to be fetched, and owed are those of which the feed has told nothing since.
 	waiting []int64
-	owed    map[int64]bool
+	owed    map[int64]debt
 	// fetched brings the pages of the fetch under way. It is nil if there is none.
 	fetched chan *missedPage
 }
+
+// debt is what a stream owes for an epoch.
+type debt uint8
+
+const (
+	owesNothing debt = iota
+	// owesRevision is an event only if the answer can be read, since the stream has told it once.
+	owesRevision
+	owesEvent
+)
 
 type missedPage struct {
 	epoch int64
@@ -75,10 +85,18 @@ type missedPage struct {
 
 func (m *missedEpochs) add(epochs ...int64) {
 	for _, epoch := range epochs {
-		if !m.owed[epoch] {
-			m.waiting, m.owed[epoch] = append(m.waiting, epoch), true
-		}
+		m.owe(epoch, owesEvent)
 	}
+}
+
+// recheck has an epoch that has been told read once more.
+func (m *missedEpochs) recheck(epoch int64) { m.owe(epoch, owesRevision) }
+
+func (m *missedEpochs) owe(epoch int64, d debt) {
+	if m.owed[epoch] == owesNothing {
+		m.waiting = append(m.waiting, epoch)
+	}
+	m.owed[epoch] = max(m.owed[epoch], d)
 }
 
 // fetch starts on the waiting epochs if it is idle. Whatever comes from the channel must be given to take.
@@ -109,7 +127,8 @@ func (m *missedEpochs) take(p *missedPage) bool {
 		m.fetched = nil
 		return false
 	}
-	owed := m.owed[p.epoch]
+	isRead := p.page.HasFigures() || p.page.Final()
+	owed := m.owed[p.epoch] == owesEvent || m.owed[p.epoch] == owesRevision && isRead
 	if delete(m.owed, p.epoch); !owed {
 		p.page.Release()
 	}

@@ -118,3 +118,53 @@ func TestNoAnswerOnAStreamWaitsForTheFetchOfAMissedEpoch(t *testing.T) {
 		t.Errorf("the stream does not tell epoch %d once:\n%s", missed.Epoch, whole.Body)
 	}
 }
+
+// scripted is an agent whose reads give some results in turn, and then fail.
+type scripted struct {
+	*agent.Agent
+	results chan agent.Result
+}
+
+func (s scripted) Read(context.Context, agent.Ask) (agent.Result, error) {
+	select {
+	case r := <-s.results:
+		return r, nil
+	default:
+		return agent.Result{}, context.DeadlineExceeded
+	}
+}
+
+func TestAWindowIsReadAgainWhenItsEpochTurnsFinal(t *testing.T) {
+	t.Parallel()
+	running, epoch := serve(t).agent, time.Now().Unix()-1000
+	for name, c := range map[string]struct {
+		repeats []bool
+		reads   []uint64
+		events  string
+	}{
+		"an earlier epoch has come": {[]bool{false, true}, []uint64{300, 400}, "300 400"},
+		"nothing has changed":       {[]bool{false, true}, []uint64{300, 300}, "300"},
+		"the read fails":            {[]bool{false, true}, []uint64{300}, "300"},
+		"the stream is newer":       {[]bool{true}, []uint64{300}, ""},
+	} {
+		source, feed := scripted{running, make(chan agent.Result, 2)}, make(chan agent.Result, 2)
+		for _, sum := range c.reads {
+			source.results <- resultOf(t, epoch, sum, 0)
+		}
+		for _, repeat := range c.repeats {
+			r := resultOf(t, epoch, 100, 0)
+			r.Repeat, r.Final = repeat, repeat
+			feed <- r
+		}
+		close(feed)
+		s, w := &Server{agent: running, view: render.NewView(source)}, httptest.NewRecorder()
+		s.stream(t.Context(), w, query.Query{Window: time.Minute}, epoch-1, feed)
+		var sums []string
+		for _, event := range regexp.MustCompile(`data: (?:.*"sum":(\d+))?`).FindAllStringSubmatch(w.Body.String(), -1) {
+			sums = append(sums, event[1])
+		}
+		if !slices.Equal(sums, strings.Fields(c.events)) {
+			t.Errorf("if %s, the events are:\n%s", name, w.Body)
+		}
+	}
+}

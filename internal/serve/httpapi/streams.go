@@ -54,7 +54,7 @@ func (s *Server) stream(ctx context.Context, w http.ResponseWriter, q query.Quer
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	heard := heardEpochs{upTo: latest, vouched: latest, beyond: map[int64]bool{}}
-	missed := missedEpochs{server: s, query: q, owed: map[int64]bool{}}
+	missed := missedEpochs{server: s, query: q, owed: map[int64]debt{}}
 	beats := time.NewTicker(heartbeat)
 	defer beats.Stop()
 	beat := func() error {
@@ -91,24 +91,36 @@ func (s *Server) stream(ctx context.Context, w http.ResponseWriter, q query.Quer
 				break
 			}
 			missed.add(heard.passedOver(result)...)
-			if s.view.MayYetHave(result) {
+			switch {
+			case s.view.MayYetHave(result):
 				missed.add(result.Epoch)
-			} else if !result.Repeat {
+			case !result.Repeat:
 				delete(missed.owed, result.Epoch)
 				err = tell(result.Epoch, s.event(ctx, result, q))
+			case q.Window > 0 && told.has(result.Epoch): // Its earlier epochs may have been revised or fetched since.
+				missed.recheck(result.Epoch)
 			}
 		}
 	}
 }
 
 // sentEvents has the digest of a stream's last event for each recent epoch.
-type sentEvents [4]uint64
+type sentEvents [4]sentEvent
+
+type sentEvent struct {
+	epoch  int64
+	digest uint64
+}
+
+func (s *sentEvents) placeOf(epoch int64) *sentEvent { return &s[uint64(epoch)%uint64(len(s))] }
+
+func (s *sentEvents) has(epoch int64) bool { return s.placeOf(epoch).epoch == epoch }
 
 // news notes an event, and reports whether it differs from its epoch's last. A new total may differ in nothing that the query shows.
 func (s *sentEvents) news(epoch int64, page render.Page) bool {
-	last := &s[uint64(epoch)%uint64(len(s))]
-	differs := *last != page.Digest()
-	*last = page.Digest()
+	last, event := s.placeOf(epoch), sentEvent{epoch, page.Digest()}
+	differs := *last != event
+	*last = event
 	return differs
 }
 
