@@ -179,7 +179,7 @@ func (s *lineStream) send(ctx context.Context, p parcel, sent int, promise bool)
 		names := s.lines.names()
 		note := api.Readings{Epoch: &epoch, Promise: &api.Promise{Feeder: s.feeder}}
 		if promise {
-			note.Promise.Otherwise, note.Promise.Seconds = names, time.Until(s.oldest(sent).Add(streamStall)).Seconds()
+			note.Promise.Otherwise, note.Promise.Seconds = names, s.promised(s.oldest(sent), epoch).Seconds()
 		}
 		if late || s.untold && (s.sameEpoch(s.doubted, time.Now()) || time.Since(s.doubted) < streamStall) {
 			note.Incomplete = &names
@@ -191,9 +191,20 @@ func (s *lineStream) send(ctx context.Context, p parcel, sent int, promise bool)
 		}
 		epoch = *refused.Reply.Epoch
 		s.epochs = epochsWith(epoch, time.Now()) // The agent may have been restarted with another length.
+		s.lags = s.lags || epoch > s.epochAt(time.Now())
 	}
 	s.untold = s.untold && err != nil
 	return err
+}
+
+// promised returns how long the promise of a write to an epoch lasts, if no unsent line is older than oldest. The agent counts
+// that from when it takes the write, which may be after a pause. So a promise that should not last across the close is due at once.
+func (s *lineStream) promised(oldest time.Time, epoch int64) time.Duration {
+	due := oldest.Add(streamStall)
+	if s.epochAt(due) <= epoch && !s.lags {
+		return 0
+	}
+	return time.Until(due)
 }
 
 func (s *lineStream) offer(ctx context.Context, p parcel, note api.Readings) error {

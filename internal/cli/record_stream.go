@@ -47,6 +47,8 @@ type lineStream struct {
 	warnings io.Writer
 	feeder   string
 	epochs   clock.Epochs
+	// lags is set once the agent has opened an epoch before this host's clock did. Then that cannot tell when a close is near.
+	lags bool
 
 	// since is a time before which no gathered line was written, and upTo the same for lines yet to be read.
 	since, upTo time.Time

@@ -3,13 +3,19 @@ package endtoend
 import (
 	"fmt"
 	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
+	"peerstat/api"
 	"peerstat/client"
 	"peerstat/internal/testtool"
 )
@@ -225,4 +231,41 @@ func TestLinesBetweenTwoFollowersAreMissedAcrossAClose(t *testing.T) {
 	if !flagged(answers, "lines") {
 		t.Errorf("no epoch is flagged, and %d of 1 lines counted", counterTotal(answers, "lines"))
 	}
+}
+
+// To the follower, the proxy is an agent that is paused early in an epoch, wakes just before the close, and replies after it.
+func TestAWriteThatWasHeldUpRenewsNoPromiseAcrossTheClose(t *testing.T) {
+	t.Parallel()
+	a := countedAgent(t)
+	forward := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: a.http})
+	adders, held := make(chan func(string), 1), make(chan int64, 1)
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		opens := time.Now().Truncate(time.Second)
+		isEarly := func() bool { return time.Since(opens) < 400*time.Millisecond }
+		if len(adders) == 0 || r.Method != http.MethodPost || !isEarly() {
+			forward.ServeHTTP(w, r)
+			return
+		}
+		add := <-adders
+		add("1\n")
+		if isEarly() {
+			held <- opens.Unix()
+		} else {
+			adders <- add
+		}
+		time.Sleep(time.Until(opens.Add(900 * time.Millisecond)))
+		forward.ServeHTTP(w, r) // The reply stays in a buffer.
+		time.Sleep(time.Until(opens.Add(1100 * time.Millisecond)))
+	}))
+	t.Cleanup(proxy.Close)
+	through := *a
+	through.http = strings.TrimPrefix(proxy.URL, "http://")
+	_, _, add := through.startFollower(t)
+	truth := map[int64]int64{}
+	answers := a.answersOf(t, func() {
+		adders <- add
+		testtool.Eventually(t, func() (bool, string) { return len(held) > 0, "no write has been held" })
+		truth[<-held] = 1
+	})
+	checkWholeOrFlagged(t, slices.DeleteFunc(answers, func(a api.Answer) bool { return truth[a.Epoch] == 0 }), "lines", truth)
 }
