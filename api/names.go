@@ -6,6 +6,6 @@ type Catalog struct {
 	Counters      map[string][]string `json:"counters"`
 	Distributions map[string][]string `json:"distributions"`
 	Histograms    map[string][]string `json:"histograms"`
-	// Truncated is true when there were too many names to list.
+	// Truncated is true when there may be more names than are listed.
 	Truncated bool `json:"truncated"`
 }

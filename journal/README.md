@@ -216,6 +216,8 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | [a-log-of-equal-lines](a-log-of-equal-lines.md) | A new log passed for a copy of the last. |
 | [groups-that-were-folded-away](groups-that-were-folded-away.md) | A short total on Prometheus's page looked exact. |
 | [a-window-that-was-told-once](a-window-that-was-told-once.md) | A window's stream did not end on the final answer. |
+| [a-promise-that-waited](a-promise-that-waited.md) | A pause that ended at a close lost a follower's lines with no flag. |
+| [names-past-the-headline](names-past-the-headline.md) | A list of names was short, and did not say so. |
 | [one-gauge-from-two-inputs](one-gauge-from-two-inputs.md) | `--drop-label` let one input's gauge replace another's. |
 
 ### Late or short answers

@@ -2,6 +2,7 @@ package summary
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 )
 
@@ -65,6 +66,17 @@ func (s *Summary) Locate(key Key) Place {
 
 // MayHave reports whether any node that s counts may have been given a metric.
 func (s *Summary) MayHave(key Key) bool { return s.Locate(key) != Unreported }
+
+// LeftOutOnly returns a test of whether all that a summary has left out of one kind is surely among some names.
+func LeftOutOnly(kind Kind, names iter.Seq[string]) func(*Summary) bool {
+	known := map[uint32]bool{}
+	for name := range names {
+		known[Key{kind, name}.hash()] = true
+	}
+	return func(s *Summary) bool {
+		return s.cuts == nil || !s.cuts[kind].open && !slices.ContainsFunc(s.cuts[kind].marked, func(hash uint32) bool { return !known[hash] })
+	}
+}
 
 // recordAbsences sets what s says about metrics that it or its parts left out.
 func (s *Summary) recordAbsences(left []Key, parts []*Summary, p plan) {

@@ -68,3 +68,22 @@ func TestNamesListsTheMetricsAndTheirLabels(t *testing.T) {
 		t.Errorf("an unknown parameter gets %d", reply.StatusCode)
 	}
 }
+
+func TestNamesSaysWhenEarlierHeadlinesHadNoRoomForSome(t *testing.T) {
+	t.Parallel()
+	for _, gauges := range []int{40, 400} {
+		s, many := serve(t), &summary.Batch{Gauges: map[string]float64{}}
+		for i := range gauges {
+			many.Gauges[fmt.Sprint("g", i)] = 1
+		}
+		s.finalWith(many)
+		s.finalWith(&summary.Batch{Counters: map[string]uint64{"beat": 1}})
+		for query, listed := range map[string]int{"": summary.Gauge.HeadlineLimit(), "?window=10m": gauges} {
+			var got api.Catalog
+			testtool.Must(t, json.NewDecoder(s.get("/v1/names"+query).Body).Decode(&got))
+			if len(got.Gauges) != listed || got.Truncated != (listed < gauges) {
+				t.Errorf("%q lists %d of %d gauges, and truncated is %v", query, len(got.Gauges), gauges, got.Truncated)
+			}
+		}
+	}
+}

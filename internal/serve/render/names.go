@@ -43,6 +43,7 @@ func (v *View) Names(ctx context.Context, window time.Duration) (text []byte, er
 					c.add(&m)
 				}
 			}
+			c.noteUnread(answers, r)
 			text = must(json.Marshal(c.Catalog))
 			free, err := v.large.reserve(waiting, cap(text))
 			if err == nil {
@@ -75,6 +76,46 @@ func newCatalog() *catalog {
 	c.Gauges, c.Counters = c.kinds[summary.Gauge], c.kinds[summary.Counter]
 	c.Distributions, c.Histograms = c.kinds[summary.Distribution], c.kinds[summary.Histogram]
 	return c
+}
+
+// noteUnread marks the catalog as truncated if an epoch that was not read may have had more metrics without labels than its headline holds.
+func (c *catalog) noteUnread(answers []agent.Answer, read reading) {
+	first, epochsRead := read.Epoch, 1
+	if w := read.Window; w != nil {
+		first, epochsRead = w.FirstEpoch, w.Epochs-w.MissingEpochs
+	}
+	unread, spanned := []agent.Answer{}, map[int64]bool{}
+	for _, a := range answers {
+		if first <= a.Epoch && a.Epoch <= read.Epoch {
+			spanned[a.Epoch] = true
+		} else {
+			unread = append(unread, a)
+		}
+	}
+	if len(spanned) > epochsRead { // The window lacks some that had readings.
+		unread = answers
+	}
+	tests := map[summary.Kind]func(*summary.Summary) bool{}
+	for kind, names := range c.kinds {
+		tests[kind] = summary.LeftOutOnly(kind, maps.Keys(names))
+	}
+	for _, a := range unread {
+		headline := a.Total.Summary()
+		for kind, hasAll := range tests {
+			c.Truncated = c.Truncated || isCrowded(headline, kind) && !hasAll(headline)
+		}
+	}
+}
+
+// isCrowded reports whether metrics without labels may have filled a headline. It need not be full itself, since it leaves out those that a part had no room for.
+func isCrowded(headline *summary.Summary, kind summary.Kind) bool {
+	plain := 0
+	for i := range headline.Metrics {
+		if m := &headline.Metrics[i]; m.Kind == kind && m.Series == nil {
+			plain++
+		}
+	}
+	return plain > kind.HeadlineLimit()/2
 }
 
 // labelNames returns the names of the labels that any series of m has.
