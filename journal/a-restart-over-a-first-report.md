@@ -11,6 +11,9 @@ That would have let a young total count twice if its resource changed across the
 
 That passed the tests, and the real run lost as much as before. An agent that had no sender yet saved no state, so the next did not know that nothing had been counted. It now always saves one.
 
+**A series that was new in an early second report** was lost in a like way, with no fault: 300 errors of a process that exited 75 to 90 s after its start. Its start was too old, and the report too near the first to prove the series absent from that.
+A report whose other series go on from one that was heard now proves it. It is flagged, since a part of the first may have been lost (`TestASeriesThatIsNewInASecondReportCountsHoweverSoonThatComes`).
+
 **Fractions.** The same tester restarted an agent every five epochs under a counter that grew by 0.15 in each, and 0 of 3.75 were counted. The carried fractions were not saved. They now follow the rest of the state's postscript, which 78fb152 passes over.
 
 **Tests.** `TestARestartOverAProcessesFirstReportLosesNothing`, `TestARestartOverTheFirstReportOfAllLosesNothing`, `TestAYoungTotalThatMovesToAnotherResourceAcrossARestartCountsOnce` and `TestARestartKeepsFractions`.

@@ -133,3 +133,18 @@ func TestAnOldTotalInAProcessesFirstDeltaIsFlagged(t *testing.T) {
 		epochs.wantRight(t, 330, "n", 10*rate)
 	}
 }
+
+func TestASeriesThatIsNewInASecondReportCountsHoweverSoonThatComes(t *testing.T) {
+	const start = 20
+	for exits := 82; exits <= 140; exits += 3 {
+		t.Run(fmt.Sprint(exits), func(t *testing.T) {
+			s := script{}
+			busy := func(at int) string { return metric("n", "sum", 2, point(start, at, valued(10*(at-start)))) }
+			s.post(80, request("a", busy(80)))
+			s.post(exits, request("a", busy(exits), metric("errors", "sum", 2, point(start, exits, valued(300)))))
+			if got := s.play(300).total("errors"); got != 300 {
+				t.Errorf("the errors add up to %v", got)
+			}
+		})
+	}
+}
