@@ -191,7 +191,7 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | [otlp-figures-that-were-too-high](otlp-figures-that-were-too-high.md), [one-pace-for-a-process](one-pace-for-a-process.md), [two-timers-in-one-resource](two-timers-in-one-resource.md) | OTLP figures were off, with no flag. |
 | [flags-that-covered-one-epoch](flags-that-covered-one-epoch.md), [feeders-forgotten-at-a-restart](feeders-forgotten-at-a-restart.md), [notes-after-a-key-rotation](notes-after-a-key-rotation.md), [a-flag-that-a-stop-cleared](a-flag-that-a-stop-cleared.md) | A loss was flagged too briefly. |
 | [short-jobs-and-long-intervals](short-jobs-and-long-intervals.md), [lone-events-in-one-epoch](lone-events-in-one-epoch.md) | OTLP lost short jobs, and spread reports unevenly. |
-| [gauges-that-report-seldom](gauges-that-report-seldom.md) | An OTLP gauge was not held, or was held for too long. |
+| [gauges-that-report-seldom](gauges-that-report-seldom.md), [a-series-that-came-and-went](a-series-that-came-and-went.md) | An OTLP gauge was not held, or was held for too long. |
 | [deltas-counted-twice-or-not-at-all](deltas-counted-twice-or-not-at-all.md) | Repeats and equal points were confused. |
 | [bequests-on-a-slow-disk](bequests-on-a-slow-disk.md) | A slow disk lost running totals. |
 | [a-batch-of-many-resources](a-batch-of-many-resources.md) | A Collector's default batch was refused. |

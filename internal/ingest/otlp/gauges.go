@@ -136,9 +136,3 @@ func (e entry) hold(id uint64, s *series) {
 		}
 	}
 }
-
-// mayHaveEnded reports whether a gauge has been reported since without this series, which has not shown that it has a timer of its own.
-func (s *series) mayHaveEnded(now time.Duration) bool {
-	latest := s.sender.anchors[s.key]
-	return latest != nil && latest.at-s.at > max(latest.period()/2, jitter) && !s.isSteady() && !s.sender.isShared(now)
-}

@@ -50,6 +50,8 @@ type series struct {
 	// that it is from another process than the series beside it, and not from the same with another start time.
 	value     float64
 	contested bool
+	// company is that of its last point.
+	company *company
 	// run counts the reports in a row in which a series of deltas has been busy. Its value is its last growth.
 	run uint8
 }
