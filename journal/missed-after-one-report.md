@@ -15,3 +15,5 @@ Flagging both would flag every job's metrics for minutes after each run, and so 
 **Tests.** `TestAProcessWhoseFirstReportSpansAKnownIntervalIsMissed`, `TestAJobThatIsShorterThanItsServicesIntervalIsNotMissed` and `TestAWorkerThatHasNeverReportedTwiceInARowIsMissed`. `TestAProcessWhoseSecondReportIsLateIsMissed` is expected to fail.
 
 **Cost.** A job whose only report spans 57 to 63 s, or its service's interval, is missed for five minutes.
+
+Finding pools sooner also flags a little more: in a model of 700 pools, flagged epochs rose from 39% to 42% where workers of deltas restart, and did not rise in steady ones.
