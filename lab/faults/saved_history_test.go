@@ -108,3 +108,38 @@ func TestAWindowDoesNotSeekEveryRecordFromBeforeACrashOfTheWholeFleet(t *testing
 		t.Errorf("after %v the window by region is %+v", f.Now()-began, w)
 	}
 }
+
+// Every node has shown the epoch's answer. They are back before its deadline or long after, and either way too late to add it up again.
+func TestAnAnswerOutlivesAStopOfTheWholeFleetBeforeItsDeadline(t *testing.T) {
+	type stop struct {
+		sizes       []int
+		crashed     int
+		after, down time.Duration
+	}
+	each(t, map[string]stop{
+		"one node, back at once":        {[]int{1}, 0, 12500 * ms, 0},
+		"three, back at once":           {[]int{3}, 0, 12100 * ms, 0},
+		"one of twelve has crashed":     {[]int{6, 6}, 1, 12100 * ms, 0},
+		"the same just before a freeze": {[]int{6, 6}, 1, 11500 * ms, 3 * time.Second},
+		"forty, down for a minute":      {[]int{20, 10, 10}, 0, 3 * time.Second, time.Minute},
+	}, func(t *testing.T, c stop) {
+		inFleets(t, 2, func(t *testing.T, o scenario.Options) {
+			const epoch = 6
+			o.Epochs = 20
+			f := start(t, inRegions(t, o, c.sizes...))
+			living := f.all[:len(f.all)-c.crashed]
+			f.until(f.midway(epoch - 1))
+			for _, m := range f.all[len(living):] {
+				f.Kill(m)
+			}
+			f.until(f.Close(epoch) + c.after)
+			f.restartEach(living, func(int) time.Duration { return c.down })
+			f.until(max(f.Now(), f.Deadline(epoch)) + 2*f.Length)
+			for _, m := range living {
+				if counted, _ := f.refilled(m); counted[epoch] != len(living) {
+					t.Errorf("#%d has answers of so many nodes: %v", m, counted)
+				}
+			}
+		})
+	})
+}

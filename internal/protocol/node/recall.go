@@ -1,6 +1,9 @@
 package node
 
 import (
+	"cmp"
+	"slices"
+
 	"peerstat/internal/base/clock"
 	"peerstat/internal/base/ident"
 	"peerstat/internal/figures/roll"
@@ -89,5 +92,20 @@ func (n *Node) Lacks(now clock.Time, first int64) []recall.Span {
 	return n.recall.Lacks(recall.Span{First: first, Last: recall.Ever.Last})
 }
 
-// Stock returns the final totals that are worth saving for the next process, oldest first.
-func (n *Node) Stock() []recall.Entry { return n.recall.Stock() }
+// Stock returns the totals that are worth saving for the next process, oldest first. They are the final ones, and
+// at a stop those that only await their deadline. If all nodes stop, there may be no time to add their readings up again.
+func (n *Node) Stock() []recall.Entry {
+	entries := n.recall.Stock()
+	for _, d := range n.answers.open {
+		if n.exit.stopping && n.isComplete(d) {
+			entries = append(slices.DeleteFunc(entries, func(e recall.Entry) bool { return e.Epoch == d.shown.Epoch }), n.shownEntry(d))
+		}
+	}
+	slices.SortFunc(entries, func(a, b recall.Entry) int { return cmp.Compare(a.Epoch, b.Epoch) })
+	return entries
+}
+
+// isComplete reports whether an answer has no node left to wait for: it counts them all, or the next epoch has closed.
+func (n *Node) isComplete(d *draft) bool {
+	return d.shown != nil && (d.shown.Epoch < n.calendar.open-1 || d.shown.Counted >= d.shown.Expecting(d.caveats.Least).Expected)
+}

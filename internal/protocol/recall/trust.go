@@ -35,7 +35,7 @@ func (sv *Service) entrust(e Entry) {
 // noteTrust takes account of what is in trust, as of a source's inventory.
 func (f *refill) noteTrust() {
 	f.service.trimTrust()
-	for _, e := range f.service.history.trust.Entries() {
+	for _, e := range f.service.history.trust.Between(f.Span) {
 		f.note(e.stock())
 		f.noteMinority(e)
 	}
@@ -59,10 +59,10 @@ func (f *refill) redeem() {
 
 // trimTrust drops what the archive has an answer for, and what is too old or too much. Age is judged only by a clock that peers have confirmed.
 func (sv *Service) trimTrust() {
-	final, joined, trust := sv.finalSpan(), sv.Joined(), sv.history.trust
+	closed, joined, trust := Span{sv.finalSpan().First, sv.Epochs.At(sv.Now.Wall) - 1}, sv.Joined(), sv.history.trust
 	trust.remove(func(e Entry) bool {
 		_, archived := sv.Archive.Get(e.Epoch)
-		return archived || joined && !final.has(e.Epoch)
+		return archived || joined && !closed.has(e.Epoch)
 	})
 	trust.fit(max(maxArchiveBytes-sv.Archive.bytes, trustBytes))
 }
