@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"peerstat/internal/base/clock"
 	"peerstat/internal/protocol/node"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
@@ -141,5 +142,40 @@ func TestAnAnswerOutlivesAStopOfTheWholeFleetBeforeItsDeadline(t *testing.T) {
 				}
 			}
 		})
+	})
+}
+
+// Six nodes run, and the answers rightly expect nine. Then they restart in turn with another --expect, or with none.
+func TestAnotherExpectMakesNoFinalAnswerConverged(t *testing.T) {
+	type change struct {
+		nodes, before, after int
+		disk                 scenario.Disk
+	}
+	each(t, map[string]change{
+		"removed":                 {6, 9, 0, scenario.SameDisk},
+		"removed, on empty disks": {6, 9, 0, scenario.EmptyDisk},
+		"lowered":                 {9, 9, 6, scenario.SameDisk},
+		"added":                   {9, 0, 6, scenario.SameDisk},
+		"raised":                  {9, 9, 12, scenario.SameDisk},
+	}, func(t *testing.T, c change) {
+		const epoch = 6
+		expect, running := c.before, span(0, 6)
+		f := startWith(t, inRegions(t, ordinary, c.nodes), sim.Options{Unchecked: true, Configure: func(_ int, cfg *node.Config) { cfg.Expect = expect }})
+		f.until(f.midway(epoch - 1))
+		for _, m := range f.all[len(running):] {
+			f.Kill(m)
+		}
+		f.want(epoch, running, 6, 9)
+		expect = c.after
+		for _, m := range running {
+			f.restart(m, c.disk)
+			f.until(f.Now() + 2*f.Length)
+			f.refilled(m)
+			f.With(m, func(n *node.Node, now clock.Time) {
+				if a := n.Answer(now, f.Base()+epoch); a.Status != node.Partial || a.Expected != 9 {
+					t.Errorf("#%d now says %v, and expects %d", m, a.Status, a.Expected)
+				}
+			})
+		}
 	})
 }

@@ -23,7 +23,7 @@ func (e Entry) Edition() Edition { return Edition{e.Digest, e.stock().weight} }
 
 // Save encodes an entry of epochs of some length.
 func (e Entry) Save(epochs clock.Epochs) []byte {
-	return e.appendLeast(e.append(binary.AppendVarint([]byte{savedVersion}, int64(epochs.Length))))
+	return e.appendStated(e.appendLeast(e.append(binary.AppendVarint([]byte{savedVersion}, int64(epochs.Length)))))
 }
 
 // ReadSaved reads what Save returned. It refuses an entry of epochs of another length, whose number means another time.
@@ -34,6 +34,7 @@ func ReadSaved(b []byte, epochs clock.Epochs) (Entry, bool) {
 	}
 	e, ok := readEntry(r)
 	e.readLeast(r)
+	e.readStated(r)
 	return e, ok && r.Err() == nil
 }
 
