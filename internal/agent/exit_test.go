@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"peerstat/internal/base/clock"
 	"peerstat/internal/figures/summary"
 	"peerstat/internal/host/seal"
 	"peerstat/internal/host/store"
@@ -193,5 +194,29 @@ func TestAStartWaitsForAPredecessorInTheDefaultFolder(t *testing.T) {
 	time.AfterFunc(time.Second, release)
 	if s := runStoppable(t, Config{Name: "a", StateHome: home}, nil); s.keeper.dir != dir {
 		t.Errorf("it uses %s, and its predecessor %s", s.keeper.dir, dir)
+	}
+}
+
+// The node's own total counts them, and goes with the process.
+func TestAClosedEpochsReadingsAreSavedOverForeignState(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	testtool.Must(t, store.Save(dir, store.Owner{Name: "another"}, nil))
+	s := runStoppable(t, Config{Name: "a", DataDir: dir}, nil)
+	var epoch int64
+	testtool.Eventually(t, func() (bool, string) {
+		r, err := s.Record(nil, &summary.Batch{Gauges: map[string]float64{lastMetric: 1}})
+		epoch = r.Epoch
+		return err == nil && r.Counted, r.Reason
+	})
+	testtool.Eventually(t, func() (answered bool, reason string) {
+		s.drive(func(now clock.Time) {
+			a := s.node.Answer(now, epoch)
+			answered, reason = a.Total != nil, a.Reason
+		})
+		return answered, reason
+	})
+	if err := s.stop(); err != nil || !hasReadings(dir) {
+		t.Errorf("the stop gives %v, and the readings are saved: %t", err, hasReadings(dir))
 	}
 }
