@@ -173,6 +173,7 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | [an-heir-that-had-yet-to-join](an-heir-that-had-yet-to-join.md), [history-of-a-side-that-restarts](history-of-a-side-that-restarts.md) | Restarts of all its holders lost the history. With no lasting disks that is open. |
 | [an-expect-that-rewrote-the-past](an-expect-that-rewrote-the-past.md) | A change of `--expect` changed the status of final answers. |
 | [a-lone-agent-on-a-foreign-disk](a-lone-agent-on-a-foreign-disk.md) | Its stop did not save the closed epoch's readings. |
+| [a-restarted-root-that-kept-the-latecomers](a-restarted-root-that-kept-the-latecomers.md) | On busy hosts their parts went in a circle, and a stripe lacked them. |
 | [an-answer-that-was-not-yet-final](an-answer-that-was-not-yet-final.md) | A restart of the whole fleet lost an epoch between its last total and its deadline. |
 | [an-epoch-that-ended-during-a-refill](an-epoch-that-ended-during-a-refill.md) | A history lacked the epoch that had just become final. |
 | [an-unread-stripe-and-its-roots-successor](an-unread-stripe-and-its-roots-successor.md), [a-root-that-died-with-a-late-revision](a-root-that-died-with-a-late-revision.md) | One crash lost an epoch's labelled metrics for every node. |

@@ -41,7 +41,8 @@ A stripe has one parent at each level, a fifth of the nodes stop in each epoch, 
 
 **Wrong guesses.** Saves and start-up work each take about 1% of the CPU. Hand-overs of summaries cost less than at 78fb152.
 
-**Left to try.** Nodes that have missed totals pass ledgers around as rumours, about 30 KB each in an epoch of the large audit.
+**Left to try.** Nodes that have missed totals pass ledgers around as rumours. They were 4 to 6% of the bytes in simulated deploys, and up to 200 KB an epoch on the large audit's readers.
+Traces of short stripes show three more causes: the maker stops with nodes still pending, a recount begins too late to gather them, or the next epoch seals the stripe. [A fourth](a-restarted-root-that-kept-the-latecomers.md) is mended.
 
 **Tried since.** A stop offered a stripe's regions to another successor every 3 s, even while the first was copying them. It now does so only once that is silent, and hands two over at a time.
 In six simulated deploys on busy hosts, that took the three longest stops from 8, 8.1 and 17.7 s to 5.5, 6.3 and 15.6 s, with no limit on the turns. `TestWindowsOutliveADeployAndAScaleInOnBusyHosts` had failed for it.

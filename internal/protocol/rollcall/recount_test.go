@@ -104,3 +104,39 @@ func TestADoubtReachesAMakerThatHasRestarted(t *testing.T) {
 	f.wantSame(secondEpoch)
 	f.wantWhole(secondEpoch)
 }
+
+// The next in line makes the total. The root's successor then has it from a child, which sends it a latecomer too.
+func TestARestartedRootOnLateHostsPassesALatecomerToTheStripesMaker(t *testing.T) {
+	f := settled(t, 20, -time.Second)
+	old := f.stripeRoot()
+	old.dead = true
+	f.until(closeOf(secondEpoch) + 3*time.Second)
+	f.restart(old)
+	f.untilLate(closeOf(secondEpoch) + 4*time.Second)
+	root := f.processes[len(f.processes)-1]
+	child := f.processes[slices.IndexFunc(f.processes, func(p *process) bool { return !p.dead && p.stripe().ladder.isLeaf() })]
+	maker := f.processes[slices.IndexFunc(f.processes, func(p *process) bool { return !p.dead && p.stripe().isMaker() })]
+	child.stripe().ladder.parents = []*peer{child.tree.peer(root.h.Self)}
+	child.stripe().ladder.changes++
+	root.stripe().giver = root.stripe().tie(child.h.Self)
+	for _, p := range f.processes {
+		p.Adopt(secondEpoch, engine.Headline, old.h.Region, old.own(secondEpoch, engine.Headline))
+	}
+	child.Adopt(secondEpoch, testLanes[1], old.h.Region, old.own(secondEpoch, testLanes[1]))
+	f.untilLate(closeOf(secondEpoch) + 12*time.Second)
+	if held := maker.stripe().rank; held.counted != 20 || !root.h.Link.Strained() {
+		t.Errorf("the maker ends on %+v; the root is strained: %t", held, root.h.Link.Strained())
+	}
+}
+
+// untilLate is until on hosts whose timers keep firing late.
+func (f *fleet) untilLate(end time.Duration) {
+	const late = 150 * time.Millisecond
+	for f.now.Mono < end {
+		for _, p := range f.processes {
+			p.h.Link.CallBy(f.now.Mono)
+			p.next = f.now.Mono + late
+		}
+		f.until(f.now.Mono + 2*late)
+	}
+}
