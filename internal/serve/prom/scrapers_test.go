@@ -165,3 +165,31 @@ func TestASlowStopShowsNoValueThatTheNextProcessHoldsAtZero(t *testing.T) {
 		p.gets(from, 5000)
 	})
 }
+
+// Its scrape at two minutes fails, since the agent is restarting.
+func TestAPrometheusThatARestartTurnedAwayStillGetsItsZero(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const slow, quick = "10.0.0.1", "10.0.0.2"
+		p, s, totals := scrapedBeforeABurst(t, slow, quick)
+		p.gets(quick, 0)
+		time.Sleep(longestInterval - 2*time.Second)
+		state := totals.State()
+		time.Sleep(2 * time.Second)
+		p, _ = resume(t, s, state, time.Now())
+		time.Sleep(longestInterval - 2*time.Second)
+		p.gets(slow, 0)
+	})
+}
+
+func TestARestartDoesNotProlongAFirstSample(t *testing.T) {
+	known.Bug(t, "A restart can keep a new series at 0 for two more minutes", "want 5000", func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
+			p, s, totals := scrapedBeforeABurst(t, "10.0.0.1:1")
+			p.gets("10.0.0.1:1", 0)
+			time.Sleep(time.Minute)
+			p, _ = resume(t, s, totals.State(), time.Now())
+			time.Sleep(goneAfter - time.Minute)
+			p.gets("10.0.0.1:2", 5000)
+		})
+	})
+}
