@@ -6,10 +6,13 @@
 
 **The cause.** A new total counts from zero only if it began within about one interval, since an older one may be a known total under another name. This one was two intervals old, and was taken for a base.
 
-**The fix.** If the agent has been away since a total began, it may be one interval older. The same goes for a worker that joins others of its resource.
+**The fix.** If the agent has been away since a total began, it may be one interval older.
 That would have let a young total count twice if its resource changed across the restart, so the next process now knows under which resource each young total came.
 
 That passed the tests, and the real run lost as much as before. An agent that had no sender yet saved no state, so the next did not know that nothing had been counted. It now always saves one.
+
+Allowing the same for a worker that joins others of its resource was undone. A tester showed that a total whose start time had moved by 1 ms then passed for such a worker's, and counted twice (`TestAFirstReportCountsOnceThoughItsStartMovesAcrossARestart`).
+So that worker still loses the growth, flagged. `TestARestartOverTheFirstReportOfAWorkerWithNoIDLosesNothing` is expected to fail.
 
 **A series that was new in an early second report** was lost in a like way, with no fault: 300 errors of a process that exited 75 to 90 s after its start. Its start was too old, and the report too near the first to prove the series absent from that.
 A report whose other series go on from one that was heard now proves it. It is flagged, since a part of the first may have been lost (`TestASeriesThatIsNewInASecondReportCountsHoweverSoonThatComes`).

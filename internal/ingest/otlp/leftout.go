@@ -47,8 +47,8 @@ func (s *series) mayHaveEnded(now time.Duration) bool {
 		return false
 	case s.company != nil && max(s.company.next, s.company.nextOf[s.key])-s.at > jitter:
 		return true
-	case s.start != 0 && latest.start == s.start && latest.company != s.company && !s.sender.isShared(now):
-		return true // One process has sent both.
+	case s.start != 0 && latest.start == s.start && latest.company != s.company && !s.sender.isShared(now) && latest.at-s.at > s.period()/4:
+		return true // One process has sent both, and not as parts of one report.
 	}
 	return latest.at-s.at > latest.period()/2 && !s.isSteady() && !s.sender.isShared(now)
 }

@@ -63,3 +63,13 @@ func TestWorkersWithGaugeSeriesOfTheirOwnLeaveNoneOut(t *testing.T) {
 	s.restart(205, func(*Config) {})
 	s.play(400).wantRight(t, 230, "g", 14)
 }
+
+func TestAGaugeWhosePartsAreDatedApartLeavesNoneOut(t *testing.T) {
+	s := script{}
+	for part := range 3 {
+		s.report("a", 33+part, 400, 30, func(at int) []string {
+			return []string{metric("g", "gauge", 0, point(3, at, valued(10, "disk", fmt.Sprint(part))))}
+		})
+	}
+	s.play(400).wantRight(t, 70, "g", 30)
+}
