@@ -179,6 +179,7 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | [an-unread-stripe-and-its-roots-successor](an-unread-stripe-and-its-roots-successor.md), [a-root-that-died-with-a-late-revision](a-root-that-died-with-a-late-revision.md) | One crash lost an epoch's labelled metrics for every node. |
 | [a-full-history](a-full-history.md), [a-stop-that-stalled](a-stop-that-stalled.md) | A full history fetched nothing, and a stop gave up its records. |
 | [clocks-that-ran-ahead](clocks-that-ran-ahead.md) | Clocks that ran ahead cost nodes their writes. It is open in part. |
+| [gaps-of-a-clock-that-was-adrift](gaps-of-a-clock-that-was-adrift.md) | A node's history kept silent gaps after its clock had drifted in a cut. |
 | [a-scale-in-that-keeps-its-tree](a-scale-in-that-keeps-its-tree.md), [adopters-in-one-region](adopters-in-one-region.md), [a-heal-on-starved-hosts](a-heal-on-starved-hosts.md) | Confirmed writes missed their epoch. These are open, in whole or in part. |
 | [the-missing-nodes-of-an-older-answer](the-missing-nodes-of-an-older-answer.md), [a-stop-whose-goodbye-was-lost](a-stop-whose-goodbye-was-lost.md) | `/v1/missing` gave an older answer's list, or lacked a stopped node. |
 
@@ -233,7 +234,7 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | [relays-along-slow-links](relays-along-slow-links.md), [jitter-is-no-queue](jitter-is-no-queue.md) | A chain of slow links ended short. |
 | [pending-nodes-with-no-way-in](pending-nodes-with-no-way-in.md), [a-queue-that-nothing-disproved](a-queue-that-nothing-disproved.md) | A connected node ended outside the total. |
 | [queues-and-narrow-links](queues-and-narrow-links.md) | Shared queues and narrow links can cost an epoch some nodes. |
-| [a-clock-that-was-set-right](a-clock-that-was-set-right.md) | A node sat out after its clock was set right. |
+| [a-clock-that-was-set-right](a-clock-that-was-set-right.md), [a-lone-node-whose-clock-came-back](a-lone-node-whose-clock-came-back.md) | A node sat out after its clock was set right. |
 | [figures-over-slow-links](figures-over-slow-links.md), [figures-along-a-slow-chain](figures-along-a-slow-chain.md), [a-path-that-is-a-circle](a-path-that-is-a-circle.md) | Labelled metrics did not reach their readers. |
 | [a-deploy-on-saturated-hosts](a-deploy-on-saturated-hosts.md) | A fast deploy with no CPU to spare loses readings. It is open. |
 | [a-spike-that-outlasted-its-span](a-spike-that-outlasted-its-span.md) | The simulator starved a core long after the spike had ended. |
@@ -243,7 +244,7 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | [reads-down-a-tail](reads-down-a-tail.md) | Reads failed at the end of a line of nodes. |
 | [a-stripe-behind-its-headlines-way-out](a-stripe-behind-its-headlines-way-out.md), [stripes-that-end-short](stripes-that-end-short.md) | A stripe lacked a node that its headline counted. It is open in part. |
 | [one-contact-in-reach](one-contact-in-reach.md), [few-working-links](few-working-links.md), [a-latecomer-and-a-slow-root](a-latecomer-and-a-slow-root.md) | A connected node can find the fleet too late. These are open. |
-| [halves-of-a-slow-tree](halves-of-a-slow-tree.md), [a-call-from-a-dead-namesake](a-call-from-a-dead-namesake.md), [a-lone-node-whose-clock-came-back](a-lone-node-whose-clock-came-back.md) | Connected nodes were left out, or sat out. These are open. |
+| [halves-of-a-slow-tree](halves-of-a-slow-tree.md), [a-call-from-a-dead-namesake](a-call-from-a-dead-namesake.md) | Connected nodes were left out, or sat out. These are open. |
 | [a-request-on-a-slow-link](a-request-on-a-slow-link.md) | A reader behind slow links missed the deadline. |
 | [a-stream-held-up-by-a-missed-epoch](a-stream-held-up-by-a-missed-epoch.md) | A stream was seconds late, and a test failed now and then. |
 

@@ -14,7 +14,7 @@ Giving way to eight of fifteen replies put out nodes with a right clock, when 9 
 
 **Tests.** `clock_creep_test.go` in `lab/faults`.
 
-**Cost.** A node that hears a wrong clock asks four peers, at most every 15 s, and up to 48 if any of them disagrees. A fleet whose clocks agree sends nothing more.
+**Cost.** A node that hears a wrong clock asks four peers, at most every 15 s, and up to 48 if any of them disagrees. A fleet whose clocks agree sends nothing more, unless [they move](clocks-that-ran-ahead.md#delivering-the-writes).
 Where no side has most of the fleet, as with two nodes or two equal halves, nobody sits out until datagrams stop passing at 0.75 s.
 
 **Many clocks together.** A tester then saw 18 of 22 crept nodes, in a fleet of 48, still confirm writes five epochs on. A survey runs out of contacts abroad, so a crept region mostly heard itself, and nodes that talked only to their own region began none.

@@ -6,7 +6,11 @@
 
 **Cause.** Every step makes a node forget that a peer has agreed with its clock, and it takes part only once one has.
 
-**Not fixed.** The node could trust a clock that is back on the time which a majority last vouched for. It would then confirm writes after a step with no witness at all, which is new, and a mistake there would put readings into the wrong epoch.
-Today it confirms none and gives no figures, so we left it so.
+**Fix.** At a step the node keeps the time that it leaves, if peers had confirmed it and none disagreed. A clock that steps back to within 0.25 s of that time is confirmed again, unless a peer has shown another time meanwhile.
+It is then as good as a clock that never stepped. The node still sits out the open epoch, and still polls its peers.
 
-**Test.** `TestTheLastNodeAnswersAgainOnceItsClockIsBack` is expected to fail.
+The majority's last total would not do as that time: a machine that has stood still is on it by its own clocks, though peers have found it wrong.
+
+**Tests.** `lone_clock_test.go` in `lab/faults`.
+
+**Cost.** None was found.

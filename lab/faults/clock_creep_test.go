@@ -181,21 +181,19 @@ func TestClocksThatRunAheadPutNoOtherOut(t *testing.T) {
 
 func TestAClockThatRunsAheadLosesNoConfirmedWrite(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "A clock that is slewed quickly loses its node's confirmed writes", "has a confirmed write", func(t *testing.T) {
-		const off = 5
-		f := startWith(t, inRegions(t, ordinary, 6), sim.Options{Unfed: true, Unchecked: true})
-		f.until(f.midway(3))
-		f.wantWritesThroughARunaway([]int{off}, 83*ms)
-	})
+	const off = 5
+	f := startWith(t, inRegions(t, ordinary, 6), sim.Options{Unfed: true, Unchecked: true})
+	f.until(f.midway(3))
+	f.wantWritesThroughARunaway([]int{off}, 83*ms)
 }
 
 func TestClocksThatAllRunAheadLoseNoConfirmedWrite(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "A clock that is slewed quickly loses its node's confirmed writes", "has a confirmed write", untilOneFails(10, func(t *testing.T, seed uint64) {
+	for seed := range uint64(10) {
 		f := startWith(t, inRegions(t, scenario.Options{Seed: seed}, 6), sim.Options{Unfed: true, Unchecked: true})
 		f.until(f.Open(4) + time.Duration(seed)*time.Second)
 		f.wantWritesThroughARunaway(f.all, 60*ms)
-	}))
+	}
 }
 
 // wantWritesThroughARunaway writes to the last machine while some clocks run ahead, and demands that each epoch with a confirmed write is whole.

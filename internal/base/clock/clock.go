@@ -23,6 +23,9 @@ type Time struct {
 // MonoAt returns the monotonic time at which the wall clock will show wall, if it does not step.
 func (t Time) MonoAt(wall time.Duration) time.Duration { return t.Mono + wall - t.Wall }
 
+// Oscillator counts from any origin, and is neither stepped nor slewed.
+func (t Time) Oscillator() time.Duration { return t.Mono - t.Slewed }
+
 // StepSince returns how far the wall clock has been set forward since an earlier reading.
 func (t Time) StepSince(earlier Time) time.Duration {
 	return t.Wall - earlier.Wall - (t.Mono - earlier.Mono)

@@ -35,14 +35,11 @@ type creep struct {
 	nextAt time.Duration
 	// replies are those of vouched peers, one for each.
 	replies []witness
-	// last is the last epoch for which the node takes readings, or 0 unless its clock has been found off, by so much.
-	last  int64
-	ahead time.Duration
 }
 
 // dispute starts a survey, since a peer's clock disagrees.
 func (c *creep) dispute(now time.Duration) {
-	if c.polls == 0 && c.last == 0 && now >= c.nextAt {
+	if c.polls == 0 && now >= c.nextAt {
 		*c = creep{polls: surveyPolls + 1, nextAt: now}
 	}
 }
@@ -75,10 +72,10 @@ func (c *creep) verdict(nodes int) (ahead time.Duration, off bool) {
 	return 0, false
 }
 
-// noteMoved takes an anchor that is about to be renewed. A clock that was adrift has been judged already, and starts afresh.
+// noteMoved takes an anchor that is about to be renewed. A clock that has taken a large step has been judged already, and starts afresh.
 func (k *timekeeper) noteMoved(from anchor, now clock.Time) {
 	drift := from.drift(now)
-	if !from.vouched || drift.Abs() > clockLimit {
+	if !from.vouched || k.counted == 0 {
 		k.moved = 0
 		return
 	}
@@ -137,25 +134,15 @@ func (n *Node) moversVerdict() (ahead time.Duration, off bool) {
 	return ahead, lead > 0 && lead*lead >= likelyLead*variance
 }
 
-// refuses reports whether the node takes no readings for an epoch.
-func (c *creep) refuses(epoch int64) bool { return c.last > 0 && epoch > c.last }
-
 // stepCreep makes a survey's polls and acts on its verdict, and returns when it next has work.
-// The node sits out only once the writes that it has confirmed are in their total.
 func (n *Node) stepCreep() time.Duration {
 	k, c := &n.time, &n.time.creep
-	switch {
-	case k.off, !n.vouched() && c.last == 0:
+	if !n.wasVouched() || k.winding.last > 0 || n.adrift() && k.counted == 0 {
 		*c = creep{}
-	case c.last > 0:
-		if at := n.now.MonoAt(n.epochs.Close(c.last) + n.cfg.Epoch*settledPercent/100); n.now.Mono < at {
-			return at
-		}
-		for _, reply := range c.replies[:min(len(c.replies), maxWitnesses)] {
-			k.take(reply)
-		}
-		k.doubtedAt = c.nextAt
-		n.blameClock(true)
+		return clock.Never
+	}
+	n.stepRunaway()
+	switch {
 	case c.polls == 0:
 	case n.now.Mono < c.nextAt:
 		return c.nextAt
@@ -174,8 +161,8 @@ func (n *Node) survey() time.Duration {
 	}
 	switch {
 	case off:
-		c.polls, c.last, c.ahead = 0, n.calendar.open, ahead
-		return n.stepCreep()
+		n.windDownAfter(n.calendar.open, ahead, c.replies)
+		return clock.Never
 	case c.polls > 1 && !c.isUnanimous():
 		n.askOthers()
 		c.polls, c.nextAt = c.polls-1, n.now.Mono+pollTakes+4*n.link.Queueing()

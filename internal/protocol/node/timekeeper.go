@@ -70,6 +70,8 @@ type timekeeper struct {
 	// seconded is when the fleet last spoke for a clock that was adrift, or zero.
 	seconded anchor
 	creep    creep
+	runaway  runaway
+	winding  windDown
 	// moved is how far the clock has lately been stepped or slewed while the fleet vouched for it.
 	moved time.Duration
 }
@@ -78,6 +80,8 @@ type witness struct {
 	peer            ident.ID
 	at, ahead       time.Duration
 	agrees, vouched bool
+	// origin is the peer's wall time when this machine's oscillator read zero.
+	origin time.Duration
 }
 
 // sample takes a measurement of a peer's clock, which is uncertain by half the round trip, and reports whether it agrees.
@@ -99,7 +103,8 @@ func (k *timekeeper) heardEarly(now time.Duration, from ident.ID) {
 }
 
 // welcomed is sample for the reply to a hello, which comes however wrong either clock is.
-func (k *timekeeper) welcomed(now time.Duration, w link.Welcome) bool {
+func (k *timekeeper) welcomed(at clock.Time, w link.Welcome) bool {
+	now := at.Mono
 	if !k.doubted() {
 		k.doubtedAt = now
 	}
@@ -107,8 +112,9 @@ func (k *timekeeper) welcomed(now time.Duration, w link.Welcome) bool {
 	if agrees && w.Vouched {
 		k.challengedUntil = 0
 	}
-	reply := witness{w.From.ID, now, w.Ahead, agrees, w.Vouched}
+	reply := witness{w.From.ID, now, w.Ahead, agrees, w.Vouched, at.Wall + w.Ahead - at.Oscillator()}
 	k.creep.note(reply)
+	k.runaway.note(reply)
 	k.take(reply)
 	return agrees
 }
@@ -158,6 +164,9 @@ func (k *timekeeper) wrong(now time.Duration, vouched bool) bool {
 // pollClocks asks random peers for the time while no majority vouches for it, and returns when it next has work.
 func (n *Node) pollClocks() time.Duration {
 	k := &n.time
+	if k.winding.borrowed {
+		return clock.Never
+	}
 	if n.anchor == (anchor{}) && n.trusted() || n.isSetRight() {
 		n.anchor = anchor{Time: n.now}
 	}
@@ -171,7 +180,11 @@ func (n *Node) pollClocks() time.Duration {
 		return judgeAt
 	}
 	if k.judging {
-		n.blameClock(k.wrong(n.now.Mono, n.vouched()) && !n.standsFirm())
+		wrong := k.wrong(n.now.Mono, n.vouched()) && !n.standsFirm()
+		if wrong && n.windsDownFirst() {
+			return n.now.Mono
+		}
+		n.blameClock(wrong)
 	}
 	if !n.questionsClock(late) {
 		k.gap = 0
@@ -218,7 +231,10 @@ func (n *Node) spotCheck() time.Duration {
 	return k.spotAt
 }
 
-func (n *Node) challenged() bool { return n.now.Mono < n.time.challengedUntil }
+// challenged reports whether the node keeps its readings back. With borrowed time it has taken none that could be misdated.
+func (n *Node) challenged() bool {
+	return n.now.Mono < n.time.challengedUntil && !n.time.winding.borrowed
+}
 
 func (n *Node) askTheTime(peers int) {
 	var asked []link.Addr
@@ -237,6 +253,7 @@ func (n *Node) blameClock(wrong bool) {
 	}
 	if wrong && !k.off {
 		// What was read by a wrong clock belongs to no epoch.
+		k.winding, n.now = windDown{}, n.machine
 		n.restartCalendar()
 		n.answers.open = slices.DeleteFunc(n.answers.open, func(d *draft) bool { return d.shown == nil })
 	}
@@ -309,10 +326,15 @@ func (n *Node) second() {
 
 // vouched reports whether the node has lately been in a majority's total, by the time that its clock shows now.
 func (n *Node) vouched() bool {
-	return n.anchor.vouched && !n.adrift() && !n.time.off && n.now.Mono < n.anchor.Mono+anchorEpochs*n.cfg.Epoch+anchorLasts
+	return n.wasVouched() && !n.adrift() && !n.time.winding.borrowed
+}
+
+// wasVouched reports whether the node has lately been in a majority's total, and has not been found wrong since.
+func (n *Node) wasVouched() bool {
+	return n.anchor.vouched && !n.time.off && n.now.Mono < n.anchor.Mono+anchorEpochs*n.cfg.Epoch+anchorLasts
 }
 
 // stepped reports whether the wall clock has jumped since the last call into the node.
 func (n *Node) stepped(now clock.Time) bool {
-	return now.StepSince(n.now).Abs() > clockLimit
+	return now.StepSince(n.machine).Abs() > clockLimit
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"peerstat/internal/base/clock"
 	"peerstat/internal/base/ident"
 	"peerstat/internal/protocol/link"
 )
@@ -22,12 +23,12 @@ func TestClocksThatAreAsWrongDoNotOverturnAVerdict(t *testing.T) {
 		"the same peer takes it back":       {reply("right", 0, false), false},
 	} {
 		var k timekeeper
-		k.welcomed(0, reply("right", -2*time.Second, true))
+		k.welcomed(clock.Time{}, reply("right", -2*time.Second, true))
 		if k.off = k.wrong(0, false); !k.off {
 			t.Fatal("a vouched peer is not believed")
 		}
 		const later = 2 * witnessLasts
-		if k.welcomed(later, c.later); k.wrong(later, false) != c.wrong {
+		if k.welcomed(clock.Time{Mono: later}, c.later); k.wrong(later, false) != c.wrong {
 			t.Errorf("%s: the clock is taken to be wrong: %v", name, !c.wrong)
 		}
 	}
