@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 
@@ -25,10 +26,16 @@ func (n *network) feedRoutes() int64 {
 		bodies[i] = "[" + strings.Join(writes, ",") + "]"
 	}
 	epoch := nextEpoch()
+	var writers sync.WaitGroup // On a busy machine one after another would outlast the epoch.
 	for i, p := range n.nodes {
-		if code, text := p.do("POST", "/v1/readings", bodies[i]); code != 200 || !strings.Contains(text, fmt.Sprintf(`"epoch":%d,"counted":true`, epoch)) {
-			n.t.Fatalf("writing to epoch %d: %d %s", epoch, code, text)
-		}
+		writers.Go(func() {
+			if code, text := p.do("POST", "/v1/readings", bodies[i]); code != 200 || !strings.Contains(text, fmt.Sprintf(`"epoch":%d,"counted":true`, epoch)) {
+				n.t.Errorf("writing to epoch %d: %d %s", epoch, code, text)
+			}
+		})
+	}
+	if writers.Wait(); n.t.Failed() {
+		n.t.FailNow()
 	}
 	return epoch
 }
