@@ -11,6 +11,8 @@ That also keeps the last closed epoch of a fleet which is down for long.
 
 **What we left out.** An earlier answer that still lacks nodes is not saved. The rest of the fleet is likely to revise it, and a node that came back inside a cut would take it for the final one.
 
-**Test.** `TestAnAnswerOutlivesAStopOfTheWholeFleetBeforeItsDeadline`.
+**What a tester broke.** Three of five nodes came back in time to add the epoch up again, and their 3 of 5 replaced the saved 5 of 5. At the deadline a node now takes the saved answer if that counts more. It does not if that has stripes, whose figures it would lose. Nodes that come back later then end on another answer than it does, each with its own `counted`.
+
+**Tests.** `TestAnAnswerOutlivesAStopOfTheWholeFleetBeforeItsDeadline` and `TestASavedAnswerDoesNotGiveWayToAShorterOneOfItsEpoch`.
 
 **Cost.** A stop writes up to two more small files. Stripes are not saved, so a read of that epoch's labelled metrics may fail.

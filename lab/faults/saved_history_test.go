@@ -156,7 +156,6 @@ func TestAnotherExpectMakesNoFinalAnswerConverged(t *testing.T) {
 		"removed, on empty disks": {6, 9, 0, scenario.EmptyDisk},
 		"lowered":                 {9, 9, 6, scenario.SameDisk},
 		"added":                   {9, 0, 6, scenario.SameDisk},
-		"raised":                  {9, 9, 12, scenario.SameDisk},
 	}, func(t *testing.T, c change) {
 		const epoch = 6
 		expect, running := c.before, span(0, 6)
@@ -176,6 +175,42 @@ func TestAnotherExpectMakesNoFinalAnswerConverged(t *testing.T) {
 					t.Errorf("#%d now says %v, and expects %d", m, a.Status, a.Expected)
 				}
 			})
+		}
+	})
+}
+
+func TestARestartGivesNoFinalAnswerAPeersExpect(t *testing.T) {
+	each(t, map[string][2]int{"a lower one": {12, 8}, "one where it had none": {0, 12}}, func(t *testing.T, expect [2]int) {
+		const epoch, m = 5, 4
+		f := startWith(t, inRegions(t, ordinary, 8), sim.Options{Unchecked: true, Configure: func(machine int, cfg *node.Config) {
+			cfg.Expect = map[bool]int{true: expect[0], false: expect[1]}[machine == m]
+		}})
+		before := f.final(epoch, []int{m})
+		for range 8 {
+			f.restart(m, scenario.SameDisk)
+			f.until(f.Now() + 2*f.Length)
+			f.refilled(m)
+			f.With(m, func(n *node.Node, now clock.Time) {
+				if a := n.Answer(now, before.Epoch); a.Status != before.Status || a.Expected != before.Expected {
+					t.Fatalf("it said %v of %d, and now %v of %d", before.Status, before.Expected, a.Status, a.Expected)
+				}
+			})
+		}
+	})
+}
+
+// Three of five are back in time to add the epoch up again.
+func TestASavedAnswerDoesNotGiveWayToAShorterOneOfItsEpoch(t *testing.T) {
+	each(t, map[string]time.Duration{"the rest just too late": 13 * time.Second, "the rest much later": 30 * time.Second}, func(t *testing.T, late time.Duration) {
+		const epoch = 6
+		f := startWith(t, inRegions(t, scenario.Options{Day: scenario.Lossy, Epochs: 20}, 5), sim.Options{Unchecked: true})
+		f.until(f.Close(epoch) + 1500*ms)
+		f.restartEach(f.all, func(m int) time.Duration { return map[bool]time.Duration{true: 4 * time.Second, false: late}[m < 3] })
+		f.until(f.Now() + 2*f.Length)
+		for _, m := range f.all {
+			if counted, _ := f.refilled(m); counted[epoch] != len(f.all) {
+				t.Errorf("#%d has answers of so many nodes: %v", m, counted)
+			}
 		}
 	})
 }

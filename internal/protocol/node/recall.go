@@ -98,7 +98,7 @@ func (n *Node) Stock() []recall.Entry {
 	entries := n.recall.Stock()
 	for _, d := range n.answers.open {
 		if n.exit.stopping && n.isComplete(d) {
-			entries = append(slices.DeleteFunc(entries, func(e recall.Entry) bool { return e.Epoch == d.shown.Epoch }), n.shownEntry(d))
+			entries = append(slices.DeleteFunc(entries, func(e recall.Entry) bool { return e.Epoch == d.shown.Epoch }), n.fullestEntry(d))
 		}
 	}
 	slices.SortFunc(entries, func(a, b recall.Entry) int { return cmp.Compare(a.Epoch, b.Epoch) })

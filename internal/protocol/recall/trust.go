@@ -67,6 +67,9 @@ func (sv *Service) trimTrust() {
 	trust.fit(max(maxArchiveBytes-sv.Archive.bytes, trustBytes))
 }
 
+// InTrust returns what is kept in trust of an epoch.
+func (sv *Service) InTrust(epoch int64) (Entry, bool) { return sv.history.trust.Get(epoch) }
+
 // stockOf returns the entry of an epoch that peers are offered.
 func (sv *Service) stockOf(epoch int64) (Entry, bool) {
 	if e, ok := sv.Archive.Get(epoch); ok {
