@@ -1,11 +1,15 @@
 package faults
 
 import (
+	"cmp"
+	"slices"
 	"testing"
 	"time"
 
+	"peerstat/internal/base/ident"
 	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
+	"peerstat/lab/sim"
 )
 
 // countedPastACut stops the last machine early in epoch 4, and cuts others off from just before the close until after the last call.
@@ -25,10 +29,80 @@ func (f *fleet) countedPastACut(cut []int) {
 	}
 }
 
+func TestAStoppedNodeIsCountedThoughItsRegionIsCutOff(t *testing.T) {
+	each(t, map[string][2]int{"a small region": {8, 5}, "a large one": {80, 70}}, func(t *testing.T, sizes [2]int) {
+		inFleets(t, 4, func(t *testing.T, o scenario.Options) {
+			f := startWith(t, inRegions(t, o, sizes[:]...), sim.Options{Unfed: true, Unchecked: true})
+			f.countedPastACut(span(sizes[0], len(f.all)-1))
+			f.wantRequests(f.Answer(0, 4), sizes[0]+1, 1)
+		})
+	})
+}
+
+func TestStoppedNodesSeriesAreCountedThoughTheirRegionIsCutOff(t *testing.T) {
+	t.Parallel()
+	inFleets(t, 4, func(t *testing.T, o scenario.Options) {
+		f := startTenanted(t, o, 20000, 60, 12, 10, 8)
+		f.after(3, 7*time.Second)
+		f.watch(span(0, 3))
+		f.stop(28)
+		f.stop(29)
+		f.after(4, -100*ms)
+		heal := f.Cut(scenario.Regions(2))
+		f.after(4, 8*time.Second)
+		heal()
+		f.after(5, 8*time.Second)
+		f.want(4, span(0, 22), 24, 30)
+		f.hits[4] = f.hits[4] / 30 * 24
+		f.wantHits(4)
+	})
+}
+
+// If their stops reached the rest and their starts did not, 26 of 28 would pass for the whole fleet.
+func TestNodesThatRestartBeforeTheirRegionIsCutOffStayExpected(t *testing.T) {
+	t.Parallel()
+	inFleets(t, 4, func(t *testing.T, o scenario.Options) {
+		f := startWith(t, inRegions(t, o, 13, 13, 4), sim.Options{Unfed: true, Unchecked: true})
+		f.until(f.Open(4) + time.Second)
+		f.confirm(f.all)
+		for _, m := range []int{28, 29} {
+			f.stop(m)
+			f.Start(m, scenario.SameDisk)
+			f.until(f.Now() + 1500*ms)
+		}
+		f.Cut(scenario.Regions(2))
+		f.wantRequests(f.want(4, span(0, 26), 28, 30), 28, 2)
+		for epoch := int64(5); epoch < 13; epoch++ {
+			f.want(epoch, span(0, 26), 26, 30)
+		}
+	})
+}
+
+// Adopters that are back in time bring the stop with the readings, and the reserve must not take their place.
+func TestAStopIsTakenOffThoughItsRegionIsLate(t *testing.T) {
+	t.Parallel()
+	inFleets(t, 4, func(t *testing.T, o scenario.Options) {
+		f := startWith(t, inRegions(t, o, 8, 5), sim.Options{Unfed: true, Unchecked: true})
+		f.until(f.Open(4) + time.Second)
+		f.confirm(f.all)
+		f.stop(12)
+		f.until(f.Close(4) - 100*ms)
+		heal := f.Cut(scenario.Regions(1))
+		f.until(f.Close(4) + 4*time.Second)
+		heal()
+		f.wantRequests(f.want(4, span(0, 12), 13, 13), 13, 1)
+		f.wantWhole(11, span(0, 12))
+	})
+}
+
+// The fleet has one region, so no peer has a reserve.
 func TestAStoppedNodeIsCountedThoughAllItsAdoptersAreCutOff(t *testing.T) {
 	t.Parallel()
 	known.Bug(t, "A stopped node's readings go out of reach with the three peers that took them", "counts only the", func(t *testing.T) {
-		unfed(t, 8, 5).countedPastACut(span(8, 12))
+		f, others := unfed(t, 13), span(0, 12)
+		hash := func(m int) uint64 { return ident.Of(f.s.Regions[0], f.s.Nodes[m].Name).Node }
+		slices.SortFunc(others, func(a, b int) int { return cmp.Compare(hash(a)^hash(12), hash(b)^hash(12)) })
+		f.countedPastACut(others[:5])
 	})
 }
 

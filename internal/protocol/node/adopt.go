@@ -31,6 +31,8 @@ const (
 	namesUnheard
 	// givesNotice is takesNothing, and says that the sender is giving up its place in the tree.
 	givesNotice
+	// givesReserve is takesNothing, and is followed by a summary that three of the sender's region have taken.
+	givesReserve
 )
 
 func handOverNote(says byte) []byte { return append(wire.AppendBytes(nil, ""), says) }
@@ -65,9 +67,11 @@ func hasSeries(s *summary.Summary) bool {
 }
 
 // find returns the leaf of a summary's node and epoch, or nil.
-func (h *handOver) find(s *summary.Summary) *leaf {
-	if at := slices.IndexFunc(h.leaves, func(l *leaf) bool { return l.epoch == s.Epoch && l.node == s.Prefix }); at >= 0 {
-		return h.leaves[at]
+func (h *handOver) find(s *summary.Summary) *leaf { return findLeaf(h.leaves, s) }
+
+func findLeaf(leaves []*leaf, s *summary.Summary) *leaf {
+	if at := slices.IndexFunc(leaves, func(l *leaf) bool { return l.epoch == s.Epoch && l.node == s.Prefix }); at >= 0 {
+		return leaves[at]
 	}
 	return nil
 }
@@ -77,10 +81,15 @@ func (h *handOver) hasAdopted(node ident.ID) bool {
 }
 
 func (h *handOver) hasRoom(bytes int, spare bool) bool {
-	for _, l := range h.leaves {
+	bytes += charged(h.leaves)
+	return bytes <= maxAdopted/2 || bytes <= maxAdopted && !spare
+}
+
+func charged(leaves []*leaf) (bytes int) {
+	for _, l := range leaves {
 		bytes += max(len(l.encoded), minAdopted)
 	}
-	return bytes <= maxAdopted/2 || bytes <= maxAdopted && !spare
+	return bytes
 }
 
 // handleHandOver takes a summary from a peer that is stopping, or a note about one. Only a node that
@@ -116,13 +125,15 @@ func (n *Node) handleHandOver(from link.Sender, body []byte) error {
 	case len(encoded) == 0 && says == givesNotice:
 		n.takeNotice(from)
 		return nil
-	case len(encoded) == 0 && says != knocks:
+	case len(encoded) == 0 && says != knocks && says != givesReserve:
 		return nil
 	case n.exit.stopping:
 		n.refuse(from.Peer)
 		return link.ErrLimit
 	case !n.trusted():
 		return link.ErrEpoch
+	case len(encoded) == 0 && says == givesReserve:
+		return n.takeReserve(r)
 	case len(encoded) == 0:
 		return nil
 	}
