@@ -59,6 +59,12 @@ func TestHistoryOutlivesARestartOfTheSurvivorsThatAreSlowToJoin(t *testing.T) {
 	}
 }
 
+// The last process with the history hears the new one well before that has joined.
+func TestAStopWaitsForAJoiningPeerToTakeTheHistory(t *testing.T) {
+	t.Parallel()
+	inFleets(t, 10, func(t *testing.T, o scenario.Options) { wantHistoryAfterSurvivorsRestart(t, o, 2, 600*ms, false) })
+}
+
 // A round trip outlasts the search of a stop, so no new process can have joined before that ends.
 func TestAnUnsavedHistoryOutlivesARestartOfTheSurvivorsThatAreSlowToJoin(t *testing.T) {
 	t.Parallel()

@@ -61,7 +61,7 @@ func (n *Node) lastCompany() []member.Contact {
 // shareGone tells the peers that are stopping too who has gone, while none is known to stay. It returns when it next has work.
 func (n *Node) shareGone() time.Duration {
 	h := &n.handOver
-	if len(h.gone) == 0 || slices.ContainsFunc(h.heirs, func(to *heir) bool { return to.stays && !to.closed }) {
+	if len(h.gone) == 0 || h.hasStayer() {
 		return clock.Never
 	}
 	if at := n.exit.began + shareAfter; n.now.Mono < at {

@@ -88,6 +88,16 @@ func (sv *Service) serveInherit(q request) {
 	f := sv.refill()
 	// It is asked afresh, since what it offered before may have been passed over.
 	f.sources = slices.DeleteFunc(f.sources, func(s *source) bool { return s.Peer == q.from.Peer })
-	f.ask(&source{Peer: q.from.Peer, counts: true, stopping: true}, patient)
-	f.await(&waiter{Span: Ever, giver: q.from.Peer, done: func() { q.answer(nil) }}, sv.Now.Mono+refillFor)
+	giver := &source{Peer: q.from.Peer, counts: true, stopping: true}
+	f.ask(giver, patient)
+	f.await(&waiter{Span: Ever, giver: q.from.Peer, done: func() {
+		switch {
+		case sv.retiring:
+			q.decline()
+		case !giver.answered || giver.failed:
+			q.fail()
+		default:
+			q.answer(nil)
+		}
+	}}, sv.Now.Mono+refillFor)
 }

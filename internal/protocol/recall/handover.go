@@ -79,6 +79,8 @@ type succession struct {
 	unplaced []*bequest
 	// stayers are peers that are known not to be stopping.
 	stayers []link.Peer
+	// historyTaken is set once a peer has the archive.
+	historyTaken bool
 	// names is nil until the node retires.
 	names *goodbye
 }
@@ -128,6 +130,7 @@ func (b *bequest) offer(to link.Peer) {
 		b.open = slices.DeleteFunc(b.open, func(o *call) bool { return o == c })
 		if re.ok() {
 			b.taken = true
+			sv.succession.historyTaken = sv.succession.historyTaken || b.op == opInherit
 			sv.succession.unplaced = slices.DeleteFunc(sv.succession.unplaced, func(o *bequest) bool { return o == b })
 		}
 		if re.tried && b.failures < offersAgain {
@@ -168,9 +171,9 @@ func (b *bequest) giveAnotherChance(peer link.Peer) {
 	}
 }
 
-// isUnheeded reports whether several offers are open, and none has arrived. Each may have gone to a node that has stopped.
+// isUnheeded reports whether offers have failed or several are open, and none that is open has arrived. Each may have gone to a node that has stopped.
 func (b *bequest) isUnheeded() bool {
-	return !b.stranded && len(b.open) > 1 && !slices.ContainsFunc(b.open, func(c *call) bool { return c.transfer.Acked() })
+	return !b.stranded && len(b.tried) > 1 && !slices.ContainsFunc(b.open, func(c *call) bool { return c.transfer.Acked() })
 }
 
 // Stays names a peer that is not stopping. It is offered the names and records that have found no successor.
@@ -197,6 +200,11 @@ func (sv *Service) Stays(peer link.Peer) {
 
 // Unplaced returns how many records a stopping node has yet to give away.
 func (sv *Service) Unplaced() int { return len(sv.succession.unplaced) }
+
+// HistoryUntaken reports whether a stopping node has offered its archive, and no peer has it yet.
+func (sv *Service) HistoryUntaken() bool {
+	return !sv.succession.historyTaken && slices.ContainsFunc(sv.succession.unplaced, func(b *bequest) bool { return b.op == opInherit })
+}
 
 // IsCopying reports whether a peer has got the offer of such a record, and has yet to say whether it has it.
 func (sv *Service) IsCopying(peer ident.ID) bool {

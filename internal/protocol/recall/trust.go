@@ -16,11 +16,17 @@ const trustBytes = 4 << 20
 
 // isToTrust reports whether a source's entry is to be fetched at once, though it may not be archived.
 func (f *refill) isToTrust(s *source, o stock) bool {
-	if !s.stopping || f.mayTake(o) {
+	if !s.stopping || f.mayTakeNow(o) {
 		return false
 	}
 	kept, has := f.service.history.trust.Get(o.epoch)
 	return !has || o.exceeds(kept.stock().weight)
+}
+
+// mayTakeNow is mayTake for a stopping peer's entry. That peer cannot wait for other sources that have gone to time out.
+func (f *refill) mayTakeNow(o stock) bool {
+	_, onlyStripes := f.service.Archive.Get(o.epoch)
+	return f.mayTake(o) && (onlyStripes || f.hasListed(o))
 }
 
 // entrust keeps an entry in trust, in place of a lesser one.
