@@ -98,7 +98,7 @@ func TestAStopIsTakenOffThoughItsRegionIsLate(t *testing.T) {
 // The fleet has one region, so no peer has a reserve.
 func TestAStoppedNodeIsCountedThoughAllItsAdoptersAreCutOff(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "A stopped node's readings go out of reach with the three peers that took them", "counts only the", func(t *testing.T) {
+	known.Bug(t, "A stopped node's readings go out of reach with the peers that took them", "counts only the", func(t *testing.T) {
 		f, others := unfed(t, 13), span(0, 12)
 		hash := func(m int) uint64 { return ident.Of(f.s.Regions[0], f.s.Nodes[m].Name).Node }
 		slices.SortFunc(others, func(a, b int) int { return cmp.Compare(hash(a)^hash(12), hash(b)^hash(12)) })
