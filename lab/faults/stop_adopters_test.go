@@ -109,7 +109,7 @@ func TestAStoppedNodeIsCountedThoughAllItsAdoptersAreCutOff(t *testing.T) {
 // The hosts stall for 350 ms in every 500, from 2 s before the close. With no cut they count every node all the same.
 func TestNodesThatReturnToStarvedHostsAreCounted(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "Nodes that return from a long cut to starved hosts can be left out", "confirmed hits", untilOneFails(30, func(t *testing.T, seed uint64) {
+	untilOneFails(30, func(t *testing.T, seed uint64) {
 		f := startTenanted(t, scenario.Options{Seed: seed, Day: scenario.Lossy}, 20000, 60, 8, 7)
 		f.after(3, 240*ms)
 		f.watch(span(0, 3))
@@ -129,5 +129,5 @@ func TestNodesThatReturnToStarvedHostsAreCounted(t *testing.T) {
 		}
 		f.after(8, 8*time.Second)
 		f.wantHits(7)
-	}))
+	})(t)
 }
