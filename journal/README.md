@@ -180,7 +180,8 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | [a-full-history](a-full-history.md), [a-stop-that-stalled](a-stop-that-stalled.md) | A full history fetched nothing, and a stop gave up its records. |
 | [clocks-that-ran-ahead](clocks-that-ran-ahead.md) | Clocks that ran ahead cost nodes their writes. It is open in part. |
 | [gaps-of-a-clock-that-was-adrift](gaps-of-a-clock-that-was-adrift.md) | A node's history kept silent gaps after its clock had drifted in a cut. |
-| [a-scale-in-that-keeps-its-tree](a-scale-in-that-keeps-its-tree.md), [adopters-in-one-region](adopters-in-one-region.md), [a-heal-on-starved-hosts](a-heal-on-starved-hosts.md) | Confirmed writes missed their epoch. These are open, in whole or in part. |
+| [a-scale-in-that-keeps-its-tree](a-scale-in-that-keeps-its-tree.md), [adopters-in-one-region](adopters-in-one-region.md) | Confirmed writes missed their epoch. These are open, in whole or in part. |
+| [a-heal-on-starved-hosts](a-heal-on-starved-hosts.md) | Nodes that returned from a long cut to starved hosts were left out. |
 | [the-missing-nodes-of-an-older-answer](the-missing-nodes-of-an-older-answer.md), [a-stop-whose-goodbye-was-lost](a-stop-whose-goodbye-was-lost.md) | `/v1/missing` gave an older answer's list, or lacked a stopped node. |
 
 ### Inputs

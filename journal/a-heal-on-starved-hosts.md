@@ -1,6 +1,6 @@
 # A heal on starved hosts
 
-**Found by** a tester, on real agents, during a rollback to 78fb152. The bug is open.
+**Found by** a tester, on real agents, during a rollback to 78fb152.
 
 **How it showed.** Two of 15 nodes were cut off for four epochs, until 0.24 s after a close. The headline counted them, and the labelled metrics did not.
 
@@ -14,4 +14,12 @@ Less often the stripe keeps two roots, since the better one has a total of two a
 
 **What failed.** A strained stripe that had answered for up to 24 nodes made a bridge of the peer that had brought its headline, which left 40 fleets of 100 short, against 37. With a bridge to any peer that showed a majority as well, it was 134 of 300, against 106.
 
-**Test.** `TestNodesThatReturnToStarvedHostsAreCounted` is expected to fail.
+**Fix.** Strain keeps a node to the tree, and these nodes have none. So a node whose last epoch had a minority's total of up to 24, and that has heard of no node beyond those, is not held back in the next.
+An overloaded node may have such a total too, but it hears peers that are not in it. Of 60 simulated fleets 31 were short before, and none after. With real agents that were paused in the same way it was 1 heal of 12, and then none of 12.
+
+Two first versions each left 7 of 60 short. One asked the last epoch's round, which ends 5 s after the close, before a stripe is done. The other took news that a contact was down for a sign of it.
+
+**Test.** `TestNodesThatReturnToStarvedHostsAreCounted`.
+
+**Cost.** Such nodes search while their hosts are starved, as far as the probes' reserve allows. On seeds 47101 to 47105 the starved day had 35 of 40 whole epochs, with series and without, as with 78fb152.
+A larger side, or one whose cut began after the last epoch had been added up, still [keeps to the tree](../docs/limits.md#where-answers-come-late).
