@@ -26,4 +26,4 @@ A reserve is not handed on when its holder stops, and 78fb152 acknowledges one a
 **Tests.** `TestAStoppedNodeIsCountedThoughItsRegionIsCutOff` and `TestStoppedNodesSeriesAreCountedThoughTheirRegionIsCutOff` show the fix. `TestNodesThatRestartBeforeTheirRegionIsCutOffStayExpected` and `TestAStopIsTakenOffThoughItsRegionIsLate` hold it to the first two rules.
 `TestAStoppedNodeIsCountedThoughAllItsAdoptersAreCutOff`, in a fleet of one region, is expected to fail.
 
-**Cost.** A stop with readings sends a fourth copy of them, and takes up to two round trips abroad longer. A node keeps up to 8 MiB of reserves. The hand-over has a new note, 7.
+**Cost.** A stop with readings sends a fourth copy of them, and takes up to a round trip abroad longer. In four simulated deploys on busy hosts the median stop went from 1.08 to 1.19 s, and 65 of 600 took over 3 s, against 56. That was 104 while a stop also waited for the holder to acknowledge its goodbye. A node keeps up to 8 MiB of reserves. The hand-over has a new note, 7.

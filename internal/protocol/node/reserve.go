@@ -81,6 +81,10 @@ func (n *Node) offerReserve(p *parcel) time.Duration {
 	return min(r.dueAt, until)
 }
 
+func (h *handOver) wasOfferedReserve(peer link.Peer) bool {
+	return slices.ContainsFunc(h.parcels, func(p *parcel) bool { return slices.Contains(p.reserve.to, h.byPeer[peer]) })
+}
+
 // takeReserve keeps the reserve in a note. It is never handed on or saved.
 func (n *Node) takeReserve(r *wire.Reader) error {
 	h, encoded := &n.handOver, r.Bytes(r.Len())
