@@ -137,5 +137,5 @@ func TestACrashBeforeARestartIsCountedLowersNothing(t *testing.T) {
 
 func TestACrashInTheEpochOfARestartLowersNothing(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "A restarted node that crashes before a total shows it passes for stopped", "8 of 8; want", func(t *testing.T) { crashAfterRestart(t, 9) })
+	crashAfterRestart(t, 9)
 }

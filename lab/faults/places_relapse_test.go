@@ -3,6 +3,7 @@ package faults
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
@@ -46,12 +47,107 @@ func TestANodeThatSatAnEpochOutHasUndoneItsStop(t *testing.T) {
 
 func TestARegionThatIsCutOffAfterARestartKeepsItsPlaces(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "A restarted node that crashes before a total shows it passes for stopped", "26 of 28; want", func(t *testing.T) {
-		f := startWith(t, inRegions(t, scenario.Options{Seed: 1}, 26, 4), sim.Options{Unfed: true})
+	f := startWith(t, inRegions(t, scenario.Options{Seed: 1}, 26, 4), sim.Options{Unfed: true})
+	f.until(f.midway(4))
+	f.restartCleanly([]int{28, 29})
+	f.until(f.midway(5))
+	f.Cut(scenario.Nodes(span(26, 30)...))
+	f.want(12, span(0, 26), 26, 30)
+}
+
+// restartsAfter stops some machines in epoch 4, and starts them again so many epochs later.
+func restartsAfter(f *fleet, epochs int64, disk scenario.Disk, machines []int) {
+	f.until(f.Open(4) + time.Second)
+	f.stop(machines...)
+	f.until(f.Open(4+epochs) + 4*time.Second)
+	f.startAll(machines, disk)
+}
+
+// cutAfterRestarts has some nodes of a region stop for good, restarts others, and cuts the region off for longer than a stop takes.
+func cutAfterRestarts(t *testing.T, o scenario.Options, stops ...int) {
+	f := startWith(t, inRegions(t, o, 20, 6, 5), sim.Options{Unfed: true})
+	restarts := without(span(26+int(o.Seed%2)*3, 31), stops...)
+	f.until(f.midway(3))
+	f.stop(stops...)
+	restartsAfter(f, int64(o.Seed%3), []scenario.Disk{scenario.SameDisk, scenario.EmptyDisk}[o.Seed/6], restarts)
+	f.until(f.Now() + time.Duration(2+o.Seed)*time.Second)
+	heal := f.Cut(scenario.Nodes(span(26, 31)...))
+	for epoch := int64(9); epoch <= 14; epoch++ {
+		f.want(epoch, span(0, 26), 26, 31)
+	}
+	heal()
+	f.wantWhole(19, without(f.all, stops...))
+	f.wantWhole(27, without(f.all, stops...))
+}
+
+func TestACutRegionKeepsThePlacesOfItsRestartedNodes(t *testing.T) {
+	t.Parallel()
+	inFleets(t, 12, func(t *testing.T, o scenario.Options) { cutAfterRestarts(t, o) })
+}
+
+func TestAStopBesideRestartsTakesEffectAfterACut(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "Nodes that have gone can stay expected", "30 of 31; want", func(t *testing.T) { cutAfterRestarts(t, lossy, 26) })
+}
+
+// In the larger regions most nodes are no witnesses, and no witness has heard all the new processes.
+func TestRestartedNodesThatVanishInNoTotalKeepTheirPlaces(t *testing.T) {
+	cases := map[string]struct{ region, restarts int }{"alone": {1, 1}, "all of four": {4, 4}, "two of six": {6, 2}, "one of 70": {70, 1}, "20 of 70": {70, 20}}
+	each(t, cases, func(t *testing.T, c struct{ region, restarts int }) {
+		inFleets(t, 4, func(t *testing.T, o scenario.Options) {
+			f := startWith(t, inRegions(t, o, 12, c.region), sim.Options{Unfed: true})
+			nodes := len(f.all)
+			rest, restarts := span(0, nodes-c.restarts), span(nodes-c.restarts, nodes)
+			restartsAfter(f, int64(o.Seed%2), scenario.SameDisk, restarts)
+			f.until(f.Now() + 4*time.Second)
+			back := func() { f.startAll(restarts, scenario.SameDisk) }
+			if o.Seed%4 < 2 {
+				crash(f, restarts)
+			} else {
+				back = f.Cut(scenario.Nodes(restarts...))
+			}
+			for epoch := int64(8); epoch <= 13; epoch++ {
+				f.want(epoch, rest, len(rest), nodes)
+			}
+			back()
+			f.wantWhole(22, f.all)
+		})
+	})
+}
+
+func TestAStartThatEndsInACleanStopUndoesNoStop(t *testing.T) {
+	each(t, map[string][]int{"alone": {12, 1}, "among others": {4, 9}}, func(t *testing.T, sizes []int) {
+		inFleets(t, 8, func(t *testing.T, o scenario.Options) {
+			const goes = 12
+			f := startWith(t, inRegions(t, o, sizes...), sim.Options{Unfed: true})
+			restartsAfter(f, int64(o.Seed%2), scenario.SameDisk, []int{goes})
+			f.until(f.Now() + time.Duration(1+o.Seed)*400*ms)
+			f.stop(goes)
+			f.wantWhole(10, span(0, goes))
+		})
+	})
+}
+
+func TestAScaleInTakesEffectThoughItsRegionIsThenCutOff(t *testing.T) {
+	t.Parallel()
+	f := unfed(t, 26, 4)
+	f.until(f.midway(4))
+	f.stop(28, 29)
+	f.until(f.midway(5))
+	f.Cut(scenario.Nodes(span(26, 30)...))
+	f.want(10, span(0, 26), 26, 28)
+}
+
+// The rest get the very datagrams that they get in the test above.
+func TestNodesThatRestartInsideACutKeepTheirPlaces(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "A restart that the majority never hears of passes for a stop", "26 of 28; want", func(t *testing.T) {
+		f := unfed(t, 26, 4)
 		f.until(f.midway(4))
-		f.restartCleanly([]int{28, 29})
+		f.stop(28, 29)
 		f.until(f.midway(5))
 		f.Cut(scenario.Nodes(span(26, 30)...))
-		f.want(12, span(0, 26), 26, 30)
+		f.startAll([]int{28, 29}, scenario.SameDisk)
+		f.want(10, span(0, 26), 26, 30)
 	})
 }

@@ -140,14 +140,16 @@ func (a absences) next(m muster, went change, said farewells) (next absences, pl
 	return next, placeless + rejoined, stops
 }
 
-// relapsed returns the absences once some nodes, which were seen to start in an epoch, have vanished. Those that had stopped are silent now.
+// relapsed returns the absences once some nodes, which had started by an epoch, have vanished. Those that had stopped by then are silent now.
 func (a absences) relapsed(epoch int64, nodes roll.Roll) absences {
 	for _, g := range a.groups {
 		nodes = nodes.Minus(g.among)
 	}
 	g := absence{epoch: epoch}
 	for _, e := range a.exits {
-		g.among = g.among.Plus(e.away.Both(nodes))
+		if e.epoch <= epoch {
+			g.among = g.among.Plus(e.away.Both(nodes))
+		}
 	}
 	if a.exits, g.silent = a.exits.without(g.among); g.silent > 0 {
 		g.silent = min(g.silent, len(g.among))

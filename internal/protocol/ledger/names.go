@@ -129,6 +129,9 @@ func (s *Sync) KeepPlaces(t *total.Total, keys roll.Roll) {
 		s.naming.kept = t.Epoch
 		s.followAbroad(t, regions)
 	}
+	if isNew && s.IsMajority(t) {
+		s.followStarts(t.Epoch, regions)
+	}
 	r := s.home()
 	if r == nil || t.Epoch <= r.absences.epoch {
 		return
@@ -139,6 +142,9 @@ func (s *Sync) KeepPlaces(t *total.Total, keys roll.Roll) {
 			s.handOverTop(r, t, m)
 		}
 		return
+	}
+	if m.side == 0 {
+		s.seekStarts(r, m)
 	}
 	before, a := r.absences, s.follow(r, r.absences, m)
 	r.absences = a

@@ -52,7 +52,7 @@ func (l *Ledger) follow(r *row, a absences, m muster) absences {
 	if next.held && !missed {
 		next = next.relapsed(a.epoch, a.begun.Minus(m.counted).Minus(m.idle))
 	}
-	next = r.explained(next)
+	next = l.withRelapses(r, r.explained(next))
 	// That many are expected beside those counted, before any rise.
 	places := r.beside(m.epoch, m.row.Counted)
 	_, pending := r.gone(m.epoch)

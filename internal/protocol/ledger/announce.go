@@ -1,0 +1,79 @@
+package ledger
+
+import (
+	"slices"
+
+	"peerstat/internal/base/wire"
+	"peerstat/internal/protocol/link"
+	"peerstat/internal/protocol/member"
+)
+
+// A process that owes a start tells so many peers at home and abroad, and tries as many again in place of those that are silent.
+const homeWitnesses, farWitnesses = 5, 3
+
+// witness is a peer that this process has told of its start.
+type witness struct {
+	link.Peer
+	told *link.Transfer
+}
+
+// Announce tells witnesses that the process has started, and will first be counted in an epoch. It is called until that has closed.
+func (s *Sync) Announce(first int64) {
+	for _, c := range s.contacts.Home() {
+		if !c.Down && s.lacksWitness(true, homeWitnesses) {
+			s.tellWitness(c.Peer, first)
+		}
+	}
+	for i := 0; i < farWitnesses && member.Live(s.contacts.Far()) > 0 && s.lacksWitness(false, farWitnesses); i++ {
+		if peer, ok := s.contacts.PickFar(); ok {
+			s.tellWitness(peer, first)
+		}
+	}
+}
+
+// lacksWitness reports whether to tell another peer at home, or abroad. A strained node makes do with one.
+func (s *Sync) lacksWitness(home bool, wanted int) bool {
+	if s.link.Strained() {
+		wanted = 1
+	}
+	tried, good := 0, 0
+	for _, w := range s.witnesses {
+		if (w.ID.Region == s.link.Self().ID.Region) != home {
+			continue
+		}
+		tried++
+		if !w.told.Overdue() {
+			good++
+		}
+	}
+	return good < wanted && tried < 2*wanted
+}
+
+func (s *Sync) tellWitness(peer link.Peer, first int64) {
+	if !slices.ContainsFunc(s.witnesses, func(w witness) bool { return w.ID == peer.ID }) {
+		told := s.link.Deliver(peer, link.KindCheck, wire.AppendInt(nil, int(first)), link.Steady, s.now.Mono+patience)
+		s.witnesses = append(s.witnesses, witness{peer, told})
+	}
+}
+
+// Retract tells the witnesses that the process stops cleanly, so that its start undoes no stop. It returns the transfers that are worth waiting for.
+func (s *Sync) Retract() (awaited []*link.Transfer) {
+	for _, w := range s.witnesses {
+		w.told.Cancel()
+		t := s.link.Deliver(w.Peer, link.KindCheck, wire.AppendInt(nil, retracted), link.Steady, s.now.Mono+patience)
+		if !w.told.Overdue() {
+			awaited = append(awaited, t)
+		}
+	}
+	return awaited
+}
+
+// HandleStart takes what Announce or Retract sent.
+func (s *Sync) HandleStart(from link.Sender, body []byte) error {
+	r := wire.NewReader(body)
+	first := int64(r.Int(maxEpoch))
+	if r.Err() == nil && first <= s.closed+1+aheadEpochs {
+		s.starts.hear(start{id: from.ID, boot: from.Boot, first: first, heard: s.closed})
+	}
+	return r.Err()
+}
