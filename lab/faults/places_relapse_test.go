@@ -87,7 +87,7 @@ func TestACutRegionKeepsThePlacesOfItsRestartedNodes(t *testing.T) {
 
 func TestAStopBesideRestartsTakesEffectAfterACut(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "Nodes that have gone can stay expected", "30 of 31; want", func(t *testing.T) { cutAfterRestarts(t, lossy, 26) })
+	known.Bug(t, "Nodes that have gone can stay expected", "30 of 31; want", func(t *testing.T) { cutAfterRestarts(t, scenario.Options{Seed: 1}, 26) })
 }
 
 // In the larger regions most nodes are no witnesses, and no witness has heard all the new processes.

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"peerstat/internal/protocol/recall"
-	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
 )
@@ -85,17 +84,21 @@ func TestAFarNodeThatWasAwayExpectsAsManyAsTheRest(t *testing.T) {
 // The cut must fall between the total and the rumour of the places that it lacks, so each fleet is cut at several moments.
 func TestANodeThatIsCutOffAsItGetsATotalExpectsAsManyAsTheRest(t *testing.T) {
 	t.Parallel()
-	const moments = 12
-	known.Bug(t, "A node that is cut off as a total arrives can expect too few for that epoch", "18 of 19; want", untilOneFails(40*moments, func(t *testing.T, try uint64) {
-		const far = 20
-		f := withFarNodes(t, 5+try/moments)
-		replaceBesideACrash(f, 14, func() { f.Kill(8) })
-		f.until(f.Close(6) + time.Duration(110+try%moments*10)*ms)
-		f.Cut(scenario.Nodes(far))
-		if a := f.final(6, []int{far}); a.Total.Counted == 18 {
-			f.want(6, []int{far}, 18, 20)
-		}
-	}))
+	const far = 20
+	for moment := 110 * ms; moment <= 220*ms; moment += 10 * ms {
+		t.Run(moment.String(), func(t *testing.T) {
+			t.Parallel()
+			untilOneFails(40, func(t *testing.T, seed uint64) {
+				f := withFarNodes(t, 5+seed)
+				replaceBesideACrash(f, 14, func() { f.Kill(8) })
+				f.until(f.Close(6) + moment)
+				f.Cut(scenario.Nodes(far))
+				if a := f.final(6, []int{far}); a.Total.Counted == 18 {
+					f.want(6, []int{far}, 18, 20)
+				}
+			})(t)
+		})
+	}
 }
 
 func TestACrashedNodeIsMissingThoughANewcomerSitsOut(t *testing.T) {

@@ -70,6 +70,15 @@ func (n *Node) isSettling(epoch int64) bool {
 
 // known returns the nodes that each region is known to have had in the epoch of a total.
 func (n *Node) known(t *total.Total) []total.Region {
+	known := n.ledgered(t)
+	if d := n.answers.draft(t.Epoch); d != nil && d.owed.expected {
+		return highest(append(known, n.unconfirmed(d)...))
+	}
+	return known
+}
+
+// ledgered is known by the ledger alone.
+func (n *Node) ledgered(t *total.Total) []total.Region {
 	if !n.isSettling(t.Epoch) {
 		return n.ledger.Regions()
 	}
@@ -92,6 +101,11 @@ func (n *Node) known(t *total.Total) []total.Region {
 	if f := n.calendar.flight(t.Epoch); f != nil {
 		known = append(known, ledger.RegionsOf(f.sizes)...)
 	}
+	return highest(known)
+}
+
+// highest returns the row of each region that expects the most, if that is any.
+func highest(known []total.Region) []total.Region {
 	slices.SortFunc(known, func(a, b total.Region) int { return cmp.Or(a.Compare(b), b.Expected-a.Expected) })
 	known = slices.CompactFunc(known, func(a, b total.Region) bool { return a.Name == b.Name })
 	return slices.DeleteFunc(known, func(k total.Region) bool { return k.Expected <= 0 })
@@ -119,9 +133,16 @@ func (n *Node) review() {
 	for _, d := range n.answers.open {
 		if d.shown == nil {
 			n.consider(d)
-		} else if c := n.caveats(d.shown); !slices.Equal(c.Least, d.caveats.Least) || c.Doubt != "" && d.caveats.Doubt == "" {
-			n.show(d, d.shown)
+		} else {
+			n.judgeAgain(d)
 		}
+	}
+}
+
+// judgeAgain shows a draft's answer anew if the node has come to expect other nodes, or to doubt it.
+func (n *Node) judgeAgain(d *draft) {
+	if c := n.caveats(d.shown); !slices.Equal(c.Least, d.caveats.Least) || c.Doubt != "" && d.caveats.Doubt == "" {
+		n.show(d, d.shown)
 	}
 }
 
