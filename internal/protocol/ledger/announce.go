@@ -18,7 +18,9 @@ type witness struct {
 }
 
 // Announce tells witnesses that the process has started, and will first be counted in an epoch. It is called until that has closed.
-func (s *Sync) Announce(first int64) {
+// It returns the peers that it has told this time.
+func (s *Sync) Announce(first int64) (told []link.Peer) {
+	before := len(s.witnesses)
 	for _, c := range s.contacts.Home() {
 		if !c.Down && s.lacksWitness(true, homeWitnesses) {
 			s.tellWitness(c.Peer, first)
@@ -29,6 +31,10 @@ func (s *Sync) Announce(first int64) {
 			s.tellWitness(peer, first)
 		}
 	}
+	for _, w := range s.witnesses[before:] {
+		told = append(told, w.Peer)
+	}
+	return told
 }
 
 // lacksWitness reports whether to tell another peer at home, or abroad. A strained node makes do with one.

@@ -140,6 +140,13 @@ func (g *Gossip) greet(tried uint8) {
 	}
 }
 
+// GreetNow greets a contact out of turn, unless it has been. Its reply says whether it has heard an earlier process of this node.
+func (g *Gossip) GreetNow(p link.Peer) {
+	if list, at, found := g.find(p.ID); found && (*list)[at].greetings == 0 {
+		g.greetOne(&(*list)[at])
+	}
+}
+
 // greetOne sends one try. Greetings can wait, so a node that is late leaves its reserve to other messages.
 func (g *Gossip) greetOne(c *Contact) {
 	if c.greetings >= greetTries {

@@ -95,7 +95,7 @@ func (sv *Service) findMissing() {
 		sv.scanRegion(t, row, departures[row.Name], func(f findings) {
 			stoppedBy := int64(sv.Epochs.Close(t.Epoch-ledger.StopEpochs) / time.Second)
 			sv.markGoodbyes(f, row.Name, recent)
-			sv.dropCountedLeavers(&f, t.Epoch, row)
+			sv.dropUnproven(&f, t.Epoch, row)
 			f.markDeparted(departures[row.Name], stoppedBy)
 			result.add(row, f, cutoffs{stoppedBy, int64((sv.Now.Wall - watchFor) / time.Second), sv.writtenOff(row.Name, recent)})
 			all.finish()
@@ -170,6 +170,9 @@ func (sv *Service) rowsToScan(t *total.Total, recent []*total.Total) []total.Reg
 func (sv *Service) scanRegion(t *total.Total, row total.Region, departures int, done func(findings)) {
 	var found, far findings
 	var keys roll.Roll
+	if row.Name == sv.Region {
+		keys = sv.ownRoll(t.Epoch, t.Fingerprint)
+	}
 	all := newGroup(func() {
 		found.dropCounted(row.Name, keys)
 		far.dropCounted(row.Name, keys)
@@ -205,7 +208,9 @@ func (sv *Service) scanRegion(t *total.Total, row total.Region, departures int, 
 			all.add()
 			sv.delegate(members, about, region, until, into(&found))
 			sv.fetchRoll(t, row, slices.Concat(members, sv.membersOf(region)), until, func(r roll.Roll) {
-				keys = r
+				if r != nil {
+					keys = r
+				}
 				all.finish()
 			})
 		})
@@ -302,12 +307,25 @@ func (sv *Service) markGoodbyes(f findings, region string, recent []*total.Total
 	}
 }
 
-// dropCountedLeavers stands in for a roll that has gone with its region's last node. A node that leaves is counted up to the epoch that says so.
-func (sv *Service) dropCountedLeavers(f *findings, epoch int64, row total.Region) {
+// dropUnproven stands in for a roll that no member could give: they may have gone, or the epoch may have ended. A watcher cannot
+// tell when a silent node fell silent, and one that stops or leaves is counted once more. So only earlier goodbyes are left.
+// A region that is too large to have one roll goes by each hop's part of it.
+func (sv *Service) dropUnproven(f *findings, epoch int64, row total.Region) {
+	if f.proven {
+		return
+	}
+	isLarge := row.Counted > maxRoll
 	f.drop(func(o finding) bool {
-		filter, heard := summary.LeaverFilterOf(ident.Of(row.Name, o.name)), time.Duration(o.heard)*time.Second
-		leftInIt := row.Leaving > 0 && row.Stoppers&filter == filter && heard+time.Second > sv.Epochs.Open(epoch)
-		return !f.proven && o.why == left && (leftInIt || heard >= sv.Epochs.Close(epoch))
+		heard := time.Duration(o.heard) * time.Second
+		switch {
+		case o.why == left:
+			filter := summary.LeaverFilterOf(ident.Of(row.Name, o.name))
+			leftInIt := row.Leaving > 0 && row.Stoppers&filter == filter && heard+time.Second > sv.Epochs.Open(epoch)
+			return leftInIt || heard >= sv.Epochs.Close(epoch)
+		case o.why == stopped && !isLarge:
+			return time.Duration(max(o.heard, o.seen)+1)*time.Second > sv.Epochs.Open(epoch)
+		}
+		return !isLarge
 	})
 }
 
