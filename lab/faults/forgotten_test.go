@@ -90,6 +90,27 @@ func TestForgetDoesNotTakeNodesThatHaveJustGoneForRunning(t *testing.T) {
 	})
 }
 
+// The operator tries in each epoch until the command is taken.
+func TestAForgetDuringARestartIsNeitherUndoneNorADeparture(t *testing.T) {
+	each(t, map[string]int64{"it is back at once": 5, "it is down for two epochs": 7}, func(t *testing.T, backIn int64) {
+		const restarts = 6
+		f, rest := unfed(t, 9), span(0, 7)
+		f.until(f.midway(3))
+		crash(f, []int{7, 8})
+		f.until(f.midway(5))
+		f.stop(restarts)
+		forgotten := false
+		for epoch := int64(5); epoch <= 10; epoch++ {
+			f.until(f.Open(epoch) + 9*time.Second)
+			forgotten = forgotten || epoch > 5 && f.forget(0, 0, len(rest)) == nil
+			if epoch == backIn {
+				f.Start(restarts, scenario.SameDisk)
+			}
+		}
+		f.wantDeparted(14, rest, nil)
+	})
+}
+
 // The stopping node reaches only #6, which takes its summary and its goodbye, and later crashes.
 func TestANodeWhoseGoodbyeIsLostIsListedAsStopped(t *testing.T) {
 	seeds(t, 5, func(seed uint64) {

@@ -10,29 +10,49 @@ import (
 	"peerstat/lab/sim"
 )
 
-// The second region has a silent node, so it is scanned. Its others are counted, but none is left to say so.
-func TestNoCountedNodeIsListedThoughItsRegionsRollHasGone(t *testing.T) {
-	const stops, lasts, silent = 8, 9, 10
-	each(t, map[string]func(*fleet){
-		"the last one stops":      func(f *fleet) { f.stop(lasts) },
-		"the last one crashes":    func(f *fleet) { f.Kill(lasts) },
-		"the last one is cut off": func(f *fleet) { f.Cut(scenario.Nodes(lasts)) },
-	}, func(t *testing.T, goes func(*fleet)) {
-		inFleets(t, 4, func(t *testing.T, o scenario.Options) {
-			f := startWith(t, inRegions(t, o, 8, 3), sim.Options{Unfed: true})
-			f.until(f.midway(3))
-			f.Kill(silent)
-			f.until(f.midway(5))
-			f.stop(stops)
-			f.until(f.Close(5) + 2*time.Second)
-			goes(f)
-			if a := f.latest(0); a.Total.Counted != 10 {
-				t.Fatalf("the answer counts %d", a.Total.Counted)
-			}
-			listed, whole := f.missing(0, recall.Silent, recall.Late, recall.Restarted, recall.Stopped)
-			if len(without(listed, silent)) > 0 || whole && !slices.Contains(listed, silent) {
-				t.Errorf("the list is %v (whole: %v)", listed, whole)
-			}
-		})
+// wantOnlyListed demands that #0 lists no machine but one, and that one too unless it says that there may be more.
+func (f *fleet) wantOnlyListed(machine int) {
+	f.t.Helper()
+	listed, whole := f.missing(0, recall.Silent, recall.Late, recall.Restarted, recall.Stopped)
+	if len(without(listed, machine)) > 0 || whole && !slices.Contains(listed, machine) {
+		f.t.Errorf("the list is %v (whole: %v)", listed, whole)
+	}
+}
+
+// The second region is counted only through a hand-over, so no member has its roll. It lacks one node, and one has said goodbye.
+func TestAStoppedNodeThatIsCountedIsNotListedForAnother(t *testing.T) {
+	t.Parallel()
+	inFleets(t, 4, func(t *testing.T, o scenario.Options) {
+		const stops, crashes = 8, 9
+		f := startWith(t, inRegions(t, o, 8, 2), sim.Options{Unfed: true})
+		f.until(f.midway(3))
+		f.Kill(crashes)
+		f.until(f.midway(5))
+		f.stop(stops)
+		f.until(f.Close(5) + 3*time.Second)
+		if a := f.latest(0); a.Total.Counted != 9 {
+			t.Fatalf("the answer counts %d", a.Total.Counted)
+		}
+		f.wantOnlyListed(crashes)
+	})
+}
+
+// The asker's latest answer is of an epoch that has ended, so that nobody has its roll.
+func TestANodeThatCrashedAfterAnOldAnswerIsNotListedAsMissingFromIt(t *testing.T) {
+	t.Parallel()
+	inFleets(t, 4, func(t *testing.T, o scenario.Options) {
+		const early, late = 10, 11
+		f := startWith(t, inRegions(t, o, 12), sim.Options{Unfed: true})
+		f.until(f.midway(3))
+		f.Kill(early)
+		f.until(f.Close(5) + 5*time.Second)
+		f.Pause(0)
+		f.Kill(late)
+		f.until(f.Deadline(5) + time.Second)
+		f.Resume(0)
+		if a := f.latest(0); a.Epoch != f.Base()+5 || a.Total == nil {
+			t.Fatalf("the latest answer is %+v", a)
+		}
+		f.wantOnlyListed(early)
 	})
 }

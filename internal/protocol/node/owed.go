@@ -50,7 +50,7 @@ func (n *Node) noteOwed(d *draft) {
 	rows := t.Regions()
 	for _, s := range f.staying {
 		row, expected := total.RowIn(rows, s.Name), n.ledger.Expected(s.Name)
-		stopped := expected - n.ledger.Staying(s.Name, t.Epoch)
+		stopped := n.ledger.StoppedIn(s.Name, t.Epoch)
 		if nodes := s.Nodes + row.Starting + stopped; row.Starting > 0 && nodes > max(expected, row.Expected-row.Clones) {
 			regions = append(regions, total.Region{Name: s.Name, Expected: nodes})
 		}
