@@ -22,15 +22,15 @@ func (f *fleet) wantOnlyListed(machine int) {
 // The second region is counted only through a hand-over, so no member has its roll. It lacks one node, and one has said goodbye.
 func TestAStoppedNodeThatIsCountedIsNotListedForAnother(t *testing.T) {
 	t.Parallel()
-	inFleets(t, 4, func(t *testing.T, o scenario.Options) {
-		const stops, crashes = 8, 9
-		f := startWith(t, inRegions(t, o, 8, 2), sim.Options{Unfed: true})
+	inFleets(t, 8, func(t *testing.T, o scenario.Options) {
+		const stops, crashes = 40, 41
+		f := startWith(t, inRegions(t, o, 40, 2), sim.Options{Unfed: true})
 		f.until(f.midway(3))
 		f.Kill(crashes)
 		f.until(f.midway(5))
 		f.stop(stops)
 		f.until(f.Close(5) + 3*time.Second)
-		if a := f.latest(0); a.Total.Counted != 9 {
+		if a := f.latest(0); a.Total.Counted != 41 {
 			t.Fatalf("the answer counts %d", a.Total.Counted)
 		}
 		f.wantOnlyListed(crashes)
