@@ -134,8 +134,8 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | [a-stripe-of-no-node](a-stripe-of-no-node.md) | A restarted node gave a final answer without its labelled metrics. |
 | [a-final-window-that-changed](a-final-window-that-changed.md) | A final window changed. |
 | [names-that-outrank-the-count](names-that-outrank-the-count.md), [names-at-the-top-of-a-large-region](names-at-the-top-of-a-large-region.md) | Leaves and newcomers took silent nodes out of `expected`. |
-| [a-sleeper-that-expected-too-few](a-sleeper-that-expected-too-few.md), [a-newcomer-that-hid-a-crash](a-newcomer-that-hid-a-crash.md) | After churn, `expected` or `/v1/missing` was wrong for an epoch. The first is open in part. |
-| [a-forget-that-cancelled-a-leave](a-forget-that-cancelled-a-leave.md) | `forget` advised a count that undid a leave. |
+| [a-sleeper-that-expected-too-few](a-sleeper-that-expected-too-few.md), [a-newcomer-that-hid-a-crash](a-newcomer-that-hid-a-crash.md) | After churn, `expected` or `/v1/missing` was wrong for an epoch. |
+| [a-forget-that-cancelled-a-leave](a-forget-that-cancelled-a-leave.md), [a-forget-during-a-restart](a-forget-during-a-restart.md) | `forget` advised a count that undid a leave, or was undone by a restart. |
 | [a-bequest-that-outlived-a-rollback](a-bequest-that-outlived-a-rollback.md) | Prometheus counted its totals twice after a short rollback. |
 | [a-bequest-and-another-folder](a-bequest-and-another-folder.md) | A change of folder that is undone counts growth twice. It is open for OTLP. |
 | [places-that-nobody-was-owed](places-that-nobody-was-owed.md), [a-fall-that-was-not-saved](a-fall-that-was-not-saved.md) | `expected` stayed too high. It is open in part. |
@@ -165,7 +165,7 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | [breakdowns-of-a-strained-stop](breakdowns-of-a-strained-stop.md), [records-lost-to-clean-exits](records-lost-to-clean-exits.md), [a-stop-behind-a-cut-rate](a-stop-behind-a-cut-rate.md) | Clean stops lost an epoch's labelled breakdown, or other records. |
 | [missing-nodes-after-a-mass-stop](missing-nodes-after-a-mass-stop.md), [names-that-the-survivors-had](names-that-the-survivors-had.md) | `/v1/missing` lacked names. |
 | [a-counted-node-listed-as-restarted](a-counted-node-listed-as-restarted.md) | `/v1/missing` listed a node that was counted. |
-| [a-counted-node-listed-as-silent](a-counted-node-listed-as-silent.md) | `/v1/missing` rarely lists a counted node. It is open. |
+| [a-counted-node-listed-as-silent](a-counted-node-listed-as-silent.md) | `/v1/missing` listed a counted node when no member had the roll. |
 | [a-start-that-deleted-others-files](a-start-that-deleted-others-files.md) | A start deleted other programs' files in `--data-dir`. |
 | [a-scale-in-and-its-lost-goodbyes](a-scale-in-and-its-lost-goodbyes.md) | A large scale-in on overloaded hosts leaves nodes out. It is open in part. |
 | [a-hang-on-a-starved-host](a-hang-on-a-starved-host.md) | A hung agent displaced its replacement's writes. |

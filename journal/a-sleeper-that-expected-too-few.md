@@ -20,5 +20,16 @@ The total's maker cannot keep the places first, since it has no other region's n
 **Cost.** Beside silent nodes, a newcomer that sits an epoch out may be expected in it, as it is where none is silent.
 A node that was away may expect both a leaver and its successor in that epoch, and so say `partial` where the rest say `converged`. Two of six runs of random churn on real agents had such epochs.
 
-**What remains.** The places travel as a rumour, which was up to 20 ms behind the total with no loss. A node that is cut off in between has the same bytes whether the starts were newcomers, or silent nodes on empty disks.
-Expecting a place for each start would make every node `partial` after a scale-out, until it had heard that no rumour will come. `TestANodeThatIsCutOffAsItGetsATotalExpectsAsManyAsTheRest` is expected to fail.
+## A cut between the total and the rumour
+
+**How it showed.** The places travel as a rumour, which was up to 20 ms behind the total with no loss. A node that was cut off in between said 18 of 19, and the rest 18 of 20.
+It has the same bytes whether the starts were newcomers, or silent nodes on empty disks.
+
+**Fix.** From the count before the epoch, a node works out what each region has if every start adds a node or cancels a stop. If its ledger has fewer after half a second, it compares ledgers with a node of that region.
+With no reply by 2.5 s it expects the higher number, until a reply or the next majority's total shows that it is in touch.
+
+**What failed.** A first version took the count before the epoch as it was. In a fleet that is starting, idle nodes have raised that already, and 6 of 300 random schedules expected more nodes than there were.
+
+**Cost.** Such a node expects too many in that epoch if the starts were of silent nodes. In a fleet of over 256 nodes a region could not reply to all, so nobody asks. There a node that misses the next total expects the higher number, and only in its final answer.
+
+**Test.** `TestANodeThatIsCutOffAsItGetsATotalExpectsAsManyAsTheRest`.

@@ -29,12 +29,17 @@ type owed struct {
 }
 
 // noteStaying gives the epoch that has just closed the counts that its starts add to. They lack the nodes that sat the last one out.
-func (n *Node) noteStaying(closed int64) {
+func (n *Node) noteStaying(closed int64, previous *total.Total) {
 	before, f := n.calendar.flight(closed-1), n.calendar.flight(closed)
-	if before == nil || f == nil {
+	// The starts in a minority's total are reported again.
+	if before == nil || f == nil || previous == nil || !n.isSureMajority(previous) {
 		return
 	}
+	rows := previous.Regions()
 	for _, s := range before.sizes {
+		if row := total.RowIn(rows, s.Name); row.Idle+row.Starting >= s.Nodes {
+			s.Nodes = min(s.Nodes, row.Counted) // The idle nodes have raised the count.
+		}
 		s.Nodes -= n.ledger.Expected(s.Name) - n.ledger.Staying(s.Name, closed)
 		f.staying = append(f.staying, s)
 	}
