@@ -78,7 +78,7 @@ func (s *Sync) Retract() (awaited []*link.Transfer) {
 func (s *Sync) HandleStart(from link.Sender, body []byte) error {
 	r := wire.NewReader(body)
 	first := int64(r.Int(maxEpoch))
-	if r.Err() == nil && first <= s.closed+1+aheadEpochs {
+	if r.Err() == nil && (first == retracted || first > s.closed-StopEpochs && first <= s.closed+1+aheadEpochs) {
 		s.starts.hear(start{id: from.ID, boot: from.Boot, first: first, heard: s.closed})
 	}
 	return r.Err()
