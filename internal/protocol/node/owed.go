@@ -12,7 +12,7 @@ import (
 // A total lacks the places of the newcomers that it is the first to count beside silent nodes. Their region adds those a moment later.
 // A node that loses touch in that moment cannot tell them from silent nodes that are back, so it expects a place for each.
 const (
-	// A node that has heard of no such rise after owedAskGap asks that region, as often again, and takes the places for owed after owedAsks.
+	// A node that has heard of no such rise asks that region every owedAskGap. It expects the places once owedAsks have gone unanswered.
 	owedAskGap, owedAsks = 500 * time.Millisecond, 4
 	// A region could not reply to all of a fleet of over maxAskers. There only the next epoch's total shows that a node is in touch.
 	maxAskers = 256
@@ -63,10 +63,9 @@ func (n *Node) noteOwed(d *draft) {
 	if slices.Equal(regions, o.regions) {
 		return
 	}
-	gap := min(owedAskGap, n.cfg.Epoch/20)
-	*o = owed{regions: regions, from: n.now.Mono + gap*(owedAsks+1), askAt: n.now.Mono + gap}
-	if t.Expected > maxAskers {
-		o.from, o.askAt = n.now.MonoAt(n.epochs.Deadline(t.Epoch))-n.cfg.Epoch/20, clock.Never
+	*o = owed{regions: regions, from: n.now.MonoAt(n.epochs.Deadline(t.Epoch)) - n.cfg.Epoch/20, askAt: clock.Never}
+	if t.Expected <= maxAskers {
+		o.from, o.askAt = min(o.from, n.now.Mono+owedAskGap*(owedAsks+1)), n.now.Mono+owedAskGap
 	}
 }
 
@@ -91,7 +90,7 @@ func (n *Node) stepOwed(d *draft) time.Duration {
 		return clock.Never
 	}
 	if n.now.Mono >= o.askAt {
-		o.askAt = n.now.Mono + min(owedAskGap, n.cfg.Epoch/20)
+		o.askAt = n.now.Mono + owedAskGap
 		for _, r := range open {
 			if n.ledger.Expected(r.Name) >= r.Expected || n.link.Strained() && len(o.asks[r.Name]) > 0 {
 				continue
