@@ -28,7 +28,7 @@ It has the same bytes whether the starts were newcomers, or silent nodes on empt
 **Fix.** From the count before the epoch, a node works out what each region has if every start adds a node or cancels a stop. If its ledger has fewer after half a second, it compares ledgers with a node of that region.
 With no reply by 2.5 s it expects the higher number, until a reply or the next majority's total shows that it is in touch.
 
-**What failed.** A first version took the count before the epoch as it was. In a fleet that is starting, idle nodes have raised that already, and 6 of 300 random schedules expected more nodes than there were.
+**What failed.** A first version took the count before the epoch as it was. In a fleet that is starting, idle nodes have raised that already, and 6 of 300 random schedules expected more nodes than there were. So the rule now waits until most of the fleet is past its start.
 
 **Cost.** Such a node expects too many in that epoch if the starts were of silent nodes. In a fleet of over 256 nodes a region could not reply to all, so nobody asks. There a node that misses the next total expects the higher number, and only in its final answer.
 

@@ -35,7 +35,13 @@ func (n *Node) noteStaying(closed int64, previous *total.Total) {
 	if before == nil || f == nil || previous == nil || !n.isSureMajority(previous) {
 		return
 	}
-	rows := previous.Regions()
+	rows, old := previous.Regions(), previous.Counted
+	for _, row := range rows {
+		old -= row.Starting
+	}
+	if !total.Majority(old, previous.Expected) {
+		return // In a fleet that is starting, any node may report its start twice.
+	}
 	for _, s := range before.sizes {
 		if row := total.RowIn(rows, s.Name); row.Idle+row.Starting >= s.Nodes {
 			s.Nodes = min(s.Nodes, row.Counted) // The idle nodes have raised the count.
