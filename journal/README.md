@@ -134,7 +134,7 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | [a-stripe-of-no-node](a-stripe-of-no-node.md) | A restarted node gave a final answer without its labelled metrics. |
 | [a-final-window-that-changed](a-final-window-that-changed.md) | A final window changed. |
 | [names-that-outrank-the-count](names-that-outrank-the-count.md), [names-at-the-top-of-a-large-region](names-at-the-top-of-a-large-region.md) | Leaves and newcomers took silent nodes out of `expected`. |
-| [a-sleeper-that-expected-too-few](a-sleeper-that-expected-too-few.md), [a-newcomer-that-hid-a-crash](a-newcomer-that-hid-a-crash.md) | After churn, `expected` or `/v1/missing` was wrong for an epoch. |
+| [a-sleeper-that-expected-too-few](a-sleeper-that-expected-too-few.md), [a-newcomer-that-hid-a-crash](a-newcomer-that-hid-a-crash.md) | After churn, `expected` or `/v1/missing` was wrong for an epoch. The first is open in part. |
 | [a-forget-that-cancelled-a-leave](a-forget-that-cancelled-a-leave.md), [a-forget-during-a-restart](a-forget-during-a-restart.md) | `forget` advised a count that undid a leave, or was undone by a restart. |
 | [a-bequest-that-outlived-a-rollback](a-bequest-that-outlived-a-rollback.md) | Prometheus counted its totals twice after a short rollback. |
 | [a-bequest-and-another-folder](a-bequest-and-another-folder.md) | A change of folder that is undone counts growth twice. It is open for OTLP. |

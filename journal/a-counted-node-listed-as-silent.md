@@ -17,4 +17,7 @@ A region of over 1,024 nodes goes by each hop's part of the roll, as before.
 
 **Tests.** `TestAStoppedNodeThatIsCountedIsNotListedForAnother` and `TestANodeThatCrashedAfterAnOldAnswerIsNotListedAsMissingFromIt`.
 
-**A second fault.** A node that was back on an empty disk could take 10 s to greet a peer that knew its predecessor, and made the list `truncated` meanwhile. It now greets the [witnesses of its start](a-crash-that-passed-for-a-stop.md) at once. In 200 fleets of six, 6 lists were then `truncated`, against 11.
+**A replaced node in a whole list.** A tester lost a crashed node's name by a restart of the whole fleet, and then replaced another node under a new name. That one's old goodbye filled the shortfall.
+A stop that is overdue may also be one that no majority saw, so it is still listed, but the list is now `truncated`. `TestAReplacedNodeDoesNotStandForOneWhoseNameIsLost` shows it.
+
+**A late greeting.** A node that was back on an empty disk could take 10 s to greet a peer that knew its predecessor, and made the list `truncated` meanwhile. It now greets the [witnesses of its start](a-crash-that-passed-for-a-stop.md) at once. In 200 fleets of six, 6 lists were then `truncated`, against 11.

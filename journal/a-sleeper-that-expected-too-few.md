@@ -29,7 +29,8 @@ It has the same bytes whether the starts were newcomers, or silent nodes on empt
 With no reply by 2.5 s it expects the higher number, until a reply or the next majority's total shows that it is in touch.
 
 **What failed.** A first version took the count before the epoch as it was. In a fleet that is starting, idle nodes have raised that already, and 6 of 300 random schedules expected more nodes than there were. So the rule now waits until most of the fleet is past its start.
+With 1 s epochs, connected nodes often had neither a reply nor the next total by the deadline, and 3 of 200 schedules expected too many. So the rule needs epochs of 4 s, and the bug stays open for shorter ones.
 
 **Cost.** Such a node expects too many in that epoch if the starts were of silent nodes. In a fleet of over 256 nodes a region could not reply to all, so nobody asks. There a node that misses the next total expects the higher number, and only in its final answer.
 
-**Test.** `TestANodeThatIsCutOffAsItGetsATotalExpectsAsManyAsTheRest`.
+**Tests.** `TestANodeThatIsCutOffAsItGetsATotalExpectsAsManyAsTheRest`. `TestANodeThatIsCutOffAsItGetsAShortEpochsTotalExpectsAsManyAsTheRest` is expected to fail.

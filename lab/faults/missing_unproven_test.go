@@ -56,3 +56,27 @@ func TestANodeThatCrashedAfterAnOldAnswerIsNotListedAsMissingFromIt(t *testing.T
 		f.wantOnlyListed(early)
 	})
 }
+
+// A restart of the whole fleet loses the crashed node's name.
+func TestAReplacedNodeDoesNotStandForOneWhoseNameIsLost(t *testing.T) {
+	t.Parallel()
+	inFleets(t, 4, func(t *testing.T, o scenario.Options) {
+		const replaced, crashes, newcomer = 5, 8, 9
+		f := withNewcomer(t, o.Seed, newcomer)
+		f.until(f.midway(3))
+		f.Kill(crashes)
+		f.until(f.midway(5))
+		for _, m := range span(0, crashes) {
+			f.Stop(m)
+		}
+		f.until(f.midway(6))
+		f.startAll(span(0, crashes), scenario.SameDisk)
+		f.until(f.midway(10))
+		f.stop(replaced)
+		f.Start(newcomer, scenario.EmptyDisk)
+		f.want(18, []int{0}, 8, 9)
+		if listed, whole := f.missing(0, recall.Silent); whole && !slices.Contains(listed, crashes) {
+			t.Errorf("the whole list is %v", listed)
+		}
+	})
+}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"peerstat/internal/protocol/recall"
+	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
 )
@@ -20,18 +21,18 @@ func withNewcomer(t *testing.T, seed uint64, nodes int) *fleet {
 // replaceBesideACrash plays churn in the first region after which epoch 6 is owed more places than its total has, and calls away early in it.
 func replaceBesideACrash(f *fleet, newcomer int, away func()) {
 	const replaced, returns, restarts, crashes = 4, 5, 6, 7
-	f.until(f.Open(4) + 100*ms)
+	f.until(f.Open(4) + f.Length/100)
 	f.Leave(replaced)
-	f.until(f.Open(5) + time.Second)
+	f.until(f.Open(5) + f.Length/10)
 	f.Leave(returns)
 	f.restartCleanly([]int{returns})
-	f.until(f.Open(5) + 3200*ms)
+	f.until(f.Open(5) + f.Length*32/100)
 	f.restartCleanly([]int{restarts})
 	f.Start(newcomer, scenario.EmptyDisk)
-	f.until(f.Open(6) + 1500*ms)
+	f.until(f.Open(6) + f.Length*15/100)
 	away()
 	f.Kill(crashes)
-	f.until(f.Open(6) + 4400*ms)
+	f.until(f.Open(6) + f.Length*44/100)
 	f.Start(crashes, scenario.SameDisk)
 }
 
@@ -99,6 +100,22 @@ func TestANodeThatIsCutOffAsItGetsATotalExpectsAsManyAsTheRest(t *testing.T) {
 			})(t)
 		})
 	}
+}
+
+func TestANodeThatIsCutOffAsItGetsAShortEpochsTotalExpectsAsManyAsTheRest(t *testing.T) {
+	t.Parallel()
+	const far, moments = 20, 12
+	known.Bug(t, "With short epochs, a node that is cut off as a total arrives can expect too few", "18 of 19; want", untilOneFails(40*moments, func(t *testing.T, try uint64) {
+		s := inRegions(t, scenario.Options{Seed: 5 + try/moments, Epoch: 3 * time.Second}, 15, 6)
+		s.Nodes[14].Spare = true
+		f := startWith(t, s, sim.Options{Unfed: true, Unchecked: true})
+		replaceBesideACrash(f, 14, func() { f.Kill(8) })
+		f.until(f.Close(6) + time.Duration(110+try%moments*10)*ms)
+		f.Cut(scenario.Nodes(far))
+		if a := f.final(6, []int{far}); a.Total.Counted == 18 {
+			f.want(6, []int{far}, 18, 20)
+		}
+	}))
 }
 
 func TestACrashedNodeIsMissingThoughANewcomerSitsOut(t *testing.T) {

@@ -16,6 +16,8 @@ const (
 	owedAskGap, owedAsks = 500 * time.Millisecond, 4
 	// A region could not reply to all of a fleet of over maxAskers. There only the next epoch's total shows that a node is in touch.
 	maxAskers = 256
+	// With epochs under minOwedEpoch, a node that is in touch may have neither sign by the deadline.
+	minOwedEpoch = 4 * time.Second
 )
 
 // owed is what the regions of a majority's total have if all its starts add a node or cancel a stop.
@@ -31,9 +33,11 @@ type owed struct {
 // noteStaying gives the epoch that has just closed the counts that its starts add to. They lack the nodes that sat the last one out.
 func (n *Node) noteStaying(closed int64, previous *total.Total) {
 	before, f := n.calendar.flight(closed-1), n.calendar.flight(closed)
-	// The starts in a minority's total are reported again.
-	if before == nil || f == nil || previous == nil || !n.isSureMajority(previous) {
+	if before == nil || f == nil || n.cfg.Epoch < minOwedEpoch {
 		return
+	}
+	if previous == nil || !n.isSureMajority(previous) {
+		return // The starts in a minority's total are reported again.
 	}
 	rows, old := previous.Regions(), previous.Counted
 	for _, row := range rows {

@@ -372,7 +372,10 @@ func (m *Missing) add(row total.Region, f findings, c cutoffs) {
 	doubt := func(doubtful func(finding) bool, apart ...absence) bool {
 		return surplus(apart...) > 0 && f.drop(doubtful)
 	}
-	doubt(func(o finding) bool { return o.why == stopped && o.heard < c.stoppedBy })
+	overdue := func(o finding) bool { return o.why == stopped && o.heard < c.stoppedBy }
+	doubt(overdue)
+	// One that is left may have been replaced, and stand in for a node whose name is lost.
+	f.truncated = f.truncated || slices.ContainsFunc(f.list, overdue)
 	doubt(func(o finding) bool { return o.why == silent && o.seen < c.agedOut })
 	f.dropWrittenOff(surplus(), c.writtenOff)
 	// A newcomer is no part of the shortfall. Any stop that it has replaced is still listed here.
