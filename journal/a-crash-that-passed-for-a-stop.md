@@ -29,7 +29,10 @@ A witness abroad has no roll. If the whole region is absent, it enters a hold, a
 **Rejected, by reasoning.** Holding the stops of every absent region needs no message. But it misses a region that restarts whole, and a region that is retired with one crashed node would stay expected for ever.
 Witnesses abroad could enter the starts themselves, but each knows only some, and they would be reported again after the heal. Greetings could carry the word, but reach other regions only after seconds.
 
-**Cost.** Eight small messages for each restart, or two from a strained node. While a region is held, its real stops wait too. A cut-off side repeats its starts in every epoch, so after the heal those stops are usually cancelled, and the nodes stay expected until they age out.
+**What failed.** A tester cut one witness off for 3 s while a new process stopped again. It missed the retraction, and the node stayed expected. The witnesses now pass a retraction on to each other for three epochs, or 30 s at most. `TestAWitnessThatMissesASecondStopKeepsNoPlace` shows it.
+The same tester showed that witnesses at home which restart forget the start, as in a deploy. Telling their successors was not tried.
+
+**Cost.** Eight small messages for each restart, or two from a strained node. While a region is held, all its real stops wait too, since no witness knows how many starts there were. If it never comes back, they wait for `forget`. A cut-off side repeats its starts in every epoch, so after the heal those stops are usually cancelled, and the nodes stay expected until they age out.
 `TestAStopBesideRestartsTakesEffectAfterACut` shows that, and is expected to fail.
 
 **No fix is possible** for a process that starts inside a cut, or crashes before it has sent anything: the majority gets the same datagrams as after a scale-in, which must lower `expected`.

@@ -128,6 +128,22 @@ func TestAStartThatEndsInACleanStopUndoesNoStop(t *testing.T) {
 	})
 }
 
+func TestAWitnessThatMissesASecondStopKeepsNoPlace(t *testing.T) {
+	each(t, map[string][]int{"at home": {6}, "abroad": {3, 1}}, func(t *testing.T, sizes []int) {
+		inFleets(t, 6, func(t *testing.T, o scenario.Options) {
+			f := startWith(t, inRegions(t, o, sizes...), sim.Options{Unfed: true})
+			goes := len(f.all) - 1
+			restartsAfter(f, 0, scenario.SameDisk, []int{goes})
+			f.until(f.Now() + 2*time.Second)
+			heal := f.Cut(scenario.Nodes(int(o.Seed) % goes))
+			f.Stop(goes)
+			f.until(f.Now() + time.Duration(3+o.Seed)*time.Second)
+			heal()
+			f.wantWhole(11, span(0, goes))
+		})
+	})
+}
+
 func TestAScaleInTakesEffectThoughItsRegionIsThenCutOff(t *testing.T) {
 	t.Parallel()
 	f := unfed(t, 26, 4)

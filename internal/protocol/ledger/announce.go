@@ -1,8 +1,11 @@
 package ledger
 
 import (
+	"encoding/binary"
 	"slices"
+	"time"
 
+	"peerstat/internal/base/ident"
 	"peerstat/internal/base/wire"
 	"peerstat/internal/protocol/link"
 	"peerstat/internal/protocol/member"
@@ -10,6 +13,9 @@ import (
 
 // A process that owes a start tells so many peers at home and abroad, and tries as many again in place of those that are silent.
 const homeWitnesses, farWitnesses = 5, 3
+
+// longestRetraction bounds the time for which a witness passes a retraction on.
+const longestRetraction = 30 * time.Second
 
 // witness is a peer that this process has told of its start.
 type witness struct {
@@ -64,9 +70,13 @@ func (s *Sync) tellWitness(peer link.Peer, first int64) {
 
 // Retract tells the witnesses that the process stops cleanly, so that its start undoes no stop. It returns the transfers that are worth waiting for.
 func (s *Sync) Retract() (awaited []*link.Transfer) {
+	body := wire.AppendInt(wire.AppendInt(nil, retracted), len(s.witnesses))
+	for _, w := range s.witnesses {
+		body = w.Append(body)
+	}
 	for _, w := range s.witnesses {
 		w.told.Cancel()
-		t := s.link.Deliver(w.Peer, link.KindCheck, wire.AppendInt(nil, retracted), link.Steady, s.now.Mono+patience)
+		t := s.link.Deliver(w.Peer, link.KindCheck, body, link.Steady, s.now.Mono+patience)
 		if !w.told.Overdue() {
 			awaited = append(awaited, t)
 		}
@@ -74,12 +84,35 @@ func (s *Sync) Retract() (awaited []*link.Transfer) {
 	return awaited
 }
 
-// HandleStart takes what Announce or Retract sent.
+// HandleStart takes what Announce, Retract or passRetraction sent.
 func (s *Sync) HandleStart(from link.Sender, body []byte) error {
 	r := wire.NewReader(body)
-	first := int64(r.Int(maxEpoch))
-	if r.Err() == nil && (first == retracted || first > s.closed-StopEpochs && first <= s.closed+1+aheadEpochs) {
-		s.starts.hear(start{id: from.ID, boot: from.Boot, first: first, heard: s.closed})
+	heard := start{id: from.ID, boot: from.Boot, first: int64(r.Int(maxEpoch)), heard: s.closed}
+	var others []link.Peer
+	if heard.first == retracted {
+		for range r.Int(2 * (homeWitnesses + farWitnesses)) {
+			others = append(others, link.ReadPeer(r))
+		}
+		if len(others) == 0 {
+			heard.id, heard.boot = ident.ID{Region: r.Uint32(), Node: r.Uint64()}, r.Uint32()
+		}
 	}
-	return r.Err()
+	if r.Err() != nil || heard.first != retracted && (heard.first <= s.closed-StopEpochs || heard.first > s.closed+1+aheadEpochs) {
+		return r.Err()
+	}
+	if s.starts.hear(heard) {
+		s.passRetraction(heard, others)
+	}
+	return nil
+}
+
+// passRetraction tells the other witnesses until they look for the process. It is gone in a moment, and one that misses its word would keep its place.
+func (s *Sync) passRetraction(of start, others []link.Peer) {
+	body := binary.BigEndian.AppendUint32(wire.AppendInt(wire.AppendInt(nil, retracted), 0), of.id.Region)
+	body = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(body, of.id.Node), of.boot)
+	for _, peer := range others {
+		if peer.ID != s.link.Self().ID && !s.link.Strained() {
+			s.link.Deliver(peer, link.KindCheck, body, link.Steady, s.now.Mono+min(3*s.epochs.Length, longestRetraction))
+		}
+	}
 }

@@ -34,14 +34,17 @@ type start struct {
 // starts are oldest first.
 type starts []start
 
-func (all *starts) hear(s start) {
-	if s.first == retracted {
-		*all = slices.DeleteFunc(*all, func(o start) bool { return o.id == s.id })
-	}
+// hear reports whether a start or its retraction was news. A retraction also ends the starts that were heard before its process's.
+func (all *starts) hear(s start) bool {
+	at := slices.IndexFunc(*all, func(o start) bool { return o.id == s.id && o.boot == s.boot })
 	// A start may be overtaken by its retraction.
-	if !slices.ContainsFunc(*all, func(o start) bool { return o.id == s.id && o.boot == s.boot }) {
-		*all = append((*all)[max(len(*all)+1-maxStarts, 0):], s)
+	if at >= 0 && (s.first != retracted || (*all)[at].first == retracted) {
+		return false
 	}
+	earlier := slices.DeleteFunc(slices.Clone((*all)[:at+1]), func(o start) bool { return o.id == s.id })
+	kept := slices.Concat(earlier, (*all)[at+1:], starts{s})
+	*all = kept[max(len(kept)-maxStarts, 0):]
+	return true
 }
 
 // isDue reports whether an epoch's total should show a start. The process may have been counted, and have
