@@ -31,6 +31,7 @@ Witnesses abroad could enter the starts themselves, but each knows only some, an
 
 **What failed.** A tester cut one witness off for 3 s while a new process stopped again. It missed the retraction, and the node stayed expected. The witnesses now pass a retraction on to each other for three epochs, or 30 s at most. `TestAWitnessThatMissesASecondStopKeepsNoPlace` shows it.
 The same tester showed that witnesses at home which restart forget the start, as in a deploy. Telling their successors was not tried.
+At first every node of a new fleet told witnesses too, since its first total had raised the count. That cost an epoch on narrow links. A process that joins before its region has any node now tells none.
 
 **Cost.** Eight small messages for each restart, or two from a strained node. While a region is held, all its real stops wait too, since no witness knows how many starts there were. If it never comes back, they wait for `forget`. A cut-off side repeats its starts in every epoch, so after the heal those stops are usually cancelled, and the nodes stay expected until they age out.
 `TestAStopBesideRestartsTakesEffectAfterACut` shows that, and is expected to fail.

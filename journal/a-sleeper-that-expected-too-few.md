@@ -25,11 +25,12 @@ A node that was away may expect both a leaver and its successor in that epoch, a
 **How it showed.** The places travel as a rumour, which was up to 20 ms behind the total with no loss. A node that was cut off in between said 18 of 19, and the rest 18 of 20.
 It has the same bytes whether the starts were newcomers, or silent nodes on empty disks.
 
-**Fix.** From the count before the epoch, a node works out what each region has if every start adds a node or cancels a stop. If its ledger has fewer after half a second, it compares ledgers with a node of that region.
+**Fix.** From the count before the epoch, a node works out what each region has if every start adds a node or cancels a stop. If its ledger has fewer after half a second, it compares ledgers with a node of that region, and then with others abroad.
 With no reply by 2.5 s it expects the higher number, until a reply or the next majority's total shows that it is in touch.
 
 **What failed.** A first version took the count before the epoch as it was. In a fleet that is starting, idle nodes have raised that already, and 6 of 300 random schedules expected more nodes than there were. So the rule now waits until most of the fleet is past its start.
 With 1 s epochs, connected nodes often had neither a reply nor the next total by the deadline, and 3 of 200 schedules expected too many. So the rule needs epochs of 4 s, and the bug stays open for shorter ones.
+Asking only that region made connected nodes expect too many when its one node had a new address. So any reply from abroad will do, and the bug stays open for several regions that are cut off together.
 
 **Cost.** Such a node expects too many in that epoch if the starts were of silent nodes. In a fleet of over 256 nodes a region could not reply to all, so nobody asks. There a node that misses the next total expects the higher number, and only in its final answer.
 
