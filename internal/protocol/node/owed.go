@@ -12,7 +12,8 @@ import (
 // A total lacks the places of the newcomers that it is the first to count beside silent nodes. Their region adds those a moment later.
 // A node that loses touch in that moment cannot tell them from silent nodes that are back, so it expects a place for each.
 const (
-	// A node that has heard of no such rise asks that region, and then others, every owedAskGap. It expects the places once owedAsks have gone unanswered.
+	// A node that has heard of no such rise asks that region, and then others, every owedAskGap. Many of its contacts may
+	// have crashed, so it asks twice as many each time. It expects the places once owedAsks such turns have gone unanswered.
 	owedAskGap, owedAsks = 500 * time.Millisecond, 4
 	// A region could not reply to all of a fleet of over maxAskers. There only the next epoch's total shows that a node is in touch.
 	maxAskers = 256
@@ -108,7 +109,10 @@ func (n *Node) stepOwed(d *draft) time.Duration {
 			if o.asks == nil {
 				o.asks = map[string][]*link.Transfer{}
 			}
-			o.asks[r.Name] = append(o.asks[r.Name], n.ledger.CompareWith(r.Name, len(o.asks[r.Name]) > 0))
+			asked := len(o.asks[r.Name])
+			for range asked + 1 {
+				o.asks[r.Name] = append(o.asks[r.Name], n.ledger.CompareWith(r.Name, asked > 0))
+			}
 		}
 	}
 	return min(o.from, o.askAt)
