@@ -30,7 +30,8 @@ With no reply by 2.5 s it expects the higher number, until a reply or the next m
 
 **What failed.** A first version took the count before the epoch as it was. In a fleet that is starting, idle nodes have raised that already, and 6 of 300 random schedules expected more nodes than there were. So the rule now waits until most of the fleet is past its start.
 With 1 s epochs, connected nodes often had neither a reply nor the next total by the deadline, and 3 of 200 schedules expected too many. So the rule needs epochs of 4 s, and the bug stays open for shorter ones.
-Asking only that region made connected nodes expect too many when its one node had a new address. So any reply from abroad will do, and the bug stays open for several regions that are cut off together.
+Asking only that region made connected nodes expect too many when its one node had a new address. So any reply from abroad will do, and the bug stays open for several regions that are cut off together. That follows from the rule, but 480 simulated fleets did not show it, so it has no test.
+With half the fleet crashed, four asks could all go to dead contacts, and `TestAimedSchedules` failed. Each turn now asks twice as many peers as the last.
 
 **Cost.** Such a node expects too many in that epoch if the starts were of silent nodes. In a fleet of over 256 nodes a region could not reply to all, so nobody asks. There a node that misses the next total expects the higher number, and only in its final answer.
 
