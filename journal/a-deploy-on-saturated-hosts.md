@@ -30,6 +30,9 @@ These are means of six simulated deploys of 90 labelled nodes, at 15 to a core a
 Two later runs collapsed, and so did 78fb152 beside them. The headline kept every stopped node's writes, which 78fb152's did not. But in the run that we counted, stripes lacked up to 133 nodes, and those of 78fb152 up to 89. 78 and 149 checks of a stop failed for its length, against 23 and 40.
 A stripe has one parent at each level, a fifth of the nodes stop in each epoch, and on such hosts each lost parent takes seconds to show. The audit of 1,000 agents has not been repeated here.
 
+**Later runs of the large audit.** The checks of stopped nodes' labelled writes failed 75 times at 3ca4687, 67 at db64d4d, 91 at f6d33d1 and 221 at b581aea. Only the last also had a short headline, 865 of 1,000, of which 64 missing nodes were connected.
+Reserves abroad and witnesses of a start came in between, and each adds messages to a restart. Six simulated deploys of 187 nodes showed no clear difference: the headlines lacked 178 nodes before those and 189 after, and the stripes 1,813 and 2,022 more. We did not repeat the real run.
+
 **What failed.**
 
 - Letting every leaf go early. In a scale-in by half on busy hosts, 7 of 240 simulated fleets lost writes, against 1.
