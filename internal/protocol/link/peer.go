@@ -2,6 +2,7 @@ package link
 
 import (
 	"encoding/binary"
+	"fmt"
 	"net/netip"
 	"time"
 
@@ -9,42 +10,62 @@ import (
 	"peerstat/internal/base/wire"
 )
 
-// Addr is a UDP address. Unlike netip.AddrPort it holds no pointer, which spares
-// the garbage collector the contact tables.
+// Addr says how to reach a process. For a reachable one it is a UDP address. One that peers cannot reach
+// unasked, as behind a NAT, is the guest of a reachable host: it has the host's UDP address, and a tag of its own.
+// Unlike netip.AddrPort an Addr holds no pointer, which spares the garbage collector the contact tables.
 type Addr struct {
 	ip   [16]byte
 	port uint16
+	// guest is zero for a reachable process.
+	guest uint32
 }
 
 // AddrOf converts an address, dropping its IPv6 zone.
 func AddrOf(a netip.AddrPort) Addr { return Addr{ip: a.Addr().As16(), port: a.Port()} }
 
-// AddrPort converts the address back.
+// AddrPort returns the UDP address, which for a guest is its host's.
 func (a Addr) AddrPort() netip.AddrPort {
 	return netip.AddrPortFrom(netip.AddrFrom16(a.ip).Unmap(), a.port)
 }
 
-func (a Addr) String() string { return a.AddrPort().String() }
+// Reachable reports whether peers reach the process unasked. Only such a one may carry or keep anything for others.
+func (a Addr) Reachable() bool { return a.guest == 0 }
 
-// maxAddrSize is the encoded size of an IPv6 address.
+// Guest returns the address of a process, named by its boot, that has the host at a.
+func (a Addr) Guest(boot uint32) Addr { return Addr{a.ip, a.port, max(boot, 1)} }
+
+func (a Addr) String() string {
+	if a.Reachable() {
+		return a.AddrPort().String()
+	}
+	return fmt.Sprintf("guest %08x of %v", a.guest, a.AddrPort())
+}
+
+// maxAddrSize is the encoded size of a reachable IPv6 address.
 const maxAddrSize = 1 + 16 + 2
 
-// Append appends the IP address after its length, then the port.
+// Append appends the IP address and any guest's tag after their length, then the port.
 func (a Addr) Append(b []byte) []byte {
-	ip := a.ip[:]
-	if netip.AddrFrom16(a.ip).Is4In6() {
-		ip = ip[12:]
+	var buf [16 + 4]byte
+	field := append(buf[:0], a.ip[bitIf(!a.is6(), 12):]...)
+	if !a.Reachable() {
+		field = binary.BigEndian.AppendUint32(field, a.guest)
 	}
-	return binary.BigEndian.AppendUint16(wire.AppendBytes(b, ip), a.port)
+	return binary.BigEndian.AppendUint16(wire.AppendBytes(b, field), a.port)
 }
 
 // ReadAddr reads what Append wrote.
-func ReadAddr(r *wire.Reader) Addr {
-	ip, ok := netip.AddrFromSlice(r.Bytes(16))
+func ReadAddr(r *wire.Reader) (a Addr) {
+	field := r.Bytes(16 + 4)
+	if size := len(field) - 4; size == 4 || size == 16 {
+		field, a.guest = field[:size], binary.BigEndian.Uint32(field[size:])
+	}
+	ip, ok := netip.AddrFromSlice(field)
 	if !ok {
 		r.Fail("bad IP address")
 	}
-	return Addr{ip: ip.As16(), port: r.Uint16()}
+	a.ip, a.port = ip.As16(), r.Uint16()
+	return a
 }
 
 // Peer is a node and the address that it advertises.
@@ -52,6 +73,9 @@ type Peer struct {
 	ID   ident.ID
 	Addr Addr
 }
+
+// Reachable reports whether the node may be a parent, a holder or a keeper.
+func (p Peer) Reachable() bool { return p.Addr.Reachable() }
 
 // Append appends the id and the address.
 func (p Peer) Append(b []byte) []byte { return p.Addr.Append(p.ID.Append(b)) }

@@ -115,6 +115,7 @@ func (j *Joiner) Reconnect() { j.connectedUntil, j.next, j.rounds = j.now.Mono, 
 func (j *Joiner) Move(to link.Addr) {
 	j.link.Move(to)
 	j.own[0], j.ungreeted = to, true
+	j.unreachable, j.hasGuests = !to.Reachable(), j.hasGuests || !to.Reachable()
 	for _, list := range [][]Contact{j.home, j.far} {
 		for i := range list {
 			list[i].greeted, list[i].greetings = false, 0

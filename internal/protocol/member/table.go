@@ -2,6 +2,7 @@
 // nodes at every further distance inside its region, and a few in every other
 // region. That is O(log N) contacts, and enough to reach any id in O(log N) hops.
 //
+// Every contact is reachable, so whatever is drawn from the table may carry or keep things for others.
 // Contacts only decide who is asked. A wrong table can delay an answer or leave a
 // node out, but cannot make a figure wrong.
 package member
@@ -77,6 +78,8 @@ type Table struct {
 	ungreeted bool
 	// predecessor is when a peer last heard the node's previous process.
 	predecessor sighting
+	// unreachable is set while this node is a guest, and hasGuests once any node of the fleet is known to have been one.
+	unreachable, hasGuests bool
 }
 
 // NewTable returns an empty table.
@@ -180,6 +183,10 @@ func (t *Table) stranded() bool { return t.now.Mono < t.strandedUntil }
 // Learn records news of a contact, unless the table has later news.
 func (t *Table) Learn(c Contact) {
 	if c.ID == t.self {
+		return
+	}
+	if !c.Reachable() {
+		t.hasGuests = true
 		return
 	}
 	list, at, found := t.find(c.ID)
