@@ -1,0 +1,190 @@
+package settle
+
+import (
+	"cmp"
+	"encoding/binary"
+	"math"
+	"time"
+
+	"peerstat/internal/base/clock"
+	"peerstat/internal/base/ident"
+	"peerstat/internal/base/wire"
+)
+
+// Slices is how many parts the metrics are cut into, by name, from the region up.
+const Slices = 16
+
+// Level says whose readings a row adds up. The numbers are stored and sent.
+type Level uint8
+
+// Each level up to Fleet adds up the one before it.
+const (
+	Process Level = iota // one boot of one node
+	Cluster              // the nodes of a region that share clusterBits of their hash
+	Block                // those that share blockBits
+	Region
+	Group // the regions that share groupBits of their hash
+	Fleet
+	// History rows are hours and days as readers see them: the best of Fleet and Live for each part.
+	History
+	// Live rows are final answers of one epoch. They overlap Fleet rows, and are never added to them.
+	Live
+)
+
+const clusterBits, blockBits, groupBits = 10, 5, 6
+
+// Source is the nodes and the metrics that a row speaks for.
+type Source struct {
+	// ID has only the leading bits that the level's nodes share. In a Live row it tells one answer from another.
+	ID ident.ID
+	// Boot is zero but in a Process row, and in a Live row, where it is the lane.
+	Boot  uint32
+	Level Level
+	// Slice is zero in Process and Cluster rows, which have all the metrics.
+	Slice uint8
+}
+
+// Shelf holds the rows that add up to one source. It has that source's name.
+type Shelf Source
+
+// Shelf returns the one place in the tree where the source's rows are kept.
+func (s Source) Shelf() Shelf {
+	above := Shelf{Level: min(s.Level+1, History), Slice: s.Slice}
+	switch above.Level {
+	case Cluster:
+		above.ID = s.ID.Prefix(clusterBits).First()
+	case Block:
+		above.ID = s.ID.Prefix(blockBits).First()
+	case Region:
+		above.ID.Region = s.ID.Region
+	case Group:
+		above.ID.Region = s.ID.Region &^ (math.MaxUint32 >> groupBits)
+	}
+	return above
+}
+
+// HistoryShelf returns the shelf that has the whole fleet's figures for a slice.
+func HistoryShelf(slice int) Shelf { return Shelf{Level: History, Slice: uint8(slice)} }
+
+// GroupShelf returns the shelf that has a region's figures for a slice, with those of the other regions of its group.
+func GroupShelf(region uint32, slice int) Shelf {
+	return Source{Level: Region, ID: ident.ID{Region: region}, Slice: uint8(slice)}.Shelf()
+}
+
+// Span is the length of time that a row covers. The numbers are stored and sent.
+type Span uint8
+
+// Each span is made of whole ones of the span before it. Only Live rows cover an Epoch.
+const (
+	Epoch Span = iota
+	Minute
+	Hour
+	Day
+)
+
+// Seconds returns the span's length. An epoch counts as the second in which it opens.
+func (s Span) Seconds() int64 { return [...]int64{1, 60, 3600, 86400}[s] }
+
+// Period is a span of UTC that begins at a multiple of its length.
+type Period struct {
+	// Start is in seconds since 1970.
+	Start int64
+	Span  Span
+}
+
+// EpochOf returns the period of an epoch's Live rows.
+func EpochOf(epochs clock.Epochs, epoch int64) Period {
+	return Period{Start: int64(epochs.Open(epoch) / time.Second), Span: Epoch}
+}
+
+// MinuteOf returns the minute that has an epoch's readings: the one in which it opens.
+func MinuteOf(epochs clock.Epochs, epoch int64) Period { return EpochOf(epochs, epoch).In(Minute) }
+
+// In returns the period of a longer span that holds this one.
+func (p Period) In(s Span) Period { return Period{Start: p.Start - p.Start%s.Seconds(), Span: s} }
+
+// End returns the Start of the next period.
+func (p Period) End() int64 { return p.Start + p.Span.Seconds() }
+
+// Key names a row. Copies of one key are chosen between, and never added.
+type Key struct {
+	Source
+	Period
+}
+
+// OwnKey returns the key of the row that has one process's readings of an epoch.
+func OwnKey(id ident.ID, boot uint32, epochs clock.Epochs, epoch int64) Key {
+	return Key{Source{ID: id, Boot: boot}, MinuteOf(epochs, epoch)}
+}
+
+// Compare orders keys by span, then start, then source.
+func (k Key) Compare(o Key) int {
+	if k.Period != o.Period {
+		return cmp.Or(cmp.Compare(k.Span, o.Span), cmp.Compare(k.Start, o.Start))
+	}
+	return cmp.Or(cmp.Compare(k.Level, o.Level), cmp.Compare(k.Slice, o.Slice), k.ID.Compare(o.ID), cmp.Compare(k.Boot, o.Boot))
+}
+
+// Append appends the level and the slice, as much of the id as the level has, and the boot if it has one.
+func (s Source) Append(b []byte) []byte {
+	b = append(b, byte(s.Level)<<4|s.Slice)
+	b = s.ID.Append(b)[:len(b)+idBytes[s.Level]]
+	if s.Level == Process || s.Level == Live {
+		b = binary.BigEndian.AppendUint32(b, s.Boot)
+	}
+	return b
+}
+
+var idBytes = [...]int{Process: 12, Cluster: 6, Block: 5, Region: 4, Group: 1, Fleet: 0, History: 0, Live: 12}
+
+func readSource(r *wire.Reader) (s Source) {
+	first := r.Byte()
+	s.Level, s.Slice = Level(first>>4), first%Slices
+	if s.Level > Live || s.Level < Block && s.Slice != 0 {
+		r.Fail("unknown source")
+		return Source{}
+	}
+	var id [12]byte
+	copy(id[:], r.Take(idBytes[s.Level]))
+	s.ID = ident.ReadID(wire.NewReader(id[:]))
+	if s.Level == Process || s.Level == Live {
+		s.Boot = r.Uint32()
+	}
+	return s
+}
+
+// Append appends the source, and then the period as one number.
+func (k Key) Append(b []byte) []byte {
+	return binary.AppendUvarint(k.Source.Append(b), uint64(k.Start/k.Span.Seconds())<<2|uint64(k.Span))
+}
+
+// ReadKey reads what Append wrote.
+func ReadKey(r *wire.Reader) Key {
+	source, period := readSource(r), r.Int(1<<40)
+	span := Span(period & 3)
+	return Key{source, Period{Start: int64(period>>2) * span.Seconds(), Span: span}}
+}
+
+// Row is the figures of one source in one period.
+type Row struct {
+	Key
+	// Weight decides between copies: the heavier replaces the lighter. It is at least 1. A process gives its row
+	// a greater weight whenever it adds to it, and a sum weighs as much as its parts together.
+	Weight uint64
+	// Body is the figures, which only Figures reads. It is never changed.
+	Body []byte
+}
+
+// Figures is the arithmetic on rows' bodies. Its methods run beside the node, several at once. Each keeps only the
+// named metrics, or all of them if none is named.
+type Figures interface {
+	// Add adds up rows of one period and of different sources.
+	Add(rows []Row) ([]byte, error)
+	// Over adds up rows of the same nodes and of different periods, oldest first.
+	Over(rows []Row, metrics []string) ([]byte, error)
+	// Best chooses among a history shelf's rows for one period, which overlap: the Fleet row, and either the History
+	// row or, for a minute, the Live rows of its epochs. Any may be absent, and an epoch may have several answers.
+	Best(rows []Row, metrics []string) ([]byte, error)
+	// Split cuts a body by metric. A slice with no metric is nil, but slice 0 never is.
+	Split(body []byte) ([Slices][]byte, error)
+}

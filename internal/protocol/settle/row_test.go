@@ -1,0 +1,24 @@
+package settle
+
+import (
+	"testing"
+
+	"peerstat/internal/base/ident"
+	"peerstat/internal/base/wire"
+)
+
+func TestEveryKeyOnTheWayUpSurvivesEncoding(t *testing.T) {
+	key := Key{Source{ID: ident.Of("fra", "a"), Boot: 7}, Period{Start: 1_800_000_060, Span: Minute}}
+	for range History + 1 {
+		for _, k := range []Key{key, {key.Source, key.In(Day)}} {
+			r := wire.NewReader(k.Append(nil))
+			if got := ReadKey(r); got != k || r.Err() != nil || r.Len() != 0 {
+				t.Errorf("%+v came back as %+v, %v", k, got, r.Err())
+			}
+		}
+		key.Source = Source(key.Shelf())
+	}
+	if key.Source != Source(HistoryShelf(0)) {
+		t.Errorf("the tree ends at %+v", key.Source)
+	}
+}

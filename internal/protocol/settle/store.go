@@ -1,0 +1,81 @@
+package settle
+
+import (
+	"iter"
+	"maps"
+	"sync"
+)
+
+// Store has the rows that a node holds. The node decides what is kept, and has its own index of keys and weights.
+// Only Get may wait for a disk. It is called beside the node, while the other methods are.
+type Store interface {
+	// All yields the key and weight of each row that earlier processes left. It is called once, before the others.
+	All() iter.Seq2[Key, uint64]
+	// Put replaces any row of that key. A crash may undo the last few seconds of Puts and Deletes.
+	Put(Row)
+	// Get returns the last row put with a key. If that is lost or damaged it returns false, and peers send it again.
+	Get(Key) (Row, bool)
+	// Delete drops a row.
+	Delete(Key)
+	// Excess returns by how many bytes the rows are over the store's ceiling, counting every Put and Delete so far.
+	// While it is positive, the node deletes its oldest rows.
+	Excess() int64
+}
+
+// Memory is a Store with no disk. The zero value is empty, and has no ceiling.
+type Memory struct {
+	// Ceiling, if not zero, is the bytes of bodies above which there is an Excess.
+	Ceiling int64
+
+	mu    sync.Mutex
+	rows  map[Key]Row
+	bytes int64
+}
+
+// All implements Store.
+func (m *Memory) All() iter.Seq2[Key, uint64] {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	weights := make(map[Key]uint64, len(m.rows))
+	for key, row := range m.rows {
+		weights[key] = row.Weight
+	}
+	return maps.All(weights)
+}
+
+// Put implements Store.
+func (m *Memory) Put(row Row) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.rows == nil {
+		m.rows = map[Key]Row{}
+	}
+	m.bytes += int64(len(row.Body) - len(m.rows[row.Key].Body))
+	m.rows[row.Key] = row
+}
+
+// Get implements Store.
+func (m *Memory) Get(key Key) (Row, bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	row, ok := m.rows[key]
+	return row, ok
+}
+
+// Delete implements Store.
+func (m *Memory) Delete(key Key) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.bytes -= int64(len(m.rows[key].Body))
+	delete(m.rows, key)
+}
+
+// Excess implements Store.
+func (m *Memory) Excess() int64 {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.Ceiling == 0 {
+		return 0
+	}
+	return m.bytes - m.Ceiling
+}
