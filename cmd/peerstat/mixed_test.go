@@ -6,6 +6,7 @@ import (
 	"math/bits"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strings"
 	"sync"
@@ -23,8 +24,8 @@ import (
 // releasedVariable names a folder of earlier releases' builds, each named by its commit. .ci/run makes one if the checkout has the history.
 const releasedVariable = "PEERSTAT_TEST_RELEASED"
 
-// These are the last releases with each datagram format.
-const format2, format3 = "c5aead8", "78fb152"
+// lastRelease has another datagram format, so a fleet of both has two halves.
+const lastRelease = "25870f5"
 
 var halfway = flag.Duration("halfway", (ledger.StopEpochs+4)*time.Second, "how long a mixed fleet stays as it is; by default until stopped nodes are no longer expected")
 
@@ -50,13 +51,13 @@ type member struct {
 	upgraded bool
 }
 
-func newMixedFleet(t *testing.T, release string, size int, flags ...string) *mixedFleet {
+func newMixedFleet(t *testing.T, size int, flags ...string) *mixedFleet {
 	builds := os.Getenv(releasedVariable)
 	if builds == "" {
-		t.Skipf("set %s to a folder that has a build named %s", releasedVariable, release)
+		t.Skipf("set %s to a folder that has a build named %s", releasedVariable, lastRelease)
 	}
 	f := &mixedFleet{
-		network: newNetwork(t, 0), released: filepath.Join(builds, release), running: make([]atomic.Pointer[member], size),
+		network: newNetwork(t, 0), released: filepath.Join(builds, lastRelease), running: make([]atomic.Pointer[member], size),
 		expects: slices.Contains(flags, "--expect"), written: map[int64]uint64{},
 	}
 	f.nodes = make([]*process, size)
@@ -80,7 +81,7 @@ func newMixedFleet(t *testing.T, release string, size int, flags ...string) *mix
 		cancel()
 		clients.Wait()
 		t.Logf("%d answers were checked, and %d were of a part of the fleet, from new agents", f.answers, f.halves)
-		if release == format2 && f.halves == 0 {
+		if f.halves == 0 {
 			t.Error("no new agent was read while the fleet was mixed")
 		}
 	})
@@ -192,9 +193,9 @@ func (f *mixedFleet) judge(i int, upgraded bool, a api.Answer) {
 	}
 }
 
-func TestAFleetIsUpgradedFromFormat2AndRolledBack(t *testing.T) {
+func TestAFleetIsUpgradedAndRolledBack(t *testing.T) {
 	t.Parallel()
-	f := newMixedFleet(t, format2, 8)
+	f := newMixedFleet(t, 8)
 	f.startsFromState(0, true)
 	f.roll(true, 1, 2, 3, 4)
 	time.Sleep(*halfway)
@@ -210,25 +211,12 @@ func TestAFleetIsUpgradedFromFormat2AndRolledBack(t *testing.T) {
 	f.awaitWhole()
 }
 
-// The two releases have one datagram format, so a fleet of both is whole.
-func TestAFleetIsUpgradedFromFormat3AndRolledBack(t *testing.T) {
-	t.Parallel()
-	f := newMixedFleet(t, format3, 8)
-	for _, upgraded := range []bool{true, false} {
-		f.startsFromState(0, upgraded)
-		f.roll(upgraded, 1, 2, 3)
-		f.awaitWhole()
-		f.roll(upgraded, 4, 5, 6, 7)
-		f.awaitWhole()
-	}
-}
-
-func TestAnUpgradeFromFormat2IsRolledBackPartWay(t *testing.T) {
+func TestAnUpgradeIsRolledBackPartWay(t *testing.T) {
 	t.Parallel()
 	for name, flags := range map[string][]string{"with --expect": {"--expect", "8"}, "with no saved state": {"--data-dir", ""}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			f := newMixedFleet(t, format2, 8, flags...)
+			f := newMixedFleet(t, 8, flags...)
 			f.roll(true, 0, 1, 2, 3, 4, 5)
 			time.Sleep(*halfway)
 			f.roll(false, 0, 1, 2)
@@ -239,13 +227,38 @@ func TestAnUpgradeFromFormat2IsRolledBackPartWay(t *testing.T) {
 	}
 }
 
-func TestARegionIsUpgradedFromFormat2BeforeItsSeeds(t *testing.T) {
+func TestARegionIsUpgradedBeforeItsSeeds(t *testing.T) {
 	t.Parallel()
-	f := newMixedFleet(t, format2, 8)
+	f := newMixedFleet(t, 8)
 	f.roll(true, 7, 5, 3)
 	time.Sleep(*halfway)
 	f.roll(true, 1, 6, 4, 2)
 	time.Sleep(*halfway)
 	f.roll(true, 0)
 	f.awaitWhole()
+}
+
+func TestTheHistoryOutlastsAnUpgrade(t *testing.T) {
+	t.Parallel()
+	f := newMixedFleet(t, 3)
+	history := func(i int) []api.Answer { return get[api.History](f.nodes[i], "/v1/history").Answers }
+	isFed := func(a api.Answer) bool { return a.Gauges["g"].Count == 3 }
+	var before []api.Answer
+	eventually(t, "five epochs are fed", func() bool {
+		before = slices.DeleteFunc(history(0), func(a api.Answer) bool { return !isFed(a) })
+		return len(before) >= 5
+	})
+	f.roll(true, 0, 1, 2)
+	f.awaitWhole()
+	for i := range f.nodes {
+		after := history(i)
+		for _, a := range before {
+			same := func(b api.Answer) bool {
+				return b.Epoch == a.Epoch && b.Fingerprint == a.Fingerprint && b.Expected == a.Expected && reflect.DeepEqual(b.Gauges, a.Gauges) && reflect.DeepEqual(b.Counters, a.Counters)
+			}
+			if !slices.ContainsFunc(after, same) {
+				t.Errorf("node %d has lost %+v", i, a)
+			}
+		}
+	}
 }

@@ -46,10 +46,14 @@ func TestOTLPTotalsOutlastAnUpgradeAndARollback(t *testing.T) {
 	t.Parallel()
 	builds := os.Getenv(releasedVariable)
 	if builds == "" {
-		t.Skipf("set %s to a folder that has a build named %s", releasedVariable, format3)
+		t.Skipf("set %s to a folder that has a build named %s", releasedVariable, lastRelease)
 	}
 	m, total := newMeter(t), 900_000
-	for _, program := range []string{filepath.Join(builds, format3), os.Args[0], filepath.Join(builds, format3)} {
+	// The releases cannot hear each other, so each has a witness of its own.
+	old := filepath.Join(builds, lastRelease)
+	oldWitness := launch(t, nil, append([]string{old}, m.command("--epoch", "5s", "--join", "")[1:]...)...).awaitStart()
+	m.flags = append([]string{m.flags[0], "--join", oldWitness.bind}, m.flags[1:]...)
+	for _, program := range []string{old, os.Args[0], old} {
 		m.run(program)
 		for range 2 {
 			m.report("n", total)
@@ -59,14 +63,22 @@ func TestOTLPTotalsOutlastAnUpgradeAndARollback(t *testing.T) {
 		m.node.stop()
 	}
 	testtool.Within(t, patience, func() (bool, string) {
-		answers, err := m.witness.goClient().History(t.Context(), client.Query{})
-		var counted int64
-		for _, a := range answers {
-			if sum := a.Counters["n"].Sum; sum != nil {
-				counted += sum.Int64()
+		// Both halves may count a stopped process, in the same epoch.
+		byEpoch := map[int64]int64{}
+		for _, witness := range []*process{oldWitness, m.witness} {
+			answers, err := witness.goClient().History(t.Context(), client.Query{})
+			testtool.Must(t, err)
+			for _, a := range answers {
+				if sum := a.Counters["n"].Sum; sum != nil {
+					byEpoch[a.Epoch] = max(byEpoch[a.Epoch], sum.Int64())
+				}
 			}
 		}
-		return counted == 500, fmt.Sprintf("%d of 500 is counted: %v", counted, err)
+		var counted int64
+		for _, sum := range byEpoch {
+			counted += sum
+		}
+		return counted == 500, fmt.Sprintf("%d of 500 is counted: %v", counted, byEpoch)
 	})
 }
 

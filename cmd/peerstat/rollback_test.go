@@ -15,10 +15,10 @@ func TestReadingsSavedInARollbackAreCountedByTheOldRelease(t *testing.T) {
 	t.Parallel()
 	builds := os.Getenv(releasedVariable)
 	if builds == "" {
-		t.Skipf("set %s to a folder that has a build named %s", releasedVariable, format2)
+		t.Skipf("set %s to a folder that has a build named %s", releasedVariable, lastRelease)
 	}
 	const epochLength = 12 * time.Second
-	old, n := filepath.Join(builds, format2), newNetwork(t, 0)
+	old, n := filepath.Join(builds, lastRelease), newNetwork(t, 0)
 	command := n.command("--epoch", epochLength.String(), "--data-dir", t.TempDir())
 	last := launch(t, nil, command...).awaitStart()
 	stranger := launch(t, nil, append([]string{old}, n.command("--epoch", epochLength.String(), "--join", last.bind)[1:]...)...)

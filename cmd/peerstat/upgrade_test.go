@@ -21,21 +21,25 @@ import (
 // savedFleet is the files that four agents of an earlier release saved, at some ports of 127.0.0.1 and within
 // a minute of a Unix time. They are never rewritten. All have the key of format 1.
 type savedFleet struct {
+	folder string
 	format byte
 	ports  []uint16
 	saved  int64
+	// birth is the length of the date that ends a file. It is cut off, since it would show the file to be a copy.
+	birth int
 }
 
 var savedFleets = []savedFleet{
-	{1, []uint16{34847, 33089, 56306, 57390}, 1799117076},
-	{2, []uint16{24801, 24802, 24803, 24804}, 1799155016},
+	{"format-1", 1, []uint16{34847, 33089, 56306, 57390}, 1799117076, 0},
+	{"format-2", 2, []uint16{24801, 24802, 24803, 24804}, 1799155016, 0},
+	{"format-2-trailers", 2, []uint16{24811, 24812, 24813, 24814}, 1799413126, 9},
 }
 
 // state returns a folder with one agent's state, as if it had just been saved by a fleet at these addresses.
 func (s savedFleet) state(t *testing.T, node int, fleet []net.PacketConn) string {
-	file, err := os.ReadFile(fmt.Sprintf("testdata/format-%d/n%d", s.format, node))
+	file, err := os.ReadFile(fmt.Sprintf("testdata/%s/n%d", s.folder, node))
 	testtool.Must(t, err)
-	file = file[:len(file)-crc32.Size]
+	file = file[:len(file)-s.birth-crc32.Size]
 	for second := s.saved - 60; second <= s.saved+60; second++ {
 		if old := binary.AppendVarint([]byte{s.format}, second); bytes.Contains(file, old) {
 			file = bytes.Replace(file, old, binary.AppendVarint([]byte{s.format}, time.Now().Unix()), 1)
@@ -59,7 +63,7 @@ func (s savedFleet) state(t *testing.T, node int, fleet []net.PacketConn) string
 func TestAnUpgradeNodeByNode(t *testing.T) {
 	t.Parallel()
 	for _, saved := range savedFleets {
-		t.Run(fmt.Sprint("from format ", saved.format), saved.upgrade)
+		t.Run(saved.folder, saved.upgrade)
 	}
 }
 

@@ -16,8 +16,8 @@ import (
 	"peerstat/internal/base/wire"
 )
 
-// MaxName is the longest node or region name, in bytes.
-const MaxName = 128
+// MaxName is the longest node or region name, in bytes. It is the longest name of a host, and of a Kubernetes node.
+const MaxName = 253
 
 // MaxRegions bounds the regions of a network.
 const MaxRegions = 1024

@@ -127,3 +127,10 @@ func AppendBool(b []byte, v bool) []byte {
 func AppendBytes[T string | []byte](b []byte, v T) []byte {
 	return append(AppendInt(b, len(v)), v...)
 }
+
+// SkipFlagged passes over one unsigned varint for each flag that is set. Those are the counts of a later release.
+func (r *Reader) SkipFlagged(flags uint64) {
+	for ; flags != 0; flags &= flags - 1 {
+		r.Uvarint()
+	}
+}

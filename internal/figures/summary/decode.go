@@ -51,7 +51,9 @@ type decoder struct {
 // checkKey is less strict than CheckName, whose idea of a printable character
 // changes with the version of Unicode that a node was built with.
 func checkKey(r *wire.Reader, last, key Key) {
-	if key.Kind >= knownKinds || key.Name == "" || !utf8.ValidString(key.Name) {
+	if key.Kind >= knownKinds {
+		r.Fail("unknown kind of metric")
+	} else if key.Name == "" || !utf8.ValidString(key.Name) {
 		r.Fail("bad metric name")
 	} else if key.compare(last) <= 0 {
 		r.Fail("metrics out of order")
@@ -59,7 +61,7 @@ func checkKey(r *wire.Reader, last, key Key) {
 }
 
 func (d *decoder) readKey(flags byte) Key {
-	key := Key{Kind: Kind(flags & kindMask), Name: readAfter(d.r, d.last.Name, MaxName)}
+	key := Key{Kind: kindIn(flags), Name: readAfter(d.r, d.last.Name, MaxName)}
 	checkKey(d.r, d.last, key)
 	d.last = key
 	return key
@@ -215,15 +217,12 @@ func (d *decoder) readTop(m *Metric) {
 }
 
 func (s *Summary) readAbsences(r *wire.Reader) {
-	if r.Bool() {
+	if n := int(r.Byte()); n > 0 {
 		s.cuts = make([]cut, knownKinds)
-	}
-	for i := range s.cuts {
-		c, n := &s.cuts[i], r.Int(math.MaxInt32)
-		c.marked, c.open = readHashes(r, n>>1), n&1 != 0
-		if c.open {
-			c.from = r.Uint32()
-			c.spared = readHashes(r, r.Int(r.Len()))
+		for kind := range n + impliedCuts {
+			if c := readCut(r); kind < len(s.cuts) {
+				s.cuts[kind] = c
+			}
 		}
 	}
 	s.Dropped = readKeys(r, MaxDropped)
@@ -234,6 +233,16 @@ func (s *Summary) readAbsences(r *wire.Reader) {
 		s.refusers[key] = r.Int(s.mostNodes())
 	}
 	s.MoreDropped = r.Bool()
+}
+
+func readCut(r *wire.Reader) (c cut) {
+	n := r.Int(math.MaxInt32)
+	c.marked, c.open = readHashes(r, n>>1), n&1 != 0
+	if c.open {
+		c.from = r.Uint32()
+		c.spared = readHashes(r, r.Int(r.Len()))
+	}
+	return c
 }
 
 func readHashes(r *wire.Reader, n int) (hashes []uint32) {

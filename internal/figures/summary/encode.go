@@ -8,14 +8,17 @@ import (
 	"peerstat/internal/base/wire"
 )
 
-// A metric starts with one byte: its kind in the two lowest bits, and these.
+// A metric starts with one byte: these flags, between the low and the high two bits of its kind.
 const (
 	fewerNodes    = 1 << (2 + iota) // than the summary counts: their number follows
 	isIncomplete                    // the numbers of incomplete nodes and of those that are not whole follow
 	isLabelled                      // series follow in place of figures
 	isEstablished                   // on some node
-	kindMask      = fewerNodes - 1
 )
+
+func (k Kind) inFlags() int { return int(k&3 | k>>2<<6) }
+
+func kindIn(flags byte) Kind { return Kind(flags&3 | flags>>6<<2) }
 
 // recentNodes is how many top nodes a later gauge can refer back to.
 const recentNodes = 63
@@ -53,7 +56,7 @@ type encoder struct {
 }
 
 func (e *encoder) appendMetric(b []byte, m *Metric) []byte {
-	flags := int(m.Kind) | fewerNodes*oneIf(m.Nodes != e.summary.Counted) | isIncomplete*oneIf(m.Incomplete > 0 || m.whole != m.Nodes) |
+	flags := m.Kind.inFlags() | fewerNodes*oneIf(m.Nodes != e.summary.Counted) | isIncomplete*oneIf(m.Incomplete > 0 || m.whole != m.Nodes) |
 		isLabelled*oneIf(m.Series != nil) | isEstablished*oneIf(m.established)
 	b = appendAfter(append(b, byte(flags)), e.last.Name, m.Name)
 	e.last = m.Key
@@ -127,8 +130,11 @@ func (e *encoder) appendTop(b []byte, m *Metric) []byte {
 	return b
 }
 
+// impliedCuts is added to a number of cuts that is not 0. There is one cut for each kind that the writer knows.
+const impliedCuts = 3
+
 func (s *Summary) appendAbsences(b []byte) []byte {
-	b = wire.AppendBool(b, s.cuts != nil)
+	b = append(b, byte(max(len(s.cuts)-impliedCuts, 0)))
 	for _, c := range s.cuts {
 		b = appendHashes(wire.AppendInt(b, len(c.marked)<<1|oneIf(c.open)), c.marked...)
 		if c.open {

@@ -68,12 +68,13 @@ func DecodeHead(b []byte) (Head, error) {
 func readHead(r *wire.Reader) (h Head, flags int) {
 	h = Head{Epoch: r.Varint(), Prefix: ident.ReadPrefix(r)}
 	var c [headCounts]int
-	flags = r.Int(firstCount<<len(c) - 1)
+	flags = r.Int(math.MaxInt)
 	for i := range c {
 		if flags&(firstCount<<i) != 0 {
 			c[i] = r.Int(math.MaxInt32)
 		}
 	}
+	r.SkipFlagged(uint64(flags / (firstCount << len(c))))
 	h.Counted, h.Feeding = c[0]^1, c[0]^1^c[1]
 	h.Idle, h.Stripes, h.Leaving, h.Incomplete, h.Stopping, h.Clones, h.Epochs = c[2], c[3], c[4], c[5], c[6], c[7], c[8]
 	h.Starting, h.Stoppers = c[10], c[11]&FullFilter

@@ -50,9 +50,9 @@ func (r *Region) rare() [6]*int {
 }
 
 // Append appends the name and the counts. The lowest bit of Counted says whether the region is short, and
-// the next whether it has rare counts, of which a byte then says which follow.
+// the next whether it has rare counts, of which flags then say which follow.
 func (r Region) Append(b []byte) []byte {
-	head, short, present := r.Counted<<2, r.Expected-r.Counted, byte(0)
+	head, short, present := r.Counted<<2, r.Expected-r.Counted, 0
 	for i, n := range r.rare() {
 		if *n > 0 {
 			head, present = head|2, present|1<<i
@@ -65,7 +65,7 @@ func (r Region) Append(b []byte) []byte {
 		b = wire.AppendInt(b, head)
 	}
 	if present != 0 {
-		b = append(b, present)
+		b = wire.AppendInt(b, present)
 	}
 	for _, n := range r.rare() {
 		if *n > 0 {
@@ -90,12 +90,13 @@ func readCounts(r *wire.Reader) Region {
 		row.Expected += r.Int(maxNodes)
 	}
 	if head&2 != 0 {
-		present := r.Byte()
+		present := r.Uvarint()
 		for i, n := range row.rare() {
 			if present&(1<<i) != 0 {
 				*n = r.Int(maxNodes)
 			}
 		}
+		r.SkipFlagged(present >> len(row.rare()))
 	}
 	return row
 }

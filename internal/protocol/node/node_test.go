@@ -17,7 +17,7 @@ func TestABadConfigNamesTheCause(t *testing.T) {
 		`name ""`:        func(c *node.Config) { c.Name = "" },
 		`name "a\nb"`:    func(c *node.Config) { c.Name = "a\nb" },
 		`region "fra "`:  func(c *node.Config) { c.Region = "fra " },
-		"1 to 128 bytes": func(c *node.Config) { c.Region = strings.Repeat("x", 129) },
+		"1 to 253 bytes": func(c *node.Config) { c.Region = strings.Repeat("x", 254) },
 		"999ms":          func(c *node.Config) { c.Epoch = 999 * ms },
 		"2h0m0s":         func(c *node.Config) { c.Epoch = 2 * time.Hour },
 		"0.0.0.0:7479":   func(c *node.Config) { c.Addr = netip.MustParseAddrPort("0.0.0.0:7479") },
