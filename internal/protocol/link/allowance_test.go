@@ -30,6 +30,12 @@ func (n *network) flood(to *end) (sent int) {
 	return sent
 }
 
+// These are package load's timings, as the tests expect them.
+const (
+	punctual, strained, longestLate = 30 * ms, 50 * ms, 2 * time.Second
+	maxDelay, peakLasts             = 1500 * ms, 20 * time.Second
+)
+
 // starve has a's next timers fire late.
 func (n *network) starve(late time.Duration, timers int) {
 	for range timers {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"peerstat/internal/base/ident"
+	"peerstat/internal/protocol/load"
 )
 
 const (
@@ -59,7 +60,7 @@ func (r regionPath) with(peer uint64, sample time.Duration) regionPath {
 		r.peer, r.other = peer, r.last
 	}
 	r.last = sample
-	sample = min(sample, r.other+r.other/4+jitter)
+	sample = min(sample, r.other+r.other/4+load.Jitter)
 	if r.estimate != 0 {
 		sample = smooth(r.estimate, sample)
 	}
@@ -82,7 +83,7 @@ func (e *Endpoint) ahead(from Sender, roundTrip time.Duration) time.Duration {
 func (e *Endpoint) timed(h header, roundTrip time.Duration) {
 	from := h.from
 	e.owner.Timed(from.ID, e.ahead(from, roundTrip), roundTrip)
-	p, sample := &e.paths, min(e.delay.awake(e.now.Mono, roundTrip), longestRoundTrip)
+	p, sample := &e.paths, min(e.Unpaused(roundTrip), longestRoundTrip)
 	relayed, path := h.route != direct || h.ask, peerPath{sample, min(sample, farthest), sample, e.now.Mono, 0}
 	if known, ok := p.peers.get(from.Addr); ok {
 		path.estimate = smooth(known.estimate, min(sample, 4*known.estimate+assumedNear))
@@ -90,7 +91,7 @@ func (e *Endpoint) timed(h header, roundTrip time.Duration) {
 		// A queue's length keeps changing, and a slow link's delay does not.
 		if e.now.Mono < known.lastAt+steadyGap {
 			path.last, path.lastAt, path.steady = known.last, known.lastAt, known.steady
-		} else if sample > farthest && sample < longestRoundTrip && e.delay.alike(sample, known.last, jitter, e.now.Mono) {
+		} else if sample > farthest && sample < longestRoundTrip && e.Alike(sample, known.last, load.Jitter) {
 			path.steady = known.steady + 1
 		}
 		if path.steady >= steadyTimes {
@@ -104,8 +105,8 @@ func (e *Endpoint) timed(h header, roundTrip time.Duration) {
 	if relayed {
 		return // it says nothing about the region, or about queues
 	}
-	if roundTrip < 2*longestRoundTrip || e.delay.noteVerySlow(from.ID, e.now.Mono) || !e.Punctual() {
-		e.delay.noteReply(from.ID, sample-path.floor, e.now.Mono)
+	if roundTrip < 2*longestRoundTrip || e.NoteVerySlow(from.ID) || !e.Punctual() {
+		e.NoteReply(from.ID, sample-path.floor)
 	}
 	if p.regions == nil || len(p.regions) >= maxPaths {
 		p.regions = map[uint32]regionPath{}
@@ -150,7 +151,7 @@ func (e *Endpoint) Timeout(to Peer) time.Duration {
 
 // Distant reports whether an exchange with a peer takes longer than any distance explains, though the node is on time and its link is not narrow.
 func (e *Endpoint) Distant(to Peer) bool {
-	return e.Timeout(to) > farthest+farthest/8+timeoutSlack && e.Lateness() < strained && !e.Narrow()
+	return e.Timeout(to) > farthest+farthest/8+timeoutSlack && e.Lateness() < load.BusyAbove && !e.Narrow()
 }
 
 func (p *paths) countRoundTrip(failed bool) {

@@ -96,7 +96,7 @@ func (e *Endpoint) recordAck(h header, roundTrip time.Duration) {
 		return
 	}
 	r := e.recordOf(h.from.Peer)
-	r.AckedAt, r.RoundTrip = e.now.Mono, e.delay.awake(e.now.Mono, roundTrip)
+	r.AckedAt, r.RoundTrip = e.now.Mono, e.Unpaused(roundTrip)
 	r.Unanswered, r.Ignored, r.tried = 0, 0, false
 }
 

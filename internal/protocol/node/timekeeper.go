@@ -215,7 +215,7 @@ func (n *Node) questionsClock(late time.Duration) bool {
 		return k.polls < firstPolls
 	}
 	// A clock that is far off gets no acknowledgement. Nor does a node that is cut off, so that is worth one poll.
-	return k.agreedAt < late-lateTotal && k.polledAt < late && !n.starved()
+	return k.agreedAt < late-lateTotal && k.polledAt < late && !n.link.KeepsPausing()
 }
 
 // spotCheck asks one peer now and then, each node at a moment of its own, and returns when it next will.

@@ -36,11 +36,11 @@ func (n *Node) beginVigil(pause time.Duration) {
 	}
 }
 
-// owesAsking reports whether the process has woken and has yet to ask. On a starved host every process
+// owesAsking reports whether the process has woken and has yet to ask. On an overloaded host every process
 // keeps waking, and to ask each time would prolong the overload. So there it asks only after a long pause.
 func (n *Node) owesAsking() bool {
 	v := &n.clones.vigil
-	return v.owed && (v.long || !n.starved())
+	return v.owed && (v.long || !n.link.KeepsPausing())
 }
 
 // askBeforeTaking asks the nearest peers, if the process has woken and is about to take an epoch.

@@ -255,7 +255,7 @@ func (sv *Service) serveScan(q request) {
 // scanPart is delegate for the node's contacts in a cluster. If none replies, it looks for other members.
 func (sv *Service) scanPart(members []link.Peer, about question, cluster ident.Prefix, until time.Duration, done func(findings)) {
 	sv.delegate(members, about, cluster, until, func(f findings) {
-		if f.replied || sv.Starved {
+		if f.replied || sv.Link.KeepsPausing() {
 			done(f)
 			return
 		}
