@@ -32,11 +32,11 @@ type savedFleet struct {
 var savedFleets = []savedFleet{
 	{"format-1", 1, []uint16{34847, 33089, 56306, 57390}, 1799117076, 0},
 	{"format-2", 2, []uint16{24801, 24802, 24803, 24804}, 1799155016, 0},
-	{"format-2-trailers", 2, []uint16{24811, 24812, 24813, 24814}, 1799413126, 9},
+	{"format-2-trailers", 2, []uint16{24811, 24812, 24813, 24814}, 1799413523, 9},
 }
 
-// state returns a folder with one agent's state, as if it had just been saved by a fleet at these addresses.
-func (s savedFleet) state(t *testing.T, node int, fleet []net.PacketConn) string {
+// state returns a folder with one agent's state, as if it had just been saved by a fleet with these addresses and seeds.
+func (s savedFleet) state(t *testing.T, node int, fleet []net.PacketConn, seeds []string) string {
 	file, err := os.ReadFile(fmt.Sprintf("testdata/%s/n%d", s.folder, node))
 	testtool.Must(t, err)
 	file = file[:len(file)-s.birth-crc32.Size]
@@ -52,6 +52,9 @@ func (s savedFleet) state(t *testing.T, node int, fleet []net.PacketConn) string
 		if i := slices.IndexFunc(s.ports, func(port uint16) bool { return bytes.HasPrefix(file[at:], address(port)) }); i >= 0 {
 			copy(moved[at:], address(fleet[i].LocalAddr().(*net.UDPAddr).AddrPort().Port()))
 		}
+	}
+	for i, port := range []uint16{s.ports[0], s.ports[3]} {
+		moved = bytes.ReplaceAll(moved, fmt.Appendf(nil, "127.0.0.1:%d", port), []byte(seeds[i]))
 	}
 	dir := t.TempDir()
 	moved = binary.BigEndian.AppendUint32(moved, crc32.Checksum(moved, crc32.MakeTable(crc32.Castagnoli)))
@@ -76,7 +79,7 @@ func (s savedFleet) upgrade(t *testing.T) {
 	// One seed is gone for good, which a fleet that has saved state does not wait for.
 	seeds := old[0].LocalAddr().String() + "," + listenUDP(t).LocalAddr().String()
 	for i, conn := range old {
-		dir := s.state(t, i, old)
+		dir := s.state(t, i, old, strings.Split(seeds, ","))
 		conn.Close()
 		p := n.add("--name", fmt.Sprint("n", i), "--region", []string{"fra", "gru"}[i%2],
 			"--data-dir", dir, "--bind", conn.LocalAddr().String(), "--join", seeds)
