@@ -7,7 +7,6 @@ import (
 
 	"peerstat/internal/base/ident"
 	"peerstat/internal/base/wire"
-	"peerstat/internal/figures/sketch"
 )
 
 // Decode reads what Append wrote, and ignores any bytes after it. The result does not
@@ -119,12 +118,10 @@ func (d *decoder) readFigures(kind Kind, nodes int, packed bool) Figures {
 // checkWeight holds a metric to what its nodes can have taken, so that no merge overflows.
 func (d *decoder) checkWeight(kind Kind, weight uint128, nodes int) {
 	most := uint128{lo: uint64(nodes) * MaxObservations}
-	switch epochs := uint64(d.summary.Epochs); {
-	case kind == Counter:
-		n := uint64(nodes) * max(epochs, 1)
-		most = uint128{n >> 1, n << 63}
-	case epochs > 0:
-		most.lo = sketch.MaxCount
+	if d.summary.Epochs > 0 {
+		most = windowWeight(kind)
+	} else if kind == Counter {
+		most = uint128{uint64(nodes) >> 1, uint64(nodes) << 63}
 	}
 	if weight.compare(most) > 0 {
 		d.r.Fail("figures do not match the number of nodes")

@@ -166,6 +166,8 @@ func (p plan) sum(parts []*Figures, disjoint bool, budget, nodes int) Figures {
 	f := sumFigures(parts, disjoint)
 	switch {
 	case f.spread == nil:
+	case p.period:
+		f.prune(budget, p.nodeEpochs)
 	case p.window:
 		f.prune(readerBudget, MaxNodes)
 	case !p.fleet || f.spread.buckets != nil:

@@ -160,7 +160,7 @@ func (a uint128) append(b []byte) []byte {
 }
 
 // weightBits is the length of the largest weight that is read, so that sums of them fit.
-const weightBits = 15 * 7
+const weightBits = 16 * 7
 
 func readUint128(r *wire.Reader) (a uint128) {
 	for shift := uint(0); shift < weightBits; shift += 7 {

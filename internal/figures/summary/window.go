@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"peerstat/internal/figures/sketch"
@@ -25,7 +26,6 @@ func Over(summaries ...*Summary) (*Summary, error) {
 		Epoch: parts[len(parts)-1].Epoch, FirstEpoch: parts[0].firstEpoch(), Prefix: lowest.Prefix,
 		Counted: lowest.Counted, Idle: lowest.Idle, Feeding: lowest.Feeding,
 	}}
-	readings := map[Key]uint64{}
 	for i, p := range parts {
 		switch {
 		case p.Prefix != s.Prefix:
@@ -36,13 +36,9 @@ func Over(summaries ...*Summary) (*Summary, error) {
 		s.Epochs += max(p.Epochs, 1)
 		s.Feeding, s.Incomplete, s.Stripes = min(s.Feeding, p.Feeding), max(s.Incomplete, p.Incomplete), max(s.Stripes, p.Stripes)
 		s.headline = s.headline && p.headline
-		for j := range p.Metrics {
-			if m := &p.Metrics[j]; m.spread != nil {
-				if readings[m.Key] += m.Count(); readings[m.Key] > sketch.MaxCount {
-					return nil, fmt.Errorf("%s has too many readings for one window", m.Key)
-				}
-			}
-		}
+	}
+	if err := checkWeights(parts); err != nil {
+		return nil, err
 	}
 	if s.Epochs > maxEpochs {
 		return nil, fmt.Errorf("a window has at most %d epochs", maxEpochs)
@@ -51,8 +47,30 @@ func Over(summaries ...*Summary) (*Summary, error) {
 	return s, nil
 }
 
-// maxEpochs keeps a window's counters within weightBits.
-const maxEpochs = 1 << 19
+// maxEpochs is over 35 days of the shortest epochs.
+const maxEpochs = 1 << 25
+
+// checkWeights fails if the sum of some metric would be more than a window holds.
+func checkWeights(parts []*Summary) error {
+	sums := map[Key]uint128{}
+	for _, p := range parts {
+		for i := range p.Metrics {
+			m := &p.Metrics[i]
+			if sums[m.Key] = sums[m.Key].plus(m.weight); sums[m.Key].compare(windowWeight(m.Kind)) > 0 {
+				return fmt.Errorf("%s has too many readings for one window", m.Key)
+			}
+		}
+	}
+	return nil
+}
+
+// windowWeight returns the most that a window holds of one metric.
+func windowWeight(kind Kind) uint128 {
+	if kind == Counter {
+		return uint128{1<<(weightBits-64) - 1, math.MaxUint64}
+	}
+	return uint128{lo: sketch.MaxCount}
+}
 
 func (h *Head) firstEpoch() int64 {
 	if h.Epochs > 0 {

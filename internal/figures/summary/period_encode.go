@@ -1,0 +1,232 @@
+package summary
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"peerstat/internal/base/ident"
+	"peerstat/internal/base/wire"
+)
+
+// A period and a window are each a section that counts nodes, a mask of the slices that follow, and two sections for each
+// of those: its summary, and what is known of each metric's nodes. A reader ignores what follows its own fields in a section.
+
+// maxReporters bounds the metrics times the epochs of a decoded period, which its encoding hides.
+const maxReporters = 1 << 23
+
+// Append appends the period's encoding.
+func (p *Period) Append(b []byte) []byte {
+	b = wire.AppendBytes(b, appendCounts(wire.AppendInt(binary.AppendVarint(nil, p.first), len(p.nodes)), p.nodes))
+	usual := p.usualReporters()
+	return appendSlices(b, func(i int) *Summary { return p.slices[i].figures }, func(b []byte, i int, m *Metric) []byte {
+		own := p.slices[i].reporters[m.Key]
+		if slices.Equal(own, usual) {
+			return wire.AppendBool(b, false)
+		}
+		return appendCounts(wire.AppendBool(b, true), own)
+	})
+}
+
+// usualReporters are those of a metric that every counted process reports whole.
+func (p *Period) usualReporters() []reporters {
+	usual := make([]reporters, len(p.nodes))
+	for i, a := range p.nodes {
+		usual[i] = reporters{nodes: a.counted, whole: a.counted}
+	}
+	return usual
+}
+
+// DecodePeriod reads what Append wrote, with only the metrics of some names, or all if none is given.
+// Its errors wrap wire.ErrMalformed.
+func DecodePeriod(b []byte, names ...string) (*Period, error) {
+	r := wire.NewReader(b)
+	head := wire.NewReader(r.Bytes(len(b)))
+	p := &Period{first: head.Varint()}
+	p.nodes = readCounts[attendance](head, head.Int(MaxPeriod))
+	if len(p.nodes) == 0 || p.first > math.MaxInt64/2 || p.first < math.MinInt64/2 {
+		head.Fail("bad span")
+	}
+	if head.Err() != nil {
+		return nil, head.Err()
+	}
+	usual, room := p.usualReporters(), maxReporters
+	for i := range p.slices {
+		p.slices[i].reporters = map[Key][]reporters{}
+	}
+	figures, err := readSlices(r, names, func(r *wire.Reader, i int, m *Metric) {
+		p.slices[i].reporters[m.Key] = usual
+		if room -= len(usual); room < 0 {
+			r.Fail("too many metrics for so many epochs")
+		}
+		if r.Bool() {
+			p.slices[i].reporters[m.Key] = readCounts[reporters](r, len(usual))
+		}
+	})
+	for i, s := range figures {
+		p.slices[i].figures = s
+	}
+	if err != nil {
+		return nil, err
+	}
+	return p, nil
+}
+
+// appendCounts writes runs of equal counts: each run's length, a mask of the fields that differ from the run before, and those differences.
+func appendCounts[T comparable, P counts[T]](b []byte, all []T) []byte {
+	var last T
+	for len(all) > 0 {
+		run := 1
+		for run < len(all) && all[run] == all[0] {
+			run++
+		}
+		var changes []byte
+		mask, before := 0, P(&last).fields()
+		for i, n := range P(&all[0]).fields() {
+			if *n != *before[i] {
+				mask, changes = mask|1<<i, binary.AppendVarint(changes, int64(*n-*before[i]))
+			}
+		}
+		b, last, all = append(wire.AppendInt(wire.AppendInt(b, run-1), mask), changes...), all[0], all[run:]
+	}
+	return b
+}
+
+func readCounts[T any, P counts[T]](r *wire.Reader, epochs int) []T {
+	var last T
+	all := make([]T, 0, epochs)
+	for fields := P(&last).fields(); len(all) < epochs && r.Err() == nil; {
+		run := 1 + r.Int(epochs-len(all)-1)
+		for i, mask := 0, r.Uvarint(); mask != 0; i, mask = i+1, mask>>1 {
+			if mask&1 == 0 {
+				continue
+			}
+			if change := r.Varint(); i < len(fields) { // Any other is a later version's.
+				if *fields[i] += int(change); *fields[i] < 0 || *fields[i] > MaxNodes {
+					r.Fail("too many nodes")
+				}
+			}
+		}
+		for range run {
+			all = append(all, last)
+		}
+	}
+	return all
+}
+
+func appendSlices(b []byte, figures func(slice int) *Summary, appendNodes func(b []byte, slice int, m *Metric) []byte) []byte {
+	mask := 0
+	for i := range Slices {
+		mask |= oneIf(!figures(i).isBlank()) << i
+	}
+	b = wire.AppendInt(b, mask)
+	for i := range Slices {
+		if s := figures(i); !s.isBlank() {
+			var nodes []byte
+			for j := range s.Metrics {
+				nodes = appendNodes(nodes, i, &s.Metrics[j])
+			}
+			b = wire.AppendBytes(wire.AppendBytes(b, s.Append(nil)), nodes)
+		}
+	}
+	return b
+}
+
+func readSlices(r *wire.Reader, names []string, readNodes func(r *wire.Reader, slice int, m *Metric)) (figures [Slices]*Summary, err error) {
+	mask, wanted := r.Int(1<<Slices-1), SlicesOf(names)
+	for i := range Slices {
+		if mask&(1<<i) == 0 {
+			continue
+		}
+		encoded, nodes := r.Bytes(MaxSize), wire.NewReader(r.Bytes(r.Len()))
+		if r.Err() != nil || !slices.Contains(wanted, i) {
+			continue
+		}
+		s, err := Decode(encoded)
+		if err != nil {
+			return figures, err
+		}
+		for j := range s.Metrics {
+			if readNodes(nodes, i, &s.Metrics[j]); StripeOf(s.Metrics[j].Name, Slices) != i {
+				nodes.Fail("a metric in the wrong slice")
+			}
+		}
+		if s.headline || s.Epochs == 0 || s.Prefix != ident.Fleet {
+			nodes.Fail("not a slice")
+		}
+		if nodes.Err() != nil {
+			return figures, nodes.Err()
+		}
+		figures[i] = s.Select(Named(names))
+	}
+	return figures, r.Err()
+}
+
+// SlicesOf returns the slices that hold the metrics of some names, in order, or all slices for no name.
+func SlicesOf(names []string) (wanted []int) {
+	var has [Slices]bool
+	for _, name := range names {
+		has[StripeOf(name, Slices)] = true
+	}
+	for i := range Slices {
+		if has[i] || len(names) == 0 {
+			wanted = append(wanted, i)
+		}
+	}
+	return wanted
+}
+
+// Named returns a test for Select that passes the metrics of some names, or all for no name.
+func Named(names []string) func(Key) bool {
+	set := make(map[string]bool, len(names))
+	for _, name := range names {
+		set[name] = true
+	}
+	return func(k Key) bool { return len(set) == 0 || set[k.Name] }
+}
+
+// Append appends the window's encoding.
+func (w *Window) Append(b []byte) []byte {
+	head := binary.AppendVarint(nil, w.First)
+	for _, n := range w.fields() {
+		head = wire.AppendInt(head, *n)
+	}
+	head = binary.AppendUvarint(binary.AppendUvarint(head, uint64(w.NodeEpochs)), uint64(w.Owed))
+	return appendSlices(wire.AppendBytes(b, head), func(i int) *Summary { return w.slices[i] }, func(b []byte, _ int, m *Metric) []byte {
+		share := w.lowest[m.Key]
+		return binary.AppendVarint(binary.AppendVarint(b, int64(share.Whole-m.whole)), int64(w.MostExpected-share.Expected))
+	})
+}
+
+func (c *Census) fields() []*int {
+	return []*int{&c.Epochs, &c.Missing, &c.Unheard, &c.Partial, &c.Restarts, &c.Counted, &c.Expected, &c.MostExpected, &c.Feeding, &c.Incomplete}
+}
+
+// DecodeWindow is DecodePeriod for a window.
+func DecodeWindow(b []byte, names ...string) (*Window, error) {
+	r := wire.NewReader(b)
+	head := wire.NewReader(r.Bytes(len(b)))
+	w := &Window{Census: Census{First: head.Varint()}, lowest: map[Key]Coverage{}}
+	for _, n := range w.fields() {
+		*n = head.Int(maxEpochs)
+	}
+	w.NodeEpochs, w.Owed = int64(head.Uvarint()), int64(head.Uvarint())
+	if w.Epochs == 0 || max(w.Missing, w.Unheard, w.Partial) > w.Epochs || max(w.Counted, w.Expected, w.MostExpected, w.Feeding, w.Incomplete) > MaxNodes ||
+		max(uint64(w.NodeEpochs), uint64(w.Owed)) > uint64(w.Epochs)*MaxNodes || w.First > math.MaxInt64/2 || w.First < math.MinInt64/2 {
+		head.Fail("counts contradict each other")
+	}
+	if head.Err() != nil {
+		return nil, head.Err()
+	}
+	var err error
+	w.slices, err = readSlices(r, names, func(r *wire.Reader, _ int, m *Metric) {
+		share := Coverage{Whole: m.whole + int(r.Varint()), Expected: w.MostExpected - int(r.Varint())}
+		if w.lowest[m.Key] = share; min(share.Whole, share.Expected) < 0 || max(share.Whole, share.Expected) > MaxNodes {
+			r.Fail("bad coverage")
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	return w, nil
+}

@@ -1,0 +1,316 @@
+package summary
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"peerstat/internal/base/ident"
+)
+
+// Window is the figures of a run of epochs, for reading or for keeping. It is as good as its worst epoch, and no longer
+// knows its epochs apart, so it adds up only with windows of other epochs. It is immutable.
+type Window struct {
+	Census
+	slices [Slices]*Summary // nil where a slice has nothing
+	lowest map[Key]Coverage
+}
+
+// Census says whom a window counts.
+type Census struct {
+	// The window spans Epochs epochs from First on. Missing ones count no node, and Unheard ones are those of them in which
+	// no node says that it sat out either. Partial ones count some, but under 90% of those expected.
+	First                             int64
+	Epochs, Missing, Unheard, Partial int
+	// Restarts is how many epochs had a process stop, or lose input as in a crash. Its successor may have taken writes there too.
+	Restarts int
+	// Counted and Expected are those of the epoch that counts the fewest nodes, and Feeding is the lowest epoch's.
+	// MostExpected and Incomplete are the highest epoch's. Missing epochs are in none of these.
+	Counted, Expected, MostExpected, Feeding, Incomplete int
+	// NodeEpochs adds up the epochs' counted nodes, and Owed their expected nodes that have not been heard from.
+	NodeEpochs, Owed int64
+}
+
+// Coverage is how many nodes reported a metric whole in an epoch, and how many nodes that epoch expected.
+type Coverage struct{ Whole, Expected int }
+
+func (c Coverage) lower(other Coverage) Coverage {
+	if c.Expected == 0 || int64(other.Whole)*int64(c.Expected) < int64(c.Whole)*int64(other.Expected) {
+		return other
+	}
+	return c
+}
+
+// Last returns the window's last epoch.
+func (c Census) Last() int64 { return c.First + int64(c.Epochs) - 1 }
+
+// CountsNodes reports whether any epoch counts a node.
+func (c Census) CountsNodes() bool { return c.Missing < c.Epochs }
+
+// then returns the census of c's epochs and of those that follow them.
+func (c Census) then(next Census) Census {
+	sum := c.worst(next)
+	sum.Epochs, sum.Missing, sum.Unheard = c.Epochs+next.Epochs, c.Missing+next.Missing, c.Unheard+next.Unheard
+	sum.Partial, sum.Restarts = c.Partial+next.Partial, c.Restarts+next.Restarts
+	sum.NodeEpochs, sum.Owed = c.NodeEpochs+next.NodeEpochs, c.Owed+next.Owed
+	return sum
+}
+
+// worst returns c with the lowest or highest counts of nodes that either has.
+func (c Census) worst(other Census) Census {
+	if !other.CountsNodes() {
+		return c
+	}
+	if !c.CountsNodes() {
+		c.Counted, c.Expected, c.Feeding = other.Counted, other.Expected, other.Feeding
+	} else if other.Counted < c.Counted {
+		c.Counted, c.Expected = other.Counted, other.Expected
+	}
+	c.Feeding, c.MostExpected, c.Incomplete = min(c.Feeding, other.Feeding), max(c.MostExpected, other.MostExpected), max(c.Incomplete, other.Incomplete)
+	return c
+}
+
+// Blank returns the window of some epochs of which nothing is known.
+func Blank(first, last int64) *Window {
+	n := int(last - first + 1)
+	return &Window{Census: Census{First: first, Epochs: n, Missing: n, Unheard: n}}
+}
+
+// Settle returns the window of the epochs from first to last, given the sum of the processes' own periods and the sum of
+// those epochs' live answers. Either may be nil, and neither may have other epochs.
+//
+// Both count mostly the same readings, so it never adds them. Each metric is taken whole from the one that has more of it,
+// by a counter's total or else the number of readings: to choose by series would count a folded one twice.
+// The census is that of the one that owes less. The processes' own win a tie.
+func Settle(first, last int64, own, live *Period) (*Window, error) {
+	sides := [...]*Period{cmp.Or(own, &Period{first: first}), cmp.Or(live, &Period{first: first})}
+	if uint64(last-first) >= MaxPeriod {
+		return nil, fmt.Errorf("cannot settle epochs %d to %d at once", first, last)
+	}
+	for _, side := range sides {
+		if from, to := side.Span(); from < first || to > last {
+			return nil, fmt.Errorf("cannot settle epochs %d to %d as a part of %d to %d", from, to, first, last)
+		}
+	}
+	expected := expectations(first, last, sides[0], sides[1])
+	w, counter := &Window{Census: sides[0].census(first, expected), lowest: map[Key]Coverage{}}, sides[0]
+	if c := sides[1].census(first, expected); cmp.Or(cmp.Compare(c.Owed, w.Owed), c.Unheard-w.Unheard) < 0 {
+		w.Census, counter = c, sides[1]
+	}
+	for i := range w.slices {
+		s, from := larger(sides[0], sides[1], i)
+		if s == nil {
+			continue
+		}
+		s.Head = spanHead(first, last)
+		for j := range s.Metrics {
+			m := &s.Metrics[j]
+			w.lowest[m.Key] = m.countNodes(func(i int) (reporters, int, bool) {
+				epoch, side := first+int64(i), from[m.Key]
+				return at(side, side.slices[StripeOf(m.Name, Slices)].reporters[m.Key], epoch), expected[i], at(counter, counter.nodes, epoch).counted > 0
+			}, len(expected))
+		}
+		w.slices[i] = s
+	}
+	return w, nil
+}
+
+// expectations returns how many nodes each epoch expects. One with no live answer goes by its processes, or else by the epoch before it.
+func expectations(first, last int64, own, live *Period) []int {
+	expected, before := make([]int, last-first+1), 0
+	for i := range expected {
+		o, l := at(own, own.nodes, first+int64(i)), at(live, live.nodes, first+int64(i))
+		expected[i] = max(cmp.Or(l.expected, o.expected, before), l.counted, o.counted)
+		before = expected[i]
+	}
+	return expected
+}
+
+func (p *Period) census(first int64, expected []int) Census {
+	sum := Census{First: first}
+	for i, of := range expected {
+		a := at(p, p.nodes, first+int64(i))
+		c := Census{
+			Epochs: 1, Missing: oneIf(a.counted == 0), Unheard: oneIf(a.counted+a.idle == 0), Partial: oneIf(a.counted > 0 && !NearlyAll(a.counted, of)),
+			Restarts: oneIf(a.stopping+a.incomplete > 0), NodeEpochs: int64(a.counted), Owed: int64(max(of-a.counted-a.idle, 0)),
+			Counted: a.counted, Expected: of, MostExpected: of, Feeding: a.feeding, Incomplete: a.incomplete,
+		}
+		sum = sum.then(c)
+	}
+	return sum
+}
+
+// NearlyAll reports whether some nodes are at least 90% of a number of them.
+func NearlyAll(nodes, of int) bool { return 10*nodes >= 9*of }
+
+// larger returns a new summary with each metric of one slice from the period that has more of it, and which that was.
+func larger(own, live *Period, slice int) (*Summary, map[Key]*Period) {
+	var s *Summary
+	from, chosen := map[Key]*Period{}, map[Key]Metric{}
+	for _, p := range []*Period{own, live} {
+		figures := p.slices[slice].figures
+		if figures == nil {
+			continue
+		}
+		s = cmp.Or(s, figures)
+		for _, m := range figures.Metrics {
+			if rival, ok := chosen[m.Key]; !ok || m.weight.compare(rival.weight) > 0 {
+				from[m.Key], chosen[m.Key] = p, m
+			}
+		}
+	}
+	if s == nil {
+		return nil, nil
+	}
+	s = s.Select(func(k Key) bool { return from[k] == nil }) // which keeps what it says of dropped metrics
+	s.Metrics = slices.SortedFunc(maps.Values(chosen), func(a, b Metric) int { return a.compare(b.Key) })
+	s.recordAbsences(s.shed(plan{window: true}), []*Summary{s.withoutDropped()}, plan{window: true})
+	return s, from
+}
+
+// withoutDropped moves what s says of dropped metrics to the result.
+func (s *Summary) withoutDropped() *Summary {
+	was := s.withoutMetrics()
+	s.Dropped = nil
+	return was
+}
+
+// countNodes gives a window's metric the counts of its worst epoch, of those that count any node, and returns its lowest coverage.
+func (m *Metric) countNodes(epoch func(i int) (r reporters, expected int, counts bool), epochs int) (lowest Coverage) {
+	whole, most := MaxNodes, 0
+	for i := range epochs {
+		r, expected, counts := epoch(i)
+		most, m.Incomplete = max(most, r.nodes), max(m.Incomplete, r.incomplete)
+		if counts {
+			whole, lowest = min(whole, r.whole), lowest.lower(Coverage{r.whole, expected})
+		}
+	}
+	if m.Kind != Counter && m.Kind != Histogram { // Each node has a reading.
+		most = int(min(uint64(most), m.weight.lo))
+	}
+	if m.Nodes > 0 {
+		m.Nodes = max(m.Nodes, most)
+	}
+	m.whole = min(whole, m.Nodes) * oneIf(lowest.Expected > 0)
+	return lowest
+}
+
+// JoinWindows returns the window of the epochs from first to last, given windows inside that span that do not overlap.
+// Epochs that none of them has are missing. Each must speak for the same metrics.
+func JoinWindows(first, last int64, parts ...*Window) (*Window, error) {
+	if uint64(last-first) >= maxEpochs {
+		return nil, fmt.Errorf("a window has from 1 to %d epochs", maxEpochs)
+	}
+	parts = slices.SortedFunc(slices.Values(parts), func(a, b *Window) int { return cmp.Compare(a.First, b.First) })
+	w := &Window{Census: Census{First: first}, lowest: map[Key]Coverage{}}
+	for _, part := range parts {
+		if part.First <= w.Last() || part.Last() > last {
+			return nil, fmt.Errorf("cannot add epochs %d to %d to a window of %d to %d that has those up to %d", part.First, part.Last(), first, last, w.Last())
+		}
+		w.Census = w.then(Blank(w.Last()+1, part.First-1).Census).then(part.Census)
+	}
+	w.Census = w.then(Blank(w.Last()+1, last).Census)
+	for i := range w.slices {
+		var figures []*Summary
+		for _, part := range parts {
+			if part.slices[i] != nil {
+				figures = append(figures, part.slices[i])
+			}
+		}
+		s, err := addSlices(first, last, figures, plan{fleet: true, window: true})
+		if err != nil {
+			return nil, err
+		}
+		if w.slices[i] = s; s != nil {
+			w.countOver(parts, i)
+		}
+	}
+	return w, nil
+}
+
+// countOver gives the metrics of one slice the counts of their worst part, of those that count any node.
+func (w *Window) countOver(parts []*Window, slice int) {
+	for j := range w.slices[slice].Metrics {
+		m := &w.slices[slice].Metrics[j]
+		whole, lowest := m.Nodes*oneIf(w.CountsNodes()), Coverage{}
+		for _, part := range parts {
+			if !part.CountsNodes() {
+				continue
+			}
+			if share := cmp.Or(part.slices[slice], new(Summary)).Metric(m.Kind, m.Name); share == nil {
+				whole, lowest = 0, Coverage{0, part.MostExpected}
+			} else {
+				whole, lowest = min(whole, share.whole), lowest.lower(part.lowest[m.Key])
+			}
+		}
+		m.whole, w.lowest[m.Key] = whole, lowest
+	}
+}
+
+// Unslice returns the window that has the metrics of several with one span, which are of different slices.
+// Slices settle apart, so its census is the worst of theirs.
+func Unslice(parts ...*Window) (*Window, error) {
+	if len(parts) == 0 {
+		return nil, errors.New("a window needs a slice")
+	}
+	w := &Window{Census: parts[0].Census, lowest: map[Key]Coverage{}}
+	for _, part := range parts {
+		if part.First != w.First || part.Epochs != w.Epochs {
+			return nil, errors.New("the slices of a window must have one span")
+		}
+		w.Census = w.worst(part.Census)
+		w.Missing, w.Unheard, w.Partial = max(w.Missing, part.Missing), max(w.Unheard, part.Unheard), max(w.Partial, part.Partial)
+		w.Restarts, w.Owed, w.NodeEpochs = max(w.Restarts, part.Restarts), max(w.Owed, part.Owed), min(w.NodeEpochs, part.NodeEpochs)
+		for i, s := range part.slices {
+			if s.isBlank() || len(s.Metrics) == 0 && !w.slices[i].isBlank() {
+				continue
+			}
+			if w.slices[i] != nil && len(w.slices[i].Metrics) > 0 {
+				return nil, fmt.Errorf("slice %d is in a window twice", i)
+			}
+			w.slices[i] = s
+			for j := range s.Metrics {
+				w.lowest[s.Metrics[j].Key] = part.lowest[s.Metrics[j].Key]
+			}
+		}
+	}
+	return w, nil
+}
+
+// Select returns the window with only some of its metrics.
+func (w *Window) Select(keep func(Key) bool) *Window {
+	return w.each(func(s *Summary) *Summary { return s.Select(keep) })
+}
+
+// Compact returns a window that is as small as one epoch's summary, for keeping. Its quantiles keep the error targets of a total.
+func (w *Window) Compact() *Window { return w.each((*Summary).Compact) }
+
+func (w *Window) each(change func(*Summary) *Summary) *Window {
+	changed := *w
+	for i, s := range w.slices {
+		if s != nil {
+			changed.slices[i] = change(s)
+		}
+	}
+	return &changed
+}
+
+// Summaries returns the window's figures as those of a cluster: a summary with no metric, and then the slices that have any.
+// Each counts the nodes of the census.
+func (w *Window) Summaries(cluster ident.Prefix) []*Summary {
+	head := spanHead(w.First, w.Last())
+	head.Prefix, head.Counted, head.Feeding, head.Incomplete = cluster, w.Counted, w.Feeding, w.Incomplete
+	all := []*Summary{{Head: head}}
+	for _, s := range w.slices {
+		if !s.isBlank() {
+			slice := *s
+			slice.Head, all = head, append(all, &slice)
+		}
+	}
+	return all
+}
+
+// Lowest returns each metric's coverage in the epoch in which that was lowest. The caller must not change it.
+func (w *Window) Lowest() map[Key]Coverage { return w.lowest }
