@@ -1,6 +1,6 @@
 # Journal
 
-One file for each design decision: the problem, the options that were tried, their numbers, and the wrong guesses. There is also one for each [bug](#bugs). Each is true of
+One file for each design decision: the problem, the options that were tried, their numbers, and the wrong guesses. There is also one for each [bug](bugs/README.md). Each is true of
 the commit at which it was written. [The manual](../README.md#documentation) describes the present.
 An entry that speaks of carriers' seats, manifests or enlisting was written for [an earlier engine](#earlier-engines).
 
@@ -92,186 +92,3 @@ These are about c5aead8 or earlier. The engines that they describe no longer shi
 | [checker](checker.md), [latecomers-in-the-lab](latecomers-in-the-lab.md) | Whom does an answer count, and how is its wait measured? |
 | [scripted-faults](scripted-faults.md) | What do random schedules miss? |
 | [black-box-audit](black-box-audit.md) | Do the promises hold when checked from outside? |
-
-## Bugs
-
-Each entry says who found the bug, how it showed, its cause and its test. The [known issues](../README.md#known-issues) list those that are still open.
-
-### Wrong figures and status
-
-| File | How it showed |
-| --- | --- |
-| [a-stripe-added-to-itself](a-stripe-added-to-itself.md) | A labelled metric counted every node twice. |
-| [a-total-of-zero-from-no-node](a-total-of-zero-from-no-node.md) | A total read 0 at full coverage. |
-| [recounts-that-dropped-living-nodes](recounts-that-dropped-living-nodes.md), [recounts-by-impatient-readers](recounts-by-impatient-readers.md) | A revision dropped living nodes. |
-| [a-final-answer-changed-after-a-step-back](a-final-answer-changed-after-a-step-back.md), [an-answer-whose-deadline-was-stepped-over](an-answer-whose-deadline-was-stepped-over.md) | A final answer changed after a step of the clock. |
-| [an-old-answer-as-the-newest](an-old-answer-as-the-newest.md), [totals-after-a-step-back](totals-after-a-step-back.md) | After all clocks went back, an old answer passed for the newest, and Prometheus's totals stood still. |
-| [a-verdict-that-was-forgotten](a-verdict-that-was-forgotten.md), [a-clock-that-crept](a-clock-that-crept.md) | A node with a wrong clock confirmed writes. |
-| [a-wait-that-vanished](a-wait-that-vanished.md) | A final answer lost its `wait_seconds`. |
-| [regions-that-did-not-add-up](regions-that-did-not-add-up.md) | Regions added up to more than the fleet. |
-| [a-window-short-of-its-epochs](a-window-short-of-its-epochs.md), [a-metric-from-outside-the-answer](a-metric-from-outside-the-answer.md) | A window was not the sum of its epochs. |
-| [a-windows-missing-regions](a-windows-missing-regions.md) | A window did not name a region that it lacked. |
-| [pauses-between-timers](pauses-between-timers.md) | Long pauses were not flagged. |
-| [the-makers-ledger](the-makers-ledger.md), [rises-had-no-date](rises-had-no-date.md), [a-start-that-cancels-no-stop](a-start-that-cancels-no-stop.md) | `expected` was too low after restarts. |
-| [restored-disks-inside-a-cut](restored-disks-inside-a-cut.md), [state-that-was-a-minute-old](state-that-was-a-minute-old.md) | A cut-off part with old state said `converged`. |
-| [newcomers-in-the-places-of-silent-nodes](newcomers-in-the-places-of-silent-nodes.md), [names-that-outlast-processes](names-that-outlast-processes.md) | Replacements erased silent nodes from `expected`. |
-| [rises-with-no-newcomer](rises-with-no-newcomer.md) | `expected` rose with no newcomer, or too late with one. |
-| [a-return-that-cancels-anothers-stop](a-return-that-cancels-anothers-stop.md) | A node that had stopped left `expected` five epochs early. |
-| [a-leave-and-a-return-inside-a-cut](a-leave-and-a-return-inside-a-cut.md) | `expected` fell after a heal. |
-| [a-fall-dated-in-the-future](a-fall-dated-in-the-future.md) | `expected` could not rise after a clock was set right. |
-| [nodes-that-were-silent-in-turn](nodes-that-were-silent-in-turn.md) | Nodes aged out 95 s after their crash. |
-| [a-forget-that-erased-the-departed](a-forget-that-erased-the-departed.md) | `forget` erased `departed`. |
-| [expect-on-copied-state](expect-on-copied-state.md) | `--expect` did not overrule the doubt about copied state. |
-| [ageing-through-restarts](ageing-through-restarts.md), [a-mass-stop-that-no-total-showed](a-mass-stop-that-no-total-showed.md) | `expected` never fell. |
-| [prometheus-totals-through-a-restart](prometheus-totals-through-a-restart.md), [two-prometheus-servers](two-prometheus-servers.md) | Prometheus missed growth, and a page ended too soon. |
-| [an-archive-in-the-making](an-archive-in-the-making.md) | A compressed rotation made an exact epoch `incomplete`. |
-| [no-zero-after-a-value](no-zero-after-a-value.md), [a-zero-after-a-slow-stop](a-zero-after-a-slow-stop.md) | A Prometheus got a zero after a value, and counted a total twice. |
-| [first-samples](first-samples.md) | Prometheus missed a first burst, or an edited job's totals jumped. |
-| [a-page-that-ended-with-a-hang](a-page-that-ended-with-a-hang.md) | A page ended when the slow service hung. |
-| [dashboard-short-figures](dashboard-short-figures.md), [a-short-window-after-a-scale-in](a-short-window-after-a-scale-in.md) | The dashboard showed short figures as whole. |
-| [gaps-that-gave-no-sign](gaps-that-gave-no-sign.md) | A stream, a history and a large write had gaps with no sign. |
-| [no-answer-after-a-final-one](no-answer-after-a-final-one.md) | A stream said `not converged` for an answer that its node held. |
-| [two-claims-of-the-manual](two-claims-of-the-manual.md) | The manual promised too much of folded regions, and of rolling deploys. |
-| [a-stripe-of-no-node](a-stripe-of-no-node.md) | A restarted node gave a final answer without its labelled metrics. |
-| [a-final-window-that-changed](a-final-window-that-changed.md) | A final window changed. |
-| [names-that-outrank-the-count](names-that-outrank-the-count.md), [names-at-the-top-of-a-large-region](names-at-the-top-of-a-large-region.md) | Leaves and newcomers took silent nodes out of `expected`. |
-| [a-sleeper-that-expected-too-few](a-sleeper-that-expected-too-few.md), [a-newcomer-that-hid-a-crash](a-newcomer-that-hid-a-crash.md) | After churn, `expected` or `/v1/missing` was wrong for an epoch. The first is open in part. |
-| [a-forget-that-cancelled-a-leave](a-forget-that-cancelled-a-leave.md), [a-forget-during-a-restart](a-forget-during-a-restart.md) | `forget` advised a count that undid a leave, or was undone by a restart. |
-| [a-bequest-that-outlived-a-rollback](a-bequest-that-outlived-a-rollback.md) | Prometheus counted its totals twice after a short rollback. |
-| [a-bequest-and-another-folder](a-bequest-and-another-folder.md) | A change of folder that is undone counts growth twice. It is open for OTLP. |
-| [places-that-nobody-was-owed](places-that-nobody-was-owed.md), [a-fall-that-was-not-saved](a-fall-that-was-not-saved.md) | `expected` stayed too high. It is open in part. |
-| [a-crash-that-passed-for-a-stop](a-crash-that-passed-for-a-stop.md) | A crash or a cut just after a restart passed for a stop. It is open in part. |
-| [a-final-window-from-its-roll-up](a-final-window-from-its-roll-up.md) | A final window's quantiles changed. |
-| [pages-that-ended-too-soon](pages-that-ended-too-soon.md) | Pages ended, or never fired, while the trouble lasted. |
-| [one-job-filled-all-totals](one-job-filled-all-totals.md), [omitted-epochs-on-an-empty-disk](omitted-epochs-on-an-empty-disk.md) | Prometheus's totals were short, with no sign. |
-
-### Lost readings and history
-
-| File | How it showed |
-| --- | --- |
-| [a-stop-gave-up-by-the-clock](a-stop-gave-up-by-the-clock.md), [one-refusal-cancelled-a-hand-over](one-refusal-cancelled-a-hand-over.md) | A hand-over ended before its readings had a taker. |
-| [a-leave-lost-its-last-writes](a-leave-lost-its-last-writes.md), [a-leave-in-the-epoch-of-a-start](a-leave-in-the-epoch-of-a-start.md) | `peerstat leave` lost writes, or ended as a plain stop. |
-| [a-stop-is-not-a-crash](a-stop-is-not-a-crash.md), [a-scale-in-on-busy-hosts](a-scale-in-on-busy-hosts.md), [stoppers-that-knew-no-survivor](stoppers-that-knew-no-survivor.md), [the-last-survivor](the-last-survivor.md) | A scale-in lost readings. |
-| [the-last-save-was-abandoned](the-last-save-was-abandoned.md), [the-last-disk-had-the-only-copy](the-last-disk-had-the-only-copy.md), [a-rollback-lost-the-last-nodes-readings](a-rollback-lost-the-last-nodes-readings.md) | Readings were not saved, or not read back. |
-| [saved-readings-and-the-freeze](saved-readings-and-the-freeze.md), [what-whole-restarts-and-cuts-showed](what-whole-restarts-and-cuts-showed.md), [a-stop-that-took-a-cut-for-the-end](a-stop-that-took-a-cut-for-the-end.md), [a-crash-before-a-stop-of-the-fleet](a-crash-before-a-stop-of-the-fleet.md) | A restart of the whole fleet, or a stop inside a cut, lost readings. |
-| [two-clones-confirmed-one-epoch](two-clones-confirmed-one-epoch.md), [a-clone-that-stopped-before-its-call](a-clone-that-stopped-before-its-call.md), [a-hung-process-that-was-stopped](a-hung-process-that-was-stopped.md), [a-replacement-that-joined-late](a-replacement-that-joined-late.md), [a-woken-process-asks-first](a-woken-process-asks-first.md), [older-successors](older-successors.md) | One of two processes of a name lost confirmed writes. |
-| [stripes-and-the-last-call](stripes-and-the-last-call.md), [stripes-close-with-the-headline](stripes-close-with-the-headline.md), [a-latecomer-after-its-stripes-maker](a-latecomer-after-its-stripes-maker.md), [stripes-of-short-epochs](stripes-of-short-epochs.md) | A counted node's labelled writes were left out. |
-| [a-lone-seed-stopped-answering](a-lone-seed-stopped-answering.md) | A seed lost its epoch when its first peer died. |
-| [leaves-and-the-default-folder](leaves-and-the-default-folder.md) | A leave was undone, and a start missed its predecessor's state. |
-| [a-doubt-that-deleted-a-gauge](a-doubt-that-deleted-a-gauge.md) | A broken promise took a gauge's reading back. |
-| [a-history-that-says-what-it-lacks](a-history-that-says-what-it-lacks.md), [history-after-a-deploy-and-a-scale-in](history-after-a-deploy-and-a-scale-in.md), [history-after-mass-restarts](history-after-mass-restarts.md), [history-of-retired-regions](history-of-retired-regions.md) | The history lacked epochs. |
-| [a-refill-after-a-scale-in](a-refill-after-a-scale-in.md), [an-epoch-without-a-roll-up](an-epoch-without-a-roll-up.md) | A window lacked epochs. |
-| [a-refill-of-an-unrevised-total](a-refill-of-an-unrevised-total.md) | A restarted node took a cut-off side's short answer into its history. |
-| [a-history-that-aged-with-the-clock](a-history-that-aged-with-the-clock.md) | A jump of all clocks emptied the history. |
-| [breakdowns-of-a-strained-stop](breakdowns-of-a-strained-stop.md), [records-lost-to-clean-exits](records-lost-to-clean-exits.md), [a-stop-behind-a-cut-rate](a-stop-behind-a-cut-rate.md) | Clean stops lost an epoch's labelled breakdown, or other records. |
-| [missing-nodes-after-a-mass-stop](missing-nodes-after-a-mass-stop.md), [names-that-the-survivors-had](names-that-the-survivors-had.md) | `/v1/missing` lacked names. |
-| [a-counted-node-listed-as-restarted](a-counted-node-listed-as-restarted.md) | `/v1/missing` listed a node that was counted. |
-| [a-counted-node-listed-as-silent](a-counted-node-listed-as-silent.md) | `/v1/missing` listed a counted node when no member had the roll. |
-| [a-start-that-deleted-others-files](a-start-that-deleted-others-files.md) | A start deleted other programs' files in `--data-dir`. |
-| [a-scale-in-and-its-lost-goodbyes](a-scale-in-and-its-lost-goodbyes.md) | A large scale-in on overloaded hosts leaves nodes out. It is open in part. |
-| [a-hang-on-a-starved-host](a-hang-on-a-starved-host.md) | A hung agent displaced its replacement's writes. |
-| [an-outline-that-outlived-its-figures](an-outline-that-outlived-its-figures.md), [a-restart-just-after-the-next-close](a-restart-just-after-the-next-close.md) | A restart of the whole fleet lost an epoch's labelled metrics. |
-| [an-heir-that-had-yet-to-join](an-heir-that-had-yet-to-join.md), [history-of-a-side-that-restarts](history-of-a-side-that-restarts.md) | Restarts of all its holders lost the history. With no lasting disks that is open in part. |
-| [an-expect-that-rewrote-the-past](an-expect-that-rewrote-the-past.md) | A change of `--expect` changed the status of final answers. |
-| [a-lone-agent-on-a-foreign-disk](a-lone-agent-on-a-foreign-disk.md) | Its stop did not save the closed epoch's readings. |
-| [a-restarted-root-that-kept-the-latecomers](a-restarted-root-that-kept-the-latecomers.md) | On busy hosts their parts went in a circle, and a stripe lacked them. |
-| [an-answer-that-was-not-yet-final](an-answer-that-was-not-yet-final.md) | A restart of the whole fleet lost an epoch between its last total and its deadline. |
-| [an-epoch-that-ended-during-a-refill](an-epoch-that-ended-during-a-refill.md) | A history lacked the epoch that had just become final. |
-| [an-unread-stripe-and-its-roots-successor](an-unread-stripe-and-its-roots-successor.md), [a-root-that-died-with-a-late-revision](a-root-that-died-with-a-late-revision.md) | One crash lost an epoch's labelled metrics for every node. |
-| [a-full-history](a-full-history.md), [a-stop-that-stalled](a-stop-that-stalled.md) | A full history fetched nothing, and a stop gave up its records. |
-| [clocks-that-ran-ahead](clocks-that-ran-ahead.md) | Clocks that ran ahead cost nodes their writes. It is open in part. |
-| [gaps-of-a-clock-that-was-adrift](gaps-of-a-clock-that-was-adrift.md) | A node's history kept silent gaps after its clock had drifted in a cut. |
-| [a-scale-in-that-keeps-its-tree](a-scale-in-that-keeps-its-tree.md), [adopters-in-one-region](adopters-in-one-region.md) | Confirmed writes missed their epoch. These are open, in whole or in part. |
-| [a-heal-on-starved-hosts](a-heal-on-starved-hosts.md) | Nodes that returned from a long cut to starved hosts were left out. |
-| [the-missing-nodes-of-an-older-answer](the-missing-nodes-of-an-older-answer.md), [a-stop-whose-goodbye-was-lost](a-stop-whose-goodbye-was-lost.md) | `/v1/missing` gave an older answer's list, or lacked a stopped node. |
-
-### Inputs
-
-| File | How it showed |
-| --- | --- |
-| [a-log-and-its-neighbours](a-log-and-its-neighbours.md), [copies-and-unseen-rotations](copies-and-unseen-rotations.md), [logs-that-came-and-went](logs-that-came-and-went.md) | A followed log's lines counted twice, or not at all. |
-| [json-after-a-message](json-after-a-message.md) | Log lines were passed over. |
-| [a-crash-that-passed-for-a-restart](a-crash-that-passed-for-a-restart.md) | A follower exited with 0 after its agent had lost its lines. |
-| [losses-before-the-agent](losses-before-the-agent.md) | Refused writes, a stopped pipe and dated samples lost input with no flag. |
-| [inputs-across-a-step](inputs-across-a-step.md) | Scraping and OTLP took a step of the clock for time. |
-| [old-totals-that-passed-for-growth](old-totals-that-passed-for-growth.md) | An old total counted as growth. |
-| [otlp-figures-that-were-too-high](otlp-figures-that-were-too-high.md), [one-pace-for-a-process](one-pace-for-a-process.md), [two-timers-in-one-resource](two-timers-in-one-resource.md) | OTLP figures were off, with no flag. |
-| [flags-that-covered-one-epoch](flags-that-covered-one-epoch.md), [feeders-forgotten-at-a-restart](feeders-forgotten-at-a-restart.md), [notes-after-a-key-rotation](notes-after-a-key-rotation.md), [a-flag-that-a-stop-cleared](a-flag-that-a-stop-cleared.md) | A loss was flagged too briefly. |
-| [short-jobs-and-long-intervals](short-jobs-and-long-intervals.md), [lone-events-in-one-epoch](lone-events-in-one-epoch.md) | OTLP lost short jobs, and spread reports unevenly. |
-| [gauges-that-report-seldom](gauges-that-report-seldom.md), [a-series-that-came-and-went](a-series-that-came-and-went.md) | An OTLP gauge was not held, or was held for too long. |
-| [deltas-counted-twice-or-not-at-all](deltas-counted-twice-or-not-at-all.md) | Repeats and equal points were confused. |
-| [bequests-on-a-slow-disk](bequests-on-a-slow-disk.md) | A slow disk lost running totals. |
-| [a-batch-of-many-resources](a-batch-of-many-resources.md) | A Collector's default batch was refused. |
-| [what-no-agent-can-mend](what-no-agent-can-mend.md) | Three OTLP faults stay open in part. |
-| [fractions-of-idle-series](fractions-of-idle-series.md) | Fractions did not add up. |
-| [statsd-lines-that-were-late-unflagged](statsd-lines-that-were-late-unflagged.md), [statsd-tags-in-any-order](statsd-tags-in-any-order.md) | StatsD lost lines, or ended on an older value. |
-| [attributes-that-read-the-same](attributes-that-read-the-same.md), [labels-that-are-not-text](labels-that-are-not-text.md) | Two series were taken for one. |
-| [a-delta-of-unknown-start](a-delta-of-unknown-start.md), [workers-and-first-measurements](workers-and-first-measurements.md) | OTLP's first reports and workers with no id gave wrong figures. |
-| [a-stray-quote](a-stray-quote.md) | A log line was passed over with no flag. |
-| [a-copy-that-passed-for-a-truncation](a-copy-that-passed-for-a-truncation.md), [a-link-to-no-file-yet](a-link-to-no-file-yet.md) | A rotation made lines count twice, or failed the follower. |
-| [two-waits-at-a-stop](two-waits-at-a-stop.md) | A stopping agent named either of two waits. |
-| [workers-that-come-and-go](workers-that-come-and-go.md), [pools-that-start-and-crash](pools-that-start-and-crash.md), [series-that-start-late](series-that-start-late.md) | OTLP workers with no id gave wrong figures, or stayed flagged. |
-| [a-crash-after-a-lost-report](a-crash-after-a-lost-report.md), [a-crash-before-a-slow-boot](a-crash-before-a-slow-boot.md) | An OTLP sender's crash was not flagged. |
-| [a-restart-over-a-first-report](a-restart-over-a-first-report.md) | An agent's restart lost a new OTLP process's growth, and counters' fractions. |
-| [missed-after-one-report](missed-after-one-report.md) | An OTLP process was not missed before its second report. It is open in part. |
-| [a-gauge-that-a-stop-left-out](a-gauge-that-a-stop-left-out.md) | An OTLP gauge was absent with no flag at the agent's stop. |
-| [equal-deltas](equal-deltas.md) | Equal deltas were dropped with no flag. They are still dropped. |
-| [a-fill-that-was-held-up](a-fill-that-was-held-up.md) | A starved agent flagged a whole epoch. |
-| [a-restart-behind-an-idle-counter](a-restart-behind-an-idle-counter.md) | A scraped service's restart was not flagged. It is open in part. |
-| [a-series-that-came-back](a-series-that-came-back.md), [replies-out-of-step](replies-out-of-step.md) | Scraped growth was lost, or in the wrong epoch, with no flag. |
-| [two-followers-across-a-close](two-followers-across-a-close.md) | A follower's restart lost lines with no flag. |
-| [a-log-of-equal-lines](a-log-of-equal-lines.md) | A new log passed for a copy of the last. |
-| [groups-that-were-folded-away](groups-that-were-folded-away.md) | A short total on Prometheus's page looked exact. |
-| [a-window-that-was-told-once](a-window-that-was-told-once.md) | A window's stream did not end on the final answer. |
-| [a-promise-that-waited](a-promise-that-waited.md) | A pause that ended at a close lost a follower's lines with no flag. |
-| [names-past-the-headline](names-past-the-headline.md) | A list of names was short, and did not say so. |
-| [one-gauge-from-two-inputs](one-gauge-from-two-inputs.md) | `--drop-label` let one input's gauge replace another's. |
-
-### Late or short answers
-
-| File | How it showed |
-| --- | --- |
-| [a-first-sample-through-a-restart](a-first-sample-through-a-restart.md) | A new series stayed at 0 for over two minutes. It is open. |
-| [the-backstop](the-backstop.md) | Lines, stars and slow gateways left nodes out. |
-| [relays-along-slow-links](relays-along-slow-links.md), [jitter-is-no-queue](jitter-is-no-queue.md) | A chain of slow links ended short. |
-| [pending-nodes-with-no-way-in](pending-nodes-with-no-way-in.md), [a-queue-that-nothing-disproved](a-queue-that-nothing-disproved.md) | A connected node ended outside the total. |
-| [queues-and-narrow-links](queues-and-narrow-links.md) | Shared queues and narrow links can cost an epoch some nodes. |
-| [a-clock-that-was-set-right](a-clock-that-was-set-right.md), [a-lone-node-whose-clock-came-back](a-lone-node-whose-clock-came-back.md) | A node sat out after its clock was set right. |
-| [figures-over-slow-links](figures-over-slow-links.md), [figures-along-a-slow-chain](figures-along-a-slow-chain.md), [a-path-that-is-a-circle](a-path-that-is-a-circle.md) | Labelled metrics did not reach their readers. |
-| [a-deploy-on-saturated-hosts](a-deploy-on-saturated-hosts.md) | A fast deploy with no CPU to spare loses readings. It is open. |
-| [a-spike-that-outlasted-its-span](a-spike-that-outlasted-its-span.md) | The simulator starved a core long after the spike had ended. |
-| [readers-that-never-caught-up](readers-that-never-caught-up.md) | Readers had no labelled metrics for epochs after an overload. |
-| [first-series-reshaped-the-tree](first-series-reshaped-the-tree.md) | The first epoch with series had a short headline. |
-| [holders-along-a-chain](holders-along-a-chain.md), [records-along-a-chain](records-along-a-chain.md), [regions-past-the-headlines-limit](regions-past-the-headlines-limit.md) | Reads by region failed. |
-| [reads-down-a-tail](reads-down-a-tail.md) | Reads failed at the end of a line of nodes. |
-| [a-stripe-behind-its-headlines-way-out](a-stripe-behind-its-headlines-way-out.md), [stripes-that-end-short](stripes-that-end-short.md) | A stripe lacked a node that its headline counted. It is open in part. |
-| [one-contact-in-reach](one-contact-in-reach.md), [few-working-links](few-working-links.md), [a-latecomer-and-a-slow-root](a-latecomer-and-a-slow-root.md) | A connected node can find the fleet too late. These are open. |
-| [halves-of-a-slow-tree](halves-of-a-slow-tree.md), [a-call-from-a-dead-namesake](a-call-from-a-dead-namesake.md) | Connected nodes were left out, or sat out. These are open. |
-| [a-request-on-a-slow-link](a-request-on-a-slow-link.md) | A reader behind slow links missed the deadline. |
-| [a-stream-held-up-by-a-missed-epoch](a-stream-held-up-by-a-missed-epoch.md) | A stream was seconds late, and a test failed now and then. |
-
-### Hangs, security and cost
-
-| File | How it showed |
-| --- | --- |
-| [totals-from-a-faulty-peer](totals-from-a-faulty-peer.md), [a-ledger-that-cannot-be-read-back](a-ledger-that-cannot-be-read-back.md) | A faulty peer could stop an agent, or spoil its state. |
-| [costly-patterns](costly-patterns.md), [one-budget-for-requests](one-budget-for-requests.md) | Requests took too much memory. |
-| [a-backlog-of-otlp](a-backlog-of-otlp.md), [a-silent-history](a-silent-history.md) | A stop or a read hung under load. |
-| [a-replayed-stranger](a-replayed-stranger.md), [replays-after-a-restart-or-a-step](replays-after-a-restart-or-a-step.md) | Replayed datagrams had an effect. |
-| [profiles-and-secrets](profiles-and-secrets.md) | Profiles outlived their token, and showed passwords. |
-| [a-revoked-watch-and-a-stopping-read](a-revoked-watch-and-a-stopping-read.md) | Errors named the wrong cause, and packaged links were dead. |
-| [two-nodes-that-shared-a-mistake](two-nodes-that-shared-a-mistake.md), [an-unreachable-node-that-was-heard](an-unreachable-node-that-was-heard.md), [a-foreign-disk-that-nobody-saw](a-foreign-disk-that-nobody-saw.md) | `status` did not name a problem. |
-| [a-check-on-other-ports](a-check-on-other-ports.md) | `--check` passed ports that the start refused, and a stream lost its place. |
-| [dashboard-six-tabs](dashboard-six-tabs.md), [back-undone-by-a-reply](back-undone-by-a-reply.md), [dashboard-small-faults](dashboard-small-faults.md), [dashboard-history-fetched-twice](dashboard-history-fetched-twice.md) | The dashboard hung, lost its view, or fetched too much. |
-| [a-storm-of-stripes](a-storm-of-stripes.md), [what-unread-stripes-cost](what-unread-stripes-cost.md), [repairs-paid-by-inbound-traffic](repairs-paid-by-inbound-traffic.md), [the-ceiling-on-the-busiest-node](the-ceiling-on-the-busiest-node.md), [silence-under-heavy-loss](silence-under-heavy-loss.md) | Nodes sent too much. |
-| [relays-that-asked-for-ever](relays-that-asked-for-ever.md) | Relays on a slow chain flooded each other without end. |
-| [relays-that-spread](relays-that-spread.md) | Nodes flooded each other after a heal. |
-| [a-stop-that-idled](a-stop-that-idled.md) | Each stop began 300 ms late, and a test failed now and then. |
-
-### Faults of the tests
-
-| File | How it showed |
-| --- | --- |
-| [what-the-simulator-hid](what-the-simulator-hid.md) | Clean schedules hid a double count and lost writes. |
-| [tests-that-were-loosened](tests-that-were-loosened.md), [two-excuses-in-the-checkers](two-excuses-in-the-checkers.md) | Tests and checkers had come to demand less. |
-| [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md), [a-pause-that-did-not-hold](a-pause-that-did-not-hold.md) | Tests failed by chance. |

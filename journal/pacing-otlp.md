@@ -43,7 +43,7 @@ So growth whose own epoch has closed has no place: it either inflates another ep
 | Take the last epoch's share of it | That is a guess, and too high if the growth came early in the gap. |
 | **Reject the report, and say so in the reply** | The gap's growth is lost, as with a scrape. Nothing acknowledged is. |
 
-The last was built, and [later given up](what-no-agent-can-mend.md) for the first. The middle three were only thought through. The decision has to be made when the report arrives, since the reply cannot be taken back.
+The last was built, and [later given up](bugs/what-no-agent-can-mend.md) for the first. The middle three were only thought through. The decision has to be made when the report arrives, since the reply cannot be taken back.
 
 On a real agent, a sender of 200 an epoch that paused for five epochs used to give one of 1,102. It now gives flagged zeros, and then 201.
 

@@ -93,7 +93,7 @@ Every flag can also be set in the environment: --key-file as PEERSTAT_KEY_FILE.`
 	f.StringVar(&o.agent.Network, "network", "default", "`name` that keeps apart networks which share a key")
 	// --expect keeps a part that has lost all memory of the fleet from saying converged; no other gain was measured. It is off because a
 	// fixed number goes wrong whenever the fleet changes size. Set it during a change of datagram format, or if all seeds share a region.
-	// See journal/a-part-is-not-the-whole.md and journal/restored-disks-inside-a-cut.md.
+	// See journal/a-part-is-not-the-whole.md and journal/bugs/restored-disks-inside-a-cut.md.
 	f.IntVar(&o.agent.Expect, "expect", 0, "`number` of nodes in the network (default: learnt from peers)")
 	f.StringVar(&o.http.Address, "http", api.DefaultAddress, "TCP `address` for HTTP; any but loopback needs a token")
 	// Tokens let other machines use HTTP, and a certificate hides their traffic; there is no gain to measure. Both are off because they
@@ -112,7 +112,7 @@ Every flag can also be set in the environment: --key-file as PEERSTAT_KEY_FILE.`
 	}
 	o.log.declare(f)
 	// --profiles shows where an agent's CPU and memory go; neither its gain nor its cost was measured. It is off because profiles show the
-	// process's insides, and take CPU while they run. Turn it on to trace a slow or large agent. See journal/profiles-and-secrets.md.
+	// process's insides, and take CPU while they run. Turn it on to trace a slow or large agent. See journal/bugs/profiles-and-secrets.md.
 	f.BoolVar(&o.profiles, "profiles", false, "serve Go's profiles to operators, at /debug/pprof/")
 	// --check finds bad settings before a restart would; there is no gain to measure, and no journal entry. It is off because the agent
 	// then exits and does not run. Use it before a deploy.

@@ -39,7 +39,7 @@ that are cut off, so it expects them until it is told otherwise.`,
 	cmd.Flags().IntVar(&gone.Keep, "keep", 0, "`number` of its nodes that remain")
 	// --seeds ends the partial status of a fleet that waits for seeds it never reached; there is no gain to measure. It is off because
 	// that wait keeps a part from passing for the whole. Use it once those seeds are known to be gone, or after every node was restored
-	// from a copy. See journal/a-part-is-not-the-whole.md and journal/restored-disks-inside-a-cut.md.
+	// from a copy. See journal/a-part-is-not-the-whole.md and journal/bugs/restored-disks-inside-a-cut.md.
 	cmd.Flags().BoolVar(&gone.Seeds, "seeds", false, "stop waiting for the seeds that the fleet has never reached")
 	// PEERSTAT_REGION is the agent's own region, and PEERSTAT_SEEDS a likely slip for PEERSTAT_JOIN.
 	for _, flag := range []string{"region", "keep", "seeds"} {

@@ -40,7 +40,7 @@ type Scenario struct {
 	// Thorough makes the simulator run a node's long jobs late, as the agent does, and read past epochs, windows and regions.
 	// Labelled series then come and go, and the checker demands more of a clean stop.
 	// It finds faults in late jobs and in reads of the past; how many more was not measured. It is off here because it would redraw the
-	// scripted tests, and its reads would add to a benchmark's bytes. Fuzz turns it on. See journal/what-the-simulator-hid.md.
+	// scripted tests, and its reads would add to a benchmark's bytes. Fuzz turns it on. See journal/bugs/what-the-simulator-hid.md.
 	Thorough bool
 
 	// Loss is the chance that any datagram is lost, before Links apply.

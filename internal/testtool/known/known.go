@@ -1,4 +1,4 @@
-// Package known runs the tests that are expected to fail, each of which shows one of the README's known issues.
+// Package known runs the tests that are expected to fail, each of which shows one of the issues in docs/known-issues.md.
 //
 // Package testing cannot take a failure back, so the test's body runs in a second process of the same test program.
 // To see it fail by itself, set PEERSTAT_KNOWN_ISSUE to the test's full name.
@@ -16,7 +16,7 @@ import (
 // direct names the test whose body this process runs.
 const direct = "PEERSTAT_KNOWN_ISSUE"
 
-// Bug runs a body that always fails, and prints something that matches the pattern symptom. The issue is the title of its entry in the README.
+// Bug runs a body that always fails, and prints something that matches the pattern symptom. The issue is the title of its entry there.
 // The test fails once the body passes, or fails in another way.
 func Bug(t *testing.T, issue, symptom string, body func(*testing.T)) {
 	t.Helper()
@@ -61,7 +61,7 @@ func run(t *testing.T, issue, symptom string, body func(*testing.T), unexpected 
 	case strings.Contains(string(output), "--- SKIP: "+t.Name()+" "):
 		t.Skipf("%s", output)
 	default:
-		unexpected("known issue %q did not show. If it is mended, make this an ordinary test and take the entry out of the README.", issue)
+		unexpected("known issue %q did not show. If it is mended, make this an ordinary test and take the entry out of docs/known-issues.md and the README.", issue)
 	}
 }
 

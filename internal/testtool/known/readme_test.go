@@ -12,16 +12,33 @@ import (
 	"peerstat/internal/testtool"
 )
 
-func TestTheReadmeListsExactlyTheIssuesThatHaveTests(t *testing.T) {
-	root := os.DirFS("../../..")
-	readme, err := fs.ReadFile(root, "README.md")
+var root = os.DirFS("../../..")
+
+// An entry opens with its title in bold, and a line of the README is that title alone.
+const entry, line = `(?m)^- \*\*(.+?)\.\*\*`, `(?m)^- (.+)\.$`
+
+// titles returns those that a page has from one heading to another, or to its end.
+func titles(t *testing.T, page, from, to, pattern string) map[string]bool {
+	text, err := fs.ReadFile(root, page)
 	testtool.Must(t, err)
-	_, section, _ := strings.Cut(string(readme), "\n## Known issues\n")
-	section, _, _ = strings.Cut(section, "\n## ")
-	listed, tested := map[string]bool{}, map[string]bool{}
-	for _, entry := range regexp.MustCompile(`(?m)^- \*\*(.+?)\.\*\*`).FindAllStringSubmatch(section, -1) {
-		listed[entry[1]] = true
+	_, section, _ := strings.Cut(string(text), from+"\n")
+	section, _, _ = strings.Cut(section, "\n"+to+"\n")
+	found := map[string]bool{}
+	for _, match := range regexp.MustCompile(pattern).FindAllStringSubmatch(section, -1) {
+		found[match[1]] = true
 	}
+	return found
+}
+
+func TestTheReadmeHasEachIssueThatGivesAWrongAnswerOrLosesData(t *testing.T) {
+	worst := titles(t, "docs/known-issues.md", "# Known issues", "## Late or short answers", entry)
+	if listed := titles(t, "README.md", "## Known issues", "## Documentation", line); !maps.Equal(listed, worst) {
+		t.Errorf("the README lists\n%s\n\nand docs/known-issues.md\n%s", lines(listed), lines(worst))
+	}
+}
+
+func TestTheManualListsExactlyTheIssuesThatHaveTests(t *testing.T) {
+	listed, tested := titles(t, "docs/known-issues.md", "# Known issues", "# ", entry), map[string]bool{}
 	call := regexp.MustCompile(`known\.(?:Bug|Race)\(t, "(.+?)",`)
 	testtool.Must(t, fs.WalkDir(root, ".", func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && entry.IsDir() && (path == "bin" || path == ".git") {
@@ -37,7 +54,7 @@ func TestTheReadmeListsExactlyTheIssuesThatHaveTests(t *testing.T) {
 		return err
 	}))
 	if !maps.Equal(listed, tested) {
-		t.Errorf("the README lists\n%s\n\nand tests show\n%s", lines(listed), lines(tested))
+		t.Errorf("docs/known-issues.md lists\n%s\n\nand tests show\n%s", lines(listed), lines(tested))
 	}
 }
 

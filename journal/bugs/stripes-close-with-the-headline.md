@@ -4,7 +4,7 @@
 
 **How it showed.** A third of 60 nodes were killed 150 ms after a close. The headline counted all 60, and the labelled metrics 40.
 
-**Cause.** Stripes closed 0.3 s after the headline, because [an earlier engine](few-series.md#how-long-after-the-headline-stripes-close) did not always recover from starved hosts without that.
+**Cause.** Stripes closed 0.3 s after the headline, because [an earlier engine](../few-series.md#how-long-after-the-headline-stripes-close) did not always recover from starved hosts without that.
 
 **Fix.** Only a node that is strained when an epoch begins keeps the lag. On the starved day that does no worse.
 

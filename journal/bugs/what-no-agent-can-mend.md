@@ -10,7 +10,7 @@ Three things are wanted: a final answer never changes, acknowledged growth is co
 So the 400 are in no epoch, or make some epoch too high. Holding answers back would only move the limit, since a gap can outlast any wait. Refusing the report loses the growth, since its sender has no other place for it.
 At a stop it could only go to a peer, whose later answers would then hold readings of a node that they do not count, or to a next process that may never start.
 
-For a while such reports were [rejected](pacing-otlp.md#growth-that-comes-late). That kept every epoch low, but lost a Collector's whole queue after an outage, which is the very data that it had kept safe.
+For a while such reports were [rejected](../pacing-otlp.md#growth-that-comes-late). That kept every epoch low, but lost a Collector's whole queue after an outage, which is the very data that it had kept safe.
 Now the growth is kept, and its epoch is flagged. No text calls a flagged figure a lower bound.
 
 `TestLateGrowthMakesNoEpochTooHigh` checks the flags and the total, and is expected to fail on the ceiling.

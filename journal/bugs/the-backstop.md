@@ -46,7 +46,7 @@ In both runs that still fail, dozens of nodes have made totals before the round 
 
 ## Cost
 
-[Performance](../docs/performance.md) has the days. A fleet that lacks a node sends one more small datagram a second from each node, and up to five while it lacks one in twenty.
+[Performance](../../docs/performance.md) has the days. A fleet that lacks a node sends one more small datagram a second from each node, and up to five while it lacks one in twenty.
 Heavy loss cost far more. At 60%, each of 150 nodes sent 470 KB in the first lossy epoch, against 166 KB at 78fb152, until [silence took more tries](silence-under-heavy-loss.md).
 The flag `detour` is new. Agents of 78fb152 ignore it.
 
@@ -62,10 +62,10 @@ The backstop now meets the case by which that test showed search to be needed. S
 On real agents the line of seven was whole in 30 of 30 trials, and the star with series in two runs of two. A chain of seven regions whose links all turn 590 ms slower failed in 1 of 14 epochs:
 some nodes ended on 39 of 42, and others fell from 39 to 32. We could not make the simulator do that in 45 fleets built alike, and have not traced it.
 
-[Performance](../docs/performance.md#promises-under-simulated-faults) has the rates on fresh schedules. In one of them a star cut the root off with a total that lacked one node, and it did not find its one link among 39 at one try a second.
+[Performance](../../docs/performance.md#promises-under-simulated-faults) has the rates on fresh schedules. In one of them a star cut the root off with a total that lacked one node, and it did not find its one link among 39 at one try a second.
 We did not have every pass try the seeds first, since each node of a large fleet would then call them in every epoch.
 
-We mended nothing that is special to 1 s epochs or narrow links. The first leave [too little time](../docs/limits.md#where-answers-come-late) for a failure across the world. For the second we have no such argument: a leaner tree might do.
+We mended nothing that is special to 1 s epochs or narrow links. The first leave [too little time](../../docs/limits.md#where-answers-come-late) for a failure across the world. For the second we have no such argument: a leaner tree might do.
 `unconverged_test.go` in `lab/faults` has a test for each.
 
 Four schedules that failed at 78fb152 still do. In mixed 811437 a node with a corrected clock waits for a majority. In mixed 812911 with series a whole stripe is given up just after its links turn slow.

@@ -6,7 +6,7 @@
 
 **Wrong guess.** The rollback had no part in it. On an idle machine 45 such heals, after shorter cuts, lost nothing. With 45 agents on one core, 78fb152 alone lost writes after 2 heals of 50, and this release after 1 of 80.
 
-**Cause.** After a long cut the two have given up on their parents. A node whose timers are late neither searches nor uses the backstop, since [that is what made overload collapse](one-allowance.md). So each lane finds the fleet only if its own tree does.
+**Cause.** After a long cut the two have given up on their parents. A node whose timers are late neither searches nor uses the backstop, since [that is what made overload collapse](../one-allowance.md). So each lane finds the fleet only if its own tree does.
 In the simulator, hosts that stall 70% of the time left a node out in 37 fleets of 100, in 21 only from the stripe. At 56% it was 1 of 100, and with no cut none.
 
 Traces show two ways. Mostly the two find their parents only when the next epoch's lot is drawn, at about 7.4 s. That is past the last call, so they withhold their parts, though some have gone up already.
@@ -22,4 +22,4 @@ Two first versions each left 7 of 60 short. One asked the last epoch's round, wh
 **Test.** `TestNodesThatReturnToStarvedHostsAreCounted`.
 
 **Cost.** Such nodes search while their hosts are starved, as far as the probes' reserve allows. On seeds 47101 to 47105 the starved day had 35 of 40 whole epochs, with series and without, as with 78fb152.
-A larger side, or one whose cut began after the last epoch had been added up, still [keeps to the tree](../docs/limits.md#where-answers-come-late).
+A larger side, or one whose cut began after the last epoch had been added up, still [keeps to the tree](../../docs/limits.md#where-answers-come-late).

@@ -9,7 +9,7 @@ Each closed its stripes only after its own total, at 0.5 s, which left half a se
 
 **Fix.** Such a total also gives stripes to the epochs that began with none and have not closed.
 
-**Still open.** Promise 3 broke in 5 of 60 schedules of 1 s epochs with series, where it had in 19 of 150. [The time](../docs/limits.md#where-answers-come-late) cannot suffice for every fault.
+**Still open.** Promise 3 broke in 5 of 60 schedules of 1 s epochs with series, where it had in 19 of 150. [The time](../../docs/limits.md#where-answers-come-late) cannot suffice for every fault.
 
 **Test.** `TestTheFirstStripesOfShortEpochsAreWhole`.
 
