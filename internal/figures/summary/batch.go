@@ -60,6 +60,9 @@ type Batch struct {
 	// Input, if not zero, is the way by which the batch's gauges came. A series that two inputs
 	// set in one epoch has no reading, as if it were Incomplete.
 	Input Input
+	// Senders has, by metric, marks of the processes whose readings the node takes. A mark is a hash that is the same
+	// on every node in one epoch. Nodes that are found to share one are incomplete. Marks alone make no metric.
+	Senders map[Key][]uint64
 	// Promise, if not nil, says when the feeder will write again.
 	Promise *Promise
 
@@ -100,7 +103,7 @@ type observed struct {
 func (b *Batch) Prepare() error {
 	writes, err := b.writes()
 	if err == nil {
-		*b = Batch{Labels: b.Labels, Lost: b.Lost, LostAny: b.LostAny, BestEffort: b.BestEffort, Input: b.Input, Promise: b.Promise, prepared: writes}
+		*b = Batch{Labels: b.Labels, Lost: b.Lost, LostAny: b.LostAny, BestEffort: b.BestEffort, Input: b.Input, Senders: b.Senders, Promise: b.Promise, prepared: writes}
 	}
 	return err
 }

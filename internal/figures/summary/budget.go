@@ -210,12 +210,12 @@ func (s *Summary) shrink(excess, limit int, p plan) (victims map[Key]bool) {
 
 // bulk counts what metrics are made of.
 type bulk struct {
-	metrics, series, credits, labels, sums, thresholds int
-	longest                                            int // sketch, in thresholds
+	metrics, series, credits, labels, sums, thresholds, marks int
+	longest                                                   int // sketch, in thresholds
 }
 
 func (b *bulk) add(m *Metric) *bulk {
-	b.metrics++
+	b.metrics, b.marks = b.metrics+1, b.marks+len(m.senders.marks)
 	for _, f := range m.folds {
 		b.credits += 3 + len(f.credits)
 	}
@@ -244,7 +244,7 @@ const minPair = 4
 
 // ceiling is a quick bound on the encoded size, if the series have at most so many labels in all.
 func (b *bulk) ceiling(pairs int) int {
-	return 900*(1+b.metrics) + 28*b.series + 48*b.credits + b.labels + 8*pairs + 340*b.sums + 48*b.thresholds
+	return 900*(1+b.metrics) + 28*b.series + 48*b.credits + b.labels + 8*pairs + 340*b.sums + 48*b.thresholds + b.marks
 }
 
 // pairs counts the labels of all series.
@@ -259,7 +259,7 @@ func (s *Summary) pairs() (n int) {
 
 // Size estimates the bytes that the metric adds to an encoded summary.
 func (m *Metric) Size() int {
-	size := 4 + len(m.Name) + 16*len(m.Top)
+	size := 4 + len(m.Name) + 16*len(m.Top) + len(m.senders.marks)
 	for _, f := range m.folds {
 		size += 2 * len(f.credits)
 	}

@@ -41,6 +41,7 @@ func Condense(roster *Roster, batches []*Batch) (*Batch, error) {
 	condensed := &Batch{
 		Lost:       draft.lost || draft.moreRefused,
 		LostAny:    draft.lostAny,
+		Senders:    draft.marks,
 		BestEffort: !slices.ContainsFunc(batches, func(b *Batch) bool { return !b.BestEffort }),
 		prepared:   make([]write, 0, len(draft.tallies)+len(draft.refused)),
 	}

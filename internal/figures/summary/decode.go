@@ -33,6 +33,9 @@ func Decode(b []byte) (*Summary, error) {
 	if flags&hasAbsences != 0 {
 		s.readAbsences(r)
 	}
+	if flags&hasSenders != 0 {
+		s.readSenders(r)
+	}
 	if r.Err() != nil {
 		return nil, r.Err()
 	}

@@ -28,7 +28,7 @@ func (s *Summary) Append(b []byte) []byte {
 	e := encoder{context: context{summary: s}, pairs: newPairWriter(s.Metrics)}
 	defer e.pairs.release()
 	flags := isHeadline*oneIf(s.headline) | hasLabels*oneIf(e.pairs != nil && len(e.pairs.pairs) > 0) |
-		hasAbsences*oneIf(s.cuts != nil || len(s.Dropped) > 0 || s.MoreDropped)
+		hasAbsences*oneIf(s.cuts != nil || len(s.Dropped) > 0 || s.MoreDropped) | hasSenders*oneIf(s.metricsWithSenders() > 0)
 	b = s.appendHead(b, flags)
 	if flags&hasLabels != 0 {
 		b = e.pairs.appendPairs(b)
@@ -39,6 +39,9 @@ func (s *Summary) Append(b []byte) []byte {
 	}
 	if flags&hasAbsences != 0 {
 		b = s.appendAbsences(b)
+	}
+	if flags&hasSenders != 0 {
+		b = s.appendSenders(b)
 	}
 	return b
 }

@@ -82,6 +82,7 @@ func (r *Readings) freeze(o Origin, labelled bool) *Summary {
 			m = Metric{Key: t.Key, Figures: Figures{Nodes: 1}, Series: []Series{}}
 		}
 		if m.Nodes > 0 || m.Incomplete > 0 {
+			m.senders = sendersOf(r.marks[t.Key])
 			s.Metrics, s.Feeding = append(s.Metrics, m), max(s.Feeding, m.Nodes)
 		}
 	}

@@ -12,7 +12,7 @@ import (
 // head's counts follows, so that a count with its usual value costs nothing.
 const (
 	isHeadline = 1 << iota
-	_          // unused. Saved summaries fix the places of the others.
+	hasSenders
 	hasLabels
 	hasAbsences
 	firstCount

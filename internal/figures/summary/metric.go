@@ -22,6 +22,7 @@ type Metric struct {
 	whole       int    // see Whole
 	established bool   // on some node's Roster, or in a headline's part, in the last answer
 	folds       []fold // sorted by label
+	senders     senders
 }
 
 // Series is the readings that have one set of labels.
@@ -89,6 +90,7 @@ func combine(shares []*Metric, p plan) Metric {
 		m.established = m.established || s.established
 		labelled = labelled || s.Series != nil
 	}
+	m.compareSenders(shares, p)
 	if m.Kind == Gauge && !p.fleet {
 		m.Top = highest(shares)
 	}

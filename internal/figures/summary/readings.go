@@ -18,6 +18,8 @@ type Readings struct {
 	moreRefused bool
 	// doubted are the first maxDoubted names of refused writes that had no tally.
 	doubted map[Key]bool
+	// marks has the lowest marks of each metric's senders, in order.
+	marks map[Key][]uint64
 	// fleet is the Roster's Fleet, from when it was first needed.
 	fleet *Names
 }
@@ -83,6 +85,7 @@ func (r *Readings) Add(batches ...*Batch) error {
 	}
 	for _, b := range batches {
 		r.lost, r.lostAny = r.lost || b.Lost || b.LostAny, r.lostAny || b.LostAny
+		r.noteSenders(b.Senders)
 	}
 	return nil
 }

@@ -43,6 +43,8 @@ type series struct {
 	// total is a cumulative series' ID in the table, and origin the start time that it has there.
 	total  uint64
 	origin time.Duration
+	// firstSpan is that of a first total that counted from zero, until its next two have come.
+	firstSpan time.Duration
 	// base is its first point while older ones may still come, as from a backlog that is sent out of order.
 	base *piece
 

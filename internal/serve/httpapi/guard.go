@@ -6,6 +6,8 @@ import (
 	"net/url"
 	"os"
 	"strings"
+
+	"peerstat/internal/ingest/otlp"
 )
 
 // needs returns the right that a request takes. A route that is added later and changes
@@ -18,7 +20,7 @@ func needs(r *http.Request) rights {
 		return writing
 	case isRead(r):
 		return reading
-	case r.URL.Path == "/v1/readings" || r.URL.Path == "/v1/metrics":
+	case r.URL.Path == "/v1/readings" || otlp.IsExport(r):
 		return writing
 	}
 	return operating
@@ -33,7 +35,7 @@ func isProbe(r *http.Request) bool {
 // admit reports whether r may be served, and replies to it if not.
 func (s *Server) admit(w http.ResponseWriter, r *http.Request, token digest) bool {
 	if fromOtherSite(r) {
-		s.refuse(w, http.StatusForbidden, "http_cross_origin", "requests from other web pages are not served")
+		s.deny(w, r, http.StatusForbidden, "http_cross_origin", "requests from other web pages are not served")
 		return false
 	}
 	known := s.credentials.Load()
@@ -54,16 +56,26 @@ func (s *Server) admit(w http.ResponseWriter, r *http.Request, token digest) boo
 		if known.keys[token] {
 			cause = "this is the network key, which is no token and must stay secret"
 		}
-		s.refuse(w, http.StatusUnauthorized, "http_bad_token",
+		s.deny(w, r, http.StatusUnauthorized, "http_bad_token",
 			cause+`: send "Authorization: Bearer TOKEN" with a line of the agent's --token-file, --read-token-file or --write-token-file`)
 	case needs(r) == operating:
-		s.refuse(w, http.StatusForbidden, "http_not_operator", "this takes an operator's token, from the agent's --token-file")
+		s.deny(w, r, http.StatusForbidden, "http_not_operator", "this takes an operator's token, from the agent's --token-file")
 	case has == reading:
-		s.refuse(w, http.StatusForbidden, "http_read_only_token", "this token only reads: writing takes one from the agent's --write-token-file or --token-file")
+		s.deny(w, r, http.StatusForbidden, "http_read_only_token", "this token only reads: writing takes one from the agent's --write-token-file or --token-file")
 	default:
-		s.refuse(w, http.StatusForbidden, "http_write_only_token", "this token only writes: reading takes one from the agent's --read-token-file or --token-file")
+		s.deny(w, r, http.StatusForbidden, "http_write_only_token", "this token only writes: reading takes one from the agent's --read-token-file or --token-file")
 	}
 	return false
+}
+
+// deny refuses a request in the form that its client reads.
+func (s *Server) deny(w http.ResponseWriter, r *http.Request, status int, reason, message string) {
+	if !otlp.IsExport(r) {
+		s.refuse(w, status, reason, message)
+		return
+	}
+	s.agent.Drop(reason, 1)
+	otlp.Refuse(w, r, status, message)
 }
 
 // admitLocal is admit for an agent that has no tokens.
@@ -71,7 +83,7 @@ func (s *Server) admitLocal(w http.ResponseWriter, r *http.Request) bool {
 	// A page whose own name has been pointed at 127.0.0.1 is same-origin to the
 	// browser. Only the Host header gives it away.
 	if !loopbackHost(r.Host) {
-		s.refuse(w, http.StatusForbidden, "http_foreign_host",
+		s.deny(w, r, http.StatusForbidden, "http_foreign_host",
 			"without a token only localhost and loopback addresses are served: use one in the URL, or start the agent with --token-file")
 		return false
 	}
@@ -85,10 +97,10 @@ func (s *Server) admitLocal(w http.ResponseWriter, r *http.Request) bool {
 	s.lookups.Release(1)
 	switch {
 	case err != nil:
-		s.refuse(w, http.StatusForbidden, "http_not_operator",
+		s.deny(w, r, http.StatusForbidden, "http_not_operator",
 			"the agent cannot tell which user is asking ("+err.Error()+"): start it with --token-file, and give that token")
 	case user != 0 && user != os.Geteuid():
-		s.refuse(w, http.StatusForbidden, "http_not_operator",
+		s.deny(w, r, http.StatusForbidden, "http_not_operator",
 			"only the agent's own user or root may do this: use sudo, or start the agent with --token-file and give that token")
 	default:
 		return true

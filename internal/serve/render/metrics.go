@@ -105,6 +105,9 @@ func (b *builder) metrics(figures series.Figures, of expectation, whom summary.H
 			n.incomplete, n.coverage = max(n.reported, n.incomplete), 0
 			b.doubts.noteUnits(m.Name, units)
 		}
+		if m.HasSharedSender() && !slices.Contains(b.doubts.shared, m.Name) {
+			b.doubts.shared = append(b.doubts.shared, m.Name)
+		}
 		if b.window && s.Counted != whom.Counted {
 			n.counted = s.Counted
 		} else if !b.window && s.Fingerprint != whom.Fingerprint {

@@ -25,6 +25,8 @@ type doubts struct {
 	folded []string
 	// mixed has a warning for each of the first few metrics that come in several units.
 	mixed []string
+	// shared are the metrics of which several nodes took one process's readings.
+	shared []string
 }
 
 func (d *doubts) noteUnits(metric string, units []string) {
@@ -74,6 +76,10 @@ func (d *doubts) warnings(matched []string) (list []string) {
 		list = append(list, fmt.Sprintf(
 			"there were too many series of %s, so the groups with the fewest readings were folded together; one of those may be higher than any listed",
 			some(d.folded)))
+	}
+	if len(d.shared) > 0 {
+		list = append(list, fmt.Sprintf("an OTLP process reports %s to several agents, so the figures may be too high; "+
+			"send each process to one agent, with no load balancer between them, and give each a service.instance.id of its own", some(d.shared)))
 	}
 	return append(list, d.mixed...)
 }
