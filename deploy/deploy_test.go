@@ -25,6 +25,7 @@ func TestExampleConfig(t *testing.T) {
 }
 
 func TestAlertRules(t *testing.T) {
+	testtool.Long(t)
 	run(t, "promtool", "test", "rules", "prometheus/alerts_test.yml", "prometheus/slo_test.yml")
 }
 

@@ -138,6 +138,7 @@ func startPrometheus(t *testing.T, config, near, far string) string {
 }
 
 func TestAlertAndControllerThroughAPartition(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	testtool.Need(t, "promtool")
 	f := fleettest.Start(t, fleettest.Scenario(t, scenario.Options{Seed: 2, Nodes: 6, Epochs: 200, Loss: new(0.0), Gauges: 1}))

@@ -44,6 +44,7 @@ func exponentialBatch(t testing.TB, temporality metricspb.AggregationTemporality
 
 // Each batch covers three epochs, so most of its growth waits in the agent.
 func TestBatchesOfExponentialHistogramsExhaustNothing(t *testing.T) {
+	testtool.Long(t)
 	const batches, interval = 4, 3 * time.Second
 	for name, isDelta := range map[string]bool{"cumulative": false, "delta": true} {
 		t.Run(name, func(t *testing.T) { // not in parallel, since it is busy

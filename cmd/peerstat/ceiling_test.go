@@ -60,6 +60,7 @@ const (
 )
 
 func TestWindowsOverNewSeriesExhaustNothing(t *testing.T) {
+	testtool.Long(t)
 	n := newNetwork(t, 5).settle() // not in parallel, since it is busy
 	peak, read := n.readWindows(time.Second, 30, longCounter)
 	t.Logf("the peak is %.0f MB", peak)

@@ -119,6 +119,7 @@ func bearEveryLoad(t testing.TB, nodes int, epoch time.Duration, epochs int) flo
 }
 
 func TestEveryLoadAtOnceExhaustsNothing(t *testing.T) {
+	testtool.Long(t)
 	known.Race(t, "Floods of series can take an agent past 128 MB", `the agent took \d+ MB`, func(t *testing.T) {
 		if peak := bearEveryLoad(t, 1, 2*time.Second, 4); peak > memoryCeiling && !raceDetector() { // not in parallel, since it is busy
 			t.Errorf("the agent took %.0f MB", peak)

@@ -6,10 +6,13 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"peerstat/internal/testtool"
 )
 
 // Agents at rest have no timer but their pulse, and each is paused at another moment of that.
 func TestAPauseOfUnderFiveSecondsFlagsNothing(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	const agents, epoch, pause = 8, 10 * time.Second, 4450 * time.Millisecond
 	n := newNetwork(t, 0)

@@ -57,6 +57,7 @@ func (m merges) firstOf(marks map[uint64]bool) (makers []int) {
 // A strike that misses tests nothing, so the roles are compared with the nodes that really merge:
 // as the fleet starts, and once the best of them is dead and the next in line has moved up.
 func TestRolesAreThoseOfTheShippedEngine(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	for role, mergers := range map[aim.Role]int{aim.Roots: 1, aim.Region: 2, aim.Cell: 2} {
 		t.Run(string(role), func(t *testing.T) {
@@ -68,6 +69,7 @@ func TestRolesAreThoseOfTheShippedEngine(t *testing.T) {
 
 // In a region of over 160 nodes, the best of one cell carry two wider levels, and leave the cell to the fifth and sixth.
 func TestCellsOfALargeRegionAreThoseOfTheShippedEngine(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	s := fleetOf(t, 500)
 	s.Regions, s.Seeds = s.Regions[:2], []int{0, 1, 2}

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"peerstat/internal/testtool"
 	"peerstat/lab/audit/drive"
 	"peerstat/lab/audit/judge"
 	"peerstat/lab/audit/record"
@@ -17,6 +18,7 @@ import (
 // TestShortAudit runs the short plans on real agents and demands clean records. It then plants
 // faults in copies of those records, and demands that each is found.
 func TestShortAudit(t *testing.T) {
+	testtool.Long(t)
 	binary := filepath.Join(t.TempDir(), "peerstat")
 	if text, err := exec.Command("go", "build", "-o", binary, "peerstat/cmd/peerstat").CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, text)

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"peerstat/internal/base/clock"
+	"peerstat/internal/testtool"
 	"peerstat/lab/aim"
 	"peerstat/lab/bench"
 	"peerstat/lab/engines"
@@ -12,9 +13,19 @@ import (
 )
 
 // TestRandomSchedules is a quick share of what peerstat-lab fuzz runs.
-func TestRandomSchedules(t *testing.T) { wantSound(t, scenario.Random, "", 1, 150) }
+func TestRandomSchedules(t *testing.T) {
+	wantSound(t, scenario.Random, "", 1, 15)
+}
 
-func TestBrokenLinks(t *testing.T) { wantSound(t, scenario.BrokenLinks, "--broken-links ", 1, 40) }
+func TestMoreRandomSchedules(t *testing.T) {
+	testtool.Long(t)
+	wantSound(t, scenario.Random, "", 16, 135)
+}
+
+func TestBrokenLinks(t *testing.T) {
+	testtool.Long(t)
+	wantSound(t, scenario.BrokenLinks, "--broken-links ", 1, 40)
+}
 
 // In these a carrier froze with the heaviest version, and a node had too few contacts abroad to find a relay.
 func TestSchedulesThatOnceFailed(t *testing.T) {
@@ -24,6 +35,7 @@ func TestSchedulesThatOnceFailed(t *testing.T) {
 
 // In these, connected nodes were left out when links were broken.
 func TestSchedulesThatLeftNodesOut(t *testing.T) {
+	testtool.Long(t)
 	wantSound(t, scenario.BrokenLinks, "--broken-links ", 14573857, 1)
 	wantSound(t, scenario.BrokenLinks, "--broken-links ", 14575398, 1)
 	wantSound(t, scenario.Random, "", 110826116, 1)
@@ -31,6 +43,7 @@ func TestSchedulesThatLeftNodesOut(t *testing.T) {
 
 // Thorough schedules demand every confirmed write of a node that stops or leaves, the labelled ones too.
 func TestSchedulesOfStopsAndRestarts(t *testing.T) {
+	testtool.Long(t)
 	for mode, draw := range map[string]func(uint64) *scenario.Scenario{"stops": scenario.Stops, "restarts": scenario.Restarts} {
 		wantSound(t, func(seed uint64) *scenario.Scenario {
 			s := draw(seed)
@@ -43,11 +56,18 @@ func TestSchedulesOfStopsAndRestarts(t *testing.T) {
 	}
 }
 
-func TestAimedSchedules(t *testing.T) { wantSound(t, aim.Mixed, "--mode mixed ", 1, 30) }
+func TestAimedSchedules(t *testing.T) {
+	testtool.Long(t)
+	wantSound(t, aim.Mixed, "--mode mixed ", 1, 30)
+}
 
-func TestSchedulesWithShortEpochs(t *testing.T) { wantSound(t, aim.Short, "--mode short ", 1, 20) }
+func TestSchedulesWithShortEpochs(t *testing.T) {
+	testtool.Long(t)
+	wantSound(t, aim.Short, "--mode short ", 1, 20)
+}
 
 func TestSchedulesWithSeveralStripes(t *testing.T) {
+	testtool.Long(t)
 	wantSound(t, func(seed uint64) *scenario.Scenario {
 		s := aim.Mixed(seed)
 		if err := s.AddSeries(scenario.SeriesOptions{CounterSeries: 500, FirstReads: 5, StripeBytes: 4000}); err != nil {
@@ -93,6 +113,7 @@ func wantSound(t *testing.T, draw func(uint64) *scenario.Scenario, flags string,
 }
 
 func TestStandardDays(t *testing.T) {
+	testtool.Long(t)
 	factory, err := engines.Find(engines.Default)
 	if err != nil {
 		t.Fatal(err)

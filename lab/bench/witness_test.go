@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"peerstat/internal/protocol/rollcall"
+	"peerstat/internal/testtool"
 	"peerstat/lab/check"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
@@ -16,6 +17,7 @@ import (
 // TestThreeWaysToAttributeAgree checks one run by the simulator's witnesses, by
 // those that processes would write, and by search alone.
 func TestThreeWaysToAttributeAgree(t *testing.T) {
+	testtool.Long(t)
 	s, err := scenario.New(scenario.Options{Seed: 1, Nodes: 100, Day: scenario.Bad})
 	if err != nil {
 		t.Fatal(err)

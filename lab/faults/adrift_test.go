@@ -9,12 +9,14 @@ import (
 	"peerstat/internal/figures/total"
 	"peerstat/internal/protocol/engine"
 	"peerstat/internal/protocol/node"
+	"peerstat/internal/testtool"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
 )
 
 // A minute into a cut, no node of the side is vouched for, and the nodes of the stepped machine agree with each other.
 func TestAClockThatStepsWithNoMajorityToContradictItTakesNoReadings(t *testing.T) {
+	testtool.Long(t)
 	each(t, wrongClocks, func(t *testing.T, off time.Duration) {
 		f := unfed(t, 30, 10)
 		side, machine := span(30, 40), span(30, 35)

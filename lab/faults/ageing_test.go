@@ -10,6 +10,7 @@ import (
 
 // No process lives for a whole ageing period, and in many epochs some have stopped while their successors sit out.
 func TestCrashedNodesAgeOutWhileTheOthersKeepRestarting(t *testing.T) {
+	testtool.Long(t)
 	each(t, disks, func(t *testing.T, disk scenario.Disk) {
 		f := unfed(t, 12)
 		live := span(0, 10)
@@ -35,6 +36,7 @@ func TestCrashedNodesAgeOutWhileTheOthersKeepRestarting(t *testing.T) {
 
 // The ten that stay take the others' summaries, and are then paused until that epoch is over.
 func TestAMassStopThatNoTotalShowedLowersExpected(t *testing.T) {
+	testtool.Long(t)
 	each(t, map[string][]int{"all stop": nil, "some have crashed": span(10, 16)}, func(t *testing.T, crashed []int) {
 		f := unfed(t, 24, 16, 12, 8)
 		rest := span(0, 10)
@@ -62,6 +64,7 @@ func TestAMassStopThatNoTotalShowedLowersExpected(t *testing.T) {
 
 // Three nodes are silent for most of a period, and two others from just before its end. Some node is missing in every epoch.
 func TestNodesThatAreSilentInTurnDoNotAgeOut(t *testing.T) {
+	testtool.Long(t)
 	each(t, map[string]bool{"the first are back": true, "the first are forgotten": false}, func(t *testing.T, back bool) {
 		f, first, second := unfed(t, 12, 6), span(9, 12), span(7, 9)
 		period := f.At(20 * time.Minute)

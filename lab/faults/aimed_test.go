@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"peerstat/internal/testtool"
 	"peerstat/lab/aim"
 	"peerstat/lab/check"
 	"peerstat/lab/scenario"
@@ -44,6 +45,7 @@ func wantQuick(t *testing.T, r *check.Report) {
 }
 
 func TestALatecomerIsCountedThoughTheRootsDied(t *testing.T) {
+	testtool.Long(t)
 	seeds(t, 3, func(seed uint64) {
 		s := plan(t, scenario.Options{Seed: seed, Nodes: 300, Epochs: 1})
 		aim.Strike{Role: aim.Roots, Kind: aim.Dead, At: 500 * ms, Near: 100, Wakes: time.Second}.Add(s, 3)
@@ -52,6 +54,7 @@ func TestALatecomerIsCountedThoughTheRootsDied(t *testing.T) {
 }
 
 func TestDeafRootsTakeNobodyOutOfTheAnswer(t *testing.T) {
+	testtool.Long(t)
 	each(t, map[string]scenario.Options{
 		"of 1,000": {Seed: 430969307 - 1, Nodes: 1000},
 		"of 200":   {Nodes: 200},
@@ -64,6 +67,7 @@ func TestDeafRootsTakeNobodyOutOfTheAnswer(t *testing.T) {
 }
 
 func TestALatecomerIsCountedThoughItsCellsCarriersDied(t *testing.T) {
+	testtool.Long(t)
 	seeds(t, 20, func(seed uint64) {
 		s := inRegions(t, scenario.Options{Seed: seed, Day: scenario.Lossy, Epochs: 1}, 30, 30, 30)
 		aim.Strike{Role: aim.Cell, Kind: aim.Dead, At: 900 * ms, Near: 44, Wakes: time.Second}.Add(s, 3)
@@ -72,6 +76,7 @@ func TestALatecomerIsCountedThoughItsCellsCarriersDied(t *testing.T) {
 }
 
 func TestNobodyWaitsForTheManyThatDiedAfterTheClose(t *testing.T) {
+	testtool.Long(t)
 	seeds(t, 6, func(seed uint64) {
 		s := plan(t, scenario.Options{Seed: seed, Nodes: 200, Day: scenario.Lossy, Epochs: 1})
 		rng := rand.New(rand.NewPCG(s.Seed, 1))
@@ -92,10 +97,12 @@ func muteRoots(t testing.TB, seed uint64) *check.Report {
 }
 
 func TestMuteRootsCostLittleTime(t *testing.T) {
+	testtool.Long(t)
 	seeds(t, 3, func(seed uint64) { wantQuick(t, muteRoots(t, seed)) })
 }
 
 func TestTheBestTwentyCandidatesDie(t *testing.T) {
+	testtool.Long(t)
 	each(t, map[string]time.Duration{"before they are asked": -5 * time.Second, "at the close": 0}, func(t *testing.T, at time.Duration) {
 		s := plan(t, scenario.Options{Nodes: 400, Day: scenario.Lossy, Epochs: 1})
 		aim.Strike{Role: aim.Best20, Kind: aim.Dead, At: at}.Add(s, 3)
@@ -104,6 +111,7 @@ func TestTheBestTwentyCandidatesDie(t *testing.T) {
 }
 
 func TestANodeThatIsBackAfterSixSecondsRevisesNothing(t *testing.T) {
+	testtool.Long(t)
 	each(t, map[string]bool{"paused": true, "cut off": false}, func(t *testing.T, paused bool) {
 		s := inRegions(t, scenario.Options{Day: scenario.Lossy, Epochs: 1}, mixed...)
 		away := scenario.Span{From: s.Calendar().Close(3) - 100*ms, To: s.Calendar().Close(3) + 6100*ms}
@@ -120,6 +128,7 @@ func TestANodeThatIsBackAfterSixSecondsRevisesNothing(t *testing.T) {
 
 // In a region of over 160 nodes, the third and fourth best carry a level between the region and its cells. No role names them.
 func TestALatecomerIsCountedThoughAMiddleLevelsCarriersDied(t *testing.T) {
+	testtool.Long(t)
 	each(t, map[string]time.Duration{"at the close": 0, "as they add up": 50 * ms, "before a revision": 900 * ms}, func(t *testing.T, at time.Duration) {
 		s := inRegions(t, scenario.Options{Day: scenario.Lossy, Epochs: 1}, 200, 20)
 		st := stage{s, aim.CastOf(s, s.Warmup)}

@@ -8,6 +8,7 @@ import (
 	"peerstat/internal/base/clock"
 	"peerstat/internal/protocol/link"
 	"peerstat/internal/protocol/node"
+	"peerstat/internal/testtool"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
 )
@@ -48,6 +49,7 @@ func (f *fleet) restartCleanly(machines []int) {
 
 // A stripe's maker, a parent in it and one more restart just as it is made.
 func TestARestartOfAStripesCarriersLeavesNobodyOut(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	inFleets(t, 12, func(t *testing.T, o scenario.Options) {
 		o.Loss = new(0.1 * float64(o.Seed%2))

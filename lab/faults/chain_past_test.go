@@ -6,6 +6,7 @@ import (
 
 	"peerstat/internal/base/clock"
 	"peerstat/internal/protocol/node"
+	"peerstat/internal/testtool"
 	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
 )
@@ -54,6 +55,7 @@ func readAlongAChain(t *testing.T, o scenario.Options) (made, once, twice int) {
 }
 
 func TestAReadAlongAChainSucceedsByItsSecondTry(t *testing.T) {
+	testtool.Long(t)
 	inFleets(t, 3, func(t *testing.T, o scenario.Options) {
 		if reads, _, twice := readAlongAChain(t, o); twice > 0 {
 			t.Errorf("%d of %d reads by region failed twice", twice, reads)
@@ -62,6 +64,7 @@ func TestAReadAlongAChainSucceedsByItsSecondTry(t *testing.T) {
 }
 
 func TestLabelledMetricsAreReadByRegionAlongAChain(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	known.Bug(t, "A breakdown or a window can need a second try along a chain of regions", `reads by region failed`, untilOneFails(20, func(t *testing.T, seed uint64) {
 		if reads, once, _ := readAlongAChain(t, scenario.Options{Day: scenario.Lossy, Seed: seed}); once > 0 {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"peerstat/internal/base/clock"
+	"peerstat/internal/testtool"
 	"peerstat/lab/check"
 	"peerstat/lab/scenario"
 )
@@ -37,6 +38,7 @@ func (f *fleet) wantAllCounted(epochs int64) *check.Report {
 }
 
 func TestChainsStarsAndGateways(t *testing.T) {
+	testtool.Long(t)
 	type shape struct {
 		sizes []int
 		links []scenario.LinkFault
@@ -58,6 +60,7 @@ func TestChainsStarsAndGateways(t *testing.T) {
 }
 
 func TestANodeWithOneWorkingLinkIsCountedQuickly(t *testing.T) {
+	testtool.Long(t)
 	each(t, map[string]bool{"to a contact at home": true, "to a contact abroad": false}, func(t *testing.T, atHome bool) {
 		const lonely = 50
 		f := start(t, inRegions(t, ordinary, 80, 40, 19))
@@ -72,6 +75,7 @@ func TestANodeWithOneWorkingLinkIsCountedQuickly(t *testing.T) {
 }
 
 func TestASiteThatIsCutOffSoonCountsAllOfItself(t *testing.T) {
+	testtool.Long(t)
 	each(t, map[string]time.Duration{"as the window opens": -10 * time.Second, "at the close": 0}, func(t *testing.T, at time.Duration) {
 		s := plan(t, scenario.Options{Nodes: 400, Layout: scenario.Equal, Day: scenario.Lossy, Epochs: 2})
 		s.Links = append(s.Links, scenario.Cut(scenario.Regions(1, 5, 10, 13, 17), scenario.Span{From: s.Calendar().Close(3) + at, To: clock.Never}))

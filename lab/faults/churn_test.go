@@ -9,6 +9,7 @@ import (
 	"peerstat/internal/base/clock"
 	"peerstat/internal/figures/summary"
 	"peerstat/internal/protocol/node"
+	"peerstat/internal/testtool"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
 )
@@ -63,6 +64,7 @@ func (c *churn) batches() (batches []*summary.Batch) {
 
 // A read fails unless its regions add up. Two sums of the same nodes leave different metrics out in about one fleet in a hundred.
 func TestRegionsAddUpWhileNamesChurn(t *testing.T) {
+	testtool.Long(t)
 	seeds := map[string]uint64{"one cut covers another piece's metric": 76, "and within an epoch": 89, "two sums": 94, "two sums again": 175}
 	each(t, seeds, func(t *testing.T, seed uint64) {
 		const first, last = 5, 22

@@ -7,6 +7,7 @@ import (
 
 	"peerstat/internal/figures/summary"
 	"peerstat/internal/protocol/node"
+	"peerstat/internal/testtool"
 	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
@@ -23,6 +24,7 @@ func (f *fleet) creep(machines []int, by time.Duration) {
 }
 
 func TestAClockThatIsOffBySmallStepsSitsOut(t *testing.T) {
+	testtool.Long(t)
 	type drift struct{ sizes, off []int }
 	each(t, map[string]time.Duration{"ahead": 700 * ms, "behind": -700 * ms, "far behind": -900 * ms}, func(t *testing.T, by time.Duration) {
 		within(t, map[string]drift{
@@ -79,6 +81,7 @@ func TestHalfOfTheClocksPutNoOthersOut(t *testing.T) {
 }
 
 func TestALargeMinorityOfClocksPutsNoOtherOut(t *testing.T) {
+	testtool.Long(t)
 	seeds(t, 8, func(seed uint64) {
 		f := start(t, inRegions(t, scenario.Options{Seed: seed}, 11, 9))
 		f.creep(span(11, 20), 660*ms)
@@ -94,6 +97,7 @@ func TestALargeMinorityOfClocksPutsNoOtherOut(t *testing.T) {
 }
 
 func TestManyClocksThatCreepTogetherSitOut(t *testing.T) {
+	testtool.Long(t)
 	type drift struct{ sizes, off, down []int }
 	within(t, map[string]drift{
 		"a region":                   {sizes: []int{26, 22}, off: span(26, 48)},
@@ -112,6 +116,7 @@ func TestManyClocksThatCreepTogetherSitOut(t *testing.T) {
 
 // The clocks that have moved are the fleet's now.
 func TestMostClocksThatCreepTogetherStayIn(t *testing.T) {
+	testtool.Long(t)
 	seeds(t, 4, func(seed uint64) {
 		f := start(t, inRegions(t, scenario.Options{Seed: seed, Day: scenario.Lossy}, 12, 12, 6))
 		moved := span(0, 24)
@@ -127,6 +132,7 @@ func TestMostClocksThatCreepTogetherStayIn(t *testing.T) {
 
 // The clocks move no faster than NTP may correct a right one.
 func TestManyClocksThatCreepUnseenSitOut(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	known.Bug(t, "Many clocks that drift together are still counted", `of 48; want partial, 26 of 48`, func(t *testing.T) {
 		f, off := unfed(t, 26, 22), span(26, 48)
@@ -163,6 +169,7 @@ func (f *fleet) runAway(machines []int, rate time.Duration, each func()) {
 }
 
 func TestClocksThatRunAheadPutNoOtherOut(t *testing.T) {
+	testtool.Long(t)
 	each(t, map[string]time.Duration{"slowly": 20 * ms, "as fast as chrony": 83 * ms}, func(t *testing.T, rate time.Duration) {
 		for seed := range uint64(10) {
 			f, right := startWith(t, inRegions(t, scenario.Options{Seed: seed, Day: scenario.Lossy}, 5, 5, 5), sim.Options{Unfed: true, Unchecked: true}), span(0, 10)

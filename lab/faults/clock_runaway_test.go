@@ -56,6 +56,7 @@ func (s slewed) wantEachWriteOnce(t *testing.T, seed uint64, writers []int, judg
 }
 
 func TestTheWritesOfClocksThatRunOffCountOnceInTheirOwnEpoch(t *testing.T) {
+	testtool.Long(t)
 	cases := map[string]slewed{}
 	for _, rate := range []time.Duration{20 * ms, 40 * ms, 83 * ms, -40 * ms, -83 * ms} {
 		cases[fmt.Sprint("one of three at ", rate)] = slewed{[]int{3}, []int{2}, rate}

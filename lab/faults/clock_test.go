@@ -8,11 +8,13 @@ import (
 	"peerstat/internal/figures/total"
 	"peerstat/internal/protocol/engine"
 	"peerstat/internal/protocol/node"
+	"peerstat/internal/testtool"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
 )
 
 func TestClocks250msApartAddAtMostHalfASecond(t *testing.T) {
+	testtool.Long(t)
 	each(t, map[string]func(machine, region int) time.Duration{
 		"spread evenly":  func(m, _ int) time.Duration { return time.Duration(m*37%251-125) * ms },
 		"two camps":      func(m, _ int) time.Duration { return time.Duration(m%2*250-125) * ms },
@@ -68,6 +70,7 @@ func (f *fleet) wantSittingOut(off time.Duration, machines ...int) {
 }
 
 func TestAClockThatIsWrongFromTheStart(t *testing.T) {
+	testtool.Long(t)
 	each(t, wrongClocks, func(t *testing.T, off time.Duration) {
 		within(t, map[string]int{"an ordinary node": 9, "a seed": 0}, func(t *testing.T, wrong int) {
 			s := inRegions(t, lossy, 20, 10)
@@ -83,6 +86,7 @@ func TestAClockThatIsWrongFromTheStart(t *testing.T) {
 }
 
 func TestAClockThatJumps(t *testing.T) {
+	testtool.Long(t)
 	each(t, wrongClocks, func(t *testing.T, off time.Duration) {
 		within(t, map[string]time.Duration{"mid-window": -3800 * ms, "at the close": -20 * ms}, func(t *testing.T, at time.Duration) {
 			f := start(t, inRegions(t, lossy, 20, 10))
@@ -113,6 +117,7 @@ func TestAClockThatDriftsAwaySitsOut(t *testing.T) {
 }
 
 func TestARestartWithTheClockSetBackIsNotCountedTwice(t *testing.T) {
+	testtool.Long(t)
 	each(t, map[string]time.Duration{"into the last window": 3 * time.Second, "by an epoch": 11 * time.Second, "by a day": 24 * time.Hour},
 		func(t *testing.T, back time.Duration) {
 			within(t, disks, func(t *testing.T, disk scenario.Disk) {
@@ -133,6 +138,7 @@ func TestARestartWithTheClockSetBackIsNotCountedTwice(t *testing.T) {
 
 // Wrong clocks that agree with each other, as on one hypervisor, must not form a fleet of their own.
 func TestClocksThatGoWrongTogetherSitOut(t *testing.T) {
+	testtool.Long(t)
 	each(t, wrongClocks, func(t *testing.T, off time.Duration) {
 		groups := map[string][]int{"half of a region": span(60, 80), "a whole region": span(100, 120)}
 		within(t, groups, func(t *testing.T, wrong []int) {
@@ -171,6 +177,7 @@ func TestClocksAFewSecondsAheadFindOutAtOnce(t *testing.T) {
 
 // Clocks that step together while cut off have nobody to contradict them, but each process saw its own step.
 func TestClocksThatStepWhileCutOffGiveNoFigures(t *testing.T) {
+	testtool.Long(t)
 	each(t, wrongClocks, func(t *testing.T, off time.Duration) {
 		f := start(t, inRegions(t, lossy, 30, 10))
 		rest, side := span(0, 30), span(30, 40)
@@ -226,6 +233,7 @@ func TestARefusalAfterAStepBackNamesNoAnsweredEpoch(t *testing.T) {
 
 // A node judges its clock by the few peers that it knows, and those may happen to be the wrong ones.
 func TestRightClocksAreNotOutvotedByAMinority(t *testing.T) {
+	testtool.Long(t)
 	each(t, map[string]bool{"just set right": false, "just restarted": true}, func(t *testing.T, restart bool) {
 		f := start(t, inRegions(t, lossy, 100, 80, 60, 50, 40, 30, 20, 20))
 		var wrong, fresh []int
@@ -263,6 +271,7 @@ func TestRightClocksAreNotOutvotedByAMinority(t *testing.T) {
 
 // The side has been cut off since its processes started, so no majority has ever vouched for their clocks.
 func TestAClockThatStepsBeforeAnyMajorityHasCountedItTakesNoReadings(t *testing.T) {
+	testtool.Long(t)
 	each(t, wrongClocks, func(t *testing.T, off time.Duration) {
 		f := unfed(t, 30, 10)
 		side, machine := span(30, 40), span(30, 35)

@@ -7,6 +7,7 @@ import (
 	"peerstat/internal/base/clock"
 	"peerstat/internal/figures/summary"
 	"peerstat/internal/protocol/node"
+	"peerstat/internal/testtool"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
 )
@@ -47,6 +48,7 @@ func hangFirst(f *fleet) func() {
 }
 
 func TestAnEpochStaysWithTheCloneThatConfirmedWritesForIt(t *testing.T) {
+	testtool.Long(t)
 	each(t, map[string]func(*fleet) func(){"a pause": pauseFirst, "a cut": cutFirst}, func(t *testing.T, away func(*fleet) func()) {
 		for seed := range uint64(8) {
 			f, twin, back := replaced(t, seed, away)
@@ -137,6 +139,7 @@ func TestAHungProcessThatIsStoppedLeavesTheEpochToItsReplacement(t *testing.T) {
 }
 
 func TestAReplacementThatJoinsLateConfirmsNothingForItsPredecessorsEpoch(t *testing.T) {
+	testtool.Long(t)
 	each(t, map[string][]int{"9 nodes": {6, 3}, "70 nodes": {50, 20}, "a region of one": {5, 1, 5}}, func(t *testing.T, regions []int) {
 		for seed := range uint64(6) {
 			s := inRegions(t, scenario.Options{Seed: seed, Day: scenario.Lossy}, regions...)
@@ -178,6 +181,7 @@ func TestAnEmptyWriteTakesNoEpochFromAReplacement(t *testing.T) {
 }
 
 func TestInputThatWaitedForAHungProcessTakesNoEpochFromItsReplacement(t *testing.T) {
+	testtool.Long(t)
 	each(t, map[string]bool{"it is stopped": true, "it runs on": false}, func(t *testing.T, stopped bool) {
 		for seed := range uint64(8) {
 			f, _, back := replaced(t, seed, hangFirst)
@@ -195,6 +199,7 @@ func TestInputThatWaitedForAHungProcessTakesNoEpochFromItsReplacement(t *testing
 
 // Its empty summary of the closed epoch would race the other's, whose parents are slow to hear it.
 func TestAHungProcessThatWakesAtTheCloseLeavesThatEpochToItsReplacement(t *testing.T) {
+	testtool.Long(t)
 	each(t, map[string]bool{"the replacement has stopped": true, "it runs on": false}, func(t *testing.T, stopped bool) {
 		for seed := range uint64(8) {
 			f, twin, back := replaced(t, seed, hangFirst)
@@ -214,6 +219,7 @@ func TestAHungProcessThatWakesAtTheCloseLeavesThatEpochToItsReplacement(t *testi
 }
 
 func TestAShortHangLetsOnlyOneProcessConfirmWrites(t *testing.T) {
+	testtool.Long(t)
 	hangs := map[string]time.Duration{"0.3 s": 300 * ms, "0.7 s": 700 * ms, "1.5 s": 1500 * ms, "4 s": 4 * time.Second}
 	each(t, hangs, func(t *testing.T, hang time.Duration) {
 		for seed := range uint64(8) {
@@ -284,6 +290,7 @@ func TestAStopJustAfterAStallIsNoCrash(t *testing.T) {
 }
 
 func TestAReplacementThatJoinsLateInAFleetsFirstEpochConfirmsNothing(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	for seed := range uint64(20) {
 		s := inRegions(t, scenario.Options{Seed: seed, Day: scenario.Lossy}, 5, 1, 30)
@@ -309,6 +316,7 @@ func TestAReplacementThatJoinsLateInAFleetsFirstEpochConfirmsNothing(t *testing.
 
 // The node may have no timer due between the start of the hang and the close, and its replacement has given up calling it.
 func TestAHangThatEndsJustBeforeACloseIsNoticed(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	for seed := range uint64(40) {
 		s := inRegions(t, scenario.Options{Seed: seed}, 6, 3)

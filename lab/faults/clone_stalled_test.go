@@ -5,12 +5,14 @@ import (
 	"time"
 
 	"peerstat/internal/figures/summary"
+	"peerstat/internal/testtool"
 	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
 )
 
 func TestAHangSoonAfterAStallTakesNoEpochFromItsReplacement(t *testing.T) {
+	testtool.Long(t)
 	each(t, map[string]int{"one stall": 1, "a stall every 2 s": 8}, func(t *testing.T, stalls int) {
 		within(t, map[string]time.Duration{"a hang of 7 s": 5 * time.Second, "a hang of 2.5 s": 500 * ms}, func(t *testing.T, early time.Duration) {
 			replacements := 0

@@ -9,6 +9,7 @@ import (
 	"peerstat/internal/base/clock"
 	"peerstat/internal/protocol/node"
 	"peerstat/internal/protocol/recall"
+	"peerstat/internal/testtool"
 	"peerstat/lab/scenario"
 )
 
@@ -44,6 +45,7 @@ func (f *fleet) wantDeparted(epoch int64, rest, departed []int) {
 }
 
 func TestAFleetThatShrinksSaysSo(t *testing.T) {
+	testtool.Long(t)
 	type shrink struct {
 		sizes, stopped []int
 		regions        int
@@ -78,6 +80,7 @@ func TestAFleetThatShrinksSaysSo(t *testing.T) {
 }
 
 func TestDepartedNodesAreNamedWhicheverStop(t *testing.T) {
+	testtool.Long(t)
 	seeds(t, 20, func(seed uint64) {
 		f := start(t, inRegions(t, scenario.Options{Seed: seed, Day: scenario.Lossy}, 4, 3, 1, 1))
 		stopped := rand.New(rand.NewPCG(f.s.Seed, 1)).Perm(9)[:6]

@@ -18,6 +18,7 @@ import (
 )
 
 func TestScaleInTakesEffectAfterSixEpochs(t *testing.T) {
+	testtool.Long(t)
 	each(t, map[string][]int{
 		"30%": span(10, 22), "half": span(10, 30), "a whole region": span(30, 40), "nine tenths": span(4, 40),
 	}, func(t *testing.T, stopped []int) {
@@ -43,6 +44,7 @@ func TestScaleInTakesEffectAfterSixEpochs(t *testing.T) {
 }
 
 func TestACrashOnAnEmptyDiskDoesNotCancelAnothersStop(t *testing.T) {
+	testtool.Long(t)
 	each(t, map[string]int{"a region of 2": 2, "of 3": 3, "of 9": 9, "of 60": 60}, func(t *testing.T, size int) {
 		for after := range int64(4) {
 			s := inRegions(t, lossy, 4, size)
@@ -59,6 +61,7 @@ func TestACrashOnAnEmptyDiskDoesNotCancelAnothersStop(t *testing.T) {
 }
 
 func TestALongCrashDoesNotCancelAnothersStop(t *testing.T) {
+	testtool.Long(t)
 	each(t, disks, func(t *testing.T, disk scenario.Disk) {
 		for _, size := range []int{3, 9, 60} {
 			for _, down := range []int64{7, 25, 60} {
@@ -127,6 +130,7 @@ func TestABlueGreenDeploy(t *testing.T) {
 }
 
 func TestARollingDeployDoesNotHideAPartition(t *testing.T) {
+	testtool.Long(t)
 	each(t, disks, func(t *testing.T, disk scenario.Disk) {
 		f := start(t, inRegions(t, lossy, 30))
 		f.until(f.midway(3))

@@ -7,12 +7,14 @@ import (
 
 	"peerstat/internal/base/clock"
 	"peerstat/internal/protocol/node"
+	"peerstat/internal/testtool"
 	"peerstat/lab/check"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
 )
 
 func TestSilentNodesAgeOutOnlyInReachableRegions(t *testing.T) {
+	testtool.Long(t)
 	each(t, map[string]scenario.Options{"10 s epochs": lossy, "1 min epochs": minutes}, func(t *testing.T, o scenario.Options) {
 		f := start(t, inRegions(t, o, 8, 4, 2))
 		f.until(f.midway(3))
@@ -39,6 +41,7 @@ func TestSilentNodesAgeOutOnlyInReachableRegions(t *testing.T) {
 }
 
 func TestNothingAgesOutWithoutAMajority(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	f := start(t, inRegions(t, minutes, 12))
 	f.until(f.midway(3))
@@ -177,6 +180,7 @@ func TestExpectIsNotLearnedByPeers(t *testing.T) {
 
 // With short epochs a node is still handing over at the next close, and has already begun that epoch.
 func TestLeavingWithShortEpochsIsNotUndone(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	f := start(t, inRegions(t, scenario.Options{Day: scenario.Lossy, Epoch: time.Second, Warmup: 6}, 10, 10, 10))
 	for i := range 20 {

@@ -9,6 +9,7 @@ import (
 	"peerstat/internal/base/clock"
 	"peerstat/internal/figures/summary"
 	"peerstat/internal/protocol/node"
+	"peerstat/internal/testtool"
 	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
@@ -64,6 +65,7 @@ func (f *fleet) stop(machines ...int) {
 }
 
 func TestAStopHandsOverTheOpenEpoch(t *testing.T) {
+	testtool.Long(t)
 	each(t, map[string][]int{
 		"one node": {9}, "a region of one": {50}, "a whole region": span(30, 50), "all but two": span(2, 51),
 	}, func(t *testing.T, stopped []int) {
@@ -198,6 +200,7 @@ func TestAnAnswerNamesAWrongAdvertisedAddressUntilItMoves(t *testing.T) {
 }
 
 func TestThreeNodesTakeTheReadingsOfAllTheOthers(t *testing.T) {
+	testtool.Long(t)
 	each(t, map[string][]int{"one region": {300}, "six regions": {50, 50, 50, 50, 50, 50}}, func(t *testing.T, sizes []int) {
 		f := startWith(t, inRegions(t, ordinary, sizes...), sim.Options{Unfed: true})
 		f.until(f.midway(4) - 3*time.Second)
@@ -208,6 +211,7 @@ func TestThreeNodesTakeTheReadingsOfAllTheOthers(t *testing.T) {
 }
 
 func TestAMinoritysTotalIsNoProofThatANodeIsCounted(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	for seed := range uint64(40) {
 		f := startWith(t, inRegions(t, scenario.Options{Seed: seed}, 20, 20), sim.Options{Unfed: true})
@@ -225,6 +229,7 @@ func TestAMinoritysTotalIsNoProofThatANodeIsCounted(t *testing.T) {
 }
 
 func TestSeriesWaitOnDiskWhileEveryNodeRestarts(t *testing.T) {
+	testtool.Long(t)
 	fleets := map[string][]int{"a fleet of one": {1}, "the whole fleet": {20, 10}}
 	each(t, map[string]int{"in the headline": 2, "in stripes": 600}, func(t *testing.T, routes int) {
 		within(t, fleets, func(t *testing.T, sizes []int) {

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"peerstat/internal/testtool"
 	"peerstat/lab/aim"
 	"peerstat/lab/scenario"
 )
@@ -14,6 +15,7 @@ func large(t testing.TB) *scenario.Scenario {
 }
 
 func TestALargeFleetStartsWithoutSendingRollsToEveryNode(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	s := large(t)
 	f := start(t, s)
@@ -29,6 +31,7 @@ func TestALargeFleetStartsWithoutSendingRollsToEveryNode(t *testing.T) {
 }
 
 func TestALatecomerToALargeRegionIsCountedThoughItsCarriersDied(t *testing.T) {
+	testtool.Long(t)
 	each(t, map[string]aim.Role{"the roots": aim.Roots, "the best twenty": aim.Best20}, func(t *testing.T, role aim.Role) {
 		s := large(t)
 		aim.Strike{Role: role, Kind: aim.Dead, At: 700 * ms, Near: 100, Wakes: time.Second}.Add(s, 3)
@@ -41,6 +44,7 @@ func TestALatecomerToALargeRegionIsCountedThoughItsCarriersDied(t *testing.T) {
 
 // The root restarts in time to carry the epoch. The other regions are late, so it looks for them before it has a total.
 func TestARootThatHasRestartedDoesNotWaitForItsBridges(t *testing.T) {
+	testtool.Long(t)
 	seeds(t, 4, func(seed uint64) {
 		s := inRegions(t, scenario.Options{Seed: seed, Day: scenario.Lossy, Epochs: 1}, 70, 50, 50)
 		root, closes := aim.CastOf(s, 3).Roots()[0], s.Calendar().Close(3)

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"peerstat/internal/testtool"
 	"peerstat/lab/scenario"
 )
 
@@ -41,6 +42,7 @@ func TestSlowNodesAreInTheFinalAnswer(t *testing.T) {
 }
 
 func TestSlowNodesAreCountedInEveryFleet(t *testing.T) {
+	testtool.Long(t)
 	inFleets(t, 8, countSlowNodes)
 }
 
@@ -64,6 +66,7 @@ func countSlowNodes(t *testing.T, o scenario.Options) {
 }
 
 func TestNodesBehindA600msLinkAreCounted(t *testing.T) {
+	testtool.Long(t)
 	type link struct {
 		far  scenario.Group
 		from time.Duration
@@ -105,6 +108,7 @@ func countsEveryoneDespite(t *testing.T, seed uint64, c brokenLink) {
 }
 
 func TestPairsThatOnlyReachAThird(t *testing.T) {
+	testtool.Long(t)
 	each(t, map[string]brokenLink{
 		"two of three nodes":                {[]int{3}, scenario.Nodes(1), scenario.Nodes(2), false},
 		"two of three one-node regions":     {[]int{1, 1, 1}, scenario.Nodes(0), scenario.Nodes(2), false},
@@ -118,6 +122,7 @@ func TestPairsThatOnlyReachAThird(t *testing.T) {
 
 // In about one fleet in five, some node must do without the shared one among its contacts.
 func TestHalvesOfACellThatShareOneNode(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	for seed := range uint64(16) {
 		countsEveryoneDespite(t, seed, brokenLink{[]int{21}, scenario.Nodes(span(1, 11)...), scenario.Nodes(span(11, 21)...), false})
@@ -149,6 +154,7 @@ func TestAFrozenNodeWakesWithNothingStale(t *testing.T) {
 
 // A busy hypervisor, or a job that runs everywhere at once, stalls many nodes together.
 func TestAStallOfManyNodesLeavesNobodyOut(t *testing.T) {
+	testtool.Long(t)
 	each(t, map[string]int{"a third": 3, "all": 1}, func(t *testing.T, every int) {
 		s := inRegions(t, lossy, mixed...)
 		rng := rand.New(rand.NewPCG(*seed, 1))

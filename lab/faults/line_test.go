@@ -4,11 +4,13 @@ import (
 	"testing"
 	"time"
 
+	"peerstat/internal/testtool"
 	"peerstat/lab/scenario"
 )
 
 // The links break in mid-epoch, so that the line has nothing to do with the tree.
 func TestSevenNodesInALineOfAnyOrderAreAllCounted(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	inFleets(t, 150, func(t *testing.T, o scenario.Options) {
 		o.Loss = new(0.1 * float64(o.Seed%2))

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"peerstat/internal/testtool"
 	"peerstat/lab/check"
 	"peerstat/lab/scenario"
 )
@@ -17,6 +18,7 @@ func (f *fleet) wantNormal(r *check.Report, epoch int64) {
 }
 
 func TestHeavyLoss(t *testing.T) {
+	testtool.Long(t)
 	type storm struct {
 		loss     float64
 		answered bool
@@ -59,17 +61,20 @@ func survivesAThirdDying(t *testing.T, seed uint64, afterClose time.Duration) {
 }
 
 func TestAThirdOfTheNodesDieAtTheClose(t *testing.T) {
+	testtool.Long(t)
 	each(t, map[string]time.Duration{"just before": -30 * ms, "at it": 0, "just after": 40 * ms, "as totals spread": 150 * ms},
 		func(t *testing.T, at time.Duration) { survivesAThirdDying(t, 0, at) })
 }
 
 // In this fleet a cell's members find different carriers in the next epoch, and the heaviest version lacks two of them.
 func TestMembersLeftOutSeekTheCarrierThatTheySkipped(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	survivesAThirdDying(t, 17, 0)
 }
 
 func TestDuplicatedAndReplayedDatagramsChangeNoFigure(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	run := func(fault scenario.LinkFault) (fingerprints [4]uint64) {
 		f := start(t, inRegions(t, lossy, mixed...))

@@ -6,6 +6,7 @@ import (
 
 	"peerstat/internal/figures/summary"
 	"peerstat/internal/protocol/node"
+	"peerstat/internal/testtool"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
 )
@@ -52,7 +53,10 @@ func wantFlatMemory(t testing.TB, early, late int64) {
 }
 
 // This test measures the heap, so it must not be parallel.
-func TestMemoryIsFlatUnderChurn(t *testing.T) { wantFlatMemory(t, 400, 800) }
+func TestMemoryIsFlatUnderChurn(t *testing.T) {
+	testtool.Long(t)
+	wantFlatMemory(t, 400, 800)
+}
 
 // BenchmarkMemoryOver10000Epochs is the same test at full length.
 func BenchmarkMemoryOver10000Epochs(b *testing.B) {

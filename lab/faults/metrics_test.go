@@ -8,11 +8,13 @@ import (
 	"peerstat/internal/base/clock"
 	"peerstat/internal/figures/summary"
 	"peerstat/internal/protocol/node"
+	"peerstat/internal/testtool"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
 )
 
 func TestSixteenGaugesAndSixtyFourCountersOnABadDay(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	s := plan(t, scenario.Options{Nodes: 200, Day: scenario.Bad, Gauges: 16, Counters: 64})
 	f := start(t, s)
@@ -46,6 +48,7 @@ func TestOneNameAsGaugeAndCounter(t *testing.T) {
 
 // The checker knows only a scenario's own metrics, so this test works out the figures itself.
 func TestEstablishedMetricsSurviveTheHeadlinesLimit(t *testing.T) {
+	testtool.Long(t)
 	each(t, map[string]scenario.Disk{"no restarts": "", "restarts with disks": scenario.SameDisk, "restarts without": scenario.EmptyDisk},
 		func(t *testing.T, disk scenario.Disk) {
 			const nodes, established, flooded, last = 30, 8, 4, 30

@@ -8,6 +8,7 @@ import (
 
 	"peerstat/internal/figures/summary"
 	"peerstat/internal/protocol/recall"
+	"peerstat/internal/testtool"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
 )
@@ -61,6 +62,7 @@ func (c *upheaval) wantRightList(epoch int64, asker int) {
 }
 
 func TestTheMissingListFitsTheAnswerThroughChurn(t *testing.T) {
+	testtool.Long(t)
 	const rounds = 4
 	each(t, map[string][]int{"one region": {24}, "small regions": {4, 4, 4, 8}, "tiny regions": {6, 1, 1, 1, 1, 2, 2, 6}}, func(t *testing.T, sizes []int) {
 		inFleets(t, 4, func(t *testing.T, o scenario.Options) {
@@ -85,6 +87,7 @@ func TestTheMissingListFitsTheAnswerThroughChurn(t *testing.T) {
 
 // So many crash that some lose all their watchers. Newcomers that sit out must not pass for those.
 func TestNewcomersDoNotStandForCrashedNodesWhoseNamesAreLost(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	inFleets(t, 8, func(t *testing.T, o scenario.Options) {
 		const nodes, stay, newcomers = 40, 16, 8

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"peerstat/internal/protocol/recall"
+	"peerstat/internal/testtool"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
 )
@@ -21,6 +22,7 @@ func (f *fleet) wantOnlyListed(machine int) {
 
 // The second region is counted only through a hand-over, so no member has its roll. It lacks one node, and one has said goodbye.
 func TestAStoppedNodeThatIsCountedIsNotListedForAnother(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	inFleets(t, 8, func(t *testing.T, o scenario.Options) {
 		const stops, crashes = 40, 41

@@ -40,6 +40,7 @@ var switchOffs = map[string]switchOff{
 // TestEachRuleIsNeeded shows that the scripted failures test something, and that the engine has no idle rule.
 // The engine has no switches, so the test builds a copy that has.
 func TestEachRuleIsNeeded(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	program := filepath.Join(t.TempDir(), "faults.test")
 	if text, err := exec.Command("go", "test", "-c", "-vet=off", "-overlay", overlayWithSwitches(t), "-o", program).CombinedOutput(); err != nil {

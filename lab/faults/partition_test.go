@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"peerstat/internal/protocol/node"
+	"peerstat/internal/testtool"
 	"peerstat/lab/scenario"
 )
 
@@ -54,6 +55,7 @@ func TestALoneNodeAnswersForItself(t *testing.T) {
 var minutes = scenario.Options{Epoch: time.Minute}
 
 func TestAMinorityNeverBelievesItIsTheWhole(t *testing.T) {
+	testtool.Long(t)
 	each(t, map[string][]int{
 		"a region":             span(8, 12),
 		"part of each region":  {0, 1, 8},
@@ -88,6 +90,7 @@ func TestAMinorityNeverBelievesItIsTheWhole(t *testing.T) {
 }
 
 func TestAHealCountsEveryoneWithTheSeedsDown(t *testing.T) {
+	testtool.Long(t)
 	type split struct {
 		sizes []int
 		apart func(machine int) bool
@@ -145,6 +148,7 @@ func TestANodeThatNeverReachedAPeerGivesNoFigures(t *testing.T) {
 // A firewall that drops what comes in leaves nodes that send for ever and never hear a reply.
 // They are not connected, so the others owe them no place, but may count those whose parts arrive.
 func TestDeafNodesDoNotKeepTheRestFromConverging(t *testing.T) {
+	testtool.Long(t)
 	each(t, map[string]int{"one in 25": 25, "one in 3": 3}, func(t *testing.T, every int) {
 		s := plan(t, scenario.Options{Nodes: 300, Layout: scenario.World, Day: scenario.Lossy, Warmup: 3})
 		var deaf []int

@@ -9,6 +9,7 @@ import (
 	"peerstat/internal/base/clock"
 	"peerstat/internal/protocol/node"
 	"peerstat/internal/protocol/recall"
+	"peerstat/internal/testtool"
 	"peerstat/lab/scenario"
 )
 
@@ -26,6 +27,7 @@ func (f *fleet) window(machine int, last int64, span time.Duration) (w *node.Win
 }
 
 func TestARegionThatWasPausedIsFlaggedAndRefilled(t *testing.T) {
+	testtool.Long(t)
 	each(t, map[string]time.Duration{"early in an epoch": time.Second, "at a deadline": 4990 * ms, "late": 8 * time.Second}, func(t *testing.T, wakes time.Duration) {
 		f := unfed(t, 20, 10)
 		region := span(20, 30)
@@ -54,6 +56,7 @@ func TestARegionThatWasPausedIsFlaggedAndRefilled(t *testing.T) {
 }
 
 func TestANodeThatIsPausedAcrossEachCloseIsNamed(t *testing.T) {
+	testtool.Long(t)
 	each(t, map[string][]int{"a small fleet": {5, 5, 5}, "a large region": {90, 10}}, func(t *testing.T, sizes []int) {
 		const paused = 9
 		s := inRegions(t, lossy, sizes...)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"peerstat/internal/base/clock"
+	"peerstat/internal/testtool"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
 )
@@ -195,6 +196,7 @@ var restartKinds = []string{"stop", "stop twice", "crash", "lose disk", "old dis
 
 // How far `expected` ends too high is only logged: a node that has missed a goodbye may leave it so.
 func TestNodesThatRestartInRandomChurnExpectAsManyAsTheRest(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	for fleet := range uint64(12) {
 		if excess, log := playRotation(t, fleet+*seed, restartKinds...); t.Failed() || excess < 0 {

@@ -5,12 +5,14 @@ import (
 	"testing"
 	"time"
 
+	"peerstat/internal/testtool"
 	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
 )
 
 func TestNodesThatLeaveAndReturnInsideACutTakeNoPlaces(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	untilOneFails(20, func(t *testing.T, seed uint64) {
 		s := inRegions(t, scenario.Options{Seed: seed}, 10, 6)
@@ -154,6 +156,7 @@ func TestNodesThatWereCutOffAddNoPlaceForAStopOrALeaveThatTheyMissed(t *testing.
 
 // Each side adds a place, of which a merge keeps one. Both leaves then fall due as soon as there is a majority.
 func TestLeavesAndReturnsInALongCutWithNoMajorityTakeNoPlace(t *testing.T) {
+	testtool.Long(t)
 	each(t, map[string]time.Duration{"early": time.Second, "midway": 5 * time.Second, "late": 9 * time.Second}, func(t *testing.T, healAfter time.Duration) {
 		const crashed = 13
 		f := unfed(t, 14)

@@ -7,6 +7,7 @@ import (
 
 	"peerstat/internal/base/ident"
 	"peerstat/internal/figures/summary"
+	"peerstat/internal/testtool"
 	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
@@ -108,6 +109,7 @@ func TestAScaleInOutlastsARestartOfTheWholeFleet(t *testing.T) {
 
 // The second wave's goodbyes are heard before the first wave's filter is read, and that holds many of them by chance.
 func TestAScaleInOfTwoWavesLeavesNoNodeExpected(t *testing.T) {
+	testtool.Long(t)
 	seeds(t, 4, func(seed uint64) {
 		f := startWith(t, inRegions(t, scenario.Options{Seed: seed}, 70), sim.Options{Unfed: true})
 		for i, wave := range [][]int{span(60, 70), span(40, 60)} {

@@ -8,6 +8,7 @@ import (
 	"peerstat/internal/base/ident"
 	"peerstat/internal/protocol/lot"
 	"peerstat/internal/protocol/node"
+	"peerstat/internal/testtool"
 	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
@@ -33,6 +34,7 @@ func TestPlacesOutlastARollingRestart(t *testing.T) {
 
 // The newcomers start beside the others, so no total shows the region short of the silent nodes.
 func TestPlacesOutlastARestartOfAllWhoKnewThem(t *testing.T) {
+	testtool.Long(t)
 	ends := map[string]func(*fleet, []int){"crash": crash, "stop": func(f *fleet, machines []int) { f.stop(machines...) }}
 	each(t, ends, func(t *testing.T, end func(*fleet, []int)) {
 		within(t, regionSizes, func(t *testing.T, sizes []int) {
@@ -138,6 +140,7 @@ func TestNodesThatVanishedFromALargerRegionBeforeAnUpgradeKeepTheirPlaces(t *tes
 
 // Twenty nodes crash before the draw, and twenty in its epoch. The newcomers start after it.
 func TestPlacesInALargeRegionOutlastItsTop(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	const nodes, draw = 1030, 3
 	var s *scenario.Scenario

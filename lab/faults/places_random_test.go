@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"peerstat/internal/testtool"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
 )
@@ -192,6 +193,7 @@ func playTurnover(t *testing.T, seed uint64, cuts, wild bool) (excess int, log s
 
 // How far `expected` ends too high is only logged: a cut may leave it so.
 func TestRandomTurnoverTakesNoSilentNodesPlace(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	for _, fleet := range []uint64{100_088, 100_274, 100_280, 100_498, 1, 2, 3, 4} {
 		if excess, log := playTurnover(t, fleet+*seed, true, true); excess > 0 {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"peerstat/internal/testtool"
 	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
@@ -13,6 +14,7 @@ import (
 // The last node is started again in the epoch of its stop or a later one, and is seen to sit that epoch out.
 // Another has stopped for good and a third is silent, so the start must cancel one stop, and only one.
 func TestANodeThatSatAnEpochOutHasUndoneItsStop(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	const silent, stops, restarts = 9, 10, 11
 	for _, startsIn := range []int64{4, 5, 7} {
@@ -81,6 +83,7 @@ func cutAfterRestarts(t *testing.T, o scenario.Options, stops ...int) {
 }
 
 func TestACutRegionKeepsThePlacesOfItsRestartedNodes(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	inFleets(t, 12, func(t *testing.T, o scenario.Options) { cutAfterRestarts(t, o) })
 }
@@ -92,6 +95,7 @@ func TestAStopBesideRestartsTakesEffectAfterACut(t *testing.T) {
 
 // In the larger regions most nodes are no witnesses, and no witness has heard all the new processes.
 func TestRestartedNodesThatVanishInNoTotalKeepTheirPlaces(t *testing.T) {
+	testtool.Long(t)
 	cases := map[string]struct{ region, restarts int }{"alone": {1, 1}, "all of four": {4, 4}, "two of six": {6, 2}, "one of 70": {70, 1}, "20 of 70": {70, 20}}
 	each(t, cases, func(t *testing.T, c struct{ region, restarts int }) {
 		inFleets(t, 4, func(t *testing.T, o scenario.Options) {
@@ -116,6 +120,7 @@ func TestRestartedNodesThatVanishInNoTotalKeepTheirPlaces(t *testing.T) {
 }
 
 func TestAStartThatEndsInACleanStopUndoesNoStop(t *testing.T) {
+	testtool.Long(t)
 	each(t, map[string][]int{"alone": {12, 1}, "among others": {4, 9}}, func(t *testing.T, sizes []int) {
 		inFleets(t, 8, func(t *testing.T, o scenario.Options) {
 			const goes = 12

@@ -86,6 +86,7 @@ func afterRestarts(epochs int64, leave bool) func(*fleet, []int) {
 }
 
 func TestNewcomersDoNotTakeThePlacesOfSilentNodes(t *testing.T) {
+	testtool.Long(t)
 	old := span(4, 8)
 	changes := map[string]func(f *short) (running []int){
 		"start a new one, then leave": func(f *short) []int {
@@ -252,6 +253,7 @@ func TestACrashBesideALeaveCancelsNoStop(t *testing.T) {
 }
 
 func TestAFleetThatKeepsReplacingCrashedNodesKeepsItsMajority(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	names := 0
 	f := startWith(t, inRegions(t, lossy, 12), sim.Options{Unfed: true, Configure: func(_ int, cfg *node.Config) {
@@ -285,6 +287,7 @@ func TestARestartThatFailsOnceAddsNoNode(t *testing.T) {
 }
 
 func TestSilentNodesThatReturnOrAreForgottenKeepNoPlaces(t *testing.T) {
+	testtool.Long(t)
 	each(t, disks, func(t *testing.T, disk scenario.Disk) {
 		f := startShort(t, crash, 12, 6)
 		f.Start(f.spares[0], scenario.EmptyDisk)
@@ -315,6 +318,7 @@ func TestNewcomersKeepPlacesWhileMostOfTheFleetIsSilent(t *testing.T) {
 }
 
 func TestNewcomersGiveNoMajorityToASideThatHadNone(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	f := startShort(t, func(f *fleet, _ []int) { f.Cut(scenario.Nodes(span(4, 12)...)) }, 12)
 	f.startAll(f.spares[:3], scenario.EmptyDisk)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"peerstat/internal/protocol/recall"
+	"peerstat/internal/testtool"
 	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
@@ -37,6 +38,7 @@ func replaceBesideACrash(f *fleet, newcomer int, away func()) {
 }
 
 func TestNodesThatWakeAfterChurnExpectAsManyAsTheRest(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	untilOneFails(20, func(t *testing.T, seed uint64) {
 		const nodes = 14
@@ -65,6 +67,7 @@ func withFarNodes(t *testing.T, seed uint64) *fleet {
 
 // The node is in another region, so it has no names by which to work the places out.
 func TestAFarNodeThatWasAwayExpectsAsManyAsTheRest(t *testing.T) {
+	testtool.Long(t)
 	const far = 20
 	each(t, map[string]func(*fleet) (back func()){
 		"paused":  func(f *fleet) func() { f.Pause(far); return func() { f.Resume(far) } },
@@ -84,6 +87,7 @@ func TestAFarNodeThatWasAwayExpectsAsManyAsTheRest(t *testing.T) {
 
 // The cut must fall between the total and the rumour of the places that it lacks, so each fleet is cut at several moments.
 func TestANodeThatIsCutOffAsItGetsATotalExpectsAsManyAsTheRest(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	const far = 20
 	for moment := 110 * ms; moment <= 220*ms; moment += 10 * ms {
@@ -103,6 +107,7 @@ func TestANodeThatIsCutOffAsItGetsATotalExpectsAsManyAsTheRest(t *testing.T) {
 }
 
 func TestANodeThatIsCutOffAsItGetsAShortEpochsTotalExpectsAsManyAsTheRest(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	const far, moments = 20, 12
 	known.Bug(t, "With short epochs, a node that is cut off as a total arrives can expect too few", "18 of 19; want", untilOneFails(40*moments, func(t *testing.T, try uint64) {

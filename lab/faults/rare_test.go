@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"peerstat/internal/testtool"
 	"peerstat/internal/testtool/known"
 	"peerstat/lab/aim"
 	"peerstat/lab/scenario"
@@ -29,6 +30,7 @@ func TestARestartedNodeFindsTheOneContactThatItReaches(t *testing.T) {
 
 // The root's region turns slow just after the close, and a node that was paused is back 4.8 s after it.
 func TestALatecomerIsCountedThoughOthersRevisedASlowRootsTotal(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	known.Bug(t, "A latecomer can be left out when the root's region turns slow", `promise 3`, inDraws(100, func() *scenario.Scenario {
 		s := aim.Mixed(9100897)
@@ -39,6 +41,7 @@ func TestALatecomerIsCountedThoughOthersRevisedASlowRootsTotal(t *testing.T) {
 
 // Of four nodes on slow links one reaches only one other, and takes the slowness for a queue. Its headline finds that link at 7 s.
 func TestAStripeTakesTheWayOutThatItsHeadlineFound(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	for draw := range uint64(20) {
 		s := aim.Mixed(9220173)
@@ -49,6 +52,7 @@ func TestAStripeTakesTheWayOutThatItsHeadlineFound(t *testing.T) {
 
 // A node wakes 9.6 s after the close, in a region that reaches the fleet over two slow links. Only its stripes are counted.
 func TestAVeryLateRevisionOfAStripeReachesEveryReader(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	known.Bug(t, "A very late node can leave readers behind slow links on other labelled figures", `ends on other series`, untilOneFails(100, func(t *testing.T, draw uint64) {
 		s := scenario.Shaped(9230429)
@@ -59,6 +63,7 @@ func TestAVeryLateRevisionOfAStripeReachesEveryReader(t *testing.T) {
 
 // A quarter of the nodes are back just before the last call, so their parts come late in every stripe.
 func TestStripesAreWholeWhereEveryLinkIsSlow(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	known.Bug(t, "Labelled metrics can end short while every link is slow", `promise 3.* ends on series`, untilOneFails(150, func(t *testing.T, seed uint64) {
 		st := stage{Scenario: inRegions(t, scenario.Options{Seed: seed, Day: scenario.Lossy, Epochs: 1}, slices.Repeat([]int{2}, 16)...)}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"peerstat/internal/figures/summary"
+	"peerstat/internal/testtool"
 	"peerstat/lab/scenario"
 )
 
@@ -32,6 +33,7 @@ func (f *fleet) writeLarge(machine int, random *rand.Rand) {
 }
 
 func TestAFullHistoryMakesRoomForTheEpochsThatItMissed(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	const sleeper, restarts, sleeps, wakes = 1, 2, 350, 355
 	f, random := unfed(t, 4), rand.New(rand.NewPCG(1, 1))

@@ -7,11 +7,13 @@ import (
 
 	"peerstat/internal/base/clock"
 	"peerstat/internal/protocol/node"
+	"peerstat/internal/testtool"
 	"peerstat/lab/scenario"
 )
 
 // The seeds know of no peer, and take themselves for a new fleet until the others call.
 func TestSeedsThatRestartOnEmptyDisksFetchTheHistory(t *testing.T) {
+	testtool.Long(t)
 	inFleets(t, 4, func(t *testing.T, o scenario.Options) {
 		f := start(t, inRegions(t, o, 15, 15, 10))
 		f.until(f.Open(8) + 3*time.Second)
@@ -35,6 +37,7 @@ func TestSeedsThatRestartOnEmptyDisksFetchTheHistory(t *testing.T) {
 
 // A region was cut off on disks from before the fleet grew, so its answers of that time count most of what they expect.
 func TestMassRestartsOnOldDisksDoNotSpreadACutSidesAnswers(t *testing.T) {
+	testtool.Long(t)
 	inFleets(t, 4, func(t *testing.T, o scenario.Options) {
 		s := inRegions(t, o, 16, 12, 32)
 		cut, late := span(0, 16), span(28, 60)

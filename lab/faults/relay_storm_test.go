@@ -4,12 +4,14 @@ import (
 	"testing"
 	"time"
 
+	"peerstat/internal/testtool"
 	"peerstat/lab/aim"
 )
 
 // Three regions of 207 nodes fall into a slow chain, and 20 nodes are deaf. So the total lacks many for the whole round,
 // and relays at home go on flooding each other with parts that overlap.
 func TestRelaysDoNotAskEachOtherForTheSameNodesForEver(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	const epoch, mostPerNode = 3, 300_000
 	f := start(t, aim.Mixed(9100479))

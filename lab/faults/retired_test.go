@@ -7,11 +7,13 @@ import (
 	"time"
 
 	"peerstat/internal/protocol/node"
+	"peerstat/internal/testtool"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
 )
 
 func TestHistoryOutlivesTheRegionsThatMadeIt(t *testing.T) {
+	testtool.Long(t)
 	const routes, first, last = 60, 4, 9
 	each(t, map[string]time.Duration{"all at once": 0, "one by one": 10 * time.Second}, func(t *testing.T, gap time.Duration) {
 		within(t, map[string]func(*sim.World, int){"leave": (*sim.World).Leave, "stop": (*sim.World).Stop}, func(t *testing.T, retire func(*sim.World, int)) {
@@ -51,6 +53,7 @@ func TestHistoryOutlivesTheRegionsThatMadeIt(t *testing.T) {
 
 // After a rolling deploy only the archivists hold the past, and those that are next in line stop with them.
 func TestHistoryOutlivesADeployAndThenAScaleIn(t *testing.T) {
+	testtool.Long(t)
 	for first := 0; first < 30; first += 6 {
 		t.Run(fmt.Sprint("three stay from #", first), func(t *testing.T) {
 			t.Parallel()

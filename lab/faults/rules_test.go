@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"peerstat/internal/testtool"
 	"peerstat/lab/aim"
 	"peerstat/lab/check"
 	"peerstat/lab/scenario"
@@ -125,6 +126,7 @@ func fleetsFor(name string) uint64 {
 }
 
 func TestScriptedFailures(t *testing.T) {
+	testtool.Long(t)
 	each(t, needs, func(t *testing.T, n need) {
 		wantMet(t, fleetsFor(t.Name()), func(seed uint64) string {
 			s := inRegions(t, scenario.Options{Seed: seed, Epochs: 1}, n.sizes...)
@@ -138,6 +140,7 @@ func TestScriptedFailures(t *testing.T) {
 
 // Stand-ins and rumours can each meet this case.
 func TestOneCarrierDiesBeforeARevision(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	for seed := range uint64(5) {
 		s := inRegions(t, scenario.Options{Seed: 200 + seed, Epochs: 1}, fiveRegions...)
@@ -152,6 +155,7 @@ func TestOneCarrierDiesBeforeARevision(t *testing.T) {
 
 // Each of these nodes could add itself to the total, but only one fork of it prevails at a time.
 func TestManyNodesHaveOneLinkAbroad(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	wantMet(t, 5, func(seed uint64) string {
 		const every = 20

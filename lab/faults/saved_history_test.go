@@ -6,6 +6,7 @@ import (
 
 	"peerstat/internal/base/clock"
 	"peerstat/internal/protocol/node"
+	"peerstat/internal/testtool"
 	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
@@ -93,6 +94,7 @@ func TestSavedAnswersFromTheFutureAreDropped(t *testing.T) {
 
 // The records of past figures have gone with the processes, though their totals are back.
 func TestAWindowDoesNotSeekEveryRecordFromBeforeACrashOfTheWholeFleet(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	const crash = 200
 	f := startWith(t, inRegions(t, scenario.Options{Day: scenario.Lossy, Epochs: crash + 10}, 8, 8, 8), sim.Options{Unchecked: true})
@@ -113,6 +115,7 @@ func TestAWindowDoesNotSeekEveryRecordFromBeforeACrashOfTheWholeFleet(t *testing
 
 // Every node has shown the epoch's answer. They are back before its deadline or long after, and either way too late to add it up again.
 func TestAnAnswerOutlivesAStopOfTheWholeFleetBeforeItsDeadline(t *testing.T) {
+	testtool.Long(t)
 	type stop struct {
 		sizes       []int
 		crashed     int

@@ -8,6 +8,7 @@ import (
 	"peerstat/internal/base/clock"
 	"peerstat/internal/protocol/engine"
 	"peerstat/internal/protocol/node"
+	"peerstat/internal/testtool"
 	"peerstat/lab/aim"
 	"peerstat/lab/scenario"
 )
@@ -91,6 +92,7 @@ func TestARecountThatComesWithTheDeadlineIsNoRepeat(t *testing.T) {
 
 // Each node restarts once in 45 s, and then half of them stop within 5 s, on hosts that are short of CPU.
 func TestWindowsOutliveADeployAndAScaleInOnBusyHosts(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	o := scenario.Options{Day: scenario.Lossy, Epochs: 16, CPU: scenario.CPU{Cost: 300 * time.Microsecond, Spike: 1, PerCore: 50, Batch: true}}
 	o.CounterSeries = scenario.UsualSeries
@@ -230,12 +232,14 @@ func latecomerAfterItsMaker(length time.Duration) func(t *testing.T, seed uint64
 }
 
 func TestAStripeCountsALatecomerThoughItsMakerHasStopped(t *testing.T) {
+	testtool.Long(t)
 	each(t, map[string]time.Duration{"5 s": 5 * time.Second, "10 s": 10 * time.Second}, func(t *testing.T, length time.Duration) {
 		untilOneFails(20, latecomerAfterItsMaker(length))(t)
 	})
 }
 
 func TestAStripeOfAShortEpochAlwaysCountsALatecomer(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	untilOneFails(500, latecomerAfterItsMaker(3*time.Second))(t)
 }

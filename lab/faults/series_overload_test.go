@@ -10,6 +10,7 @@ import (
 
 	"peerstat/internal/base/clock"
 	"peerstat/internal/protocol/node"
+	"peerstat/internal/testtool"
 	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
 )
@@ -17,6 +18,7 @@ import (
 // The hosts have CPU enough for the fleet and its readers, but not for a deploy as well. Readers that had missed a layer
 // then all turned to its root, which gave each too small a share to finish, and so they missed the next too.
 func TestReadersOfSeriesRecoverFromADeployOnBusyHosts(t *testing.T) {
+	testtool.Long(t)
 	each(t, map[string]uint64{"one fleet": 1, "another": 4}, func(t *testing.T, seed uint64) {
 		const deploy, scaleIn, last = 5, 11, 14
 		o := scenario.Options{Seed: seed, Day: scenario.Lossy, Epochs: 16, CPU: scenario.CPU{Cost: 500 * time.Microsecond, Spike: 1, PerCore: 15, Batch: true}}
@@ -84,6 +86,7 @@ func (f *fleet) readThePast(open int64) {
 }
 
 func TestADeployOnSaturatedHostsLosesNoReading(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	known.Bug(t, "A fast deploy on saturated hosts loses readings", `had confirmed is not in the answer`, untilOneFails(8, func(t *testing.T, seed uint64) {
 		o := scenario.Options{Seed: seed, Day: scenario.Lossy, Epochs: 6, CPU: scenario.CPU{Cost: 3 * ms, Spike: 1, PerCore: 15, Batch: true}}

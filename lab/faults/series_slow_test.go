@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"peerstat/internal/protocol/engine"
+	"peerstat/internal/testtool"
 	"peerstat/lab/scenario"
 )
 
@@ -25,6 +26,7 @@ func (l *labelled) wantEachEpoch(first, last int64, watchers, readers []int) {
 }
 
 func TestSeriesAreWholeWhenEveryLinkIsSlow(t *testing.T) {
+	testtool.Long(t)
 	links := map[string]scenario.LinkFault{"jitter": {Jitter: 250 * ms}, "a steady delay": {Delay: 500 * ms}}
 	each(t, links, func(t *testing.T, link scenario.LinkFault) {
 		within(t, layouts, func(t *testing.T, stripeBytes int) {
@@ -39,6 +41,7 @@ func TestSeriesAreWholeWhenEveryLinkIsSlow(t *testing.T) {
 }
 
 func TestSeriesCrossASlowChainOfNodes(t *testing.T) {
+	testtool.Long(t)
 	each(t, layouts, func(t *testing.T, stripeBytes int) {
 		l := startStriped(t, stripeBytes, scenario.Options{Loss: new(0.0)}, 7)
 		l.after(2, 0)
@@ -50,6 +53,7 @@ func TestSeriesCrossASlowChainOfNodes(t *testing.T) {
 }
 
 func TestSeriesOutliveAStripesRootThatDiesJustAfterTheClose(t *testing.T) {
+	testtool.Long(t)
 	moments := map[string]time.Duration{}
 	for _, at := range []time.Duration{50 * ms, 250 * ms, 450 * ms, 650 * ms, 850 * ms, 1200 * ms} {
 		moments[at.String()] = at
@@ -81,6 +85,7 @@ func TestSeriesOutliveAStripesRootThatDiesJustAfterTheClose(t *testing.T) {
 }
 
 func TestSeriesOutliveAScaleInByHalfAfterTheClose(t *testing.T) {
+	testtool.Long(t)
 	moments := map[string]time.Duration{}
 	for _, at := range []time.Duration{20 * ms, 200 * ms, 500 * ms, 900 * ms, 3 * time.Second} {
 		moments[at.String()] = at

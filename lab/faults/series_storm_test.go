@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"peerstat/internal/testtool"
 	"peerstat/internal/testtool/known"
 	"peerstat/lab/check"
 	"peerstat/lab/scenario"
@@ -21,6 +22,7 @@ func overSlowLinks(t *testing.T, epochs int64) (calm check.Traffic, slow []check
 
 // Where every link is slow, no way round the tree is quicker. So stripes have no cause to send their parts over each bridge.
 func TestStripesFloodNothingWhereAllLinksAreSlow(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	calm, slow := overSlowLinks(t, 4)
 	for i, epoch := range slow {
@@ -32,6 +34,7 @@ func TestStripesFloodNothingWhereAllLinksAreSlow(t *testing.T) {
 
 // Trouble may change whom a node sends to, but hardly how much.
 func TestManyStripesRaiseNoStormWhenTheTreeFails(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	known.Bug(t, "Links that all turn slow take many times the datagrams", `datagrams over slow links`, func(t *testing.T) {
 		if calm, slow := overSlowLinks(t, 1); slow[0].Datagrams > 5*calm.Datagrams {

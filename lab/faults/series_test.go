@@ -13,6 +13,7 @@ import (
 	"peerstat/internal/protocol/engine"
 	"peerstat/internal/protocol/node"
 	"peerstat/internal/protocol/rollcall"
+	"peerstat/internal/testtool"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
 )
@@ -291,6 +292,7 @@ func TestAReadOfTheLatestDoesNotWaitForTheNewestStripes(t *testing.T) {
 }
 
 func TestSeriesAreReadThoughTheirRootsDied(t *testing.T) {
+	testtool.Long(t)
 	each(t, map[string]time.Duration{"at once": 1500 * ms, "later": 4 * time.Second}, func(t *testing.T, at time.Duration) {
 		l := startLabelled(t, lossy, 60, 50, 40, 30)
 		l.after(struck, at)
@@ -314,6 +316,7 @@ func TestSeriesAreReadThoughTheirRootsDied(t *testing.T) {
 }
 
 func TestReadersGetTheirSeriesThoughOtherReadersDie(t *testing.T) {
+	testtool.Long(t)
 	each(t, map[string]time.Duration{"0.6 s": 600 * ms, "0.8 s": 800 * ms, "1 s": time.Second}, func(t *testing.T, at time.Duration) {
 		l := startLabelled(t, lossy, 30, 30, 30)
 		l.after(2, 0)
@@ -328,6 +331,7 @@ func TestReadersGetTheirSeriesThoughOtherReadersDie(t *testing.T) {
 }
 
 func TestEachSideOfAPartitionReadsItsOwnSeries(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	l := startLabelled(t, lossy, 30, 20, 10)
 	l.after(2, 5*time.Second)
@@ -345,6 +349,7 @@ func TestEachSideOfAPartitionReadsItsOwnSeries(t *testing.T) {
 }
 
 func TestASideThatIsCutOffFromTheRootsAfterTheTotalStillReads(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	l := startLabelled(t, lossy, 40, 40, 40, 40, 6)
 	l.after(struck, 2*time.Second)

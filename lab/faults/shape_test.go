@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"peerstat/internal/testtool"
 	"peerstat/lab/scenario"
 )
 
@@ -25,6 +26,7 @@ func TestTinyNetworks(t *testing.T) {
 }
 
 func TestAThousandNodesAreCountedByTheThirdClose(t *testing.T) {
+	testtool.Long(t)
 	each(t, map[string]scenario.Layout{"40 regions": scenario.Uneven, "one region across the world": scenario.World, "250 regions": scenario.Many},
 		func(t *testing.T, layout scenario.Layout) {
 			f := start(t, plan(t, scenario.Options{Nodes: 1000, Day: scenario.Lossy, Layout: layout, Warmup: 2}))
@@ -36,6 +38,7 @@ func TestAThousandNodesAreCountedByTheThirdClose(t *testing.T) {
 }
 
 func TestOneSecondEpochsConvergeBeforeTheNextClose(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	f := start(t, plan(t, scenario.Options{Nodes: 1000, Epoch: time.Second, Warmup: 6}))
 	f.wantWhole(11, f.all)
@@ -49,6 +52,7 @@ func TestOneSecondEpochsConvergeBeforeTheNextClose(t *testing.T) {
 var shortEpochs = map[string]time.Duration{"1 s": time.Second, "2 s": 2 * time.Second}
 
 func TestShortEpochsThatOpenJustAfterTheStart(t *testing.T) {
+	testtool.Long(t)
 	each(t, shortEpochs, func(t *testing.T, length time.Duration) {
 		for lead := 20 * ms; lead <= 500*ms; lead += 20 * ms {
 			s := plan(t, scenario.Options{Nodes: 20, Epoch: length, Warmup: 4})
@@ -82,9 +86,13 @@ func survivesABadDay(t *testing.T, epoch time.Duration) {
 	}
 }
 
-func TestTwoSecondEpochsOnABadDay(t *testing.T) { survivesABadDay(t, 2*time.Second) }
+func TestTwoSecondEpochsOnABadDay(t *testing.T) {
+	testtool.Long(t)
+	survivesABadDay(t, 2*time.Second)
+}
 
 func TestShortEpochsThroughAPartition(t *testing.T) {
+	testtool.Long(t)
 	each(t, shortEpochs, func(t *testing.T, length time.Duration) {
 		f := start(t, inRegions(t, scenario.Options{Epoch: length, Warmup: 6}, 20, 10, 4, 1))
 		f.until(f.midway(8))
@@ -103,6 +111,7 @@ func TestShortEpochsThroughAPartition(t *testing.T) {
 }
 
 func TestAnHourLongEpoch(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	f := start(t, inRegions(t, scenario.Options{Day: scenario.Lossy, Epoch: time.Hour, Warmup: 1}, 8, 3, 1))
 	f.until(f.midway(2))
@@ -117,6 +126,7 @@ func TestAnHourLongEpoch(t *testing.T) {
 
 // With 1 s epochs a node begins four of them the moment it joins, when it knows little more than its seed.
 func TestNodesThatJoinOneByOneAreAllCounted(t *testing.T) {
+	testtool.Long(t)
 	for seed := range uint64(150) {
 		s := inRegions(t, scenario.Options{Epoch: time.Second}, 4, 3)
 		s.Seed, s.Seeds, s.Loss = s.Seed+seed, []int{0}, 0

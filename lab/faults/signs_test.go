@@ -63,6 +63,7 @@ func TestOneNodeThatHearsAnotherReleaseMakesItsSidePartial(t *testing.T) {
 }
 
 func TestSilentNodesDoNotAgeOutWhileAnotherReleaseIsHeard(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	f := start(t, inRegions(t, minutes, 10))
 	f.until(f.midway(3))

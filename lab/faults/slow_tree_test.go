@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"peerstat/internal/testtool"
 	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
 )
@@ -27,6 +28,7 @@ func slowTree(t *testing.T, seed uint64) {
 }
 
 func TestBothHalvesOfASlowTreeAreCounted(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	known.Bug(t, "Two halves that share one slow link can meet too late", `promise 3.* omits`, untilOneFails(300, slowTree))
 }

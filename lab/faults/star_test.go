@@ -6,12 +6,14 @@ import (
 	"time"
 
 	"peerstat/internal/base/clock"
+	"peerstat/internal/testtool"
 	"peerstat/lab/aim"
 	"peerstat/lab/scenario"
 )
 
 // The leaves have tried each of their links several times before the hub has any total to show them.
 func TestALargeStarCountsEveryLeaf(t *testing.T) {
+	testtool.Long(t)
 	each(t, map[string]scenario.Layout{"in 40 regions": scenario.Uneven, "in one region across the world": scenario.World},
 		func(t *testing.T, layout scenario.Layout) {
 			for seed := range uint64(2) {
@@ -36,6 +38,7 @@ func TestHardShapes(t *testing.T) {
 
 // The headline is whole by then, so it has no reason to look for the links that the stripes need.
 func TestSeriesCrossAShapeThatFormsAfterTheHeadline(t *testing.T) {
+	testtool.Long(t)
 	shapes := map[string][]scenario.LinkFault{
 		"a star":    scenario.Star(scenario.Span{}, scenario.Nodes(0)),
 		"a gateway": scenario.Gateway(scenario.Span{}, 0, 1, 5),
@@ -57,6 +60,7 @@ func TestSeriesCrossAShapeThatFormsAfterTheHeadline(t *testing.T) {
 
 // Their acknowledgements come seconds after all others, and must not pass for a queue that holds the new root back.
 func TestRootsThatTurnVerySlowAtTheClose(t *testing.T) {
+	testtool.Long(t)
 	seeds(t, 2, func(seed uint64) {
 		s := plan(t, scenario.Options{Seed: seed, Nodes: 300, Day: scenario.Lossy, Epochs: 1})
 		aim.Strike{Role: aim.Roots, Kind: aim.Slow, Delay: 2 * time.Second}.Add(s, 3)

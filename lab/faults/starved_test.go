@@ -3,12 +3,14 @@ package faults
 import (
 	"testing"
 
+	"peerstat/internal/testtool"
 	"peerstat/lab/check"
 	"peerstat/lab/scenario"
 )
 
 // Starved hosts may make answers late or short, never wrong, and an epoch that opens afterwards is whole.
 func TestOverloadPasses(t *testing.T) {
+	testtool.Long(t)
 	each(t, map[string]int{"no labels": 0, "1 series": 1, "100 series": 100}, func(t *testing.T, series int) {
 		f := start(t, plan(t, scenario.Options{
 			Day: scenario.Starved, Nodes: 8 * scenario.UsualPerCore, Epochs: 5,

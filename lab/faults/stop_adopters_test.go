@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"peerstat/internal/base/ident"
+	"peerstat/internal/testtool"
 	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
@@ -30,6 +31,7 @@ func (f *fleet) countedPastACut(cut []int) {
 }
 
 func TestAStoppedNodeIsCountedThoughItsRegionIsCutOff(t *testing.T) {
+	testtool.Long(t)
 	each(t, map[string][2]int{"a small region": {8, 5}, "a large one": {80, 70}}, func(t *testing.T, sizes [2]int) {
 		inFleets(t, 4, func(t *testing.T, o scenario.Options) {
 			f := startWith(t, inRegions(t, o, sizes[:]...), sim.Options{Unfed: true, Unchecked: true})
@@ -40,6 +42,7 @@ func TestAStoppedNodeIsCountedThoughItsRegionIsCutOff(t *testing.T) {
 }
 
 func TestStoppedNodesSeriesAreCountedThoughTheirRegionIsCutOff(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	inFleets(t, 4, func(t *testing.T, o scenario.Options) {
 		f := startTenanted(t, o, 20000, 60, 12, 10, 8)
@@ -60,6 +63,7 @@ func TestStoppedNodesSeriesAreCountedThoughTheirRegionIsCutOff(t *testing.T) {
 
 // If their stops reached the rest and their starts did not, 26 of 28 would pass for the whole fleet.
 func TestNodesThatRestartBeforeTheirRegionIsCutOffStayExpected(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	inFleets(t, 4, func(t *testing.T, o scenario.Options) {
 		f := startWith(t, inRegions(t, o, 13, 13, 4), sim.Options{Unfed: true, Unchecked: true})
@@ -108,6 +112,7 @@ func TestAStoppedNodeIsCountedThoughAllItsAdoptersAreCutOff(t *testing.T) {
 
 // The hosts stall for 350 ms in every 500, from 2 s before the close. With no cut they count every node all the same.
 func TestNodesThatReturnToStarvedHostsAreCounted(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	untilOneFails(30, func(t *testing.T, seed uint64) {
 		f := startTenanted(t, scenario.Options{Seed: seed, Day: scenario.Lossy}, 20000, 60, 8, 7)

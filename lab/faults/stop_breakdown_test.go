@@ -7,6 +7,7 @@ import (
 
 	"peerstat/internal/base/clock"
 	"peerstat/internal/protocol/node"
+	"peerstat/internal/testtool"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
 )
@@ -54,6 +55,7 @@ func stopsAfterAClose(t *testing.T, seed uint64) {
 }
 
 func TestABreakdownOutlivesStopsJustAfterItsClose(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	untilOneFails(60, stopsAfterAClose)(t)
 }

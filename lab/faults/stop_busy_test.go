@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"peerstat/internal/testtool"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
 )
@@ -36,6 +37,7 @@ func (f *fleet) busy(machines []int, until time.Duration, each func()) {
 }
 
 func TestAStopOnBusyHostsHandsOverTheOpenEpoch(t *testing.T) {
+	testtool.Long(t)
 	const stopper = 3
 	each(t, map[string][]int{"its own host": {stopper}, "its peers' hosts": without(span(0, 10), stopper)}, func(t *testing.T, busy []int) {
 		for seed := range uint64(10) {

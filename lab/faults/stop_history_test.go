@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"peerstat/internal/protocol/node"
+	"peerstat/internal/testtool"
 	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
@@ -47,12 +48,14 @@ func wantHistoryAfterSurvivorsRestart(t *testing.T, o scenario.Options, stay int
 }
 
 func TestHistoryOutlivesAMassStopAndAQuickRestartOfTheSurvivors(t *testing.T) {
+	testtool.Long(t)
 	each(t, map[string]int{"two stay": 2, "three stay": 3}, func(t *testing.T, stay int) {
 		inFleets(t, 4, func(t *testing.T, o scenario.Options) { wantHistoryAfterSurvivorsRestart(t, o, stay, 50*ms, false) })
 	})
 }
 
 func TestHistoryOutlivesARestartOfTheSurvivorsThatAreSlowToJoin(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	for _, delay := range []time.Duration{600 * ms, 3 * time.Second} {
 		wantHistoryAfterSurvivorsRestart(t, lossy, 2, delay, true)
@@ -61,6 +64,7 @@ func TestHistoryOutlivesARestartOfTheSurvivorsThatAreSlowToJoin(t *testing.T) {
 
 // The last process with the history hears the new one well before that has joined.
 func TestAStopWaitsForAJoiningPeerToTakeTheHistory(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	inFleets(t, 10, func(t *testing.T, o scenario.Options) { wantHistoryAfterSurvivorsRestart(t, o, 2, 600*ms, false) })
 }

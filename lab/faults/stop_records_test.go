@@ -9,6 +9,7 @@ import (
 
 	"peerstat/internal/base/clock"
 	"peerstat/internal/protocol/node"
+	"peerstat/internal/testtool"
 	"peerstat/lab/scenario"
 )
 
@@ -102,6 +103,7 @@ func afterCleanExits(t *testing.T, o scenario.Options, last int64) (l *labelled,
 }
 
 func TestNoRecordIsLostToCleanExits(t *testing.T) {
+	testtool.Long(t)
 	inFleets(t, 8, func(t *testing.T, o scenario.Options) {
 		const last = 9
 		l, readers := afterCleanExits(t, o, last)

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"peerstat/internal/testtool"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
 )
@@ -29,6 +30,7 @@ func TestAStripeThatIsMadeDuringAStopOutlivesItsRoot(t *testing.T) {
 
 // Nobody reads in time to find that the figures went with the root, whose next process answers for it.
 func TestAnUnreadStripeOutlivesARootThatCrashesAndIsBackAtOnce(t *testing.T) {
+	testtool.Long(t)
 	downs := map[string]time.Duration{"at once": 0, "after 300 ms": 300 * ms, "after 2 s": 2 * time.Second}
 	each(t, downs, func(t *testing.T, down time.Duration) {
 		const epoch = struck + 1
@@ -55,6 +57,7 @@ func TestAnUnreadStripeOutlivesARootThatCrashesAndIsBackAtOnce(t *testing.T) {
 
 // Every node has the revised outline, and none the new layer. The root's silence is sure only after the usual time for a recount.
 func TestAnUnreadStripeOutlivesARootThatDiesWithALateRevision(t *testing.T) {
+	testtool.Long(t)
 	each(t, map[string]time.Duration{"at 4.6 s": 4600 * ms, "at 5 s": 5 * time.Second}, func(t *testing.T, back time.Duration) {
 		const epoch = struck + 1
 		for seed := range uint64(18) {

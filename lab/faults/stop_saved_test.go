@@ -38,6 +38,7 @@ func wantSavedReadings(t *testing.T, fleets uint64, routes int, back time.Durati
 }
 
 func TestSavedReadingsCountIfTheFleetIsBackInTime(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	for routes, backs := range map[int][]time.Duration{
 		2:   {4000 * ms, 5500 * ms, 7400 * ms, 9000 * ms, 10000 * ms, 11000 * ms, 12500 * ms, 13500 * ms},
@@ -54,6 +55,7 @@ func TestSavedReadingsCountIfTheFleetIsBackInTime(t *testing.T) {
 
 // Joining, adding up and spreading the total take about a second across the world.
 func TestSavedReadingsCountUntilTheirEpochIsFinal(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	known.Bug(t, "Saved readings are lost in the last seconds of their epoch", "hits are counted|has no final answer|want converged", func(t *testing.T) {
 		wantSavedReadings(t, 3, 600, 14*time.Second)
@@ -79,6 +81,7 @@ func (f *fleet) wantRoutesAfterRestart(machines []int, back time.Duration, route
 
 // They are cut off while the others stop, so they adopt nothing, and have only a minority's total at the freeze.
 func TestALateRestartKeepsTheNodesThatRanOn(t *testing.T) {
+	testtool.Long(t)
 	each(t, lateRestarts, func(t *testing.T, back time.Duration) {
 		for _, routes := range []int{2, 600} {
 			for _, ranOn := range [][]int{{0}, {11}, {3, 4, 8}} {
@@ -174,6 +177,7 @@ func (f *fleet) restartEach(machines []int, down func(machine int) time.Duration
 
 // The first to be back get the epoch's headline from those that are still stopping, but its stripes go with the old processes.
 func TestAQuickRestartAfterTheNextCloseKeepsTheLabelledReadings(t *testing.T) {
+	testtool.Long(t)
 	const routes, gone = 600, 8
 	each(t, map[string]func(f *fleet){
 		"all were running": func(*fleet) {},
@@ -293,6 +297,7 @@ func TestSavedReadingsOutliveACrashOfTheNextProcess(t *testing.T) {
 
 // A script waits for every exit, and takes eight seconds more to start the fleet again.
 func TestACrashBeforeAStopOfTheWholeFleetLeavesEightSecondsToRestart(t *testing.T) {
+	testtool.Long(t)
 	type fleetStop struct {
 		regions []int
 		crashes int
@@ -328,6 +333,7 @@ func TestACrashBeforeAStopOfTheWholeFleetLeavesEightSecondsToRestart(t *testing.
 
 // All 67 nodes stop 7.3 s after a close. The first to be back meet others that are still stopping, and have an outline of that epoch's stripe.
 func TestAWholeRestartCountsAStripeAfreshThoughItsOutlineLingers(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	s := scenario.Restarts(9335028)
 	testtool.Must(t, s.AddSeries(scenario.SeriesOptions{CounterSeries: 200, FirstReads: 5, StripeBytes: 4000}))

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"peerstat/internal/figures/summary"
+	"peerstat/internal/testtool"
 	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
@@ -49,6 +50,7 @@ func (f *tenanted) wantBusyEpochWhole(stay []int) {
 
 // The hosts keep up with the fleet's own work, as the case in which nobody stops shows. What a scale-in adds must not cost the epoch.
 func TestAScaleInOnBusyHostsKeepsTheClosedEpoch(t *testing.T) {
+	testtool.Long(t)
 	each(t, map[string]bool{"nobody stops": false, "about half stop": true}, func(t *testing.T, stop bool) {
 		inFleets(t, 6, func(t *testing.T, o scenario.Options) {
 			f, stay := scaledInOnBusyHosts(t, o, stop)
@@ -59,6 +61,7 @@ func TestAScaleInOnBusyHostsKeepsTheClosedEpoch(t *testing.T) {
 
 // In these fleets every node that some region's head knew in the stripe's best region has stopped.
 func TestAScaleInOnBusyHostsDoesNotSplitAStripe(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	for _, seed := range []uint64{279, 282, 303} {
 		f, _ := scaledInOnBusyHosts(t, scenario.Options{Day: scenario.Lossy, Seed: seed}, true)
@@ -81,6 +84,7 @@ func keepsBusyEpoch(t *testing.T, seed uint64) {
 
 // In these fleets a root that was stopping went just before its total was out.
 func TestAScaleInOnBusyHostsLetsTheRootFinish(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	for _, seed := range []uint64{303, 314} {
 		keepsBusyEpoch(t, seed)
@@ -89,12 +93,14 @@ func TestAScaleInOnBusyHostsLetsTheRootFinish(t *testing.T) {
 
 // In these fleets the best nodes of a stripe had all stopped, a goodbye was lost, or a stripe had two roots.
 func TestAScaleInOnBusyHostsFindsNewParentsInTime(t *testing.T) {
+	testtool.Long(t)
 	each(t, map[string]uint64{"324": 324, "219": 219, "223": 223, "321": 321, "211": 211, "247": 247, "283": 283}, keepsBusyEpoch)
 }
 
 // Those that stay could not rebuild the tree in time, so those that stop keep their places until the epoch is added up.
 // Without that over half of these fleets lose readings. A rare one still does, which is the next test's.
 func TestAScaleInByThreeQuartersOnBusyHostsSeldomLosesReadings(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	var short []uint64
 	for seed := range uint64(10) {
@@ -136,6 +142,7 @@ func TestABatchThatStopsDoesNotWaitForANodeThatHasCrashed(t *testing.T) {
 
 // The hand-overs of an epoch that is about to close take the CPU that its totals need.
 func TestEveryScaleInOnBusyHostsKeepsTheClosedEpoch(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	known.Bug(t, "A large scale-in on overloaded hosts can leave nodes out of that epoch", "confirmed hits|want converged|another answer", untilOneFails(100, func(t *testing.T, seed uint64) {
 		f, stay := scaledInTo(t, scenario.Options{Day: scenario.Lossy, Seed: seed}, true, 6, -500*ms)
@@ -145,6 +152,7 @@ func TestEveryScaleInOnBusyHostsKeepsTheClosedEpoch(t *testing.T) {
 
 // Most of those that stop have never heard of the one that stays.
 func TestOneNodeTakesTheReadingsOfAllTheOthers(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	inFleets(t, 3, func(t *testing.T, o scenario.Options) {
 		f := startWith(t, inRegions(t, o, 150), sim.Options{Unfed: true, Unchecked: true})

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"peerstat/internal/testtool"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
 )
@@ -32,6 +33,7 @@ func loneSurvivor(t *testing.T, o scenario.Options, waves bool) {
 
 // Those in the cut know only some of the fleet, and all that could tell them of the survivor have gone by the heal.
 func TestNodesThatStopInACutFindALoneSurvivor(t *testing.T) {
+	testtool.Long(t)
 	each(t, map[string]bool{"at once": false, "in two waves": true}, func(t *testing.T, waves bool) {
 		inFleets(t, 4, func(t *testing.T, o scenario.Options) { loneSurvivor(t, o, waves) })
 	})
@@ -39,6 +41,7 @@ func TestNodesThatStopInACutFindALoneSurvivor(t *testing.T) {
 
 // Of 168 nodes all but one stop, in two waves and at 10% loss. The last are referred to the survivor when their retries have used up their allowance.
 func TestAStopIsNotKeptFromItsOnlyHeirByThoseThatHaveGone(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	s := scenario.Stops(9140678)
 	s.Thorough = true
@@ -47,6 +50,7 @@ func TestAStopIsNotKeptFromItsOnlyHeirByThoseThatHaveGone(t *testing.T) {
 
 // Of 87 nodes, 77 leave and nine are stopped, while eleven of them are cut off for five seconds across the close. Two of the nine restart.
 func TestAFewSurvivorsOfACutAndAMassLeaveCountAll(t *testing.T) {
+	testtool.Long(t)
 	each(t, map[string]uint64{"some know no survivor": 0, "the survivors do not know each other": 6}, func(t *testing.T, draw uint64) {
 		s := scenario.Restarts(9376035)
 		s.Thorough, s.Seed = true, s.Seed+draw*7919
@@ -55,6 +59,7 @@ func TestAFewSurvivorsOfACutAndAMassLeaveCountAll(t *testing.T) {
 }
 
 func TestANodeThatAllHaveRefusedWaitsToBeReferred(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	inFleets(t, 12, func(t *testing.T, o scenario.Options) {
 		f := startWith(t, inRegions(t, o, 70), sim.Options{Unfed: true, Unchecked: true})

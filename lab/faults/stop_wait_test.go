@@ -10,6 +10,7 @@ import (
 	"peerstat/internal/base/clock"
 	"peerstat/internal/figures/summary"
 	"peerstat/internal/protocol/node"
+	"peerstat/internal/testtool"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
 )
@@ -42,6 +43,7 @@ func (f *fleet) wantExited(machines ...int) {
 }
 
 func TestAMassStopOfLargeSummariesLosesNone(t *testing.T) {
+	testtool.Long(t)
 	const series = 2000
 	each(t, map[string]float64{"100 Mbit/s": 100e6, "5 Mbit/s": 5e6}, func(t *testing.T, bandwidth float64) {
 		f := startWith(t, inRegions(t, scenario.Options{Bandwidth: &bandwidth}, 8, 8, 8), sim.Options{Unfed: true, Unchecked: true})
@@ -188,6 +190,7 @@ func TestAStopOutlastsAnyCutThatHealsInTime(t *testing.T) {
 
 // Those that stop first hand over and go, and say goodbye only in their own region.
 func TestAFleetThatStopsWithinAMomentWaitsForNobody(t *testing.T) {
+	testtool.Long(t)
 	each(t, map[string][]int{"9 nodes": {3, 3, 3}, "48 nodes": {24, 12, 12}}, func(t *testing.T, regions []int) {
 		spreads := map[string]time.Duration{"at once": 0, "in 0.2 s": 200 * ms, "in 1 s": time.Second, "in 4 s": 4 * time.Second}
 		within(t, spreads, func(t *testing.T, spread time.Duration) {
@@ -250,6 +253,7 @@ func TestALoneSurvivorThatIsBackWithinHalfAnEpochTakesTheReadings(t *testing.T) 
 
 // Most contacts of each node stop with it, but the fleet goes on.
 func TestARegionThatStopsInsideALongCutWaitsForTheHeal(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	f, region := unfed(t, 40, 30, 30), span(0, 40)
 	f.until(f.Open(4) + time.Second)

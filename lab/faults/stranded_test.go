@@ -5,12 +5,14 @@ import (
 	"testing"
 	"time"
 
+	"peerstat/internal/testtool"
 	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
 )
 
 // Three nodes' links are unevenly slow at the close before, and are then all cut but for a quick one to a seed. So no reply shows that there is no queue.
 func TestANodeThatTakesLostSlowLinksForAQueueIsCounted(t *testing.T) {
+	testtool.Long(t)
 	seeds(t, 16, func(seed uint64) {
 		st := stage{Scenario: inRegions(t, scenario.Options{Seed: seed, Loss: new(0.0), Epochs: 1}, 30)}
 		few := scenario.Nodes(27, 28, 29)
@@ -22,6 +24,7 @@ func TestANodeThatTakesLostSlowLinksForAQueueIsCounted(t *testing.T) {
 
 // The link that is left is slow too, and leads to no seed.
 func TestANodeThatTakesLostSlowLinksForAQueueFindsItsOneContact(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	known.Bug(t, "A node whose slow links are then cut can be left out", `omits #99 `, untilOneFails(100, func(t *testing.T, seed uint64) {
 		const lonely = 99
@@ -37,6 +40,7 @@ func TestANodeThatTakesLostSlowLinksForAQueueFindsItsOneContact(t *testing.T) {
 
 // The spokes have tried all their links, and spent their allowance, by the time that the hub is back.
 func TestEverySpokeFindsAHubThatIsLate(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	known.Bug(t, "A node with few working links can find the fleet too late", `promise 3`, untilOneFails(100, func(t *testing.T, seed uint64) {
 		const hub = 79
@@ -49,6 +53,7 @@ func TestEverySpokeFindsAHubThatIsLate(t *testing.T) {
 
 // One is a seed, and so has a link to every node. It has tried them all when the one that leads to the fleet begins to work.
 func TestTwoNodesThatHaveFoundOnlyEachOtherGoOnSearching(t *testing.T) {
+	testtool.Long(t)
 	seeds(t, 4, func(seed uint64) {
 		const end, next, gateway = 149, 0, 70
 		st := stage{Scenario: inRegions(t, scenario.Options{Seed: seed, Loss: new(0.0), Epochs: 1}, 150)}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"peerstat/internal/protocol/engine"
+	"peerstat/internal/testtool"
 	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
 )
@@ -54,6 +55,7 @@ func TestStripesLeaveANodeWithItsHeadline(t *testing.T) {
 
 // The headline has two parents and a stripe one, so a lost datagram holds up only the stripe.
 func TestStripesLeaveANodeWithItsHeadlineThoughDatagramsAreLost(t *testing.T) {
+	testtool.Long(t)
 	each(t, striped, func(t *testing.T, stripeBytes int) {
 		known.Bug(t, "A crash just after a close can lose only labelled readings", `read summaries of \[60 \d+.*not 60 nodes`, untilOneFails(200, func(t *testing.T, seed uint64) {
 			l := startStriped(t, stripeBytes, scenario.Options{Seed: seed}, 30, 20, 10)

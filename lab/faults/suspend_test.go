@@ -34,6 +34,7 @@ func TestAWriteAfterAMachineStoodStillIsInNoEarlierEpoch(t *testing.T) {
 }
 
 func TestASlewedClockIsNoticedWhileCutOff(t *testing.T) {
+	testtool.Long(t)
 	type slew struct {
 		perSecond time.Duration
 		noticed   bool

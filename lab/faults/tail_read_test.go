@@ -6,6 +6,7 @@ import (
 
 	"peerstat/internal/base/clock"
 	"peerstat/internal/protocol/node"
+	"peerstat/internal/testtool"
 	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
 )
@@ -41,6 +42,7 @@ func readDownATail(t *testing.T, o scenario.Options, formed, asked time.Duration
 
 // The path that the outline came down is broken, and the next epoch's shows another while the read waits.
 func TestAFirstReadFollowsANewerOutlineDownATail(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	inFleets(t, 6, func(t *testing.T, o scenario.Options) {
 		readDownATail(t, o, 5500*ms, 6*time.Second, node.Ask{Metrics: []string{"hits0"}})
@@ -48,6 +50,7 @@ func TestAFirstReadFollowsANewerOutlineDownATail(t *testing.T) {
 }
 
 func TestRecordsAreReadDownATail(t *testing.T) {
+	testtool.Long(t)
 	each(t, map[string]node.Ask{
 		"a breakdown": {Metrics: []string{"requests"}, ByRegion: true},
 		"a window":    {Metrics: []string{"hits0"}, Window: 20 * time.Second},
@@ -58,6 +61,7 @@ func TestRecordsAreReadDownATail(t *testing.T) {
 
 // No total crosses the new links before the read's time is up.
 func TestAReadSucceedsJustAfterATailHasFormed(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	known.Bug(t, "A first read can fail just after most of a node's links have broken", `the read down the tail failed`, untilOneFails(20, func(t *testing.T, seed uint64) {
 		readDownATail(t, scenario.Options{Day: scenario.Lossy, Seed: seed}, 1500*ms, 2*time.Second, node.Ask{Metrics: []string{"hits0"}})

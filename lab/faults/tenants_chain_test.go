@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"peerstat/internal/figures/summary"
+	"peerstat/internal/testtool"
 	"peerstat/lab/scenario"
 )
 
@@ -23,12 +24,14 @@ func chained(t *testing.T, length int, loss float64) *tenanted {
 }
 
 func TestManySeriesCrossASlowChainOfFiveRegions(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	chained(t, 5, 0).wantHitsIn(6, 9)
 }
 
 // A reader that asks only once it has the outline needs 8 s more to reach the far end and back.
 func TestFiguresFollowTheirOutlineAlongASlowChain(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	const first, last = 7, 12
 	f := chained(t, 7, 0)
@@ -43,6 +46,7 @@ func TestFiguresFollowTheirOutlineAlongASlowChain(t *testing.T) {
 }
 
 func TestManySeriesCrossTheLongestSlowChain(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	chained(t, 7, 0.1).wantHitsIn(5, 8)
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"peerstat/internal/testtool"
 	"peerstat/internal/testtool/known"
 	"peerstat/lab/check"
 	"peerstat/lab/scenario"
@@ -20,6 +21,7 @@ func massStall(t testing.TB, seed uint64) *check.Report {
 
 // Nothing enforces the ceiling, so each of these days keeps to it in some fleets and not in others.
 func TestTheBusiestNodeSendsLittle(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	known.Bug(t, "The busiest node can send over 100 KB in an epoch", `one node sent \d+ bytes`, func(t *testing.T) {
 		for seed := range uint64(24) {
@@ -33,6 +35,7 @@ func TestTheBusiestNodeSendsLittle(t *testing.T) {
 }
 
 func TestTheRealDayIsCheap(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	if r := realDay(t, 0); r.Bytes.Mean > 10_000 || r.Falls > 0 {
 		t.Error(r)
@@ -48,6 +51,7 @@ func BenchmarkTheRealDayIsQuick(b *testing.B) {
 }
 
 func TestAMassStallCostsLittle(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	r := massStall(t, 0)
 	if r.Epochs[3].Connected != 600 || r.Lag.P99 > longestLag || r.Falls > 0 {
@@ -56,6 +60,7 @@ func TestAMassStallCostsLittle(t *testing.T) {
 }
 
 func TestNarrowLinksMakeAnswersLateAndNodesSendNoMore(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	sent := func(bandwidth float64) float64 {
 		return play(t, plan(t, scenario.Options{
@@ -68,6 +73,7 @@ func TestNarrowLinksMakeAnswersLateAndNodesSendNoMore(t *testing.T) {
 }
 
 func TestTrafficFallsBackAfterAMinuteOfLoss(t *testing.T) {
+	testtool.Long(t)
 	each(t, map[string][]int{"one region": {8}, "three": {4, 2, 2}}, func(t *testing.T, sizes []int) {
 		s := inRegions(t, scenario.Options{Epoch: time.Second, Warmup: 20, Epochs: 140}, sizes...)
 		s.Links = append(s.Links, scenario.LinkFault{
@@ -88,6 +94,7 @@ func TestTrafficFallsBackAfterAMinuteOfLoss(t *testing.T) {
 
 // All nodes share one queue, as on a host that is short of CPU. A calm close fills it for over half a second.
 func TestOverloadMakesAnswersLateAndPasses(t *testing.T) {
+	testtool.Long(t)
 	seeds(t, 2, func(seed uint64) {
 		s := plan(t, scenario.Options{Seed: seed, Nodes: 200, Day: scenario.Lossy, Epochs: 6})
 		f := startWith(t, s, sim.Options{Capacity: 6000})

@@ -37,6 +37,7 @@ func longestChain(t *testing.T, o scenario.Options, slower, before time.Duration
 }
 
 func TestTheLongestSlowChainCountsEveryNode(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	inFleets(t, 6, func(t *testing.T, o scenario.Options) {
 		longestChain(t, o, scenario.SlowLink, []time.Duration{6 * time.Second, 500 * ms}[o.Seed%2])
@@ -55,11 +56,13 @@ func chainWithJitter(t *testing.T, o scenario.Options, jitter time.Duration) {
 
 // No real link is quite steady, and that must not make it pass for a queue.
 func TestTheLongestSlowChainCountsEveryNodeWithSomeJitter(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	inFleets(t, 12, func(t *testing.T, o scenario.Options) { chainWithJitter(t, o, 30*ms) })
 }
 
 func TestTheLongestSlowChainCountsEveryNodeWithMuchJitter(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	known.Bug(t, "The longest chain of slow links can run out of time", `promise 3`, untilOneFails(60, func(t *testing.T, seed uint64) {
 		chainWithJitter(t, scenario.Options{Seed: seed}, 300*ms)
@@ -68,6 +71,7 @@ func TestTheLongestSlowChainCountsEveryNodeWithMuchJitter(t *testing.T) {
 
 // The two halves meet up to 5 s after the close, and each has made totals of its own by then.
 func TestTheLongestSlowChainCountsEveryNodeAfterACut(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	inFleets(t, 12, func(t *testing.T, o scenario.Options) {
 		o.Seed, o.Epochs = o.Seed+23, 1
@@ -88,6 +92,7 @@ func TestTheLongestChainCountsEveryNodeOfAShortEpoch(t *testing.T) {
 }
 
 func TestHundredsOfMetricsCrossNarrowLinksInTime(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	known.Bug(t, "Hundreds of metrics without labels can miss the deadline on narrow links", `promise 3`, untilOneFails(20, func(t *testing.T, seed uint64) {
 		play(t, plan(t, scenario.Options{
@@ -97,6 +102,7 @@ func TestHundredsOfMetricsCrossNarrowLinksInTime(t *testing.T) {
 }
 
 func TestADeepQueueLeavesNobodyOut(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	known.Bug(t, "A deep queue that all nodes share can cost an epoch some nodes", `promise 3`, untilOneFails(60, func(t *testing.T, seed uint64) {
 		s := plan(t, scenario.Options{Seed: seed, Nodes: 200, Day: scenario.Lossy, Epochs: 4})
@@ -123,6 +129,7 @@ func playWithSeries(t *testing.T, s *scenario.Scenario) {
 
 // Some regions of these chains have one node.
 func TestASlowChainWithSeriesCountsEveryNode(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	known.Bug(t, "The longest chain of slow links can run out of time", `promise 3`, func(t *testing.T) {
 		playWithSeries(t, scenario.Shaped(23020001))
@@ -136,6 +143,7 @@ func TestASlowChainWithSeriesCountsEveryNode(t *testing.T) {
 
 // Four such epochs have begun by the time that a total shows the need for stripes. Nothing fails.
 func TestTheFirstStripesOfShortEpochsAreWhole(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	s := aim.Short(6510090)
 	s.Events, s.Links, s.Epochs = nil, nil, 4
@@ -143,6 +151,7 @@ func TestTheFirstStripesOfShortEpochsAreWhole(t *testing.T) {
 }
 
 func TestNodesWithOneTotalExpectAsMany(t *testing.T) {
+	testtool.Long(t)
 	schedules := map[string]*scenario.Scenario{"shapes": scenario.Shaped(8150314), "plain": scenario.Random(8100384), "mixed": aim.Mixed(8120106)}
 	schedules["a late leave"] = aim.Mixed(8120106)
 	schedules["a late leave"].Seed += 3 * 7919
@@ -166,6 +175,7 @@ func TestAStarThatTurnsSlowKeepsAWholeStripe(t *testing.T) {
 
 // The hub is paused until just before the last call, and comes back to slow links.
 func TestEveryStarThatTurnsSlowKeepsAWholeStripe(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	known.Bug(t, "A star whose hub turns slow can end short", `promise 3`, untilOneFails(100, func(t *testing.T, seed uint64) {
 		st := stage{Scenario: inRegions(t, scenario.Options{Seed: seed, Day: scenario.Lossy, Epochs: 1}, 11, 11, 11)}

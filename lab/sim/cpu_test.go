@@ -5,12 +5,14 @@ import (
 	"testing"
 	"time"
 
+	"peerstat/internal/testtool"
 	"peerstat/lab/check"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
 )
 
 func TestSharedCoresGiveTheSameRunOnAnyNumberOfRealOnes(t *testing.T) {
+	testtool.Long(t)
 	s := build(t, scenario.Options{Seed: 1, Nodes: 2000, CPU: scenario.CPU{Cost: 2 * time.Millisecond, PerCore: 7}})
 	record := func(cores int) *check.Record {
 		w := sim.New(s, sim.Options{Engine: shipped(t), Cores: cores, Unchecked: true})
@@ -35,6 +37,7 @@ func TestSharingACoreTakesTime(t *testing.T) {
 }
 
 func TestNodesThatTakeDatagramsInBatchesKeepEveryPromise(t *testing.T) {
+	testtool.Long(t)
 	report := func(batch bool) *check.Report {
 		cpu := scenario.CPU{Cost: 300 * time.Microsecond, Batch: batch}
 		s := build(t, scenario.Options{Seed: 1, Nodes: 78, Day: scenario.Real, Epochs: 4, CPU: cpu})

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"peerstat/internal/testtool"
 	"peerstat/lab/check"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
@@ -12,6 +13,7 @@ import (
 
 // Each fault is planted in a fresh record of one calm run.
 func TestWrongViewsOfThePastAreCaught(t *testing.T) {
+	testtool.Long(t)
 	const metric = "edge_00_total"
 	addOne := func(sums check.Sums) {
 		sum := sums[metric]

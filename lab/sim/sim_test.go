@@ -12,6 +12,7 @@ import (
 	"peerstat/internal/protocol/engine"
 	"peerstat/internal/protocol/link"
 	"peerstat/internal/protocol/node"
+	"peerstat/internal/testtool"
 	"peerstat/lab/check"
 	"peerstat/lab/engines"
 	"peerstat/lab/scenario"
@@ -53,6 +54,7 @@ func runUntil(t *testing.T, w *sim.World, at time.Duration) {
 }
 
 func TestSameRunOnAnyNumberOfCores(t *testing.T) {
+	testtool.Long(t)
 	scenarios := []*scenario.Scenario{build(t, scenario.Options{Seed: 1, Nodes: 200, Day: scenario.Bad, Warmup: 2, Epochs: 3})}
 	scenarios = append(scenarios, build(t, scenario.Options{Seed: 2, Nodes: 60, Day: scenario.Real, Warmup: 2, Epochs: 1, Distributions: 8, Bandwidth: new(1e6)}))
 	for seed := range uint64(8) {

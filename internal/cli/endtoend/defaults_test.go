@@ -43,6 +43,7 @@ func TestNodeExportersCPUSecondsNeedNoScale(t *testing.T) {
 
 // Half the requests take 400 ms, and client_golang's default bounds beside 300 ms are 250 and 500.
 func TestClientGolangsDefaultBucketsSayWhatTheyCannotDecide(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	requests, page := startService(t, build(t, "service"), startAgent(t, "other", "fra").http)
 	a := countedAgent(t, "--scrape", page, "--scrape-histogram", "default_seconds")

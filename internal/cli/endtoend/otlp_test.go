@@ -45,9 +45,7 @@ func (s steadyService) stop(t *testing.T) int64 {
 
 // Neither the agent's epoch nor any setting of the SDK is changed, so this takes three minutes, nearly all of it waiting.
 func TestTheSDKsDefaultIntervalGivesRightRatesGaugesAndWindows(t *testing.T) {
-	if testing.Short() {
-		t.Skip("the SDK reports once a minute")
-	}
+	testtool.Long(t)
 	t.Parallel()
 	a, service := startAgent(t, "edge", "fra", "--epoch", "10s"), build(t, "service")
 	a.awaitCount(t, 1, 1)

@@ -10,6 +10,7 @@ import (
 
 	"peerstat/internal/figures/sketch"
 	"peerstat/internal/figures/sketch/sketchtest"
+	"peerstat/internal/testtool"
 )
 
 func ones(values ...float64) (obs []sketch.Observation) {
@@ -139,6 +140,7 @@ func TestMergeIgnoresOrderAndGrouping(t *testing.T) {
 }
 
 func TestStreamStaysSmall(t *testing.T) {
+	testtool.Long(t)
 	for i, data := range sketchtest.All() {
 		t.Run(data.Name, func(t *testing.T) {
 			t.Parallel()

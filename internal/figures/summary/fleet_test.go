@@ -10,6 +10,7 @@ import (
 	"peerstat/internal/base/ident"
 	"peerstat/internal/figures/sketch/sketchtest"
 	"peerstat/internal/figures/summary"
+	"peerstat/internal/testtool"
 )
 
 const epoch = 179908320
@@ -124,6 +125,7 @@ func checkQuantiles(t *testing.T, m *summary.Metric, all []summary.Observation) 
 }
 
 func TestTargetsAtFullSize(t *testing.T) {
+	testtool.Long(t)
 	turns := make(chan struct{}, 4) // each run holds about 200 MB
 	for i, data := range sketchtest.All() {
 		t.Run(data.Name, func(t *testing.T) {
@@ -156,6 +158,7 @@ func TestTargetsAtFullSize(t *testing.T) {
 
 // Nodes report from one observation to a million million, weights included.
 func TestDistributionsOfUnevenNodes(t *testing.T) {
+	testtool.Long(t)
 	for i, data := range sketchtest.All() {
 		t.Run(data.Name, func(t *testing.T) {
 			t.Parallel()
@@ -182,6 +185,7 @@ func TestDistributionsOfUnevenNodes(t *testing.T) {
 // The heaviest summary found: every limit reached, the longest names, sums that
 // span every exponent, ties at arbitrary bit patterns and weights of 37 bits.
 func TestSizeAtTheLimits(t *testing.T) {
+	testtool.Long(t)
 	for _, ties := range []uint64{90, 400, 1 << 20} {
 		t.Run(fmt.Sprint(ties), func(t *testing.T) {
 			t.Parallel()

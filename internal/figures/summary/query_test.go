@@ -12,6 +12,7 @@ import (
 	"peerstat/internal/figures/match"
 	"peerstat/internal/figures/sketch/sketchtest"
 	"peerstat/internal/figures/summary"
+	"peerstat/internal/testtool"
 )
 
 // node freezes what the i-th node is given.
@@ -206,6 +207,7 @@ func TestWindowsAddEpochs(t *testing.T) {
 
 // Each series and the total meet the error targets, whatever the data.
 func TestLabelledQuantilesMeetTheTargets(t *testing.T) {
+	testtool.Long(t)
 	for i, data := range sketchtest.All() {
 		t.Run(data.Name, func(t *testing.T) {
 			t.Parallel()

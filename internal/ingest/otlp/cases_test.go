@@ -313,6 +313,7 @@ func partOfDeltas(name string, at, interval, first, routes, growth int) string {
 }
 
 func TestALostOrLatePartOfABusyDeltaReportIsFlagged(t *testing.T) {
+	testtool.Long(t)
 	const lost = 1000
 	for _, interval := range []int{2, 5, 10, 20, 60} {
 		for _, late := range []int{lost, 6, 10, 25} {

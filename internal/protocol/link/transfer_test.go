@@ -4,6 +4,8 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"peerstat/internal/testtool"
 )
 
 // unreliable loses 30% of datagrams, doubles 20% and reorders them all.
@@ -30,6 +32,7 @@ func (n *network) wantLongestDelivered(midway func(*Transfer)) {
 }
 
 func TestMessagesSurviveLossDuplicationAndReordering(t *testing.T) {
+	testtool.Long(t)
 	for seed := range uint64(20) {
 		for _, size := range []int{0, 1, 1130, 1200, 5000, 60_000, 290_000} {
 			n := unreliable(t, seed)

@@ -11,6 +11,7 @@ import (
 	"peerstat/internal/base/clock"
 	"peerstat/internal/base/ident"
 	"peerstat/internal/protocol/link"
+	"peerstat/internal/testtool"
 )
 
 // crowd is nodes that run nothing but this package, on a network with 10% loss and a delay of one tick.
@@ -72,7 +73,10 @@ func (c *crowd) run(d time.Duration) {
 }
 
 // Every id can then be reached. The last few neighbours can take minutes longer.
-func TestAColdStartFindsEveryDistanceAndRegionAndThenRests(t *testing.T) { coldStart(t, Neighbours/2) }
+func TestAColdStartFindsEveryDistanceAndRegionAndThenRests(t *testing.T) {
+	testtool.Long(t)
+	coldStart(t, Neighbours/2)
+}
 
 func coldStart(t *testing.T, neighbours int) {
 	for name, region := range map[string]func(int) int{

@@ -12,6 +12,7 @@ import (
 	"peerstat/internal/protocol/engine"
 	"peerstat/internal/protocol/lot"
 	"peerstat/internal/protocol/node"
+	"peerstat/internal/testtool"
 	"peerstat/lab/aim"
 	"peerstat/lab/scenario"
 )
@@ -23,6 +24,7 @@ const (
 )
 
 func TestWindowsAndPastEpochsFromAnyNode(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	for _, o := range []scenario.Options{{Nodes: 1}, {Nodes: 3}, {Nodes: 40, Layout: scenario.World}, {Nodes: 80}} {
 		t.Run(fmt.Sprint(o.Nodes, o.Layout), func(t *testing.T) {
@@ -69,6 +71,7 @@ func TestAWindowOverChangingStripes(t *testing.T) {
 }
 
 func TestEachSideOfAPartitionHasItsOwnPast(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	f := newFleet(t, scenario.Options{Seed: 3, Nodes: 45}, smallStripes)
 	few := slices.DeleteFunc(slices.Clone(f.all), func(m int) bool { return m%3 != 0 })
@@ -152,6 +155,7 @@ func TestARollUpStandsForEpochsThatAreLost(t *testing.T) {
 }
 
 func TestHoldersThatFailInTurnLoseNothing(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	for name, fail := range map[string]func(f *fleet, machine int){
 		"restarted": func(f *fleet, machine int) { f.restart(machine) },

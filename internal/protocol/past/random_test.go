@@ -10,6 +10,7 @@ import (
 	"peerstat/internal/figures/summary"
 	"peerstat/internal/protocol/node"
 	"peerstat/internal/protocol/series"
+	"peerstat/internal/testtool"
 	"peerstat/lab/scenario"
 )
 
@@ -18,6 +19,7 @@ var schedules = flag.Uint64("schedules", 12, "random schedules to read windows i
 // Windows are read amid random faults. They may fail or lack epochs there, but their regions add up, and
 // one that lacks none is the sum of the epochs that the same process gives one by one.
 func TestWindowsAmidRandomFaults(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	for seed := range *schedules {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

@@ -7,11 +7,13 @@ import (
 
 	"peerstat/internal/figures/summary"
 	"peerstat/internal/protocol/node"
+	"peerstat/internal/testtool"
 	"peerstat/lab/scenario"
 )
 
 // Each node holds every epoch, and so has no room for single ones after twelve minutes.
 func TestAnEpochThatNoRollUpHoldsIsKept(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	f := newFleet(t, scenario.Options{Seed: 9, Nodes: 3}, oneStripe)
 	alone := 11 + (6-f.Base()%6)%6 // the last of its minute
@@ -30,6 +32,7 @@ func TestAnEpochThatNoRollUpHoldsIsKept(t *testing.T) {
 }
 
 func TestAFinalWindowIsTheSameFromItsRollUp(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	f := newFleet(t, scenario.Options{Seed: 5, Nodes: 300, Layout: scenario.World}, oneStripe)
 	last := 11 + (6-f.Base()%6)%6 // the last of its minute

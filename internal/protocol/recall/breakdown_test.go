@@ -13,11 +13,13 @@ import (
 	"peerstat/internal/protocol/node"
 	"peerstat/internal/protocol/recall"
 	"peerstat/internal/protocol/rollcall"
+	"peerstat/internal/testtool"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
 )
 
 func TestBreakdownFromAnyNode(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	for _, o := range []scenario.Options{
 		{Nodes: 1},
@@ -41,6 +43,7 @@ func TestBreakdownFromAnyNode(t *testing.T) {
 }
 
 func TestBreakdownOutlivesBothRootsAndTwoHolders(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	w := newWorld(t, scenario.Options{Seed: 2, Nodes: 200, Day: scenario.Lossy})
 	for epoch := int64(2); epoch <= 11; epoch += 3 {
@@ -54,6 +57,7 @@ func TestBreakdownOutlivesBothRootsAndTwoHolders(t *testing.T) {
 }
 
 func TestBreakdownOutlivesARootThatDiesWithItsAnswer(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	for _, seed := range []uint64{20, 33, 34} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -78,6 +82,7 @@ func killEachRootWithItsAnswer(t *testing.T, seed uint64) {
 }
 
 func TestTheRootAndItsDeputySendUnderHalfACopy(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	const first, last = 3, 6
 	run := func(factory engine.Factory) (w *world, sent int64) {
@@ -119,6 +124,7 @@ func sizeOf(b node.Result) (size int) {
 }
 
 func TestAFreshBreakdownTakesOneRoundTrip(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	w := newWorld(t, scenario.Options{Seed: 22, Nodes: 300, Loss: new(0.0)})
 	for epoch := int64(2); epoch <= 9; epoch++ {
@@ -134,6 +140,7 @@ func TestAFreshBreakdownTakesOneRoundTrip(t *testing.T) {
 }
 
 func TestARestartedHolderGetsTheBreakdown(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	const epoch = 3
 	w := newWorld(t, scenario.Options{Seed: 19, Nodes: 600})
@@ -161,6 +168,7 @@ func TestBreakdownThatNobodyHoldsIsAnError(t *testing.T) {
 }
 
 func TestEachSideOfAPartitionHasItsBreakdown(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	for name, side := range map[string]func(w *world) []int{
 		"regions": func(w *world) []int { return slices.Concat(w.regionsBySize()[20:24]...) },
@@ -195,6 +203,7 @@ func TestEachSideOfAPartitionHasItsBreakdown(t *testing.T) {
 }
 
 func TestRollingRestartLosesNothing(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	for _, c := range []struct {
 		nodes, batch int
@@ -235,6 +244,7 @@ func TestRollingRestartLosesNothing(t *testing.T) {
 }
 
 func TestFirstRequestAfterARestartHasTheHistory(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	w := newWorld(t, scenario.Options{Seed: 6, Nodes: 60, Day: scenario.Lossy})
 	w.afterClose(70, 6*time.Second)
@@ -300,6 +310,7 @@ func TestHistoryIsAnHourLong(t *testing.T) {
 }
 
 func TestBreakdownThatEveryNodeWantsSpreadsTheLoad(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	const nodes = 500
 	w := newWorld(t, scenario.Options{Seed: 12, Nodes: nodes, Day: scenario.Lossy})
@@ -324,6 +335,7 @@ func TestBreakdownThatEveryNodeWantsSpreadsTheLoad(t *testing.T) {
 }
 
 func TestRollingRestartKeepsAWholeHour(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	for _, c := range [][2]int{{4, 1}, {80, 20}} {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {

@@ -15,6 +15,7 @@ import (
 	"peerstat/internal/protocol/lot"
 	"peerstat/internal/protocol/node"
 	"peerstat/internal/protocol/recall"
+	"peerstat/internal/testtool"
 	"peerstat/lab/scenario"
 )
 
@@ -100,6 +101,7 @@ func TestMissingGivesNoCallerTheListOfAnOlderAnswer(t *testing.T) {
 }
 
 func TestMissingDatesANodeOfARegionThatIsShort(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	w := newWorld(t, scenario.Options{Seed: 24, Nodes: 200, Layout: scenario.World})
 	w.afterClose(3, 2*time.Second)
@@ -123,6 +125,7 @@ func TestMissingDatesANodeOfARegionThatIsShort(t *testing.T) {
 }
 
 func TestMissingNamesSmallRegionsThatAreGone(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	w := newWorld(t, scenario.Options{Seed: 9, Nodes: 400, Day: scenario.Lossy})
 	regions := w.regionsBySize()
@@ -157,6 +160,7 @@ func TestMissingSparesANodeThatMoved(t *testing.T) {
 }
 
 func TestMissingSparesNodesThatAreHardToReach(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	w := newWorld(t, scenario.Options{Seed: 14, Nodes: 300})
 	regions := w.regionsBySize()
@@ -284,6 +288,7 @@ func TestMissingFollowsCleanStops(t *testing.T) {
 }
 
 func TestMissingSurvivesARollingRestart(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	w := newWorld(t, scenario.Options{Seed: 11, Nodes: 100, Day: scenario.Lossy})
 	regions := w.regionsBySize()
@@ -298,6 +303,7 @@ func TestMissingSurvivesARollingRestart(t *testing.T) {
 
 // On a bad day the list is judged by the record of faults: a node is listed only if one befell it.
 func TestMissingNeverListsALiveCountedNode(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	for seed := range uint64(3) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -351,6 +357,7 @@ func (w *world) troubled(machine int, from, to time.Duration) bool {
 
 // In some regions every contact that the asker has is gone.
 func TestMissingNamesAllOfAScaleInByHalf(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	w := newWorld(t, scenario.Options{Seed: 1, Nodes: 300, Day: scenario.Lossy})
 	order := rand.New(rand.NewPCG(1, 1)).Perm(300)

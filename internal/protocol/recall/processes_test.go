@@ -54,6 +54,7 @@ func checkRegions(t testing.TB, a api.Answer) {
 }
 
 func TestOnRealProcesses(t *testing.T) {
+	testtool.Long(t)
 	const nodes, dead = 12, 7
 	s := fleettest.Scenario(t, scenario.Options{Seed: 1, Nodes: nodes, Day: scenario.Lossy, Epochs: 100})
 	f := fleettest.Start(t, s)

@@ -10,6 +10,7 @@ import (
 	"peerstat/internal/protocol/node"
 	"peerstat/internal/protocol/recall"
 	"peerstat/internal/protocol/rollcall"
+	"peerstat/internal/testtool"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
 )
@@ -17,6 +18,7 @@ import (
 // Queries run amid random faults. They may fail there, but what they return is right,
 // they do not disturb the answers, and they work again once the faults are over.
 func TestQueriesAmidRandomFaults(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	for seed := range uint64(schedules) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

@@ -19,6 +19,7 @@ import (
 )
 
 func TestAPageOpenedInsideACut(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	page := newTab(t, http.StatusTooManyRequests)
 	s := fleettest.Scenario(t, scenario.Options{Seed: 1, Nodes: 12, Epochs: 200, Loss: new(0.0)})

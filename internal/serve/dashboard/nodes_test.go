@@ -35,6 +35,7 @@ func TestOneDeadNodeAfterAnother(t *testing.T) {
 }
 
 func TestNodesThatStoppedOrLeft(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	page, s, f := openFleet(t)
 	const leaver = 3

@@ -43,6 +43,7 @@ func quietFleet(t *testing.T, nodes int) *fleet.Fleet {
 }
 
 func TestAFailedRolloutFiresAndHoldsALivePage(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	const nodes, left = 9, 3
 	f := quietFleet(t, nodes)

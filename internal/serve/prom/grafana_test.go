@@ -123,6 +123,7 @@ func countedBurst(t *testing.T, writer string, readers ...string) (status string
 }
 
 func TestObjectivesAndDashboardThroughAPartition(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	program := testtool.Need(t, "prometheus")
 	f := fleettest.Start(t, fleettest.Scenario(t, scenario.Options{Seed: 2, Nodes: 6, Epochs: 200, Loss: new(0.0)}))

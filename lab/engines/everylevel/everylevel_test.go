@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"peerstat/internal/testtool"
 	"peerstat/lab/check"
 	"peerstat/lab/engines/everylevel"
 	"peerstat/lab/scenario"
@@ -34,6 +35,7 @@ func run(t *testing.T, o scenario.Options, meddle func(s *scenario.Scenario, fir
 func TestOrdinaryDay(t *testing.T) { run(t, scenario.Options{Nodes: 200, Epochs: 2}, nil) }
 
 func TestBadDay(t *testing.T) {
+	testtool.Long(t)
 	run(t, scenario.Options{Nodes: 200, Day: scenario.Bad, Epochs: 8}, nil)
 }
 
@@ -49,6 +51,7 @@ func TestPausedNodeIsCounted(t *testing.T) {
 }
 
 func TestNodeCutFromItsOwnRegionIsCounted(t *testing.T) {
+	testtool.Long(t)
 	run(t, scenario.Options{Nodes: 400, Layout: scenario.Equal, Epochs: 2}, func(s *scenario.Scenario, firstClose time.Duration) {
 		s.Links = append(s.Links, scenario.LinkFault{
 			During: scenario.Span{From: firstClose - 5*time.Second, To: s.End()},

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"peerstat/internal/protocol/engine"
+	"peerstat/internal/testtool"
 	"peerstat/lab/check"
 	"peerstat/lab/engines/flow"
 	"peerstat/lab/scenario"
@@ -45,6 +46,7 @@ func wantExact(t *testing.T, r *check.EpochReport, counted int) {
 }
 
 func TestExactUnderLoss(t *testing.T) {
+	testtool.Long(t)
 	for _, values := range []scenario.Values{scenario.Latencies, scenario.Ties, scenario.Wild} {
 		for _, nodes := range []int{1, 2, 40, 150} {
 			t.Run(fmt.Sprint(values, nodes), func(t *testing.T) {
@@ -58,6 +60,7 @@ func TestExactUnderLoss(t *testing.T) {
 }
 
 func TestCrashedNodesAreUndone(t *testing.T) {
+	testtool.Long(t)
 	s := lossyDay(t, scenario.Options{Nodes: 100})
 	for _, node := range []int{10, 50, 90} {
 		s.Add(scenario.Event{At: s.Calendar().Close(s.Last()) + 800*time.Millisecond, Action: scenario.Kill, Node: node})
@@ -73,6 +76,7 @@ func TestMoreMetricsThanFitGetNoAnswer(t *testing.T) {
 }
 
 func TestBisectionFindsP50AndP99(t *testing.T) {
+	testtool.Long(t)
 	r := measure(t, lossyDay(t, scenario.Options{Nodes: 100, Epoch: time.Minute}), flow.NewBisecting)
 	if r.Holders != 100 || r.Off.Count != 0 || max(r.Off.P50, r.Off.P99) > 0.01 {
 		t.Errorf("%d nodes hold an answer that is off by %+v", r.Holders, r.Off)
