@@ -9,6 +9,7 @@ import (
 	"peerstat/internal/base/ident"
 	"peerstat/internal/base/wire"
 	"peerstat/internal/figures/total"
+	"peerstat/internal/protocol/engine"
 	"peerstat/internal/protocol/link"
 	"peerstat/internal/protocol/member"
 )
@@ -50,9 +51,10 @@ func (n *Node) takeRoll() {
 // lastCompany returns the contacts that may have been running when a majority's total last counted this node, or since.
 // A crash may go unnoticed for long, so if they are more than that total had, the stale ones are left out.
 func (n *Node) lastCompany() []member.Contact {
-	company := slices.DeleteFunc(slices.Concat(n.contacts.Home(), n.contacts.Far()), func(c member.Contact) bool { return c.Down && c.Seen <= n.anchor.Mono })
+	fleet, at := n.time.LastMajority()
+	company := slices.DeleteFunc(slices.Concat(n.contacts.Home(), n.contacts.Far()), func(c member.Contact) bool { return c.Down && c.Seen <= at })
 	slices.SortStableFunc(company, func(a, b member.Contact) int { return cmp.Compare(b.Seen, a.Seen) })
-	for len(company) >= max(n.handOver.fleet, 1) && company[len(company)-1].Seen < n.anchor.Mono-n.cfg.Epoch {
+	for len(company) >= max(fleet, 1) && company[len(company)-1].Seen < at-n.cfg.Epoch {
 		company = company[:len(company)-1]
 	}
 	return company
@@ -157,7 +159,7 @@ func (n *Node) awaitedUntil() (until time.Duration) {
 				dueAt = max(dueAt, n.passOverAt(p, i))
 			}
 		}
-		worth := n.now.MonoAt(n.lastTotalAt(p.epoch))
+		worth := n.now.MonoAt(engine.LastTotalAt(n.epochs, p.epoch))
 		if silent < stopped || silent == 0 || fleetStops {
 			worth = min(worth, max(dueAt, n.hopeEnds(hopeAt)))
 		}

@@ -62,7 +62,7 @@ func (n *Node) unfinishedUntil() (until time.Duration) {
 	for _, f := range n.calendar.flights {
 		imminent := n.now.MonoAt(n.epochs.Close(f.epoch)) <= n.exit.began+engine.Lead
 		if f.begun && imminent && !n.isAddedUp(f) {
-			until = n.now.MonoAt(n.lastTotalAt(f.epoch))
+			until = n.now.MonoAt(engine.LastTotalAt(n.epochs, f.epoch))
 		}
 	}
 	return until

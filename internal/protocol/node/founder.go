@@ -16,7 +16,7 @@ const meetingLasts = 2 * time.Second
 func (n *Node) stepFounder() time.Duration {
 	alone := n.contacts.Alone()
 	n.founder = alone || n.founder && !n.trusted()
-	if !n.founder || alone || n.contacts.HasSeeds() || n.time.doubted() {
+	if !n.founder || alone || n.contacts.HasSeeds() || n.time.Doubted() {
 		return clock.Never
 	}
 	if at := n.link.HeardAt() + min(meetingLasts, n.cfg.Epoch/2); n.now.Mono < at {

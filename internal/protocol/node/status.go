@@ -9,6 +9,7 @@ import (
 	"peerstat/internal/base/clock"
 	"peerstat/internal/protocol/link"
 	"peerstat/internal/protocol/member"
+	"peerstat/internal/protocol/timekeeper"
 )
 
 // Problem is something wrong with this node, and how to mend it.
@@ -25,12 +26,8 @@ const (
 	ProblemPaused      = "paused"
 )
 
-const (
-	// silentRounds of hellos, about three seconds' worth, make a node say that nobody answers.
-	silentRounds = 9
-	// unansweredPolls for the time take a second and a half.
-	unansweredPolls = 3
-)
+// silentRounds of hellos, about three seconds' worth, make a node say that nobody answers.
+const silentRounds = 9
 
 // Status is what an operator needs to explain a missing answer.
 type Status struct {
@@ -63,7 +60,7 @@ func (n *Node) Status(now clock.Time) Status {
 		Epoch: n.calendar.open, Counted: n.uncounted() == "",
 		Joined: n.trusted(), Ready: n.answers.ready, Stopping: n.exit.phase != running,
 		Contacts: live, ContactsDown: n.contacts.Len() - live,
-		ClockOffset: n.time.offset(), Loss: n.link.Loss(), Drops: maps.Clone(n.link.Drops()),
+		ClockOffset: n.time.Offset(), Loss: n.link.Loss(), Drops: maps.Clone(n.link.Drops()),
 	}
 	if t := n.latest().Total; t != nil {
 		s.LeftOut = n.recall.LeftOut(t.Epoch, t.Counted)
@@ -91,7 +88,7 @@ func (n *Node) withdraw(code string) {
 
 // obstacle says why a node is not trusted, by the cause if it knows one.
 func (n *Node) obstacle() string {
-	if n.time.doubted() {
+	if n.time.Doubted() {
 		return n.clockMessage()
 	}
 	if n.standing.refusal != "" {
@@ -110,9 +107,9 @@ func (n *Node) stepProblems() {
 	n.problems = slices.DeleteFunc(n.problems, func(p Problem) bool {
 		switch p.Code {
 		case ProblemClock:
-			return !n.time.doubted() && !n.adrift()
+			return !n.time.Doubted() && !n.time.Adrift()
 		case ProblemUnreachable:
-			return n.contacts.Rounds() == 0 && !n.isUnanswered()
+			return n.contacts.Rounds() == 0 && !n.time.Unanswered()
 		case ProblemNoPeers:
 			return n.contacts.Rounds() == 0
 		case ProblemEpochLength:
@@ -123,35 +120,12 @@ func (n *Node) stepProblems() {
 		return false
 	})
 	switch {
-	case n.time.blamed(n.now.Mono) && n.problem(ProblemClock) < 0:
+	case n.time.Blamed() && n.problem(ProblemClock) < 0:
 		n.report(ProblemClock, n.clockMessage())
-	case lonely && !slices.ContainsFunc(n.problems, func(p Problem) bool { return p.Code != ProblemPaused }) && !n.time.doubted():
+	case lonely && !slices.ContainsFunc(n.problems, func(p Problem) bool { return p.Code != ProblemPaused }) && !n.time.Doubted():
 		n.report(ProblemNoPeers, "no peer answers: check that --join names running nodes, "+
 			"that they have the same key, --network and release, and that UDP is allowed both ways")
 	}
-}
-
-// aheadOrBehind puts a clock's offset into words.
-func aheadOrBehind(offset time.Duration) string {
-	offset = offset.Round(10 * time.Millisecond)
-	if offset < 0 {
-		return fmt.Sprintf("%v behind", -offset)
-	}
-	return fmt.Sprintf("%v ahead of", offset)
-}
-
-func (n *Node) clockMessage() string { return clockOffBy(n.time.offset()) }
-
-func clockOffBy(ahead time.Duration) string {
-	return fmt.Sprintf("this node's clock is %s its peers', so it sits out: set the clock, for example with NTP", aheadOrBehind(ahead))
-}
-
-func (n *Node) reportAdrift() { n.report(ProblemClock, n.adriftMessage()) }
-
-func (n *Node) adriftMessage() string {
-	return fmt.Sprintf("this node's clock has been stepped or slewed to %s the time that it started with or that most of the fleet last confirmed, so in a minority it "+
-		"sits out and gives no figures: correct the clock, for example with NTP, or if it is right now, restart the agent",
-		aheadOrBehind(n.anchor.drift(n.now)))
 }
 
 // Apart reports whether the node has had time to be counted with a majority, and lately has not been.
@@ -162,7 +136,7 @@ func (n *Node) Apart(now clock.Time) bool {
 }
 
 func (n *Node) apart() bool {
-	return !n.vouched() && n.now.Mono > n.standing.born+anchorEpochs*n.cfg.Epoch
+	return !n.time.Vouched() && n.now.Mono > n.standing.born+timekeeper.VouchEpochs*n.cfg.Epoch
 }
 
 func (n *Node) reportEpochLength(w link.Welcome) {
@@ -172,15 +146,10 @@ func (n *Node) reportEpochLength(w link.Welcome) {
 	}
 }
 
-// isUnanswered reports whether no reply has ever come to the advertised address. Peers may
-// still be heard, at the address that they remember, and the node then makes no rounds of hellos.
-func (n *Node) isUnanswered() bool {
-	return !n.time.confirmed && len(n.time.witnesses) == 0 && n.time.polls >= unansweredPolls
-}
-
-// testAddress asks such peers for a reply at the source.
+// testAddress asks for a reply at the source, if none has ever come to the advertised address.
+// Peers may still be heard, at the address that they remember, and the node then makes no rounds of hellos.
 func (n *Node) testAddress() {
-	if !n.isUnanswered() || n.contacts.Rounds() >= silentRounds {
+	if !n.time.Unanswered() || n.contacts.Rounds() >= silentRounds {
 		return
 	}
 	if peer, ok := n.contacts.Representative(); ok {
@@ -190,7 +159,7 @@ func (n *Node) testAddress() {
 
 func (n *Node) reportUnreachable() {
 	// One such reply proves little: the earlier ones may have been lost, or the peer may have just started.
-	if (n.contacts.Rounds() >= silentRounds-1 || n.isUnanswered()) && n.sourceReplied {
+	if (n.contacts.Rounds() >= silentRounds-1 || n.time.Unanswered()) && n.sourceReplied {
 		n.report(ProblemUnreachable, fmt.Sprintf("peers hear this node but cannot reach it at %v: "+
 			"set --advertise to an address that they can reach, and let UDP in there", n.self.Addr))
 	}

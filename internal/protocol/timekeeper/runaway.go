@@ -1,4 +1,4 @@
-package node
+package timekeeper
 
 import (
 	"slices"
@@ -36,26 +36,26 @@ func (r *runaway) note(reply witness) {
 }
 
 // stepRunaway ends a survey whose replies are out of date, and starts another.
-func (n *Node) stepRunaway() {
-	k, moved := &n.time, n.movedBy()
+func (k *Keeper) stepRunaway() {
+	moved := k.movedBy()
 	if moved == 0 || (moved-k.runaway.surveyed).Abs() < surveyEvery {
 		return
 	}
 	k.runaway.surveyed = moved
-	if ahead, off := n.moversVerdict(); off && len(k.creep.replies) >= firstReplies {
-		n.windDownAfter(n.calendar.open, ahead, k.creep.replies)
+	if ahead, off := k.moversVerdict(); off && len(k.creep.replies) >= firstReplies {
+		k.windDownAfter(k.host.Open(), ahead, k.creep.replies)
 		return
 	}
 	k.creep = creep{}
-	k.creep.dispute(n.now.Mono)
+	k.creep.dispute(k.now.Mono)
 }
 
-// mayMisdate reports whether the clock has moved so that, by a peer's time, a write would be over clockLimit outside the open epoch.
-func (n *Node) mayMisdate(now clock.Time) bool {
-	k, moved, open := &n.time, n.movedBy(), n.calendar.open
+// MayMisdate reports whether the clock has moved so that, by a peer's time, a write would be over Limit outside the open epoch.
+func (k *Keeper) MayMisdate(now clock.Time) bool {
+	moved, open := k.movedBy(), k.host.Open()
 	misdates := func(origin time.Duration) bool {
 		theirs := origin + now.Oscillator()
-		return moved > 0 && theirs < n.epochs.Open(open)-clockLimit || moved < 0 && theirs > n.epochs.Close(open)+clockLimit
+		return moved > 0 && theirs < k.host.Epochs.Open(open)-Limit || moved < 0 && theirs > k.host.Epochs.Close(open)+Limit
 	}
 	return k.winding.origin != 0 && misdates(k.winding.origin) ||
 		slices.ContainsFunc(k.runaway.replies, func(w witness) bool { return now.Mono < w.at+verdictLasts && misdates(w.origin) })

@@ -1,4 +1,4 @@
-package node
+package timekeeper
 
 import (
 	"testing"
@@ -22,7 +22,7 @@ func TestClocksThatAreAsWrongDoNotOverturnAVerdict(t *testing.T) {
 		"a vouched peer agrees":             {reply("other", 0, true), false},
 		"the same peer takes it back":       {reply("right", 0, false), false},
 	} {
-		var k timekeeper
+		var k evidence
 		k.welcomed(clock.Time{}, reply("right", -2*time.Second, true))
 		if k.off = k.wrong(0, false); !k.off {
 			t.Fatal("a vouched peer is not believed")

@@ -1,10 +1,11 @@
-package node
+package timekeeper
 
 import (
 	"slices"
 	"time"
 
 	"peerstat/internal/base/clock"
+	"peerstat/internal/protocol/engine"
 )
 
 // A node that finds its clock off sits out only once the writes that it has confirmed are in their total. A clock that runs on
@@ -15,6 +16,8 @@ const (
 	leaveClockAt = 700 * time.Millisecond
 	// Writes that the fleet's time puts over misdatedBy outside their epoch are not delivered. No clock that peers hear is further ahead.
 	misdatedBy = 750 * time.Millisecond
+	// Writes are in their total inTotalPercent of an epoch after its close, which is past the last call.
+	inTotalPercent = 65
 )
 
 // windDown is the time from the verdict against a clock until the node sits out.
@@ -29,42 +32,48 @@ type windDown struct {
 	borrowed bool
 }
 
-// refuses reports whether the node takes no readings for an epoch. Feeders go by the machine's clock, so with borrowed time it takes none.
-func (w *windDown) refuses(epoch int64) bool { return w.borrowed || w.last > 0 && epoch > w.last }
+// Refuses reports whether the node takes no readings for an epoch. Feeders go by the machine's clock, so with borrowed time it takes none.
+func (k *Keeper) Refuses(epoch int64) bool {
+	return k.winding.borrowed || k.winding.last > 0 && epoch > k.winding.last
+}
 
-// timeAt returns the time that the node goes by at a reading of the machine's clocks.
-func (w *windDown) timeAt(now clock.Time) clock.Time {
-	if w.borrowed {
+// FoundAhead returns how far ahead the clock was found, while the node Refuses readings.
+func (k *Keeper) FoundAhead() time.Duration { return k.winding.ahead }
+
+// Borrowed reports whether the node goes by its peers' time, until its confirmed writes are in their totals.
+func (k *Keeper) Borrowed() bool { return k.winding.borrowed }
+
+// TimeAt returns the time that the node goes by at a reading of the machine's clocks.
+func (k *Keeper) TimeAt(now clock.Time) clock.Time {
+	if w := &k.winding; w.borrowed {
 		now.Wall = w.origin + now.Oscillator()
 	}
 	return now
 }
 
 // windDownAfter acts on the replies of a verdict that the clock is ahead by so much.
-func (n *Node) windDownAfter(last int64, ahead time.Duration, replies []witness) {
-	n.time.creep = creep{}
-	n.time.winding = windDown{last: last, ahead: ahead, foundAt: n.now.Mono, replies: slices.Clone(replies), origin: n.fleetOrigin(ahead, replies)}
+func (k *Keeper) windDownAfter(last int64, ahead time.Duration, replies []witness) {
+	k.creep = creep{}
+	k.winding = windDown{last: last, ahead: ahead, foundAt: k.now.Mono, replies: slices.Clone(replies), origin: k.fleetOrigin(ahead, replies)}
 }
 
 // windsDownFirst acts on a poll that goes against a clock which has been seen to move, and reports whether there are confirmed writes to wait for.
-func (n *Node) windsDownFirst() bool {
-	k := &n.time
-	if k.off || n.movedBy() == 0 || n.fleetOrigin(n.movedBy(), k.witnesses) == 0 {
+func (k *Keeper) windsDownFirst() bool {
+	if k.off || k.movedBy() == 0 || k.fleetOrigin(k.movedBy(), k.witnesses) == 0 {
 		return false
 	}
-	for _, f := range slices.Backward(n.calendar.flights) {
-		if f.confirmed {
-			n.windDownAfter(f.epoch, -k.dissent()[len(k.dissent())/2], k.witnesses)
-			k.judging = false
-			return true
-		}
+	writes := k.host.Writes()
+	if len(writes) == 0 {
+		return false
 	}
-	return false
+	k.windDownAfter(writes[len(writes)-1].Epoch, -k.dissent()[len(k.dissent())/2], k.witnesses)
+	k.judging = false
+	return true
 }
 
 // fleetOrigin returns windDown's origin, by the vouched peers for which the clock is off in the direction of ahead.
 // It returns zero if there are none, or if a confirmed write is in the wrong epoch by their time, as on a machine that has stood still.
-func (n *Node) fleetOrigin(ahead time.Duration, replies []witness) time.Duration {
+func (k *Keeper) fleetOrigin(ahead time.Duration, replies []witness) time.Duration {
 	var origins []time.Duration
 	for _, w := range replies {
 		if w.vouched && !w.agrees && w.ahead < 0 == (ahead > 0) {
@@ -76,8 +85,8 @@ func (n *Node) fleetOrigin(ahead time.Duration, replies []witness) time.Duration
 	}
 	slices.Sort(origins)
 	origin := origins[len(origins)/2]
-	if slices.ContainsFunc(n.calendar.flights, func(f *flight) bool {
-		return f.confirmed && (origin+f.firstWrite < n.epochs.Open(f.epoch)-misdatedBy || origin+f.lastWrite > n.epochs.Close(f.epoch)+misdatedBy)
+	if slices.ContainsFunc(k.host.Writes(), func(w Writes) bool {
+		return origin+w.First < k.host.Epochs.Open(w.Epoch)-misdatedBy || origin+w.Last > k.host.Epochs.Close(w.Epoch)+misdatedBy
 	}) {
 		return 0
 	}
@@ -85,28 +94,28 @@ func (n *Node) fleetOrigin(ahead time.Duration, replies []witness) time.Duration
 }
 
 // borrowTime makes the node go by the fleet's time, if it is winding down and its clock is about to put it out of earshot.
-func (n *Node) borrowTime() {
-	w := &n.time.winding
-	if w.origin == 0 || w.borrowed || (n.machine.Wall-n.machine.Oscillator()-w.origin).Abs() <= leaveClockAt {
+func (k *Keeper) borrowTime() {
+	w := &k.winding
+	if w.origin == 0 || w.borrowed || (k.machine.Wall-k.machine.Oscillator()-w.origin).Abs() <= leaveClockAt {
 		return
 	}
-	w.borrowed, n.link.Vouched = true, false
-	n.now = w.timeAt(n.machine)
+	w.borrowed, k.host.Link.Vouched = true, false
+	*k.now = k.TimeAt(k.machine)
 }
 
 // stepWindDown puts the node out when it is time, and until then returns when that is.
-func (n *Node) stepWindDown() time.Duration {
-	k, w := &n.time, n.time.winding
+func (k *Keeper) stepWindDown() time.Duration {
+	w := k.winding
 	if w.last == 0 {
 		return clock.Never
 	}
-	n.borrowTime()
-	until := n.epochs.Close(w.last) + n.cfg.Epoch*settledPercent/100
+	k.borrowTime()
+	until := k.host.Epochs.Close(w.last) + k.host.Epochs.Length*inTotalPercent/100
 	if k.winding.borrowed && k.counted < w.last { // Its parents may be among those that have just sat out.
-		until = max(until, n.lastTotalAt(w.last))
+		until = max(until, engine.LastTotalAt(k.host.Epochs, w.last))
 	}
-	if n.now.Wall < until {
-		return n.now.MonoAt(until)
+	if k.now.Wall < until {
+		return k.now.MonoAt(until)
 	}
 	if k.winding.borrowed {
 		k.witnesses = nil // They spoke of the borrowed time.
@@ -115,6 +124,6 @@ func (n *Node) stepWindDown() time.Duration {
 		k.take(reply)
 	}
 	k.doubtedAt = w.foundAt
-	n.blameClock(true)
-	return n.now.Mono
+	k.blameClock(true)
+	return k.now.Mono
 }

@@ -1,4 +1,4 @@
-package node
+package timekeeper
 
 import (
 	"slices"
@@ -73,21 +73,21 @@ func (c *creep) verdict(nodes int) (ahead time.Duration, off bool) {
 }
 
 // noteMoved takes an anchor that is about to be renewed. A clock that has taken a large step has been judged already, and starts afresh.
-func (k *timekeeper) noteMoved(from anchor, now clock.Time) {
+func (k *evidence) noteMoved(from anchor, now clock.Time) {
 	drift := from.drift(now)
 	if !from.vouched || k.counted == 0 {
 		k.moved = 0
 		return
 	}
 	k.moved = time.Duration(float64(k.moved)*max(1-float64(now.Mono-from.Mono)/float64(movesLast), 0)) + drift
-	if k.moved.Abs() > clockLimit {
+	if k.moved.Abs() > Limit {
 		k.creep.dispute(now.Mono) // All the peers that it talks to may have moved with it.
 	}
 }
 
 // movedBy returns how far the clock has lately been stepped or slewed, or 0 if that is too little to make it the likelier to be wrong.
-func (n *Node) movedBy() time.Duration {
-	if moved := n.time.moved + n.anchor.drift(n.now); moved.Abs() >= clockLimit/2 {
+func (k *Keeper) movedBy() time.Duration {
+	if moved := k.moved + k.anchor.drift(*k.now); moved.Abs() >= Limit/2 {
 		return moved
 	}
 	return 0
@@ -95,26 +95,25 @@ func (n *Node) movedBy() time.Duration {
 
 // standsFirm reports whether a poll that goes against the clock is left to a survey. Peers whose clocks run away are still vouched
 // for, and may be most of one poll. So a vouched clock that has not moved gives way at once only to most of the fleet, or if nobody agrees.
-func (n *Node) standsFirm() bool {
-	k := &n.time
+func (k *Keeper) standsFirm() bool {
 	against := k.dissent()
 	if len(against) > 0 && against[len(against)/2].Abs() > runsAwayBy {
 		return false // The machine has stood still, perhaps with other agents on it.
 	}
 	isAlone := len(against) == len(k.witnesses) && len(against) >= loneAgainst
-	return n.vouched() && n.movedBy() == 0 && 2*len(against) <= n.handOver.fleet && !isAlone
+	return k.Vouched() && k.movedBy() == 0 && 2*len(against) <= k.fleet && !isAlone
 }
 
 // moversVerdict is verdict for a survey that has ended with no sure lead. A node whose own clock has moved away from those that
 // disagree needs only a likely one. Few of its contacts are abroad, so each region's replies stand for all its nodes that were lately counted.
-func (n *Node) moversVerdict() (ahead time.Duration, off bool) {
-	moved := n.movedBy()
-	if moved == 0 || n.answers.settled == nil {
+func (k *Keeper) moversVerdict() (ahead time.Duration, off bool) {
+	moved := k.movedBy()
+	if moved == 0 {
 		return 0, false
 	}
-	votes := append(slices.Clone(n.time.creep.replies), witness{peer: n.self.ID, agrees: true})
+	votes := append(slices.Clone(k.creep.replies), witness{peer: k.host.Link.Self().ID, agrees: true})
 	var lead, variance float64
-	for _, region := range n.answers.settled.Regions() {
+	for _, region := range k.host.Regions() {
 		id := ident.RegionOf(region.Name)
 		var voters, against float64
 		for _, w := range votes {
@@ -135,50 +134,50 @@ func (n *Node) moversVerdict() (ahead time.Duration, off bool) {
 }
 
 // stepCreep makes a survey's polls and acts on its verdict, and returns when it next has work.
-func (n *Node) stepCreep() time.Duration {
-	k, c := &n.time, &n.time.creep
-	if !n.wasVouched() || k.winding.last > 0 || n.adrift() && k.counted == 0 {
+func (k *Keeper) stepCreep() time.Duration {
+	c := &k.creep
+	if !k.wasVouched() || k.winding.last > 0 || k.Adrift() && k.counted == 0 {
 		*c = creep{}
 		return clock.Never
 	}
-	n.stepRunaway()
+	k.stepRunaway()
 	switch {
 	case c.polls == 0:
-	case n.now.Mono < c.nextAt:
+	case k.now.Mono < c.nextAt:
 		return c.nextAt
 	default:
-		return n.survey()
+		return k.survey()
 	}
 	return clock.Never
 }
 
 // survey judges the replies so far, and polls again if they settle nothing. It returns when it next has work.
-func (n *Node) survey() time.Duration {
-	c := &n.time.creep
-	ahead, off := c.verdict(n.ledger.Fleet())
+func (k *Keeper) survey() time.Duration {
+	c := &k.creep
+	ahead, off := c.verdict(k.host.Expected())
 	if !off && c.polls == 1 {
-		ahead, off = n.moversVerdict()
+		ahead, off = k.moversVerdict()
 	}
 	switch {
 	case off:
-		n.windDownAfter(n.calendar.open, ahead, c.replies)
+		k.windDownAfter(k.host.Open(), ahead, c.replies)
 		return clock.Never
 	case c.polls > 1 && !c.isUnanimous():
-		n.askOthers()
-		c.polls, c.nextAt = c.polls-1, n.now.Mono+pollTakes+4*n.link.Queueing()
+		k.askOthers()
+		c.polls, c.nextAt = c.polls-1, k.now.Mono+pollTakes+4*k.host.Link.Queueing()
 		return c.nextAt
 	}
-	*c = creep{nextAt: n.now.Mono + surveyRest}
+	*c = creep{nextAt: k.now.Mono + surveyRest}
 	return clock.Never
 }
 
 // askOthers polls peers that the survey has not heard.
-func (n *Node) askOthers() {
+func (k *Keeper) askOthers() {
 	var asked []ident.ID
 	for draws := 0; draws < surveyDraws && len(asked) < pollPeers; draws++ {
-		if p, ok := n.contacts.Representative(); ok && !slices.Contains(asked, p.ID) && !n.time.creep.hasHeard(p.ID) {
+		if p, ok := k.host.Contacts.Representative(); ok && !slices.Contains(asked, p.ID) && !k.creep.hasHeard(p.ID) {
 			asked = append(asked, p.ID)
-			n.link.Hello(p.Addr, false)
+			k.host.Link.Hello(p.Addr, false)
 		}
 	}
 }
