@@ -217,3 +217,13 @@ func (n *Node) adopt(epoch int64) {
 		}
 	}
 }
+
+// warnOfLeaf tells a process that another of its name has handed this node an epoch that it may yet put itself into.
+func (n *Node) warnOfLeaf(to link.Sender) {
+	for _, l := range n.handOver.leaves {
+		if l.epoch >= n.calendar.open-1 && l.node.First() == to.ID && l.toldBoot != to.Boot && to.ID != n.self.ID && n.mayStillCount(l) {
+			l.toldBoot = to.Boot
+			n.clones.Warn(to.Peer, l.epoch, l.precious)
+		}
+	}
+}

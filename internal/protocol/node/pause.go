@@ -47,7 +47,7 @@ func (n *Node) notePause() (stalled bool) {
 	n.notePulse(n.now.Mono)
 	pause := n.link.TakePause()
 	if pause.Woke {
-		n.beginVigil(pause.Longest)
+		n.clones.Woke(pause.Longest)
 	}
 	return pause.Stalled
 }

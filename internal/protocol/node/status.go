@@ -115,7 +115,7 @@ func (n *Node) stepProblems() {
 		case ProblemEpochLength:
 			return n.contacts.Rounds() == 0 && !n.apart()
 		case ProblemClash:
-			return n.clones.count() == 0
+			return n.clones.Count() == 0
 		}
 		return false
 	})
