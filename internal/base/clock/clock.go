@@ -45,3 +45,6 @@ func (e Epochs) Close(epoch int64) time.Duration { return e.Open(epoch + 1) }
 
 // Deadline returns when the epoch's answer becomes final.
 func (e Epochs) Deadline(epoch int64) time.Duration { return e.Close(epoch) + e.Length*3/2 }
+
+// FirstInFlight returns the oldest epoch whose deadline has not passed at wall.
+func (e Epochs) FirstInFlight(wall time.Duration) int64 { return e.At(wall-e.Deadline(0)) + 1 }

@@ -97,7 +97,7 @@ func (n *Node) Lacks(now clock.Time, first int64) []recall.Span {
 func (n *Node) Stock() []recall.Entry {
 	entries := n.recall.Stock()
 	for _, d := range n.answers.open {
-		if n.exit.stopping && n.isComplete(d) {
+		if n.exit.Stopping() && n.isComplete(d) {
 			entries = append(slices.DeleteFunc(entries, func(e recall.Entry) bool { return e.Epoch == d.shown.Epoch }), n.fullestEntry(d))
 		}
 	}

@@ -210,7 +210,7 @@ func (n *Node) tryRead(r *read) bool {
 		}
 	}
 	switch {
-	case a.Total == nil && r.ask.Epoch != nil && !r.refilled && n.trusted() && !a.Final && a.Epoch < n.firstInFlight():
+	case a.Total == nil && r.ask.Epoch != nil && !r.refilled && n.trusted() && !a.Final && a.Epoch < n.epochs.FirstInFlight(n.now.Wall):
 		n.refillFor(r)
 	case a.Total == nil || state >= enough && !gathers:
 		r.done(result, nil)

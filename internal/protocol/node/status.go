@@ -58,7 +58,7 @@ func (n *Node) Status(now clock.Time) Status {
 	live := member.Live(n.contacts.Home()) + member.Live(n.contacts.Far())
 	s := Status{
 		Epoch: n.calendar.open, Counted: n.uncounted() == "",
-		Joined: n.trusted(), Ready: n.answers.ready, Stopping: n.exit.phase != running,
+		Joined: n.trusted(), Ready: n.answers.ready, Stopping: !n.exit.Running(),
 		Contacts: live, ContactsDown: n.contacts.Len() - live,
 		ClockOffset: n.time.Offset(), Loss: n.link.Loss(), Drops: maps.Clone(n.link.Drops()),
 	}

@@ -1,4 +1,4 @@
-package node
+package stop
 
 import (
 	"cmp"
@@ -104,20 +104,20 @@ func (p *parcel) taken() (heirs int) {
 }
 
 // startHandOver makes a parcel of each leaf that can still count.
-func (n *Node) startHandOver() {
-	h := &n.handOver
-	n.link.Stopping()
+func (m *Machine) startHandOver() {
+	h := &m.handOver
+	m.link.Stopping()
 	h.byPeer = map[link.Peer]*heir{}
-	live := n.contacts.Successors()
-	for i, p := range slices.Concat(live, n.contacts.Links()) {
+	live := m.host.Contacts.Successors()
+	for i, p := range slices.Concat(live, m.host.Contacts.Links()) {
 		if h.byPeer[p] == nil {
 			h.add(&heir{Peer: p, down: i >= len(live), stopped: h.hasAdopted(p.ID)})
 		}
 	}
-	n.takeRoll()
-	n.inheritSought()
+	m.takeRoll()
+	m.inheritSought()
 	for _, l := range h.leaves {
-		if n.mayStillCount(l) && !n.settled(l) {
+		if m.mayStillCount(l) && !m.settled(l) {
 			h.parcels = append(h.parcels, &parcel{leaf: l, offers: make([]offer, len(h.heirs))})
 		}
 	}
@@ -139,14 +139,16 @@ func (h *handOver) add(to *heir) *heir {
 // settled reports whether a leaf is in the fleet's total for good. Until the next close a total may be counted
 // afresh, or go with the nodes that hold it, so even a leaf that it counts is handed over and saved.
 // After that a saved copy is enough, in case the whole fleet restarts.
-func (n *Node) settled(l *leaf) bool {
-	return !n.cfg.Unsaved && n.now.Wall >= n.epochs.Close(l.epoch+1) && n.isCounted(l)
+func (m *Machine) settled(l *leaf) bool {
+	return !m.host.Unsaved && m.now.Wall >= m.host.Epochs.Close(l.epoch+1) && m.isCounted(l)
 }
 
-func (n *Node) expired(l *leaf) bool { return n.now.Wall >= engine.LastTotalAt(n.epochs, l.epoch) }
+func (m *Machine) expired(l *leaf) bool {
+	return m.now.Wall >= engine.LastTotalAt(m.host.Epochs, l.epoch)
+}
 
 // mayStillCount is also false for what was saved under a shorter --epoch, which lies centuries ahead.
-func (n *Node) mayStillCount(l *leaf) bool { return l.epoch <= n.calendar.open+1 && !n.expired(l) }
+func (m *Machine) mayStillCount(l *leaf) bool { return l.epoch <= m.host.Own.Open()+1 && !m.expired(l) }
 
 // closedBy takes a process's word that it is stopping too.
 func (h *handOver) closedBy(from link.Sender) {
@@ -158,12 +160,12 @@ func (h *handOver) closedBy(from link.Sender) {
 }
 
 // refuse tells a peer that this node is stopping too, until it has heard. It would otherwise wait for this node as for one that is cut off.
-func (n *Node) refuse(peer link.Peer) {
-	switch to := n.handOver.byPeer[peer]; {
+func (m *Machine) refuse(peer link.Peer) {
+	switch to := m.handOver.byPeer[peer]; {
 	case to == nil || to.refusal != nil:
-		n.link.Send(peer, link.KindHandOver, handOverNote(takesNothing))
+		m.link.Send(peer, link.KindHandOver, handOverNote(takesNothing))
 	default:
-		to.refusal = n.link.Deliver(peer, link.KindHandOver, handOverNote(takesNothing), link.Eager, n.now.Mono+hopeLasts)
+		to.refusal = m.link.Deliver(peer, link.KindHandOver, handOverNote(takesNothing), link.Eager, m.now.Mono+hopeLasts)
 	}
 }
 
@@ -182,8 +184,8 @@ func (h *handOver) refusedBy(from link.Peer, epoch int64, node ident.ID) {
 }
 
 // noteRunning takes a sign that a peer is running, and returns it as an heir, or nil if there are too many.
-func (n *Node) noteRunning(peer link.Peer) *heir {
-	h := &n.handOver
+func (m *Machine) noteRunning(peer link.Peer) *heir {
+	h := &m.handOver
 	to := h.byPeer[peer]
 	if to == nil && len(h.heirs) >= maxHeirs {
 		return nil
@@ -191,14 +193,14 @@ func (n *Node) noteRunning(peer link.Peer) *heir {
 	if to == nil {
 		to = h.add(&heir{Peer: peer, down: true})
 	}
-	to.heardAt = n.now.Mono
-	n.link.Favour(peer, n.exit.limit())
+	to.heardAt = m.now.Mono
+	m.link.Favour(peer, m.exit.limit())
 	return to
 }
 
 // heardHeir takes a datagram from a peer, and reports whether that is known to be stopping. Its successor may take what it would not.
-func (n *Node) heardHeir(from link.Sender) (closed bool) {
-	to := n.noteRunning(from.Peer)
+func (m *Machine) heardHeir(from link.Sender) (closed bool) {
+	to := m.noteRunning(from.Peer)
 	if to == nil {
 		return false
 	}
@@ -217,22 +219,22 @@ func (h *handOver) callers() (peers []link.Peer) {
 }
 
 // stepHandOver offers each parcel to further heirs until enough have it. It returns when it next will, and whether it is done.
-func (n *Node) stepHandOver() (next time.Duration, finished bool) {
+func (m *Machine) stepHandOver() (next time.Duration, finished bool) {
 	next, finished = clock.Never, true
-	for _, p := range n.handOver.parcels {
-		due, open := n.stepParcel(p)
+	for _, p := range m.handOver.parcels {
+		due, open := m.stepParcel(p)
 		next, finished = min(next, due), finished && !open
 	}
-	n.referToStayer()
-	return min(next, n.shareGone(), n.seekHistoryHeir()), finished
+	m.referToStayer()
+	return min(next, m.shareGone(), m.seekHistoryHeir()), finished
 }
 
 // stepParcel returns when it next has work, and whether the parcel still waits for any heir.
-func (n *Node) stepParcel(p *parcel) (next time.Duration, open bool) {
+func (m *Machine) stepParcel(p *parcel) (next time.Duration, open bool) {
 	taken := p.taken()
-	if taken >= adopters || n.expired(p.leaf) {
+	if taken >= adopters || m.expired(p.leaf) {
 		for i := range p.offers {
-			n.noteTaken(p, i)
+			m.noteTaken(p, i)
 			p.offers[i].transfer.Cancel()
 		}
 		return clock.Never, false
@@ -240,7 +242,7 @@ func (n *Node) stepParcel(p *parcel) (next time.Duration, open bool) {
 	// Two heirs replace each that fails, so the search widens quickly when most of the fleet is stopping.
 	// On busy hosts a silent one is more likely slow, and each needless copy is carried up the tree.
 	wanted, perRefused, perSilent := adopters, 2, 2
-	if n.repliesQueue() {
+	if m.repliesQueue() {
 		perRefused, perSilent = 2-min(taken, 1), 1-min(taken, 1)
 	}
 	turns := adopters - taken
@@ -251,12 +253,12 @@ func (n *Node) stepParcel(p *parcel) (next time.Duration, open bool) {
 		turns = 1
 	}
 	var ready []int
-	next = n.now.MonoAt(engine.LastTotalAt(n.epochs, p.epoch))
+	next = m.now.MonoAt(engine.LastTotalAt(m.host.Epochs, p.epoch))
 	for i := 0; i < min(wanted, len(p.offers)); i++ {
-		state := n.offerState(p, i)
+		state := m.offerState(p, i)
 		if state == offerUnmade {
-			n.makeOffer(p, i)
-			state = n.offerState(p, i)
+			m.makeOffer(p, i)
+			state = m.offerState(p, i)
 		}
 		switch state {
 		case offerRefused:
@@ -266,25 +268,25 @@ func (n *Node) stepParcel(p *parcel) (next time.Duration, open bool) {
 		case offerReady:
 			ready, open = append(ready, i), true
 		case offerUnderWay:
-			next, open = min(next, n.passOverAt(p, i)), true
+			next, open = min(next, m.passOverAt(p, i)), true
 			if p.offers[i].transfer != nil {
 				turns--
 			}
 		}
 	}
 	for _, i := range ready[:min(len(ready), max(turns, 0))] {
-		n.sendParcel(p, i)
-		next = min(next, n.passOverAt(p, i))
+		m.sendParcel(p, i)
+		next = min(next, m.passOverAt(p, i))
 	}
 	for i := range p.offers {
-		n.noteTaken(p, i)
+		m.noteTaken(p, i)
 	}
 	return next, open
 }
 
 // offerState brings a parcel's offer to an heir up to date.
-func (n *Node) offerState(p *parcel, i int) offerState {
-	o, to := &p.offers[i], n.handOver.heirs[i]
+func (m *Machine) offerState(p *parcel, i int) offerState {
+	o, to := &p.offers[i], m.handOver.heirs[i]
 	switch {
 	case o.transfer.Acked():
 		return offerTaken
@@ -297,38 +299,38 @@ func (n *Node) offerState(p *parcel, i int) offerState {
 	case o.transfer == nil && to.knock.Acked():
 		return offerReady
 	case o.transfer.Flowing():
-		o.since = n.now.Mono
-	case n.now.Mono >= n.passOverAt(p, i):
+		o.since = m.now.Mono
+	case m.now.Mono >= m.passOverAt(p, i):
 		return offerSilent
 	}
 	return offerUnderWay
 }
 
 // passOverAt returns when another heir is tried beside this one.
-func (n *Node) passOverAt(p *parcel, i int) time.Duration {
+func (m *Machine) passOverAt(p *parcel, i int) time.Duration {
 	o := p.offers[i]
-	return o.since + n.patienceFor(n.handOver.heirs[i], p.heavy() && o.transfer != nil)
+	return o.since + m.patienceFor(m.handOver.heirs[i], p.heavy() && o.transfer != nil)
 }
 
 // patienceFor returns how long an heir has to take a message.
-func (n *Node) patienceFor(to *heir, heavy bool) time.Duration {
+func (m *Machine) patienceFor(to *heir, heavy bool) time.Duration {
 	patience := adopterPatience
 	if heavy {
 		patience = heavyPatience
 	}
-	return n.link.Timeout(to.Peer) + patience + 2*n.link.Stretch()
+	return m.link.Timeout(to.Peer) + patience + 2*m.link.Stretch()
 }
 
-func (n *Node) makeOffer(p *parcel, i int) {
-	p.offers[i] = offer{made: true, since: n.now.Mono}
-	if !p.heavy() && len(n.handOver.parcels) <= fewParcels {
-		n.sendParcel(p, i)
+func (m *Machine) makeOffer(p *parcel, i int) {
+	p.offers[i] = offer{made: true, since: m.now.Mono}
+	if !p.heavy() && len(m.handOver.parcels) <= fewParcels {
+		m.sendParcel(p, i)
 	} else {
-		n.knock(n.handOver.heirs[i])
+		m.knock(m.handOver.heirs[i])
 	}
 }
 
-func (n *Node) sendParcel(p *parcel, i int) {
+func (m *Machine) sendParcel(p *parcel, i int) {
 	message, spare := &p.message, p.taken() > 0
 	if spare {
 		message = &p.spare
@@ -336,27 +338,27 @@ func (n *Node) sendParcel(p *parcel, i int) {
 	if *message == nil {
 		*message = wire.AppendBool(wire.AppendBytes(nil, p.encoded), spare)
 	}
-	p.offers[i].since = n.now.Mono
-	p.offers[i].transfer = n.link.Deliver(n.handOver.heirs[i].Peer, link.KindHandOver, *message, link.Eager, n.exit.limit())
+	p.offers[i].since = m.now.Mono
+	p.offers[i].transfer = m.link.Deliver(m.handOver.heirs[i].Peer, link.KindHandOver, *message, link.Eager, m.exit.limit())
 }
 
 // noteTaken learns from an offer that an heir stays. It may then take the records that no other would.
-func (n *Node) noteTaken(p *parcel, i int) {
+func (m *Machine) noteTaken(p *parcel, i int) {
 	if p.offers[i].transfer.Acked() {
-		n.noteStays(n.handOver.heirs[i])
+		m.noteStays(m.handOver.heirs[i])
 	}
 }
 
-func (n *Node) noteStays(to *heir) {
+func (m *Machine) noteStays(to *heir) {
 	if !to.stays {
-		to.stays, n.exit.hopeAt = true, n.now.Mono
-		n.recall.Stays(to.Peer)
+		to.stays, m.exit.hopeAt = true, m.now.Mono
+		m.host.Records.Stays(to.Peer)
 	}
 }
 
 // unplaced returns the summaries that no peer has taken from a node that is stopping.
-func (n *Node) unplaced() (leaves []*leaf) {
-	for _, p := range n.handOver.parcels {
+func (m *Machine) unplaced() (leaves []*leaf) {
+	for _, p := range m.handOver.parcels {
 		if p.taken() == 0 {
 			leaves = append(leaves, p.leaf)
 		}

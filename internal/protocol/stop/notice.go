@@ -1,4 +1,4 @@
-package node
+package stop
 
 import (
 	"slices"
@@ -22,44 +22,44 @@ type notice struct {
 }
 
 // repliesQueue reports whether hosts are so busy that a silent peer is more likely slow than gone.
-func (n *Node) repliesQueue() bool { return n.link.Queueing() > adopterPatience/3 }
+func (m *Machine) repliesQueue() bool { return m.link.Queueing() > adopterPatience/3 }
 
 // giveNotice tells each peer that sends its parts to this node, once.
-func (n *Node) giveNotice(r engine.Retirer) {
-	x := &n.exit
-	if !n.repliesQueue() {
+func (m *Machine) giveNotice(r engine.Retirer) {
+	x := &m.exit
+	if !m.repliesQueue() {
 		return
 	}
 	for _, p := range r.Dependants() {
 		if !slices.Contains(x.noticed, p) {
 			x.noticed = append(x.noticed, p)
-			n.link.Deliver(p, link.KindHandOver, handOverNote(givesNotice), link.Steady, x.limit())
+			m.link.Deliver(p, link.KindHandOver, handOverNote(givesNotice), link.Steady, x.limit())
 		}
 	}
 }
 
 // takeNotice takes a peer's word that it is giving up its place.
-func (n *Node) takeNotice(from link.Sender) {
-	known := slices.ContainsFunc(n.notices, func(o notice) bool { return o.from.Peer == from.Peer })
-	if !known && len(n.notices) < maxNotices {
-		n.notices = append(n.notices, notice{from, n.now.MonoAt(min(from.Sent, n.now.Wall)) + handOverFor + longestTries})
+func (m *Machine) takeNotice(from link.Sender) {
+	known := slices.ContainsFunc(m.notices, func(o notice) bool { return o.from.Peer == from.Peer })
+	if !known && len(m.notices) < maxNotices {
+		m.notices = append(m.notices, notice{from, m.now.MonoAt(min(from.Sent, m.now.Wall)) + handOverFor + longestTries})
 	}
 }
 
 // dropNotice forgets the notice of a process whose successor is heard.
-func (n *Node) dropNotice(heard link.Sender) {
-	n.notices = slices.DeleteFunc(n.notices, func(o notice) bool { return o.from.Peer == heard.Peer && o.from.Boot != heard.Boot })
+func (m *Machine) dropNotice(heard link.Sender) {
+	m.notices = slices.DeleteFunc(m.notices, func(o notice) bool { return o.from.Peer == heard.Peer && o.from.Boot != heard.Boot })
 }
 
 // stepNotices tells the engine of the peers that have gone by now, and returns when it next will.
-func (n *Node) stepNotices() time.Duration {
+func (m *Machine) stepNotices() time.Duration {
 	next := clock.Never
-	n.notices = slices.DeleteFunc(n.notices, func(o notice) bool {
-		if n.now.Mono < o.goneAt {
+	m.notices = slices.DeleteFunc(m.notices, func(o notice) bool {
+		if m.now.Mono < o.goneAt {
 			next = min(next, o.goneAt)
 			return false
 		}
-		if r, ok := n.engine.(engine.Retirer); ok {
+		if r := m.host.Engine; r != nil {
 			r.Retired(o.from)
 		}
 		return true

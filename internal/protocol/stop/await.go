@@ -1,4 +1,4 @@
-package node
+package stop
 
 import (
 	"cmp"
@@ -26,8 +26,8 @@ const (
 )
 
 // takeRoll finds the nodes that are known to have stopped, and the heirs that may be running.
-func (n *Node) takeRoll() {
-	h, gone := &n.handOver, map[ident.ID]bool{n.self.ID: true}
+func (m *Machine) takeRoll() {
+	h, gone := &m.handOver, map[ident.ID]bool{m.self: true}
 	note := func(id ident.ID) {
 		if !gone[id] {
 			gone[id], h.gone = true, append(h.gone, id)
@@ -36,12 +36,12 @@ func (n *Node) takeRoll() {
 	for _, l := range slices.Backward(h.leaves) {
 		note(l.node.First())
 	}
-	for _, c := range slices.Concat(n.contacts.Home(), n.contacts.Far()) {
+	for _, c := range slices.Concat(m.host.Contacts.Home(), m.host.Contacts.Far()) {
 		if c.SaidGoodbye() {
 			note(c.ID)
 		}
 	}
-	for _, c := range n.lastCompany() {
+	for _, c := range m.lastCompany() {
 		if to := h.byPeer[c.Peer]; to != nil {
 			to.company, to.missed = true, !gone[c.ID]
 		}
@@ -50,29 +50,29 @@ func (n *Node) takeRoll() {
 
 // lastCompany returns the contacts that may have been running when a majority's total last counted this node, or since.
 // A crash may go unnoticed for long, so if they are more than that total had, the stale ones are left out.
-func (n *Node) lastCompany() []member.Contact {
-	fleet, at := n.time.LastMajority()
-	company := slices.DeleteFunc(slices.Concat(n.contacts.Home(), n.contacts.Far()), func(c member.Contact) bool { return c.Down && c.Seen <= at })
+func (m *Machine) lastCompany() []member.Contact {
+	fleet, at := m.host.Fleet.LastMajority()
+	company := slices.DeleteFunc(slices.Concat(m.host.Contacts.Home(), m.host.Contacts.Far()), func(c member.Contact) bool { return c.Down && c.Seen <= at })
 	slices.SortStableFunc(company, func(a, b member.Contact) int { return cmp.Compare(b.Seen, a.Seen) })
-	for len(company) >= max(fleet, 1) && company[len(company)-1].Seen < at-n.cfg.Epoch {
+	for len(company) >= max(fleet, 1) && company[len(company)-1].Seen < at-m.host.Epochs.Length {
 		company = company[:len(company)-1]
 	}
 	return company
 }
 
 // shareGone tells the peers that are stopping too who has gone, while none is known to stay. It returns when it next has work.
-func (n *Node) shareGone() time.Duration {
-	h := &n.handOver
+func (m *Machine) shareGone() time.Duration {
+	h := &m.handOver
 	if len(h.gone) == 0 || h.hasStayer() {
 		return clock.Never
 	}
-	if at := n.exit.began + shareAfter; n.now.Mono < at {
+	if at := m.exit.began + shareAfter; m.now.Mono < at {
 		return at
 	}
 	for _, to := range h.heirs {
 		if to.closed && !to.informed {
 			to.informed = true
-			n.link.Deliver(to.Peer, link.KindHandOver, goneNote(h.gone), link.Steady, n.now.Mono+hopeLasts)
+			m.link.Deliver(to.Peer, link.KindHandOver, goneNote(h.gone), link.Steady, m.now.Mono+hopeLasts)
 		}
 	}
 	return clock.Never
@@ -103,15 +103,15 @@ func (h *handOver) readGone(r *wire.Reader) error {
 }
 
 // lastReturnAt returns the wall time until which a peer that was out of reach is waited for. One that is back within half an epoch of the close is owed a place.
-func (n *Node) lastReturnAt(epoch int64) time.Duration {
-	return n.epochs.Close(epoch) + n.cfg.Epoch*6/10
+func (m *Machine) lastReturnAt(epoch int64) time.Duration {
+	return m.host.Epochs.Close(epoch) + m.host.Epochs.Length*6/10
 }
 
 // seesFleetStop reports whether the heirs that are missed have more likely crashed: either most
 // of the fleet is stopping with this node, or they are few. A restart is then to be expected, unless this node leaves.
-func (n *Node) seesFleetStop() bool {
+func (m *Machine) seesFleetStop() bool {
 	stopping, stopped, missed := 1, 0, 0
-	for _, to := range n.handOver.heirs {
+	for _, to := range m.handOver.heirs {
 		if to.closed {
 			stopping++
 		}
@@ -123,7 +123,7 @@ func (n *Node) seesFleetStop() bool {
 		}
 	}
 	few := stopped > 0 && fewShare*missed <= stopped
-	return !n.exit.forGood && (few || total.Majority(stopping, max(n.ledger.Fleet(), len(n.handOver.heirs)+1)))
+	return !m.exit.forGood && (few || total.Majority(stopping, max(m.host.Fleet.Expected(), len(m.handOver.heirs)+1)))
 }
 
 // awaitedUntil returns how long the readings that no heir has taken are worth waiting for, or zero.
@@ -131,16 +131,16 @@ func (n *Node) seesFleetStop() bool {
 // cut off, or they may be paused. If any heir at all is missed, it is until a peer's return would be too late. But a stop
 // of the fleet waits for half an epoch at most, since the wait comes out of the time in which it must be back.
 // Otherwise, once every heir has been tried, only one that is heard gives any hope.
-func (n *Node) awaitedUntil() (until time.Duration) {
-	h, fleetStops, longest := &n.handOver, n.seesFleetStop(), clock.Never
+func (m *Machine) awaitedUntil() (until time.Duration) {
+	h, fleetStops, longest := &m.handOver, m.seesFleetStop(), clock.Never
 	if fleetStops {
-		longest = n.exit.began + n.cfg.Epoch/2
+		longest = m.exit.began + m.host.Epochs.Length/2
 	}
 	for _, p := range h.parcels {
-		if !p.precious || p.taken() > 0 || n.expired(p.leaf) {
+		if !p.precious || p.taken() > 0 || m.expired(p.leaf) {
 			continue
 		}
-		hopeAt, dueAt, silent, stopped := n.link.ResumedAt(), time.Duration(0), 0, 0
+		hopeAt, dueAt, silent, stopped := m.link.ResumedAt(), time.Duration(0), 0, 0
 		for i, to := range h.heirs {
 			switch {
 			case to.closed || p.offers[i].refused:
@@ -153,15 +153,15 @@ func (n *Node) awaitedUntil() (until time.Duration) {
 			}
 			hopeAt = max(hopeAt, to.heardAt)
 			if to.missed {
-				dueAt = max(dueAt, min(longest, n.now.MonoAt(n.lastReturnAt(p.epoch))))
+				dueAt = max(dueAt, min(longest, m.now.MonoAt(m.lastReturnAt(p.epoch))))
 			}
 			if p.offers[i].made {
-				dueAt = max(dueAt, n.passOverAt(p, i))
+				dueAt = max(dueAt, m.passOverAt(p, i))
 			}
 		}
-		worth := n.now.MonoAt(engine.LastTotalAt(n.epochs, p.epoch))
+		worth := m.now.MonoAt(engine.LastTotalAt(m.host.Epochs, p.epoch))
 		if silent < stopped || silent == 0 || fleetStops {
-			worth = min(worth, max(dueAt, n.hopeEnds(hopeAt)))
+			worth = min(worth, max(dueAt, m.hopeEnds(hopeAt)))
 		}
 		until = max(until, worth)
 	}

@@ -1,4 +1,4 @@
-package node
+package stop
 
 import (
 	"encoding/binary"
@@ -58,12 +58,8 @@ type leaf struct {
 // keep takes a node's summary of itself, unless it has that one already.
 func (h *handOver) keep(s *summary.Summary, encoded []byte) {
 	if h.find(s) == nil {
-		h.leaves = append(h.leaves, &leaf{epoch: s.Epoch, node: s.Prefix, encoded: encoded, precious: len(s.Metrics)+s.Leaving > 0, labelled: hasSeries(s)})
+		h.leaves = append(h.leaves, &leaf{epoch: s.Epoch, node: s.Prefix, encoded: encoded, precious: len(s.Metrics)+s.Leaving > 0, labelled: s.HasSeries()})
 	}
-}
-
-func hasSeries(s *summary.Summary) bool {
-	return slices.ContainsFunc(s.Metrics, func(m summary.Metric) bool { return m.Series != nil })
 }
 
 // find returns the leaf of a summary's node and epoch, or nil.
@@ -92,9 +88,9 @@ func charged(leaves []*leaf) (bytes int) {
 	return bytes
 }
 
-// handleHandOver takes a summary from a peer that is stopping, or a note about one. Only a node that
+// Handle takes a summary from a peer that is stopping, or a note about one. Only a node that
 // will see to a summary acknowledges it. One that has yet to join says nothing, and so is asked again.
-func (n *Node) handleHandOver(from link.Sender, body []byte) error {
+func (m *Machine) Handle(from link.Sender, body []byte) error {
 	r := wire.NewReader(body)
 	encoded, says := r.Bytes(len(body)), byte(takesNothing)
 	if r.Len() > 0 {
@@ -106,47 +102,47 @@ func (n *Node) handleHandOver(from link.Sender, body []byte) error {
 	if len(encoded) == 0 && says == refusesOne {
 		epoch, node := r.Varint(), ident.ReadID(r)
 		if r.Err() == nil {
-			n.handOver.refusedBy(from.Peer, epoch, node)
+			m.handOver.refusedBy(from.Peer, epoch, node)
 		}
 		return r.Err()
 	}
-	n.handOver.closedBy(from)
-	if len(encoded) == 0 && says == refers && n.exit.stopping {
-		if stayer := link.ReadPeer(r); r.Err() == nil && stayer.ID != n.self.ID {
-			n.noteRunning(stayer)
+	m.handOver.closedBy(from)
+	if len(encoded) == 0 && says == refers && m.exit.stopping {
+		if stayer := link.ReadPeer(r); r.Err() == nil && stayer.ID != m.self {
+			m.noteRunning(stayer)
 		}
 		return r.Err()
 	}
 	switch {
 	case len(encoded) == 0 && says == namesGone:
-		return n.handOver.readGone(r)
+		return m.handOver.readGone(r)
 	case len(encoded) == 0 && says == namesUnheard:
-		return n.seekUnheard(r)
+		return m.seekUnheard(r)
 	case len(encoded) == 0 && says == givesNotice:
-		n.takeNotice(from)
+		m.takeNotice(from)
 		return nil
 	case len(encoded) == 0 && says != knocks && says != givesReserve:
 		return nil
-	case n.exit.stopping:
-		n.refuse(from.Peer)
+	case m.exit.stopping:
+		m.refuse(from.Peer)
 		return link.ErrLimit
-	case !n.trusted():
+	case !m.host.Own.Joined():
 		return link.ErrEpoch
 	case len(encoded) == 0 && says == givesReserve:
-		return n.takeReserve(r)
+		return m.takeReserve(r)
 	case len(encoded) == 0:
 		return nil
 	}
-	return n.takeLeaf(from, encoded, says != 0)
+	return m.takeLeaf(from, encoded, says != 0)
 }
 
-func (n *Node) takeLeaf(from link.Sender, encoded []byte, spare bool) error {
-	h := &n.handOver
+func (m *Machine) takeLeaf(from link.Sender, encoded []byte, spare bool) error {
+	h := &m.handOver
 	s, err := decodeLeaf(encoded)
 	switch {
 	case err != nil:
 		return err
-	case n.regionOf(&leaf{node: s.Prefix, encoded: encoded}) == "" || s.Epoch < n.firstInFlight() || s.Epoch > n.calendar.open+1:
+	case m.regionOf(&leaf{node: s.Prefix, encoded: encoded}) == "" || s.Epoch < m.host.Epochs.FirstInFlight(m.now.Wall) || s.Epoch > m.host.Own.Open()+1:
 		err = link.ErrEpoch
 	case h.find(s) == nil && !h.hasRoom(len(encoded), spare):
 		err = link.ErrLimit
@@ -157,7 +153,7 @@ func (n *Node) takeLeaf(from link.Sender, encoded []byte, spare bool) error {
 		}
 		return nil
 	}
-	n.link.Send(from.Peer, link.KindHandOver, s.Prefix.First().Append(binary.AppendVarint(handOverNote(refusesOne), s.Epoch)))
+	m.link.Send(from.Peer, link.KindHandOver, s.Prefix.First().Append(binary.AppendVarint(handOverNote(refusesOne), s.Epoch)))
 	return err
 }
 
@@ -185,45 +181,62 @@ func decodeLeaf(encoded []byte) (*summary.Summary, error) {
 }
 
 // regionOf returns the name of a leaf's region, or "" if it has none and this node has not heard of it.
-func (n *Node) regionOf(l *leaf) string {
+func (m *Machine) regionOf(l *leaf) string {
 	if name := regionIn(l.encoded, l.node); name != "" {
 		return name
 	}
 	region := l.node.First().Region
-	if region == n.self.ID.Region {
-		return n.cfg.Region
+	if region == m.self.Region {
+		return m.host.Region
 	}
-	for _, r := range n.ledger.Sizes() {
-		if r.ID == region {
-			return r.Name
-		}
-	}
-	return ""
+	return m.host.Fleet.RegionName(region)
 }
 
-// adopt gives the engine the summaries kept for an epoch that has begun.
-func (n *Node) adopt(epoch int64) {
-	for _, l := range n.handOver.leaves {
-		if l.epoch != epoch || l.given || n.exit.stopping {
+// Begun gives the node the summaries kept for an epoch that has begun.
+func (m *Machine) Begun(epoch int64) {
+	for _, l := range m.handOver.leaves {
+		if l.epoch != epoch || l.given || m.exit.stopping {
 			continue
 		}
-		region := n.regionOf(l)
+		region := m.regionOf(l)
 		if region == "" {
 			continue
 		}
 		l.given = true
 		if s, err := decodeLeaf(l.encoded); err == nil {
-			n.adoptLanes(adoptee{region, s})
+			m.host.Own.Adopt(region, s)
 		}
 	}
 }
 
 // warnOfLeaf tells a process that another of its name has handed this node an epoch that it may yet put itself into.
-func (n *Node) warnOfLeaf(to link.Sender) {
-	for _, l := range n.handOver.leaves {
-		if l.epoch >= n.calendar.open-1 && l.node.First() == to.ID && l.toldBoot != to.Boot && to.ID != n.self.ID && n.mayStillCount(l) {
+func (m *Machine) warnOfLeaf(to link.Sender) {
+	for _, l := range m.handOver.leaves {
+		if l.epoch >= m.host.Own.Open()-1 && l.node.First() == to.ID && l.toldBoot != to.Boot && to.ID != m.self && m.mayStillCount(l) {
 			l.toldBoot = to.Boot
-			n.clones.Warn(to.Peer, l.epoch, l.precious)
+			m.host.Clones.Warn(to.Peer, l.epoch, l.precious)
 		}
 	}
+}
+
+// Ended forgets the summaries of an epoch and those before it.
+func (m *Machine) Ended(epoch int64) {
+	m.handOver.leaves = slices.DeleteFunc(m.handOver.leaves, func(l *leaf) bool { return l.epoch <= epoch })
+}
+
+// Restarted is told that the node has forgotten its epochs in flight. Begun then gives it their summaries again.
+func (m *Machine) Restarted() {
+	for _, l := range m.handOver.leaves {
+		l.given = false
+	}
+}
+
+// Stoppers returns the nodes whose summaries of an epoch are kept here, and report a stop and no start.
+func (m *Machine) Stoppers(epoch int64) (nodes []ident.ID) {
+	for _, l := range m.handOver.leaves {
+		if head, err := summary.DecodeHead(l.encoded); err == nil && l.epoch == epoch && head.Stopping > head.Starting {
+			nodes = append(nodes, l.node.First())
+		}
+	}
+	return nodes
 }

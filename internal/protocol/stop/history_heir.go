@@ -1,4 +1,4 @@
-package node
+package stop
 
 import (
 	"slices"
@@ -15,20 +15,20 @@ import (
 const heirLull, heirJoinsIn = 3 * time.Second, 15 * time.Second
 
 // seekHistoryHeir knocks at the peers that have been heard, until one is known to stay. It returns when it next has work.
-func (n *Node) seekHistoryHeir() time.Duration {
-	h := &n.handOver
-	if !n.recall.HistoryUntaken() || h.hasStayer() {
+func (m *Machine) seekHistoryHeir() time.Duration {
+	h := &m.handOver
+	if !m.host.Records.HistoryUntaken() || h.hasStayer() {
 		return clock.Never
 	}
-	if at := n.exit.began + shareAfter; n.now.Mono < at {
+	if at := m.exit.began + shareAfter; m.now.Mono < at {
 		return at
 	}
 	for _, to := range h.heirs {
 		if to.heardAt == 0 || to.closed {
 			continue
 		}
-		if n.knock(to); to.knock.Acked() {
-			n.noteStays(to)
+		if m.knock(to); to.knock.Acked() {
+			m.noteStays(to)
 		}
 	}
 	return clock.Never
@@ -39,22 +39,22 @@ func (h *handOver) hasStayer() bool {
 }
 
 // knock asks a peer whether it would take anything. One that has yet to join is asked until it has.
-func (n *Node) knock(to *heir) {
+func (m *Machine) knock(to *heir) {
 	if to.knock == nil {
-		to.knock = n.link.Deliver(to.Peer, link.KindHandOver, handOverNote(knocks), link.Eager, n.exit.limit())
+		to.knock = m.link.Deliver(to.Peer, link.KindHandOver, handOverNote(knocks), link.Eager, m.exit.limit())
 	}
 }
 
 // historyAwaitedUntil returns how long a stop waits for a peer to take the history, or zero.
 // One that was heard only as the stop began may have been on its way out.
-func (n *Node) historyAwaitedUntil() (until time.Duration) {
-	if !n.recall.HistoryUntaken() {
+func (m *Machine) historyAwaitedUntil() (until time.Duration) {
+	if !m.host.Records.HistoryUntaken() {
 		return 0
 	}
-	for _, to := range n.handOver.heirs {
-		if !to.closed && (to.stays || to.heardAt >= n.exit.began+shareAfter) {
+	for _, to := range m.handOver.heirs {
+		if !to.closed && (to.stays || to.heardAt >= m.exit.began+shareAfter) {
 			until = max(until, to.heardAt+heirLull)
 		}
 	}
-	return min(until, n.exit.began+heirJoinsIn)
+	return min(until, m.exit.began+heirJoinsIn)
 }

@@ -1,4 +1,4 @@
-package node
+package stop
 
 import (
 	"slices"
@@ -37,28 +37,28 @@ func (h *handOver) sortHeirs() (stayers, stopping []*heir, scarce bool) {
 }
 
 // referToStayer tells the peers that are stopping too of one that stays.
-func (n *Node) referToStayer() {
-	stayers, stopping, scarce := n.handOver.sortHeirs()
+func (m *Machine) referToStayer() {
+	stayers, stopping, scarce := m.handOver.sortHeirs()
 	if !scarce {
 		return
 	}
 	for i, to := range stopping {
 		if !to.referred {
 			to.referred = true
-			n.link.Send(to.Peer, link.KindHandOver, stayers[i%len(stayers)].Append(handOverNote(refers)))
+			m.link.Send(to.Peer, link.KindHandOver, stayers[i%len(stayers)].Append(handOverNote(refers)))
 		}
 	}
 }
 
 // awaitsReferral reports whether readings have no taker, and the fleet has nodes that this one has not been able to ask.
-func (n *Node) awaitsReferral() bool {
-	return n.ledger.Fleet() > len(n.handOver.heirs)+1 && slices.ContainsFunc(n.unplaced(), func(l *leaf) bool { return l.precious })
+func (m *Machine) awaitsReferral() bool {
+	return m.host.Fleet.Expected() > len(m.handOver.heirs)+1 && slices.ContainsFunc(m.unplaced(), func(l *leaf) bool { return l.precious })
 }
 
 // nameUnheard tells the peers that stay of the heirs that may be running and have said nothing, and of each other.
-func (n *Node) nameUnheard() {
-	stayers, _, scarce := n.handOver.sortHeirs()
-	unheard := slices.DeleteFunc(slices.Clone(n.handOver.heirs), func(to *heir) bool {
+func (m *Machine) nameUnheard() {
+	stayers, _, scarce := m.handOver.sortHeirs()
+	unheard := slices.DeleteFunc(slices.Clone(m.handOver.heirs), func(to *heir) bool {
 		wanted := to.sought || scarce && to.missed
 		return to.heardAt != 0 || !wanted
 	})
@@ -71,37 +71,37 @@ func (n *Node) nameUnheard() {
 			note = to.Append(note)
 		}
 		for _, to := range stayers[:min(len(stayers), adopters)] {
-			n.exit.goodbyes = append(n.exit.goodbyes, n.link.Deliver(to.Peer, link.KindHandOver, note, link.Eager, n.goodbyesEnd()))
+			m.exit.goodbyes = append(m.exit.goodbyes, m.link.Deliver(to.Peer, link.KindHandOver, note, link.Eager, m.goodbyesEnd()))
 		}
 	}
 }
 
 // seekUnheard calls the peers that such a note names. One that is stopping offers its readings to whoever it hears.
-func (n *Node) seekUnheard(r *wire.Reader) error {
-	h, unheard := &n.handOver, make([]link.Peer, r.Int(maxUnheard))
+func (m *Machine) seekUnheard(r *wire.Reader) error {
+	h, unheard := &m.handOver, make([]link.Peer, r.Int(maxUnheard))
 	for i := range unheard {
 		unheard[i] = link.ReadPeer(r)
 	}
-	if r.Err() != nil || n.exit.stopping {
+	if r.Err() != nil || m.exit.stopping {
 		return r.Err()
 	}
-	h.sought = slices.DeleteFunc(h.sought, func(s sought) bool { return s.until <= n.now.Mono })
-	until := min(n.now.MonoAt(n.lastReturnAt(n.calendar.open)), n.now.Mono+StopLimit)
+	h.sought = slices.DeleteFunc(h.sought, func(s sought) bool { return s.until <= m.now.Mono })
+	until := min(m.now.MonoAt(m.lastReturnAt(m.host.Own.Open())), m.now.Mono+Limit)
 	for _, p := range unheard {
 		called := slices.ContainsFunc(h.sought, func(s sought) bool { return s.Peer == p })
-		if !called && len(h.sought) < maxSought && p.ID != n.self.ID && !h.hasAdopted(p.ID) {
-			n.link.Favour(p, until)
-			h.sought = append(h.sought, sought{p, n.link.Deliver(p, link.KindCheck, nil, link.Slow, until), until})
+		if !called && len(h.sought) < maxSought && p.ID != m.self && !h.hasAdopted(p.ID) {
+			m.link.Favour(p, until)
+			h.sought = append(h.sought, sought{p, m.link.Deliver(p, link.KindCheck, nil, link.Slow, until), until})
 		}
 	}
 	return nil
 }
 
 // inheritSought makes heirs of the peers that a node still calls when it stops too, so that it names them in its turn.
-func (n *Node) inheritSought() {
-	h := &n.handOver
+func (m *Machine) inheritSought() {
+	h := &m.handOver
 	for _, s := range h.sought {
-		if s.call.Acked() || s.until <= n.now.Mono || h.hasAdopted(s.ID) {
+		if s.call.Acked() || s.until <= m.now.Mono || h.hasAdopted(s.ID) {
 			continue
 		}
 		s.call.Cancel()

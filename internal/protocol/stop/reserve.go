@@ -1,4 +1,4 @@
-package node
+package stop
 
 import (
 	"slices"
@@ -27,57 +27,57 @@ type reserveOffers struct {
 }
 
 // reserveAt returns the wall time at which an epoch's reserves are used or dropped. Adopters that made the last call are in by then.
-func (n *Node) reserveAt(epoch int64) time.Duration {
-	return n.epochs.Close(epoch) + engine.LastCall(n.cfg.Epoch) + n.cfg.Epoch*3/100
+func (m *Machine) reserveAt(epoch int64) time.Duration {
+	return m.host.Epochs.Close(epoch) + engine.LastCall(m.host.Epochs.Length) + m.host.Epochs.Length*3/100
 }
 
 // needsReserve reports whether a parcel has this node's own readings, and they depend on its region alone.
-func (n *Node) needsReserve(p *parcel) bool {
-	if !p.precious || p.node.First() != n.self.ID || p.taken() < adopters || n.now.Wall >= n.reserveAt(p.epoch) {
+func (m *Machine) needsReserve(p *parcel) bool {
+	if !p.precious || p.node.First() != m.self || p.taken() < adopters || m.now.Wall >= m.reserveAt(p.epoch) {
 		return false
 	}
-	for i, to := range n.handOver.heirs {
-		if p.offers[i].transfer.Acked() && to.ID.Region != n.self.ID.Region {
+	for i, to := range m.handOver.heirs {
+		if p.offers[i].transfer.Acked() && to.ID.Region != m.self.Region {
 			return false
 		}
 	}
-	return !n.isCounted(p.leaf)
+	return !m.isCounted(p.leaf)
 }
 
 // offerReserves returns when it next has work, or clock.Never if no offer is worth waiting for.
-func (n *Node) offerReserves() time.Duration {
+func (m *Machine) offerReserves() time.Duration {
 	next := clock.Never
-	for _, p := range n.handOver.parcels {
+	for _, p := range m.handOver.parcels {
 		isTaken := slices.ContainsFunc(p.reserve.transfers, (*link.Transfer).Acked)
-		if !isTaken && n.needsReserve(p) {
-			next = min(next, n.offerReserve(p))
+		if !isTaken && m.needsReserve(p) {
+			next = min(next, m.offerReserve(p))
 		}
 	}
 	return next
 }
 
-func (n *Node) offerReserve(p *parcel) time.Duration {
-	r, until := &p.reserve, n.exit.handsOverUntil()
-	if n.now.Mono >= until {
+func (m *Machine) offerReserve(p *parcel) time.Duration {
+	r, until := &p.reserve, m.exit.handsOverUntil()
+	if m.now.Mono >= until {
 		return clock.Never
 	}
 	if last := len(r.to) - 1; last >= 0 && !r.to[last].closed {
 		if r.transfers[last].Flowing() {
-			r.dueAt = n.now.Mono + n.patienceFor(r.to[last], p.heavy())
+			r.dueAt = m.now.Mono + m.patienceFor(r.to[last], p.heavy())
 		}
-		if n.now.Mono < r.dueAt {
+		if m.now.Mono < r.dueAt {
 			return min(r.dueAt, until)
 		}
 	}
-	at := slices.IndexFunc(n.handOver.heirs, func(to *heir) bool {
-		return to.ID.Region != n.self.ID.Region && !to.down && !to.closed && !slices.Contains(r.to, to)
+	at := slices.IndexFunc(m.handOver.heirs, func(to *heir) bool {
+		return to.ID.Region != m.self.Region && !to.down && !to.closed && !slices.Contains(r.to, to)
 	})
 	if at < 0 || len(r.to) == reserveTries {
 		return clock.Never
 	}
-	to, note := n.handOver.heirs[at], wire.AppendBytes(handOverNote(givesReserve), p.encoded)
-	r.to, r.transfers = append(r.to, to), append(r.transfers, n.link.Deliver(to.Peer, link.KindHandOver, note, link.Eager, until))
-	r.dueAt = n.now.Mono + n.patienceFor(to, p.heavy())
+	to, note := m.handOver.heirs[at], wire.AppendBytes(handOverNote(givesReserve), p.encoded)
+	r.to, r.transfers = append(r.to, to), append(r.transfers, m.link.Deliver(to.Peer, link.KindHandOver, note, link.Eager, until))
+	r.dueAt = m.now.Mono + m.patienceFor(to, p.heavy())
 	return min(r.dueAt, until)
 }
 
@@ -86,8 +86,8 @@ func (h *handOver) wasOfferedReserve(peer link.Peer) bool {
 }
 
 // takeReserve keeps the reserve in a note. It is never handed on or saved.
-func (n *Node) takeReserve(r *wire.Reader) error {
-	h, encoded := &n.handOver, r.Bytes(r.Len())
+func (m *Machine) takeReserve(r *wire.Reader) error {
+	h, encoded := &m.handOver, r.Bytes(r.Len())
 	if r.Err() != nil {
 		return r.Err()
 	}
@@ -95,7 +95,7 @@ func (n *Node) takeReserve(r *wire.Reader) error {
 	switch {
 	case err != nil:
 		return err
-	case regionIn(encoded, s.Prefix) == "" || s.Epoch < n.firstInFlight() || s.Epoch > n.calendar.open+1:
+	case regionIn(encoded, s.Prefix) == "" || s.Epoch < m.host.Epochs.FirstInFlight(m.now.Wall) || s.Epoch > m.host.Own.Open()+1:
 		return link.ErrEpoch
 	case findLeaf(h.reserves, s) != nil:
 	case charged(h.reserves)+len(encoded) > maxAdopted/2:
@@ -107,15 +107,15 @@ func (n *Node) takeReserve(r *wire.Reader) error {
 }
 
 // stepReserves uses or drops the reserves that are due, and returns when more will be.
-func (n *Node) stepReserves() time.Duration {
+func (m *Machine) stepReserves() time.Duration {
 	next := clock.Never
-	n.handOver.reserves = slices.DeleteFunc(n.handOver.reserves, func(l *leaf) bool {
-		if at := n.reserveAt(l.epoch); n.now.Wall < at {
-			next = min(next, n.now.MonoAt(at))
-			return l.epoch > n.calendar.open+1 // The clock has gone back.
+	m.handOver.reserves = slices.DeleteFunc(m.handOver.reserves, func(l *leaf) bool {
+		if at := m.reserveAt(l.epoch); m.now.Wall < at {
+			next = min(next, m.now.MonoAt(at))
+			return l.epoch > m.host.Own.Open()+1 // The clock has gone back.
 		}
-		if n.isWanted(l) {
-			n.useReserve(l)
+		if m.isWanted(l) {
+			m.useReserve(l)
 		}
 		return true
 	})
@@ -124,18 +124,17 @@ func (n *Node) stepReserves() time.Duration {
 
 // isWanted reports whether the fleet's total may lack a reserve's node and all its adopters, and there is time to revise it everywhere.
 // Only the rows tell that, so the node may be in it after all. Its key then keeps the reserve out.
-func (n *Node) isWanted(reserve *leaf) bool {
-	d, inTime := n.answers.draft(reserve.epoch), n.now.Wall < n.reserveAt(reserve.epoch)+n.cfg.Epoch/10
-	if d == nil || !d.early || !inTime || n.lanesOf(reserve.epoch) == nil || n.exit.stopping {
+func (m *Machine) isWanted(reserve *leaf) bool {
+	if m.now.Wall >= m.reserveAt(reserve.epoch)+m.host.Epochs.Length/10 || m.exit.stopping {
 		return false
 	}
-	row := total.RowIn(d.latest.Regions(), n.regionOf(reserve))
-	return row.Expected-row.Counted > adopters && !total.NearlyAll(row.Counted, row.Expected)
+	row, ok := m.host.Fleet.Row(reserve.epoch, m.regionOf(reserve))
+	return ok && row.Expected-row.Counted > adopters && !total.NearlyAll(row.Counted, row.Expected)
 }
 
-func (n *Node) useReserve(l *leaf) {
-	if s, err := decodeLeaf(l.encoded); err == nil && n.handOver.find(s) == nil {
+func (m *Machine) useReserve(l *leaf) {
+	if s, err := decodeLeaf(l.encoded); err == nil && m.handOver.find(s) == nil {
 		s.Stopping, s.Leaving, s.Stoppers = 0, 0, 0
-		n.adoptLanes(adoptee{n.regionOf(l), s})
+		m.host.Own.Adopt(m.regionOf(l), s)
 	}
 }

@@ -1,0 +1,335 @@
+package stop
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"peerstat/internal/base/clock"
+	"peerstat/internal/protocol/engine"
+	"peerstat/internal/protocol/link"
+)
+
+// There is one way out. A stop takes it at once, and a leave when its last epoch has closed. The node gives peers
+// every summary and record that it holds, says goodbye, and is done. It goes on for longer only while some data has no taker.
+const (
+	// Together handOverFor and goodbyeFor keep an ordinary stop under 2.5 s.
+	handOverFor = 1800 * time.Millisecond
+	goodbyeFor  = 500 * time.Millisecond
+	// queuedTries is how many exchanges each is given beyond that, where replies queue, up to longestTries.
+	queuedTries, longestTries = 4, 1500 * time.Millisecond
+	// hopeLasts is how long a stop goes on after a sign that its data may yet be taken.
+	hopeLasts = time.Second
+	// Limit bounds a stop. With 10 s epochs no reading can count for longer.
+	Limit = 22500 * time.Millisecond
+	// leaveWaits is how much of that a node that leaves may wait for its last epoch to open.
+	leaveWaits = 15 * time.Second
+)
+
+// exit is the progress of Stop or Leave.
+type exit struct {
+	phase   exitPhase
+	forGood bool
+	// stopping is set from finishing on: the node takes no more readings.
+	stopping bool
+	// silent is set from lingering on, which began at silentAt: the engine sends and takes nothing.
+	silent   bool
+	silentAt time.Duration
+	// unannounced is set if the node leaves, and none of its summaries says so.
+	unannounced bool
+	// asked is set by Stop, at askedAt. It may have to wait.
+	asked   bool
+	askedAt time.Duration
+	// last is the last epoch that the node is counted in.
+	last int64
+	// began is when it began to hand over, and hopeAt the last sign that a peer is taking its records.
+	began, hopeAt time.Duration
+	// busy is set if replies queued or timers were late while it was finishing, and finishedAt is when that ended.
+	busy       bool
+	finishedAt time.Duration
+	// noticed are the peers that have been told that it is stopping.
+	noticed []link.Peer
+	// retractions take back the word that the process has started, and are awaited with the goodbyes.
+	retractions []*link.Transfer
+	// told is nil until the node has said goodbye. The goodbyes are awaited until doneAt.
+	told     map[link.Peer]bool
+	goodbyes []*link.Transfer
+	doneAt   time.Duration
+}
+
+type exitPhase uint8
+
+const (
+	running exitPhase = iota
+	// A node that is leaving works as usual until its last epoch closes.
+	leaving
+	// A node that is finishing hands over its summaries, and still does all its work in the tree.
+	finishing
+	handingOver
+	// A node that is lingering still hands over, but has left the engine, so that no total waits for it.
+	lingering
+	sayingGoodbye
+	done
+)
+
+func (x *exit) limit() time.Duration { return x.askedAt + Limit - goodbyeFor }
+
+// handsOverUntil ends an ordinary hand-over. Time in which the node kept its place for a scale-in is not part of it.
+func (x *exit) handsOverUntil() time.Duration {
+	return max(x.began, x.finishedAt-scaleInShows) + handOverFor
+}
+
+func (x *exit) ask(now time.Duration) {
+	if !x.asked {
+		x.asked, x.askedAt = true, now
+	}
+}
+
+// Stop ends the process cleanly. A Leave stays in force.
+func (m *Machine) Stop() {
+	m.exit.ask(m.now.Mono)
+	m.stopIfDecided()
+}
+
+// Leave takes a running node out of the fleet for good, and stops it when its last epoch closes.
+func (m *Machine) Leave(last int64) {
+	if m.exit.phase == running {
+		m.exit.phase, m.exit.forGood = leaving, true
+		m.endWith(last)
+	}
+}
+
+func (m *Machine) endWith(last int64) {
+	m.exit.last = last
+	m.host.Own.EndWith(last)
+}
+
+// stopIfDecided begins the stop that was asked for, unless an empty summary might displace a replacement's readings.
+func (m *Machine) stopIfDecided() {
+	x := &m.exit
+	if x.asked && !x.stopping && !m.host.Clones.AnyUndecided() && !m.awaitsLastEpoch() {
+		m.beginStop()
+	}
+}
+
+// awaitsLastEpoch reports whether the node leaves, and will soon be counted in an epoch that can say so. It hands over
+// none that has yet to open, since a successor that started meanwhile would take that epoch for its own. Nor does
+// it wait once it has heard one, which keeps the name in the fleet.
+func (m *Machine) awaitsLastEpoch() bool {
+	x := &m.exit
+	soon := max(m.now.Mono, m.now.MonoAt(m.host.Epochs.Close(x.last-1))) <= x.askedAt+leaveWaits
+	return x.phase == leaving && m.host.Own.Open() < x.last && soon && m.host.Own.Joined() && m.host.Clones.Count() == 0
+}
+
+// Unplaced is what no peer has taken from a node that is stopping.
+type Unplaced struct {
+	// Readings is how many summaries with readings are in no total either. Saved has them.
+	Readings int
+	// Records is how many records of past figures. Other nodes may hold them too.
+	Records int
+	// ForGood is set if the node has left, so that no process will read what it saves.
+	ForGood bool
+	// Unannounced is set if it has left with no summary to say so, since it had not joined, its clock was wrong, or its first epoch was far off.
+	Unannounced bool
+}
+
+// Unplaced returns what would go with the process now.
+func (m *Machine) Unplaced() Unplaced {
+	u := Unplaced{ForGood: m.exit.forGood, Unannounced: m.exit.unannounced}
+	if len(m.handOver.heirs) > 0 {
+		u.Records = m.host.Records.Unplaced()
+	}
+	for _, l := range m.unplaced() {
+		if l.precious && !m.isCounted(l) {
+			u.Readings++
+		}
+	}
+	return u
+}
+
+func (m *Machine) beginStop() {
+	x := &m.exit
+	if x.phase == running || x.last > m.host.Own.Open() {
+		m.endWith(m.host.Own.Open())
+	}
+	x.phase, x.stopping, x.began = finishing, true, m.now.Mono
+	outranked := m.host.Clones.Concede()
+	if outranked {
+		m.endWith(m.host.Own.Open())
+	}
+	succeeded := outranked || m.host.Clones.Count() > 0 && x.last < m.host.Own.First()
+	x.unannounced = x.forGood && !succeeded
+	for _, own := range m.host.Own.Freeze() {
+		x.unannounced = x.unannounced && own.Leaving == 0
+		if own.Counted > 0 {
+			m.handOver.keep(own, encodeLeaf(own, m.host.Region))
+		}
+	}
+	m.startHandOver()
+	x.retractions = m.host.Own.Retract()
+	m.host.Clones.Stop(x.limit())
+}
+
+// isCounted reports whether a leaf is known to be in the fleet's total. A minority's may yet give way to one without it.
+func (m *Machine) isCounted(l *leaf) bool {
+	if m.host.Fleet.Counts(l.epoch, l.node.First()) {
+		l.counted = true
+	}
+	return l.counted
+}
+
+// hopeEnds returns how long the node waits after a sign that its data may yet be taken.
+func (m *Machine) hopeEnds(at time.Duration) time.Duration {
+	return max(at, m.exit.finishedAt) + hopeLasts + 2*m.link.Stretch()
+}
+
+// NoteProgress takes a datagram as a sign of progress, if its sender may be taking anything. It comes after the node's other parts have had it.
+func (m *Machine) NoteProgress(from link.Sender) {
+	if !m.exit.stopping || from.ID == m.self {
+		return
+	}
+	closed := m.heardHeir(from)
+	if !closed && m.host.Records.IsCopying(from.ID) {
+		m.exit.hopeAt = m.now.Mono
+	}
+	if !closed && m.exit.told != nil {
+		m.tellCaller(from.Peer)
+	}
+}
+
+// clonesAwaitedUntil returns how long a stop waits for a clone to get its last call, or zero.
+func (m *Machine) clonesAwaitedUntil() time.Duration {
+	if m.host.Clones.Told() {
+		return 0
+	}
+	return m.now.MonoAt(m.host.Epochs.Close(m.exit.last))
+}
+
+// giveUpAt returns when the hand-over ends, whatever is left of it.
+func (m *Machine) giveUpAt() time.Duration {
+	x := &m.exit
+	at := max(x.handsOverUntil(), m.awaitedUntil(), m.clonesAwaitedUntil(), m.historyAwaitedUntil())
+	if m.host.Records.Unplaced() > 0 {
+		at = max(at, m.hopeEnds(max(x.hopeAt, m.link.ResumedAt())))
+	}
+	return min(at, x.limit())
+}
+
+// Step moves the node's own stop along, and returns when it next will. It comes after the engine's step.
+func (m *Machine) Step() time.Duration {
+	x := &m.exit
+	if x.phase == leaving && m.host.Own.Open() > x.last {
+		x.ask(m.now.Mono)
+	}
+	m.stopIfDecided()
+	if x.stopping && x.phase < sayingGoodbye {
+		next, finished := m.stepStop()
+		if !finished {
+			return min(next, m.offerReserves())
+		}
+		x.phase, x.doneAt = sayingGoodbye, m.goodbyesEnd()
+		m.sayGoodbye()
+	}
+	if x.phase == sayingGoodbye {
+		if next := m.offerReserves(); next != clock.Never {
+			return next
+		}
+		x.goodbyes = slices.DeleteFunc(x.goodbyes, (*link.Transfer).Acked)
+		if (len(x.goodbyes) > 0 || m.handOver.isRefusing()) && m.now.Mono < x.doneAt {
+			return x.doneAt
+		}
+		x.phase = done
+	}
+	return clock.Never
+}
+
+// stepStop hands over, and returns when it next will, or that it has finished.
+func (m *Machine) stepStop() (next time.Duration, finished bool) {
+	x := &m.exit
+	next, placed := m.stepHandOver()
+	placed = placed && !m.awaitsReferral()
+	if x.phase == finishing {
+		due := m.stepFinishing(placed)
+		if x.phase == finishing {
+			return min(next, due), false
+		}
+	}
+	kept := m.host.Records.Retire(x.forGood)
+	r, retires := m.host.Engine, m.host.Engine != nil
+	relieved := x.phase == lingering || !retires || r.Retire() || m.isSpare(r)
+	if retires && x.phase == handingOver {
+		m.giveNotice(r)
+	}
+	for _, l := range m.unplaced() {
+		m.isCounted(l) // while the engine still knows
+	}
+	until, serves := m.giveUpAt(), x.handsOverUntil()
+	if !relieved {
+		// A root that goes just before its total is out leaves its children to start again, with no time to.
+		serves += m.queueing()
+		until = max(until, serves)
+	}
+	if m.now.Mono >= until || placed && relieved && kept && m.now.Mono >= max(m.clonesAwaitedUntil(), m.historyAwaitedUntil()) {
+		return clock.Never, true
+	}
+	if x.phase == lingering {
+		return min(next, until), false
+	}
+	if m.now.Mono < serves {
+		return min(next, serves), false
+	}
+	x.phase, x.silent, x.silentAt = lingering, true, m.now.Mono
+	// After a goodbye nobody counts this node's stripes afresh, so it waits until they are safe.
+	if m.host.Records.Unplaced() == 0 {
+		m.sayGoodbye()
+	}
+	return min(next, until), false
+}
+
+// isSpare reports whether the node may go before the totals in flight have come. Where others
+// are stopping too, even a leaf may be the next in line for a parent, and its silence would take seconds to show.
+func (m *Machine) isSpare(r engine.Retirer) bool {
+	othersStop := slices.ContainsFunc(m.handOver.heirs, func(to *heir) bool { return to.closed })
+	return !r.Carries() && len(m.unplaced()) == 0 && !othersStop
+}
+
+// sayGoodbye tells the neighbours, the peers that send their parts to this node, and those that it has
+// heard during the stop. Its acknowledgement would otherwise pass with them for a sign that it can be a parent.
+func (m *Machine) sayGoodbye() {
+	m.exit.told, m.exit.goodbyes = map[link.Peer]bool{}, slices.Clone(m.exit.retractions)
+	var peers []link.Peer
+	if r := m.host.Engine; r != nil {
+		peers = r.Dependants()
+	}
+	for _, p := range slices.Concat(peers, m.host.Contacts.NeighbourPeers()) {
+		m.tellGoodbye(p, true)
+	}
+	for _, p := range m.handOver.callers() {
+		m.tellCaller(p)
+	}
+	m.nameUnheard()
+}
+
+// tellCaller does not wait for a peer that was offered a reserve, since that would take a second round trip abroad.
+func (m *Machine) tellCaller(to link.Peer) { m.tellGoodbye(to, !m.handOver.wasOfferedReserve(to)) }
+
+func (m *Machine) tellGoodbye(to link.Peer, awaited bool) {
+	x := &m.exit
+	if x.told[to] {
+		return
+	}
+	x.told[to] = true
+	if goodbye := m.host.Contacts.Goodbye(to, x.forGood, m.goodbyesEnd()); awaited {
+		x.goodbyes = append(x.goodbyes, goodbye)
+	}
+}
+
+// queueing returns how much longer a stage of the stop may take where replies queue.
+func (m *Machine) queueing() time.Duration { return min(queuedTries*m.link.Stretch(), longestTries) }
+
+// goodbyesEnd leaves time for a few tries. On busy hosts a peer that misses the goodbye waits seconds for this node, and may miss its epoch.
+// Those seconds run from when the node left the engine, so one that has lingered for long need not add them.
+func (m *Machine) goodbyesEnd() time.Duration {
+	x := &m.exit
+	return min(max(m.now.Mono, cmp.Or(x.silentAt, m.now.Mono)+m.queueing())+goodbyeFor, x.askedAt+Limit)
+}

@@ -1,0 +1,66 @@
+package stop
+
+import (
+	"slices"
+	"time"
+
+	"peerstat/internal/protocol/engine"
+)
+
+// On busy hosts a new parent takes seconds to find, so a tree that loses many nodes at once cannot be rebuilt within its epoch.
+// A node that stops there in a scale-in hands over its summaries as usual, but keeps its place until that epoch is added up.
+
+const (
+	// scaleInShows is how long it may take to show that peers are stopping too, and that replies queue.
+	scaleInShows = 600 * time.Millisecond
+	// Hand-overs of records would add to the queue, but an ordinary stop needs the time for them.
+	// So they wait for a sign of one only if the node has series to add up, and then for recordsWait.
+	recordsWait = scaleInShows / 2
+	// A stop is part of a scale-in if scaleInPeers are stopping too, and some peer stays. A rolling deploy shows fewer.
+	scaleInPeers = 4
+	// finishLimit is how much of Limit a node may keep its place for. The rest is for its records and its goodbyes.
+	finishLimit = 15 * time.Second
+)
+
+// stepFinishing gives up the node's place in the tree when it is time. Until then it returns when it next has work.
+func (m *Machine) stepFinishing(placed bool) time.Duration {
+	x := &m.exit
+	x.busy = x.busy || m.repliesQueue() || m.link.Strained()
+	until, sure := m.keepsPlaceUntil(placed)
+	if r := m.host.Engine; r != nil && r.Abdicate(!sure) {
+		m.host.Own.Resumed()
+	}
+	switch {
+	case m.now.Mono >= until:
+		x.phase, x.finishedAt = handingOver, m.now.Mono
+		m.host.Own.Relieved()
+	case m.now.Mono < x.began+recordsWait && slices.ContainsFunc(m.handOver.leaves, func(l *leaf) bool { return l.labelled }):
+		return min(until, x.began+recordsWait)
+	case !x.busy:
+		m.host.Records.Retire(x.forGood)
+	}
+	return until
+}
+
+// keepsPlaceUntil returns that time, unless anything changes, and whether the stop has shown itself to be part of
+// a scale-in on busy hosts. Placed says that the hand-over awaits no peer. If no peer stays, a quick restart is the better hope.
+func (m *Machine) keepsPlaceUntil(placed bool) (until time.Duration, sure bool) {
+	x := &m.exit
+	stayers, stopping, _ := m.handOver.sortHeirs()
+	scaleIn, until := len(stayers) > 0 && len(stopping) >= scaleInPeers, min(m.unfinishedUntil(), x.askedAt+finishLimit)
+	switch {
+	case scaleIn && x.busy:
+		return until, true
+	case len(stopping) >= len(stayers) && (scaleIn || !placed):
+		return min(until, x.began+scaleInShows+m.queueing()), false
+	}
+	return 0, false
+}
+
+// unfinishedUntil returns until when totals are made of the epochs that lack nodes, or zero. Those that were far from their close at the stop have time for a new tree.
+func (m *Machine) unfinishedUntil() time.Duration {
+	if epoch, ok := m.host.Fleet.Unfinished(m.exit.began + engine.Lead); ok {
+		return m.now.MonoAt(engine.LastTotalAt(m.host.Epochs, epoch))
+	}
+	return 0
+}

@@ -1,0 +1,144 @@
+// Package stop takes a node out of its fleet without losing what it holds, and does the peer's part when others stop.
+//
+// A Machine has two jobs. While its node runs, it keeps the summaries that stopping peers hand over, and gives them to the node to add up.
+// After Stop or Leave, it gives peers every summary and record that the node holds, says goodbye, and is Done within Limit.
+// What no peer has taken by then is in Saved, for the next process.
+//
+// It sends messages of link.KindHandOver and goodbyes, and has the engine, the records and the clones each retire in their turn.
+// It never reads a reading, an answer or the ledger: Host tells it what it needs of those.
+package stop
+
+import (
+	"time"
+
+	"peerstat/internal/base/clock"
+	"peerstat/internal/base/ident"
+	"peerstat/internal/figures/summary"
+	"peerstat/internal/figures/total"
+	"peerstat/internal/protocol/engine"
+	"peerstat/internal/protocol/link"
+	"peerstat/internal/protocol/member"
+)
+
+// Host is what a Machine needs of its node. Its functions may ask the Machine how far it is, but must tell it nothing.
+type Host struct {
+	Region string
+	Epochs clock.Epochs
+	Now    *clock.Time
+	// Unsaved is set if nothing will keep what Saved returns.
+	Unsaved  bool
+	Link     *link.Endpoint
+	Contacts *member.Joiner
+	// Engine is nil if the engine has no place to give up.
+	Engine  engine.Retirer
+	Records Records
+	Clones  Clones
+	Own     Own
+	Fleet   Fleet
+}
+
+// Own is the node's own part in the epochs.
+type Own struct {
+	// Joined reports whether the node may contribute and answer.
+	Joined func() bool
+	// Open returns the epoch that takes readings, and First the first that the node takes part in.
+	Open, First func() int64
+	// EndWith keeps the node out of all epochs after one.
+	EndWith func(last int64)
+	// Freeze ends the readings of the epochs in flight, up to that one, and returns the node's summaries of them.
+	Freeze func() []*summary.Summary
+	// Retract takes back the word that the process has started, unless a total has shown it.
+	Retract func() []*link.Transfer
+	// Adopt adds another node's summary to an epoch that has begun.
+	Adopt func(region string, s *summary.Summary)
+	// Resumed is told that the engine has taken its abdication back, and Relieved that the node has given up its place in the tree.
+	Resumed, Relieved func()
+}
+
+// Fleet is what the node knows of the others.
+type Fleet struct {
+	// Expected returns how many nodes the fleet is expected to have.
+	Expected func() int
+	// LastMajority returns how many were in the last majority's total that counted this node, and its monotonic time.
+	LastMajority func() (nodes int, at time.Duration)
+	// RegionName returns "" for a region that the node has not heard of.
+	RegionName func(id uint32) string
+	// Counts reports whether a node is known to be in a majority's total of an epoch in flight.
+	Counts func(epoch int64, id ident.ID) bool
+	// Row returns a region's row in an epoch's total, if that was a majority's in good time and the node can still add to it.
+	Row func(epoch int64, region string) (total.Region, bool)
+	// Unfinished returns the last epoch that has begun, closes by a monotonic time, and lacks nodes that were running.
+	Unfinished func(closesBy time.Duration) (epoch int64, ok bool)
+}
+
+// Records are the past figures that the node holds for the fleet. The methods are those of recall.Service.
+type Records interface {
+	Retire(forGood bool) bool
+	Stays(peer link.Peer)
+	IsCopying(peer ident.ID) bool
+	Unplaced() int
+	HistoryUntaken() bool
+}
+
+// Clones are the other processes of the node's name. The methods are those of clone.Arbiter.
+type Clones interface {
+	Count() int
+	AnyUndecided() bool
+	Concede() (outranked bool)
+	Stop(until time.Duration)
+	Told() bool
+	Warn(to link.Peer, epoch int64, fed bool)
+}
+
+// Machine is one node's part in stops, its own and its peers'.
+type Machine struct {
+	host     Host
+	self     ident.ID
+	now      *clock.Time
+	link     *link.Endpoint
+	exit     exit
+	handOver handOver
+	notices  []notice
+}
+
+// New returns the machine of a node that is running. Saved is what an earlier process's Saved returned.
+func New(h Host, saved [][]byte) *Machine {
+	m := &Machine{host: h, self: h.Link.Self().ID, now: h.Now, link: h.Link}
+	m.restore(saved)
+	return m
+}
+
+// Running reports whether the node has neither begun to hand over nor been told to leave.
+func (m *Machine) Running() bool { return m.exit.phase == running }
+
+// Stopping reports whether the node has begun to hand over. It must take no more readings.
+func (m *Machine) Stopping() bool { return m.exit.stopping }
+
+// Silent reports whether the node has left the engine, which must send and take nothing.
+func (m *Machine) Silent() bool { return m.exit.silent }
+
+// Done reports whether the process may exit.
+func (m *Machine) Done() bool { return m.exit.phase == done }
+
+// After reports whether the node's summary of an epoch must say that it then leaves, or stops.
+func (m *Machine) After(epoch int64) (leaves, stops bool) {
+	x := &m.exit
+	return x.forGood && epoch == x.last, x.stopping && epoch == x.last
+}
+
+// Heard takes each datagram from a peer, before the node's other parts do.
+func (m *Machine) Heard(from link.Sender) {
+	m.warnOfLeaf(from)
+	m.dropNotice(from)
+}
+
+// HeardGoodbye takes a peer's goodbye.
+func (m *Machine) HeardGoodbye(from link.Sender) {
+	m.handOver.closedBy(from)
+	if m.host.Engine != nil {
+		m.host.Engine.Retired(from)
+	}
+}
+
+// StepPeers does what is due for peers that have stopped, and returns when more will be. It comes before the engine's step.
+func (m *Machine) StepPeers() time.Duration { return min(m.stepNotices(), m.stepReserves()) }
