@@ -1,11 +1,9 @@
 package clone
 
 import (
-	"encoding/binary"
 	"slices"
 	"time"
 
-	"peerstat/internal/base/wire"
 	"peerstat/internal/protocol/link"
 )
 
@@ -48,6 +46,6 @@ func (a *Arbiter) StepArrival(joined bool) {
 
 // Warn tells a process that another of its name has handed this node an epoch that it may yet put itself into. Fed says that it had readings.
 func (a *Arbiter) Warn(to link.Peer, epoch int64, fed bool) {
-	body := wire.AppendBool(binary.AppendVarint(to.Addr.Append(nil), epoch), fed)
+	body := claim{epoch: epoch, confirmed: fed}.append(to.Addr.Append(nil))
 	a.host.Link.Deliver(to, link.KindClone, body, link.Steady, a.now.MonoAt(a.host.Epochs.Close(epoch)))
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"encoding/binary"
 	"maps"
-	"math"
 	"slices"
 	"time"
 
@@ -28,9 +27,6 @@ type clone struct {
 	// awaitedUntil is set while it is asked whether it has confirmed writes, and mayHaveReplaced if this process had just been away.
 	awaitedUntil    time.Duration
 	mayHaveReplaced bool
-	// deferred is set from then until it calls, if this process had no readings for the open epoch. It is called as by a younger
-	// one meanwhile, since a process of 78fb152 drops the writes that it has confirmed as soon as it hears an older.
-	deferred bool
 }
 
 // Count returns how many other processes of this name are running.
@@ -74,8 +70,6 @@ const (
 	callIsPlain = iota
 	callAsks
 	callReplies
-	// callIsOld is not sent. It stands for a call that ends before saying, as those of 78fb152 do.
-	callIsOld
 )
 
 // Heard takes a datagram from a peer, and warns it if it has been known at another address. It has moved, or it has a clone.
@@ -87,10 +81,13 @@ func (a *Arbiter) Heard(p link.Peer) {
 
 // handleWarning takes another node's word of a process with this node's name: where it runs, or which epoch it has handed over.
 func (a *Arbiter) handleWarning(r *wire.Reader) error {
-	other, theirs := link.ReadAddr(r), readClaim(r)
+	other, theirs := link.ReadAddr(r), claim{}
+	if r.Len() > 0 {
+		theirs = readClaim(r)
+	}
 	switch {
 	case r.Err() != nil:
-	case !theirs.stated:
+	case theirs.epoch == 0:
 		a.Suspect(other)
 	case !a.stopping:
 		a.settleLastClaim(theirs, true)
@@ -109,10 +106,7 @@ func (a *Arbiter) Handle(from link.Sender, body []byte) error {
 	for range r.Int(maxClones) {
 		heard = append(heard, link.ReadAddr(r))
 	}
-	theirs, manner := readClaim(r), byte(callIsOld)
-	if r.Len() > 0 {
-		manner, started = r.Byte(), r.Varint()
-	}
+	theirs, manner := readClaim(r), r.Byte()
 	if r.Err() == nil && !running {
 		delete(a.lastCalls, from.Addr)
 	}
@@ -133,15 +127,11 @@ func (a *Arbiter) Handle(from link.Sender, body []byte) error {
 		if !o.running {
 			a.nextCall = a.now.Mono // so that the others hear of it
 		}
-		if o.deferred && !theirs.stated && !older {
-			a.started, older = started+1, true
-			a.yieldThrough(a.calendar.Open())
-		}
 		// Any other call may have waited in the socket since before the writes that it does not tell of.
-		if manner == callReplies || manner == callIsOld {
+		if manner == callReplies {
 			o.awaitedUntil = 0
 		}
-		o.running, o.older, o.deferred, o.until = true, older, false, a.now.Mono+missedCalls*a.callGap()
+		o.running, o.older, o.until = true, older, a.now.Mono+missedCalls*a.callGap()
 		a.suspected = slices.DeleteFunc(a.suspected, func(addr link.Addr) bool { return addr == from.Addr })
 		a.settleClaim(theirs, older)
 		if manner == callAsks {
@@ -177,18 +167,21 @@ func (a *Arbiter) callClones() {
 }
 
 func (a *Arbiter) call(o clone, manner byte, until time.Duration) *link.Transfer {
-	shown := a.started
-	if o.deferred {
-		shown = math.MaxInt64
+	body := wire.AppendInt(binary.AppendVarint(wire.AppendBool(nil, !a.stopping), a.started), a.Count())
+	for _, o := range a.others {
+		if o.running {
+			body = o.addr.Append(body)
+		}
 	}
-	body := binary.AppendVarint(append(a.callBody(shown), manner), a.started)
-	return a.host.Link.Deliver(link.Peer{ID: a.host.Link.Self().ID, Addr: o.addr}, link.KindClone, body, link.Steady, until)
+	open := a.calendar.Open()
+	body = claim{epoch: open, confirmed: a.calendar.State(open).Fed, before: a.calendar.State(open - 1).Fed}.append(body)
+	return a.host.Link.Deliver(link.Peer{ID: a.host.Link.Self().ID, Addr: o.addr}, link.KindClone, append(body, manner), link.Steady, until)
 }
 
 // Concede begins a stop, and reports whether an older clone is running. It may sit out the open epoch, so it comes before that is frozen.
 func (a *Arbiter) Concede() (outranked bool) {
 	if _, outranked = a.Older(); outranked {
-		a.settleClaim(claim{stated: true}, true) // The older's first call of this epoch may be yet to come.
+		a.settleClaim(claim{}, true) // The older's first call of this epoch may be yet to come.
 	}
 	return outranked
 }
@@ -209,16 +202,4 @@ func (a *Arbiter) Stop(until time.Duration) {
 func (a *Arbiter) Told() bool {
 	maps.DeleteFunc(a.lastCalls, func(_ link.Addr, call *link.Transfer) bool { return call.Acked() })
 	return len(a.lastCalls) == 0
-}
-
-func (a *Arbiter) callBody(started int64) []byte {
-	body := wire.AppendInt(binary.AppendVarint(wire.AppendBool(nil, !a.stopping), started), a.Count())
-	for _, o := range a.others {
-		if o.running {
-			body = o.addr.Append(body)
-		}
-	}
-	open := a.calendar.Open()
-	body = wire.AppendBool(binary.AppendVarint(body, open), a.calendar.State(open).Fed)
-	return wire.AppendBool(body, a.calendar.State(open-1).Fed)
 }

@@ -1,6 +1,10 @@
 package clone
 
-import "peerstat/internal/base/wire"
+import (
+	"encoding/binary"
+
+	"peerstat/internal/base/wire"
+)
 
 // claims reports whether this process has confirmed readings for the open epoch, and stands by them.
 func (a *Arbiter) claims() bool {
@@ -10,19 +14,17 @@ func (a *Arbiter) claims() bool {
 
 // claim is what a clone's call says of the epoch that was open for it.
 type claim struct {
-	// stated is unset in a call from 78fb152, which yields to no claim.
-	stated, confirmed bool
-	epoch             int64
-	// before is set if it has confirmed readings for the epoch before that.
-	before bool
+	epoch int64
+	// confirmed is set if it has confirmed readings for that epoch, and before if it has for the one before.
+	confirmed, before bool
 }
 
-// readClaim reads the end of a call or a warning.
+func (c claim) append(b []byte) []byte {
+	return wire.AppendBool(wire.AppendBool(binary.AppendVarint(b, c.epoch), c.confirmed), c.before)
+}
+
 func readClaim(r *wire.Reader) claim {
-	if r.Len() == 0 {
-		return claim{}
-	}
-	return claim{stated: true, epoch: r.Varint(), confirmed: r.Bool(), before: r.Len() > 0 && r.Bool()}
+	return claim{epoch: r.Varint(), confirmed: r.Bool(), before: r.Bool()}
 }
 
 // yieldClosed leaves a closed epoch to a process that has readings for it, if this one has yet to put itself into it.
@@ -46,7 +48,7 @@ func (a *Arbiter) settleClaim(theirs claim, older bool) {
 		yields = true
 	case confirmed:
 		a.calendar.Spoil(open) // Neither could know of the other, and one's writes are lost.
-	case a.claims() && theirs.stated:
+	case a.claims():
 		yields = false
 	}
 	if yields {
@@ -57,7 +59,7 @@ func (a *Arbiter) settleClaim(theirs claim, older bool) {
 // settleLastClaim is settleClaim for a process that stops, and so hands over the epoch that is open by its own clock.
 func (a *Arbiter) settleLastClaim(theirs claim, older bool) {
 	switch open := a.calendar.Open(); {
-	case !theirs.stated || theirs.epoch == open:
+	case theirs.epoch == open:
 		a.settleClaim(theirs, older)
 	case theirs.epoch == open+1 && older && !a.claims():
 		a.calendar.SitOutThrough(theirs.epoch)

@@ -66,7 +66,7 @@ type Arbiter struct {
 	host     Host
 	now      *clock.Time
 	calendar Calendar
-	// started is when this process did, in Unix milliseconds, or just after a replacement that it has deferred to.
+	// started is when this process did, in Unix milliseconds.
 	started  int64
 	others   []clone
 	nextCall time.Duration

@@ -69,7 +69,6 @@ func (a *Arbiter) AskBeforeTaking(epoch int64) {
 func (a *Arbiter) awaitClone(o *clone) {
 	o.awaitedUntil, o.until = a.now.Mono+a.listensFor(), max(o.until, a.now.Mono+missedCalls*a.callGap())
 	o.mayHaveReplaced, a.nextCall = a.now.Mono < a.vigil.until, a.now.Mono
-	o.deferred = o.mayHaveReplaced && (a.host.Epochs.At(a.now.Wall) > a.calendar.Open() || !a.claims())
 }
 
 // stepVigil ends the waits that are over, and returns when the next will be.
