@@ -160,6 +160,7 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | File | How it showed |
 | --- | --- |
 | [totals-from-a-faulty-peer](totals-from-a-faulty-peer.md), [a-ledger-that-cannot-be-read-back](a-ledger-that-cannot-be-read-back.md) | A faulty peer could stop an agent, or spoil its state. |
+| [a-clone-that-woke-to-a-step](a-clone-that-woke-to-a-step.md) | One of two processes of a name panicked after a pause. |
 | [costly-patterns](costly-patterns.md), [one-budget-for-requests](one-budget-for-requests.md) | Requests took too much memory. |
 | [a-backlog-of-otlp](a-backlog-of-otlp.md), [a-silent-history](a-silent-history.md) | A stop or a read hung under load. |
 | [a-replayed-stranger](a-replayed-stranger.md), [replays-after-a-restart-or-a-step](replays-after-a-restart-or-a-step.md) | Replayed datagrams had an effect. |
