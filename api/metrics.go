@@ -42,10 +42,11 @@ type Spread struct {
 	// Folded is set on Other: how many of its values are there because folding gave up their labels.
 	Folded uint64 `json:"folded,omitzero"`
 	// Sum is null when it is unknown or beyond the range of a float64. Mean is right beyond that range too.
+	// With CountAtMost it is a lower bound, or null if the metric has negative values.
 	Sum *float64 `json:"sum"`
 	// SumAtMost is set with CountAtMost, if the sum has a proved upper bound.
 	SumAtMost *float64 `json:"sum_at_most,omitzero"`
-	// Mean, Min and Max are NaN, and null in JSON, when Count is 0 or a histogram does not tell them.
+	// Mean, Min and Max are NaN, and null in JSON, when Count is 0, CountAtMost is above it, or a histogram does not tell them.
 	Mean      float64    `json:"mean"`
 	Min       float64    `json:"min"`
 	Max       float64    `json:"max"`

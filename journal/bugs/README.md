@@ -7,6 +7,7 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | File | How it showed |
 | --- | --- |
 | [a-stripe-added-to-itself](a-stripe-added-to-itself.md) | A labelled metric counted every node twice. |
+| [the-mean-of-a-folded-group](the-mean-of-a-folded-group.md) | A folded group gave the mean of a part of its readings. |
 | [a-total-of-zero-from-no-node](a-total-of-zero-from-no-node.md) | A total read 0 at full coverage. |
 | [recounts-that-dropped-living-nodes](recounts-that-dropped-living-nodes.md), [recounts-by-impatient-readers](recounts-by-impatient-readers.md) | A revision dropped living nodes. |
 | [a-final-answer-changed-after-a-step-back](a-final-answer-changed-after-a-step-back.md), [an-answer-whose-deadline-was-stepped-over](an-answer-whose-deadline-was-stepped-over.md) | A final answer changed after a step of the clock. |

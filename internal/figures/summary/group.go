@@ -52,6 +52,25 @@ func (g *Group) unknown() float64 {
 	return float64(g.atMost().lo - g.weight.lo)
 }
 
+// Mean is NaN if the group may lack readings.
+func (g *Group) Mean() float64 {
+	if g.unknown() > 0 {
+		return math.NaN()
+	}
+	return g.Figures.Mean()
+}
+
+// Sum is the least that the true sum can be. It is NaN if the group may lack readings and the metric has negative ones.
+// A histogram's lowest bucket is taken to begin at 0, unless its bound is negative.
+func (g *Group) Sum() float64 {
+	if g.unknown() > 0 {
+		if lowest := g.metric.Quantile(0); lowest.High < 0 || lowest.Low < 0 && !math.IsInf(lowest.Low, 0) {
+			return math.NaN()
+		}
+	}
+	return g.Figures.Sum()
+}
+
 // Min is NaN if the group may lack readings.
 func (g *Group) Min() float64 {
 	if g.unknown() > 0 {

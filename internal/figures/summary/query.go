@@ -15,6 +15,7 @@ type Selection struct {
 	// Groups are in the order asked for.
 	Groups []Group
 	// Other is what is in no group, because it was folded or is past the top. It is nil if nothing is.
+	// It may lack whatever Total may.
 	Other *Group
 	// Folded is how many of Other's readings were folded. It is 0 for a counter.
 	Folded uint64
@@ -103,7 +104,7 @@ func (m *Metric) SortedQuery(by []string, matchers match.Set, top int, quantile 
 		}
 	}
 	if other != nil {
-		selection.Other = new(q.group(Labels{}, other, uint128{}))
+		selection.Other = new(q.group(Labels{}, other, selection.Total.missing))
 	}
 	return selection
 }

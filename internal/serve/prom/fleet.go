@@ -146,6 +146,13 @@ func valueOf(v *float64) float64 {
 	return *v
 }
 
+func sumAtMost(c *api.Counter) float64 {
+	if c.SumAtMost == nil {
+		return unknown
+	}
+	return toFloat(c.SumAtMost)
+}
+
 // figures adds the metrics of a, which answers q.
 func figures(p *page, a api.Answer, q query.Query) {
 	t := table{p, prefixOf(a), groupRows(a, q)}
@@ -173,16 +180,21 @@ func figures(p *page, a api.Answer, q query.Query) {
 		func(c *api.Counter) float64 { return toFloat(c.Sum) },
 		func(r row) float64 { return valueOf(r.spread.Sum) })
 	t.column("sum_at_most", "The most that this sum can be, where folding may have taken some of it.",
-		func(c *api.Counter) float64 {
-			if c.SumAtMost == nil {
-				return unknown
+		sumAtMost,
+		func(r row) float64 {
+			if r.spread.SumAtMost == nil && r.isShort() {
+				return math.Inf(1)
 			}
-			return toFloat(c.SumAtMost)
-		},
-		func(r row) float64 { return valueOf(r.spread.SumAtMost) })
+			return valueOf(r.spread.SumAtMost)
+		})
 	t.column("per_second", "A counter's sum, or the number of observations, per second.",
 		func(c *api.Counter) float64 { return toFloat(c.Sum) / seconds },
 		func(r row) float64 { return only(r.kind != gaugeKind, float64(r.spread.Count)/seconds) })
+	t.column("per_second_at_most", "The most that this rate can be, where folding may have taken some of it.",
+		func(c *api.Counter) float64 { return sumAtMost(c) / seconds },
+		func(r row) float64 {
+			return only(r.kind != gaugeKind && r.isShort(), float64(r.spread.CountAtMost)/seconds)
+		})
 
 	t.rows = metricRows(a, q)
 	t.column("coverage_ratio", "Nodes that reported a metric whole, over expected nodes.",

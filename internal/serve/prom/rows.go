@@ -60,6 +60,9 @@ func (r row) incomplete() int {
 	return r.spread.Incomplete
 }
 
+// isShort reports whether folding may have taken some of a spread's values.
+func (r row) isShort() bool { return r.spread.CountAtMost > r.spread.Count }
+
 func (r row) absentLabels() []string {
 	if r.counter != nil {
 		return r.counter.AbsentLabels

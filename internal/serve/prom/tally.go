@@ -324,16 +324,17 @@ func (t *tally) addRow(r row, epoch int64) {
 	listed := r.rank < t.query.Top && r.group != otherGroup
 	values := growth(r, len(t.query.Limits))
 	if !known && r.group != otherGroup {
-		values[1] += t.unlistedSoFar(r)
+		addTo(values, t.unlistedSoFar(r))
 	}
 	t.grow(r.key(), values, epoch, listed)
 	if r.kind != histogramKind {
 		return
 	}
+	lacking := float64(max(r.spread.CountAtMost, r.spread.Count) - r.spread.Count) // Those widen a share too, but are in no bucket.
 	for _, share := range r.spread.Shares {
 		if b := share.Bucket; b != nil {
 			bucket := numberLabel("le", share.Le) + boundLabel("bucket_low", b.Low, -1) + boundLabel("bucket_high", b.High, 1)
-			inside := math.Round(float64(r.spread.Count) * (share.High - share.Low))
+			inside := math.Round(float64(r.spread.Count)*(share.High-share.Low) - lacking*(1-share.High+share.Low))
 			t.grow(seriesKey{undecided, r.name, r.kind, r.region + r.group + bucket}, []float64{inside}, epoch, listed)
 		}
 	}
@@ -377,11 +378,10 @@ func growth(r row, limits int) []float64 {
 		return values
 	}
 	values, n := make([]float64, firstLimit+2*limits), float64(r.spread.Count)
-	values[0], values[1] = n, max(float64(r.spread.CountAtMost)-n, 0)
+	most := max(float64(r.spread.CountAtMost), n) // A share's bounds are those of so many values.
+	values[0], values[1] = n, most-n
 	for i, share := range r.spread.Shares[:min(limits, len(r.spread.Shares))] {
-		if n > 0 {
-			values[firstLimit+2*i], values[firstLimit+2*i+1] = math.Round(n*(1-share.High)), math.Round(n*(1-share.Low))
-		}
+		values[firstLimit+2*i], values[firstLimit+2*i+1] = math.Round(most*(1-share.High)), math.Round(most*(1-share.Low))
 	}
 	return values
 }

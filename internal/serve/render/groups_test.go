@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"peerstat/api"
+	"peerstat/internal/base/ident"
 	"peerstat/internal/figures/histogram"
 	"peerstat/internal/figures/query"
 	"peerstat/internal/figures/summary"
@@ -173,5 +174,40 @@ func TestAMetricInTwoUnitsIsNotWhole(t *testing.T) {
 	}
 	if a := ask(t, r, `metric=ms&min_coverage=1&match=service!="a"`); a.Distributions["ms"].Coverage != 1 || a.Warnings != nil {
 		t.Errorf("one unit gives %+v", a)
+	}
+}
+
+func TestAFoldedGroupHasNoFigureThatMayBeWrong(t *testing.T) {
+	for _, lost := range []float64{1000, -1000} {
+		// acme keeps 100 readings on one node. On the other, busier customers fold its three away.
+		crowded := []*summary.Batch{on(t, timed(3, lost), "customer", "acme")}
+		for i := range 5000 {
+			crowded = append(crowded, on(t, timed(5, 10), "customer", fmt.Sprint("c", i)))
+		}
+		var leaves []*summary.Summary
+		for i, batches := range [][]*summary.Batch{{on(t, timed(100, 10), "customer", "acme")}, crowded} {
+			var readings summary.Readings
+			testtool.Must(t, readings.Add(batches...))
+			leaves = append(leaves, readings.Freeze(summary.Origin{ID: ident.Of("r", fmt.Sprint(i)), Epoch: 1}))
+		}
+		fleet, err := summary.Merge(1, ident.Fleet, leaves, summary.Names{})
+		testtool.Must(t, err)
+		r, sum := readingOf(fleet), 1000+3*lost
+		for _, got := range []api.Spread{
+			ask(t, r, `match=customer="acme"&le=20`).Distributions["ms"], ask(t, r, `by=customer&le=20`).Distributions["ms"].Groups[0],
+		} {
+			if got.Count != 100 || got.CountAtMost < 103 || !math.IsNaN(got.Mean) || !math.IsNaN(got.Min) || !math.IsNaN(got.Max) {
+				t.Errorf("got %+v, want 100 of 103 readings and no mean, min or max", got)
+			}
+			if (got.Sum == nil) != (lost < 0) || got.Sum != nil && *got.Sum > sum || *got.SumAtMost < sum {
+				t.Errorf("the sum is %v, and %+v does not bound it", sum, got)
+			}
+		}
+		if other := ask(t, r, `by=customer&top=1&match=customer=~"c.*"`).Distributions["ms"].Other; other.CountAtMost < 5*4999 || !math.IsNaN(other.Mean) {
+			t.Errorf("the rest of a match has 24,995 readings, but is %+v", other)
+		}
+		if whole := ask(t, r, "").Distributions["ms"]; whole.Mean != (250_000+sum)/25_103 {
+			t.Errorf("the whole metric has the mean %v", whole.Mean)
+		}
 	}
 }

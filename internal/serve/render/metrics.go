@@ -212,7 +212,7 @@ func (b *builder) spread(m *summary.Metric, g *summary.Group, labels map[string]
 	}
 	if g.Short() {
 		out.CountAtMost = g.CountAtMost()
-		out.SumAtMost = sumAtMost(g.Sum(), out.CountAtMost-out.Count, m.Quantile(1).High)
+		out.SumAtMost = sumAtMost(g.Figures.Sum(), out.CountAtMost-out.Count, m.Quantile(1).High)
 	}
 	empty := out.Count == 0
 	if empty {

@@ -55,6 +55,7 @@ func (c comparison) figures(got *metric, want *pool, promise Promise) {
 	switch {
 	case folded:
 		ok = got.Count <= n && n <= got.CountAtMost && got.Sum.float() <= sum && (got.SumAtMost == "" || sum <= got.SumAtMost.float())
+		ok = ok && or(got.Mean, mean) == mean && or(got.Min, values[0]) == values[0] && or(got.Max, values[n-1]) == values[n-1]
 	case c.kind == record.Histogram: // each export's sum was rounded
 		promise, ok = Histograms, got.Count == n && math.Abs(got.Sum.float()-sum) <= 1e-12*sum
 	}
