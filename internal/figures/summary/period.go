@@ -21,25 +21,28 @@ type Period struct {
 	first  int64
 	nodes  []attendance // for each epoch from first on
 	slices [Slices]periodSlice
+	// coarse is set if each metric has one count of reporters for all the epochs. See JoinPeriods.
+	coarse bool
 }
 
 // attendance counts the processes of one epoch, as Head does.
 type attendance struct {
 	counted, idle, feeding, incomplete, stopping int
-	// expected is the most nodes that any of them, or the live answer, expected in the fleet.
-	expected int
+	// expected is the most nodes that any of them, or the live answer, expected in the fleet, and inRegion in its own region.
+	expected, inRegion int
 	// answers is 1 if this is a live answer.
 	answers int
 }
 
 func (a *attendance) fields() []*int {
-	return []*int{&a.counted, &a.idle, &a.feeding, &a.incomplete, &a.stopping, &a.expected, &a.answers}
+	return []*int{&a.counted, &a.idle, &a.feeding, &a.incomplete, &a.stopping, &a.expected, &a.inRegion, &a.answers}
 }
 
-// reporters counts the processes that reported one metric in one epoch, as Metric does.
-type reporters struct{ nodes, whole, incomplete int }
+// reporters counts the processes that reported one metric in one epoch, as Metric does. In a coarse period whole is at
+// most that of any epoch and the others at least, and lacking bounds the counted processes that are not whole.
+type reporters struct{ nodes, whole, incomplete, lacking int }
 
-func (r *reporters) fields() []*int { return []*int{&r.nodes, &r.whole, &r.incomplete} }
+func (r *reporters) fields() []*int { return []*int{&r.nodes, &r.whole, &r.incomplete, &r.lacking} }
 
 type periodSlice struct {
 	figures *Summary // nil if the slice has nothing
@@ -48,9 +51,15 @@ type periodSlice struct {
 }
 
 // Counted returns the period of one epoch in which a process was counted. The summary is the one that it froze.
-// The process expected so many nodes in the fleet, which says what is owed if the epoch has no live answer.
-func Counted(leaf *Summary, expected int) *Period {
-	return periodOf(leaf, attendance{counted: leaf.Counted, feeding: leaf.Feeding, incomplete: leaf.Incomplete, stopping: leaf.Stopping, expected: min(expected, MaxNodes)}, true)
+// The process expected so many nodes in the fleet and in its region, which says what is owed where no live answer does.
+func Counted(leaf *Summary, expected, inRegion int) *Period {
+	a := attendanceOf(leaf, expected)
+	a.inRegion = min(inRegion, MaxNodes)
+	return periodOf(leaf, a, true)
+}
+
+func attendanceOf(s *Summary, expected int) attendance {
+	return attendance{counted: s.Counted, feeding: s.Feeding, incomplete: s.Incomplete, stopping: s.Stopping, expected: min(expected, MaxNodes)}
 }
 
 // Uncounted returns the period of readings that no epoch counts a process for: those of an epoch that it sat out, or
@@ -65,22 +74,33 @@ func SatOut(first, last int64) *Period {
 	return &Period{first: first, nodes: slices.Repeat([]attendance{{idle: 1}}, int(last-first+1))}
 }
 
-// Answered returns the period of one epoch's live answer, which expected so many nodes. A metric is taken from the
-// headline if that holds it, and otherwise from a stripe. Pass one summary for each stripe that is needed, with an empty one
-// for a stripe that cannot be had: the period counts the fewest nodes that any of them does.
-func Answered(expected int, headline *Summary, stripes ...*Summary) *Period {
-	all := headline.Vouched().withoutMetrics()
-	all.Metrics, all.Dropped = slices.Clone(headline.Metrics), slices.Clone(headline.Dropped)
-	a := attendance{counted: all.Counted, feeding: all.Feeding, incomplete: all.Incomplete, stopping: all.Stopping, expected: min(expected, MaxNodes), answers: 1}
-	for _, stripe := range stripes {
-		a.counted, all.MoreDropped = min(a.counted, stripe.Counted), all.MoreDropped || stripe.MoreDropped
-		more := stripe.Select(func(k Key) bool { return headline.Metric(k.Kind, k.Name) == nil })
-		all.Metrics, all.Dropped = append(all.Metrics, more.Metrics...), append(all.Dropped, more.Dropped...)
+// Answered returns the period of a live answer's headline or of one of its stripes. The answer expected so many nodes.
+func Answered(total *Summary, expected int) *Period {
+	a := attendanceOf(total, expected)
+	a.answers = 1
+	return periodOf(total, a, true)
+}
+
+// Largest returns the period that has each metric from whichever of some periods of one epoch has the most of it.
+// They may overlap. It counts the nodes of the first.
+func Largest(first *Period, others ...*Period) (*Period, error) {
+	all := append([]*Period{first}, others...)
+	if slices.ContainsFunc(all, func(p *Period) bool { return p.first != first.first || len(p.nodes) != 1 || p.coarse }) {
+		return nil, errors.New("only periods of one epoch are chosen between")
 	}
-	slices.SortFunc(all.Metrics, func(a, b Metric) int { return a.compare(b.Key) })
-	slices.SortFunc(all.Dropped, Key.compare)
-	all.Dropped = slices.Compact(all.Dropped)
-	return periodOf(all, a, true)
+	largest := &Period{first: first.first, nodes: first.nodes}
+	for i := range largest.slices {
+		rivals := make([]*Summary, len(all))
+		for j, p := range all {
+			rivals[j] = p.slices[i].figures
+		}
+		s, from := larger(rivals...)
+		largest.slices[i] = periodSlice{s, map[Key][]reporters{}}
+		for key, j := range from {
+			largest.slices[i].reporters[key] = all[j].slices[i].reporters[key]
+		}
+	}
+	return largest, nil
 }
 
 func periodOf(s *Summary, a attendance, counted bool) *Period {
@@ -92,7 +112,7 @@ func periodOf(s *Summary, a attendance, counted bool) *Period {
 		slice := periodSlice{figures: &Summary{Head: spanHead(s.Epoch, s.Epoch)}, reporters: map[Key][]reporters{}}
 		slice.figures.gather([]*Summary{part}, plan{window: true, period: true})
 		for _, m := range part.Metrics {
-			slice.reporters[m.Key] = []reporters{{m.Nodes * oneIf(counted), m.whole * oneIf(counted), m.Incomplete}}
+			slice.reporters[m.Key] = []reporters{{nodes: m.Nodes * oneIf(counted), whole: m.whole * oneIf(counted), incomplete: m.Incomplete}}
 		}
 		p.slices[i] = slice
 	}
@@ -119,10 +139,97 @@ func (p *Period) NodeEpochs() (n int64) {
 	return n
 }
 
+// Has reports whether the period has anything in a slice.
+func (p *Period) Has(slice int) bool { return !p.slices[slice].figures.isBlank() }
+
 // AddPeriods returns the sum of periods that have no reading in common, which the caller must prove: those of different
 // processes, of different epochs, or both. Its span runs from their first epoch to their last.
 // Counts and sums are exact, and quantiles keep their bounds.
 func AddPeriods(parts ...*Period) (*Period, error) {
+	sum, err := addFigures(parts)
+	if err != nil {
+		return nil, err
+	}
+	sum.coarse = slices.ContainsFunc(parts, func(p *Period) bool { return p.coarse })
+	sum.countReporters(func(slice int, key Key) []reporters {
+		if sum.coarse {
+			all := make([]reporters, 1)
+			for _, part := range parts {
+				r := part.bounds(slice, key)
+				r.whole *= oneIf(len(part.nodes) == len(sum.nodes))
+				addCounts(all, []reporters{r})
+			}
+			return all
+		}
+		all := make([]reporters, len(sum.nodes))
+		for _, part := range parts {
+			addCounts(all[part.first-sum.first:], part.slices[slice].reporters[key])
+		}
+		return all
+	})
+	return sum, nil
+}
+
+// JoinPeriods is AddPeriods for different epochs of the same processes, such as an hour's minutes. To stay small, the result
+// only bounds how many of them reported each metric.
+func JoinPeriods(parts ...*Period) (*Period, error) {
+	sum, err := addFigures(parts)
+	if err != nil {
+		return nil, err
+	}
+	sum.coarse = true
+	sum.countReporters(func(slice int, key Key) []reporters {
+		all, epochs := reporters{whole: MaxNodes}, 0
+		for _, part := range parts {
+			all, epochs = all.over(part.bounds(slice, key)), epochs+len(part.nodes)
+		}
+		all.whole *= oneIf(epochs == len(sum.nodes))
+		return []reporters{all}
+	})
+	return sum, nil
+}
+
+func (r reporters) over(o reporters) reporters {
+	return reporters{max(r.nodes, o.nodes), min(r.whole, o.whole), max(r.incomplete, o.incomplete), max(r.lacking, o.lacking)}
+}
+
+// bounds returns a metric's reporters as a coarse period has them.
+func (p *Period) bounds(slice int, key Key) reporters {
+	own := p.slices[slice].reporters[key]
+	if p.coarse && own != nil {
+		return own[0]
+	}
+	all := reporters{whole: MaxNodes}
+	for i, a := range p.nodes {
+		r := at(p, own, p.first+int64(i))
+		r.lacking = max(a.counted-r.whole, 0)
+		all = all.over(r)
+	}
+	return all
+}
+
+// reportersAt returns a metric's reporters in one epoch, or in a coarse period the worst that they may be.
+func (p *Period) reportersAt(slice int, key Key, epoch int64) reporters {
+	if !p.coarse {
+		return at(p, p.slices[slice].reporters[key], epoch)
+	}
+	r, counted := p.bounds(slice, key), at(p, p.nodes, epoch).counted
+	return reporters{nodes: min(r.nodes, counted), whole: min(max(r.whole, counted-r.lacking), counted), incomplete: min(r.incomplete, counted)}
+}
+
+func (p *Period) countReporters(count func(slice int, key Key) []reporters) {
+	for i := range p.slices {
+		if slice := &p.slices[i]; slice.figures != nil {
+			slice.reporters = make(map[Key][]reporters, len(slice.figures.Metrics))
+			for j := range slice.figures.Metrics {
+				slice.reporters[slice.figures.Metrics[j].Key] = count(i, slice.figures.Metrics[j].Key)
+			}
+		}
+	}
+}
+
+// addFigures returns the sum of periods but for its reporters.
+func addFigures(parts []*Period) (*Period, error) {
 	if len(parts) == 0 {
 		return nil, errors.New("a period needs an epoch")
 	}
@@ -134,15 +241,14 @@ func AddPeriods(parts ...*Period) (*Period, error) {
 	if uint64(last-first) >= MaxPeriod {
 		return nil, fmt.Errorf("a period has at most %d epochs", MaxPeriod)
 	}
-	sum := &Period{first: first, nodes: make([]attendance, last-first+1)}
-	live := false
+	sum, live := &Period{first: first, nodes: make([]attendance, last-first+1)}, false
 	for _, part := range parts {
 		for i, a := range part.nodes {
 			to := sum.nodes[part.first-first+int64(i):]
 			if live = live || a.answers > 0; to[0].answers+a.answers > 0 && to[0] != (attendance{}) && a != (attendance{}) {
 				return nil, fmt.Errorf("cannot add anything to the live answer of epoch %d", part.first+int64(i))
 			}
-			a.expected = max(a.expected-to[0].expected, 0)
+			a.expected, a.inRegion = max(a.expected-to[0].expected, 0), max(a.inRegion-to[0].inRegion, 0)
 			addCounts(to, []attendance{a})
 		}
 	}
@@ -150,24 +256,15 @@ func AddPeriods(parts ...*Period) (*Period, error) {
 	how := plan{window: true, period: !live, nodeEpochs: int(sum.NodeEpochs())}
 	for i := range sum.slices {
 		var figures []*Summary
-		all := map[Key][]reporters{}
 		for _, part := range parts {
-			if slice := part.slices[i]; slice.figures != nil {
-				figures = append(figures, slice.figures)
-				for j := range slice.figures.Metrics {
-					key := slice.figures.Metrics[j].Key
-					if all[key] == nil {
-						all[key] = make([]reporters, len(sum.nodes))
-					}
-					addCounts(all[key][part.first-first:], slice.reporters[key])
-				}
+			if part.Has(i) {
+				figures = append(figures, part.slices[i].figures)
 			}
 		}
-		s, err := addSlices(first, last, figures, how)
-		if err != nil {
+		var err error
+		if sum.slices[i].figures, err = addSlices(first, last, figures, how); err != nil {
 			return nil, err
 		}
-		sum.slices[i] = periodSlice{s, all}
 	}
 	return sum, nil
 }
@@ -202,20 +299,19 @@ func addCounts[T any, P counts[T]](sum, more []T) {
 
 // Slice returns the period with only the metrics of one slice. It still counts all its processes.
 func (p *Period) Slice(i int) *Period {
-	part := &Period{first: p.first, nodes: p.nodes}
+	part := &Period{first: p.first, nodes: p.nodes, coarse: p.coarse}
 	part.slices[i] = p.slices[i]
 	return part
 }
 
-// Select returns the period with only some of its metrics.
-func (p *Period) Select(keep func(Key) bool) *Period {
-	selected := *p
-	for i, slice := range p.slices {
-		if slice.figures != nil {
-			selected.slices[i].figures = slice.figures.Select(keep)
-		}
+// Regional returns the period of one region's processes as that region's, so that it expects only the region's nodes.
+func (p *Period) Regional() *Period {
+	regional := *p
+	regional.nodes = slices.Clone(p.nodes)
+	for i, a := range p.nodes {
+		regional.nodes[i].expected = a.inRegion
 	}
-	return &selected
+	return &regional
 }
 
 // at returns what counts has for an epoch, and zeros outside the period.

@@ -17,7 +17,7 @@ const maxReporters = 1 << 23
 
 // Append appends the period's encoding.
 func (p *Period) Append(b []byte) []byte {
-	b = wire.AppendBytes(b, appendCounts(wire.AppendInt(binary.AppendVarint(nil, p.first), len(p.nodes)), p.nodes))
+	b = wire.AppendBytes(b, appendCounts(wire.AppendInt(binary.AppendVarint(nil, p.first), len(p.nodes)<<1|oneIf(p.coarse)), p.nodes))
 	usual := p.usualReporters()
 	return appendSlices(b, func(i int) *Summary { return p.slices[i].figures }, func(b []byte, i int, m *Metric) []byte {
 		own := p.slices[i].reporters[m.Key]
@@ -30,6 +30,9 @@ func (p *Period) Append(b []byte) []byte {
 
 // usualReporters are those of a metric that every counted process reports whole.
 func (p *Period) usualReporters() []reporters {
+	if p.coarse {
+		return make([]reporters, 1)
+	}
 	usual := make([]reporters, len(p.nodes))
 	for i, a := range p.nodes {
 		usual[i] = reporters{nodes: a.counted, whole: a.counted}
@@ -42,8 +45,8 @@ func (p *Period) usualReporters() []reporters {
 func DecodePeriod(b []byte, names ...string) (*Period, error) {
 	r := wire.NewReader(b)
 	head := wire.NewReader(r.Bytes(len(b)))
-	p := &Period{first: head.Varint()}
-	p.nodes = readCounts[attendance](head, head.Int(MaxPeriod))
+	first, length := head.Varint(), head.Int(MaxPeriod<<1|1)
+	p := &Period{first: first, nodes: readCounts[attendance](head, length>>1), coarse: length&1 != 0}
 	if len(p.nodes) == 0 || p.first > math.MaxInt64/2 || p.first < math.MinInt64/2 {
 		head.Fail("bad span")
 	}

@@ -35,8 +35,8 @@ func kept(tb testing.TB, w *summary.Window, err error) *summary.Window {
 
 func settle(tb testing.TB, first, last int64, own, live *summary.Period) *summary.Window {
 	tb.Helper()
-	w, err := summary.Settle(first, last, own, live)
-	return kept(tb, w, err)
+	s, err := summary.Settle(first, last, own, live)
+	return kept(tb, s.Window, err)
 }
 
 func join(tb testing.TB, first, last int64, parts ...*summary.Window) *summary.Window {
@@ -64,7 +64,7 @@ func minute(tb testing.TB, first int64, own, live func(node, epoch int) bool) (*
 		for i := range 4 {
 			leaf := nodeAt(tb, i, first+int64(e), nil, count(summary.Labels{}, "requests", 1), count(labels(tb, "node", fmt.Sprint(i)), "labelled", 1))
 			if own(i, e) {
-				owns = append(owns, summary.Counted(leaf, 4))
+				owns = append(owns, summary.Counted(leaf, 4, 4))
 			}
 			if live(i, e) {
 				leaves = append(leaves, leaf)
@@ -75,7 +75,12 @@ func minute(tb testing.TB, first int64, own, live func(node, epoch int) bool) (*
 			if err != nil {
 				tb.Fatal(err)
 			}
-			lives = append(lives, summary.Answered(4, total.Headline(summary.Names{}), total.Split(2)...))
+			stripes := total.Split(2)
+			answer, err := summary.Largest(summary.Answered(total.Headline(summary.Names{}), 4), summary.Answered(stripes[0], 4), summary.Answered(stripes[1], 4))
+			if err != nil {
+				tb.Fatal(err)
+			}
+			lives = append(lives, answer)
 		}
 	}
 	sum := func(parts []*summary.Period) *summary.Period {
@@ -138,11 +143,27 @@ func TestALiveAnswerIsNeverAddedToOtherFiguresOfItsEpoch(t *testing.T) {
 	}
 }
 
-func TestAStripeThatCannotBeHadMakesTheLiveViewOwe(t *testing.T) {
-	total := nodeAt(t, 0, epoch, nil, count(summary.Labels{}, "requests", 1), count(labels(t, "a", "b"), "labelled", 1))
-	w := settle(t, epoch, epoch, nil, summary.Answered(1, total.Headline(summary.Names{}), new(summary.Summary)))
-	if w.Owed != 1 || w.Missing != 1 {
-		t.Errorf("%+v", w.Census)
+func TestAnHourOfEachProcessAddsUpAndBoundsItsReporters(t *testing.T) {
+	var hours []*summary.Period
+	for i, minutes := range [][]int64{{0, 1, 2}, {0, 1, 2}, {0}, {1, 2}} { // The last node replaces the one before.
+		var parts []*summary.Period
+		for _, m := range minutes {
+			batches := []*summary.Batch{count(summary.Labels{}, "all", 1)}
+			if i == 0 || m == 1 {
+				batches = append(batches, count(summary.Labels{}, "some", 1))
+			}
+			parts = append(parts, summary.Counted(nodeAt(t, i, epoch+m, nil, batches...), 3, 3))
+		}
+		hour, err := summary.JoinPeriods(parts...)
+		if err != nil {
+			t.Fatal(err)
+		}
+		hours = append(hours, addPeriods(t, hour))
+	}
+	w := settle(t, epoch, epoch+2, addPeriods(t, hours...), nil)
+	all, some := metricOf(t, w, summary.Counter, "all"), metricOf(t, w, summary.Counter, "some")
+	if w.Counted != 3 || w.Owed != 0 || all.Total().Int64() != 9 || all.Whole() != 3 || some.Total().Int64() != 5 || some.Whole() != 1 {
+		t.Errorf("%v from %d nodes and %v from %d, in %+v", all.Total(), all.Whole(), some.Total(), some.Whole(), w.Census)
 	}
 }
 
@@ -164,31 +185,6 @@ func TestAWindowIsAsGoodAsItsWorstMinute(t *testing.T) {
 	}
 }
 
-func TestSlicesSettleApartAndComeTogether(t *testing.T) {
-	own, _ := minute(t, epoch, everywhere, nowhere)
-	short, live := minute(t, epoch, func(n, _ int) bool { return n > 0 }, func(n, _ int) bool { return n > 0 })
-	var parts []*summary.Window
-	for i := range summary.Slices {
-		from := own
-		if i == summary.StripeOf("labelled", summary.Slices) {
-			from = short
-		}
-		parts = append(parts, settle(t, epoch, epoch+5, addPeriods(t, from.Slice(i)), live.Slice(i)))
-	}
-	w, err := summary.Unslice(parts...)
-	w = kept(t, w, err)
-	if metricOf(t, w, summary.Counter, "requests").Total().Int64() != 24 || metricOf(t, w, summary.Counter, "labelled").Total().Int64() != 18 || w.Owed != 6 || w.Counted != 3 {
-		t.Errorf("%+v", w.Census)
-	}
-	if _, err := summary.Unslice(w, w); err == nil {
-		t.Error("a slice was taken twice")
-	}
-	named, err := summary.DecodeWindow(w.Append(nil), "requests")
-	if err != nil || len(named.Summaries(ident.Fleet)) != 2 {
-		t.Errorf("one name decodes to %v, %v", named, err)
-	}
-}
-
 // The readings go up a tree of four levels, and then through hours and days.
 func TestSettledQuantilesKeepTheirBounds(t *testing.T) {
 	r := rand.New(rand.NewPCG(1, 2))
@@ -207,7 +203,7 @@ func TestSettledQuantilesKeepTheirBounds(t *testing.T) {
 				all = append(all, summary.Observation{Value: values[j], Weight: 1})
 			}
 			leaf := nodeAt(t, 0, first+int64(i), nil, &summary.Batch{Distributions: map[string][]float64{"ms": values}})
-			parts = []*summary.Period{addPeriods(t, append(parts, summary.Counted(leaf, 4))...)}
+			parts = []*summary.Period{addPeriods(t, append(parts, summary.Counted(leaf, 4, 4))...)}
 		}
 		return addPeriods(t, parts...)
 	}
@@ -228,7 +224,7 @@ func TestSettledQuantilesKeepTheirBounds(t *testing.T) {
 func TestAProcessesMinuteIsSmall(t *testing.T) {
 	var parts []*summary.Period
 	for e := range int64(6) {
-		parts = append(parts, summary.Counted(nodeAt(t, 0, epoch+e, nil, mainJob(12.5+float64(e), 1000)), 4))
+		parts = append(parts, summary.Counted(nodeAt(t, 0, epoch+e, nil, mainJob(12.5+float64(e), 1000)), 4, 4))
 	}
 	if size := len(addPeriods(t, parts...).Append(nil)); size > 130 {
 		t.Errorf("%d bytes", size)

@@ -78,41 +78,73 @@ func Blank(first, last int64) *Window {
 	return &Window{Census: Census{First: first, Epochs: n, Missing: n, Unheard: n}}
 }
 
-// Settle returns the window of the epochs from first to last, given the sum of the processes' own periods and the sum of
-// those epochs' live answers. Either may be nil, and neither may have other epochs.
+// Settled is a run of epochs as two views have it: the sum of the processes' own periods, and the sum of the live answers.
+type Settled struct {
+	// Window has the best of both.
+	*Window
+	// OwnOwed and LiveOwed are what each view owes by itself.
+	OwnOwed, LiveOwed int64
+}
+
+// Settle chooses between two views of the epochs from first to last. Either may be nil, and neither may have other epochs.
 //
 // Both count mostly the same readings, so it never adds them. Each metric is taken whole from the one that has more of it,
 // by a counter's total or else the number of readings: to choose by series would count a folded one twice.
 // The census is that of the one that owes less. The processes' own win a tie.
-func Settle(first, last int64, own, live *Period) (*Window, error) {
+func Settle(first, last int64, own, live *Period) (Settled, error) {
 	sides := [...]*Period{cmp.Or(own, &Period{first: first}), cmp.Or(live, &Period{first: first})}
 	if uint64(last-first) >= MaxPeriod {
-		return nil, fmt.Errorf("cannot settle epochs %d to %d at once", first, last)
+		return Settled{}, fmt.Errorf("cannot settle epochs %d to %d at once", first, last)
 	}
 	for _, side := range sides {
 		if from, to := side.Span(); from < first || to > last {
-			return nil, fmt.Errorf("cannot settle epochs %d to %d as a part of %d to %d", from, to, first, last)
+			return Settled{}, fmt.Errorf("cannot settle epochs %d to %d as a part of %d to %d", from, to, first, last)
 		}
 	}
 	expected := expectations(first, last, sides[0], sides[1])
-	w, counter := &Window{Census: sides[0].census(first, expected), lowest: map[Key]Coverage{}}, sides[0]
-	if c := sides[1].census(first, expected); cmp.Or(cmp.Compare(c.Owed, w.Owed), c.Unheard-w.Unheard) < 0 {
-		w.Census, counter = c, sides[1]
+	w, other := &Window{Census: sides[0].census(first, expected), lowest: map[Key]Coverage{}}, sides[1].census(first, expected)
+	settled, counter := Settled{w, w.Owed, other.Owed}, sides[0]
+	if cmp.Or(cmp.Compare(other.Owed, w.Owed), other.Unheard-w.Unheard) < 0 {
+		w.Census, counter = other, sides[1]
 	}
-	for i := range w.slices {
-		s, from := larger(sides[0], sides[1], i)
-		if s == nil {
+	for slice := range w.slices {
+		s, from := larger(sides[0].slices[slice].figures, sides[1].slices[slice].figures)
+		if w.slices[slice] = s; s == nil {
 			continue
 		}
 		s.Head = spanHead(first, last)
 		for j := range s.Metrics {
 			m := &s.Metrics[j]
-			w.lowest[m.Key] = m.countNodes(func(i int) (reporters, int, bool) {
-				epoch, side := first+int64(i), from[m.Key]
-				return at(side, side.slices[StripeOf(m.Name, Slices)].reporters[m.Key], epoch), expected[i], at(counter, counter.nodes, epoch).counted > 0
-			}, len(expected))
+			side := sides[from[m.Key]]
+			w.lowest[m.Key] = m.countNodes(len(expected), func(i int) (reporters, int, bool) {
+				epoch := first + int64(i)
+				r := side.reportersAt(slice, m.Key, epoch)
+				// Only a live answer finds the nodes that took the same sender's input.
+				if more := sides[1].reportersAt(slice, m.Key, epoch).incomplete - r.incomplete; more > 0 {
+					r.incomplete, r.whole = r.incomplete+more, max(r.whole-more, 0)
+				}
+				return r, expected[i], at(counter, counter.nodes, epoch).counted > 0
+			})
 		}
-		w.slices[i] = s
+	}
+	return settled, nil
+}
+
+// Larger is Settle for two windows of one span. The census is that of the one with more node-epochs, and a wins a tie.
+func Larger(a, b *Window) (*Window, error) {
+	if a.First != b.First || a.Epochs != b.Epochs {
+		return nil, errors.New("only windows of one span are chosen between")
+	}
+	w := &Window{Census: a.Census, lowest: map[Key]Coverage{}}
+	if cmp.Or(cmp.Compare(b.NodeEpochs, a.NodeEpochs), cmp.Compare(a.Owed, b.Owed)) > 0 {
+		w.Census = b.Census
+	}
+	for i := range w.slices {
+		var from map[Key]int
+		w.slices[i], from = larger(a.slices[i], b.slices[i])
+		for key, side := range from {
+			w.lowest[key] = [...]*Window{a, b}[side].lowest[key]
+		}
 	}
 	return w, nil
 }
@@ -145,27 +177,25 @@ func (p *Period) census(first int64, expected []int) Census {
 // NearlyAll reports whether some nodes are at least 90% of a number of them.
 func NearlyAll(nodes, of int) bool { return 10*nodes >= 9*of }
 
-// larger returns a new summary with each metric of one slice from the period that has more of it, and which that was.
-func larger(own, live *Period, slice int) (*Summary, map[Key]*Period) {
-	var s *Summary
-	from, chosen := map[Key]*Period{}, map[Key]Metric{}
-	for _, p := range []*Period{own, live} {
-		figures := p.slices[slice].figures
-		if figures == nil {
-			continue
-		}
-		s = cmp.Or(s, figures)
-		for _, m := range figures.Metrics {
-			if rival, ok := chosen[m.Key]; !ok || m.weight.compare(rival.weight) > 0 {
-				from[m.Key], chosen[m.Key] = p, m
+// larger returns a new summary with each metric from the first of the rivals that has the most of it, and which that was.
+// Rivals may be nil, and so is the result if all are.
+func larger(rivals ...*Summary) (*Summary, map[Key]int) {
+	from, chosen := map[Key]int{}, map[Key]*Metric{}
+	for i, rival := range rivals {
+		for j := range cmp.Or(rival, new(Summary)).Metrics {
+			if m := &rival.Metrics[j]; chosen[m.Key] == nil || m.weight.compare(chosen[m.Key].weight) > 0 {
+				from[m.Key], chosen[m.Key] = i, m
 			}
 		}
 	}
+	s := cmp.Or(rivals...)
 	if s == nil {
 		return nil, nil
 	}
-	s = s.Select(func(k Key) bool { return from[k] == nil }) // which keeps what it says of dropped metrics
-	s.Metrics = slices.SortedFunc(maps.Values(chosen), func(a, b Metric) int { return a.compare(b.Key) })
+	s = s.Select(func(k Key) bool { return chosen[k] == nil }) // which keeps what it says of dropped metrics
+	for _, key := range slices.SortedFunc(maps.Keys(chosen), Key.compare) {
+		s.Metrics = append(s.Metrics, *chosen[key])
+	}
 	s.recordAbsences(s.shed(plan{window: true}), []*Summary{s.withoutDropped()}, plan{window: true})
 	return s, from
 }
@@ -178,7 +208,7 @@ func (s *Summary) withoutDropped() *Summary {
 }
 
 // countNodes gives a window's metric the counts of its worst epoch, of those that count any node, and returns its lowest coverage.
-func (m *Metric) countNodes(epoch func(i int) (r reporters, expected int, counts bool), epochs int) (lowest Coverage) {
+func (m *Metric) countNodes(epochs int, epoch func(i int) (r reporters, expected int, counts bool)) (lowest Coverage) {
 	whole, most := MaxNodes, 0
 	for i := range epochs {
 		r, expected, counts := epoch(i)
@@ -249,34 +279,72 @@ func (w *Window) countOver(parts []*Window, slice int) {
 	}
 }
 
-// Unslice returns the window that has the metrics of several with one span, which are of different slices.
-// Slices settle apart, so its census is the worst of theirs.
-func Unslice(parts ...*Window) (*Window, error) {
-	if len(parts) == 0 {
-		return nil, errors.New("a window needs a slice")
+// WithSlice returns the window with one slice of another of its span. The other's census counts only the nodes that have
+// metrics in that slice, so where it counts nodes in fewer epochs, nobody reported them in the rest.
+func (w *Window) WithSlice(slice int, other *Window) *Window {
+	both := &Window{Census: w.Census, slices: w.slices, lowest: maps.Clone(w.lowest)}
+	if both.slices[slice] = other.slices[slice]; other.slices[slice] == nil {
+		return both
 	}
-	w := &Window{Census: parts[0].Census, lowest: map[Key]Coverage{}}
-	for _, part := range parts {
-		if part.First != w.First || part.Epochs != w.Epochs {
-			return nil, errors.New("the slices of a window must have one span")
-		}
-		w.Census = w.worst(part.Census)
-		w.Missing, w.Unheard, w.Partial = max(w.Missing, part.Missing), max(w.Unheard, part.Unheard), max(w.Partial, part.Partial)
-		w.Restarts, w.Owed, w.NodeEpochs = max(w.Restarts, part.Restarts), max(w.Owed, part.Owed), min(w.NodeEpochs, part.NodeEpochs)
-		for i, s := range part.slices {
-			if s.isBlank() || len(s.Metrics) == 0 && !w.slices[i].isBlank() {
-				continue
-			}
-			if w.slices[i] != nil && len(w.slices[i].Metrics) > 0 {
-				return nil, fmt.Errorf("slice %d is in a window twice", i)
-			}
-			w.slices[i] = s
-			for j := range s.Metrics {
-				w.lowest[s.Metrics[j].Key] = part.lowest[s.Metrics[j].Key]
-			}
+	if both.lowest == nil {
+		both.lowest = map[Key]Coverage{}
+	}
+	s := other.slices[slice].Select(func(Key) bool { return true })
+	for i := range s.Metrics {
+		m := &s.Metrics[i]
+		if both.lowest[m.Key] = other.lowest[m.Key]; other.Missing > w.Missing {
+			m.whole, both.lowest[m.Key] = 0, Coverage{0, w.MostExpected}
 		}
 	}
-	return w, nil
+	both.slices[slice] = s
+	return both
+}
+
+// AddRegions returns the window with the sum of some regions' figures in place of its own. Its counts of nodes stay, and
+// short reports whether the regions have less of some metric.
+func (w *Window) AddRegions(regions ...*Window) (sum *Window, short bool, err error) {
+	sum = &Window{Census: w.Census, lowest: w.lowest}
+	for i, own := range w.slices {
+		var figures []*Summary
+		for _, region := range regions {
+			if region.slices[i] != nil {
+				figures = append(figures, region.slices[i])
+			}
+		}
+		if sum.slices[i], err = addSlices(w.First, w.Last(), figures, plan{fleet: true, window: true}); err != nil {
+			return nil, false, err
+		}
+		for _, whole := range cmp.Or(own, new(Summary)).Metrics {
+			m := cmp.Or(sum.slices[i], new(Summary)).Metric(whole.Kind, whole.Name)
+			if short = short || m == nil || m.weight.compare(whole.weight) < 0; m != nil {
+				m.Nodes, m.whole, m.Incomplete = whole.Nodes, whole.whole, whole.Incomplete
+			}
+		}
+	}
+	return sum, short, nil
+}
+
+// WindowOf returns the window that Over has added up, in a summary for its headline and one for each stripe. A metric is
+// taken from the first that has it. Lowest may have any metric's coverage, and the others' is over the most expected.
+func WindowOf(c Census, lowest map[Key]Coverage, summaries ...*Summary) *Window {
+	w, parts := &Window{Census: c, lowest: map[Key]Coverage{}}, [Slices][]*Summary{}
+	for _, s := range summaries {
+		rest := s.Vouched().Select(func(k Key) bool { _, has := w.lowest[k]; return !has })
+		for _, m := range rest.Metrics {
+			w.lowest[m.Key] = cmp.Or(lowest[m.Key], Coverage{m.whole, max(c.MostExpected, 1)})
+		}
+		for i, part := range rest.Split(Slices) {
+			if !part.isBlank() {
+				parts[i] = append(parts[i], part)
+			}
+		}
+	}
+	for i := range parts {
+		if w.slices[i], _ = larger(parts[i]...); w.slices[i] != nil {
+			w.slices[i].Head = spanHead(c.First, c.Last())
+		}
+	}
+	return w
 }
 
 // Select returns the window with only some of its metrics.

@@ -1,0 +1,184 @@
+// Package body is what settlement's rows hold, and the arithmetic on it.
+//
+// On the way up the tree a body is a summary.Period, which adds across nodes. Where the tree meets the live answers it
+// becomes a summary.Window, which adds across time.
+//
+// Slices of the metrics travel apart, and one that has no metric is not sent. So only slice 0 counts every node. It also
+// says how much was put into each other slice, which lets a reader tell an empty slice from one that is behind.
+package body
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"math"
+
+	"peerstat/internal/base/ident"
+	"peerstat/internal/base/wire"
+	"peerstat/internal/figures/summary"
+	"peerstat/internal/protocol/engine"
+	"peerstat/internal/protocol/settle"
+)
+
+// Body is the figures of one row. It is immutable.
+type Body struct {
+	// Exactly one of period and window is set.
+	period *summary.Period
+	window *summary.Window
+	// region is the name of the region that has all the nodes, if one does.
+	region string
+	// groups has a bit for each group of regions that has any of them.
+	groups uint64
+	// stripes is how many stripes a live headline has.
+	stripes int
+	// own is the account of the processes' rows, and live that of the live answers.
+	own, live account
+}
+
+// account says how far one view of some epochs has come. Each field adds up across nodes and across time.
+type account struct {
+	// owed is the node-epochs that the view lacks. Only a window knows it.
+	owed int64
+	// sent is the node-epochs that have put metrics into each slice, and held those of them whose metrics are in this body.
+	sent, held [settle.Slices]int64
+}
+
+func (a *account) add(more account) {
+	a.owed += more.owed
+	for i := range a.sent {
+		a.sent[i], a.held[i] = a.sent[i]+more.sent[i], a.held[i]+more.held[i]
+	}
+}
+
+func (a account) total() (n int64) {
+	for i := range a.sent {
+		n += a.sent[i] + a.held[i]
+	}
+	return n
+}
+
+// accountOf returns the account of one epoch's period, which stands for so many nodes.
+func accountOf(p *summary.Period, nodes int) (a account) {
+	for i := range a.sent {
+		if p.Has(i) {
+			a.sent[i], a.held[i] = int64(nodes), int64(nodes)
+		}
+	}
+	return a
+}
+
+// Place is where a process runs, and how many nodes its latest answer expects in the fleet and in its region.
+type Place struct {
+	Region                 string
+	Expected, ExpectedHere int
+}
+
+// Counted returns the body of an epoch that counts a process, given the summary that it froze.
+func Counted(leaf *summary.Summary, at Place) *Body {
+	p := summary.Counted(leaf, at.Expected, at.ExpectedHere)
+	return &Body{period: p, region: at.Region, own: accountOf(p, 1)}
+}
+
+// Uncounted returns the body of readings that no epoch counts a process for. See summary.Uncounted.
+func Uncounted(leaf *summary.Summary) *Body {
+	p := summary.Uncounted(leaf)
+	return &Body{period: p, own: accountOf(p, 1)}
+}
+
+// SatOut returns the body of a node that no process of its own counts in some epochs. See summary.SatOut.
+func SatOut(first, last int64) *Body { return &Body{period: summary.SatOut(first, last)} }
+
+// Live returns the body of a live answer's headline, or of one of its stripes. The answer expected so many nodes.
+func Live(total *summary.Summary, expected int) *Body {
+	p := summary.Answered(total, expected)
+	return &Body{period: p, stripes: total.Stripes, live: accountOf(p, total.Counted)}
+}
+
+var errReadOnly = errors.New("a row that has been added up for readers cannot be added to other nodes' rows")
+
+// Sum adds up bodies that have no reading in common: those of different processes, or of one process's epochs.
+func Sum(parts ...*Body) (*Body, error) { return sumWith(summary.AddPeriods, parts) }
+
+func sumWith(add func(...*summary.Period) (*summary.Period, error), parts []*Body) (sum *Body, err error) {
+	periods := make([]*summary.Period, len(parts))
+	for i, part := range parts {
+		if periods[i] = part.period; part.period == nil {
+			return nil, errReadOnly
+		}
+	}
+	sum = accounts(parts)
+	sum.period, err = add(periods...)
+	return sum, err
+}
+
+// accounts returns the sum of bodies but for their figures.
+func accounts(parts []*Body) *Body {
+	sum := new(Body)
+	for _, part := range parts {
+		sum.region, sum.groups = cmp.Or(sum.region, part.region), sum.groups|part.groups
+		sum.own.add(part.own)
+		sum.live.add(part.live)
+	}
+	return sum
+}
+
+// Bytes returns the encoding: a section of accounts, which may grow, and then the period or the window.
+func (b *Body) Bytes() []byte {
+	head := wire.AppendBytes(wire.AppendInt(wire.AppendBool(nil, b.window != nil), b.stripes), b.region)
+	encoded := wire.AppendBytes(nil, b.live.append(b.own.append(binary.AppendUvarint(head, b.groups))))
+	if b.window != nil {
+		return b.window.Append(encoded)
+	}
+	return b.period.Append(encoded)
+}
+
+func (a account) append(b []byte) []byte {
+	mask := 0
+	for i := range a.sent {
+		if a.sent[i]+a.held[i] > 0 {
+			mask |= 1 << i
+		}
+	}
+	b = wire.AppendInt(binary.AppendUvarint(b, uint64(a.owed)), mask)
+	for i := range a.sent {
+		if mask&(1<<i) != 0 {
+			b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(a.sent[i])), uint64(a.held[i]))
+		}
+	}
+	return b
+}
+
+func readAccount(r *wire.Reader) (a account) {
+	count := func() int64 {
+		n := r.Uvarint()
+		if n > math.MaxInt64>>12 {
+			r.Fail("too many node-epochs")
+		}
+		return int64(n)
+	}
+	a.owed = count()
+	for i, mask := 0, r.Int(1<<settle.Slices-1); i < settle.Slices; i++ {
+		if mask&(1<<i) != 0 {
+			a.sent[i], a.held[i] = count(), count()
+		}
+	}
+	return a
+}
+
+// Decode reads what Bytes returned, with only the metrics of some names, or all if none is given.
+func Decode(encoded []byte, names ...string) (*Body, error) {
+	r := wire.NewReader(encoded)
+	head := wire.NewReader(r.Bytes(len(encoded)))
+	isWindow := head.Bool()
+	b := &Body{stripes: head.Int(engine.MaxStripes), region: string(head.Bytes(ident.MaxName)), groups: head.Uvarint(), own: readAccount(head), live: readAccount(head)}
+	err := head.Err()
+	if err == nil && isWindow {
+		b.window, err = summary.DecodeWindow(r.Rest(), names...)
+	} else if err == nil {
+		b.period, err = summary.DecodePeriod(r.Rest(), names...)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return b, nil
+}

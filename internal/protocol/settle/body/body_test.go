@@ -1,0 +1,204 @@
+package body_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"peerstat/internal/base/clock"
+	"peerstat/internal/base/ident"
+	"peerstat/internal/figures/summary"
+	"peerstat/internal/protocol/engine"
+	"peerstat/internal/protocol/settle"
+	"peerstat/internal/protocol/settle/body"
+)
+
+// Three nodes count requests in each of a minute's six epochs. The first also counts errors, which have labels.
+const (
+	nodes = 3
+	start = 1_800_000_000 // on an hour
+	first = start / 10
+)
+
+var (
+	figures = body.Figures{Epochs: clock.Epochs{Length: 10 * time.Second}}
+	minute  = settle.Period{Start: start, Span: settle.Minute}
+	names   = []string{"requests", "errors"}
+	errors  = summary.StripeOf("errors", settle.Slices)
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func leaf(node int, epoch int64) *summary.Summary {
+	var r summary.Readings
+	batches := []*summary.Batch{{Counters: map[string]uint64{"requests": 1}}}
+	if node == 0 {
+		batches = append(batches, &summary.Batch{Labels: must(summary.NewLabels(map[string]string{"code": "500"})), Counters: map[string]uint64{"errors": 1}})
+	}
+	must(0, r.Add(batches...))
+	name := fmt.Sprint("n", node)
+	return r.Freeze(summary.Origin{ID: ident.Of("fra", name), Name: name, Epoch: epoch})
+}
+
+func ownRow(node int, p settle.Period) settle.Row {
+	var parts []*body.Body
+	for epoch := p.Start / 10; epoch < p.End()/10; epoch++ {
+		parts = append(parts, body.Counted(leaf(node, epoch), body.Place{Region: "fra", Expected: nodes, ExpectedHere: nodes}))
+	}
+	return settle.Row{Key: settle.Key{Period: p}, Body: must(body.Sum(parts...)).Bytes()}
+}
+
+// shelves are the history's, by slice.
+type shelves [settle.Slices][]settle.Row
+
+// addTree cuts each process's row into slices by itself, as if each were alone in its block, and adds up those that arrive.
+func (s *shelves) addTree(rows []settle.Row, arrives func(slice int) bool) {
+	var parts shelves
+	for _, row := range rows {
+		for i, part := range must(figures.Split(row.Body)) {
+			if part != nil && arrives(i) {
+				parts[i] = append(parts[i], settle.Row{Key: settle.Key{Source: settle.Source{Level: settle.Region}, Period: row.Period}, Body: part})
+			}
+		}
+	}
+	for i, rows := range parts {
+		if rows != nil {
+			s[i] = append(s[i], settle.Row{Key: settle.Key{Source: settle.Source{Level: settle.Fleet}, Period: rows[0].Period}, Body: must(figures.Add(rows))})
+		}
+	}
+}
+
+// addLive adds the answers of a side that has some nodes, with two stripes.
+func (s *shelves) addLive(side []int, arrives func(lane engine.Lane) bool) {
+	for epoch := int64(first); epoch < first+6; epoch++ {
+		var leaves []*summary.Summary
+		for _, node := range side {
+			leaves = append(leaves, leaf(node, epoch))
+		}
+		total := must(summary.Merge(epoch, ident.Fleet, leaves, summary.Names{}))
+		headline := total.Headline(summary.Names{})
+		headline.Stripes = 2
+		for lane, sum := range map[engine.Lane]*summary.Summary{engine.Headline: headline, engine.Stripe(0, 2): total.Stripe(0, 2), engine.Stripe(1, 2): total.Stripe(1, 2)} {
+			for i, part := range must(figures.Split(body.Live(sum, nodes).Bytes())) {
+				if part != nil && arrives(lane) {
+					source := settle.Source{Level: settle.Live, Boot: uint32(lane), Slice: uint8(i)}
+					s[i] = append(s[i], settle.Row{Key: settle.Key{Source: source, Period: settle.EpochOf(figures.Epochs, epoch)}, Body: part})
+				}
+			}
+		}
+	}
+}
+
+// read returns the window of a period, its requests and its errors.
+func (s *shelves) read(p settle.Period) (w *summary.Window, sums [2]int64) {
+	var got body.Slices
+	from, to := p.Start/10, p.End()/10-1
+	for i, rows := range s {
+		if rows != nil {
+			row := settle.Row{Key: settle.Key{Source: settle.Source{Level: settle.History}, Period: p}, Body: must(figures.Best(rows, names))}
+			row.Body = must(figures.Over([]settle.Row{row}, names))
+			got[i] = must(figures.Read(row, from, to))
+		}
+	}
+	w = got.Window(from, to, summary.SlicesOf(names))
+	for _, part := range w.Summaries(ident.Fleet) {
+		for _, m := range part.Metrics {
+			sums[slices.Index(names, m.Name)] += m.Total().Int64()
+		}
+	}
+	return w, sums
+}
+
+func TestAWindowOwesWhateverAnySliceLacks(t *testing.T) {
+	all, notErrors := func(int) bool { return true }, func(slice int) bool { return slice != errors }
+	lanes, headline := func(engine.Lane) bool { return true }, func(lane engine.Lane) bool { return lane == engine.Headline }
+	own := []settle.Row{ownRow(0, minute), ownRow(1, minute), ownRow(2, minute)}
+	for name, c := range map[string]struct {
+		fill    func(*shelves)
+		sums    [2]int64
+		owed    int64
+		partial bool
+	}{
+		"the tree alone":       {func(s *shelves) { s.addTree(own, all) }, [2]int64{18, 6}, 0, false},
+		"live answers alone":   {func(s *shelves) { s.addLive([]int{0, 1, 2}, lanes) }, [2]int64{18, 6}, 0, false},
+		"both":                 {func(s *shelves) { s.addTree(own, all); s.addLive([]int{0, 1, 2}, lanes) }, [2]int64{18, 6}, 0, false},
+		"both sides of a cut":  {func(s *shelves) { s.addLive([]int{0}, lanes); s.addLive([]int{1, 2}, lanes) }, [2]int64{12, 6}, 6, true},
+		"healed":               {func(s *shelves) { s.addTree(own, all); s.addLive([]int{1, 2}, lanes) }, [2]int64{18, 6}, 0, false},
+		"a node is away":       {func(s *shelves) { s.addTree(own[1:], all) }, [2]int64{12, 0}, 6, true},
+		"a slice is behind":    {func(s *shelves) { s.addTree(own, notErrors); s.addLive([]int{1, 2}, lanes) }, [2]int64{18, 0}, 6, true},
+		"no stripe has come":   {func(s *shelves) { s.addLive([]int{0, 1, 2}, headline) }, [2]int64{18, 0}, 18, true},
+		"the tree makes it up": {func(s *shelves) { s.addTree(own, all); s.addLive([]int{0, 1, 2}, headline) }, [2]int64{18, 6}, 0, false},
+	} {
+		var s shelves
+		c.fill(&s)
+		if w, sums := s.read(minute); sums != c.sums || w.Owed != c.owed || (w.Partial > 0) != c.partial {
+			t.Errorf("%s: %v in %+v", name, sums, w.Census)
+		}
+	}
+}
+
+func TestALateHourReplacesTheOneThatWasKept(t *testing.T) {
+	hour := minute.In(settle.Hour)
+	var early [settle.Slices][]settle.Row
+	hours := make([][]settle.Row, nodes)
+	for p := minute; p.Start < hour.End(); p.Start += 60 {
+		var s shelves
+		for node := range nodes {
+			hours[node] = append(hours[node], ownRow(node, p))
+		}
+		s.addTree([]settle.Row{ownRow(1, p), ownRow(2, p)}, func(int) bool { return true })
+		for i, rows := range s {
+			if rows != nil {
+				early[i] = append(early[i], settle.Row{Key: settle.Key{Source: settle.Source{Level: settle.History}, Period: p}, Body: must(figures.Best(rows, nil))})
+			}
+		}
+	}
+	var s shelves
+	for i, rows := range early {
+		if rows != nil {
+			s[i] = []settle.Row{{Key: settle.Key{Source: settle.Source{Level: settle.History}, Period: hour}, Body: must(figures.Over(rows, nil))}}
+		}
+	}
+	if w, sums := s.read(hour); sums != [2]int64{720, 0} || w.Owed != 360 {
+		t.Errorf("while a node is away: %v in %+v", sums, w.Census)
+	}
+	var late []settle.Row
+	for _, rows := range hours {
+		late = append(late, settle.Row{Key: settle.Key{Period: hour}, Body: must(figures.Over(rows, nil))})
+	}
+	s.addTree(late, func(int) bool { return true })
+	w, sums := s.read(hour)
+	if sums != [2]int64{1080, 360} || w.Owed != 0 || w.Counted != nodes || w.Partial != 0 || w.Lowest()[summary.Key{Kind: summary.Counter, Name: "requests"}].Whole != nodes {
+		t.Errorf("once it is back: %v in %+v, with %v", sums, w.Census, w.Lowest())
+	}
+}
+
+func FuzzRows(f *testing.F) {
+	var s shelves
+	s.addTree([]settle.Row{ownRow(0, minute)}, func(int) bool { return true })
+	s.addLive([]int{0}, func(engine.Lane) bool { return true })
+	f.Add(s[0][0].Body, s[0][1].Body)
+	f.Add(must(figures.Best(s[errors], nil)), s[errors][1].Body)
+	f.Fuzz(func(t *testing.T, a, b []byte) {
+		row := func(level settle.Level, encoded []byte) settle.Row {
+			return settle.Row{Key: settle.Key{Source: settle.Source{Level: level}, Period: minute}, Body: encoded}
+		}
+		check := func(encoded []byte, err error) {
+			if _, bad := body.Decode(encoded); err == nil && bad != nil {
+				t.Errorf("a result does not decode: %v", bad)
+			}
+		}
+		_, _ = figures.Split(a)
+		check(figures.Add([]settle.Row{row(settle.Region, a), row(settle.Region, b)}))
+		check(figures.Over([]settle.Row{row(settle.Process, a), row(settle.Process, b)}, nil))
+		check(figures.Over([]settle.Row{row(settle.Region, a), row(settle.Region, b)}, nil))
+		check(figures.Best([]settle.Row{row(settle.Fleet, a), row(settle.Live, b)}, nil))
+		check(figures.Best([]settle.Row{row(settle.History, a), row(settle.Fleet, b)}, nil))
+	})
+}

@@ -1,0 +1,283 @@
+package body
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"math/bits"
+	"slices"
+
+	"peerstat/internal/base/clock"
+	"peerstat/internal/figures/summary"
+	"peerstat/internal/protocol/engine"
+	"peerstat/internal/protocol/settle"
+)
+
+// batchBytes is how much is decoded before it is added up, which bounds a sum's memory. Counters take twenty times as much decoded.
+const batchBytes = 256 << 10
+
+// Figures implements settle.Figures for one length of epoch.
+type Figures struct{ Epochs clock.Epochs }
+
+var errNoRows = errors.New("there are no rows to add up")
+
+// fold adds up rows in batches. It calls add with the bodies of each, and then with those sums, so no reading is pruned more than a few times.
+func fold(rows []settle.Row, read func(settle.Row) (*Body, error), add func(parts []*Body) (*Body, error)) (*Body, error) {
+	bytes := 0
+	for _, row := range rows {
+		bytes += len(row.Body)
+	}
+	const fanIn = 4
+	size := 1
+	if bytes > batchBytes {
+		size = (len(rows) + fanIn - 1) / fanIn
+	}
+	var parts []*Body
+	for batch := range slices.Chunk(rows, size) {
+		var part *Body
+		var err error
+		if len(batch) > 1 {
+			part, err = fold(batch, read, add)
+		} else {
+			part, err = read(batch[0])
+		}
+		if err != nil {
+			return nil, err
+		}
+		parts = append(parts, part)
+	}
+	if parts == nil {
+		return nil, errNoRows
+	}
+	return add(parts)
+}
+
+func encode(b *Body, err error) ([]byte, error) {
+	if err != nil {
+		return nil, err
+	}
+	return b.Bytes(), nil
+}
+
+// Add implements settle.Figures.
+func (Figures) Add(rows []settle.Row) ([]byte, error) {
+	return encode(fold(rows, func(row settle.Row) (*Body, error) {
+		b, err := Decode(row.Body)
+		if err == nil && row.Level == settle.Region {
+			b.region, b.groups = "", 1<<GroupOf(row.ID.Region)
+		}
+		return b, err
+	}, func(parts []*Body) (*Body, error) { return Sum(parts...) }))
+}
+
+// GroupOf returns the number of a region's group.
+func GroupOf(region uint32) int { return int(region >> (32 - groupBits)) }
+
+const groupBits = 6
+
+// Split implements settle.Figures.
+func (Figures) Split(encoded []byte) (parts [settle.Slices][]byte, err error) {
+	b, err := Decode(encoded)
+	if err != nil {
+		return parts, err
+	}
+	if b.period == nil {
+		return parts, errReadOnly
+	}
+	for i := range parts {
+		if i == 0 || b.own.held[i]+b.live.held[i] > 0 {
+			part := *b
+			part.period, part.own, part.live = b.period.Slice(i), b.own.slice(i), b.live.slice(i)
+			parts[i] = part.Bytes()
+		}
+	}
+	return parts, nil
+}
+
+func (a account) slice(i int) (part account) {
+	if part.held[i] = a.held[i]; i == 0 {
+		part.sent = a.sent
+	}
+	return part
+}
+
+// Over implements settle.Figures. Only its result for a process's rows can be given to Add.
+func (f Figures) Over(rows []settle.Row, metrics []string) ([]byte, error) {
+	if len(rows) > 0 && rows[0].Level == settle.Process {
+		return encode(fold(rows, func(row settle.Row) (*Body, error) { return Decode(row.Body, metrics...) },
+			func(parts []*Body) (*Body, error) { return sumWith(summary.JoinPeriods, parts) }))
+	}
+	sum, err := fold(rows, func(row settle.Row) (*Body, error) { return f.closed(row, metrics) }, func(parts []*Body) (*Body, error) {
+		first, last := parts[0].window.First, parts[0].window.Last()
+		for _, part := range parts {
+			first, last = min(first, part.window.First), max(last, part.window.Last())
+		}
+		return join(first, last, parts)
+	})
+	if err == nil && rows[len(rows)-1].End()-rows[0].Start >= settle.Hour.Seconds() {
+		sum.window = sum.window.Compact()
+	}
+	return encode(sum, err)
+}
+
+// join adds up windows of different epochs.
+func join(first, last int64, parts []*Body) (sum *Body, err error) {
+	windows := make([]*summary.Window, len(parts))
+	for i, part := range parts {
+		windows[i] = part.window
+	}
+	sum = accounts(parts)
+	sum.window, err = summary.JoinWindows(first, last, windows...)
+	return sum, err
+}
+
+func (f Figures) span(p settle.Period) (first, last int64) {
+	return f.Epochs.OfMinutes(p.Start/60, p.Span.Seconds()/60)
+}
+
+// closed decodes a row as a window.
+func (f Figures) closed(row settle.Row, metrics []string) (*Body, error) {
+	b, err := Decode(row.Body, metrics...)
+	if err != nil || b.window != nil {
+		return b, err
+	}
+	if row.Level == settle.Region {
+		b.period = b.period.Regional()
+	}
+	first, last := f.span(row.Period)
+	return choose(first, last, b, new(Body))
+}
+
+// choose returns the best of the processes' view and the live one. Either may have no period.
+func choose(first, last int64, own, live *Body) (*Body, error) {
+	s, err := summary.Settle(first, last, own.period, live.period)
+	best := &Body{window: s.Window, region: own.region, groups: own.groups, own: own.own, live: live.live}
+	best.own.owed, best.live.owed = s.OwnOwed, s.LiveOwed
+	return best, err
+}
+
+// Best implements settle.Figures.
+func (f Figures) Best(rows []settle.Row, metrics []string) ([]byte, error) {
+	if len(rows) == 0 {
+		return nil, errNoRows
+	}
+	own, answers := new(Body), map[int64][]settle.Row{}
+	var kept *Body
+	var err error
+	for _, row := range rows {
+		switch {
+		case err != nil:
+		case row.Level == settle.Live:
+			answers[row.Start] = append(answers[row.Start], row)
+		case row.Level == settle.History:
+			kept, err = f.closed(row, metrics)
+		default:
+			own, err = Decode(row.Body, metrics...)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	live, err := liveView(answers, metrics)
+	if err != nil {
+		return nil, err
+	}
+	first, last := f.span(rows[0].In(max(rows[0].Span, settle.Minute)))
+	best := own
+	if own.window == nil {
+		best, err = choose(first, last, own, live)
+	}
+	if err == nil && kept != nil {
+		best, err = larger(first, last, kept, best)
+	}
+	return encode(best, err)
+}
+
+// larger chooses between what was rolled up of a period, and what the tree has of it since.
+func larger(first, last int64, kept, since *Body) (*Body, error) {
+	best, err := join(first, last, []*Body{kept})
+	if err == nil {
+		since, err = join(first, last, []*Body{since})
+	}
+	if err != nil {
+		return nil, err
+	}
+	w, err := summary.Larger(best.window, since.window)
+	if err != nil {
+		return nil, err
+	}
+	if since.own.total() > best.own.total() || w.Census != best.window.Census {
+		best.own, best.live = since.own, since.live
+	}
+	best.window, best.groups = w, best.groups|since.groups
+	return best, nil
+}
+
+// liveView adds up the live rows of some epochs.
+func liveView(epochs map[int64][]settle.Row, metrics []string) (*Body, error) {
+	var parts []*Body
+	for _, start := range slices.Sorted(maps.Keys(epochs)) {
+		part, err := liveEpoch(epochs[start], metrics)
+		if err != nil {
+			return nil, err
+		}
+		parts = append(parts, part)
+	}
+	if parts == nil {
+		return new(Body), nil
+	}
+	return Sum(parts...)
+}
+
+// liveEpoch returns the best of one epoch's live rows, which are of any lanes and any sides of a cut.
+func liveEpoch(rows []settle.Row, metrics []string) (*Body, error) {
+	lanes := map[engine.Lane]*Body{}
+	var periods []*summary.Period
+	for _, row := range rows {
+		b, err := Decode(row.Body, metrics...)
+		if err != nil {
+			return nil, err
+		}
+		if b.period == nil {
+			return nil, errReadOnly
+		}
+		if rival := lanes[engine.Lane(row.Boot)]; rival == nil || b.period.NodeEpochs() > rival.period.NodeEpochs() {
+			lanes[engine.Lane(row.Boot)] = b
+		}
+		periods = append(periods, b.period)
+	}
+	best := new(Body)
+	// Sides may have split their series into different numbers of stripes, which have the same metrics.
+	var splits [8]account
+	for lane, b := range lanes {
+		splits[bits.Len8(uint8(lane))%8].add(b.live)
+	}
+	for i := range best.live.held {
+		best.live.held[i] = splits[0].held[i] + slices.MaxFunc(splits[1:], func(a, b account) int { return cmp.Compare(a.held[i], b.held[i]) }).held[i]
+	}
+	leader := periods[0]
+	if headline := lanes[engine.Headline]; headline != nil {
+		leader, best.live.sent = headline.period, headline.sentWith(lanes)
+	} else if rows[0].Slice == 0 { // Nothing says which stripes there were.
+		for i := range best.live.sent {
+			best.live.sent[i] = best.live.held[i] + leader.NodeEpochs()
+		}
+	}
+	var err error
+	best.period, err = summary.Largest(leader, periods...)
+	return best, err
+}
+
+// sentWith returns what each slice holds if a headline and all its stripes count the same nodes. A stripe that is not here may have anything.
+func (b *Body) sentWith(lanes map[engine.Lane]*Body) [settle.Slices]int64 {
+	sent := b.live.sent
+	for stripe := range b.stripes {
+		known := lanes[engine.Stripe(stripe, b.stripes)]
+		for i := range sent {
+			if shared := min(b.stripes, settle.Slices); i%shared == stripe%shared && (known == nil || known.live.sent[i] > 0) {
+				sent[i] += b.period.NodeEpochs()
+			}
+		}
+	}
+	return sent
+}
