@@ -32,6 +32,11 @@ const (
 	KindAsk   Kind = 24
 	KindReply Kind = 25
 
+	// Package settle.
+	KindRows Kind = 26
+	KindRead Kind = 27
+	KindKept Kind = 28
+
 	// FirstEngineKind and above go to the engine. These are package rollcall's.
 	FirstEngineKind Kind = 32
 	KindState       Kind = 32
@@ -50,6 +55,7 @@ var kindNames = [128]string{
 	kindAck: "ack", kindHello: "hello", kindWelcome: "welcome",
 	KindSwap: "swap", KindContacts: "contacts", KindGreet: "greet", KindGoodbye: "goodbye",
 	KindLedger: "ledger", KindCheck: "check", KindHandOver: "handover", KindClone: "clone", KindAsk: "ask", KindReply: "reply",
+	KindRows: "rows", KindRead: "read", KindKept: "kept",
 	KindWant: "want", KindLayer: "layer", KindComing: "coming",
 	KindState: "state", KindOffer: "offer", KindTotal: "total", KindProbe: "probe", KindHints: "hints", KindSearch: "search",
 }
@@ -60,5 +66,8 @@ func (k Kind) String() string {
 	}
 	return "other"
 }
+
+// Settles reports whether a kind is settlement's, which has an allowance of its own and spends no other.
+func (k Kind) Settles() bool { return k >= KindRows && k <= KindKept }
 
 func (k Kind) direct() bool { return k == KindSearch || k == KindProbe || k == KindHints }

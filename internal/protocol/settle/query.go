@@ -1,9 +1,19 @@
 package settle
 
-import "errors"
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"peerstat/internal/base/wire"
+	"peerstat/internal/protocol/link"
+)
 
 // ErrUnreached is the result of a read that no keeper answered in time.
 var ErrUnreached = errors.New("no node that keeps the fleet's history has answered")
+
+// ErrTooLarge is the result of a read that does not fit one message.
+var ErrTooLarge = errors.New("the result would be over 8 MiB, so name fewer metrics with metric, or ask for fewer steps")
 
 // Query asks a shelf's keepers for a stretch of time. The result has a row for each step that has any figures, oldest
 // first, whose Start is the step's. A history shelf gives the best of its rows. Any other gives each source apart.
@@ -16,4 +26,146 @@ type Query struct {
 	Step int64
 	// Metrics are names. None selects all.
 	Metrics []string
+}
+
+func (q Query) append(b []byte) []byte {
+	b = binary.AppendVarint(binary.AppendVarint(binary.AppendVarint(Source(q.Shelf).Append(b), q.From), q.To), q.Step)
+	b = wire.AppendInt(b, len(q.Metrics))
+	for _, name := range q.Metrics {
+		b = wire.AppendBytes(b, name)
+	}
+	return b
+}
+
+func readQuery(r *wire.Reader) Query {
+	return Query{
+		Shelf: readShelf(r), From: r.Varint(), To: r.Varint(), Step: r.Varint(),
+		Metrics: readList(r, r.Len(), func() string { return string(r.Bytes(r.Len())) }),
+	}
+}
+
+// step returns the start of the step that a period lies in, if it lies wholly in one.
+func (q Query) step(p Period) (start int64, ok bool) {
+	if p.Start < q.From || p.End() > q.To {
+		return 0, false
+	}
+	if q.Step <= 0 {
+		return q.From, true
+	}
+	start = p.Start - (p.Start-q.From)%q.Step
+	return start, p.End()-start <= q.Step
+}
+
+// weigh returns the weight of the rows that a query could use.
+func (sh *shelf) weigh(q Query) (weight uint64) {
+	for i := range sh.rows {
+		if e := &sh.rows[i]; e.Start >= q.From && e.End() <= q.To {
+			weight += e.weight
+		}
+	}
+	return weight
+}
+
+// readLocal answers a query from the node's own rows.
+func (s *Service) readLocal(q Query, done func([]Row, error)) {
+	index, store, figures := slices.Clone(s.held(q.Shelf).rows), s.Store, s.Figures
+	var rows []Row
+	var lost []Key
+	var err error
+	s.Offload(func() { rows, lost, err = q.answer(index, store, figures) }, func() {
+		s.lose(lost)
+		done(rows, err)
+	})
+}
+
+func (q Query) answer(index []entry, store Store, figures Figures) (result []Row, lost []Key, err error) {
+	part := func(k Key) Period {
+		if _, whole := q.step(k.In(Minute)); whole && k.Span == Epoch {
+			return k.In(Minute)
+		}
+		return k.Period
+	}
+	keys, parts, bytes := []Key{}, map[Key][]Key{}, 0
+	for _, k := range q.cover(index) {
+		key := Key{k.Source, Period{Span: Epoch}}
+		if key.Start, _ = q.step(k.Period); q.Shelf.Level == History {
+			key.Source = Source(q.Shelf)
+		}
+		if parts[key] = append(parts[key], k); len(parts[key]) == 1 {
+			keys = append(keys, key)
+		}
+	}
+	slices.SortFunc(keys, Key.Compare)
+	for _, key := range keys {
+		rows, lost := get(store, parts[key])
+		if lost != nil {
+			return nil, lost, ErrUnreached
+		}
+		sum := Row{Key: key}
+		for _, row := range rows {
+			sum.Weight += row.Weight
+		}
+		if sum.Body, err = over(figures, rows, part, q.Metrics); err != nil {
+			return nil, nil, err
+		}
+		if result, bytes = append(result, sum), bytes+len(sum.Body); bytes > link.MaxMessage {
+			return nil, nil, ErrTooLarge
+		}
+	}
+	return result, nil, nil
+}
+
+// cover returns the fewest rows that make up a query's time. An hour or a day stands for its parts unless they outweigh it.
+func (q Query) cover(index []entry) (keys []Key) {
+	type tally struct {
+		whole, parts uint64
+		held, stale  bool
+	}
+	tallies := map[Key]tally{}
+	stream := func(k Key) Key {
+		if q.Shelf.Level == History {
+			k.Source = Source(q.Shelf)
+		}
+		return k
+	}
+	behind := func(t tally) bool { return t.stale || t.parts > t.whole }
+	for _, e := range index {
+		if key := stream(e.Key); e.Span >= Hour {
+			t := tallies[key]
+			if t.held = true; key == e.Key {
+				t.whole = e.weight
+			}
+			tallies[key] = t
+		}
+		if key, ok := e.rolledInto(); ok {
+			t := tallies[key]
+			t.parts += e.weight
+			tallies[key] = t
+		}
+	}
+	for key, t := range tallies {
+		if day := (Key{key.Source, key.In(Day)}); key.Span == Hour && behind(t) && tallies[day].held {
+			tallies[day] = tally{held: true, stale: true}
+		}
+	}
+	stands := func(k Key, span Span) bool {
+		t := tallies[stream(Key{k.Source, k.In(span)})]
+		_, inside := q.step(k.In(span))
+		return inside && t.held && !behind(t)
+	}
+	for _, e := range index {
+		_, inside := q.step(e.Period)
+		longest := e.Span
+		if stands(e.Key, Day) {
+			longest = Day
+		} else if e.Span < Day && stands(e.Key, Hour) {
+			longest = Hour
+		} else if e.Span >= Hour {
+			continue
+		}
+		if inside && longest == e.Span {
+			keys = append(keys, e.Key)
+		}
+	}
+	return keys
 }

@@ -180,7 +180,8 @@ type Row struct {
 type Figures interface {
 	// Add adds up rows of one period and of different sources.
 	Add(rows []Row) ([]byte, error)
-	// Over adds up rows of the same nodes and of different periods, oldest first.
+	// Over adds up rows of the same nodes and of different periods, oldest first. Given one hour's minutes of
+	// a process or a region, it returns a body that Add takes.
 	Over(rows []Row, metrics []string) ([]byte, error)
 	// Best chooses among a history shelf's rows for one period, which overlap: the Fleet row, and either the History
 	// row or, for a minute, the Live rows of its epochs. Any may be absent, and an epoch may have several answers.

@@ -1,0 +1,199 @@
+package settle
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"peerstat/internal/base/clock"
+	"peerstat/internal/base/wire"
+	"peerstat/internal/protocol/link"
+)
+
+const (
+	// A peer is silent if it takes no part of a request for silence, or for hurriedSilence when this node is stopping.
+	silence, hurriedSilence = 5 * time.Second, time.Second
+	// longestCall ends a call however well it flows.
+	longestCall = time.Minute
+	// maxNamed bounds the keepers that a reply lists.
+	maxNamed = 16
+)
+
+// The flags of a reply.
+const (
+	declines = 1 << iota // the peer is no keeper
+	busy                 // it is strained, and wants no more until the next beat
+)
+
+// probe is a KindRows that asks only whether the receiver would be a keeper.
+var probe = []byte{0, 0, 0, 0}
+
+// calls are the requests that await their replies. A request and its reply begin with the same four bytes.
+type calls struct {
+	open   []*call
+	lastID uint32
+	timers []timer
+	// next is when one may be overdue.
+	next time.Duration
+}
+
+type call struct {
+	id       uint32
+	to       link.Peer
+	bytes    int
+	transfer *link.Transfer
+	// The call fails at until, and also at heardBy unless the peer is taking the request.
+	heardBy, until time.Duration
+	// done gets the reply, or nil.
+	done func(*reply)
+}
+
+type timer struct {
+	at time.Duration
+	do func()
+}
+
+// after has the node do something later.
+func (s *Service) after(wait time.Duration, do func()) {
+	s.calls.timers, s.calls.next = append(s.calls.timers, timer{s.Now.Mono + wait, do}), min(s.calls.next, s.Now.Mono+wait)
+}
+
+type reply struct {
+	*wire.Reader
+	boot  uint32
+	flags byte
+}
+
+// call sends a request. Once the peer has taken it, its reply may take as long as patience.
+func (s *Service) call(to link.Peer, kind link.Kind, body []byte, patience time.Duration, done func(*reply)) {
+	s.calls.lastID = max(s.calls.lastID+1, 1)
+	c := &call{id: s.calls.lastID, to: to, bytes: len(body), heardBy: s.Now.Mono + s.silence(), done: done}
+	c.until = c.heardBy + patience
+	body = append(binary.BigEndian.AppendUint32(make([]byte, 0, 4+len(body)), c.id), body...)
+	c.transfer = s.Link.Deliver(to, kind, body, paceOf(body), s.Now.Mono+longestCall)
+	s.calls.open, s.calls.next = append(s.calls.open, c), min(s.calls.next, c.heardBy)
+}
+
+func (s *Service) silence() time.Duration {
+	if s.stopping {
+		return hurriedSilence
+	}
+	return silence
+}
+
+func paceOf(body []byte) link.Pace {
+	if len(body) > link.MaxBody {
+		return link.Bulk
+	}
+	return link.Steady
+}
+
+// stepCalls fails the calls that are overdue. A strained node passes nobody over, since the delay may be its own.
+func (s *Service) stepCalls() {
+	var failed []*call
+	s.calls.next = clock.Never
+	s.calls.open = slices.DeleteFunc(s.calls.open, func(c *call) bool {
+		t, now := c.transfer, s.Now.Mono
+		if now >= c.heardBy && (t.Flowing() || t.Unpaid()) && now < c.until+longestCall {
+			c.heardBy = now + s.silence()
+			s.calls.next = min(s.calls.next, c.heardBy)
+			return false
+		}
+		due := c.heardBy
+		if t.Acked() {
+			due = max(due, c.until)
+		}
+		if now < due {
+			s.calls.next = min(s.calls.next, due)
+			return false
+		}
+		if s.stopping && !t.Acked() || t.Overdue() && !s.Link.Strained() {
+			s.passOver(c.to)
+			s.noteStayer(c.to, false)
+		}
+		t.Cancel()
+		failed = append(failed, c)
+		return true
+	})
+	timers := s.calls.timers
+	s.calls.timers = nil
+	for _, t := range timers {
+		if wait := t.at - s.Now.Mono; wait > 0 {
+			s.after(wait, t.do)
+		} else {
+			t.do()
+		}
+	}
+	for _, c := range failed {
+		c.done(nil)
+	}
+}
+
+func (s *Service) handleReply(from link.Sender, r *wire.Reader) {
+	id, flags := r.Uint32(), r.Byte()
+	if r.Err() != nil {
+		return
+	}
+	s.noteStayer(from.Peer, flags&declines == 0)
+	if flags&declines != 0 {
+		s.passOver(from.Peer)
+	} else {
+		delete(s.passed, from.Peer)
+	}
+	if at := slices.IndexFunc(s.calls.open, func(c *call) bool { return c.id == id && c.to.ID == from.ID }); at >= 0 {
+		c := s.calls.open[at]
+		s.calls.open = slices.Delete(s.calls.open, at, at+1)
+		if len(s.calls.open)+len(s.calls.timers) == 0 {
+			s.calls.next = clock.Never
+		}
+		c.done(&reply{Reader: r, boot: from.Boot, flags: flags})
+	}
+}
+
+// replyHead begins the reply to a request.
+func (s *Service) replyHead(id uint32) []byte {
+	var flags byte
+	if !s.canKeep() {
+		flags |= declines
+	}
+	if s.Link.Strained() {
+		flags |= busy
+	}
+	return append(binary.BigEndian.AppendUint32(nil, id), flags)
+}
+
+// replyNow answers a request while it is being handled. A short reply travels with the acknowledgement, so the request's retries cover its loss.
+func (s *Service) replyNow(to link.Peer, body []byte) {
+	if len(body) <= link.MaxBody-link.Envelope {
+		s.Link.Send(to, link.KindKept, body)
+	} else {
+		s.Link.Deliver(to, link.KindKept, body, paceOf(body), s.Now.Mono+silence)
+	}
+}
+
+func appendPeers(b []byte, peers []link.Peer) []byte {
+	b = wire.AppendInt(b, len(peers))
+	for _, p := range peers {
+		b = wire.AppendBytes(b, p.Append(nil))
+	}
+	return b
+}
+
+func readPeers(r *wire.Reader) []link.Peer {
+	return readList(r, maxNamed, func() link.Peer {
+		item := wire.NewReader(r.Bytes(r.Len()))
+		p := link.ReadPeer(item)
+		if item.Err() != nil {
+			r.Fail("bad peer")
+		}
+		return p
+	})
+}
+
+// readList reads a count, and so many items of at least a byte each.
+func readList[T any](r *wire.Reader, limit int, read func() T) (list []T) {
+	for n := r.Int(min(limit, r.Len())); n > 0 && r.Err() == nil; n-- {
+		list = append(list, read())
+	}
+	return list
+}

@@ -1,0 +1,110 @@
+package settle
+
+import (
+	"maps"
+	"slices"
+	"time"
+)
+
+// How long rows are kept. Minutes go by whole hours, and hours by whole days.
+const (
+	// MinutesFor is how long minutes and live answers are kept.
+	MinutesFor = 6 * time.Hour
+	// LateFor is how long the hours of single processes are, and so how late a row may come and still count.
+	LateFor = 7 * 24 * time.Hour
+	// HistoryFor is how long the hours and days of regions and of the fleet are.
+	HistoryFor = 35 * 24 * time.Hour
+)
+
+const (
+	// keepLateFor is how long a node keeps its own expired minutes after a start or a Put, in case more of their hour follow.
+	keepLateFor = 10 * time.Minute
+	// A node with no room for the last leastRoom leaves the keeping to others.
+	leastRoom = time.Hour
+	// maxEvictions bounds the periods that one beat gives up for room.
+	maxEvictions = 64
+)
+
+type expiry struct {
+	// newest is Host.Newest as of the last beat.
+	newest time.Duration
+	// floor is the time, in seconds since 1970, up to which rows have been given up for room.
+	floor int64
+	// lateUntil is when the node's own expired minutes may go.
+	lateUntil    time.Duration
+	failed, lost uint64
+}
+
+func (s *Service) expired(k Key) bool {
+	whole, kept := k.In(Day), LateFor
+	switch {
+	case k.Span <= Minute:
+		whole, kept = k.In(Hour), MinutesFor
+	case k.Level == Region || k.Level >= Fleet:
+		kept = HistoryFor
+	}
+	return whole.End() <= int64((s.expiry.newest-kept)/time.Second)
+}
+
+// hasRoomFor reports whether the node would keep a row of another's. One from the future is offered again in its time.
+func (s *Service) hasRoomFor(k Key) bool {
+	return !s.expired(k) && k.End() > s.expiry.floor && k.Start <= int64((s.Now.Wall+time.Hour)/time.Second)
+}
+
+func (s *Service) full() bool { return s.expiry.floor > int64((s.Now.Wall-leastRoom)/time.Second) }
+
+// expire drops the rows that are too old, once they are part of their hours and days. While the store is over
+// its ceiling it drops the oldest too, but for the node's own that no peer has taken.
+func (s *Service) expire() {
+	s.expiry.newest = s.Newest()
+	for _, sh := range s.shelves {
+		old := func(e *entry) bool { return s.expired(e.Key) && (!s.isOwn(e) || s.Now.Mono >= s.expiry.lateUntil) }
+		if !slices.ContainsFunc(sh.rows, func(e entry) bool { return old(&e) }) {
+			continue
+		}
+		needed := map[Key]bool{}
+		for _, m := range s.sums(sh) {
+			for _, key := range m.parts {
+				needed[key] = true
+			}
+		}
+		s.drop(sh, func(e *entry) bool {
+			gone := old(e) && !needed[e.Key]
+			if gone && !e.taken {
+				s.take(e)
+			}
+			return gone
+		})
+		maps.DeleteFunc(sh.summed, func(k Key, _ uint64) bool { return s.expired(k) })
+	}
+	for i := 0; i < maxEvictions && s.Store.Excess() > 0; i++ {
+		s.evict()
+	}
+	s.shelves = slices.DeleteFunc(slices.Clone(s.shelves), func(sh *shelf) bool {
+		for _, t := range sh.ties {
+			t.cut = len(sh.rows) == 0
+		}
+		return len(sh.rows) == 0
+	})
+}
+
+// evict gives up the period that ended first. A node by itself has no peer to wait for.
+func (s *Service) evict() {
+	now := int64(s.Now.Wall / time.Second)
+	spare := func(e *entry) bool { return e.End() <= now && (e.taken || !s.isOwn(e) || s.Fleet() <= 1) }
+	oldest := int64(never)
+	for _, sh := range s.shelves {
+		for i := range sh.rows {
+			if e := &sh.rows[i]; e.End() < oldest && spare(e) {
+				oldest = e.End()
+			}
+		}
+	}
+	if oldest == never {
+		return
+	}
+	s.expiry.floor = max(s.expiry.floor, oldest)
+	for _, sh := range s.shelves {
+		s.drop(sh, func(e *entry) bool { return e.End() == oldest && spare(e) })
+	}
+}

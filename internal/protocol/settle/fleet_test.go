@@ -1,0 +1,360 @@
+package settle
+
+import (
+	"container/heap"
+	"encoding/binary"
+	"fmt"
+	"iter"
+	"maps"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"peerstat/internal/base/clock"
+	"peerstat/internal/base/ident"
+	"peerstat/internal/protocol/link"
+)
+
+// writes is Figures whose bodies list the numbers of writes, so that one counted twice or lost can be named.
+// A write's number gives its slice.
+type writes struct{ t *testing.T }
+
+const slicesInUse = 3
+
+func encodeWrites(list []uint32) []byte {
+	body := []byte{}
+	for _, w := range list {
+		body = binary.BigEndian.AppendUint32(body, w)
+	}
+	return body
+}
+
+func decodeWrites(rows ...Row) (list []uint32) {
+	for _, row := range rows {
+		for w := range slices.Chunk(row.Body, 4) {
+			list = append(list, binary.BigEndian.Uint32(w))
+		}
+	}
+	slices.Sort(list)
+	return list
+}
+
+func (w writes) Add(rows []Row) ([]byte, error) {
+	list := decodeWrites(rows...)
+	if len(slices.Compact(slices.Clone(list))) != len(list) {
+		w.t.Errorf("a write counts twice in the sum of %+v and %d more", rows[0].Key, len(rows)-1)
+	}
+	return encodeWrites(list), nil
+}
+
+func (w writes) Over(rows []Row, _ []string) ([]byte, error) { return w.Add(rows) }
+
+func (w writes) Best(rows []Row, _ []string) (best []byte, _ error) {
+	live, _ := w.Add(slices.DeleteFunc(slices.Clone(rows), func(r Row) bool { return r.Level != Live }))
+	for _, row := range append(slices.Clone(rows), Row{Body: live}) {
+		if len(row.Body) >= len(best) {
+			best = row.Body
+		}
+	}
+	return best, nil
+}
+
+func (writes) Split(body []byte) (bodies [Slices][]byte, _ error) {
+	bodies[0] = []byte{}
+	for _, w := range decodeWrites(Row{Body: body}) {
+		bodies[w%slicesInUse] = binary.BigEndian.AppendUint32(bodies[w%slicesInUse], w)
+	}
+	return bodies, nil
+}
+
+type event struct {
+	at     time.Duration
+	serial int
+	do     func()
+}
+
+type events []event
+
+func (q events) Len() int      { return len(q) }
+func (q events) Swap(i, j int) { q[i], q[j] = q[j], q[i] }
+func (q *events) Push(e any)   { *q = append(*q, e.(event)) }
+func (q events) Less(i, j int) bool {
+	return q[i].at < q[j].at || q[i].at == q[j].at && q[i].serial < q[j].serial
+}
+func (q *events) Pop() any {
+	last := (*q)[len(*q)-1]
+	*q = (*q)[:len(*q)-1]
+	return last
+}
+
+// fleet runs services over real links and a simulated network.
+type fleet struct {
+	t      *testing.T
+	rand   *rand.Rand
+	now    clock.Time
+	queue  events
+	serial int
+	nodes  []*testNode
+	loss   float64
+	// claims, if not zero, is the size that nodes take the fleet to have.
+	claims int
+	// written has the minute of each write, by its number.
+	written []int64
+	bytes   int
+}
+
+const testStart = 1_800_000_000 * time.Second
+
+var testEpochs = clock.Epochs{Length: 10 * time.Second}
+
+type testNode struct {
+	link.Peer
+	fleet *fleet
+	side  int
+	store *Memory
+	// log has the node's own rows until they are taken, as the write log does.
+	log map[Key]Row
+	// downAt is when it last went down. Contacts believe it to be up for a while.
+	downAt, wakeAt time.Duration
+	// These are nil or zero while the node is down.
+	link    *link.Endpoint
+	service *Service
+	boot    uint32
+	minute  Row
+}
+
+func newFleet(t *testing.T, seed uint64, regions ...int) *fleet {
+	f := &fleet{t: t, rand: rand.New(rand.NewPCG(seed, 1)), now: clock.Time{Mono: time.Hour, Wall: testStart}}
+	for _, size := range regions {
+		region := f.rand.Uint32()
+		for range size {
+			f.add(region)
+		}
+	}
+	return f
+}
+
+func (f *fleet) add(region uint32) *testNode {
+	i := len(f.nodes)
+	n := &testNode{fleet: f, store: &Memory{}, log: map[Key]Row{}}
+	// Ids share most of their first bits, so that a small fleet has shelves with several sources.
+	n.ID = ident.ID{Region: region, Node: f.rand.Uint64() & (0x8440<<48 | 1<<54 - 1)}
+	n.Addr = link.AddrOf(netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 0, byte(i >> 8), byte(i)}), 1))
+	f.nodes = append(f.nodes, n)
+	n.start()
+	return n
+}
+
+func (f *fleet) after(wait time.Duration, do func()) {
+	f.serial++
+	heap.Push(&f.queue, event{f.now.Mono + wait, f.serial, do})
+}
+
+func (f *fleet) run(span time.Duration) {
+	moveTo := func(at time.Duration) { f.now.Mono, f.now.Wall = at, f.now.Wall+at-f.now.Mono }
+	end := f.now.Mono + span
+	for len(f.queue) > 0 && f.queue[0].at <= end {
+		e := heap.Pop(&f.queue).(event)
+		moveTo(e.at)
+		e.do()
+	}
+	moveTo(end)
+}
+
+// skip moves the wall clock on, as if nothing had happened for a long time.
+func (f *fleet) skip(span time.Duration) { f.now.Wall += span }
+
+// epoch has each running node take a write, and give settlement its minute so far at the close.
+func (f *fleet) epoch() {
+	f.run(testEpochs.Length - f.now.Wall%testEpochs.Length)
+	for _, n := range f.up() {
+		key := OwnKey(n.ID, n.boot, testEpochs, testEpochs.At(f.now.Wall)-1)
+		if n.minute.Key != key {
+			n.minute = Row{Key: key}
+		}
+		n.minute.Weight++
+		n.minute.Body = binary.BigEndian.AppendUint32(slices.Clone(n.minute.Body), uint32(len(f.written)))
+		f.written, n.log[key] = append(f.written, key.Start), n.minute
+		n.service.Put(n.minute)
+	}
+}
+
+func (f *fleet) epochs(n int) {
+	for range n {
+		f.epoch()
+	}
+}
+
+func (f *fleet) up() []*testNode {
+	return slices.DeleteFunc(slices.Clone(f.nodes), func(n *testNode) bool { return n.service == nil })
+}
+
+func (n *testNode) start() {
+	f := n.fleet
+	n.boot, n.wakeAt = f.rand.Uint32(), clock.Never
+	n.link = link.New(n.Peer, n.boot, testEpochs.Length, &f.now, n)
+	boot := n.boot
+	n.service = New(Host{
+		Epochs: testEpochs, Now: &f.now, Rand: f.rand, Link: n.link, Store: n.store, Figures: writes{f.t}, Contacts: n.contacts,
+		Joined: func() bool { return true },
+		Newest: func() time.Duration { return f.now.Wall },
+		Fleet:  func() int { return max(f.claims, len(f.nodes)) },
+		Offload: func(job, done func()) {
+			f.after(time.Duration(f.rand.IntN(20))*time.Millisecond, func() {
+				if n.boot == boot {
+					job()
+					done()
+					n.step()
+				}
+			})
+		},
+		Taken: func(key Key, weight uint64) {
+			if n.log[key].Weight <= weight {
+				delete(n.log, key)
+			}
+		},
+	})
+	for _, key := range slices.SortedFunc(maps.Keys(n.log), Key.Compare) {
+		n.service.Put(n.log[key])
+	}
+	n.step()
+}
+
+func (n *testNode) crash() { n.link, n.service, n.boot, n.downAt = nil, nil, 0, n.fleet.now.Mono }
+
+// stop stops some nodes together, each as soon as it has passed its rows on.
+func (f *fleet) stop(nodes ...*testNode) (took time.Duration) {
+	for _, n := range nodes {
+		n.service.Stop()
+		n.step()
+	}
+	for nodes = slices.Clone(nodes); len(nodes) > 0; took += 10 * time.Millisecond {
+		if took > 20*time.Second {
+			f.t.Fatalf("%d nodes have not stopped", len(nodes))
+		}
+		f.run(10 * time.Millisecond)
+		nodes = slices.DeleteFunc(nodes, func(n *testNode) bool {
+			passed := n.service.Passed()
+			if passed {
+				n.crash()
+			}
+			return passed
+		})
+	}
+	return took
+}
+
+func (n *testNode) wipe() { n.store, n.log = &Memory{}, map[Key]Row{} }
+
+func (n *testNode) step() {
+	n.link.Step()
+	next := min(n.service.Step(), n.link.Next())
+	n.link.CallBy(next)
+	n.link.Flush()
+	if boot := n.boot; next < n.wakeAt {
+		n.wakeAt = next
+		n.fleet.after(max(next-n.fleet.now.Mono, 0), func() {
+			if n.boot == boot && n.wakeAt == next {
+				n.wakeAt = clock.Never
+				n.step()
+			}
+		})
+	}
+}
+
+// contacts are a few of each region and of each distance at home. Those that have gone down stay for half a minute.
+func (n *testNode) contacts(abroad bool) iter.Seq[link.Peer] {
+	return func(yield func(link.Peer) bool) {
+		count := map[[2]int]int{}
+		for i := range n.fleet.nodes {
+			o := n.fleet.nodes[(i+int(n.ID.Node%97))%len(n.fleet.nodes)]
+			if o == n || o.side != n.side || o.service == nil && n.fleet.now.Mono > o.downAt+30*time.Second || abroad == (o.ID.Region == n.ID.Region) {
+				continue
+			}
+			group := [2]int{int(o.ID.Region), n.ID.Shared(o.ID)}
+			if abroad {
+				group[1] = 0
+			}
+			if count[group]++; count[group] <= 3 && !yield(o.Peer) {
+				return
+			}
+		}
+	}
+}
+
+func (n *testNode) Transmit(to netip.AddrPort, payload []byte) {
+	f, ip := n.fleet, to.Addr().As4()
+	o := f.nodes[int(ip[2])<<8|int(ip[3])]
+	if f.bytes += len(payload); o.side != n.side || f.rand.Float64() < f.loss {
+		return
+	}
+	delay := time.Millisecond
+	if o.ID.Region != n.ID.Region {
+		delay = 50 * time.Millisecond
+	}
+	payload = slices.Clone(payload)
+	f.after(delay, func() {
+		if o.link != nil {
+			o.link.Receive(n.Addr.AddrPort(), payload)
+			o.step()
+		}
+	})
+}
+
+func (n *testNode) Handle(from link.Sender, kind link.Kind, body []byte) error {
+	err := n.service.Handle(from, kind, body)
+	if err != nil {
+		n.fleet.t.Errorf("a %v message: %v", kind, err)
+	}
+	return err
+}
+
+func (*testNode) Heard(link.Sender)                            {}
+func (*testNode) Silent(link.Peer)                             {}
+func (*testNode) Welcomed(link.Welcome)                        {}
+func (*testNode) Timed(ident.ID, time.Duration, time.Duration) {}
+func (*testNode) Relay(link.Peer, bool) (link.Peer, bool)      { return link.Peer{}, false }
+
+func (n *testNode) read(q Query) (rows []Row, err error) {
+	done := false
+	n.service.Read(q, func(r []Row, e error) { rows, err, done = r, e, true })
+	n.step()
+	for !done {
+		n.fleet.run(10 * time.Millisecond)
+	}
+	return rows, err
+}
+
+// window returns the writes that a node reads between two times.
+func (n *testNode) window(from, to int64) []uint32 {
+	n.fleet.t.Helper()
+	var all []Row
+	for slice := range slicesInUse {
+		rows, err := n.read(Query{Shelf: HistoryShelf(slice), From: from, To: to})
+		if err != nil {
+			n.fleet.t.Fatalf("reading slice %d: %v", slice, err)
+		}
+		all = append(all, rows...)
+	}
+	return decodeWrites(all...)
+}
+
+// expect fails unless a node reads each write once. Those that may be lost are excused.
+func (n *testNode) expect(mayLose func(write uint32) bool) {
+	f := n.fleet
+	f.t.Helper()
+	got, lost := n.window(0, never), ""
+	if len(slices.Compact(slices.Clone(got))) != len(got) {
+		f.t.Fatal("a write counts twice")
+	}
+	for w, minute := range f.written {
+		if _, has := slices.BinarySearch(got, uint32(w)); !has && (mayLose == nil || !mayLose(uint32(w))) {
+			lost += fmt.Sprintf(" %d@%d", w, (minute-int64(testStart/time.Second))/60)
+		}
+	}
+	if lost != "" {
+		f.t.Fatalf("of %d writes these are lost, with their minutes:%.300s", len(f.written), lost)
+	}
+}

@@ -1,0 +1,164 @@
+package settle
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"peerstat/internal/base/ident"
+	"peerstat/internal/protocol/link"
+)
+
+const (
+	// For restartTakes after a keeper falls silent, its stand-in gets only the rows of the last recent minutes.
+	restartTakes = 45 * time.Second
+	// A peer that is passed over is probed while it would be a keeper: at each beat, and later at a tenth of its absence, up to longestProbeGap.
+	longestProbeGap = 20 * time.Second
+	// It is forgotten once it has been no shelf's choice for forgetAfter.
+	forgetAfter = 2 * time.Minute
+)
+
+// absence is what is known of a peer that has not replied, or has declined to be a keeper.
+type absence struct{ since, probedAt time.Duration }
+
+// point returns the id to which a shelf's keepers are nearest. Up to the region it lies among the shelf's own nodes.
+func (name Shelf) point() ident.ID {
+	hash := ident.Mix(name.ID.Node, uint64(name.ID.Region), uint64(name.Level)<<8|uint64(name.Slice))
+	switch name.Level {
+	case Cluster:
+		return ident.ID{Region: name.ID.Region, Node: name.ID.Node | hash>>clusterBits}
+	case Block:
+		return ident.ID{Region: name.ID.Region, Node: name.ID.Node | hash>>blockBits}
+	case Region:
+		return ident.ID{Region: name.ID.Region, Node: hash}
+	}
+	return ident.ID{Region: uint32(ident.Mix(hash, 0, 0)), Node: hash}
+}
+
+// choose returns a shelf's n keepers, first first, as far as this node's contacts and some known peers show.
+// It also returns when it last passed over a nearer peer. skip, if not nil, leaves out more.
+func (s *Service) choose(name Shelf, n int, known []link.Peer, skip func(link.Peer) bool) (keepers []link.Peer, passedAt time.Duration) {
+	self, point := s.Link.Self(), name.point()
+	peers := slices.AppendSeq(slices.Clone(known), s.Contacts(false))
+	peers = slices.DeleteFunc(peers, func(p link.Peer) bool { return p.ID == self.ID })
+	if s.canKeep() {
+		peers = append(peers, self)
+	}
+	if name.Level <= Region && point.Region == self.ID.Region {
+		keepers, passedAt = s.nearest(point, slices.DeleteFunc(slices.Clone(peers), func(p link.Peer) bool { return p.ID.Region != point.Region }), n, n, skip)
+		if len(keepers) == n {
+			return keepers, passedAt
+		}
+	}
+	perRegion := n
+	if name.Level > Region {
+		perRegion = 1
+	}
+	return s.nearest(point, slices.AppendSeq(peers, s.Contacts(true)), n, perRegion, skip)
+}
+
+// nearest returns the n peers nearest to a point by XOR, with at most perRegion of one region, or else as few as can be.
+func (s *Service) nearest(point ident.ID, peers []link.Peer, n, perRegion int, skip func(link.Peer) bool) (keepers []link.Peer, passedAt time.Duration) {
+	slices.SortStableFunc(peers, func(a, b link.Peer) int {
+		return cmp.Or(cmp.Compare(a.ID.Region^point.Region, b.ID.Region^point.Region), cmp.Compare(a.ID.Node^point.Node, b.ID.Node^point.Node))
+	})
+	passedAt = math.MinInt64
+	for ; perRegion <= n; perRegion++ {
+		for _, p := range peers {
+			if len(keepers) == n {
+				return keepers, passedAt
+			}
+			alike := 0
+			for _, k := range keepers {
+				if k.ID == p.ID {
+					alike = n
+				} else if k.ID.Region == p.ID.Region {
+					alike++
+				}
+			}
+			switch a := s.passed[p]; {
+			case alike >= perRegion || skip != nil && skip(p):
+			case a != nil:
+				passedAt = max(passedAt, a.since)
+				s.probeIfDue(p, a)
+			default:
+				keepers = append(keepers, p)
+			}
+		}
+	}
+	return keepers, passedAt
+}
+
+// known returns the keepers that a shelf has ties to, and those that they have named.
+func (sh *shelf) known() (peers []link.Peer) {
+	for _, t := range sh.ties {
+		peers = append(peers, t.Peer)
+	}
+	for _, t := range sh.ties {
+		peers = append(peers, t.named...)
+	}
+	return peers
+}
+
+// elect ties a shelf to the keepers that it now seems to have. Each names those that it knows in its reply,
+// so ties move ever nearer to the point until they rest on the true keepers.
+func (s *Service) elect(sh *shelf) {
+	n := sh.name.copies()
+	keepers, passedAt := s.choose(sh.name, n, sh.known(), nil)
+	if s.canvass.waves > 0 {
+		keepers = s.canvass.stayers
+	}
+	first := !s.stopping && (len(keepers) == 0 || keepers[0] == s.Link.Self())
+	if first != sh.first {
+		sh.first, sh.summed, sh.summedTo = first, nil, 0
+	}
+	switch {
+	case s.stopping && n == 1:
+		keepers = nil
+	case s.stopping:
+		keepers = keepers[:min(len(keepers), 2)]
+	case first:
+		keepers = keepers[min(len(keepers), 1):]
+	default:
+		keepers = keepers[:1]
+	}
+	sh.patientUntil = passedAt + restartTakes
+	var used uint8
+	sh.ties = slices.DeleteFunc(sh.ties, func(t *tie) bool {
+		if t.cut = !slices.Contains(keepers, t.Peer); t.cut {
+			return true
+		}
+		used |= t.bit
+		return false
+	})
+	for _, p := range keepers {
+		if !slices.ContainsFunc(sh.ties, func(t *tie) bool { return t.Peer == p }) {
+			free := ^used & (used + 1)
+			used |= free
+			sh.tie(p, free, s.cutoff(sh.name))
+		}
+	}
+	for _, t := range sh.ties {
+		t.nearest, t.due, s.sender.due = t.Peer == keepers[0], true, true
+	}
+}
+
+// passOver has a peer be no keeper until it replies as one.
+func (s *Service) passOver(p link.Peer) {
+	if s.passed[p] == nil {
+		s.passed[p] = &absence{since: s.Now.Mono, probedAt: s.Now.Mono}
+	}
+}
+
+func (s *Service) probeIfDue(p link.Peer, a *absence) {
+	if gap := min(max((s.Now.Mono-a.since)/10, beat/2), longestProbeGap); s.Now.Mono >= a.probedAt+gap && !s.Link.Strained() {
+		a.probedAt = s.Now.Mono
+		s.Link.Send(p, link.KindRows, probe)
+	}
+}
+
+func (s *Service) forgetAbsences() {
+	maps.DeleteFunc(s.passed, func(_ link.Peer, a *absence) bool { return s.Now.Mono > a.probedAt+forgetAfter })
+}

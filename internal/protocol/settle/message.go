@@ -1,0 +1,174 @@
+package settle
+
+import (
+	"bytes"
+	"encoding/binary"
+	"maps"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"peerstat/internal/base/ident"
+	"peerstat/internal/base/wire"
+	"peerstat/internal/protocol/link"
+)
+
+const (
+	// A request has at most maxRows rows and maxOffers offers.
+	maxRows, maxOffers = 256, 512
+	// A check names up to maxScope sources, and otherwise covers all.
+	maxScope = 8
+)
+
+// The flags of a request.
+const (
+	checks      = 1 << iota // it has a check
+	wantsToDrop             // the sender holds rows that it does not make
+)
+
+// request gives a keeper rows, offers it others, and may check that it has all the rest.
+type request struct {
+	shelf Shelf
+	flags byte
+	// named is a hash of the keepers that the receiver last named.
+	named uint16
+	rows  []Row
+	// offers are rows without their bodies.
+	offers []Row
+	check  check
+}
+
+// check is a digest of the keys and weights of some of a shelf's rows.
+type check struct {
+	// It covers the periods that lie between from and to, and the sources that have one of these hashes, if there are any.
+	from, to int64
+	scope    []uint32
+	digest   uint64
+}
+
+// The flags of a response.
+const (
+	differs  = 1 << iota // the check has failed, and buckets follow
+	releases             // the sender is no keeper, and all that are have the receiver's rows
+	renames              // the keepers are not those last named, and follow
+)
+
+// response is the reply to a request.
+type response struct {
+	flags byte
+	// floor is the time before which the keeper has no room for rows.
+	floor int64
+	// wanted has a bit for each offer.
+	wanted []byte
+	named  []link.Peer
+	// buckets are the digests of the parts of the check.
+	buckets map[int]uint64
+}
+
+func (s Source) hash() uint32 {
+	return uint32(ident.Mix(s.ID.Node, uint64(s.ID.Region)<<32|uint64(s.Boot), uint64(s.Level)))
+}
+
+func (c *check) covers(e *entry) bool {
+	return e.Start >= c.from && e.End() <= c.to && (len(c.scope) == 0 || slices.Contains(c.scope, e.Source.hash()))
+}
+
+// bucket numbers the part of a shelf that is compared as one: a quarter of an hour's minutes, or a day's hours.
+func (p Period) bucket() int {
+	if p.Span <= Minute {
+		return int(p.Start/900) << 1
+	}
+	return int(p.Start/Day.Seconds())<<1 | 1
+}
+
+// digests returns the digest of each bucket that a check covers, and their sum.
+func (sh *shelf) digests(c *check) (buckets map[int]uint64, sum uint64) {
+	buckets = map[int]uint64{}
+	for i := range sh.rows {
+		if e := &sh.rows[i]; c.covers(e) {
+			hash := ident.Mix(ident.Mix(e.ID.Node, uint64(e.ID.Region)<<32|uint64(e.Boot), uint64(e.Level)), uint64(e.Start)<<2|uint64(e.Span), e.weight)
+			buckets[e.bucket()] += hash
+			sum += hash
+		}
+	}
+	return buckets, sum
+}
+
+func hashPeers(peers []link.Peer) uint16 { return uint16(xxhash.Sum64(appendPeers(nil, peers))) }
+
+func appendRows(b []byte, rows []Row) []byte {
+	b = wire.AppendInt(b, len(rows))
+	for _, row := range rows {
+		b = wire.AppendBytes(binary.AppendUvarint(row.Key.Append(b), row.Weight), row.Body)
+	}
+	return b
+}
+
+func readRows(r *wire.Reader, limit int) []Row {
+	return readList(r, limit, func() Row { return Row{Key: ReadKey(r), Weight: r.Uvarint(), Body: bytes.Clone(r.Bytes(r.Len()))} })
+}
+
+func readShelf(r *wire.Reader) Shelf {
+	name := Shelf(readSource(r))
+	if name.Level == Process || name.Level == Live {
+		r.Fail("no such shelf")
+	}
+	return name
+}
+
+func (q *request) append(b []byte) []byte {
+	b = binary.BigEndian.AppendUint16(append(Source(q.shelf).Append(b), q.flags), q.named)
+	b = appendRows(appendRows(b, q.rows), q.offers)
+	if c := &q.check; q.flags&checks != 0 {
+		b = wire.AppendInt(wire.AppendInt(wire.AppendInt(b, int(c.to)), int(c.to-c.from)), len(c.scope))
+		for _, hash := range c.scope {
+			b = binary.BigEndian.AppendUint32(b, hash)
+		}
+		b = binary.BigEndian.AppendUint64(b, c.digest)
+	}
+	return b
+}
+
+func readRequest(r *wire.Reader) *request {
+	q := &request{shelf: readShelf(r), flags: r.Byte(), named: r.Uint16(), rows: readRows(r, maxRows), offers: readRows(r, maxOffers)}
+	if c := &q.check; q.flags&checks != 0 {
+		c.to = int64(r.Uvarint())
+		c.from, c.scope, c.digest = c.to-int64(r.Uvarint()), readList(r, maxScope, r.Uint32), r.Uint64()
+	}
+	for _, row := range slices.Concat(q.rows, q.offers) {
+		if row.Shelf() != q.shelf || (row.Level == Live) != (row.Span == Epoch) {
+			r.Fail("a row is on the wrong shelf")
+		}
+	}
+	return q
+}
+
+func (a *response) append(b []byte) []byte {
+	b = wire.AppendBytes(binary.AppendUvarint(append(b, a.flags), uint64(a.floor)), a.wanted)
+	if a.flags&renames != 0 {
+		b = appendPeers(b, a.named)
+	}
+	if a.flags&differs != 0 {
+		b = wire.AppendInt(b, len(a.buckets))
+		last := 0
+		for _, bucket := range slices.Sorted(maps.Keys(a.buckets)) {
+			b, last = binary.BigEndian.AppendUint64(wire.AppendInt(b, bucket-last), a.buckets[bucket]), bucket
+		}
+	}
+	return b
+}
+
+func readResponse(r *wire.Reader) *response {
+	a := &response{flags: r.Byte(), floor: int64(r.Uvarint()), wanted: r.Bytes(maxOffers / 8), buckets: map[int]uint64{}}
+	if a.flags&renames != 0 {
+		a.named = readPeers(r)
+	}
+	if a.flags&differs != 0 {
+		bucket := 0
+		for range r.Int(r.Len()) {
+			bucket += int(r.Uvarint())
+			a.buckets[bucket] = r.Uint64()
+		}
+	}
+	return a
+}

@@ -1,0 +1,122 @@
+package settle
+
+import (
+	"time"
+
+	"peerstat/internal/base/clock"
+	"peerstat/internal/protocol/link"
+)
+
+const (
+	// A request takes rows until it has requestBytes, and a round of requests until they have roundBytes.
+	requestBytes, roundBytes = 64 << 10, 256 << 10
+	// Rounds are paced to sendRate bytes a second, or strainedRate. None begins while maxFlying bytes await replies.
+	sendRate, strainedRate, maxFlying = 1 << 20, 16 << 10, 1 << 20
+	// leastCost is what a request is charged at least.
+	leastCost = 1 << 10
+)
+
+// sender paces the requests of all ties. Those of one round share datagrams.
+type sender struct {
+	// due is set when some tie may be.
+	due bool
+	// loading is set while a round's rows are being read. That began at loadingSince.
+	loading              bool
+	loadingSince, freeAt time.Duration
+}
+
+type outgoing struct {
+	shelf *shelf
+	tie   *tie
+	*request
+}
+
+// send begins a round if one is due and allowed, and returns when one next will be.
+func (s *Service) send() time.Duration {
+	p := &s.sender
+	if !p.due || p.loading {
+		return clock.Never
+	}
+	if s.Now.Mono < p.freeAt {
+		return p.freeAt
+	}
+	flying := 0
+	for _, c := range s.calls.open {
+		flying += c.bytes
+	}
+	if flying >= maxFlying {
+		return clock.Never
+	}
+	var round []outgoing
+	var lost []Key
+	rows := 0
+	for _, sh := range s.shelves {
+		for _, t := range sh.ties {
+			if t.due && !t.busy {
+				t.due = false
+				if q := s.plan(sh, t); q != nil {
+					t.busy, round, rows = true, append(round, outgoing{sh, t, q}), rows+len(q.rows)
+				}
+			}
+		}
+	}
+	if p.due = false; rows == 0 {
+		s.dispatch(round, len(round))
+		return clock.Never
+	}
+	store, loaded := s.Store, 0
+	p.loading, p.loadingSince = true, s.Now.Mono
+	s.Offload(func() { loaded, lost = load(store, round) }, func() {
+		p.loading = false
+		s.lose(lost)
+		s.dispatch(round, loaded)
+	})
+	if p.due && !p.loading {
+		return p.freeAt
+	}
+	return clock.Never
+}
+
+// load reads the rows of as many requests as make a round, and returns how many those are.
+func load(store Store, round []outgoing) (loaded int, lost []Key) {
+	for total := 0; loaded < len(round) && total < roundBytes; loaded++ {
+		q := round[loaded].request
+		planned, bytes := q.rows, 0
+		q.rows = nil
+		for _, want := range planned {
+			row, ok := store.Get(want.Key)
+			if !ok {
+				lost = append(lost, want.Key)
+			} else if bytes += len(row.Body); len(q.rows) == 0 || bytes <= requestBytes {
+				q.rows = append(q.rows, row)
+			} else {
+				break
+			}
+		}
+		if total += bytes; len(q.rows) < len(planned) {
+			q.flags &^= checks
+		}
+	}
+	return loaded, lost
+}
+
+// dispatch sends the first n requests of a round. The others stay due.
+func (s *Service) dispatch(round []outgoing, n int) {
+	cost, rate := 0, sendRate
+	for i, o := range round {
+		if i >= n || o.tie.cut {
+			o.tie.busy, o.tie.due, s.sender.due = false, true, true
+			continue
+		}
+		body := o.append(nil)
+		for j := range o.rows {
+			o.rows[j].Body = nil
+		}
+		cost += max(len(body), leastCost)
+		s.call(o.tie.Peer, link.KindRows, body, 0, func(r *reply) { s.answered(o.shelf, o.tie, o.request, r) })
+	}
+	if s.Link.Strained() && !s.stopping {
+		rate = strainedRate
+	}
+	s.sender.freeAt = s.Now.Mono + min(time.Duration(cost)*time.Second/time.Duration(rate), strainedBeat)
+}

@@ -1,0 +1,191 @@
+// Package settle brings every logged write into the fleet's history, once, however late.
+//
+// A row is the figures of some nodes in one period (row.go). Each key has one place in a tree of shelves, whose shape
+// is the same for every fleet. A shelf's keepers are the running nodes nearest to a point (keepers.go).
+// One rule runs it all: of two copies of a row, keep the heavier (shelf.go).
+//
+// Every few seconds a node does the same for each shelf of which it holds any row:
+//
+//  1. It gives the first keeper the rows that that lacks. If it is the first keeper, it gives them to the others (sync.go).
+//  2. If it is the first keeper, it adds up each period that has grown, and puts the sum on the shelf above (sum.go).
+//  3. It drops the rows that are too old (expire.go), and other nodes' rows if it is no keeper and all keepers have them.
+//
+// That is delivery, repair and healing. Nothing counts twice, because a sum has one row of each source. Nodes need not
+// agree on who keeps what: a sum made from too few rows is lighter than the one made from all, and gives way to it.
+//
+// Like the node that drives it, a Service is a pure state machine and is not safe for concurrent use.
+package settle
+
+import (
+	"iter"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"peerstat/internal/base/clock"
+	"peerstat/internal/base/wire"
+	"peerstat/internal/protocol/link"
+)
+
+const (
+	// beat is the period of the loop. A late row rises by one level in each.
+	beat = 5 * time.Second
+	// Each node's beats come from leastPhase to mostPhase after a multiple of beat. With 10 s epochs,
+	// the live answer is out by then, and the next epoch's search for parents is over.
+	leastPhase, mostPhase = 2 * time.Second, 3500 * time.Millisecond
+	// A strained node runs the loop only every strainedBeat.
+	strainedBeat = 30 * time.Second
+	// A node whose disk has held up a job for stuckAfter leaves the keeping to others.
+	stuckAfter = 30 * time.Second
+)
+
+// Host is what a node lends its Service.
+type Host struct {
+	Epochs  clock.Epochs
+	Now     *clock.Time
+	Rand    *rand.Rand
+	Link    *link.Endpoint
+	Store   Store
+	Figures Figures
+	// Offload runs a long job beside the node, and then done as a call on the node.
+	Offload func(job, done func())
+	// Contacts yields the peers that may be keepers, in the node's own region or in the others.
+	Contacts func(abroad bool) iter.Seq[link.Peer]
+	// Joined reports whether the node knows its peers and can trust its clock. Until then it only takes rows.
+	Joined func() bool
+	// Newest returns the wall time of the fleet's latest answer, or zero. Rows expire by it, and never by the bare clock.
+	Newest func() time.Duration
+	// Fleet returns about how many nodes there are.
+	Fleet func() int
+	// Taken, if not nil, is told when another node has a row that Put was given, or a heavier one, or the row expires.
+	Taken func(key Key, weight uint64)
+}
+
+// Service is one node's part in settlement.
+type Service struct {
+	Host
+	// shelves are those of which the node holds any row, lowest first.
+	shelves []*shelf
+	// passed are the peers that are no keepers for now.
+	passed map[link.Peer]*absence
+	calls  calls
+	sender sender
+	reads  reads
+	expiry expiry
+	// summing is set while sums are being made. That began at summingSince.
+	summing      bool
+	summingSince time.Duration
+	// The loop last ran at ranAt, and is next due at beatAt.
+	phase, ranAt, beatAt time.Duration
+	stopping             bool
+	canvass              canvass
+}
+
+// New returns a service that holds the store's rows.
+func New(h Host) *Service {
+	s := &Service{Host: h, passed: map[link.Peer]*absence{}, ranAt: h.Now.Mono - strainedBeat}
+	s.phase = leastPhase + time.Duration(h.Rand.Int64N(int64(mostPhase-leastPhase)))
+	s.calls.lastID = h.Rand.Uint32()
+	s.expiry.lateUntil = h.Now.Mono + keepLateFor
+	s.scheduleBeat()
+	for key, weight := range h.Store.All() {
+		sh := s.shelf(key.Shelf())
+		sh.rows = append(sh.rows, entry{Key: key, weight: weight})
+	}
+	for _, sh := range s.shelves {
+		slices.SortFunc(sh.rows, func(a, b entry) int { return a.Compare(b.Key) })
+	}
+	return s
+}
+
+// Put takes a row that was made on this node: a process's minute, or a slice of a final answer.
+// A process's minutes are added up into hours, so those of one boot and hour must come within minutes of each other
+// once they are six hours old.
+func (s *Service) Put(row Row) {
+	if s.expired(row.Key) {
+		s.expiry.lateUntil = s.Now.Mono + keepLateFor
+	}
+	sh := s.shelf(row.Shelf())
+	s.keep(sh, row)
+	if e := sh.find(row.Key); e != nil && row.Level == Process {
+		e.given, e.taken = true, false
+	}
+	if s.stopping {
+		s.beatAt = s.Now.Mono
+	}
+}
+
+// Step does what is due, and returns when more will be.
+func (s *Service) Step() time.Duration {
+	if s.Now.Mono >= s.calls.next {
+		s.stepCalls()
+	}
+	if s.Now.Mono >= s.beatAt {
+		s.scheduleBeat()
+		if s.stopping || s.Joined() && (!s.Link.Strained() || s.Now.Mono >= s.ranAt+strainedBeat) {
+			s.run()
+		}
+	}
+	next := min(s.send(), s.stepCanvass())
+	return min(next, s.beatAt, s.calls.next)
+}
+
+func (s *Service) scheduleBeat() {
+	s.beatAt = s.Now.Mono + beat - ((s.Now.Wall-s.phase)%beat+beat)%beat
+}
+
+// run is one turn of the loop.
+func (s *Service) run() {
+	s.ranAt = s.Now.Mono
+	s.forgetAbsences()
+	s.expireReads()
+	s.expire()
+	for _, sh := range s.shelves {
+		s.elect(sh)
+	}
+	s.sum()
+}
+
+// canKeep reports whether the node offers itself as a keeper.
+func (s *Service) canKeep() bool {
+	stuck := s.summing && s.Now.Mono > s.summingSince+stuckAfter || s.sender.loading && s.Now.Mono > s.sender.loadingSince+stuckAfter
+	return !s.stopping && !stuck && !s.full() && s.Link.Self().Reachable() && s.Joined()
+}
+
+// Handle takes one of this package's messages.
+func (s *Service) Handle(from link.Sender, kind link.Kind, body []byte) error {
+	r := wire.NewReader(body)
+	switch kind {
+	case link.KindRows:
+		s.serveSync(from, r)
+	case link.KindRead:
+		s.serveRead(from, r)
+	case link.KindKept:
+		s.handleReply(from, r)
+	default:
+		return link.ErrKind
+	}
+	return r.Err()
+}
+
+// Status is what an operator is told of a node's rows.
+type Status struct {
+	// Rows are all that it holds. Untaken are those of its own processes that no other node is known to have.
+	Rows, Untaken int
+	// Failed counts the sums that could not be made, and Lost the rows that the store could not give back.
+	Failed, Lost uint64
+}
+
+// Status counts the node's rows.
+func (s *Service) Status() Status {
+	status := Status{Failed: s.expiry.failed, Lost: s.expiry.lost}
+	for _, sh := range s.shelves {
+		status.Rows += len(sh.rows)
+		for i := range sh.rows {
+			if e := &sh.rows[i]; s.isOwn(e) && !e.taken {
+				status.Untaken++
+			}
+		}
+	}
+	return status
+}

@@ -1,0 +1,320 @@
+package settle
+
+import (
+	"flag"
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"peerstat/internal/base/wire"
+	"peerstat/internal/protocol/link"
+)
+
+var (
+	schedules = flag.Int("schedules", 40, "how many random schedules to run")
+	firstSeed = flag.Int("first-seed", 0, "the seed of the first")
+)
+
+const (
+	day = 24 * time.Hour
+	// healsWithin is the promise, from the later of a heal and the end of a write's minute.
+	healsWithin = 2 * time.Minute
+)
+
+// wellKept reports whether all that has to outlive a node is on another that runs.
+func (f *fleet) wellKept(n *testNode) bool {
+	for key, weight := range n.store.All() {
+		if key.Level == Process && !slices.ContainsFunc(f.up(), func(o *testNode) bool { return o != n && o.store.rows[key].Weight >= weight }) {
+			return false
+		}
+	}
+	return len(n.log) == 0
+}
+
+// fault does one thing that may happen to a fleet. A disk goes only if each process's row on it has another copy.
+func (f *fleet) fault(images map[*testNode]map[Key]Row) {
+	up := f.up()
+	n := up[f.rand.IntN(len(up))]
+	switch x := f.rand.IntN(12); {
+	case x == 0:
+		for _, o := range f.nodes {
+			o.side = f.rand.IntN(3)
+		}
+	case x == 1:
+		for _, o := range f.nodes {
+			o.side = int(min(o.ID.Region^n.ID.Region, 1))
+		}
+	case x == 2:
+		for _, o := range f.nodes {
+			o.side = 0
+		}
+	case x == 3:
+		images[n] = maps.Clone(n.store.rows)
+	case x == 4 && len(f.nodes) < 60:
+		for range 1 + f.rand.IntN(8) {
+			f.add(n.ID.Region).side = n.side
+		}
+	case x == 5:
+		for _, o := range f.nodes {
+			if o.service == nil && f.rand.IntN(3) > 0 {
+				o.start()
+			}
+		}
+	case len(up) == 1:
+	case x == 6:
+		f.stop(slices.DeleteFunc(up, func(o *testNode) bool { return o == n || f.rand.IntN(3) > 0 })...)
+	case x == 7 && f.wellKept(n):
+		n.crash()
+		n.wipe()
+	case x == 8 && f.wellKept(n) && images[n] != nil:
+		n.crash()
+		n.store = &Memory{rows: maps.Clone(images[n])}
+	case x == 9:
+		for _, o := range up {
+			o.crash()
+		}
+		n.start()
+	default:
+		n.crash()
+	}
+}
+
+func TestRandomFaultsLoseAndDoubleNothing(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*schedules; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			f := newFleet(t, uint64(seed), [][]int{{1}, {2}, {14}, {3, 3, 3}, {1, 9}, {1, 1, 2, 4, 9, 1, 2}}[seed%6]...)
+			f.loss, f.claims = []float64{0, 0.1, 0.2}[f.rand.IntN(3)], f.rand.IntN(2)*(directReaders+1)
+			f.skip(time.Hour - time.Duration(f.rand.IntN(6))*time.Minute)
+			images := map[*testNode]map[Key]Row{}
+			for range 30 {
+				f.epoch()
+				for range f.rand.IntN(3) {
+					f.run(time.Duration(f.rand.IntN(4000)) * time.Millisecond)
+					f.fault(images)
+				}
+			}
+			f.run(time.Minute - f.now.Wall%time.Minute)
+			for _, n := range f.nodes {
+				if n.side = 0; n.service == nil {
+					n.start()
+				}
+			}
+			f.run(healsWithin)
+			f.nodes[f.rand.IntN(len(f.nodes))].expect(nil)
+		})
+	}
+}
+
+func TestEachSideOfACutReadsItsOwnWrites(t *testing.T) {
+	f := newFleet(t, 1, 6, 6, 3)
+	for _, n := range f.nodes[:6] {
+		n.side = 1
+	}
+	f.epochs(12)
+	f.run(time.Minute)
+	for reader, nodes := range map[int]int{0: 6, 14: 9} {
+		if got := len(f.nodes[reader].window(0, never)); got != 12*nodes {
+			t.Errorf("a side of %d nodes reads %d writes of 12 epochs", nodes, got)
+		}
+	}
+}
+
+func TestANodeThatWasAwayForDaysDelivers(t *testing.T) {
+	for _, away := range []time.Duration{7 * time.Hour, 3 * day, LateFor - time.Hour} {
+		f := newFleet(t, 2, 5, 4)
+		late := f.nodes[0]
+		f.epochs(6)
+		late.side = 1
+		f.epochs(12)
+		late.crash()
+		f.run(time.Minute)
+		f.skip(away)
+		f.run(keepLateFor + time.Minute)
+		late.side = 0
+		late.start()
+		f.run(healsWithin)
+		f.nodes[5].expect(nil)
+		if len(late.log) > 0 {
+			t.Errorf("after %v, %d rows are not reported as taken", away, len(late.log))
+		}
+	}
+}
+
+func TestHistoryOutlastsEveryNodeAndThenExpires(t *testing.T) {
+	f := newFleet(t, 3, 4, 4, 4)
+	for range 30 {
+		f.epochs(2)
+		f.run(time.Minute)
+		f.skip(day)
+	}
+	f.run(keepLateFor)
+	for _, old := range f.up() {
+		f.add(old.ID.Region)
+		f.run(20 * time.Second)
+		f.stop(old)
+	}
+	f.run(healsWithin)
+	for _, n := range f.up() {
+		n.crash()
+		n.start()
+	}
+	reader := f.up()[0]
+	reader.expect(nil)
+	for _, n := range f.up() {
+		keys := Query{Shelf: HistoryShelf(0), To: never}.cover(n.service.held(HistoryShelf(0)).rows)
+		if slices.ContainsFunc(keys, func(k Key) bool { return k.Span != Day }) {
+			t.Errorf("a month is not read from days alone: %v", keys)
+		}
+	}
+	f.skip(HistoryFor + day)
+	f.run(time.Minute)
+	for _, n := range f.up() {
+		if len(n.store.rows) > 0 || len(n.service.shelves) > 0 {
+			t.Errorf("a node still has %d rows on %d shelves", len(n.store.rows), len(n.service.shelves))
+		}
+	}
+}
+
+func TestAScaleInKeepsTheOpenMinute(t *testing.T) {
+	f := newFleet(t, 4, 12, 12)
+	f.epochs(15)
+	if took := f.stop(slices.Concat(f.nodes[2:12], f.nodes[13:])...); took > 2*time.Second {
+		t.Errorf("the stops took %v", took)
+	}
+	f.run(30*time.Second + healsWithin)
+	f.nodes[0].expect(nil)
+}
+
+func TestNodesThatAreNoKeepersDropOthersRows(t *testing.T) {
+	f := newFleet(t, 5, 3)
+	f.epochs(12)
+	for range 30 {
+		f.add(f.nodes[0].ID.Region)
+	}
+	f.run(15 * time.Minute)
+	copies := map[Key]int{}
+	for _, n := range f.nodes {
+		for key := range n.store.All() {
+			copies[key]++
+		}
+	}
+	for key, n := range copies {
+		if want := key.Shelf().copies(); n < want || n > want+1 {
+			t.Errorf("%+v has %d copies, on a shelf with %d keepers", key, n, want)
+		}
+	}
+	f.nodes[9].expect(nil)
+}
+
+func TestACeilingDropsOldHistoryAndNoRowThatIsUntaken(t *testing.T) {
+	f := newFleet(t, 6, 3)
+	for range 20 {
+		f.epochs(6)
+		f.run(time.Minute)
+		f.skip(time.Hour)
+	}
+	f.run(time.Minute)
+	n := f.nodes[0]
+	n.store.Ceiling = n.store.bytes / 2
+	f.run(time.Minute)
+	if n.store.Excess() > 0 || n.store.bytes < n.store.Ceiling/2 {
+		t.Fatalf("%d bytes are kept under a ceiling of %d", n.store.bytes, n.store.Ceiling)
+	}
+	f.run(20 * time.Minute)
+	n.expect(nil)
+
+	n.side, n.store.Ceiling = 1, 1
+	f.epochs(12)
+	f.run(keepLateFor)
+	n.side, n.log = 0, map[Key]Row{}
+	f.run(healsWithin)
+	f.nodes[1].expect(nil)
+}
+
+func TestRowsThatAStoreHasLostAreSentAgain(t *testing.T) {
+	f := newFleet(t, 7, 3, 3)
+	f.epochs(12)
+	f.run(time.Minute)
+	for _, n := range f.nodes[:2] {
+		clear(n.store.rows)
+	}
+	for _, n := range f.nodes {
+		n.expect(nil)
+	}
+}
+
+func TestAReadTakesLiveRowsWhereTheTreeHasLess(t *testing.T) {
+	f := newFleet(t, 8, 4, 4)
+	start := int64(testStart / time.Second)
+	for epoch := range uint32(9) {
+		f.run(testEpochs.Length)
+		key := Key{Source{Level: Live}, Period{Start: start + 10*int64(epoch)}}
+		f.nodes[epoch%8].service.Put(Row{Key: key, Weight: 1, Body: encodeWrites([]uint32{3 * epoch})})
+	}
+	f.run(2 * beat)
+	if got := f.nodes[0].window(start+20, start+80); !slices.Equal(got, []uint32{6, 9, 12, 15, 18, 21}) {
+		t.Errorf("epochs 2 to 7 have the writes %v", got)
+	}
+	rows, err := f.nodes[1].read(Query{Shelf: HistoryShelf(0), From: start, To: start + 120, Step: 60})
+	if err != nil || len(rows) != 2 || rows[1].Start != start+60 || len(decodeWrites(rows[0])) != 6 {
+		t.Errorf("by the minute: %v, %v", rows, err)
+	}
+	f.run(time.Minute)
+	f.skip(day)
+	f.run(time.Minute)
+	if got := f.nodes[2].window(0, never); len(got) != 9 {
+		t.Errorf("a day later there are %d writes", len(got))
+	}
+}
+
+func TestAGroupGivesEachRegionApart(t *testing.T) {
+	f := newFleet(t, 9, 3)
+	region := f.nodes[0].ID.Region
+	f.add(region ^ 1)
+	f.epochs(6)
+	f.run(time.Minute)
+	counts := map[uint32]int{}
+	for slice := range slicesInUse {
+		rows, err := f.nodes[1].read(Query{Shelf: GroupShelf(region, slice), To: never})
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, row := range rows {
+			counts[row.ID.Region] += len(decodeWrites(row))
+		}
+	}
+	if !maps.Equal(counts, map[uint32]int{region: 18, region ^ 1: 6}) {
+		t.Errorf("the regions have %v writes", counts)
+	}
+}
+
+func FuzzMessages(f *testing.F) {
+	key := Key{Source{Level: Fleet}, Period{Start: int64(testStart / time.Second), Span: Minute}}
+	q := request{shelf: key.Shelf(), flags: checks, rows: []Row{{Key: key, Weight: 1}}, check: check{to: key.End()}}
+	f.Add(byte(0), q.append([]byte{0, 0, 0, 1}))
+	f.Add(byte(1), Query{Shelf: key.Shelf(), To: never, Step: 60}.append([]byte{0, 0, 0, 1, fetches, byte(local)}))
+	f.Add(byte(2), (&response{flags: differs | renames}).append([]byte{0, 0, 0, 1, 0}))
+	f.Fuzz(func(t *testing.T, kind byte, body []byte) {
+		fl := newFleet(t, 1, 2)
+		fl.nodes[1].crash()
+		n := fl.nodes[0]
+		n.service.Figures = opaque{}
+		_ = n.service.Handle(link.Sender{Peer: fl.nodes[1].Peer}, link.KindRows+link.Kind(kind%3), body)
+		readResponse(wire.NewReader(body))
+		n.step()
+		fl.run(2 * time.Minute)
+	})
+}
+
+// opaque is Figures that can read no body.
+type opaque struct{}
+
+func (opaque) Add([]Row) ([]byte, error)            { return nil, wire.ErrMalformed }
+func (opaque) Over([]Row, []string) ([]byte, error) { return nil, wire.ErrMalformed }
+func (opaque) Best([]Row, []string) ([]byte, error) { return nil, wire.ErrMalformed }
+func (opaque) Split([]byte) (none [Slices][]byte, _ error) {
+	return none, wire.ErrMalformed
+}

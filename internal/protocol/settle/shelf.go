@@ -1,0 +1,164 @@
+package settle
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+// never is a time, in seconds since 1970, by which every period has ended.
+const never = math.MaxInt64
+
+// shelf is the index of the rows that a node holds of one Shelf. Their bodies are in the store.
+type shelf struct {
+	name Shelf
+	// rows are in order of key.
+	rows []entry
+	// first is set while the node takes itself for the first keeper.
+	first bool
+	// ties are to the keepers that the node gives rows to.
+	ties []*tie
+	// patientUntil is until when old rows wait, since a keeper that has just fallen silent may be restarting.
+	patientUntil time.Duration
+	// summed has the weights of the sums that have been tried, where the rows held do not show that.
+	summed map[Key]uint64
+	// summedTo is the cutoff up to which no sum is left to make. Any change resets it.
+	summedTo int64
+}
+
+type entry struct {
+	Key
+	weight uint64
+	// unsent has the bit of each tie whose peer lacks the row, and unsure of each whose peer is to be asked.
+	unsent, unsure uint8
+	// given is set if the row came through Put, and taken once another node has had it.
+	given, taken bool
+}
+
+// copies returns how many keepers a shelf has. One with a single keeper is a cache, which is rebuilt from below.
+func (name Shelf) copies() int {
+	switch name.Level {
+	case Cluster:
+		return 3
+	case Group, History:
+		return 5
+	}
+	return 1
+}
+
+func (name Shelf) compare(other Shelf) int {
+	return Key{Source: Source(name)}.Compare(Key{Source: Source(other)})
+}
+
+func (s *Service) locate(name Shelf) (int, bool) {
+	return slices.BinarySearchFunc(s.shelves, name, func(sh *shelf, name Shelf) int { return sh.name.compare(name) })
+}
+
+// held returns the node's rows of a shelf. If it has none, the result is empty and is not kept.
+func (s *Service) held(name Shelf) *shelf {
+	if at, ok := s.locate(name); ok {
+		return s.shelves[at]
+	}
+	return &shelf{name: name}
+}
+
+// shelf is held, for a caller that will add a row.
+func (s *Service) shelf(name Shelf) *shelf {
+	at, ok := s.locate(name)
+	if !ok {
+		// The list is copied, since a caller further up may be going through it.
+		s.shelves = slices.Insert(slices.Clip(s.shelves), at, &shelf{name: name})
+	}
+	return s.shelves[at]
+}
+
+func (sh *shelf) search(key Key) (int, bool) {
+	return slices.BinarySearchFunc(sh.rows, key, func(e entry, key Key) int { return e.Compare(key) })
+}
+
+// find returns a row's entry or nil. It is valid until the shelf next changes.
+func (sh *shelf) find(key Key) *entry {
+	if at, ok := sh.search(key); ok {
+		return &sh.rows[at]
+	}
+	return nil
+}
+
+// weight returns zero for a row that is not held.
+func (sh *shelf) weight(key Key) uint64 {
+	if e := sh.find(key); e != nil {
+		return e.weight
+	}
+	return 0
+}
+
+// keep is the rule: a row is stored only if it is heavier than the copy held. It returns the entry if so, or nil.
+func (s *Service) keep(sh *shelf, row Row) *entry {
+	if row.Weight <= sh.weight(row.Key) {
+		return nil
+	}
+	at, ok := sh.search(row.Key)
+	if !ok {
+		sh.rows = slices.Insert(sh.rows, at, entry{Key: row.Key})
+	}
+	e := &sh.rows[at]
+	e.weight, e.unsent, e.unsure, e.taken, sh.summedTo = row.Weight, math.MaxUint8, 0, false, 0
+	s.Store.Put(row)
+	return e
+}
+
+// drop deletes some of a shelf's rows.
+func (s *Service) drop(sh *shelf, gone func(*entry) bool) {
+	kept := 0
+	for i := range sh.rows {
+		if e := &sh.rows[i]; gone(e) {
+			s.Store.Delete(e.Key)
+		} else {
+			sh.rows[kept] = *e
+			kept++
+		}
+	}
+	sh.rows = sh.rows[:kept]
+}
+
+// lose forgets rows that the store could not give back. Peers send them again, or they are added up anew.
+func (s *Service) lose(keys []Key) {
+	for _, key := range keys {
+		sh := s.held(key.Shelf())
+		if at, ok := sh.search(key); ok {
+			sh.rows, sh.summedTo = slices.Delete(sh.rows, at, at+1), 0
+			s.Store.Delete(key)
+			s.expiry.lost++
+			below := s.held(key.below())
+			below.summed, below.summedTo = nil, 0
+		}
+	}
+}
+
+// below returns the shelf whose rows add up to this source.
+func (s Source) below() Shelf {
+	if s.Level == Block {
+		s.Slice = 0
+	}
+	return Shelf(s)
+}
+
+// isOwn reports whether a row is of one of this node's processes.
+func (s *Service) isOwn(e *entry) bool {
+	return e.Level == Process && (e.given || e.ID == s.Link.Self().ID)
+}
+
+// makes reports whether a row is this node's to supply, so that it keeps it even if it is no keeper.
+func (s *Service) makes(e *entry) bool {
+	if e.Level == Process || e.Level > Fleet {
+		return s.isOwn(e)
+	}
+	at, ok := s.locate(e.below())
+	return ok && s.shelves[at].first
+}
+
+// cutoff returns the time by which a period must have ended for a shelf's keepers to share it and add it up.
+// Each level waits a beat longer than the one below, so that on a calm day each sum is made once.
+func (s *Service) cutoff(name Shelf) int64 {
+	return MinuteOf(s.Epochs, s.Epochs.At(s.Now.Wall-time.Duration(name.Level)*beat)).Start
+}

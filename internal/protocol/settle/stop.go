@@ -1,0 +1,80 @@
+package settle
+
+import (
+	"slices"
+	"time"
+
+	"peerstat/internal/base/clock"
+	"peerstat/internal/protocol/link"
+)
+
+// A stopping node probes firstWave contacts, and twice as many after each waveGap, until two have said that they stay. The last of the waves only waits.
+const firstWave, waves, waveGap = 8, 5, 200 * time.Millisecond
+
+// canvass is the search for nodes that stay. It begins when a keeper turns out to be stopping too, or gone. In a scale-in most are, and
+// to try the nearest in turn would take seconds. Any node will do, since it passes on the rows that it is given.
+type canvass struct {
+	waves   int
+	nextAt  time.Duration
+	stayers []link.Peer
+}
+
+// Stop has the node give up keeping, and pass each row that is not merely a cache to two nodes that stay.
+func (s *Service) Stop() {
+	if !s.stopping {
+		s.stopping, s.beatAt = true, s.Now.Mono
+	}
+}
+
+// Passed reports, after Stop, whether those nodes have the rows, or there are none to be had.
+func (s *Service) Passed() bool {
+	return s.beatAt > s.Now.Mono && !s.canvassing() && !slices.ContainsFunc(s.shelves, func(sh *shelf) bool { return !s.inStep(sh, never) })
+}
+
+func (s *Service) canvassing() bool {
+	c := &s.canvass
+	return c.waves > 0 && c.waves <= waves && len(c.stayers) < 2
+}
+
+// noteStayer records whether a peer has replied as one that stays.
+func (s *Service) noteStayer(p link.Peer, stays bool) {
+	c := &s.canvass
+	at := slices.Index(c.stayers, p)
+	switch {
+	case !s.stopping || stays == (at >= 0) && (stays || c.waves > 0):
+		return
+	case stays:
+		c.stayers = append(c.stayers, p)
+	case at >= 0:
+		c.stayers = slices.Delete(c.stayers, at, at+1)
+	}
+	if !stays {
+		c.waves = max(c.waves, 1)
+	}
+	if c.waves > 0 && len(c.stayers) <= 2 {
+		s.beatAt = s.Now.Mono
+	}
+}
+
+func (s *Service) stepCanvass() time.Duration {
+	c := &s.canvass
+	if !s.canvassing() {
+		return clock.Never
+	}
+	if s.Now.Mono < c.nextAt {
+		return c.nextAt
+	}
+	if c.nextAt = s.Now.Mono + waveGap; c.waves == waves {
+		c.waves++
+		return clock.Never
+	}
+	for _, abroad := range []bool{false, true} {
+		peers := slices.Collect(s.Contacts(abroad))
+		s.Rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
+		for _, p := range peers[:min(len(peers), firstWave/2<<(c.waves-1))] {
+			s.Link.Send(p, link.KindRows, probe)
+		}
+	}
+	c.waves++
+	return c.nextAt
+}

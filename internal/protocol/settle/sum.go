@@ -1,0 +1,203 @@
+package settle
+
+import (
+	"cmp"
+	"slices"
+)
+
+// A job makes at most maxSums sums, and begins no other once it has read sumBytes.
+const maxSums, sumBytes = 64, 4 << 20
+
+// sum is a row to be made from rows of one shelf.
+type sum struct {
+	shelf *shelf
+	// Row's weight is that of the parts in the index.
+	Row
+	parts []Key
+
+	made []Row
+	lost []Key
+	err  error
+	done bool
+}
+
+// rolledInto returns the key of the hour or day that a row is part of, if its shelf makes one. Caches make none.
+// Hours are what a row becomes before its minutes expire, and days spare the reader of a month.
+func (k Key) rolledInto() (Key, bool) {
+	name, span := k.Shelf(), max(k.Span+1, Hour)
+	if name.copies() == 1 || span > Day || span == Day && name.Level == Cluster {
+		return Key{}, false
+	}
+	if name.Level == History {
+		k.Source = Source(name)
+	}
+	return Key{k.Source, k.In(span)}, true
+}
+
+// sums returns what is left to add up of a shelf: each row whose parts outweigh it.
+func (s *Service) sums(sh *shelf) (sums []*sum) {
+	cutoff := s.cutoff(sh.name)
+	if sh.summedTo == cutoff {
+		return nil
+	}
+	into := func(e *entry, add func(Key)) {
+		if key, ok := e.rolledInto(); ok && key.End() <= cutoff {
+			add(key)
+		}
+		if sh.first && sh.name.Level < History && e.Span < Day && e.End() <= cutoff {
+			add(Key{Source(sh.name), e.Period})
+		}
+	}
+	weights, due := map[Key]uint64{}, map[Key]*sum{}
+	for i := range sh.rows {
+		into(&sh.rows[i], func(key Key) { weights[key] += sh.rows[i].weight })
+	}
+	for key, weight := range weights {
+		// A block's sum becomes several rows, and to hold one says nothing of the others.
+		held := key.Level != Block && s.held(key.Shelf()).weight(key) >= weight
+		if !held && sh.summed[key] < weight && (key.Level == Process || !s.expired(key)) {
+			due[key] = &sum{shelf: sh, Row: Row{Key: key, Weight: weight}}
+			sums = append(sums, due[key])
+		}
+	}
+	if len(sums) == 0 {
+		sh.summedTo = cutoff
+		return nil
+	}
+	for i := range sh.rows {
+		into(&sh.rows[i], func(key Key) {
+			if m := due[key]; m != nil {
+				m.parts = append(m.parts, sh.rows[i].Key)
+			}
+		})
+	}
+	return sums
+}
+
+// sum makes the newest of the sums that are due, beside the node, and goes on while there are more.
+func (s *Service) sum() {
+	if s.summing || s.stopping {
+		return
+	}
+	var sums []*sum
+	for _, sh := range s.shelves {
+		sums = append(sums, s.sums(sh)...)
+	}
+	if len(sums) == 0 {
+		return
+	}
+	slices.SortFunc(sums, func(a, b *sum) int { return cmp.Or(cmp.Compare(b.End(), a.End()), a.Compare(b.Key)) })
+	job, store, figures := sums[:min(len(sums), maxSums)], s.Store, s.Figures
+	s.summing, s.summingSince = true, s.Now.Mono
+	s.Offload(func() {
+		for i, bytes := 0, 0; i < len(job) && bytes < sumBytes; i++ {
+			bytes += job[i].make(store, figures)
+		}
+	}, func() {
+		s.summing = false
+		for _, m := range job {
+			s.summed(m)
+		}
+		if !sums[len(sums)-1].done && !s.Link.Strained() {
+			s.sum()
+		}
+	})
+}
+
+// make adds up the parts, and returns how many bytes they have.
+func (m *sum) make(store Store, figures Figures) (bytes int) {
+	var rows []Row
+	m.done = true
+	if rows, m.lost = get(store, m.parts); m.lost != nil {
+		return 0
+	}
+	made := Row{Key: m.Key}
+	for _, row := range rows {
+		made.Weight, bytes = made.Weight+row.Weight, bytes+len(row.Body)
+	}
+	if m.Span == rows[0].Span {
+		made.Body, m.err = figures.Add(rows)
+	} else {
+		made.Body, m.err = over(figures, rows, func(k Key) Period { return k.In(m.Span - 1) }, nil)
+	}
+	if m.err != nil || m.Level != Block {
+		m.made = []Row{made}
+		return bytes
+	}
+	var bodies [Slices][]byte
+	bodies, m.err = figures.Split(made.Body)
+	for slice, body := range bodies {
+		if made.Slice, made.Body = uint8(slice), body; body != nil {
+			m.made = append(m.made, made)
+		}
+	}
+	return bytes
+}
+
+// get returns the rows that a store has of some keys, and the other keys.
+func get(store Store, keys []Key) (rows []Row, lost []Key) {
+	for _, key := range keys {
+		if row, ok := store.Get(key); ok {
+			rows = append(rows, row)
+		} else {
+			lost = append(lost, key)
+		}
+	}
+	return rows, lost
+}
+
+// over adds up one stretch of time. On a history shelf the rows of each part of it overlap, and only their best counts.
+func over(figures Figures, rows []Row, part func(Key) Period, metrics []string) ([]byte, error) {
+	slices.SortStableFunc(rows, func(a, b Row) int { return cmp.Compare(a.Start, b.Start) })
+	if rows[0].Shelf().Level != History {
+		return figures.Over(rows, metrics)
+	}
+	var parts []Row
+	for len(rows) > 0 {
+		best, n := Row{Key: Key{Source(rows[0].Shelf()), part(rows[0].Key)}}, 0
+		for ; n < len(rows) && part(rows[n].Key) == best.Period; n++ {
+			best.Weight += rows[n].Weight
+		}
+		var err error
+		if best.Body, err = figures.Best(rows[:n], metrics); err != nil {
+			return nil, err
+		}
+		parts, rows = append(parts, best), rows[n:]
+	}
+	return figures.Over(parts, metrics)
+}
+
+// summed stores a sum. The shelf's other keepers make their own hours and days, so they are asked before being sent one.
+func (s *Service) summed(m *sum) {
+	if s.lose(m.lost); !m.done || m.lost != nil {
+		return
+	}
+	if m.err != nil {
+		m.made = nil
+		s.expiry.failed++
+	}
+	for _, row := range m.made {
+		if row.Level != Process && !s.hasRoomFor(row.Key) {
+			continue
+		}
+		_, had := s.locate(row.Shelf())
+		sh := s.shelf(row.Shelf())
+		switch e := s.keep(sh, row); {
+		case e == nil:
+		case sh == m.shelf:
+			e.unsent, e.unsure, e.given = 0, e.unsent, sh.find(m.parts[0]) != nil && sh.find(m.parts[0]).given
+		case !had:
+			s.elect(sh)
+		default:
+			for _, t := range sh.ties {
+				t.due, s.sender.due = true, true
+			}
+		}
+	}
+	if m.Level == Block || s.held(m.Shelf()).weight(m.Key) < m.Weight {
+		if m.shelf.summed == nil {
+			m.shelf.summed = map[Key]uint64{}
+		}
+		m.shelf.summed[m.Key] = m.Weight
+	}
+}

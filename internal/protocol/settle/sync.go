@@ -1,0 +1,247 @@
+package settle
+
+import (
+	"slices"
+	"time"
+
+	"peerstat/internal/base/ident"
+	"peerstat/internal/base/wire"
+	"peerstat/internal/protocol/link"
+)
+
+const (
+	// A request that is sent anyway has a check if the last is checkGap/2 old. Otherwise a tie is checked every
+	// checkGap, or at a tenth of the age of the shelf's newest row, up to longestCheckGap.
+	checkGap, longestCheckGap = 70 * time.Second, 10 * time.Minute
+	// recent is how old a row may be, in seconds, to be offered to a stand-in at once.
+	recent = 600
+)
+
+// tie is what a node knows of one keeper's copy of a shelf.
+type tie struct {
+	link.Peer
+	// bit is the tie's in each entry.
+	bit uint8
+	// named are the keepers that the peer has named, and boot the process that did.
+	named []link.Peer
+	boot  uint32
+	// checked is set once the peer has compared its rows. From then on it has each row whose bits are clear.
+	checked   bool
+	checkedAt time.Duration
+	// covered has the pairs of digests, of buckets that differ, with which the peer wanted nothing.
+	covered map[int]uint64
+	// nearest is set on the tie that gets the node's own rows before their period ends.
+	nearest bool
+	// due is set when there may be something to send, busy while a request is out, and cut once the peer is no keeper.
+	due, busy, cut bool
+}
+
+// tie adds a keeper. Its first check will show which of the rows up to a cutoff it has.
+func (sh *shelf) tie(p link.Peer, bit uint8, cutoff int64) {
+	sh.ties = append(sh.ties, &tie{Peer: p, bit: bit})
+	for i := range sh.rows {
+		e := &sh.rows[i]
+		e.unsent, e.unsure = e.unsent&^bit, e.unsure&^bit
+		if e.End() > cutoff {
+			e.unsent |= bit
+		}
+	}
+}
+
+// inStep reports whether all of a shelf's ties have its rows up to a cutoff.
+func (s *Service) inStep(sh *shelf, cutoff int64) bool {
+	var bits uint8
+	for _, t := range sh.ties {
+		if bits |= t.bit; !t.checked {
+			return false
+		}
+	}
+	return !slices.ContainsFunc(sh.rows, func(e entry) bool { return (e.unsent|e.unsure)&bits != 0 && e.End() <= cutoff })
+}
+
+// plan returns the next request for a tie, without the rows' bodies, or nil if there is nothing to say. The newest rows go first.
+func (s *Service) plan(sh *shelf, t *tie) *request {
+	q := &request{shelf: sh.name, named: hashPeers(t.named), check: check{to: s.cutoff(sh.name)}}
+	c, patient, newest, left := &q.check, s.Now.Mono < sh.patientUntil && !s.stopping, int64(0), false
+	c.from = c.to
+	for i := len(sh.rows) - 1; i >= 0; i-- {
+		e := &sh.rows[i]
+		ended := e.End() <= c.to
+		if newest = max(newest, e.End()); ended {
+			c.from = min(c.from, e.Start)
+		}
+		switch {
+		case !t.checked || (e.unsent|e.unsure)&t.bit == 0:
+		case !ended && !s.stopping && (!t.nearest || !s.makes(e) && (e.Level != Live || sh.first)):
+		case e.unsent&t.bit != 0 && len(q.rows) < maxRows:
+			q.rows = append(q.rows, Row{Key: e.Key})
+		case e.unsent&t.bit == 0 && len(q.offers) < maxOffers && (!patient || e.End() > c.to-recent):
+			q.offers = append(q.offers, Row{Key: e.Key, Weight: e.weight})
+		default:
+			left = true
+		}
+	}
+	gap := min(max(time.Duration(c.to-newest)*time.Second/10, checkGap), longestCheckGap)
+	idle := len(q.rows)+len(q.offers) == 0
+	if !idle {
+		gap = checkGap / 2
+	}
+	if !t.checked || !left && len(q.offers) == 0 && s.Now.Mono >= t.checkedAt+gap {
+		s.addCheck(sh, q)
+	} else if idle {
+		return nil
+	}
+	return q
+}
+
+// addCheck has a request check the sources of which this node holds rows. A keeper has those of others too.
+func (s *Service) addCheck(sh *shelf, q *request) {
+	c, sources := &q.check, []Source{}
+	for i := range sh.rows {
+		e := &sh.rows[i]
+		if len(sources) > maxScope || slices.Contains(sources, e.Source) {
+			continue
+		}
+		sources, c.scope = append(sources, e.Source), append(c.scope, e.Source.hash())
+		if !sh.first && !s.makes(e) {
+			q.flags |= wantsToDrop
+		}
+	}
+	if len(sources) > maxScope && !sh.first {
+		q.flags |= wantsToDrop
+	}
+	if len(sources) > maxScope || sh.first {
+		c.scope = nil
+	}
+	q.flags |= checks
+	_, c.digest = sh.digests(c)
+}
+
+// serveSync takes a peer's rows, whether or not this node is a keeper, and says which others it wants.
+func (s *Service) serveSync(from link.Sender, r *wire.Reader) {
+	id := r.Uint32()
+	if id == 0 {
+		s.replyNow(from.Peer, s.replyHead(id))
+		return
+	}
+	q := readRequest(r)
+	if r.Err() != nil {
+		return
+	}
+	sh, back := s.held(q.shelf), &tie{}
+	if at := slices.IndexFunc(sh.ties, func(t *tie) bool { return t.Peer == from.Peer }); at >= 0 {
+		back = sh.ties[at]
+	}
+	for _, row := range q.rows {
+		if s.wants(sh, row) {
+			sh = s.shelf(q.shelf)
+			s.keep(sh, row).unsent &^= back.bit
+		}
+	}
+	a := &response{floor: s.expiry.floor, wanted: make([]byte, (len(q.offers)+7)/8)}
+	for i, offer := range q.offers {
+		if s.wants(sh, offer) {
+			a.wanted[i/8] |= 1 << (i % 8)
+		}
+	}
+	if q.flags&checks != 0 {
+		s.serveCheck(from, sh, back, q, a)
+	}
+	s.replyNow(from.Peer, a.append(s.replyHead(id)))
+}
+
+func (s *Service) serveCheck(from link.Sender, sh *shelf, back *tie, q *request, a *response) {
+	var sum uint64
+	if a.buckets, sum = sh.digests(&q.check); sum != q.check.digest {
+		a.flags |= differs
+	} else if back.checked && !slices.ContainsFunc(sh.rows, func(e entry) bool { return e.End() <= q.check.to && !q.check.covers(&e) }) {
+		back.checkedAt = s.Now.Mono // the peer has checked all that this node would
+	}
+	if a.named, _ = s.choose(sh.name, sh.name.copies(), sh.known(), nil); hashPeers(a.named) != q.named {
+		a.flags |= renames
+	}
+	if q.flags&wantsToDrop != 0 && sh.first && back.bit == 0 && !slices.Contains(a.named, from.Peer) && s.inStep(sh, q.check.to) {
+		a.flags |= releases
+	}
+}
+
+func (s *Service) wants(sh *shelf, row Row) bool {
+	return row.Weight > sh.weight(row.Key) && s.hasRoomFor(row.Key)
+}
+
+// answered takes the reply to a request, or nil if there was none.
+func (s *Service) answered(sh *shelf, t *tie, q *request, r *reply) {
+	if t.busy = false; t.cut {
+		return
+	}
+	if s.passed[t.Peer] != nil || r == nil && s.stopping {
+		s.elect(sh)
+		return
+	}
+	if r == nil {
+		return
+	}
+	a := readResponse(r.Reader)
+	if r.Err() != nil || len(a.wanted) != (len(q.offers)+7)/8 {
+		return
+	}
+	if r.boot != t.boot {
+		t.boot, t.covered = r.boot, nil
+	}
+	for i, row := range slices.Concat(q.offers, q.rows) {
+		if e := sh.find(row.Key); e != nil && e.weight <= row.Weight {
+			e.unsent, e.unsure = e.unsent&^t.bit, e.unsure&^t.bit
+			if i < len(q.offers) && a.wanted[i/8]&(1<<(i%8)) != 0 {
+				e.unsent, t.covered = e.unsent|t.bit, nil
+			}
+		}
+	}
+	if q.flags&checks != 0 {
+		t.checked, t.checkedAt = true, s.Now.Mono
+	}
+	if a.flags&differs != 0 {
+		sh.doubt(t, &q.check, a.buckets)
+	}
+	s.delivered(sh, t, q, a)
+	t.due, s.sender.due = s.stopping || r.flags&busy == 0, true
+	if a.flags&renames != 0 {
+		t.named = a.named
+		s.elect(sh)
+	}
+}
+
+// doubt marks the rows of the buckets in which a peer differs, to be offered. It may simply have more.
+func (sh *shelf) doubt(t *tie, c *check, theirs map[int]uint64) {
+	ours, _ := sh.digests(c)
+	covered := map[int]uint64{}
+	for bucket, digest := range ours {
+		if digest != theirs[bucket] {
+			covered[bucket] = ident.Mix(digest, theirs[bucket], 0)
+		}
+	}
+	for i := range sh.rows {
+		if e := &sh.rows[i]; covered[e.bucket()] != 0 && covered[e.bucket()] != t.covered[e.bucket()] && c.covers(e) {
+			e.unsure |= t.bit
+		}
+	}
+	t.covered = covered
+}
+
+// delivered acts on the rows that a keeper is known to have: it reports the node's own, and drops others' if it may.
+func (s *Service) delivered(sh *shelf, t *tie, q *request, a *response) {
+	has := func(e *entry) bool { return (e.unsent|e.unsure)&t.bit == 0 && e.End() > a.floor }
+	for i := range sh.rows {
+		if e := &sh.rows[i]; !e.taken && s.isOwn(e) && has(e) {
+			s.take(e)
+		}
+	}
+	if a.flags&releases != 0 && !sh.first && len(q.rows) == 0 {
+		s.drop(sh, func(e *entry) bool { return has(e) && q.check.covers(e) && !s.makes(e) })
+	}
+}
+
+func (s *Service) take(e *entry) {
+	if e.taken = true; e.given && e.Span == Minute && s.Taken != nil {
+		s.Taken(e.Key, e.weight)
+	}
+}
