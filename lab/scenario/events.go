@@ -52,6 +52,8 @@ type Event struct {
 	// Node itself, or the one that was cloned or moved.
 	Disk   Disk
 	DiskOf int
+	// PowerCut is for Kill. The disk then loses what was not synced. Only the simulator can do it.
+	PowerCut bool
 	// Step is for StepClock.
 	Step time.Duration
 }

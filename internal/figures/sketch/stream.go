@@ -24,6 +24,9 @@ func (s *Stream) Add(obs []Observation) {
 // AddStream takes the readings of other, and leaves it unchanged.
 func (s *Stream) AddStream(other *Stream) { s.take(other.entries) }
 
+// AddSketch takes the readings of a sketch.
+func (s *Stream) AddSketch(other Sketch) { s.take(other.entries) }
+
 // Sketch returns the sketch of the readings so far.
 func (s *Stream) Sketch() Sketch { return Sketch{slices.Clone(s.entries)} }
 

@@ -9,6 +9,8 @@ import (
 type Readings struct {
 	// Roster has the names that always find room. It may be nil.
 	Roster *Roster
+	// Unlimited gives every name room. It is for writes that have been admitted once, as those in a log.
+	Unlimited bool
 
 	tallies       map[Key]*tally
 	kinds         [knownKinds]usage
@@ -134,7 +136,7 @@ func (r *Readings) release(steps []step) {
 func (r *Readings) admit(key Key) *tally {
 	established := r.Roster.has(key)
 	if u := &r.kinds[key.Kind]; !established {
-		if u.newcomers >= key.Kind.NodeLimit() && !r.fleetNames().Has(key) {
+		if u.newcomers >= key.Kind.NodeLimit() && !r.Unlimited && !r.fleetNames().Has(key) {
 			return nil
 		}
 		u.newcomers++

@@ -8,6 +8,7 @@ import (
 	"peerstat/internal/figures/summary"
 	"peerstat/internal/protocol/clone"
 	"peerstat/internal/protocol/ledger"
+	"peerstat/internal/protocol/own"
 	"peerstat/internal/protocol/timekeeper"
 )
 
@@ -17,6 +18,8 @@ type calendar struct {
 	open int64
 	// The node takes part in the epochs from first to last. The last is math.MaxInt64 until it stops or leaves.
 	first, last int64
+	// unpaged is the first epoch that has yet to get a page.
+	unpaged int64
 	// flights are the epochs from the open one's Lead to their deadline, oldest first.
 	flights []*flight
 	// forgotten are the last epochs whose confirmed writes were dropped. A clock that goes back comes to them again.
@@ -27,8 +30,10 @@ type calendar struct {
 const maxForgotten = 16
 
 type flight struct {
-	epoch         int64
-	readings      summary.Readings
+	epoch    int64
+	readings summary.Readings
+	// page is its part of the node's own rows, from its opening until its readings are frozen or dropped.
+	page          *own.Page
 	begun, closed bool
 	lanes         lanes
 	// sizes are the ledger's counts while this was the last epoch to have closed.

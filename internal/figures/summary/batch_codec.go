@@ -1,0 +1,154 @@
+package summary
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"peerstat/internal/base/wire"
+)
+
+// A batch is encoded for the write log, so speed comes before size:
+//
+//	flags | input | labels | number of writes | each: kind, effect, name, and what it adds
+const (
+	batchLost = 1 << iota
+	batchLostAny
+	batchBestEffort
+)
+
+// IsBlank reports whether a batch changes no Readings, as one that only makes a promise.
+func (b *Batch) IsBlank() bool {
+	return !b.Lost && !b.LostAny && !b.MayHaveReadings() && len(b.prepared)+len(b.Incomplete)+len(b.Missing)+len(b.Refused) == 0
+}
+
+// AppendBatches appends batches without their promises, or returns the error of one that is not valid. None may come from Condense.
+func AppendBatches(b []byte, batches []*Batch) ([]byte, error) {
+	b = wire.AppendInt(b, len(batches))
+	for _, batch := range batches {
+		writes, err := batch.writes()
+		if err != nil {
+			return nil, err
+		}
+		flags := batchLost*oneIf(batch.Lost) | batchLostAny*oneIf(batch.LostAny) | batchBestEffort*oneIf(batch.BestEffort)
+		b = wire.AppendInt(wire.AppendBytes(append(b, byte(flags), byte(batch.Input)), batch.Labels.text), len(writes))
+		for i := range writes {
+			b = writes[i].append(b)
+		}
+	}
+	return b, nil
+}
+
+func (w *write) append(b []byte) []byte {
+	b = wire.AppendBytes(append(b, byte(w.Kind), byte(w.effect)), w.Name)
+	switch {
+	case w.effect != adds:
+		return b
+	case w.Kind == Gauge:
+		return appendFloat(b, w.gauge)
+	case w.Kind == Counter:
+		return binary.AppendUvarint(b, w.amount)
+	case w.more.stream != nil:
+		return w.more.stream.spread().append(wire.AppendBool(b, true))
+	}
+	b = wire.AppendInt(wire.AppendBool(b, false), len(w.more.values))
+	for _, v := range w.more.values {
+		b = appendFloat(b, v)
+	}
+	b = wire.AppendInt(b, len(w.more.weighted))
+	for _, o := range w.more.weighted {
+		b = binary.AppendUvarint(appendFloat(b, o.Value), o.Weight)
+	}
+	return b
+}
+
+func appendFloat(b []byte, v float64) []byte {
+	return binary.BigEndian.AppendUint64(b, math.Float64bits(v))
+}
+
+func readFloat(r *wire.Reader) float64 {
+	v := math.Float64frombits(r.Uint64())
+	if !finite(v) {
+		r.Fail("reading is not finite")
+	}
+	return v
+}
+
+// ReadBatches reads what AppendBatches wrote. The batches are prepared.
+func ReadBatches(r *wire.Reader) (batches []*Batch) {
+	for n := r.Int(r.Len()); n > 0 && r.Err() == nil; n-- {
+		flags := r.Byte()
+		b := &Batch{
+			Lost: flags&batchLost != 0, LostAny: flags&batchLostAny != 0, BestEffort: flags&batchBestEffort != 0,
+			Input: Input(r.Byte()), Labels: readLabelText(r), prepared: []write{},
+		}
+		for n := r.Int(r.Len()); n > 0 && r.Err() == nil; n-- {
+			b.prepared = append(b.prepared, readWrite(r))
+		}
+		batches = append(batches, b)
+	}
+	return batches
+}
+
+func readLabelText(r *wire.Reader) Labels {
+	text := r.Bytes(maxLabelText)
+	for each := wire.NewReader(text); each.Len() > 0; {
+		each.Take(int(each.Byte()))
+		if each.Take(int(each.Byte()) + 1); each.Err() != nil {
+			r.Fail("labels are cut short")
+		}
+	}
+	return Labels{string(text)}
+}
+
+func readWrite(r *wire.Reader) write {
+	kind := Kind(r.Byte())
+	w := write{effect: effect(r.Byte()), Key: Key{kind, string(r.Bytes(MaxName))}}
+	switch {
+	case kind >= knownKinds || w.effect >= absorbs:
+		r.Fail("unknown kind of write")
+	case w.effect != adds:
+	case kind == Gauge:
+		w.gauge = readFloat(r)
+	case kind == Counter:
+		w.amount = r.Uvarint()
+	case r.Bool():
+		var s *spread
+		if s, w.amount = readSpread(r, kind, false); r.Err() == nil {
+			w.more = &observed{stream: s.stream()}
+		}
+	default:
+		values := make([]float64, r.Int(min(r.Len(), maxPending)))
+		for i := range values {
+			values[i] = readFloat(r)
+		}
+		weighted := make([]Observation, r.Int(min(r.Len(), maxPending)))
+		for i := range weighted {
+			weighted[i] = Observation{Value: readFloat(r), Weight: r.Uvarint()}
+		}
+		if w.observe(values, weighted) != nil || w.amount == 0 || kind != Distribution {
+			r.Fail("bad observations")
+		}
+	}
+	return w
+}
+
+// stream is the inverse of stream.spread.
+func (s *spread) stream() *stream {
+	t := &stream{buckets: s.buckets, sumUnknown: s.sum == unknownSum}
+	t.ranks.AddSketch(s.ranks)
+	t.sum.add(s.exactSum(new(exact)))
+	return t
+}
+
+// Keys returns the metrics that valid batches name, in order.
+func Keys(batches []*Batch) (keys []Key) {
+	for _, b := range batches {
+		writes, _ := b.writes() // They are valid.
+		for i := range writes {
+			keys = append(keys, writes[i].Key)
+		}
+	}
+	slices.SortFunc(keys, Key.compare)
+	return slices.Compact(keys)
+}

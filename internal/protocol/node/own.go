@@ -1,0 +1,84 @@
+package node
+
+import (
+	"cmp"
+
+	"peerstat/internal/figures/summary"
+	"peerstat/internal/protocol/own"
+	"peerstat/internal/protocol/settle"
+	"peerstat/internal/protocol/settle/body"
+)
+
+// Each epoch that opens gets a page of the node's own rows, which is closed when its readings are frozen or dropped.
+// A flight's readings are exactly the writes that were confirmed, so they settle whatever becomes of the live answer.
+
+func (n *Node) startBook() {
+	n.book = cmp.Or(n.cfg.Book, own.New())
+	n.book.Start(own.Host{ID: n.self.ID, Boot: n.boot, Epochs: n.epochs, Now: &n.now, Offload: n.offload, Place: n.place, Put: n.putOwn})
+}
+
+func (n *Node) place() body.Place {
+	return body.Place{Region: n.cfg.Region, Expected: cmp.Or(n.cfg.Expect, n.ledger.Fleet()), ExpectedHere: n.ledger.Expected(n.cfg.Region)}
+}
+
+func (n *Node) putOwn(row settle.Row) {
+	if n.cfg.OwnRow != nil {
+		n.cfg.OwnRow(row)
+	}
+	if n.trusted() && n.contacts.Alone() { // No peer will take it, and the node's own store has it.
+		n.book.Taken(row.Key, row.Weight)
+	}
+}
+
+func (n *Node) beginPages() {
+	c := &n.calendar
+	for _, f := range c.flights {
+		if f.epoch >= c.unpaged && f.epoch <= min(c.open, c.last) {
+			f.page, c.unpaged = n.book.Begin(f.epoch), f.epoch+1
+		}
+	}
+}
+
+// closePage takes the node's summary of itself in an epoch that counts it.
+func (f *flight) closePage() {
+	if f.page != nil {
+		f.page.Close(f.own)
+		f.page = nil
+	}
+}
+
+// dropPage closes the page of an epoch that the node has missed, by a pause or a step of its clock, if it is still open.
+func (n *Node) dropPage(f *flight) {
+	if f.page == nil || !f.confirmed || !n.calendar.counts(f.epoch) {
+		n.sitOutPage(f, false)
+		return
+	}
+	_ = f.readings.Add(&summary.Batch{LostAny: true}) // It has nothing to refuse.
+	f.page.Close(n.detach(f))
+	f.page = nil
+}
+
+// sitOutPage closes the page of an epoch that does not count the node, if it is still open.
+func (n *Node) sitOutPage(f *flight, clockIsSure bool) {
+	if f.page != nil {
+		f.page.CloseUncounted(n.detach(f), clockIsSure)
+		f.page = nil
+	}
+}
+
+// detach takes a flight's readings, and returns a function that freezes them beside the node.
+func (n *Node) detach(f *flight) func() *summary.Summary {
+	readings, origin := f.readings, summary.Origin{ID: n.self.ID, Name: n.cfg.Name, Boot: n.boot, Epoch: f.epoch}
+	readings.Roster, f.readings = nil, summary.Readings{}
+	return func() *summary.Summary { return readings.Freeze(origin) }
+}
+
+func (n *Node) stepBook() {
+	if n.trusted() {
+		n.book.Date()
+	}
+	if n.exit.Stopping() {
+		n.book.Stop()
+	}
+	n.book.Step()
+}

@@ -1,0 +1,141 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"peerstat/internal/base/clock"
+	"peerstat/internal/figures/summary"
+	"peerstat/internal/protocol/own"
+	"peerstat/internal/protocol/wal"
+)
+
+// MaxLateness is how far back a write may be dated. Settlement takes rows for a day longer.
+const MaxLateness = 6 * 24 * time.Hour
+
+// Write is readings, and where they are to go.
+type Write struct {
+	own.Write
+	// Epoch, if not nil, must be the open epoch.
+	Epoch *int64
+	// At, if not zero, is the wall time to which the readings belong. They then only settle.
+	At time.Duration
+	// NoReceipt is for input whose sender cannot be told to send it again. What the open epoch will not count then settles, if it can be dated.
+	NoReceipt bool
+}
+
+// Receipt says where readings went.
+type Receipt struct {
+	Epoch int64
+	// Counted is false if the readings were not taken. Reason then says why.
+	Counted bool
+	Reason  string
+}
+
+// Outcome is a receipt, and what the log has to add to it.
+type Outcome struct {
+	Receipt
+	// Ticket is set if the write is counted.
+	Ticket wal.Ticket
+	// Duplicate is set if it had been taken before.
+	Duplicate bool
+}
+
+// ErrStopping refuses readings after Stop.
+var ErrStopping = errors.New("the agent is stopping, and has handed over its readings: write to its successor")
+
+// WrongEpochError refuses readings meant for an epoch that is not open.
+type WrongEpochError struct{ Asked, Open int64 }
+
+func (e *WrongEpochError) Error() string {
+	return fmt.Sprintf("epoch %d is not open; the open one is %d", e.Asked, e.Open)
+}
+
+// Record adds all the batches to the open epoch, or none. If epoch is not nil it must be the open one.
+func (n *Node) Record(now clock.Time, epoch *int64, batches ...*summary.Batch) (Receipt, error) {
+	result, err := n.Write(now, &Write{Write: own.Write{Batches: batches}, Epoch: epoch})
+	return result.Receipt, err
+}
+
+// Write takes all of a write or none. What it says is counted is in the node's own rows too, and on its way to the log.
+func (n *Node) Write(now clock.Time, w *Write) (Outcome, error) {
+	n.catchUp(now)
+	if n.exit.Stopping() {
+		return Outcome{}, ErrStopping
+	}
+	seen, err := n.book.Seen(w.Feeder)
+	if err != nil || seen.Taken {
+		return Outcome{Receipt{Epoch: seen.Epoch, Counted: seen.Taken}, seen.Ticket, seen.Taken}, err
+	}
+	if n.book.HasDisk() || w.At != 0 {
+		if err := w.Encode(nil); err != nil {
+			return Outcome{}, err
+		}
+	}
+	take := n.takeLive
+	if w.At != 0 {
+		take = n.takeLate
+	}
+	result, err := take(now, w)
+	if result.Counted && seen.Doubted {
+		flags := &summary.Batch{Missing: summary.Keys(w.Batches), BestEffort: true}
+		_, _ = n.Write(now, &Write{Write: own.Write{Batches: []*summary.Batch{flags}}, At: w.At}) // It goes where the write went.
+	}
+	return result, err
+}
+
+// LatestOf returns a feeder's write with the highest sequence number, or the zero value.
+func (n *Node) LatestOf(feeder string) own.Feeder { return n.book.Latest(feeder) }
+
+func (n *Node) takeLive(now clock.Time, w *Write) (Outcome, error) {
+	open, f := n.calendar.open, n.openFlight()
+	if w.Epoch != nil && *w.Epoch != open {
+		return Outcome{}, &WrongEpochError{Asked: *w.Epoch, Open: open}
+	}
+	reason := n.uncounted()
+	if reason == "" && n.time.MayMisdate(now) {
+		reason = "this node's clock has moved away from a peer's, by whose time another epoch is open: check NTP"
+	}
+	if reason != "" {
+		f.spoiled = f.spoiled || n.calendar.counts(open) // The node may yet join and be counted, but without these.
+		return Outcome{Receipt: Receipt{Epoch: open, Reason: reason}}, n.passOver(now, w)
+	}
+	if err := f.readings.Add(w.Batches...); err != nil {
+		return Outcome{}, err
+	}
+	f.confirm(now)
+	f.fed = f.fed || slices.ContainsFunc(w.Batches, (*summary.Batch).MayHaveReadings)
+	return Outcome{Receipt: Receipt{Epoch: open, Counted: true}, Ticket: f.page.Log(&w.Write)}, nil
+}
+
+// passOver handles a write that the open epoch will not count. If its sender gets a receipt it will come again, so it must not settle now.
+func (n *Node) passOver(now clock.Time, w *Write) error {
+	open := n.calendar.open
+	wrongTime := n.time.Off() || n.time.Refuses(open) || n.time.Astray() || n.time.MayMisdate(now) || n.relives(open)
+	if !w.NoReceipt || wrongTime || n.standing.refusal != "" {
+		return (&summary.Readings{Roster: &n.roster}).Add(w.Batches...) // for its error
+	}
+	if err := w.Encode(nil); err != nil {
+		return err
+	}
+	if n.trusted() {
+		n.book.LogLate(open, &w.Write)
+	} else {
+		n.book.Hold(open, &w.Write)
+	}
+	return nil
+}
+
+func (n *Node) takeLate(now clock.Time, w *Write) (Outcome, error) {
+	if !n.trusted() {
+		return Outcome{Receipt: Receipt{Epoch: n.calendar.open, Reason: n.obstacle()}}, nil
+	}
+	const skew = time.Second
+	if age := now.Wall - w.At; age < -skew || age > MaxLateness {
+		return Outcome{}, errors.New(`"at" must be in the last six days, by the agent's clock`)
+	}
+	epoch := min(n.epochs.At(w.At), n.calendar.open)
+	return Outcome{Receipt: Receipt{Epoch: epoch, Counted: true}, Ticket: n.book.LogLate(epoch, &w.Write)}, nil
+}

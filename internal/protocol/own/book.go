@@ -1,0 +1,239 @@
+// Package own makes a process's own rows for settlement, and keeps what they are made of in a write-ahead log.
+//
+// Each row is one stream of the log. A write is an entry, a close uses up one more number, and a row weighs as much
+// as its last number. After each close the row so far is the stream's snapshot. So the next process rebuilds a
+// row from its snapshot and the writes after that, and the result never outweighs a copy that has more.
+//
+// A write that no live answer will have goes into a row of its own, under a made-up boot, which counts no node.
+//
+// A Book is not safe for concurrent use. Only Open waits for the disk.
+package own
+
+import (
+	"cmp"
+	"encoding/hex"
+	"slices"
+	"time"
+
+	"peerstat/internal/base/clock"
+	"peerstat/internal/base/ident"
+	"peerstat/internal/protocol/settle"
+	"peerstat/internal/protocol/settle/body"
+	"peerstat/internal/protocol/wal"
+)
+
+// keptFor is how long a row stays in the log after a peer has taken it. By then that peer's disk has it too.
+const keptFor = time.Minute
+
+// Host is what a Book needs of its node.
+type Host struct {
+	ID     ident.ID
+	Boot   uint32
+	Epochs clock.Epochs
+	Now    *clock.Time
+	// Offload runs a long job beside the node, and then done as a call on the node.
+	Offload func(job, done func())
+	// Place returns the node's region, and how many nodes are expected.
+	Place func() body.Place
+	// Put hands a row to settlement.
+	Put func(settle.Row)
+}
+
+// Book has the rows that can still grow, and knows which others are in the log.
+type Book struct {
+	host Host
+	log  *wal.Log
+	// awaitSync runs beside the node. It returns once an entry is synced, or the disk has had its time.
+	awaitSync func(wal.Ticket)
+
+	rows []*row
+	// minute is that of the open epoch, and minutes have had a row under the process's own boot.
+	minute     settle.Period
+	minutes    clock.EpochSet
+	madeUp     uint64
+	attendance attendance
+	// working is set while a job runs. Only it touches the rows' figures.
+	working bool
+
+	// untaken has the weight of each row in the log that no peer has taken. taken are the others, oldest first.
+	untaken map[settle.Key]uint64
+	taken   []takenRow
+	// rebuilt and unread are the rows of earlier processes that have yet to be Put.
+	rebuilt []settle.Row
+	unread  []settle.Key
+
+	undated undated
+	feeders feeders
+}
+
+// row is one that can still grow.
+type row struct {
+	key    settle.Key
+	stream string
+	// last is the number of its last write, and closedAt that of the close which follows.
+	last, closedAt uint64
+	pages          []*Page // not yet in figures, oldest first
+	figures        *body.Body
+	// late is set if it is for writes that no live answer has, and ended once it takes no more pages.
+	late, ended bool
+}
+
+type takenRow struct {
+	key settle.Key
+	at  time.Duration
+}
+
+// New returns a Book that keeps nothing on disk.
+func New() *Book {
+	return &Book{log: wal.New(nil), awaitSync: func(wal.Ticket) {}, untaken: map[settle.Key]uint64{}}
+}
+
+// Start gives the Book its node. Call it before any other method.
+func (b *Book) Start(host Host) { b.host = host }
+
+// HasDisk reports whether writes are logged.
+func (b *Book) HasDisk() bool { return b.log.HasDisk() }
+
+func streamOf(key settle.Key) string { return hex.EncodeToString(key.Append(nil)) }
+
+// rowFor returns the row that takes a minute's pages. A key is used only once, since what a row had is forgotten when it ends.
+func (b *Book) rowFor(minute settle.Period, late bool) *row {
+	if at := slices.IndexFunc(b.rows, func(r *row) bool { return r.key.Period == minute && r.late == late && !r.ended }); at >= 0 {
+		return b.rows[at]
+	}
+	key, nth := settle.Key{Source: settle.Source{ID: b.host.ID, Boot: b.host.Boot}, Period: minute}, minute.Start/settle.Minute.Seconds()
+	if late || b.minutes.Has(nth) {
+		b.madeUp++
+		key.Boot = uint32(ident.Mix(uint64(key.Boot), b.madeUp, 0))
+	} else {
+		b.minutes.Add(nth, nth)
+	}
+	r := &row{key: key, stream: streamOf(key), late: late}
+	b.rows = append(b.rows, r)
+	return r
+}
+
+// Step starts the work that is due. It has no time of its own: a node calls it at each close, and that is often enough.
+func (b *Book) Step() {
+	for len(b.taken) > 0 && b.host.Now.Mono >= b.taken[0].at+keptFor && !b.grows(b.taken[0].key) {
+		b.log.Drop(streamOf(b.taken[0].key))
+		b.taken = b.taken[1:]
+	}
+	for _, r := range b.rebuilt {
+		b.put(r)
+	}
+	b.rebuilt = nil
+	if !b.working && !b.addPages() {
+		b.readMore()
+	}
+}
+
+func (b *Book) grows(key settle.Key) bool {
+	return slices.ContainsFunc(b.rows, func(r *row) bool { return r.key == key })
+}
+
+func (b *Book) offload(job, done func()) {
+	b.working = true
+	b.host.Offload(job, func() {
+		b.working = false
+		done()
+		b.Step()
+	})
+}
+
+// addPages adds the closed pages to their rows, and reports whether there are any.
+func (b *Book) addPages() bool {
+	type addition struct {
+		*row
+		closed  []*Page
+		encoded []byte
+	}
+	var additions []addition
+	b.rows = slices.DeleteFunc(b.rows, func(r *row) bool { return r.ended && len(r.pages) == 0 })
+	for _, r := range b.rows {
+		n := 0
+		for n < len(r.pages) && r.pages[n].figures != nil {
+			n++
+		}
+		if n > 0 {
+			additions, r.pages = append(additions, addition{row: r, closed: r.pages[:n]}), slices.Clone(r.pages[n:])
+		}
+	}
+	if additions == nil {
+		return false
+	}
+	b.offload(func() {
+		for i := range additions {
+			additions[i].encoded = additions[i].add(additions[i].closed, b.awaitSync)
+		}
+	}, func() {
+		b.feeders.save(b.log)
+		for _, a := range additions {
+			if a.encoded != nil {
+				weight := a.closed[len(a.closed)-1].weight
+				b.log.Snapshot(a.stream, weight, a.encoded)
+				b.put(settle.Row{Key: a.key, Weight: weight, Body: a.encoded})
+			}
+		}
+	})
+	return true
+}
+
+// add returns the row's body with some more pages, or nil if it has nothing. It waits for their writes to be synced. Otherwise a power cut
+// could leave a log that lacks writes which keepers have, but whose later entries outweigh the keepers' copy.
+func (r *row) add(pages []*Page, awaitSync func(wal.Ticket)) []byte {
+	var newest wal.Ticket
+	for _, p := range pages {
+		r.figures = sum(r.figures, p.figures())
+		if p.ticket.Synced != nil {
+			newest = p.ticket
+		}
+	}
+	if newest.Synced != nil {
+		awaitSync(newest)
+	}
+	if r.figures == nil {
+		return nil
+	}
+	return r.figures.Bytes()
+}
+
+// sum adds two bodies that may be nil. It leaves out the second if the sum is past the limits of one.
+func sum(all, more *body.Body) *body.Body {
+	if all == nil || more == nil {
+		return cmp.Or(all, more)
+	}
+	if both, err := body.Sum(all, more); err == nil {
+		return both
+	}
+	return all
+}
+
+func (b *Book) put(r settle.Row) {
+	if b.HasDisk() {
+		b.untaken[r.Key] = r.Weight
+		b.taken = slices.DeleteFunc(b.taken, func(t takenRow) bool { return t.key == r.Key })
+	}
+	b.host.Put(r)
+}
+
+// Taken notes that a peer has a row with some weight, or that no peer ever will need to.
+func (b *Book) Taken(key settle.Key, weight uint64) {
+	if held, ok := b.untaken[key]; ok && weight >= held {
+		delete(b.untaken, key)
+		b.taken = append(b.taken, takenRow{key, b.host.Now.Mono})
+	}
+}
+
+// Busy reports whether some closed page, or some row of an earlier process, has yet to be Put.
+func (b *Book) Busy() bool { return b.working || len(b.rebuilt)+len(b.unread) > 0 }
+
+// Stop closes the late pages, and notes that the log lacks nothing. The node takes no more writes.
+func (b *Book) Stop() {
+	if b.feeders.stopped {
+		return
+	}
+	b.closeLate()
+	b.feeders.stopped, b.feeders.changed = true, true
+	b.feeders.save(b.log)
+}

@@ -1,0 +1,434 @@
+package own_test
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"peerstat/internal/base/clock"
+	"peerstat/internal/base/disk/disktest"
+	"peerstat/internal/base/ident"
+	"peerstat/internal/base/wire"
+	"peerstat/internal/figures/summary"
+	"peerstat/internal/protocol/own"
+	"peerstat/internal/protocol/settle"
+	"peerstat/internal/protocol/settle/body"
+	"peerstat/internal/protocol/wal"
+)
+
+var (
+	epochs  = clock.Epochs{Length: 10 * time.Second}
+	errFull = errors.New("no space left")
+)
+
+// host stands in for a node, its agent and its keepers.
+type host struct {
+	t    *testing.T
+	disk *disktest.Disk
+	// kept is what the keepers have. They hear nothing while cut is set.
+	kept map[settle.Key]settle.Row
+	cut  bool
+
+	now      clock.Time
+	boot     uint32
+	log      *wal.Log
+	book     *own.Book
+	jobs     []func()
+	epoch    int64
+	page     *own.Page
+	readings *summary.Readings
+}
+
+func newHost(t *testing.T) *host {
+	h := &host{t: t, disk: new(disktest.Disk), kept: map[settle.Key]settle.Row{}, epoch: 6000}
+	h.start(false)
+	return h
+}
+
+// start ends any process where it stands, and starts one in the next epoch.
+func (h *host) start(isCopy bool) {
+	log := wal.New(h.disk.Dir("log"))
+	book, err := own.Open(own.Config{Log: log, Region: "r", Name: "a", Epochs: epochs, IsCopy: isCopy, AwaitSync: func(wal.Ticket) { log.Sync() }})
+	if err != nil {
+		h.t.Fatal(err)
+	}
+	h.log, h.book, h.jobs, h.boot = log, book, nil, h.boot+1
+	book.Start(own.Host{
+		ID: ident.Of("r", "a"), Boot: h.boot, Epochs: epochs, Now: &h.now, Place: func() body.Place { return body.Place{Region: "r", Expected: 1, ExpectedHere: 1} },
+		Offload: func(job, done func()) { h.jobs = append(h.jobs, job, done) },
+		Put: func(r settle.Row) {
+			if !h.cut {
+				if r.Weight > h.kept[r.Key].Weight {
+					h.kept[r.Key] = r
+				}
+				book.Taken(r.Key, r.Weight)
+			}
+		},
+	})
+	h.begin()
+	log.Sync()
+}
+
+func (h *host) begin() {
+	h.epoch, h.now.Mono = h.epoch+1, h.now.Mono+epochs.Length
+	h.page, h.readings = h.book.Begin(h.epoch), new(summary.Readings)
+}
+
+// close ends the open epoch, and leaves the work on it to be done.
+func (h *host) close() {
+	leaf := h.readings.Freeze(summary.Origin{ID: ident.Of("r", "a"), Name: "a", Boot: h.boot, Epoch: h.epoch})
+	h.page.Close(func() *summary.Summary { return leaf })
+	h.begin()
+	h.book.Step()
+}
+
+func (h *host) runJob() {
+	if len(h.jobs) > 0 {
+		next := h.jobs[0]
+		h.jobs = h.jobs[1:]
+		next()
+	}
+}
+
+// settle closes an epoch, and does all the work that is left.
+func (h *host) settle() {
+	for h.close(); len(h.jobs) > 0; {
+		h.runJob()
+	}
+	h.log.Sync()
+}
+
+func (h *host) encoded(b *summary.Batch, f own.Feeder) *own.Write {
+	w := &own.Write{Batches: []*summary.Batch{b}, Feeder: f}
+	if err := w.Encode(nil); err != nil {
+		h.t.Fatal(err)
+	}
+	return w
+}
+
+func (h *host) write(b *summary.Batch, f own.Feeder) wal.Ticket {
+	if err := h.readings.Add(b); err != nil {
+		h.t.Fatal(err)
+	}
+	defer h.log.Flush()
+	return h.page.Log(h.encoded(b, f))
+}
+
+func count(n uint64) *summary.Batch { return &summary.Batch{Counters: map[string]uint64{"n": n}} }
+
+// window adds up all that the keepers have.
+func (h *host) window() *summary.Window {
+	var parts []*body.Body
+	for _, r := range h.kept {
+		b, err := body.Decode(r.Body)
+		if err != nil {
+			h.t.Fatal(err)
+		}
+		parts = append(parts, b)
+	}
+	all, err := body.Sum(parts...)
+	if err != nil {
+		h.t.Fatal(err)
+	}
+	// The accounts come first, and then the period.
+	encoded := wire.NewReader(all.Bytes())
+	encoded.Bytes(encoded.Len())
+	period, err := summary.DecodePeriod(encoded.Rest())
+	if err != nil {
+		h.t.Fatal(err)
+	}
+	first, last := all.Span()
+	window, err := summary.Settle(first, last, period, nil)
+	if err != nil {
+		h.t.Fatal(err)
+	}
+	return window.Window
+}
+
+// metric returns a metric of the window, or nil, and how many node-epochs that has.
+func (h *host) metric(kind summary.Kind, name string) (*summary.Metric, int64) {
+	window := h.window()
+	for _, s := range window.Summaries(ident.Fleet) {
+		if m := s.Metric(kind, name); m != nil {
+			return m, window.NodeEpochs
+		}
+	}
+	return nil, window.NodeEpochs
+}
+
+func (h *host) total() uint64 {
+	if m, _ := h.metric(summary.Counter, "n"); m != nil {
+		return m.Total().Uint64()
+	}
+	return 0
+}
+
+func (h *host) files(suffix string) []string {
+	names, _ := h.disk.Dir("log").List()
+	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, suffix) })
+}
+
+// Each write adds its own power of three, so the total's digits say how often each was counted.
+func TestRandomFaultsLoseNoLoggedWriteAndDoubleNone(t *testing.T) {
+	const writes = 38
+	for seed := range uint64(500) {
+		h, random := newHost(t), rand.New(rand.NewPCG(seed, 1))
+		var tickets []wal.Ticket
+		// A write is owed if its ticket promised that it outlasts the faults since, or if a keeper has had it.
+		mayBeLost := map[int]bool{}
+		since, unsynced, hasFailed := 0, 0, false
+		crash := func(powerCut bool) {
+			for i := since; i < len(tickets); i++ {
+				mayBeLost[i] = tickets[i].Written.Err() != nil
+			}
+			for i := unsynced; i < len(tickets) && powerCut; i++ {
+				mayBeLost[i] = mayBeLost[i] || tickets[i].Synced.Err() != nil
+			}
+			if powerCut {
+				h.disk.PowerCut(random.Uint64())
+				unsynced = len(tickets)
+			}
+			if len(h.kept) > 0 && !hasFailed {
+				for i, rest := 0, h.total(); rest > 0; i, rest = i+1, rest/3 {
+					mayBeLost[i] = mayBeLost[i] && rest%3 == 0
+				}
+			}
+			since = len(tickets)
+			h.start(false)
+		}
+		var old *disktest.Disk
+		for amount := uint64(1); len(tickets) < writes; {
+			switch n := random.IntN(100); {
+			case n < 25:
+				tickets, amount = append(tickets, h.write(count(amount), own.Feeder{})), 3*amount
+			case n < 30:
+				tickets, amount = append(tickets, h.book.LogLate(h.epoch-random.Int64N(12), h.encoded(count(amount), own.Feeder{}))), 3*amount
+				h.log.Flush()
+			case n < 50:
+				h.close()
+			case n < 78:
+				h.runJob()
+			case n < 86:
+				h.log.Sync()
+			case n < 92:
+				crash(n%2 == 0)
+			case n < 94:
+				h.cut = !h.cut
+			case n < 95 && seed%2 == 0:
+				h.disk.Fail(errFull)
+				hasFailed = true
+			case n < 99:
+				h.disk.Fail(nil)
+			default:
+				old = h.disk.Clone()
+			}
+		}
+		h.disk.Fail(nil)
+		h.cut = false
+		crash(false)
+		h.settle()
+		whole := h.total()
+		for i, rest := 0, whole; i < writes; i, rest = i+1, rest/3 {
+			if times := rest % 3; times == 2 || times == 0 && !mayBeLost[i] {
+				t.Fatalf("seed %d: write %d is counted %d times", seed, i, times)
+			}
+		}
+		if old != nil && !hasFailed {
+			h.disk = old
+			h.start(true)
+			h.settle()
+			for i, rest, before := 0, h.total(), whole; i < writes; i, rest, before = i+1, rest/3, before/3 {
+				if rest%3 == 2 || rest%3 == 0 && !mayBeLost[i] {
+					t.Fatalf("seed %d: after an old disk, write %d is counted %d times, and was %d", seed, i, rest%3, before%3)
+				}
+			}
+		}
+	}
+}
+
+func TestACrashedEpochHasEveryKindOfReadingAndIsIncomplete(t *testing.T) {
+	h := newHost(t)
+	labels, _ := summary.NewLabels(map[string]string{"route": "/a"})
+	many := make([]float64, 5000)
+	for i := range many {
+		many[i] = float64(i + 1)
+	}
+	h.write(&summary.Batch{Gauges: map[string]float64{"g": 1}, Distributions: map[string][]float64{"d": many}}, own.Feeder{})
+	h.write(&summary.Batch{Gauges: map[string]float64{"g": 7}, Weighted: map[string][]summary.Observation{"d": {{Value: 0.5, Weight: 4}}}}, own.Feeder{})
+	h.write(&summary.Batch{Labels: labels, Counters: map[string]uint64{"n": 3}}, own.Feeder{})
+	h.start(false)
+	h.settle()
+	g, nodeEpochs := h.metric(summary.Gauge, "g")
+	d, _ := h.metric(summary.Distribution, "d")
+	n, _ := h.metric(summary.Counter, "n")
+	if g.Count() != 1 || g.Max() != 7 || d.Count() != 5004 || d.Sum() != 2+5000*5001/2 || nodeEpochs != 2 {
+		t.Errorf("%d gauges up to %v, %d observations that add up to %v, and %d node-epochs", g.Count(), g.Max(), d.Count(), d.Sum(), nodeEpochs)
+	}
+	if len(n.Series) != 1 || n.Series[0].Labels != labels || n.Sum() != 3 || n.Incomplete != 1 {
+		t.Errorf("the counter is %+v", n)
+	}
+}
+
+func TestTheLogIsTrimmedOnlyOnceItsRowsAreTaken(t *testing.T) {
+	h := newHost(t)
+	h.cut = true
+	for range 59 {
+		h.write(count(1), own.Feeder{})
+		h.settle()
+	}
+	if entries, rows := h.files(".log"), h.files(".snapshot"); len(entries) > 0 || len(rows) != 10+1 {
+		t.Fatalf("ten minutes that nobody took left %q and %q", entries, rows)
+	}
+	h.cut = false
+	h.start(false)
+	for range 20 {
+		h.settle()
+	}
+	if total, rows := h.total(), h.files(".snapshot"); total != 59 || len(rows) > 3+1 {
+		t.Errorf("%d of 59 writes arrived, and the log still has %q", total, rows)
+	}
+}
+
+func TestAFullDiskIsUsedAgainOnceItHasRoom(t *testing.T) {
+	h := newHost(t)
+	h.disk.Fail(errFull)
+	for range 3 {
+		if ticket := h.write(count(1), own.Feeder{}); !errors.Is(ticket.Written.Err(), errFull) {
+			t.Fatalf("a write to a full disk got %v", ticket.Written.Err())
+		}
+		h.log.Sync()
+	}
+	if files := h.files(".log"); !errors.Is(h.log.Fault(), errFull) || len(files) > 0 {
+		t.Errorf("the log reports %v, and left %q", h.log.Fault(), files)
+	}
+	h.disk.Fail(nil)
+	ticket := h.write(count(10), own.Feeder{})
+	if h.log.Sync(); ticket.Written.Err() != nil || ticket.Synced.Err() != nil || h.log.Fault() != nil {
+		t.Errorf("with room again: %v, %v, %v", ticket.Written.Err(), ticket.Synced.Err(), h.log.Fault())
+	}
+	h.cut = true
+	h.settle()
+	h.cut = false
+	h.start(false)
+	if h.settle(); h.total() != 13 {
+		t.Errorf("the close saved %d of 13", h.total())
+	}
+}
+
+func TestAMinuteThatComesAgainKeepsBothItsRows(t *testing.T) {
+	h := newHost(t)
+	first := h.epoch
+	for range 2 {
+		for range 8 {
+			h.write(count(1), own.Feeder{})
+			h.settle()
+		}
+		h.epoch = first - 1
+		h.page.CloseUncounted(func() *summary.Summary { return summary.Idle(ident.ID{}, first) }, false)
+		h.begin()
+	}
+	if _, nodeEpochs := h.metric(summary.Counter, "n"); h.total() != 16 || nodeEpochs != 8 {
+		t.Errorf("%d of 16 writes, in %d of 8 node-epochs", h.total(), nodeEpochs)
+	}
+}
+
+func TestHeldWritesSettleOnlyIfTheClockProvesRight(t *testing.T) {
+	h := newHost(t)
+	h.book.Hold(h.epoch, h.encoded(count(1), own.Feeder{}))
+	h.book.Discard()
+	h.book.Hold(h.epoch, h.encoded(&summary.Batch{Counters: map[string]uint64{"n": 10}, Gauges: map[string]float64{"g": 1}}, own.Feeder{}))
+	h.book.Date()
+	h.settle()
+	if gauge, _ := h.metric(summary.Gauge, "g"); h.total() != 10 || gauge != nil {
+		t.Errorf("a total of %d, and the gauge %v", h.total(), gauge)
+	}
+}
+
+func (h *host) expectSeen(sequence uint64, taken, doubted bool) {
+	h.t.Helper()
+	if seen, err := h.book.Seen(own.Feeder{ID: "f", Sequence: sequence}); err != nil || seen.Taken != taken || seen.Doubted != doubted {
+		h.t.Errorf("write %d is %+v, %v; want taken %v and doubted %v", sequence, seen, err, taken, doubted)
+	}
+}
+
+func TestAFeedersWritesAreKnownThroughCrashesAndTrimming(t *testing.T) {
+	h := newHost(t)
+	h.expectSeen(1, false, false)
+	h.expectSeen(2, false, true)
+	for _, sequence := range []uint64{1, 4, 2} {
+		h.write(count(1), own.Feeder{ID: "f", Sequence: sequence, Position: strings.Repeat("x", int(sequence))})
+	}
+	h.expectSeen(3, false, false)
+	for range 2 {
+		h.start(false)
+		h.expectSeen(2, true, false)
+		h.expectSeen(3, false, true)
+		if latest := h.book.Latest("f"); latest.Sequence != 4 || latest.Position != "xxxx" {
+			t.Errorf("the latest is %+v", latest)
+		}
+		for range 20 {
+			h.settle()
+		}
+	}
+	h.write(count(1), own.Feeder{ID: "f", Sequence: 5, Position: "y"})
+	h.book.Stop()
+	h.log.Sync()
+	old := h.disk.Clone()
+	h.start(false)
+	h.expectSeen(6, false, false)
+	h.start(false)
+	h.expectSeen(6, false, true)
+
+	h.disk = old
+	h.start(true)
+	h.expectSeen(5, true, false)
+	h.expectSeen(6, false, true)
+	if latest := h.book.Latest("f"); latest.Position != "" {
+		t.Errorf("a copy gives the position %q", latest.Position)
+	}
+}
+
+func TestAPositionThatTheDiskCouldNotKeepUpIsNotGiven(t *testing.T) {
+	h := newHost(t)
+	h.write(count(1), own.Feeder{ID: "f", Sequence: 1, Position: "old"})
+	h.disk.Fail(errFull)
+	h.write(count(1), own.Feeder{ID: "f", Sequence: 2, Position: "new"})
+	h.settle()
+	h.disk.Fail(nil)
+	h.start(false)
+	if latest := h.book.Latest("f"); latest.Position != "" {
+		t.Errorf("the position is %q, though keepers have a later write", latest.Position)
+	}
+}
+
+func TestANumberThatIsTooOldToTellIsRefused(t *testing.T) {
+	h := newHost(t)
+	for sequence := uint64(2); sequence <= 100; sequence += 2 {
+		h.write(count(1), own.Feeder{ID: "f", Sequence: sequence})
+	}
+	h.expectSeen(98, true, false)
+	h.expectSeen(99, false, false)
+	if _, err := h.book.Seen(own.Feeder{ID: "f", Sequence: 4}); err == nil || !strings.Contains(err.Error(), "is at sequence number 100") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestARestartAfterACrashOwesNothingForItsDowntime(t *testing.T) {
+	for _, crash := range []bool{true, false} {
+		h := newHost(t)
+		h.settle()
+		if !crash {
+			h.book.Stop()
+			h.log.Sync()
+		}
+		h.epoch += 20
+		h.start(false)
+		h.settle()
+		if w := h.window(); w.NodeEpochs != 2 || w.Missing != 21 || (w.Unheard == 0) != crash {
+			t.Errorf("after a crash (%v): %+v", crash, w.Census)
+		}
+	}
+}

@@ -1,0 +1,141 @@
+package own
+
+import (
+	"slices"
+
+	"peerstat/internal/figures/summary"
+	"peerstat/internal/protocol/settle"
+	"peerstat/internal/protocol/settle/body"
+	"peerstat/internal/protocol/wal"
+)
+
+// maxLateBytes is the size at which a page of late writes is closed before its time.
+const maxLateBytes = 4 << 20
+
+// Page is the part of a row that one epoch adds.
+type Page struct {
+	book  *Book
+	row   *row
+	epoch int64
+	// place is as it was when the epoch opened.
+	place body.Place
+	// weight is the row's once it has this page.
+	weight uint64
+	ticket wal.Ticket
+	// entries are the writes of a late page. Those of any other are in the node's Readings.
+	entries [][]byte
+	bytes   int
+	// figures is set by the close. It runs beside the node.
+	figures func() *body.Body
+}
+
+// Begin returns the page of an epoch that has just opened. The pages before it take no more writes, and each must be closed sooner or later.
+func (b *Book) Begin(epoch int64) *Page {
+	b.closeLate()
+	b.attendance.begin(epoch)
+	minute := settle.MinuteOf(b.host.Epochs, epoch)
+	if minute != b.minute {
+		b.minute = minute
+		for _, r := range b.rows {
+			r.ended = true
+		}
+	}
+	p := b.newPage(b.rowFor(minute, false), epoch)
+	p.place = b.host.Place()
+	p.place.Expected = max(p.place.Expected, 1)
+	return p
+}
+
+func (b *Book) newPage(r *row, epoch int64) *Page {
+	r.last = max(r.last, r.closedAt)
+	p := &Page{book: b, row: r, epoch: epoch, weight: r.last + 1}
+	r.pages, r.closedAt = append(r.pages, p), p.weight
+	return p
+}
+
+// Log logs a write that the epoch's Readings have taken.
+func (p *Page) Log(w *Write) wal.Ticket {
+	if w.IsBlank() {
+		return wal.Needless
+	}
+	var room [64]byte
+	p.append(w.head(room[:0], p.epoch, p.place), w.Encoded)
+	p.book.feeders.take(w.Feeder, p.epoch, p.ticket)
+	return p.ticket
+}
+
+func (p *Page) append(parts ...[]byte) {
+	r := p.row
+	r.last++
+	p.weight, r.closedAt = r.last+1, r.last+1
+	p.ticket = p.book.log.Append(r.stream, r.last, parts...)
+}
+
+// Close ends a page whose epoch counts the node. The function returns the node's summary of itself, and may take long.
+func (p *Page) Close(leaf func() *summary.Summary) {
+	if !p.book.attend(p.epoch) { // The clock has gone back.
+		p.CloseUncounted(leaf, false)
+		return
+	}
+	place := p.book.host.Place()
+	p.figures = func() *body.Body { return body.Counted(leaf(), place) }
+}
+
+// CloseUncounted ends a page whose epoch the node sits out. The summary has what it had confirmed before it knew that.
+// Unless its clock is sure, it does not say yet that it sat out, since this may not be the epoch that the fleet is in.
+func (p *Page) CloseUncounted(leaf func() *summary.Summary, clockIsSure bool) {
+	var satOut *body.Body
+	if clockIsSure && p.book.attend(p.epoch) {
+		satOut = body.SatOut(p.epoch, p.epoch)
+	}
+	p.figures = func() *body.Body {
+		if p.ticket.Written == nil {
+			return satOut
+		}
+		return sum(satOut, body.Uncounted(leaf()))
+	}
+}
+
+// LogLate takes a write that only settles, in any epoch. Its gauges are left out. It must be encoded.
+func (b *Book) LogLate(epoch int64, w *Write) wal.Ticket {
+	if w.IsBlank() {
+		return wal.Needless
+	}
+	ticket := b.logLate(epoch, append(w.head(nil, epoch, body.Place{}), w.Encoded...))
+	b.feeders.take(w.Feeder, epoch, ticket)
+	return ticket
+}
+
+func (b *Book) logLate(epoch int64, entry []byte) wal.Ticket {
+	r := b.rowFor(settle.MinuteOf(b.host.Epochs, epoch), true)
+	if len(r.pages) == 0 || r.pages[len(r.pages)-1].figures != nil {
+		b.newPage(r, epoch)
+	}
+	p := r.pages[len(r.pages)-1]
+	p.append(entry)
+	if p.entries, p.bytes = append(p.entries, entry), p.bytes+len(entry); p.bytes > maxLateBytes {
+		p.closeLate()
+		b.Step()
+	}
+	return p.ticket
+}
+
+func (b *Book) closeLate() {
+	for _, r := range b.rows {
+		if at := slices.IndexFunc(r.pages, func(p *Page) bool { return p.figures == nil }); r.late && at >= 0 {
+			r.pages[at].closeLate()
+		}
+	}
+}
+
+func (p *Page) closeLate() {
+	p.figures = func() *body.Body {
+		again := replay{origin: summary.Origin{ID: p.row.key.ID}}
+		for _, encoded := range p.entries {
+			if e, err := readEntry(encoded); err == nil {
+				again.add(e)
+			}
+		}
+		return again.end()
+	}
+}

@@ -1,0 +1,103 @@
+package own
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"peerstat/internal/base/wire"
+	"peerstat/internal/figures/summary"
+	"peerstat/internal/protocol/settle/body"
+)
+
+// Write is readings that are taken together or not at all. Its entry in the log is:
+//
+//	epoch | nodes expected in the fleet and the region, or zeros if the write only settles | feeder's id, and with one: sequence number, position | batches
+type Write struct {
+	Batches []*summary.Batch
+	Feeder  Feeder
+	// Encoded is set by Encode. It must be if the Book has a disk, or if the write only settles.
+	Encoded []byte
+}
+
+// IsBlank reports whether the write has nothing to keep.
+func (w *Write) IsBlank() bool {
+	return w.Feeder.ID == "" && !slices.ContainsFunc(w.Batches, func(b *summary.Batch) bool { return !b.IsBlank() })
+}
+
+// Encode sets Encoded, in room, unless it is set already. It needs no lock on the node, and fails if a batch is not valid.
+func (w *Write) Encode(room []byte) (err error) {
+	if w.Encoded == nil {
+		w.Encoded, err = summary.AppendBatches(room[:0], w.Batches)
+	}
+	return err
+}
+
+func (w *Write) head(b []byte, epoch int64, at body.Place) []byte {
+	b = wire.AppendInt(wire.AppendInt(binary.AppendVarint(b, epoch), at.Expected), at.ExpectedHere)
+	b = wire.AppendBytes(b, w.Feeder.ID)
+	if w.Feeder.ID != "" {
+		b = wire.AppendBytes(binary.AppendUvarint(b, w.Feeder.Sequence), w.Feeder.Position)
+	}
+	return b
+}
+
+type entry struct {
+	Write
+	epoch int64
+	place body.Place
+}
+
+func readEntry(b []byte) (entry, error) {
+	r := wire.NewReader(b)
+	e := entry{epoch: r.Varint(), place: body.Place{Expected: r.Int(math.MaxInt32), ExpectedHere: r.Int(math.MaxInt32)}}
+	if e.Feeder.ID = string(r.Bytes(MaxFeederID)); e.Feeder.ID != "" {
+		e.Feeder.Sequence, e.Feeder.Position = r.Uvarint(), string(r.Bytes(MaxPosition))
+	}
+	e.Batches = summary.ReadBatches(r)
+	return e, r.Err()
+}
+
+// replay adds up entries. It takes those that do not only settle to be of an epoch that a crash cut short.
+type replay struct {
+	origin  summary.Origin
+	region  string
+	epochs  []*replayed
+	figures *body.Body
+}
+
+type replayed struct {
+	summary.Readings
+	epoch int64
+	place body.Place
+}
+
+func (p *replay) add(e entry) {
+	for _, r := range slices.Backward(p.epochs) {
+		if r.epoch == e.epoch {
+			if r.Add(e.Batches...) == nil {
+				return
+			}
+			e.place = body.Place{}
+			break // Late writes can take a total past what one summary holds.
+		}
+	}
+	r := &replayed{summary.Readings{Unlimited: true}, e.epoch, e.place}
+	_ = r.Add(e.Batches...) // It was checked before it was logged.
+	p.epochs = append(p.epochs, r)
+}
+
+// end returns figures with the entries added, or nil if there is nothing.
+func (p *replay) end() *body.Body {
+	for _, r := range p.epochs {
+		p.origin.Epoch, p.origin.Stopping = r.epoch, r.place.Expected > 0 // That flags its metrics.
+		if leaf := r.Freeze(p.origin); r.place.Expected == 0 {
+			p.figures = sum(p.figures, body.Uncounted(leaf))
+		} else {
+			leaf.Stopping, leaf.Incomplete, r.place.Region = 0, 1, p.region
+			p.figures = sum(p.figures, body.Counted(leaf, r.place))
+		}
+	}
+	p.epochs = nil
+	return p.figures
+}

@@ -1,0 +1,311 @@
+// Package wal is a write-ahead log of named streams. A stream is numbered entries, and a snapshot that replaces those up to some number.
+//
+//	NAME.snapshot    one frame: format, the number of the last entry that it covers, data
+//	NAME.FIRST.log   a frame for each of the entries that are numbered from FIRST on
+//
+// Append, Snapshot and Drop only change memory, so a node may call them. The host does the work on disk, by calling
+// Flush and Sync from outside the node. A Log is safe for concurrent use.
+//
+// A fault of the disk costs the entries that meet it, and their tickets say so. The log tries again after the next Sync.
+package wal
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"peerstat/internal/base/disk"
+	"peerstat/internal/base/wire"
+)
+
+// SyncEvery is how long a host lets entries gather before it calls Sync, so that each is synced within a second.
+const SyncEvery = 500 * time.Millisecond
+
+const (
+	format = 1
+	// segmentBytes is the size at which a file of entries is ended. It bounds the memory that recovery needs.
+	segmentBytes = 8 << 20
+	// maxQueued is how many bytes may wait for a slow disk, and maxLogged how many may be in entries that no snapshot covers.
+	maxQueued, maxLogged = 16 << 20, 1 << 30
+	// maxSpare is the largest buffer that is kept for reuse.
+	maxSpare = 256 << 10
+)
+
+// The reasons for which an entry is not even tried.
+var (
+	ErrNoDisk = errors.New("the agent has no data directory")
+	ErrSlow   = errors.New("the disk does not keep up with the writes")
+	ErrFull   = errors.New("this epoch's writes take more than the log's 1 GiB")
+)
+
+var noDisk = Ended(ErrNoDisk)
+
+// Log is the streams in one folder.
+type Log struct {
+	dir disk.Dir
+	// Unflushed and Unsynced hold a token when Flush or Sync has work to do.
+	Unflushed, Unsynced chan struct{}
+	// flushing and syncing let one of each run at a time. Neither is taken while mu is held.
+	flushing, syncing sync.Mutex
+
+	mu       sync.Mutex
+	segments []*segment
+	queue    []chunk
+	spare    []byte
+	// next is the ticket of the entries in queue. Its outcomes are made when first needed.
+	next           Ticket
+	queued, logged int
+	// snapshots are yet to be written, the oldest first, and drops yet to be removed.
+	snapshots, drops []*snapshot
+	// failure is set from a failed append or sync until the next Sync. fault is what Fault returns.
+	failure, fault error
+}
+
+// segment is a file of entries.
+type segment struct {
+	stream      string
+	first, last uint64
+	bytes       int
+	// written and dirty are set once it has any entry on disk, and any that is not synced.
+	written, dirty bool
+	// err ends it. Recovery would stop at the entry that failed, so none may follow.
+	err error
+}
+
+func (s *segment) file() string { return fmt.Sprintf("%s.%d%s", s.stream, s.first, logSuffix) }
+
+const logSuffix, snapshotSuffix = ".log", ".snapshot"
+
+type chunk struct {
+	*segment
+	frames []byte
+}
+
+type snapshot struct {
+	stream  string
+	through uint64
+	data    []byte
+}
+
+// New returns an empty log. With a nil folder it keeps nothing.
+func New(dir disk.Dir) *Log {
+	return &Log{dir: dir, Unflushed: make(chan struct{}, 1), Unsynced: make(chan struct{}, 1)}
+}
+
+// HasDisk reports whether entries are worth encoding.
+func (l *Log) HasDisk() bool { return l.dir != nil }
+
+func signal(token chan<- struct{}) {
+	select {
+	case token <- struct{}{}:
+	default:
+	}
+}
+
+// Append queues an entry, given in parts, which it copies. A stream's numbers rise, and its name has no dot.
+// Leave out a number after the last entry that a snapshot will cover, since files are removed whole.
+func (l *Log) Append(stream string, number uint64, parts ...[]byte) Ticket {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	switch {
+	case l.dir == nil:
+		return noDisk
+	case l.failure != nil:
+		return Ended(l.failure)
+	case l.queued > maxQueued:
+		return Ended(ErrSlow)
+	case l.logged > maxLogged:
+		return Ended(ErrFull)
+	}
+	s := l.segmentFor(stream, number)
+	if len(l.queue) == 0 || l.queue[len(l.queue)-1].segment != s {
+		l.queue, l.spare = append(l.queue, chunk{s, l.spare}), nil
+	}
+	c := &l.queue[len(l.queue)-1]
+	before := len(c.frames)
+	c.frames = disk.AppendFrame(c.frames, parts...)
+	size := len(c.frames) - before
+	s.last, s.bytes, l.queued, l.logged = number, s.bytes+size, l.queued+size, l.logged+size
+	if l.next.Written == nil {
+		l.next.Written = newOutcome()
+		signal(l.Unflushed)
+	}
+	return Ticket{l.next.Written, l.nextSync()}
+}
+
+func (l *Log) segmentFor(stream string, number uint64) *segment {
+	for _, s := range slices.Backward(l.segments) {
+		if s.stream == stream && s.last+1 == number && s.err == nil && s.bytes < segmentBytes {
+			return s
+		}
+	}
+	s := &segment{stream: stream, first: number}
+	l.segments = append(l.segments, s)
+	return s
+}
+
+// Snapshot queues data that stands for a stream's entries up to a number, and for its earlier snapshots.
+// It keeps data, which must not change, and writes it after all the entries so far.
+//
+// With the number 0 it is an index: something derived from the entries of other streams. An index is written
+// before any later snapshot removes those entries. If it cannot be, the old one is removed, as it would be out of date.
+func (l *Log) Snapshot(stream string, through uint64, data []byte) {
+	l.enqueue(&l.snapshots, &snapshot{stream, through, data})
+}
+
+// Drop queues the removal of all of a stream. A power cut may bring any of its files back.
+func (l *Log) Drop(stream string) { l.enqueue(&l.drops, &snapshot{stream: stream}) }
+
+func (l *Log) enqueue(queue *[]*snapshot, s *snapshot) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.dir != nil {
+		l.snapshots = slices.DeleteFunc(l.snapshots, func(old *snapshot) bool { return old.stream == s.stream })
+		*queue = append(*queue, s)
+		signal(l.Unsynced)
+	}
+}
+
+// Flush writes the queued entries, so that they outlast the process.
+func (l *Log) Flush() {
+	l.flushing.Lock()
+	defer l.flushing.Unlock()
+	l.mu.Lock()
+	queue, written := l.queue, l.next.Written
+	l.queue, l.next.Written = nil, nil
+	l.mu.Unlock()
+	var failure error
+	for _, c := range queue {
+		if err := l.write(c); err != nil {
+			failure = err
+		}
+	}
+	written.end(failure)
+}
+
+func (l *Log) write(c chunk) error {
+	l.mu.Lock()
+	err, written := c.err, c.written
+	l.mu.Unlock()
+	if err == nil {
+		err = l.dir.Append(c.file(), c.frames)
+	}
+	if err != nil && !written {
+		_ = l.dir.Remove(c.file()) // or a disk that stays full would gather empty files
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.queued -= len(c.frames); cap(c.frames) <= maxSpare {
+		l.spare = c.frames[:0]
+	}
+	if err == nil {
+		c.written, c.dirty = true, true
+		return nil
+	}
+	if l.fail(c.segment, err); !written {
+		l.forget(c.segment)
+	}
+	return err
+}
+
+func (l *Log) fail(s *segment, err error) {
+	s.err, l.failure = err, err
+	signal(l.Unsynced)
+}
+
+func (l *Log) forget(s *segment) {
+	if at := slices.Index(l.segments, s); at >= 0 {
+		l.segments, l.logged = slices.Delete(l.segments, at, at+1), l.logged-s.bytes
+	}
+}
+
+// Sync makes all the entries so far outlast a power cut. Then it writes the queued snapshots, and removes what they and the drops make needless.
+func (l *Log) Sync() {
+	l.syncing.Lock()
+	defer l.syncing.Unlock()
+	l.mu.Lock()
+	synced, snapshots, drops := l.next.Synced, slices.Clone(l.snapshots), l.drops
+	l.next.Synced, l.drops = nil, nil
+	l.mu.Unlock()
+
+	l.Flush()
+	err := l.syncSegments()
+	synced.end(err)
+	err = errors.Join(err, l.writeSnapshots(snapshots))
+	for _, d := range drops { // One that stays is only delivered again.
+		l.removeSegments(d.stream, ^uint64(0))
+		_ = l.dir.Remove(d.stream + snapshotSuffix)
+	}
+
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.failure != nil {
+		err = l.failure
+	}
+	if err != nil || synced != nil || len(snapshots) > 0 {
+		l.fault = err
+	}
+	l.failure = nil
+}
+
+func (l *Log) syncSegments() (failure error) {
+	for _, s := range l.selectSegments(func(s *segment) bool {
+		dirty := s.dirty
+		s.dirty = false
+		return dirty
+	}) {
+		if err := l.dir.Sync(s.file()); err != nil {
+			l.mu.Lock()
+			l.fail(s, err)
+			l.next.Synced.end(err) // Some of its entries may be in that file already.
+			l.next.Synced = nil
+			l.mu.Unlock()
+			failure = err
+		}
+	}
+	return failure
+}
+
+func (l *Log) selectSegments(wanted func(*segment) bool) []*segment {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return slices.DeleteFunc(slices.Clone(l.segments), func(s *segment) bool { return !wanted(s) })
+}
+
+// writeSnapshots stops at the first that fails. It and the rest stay queued.
+func (l *Log) writeSnapshots(snapshots []*snapshot) error {
+	slices.SortStableFunc(snapshots, func(a, b *snapshot) int { return cmp.Compare(min(a.through, 1), min(b.through, 1)) })
+	for _, s := range snapshots {
+		head := wire.AppendInt([]byte{format}, int(s.through))
+		if err := l.dir.Replace(s.stream+snapshotSuffix, disk.AppendFrame(nil, head, s.data)); err != nil {
+			if s.through == 0 {
+				_ = l.dir.Remove(s.stream + snapshotSuffix) // A full disk allows that.
+			}
+			return err
+		}
+		l.removeSegments(s.stream, s.through)
+		l.mu.Lock()
+		l.snapshots = slices.DeleteFunc(l.snapshots, func(queued *snapshot) bool { return queued == s })
+		l.mu.Unlock()
+	}
+	return nil
+}
+
+func (l *Log) removeSegments(stream string, through uint64) {
+	for _, s := range l.selectSegments(func(s *segment) bool { return s.stream == stream && s.last <= through }) {
+		_ = l.dir.Remove(s.file()) // Recovery passes over one that stays.
+		l.mu.Lock()
+		l.forget(s)
+		l.mu.Unlock()
+	}
+}
+
+// Fault returns why the disk did not take all that it was last given, or nil.
+func (l *Log) Fault() error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.fault
+}

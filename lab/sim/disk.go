@@ -1,0 +1,115 @@
+package sim
+
+import (
+	"fmt"
+	"time"
+
+	"peerstat/internal/base/clock"
+	"peerstat/internal/base/disk/disktest"
+	"peerstat/internal/base/ident"
+	"peerstat/internal/protocol/node"
+	"peerstat/internal/protocol/own"
+	"peerstat/internal/protocol/wal"
+	"peerstat/lab/scenario"
+)
+
+// oldFiles is the age of the scenario after which an OldDisk gets no newer files.
+const oldFiles = 20 * time.Second
+
+// files is a machine's data directory, beside its saved state.
+type files struct {
+	// volume is nil if the machine keeps no disk, and old is an early copy.
+	volume, old *disktest.Disk
+	// isCopy is set if the running process was started on a copy.
+	isCopy bool
+	log    *wal.Log
+	syncAt time.Duration
+}
+
+// mount gives a machine the files that a start finds.
+func (w *World) mount(e scenario.Event) {
+	m, from := &w.machines[e.Node], &w.machines[e.DiskOf]
+	if m.node != nil || e.Disk == scenario.SameDisk && m == from {
+		m.isCopy = m.isCopy && m.node != nil
+		return
+	}
+	source := from.volume
+	if e.Disk == scenario.OldDisk {
+		source = from.old
+	}
+	if m.volume, m.isCopy = nil, false; e.Disk != scenario.EmptyDisk && source != nil {
+		m.volume, m.isCopy = source.Clone(), true
+	}
+}
+
+// openBook recovers the write log for a process that starts.
+func (m *machine) openBook(cfg node.Config) *own.Book {
+	if !m.keepsDisk {
+		return nil
+	}
+	if m.volume == nil {
+		m.volume = new(disktest.Disk)
+	}
+	log := wal.New(m.volume.Dir("log"))
+	m.log, m.syncAt = log, clock.Never
+	book, err := own.Open(own.Config{
+		Log: log, Region: cfg.Region, Name: cfg.Name, Epochs: clock.Epochs{Length: cfg.Epoch},
+		IsCopy: m.isCopy, AwaitSync: func(wal.Ticket) { log.Sync() },
+	})
+	if err != nil {
+		m.fail(fmt.Errorf("the write log cannot be recovered: %w", err))
+	}
+	return book
+}
+
+// tendLog does what the agent's goroutines would have done by now. A write reaches the disk at once, and is synced wal.SyncEvery later.
+func (m *machine) tendLog() {
+	if m.log == nil {
+		return
+	}
+	select {
+	case <-m.log.Unflushed:
+		m.log.Flush()
+	default:
+	}
+	if m.shard.now >= m.syncAt {
+		m.syncAt = clock.Never
+		m.log.Sync()
+	}
+	select {
+	case <-m.log.Unsynced:
+		m.syncAt = min(m.syncAt, m.shard.now+wal.SyncEvery)
+	default:
+	}
+}
+
+// closeLog ends the process's use of its files. As in the agent, a clean stop syncs them.
+func (m *machine) closeLog() {
+	if m.log != nil && !m.paused {
+		if m.tendLog(); !m.life.Killed {
+			m.log.Sync()
+		}
+	}
+	m.log = nil
+}
+
+func (m *machine) cutPower() {
+	if m.volume != nil {
+		m.volume.PowerCut(ident.Mix(m.shard.world.s.Seed, uint64(m.index), uint64(m.shard.now)))
+	}
+}
+
+// noteOldFiles follows each save of the state.
+func (m *machine) noteOldFiles() {
+	if m.old == nil || m.shard.now <= oldFiles {
+		m.old = m.volume.Clone()
+	}
+}
+
+// Disk returns a machine's files, which a test may make fail. It is nil if the machine keeps none.
+func (w *World) Disk(machine int) *disktest.Disk { return w.machines[machine].volume }
+
+// CutPower ends the machine's process at once, and drops what its disk had not synced.
+func (w *World) CutPower(machine int) {
+	w.Do(scenario.Event{Action: scenario.Kill, Node: machine, PowerCut: true})
+}
