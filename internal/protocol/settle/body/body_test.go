@@ -103,7 +103,7 @@ func (s *shelves) read(p settle.Period) (w *summary.Window, sums [2]int64) {
 		if rows != nil {
 			row := settle.Row{Key: settle.Key{Source: settle.Source{Level: settle.History}, Period: p}, Body: must(figures.Best(rows, names))}
 			row.Body = must(figures.Over([]settle.Row{row}, names))
-			got[i] = must(figures.Read(row, from, to))
+			got[i] = must(body.Read(row, from, to))
 		}
 	}
 	w = got.Window(from, to, summary.SlicesOf(names))

@@ -101,10 +101,18 @@ func (a account) slice(i int) (part account) {
 	return part
 }
 
-// Over implements settle.Figures. Only its result for a process's rows can be given to Add.
+// rollsUp reports whether rows are the minutes of one hour on their way up the tree.
+func rollsUp(rows []settle.Row) bool {
+	return len(rows) > 0 && rows[0].Level < settle.History &&
+		!slices.ContainsFunc(rows, func(r settle.Row) bool {
+			return r.Span != settle.Minute || r.In(settle.Hour) != rows[0].In(settle.Hour)
+		})
+}
+
+// Over implements settle.Figures. Its result can be given to Add only if it has all the metrics of minutes of one hour.
 func (f Figures) Over(rows []settle.Row, metrics []string) ([]byte, error) {
-	if len(rows) > 0 && rows[0].Level == settle.Process {
-		return encode(fold(rows, func(row settle.Row) (*Body, error) { return Decode(row.Body, metrics...) },
+	if len(metrics) == 0 && rollsUp(rows) {
+		return encode(fold(rows, func(row settle.Row) (*Body, error) { return Decode(row.Body) },
 			func(parts []*Body) (*Body, error) { return sumWith(summary.JoinPeriods, parts) }))
 	}
 	sum, err := fold(rows, func(row settle.Row) (*Body, error) { return f.closed(row, metrics) }, func(parts []*Body) (*Body, error) {
@@ -137,6 +145,11 @@ func (f Figures) span(p settle.Period) (first, last int64) {
 
 // closed decodes a row as a window.
 func (f Figures) closed(row settle.Row, metrics []string) (*Body, error) {
+	first, last := f.span(row.Period)
+	return closed(row, first, last, metrics)
+}
+
+func closed(row settle.Row, first, last int64, metrics []string) (*Body, error) {
 	b, err := Decode(row.Body, metrics...)
 	if err != nil || b.window != nil {
 		return b, err
@@ -144,7 +157,6 @@ func (f Figures) closed(row settle.Row, metrics []string) (*Body, error) {
 	if row.Level == settle.Region {
 		b.period = b.period.Regional()
 	}
-	first, last := f.span(row.Period)
 	return choose(first, last, b, new(Body))
 }
 

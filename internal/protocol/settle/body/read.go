@@ -9,8 +9,8 @@ import (
 type Slices [settle.Slices]*Body
 
 // Read decodes a row of a read's result as the window of the epochs from first to last.
-func (f Figures) Read(row settle.Row, first, last int64) (*Body, error) {
-	b, err := f.closed(row, nil)
+func Read(row settle.Row, first, last int64) (*Body, error) {
+	b, err := closed(row, first, last, nil)
 	if err != nil {
 		return nil, err
 	}
