@@ -10,3 +10,5 @@ The peer now holds its answer until the inventory has come or failed. Answering 
 that took part in an epoch and got no answer counts that as no gap, and the giver may have the last copy.
 
 `faults.TestAStopIsQuickOnceTheHistoryIsFull` runs for 65 simulated minutes first. It failed before the change.
+
+My first fix tied each waiter to one ask for the inventory. A giver that offers again is asked afresh, so its earlier waiter watched a list that nothing emptied, and three tests of mass stops failed. A waiter goes by the giver's latest ask.

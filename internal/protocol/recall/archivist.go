@@ -90,7 +90,7 @@ func (sv *Service) serveInherit(q request) {
 	f.sources = slices.DeleteFunc(f.sources, func(s *source) bool { return s.Peer == q.from.Peer })
 	giver := &source{Peer: q.from.Peer, counts: true, stopping: true}
 	f.ask(giver, patient)
-	f.await(&waiter{Span: Ever, giver: giver, done: func() {
+	f.await(&waiter{Span: Ever, giver: q.from.Peer, done: func() {
 		switch {
 		case sv.retiring:
 			q.decline()
