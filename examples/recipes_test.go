@@ -112,7 +112,7 @@ func TestQuestions(t *testing.T) {
 			env = append(env, "PEERSTAT_JOIN="+seed)
 		}
 		agent := testtool.Start(t, shell(t, "127.0.0.1:0", edit(t, canary[0], "canary", node.version), env...))
-		seed, address = agent.Await(t, ` advertise=(\S+)\s`), agent.Await(t, ` http=(\S+)\s`)
+		seed, address = agent.Listening(t).Advertise, agent.Listening(t).HTTP
 		var ms atomic.Int64
 		ms.Store(node.ms)
 		serve(t, address, &ms)
@@ -184,7 +184,7 @@ func TestAlertAndControllerWithTokens(t *testing.T) {
 	readers := testtool.File(t, "# for Prometheus\r\n"+readToken+" # and the controller\r\n")
 	agent := testtool.Start(t, shell(t, "127.0.0.1:0", "peerstat agent --epoch 1s --bind 127.0.0.1:0",
 		"PEERSTAT_KEY_FILE="+testtool.File(t, seal.NewKey()), "PEERSTAT_READ_TOKEN_FILE="+readers, "PEERSTAT_WRITE_TOKEN_FILE="+testtool.File(t, writeToken)))
-	address := agent.Await(t, ` http=(\S+)\s`)
+	address := agent.Listening(t).HTTP
 	var ms atomic.Int64
 	ms.Store(40)
 	serve(t, address, &ms)

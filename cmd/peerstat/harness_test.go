@@ -8,7 +8,6 @@ import (
 	"net"
 	"net/http"
 	"os"
-	"os/exec"
 	"regexp"
 	"slices"
 	"strings"
@@ -18,6 +17,7 @@ import (
 	"peerstat/api"
 	"peerstat/internal/host/seal"
 	"peerstat/internal/testtool"
+	launcher "peerstat/lab/launch"
 )
 
 // These tests run the real program: the test binary starts itself with asProgram set.
@@ -28,10 +28,6 @@ const patience = 20 * time.Second
 
 func TestMain(m *testing.M) {
 	if os.Getenv(asProgram) != "" {
-		go func() {
-			_, _ = io.Copy(io.Discard, os.Stdin) // ends with the test process, however that ends
-			os.Exit(1)
-		}()
 		main()
 	}
 	// The tests mostly sleep, so more run at once than there are cores, unless -parallel says otherwise.
@@ -71,21 +67,15 @@ type process struct {
 // launch starts a command that leads to the program.
 func launch(t testing.TB, env []string, command ...string) *process {
 	t.Helper()
-	cmd := exec.Command(command[0], command[1:]...)
-	cmd.Env = slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, "PEERSTAT_") })
+	cmd := launcher.Command(0, command...)
 	cmd.Env = append(append(cmd.Env, asProgram+"=1", "GORACE=atexit_sleep_ms=0 halt_on_error=1"), env...)
-	_, err := cmd.StdinPipe()
-	testtool.Must(t, err)
 	return &process{Process: testtool.Start(t, cmd), t: t}
 }
 
-var started = regexp.MustCompile(`agent started.* bind=(\S+) .*http=(\S+)`)
-
 func (p *process) awaitStart() *process {
 	p.t.Helper()
-	eventually(p.t, "the agent starts", func() bool { return started.MatchString(p.Text()) })
-	m := started.FindStringSubmatch(p.Text())
-	p.bind, p.url = m[1], "http://"+m[2]
+	banner := p.Listening(p.t)
+	p.bind, p.url = banner.Bind, "http://"+banner.HTTP
 	p.client = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 64}, Timeout: patience}
 	p.t.Cleanup(p.client.CloseIdleConnections)
 	return p
@@ -157,7 +147,7 @@ func (p *process) withoutBoot(write, receipt string) string {
 	if !strings.Contains(write, `"promise"`) {
 		return receipt
 	}
-	before, after, found := strings.Cut(receipt, `,"boot":`+p.Await(p.t, ` boot=(\d+)\s`))
+	before, after, found := strings.Cut(receipt, fmt.Sprint(`,"boot":`, p.Listening(p.t).Boot))
 	if !found {
 		p.t.Errorf("the receipt %s does not name the process", receipt)
 	}
@@ -195,12 +185,11 @@ func newNetwork(t testing.TB, size int, flags ...string) *network {
 // command returns that of a new node, which joins the first. Later flags override earlier ones.
 func (n *network) command(flags ...string) []string {
 	n.named++
-	command := []string{os.Args[0], "agent", "--name", fmt.Sprint("n", n.named), "--region", []string{"fra", "gru"}[n.named%2],
-		"--bind", "127.0.0.1:0", "--http", "127.0.0.1:0", "--epoch", "1s", "--key-file", n.key}
+	agent := launcher.Agent{Name: fmt.Sprint("n", n.named), Region: []string{"fra", "gru"}[n.named%2], Epoch: time.Second, KeyFile: n.key}
 	if len(n.nodes) > 0 && !slices.Contains(flags, "--join") {
-		command = append(command, "--join", n.nodes[0].bind)
+		agent.Join = []string{n.nodes[0].bind}
 	}
-	return append(command, flags...)
+	return slices.Concat([]string{os.Args[0], "agent"}, agent.Flags(), flags)
 }
 
 // start runs a node without making it one of those that check requires.

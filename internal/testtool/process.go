@@ -1,17 +1,18 @@
 package testtool
 
 import (
-	"bytes"
+	"context"
 	"fmt"
 	"os"
 	"os/exec"
 	"regexp"
 	"slices"
 	"strings"
-	"sync"
 	"syscall"
 	"testing"
 	"time"
+
+	"peerstat/lab/launch"
 )
 
 // shownOutput is how many of a process's last bytes a failed test shows.
@@ -23,26 +24,8 @@ type Process struct {
 	// Exited is closed once ProcessState has the result.
 	Exited <-chan struct{}
 
-	output Buffer
-}
-
-// Buffer collects what a process prints, and may be read meanwhile.
-type Buffer struct {
-	mu   sync.Mutex
-	text bytes.Buffer
-}
-
-func (b *Buffer) Write(p []byte) (int, error) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	return b.text.Write(p)
-}
-
-// String returns all that has been written so far.
-func (b *Buffer) String() string {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	return b.text.String()
+	launched *launch.Process
+	output   launch.Log
 }
 
 // Start runs cmd in a process group of its own, and collects its standard output and error, which a failed test shows.
@@ -52,14 +35,10 @@ func Start(t testing.TB, cmd *exec.Cmd) *Process {
 	if !slices.ContainsFunc(cmd.Env, func(v string) bool { return strings.HasPrefix(v, "XDG_STATE_HOME="+os.TempDir()) }) {
 		cmd.Env = append(cmd.Environ(), "XDG_STATE_HOME="+t.TempDir())
 	}
-	exited := make(chan struct{})
-	p := &Process{Cmd: cmd, Exited: exited}
-	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = &p.output, &p.output, &syscall.SysProcAttr{Setpgid: true}
-	Must(t, cmd.Start())
-	go func() {
-		_ = cmd.Wait()
-		close(exited)
-	}()
+	p := &Process{Cmd: cmd}
+	launched, err := launch.Start(cmd, &p.output)
+	Must(t, err)
+	p.launched, p.Exited = launched, launched.Alive.Done()
 	t.Cleanup(func() {
 		p.Kill()
 		if t.Failed() {
@@ -91,13 +70,18 @@ func (p *Process) Pause(t testing.TB) {
 }
 
 // Kill ends the process and its children.
-func (p *Process) Kill() {
-	select {
-	case <-p.Exited:
-	default:
-		_ = syscall.Kill(-p.Process.Pid, syscall.SIGKILL)
-		<-p.Exited
+func (p *Process) Kill() { p.launched.Kill() }
+
+// Listening waits until an agent has said where it listens.
+func (p *Process) Listening(t testing.TB) launch.Banner {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(context.Background(), Patience)
+	defer cancel()
+	banner, err := p.launched.Listening(ctx)
+	if err != nil {
+		t.Fatalf("%s has not started: %v", p, err)
 	}
+	return banner
 }
 
 // ExitCode waits for the process to end by itself.

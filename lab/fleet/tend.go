@@ -24,8 +24,8 @@ const (
 // enrol adds a new process to the record, and looks after it for as long as it lives.
 func (f *Fleet) enrol(node int, p *process) {
 	p.record = &check.Process{
-		Node: node, Boot: p.boot, Ended: clock.Never,
-		Started: f.network.since(p.started), Serving: f.network.since(p.serving),
+		Node: node, Boot: p.banner.Boot, Ended: clock.Never,
+		Started: f.network.since(p.Started), Serving: f.network.since(p.banner.At),
 	}
 	f.recorder.add(p.record)
 	ctx, cancel := f.during(p)
@@ -46,7 +46,7 @@ func (f *Fleet) enrol(node int, p *process) {
 		}
 		f.recorder.ended(p.record, f.Now())
 		f.relay.Detach(node, p.bind)
-		if orderly := p.quitting.Load() && p.cmd.ProcessState.Success(); !orderly && !p.killed.Load() {
+		if orderly := p.quitting.Load() && p.ProcessState.Success(); !orderly && !p.killed.Load() {
 			f.fail(fmt.Errorf("%s: %w", f.plan.Nodes[node].Name, p.obituary()))
 		}
 	})
@@ -54,7 +54,7 @@ func (f *Fleet) enrol(node int, p *process) {
 
 // during returns a context that ends with the process or the fleet.
 func (f *Fleet) during(p *process) (context.Context, context.CancelFunc) {
-	ctx, cancel := context.WithCancel(p.alive)
+	ctx, cancel := context.WithCancel(p.Alive)
 	detach := context.AfterFunc(f.ctx, cancel)
 	return ctx, func() { detach(); cancel() }
 }

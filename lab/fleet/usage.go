@@ -162,14 +162,14 @@ func (m *meter) self() float64 {
 }
 
 func (m *meter) stat(p *process) (stat procfs.ProcStat) {
-	if proc, err := procfs.NewProc(p.cmd.Process.Pid); err == nil {
+	if proc, err := procfs.NewProc(p.Cmd.Process.Pid); err == nil {
 		stat, _ = proc.Stat()
 	}
 	return stat
 }
 
 func (m *meter) memory(p *process) (memory procfs.ProcSMapsRollup) {
-	if proc, err := procfs.NewProc(p.cmd.Process.Pid); err == nil {
+	if proc, err := procfs.NewProc(p.Cmd.Process.Pid); err == nil {
 		memory, _ = proc.ProcSMapsRollup()
 	}
 	return memory

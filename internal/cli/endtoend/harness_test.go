@@ -9,13 +9,16 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"peerstat/api"
 	"peerstat/client"
 	"peerstat/internal/host/seal"
 	"peerstat/internal/testtool"
+	"peerstat/lab/launch"
 )
 
 var binary, keyFile string
@@ -49,10 +52,10 @@ type agent struct {
 
 func startAgent(t testing.TB, name, region string, flags ...string) *agent {
 	t.Helper()
-	a := &agent{Process: testtool.Start(t, exec.Command(binary, append([]string{
-		"agent", "--name", name, "--region", region, "--key-file", keyFile, "--epoch", "1s", "--bind", "127.0.0.1:0", "--http", "127.0.0.1:0",
-	}, flags...)...))}
-	a.http, a.bind = a.Await(t, ` http=(\S+)\s`), a.Await(t, ` bind=(\S+)\s`)
+	usual := launch.Agent{Name: name, Region: region, KeyFile: keyFile, Epoch: time.Second}.Flags()
+	p := testtool.Start(t, launch.Command(0, slices.Concat([]string{binary, "agent"}, usual, flags)...))
+	banner := p.Listening(t)
+	a := &agent{Process: p, http: banner.HTTP, bind: banner.Bind}
 	var err error
 	a.client, err = client.New(client.Config{Address: a.http})
 	testtool.Must(t, err)

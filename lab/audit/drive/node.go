@@ -9,15 +9,13 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"os"
-	"os/exec"
 	"path/filepath"
-	"strconv"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
 
 	"peerstat/lab/audit/record"
+	"peerstat/lab/launch"
 )
 
 // node is one name, and the processes that bear it in turn.
@@ -46,29 +44,28 @@ func (n *node) disk() string { return filepath.Join(n.DataDir, record.NodeName(n
 // start returns once the new process serves, or has ended.
 func (n *node) start(run context.Context) error {
 	size, name := n.Plan.Size(), record.NodeName(n.number)
-	cmd := exec.Command("nice", "-n", strconv.Itoa(n.Nice),
-		n.Binary, "agent", "--name", name, "--region", n.Plan.RegionName(n.number),
-		"--bind", n.address(n.number, gossipPort), "--advertise", n.advertised(n.number),
-		"--http", n.address(n.number, httpPort), "--key-file", n.keyFile(), "--data-dir", n.disk(),
-		"--join", strings.Join([]string{n.advertised(0), n.advertised(size / 2), n.advertised(size - 1)}, ","),
-		"--epoch", n.Plan.Span(1).Duration().String())
-	stderr, err := os.OpenFile(filepath.Join(n.OutDir, name+".log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	cmd := launch.Command(n.Nice, append([]string{n.Binary, "agent"}, launch.Agent{
+		Name: name, Region: n.Plan.RegionName(n.number), Epoch: n.Plan.Span(1).Duration(),
+		Bind: n.address(n.number, gossipPort), Advertise: n.advertised(n.number), HTTP: n.address(n.number, httpPort),
+		KeyFile: n.keyFile(), DataDir: n.disk(), Join: []string{n.advertised(0), n.advertised(size / 2), n.advertised(size - 1)},
+	}.Flags()...)...)
+	log, err := os.OpenFile(filepath.Join(n.OutDir, name+".log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
 	if err != nil {
 		return err
 	}
-	defer stderr.Close()
-	cmd.Stderr, cmd.SysProcAttr = stderr, agentAttributes()
 
 	p := &process{node: n, id: n.now(), ended: make(chan struct{}), client: &http.Client{Transport: &http.Transport{}}}
 	p.note(record.Event{Kind: record.Start})
-	if err := cmd.Start(); err != nil {
-		return err
+	child, err := launch.Start(cmd, log)
+	if err != nil {
+		return errors.Join(err, log.Close())
 	}
 	p.child, n.current = cmd.Process, p
 	alive, cancel := context.WithCancel(context.Background())
 	spare := context.AfterFunc(run, func() { p.stop(record.Kill) })
 	n.pending.Go(func() {
-		_ = cmd.Wait() // the exit code is recorded
+		defer log.Close()
+		<-child.Alive.Done()
 		spare()
 		p.note(record.Event{Kind: record.Exit, Code: cmd.ProcessState.ExitCode()})
 		cancel()
