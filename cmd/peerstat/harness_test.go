@@ -189,7 +189,7 @@ func (n *network) command(flags ...string) []string {
 	if len(n.nodes) > 0 && !slices.Contains(flags, "--join") {
 		agent.Join = []string{n.nodes[0].bind}
 	}
-	return slices.Concat([]string{os.Args[0], "agent"}, agent.Flags(), flags)
+	return testtool.Override(slices.Concat([]string{os.Args[0], "agent"}, agent.Flags(), flags))
 }
 
 // start runs a node without making it one of those that check requires.

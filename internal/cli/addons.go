@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net/http"
 	"net/netip"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -83,7 +84,7 @@ func ruleFlags(flags *pflag.FlagSet, source, title string) func(host) relabel.Ru
 func statsdAddon(flags *pflag.FlagSet) starter {
 	// --statsd takes readings from programs that already speak StatsD: 1,000,000 lines a second on one core, with 4,000 tenants. It is off
 	// because it opens a port that asks for no token. Turn it on where such senders run. See journal/statsd-at-a-million-lines.md.
-	address := flags.String("statsd", "", "take StatsD lines on this UDP `address`, such as 127.0.0.1:8125; senders need no token")
+	addresses := flags.StringSlice("statsd", nil, "take StatsD lines on these UDP `addresses`, such as 127.0.0.1:8125; senders need no token")
 	rules := ruleFlags(flags, "statsd", "StatsD")
 	var signs statsd.Signs
 	// --statsd-signs gives a reading for a signed gauge that is otherwise refused; how often that happens was not measured. It is off
@@ -91,14 +92,15 @@ func statsdAddon(flags *pflag.FlagSet) starter {
 	// journal/statsd-weights-and-signs.md.
 	flags.Var(&signs, "statsd-signs", "`meaning` of a gauge's sign: changes, as in StatsD, or values, as in DogStatsD (default: no reading while in doubt)")
 	return func(ctx context.Context, h host) error {
-		if *address == "" {
+		if len(*addresses) == 0 {
 			return nil
 		}
 		keepDraining()
-		listener, err := besideRunning(h.Checking && !strings.HasSuffix(*address, fmt.Sprint(":", h.Bind.Port())), func() (*statsd.Listener, error) {
-			cfg := statsd.Config{Address: *address, Epoch: h.Epoch, Rules: rules(h), Signs: signs}
+		isGossips := func(address string) bool { return strings.HasSuffix(address, fmt.Sprint(":", h.Bind.Port())) }
+		listener, err := besideRunning(h.Checking && !slices.ContainsFunc(*addresses, isGossips), func() (*statsd.Listener, error) {
+			cfg := statsd.Config{Addresses: *addresses, Epoch: h.Epoch, Rules: rules(h), Signs: signs}
 			return statsd.Listen(cfg, cfg.Rules.Sink(h.Sink, summary.ByStatsD))
-		}, func() { *address = anyPort(*address, false) })
+		}, func() { *addresses = anyPorts(*addresses) })
 		if err != nil {
 			return fmt.Errorf("--statsd: %w", err)
 		}
@@ -126,13 +128,15 @@ func scrapeAddon(flags *pflag.FlagSet, scales *growth.Scales) starter {
 	// operator knows the pages and the series. Turn it on where such programs run. See journal/running-totals.md.
 	flags.StringArrayVar(&cfg.URLs, "scrape", nil, "read this Prometheus endpoint's `URL` each epoch; repeatable")
 	flags.StringArrayVar(&cfg.Files, "scrape-file", nil, "also read the endpoints that this Prometheus file_sd `file` lists, as it changes; repeatable")
+	flags.StringArrayVar(&cfg.TokenFiles, "scrape-token-file", nil,
+		"send the bearer token in this `file` to the targets, or as HOST:PORT=FILE to one; it is read at each scrape; repeatable")
 	flags.StringArrayVar(&cfg.Gauges, "scrape-gauge", nil, "record scraped series as a gauge: a `selection` like load=node_load1; repeatable")
 	flags.StringArrayVar(&cfg.Counters, "scrape-counter", nil,
 		"record the growth of scraped series as a counter: a `selection` like 'errors=http_requests_total{code=~\"5..\"}'; repeatable")
 	flags.StringArrayVar(&cfg.Histograms, "scrape-histogram", nil,
 		"record a classic or native histogram: a `selection` like latency=http_request_duration_seconds; repeatable")
 	return func(ctx context.Context, h host) error {
-		if len(cfg.URLs)+len(cfg.Files)+len(cfg.Gauges)+len(cfg.Counters)+len(cfg.Histograms) == 0 {
+		if len(cfg.URLs)+len(cfg.Files)+len(cfg.TokenFiles)+len(cfg.Gauges)+len(cfg.Counters)+len(cfg.Histograms) == 0 {
 			return nil
 		}
 		cfg.Epoch, cfg.Scales, cfg.Rules = h.Epoch, *scales, relabel.Rules{DropLabels: h.DropLabels}

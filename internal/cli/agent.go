@@ -11,6 +11,7 @@ import (
 	"os/signal"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -36,7 +37,7 @@ type agentOptions struct {
 	log        logOptions
 	starters   []starter
 	dropLabels relabel.Patterns
-	labels     map[string]string
+	labels     pairs
 	regionFile string
 	check      bool
 	profiles   bool
@@ -53,7 +54,7 @@ serve each epoch's fleet-wide answer.
 
 A node is its region and name. It sits out the epoch in which it starts.
 
-SIGHUP reloads the key, token and certificate files; a bad file leaves the old ones in
+SIGHUP reloads the key and token files; a bad file leaves the old ones in
 force. At SIGTERM the agent saves its readings, hands them to peers and exits, as a rule
 within 3 s and always within 30 s. The fleet expects it back for six epochs.
 
@@ -95,18 +96,18 @@ Every flag can also be set in the environment: --key-file as PEERSTAT_KEY_FILE.`
 	// fixed number goes wrong whenever the fleet changes size. Set it during a change of datagram format, or if all seeds share a region.
 	// See journal/a-part-is-not-the-whole.md and journal/bugs/restored-disks-inside-a-cut.md.
 	f.IntVar(&o.agent.Expect, "expect", 0, "`number` of nodes in the network (default: learnt from peers)")
-	f.StringVar(&o.http.Address, "http", api.DefaultAddress, "TCP `address` for HTTP; any but loopback needs a token")
+	f.StringSliceVar(&o.http.Addresses, "http", []string{api.DefaultAddress}, "TCP `addresses` for HTTP; any but loopback needs a token")
 	// Tokens let other machines use HTTP, and a certificate hides their traffic; there is no gain to measure. Both are off because they
 	// need secrets that only the operator can make, and loopback needs neither. Turn them on to serve any other address. See
 	// journal/confirmed-writes.md, which gives the reason for a second port.
-	f.StringVar(&o.http.TokenFile, "token-file", "", "`file` of operators' tokens, which may do anything over HTTP, one a line")
-	f.StringVar(&o.http.ReadTokenFile, "read-token-file", "", "`file` of tokens that may only read")
-	f.StringVar(&o.http.WriteTokenFile, "write-token-file", "", "`file` of feeders' tokens, which may only write readings")
-	f.StringVar(&o.http.CertFile, "tls-cert", "", "PEM certificate `file`, to serve HTTPS")
+	f.StringArrayVar(&o.http.TokenFiles, "token-file", nil, "`file` of operators' tokens, which may do anything over HTTP, one a line; repeatable")
+	f.StringArrayVar(&o.http.ReadTokenFiles, "read-token-file", nil, "`file` of tokens that may only read; repeatable")
+	f.StringArrayVar(&o.http.WriteTokenFiles, "write-token-file", nil, "`file` of feeders' tokens, which may only write readings; repeatable")
+	f.StringVar(&o.http.CertFile, "tls-cert", "", "PEM certificate `file`, to serve HTTPS; a renewed one loads by itself")
 	f.StringVar(&o.http.KeyFile, "tls-key", "", "PEM private key `file` of --tls-cert")
-	f.StringVar(&o.http.SecureAddress, "https", "", "TCP `address` for HTTPS with --tls-cert, which leaves --http plain")
+	f.StringSliceVar(&o.http.SecureAddresses, "https", nil, "TCP `addresses` for HTTPS with --tls-cert, which leaves --http plain")
 	f.Var(&o.dropLabels, "drop-label", "remove these `labels` from readings, as LABEL or METRIC:LABEL with * for any text; repeatable")
-	f.StringToStringVar(&o.labels, "label", nil, "add a label to all of this node's readings, as `NAME=VALUE`; repeatable")
+	f.Var(&o.labels, "label", "add a label to all of this node's readings, as `NAME=VALUE`; repeatable")
 	for _, addon := range addons {
 		o.starters = append(o.starters, addon(f))
 	}
@@ -252,9 +253,10 @@ func (o *agentOptions) run(ctx context.Context, log *slog.Logger) (err error) {
 }
 
 func (o *agentOptions) listen(node *agent.Agent, view *render.View, log *slog.Logger) (*httpapi.Server, error) {
-	return besideRunning(o.check && o.http.Address != o.http.SecureAddress,
+	isSecureToo := func(address string) bool { return slices.Contains(o.http.SecureAddresses, address) }
+	return besideRunning(o.check && !slices.ContainsFunc(o.http.Addresses, isSecureToo),
 		func() (*httpapi.Server, error) { return httpapi.Listen(o.http, node, view, log) },
 		func() {
-			o.http.Address, o.http.SecureAddress = anyPort(o.http.Address, false), anyPort(o.http.SecureAddress, false)
+			o.http.Addresses, o.http.SecureAddresses = anyPorts(o.http.Addresses), anyPorts(o.http.SecureAddresses)
 		})
 }

@@ -20,6 +20,13 @@ func besideRunning[T any](checking bool, open func() (T, error), elsewhere func(
 	return opened, err
 }
 
+func anyPorts(addresses []string) (moved []string) {
+	for _, address := range addresses {
+		moved = append(moved, anyPort(address, false))
+	}
+	return moved
+}
+
 // anyPort returns an address with port 0 in place of its own, which a running agent holds. An
 // address that may leave its port out gains one. One that is malformed stays so, for its reader to refuse.
 func anyPort(address string, mayLackPort bool) string {

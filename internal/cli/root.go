@@ -52,6 +52,7 @@ func Execute(root *cobra.Command) int {
 	defer stop()
 	context.AfterFunc(ctx, func() { time.AfterFunc(signalEcho, stop) })
 
+	refuseRepeats(root)
 	root.SilenceErrors, root.SilenceUsage = true, true
 	code := exitUsage // until the command line and the environment have been read
 	root.PersistentPreRunE = func(cmd *cobra.Command, _ []string) error {

@@ -8,6 +8,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 )
@@ -65,4 +67,20 @@ func Need(t testing.TB, program string) string {
 	}
 	t.Skipf("needs %s on PATH; .ci/run installs it", program)
 	return ""
+}
+
+// Override returns an agent's command with only the last --bind, --http and --key-file, for harnesses whose tests
+// replace their defaults. The agent would serve both, or refuse the second.
+func Override(command []string) (kept []string) {
+	for i := 0; i < len(command); i++ {
+		flag, _, hasValue := strings.Cut(command[i], "=")
+		isSame := func(arg string) bool { return arg == flag || strings.HasPrefix(arg, flag+"=") }
+		switch {
+		case !slices.Contains([]string{"--bind", "--http", "--key-file"}, flag) || !slices.ContainsFunc(command[i+1:], isSame):
+			kept = append(kept, command[i])
+		case !hasValue:
+			i++
+		}
+	}
+	return kept
 }

@@ -11,7 +11,7 @@ import (
 func TestACheckRefusesWhateverTheStartWould(t *testing.T) {
 	t.Parallel()
 	run := func(flags string) (code int, output string) {
-		p := testtool.Start(t, exec.Command(binary, strings.Fields("agent --key-file "+keyFile+" --bind 127.0.0.1:0 --http 127.0.0.1:0 "+flags)...))
+		p := testtool.Start(t, exec.Command(binary, testtool.Override(strings.Fields("agent --key-file "+keyFile+" --bind 127.0.0.1:0 --http 127.0.0.1:0 "+flags))...))
 		return p.ExitCode(t), p.Text()
 	}
 	free := testtool.LastingAddress(t)

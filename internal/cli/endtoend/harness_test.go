@@ -53,7 +53,7 @@ type agent struct {
 func startAgent(t testing.TB, name, region string, flags ...string) *agent {
 	t.Helper()
 	usual := launch.Agent{Name: name, Region: region, KeyFile: keyFile, Epoch: time.Second}.Flags()
-	p := testtool.Start(t, launch.Command(0, slices.Concat([]string{binary, "agent"}, usual, flags)...))
+	p := testtool.Start(t, launch.Command(0, testtool.Override(slices.Concat([]string{binary, "agent"}, usual, flags))...))
 	banner := p.Listening(t)
 	a := &agent{Process: p, http: banner.HTTP, bind: banner.Bind}
 	var err error

@@ -22,6 +22,9 @@ func (s *Scales) Set(list string) error {
 		if name == "" || err != nil || !(factor > 0) || math.IsInf(factor, 0) {
 			return fmt.Errorf("%.80q is not a name and a positive factor, such as cpu_seconds=1000", pair)
 		}
+		if earlier, given := (*s)[name]; given && earlier != factor {
+			return fmt.Errorf("%.80q has been given another factor already", name)
+		}
 		if *s == nil {
 			*s = Scales{}
 		}

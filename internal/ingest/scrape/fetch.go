@@ -36,7 +36,7 @@ func newClient() *http.Client {
 }
 
 // fetch reads the endpoint into the page. Its errors hold no part of the URL but the host.
-func (p *page) fetch(ctx context.Context, client *http.Client, endpoint *url.URL) error {
+func (p *page) fetch(ctx context.Context, client *http.Client, endpoint *url.URL, token string) error {
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) { p.socket = socketOf(got.Conn) }})
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, endpoint.String(), nil)
 	if err != nil {
@@ -47,6 +47,9 @@ func (p *page) fetch(ctx context.Context, client *http.Client, endpoint *url.URL
 		request.Header.Set("Accept", protobufFirst)
 	}
 	request.Header.Set("Accept-Encoding", "identity")
+	if token != "" {
+		request.Header.Set("Authorization", "Bearer "+token)
+	}
 	reply, err := client.Do(request)
 	if failure, ok := errors.AsType[*url.Error](err); ok {
 		// What net/http quotes is the URL, or a reply that may repeat it.
@@ -55,6 +58,9 @@ func (p *page) fetch(ctx context.Context, client *http.Client, endpoint *url.URL
 		return err
 	}
 	defer reply.Body.Close()
+	if reply.StatusCode == http.StatusUnauthorized && token == "" {
+		return errors.New("it replied 401 Unauthorized; if it takes a bearer token, pass --scrape-token-file")
+	}
 	if reply.StatusCode != http.StatusOK {
 		return fmt.Errorf("it replied %d %s", reply.StatusCode, http.StatusText(reply.StatusCode))
 	}

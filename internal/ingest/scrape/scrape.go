@@ -29,6 +29,7 @@ const (
 	codeDoubt     = "scrape_doubt"
 	codeSlow      = "scrape_slow"
 	codeFile      = "scrape_file"
+	codeToken     = "scrape_token"
 	codeNoSeries  = "scrape_no_series"
 )
 
@@ -38,9 +39,11 @@ type Config struct {
 	// Files are paths or patterns of files in Prometheus's file_sd format.
 	Files                        []string
 	Gauges, Counters, Histograms []string
-	Rules                        relabel.Rules
-	Scales                       growth.Scales
-	Epoch                        time.Duration
+	// TokenFiles have the form [HOST:PORT=]FILE.
+	TokenFiles []string
+	Rules      relabel.Rules
+	Scales     growth.Scales
+	Epoch      time.Duration
 }
 
 // Scraper reads a node's endpoints.
@@ -57,6 +60,7 @@ type Scraper struct {
 	// fixed are the endpoints of the URLs.
 	fixed   []endpoint
 	files   targetFiles
+	tokens  tokens
 	targets []*target
 	// seen has, by selector, whether any page has ever had the metric.
 	seen []bool
@@ -91,6 +95,9 @@ func newScraper(cfg Config, sink local.Sink, now func() time.Duration) (*Scraper
 	s := &Scraper{
 		cfg: cfg, sink: sink, plan: newPlan(selectors), client: newClient(), rounder: growth.NewRounder(cfg.Scales),
 		now: now, since: now(), steps: growth.NewSteps(), fixed: fixed, files: targetFiles{patterns: cfg.Files}, seen: make([]bool, len(selectors)),
+	}
+	if s.tokens, err = parseTokens(cfg.TokenFiles); err != nil {
+		return nil, fmt.Errorf("--scrape-token-file: %w", err)
 	}
 	s.setTargets(nil)
 	return s, nil
@@ -152,6 +159,7 @@ func (s *Scraper) Run(ctx context.Context) {
 		}
 		closes := epochs.Close(epoch)
 		inTime, cancel := context.WithTimeout(ctx, closes-s.lead()/4-s.now())
+		s.rereadTokens()
 		for _, t := range s.targets {
 			if t.lead > 0 {
 				s.start(inTime, t, closes-t.lead)
@@ -172,10 +180,11 @@ func (s *Scraper) start(ctx context.Context, t *target, at time.Duration) {
 	}
 	pending := make(chan scraped, 1)
 	t.pending = pending
+	token := s.tokens.of(t.url)
 	go func() {
 		s.reach(ctx, at)
 		result := scraped{page: s.plan.newPage(s.cfg.Rules, t.labels, instance), at: s.now()}
-		result.err = result.page.fetch(ctx, s.client, t.url)
+		result.err = result.page.fetch(ctx, s.client, t.url, token)
 		if result.err != nil && ctx.Err() != nil {
 			result.err = ctx.Err()
 		}
@@ -188,6 +197,7 @@ func (s *Scraper) start(ctx context.Context, t *target, at time.Duration) {
 func (s *Scraper) scrape(ctx context.Context, epoch int64) {
 	r := s.newRound(epoch)
 	s.refresh(r)
+	s.rereadTokens()
 	if s.steps.Seen(s.cfg.Epoch) {
 		s.startAfresh()
 	}

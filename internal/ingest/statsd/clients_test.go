@@ -28,7 +28,7 @@ func eventually(t *testing.T, sink *localtest.Sink, done func() bool) {
 }
 
 func TestDatadogLibrary(t *testing.T) {
-	l, sink := listen(t, time.Hour)
+	l, sink := newListener(t, time.Hour)
 	go l.Run(t.Context())
 	c, err := datadog.New(l.Addr().String(), datadog.WithExtendedClientSideAggregation())
 	if err != nil {
@@ -52,7 +52,7 @@ func TestDatadogLibrary(t *testing.T) {
 
 func TestCactusLibrary(t *testing.T) {
 	for _, format := range []cactus.TagFormat{cactus.SuffixOctothorpe, cactus.InfixComma, cactus.InfixSemicolon} {
-		l, sink := listen(t, time.Hour)
+		l, sink := newListener(t, time.Hour)
 		go l.Run(t.Context())
 		c, err := cactus.NewClientWithConfig(&cactus.ClientConfig{Address: l.Addr().String(), TagFormat: format, UseBuffered: true})
 		if err != nil {
@@ -75,7 +75,7 @@ func TestCactusLibrary(t *testing.T) {
 }
 
 func TestLibrariesSendPortsAndPackedValuesAlike(t *testing.T) {
-	l, sink := listen(t, time.Hour)
+	l, sink := newListener(t, time.Hour)
 	go l.Run(t.Context())
 	plain, err := cactus.NewClientWithConfig(&cactus.ClientConfig{Address: l.Addr().String(), TagFormat: cactus.InfixComma})
 	testtool.Must(t, err)
@@ -97,9 +97,9 @@ func paused(t *testing.T, epoch time.Duration) (*Listener, *localtest.Sink, func
 	if runtime.GOOS != "linux" {
 		t.Skip("only Linux reports arrivals")
 	}
-	l, sink := listen(t, epoch)
+	l, sink := newListener(t, epoch)
 	conn, err := net.Dial("udp", l.Addr().String())
-	if err := errors.Join(err, l.conn.SetReadBuffer(8<<10)); err != nil {
+	if err := errors.Join(err, l.sockets[0].SetReadBuffer(8<<10)); err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { conn.Close() })
@@ -150,7 +150,7 @@ func TestAGaugeThatMayHaveLostChangesMustBeSetAgain(t *testing.T) {
 }
 
 func TestTheLargestDatagramIsReadWhole(t *testing.T) {
-	l, sink := listen(t, time.Hour)
+	l, sink := newListener(t, time.Hour)
 	go l.Run(t.Context())
 	conn, err := net.Dial("udp", l.Addr().String())
 	if err != nil {
@@ -167,9 +167,9 @@ func TestTheLargestDatagramIsReadWhole(t *testing.T) {
 func TestAnOverflowIsFlaggedWhereTheKernelDoesNotCountIt(t *testing.T) {
 	for sent, flags := range map[int]int{2: 0, 500: 1} {
 		l, sink, send := paused(t, time.Hour)
-		l.conn.Uncounted = true
+		l.sockets[0].Uncounted = true
 		var err error
-		l.reader, err = udp.NewReader(l.conn, readBatch, maxDatagram)
+		l.sockets[0].reader, err = udp.NewReader(l.sockets[0].Conn, readBatch, maxDatagram)
 		testtool.Must(t, err)
 		for range sent {
 			send("hits:1|c")

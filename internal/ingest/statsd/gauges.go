@@ -91,14 +91,23 @@ func (t *gauges) follow(g *gauge, s *series, l *line, epoch int64) *refusal {
 	g.known = g.known && g.sent == s.sent
 	g.sent, g.epoch = s.sent, epoch
 
-	v, ok := number(l.values)
+	var refused *refusal
+	for text := range bytes.SplitSeq(l.values, []byte{':'}) {
+		refused = t.apply(g, text, l, epoch)
+	}
+	return refused
+}
+
+// apply takes one of a line's values. Only DogStatsD's clients pack several, and their signs are no changes.
+func (t *gauges) apply(g *gauge, text []byte, l *line, epoch int64) *refusal {
+	v, ok := number(text)
 	if !ok {
 		g.known = false
 		return badValue
 	}
 	ambiguous := false
-	switch sign := bytes.TrimSpace(l.values)[0]; {
-	case sign != '+' && sign != '-' || t.signs == SignsValue:
+	switch sign := bytes.TrimSpace(text)[0]; {
+	case sign != '+' && sign != '-' || t.signs == SignsValue || l.packed && t.signs != SignsChange:
 		if g.setters.note(l.sender, epoch) {
 			g.merged = cmp.Or(g.merged, sharedGauge)
 		}

@@ -12,10 +12,10 @@ const (
 	// maxInbox is how many bytes may wait for the recorder: over a tenth of a second at a million lines a second.
 	maxInbox = 8 << 20
 	// arrivalBytes is the size of an arrival.
-	arrivalBytes = 72
+	arrivalBytes = 80
 )
 
-// inbox passes datagrams from the socket's reader to the recorder. Linux's default buffer holds
+// inbox passes datagrams from the sockets' readers to the recorder. Linux's default buffer holds
 // only 256 short ones, so the reader must not wait while the recorder waits for the node.
 type inbox struct {
 	// filled has a value when there is something to take.
@@ -37,6 +37,7 @@ type arrival struct {
 	from      netip.AddrPort
 	at        time.Time
 	discarded uint32
+	socket    *socket
 }
 
 func newInbox() *inbox {
@@ -46,7 +47,7 @@ func newInbox() *inbox {
 }
 
 // put copies datagrams in. It waits while the inbox is full, and the kernel then counts what is lost.
-func (in *inbox) put(datagrams []udp.Datagram) {
+func (in *inbox) put(s *socket, datagrams []udp.Datagram) {
 	in.mu.Lock()
 	w := &in.waiting
 	for len(w.text)+arrivalBytes*len(w.arrivals) >= maxInbox {
@@ -54,7 +55,7 @@ func (in *inbox) put(datagrams []udp.Datagram) {
 	}
 	for _, d := range datagrams {
 		w.text = append(w.text, d.Payload...)
-		w.arrivals = append(w.arrivals, arrival{len(w.text), d.From, d.At, d.Discarded})
+		w.arrivals = append(w.arrivals, arrival{len(w.text), d.From, d.At, d.Discarded, s})
 	}
 	in.mu.Unlock()
 	select {
@@ -69,6 +70,6 @@ func (in *inbox) take(finished delivery) delivery {
 	defer in.mu.Unlock()
 	taken := in.waiting
 	in.waiting = delivery{finished.text[:0], finished.arrivals[:0]}
-	in.emptied.Signal()
+	in.emptied.Broadcast()
 	return taken
 }

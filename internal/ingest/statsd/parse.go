@@ -16,13 +16,16 @@ const minRate = 1e-6
 type line struct {
 	text   []byte
 	name   []byte // with any tags that are written in it
-	values []byte // one, or for a distribution several with colons between
+	values []byte // one, or if it is packed several with colons between
 	tags   []byte // what follows |#
 	kind   summary.Kind
 	typed  bool // whether kind is known
 	rate   float64
-	// mayHavePort says that the first of two packed values could as well be a port that ends the name.
-	mayHavePort bool
+	packed bool
+	// mayEndName says that the first of two packed values could as well end the name.
+	mayEndName bool
+	// stem is the name without the port that ends it, if that could as well be the first of two packed values.
+	stem []byte
 	// stamp is the line's own time in Unix seconds, or zero.
 	stamp  int64
 	sender sender
@@ -99,9 +102,8 @@ func (l *line) readField(field []byte) *refusal {
 	return nil
 }
 
-// splitAmongColons finds where the name ends, or reports false if that is in doubt. Clients do not escape
-// a colon in a name or a tag. Only DogStatsD's pack several values into a line, only for
-// distributions, and they write no tags in the name.
+// splitAmongColons finds where the name ends, or reports false if that is in doubt. Clients do not escape a colon
+// in a name or a tag. DogStatsD's may pack several values into a line, and they write no tags in the name.
 func (l *line) splitAmongColons(head []byte, timing bool) bool {
 	last := bytes.LastIndexByte(head, ':')
 	end := last
@@ -112,17 +114,23 @@ func (l *line) splitAmongColons(head []byte, timing bool) bool {
 		}
 		end = before
 	}
-	l.name, l.values = head[:end], head[end+1:]
+	l.name, l.values, l.packed = head[:end], head[end+1:], end < last
+	if !l.packed {
+		return true
+	}
+	// Only the first of two values can end a name, and only a whole number.
+	first, err := strconv.ParseUint(string(head[end+1:last]), 10, 64)
+	isPort := err == nil && (first >= 1024 && first <= math.MaxUint16 || first == 80 || first == 443)
 	switch {
-	case end == last:
 	case l.kind == summary.Distribution:
-		port, err := strconv.ParseUint(string(head[end+1:last]), 10, 16)
-		l.mayHavePort = err == nil && (port >= 1024 || port == 80 || port == 443)
-		return !timing || !l.mayHavePort // Datadog's library gives packed timings decimals.
-	case l.tags != nil: // DogStatsD's specification allows packing here, although its libraries do none.
-		return false
+		l.mayEndName = isPort
+		return !timing || !isPort // Datadog's library gives packed timings decimals.
+	case l.tags != nil:
+		l.mayEndName = isPort
+	case isPort:
+		l.name, l.values, l.packed, l.stem = head[:last], head[last+1:], false, head[:end]
 	default:
-		l.name, l.values = head[:last], head[last+1:]
+		l.mayEndName = err == nil
 	}
 	return true
 }

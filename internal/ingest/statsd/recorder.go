@@ -12,6 +12,7 @@ import (
 	"peerstat/internal/agent/local"
 	"peerstat/internal/base/clock"
 	"peerstat/internal/figures/summary"
+	"peerstat/internal/ingest/relabel"
 )
 
 // maxObservations is how many are gathered before they are written.
@@ -39,7 +40,7 @@ func newRecorder(cfg Config, sink local.Sink, seed uint64) *recorder {
 	return &recorder{
 		epochs:    clock.Epochs{Length: cfg.Epoch},
 		random:    rand.New(rand.NewPCG(seed, 0)),
-		spellings: spellings{rules: cfg.Rules, known: map[string]*series{}, names: map[string]bool{}},
+		spellings: spellings{rules: cfg.Rules, known: map[string]*series{}, names: map[summary.Key]bool{}},
 		gauges:    gauges{signs: cfg.Signs, held: map[identity]*gauge{}},
 		w:         newWriter(sink),
 	}
@@ -92,6 +93,13 @@ func (r *recorder) take(l *line, refused *refusal, epoch int64, tooLate bool) *r
 		return refused
 	}
 	s := r.spellings.find(l)
+	if refused == nil && s.refused == nil && !r.spellings.vouches(s, l) {
+		refused = portOrValue
+	}
+	if l.stem != nil && s.stemDoubted != epoch {
+		s.stemDoubted = epoch
+		r.writer().doubtName(relabel.Name(string(l.stem)))
+	}
 	switch {
 	case s.refused != nil:
 		refused = s.refused
@@ -151,6 +159,7 @@ func (r *recorder) lose(datagrams uint64) {
 
 func (r *recorder) takeGauge(s *series, l *line, refused *refusal, epoch int64, tooLate bool) *refusal {
 	g := r.gauges.find(s, l)
+	l.sender.container += s.origin
 	if refused == nil {
 		refused = r.gauges.follow(g, s, l, epoch)
 	} else {
@@ -169,16 +178,28 @@ func (r *recorder) takeGauge(s *series, l *line, refused *refusal, epoch int64, 
 
 func (r *recorder) takeCounter(s *series, l *line) *refusal {
 	// Whole, unsampled values stay out of floating point, which is exact only to 2^53.
-	amount, whole := wholeNumber(l.values)
-	if !whole || l.rate != 1 {
-		v, ok := number(l.values)
-		switch {
-		case !ok || v/l.rate >= 1<<63:
+	var amount uint64
+	var rough float64
+	for rest, more := l.values, true; more; {
+		var text []byte
+		text, rest, more = cut(rest, ':')
+		if n, whole := wholeNumber(text); whole && l.rate == 1 && n <= math.MaxInt64-amount {
+			amount += n
+			continue
+		}
+		v, ok := number(text)
+		switch rough += v / l.rate; {
+		case !ok:
 			return badValue
 		case v < 0:
 			return negativeCounter
 		}
-		amount = r.round(v/l.rate, s)
+	}
+	if rough > 0 {
+		if rough+float64(amount) >= 1<<63 {
+			return badValue
+		}
+		amount += r.round(rough, s)
 	}
 	if amount > math.MaxInt64-r.sumOf(s).amount { // The node will refuse it, and it must not take other lines with it.
 		r.flush(nil)
@@ -195,9 +216,6 @@ func wholeNumber(text []byte) (uint64, bool) {
 }
 
 func (r *recorder) takeTimer(s *series, l *line) *refusal {
-	if !r.spellings.vouches(s, l) {
-		return portOrValue
-	}
 	r.values = r.values[:0]
 	for rest, more := l.values, true; more; {
 		var text []byte

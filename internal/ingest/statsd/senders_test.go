@@ -24,7 +24,7 @@ func TestAGaugeThatSeveralSendersSetIsFlagged(t *testing.T) {
 		"a tag each":               {"1:1>g:1|g|#pod:a 2:1>g:2|g|#pod:b 1:1>g:1|g|#pod:a", "+"},
 		"a change of a shared one": {"1:1>g:1|g 2:1>g:2|g / 1:1>g:+1|g", "--"},
 	} {
-		l, sink := listen(t, time.Second)
+		l, sink := newListener(t, time.Second)
 		whole := ""
 		for i, epoch := range strings.Split(c.epochs, " / ") {
 			now := time.Unix(int64(1000+i), 0)
@@ -42,7 +42,7 @@ func TestAGaugeThatSeveralSendersSetIsFlagged(t *testing.T) {
 }
 
 func TestARepeatedTagThatIsDroppedCostsNothing(t *testing.T) {
-	l, sink := listen(t, time.Second, func(c *Config) { c.Rules.DropLabels = relabel.Patterns{"team"} })
+	l, sink := newListener(t, time.Second, func(c *Config) { c.Rules.DropLabels = relabel.Patterns{"team"} })
 	l.feed("deploys:3|c|#team:red,team:blue")
 	if got := describe(sink.Peek()); got != "counter deploys=3" {
 		t.Error(got)

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/cespare/xxhash/v2"
+
 	"peerstat/internal/figures/summary"
 	"peerstat/internal/ingest/relabel"
 )
@@ -14,6 +16,8 @@ const (
 	// seriesBytes is about what an entry takes besides its text.
 	seriesBytes     = 256
 	telemetryPrefix = "datadog.dogstatsd.client."
+	// internalPrefix begins the tags that are notes for Datadog's agent, and no labels.
+	internalPrefix = "dd.internal."
 )
 
 // identity names a series.
@@ -31,8 +35,12 @@ type series struct {
 	sent summary.Labels
 	// debt is what rounding owes to the counter or to the distribution's weights, between -1 and 1.
 	debt float64
-	// named is set once a distribution's name is known to end where it seems to.
+	// origin is the hash of the tags by which DogStatsD names a gauge's sender, or zero.
+	origin uint64
+	// named is set once its name is known to end where it seems to.
 	named bool
+	// stemDoubted is the last epoch in which a line of it cast doubt on the metric whose name it begins with.
+	stemDoubted int64
 
 	// place is that of its sum among the recorder's, plus one, or zero.
 	place int
@@ -53,8 +61,8 @@ type sum struct {
 type spellings struct {
 	rules relabel.Rules
 	known map[string]*series
-	// names has the distributions that have come in a line with nothing like a port after the name.
-	names map[string]bool
+	// names has the metrics that have come in a line that shows where their names end.
+	names map[summary.Key]bool
 	bytes int
 
 	// Reused from line to line.
@@ -70,13 +78,14 @@ func (t *spellings) clear() {
 	t.bytes = 0
 }
 
-// vouches reports whether all the numbers in a distribution's line are values. In db:5432:7|h they are only
-// if db is a known name: a client that packs values also sends one, or three, but one that names a port never does.
+// vouches reports whether all the numbers in a line are values. In db:5432:7|h they are only if db is a known name:
+// a client that packs values also sends one, or three, but one that names a port never does. A counter or a gauge
+// must be known to be packed, since requests:1|c may well stand beside requests:200:1|c.
 func (t *spellings) vouches(s *series, l *line) bool {
-	if !s.named && (!l.mayHavePort || t.names[s.Name]) {
-		s.named, t.names[s.Name] = true, true
+	if !s.named && (l.mayEndName && t.names[s.Key] || !l.mayEndName && (l.packed || s.Kind == summary.Distribution)) {
+		s.named, t.names[s.Key] = true, true
 	}
-	return s.named
+	return s.named || !l.mayEndName
 }
 
 func (t *spellings) find(l *line) *series {
@@ -104,6 +113,12 @@ func (t *spellings) read(kind summary.Kind, name, tags string) *series {
 	}
 	err := summary.CheckName(kind, name)
 	t.tags = appendTags(t.tags, tags, ",", ":", "=")
+	t.tags = slices.DeleteFunc(t.tags, func(tag summary.Label) bool {
+		if tag.Name == internalPrefix+"entity_id" || tag.Name == internalPrefix+"container_id" {
+			s.origin += xxhash.Sum64String(tag.Value)
+		}
+		return strings.HasPrefix(tag.Name, internalPrefix)
+	})
 	if err == nil && kind == summary.Gauge {
 		s.sent, _ = summary.LabelsOf(slices.Clone(t.tags)) // The tag at fault may be one that is dropped.
 	}

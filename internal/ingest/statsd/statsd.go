@@ -1,4 +1,4 @@
-// Package statsd records StatsD lines from a UDP socket as a node's readings.
+// Package statsd records StatsD lines from UDP sockets as a node's readings.
 //
 // Gauges, counters, timers, histograms and distributions are taken, the last three as distributions.
 // Sample rates become weights, and tags become labels. A line is recorded whole in the epoch that is
@@ -11,9 +11,11 @@ import (
 	"errors"
 	"math/rand/v2"
 	"net"
+	"sync"
 	"time"
 
 	"peerstat/internal/agent/local"
+	"peerstat/internal/host/listen"
 	"peerstat/internal/host/udp"
 	"peerstat/internal/ingest/relabel"
 )
@@ -32,16 +34,16 @@ const (
 
 // Config is what a listener is opened with.
 type Config struct {
-	Address string
-	Epoch   time.Duration
-	Rules   relabel.Rules
-	Signs   Signs
+	// Addresses are each HOST:PORT, and at least one. A name stands for all its addresses.
+	Addresses []string
+	Epoch     time.Duration
+	Rules     relabel.Rules
+	Signs     Signs
 }
 
-// Listener reads one socket.
+// Listener reads some sockets.
 type Listener struct {
-	conn     *udp.Conn
-	reader   *udp.Reader
+	sockets  []*socket
 	sink     local.Sink
 	inbox    *inbox
 	recorder *recorder
@@ -49,38 +51,58 @@ type Listener struct {
 	delivery delivery
 	// delivered is when that was taken.
 	delivered time.Time
-	// discarded is how many of the kernel's discards have been accounted for, and passed how many came before the last datagram.
-	// The first runs ahead while datagrams wait in the socket.
-	discarded, passed uint32
 
 	notes local.Notes
 	// noted is the epoch of the last note.
 	noted int64
 }
 
-// Listen opens the socket. Lines wait in it until Run is called.
-func Listen(cfg Config, sink local.Sink) (*Listener, error) {
-	conn, err := udp.Listen(cfg.Address)
+// socket is one of a listener's.
+type socket struct {
+	*udp.Conn
+	reader *udp.Reader
+	// discarded is how many of the kernel's discards have been accounted for, and passed how many came before the last datagram.
+	// The first runs ahead while datagrams wait in the socket.
+	discarded, passed uint32
+	// reached is when the last of its datagrams in the current delivery arrived, or zero.
+	reached time.Time
+}
+
+func openSocket(address string) (*socket, net.Addr, error) {
+	conn, err := udp.Listen(address)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	_ = conn.SetReadBuffer(socketBuffer) // Where that is too much, the usual size stays.
 	reader, err := udp.NewReader(conn, readBatch, maxDatagram)
 	if err != nil {
-		return nil, errors.Join(err, conn.Close())
+		return nil, nil, errors.Join(err, conn.Close())
 	}
-	return &Listener{conn: conn, reader: reader, sink: sink, inbox: newInbox(), recorder: newRecorder(cfg, sink, rand.Uint64()), notes: local.NewNotes()}, nil
+	return &socket{Conn: conn, reader: reader}, conn.LocalAddr(), nil
 }
 
-// Addr returns the socket's address.
-func (l *Listener) Addr() net.Addr { return l.conn.LocalAddr() }
+// Listen opens the sockets. Lines wait in them until Run is called.
+func Listen(cfg Config, sink local.Sink) (*Listener, error) {
+	sockets, err := listen.All(cfg.Addresses, openSocket)
+	if err != nil {
+		return nil, err
+	}
+	return &Listener{sockets: sockets, sink: sink, inbox: newInbox(), recorder: newRecorder(cfg, sink, rand.Uint64()), notes: local.NewNotes()}, nil
+}
 
-// Run records lines until ctx ends, and then those that had arrived by that time. It closes the socket.
+// Addr returns the first socket's address.
+func (l *Listener) Addr() net.Addr { return l.sockets[0].LocalAddr() }
+
+// Run records lines until ctx ends, and then those that had arrived by that time. It closes the sockets.
 func (l *Listener) Run(ctx context.Context) {
-	defer func() { _ = l.conn.Close() }()
+	defer listen.Close(l.sockets)
+	var readers sync.WaitGroup
+	for _, s := range l.sockets {
+		readers.Go(func() { l.read(ctx, s) })
+	}
 	drained := make(chan struct{})
 	go func() {
-		l.read(ctx)
+		readers.Wait()
 		close(drained)
 	}()
 	for {
@@ -120,28 +142,28 @@ func (l *Listener) untilRenewal() time.Duration {
 }
 
 // read fills the inbox.
-func (l *Listener) read(ctx context.Context) {
+func (l *Listener) read(ctx context.Context, s *socket) {
 	interrupted := make(chan time.Time)
 	context.AfterFunc(ctx, func() {
 		now := time.Now()
-		_ = l.conn.SetReadDeadline(now) // It fails only if the socket has closed, and so does the read.
+		_ = s.SetReadDeadline(now) // It fails only if the socket has closed, and so does the read.
 		interrupted <- now
 	})
 	for ctx.Err() == nil {
-		if datagrams, err := l.reader.Read(); err == nil {
-			l.inbox.put(datagrams)
+		if datagrams, err := s.reader.Read(); err == nil {
+			l.inbox.put(s, datagrams)
 		} else if ctx.Err() == nil {
 			l.sink.Drop("statsd_read_error", 1)
 		}
 	}
 	stopped := <-interrupted
-	_ = l.conn.SetReadDeadline(stopped.Add(grace))
+	_ = s.SetReadDeadline(stopped.Add(grace))
 	for {
-		datagrams, err := l.reader.ReadNow()
+		datagrams, err := s.reader.ReadNow()
 		if err != nil {
 			return
 		}
-		l.inbox.put(datagrams)
+		l.inbox.put(s, datagrams)
 		if datagrams[0].At.After(stopped) {
 			return
 		}
@@ -156,23 +178,30 @@ func (l *Listener) deliver() bool {
 	l.delivered = now
 	oldest := now // of those that are taken
 	for _, a := range l.delivery.arrivals {
-		l.account(a.discarded)
-		if a.discarded != l.passed {
-			l.passed = a.discarded
+		l.account(a.socket, a.discarded)
+		if a.discarded != a.socket.passed {
+			a.socket.passed = a.discarded
 			r.gauges.forget()
 		}
 		r.datagram(l.delivery.text[start:a.end], a.from, a.at, now)
-		start, upTo = a.end, a.at
+		start, a.socket.reached = a.end, a.at
 		if a.at.Before(oldest) && !r.tooLate(a.at, now) {
 			oldest = a.at
 		}
 	}
 	if len(l.delivery.arrivals) == 0 {
 		l.delivery = delivery{} // An idle listener keeps no buffer.
-		// No datagram tells of what was discarded after the last one.
-		if n, known := l.conn.Discarded(); known {
-			l.account(n)
+	}
+	for _, s := range l.sockets {
+		if s.reached.IsZero() {
+			// No datagram tells of what was discarded after the last one.
+			if n, known := s.Discarded(); known {
+				l.account(s, n)
+			}
+		} else if s.reached.Before(upTo) {
+			upTo = s.reached
 		}
+		s.reached = time.Time{}
 	}
 	r.flush(func(w *writer) {
 		if start > 0 && r.tooLate(oldest, time.Now()) { // The work was itself held up, and may have gone into a later epoch.
@@ -187,9 +216,9 @@ func (l *Listener) deliver() bool {
 }
 
 // account takes in the kernel's count of discards, as it stood at some time.
-func (l *Listener) account(discarded uint32) {
-	if more := int32(discarded - l.discarded); more > 0 {
-		l.discarded = discarded
+func (l *Listener) account(s *socket, discarded uint32) {
+	if more := int32(discarded - s.discarded); more > 0 {
+		s.discarded = discarded
 		l.recorder.lose(uint64(more))
 	}
 }

@@ -18,11 +18,11 @@ import (
 	"peerstat/internal/testtool"
 )
 
-// listen returns a listener that is not running yet.
-func listen(t testing.TB, epoch time.Duration, changes ...func(*Config)) (*Listener, *localtest.Sink) {
+// newListener returns a listener that is not running yet.
+func newListener(t testing.TB, epoch time.Duration, changes ...func(*Config)) (*Listener, *localtest.Sink) {
 	t.Helper()
 	sink := localtest.NewSink()
-	cfg := Config{Address: "127.0.0.1:0", Epoch: epoch}
+	cfg := Config{Addresses: []string{"127.0.0.1:0"}, Epoch: epoch}
 	for _, change := range changes {
 		change(&cfg)
 	}
@@ -31,7 +31,7 @@ func listen(t testing.TB, epoch time.Duration, changes ...func(*Config)) (*Liste
 		t.Fatal(err)
 	}
 	l.recorder = newRecorder(cfg, sink, 1)
-	t.Cleanup(func() { _ = l.conn.Close() })
+	t.Cleanup(func() { _ = l.sockets[0].Close() })
 	return l, sink
 }
 
@@ -76,6 +76,13 @@ func TestLines(t *testing.T) {
 		{"a port or a value", "a:1|c\na:5432:1|c|#x:1\nt:1|ms\nt:5432:7|ms", "counter a=1; distribution t=1 values, sum 1; incomplete a; incomplete t", drops{"statsd_ambiguous_colon": 2}},
 		{"a port after a name that is not known", "db:5432:7|h\ndb:6379:7|d|#x:1\nb:5432:7:9|h\nb:5432:7|h|#x:1", "distribution b=5 values, sum 10887; incomplete db", drops{"statsd_ambiguous_colon": 2}},
 		{"packed timings", "t:10:20|ms\nt:5432.000000:7.000000|ms|#x:1\nt:5432:7|d", "distribution t=6 values, sum 10908", nil},
+		{"packed counters", "a:1:2:3|c\nb:1:2|c|#x:1\nc:1:2:3|c|@0.5\nd:0.5:1.5|c\ne:9007199254740992:0:1|c", "counter a=6; counter b=3; counter c=12; counter d=2; counter e=9007199254740993", nil},
+		{"packed gauges", "a:1:2:3|g\nb:5:-2|g|#x:1\nc:1.5:2|g", "gauge a=3; gauge b=-2; gauge c=2", nil},
+		{"a packed line counts whole or not at all", "a:1|c\na:1:-2:3|c\na:1:2:x|c\na:9223372036854775807:0:1|c", "counter a=1; incomplete a", drops{"statsd_negative_counter": 1, "statsd_bad_value": 2}},
+		{"a status or a value", "a:1|c\na:200:1|c\ng:3:7|g", "counter a=1; incomplete a", drops{"statsd_ambiguous_colon": 2}},
+		{"two values of a name that is packed", "a:1:2:3|c\na:200:1|c\na:5432:1|c|#x:1", "counter a=5640", nil},
+		{"a port that may be another counter's value", "a:1500:1200|c\na:1|c", "counter a=1; counter a:1500=1200; incomplete a", nil},
+		{"a gauge of two pods", "a:1|g|#dd.internal.entity_id:1\na:2|g|#dd.internal.entity_id:2\nb:1|g|#dd.internal.card:low\nb:2|g", "gauge b=2", drops{"statsd_shared_gauge": 1}},
 		{"marks in names", "Users#index.requests:100|c\nUsers#index.errors:3|c\na,b:1|c\na[0]:1|c", "counter Users#index.errors=3; counter Users#index.requests=100; counter a,b=1; counter a[0]=1", nil},
 		{"SignalFx", "api.[route=a,code=200]hits:1|c\napi.[route=a,code=200]errors:5|c", "counter api.errors=5; counter api.hits=1", nil},
 		{"spaces", "checkout api.hits:3|c", "counter checkout_api.hits=3", nil},
@@ -105,7 +112,7 @@ func TestLines(t *testing.T) {
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			for _, datagrams := range [][]string{{c.datagram}, strings.Split(c.datagram, "\n")} {
-				l, sink := listen(t, time.Second)
+				l, sink := newListener(t, time.Second)
 				for _, text := range datagrams {
 					l.feed(text)
 				}
@@ -118,7 +125,7 @@ func TestLines(t *testing.T) {
 }
 
 func TestGaugeBaseOutlivesTheEpochButTheReadingDoesNot(t *testing.T) {
-	l, sink := listen(t, time.Second)
+	l, sink := newListener(t, time.Second)
 	l.feed("a:10|g\nb:10|g")
 	sink.CloseEpoch()
 	l.feed("a:+1|g")
@@ -130,14 +137,15 @@ func TestGaugeBaseOutlivesTheEpochButTheReadingDoesNot(t *testing.T) {
 func TestTagsInEveryDialect(t *testing.T) {
 	const both = `api.hits{peer="db:5432",route="/a"}`
 	for text, want := range map[string]string{
-		"api.hits:1|c|#route:/a,peer:db:5432":          both,
-		"api.hits,route=/a,peer=db:5432:1|c":           both,
-		"api.hits;route=/a;peer=db:5432:1|c":           both,
-		"api.hits#route=/a,peer=db:5432:1|c":           both,
-		"api.[route=/a,peer=db:5432]hits:1|c":          both,
-		"api.hits,route=/a:1|c|# peer: db:5432 ,":      both,
-		"Users#index#env=prod:1|c":                     `Users#index{env="prod"}`,
-		"a;q=x,y:1|c":                                  `a{exported_q="x,y"}`,
+		"api.hits:1|c|#route:/a,peer:db:5432":     both,
+		"api.hits,route=/a,peer=db:5432:1|c":      both,
+		"api.hits;route=/a;peer=db:5432:1|c":      both,
+		"api.hits#route=/a,peer=db:5432:1|c":      both,
+		"api.[route=/a,peer=db:5432]hits:1|c":     both,
+		"api.hits,route=/a:1|c|# peer: db:5432 ,": both,
+		"api.hits:1|c|#dd.internal.entity_id:1f,route:/a,dd.internal.card:low,peer:db:5432|c:ci-1|e:it-false|card:low": both,
+		"Users#index#env=prod:1|c": `Users#index{env="prod"}`,
+		"a;q=x,y:1|c":              `a{exported_q="x,y"}`,
 		"a:1|c|#canary,env=prod,url:/?a=b,the os:\xff": `a{canary="true",env="prod",the_os="�~95634172a60b7544",url="/?a=b"}`,
 	} {
 		l, _ := parse([]byte(text))
@@ -149,7 +157,7 @@ func TestTagsInEveryDialect(t *testing.T) {
 }
 
 func TestALongTagCostsNoReading(t *testing.T) {
-	l, sink := listen(t, time.Second)
+	l, sink := newListener(t, time.Second)
 	l.feed("a:1|c|#url:" + strings.Repeat("é", 500))
 	if got := describe(sink.Peek()); got != "counter a=1" {
 		t.Error(got)
@@ -174,7 +182,7 @@ func TestTheOperatorsChoices(t *testing.T) {
 			"one:1|g|#pod:a\none:2|g|#pod:a\ntwo:1|g|#pod:a\ntwo:2|g|#pod:b\ntwo:3|g|#pod:b\nn:1|c|#pod:a\nn:1|c|#pod:b",
 		},
 	} {
-		l, sink := listen(t, time.Second, c.change)
+		l, sink := newListener(t, time.Second, c.change)
 		l.feed(c.lines)
 		if describe(sink.Peek()) != want {
 			t.Errorf("got %q, want %q", describe(sink.Peek()), want)
@@ -183,7 +191,7 @@ func TestTheOperatorsChoices(t *testing.T) {
 }
 
 func TestInventedNamesAreBoundedAndSpoilNoOtherMetric(t *testing.T) {
-	l, sink := listen(t, time.Second)
+	l, sink := newListener(t, time.Second)
 	const datagrams, each = 400, 100
 	for i := range datagrams {
 		var text strings.Builder
@@ -211,7 +219,7 @@ func TestInventedNamesAreBoundedAndSpoilNoOtherMetric(t *testing.T) {
 }
 
 func TestALossMarksWhatTheEpochTakesBeforeAndAfter(t *testing.T) {
-	l, sink := listen(t, time.Second)
+	l, sink := newListener(t, time.Second)
 	l.feed("before:1|c\nstale:1|g|#a:b\nfresh:1|g")
 	l.recorder.lose(1)
 	l.feed("after:1|c\nfresh:2|g")
@@ -234,7 +242,7 @@ func TestALossMarksWhatTheEpochTakesBeforeAndAfter(t *testing.T) {
 func TestFractionalWeightsHaveNoBias(t *testing.T) {
 	const pairs = 30_000
 	for _, rate := range []float64{0.3, 0.4, 0.6, 0.9, 0.07} {
-		l, sink := listen(t, time.Second)
+		l, sink := newListener(t, time.Second)
 		for range pairs {
 			l.feed(fmt.Sprintf("t:0|ms|@%v\nt:1|ms|@%[1]v\nc:2|c|@%[1]v", rate))
 		}
@@ -249,7 +257,7 @@ func TestFractionalWeightsHaveNoBias(t *testing.T) {
 
 func TestALineHeldUpPastItsEpochIsRefused(t *testing.T) {
 	closes := time.Unix(0, int64(clock.Epochs{Length: 10 * time.Second}.Close(100)))
-	l, sink := listen(t, 10*time.Second)
+	l, sink := newListener(t, 10*time.Second)
 	l.datagram("same_epoch:1|c", closes.Add(-9*time.Second), closes.Add(-time.Second))
 	l.datagram("brief:1|c", closes.Add(-time.Millisecond), closes.Add(time.Millisecond))
 	l.datagram("held:1|c", closes.Add(-grace-time.Millisecond), closes.Add(time.Second))
@@ -262,7 +270,7 @@ func TestALineHeldUpPastItsEpochIsRefused(t *testing.T) {
 // The listener's last promise has lasted across the close, so nothing would flag the loss of this line.
 func TestALineFromJustBeforeACloseIsKeptThroughAPause(t *testing.T) {
 	closes := time.Unix(0, int64(clock.Epochs{Length: 10 * time.Second}.Close(100)))
-	l, sink := listen(t, 10*time.Second)
+	l, sink := newListener(t, 10*time.Second)
 	l.datagram("a:1|c", closes.Add(-grace/2), closes.Add(time.Second))
 	if got := describe(sink.Peek()); got != "counter a=1" {
 		t.Error(got, sink.Drops())
@@ -287,7 +295,7 @@ func (p promised) Record(epoch *int64, batches ...*summary.Batch) (api.Receipt, 
 
 func TestAListenerThatHasHeardNothingPromisesAllTheSame(t *testing.T) {
 	sink := promised{localtest.NewSink(), make(chan struct{}, 1)}
-	l, err := Listen(Config{Address: "127.0.0.1:0", Epoch: time.Second}, sink)
+	l, err := Listen(Config{Addresses: []string{"127.0.0.1:0"}, Epoch: time.Second}, sink)
 	testtool.Must(t, err)
 	go l.Run(t.Context())
 	for i := range 3 {
@@ -301,7 +309,7 @@ func TestAListenerThatHasHeardNothingPromisesAllTheSame(t *testing.T) {
 
 func TestALateLineStillMovesItsGauge(t *testing.T) {
 	closes := time.Unix(0, int64(clock.Epochs{Length: 10 * time.Second}.Close(100)))
-	l, sink := listen(t, 10*time.Second)
+	l, sink := newListener(t, 10*time.Second)
 	l.feed("changed:100|g\nset:100|g\nquiet:100|g")
 	sink.CloseEpoch()
 	l.datagram("changed:+50|g\nset:7|g\nquiet:+1|g", closes.Add(-time.Second), closes.Add(time.Second))
@@ -344,7 +352,7 @@ func BenchmarkDelivery(b *testing.B) {
 				format := [...]string{"request_ms:%d.7|ms|#route:/r%d,env:prod\n", "requests:%d|c|#tenant:t%d,env:prod\n"}[i%2]
 				deliveries[i/lines] = fmt.Appendf(deliveries[i/lines], format, i%97, i/2%[...]int{min(values, 200), values}[i%2])
 			}
-			l, _ := listen(b, time.Second)
+			l, _ := newListener(b, time.Second)
 			for i := 0; b.Loop(); i++ {
 				l.datagram(string(deliveries[i%len(deliveries)]), time.Time{}, time.Time{})
 			}

@@ -8,61 +8,68 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
 	"peerstat/internal/agent"
 	"peerstat/internal/agent/local"
+	"peerstat/internal/host/listen"
 	"peerstat/internal/ingest/relabel"
 	"peerstat/internal/serve/render"
 )
 
 // ListenConfig says where to serve and whom. Its errors name the flags that the fields stand for.
 type ListenConfig struct {
-	// Address is HOST:PORT. It may be written as a URL, as clients take it.
-	Address string
-	// TokenFile holds operators' tokens, which admit everything. Those in ReadTokenFile only read, and
-	// those in WriteTokenFile only write readings. With none, Address must be a loopback address.
-	TokenFile, ReadTokenFile, WriteTokenFile string
+	// Addresses are each HOST:PORT, or a URL, as clients take it. A name stands for all its addresses.
+	Addresses []string
+	// TokenFiles hold operators' tokens, which admit everything. Those in ReadTokenFiles only read, and
+	// those in WriteTokenFiles only write readings. With none, every address must be a loopback address.
+	TokenFiles, ReadTokenFiles, WriteTokenFiles []string
 	// NetworkKeyFile holds the keys of gossip, which may not be tokens too.
 	NetworkKeyFile string
 	// DropLabels are removed from what is written, in epochs of length Epoch.
 	DropLabels relabel.Patterns
 	Epoch      time.Duration
-	// CertFile and KeyFile turn TLS on: at SecureAddress if that is given, and otherwise at Address.
+	// CertFile and KeyFile turn TLS on: at SecureAddresses if there are any, and otherwise at Addresses.
 	CertFile, KeyFile string
-	SecureAddress     string
+	SecureAddresses   []string
 }
 
-// Listen opens the port on which Serve will serve a's answers, as view renders them.
+// Listen opens the ports on which Serve will serve a's answers, as view renders them.
 func Listen(cfg ListenConfig, a *agent.Agent, view *render.View, log *slog.Logger) (*Server, error) {
 	s := newServer(cfg, a, view)
 	if (cfg.CertFile == "") != (cfg.KeyFile == "") {
 		return nil, errors.New("--tls-cert and --tls-key go together: give both")
 	}
-	address, https := strings.CutPrefix(strings.TrimSuffix(cfg.Address, "/"), "https://")
-	if https && cfg.CertFile == "" {
+	https := slices.ContainsFunc(cfg.Addresses, func(address string) bool { return strings.HasPrefix(address, "https://") })
+	switch secure := len(cfg.SecureAddresses) > 0; {
+	case len(cfg.Addresses) == 0:
+		return nil, errors.New("--http needs an address: write HOST:PORT")
+	case https && cfg.CertFile == "":
 		return nil, errors.New("--http: https needs --tls-cert and --tls-key")
-	}
-	switch {
-	case cfg.SecureAddress != "" && cfg.CertFile == "":
+	case secure && cfg.CertFile == "":
 		return nil, errors.New("--https needs --tls-cert and --tls-key")
-	case cfg.SecureAddress != "" && https:
+	case secure && https:
 		return nil, errors.New("--http is plain beside --https: take https:// out of it")
 	}
 	if err := s.loadCredentials(); err != nil {
 		return nil, err
 	}
 	s.conns = &conns{evicted: func() { a.Drop("http_idle_closed", 1) }}
-	if err := s.open("--http", strings.TrimPrefix(address, "http://"), cfg.CertFile != "" && cfg.SecureAddress == ""); err != nil {
+	if err := s.open("--http", cfg.Addresses, cfg.CertFile != "" && len(cfg.SecureAddresses) == 0); err != nil {
 		return nil, err
 	}
-	s.listener = s.conns.ports[0]
-	if cfg.SecureAddress != "" {
-		if err := s.open("--https", strings.TrimPrefix(strings.TrimSuffix(cfg.SecureAddress, "/"), "https://"), true); err != nil {
-			return nil, errors.Join(err, s.listener.Close())
-		}
-		log.Info("serving HTTPS", "https", s.conns.ports[1].Addr().String())
+	plain := len(s.conns.ports)
+	if err := s.open("--https", cfg.SecureAddresses, true); err != nil {
+		listen.Close(s.conns.ports)
+		return nil, err
+	}
+	for _, l := range s.conns.ports[1:plain] {
+		log.Info("serving a further address", "address", l.Addr().String())
+	}
+	for _, l := range s.conns.ports[plain:] {
+		log.Info("serving HTTPS", "https", l.Addr().String())
 	}
 	s.http = &http.Server{
 		Handler: s, BaseContext: s.baseContext, ConnContext: withConn, MaxHeaderBytes: maxHeader, IdleTimeout: idleTimeout,
@@ -77,32 +84,44 @@ func (s *Server) baseContext(net.Listener) context.Context {
 	return local.WithQueryReader(s.view.Memory.Over(context.Background()), s.readQuery)
 }
 
-// open adds a port.
-func (s *Server) open(flag, address string, secure bool) error {
-	addr, err := net.ResolveTCPAddr("tcp", address)
-	if err != nil {
-		return fmt.Errorf("%s: %w: write HOST:PORT", flag, err)
+// open adds a flag's ports.
+func (s *Server) open(flag string, addresses []string, secure bool) error {
+	var bare []string
+	for _, address := range addresses {
+		bare = append(bare, strings.TrimPrefix(strings.TrimPrefix(strings.TrimSuffix(address, "/"), "http://"), "https://"))
 	}
-	if !addr.IP.IsLoopback() && len(s.credentials.Load().tokens) == 0 {
-		return fmt.Errorf("%s %s can be reached from other machines, so it needs a token: "+
-			"make one with `peerstat keygen token` and pass --token-file token, or use 127.0.0.1:%d", flag, address, addr.Port)
-	}
-	raw, err := net.ListenTCP("tcp", addr)
+	opened, err := listen.All(bare, s.bind)
 	if err != nil {
 		return fmt.Errorf("%s: %w", flag, err)
 	}
-	var l net.Listener = port{raw, s.conns}
-	if secure {
-		l = tls.NewListener(l, &tls.Config{
-			GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return &s.credentials.Load().certificate, nil },
-		})
+	for _, raw := range opened {
+		var l net.Listener = port{raw, s.conns}
+		if secure {
+			l = tls.NewListener(l, &tls.Config{GetCertificate: s.currentCertificate})
+		}
+		s.conns.ports = append(s.conns.ports, l)
 	}
-	s.conns.ports = append(s.conns.ports, l)
 	return nil
 }
 
-// Addr returns the address that the server listens on for Address.
-func (s *Server) Addr() string { return s.listener.Addr().String() }
+func (s *Server) bind(address string) (net.Listener, net.Addr, error) {
+	addr, err := net.ResolveTCPAddr("tcp", address)
+	if err != nil {
+		return nil, nil, fmt.Errorf("%w: write HOST:PORT", err)
+	}
+	if !addr.IP.IsLoopback() && len(s.credentials.Load().tokens) == 0 {
+		return nil, nil, fmt.Errorf("%s can be reached from other machines, so it needs a token: "+
+			"make one with `peerstat keygen token` and pass --token-file token, or use 127.0.0.1:%d", address, addr.Port)
+	}
+	l, err := net.ListenTCP("tcp", addr)
+	if err != nil {
+		return nil, nil, err
+	}
+	return l, l.Addr(), nil
+}
+
+// Addr returns the first address that the server listens on for Addresses.
+func (s *Server) Addr() string { return s.conns.ports[0].Addr().String() }
 
 // Serve serves until Close, and then returns http.ErrServerClosed.
 func (s *Server) Serve() error {

@@ -32,7 +32,7 @@ func serve(t *testing.T) served {
 	testtool.Must(t, err)
 	ctx, stop := context.WithCancel(t.Context())
 	go a.Run(ctx)
-	s, err := Listen(ListenConfig{Address: "127.0.0.1:0", Epoch: time.Second}, a, render.NewView(a), log)
+	s, err := Listen(ListenConfig{Addresses: []string{"127.0.0.1:0"}, Epoch: time.Second}, a, render.NewView(a), log)
 	testtool.Must(t, err)
 	go func() { _ = s.Serve() }() // ends with Close
 	t.Cleanup(func() { s.Close(0) })

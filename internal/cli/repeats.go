@@ -1,0 +1,75 @@
+package cli
+
+// This file says what a flag means when it is given twice. A list gains the further values. Any other flag
+// refuses a second value, which would silently replace the first, unless it is a setting that may be overridden.
+
+import (
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+)
+
+// overridable are the agent's settings that nobody gives twice to have both. The last wins, so that a wrapper can have defaults.
+var overridable = []string{"name", "region", "network", "data-dir", "epoch", "expect", "statsd-signs", "log-format", "log-level"}
+
+// refuseRepeats guards the flags of a command's subcommands. A list is a pflag.SliceValue, or says in its usage that it is repeatable.
+func refuseRepeats(root *cobra.Command) {
+	for _, cmd := range root.Commands() {
+		cmd.Flags().VisitAll(func(f *pflag.Flag) {
+			_, isList := f.Value.(pflag.SliceValue)
+			if isList || strings.Contains(f.Usage, "repeatable") || f.NoOptDefVal != "" || cmd.Name() == "agent" && slices.Contains(overridable, f.Name) {
+				return
+			}
+			f.Value = &single{Value: f.Value}
+			if f.DefValue == "0s" { // Only for its own types does pflag know that this is not worth showing.
+				f.DefValue = "0"
+			}
+		})
+	}
+}
+
+// single is a flag's value that can be given once.
+type single struct {
+	pflag.Value
+	given *string
+}
+
+func (s *single) Set(text string) error {
+	if s.given != nil && *s.given != text {
+		return errors.New("it takes one value, and has been given another already")
+	}
+	s.given = &text
+	return s.Value.Set(text)
+}
+
+// pairs is a flag's value of NAME=VALUE pairs, in which a name has one value. Several may be given at once, as a line of CSV.
+type pairs map[string]string
+
+func (p *pairs) Set(text string) (err error) {
+	list := []string{strings.Trim(text, `"`)}
+	if strings.Count(text, "=") > 1 {
+		if list, err = csv.NewReader(strings.NewReader(text)).Read(); err != nil {
+			return err
+		}
+	}
+	if *p == nil {
+		*p = pairs{}
+	}
+	for _, pair := range list {
+		name, value, found := strings.Cut(pair, "=")
+		if earlier, given := (*p)[name]; !found || given && earlier != value {
+			return fmt.Errorf("%.80q: write key=value, once for each key", pair)
+		}
+		(*p)[name] = value
+	}
+	return nil
+}
+
+func (*pairs) String() string { return "" }
+
+func (*pairs) Type() string { return "pairs" }
