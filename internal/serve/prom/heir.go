@@ -46,10 +46,8 @@ func (k Totals) State() []byte {
 		b = f.freeze(appendTime(wire.AppendBytes(b, f.params), f.scraped), received)
 	}
 	b = k.health.append(ts.scrapers.append(ts.course.append(b)))
-	if left := time.Until(ts.withheldUntil); left > 0 {
-		b = binary.AppendVarint(b, int64(left))
-	}
-	return b
+	b = binary.AppendVarint(b, int64(max(time.Until(ts.withheldUntil), 0)))
+	return k.health.appendBeats(ts.scrapers.appendBeats(b))
 }
 
 // Withhold keeps the totals from Prometheus for as long as an earlier process's State stays good. It comes before Resume, which ends it if it has that State.
@@ -85,6 +83,8 @@ func (k Totals) Resume(state []byte, ran time.Time) {
 	if r.Len() > 0 {
 		withheld = time.Duration(r.Varint())
 	}
+	readBeats(r, scrapers)
+	readBeats(r, health)
 	if r.Err() != nil || !fixed {
 		return
 	}

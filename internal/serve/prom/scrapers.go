@@ -56,6 +56,7 @@ type scraper struct {
 	sent, received moment
 	// replaces is how many closed connections of its host it may yet stand for.
 	replaces int
+	beat
 }
 
 // scrapers knows how far the Prometheus servers have got. Neither an address nor a connection is sure to be a server
@@ -92,7 +93,7 @@ func (ss *scrapers) serve(r *http.Request, page string, show func(scrape)) scrap
 	ss.last = max(ss.last+1, moment(time.Since(ss.began)))
 	this.sent = ss.last
 	s := scrape{at: ss.last, stranger: ss.isStranger(this)}
-	s.moved = ss.note(this)
+	s.moved = ss.note(this, r.Context().Err() == nil)
 	ss.renewNote()
 	if !ss.frozen {
 		ss.received = max(ss.received, ss.slowest())
@@ -112,8 +113,25 @@ func (ss *scrapers) isStranger(this scraper) bool {
 	})
 }
 
+// setBeat goes on with the beat of a scrape's host, unless that has kept a connection open or has given the scrape up.
+func (ss *scrapers) setBeat(this *scraper, awaitsPage bool) {
+	var own []scraper
+	for _, other := range ss.known {
+		if other.page == this.page && other.host == this.host {
+			own = append(own, other)
+		}
+	}
+	switch {
+	case !awaitsPage, len(own) > 1, len(own) == 1 && (own[0].closed == this.closed || !own[0].closed.Load()):
+		this.beat = offBeat(this.sent)
+	case len(own) == 1:
+		this.follow(own[0])
+	}
+}
+
 // note records a scrape, and reports whether its connection is new.
-func (ss *scrapers) note(this scraper) (isNew bool) {
+func (ss *scrapers) note(this scraper, awaitsPage bool) (isNew bool) {
+	ss.setBeat(&this, awaitsPage)
 	i := slices.IndexFunc(ss.known, func(other scraper) bool { return other.page == this.page && other.closed == this.closed })
 	isNew, this.replaces = i < 0, 1
 	if !isNew {
@@ -173,7 +191,8 @@ func (ss *scrapers) renewNote() {
 func (ss *scrapers) recall(note []byte) {
 	const size = 16
 	for pair := range slices.Chunk(note[:min(len(note)/size, maxScrapers)*size], size) {
-		ss.known = append(ss.known, scraper{page: binary.BigEndian.Uint64(pair), host: binary.BigEndian.Uint64(pair[size/2:]), closed: closedConnection()})
+		page, host := binary.BigEndian.Uint64(pair), binary.BigEndian.Uint64(pair[size/2:])
+		ss.known = append(ss.known, scraper{page: page, host: host, closed: closedConnection(), beat: offBeat(never)})
 	}
 }
 
