@@ -109,7 +109,8 @@ func TestAMetricWhoseFeedersDied(t *testing.T) {
 		page.sees(place+" .doubt", "reported by only 1 of 10 nodes")
 	}
 	page.sees("#banner", "1 of 10 counted nodes reported ms since")
-	page.sees("#incidents", "Reported by under 90% of nodes: ms, hits")
+	page.sees("#incidents", "Reported by under 90% of nodes: ms")
+	page.sees("#incidents", "Reported by under 90% of nodes: hits")
 	page.paints("spread-chart", "warn-wash")
 	page.picture("dead-feeders")
 }

@@ -51,6 +51,28 @@ export function counterOf(holder, choice) {
 // unfetched reports whether an epoch has an answer, but the page lacks its figures of the chosen metric.
 export const unfetched = (answer, choice) => Boolean(answer.unfetched?.includes(choice));
 
+// markVanished gives each answer, oldest first, the choices that no node reported in it although some had before. Such a metric is simply absent.
+export function markVanished(answers, choices) {
+  const seen = new Set();
+  return answers.map((a) => {
+    for (const choice of choices) if (metric(a, choice)) seen.add(choice);
+    return { ...a, vanished: [...seen].filter((choice) => hasFigures(a) && !metric(a, choice) && !unfetched(a, choice)) };
+  });
+}
+
+// isScarce reports whether under 90% of the nodes reported a chosen metric, which may be none.
+export const isScarce = (answer, choice) => (metric(answer, choice) ? fewReport(metric(answer, choice), answer) : Boolean(answer.vanished?.includes(choice)));
+
+// epochsOf returns those of the held answers that are in a window and have figures.
+export const epochsOf = (answer, held) => held.filter((a) => a.epoch >= answer.window.first_epoch && a.epoch <= answer.epoch && hasFigures(a));
+
+// thinnest returns the epoch of a window that covers the least share of its nodes, or else the answer itself.
+// A window's own counts are of the epoch with the fewest nodes, which before a scale-out may be all of them.
+export function thinnest(answer, held) {
+  const share = (a) => covered(a) / a.expected;
+  return (answer.window ? epochsOf(answer, held) : []).reduce((a, b) => (share(b) < share(a) ? b : a), answer);
+}
+
 export const groupName = (group, labels) => labels.map((label) => group.labels[label] || "(none)").join(" · ");
 export const groupKey = (group) => JSON.stringify(group.labels);
 

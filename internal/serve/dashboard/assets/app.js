@@ -1,10 +1,10 @@
 // The page: it asks for what the view needs, and draws what has come.
 
-import { KINDS, closeTime, hasFigures, lastingFigures } from "./answer.js";
+import { KINDS, closeTime, hasFigures, lastingFigures, markVanished } from "./answer.js";
 import { Asked, get } from "./api.js";
 import { showCharts } from "./charts.js";
 import { Controls } from "./controls.js";
-import { byId, say } from "./dom.js";
+import { byId, holdLayout, say } from "./dom.js";
 import { Feed, age } from "./feed.js";
 import { showTiles } from "./figures.js";
 import { clock } from "./format.js";
@@ -65,7 +65,7 @@ function draw() {
   if (chooseFirst()) return;
   feed.follow(query(), chosen(), secondsWanted());
   const present = feed.connected && hasFigures(feed.current()) ? feed.current() : undefined;
-  const held = feed.answers();
+  const held = markVanished(feed.answers(), chosen());
   const lastFed = held.findLast((a) => a.feeding > 0)?.epoch;
   if (feed.connected) names.keepUp(newestEpoch(), lastFed, !(view.spread && view.counter));
   const seen = inView();
@@ -73,15 +73,17 @@ function draw() {
   drawn = freshness(seen);
   const range = everyEpoch(held, Number(view.range), feed.past);
 
+  const awaited = !seen.answer && !seen.error;
+  holdLayout(awaited || (feed.connected && feed.past.loading));
   say(byId("node"), feed.node ? `seen from ${feed.node.name} in ${feed.node.region}` : "");
   byId("start").hidden = !(names.version > 0 && names.empty && present?.feeding === 0);
   showNotices(seen, feed, held, range, names.error);
   controls.show(range);
-  showTiles(answer, names.listedAt);
+  showTiles(answer, held, names.listedAt);
   showCharts(range, answer);
-  showGroups(answer);
-  showRegions(answer, range);
-  breakdown.show(answer, present, newestEpoch());
+  showGroups(answer, awaited);
+  showRegions(answer, present, range);
+  breakdown.show(answer, present, held, newestEpoch());
   missing.show(present);
   showIncidents(range, feed.past.loading);
   showAge(answer);

@@ -31,6 +31,17 @@ export function table(id, heads, rows, textColumns = 1) {
   byId(id).parentElement.hidden = rows.length === 0;
 }
 
+let holding = false;
+
+// holdLayout keeps each part of the page from shrinking while it awaits new figures, so that the page stays where its reader is.
+export function holdLayout(hold) {
+  if (Boolean(hold) === holding) return;
+  holding = Boolean(hold);
+  const parts = [...document.querySelectorAll("main > *")];
+  const heights = parts.map((part) => (hold ? `${part.getBoundingClientRect().height}px` : ""));
+  parts.forEach((part, i) => (part.style.minHeight = heights[i]));
+}
+
 export function say(target, text) {
   if (target.textContent !== legible(text)) target.textContent = legible(text);
 }

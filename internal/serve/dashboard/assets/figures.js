@@ -1,7 +1,7 @@
 // The figures of the answer in view, one to a tile.
 
 import {
-  countWords, counterOf, errorWords, isShort, lackingEpochs, mayHaveReadings, metric, overWords, perSecond, quantile, shareWords, shortfalls, spanOf, split, words,
+  countWords, counterOf, errorWords, isShort, lackingEpochs, mayHaveReadings, metric, overWords, perSecond, quantile, shareWords, shortfalls, spanOf, split, thinnest, words,
 } from "./answer.js";
 import { byId, say } from "./dom.js";
 import { NONE, clock, count, percent, several } from "./format.js";
@@ -38,7 +38,7 @@ function sources(counter, answer) {
 }
 
 // showTiles takes no answer when there are no figures to show. The metrics were last listed at listedAt.
-export function showTiles(answer, listedAt) {
+export function showTiles(answer, held, listedAt) {
   const { kind, name } = split(view.spread);
   const spread = metric(answer, view.spread);
   const spreadNote = (detail) =>
@@ -60,6 +60,7 @@ export function showTiles(answer, listedAt) {
 
   const unfed = answer?.feeding < answer?.counted ? `; ${count(answer.counted - answer.feeding)} without readings` : "";
   const departed = answer?.departed ? `; ${count(answer.departed)} more departed` : "";
-  const share = answer && `${percent(answer.counted / answer.expected)} of ${count(answer.expected)} expected${unfed}${departed}`;
-  tile("counted", answer?.window ? "Fewest nodes counted" : "Nodes counted", answer ? count(answer.counted) : NONE, share);
+  const worst = answer && thinnest(answer, held);
+  const share = answer && `${percent(worst.counted / worst.expected)} of ${count(worst.expected)} expected${worst === answer ? unfed : ""}${departed}`;
+  tile("counted", answer?.window ? "Nodes counted at worst" : "Nodes counted", answer ? count(worst.counted) : NONE, share);
 }

@@ -38,10 +38,13 @@ function otherWords(other) {
   return [other.count > folded && unlisted, folded > 0 && hidden].filter(Boolean).join(" ");
 }
 
-export function showGroups(answer) {
+// showGroups leaves the buttons in place while an answer is awaited, since one of them may have the focus.
+export function showGroups(answer, awaited) {
   const [spread, counter] = [metric(answer, view.spread), metric(answer, view.counter)];
-  byId("groups").hidden = !spread?.groups && !counter?.groups;
-  byId("orders").hidden = !spread?.groups;
+  if (!awaited) {
+    byId("groups").hidden = !spread?.groups && !counter?.groups;
+    byId("orders").hidden = !spread?.groups;
+  }
   groupTable("spread-groups", view.spread, answer, [
     ["Count", (g) => countWords(g.count, g.count_at_most)],
     ["p50", (g) => words(quantile(g, 0.5))],

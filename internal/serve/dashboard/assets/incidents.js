@@ -1,6 +1,6 @@
 // Since when: the stretches of time in which something was wrong.
 
-import { closeTime, covered, fewReport, hasFigures, isShort, metric, missingRegions, split, unfetched } from "./answer.js";
+import { closeTime, covered, hasFigures, isScarce, metric, missingRegions, split, unfetched } from "./answer.js";
 import { byId, control, element, say, table } from "./dom.js";
 import { clock, count, list, several } from "./format.js";
 import { change, chosen } from "./view.js";
@@ -13,8 +13,7 @@ export function toneOf(answer, choice) {
   if (!hasFigures(answer)) return answer.outOfReach ? "unfetched" : "absent";
   if (answer.status === "partial") return "partial";
   if (answer.missing_regions) return "lost";
-  const m = metric(answer, choice);
-  return m && isShort(m, answer) ? "partial" : "good";
+  return metric(answer, choice)?.incomplete || isScarce(answer, choice) ? "partial" : "good";
 }
 
 // everyEpoch returns the last seconds of answers, with each hole filled so that no line bridges it.
@@ -43,8 +42,7 @@ function troubles(a) {
   const plain = (key) => ({ key, words: () => key });
   if (!hasFigures(a)) return [plain(a.outOfReach ? "Not fetched" : "No answer")];
   const missing = missingRegions(a);
-  const named = (test) => chosen().filter((choice) => metric(a, choice) && test(metric(a, choice), a)).map((choice) => split(choice).name);
-  const [incomplete, scarce] = [named((m) => m.incomplete), named(fewReport)];
+  const ofMetrics = (what, test) => chosen().filter(test).map((choice) => ({ ...plain(`${what}: ${split(choice).name}`), choice }));
   const short = a.expected - a.counted > (a.restarting ?? 0) ? "Nodes missing" : "Nodes restarting";
   const shortRegions = (run) => [...new Set(run.flatMap((b) => b.short_regions.map((r) => r.name)))].sort();
   return [
@@ -52,38 +50,40 @@ function troubles(a) {
     missing.length && plain(`Nothing counted from ${list(missing, 4)}`),
     a.short_regions && { key: short, words: (run) => `${short} in ${list(shortRegions(run), 4)}` },
     a.departed && { key: "departed", words: (run) => `${several(Math.max(...run.map((b) => b.departed)), "nodes")} stopped and not replaced` },
-    incomplete.length && plain(`Incomplete: ${list(incomplete)}`),
-    scarce.length && plain(`Reported by under 90% of nodes: ${list(scarce)}`),
+    ...ofMetrics("Incomplete", (choice) => metric(a, choice)?.incomplete),
+    ...ofMetrics("Reported by under 90% of nodes", (choice) => isScarce(a, choice)),
     a.incomplete && plain("Nodes lost input"),
     a.feeding === 0 && plain("No readings"),
   ].filter(Boolean);
 }
 
 // runsOf returns each trouble's unbroken stretches in order of their start. They overlap, so a lasting trouble buries no other.
+// Only an epoch that shows a trouble to be over ends it. One with no figures does not, nor one that lacks those of its metric.
 function runsOf(range) {
   const runs = [];
   let open = new Map();
   for (const a of range) {
     const before = open;
-    open = new Map();
-    for (const { key, words } of troubles(a)) {
-      if (!before.has(key)) runs.push({ words, answers: [] });
+    open = new Map([...before].filter(([, run]) => hasFigures(run.answers[0]) && (!hasFigures(a) || unfetched(a, run.choice))));
+    for (const { key, words, choice } of troubles(a)) {
+      if (!before.has(key)) runs.push({ words, choice, answers: [] });
       open.set(key, before.get(key) ?? runs.at(-1));
       open.get(key).answers.push(a);
     }
   }
+  for (const run of open.values()) run.lasts = true;
   return runs;
 }
 
 export function showIncidents(range, loading) {
   const runs = runsOf(range);
   const goTo = (key, a, text) => control(`${key} ${a.epoch}`, text, () => change({ at: String(a.epoch) }));
-  const rows = runs.slice(-MOST_ROWS).reverse().map(({ words, answers }) => {
+  const rows = runs.slice(-MOST_ROWS).reverse().map(({ words, answers, lasts }) => {
     const [first, last, what] = [answers[0], answers.at(-1), words(answers)];
     const worst = answers.reduce((a, b) => (covered(b) < covered(a) ? b : a));
     return [
       goTo(what, first, clock(closeTime(first))),
-      element("span", { className: "time" }, last === range.at(-1) ? "now" : clock(closeTime(last))),
+      element("span", { className: "time" }, lasts ? "now" : clock(closeTime(last))),
       what,
       hasFigures(worst) ? goTo(`fewest of ${what}`, worst, `${count(covered(worst))} / ${count(worst.expected)}`) : "",
     ];

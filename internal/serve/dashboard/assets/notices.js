@@ -1,6 +1,6 @@
 // The status and the banner: what stands between the reader and a whole, current figure.
 
-import { closeTime, covered, fewOfCounted, fewReport, hasFigures, metric, missingRegions, reporters, split, thinnestWords } from "./answer.js";
+import { closeTime, covered, epochsOf, fewOfCounted, hasFigures, isScarce, metric, missingRegions, reporters, split, thinnest, thinnestWords } from "./answer.js";
 import { Refusal } from "./api.js";
 import { byId, element, fill } from "./dom.js";
 import { clock, count, list, several } from "./format.js";
@@ -35,16 +35,21 @@ function withoutFigures(answer, node, past) {
   return { status: answer.status, tone: "absent", notices: [notice("absent", "Not converged.", text)] };
 }
 
-// A window's answer names only the regions that its last epoch lacks.
-function everMissing(a, range) {
-  const within = range.filter((b) => b.epoch >= a.window.first_epoch && b.epoch < a.epoch);
-  return [...new Set([...within, a].flatMap(missingRegions))].sort();
+const everMissing = (a, range) => [...new Set([...epochsOf(a, range), a].flatMap(missingRegions))].sort();
+
+// coverWords says how many nodes some figures cover. Those of a window may be short for another reason.
+function coverWords(a, range, subject) {
+  const worst = thinnest(a, range);
+  const nodes = `${count(covered(worst))} of ${count(worst.expected)} nodes`;
+  if (!a.window) return [`${subject} cover ${nodes}, and are right for those alone.`];
+  if (covered(worst) < worst.expected) return [`${subject} cover as few as ${nodes}${worst === a ? "" : `, at ${clock(closeTime(worst))}`}, and are right for those alone.`];
+  return a.status === "partial" && !a.window.missing_epochs ? ["Some of its epochs were partial."] : [];
 }
 
 // coverage says whom an answer lacks. The subject names its figures.
 function coverage(a, range, subject = "These figures") {
   const missing = a.window ? everMissing(a, range) : missingRegions(a);
-  const sentences = [`${subject} cover ${a.window ? "as few as " : ""}${count(covered(a))} of ${count(a.expected)} nodes, and are right for those alone.`];
+  const sentences = coverWords(a, range, subject);
   if (covered(a) < a.counted) sentences.push(`The answer counts ${count(a.counted)}, but labelled metrics were collected from fewer.`);
   if (missing.length && a.window) sentences.push(`In some of the epochs, nothing is counted from ${list(missing)}.`);
   else if (missing.length) {
@@ -66,10 +71,12 @@ function losses(a) {
 }
 
 function scarcities(a, range) {
-  return chosen().filter((choice) => metric(a, choice) && fewReport(metric(a, choice), a)).map((choice) => {
+  const { vanished } = range.find((b) => b.epoch === a.epoch) ?? {};
+  return chosen().filter((choice) => isScarce({ ...a, vanished }, choice)).map((choice) => {
     const m = metric(a, choice);
-    const when = a.window ? "in some epochs" : since(range, a, (b) => metric(b, choice) && fewReport(metric(b, choice), b));
+    const when = a.window ? "in some epochs" : since(range, a, (b) => (m ? isScarce(b, choice) : b.vanished.includes(choice)));
     const { name } = split(choice);
+    if (!m) return notice("partial", "Not from any node.", `No counted node has reported ${name} ${(!a.window && when) || "in that time"}. Check its feeders if they should.`);
     const who = fewOfCounted(m, a)
       ? `${count(reporters(m))} of ${count(m.counted ?? a.counted)} counted nodes reported ${name}`
       : `The fleet's size changed in this window, and ${name} may have come from ${thinnestWords(m)}`;

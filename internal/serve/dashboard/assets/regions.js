@@ -1,9 +1,9 @@
 // Where: the regions' counts, and their figures.
 
-import { closeTime, counterOf, covered, hasFigures, height, lackingEpochs, metric, missingRegions, perSecond, quantile, shareWords, shortfalls, split, words } from "./answer.js";
+import { closeTime, counterOf, covered, epochsOf, hasFigures, height, lackingEpochs, metric, missingRegions, perSecond, quantile, shareWords, shortfalls, split, thinnest, words } from "./answer.js";
 import { Asked, get } from "./api.js";
 import { byId, element, fill, say, table } from "./dom.js";
-import { clock, count, number } from "./format.js";
+import { clock, count, number, several } from "./format.js";
 import { since } from "./incidents.js";
 import { change, chosen, limit, limitWords, moment, query, view } from "./view.js";
 
@@ -12,7 +12,9 @@ const WINDOW_STEP = 0.1;
 
 const lacking = (answer) => [...(answer?.short_regions ?? []), ...(answer?.missing_regions ?? [])];
 
-export function showRegions(answer, range) {
+// showRegions shows the counts of the answer in view. Beside a window up to now it shows the present's, since an outage in the window may be over.
+export function showRegions(inView, present, range) {
+  const answer = inView?.window && !view.at ? present : inView;
   // An answer states a region's expected nodes only if they are more than it counts.
   const regions = new Map(Object.entries(answer?.region_counts ?? {}).map(([name, n]) => [name, { name, counted: n, expected: n }]));
   for (const r of lacking(answer)) regions.set(r.name, r);
@@ -21,13 +23,18 @@ export function showRegions(answer, range) {
     const tone = !short(r) ? "whole" : r.counted > 0 ? "partial" : "absent";
     const chip = element("li", { className: tone }, element("b", {}, r.name), element("span", {}, `${count(r.counted)} / ${count(r.expected)}`));
     const alike = (a) => (r.counted > 0 ? lacking(a) : a.missing_regions ?? []).some((other) => other.name === r.name);
-    if (short(r)) chip.append(element("small", {}, since(range, answer, alike)));
+    const lowest = answer !== inView && lacking(inView).find((other) => other.name === r.name);
+    if (short(r) && !answer.window) chip.append(element("small", {}, since(range, answer, alike)));
+    if (lowest && (!short(r) || lowest.counted < r.counted)) {
+      chip.append(element("small", { className: "doubt" }, `${count(lowest.counted)} / ${count(lowest.expected)} earlier in the window`));
+    }
     return chip;
   };
   const departed = (answer?.departed_regions ?? []).filter((name) => !regions.has(name));
   const gone = departed.map((name) => element("li", { className: "partial" }, element("b", {}, name), element("span", {}, "all stopped")));
   fill(byId("regions"), [...gone, ...[...regions.values()].sort((a, b) => short(b) - short(a) || a.name.localeCompare(b.name)).map(chip)]);
-  say(byId("regions-note"), `counted / expected${answer && moment().length > 0 ? ` at ${clock(closeTime(answer))}` : ""}`);
+  const when = answer && moment().length > 0 ? `${answer.window ? ", at their fewest in the window up to" : " at"} ${clock(closeTime(answer))}` : "";
+  say(byId("regions-note"), `counted / expected${when}`);
 }
 
 // Breakdown is the table of each region's figures. While it is open, it follows the answer in the tiles.
@@ -41,8 +48,8 @@ export class Breakdown {
     byId("break-down").onclick = () => change({ regions: view.regions ? "" : "1" });
   }
 
-  // show takes the answer in view and the present one, if there are such, and the newest epoch.
-  show(answer, present, newest) {
+  // show takes the answer in view and the present one, if there are such, each epoch's, and the newest epoch.
+  show(answer, present, held, newest) {
     const asked = this.#asked;
     const params = [...query({ grouped: false }), ["by", "region"], ...moment().filter(([key]) => key !== "epoch")];
     const subject = view.regions && answer ? JSON.stringify([params, view.at]) : null;
@@ -56,10 +63,10 @@ export class Breakdown {
     const { reply, error } = asked;
     let note = "";
     if (error || (reply && !hasFigures(reply))) note = `No breakdown: ${error?.message ?? reply.reason}. The page will ask again.`;
-    else if (reply) note = `The ${reply.status} ${reply.window ? "window up to" : "answer of"} ${clock(closeTime(reply))}, highest p99 first.${limitsOf(reply)}`;
+    else if (reply) note = `The ${reply.status} ${reply.window ? "window up to" : "answer of"} ${clock(closeTime(reply))}, highest p99 first.${limitsOf(reply, held)}`;
     else if (asked.busy) note = "Asking the regions…";
     say(byId("breakdown-note"), note);
-    showFigures(reply);
+    showFigures(reply, held);
   }
 
   // A window that lacks more epochs than the tiles do is asked for again at once, and then after one epoch, two, four and so on.
@@ -74,8 +81,9 @@ export class Breakdown {
 }
 
 // limitsOf says how a breakdown falls short, which may be further than the tiles do.
-function limitsOf(reply) {
-  const limits = [lackingEpochs(reply), covered(reply) < reply.expected && `covers ${reply.window ? "as few as " : ""}${count(covered(reply))} of ${count(reply.expected)} nodes`].filter(Boolean);
+function limitsOf(reply, held) {
+  const worst = thinnest(reply, held);
+  const limits = [lackingEpochs(reply), covered(worst) < worst.expected && `covers ${reply.window ? "as few as " : ""}${count(covered(worst))} of ${count(worst.expected)} nodes`].filter(Boolean);
   return limits.length ? ` It ${limits.join(", and ")}.` : "";
 }
 
@@ -90,10 +98,21 @@ function caveatsOf(region, choice) {
   return (m ? shortfalls(m, region) : []).map((text) => `${split(choice).name}: ${text}`);
 }
 
-function showFigures(reply) {
+// outageOf says that a region's figures over a window lack some epochs or nodes. Its rate is still over all the window's seconds.
+function outageOf(region, reply, held) {
+  if (!reply.window) return [];
+  const rows = epochsOf(reply, held).flatMap(lacking).filter((r) => r.name === region.name);
+  const absent = rows.filter((r) => r.counted === 0).length;
+  const of = `of ${several(reply.window.epochs, "epochs")}`;
+  const parts = [absent > 0 && `nothing counted in ${count(absent)} ${of}`, rows.length > absent && `nodes missing in ${count(rows.length - absent)} ${of}`].filter(Boolean);
+  if (parts.length === 0 && region.counted < region.expected) parts.push(`${region.counted ? "nodes missing" : "nothing counted"} in some epochs`);
+  return parts.length ? [`${parts.join(" and ")}, so its rate is too low`] : [];
+}
+
+function showFigures(reply, held) {
   const spread = (region) => metric(region, view.spread);
   const ifShare = (cell) => (limit() === undefined ? [] : [cell]);
-  const caveats = (region) => chosen().flatMap((choice) => caveatsOf(region, choice)).join("; ");
+  const caveats = (region) => [...outageOf(region, reply, held), ...chosen().flatMap((choice) => caveatsOf(region, choice))].join("; ");
   const anyCaveat = reply?.regions?.some(caveats);
   const ifCaveats = (cell) => (anyCaveat ? [cell] : []);
   table(
