@@ -64,7 +64,10 @@ func TestServersThatShareAProxyAllGetTheirZero(t *testing.T) {
 					for i, interval := range intervals {
 						if second%interval == offsets[i] {
 							isZero, hasValue := p.viaProxy()
-							zeros[i], values[i] = (zeros[i] || isZero) && !(isZero && values[i]), hasValue
+							if isZero && values[i] {
+								t.Errorf("of servers at %v s, number %d got a zero after the value", intervals, i+1)
+							}
+							zeros[i], values[i] = zeros[i] || isZero, hasValue
 						}
 					}
 				}

@@ -62,5 +62,6 @@ export function showTiles(answer, held, listedAt) {
   const departed = answer?.departed ? `; ${count(answer.departed)} more departed` : "";
   const worst = answer && thinnest(answer, held);
   const share = answer && `${percent(worst.counted / worst.expected)} of ${count(worst.expected)} expected${worst === answer ? unfed : ""}${departed}`;
-  tile("counted", answer?.window ? "Nodes counted at worst" : "Nodes counted", answer ? count(worst.counted) : NONE, share);
+  const fewest = worst?.counted > answer?.counted ? "Nodes counted at worst" : "Fewest nodes counted";
+  tile("counted", answer?.window ? fewest : "Nodes counted", answer ? count(worst.counted) : NONE, share);
 }
