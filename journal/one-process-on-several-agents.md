@@ -27,6 +27,8 @@ Each node marks a metric with a hash of each process that it follows. A merge ke
 - They are kept for each metric. One sample for the whole summary would be smaller, but could not say which metric is wrong, and stripes travel apart.
 - A metric with one process takes 8 more bytes in a leaf, and any metric at most 388 in a cluster and 99 in the total. Metrics from other inputs take none.
 
+Settled rows carry the marks too, so they find a process that reported to both sides of a cut, which no live answer does. A row's sample is of pairs of a process and an epoch, so it is exhaustive for a sixth as many processes. Windows drop the marks.
+
 The price is that the figure is flagged and not mended, and that one stray process among thousands is found only in some epochs.
 
 ## Wrong guesses

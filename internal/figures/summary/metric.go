@@ -77,6 +77,9 @@ func combine(shares []*Metric, p plan) Metric {
 		if p.window {
 			m.Top = nil
 		}
+		if !p.comparesSenders() {
+			m.senders.marks = ""
+		}
 		return m
 	}
 	m := Metric{Key: shares[0].Key}

@@ -58,6 +58,9 @@ func sendersOf(marks []uint64) senders {
 	return senders{marks: string(b)}
 }
 
+// comparesSenders is false for a window, to which no other nodes are added. A period's marks differ from epoch to epoch.
+func (p plan) comparesSenders() bool { return !p.window || p.period }
+
 // compareSenders gives m the senders of its shares. Shares of different nodes that have the same sender are incomplete.
 func (m *Metric) compareSenders(shares []*Metric, p plan) {
 	type held struct {
@@ -67,7 +70,7 @@ func (m *Metric) compareSenders(shares []*Metric, p plan) {
 	var all []held
 	for i, s := range shares {
 		m.senders.shared = m.senders.shared || s.senders.shared
-		for marks := s.senders.marks; marks != ""; marks = marks[markSize:] {
+		for marks := s.senders.marks; marks != "" && p.comparesSenders(); marks = marks[markSize:] {
 			all = append(all, held{marks[:markSize], i})
 		}
 	}
@@ -76,7 +79,7 @@ func (m *Metric) compareSenders(shares []*Metric, p plan) {
 	}
 	slices.SortFunc(all, func(a, b held) int { return strings.Compare(a.mark, b.mark) })
 	room := clusterMarks
-	if p.fleet && !p.window {
+	if p.fleet {
 		room = totalMarks
 	}
 	var kept []byte
@@ -88,12 +91,11 @@ func (m *Metric) compareSenders(shares []*Metric, p plan) {
 			kept = append(kept, one.mark...)
 		}
 	}
-	m.senders.marks = string(kept)
-	if p.window || len(sharing) == 0 {
+	m.senders = senders{string(kept), m.senders.shared || len(sharing) > 0}
+	if p.period { // It counts its nodes apart.
 		return
 	}
 	// Which of a share's nodes has the sender is not known, so one that is flagged already is taken for it.
-	m.senders.shared = true
 	for i := range sharing {
 		if s := shares[i]; s.Incomplete == 0 && s.whole > 0 {
 			m.Incomplete, m.whole = m.Incomplete+1, m.whole-1

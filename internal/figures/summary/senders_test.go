@@ -68,3 +68,23 @@ func TestABalancedServiceIsFoundAmongManyProcesses(t *testing.T) {
 		}
 	}
 }
+
+// No live answer has both nodes, as in a cut.
+func TestSettledRowsFindASenderOnTwoNodes(t *testing.T) {
+	for _, shared := range []uint64{0, 1} {
+		var rows []*summary.Period
+		for node := range uint64(3) {
+			for e := range int64(2) {
+				b := &summary.Batch{Counters: map[string]uint64{"n": 1}}
+				b.Senders = map[summary.Key][]uint64{{Kind: summary.Counter, Name: "n"}: {max(node, shared)<<40 | uint64(e)<<32}}
+				own := leaf(t, ident.Of("r", fmt.Sprint(node)), "", b)
+				own.Epoch += e
+				rows = append(rows, summary.Counted(own, 3, 3))
+			}
+		}
+		m := metricOf(t, settle(t, epoch, epoch+1, addPeriods(t, rows...), nil), summary.Counter, "n")
+		if m.Incomplete != 2*int(shared) || m.Whole() != 3-m.Incomplete || m.HasSharedSender() != (shared > 0) {
+			t.Errorf("with %d shared senders, %d nodes are incomplete and %d whole", shared, m.Incomplete, m.Whole())
+		}
+	}
+}

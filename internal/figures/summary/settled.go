@@ -116,12 +116,16 @@ func Settle(first, last int64, own, live *Period) (Settled, error) {
 		for j := range s.Metrics {
 			m := &s.Metrics[j]
 			side := sides[from[m.Key]]
+			m.senders.marks = ""
 			w.lowest[m.Key] = m.countNodes(len(expected), func(i int) (reporters, int, bool) {
 				epoch := first + int64(i)
 				r := side.reportersAt(slice, m.Key, epoch)
-				// Only a live answer finds the nodes that took the same sender's input.
+				// A live answer has found the nodes that took the same sender's input.
 				if more := sides[1].reportersAt(slice, m.Key, epoch).incomplete - r.incomplete; more > 0 {
 					r.incomplete, r.whole = r.incomplete+more, max(r.whole-more, 0)
+				}
+				if m.senders.shared { // Own rows find them across a cut too, but not in which epochs.
+					r.incomplete, r.whole = max(r.incomplete, min(r.nodes, 2)), min(r.whole, max(r.nodes-2, 0))
 				}
 				return r, expected[i], at(counter, counter.nodes, epoch).counted > 0
 			})
