@@ -77,11 +77,30 @@ func (s *Scenario) Delay(from, to int) time.Duration {
 	return s.delays[s.Nodes[from].Place][s.Nodes[to].Place]
 }
 
-// Fate decides what becomes of a datagram sent at the given time. It appends to
+// drawSlot is short, so that few datagrams share one on a link, and long enough that a timer which moves a little stays in its own.
+const drawSlot = 10 * time.Millisecond
+
+// Draws gives each datagram of one sender its draw for [Scenario.Fate]: its slot of time, and its place among those sent to the
+// same receiver in that slot. So one more datagram changes no luck on another link or in another slot. See journal/keyed-loss.md.
+type Draws struct {
+	slot time.Duration
+	sent map[int]uint32
+}
+
+// Next returns the draw of a datagram sent now. Time must not go back.
+func (d *Draws) Next(to int, now time.Duration) uint64 {
+	if slot := now / drawSlot; d.sent == nil || slot != d.slot {
+		d.slot, d.sent = slot, map[int]uint32{}
+	}
+	d.sent[to]++
+	return uint64(d.slot)<<32 | uint64(d.sent[to])
+}
+
+// Fate decides what becomes of a datagram that leaves its sender at the given time. It appends to
 // delays how long each copy takes to arrive: nothing if the datagram is lost.
-// serial must differ for each datagram of one sender.
-func (s *Scenario) Fate(delays []time.Duration, from, to int, at time.Duration, serial uint64) []time.Duration {
-	d := s.roll(forFate, uint64(from), serial)
+// Datagrams have independent luck if they differ in sender, receiver or draw. See [Draws].
+func (s *Scenario) Fate(delays []time.Duration, from, to int, at time.Duration, draw uint64) []time.Duration {
+	d := s.roll(forFate, uint64(from)<<32|uint64(to), draw)
 	if d.chance(s.Loss) {
 		return delays
 	}
