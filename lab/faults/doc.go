@@ -3,7 +3,8 @@
 // asserts the right result for its fault, and then has the checker go through
 // every answer of the run.
 //
-// The tests are seeded. To run them on other fleets and other luck:
+// The tests are seeded. To run them on other fleets, or on the same fleets with other losses:
 //
 //	go test ./lab/faults -seed 2
+//	go test ./lab/faults -luck 2
 package faults

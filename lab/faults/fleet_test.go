@@ -17,7 +17,10 @@ import (
 	"peerstat/lab/sim"
 )
 
-var seed = flag.Uint64("seed", 1, "seed of every scenario")
+var (
+	seed = flag.Uint64("seed", 1, "seed of every scenario")
+	luck = flag.Uint64("luck", 0, "redraws the losses and delays of every scenario, and nothing else")
+)
 
 const ms = time.Millisecond
 
@@ -81,7 +84,7 @@ func startWith(t testing.TB, s *scenario.Scenario, o sim.Options) *fleet {
 	if o.Engine == nil {
 		o.Engine = rollcall.New
 	}
-	o.Cores = cmp.Or(o.Cores, 1)
+	o.Cores, s.Luck = cmp.Or(o.Cores, 1), s.Luck+*luck<<32
 	f := &fleet{World: sim.New(s, o), Epochs: s.Calendar(), t: t, s: s}
 	for i, n := range s.Nodes {
 		if !n.Spare {

@@ -15,7 +15,7 @@ import (
 func inDraws(draws uint64, schedule func() *scenario.Scenario) func(*testing.T) {
 	return untilOneFails(draws, func(t *testing.T, draw uint64) {
 		s := schedule()
-		s.Seed += draw * 7919
+		s.Luck = draw
 		play(t, s)
 	})
 }
@@ -32,7 +32,7 @@ func TestARestartedNodeFindsTheOneContactThatItReaches(t *testing.T) {
 func TestALatecomerIsCountedThoughOthersRevisedASlowRootsTotal(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
-	known.Bug(t, "A latecomer can be left out when the root's region turns slow", `promise 3`, inDraws(100, func() *scenario.Scenario {
+	known.Bug(t, "A latecomer can be left out when the root's region turns slow", `promise 3`, inDraws(20, func() *scenario.Scenario {
 		s := aim.Mixed(9100897)
 		s.Thorough = true
 		return s

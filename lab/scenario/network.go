@@ -100,7 +100,7 @@ func (d *Draws) Next(to int, now time.Duration) uint64 {
 // delays how long each copy takes to arrive: nothing if the datagram is lost.
 // Datagrams have independent luck if they differ in sender, receiver or draw. See [Draws].
 func (s *Scenario) Fate(delays []time.Duration, from, to int, at time.Duration, draw uint64) []time.Duration {
-	d := s.roll(forFate, uint64(from)<<32|uint64(to), draw)
+	d := s.roll(forFate, uint64(from)<<32|uint64(to), draw+scramble(s.Luck))
 	if d.chance(s.Loss) {
 		return delays
 	}
@@ -114,7 +114,7 @@ func (s *Scenario) Fate(delays []time.Duration, from, to int, at time.Duration, 
 		}
 		luck := d
 		if f.Burst > 0 {
-			luck = s.roll(forBurst, uint64(from)<<16|uint64(i), uint64(at/f.Burst))
+			luck = s.roll(forBurst, uint64(from)<<16|uint64(i), uint64(at/f.Burst)+scramble(s.Luck))
 		}
 		if luck.chance(f.Loss) {
 			return delays[:first]

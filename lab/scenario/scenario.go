@@ -43,6 +43,8 @@ type Scenario struct {
 	// scripted tests, and its reads would add to a benchmark's bytes. Fuzz turns it on. See journal/bugs/what-the-simulator-hid.md.
 	Thorough bool
 
+	// Luck redraws what becomes of each datagram, and nothing else. Seed also moves the nodes' readings and the tree.
+	Luck uint64
 	// Loss is the chance that any datagram is lost, before Links apply.
 	Loss  float64
 	Links []LinkFault

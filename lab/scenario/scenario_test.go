@@ -237,3 +237,48 @@ func TestALineCarriesItsBandwidthAndDropsTheRest(t *testing.T) {
 		t.Errorf("an idle line carries a datagram during %v", span)
 	}
 }
+
+// lost returns which of 20,000 datagrams are lost. Four go from machine 0 to machine 1 in each instant, after those of before.
+func lost(s *scenario.Scenario, before func(draws *scenario.Draws, at time.Duration)) (lost []bool) {
+	var draws scenario.Draws
+	for i := range 20_000 {
+		at := time.Duration(i/4) * 40 * time.Millisecond
+		if i%4 == 0 {
+			before(&draws, at)
+		}
+		lost = append(lost, len(s.Fate(nil, 0, 1, at, draws.Next(1, at))) == 0)
+	}
+	return lost
+}
+
+func TestMoreDatagramsChangeNoLossOnOtherLinksOrAtOtherTimes(t *testing.T) {
+	s := build(t, scenario.Options{Nodes: 3, Day: scenario.Lossy})
+	alone := lost(s, func(*scenario.Draws, time.Duration) {})
+	among := lost(s, func(draws *scenario.Draws, at time.Duration) {
+		if at > 0 {
+			draws.Next(1, at-20*time.Millisecond)
+		}
+		draws.Next(2, at)
+	})
+	if !slices.Equal(alone, among) {
+		t.Error("other datagrams were lost")
+	}
+}
+
+func TestLossesAreIndependentWithinAnInstantAndFromLuckToLuck(t *testing.T) {
+	s := build(t, scenario.Options{Nodes: 3, Day: scenario.Lossy})
+	first := lost(s, func(*scenario.Draws, time.Duration) {})
+	s.Luck++
+	others := map[string][]bool{"the next datagram": first[1:], "that of the next instant": first[4:], "itself with other luck": lost(s, func(*scenario.Draws, time.Duration) {})}
+	for name, other := range others {
+		both := 0
+		for i := range other {
+			if first[i] && other[i] {
+				both++
+			}
+		}
+		if both < 150 || both > 250 {
+			t.Errorf("a datagram is lost with %s %d times, and not about 200", name, both)
+		}
+	}
+}
