@@ -246,22 +246,46 @@ func TestSavedReadingsThatComeBackAfterTheFreezeUnsettleNoAnswer(t *testing.T) {
 	}
 }
 
-// Each node hands its readings to those that stop after it, so the last one has them all.
-func TestARestartOfTheWholeFleetOutlivesTheDiskOfTheLastToStop(t *testing.T) {
-	t.Parallel()
-	f := unfed(t, 3, 3, 3)
+// restartWithoutTheLastDisk stops nine nodes in turn, some of them only once they have the epoch's total, and starts all again.
+// The epoch is long enough for all the others to stop before its close.
+func restartWithoutTheLastDisk(t *testing.T, afterTheClose int) {
+	f := startWith(t, inRegions(t, scenario.Options{Day: scenario.Lossy, Epoch: 30 * time.Second}, 3, 3, 3), sim.Options{Unfed: true})
 	f.until(f.Open(4) + 100*ms)
 	f.confirm(span(0, 8))
 	for _, m := range f.all {
+		if m == len(f.all)-afterTheClose {
+			f.until(f.Close(4) + 2*time.Second)
+		}
 		f.stop(m)
 	}
 	for _, m := range span(0, 8) {
 		f.Start(m, scenario.SameDisk)
 	}
 	f.Start(8, scenario.EmptyDisk)
-	if m := f.final(4, f.all).Total.Summary().Metric(summary.Counter, "requests"); m == nil || m.Total().Int64() != 8 {
-		t.Errorf("the requests are %+v", m)
+	f.until(f.Deadline(4) + time.Second)
+	for _, machine := range f.all {
+		var m *summary.Metric
+		if a := f.Answer(machine, 4); a.Total != nil {
+			m = a.Total.Summary().Metric(summary.Counter, "requests")
+		}
+		if m == nil || m.Total().Int64() != 8 {
+			known.Errorf(t, "#%d has the requests %+v", machine, m)
+		}
 	}
+	f.final(4, f.all)
+}
+
+// Each node hands its readings to those that stop after it, so the last one has them all.
+func TestARestartOfTheWholeFleetOutlivesTheDiskOfTheLastToStop(t *testing.T) {
+	each(t, map[string]int{"all stop before the close": 0, "the last stops after it": 1}, restartWithoutTheLastDisk)
+}
+
+// The last but one has saved a total that counts the last. The others count afresh, and the last has no saved copy.
+func TestAFleetThatRestartsBesideOneSavedTotalEndsOnOneAnswer(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "Saved readings are lost in the last seconds of their epoch", "ends on 8 of 9, and #7 on another answer", func(t *testing.T) {
+		restartWithoutTheLastDisk(t, 2)
+	})
 }
 
 // The new process has only its predecessor's readings, and its peers have nothing more to send.
