@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -55,6 +56,25 @@ func TestAFewSurvivorsOfACutAndAMassLeaveCountAll(t *testing.T) {
 		s := scenario.Restarts(9376035)
 		s.Thorough, s.Seed = true, s.Seed+draw*7919
 		play(t, s)
+	})
+}
+
+// Each takes some of the readings. Unless those that stop introduce them, they end on two totals.
+func TestTwoSurvivorsThatDoNotKnowEachOtherEndOnOneAnswer(t *testing.T) {
+	testtool.Long(t)
+	t.Parallel()
+	inFleets(t, 3, func(t *testing.T, o scenario.Options) {
+		f := startWith(t, inRegions(t, scenario.Options{Seed: o.Seed}, 100), sim.Options{Unfed: true, Unchecked: true})
+		f.until(f.Close(3) - time.Second)
+		f.confirm(f.all)
+		one, other := 99, 98
+		for slices.Contains(f.Contacts(one), int32(other)) || slices.Contains(f.Contacts(other), int32(one)) {
+			other--
+		}
+		for _, m := range without(f.all, one, other) {
+			f.Stop(m)
+		}
+		f.wantRequests(f.final(3, []int{one, other}), 100, 98)
 	})
 }
 

@@ -3,7 +3,10 @@ package rollcall
 import (
 	"slices"
 	"testing"
+	"time"
 
+	"peerstat/internal/base/wire"
+	"peerstat/internal/protocol/engine"
 	"peerstat/internal/protocol/link"
 )
 
@@ -28,5 +31,26 @@ func TestPartsAreOfferedAgainToTheSuccessorOfAParentThatOnlyAcknowledgedThem(t *
 	child.step()
 	if f.until(f.now.Mono + 100*ms); before == 0 || offers == before {
 		t.Errorf("the root got %d offers, and its successor %d", before, offers-before)
+	}
+}
+
+// The stripe's figures may go with the process, and its outline would keep the new ones from counting afresh.
+func TestANodeThatIsStoppingGivesANewProcessNoOldOutline(t *testing.T) {
+	for _, stopping := range []bool{false, true} {
+		f := settled(t, 2, 3*time.Second)
+		maker := f.stripeRoot()
+		other := 1 - maker.index
+		maker.Abdicate(stopping)
+		outlines := 0
+		f.meddle = func(m message) error {
+			if h := readHeader(wire.NewReader(m.body)); m.from.Peer == maker.h.Self && m.kind == link.KindTotal && h.lane != engine.Headline {
+				outlines++
+			}
+			return m.deliver()
+		}
+		f.restart(f.processes[other])
+		if f.until(f.now.Mono + time.Second); outlines > 0 == stopping {
+			t.Errorf("stopping: %v; it gave %d outlines", stopping, outlines)
+		}
 	}
 }

@@ -1,0 +1,24 @@
+package rollcall
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"peerstat/internal/protocol/link"
+)
+
+// A node that takes its slow links for a queue makes no other bridge.
+func TestAStripeWithAMinoritysTotalBorrowsItsHeadlinesWayOut(t *testing.T) {
+	f := settled(t, 4, time.Second)
+	p := f.processes[slices.IndexFunc(f.processes, func(p *process) bool { return p.headline().giver != nil })]
+	way := p.headline().giver.Peer
+	p.headline().search.wayOut = way
+	if p.step(); p.stripe().search.wayOut != (link.Peer{}) {
+		t.Error("a stripe with a majority's total took a way out")
+	}
+	p.stripe().hasMajority = false
+	if p.step(); p.stripe().search.wayOut != way {
+		t.Errorf("the stripe's way out is %v, and the headline's %v", p.stripe().search.wayOut, way)
+	}
+}
