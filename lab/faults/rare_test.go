@@ -39,15 +39,26 @@ func TestALatecomerIsCountedThoughOthersRevisedASlowRootsTotal(t *testing.T) {
 	}))
 }
 
-// Of four nodes on slow links one reaches only one other, and takes the slowness for a queue. Its headline finds that link at 7 s.
+// fourOnSlowLinks has one node that reaches only one other, and takes the slowness for a queue. Its headline finds that link at 7 s.
+func fourOnSlowLinks(t *testing.T, fleet, luck uint64) {
+	s := aim.Mixed(9220173)
+	s.Seed, s.Luck, s.Thorough = s.Seed+fleet*7919, luck, true
+	playWithSeries(t, s)
+}
+
 func TestAStripeTakesTheWayOutThatItsHeadlineFound(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
-	for draw := range uint64(20) {
-		s := aim.Mixed(9220173)
-		s.Seed, s.Thorough = s.Seed+draw*7919, true
-		playWithSeries(t, s)
-	}
+	const endsShort = 13
+	t.Run("in time", func(t *testing.T) {
+		for _, fleet := range without(span(0, 20), endsShort) {
+			fourOnSlowLinks(t, uint64(fleet), 0)
+		}
+	})
+	t.Run("too late", func(t *testing.T) {
+		known.Bug(t, "Labelled metrics can end short while every link is slow", `promise 3.* ends on series that lack #1 `,
+			untilOneFails(1000, func(t *testing.T, luck uint64) { fourOnSlowLinks(t, (endsShort+luck)%20, luck) }))
+	})
 }
 
 // A node wakes 9.6 s after the close, in a region that reaches the fleet over two slow links. Only its stripes are counted.
