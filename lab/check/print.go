@@ -27,6 +27,7 @@ func (r *Report) String() string {
 
 	r.printEpochs(line)
 	r.Bytes.printKinds(line)
+	line("settlement, apart: mean %.2f KB, busiest %s KB", r.Bytes.Settling/1000, kilobytes(float64(r.Bytes.BusiestSettling)))
 	for _, note := range r.Notes {
 		line("%s", note)
 	}

@@ -137,6 +137,14 @@ type Counter struct {
 // Headers is what IPv4 and UDP add to each datagram.
 const Headers = 28
 
+// Settle counts a datagram of settlement's.
+func (t *Traffic) Settle(node int, bytes int64) {
+	for len(t.Settling) <= node {
+		t.Settling = append(t.Settling, 0)
+	}
+	t.Settling[node] += bytes
+}
+
 // Envelope is the kind under which sealing and Headers are counted.
 const Envelope = "(seal, UDP, IP)"
 
@@ -151,4 +159,7 @@ type Traffic struct {
 	Overflowed int64
 	// Kinds splits all Sent by kind of message, and Busiest the highest of them.
 	Kinds, Busiest map[string]int64
+	// Settling is like Sent for the datagrams that have only settlement's messages, which no other field counts.
+	// It ends at the last node that sent any.
+	Settling []int64
 }

@@ -99,6 +99,9 @@ type Bytes struct {
 	Kinds, BusiestKinds map[string]float64
 	// Overflowed is how many datagrams found a link's queue full, in all.
 	Overflowed int64
+	// Settling and BusiestSettling are Mean and Busiest for settlement, whose bytes are in no other field.
+	Settling        float64
+	BusiestSettling int64
 }
 
 // Ranks are the largest rank errors in any answer.
@@ -194,6 +197,9 @@ func (rec *Record) bytes(first, last int64) Bytes {
 			if sent > b.Busiest {
 				b.Busiest, busiest = sent, t.Busiest
 			}
+		}
+		for _, sent := range t.Settling {
+			b.Settling, b.BusiestSettling = b.Settling+float64(sent)*share, max(b.BusiestSettling, sent)
 		}
 		b.Overflowed += t.Overflowed
 		b.CrossRegion += float64(t.CrossRegion) * share

@@ -125,6 +125,11 @@ func (n *network) Count(d relay.Datagram) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	t, epoch := n.trafficAt(d.At)
+	payload, err := n.ring.Open(n.opened[:0], d.Payload)
+	if err == nil && link.OnlySettles(payload) {
+		t.Settle(d.From, size)
+		return
+	}
 	t.Datagrams++
 	t.Sent[d.From] += size
 	if s.Nodes[d.From].Region != s.Nodes[d.To].Region {
@@ -141,7 +146,6 @@ func (n *network) Count(d relay.Datagram) {
 		t.Kinds[kind] += int64(bytes)
 		own.bytes[kind] += int64(bytes)
 	}
-	payload, err := n.ring.Open(n.opened[:0], d.Payload)
 	if err != nil {
 		add("unreadable", int(size))
 		return
@@ -160,6 +164,7 @@ func (n *network) trafficUntil(last int64) []check.Traffic {
 		if epoch <= last {
 			all[epoch] = t.Traffic
 			all[epoch].Sent, all[epoch].Kinds, all[epoch].Busiest = slices.Clone(t.Sent), maps.Clone(t.Kinds), maps.Clone(t.Busiest)
+			all[epoch].Settling = slices.Clone(t.Settling)
 		}
 	}
 	return all

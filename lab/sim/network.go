@@ -46,12 +46,12 @@ func (m *machine) Send(addr netip.AddrPort, payload []byte) {
 		return
 	}
 	traffic, size := m.count(payload), len(payload)+overhead
-	if sent := m.sent[len(m.sent)-1]; sent > floodBase+floodPerMachine*int64(len(s.Nodes)) {
+	if sent := m.sent[len(m.sent)-1] + traffic.settling[m.index]; sent > floodBase+floodPerMachine*int64(len(s.Nodes)) {
 		m.fail(fmt.Errorf("the node floods the network: %d bytes in one epoch, by kind %v", sent, m.kinds))
 		return
 	}
 	to, exists := sh.world.machineAt(addr)
-	if exists && s.Nodes[to].Region != s.Nodes[m.index].Region {
+	if exists && s.Nodes[to].Region != s.Nodes[m.index].Region && !link.OnlySettles(payload) {
 		traffic.crossRegion += int64(size)
 	}
 	carried, room := m.up.Enter(sh.now, size, s.Bandwidth)
@@ -97,6 +97,8 @@ type traffic struct {
 	crossRegion, datagrams, overflowed int64
 	kinds                              byKind
 	busiest                            sender
+	// settling is what each machine sent for settlement, which is in no other count.
+	settling map[int]int64
 }
 
 // sender is what one machine sent in one epoch.
@@ -147,6 +149,13 @@ func (m *machine) count(payload []byte) *traffic {
 	t, epoch := m.shard.trafficNow(), int(m.shard.world.s.Calendar().At(m.shard.now))
 	for len(m.sent) <= epoch {
 		m.sent, m.kinds = append(m.sent, 0), make(byKind, 0, len(m.kinds))
+	}
+	if link.OnlySettles(payload) {
+		if t.settling == nil {
+			t.settling = map[int]int64{}
+		}
+		t.settling[m.index] += int64(len(payload) + overhead)
+		return t
 	}
 	add := func(kind string, bytes int) {
 		t.kinds.add(kind, bytes)

@@ -59,14 +59,14 @@ func (e *Endpoint) receiveReliable(from Sender, kind Kind, frame []byte) {
 		e.drop("malformed")
 	case form == whole:
 		if e.handle(from, kind, symbol) {
-			e.ack(from, key.id, nil)
+			e.ack(from, kind, key.id, nil)
 		}
-	case e.ackTaken(from, key):
+	case e.ackTaken(from, kind, key):
 	case form == probe:
 		if a := e.assembly(key); a != nil {
 			e.touch(a, from)
 		} else {
-			e.ack(from, key.id, []byte{0})
+			e.ack(from, kind, key.id, []byte{0})
 		}
 	default:
 		e.receiveSymbol(from, key, kind, layoutOf(form, len(symbol)), block, index, symbol)
@@ -74,16 +74,16 @@ func (e *Endpoint) receiveReliable(from Sender, kind Kind, frame []byte) {
 }
 
 // ackTaken reports whether a long message has been taken already, and acknowledges it again at most once in ackDelay.
-func (e *Endpoint) ackTaken(from Sender, key transferKey) bool {
+func (e *Endpoint) ackTaken(from Sender, kind Kind, key transferKey) bool {
 	ackedAt, taken := e.taken.get(key)
 	if taken && e.now.Mono >= ackedAt+ackDelay {
-		e.markTaken(from, key)
+		e.markTaken(from, kind, key)
 	}
 	return taken
 }
 
-func (e *Endpoint) markTaken(from Sender, key transferKey) {
-	e.ack(from, key.id, nil)
+func (e *Endpoint) markTaken(from Sender, kind Kind, key transferKey) {
+	e.ack(from, kind, key.id, nil)
 	e.taken.put(key, e.now.Mono, e.now.Mono, assemblyLifetime, maxTaken)
 }
 
@@ -189,7 +189,7 @@ func (a *assembly) add(block int, index uint8, symbol []byte) (bool, error) {
 func (e *Endpoint) offer(a *assembly) {
 	a.ackAt = clock.Never
 	if e.handle(a.from, a.kind, a.body[:a.length]) {
-		e.markTaken(a.from, a.key)
+		e.markTaken(a.from, a.kind, a.key)
 		e.discard(a)
 	}
 }
@@ -218,18 +218,22 @@ func (e *Endpoint) stepAssemblies() {
 		case a.missing == 0:
 			e.offer(a)
 		default:
-			e.ack(a.from, a.key.id, append(wire.AppendInt(nil, a.received), a.needs...))
+			e.ack(a.from, a.kind, a.key.id, append(wire.AppendInt(nil, a.received), a.needs...))
 			a.ackAt = clock.Never
 		}
 	}
 }
 
 // ack says that a message has been taken, or with progress how far it has come.
-func (e *Endpoint) ack(to Sender, id uint32, progress []byte) {
+func (e *Endpoint) ack(to Sender, kind Kind, id uint32, progress []byte) {
 	if len(progress) == 0 && !e.affordAck(to.Peer) {
 		return
 	}
 	var buf [binary.MaxVarintLen32 + 4]byte
 	head := binary.BigEndian.AppendUint16(binary.AppendUvarint(buf[:0], uint64(id)), stamp(to.Sent))
-	e.queue(to.Peer, Addr{}, byte(kindAck), wire.AppendInt(head, len(progress)), progress)
+	head = wire.AppendInt(head, len(progress))
+	if kind.Settles() {
+		progress = append(progress, byte(kind)) // only so that its bytes can be counted apart
+	}
+	e.queue(to.Peer, Addr{}, byte(kindAck), head, progress)
 }

@@ -142,3 +142,18 @@ func Describe(payload []byte, each func(kind string, bytes int)) {
 		each(kind.String(), left-r.Len())
 	}
 }
+
+// OnlySettles reports whether a plaintext datagram has nothing but settlement's messages and their acknowledgements.
+func OnlySettles(payload []byte) bool {
+	for r := wire.NewReader(payload[HeaderSize(payload):]); r.Len() > 0; {
+		kind, _, body := readFrame(r)
+		if ack := wire.NewReader(body); kind == kindAck {
+			_, _, _ = ack.Uvarint(), ack.Uint16(), ack.Bytes(MaxPayload)
+			kind = Kind(ack.Byte())
+		}
+		if !kind.Settles() {
+			return false
+		}
+	}
+	return true
+}

@@ -25,6 +25,7 @@ func (n *Node) putOwn(row settle.Row) {
 	if n.cfg.OwnRow != nil {
 		n.cfg.OwnRow(row)
 	}
+	n.settlement.Put(row)
 	if n.trusted() && n.contacts.Alone() { // No peer will take it, and the node's own store has it.
 		n.book.Taken(row.Key, row.Weight)
 	}

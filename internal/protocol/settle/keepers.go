@@ -145,6 +145,16 @@ func (s *Service) elect(sh *shelf) {
 	}
 }
 
+// offer has a shelf's new rows leave now, and not at the next beat.
+func (s *Service) offer(sh *shelf) {
+	if len(sh.ties) == 0 && !sh.first {
+		s.elect(sh)
+	}
+	for _, t := range sh.ties {
+		t.due, s.sender.due = true, true
+	}
+}
+
 // passOver has a peer be no keeper until it replies as one.
 func (s *Service) passOver(p link.Peer) {
 	if s.passed[p] == nil {

@@ -70,7 +70,7 @@ func (s Source) hash() uint32 {
 }
 
 func (c *check) covers(e *entry) bool {
-	return e.Start >= c.from && e.End() <= c.to && (len(c.scope) == 0 || slices.Contains(c.scope, e.Source.hash()))
+	return e.Start >= c.from && e.End() <= c.to && (len(c.scope) == 0 || slices.Contains(c.scope, e.hash()))
 }
 
 // bucket numbers the part of a shelf that is compared as one: a quarter of an hour's minutes, or a day's hours.
@@ -99,7 +99,7 @@ func hashPeers(peers []link.Peer) uint16 { return uint16(xxhash.Sum64(appendPeer
 func appendRows(b []byte, rows []Row) []byte {
 	b = wire.AppendInt(b, len(rows))
 	for _, row := range rows {
-		b = wire.AppendBytes(binary.AppendUvarint(row.Key.Append(b), row.Weight), row.Body)
+		b = wire.AppendBytes(binary.AppendUvarint(row.Append(b), row.Weight), row.Body)
 	}
 	return b
 }

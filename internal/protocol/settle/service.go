@@ -57,6 +57,8 @@ type Host struct {
 	Newest func() time.Duration
 	// Fleet returns about how many nodes there are.
 	Fleet func() int
+	// Turn, if not nil, is called before each turn of the loop, and may call Put.
+	Turn func()
 	// Taken, if not nil, is told when another node has a row that Put was given, or a heavier one, or the row expires.
 	Taken func(key Key, weight uint64)
 }
@@ -110,8 +112,8 @@ func (s *Service) Put(row Row) {
 	if e := sh.find(row.Key); e != nil && row.Level == Process {
 		e.given, e.taken = true, false
 	}
-	if s.stopping {
-		s.beatAt = s.Now.Mono
+	if s.stopping || row.Level == Live {
+		s.offer(sh)
 	}
 }
 
@@ -136,7 +138,9 @@ func (s *Service) scheduleBeat() {
 
 // run is one turn of the loop.
 func (s *Service) run() {
-	s.ranAt = s.Now.Mono
+	if s.ranAt = s.Now.Mono; s.Turn != nil {
+		s.Turn()
+	}
 	s.forgetAbsences()
 	s.expireReads()
 	s.expire()

@@ -28,7 +28,7 @@ func (s *Service) Stop() {
 
 // Passed reports, after Stop, whether those nodes have the rows, or there are none to be had.
 func (s *Service) Passed() bool {
-	return s.beatAt > s.Now.Mono && !s.canvassing() && !slices.ContainsFunc(s.shelves, func(sh *shelf) bool { return !s.inStep(sh, never) })
+	return s.stopping && s.beatAt > s.Now.Mono && !s.canvassing() && !slices.ContainsFunc(s.shelves, func(sh *shelf) bool { return !s.inStep(sh, never) })
 }
 
 func (s *Service) canvassing() bool {

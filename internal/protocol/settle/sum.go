@@ -180,18 +180,13 @@ func (s *Service) summed(m *sum) {
 		if row.Level != Process && !s.hasRoomFor(row.Key) {
 			continue
 		}
-		_, had := s.locate(row.Shelf())
 		sh := s.shelf(row.Shelf())
 		switch e := s.keep(sh, row); {
 		case e == nil:
 		case sh == m.shelf:
 			e.unsent, e.unsure, e.given = 0, e.unsent, sh.find(m.parts[0]) != nil && sh.find(m.parts[0]).given
-		case !had:
-			s.elect(sh)
 		default:
-			for _, t := range sh.ties {
-				t.due, s.sender.due = true, true
-			}
+			s.offer(sh)
 		}
 	}
 	if m.Level == Block || s.held(m.Shelf()).weight(m.Key) < m.Weight {

@@ -102,7 +102,7 @@ func (s *Service) addCheck(sh *shelf, q *request) {
 		if len(sources) > maxScope || slices.Contains(sources, e.Source) {
 			continue
 		}
-		sources, c.scope = append(sources, e.Source), append(c.scope, e.Source.hash())
+		sources, c.scope = append(sources, e.Source), append(c.scope, e.hash())
 		if !sh.first && !s.makes(e) {
 			q.flags |= wantsToDrop
 		}

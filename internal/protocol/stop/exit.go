@@ -269,7 +269,7 @@ func (m *Machine) stepStop() (next time.Duration, finished bool) {
 		serves += m.queueing()
 		until = max(until, serves)
 	}
-	if m.now.Mono >= until || placed && relieved && kept && m.now.Mono >= max(m.clonesAwaitedUntil(), m.historyAwaitedUntil()) {
+	if m.now.Mono >= until || placed && relieved && kept && m.host.RowsPassed() && m.now.Mono >= max(m.clonesAwaitedUntil(), m.historyAwaitedUntil()) {
 		return clock.Never, true
 	}
 	if x.phase == lingering {

@@ -32,9 +32,11 @@ type Host struct {
 	// Engine is nil if the engine has no place to give up.
 	Engine  engine.Retirer
 	Records Records
-	Clones  Clones
-	Own     Own
-	Fleet   Fleet
+	// RowsPassed reports whether peers that stay have the node's rows.
+	RowsPassed func() bool
+	Clones     Clones
+	Own        Own
+	Fleet      Fleet
 }
 
 // Own is the node's own part in the epochs.

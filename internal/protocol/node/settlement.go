@@ -1,0 +1,162 @@
+package node
+
+import (
+	"iter"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"peerstat/internal/base/clock"
+	"peerstat/internal/base/ident"
+	"peerstat/internal/figures/summary"
+	"peerstat/internal/figures/total"
+	"peerstat/internal/protocol/engine"
+	"peerstat/internal/protocol/link"
+	"peerstat/internal/protocol/recall"
+	"peerstat/internal/protocol/series"
+	"peerstat/internal/protocol/settle"
+	"peerstat/internal/protocol/settle/body"
+)
+
+// settlement is the node's part in settling, and what it tells that of the live answers.
+type settlement struct {
+	*settle.Service
+	// made are the totals that this node has made, of the epochs in flight, and that are not yet live rows.
+	made []madeTotal
+	// present are the regions in presentIn, which is a recent total.
+	present   map[uint32]bool
+	presentIn *total.Total
+}
+
+type madeTotal struct {
+	epoch       int64
+	lane        engine.Lane
+	fingerprint uint64
+}
+
+func (n *Node) newSettlement() *settle.Service {
+	store := n.cfg.Rows
+	if store == nil {
+		store = &settle.Memory{}
+	}
+	return settle.New(settle.Host{
+		Epochs: n.epochs, Now: &n.now, Rand: rand.New(rand.NewPCG(n.cfg.Seed, ident.Mix(n.cfg.Seed, 0, uint64(link.KindRows)))),
+		Link: n.link, Store: store, Figures: body.Figures{Epochs: n.epochs}, Offload: n.offload,
+		Contacts: n.possibleKeepers, Joined: n.trusted, Fleet: n.ledger.Fleet, Turn: n.putLiveRows,
+		Taken:  func(key settle.Key, weight uint64) { n.book.Taken(key, weight) },
+		Newest: func() time.Duration { return n.epochs.Open(n.time.Counted()) },
+	})
+}
+
+// ReadSettled reads the fleet's settled rows. It calls done once, which must not call the node.
+func (n *Node) ReadSettled(now clock.Time, q settle.Query, done func([]settle.Row, error)) {
+	n.advance(now)
+	n.settlement.Read(q, done)
+	n.step()
+}
+
+// Rows counts the rows that the node holds for settlement.
+func (n *Node) Rows() settle.Status { return n.settlement.Status() }
+
+// possibleKeepers yields the live contacts. It leaves out the regions that the latest answer lacks, since to find
+// each of their contacts silent in turn would take a cut-off side minutes.
+func (n *Node) possibleKeepers(abroad bool) iter.Seq[link.Peer] {
+	contacts, s := n.contacts.Home(), &n.settlement
+	if abroad {
+		contacts = n.contacts.Far()
+		if t := n.latest().Total; t != s.presentIn {
+			if s.presentIn, s.present = t, nil; t != nil {
+				s.present = map[uint32]bool{}
+				for _, r := range t.Regions() {
+					s.present[ident.RegionOf(r.Name)] = r.Present() > 0
+				}
+			}
+		}
+	}
+	return func(yield func(link.Peer) bool) {
+		for _, c := range contacts {
+			if !c.Down && (!abroad || s.present == nil || s.present[c.ID.Region]) && !yield(c.Peer) {
+				return
+			}
+		}
+	}
+}
+
+// noteMade is engine.Host's Made.
+func (n *Node) noteMade(epoch int64, lane engine.Lane, fingerprint uint64) {
+	s := &n.settlement
+	s.made = slices.DeleteFunc(s.made, func(m madeTotal) bool { return m.epoch == epoch && m.lane == lane })
+	s.made = append(s.made, madeTotal{epoch, lane, fingerprint})
+}
+
+// putLiveRows turns the answers that this node has made into live rows. They stand in for the processes' rows
+// until those have come up the tree, and for good if some never do.
+func (n *Node) putLiveRows() {
+	s := &n.settlement
+	s.made = slices.DeleteFunc(s.made, func(m madeTotal) bool {
+		a := n.answer(m.epoch)
+		if a.Total == nil {
+			return a.Final || !series.Kept(m.epoch, n.calendar.open)
+		}
+		read, fingerprint := func() (*summary.Summary, error) { return a.Total.Summary(), nil }, a.Total.Fingerprint
+		if m.lane != engine.Headline {
+			fingerprint = n.striping.store.Outline(m.epoch, m.lane).Fingerprint
+		}
+		if fingerprint == m.fingerprint && m.lane != engine.Headline {
+			layers := n.striping.store.Layers(m.epoch, m.lane, nil, series.Spare)
+			if layers == nil {
+				return !series.Kept(m.epoch, n.calendar.open)
+			}
+			read = func() (*summary.Summary, error) { return sumOfLayers(layers) }
+		}
+		if fingerprint == m.fingerprint {
+			n.putLive(m, a.Expected, read)
+		}
+		return fingerprint == m.fingerprint || a.Final
+	})
+}
+
+func sumOfLayers(layers [][]byte) (*summary.Summary, error) {
+	sums, err := recall.Sums(layers, nil)
+	if err != nil {
+		return nil, err
+	}
+	return sums[0], nil
+}
+
+func (n *Node) putLive(m madeTotal, expected int, read func() (*summary.Summary, error)) {
+	key := settle.Key{Source: settle.Source{Level: settle.Live, ID: ident.ID{Node: m.fingerprint}, Boot: uint32(m.lane)}, Period: settle.EpochOf(n.epochs, m.epoch)}
+	var rows []settle.Row
+	n.offload(func() {
+		s, err := read()
+		if err != nil {
+			return
+		}
+		bodies, _ := body.Figures{}.Split(body.Live(s, expected).Bytes())
+		for slice, b := range bodies {
+			if key.Slice = uint8(slice); b != nil {
+				rows = append(rows, settle.Row{Key: key, Weight: uint64(max(s.Counted, 1)), Body: b})
+			}
+		}
+	}, func() {
+		for _, row := range rows {
+			n.settlement.Put(row)
+		}
+	})
+}
+
+func (n *Node) rowsPassed() bool { return !n.book.Busy() && n.settlement.Passed() }
+
+// stepSettlement runs after the stop's step, so it sees a stop begin.
+func (n *Node) stepSettlement() time.Duration {
+	if !n.exit.Stopping() {
+		return n.settlement.Step()
+	}
+	passed := n.rowsPassed()
+	n.settlement.Stop()
+	next := n.settlement.Step()
+	if !passed && n.rowsPassed() {
+		return n.now.Mono // so that the stop goes on
+	}
+	return next
+}
