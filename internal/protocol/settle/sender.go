@@ -29,6 +29,8 @@ type outgoing struct {
 	shelf *shelf
 	tie   *tie
 	*request
+	// first is set if the tie has had no check yet.
+	first bool
 }
 
 // send begins a round if one is due and allowed, and returns when one next will be.
@@ -55,7 +57,7 @@ func (s *Service) send() time.Duration {
 			if t.due && !t.busy {
 				t.due = false
 				if q := s.plan(sh, t); q != nil {
-					t.busy, round, rows = true, append(round, outgoing{sh, t, q}), rows+len(q.rows)
+					t.busy, round, rows = true, append(round, outgoing{sh, t, q, !t.checked}), rows+len(q.rows)
 				}
 			}
 		}
@@ -93,7 +95,7 @@ func load(store Store, round []outgoing) (loaded int, lost []Key) {
 				break
 			}
 		}
-		if total += bytes; len(q.rows) < len(planned) {
+		if total += bytes; len(q.rows) < len(planned) && !round[loaded].first {
 			q.flags &^= checks
 		}
 	}

@@ -8,7 +8,7 @@ import (
 	"peerstat/internal/protocol/link"
 )
 
-// A stopping node probes firstWave contacts, and twice as many after each waveGap, until two have said that they stay. The last of the waves only waits.
+// A stopping node probes firstWave contacts, and twice as many after each waveGap, until one has said that it stays. The last of the waves only waits.
 const firstWave, waves, waveGap = 8, 5, 200 * time.Millisecond
 
 // canvass is the search for nodes that stay. It begins when a keeper turns out to be stopping too, or gone. In a scale-in most are, and
@@ -26,14 +26,24 @@ func (s *Service) Stop() {
 	}
 }
 
-// Passed reports, after Stop, whether those nodes have the rows, or there are none to be had.
+// Passed reports, after Stop, whether one of those has each row, or there is none to be had. It will pass them on.
 func (s *Service) Passed() bool {
-	return s.stopping && s.beatAt > s.Now.Mono && !s.canvassing() && !slices.ContainsFunc(s.shelves, func(sh *shelf) bool { return !s.inStep(sh, never) })
+	return s.stopping && s.beatAt > s.Now.Mono && !s.canvassing() && !slices.ContainsFunc(s.shelves, func(sh *shelf) bool {
+		return len(sh.ties) > 0 && !slices.ContainsFunc(sh.ties, func(t *tie) bool { return sh.inStep(never, t) })
+	})
+}
+
+// Gone takes a peer's word that it exits.
+func (s *Service) Gone(p link.Peer) {
+	if slices.ContainsFunc(s.shelves, func(sh *shelf) bool { return slices.Contains(sh.known(), p) }) {
+		s.passOver(p)
+		s.noteStayer(p, false)
+	}
 }
 
 func (s *Service) canvassing() bool {
 	c := &s.canvass
-	return c.waves > 0 && c.waves <= waves && len(c.stayers) < 2
+	return c.waves > 0 && c.waves <= waves && len(c.stayers) == 0
 }
 
 // noteStayer records whether a peer has replied as one that stays.
@@ -64,17 +74,20 @@ func (s *Service) stepCanvass() time.Duration {
 	if s.Now.Mono < c.nextAt {
 		return c.nextAt
 	}
-	if c.nextAt = s.Now.Mono + waveGap; c.waves == waves {
-		c.waves++
-		return clock.Never
-	}
+	c.nextAt = s.Now.Mono + waveGap
+	probed := 0
 	for _, abroad := range []bool{false, true} {
-		peers := slices.Collect(s.Contacts(abroad))
+		peers := slices.DeleteFunc(slices.Collect(s.Contacts(abroad)), func(p link.Peer) bool { return s.passed[p] != nil })
 		s.Rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
 		for _, p := range peers[:min(len(peers), firstWave/2<<(c.waves-1))] {
-			s.Link.Send(p, link.KindRows, probe)
+			if c.waves < waves {
+				s.Link.Send(p, link.KindRows, probe)
+				probed++
+			}
 		}
 	}
-	c.waves++
+	if c.waves++; probed == 0 {
+		c.waves = waves + 1
+	}
 	return c.nextAt
 }

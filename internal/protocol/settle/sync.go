@@ -48,10 +48,10 @@ func (sh *shelf) tie(p link.Peer, bit uint8, cutoff int64) {
 	}
 }
 
-// inStep reports whether all of a shelf's ties have its rows up to a cutoff.
-func (s *Service) inStep(sh *shelf, cutoff int64) bool {
+// inStep reports whether some keepers have a shelf's rows up to a cutoff.
+func (sh *shelf) inStep(cutoff int64, ties ...*tie) bool {
 	var bits uint8
-	for _, t := range sh.ties {
+	for _, t := range ties {
 		if bits |= t.bit; !t.checked {
 			return false
 		}
@@ -71,7 +71,7 @@ func (s *Service) plan(sh *shelf, t *tie) *request {
 			c.from = min(c.from, e.Start)
 		}
 		switch {
-		case !t.checked || (e.unsent|e.unsure)&t.bit == 0:
+		case !t.checked && !s.stopping || (e.unsent|e.unsure)&t.bit == 0:
 		case !ended && !s.stopping && (!t.nearest || !s.makes(e) && (e.Level != Live || sh.first)):
 		case e.unsent&t.bit != 0 && len(q.rows) < maxRows:
 			q.rows = append(q.rows, Row{Key: e.Key})
@@ -160,7 +160,7 @@ func (s *Service) serveCheck(from link.Sender, sh *shelf, back *tie, q *request,
 	if a.named, _ = s.choose(sh.name, sh.name.copies(), sh.known(), nil); hashPeers(a.named) != q.named {
 		a.flags |= renames
 	}
-	if q.flags&wantsToDrop != 0 && sh.first && back.bit == 0 && !slices.Contains(a.named, from.Peer) && s.inStep(sh, q.check.to) {
+	if q.flags&wantsToDrop != 0 && sh.first && back.bit == 0 && !slices.Contains(a.named, from.Peer) && sh.inStep(q.check.to, sh.ties...) {
 		a.flags |= releases
 	}
 }
