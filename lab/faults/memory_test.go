@@ -2,10 +2,13 @@ package faults
 
 import (
 	"fmt"
+	"runtime"
 	"testing"
 
+	"peerstat/internal/base/clock"
 	"peerstat/internal/figures/summary"
 	"peerstat/internal/protocol/node"
+	"peerstat/internal/protocol/settle"
 	"peerstat/internal/testtool"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
@@ -14,13 +17,17 @@ import (
 // heldAfter returns the bytes of state in each long-lived node after so many epochs. In every epoch one
 // of the other nodes is replaced by one with a new name, and every node writes a metric with a new name.
 // The checker cannot follow the new names, so counts and sums are checked here.
+// Settlement's rows and their index are left out: they grow until the oldest expire, which package settle tests.
 func heldAfter(t testing.TB, epochs int64) int {
 	const nodes, firstChurning, churning = 7, 3, 3
-	names := 0
+	names, disks := 0, []*settle.Memory{}
+	defer runtime.KeepAlive(&disks)
 	s := inRegions(t, ordinary, 4, 3)
 	f := startWith(t, s, sim.Options{Unfed: true, Configure: func(_ int, cfg *node.Config) {
 		names++
 		cfg.Name = fmt.Sprintf("pod-%08d", names)
+		disks = append(disks, new(settle.Memory))
+		cfg.Rows = disks[len(disks)-1]
 	}})
 	lasting := without(f.all, span(firstChurning, firstChurning+churning)...)
 	for epoch := int64(1); epoch <= epochs; epoch++ {
@@ -41,7 +48,11 @@ func heldAfter(t testing.TB, epochs int64) int {
 	for _, m := range span(firstChurning, firstChurning+churning) {
 		f.Kill(m)
 	}
-	return f.Dismantle()
+	index := 0
+	for _, m := range lasting {
+		f.With(m, func(n *node.Node, _ clock.Time) { index += n.Rows().Memory })
+	}
+	return f.Dismantle() - index/len(lasting)
 }
 
 func wantFlatMemory(t testing.TB, early, late int64) {

@@ -226,14 +226,14 @@ func (e *Endpoint) stepAssemblies() {
 
 // ack says that a message has been taken, or with progress how far it has come.
 func (e *Endpoint) ack(to Sender, kind Kind, id uint32, progress []byte) {
-	if len(progress) == 0 && !e.affordAck(to.Peer) {
+	if len(progress) == 0 && !kind.Settles() && !e.affordAck(to.Peer) {
 		return
 	}
 	var buf [binary.MaxVarintLen32 + 4]byte
 	head := binary.BigEndian.AppendUint16(binary.AppendUvarint(buf[:0], uint64(id)), stamp(to.Sent))
 	head = wire.AppendInt(head, len(progress))
 	if kind.Settles() {
-		progress = append(progress, byte(kind)) // only so that its bytes can be counted apart
+		progress = append(progress, byte(kind)) // so that it is not taken for news of the live path
 	}
 	e.queue(to.Peer, Addr{}, byte(kindAck), head, progress)
 }

@@ -145,8 +145,12 @@ func Describe(payload []byte, each func(kind string, bytes int)) {
 
 // OnlySettles reports whether a plaintext datagram has nothing but settlement's messages and their acknowledgements.
 func OnlySettles(payload []byte) bool {
-	for r := wire.NewReader(payload[HeaderSize(payload):]); r.Len() > 0; {
-		kind, _, body := readFrame(r)
+	return onlySettles(*wire.NewReader(payload[HeaderSize(payload):]))
+}
+
+func onlySettles(frames wire.Reader) bool {
+	for frames.Len() > 0 {
+		kind, _, body := readFrame(&frames)
 		if ack := wire.NewReader(body); kind == kindAck {
 			_, _, _ = ack.Uvarint(), ack.Uint16(), ack.Bytes(MaxPayload)
 			kind = Kind(ack.Byte())

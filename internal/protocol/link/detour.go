@@ -74,9 +74,12 @@ func (e *Endpoint) onlyRelay() (via Addr, ok bool) {
 // tryRelays sends through a random third node, and through one that has lately worked for another peer.
 func (e *Endpoint) tryRelays(t *Transfer) {
 	// One silent peer is most likely dead. Several suggest a broken network, which a relay further away may avoid.
-	several := slices.ContainsFunc(e.transfers, func(o *Transfer) bool { return o.Overdue() && o.to != t.to && o.until > e.now.Mono })
-	if relay, ok := e.owner.Relay(t.to, several && t.misses%2 == 1); ok {
-		e.tryVia(t, relay.Addr)
+	several := slices.ContainsFunc(e.transfers, func(o *Transfer) bool { return o.Overdue() && !o.kind.Settles() && o.to != t.to && o.until > e.now.Mono })
+	// Settlement takes only the ways that are known. Any other keeper will pass its rows on.
+	if !t.kind.Settles() {
+		if relay, ok := e.owner.Relay(t.to, several && t.misses%2 == 1); ok {
+			e.tryVia(t, relay.Addr)
+		}
 	}
 	if known := e.detours; len(known) > 0 {
 		if d := known[(int(t.id)+t.misses)%len(known)]; d.peer != t.to.Addr && d.via != t.to.Addr && e.now.Mono < d.until {

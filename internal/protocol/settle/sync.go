@@ -133,7 +133,7 @@ func (s *Service) serveSync(from link.Sender, r *wire.Reader) {
 		back = sh.ties[at]
 	}
 	for _, row := range q.rows {
-		if s.wants(sh, row) {
+		if s.wants(sh, row) && !s.stopping { // the reply declines, so the sender goes elsewhere
 			sh = s.shelf(q.shelf)
 			s.keep(sh, row).unsent &^= back.bit
 		}
