@@ -76,7 +76,7 @@ func (s *Service) call(to link.Peer, kind link.Kind, body []byte, patience time.
 
 func (s *Service) silence() time.Duration {
 	if s.stopping {
-		return hurriedSilence
+		return min(hurriedSilence+4*s.Link.Stretch(), silence)
 	}
 	return silence
 }

@@ -108,7 +108,7 @@ func (s *Service) elect(sh *shelf) {
 	n := sh.name.copies()
 	keepers, passedAt := s.choose(sh.name, n, sh.known(), nil)
 	if s.canvass.waves > 0 {
-		keepers = s.canvass.stayers
+		keepers = s.takers(sh, keepers)
 	}
 	first := !s.stopping && (len(keepers) == 0 || keepers[0] == s.Link.Self())
 	if first != sh.first {

@@ -46,6 +46,19 @@ func (s *Service) canvassing() bool {
 	return c.waves > 0 && c.waves <= waves && len(c.stayers) == 0
 }
 
+// takers returns one of a shelf's keepers that stays or may yet say so, or failing that any node that stays.
+func (s *Service) takers(sh *shelf, keepers []link.Peer) []link.Peer {
+	stayers := s.canvass.stayers
+	keepers = slices.DeleteFunc(slices.Concat(keepers, stayers), func(p link.Peer) bool {
+		tied := slices.ContainsFunc(sh.ties, func(t *tie) bool { return t.Peer == p })
+		return !tied && (!slices.Contains(keepers, p) || !slices.Contains(stayers, p))
+	})
+	if len(keepers) == 0 {
+		return stayers[:min(len(stayers), 1)]
+	}
+	return keepers[:1]
+}
+
 // noteStayer records whether a peer has replied as one that stays.
 func (s *Service) noteStayer(p link.Peer, stays bool) {
 	c := &s.canvass
@@ -61,7 +74,7 @@ func (s *Service) noteStayer(p link.Peer, stays bool) {
 	if !stays {
 		c.waves = max(c.waves, 1)
 	}
-	if c.waves > 0 && len(c.stayers) <= 2 {
+	if c.waves > 0 && len(c.stayers) <= 1 || !stays {
 		s.beatAt = s.Now.Mono
 	}
 }

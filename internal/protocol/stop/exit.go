@@ -269,7 +269,11 @@ func (m *Machine) stepStop() (next time.Duration, finished bool) {
 		serves += m.queueing()
 		until = max(until, serves)
 	}
-	if m.now.Mono >= until || placed && relieved && kept && m.host.RowsPassed() && m.now.Mono >= max(m.clonesAwaitedUntil(), m.historyAwaitedUntil()) {
+	passed := m.now.Mono >= x.began+handOverFor || m.host.RowsPassed()
+	if !passed {
+		next = min(next, x.began+handOverFor)
+	}
+	if m.now.Mono >= until || placed && relieved && kept && passed && m.now.Mono >= max(m.clonesAwaitedUntil(), m.historyAwaitedUntil()) {
 		return clock.Never, true
 	}
 	if x.phase == lingering {
