@@ -63,6 +63,8 @@ func (e *Endpoint) precedence(t *Transfer) int {
 	switch {
 	case t.first:
 		return 3
+	case t.kind.Settles():
+		return -1
 	case t.pace != Bulk, e.bequeaths(t):
 		return 2
 	case t.kind == KindLayer:

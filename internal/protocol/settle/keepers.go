@@ -118,7 +118,7 @@ func (s *Service) elect(sh *shelf) {
 	case s.stopping && n == 1:
 		keepers = nil
 	case s.stopping:
-		keepers = keepers[:min(len(keepers), 2)]
+		keepers = keepers[:min(len(keepers), 1)]
 	case first:
 		keepers = keepers[min(len(keepers), 1):]
 	default:

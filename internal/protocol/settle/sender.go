@@ -11,7 +11,7 @@ const (
 	// A request takes rows until it has requestBytes, and a round of requests until they have roundBytes.
 	requestBytes, roundBytes = 64 << 10, 256 << 10
 	// Rounds are paced to sendRate bytes a second, or strainedRate. None begins while maxFlying bytes await replies.
-	sendRate, strainedRate, maxFlying = 1 << 20, 16 << 10, 1 << 20
+	sendRate, strainedRate, maxFlying = 1 << 20, 2 << 10, 1 << 20
 	// leastCost is what a request is charged at least.
 	leastCost = 1 << 10
 )

@@ -19,18 +19,16 @@ type canvass struct {
 	stayers []link.Peer
 }
 
-// Stop has the node give up keeping, and pass each row that is not merely a cache to two nodes that stay.
+// Stop has the node give up keeping, and pass each row that is not merely a cache to a node that stays, which will pass it on in turn.
 func (s *Service) Stop() {
 	if !s.stopping {
-		s.stopping, s.beatAt = true, s.Now.Mono
+		s.stopping, s.beatAt, s.sender.freeAt = true, s.Now.Mono, s.Now.Mono
 	}
 }
 
-// Passed reports, after Stop, whether one of those has each row, or there is none to be had. It will pass them on.
+// Passed reports, after Stop, whether that is done, or no such node is to be had.
 func (s *Service) Passed() bool {
-	return s.stopping && s.beatAt > s.Now.Mono && !s.canvassing() && !slices.ContainsFunc(s.shelves, func(sh *shelf) bool {
-		return len(sh.ties) > 0 && !slices.ContainsFunc(sh.ties, func(t *tie) bool { return sh.inStep(never, t) })
-	})
+	return s.stopping && s.beatAt > s.Now.Mono && !s.canvassing() && !slices.ContainsFunc(s.shelves, func(sh *shelf) bool { return !sh.inStep(never) })
 }
 
 // Gone takes a peer's word that it exits.

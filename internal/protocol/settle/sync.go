@@ -48,10 +48,10 @@ func (sh *shelf) tie(p link.Peer, bit uint8, cutoff int64) {
 	}
 }
 
-// inStep reports whether some keepers have a shelf's rows up to a cutoff.
-func (sh *shelf) inStep(cutoff int64, ties ...*tie) bool {
+// inStep reports whether all the keepers that a shelf is tied to have its rows up to a cutoff.
+func (sh *shelf) inStep(cutoff int64) bool {
 	var bits uint8
-	for _, t := range ties {
+	for _, t := range sh.ties {
 		if bits |= t.bit; !t.checked {
 			return false
 		}
@@ -160,7 +160,7 @@ func (s *Service) serveCheck(from link.Sender, sh *shelf, back *tie, q *request,
 	if a.named, _ = s.choose(sh.name, sh.name.copies(), sh.known(), nil); hashPeers(a.named) != q.named {
 		a.flags |= renames
 	}
-	if q.flags&wantsToDrop != 0 && sh.first && back.bit == 0 && !slices.Contains(a.named, from.Peer) && sh.inStep(q.check.to, sh.ties...) {
+	if q.flags&wantsToDrop != 0 && sh.first && back.bit == 0 && !slices.Contains(a.named, from.Peer) && sh.inStep(q.check.to) {
 		a.flags |= releases
 	}
 }
