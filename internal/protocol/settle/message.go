@@ -24,6 +24,7 @@ const (
 const (
 	checks      = 1 << iota // it has a check
 	wantsToDrop             // the sender holds rows that it does not make
+	stops                   // it is stopping
 )
 
 // request gives a keeper rows, offers it others, and may check that it has all the rest.

@@ -86,7 +86,7 @@ type Service struct {
 
 // New returns a service that holds the store's rows.
 func New(h Host) *Service {
-	s := &Service{Host: h, passed: map[link.Peer]*absence{}, ranAt: h.Now.Mono - strainedBeat}
+	s := &Service{Host: h, passed: map[link.Peer]*absence{}, ranAt: h.Now.Mono}
 	s.phase = leastPhase + time.Duration(h.Rand.Int64N(int64(mostPhase-leastPhase)))
 	s.calls.lastID = h.Rand.Uint32()
 	s.expiry.lateUntil = h.Now.Mono + keepLateFor

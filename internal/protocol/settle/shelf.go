@@ -33,6 +33,8 @@ type entry struct {
 	unsent, unsure uint8
 	// given is set if the row came through Put, and taken once another node has had it.
 	given, taken bool
+	// entrusted is set if it came from a node that was stopping.
+	entrusted bool
 }
 
 // copies returns how many keepers a shelf has. One with a single keeper is a cache, which is rebuilt from below.

@@ -28,7 +28,7 @@ func (s *Service) Stop() {
 
 // Passed reports, after Stop, whether that is done, or no such node is to be had.
 func (s *Service) Passed() bool {
-	return s.stopping && s.beatAt > s.Now.Mono && !s.canvassing() && !slices.ContainsFunc(s.shelves, func(sh *shelf) bool { return !sh.inStep(never) })
+	return s.stopping && s.beatAt > s.Now.Mono && !s.canvassing() && !slices.ContainsFunc(s.shelves, func(sh *shelf) bool { return !s.inStep(sh, s.cutoff(sh.name)) })
 }
 
 // Gone takes a peer's word that it exits.

@@ -48,22 +48,35 @@ func (sh *shelf) tie(p link.Peer, bit uint8, cutoff int64) {
 	}
 }
 
-// inStep reports whether all the keepers that a shelf is tied to have its rows up to a cutoff.
-func (sh *shelf) inStep(cutoff int64) bool {
+// inStep reports whether all the keepers that a shelf is tied to have its rows up to a cutoff, and the urgent ones if the node is stopping.
+func (s *Service) inStep(sh *shelf, cutoff int64) bool {
 	var bits uint8
 	for _, t := range sh.ties {
 		if bits |= t.bit; !t.checked {
 			return false
 		}
 	}
-	return !slices.ContainsFunc(sh.rows, func(e entry) bool { return (e.unsent|e.unsure)&bits != 0 && e.End() <= cutoff })
+	return !slices.ContainsFunc(sh.rows, func(e entry) bool {
+		return (e.unsent|e.unsure)&bits != 0 && (e.End() <= cutoff || s.stopping && s.isUrgent(sh, &e))
+	})
+}
+
+// isUrgent reports whether a row goes to one keeper before its period has ended, so that it does not hang on one disk.
+// A strained node sends each row only once.
+func (s *Service) isUrgent(sh *shelf, e *entry) bool {
+	if s.stopping {
+		return e.entrusted || e.Level != Process || s.isOwn(e)
+	}
+	return (s.makes(e) || e.Level == Live && !sh.first) && (e.Level != Process || !s.Link.Strained())
 }
 
 // plan returns the next request for a tie, without the rows' bodies, or nil if there is nothing to say. The newest rows go first.
 func (s *Service) plan(sh *shelf, t *tie) *request {
 	q := &request{shelf: sh.name, named: hashPeers(t.named), check: check{to: s.cutoff(sh.name)}}
 	c, patient, newest, left := &q.check, s.Now.Mono < sh.patientUntil && !s.stopping, int64(0), false
-	c.from = c.to
+	if c.from = c.to; s.stopping {
+		q.flags |= stops
+	}
 	for i := len(sh.rows) - 1; i >= 0; i-- {
 		e := &sh.rows[i]
 		ended := e.End() <= c.to
@@ -72,7 +85,7 @@ func (s *Service) plan(sh *shelf, t *tie) *request {
 		}
 		switch {
 		case !t.checked && !s.stopping || (e.unsent|e.unsure)&t.bit == 0:
-		case !ended && !s.stopping && (!t.nearest || !s.makes(e) && (e.Level != Live || sh.first)):
+		case !ended && (!t.nearest || !s.isUrgent(sh, e)):
 		case e.unsent&t.bit != 0 && len(q.rows) < maxRows:
 			q.rows = append(q.rows, Row{Key: e.Key})
 		case e.unsent&t.bit == 0 && len(q.offers) < maxOffers && (!patient || e.End() > c.to-recent):
@@ -135,7 +148,8 @@ func (s *Service) serveSync(from link.Sender, r *wire.Reader) {
 	for _, row := range q.rows {
 		if s.wants(sh, row) && !s.stopping { // the reply declines, so the sender goes elsewhere
 			sh = s.shelf(q.shelf)
-			s.keep(sh, row).unsent &^= back.bit
+			e := s.keep(sh, row)
+			e.unsent, e.entrusted = e.unsent&^back.bit, q.flags&stops != 0
 		}
 	}
 	a := &response{floor: s.expiry.floor, wanted: make([]byte, (len(q.offers)+7)/8)}
@@ -160,7 +174,7 @@ func (s *Service) serveCheck(from link.Sender, sh *shelf, back *tie, q *request,
 	if a.named, _ = s.choose(sh.name, sh.name.copies(), sh.known(), nil); hashPeers(a.named) != q.named {
 		a.flags |= renames
 	}
-	if q.flags&wantsToDrop != 0 && sh.first && back.bit == 0 && !slices.Contains(a.named, from.Peer) && sh.inStep(q.check.to) {
+	if q.flags&wantsToDrop != 0 && sh.first && back.bit == 0 && !slices.Contains(a.named, from.Peer) && s.inStep(sh, q.check.to) {
 		a.flags |= releases
 	}
 }
