@@ -80,8 +80,9 @@ type Service struct {
 	summingSince time.Duration
 	// The loop last ran at ranAt, and is next due at beatAt.
 	phase, ranAt, beatAt time.Duration
-	stopping             bool
-	canvass              canvass
+	// hurried is set if the node was strained when it began stopping.
+	stopping, hurried bool
+	canvass           canvass
 }
 
 // New returns a service that holds the store's rows.

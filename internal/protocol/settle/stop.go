@@ -22,13 +22,23 @@ type canvass struct {
 // Stop has the node give up keeping, and pass each row that is not merely a cache to a node that stays, which will pass it on in turn.
 func (s *Service) Stop() {
 	if !s.stopping {
-		s.stopping, s.beatAt, s.sender.freeAt = true, s.Now.Mono, s.Now.Mono
+		s.stopping, s.hurried, s.beatAt, s.sender.freeAt = true, s.Link.Strained(), s.Now.Mono, s.Now.Mono
 	}
+}
+
+// isOnlyCopy reports whether a row may be on no other node that stays. A node that is strained as it stops passes on only these.
+func (s *Service) isOnlyCopy(e *entry) bool {
+	return !e.taken && e.Level == Process && (e.entrusted || s.isOwn(e))
 }
 
 // Passed reports, after Stop, whether that is done, or no such node is to be had.
 func (s *Service) Passed() bool {
-	return s.stopping && s.beatAt > s.Now.Mono && !s.canvassing() && !slices.ContainsFunc(s.shelves, func(sh *shelf) bool { return !s.inStep(sh, s.cutoff(sh.name)) })
+	return s.stopping && s.beatAt > s.Now.Mono && !s.canvassing() && !slices.ContainsFunc(s.shelves, func(sh *shelf) bool {
+		if s.hurried {
+			return len(sh.ties) > 0 && slices.ContainsFunc(sh.rows, func(e entry) bool { return s.isOnlyCopy(&e) })
+		}
+		return !s.inStep(sh, s.cutoff(sh.name))
+	})
 }
 
 // Gone takes a peer's word that it exits.

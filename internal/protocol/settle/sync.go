@@ -84,6 +84,10 @@ func (s *Service) plan(sh *shelf, t *tie) *request {
 			c.from = min(c.from, e.Start)
 		}
 		switch {
+		case s.hurried:
+			if s.isOnlyCopy(e) && len(q.rows) < maxRows {
+				q.rows = append(q.rows, Row{Key: e.Key})
+			}
 		case !t.checked && !s.stopping || (e.unsent|e.unsure)&t.bit == 0:
 		case !ended && (!t.nearest || !s.isUrgent(sh, e)):
 		case e.unsent&t.bit != 0 && len(q.rows) < maxRows:
@@ -99,7 +103,7 @@ func (s *Service) plan(sh *shelf, t *tie) *request {
 	if !idle {
 		gap = checkGap / 2
 	}
-	if !t.checked || !left && len(q.offers) == 0 && s.Now.Mono >= t.checkedAt+gap {
+	if due := !t.checked || !left && len(q.offers) == 0 && s.Now.Mono >= t.checkedAt+gap; due && !s.hurried {
 		s.addCheck(sh, q)
 	} else if idle {
 		return nil
@@ -205,6 +209,9 @@ func (s *Service) answered(sh *shelf, t *tie, q *request, r *reply) {
 	for i, row := range slices.Concat(q.offers, q.rows) {
 		if e := sh.find(row.Key); e != nil && e.weight <= row.Weight {
 			e.unsent, e.unsure = e.unsent&^t.bit, e.unsure&^t.bit
+			if i >= len(q.offers) && e.End() > a.floor {
+				s.take(e)
+			}
 			if i < len(q.offers) && a.wanted[i/8]&(1<<(i%8)) != 0 {
 				e.unsent, t.covered = e.unsent|t.bit, nil
 			}
@@ -243,9 +250,9 @@ func (sh *shelf) doubt(t *tie, c *check, theirs map[int]uint64) {
 
 // delivered acts on the rows that a keeper is known to have: it reports the node's own, and drops others' if it may.
 func (s *Service) delivered(sh *shelf, t *tie, q *request, a *response) {
-	has := func(e *entry) bool { return (e.unsent|e.unsure)&t.bit == 0 && e.End() > a.floor }
+	has := func(e *entry) bool { return t.checked && (e.unsent|e.unsure)&t.bit == 0 && e.End() > a.floor }
 	for i := range sh.rows {
-		if e := &sh.rows[i]; !e.taken && s.isOwn(e) && has(e) {
+		if e := &sh.rows[i]; !e.taken && has(e) {
 			s.take(e)
 		}
 	}
