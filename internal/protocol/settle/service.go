@@ -19,7 +19,6 @@ package settle
 import (
 	"iter"
 	"math/rand/v2"
-	"reflect"
 	"slices"
 	"time"
 
@@ -178,7 +177,7 @@ func (s *Service) Handle(from link.Sender, kind link.Kind, body []byte) error {
 type Status struct {
 	// Rows are all that it holds. Untaken are those of its own processes that no other node is known to have.
 	Rows, Untaken int
-	// Memory is the bytes of their index.
+	// Memory estimates the bytes of their index.
 	Memory int
 	// Failed counts the sums that could not be made, and Lost the rows that the store could not give back.
 	Failed, Lost uint64
@@ -188,7 +187,7 @@ type Status struct {
 func (s *Service) Status() Status {
 	status := Status{Failed: s.expiry.failed, Lost: s.expiry.lost}
 	for _, sh := range s.shelves {
-		status.Rows, status.Memory = status.Rows+len(sh.rows), status.Memory+cap(sh.rows)*int(reflect.TypeFor[entry]().Size())
+		status.Rows, status.Memory = status.Rows+len(sh.rows), status.Memory+sh.memory()
 		for i := range sh.rows {
 			if e := &sh.rows[i]; s.isOwn(e) && !e.taken {
 				status.Untaken++

@@ -37,6 +37,11 @@ type entry struct {
 	entrusted bool
 }
 
+func (sh *shelf) memory() int {
+	const shelfBytes, entryBytes, tieBytes, summedBytes = 96, 56, 256, 96
+	return shelfBytes + cap(sh.rows)*entryBytes + len(sh.ties)*tieBytes + len(sh.summed)*summedBytes
+}
+
 // copies returns how many keepers a shelf has. One with a single keeper is a cache, which is rebuilt from below.
 func (name Shelf) copies() int {
 	switch name.Level {
