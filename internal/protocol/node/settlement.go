@@ -145,17 +145,17 @@ func (n *Node) putLive(m madeTotal, expected int, read func() (*summary.Summary,
 	})
 }
 
-func (n *Node) rowsPassed() bool { return !n.book.Busy() && n.settlement.Passed() }
+func (n *Node) passRows() bool { return n.settlement.Pass() && !n.book.Busy() }
 
 // stepSettlement runs after the stop's step, so it sees a stop begin.
 func (n *Node) stepSettlement() time.Duration {
 	if !n.exit.Stopping() {
 		return n.settlement.Step()
 	}
-	passed := n.rowsPassed()
+	passed := n.settlement.Passed()
 	n.settlement.Stop()
 	next := n.settlement.Step()
-	if !passed && n.rowsPassed() {
+	if !passed && n.settlement.Passed() {
 		return n.now.Mono // so that the stop goes on
 	}
 	return next

@@ -227,7 +227,7 @@ func (n *testNode) crash() { n.link, n.service, n.boot, n.downAt = nil, nil, 0, 
 // stop stops some nodes together, each as soon as it has passed its rows on.
 func (f *fleet) stop(nodes ...*testNode) (took time.Duration) {
 	for _, n := range nodes {
-		n.service.Stop()
+		n.service.Pass()
 		n.step()
 	}
 	for nodes = slices.Clone(nodes); len(nodes) > 0; took += 10 * time.Millisecond {

@@ -79,9 +79,9 @@ type Service struct {
 	summingSince time.Duration
 	// The loop last ran at ranAt, and is next due at beatAt.
 	phase, ranAt, beatAt time.Duration
-	// hurried is set if the node was strained when it began stopping.
-	stopping, hurried bool
-	canvass           canvass
+	// hurried is set if the node was strained when it began passing its rows on.
+	stopping, passing, hurried bool
+	canvass                    canvass
 }
 
 // New returns a service that holds the store's rows.
@@ -122,6 +122,9 @@ func (s *Service) Put(row Row) {
 func (s *Service) Step() time.Duration {
 	if s.Now.Mono >= s.calls.next {
 		s.stepCalls()
+	}
+	if s.stopping && !s.passing {
+		return s.calls.next
 	}
 	if s.Now.Mono >= s.beatAt {
 		s.scheduleBeat()

@@ -19,21 +19,26 @@ type canvass struct {
 	stayers []link.Peer
 }
 
-// Stop has the node give up keeping, and pass each row that is not merely a cache to a node that stays, which will pass it on in turn.
-func (s *Service) Stop() {
-	if !s.stopping {
-		s.stopping, s.hurried, s.beatAt, s.sender.freeAt = true, s.Link.Strained(), s.Now.Mono, s.Now.Mono
-	}
-}
+// Stop has the node give up keeping. It sends nothing more until Pass.
+func (s *Service) Stop() { s.stopping = true }
 
 // isOnlyCopy reports whether a row may be on no other node that stays. A node that is strained as it stops passes on only these.
 func (s *Service) isOnlyCopy(e *entry) bool {
 	return !e.taken && e.Level == Process && (e.entrusted || s.isOwn(e))
 }
 
-// Passed reports, after Stop, whether that is done, or no such node is to be had.
+// Pass has a stopping node give each row that is not merely a cache to a node that stays, which will pass it on in turn.
+// It reports whether that is done, or no such node is to be had.
+func (s *Service) Pass() bool {
+	if !s.passing {
+		s.stopping, s.passing, s.hurried, s.beatAt, s.sender.freeAt = true, true, s.Link.Strained(), s.Now.Mono, s.Now.Mono
+	}
+	return s.Passed()
+}
+
+// Passed is what Pass would report, if it has been called.
 func (s *Service) Passed() bool {
-	return s.stopping && s.beatAt > s.Now.Mono && !s.canvassing() && !slices.ContainsFunc(s.shelves, func(sh *shelf) bool {
+	return s.passing && s.beatAt > s.Now.Mono && !s.canvassing() && !slices.ContainsFunc(s.shelves, func(sh *shelf) bool {
 		if s.hurried {
 			return len(sh.ties) > 0 && slices.ContainsFunc(sh.rows, func(e entry) bool { return s.isOnlyCopy(&e) })
 		}
@@ -72,7 +77,7 @@ func (s *Service) noteStayer(p link.Peer, stays bool) {
 	c := &s.canvass
 	at := slices.Index(c.stayers, p)
 	switch {
-	case !s.stopping || stays == (at >= 0) && (stays || c.waves > 0):
+	case !s.passing || stays == (at >= 0) && (stays || c.waves > 0):
 		return
 	case stays:
 		c.stayers = append(c.stayers, p)

@@ -229,6 +229,7 @@ func (m *Machine) Step() time.Duration {
 		}
 		x.phase, x.doneAt = sayingGoodbye, m.goodbyesEnd()
 		m.sayGoodbye()
+		m.host.PassRows()
 	}
 	if x.phase == sayingGoodbye {
 		if next := m.offerReserves(); next != clock.Never {
@@ -269,7 +270,7 @@ func (m *Machine) stepStop() (next time.Duration, finished bool) {
 		serves += m.queueing()
 		until = max(until, serves)
 	}
-	passed := m.now.Mono >= x.began+handOverFor || m.host.RowsPassed()
+	passed := m.passRows()
 	if !passed {
 		next = min(next, x.began+handOverFor)
 	}
@@ -288,6 +289,13 @@ func (m *Machine) stepStop() (next time.Duration, finished bool) {
 		m.sayGoodbye()
 	}
 	return min(next, until), false
+}
+
+// passRows reports whether the stop need no longer wait for settlement's rows. On a strained host they would hold up
+// the hand-over that the live answer needs, so if a disk will keep them they only go with the goodbyes.
+func (m *Machine) passRows() bool {
+	onDisk := !m.host.Unsaved && !m.exit.forGood
+	return onDisk && m.link.Strained() || m.host.PassRows() || m.now.Mono >= m.exit.began+handOverFor
 }
 
 // isSpare reports whether the node may go before the totals in flight have come. Where others

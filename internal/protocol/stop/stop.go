@@ -32,11 +32,11 @@ type Host struct {
 	// Engine is nil if the engine has no place to give up.
 	Engine  engine.Retirer
 	Records Records
-	// RowsPassed reports whether peers that stay have the node's rows.
-	RowsPassed func() bool
-	Clones     Clones
-	Own        Own
-	Fleet      Fleet
+	// PassRows has the node pass its rows on, and reports whether a peer that stays has them.
+	PassRows func() bool
+	Clones   Clones
+	Own      Own
+	Fleet    Fleet
 }
 
 // Own is the node's own part in the epochs.
