@@ -74,7 +74,9 @@ func (e *Endpoint) onlyRelay() (via Addr, ok bool) {
 // tryRelays sends through a random third node, and through one that has lately worked for another peer.
 func (e *Endpoint) tryRelays(t *Transfer) {
 	// One silent peer is most likely dead. Several suggest a broken network, which a relay further away may avoid.
-	several := slices.ContainsFunc(e.transfers, func(o *Transfer) bool { return o.Overdue() && !o.kind.Settles() && o.to != t.to && o.until > e.now.Mono })
+	several := slices.ContainsFunc(e.transfers, func(o *Transfer) bool {
+		return o.Overdue() && !o.kind.Settles() && o.to != t.to && o.until > e.now.Mono
+	})
 	// Settlement takes only the ways that are known. Any other keeper will pass its rows on.
 	if !t.kind.Settles() {
 		if relay, ok := e.owner.Relay(t.to, several && t.misses%2 == 1); ok {
