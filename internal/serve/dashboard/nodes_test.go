@@ -11,6 +11,7 @@ import (
 )
 
 func TestOneDeadNodeAfterAnother(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	page, s, f := openFleet(t)
 	// Two nodes of one region leave it equally short.

@@ -9,10 +9,12 @@ import (
 
 	"peerstat/api"
 	"peerstat/client"
+	"peerstat/internal/testtool"
 )
 
 // A browser has six connections to one agent, and each tab's stream would hold one for good.
 func TestMoreTabsThanConnections(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	first, agent := openCanned(t, "window=1000s", nil)
 	tabs := []tab{first}
