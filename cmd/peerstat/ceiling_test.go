@@ -23,6 +23,7 @@ func listOf(n int, item func(i int) string) string {
 }
 
 func TestSixteenRefusedBodiesAtOnceExhaustNothing(t *testing.T) {
+	testtool.Long(t)
 	p := newNetwork(t, 1).settle().nodes[0] // not in parallel, since it is busy
 	body := "[" + listOf(50_000, func(i int) string {
 		return fmt.Sprintf(`{"counters":{},"weighted":{},"gauges":{"g%d":1},"distributions":{"d%[1]d":[1]}}`, i)

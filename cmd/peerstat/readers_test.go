@@ -142,6 +142,7 @@ func (n *network) feedFor(epochs int, body func(node int) string) (fed []int64) 
 }
 
 func TestGreedyReadersExhaustNothing(t *testing.T) {
+	testtool.Long(t)
 	n := newNetwork(t, 2).settle() // not in parallel, since it is busy
 	if read := n.besiege(4, wideReadings, greedyCrowds[0], greedyCrowds[4]); read < 1 {
 		t.Errorf("the readers got only %.1f MB", read)

@@ -54,6 +54,7 @@ func wantOnDisk(t *testing.T, a *Agent, passes func(restarted *node.Node) bool) 
 }
 
 func TestStateIsSavedAsSoonAsTheFleetGrows(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	a := inALull(t)
 	start(t, Config{Name: "b", Bind: "127.0.0.1:0", Join: []string{a.bind.String()}})
@@ -72,6 +73,7 @@ func TestStateIsSavedAsSoonAsTheFleetShrinks(t *testing.T) {
 }
 
 func TestStateIsSavedAsSoonAsTheKeysChange(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	a := inALull(t)
 	testtool.Must(t, os.WriteFile(a.cfg.KeyFile, []byte(seal.NewKey()), 0o600))

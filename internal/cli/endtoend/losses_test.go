@@ -107,6 +107,7 @@ func TestAPausedFollowerDropsAndFlagsWhatItMissed(t *testing.T) {
 }
 
 func TestAKilledFollowerLeavesItsEpochFlagged(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	a := countedAgent(t, "--epoch", "3s")
 	follower, _, _ := a.startFollower(t)

@@ -150,6 +150,7 @@ func (a *agent) awaitTotal(t *testing.T, name string, want int64) {
 
 // Each agent has a real SDK, which sends running totals, and a sender of deltas that tries each until it is taken.
 func TestARollingRestartUnderOTLPTrafficLosesNothing(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	service, witness := build(t, "service"), startAgent(t, "witness", "fra", "--epoch", "2s")
 	agents := []*restartable{startRestartable(t, "a", witness.bind), startRestartable(t, "b", witness.bind)}

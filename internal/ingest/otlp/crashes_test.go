@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"peerstat/internal/testtool"
 	"peerstat/internal/testtool/known"
 )
 
@@ -97,6 +98,7 @@ func lazyLife(rng *rand.Rand, start, end time.Duration) (all []delivery) {
 }
 
 func TestForkedWorkersWhoseSeriesStartLateAreFlaggedOnlyForALoss(t *testing.T) {
+	testtool.Long(t)
 	const loss = 20
 	for seed := range uint64(40) {
 		rng := rand.New(rand.NewPCG(seed, 15))

@@ -9,6 +9,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"peerstat/internal/testtool"
 )
 
 // relay is a process that counts 500 a second in n until it crashes, and the one that follows it.
@@ -113,6 +115,7 @@ func sparseLife(rng *rand.Rand, start, interval time.Duration, stalled int) (all
 }
 
 func TestASenderOfFewEventsIsSoonTrustedAfterAStall(t *testing.T) {
+	testtool.Long(t)
 	for seed := range uint64(40) {
 		rng := rand.New(rand.NewPCG(seed, 17))
 		interval := []time.Duration{2, 5, 10, 30}[rng.IntN(4)] * time.Second

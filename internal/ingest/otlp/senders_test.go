@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"peerstat/internal/figures/summary"
+	"peerstat/internal/testtool"
 )
 
 // program is a model of a process with an SDK. It counts 500 a second in a counter and
@@ -213,6 +214,7 @@ func twoPrograms(rng *rand.Rand, seed uint64, interval time.Duration) (a, b *pro
 }
 
 func TestAnyIntervalGivesEveryEpochItsShare(t *testing.T) {
+	testtool.Long(t)
 	for _, seconds := range []float64{1, 2, 3, 5, 6, 7, 8, 9, 10, 11, 12, 15, 25, 30, 60} {
 		for seed := range uint64(8) {
 			t.Run(fmt.Sprint(seconds, " s, seed ", seed), func(t *testing.T) {
@@ -242,6 +244,7 @@ func TestReportsThatAreDueAtTheCloseLeaveOneShortEpoch(t *testing.T) {
 }
 
 func TestASenderThatPausesIsMissedAndLosesNothing(t *testing.T) {
+	testtool.Long(t)
 	for _, interval := range []time.Duration{2 * time.Second, 7 * time.Second, epochLength, time.Minute} {
 		for seed := range uint64(12) {
 			t.Run(fmt.Sprint(interval, ", seed ", seed), func(t *testing.T) {

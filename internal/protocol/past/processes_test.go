@@ -45,6 +45,7 @@ func addCounters(sums map[string]*big.Int, counters map[string]api.Counter) {
 
 // An agent that has lost everything gives the same history, window and regions as another gave while they were new.
 func TestThePastOnRealProcesses(t *testing.T) {
+	testtool.Long(t)
 	const first, last = 3, 6
 	// Each node writes too many series for a headline.
 	o := scenario.Options{Seed: 1, Nodes: 8, Epochs: 100, SeriesOptions: scenario.SeriesOptions{PerNode: 600}}
