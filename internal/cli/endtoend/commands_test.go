@@ -22,7 +22,7 @@ import (
 // startFleet starts two nodes in fra and one in ams, and waits until all are counted.
 func startFleet(t *testing.T) (a, b, c *agent) {
 	a = startAgent(t, "edge-a", "fra")
-	b = startAgent(t, "edge-b", "fra", "--join", a.bind)
+	b = startAgent(t, "edge-b", "fra", "--join", a.bind, "--http", testtool.LastingAddress(t)) // a test calls it once it has gone
 	c = startAgent(t, "edge-c", "ams", "--join", a.bind)
 	a.awaitCount(t, 3, 3)
 	return a, b, c
