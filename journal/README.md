@@ -93,4 +93,6 @@ These are about c5aead8 or earlier. The engines that they describe no longer shi
 | [simulator](simulator.md), [real-processes](real-processes.md) | How is a large fleet run on one machine? |
 | [checker](checker.md), [latecomers-in-the-lab](latecomers-in-the-lab.md) | Whom does an answer count, and how is its wait measured? |
 | [scripted-faults](scripted-faults.md) | What do random schedules miss? |
+| [keyed-loss](keyed-loss.md) | How can a change add datagrams without redrawing every loss, and what do pinned seeds guard? |
+| [quick-tests](quick-tests.md) | Which tests run in five minutes, and why is there one launcher? |
 | [black-box-audit](black-box-audit.md) | Do the promises hold when checked from outside? |

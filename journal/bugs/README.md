@@ -76,7 +76,7 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | [a-start-that-deleted-others-files](a-start-that-deleted-others-files.md) | A start deleted other programs' files in `--data-dir`. |
 | [a-scale-in-and-its-lost-goodbyes](a-scale-in-and-its-lost-goodbyes.md) | A large scale-in on overloaded hosts leaves nodes out. It is open in part. |
 | [a-hang-on-a-starved-host](a-hang-on-a-starved-host.md) | A hung agent displaced its replacement's writes. |
-| [an-outline-that-outlived-its-figures](an-outline-that-outlived-its-figures.md), [a-restart-just-after-the-next-close](a-restart-just-after-the-next-close.md) | A restart of the whole fleet lost an epoch's labelled metrics. |
+| [an-outline-that-outlived-its-figures](an-outline-that-outlived-its-figures.md), [a-restart-just-after-the-next-close](a-restart-just-after-the-next-close.md), [a-parent-that-only-acknowledged](a-parent-that-only-acknowledged.md) | A restart of the whole fleet lost an epoch's labelled metrics. |
 | [an-heir-that-had-yet-to-join](an-heir-that-had-yet-to-join.md), [history-of-a-side-that-restarts](history-of-a-side-that-restarts.md) | Restarts of all its holders lost the history. With no lasting disks that is open in part. |
 | [an-expect-that-rewrote-the-past](an-expect-that-rewrote-the-past.md) | A change of `--expect` changed the status of final answers. |
 | [a-lone-agent-on-a-foreign-disk](a-lone-agent-on-a-foreign-disk.md) | Its stop did not save the closed epoch's readings. |

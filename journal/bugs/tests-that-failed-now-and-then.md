@@ -10,5 +10,6 @@
 | Those that restart an agent on its address | Another test could be given the port meanwhile, and the agent then never started. | They take ports from below the kernel's range. |
 | Those with Prometheus | Another test could take the port that was freed for it. | Prometheus picks its own. |
 | `TestAStarvedNodeIsFound` | It pauses a node 20 ms after a close. On a busy host the node had yet to speak, and so was listed as a silent child an epoch earlier, as the manual says. | The test takes that epoch too, if it did not count the node. |
+| One that calls an agent which has left | Another test's agent was given its port, and answered. | That port is from below the kernel's range. |
 
 No limit, seed or assertion was loosened, and the agent is unchanged.
