@@ -52,6 +52,7 @@ func runStoppable(t *testing.T, cfg Config, write func(string, store.Owner, []by
 	t.Cleanup(func() {
 		a.Close()
 		<-a.keeper.ended
+		<-a.writes.ended
 	})
 	return s
 }

@@ -18,6 +18,9 @@ import (
 // historyName is the folder of the data directory that has a file for each final answer.
 const historyName = "history"
 
+// fullPause is how long the history stays off a disk that has been full.
+const fullPause = 30 * time.Second
+
 // savedHistory keeps the node's history on disk, for when no process that has it is left.
 // One goroutine writes it, beside the state's, so it holds up neither gossip nor a stop's readings.
 type savedHistory struct {
@@ -32,9 +35,9 @@ type savedHistory struct {
 	keys []string
 	// outdated holds a token while the node may have more.
 	outdated chan struct{}
-	// abandoned is set once the disk has been full.
-	abandoned atomic.Bool
-	ended     chan struct{}
+	// cleared is when the files were given up for want of room, or nil once they may be written again.
+	cleared atomic.Pointer[time.Time]
+	ended   chan struct{}
 }
 
 func (h *savedHistory) epochs() clock.Epochs { return clock.Epochs{Length: h.agent.cfg.Epoch} }
@@ -81,9 +84,16 @@ func (h *savedHistory) run() {
 		case <-h.agent.done:
 			last = true
 		}
+		if at := h.cleared.Load(); at != nil {
+			if time.Since(*at) < fullPause {
+				continue
+			}
+			clear(h.files)
+			h.cleared.Store(nil)
+		}
 		err := h.save()
-		if h.makeRoom(err) || h.abandoned.Load() {
-			return
+		if h.makeRoom(err) || h.cleared.Load() != nil {
+			continue
 		}
 		h.agent.set(err != nil, "history_unsaved", "the history cannot be saved: %v. Answers are unaffected, but it is lost if all nodes stop together. Make --data-dir writable", err)
 	}
@@ -106,7 +116,7 @@ func (h *savedHistory) save() error {
 	}
 	for _, e := range slices.Backward(entries) {
 		delete(dropped, e.Epoch)
-		if h.files[e.Epoch] == e.Edition() || h.abandoned.Load() {
+		if h.files[e.Epoch] == e.Edition() || h.cleared.Load() != nil {
 			continue
 		}
 		h.files[e.Epoch] = recall.Edition{}
@@ -128,13 +138,13 @@ func (h *savedHistory) save() error {
 	return nil
 }
 
-// makeRoom gives up the saved history if an error says that the disk is full, since readings and running totals need it more.
+// makeRoom gives up the saved history for a while if an error says that the disk is full, since the log and the running totals need it more.
 // It reports whether it has done so now.
 func (h *savedHistory) makeRoom(err error) bool {
 	isFull := errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
-	if !isFull || h.shelf == "" || h.abandoned.Swap(true) {
+	if !isFull || h.shelf == "" || !h.cleared.CompareAndSwap(nil, new(time.Now())) {
 		return false
 	}
-	h.agent.set(true, "history_unsaved", "the history is no longer saved: %v. Answers are unaffected, but it is lost if all nodes stop together. Free some space and restart the agent", errors.Join(err, h.shelf.Clear()))
+	h.agent.set(true, "history_unsaved", "the history is not being saved: %v. Answers are unaffected, but it is lost if all nodes stop together. Free some space", errors.Join(err, h.shelf.Clear()))
 	return true
 }

@@ -120,3 +120,15 @@ func TestTheSavedHistoryGivesWayOnAFullDisk(t *testing.T) {
 		t.Errorf("the save ends with %v, and the history's problem is reported: %v", err, hasProblem(a, "history_unsaved"))
 	}
 }
+
+func TestTheHistoryIsSavedAgainAfterAFullDisk(t *testing.T) {
+	t.Parallel()
+	a := withSavedHistory(t)
+	before, _ := a.history.shelf.Numbers()
+	a.history.makeRoom(syscall.ENOSPC)
+	a.history.cleared.Store(new(time.Now().Add(-fullPause)))
+	eventually(t, a, "the old answers are on disk again", func() bool {
+		epochs, _ := a.history.shelf.Numbers()
+		return slices.Contains(epochs, slices.Min(before)) && !hasProblem(a, "history_unsaved")
+	})
+}

@@ -83,6 +83,7 @@ func start(t *testing.T, cfg Config) *Agent {
 func crash(a *Agent) {
 	a.Close()
 	<-a.history.ended
+	<-a.writes.ended
 }
 
 func awaitCount(t *testing.T, agents ...*Agent) {

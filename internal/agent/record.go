@@ -2,39 +2,102 @@ package agent
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"peerstat/api"
+	"peerstat/internal/agent/local"
 	"peerstat/internal/base/clock"
 	"peerstat/internal/figures/summary"
 	"peerstat/internal/protocol/node"
+	"peerstat/internal/protocol/own"
+	"peerstat/internal/protocol/wal"
 )
 
 // undecidedRetry is how often a write is tried while the node cannot say whether it would count.
 const undecidedRetry = 2 * time.Millisecond
 
-// Record adds all the batches to the open epoch, or none. If epoch is not nil it must be the open one.
+// maxPooledEntry is the largest encoding whose memory is used again.
+const maxPooledEntry = 256 << 10
+
+var entries = sync.Pool{New: func() any { return new([]byte) }}
+
+// Record adds all the batches to the open epoch, or none. If epoch is not nil it must be the open one. It returns once they are logged.
 func (a *Agent) Record(epoch *int64, batches ...*summary.Batch) (api.Receipt, error) {
-	prepared, err := a.prepare(batches)
-	if err != nil {
-		return api.Receipt{}, err
+	pending, err := a.Write(node.Write{Write: own.Write{Batches: batches}, Epoch: epoch})
+	return pending.Receipt(false), err
+}
+
+// WithoutReceipts returns the agent as a sink for input whose sender hears nothing back. It waits for no disk.
+func (a *Agent) WithoutReceipts() local.Sink { return receiptless{a} }
+
+type receiptless struct{ *Agent }
+
+func (s receiptless) Record(epoch *int64, batches ...*summary.Batch) (api.Receipt, error) {
+	pending, err := s.Write(node.Write{Write: own.Write{Batches: batches}, Epoch: epoch, NoReceipt: true})
+	return pending.receipt, err
+}
+
+// Pending is a write that the node has answered, and that may not have reached the disk yet.
+type Pending struct {
+	receipt api.Receipt
+	ticket  wal.Ticket
+	log     *writeLog
+}
+
+// Receipt waits a moment for the write to be logged, and with sync for longer until it is saved.
+func (p Pending) Receipt(sync bool) api.Receipt {
+	if !p.receipt.Counted {
+		return p.receipt
 	}
-	if summary.Bulky(prepared) {
-		prepared = a.condense(prepared)
+	if sync {
+		_ = p.log.awaitSynced(p.ticket, syncWait)
+	} else {
+		_ = p.log.awaitWritten(p.ticket)
 	}
-	var receipt node.Receipt
-	var out api.Receipt
-	a.driveOnceDecided(func(now clock.Time) {
-		receipt, err = a.node.Record(now, epoch, prepared...)
-		if err == nil {
-			a.keepPromises(now, batches)
+	return p.receipt
+}
+
+// Write takes all of a write or none, and neither keeps nor changes its batches. A feeder with no sequence number only asks where it is.
+func (a *Agent) Write(w node.Write) (Pending, error) {
+	batches, err := w.Batches, error(nil)
+	if w.Batches, err = a.prepare(batches); err != nil {
+		return Pending{}, err
+	}
+	if w.Feeder.Sequence == 0 {
+		w.Feeder = own.Feeder{}
+	}
+	room := entries.Get().(*[]byte)
+	defer func() {
+		if w.Encoded != nil && cap(w.Encoded) <= maxPooledEntry {
+			*room = w.Encoded
 		}
+		entries.Put(room)
+	}()
+	if err := w.Encode(*room); err != nil {
+		return Pending{}, err
+	}
+	switch {
+	case w.At != 0: // The node leaves these for later, so they are checked now.
+		if err := new(summary.Readings).Add(w.Batches...); err != nil {
+			return Pending{}, err
+		}
+	case summary.Bulky(w.Batches):
+		w.Batches = a.condense(w.Batches)
+	}
+	p := Pending{log: &a.writes}
+	a.driveOnceDecided(func(now clock.Time) {
+		var taken node.Outcome
+		if taken, err = a.node.Write(now, &w); err != nil {
+			return
+		}
+		p.ticket, p.receipt = taken.Ticket, api.Receipt{Epoch: taken.Epoch, Counted: taken.Counted, Reason: taken.Reason}
+		a.keepPromises(now, batches)
 		if slices.ContainsFunc(batches, func(b *summary.Batch) bool { return b.Promise != nil }) {
-			out.Boot, out.LeftOut = a.boot, a.node.LeftOut()
+			p.receipt.Boot, p.receipt.LeftOut = a.boot, a.node.LeftOut()
 		}
 	})
-	out.Epoch, out.Counted, out.Reason = receipt.Epoch, receipt.Counted, receipt.Reason
-	return out, err
+	return p, err
 }
 
 // driveOnceDecided is drive, but just after a pause it waits while the node finds out whether it has been replaced.

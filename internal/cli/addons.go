@@ -37,11 +37,13 @@ type starter func(ctx context.Context, h host) error
 
 // host is the running agent as an addon sees it.
 type host struct {
-	Sink   local.Sink
-	Source local.Source
-	Heirs  heirs
-	Epoch  time.Duration
-	Log    *slog.Logger
+	Sink local.Sink
+	// Receiptless is Sink for input whose sender hears nothing back.
+	Receiptless local.Sink
+	Source      local.Source
+	Heirs       heirs
+	Epoch       time.Duration
+	Log         *slog.Logger
 	// Mux takes further routes. GET routes need the read token, and all others the write token.
 	Mux *http.ServeMux
 	// Feeders is waited for once ctx ends, and only then does the node hand over its readings.
@@ -99,7 +101,7 @@ func statsdAddon(flags *pflag.FlagSet) starter {
 		isGossips := func(address string) bool { return strings.HasSuffix(address, fmt.Sprint(":", h.Bind.Port())) }
 		listener, err := besideRunning(h.Checking && !slices.ContainsFunc(*addresses, isGossips), func() (*statsd.Listener, error) {
 			cfg := statsd.Config{Addresses: *addresses, Epoch: h.Epoch, Rules: rules(h), Signs: signs}
-			return statsd.Listen(cfg, cfg.Rules.Sink(h.Sink, summary.ByStatsD))
+			return statsd.Listen(cfg, cfg.Rules.Sink(h.Receiptless, summary.ByStatsD))
 		}, func() { *addresses = anyPorts(*addresses) })
 		if err != nil {
 			return fmt.Errorf("--statsd: %w", err)

@@ -1,0 +1,150 @@
+package agent
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"peerstat/internal/base/clock"
+	"peerstat/internal/host/store"
+	"peerstat/internal/protocol/own"
+	"peerstat/internal/protocol/wal"
+)
+
+const (
+	// logName is the write log's folder in the data directory.
+	logName = "log"
+	// A receipt waits logWait for the disk to take its write, or syncWait if it is to say that the write is saved.
+	logWait, syncWait = 500 * time.Millisecond, 5 * time.Second
+	// rowWait is how long a row waits for its writes to be synced before it is sent.
+	rowWait = time.Second
+)
+
+// writeLog does the log's work on disk. One goroutine writes and another syncs, so a receipt waits for no sync that it did not ask for.
+type writeLog struct {
+	*wal.Log
+	agent *Agent
+	// path is empty if nothing is logged.
+	path string
+	dir  *store.Dir
+	// urgent holds a token while someone waits for a sync, and rekeyed while the folder's owner is out of date.
+	urgent, rekeyed chan struct{}
+	// stalled is set from when a receipt has waited in vain until the disk has taken that write.
+	stalled atomic.Bool
+	ended   chan struct{}
+}
+
+// fleet is whose rows the log has. Any node of that fleet may deliver them, and no other.
+func (l *writeLog) fleet() store.Owner {
+	owner := l.agent.owner()
+	return store.Owner{Network: owner.Network, Keys: owner.Keys}
+}
+
+// open recovers what earlier processes logged in a data directory, which may be empty.
+func (l *writeLog) open(a *Agent, dataDir string, isCopy bool) *own.Book {
+	l.Log, l.agent, l.urgent, l.rekeyed, l.ended = wal.New(nil), a, make(chan struct{}, 1), make(chan struct{}, 1), make(chan struct{})
+	if dataDir == "" {
+		return nil
+	}
+	// A log of another network or key stays as it is, since that may yet be put right.
+	l.path = filepath.Join(dataDir, logName)
+	for nth := 2; l.isForeign(); nth++ {
+		l.path = filepath.Join(dataDir, fmt.Sprint(logName, ".", nth))
+	}
+	l.dir = store.NewDir(l.path)
+	l.Log = wal.New(l.dir)
+	book, err := own.Open(own.Config{
+		Log: l.Log, Region: a.cfg.Region, Name: a.cfg.Name, Epochs: clock.Epochs{Length: a.cfg.Epoch}, IsCopy: isCopy,
+		AwaitSync: func(t wal.Ticket) { _ = l.awaitSynced(t, rowWait) }, // The row goes either way.
+	})
+	a.set(err != nil, "log_damaged", "some of the write log cannot be read: %v. Windows lack those of its writes that no peer had taken. "+
+		"Check the disk and --data-dir's permissions; the notice ends at the next start", err)
+	outdate(l.rekeyed)
+	return book
+}
+
+func (l *writeLog) isForeign() bool {
+	_, err := store.Load(l.path, l.fleet(), func([]byte) error { return nil })
+	return errors.Is(err, store.ErrForeign)
+}
+
+// run returns once the node is done, and all is synced.
+func (l *writeLog) run() {
+	defer close(l.ended)
+	if l.path == "" {
+		return
+	}
+	done := l.agent.done
+	go func() {
+		for {
+			select {
+			case <-l.Unflushed:
+				l.Flush()
+				l.stalled.Store(false)
+			case <-done:
+				return
+			}
+		}
+	}()
+	for last := false; !last; l.sync() {
+		select {
+		case <-l.Unsynced:
+			select {
+			case <-time.After(wal.SyncEvery):
+			case <-l.urgent:
+			case <-l.agent.stopping:
+			case <-done:
+			}
+		case <-l.urgent:
+		case <-done:
+		}
+		last = isClosed(done)
+	}
+	l.dir.Close()
+}
+
+func (l *writeLog) sync() {
+	hung := time.AfterFunc(syncWait, func() { l.report(wal.ErrSlow) })
+	l.Sync()
+	hung.Stop()
+	err := l.Fault()
+	if err == nil && len(l.rekeyed) > 0 {
+		<-l.rekeyed
+		if err = store.Save(l.path, l.fleet(), nil); err != nil {
+			outdate(l.rekeyed)
+		}
+	}
+	l.agent.history.makeRoom(err)
+	l.report(err)
+}
+
+func (l *writeLog) report(err error) {
+	l.agent.set(err != nil, "log_unsaved", "writes are not being logged: %v. They still count, but a crash would lose those of the open epoch. "+
+		"Free some space, or check --data-dir and its disk", err)
+}
+
+// awaitWritten returns nil once a write would outlast the process, or else why that is not sure.
+func (l *writeLog) awaitWritten(t wal.Ticket) error {
+	if !l.stalled.Load() {
+		awaitClose(t.Written.Done(), logWait)
+	}
+	err := t.Written.Err()
+	if errors.Is(err, wal.ErrSlow) && !l.stalled.Swap(true) {
+		outdate(l.Unflushed) // That flush may have just ended.
+	}
+	return err
+}
+
+// awaitSynced is awaitWritten for a power cut.
+func (l *writeLog) awaitSynced(t wal.Ticket, limit time.Duration) error {
+	if !isClosed(t.Synced.Done()) {
+		outdate(l.urgent)
+		awaitClose(t.Synced.Done(), limit)
+	}
+	if err := t.Written.Err(); err != nil {
+		return err
+	}
+	return t.Synced.Err()
+}
