@@ -23,7 +23,7 @@ New code still disturbs a run if it draws from the node's own generator, or if i
 
 ## What one redraw found
 
-Of about 500 simulated tests, seven failed. Three more failed from a change to stops that had just been made.
+Of about 500 simulated tests, eight failed. Two more failed from a change to stops that had just been made.
 
 | Tests | Cause | Now |
 | --- | --- | --- |
@@ -31,6 +31,7 @@ Of about 500 simulated tests, seven failed. Three more failed from a change to s
 | Three with labelled metrics on slow links | A known issue. In one, a reader's holders kept promising a layer until it gave up. We have not found why. | Each case is an expected failure. |
 | A whole restart without the last disk | Its stops took as long as their losses decided. In 5 of 40 draws two slipped past the close, which shows a known issue. | Who stops after the close is scripted. |
 | The latecomer and the slow root, a known issue | It stopped showing in 100 seeds. | See below. |
+| Windows through a deploy on busy hosts | It allows a stop 6 s. In 4 of 9 draws one takes longer, 10 s in the one traced, as a slow peer copies its records. That is a known issue. | It passed again with the next change to stops, and still rests on its draw. |
 | A few survivors of a mass leave | It expected one node too many, in 1 of 24 draws. | It passed again with the next change to stops. |
 
 **A seed is not a draw.** Tests that looked for a rare failure changed the seed, which also moves the tree. The latecomer's issue shows in 24 of 30 draws on its own tree, and in 6 of 10 with no loss at all. `Scenario.Luck` now redraws the network alone.

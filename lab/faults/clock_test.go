@@ -102,6 +102,7 @@ func TestAClockThatJumps(t *testing.T) {
 }
 
 func TestAClockThatDriftsAwaySitsOut(t *testing.T) {
+	testtool.Long(t)
 	each(t, map[string]time.Duration{"ahead": 50 * ms, "behind": -50 * ms}, func(t *testing.T, step time.Duration) {
 		f := start(t, inRegions(t, lossy, 20, 10))
 		f.until(f.Open(3))
@@ -318,6 +319,7 @@ func TestAClockThatIsPutRightJustAfterTheStartIsCounted(t *testing.T) {
 
 // No node is in a majority's total, so each has the same cause to ask the time as when every total is late.
 func TestLateTotalsCostOneClockCheckAnEpoch(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	const nodes = 60
 	hellos := func(lost bool) float64 {

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"peerstat/internal/testtool"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
 )
@@ -34,6 +35,7 @@ func wantTheMajoritysHistory(t *testing.T, o scenario.Options, gap time.Duration
 }
 
 func TestASidesHistoryOutlivesItsRollingRestartInsideACut(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	inFleets(t, 4, func(t *testing.T, o scenario.Options) {
 		wantTheMajoritysHistory(t, o, 6*time.Second, sim.Options{Configure: withNoSavedHistory})
@@ -41,6 +43,7 @@ func TestASidesHistoryOutlivesItsRollingRestartInsideACut(t *testing.T) {
 }
 
 func TestASidesHistoryOutlivesARestartOfAllOfIt(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	inFleets(t, 4, func(t *testing.T, o scenario.Options) { wantTheMajoritysHistory(t, o, 0, sim.Options{}) })
 }

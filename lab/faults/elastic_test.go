@@ -111,6 +111,7 @@ func TestTheLastNodeOfAFleetAnswersAfterARestart(t *testing.T) {
 }
 
 func TestABlueGreenDeploy(t *testing.T) {
+	testtool.Long(t)
 	each(t, map[string]int64{"blue stops at once": 3, "in the next epoch": 4, "later": 6}, func(t *testing.T, switchOver int64) {
 		s := inRegions(t, lossy, 24)
 		blue, green := span(0, 12), span(12, 24)

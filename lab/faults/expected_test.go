@@ -132,6 +132,7 @@ func TestExpectReplacesWhatTheFleetBelieves(t *testing.T) {
 }
 
 func TestStopHandsOverTheClosedEpochAndStaysExpected(t *testing.T) {
+	testtool.Long(t)
 	each(t, map[string]time.Duration{"at the close": 15 * ms, "while totals spread": 150 * ms, "at rest": 3 * time.Second},
 		func(t *testing.T, after time.Duration) {
 			f := start(t, inRegions(t, lossy, 30, 10, 3, 1))

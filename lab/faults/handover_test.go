@@ -85,6 +85,7 @@ func TestAStopHandsOverTheOpenEpoch(t *testing.T) {
 }
 
 func TestAHandOverCountsOnceBesideItsSuccessor(t *testing.T) {
+	testtool.Long(t)
 	each(t, disks, func(t *testing.T, disk scenario.Disk) {
 		f := unfed(t, 20, 10)
 		f.until(f.Close(3) - 8*time.Second)

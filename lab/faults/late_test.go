@@ -37,6 +37,7 @@ func TestPausedNodesAreInTheFinalAnswer(t *testing.T) {
 }
 
 func TestSlowNodesAreInTheFinalAnswer(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	countSlowNodes(t, lossy)
 }

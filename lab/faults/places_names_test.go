@@ -52,6 +52,7 @@ func TestPlacesOutlastARestartOfAllWhoKnewThem(t *testing.T) {
 }
 
 func TestARegionThatVanishesWholeKeepsItsPlaces(t *testing.T) {
+	testtool.Long(t)
 	each(t, map[string]int64{"soon": 1, "after all the others have lost their disks": 0}, func(t *testing.T, after int64) {
 		f := startShort(t, func(f *fleet, _ []int) { cutOff(f, span(8, 12)) }, 8, 4)
 		f.pass(after)
@@ -71,6 +72,7 @@ func TestARegionThatVanishesWholeKeepsItsPlaces(t *testing.T) {
 }
 
 func TestARegionThatComesBackWholeAddsNoPlaces(t *testing.T) {
+	testtool.Long(t)
 	each(t, disks, func(t *testing.T, disk scenario.Disk) {
 		f := startShort(t, crash, 8, 4)
 		f.pass(25)
@@ -94,6 +96,7 @@ func TestPlacesOutlastTheReplacementOfAllWhoKnewThem(t *testing.T) {
 }
 
 func TestARegionThatVanishesInALargeFleetsFirstMinuteKeepsItsPlaces(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	f := startShort(t, cutOff, 8, 4, 58)
 	f.startAll(f.spares, scenario.EmptyDisk)
@@ -134,6 +137,7 @@ func TestNodesThatVanishedBeforeAnUpgradeKeepTheirPlaces(t *testing.T) {
 }
 
 func TestNodesThatVanishedFromALargerRegionBeforeAnUpgradeKeepTheirPlaces(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	known.Bug(t, "Newcomers can take the places of silent nodes whose names are lost", "40 of 40; want", func(t *testing.T) { upgrade(t, 40) })
 }

@@ -5,12 +5,14 @@ import (
 	"testing"
 	"time"
 
+	"peerstat/internal/testtool"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
 )
 
 // Two nodes have crashed. Another's process ends while one of its name goes on, which has no start left to report.
 func TestAProcessThatANamesakeOutlivesTakesNoPlaceWithIt(t *testing.T) {
+	testtool.Long(t)
 	const old = 5
 	each(t, map[string]func(f *fleet, twin int){
 		"it had hung": func(f *fleet, twin int) {
@@ -45,6 +47,7 @@ func TestAProcessThatANamesakeOutlivesTakesNoPlaceWithIt(t *testing.T) {
 
 // The saved readings make a total in which every node stops, and the next epoch has none.
 func TestNewcomersBesideAQuickRestartOfTheWholeFleetTakeNoPlaces(t *testing.T) {
+	testtool.Long(t)
 	each(t, regionSizes, func(t *testing.T, sizes []int) {
 		f := startShort(t, crash, sizes...)
 		epoch := f.At(f.Now())

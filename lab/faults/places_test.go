@@ -196,6 +196,7 @@ func TestNodesThatWereCutOffExpectNoneThatWereReplacedMeanwhile(t *testing.T) {
 }
 
 func TestANodeThatWasAwayKeepsNoPlacesThatTheFleetHasGivenUp(t *testing.T) {
+	testtool.Long(t)
 	const away = 11
 	mates := span(8, away)
 	each(t, map[string]func(f *fleet) (back func()){
@@ -349,6 +350,7 @@ func (f *fleet) neverConverged(last int64, machines []int) {
 }
 
 func TestTheEpochThatFirstCountsNewcomersExpectsTheSilentNodesToo(t *testing.T) {
+	testtool.Long(t)
 	each(t, map[string]int64{"they vanish before": -1, "as the newcomers sit out": 0, "as the newcomers are counted": 1}, func(t *testing.T, cutAfter int64) {
 		f := startShort(t, func(*fleet, []int) {}, 12, 6)
 		begin := f.At(f.Now())
@@ -366,6 +368,7 @@ func TestTheEpochThatFirstCountsNewcomersExpectsTheSilentNodesToo(t *testing.T) 
 }
 
 func TestANodeThatCrashedBesideAStopComesBackToItsPlace(t *testing.T) {
+	testtool.Long(t)
 	each(t, disks, func(t *testing.T, disk scenario.Disk) {
 		const stops, crashes = 10, 11
 		f := unfed(t, 12)

@@ -22,6 +22,7 @@ func inDraws(draws uint64, schedule func() *scenario.Scenario) func(*testing.T) 
 
 // A node starts at a new address inside a star, whose hub is one of its saved contacts and no seed.
 func TestARestartedNodeFindsTheOneContactThatItReaches(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	known.Bug(t, "A restarted node that reaches only one contact can be slow to find it", `omits #46 `, inDraws(40, func() *scenario.Scenario {
 		return scenario.Shaped(9130406)

@@ -76,6 +76,7 @@ func TestMassRestartsOnOldDisksDoNotSpreadACutSidesAnswers(t *testing.T) {
 
 // Nodes that saw only a minority's answers stop while most of the fleet is down, and their heirs cannot yet tell whether there are better ones.
 func TestAMinoritysAnswersOutliveThoseWhoSawThem(t *testing.T) {
+	testtool.Long(t)
 	inFleets(t, 4, func(t *testing.T, o scenario.Options) {
 		f := start(t, inRegions(t, o, 16))
 		first, second, down := span(0, 3), span(3, 6), span(6, 16)

@@ -48,6 +48,7 @@ func TestHistoryOutlivesACrashOfTheWholeFleet(t *testing.T) {
 
 // The whole fleet crashes inside a cut, and the smaller side is back long before the other.
 func TestASavedAnswerOfAMinorityGivesWayToTheMajoritys(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	inFleets(t, 4, func(t *testing.T, o scenario.Options) {
 		const before, inside = 3, 7

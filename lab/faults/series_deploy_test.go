@@ -14,6 +14,7 @@ import (
 )
 
 func TestARootThatIsStoppingLeavesItsStripesToTheNext(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	l := startLabelled(t, lossy, 30, 20, 10)
 	const epoch = struck + 1
@@ -31,6 +32,7 @@ func TestARootThatIsStoppingLeavesItsStripesToTheNext(t *testing.T) {
 
 // By then it is too late for a recount.
 func TestAWatchThatBeginsAfterTheRootsDiedReadsFromTheHolders(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	l := startStriped(t, 1<<20, lossy, 10, 10, 10, 10, 10, 10)
 	for epoch := int64(struck); epoch < struck+9; epoch += 3 {
@@ -127,6 +129,7 @@ func TestWindowsOutliveADeployAndAScaleInOnBusyHosts(t *testing.T) {
 
 // Its parent gives it up for silent, and the node sends nothing, since it has a total that counts it.
 func TestAWatcherThatWasDeafToAStripesRevisionHasItBeforeTheNextClose(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	l := startStriped(t, 1<<20, ordinary, 20, 20, 20, 20)
 	const epoch = struck + 1
@@ -150,6 +153,7 @@ func TestAWatcherThatWasDeafToAStripesRevisionHasItBeforeTheNextClose(t *testing
 
 // A stripe has one parent, and a node whose timers are late is slow to give one up. With short epochs that takes until the freeze.
 func TestAStripeLacksNobodyAfterAParentStoppedOnALateHost(t *testing.T) {
+	testtool.Long(t)
 	seeds(t, 10, func(seed uint64) {
 		l := startStriped(t, 1<<20, scenario.Options{Seed: seed, Epoch: time.Second, Warmup: 5, Loss: new(0.0)}, 5)
 		const epoch = 8

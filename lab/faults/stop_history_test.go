@@ -71,6 +71,7 @@ func TestAStopWaitsForAJoiningPeerToTakeTheHistory(t *testing.T) {
 
 // A round trip outlasts the search of a stop, so no new process can have joined before that ends.
 func TestAnUnsavedHistoryOutlivesARestartOfTheSurvivorsThatAreSlowToJoin(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	known.Bug(t, "With no lasting disks, a quick restart of a mass stop's last survivors can lose the history", "the history has answers", func(t *testing.T) {
 		wantHistoryAfterSurvivorsRestart(t, lossy, 2, 3*time.Second, false)

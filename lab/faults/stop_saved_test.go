@@ -122,6 +122,7 @@ func TestALateRestartOfTheLastNodesJoinsTheTotalOfTheFirst(t *testing.T) {
 }
 
 func TestALateRestartKeepsTheEpochThatClosedBeforeTheStop(t *testing.T) {
+	testtool.Long(t)
 	each(t, lateRestarts, func(t *testing.T, back time.Duration) {
 		for _, routes := range []int{2, 600} {
 			f := unfed(t, 3, 3, 3)

@@ -121,6 +121,7 @@ func TestAScaleInByThreeQuartersOnBusyHostsSeldomLosesReadings(t *testing.T) {
 
 // Jitter looks like a queue, so the nodes keep their places until the epoch is added up. It never has the one that crashed before.
 func TestABatchThatStopsDoesNotWaitForANodeThatHasCrashed(t *testing.T) {
+	testtool.Long(t)
 	inFleets(t, 4, func(t *testing.T, o scenario.Options) {
 		f := startWith(t, inRegions(t, o, 6, 6, 6), sim.Options{Unfed: true})
 		f.Impair(scenario.LinkFault{From: scenario.Everyone(), To: scenario.Everyone(), Delay: 75 * ms, Jitter: 150 * ms})

@@ -269,6 +269,7 @@ func TestARegionThatStopsInsideALongCutWaitsForTheHeal(t *testing.T) {
 
 // A node that has been refused by all exits at once, and says goodbye only in its own region. Here each of those abroad is unheard by one node for a moment.
 func TestALostRefusalDoesNotHoldUpAStopOfTheFleet(t *testing.T) {
+	testtool.Long(t)
 	each(t, map[string]time.Duration{"0.2 s": 200 * ms, "0.3 s": 300 * ms, "0.4 s": 400 * ms, "0.5 s": 500 * ms, "0.6 s": 600 * ms}, func(t *testing.T, unheard time.Duration) {
 		f := unfed(t, 20, 10)
 		f.until(f.Open(3) + time.Second)

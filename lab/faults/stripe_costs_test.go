@@ -47,6 +47,7 @@ func (l *labelled) crashAfterTheClose(epoch int64, strained bool) (alive []int) 
 var striped = map[string]int{"in one stripe": 1 << 20, "in many stripes": smallStripes}
 
 func TestStripesLeaveANodeWithItsHeadline(t *testing.T) {
+	testtool.Long(t)
 	each(t, striped, func(t *testing.T, stripeBytes int) {
 		l := startStriped(t, stripeBytes, scenario.Options{Loss: new(0.0)}, 30, 20, 10)
 		l.wantRead(struck+1, every(10, l.crashAfterTheClose(struck+1, false)), l.all)
@@ -65,6 +66,7 @@ func TestStripesLeaveANodeWithItsHeadlineThoughDatagramsAreLost(t *testing.T) {
 }
 
 func TestStripesLeaveAStrainedNodeWithItsHeadline(t *testing.T) {
+	testtool.Long(t)
 	each(t, striped, func(t *testing.T, stripeBytes int) {
 		known.Bug(t, "A crash just after a close can lose only labelled readings", `read summaries of \[60 \d+.*not 60 nodes`, func(t *testing.T) {
 			l := startStriped(t, stripeBytes, ordinary, 30, 20, 10)

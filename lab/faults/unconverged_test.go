@@ -85,6 +85,7 @@ func TestTheLongestSlowChainCountsEveryNodeAfterACut(t *testing.T) {
 }
 
 func TestTheLongestChainCountsEveryNodeOfAShortEpoch(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	known.Bug(t, "Epochs of 1 s leave too little time to go round a fault", `promise 3`, untilOneFails(20, func(t *testing.T, seed uint64) {
 		longestChain(t, scenario.Options{Seed: seed, Epoch: time.Second, Warmup: 20}, 0, 10*ms)
@@ -113,6 +114,7 @@ func TestADeepQueueLeavesNobodyOut(t *testing.T) {
 }
 
 func TestAStarThatFormsAfterTheFirstTotalCountsALatecomer(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	s := inRegions(t, scenario.Options{Seed: 34, Day: scenario.Lossy, Epochs: 1}, 40, 30, 20, 10)
 	st := stage{s, aim.CastOf(s, s.Warmup)}
@@ -169,6 +171,7 @@ func TestAnAnswerThatAClockStepCutShortStaysFinal(t *testing.T) {
 }
 
 func TestAStarThatTurnsSlowKeepsAWholeStripe(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	playWithSeries(t, aim.Mixed(812911))
 }

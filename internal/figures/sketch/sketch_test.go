@@ -106,6 +106,7 @@ func TestBoundOverRandomTrees(t *testing.T) {
 
 // Pruning after every one of thousands of merges is the deepest tree there is.
 func TestBoundOverAChain(t *testing.T) {
+	testtool.Long(t)
 	for i, data := range sketchtest.All() {
 		r := rand.New(rand.NewPCG(1, uint64(i)))
 		var s sketch.Sketch

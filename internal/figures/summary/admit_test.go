@@ -12,6 +12,7 @@ import (
 	"peerstat/internal/base/ident"
 	"peerstat/internal/figures/sketch"
 	"peerstat/internal/figures/summary"
+	"peerstat/internal/testtool"
 )
 
 var allKinds = []summary.Kind{summary.Gauge, summary.Counter, summary.Distribution}
@@ -100,6 +101,7 @@ func TestNeverShortWhateverIsEstablished(t *testing.T) {
 
 // When all agree on what is established, the tree gives what one flat merge would.
 func TestEstablishedFirstThenLowestHash(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	for seed := range uint64(120) {
 		r := rand.New(rand.NewPCG(seed, 8))

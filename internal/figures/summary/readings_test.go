@@ -12,6 +12,7 @@ import (
 
 	"peerstat/internal/figures/sketch/sketchtest"
 	"peerstat/internal/figures/summary"
+	"peerstat/internal/testtool"
 )
 
 func add(tb testing.TB, r *summary.Readings, b *summary.Batch) {
@@ -139,6 +140,7 @@ func TestNames(t *testing.T) {
 }
 
 func TestObservationsInBatchesOfAnySize(t *testing.T) {
+	testtool.Long(t)
 	for i, data := range sketchtest.All() {
 		t.Run(data.Name, func(t *testing.T) {
 			t.Parallel()

@@ -5,11 +5,13 @@ import (
 	"testing"
 	"time"
 
+	"peerstat/internal/testtool"
 	"peerstat/lab/scenario"
 )
 
 // A node that takes over as root revises a total of whose shares it may have none.
 func TestBreakdownOfATotalThatANewRootRevised(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	for name, dead := range map[string]int{"the root dies": 1, "the deputy dies too": 2} {
 		t.Run(name, func(t *testing.T) {

@@ -40,10 +40,12 @@ func TestBadDay(t *testing.T) {
 }
 
 func TestSummariesOfSeveralDatagrams(t *testing.T) {
+	testtool.Long(t)
 	run(t, scenario.Options{Nodes: 60, Day: scenario.Lossy, Epochs: 1, Gauges: 16, Counters: 64}, nil)
 }
 
 func TestPausedNodeIsCounted(t *testing.T) {
+	testtool.Long(t)
 	run(t, scenario.Options{Nodes: 200, Epochs: 1}, func(s *scenario.Scenario, firstClose time.Duration) {
 		s.Add(scenario.Event{At: firstClose - time.Second, Action: scenario.Pause, Node: 7},
 			scenario.Event{At: firstClose + 3*time.Second, Action: scenario.Resume, Node: 7})
