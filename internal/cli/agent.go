@@ -90,6 +90,8 @@ Every flag can also be set in the environment: --key-file as PEERSTAT_KEY_FILE.`
 	f.StringVar(&o.agent.Bind, "bind", fmt.Sprintf(":%d", agent.DefaultPort), "UDP `address` for gossip")
 	f.StringVar(&o.agent.Advertise, "advertise", "", "`address` at which peers reach this node (default: --bind, or this machine's address)")
 	f.StringVar(&o.agent.DataDir, "data-dir", "", "`directory` that remembers the fleet across restarts; \"\" for none (default: one under ~/.local/state/peerstat)")
+	o.agent.MaxHistory = agent.DefaultMaxHistory
+	f.Var((*diskSize)(&o.agent.MaxHistory), "max-history", "most `size` on disk for this node's share of the 35 days of history; past it the oldest goes first")
 	f.DurationVar(&o.agent.Epoch, "epoch", 10*time.Second, "length of an epoch, 1s to 1h, the same on every node")
 	f.StringVar(&o.agent.Network, "network", "default", "`name` that keeps apart networks which share a key")
 	// --expect keeps a part that has lost all memory of the fleet from saying converged; no other gain was measured. It is off because a

@@ -1,0 +1,105 @@
+package agent
+
+import (
+	"cmp"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"time"
+
+	"peerstat/internal/host/rowstore"
+	"peerstat/internal/host/store"
+	"peerstat/internal/protocol/settle"
+)
+
+const (
+	// DefaultMaxHistory is the most room that settlement's rows take on disk, unless the operator says otherwise.
+	DefaultMaxHistory = 1 << 30
+	// maxRowsInMemory is their ceiling on a node that has no folder.
+	maxRowsInMemory = 32 << 20
+	// rowsName begins the names of the data directory's folders of rows.
+	rowsName = "rows"
+)
+
+// savedRows is the folder that has this fleet's rows. A start with another key, network or length of epoch gets a new one,
+// so that it shows no other fleet's figures, and a mistake that is put right loses none.
+type savedRows struct {
+	agent *Agent
+	// dir is empty, and store nil, if nothing is saved.
+	dir   string
+	store *rowstore.Store
+}
+
+// owner is the fleet. Rows are no one node's, so they outlast a change of name.
+func (r *savedRows) owner() store.Owner {
+	owner := r.agent.owner()
+	owner.Name, owner.Region = "", "epochs of "+r.agent.cfg.Epoch.String()
+	return owner
+}
+
+// open returns the store for a data directory, which may be empty.
+func (r *savedRows) open(dataDir string) settle.Store {
+	ceiling := cmp.Or(r.agent.cfg.MaxHistory, DefaultMaxHistory)
+	if dataDir == "" {
+		return &settle.Memory{Ceiling: min(ceiling, maxRowsInMemory)}
+	}
+	r.dir = r.choose(dataDir)
+	r.saveOwner()
+	r.store = rowstore.Open(r.dir, ceiling, r.report)
+	return r.store
+}
+
+// choose returns this fleet's folder, and deletes those of others whose rows have all expired.
+func (r *savedRows) choose(dataDir string) (chosen string) {
+	entries, _ := os.ReadDir(dataDir) // A folder that cannot be read is reported by the first write.
+	var others []string
+	for _, entry := range entries {
+		dir := filepath.Join(dataDir, entry.Name())
+		if matched, _ := filepath.Match(rowsName+"-[0-9]*", entry.Name()); !matched || !entry.IsDir() {
+			continue
+		}
+		_, err := store.Load(dir, r.owner(), func([]byte) error { return nil })
+		if info, unknown := entry.Info(); chosen == "" && !errors.Is(err, store.ErrForeign) {
+			chosen = dir
+		} else if unknown != nil || time.Since(info.ModTime()) < settle.HistoryFor || os.RemoveAll(dir) != nil {
+			others = append(others, dir)
+		}
+	}
+	for n := 1; chosen == ""; n++ {
+		if dir := filepath.Join(dataDir, rowsName+"-"+strconv.Itoa(n)); !slices.Contains(others, dir) {
+			chosen = dir
+		}
+	}
+	return chosen
+}
+
+// saveOwner notes the keys in force, so that the folder is still this fleet's after a rotation. It waits for the disk.
+func (r *savedRows) saveOwner() {
+	if r.dir != "" {
+		r.report(store.Save(r.dir, r.owner(), nil))
+	}
+}
+
+func (r *savedRows) report(err error) {
+	a := r.agent
+	if errors.Is(err, rowstore.ErrDamaged) {
+		a.set(true, "rows_damaged", "%v. Other nodes send them again, if they have them. Check the disk; the notice ends at the next start", err)
+	} else {
+		a.set(err != nil, "rows_unsaved", "this node's share of the fleet's history cannot be saved or read: %v. Check --data-dir, its permissions and its free space", err)
+	}
+}
+
+// close writes what is left, unless the disk takes too long.
+func (r *savedRows) close() {
+	if r.store == nil {
+		return
+	}
+	closed := make(chan struct{})
+	go func() {
+		defer close(closed)
+		_ = r.store.Close() // It reports its failures.
+	}()
+	awaitClose(closed, 3*lastSaveLimit)
+}

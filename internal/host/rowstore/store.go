@@ -1,0 +1,215 @@
+// Package rowstore keeps settlement's rows on disk.
+//
+// Changes wait in memory, and one goroutine writes them a moment later, so a slow disk holds up nobody but a reader.
+// Rows are in bbolt files, one for each day and kind of row (files.go). Damage then costs one file at most, and
+// the room of a day that has expired goes back to the disk.
+package rowstore
+
+import (
+	"errors"
+	"fmt"
+	"iter"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"peerstat/internal/protocol/settle"
+)
+
+const (
+	// writeAfter is how long a change waits for others to share its sync, and retryAfter how long after a failure.
+	writeAfter, retryAfter = time.Second, 5 * time.Second
+	// maxUnwritten bounds the bytes that wait for the disk. Past it the rows that are put are lost to this node.
+	maxUnwritten = 32 << 20
+)
+
+// ErrBehind says that the disk takes rows more slowly than they come, or not at all.
+var ErrBehind = fmt.Errorf("%d MiB of rows are waiting for the disk, so further ones are left to other nodes", maxUnwritten>>20)
+
+// Store is a settle.Store in a folder. It is safe for concurrent use.
+type Store struct {
+	files   *files
+	ceiling int64
+	report  func(error)
+	// found is what earlier processes left, until All has been called.
+	found map[settle.Key]uint64
+	// writing is held while changes are written, so that they reach the disk in order.
+	writing sync.Mutex
+
+	mu sync.Mutex
+	// costs has each row's room on disk, by the hash of its key, and cost their sum.
+	costs map[uint64]uint32
+	cost  int64
+	// unwritten has the rows that the disk lacks. One of no weight is to be deleted.
+	unwritten map[settle.Key]*settle.Row
+	waiting   int
+	due       bool
+	closed    bool
+}
+
+// Open reads the keys of the rows in a folder, which need not exist. The rows may take ceiling bytes there.
+// Report is told of every failure, and given nil whenever all changes are on disk. It must not block.
+func Open(dir string, ceiling int64, report func(error)) *Store {
+	s := &Store{
+		files: newFiles(dir), ceiling: ceiling, report: report,
+		found: map[settle.Key]uint64{}, costs: map[uint64]uint32{}, unwritten: map[settle.Key]*settle.Row{},
+	}
+	if err := s.files.scan(func(key settle.Key, weight uint64, size int) {
+		s.found[key] = weight
+		s.charge(key, costOf(size))
+	}); err != nil {
+		report(err)
+	}
+	return s
+}
+
+// costOf returns the most room that a body takes in a file, whose pages may be half full or wait to be used again.
+func costOf(size int) uint32 { return uint32(size + size/4 + min(size, 4096) + 320) }
+
+func hashOf(key settle.Key) uint64 { return xxhash.Sum64(key.Append(make([]byte, 0, 32))) }
+
+func (s *Store) charge(key settle.Key, cost uint32) {
+	hash := hashOf(key)
+	s.cost += int64(cost) - int64(s.costs[hash])
+	if s.costs[hash] = cost; cost == 0 {
+		delete(s.costs, hash)
+	}
+}
+
+// All implements settle.Store.
+func (s *Store) All() iter.Seq2[settle.Key, uint64] {
+	found := s.found
+	s.found = nil
+	return maps.All(found)
+}
+
+// Put implements settle.Store.
+func (s *Store) Put(row settle.Row) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.waiting+len(row.Body) > maxUnwritten {
+		s.report(ErrBehind)
+		s.change(&settle.Row{Key: row.Key}, 0)
+		return
+	}
+	s.change(&row, costOf(len(row.Body)))
+}
+
+// Delete implements settle.Store.
+func (s *Store) Delete(key settle.Key) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.change(&settle.Row{Key: key}, 0)
+}
+
+// memoryOf returns what a row takes while it waits. Nil takes nothing.
+func memoryOf(row *settle.Row) int {
+	if row == nil {
+		return 0
+	}
+	return len(row.Body) + 160
+}
+
+func (s *Store) change(row *settle.Row, cost uint32) {
+	if cost == 0 && s.costs[hashOf(row.Key)] == 0 {
+		return
+	}
+	s.charge(row.Key, cost)
+	s.waiting += memoryOf(row) - memoryOf(s.unwritten[row.Key])
+	s.unwritten[row.Key] = row
+	s.writeIn(writeAfter)
+}
+
+func (s *Store) writeIn(wait time.Duration) {
+	if !s.due && !s.closed {
+		s.due = true
+		time.AfterFunc(wait, func() { _ = s.write(true) }) // It reports its failures.
+	}
+}
+
+// Get implements settle.Store.
+func (s *Store) Get(key settle.Key) (settle.Row, bool) {
+	s.mu.Lock()
+	row, held := s.unwritten[key], s.costs[hashOf(key)] != 0
+	s.mu.Unlock()
+	if !held {
+		return settle.Row{}, false
+	}
+	if row != nil {
+		return *row, true
+	}
+	found, err := s.files.get(key)
+	if err != nil {
+		s.report(err)
+	}
+	if err != nil && !errors.Is(err, ErrDamaged) {
+		// The node will delete the row. It may be sound, so it is forgotten here, and the next start finds it again.
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if s.unwritten[key] == nil {
+			s.charge(key, 0)
+		}
+	}
+	return found, err == nil
+}
+
+// Excess implements settle.Store.
+func (s *Store) Excess() int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.cost - s.ceiling
+}
+
+// Sync returns once all changes so far are on disk, or some have failed.
+func (s *Store) Sync() error { return s.write(false) }
+
+// Close is Sync for the last time. Later changes stay in memory.
+func (s *Store) Close() error {
+	err := s.write(false)
+	s.mu.Lock()
+	s.closed = true
+	s.mu.Unlock()
+	s.files.close()
+	return err
+}
+
+func (s *Store) write(timed bool) (failure error) {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	byFile := map[string][]*settle.Row{}
+	s.mu.Lock()
+	for key, row := range s.unwritten {
+		if !s.closed {
+			byFile[nameOf(key)] = append(byFile[nameOf(key)], row)
+		}
+	}
+	s.mu.Unlock()
+	var written []*settle.Row
+	for name, rows := range byFile {
+		err := s.files.write(name, rows)
+		if failure = errors.Join(failure, err); err == nil {
+			written = append(written, rows...)
+		}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, row := range written {
+		if s.unwritten[row.Key] == row {
+			s.waiting -= memoryOf(row)
+			delete(s.unwritten, row.Key)
+		}
+	}
+	s.report(failure)
+	s.due = s.due && !timed
+	switch {
+	case failure != nil:
+		s.writeIn(retryAfter)
+	case len(s.unwritten) > 0:
+		s.writeIn(writeAfter)
+	default:
+		s.unwritten = map[settle.Key]*settle.Row{} // A map never shrinks.
+	}
+	return failure
+}

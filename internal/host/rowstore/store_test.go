@@ -1,0 +1,206 @@
+package rowstore
+
+import (
+	"bytes"
+	"errors"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"sync"
+	"syscall"
+	"testing"
+
+	"peerstat/internal/base/ident"
+	"peerstat/internal/protocol/settle"
+)
+
+const start = 1_800_000_000
+
+func rowOf(node, minute int, weight uint64, size int) settle.Row {
+	body := make([]byte, size)
+	_, _ = rand.NewChaCha8([32]byte{byte(node), byte(minute), byte(weight)}).Read(body)
+	key := settle.Key{Source: settle.Source{ID: ident.ID{Node: uint64(node)}}, Period: settle.Period{Start: start + 60*int64(minute), Span: settle.Minute}}
+	return settle.Row{Key: key, Weight: weight, Body: body}
+}
+
+// reports keeps a store's failures.
+type reports struct {
+	mu  sync.Mutex
+	all error
+}
+
+func (r *reports) take(err error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.all = errors.Join(r.all, err)
+}
+
+func (r *reports) has(err error) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return errors.Is(r.all, err)
+}
+
+func open(t *testing.T, dir string) (*Store, *reports) {
+	r := new(reports)
+	s := Open(dir, 0, r.take)
+	t.Cleanup(func() { s.Close() })
+	return s, r
+}
+
+func has(s *Store, row settle.Row) bool {
+	got, ok := s.Get(row.Key)
+	return ok && got.Key == row.Key && got.Weight == row.Weight && bytes.Equal(got.Body, row.Body)
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func filesIn(dir string) []string {
+	names, _ := filepath.Glob(filepath.Join(dir, "*"))
+	return names
+}
+
+func TestItAgreesWithAMapThroughRestarts(t *testing.T) {
+	dir, r, want := filepath.Join(t.TempDir(), "rows"), rand.New(rand.NewPCG(1, 1)), map[settle.Key]settle.Row{}
+	s, _ := open(t, dir)
+	for i := range 3000 {
+		switch row := rowOf(r.IntN(5), r.IntN(150), uint64(1+i), r.IntN(300)); {
+		case i%500 == 499:
+			excess := s.Excess()
+			must(t, s.Close())
+			s, _ = open(t, dir)
+			if all := maps.Collect(s.All()); !maps.EqualFunc(all, want, func(weight uint64, row settle.Row) bool { return weight == row.Weight }) || s.Excess() != excess {
+				t.Fatalf("%d rows of %d came back, taking %d bytes for %d", len(all), len(want), s.Excess(), excess)
+			}
+		case i%200 == 0:
+			must(t, s.Sync())
+		case i%3 == 0:
+			s.Delete(row.Key)
+			delete(want, row.Key)
+		case i%3 == 1:
+			s.Put(row)
+			want[row.Key] = row
+		default:
+			if _, ok := s.Get(row.Key); ok != (want[row.Key].Weight > 0) || ok && !has(s, want[row.Key]) {
+				t.Fatalf("step %d gets another row than was put", i)
+			}
+		}
+	}
+	for key := range want {
+		s.Delete(key)
+	}
+	must(t, s.Sync())
+	if s.Excess() != 0 || len(filesIn(dir)) > 0 {
+		t.Errorf("with no rows it counts %d bytes, and has %v", s.Excess(), filesIn(dir))
+	}
+}
+
+func TestChangesReachTheDiskByThemselves(t *testing.T) {
+	dir, written := t.TempDir(), make(chan error, 1)
+	s := Open(dir, 0, func(err error) {
+		select {
+		case written <- err:
+		default:
+		}
+	})
+	defer s.Close()
+	s.Put(rowOf(1, 1, 1, 10))
+	must(t, <-written)
+	if next, _ := open(t, copyOf(t, dir)); !has(next, rowOf(1, 1, 1, 10)) {
+		t.Error("a crash would have lost the row")
+	}
+}
+
+func copyOf(t *testing.T, dir string) string {
+	to := filepath.Join(t.TempDir(), "rows")
+	must(t, os.CopyFS(to, os.DirFS(dir)))
+	return to
+}
+
+func TestTheFilesTakeNoMoreThanIsCounted(t *testing.T) {
+	for _, size := range []int{100, 3000, 60_000} {
+		dir := t.TempDir()
+		s, _ := open(t, dir)
+		for minute := range 20 {
+			for weight := range uint64(2) {
+				for node := range 1 + 8000/(size/10+100) {
+					s.Put(rowOf(node, minute, 1+weight, size))
+				}
+				must(t, s.Sync())
+			}
+		}
+		var file syscall.Stat_t
+		must(t, syscall.Stat(filesIn(dir)[0], &file))
+		if t.Logf("rows of %d bytes take %d%% of what is counted", size, 100*512*file.Blocks/s.Excess()); 512*file.Blocks > s.Excess() {
+			t.Fail()
+		}
+	}
+}
+
+func TestDamageNeverGivesAWrongRow(t *testing.T) {
+	sound := t.TempDir()
+	s, _ := open(t, sound)
+	var rows []settle.Row
+	for i := range 600 {
+		rows = append(rows, rowOf(i%5, i/5, 1, 200))
+		s.Put(rows[i])
+	}
+	must(t, s.Close())
+	for seed := range uint64(40) {
+		dir, r := copyOf(t, sound), rand.New(rand.NewPCG(seed, 0))
+		file, err := os.ReadFile(filesIn(dir)[0])
+		must(t, err)
+		used := len(bytes.TrimRight(file, "\x00"))
+		for range 1 + seed%4 { // The heads of pages are what bbolt goes by.
+			file[r.IntN(used/4096)*4096+r.IntN(1<<(4+seed%9))] ^= 1 << r.IntN(8)
+		}
+		if seed%10 == 9 {
+			file = file[:r.IntN(used)]
+		}
+		must(t, os.WriteFile(filesIn(dir)[0], file, 0o600))
+		s, _ := open(t, dir)
+		for i, row := range rows {
+			if _, ok := s.Get(row.Key); ok && !has(s, row) || !ok && i >= 300 {
+				t.Fatalf("seed %d: row %d is wrong, or lost though its file is sound", seed, i)
+			}
+		}
+		for try := 0; try == 0 || !has(s, rows[0]); try++ {
+			if try == 3 {
+				t.Fatalf("seed %d: the rows cannot be put again", seed)
+			}
+			for _, row := range rows[:300] {
+				s.Put(row)
+			}
+			_ = s.Sync() // It may be the first to find the damage.
+		}
+	}
+}
+
+func TestRowsWaitForADiskThatFailsOrHangs(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "gone", "rows")
+	s, reported := open(t, dir)
+	first := rowOf(0, 0, 1, 100)
+	s.Put(first)
+	if s.Sync() == nil || !has(s, first) {
+		t.Fatal("a failure is hidden, or loses the row")
+	}
+	must(t, os.Mkdir(filepath.Dir(dir), 0o700))
+	s.files.mu.Lock() // as a write does that hangs
+	for node := range 40 {
+		s.Put(rowOf(node, 1, 1, 1<<20))
+	}
+	if _, ok := s.Get(rowOf(39, 1, 1, 0).Key); ok || !has(s, first) || !reported.has(ErrBehind) {
+		t.Error("what waits has no ceiling, or it is not reported")
+	}
+	s.files.mu.Unlock()
+	must(t, s.Close())
+	if next, _ := open(t, dir); !has(next, first) || !has(next, rowOf(20, 1, 1, 1<<20)) {
+		t.Error("the disk is not used once it is back")
+	}
+}
