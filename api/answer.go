@@ -18,7 +18,7 @@ type Answer struct {
 	Epoch  int64        `json:"epoch"`
 	// Reason says why the status is NotConverged.
 	Reason string `json:"reason,omitempty"`
-	// Final is true once the deadline has passed.
+	// Final is true once the deadline has passed. A window is final only once nothing more is due for it.
 	Final bool `json:"final"`
 	// AgeSeconds is the time since the epoch's close; zero before it.
 	AgeSeconds float64 `json:"age_seconds"`
@@ -86,6 +86,10 @@ type Window struct {
 	// Epochs is how many epochs the window spans, and MissingEpochs how many of those are not in the figures.
 	Epochs        int `json:"epochs"`
 	MissingEpochs int `json:"missing_epochs"`
+	// Owed is how many node-epochs of the window's whole minutes are expected and have not come. The window grows if they do.
+	Owed int64 `json:"owed"`
+	// Unsettled is set if the settled view could not be read, and says why. The figures are then this node's live answers alone.
+	Unsettled string `json:"unsettled,omitempty"`
 }
 
 // Region says how much of a region an answer covers.
@@ -101,11 +105,13 @@ type RegionAnswer struct {
 	Metrics
 }
 
-// History holds the final answers of the last hour, oldest first.
+// History holds the final answers of the last hour, or with step= a window of the settled view for each step, oldest first.
 type History struct {
 	Answers []Answer `json:"answers"`
 	// Lacks are the epochs that this node missed and has not been able to get, though the fleet may have answers for them.
 	Lacks []Epochs `json:"lacks,omitempty"`
+	// Truncated is set if the steps after the last answer could not be read, and says why.
+	Truncated string `json:"truncated,omitempty"`
 }
 
 // Epochs are those from FirstEpoch to LastEpoch.

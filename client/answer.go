@@ -46,8 +46,14 @@ type Query struct {
 	Sort *float64
 	// Top keeps only so many of the first groups.
 	Top int
-	// Window, up to an hour, asks for figures over that span, ending with Epoch or the newest.
+	// Window, up to 35 days, asks for figures over that span, ending with End, Epoch or the newest epoch.
 	Window time.Duration
+	// End makes the window one of whole minutes, which can heal entirely. It is LatestMinute, LatestHour, LatestDay, or from EndAt.
+	End End
+	// Step has History give the settled view: a window of this length, such as a minute or an hour, for each step of Window.
+	Step time.Duration
+	// Live makes a window the sum of its epochs' live answers, with nothing from the settled view.
+	Live bool
 	// Le asks for the share of readings at or below each of these limits.
 	Le []float64
 	// Own adds the answering node's own readings.
@@ -61,6 +67,19 @@ type Query struct {
 	// Limit is how many of the newest answers History returns.
 	Limit int
 }
+
+// End is where a window ends, as the parameter end= takes it.
+type End string
+
+// The ends of the latest whole minute, hour and day, in UTC.
+const (
+	LatestMinute End = "minute"
+	LatestHour   End = "hour"
+	LatestDay    End = "day"
+)
+
+// EndAt returns the end at a time, rounded down to a minute. One that is over six hours ago must be on the hour.
+func EndAt(t time.Time) End { return End(strconv.FormatInt(t.Unix(), 10)) }
 
 func (q Query) request(route string) request {
 	r := request{route: route, query: url.Values{}, wait: q.Wait}
@@ -96,6 +115,15 @@ func (q Query) request(route string) request {
 	}
 	if q.Window != 0 {
 		r.query.Set("window", q.Window.String())
+	}
+	if q.End != "" {
+		r.query.Set("end", string(q.End))
+	}
+	if q.Step != 0 {
+		r.query.Set("step", q.Step.String())
+	}
+	if q.Live {
+		r.query.Set("settled", "false")
 	}
 	if q.ByRegion || len(q.By) > 0 || q.Window != 0 {
 		r.wait += gathering
@@ -138,7 +166,7 @@ func (c *Client) Answer(ctx context.Context, q Query) (api.Answer, error) {
 	return a, err
 }
 
-// History returns the final answers of the last hour, oldest first.
+// History returns the final answers of the last hour, or with a Step the settled view, oldest first.
 // The query may not have an Epoch, a Wait, a MinCoverage, RegionCounts or Own.
 // If the agent has missed some epochs, it returns those that it has, and a *LacksError.
 func (c *Client) History(ctx context.Context, q Query) ([]api.Answer, error) {
@@ -147,6 +175,9 @@ func (c *Client) History(ctx context.Context, q Query) ([]api.Answer, error) {
 	h, err := call[api.History](ctx, c, r)
 	if err == nil && len(h.Lacks) > 0 {
 		err = &LacksError{h.Lacks}
+	}
+	if err == nil && h.Truncated != "" {
+		err = errors.New("the history stops short: " + h.Truncated)
 	}
 	return h.Answers, err
 }

@@ -20,6 +20,13 @@ An entry that speaks of carriers' seats, manifests or enlisting was written for 
 | [format-4](format-4.md) | How can the datagram format grow without splitting a fleet again? |
 | [narrow-links-on-rolls](narrow-links-on-rolls.md) | How does a large headline cross narrow links? |
 
+## Reading the settled view
+
+| File | Question |
+| --- | --- |
+| [settled-windows](settled-windows.md) | How does a window know what it lacks, and when is it final? |
+| [row-store](row-store.md) | Which library should keep settlement's rows on disk? |
+
 ## Earlier engines
 
 These are about c5aead8 or earlier. The engines that they describe no longer ship, but the reasons for clusters, and against averaging, still hold.

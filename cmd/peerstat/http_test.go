@@ -108,7 +108,7 @@ func TestBadRequestsNameTheCause(t *testing.T) {
 		"answer?q=99": "from 0 to 1", "answer?q=p99": "0.99 for p99", "answer?q=NaN": "from 0 to 1", "answer?q=0.5,": "from 0 to 1",
 		"answer?wait=15": "unit", "answer?wait=-1s": "duration", "answer?epoch=x": "epoch", "answer?epoch=1&epoch=2": "once",
 		"answer?epoch=1&after=1": "exclude", "answer?min_coverge=0.9": "unknown parameter", "answer?min_coverage=90": "0.9 for 90%",
-		"answer?by=": "labels", "answer?match=status=503": "quotes", "answer?top=3": "by=", "answer?window=2h": "up to 1h", "answer?le=NaN": "finite", "watch?q=2": "from 0 to 1", "history?limit=0": "from 1", "names?metric=a": "takes window", "names?window=2h": "up to 1h", "readings": "takes POST", "answers": "no such route",
+		"answer?by=": "labels", "answer?match=status=503": "quotes", "answer?top=3": "by=", "answer?window=36d": "up to 35d", "answer?le=NaN": "finite", "watch?q=2": "from 0 to 1", "history?limit=0": "from 1", "names?metric=a": "takes window", "names?window=36d": "up to 35d", "readings": "takes POST", "answers": "no such route",
 	} {
 		if code, text := p.do("GET", "/v1/"+path, ""); code/100 != 4 || !strings.Contains(text, cause) || !json.Valid([]byte(text)) {
 			t.Errorf("%s: got %d %s, want a 4xx with %q", path, code, text, cause)

@@ -22,10 +22,15 @@ type Result struct {
 	Figures series.Figures
 	Regions []node.RegionFigures
 	Window  *node.Window
+	Steps   []Result
 }
 
 func (a *Agent) datedResult(r node.Result) Result {
-	return Result{Answer: a.dated(a.now(), r.Answer), Figures: r.Figures, Regions: r.Regions, Window: r.Window}
+	dated := Result{Answer: a.dated(a.now(), r.Answer), Figures: r.Figures, Regions: r.Regions, Window: r.Window}
+	for _, step := range r.Steps {
+		dated.Steps = append(dated.Steps, a.datedResult(step))
+	}
+	return dated
 }
 
 // Read returns an answer with every metric selected. It waits for what must be fetched.

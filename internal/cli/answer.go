@@ -20,7 +20,7 @@ type answerOptions struct {
 	epoch, after            int64
 	quantiles, by, match    []string
 	minCoverage, coverageOf string
-	sort                    string
+	sort, window, end       string
 	json, watch             bool
 	// shown is the query as the agent will read it, which the tables follow.
 	shown query.Query
@@ -40,6 +40,7 @@ Exit status: 0 converged, 3 partial, 4 not converged, 5 agent unreachable,
   peerstat answer requests --by route,status --match 'status=~"5.."' --top 10
   peerstat answer request_ms --by route --sort p99 --top 10
   peerstat answer request_ms --window 5m --le 250
+  peerstat answer requests --window 1d --end day
   peerstat answer --json --min-coverage 95% --wait 15s`,
 	}
 	flags := cmd.Flags()
@@ -48,7 +49,8 @@ Exit status: 0 converged, 3 partial, 4 not converged, 5 agent unreachable,
 	flags.StringArrayVar(&o.match, "match", nil, "only the series that pass these PromQL `matchers`, such as 'status=~\"5..\"'")
 	flags.StringVar(&o.sort, "sort", "", "put the groups with the highest `quantile` first, such as p99, in place of the heaviest")
 	flags.IntVar(&o.query.Top, "top", 0, "only the first `number` of groups")
-	flags.DurationVar(&o.query.Window, "window", 0, "figures over this span, such as 5m, up to 1h")
+	flags.StringVar(&o.window, "window", "", "figures over this `duration`, such as 5m or 7d, up to 35d")
+	flags.StringVar(&o.end, "end", "", "end the window on a whole minute: the latest minute, hour or day, a `time` like 2027-01-08T12:00:00Z, or a time ago like -1d")
 	flags.Float64SliceVar(&o.query.Le, "le", nil, "show the share of readings at or below these `limits`")
 	// --own sets this node beside the fleet; it has no measured gain and no journal entry. It is off because it makes replies
 	// differ from node to node. Use it to see whether this node is an outlier.
@@ -118,9 +120,17 @@ func (o *answerOptions) check() (err error) {
 		}
 		o.query.Sort = &sort
 	}
-	if o.shown, err = query.Parse(url.Values{"by": o.by, "match": o.match, "metric": o.query.Metrics}.Encode()); err != nil {
+	values := url.Values{"by": o.by, "match": o.match, "metric": o.query.Metrics}
+	if none, err := query.ParseDuration(o.window); o.window != "" && (err != nil || none != 0) {
+		values.Set("window", o.window)
+	}
+	if o.end != "" {
+		values.Set("end", o.end)
+	}
+	if o.shown, err = query.Parse(values.Encode(), "end"); err != nil {
 		return fmt.Errorf("--%w", err)
 	}
+	o.query.Window, o.query.End = o.shown.Window, client.End(o.end)
 	o.query.By, o.query.ByRegion, o.query.Match = o.shown.By, o.shown.ByRegion, o.shown.Match.String()
 	o.query.OfCounted = o.coverageOf == "counted"
 	switch {
@@ -130,8 +140,8 @@ func (o *answerOptions) check() (err error) {
 		return errors.New("--sort orders groups: name their labels too, as in --by route")
 	case o.query.Wait < 0:
 		return errors.New("--wait cannot be negative")
-	case o.watch && (o.query.Epoch != nil || o.query.After != nil || o.query.Wait != 0):
-		return errors.New("--watch shows every new answer, so it takes no --epoch, --after or --wait")
+	case o.watch && (o.query.Epoch != nil || o.query.After != nil || o.query.Wait != 0 || o.end != ""):
+		return errors.New("--watch shows every new answer, so it takes no --epoch, --after, --end or --wait")
 	}
 	return nil
 }

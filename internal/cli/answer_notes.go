@@ -27,6 +27,12 @@ func showAnswer(s *screen, a api.Answer, q query.Query) {
 	if w := a.Window; w != nil {
 		s.linef("Window of %s from epoch %d: %s, %s missing; the counts of nodes are the lowest epoch's",
 			span(float64(w.Epochs)*a.EpochSeconds), w.FirstEpoch, countOf(w.Epochs, "epoch"), whole(w.MissingEpochs))
+		if w.Owed > 0 {
+			s.linef("Owed: %s; the window grows if their nodes deliver them", countOf(int(w.Owed), "node-epoch"))
+		}
+		if w.Unsettled != "" {
+			s.linef("From this node's live answers alone: %s", w.Unsettled)
+		}
 	}
 	showShortfalls(s, a)
 	showCaveats(s, a)

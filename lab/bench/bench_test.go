@@ -22,6 +22,15 @@ func TestMoreRandomSchedules(t *testing.T) {
 	wantSound(t, scenario.Random, "", 16, 135)
 }
 
+func TestSettlingSchedules(t *testing.T) {
+	wantSound(t, scenario.Settling, "--mode settling ", 1, 3)
+}
+
+func TestMoreSettlingSchedules(t *testing.T) {
+	testtool.Long(t)
+	wantSound(t, scenario.Settling, "--mode settling ", 4, 60)
+}
+
 func TestBrokenLinks(t *testing.T) {
 	testtool.Long(t)
 	wantSound(t, scenario.BrokenLinks, "--broken-links ", 1, 40)

@@ -46,9 +46,12 @@ func (v Violation) String() string {
 	return fmt.Sprintf("epoch %d: %s: %s (%d in all)", v.Epoch, v.Rule, v.Example, v.Times)
 }
 
-// Run checks every answer in the record.
+// Run checks every answer in the record, or if its scenario tests settlement every window.
 func Run(rec *Record) *Report {
 	c := newChecker(rec)
+	if rec.Scenario.Settlement != nil {
+		return checkSettled(c)
+	}
 	epochs := map[int64]bool{}
 	for e := range rec.Scenario.Last() + 1 {
 		if rec.Scenario.Calendar().Close(e) <= rec.End {

@@ -62,6 +62,10 @@ type Process struct {
 	// Reads are all that it gave of labelled metrics, in order of time.
 	Reads   []Read
 	Reviews []*Review
+	// Label, Tallies and Audits are for a scenario that tests settlement. Its writes have that label.
+	Label   string
+	Tallies []Tally
+	Audits  []*Audit
 	// Answers are all that it gave, in order of time, replacements too.
 	Answers []Answer
 }

@@ -11,6 +11,8 @@ import (
 
 // Report is the verdict on a run. Its figures cover the measured epochs.
 type Report struct {
+	// Lost is how many writes of a scenario that tests settlement were allowed to be lost.
+	Lost int
 	// Violations are from every epoch, warm-up included. A run passes only if there are none.
 	Violations []Violation
 	// Epochs runs from epoch 0 to the last measured one.

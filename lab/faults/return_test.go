@@ -69,7 +69,7 @@ func TestAWindowFindsTheEpochWithTheLowestCoverage(t *testing.T) {
 	})
 	f.until(f.Now() + time.Second)
 	requests := summary.Key{Kind: summary.Counter, Name: "requests"}
-	if window == nil || window.MostExpected != 20 || window.Lowest[requests] != (node.Share{Whole: 10, Expected: 20}) {
+	if window == nil || window.MostExpected != 20 || window.Lowest[requests] != (summary.Coverage{Whole: 10, Expected: 20}) {
 		t.Errorf("with 10 of 20 and 9 of 10, the window is %+v", window)
 	}
 }

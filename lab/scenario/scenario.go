@@ -35,6 +35,8 @@ type Scenario struct {
 
 	// Labelled is nil if no metric has labels.
 	Labelled *Catalogue
+	// Settlement is nil unless the scenario tests the settled view.
+	Settlement *Settlement
 	// LoadEvery, if not zero, is how often each node also adds one to LoadCounter.
 	LoadEvery time.Duration
 	// Thorough makes the simulator run a node's long jobs late, as the agent does, and read past epochs, windows and regions.

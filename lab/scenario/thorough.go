@@ -35,7 +35,7 @@ type Review struct {
 
 // Reviews returns those that end with an epoch. Only a thorough scenario has any.
 func (s *Scenario) Reviews(epoch int64) (reviews []Review) {
-	if !s.Thorough || !s.Measured(epoch) {
+	if !s.Thorough || !s.Measured(epoch) || s.Settlement != nil {
 		return nil
 	}
 	for i := range uint64(reviewers) {

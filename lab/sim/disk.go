@@ -20,6 +20,8 @@ const oldFiles = 20 * time.Second
 type files struct {
 	// volume is nil if the machine keeps no disk, and old is an early copy.
 	volume, old *disktest.Disk
+	// rows and oldRows are the same for settlement's rows.
+	rows, oldRows *rowFiles
 	// isCopy is set if the running process was started on a copy.
 	isCopy bool
 	log    *wal.Log
@@ -33,12 +35,12 @@ func (w *World) mount(e scenario.Event) {
 		m.isCopy = m.isCopy && m.node != nil
 		return
 	}
-	source := from.volume
+	source, rows := from.volume, from.rows
 	if e.Disk == scenario.OldDisk {
-		source = from.old
+		source, rows = from.old, from.oldRows
 	}
-	if m.volume, m.isCopy = nil, false; e.Disk != scenario.EmptyDisk && source != nil {
-		m.volume, m.isCopy = source.Clone(), true
+	if m.volume, m.rows, m.isCopy = nil, nil, false; e.Disk != scenario.EmptyDisk && source != nil {
+		m.volume, m.rows, m.isCopy = source.Clone(), rows.onDisk(), true
 	}
 }
 
@@ -102,7 +104,7 @@ func (m *machine) cutPower() {
 // noteOldFiles follows each save of the state.
 func (m *machine) noteOldFiles() {
 	if m.old == nil || m.shard.now <= oldFiles {
-		m.old = m.volume.Clone()
+		m.old, m.oldRows = m.volume.Clone(), m.rows.onDisk()
 	}
 }
 

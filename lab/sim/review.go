@@ -36,7 +36,7 @@ func (m *machine) review(plan scenario.Review) {
 // view begins a read, and returns the place for its result.
 func (m *machine) view(epoch int64, ask node.Ask) *check.View {
 	w, v := m.shard.world, &check.View{Failure: "no reply"}
-	ask.Epoch, ask.Once = new(w.base+epoch), true
+	ask.Epoch, ask.Once, ask.Live = new(w.base+epoch), true, true
 	m.node.Read(m.clock(), ask, func(r node.Result, err error) {
 		switch {
 		case err != nil:

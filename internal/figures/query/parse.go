@@ -18,12 +18,11 @@ const (
 	maxNumbers    = 1024 // of quantiles, and of limits
 	maxBy         = 32
 	maxMatchBytes = 1 << 20
-	maxWindow     = time.Hour
 	// maxWait outlasts the longest epoch and its deadline.
 	maxWait = 3 * time.Hour
 )
 
-// Parse reads a URL's query string. Every route takes q, metric, by, match, sort, top, window and le, and
+// Parse reads a URL's query string. Every route takes q, metric, by, match, sort, top, window, settled and le, and
 // this one also those in extra. Any other is refused: a misspelt min_coverage that was ignored would
 // pass answers that it was meant to stop. Without a q, Quantiles is nil.
 func Parse(raw string, extra ...string) (Query, error) {
@@ -33,7 +32,7 @@ func Parse(raw string, extra ...string) (Query, error) {
 		return q, fmt.Errorf("bad query: %w", err)
 	}
 	delete(values, "_") // what libraries add to defeat caches
-	known := append([]string{"q", "metric", "by", "match", "sort", "top", "window", "le"}, extra...)
+	known := append([]string{"q", "metric", "by", "match", "sort", "top", "window", "settled", "le"}, extra...)
 	for name := range values {
 		if !slices.Contains(known, name) {
 			return q, fmt.Errorf("unknown parameter %.64q: this route takes %s", name, strings.Join(known, ", "))
@@ -61,6 +60,12 @@ func (q *Query) check() error {
 	switch {
 	case q.Epoch != nil && q.After != nil:
 		return errors.New("epoch and after exclude each other: give one")
+	case q.End != nil && q.Step == 0 && (q.Window == 0 || q.Epoch != nil || q.After != nil):
+		return errors.New("end says where a window ends: give it with window, and without epoch or after")
+	case q.Live && (q.Step > 0 || q.Window > time.Hour):
+		return errors.New("live answers are kept for an hour, so settled=false takes a window of up to 1h, and no step")
+	case q.HeldOnly && q.Step > 0:
+		return errors.New("held_only fetches nothing, so it takes no step")
 	case len(q.Quantiles) > maxNumbers:
 		return fmt.Errorf("too many quantiles: the limit is %d", maxNumbers)
 	case len(q.Limits) > maxNumbers:
@@ -116,9 +121,19 @@ func (q *Query) set(name, text string) (err error) {
 		}
 		q.Wait = &d
 	case "window":
-		if q.Window, err = time.ParseDuration(text); err != nil || q.Window <= 0 || q.Window > maxWindow {
-			return errors.New("want a duration with its unit, such as 5m, up to 1h")
+		if q.Window, err = ParseDuration(text); err != nil || q.Window <= 0 || q.Window > MaxWindow {
+			return errors.New("want a duration with its unit, such as 5m or 7d, up to 35d")
 		}
+	case "end":
+		q.End, err = ParseEnd(text)
+	case "step":
+		if q.Step, err = ParseDuration(text); err != nil || q.Step <= 0 || q.Step > MaxWindow || q.Step%time.Minute != 0 {
+			return errors.New("want whole minutes, such as 1m, 1h or 1d")
+		}
+	case "settled":
+		var settled bool
+		settled, err = boolean(text)
+		q.Live = !settled
 	case "limit":
 		q.Limit, err = positive(text)
 	case "sort":

@@ -20,6 +20,12 @@ type Query struct {
 	Limit int
 	// Window is the span over which the figures are taken; 0 is one epoch.
 	Window time.Duration
+	// End, if set, makes the window one of whole minutes that ends there.
+	End *End
+	// Step, if not 0, asks for a history of the settled view, with a window of this length for each step of Window.
+	Step time.Duration
+	// Live makes a window the sum of its epochs' live answers, with nothing from the settled view.
+	Live bool
 
 	// Metrics, if any, are the only names shown, of whatever kind. An entry that is
 	// not itself a name in the answer is a list of names, set apart by commas.

@@ -25,17 +25,25 @@ type Period struct {
 	coarse bool
 }
 
+// Expectation is how many nodes an epoch expects, which says how many it is owed.
+type Expectation struct {
+	// Nodes are the fleet's, and InRegion those of a process's own region.
+	Nodes, InRegion int
+	// Stopped ones are still among Nodes, but have stopped cleanly before the epoch, and so owe nothing.
+	Stopped int
+}
+
 // attendance counts the processes of one epoch, as Head does.
 type attendance struct {
 	counted, idle, feeding, incomplete, stopping int
-	// expected is the most nodes that any of them, or the live answer, expected in the fleet, and inRegion in its own region.
-	expected, inRegion int
+	// Expectation has the most that any of them, or the live answer, gave for each count.
+	Expectation
 	// answers is 1 if this is a live answer.
 	answers int
 }
 
 func (a *attendance) fields() []*int {
-	return []*int{&a.counted, &a.idle, &a.feeding, &a.incomplete, &a.stopping, &a.expected, &a.inRegion, &a.answers}
+	return []*int{&a.counted, &a.idle, &a.feeding, &a.incomplete, &a.stopping, &a.Nodes, &a.InRegion, &a.answers, &a.Stopped}
 }
 
 // reporters counts the processes that reported one metric in one epoch, as Metric does. In a coarse period whole is at
@@ -51,15 +59,13 @@ type periodSlice struct {
 }
 
 // Counted returns the period of one epoch in which a process was counted. The summary is the one that it froze.
-// The process expected so many nodes in the fleet and in its region, which says what is owed where no live answer does.
-func Counted(leaf *Summary, expected, inRegion int) *Period {
-	a := attendanceOf(leaf, expected)
-	a.inRegion = min(inRegion, MaxNodes)
-	return periodOf(leaf, a, true)
+func Counted(leaf *Summary, expects Expectation) *Period {
+	return periodOf(leaf, attendanceOf(leaf, expects), true)
 }
 
-func attendanceOf(s *Summary, expected int) attendance {
-	return attendance{counted: s.Counted, feeding: s.Feeding, incomplete: s.Incomplete, stopping: s.Stopping, expected: min(expected, MaxNodes)}
+func attendanceOf(s *Summary, e Expectation) attendance {
+	e = Expectation{min(e.Nodes, MaxNodes), min(e.InRegion, MaxNodes), min(e.Stopped, MaxNodes)}
+	return attendance{counted: s.Counted, feeding: s.Feeding, incomplete: s.Incomplete, stopping: s.Stopping, Expectation: e}
 }
 
 // Uncounted returns the period of readings that no epoch counts a process for: those of an epoch that it sat out, or
@@ -74,9 +80,9 @@ func SatOut(first, last int64) *Period {
 	return &Period{first: first, nodes: slices.Repeat([]attendance{{idle: 1}}, int(last-first+1))}
 }
 
-// Answered returns the period of a live answer's headline or of one of its stripes. The answer expected so many nodes.
-func Answered(total *Summary, expected int) *Period {
-	a := attendanceOf(total, expected)
+// Answered returns the period of a live answer's headline or of one of its stripes.
+func Answered(total *Summary, expects Expectation) *Period {
+	a := attendanceOf(total, expects)
 	a.answers = 1
 	return periodOf(total, a, true)
 }
@@ -248,7 +254,7 @@ func addFigures(parts []*Period) (*Period, error) {
 			if live = live || a.answers > 0; to[0].answers+a.answers > 0 && to[0] != (attendance{}) && a != (attendance{}) {
 				return nil, fmt.Errorf("cannot add anything to the live answer of epoch %d", part.first+int64(i))
 			}
-			a.expected, a.inRegion = max(a.expected-to[0].expected, 0), max(a.inRegion-to[0].inRegion, 0)
+			a.Expectation = Expectation{max(a.Nodes-to[0].Nodes, 0), max(a.InRegion-to[0].InRegion, 0), max(a.Stopped-to[0].Stopped, 0)}
 			addCounts(to, []attendance{a})
 		}
 	}
@@ -309,7 +315,7 @@ func (p *Period) Regional() *Period {
 	regional := *p
 	regional.nodes = slices.Clone(p.nodes)
 	for i, a := range p.nodes {
-		regional.nodes[i].expected = a.inRegion
+		regional.nodes[i].Expectation = Expectation{Nodes: a.InRegion}
 	}
 	return &regional
 }

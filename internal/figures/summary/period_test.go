@@ -64,7 +64,7 @@ func minute(tb testing.TB, first int64, own, live func(node, epoch int) bool) (*
 		for i := range 4 {
 			leaf := nodeAt(tb, i, first+int64(e), nil, count(summary.Labels{}, "requests", 1), count(labels(tb, "node", fmt.Sprint(i)), "labelled", 1))
 			if own(i, e) {
-				owns = append(owns, summary.Counted(leaf, 4, 4))
+				owns = append(owns, summary.Counted(leaf, four))
 			}
 			if live(i, e) {
 				leaves = append(leaves, leaf)
@@ -76,7 +76,7 @@ func minute(tb testing.TB, first int64, own, live func(node, epoch int) bool) (*
 				tb.Fatal(err)
 			}
 			stripes := total.Split(2)
-			answer, err := summary.Largest(summary.Answered(total.Headline(summary.Names{}), 4), summary.Answered(stripes[0], 4), summary.Answered(stripes[1], 4))
+			answer, err := summary.Largest(summary.Answered(total.Headline(summary.Names{}), four), summary.Answered(stripes[0], four), summary.Answered(stripes[1], four))
 			if err != nil {
 				tb.Fatal(err)
 			}
@@ -91,6 +91,8 @@ func minute(tb testing.TB, first int64, own, live func(node, epoch int) bool) (*
 	}
 	return sum(owns), sum(lives)
 }
+
+var four = summary.Expectation{Nodes: 4}
 
 func everywhere(int, int) bool { return true }
 func nowhere(int, int) bool    { return false }
@@ -134,6 +136,13 @@ func TestReadingsOfAnEpochThatANodeSatOutCountButTheNodeDoesNot(t *testing.T) {
 	}
 }
 
+func TestANodeThatHasStoppedCleanlyOwesNothing(t *testing.T) {
+	own := summary.Counted(nodeAt(t, 0, epoch, nil), summary.Expectation{Nodes: 4, Stopped: 2})
+	if w := settle(t, epoch, epoch, addPeriods(t, own), nil); w.Owed != 1 || w.Expected != 4 {
+		t.Errorf("%+v", w.Census)
+	}
+}
+
 func TestALiveAnswerIsNeverAddedToOtherFiguresOfItsEpoch(t *testing.T) {
 	own, live := minute(t, epoch, everywhere, everywhere)
 	for _, other := range []*summary.Period{own, live} {
@@ -152,7 +161,7 @@ func TestAnHourOfEachProcessAddsUpAndBoundsItsReporters(t *testing.T) {
 			if i == 0 || m == 1 {
 				batches = append(batches, count(summary.Labels{}, "some", 1))
 			}
-			parts = append(parts, summary.Counted(nodeAt(t, i, epoch+m, nil, batches...), 3, 3))
+			parts = append(parts, summary.Counted(nodeAt(t, i, epoch+m, nil, batches...), summary.Expectation{Nodes: 3}))
 		}
 		hour, err := summary.JoinPeriods(parts...)
 		if err != nil {
@@ -203,7 +212,7 @@ func TestSettledQuantilesKeepTheirBounds(t *testing.T) {
 				all = append(all, summary.Observation{Value: values[j], Weight: 1})
 			}
 			leaf := nodeAt(t, 0, first+int64(i), nil, &summary.Batch{Distributions: map[string][]float64{"ms": values}})
-			parts = []*summary.Period{addPeriods(t, append(parts, summary.Counted(leaf, 4, 4))...)}
+			parts = []*summary.Period{addPeriods(t, append(parts, summary.Counted(leaf, four))...)}
 		}
 		return addPeriods(t, parts...)
 	}
@@ -224,7 +233,7 @@ func TestSettledQuantilesKeepTheirBounds(t *testing.T) {
 func TestAProcessesMinuteIsSmall(t *testing.T) {
 	var parts []*summary.Period
 	for e := range int64(6) {
-		parts = append(parts, summary.Counted(nodeAt(t, 0, epoch+e, nil, mainJob(12.5+float64(e), 1000)), 4, 4))
+		parts = append(parts, summary.Counted(nodeAt(t, 0, epoch+e, nil, mainJob(12.5+float64(e), 1000)), four))
 	}
 	if size := len(addPeriods(t, parts...).Append(nil)); size > 130 {
 		t.Errorf("%d bytes", size)

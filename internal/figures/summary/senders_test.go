@@ -79,7 +79,7 @@ func TestSettledRowsFindASenderOnTwoNodes(t *testing.T) {
 				b.Senders = map[summary.Key][]uint64{{Kind: summary.Counter, Name: "n"}: {max(node, shared)<<40 | uint64(e)<<32}}
 				own := leaf(t, ident.Of("r", fmt.Sprint(node)), "", b)
 				own.Epoch += e
-				rows = append(rows, summary.Counted(own, 3, 3))
+				rows = append(rows, summary.Counted(own, summary.Expectation{Nodes: 3}))
 			}
 		}
 		m := metricOf(t, settle(t, epoch, epoch+1, addPeriods(t, rows...), nil), summary.Counter, "n")

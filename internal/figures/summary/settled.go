@@ -36,7 +36,8 @@ type Census struct {
 // Coverage is how many nodes reported a metric whole in an epoch, and how many nodes that epoch expected.
 type Coverage struct{ Whole, Expected int }
 
-func (c Coverage) lower(other Coverage) Coverage {
+// Lower returns the lower of two coverages. The zero value stands for none.
+func (c Coverage) Lower(other Coverage) Coverage {
 	if c.Expected == 0 || int64(other.Whole)*int64(c.Expected) < int64(c.Whole)*int64(other.Expected) {
 		return other
 	}
@@ -127,7 +128,7 @@ func Settle(first, last int64, own, live *Period) (Settled, error) {
 				if m.senders.shared { // Own rows find them across a cut too, but not in which epochs.
 					r.incomplete, r.whole = max(r.incomplete, min(r.nodes, 2)), min(r.whole, max(r.nodes-2, 0))
 				}
-				return r, expected[i], at(counter, counter.nodes, epoch).counted > 0
+				return r, expected[i].Nodes, at(counter, counter.nodes, epoch).counted > 0
 			})
 		}
 	}
@@ -154,23 +155,24 @@ func Larger(a, b *Window) (*Window, error) {
 }
 
 // expectations returns how many nodes each epoch expects. One with no live answer goes by its processes, or else by the epoch before it.
-func expectations(first, last int64, own, live *Period) []int {
-	expected, before := make([]int, last-first+1), 0
+func expectations(first, last int64, own, live *Period) []Expectation {
+	expected, before := make([]Expectation, last-first+1), Expectation{}
 	for i := range expected {
 		o, l := at(own, own.nodes, first+int64(i)), at(live, live.nodes, first+int64(i))
-		expected[i] = max(cmp.Or(l.expected, o.expected, before), l.counted, o.counted)
-		before = expected[i]
+		before = cmp.Or(l.Expectation, o.Expectation, before)
+		before.Nodes = max(before.Nodes, l.counted, o.counted)
+		expected[i] = before
 	}
 	return expected
 }
 
-func (p *Period) census(first int64, expected []int) Census {
+func (p *Period) census(first int64, expected []Expectation) Census {
 	sum := Census{First: first}
-	for i, of := range expected {
-		a := at(p, p.nodes, first+int64(i))
+	for i, e := range expected {
+		a, of := at(p, p.nodes, first+int64(i)), e.Nodes
 		c := Census{
 			Epochs: 1, Missing: oneIf(a.counted == 0), Unheard: oneIf(a.counted+a.idle == 0), Partial: oneIf(a.counted > 0 && !NearlyAll(a.counted, of)),
-			Restarts: oneIf(a.stopping+a.incomplete > 0), NodeEpochs: int64(a.counted), Owed: int64(max(of-a.counted-a.idle, 0)),
+			Restarts: oneIf(a.stopping+a.incomplete > 0), NodeEpochs: int64(a.counted), Owed: int64(max(of-e.Stopped-a.counted-a.idle, 0)),
 			Counted: a.counted, Expected: of, MostExpected: of, Feeding: a.feeding, Incomplete: a.incomplete,
 		}
 		sum = sum.then(c)
@@ -218,7 +220,7 @@ func (m *Metric) countNodes(epochs int, epoch func(i int) (r reporters, expected
 		r, expected, counts := epoch(i)
 		most, m.Incomplete = max(most, r.nodes), max(m.Incomplete, r.incomplete)
 		if counts {
-			whole, lowest = min(whole, r.whole), lowest.lower(Coverage{r.whole, expected})
+			whole, lowest = min(whole, r.whole), lowest.Lower(Coverage{r.whole, expected})
 		}
 	}
 	if m.Kind != Counter && m.Kind != Histogram { // Each node has a reading.
@@ -276,32 +278,37 @@ func (w *Window) countOver(parts []*Window, slice int) {
 			if share := cmp.Or(part.slices[slice], new(Summary)).Metric(m.Kind, m.Name); share == nil {
 				whole, lowest = 0, Coverage{0, part.MostExpected}
 			} else {
-				whole, lowest = min(whole, share.whole), lowest.lower(part.lowest[m.Key])
+				whole, lowest = min(whole, share.whole), lowest.Lower(part.lowest[m.Key])
 			}
 		}
 		m.whole, w.lowest[m.Key] = whole, lowest
 	}
 }
 
-// WithSlice returns the window with one slice of another of its span. The other's census counts only the nodes that have
-// metrics in that slice, so where it counts nodes in fewer epochs, nobody reported them in the rest.
+// WithSlice returns the window with one slice of another of its span, whose census counts only the nodes with metrics in that slice.
 func (w *Window) WithSlice(slice int, other *Window) *Window {
-	both := &Window{Census: w.Census, slices: w.slices, lowest: maps.Clone(w.lowest)}
-	if both.slices[slice] = other.slices[slice]; other.slices[slice] == nil {
-		return both
+	other = other.Within(w.Census)
+	both := &Window{Census: w.Census, slices: w.slices, lowest: map[Key]Coverage{}}
+	both.slices[slice] = other.slices[slice]
+	maps.Copy(both.lowest, w.lowest)
+	maps.Copy(both.lowest, other.lowest)
+	return both
+}
+
+// Within returns the window of some of the nodes of a whole with the same span. If the whole counts nodes in an epoch
+// in which the part counts none, then that is the part's lowest epoch, and no missing one.
+func (w *Window) Within(whole Census) *Window {
+	if w.Missing <= whole.Missing {
+		return w
 	}
-	if both.lowest == nil {
-		both.lowest = map[Key]Coverage{}
-	}
-	s := other.slices[slice].Select(func(Key) bool { return true })
-	for i := range s.Metrics {
-		m := &s.Metrics[i]
-		if both.lowest[m.Key] = other.lowest[m.Key]; other.Missing > w.Missing {
-			m.whole, both.lowest[m.Key] = 0, Coverage{0, w.MostExpected}
+	part := w.Select(func(Key) bool { return true })
+	part.Missing, part.Counted, part.Feeding, part.lowest = whole.Missing, 0, 0, map[Key]Coverage{}
+	for _, s := range part.slices {
+		for i := range cmp.Or(s, new(Summary)).Metrics {
+			s.Metrics[i].whole, part.lowest[s.Metrics[i].Key] = 0, Coverage{0, max(w.MostExpected, 1)}
 		}
 	}
-	both.slices[slice] = s
-	return both
+	return part
 }
 
 // AddRegions returns the window with the sum of some regions' figures in place of its own. Its counts of nodes stay, and

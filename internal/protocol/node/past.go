@@ -1,7 +1,7 @@
 package node
 
 import (
-	"slices"
+	"time"
 
 	"peerstat/internal/base/ident"
 	"peerstat/internal/figures/summary"
@@ -9,73 +9,94 @@ import (
 	"peerstat/internal/protocol/past"
 	"peerstat/internal/protocol/recall"
 	"peerstat/internal/protocol/series"
+	"peerstat/internal/protocol/settle"
 )
+
+func (n *Node) newPast() *past.Reader {
+	return past.New(past.Host{
+		Epochs: n.epochs, Now: &n.now, Recall: n.recall, Series: n.striping.store, Answer: n.pastAnswer,
+		Settled: func(q settle.Query, done func([]settle.Row, error)) { n.settlement.Read(q, done) },
+	})
+}
 
 // readPast finishes a read that needs more than the figures of the last few epochs: a window, regions, or an old stripe.
 func (n *Node) readPast(r *read, last Answer) {
 	n.striping.again = true
-	span := recall.Span{First: last.Epoch, Last: last.Epoch}
-	if r.ask.Window > 0 {
-		span.First = n.past.First(last.Total, r.ask.Window)
-	}
-	n.recall.Refill(span, func() {
-		ask := past.Ask{Metrics: r.ask.Metrics, Window: r.ask.Window > 0, ByRegion: r.ask.ByRegion}
-		for epoch := span.First; epoch <= span.Last; epoch++ {
-			if e, ok := n.entry(epoch); ok {
-				ask.Entries = append(ask.Entries, e)
-			}
-		}
-		last = n.answer(last.Epoch)
-		if last.Total == nil {
+	n.recall.Refill(recall.Span{First: last.Epoch, Last: last.Epoch}, func() {
+		e, _ := n.pastAnswer(last.Epoch)
+		switch last = n.answer(last.Epoch); {
+		case last.Total == nil:
 			r.done(Result{Answer: last}, nil)
-			return
+		case r.ask.Window > 0:
+			n.readWindow(r, n.past.Span(last.Epoch, r.ask.Window), func(past.Figures) Answer { return last })
+		default:
+			n.past.Read(past.Ask{Entries: []recall.Entry{e.Entry}, Metrics: r.ask.Metrics, ByRegion: r.ask.ByRegion}, func(found past.Result, err error) {
+				result := Result{Answer: last, Figures: series.FiguresOf(found.Summaries, r.ask.Metrics)}
+				switch {
+				case err != nil && r.ask.ByRegion:
+					r.done(Result{}, err)
+				case err != nil:
+					r.done(Result{Answer: Answer{Epoch: last.Epoch, Final: last.Final, Reason: "the labelled metrics of that epoch are not available: " + err.Error()}}, nil)
+				case r.ask.ByRegion:
+					result.Regions = found.ByRegion(r.ask.Metrics)
+					fallthrough
+				default:
+					r.done(result, nil)
+				}
+			})
 		}
-		lacks := len(n.recall.Lacks(span)) > 0
-		n.past.Read(ask, func(found past.Result, err error) {
-			switch {
-			case err == nil:
-				// A window may yet gain the epochs that are out of reach.
-				last.Final = last.Final && !lacks && len(found.Entries) == len(ask.Entries)
-				n.finishPast(r, n.pastResult(r.ask, last, span, found), found.Entries)
-			case ask.Window || ask.ByRegion:
-				r.done(Result{}, err)
-			default:
-				r.done(Result{Answer: Answer{Epoch: last.Epoch, Final: last.Final, Reason: "the labelled metrics of that epoch are not available: " + err.Error()}}, nil)
-			}
-		})
 	})
 }
 
-// finishPast ends a read. Where a window's epochs expect different numbers, the one with the fewest
-// nodes need not have the lowest coverage, so it first looks for each metric's.
-func (n *Node) finishPast(r *read, result Result, entries []recall.Entry) {
-	expected := make([]int, len(entries))
-	for i, e := range entries {
-		expected[i] = n.answerFor(e.Total, e.Caveats).Expected
-	}
-	if result.Window == nil || slices.Min(expected) == result.Window.MostExpected {
-		r.done(result, nil)
-		return
-	}
-	n.offload(func() { result.Window.Lowest = lowestShares(entries, expected) }, func() { r.done(result, nil) })
+func (n *Node) readWindow(r *read, span recall.Span, last func(past.Figures) Answer) {
+	n.past.ReadWindow(past.WindowAsk{Span: span, Metrics: r.ask.Metrics, ByRegion: r.ask.ByRegion, Live: r.ask.Live}, func(f past.Figures, err error) {
+		if err != nil {
+			r.done(Result{}, err)
+			return
+		}
+		r.done(windowResult(r.ask, last(f), f), nil)
+	})
 }
 
-// lowestShares returns the lowest share of each metric that is in the headline of every entry.
-func lowestShares(entries []recall.Entry, expected []int) (lowest map[summary.Key]Share) {
-	for i, e := range entries {
-		metrics, next := e.Summary().Metrics, map[summary.Key]Share{}
-		for j := range metrics {
-			key, share := metrics[j].Key, Share{metrics[j].Whole(), expected[i]}
-			switch before, ok := lowest[key]; {
-			case i == 0 || ok && share.Whole*before.Expected < before.Whole*share.Expected:
-				next[key] = share
-			case ok:
-				next[key] = before
+// readMinutes finishes a read of whole minutes, which needs no live answer.
+func (n *Node) readMinutes(r *read) {
+	n.striping.again = true
+	end := int64(r.ask.End / time.Minute)
+	switch span := n.past.Until(end, r.ask.Window); {
+	case span.Last >= n.calendar.open || !n.trusted():
+		r.done(Result{Answer: n.noAnswer(span.Last)}, nil)
+	case r.ask.Step > 0:
+		ask := past.WindowAsk{Metrics: r.ask.Metrics, ByRegion: r.ask.ByRegion}
+		n.past.ReadSteps(ask, end-int64(r.ask.Window/time.Minute), end, int64(r.ask.Step/time.Minute), func(steps []past.Figures, err error) {
+			var all Result
+			for _, f := range steps {
+				all.Steps = append(all.Steps, windowResult(r.ask, n.answerOver(f), f))
 			}
-		}
-		lowest = next
+			r.done(all, err)
+		})
+	case span.Last < span.First:
+		r.done(Result{Answer: Answer{Epoch: span.Last, Final: true, Reason: "no epoch opens in those minutes"}}, nil)
+	default:
+		n.readWindow(r, span, n.answerOver)
 	}
-	return lowest
+}
+
+// answerOver stands for the last answer of a window of whole minutes. It has the doubts of the node's latest.
+func (n *Node) answerOver(f past.Figures) Answer {
+	epoch, latest := f.FirstEpoch+int64(f.Epochs)-1, n.latest()
+	return Answer{
+		Epoch: epoch, Final: n.now.Wall >= n.epochs.Deadline(epoch), Expected: f.Expected, UnreachedSeeds: latest.UnreachedSeeds, Doubt: latest.Doubt,
+		Total: total.New(&summary.Summary{Head: summary.Head{Epoch: epoch, Prefix: ident.Fleet, Counted: f.Counted}}, nil),
+	}
+}
+
+// windowResult returns a window with its last epoch's answer. That epoch may have healed, so the window alone says whether it is partial.
+func windowResult(ask Ask, last Answer, f past.Figures) Result {
+	last.Final, last.Status = last.Final && !f.Open, Converged
+	if f.Partial || last.Doubt != "" || len(last.UnreachedSeeds) > 0 {
+		last.Status = Partial
+	}
+	return Result{Answer: last, Figures: series.FiguresOf(f.Summaries, ask.Metrics), Regions: f.ByRegion, Window: &f.Window}
 }
 
 // refillFor fetches the total of an epoch that ended before the node took part, and then reads it.
@@ -84,65 +105,18 @@ func (n *Node) refillFor(r *read) {
 	n.recall.Refill(recall.Span{First: *r.ask.Epoch, Last: *r.ask.Epoch}, func() { n.tryRead(r) })
 }
 
-// entry returns what the node answers for an epoch, if anything.
-func (n *Node) entry(epoch int64) (recall.Entry, bool) {
-	if e, ok := n.archive.Get(epoch); ok && n.serves(e) {
-		return e, true
-	}
-	if d := n.answers.draft(epoch); d != nil && d.shown != nil {
-		return n.shownEntry(d), true
-	}
-	return recall.Entry{}, false
-}
-
-func (n *Node) pastResult(ask Ask, last Answer, span recall.Span, found past.Result) Result {
-	result := Result{Answer: last, Figures: series.FiguresOf(found.Summaries, ask.Metrics)}
-	if ask.Window > 0 {
-		result.Window = n.windowOf(span, found.Entries)
-	}
-	if ask.ByRegion {
-		result.Regions = lowestRows(found.Entries)
-		for i, row := range result.Regions {
-			result.Regions[i].Figures = series.Figures{Summaries: found.Regions[ident.RegionOf(row.Name)], Selected: ask.Metrics}
+// pastAnswer returns what the node answers for an epoch, if anything.
+func (n *Node) pastAnswer(epoch int64) (past.Answer, bool) {
+	e, ok := n.archive.Get(epoch)
+	if !ok || !n.serves(e) {
+		d := n.answers.draft(epoch)
+		if d == nil || d.shown == nil {
+			return past.Answer{}, false
 		}
+		e = n.shownEntry(d)
 	}
-	return result
-}
-
-func (n *Node) windowOf(span recall.Span, entries []recall.Entry) *Window {
-	w := &Window{FirstEpoch: span.First, Epochs: int(span.Last - span.First + 1)}
-	w.MissingEpochs = w.Epochs - len(entries)
-	w.Partial = w.MissingEpochs > 0
-	for _, row := range lowestRows(entries) {
-		w.Regions = append(w.Regions, row.Region)
-	}
-	for i, e := range entries {
-		a := n.answerFor(e.Total, e.Caveats)
-		w.MostExpected = max(w.MostExpected, a.Expected)
-		short := func(c recall.Cover) bool { return c.Counted > 0 && !total.NearlyAll(c.Counted, a.Expected) }
-		w.Partial = w.Partial || a.Status == Partial || slices.ContainsFunc(e.Covers, short)
-		if i == 0 || e.Counted < w.Counted {
-			w.Counted, w.Expected = e.Counted, a.Expected
-		}
-	}
-	return w
-}
-
-// lowestRows returns, in order of name, each region's row in the epoch that counted the fewest of its nodes.
-func lowestRows(entries []recall.Entry) (rows []RegionFigures) {
-	compare := func(a RegionFigures, b total.Region) int { return a.Compare(b) }
-	for _, e := range entries {
-		for _, row := range e.Expecting(e.Least).Regions() {
-			at, found := slices.BinarySearchFunc(rows, row, compare)
-			if !found {
-				rows = slices.Insert(rows, at, RegionFigures{Region: row})
-			} else if row.Counted <= rows[at].Counted {
-				rows[at].Region = row
-			}
-			rows[at].MostExpected = max(rows[at].MostExpected, row.Expected)
-		}
-	}
-	return rows
+	a := n.answerFor(e.Total, e.Caveats)
+	return past.Answer{Entry: e, Expects: a.Expected, Partial: a.Status == Partial}, true
 }
 
 // keepStripes has the stripes of the epochs in flight held, so that a stop hands them over.

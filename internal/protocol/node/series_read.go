@@ -8,6 +8,7 @@ import (
 	"peerstat/internal/base/clock"
 	"peerstat/internal/figures/summary"
 	"peerstat/internal/figures/total"
+	"peerstat/internal/protocol/past"
 	"peerstat/internal/protocol/recall"
 	"peerstat/internal/protocol/series"
 )
@@ -30,8 +31,12 @@ type Ask struct {
 	// Metrics are names, of any kind. None selects all.
 	Metrics []string
 	// Window, if not zero, asks for the figures of the epochs in that span, ending with Epoch.
-	Window   time.Duration
-	ByRegion bool
+	Window time.Duration
+	// End, if not zero, ends a window of whole minutes in place of Epoch. It counts from 1970, and is on a minute.
+	// With a Step, of which both it and Window are multiples, the result is only Steps.
+	End, Step time.Duration
+	// Live makes a window the sum of its epochs' live answers, with nothing from the settled view.
+	ByRegion, Live bool
 	// Once keeps the metrics from being fetched ahead in later epochs, as those of other reads are.
 	Once bool
 }
@@ -44,34 +49,15 @@ type Result struct {
 	Regions []RegionFigures
 	// Window is set for Ask.Window. Then the Answer is that of the window's last epoch.
 	Window *Window
+	// Steps are the windows that Ask.Step asks for, oldest first. Those with no figures are left out.
+	Steps []Result
 }
 
-// RegionFigures is one region's share of a Result. A region that has no counted node has no summaries.
-type RegionFigures struct {
-	total.Region
-	Figures series.Figures
-	// MostExpected is the most nodes that any of the epochs expected there.
-	MostExpected int
-}
+// RegionFigures is one region's share of a Result.
+type RegionFigures = past.Region
 
 // Window says which epochs a Result's figures are over.
-type Window struct {
-	FirstEpoch            int64
-	Epochs, MissingEpochs int
-	// Partial is set if any epoch is missing or partial.
-	Partial bool
-	// Counted and Expected are those of the epoch that counted the fewest nodes.
-	Counted, Expected int
-	// MostExpected is the most nodes that any epoch expected.
-	MostExpected int
-	// Regions are, in order of name, each region's row in the epoch that counted the fewest of its nodes.
-	Regions []total.Region
-	// Lowest is set if the epochs expected different numbers. It has the metrics that are in every epoch's headline.
-	Lowest map[summary.Key]Share
-}
-
-// Share is how many nodes' readings of a metric an epoch has whole, and how many nodes it expected.
-type Share struct{ Whole, Expected int }
+type Window = past.Window
 
 // reads is the state behind Read, Watch and Own.
 type reads struct {
@@ -162,7 +148,7 @@ func (n *Node) Read(now clock.Time, ask Ask, done func(Result, error)) {
 	default:
 		n.reads.pending, n.reads.due = append(n.reads.pending, r), min(n.reads.due, now.Mono+recheck)
 	}
-	if !ask.Once {
+	if !ask.Once && ask.End == 0 {
 		n.noteInterest(ask.Metrics)
 	}
 }
@@ -184,6 +170,10 @@ func (n *Node) noteInterest(metrics []string) {
 
 // tryRead finishes a read if it can, or leaves it to readPast, and otherwise has what it lacks fetched.
 func (n *Node) tryRead(r *read) bool {
+	if r.ask.End > 0 {
+		n.readMinutes(r)
+		return true
+	}
 	a := n.latest()
 	if r.ask.Epoch != nil {
 		a = n.answer(*r.ask.Epoch)

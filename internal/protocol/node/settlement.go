@@ -110,7 +110,7 @@ func (n *Node) putLiveRows() {
 			read = func() (*summary.Summary, error) { return sumOfLayers(layers) }
 		}
 		if fingerprint == m.fingerprint {
-			n.putLive(m, a.Expected, read)
+			n.putLive(m, summary.Expectation{Nodes: a.Expected, Stopped: n.ledger.Stopped(m.epoch)}, read)
 		}
 		return fingerprint == m.fingerprint || a.Final
 	})
@@ -124,7 +124,7 @@ func sumOfLayers(layers [][]byte) (*summary.Summary, error) {
 	return sums[0], nil
 }
 
-func (n *Node) putLive(m madeTotal, expected int, read func() (*summary.Summary, error)) {
+func (n *Node) putLive(m madeTotal, expected summary.Expectation, read func() (*summary.Summary, error)) {
 	key := settle.Key{Source: settle.Source{Level: settle.Live, ID: ident.ID{Node: m.fingerprint}, Boot: uint32(m.lane)}, Period: settle.EpochOf(n.epochs, m.epoch)}
 	var rows []settle.Row
 	n.offload(func() {

@@ -106,7 +106,7 @@ func (f *fleet) write(machine int, epoch int64) {
 	})
 }
 
-// read returns what a machine reads of a window that ends with an epoch, or of that epoch if it has no length.
+// read returns what a machine reads of a window that ends with an epoch, or of that epoch if it has no length. An ask with an End needs no epoch.
 func (f *fleet) read(machine int, epoch int64, ask node.Ask) (result node.Result, err error) {
 	f.t.Helper()
 	done, start := false, f.Now()

@@ -17,16 +17,16 @@ func countsOthers(e recall.Entry, lane engine.Lane) bool { return e.Version(lane
 // sums returns a segment's figures in a lane, for the fleet and for each of some regions.
 // A window takes a metric from its stripe in all epochs if it must in any, so for a window the stripe is given the headline's figures.
 func (s *segment) sums(lane engine.Lane, regions map[ident.Prefix]bool, keep func(summary.Key) bool, window bool) ([]*summary.Summary, error) {
-	e := s.entries[0]
-	sums, err := s.own(lane, within(s.entries, lane, keep))
+	e := s.entry
+	sums, err := s.own(lane, within(e, lane, keep))
 	if err != nil {
 		return nil, err
 	}
 	sums = withAbsent(sums, e.Epoch, regions)
-	if !window || len(s.entries) > 1 || !countsOthers(e, lane) {
+	if !window || !countsOthers(e, lane) {
 		return sums, nil
 	}
-	held := within(s.entries, engine.Headline, keep)
+	held := within(e, engine.Headline, keep)
 	headlines, err := s.own(engine.Headline, held)
 	headlines = append(headlines, e.Summary().Select(keep))
 	for i, sum := range sums {
@@ -41,8 +41,8 @@ func (s *segment) own(lane engine.Lane, keep func(summary.Key) bool) ([]*summary
 	if err != nil || lane != engine.Headline || !s.viaStripes {
 		return sums, err
 	}
-	for _, stripe := range lanesOf(s.entries[0]) {
-		if countsOthers(s.entries[0], stripe) {
+	for _, stripe := range lanesOf(s.entry) {
+		if countsOthers(s.entry, stripe) {
 			continue
 		}
 		shares, err := recall.Sums(s.regions[stripe], keep)
@@ -66,11 +66,11 @@ func withFrom(sum *summary.Summary, others []*summary.Summary) *summary.Summary 
 
 // within narrows keep, for one epoch, to the metrics that its answer's own nodes may have reported. A stripe may count others too.
 // Of a headline's shares it keeps those that the fleet's holds, or adding up a region's pieces could push one of them out.
-func within(run []recall.Entry, lane engine.Lane, keep func(summary.Key) bool) func(summary.Key) bool {
-	if len(run) > 1 || lane != engine.Headline && !countsOthers(run[0], lane) {
+func within(e recall.Entry, lane engine.Lane, keep func(summary.Key) bool) func(summary.Key) bool {
+	if lane != engine.Headline && !countsOthers(e, lane) {
 		return keep
 	}
-	headline := run[0].Summary()
+	headline := e.Summary()
 	if lane == engine.Headline {
 		return func(k summary.Key) bool { return keep(k) && headline.Locate(k) == summary.Held }
 	}

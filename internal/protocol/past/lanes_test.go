@@ -55,6 +55,6 @@ func TestAWindowTakesFromEachHeadlineWhatThatHolds(t *testing.T) {
 		ask.Window = 30 * second
 		f.want(reader, plain+1, ask, f.everyone(plain-1, plain+1))
 	}
-	f.after(plain+9, 3*second) // Its minute is rolled up by now.
+	f.after(plain+9, 3*second) // Its minute has settled by now.
 	f.want(reader+1, plain+9, node.Ask{Window: 160 * second}, f.everyone(plain-6, plain+9))
 }

@@ -1,10 +1,12 @@
 // Package past answers for what a node's latest totals do not hold: windows, a stripe's
 // past epochs, and the regions' shares of either.
 //
-// Every node archives the headlines, and whom each stripe counted. A stripe's figures stay
-// with three holders, drawn by lot, who read it like any other node and roll up
-// each minute of it (hold.go). A read plans which records make up its epochs (plan.go), fetches
-// them all at once (read.go), and adds them up (add.go, lanes.go, regions.go). An epoch of which
+// A window takes its whole minutes from the settled view (settled.go), and its ends from live answers (live.go).
+// Each epoch comes from one of the two only (window.go).
+//
+// Of the live answers, every node archives the headlines, and whom each stripe counted. A stripe's figures stay
+// with three holders, drawn by lot, who read it like any other node (hold.go). A read fetches its epochs' records
+// all at once (read.go), and adds them up (add.go, lanes.go, regions.go). An epoch of which
 // anything asked for cannot be had is left out whole, so every figure is over the same epochs.
 //
 // Like the node that drives it, a Reader is a pure state machine and is not safe for concurrent use.
@@ -24,6 +26,7 @@ import (
 	"peerstat/internal/figures/summary"
 	"peerstat/internal/protocol/recall"
 	"peerstat/internal/protocol/series"
+	"peerstat/internal/protocol/settle"
 )
 
 const (
@@ -45,19 +48,31 @@ type Host struct {
 	Now    *clock.Time
 	Recall *recall.Service
 	Series *series.Store
+	// Answer returns what the node answers for an epoch, if anything.
+	Answer func(epoch int64) (Answer, bool)
+	// Settled reads the settled view.
+	Settled func(settle.Query, func([]settle.Row, error))
+}
+
+// Answer is an epoch's live answer.
+type Answer struct {
+	recall.Entry
+	// Expects is how many nodes the node shows as expected, which may be more than the total says.
+	Expects int
+	Partial bool
 }
 
 // Reader is one node's reads of the past, and its part in keeping it.
 type Reader struct {
 	Host
 	reads   []*read
-	rolling recall.Queue
+	windows map[uint64]*sharedWindow
 	adding  recall.Queue
 }
 
 // New returns a reader.
 func New(h Host) *Reader {
-	return &Reader{Host: h, rolling: recall.Queue{AtOnce: 1}, adding: recall.Queue{AtOnce: 1}}
+	return &Reader{Host: h, windows: map[uint64]*sharedWindow{}, adding: recall.Queue{AtOnce: 1}}
 }
 
 // Ask says what to read.

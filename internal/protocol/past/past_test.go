@@ -88,7 +88,7 @@ func TestEachSideOfAPartitionHasItsOwnPast(t *testing.T) {
 	}
 	check := func(reader int) {
 		for _, side := range [][]int{few, most} {
-			if w := f.want(side[reader], 19, node.Ask{Window: 130 * second}, of(side, 7, 19)).Window; !w.Partial || w.Counted != len(side) {
+			if w := f.want(side[reader], 19, node.Ask{Window: 130 * second, Live: true}, of(side, 7, 19)).Window; !w.Partial || w.Counted != len(side) {
 				t.Errorf("the window of %d nodes is %+v", len(side), w)
 			}
 			f.want(side[reader], 8, node.Ask{ByRegion: true}, of(side, 8, 8))
@@ -101,7 +101,7 @@ func TestEachSideOfAPartitionHasItsOwnPast(t *testing.T) {
 	// A node of the minority that starts afresh learns the majority's past.
 	f.restart(few[2])
 	f.after(26, 3*second)
-	f.want(few[2], 19, node.Ask{Window: 130 * second}, of(most, 7, 19))
+	f.want(few[2], 19, node.Ask{Window: 130 * second, Live: true}, of(most, 7, 19))
 }
 
 // holders returns the nodes that are drawn for the only stripe of an epoch, in a fleet of one region.
@@ -138,20 +138,6 @@ func TestALostEpochIsMissingFromEveryFigure(t *testing.T) {
 	if r, err := f.read(reader, lost, node.Ask{Metrics: []string{"ms"}}); err != nil || r.Status != node.NotConverged || r.Figures.Summaries != nil {
 		t.Errorf("the lost epoch reads as %+v (%v)", r, err)
 	}
-}
-
-func TestARollUpStandsForEpochsThatAreLost(t *testing.T) {
-	t.Parallel()
-	f := newFleet(t, scenario.Options{Seed: 5, Nodes: 40, Layout: scenario.World}, oneStripe)
-	lost := f.apart(3)
-	f.after(lost+14, 3*second)
-	f.restart(f.holders(lost)...)
-	f.after(lost+15, 3*second)
-	reader := f.holders(lost)[0]
-	if r, _ := f.read(reader, lost, node.Ask{}); r.Total != nil {
-		t.Fatal("the epoch is not lost")
-	}
-	f.want(reader, lost+3, node.Ask{Window: time.Minute}, f.everyone(lost-2, lost+3))
 }
 
 func TestHoldersThatFailInTurnLoseNothing(t *testing.T) {

@@ -34,7 +34,7 @@ func TestWindowsAmidRandomFaults(t *testing.T) {
 					continue
 				}
 				f.With(machine, func(n *node.Node, now clock.Time) {
-					ask := node.Ask{Metrics: []string{"hits0", "ms"}, Window: 3 * s.Epoch, ByRegion: turn%2 == 0}
+					ask := node.Ask{Metrics: []string{"hits0", "ms"}, Window: 3 * s.Epoch, ByRegion: turn%2 == 0, Live: true}
 					if turn%3 > 0 {
 						ask.Epoch = new(n.Latest(now).Epoch - 2)
 					}

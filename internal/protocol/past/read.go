@@ -45,36 +45,23 @@ type read struct {
 	striped  []string
 	segments []*segment
 	queue    []want
-	outage   outage
 	// busy is the weight of the fetches under way, and bytes what they have brought, or the result's size.
 	busy, bytes       int
 	advancing, adding bool
 }
 
-// segment is one epoch, or a run of them that is rolled up, and what has been fetched of it.
+// segment is one epoch, and what has been fetched of it.
 type segment struct {
-	entries []recall.Entry
+	entry recall.Entry
 	// figures and regions are the pieces of its records, by lane.
 	figures, regions map[engine.Lane][][]byte
 	viaStripes       bool
 	// wants counts what has not come yet. After an error nothing of the segment is used.
 	wants int
 	err   error
-	// singles are the same epochs one by one, which are fetched too if the roll-up is slow to come.
-	singles []*segment
-	// run is the first epoch of the run that this single one is compacted with, if any.
-	run *int64
 }
 
 func (s *segment) whole() bool { return s.err == nil && s.wants == 0 }
-
-// settled reports whether nothing that is still to come would add to the segment.
-func (s *segment) settled() bool {
-	all := func(test func(*segment) bool) bool {
-		return !slices.ContainsFunc(s.singles, func(single *segment) bool { return !test(single) })
-	}
-	return s.whole() || s.singles != nil && all((*segment).whole) || s.err != nil && all((*segment).settled)
-}
 
 // want is a record that a segment needs.
 type want struct {
@@ -99,7 +86,7 @@ func (r *read) start() {
 	r.adding = true
 	r.reader.Recall.Offload(func() {
 		var headline *summary.Summary
-		if headline, err = headlineOf(r.Entries, r.Window, selects(r.Metrics)); err == nil {
+		if headline, err = headlineOf(r.Entries, r.Window, summary.Named(r.Metrics)); err == nil {
 			r.striped = slices.DeleteFunc(slices.Clone(r.Metrics), func(name string) bool { return !series.Striped(headline, name) })
 		}
 	}, func() {
@@ -116,66 +103,48 @@ func (r *read) needs(stripes int) map[int][]string {
 	return needs(r.striped, len(r.Metrics) == 0, stripes)
 }
 
-func (r *read) plan() {
-	r.outage = lastOutage(r.Entries)
-	for _, run := range slices.Backward(r.reader.Recall.Archive.Runs(r.Entries)) {
-		if !r.ByRegion && r.reader.rolledUp(run) {
-			r.segments = append(r.segments, r.newSegment(run))
-		} else {
-			r.segments = append(r.segments, r.singles(run)...)
+// needs returns the names, by stripe, that are needed of a split into n. A stripe with no names is needed whole.
+func needs(striped []string, all bool, n int) map[int][]string {
+	needed := map[int][]string{}
+	for i := range n {
+		if all {
+			needed[i] = nil
 		}
+	}
+	for _, name := range striped {
+		if n > 0 {
+			i := summary.StripeOf(name, n)
+			needed[i] = append(needed[i], name)
+		}
+	}
+	return needed
+}
+
+// plan asks for the newest epochs first.
+func (r *read) plan() {
+	for _, e := range slices.Backward(r.Entries) {
+		r.segments = append(r.segments, r.newSegment(e))
 	}
 	r.advance()
 }
 
-// singles returns a run's epochs one by one. They are compacted as its roll-up is, so that a window is the same from either.
-func (r *read) singles(run []recall.Entry) (singles []*segment) {
-	var first *int64
-	if len(run) > 1 && !r.ByRegion {
-		first = new(run[0].Epoch)
-	}
-	for i := range slices.Backward(run) {
-		s := r.newSegment(run[i : i+1])
-		s.run, singles = first, append(singles, s)
-	}
-	return singles
-}
-
-func (r *read) split(s *segment, run []recall.Entry) {
-	if r.fetching() && s.singles == nil && !s.whole() {
-		s.singles = r.singles(run)
-	}
-}
-
 func (r *read) fetching() bool { return !r.adding && r.waiters != nil }
 
-func (r *read) newSegment(run []recall.Entry) *segment {
-	s := &segment{entries: slices.Clone(run), viaStripes: r.viaStripes, figures: map[engine.Lane][][]byte{}, regions: map[engine.Lane][][]byte{}}
-	n := len(run[0].Covers)
+func (r *read) newSegment(e recall.Entry) *segment {
+	s := &segment{entry: e, viaStripes: r.viaStripes, figures: map[engine.Lane][][]byte{}, regions: map[engine.Lane][][]byte{}}
+	n := len(e.Covers)
 	needed := r.needs(n)
 	if r.viaStripes {
 		needed = needs(r.Metrics, len(r.Metrics) == 0, n)
 	}
+	s.entry.Covers = make([]recall.Cover, n)
 	for _, i := range slices.Sorted(maps.Keys(needed)) {
-		q := figuresOf(run, engine.Stripe(i, n))
-		// While its single epochs are looked after, a roll-up is not worth waiting for.
-		q.Names = needed[i]
-		if len(run) > 1 && r.reader.Now.Wall < r.reader.Epochs.Close(run[0].Epoch)+recall.SinglesFor {
-			q.Slow = func() {
-				r.split(s, run)
-				r.advance()
-			}
-		}
+		q := layersOf(e, engine.Stripe(i, n))
+		q.Names, s.entry.Covers[i] = needed[i], e.Covers[i]
 		r.want(s, q)
 	}
-	for i, e := range run {
-		s.entries[i].Covers = make([]recall.Cover, n)
-		for stripe := range needed {
-			s.entries[i].Covers[stripe] = e.Covers[stripe]
-		}
-	}
 	if r.ByRegion {
-		r.want(s, recall.Query{Total: run[0].Total, Version: run[0].Fingerprint})
+		r.want(s, recall.Query{Total: e.Total, Version: e.Fingerprint})
 	}
 	return s
 }
@@ -194,9 +163,6 @@ func (r *read) advance() {
 	for len(r.queue) > 0 && r.busy < atOnce && r.bytes <= maxBytes {
 		w := r.queue[0]
 		r.queue = r.queue[1:]
-		if w.err == nil && r.outage.hasLost(w.Total.Epoch) {
-			w.err = recall.ErrNotHeld
-		}
 		if w.err == nil {
 			r.fetch(w)
 		}
@@ -205,7 +171,7 @@ func (r *read) advance() {
 	switch {
 	case r.bytes > maxBytes:
 		r.finish(Result{}, ErrTooLarge)
-	case r.until <= r.reader.Now.Mono || !slices.ContainsFunc(r.segments, func(s *segment) bool { return !s.settled() }):
+	case r.until <= r.reader.Now.Mono || !slices.ContainsFunc(r.segments, func(s *segment) bool { return s.err == nil && s.wants > 0 }):
 		r.addUp()
 	}
 }
@@ -229,7 +195,7 @@ func (r *read) fetch(w want) {
 	switch layers := p.Series.Layers(epoch, w.Lane, w.Names, series.Peek); {
 	case inFlight && (w.Version != 0 || p.Now.Wall < p.Epochs.Close(epoch)+2*series.DoubtShort):
 		p.await(w.Query, func(cover recall.Cover, layers [][]byte, err error) {
-			if e := w.entries[0]; r.fetching() && err == nil {
+			if e := w.entry; r.fetching() && err == nil {
 				w.Version, e.Covers[int(w.Lane)-len(e.Covers)] = cover.Fingerprint, cover
 			}
 			done(layers, err)
@@ -278,16 +244,13 @@ func (p *Reader) fetchRecent(q recall.Query, done func([][]byte, error)) {
 	p.Recall.Fetch(q, func(layers [][]byte, err error) { p.Recall.After(0, func() { end(layers, err) }) })
 }
 
-// take gives a segment a record. A roll-up that cannot be had is replaced by its single epochs.
+// take gives a segment a record.
 func (r *read) take(w want, pieces [][]byte, err error) {
 	for _, piece := range pieces {
 		r.bytes += len(piece)
 	}
 	w.wants, w.err = w.wants-1, err
-	r.outage.note(w.Total.Epoch, err)
 	switch {
-	case err != nil && w.Form == recall.Rollup:
-		r.split(w.segment, w.entries)
 	case err != nil:
 	case w.Form == recall.Regions:
 		w.regions[w.Lane] = pieces
@@ -304,20 +267,15 @@ func (r *read) addUp() {
 	err := errTooSlow
 	var segments []*segment
 	for _, s := range r.segments {
-		if s.whole() || s.singles == nil {
-			s.singles = []*segment{s}
-		}
-		for _, part := range s.singles {
-			if err = cmp.Or(part.err, err); part.whole() {
-				segments = append(segments, part)
-			}
+		if err = cmp.Or(s.err, err); s.whole() {
+			segments = append(segments, s)
 		}
 	}
 	if len(segments) == 0 {
 		r.finish(Result{}, err)
 		return
 	}
-	slices.SortFunc(segments, func(a, b *segment) int { return int(a.entries[0].Epoch - b.entries[0].Epoch) })
+	slices.Reverse(segments)
 	var result Result
 	r.adding = true
 	r.reader.inTurn(r.bytes, func(next func()) {

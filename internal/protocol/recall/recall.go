@@ -1,7 +1,7 @@
 // Package recall holds what is too costly to gossip every epoch, and fetches it from peers
 // when someone asks: past totals, records of past figures, and the names of missing nodes.
 //
-//   - A record is a lane's regions, a stripe's layers or a minute's roll-up (record.go). Roots hand
+//   - A record is a lane's regions or a stripe's layers (record.go). Roots hand
 //     the first to a holder (seed.go, collect.go), and package past makes the others.
 //     Its holders are drawn afresh for each epoch (draw.go). They store it (store.go), see to it that
 //     the others have it (place.go) and replace those that fail (repair.go) or stop (handover.go).

@@ -35,17 +35,15 @@ const (
 	Regions Form = iota
 	// Layers are a stripe's first total, followed by its revisions.
 	Layers
-	// Rollup is one window over a stripe's epochs of one minute.
-	Rollup
 )
 
 // Query names a record.
 type Query struct {
-	// Total is the headline of the record's epoch, or of a roll-up's last. It tells where the holders are.
+	// Total is the headline of the record's epoch. It tells where the holders are.
 	Total *total.Total
 	Lane  engine.Lane
 	Form  Form
-	// Version is the fingerprint of the lane's total, or for a roll-up a hash of those of its epochs.
+	// Version is the fingerprint of the lane's total.
 	Version uint64
 	// Names, which are sorted, allow the other metrics to be left out. None means all.
 	Names []string
@@ -84,7 +82,7 @@ func (y key) append(b []byte) []byte {
 }
 
 func readKey(r *wire.Reader) key {
-	return key{epoch: r.Varint(), lane: engine.Lane(r.Byte()), form: Form(r.Int(int(Rollup))), version: r.Uint64()}
+	return key{epoch: r.Varint(), lane: engine.Lane(r.Byte()), form: Form(r.Int(int(Layers))), version: r.Uint64()}
 }
 
 func appendNames(b []byte, names []string) []byte {
@@ -126,13 +124,10 @@ func (y key) matches(pieces [][]byte) bool {
 	var fingerprint uint64
 	for _, piece := range pieces {
 		head, err := summary.DecodeHead(piece)
-		if err != nil || head.Epoch != y.epoch || (head.Epochs > 0) != (y.form == Rollup) || (head.Prefix == ident.Fleet) == (y.form == Regions) {
+		if err != nil || head.Epoch != y.epoch || head.Epochs > 0 || (head.Prefix == ident.Fleet) == (y.form == Regions) {
 			return false
 		}
 		fingerprint += head.Fingerprint
-	}
-	if y.form == Rollup {
-		return len(pieces) == 1
 	}
 	return fingerprint == y.version
 }
@@ -152,8 +147,6 @@ type record struct {
 	relieved bool
 	// inherited is set if a node that was stopping has left it here.
 	inherited bool
-	// alone is set for layers that no roll-up stands for.
-	alone bool
 	// partners are the holders that this node has offered the record to or taken an offer from.
 	partners []ident.ID
 	// While it lacks partners it is placed again at placeAt, which is placePause after the last try.
@@ -164,9 +157,6 @@ type record struct {
 	// readAt is when a cached record was last used, and zero for any other.
 	readAt time.Duration
 }
-
-// lasts reports whether windows need the record for the whole hour.
-func (r *record) lasts() bool { return r.form == Rollup || r.alone }
 
 func (r *record) lacksPartners() bool { return len(r.partners) < r.copies()-1 }
 

@@ -80,7 +80,7 @@ func (sv *Service) repair(from link.Sender) {
 
 // needed reports whether windows depend on a record.
 func (sv *Service) needed(r *record) bool {
-	return r.lasts() || r.form == Layers && sv.Now.Wall <= sv.Epochs.Deadline(r.epoch)+max(SinglesFor, sv.Epochs.Length*minEpochs)
+	return r.form == Layers && sv.Now.Wall <= sv.Epochs.Deadline(r.epoch)+max(SinglesFor, sv.Epochs.Length*minEpochs)
 }
 
 // repairable bounds the cost of repairs while nodes keep crashing. Small records,

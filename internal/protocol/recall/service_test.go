@@ -147,7 +147,7 @@ func TestARootAddsItsRevisionToTheEarlierShares(t *testing.T) {
 }
 
 func TestStoreDropsTheOldestWhenFull(t *testing.T) {
-	s := store{rollupLead: 300}
+	var s store
 	piece := make([]byte, 300<<10)
 	for epoch := range int64(100) {
 		for _, r := range []*record{{key: key{epoch: epoch}, tier: headlineRegions}, {key: key{epoch: epoch, version: 1}, tier: cached}} {
@@ -161,29 +161,21 @@ func TestStoreDropsTheOldestWhenFull(t *testing.T) {
 	if first, last := left[0].epoch, left[len(left)-1].epoch; first < 70 || first > 77 || last != 99 {
 		t.Errorf("epochs %d to %d are left", first, last)
 	}
-	rollup := s.put(&record{key: key{form: Rollup}, tier: stripeFigures, pieces: [][]byte{piece}})
-	for epoch := range int64(100) {
-		s.put(&record{key: key{epoch: epoch, form: Layers}, tier: stripeFigures, pieces: [][]byte{piece}})
-	}
-	if s.records[rollup.key] == nil || s.records[key{epoch: 50, form: Layers}] != nil {
-		t.Error("a roll-up gave way before the single epochs")
-	}
 }
 
 func TestOldSingleEpochsGiveWayOnlyWhereTheyAreMany(t *testing.T) {
 	for _, c := range []struct {
 		size   int
 		oldest int64
-	}{{10 << 10, 0}, {50 << 10, 41}, {90 << 10, 50}} {
+	}{{10 << 10, 0}, {50 << 10, 40}, {90 << 10, 50}} {
 		var s store
 		pieces := [][]byte{make([]byte, c.size)}
-		rollup := s.put(&record{key: key{form: Rollup}, tier: stripeFigures, pieces: pieces})
 		for epoch := range int64(100) {
 			s.put(&record{key: key{epoch: epoch, form: Layers}, tier: stripeFigures, pieces: pieces})
 		}
 		s.shedSingles(50)
-		if s.records[rollup.key] == nil || len(s.records) != int(101-c.oldest) || s.records[key{epoch: c.oldest, form: Layers}] == nil {
-			t.Errorf("of %d bytes each, %d records are left, not the roll-up and the epochs from %d", c.size, len(s.records), c.oldest)
+		if len(s.records) != int(100-c.oldest) || s.records[key{epoch: c.oldest, form: Layers}] == nil {
+			t.Errorf("of %d bytes each, %d records are left, not the epochs from %d", c.size, len(s.records), c.oldest)
 		}
 	}
 }

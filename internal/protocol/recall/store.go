@@ -27,7 +27,7 @@ const (
 var budgets = [tiers]int{pending: 1 << 30, headlineRegions: 8 << 20, stripeRegions: 3 << 20, stripeFigures: 10 << 20, cached: 6 << 20}
 
 const (
-	// SinglesFor is how long a stripe's single epochs are looked after. Then its roll-ups stand for them.
+	// SinglesFor is how long a stripe's single epochs are looked after. The settled view has them for longer, by the minute.
 	SinglesFor = 10 * time.Minute
 	// They stay for singlesGrace epochs more, and after that only with a node that holds under singlesRoom of stripes, as those of large fleets do.
 	singlesGrace = 12
@@ -42,8 +42,6 @@ const (
 type store struct {
 	records map[key]*record
 	used    [tiers]int
-	// rollupLead makes a roll-up outlast the single epochs that are fewer than so many epochs newer.
-	rollupLead int64
 }
 
 // put stores a record and returns the one that stands for its key. Only a cached one is ever replaced.
@@ -82,7 +80,7 @@ func (s *store) shedSingles(before int64) {
 		return
 	}
 	for _, r := range s.sorted() {
-		if r.tier == stripeFigures && !r.lasts() && r.epoch < before && s.used[stripeFigures] > singlesRoom {
+		if r.tier == stripeFigures && r.epoch < before && s.used[stripeFigures] > singlesRoom {
 			s.remove(r)
 		}
 	}
@@ -90,14 +88,8 @@ func (s *store) shedSingles(before int64) {
 
 // sorted returns the records, the least valuable first.
 func (s *store) sorted() []*record {
-	worth := func(r *record) int64 {
-		if r.lasts() {
-			return r.epoch + s.rollupLead
-		}
-		return r.epoch
-	}
 	return slices.SortedFunc(maps.Values(s.records), func(a, b *record) int {
-		return cmp.Or(cmp.Compare(a.readAt, b.readAt), cmp.Compare(worth(a), worth(b)), a.compare(b.key))
+		return cmp.Or(cmp.Compare(a.readAt, b.readAt), a.compare(b.key))
 	})
 }
 
@@ -149,23 +141,7 @@ func (sv *Service) layersOf(y key) *record {
 	return nil
 }
 
-// Holds reports whether this node keeps a record for the fleet.
-func (sv *Service) Holds(q Query) bool {
-	r := sv.store.records[q.key()]
-	return r != nil && r.tier != cached
-}
-
-// HoldsLayers reports whether it keeps those of any stripe in a span.
-func (sv *Service) HoldsLayers(in Span) bool {
-	for _, r := range sv.store.records {
-		if r.tier == stripeFigures && in.has(r.epoch) {
-			return true
-		}
-	}
-	return false
-}
-
-// Keep holds a stripe's layers or a roll-up, and sees to it that the other holders have it.
+// Keep holds a stripe's layers, and sees to it that the other holders have it.
 func (sv *Service) Keep(q Query, pieces [][]byte) {
 	sv.placeSoon(sv.hold(q.key(), pieces, sitesOf(q.Total, q.key())))
 }
@@ -195,7 +171,6 @@ func (sv *Service) settle(epoch int64, final Entry) {
 	}
 	var settled []*record
 	for y, r := range sv.store.records {
-		r.alone = y.form == Layers && sv.Archive.standsAlone(y.epoch)
 		switch {
 		case y.epoch < sv.Archive.firstKept(*sv.Now) || y.epoch > open+minEpochs || r.tier == cached && sv.Now.Mono > r.readAt+cacheFor:
 			sv.store.remove(r)

@@ -30,6 +30,8 @@ func (s *Server) refuseRead(w http.ResponseWriter, err error) {
 	if errors.Is(err, query.ErrTooLarge) {
 		allow(w, 0)
 		s.refuse(w, http.StatusBadRequest, "http_too_large", err.Error())
+	} else if errors.Is(err, query.ErrSpan) {
+		s.refuse(w, http.StatusBadRequest, "http_bad_request", err.Error())
 	} else {
 		s.busy(w, "memory for answers")
 	}
@@ -72,7 +74,7 @@ func (s *Server) lookUp(ctx context.Context, q query.Query) (render.Page, error)
 }
 
 func (s *Server) answer(w http.ResponseWriter, r *http.Request) {
-	q, ok := s.parse(w, r, "epoch", "wait", "after", "min_coverage", "coverage_of", "region_counts", "own", "held_only")
+	q, ok := s.parse(w, r, "epoch", "end", "wait", "after", "min_coverage", "coverage_of", "region_counts", "own", "held_only")
 	if !ok {
 		return
 	}

@@ -24,6 +24,8 @@ const (
 	historyBytes   = 256 << 10
 	// historyTimeout bounds what a history spends on breakdowns.
 	historyTimeout = 4 * fetchTimeout
+	// opening begins a history.
+	opening = `{"answers":[`
 )
 
 func (s *Server) watch(w http.ResponseWriter, r *http.Request) {
@@ -141,11 +143,19 @@ func (s *Server) event(ctx context.Context, result agent.Result, q query.Query) 
 
 // history streams its reply, so that an hour of large answers is never in memory at once.
 func (s *Server) history(w http.ResponseWriter, r *http.Request) {
-	q, ok := s.parse(w, r, "after", "limit", "held_only")
+	q, ok := s.parse(w, r, "after", "limit", "held_only", "step", "end")
 	if !ok || !s.queue(w, r, s.fetches, 1) {
 		return
 	}
 	defer s.fetches.Release(1)
+	if q.Step > 0 {
+		s.steps(w, r, q)
+		return
+	}
+	if q.End != nil {
+		s.refuse(w, http.StatusBadRequest, "http_bad_request", "a history takes end only with step")
+		return
+	}
 	after := int64(-1)
 	if q.After != nil {
 		after = *q.After
@@ -159,7 +169,6 @@ func (s *Server) history(w http.ResponseWriter, r *http.Request) {
 	}
 	regionsCtx, cancel := context.WithTimeout(r.Context(), historyTimeout)
 	defer cancel()
-	const opening = `{"answers":[`
 	before, together := opening, 1
 	for len(answers) > 0 {
 		group := answers[:min(together, len(answers))]
@@ -193,6 +202,33 @@ func (s *Server) history(w http.ResponseWriter, r *http.Request) {
 		closing += `,"lacks":` + string(list)
 	}
 	_, _ = io.WriteString(w, closing+"}\n") // fails only if the client has gone
+}
+
+// steps streams a history of the settled view. One that fails partway says so at its end.
+func (s *Server) steps(w http.ResponseWriter, r *http.Request, q query.Query) {
+	before := opening
+	allow(w, 2*fetchTimeout)
+	err := s.view.ReadSteps(r.Context(), q, func(page render.Page) error {
+		setJSON(w)
+		err := send(w, before, page, "")
+		before = ","
+		allow(w, 2*fetchTimeout)
+		return err
+	})
+	_, unavailable := errors.AsType[*render.UnavailableError](err)
+	switch {
+	case err == nil && before == opening:
+		reply(w, http.StatusOK, api.History{Answers: []api.Answer{}})
+	case err == nil:
+		_, _ = io.WriteString(w, "]}\n") // fails only if the client has gone
+	case before != opening:
+		why, _ := json.Marshal(err.Error()) // text cannot fail
+		_, _ = io.WriteString(w, `],"truncated":`+string(why)+"}\n")
+	case unavailable:
+		fail(w, http.StatusServiceUnavailable, err.Error())
+	default:
+		s.refuseRead(w, err)
+	}
 }
 
 // past returns a page for each answer. One whose figures cannot be had says why, and so does the error.

@@ -53,6 +53,7 @@ func answerState(p *page, a api.Answer, regions []api.Region) {
 	if a.Window != nil {
 		p.gauge("peerstat_answer_window_epochs", "Epochs that the window spans.").add(float64(a.Window.Epochs))
 		p.gauge("peerstat_answer_window_missing_epochs", "Epochs of the window that are not in its figures.").add(float64(a.Window.MissingEpochs))
+		p.gauge("peerstat_answer_window_owed_node_epochs", "Node-epochs of the window's whole minutes that are expected and have not come.").add(float64(a.Window.Owed))
 	}
 	counted := p.gauge("peerstat_answer_region_counted_nodes", "Nodes of a region that the answer covers.")
 	for _, r := range regions {

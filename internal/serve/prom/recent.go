@@ -126,7 +126,7 @@ func recentP99s(ctx context.Context, p *page, source local.Source, latest api.An
 			}
 		})
 	}
-	past.Window = recentWindow
+	past.Window, past.Live = recentWindow, true
 	read(ctx, source, past, recent.include)
 	worst.write(p.gauge(prefixOf(latest)+"worst_p99", "The highest p99 of the last minute's answers that have this status."))
 	coverage := p.gauge(prefixOf(latest)+"minute_coverage_ratio", "The mean coverage of the last minute's epochs, with 0 for each that has another status.")

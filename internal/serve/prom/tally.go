@@ -227,6 +227,7 @@ func (t *tally) fetch(ctx context.Context, heads []api.Answer) (added bool) {
 		return true
 	}
 	q := t.query
+	q.Live = true                       // A heal must not look like a burst of traffic.
 	q.Epoch, q.Top = &heads[0].Epoch, 0 // a group's total includes the epochs in which it was light
 	if len(heads) > 1 {
 		q.Window = time.Duration((float64(len(heads)) - 0.5) * heads[0].EpochSeconds * float64(time.Second)) // It is rounded up.

@@ -161,7 +161,7 @@ func selected(figures series.Figures, q query.Query) series.Figures {
 
 func addWindow(out *api.Answer, r agent.Result) {
 	w, over := r.Window, r.Figures.Summaries[0]
-	out.Window = &api.Window{FirstEpoch: w.FirstEpoch, Epochs: w.Epochs, MissingEpochs: w.MissingEpochs}
+	out.Window = &api.Window{FirstEpoch: w.FirstEpoch, Epochs: w.Epochs, MissingEpochs: w.MissingEpochs, Owed: w.Owed, Unsettled: w.Unsettled}
 	out.Counted, out.Expected, out.Fingerprint, out.WaitSeconds = w.Counted, w.Expected, "", 0
 	out.Feeding, out.Incomplete = new(over.Feeding), over.Incomplete
 	if w.Partial || w.MissingEpochs > 0 {
@@ -178,7 +178,7 @@ func shortfall(a api.Answer, figures series.Figures, expected expectation, q que
 	if q.OfCounted {
 		expected, of = expectation{nodes: a.Counted}, "counted"
 	}
-	lowest := map[string]node.Share{} // by name, over its kinds
+	lowest := map[string]summary.Coverage{} // by name, over its kinds
 	for m := range figures.Metrics() {
 		share := expected.shareOf(m)
 		if m.MixedUnits(q.Match) != nil {
@@ -198,7 +198,7 @@ func shortfall(a api.Answer, figures series.Figures, expected expectation, q que
 		return fmt.Sprintf("%s: no node reported any metric; %s", below, settled)
 	}
 	for _, name := range names {
-		share := cmp.Or(lowest[name], node.Share{Expected: expected.nodes})
+		share := cmp.Or(lowest[name], summary.Coverage{Expected: expected.nodes})
 		if coverage(share.Whole, share.Expected) >= q.MinCoverage {
 			continue
 		}

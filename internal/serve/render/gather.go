@@ -21,6 +21,8 @@ const (
 	windowFactor  = 4
 	// workFactor is how much more a read takes while it is fetched and added up than its figures do.
 	workFactor = 3
+	// settledCost is set aside for whole minutes of the past, of whose size the node's own answers say nothing.
+	settledCost = gatherBytes / 4
 )
 
 // costOfRead returns the bytes to set aside for reading q. The size of labelled metrics is not known until they are fetched, so
@@ -77,7 +79,7 @@ func gatherCost(a agent.Answer, q query.Query) int {
 		cost *= 1 + len(a.Total.Regions())
 	}
 	if q.Window > 0 {
-		cost *= windowFactor + int(q.Window/(3*time.Minute))
+		cost *= windowFactor + int(min(q.Window, time.Hour)/(3*time.Minute))
 	}
 	return min(cost, gatherBytes*3/4) // which leaves room for small reads beside the largest
 }

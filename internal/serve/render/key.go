@@ -28,7 +28,8 @@ type key struct {
 
 // windowKey is a node.Window but for its lowest shares, which follow from the summaries.
 type windowKey struct {
-	first                                            int64
+	first, owed                                      int64
+	unsettled                                        string
 	epochs, missing, counted, expected, mostExpected int
 	partial                                          bool
 }
@@ -42,7 +43,7 @@ func keyOf(r reading, q query.Query) key {
 	k := key{digest: r.Total.Digest, expected: r.Expected, departed: r.Departed, status: r.Status, final: r.Final, own: r.own != nil, query: queryKey(q, r.Result)}
 	summaries := r.Figures.Summaries
 	if w := r.Window; w != nil {
-		k.window = windowKey{w.FirstEpoch, w.Epochs, w.MissingEpochs, w.Counted, w.Expected, w.MostExpected, w.Partial}
+		k.window = windowKey{w.FirstEpoch, w.Owed, w.Unsettled, w.Epochs, w.MissingEpochs, w.Counted, w.Expected, w.MostExpected, w.Partial}
 	} else {
 		summaries = summaries[1:] // the digest stands for the headline
 	}

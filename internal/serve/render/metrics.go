@@ -10,7 +10,6 @@ import (
 	"peerstat/api"
 	"peerstat/internal/figures/query"
 	"peerstat/internal/figures/summary"
-	"peerstat/internal/protocol/node"
 	"peerstat/internal/protocol/series"
 )
 
@@ -77,14 +76,14 @@ type expectation struct {
 	// nodes is the most that any epoch expected, so that a window's coverage is never above its lowest epoch's.
 	nodes int
 	// lowest has a window's lowest epoch for some metrics.
-	lowest map[summary.Key]node.Share
+	lowest map[summary.Key]summary.Coverage
 }
 
-func (e expectation) shareOf(m *summary.Metric) node.Share {
+func (e expectation) shareOf(m *summary.Metric) summary.Coverage {
 	if share, ok := e.lowest[m.Key]; ok {
 		return share
 	}
-	return node.Share{Whole: m.Whole(), Expected: e.nodes}
+	return summary.Coverage{Whole: m.Whole(), Expected: e.nodes}
 }
 
 // metrics renders the figures of whom, who are some of the expected nodes.

@@ -114,28 +114,39 @@ func (v *View) MayYetHave(r agent.Result) bool {
 // read calls use with the figures that q asks for, which it fetches if need be.
 func (v *View) read(ctx context.Context, q query.Query, use func(reading) error) error {
 	a := v.Headline(q)
-	if a.Total == nil && (q.Epoch == nil || q.HeldOnly) {
-		return use(reading{Result: agent.Result{Answer: a}})
-	}
-	if q.HeldOnly {
-		return use(reading{Result: held(a, q.Candidates())})
-	}
+	ask := agent.Ask{Epoch: q.Epoch, Metrics: q.Candidates(), Window: q.Window, ByRegion: q.ByRegion, Live: q.Live, Once: q.Once}
 	cost := 0
-	if a.Total != nil {
-		cost = v.costOfRead(ctx, a, q)
-		release, err := v.gather(ctx, q, cost)
-		if err != nil {
+	switch {
+	case q.End != nil:
+		var err error
+		if ask.End, err = q.End.Until(v.closedUntil()); err != nil {
 			return err
 		}
-		defer release()
+		a, cost = v.agent.Answer(int64((ask.End-1)/a.Length)), settledCost
+	case a.Total == nil && (q.Epoch == nil || q.HeldOnly):
+		return use(reading{Result: agent.Result{Answer: a}})
+	case q.HeldOnly:
+		return use(reading{Result: held(a, q.Candidates())})
+	case a.Total != nil:
+		cost = v.costOfRead(ctx, a, q)
 	}
+	return v.gatherAndUse(ctx, q, ask, a, cost, use)
+}
+
+// gatherAndUse calls use with the result of an ask that takes so many bytes. The answer is that of its epoch, for an error to show.
+func (v *View) gatherAndUse(ctx context.Context, q query.Query, ask agent.Ask, a agent.Answer, cost int, use func(reading) error) error {
+	release, err := v.gather(ctx, q, cost)
+	if err != nil {
+		return err
+	}
+	defer release()
 	what, limit := "the figures are", readLimit
 	if q.ByRegion {
 		what, limit = "the breakdown by region is", gatherLimit
-	} else if q.Window > 0 {
+	} else if ask.Window > 0 {
 		what, limit = "the window is", gatherLimit
 	}
-	r, err := v.fetch(ctx, agent.Ask{Epoch: q.Epoch, Metrics: q.Candidates(), Window: q.Window, ByRegion: q.ByRegion, Once: q.Once}, cost, limit)
+	r, err := v.fetch(ctx, ask, cost, limit)
 	if errors.Is(err, query.ErrBusy) {
 		return err
 	}

@@ -20,7 +20,7 @@ func TestAWindowsCoverageIsNeverAboveItsLowestEpochs(t *testing.T) {
 	r := readingOf(window)
 	r.Window = &node.Window{
 		Epochs: 2, Counted: 5, Expected: 5, MostExpected: 12,
-		Lowest: map[summary.Key]node.Share{{Kind: summary.Counter, Name: "requests"}: {Whole: 6, Expected: 12}},
+		Lowest: map[summary.Key]summary.Coverage{{Kind: summary.Counter, Name: "requests"}: {Whole: 6, Expected: 12}},
 	}
 	r.Regions = []node.RegionFigures{{Region: total.Region{Name: "region", Counted: 5, Expected: 5}, Figures: r.Figures, MostExpected: 12}}
 	a, _, err := build(t.Context(), r, query.Query{})

@@ -48,9 +48,9 @@ func everySeriesQuery(plan *record.Plan) string {
 	return figures
 }
 
-// window asks for the checksum too, to tell which epochs it holds.
+// window asks for the sum of live answers. It has the checksum too, to tell which epochs it holds.
 func (d *driver) window(epochs float64) string {
-	return fmt.Sprintf("&window=%v&metric=%s,latency_ms", d.Plan.Span(epochs).Duration(), record.Checksum)
+	return fmt.Sprintf("&window=%v&settled=false&metric=%s,latency_ms", d.Plan.Span(epochs).Duration(), record.Checksum)
 }
 
 // queries are those that readers take in turn.

@@ -71,11 +71,13 @@ func accountOf(p *summary.Period, nodes int) (a account) {
 type Place struct {
 	Region                 string
 	Expected, ExpectedHere int
+	// Stopped is how many of the fleet's have stopped cleanly before the epoch.
+	Stopped int
 }
 
 // Counted returns the body of an epoch that counts a process, given the summary that it froze.
 func Counted(leaf *summary.Summary, at Place) *Body {
-	p := summary.Counted(leaf, at.Expected, at.ExpectedHere)
+	p := summary.Counted(leaf, summary.Expectation{Nodes: at.Expected, InRegion: at.ExpectedHere, Stopped: at.Stopped})
 	return &Body{period: p, region: at.Region, own: accountOf(p, 1)}
 }
 
@@ -88,9 +90,9 @@ func Uncounted(leaf *summary.Summary) *Body {
 // SatOut returns the body of a node that no process of its own counts in some epochs. See summary.SatOut.
 func SatOut(first, last int64) *Body { return &Body{period: summary.SatOut(first, last)} }
 
-// Live returns the body of a live answer's headline, or of one of its stripes. The answer expected so many nodes.
-func Live(total *summary.Summary, expected int) *Body {
-	p := summary.Answered(total, expected)
+// Live returns the body of a live answer's headline, or of one of its stripes.
+func Live(total *summary.Summary, expects summary.Expectation) *Body {
+	p := summary.Answered(total, expects)
 	return &Body{period: p, stripes: total.Stripes, live: accountOf(p, total.Counted)}
 }
 
@@ -165,16 +167,24 @@ func readAccount(r *wire.Reader) (a account) {
 	return a
 }
 
-// Decode reads what Bytes returned, with only the metrics of some names, or all if none is given.
-func Decode(encoded []byte, names ...string) (*Body, error) {
-	r := wire.NewReader(encoded)
+// decodeHead returns a body without its figures, and whether those are a window. They follow in the reader.
+func decodeHead(encoded []byte) (b *Body, isWindow bool, r *wire.Reader) {
+	r = wire.NewReader(encoded)
 	head := wire.NewReader(r.Bytes(len(encoded)))
-	isWindow := head.Bool()
-	b := &Body{stripes: head.Int(engine.MaxStripes), region: string(head.Bytes(ident.MaxName)), groups: head.Uvarint(), own: readAccount(head), live: readAccount(head)}
-	err := head.Err()
-	if err == nil && isWindow {
+	isWindow = head.Bool()
+	b = &Body{stripes: head.Int(engine.MaxStripes), region: string(head.Bytes(ident.MaxName)), groups: head.Uvarint(), own: readAccount(head), live: readAccount(head)}
+	if head.Err() != nil {
+		r.Fail("bad accounts")
+	}
+	return b, isWindow, r
+}
+
+// Decode reads what Bytes returned, with only the metrics of some names, or all if none is given.
+func Decode(encoded []byte, names ...string) (b *Body, err error) {
+	b, isWindow, r := decodeHead(encoded)
+	if isWindow {
 		b.window, err = summary.DecodeWindow(r.Rest(), names...)
-	} else if err == nil {
+	} else {
 		b.period, err = summary.DecodePeriod(r.Rest(), names...)
 	}
 	if err != nil {

@@ -85,7 +85,7 @@ func (s *shelves) addLive(side []int, arrives func(lane engine.Lane) bool) {
 		headline := total.Headline(summary.Names{})
 		headline.Stripes = 2
 		for lane, sum := range map[engine.Lane]*summary.Summary{engine.Headline: headline, engine.Stripe(0, 2): total.Stripe(0, 2), engine.Stripe(1, 2): total.Stripe(1, 2)} {
-			for i, part := range must(figures.Split(body.Live(sum, nodes).Bytes())) {
+			for i, part := range must(figures.Split(body.Live(sum, summary.Expectation{Nodes: nodes}).Bytes())) {
 				if part != nil && arrives(lane) {
 					source := settle.Source{Level: settle.Live, Boot: uint32(lane), Slice: uint8(i)}
 					s[i] = append(s[i], settle.Row{Key: settle.Key{Source: source, Period: settle.EpochOf(figures.Epochs, epoch)}, Body: part})
@@ -106,7 +106,7 @@ func (s *shelves) read(p settle.Period) (w *summary.Window, sums [2]int64) {
 			got[i] = must(body.Read(row, from, to))
 		}
 	}
-	w = got.Window(from, to, summary.SlicesOf(names))
+	w, _ = got.Window(from, to, summary.SlicesOf(names))
 	for _, part := range w.Summaries(ident.Fleet) {
 		for _, m := range part.Metrics {
 			sums[slices.Index(names, m.Name)] += m.Total().Int64()

@@ -1,6 +1,8 @@
 package body
 
 import (
+	"slices"
+
 	"peerstat/internal/figures/summary"
 	"peerstat/internal/protocol/settle"
 )
@@ -20,26 +22,41 @@ func Read(row settle.Row, first, last int64) (*Body, error) {
 // Region returns the name of the region whose row this is. It is empty if no process of it has been counted.
 func (b *Body) Region() string { return b.region }
 
-// Groups returns a shelf of a slice for each group of regions that has rows in this one.
-func (b *Body) Groups(slice int) (shelves []settle.Shelf) {
-	for group := range uint32(1 << groupBits) {
-		if b.groups&(1<<group) != 0 {
-			shelves = append(shelves, settle.GroupShelf(group<<(32-groupBits), slice))
+// Shelves returns where the rest of some slices is, given rows of the history's slice 0: in the history, and if wanted by region.
+func Shelves(rows []settle.Row, wanted []int, byRegion bool) (shelves []settle.Shelf) {
+	var heads []*Body
+	for _, row := range rows {
+		head, _, _ := decodeHead(row.Body) // A bad row fails when it is read.
+		heads = append(heads, head)
+	}
+	all := accounts(heads)
+	for slice := range settle.Slices {
+		if slice > 0 && (all.own.sent[slice]+all.live.sent[slice] == 0 || !slices.Contains(wanted, slice)) {
+			continue
+		}
+		shelves = append(shelves, settle.HistoryShelf(slice))
+		for group := range uint32(1 << groupBits) {
+			if byRegion && all.groups&(1<<group) != 0 {
+				shelves = append(shelves, settle.GroupShelf(group<<(32-groupBits), slice))
+			}
 		}
 	}
 	return shelves
 }
 
-// Uses reports whether any metric has been put into a slice, going by this row of slice 0.
-func (b *Body) Uses(slice int) bool { return b.own.sent[slice]+b.live.sent[slice] > 0 }
+// Census says whom the window of this row of slice 0 counts, and how many of those node-epochs only the live answers have yet.
+func (b *Body) Census() (c summary.Census, unsettled int64) {
+	return b.window.Census, max(b.own.owed-b.window.Owed, 0)
+}
 
 // Window returns the figures of the epochs from first to last, which all the bodies span. A wanted slice that has less than slice 0
 // says it should adds to what is owed, and makes the window partial if that may take an epoch under 90%.
-func (s Slices) Window(first, last int64, wanted []int) *summary.Window {
+// Whole reports whether nothing is owed, nor may come from the successor of a process that stopped.
+func (s Slices) Window(first, last int64, wanted []int) (w *summary.Window, whole bool) {
 	if s[0] == nil {
-		return summary.Blank(first, last)
+		return summary.Blank(first, last), true
 	}
-	w, owed, behind := s[0].window, int64(0), int64(0)
+	w, owed, behind, settled := s[0].window, int64(0), int64(0), s[0].own.owed == 0
 	for _, i := range wanted {
 		slice := s[i]
 		if slice == nil {
@@ -48,10 +65,10 @@ func (s Slices) Window(first, last int64, wanted []int) *summary.Window {
 		w = w.WithSlice(i, slice.window)
 		own, live := max(s[0].own.sent[i]-slice.own.held[i], 0), max(s[0].live.sent[i]-slice.live.held[i], 0)
 		least := min(s[0].own.owed+own, s[0].live.owed+live, s[0].window.Owed+own+live)
-		owed, behind = max(owed, least), max(behind, min(least-s[0].window.Owed, own+live))
+		owed, behind, settled = max(owed, least), max(behind, min(least-s[0].window.Owed, own+live)), settled && own == 0
 	}
 	if w.Owed = max(w.Owed, owed); behind > 0 && !summary.NearlyAll(w.Counted-int(min(behind, summary.MaxNodes)), w.Expected) {
 		w.Partial = max(w.Partial, 1)
 	}
-	return w
+	return w, w.Owed == 0 && (settled || w.Restarts == 0)
 }

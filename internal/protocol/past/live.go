@@ -1,0 +1,116 @@
+package past
+
+import (
+	"slices"
+
+	"peerstat/internal/base/ident"
+	"peerstat/internal/figures/summary"
+	"peerstat/internal/figures/total"
+	"peerstat/internal/protocol/recall"
+	"peerstat/internal/protocol/series"
+)
+
+// readLive reads a part of a window from its epochs' live answers.
+func (p *Reader) readLive(window WindowAsk, in part, done func(Figures, error)) {
+	answers, ask := p.answers(in.Span), Ask{Metrics: window.Metrics, Window: true, ByRegion: window.ByRegion}
+	for _, a := range answers {
+		ask.Entries = append(ask.Entries, a.Entry)
+	}
+	if len(answers) == 0 {
+		done(Figures{}, errNoEpoch)
+		return
+	}
+	lacks := len(p.Recall.Lacks(in.Span)) > 0
+	p.Read(ask, func(found Result, err error) {
+		if err != nil {
+			done(Figures{}, err)
+			return
+		}
+		had := make([]Answer, len(found.Entries))
+		for i, e := range found.Entries {
+			had[i] = answers[slices.IndexFunc(answers, func(a Answer) bool { return a.Epoch == e.Epoch })]
+			had[i].Entry = e
+		}
+		f := Figures{Window: windowOf(in.Span, had), Summaries: found.Summaries}
+		// A window may yet gain the epochs that are out of reach.
+		f.Owed, f.Open = in.owed, in.open || lacks || len(had) < len(answers)
+		if window.ByRegion {
+			f.ByRegion = found.ByRegion(window.Metrics)
+		}
+		// Where the epochs expect different numbers, the one with the fewest nodes need not have the lowest coverage.
+		if slices.ContainsFunc(had, func(a Answer) bool { return a.Expects != f.MostExpected }) {
+			p.Recall.Offload(func() { f.Lowest = lowestCoverage(had) }, func() { done(f, nil) })
+		} else {
+			done(f, nil)
+		}
+	})
+}
+
+func windowOf(in recall.Span, answers []Answer) Window {
+	w := Window{FirstEpoch: in.First, Epochs: int(in.Last - in.First + 1), Regions: rowsOf(answers, 0)}
+	w.MissingEpochs = w.Epochs - len(answers)
+	w.Partial = w.MissingEpochs > 0
+	for i, a := range answers {
+		w.MostExpected = max(w.MostExpected, a.Expects)
+		short := func(c recall.Cover) bool { return c.Counted > 0 && !total.NearlyAll(c.Counted, a.Expects) }
+		w.Partial = w.Partial || a.Partial || slices.ContainsFunc(a.Covers, short)
+		if i == 0 || a.Counted < w.Counted {
+			w.Counted, w.Expected = a.Counted, a.Expects
+		}
+	}
+	return w
+}
+
+// lowestCoverage returns the lowest coverage of each metric that is in the headline of every answer.
+func lowestCoverage(answers []Answer) (lowest map[summary.Key]summary.Coverage) {
+	for i, a := range answers {
+		metrics, next := a.Summary().Metrics, map[summary.Key]summary.Coverage{}
+		for j := range metrics {
+			if before, ok := lowest[metrics[j].Key]; ok || i == 0 {
+				next[metrics[j].Key] = before.Lower(summary.Coverage{Whole: metrics[j].Whole(), Expected: a.Expects})
+			}
+		}
+		lowest = next
+	}
+	return lowest
+}
+
+// rowsOf returns the regions' lowest rows in those of the answers that count at least so many nodes.
+func rowsOf(answers []Answer, least int) (rows []total.Region) {
+	var entries []recall.Entry
+	for _, a := range answers {
+		if a.Counted >= least {
+			entries = append(entries, a.Entry)
+		}
+	}
+	for _, r := range lowestRows(entries) {
+		rows = append(rows, r.Region)
+	}
+	return rows
+}
+
+// lowestRows returns, in order of name, each region's row in the epoch that counted the fewest of its nodes.
+func lowestRows(entries []recall.Entry) (rows []Region) {
+	compare := func(a Region, b total.Region) int { return a.Compare(b) }
+	for _, e := range entries {
+		for _, row := range e.Expecting(e.Least).Regions() {
+			at, found := slices.BinarySearchFunc(rows, row, compare)
+			if !found {
+				rows = slices.Insert(rows, at, Region{Region: row})
+			} else if row.Counted <= rows[at].Counted {
+				rows[at].Region = row
+			}
+			rows[at].MostExpected = max(rows[at].MostExpected, row.Expected)
+		}
+	}
+	return rows
+}
+
+// ByRegion returns each region's share of a result that was asked for by region, in order of name.
+func (r Result) ByRegion(metrics []string) []Region {
+	rows := lowestRows(r.Entries)
+	for i, row := range rows {
+		rows[i].Figures = series.Figures{Summaries: r.Regions[ident.RegionOf(row.Name)], Selected: metrics}
+	}
+	return rows
+}

@@ -1,0 +1,273 @@
+package past
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"peerstat/internal/base/ident"
+	"peerstat/internal/figures/summary"
+	"peerstat/internal/figures/total"
+	"peerstat/internal/protocol/recall"
+	"peerstat/internal/protocol/series"
+	"peerstat/internal/protocol/settle"
+	"peerstat/internal/protocol/settle/body"
+)
+
+// fetched is the rows that keepers have given for some minutes, of the history and of the groups of regions.
+type fetched []settle.Row
+
+func (f fetched) bytes() (n int) {
+	for _, row := range f {
+		n += len(row.Body)
+	}
+	return n
+}
+
+// fetchSettled fetches the slices that a window needs of the minutes from from up to to, in steps of so many minutes or all in one.
+func (p *Reader) fetchSettled(ask WindowAsk, from, to, step int64, done func(fetched, error)) {
+	var all fetched
+	var failure error
+	asked, left, bytes := map[settle.Shelf]bool{}, 1, 0
+	end := func() {
+		if left--; left == 0 {
+			done(all, failure)
+		}
+	}
+	var fetch func(shelf settle.Shelf)
+	fetch = func(shelf settle.Shelf) {
+		if asked[shelf] || failure != nil {
+			return
+		}
+		asked[shelf], left = true, left+1
+		p.Settled(settle.Query{Shelf: shelf, From: 60 * from, To: 60 * to, Step: 60 * step, Metrics: ask.Metrics}, func(rows []settle.Row, err error) {
+			defer end()
+			if all, bytes = append(all, rows...), bytes+fetched(rows).bytes(); bytes > maxBytes || errors.Is(err, settle.ErrTooLarge) {
+				err = ErrTooLarge
+			}
+			if failure = cmp.Or(failure, err); shelf == settle.HistoryShelf(0) {
+				for _, next := range body.Shelves(rows, summary.SlicesOf(ask.Metrics), ask.ByRegion) {
+					fetch(next)
+				}
+			}
+		})
+	}
+	// Slice 0 says which others there are. Those of named metrics are not worth waiting for that.
+	fetch(settle.HistoryShelf(0))
+	for _, slice := range summary.SlicesOf(ask.Metrics) {
+		if len(ask.Metrics) > 0 {
+			fetch(settle.HistoryShelf(slice))
+		}
+	}
+	end()
+}
+
+// piece is a part of a window with what has been read of it: rows if it is settled, and otherwise figures, unless it has none.
+type piece struct {
+	part
+	rows fetched
+	live Figures
+}
+
+// sheet is the figures of some epochs, for the fleet and for each region by its id.
+type sheet struct {
+	fleet   *summary.Window
+	regions map[uint32]*summary.Window
+	names   map[uint32]string
+	open    bool
+}
+
+func (c piece) sheet(ask WindowAsk) (sheet, error) {
+	if c.settled {
+		return c.settledSheet(ask)
+	}
+	s := sheet{fleet: summary.Blank(c.First, c.Last), regions: map[uint32]*summary.Window{}, names: map[uint32]string{}, open: c.open}
+	if s.fleet.Owed = c.owed; c.live.Summaries == nil {
+		return s, nil
+	}
+	f, headline := c.live, c.live.Summaries[0]
+	census := summary.Census{
+		First: c.First, Epochs: f.Epochs, Missing: f.MissingEpochs, Owed: f.Owed,
+		Counted: f.Counted, Expected: f.Expected, MostExpected: f.MostExpected, Feeding: headline.Feeding, Incomplete: headline.Incomplete,
+	}
+	for _, stripe := range f.Summaries {
+		census.Counted = min(census.Counted, stripe.Counted)
+	}
+	if f.Partial {
+		census.Partial = 1
+	}
+	s.fleet = summary.WindowOf(census, f.Lowest, f.Summaries...)
+	for _, r := range f.ByRegion {
+		id := ident.RegionOf(r.Name)
+		census.Counted, census.Expected, census.MostExpected = r.Counted, r.Expected, r.MostExpected
+		s.regions[id], s.names[id] = summary.WindowOf(census, nil, r.Figures.Summaries...), r.Name
+	}
+	return s, nil
+}
+
+func (c piece) settledSheet(ask WindowAsk) (s sheet, err error) {
+	var fleet body.Slices
+	regions := map[uint32]*body.Slices{}
+	for _, row := range c.rows {
+		into := &fleet
+		if row.Level == settle.Region {
+			regions[row.ID.Region] = cmp.Or(regions[row.ID.Region], new(body.Slices))
+			into = regions[row.ID.Region]
+		}
+		if into[row.Slice], err = body.Read(row, c.First, c.Last); err != nil {
+			return s, err
+		}
+	}
+	wanted, whole := summary.SlicesOf(ask.Metrics), false
+	s = sheet{regions: map[uint32]*summary.Window{}, names: map[uint32]string{}}
+	s.fleet, whole = fleet.Window(c.First, c.Last, wanted)
+	if s.open = c.open || !whole; !ask.ByRegion {
+		return s, nil
+	}
+	var shares []*summary.Window
+	for _, id := range slices.Sorted(maps.Keys(regions)) {
+		if of := regions[id]; of[0] != nil {
+			s.regions[id], _ = of.Window(c.First, c.Last, wanted)
+			s.names[id], shares = of[0].Region(), append(shares, s.regions[id])
+		}
+	}
+	// A breakdown adds up to its answer, so the fleet's figures are then the regions'. Those lack what only a live answer has.
+	var short bool
+	if s.fleet, short, err = s.fleet.AddRegions(shares...); short {
+		s.fleet.Partial, s.fleet.Owed, s.open = max(s.fleet.Partial, 1), max(s.fleet.Owed, 1), true
+	}
+	return s, err
+}
+
+// addPieces adds up a window beside the node.
+func (p *Reader) addPieces(ask WindowAsk, pieces []piece, done func(Figures, error)) {
+	bytes, known := 0, p.surroundingsOf(ask.Span)
+	for _, c := range pieces {
+		bytes += c.rows.bytes()
+	}
+	p.inTurn(bytes, func(next func()) {
+		var f Figures
+		var err error
+		p.Recall.Offload(func() { f, err = figuresOver(ask, pieces, known) }, func() {
+			done(f, err)
+			next()
+		})
+	})
+}
+
+// surroundings are what the node itself knows of a window's epochs.
+type surroundings struct {
+	answers []Answer
+	// unborn is how many of them came before the fleet's first, and old whether it is too late for any to grow.
+	unborn int
+	old    bool
+}
+
+func (p *Reader) surroundingsOf(in recall.Span) surroundings {
+	s := surroundings{answers: p.answers(in), old: p.Now.Wall > p.Epochs.Close(in.Last)+lateFor}
+	if entries := p.Recall.Archive.Entries(); len(entries) > 0 && entries[0].Epoch > p.oldest()+1 && len(p.Recall.Lacks(recall.Span{First: in.First, Last: entries[0].Epoch})) == 0 {
+		s.unborn = int(max(entries[0].Epoch-max(in.First, p.oldest()), 0))
+	}
+	return s
+}
+
+func figuresOver(ask WindowAsk, pieces []piece, known surroundings) (f Figures, err error) {
+	var fleets []*summary.Window
+	regions, names, unheard := map[uint32][]*summary.Window{}, map[uint32]string{}, 0
+	for _, c := range pieces {
+		s, err := c.sheet(ask)
+		if err != nil {
+			return f, err
+		}
+		if fleets, f.Open = append(fleets, s.fleet), f.Open || s.open; c.settled {
+			unheard += s.fleet.Unheard
+		}
+		for id, w := range s.regions {
+			regions[id], names[id] = append(regions[id], w), cmp.Or(names[id], s.names[id])
+		}
+	}
+	fleet, err := summary.JoinWindows(ask.First, ask.Last, fleets...)
+	if err != nil || !fleet.CountsNodes() {
+		return f, cmp.Or(err, errNoEpoch)
+	}
+	f.Summaries, f.Window = fleet.Summaries(ident.Fleet), Window{
+		FirstEpoch: fleet.First, Epochs: fleet.Epochs, MissingEpochs: fleet.Missing, Partial: fleet.Partial+fleet.Missing > 0,
+		Counted: fleet.Counted, Expected: fleet.Expected, MostExpected: fleet.MostExpected, Lowest: fleet.Lowest(),
+		Owed: fleet.Owed, Open: (f.Open || fleet.Owed > 0 || unheard > known.unborn) && !known.old,
+		// An answer that counts fewer nodes than the window has been healed since.
+		Regions: rowsOf(known.answers, fleet.Counted),
+	}
+	if ask.ByRegion {
+		err = f.addRegions(ask, fleet.Census, regions, names)
+	}
+	return f, err
+}
+
+// addRegions gives a window its regions: those that have parts, and those that the node's answers expect.
+func (f *Figures) addRegions(ask WindowAsk, fleet summary.Census, parts map[uint32][]*summary.Window, names map[uint32]string) error {
+	for _, row := range f.Regions {
+		if id := ident.RegionOf(row.Name); parts[id] == nil {
+			f.ByRegion = append(f.ByRegion, Region{Region: total.Region{Name: row.Name, Expected: row.Expected}, MostExpected: row.Expected})
+		} else {
+			names[id] = row.Name
+		}
+	}
+	for id := range parts {
+		w, err := summary.JoinWindows(ask.First, ask.Last, parts[id]...)
+		if err != nil {
+			return err
+		}
+		w = w.Within(fleet)
+		row := total.Region{Name: cmp.Or(names[id], fmt.Sprintf("%08x", id)), Counted: w.Counted, Expected: w.Expected}
+		figures := series.Figures{Summaries: w.Summaries(ident.ID{Region: id}.Prefix(ident.RegionDepth)), Selected: ask.Metrics}
+		f.ByRegion = append(f.ByRegion, Region{Region: row, Figures: figures, MostExpected: w.MostExpected})
+	}
+	slices.SortFunc(f.ByRegion, func(a, b Region) int { return a.Compare(b.Region) })
+	f.Regions = nil
+	for _, r := range f.ByRegion {
+		f.Regions = append(f.Regions, r.Region)
+	}
+	return nil
+}
+
+// ReadSteps reads the settled view of the minutes from from up to to, as a window for each step of so many minutes that has
+// any figures, oldest first. It calls done once. The ask's span is not used.
+func (p *Reader) ReadSteps(ask WindowAsk, from, to, step int64, done func([]Figures, error)) {
+	p.fetchSettled(ask, from, to, step, func(rows fetched, err error) {
+		if err != nil {
+			done(nil, err)
+			return
+		}
+		steps, known := map[int64]piece{}, map[int64]surroundings{}
+		for _, row := range rows {
+			c, minute := steps[row.Start], row.Start/60
+			if c.rows = append(c.rows, row); !c.settled {
+				c.part = part{Span: p.spanOf(minute, minute+step), settled: true}
+				c.open, known[row.Start] = p.isNew(c.Last), p.surroundingsOf(c.Span)
+			}
+			steps[row.Start] = c
+		}
+		var all []Figures
+		p.inTurn(rows.bytes(), func(next func()) {
+			p.Recall.Offload(func() { all, err = stepsOver(ask, steps, known) }, func() {
+				done(all, err)
+				next()
+			})
+		})
+	})
+}
+
+func stepsOver(ask WindowAsk, steps map[int64]piece, known map[int64]surroundings) (all []Figures, err error) {
+	for _, start := range slices.Sorted(maps.Keys(steps)) {
+		ask.Span = steps[start].Span
+		switch f, err := figuresOver(ask, []piece{steps[start]}, known[start]); {
+		case err == nil:
+			all = append(all, f)
+		case !errors.Is(err, errNoEpoch):
+			return nil, err
+		}
+	}
+	return all, nil
+}

@@ -1,0 +1,295 @@
+package past
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"peerstat/internal/base/ident"
+	"peerstat/internal/figures/summary"
+	"peerstat/internal/figures/total"
+	"peerstat/internal/protocol/recall"
+	"peerstat/internal/protocol/series"
+	"peerstat/internal/protocol/settle"
+	"peerstat/internal/protocol/settle/body"
+)
+
+const (
+	// settleFor is how long after a minute's end its rows may still be on their way on a calm day.
+	settleFor = 2 * time.Minute
+	// lateFor is the age from which no row can be added to.
+	lateFor = settle.LateFor + 24*time.Hour
+)
+
+var errNoEpoch = errors.New("no epoch of it has an answer or a settled figure")
+
+// WindowAsk says which window to read.
+type WindowAsk struct {
+	recall.Span
+	// Metrics are names. None selects all.
+	Metrics []string
+	// Live takes every epoch from its live answer, and nothing from the settled view.
+	ByRegion, Live bool
+}
+
+// Window says whom a window's figures count.
+type Window struct {
+	FirstEpoch            int64
+	Epochs, MissingEpochs int
+	// Partial is set if any epoch is missing or partial.
+	Partial bool
+	// Counted and Expected are those of the epoch that counted the fewest nodes.
+	Counted, Expected int
+	// MostExpected is the most nodes that any epoch expected.
+	MostExpected int
+	// Owed is how many node-epochs of its whole minutes are expected, and have not come.
+	Owed int64
+	// Open is set while a later read may have more.
+	Open bool
+	// Unsettled says why whole minutes were taken from live answers against the reader's wish, if they were.
+	Unsettled string
+	// Regions are, in order of name, each region's row in the epoch that counted the fewest of its nodes.
+	Regions []total.Region
+	// Lowest has some metrics' coverage in the epoch in which that was lowest. The others' is over MostExpected.
+	Lowest map[summary.Key]summary.Coverage
+}
+
+// Region is one region's share of some figures. A region that has no counted node has no summaries.
+type Region struct {
+	total.Region
+	Figures series.Figures
+	// MostExpected is the most nodes that any of the epochs expected there.
+	MostExpected int
+}
+
+// Figures is a window that has been read. It is immutable.
+type Figures struct {
+	Window
+	// Summaries are as in series.Figures.
+	Summaries []*summary.Summary
+	// ByRegion is in order of name.
+	ByRegion []Region
+}
+
+// A part is a run of a window's epochs that all come from one view.
+type part struct {
+	recall.Span
+	// settled is set for the minutes from from up to to, if they come from the settled view.
+	settled  bool
+	from, to int64
+	// owed is what the live answers of its whole minutes lack, and open whether they may yet settle to more.
+	owed int64
+	open bool
+}
+
+// sharedWindow is a window that is being read, or has just been.
+type sharedWindow struct {
+	waiters []func(Figures, error)
+	figures Figures
+}
+
+// ReadWindow calls done once. A window's whole minutes come from the settled view, and its ends from live answers.
+// Each epoch comes from one of them only. A minute is taken from the node's own answers too if those have all that it can have, if they
+// count more than its keepers do, or if no keeper is reached.
+func (p *Reader) ReadWindow(ask WindowAsk, done func(Figures, error)) {
+	ask.Metrics = slices.Compact(slices.Sorted(slices.Values(ask.Metrics)))
+	p.Recall.Refill(recall.Span{First: max(ask.First, min(p.oldest(), ask.Last)), Last: ask.Last}, func() {
+		from, to := p.wholeMinutes(ask.Span)
+		for to > from && (ask.Live || p.isWhole(to-1)) {
+			to--
+		}
+		if to == from {
+			p.readParts(ask, []part{{Span: ask.Span}}, "", done)
+			return
+		}
+		p.share(ask, done, func(done func(Figures, error)) { p.survey(ask, from, to, done) })
+	})
+}
+
+// isWhole reports whether a minute is so new that it may not have settled, and its live answers leave nothing to settle.
+func (p *Reader) isWhole(minute int64) bool {
+	in := p.spanOf(minute, minute+1)
+	answers := p.answers(in)
+	return p.isNew(in.Last) && int64(len(answers)) == in.Last-in.First+1 && !slices.ContainsFunc(answers, func(a Answer) bool {
+		return a.Counted < a.Expects || a.Idle+a.Incomplete > 0 || slices.ContainsFunc(a.Regions(), func(r total.Region) bool { return r.Stopping > 0 }) ||
+			slices.ContainsFunc(a.Covers, func(c recall.Cover) bool {
+				return c.Counted < a.Counted && (c.Counted > 0 || p.Now.Wall >= p.Epochs.Deadline(a.Epoch))
+			})
+	})
+}
+
+func (p *Reader) isNew(epoch int64) bool { return p.Now.Wall < p.Epochs.Close(epoch)+settleFor }
+
+// share has readers who ask the same of the same answers, at about the same time, wait for one read.
+func (p *Reader) share(ask WindowAsk, done func(Figures, error), read func(done func(Figures, error))) {
+	live := Ask{Metrics: ask.Metrics, ByRegion: ask.ByRegion}
+	for _, a := range p.answers(ask.Span) {
+		live.Entries = append(live.Entries, a.Entry)
+	}
+	key := ident.Mix(live.hash(), uint64(ask.First), uint64(ask.Last))
+	switch w := p.windows[key]; {
+	case w == nil && len(p.windows) < maxReads:
+		w = &sharedWindow{waiters: []func(Figures, error){done}}
+		p.windows[key] = w
+		read(func(f Figures, err error) {
+			waiters := w.waiters
+			w.waiters, w.figures = nil, f
+			if err != nil || f.size() > sharedBytes || len(p.windows) > maxShared {
+				delete(p.windows, key)
+			} else {
+				p.Recall.After(shareFor, func() { delete(p.windows, key) })
+			}
+			for _, done := range waiters {
+				done(f, err)
+			}
+		})
+	case w == nil || len(w.waiters) >= maxWaiters:
+		done(Figures{}, recall.ErrBusy)
+	case w.waiters == nil:
+		done(w.figures, nil)
+	default:
+		w.waiters = append(w.waiters, done)
+	}
+}
+
+func (f Figures) size() (bytes int) {
+	all := f.Summaries
+	for _, r := range f.ByRegion {
+		all = append(slices.Clip(all), r.Figures.Summaries...)
+	}
+	return Result{Summaries: all}.size()
+}
+
+// noMetric is no metric's name, so it selects only counts of nodes.
+var noMetric = []string{" "}
+
+// survey asks whom the keepers count in each of the minutes that the node has answers for, and reads each from the better view.
+func (p *Reader) survey(ask WindowAsk, from, to int64, done func(Figures, error)) {
+	known := max(from, p.Epochs.MinuteOf(p.oldest()))
+	if known >= to {
+		p.readParts(ask, p.plan(ask, from, to, to, nil), "", done)
+		return
+	}
+	p.Settled(settle.Query{Shelf: settle.HistoryShelf(0), From: 60 * known, To: 60 * to, Step: 60, Metrics: noMetric}, func(rows []settle.Row, err error) {
+		minutes := map[int64]*body.Body{}
+		for i := 0; i < len(rows) && err == nil; i++ {
+			in := p.spanOf(rows[i].Start/60, rows[i].Start/60+1)
+			minutes[rows[i].Start/60], err = body.Read(rows[i], in.First, in.Last)
+		}
+		if err != nil {
+			p.fallBack(ask, err, done)
+			return
+		}
+		p.readParts(ask, p.plan(ask, from, known, to, minutes), "", done)
+	})
+}
+
+// fallBack reads a window from the node's own answers alone.
+func (p *Reader) fallBack(ask WindowAsk, why error, done func(Figures, error)) {
+	from, to := p.wholeMinutes(ask.Span)
+	whole := part{Span: ask.Span, open: true, owed: p.owedBy(p.spanOf(from, to))}
+	p.readParts(ask, []part{whole}, why.Error(), func(f Figures, err error) {
+		if errors.Is(err, errNoEpoch) {
+			err = why
+		}
+		done(f, err)
+	})
+}
+
+// owedBy returns the node-epochs that the live answers of a span lack. An epoch with none lacks all that the one before it expected.
+func (p *Reader) owedBy(in recall.Span) (owed int64) {
+	answers := p.answers(in)
+	for i, a := range answers {
+		next := in.Last + 1
+		if i+1 < len(answers) {
+			next = answers[i+1].Epoch
+		}
+		owed += int64(a.Expects)*(next-a.Epoch) - int64(a.Counted)
+	}
+	return owed
+}
+
+// plan divides a window into parts. Its minutes from from up to to may settle, and the keepers have these of the ones from known on.
+func (p *Reader) plan(ask WindowAsk, from, known, to int64, minutes map[int64]*body.Body) (parts []part) {
+	add := func(next part) {
+		switch last := len(parts) - 1; {
+		case next.Last < next.First && (last < 0 || !parts[last].settled || !next.settled):
+		case last >= 0 && parts[last].settled == next.settled:
+			was := &parts[last]
+			was.Last, was.to, was.owed, was.open = next.Last, next.to, was.owed+next.owed, was.open || next.open
+		default:
+			parts = append(parts, next)
+		}
+	}
+	add(part{Span: recall.Span{First: ask.First, Last: p.spanOf(from, from).Last}})
+	add(part{Span: p.spanOf(from, known), settled: true, from: from, to: known})
+	for minute := known; minute < to; minute++ {
+		next := part{Span: p.spanOf(minute, minute+1), from: minute, to: minute + 1}
+		answers := p.answers(next.Span)
+		if next.settled = !outdo(answers, minutes[minute], ask.ByRegion); !next.settled {
+			next.owed = p.owedBy(next.Span)
+		}
+		next.open = !next.settled || len(answers) > 0 && p.isNew(next.Last)
+		add(next)
+	}
+	add(part{Span: recall.Span{First: p.spanOf(to, to).First, Last: ask.Last}})
+	return parts
+}
+
+// outdo reports whether a minute's live answers count more than its settled row, which may be nil, or as many and know of nodes that it does not.
+func outdo(answers []Answer, settled *body.Body, byRegion bool) bool {
+	if settled == nil {
+		return len(answers) > 0
+	}
+	c, unsettled := settled.Census()
+	if byRegion { // Regions have no live rows.
+		c.NodeEpochs -= unsettled
+	}
+	counted, partial := int64(0), false
+	for _, a := range answers {
+		counted, partial = counted+int64(a.Counted), partial || a.Partial
+	}
+	return counted > c.NodeEpochs || counted == c.NodeEpochs && partial && c.Partial == 0
+}
+
+// readParts reads the parts at once, and adds them up.
+func (p *Reader) readParts(ask WindowAsk, parts []part, unsettled string, done func(Figures, error)) {
+	if len(parts) == 1 && !parts[0].settled {
+		p.readLive(ask, parts[0], func(f Figures, err error) {
+			f.Unsettled = unsettled
+			done(f, err)
+		})
+		return
+	}
+	pieces, left := make([]piece, len(parts)), len(parts)
+	var failure error
+	end := func() {
+		switch left--; {
+		case left > 0:
+		case errors.Is(failure, settle.ErrUnreached):
+			p.fallBack(ask, failure, done)
+		case failure != nil:
+			done(Figures{}, failure)
+		default:
+			p.addPieces(ask, pieces, done)
+		}
+	}
+	for i, part := range parts {
+		if part.settled {
+			p.fetchSettled(ask, part.from, part.to, 0, func(rows fetched, err error) {
+				pieces[i], failure = piece{part: part, rows: rows}, cmp.Or(failure, err)
+				end()
+			})
+			continue
+		}
+		p.readLive(ask, part, func(f Figures, err error) {
+			// Epochs that cannot be had are missing, as within one part.
+			if pieces[i] = (piece{part: part, live: f}); errors.Is(err, ErrTooLarge) || errors.Is(err, recall.ErrBusy) {
+				failure = err
+			}
+			pieces[i].open = part.open || f.Open || err != nil && (!errors.Is(err, errNoEpoch) || len(p.Recall.Lacks(part.Span)) > 0)
+			end()
+		})
+	}
+}

@@ -1,0 +1,62 @@
+package render
+
+import (
+	"context"
+	"time"
+
+	"peerstat/internal/agent"
+	"peerstat/internal/figures/query"
+)
+
+// A history by steps is read a batch at a time. Each has up to maxBatch steps, and about batchBytes of figures as they would be encoded.
+const firstBatch, maxBatch, batchBytes = 2, 360, 512 << 10
+
+// closedUntil returns the time, counted from 1970, up to which epochs have had their answers.
+func (v *View) closedUntil() time.Duration {
+	a := v.agent.Latest()
+	if a.Total == nil {
+		a.Epoch--
+	}
+	return time.Duration(a.Epoch+1) * a.Length
+}
+
+// ReadSteps calls each with a page of the settled view for every step of q that has figures, oldest first, until it fails.
+// The page is released afterwards. The error is that one, or one that Read may return.
+func (v *View) ReadSteps(ctx context.Context, q query.Query, each func(Page) error) error {
+	from, to, err := q.Steps(v.closedUntil())
+	if q.After != nil { // No epoch is that late, and the product must not overflow.
+		length := v.agent.Latest().Length
+		from = max(from, (time.Duration(min(*q.After+1, int64(to/length)+1)) * length).Truncate(q.Step))
+	}
+	for batch := firstBatch; err == nil && from < to; {
+		span, largest := min(time.Duration(batch)*q.Step, to-from), 0
+		from += span
+		ask := agent.Ask{Metrics: q.Candidates(), End: from, Window: span, Step: q.Step, ByRegion: q.ByRegion, Once: true}
+		err = v.gatherAndUse(ctx, q, ask, agent.Answer{}, settledCost, func(r reading) error {
+			if r.Reason != "" {
+				return &UnavailableError{r.Answer, r.Reason}
+			}
+			for _, step := range r.Steps {
+				page, err := v.render(ctx, reading{Result: step, claimed: r.claimed}, q)
+				if err != nil {
+					return err
+				}
+				err = each(page)
+				if page.Release(); err != nil {
+					return err
+				}
+				largest = max(largest, sizeOf(step))
+			}
+			return nil
+		})
+		batch = min(max(batchBytes/max(largest, 1), 1), maxBatch, 8*batch)
+	}
+	return err
+}
+
+func sizeOf(r agent.Result) (bytes int) {
+	for _, s := range r.Figures.Summaries {
+		bytes += s.Size()
+	}
+	return bytes * (1 + len(r.Regions))
+}

@@ -1,0 +1,115 @@
+package check
+
+import (
+	"slices"
+	"time"
+
+	"peerstat/internal/base/clock"
+	"peerstat/lab/scenario"
+)
+
+const (
+	// A write is synced within syncWithin. On a quiet fleet its row has left leavesWithin after its epoch's close.
+	syncWithin, leavesWithin = 2 * time.Second, 5 * time.Second
+	// A fault may keep a node from its keepers for lingersFor after it has ended.
+	lingersFor = 30 * time.Second
+)
+
+// losses are the confirmed writes that the manual allows to be lost, since no copy of them need survive.
+// They follow from the schedule alone, and not from what the nodes did.
+type losses struct {
+	// mayBeLost is indexed like Record.Processes and their Tallies.
+	mayBeLost [][]bool
+	count     int
+	// epochs have such writes.
+	epochs map[int64]bool
+	// vanished is set if any process took its disk or some of its log with it.
+	vanished bool
+}
+
+func (l losses) within(first, last int64) bool {
+	for epoch := range l.epochs {
+		if first <= epoch && epoch <= last {
+			return true
+		}
+	}
+	return false
+}
+
+func findLosses(rec *Record) losses {
+	s, l := rec.Scenario, losses{epochs: map[int64]bool{}}
+	for _, p := range rec.Processes {
+		lost, diskGone := make([]bool, len(p.Tallies)), !diskSurvives(rec, p)
+		powerCut := slices.ContainsFunc(s.Events, func(e scenario.Event) bool { return e.PowerCut && e.Node == p.Node && e.At == p.Ended })
+		full, isFull := s.Settlement.FullDisks[p.Node]
+		full.To += s.Settlement.Every + lingersFor
+		for i, t := range p.Tallies {
+			unlogged := diskGone || powerCut && t.At > p.Ended-syncWithin || isFull && p.Ended != clock.Never && full.Overlaps(scenario.Span{From: t.At - s.Epoch, To: t.At + syncWithin})
+			if lost[i] = unlogged && !hasLeft(rec, p, t); lost[i] {
+				l.count, l.epochs[t.Epoch] = l.count+1, true
+			}
+		}
+		l.mayBeLost, l.vanished = append(l.mayBeLost, lost), l.vanished || p.Killed && (diskGone || isFull || hasMoved(s, p)) || diskGone && !isQuiet(rec, p, scenario.Span{From: p.Quitting, To: p.Ended})
+	}
+	return l
+}
+
+// hasMoved reports whether another machine has started on p's disk. It cannot know that p's node did not run meanwhile.
+func hasMoved(s *scenario.Scenario, p *Process) bool {
+	return slices.ContainsFunc(s.Events, func(e scenario.Event) bool {
+		return e.Action == scenario.Start && e.DiskOf == p.Node && e.Node != p.Node
+	})
+}
+
+// diskSurvives reports whether a process that runs at the end has p's disk.
+func diskSurvives(rec *Record, p *Process) bool {
+	if p.Ended == clock.Never {
+		return true
+	}
+	for _, e := range rec.Scenario.Events {
+		if e.Action != scenario.Start || e.At < p.Ended || e.Node != p.Node && e.DiskOf != p.Node {
+			continue
+		}
+		at := slices.IndexFunc(rec.Processes, func(next *Process) bool { return next.Node == e.Node && next.Started == e.At })
+		return at >= 0 && e.Disk == scenario.SameDisk && e.DiskOf == p.Node && diskSurvives(rec, rec.Processes[at])
+	}
+	return false
+}
+
+// hasLeft reports whether other nodes must have had a write before its process ended.
+func hasLeft(rec *Record, p *Process, t Tally) bool {
+	closes := rec.Scenario.Calendar().Close(t.Epoch)
+	switch {
+	case closes+leavesWithin < p.Ended && isQuiet(rec, p, scenario.Span{From: closes, To: closes + leavesWithin}):
+	case closes+scenario.HealFor < p.Ended && isQuiet(rec, p, scenario.Span{From: p.Ended - scenario.HealFor, To: p.Ended}):
+	default:
+		return !p.Killed && isQuiet(rec, p, scenario.Span{From: p.Quitting, To: p.Ended})
+	}
+	return true
+}
+
+// isQuiet reports whether, in a span and shortly before it, the network and the hosts were sound, and no other process ended or paused but by a clean stop.
+func isQuiet(rec *Record, p *Process, in scenario.Span) bool {
+	s := rec.Scenario
+	in.From -= lingersFor
+	if s.CPU != nil && scenario.SpikeSpan.Overlaps(in) || slices.ContainsFunc(s.Links, func(f scenario.LinkFault) bool { return f.During.Overlaps(in) }) {
+		return false
+	}
+	others := 0
+	for _, other := range rec.Processes {
+		if slices.ContainsFunc(other.Pauses, in.Overlaps) || other != p && other.Killed && other.Ended < in.To && !isBack(rec, other, in.From) {
+			return false
+		}
+		if other != p && other.Started < in.From+lingersFor && (other.Quitting == 0 || other.Quitting > in.To) && other.Ended > in.To {
+			others++
+		}
+	}
+	return others > 0
+}
+
+// isBack reports whether a process's node runs again by some time, or has been gone for so long that no node waits for it.
+func isBack(rec *Record, p *Process, by time.Duration) bool {
+	return p.Ended < by-scenario.HealFor || slices.ContainsFunc(rec.Processes, func(next *Process) bool {
+		return next.Node == p.Node && next.Started >= p.Ended && next.Started < by
+	})
+}

@@ -1,0 +1,215 @@
+package check
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"peerstat/lab/scenario"
+)
+
+// The rules of the settled view.
+const (
+	NeverAbove  Rule = "a window has no write twice, and none that was not confirmed"
+	Heals       Rule = "two minutes after the last fault, windows have every write that survives"
+	NothingOwed Rule = "with every write settled, nothing is owed"
+	ShortShows  Rule = "a short window does not pass for whole"
+)
+
+// Tally is one confirmed write of a scenario that tests settlement.
+type Tally struct {
+	At time.Duration
+	// Epoch is the receipt's.
+	Epoch int64
+	Value float64
+}
+
+// Audit is what a process gave for a scenario.Audit.
+type Audit struct {
+	scenario.Audit
+	// First and Last are the epochs that were asked for, if that was by minutes.
+	First, Last int64
+	Done        time.Duration
+	// Failure says why there are no windows.
+	Failure string
+	// Windows has one, or one for each step that has figures.
+	Windows []Window
+}
+
+// Window is the figures of the epochs from First to Last.
+type Window struct {
+	First, Last                int64
+	Status                     Status
+	Final                      bool
+	Counted, Expected, Missing int
+	Owed                       int64
+	Unsettled                  string
+	Tallied
+	// Regions is nil unless they were asked for.
+	Regions map[string]Tallied
+}
+
+// Tallied is how many writes each of the three metrics has.
+type Tallied struct {
+	Writes int
+	// ByProcess is by Process.Label.
+	ByProcess map[string]int
+	Values    Gauge
+	// Flagged is set if any of them is incomplete.
+	Flagged bool
+}
+
+func (t Tallied) counts() [3]int {
+	labelled := 0
+	for _, n := range t.ByProcess {
+		labelled += n
+	}
+	return [...]int{t.Writes, labelled, t.Values.Count}
+}
+
+func (t Tallied) least() int {
+	n := t.counts()
+	return slices.Min(n[:])
+}
+
+// confirmed is the confirmed writes of some epochs, and how many of them cannot have been lost.
+type confirmed struct {
+	all, safe map[string]int
+	values    []float64
+	safeCount int
+}
+
+// settledCheck is the checking of a run's windows.
+type settledCheck struct {
+	// The epochCheck only collects violations, under the last epoch of the window at hand.
+	*epochCheck
+	losses losses
+}
+
+// checkSettled tests every window of a scenario that tests settlement.
+func checkSettled(c *checker) *Report {
+	s, report := settledCheck{&epochCheck{checker: c, report: new(EpochReport)}, findLosses(c.rec)}, &Report{Notes: c.rec.Notes}
+	type span struct{ first, last int64 }
+	finals, due := map[span][3]int{}, 0
+	type read struct {
+		*Audit
+		process int
+	}
+	var reads []read
+	for i, p := range c.rec.Processes {
+		for _, a := range p.Audits {
+			reads = append(reads, read{a, i})
+		}
+	}
+	slices.SortStableFunc(reads, func(a, b read) int { return int(a.Done - b.Done) })
+	for _, a := range reads {
+		who, healed := s.name(a.process), a.At >= c.s.Settlement.Calm+scenario.HealFor
+		for _, w := range a.Windows {
+			s.epoch, report.Answers = w.Last, report.Answers+1
+			s.checkWindow(who, w, a.Minutes)
+			// A final window is right for the node's live answers at its ends, so only whole minutes are the same everywhere.
+			if before, known := finals[span{w.First, w.Last}]; known && w.Final && before != w.counts() && !s.losses.within(w.First, w.Last) {
+				s.fail(Finality, "%s has %v in the final window from epoch %d, which had %v", who, w.counts(), w.First, before)
+			} else if w.Final && a.Minutes {
+				finals[span{w.First, w.Last}] = w.counts()
+			}
+		}
+		if healed {
+			due++
+			s.checkHealed(who, a.Audit)
+		}
+	}
+	if due == 0 && c.rec.End > c.s.Settlement.Calm+scenario.HealFor {
+		s.fail(Heals, "no process read a window after the faults")
+	}
+	report.Violations, report.Lost = s.report.Violations, s.losses.count
+	return report
+}
+
+// writes returns what was confirmed for some epochs, in a region or in all.
+func (s settledCheck) writes(first, last int64, region string) confirmed {
+	w := confirmed{all: map[string]int{}, safe: map[string]int{}}
+	for i, p := range s.rec.Processes {
+		for j, t := range p.Tallies {
+			if t.Epoch < first || t.Epoch > last || region != "" && s.s.RegionName(p.Node) != region {
+				continue
+			}
+			w.all[p.Label]++
+			if w.values = append(w.values, t.Value); !s.losses.mayBeLost[i][j] {
+				w.safe[p.Label]++
+				w.safeCount++
+			}
+		}
+	}
+	slices.Sort(w.values)
+	return w
+}
+
+// checkWindow tests what holds at any time.
+func (s settledCheck) checkWindow(who string, w Window, minutes bool) {
+	all := s.writes(w.First, w.Last, "")
+	s.checkAtMost(who, w.Tallied, all)
+	var sum [3]int
+	for _, region := range slices.Sorted(maps.Keys(w.Regions)) {
+		s.checkAtMost(who+" in "+region, w.Regions[region], s.writes(w.First, w.Last, region))
+		for i, n := range w.Regions[region].counts() {
+			sum[i] += n
+		}
+	}
+	if w.Regions != nil && sum != w.counts() {
+		s.fail(Views, "%s has regions that add up to %v in a window of %v", who, sum, w.counts())
+	}
+	if w.least() < all.safeCount {
+		if w.Final && minutes && w.Owed == 0 && w.Unsettled == "" && !s.losses.within(w.First, w.Last) {
+			s.fail(ShortShows, "%s has a final window from epoch %d with %v of %d writes", who, w.First, w.counts(), all.safeCount)
+		} else if w.Status == Converged && w.Counted >= w.Expected && w.Owed == 0 && !w.Flagged && minutes {
+			s.fail(ShortShows, "%s has a window from epoch %d with %v of %d writes, and nothing says so", who, w.First, w.counts(), all.safeCount)
+		}
+	}
+}
+
+func (s settledCheck) checkAtMost(who string, got Tallied, want confirmed) {
+	if n := got.counts(); slices.Max(n[:]) > len(want.values) {
+		s.fail(NeverAbove, "%s has %v of %d writes", who, got.counts(), len(want.values))
+	}
+	for _, process := range slices.Sorted(maps.Keys(got.ByProcess)) {
+		if got.ByProcess[process] > want.all[process] {
+			s.fail(NeverAbove, "%s has %d writes of process %s, which confirmed %d", who, got.ByProcess[process], process, want.all[process])
+		}
+	}
+	if got.Values.Count == len(want.values) {
+		var values sample
+		for _, v := range want.values {
+			values.add(v)
+		}
+		s.checkGauge(scenario.WritesDistribution, got.Values, values)
+	}
+}
+
+// checkHealed tests a read of whole minutes that came after the time for healing.
+func (s settledCheck) checkHealed(who string, a *Audit) {
+	if s.epoch = a.Last; a.Failure != "" {
+		s.fail(Heals, "%s has no window: %s", who, a.Failure)
+		return
+	}
+	unread := s.writes(a.First, a.Last, "").safeCount
+	for _, w := range a.Windows {
+		want, lossy := s.writes(w.First, w.Last, ""), s.losses.within(w.First, w.Last)
+		s.epoch, unread = w.Last, unread-want.safeCount
+		if w.least() < want.safeCount {
+			s.fail(Heals, "%s has %v of %d writes from epoch %d on, and is owed %d", who, w.counts(), want.safeCount, w.First, w.Owed)
+		}
+		// Where a live answer alone has some writes, a metric may be taken from it, and then lack others.
+		for _, process := range slices.Sorted(maps.Keys(want.safe)) {
+			if !lossy && w.ByProcess[process] < want.safe[process] {
+				s.fail(Heals, "%s has %d of the %d writes of process %s from epoch %d on", who, w.ByProcess[process], want.safe[process], process, w.First)
+			}
+		}
+		if w.Owed > 0 && !s.losses.vanished {
+			s.fail(NothingOwed, "%s is owed %d node-epochs from epoch %d on", who, w.Owed, w.First)
+		}
+	}
+	if unread > 0 {
+		s.fail(Heals, "%s has no window for minutes with %d writes", who, unread)
+	}
+}

@@ -1,0 +1,90 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"peerstat/internal/protocol/settle"
+)
+
+// rowsSyncedAfter is how long a change to the rows takes to reach the disk. It is twice the agent's delay.
+const rowsSyncedAfter = 2 * time.Second
+
+// rowFiles is a machine's store of settlement's rows.
+type rowFiles struct {
+	settle.Memory
+	machine *machine
+	// unsynced has what each recent change replaced, oldest first. A row of no weight was absent.
+	unsynced []replacedRow
+}
+
+type replacedRow struct {
+	at time.Duration
+	settle.Row
+}
+
+// Put implements settle.Store.
+func (f *rowFiles) Put(row settle.Row) {
+	f.note(row.Key)
+	f.Memory.Put(row)
+}
+
+// Delete implements settle.Store.
+func (f *rowFiles) Delete(key settle.Key) {
+	f.note(key)
+	f.Memory.Delete(key)
+}
+
+func (f *rowFiles) note(key settle.Key) {
+	f.sync()
+	was, _ := f.Get(key)
+	was.Key = key
+	f.unsynced = append(f.unsynced, replacedRow{f.machine.shard.now, was})
+}
+
+// sync forgets the changes that have reached the disk.
+func (f *rowFiles) sync() {
+	for len(f.unsynced) > 0 && f.unsynced[0].at <= f.machine.shard.now-rowsSyncedAfter {
+		f.unsynced[0], f.unsynced = replacedRow{}, f.unsynced[1:]
+	}
+}
+
+// onDisk returns a copy without the changes that have yet to reach the disk. The copy of nil is nil.
+func (f *rowFiles) onDisk() *rowFiles {
+	if f == nil {
+		return nil
+	}
+	f.sync()
+	saved := &rowFiles{machine: f.machine}
+	for key := range f.All() {
+		row, _ := f.Get(key)
+		saved.Memory.Put(row)
+	}
+	for _, was := range slices.Backward(f.unsynced) {
+		if saved.Memory.Put(was.Row); was.Weight == 0 {
+			saved.Memory.Delete(was.Key)
+		}
+	}
+	return saved
+}
+
+// openRows returns the store for a process that starts, or nil if the machine keeps no disk.
+func (m *machine) openRows() settle.Store {
+	if !m.keepsDisk {
+		return nil
+	}
+	if m.rows == nil {
+		m.rows = new(rowFiles)
+	}
+	m.rows.machine = m
+	return m.rows
+}
+
+// closeRows syncs the rows at a clean stop, and otherwise drops the changes that were not.
+func (m *machine) closeRows() {
+	if m.life.Killed {
+		m.rows = m.rows.onDisk()
+	} else if m.rows != nil {
+		m.rows.unsynced = nil
+	}
+}
