@@ -19,7 +19,7 @@ The other simulated and pure tests took 1,260 s, of which 556 s were in `lab/ben
 Four cores have 1,200 s in five minutes, and compiling takes a part of that. So the line is at 2 s in `lab/faults`, 4 s in other simulations, and about 20 s of waiting.
 Some costlier tests stay quick so that each main promise has one, such as the first 15 random schedules.
 
-With an empty build cache, the quick tests took 4:55 and 4:40 on four cores of that machine, while the other cores were busy. With settlement added they took 5:11, on a machine that was five times overloaded. The lines were then halved for tests that no promise names.
+With an empty build cache, the quick tests took 4:55 and 4:40 on four cores of that machine, while the other cores were busy. With settlement added they took 5:11, on a machine that was five times overloaded. The lines were then halved for most tests that no promise names, which gave 4:51 on that machine, with 889 s of CPU.
 
 ## The switch
 
