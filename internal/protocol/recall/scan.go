@@ -214,7 +214,10 @@ func (sv *Service) serveScan(q request) {
 	sv.After(budget, answer)
 	all := newGroup(answer)
 	take := func(f findings) {
-		f.dropCounted(sv.Region, sv.Roll(about.epoch))
+		// The roll of a node that was cut off is of another total, which counts that node.
+		if best, _ := sv.Best(about.epoch); best.Total != nil && 2*best.Counted > about.counted {
+			f.dropCounted(sv.Region, sv.Roll(about.epoch))
+		}
 		found.add(f)
 		all.finish()
 	}
