@@ -10,9 +10,11 @@ type Status struct {
 	Boot    uint32 `json:"boot"`
 	Network string `json:"network"`
 	Version string `json:"version"`
-	// Bind and Advertise are the UDP addresses in use.
+	// Bind and Advertise are the UDP addresses in use. A node that peers cannot reach unasked, as behind a NAT,
+	// advertises none, and has a Host instead: the peer that passes on what others send it first.
 	Bind          string  `json:"bind"`
 	Advertise     string  `json:"advertise"`
+	Host          string  `json:"host,omitempty"`
 	UptimeSeconds float64 `json:"uptime_seconds"`
 	// Epoch is the epoch that this node's clock shows as open.
 	Epoch        int64   `json:"epoch"`

@@ -50,6 +50,7 @@ These are about c5aead8 or earlier. The engines that they describe no longer shi
 | [a-part-is-not-the-whole](a-part-is-not-the-whole.md) | How does a fleet notice that it has shrunk, or that it is only a part? |
 | [upgrading-to-format-3](upgrading-to-format-3.md) | What do the two halves of a fleet say during an upgrade or a rollback? |
 | [greetings](greetings.md) | How does a node learn who holds it as a contact? |
+| [addresses-and-nat](addresses-and-nat.md) | How does a node find its address, take part from behind a NAT, and get through a small MTU? |
 | [splitting-the-node](splitting-the-node.md) | How were load, clocks, clones and stops taken out of one type, and how was it shown that nothing changed? |
 | [timekeeper](timekeeper.md) | How does a node know that its clock is wrong? |
 | [pauses-and-late-timers](pauses-and-late-timers.md) | How does a node know that it was paused or starved, and when should it ask the time? |

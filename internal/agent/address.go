@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"peerstat/internal/base/clock"
 )
@@ -89,7 +88,8 @@ func (e endpoint) resolve(ctx context.Context, r Resolver, bind netip.Addr) ([]n
 }
 
 // advertised returns the address at which peers are told to reach a socket bound at bind.
-func advertised(ctx context.Context, r Resolver, text string, bind netip.AddrPort, seeds []endpoint) (netip.AddrPort, error) {
+// Its IP address is zero if the node is to choose that.
+func advertised(ctx context.Context, r Resolver, text string, bind netip.AddrPort) (netip.AddrPort, error) {
 	e, err := parseEndpoint(text, bind.Port())
 	if err != nil {
 		return netip.AddrPort{}, err
@@ -98,8 +98,7 @@ func advertised(ctx context.Context, r Resolver, text string, bind netip.AddrPor
 		return netip.AddrPort{}, errors.New("peers cannot reach port 0")
 	}
 	if e.host == "" {
-		ip, err := ownAddress(ctx, r, bind.Addr(), seeds)
-		return netip.AddrPortFrom(ip, e.port), err
+		return netip.AddrPortFrom(netip.Addr{}, e.port), nil
 	}
 	if ip, err := netip.ParseAddr(e.host); err == nil {
 		if ip = ip.Unmap(); ip.IsUnspecified() || ip.IsMulticast() {
@@ -129,9 +128,7 @@ func (a *Agent) followAdvertised(ctx context.Context) {
 		// Through a resolver's outage the last address stands.
 		if _, old := a.Addresses(); err == nil && !slices.Contains(addrs, old) {
 			moved := inFamilyOf(old, addrs)[0]
-			a.advertise.Store(&moved)
 			a.drive(func(now clock.Time) { a.node.Move(now, moved) })
-			a.log.Info("the advertised name has a new address", "advertise", moved)
 		}
 	}
 }
@@ -143,70 +140,4 @@ func inFamilyOf(own netip.AddrPort, addrs []netip.AddrPort) []netip.AddrPort {
 		return same
 	}
 	return addrs
-}
-
-// ownAddress picks the bound address, or else the one that routes to a seed, or else the first interface's.
-func ownAddress(ctx context.Context, r Resolver, bind netip.Addr, seeds []endpoint) (netip.Addr, error) {
-	if !bind.IsUnspecified() {
-		return bind, checkZone(bind)
-	}
-	ctx, cancel := context.WithTimeout(ctx, time.Second) // a slow resolver must not hold up the start
-	defer cancel()
-	var loopback netip.Addr
-	for _, seed := range seeds {
-		addrs, _ := seed.resolve(ctx, r, bind) // reported later, if it lasts
-		for _, addr := range addrs {
-			conn, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(addr)) // sends nothing
-			if err != nil {
-				continue
-			}
-			ip := conn.LocalAddr().(*net.UDPAddr).AddrPort().Addr().Unmap()
-			conn.Close()
-			if ip.IsGlobalUnicast() {
-				return ip, nil
-			}
-			if ip.IsLoopback() {
-				loopback = ip // a last resort: many machines resolve their own name so
-			}
-		}
-	}
-	addrs, err := interfaceAddrs()
-	if err != nil {
-		return netip.Addr{}, fmt.Errorf("cannot list this machine's addresses, so name one: %w", err)
-	}
-	for _, addr := range addrs {
-		if prefix, err := netip.ParsePrefix(addr.String()); err == nil && prefix.Addr().IsGlobalUnicast() {
-			return prefix.Addr(), nil
-		}
-	}
-	if loopback.IsValid() {
-		return loopback, nil
-	}
-	return netip.Addr{}, errors.New("this machine has no address that peers could reach: name one, or use --bind 127.0.0.1 for a local trial")
-}
-
-// interfaceAddrs lists this machine's addresses, with those of running interfaces first.
-// The others, such as an idle bridge's, are as a rule out of the peers' reach.
-func interfaceAddrs() ([]net.Addr, error) {
-	all, err := net.InterfaceAddrs()
-	if err != nil {
-		return nil, err
-	}
-	interfaces, err := net.Interfaces()
-	if err != nil {
-		return nil, err
-	}
-	var running, idle []net.Addr
-	for _, i := range interfaces {
-		if i.Flags&net.FlagRunning == 0 {
-			addrs, _ := i.Addrs() // it may have gone meanwhile
-			idle = append(idle, addrs...)
-		}
-	}
-	for _, addr := range all {
-		if !slices.ContainsFunc(idle, func(other net.Addr) bool { return other.String() == addr.String() }) {
-			running = append(running, addr)
-		}
-	}
-	return append(running, idle...), nil
 }

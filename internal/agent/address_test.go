@@ -33,6 +33,11 @@ func TestJoinListsAsPeopleWriteThem(t *testing.T) {
 	}
 }
 
+func firstAddress(t *testing.T, r Resolver, advertise, bind string, joins ...endpoint) (netip.AddrPort, error) {
+	a := &Agent{cfg: Config{Advertise: advertise, Resolver: r}, bind: netip.MustParseAddrPort(bind), joins: joins}
+	return a.firstAddress(t.Context())
+}
+
 func TestTheAdvertisedAddress(t *testing.T) {
 	resolver := hosts{
 		"both.test": {netip.MustParseAddr("2001:db8::1"), netip.MustParseAddr("::ffff:192.0.2.1")},
@@ -52,7 +57,7 @@ func TestTheAdvertisedAddress(t *testing.T) {
 		{"[::]:7", "absent.test", ""},
 		{"[::]:7", "192.0.2.1:0", ""},
 	} {
-		got, err := advertised(t.Context(), resolver, c.flag, netip.MustParseAddrPort(c.bind), nil)
+		got, err := firstAddress(t, resolver, c.flag, c.bind)
 		if (err != nil) != (c.want == "") || err == nil && got.String() != c.want {
 			t.Errorf("--bind %s --advertise %q: got %v, error %v, want %q", c.bind, c.flag, got, err, c.want)
 		}
@@ -60,7 +65,7 @@ func TestTheAdvertisedAddress(t *testing.T) {
 }
 
 func TestAWildcardBindAdvertisesARealAddress(t *testing.T) {
-	got, err := advertised(t.Context(), hosts{}, "", netip.MustParseAddrPort("[::]:7"), []endpoint{{"absent.test", 1}, {"127.0.0.1", 1}})
+	got, err := firstAddress(t, hosts{}, "", "[::]:7", endpoint{"absent.test", 1}, endpoint{"127.0.0.1", 1})
 	if ip := got.Addr(); err != nil || got.Port() != 7 || !ip.IsGlobalUnicast() && !ip.IsLoopback() {
 		t.Errorf("got %v, error %v", got, err)
 	}
@@ -71,7 +76,7 @@ func TestAZoneIsParsedWithItsPortAndNotAdvertised(t *testing.T) {
 		t.Errorf("got %v, %v", e, err)
 	}
 	for flag, bind := range map[string]string{"[fe80::1%eth0]:7000": "[::]:7", "": "[fe80::1%eth0]:7"} {
-		if _, err := advertised(t.Context(), hosts{}, flag, netip.MustParseAddrPort(bind), nil); err == nil || !strings.Contains(err.Error(), "link-local") {
+		if _, err := firstAddress(t, hosts{}, flag, bind); err == nil || !strings.Contains(err.Error(), "link-local") {
 			t.Errorf("--advertise %q with --bind %s gives %v", flag, bind, err)
 		}
 	}

@@ -43,7 +43,7 @@ func (a *Agent) Status() api.Status {
 	a.socket.countOverflows()
 	s := api.Status{
 		Name: a.cfg.Name, Region: a.cfg.Region, Boot: a.boot, Network: a.cfg.Network, Version: a.cfg.Version,
-		Bind: a.bind.String(), Advertise: a.advertise.Load().String(), Seeds: []string{},
+		Bind: a.bind.String(), Seeds: []string{},
 		EpochSeconds: a.cfg.Epoch.Seconds(), Keys: a.socket.ring.Load().IDs(), Traffic: a.socket.counts(),
 	}
 	s.Problems, s.Drops = a.snapshot()
@@ -52,6 +52,11 @@ func (a *Agent) Status() api.Status {
 		s.UptimeSeconds = now.Mono.Round(time.Millisecond).Seconds()
 		s.Epoch, s.Ready, s.Joined, s.Counted, s.Stopping = n.Epoch, n.Ready, n.Joined, n.Counted, n.Stopping
 		s.LeftOut = n.LeftOut
+		if addr := a.node.Addr(); addr.Reachable() {
+			s.Advertise = addr.String()
+		} else {
+			s.Host = addr.Host().String()
+		}
 		s.Contacts, s.ContactsDown, s.Loss, s.ClockOffsetSeconds = n.Contacts, n.ContactsDown, n.Loss, n.ClockOffset.Seconds()
 		for _, p := range n.Problems {
 			s.Problems = append(s.Problems, api.Problem{Code: p.Code, Message: p.Message})

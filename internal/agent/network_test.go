@@ -7,9 +7,7 @@ import (
 	"net"
 	"net/netip"
 	"os"
-	"os/exec"
 	"path/filepath"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -31,30 +29,6 @@ func eventually(t *testing.T, a *Agent, what string, ok func() bool) {
 			t.Fatalf("gave up waiting until %s; the drops are %v", what, a.Status().Drops)
 		}
 	}
-}
-
-// isolated runs the calling test again in a network namespace of its own, after the shell
-// commands in setup. It returns true there, and false in the first process once the test has passed.
-func isolated(t *testing.T, setup ...string) bool {
-	t.Helper()
-	const inside = "PEERSTAT_TEST_ISOLATED"
-	if os.Getenv(inside) != "" {
-		return true
-	}
-	t.Parallel()
-	unshare := testtool.Need(t, "unshare")
-	testtool.Need(t, "ip")
-	testtool.Need(t, "tc")
-	if out, err := exec.Command(unshare, "-rn", "true").CombinedOutput(); err != nil && os.Getenv("PEERSTAT_REQUIRE_TOOLS") != "1" {
-		t.Skipf("needs the right to make a network namespace: %s", out)
-	}
-	script := "ip link set lo up\n" + strings.Join(setup, "\n") + "\nexec \"$@\""
-	cmd := exec.CommandContext(t.Context(), unshare, "-rn", "sh", "-ec", script, "sh", os.Args[0], "-test.timeout=1m", "-test.run=^"+t.Name()+"$")
-	cmd.Env = append(os.Environ(), inside+"=1")
-	if out, err := cmd.CombinedOutput(); err != nil {
-		t.Fatalf("%v\n%s", err, out)
-	}
-	return false
 }
 
 var testKey = seal.NewKey()
@@ -134,7 +108,7 @@ func startWithStockBuffer(t *testing.T) *Agent {
 }
 
 func TestAStalledLinkHoldsUpNothingAndItsDropsAreCounted(t *testing.T) {
-	if !isolated(t, "tc qdisc add dev lo root tbf rate 8bit burst 2k limit 100m") {
+	if !testtool.Isolated(t, "tc qdisc add dev lo root tbf rate 8bit burst 2k limit 100m") {
 		return
 	}
 	a := startWithStockBuffer(t)
@@ -157,7 +131,7 @@ func TestAStalledLinkHoldsUpNothingAndItsDropsAreCounted(t *testing.T) {
 }
 
 func TestABurstLargerThanTheSendBufferIsNotLost(t *testing.T) {
-	if !isolated(t, "tc qdisc add dev lo root tbf rate 100mbit burst 32k limit 100m") {
+	if !testtool.Isolated(t, "tc qdisc add dev lo root tbf rate 100mbit burst 32k limit 100m") {
 		return
 	}
 	a := startWithStockBuffer(t)
@@ -216,7 +190,7 @@ func TestEmptyAndOversizeDatagramsAreRefused(t *testing.T) {
 
 // Every datagram to a closed port draws an ICMP error, which must not fail a later call on the socket.
 func TestICMPErrorsCostOtherPeersNothing(t *testing.T) {
-	if !isolated(t) {
+	if !testtool.Isolated(t) {
 		return
 	}
 	for _, bind := range []string{"127.0.0.1:0", ":0"} {
@@ -235,7 +209,7 @@ func TestICMPErrorsCostOtherPeersNothing(t *testing.T) {
 }
 
 func TestAnUnroutablePeerIsCounted(t *testing.T) {
-	if !isolated(t) {
+	if !testtool.Isolated(t) {
 		return
 	}
 	a := start(t, Config{Name: "a", Bind: "127.0.0.1:0"})
@@ -249,7 +223,7 @@ func TestAnUnroutablePeerIsCounted(t *testing.T) {
 // A wildcard socket sees IPv4 peers as IPv4-mapped addresses. Its datagrams leave from 127.0.0.1,
 // which is neither the address that its peers ask for nor the one that it advertises.
 func TestWildcardAndMappedAddressesOnAHostWithSeveral(t *testing.T) {
-	if !isolated(t) {
+	if !testtool.Isolated(t) {
 		return
 	}
 	agents := []*Agent{
@@ -260,14 +234,14 @@ func TestWildcardAndMappedAddressesOnAHostWithSeveral(t *testing.T) {
 	}
 	awaitCount(t, agents...)
 	for _, a := range agents {
-		if s := a.Status(); !a.advertise.Load().Addr().Is4() || len(s.Problems) > 0 || s.Drops["send_failed"] > 0 {
+		if s := a.Status(); !netip.MustParseAddrPort(s.Advertise).Addr().Is4() || len(s.Problems) > 0 || s.Drops["send_failed"] > 0 {
 			t.Errorf("%s advertises %s, with problems %v and drops %v", s.Name, s.Advertise, s.Problems, s.Drops)
 		}
 	}
 }
 
 func TestAnInterfaceThatIsDownIsNotAdvertised(t *testing.T) {
-	if !isolated(t,
+	if !testtool.Isolated(t,
 		"ip link add off0 type veth peer name off1", "ip address add 10.1.0.1/24 dev off0",
 		"ip link add idle0 type veth peer name idle1", "ip address add 10.2.0.1/24 dev idle0", "ip link set idle0 up", // no carrier
 		"ip link add on0 type veth peer name on1", "ip address add 10.3.0.1/24 dev on0", "ip link set on0 up", "ip link set on1 up",
@@ -280,6 +254,6 @@ func TestAnInterfaceThatIsDownIsNotAdvertised(t *testing.T) {
 		}
 	}
 	if a := prepare(t, Config{Name: "a", Bind: ":7479"}); a.Status().Advertise != "10.3.0.1:7479" {
-		t.Errorf("it advertises %s", a.advertise.Load())
+		t.Errorf("it advertises %s", a.Status().Advertise)
 	}
 }

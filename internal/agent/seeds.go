@@ -81,6 +81,7 @@ func (a *Agent) followSeeds(ctx context.Context, joins []endpoint) {
 }
 
 func (a *Agent) followName(ctx context.Context, list *seedList, i int, e endpoint) {
+	preferIPv6 := false
 	for tries := 1; ; tries++ {
 		lookup, cancel := context.WithTimeout(ctx, lookupTimeout)
 		addrs, err := e.resolve(lookup, a.cfg.Resolver, a.bind.Addr())
@@ -88,8 +89,10 @@ func (a *Agent) followName(ctx context.Context, list *seedList, i int, e endpoin
 		if ctx.Err() != nil {
 			return
 		}
-		_, own := a.Addresses()
-		addrs = inFamilyOf(own, addrs) // or a seed with both kinds would count as two, and one would never reply
+		if tries > 2 && a.alone() {
+			preferIPv6 = !preferIPv6 // a route is no proof
+		}
+		addrs = a.oneFamily(addrs, preferIPv6)
 		rand.Shuffle(len(addrs), func(i, j int) { addrs[i], addrs[j] = addrs[j], addrs[i] })
 		list.mu.Lock()
 		if list.errors[i] = err; err == nil { // through a resolver's outage the last addresses stand
@@ -128,6 +131,7 @@ func (a *Agent) publishSeeds(list *seedList) {
 			unresolved = append(unresolved, e.String())
 		}
 	}
+	a.refreshLocal(addrs)
 	a.drive(func(now clock.Time) {
 		if !slices.Equal(addrs, a.seeds) || !slices.Equal(unresolved, a.unresolved) {
 			a.seeds, a.unresolved = addrs, unresolved

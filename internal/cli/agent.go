@@ -88,7 +88,7 @@ Every flag can also be set in the environment: --key-file as PEERSTAT_KEY_FILE.`
 	f.StringVar(&o.agent.KeyFile, "key-file", "", "`file` of network keys from \"peerstat keygen\" (required)")
 	f.StringSliceVar(&o.agent.Join, "join", nil, "a few peers' `addresses`, as HOST[:PORT],...; they may be down, or this node")
 	f.StringVar(&o.agent.Bind, "bind", fmt.Sprintf(":%d", agent.DefaultPort), "UDP `address` for gossip")
-	f.StringVar(&o.agent.Advertise, "advertise", "", "`address` at which peers reach this node (default: --bind, or this machine's address)")
+	f.StringVar(&o.agent.Advertise, "advertise", "", "`address` at which peers reach this node (default: one of this machine's at which they are seen to)")
 	f.StringVar(&o.agent.DataDir, "data-dir", "", "`directory` that remembers the fleet across restarts; \"\" for none (default: one under ~/.local/state/peerstat)")
 	o.agent.MaxHistory = agent.DefaultMaxHistory
 	f.Var((*diskSize)(&o.agent.MaxHistory), "max-history", "most `size` on disk for this node's share of the 35 days of history; past it the oldest goes first")

@@ -51,7 +51,7 @@ func showStatus(s *screen, status api.Status) {
 	s.row("Process", fmt.Sprintf("peerstat %s, up %s", status.Version, span(status.UptimeSeconds)))
 	s.row("Open epoch", fmt.Sprintf("%d, of length %s; this node is %s", status.Epoch, span(status.EpochSeconds), part))
 	s.row("Clock offset", span(status.ClockOffsetSeconds))
-	s.row("Address", fmt.Sprintf("%s, bound to %s", status.Advertise, status.Bind))
+	s.row("Address", fmt.Sprintf("%s, bound to %s", cmp.Or(status.Advertise, "none that peers reach, so a guest of "+status.Host), status.Bind))
 	s.row("Seeds", cmp.Or(strings.Join(status.Seeds, ", "), "none"))
 	s.row("Contacts", fmt.Sprintf("%s up, %s down; %s of round trips fail", whole(status.Contacts), whole(status.ContactsDown), share(status.Loss)))
 	s.row("Keys", strings.Join(status.Keys, ", "))

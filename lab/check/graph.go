@@ -18,6 +18,8 @@ type graph struct {
 	// all the processes that the faults treat alike and that reach each other.
 	vertices [][]int
 	edges    [][]int
+	// guests has the links of each vertex that is behind NAT. They are no edges, since it carries nothing.
+	guests map[int][]int
 }
 
 // graph returns the links between the processes that the faults leave working, and no more than so much slower.
@@ -32,12 +34,12 @@ func (e *epochCheck) graph(among set, faults []*scenario.LinkFault, slower time.
 		}
 	}
 
-	g := &graph{processes: len(e.rec.Processes)}
+	g := &graph{processes: len(e.rec.Processes), guests: map[int][]int{}}
 	known := e.epoch >= 0 && e.epoch < int64(len(e.rec.Contacts))
 	var classOf []int
 	for c, class := range classes {
 		size := 1
-		if !known && works[c][c] {
+		if !known && works[c][c] && !slices.ContainsFunc(e.s.Nodes, func(n scenario.Node) bool { return n.Hidden }) {
 			size = len(class)
 		}
 		for vertex := range slices.Chunk(class, size) {
@@ -45,8 +47,20 @@ func (e *epochCheck) graph(among set, faults []*scenario.LinkFault, slower time.
 		}
 	}
 	g.edges = make([][]int, len(g.vertices))
+	hidden := func(v int) bool { return e.s.Nodes[e.rec.Processes[g.vertices[v][0]].Node].Hidden }
+	for v := range g.vertices {
+		if hidden(v) {
+			g.guests[v] = nil
+		}
+	}
 	join := func(a, b int) {
-		if a != b && works[classOf[a]][classOf[b]] {
+		switch {
+		case a == b || !works[classOf[a]][classOf[b]] || hidden(a) && hidden(b):
+		case hidden(a):
+			g.guests[a] = append(g.guests[a], b)
+		case hidden(b):
+			g.guests[b] = append(g.guests[b], a)
+		default:
 			g.edges[a], g.edges[b] = append(g.edges[a], b), append(g.edges[b], a)
 		}
 	}
@@ -121,7 +135,8 @@ func (e *epochCheck) usable(faults []*scenario.LinkFault, from, to int, slower t
 }
 
 // sides splits the processes into sets in each of which any two are connected. There is
-// always one, and the largest comes first. Processes at the far ends of too long a chain are in none.
+// always one, and the largest comes first. Processes at the far ends of too long a chain are in none,
+// and neither is one behind NAT that has links to several sides.
 func (g *graph) sides() []set {
 	hubs := make([]int, len(g.vertices))
 	for v := range hubs {
@@ -131,7 +146,7 @@ func (g *graph) sides() []set {
 	var sides []set
 	hops := slices.Repeat([]int{-1}, len(g.vertices))
 	for _, hub := range hubs {
-		if hops[hub] >= 0 {
+		if hops[hub] >= 0 || len(g.guests[hub]) > 0 {
 			continue
 		}
 		hops[hub] = 0
@@ -145,6 +160,11 @@ func (g *graph) sides() []set {
 		}
 		if 2*hops[reached[len(reached)-1]] > longestChain {
 			reached = g.trim(reached)
+		}
+		for guest, links := range g.guests {
+			if len(links) > 0 && !slices.ContainsFunc(links, func(v int) bool { return !slices.Contains(reached, v) }) {
+				reached = append(reached, guest)
+			}
 		}
 		side := newSet(g.processes)
 		for _, v := range reached {

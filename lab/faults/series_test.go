@@ -55,8 +55,12 @@ func startLabelled(t *testing.T, o scenario.Options, sizes ...int) *labelled {
 
 // startStriped is startLabelled with stripes of any size. With 0, the agent's own, the series fit the headline.
 func startStriped(t *testing.T, stripeBytes int, o scenario.Options, sizes ...int) *labelled {
+	return startLabelledIn(t, stripeBytes, inRegions(t, o, sizes...))
+}
+
+func startLabelledIn(t *testing.T, stripeBytes int, s *scenario.Scenario) *labelled {
 	l := &labelled{made: map[int64]int{}, makers: map[int64]map[engine.Lane][]int{}, seen: map[int][]sighting{}, hosts: map[int]*engine.Host{}, engines: map[int]engine.Engine{}}
-	l.fleet = startWith(t, inRegions(t, o, sizes...), sim.Options{Unfed: true, Configure: func(machine int, cfg *node.Config) {
+	l.fleet = startWith(t, s, sim.Options{Unfed: true, Configure: func(machine int, cfg *node.Config) {
 		cfg.StripeBytes = stripeBytes
 		cfg.Engine = func(h *engine.Host) engine.Engine {
 			l.hosts[machine] = h

@@ -59,6 +59,8 @@ type Options struct {
 	Warmup int64         // [3]; the processes sit out epoch 0
 	Epochs int64         // [5]
 	Loss   *float64      // [the day's]
+	// NAT is the share of nodes that are behind NAT, where ports change every two minutes. Of half as many regions, all are.
+	NAT float64
 	// SeriesOptions add labelled series to any day.
 	SeriesOptions
 	// CPU makes computation take time on any day.
@@ -104,6 +106,8 @@ func New(o Options) (*Scenario, error) {
 		return nil, fmt.Errorf("epochs and warm-up epochs must be from 1 to %d, not %d and %d", MaxEpochs, s.Epochs, s.Warmup)
 	case !(s.Loss >= 0 && s.Loss <= 1):
 		return nil, fmt.Errorf("loss must be from 0 to 1 (0.1 is 10%%), not %v", s.Loss)
+	case !(o.NAT >= 0 && o.NAT <= 1):
+		return nil, fmt.Errorf("the share behind NAT must be from 0 to 1, not %v", o.NAT)
 	case s.Bandwidth != 0 && !(s.Bandwidth >= 1000):
 		return nil, fmt.Errorf("the bandwidth must be 0, for no limit, or at least 1,000 bit/s, not %v", s.Bandwidth)
 	case min(o.Gauges, o.Counters, o.Distributions) < 0 || max(o.Gauges, o.Counters, o.Distributions) > MaxMetrics:
@@ -130,6 +134,10 @@ func New(o Options) (*Scenario, error) {
 	}
 	rng := s.stream(forDay)
 	s.Seeds = pick(rng, len(s.Nodes), 3)
+	if o.NAT > 0 {
+		s.Hide(o.NAT, o.NAT/2)
+		s.RebindEvery = 2 * time.Minute
+	}
 	switch day {
 	case Bad:
 		s.addCrashes(rng)

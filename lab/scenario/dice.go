@@ -31,6 +31,7 @@ const (
 	forReview
 	forStops
 	forSlowness
+	forNAT
 )
 
 // dice is a SplitMix64 generator. It is a value, so that a pure function can

@@ -85,6 +85,15 @@ func (s *Scenario) String() string {
 	}
 	var lines []line
 	lines = append(lines, line{s.Launch.From, fmt.Sprintf("until %.3fs, the first processes start", s.Launch.To.Seconds())})
+	var hidden Group
+	for i, n := range s.Nodes {
+		if n.Hidden {
+			hidden.Nodes = append(hidden.Nodes, i)
+		}
+	}
+	if len(hidden.Nodes) > 0 {
+		lines = append(lines, line{0, fmt.Sprintf("%s are behind NAT, with new ports every %v", s.describeGroup(hidden), s.RebindEvery)})
+	}
 	for _, f := range s.Links {
 		lines = append(lines, line{f.During.From, s.describeLink(f)})
 	}

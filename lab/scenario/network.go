@@ -51,6 +51,8 @@ type LinkFault struct {
 
 	// Loss is the chance of losing a datagram; 1 cuts the link.
 	Loss float64
+	// MTU, if set, loses every packet that is longer, with its IPv4 and UDP headers.
+	MTU int
 	// Burst, if set, makes losses come together: a sender loses all or nothing in each stretch this long.
 	Burst time.Duration
 	// Delay is added to every datagram, and by chance up to Jitter more.
@@ -70,6 +72,16 @@ func Cut(g Group, during Span) LinkFault {
 // Hits reports whether the fault, while it lasts, applies to what one machine sends another.
 func (s *Scenario) Hits(f *LinkFault, from, to int) bool {
 	return from != to && (s.In(f.From, from) && s.In(f.To, to) || !f.OneWay && s.In(f.From, to) && s.In(f.To, from))
+}
+
+// Swallows reports whether a packet of some size is too long for the path from one machine to another.
+func (s *Scenario) Swallows(from, to, size int, at time.Duration) bool {
+	for i := range s.Links {
+		if f := &s.Links[i]; f.MTU > 0 && size > f.MTU && f.During.Has(at) && s.Hits(f, from, to) {
+			return true
+		}
+	}
+	return false
 }
 
 // Delay returns the fixed part of the one-way delay between two machines.
@@ -167,6 +179,7 @@ func (s *Scenario) describeLink(f LinkFault) string {
 	}
 	note(f.Loss >= 1, "cut")
 	note(f.Loss > 0 && f.Loss < 1, fmt.Sprintf("%.0f%% loss", 100*f.Loss))
+	note(f.MTU > 0, fmt.Sprintf("an MTU of %d", f.MTU))
 	note(f.Burst > 0, fmt.Sprintf("in bursts of %v", f.Burst.Round(time.Millisecond)))
 	note(f.Jitter > 0, fmt.Sprintf("up to %v of jitter", f.Jitter.Round(time.Millisecond)))
 	note(f.Delay > 0, fmt.Sprintf("%v slower", f.Delay.Round(time.Millisecond)))

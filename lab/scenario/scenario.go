@@ -50,6 +50,8 @@ type Scenario struct {
 	// Loss is the chance that any datagram is lost, before Links apply.
 	Loss  float64
 	Links []LinkFault
+	// RebindEvery, if not zero, is how often each NAT forgets its mappings and takes new ports.
+	RebindEvery time.Duration
 	// Bandwidth is the bits a second that each machine's link carries each way; zero means no limit.
 	Bandwidth float64
 	// CPU is nil if computation takes no time.
@@ -74,6 +76,8 @@ type Node struct {
 	Skew time.Duration
 	// Spare machines run nothing until a Start event. The others start in epoch 0.
 	Spare bool
+	// Hidden machines are behind NAT, with no forwarded port.
+	Hidden bool
 }
 
 // Span is the time from From up to To.

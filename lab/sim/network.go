@@ -28,11 +28,11 @@ func Address(machine int) netip.AddrPort {
 	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, byte(n >> 16), byte(n >> 8), byte(n)}), port)
 }
 
-// machineAt returns the machine that has the address, if any has.
+// machineAt returns the machine that has the IP address, if any has.
 func (w *World) machineAt(addr netip.AddrPort) (int, bool) {
 	ip := addr.Addr().As16()
 	machine := int(ip[13])<<16 + int(ip[14])<<8 + int(ip[15]) - 1
-	return machine, machine >= 0 && machine < len(w.machines) && Address(machine) == addr
+	return machine, machine >= 0 && machine < len(w.machines) && Address(machine).Addr() == addr.Addr()
 }
 
 // Send is for node.Output.
@@ -61,6 +61,10 @@ func (m *machine) Send(addr netip.AddrPort, payload []byte) {
 	if !exists || !room {
 		return
 	}
+	from := m.sourcePort(to, payload)
+	if s.Swallows(m.index, to, size, sh.now) {
+		return
+	}
 	var queued time.Duration
 	if capacity := sh.world.options.Capacity; capacity > 0 {
 		queued = max(sh.busyUntil-sh.now, 0)
@@ -72,7 +76,7 @@ func (m *machine) Send(addr netip.AddrPort, payload []byte) {
 	m.serial++
 	sh.delays = s.Fate(sh.delays[:0], m.index, to, carried.To, m.draws.Next(to, sh.now))
 	for _, delay := range sh.delays {
-		sh.post(event{at: carried.To + queued + delay, from: int32(m.index), to: int32(to), serial: m.serial, payload: bytes.Clone(payload)})
+		sh.post(event{at: carried.To + queued + delay, from: int32(m.index), to: int32(to), serial: m.serial, payload: bytes.Clone(payload), fromPort: from, toPort: addr.Port()})
 	}
 }
 

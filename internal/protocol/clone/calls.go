@@ -53,12 +53,12 @@ func (a *Arbiter) callGap() time.Duration {
 
 // Suspect starts calling an address at which another process may have this node's name.
 func (a *Arbiter) Suspect(addr link.Addr) {
-	if addr == a.host.Link.Self().Addr || a.stopping || len(a.others) >= maxClones || slices.ContainsFunc(a.others, func(o clone) bool { return o.addr == addr }) {
+	if a.host.Link.IsOwn(addr) || a.stopping || len(a.others) >= maxClones || slices.ContainsFunc(a.others, func(o clone) bool { return o.addr.Same(addr) }) {
 		return
 	}
 	suspect := clone{addr: addr, until: a.now.Mono + missedCalls*a.callGap()}
 	// A node that has moved is told of its old address again and again, from its start on.
-	if !slices.Contains(a.suspected, addr) {
+	if !slices.ContainsFunc(a.suspected, addr.Same) {
 		a.suspected = append(a.suspected[max(len(a.suspected)+1-maxClones, 0):], addr)
 		a.awaitClone(&suspect)
 	}
@@ -108,22 +108,23 @@ func (a *Arbiter) Handle(from link.Sender, body []byte) error {
 	}
 	theirs, manner := readClaim(r), r.Byte()
 	if r.Err() == nil && !running {
-		delete(a.lastCalls, from.Addr)
+		maps.DeleteFunc(a.lastCalls, func(addr link.Addr, _ *link.Transfer) bool { return addr.Same(from.Addr) })
 	}
 	if r.Err() != nil || from.Boot == a.host.Boot || a.stopping {
 		return r.Err()
 	}
 	older := cmp.Or(cmp.Compare(started, a.started), cmp.Compare(from.Boot, a.host.Boot)) < 0
 	if !running {
-		a.others = slices.DeleteFunc(a.others, func(o clone) bool { return o.addr == from.Addr })
+		a.others = slices.DeleteFunc(a.others, func(o clone) bool { return o.addr.Same(from.Addr) })
 		a.settleLastClaim(theirs, older)
 		return nil
 	}
 	for _, addr := range heard {
 		a.Suspect(addr)
 	}
-	if at := slices.IndexFunc(a.others, func(o clone) bool { return o.addr == from.Addr }); at >= 0 {
+	if at := slices.IndexFunc(a.others, func(o clone) bool { return o.addr.Same(from.Addr) }); at >= 0 {
 		o := &a.others[at]
+		o.addr = from.Addr // a guest may have taken another host
 		if !o.running {
 			a.nextCall = a.now.Mono // so that the others hear of it
 		}
@@ -132,7 +133,7 @@ func (a *Arbiter) Handle(from link.Sender, body []byte) error {
 			o.awaitedUntil = 0
 		}
 		o.running, o.older, o.until = true, older, a.now.Mono+missedCalls*a.callGap()
-		a.suspected = slices.DeleteFunc(a.suspected, func(addr link.Addr) bool { return addr == from.Addr })
+		a.suspected = slices.DeleteFunc(a.suspected, from.Addr.Same)
 		a.settleClaim(theirs, older)
 		if manner == callAsks {
 			a.call(*o, callReplies, a.now.Mono+a.callGap())

@@ -21,8 +21,10 @@ const (
 	maxHeaderSize   = fixedHeaderSize + maxSenderAddrSize + maxAddrSize
 	// maxSenderAddrSize is an IPv6 address and a port.
 	maxSenderAddrSize = 16 + 2
-	frameOverhead     = 1 + 2
-	reliableBit       = 0x80
+	// maxExtraSize is a frame of kindExtra with every field.
+	maxExtraSize  = 2 + 1 + 2
+	frameOverhead = 1 + 2
+	reliableBit   = 0x80
 	// usualPort is left out of a header.
 	usualPort = 7479
 )
@@ -46,7 +48,14 @@ const (
 	regionBit
 	ipv6Bit
 	portBit
-	knownBits = 1<<(iota+1) - 1
+)
+
+// The flags of a header's extra fields. Those follow it as a frame, so they cost nothing if there are none, and can grow.
+const (
+	guestBit = 1 << iota
+	carriedBit
+	limitBit
+	guessBit
 )
 
 // header opens every datagram. A relay changes only its route and hop.
@@ -58,6 +67,12 @@ type header struct {
 	// abroad is false if the sender is in the destination's region, which is then left out.
 	abroad bool
 	to     uint16 // see Endpoint.check
+	// carried is set if a relay is the usual way to the destination. That takes the datagram as direct.
+	carried bool
+	// guess is set while the sender has yet to find out whether it is reached at its address.
+	guess bool
+	// limit is the longest payload that the sender wants, or zero.
+	limit int
 }
 
 func bitIf(set bool, bit byte) byte {
@@ -89,16 +104,49 @@ func (h header) append(b []byte) []byte {
 	b = binary.BigEndian.AppendUint32(b, h.from.Boot)
 	ms := h.from.Sent.Milliseconds()
 	b = binary.BigEndian.AppendUint32(append(b, byte(ms>>32)), uint32(ms))
-	return binary.BigEndian.AppendUint16(b, h.to)
+	b = binary.BigEndian.AppendUint16(b, h.to)
+	extra := bitIf(!addr.Reachable(), guestBit) | bitIf(h.carried, carriedBit) | bitIf(h.limit > 0, limitBit) | bitIf(h.guess, guessBit)
+	switch {
+	case h.limit > 0:
+		return binary.BigEndian.AppendUint16(append(b, byte(kindExtra), 3, extra), uint16(h.limit))
+	case extra != 0:
+		return append(b, byte(kindExtra), 1, extra)
+	}
+	return b
+}
+
+// longest returns the most bytes that the header takes on its way. A relay puts its own address in it.
+func (h header) longest() int {
+	var buf [maxHeaderSize + guestTagSize + maxExtraSize]byte
+	size := len(h.append(buf[:0]))
+	if h.route != direct {
+		size += max(maxAddrSize-len(h.hop.Append(buf[:0])), 0)
+	}
+	return size
 }
 
 // readHeader reads a header at a node of the given region, and also returns how many bytes of the
 // datagram follow the hop. The time stamp has 40 bits, and is taken to be the one nearest to wall.
 func readHeader(r *wire.Reader, region uint32, wall time.Duration) (h header, afterHop int) {
-	flags := r.Byte()
-	if flags&^knownBits != 0 {
-		r.Fail("unknown flag")
+	h, afterHop = readOrigin(r, region, wall)
+	h.to = r.Uint16()
+	if peek := *r; peek.Len() > 0 && Kind(peek.Byte()) == kindExtra {
+		_, _, body := readFrame(r)
+		extra := wire.NewReader(body)
+		flags := extra.Uvarint()
+		if flags&guestBit != 0 {
+			h.from.Addr = h.from.Addr.Guest(h.from.Boot)
+		}
+		if h.carried, h.guess = flags&carriedBit != 0, flags&guessBit != 0; flags&limitBit != 0 {
+			h.limit = int(extra.Uint16())
+		}
 	}
+	return h, afterHop
+}
+
+// readOrigin reads a header as far as the time stamp. That much is the same in every format.
+func readOrigin(r *wire.Reader, region uint32, wall time.Duration) (h header, afterHop int) {
+	flags := r.Byte()
 	h = header{route: route(flags & routeBits), ask: flags&askBit != 0, abroad: flags&regionBit != 0}
 	if h.route != direct {
 		h.hop = ReadAddr(r)
@@ -117,7 +165,6 @@ func readHeader(r *wire.Reader, region uint32, wall time.Duration) (h header, af
 	h.from.Boot = r.Uint32()
 	now := wall.Milliseconds()
 	h.from.Sent = time.Duration(now+(int64(r.Fixed(5))-now)<<24>>24) * time.Millisecond
-	h.to = r.Uint16()
 	return h, afterHop
 }
 

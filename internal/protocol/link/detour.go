@@ -99,16 +99,21 @@ func (e *Endpoint) tryVia(t *Transfer, via Addr) {
 
 // forward passes on a datagram for which this node is the relay.
 func (e *Endpoint) forward(h header, frames []byte) {
-	if len(frames) > roomFrom(h.from.Addr) {
+	if h.longest()+len(frames) > MaxPayload {
 		e.drop("malformed")
 		return
 	}
-	next := h.hop
+	first, peer := h.route == toRelay, h.hop
+	h.route = toLastRelay
 	// The sender may not know the one node that reaches both sides. The reply will show it.
-	if via := e.relayTo(next); h.route == toRelay && via != (Addr{}) && via != h.from.Addr {
-		h.route = toLastRelay
+	if via := e.relayTo(peer); first && via != (Addr{}) && via != h.from.Addr {
 		e.transmit(via, h, frames)
 	}
-	h.route, h.hop = fromRelay, e.self.Addr
-	e.transmit(next, h, frames)
+	switch next, carried := e.wayTo(peer); {
+	case !carried:
+		h.route, h.hop = fromRelay, e.self.Addr.Host()
+		e.transmit(next, h, frames)
+	case first && next != e.self.Addr:
+		e.transmit(next, h, frames)
+	}
 }

@@ -23,71 +23,151 @@ type Welcome struct {
 	Vouched bool
 }
 
-// handshake is the body of both a Hello and its Welcome, so the reply is no longer than the request.
+// handshake is the body of a Hello and of its replies, so none is longer than the request.
 type handshake struct {
-	epoch    time.Duration // the sender's
-	atSource bool
-	boot     uint32        // the asker's, like the rest
-	sent     time.Duration // monotonic
-	asked    Addr
-	vouched  bool // the sender's
+	epoch   time.Duration // the sender's
+	flags   int
+	boot    uint32        // the asker's, like the rest
+	sent    time.Duration // monotonic
+	asked   Addr
+	vouched bool // the sender's
+	claim   Addr // only with tested
 }
 
-// Hello asks whoever is at an address to identify itself. With atSource the reply
-// goes to where the datagram came from, which tests the advertised address.
-func (e *Endpoint) Hello(to Addr, atSource bool) {
+// The flags of a handshake.
+const (
+	// atSource has the welcome go to the hello's source.
+	atSource = 1 << iota
+	// tested does the same, and asks for a knock at the claim.
+	tested
+	// quiet marks a hello that is only a test, whose replies the owner is not told of.
+	quiet
+	// hosts is the sender's Endpoint.mayHost.
+	hosts
+)
+
+// Hello asks whoever is at an address to identify itself. With toSource the reply goes to where the datagram
+// came from, which tests the advertised address. A node that chooses its address has a better test.
+func (e *Endpoint) Hello(to Addr, toSource bool) {
+	switch {
+	case e.tests():
+		e.hello(to, handshake{flags: tested, claim: e.self.Addr})
+	case toSource && e.self.Reachable():
+		e.hello(to, handshake{flags: atSource})
+	default:
+		e.hello(to, handshake{})
+	}
+}
+
+func (e *Endpoint) hello(to Addr, m handshake) {
 	// A node whose clock the fleet vouches for only asks because its total is late, as it is on a starved host.
 	if e.Vouched && !e.Punctual() || !e.affordExtra(kindHello, 0) {
 		e.drop("allowance")
 		return
 	}
-	e.sendHandshake(to, kindHello, handshake{atSource: atSource, boot: e.boot, sent: e.now.Mono, asked: to})
+	m.boot, m.sent, m.asked = e.boot, e.now.Mono, to
+	next, h := e.address(to, header{})
+	e.sendHandshake(next, h, kindHello, m)
 }
 
-func (e *Endpoint) sendHandshake(to Addr, kind Kind, m handshake) {
+// sendHandshake sends a message alone in a datagram, which goes the way that h says.
+func (e *Endpoint) sendHandshake(to Addr, h header, kind Kind, m handshake) {
+	h.from, h.abroad, h.limit = e.sender(), true, e.sizer.limit
 	b := binary.BigEndian.AppendUint32(nil, uint32(e.epoch.Milliseconds()))
-	b = binary.BigEndian.AppendUint32(wire.AppendBool(b, m.atSource), m.boot)
+	b = binary.BigEndian.AppendUint32(wire.AppendInt(b, m.flags&(atSource|tested|quiet)|int(bitIf(e.mayHost(), hosts))), m.boot)
 	b = m.asked.Append(binary.AppendVarint(b, m.sent.Microseconds()))
 	b = wire.AppendBool(b, e.Vouched)
-	if kind == kindHello {
-		// The reply's header may hold a longer address than this one's.
-		b = append(b, make([]byte, maxSenderAddrSize-e.self.Addr.senderSize())...)
+	if m.flags&tested != 0 {
+		b = m.claim.Append(b)
 	}
-	e.transmit(to, header{from: e.sender(), abroad: true}, wire.AppendBytes([]byte{byte(kind)}, b))
+	if kind == kindHello {
+		// The reply's header may be longer than this one.
+		b = append(b, make([]byte, maxSenderAddrSize-e.self.Addr.senderSize()+maxExtraSize)...)
+	}
+	e.transmit(to, h, wire.AppendBytes([]byte{byte(kind)}, b))
+}
+
+// IsKnock reports whether a plaintext datagram must be sent from a port to which no peer has ever sent.
+func IsKnock(payload []byte) bool {
+	at := HeaderSize(payload)
+	return at < len(payload) && Kind(payload[at]) == kindKnock
 }
 
 func (e *Endpoint) receiveHandshake(source Addr, h header, frames *wire.Reader) {
 	kind, _, body := readFrame(frames)
 	r := wire.NewReader(body)
-	m := handshake{epoch: time.Duration(r.Uint32()) * time.Millisecond, atSource: r.Bool(), boot: r.Uint32()}
-	m.sent, m.asked = time.Duration(r.Varint())*time.Microsecond, ReadAddr(r)
-	m.vouched = r.Len() > 0 && r.Bool()
-	roundTrip := e.now.Mono - m.sent
-	sameEpoch := m.epoch == e.epoch.Truncate(time.Millisecond)
-	switch {
+	m := handshake{epoch: time.Duration(r.Uint32()) * time.Millisecond, flags: int(r.Uvarint()), boot: r.Uint32()}
+	m.sent, m.asked, m.vouched = time.Duration(r.Varint())*time.Microsecond, ReadAddr(r), r.Bool()
+	if m.flags&tested != 0 {
+		m.claim = ReadAddr(r)
+	}
+	switch roundTrip := e.now.Mono - m.sent; {
 	case r.Err() != nil:
 		e.drop("malformed")
-	case kind == kindHello && m.atSource:
-		e.sendHandshake(source, kindWelcome, m)
+		return
 	case kind == kindHello:
-		e.sendHandshake(h.from.Addr, kindWelcome, m)
+		e.answerHello(source, h, m)
 	case m.boot != e.boot || roundTrip < 0 || roundTrip > maxAge:
 		e.drop("stale")
 	default:
-		e.allowance.unheard = 0
-		e.followPeer(e.ahead(h.from, roundTrip), roundTrip)
-		if sameEpoch {
-			m.epoch = e.epoch
+		if !h.carried && m.asked.Reachable() {
+			e.noteWay(h, m.asked)
 		}
-		if sameEpoch && !m.atSource && h.from.Boot != e.boot {
-			e.timed(h, roundTrip)
+		if e.welcomes(kind, h.from, m) {
+			e.welcomed(h, m)
 		}
-		e.owner.Welcomed(Welcome{
-			From: h.from, Asked: m.asked, Epoch: m.epoch, AtSource: m.atSource, Vouched: m.vouched,
-			Ahead: e.ahead(h.from, roundTrip), RoundTrip: roundTrip,
-		})
 	}
-	if r.Err() == nil && !sameEpoch {
+	if !e.sameEpoch(m) {
 		e.drop("other_epoch_length")
 	}
+}
+
+func (e *Endpoint) sameEpoch(m handshake) bool { return m.epoch == e.epoch.Truncate(time.Millisecond) }
+
+// answerHello keeps nothing about the asker, since a hello may be a replay.
+func (e *Endpoint) answerHello(source Addr, h header, m handshake) {
+	from, reply, to := h.from.Addr, header{}, source
+	switch {
+	case h.carried:
+		reply, m.flags = header{route: toRelay, hop: from, carried: true}, m.flags&quiet
+	case m.flags&tested != 0 && (e.ways.lacks(m.claim) || !e.self.Reachable()):
+		m.flags &= quiet // this node cannot judge
+	case m.flags&tested != 0:
+		e.sendHandshake(m.claim, reply, kindKnock, m)
+	case m.flags&atSource == 0 && from.Reachable() && !e.ways.lacks(from):
+		to = from
+	}
+	e.sendHandshake(to, reply, kindWelcome, m)
+	if !h.carried && m.flags&quiet == 0 && h.from.Boot != e.boot {
+		e.greetedAt(m.asked, source)
+	}
+}
+
+// welcomes takes what a reply says of the node's address, and reports whether it is the one that the owner is told of.
+func (e *Endpoint) welcomes(kind Kind, from Sender, m handshake) bool {
+	e.allowance.unheard = 0
+	switch {
+	case m.flags&tested == 0 || from.Boot == e.boot:
+	case kind == kindKnock:
+		e.knocked(m)
+	default:
+		e.missed(m, from.Peer)
+		return false
+	}
+	return m.flags&quiet == 0
+}
+
+func (e *Endpoint) welcomed(h header, m handshake) {
+	roundTrip := e.now.Mono - m.sent
+	e.followPeer(e.ahead(h.from, roundTrip), roundTrip)
+	if e.sameEpoch(m) {
+		m.epoch = e.epoch
+	}
+	if m.epoch == e.epoch && m.flags&atSource == 0 && h.from.Boot != e.boot {
+		e.timed(h, roundTrip)
+	}
+	e.owner.Welcomed(Welcome{
+		From: h.from, Asked: m.asked, Epoch: m.epoch, AtSource: m.flags&atSource != 0, Vouched: m.vouched,
+		Ahead: e.ahead(h.from, roundTrip), RoundTrip: roundTrip,
+	})
 }

@@ -8,6 +8,11 @@ const (
 	kindAck     Kind = 0
 	kindHello   Kind = 1
 	kindWelcome Kind = 2
+	kindExtra   Kind = 3 // is part of the header
+	kindKnock   Kind = 4
+	kindSize    Kind = 5
+	kindSized   Kind = 6
+	kindPiece   Kind = 7
 
 	// Package member.
 	KindSwap     Kind = 8
@@ -52,7 +57,7 @@ const (
 )
 
 var kindNames = [128]string{
-	kindAck: "ack", kindHello: "hello", kindWelcome: "welcome",
+	kindAck: "ack", kindHello: "hello", kindWelcome: "welcome", kindKnock: "knock", kindSize: "size", kindSized: "size", kindPiece: "piece",
 	KindSwap: "swap", KindContacts: "contacts", KindGreet: "greet", KindGoodbye: "goodbye",
 	KindLedger: "ledger", KindCheck: "check", KindHandOver: "handover", KindClone: "clone", KindAsk: "ask", KindReply: "reply",
 	KindRows: "rows", KindRead: "read", KindKept: "kept",
@@ -68,6 +73,7 @@ func (k Kind) String() string {
 }
 
 // Settles reports whether a kind is settlement's, which has an allowance of its own and spends no other.
-func (k Kind) Settles() bool { return k >= KindRows && k <= KindKept }
+func (k Kind) Settles() bool   { return k >= KindRows && k <= KindKept }
+func (k Kind) handshake() bool { return k == kindHello || k == kindWelcome || k == kindKnock }
 
 func (k Kind) direct() bool { return k == KindSearch || k == KindProbe || k == KindHints }

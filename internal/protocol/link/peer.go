@@ -34,6 +34,23 @@ func (a Addr) Reachable() bool { return a.guest == 0 }
 // Guest returns the address of a process, named by its boot, that has the host at a.
 func (a Addr) Guest(boot uint32) Addr { return Addr{a.ip, a.port, max(boot, 1)} }
 
+// At returns a guest's address once it has taken the host at another.
+func (a Addr) At(host Addr) Addr { return host.Guest(a.guest) }
+
+// Host returns the address of a guest's host, and any other address as it is.
+func (a Addr) Host() Addr { return Addr{ip: a.ip, port: a.port} }
+
+// Same reports whether two addresses lead to one process. A guest keeps its tag when it takes another host.
+func (a Addr) Same(b Addr) bool { return a.process() == b.process() }
+
+// process is what the addresses that are the Same have in common.
+func (a Addr) process() Addr {
+	if a.Reachable() {
+		return a
+	}
+	return Addr{guest: a.guest}
+}
+
 func (a Addr) String() string {
 	if a.Reachable() {
 		return a.AddrPort().String()
@@ -41,12 +58,12 @@ func (a Addr) String() string {
 	return fmt.Sprintf("guest %08x of %v", a.guest, a.AddrPort())
 }
 
-// maxAddrSize is the encoded size of a reachable IPv6 address.
-const maxAddrSize = 1 + 16 + 2
+// maxAddrSize is the encoded size of an IPv6 address, to which a guest's adds guestTagSize.
+const maxAddrSize, guestTagSize = 1 + 16 + 2, 4
 
 // Append appends the IP address and any guest's tag after their length, then the port.
 func (a Addr) Append(b []byte) []byte {
-	var buf [16 + 4]byte
+	var buf [16 + guestTagSize]byte
 	field := append(buf[:0], a.ip[bitIf(!a.is6(), 12):]...)
 	if !a.Reachable() {
 		field = binary.BigEndian.AppendUint32(field, a.guest)
@@ -56,8 +73,8 @@ func (a Addr) Append(b []byte) []byte {
 
 // ReadAddr reads what Append wrote.
 func ReadAddr(r *wire.Reader) (a Addr) {
-	field := r.Bytes(16 + 4)
-	if size := len(field) - 4; size == 4 || size == 16 {
+	field := r.Bytes(16 + guestTagSize)
+	if size := len(field) - guestTagSize; size == 4 || size == 16 {
 		field, a.guest = field[:size], binary.BigEndian.Uint32(field[size:])
 	}
 	ip, ok := netip.AddrFromSlice(field)
@@ -76,6 +93,9 @@ type Peer struct {
 
 // Reachable reports whether the node may be a parent, a holder or a keeper.
 func (p Peer) Reachable() bool { return p.Addr.Reachable() }
+
+// Is reports whether two peers are one node at the Same address.
+func (p Peer) Is(other Peer) bool { return p.ID == other.ID && p.Addr.Same(other.Addr) }
 
 // Append appends the id and the address.
 func (p Peer) Append(b []byte) []byte { return p.Addr.Append(p.ID.Append(b)) }

@@ -46,6 +46,7 @@ type Joiner struct {
 	connectedUntil time.Duration
 	rounds         int
 	next           time.Duration
+	lodging        lodging
 }
 
 // NewJoiner returns a joiner with no seeds.
@@ -111,11 +112,17 @@ func (j *Joiner) Heard(p link.Peer) {
 // Reconnect starts saying hello again at once.
 func (j *Joiner) Reconnect() { j.connectedUntil, j.next, j.rounds = j.now.Mono, j.now.Mono, 0 }
 
-// Move tells every contact of the node's new address.
-func (j *Joiner) Move(to link.Addr) {
-	j.link.Move(to)
+// followMove tells every contact of the node's new address, if it has one.
+func (j *Joiner) followMove() {
+	to := j.link.Self().Addr
+	if to.Same(j.own[0]) {
+		return
+	}
+	if j.unreachable == to.Reachable() {
+		j.unreachable, j.hasGuests, j.lodging = !to.Reachable(), true, lodging{}
+		j.gained++ // other nodes may be its parents now
+	}
 	j.own[0], j.ungreeted = to, true
-	j.unreachable, j.hasGuests = !to.Reachable(), j.hasGuests || !to.Reachable()
 	for _, list := range [][]Contact{j.home, j.far} {
 		for i := range list {
 			list[i].greeted, list[i].greetings = false, 0
@@ -141,7 +148,7 @@ func (j *Joiner) Welcomed(w link.Welcome) {
 	if !slices.Contains(j.reached, w.Asked) {
 		j.reached = append(j.reached, w.Asked)
 	}
-	if w.From.ID != j.self {
+	if w.From.ID != j.self && w.From.Reachable() {
 		j.knownSeeds.add(w.From.Peer, maxSeeds)
 	}
 	if wasConnected {
@@ -152,6 +159,7 @@ func (j *Joiner) Welcomed(w link.Welcome) {
 // Step says hello as due, swaps contacts, and returns when it next has work.
 // fleet is the number of nodes believed to be connected.
 func (j *Joiner) Step(fleet int) time.Duration {
+	j.followMove()
 	if j.now.Mono >= j.next {
 		if j.connected() {
 			j.probe(fleet)
@@ -159,7 +167,7 @@ func (j *Joiner) Step(fleet int) time.Duration {
 			j.search()
 		}
 	}
-	return min(j.next, j.askSeeds(), j.Gossip.Step())
+	return min(j.next, j.askSeeds(), j.Gossip.Step(), j.stepLodging())
 }
 
 // askSeeds says hello to the seeds that have not replied, and returns when it next will.

@@ -71,7 +71,7 @@ func (t *Table) Links() []link.Peer {
 }
 
 func (t *Table) heldBy(p link.Peer) {
-	if p.ID != t.self {
+	if p.ID != t.self && p.Reachable() {
 		t.holders.add(p, maxHolders)
 	}
 }
@@ -174,16 +174,16 @@ func (g *Gossip) greeted(by link.Peer, r *wire.Reader) {
 		g.heldBy(by)
 	}
 	reply := []byte{greetReply}
-	if list, at, found := g.find(by.ID); found {
+	if c := g.contact(by.ID); c != nil {
 		reply[0] |= greetHolds
-		if previous := (*list)[at].processes.previous; previous.heard {
+		if previous := c.processes.previous; previous.heard {
 			reply[0] |= greetRestarted
 			reply = wire.AppendInt(reply, g.age(previous.at))
 		}
-		if flags&greetReply != 0 {
+		if flags&greetReply != 0 && by.Reachable() {
 			g.burst.answered++
 		}
-		(*list)[at].greeted = true // if the reply is lost, the peer greets again
+		c.greeted = true // if the reply is lost, the peer greets again
 	}
 	if flags&greetReply == 0 {
 		g.link.Send(by, link.KindGreet, reply)

@@ -24,11 +24,11 @@ type sighting struct {
 
 // HeardProcess records which of a contact's processes is up now.
 func (t *Table) HeardProcess(from link.Sender) {
-	list, at, found := t.find(from.ID)
-	if !found {
+	c := t.contact(from.ID)
+	if c == nil {
 		return
 	}
-	p := &(*list)[at].processes
+	p := &c.processes
 	if p.boot != from.Boot {
 		*p = processes{boot: from.Boot, latest: sighting{heard: true}, previous: p.latest}
 	}
@@ -36,8 +36,8 @@ func (t *Table) HeardProcess(from link.Sender) {
 }
 
 func (t *Table) saidGoodbye(id ident.ID) {
-	if list, at, found := t.find(id); found {
-		(*list)[at].processes.latest.heard = false
+	if c := t.contact(id); c != nil {
+		c.processes.latest.heard = false
 	}
 }
 
@@ -46,8 +46,8 @@ func (c Contact) SaidGoodbye() bool { return c.processes.boot != 0 && !c.process
 
 // HasHeard reports whether this node has itself heard a contact.
 func (t *Table) HasHeard(id ident.ID) bool {
-	list, at, found := t.find(id)
-	return found && (*list)[at].processes.boot != 0
+	c := t.contact(id)
+	return c != nil && c.processes.boot != 0
 }
 
 func (t *Table) readPredecessor(r *wire.Reader) {

@@ -80,6 +80,7 @@ type Table struct {
 	predecessor sighting
 	// unreachable is set while this node is a guest, and hasGuests once any node of the fleet is known to have been one.
 	unreachable, hasGuests bool
+	guests                 guests
 }
 
 // NewTable returns an empty table.
@@ -159,9 +160,8 @@ func (t *Table) find(id ident.ID) (list *[]Contact, at int, found bool) {
 
 // Elsewhere returns the address at which a peer was thought to be up, if that is another.
 func (t *Table) Elsewhere(p link.Peer) (link.Addr, bool) {
-	if list, at, found := t.find(p.ID); found {
-		c := (*list)[at]
-		return c.Addr, !c.Down && c.Addr != p.Addr
+	if c := t.contact(p.ID); c != nil {
+		return c.Addr, !c.Down && !c.Addr.Same(p.Addr)
 	}
 	return link.Addr{}, false
 }
@@ -172,21 +172,22 @@ func (t *Table) Heard(p link.Peer) {
 		t.heardHome, t.strandedUntil = t.now.Mono, 0
 	}
 	t.heard = t.now.Mono
-	if p.ID != t.self {
+	switch {
+	case p.ID == t.self:
+	case p.Reachable():
+		t.guests.forget(p.ID)
 		t.lately.add(p, maxLately)
+		t.Learn(Contact{Peer: p, Seen: t.now.Mono})
+	default:
+		t.heardGuest(p)
 	}
-	t.Learn(Contact{Peer: p, Seen: t.now.Mono})
 }
 
 func (t *Table) stranded() bool { return t.now.Mono < t.strandedUntil }
 
 // Learn records news of a contact, unless the table has later news.
 func (t *Table) Learn(c Contact) {
-	if c.ID == t.self {
-		return
-	}
-	if !c.Reachable() {
-		t.hasGuests = true
+	if guest := t.guests.get(c.ID); c.ID == t.self || !c.Reachable() || guest != nil && guest.Seen >= c.Seen {
 		return
 	}
 	list, at, found := t.find(c.ID)
@@ -218,8 +219,12 @@ func (t *Table) Learn(c Contact) {
 
 // Silent records that a known peer does not reply.
 func (t *Table) Silent(p link.Peer) {
-	if list, at, found := t.find(p.ID); found && !(*list)[at].Down {
+	switch c := t.contact(p.ID); {
+	case c == nil || c.Down:
+	case c.Reachable():
 		t.Learn(Contact{Peer: p, Seen: t.now.Mono, Down: true})
+	default:
+		c.Down = c.Addr.Same(p.Addr)
 	}
 }
 

@@ -32,7 +32,7 @@ func (sv *Service) archivePoints() (points []ident.ID, each int) {
 	if large := slices.DeleteFunc(slices.Clone(regions), func(r total.Region) bool { return r.Expected < archivists }); len(large) >= archiveRegions {
 		regions = large
 	}
-	points = ranked(archiveLot, regions, archiveRegions)
+	points = ranked(archiveLot, sv.serving(regions), archiveRegions)
 	return points, perRegion(archivists, len(points))
 }
 
@@ -46,7 +46,7 @@ func (sv *Service) isArchivist() bool {
 			nearer++
 		}
 	}
-	if nearer >= archivists {
+	if nearer >= archivists || !sv.Self.Reachable() {
 		return false
 	}
 	points, each := sv.archivePoints()

@@ -22,7 +22,20 @@ type site struct {
 
 // sitesOf returns where a record's holders are, best first. Each epoch has its own draw, which spreads the history over
 // the fleet. Only the regions that the total counts take part, so each side of a partition keeps its own.
-func sitesOf(t *total.Total, y key) []site { return sitesAmong(t.Regions(), y) }
+func (sv *Service) sitesOf(t *total.Total, y key) []site {
+	return sitesAmong(sv.serving(t.Regions()), y)
+}
+
+// serving returns the regions that have a reachable node, or all if none has.
+func (sv *Service) serving(regions []total.Region) []total.Region {
+	if !sv.Contacts.HasGuests() {
+		return regions
+	}
+	if some := slices.DeleteFunc(slices.Clone(regions), func(r total.Region) bool { return !sv.Contacts.Serves(ident.RegionOf(r.Name)) }); len(some) > 0 {
+		return some
+	}
+	return regions
+}
 
 // furtherSites returns where a record goes once its own sites have failed, as when their regions have been retired.
 // They are drawn from the other regions of the newest total.
@@ -31,7 +44,7 @@ func (sv *Service) furtherSites(own []site, y key) []site {
 	if newest == nil {
 		return nil
 	}
-	return sitesAmong(slices.DeleteFunc(slices.Clone(newest.Regions()), func(r total.Region) bool {
+	return sitesAmong(slices.DeleteFunc(slices.Clone(sv.serving(newest.Regions())), func(r total.Region) bool {
 		return slices.ContainsFunc(own, func(s site) bool { return s.isIn(r) })
 	}), y)
 }
@@ -82,7 +95,7 @@ func (sv *Service) rootSite(t *total.Total, y key) site {
 	tree := treeOf(y)
 	var best site
 	var bestPlace lot.Place
-	for _, r := range t.Regions() {
+	for _, r := range sv.serving(t.Regions()) {
 		region := ident.RegionOf(r.Name)
 		size, _ := sv.Ledger.Size(region)
 		place := tree.PlaceOf(region, size)
@@ -114,8 +127,8 @@ func (sv *Service) IsHolder(t *total.Total, lane engine.Lane) bool {
 	y := key{epoch: t.Epoch, lane: lane, form: Layers}
 	point := drawOf(y).Point(sv.Self.ID.Region)
 	nearer := len(sv.nearer(point, y.copies()))
-	return !sv.retiring && nearer < y.copies() &&
-		slices.ContainsFunc(sitesOf(t, y), func(s site) bool { return s.point.Region == sv.Self.ID.Region && nearer < s.holders })
+	return !sv.retiring && sv.Self.Reachable() && nearer < y.copies() &&
+		slices.ContainsFunc(sv.sitesOf(t, y), func(s site) bool { return s.point.Region == sv.Self.ID.Region && nearer < s.holders })
 }
 
 // ranked returns the lot's point in each of the n best regions.

@@ -106,7 +106,7 @@ func (sv *Service) fetchAfter(tried []uint32, q Query, done func(pieces [][]byte
 // plan lists the sites and their entrances. A lane's regions are at first only on its root, so that goes first for half an epoch.
 func (f *fetch) plan(t *total.Total) {
 	sv, cutOff := f.service, f.service.cutOff()
-	f.sites = sitesOf(t, f.key)
+	f.sites = sv.sitesOf(t, f.key)
 	f.entrances = sv.entrances(f.sites, cutOff)
 	if sv.hasLostSite(f.sites) {
 		f.sites = append(f.sites, sv.furtherSites(f.sites, f.key)...)

@@ -51,7 +51,7 @@ func (sv *Service) later(r *record, wait time.Duration, do func()) {
 // renewSites draws a record's sites afresh while its epoch is in flight, since a revision may add a region.
 func (sv *Service) renewSites(r *record) {
 	if best, inFlight := sv.Best(r.epoch); inFlight {
-		r.sites = sitesOf(best.Total, r.key)
+		r.sites = sv.sitesOf(best.Total, r.key)
 	}
 }
 

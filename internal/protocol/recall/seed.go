@@ -156,7 +156,7 @@ func (sv *Service) offerInTurn(r *record, peers []link.Peer, why purpose, done f
 
 // Entrust sees to it that the holders have the layers of a stripe whose root this node is, without becoming one of them.
 func (sv *Service) Entrust(q Query, layers [][]byte) {
-	r := sv.hold(q.key(), layers, sitesOf(q.Total, q.key()))
+	r := sv.hold(q.key(), layers, sv.sitesOf(q.Total, q.key()))
 	r.rooted = true
 	sv.later(r, min(placeAfter, sv.Epochs.Length/4), func() { sv.release(r) })
 }

@@ -61,9 +61,10 @@ func (sv *Service) route(q request, m read) {
 }
 
 // nearer returns the n live contacts of the node's region that are nearest to a point, as far as they are nearer than itself.
+// A guest holds nothing, so to it they all are.
 func (sv *Service) nearer(point uint64, n int) []member.Contact {
 	near := sv.Contacts.Nearest(sv.Self.ID.Prefix(ident.RegionDepth), point, n)
-	return slices.DeleteFunc(near, func(c member.Contact) bool { return c.ID.Node^point >= sv.Self.ID.Node^point })
+	return slices.DeleteFunc(near, func(c member.Contact) bool { return c.ID.Node^point >= sv.Self.ID.Node^point && sv.Self.Reachable() })
 }
 
 func (sv *Service) pass(q request, m read, next []member.Contact) {

@@ -222,8 +222,8 @@ func FuzzMessages(f *testing.F) {
 		held.append(wire.AppendInt(g.peer.ID.Append(nil), 3)),
 		read{key: held.key, names: []string{"a"}, end: 3, mayRefer: true}.append(nil),
 		read{key: wanted.key, end: 3, toward: &g.peer.ID}.append(binary.BigEndian.AppendUint32(g.peer.Append(nil), 7)),
-		append(appendSites(wanted.append(nil), sitesOf(wanted.total, wanted.key)), byte(repairing)),
-		append(appendSites(wanted.append(nil), sitesOf(wanted.total, wanted.key)), byte(seeding)),
+		append(appendSites(wanted.append(nil), sitesAmong(wanted.total.Regions(), wanted.key)), byte(repairing)),
+		append(appendSites(wanted.append(nil), sitesAmong(wanted.total.Regions(), wanted.key)), byte(seeding)),
 		read{end: maxPieces}.page(wanted.pieces, nil, pageSize),
 		read{end: 1}.page(wanted.pieces, nil, pageSize),
 		g.peer.Append([]byte{1}),
@@ -285,7 +285,7 @@ func TestAStrainedRootKeepsAStripesHeavyRegions(t *testing.T) {
 				g.step(late)
 			}
 			before := sv.calls.lastID
-			sv.seed(sv.hold(y, append(s.pieces, make([]byte, padding)), sitesOf(s.total, y)), func() {})
+			sv.seed(sv.hold(y, append(s.pieces, make([]byte, padding)), sv.sitesOf(s.total, y)), func() {})
 			g.step(0)
 			if sought := sv.calls.lastID > before; sought != (late == 0 || padding == 0) {
 				t.Errorf("with timers %v late and %d more bytes, it looks for holders: %v", late, padding, sought)

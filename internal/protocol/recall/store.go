@@ -143,7 +143,7 @@ func (sv *Service) layersOf(y key) *record {
 
 // Keep holds a stripe's layers, and sees to it that the other holders have it.
 func (sv *Service) Keep(q Query, pieces [][]byte) {
-	sv.placeSoon(sv.hold(q.key(), pieces, sitesOf(q.Total, q.key())))
+	sv.placeSoon(sv.hold(q.key(), pieces, sv.sitesOf(q.Total, q.key())))
 }
 
 // current reports whether a record is stored, and of the total that its lane has ended on or may yet.
@@ -188,7 +188,7 @@ func (sv *Service) settle(epoch int64, final Entry) {
 		if r.epoch != epoch || final.Total == nil || !r.lacksPartners() {
 			continue
 		}
-		r.sites = sitesOf(final.Total, r.key)
+		r.sites = sv.sitesOf(final.Total, r.key)
 		if r.rooted && len(r.partners) == 0 {
 			sv.release(r)
 		} else {

@@ -77,7 +77,7 @@ func peersOf(candidates []*candidate) []link.Peer {
 func (sv *Service) walk(w *walk) {
 	w.service = sv
 	region := w.target.Prefix(ident.RegionDepth)
-	if region.Has(sv.Self.ID) {
+	if region.Has(sv.Self.ID) && (sv.Self.Reachable() || len(sv.Contacts.Successors()) == 0) {
 		w.candidates = append(w.candidates, &candidate{Peer: sv.Self})
 	}
 	known := sv.Contacts.Nearest(region, w.target.Node, w.want+spareCandidates)

@@ -82,7 +82,7 @@ func (w *watch) watchedBy(p link.Peer) bool {
 // hostPoints returns where a region's far watchers are, best first.
 func (sv *Service) hostPoints(region string) []ident.ID {
 	others := slices.DeleteFunc(sv.Ledger.Regions(), func(r total.Region) bool { return r.Name == region })
-	return ranked(lot.For(0, RegionPrefix(region)), others, hostRegions)
+	return ranked(lot.For(0, RegionPrefix(region)), sv.serving(others), hostRegions)
 }
 
 // farCount returns how many far watchers a node has. In a small fleet a few faults could take two.

@@ -1,0 +1,195 @@
+package link
+
+import (
+	"slices"
+	"time"
+)
+
+// A node that is not told its address follows one rule: its address is one at which a knock arrives. A knock is a
+// reply to a hello that goes to the address under test, from a port that the node has never sent to. So it gets through
+// no hole that the node's own datagrams have made in a NAT or a firewall. A welcome goes to the hello's source beside it.
+//
+// Silence says nothing. But a run of welcomes with no knock ends the address. The node then takes the best of its others
+// at which a knock has come. With none it becomes the guest of the peer that replied, and tries again ever more rarely.
+const (
+	// missesToMove welcomes come without their knocks once in 4,000 times, if half of all datagrams are lost.
+	missesToMove = 12
+	// A trial says hello every trialGap, and after soloRounds for the node's other addresses too. A guest's has guestRounds.
+	trialGap                             = 50 * time.Millisecond
+	soloRounds, trialRounds, guestRounds = 3, 30, 2
+	// Tests rest for shortestRest after a knock, and twice as long after each trial that finds no address.
+	shortestRest, longestRest = 2 * time.Second, 5 * time.Minute
+	// maxCandidates bounds the addresses that are tested.
+	maxCandidates = 8
+)
+
+type locator struct {
+	// chooses is set if the node finds its own address.
+	chooses bool
+	// local are the machine's addresses, best first. asked is the last other one at which a hello has come, as through a forwarded port.
+	local []Addr
+	asked Addr
+	// proven is set once a knock has come at the present address. The last answered a hello that was sent at provenAt.
+	proven   bool
+	provenAt time.Duration
+	misses   int
+	// found is the best other address at which a knock has come.
+	found Addr
+	// witness is the peer that a trial asks. Its next round is at roundAt, unless it has no rounds left.
+	witness Addr
+	rounds  int
+	roundAt time.Duration
+	// restUntil is when hellos test the address again, and returnAt when one that says hello may be asked to.
+	rest, restUntil, returnAt time.Duration
+}
+
+func (l *locator) candidates() []Addr {
+	if l.asked == (Addr{}) {
+		return l.local
+	}
+	return append(slices.Clip(l.local), l.asked)
+}
+
+// Choose has the node find its own address, beginning with the present one.
+func (e *Endpoint) Choose() {
+	e.locator = locator{chooses: true, local: []Addr{e.self.Addr}, provenAt: -1}
+}
+
+// SetLocal gives the machine's addresses, best first. They tell which families the node can send to, and
+// one that chooses takes its address from them. Self may have changed afterwards, as after any Receive.
+func (e *Endpoint) SetLocal(own []Addr) {
+	e.ways.setFamilies(own)
+	l := &e.locator
+	if own = own[:min(len(own), maxCandidates)]; !l.chooses || len(own) == 0 || slices.Equal(own, l.local) {
+		return
+	}
+	l.local, l.rest, l.restUntil = slices.Clone(own), 0, e.now.Mono
+	if e.self.Reachable() && (!l.proven || !slices.Contains(l.candidates(), e.self.Addr)) {
+		e.Move(own[0])
+	}
+}
+
+// Move makes peers reply to another address from now on.
+func (e *Endpoint) Move(to Addr) {
+	l := &e.locator
+	if to.process() != e.self.Addr.process() {
+		l.proven, l.misses, l.found, l.rounds = false, 0, Addr{}, 0
+	}
+	if e.self.Addr = to; !to.Reachable() {
+		l.witness = to.Host()
+	}
+}
+
+// IsOwn reports whether an address is one that this process has or may have had, so that no other process has it.
+func (e *Endpoint) IsOwn(a Addr) bool {
+	return a == e.self.Addr || a == a.Guest(e.boot) || slices.Contains(e.locator.local, a)
+}
+
+// tests reports whether the node's next hello tests its address.
+func (e *Endpoint) tests() bool {
+	return e.locator.chooses && e.self.Reachable() && e.now.Mono >= e.locator.restUntil
+}
+
+// guesses reports whether the node has yet to hear a knock at its address, or to give up on one.
+func (e *Endpoint) guesses() bool { return !e.mayHost() && e.self.Reachable() && e.locator.rest == 0 }
+
+// mayHost reports whether the node is known to be reachable, by a knock or by its operator's word.
+func (e *Endpoint) mayHost() bool {
+	return e.self.Reachable() && (e.locator.proven || !e.locator.chooses)
+}
+
+// greetedAt takes a peer's hello. A node that joins through nobody says no hello of its own, so it tests its address in return.
+func (e *Endpoint) greetedAt(asked, source Addr) {
+	l := &e.locator
+	if !l.chooses || l.proven {
+		return
+	}
+	if asked.Reachable() && !slices.Contains(l.candidates(), asked) {
+		l.asked, l.rest, l.restUntil = asked, 0, min(l.restUntil, e.now.Mono+shortestRest)
+	}
+	if e.tests() && l.rounds == 0 && e.now.Mono >= l.returnAt {
+		l.returnAt = e.now.Mono + 4*trialGap
+		e.hello(source, handshake{flags: tested | quiet, claim: e.self.Addr})
+	}
+}
+
+// knocked takes a knock.
+func (e *Endpoint) knocked(m handshake) {
+	l, candidates := &e.locator, e.locator.candidates()
+	rank := slices.Index(candidates, m.claim)
+	switch {
+	case m.claim == e.self.Addr || rank >= 0 && !e.self.Reachable():
+		e.Move(m.claim)
+		l.proven, l.provenAt, l.misses, l.found, l.rounds = true, max(l.provenAt, m.sent), 0, Addr{}, 0
+		l.rest, l.restUntil = 0, e.now.Mono+shortestRest
+	case rank >= 0 && !slices.Contains(candidates[:rank], l.found):
+		l.found = m.claim
+	}
+}
+
+// missed takes the welcome that is sent beside a knock, which may yet come.
+func (e *Endpoint) missed(m handshake, from Peer) {
+	l := &e.locator
+	if m.claim != e.self.Addr || m.sent <= l.provenAt || !e.tests() {
+		return
+	}
+	if l.misses++; l.rounds == 0 {
+		l.witness, l.rounds, l.roundAt = m.asked, trialRounds, e.now.Mono+trialGap
+	}
+	if l.misses < missesToMove {
+		return
+	}
+	switch {
+	case l.found != Addr{}:
+		found := l.found
+		e.Move(found)
+		e.knocked(handshake{claim: found, sent: m.sent})
+	case m.flags&hosts != 0:
+		e.Move(from.Addr.Guest(e.boot))
+		e.restTests()
+	default:
+		// No peer is known to be reachable either. A firewall may admit only the usual port, so the node keeps its address.
+		l.proven, l.misses, l.rounds = false, 0, 0
+		e.restTests()
+	}
+	e.Hello(m.asked, false)
+}
+
+func (e *Endpoint) restTests() {
+	l := &e.locator
+	l.rest = min(max(2*l.rest, shortestRest), longestRest)
+	l.restUntil = e.now.Mono + l.rest
+}
+
+// nextTrial returns when stepTrial next has work.
+func (e *Endpoint) nextTrial() (at time.Duration, ok bool) {
+	l := &e.locator
+	if l.rounds > 0 {
+		return l.roundAt, true
+	}
+	return l.restUntil, l.chooses && !l.proven && (l.rest > 0 || !e.self.Reachable())
+}
+
+func (e *Endpoint) stepTrial() {
+	l := &e.locator
+	if at, ok := e.nextTrial(); !ok || e.now.Mono < at {
+		return
+	}
+	switch {
+	case l.rounds > 0:
+	case e.self.Reachable():
+		l.rounds = trialRounds
+	default:
+		l.rounds = guestRounds
+		e.restTests()
+	}
+	l.rounds, l.roundAt = l.rounds-1, e.now.Mono+trialGap
+	for _, claim := range l.candidates() {
+		if claim == e.self.Addr || l.rounds < trialRounds-soloRounds {
+			e.hello(l.witness, handshake{flags: tested | quiet, claim: claim})
+		}
+	}
+	if l.rounds == 0 && e.self.Reachable() && l.rest > 0 {
+		e.restTests() // the witness has gone
+	}
+}
