@@ -101,4 +101,6 @@ Behind one deep queue every reply takes that long, so no node became strained, a
 | Unless a quick reply came meanwhile | 0 of 11 | 5 of 6 |
 | **Once more than three peers have sent them** | 0 of 12 | 3 of 6 |
 
-The last was kept, since a fleet that does not recover is the worse fault. The very slow roots' test demands a wait of under 10 s, and its failures on other seeds were not traced.
+The last was kept, since a fleet that does not recover is the worse fault. The very slow roots' test then demanded a wait of under 10 s, and its failures on other seeds were traced only later.
+That wait ends when the slow roots' own readings get in, after three to five crossings of 2 s. On six fleets it was 6.3 to 10.3 s with the rule, and from 10.0 s without it.
+So the test now demands that no other node becomes strained. None does with the rule, and 112 to 121 of 297 do without it.

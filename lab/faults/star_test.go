@@ -6,9 +6,12 @@ import (
 	"time"
 
 	"peerstat/internal/base/clock"
+	"peerstat/internal/protocol/engine"
+	"peerstat/internal/protocol/node"
 	"peerstat/internal/testtool"
 	"peerstat/lab/aim"
 	"peerstat/lab/scenario"
+	"peerstat/lab/sim"
 )
 
 // The leaves have tried each of their links several times before the hub has any total to show them.
@@ -64,8 +67,22 @@ func TestRootsThatTurnVerySlowAtTheClose(t *testing.T) {
 	seeds(t, 2, func(seed uint64) {
 		s := plan(t, scenario.Options{Seed: seed, Nodes: 300, Day: scenario.Lossy, Epochs: 1})
 		aim.Strike{Role: aim.Roots, Kind: aim.Slow, Delay: 2 * time.Second}.Add(s, 3)
-		if r := play(t, s); r.Wait.Max > 10*time.Second {
-			t.Errorf("wait: %s", r.Wait)
+		hosts := make([]*engine.Host, len(s.Nodes))
+		f := startWith(t, s, sim.Options{Configure: func(m int, cfg *node.Config) {
+			newEngine := cfg.Engine
+			cfg.Engine = func(h *engine.Host) engine.Engine { hosts[m] = h; return newEngine(h) }
+		}})
+		for at := f.Close(3); at < s.End(); at += 100 * ms {
+			f.until(at)
+			for _, m := range without(f.all, s.Links[0].From.Nodes...) {
+				if hosts[m].Link.Strained() {
+					t.Fatalf("%v after the close, #%d takes the slow replies for a queue", at-f.Close(3), m)
+				}
+			}
+		}
+		f.until(s.End())
+		if r := f.check(); r.First.Max > firstAfterFailure {
+			t.Errorf("first: %s", r.First)
 		}
 	})
 }
