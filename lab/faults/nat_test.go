@@ -142,7 +142,9 @@ func TestSeriesCrossAPathThatLosesLargeDatagrams(t *testing.T) {
 	type path struct{ mtu, stripeBytes int }
 	each(t, map[string]path{"a tunnel, in the headline": {1100, 0}, "the least MTU, in stripes": {576, smallStripes}}, func(t *testing.T, p path) {
 		l := startStriped(t, p.stripeBytes, lossy, 10, 6, 4)
-		named := func() bool { return slices.ContainsFunc(l.all, func(m int) bool { return l.shows(m, node.ProblemMTU) }) }
+		named := func() bool {
+			return slices.ContainsFunc(l.all, func(m int) bool { return l.shows(m, node.ProblemMTU) })
+		}
 		l.after(3, 5*time.Second)
 		tunnel := scenario.Regions(2)
 		mend := l.Impair(scenario.LinkFault{From: tunnel, To: tunnel.Others(), MTU: p.mtu})
