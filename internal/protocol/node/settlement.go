@@ -145,7 +145,7 @@ func (n *Node) putLive(m madeTotal, expected summary.Expectation, read func() (*
 	})
 }
 
-func (n *Node) passRows() bool { return n.settlement.Pass() && !n.book.Busy() }
+func (n *Node) passRows(hurried bool) bool { return n.settlement.Pass(hurried) && !n.book.Busy() }
 
 // stepSettlement runs after the stop's step, so it sees a stop begin.
 func (n *Node) stepSettlement() time.Duration {

@@ -1,6 +1,7 @@
 package settle
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -21,18 +22,29 @@ const (
 	keepLateFor = 10 * time.Minute
 	// A node with no room for the last leastRoom leaves the keeping to others.
 	leastRoom = time.Hour
+	// Rows age at most fastestAgeing times as fast as time passes. A whole fleet whose clocks are wrong
+	// by a year then loses the oldest 17 hours in ten minutes, and not everything at once.
+	fastestAgeing = 100
 	// maxEvictions bounds the periods that one beat gives up for room.
 	maxEvictions = 64
 )
 
 type expiry struct {
-	// newest is Host.Newest as of the last beat.
-	newest time.Duration
+	// newest is the wall time that rows' ages are counted to, as of the monotonic time agedAt.
+	newest, agedAt time.Duration
 	// floor is the time, in seconds since 1970, up to which rows have been given up for room.
 	floor int64
 	// lateUntil is when the node's own expired minutes may go.
 	lateUntil    time.Duration
 	failed, lost uint64
+}
+
+// age moves on towards the time of the latest answer, if there is one.
+func (x *expiry) age(answered, now time.Duration) {
+	if limit := x.newest + fastestAgeing*min(now-x.agedAt, time.Hour); x.newest > 0 {
+		answered = min(cmp.Or(answered, x.newest), limit)
+	}
+	x.newest, x.agedAt = answered, now
 }
 
 func (s *Service) expired(k Key) bool {
@@ -56,7 +68,7 @@ func (s *Service) full() bool { return s.expiry.floor > int64((s.Now.Wall-leastR
 // expire drops the rows that are too old, once they are part of their hours and days. While the store is over
 // its ceiling it drops the oldest too, but for the node's own that no peer has taken.
 func (s *Service) expire() {
-	s.expiry.newest = s.Newest()
+	s.expiry.age(s.Newest(), s.Now.Mono)
 	for _, sh := range s.shelves {
 		old := func(e *entry) bool { return s.expired(e.Key) && (!s.isOwn(e) || s.Now.Mono >= s.expiry.lateUntil) }
 		if !slices.ContainsFunc(sh.rows, func(e entry) bool { return old(&e) }) {

@@ -164,7 +164,12 @@ func (f *fleet) run(span time.Duration) {
 }
 
 // skip moves the wall clock on, as if nothing had happened for a long time.
-func (f *fleet) skip(span time.Duration) { f.now.Wall += span }
+func (f *fleet) skip(span time.Duration) {
+	f.now.Wall += span
+	for _, n := range f.up() {
+		n.service.expiry.newest = f.now.Wall
+	}
+}
 
 // epoch has each running node take a write, and give settlement its minute so far at the close.
 func (f *fleet) epoch() {
@@ -227,7 +232,7 @@ func (n *testNode) crash() { n.link, n.service, n.boot, n.downAt = nil, nil, 0, 
 // stop stops some nodes together, each as soon as it has passed its rows on.
 func (f *fleet) stop(nodes ...*testNode) (took time.Duration) {
 	for _, n := range nodes {
-		n.service.Pass()
+		n.service.Pass(false)
 		n.step()
 	}
 	for nodes = slices.Clone(nodes); len(nodes) > 0; took += 10 * time.Millisecond {

@@ -124,7 +124,6 @@ func (s *Service) elect(sh *shelf) {
 	default:
 		keepers = keepers[:1]
 	}
-	sh.patientUntil = passedAt + restartTakes
 	var used uint8
 	sh.ties = slices.DeleteFunc(sh.ties, func(t *tie) bool {
 		if t.cut = !slices.Contains(keepers, t.Peer); t.cut {
@@ -137,7 +136,7 @@ func (s *Service) elect(sh *shelf) {
 		if !slices.ContainsFunc(sh.ties, func(t *tie) bool { return t.Peer == p }) {
 			free := ^used & (used + 1)
 			used |= free
-			sh.tie(p, free, s.cutoff(sh.name))
+			sh.tie(&tie{Peer: p, bit: free, patientUntil: passedAt + restartTakes}, s.cutoff(sh.name))
 		}
 	}
 	for _, t := range sh.ties {

@@ -17,8 +17,9 @@ const (
 	shareFor, maxSharedBytes = 2 * time.Second, 16 << 20
 	// maxReads bounds the different reads under way, and maxWaiters those who wait for one.
 	maxReads, maxWaiters = 2048, 2048
-	// In a fleet of over directReaders, reads climb the tree, so that no keeper is asked by all.
-	directReaders = 500
+	// In a fleet of over directReaders, reads go through the region's keeper, so that no node is asked by all.
+	// In one of over regionReaders they also go through the block's and the group's.
+	directReaders, regionReaders = 500, 5000
 	// maxHints bounds the shelves whose keepers are remembered from one read to the next.
 	maxHints = 2048
 )
@@ -49,11 +50,23 @@ type read struct {
 // The rows are shared, and must not be changed.
 func (s *Service) Read(q Query, done func([]Row, error)) {
 	stage := History
-	if s.Fleet() > directReaders && q.Shelf.Level > Region {
-		stage = Block
+	if q.Shelf.Level > Region {
+		stage = s.stageAfter(Cluster)
 	}
 	q.Metrics = slices.Compact(slices.Sorted(slices.Values(q.Metrics)))
 	s.read(q, stage, done)
+}
+
+func (s *Service) stageAfter(stage Level) Level {
+	switch fleet := s.Fleet(); {
+	case stage == History:
+		return local
+	case stage < Group && fleet > regionReaders:
+		return stage + 1
+	case stage < Region && fleet > directReaders:
+		return Region
+	}
+	return History
 }
 
 func (s *Service) read(q Query, stage Level, done func([]Row, error)) {
@@ -212,10 +225,7 @@ func (s *Service) weigh(w *search, p link.Peer) {
 }
 
 func (s *Service) fetch(w *search, from *candidate) {
-	next := w.stage + 1
-	if next == Fleet {
-		next = History
-	}
+	next := s.stageAfter(w.stage)
 	done := func(rows []Row, err error) {
 		if !errors.Is(err, ErrUnreached) {
 			s.finish(w.read, rows, err)

@@ -79,7 +79,7 @@ type Service struct {
 	summingSince time.Duration
 	// The loop last ran at ranAt, and is next due at beatAt.
 	phase, ranAt, beatAt time.Duration
-	// hurried is set if the node was strained when it began passing its rows on.
+	// These are set by Stop and Pass.
 	stopping, passing, hurried bool
 	canvass                    canvass
 }
@@ -89,11 +89,14 @@ func New(h Host) *Service {
 	s := &Service{Host: h, passed: map[link.Peer]*absence{}, ranAt: h.Now.Mono}
 	s.phase = leastPhase + time.Duration(h.Rand.Int64N(int64(mostPhase-leastPhase)))
 	s.calls.lastID = h.Rand.Uint32()
-	s.expiry.lateUntil = h.Now.Mono + keepLateFor
+	s.expiry.lateUntil, s.expiry.agedAt = h.Now.Mono+keepLateFor, h.Now.Mono
 	s.scheduleBeat()
 	for key, weight := range h.Store.All() {
 		sh := s.shelf(key.Shelf())
 		sh.rows = append(sh.rows, entry{Key: key, weight: weight})
+		if key.Span == Hour { // A short spell with a wrong clock leaves only minutes.
+			s.expiry.newest = max(s.expiry.newest, time.Duration(key.Start)*time.Second)
+		}
 	}
 	for _, sh := range s.shelves {
 		slices.SortFunc(sh.rows, func(a, b entry) int { return a.Compare(b.Key) })

@@ -86,7 +86,7 @@ func TestRandomFaultsLoseAndDoubleNothing(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			f := newFleet(t, uint64(seed), [][]int{{1}, {2}, {14}, {3, 3, 3}, {1, 9}, {1, 1, 2, 4, 9, 1, 2}}[seed%6]...)
-			f.loss, f.claims = []float64{0, 0.1, 0.2}[f.rand.IntN(3)], f.rand.IntN(2)*(directReaders+1)
+			f.loss, f.claims = []float64{0, 0.1, 0.2}[f.rand.IntN(3)], []int{0, directReaders + 1, regionReaders + 1}[f.rand.IntN(3)]
 			f.skip(time.Hour - time.Duration(f.rand.IntN(6))*time.Minute)
 			images := map[*testNode]map[Key]Row{}
 			for range 30 {
@@ -178,6 +178,26 @@ func TestHistoryOutlastsEveryNodeAndThenExpires(t *testing.T) {
 	}
 }
 
+func TestAFleetWhoseClocksAreWrongForAWhileKeepsItsHistory(t *testing.T) {
+	f := newFleet(t, 10, 3, 3)
+	f.epochs(6)
+	f.skip(time.Hour)
+	f.run(time.Minute)
+	f.now.Wall += 365 * day
+	f.run(10 * time.Minute)
+	for _, n := range f.nodes {
+		n.crash()
+		n.start()
+	}
+	f.run(10 * time.Minute)
+	f.now.Wall -= 365 * day
+	for _, n := range f.nodes {
+		n.crash()
+		n.start()
+	}
+	f.nodes[0].expect(nil)
+}
+
 func TestAScaleInKeepsTheOpenMinute(t *testing.T) {
 	f := newFleet(t, 4, 12, 12)
 	f.epochs(15)
@@ -186,6 +206,23 @@ func TestAScaleInKeepsTheOpenMinute(t *testing.T) {
 	}
 	f.run(30*time.Second + healsWithin)
 	f.nodes[0].expect(nil)
+}
+
+func TestAHurriedStopPassesOnTheRowsThatNoOtherNodeHas(t *testing.T) {
+	f := newFleet(t, 11, 4)
+	f.epochs(15)
+	for _, n := range f.nodes[:3] {
+		n.service.Pass(true)
+		n.step()
+		f.run(100 * time.Millisecond)
+		n.crash()
+		for _, o := range f.up() {
+			o.service.Gone(n.Peer)
+		}
+		f.run(time.Minute)
+	}
+	f.run(time.Minute)
+	f.nodes[3].expect(nil)
 }
 
 func TestNodesThatAreNoKeepersDropOthersRows(t *testing.T) {

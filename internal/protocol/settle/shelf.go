@@ -18,8 +18,6 @@ type shelf struct {
 	first bool
 	// ties are to the keepers that the node gives rows to.
 	ties []*tie
-	// patientUntil is until when old rows wait, since a keeper that has just fallen silent may be restarting.
-	patientUntil time.Duration
 	// summed has the weights of the sums that have been tried, where the rows held do not show that.
 	summed map[Key]uint64
 	// summedTo is the cutoff up to which no sum is left to make. Any change resets it.

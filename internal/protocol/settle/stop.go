@@ -22,16 +22,21 @@ type canvass struct {
 // Stop has the node give up keeping. It sends nothing more until Pass.
 func (s *Service) Stop() { s.stopping = true }
 
-// isOnlyCopy reports whether a row may be on no other node that stays. A node that is strained as it stops passes on only these.
+// isOnlyCopy reports whether a row may be on no other node that stays.
 func (s *Service) isOnlyCopy(e *entry) bool {
 	return !e.taken && e.Level == Process && (e.entrusted || s.isOwn(e))
 }
 
 // Pass has a stopping node give each row that is not merely a cache to a node that stays, which will pass it on in turn.
-// It reports whether that is done, or no such node is to be had.
-func (s *Service) Pass() bool {
+// It reports whether that is done, or no such node is to be had. If the first call is hurried, only rows that may have no other copy go.
+func (s *Service) Pass(hurried bool) bool {
 	if !s.passing {
-		s.stopping, s.passing, s.hurried, s.beatAt, s.sender.freeAt = true, true, s.Link.Strained(), s.Now.Mono, s.Now.Mono
+		s.stopping, s.passing, s.hurried, s.beatAt, s.sender.freeAt = true, true, hurried, s.Now.Mono, s.Now.Mono
+		for _, sh := range s.shelves {
+			for _, t := range sh.ties {
+				t.checked = false // The keeper may have gone since.
+			}
+		}
 	}
 	return s.Passed()
 }

@@ -11,7 +11,7 @@ import (
 
 const (
 	// A request that is sent anyway has a check if the last is checkGap/2 old. Otherwise a tie is checked every
-	// checkGap, or at a tenth of the age of the shelf's newest row, up to longestCheckGap.
+	// checkGap, or below the group at a tenth of the age of the shelf's newest row, up to longestCheckGap.
 	checkGap, longestCheckGap = 70 * time.Second, 10 * time.Minute
 	// recent is how old a row may be, in seconds, to be offered to a stand-in at once.
 	recent = 600
@@ -30,6 +30,8 @@ type tie struct {
 	checkedAt time.Duration
 	// covered has the pairs of digests, of buckets that differ, with which the peer wanted nothing.
 	covered map[int]uint64
+	// patientUntil is until when old rows wait, since the peer stands in for a keeper that may only be restarting.
+	patientUntil time.Duration
 	// nearest is set on the tie that gets the node's own rows before their period ends.
 	nearest bool
 	// due is set when there may be something to send, busy while a request is out, and cut once the peer is no keeper.
@@ -37,13 +39,13 @@ type tie struct {
 }
 
 // tie adds a keeper. Its first check will show which of the rows up to a cutoff it has.
-func (sh *shelf) tie(p link.Peer, bit uint8, cutoff int64) {
-	sh.ties = append(sh.ties, &tie{Peer: p, bit: bit})
+func (sh *shelf) tie(t *tie, cutoff int64) {
+	sh.ties = append(sh.ties, t)
 	for i := range sh.rows {
 		e := &sh.rows[i]
-		e.unsent, e.unsure = e.unsent&^bit, e.unsure&^bit
+		e.unsent, e.unsure = e.unsent&^t.bit, e.unsure&^t.bit
 		if e.End() > cutoff {
-			e.unsent |= bit
+			e.unsent |= t.bit
 		}
 	}
 }
@@ -73,7 +75,7 @@ func (s *Service) isUrgent(sh *shelf, e *entry) bool {
 // plan returns the next request for a tie, without the rows' bodies, or nil if there is nothing to say. The newest rows go first.
 func (s *Service) plan(sh *shelf, t *tie) *request {
 	q := &request{shelf: sh.name, named: hashPeers(t.named), check: check{to: s.cutoff(sh.name)}}
-	c, patient, newest, left := &q.check, s.Now.Mono < sh.patientUntil && !s.stopping, int64(0), false
+	c, patient, newest, left := &q.check, s.Now.Mono < t.patientUntil && !s.stopping, int64(0), false
 	if c.from = c.to; s.stopping {
 		q.flags |= stops
 	}
@@ -98,10 +100,11 @@ func (s *Service) plan(sh *shelf, t *tie) *request {
 			left = true
 		}
 	}
-	gap := min(max(time.Duration(c.to-newest)*time.Second/10, checkGap), longestCheckGap)
-	idle := len(q.rows)+len(q.offers) == 0
+	gap, idle := checkGap, len(q.rows)+len(q.offers) == 0
 	if !idle {
-		gap = checkGap / 2
+		gap /= 2
+	} else if sh.name.Level < Group {
+		gap = min(max(time.Duration(c.to-newest)*time.Second/10, gap), longestCheckGap)
 	}
 	if due := !t.checked || !left && len(q.offers) == 0 && s.Now.Mono >= t.checkedAt+gap; due && !s.hurried {
 		s.addCheck(sh, q)
@@ -222,6 +225,8 @@ func (s *Service) answered(sh *shelf, t *tie, q *request, r *reply) {
 	}
 	if a.flags&differs != 0 {
 		sh.doubt(t, &q.check, a.buckets)
+	} else if q.flags&checks != 0 {
+		t.covered = nil
 	}
 	s.delivered(sh, t, q, a)
 	t.due, s.sender.due = s.stopping || r.flags&busy == 0, true

@@ -229,7 +229,7 @@ func (m *Machine) Step() time.Duration {
 		}
 		x.phase, x.doneAt = sayingGoodbye, m.goodbyesEnd()
 		m.sayGoodbye()
-		m.host.PassRows()
+		m.host.PassRows(true)
 	}
 	if x.phase == sayingGoodbye {
 		if next := m.offerReserves(); next != clock.Never {
@@ -295,7 +295,7 @@ func (m *Machine) stepStop() (next time.Duration, finished bool) {
 // the hand-over that the live answer needs, so if a disk will keep them they only go with the goodbyes.
 func (m *Machine) passRows() bool {
 	onDisk := !m.host.Unsaved && !m.exit.forGood
-	return onDisk && m.link.Strained() || m.host.PassRows() || m.now.Mono >= m.exit.began+handOverFor
+	return onDisk && m.link.Strained() || m.host.PassRows(false) || m.now.Mono >= m.exit.began+handOverFor
 }
 
 // isSpare reports whether the node may go before the totals in flight have come. Where others

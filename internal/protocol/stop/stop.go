@@ -32,8 +32,8 @@ type Host struct {
 	// Engine is nil if the engine has no place to give up.
 	Engine  engine.Retirer
 	Records Records
-	// PassRows has the node pass its rows on, and reports whether a peer that stays has them.
-	PassRows func() bool
+	// PassRows is settle.Service's Pass.
+	PassRows func(hurried bool) bool
 	Clones   Clones
 	Own      Own
 	Fleet    Fleet
