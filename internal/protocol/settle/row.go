@@ -9,10 +9,14 @@ import (
 	"peerstat/internal/base/clock"
 	"peerstat/internal/base/ident"
 	"peerstat/internal/base/wire"
+	"peerstat/internal/protocol/link"
 )
 
 // Slices is how many parts the metrics are cut into, by name, from the region up.
 const Slices = 16
+
+// MaxBody is the longest body of a row, which must fit one message.
+const MaxBody = link.MaxMessage - 64<<10
 
 // Level says whose readings a row adds up. The numbers are stored and sent.
 type Level uint8
@@ -171,7 +175,7 @@ type Row struct {
 	// Weight decides between copies: the heavier replaces the lighter. It is at least 1. A process gives its row
 	// a greater weight whenever it adds to it, and a sum weighs as much as its parts together.
 	Weight uint64
-	// Body is the figures, which only Figures reads. It is never changed.
+	// Body is the figures, which only Figures reads. It is never changed, and has at most MaxBody bytes.
 	Body []byte
 }
 

@@ -108,6 +108,10 @@ func New(h Host) *Service {
 // A process's minutes are added up into hours, so those of one boot and hour must come within minutes of each other
 // once they are six hours old.
 func (s *Service) Put(row Row) {
+	if len(row.Body) > MaxBody {
+		s.expiry.failed++
+		return
+	}
 	if s.expired(row.Key) {
 		s.expiry.lateUntil = s.Now.Mono + keepLateFor
 	}
@@ -185,7 +189,7 @@ type Status struct {
 	Rows, Untaken int
 	// Memory estimates the bytes of their index.
 	Memory int
-	// Failed counts the sums that could not be made, and Lost the rows that the store could not give back.
+	// Failed counts the rows that could not be made or were too long, and Lost the rows that the store could not give back.
 	Failed, Lost uint64
 }
 

@@ -172,7 +172,7 @@ func (s *Service) summed(m *sum) {
 	if s.lose(m.lost); !m.done || m.lost != nil {
 		return
 	}
-	if m.err != nil {
+	if m.err != nil || slices.ContainsFunc(m.made, func(row Row) bool { return len(row.Body) > MaxBody }) {
 		m.made = nil
 		s.expiry.failed++
 	}
