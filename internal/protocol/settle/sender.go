@@ -10,7 +10,7 @@ import (
 const (
 	// A request takes rows until it has requestBytes, and a round of requests until they have roundBytes.
 	requestBytes, roundBytes = 64 << 10, 256 << 10
-	// Rounds are paced to sendRate bytes a second, or strainedRate. None begins while maxFlying bytes await replies.
+	// Rounds are paced to sendRate bytes a second, or strainedRate, until the node stops. None begins while maxFlying bytes await replies.
 	sendRate, strainedRate, maxFlying = 1 << 20, 2 << 10, 1 << 20
 	// leastCost is what a request is charged at least.
 	leastCost = 1 << 10
@@ -117,7 +117,10 @@ func (s *Service) dispatch(round []outgoing, n int) {
 		cost += max(len(body), leastCost)
 		s.call(o.tie.Peer, link.KindRows, body, 0, func(r *reply) { s.answered(o.shelf, o.tie, o.request, r) })
 	}
-	if s.Link.Strained() && !s.stopping {
+	if s.stopping {
+		return
+	}
+	if s.Link.Strained() {
 		rate = strainedRate
 	}
 	s.sender.freeAt = s.Now.Mono + min(time.Duration(cost)*time.Second/time.Duration(rate), strainedBeat)

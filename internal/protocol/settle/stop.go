@@ -17,6 +17,8 @@ type canvass struct {
 	waves   int
 	nextAt  time.Duration
 	stayers []link.Peer
+	// tookAt is when one last took rows.
+	tookAt time.Duration
 }
 
 // Stop has the node give up keeping. It sends nothing more until Pass.
@@ -50,6 +52,10 @@ func (s *Service) Passed() bool {
 		return !s.inStep(sh, s.cutoff(sh.name))
 	})
 }
+
+// RescuedAt returns when a peer last took rows from a stopping node whose keepers are going too, or zero.
+// Those may be the last copies, so the stop should go on while they flow.
+func (s *Service) RescuedAt() time.Duration { return s.canvass.tookAt }
 
 // Gone takes a peer's word that it exits.
 func (s *Service) Gone(p link.Peer) {

@@ -208,7 +208,7 @@ func (m *Machine) clonesAwaitedUntil() time.Duration {
 // giveUpAt returns when the hand-over ends, whatever is left of it.
 func (m *Machine) giveUpAt() time.Duration {
 	x := &m.exit
-	at := max(x.handsOverUntil(), m.awaitedUntil(), m.clonesAwaitedUntil(), m.historyAwaitedUntil())
+	at := max(x.handsOverUntil(), m.rowsAwaitedUntil(), m.awaitedUntil(), m.clonesAwaitedUntil(), m.historyAwaitedUntil())
 	if m.host.Records.Unplaced() > 0 {
 		at = max(at, m.hopeEnds(max(x.hopeAt, m.link.ResumedAt())))
 	}
@@ -272,7 +272,7 @@ func (m *Machine) stepStop() (next time.Duration, finished bool) {
 	}
 	passed := m.passRows()
 	if !passed {
-		next = min(next, x.began+handOverFor)
+		next = min(next, m.rowsAwaitedUntil())
 	}
 	if m.now.Mono >= until || placed && relieved && kept && passed && m.now.Mono >= max(m.clonesAwaitedUntil(), m.historyAwaitedUntil()) {
 		return clock.Never, true
@@ -295,7 +295,14 @@ func (m *Machine) stepStop() (next time.Duration, finished bool) {
 // the hand-over that the live answer needs, so if a disk will keep them they only go with the goodbyes.
 func (m *Machine) passRows() bool {
 	onDisk := !m.host.Unsaved && !m.exit.forGood
-	return onDisk && m.link.Strained() || m.host.PassRows(false) || m.now.Mono >= m.exit.began+handOverFor
+	return onDisk && m.link.Strained() || m.host.PassRows(false) || m.now.Mono >= m.rowsAwaitedUntil()
+}
+
+func (m *Machine) rowsAwaitedUntil() time.Duration {
+	if at := m.host.RowsRescuedAt(); at > 0 {
+		return max(m.exit.began+handOverFor, at+hopeLasts)
+	}
+	return m.exit.began + handOverFor
 }
 
 // isSpare reports whether the node may go before the totals in flight have come. Where others

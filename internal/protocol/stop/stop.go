@@ -32,11 +32,12 @@ type Host struct {
 	// Engine is nil if the engine has no place to give up.
 	Engine  engine.Retirer
 	Records Records
-	// PassRows is settle.Service's Pass.
-	PassRows func(hurried bool) bool
-	Clones   Clones
-	Own      Own
-	Fleet    Fleet
+	// PassRows is settle.Service's Pass, and RowsRescuedAt its RescuedAt.
+	PassRows      func(hurried bool) bool
+	RowsRescuedAt func() time.Duration
+	Clones        Clones
+	Own           Own
+	Fleet         Fleet
 }
 
 // Own is the node's own part in the epochs.
