@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// A peer is silent if it takes no part of a request for silence, or for hurriedSilence when this node is stopping.
-	silence, hurriedSilence = 5 * time.Second, time.Second
+	// A peer is silent if it takes no part of a request for silence, or for stoppingTries when this node is stopping.
+	silence, stoppingTries = 5 * time.Second, 3
 	// longestCall ends a call however well it flows.
 	longestCall = time.Minute
 	// maxNamed bounds the keepers that a reply lists.
@@ -67,22 +67,22 @@ type reply struct {
 // call sends a request. Once the peer has taken it, its reply may take as long as patience.
 func (s *Service) call(to link.Peer, kind link.Kind, body []byte, patience time.Duration, done func(*reply)) {
 	s.calls.lastID = max(s.calls.lastID+1, 1)
-	c := &call{id: s.calls.lastID, to: to, bytes: len(body), heardBy: s.Now.Mono + s.silence(), done: done}
+	c := &call{id: s.calls.lastID, to: to, bytes: len(body), heardBy: s.Now.Mono + s.silence(to), done: done}
 	c.until = c.heardBy + patience
 	body = append(binary.BigEndian.AppendUint32(make([]byte, 0, 4+len(body)), c.id), body...)
-	c.transfer = s.Link.Deliver(to, kind, body, paceOf(body), s.Now.Mono+longestCall)
+	c.transfer = s.Link.Deliver(to, kind, body, s.paceOf(body), s.Now.Mono+longestCall)
 	s.calls.open, s.calls.next = append(s.calls.open, c), min(s.calls.next, c.heardBy)
 }
 
-func (s *Service) silence() time.Duration {
+func (s *Service) silence(of link.Peer) time.Duration {
 	if s.stopping {
-		return min(hurriedSilence+4*s.Link.Stretch(), silence)
+		return min(stoppingTries*s.Link.Timeout(of)+4*s.Link.Stretch(), silence)
 	}
 	return silence
 }
 
-func paceOf(body []byte) link.Pace {
-	if len(body) > link.MaxBody {
+func (s *Service) paceOf(body []byte) link.Pace {
+	if len(body) > link.MaxBody || s.stopping {
 		return link.Bulk
 	}
 	return link.Steady
@@ -95,7 +95,7 @@ func (s *Service) stepCalls() {
 	s.calls.open = slices.DeleteFunc(s.calls.open, func(c *call) bool {
 		t, now := c.transfer, s.Now.Mono
 		if now >= c.heardBy && (t.Flowing() || t.Unpaid()) && now < c.until+longestCall {
-			c.heardBy = now + s.silence()
+			c.heardBy = now + s.silence(c.to)
 			s.calls.next = min(s.calls.next, c.heardBy)
 			return false
 		}
@@ -167,7 +167,7 @@ func (s *Service) replyNow(to link.Peer, body []byte) {
 	if len(body) <= link.MaxBody-link.Envelope {
 		s.Link.Send(to, link.KindKept, body)
 	} else {
-		s.Link.Deliver(to, link.KindKept, body, paceOf(body), s.Now.Mono+silence)
+		s.Link.Deliver(to, link.KindKept, body, s.paceOf(body), s.Now.Mono+silence)
 	}
 }
 

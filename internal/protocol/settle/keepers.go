@@ -107,9 +107,6 @@ func (sh *shelf) known() (peers []link.Peer) {
 func (s *Service) elect(sh *shelf) {
 	n := sh.name.copies()
 	keepers, passedAt := s.choose(sh.name, n, sh.known(), nil)
-	if s.canvass.waves > 0 {
-		keepers = s.takers(sh, keepers)
-	}
 	first := !s.stopping && (len(keepers) == 0 || keepers[0] == s.Link.Self())
 	if first != sh.first {
 		sh.first, sh.summed, sh.summedTo = first, nil, 0
@@ -118,7 +115,7 @@ func (s *Service) elect(sh *shelf) {
 	case s.stopping && n == 1:
 		keepers = nil
 	case s.stopping:
-		keepers = keepers[:min(len(keepers), 1)]
+		keepers = s.taker(sh, keepers)
 	case first:
 		keepers = keepers[min(len(keepers), 1):]
 	default:

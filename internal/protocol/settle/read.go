@@ -273,7 +273,7 @@ func (s *Service) serveRead(from link.Sender, r *wire.Reader) {
 			if err != nil {
 				body = appendRows(wire.AppendBytes(s.replyHead(id), err.Error()), nil)
 			}
-			s.Link.Deliver(from.Peer, link.KindKept, body, paceOf(body), s.Now.Mono+readFor)
+			s.Link.Deliver(from.Peer, link.KindKept, body, s.paceOf(body), s.Now.Mono+readFor)
 		})
 	}
 }

@@ -36,8 +36,12 @@ type entry struct {
 }
 
 func (sh *shelf) memory() int {
-	const shelfBytes, entryBytes, tieBytes, summedBytes = 96, 56, 256, 96
-	return shelfBytes + cap(sh.rows)*entryBytes + len(sh.ties)*tieBytes + len(sh.summed)*summedBytes
+	const shelfBytes, entryBytes, summedBytes, tieBytes, peerBytes, coveredBytes = 96, 56, 96, 144, 40, 192
+	bytes := shelfBytes + cap(sh.rows)*entryBytes + len(sh.summed)*summedBytes
+	for _, t := range sh.ties {
+		bytes += tieBytes + cap(t.named)*peerBytes + (len(t.covered)+7)/8*coveredBytes
+	}
+	return bytes
 }
 
 // copies returns how many keepers a shelf has. One with a single keeper is a cache, which is rebuilt from below.

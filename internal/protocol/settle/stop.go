@@ -17,7 +17,7 @@ type canvass struct {
 	waves   int
 	nextAt  time.Duration
 	stayers []link.Peer
-	// tookAt is when one last took rows.
+	// tookAt is when one last took a full request.
 	tookAt time.Duration
 }
 
@@ -53,7 +53,7 @@ func (s *Service) Passed() bool {
 	})
 }
 
-// RescuedAt returns when a peer last took rows from a stopping node whose keepers are going too, or zero.
+// RescuedAt returns when a peer last took many rows from a stopping node whose keepers are going too, or zero.
 // Those may be the last copies, so the stop should go on while they flow.
 func (s *Service) RescuedAt() time.Duration { return s.canvass.tookAt }
 
@@ -70,17 +70,21 @@ func (s *Service) canvassing() bool {
 	return c.waves > 0 && c.waves <= waves && len(c.stayers) == 0
 }
 
-// takers returns one of a shelf's keepers that stays or may yet say so, or failing that any node that stays.
-func (s *Service) takers(sh *shelf, keepers []link.Peer) []link.Peer {
-	stayers := s.canvass.stayers
-	keepers = slices.DeleteFunc(slices.Concat(keepers, stayers), func(p link.Peer) bool {
-		tied := slices.ContainsFunc(sh.ties, func(t *tie) bool { return t.Peer == p })
-		return !tied && (!slices.Contains(keepers, p) || !slices.Contains(stayers, p))
-	})
-	if len(keepers) == 0 {
-		return stayers[:min(len(stayers), 1)]
+// taker returns the one peer, if any, to which a stopping node gives a shelf. It stays with a tie until that fails,
+// and once some have, it tries only nodes that have said that they stay. Keepers have most rows already.
+func (s *Service) taker(sh *shelf, keepers []link.Peer) []link.Peer {
+	var peers []link.Peer
+	for _, t := range sh.ties {
+		if s.passed[t.Peer] == nil {
+			peers = append(peers, t.Peer)
+		}
 	}
-	return keepers[:1]
+	for _, p := range slices.Concat(keepers, s.canvass.stayers) {
+		if s.canvass.waves == 0 || slices.Contains(s.canvass.stayers, p) {
+			peers = append(peers, p)
+		}
+	}
+	return peers[:min(len(peers), 1)]
 }
 
 // noteStayer records whether a peer has replied as one that stays.

@@ -228,9 +228,6 @@ func (s *Service) answered(sh *shelf, t *tie, q *request, r *reply) {
 	} else if q.flags&checks != 0 {
 		t.covered = nil
 	}
-	if s.canvass.waves > 0 && !s.hurried && len(q.rows)+len(q.offers) > 0 {
-		s.canvass.tookAt = s.Now.Mono
-	}
 	s.delivered(sh, t, q, a)
 	t.due, s.sender.due = s.stopping || r.flags&busy == 0, true
 	if a.flags&renames != 0 {

@@ -16,6 +16,8 @@ const (
 	// Together handOverFor and goodbyeFor keep an ordinary stop under 2.5 s.
 	handOverFor = 1800 * time.Millisecond
 	goodbyeFor  = 500 * time.Millisecond
+	// rowsFor is how long a stop waits for settlement's rows to be taken. They go on during the goodbyes.
+	rowsFor = 1200 * time.Millisecond
 	// queuedTries is how many exchanges each is given beyond that, where replies queue, up to longestTries.
 	queuedTries, longestTries = 4, 1500 * time.Millisecond
 	// hopeLasts is how long a stop goes on after a sign that its data may yet be taken.
@@ -300,9 +302,9 @@ func (m *Machine) passRows() bool {
 
 func (m *Machine) rowsAwaitedUntil() time.Duration {
 	if at := m.host.RowsRescuedAt(); at > 0 {
-		return max(m.exit.began+handOverFor, at+hopeLasts)
+		return max(m.exit.began+rowsFor, at+hopeLasts)
 	}
-	return m.exit.began + handOverFor
+	return m.exit.began + rowsFor
 }
 
 // isSpare reports whether the node may go before the totals in flight have come. Where others
