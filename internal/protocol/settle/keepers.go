@@ -133,7 +133,9 @@ func (s *Service) elect(sh *shelf) {
 		if !slices.ContainsFunc(sh.ties, func(t *tie) bool { return t.Peer == p }) {
 			free := ^used & (used + 1)
 			used |= free
-			sh.tie(&tie{Peer: p, bit: free, patientUntil: passedAt + restartTakes}, s.cutoff(sh.name))
+			t := &tie{Peer: p, bit: free, patientUntil: passedAt + restartTakes}
+			sh.ties = append(sh.ties, t)
+			sh.reset(t, s.cutoff(sh.name))
 		}
 	}
 	for _, t := range sh.ties {
@@ -151,6 +153,21 @@ func (s *Service) offer(sh *shelf) {
 	}
 }
 
+// Heard is told who sent any datagram. A keeper that has restarted may have lost its rows, so it is checked at the next beat.
+func (s *Service) Heard(from link.Sender) {
+	if boot, known := s.boots[from.ID]; !known || boot == from.Boot {
+		return
+	}
+	delete(s.boots, from.ID)
+	for _, sh := range s.shelves {
+		for _, t := range sh.ties {
+			if t.ID == from.ID {
+				sh.reset(t, s.cutoff(sh.name))
+			}
+		}
+	}
+}
+
 // passOver has a peer be no keeper until it replies as one.
 func (s *Service) passOver(p link.Peer) {
 	if s.passed[p] == nil {
@@ -165,6 +182,15 @@ func (s *Service) probeIfDue(p link.Peer, a *absence) {
 	}
 }
 
-func (s *Service) forgetAbsences() {
+// forgetPeers drops what is known of the peers that no shelf needs.
+func (s *Service) forgetPeers() {
+	clear(s.boots)
+	for _, sh := range s.shelves {
+		for _, t := range sh.ties {
+			if t.checked {
+				s.boots[t.ID] = t.boot
+			}
+		}
+	}
 	maps.DeleteFunc(s.passed, func(_ link.Peer, a *absence) bool { return s.Now.Mono > a.probedAt+forgetAfter })
 }

@@ -23,6 +23,7 @@ import (
 	"time"
 
 	"peerstat/internal/base/clock"
+	"peerstat/internal/base/ident"
 	"peerstat/internal/base/wire"
 	"peerstat/internal/protocol/link"
 )
@@ -70,6 +71,8 @@ type Service struct {
 	shelves []*shelf
 	// passed are the peers that are no keepers for now.
 	passed map[link.Peer]*absence
+	// boots are the processes of the keepers that have been checked.
+	boots  map[ident.ID]uint32
 	calls  calls
 	sender sender
 	reads  reads
@@ -86,7 +89,7 @@ type Service struct {
 
 // New returns a service that holds the store's rows.
 func New(h Host) *Service {
-	s := &Service{Host: h, passed: map[link.Peer]*absence{}, ranAt: h.Now.Mono}
+	s := &Service{Host: h, passed: map[link.Peer]*absence{}, boots: map[ident.ID]uint32{}, ranAt: h.Now.Mono}
 	s.phase = leastPhase + time.Duration(h.Rand.Int64N(int64(mostPhase-leastPhase)))
 	s.calls.lastID = h.Rand.Uint32()
 	s.expiry.lateUntil, s.expiry.agedAt = h.Now.Mono+keepLateFor, h.Now.Mono
@@ -152,10 +155,11 @@ func (s *Service) run() {
 	if s.ranAt = s.Now.Mono; s.Turn != nil {
 		s.Turn()
 	}
-	s.forgetAbsences()
+	s.forgetPeers()
 	s.expireReads()
 	s.expire()
 	for _, sh := range s.shelves {
+		sh.countBeat()
 		s.elect(sh)
 	}
 	s.sum()
@@ -169,6 +173,7 @@ func (s *Service) canKeep() bool {
 
 // Handle takes one of this package's messages.
 func (s *Service) Handle(from link.Sender, kind link.Kind, body []byte) error {
+	s.Heard(from)
 	r := wire.NewReader(body)
 	switch kind {
 	case link.KindRows:

@@ -225,6 +225,41 @@ func TestAHurriedStopPassesOnTheRowsThatNoOtherNodeHas(t *testing.T) {
 	f.nodes[3].expect(nil)
 }
 
+func TestARowOfAProcessThatHasGoneIsSoonOnAllItsKeepers(t *testing.T) {
+	f := newFleet(t, 12, 4)
+	f.epochs(7)
+	f.run(beat)
+	gone := f.nodes[0].minute.Key
+	f.nodes[0].crash()
+	f.epochs(4)
+	for _, n := range f.up() {
+		if _, has := n.store.Get(gone); !has {
+			t.Errorf("%v lacks it before the minute has ended", n.Addr)
+		}
+	}
+}
+
+func TestAKeeperThatLosesItsDiskIsSoonRefilled(t *testing.T) {
+	for victim := range 3 {
+		f := newFleet(t, 13, 3)
+		f.epochs(6)
+		f.run(time.Hour)
+		n := f.nodes[victim]
+		n.crash()
+		n.wipe()
+		n.start()
+		for _, o := range f.nodes {
+			o.service.Heard(link.Sender{Peer: n.Peer, Boot: n.boot})
+		}
+		f.run(2 * beat)
+		for _, o := range f.nodes {
+			if _, has := n.store.Get(o.minute.Key); !has {
+				t.Errorf("node %d lacks the row of %v", victim, o.Addr)
+			}
+		}
+	}
+}
+
 func TestNodesThatAreNoKeepersDropOthersRows(t *testing.T) {
 	f := newFleet(t, 5, 3)
 	f.epochs(12)

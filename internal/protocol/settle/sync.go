@@ -38,9 +38,9 @@ type tie struct {
 	due, busy, cut bool
 }
 
-// tie adds a keeper. Its first check will show which of the rows up to a cutoff it has.
-func (sh *shelf) tie(t *tie, cutoff int64) {
-	sh.ties = append(sh.ties, t)
+// reset forgets what a keeper has. Its next check will show that for the rows up to a cutoff.
+func (sh *shelf) reset(t *tie, cutoff int64) {
+	t.checked, t.covered = false, nil
 	for i := range sh.rows {
 		e := &sh.rows[i]
 		e.unsent, e.unsure = e.unsent&^t.bit, e.unsure&^t.bit
@@ -72,6 +72,11 @@ func (s *Service) isUrgent(sh *shelf, e *entry) bool {
 	return (s.makes(e) || e.Level == Live && !sh.first) && (e.Level != Process || !s.Link.Strained())
 }
 
+// isOrphan reports whether a process's open minute has stopped growing. The process may have gone, so all keepers get the row.
+func (s *Service) isOrphan(e *entry) bool {
+	return !s.stopping && time.Duration(e.beats)*beat >= s.Epochs.Length+2*beat
+}
+
 // plan returns the next request for a tie, without the rows' bodies, or nil if there is nothing to say. The newest rows go first.
 func (s *Service) plan(sh *shelf, t *tie) *request {
 	q := &request{shelf: sh.name, named: hashPeers(t.named), check: check{to: s.cutoff(sh.name)}}
@@ -91,7 +96,7 @@ func (s *Service) plan(sh *shelf, t *tie) *request {
 				q.rows = append(q.rows, Row{Key: e.Key})
 			}
 		case !t.checked && !s.stopping || (e.unsent|e.unsure)&t.bit == 0:
-		case !ended && (!t.nearest || !s.isUrgent(sh, e)):
+		case !ended && (!t.nearest || !s.isUrgent(sh, e)) && !s.isOrphan(e):
 		case e.unsent&t.bit != 0 && len(q.rows) < maxRows:
 			q.rows = append(q.rows, Row{Key: e.Key})
 		case e.unsent&t.bit == 0 && len(q.offers) < maxOffers && (!patient || e.End() > c.to-recent):
