@@ -32,6 +32,9 @@ type Status struct {
 	// Contacts are the peers in the node's tables that it believes to be up, and ContactsDown the rest.
 	Contacts     int `json:"contacts"`
 	ContactsDown int `json:"contacts_down"`
+	// Rows is the node's share of the settled view. RowsUntaken are those of its own that no other node is known to have yet.
+	Rows        int `json:"rows"`
+	RowsUntaken int `json:"rows_untaken"`
 	// Loss is the share of round trips that fail.
 	Loss float64 `json:"loss"`
 	// ClockOffsetSeconds is how far this node's clock is ahead of its peers'.

@@ -55,8 +55,14 @@ func (n *Node) ReadSettled(now clock.Time, q settle.Query, done func([]settle.Ro
 	n.step()
 }
 
-// Rows counts the rows that the node holds for settlement.
-func (n *Node) Rows() settle.Status { return n.settlement.Status() }
+// Rows counts the rows that the node holds for settlement. A node by itself has no peer to wait for.
+func (n *Node) Rows() settle.Status {
+	rows := n.settlement.Status()
+	if n.contacts.Alone() {
+		rows.Untaken = 0
+	}
+	return rows
+}
 
 // possibleKeepers yields the live contacts. It leaves out the regions that the latest answer lacks, since to find
 // each of their contacts silent in turn would take a cut-off side minutes.

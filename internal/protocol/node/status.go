@@ -9,6 +9,7 @@ import (
 	"peerstat/internal/base/clock"
 	"peerstat/internal/protocol/link"
 	"peerstat/internal/protocol/member"
+	"peerstat/internal/protocol/settle"
 	"peerstat/internal/protocol/timekeeper"
 )
 
@@ -48,6 +49,7 @@ type Status struct {
 	// Loss is the share of round trips that fail.
 	Loss     float64
 	Problems []Problem
+	Rows     settle.Status
 	// Drops counts dropped datagrams and messages by reason.
 	Drops map[string]uint64
 }
@@ -64,6 +66,11 @@ func (n *Node) Status(now clock.Time) Status {
 	}
 	if t := n.latest().Total; t != nil {
 		s.LeftOut = n.recall.LeftOut(t.Epoch, t.Counted)
+	}
+	if s.Rows = n.Rows(); s.Rows.Failed > 0 {
+		drops := map[string]uint64{"row_failed": s.Rows.Failed}
+		maps.Copy(drops, s.Drops)
+		s.Drops = drops
 	}
 	s.Problems = slices.Clone(n.problems)
 	return s

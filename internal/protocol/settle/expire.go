@@ -35,8 +35,8 @@ type expiry struct {
 	// floor is the time, in seconds since 1970, up to which rows have been given up for room.
 	floor int64
 	// lateUntil is when the node's own expired minutes may go.
-	lateUntil    time.Duration
-	failed, lost uint64
+	lateUntil time.Duration
+	failed    uint64
 }
 
 // age moves on towards the time of the latest answer, if there is one.

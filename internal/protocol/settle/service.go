@@ -194,13 +194,13 @@ type Status struct {
 	Rows, Untaken int
 	// Memory estimates the bytes of their index.
 	Memory int
-	// Failed counts the rows that could not be made or were too long, and Lost the rows that the store could not give back.
-	Failed, Lost uint64
+	// Failed counts the rows that could not be made or were too long.
+	Failed uint64
 }
 
 // Status counts the node's rows.
 func (s *Service) Status() Status {
-	status := Status{Failed: s.expiry.failed, Lost: s.expiry.lost}
+	status := Status{Failed: s.expiry.failed}
 	for _, sh := range s.shelves {
 		status.Rows, status.Memory = status.Rows+len(sh.rows), status.Memory+sh.memory()
 		for i := range sh.rows {

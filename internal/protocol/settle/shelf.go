@@ -146,7 +146,6 @@ func (s *Service) lose(keys []Key) {
 		if at, ok := sh.search(key); ok {
 			sh.rows, sh.summedTo = slices.Delete(sh.rows, at, at+1), 0
 			s.Store.Delete(key)
-			s.expiry.lost++
 			below := s.held(key.below())
 			below.summed, below.summedTo = nil, 0
 		}
