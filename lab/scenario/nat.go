@@ -27,8 +27,12 @@ func (s *Scenario) Mapping(node int, at time.Duration) int {
 }
 
 // BehindNAT is Random with about four machines in five behind NAT, and whole regions too. In most schedules their ports change.
-func BehindNAT(seed uint64) *Scenario {
-	s := Random(seed)
+func BehindNAT(seed uint64) *Scenario { return Random(seed).hideSome() }
+
+// SettlingBehindNAT is the same for Settling.
+func SettlingBehindNAT(seed uint64) *Scenario { return Settling(seed).hideSome() }
+
+func (s *Scenario) hideSome() *Scenario {
 	rng := s.stream(forNAT)
 	s.Hide(oneOf(rng, 0.5, 0.8, 0.8), oneOf(rng, 0, 0.5, 0.5, 1))
 	s.RebindEvery = oneOf(rng, 0, 25*time.Second, 2*time.Minute)
