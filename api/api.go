@@ -17,6 +17,8 @@
 // "Authorization: Bearer TOKEN". Later versions may add fields to any reply.
 package api
 
+import "time"
+
 // DefaultAddress is where an agent serves HTTP unless told otherwise.
 const DefaultAddress = "127.0.0.1:7480"
 
@@ -41,6 +43,21 @@ type Readings struct {
 	Incomplete *Names `json:"incomplete,omitempty"`
 	// Promise says when the writer will write again.
 	Promise *Promise `json:"promise,omitempty"`
+	// Feeder names the request, so that it is taken only once. One of a request's writes may have it.
+	Feeder *Feeder `json:"feeder,omitempty"`
+	// At, in place of Epoch, dates all of a request's readings up to six days back.
+	// They then reach windows, and no epoch's answer. They may have no gauges.
+	At time.Time `json:"at,omitzero"`
+}
+
+// Feeder names a request, so that it can be sent again until it has a receipt.
+type Feeder struct {
+	// ID tells this writer from the node's others, in at most 128 bytes.
+	ID string `json:"id"`
+	// Sequence counts the writer's requests from 1. A request with none has no readings, and asks for the highest.
+	Sequence uint64 `json:"sequence,omitzero"`
+	// Position is the writer's own note of how far it has read its input, in at most 2,048 bytes. It is logged with the readings.
+	Position string `json:"position,omitzero"`
 }
 
 // Promise lets an answer show that a writer was paused or killed partway through an epoch.
@@ -72,6 +89,16 @@ type Receipt struct {
 	// Counted is false when the node knows that the write will reach no answer, and Reason then says why.
 	Counted bool   `json:"counted"`
 	Reason  string `json:"reason,omitempty"`
+	// Logged is true if a counted write is in the agent's log, and so outlasts a crash of the agent.
+	Logged bool `json:"logged"`
+	// Saved is true if the write asked for a sync, and would now outlast a power cut too.
+	Saved bool `json:"saved,omitzero"`
+	// Disk says why a counted write is not logged, or not saved. Do not send it again under another number.
+	Disk string `json:"disk,omitzero"`
+	// Duplicate is true if an earlier request had this Feeder and sequence number. Nothing was added.
+	Duplicate bool `json:"duplicate,omitzero"`
+	// Feeder answers a request whose own had no sequence number. It is that writer's highest, if the agent knows one.
+	Feeder *Feeder `json:"feeder,omitempty"`
 	// Only a write with a Promise gets these two. Boot tells the agent's process from its others.
 	Boot uint32 `json:"boot,omitzero"`
 	// LeftOut is the last epoch whose final answer may lack that process, as after a pause or a cut.

@@ -2,7 +2,7 @@
 // package api, which holds the bodies.
 //
 // A Client is safe for concurrent use. It ignores HTTP_PROXY and its like. It never repeats a write,
-// because counters and observations add up. A call ends with its context, or when the agent has been silent for
+// because counters and observations add up. A Feeder does, safely. A call ends with its context, or when the agent has been silent for
 // Config.Timeout beyond any wait that was asked for. Errors are an *UnreachableError, a
 // *RefusedError, or the context's.
 package client
@@ -51,6 +51,8 @@ type Config struct {
 	// TLS replaces the system's settings for https.
 	TLS     *tls.Config
 	Timeout time.Duration
+	// Sync makes each write wait until the agent has synced it to its disk. Only then is a receipt Saved.
+	Sync bool
 }
 
 // Client is a connection to one agent.
@@ -58,6 +60,8 @@ type Client struct {
 	base    *url.URL
 	token   string
 	timeout time.Duration
+	// writing is the query of a write.
+	writing url.Values
 	http    *http.Client
 }
 
@@ -107,8 +111,12 @@ func New(cfg Config) (*Client, error) {
 		host = localHost
 	}
 	base.Host = strings.TrimSuffix(net.JoinHostPort(host, port), ":")
+	var writing url.Values
+	if cfg.Sync {
+		writing = url.Values{"sync": {"true"}}
+	}
 	return &Client{
-		base: base, token: cfg.Token, timeout: cmp.Or(cfg.Timeout, DefaultTimeout),
+		base: base, writing: writing, token: cfg.Token, timeout: cmp.Or(cfg.Timeout, DefaultTimeout),
 		http: &http.Client{
 			Transport: &http.Transport{
 				TLSClientConfig: cfg.TLS, // and no Proxy, which would see the token
@@ -130,7 +138,7 @@ func (c *Client) Record(ctx context.Context, r api.Readings) (api.Receipt, error
 	if err := cmp.Or(err, checkLabels(r)); err != nil {
 		return api.Receipt{}, c.lose(ctx, err, r)
 	}
-	return call[api.Receipt](ctx, c, request{route: "readings", body: encoded})
+	return call[api.Receipt](ctx, c, request{route: "readings", query: c.writing, body: encoded})
 }
 
 // RecordAll writes readings with different labels in one request. The agent takes all of them or none.
@@ -139,7 +147,7 @@ func (c *Client) RecordAll(ctx context.Context, writes []api.Readings) (api.Rece
 	if err := cmp.Or(err, checkLabels(writes...)); err != nil {
 		return api.Receipt{}, c.lose(ctx, err, writes...)
 	}
-	return call[api.Receipt](ctx, c, request{route: "readings", body: encoded})
+	return call[api.Receipt](ctx, c, request{route: "readings", query: c.writing, body: encoded})
 }
 
 // Offer is RecordAll for a feeder that keeps what is not taken. At the cost of a round trip, it sends the readings
@@ -150,7 +158,7 @@ func (c *Client) Offer(ctx context.Context, writes []api.Readings) (api.Receipt,
 		return api.Receipt{}, c.lose(ctx, err, writes...)
 	}
 	body := &offer{text: bytes.NewReader(encoded)}
-	receipt, err := call[api.Receipt](ctx, c, request{route: "readings", body: encoded, offer: body})
+	receipt, err := call[api.Receipt](ctx, c, request{route: "readings", query: c.writing, body: encoded, offer: body})
 	if unreachable, ok := errors.AsType[*UnreachableError](err); ok {
 		unreachable.Unsent = body.withdraw()
 	}

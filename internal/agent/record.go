@@ -50,17 +50,22 @@ func (p Pending) Receipt(sync bool) api.Receipt {
 	if !p.receipt.Counted {
 		return p.receipt
 	}
+	var err error
 	if sync {
-		_ = p.log.awaitSynced(p.ticket, syncWait)
+		err = p.log.awaitSynced(p.ticket, syncWait)
 	} else {
-		_ = p.log.awaitWritten(p.ticket)
+		err = p.log.awaitWritten(p.ticket)
+	}
+	p.receipt.Saved, p.receipt.Logged = sync && err == nil, err == nil || p.ticket.Written.Err() == nil
+	if err != nil {
+		p.receipt.Disk = err.Error()
 	}
 	return p.receipt
 }
 
 // Write takes all of a write or none, and neither keeps nor changes its batches. A feeder with no sequence number only asks where it is.
 func (a *Agent) Write(w node.Write) (Pending, error) {
-	batches, err := w.Batches, error(nil)
+	batches, feeder, err := w.Batches, w.Feeder.ID, error(nil)
 	if w.Batches, err = a.prepare(batches); err != nil {
 		return Pending{}, err
 	}
@@ -91,10 +96,13 @@ func (a *Agent) Write(w node.Write) (Pending, error) {
 		if taken, err = a.node.Write(now, &w); err != nil {
 			return
 		}
-		p.ticket, p.receipt = taken.Ticket, api.Receipt{Epoch: taken.Epoch, Counted: taken.Counted, Reason: taken.Reason}
+		p.ticket, p.receipt = taken.Ticket, api.Receipt{Epoch: taken.Epoch, Counted: taken.Counted, Reason: taken.Reason, Duplicate: taken.Duplicate}
 		a.keepPromises(now, batches)
 		if slices.ContainsFunc(batches, func(b *summary.Batch) bool { return b.Promise != nil }) {
 			p.receipt.Boot, p.receipt.LeftOut = a.boot, a.node.LeftOut()
+		}
+		if latest := a.node.LatestOf(feeder); w.Feeder.ID == "" && latest.ID != "" {
+			p.receipt.Feeder = &api.Feeder{ID: latest.ID, Sequence: latest.Sequence, Position: latest.Position}
 		}
 	})
 	return p, err

@@ -4,9 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"peerstat/api"
 	"peerstat/internal/figures/summary"
+	"peerstat/internal/protocol/own"
 )
 
 // Ceilings on one request, whose decoded form is many times its text.
@@ -18,7 +20,11 @@ const (
 // writes is the body of POST /v1/readings.
 type writes struct {
 	epoch   *int64
+	at      time.Duration
+	feeder  own.Feeder
 	batches []*summary.Batch
+	// hasReadings and hasGauges are set once any write has some.
+	hasReadings, hasGauges bool
 	// Each write's gauges and counters are read into these, since a map costs more than the rest of a write.
 	gauges   map[string]float64
 	counters map[string]uint64
@@ -32,6 +38,7 @@ func decodeReadings(body []byte, take func(*summary.Batch) ([]*summary.Batch, er
 		if err != nil {
 			return err
 		}
+		w.hasReadings, w.hasGauges = w.hasReadings || b.MayHaveReadings(), w.hasGauges || len(b.Gauges) > 0
 		taken, err := take(b)
 		w.batches = append(w.batches, taken...)
 		return err
@@ -42,6 +49,15 @@ func decodeReadings(body []byte, take func(*summary.Batch) ([]*summary.Batch, er
 		}
 		return one(p)
 	})
+	switch {
+	case err != nil:
+	case w.at != 0 && w.epoch != nil:
+		err = errors.New(`give "at" or "epoch", not both`)
+	case w.at != 0 && w.hasGauges:
+		err = errors.New(`a request with "at" cannot have gauges, since a node has one reading of each for an epoch`)
+	case w.feeder.ID != "" && w.feeder.Sequence == 0 && w.hasReadings:
+		err = errors.New(`a request with a "feeder" and readings needs a "sequence", counting from 1`)
+	}
 	return w, err
 }
 
@@ -74,8 +90,12 @@ func (w *writes) next(p *parser) (*summary.Batch, error) {
 			b.Missing, err = p.keys()
 		case "promise":
 			b.Promise, err = p.promise()
+		case "feeder":
+			err = w.setFeeder(p)
+		case "at":
+			err = w.setAt(p)
 		default:
-			err = fmt.Errorf("unknown field %.64q: the fields are epoch, labels, gauges, counters, distributions, weighted, incomplete and promise", name)
+			err = fmt.Errorf("unknown field %.64q: the fields are epoch, at, feeder, labels, gauges, counters, distributions, weighted, incomplete and promise", name)
 		}
 		return err
 	})
@@ -98,6 +118,56 @@ func (w *writes) setEpoch(p *parser) error {
 	case *w.epoch != int64(n):
 		return p.errorf("an earlier write names epoch %d: the writes of one request go to one epoch", *w.epoch)
 	}
+	return nil
+}
+
+func (w *writes) setAt(p *parser) error {
+	if p.null() {
+		return nil
+	}
+	text, err := p.str("a time such as 2027-01-05T10:00:00Z")
+	if err != nil {
+		return err
+	}
+	t, err := time.Parse(time.RFC3339, text)
+	at := max(t.Sub(time.Unix(0, 0)), 1) // Zero would mean none.
+	switch {
+	case err != nil:
+		return p.errorf("want a time such as 2027-01-05T10:00:00Z, got %.40q", text)
+	case w.at != 0 && w.at != at:
+		return p.errorf("an earlier write names another time: the writes of one request go to one epoch")
+	}
+	w.at = at
+	return nil
+}
+
+func (w *writes) setFeeder(p *parser) error {
+	if p.null() {
+		return nil
+	}
+	var f own.Feeder
+	err := p.object(func(name string) (err error) {
+		switch name {
+		case "id":
+			f.ID, err = p.text()
+		case "sequence":
+			f.Sequence, err = p.whole()
+		case "position":
+			f.Position, err = p.text()
+		default:
+			err = p.errorf("unknown field: the fields are id, sequence and position")
+		}
+		return err
+	})
+	switch {
+	case err != nil:
+		return err
+	case f.ID == "" || len(f.ID) > own.MaxFeederID || len(f.Position) > own.MaxPosition:
+		return p.errorf("a feeder needs an id of 1 to %d bytes, and its position may take %d", own.MaxFeederID, own.MaxPosition)
+	case w.feeder.ID != "" && w.feeder != f:
+		return p.errorf("an earlier write names another feeder or number: a request is taken or repeated as a whole")
+	}
+	w.feeder = f
 	return nil
 }
 

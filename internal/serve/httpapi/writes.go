@@ -7,18 +7,26 @@ import (
 	"time"
 
 	"peerstat/api"
+	"peerstat/internal/agent"
 	"peerstat/internal/figures/query"
 	"peerstat/internal/figures/summary"
 	"peerstat/internal/protocol/node"
+	"peerstat/internal/protocol/own"
 )
 
 func (s *Server) readings(w http.ResponseWriter, r *http.Request) {
-	if r.URL.RawQuery != "" {
-		s.refuse(w, http.StatusBadRequest, "http_bad_request", "this route takes no query parameters: the epoch and the readings go in the body")
+	sync := r.URL.RawQuery == "sync=true"
+	if !sync && r.URL.RawQuery != "" && r.URL.RawQuery != "sync=false" {
+		s.refuse(w, http.StatusBadRequest, "http_bad_request", "this route takes no query parameters but sync=true: the epoch and the readings go in the body")
 		return
 	}
-	if lost := s.withBody(w, r, func(body []byte) { s.record(w, body) }); lost {
+	var pending agent.Pending
+	var taken bool
+	if lost := s.withBody(w, r, func(body []byte) { pending, taken = s.record(w, body) }); lost {
 		_, _ = s.agent.Record(nil, &summary.Batch{LostAny: true}) // fails only if the node takes no more writes
+	}
+	if taken { // The body's memory is free by now, so a slow disk holds up no other request.
+		reply(w, http.StatusOK, pending.Receipt(sync))
 	}
 }
 
@@ -33,16 +41,16 @@ func (s *Server) prepare(b *summary.Batch) ([]*summary.Batch, error) {
 	return parts, nil
 }
 
-func (s *Server) record(w http.ResponseWriter, body []byte) {
+// record gives a body to the agent, or else replies with why it is refused.
+func (s *Server) record(w http.ResponseWriter, body []byte) (pending agent.Pending, taken bool) {
 	writes, err := decodeReadings(body, s.prepare)
-	var receipt api.Receipt
 	if err == nil {
-		receipt, err = s.agent.Record(writes.epoch, writes.batches...)
+		pending, err = s.agent.Write(node.Write{Write: own.Write{Batches: writes.batches, Feeder: writes.feeder}, Epoch: writes.epoch, At: writes.at})
 	}
 	wrong, misdated := errors.AsType[*node.WrongEpochError](err)
 	switch {
 	case err == nil:
-		reply(w, http.StatusOK, receipt)
+		return pending, true
 	case misdated:
 		// A feeder that makes promises writes again or flags what it loses, so this is no drop.
 		if !writes.promised() {
@@ -52,11 +60,12 @@ func (s *Server) record(w http.ResponseWriter, body []byte) {
 	case errors.Is(err, node.ErrStopping):
 		s.refuse(w, http.StatusServiceUnavailable, "http_stopping", err.Error())
 	default:
-		if !errors.Is(err, summary.ErrLimit) { // which the node has flagged
+		if !errors.Is(err, summary.ErrLimit) || writes.at != 0 { // The node has flagged that.
 			_, _ = s.agent.Record(writes.epoch, refusal(body)) // fails only if the epoch takes no writes
 		}
 		s.refuse(w, http.StatusBadRequest, "http_bad_readings", err.Error())
 	}
+	return pending, false
 }
 
 // exit holds a feeder's request for as long as the agent runs. Only a crash leaves it without a reply.
