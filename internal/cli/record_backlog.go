@@ -8,10 +8,12 @@ import (
 
 	"peerstat/api"
 	"peerstat/client"
+	"peerstat/internal/protocol/node"
 )
 
 const (
-	// Lines wait for an absent agent for backlogAge, or for backlogEpochs if that is longer, in at most backlogBytes.
+	// Lines count in a later epoch's answer for backlogAge, or for backlogEpochs if that is longer. Older ones only settle.
+	// Those that wait for an absent agent take at most backlogBytes.
 	backlogAge    = 2 * time.Minute
 	backlogEpochs = 3
 	backlogBytes  = 64 << 20
@@ -25,7 +27,7 @@ const (
 type flow uint8
 
 const (
-	// flowing lines go into their own epoch, or are dropped.
+	// flowing lines go into their own epoch, or only settle.
 	flowing flow = iota
 	// waiting lines are kept, since the agent is down, stopping, busy, or sitting out the epoch of its start.
 	waiting
@@ -39,6 +41,12 @@ type parcel struct {
 	numbers, bytes int
 	// since is a time before which none of them was written.
 	since time.Time
+	// heldUp is set if they were read too late for an answer, and dated is the minute that they say they are of, if that was long ago.
+	heldUp bool
+	dated  time.Time
+	// named has a number from when it is first sent, and inDoubt is set once the agent may have taken it.
+	named   api.Feeder
+	inDoubt bool
 }
 
 // backlog is the parcels that no agent has taken, the oldest first.
@@ -56,12 +64,12 @@ func (b *backlog) pop() parcel {
 	return p
 }
 
-// pack moves the gathered lines to the backlog.
-func (s *lineStream) pack() {
+// pack moves the gathered lines to the backlog. They end so many bytes before the last chunk does.
+func (s *lineStream) pack(unread int) {
 	if s.lines.gathered == 0 {
 		return
 	}
-	p := parcel{since: s.since, bytes: s.lines.groupBytes + 8*s.lines.gathered}
+	p := parcel{since: s.since, heldUp: s.heldUp, dated: s.dated, named: api.Feeder{Position: s.position(unread)}, bytes: s.lines.groupBytes + 8*s.lines.gathered}
 	p.writes, p.numbers = s.lines.take()
 	s.backlog.push(p)
 }
@@ -70,13 +78,13 @@ func (s *lineStream) pack() {
 func (s *lineStream) flush(ctx context.Context) {
 	s.sent = time.Now()
 	if s.flow != waiting || time.Since(s.since) >= parcelSpan {
-		s.pack()
+		s.pack(s.splitter.unread)
 	}
 	s.expire()
 	if s.flow == waiting || len(s.backlog.parcels) == 0 {
 		s.beat(ctx, true)
 	}
-	for start := time.Now(); s.flow != waiting && len(s.backlog.parcels) > 0 && time.Since(start) < drainSpan; {
+	for start := time.Now(); s.flow != waiting && s.halt == nil && len(s.backlog.parcels) > 0 && time.Since(start) < drainSpan; {
 		s.deliver(ctx)
 	}
 	if s.flow == catchingUp && len(s.backlog.parcels) == 0 && !s.behind() {
@@ -98,39 +106,52 @@ func (s *lineStream) oldest(sent int) time.Time {
 	return s.upTo
 }
 
-// expire gives up the parcels that have waited too long, or for which there is no room.
+// liveFor is for how long lines may still go into an epoch's answer.
+func (s *lineStream) liveFor() time.Duration { return max(backlogAge, backlogEpochs*s.epochs.Length) }
+
+// expire gives up the parcels that the agent would no longer take, or a pipe's for which there is no room.
 func (s *lineStream) expire() {
-	limit := max(backlogAge, backlogEpochs*s.epochs.Length)
 	for s.flow != flowing && len(s.backlog.parcels) > 0 {
-		if s.backlog.bytes <= backlogBytes && time.Since(s.backlog.parcels[0].since) <= limit {
+		if (s.log != nil || s.backlog.bytes <= backlogBytes) && time.Since(s.backlog.parcels[0].since) <= node.MaxLateness-time.Hour {
 			return
 		}
 		s.fail(s.backlog.pop().numbers, s.absence)
 	}
 }
 
-// beat writes no lines. It keeps a quiet log in its counters' coverage, and finds out when an absent agent is back.
+// beat writes no lines. It keeps a quiet log in its counters' coverage, and its position fresh.
+// While the agent is away, it asks instead whether that is back, and what it has.
 func (s *lineStream) beat(ctx context.Context, promise bool) {
-	err := s.send(ctx, parcel{writes: s.lines.zeros(), since: time.Now()}, 0, promise)
+	p := parcel{since: time.Now()}
+	if s.flow != waiting {
+		p.writes = s.lines.zeros()
+		if s.lines.gathered == 0 && len(s.backlog.parcels) == 0 {
+			p.named.Position = s.position(s.splitter.unread)
+		}
+	}
+	err := s.send(ctx, &p, 0, promise)
+	if err != nil && p.named.ID != "" && !p.inDoubt {
+		s.sequence-- // A gap would make a new agent doubt the next number.
+	}
 	switch {
+	case s.halt != nil:
 	case err == nil:
 		s.taken(0)
-	case untaken(err):
+	case mayPass(err):
 		s.wait(err)
 	case !errors.Is(err, errHeldUp): // That loses no line, and the broken promise flags its epoch.
 		s.fail(0, err)
 	}
 }
 
-// deliver sends the backlog's first parcel. One that the agent may have taken is never sent again.
+// deliver sends the backlog's first parcel.
 func (s *lineStream) deliver(ctx context.Context) {
-	err := s.send(ctx, s.backlog.parcels[0], 1, true)
-	switch {
+	switch err := s.send(ctx, &s.backlog.parcels[0], 1, true); {
 	case err == nil:
 		s.taken(s.backlog.pop().numbers)
-	case untaken(err):
+	case mayPass(err):
 		s.wait(err)
-	default:
+	case s.halt == nil:
 		s.fail(s.backlog.pop().numbers, err)
 	}
 }
@@ -154,34 +175,46 @@ func (s *lineStream) wait(cause error) {
 	}
 }
 
-// untaken reports whether a write surely reached no answer, and may if it is sent again.
-func untaken(err error) bool {
-	if unreachable, ok := errors.AsType[*client.UnreachableError](err); ok {
-		return unreachable.Unsent
-	}
+// mayPass reports whether a write should be sent again. Its number keeps it from counting twice.
+func mayPass(err error) bool {
 	if refused, ok := errors.AsType[*client.RefusedError](err); ok {
 		code := refused.StatusCode
 		return code == http.StatusServiceUnavailable || code == http.StatusTooManyRequests || code == http.StatusConflict
 	}
-	return errors.Is(err, errSittingOut)
+	_, unreachable := errors.AsType[*client.UnreachableError](err)
+	return unreachable || errors.Is(err, errSittingOut)
 }
 
 // send writes a parcel, after which so many of the backlog's will have been sent. It names the epoch, so
 // that an agent which was paused does not take old numbers into a later one. That epoch may close
 // on the way, so it tries a second time.
-func (s *lineStream) send(ctx context.Context, p parcel, sent int, promise bool) (err error) {
-	epoch := s.epochAt(time.Now())
+func (s *lineStream) send(ctx context.Context, p *parcel, sent int, promise bool) (err error) {
+	epoch, names, told := s.epochAt(time.Now()), s.lines.names(), false
+	if p.named.ID == "" && (sent > 0 || p.named.Position != "") {
+		s.sequence++
+		p.named.ID, p.named.Sequence = s.feeder, s.sequence
+	}
 	for range 2 {
-		late := s.stale(p.since)
-		if late && s.flow == flowing {
-			return errHeldUp
-		}
-		names := s.lines.names()
-		note := api.Readings{Epoch: &epoch, Promise: &api.Promise{Feeder: s.feeder}}
+		note := api.Readings{Promise: &api.Promise{Feeder: s.feeder}}
 		if promise {
 			note.Promise.Otherwise, note.Promise.Seconds = names, s.promised(s.oldest(sent), epoch).Seconds()
 		}
-		if late || s.untold && (s.sameEpoch(s.doubted, time.Now()) || time.Since(s.doubted) < streamStall) {
+		switch {
+		case p.named.ID != "":
+			note.Feeder = &p.named
+		case p.writes == nil:
+			note.Feeder = &api.Feeder{ID: s.feeder}
+		}
+		late := s.stale(p.since)
+		p.heldUp = p.heldUp || late && s.flow == flowing
+		if p.heldUp && sent == 0 {
+			return errHeldUp
+		}
+		var flagged bool
+		if note.At, flagged = s.settlesAt(p); note.At.IsZero() {
+			note.Epoch, flagged = &epoch, late || s.untold && (s.sameEpoch(s.doubted, time.Now()) || time.Since(s.doubted) < streamStall)
+		}
+		if told = note.At.IsZero(); flagged {
 			note.Incomplete = &names
 		}
 		err = s.offer(ctx, p, note)
@@ -193,8 +226,25 @@ func (s *lineStream) send(ctx context.Context, p parcel, sent int, promise bool)
 		s.epochs = epochsWith(epoch, time.Now()) // The agent may have been restarted with another length.
 		s.lags = s.lags || epoch > s.epochAt(time.Now())
 	}
-	s.untold = s.untold && err != nil
+	s.untold = s.untold && (err != nil || !told)
+	if !told && err == nil { // The open epoch's answer lacks lines that may be its own.
+		s.doubt()
+	}
 	return err
+}
+
+// settlesAt returns the time to give to lines that would inflate an epoch's answer, and whether that is not their own. For other lines it is zero.
+func (s *lineStream) settlesAt(p *parcel) (at time.Time, misdated bool) {
+	switch {
+	case !p.dated.IsZero():
+		// In the middle, since an epoch belongs to the minute in which it opens.
+		return p.dated.Add(min(time.Minute/2, time.Since(p.dated))), false
+	case p.heldUp:
+		return time.Now(), true
+	case time.Since(p.since) > s.liveFor():
+		return p.since, false
+	}
+	return time.Time{}, false
 }
 
 // promised returns how long the promise of a write to an epoch lasts, if no unsent line is older than oldest. The agent counts
@@ -207,11 +257,16 @@ func (s *lineStream) promised(oldest time.Time, epoch int64) time.Duration {
 	return time.Until(due)
 }
 
-func (s *lineStream) offer(ctx context.Context, p parcel, note api.Readings) error {
+func (s *lineStream) offer(ctx context.Context, p *parcel, note api.Readings) error {
 	sent := time.Now()
-	receipt, err := s.agent.Offer(ctx, append(p.writes, note))
+	receipt, err := s.agent.RecordAll(ctx, append(p.writes, note))
 	_, s.unreachable = errors.AsType[*client.UnreachableError](err)
-	if err == nil {
+	p.inDoubt = p.inDoubt || s.unreachable
+	if receipt.Duplicate && !p.inDoubt {
+		s.halt = errTwin
+		return errTwin
+	}
+	if err == nil && (receipt.Counted || p.writes == nil) {
 		s.confirmed(p, sent, receipt)
 	}
 	return counted(receipt, err)
@@ -220,8 +275,8 @@ func (s *lineStream) offer(ctx context.Context, p parcel, note api.Readings) err
 // finish sends what is left and withdraws the promise. It waits for an agent that has been taking lines, until ctx ends.
 func (s *lineStream) finish(ctx context.Context) {
 	writing := context.WithoutCancel(ctx)
-	s.pack()
-	for len(s.backlog.parcels) > 0 {
+	s.pack(s.splitter.unread)
+	for len(s.backlog.parcels) > 0 && s.halt == nil {
 		s.flush(writing)
 		if s.flow != waiting {
 			continue
@@ -231,8 +286,15 @@ func (s *lineStream) finish(ctx context.Context) {
 		}
 		time.Sleep(streamHeartbeat)
 	}
-	for len(s.backlog.parcels) > 0 {
+	if s.halt != nil { // Another command has the rest, or the next will.
+		return
+	}
+	if s.resumable() && len(s.backlog.parcels) > 0 {
+		s.left = s.absence
+	}
+	for len(s.backlog.parcels) > 0 && !s.resumable() {
 		s.fail(s.backlog.pop().numbers, s.absence)
+		s.log = nil // or its position would pass them
 	}
 	s.beat(writing, false)
 	if s.unreachable {

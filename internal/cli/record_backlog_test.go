@@ -29,7 +29,7 @@ func TestAFollowerWhoseClockIsBehindStillPromisesAcrossTheClose(t *testing.T) {
 	if got := s.promised(time.Now(), open()+1); got != 0 {
 		t.Errorf("long before the close it promises %v", got)
 	}
-	_ = s.send(t.Context(), parcel{since: time.Now()}, 0, true)
+	_ = s.send(t.Context(), &parcel{since: time.Now()}, 0, true)
 	if got := s.promised(time.Now().Add(time.Hour), open()+9); got <= 0 {
 		t.Errorf("once it has found its clock behind it promises %v", got)
 	}

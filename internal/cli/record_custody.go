@@ -9,6 +9,7 @@ import (
 
 	"peerstat/api"
 	"peerstat/client"
+	"peerstat/internal/ingest/follow"
 )
 
 const (
@@ -18,12 +19,15 @@ const (
 	exitGrace = time.Second
 )
 
-// custody is what one process of the agent has confirmed. A crash, a pause or a cut can lose it until its epoch's answer is final.
+// custody is what one process of the agent has confirmed. If its log does not outlast it, a crash can lose that until the epoch's answer is final.
 type custody struct {
-	// boot is zero for an agent that is too old to say how it ends.
 	boot uint32
 	// epochs have confirmed lines, and no final answer yet. The oldest is first.
 	epochs []int64
+	// sequence and since are of the last request that it took. unlogged is set if any of its receipts was not logged.
+	sequence uint64
+	since    time.Time
+	unlogged bool
 	// exits has the last words of the agent's processes.
 	exits chan api.Exit
 }
@@ -47,21 +51,36 @@ func awaitExits(ctx context.Context, agent *client.Client) chan api.Exit {
 }
 
 // confirmed takes the receipt for a parcel that was sent at some time.
-func (s *lineStream) confirmed(p parcel, sent time.Time, receipt api.Receipt) {
+func (s *lineStream) confirmed(p *parcel, sent time.Time, receipt api.Receipt) {
 	c := &s.custody
 	if receipt.Boot != c.boot {
-		s.agentEnded()
-		c.boot = receipt.Boot
+		if c.unlogged || !s.recovered(receipt.Feeder) {
+			s.agentEnded()
+		}
+		c.boot, c.epochs, c.unlogged = receipt.Boot, nil, false
 	}
-	if len(c.epochs) > 0 && c.epochs[0] <= receipt.LeftOut {
-		s.missConfirmed(errors.New("was then paused or cut off, so that the fleet's answer may lack it"))
-	}
+	// What a pause or a cut has kept out of an answer waits in the agent until it settles.
 	c.epochs = slices.DeleteFunc(c.epochs, func(epoch int64) bool {
-		return epoch <= receipt.LeftOut || sent.UnixNano() > int64(s.epochs.Deadline(epoch))
+		return epoch > receipt.LeftOut && sent.UnixNano() > int64(s.epochs.Deadline(epoch)) || sent.UnixNano() > int64(s.epochs.Deadline(max(epoch, receipt.LeftOut))+backlogAge)
 	})
-	if p.numbers > 0 && receipt.Counted && c.boot != 0 && !slices.Contains(c.epochs, receipt.Epoch) {
+	if p.named.ID != "" && receipt.Counted {
+		c.sequence, c.since, c.unlogged = p.named.Sequence, p.since, !receipt.Logged || c.unlogged && len(c.epochs) > 0
+	}
+	if p.numbers > 0 && receipt.Counted && !slices.Contains(c.epochs, receipt.Epoch) {
 		c.epochs = append(c.epochs, receipt.Epoch)
 	}
+}
+
+// recovered reports whether a new process has all that the last one confirmed, given its latest request, or will once the log has been rewound.
+func (s *lineStream) recovered(latest *api.Feeder) bool {
+	if latest == nil || latest.Sequence >= s.custody.sequence {
+		return latest != nil
+	}
+	to, ok := follow.ParsePosition(latest.Position)
+	if ok = ok && s.custody.since.Sub(to.Since) < maxRewind; ok {
+		s.halt, s.custody.sequence = &rewind{to}, latest.Sequence
+	}
+	return ok
 }
 
 func (s *lineStream) missConfirmed(cause error) {
@@ -90,10 +109,10 @@ func (c *custody) handedOver() error {
 			case exit.HandedOver:
 				return nil
 			default:
-				return errors.New("stopped with no peer to take them, so they count only if it was back in time with its saved state")
+				return errors.New("stopped with no peer to take them, so they count only once it is back with its log")
 			}
 		case <-grace:
-			return errors.New("crashed or was lost from sight before their answer was final")
+			return errors.New("crashed or was lost from sight before their answer was final, and has not come back with its log")
 		}
 	}
 }

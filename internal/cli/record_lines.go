@@ -123,6 +123,11 @@ func (r *logReader) names() api.Names {
 	return api.Names{Distributions: given(r.distribution), Counters: given(r.numberCounter, r.lineCounter)}
 }
 
+// settings returns all that decides what becomes of a line.
+func (r *logReader) settings() string {
+	return fmt.Sprintf("%q %q %q %v %q %q", r.names(), r.labels, &r.field, r.scale, r.unitName, r.labelArgs)
+}
+
 // add gathers a line, or as much of it as can be read.
 func (r *logReader) add(text []byte) error {
 	r.line.Reset(string(text))
@@ -225,7 +230,9 @@ var errLongLine = fmt.Errorf("it is longer than %d KiB", follow.MaxLine>>10)
 
 // lineSplitter numbers the lines of successive chunks. A line ends in LF, CRLF or CR.
 type lineSplitter struct {
-	number          int
+	number int
+	// unread is how many of the chunk's bytes come after the line that was yielded last, and from is the same with that line.
+	unread, from    int
 	afterCR, inLong bool
 }
 
@@ -239,13 +246,14 @@ func (s *lineSplitter) lines(chunk []byte) iter.Seq2[[]byte, error] {
 			}
 			end := bytes.IndexAny(chunk, "\r\n")
 			line, continued := chunk, s.inLong
+			s.from = len(chunk)
 			s.inLong, s.afterCR = end < 0, end >= 0 && chunk[end] == '\r'
 			if end < 0 {
 				chunk = nil
 			} else {
 				line, chunk = chunk[:end], chunk[end+1:]
 			}
-			if continued {
+			if s.unread = len(chunk); continued {
 				continue
 			}
 			var err error
@@ -258,5 +266,6 @@ func (s *lineSplitter) lines(chunk []byte) iter.Seq2[[]byte, error] {
 				return
 			}
 		}
+		s.unread = 0
 	}
 }

@@ -3,12 +3,9 @@ package cli
 import (
 	"context"
 	"crypto/rand"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
-	"os"
-	"path/filepath"
 	"time"
 
 	"peerstat/api"
@@ -46,16 +43,24 @@ type lineStream struct {
 	agent    *client.Client
 	warnings io.Writer
 	feeder   string
-	epochs   clock.Epochs
+	// sequence is the last number that a request was given.
+	sequence uint64
+	// log is nil for a pipe. halt, once set, ends the reading of it.
+	log    *follow.Log
+	halt   error
+	epochs clock.Epochs
 	// lags is set once the agent has opened an epoch before this host's clock did. Then that cannot tell when a close is near.
 	lags bool
 
 	// since is a time before which no gathered line was written, and upTo the same for lines yet to be read.
 	since, upTo time.Time
 	sent        time.Time
-	flow        flow
-	backlog     backlog
-	custody     custody
+	// heldUp and dated are as in the parcel that the gathered lines will make.
+	heldUp  bool
+	dated   time.Time
+	flow    flow
+	backlog backlog
+	custody custody
 	// absence is why the agent last took nothing.
 	absence error
 	// unreachable is set if no agent replied to the last write.
@@ -69,6 +74,8 @@ type lineStream struct {
 	recorded, skipped, lost, named int
 	lastNamed                      time.Time
 	lastFailure                    error
+	// left is why some of a log's lines were left for the next command.
+	left error
 	// missed is the latest reason why lines may have been missed.
 	missed string
 	// failing is set from any warning about the agent until it takes lines again, and losing from one of loss.
@@ -95,29 +102,7 @@ func (s *lineStream) run(ctx context.Context, path string, stdin io.Reader) erro
 	if path == "" {
 		return s.forward(ctx, follow.NewPipe(ctx, stdin))
 	}
-	log, err := follow.Open(ctx, path)
-	if err != nil {
-		return fmt.Errorf("--follow: %w", err)
-	}
-	defer func() { _ = log.Close() }() // It was only read.
-	s.feeder = followerName(path, s.lines)
-	if s.mayBeOfOpenEpoch(log.Written(), time.Now()) { // Those lines have been passed over.
-		s.doubt()
-	}
-	return s.forward(ctx, log)
-}
-
-// mayBeOfOpenEpoch reports whether a line that a file dates so may belong in the epoch that is open now. One from just
-// before a close may count after it, so a follower that is killed then has broken no promise by that close.
-func (s *lineStream) mayBeOfOpenEpoch(written, now time.Time) bool {
-	return !written.IsZero() && s.epochAt(written.Add(streamStall+fileDateError)) >= s.epochAt(now)
-}
-
-// followerName is the same for a follower and its successor, which thus takes over its promise.
-func followerName(path string, lines *logReader) string {
-	host, _ := os.Hostname()     // Without it, two containers' followers may stand in for each other.
-	path, _ = filepath.Abs(path) // It has been opened.
-	return fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "%q %q %q %q", host, path, lines.names(), lines.labels)))
+	return s.follow(ctx, path)
 }
 
 // epochsWith returns the calendar in which an epoch is open now. A feeder's token may not read the status, but
@@ -133,7 +118,10 @@ func epochsWith(open int64, now time.Time) clock.Epochs {
 func (s *lineStream) forward(ctx context.Context, source chunkSource) error {
 	writing := context.WithoutCancel(ctx)
 	for {
-		chunk, err := source.Next()
+		chunk, err := s.next(ctx, source)
+		if _, again := errors.AsType[*rewind](err); again {
+			return err
+		}
 		if err != nil {
 			if ctx.Err() != nil || !errors.Is(err, io.EOF) { // The rest of this epoch's lines will go unread.
 				s.doubt()
@@ -174,14 +162,18 @@ func (s *lineStream) take(ctx context.Context, chunk follow.Chunk) {
 		}
 	}
 	s.held = chunk.Held != ""
-	stale, dropped := s.flow == flowing && s.stale(chunk.Since), 0
+	isOld := time.Since(chunk.Since) > s.liveFor()
+	heldUp := isOld || s.flow == flowing && s.stale(chunk.Since)
 	for line, err := range s.splitter.lines(chunk.Text) {
-		if stale {
-			dropped++
-			continue
+		var dated time.Time
+		if isOld {
+			dated = minuteOf(line, chunk.Since)
+		}
+		if heldUp != s.heldUp || !dated.Equal(s.dated) {
+			s.pack(s.splitter.from)
 		}
 		if s.lines.gathered == 0 {
-			s.since = chunk.Since
+			s.since, s.heldUp, s.dated = chunk.Since, heldUp, dated
 		}
 		if err == nil {
 			err = s.lines.add(line)
@@ -192,13 +184,11 @@ func (s *lineStream) take(ctx context.Context, chunk follow.Chunk) {
 			s.name("skipped line %d: %v", s.splitter.number, err)
 		}
 		if s.lines.gathered == streamLines || s.lines.groupBytes >= streamGroupBytes {
-			s.pack()
+			s.pack(s.splitter.unread)
 			s.flush(ctx)
 		}
 	}
-	if dropped > 0 {
-		s.fail(dropped, errHeldUp)
-	} else if err := s.lines.misspelt(); err != nil && len(chunk.Text) > 0 {
+	if err := s.lines.misspelt(); err != nil && len(chunk.Text) > 0 {
 		s.doubt()
 		s.name("%v", err)
 	}
@@ -256,6 +246,8 @@ func (s *lineStream) outcome(end error) error {
 		return fmt.Errorf("%s, and then: %w", recorded, end)
 	case s.lost > 0:
 		return fmt.Errorf("%s; lost %s: %w", recorded, countOf(s.lost, unit), s.lastFailure)
+	case s.left != nil:
+		return fmt.Errorf("%s; the rest of the log is left for the next run of this command: %w", recorded, s.left)
 	case s.missed != "":
 		return fmt.Errorf("%s; lines may have been missed: %s", recorded, s.missed)
 	case s.skipped > 0:

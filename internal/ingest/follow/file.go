@@ -35,6 +35,11 @@ type file struct {
 	info   os.FileInfo
 	active time.Time
 
+	// skipped is how much of an archive's text comes before this file's.
+	skipped int64
+	// inLine is set while the place is inside a line that is too long, whose rest is left out.
+	inLine bool
+
 	standing standing
 	// follows is the file that was the log before this one, until this one's first line has been read.
 	follows *file
@@ -179,7 +184,7 @@ func unzip(path string, at place) (*file, error) {
 	if err != nil {
 		return nil, err
 	}
-	f := &file{File: rest, place: place{int64(len(at.mark)), at.mark}}
+	f := &file{File: rest, place: place{int64(len(at.mark)), at.mark}, skipped: at.offset - int64(len(at.mark))}
 	if err = os.Remove(rest.Name()); err == nil {
 		_, err = io.Copy(rest, text)
 	}

@@ -46,9 +46,11 @@ type Log struct {
 	ctx  context.Context
 	path string
 	// files ends with the one that was last seen at path.
-	files  []*file
-	buffer []byte
-	folder os.FileInfo
+	files []*file
+	// lastRead is the one that the last chunk came from.
+	lastRead *file
+	buffer   []byte
+	folder   os.FileInfo
 	// arrived is how many files have been put at path since one was last seen there, as far as arrivals tells.
 	arrivals *arrivals
 	arrived  int
@@ -71,11 +73,16 @@ type Log struct {
 	ended bool
 }
 
-// Open starts after the log's last whole line.
-func Open(ctx context.Context, path string) (*Log, error) {
+func watch(ctx context.Context, path string) *Log {
 	now := time.Now()
 	l := &Log{ctx: ctx, path: path, buffer: make([]byte, markBytes+MaxLine), looked: now, since: now, rotated: now, writer: writer{heard: now}}
 	l.arrivals = watchArrivals(path)
+	return l
+}
+
+// Open starts after the log's last whole line.
+func Open(ctx context.Context, path string) (*Log, error) {
+	l := watch(ctx, path)
 	f, err := open(path)
 	if err != nil {
 		return nil, errors.Join(err, l.Close())
@@ -134,6 +141,7 @@ func (l *Log) Next() (Chunk, error) {
 func (l *Log) read() ([]byte, error) {
 	for _, f := range l.files {
 		if text, err := l.linesOf(f); err != nil || len(text) > 0 {
+			l.lastRead = f
 			return text, err
 		}
 	}
@@ -148,7 +156,13 @@ func (l *Log) linesOf(f *file) ([]byte, error) {
 		if err != nil || len(text) == 0 {
 			return nil, err
 		}
-		if f.beginsInsideALine() {
+		if f.inLine {
+			end := bytes.IndexAny(text, "\r\n")
+			if f.inLine = end < 0; f.inLine {
+				continue
+			}
+			text = text[end+1:]
+		} else if f.beginsInsideALine() {
 			l.doubt, text = doubtCut, text[bytes.IndexAny(text, "\r\n")+1:]
 		}
 		f.follows = nil

@@ -55,7 +55,7 @@ func (w *writer) holds(arrived int64, text []byte, since time.Time) (sign string
 func (w *writer) judgeDates(text []byte, since time.Time) {
 	late, seen := 0, 0
 	for line := range bytes.Lines(text) {
-		if at := dateOf(line); at.After(w.heard.Add(-dateUnit)) && since.Sub(at) > dateUnit+heldUp {
+		if at := DateOf(line); at.After(w.heard.Add(-dateUnit)) && since.Sub(at) > dateUnit+heldUp {
 			late++
 		}
 		seen++
@@ -74,9 +74,11 @@ func (w *writer) judgeDates(text []byte, since time.Time) {
 // date matches the common log format's, and ISO 8601's.
 var date = regexp.MustCompile(`(\d\d/[A-Z][a-z][a-z]/\d{4}:|\d{4}-\d\d-\d\d[T ])\d\d:\d\d:\d\d(\.\d+)?(Z| ?[-+]\d\d:?\d\d)?`)
 
-// dateOf returns a line's first date, or zero. One that names no zone is in local time.
-func dateOf(line []byte) time.Time {
-	text := strings.NewReplacer(" +", "+", " -", "-").Replace(string(date.Find(line)))
+var zoneSpaces = strings.NewReplacer(" +", "+", " -", "-")
+
+// DateOf returns a line's first date, or zero. One that names no zone is in local time.
+func DateOf(line []byte) time.Time {
+	text := zoneSpaces.Replace(string(date.Find(line)))
 	for _, day := range []string{"02/Jan/2006:", "2006-01-02T", "2006-01-02 "} {
 		for _, zone := range []string{"", "Z07:00", "Z0700"} {
 			if at, err := time.ParseInLocation(day+time.TimeOnly+zone, text, time.Local); err == nil {

@@ -1,0 +1,131 @@
+package cli
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"time"
+
+	"peerstat/api"
+	"peerstat/internal/ingest/follow"
+	"peerstat/internal/protocol/node"
+)
+
+// A follower keeps no file of its own. Each request carries its position in the log, and the agent logs that with the lines.
+// So whichever of the two is killed, the agent has a line exactly if its position is past it.
+
+const (
+	// maxResume is the age of a position beyond which the agent would soon refuse the lines after it.
+	maxResume = node.MaxLateness - 24*time.Hour
+	// maxRewind is more than a power cut takes from the agent's log. A log that is further behind is an old one, whose peers have the rest.
+	maxRewind = 10 * time.Second
+)
+
+var errTwin = errors.New("another command follows this log with the same flags, and the agent takes each line from only one")
+
+// rewind ends the reading of a log, which is to go on from an earlier position.
+type rewind struct{ to follow.Position }
+
+func (*rewind) Error() string { return "the agent has lost its last writes" }
+
+// follow records a log's lines, from where the agent has them up to, or else from its end.
+func (s *lineStream) follow(ctx context.Context, path string) error {
+	s.feeder = followerName(path, s.lines)
+	receipt, err := s.agent.Record(ctx, api.Readings{Feeder: &api.Feeder{ID: s.feeder}})
+	if err != nil {
+		return err
+	}
+	var from *follow.Position
+	if known := receipt.Feeder; known != nil {
+		s.sequence = known.Sequence
+		if p, ok := follow.ParsePosition(known.Position); ok && time.Since(p.Since) < maxResume {
+			from = &p
+		} else {
+			s.missed = "the agent's note of where the last command stopped is too old, or from a copy of its disk"
+			s.name("lines may have been missed: %s", s.missed)
+		}
+	}
+	for {
+		err := s.followFrom(ctx, path, from)
+		again, ok := errors.AsType[*rewind](err)
+		if !ok {
+			return err
+		}
+		s.lines.take()
+		from, s.halt, s.backlog, s.splitter = &again.to, nil, backlog{}, lineSplitter{}
+	}
+}
+
+func (s *lineStream) followFrom(ctx context.Context, path string, from *follow.Position) (err error) {
+	if from == nil {
+		s.log, err = follow.Open(ctx, path)
+	} else {
+		s.log, err = follow.Resume(ctx, path, *from)
+		s.flow, s.upTo = catchingUp, from.Since
+	}
+	if err != nil {
+		return fmt.Errorf("--follow: %w", err)
+	}
+	defer func() { _ = s.log.Close() }()                 // It was only read.
+	if s.mayBeOfOpenEpoch(s.log.Written(), time.Now()) { // Those lines have been passed over.
+		s.doubt()
+	}
+	return s.forward(ctx, s.log)
+}
+
+// next returns the source's next chunk. A log is its own backlog, so it is not read while there is no room for its lines, nor to its end at a stop.
+func (s *lineStream) next(ctx context.Context, source chunkSource) (follow.Chunk, error) {
+	for s.log != nil && s.backlog.bytes > backlogBytes && s.halt == nil && ctx.Err() == nil {
+		if s.flush(context.WithoutCancel(ctx)); s.flow == waiting {
+			time.Sleep(streamHeartbeat)
+		}
+	}
+	switch {
+	case s.halt != nil:
+		return follow.Chunk{}, s.halt
+	case ctx.Err() != nil && s.resumable() && time.Since(s.upTo) > s.liveFor():
+		s.left = errors.New("it was stopped while it was catching up")
+		return follow.Chunk{}, io.EOF
+	}
+	return source.Next()
+}
+
+// resumable reports whether the next such command would read the lines that this one leaves.
+func (s *lineStream) resumable() bool {
+	return s.log != nil && s.custody.sequence > 0 && !s.custody.unlogged
+}
+
+// position returns the log's position before the last chunk's last so many bytes.
+func (s *lineStream) position(unread int) string {
+	if s.log == nil {
+		return ""
+	}
+	return s.log.Position(unread).String()
+}
+
+// minuteOf returns the minute that a line is dated in, or zero if it has no date that can be true.
+func minuteOf(line []byte, since time.Time) time.Time {
+	const slowestRequest = 5 * time.Minute // Some servers date a line by its start.
+	at := follow.DateOf(line)
+	if at.Before(since.Add(-slowestRequest)) || at.After(time.Now()) {
+		return time.Time{}
+	}
+	return at.Truncate(time.Minute)
+}
+
+// mayBeOfOpenEpoch reports whether a line that a file dates so may belong in the epoch that is open now. One from just
+// before a close may count after it, so a follower that is killed then has broken no promise by that close.
+func (s *lineStream) mayBeOfOpenEpoch(written, now time.Time) bool {
+	return !written.IsZero() && s.epochAt(written.Add(streamStall+fileDateError)) >= s.epochAt(now)
+}
+
+// followerName is the same for a follower and its successor, which thus takes over its promise and its position.
+func followerName(path string, lines *logReader) string {
+	host, _ := os.Hostname()     // Without it, two containers' followers may stand in for each other.
+	path, _ = filepath.Abs(path) // It has been opened.
+	return fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "%q %q %s", host, path, lines.settings())))
+}
