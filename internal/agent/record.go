@@ -38,6 +38,25 @@ func (s receiptless) Record(epoch *int64, batches ...*summary.Batch) (api.Receip
 	return pending.receipt, err
 }
 
+// Backdated returns the agent as a sink whose readings only settle, as of a wall time.
+func (a *Agent) Backdated(at time.Duration) local.Sink { return backdated{a, at} }
+
+type backdated struct {
+	*Agent
+	at time.Duration
+}
+
+func (s backdated) Record(_ *int64, batches ...*summary.Batch) (api.Receipt, error) {
+	pending, err := s.Write(node.Write{Write: own.Write{Batches: batches}, At: s.at})
+	return pending.Receipt(false), err
+}
+
+// Memos returns, once, those that earlier processes logged with their writes. See own.Book.Memos.
+func (a *Agent) Memos() (all [][]byte, current int) {
+	all, a.writes.memos = a.writes.memos, nil
+	return all, a.writes.currentMemos
+}
+
 // Pending is a write that the node has answered, and that may not have reached the disk yet.
 type Pending struct {
 	receipt api.Receipt
@@ -68,6 +87,11 @@ func (a *Agent) Write(w node.Write) (Pending, error) {
 	batches, feeder, err := w.Batches, w.Feeder.ID, error(nil)
 	if w.Batches, err = a.prepare(batches); err != nil {
 		return Pending{}, err
+	}
+	for _, b := range batches {
+		if b.Memo != nil {
+			w.Memo = b.Memo
+		}
 	}
 	if w.Feeder.Sequence == 0 {
 		w.Feeder = own.Feeder{}

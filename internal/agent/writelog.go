@@ -34,6 +34,9 @@ type writeLog struct {
 	// stalled is set from when a receipt has waited in vain until the disk has taken that write.
 	stalled atomic.Bool
 	ended   chan struct{}
+	// memos and currentMemos are what Agent.Memos returns.
+	memos        [][]byte
+	currentMemos int
 }
 
 // fleet is whose rows the log has. Any node of that fleet may deliver them, and no other.
@@ -61,6 +64,7 @@ func (l *writeLog) open(a *Agent, dataDir string, isCopy bool) *own.Book {
 	})
 	a.set(err != nil, "log_damaged", "some of the write log cannot be read: %v. Windows lack those of its writes that no peer had taken. "+
 		"Check the disk and --data-dir's permissions; the notice ends at the next start", err)
+	l.memos, l.currentMemos = book.Memos()
 	outdate(l.rekeyed)
 	return book
 }

@@ -65,6 +65,8 @@ type Batch struct {
 	Senders map[Key][]uint64
 	// Promise, if not nil, says when the feeder will write again.
 	Promise *Promise
+	// Memo, if not nil, is what the feeder must remember of the write. The agent logs one with each write, and Readings ignores it.
+	Memo []byte
 
 	prepared []write
 }
@@ -103,7 +105,7 @@ type observed struct {
 func (b *Batch) Prepare() error {
 	writes, err := b.writes()
 	if err == nil {
-		*b = Batch{Labels: b.Labels, Lost: b.Lost, LostAny: b.LostAny, BestEffort: b.BestEffort, Input: b.Input, Senders: b.Senders, Promise: b.Promise, prepared: writes}
+		*b = Batch{Labels: b.Labels, Lost: b.Lost, LostAny: b.LostAny, BestEffort: b.BestEffort, Input: b.Input, Senders: b.Senders, Promise: b.Promise, Memo: b.Memo, prepared: writes}
 	}
 	return err
 }

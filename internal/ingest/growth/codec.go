@@ -88,6 +88,12 @@ func (c *Codec) Labels(labels *summary.Labels) {
 	}
 }
 
+// Total carries some growth.
+func (c *Codec) Total(t *Total) {
+	c.Floats(&t.Value, &t.Sum)
+	c.buckets(&t.Buckets)
+}
+
 func (c *Codec) buckets(h *histogram.Histogram) {
 	encoded := string(h.Append(nil))
 	c.Text(&encoded)

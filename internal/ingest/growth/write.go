@@ -13,6 +13,9 @@ import (
 
 // Write collects the readings of one round of scrapes, or of one request.
 type Write struct {
+	// Memo, if not nil, is logged with the last of the readings.
+	Memo []byte
+
 	rounder *Rounder
 	metrics []*Metric
 	byKey   map[summary.Key]*Metric
@@ -155,6 +158,10 @@ func (w *Write) Record(sink local.Sink, epoch *int64) (api.Receipt, error) {
 		m.fractions = nil
 		all = m.appendBatches(all)
 	}
+	memo := &summary.Batch{Memo: w.Memo}
+	if w.Memo != nil {
+		all = append(all, memo)
+	}
 	if len(all) == 0 {
 		return api.Receipt{Counted: true}, nil
 	}
@@ -167,6 +174,9 @@ func (w *Write) Record(sink local.Sink, epoch *int64) (api.Receipt, error) {
 		if err != nil {
 			return receipt, err
 		}
+	}
+	if w.Memo != nil {
+		return sink.Record(epoch, memo)
 	}
 	return receipt, nil
 }

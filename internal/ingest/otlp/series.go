@@ -40,6 +40,8 @@ type series struct {
 	lane    *lane
 	waiting []piece
 	given   time.Duration
+	// debt is the number under which the log has what is waiting, or zero.
+	debt uint64
 	// total is a cumulative series' ID in the table, and origin the start time that it has there.
 	total  uint64
 	origin time.Duration

@@ -64,6 +64,7 @@ type Book struct {
 
 	undated undated
 	feeders feeders
+	memos   memos
 }
 
 // row is one that can still grow.
@@ -167,7 +168,9 @@ func (b *Book) addPages() bool {
 			additions[i].encoded = additions[i].add(additions[i].closed, b.awaitSync)
 		}
 	}, func() {
+		b.feeders.changed = b.feeders.changed || b.log.Fault() != nil // If it fails too, the next process knows that the log is behind.
 		b.feeders.save(b.log)
+		b.saveMemos()
 		for _, a := range additions {
 			if a.encoded != nil {
 				weight := a.closed[len(a.closed)-1].weight

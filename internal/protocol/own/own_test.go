@@ -432,3 +432,31 @@ func TestARestartAfterACrashOwesNothingForItsDowntime(t *testing.T) {
 		}
 	}
 }
+
+func TestMemosOutlastTheirEntriesAndACopysAreNeverCurrent(t *testing.T) {
+	h := newHost(t)
+	note := func(text string) {
+		h.page.Log(&own.Write{Memo: []byte(text), Encoded: h.encoded(&summary.Batch{}, own.Feeder{}).Encoded})
+		h.log.Flush()
+	}
+	restart := func(isCopy bool, want string, wantCurrent int) {
+		t.Helper()
+		h.start(isCopy)
+		if all, current := h.book.Memos(); string(slices.Concat(all...)) != want || current != wantCurrent {
+			t.Errorf("got %q with %d current, want %q with %d", all, current, want, wantCurrent)
+		}
+	}
+	note("a")
+	h.settle()
+	note("b")
+	restart(false, "ab", 2)
+	restart(false, "ab", 2)
+	restart(true, "ab", 0)
+	restart(false, "ab", 0)
+	note("c")
+	restart(false, "abc", 1)
+	for range 70 {
+		h.settle()
+	}
+	restart(false, "", 0)
+}

@@ -59,8 +59,11 @@ func (p *Page) Log(w *Write) wal.Ticket {
 		return wal.Needless
 	}
 	var room [64]byte
-	p.append(w.head(room[:0], p.epoch, p.place), w.Encoded)
+	p.append(w.head(room[:0], p.epoch, p.place), w.Encoded, p.book.noteMemo(w.Memo))
 	p.book.feeders.take(w.Feeder, p.epoch, p.ticket)
+	if len(p.book.memos.unsaved) > memoFileBytes {
+		p.book.saveMemos()
+	}
 	return p.ticket
 }
 
@@ -101,7 +104,7 @@ func (b *Book) LogLate(epoch int64, w *Write) wal.Ticket {
 	if w.IsBlank() {
 		return wal.Needless
 	}
-	ticket := b.logLate(epoch, append(w.head(nil, epoch, body.Place{}), w.Encoded...))
+	ticket := b.logLate(epoch, slices.Concat(w.head(nil, epoch, body.Place{}), w.Encoded, b.noteMemo(w.Memo)))
 	b.feeders.take(w.Feeder, epoch, ticket)
 	return ticket
 }

@@ -37,6 +37,7 @@ func Open(cfg Config) (*Book, error) {
 	if slices.Contains(streams, wal.Stream{Name: feedersStream}) {
 		err = errors.Join(err, b.feeders.load(b.log, cfg))
 	}
+	b.memos.load(b.log, streams)
 	for _, s := range streams {
 		switch key, isRow := keyOf(s.Name); {
 		case isRow && s.HasEntries:
@@ -47,6 +48,7 @@ func Open(cfg Config) (*Book, error) {
 	}
 	slices.SortFunc(b.unread, settle.Key.Compare)
 	b.recallAttendance(cfg)
+	b.memos.order(b.log, b.feeders.sound)
 	b.feeders.recovered(b.log, cfg.Name)
 	for _, r := range b.rebuilt {
 		b.log.Snapshot(streamOf(r.Key), r.Weight, r.Body)
@@ -81,6 +83,9 @@ func (b *Book) rebuild(key settle.Key, cfg Config) error {
 			return
 		}
 		b.feeders.take(e.Feeder, e.epoch, wal.Ticket{})
+		if e.memo.data != nil {
+			b.memos.recovered = append(b.memos.recovered, memo{e.memo.number, slices.Clone(e.memo.data)})
+		}
 		if number > covered {
 			again.add(e)
 			weight = number

@@ -12,17 +12,19 @@ import (
 
 // Write is readings that are taken together or not at all. Its entry in the log is:
 //
-//	epoch | nodes expected in the fleet and the region, or zeros if the write only settles | feeder's id, and with one: sequence number, position | batches
+//	epoch | nodes expected in the fleet and the region, or zeros if the write only settles | feeder's id, and with one: sequence number, position | batches | any memo
 type Write struct {
 	Batches []*summary.Batch
 	Feeder  Feeder
+	// Memo, if not nil, is given to the next process by Book.Memos.
+	Memo []byte
 	// Encoded is set by Encode. It must be if the Book has a disk, or if the write only settles.
 	Encoded []byte
 }
 
 // IsBlank reports whether the write has nothing to keep.
 func (w *Write) IsBlank() bool {
-	return w.Feeder.ID == "" && !slices.ContainsFunc(w.Batches, func(b *summary.Batch) bool { return !b.IsBlank() })
+	return w.Feeder.ID == "" && w.Memo == nil && !slices.ContainsFunc(w.Batches, func(b *summary.Batch) bool { return !b.IsBlank() })
 }
 
 // Encode sets Encoded, in room, unless it is set already. It needs no lock on the node, and fails if a batch is not valid.
@@ -44,6 +46,7 @@ func (w *Write) head(b []byte, epoch int64, at body.Place) []byte {
 
 type entry struct {
 	Write
+	memo  memo
 	epoch int64
 	place body.Place
 }
@@ -55,6 +58,9 @@ func readEntry(b []byte) (entry, error) {
 		e.Feeder.Sequence, e.Feeder.Position = r.Uvarint(), string(r.Bytes(MaxPosition))
 	}
 	e.Batches = summary.ReadBatches(r)
+	if r.Len() > 0 {
+		e.memo = readMemo(r)
+	}
 	return e, r.Err()
 }
 

@@ -1,0 +1,136 @@
+package otlp
+
+// This file lets the receiver outlast a crash. Each write carries a memo, which the agent logs with it: the deltas
+// that it has taken, and what each series that it has touched still has waiting for later epochs.
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"peerstat/internal/agent/local"
+	"peerstat/internal/base/wire"
+	"peerstat/internal/figures/summary"
+	"peerstat/internal/ingest/growth"
+)
+
+const memoFormat = 1
+
+type memo struct {
+	at time.Duration
+	// prints are the new deltas' fingerprints, and latest is the latest date of any.
+	prints []uint64
+	latest time.Duration
+	debts  []debt
+	// paid is set if the write has all that the memos before it had waiting.
+	paid bool
+}
+
+// debt is the growth that a series has waiting. It replaces any earlier one of its number.
+type debt struct {
+	number uint64
+	key    summary.Key
+	labels summary.Labels
+	growth []growth.Total
+}
+
+func (m *memo) carry(c *growth.Codec) {
+	c.Times(&m.at, &m.latest)
+	c.Flags(&m.paid)
+	growth.List(c, &m.prints, func(hash *uint64) { growth.Number(c, hash) })
+	growth.List(c, &m.debts, func(d *debt) {
+		growth.Number(c, &d.number)
+		growth.List(c, &d.growth, c.Total)
+		if len(d.growth) > 0 {
+			c.Key(&d.key)
+			c.Labels(&d.labels)
+		}
+	})
+}
+
+// noteWaiting follows any change to a series' waiting growth.
+func (e entry) noteWaiting(s *series) {
+	d := debt{number: s.debt, key: s.key, labels: s.labels}
+	for _, p := range s.waiting {
+		if p.Value > 0 {
+			d.growth = append(d.growth, p.Total)
+		}
+	}
+	switch {
+	case d.growth == nil && s.debt == 0:
+		return
+	case d.growth == nil:
+		s.debt = 0
+	case s.debt == 0:
+		e.debts++
+		s.debt, d.number = e.debts, e.debts
+	}
+	e.memo.debts = append(e.memo.debts, d)
+}
+
+// attachMemo puts what has been noted into the write.
+func (e entry) attachMemo() {
+	if m := e.memo; len(m.prints)+len(m.debts) > 0 || m.paid {
+		c := growth.Codec{Out: []byte{memoFormat}}
+		m.at = e.now
+		m.carry(&c)
+		e.write.Memo, *m = c.Out, memo{}
+	}
+}
+
+// inheritance is the growth that a process had confirmed, and had yet to record when it crashed at some time.
+type inheritance struct {
+	debts map[uint64]debt
+	at    time.Duration
+	sink  func(at time.Duration) local.Sink
+}
+
+// Recover takes the memos that earlier processes logged, of which the last so many are current. Call it after Resume and Recall.
+// The growth that they had waiting goes to a sink that only settles, as of some time.
+func (r *Receiver) Recover(memos [][]byte, current int, late func(at time.Duration) local.Sink) {
+	r.inherited = inheritance{debts: map[uint64]debt{}, sink: late}
+	for i, encoded := range memos {
+		c, m := growth.Codec{In: wire.NewReader(encoded)}, memo{}
+		if c.In.Byte() != memoFormat {
+			continue
+		}
+		if m.carry(&c); c.In.Err() != nil {
+			continue
+		}
+		if now := r.now(); now-m.latest <= growth.MaxAge && m.latest <= now { // Otherwise its clock was wrong.
+			for _, hash := range m.prints {
+				r.repeats.take(hash, m.latest, now)
+			}
+		}
+		if m.paid {
+			clear(r.inherited.debts)
+		}
+		for _, d := range m.debts {
+			r.debts = max(r.debts, d.number)
+			if delete(r.inherited.debts, d.number); d.growth != nil && i >= len(memos)-current {
+				r.inherited.debts[d.number], r.inherited.at = d, m.at
+			}
+		}
+	}
+}
+
+// payInherited records the inheritance, if the node takes it now. It comes before any debt of this process's own. The caller holds the mutex.
+func (r *Receiver) payInherited() {
+	left := r.inherited
+	if len(left.debts) == 0 {
+		return
+	}
+	e := entry{Receiver: r, write: growth.NewWrite(r.rounder), memo: &memo{paid: true}, now: r.now()}
+	for _, number := range slices.Sorted(maps.Keys(left.debts)) {
+		d := left.debts[number]
+		m := e.write.Metric(d.key)
+		m.Flag() // It is more than one epoch's.
+		for _, total := range d.growth {
+			m.Add(d.labels, total)
+		}
+	}
+	e.attachMemo()
+	if receipt, err := e.write.Record(left.sink(left.at), nil); err != nil || receipt.Counted {
+		r.inherited.debts = nil
+	}
+}

@@ -1,0 +1,127 @@
+package own
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"peerstat/internal/base/wire"
+	"peerstat/internal/protocol/wal"
+)
+
+// A memo is what a feeder inside the agent must remember of a write, for as long as a sender may repeat it. It is logged in
+// the write's own entry, so a crash leaves both or neither. Before that entry is trimmed, it moves to a file of memos.
+
+const (
+	memoStream = "memos"
+	// Memos are kept for memosLast, which is twice as long as an OTLP sender retries, in at most maxMemos bytes.
+	memosLast, maxMemos = 11 * time.Minute, 32 << 20
+	// memoFileBytes is how many gather before they are saved without waiting for a close.
+	memoFileBytes = 1 << 20
+)
+
+type memo struct {
+	number uint64
+	data   []byte
+}
+
+type memoFile struct {
+	stream string
+	bytes  int
+	at     time.Duration
+}
+
+type memos struct {
+	// last is the number of the last memo. They count on from one process to the next.
+	last uint64
+	// unsaved is the encoding of those that are in no file.
+	unsaved   []byte
+	files     []memoFile
+	bytes     int
+	recovered []memo
+}
+
+func (m memo) append(b []byte) []byte {
+	return wire.AppendBytes(binary.AppendUvarint(b, m.number), m.data)
+}
+
+func readMemo(r *wire.Reader) memo { return memo{r.Uvarint(), r.Bytes(r.Len())} }
+
+// noteMemo returns the part of a write's entry that has its memo.
+func (b *Book) noteMemo(data []byte) []byte {
+	m := &b.memos
+	if data == nil || !b.HasDisk() {
+		return nil
+	}
+	m.last++
+	start := len(m.unsaved)
+	m.unsaved = memo{m.last, data}.append(m.unsaved)
+	return m.unsaved[start:]
+}
+
+// saveMemos queues the memos that are in no file, and drops the old ones.
+func (b *Book) saveMemos() {
+	m, now := &b.memos, b.host.Now.Mono
+	if len(m.unsaved) > 0 {
+		f := memoFile{memoStream + strconv.FormatUint(m.last, 10), len(m.unsaved), now}
+		b.log.Snapshot(f.stream, 0, m.unsaved)
+		m.files, m.bytes, m.unsaved = append(m.files, f), m.bytes+f.bytes, nil
+	}
+	for len(m.files) > 0 && (m.bytes > maxMemos || now > m.files[0].at+memosLast) {
+		b.log.Drop(m.files[0].stream)
+		m.files, m.bytes = m.files[1:], m.bytes-m.files[0].bytes
+	}
+}
+
+func (m *memos) load(log *wal.Log, streams []wal.Stream) {
+	streams = slices.DeleteFunc(slices.Clone(streams), func(s wal.Stream) bool { return !strings.HasPrefix(s.Name, memoStream) })
+	slices.SortStableFunc(streams, func(a, b wal.Stream) int { return len(a.Name) - len(b.Name) })
+	for _, s := range streams {
+		_, data, _ := log.ReadSnapshot(s.Name) // It leaves a gap in the numbers.
+		m.files, m.bytes = append(m.files, memoFile{stream: s.Name, bytes: len(data)}), m.bytes+len(data)
+		for r := wire.NewReader(data); r.Len() > 0; {
+			if one := readMemo(r); r.Err() == nil {
+				m.recovered, m.last = append(m.recovered, one), max(m.last, one.number)
+			}
+		}
+	}
+}
+
+// order ends the recovery. It queues the memos that were only in entries, which are about to be trimmed.
+func (m *memos) order(log *wal.Log, sound bool) {
+	slices.SortFunc(m.recovered, func(a, b memo) int { return cmp.Compare(a.number, b.number) })
+	m.recovered = slices.CompactFunc(m.recovered, func(a, b memo) bool { return a.number == b.number })
+	if n := len(m.recovered); n > 0 && !sound { // Later ones may be missing, and a gap says so to every later process.
+		m.recovered = append(m.recovered, memo{number: m.recovered[n-1].number + 2})
+	}
+	var unsaved []byte
+	for _, one := range m.recovered {
+		if one.number > m.last {
+			unsaved, m.last = one.append(unsaved), one.number
+		}
+	}
+	if unsaved != nil {
+		f := memoFile{stream: memoStream + strconv.FormatUint(m.last, 10), bytes: len(unsaved)}
+		log.Snapshot(f.stream, 0, unsaved)
+		m.files, m.bytes = append(m.files, f), m.bytes+f.bytes
+	}
+}
+
+// Memos returns, once, those that earlier processes logged, oldest first. Of these, the last so many are current:
+// every later memo of a write that reached any peer is there too.
+func (b *Book) Memos() (all [][]byte, current int) {
+	recovered := b.memos.recovered
+	for i, m := range recovered {
+		if i > 0 && m.number != recovered[i-1].number+1 {
+			current = 0
+		}
+		if len(m.data) > 0 {
+			all, current = append(all, m.data), current+1
+		}
+	}
+	b.memos.recovered = nil
+	return all, current
+}
