@@ -52,7 +52,7 @@ func (s *lineStream) follow(ctx context.Context, path string) error {
 	for {
 		err := s.followFrom(ctx, path, from)
 		again, ok := errors.AsType[*rewind](err)
-		if !ok {
+		if !ok || ctx.Err() != nil {
 			return err
 		}
 		s.lines.take()

@@ -126,7 +126,9 @@ func (s *lineStream) forward(ctx context.Context, source chunkSource) error {
 			if ctx.Err() != nil || !errors.Is(err, io.EOF) { // The rest of this epoch's lines will go unread.
 				s.doubt()
 			}
-			s.finish(ctx)
+			if s.finish(ctx); s.halt != nil {
+				err = s.halt
+			}
 			return s.outcome(err)
 		}
 		s.take(writing, chunk)

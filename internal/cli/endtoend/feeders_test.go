@@ -88,8 +88,8 @@ func TestWhatAPausedAgentMissedIsNotCountedLater(t *testing.T) {
 		}
 		time.Sleep(2 * time.Second)
 		a.Signal(t, syscall.SIGCONT)
-		feeder.Await(t, "taking numbers again")
 		a.awaitCount(t, 1, 1)
+		inEpoch(0)
 		write(1)
 	})
 	for _, name := range []string{"logged", "timed"} {
@@ -99,7 +99,10 @@ func TestWhatAPausedAgentMissedIsNotCountedLater(t *testing.T) {
 	}
 	a.expect(t, "status", nil, 0, `statsd_late +10\n`)
 	testtool.Must(t, log.Close())
-	feeder.Await(t, "recorded 1 number; lost 10 numbers")
+	if code := feeder.ExitCode(t); code != 0 {
+		t.Errorf("exit status %d:\n%s", code, feeder.Text())
+	}
+	a.awaitSettled(t, "lines", 11)
 }
 
 // startNginx serves one location, and returns once that answers.

@@ -94,7 +94,7 @@ func TestAFeederThatIsStoppedWithLinesInHandReportsThem(t *testing.T) {
 	follower.Await(t, "numbers are being kept")
 	add("1000\n")
 	follower.Signal(t, syscall.SIGTERM)
-	if code := follower.ExitCode(t); code != 5 || !strings.Contains(follower.Text(), "recorded 2 numbers; lost 1 number") {
+	if code := follower.ExitCode(t); code != 5 || !strings.Contains(follower.Text(), "recorded 2 numbers; the rest of the log is left for the next run") {
 		t.Errorf("exit status %d:\n%s", code, follower.Text())
 	}
 }
@@ -160,7 +160,8 @@ func TestAFollowerFailsIfItsAgentEndedWithLinesInHand(t *testing.T) {
 		peer, back bool
 		says       string
 	}{
-		"crash":          {syscall.SIGKILL, true, true, "crashed"},
+		"crash":          {syscall.SIGKILL, true, true, ""},
+		"crash_new_disk": {syscall.SIGKILL, true, true, "crashed"},
 		"crash_for_good": {syscall.SIGKILL, false, false, "crashed"},
 		"lone_stop":      {syscall.SIGTERM, false, false, "stopped with no peer"},
 		"stop":           {syscall.SIGTERM, true, true, ""},
@@ -183,6 +184,9 @@ func TestAFollowerFailsIfItsAgentEndedWithLinesInHand(t *testing.T) {
 			time.Sleep(500 * time.Millisecond) // in which the agent takes the last line
 			a.Signal(t, c.signal)
 			a.ExitWithin(t, time.Minute)
+			if name == "crash_new_disk" {
+				flags = append(flags, "--data-dir", t.TempDir())
+			}
 			if c.back {
 				startAgent(t, "edge", "fra", flags...)
 			}
@@ -194,7 +198,8 @@ func TestAFollowerFailsIfItsAgentEndedWithLinesInHand(t *testing.T) {
 	}
 }
 
-func TestAFollowerFailsIfItsAgentSleptThroughItsLinesEpoch(t *testing.T) {
+func TestALineSettlesThoughItsAgentSleptThroughItsEpoch(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	const length = 3 * time.Second
 	stays := startAgent(t, "stays", "fra", "--epoch", "3s")
@@ -208,15 +213,15 @@ func TestAFollowerFailsIfItsAgentSleptThroughItsLinesEpoch(t *testing.T) {
 	a.Pause(t)
 	time.Sleep(5 * length / 2)
 	a.Signal(t, syscall.SIGCONT)
-	feeder.Await(t, "paused or cut off")
+	stays.awaitSettled(t, "lines", 1)
 	log.Close()
-	if code := feeder.ExitCode(t); code != 1 {
+	if code := feeder.ExitCode(t); code != 0 {
 		t.Errorf("exit status %d:\n%s", code, feeder.Text())
 	}
 }
 
 // The promise of the follower that is killed lasts across the close, and its successor takes it over before the next.
-func TestLinesBetweenTwoFollowersAreMissedAcrossAClose(t *testing.T) {
+func TestALineBetweenTwoFollowersCountsAcrossAClose(t *testing.T) {
 	t.Parallel()
 	a := countedAgent(t)
 	follower, path, add := a.startFollower(t)
@@ -227,9 +232,13 @@ func TestLinesBetweenTwoFollowersAreMissedAcrossAClose(t *testing.T) {
 		add("2\n")
 		time.Sleep(200 * time.Millisecond)
 		testtool.Start(t, a.command("record", "--follow", path, "ms", "--count", "lines"))
+		testtool.Eventually(t, func() (bool, string) {
+			answers, err := a.client.History(t.Context(), client.Query{})
+			return counterTotal(answers, "lines") >= 2, fmt.Sprint("the line is in no answer: ", err)
+		})
 	})
-	if !flagged(answers, "lines") {
-		t.Errorf("no epoch is flagged, and %d of 1 lines counted", counterTotal(answers, "lines"))
+	if count, sum := observed(answers, "ms"); count != 1 || sum != 2 {
+		t.Errorf("%d lines counted, with the sum %v", count, sum)
 	}
 }
 

@@ -91,19 +91,21 @@ func pauseWhileWriting(t *testing.T, paused *testtool.Process, write func()) (tr
 	return map[int64]int64{first: 2, last: 1}
 }
 
-func TestAPausedFollowerDropsAndFlagsWhatItMissed(t *testing.T) {
+func TestAPausedFollowerFlagsWhatItMissedAndSettlesIt(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	a := countedAgent(t)
 	follower, _, add := a.startFollower(t)
 	var truth map[int64]int64
 	answers := a.answersOf(t, func() {
 		truth = pauseWhileWriting(t, follower, func() { add("1\n") })
-		follower.Await(t, "taking numbers again")
+		inEpoch(0)
 	})
 	checkWholeOrFlagged(t, answers, "lines", truth)
 	if n := counterTotal(answers, "lines"); n > 1 || !flagged(answers, "lines") {
 		t.Errorf("%d lines, and flagged is %v", n, flagged(answers, "lines"))
 	}
+	a.awaitSettled(t, "lines", 3)
 }
 
 func TestAKilledFollowerLeavesItsEpochFlagged(t *testing.T) {

@@ -1,0 +1,66 @@
+package agent
+
+import (
+	"errors"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"peerstat/api"
+	"peerstat/internal/base/disk"
+	"peerstat/internal/base/disk/disktest"
+	"peerstat/internal/host/seal"
+	"peerstat/internal/host/store"
+	"peerstat/internal/protocol/wal"
+	"peerstat/internal/testtool"
+)
+
+// hungDir takes no entry until it is released.
+type hungDir struct {
+	disk.Dir
+	released chan struct{}
+}
+
+func (d hungDir) Append(name string, data []byte) error {
+	<-d.released
+	return d.Dir.Append(name, data)
+}
+
+func TestAHungDiskHoldsUpOneReceiptAndIsUsedAgain(t *testing.T) {
+	t.Parallel()
+	a, dir := &Agent{notices: newNotices(slog.New(slog.DiscardHandler)), done: make(chan struct{})}, hungDir{new(disktest.Disk).Dir("log"), make(chan struct{})}
+	l := &writeLog{Log: wal.New(dir), agent: a, path: "log", dir: store.NewDir("log"), urgent: make(chan struct{}, 1), ended: make(chan struct{})}
+	go l.run()
+	defer close(a.done)
+	number := uint64(0)
+	write := func(size int, sync bool) api.Receipt {
+		number++
+		return Pending{api.Receipt{Counted: true}, l.Append("s", number, make([]byte, size)), l}.Receipt(sync)
+	}
+	// If each waited its half second, these would take longer than any test may.
+	for range 10_000 {
+		if r := write(4<<10, false); !r.Counted || r.Logged || r.Disk == "" {
+			t.Fatalf("got %+v", r)
+		}
+	}
+	if err := l.Append("s", number+1).Written; !isClosed(err.Done()) || !errors.Is(err.Err(), wal.ErrSlow) {
+		t.Error("40 MB wait for the disk, and there is still room")
+	}
+	close(dir.released)
+	testtool.Eventually(t, func() (bool, string) {
+		return write(1, true).Saved && write(1, false).Logged, "the disk is not used again"
+	})
+}
+
+func TestTheLogOfAnotherFleetIsLeftAlone(t *testing.T) {
+	t.Parallel()
+	dir, key := t.TempDir(), testtool.File(t, seal.NewKey())
+	for _, c := range []struct{ name, key, want string }{{"a", key, "log"}, {"a", testtool.File(t, seal.NewKey()), "log.2"}, {"renamed", key, "log"}} {
+		a := runStoppable(t, Config{Name: c.name, DataDir: dir, KeyFile: c.key}, nil)
+		end(a.Agent)
+		if _, err := os.Stat(filepath.Join(dir, c.want, store.FileName)); err != nil || a.writes.path != filepath.Join(dir, c.want) {
+			t.Errorf("%s logs to %s, want %s: %v", c.name, a.writes.path, c.want, err)
+		}
+	}
+}

@@ -1,0 +1,163 @@
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"peerstat/api"
+	"peerstat/client"
+	"peerstat/internal/ingest/follow"
+	"peerstat/internal/testtool"
+)
+
+// scriptedAgent is an agent whose log a test can cut short, or begin in the past.
+type scriptedAgent struct {
+	mu   sync.Mutex
+	boot uint32
+	log  []loggedLines
+	// drops is how many requests are still to get no reply.
+	drops int
+}
+
+type loggedLines struct {
+	api.Feeder
+	lines   uint64
+	at      time.Time
+	flagged bool
+}
+
+func (a *scriptedAgent) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	body, _ := io.ReadAll(r.Body)
+	var writes []api.Readings
+	if json.Unmarshal(body, &writes) != nil {
+		writes = make([]api.Readings, 1)
+		_ = json.Unmarshal(body, &writes[0])
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if r.Method != http.MethodPost {
+		panic(http.ErrAbortHandler)
+	}
+	if a.drops > 0 {
+		a.drops--
+		panic(http.ErrAbortHandler)
+	}
+	note, receipt := writes[len(writes)-1], api.Receipt{Epoch: time.Now().Unix() / 10, Counted: true, Logged: true, Boot: a.boot}
+	switch f := note.Feeder; {
+	case f == nil:
+	case f.Sequence == 0 && len(a.log) > 0:
+		receipt.Feeder = &a.log[len(a.log)-1].Feeder
+	case slices.ContainsFunc(a.log, func(l loggedLines) bool { return l.Sequence == f.Sequence }):
+		receipt.Duplicate = true
+	case f.Sequence > 0:
+		entry := loggedLines{Feeder: *f, at: note.At, flagged: note.Incomplete != nil}
+		for _, write := range writes {
+			entry.lines += write.Counters["lines"]
+		}
+		a.log = append(a.log, entry)
+	}
+	_ = json.NewEncoder(w).Encode(receipt)
+}
+
+// await returns the entries that have lines, once there is any entry and they have so many.
+func (a *scriptedAgent) await(t *testing.T, lines uint64) (entries []loggedLines) {
+	t.Helper()
+	testtool.Eventually(t, func() (bool, string) {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		got := uint64(0)
+		entries = slices.DeleteFunc(slices.Clone(a.log), func(l loggedLines) bool { got += l.lines; return l.lines == 0 })
+		return got == lines && len(a.log) > 0, fmt.Sprintf("the agent has %d lines, want %d", got, lines)
+	})
+	return entries
+}
+
+// follow starts a follower, and returns a function that stops it and gives its error.
+func (a *scriptedAgent) follow(t *testing.T, path string) (stop func() error) {
+	a.boot = 1
+	server := httptest.NewServer(a)
+	t.Cleanup(server.Close)
+	c, err := client.New(client.Config{Address: server.URL})
+	lines := &logReader{lineCounter: "lines", scale: 1}
+	testtool.Must(t, errors.Join(err, lines.configure(nil, map[string]string{})))
+	ctx, cancel := context.WithCancel(t.Context())
+	ended := make(chan error, 1)
+	go func() { ended <- newLineStream(lines, c, io.Discard).run(ctx, path, nil) }()
+	return func() error {
+		cancel()
+		return <-ended
+	}
+}
+
+func addLines(t *testing.T, path, text string) {
+	log, err := os.OpenFile(path, os.O_APPEND|os.O_WRONLY, 0)
+	testtool.Must(t, err)
+	_, err = log.WriteString(text)
+	testtool.Must(t, errors.Join(err, log.Close()))
+}
+
+func TestAnOldBacklogOnlySettlesAtItsOwnTimeOrFlagged(t *testing.T) {
+	path, then := testtool.File(t, "before\n"), time.Now().Add(-time.Hour).Truncate(time.Minute)
+	log, err := follow.Open(t.Context(), path)
+	testtool.Must(t, err)
+	position := log.Position(0)
+	position.Since = then
+	testtool.Must(t, log.Close())
+	line := func(after time.Duration) string {
+		return then.Add(after).Format("[02/Jan/2006:15:04:05 -0700] GET /\n")
+	}
+	addLines(t, path, line(time.Second)+line(59*time.Second)+line(10*time.Minute)+"no date\n"+line(-24*time.Hour))
+	a := &scriptedAgent{log: []loggedLines{{Feeder: api.Feeder{Sequence: 9, Position: position.String()}}}}
+	stop := a.follow(t, path)
+	var got []string
+	for _, e := range a.await(t, 5) {
+		got = append(got, fmt.Sprint(e.lines, min(e.at.Sub(then).Truncate(time.Minute), time.Hour), e.flagged))
+	}
+	if err := stop(); err != nil || !slices.Equal(got, []string{"2 0s false", "1 10m0s false", "2 1h0m0s true"}) {
+		t.Errorf("got %q, %v", got, err)
+	}
+}
+
+func TestAFollowerRereadsWhatAPowerCutTookFromItsAgent(t *testing.T) {
+	path, a := testtool.File(t, ""), new(scriptedAgent)
+	stop := a.follow(t, path)
+	a.await(t, 0)
+	addLines(t, path, "synced\n")
+	a.await(t, 1)
+	addLines(t, path, "lost\nlost\n")
+	lost := a.await(t, 3)[1]
+	a.mu.Lock()
+	a.log, a.boot, a.drops = a.log[:slices.Index(a.log, lost)], 2, 1
+	a.mu.Unlock()
+	addLines(t, path, "after\n")
+	a.await(t, 4)
+	if err := stop(); err != nil {
+		t.Error(err)
+	}
+	a.await(t, 4)
+}
+
+func TestOneOfTwoFollowersOfALogGivesWay(t *testing.T) {
+	path, a := testtool.File(t, ""), new(scriptedAgent)
+	stop := a.follow(t, path)
+	a.await(t, 0)
+	a.mu.Lock()
+	next := a.log[len(a.log)-1].Sequence + 1
+	a.log = append(a.log, loggedLines{Feeder: api.Feeder{Sequence: next}, lines: 1})
+	a.mu.Unlock()
+	addLines(t, path, "the other has this\n")
+	if err := stop(); !errors.Is(err, errTwin) {
+		t.Errorf("it ends with %v", err)
+	}
+	a.await(t, 1)
+}
