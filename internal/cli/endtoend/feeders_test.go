@@ -72,6 +72,7 @@ func TestAShortFirstLineIsNotHeldBack(t *testing.T) {
 }
 
 func TestWhatAPausedAgentMissedIsNotCountedLater(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	a, udp := startStatsD(t, 1)
 	feeder, log := a.startFeeder(t, "logged")
