@@ -97,7 +97,7 @@ type Receipt struct {
 	Disk string `json:"disk,omitzero"`
 	// Duplicate is true if an earlier request had this Feeder and sequence number. Nothing was added.
 	Duplicate bool `json:"duplicate,omitzero"`
-	// Feeder answers a request whose own had no sequence number. It is that writer's highest, if the agent knows one.
+	// Feeder is the writer's highest before this request, unless this one's number is the next. It has no number if the agent knows none.
 	Feeder *Feeder `json:"feeder,omitempty"`
 	// Only a write with a Promise gets these two. Boot tells the agent's process from its others.
 	Boot uint32 `json:"boot,omitzero"`

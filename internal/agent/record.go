@@ -117,6 +117,7 @@ func (a *Agent) Write(w node.Write) (Pending, error) {
 	p := Pending{log: &a.writes}
 	a.driveOnceDecided(func(now clock.Time) {
 		var taken node.Outcome
+		latest := a.node.LatestOf(feeder)
 		if taken, err = a.node.Write(now, &w); err != nil {
 			return
 		}
@@ -125,8 +126,8 @@ func (a *Agent) Write(w node.Write) (Pending, error) {
 		if slices.ContainsFunc(batches, func(b *summary.Batch) bool { return b.Promise != nil }) {
 			p.receipt.Boot, p.receipt.LeftOut = a.boot, a.node.LeftOut()
 		}
-		if latest := a.node.LatestOf(feeder); w.Feeder.ID == "" && latest.ID != "" {
-			p.receipt.Feeder = &api.Feeder{ID: latest.ID, Sequence: latest.Sequence, Position: latest.Position}
+		if feeder != "" && w.Feeder.Sequence != latest.Sequence+1 {
+			p.receipt.Feeder = &api.Feeder{ID: feeder, Sequence: latest.Sequence, Position: latest.Position}
 		}
 	})
 	return p, err

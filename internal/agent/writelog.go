@@ -39,10 +39,10 @@ type writeLog struct {
 	currentMemos int
 }
 
-// fleet is whose rows the log has. Any node of that fleet may deliver them, and no other.
+// fleet is whose rows the log has. Any node of that fleet may deliver them, and no other. Rows number their epochs, so the length is part of it.
 func (l *writeLog) fleet() store.Owner {
 	owner := l.agent.owner()
-	return store.Owner{Network: owner.Network, Keys: owner.Keys}
+	return store.Owner{Network: owner.Network, Name: l.agent.cfg.Epoch.String(), Keys: owner.Keys}
 }
 
 // open recovers what earlier processes logged in a data directory, which may be empty.
@@ -51,7 +51,7 @@ func (l *writeLog) open(a *Agent, dataDir string, isCopy bool) *own.Book {
 	if dataDir == "" {
 		return nil
 	}
-	// A log of another network or key stays as it is, since that may yet be put right.
+	// A log of another network, key or epoch length stays as it is, since that may yet be put right.
 	l.path = filepath.Join(dataDir, logName)
 	for nth := 2; l.isForeign(); nth++ {
 		l.path = filepath.Join(dataDir, fmt.Sprint(logName, ".", nth))

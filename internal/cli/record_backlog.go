@@ -123,11 +123,8 @@ func (s *lineStream) expire() {
 // While the agent is away, it asks instead whether that is back, and what it has.
 func (s *lineStream) beat(ctx context.Context, promise bool) {
 	p := parcel{since: time.Now()}
-	if s.flow != waiting {
-		p.writes = s.lines.zeros()
-		if s.lines.gathered == 0 && len(s.backlog.parcels) == 0 {
-			p.named.Position = s.position(s.splitter.unread)
-		}
+	if s.flow != waiting && s.lines.gathered == 0 && len(s.backlog.parcels) == 0 {
+		p.writes, p.named.Position = s.lines.zeros(), s.position(s.splitter.unread)
 	}
 	err := s.send(ctx, &p, 0, promise)
 	if err != nil && p.named.ID != "" && !p.inDoubt {
@@ -190,7 +187,7 @@ func mayPass(err error) bool {
 // on the way, so it tries a second time.
 func (s *lineStream) send(ctx context.Context, p *parcel, sent int, promise bool) (err error) {
 	epoch, names, told := s.epochAt(time.Now()), s.lines.names(), false
-	if p.named.ID == "" && (sent > 0 || p.named.Position != "") {
+	if p.named.ID == "" && p.writes != nil {
 		s.sequence++
 		p.named.ID, p.named.Sequence = s.feeder, s.sequence
 	}
@@ -199,12 +196,7 @@ func (s *lineStream) send(ctx context.Context, p *parcel, sent int, promise bool
 		if promise {
 			note.Promise.Otherwise, note.Promise.Seconds = names, s.promised(s.oldest(sent), epoch).Seconds()
 		}
-		switch {
-		case p.named.ID != "":
-			note.Feeder = &p.named
-		case p.writes == nil:
-			note.Feeder = &api.Feeder{ID: s.feeder}
-		}
+		note.Feeder = &api.Feeder{ID: s.feeder, Sequence: p.named.Sequence, Position: p.named.Position}
 		late := s.stale(p.since)
 		p.heldUp = p.heldUp || late && s.flow == flowing
 		if p.heldUp && sent == 0 {
@@ -266,7 +258,7 @@ func (s *lineStream) offer(ctx context.Context, p *parcel, note api.Readings) er
 		s.halt = errTwin
 		return errTwin
 	}
-	if err == nil && (receipt.Counted || p.writes == nil) {
+	if err == nil {
 		s.confirmed(p, sent, receipt)
 	}
 	return counted(receipt, err)

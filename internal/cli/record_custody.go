@@ -54,7 +54,7 @@ func awaitExits(ctx context.Context, agent *client.Client) chan api.Exit {
 func (s *lineStream) confirmed(p *parcel, sent time.Time, receipt api.Receipt) {
 	c := &s.custody
 	if receipt.Boot != c.boot {
-		if c.unlogged || !s.recovered(receipt.Feeder) {
+		if c.unlogged || !s.recovered(receipt, p.named.ID == "" || !receipt.Counted) {
 			s.agentEnded()
 		}
 		c.boot, c.epochs, c.unlogged = receipt.Boot, nil, false
@@ -71,13 +71,15 @@ func (s *lineStream) confirmed(p *parcel, sent time.Time, receipt api.Receipt) {
 	}
 }
 
-// recovered reports whether a new process has all that the last one confirmed, given its latest request, or will once the log has been rewound.
-func (s *lineStream) recovered(latest *api.Feeder) bool {
+// recovered reports whether a new process has all that the last one confirmed, by its first receipt.
+// If it has taken no lines yet, it may do so once the log has been rewound.
+func (s *lineStream) recovered(first api.Receipt, mayRewind bool) bool {
+	latest := first.Feeder
 	if latest == nil || latest.Sequence >= s.custody.sequence {
-		return latest != nil
+		return true
 	}
 	to, ok := follow.ParsePosition(latest.Position)
-	if ok = ok && s.custody.since.Sub(to.Since) < maxRewind; ok {
+	if ok = ok && mayRewind && s.custody.since.Sub(to.Since) < maxRewind; ok {
 		s.halt, s.custody.sequence = &rewind{to}, latest.Sequence
 	}
 	return ok

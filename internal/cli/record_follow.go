@@ -40,7 +40,7 @@ func (s *lineStream) follow(ctx context.Context, path string) error {
 		return err
 	}
 	var from *follow.Position
-	if known := receipt.Feeder; known != nil {
+	if known := receipt.Feeder; known != nil && known.Sequence > 0 {
 		s.sequence = known.Sequence
 		if p, ok := follow.ParsePosition(known.Position); ok && time.Since(p.Since) < maxResume {
 			from = &p

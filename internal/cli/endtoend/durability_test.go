@@ -131,6 +131,7 @@ func TestStatsDInTheEpochOfAStartOnlySettles(t *testing.T) {
 	if err != nil || refused.Counted || refused.Logged {
 		t.Fatalf("a write in the epoch of the start got %+v, %v", refused, err)
 	}
+	a.awaitCount(t, 1, 1)
 	window := a.awaitSettled(t, "hits", 7)
 	answers, _ := a.client.History(t.Context(), client.Query{})
 	if _, hasGauge := window.Gauges["load"]; hasGauge || counterTotal(answers, "hits") != 0 {
@@ -142,7 +143,8 @@ func TestADatedWriteReachesItsOwnMinuteAndNoAnswer(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
 	a, write := countedAgent(t), hit(nil)
-	write.At = time.Now().Add(-5 * time.Minute)
+	write.At = time.Now()
+	time.Sleep(time.Until(write.At.Truncate(time.Minute).Add(time.Minute + 5*time.Second)))
 	answers := a.answersOf(t, func() {
 		if receipt, err := a.client.Record(t.Context(), write); err != nil || !receipt.Counted || receipt.Epoch != write.At.Unix() {
 			t.Errorf("got %+v, %v", receipt, err)
