@@ -98,6 +98,7 @@ type Receipt struct {
 	// Duplicate is true if an earlier request had this Feeder and sequence number. Nothing was added.
 	Duplicate bool `json:"duplicate,omitzero"`
 	// Feeder is the writer's highest before this request, unless this one's number is the next. It has no number if the agent knows none.
+	// A request that only asks gets none while the agent is checking its log, and should be repeated.
 	Feeder *Feeder `json:"feeder,omitempty"`
 	// Only a write with a Promise gets these two. Boot tells the agent's process from its others.
 	Boot uint32 `json:"boot,omitzero"`

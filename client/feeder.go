@@ -77,7 +77,7 @@ func (f *Feeder) repeat(ctx context.Context, writes []api.Readings, untilCounted
 		case first && receipt.Duplicate:
 			f.known = false
 			return api.Receipt{}, fmt.Errorf("the readings were not taken, since another writer has used the feeder id %q", f.id)
-		case err == nil && untilCounted && !receipt.Counted:
+		case err == nil && !receipt.Counted && (untilCounted || receipt.Feeder == nil):
 			err = errors.New(receipt.Reason)
 		case !mayPass(err):
 			return receipt, err

@@ -38,7 +38,7 @@ func (s receiptless) Record(epoch *int64, batches ...*summary.Batch) (api.Receip
 	return pending.receipt, err
 }
 
-// Backdated returns the agent as a sink whose readings only settle, as of a wall time.
+// Backdated returns the agent as a sink for readings that come from Memos. They only settle, as of a wall time.
 func (a *Agent) Backdated(at time.Duration) local.Sink { return backdated{a, at} }
 
 type backdated struct {
@@ -47,7 +47,7 @@ type backdated struct {
 }
 
 func (s backdated) Record(_ *int64, batches ...*summary.Batch) (api.Receipt, error) {
-	pending, err := s.Write(node.Write{Write: own.Write{Batches: batches}, At: s.at})
+	pending, err := s.Write(node.Write{Write: own.Write{Batches: batches}, At: s.at, Recovered: true})
 	return pending.Receipt(false), err
 }
 
@@ -117,7 +117,7 @@ func (a *Agent) Write(w node.Write) (Pending, error) {
 	p := Pending{log: &a.writes}
 	a.driveOnceDecided(func(now clock.Time) {
 		var taken node.Outcome
-		latest := a.node.LatestOf(feeder)
+		latest, sure := a.node.LatestOf(feeder)
 		if taken, err = a.node.Write(now, &w); err != nil {
 			return
 		}
@@ -126,7 +126,9 @@ func (a *Agent) Write(w node.Write) (Pending, error) {
 		if slices.ContainsFunc(batches, func(b *summary.Batch) bool { return b.Promise != nil }) {
 			p.receipt.Boot, p.receipt.LeftOut = a.boot, a.node.LeftOut()
 		}
-		if feeder != "" && w.Feeder.Sequence != latest.Sequence+1 {
+		if !sure && w.Feeder.ID == "" {
+			p.receipt.Counted, p.receipt.Reason = false, node.CheckingLog
+		} else if feeder != "" && w.Feeder.Sequence != latest.Sequence+1 {
 			p.receipt.Feeder = &api.Feeder{ID: feeder, Sequence: latest.Sequence, Position: latest.Position}
 		}
 	})

@@ -258,7 +258,7 @@ func (s *lineStream) offer(ctx context.Context, p *parcel, note api.Readings) er
 		s.halt = errTwin
 		return errTwin
 	}
-	if err == nil {
+	if err == nil && (p.named.ID != "" || receipt.Feeder != nil) {
 		s.confirmed(p, sent, receipt)
 	}
 	return counted(receipt, err)

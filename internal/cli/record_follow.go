@@ -35,17 +35,17 @@ func (*rewind) Error() string { return "the agent has lost its last writes" }
 // follow records a log's lines, from where the agent has them up to, or else from its end.
 func (s *lineStream) follow(ctx context.Context, path string) error {
 	s.feeder = followerName(path, s.lines)
-	receipt, err := s.agent.Record(ctx, api.Readings{Feeder: &api.Feeder{ID: s.feeder}})
+	known, err := s.askAgent(ctx)
 	if err != nil {
 		return err
 	}
 	var from *follow.Position
-	if known := receipt.Feeder; known != nil && known.Sequence > 0 {
+	if known.Sequence > 0 {
 		s.sequence = known.Sequence
 		if p, ok := follow.ParsePosition(known.Position); ok && time.Since(p.Since) < maxResume {
 			from = &p
 		} else {
-			s.missed = "the agent's note of where the last command stopped is too old, or from a copy of its disk"
+			s.missed = "the agent's note of where the last command stopped is too old, or is from an old copy of its disk"
 			s.name("lines may have been missed: %s", s.missed)
 		}
 	}
@@ -57,6 +57,16 @@ func (s *lineStream) follow(ctx context.Context, path string) error {
 		}
 		s.lines.take()
 		from, s.halt, s.backlog, s.splitter = &again.to, nil, backlog{}, lineSplitter{}
+	}
+}
+
+// askAgent returns this follower's last request, once the agent can tell. The lines wait in the log meanwhile.
+func (s *lineStream) askAgent(ctx context.Context) (*api.Feeder, error) {
+	for ; ; time.Sleep(streamHeartbeat) {
+		receipt, err := s.agent.Record(ctx, api.Readings{Feeder: &api.Feeder{ID: s.feeder}})
+		if receipt.Feeder != nil || err != nil && !mayPass(err) {
+			return receipt.Feeder, err
+		}
 	}
 }
 

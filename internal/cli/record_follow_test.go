@@ -57,9 +57,11 @@ func (a *scriptedAgent) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case f == nil:
 	case f.Sequence == 0 && len(a.log) > 0:
 		receipt.Feeder = &a.log[len(a.log)-1].Feeder
+	case f.Sequence == 0:
+		receipt.Feeder = f
 	case slices.ContainsFunc(a.log, func(l loggedLines) bool { return l.Sequence == f.Sequence }):
 		receipt.Duplicate = true
-	case f.Sequence > 0:
+	default:
 		entry := loggedLines{Feeder: *f, at: note.At, flagged: note.Incomplete != nil}
 		for _, write := range writes {
 			entry.lines += write.Counters["lines"]

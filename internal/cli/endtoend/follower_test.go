@@ -160,16 +160,19 @@ func TestAFollowerFailsIfItsAgentEndedWithLinesInHand(t *testing.T) {
 		peer, back bool
 		says       string
 	}{
-		"crash":          {syscall.SIGKILL, true, true, ""},
-		"crash_new_disk": {syscall.SIGKILL, true, true, "crashed"},
-		"crash_for_good": {syscall.SIGKILL, false, false, "crashed"},
-		"lone_stop":      {syscall.SIGTERM, false, false, "stopped with no peer"},
-		"stop":           {syscall.SIGTERM, true, true, ""},
-		"stop_for_good":  {syscall.SIGTERM, true, false, ""},
+		"crash":           {syscall.SIGKILL, true, true, "crashed"},
+		"crash_same_disk": {syscall.SIGKILL, true, true, ""},
+		"crash_for_good":  {syscall.SIGKILL, false, false, "crashed"},
+		"lone_stop":       {syscall.SIGTERM, false, false, "stopped with no peer"},
+		"stop":            {syscall.SIGTERM, true, true, ""},
+		"stop_for_good":   {syscall.SIGTERM, true, false, ""},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			flags, nodes := []string{"--epoch", "5s", "--http", testtool.LastingAddress(t)}, 1
+			if name == "crash_same_disk" {
+				flags = append(flags, "--data-dir", t.TempDir())
+			}
 			if c.peer {
 				flags, nodes = append(flags, "--join", startAgent(t, "stays", "fra", "--epoch", "5s").bind), 2
 			}
@@ -184,9 +187,6 @@ func TestAFollowerFailsIfItsAgentEndedWithLinesInHand(t *testing.T) {
 			time.Sleep(500 * time.Millisecond) // in which the agent takes the last line
 			a.Signal(t, c.signal)
 			a.ExitWithin(t, time.Minute)
-			if name == "crash_new_disk" {
-				flags = append(flags, "--data-dir", t.TempDir())
-			}
 			if c.back {
 				startAgent(t, "edge", "fra", flags...)
 			}

@@ -22,8 +22,6 @@ type memo struct {
 	prints []uint64
 	latest time.Duration
 	debts  []debt
-	// paid is set if the write has all that the memos before it had waiting.
-	paid bool
 }
 
 // debt is the growth that a series has waiting. It replaces any earlier one of its number.
@@ -36,7 +34,6 @@ type debt struct {
 
 func (m *memo) carry(c *growth.Codec) {
 	c.Times(&m.at, &m.latest)
-	c.Flags(&m.paid)
 	growth.List(c, &m.prints, func(hash *uint64) { growth.Number(c, hash) })
 	growth.List(c, &m.debts, func(d *debt) {
 		growth.Number(c, &d.number)
@@ -70,7 +67,7 @@ func (e entry) noteWaiting(s *series) {
 
 // attachMemo puts what has been noted into the write.
 func (e entry) attachMemo() {
-	if m := e.memo; len(m.prints)+len(m.debts) > 0 || m.paid {
+	if m := e.memo; len(m.prints)+len(m.debts) > 0 {
 		c := growth.Codec{Out: []byte{memoFormat}}
 		m.at = e.now
 		m.carry(&c)
@@ -102,9 +99,6 @@ func (r *Receiver) Recover(memos [][]byte, current int, late func(at time.Durati
 				r.repeats.take(hash, m.latest, now)
 			}
 		}
-		if m.paid {
-			clear(r.inherited.debts)
-		}
 		for _, d := range m.debts {
 			r.debts = max(r.debts, d.number)
 			if delete(r.inherited.debts, d.number); d.growth != nil && i >= len(memos)-current {
@@ -114,15 +108,16 @@ func (r *Receiver) Recover(memos [][]byte, current int, late func(at time.Durati
 	}
 }
 
-// payInherited records the inheritance, if the node takes it now. It comes before any debt of this process's own. The caller holds the mutex.
+// payInherited records the inheritance, if the node takes it now. The caller holds the mutex.
 func (r *Receiver) payInherited() {
 	left := r.inherited
 	if len(left.debts) == 0 {
 		return
 	}
-	e := entry{Receiver: r, write: growth.NewWrite(r.rounder), memo: &memo{paid: true}, now: r.now()}
+	e := entry{Receiver: r, write: growth.NewWrite(r.rounder), memo: new(memo), now: r.now()}
 	for _, number := range slices.Sorted(maps.Keys(left.debts)) {
 		d := left.debts[number]
+		e.memo.debts = append(e.memo.debts, debt{number: number})
 		m := e.write.Metric(d.key)
 		m.Flag() // It is more than one epoch's.
 		for _, total := range d.growth {

@@ -80,6 +80,7 @@ func (n *Node) detach(f *flight) func() *summary.Summary {
 func (n *Node) stepBook() {
 	if n.trusted() {
 		n.book.Date()
+		n.book.Check(n.settlement.Read)
 	}
 	if n.exit.Stopping() {
 		n.book.Stop()

@@ -24,6 +24,8 @@ type Write struct {
 	At time.Duration
 	// NoReceipt is for input whose sender cannot be told to send it again. What the open epoch will not count then settles, if it can be dated.
 	NoReceipt bool
+	// Recovered is for readings that come from the memos of an earlier process. If the log proves to be behind, only the write's own memo is taken.
+	Recovered bool
 }
 
 // Receipt says where readings went.
@@ -69,6 +71,12 @@ func (n *Node) Write(now clock.Time, w *Write) (Outcome, error) {
 	if err != nil || seen.Taken {
 		return Outcome{Receipt{Epoch: seen.Epoch, Counted: seen.Taken}, seen.Ticket, seen.Taken}, err
 	}
+	if w.Recovered && n.book.Checking() {
+		return Outcome{Receipt: Receipt{Epoch: n.calendar.open, Reason: CheckingLog}}, nil
+	}
+	if w.Recovered && n.book.Behind() {
+		w.Batches, w.Encoded = nil, nil
+	}
 	if n.book.HasDisk() || w.At != 0 {
 		if err := w.Encode(nil); err != nil {
 			return Outcome{}, err
@@ -86,8 +94,14 @@ func (n *Node) Write(now clock.Time, w *Write) (Outcome, error) {
 	return result, err
 }
 
-// LatestOf returns a feeder's write with the highest sequence number, or the zero value.
-func (n *Node) LatestOf(feeder string) own.Feeder { return n.book.Latest(feeder) }
+// CheckingLog is why a write must wait for what it needs from the log.
+const CheckingLog = "this node is finding out from its peers whether its log is up to date"
+
+// LatestOf returns a feeder's write with the highest sequence number, or the zero value. It is not sure while its position may be out of date.
+func (n *Node) LatestOf(feeder string) (latest own.Feeder, sure bool) {
+	latest = n.book.Latest(feeder)
+	return latest, latest.Position == "" || !n.book.Checking()
+}
 
 func (n *Node) takeLive(now clock.Time, w *Write) (Outcome, error) {
 	open, f := n.calendar.open, n.openFlight()

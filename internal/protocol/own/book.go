@@ -64,6 +64,7 @@ type Book struct {
 
 	undated undated
 	feeders feeders
+	check   check
 	memos   memos
 }
 
@@ -105,7 +106,7 @@ func (b *Book) rowFor(minute settle.Period, late bool) *row {
 	key, nth := settle.Key{Source: settle.Source{ID: b.host.ID, Boot: b.host.Boot}, Period: minute}, minute.Start/settle.Minute.Seconds()
 	if late || b.minutes.Has(nth) {
 		b.madeUp++
-		key.Boot = uint32(ident.Mix(uint64(key.Boot), b.madeUp, 0))
+		key.Boot = b.madeUpBoot(b.madeUp)
 	} else {
 		b.minutes.Add(nth, nth)
 	}

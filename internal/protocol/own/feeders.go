@@ -54,9 +54,9 @@ func (e *ForgottenError) Error() string {
 
 type feeders struct {
 	byID map[string]*feeder
-	// writes counts those with a feeder. changed is set while the log lacks the table as it is.
-	writes  uint64
-	changed bool
+	// writes counts those with a feeder, and inherited those of earlier processes. changed is set while the log lacks the table as it is.
+	writes, inherited uint64
+	changed           bool
 	// name is the node's, and stopped is set once it takes no more writes.
 	name    string
 	stopped bool
@@ -209,10 +209,23 @@ func (t *feeders) load(log *wal.Log, cfg Config) error {
 func (t *feeders) recovered(log *wal.Log, name string) {
 	for _, f := range t.byID {
 		f.ticket = log.Recovered()
-		if !t.sound {
-			f.position, f.sure = "", false
-		}
+	}
+	if t.inherited = t.writes; !t.sound {
+		t.forgetPositions()
 	}
 	t.name, t.changed = name, true
 	t.save(log)
+}
+
+// forgetPositions doubts the feeders that have not written to this process.
+func (t *feeders) forgetPositions() {
+	for _, f := range t.byID {
+		if f.used <= t.inherited {
+			f.position, f.sure, t.changed = "", false, true
+		}
+	}
+}
+
+func (t *feeders) hasPositions() bool {
+	return slices.ContainsFunc(t.ids(), func(id string) bool { return t.byID[id].position != "" })
 }

@@ -50,6 +50,9 @@ func Open(cfg Config) (*Book, error) {
 	b.recallAttendance(cfg)
 	b.memos.order(b.log, b.feeders.sound)
 	b.feeders.recovered(b.log, cfg.Name)
+	if last := b.attendance.accounted.Last(); last > 0 && (b.feeders.hasPositions() || b.memos.recovered != nil) {
+		b.check.after = last + 2 // A crash can come between a close and its snapshot.
+	}
 	for _, r := range b.rebuilt {
 		b.log.Snapshot(streamOf(r.Key), r.Weight, r.Body)
 	}

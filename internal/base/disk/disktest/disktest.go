@@ -53,14 +53,12 @@ func (d *Disk) Clone() *Disk {
 	return &Disk{files: files}
 }
 
-// Size returns the bytes in all files.
-func (d *Disk) Size() (bytes int) {
+// Restore puts a copy's files in place of the disk's own.
+func (d *Disk) Restore(from *Disk) {
+	files := from.Clone().files
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	for _, f := range d.files {
-		bytes += len(f.data)
-	}
-	return bytes
+	d.files = files
 }
 
 // PowerCut drops what was not synced. By the seed, a file keeps none or some of its unsynced tail, and a recent removal is undone or not.
