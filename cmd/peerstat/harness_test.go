@@ -132,11 +132,14 @@ func (p *process) saysOnce(problem string) {
 	}
 }
 
+// diskFields are what a receipt says of the log. Some tests have a bad disk, or a release that has no log.
+var diskFields = regexp.MustCompile(`,"logged":(true|false,"disk":"[^"]+")`)
+
 // write posts readings for an epoch that must be open.
 func (p *process) write(epoch int64, fields string) {
 	p.t.Helper()
 	code, text := p.do("POST", "/v1/readings", fmt.Sprintf(`{"epoch":%d,%s}`, epoch, fields))
-	if want := fmt.Sprintf(`{"epoch":%d,"counted":true}`+"\n", epoch); code != 200 || p.withoutBoot(fields, text) != want {
+	if want := fmt.Sprintf(`{"epoch":%d,"counted":true}`+"\n", epoch); code != 200 || diskFields.ReplaceAllString(p.withoutBoot(fields, text), "") != want {
 		p.t.Fatalf("writing to epoch %d: %d %s", epoch, code, text)
 	}
 }
