@@ -53,6 +53,7 @@ These are about c5aead8 or earlier. The engines that they describe no longer shi
 | [addresses-and-nat](addresses-and-nat.md) | How does a node find its address, take part from behind a NAT, and get through a small MTU? |
 | [splitting-the-node](splitting-the-node.md) | How were load, clocks, clones and stops taken out of one type, and how was it shown that nothing changed? |
 | [timekeeper](timekeeper.md) | How does a node know that its clock is wrong? |
+| [counting-clocks](counting-clocks.md) | How does it know that, when many clocks drift with it? |
 | [pauses-and-late-timers](pauses-and-late-timers.md) | How does a node know that it was paused or starved, and when should it ask the time? |
 | [tracing-an-epoch](tracing-an-epoch.md) | What does an agent keep for `trace` and `peers`, and how does it tell a one-way cut? |
 | [keys-and-saved-state](keys-and-saved-state.md) | Whose state is on the disk, and why is no peer heard? |

@@ -24,4 +24,4 @@ A clock that has not moved still needs a sure lead. On real agents, 9 of 20, 10 
 Weighing by the expected nodes let crashed ones vote, and a tester saw the living majority sit out and come back for minutes. Giving way to any lead at all failed too: when 60 clocks of 100 moved, and so were the fleet's, up to 25 nodes sat out. With the margin one did, in one of six such fleets.
 
 **What remains.** A node knows about 30 of a large region, and such a sample cannot tell 22 of 48 from 26 of 48. Nor can it see its own clock move if that is no faster than NTP corrects a right one.
-Counting every node's vote would need a field in the summary, and so a new datagram format. `TestManyClocksThatCreepUnseenSitOut` is expected to fail.
+[Counting every node's clock](../counting-clocks.md) has since replaced the surveys.

@@ -8,7 +8,6 @@ import (
 	"peerstat/internal/figures/summary"
 	"peerstat/internal/protocol/node"
 	"peerstat/internal/testtool"
-	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
 )
@@ -134,16 +133,14 @@ func TestMostClocksThatCreepTogetherStayIn(t *testing.T) {
 func TestManyClocksThatCreepUnseenSitOut(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
-	known.Bug(t, "Many clocks that drift together are still counted", `of 48; want partial, 26 of 48`, func(t *testing.T) {
-		f, off := unfed(t, 26, 22), span(26, 48)
-		for epoch := int64(3); epoch < 150; epoch++ {
-			f.until(f.midway(epoch))
-			for _, m := range off {
-				f.Slew(m, 4500*time.Microsecond)
-			}
+	f, off := unfed(t, 26, 22), span(26, 48)
+	for epoch := int64(3); epoch < 150; epoch++ {
+		f.until(f.midway(epoch))
+		for _, m := range off {
+			f.Slew(m, 4500*time.Microsecond)
 		}
-		f.want(154, span(0, 26), 26, 48)
-	})
+	}
+	f.want(154, span(0, 26), 26, 48)
 }
 
 func TestAClockThatIsOffByTwoStepsSitsOutWithinFourEpochs(t *testing.T) {
@@ -229,6 +226,52 @@ func TestNodesThatAreDownOutvoteNoClock(t *testing.T) {
 		f.until(f.Now() + time.Second)
 		if m := slices.IndexFunc(moved, func(m int) bool { return f.shows(m, node.ProblemClock) }); m >= 0 {
 			t.Fatalf("#%d reports %v", m, f.Status(m).Problems)
+		}
+	}
+}
+
+// No sample of a node's contacts tells 54 of 120 from 66. The side that has fewer sits out, whichever has moved.
+func TestANearlyEvenSplitOfScatteredClocksPutsOutTheSmallerSide(t *testing.T) {
+	testtool.Long(t)
+	each(t, map[string]int{"the smaller side moves": 9, "the larger side moves": 11}, func(t *testing.T, inTwenty int) {
+		within(t, map[string]time.Duration{"ahead": 660 * ms, "behind": -660 * ms}, func(t *testing.T, by time.Duration) {
+			f := unfed(t, 60, 60)
+			fewer := slices.DeleteFunc(slices.Clone(f.all), func(m int) bool { return m%20 >= inTwenty })
+			most := without(f.all, fewer...)
+			f.creep(fewer, by)
+			if len(fewer) > len(most) {
+				fewer, most = most, fewer
+			}
+			confirmed := map[int64]int64{}
+			for ; f.Now() < f.Close(12); f.until(f.Now() + time.Second) {
+				for _, m := range fewer {
+					if r := f.request(m, 1); r.Counted {
+						confirmed[r.Epoch-f.Base()]++
+					}
+				}
+			}
+			f.until(f.Deadline(12) + time.Second) // Their clocks may be behind.
+			f.want(12, most, len(most), len(f.all))
+			f.wantNoComplaints(most)
+			for epoch, writes := range confirmed {
+				if m := f.final(epoch, most).Total.Summary().Metric(summary.Counter, "requests"); m == nil || m.Total().Int64() != writes {
+					t.Errorf("epoch %d lacks some of %d confirmed writes", epoch, writes)
+				}
+			}
+		})
+	})
+}
+
+func TestGoodClocksAddNothingToATotal(t *testing.T) {
+	t.Parallel()
+	s := inRegions(t, lossy, 20, 10)
+	for i := range s.Nodes {
+		s.Nodes[i].Skew = time.Duration(i%3-1) * 40 * ms
+	}
+	f := start(t, s)
+	for epoch := int64(2); epoch <= 5; epoch++ {
+		if clocks := f.wantWhole(epoch, f.all).Total.Clocks; clocks != "" {
+			t.Errorf("epoch %d counts clocks: %x", epoch, clocks)
 		}
 	}
 }

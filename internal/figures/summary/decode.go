@@ -9,7 +9,7 @@ import (
 	"peerstat/internal/base/wire"
 )
 
-// Decode reads what Append wrote, and ignores any bytes after it. The result does not
+// Decode reads what Append wrote, and ignores any bytes after its last field. The result does not
 // alias b, and errors wrap wire.ErrMalformed. It limits the number of metrics and series
 // only by MaxSize.
 func Decode(b []byte) (*Summary, error) {
@@ -35,6 +35,9 @@ func Decode(b []byte) (*Summary, error) {
 	}
 	if flags&hasSenders != 0 {
 		s.readSenders(r)
+	}
+	if r.Len() > 0 && r.Byte() == clocksTag {
+		s.Clocks = Clocks(r.Bytes(5 * len(clockCounts{})))
 	}
 	if r.Err() != nil {
 		return nil, r.Err()

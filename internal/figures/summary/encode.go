@@ -43,6 +43,9 @@ func (s *Summary) Append(b []byte) []byte {
 	if flags&hasSenders != 0 {
 		b = s.appendSenders(b)
 	}
+	if s.Clocks != "" {
+		b = wire.AppendBytes(append(b, clocksTag), string(s.Clocks))
+	}
 	return b
 }
 

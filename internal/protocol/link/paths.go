@@ -41,6 +41,8 @@ type peerPath struct {
 	last, lastAt time.Duration
 	// steady is how many such samples in a row have been long and alike.
 	steady int
+	// ahead is how far the peer's clock was ahead, or 0 if the round trip could explain that.
+	ahead time.Duration
 }
 
 // floorRise is how many samples it takes a floor to follow a path that has become longer.
@@ -80,11 +82,20 @@ func (e *Endpoint) ahead(from Sender, roundTrip time.Duration) time.Duration {
 	return from.Sent + roundTrip/2 - e.now.Wall
 }
 
+// Ahead returns how far a peer's clock was ahead at its last reply, or 0 if none has lately shown that it differs.
+func (e *Endpoint) Ahead(peer Peer) time.Duration {
+	path, _ := e.paths.peers.get(peer.Addr)
+	return path.ahead
+}
+
 func (e *Endpoint) timed(h header, roundTrip time.Duration) {
 	from := h.from
 	e.owner.Timed(from.ID, e.ahead(from, roundTrip), roundTrip)
 	p, sample := &e.paths, min(e.Unpaused(roundTrip), longestRoundTrip)
-	relayed, path := h.route != direct || h.ask, peerPath{sample, min(sample, farthest), sample, e.now.Mono, 0}
+	relayed, path := h.route != direct || h.ask, peerPath{sample, min(sample, farthest), sample, e.now.Mono, 0, 0}
+	if ahead := e.ahead(from, roundTrip); ahead.Abs() > roundTrip/2 {
+		path.ahead = ahead
+	}
 	if known, ok := p.peers.get(from.Addr); ok {
 		path.estimate = smooth(known.estimate, min(sample, 4*known.estimate+assumedNear))
 		path.floor = min(sample, known.floor+max(min(sample, farthest)-known.floor, 0)/floorRise)

@@ -7,7 +7,6 @@ import (
 
 	"peerstat/internal/base/clock"
 	"peerstat/internal/figures/roll"
-	"peerstat/internal/figures/total"
 	"peerstat/internal/protocol/engine"
 	"peerstat/internal/protocol/timekeeper"
 )
@@ -15,16 +14,16 @@ import (
 func (n *Node) newTimekeeper() *timekeeper.Keeper {
 	return timekeeper.New(timekeeper.Host{
 		Boot: n.boot, Epochs: n.epochs, Now: &n.now, Link: n.link, Contacts: n.contacts,
-		Joined: n.trusted, Open: n.calendar.Open, Writes: n.calendar.writes, Expected: n.ledger.Fleet,
+		Joined: n.trusted, Open: n.calendar.Open, Writes: n.calendar.writes,
 		InTotal: func(epoch int64) bool {
 			lister, ok := n.engine.(engine.Lister)
 			return ok && lister.Roll(epoch).Has(roll.KeyOf(n.self.ID, false))
 		},
-		Regions: func() []total.Region {
-			if n.answers.settled == nil {
-				return nil
+		AheadOfMaker: func(epoch int64) time.Duration {
+			if lister, ok := n.engine.(engine.Lister); ok {
+				return lister.Ahead(epoch)
 			}
-			return n.answers.settled.Regions()
+			return 0
 		},
 		Stepped: func(from clock.Time) {
 			n.archive.Stepped(from)

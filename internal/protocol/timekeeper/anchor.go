@@ -57,12 +57,8 @@ func (k *Keeper) Second() {
 	}
 }
 
-// Vouched reports whether the node has lately been in a majority's total, by the time that its clock shows now.
+// Vouched reports whether the node has lately been in a majority's total, by the time that its clock shows now, and near the median.
 func (k *Keeper) Vouched() bool {
-	return k.wasVouched() && !k.Adrift() && !k.winding.borrowed
-}
-
-// wasVouched reports whether the node has lately been in a majority's total, and has not been found wrong since.
-func (k *Keeper) wasVouched() bool {
-	return k.anchor.vouched && !k.off && k.now.Mono < k.anchor.Mono+VouchEpochs*k.host.Epochs.Length+anchorLasts
+	lately := k.anchor.vouched && k.now.Mono < k.anchor.Mono+VouchEpochs*k.host.Epochs.Length+anchorLasts
+	return lately && !k.off && !k.Adrift() && !k.isSkewed() && !k.winding.borrowed
 }

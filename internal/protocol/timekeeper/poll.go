@@ -29,6 +29,10 @@ const (
 	secondOpinion = 2 * time.Second
 	// A reply that took longer than slowestReply agrees with too many clocks to speak for one that has moved.
 	slowestReply = 2 * time.Second
+	// A vouched clock gives way to loneAgainst peers that disagree, if they are over three in four of the witnesses.
+	loneAgainst = 8
+	// A clock that is slewed away has lost its vouching before it is off by runsAwayBy.
+	runsAwayBy = 2 * time.Second
 )
 
 // evidence is what is known of the clock since its last step.
@@ -58,11 +62,8 @@ type evidence struct {
 	contradicted witness
 	// seconded is when the fleet last spoke for a clock that was adrift, or zero.
 	seconded anchor
-	creep    creep
-	runaway  runaway
 	winding  windDown
-	// moved is how far the clock has lately been stepped or slewed while the fleet vouched for it.
-	moved time.Duration
+	standing
 }
 
 type witness struct {
@@ -93,8 +94,6 @@ func (k *evidence) welcomed(at clock.Time, w link.Welcome) bool {
 		k.challengedUntil = 0
 	}
 	reply := witness{w.From.ID, now, w.Ahead, agrees, w.Vouched, at.Wall + w.Ahead - at.Oscillator()}
-	k.creep.note(reply)
-	k.runaway.note(reply)
 	k.take(reply)
 	return agrees
 }
@@ -141,6 +140,17 @@ func (k *evidence) wrong(now time.Duration, vouched bool) bool {
 	return margin < 0 || alone || stands
 }
 
+// standsFirm reports whether a vouched clock outweighs a poll that goes against it. Peers whose clocks run away may still be vouched
+// for, and be most of one poll. So it gives way only to most of the fleet, or if hardly any agree.
+func (k *Keeper) standsFirm() bool {
+	against := k.dissent()
+	if len(against) > 0 && against[len(against)/2].Abs() > runsAwayBy {
+		return false // The machine has stood still, perhaps with other agents on it.
+	}
+	isAlone := len(against) >= loneAgainst && 4*len(against) > 3*len(k.witnesses)
+	return k.Vouched() && 2*len(against) <= k.fleet && !isAlone
+}
+
 // pollClocks asks random peers for the time while no majority vouches for it, and returns when it next has work.
 // A total is most often late for the whole fleet at once, so lateness alone costs one question an epoch.
 func (k *Keeper) pollClocks() time.Duration {
@@ -151,7 +161,7 @@ func (k *Keeper) pollClocks() time.Duration {
 		k.anchor = anchor{Time: *k.now}
 	}
 	late := k.now.MonoAt(k.host.Epochs.Close(k.counted+1)) + min(lateTotal, k.host.Epochs.Length/2)
-	if k.now.Mono < late && !k.Challenged() && !k.off && !k.Astray() {
+	if k.now.Mono < late && !k.doubtsClock() {
 		k.witnesses, k.gap, k.judging, k.spotAt = nil, 0, false, 0
 		return late
 	}
@@ -170,7 +180,9 @@ func (k *Keeper) pollClocks() time.Duration {
 		k.gap = 0
 		return k.spotCheck()
 	}
+	k.outdatePoll()
 	if k.gap == 0 || k.now.Mono >= k.polledAt+k.gap {
+		k.polledSkew, k.host.Link.Vouched = k.skew(), k.Vouched()
 		k.gap, k.polledAt, k.judging = min(max(2*k.gap, pollTakes), slowestPoll), k.now.Mono, true
 		k.polls++
 		k.askTheTime(pollPeers)
@@ -183,10 +195,15 @@ func (k *Keeper) pollClocks() time.Duration {
 	return k.polledAt + k.gap
 }
 
+// doubtsClock reports whether the node has cause to poll even while its totals come in time.
+func (k *Keeper) doubtsClock() bool {
+	return k.Challenged() || k.off || k.Astray() || k.winding.last == 0 && (k.isSkewed() || k.isMoving())
+}
+
 // questionsClock reports whether a node whose total has been late since a time has any cause to think that its clock is why.
 func (k *Keeper) questionsClock(late time.Duration) bool {
 	switch {
-	case k.Challenged(), k.off, k.Astray(), !k.confirmed:
+	case k.doubtsClock(), !k.confirmed:
 		return true
 	case slices.ContainsFunc(k.witnesses, func(w witness) bool { return !w.agrees && w.at+witnessLasts > k.now.Mono }):
 		return true
@@ -229,7 +246,7 @@ func (k *Keeper) blameClock(wrong bool) {
 		k.gap = pollTakes // a new verdict is soon checked
 	}
 	if wrong && !k.off {
-		k.winding, *k.now = windDown{}, k.machine
+		k.winding, k.median, *k.now = windDown{}, offset{}, k.machine
 		k.host.Wrong()
 	}
 	k.off, k.judging = wrong, false

@@ -1,7 +1,7 @@
 // Package timekeeper decides whether a node's wall clock shows the fleet's time. It never adjusts the clock.
 //
 // The rule is that the fleet's time is that of the nodes in a majority's total, since clocks far apart cannot get into one total.
-// So a node that is in the latest such total is right. Any other asks random peers, and is wrong if
+// So a node that is in the latest such total, and within Limit of the median clock there, is right. Any other asks random peers, and is wrong if
 // most of those that a majority has lately vouched for disagree, or if nobody at all agrees.
 //
 // A Keeper is told each reading of the clocks, each measurement of a peer's clock, and each total that counts the node.
@@ -40,10 +40,8 @@ type Host struct {
 	Writes func() []Writes
 	// InTotal reports whether the node is known to be in an epoch's total, though it sits out.
 	InTotal func(epoch int64) bool
-	// Expected returns how many nodes the fleet is expected to have.
-	Expected func() int
-	// Regions returns the rows of a recent total, or nil.
-	Regions func() []total.Region
+	// AheadOfMaker is engine.Lister's Ahead.
+	AheadOfMaker func(epoch int64) time.Duration
 
 	// Stepped is told that the clock has jumped from a time to Now, and Wrong that it has been found wrong.
 	// What was read by it belongs to no epoch, so the node must forget its readings.
@@ -101,13 +99,11 @@ func (k *Keeper) Advance(now clock.Time) {
 }
 
 // Step asks peers the time and judges their replies, and returns when it next will.
-func (k *Keeper) Step() time.Duration { return min(k.stepCreep(), k.stepWindDown(), k.pollClocks()) }
+func (k *Keeper) Step() time.Duration { return min(k.stepWindDown(), k.pollClocks()) }
 
 // Timed takes a measurement of how far a peer's clock is ahead.
 func (k *Keeper) Timed(ahead, roundTrip time.Duration) {
-	if !k.sample(k.now.Mono, ahead, roundTrip) {
-		k.creep.dispute(k.now.Mono)
-	}
+	k.sample(k.now.Mono, ahead, roundTrip)
 }
 
 // HeardEarly takes a datagram that is stamped far ahead. A machine that has stood still wakes to many.
@@ -117,14 +113,15 @@ func (k *Keeper) HeardEarly(from ident.ID) {
 		k.challengedUntil = now + secondOpinion
 	}
 	k.early, k.earlyAt = from, now
-	k.creep.dispute(now)
 }
 
 // Welcomed takes the reply to a hello, and reports whether the peer's clock agrees.
 func (k *Keeper) Welcomed(w link.Welcome) bool {
 	agrees := k.welcomed(*k.now, w)
-	if agrees && w.Vouched && w.RoundTrip <= slowestReply {
-		k.Second()
+	// A peer that moves with the clock speaks for it in advance, since both will lose their vouching at once.
+	movesAlong := k.isMoving() && w.Ahead.Abs() < pollEvery
+	if agrees && w.Vouched && w.RoundTrip <= slowestReply && (k.Adrift() || movesAlong) {
+		k.seconded = anchor{Time: *k.now}
 	}
 	return agrees
 }
@@ -132,15 +129,16 @@ func (k *Keeper) Welcomed(w link.Welcome) bool {
 // NoteTotal takes the epoch of a total that counts any node.
 func (k *Keeper) NoteTotal(epoch int64) { k.steady = epoch }
 
-// NoteMajority takes proof that a majority's total, of so many nodes, counts this process.
-func (k *Keeper) NoteMajority(epoch int64, nodes int) {
-	if epoch >= k.counted {
-		k.fleet = nodes
+// NoteMajority takes a majority's total that is known to count this process.
+func (k *Keeper) NoteMajority(t *total.Total) {
+	if t.Epoch < k.counted {
+		return
 	}
-	if epoch > k.counted {
-		k.noteMoved(k.anchor, *k.now)
-		k.counted, k.anchor, k.host.Link.Vouched = epoch, anchor{*k.now, true}, !k.winding.borrowed
+	k.noteClocks(t)
+	if t.Epoch > k.counted {
+		k.counted, k.anchor = t.Epoch, anchor{*k.now, true}
 	}
+	k.fleet, k.host.Link.Vouched = t.Counted+t.Idle, k.Vouched()
 }
 
 // HasStepped reports whether a reading of the clocks shows that the wall clock has jumped since Advance.

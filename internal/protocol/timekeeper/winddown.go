@@ -51,32 +51,25 @@ func (k *Keeper) TimeAt(now clock.Time) clock.Time {
 	return now
 }
 
-// windDownAfter acts on the replies of a verdict that the clock is ahead by so much.
-func (k *Keeper) windDownAfter(last int64, ahead time.Duration, replies []witness) {
-	k.creep = creep{}
-	k.winding = windDown{last: last, ahead: ahead, foundAt: k.now.Mono, replies: slices.Clone(replies), origin: k.fleetOrigin(ahead, replies)}
-}
-
-// windsDownFirst acts on a poll that goes against a clock which has been seen to move, and reports whether there are confirmed writes to wait for.
+// windsDownFirst acts on a poll that goes against a clock which has left the median, and reports whether the node is to finish its epochs first.
 func (k *Keeper) windsDownFirst() bool {
-	if k.off || k.movedBy() == 0 || k.fleetOrigin(k.movedBy(), k.witnesses) == 0 {
+	origin := k.fleetOrigin()
+	if k.off || k.skew().Abs() < Limit/2 || origin == 0 {
 		return false
 	}
-	writes := k.host.Writes()
-	if len(writes) == 0 {
-		return false
+	if against := k.dissent(); k.winding.last == 0 {
+		k.winding = windDown{last: k.host.Open(), ahead: -against[len(against)/2], foundAt: k.now.Mono, replies: slices.Clone(k.witnesses), origin: origin}
 	}
-	k.windDownAfter(writes[len(writes)-1].Epoch, -k.dissent()[len(k.dissent())/2], k.witnesses)
 	k.judging = false
 	return true
 }
 
-// fleetOrigin returns windDown's origin, by the vouched peers for which the clock is off in the direction of ahead.
+// fleetOrigin returns windDown's origin, by the vouched peers for which the clock is off in the direction of its skew.
 // It returns zero if there are none, or if a confirmed write is in the wrong epoch by their time, as on a machine that has stood still.
-func (k *Keeper) fleetOrigin(ahead time.Duration, replies []witness) time.Duration {
+func (k *Keeper) fleetOrigin() time.Duration {
 	var origins []time.Duration
-	for _, w := range replies {
-		if w.vouched && !w.agrees && w.ahead < 0 == (ahead > 0) {
+	for _, w := range k.witnesses {
+		if w.vouched && !w.agrees && w.ahead < 0 == (k.skew() > 0) {
 			origins = append(origins, w.origin)
 		}
 	}
@@ -120,7 +113,7 @@ func (k *Keeper) stepWindDown() time.Duration {
 	if k.winding.borrowed {
 		k.witnesses = nil // They spoke of the borrowed time.
 	}
-	for _, reply := range w.replies[:min(len(w.replies), maxWitnesses)] {
+	for _, reply := range w.replies {
 		k.take(reply)
 	}
 	k.doubtedAt = w.foundAt
