@@ -159,7 +159,6 @@ func (s *Service) run() {
 	s.expireReads()
 	s.expire()
 	for _, sh := range s.shelves {
-		sh.countBeat()
 		s.elect(sh)
 	}
 	s.sum()

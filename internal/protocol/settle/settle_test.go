@@ -225,16 +225,14 @@ func TestAHurriedStopPassesOnTheRowsThatNoOtherNodeHas(t *testing.T) {
 	f.nodes[3].expect(nil)
 }
 
-func TestARowOfAProcessThatHasGoneIsSoonOnAllItsKeepers(t *testing.T) {
-	f := newFleet(t, 12, 4)
-	f.epochs(7)
-	f.run(beat)
-	gone := f.nodes[0].minute.Key
-	f.nodes[0].crash()
-	f.epochs(4)
-	for _, n := range f.up() {
-		if _, has := n.store.Get(gone); !has {
-			t.Errorf("%v lacks it before the minute has ended", n.Addr)
+func TestAnOpenMinuteIsSoonOnTwoOtherNodes(t *testing.T) {
+	f := newFleet(t, 12, 20, 2, 1)
+	f.epochs(9)
+	f.run(mostPhase + time.Second)
+	for _, n := range f.nodes {
+		others := slices.DeleteFunc(f.up(), func(o *testNode) bool { return o == n || o.store.rows[n.minute.Key].Weight != n.minute.Weight })
+		if len(others) != 2 {
+			t.Errorf("the row of %v is on %d other nodes", n.Addr, len(others))
 		}
 	}
 }

@@ -33,8 +33,6 @@ type entry struct {
 	given, taken bool
 	// entrusted is set if it came from a node that was stopping.
 	entrusted bool
-	// beats counts those since a process's row last grew.
-	beats uint8
 }
 
 func (sh *shelf) memory() int {
@@ -114,15 +112,8 @@ func (s *Service) keep(sh *shelf, row Row) *entry {
 	}
 	e := &sh.rows[at]
 	e.weight, e.unsent, e.unsure, e.taken, sh.summedTo = row.Weight, math.MaxUint8, 0, false, 0
-	e.beats = 0
 	s.Store.Put(row)
 	return e
-}
-
-func (sh *shelf) countBeat() {
-	for i := 0; i < len(sh.rows) && sh.name.Level == Cluster; i++ {
-		sh.rows[i].beats = min(sh.rows[i].beats, math.MaxUint8-1) + 1
-	}
 }
 
 // drop deletes some of a shelf's rows.

@@ -32,7 +32,7 @@ type tie struct {
 	covered map[int]uint64
 	// patientUntil is until when old rows wait, since the peer stands in for a keeper that may only be restarting.
 	patientUntil time.Duration
-	// nearest is set on the tie that gets the node's own rows before their period ends.
+	// nearest is set on the first of the shelf's ties.
 	nearest bool
 	// due is set when there may be something to send, busy while a request is out, and cut once the peer is no keeper.
 	due, busy, cut bool
@@ -59,22 +59,23 @@ func (s *Service) inStep(sh *shelf, cutoff int64) bool {
 		}
 	}
 	return !slices.ContainsFunc(sh.rows, func(e entry) bool {
-		return (e.unsent|e.unsure)&bits != 0 && (e.End() <= cutoff || s.stopping && s.isUrgent(sh, &e))
+		return (e.unsent|e.unsure)&bits != 0 && (e.End() <= cutoff || s.stopping && s.isUrgent(sh, nil, &e))
 	})
 }
 
-// isUrgent reports whether a row goes to one keeper before its period has ended, so that it does not hang on one disk.
-// A strained node sends each row only once.
-func (s *Service) isUrgent(sh *shelf, e *entry) bool {
-	if s.stopping {
+// isUrgent reports whether a row goes to a keeper before its period has ended. A process's row goes to two other nodes,
+// so that it outlives the loss of two disks, and any other row that is made here to one. A strained node sends each only once.
+func (s *Service) isUrgent(sh *shelf, t *tie, e *entry) bool {
+	switch {
+	case s.stopping:
 		return e.entrusted || e.Level != Process || s.isOwn(e)
+	case e.Level != Process:
+		return t.nearest && (s.makes(e) || e.Level == Live && !sh.first)
+	case s.Link.Strained():
+		return false
 	}
-	return (s.makes(e) || e.Level == Live && !sh.first) && (e.Level != Process || !s.Link.Strained())
-}
-
-// isOrphan reports whether a process's open minute has stopped growing. The process may have gone, so all keepers get the row.
-func (s *Service) isOrphan(e *entry) bool {
-	return !s.stopping && time.Duration(e.beats)*beat >= s.Epochs.Length+2*beat
+	// The first keeper passes a row on to the next, unless that is where it came from.
+	return s.isOwn(e) || !sh.first || t.nearest || slices.ContainsFunc(sh.ties, func(o *tie) bool { return o.nearest && o.ID == e.ID })
 }
 
 // plan returns the next request for a tie, without the rows' bodies, or nil if there is nothing to say. The newest rows go first.
@@ -96,7 +97,7 @@ func (s *Service) plan(sh *shelf, t *tie) *request {
 				q.rows = append(q.rows, Row{Key: e.Key})
 			}
 		case !t.checked && !s.stopping || (e.unsent|e.unsure)&t.bit == 0:
-		case !ended && (!t.nearest || !s.isUrgent(sh, e)) && !s.isOrphan(e):
+		case !ended && !s.isUrgent(sh, t, e):
 		case e.unsent&t.bit != 0 && len(q.rows) < maxRows:
 			q.rows = append(q.rows, Row{Key: e.Key})
 		case e.unsent&t.bit == 0 && len(q.offers) < maxOffers && (!patient || e.End() > c.to-recent):
@@ -163,6 +164,9 @@ func (s *Service) serveSync(from link.Sender, r *wire.Reader) {
 			e := s.keep(sh, row)
 			e.unsent, e.entrusted = e.unsent&^back.bit, q.flags&stops != 0
 		}
+	}
+	if sh.first && sh.name.Level == Cluster && len(q.rows) > 0 && !s.Link.Strained() {
+		s.offer(sh)
 	}
 	a := &response{floor: s.expiry.floor, wanted: make([]byte, (len(q.offers)+7)/8)}
 	for i, offer := range q.offers {
