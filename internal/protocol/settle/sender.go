@@ -12,6 +12,8 @@ const (
 	requestBytes, roundBytes = 64 << 10, 256 << 10
 	// Rounds are paced to sendRate bytes a second, or strainedRate, until the node stops. None begins while maxFlying bytes await replies.
 	sendRate, strainedRate, maxFlying = 1 << 20, 2 << 10, 1 << 20
+	// However long a round is, the next may begin after longestRest.
+	longestRest = 30 * time.Second
 	// leastCost is what a request is charged at least.
 	leastCost = 1 << 10
 )
@@ -128,5 +130,5 @@ func (s *Service) dispatch(round []outgoing, n int) {
 	if s.Link.Strained() {
 		rate = strainedRate
 	}
-	s.sender.freeAt = s.Now.Mono + min(time.Duration(cost)*time.Second/time.Duration(rate), strainedBeat)
+	s.sender.freeAt = s.Now.Mono + min(time.Duration(cost)*time.Second/time.Duration(rate), longestRest)
 }

@@ -34,8 +34,8 @@ const (
 	// Each node's beats come from leastPhase to mostPhase after a multiple of beat. With 10 s epochs,
 	// the live answer is out by then, and the next epoch's search for parents is over.
 	leastPhase, mostPhase = 2 * time.Second, 3500 * time.Millisecond
-	// A strained node runs the loop only every strainedBeat.
-	strainedBeat = 30 * time.Second
+	// A strained node runs the loop only at every other beat.
+	strainedBeat = 2*beat - beat/2
 	// A node whose disk has held up a job for stuckAfter leaves the keeping to others.
 	stuckAfter = 30 * time.Second
 )
