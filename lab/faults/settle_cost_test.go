@@ -18,7 +18,7 @@ func TestSettlementAddsLittleOnACalmDay(t *testing.T) {
 	testtool.Long(t)
 	each(t, map[string][2]int{"10 nodes": {10, 1400}, "100 nodes": {100, 1000}, "1,000 nodes": {1000, 1000}}, func(t *testing.T, c [2]int) {
 		nodes, ceiling := c[0], float64(c[1])
-		f := start(t, plan(t, scenario.Options{Nodes: nodes, Warmup: 9, Epochs: 18}))
+		f := start(t, plan(t, scenario.Options{Nodes: nodes, Warmup: 9, Epochs: 30}))
 		f.until(f.Deadline(f.s.Last()) + time.Second)
 		bytes := f.check().Bytes
 		t.Logf("%.0f bytes a node and epoch, and %d for the busiest", bytes.Settling, bytes.BusiestSettling)

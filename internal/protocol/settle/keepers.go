@@ -135,7 +135,7 @@ func (s *Service) elect(sh *shelf) {
 			used |= free
 			t := &tie{Peer: p, bit: free, patientUntil: passedAt + restartTakes}
 			sh.ties = append(sh.ties, t)
-			sh.reset(t, s.cutoff(sh.name))
+			sh.reset(t, s.compared(sh.name))
 		}
 	}
 	for _, t := range sh.ties {
@@ -162,7 +162,7 @@ func (s *Service) Heard(from link.Sender) {
 	for _, sh := range s.shelves {
 		for _, t := range sh.ties {
 			if t.ID == from.ID {
-				sh.reset(t, s.cutoff(sh.name))
+				sh.reset(t, s.compared(sh.name))
 			}
 		}
 	}

@@ -170,3 +170,15 @@ func (s *Service) makes(e *entry) bool {
 func (s *Service) cutoff(name Shelf) int64 {
 	return MinuteOf(s.Epochs, s.Epochs.At(s.Now.Wall-time.Duration(name.Level)*beat)).Start
 }
+
+// groupBatch is how many seconds' rows a group's keepers share at once. Meanwhile the shelves below have them too.
+const groupBatch = 300
+
+// compared returns the cutoff up to which a shelf's keepers should have the same rows.
+func (s *Service) compared(name Shelf) int64 {
+	cutoff := s.cutoff(name)
+	if name.Level == Group {
+		cutoff -= cutoff % groupBatch
+	}
+	return cutoff
+}

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// A request that is sent anyway has a check if the last is checkGap/2 old. Otherwise a tie is checked every
+	// A request that is sent anyway has a check if the last is nearly checkGap old. Otherwise a tie is checked every
 	// checkGap, or below the group at a tenth of the age of the shelf's newest row, up to longestCheckGap.
 	checkGap, longestCheckGap = 70 * time.Second, 10 * time.Minute
 	// recent is how old a row may be, in seconds, to be offered to a stand-in at once.
@@ -80,15 +80,18 @@ func (s *Service) isUrgent(sh *shelf, t *tie, e *entry) bool {
 
 // plan returns the next request for a tie, without the rows' bodies, or nil if there is nothing to say. The newest rows go first.
 func (s *Service) plan(sh *shelf, t *tie) *request {
-	q := &request{shelf: sh.name, named: hashPeers(t.named), check: check{to: s.cutoff(sh.name)}}
+	q := &request{shelf: sh.name, named: hashPeers(t.named), check: check{to: s.compared(sh.name)}}
+	due := q.check.to
+	if !sh.first {
+		due = s.cutoff(sh.name)
+	}
 	c, patient, newest, left := &q.check, s.Now.Mono < t.patientUntil && !s.stopping, int64(0), false
 	if c.from = c.to; s.stopping {
 		q.flags |= stops
 	}
 	for i := len(sh.rows) - 1; i >= 0; i-- {
 		e := &sh.rows[i]
-		ended := e.End() <= c.to
-		if newest = max(newest, e.End()); ended {
+		if newest = max(newest, e.End()); e.End() <= c.to {
 			c.from = min(c.from, e.Start)
 		}
 		switch {
@@ -97,7 +100,7 @@ func (s *Service) plan(sh *shelf, t *tie) *request {
 				q.rows = append(q.rows, Row{Key: e.Key})
 			}
 		case !t.checked && !s.stopping || (e.unsent|e.unsure)&t.bit == 0:
-		case !ended && !s.isUrgent(sh, t, e):
+		case e.End() > due && !s.isUrgent(sh, t, e):
 		case e.unsent&t.bit != 0 && len(q.rows) < maxRows:
 			q.rows = append(q.rows, Row{Key: e.Key})
 		case e.unsent&t.bit == 0 && len(q.offers) < maxOffers && (!patient || e.End() > c.to-recent):
@@ -108,7 +111,9 @@ func (s *Service) plan(sh *shelf, t *tie) *request {
 	}
 	gap, idle := checkGap, len(q.rows)+len(q.offers) == 0
 	if !idle {
-		gap /= 2
+		gap -= 3 * beat
+	} else if sh.name.Level == Group {
+		gap += groupBatch * time.Second
 	} else if sh.name.Level < Group {
 		gap = min(max(time.Duration(c.to-newest)*time.Second/10, gap), longestCheckGap)
 	}
