@@ -12,6 +12,9 @@ import (
 // A period and a window are each a section that counts nodes, a mask of the slices that follow, and two sections for each
 // of those: its summary, and what is known of each metric's nodes. A reader ignores what follows its own fields in a section.
 
+// Slices' summaries have nearly the same head, so each opens with how many bytes, up to maxShared, it shares with the one before.
+const maxShared = 64
+
 // maxReporters bounds the metrics times the epochs of a decoded period, which its encoding hides.
 const maxReporters = 1 << 23
 
@@ -123,13 +126,18 @@ func appendSlices(b []byte, figures func(slice int) *Summary, appendNodes func(b
 		mask |= oneIf(!figures(i).isBlank()) << i
 	}
 	b = wire.AppendInt(b, mask)
+	var last []byte
 	for i := range Slices {
 		if s := figures(i); !s.isBlank() {
 			var nodes []byte
 			for j := range s.Metrics {
 				nodes = appendNodes(nodes, i, &s.Metrics[j])
 			}
-			b = wire.AppendBytes(wire.AppendBytes(b, s.Append(nil)), nodes)
+			encoded, shared := s.Append(nil), 0
+			for shared < min(len(encoded), len(last), maxShared) && encoded[shared] == last[shared] {
+				shared++
+			}
+			b, last = wire.AppendBytes(wire.AppendBytes(wire.AppendInt(b, shared), encoded[shared:]), nodes), encoded
 		}
 	}
 	return b
@@ -137,15 +145,17 @@ func appendSlices(b []byte, figures func(slice int) *Summary, appendNodes func(b
 
 func readSlices(r *wire.Reader, names []string, readNodes func(r *wire.Reader, slice int, m *Metric)) (figures [Slices]*Summary, err error) {
 	mask, wanted := r.Int(1<<Slices-1), SlicesOf(names)
+	var head []byte
 	for i := range Slices {
 		if mask&(1<<i) == 0 {
 			continue
 		}
-		encoded, nodes := r.Bytes(MaxSize), wire.NewReader(r.Bytes(r.Len()))
+		shared, rest, nodes := head[:r.Int(len(head))], r.Bytes(MaxSize), wire.NewReader(r.Bytes(r.Len()))
+		head = append(shared, rest[:min(len(rest), maxShared-len(shared))]...)
 		if r.Err() != nil || !slices.Contains(wanted, i) {
 			continue
 		}
-		s, err := Decode(encoded)
+		s, err := Decode(slices.Concat(shared, rest))
 		if err != nil {
 			return figures, err
 		}

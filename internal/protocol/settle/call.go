@@ -26,19 +26,19 @@ const (
 )
 
 // probe is a KindRows that asks only whether the receiver would be a keeper.
-var probe = []byte{0, 0, 0, 0}
+var probe = []byte{0, 0}
 
-// calls are the requests that await their replies. A request and its reply begin with the same four bytes.
+// calls are the requests that await their replies. A request and its reply begin with the same two bytes.
 type calls struct {
 	open   []*call
-	lastID uint32
+	lastID uint16
 	timers []timer
 	// next is when one may be overdue.
 	next time.Duration
 }
 
 type call struct {
-	id       uint32
+	id       uint16
 	to       link.Peer
 	bytes    int
 	transfer *link.Transfer
@@ -69,7 +69,7 @@ func (s *Service) call(to link.Peer, kind link.Kind, body []byte, patience time.
 	s.calls.lastID = max(s.calls.lastID+1, 1)
 	c := &call{id: s.calls.lastID, to: to, bytes: len(body), heardBy: s.Now.Mono + s.silence(to), done: done}
 	c.until = c.heardBy + patience
-	body = append(binary.BigEndian.AppendUint32(make([]byte, 0, 4+len(body)), c.id), body...)
+	body = append(binary.BigEndian.AppendUint16(make([]byte, 0, 2+len(body)), c.id), body...)
 	c.transfer = s.Link.Deliver(to, kind, body, s.paceOf(body), s.Now.Mono+longestCall)
 	s.calls.open, s.calls.next = append(s.calls.open, c), min(s.calls.next, c.heardBy)
 }
@@ -130,7 +130,7 @@ func (s *Service) stepCalls() {
 }
 
 func (s *Service) handleReply(from link.Sender, r *wire.Reader) {
-	id, flags := r.Uint32(), r.Byte()
+	id, flags := r.Uint16(), r.Byte()
 	if r.Err() != nil {
 		return
 	}
@@ -151,7 +151,7 @@ func (s *Service) handleReply(from link.Sender, r *wire.Reader) {
 }
 
 // replyHead begins the reply to a request.
-func (s *Service) replyHead(id uint32) []byte {
+func (s *Service) replyHead(id uint16) []byte {
 	var flags byte
 	if !s.canKeep() {
 		flags |= declines
@@ -159,7 +159,7 @@ func (s *Service) replyHead(id uint32) []byte {
 	if s.Link.Strained() {
 		flags |= busy
 	}
-	return append(binary.BigEndian.AppendUint32(nil, id), flags)
+	return append(binary.BigEndian.AppendUint16(nil, id), flags)
 }
 
 // replyNow answers a request while it is being handled. A short reply travels with the acknowledgement, so the request's retries cover its loss.

@@ -25,6 +25,7 @@ const (
 	checks      = 1 << iota // it has a check
 	wantsToDrop             // the sender holds rows that it does not make
 	stops                   // it is stopping
+	bare                    // it is only one row of the sender's own, with no shelf and no id
 )
 
 // request gives a keeper rows, offers it others, and may check that it has all the rest.
@@ -100,13 +101,22 @@ func hashPeers(peers []link.Peer) uint16 { return uint16(xxhash.Sum64(appendPeer
 func appendRows(b []byte, rows []Row) []byte {
 	b = wire.AppendInt(b, len(rows))
 	for _, row := range rows {
-		b = wire.AppendBytes(binary.AppendUvarint(row.Append(b), row.Weight), row.Body)
+		b = appendDated(row.Source.Append(b), row)
 	}
 	return b
 }
 
+// appendDated appends all of a row but its source.
+func appendDated(b []byte, row Row) []byte {
+	return wire.AppendBytes(binary.AppendUvarint(row.append(b), row.Weight), row.Body)
+}
+
+func readDated(r *wire.Reader, source Source) Row {
+	return Row{Key: Key{source, readPeriod(r)}, Weight: r.Uvarint(), Body: bytes.Clone(r.Bytes(r.Len()))}
+}
+
 func readRows(r *wire.Reader, limit int) []Row {
-	return readList(r, limit, func() Row { return Row{Key: ReadKey(r), Weight: r.Uvarint(), Body: bytes.Clone(r.Bytes(r.Len()))} })
+	return readList(r, limit, func() Row { return readDated(r, readSource(r)) })
 }
 
 func readShelf(r *wire.Reader) Shelf {
@@ -117,10 +127,15 @@ func readShelf(r *wire.Reader) Shelf {
 	return name
 }
 
-func (q *request) append(b []byte) []byte {
-	b = binary.BigEndian.AppendUint16(append(Source(q.shelf).Append(b), q.flags), q.named)
-	b = appendRows(appendRows(b, q.rows), q.offers)
+// append writes a request of a node's. The usual one, which has only the node's own minute, has a short form.
+func (q *request) append(b []byte, from ident.ID) []byte {
+	if len(q.rows) == 1 && len(q.offers) == 0 && q.rows[0].Source == (Source{ID: from, Boot: q.rows[0].Boot}) {
+		b = appendDated(binary.BigEndian.AppendUint32(append(b, q.flags|bare), q.rows[0].Boot), q.rows[0])
+	} else {
+		b = appendRows(appendRows(Source(q.shelf).Append(append(b, q.flags)), q.rows), q.offers)
+	}
 	if c := &q.check; q.flags&checks != 0 {
+		b = binary.BigEndian.AppendUint16(b, q.named)
 		b = wire.AppendInt(wire.AppendInt(wire.AppendInt(b, int(c.to)), int(c.to-c.from)), len(c.scope))
 		for _, hash := range c.scope {
 			b = binary.BigEndian.AppendUint32(b, hash)
@@ -130,10 +145,16 @@ func (q *request) append(b []byte) []byte {
 	return b
 }
 
-func readRequest(r *wire.Reader) *request {
-	q := &request{shelf: readShelf(r), flags: r.Byte(), named: r.Uint16(), rows: readRows(r, maxRows), offers: readRows(r, maxOffers)}
+func readRequest(r *wire.Reader, from ident.ID) *request {
+	q := &request{flags: r.Byte()}
+	if q.flags&bare != 0 {
+		q.rows = []Row{readDated(r, Source{ID: from, Boot: r.Uint32()})}
+		q.shelf = q.rows[0].Shelf()
+	} else {
+		q.shelf, q.rows, q.offers = readShelf(r), readRows(r, maxRows), readRows(r, maxOffers)
+	}
 	if c := &q.check; q.flags&checks != 0 {
-		c.to = int64(r.Uvarint())
+		q.named, c.to = r.Uint16(), int64(r.Uvarint())
 		c.from, c.scope, c.digest = c.to-int64(r.Uvarint()), readList(r, maxScope, r.Uint32), r.Uint64()
 	}
 	for _, row := range slices.Concat(q.rows, q.offers) {

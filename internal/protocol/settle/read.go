@@ -255,7 +255,7 @@ func (s *Service) fetch(w *search, from *candidate) {
 }
 
 func (s *Service) serveRead(from link.Sender, r *wire.Reader) {
-	id, form, stage, q := r.Uint32(), r.Byte(), Level(r.Byte()), readQuery(r)
+	id, form, stage, q := r.Uint16(), r.Byte(), Level(r.Byte()), readQuery(r)
 	switch {
 	case r.Err() != nil:
 	case form == weighs:

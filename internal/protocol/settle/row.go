@@ -157,16 +157,20 @@ func readSource(r *wire.Reader) (s Source) {
 	return s
 }
 
-// Append appends the source, and then the period as one number.
-func (k Key) Append(b []byte) []byte {
-	return binary.AppendUvarint(k.Source.Append(b), uint64(k.Start/k.Span.Seconds())<<2|uint64(k.Span))
-}
+// Append appends the source, and then the period.
+func (k Key) Append(b []byte) []byte { return k.append(k.Source.Append(b)) }
 
 // ReadKey reads what Append wrote.
-func ReadKey(r *wire.Reader) Key {
-	source, period := readSource(r), r.Int(1<<40)
+func ReadKey(r *wire.Reader) Key { return Key{readSource(r), readPeriod(r)} }
+
+func (p Period) append(b []byte) []byte {
+	return binary.AppendUvarint(b, uint64(p.Start/p.Span.Seconds())<<2|uint64(p.Span))
+}
+
+func readPeriod(r *wire.Reader) Period {
+	period := r.Int(1 << 40)
 	span := Span(period & 3)
-	return Key{source, Period{Start: int64(period>>2) * span.Seconds(), Span: span}}
+	return Period{Start: int64(period>>2) * span.Seconds(), Span: span}
 }
 
 // Row is the figures of one source in one period.

@@ -112,7 +112,7 @@ func (s *Service) dispatch(round []outgoing, n int) {
 			o.tie.busy, o.tie.due, s.sender.due = false, true, true
 			continue
 		}
-		body := o.append(nil)
+		body := o.append(nil, s.Link.Self().ID)
 		for j := range o.rows {
 			o.rows[j].Body = nil
 		}

@@ -91,7 +91,7 @@ type Service struct {
 func New(h Host) *Service {
 	s := &Service{Host: h, passed: map[link.Peer]*absence{}, boots: map[ident.ID]uint32{}, ranAt: h.Now.Mono}
 	s.phase = leastPhase + time.Duration(h.Rand.Int64N(int64(mostPhase-leastPhase)))
-	s.calls.lastID = h.Rand.Uint32()
+	s.calls.lastID = uint16(h.Rand.Uint32())
 	s.expiry.lateUntil, s.expiry.agedAt = h.Now.Mono+keepLateFor, h.Now.Mono
 	s.scheduleBeat()
 	for key, weight := range h.Store.All() {

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"peerstat/internal/base/ident"
 	"peerstat/internal/base/wire"
 	"peerstat/internal/protocol/link"
 )
@@ -364,9 +365,9 @@ func TestAGroupGivesEachRegionApart(t *testing.T) {
 func FuzzMessages(f *testing.F) {
 	key := Key{Source{Level: Fleet}, Period{Start: int64(testStart / time.Second), Span: Minute}}
 	q := request{shelf: key.Shelf(), flags: checks, rows: []Row{{Key: key, Weight: 1}}, check: check{to: key.End()}}
-	f.Add(byte(0), q.append([]byte{0, 0, 0, 1}))
-	f.Add(byte(1), Query{Shelf: key.Shelf(), To: never, Step: 60}.append([]byte{0, 0, 0, 1, fetches, byte(local)}))
-	f.Add(byte(2), (&response{flags: differs | renames}).append([]byte{0, 0, 0, 1, 0}))
+	f.Add(byte(0), q.append([]byte{0, 1}, ident.ID{}))
+	f.Add(byte(1), Query{Shelf: key.Shelf(), To: never, Step: 60}.append([]byte{0, 1, fetches, byte(local)}))
+	f.Add(byte(2), (&response{flags: differs | renames}).append([]byte{0, 1, 0}))
 	f.Fuzz(func(t *testing.T, kind byte, body []byte) {
 		fl := newFleet(t, 1, 2)
 		fl.nodes[1].crash()

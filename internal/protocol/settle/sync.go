@@ -150,12 +150,12 @@ func (s *Service) addCheck(sh *shelf, q *request) {
 
 // serveSync takes a peer's rows, whether or not this node is a keeper, and says which others it wants.
 func (s *Service) serveSync(from link.Sender, r *wire.Reader) {
-	id := r.Uint32()
+	id := r.Uint16()
 	if id == 0 {
 		s.replyNow(from.Peer, s.replyHead(id))
 		return
 	}
-	q := readRequest(r)
+	q := readRequest(r, from.ID)
 	if r.Err() != nil {
 		return
 	}
