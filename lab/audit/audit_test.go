@@ -19,41 +19,52 @@ import (
 // faults in copies of those records, and demands that each is found.
 func TestShortAudit(t *testing.T) {
 	testtool.Long(t)
-	binary := filepath.Join(t.TempDir(), "peerstat")
-	if text, err := exec.Command("go", "build", "-o", binary, "peerstat/cmd/peerstat").CombinedOutput(); err != nil {
-		t.Fatalf("%v: %s", err, text)
-	}
+	binary := build(t)
 	untested := slices.DeleteFunc(slices.Clone(judge.Promises), func(p judge.Promise) bool { return slices.Contains(beyondShort, p) })
 	for name, plants := range map[string][]plant{"short": plants, "short-labelled": labelledPlants, "short-overload": overloadPlants, "short-stops": stopPlants} {
-		plan, events := run(t, binary, name)
-		report, err := judge.Check(events, nil)
-		must(t, err)
-		var text strings.Builder
-		report.Print(&text)
-		t.Log("\n" + text.String())
-		if report.Violations() > 0 {
-			t.Errorf("%s: %d violations", name, report.Violations())
-		}
+		report := audit(t, binary, name, plants)
 		untested = slices.DeleteFunc(untested, func(p judge.Promise) bool { return report.Tested[p] > 0 })
-		for _, plant := range plants {
-			t.Run(plant.name, func(t *testing.T) {
-				t.Parallel()
-				f := &forgery{T: t, plan: plan, origin: events[0].Epoch, events: slices.Grow(slices.Clone(events), 8)} // so that pointers into it stay good
-				plant.forge(f)
-				forged, err := judge.Check(f.events, nil)
-				must(t, err)
-				switch {
-				case plant.breaks == nothing && forged.Violations() > report.Violations():
-					t.Errorf("want no violation, got %v", forged.Broken)
-				case plant.breaks != nothing && forged.Broken[plant.breaks] <= report.Broken[plant.breaks]:
-					t.Errorf("want a violation of %q, got %v", plant.breaks, forged.Broken)
-				}
-			})
-		}
 	}
 	if len(untested) > 0 {
 		t.Errorf("never tested: %q", untested)
 	}
+}
+
+func build(t *testing.T) string {
+	binary := filepath.Join(t.TempDir(), "peerstat")
+	if text, err := exec.Command("go", "build", "-o", binary, "peerstat/cmd/peerstat").CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, text)
+	}
+	return binary
+}
+
+// audit demands a clean record of a plan, and that each of some faults is found in a copy of it.
+func audit(t *testing.T, binary, name string, plants []plant) *judge.Report {
+	plan, events := run(t, binary, name)
+	report, err := judge.Check(events, nil)
+	must(t, err)
+	var text strings.Builder
+	report.Print(&text)
+	t.Log("\n" + text.String())
+	if report.Violations() > 0 {
+		t.Errorf("%s: %d violations", name, report.Violations())
+	}
+	for _, plant := range plants {
+		t.Run(plant.name, func(t *testing.T) {
+			t.Parallel()
+			f := &forgery{T: t, plan: plan, origin: events[0].Epoch, events: slices.Grow(slices.Clone(events), 8)} // so that pointers into it stay good
+			plant.forge(f)
+			forged, err := judge.Check(f.events, nil)
+			must(t, err)
+			switch {
+			case plant.breaks == nothing && forged.Violations() > report.Violations():
+				t.Errorf("want no violation, got %v", forged.Broken)
+			case plant.breaks != nothing && forged.Broken[plant.breaks] <= report.Broken[plant.breaks]:
+				t.Errorf("want a violation of %q, got %v", plant.breaks, forged.Broken)
+			}
+		})
+	}
+	return report
 }
 
 func run(t *testing.T, binary, name string) (*record.Plan, []record.Event) {
@@ -68,8 +79,8 @@ func run(t *testing.T, binary, name string) (*record.Plan, []record.Event) {
 	return plan, events
 }
 
-// beyondShort are the promises that need 10 s epochs, a machine's clock or a large fleet.
-var beyondShort = []judge.Promise{judge.Solved, judge.Latecomers, judge.LastCall, judge.WrongClocks, judge.MendedClocks}
+// beyondShort are the promises that need 10 s epochs, a machine's clock, a large fleet or time to heal.
+var beyondShort = []judge.Promise{judge.Solved, judge.Latecomers, judge.LastCall, judge.WrongClocks, judge.MendedClocks, judge.NeverAbove, judge.Heals}
 
 func TestClocksAreNotSetUnasked(t *testing.T) {
 	plan, err := record.LoadPlan("plans/machines-labelled.json")

@@ -63,8 +63,10 @@ func (f *forgery) text(sighting *record.Event) *record.Event {
 	return f.find(func(e record.Event) bool { return e.Kind == record.Body && e.Hash == sighting.Hash })
 }
 
-func (f *forgery) body(sighting *record.Event) (answer object) {
-	decoder := json.NewDecoder(strings.NewReader(f.text(sighting).Text))
+func (f *forgery) body(sighting *record.Event) object { return f.decode(f.text(sighting).Text) }
+
+func (f *forgery) decode(text string) (answer object) {
+	decoder := json.NewDecoder(strings.NewReader(text))
 	decoder.UseNumber()
 	must(f.T, decoder.Decode(&answer))
 	return answer
@@ -107,21 +109,22 @@ func (f *forgery) answers(e record.Event, pattern string) bool {
 	return e.Kind == record.Queried && e.Code == http.StatusOK && regexp.MustCompile(pattern).MatchString(f.text(&e).Query)
 }
 
-// change replaces one field of an answer. A number in the path is a place in a list.
-func (f *forgery) change(sighting *record.Event, path string, change func(old any) any) {
-	var replace func(in any, path []string) any
-	replace = func(in any, path []string) any {
-		if len(path) == 0 {
-			return change(in)
-		}
-		if i, err := strconv.Atoi(path[0]); err == nil {
-			in.([]any)[i] = replace(in.([]any)[i], path[1:])
-		} else {
-			in.(object)[path[0]] = replace(in.(object)[path[0]], path[1:])
-		}
-		return in
+// replace changes one field of some JSON. A number in the path is a place in a list.
+func replace(in any, path []string, change func(old any) any) any {
+	if len(path) == 0 {
+		return change(in)
 	}
-	text, err := json.Marshal(replace(f.body(sighting), strings.Split(path, ".")))
+	if i, err := strconv.Atoi(path[0]); err == nil {
+		in.([]any)[i] = replace(in.([]any)[i], path[1:], change)
+	} else {
+		in.(object)[path[0]] = replace(in.(object)[path[0]], path[1:], change)
+	}
+	return in
+}
+
+// change replaces one field of an answer.
+func (f *forgery) change(sighting *record.Event, path string, change func(old any) any) {
+	text, err := json.Marshal(replace(f.body(sighting), strings.Split(path, "."), change))
 	must(f.T, err)
 	forged := f.text(sighting).Query
 	sighting.Hash = "forged " + sighting.Hash

@@ -34,6 +34,9 @@ func (p *process) attend(ctx context.Context) {
 
 	p.read(ctx)
 	p.meter(ctx)
+	if p.Plan.Settled {
+		p.readSettled(ctx)
+	}
 
 	refills := p.Plan.EpochAt(p.id) > p.origin+int64(p.Plan.Warmup) && p.number%(1+p.Plan.Size()/200) == 0
 	byNumber := func(kind record.Kind, epoch int64, query string) (code int) {

@@ -159,7 +159,7 @@ func (d *driver) schedule(ctx context.Context) error {
 		d.at(ctx, 0.05+0.5*float64(d.Plan.Warmup-1)*n.phase(), func() error {
 			n.mu.Lock()
 			defer n.mu.Unlock()
-			return n.start(ctx)
+			return n.start(ctx, "")
 		})
 	}
 	return nil

@@ -42,7 +42,7 @@ func (n *node) phase() float64 { return math.Mod(float64(n.number)*math.Phi, 1) 
 func (n *node) disk() string { return filepath.Join(n.DataDir, record.NodeName(n.number)) }
 
 // start returns once the new process serves, or has ended.
-func (n *node) start(run context.Context) error {
+func (n *node) start(run context.Context, disk string) error {
 	size, name := n.Plan.Size(), record.NodeName(n.number)
 	cmd := launch.Command(n.Nice, append([]string{n.Binary, "agent"}, launch.Agent{
 		Name: name, Region: n.Plan.RegionName(n.number), Epoch: n.Plan.Span(1).Duration(),
@@ -55,7 +55,7 @@ func (n *node) start(run context.Context) error {
 	}
 
 	p := &process{node: n, id: n.now(), ended: make(chan struct{}), client: &http.Client{Transport: &http.Transport{}}}
-	p.note(record.Event{Kind: record.Start})
+	p.note(record.Event{Kind: record.Start, Text: disk})
 	child, err := launch.Start(cmd, log)
 	if err != nil {
 		return errors.Join(err, log.Close())
@@ -124,7 +124,7 @@ func (n *node) suffer(ctx context.Context, step *record.Step) error {
 	if err := n.swapDisk(step.Disk); err != nil {
 		return fmt.Errorf("restart with an %s disk: %w", step.Disk, err)
 	}
-	return n.start(ctx)
+	return n.start(ctx, step.Disk)
 }
 
 // A busy host runs a process for busySlice at a time, and makes it wait for up to busyWait in between.

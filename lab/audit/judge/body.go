@@ -17,6 +17,7 @@ import (
 // body is an answer, or a region of one, as docs/http-api.md gives it.
 type body struct {
 	Status, Reason, Error, Doubt, Fingerprint, Name    string
+	Final                                              bool // only in a read of the settled view
 	Epoch                                              int64
 	Counted, Expected, Feeding, Incomplete, Restarting int
 	Departed                                           int
@@ -31,6 +32,7 @@ type body struct {
 		First   int64 `json:"first_epoch"`
 		Epochs  int
 		Missing int `json:"missing_epochs"`
+		Owed    int64
 	}
 }
 

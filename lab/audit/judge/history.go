@@ -33,7 +33,9 @@ type process struct {
 	started, up       micros
 	signalled, exited micros // never, if not recorded
 	lastSeen          micros
-	termed, left      bool // one that left counts as termed at its last close
+	termed, left      bool            // one that left counts as termed at its last close
+	otherDisk         bool            // than its predecessor's
+	settled           []*record.Event // its reads of the settled view
 	exitCode          int
 	writes, exports   []*write
 	counted           map[int64][]*write // the writes whose receipt says so, by its epoch
@@ -118,6 +120,7 @@ func Check(events []record.Event, faults []record.Fault) (*Report, error) {
 		j.checkMeter(node)
 	}
 	j.checkKeys()
+	j.checkSettled()
 	return j.Report, nil
 }
 
@@ -188,6 +191,7 @@ func (p *process) indexWrites() {
 func (j *judge) add(e *record.Event, answers map[string]*answer) error {
 	if e.Kind == record.Start {
 		p := &process{node: e.Node, started: e.Process, up: never, signalled: never, exited: never, answers: map[int64][]*sighting{}}
+		p.otherDisk = e.Text == "old" || e.Text == "empty"
 		j.byNode[e.Node], j.processes = append(j.byNode[e.Node], p), append(j.processes, p)
 		if j.Reader(e.Node) {
 			j.readers = append(j.readers, p)
@@ -227,6 +231,8 @@ func (j *judge) add(e *record.Event, answers map[string]*answer) error {
 		p.listings, p.reads = append(p.listings, e), append(p.reads, e)
 	case record.Listed:
 		p.histories, p.reads = append(p.histories, e), append(p.reads, e)
+	case record.Settled:
+		p.settled, p.reads = append(p.settled, e), append(p.reads, e)
 	case record.Failed:
 		p.failures = append(p.failures, e)
 	case record.Watched, record.Newest, record.Numbered, record.Breakdown, record.History, record.Followed, record.Queried:

@@ -60,6 +60,8 @@ const (
 	Groups          Promise = "groups are exact, heaviest first, and add up"
 	Folding         Promise = "folded groups within their bounds"
 	Windows         Promise = "a window is over the node's final answers"
+	NeverAbove      Promise = "a settled window has no write twice, and none that was refused"
+	Heals           Promise = "a window that is final, or read two minutes after the faults, has every write that survives"
 	Series          Promise = "connected readers end on the same series, which count them all"
 	Available       Promise = "a connected node's reads lack nothing"
 	Histories       Promise = "a history is whole, and the majority's after a refill"
@@ -72,7 +74,7 @@ var Promises = []Promise{
 	ExactlyOnce, Solved, Figures, RightEpoch, Quantiles, Converges, ConvergesBeyond, NoFigures, Restarts,
 	Recovers, Sides, Latecomers, LastCall, WrongClocks, MendedClocks, CatchesUp, Histories, Refills, HeavyLoss, Stops, StoppedSeries, Saved, Rotation, Status, LabelledStatus, Incomplete,
 	Feeding, Shortfalls, Expected, ScaleIn, Departed, Listings, Fingerprints, OwnSets, Finality, Replacements, Fresh, Watch, Regions,
-	Shares, Histograms, Groups, Folding, Windows, Series, Available, Receipts, Acknowledged, Meters, Datagrams, Serves,
+	Shares, Histograms, Groups, Folding, Windows, NeverAbove, Heals, Series, Available, Receipts, Acknowledged, Meters, Datagrams, Serves,
 }
 
 const examplesPerEpoch = 2

@@ -51,6 +51,7 @@ type Plan struct {
 	DelayMillis  float64 `json:"longest_delay_ms"` // one way; 0 for no proxy
 	Loss         float64 `json:"loss"`             // at the proxy
 	Meters       []int   `json:"meters,omitzero"`  // the nodes that also get a running total by OTLP, every other epoch
+	Settled      bool    `json:"settled,omitzero"` // the settled view is read too; the plan should then end with over two calm minutes
 	Steps        []Step  `json:"steps"`
 }
 

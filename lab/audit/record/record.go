@@ -28,7 +28,7 @@ type Kind string
 const (
 	Run       Kind = "run"       // Plan, and the origin as Epoch
 	Trouble   Kind = "trouble"   // Fault
-	Start     Kind = "start"     // noted before the process exists
+	Start     Kind = "start"     // noted before the process exists; Text is "old" or "empty" for another disk
 	Up        Kind = "up"        // it serves, and its watch stream is open
 	Signal    Kind = "signal"    // Text is Kill, Term, or Leave once that has been accepted
 	Exit      Kind = "exit"      // Code
@@ -46,6 +46,7 @@ const (
 	Listed    Kind = "listed"    // follows a history's answers: Sent, Code
 	Followed  Kind = "followed"  // an answer on a reader's stream of every series
 	Queried   Kind = "queried"   // an answer to a reader's query, asked for by Epoch
+	Settled   Kind = "settled"   // the reply to a read of the settled view as Text: its path as Query, Sent, Code
 	Failed    Kind = "failed"    // a request or stream that ended badly: Sent, Text
 	Sample    Kind = "sample"    // Epoch, Usage
 	Trace     Kind = "trace"     // the reply of /v1/trace as Text, for whoever looks into a violation: Epoch

@@ -1,0 +1,56 @@
+package main
+
+import (
+	"encoding/json"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+
+	"peerstat/internal/testtool"
+	"peerstat/lab/audit/judge"
+	"peerstat/lab/audit/record"
+)
+
+// TestSettlingAudit is TestShortAudit for the plan that waits for windows to heal.
+func TestSettlingAudit(t *testing.T) {
+	testtool.Long(t)
+	report := audit(t, build(t), "short-settling", settledPlants)
+	if report.Tested[judge.Heals] == 0 {
+		t.Error("no window was read after the faults")
+	}
+}
+
+var settledPlants = []plant{
+	{"a write counts twice", judge.NeverAbove, func(f *forgery) { f.changeSettled("by=region", "counters.requests.sum", plus(1<<60)) }},
+	{"a region has another's write", judge.NeverAbove, func(f *forgery) { f.changeSettled("by=region", "regions.2.counters.requests.sum", plus(1)) }},
+	{"a region that was cut off has not healed", judge.Heals, func(f *forgery) { f.changeSettled("by=region", "regions.2.counters.requests.sum", plus(-1)) }},
+	{"the last minute lacks a reading", judge.Heals, func(f *forgery) {
+		f.changeSettled("step=1m", "answers", func(old any) any {
+			last := old.([]any)[len(old.([]any))-1].(object)["distributions"].(object)["request_ms"].(object)
+			last["count"] = plus(-1)(last["count"])
+			return old
+		})
+	}},
+	{"a minute is absent", judge.Heals, func(f *forgery) {
+		f.changeSettled("step=1m", "answers", func(old any) any { return slices.Delete(old.([]any), 1, 2) })
+	}},
+	{"no window", judge.Heals, func(f *forgery) { f.lastSettled("by=route").Code = http.StatusServiceUnavailable }},
+}
+
+// lastSettled is the last read of the settled view whose path has some text.
+func (f *forgery) lastSettled(text string) (last *record.Event) {
+	for i, e := range f.events {
+		if e.Kind == record.Settled && strings.Contains(e.Query, text) {
+			last = &f.events[i]
+		}
+	}
+	return last
+}
+
+func (f *forgery) changeSettled(text, path string, change func(old any) any) {
+	read := f.lastSettled(text)
+	forged, err := json.Marshal(replace(f.decode(read.Text), strings.Split(path, "."), change))
+	must(f.T, err)
+	read.Text = string(forged)
+}
