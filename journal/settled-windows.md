@@ -33,14 +33,26 @@ A reader compares what slice 0 says was sent with what a slice holds. Both add u
 
 - **A minute of the last two that counted every node, with no start or stop.** Nothing can be added to it. A calm window is then final at its deadline, as it was before, and a short one asks no keeper.
 - **A minute for which its own answers count more than the keepers do.** A side that is cut off chooses new keepers, which have nothing at first. The same holds in the hour after an upgrade. This costs a first read, of counts alone.
+  At first one more node-epoch was enough. But after a lost disk the keepers can count fewer and still have writes that no answer has, and the labelled figures behind old answers may be gone. Random schedules found both.
+  So after a minute the answers must count a tenth more, and the keepers are asked after all if their figures cannot be fetched.
 - **Everything, if no keeper answers.**
 
 ## When a window is final
 
 Strictly, never within seven days: a node that nobody expected may deliver, or a write may name an old time. But programs act on `final` windows, and would wait for a week.
-So a window is final once no node that it expects owes anything, and the manual lists those two cases.
+So a window is final once no node that it expects owes anything, and the manual lists the exceptions.
 
 The first random schedules showed that nothing would ever be final after a deploy. A node that stops cleanly is expected for five more epochs, and never delivers them. Rows now say how many of the expected nodes have stopped.
+Taking off both those and the nodes that sat the epoch out was wrong: a node that restarts is in both, and so paid a crashed node's debt. Only the larger count is taken off now, which errs towards owing.
+
+A cut of three hours showed the larger hole. After 20 minutes the node was no longer expected, so every later minute was final, and then grew.
+To mark the fall in the expected count would need runs of debt carried through every sum. But the debt itself is already there, and is paid only by the node's return. So whole minutes stay open while the eight days before them are owed 15 minutes of one node.
+In a fleet that loses disks every week they are therefore final only after eight days, which is the truth. Windows up to the present keep the quicker rule, since programs act on them.
+
+## A month
+
+`BenchmarkAMonth` reads 30 days of 10,000 counter series and 500 distribution series, grouped by route, from one agent's disk. Its rows are days, with hours at both ends.
+Writing it found that no day could be read with epochs of a second: a day's row went through the sum that is only for minutes and hours. The simulated month had epochs of a minute.
 
 ## Quantiles
 

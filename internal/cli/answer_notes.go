@@ -135,7 +135,7 @@ func verdict(a api.Answer) string {
 	if a.Status == api.NotConverged {
 		return "NOT CONVERGED: " + a.Reason
 	}
-	counted := fmt.Sprintf("%s of %s counted (%s)", whole(a.Counted), countOf(a.Expected, "node"), share(float64(a.Counted)/float64(a.Expected)))
+	counted := fmt.Sprintf("%s of %s counted (%s)", whole(a.Counted), countOf(a.Expected, "node"), share(float64(a.Counted)/float64(max(a.Expected, 1))))
 	switch {
 	case a.Status != api.Partial:
 		return "converged: " + counted

@@ -23,7 +23,7 @@ type losses struct {
 	count     int
 	// epochs have such writes.
 	epochs map[int64]bool
-	// vanished is set if any process took its disk or some of its log with it.
+	// vanished is set if any node may be owed for ever, since no disk can account for its absence.
 	vanished bool
 }
 
@@ -49,9 +49,24 @@ func findLosses(rec *Record) losses {
 				l.count, l.epochs[t.Epoch] = l.count+1, true
 			}
 		}
-		l.mayBeLost, l.vanished = append(l.mayBeLost, lost), l.vanished || p.Killed && (diskGone || isFull || hasMoved(s, p)) || diskGone && !isQuiet(rec, p, scenario.Span{From: p.Quitting, To: p.Ended})
+		l.mayBeLost, l.vanished = append(l.mayBeLost, lost), l.vanished || p.Killed && (diskGone || isFull || hasMoved(s, p)) || !p.Killed && p.Quitting > 0 && !stopIsKnown(rec, p)
 	}
+	// Counts do not tell a node that sits an epoch out from one that has stopped, so where there are both, one of them may be owed.
+	stops := slices.ContainsFunc(rec.Processes, func(p *Process) bool { return p.Quitting > 0 })
+	others := slices.ContainsFunc(rec.Processes, func(p *Process) bool { return p.Killed || s.Nodes[p.Node].Spare || len(p.Pauses) > 0 })
+	l.vanished = l.vanished || stops && others
 	return l
+}
+
+// stopIsKnown reports whether a majority must have learnt of a clean stop. Otherwise it counts as a crash.
+func stopIsKnown(rec *Record, p *Process) bool {
+	during, staying := scenario.Span{From: p.Quitting, To: rec.Scenario.Calendar().Deadline(rec.Scenario.Calendar().At(p.Ended))}, 0
+	for _, other := range rec.Processes {
+		if other.Started < during.From-lingersFor && (other.Quitting == 0 || other.Quitting > during.To) && other.Ended > during.To {
+			staying++
+		}
+	}
+	return isQuiet(rec, p, during) && 2*staying > len(rec.Scenario.Nodes)
 }
 
 // hasMoved reports whether another machine has started on p's disk. It cannot know that p's node did not run meanwhile.

@@ -93,8 +93,8 @@ func TestSavedAnswersFromTheFutureAreDropped(t *testing.T) {
 	}
 }
 
-// The records of past figures have gone with the processes, though their totals are back.
-func TestAWindowDoesNotSeekEveryRecordFromBeforeACrashOfTheWholeFleet(t *testing.T) {
+// The records of past figures have gone with the processes, but the settled view has not.
+func TestAWindowByRegionOutlivesACrashOfTheWholeFleet(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
 	const crash = 200
@@ -109,7 +109,7 @@ func TestAWindowDoesNotSeekEveryRecordFromBeforeACrashOfTheWholeFleet(t *testing
 	}
 	ask.ByRegion = true
 	began := f.Now()
-	if w := f.ask(1, ask).Window; w.Epochs-w.MissingEpochs != 4 || f.Now()-began > 5*time.Second {
+	if w := f.ask(1, ask).Window; w.MissingEpochs > 2 || f.Now()-began > 5*time.Second {
 		t.Errorf("after %v the window by region is %+v", f.Now()-began, w)
 	}
 }

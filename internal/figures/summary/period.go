@@ -80,8 +80,12 @@ func SatOut(first, last int64) *Period {
 	return &Period{first: first, nodes: slices.Repeat([]attendance{{idle: 1}}, int(last-first+1))}
 }
 
+// Empty returns the period of one epoch with nothing in it.
+func Empty(epoch int64) *Period { return &Period{first: epoch, nodes: make([]attendance, 1)} }
+
 // Answered returns the period of a live answer's headline or of one of its stripes.
 func Answered(total *Summary, expects Expectation) *Period {
+	expects.Stopped += total.Clones // They are expected beside their nodes, and owe nothing either.
 	a := attendanceOf(total, expects)
 	a.answers = 1
 	return periodOf(total, a, true)

@@ -138,8 +138,10 @@ func TestReadingsOfAnEpochThatANodeSatOutCountButTheNodeDoesNot(t *testing.T) {
 
 func TestANodeThatHasStoppedCleanlyOwesNothing(t *testing.T) {
 	own := summary.Counted(nodeAt(t, 0, epoch, nil), summary.Expectation{Nodes: 4, Stopped: 2})
-	if w := settle(t, epoch, epoch, addPeriods(t, own), nil); w.Owed != 1 || w.Expected != 4 {
-		t.Errorf("%+v", w.Census)
+	for _, p := range []*summary.Period{addPeriods(t, own), addPeriods(t, own, summary.SatOut(epoch, epoch))} { // One of them may be starting again.
+		if w := settle(t, epoch, epoch, p, nil); w.Owed != 1 || w.Expected != 4 {
+			t.Errorf("%+v", w.Census)
+		}
 	}
 }
 

@@ -28,7 +28,7 @@ func (n *Node) readPast(r *read, last Answer) {
 		case last.Total == nil:
 			r.done(Result{Answer: last}, nil)
 		case r.ask.Window > 0:
-			n.readWindow(r, n.past.Span(last.Epoch, r.ask.Window), func(past.Figures) Answer { return last })
+			n.readWindow(r, n.past.Span(last.Epoch, r.ask.Window), func(f past.Figures) { r.done(windowResult(r.ask, last, f), nil) })
 		default:
 			n.past.Read(past.Ask{Entries: []recall.Entry{e.Entry}, Metrics: r.ask.Metrics, ByRegion: r.ask.ByRegion}, func(found past.Result, err error) {
 				result := Result{Answer: last, Figures: series.FiguresOf(found.Summaries, r.ask.Metrics)}
@@ -48,13 +48,13 @@ func (n *Node) readPast(r *read, last Answer) {
 	})
 }
 
-func (n *Node) readWindow(r *read, span recall.Span, last func(past.Figures) Answer) {
+func (n *Node) readWindow(r *read, span recall.Span, then func(past.Figures)) {
 	n.past.ReadWindow(past.WindowAsk{Span: span, Metrics: r.ask.Metrics, ByRegion: r.ask.ByRegion, Live: r.ask.Live}, func(f past.Figures, err error) {
 		if err != nil {
 			r.done(Result{}, err)
 			return
 		}
-		r.done(windowResult(r.ask, last(f), f), nil)
+		then(f)
 	})
 }
 
@@ -68,16 +68,25 @@ func (n *Node) readMinutes(r *read) {
 	case r.ask.Step > 0:
 		ask := past.WindowAsk{Metrics: r.ask.Metrics, ByRegion: r.ask.ByRegion}
 		n.past.ReadSteps(ask, end-int64(r.ask.Window/time.Minute), end, int64(r.ask.Step/time.Minute), func(steps []past.Figures, err error) {
-			var all Result
-			for _, f := range steps {
-				all.Steps = append(all.Steps, windowResult(r.ask, n.answerOver(f), f))
-			}
-			r.done(all, err)
+			n.past.AllowForTheAway(steps, func() {
+				var all Result
+				for _, f := range steps {
+					all.Steps = append(all.Steps, windowResult(r.ask, n.answerOver(f), f))
+				}
+				r.done(all, err)
+			})
 		})
 	case span.Last < span.First:
 		r.done(Result{Answer: Answer{Epoch: span.Last, Final: true, Reason: "no epoch opens in those minutes"}}, nil)
 	default:
-		n.readWindow(r, span, n.answerOver)
+		n.readWindow(r, span, func(f past.Figures) {
+			one := []past.Figures{f}
+			if finish := func() { r.done(windowResult(r.ask, n.answerOver(f), one[0]), nil) }; r.ask.Live {
+				finish()
+			} else {
+				n.past.AllowForTheAway(one, finish)
+			}
+		})
 	}
 }
 

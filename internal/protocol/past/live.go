@@ -33,7 +33,8 @@ func (p *Reader) readLive(window WindowAsk, in part, done func(Figures, error)) 
 		}
 		f := Figures{Window: windowOf(in.Span, had), Summaries: found.Summaries}
 		// A window may yet gain the epochs that are out of reach.
-		f.Owed, f.Open = in.owed, in.open || lacks || len(had) < len(answers)
+		f.lostEpochs = len(had) < len(answers)
+		f.Owed, f.Open = in.owed, in.open || lacks || f.lostEpochs
 		if window.ByRegion {
 			f.ByRegion = found.ByRegion(window.Metrics)
 		}

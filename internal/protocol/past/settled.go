@@ -166,7 +166,7 @@ type surroundings struct {
 }
 
 func (p *Reader) surroundingsOf(in recall.Span) surroundings {
-	s := surroundings{answers: p.answers(in), old: p.Now.Wall > p.Epochs.Close(in.Last)+lateFor}
+	s := surroundings{answers: p.answers(in), old: p.isOld(in.Last)}
 	if entries := p.Recall.Archive.Entries(); len(entries) > 0 && entries[0].Epoch > p.oldest()+1 && len(p.Recall.Lacks(recall.Span{First: in.First, Last: entries[0].Epoch})) == 0 {
 		s.unborn = int(max(entries[0].Epoch-max(in.First, p.oldest()), 0))
 	}
@@ -181,6 +181,7 @@ func figuresOver(ask WindowAsk, pieces []piece, known surroundings) (f Figures, 
 		if err != nil {
 			return f, err
 		}
+		f.lostEpochs = f.lostEpochs || c.live.lostEpochs
 		if fleets, f.Open = append(fleets, s.fleet), f.Open || s.open; c.settled {
 			unheard += s.fleet.Unheard
 		}
@@ -189,7 +190,7 @@ func figuresOver(ask WindowAsk, pieces []piece, known surroundings) (f Figures, 
 		}
 	}
 	fleet, err := summary.JoinWindows(ask.First, ask.Last, fleets...)
-	if err != nil || !fleet.CountsNodes() {
+	if err != nil || !fleet.CountsNodes() && len(fleet.Lowest()) == 0 {
 		return f, cmp.Or(err, errNoEpoch)
 	}
 	f.Summaries, f.Window = fleet.Summaries(ident.Fleet), Window{
@@ -199,6 +200,10 @@ func figuresOver(ask WindowAsk, pieces []piece, known surroundings) (f Figures, 
 		// An answer that counts fewer nodes than the window has been healed since.
 		Regions: rowsOf(known.answers, fleet.Counted),
 	}
+	// An answer that has not healed may know of nodes that the keepers do not, or doubt that it has them all.
+	f.Partial = f.Partial || slices.ContainsFunc(known.answers, func(a Answer) bool {
+		return a.Partial && a.Counted >= fleet.Counted && (a.Counted < a.Expects && a.Expects > fleet.MostExpected || total.NearlyAll(a.Counted, a.Expects))
+	})
 	if ask.ByRegion {
 		err = f.addRegions(ask, fleet.Census, regions, names)
 	}

@@ -160,6 +160,24 @@ func TestWritesOfTheEpochOfACrashSettle(t *testing.T) {
 	}
 }
 
+func TestMinutesAreNotFinalWhileANodeIsAwayThatIsNoLongerExpected(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, scenario.Options{Seed: 4, Nodes: 3, Layout: scenario.World}, oneStripe)
+	f.routesIn = func(int64) int { return 0 }
+	f.after(5, 8*second)
+	heal := f.Cut(scenario.Nodes(2))
+	first := f.minuteFrom(140)
+	f.after(first+24, 8*second)
+	if r, err := f.read(0, 0, f.minutes(first, first+5, node.Ask{})); err != nil || r.Window.Expected != 2 || r.Final {
+		t.Fatalf("inside the cut the minute is %+v, and final: %v (%v)", r.Window, r.Final, err)
+	}
+	heal()
+	f.runTo(f.Now() + 2*time.Minute)
+	if r := f.want(0, 0, f.minutes(first, first+5, node.Ask{}), f.everyone(first, first+5)); !r.Final {
+		t.Errorf("after the heal it is %+v", r.Window)
+	}
+}
+
 var nonstop = flag.Bool("nonstop", false, "keep the fleet of TestDaysOfHistory running all day, which takes half an hour")
 
 // A node is away for three days with writes that no other has. Later every node is replaced.

@@ -70,6 +70,8 @@ type Figures struct {
 	Summaries []*summary.Summary
 	// ByRegion is in order of name.
 	ByRegion []Region
+	// lostEpochs is set if some epochs are missing though the node has their answers.
+	lostEpochs bool
 }
 
 // A part is a run of a window's epochs that all come from one view.
@@ -181,7 +183,20 @@ func (p *Reader) survey(ask WindowAsk, from, to int64, done func(Figures, error)
 			p.fallBack(ask, err, done)
 			return
 		}
-		p.readParts(ask, p.plan(ask, from, known, to, minutes), "", done)
+		parts, settled := p.plan(ask, from, known, to, minutes), p.plan(ask, from, to, to, nil)
+		p.readParts(ask, parts, "", func(f Figures, err error) {
+			if !f.lostEpochs || slices.EqualFunc(parts, settled, func(a, b part) bool { return a.Span == b.Span && a.settled == b.settled }) {
+				done(f, err)
+				return
+			}
+			// The figures behind the node's own answers are out of reach, so the keepers may have more after all.
+			p.readParts(ask, settled, "", func(kept Figures, err error) {
+				if kept.Open = true; err != nil || kept.MissingEpochs >= f.MissingEpochs {
+					kept = f
+				}
+				done(kept, nil)
+			})
+		})
 	})
 }
 
@@ -227,7 +242,7 @@ func (p *Reader) plan(ask WindowAsk, from, known, to int64, minutes map[int64]*b
 	for minute := known; minute < to; minute++ {
 		next := part{Span: p.spanOf(minute, minute+1), from: minute, to: minute + 1}
 		answers := p.answers(next.Span)
-		if next.settled = !outdo(answers, minutes[minute], ask.ByRegion); !next.settled {
+		if next.settled = !p.outdo(answers, minutes[minute], ask.ByRegion); !next.settled {
 			next.owed = p.owedBy(next.Span)
 		}
 		next.open = !next.settled || len(answers) > 0 && p.isNew(next.Last)
@@ -237,20 +252,24 @@ func (p *Reader) plan(ask WindowAsk, from, known, to int64, minutes map[int64]*b
 	return parts
 }
 
-// outdo reports whether a minute's live answers count more than its settled row, which may be nil, or as many and know of nodes that it does not.
-func outdo(answers []Answer, settled *body.Body, byRegion bool) bool {
-	if settled == nil {
+// outdo reports whether a minute's live answers count more than its settled row, which may be nil. The row may have writes
+// that they lack, so once it has had time to settle they must count far more.
+func (p *Reader) outdo(answers []Answer, settled *body.Body, byRegion bool) bool {
+	if settled == nil || len(answers) == 0 {
 		return len(answers) > 0
 	}
 	c, unsettled := settled.Census()
 	if byRegion { // Regions have no live rows.
 		c.NodeEpochs -= unsettled
 	}
-	counted, partial := int64(0), false
+	counted := 0
 	for _, a := range answers {
-		counted, partial = counted+int64(a.Counted), partial || a.Partial
+		counted += a.Counted
 	}
-	return counted > c.NodeEpochs || counted == c.NodeEpochs && partial && c.Partial == 0
+	if p.Now.Wall < p.Epochs.Close(answers[len(answers)-1].Epoch)+settleFor/2 {
+		return int(c.NodeEpochs) < counted
+	}
+	return !total.NearlyAll(int(c.NodeEpochs), counted)
 }
 
 // readParts reads the parts at once, and adds them up.
@@ -288,6 +307,7 @@ func (p *Reader) readParts(ask WindowAsk, parts []part, unsettled string, done f
 			if pieces[i] = (piece{part: part, live: f}); errors.Is(err, ErrTooLarge) || errors.Is(err, recall.ErrBusy) {
 				failure = err
 			}
+			pieces[i].live.lostEpochs = f.lostEpochs || err != nil && !errors.Is(err, errNoEpoch)
 			pieces[i].open = part.open || f.Open || err != nil && (!errors.Is(err, errNoEpoch) || len(p.Recall.Lacks(part.Span)) > 0)
 			end()
 		})

@@ -83,7 +83,8 @@ func region(r total.Region) api.Region {
 
 // build renders an answer that has a total, and returns its cost.
 func build(ctx context.Context, r reading, q query.Query) (api.Answer, int, error) {
-	if fewestCounted(r.Figures) == 0 {
+	// A window may have writes of epochs that count no node, and is then partial.
+	if fewestCounted(r.Figures) == 0 && (r.Window == nil || r.Window.Counted > 0) {
 		return refused(r.Answer, fromNoNode), 0, nil
 	}
 	out := counts(r.Answer, q.RegionCounts)

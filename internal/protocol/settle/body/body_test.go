@@ -143,6 +143,19 @@ func TestAWindowOwesWhateverAnySliceLacks(t *testing.T) {
 	}
 }
 
+func TestARowThatDoesNotFitIsOwedAndSpoilsNoOther(t *testing.T) {
+	misdated := ownRow(2, settle.Period{Start: 2 * start, Span: settle.Minute})
+	for _, bad := range [][]byte{misdated.Body, []byte("junk")} {
+		rows := []settle.Row{ownRow(0, minute), ownRow(1, minute), {Key: settle.Key{Period: minute}, Body: bad}}
+		var s shelves
+		s.addTree([]settle.Row{{Key: settle.Key{Period: minute}, Body: must(figures.Add(rows))}}, func(int) bool { return true })
+		s[0] = append(s[0], settle.Row{Key: settle.Key{Source: settle.Source{Level: settle.Live}, Period: settle.EpochOf(figures.Epochs, first)}, Body: bad})
+		if w, sums := s.read(minute); sums != [2]int64{12, 6} || w.Owed != 6 {
+			t.Errorf("%v in %+v", sums, w.Census)
+		}
+	}
+}
+
 func TestALateHourReplacesTheOneThatWasKept(t *testing.T) {
 	hour := minute.In(settle.Hour)
 	var early [settle.Slices][]settle.Row

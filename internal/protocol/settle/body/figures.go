@@ -59,20 +59,39 @@ func encode(b *Body, err error) ([]byte, error) {
 	return b.Bytes(), nil
 }
 
+// decode returns a row's body. One that is malformed, or has epochs outside its period, is taken for one of no node.
+// Its nodes are then owed, and it spoils no other row's figures.
+func (f Figures) decode(row settle.Row, metrics []string) *Body {
+	first, last := f.span(row.In(max(row.Span, settle.Minute)))
+	if b, err := Decode(row.Body, metrics...); err == nil && b.liesIn(first, last) && (b.period != nil || row.Span > settle.Minute || row.Level == settle.History) {
+		return b
+	}
+	if row.Span == settle.Day {
+		return &Body{window: summary.Blank(first, last)}
+	}
+	return &Body{period: summary.Empty(first)}
+}
+
+func (b *Body) liesIn(first, last int64) bool {
+	if b.window != nil {
+		return first <= b.window.First && b.window.Last() <= last
+	}
+	from, to := b.period.Span()
+	return first <= from && to <= last
+}
+
 // Add implements settle.Figures.
-func (Figures) Add(rows []settle.Row) ([]byte, error) {
+func (f Figures) Add(rows []settle.Row) ([]byte, error) {
 	return encode(fold(rows, func(row settle.Row) (*Body, error) {
-		b, err := Decode(row.Body)
-		if err == nil && row.Level == settle.Region {
-			b.region, b.groups = "", 1<<GroupOf(row.ID.Region)
+		b := f.decode(row, nil)
+		if row.Level == settle.Region {
+			b.region, b.groups = "", 1<<(row.ID.Region>>(32-groupBits))
 		}
-		return b, err
+		return b, nil
 	}, func(parts []*Body) (*Body, error) { return Sum(parts...) }))
 }
 
-// GroupOf returns the number of a region's group.
-func GroupOf(region uint32) int { return int(region >> (32 - groupBits)) }
-
+// groupBits is how many leading bits of their hash the regions of a group share.
 const groupBits = 6
 
 // Split implements settle.Figures.
@@ -112,7 +131,7 @@ func rollsUp(rows []settle.Row) bool {
 // Over implements settle.Figures. Its result can be given to Add only if it has all the metrics of minutes of one hour.
 func (f Figures) Over(rows []settle.Row, metrics []string) ([]byte, error) {
 	if len(metrics) == 0 && rollsUp(rows) {
-		return encode(fold(rows, func(row settle.Row) (*Body, error) { return Decode(row.Body) },
+		return encode(fold(rows, func(row settle.Row) (*Body, error) { return f.decode(row, nil), nil },
 			func(parts []*Body) (*Body, error) { return sumWith(summary.JoinPeriods, parts) }))
 	}
 	sum, err := fold(rows, func(row settle.Row) (*Body, error) { return f.closed(row, metrics) }, func(parts []*Body) (*Body, error) {
@@ -146,15 +165,15 @@ func (f Figures) span(p settle.Period) (first, last int64) {
 // closed decodes a row as a window.
 func (f Figures) closed(row settle.Row, metrics []string) (*Body, error) {
 	first, last := f.span(row.Period)
-	return closed(row, first, last, metrics)
+	return f.decode(row, metrics).closed(row.Level, first, last)
 }
 
-func closed(row settle.Row, first, last int64, metrics []string) (*Body, error) {
-	b, err := Decode(row.Body, metrics...)
-	if err != nil || b.window != nil {
-		return b, err
+// closed returns the window of a row of some level, which is of the epochs from first to last.
+func (b *Body) closed(level settle.Level, first, last int64) (*Body, error) {
+	if b.window != nil {
+		return b, nil
 	}
-	if row.Level == settle.Region {
+	if level == settle.Region {
 		b.period = b.period.Regional()
 	}
 	return choose(first, last, b, new(Body))
@@ -184,13 +203,16 @@ func (f Figures) Best(rows []settle.Row, metrics []string) ([]byte, error) {
 		case row.Level == settle.History:
 			kept, err = f.closed(row, metrics)
 		default:
-			own, err = Decode(row.Body, metrics...)
+			own = f.decode(row, metrics)
 		}
 	}
 	if err != nil {
 		return nil, err
 	}
-	live, err := liveView(answers, metrics)
+	if kept != nil && len(rows) == 1 {
+		return kept.Bytes(), nil
+	}
+	live, err := f.liveView(answers, metrics)
 	if err != nil {
 		return nil, err
 	}
@@ -226,14 +248,12 @@ func larger(first, last int64, kept, since *Body) (*Body, error) {
 }
 
 // liveView adds up the live rows of some epochs.
-func liveView(epochs map[int64][]settle.Row, metrics []string) (*Body, error) {
+func (f Figures) liveView(epochs map[int64][]settle.Row, metrics []string) (*Body, error) {
 	var parts []*Body
 	for _, start := range slices.Sorted(maps.Keys(epochs)) {
-		part, err := liveEpoch(epochs[start], metrics)
-		if err != nil {
-			return nil, err
+		if part := f.liveEpoch(epochs[start], metrics); part != nil {
+			parts = append(parts, part)
 		}
-		parts = append(parts, part)
 	}
 	if parts == nil {
 		return new(Body), nil
@@ -241,22 +261,22 @@ func liveView(epochs map[int64][]settle.Row, metrics []string) (*Body, error) {
 	return Sum(parts...)
 }
 
-// liveEpoch returns the best of one epoch's live rows, which are of any lanes and any sides of a cut.
-func liveEpoch(rows []settle.Row, metrics []string) (*Body, error) {
+// liveEpoch returns the best of one epoch's live rows, which are of any lanes and any sides of a cut. It is nil if none is sound.
+func (f Figures) liveEpoch(rows []settle.Row, metrics []string) *Body {
 	lanes := map[engine.Lane]*Body{}
 	var periods []*summary.Period
 	for _, row := range rows {
-		b, err := Decode(row.Body, metrics...)
-		if err != nil {
-			return nil, err
-		}
-		if b.period == nil {
-			return nil, errReadOnly
+		b := f.decode(row, metrics)
+		if first, last := b.period.Span(); b.period.NodeEpochs() == 0 || first != last || settle.EpochOf(f.Epochs, first) != row.Period {
+			continue
 		}
 		if rival := lanes[engine.Lane(row.Boot)]; rival == nil || b.period.NodeEpochs() > rival.period.NodeEpochs() {
 			lanes[engine.Lane(row.Boot)] = b
 		}
 		periods = append(periods, b.period)
+	}
+	if periods == nil {
+		return nil
 	}
 	best := new(Body)
 	// Sides may have split their series into different numbers of stripes, which have the same metrics.
@@ -276,8 +296,10 @@ func liveEpoch(rows []settle.Row, metrics []string) (*Body, error) {
 		}
 	}
 	var err error
-	best.period, err = summary.Largest(leader, periods...)
-	return best, err
+	if best.period, err = summary.Largest(leader, periods...); err != nil {
+		return nil
+	}
+	return best
 }
 
 // sentWith returns what each slice holds if a headline and all its stripes count the same nodes. A stripe that is not here may have anything.

@@ -12,7 +12,10 @@ type Slices [settle.Slices]*Body
 
 // Read decodes a row of a read's result as the window of the epochs from first to last.
 func Read(row settle.Row, first, last int64) (*Body, error) {
-	b, err := closed(row, first, last, nil)
+	b, err := Decode(row.Body)
+	if err == nil {
+		b, err = b.closed(row.Level, first, last)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -1,0 +1,119 @@
+package main
+
+import (
+	"fmt"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"peerstat/api"
+	"peerstat/client"
+	"peerstat/internal/base/ident"
+	"peerstat/internal/figures/summary"
+	"peerstat/internal/host/rowstore"
+	"peerstat/internal/host/seal"
+	"peerstat/internal/protocol/settle"
+	"peerstat/internal/protocol/settle/body"
+	"peerstat/internal/testtool"
+)
+
+// withHistory returns a lone agent whose folder has the last 35 days. In one epoch of each hour, each of so many series counts 1.
+func withHistory(t testing.TB, series int) (n *network, dir string) {
+	var readings summary.Readings
+	for i := range series {
+		labels, err := summary.NewLabels(map[string]string{"route": fmt.Sprint("/items/", i)})
+		testtool.Must(t, err)
+		batch := &summary.Batch{Labels: labels, Counters: map[string]uint64{fmt.Sprint("hits", i%16): 1}}
+		if i%20 == 0 {
+			batch.Distributions = map[string][]float64{fmt.Sprint("ms", i/20%4): {float64(i), 1.5, 2.25, 70}}
+		}
+		testtool.Must(t, readings.Add(batch))
+	}
+	n, dir = newNetwork(t, 0), t.TempDir()
+	n.start("--name", "a", "--region", "fra", "--data-dir", dir).stop()
+	store := rowstore.Open(filepath.Join(dir, "rows-1"), 0, func(error) {})
+	figures, now := body.Figures{}, time.Now().Unix()
+	figures.Epochs.Length = time.Second
+	leaf := readings.Freeze(summary.Origin{ID: ident.Of("fra", "old"), Name: "old"})
+	var hours [settle.Slices][]settle.Row
+	for hour := (settle.Period{Start: now - 35*86400}).In(settle.Day).In(settle.Hour); hour.End() <= now; hour.Start += 3600 {
+		leaf.Epoch = hour.Start
+		slices, err := figures.Split(body.Counted(leaf, body.Place{Expected: 1}).Bytes())
+		testtool.Must(t, err)
+		for i, part := range slices {
+			if part == nil {
+				continue
+			}
+			row := settle.Row{Key: settle.Key{Source: settle.Source(settle.HistoryShelf(i)), Period: hour}, Weight: 1, Body: part}
+			row.Body, err = figures.Over([]settle.Row{row}, nil)
+			testtool.Must(t, err)
+			store.Put(row)
+			if hours[i] = append(hours[i], row); hour.End()%86400 == 0 {
+				row.Period, row.Weight = hour.In(settle.Day), 24
+				row.Body, err = figures.Over(hours[i], nil)
+				testtool.Must(t, err)
+				store.Put(row)
+				hours[i] = nil
+			}
+		}
+		if hour.End()%86400 == 0 {
+			testtool.Must(t, store.Sync())
+		}
+	}
+	testtool.Must(t, store.Close())
+	n.add("--name", "a", "--region", "fra", "--data-dir", dir)
+	return n.settle(), dir
+}
+
+func TestDaysAreReadByEveryRouteAndOnlyUnderTheirKey(t *testing.T) {
+	t.Parallel()
+	n, dir := withHistory(t, 32)
+	p, yesterday := n.nodes[0], client.Query{Metrics: []string{"hits3"}, Window: 24 * time.Hour, End: client.LatestDay, By: []string{"route"}}
+	a, err := p.goClient().Answer(t.Context(), yesterday)
+	if err != nil || sums(a.Counters["hits3"]) != "48: /items/19=24 /items/3=24" || a.Window.Epochs != 86400 || a.Window.MissingEpochs != 86400-24 || a.Status != api.Partial {
+		t.Fatalf("yesterday is %+v in %+v (%v)", a, a.Window, err)
+	}
+	if text := p.run("answer", "hits3", "--window", "30d", "--end", "-2d"); !strings.Contains(text, "1,440") {
+		t.Errorf("a month is:\n%s", text)
+	}
+	steps, err := p.goClient().History(t.Context(), client.Query{Metrics: []string{"hits3"}, Window: 34 * 24 * time.Hour, End: client.LatestDay, Step: time.Hour})
+	if err != nil || len(steps) != 34*24 {
+		t.Fatalf("34 days have %d hours (%v)", len(steps), err)
+	}
+	for i, step := range steps {
+		if step.Counters["hits3"].Sum.Int64() != 2 || step.Window.FirstEpoch != steps[0].Window.FirstEpoch+3600*int64(i) {
+			t.Fatalf("hour %d is %+v", i, step)
+		}
+	}
+	for path, want := range map[string]string{
+		fmt.Sprint("answer?window=5m&end=", time.Now().Unix()/3600*3600-86400+60): "on the hour", "history?step=1m&window=1d": "step=1h", "history?window=1h&end=hour": "only with step",
+	} {
+		if code, text := p.do("GET", "/v1/"+path, ""); code != 400 || !strings.Contains(text, want) {
+			t.Errorf("%s: %d %s", path, code, text)
+		}
+	}
+
+	for _, key := range []string{writeFile(t, seal.NewKey()), n.key} {
+		p.stop()
+		n.nodes = nil
+		p = n.add("--name", "a", "--region", "fra", "--data-dir", dir, "--key-file", key)
+		n.settle()
+		if a, err := p.goClient().Answer(t.Context(), yesterday); err != nil || (a.Status == api.Partial && len(a.Counters) > 0) != (key == n.key) {
+			t.Errorf("under the first key: %v, yesterday is %+v (%v)", key == n.key, a, err)
+		}
+	}
+}
+
+// BenchmarkAMonth reads 30 days of 10,000 counter series and 500 distribution series from a lone agent's disk. No two reads share a result.
+func BenchmarkAMonth(b *testing.B) {
+	n, _ := withHistory(b, 10_000)
+	hours := 0
+	for b.Loop() {
+		hours++
+		a := get[api.Answer](n.nodes[0], "/v1/answer?window=30d&end=-%dh&by=route", 7+hours%96)
+		if len(a.Counters) != 16 || a.Counters["hits0"].Sum.Int64() != 625*720 {
+			b.Fatalf("%d counters came, and the first is %v: %s", len(a.Counters), a.Counters["hits0"].Sum, a.Reason)
+		}
+	}
+}
