@@ -8,7 +8,7 @@ import (
 	"peerstat/internal/protocol/settle/body"
 )
 
-// A silent node is owed only until the fleet stops expecting it, which by default takes 20 minutes. It may still be taking
+// A silent node is owed only until the fleet stops expecting it, which by default takes 20 minutes or more. It may still be taking
 // writes, and deliver them days later. That debt is then paid too, so while one as large as awayFor stands, later minutes may grow.
 const awayFor = 15 * time.Minute
 

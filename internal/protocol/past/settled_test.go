@@ -162,13 +162,13 @@ func TestWritesOfTheEpochOfACrashSettle(t *testing.T) {
 
 func TestMinutesAreNotFinalWhileANodeIsAwayThatIsNoLongerExpected(t *testing.T) {
 	t.Parallel()
-	f := newFleet(t, scenario.Options{Seed: 4, Nodes: 3, Layout: scenario.World}, oneStripe)
+	f := newFleet(t, scenario.Options{Seed: 4, Nodes: 5, Layout: scenario.World}, oneStripe)
 	f.routesIn = func(int64) int { return 0 }
 	f.after(5, 8*second)
 	heal := f.Cut(scenario.Nodes(2))
-	first := f.minuteFrom(140)
+	first := f.minuteFrom(260) // It has aged out by then.
 	f.after(first+24, 8*second)
-	if r, err := f.read(0, 0, f.minutes(first, first+5, node.Ask{})); err != nil || r.Window.Expected != 2 || r.Final {
+	if r, err := f.read(0, 0, f.minutes(first, first+5, node.Ask{})); err != nil || r.Window.Expected != 4 || r.Final {
 		t.Fatalf("inside the cut the minute is %+v, and final: %v (%v)", r.Window, r.Final, err)
 	}
 	heal()
