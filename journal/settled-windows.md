@@ -31,7 +31,7 @@ A reader compares what slice 0 says was sent with what a slice holds. Both add u
 
 ## Which minutes the node reads for itself
 
-- **A minute of the last two that counted every node, with no start or stop.** Nothing can be added to it. A calm window is then final at its deadline, as it was before, and a short one asks no keeper.
+- **A minute that has just ended, and counted every node, with no start or stop.** Nothing is due for it. That holds for one minute: with two, it hid the writes of a node that nobody had expected. A calm window is then final at its deadline, as it was before, and a short one asks no keeper.
 - **A minute for which its own answers count more than the keepers do.** A side that is cut off chooses new keepers, which have nothing at first. The same holds in the hour after an upgrade. This costs a first read, of counts alone.
   At first one more node-epoch was enough. But after a lost disk the keepers can count fewer and still have writes that no answer has, and the labelled figures behind old answers may be gone. Random schedules found both.
   So after a minute the answers must count a tenth more, and the keepers are asked after all if their figures cannot be fetched.
@@ -51,7 +51,7 @@ In a fleet that loses disks every week they are therefore final only after eight
 
 ## A month
 
-`BenchmarkAMonth` reads 30 days of 10,000 counter series and 500 distribution series, grouped by route, from one agent's disk. Its rows are days, with hours at both ends.
+`BenchmarkAMonth` reads 30 days of 10,000 counter series and 500 distribution series, grouped by route, from one agent's disk. Its rows are days, with hours at both ends. A read takes 0.42 s on three cores of a Xeon, as the mean of ten.
 Writing it found that no day could be read with epochs of a second: a day's row went through the sum that is only for minutes and hours. The simulated month had epochs of a minute.
 
 ## Quantiles

@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// settleFor is how long after a minute's end its rows may still be on their way on a calm day.
-	settleFor = 2 * time.Minute
+	// On a calm day a minute's rows reach its keepers within settlesIn of its end. After a start or a stop, more may come until settleFor.
+	settlesIn, settleFor = time.Minute, 2 * time.Minute
 	// lateFor is the age from which no row can be added to.
 	lateFor = settle.LateFor + 24*time.Hour
 )
@@ -98,7 +98,7 @@ func (p *Reader) ReadWindow(ask WindowAsk, done func(Figures, error)) {
 	ask.Metrics = slices.Compact(slices.Sorted(slices.Values(ask.Metrics)))
 	p.Recall.Refill(recall.Span{First: max(ask.First, min(p.oldest(), ask.Last)), Last: ask.Last}, func() {
 		from, to := p.wholeMinutes(ask.Span)
-		for to > from && (ask.Live || p.isWhole(to-1)) {
+		for to > from && (ask.Live || p.isUnsettled(p.spanOf(to-1, to).Last) && p.isWhole(to-1)) {
 			to--
 		}
 		if to == from {
@@ -109,11 +109,11 @@ func (p *Reader) ReadWindow(ask WindowAsk, done func(Figures, error)) {
 	})
 }
 
-// isWhole reports whether a minute is so new that it may not have settled, and its live answers leave nothing to settle.
+// isWhole reports whether a minute's live answers leave nothing to settle.
 func (p *Reader) isWhole(minute int64) bool {
 	in := p.spanOf(minute, minute+1)
 	answers := p.answers(in)
-	return p.isNew(in.Last) && int64(len(answers)) == in.Last-in.First+1 && !slices.ContainsFunc(answers, func(a Answer) bool {
+	return int64(len(answers)) == in.Last-in.First+1 && !slices.ContainsFunc(answers, func(a Answer) bool {
 		return a.Counted < a.Expects || a.Idle+a.Incomplete > 0 || slices.ContainsFunc(a.Regions(), func(r total.Region) bool { return r.Stopping > 0 }) ||
 			slices.ContainsFunc(a.Covers, func(c recall.Cover) bool {
 				return c.Counted < a.Counted && (c.Counted > 0 || p.Now.Wall >= p.Epochs.Deadline(a.Epoch))
@@ -122,6 +122,8 @@ func (p *Reader) isWhole(minute int64) bool {
 }
 
 func (p *Reader) isNew(epoch int64) bool { return p.Now.Wall < p.Epochs.Close(epoch)+settleFor }
+
+func (p *Reader) isUnsettled(epoch int64) bool { return p.Now.Wall < p.Epochs.Close(epoch)+settlesIn }
 
 // share has readers who ask the same of the same answers, at about the same time, wait for one read.
 func (p *Reader) share(ask WindowAsk, done func(Figures, error), read func(done func(Figures, error))) {
@@ -245,7 +247,7 @@ func (p *Reader) plan(ask WindowAsk, from, known, to int64, minutes map[int64]*b
 		if next.settled = !p.outdo(answers, minutes[minute], ask.ByRegion); !next.settled {
 			next.owed = p.owedBy(next.Span)
 		}
-		next.open = !next.settled || len(answers) > 0 && p.isNew(next.Last)
+		next.open = !next.settled || len(answers) > 0 && p.isNew(next.Last) && !p.isWhole(minute)
 		add(next)
 	}
 	add(part{Span: recall.Span{First: p.spanOf(to, to).First, Last: ask.Last}})
@@ -266,7 +268,7 @@ func (p *Reader) outdo(answers []Answer, settled *body.Body, byRegion bool) bool
 	for _, a := range answers {
 		counted += a.Counted
 	}
-	if p.Now.Wall < p.Epochs.Close(answers[len(answers)-1].Epoch)+settleFor/2 {
+	if p.isUnsettled(answers[len(answers)-1].Epoch) {
 		return int(c.NodeEpochs) < counted
 	}
 	return !total.NearlyAll(int(c.NodeEpochs), counted)
