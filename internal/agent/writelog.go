@@ -66,6 +66,7 @@ func (l *writeLog) open(a *Agent, dataDir string, isCopy bool) *own.Book {
 		"Check the disk and --data-dir's permissions; the notice ends at the next start", err)
 	l.memos, l.currentMemos = book.Memos()
 	outdate(l.rekeyed)
+	outdate(l.urgent) // so that the folder says whose it is before it has a row
 	return book
 }
 
