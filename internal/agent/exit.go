@@ -74,7 +74,7 @@ func (a *Agent) awaitExit() error {
 	if err := a.keeper.outcome(); err != nil {
 		return fmt.Errorf("%w: no peer took them, and they are not saved: %w", ErrReadingsLost, err)
 	}
-	a.log.Warn("no peer took the last readings: they count only if this agent is back, with its saved state, within one epoch of their close")
+	a.log.Warn("no peer took the last readings: an answer counts them only if this agent is back within one epoch of their close, and windows whenever it is back with its folder")
 	return nil
 }
 

@@ -62,6 +62,8 @@ type Pending struct {
 	receipt api.Receipt
 	ticket  wal.Ticket
 	log     *writeLog
+	// dated is set if it may have a file of its own. Its receipt then waits for the sync, which paces a backlog to what the disk can do.
+	dated bool
 }
 
 // Receipt waits a moment for the write to be logged, and with sync for longer until it is saved.
@@ -73,7 +75,9 @@ func (p Pending) Receipt(sync bool) api.Receipt {
 	if sync {
 		err = p.log.awaitSynced(p.ticket, syncWait)
 	} else {
-		err = p.log.awaitWritten(p.ticket)
+		if err = p.log.awaitWritten(p.ticket); err == nil && p.dated {
+			_ = p.log.awaitSynced(p.ticket, logWait)
+		}
 	}
 	p.receipt.Saved, p.receipt.Logged = sync && err == nil, err == nil || p.ticket.Written.Err() == nil
 	if err != nil {
@@ -114,7 +118,7 @@ func (a *Agent) Write(w node.Write) (Pending, error) {
 	case summary.Bulky(w.Batches):
 		w.Batches = a.condense(w.Batches)
 	}
-	p := Pending{log: &a.writes}
+	p := Pending{log: &a.writes, dated: w.At != 0}
 	a.driveOnceDecided(func(now clock.Time) {
 		var taken node.Outcome
 		latest, sure := a.node.LatestOf(feeder)

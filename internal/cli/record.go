@@ -28,7 +28,7 @@ func recordCommand() *cobra.Command {
 
 GAUGE=NUMBER sets a gauge, whose quantiles are over nodes. COUNTER+=WHOLE adds to a counter.
 With --stdin or --follow, each line gives one observation of a distribution, whose quantiles
-are over all the fleet's observations.
+are over all the fleet's observations. A --follow that is run again goes on where the last one ended.
 
 A FIELD is a word's number (7, or -1 for the last), a part of a word between slashes (10/5),
 or a key in a line of logfmt or JSON (rt, http.status).`,

@@ -46,7 +46,8 @@ type Book struct {
 	// awaitSync runs beside the node. It returns once an entry is synced, or the disk has had its time.
 	awaitSync func(wal.Ticket)
 
-	rows []*row
+	rows      []*row
+	lateBytes int
 	// minute is that of the open epoch, and minutes have had a row under the process's own boot.
 	minute     settle.Period
 	minutes    clock.EpochSet
@@ -164,9 +165,18 @@ func (b *Book) addPages() bool {
 	if additions == nil {
 		return false
 	}
+	// Rows leave once their writes are synced. Otherwise a power cut could leave a log that
+	// lacks writes which keepers have, but whose later entries outweigh the keepers' copy.
+	synced := wal.Needless
+	if slices.ContainsFunc(additions, func(a addition) bool { return slices.ContainsFunc(a.closed, (*Page).hasWrites) }) {
+		synced = b.log.Barrier()
+	}
 	b.offload(func() {
 		for i := range additions {
-			additions[i].encoded = additions[i].add(additions[i].closed, b.awaitSync)
+			additions[i].encoded = additions[i].add(additions[i].closed)
+		}
+		if synced != wal.Needless {
+			b.awaitSync(synced)
 		}
 	}, func() {
 		b.feeders.changed = b.feeders.changed || b.log.Fault() != nil // If it fails too, the next process knows that the log is behind.
@@ -183,18 +193,10 @@ func (b *Book) addPages() bool {
 	return true
 }
 
-// add returns the row's body with some more pages, or nil if it has nothing. It waits for their writes to be synced. Otherwise a power cut
-// could leave a log that lacks writes which keepers have, but whose later entries outweigh the keepers' copy.
-func (r *row) add(pages []*Page, awaitSync func(wal.Ticket)) []byte {
-	var newest wal.Ticket
+// add returns the row's body with some more pages, or nil if it has nothing.
+func (r *row) add(pages []*Page) []byte {
 	for _, p := range pages {
 		r.figures = sum(r.figures, p.figures())
-		if p.ticket.Synced != nil {
-			newest = p.ticket
-		}
-	}
-	if newest.Synced != nil {
-		awaitSync(newest)
 	}
 	if r.figures == nil {
 		return nil

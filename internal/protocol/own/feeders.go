@@ -208,7 +208,7 @@ func (t *feeders) load(log *wal.Log, cfg Config) error {
 // recovered ends the recovery. An old table still tells which writes were taken, but not which were not.
 func (t *feeders) recovered(log *wal.Log, name string) {
 	for _, f := range t.byID {
-		f.ticket = log.Recovered()
+		f.ticket = log.Barrier()
 	}
 	if t.inherited = t.writes; !t.sound {
 		t.forgetPositions()

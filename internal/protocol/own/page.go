@@ -9,7 +9,7 @@ import (
 	"peerstat/internal/protocol/wal"
 )
 
-// maxLateBytes is the size at which a page of late writes is closed before its time.
+// maxLateBytes is how much the pages of late writes hold together before they are closed.
 const maxLateBytes = 4 << 20
 
 // Page is the part of a row that one epoch adds.
@@ -24,7 +24,6 @@ type Page struct {
 	ticket wal.Ticket
 	// entries are the writes of a late page. Those of any other are in the node's Readings.
 	entries [][]byte
-	bytes   int
 	// figures is set by the close. It runs beside the node.
 	figures func() *body.Body
 }
@@ -67,6 +66,8 @@ func (p *Page) Log(w *Write) wal.Ticket {
 	return p.ticket
 }
 
+func (p *Page) hasWrites() bool { return p.ticket.Written != nil }
+
 func (p *Page) append(parts ...[]byte) {
 	r := p.row
 	r.last++
@@ -92,7 +93,7 @@ func (p *Page) CloseUncounted(leaf func() *summary.Summary, clockIsSure bool) {
 		satOut = body.SatOut(p.epoch, p.epoch)
 	}
 	p.figures = func() *body.Body {
-		if p.ticket.Written == nil {
+		if !p.hasWrites() {
 			return satOut
 		}
 		return sum(satOut, body.Uncounted(leaf()))
@@ -116,15 +117,18 @@ func (b *Book) logLate(epoch int64, entry []byte) wal.Ticket {
 	}
 	p := r.pages[len(r.pages)-1]
 	p.append(entry)
-	if p.entries, p.bytes = append(p.entries, entry), p.bytes+len(entry); p.bytes > maxLateBytes {
-		p.closeLate()
+	if p.entries, b.lateBytes = append(p.entries, entry), b.lateBytes+len(entry)+entryOverhead; b.lateBytes > maxLateBytes {
+		b.closeLate()
 		b.Step()
 	}
 	return p.ticket
 }
 
+// closeLate also ends the late rows of past minutes, or a long backlog would keep all its figures in memory.
 func (b *Book) closeLate() {
+	b.lateBytes = 0
 	for _, r := range b.rows {
+		r.ended = r.ended || r.late && r.key.Period != b.minute
 		if at := slices.IndexFunc(r.pages, func(p *Page) bool { return p.figures == nil }); r.late && at >= 0 {
 			r.pages[at].closeLate()
 		}

@@ -52,8 +52,11 @@ func (o *Outcome) ended() bool {
 	}
 }
 
-// Recovered returns the ticket of the entries that ReadEntries has found.
-func (l *Log) Recovered() Ticket {
+// Barrier returns a ticket that is synced once all the entries so far are, recovered ones too.
+func (l *Log) Barrier() Ticket {
+	if l.dir == nil {
+		return noDisk
+	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return Ticket{Needless.Written, l.nextSync()}

@@ -30,6 +30,8 @@ const (
 	segmentBytes = 8 << 20
 	// maxQueued is how many bytes may wait for a slow disk, and maxLogged how many may be in entries that no snapshot covers.
 	maxQueued, maxLogged = 16 << 20, 1 << 30
+	// maxSnapshots is how many one Sync writes, so that a backlog's do not hold up the next.
+	maxSnapshots = 32
 	// maxSpare is the largest buffer that is kept for reuse.
 	maxSpare = 256 << 10
 )
@@ -222,7 +224,7 @@ func (l *Log) forget(s *segment) {
 	}
 }
 
-// Sync makes all the entries so far outlast a power cut. Then it writes the queued snapshots, and removes what they and the drops make needless.
+// Sync makes all the entries so far outlast a power cut. Then it writes queued snapshots, and removes what they and the drops make needless.
 func (l *Log) Sync() {
 	l.syncing.Lock()
 	defer l.syncing.Unlock()
@@ -278,7 +280,11 @@ func (l *Log) selectSegments(wanted func(*segment) bool) []*segment {
 // writeSnapshots stops at the first that fails. It and the rest stay queued.
 func (l *Log) writeSnapshots(snapshots []*snapshot) error {
 	slices.SortStableFunc(snapshots, func(a, b *snapshot) int { return cmp.Compare(min(a.through, 1), min(b.through, 1)) })
-	for _, s := range snapshots {
+	for i, s := range snapshots {
+		if i == maxSnapshots {
+			signal(l.Unsynced)
+			break
+		}
 		head := wire.AppendInt([]byte{format}, int(s.through))
 		if err := l.dir.Replace(s.stream+snapshotSuffix, disk.AppendFrame(nil, head, s.data)); err != nil {
 			if s.through == 0 {
