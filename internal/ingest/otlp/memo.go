@@ -1,7 +1,7 @@
 package otlp
 
 // This file lets the receiver outlast a crash. Each write carries a memo, which the agent logs with it: the deltas
-// that it has taken, and what each series that it has touched still has waiting for later epochs.
+// and running totals that it has taken, and what each series that it has touched still has waiting for later epochs.
 
 import (
 	"maps"
@@ -22,6 +22,7 @@ type memo struct {
 	prints []uint64
 	latest time.Duration
 	debts  []debt
+	bases  []base
 }
 
 // debt is the growth that a series has waiting. It replaces any earlier one of its number.
@@ -30,6 +31,13 @@ type debt struct {
 	key    summary.Key
 	labels summary.Labels
 	growth []growth.Total
+}
+
+// base is a cumulative series' total at some time, up to which its growth is recorded or waiting. A zero time says that it is in doubt.
+type base struct {
+	id uint64
+	at time.Duration
+	growth.Total
 }
 
 func (m *memo) carry(c *growth.Codec) {
@@ -43,6 +51,36 @@ func (m *memo) carry(c *growth.Codec) {
 			c.Labels(&d.labels)
 		}
 	})
+	growth.List(c, &m.bases, func(b *base) {
+		growth.Number(c, &b.id)
+		c.Times(&b.at)
+		c.Total(&b.Total)
+	})
+}
+
+// noteTotal follows each new point of a cumulative series. If this process has no base for it but the last one had, the growth
+// between the two is owed. It only settles, since it belongs to epochs that have closed.
+func (e *export) noteTotal(r reading, verdict growth.Verdict) (owed bool) {
+	p, left := r.point, &e.inherited
+	last, known := left.bases[p.ID]
+	delete(left.bases, p.ID)
+	buckets, rose := p.Buckets.Since(last.Buckets)
+	if owed = known && verdict == growth.Unbased && rose && p.Value > last.Value && p.At-last.at <= maxSpan; owed {
+		if len(left.debts) == 0 {
+			left.at = e.now
+		}
+		e.debts++
+		d := debt{e.debts, r.Key, r.labels, []growth.Total{{Value: p.Value - last.Value, Buckets: buckets, Sum: p.Sum - last.Sum}}}
+		left.debts[d.number], e.memo.debts = d, append(e.memo.debts, d)
+	}
+	switch {
+	case p.Start == 0: // Nothing would tell its total from another process's.
+	case verdict == growth.Doubted:
+		e.memo.bases = append(e.memo.bases, base{id: p.ID})
+	default:
+		e.memo.bases = append(e.memo.bases, base{p.ID, p.At, p.Total})
+	}
+	return owed
 }
 
 // noteWaiting follows any change to a series' waiting growth.
@@ -67,7 +105,7 @@ func (e entry) noteWaiting(s *series) {
 
 // attachMemo puts what has been noted into the write.
 func (e entry) attachMemo() {
-	if m := e.memo; len(m.prints)+len(m.debts) > 0 {
+	if m := e.memo; len(m.prints)+len(m.debts)+len(m.bases) > 0 {
 		c := growth.Codec{Out: []byte{memoFormat}}
 		m.at = e.now
 		m.carry(&c)
@@ -78,6 +116,8 @@ func (e entry) attachMemo() {
 // inheritance is the growth that a process had confirmed, and had yet to record when it crashed at some time.
 type inheritance struct {
 	debts map[uint64]debt
+	// bases are its running totals, until their series report again.
+	bases map[uint64]base
 	at    time.Duration
 	sink  func(at time.Duration) local.Sink
 }
@@ -85,7 +125,7 @@ type inheritance struct {
 // Recover takes the memos that earlier processes logged, of which the last so many are current. Call it after Resume and Recall.
 // The growth that they had waiting goes to a sink that only settles, as of some time.
 func (r *Receiver) Recover(memos [][]byte, current int, late func(at time.Duration) local.Sink) {
-	r.inherited = inheritance{debts: map[uint64]debt{}, sink: late}
+	r.inherited = inheritance{debts: map[uint64]debt{}, bases: map[uint64]base{}, sink: late}
 	for i, encoded := range memos {
 		c, m := growth.Codec{In: wire.NewReader(encoded)}, memo{}
 		if c.In.Byte() != memoFormat {
@@ -99,6 +139,11 @@ func (r *Receiver) Recover(memos [][]byte, current int, late func(at time.Durati
 				r.repeats.take(hash, m.latest, now)
 			}
 		}
+		for _, b := range m.bases {
+			if delete(r.inherited.bases, b.id); b.at != 0 && i >= len(memos)-current && !r.table.Knows(b.id) {
+				r.inherited.bases[b.id] = b
+			}
+		}
 		for _, d := range m.debts {
 			r.debts = max(r.debts, d.number)
 			if delete(r.inherited.debts, d.number); d.growth != nil && i >= len(memos)-current {
@@ -110,6 +155,9 @@ func (r *Receiver) Recover(memos [][]byte, current int, late func(at time.Durati
 
 // payInherited records the inheritance, if the node takes it now. The caller holds the mutex.
 func (r *Receiver) payInherited() {
+	if r.now()-r.since > maxSpan {
+		r.inherited.bases = nil
+	}
 	left := r.inherited
 	if len(left.debts) == 0 {
 		return
@@ -126,6 +174,6 @@ func (r *Receiver) payInherited() {
 	}
 	e.attachMemo()
 	if receipt, err := e.write.Record(left.sink(left.at), nil); err != nil || receipt.Counted {
-		r.inherited.debts = nil
+		clear(r.inherited.debts)
 	}
 }

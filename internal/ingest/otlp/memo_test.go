@@ -27,9 +27,10 @@ func (b *books) Record(_ *int64, batches ...*summary.Batch) (api.Receipt, error)
 	return api.Receipt{Counted: true}, nil
 }
 
-// Each report spans six epochs, so most of it is still waiting at each crash, after which it is sent again.
-func TestCrashesLoseNoConfirmedDeltaAndRepeatNone(t *testing.T) {
-	for crashEvery := 1; crashEvery <= 7; crashEvery++ {
+// Each report spans six epochs, so most of it is still waiting at each crash, after which one or both of the last two are sent again.
+func TestCrashesLoseNoConfirmedGrowthAndRepeatNone(t *testing.T) {
+	for i := range 14 {
+		crashEvery, isDelta := 1+i/2, i%2 == 0
 		r := newRig()
 		log := &books{Sink: r.sink}
 		crash := func() {
@@ -37,21 +38,31 @@ func TestCrashesLoseNoConfirmedDeltaAndRepeatNone(t *testing.T) {
 			r.Recover(log.memos, len(log.memos), func(time.Duration) local.Sink { return log })
 		}
 		crash()
-		var report []byte
+		var reports [][]byte
 		for epoch := range 40 {
 			if at := 10*epoch + 8; epoch%6 == 0 && epoch < 30 {
-				report = []byte(request("a", metric("n", "sum", 1, point(at-60, at, `"asInt": 601`)),
-					metric("h", "histogram", 1, point(at-60, at, `"count": 13, "explicitBounds": [1], "bucketCounts": [6, 7]`))))
-				r.post(jsonFormat, "", report)
+				temporality, start, k := 1, at-60, 1
+				if !isDelta {
+					temporality, start, k = 2, 1, 1+epoch/6
+				}
+				reports = append(reports, []byte(request("a", metric("n", "sum", temporality, point(start, at, fmt.Sprint(`"asInt": `, 601*k))),
+					metric("h", "histogram", temporality, point(start, at, fmt.Sprintf(`"count": %d, "explicitBounds": [1], "bucketCounts": [%d, %d]`, 13*k, 6*k, 7*k))))))
+				r.post(jsonFormat, "", reports[len(reports)-1])
 			}
 			if epoch%crashEvery == 0 {
 				crash()
-				r.post(jsonFormat, "", report)
+				for _, report := range reports[max(len(reports)-2, 0) : len(reports)-epoch/7%2] {
+					r.post(jsonFormat, "", report)
+				}
 			}
 			r.close()
 		}
-		if got := fmt.Sprint(log.n, log.reads); got != fmt.Sprint(5*601, 5*13) {
-			t.Errorf("with a crash every %d epochs: %s", crashEvery, got)
+		counted := len(reports)
+		if !isDelta {
+			counted-- // The first total is older than any receiver, and so only a base.
+		}
+		if got := fmt.Sprint(log.n, log.reads); got != fmt.Sprint(counted*601, counted*13) {
+			t.Errorf("with a crash every %d epochs, and deltas %v: %s", crashEvery, isDelta, got)
 		}
 	}
 }
