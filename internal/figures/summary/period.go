@@ -31,6 +31,8 @@ type Expectation struct {
 	Nodes, InRegion int
 	// Stopped ones are still among Nodes, but have stopped cleanly before the epoch, and so owe nothing.
 	Stopped int
+	// Departed ones have stopped cleanly in the last hour, and are no longer among Nodes.
+	Departed int
 }
 
 // attendance counts the processes of one epoch, as Head does.
@@ -38,12 +40,14 @@ type attendance struct {
 	counted, idle, feeding, incomplete, stopping int
 	// Expectation has the most that any of them, or the live answer, gave for each count.
 	Expectation
+	// rested ones were down after a clean stop.
+	rested int
 	// answers is 1 if this is a live answer.
 	answers int
 }
 
 func (a *attendance) fields() []*int {
-	return []*int{&a.counted, &a.idle, &a.feeding, &a.incomplete, &a.stopping, &a.Nodes, &a.InRegion, &a.answers, &a.Stopped}
+	return []*int{&a.counted, &a.idle, &a.feeding, &a.incomplete, &a.stopping, &a.Nodes, &a.InRegion, &a.answers, &a.Stopped, &a.rested, &a.Departed}
 }
 
 // reporters counts the processes that reported one metric in one epoch, as Metric does. In a coarse period whole is at
@@ -64,7 +68,7 @@ func Counted(leaf *Summary, expects Expectation) *Period {
 }
 
 func attendanceOf(s *Summary, e Expectation) attendance {
-	e = Expectation{min(e.Nodes, MaxNodes), min(e.InRegion, MaxNodes), min(e.Stopped, MaxNodes)}
+	e = Expectation{min(e.Nodes, MaxNodes), min(e.InRegion, MaxNodes), min(e.Stopped, MaxNodes), min(e.Departed, MaxNodes)}
 	return attendance{counted: s.Counted, feeding: s.Feeding, incomplete: s.Incomplete, stopping: s.Stopping, Expectation: e}
 }
 
@@ -78,6 +82,11 @@ func Uncounted(leaf *Summary) *Period {
 // It says that the node owes nothing more for them.
 func SatOut(first, last int64) *Period {
 	return &Period{first: first, nodes: slices.Repeat([]attendance{{idle: 1}}, int(last-first+1))}
+}
+
+// Rested is SatOut for epochs that follow a clean stop. The fleet expects the node in those only if it has missed the stop, or for a moment.
+func Rested(first, last int64) *Period {
+	return &Period{first: first, nodes: slices.Repeat([]attendance{{rested: 1}}, int(last-first+1))}
 }
 
 // Empty returns the period of one epoch with nothing in it.
@@ -258,7 +267,7 @@ func addFigures(parts []*Period) (*Period, error) {
 			if live = live || a.answers > 0; to[0].answers+a.answers > 0 && to[0] != (attendance{}) && a != (attendance{}) {
 				return nil, fmt.Errorf("cannot add anything to the live answer of epoch %d", part.first+int64(i))
 			}
-			a.Expectation = Expectation{max(a.Nodes-to[0].Nodes, 0), max(a.InRegion-to[0].InRegion, 0), max(a.Stopped-to[0].Stopped, 0)}
+			a.Expectation = Expectation{max(a.Nodes-to[0].Nodes, 0), max(a.InRegion-to[0].InRegion, 0), max(a.Stopped-to[0].Stopped, 0), max(a.Departed-to[0].Departed, 0)}
 			addCounts(to, []attendance{a})
 		}
 	}

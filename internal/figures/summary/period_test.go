@@ -145,6 +145,15 @@ func TestANodeThatHasStoppedCleanlyOwesNothing(t *testing.T) {
 	}
 }
 
+func TestANodeThatRestedPaysOnlyADebtOfItsOwn(t *testing.T) {
+	for expects, owed := range map[summary.Expectation]int64{{Nodes: 3}: 1, {Nodes: 3, Stopped: 1}: 1, {Nodes: 2, Departed: 1}: 1, {Nodes: 2}: 0} {
+		own := addPeriods(t, summary.Counted(nodeAt(t, 0, epoch, nil), expects), summary.Rested(epoch, epoch))
+		if w := settle(t, epoch, epoch, own, nil); w.Owed != owed {
+			t.Errorf("with %+v it is %+v", expects, w.Census)
+		}
+	}
+}
+
 func TestALiveAnswerIsNeverAddedToOtherFiguresOfItsEpoch(t *testing.T) {
 	own, live := minute(t, epoch, everywhere, everywhere)
 	for _, other := range []*summary.Period{own, live} {

@@ -170,10 +170,10 @@ func (p *Period) census(first int64, expected []Expectation) Census {
 	sum := Census{First: first}
 	for i, e := range expected {
 		a, of := at(p, p.nodes, first+int64(i)), e.Nodes
-		// A node that has stopped and is starting again is in both counts, and must not make up for one that owes.
-		excused := max(e.Stopped, a.idle)
+		// A node that has stopped and is starting again is in both counts, and one that has departed is not expected. Neither must make up for one that owes.
+		excused := max(e.Stopped, a.idle+max(a.rested-e.Departed, 0))
 		c := Census{
-			Epochs: 1, Missing: oneIf(a.counted == 0), Unheard: oneIf(a.counted+a.idle == 0), Partial: oneIf(a.counted > 0 && !NearlyAll(a.counted, of)),
+			Epochs: 1, Missing: oneIf(a.counted == 0), Unheard: oneIf(a.counted+a.idle+a.rested == 0), Partial: oneIf(a.counted > 0 && !NearlyAll(a.counted, of)),
 			Restarts: oneIf(a.stopping+a.incomplete > 0), NodeEpochs: int64(a.counted), Owed: int64(max(of-a.counted-excused, 0)),
 			Counted: a.counted, Expected: of, MostExpected: of, Feeding: a.feeding, Incomplete: a.incomplete,
 		}

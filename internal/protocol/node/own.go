@@ -20,7 +20,7 @@ func (n *Node) startBook() {
 func (n *Node) place() body.Place {
 	return body.Place{
 		Region: n.cfg.Region, Expected: cmp.Or(n.cfg.Expect, n.ledger.Fleet()), ExpectedHere: n.ledger.Expected(n.cfg.Region),
-		Stopped: n.ledger.Stopped(n.calendar.open),
+		Stopped: n.ledger.Stopped(n.calendar.open), Departed: n.latest().Departed,
 	}
 }
 

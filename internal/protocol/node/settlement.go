@@ -116,7 +116,7 @@ func (n *Node) putLiveRows() {
 			read = func() (*summary.Summary, error) { return sumOfLayers(layers) }
 		}
 		if fingerprint == m.fingerprint {
-			n.putLive(m, summary.Expectation{Nodes: a.Expected, Stopped: n.ledger.Stopped(m.epoch)}, read)
+			n.putLive(m, summary.Expectation{Nodes: a.Expected, Stopped: n.ledger.Stopped(m.epoch), Departed: a.Departed}, read)
 		}
 		return fingerprint == m.fingerprint || a.Final
 	})

@@ -19,6 +19,8 @@ type attendance struct {
 	// next is the first epoch after them, or the one of the start. sure is set once it does not rest on an unconfirmed clock.
 	next int64
 	sure bool
+	// rested is set while the absence from next on is one after a clean stop.
+	rested bool
 }
 
 func (a *attendance) begin(epoch int64) {
@@ -35,6 +37,9 @@ func (b *Book) attend(epoch int64) bool {
 		_, last := epochs.OfMinutes(epochs.MinuteOf(first), 1)
 		if last = min(last, end-1); !a.accounted.Has(first) {
 			satOut := body.SatOut(first, last)
+			if a.rested {
+				satOut = body.Rested(first, last)
+			}
 			b.closeLate()
 			b.newPage(b.rowFor(minute, true), first).figures = func() *body.Body { return satOut }
 			a.accounted.Add(first, last)
@@ -45,11 +50,11 @@ func (b *Book) attend(epoch int64) bool {
 	}
 	fresh := !a.accounted.Has(epoch)
 	a.accounted.Add(epoch, epoch)
-	a.next, a.sure = epoch+1, true
+	a.next, a.sure, a.rested = epoch+1, true, false
 	return fresh
 }
 
-// recallAttendance finds the last epoch that the node's earlier processes accounted for. After a crash the fleet has gone on expecting it.
+// recallAttendance finds the last epoch that the node's earlier processes accounted for. The fleet may have gone on expecting it.
 func (b *Book) recallAttendance(cfg Config) {
 	keys := slices.Clone(b.unread)
 	for _, r := range b.rebuilt {
@@ -71,7 +76,7 @@ func (b *Book) recallAttendance(cfg Config) {
 			}
 		}
 	}
-	if last := b.attendance.accounted.Last(); last > 0 && b.feeders.crashed {
-		b.attendance.next, b.attendance.sure = last+1, true
+	if last := b.attendance.accounted.Last(); last > 0 && b.feeders.sound {
+		b.attendance.next, b.attendance.sure, b.attendance.rested = last+1, true, !b.feeders.crashed
 	}
 }

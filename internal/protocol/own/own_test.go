@@ -416,7 +416,7 @@ func TestANumberThatIsTooOldToTellIsRefused(t *testing.T) {
 	}
 }
 
-func TestARestartAfterACrashOwesNothingForItsDowntime(t *testing.T) {
+func TestARestartOwesNothingForItsDowntime(t *testing.T) {
 	for _, crash := range []bool{true, false} {
 		h := newHost(t)
 		h.settle()
@@ -427,7 +427,7 @@ func TestARestartAfterACrashOwesNothingForItsDowntime(t *testing.T) {
 		h.epoch += 20
 		h.start(false)
 		h.settle()
-		if w := h.window(); w.NodeEpochs != 2 || w.Missing != 21 || (w.Unheard == 0) != crash {
+		if w := h.window(); w.NodeEpochs != 2 || w.Missing != 21 || w.Unheard != 0 {
 			t.Errorf("after a crash (%v): %+v", crash, w.Census)
 		}
 	}

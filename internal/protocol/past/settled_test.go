@@ -160,6 +160,35 @@ func TestWritesOfTheEpochOfACrashSettle(t *testing.T) {
 	}
 }
 
+func TestACleanStopThatTheFleetMissedIsNotOwedForEver(t *testing.T) {
+	t.Parallel()
+	for name, victims := range map[string][]int{"inside a cut": {2}, "of the whole fleet": {0, 1, 2, 3, 4}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFleet(t, scenario.Options{Seed: 2, Nodes: 5}, oneStripe)
+			first := f.minuteFrom(4)
+			f.after(first+2, -second)
+			heal := f.Cut(scenario.Nodes(victims...))
+			for _, m := range victims {
+				f.Stop(m)
+			}
+			f.after(first+20, 7*second)
+			heal()
+			for _, m := range victims {
+				f.Start(m, scenario.SameDisk)
+				f.runTo(f.Now() + 12*second)
+			}
+			f.after(first+43, 0)
+			r, err := f.read(0, 0, f.minutes(first, first+29, node.Ask{}))
+			if err != nil || !r.Final || r.Window.Owed > 0 {
+				t.Fatalf("%+v is final: %v (%v)", r.Window, r.Final, err)
+			}
+			m, _ := r.Figures.Metric(summary.Counter, "hits0")
+			f.check("hits0", m, f.everyone(first, first+29), func(int) bool { return true })
+		})
+	}
+}
+
 func TestMinutesAreNotFinalWhileANodeIsAwayThatIsNoLongerExpected(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t, scenario.Options{Seed: 4, Nodes: 5, Layout: scenario.World}, oneStripe)

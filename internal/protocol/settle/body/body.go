@@ -73,11 +73,13 @@ type Place struct {
 	Expected, ExpectedHere int
 	// Stopped is how many of the fleet's have stopped cleanly before the epoch.
 	Stopped int
+	// Departed is as in summary.Expectation.
+	Departed int
 }
 
 // Counted returns the body of an epoch that counts a process, given the summary that it froze.
 func Counted(leaf *summary.Summary, at Place) *Body {
-	p := summary.Counted(leaf, summary.Expectation{Nodes: at.Expected, InRegion: at.ExpectedHere, Stopped: at.Stopped})
+	p := summary.Counted(leaf, summary.Expectation{Nodes: at.Expected, InRegion: at.ExpectedHere, Stopped: at.Stopped, Departed: at.Departed})
 	return &Body{period: p, region: at.Region, own: accountOf(p, 1)}
 }
 
@@ -89,6 +91,9 @@ func Uncounted(leaf *summary.Summary) *Body {
 
 // SatOut returns the body of a node that no process of its own counts in some epochs. See summary.SatOut.
 func SatOut(first, last int64) *Body { return &Body{period: summary.SatOut(first, last)} }
+
+// Rested is SatOut for epochs that follow a clean stop.
+func Rested(first, last int64) *Body { return &Body{period: summary.Rested(first, last)} }
 
 // Live returns the body of a live answer's headline, or of one of its stripes.
 func Live(total *summary.Summary, expects summary.Expectation) *Body {
