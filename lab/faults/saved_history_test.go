@@ -112,6 +112,10 @@ func TestAWindowByRegionOutlivesACrashOfTheWholeFleet(t *testing.T) {
 	if w := f.ask(1, ask).Window; w.MissingEpochs > 2 || f.Now()-began > 5*time.Second {
 		t.Errorf("after %v the window by region is %+v", f.Now()-began, w)
 	}
+	ask.Live, began = true, f.Now()
+	if w := f.ask(1, ask).Window; w.Epochs-w.MissingEpochs != 4 || f.Now()-began > 5*time.Second {
+		t.Errorf("after %v the live answers by region are %+v", f.Now()-began, w)
+	}
 }
 
 // Every node has shown the epoch's answer. They are back before its deadline or long after, and either way too late to add it up again.

@@ -45,6 +45,7 @@ type read struct {
 	striped  []string
 	segments []*segment
 	queue    []want
+	outage   outage
 	// busy is the weight of the fetches under way, and bytes what they have brought, or the result's size.
 	busy, bytes       int
 	advancing, adding bool
@@ -122,6 +123,7 @@ func needs(striped []string, all bool, n int) map[int][]string {
 
 // plan asks for the newest epochs first.
 func (r *read) plan() {
+	r.outage = lastOutage(r.Entries)
 	for _, e := range slices.Backward(r.Entries) {
 		r.segments = append(r.segments, r.newSegment(e))
 	}
@@ -163,6 +165,9 @@ func (r *read) advance() {
 	for len(r.queue) > 0 && r.busy < atOnce && r.bytes <= maxBytes {
 		w := r.queue[0]
 		r.queue = r.queue[1:]
+		if w.err == nil && r.outage.hasLost(w.Total.Epoch) {
+			w.err = recall.ErrNotHeld
+		}
 		if w.err == nil {
 			r.fetch(w)
 		}
@@ -250,6 +255,7 @@ func (r *read) take(w want, pieces [][]byte, err error) {
 		r.bytes += len(piece)
 	}
 	w.wants, w.err = w.wants-1, err
+	r.outage.note(w.Total.Epoch, err)
 	switch {
 	case err != nil:
 	case w.Form == recall.Regions:
