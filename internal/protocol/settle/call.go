@@ -65,13 +65,14 @@ type reply struct {
 }
 
 // call sends a request. Once the peer has taken it, its reply may take as long as patience.
-func (s *Service) call(to link.Peer, kind link.Kind, body []byte, patience time.Duration, done func(*reply)) {
+func (s *Service) call(to link.Peer, kind link.Kind, body []byte, patience time.Duration, done func(*reply)) *link.Transfer {
 	s.calls.lastID = max(s.calls.lastID+1, 1)
 	c := &call{id: s.calls.lastID, to: to, bytes: len(body), heardBy: s.Now.Mono + s.silence(to), done: done}
 	c.until = c.heardBy + patience
 	body = append(binary.BigEndian.AppendUint16(make([]byte, 0, 2+len(body)), c.id), body...)
 	c.transfer = s.Link.Deliver(to, kind, body, s.paceOf(body), s.Now.Mono+longestCall)
 	s.calls.open, s.calls.next = append(s.calls.open, c), min(s.calls.next, c.heardBy)
+	return c.transfer
 }
 
 func (s *Service) silence(of link.Peer) time.Duration {

@@ -137,6 +137,9 @@ func (s *Service) lose(keys []Key) {
 		if at, ok := sh.search(key); ok {
 			sh.rows, sh.summedTo = slices.Delete(sh.rows, at, at+1), 0
 			s.Store.Delete(key)
+			for _, t := range sh.ties {
+				t.agreed = false
+			}
 			below := s.held(key.below())
 			below.summed, below.summedTo = nil, 0
 		}

@@ -28,6 +28,8 @@ type tie struct {
 	// checked is set once the peer has compared its rows. From then on it has each row whose bits are clear.
 	checked   bool
 	checkedAt time.Duration
+	// agreed is set if the last check found no difference.
+	agreed bool
 	// covered has the pairs of digests, of buckets that differ, with which the peer wanted nothing.
 	covered map[int]uint64
 	// patientUntil is until when old rows wait, since the peer stands in for a keeper that may only be restarting.
@@ -144,6 +146,9 @@ func (s *Service) addCheck(sh *shelf, q *request) {
 	if len(sources) > maxScope || sh.first {
 		c.scope = nil
 	}
+	if sh.first {
+		c.from = 0 // It must learn that others have older rows, or it would answer reads without them.
+	}
 	q.flags |= checks
 	_, c.digest = sh.digests(c)
 }
@@ -235,7 +240,7 @@ func (s *Service) answered(sh *shelf, t *tie, q *request, r *reply) {
 		}
 	}
 	if q.flags&checks != 0 {
-		t.checked, t.checkedAt = true, s.Now.Mono
+		t.checked, t.checkedAt, t.agreed = true, s.Now.Mono, a.flags&differs == 0
 	}
 	if a.flags&differs != 0 {
 		sh.doubt(t, &q.check, a.buckets)

@@ -1,0 +1,188 @@
+package settle
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"peerstat/internal/protocol/link"
+)
+
+const (
+	// A peer is slow if it has not taken a request within slowAfter and two round trips.
+	slowAfter = 300 * time.Millisecond
+	// A first keeper that has been found is asked without a search for hintLasts. At most maxHints are remembered.
+	hintLasts, maxHints = time.Minute, 2048
+)
+
+type hint struct {
+	link.Peer
+	foundAt time.Duration
+}
+
+// search finds the node that takes a read to its next stage: a shelf's first keeper, or at History the heaviest of all its keepers.
+type search struct {
+	*read
+	query    Query
+	shelf    Shelf
+	stage    Level
+	known    []link.Peer
+	asked    []*candidate
+	fetching *candidate
+}
+
+type candidate struct {
+	link.Peer
+	weight                uint64
+	replied, slow, failed bool
+}
+
+func (s *Service) search(r *read, q Query, stage Level) {
+	w := &search{read: r, query: q, shelf: q.Shelf, stage: stage}
+	if stage < Fleet {
+		w.shelf = Source{ID: s.Link.Self().ID}.Shelf()
+		for w.shelf.Level < stage {
+			if w.shelf.Level == Block {
+				w.shelf.Slice = q.Shelf.Slice
+			}
+			w.shelf = Source(w.shelf).Shelf()
+		}
+	}
+	w.known = s.held(w.shelf).known()
+	if h, ok := s.reads.hints[w.shelf]; ok && stage < History {
+		if w.known = append(w.known, h.Peer); s.Now.Mono < h.foundAt+hintLasts && s.passed[h.Peer] == nil {
+			w.asked = []*candidate{{Peer: h.Peer, replied: true}}
+			s.fetch(w, w.asked[0])
+		}
+	}
+	s.stepSearch(w)
+}
+
+func (w *search) candidate(p link.Peer) *candidate {
+	if at := slices.IndexFunc(w.asked, func(c *candidate) bool { return c.Peer == p }); at >= 0 {
+		return w.asked[at]
+	}
+	return nil
+}
+
+// stepSearch asks the nearest nodes known, and fetches once they have replied. Any node can pass a read on, so a slow
+// first keeper is replaced. But only keepers have the rows, so at History one of them must reply.
+func (s *Service) stepSearch(w *search) {
+	if w.waiters == nil || w.fetching != nil && !w.fetching.slow {
+		return
+	}
+	n := 1
+	if w.stage == History {
+		n = w.shelf.copies()
+	}
+	keepers, _ := s.choose(w.shelf, n, w.known, func(p link.Peer) bool {
+		c := w.candidate(p)
+		return c != nil && (c.failed || c.slow && w.stage < History)
+	})
+	if len(keepers) == 0 && (w.stage < History || s.Fleet() <= 1) {
+		keepers = []link.Peer{s.Link.Self()}
+	}
+	var best *candidate
+	waiting, late := false, false
+	for _, p := range keepers {
+		if w.candidate(p) == nil {
+			s.weigh(w, p)
+		}
+		c := w.candidate(p)
+		waiting, late = waiting || !c.replied && !c.slow, late || !c.replied
+		if best == nil && c.replied && !c.failed {
+			best = c
+		}
+	}
+	for _, c := range w.asked { // One that is no longer a keeper may have rows that the new ones have yet to get.
+		if best != nil && !c.failed && c.weight > best.weight {
+			best = c
+		}
+	}
+	if waiting || best == nil || best == w.fetching || late && best.weight == 0 {
+		return
+	}
+	if len(s.reads.hints) == 0 || len(s.reads.hints) >= maxHints {
+		s.reads.hints = map[Shelf]hint{}
+	}
+	if w.stage < History && best.Peer != s.Link.Self() {
+		s.reads.hints[w.shelf] = hint{best.Peer, s.Now.Mono}
+	}
+	s.fetch(w, best)
+}
+
+// The forms of a KindRead.
+const (
+	weighs  = iota // which keepers does the receiver know, and what do its rows weigh?
+	fetches        // what does it read at this stage?
+)
+
+// ask sends a candidate a request, and notes if it is slow to take it.
+func (s *Service) ask(w *search, c *candidate, body []byte, patience time.Duration, done func(*reply)) {
+	t := s.call(c.Peer, link.KindRead, body, patience, done)
+	var watch func()
+	wait := func() { s.after(slowAfter+2*(s.Link.RoundTrip(c.Peer)+s.Link.Stretch()), watch) }
+	watch = func() {
+		switch {
+		case w.waiters == nil || c.failed || t.Acked():
+		case t.Unpaid():
+			wait()
+		default:
+			c.slow = true
+			delete(s.reads.hints, w.shelf)
+			s.stepSearch(w)
+		}
+	}
+	wait()
+}
+
+func (s *Service) weigh(w *search, p link.Peer) {
+	c, q := &candidate{Peer: p}, Query{Shelf: w.shelf}
+	w.asked, w.known = append(w.asked, c), append(w.known, p)
+	if w.stage == History {
+		q.From, q.To = w.query.From, w.query.To
+	}
+	if p == s.Link.Self() {
+		c.replied, c.weight = true, s.held(q.Shelf).weigh(q)
+		return
+	}
+	s.ask(w, c, q.append([]byte{weighs, 0}), 0, func(r *reply) {
+		if c.failed = r == nil; r != nil {
+			c.weight, w.known = r.Uvarint(), append(w.known, readPeers(r.Reader)...)
+			c.replied, c.slow, c.failed = true, false, r.Err() != nil || r.flags&declines != 0 && c.weight == 0
+		}
+		s.stepSearch(w)
+	})
+}
+
+func (s *Service) fetch(w *search, from *candidate) {
+	next := s.stageAfter(w.stage)
+	done := func(rows []Row, err error) {
+		if !errors.Is(err, ErrUnreached) {
+			s.finish(w.read, rows, err)
+			return
+		}
+		if from.failed = true; w.fetching == from {
+			w.fetching = nil
+		}
+		s.stepSearch(w)
+	}
+	if w.fetching = from; from.Peer == s.Link.Self() {
+		s.read(w.query, next, done)
+		return
+	}
+	s.ask(w, from, w.query.append([]byte{fetches, byte(next)}), readFor, func(r *reply) {
+		if r == nil {
+			done(nil, ErrUnreached)
+			return
+		}
+		switch failure, rows := string(r.Bytes(r.Len())), readRows(r.Reader, r.Len()); {
+		case r.Err() != nil || failure == ErrUnreached.Error():
+			done(nil, ErrUnreached)
+		case failure != "":
+			done(nil, errors.New(failure))
+		default:
+			done(rows, nil)
+		}
+	})
+}
