@@ -37,7 +37,7 @@ func TestTheBusiestNodeSendsLittle(t *testing.T) {
 func TestTheRealDayIsCheap(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
-	if r := realDay(t, 0); r.Bytes.Mean > 10_000 || r.Falls > 0 {
+	if r := realDay(t, 0); r.Bytes.Mean > 10_000 || r.Bytes.Settling > 1500 || r.Falls > 0 {
 		t.Error(r)
 	}
 }
@@ -62,13 +62,17 @@ func TestAMassStallCostsLittle(t *testing.T) {
 func TestNarrowLinksMakeAnswersLateAndNodesSendNoMore(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
-	sent := func(bandwidth float64) float64 {
+	sent := func(bandwidth float64) check.Bytes {
 		return play(t, plan(t, scenario.Options{
 			Nodes: 100, Gauges: 32, Counters: 160, Distributions: 24, Epochs: 2, Bandwidth: &bandwidth,
-		})).Bytes.Mean
+		})).Bytes
 	}
-	if wide, narrow := sent(0), sent(2e6); narrow > 1.25*wide {
-		t.Errorf("a node sends %.0f bytes an epoch at 2 Mbit/s, and %.0f with no limit", narrow, wide)
+	wide, narrow := sent(0), sent(2e6)
+	if narrow.Mean > 1.25*wide.Mean {
+		t.Errorf("a node sends %.0f bytes an epoch at 2 Mbit/s, and %.0f with no limit", narrow.Mean, wide.Mean)
+	}
+	if narrow.Settling > 1.25*wide.Settling {
+		t.Errorf("settlement sends %.0f bytes an epoch at 2 Mbit/s, and %.0f with no limit", narrow.Settling, wide.Settling)
 	}
 }
 
@@ -89,6 +93,10 @@ func TestTrafficFallsBackAfterAMinuteOfLoss(t *testing.T) {
 		if before, after := mean(20), mean(130); after > 1.25*before {
 			t.Errorf("a node sent %.0f bytes an epoch before the loss, and %.0f half a minute after it", before, after)
 		}
+		// Settlement's work comes round once a minute, so no quarter of a minute is like another.
+		if r.Bytes.Settling > 2000 {
+			t.Errorf("settlement sent %.0f bytes an epoch", r.Bytes.Settling)
+		}
 	})
 }
 
@@ -99,7 +107,7 @@ func TestOverloadMakesAnswersLateAndPasses(t *testing.T) {
 		s := plan(t, scenario.Options{Seed: seed, Nodes: 200, Day: scenario.Lossy, Epochs: 6})
 		f := startWith(t, s, sim.Options{Capacity: 6000})
 		f.until(s.End())
-		if r := f.check(); r.Bytes.Mean > 25_000 {
+		if r := f.check(); r.Bytes.Mean > 25_000 || r.Bytes.Settling > 1500 {
 			t.Error(r)
 		}
 	})

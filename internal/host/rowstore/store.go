@@ -155,6 +155,9 @@ func (s *Store) Get(key settle.Key) (settle.Row, bool) {
 	return found, err == nil
 }
 
+// Capacity implements settle.Store.
+func (s *Store) Capacity() int64 { return s.ceiling }
+
 // Excess implements settle.Store.
 func (s *Store) Excess() int64 {
 	s.mu.Lock()

@@ -3,6 +3,7 @@ package settle
 import (
 	"cmp"
 	"maps"
+	"math/bits"
 	"slices"
 	"time"
 )
@@ -20,8 +21,8 @@ const (
 const (
 	// keepLateFor is how long a node keeps its own expired minutes after a start or a Put, in case more of their hour follow.
 	keepLateFor = 10 * time.Minute
-	// A node with no room for the last leastRoom leaves the keeping to others.
-	leastRoom = time.Hour
+	// A peer is roomier if its ceiling is about four times as high. It is remembered for roomierLasts.
+	roomierBits, roomierLasts = 2, time.Hour
 	// Rows age at most fastestAgeing times as fast as time passes. A whole fleet whose clocks are wrong
 	// by a year then loses the oldest 17 hours in ten minutes, and not everything at once.
 	fastestAgeing = 100
@@ -34,6 +35,8 @@ type expiry struct {
 	newest, agedAt time.Duration
 	// floor is the time, in seconds since 1970, up to which rows have been given up for room.
 	floor int64
+	// roomierUntil is until when some peer is known to have far more room.
+	roomierUntil time.Duration
 	// lateUntil is when the node's own expired minutes may go.
 	lateUntil time.Duration
 	failed    uint64
@@ -63,7 +66,13 @@ func (s *Service) hasRoomFor(k Key) bool {
 	return !s.expired(k) && k.End() > s.expiry.floor && k.Start <= int64((s.Now.Wall+time.Hour)/time.Second)
 }
 
-func (s *Service) full() bool { return s.expiry.floor > int64((s.Now.Wall-leastRoom)/time.Second) }
+// cramped reports whether the node should leave the keeping to roomier ones. Late rows could not pass through it,
+// since it has given up those that they would be added to. Where all have the same ceiling, none is cramped.
+func (s *Service) cramped() bool {
+	return s.Now.Mono < s.expiry.roomierUntil && s.expiry.floor > int64((s.Now.Wall-LateFor)/time.Second)
+}
+
+func (s *Service) capacityBits() byte { return byte(bits.Len64(uint64(s.Store.Capacity()))) }
 
 // expire drops the rows that are too old, once they are part of their hours and days. While the store is over
 // its ceiling it drops the oldest too, but for the node's own that no peer has taken.

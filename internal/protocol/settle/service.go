@@ -128,6 +128,14 @@ func (s *Service) Put(row Row) {
 	}
 }
 
+// Release has the node's own rows leave now. It is for when the live answer no longer needs the link: at the close
+// they would double the wait on busy hosts.
+func (s *Service) Release() {
+	if at, ok := s.locate(Source{ID: s.Link.Self().ID}.Shelf()); ok && !s.stopping && s.Joined() && !s.Link.Strained() {
+		s.offer(s.shelves[at])
+	}
+}
+
 // Step does what is due, and returns when more will be.
 func (s *Service) Step() time.Duration {
 	if s.Now.Mono >= s.calls.next {
@@ -167,7 +175,7 @@ func (s *Service) run() {
 // canKeep reports whether the node offers itself as a keeper.
 func (s *Service) canKeep() bool {
 	stuck := s.summing && s.Now.Mono > s.summingSince+stuckAfter || s.sender.loading && s.Now.Mono > s.sender.loadingSince+stuckAfter
-	return !s.stopping && !stuck && !s.full() && s.Link.Self().Reachable() && s.Joined()
+	return !s.stopping && !stuck && !s.cramped() && s.Link.Self().Reachable() && s.Joined()
 }
 
 // Handle takes one of this package's messages.

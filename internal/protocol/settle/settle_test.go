@@ -305,6 +305,39 @@ func TestACeilingDropsOldHistoryAndNoRowThatIsUntaken(t *testing.T) {
 	f.nodes[1].expect(nil)
 }
 
+func TestANodeWithLittleRoomDoesNotKeepLateRowsOut(t *testing.T) {
+	for small := 1; small < 5; small++ {
+		f := newFleet(t, 14, 5)
+		f.epochs(6)
+		f.nodes[0].side = 1
+		for hour := range 5 {
+			f.epochs(6)
+			f.run(time.Minute)
+			if store := f.nodes[small].store; hour == 0 {
+				store.Ceiling = store.bytes + 1
+			}
+			f.skip(time.Hour)
+		}
+		f.run(time.Minute)
+		f.nodes[0].side = 0
+		f.run(healsWithin)
+		f.nodes[0].expect(nil)
+	}
+}
+
+func TestAFleetWithLittleRoomKeepsItsLastMinutes(t *testing.T) {
+	f := newFleet(t, 15, 3)
+	for _, n := range f.nodes {
+		n.store.Ceiling = 3000
+	}
+	f.epochs(120)
+	f.run(time.Minute)
+	end := int64(f.now.Wall/time.Second) - 60
+	if all, last := f.nodes[0].window(0, never), f.nodes[0].window(end-60, end); len(all) == len(f.written) || len(last) != 18 {
+		t.Errorf("it has %d of %d writes, and %d of the last minute's 18", len(all), len(f.written), len(last))
+	}
+}
+
 func TestRowsThatAStoreHasLostAreSentAgain(t *testing.T) {
 	f := newFleet(t, 7, 3, 3)
 	f.epochs(12)

@@ -1,8 +1,10 @@
 package settle
 
 import (
+	"cmp"
 	"iter"
 	"maps"
+	"math"
 	"sync"
 )
 
@@ -20,6 +22,8 @@ type Store interface {
 	// Excess returns by how many bytes the rows are over the store's ceiling, counting every Put and Delete so far.
 	// While it is positive, the node deletes its oldest rows.
 	Excess() int64
+	// Capacity returns that ceiling.
+	Capacity() int64
 }
 
 // Memory is a Store with no disk. The zero value is empty, and has no ceiling.
@@ -69,6 +73,9 @@ func (m *Memory) Delete(key Key) {
 	m.bytes -= int64(len(m.rows[key].Body))
 	delete(m.rows, key)
 }
+
+// Capacity implements Store.
+func (m *Memory) Capacity() int64 { return cmp.Or(m.Ceiling, math.MaxInt64) }
 
 // Excess implements Store.
 func (m *Memory) Excess() int64 {

@@ -178,7 +178,7 @@ func (s *Service) serveSync(from link.Sender, r *wire.Reader) {
 	if sh.first && sh.name.Level == Cluster && len(q.rows) > 0 && !s.Link.Strained() {
 		s.offer(sh)
 	}
-	a := &response{floor: s.expiry.floor, wanted: make([]byte, (len(q.offers)+7)/8)}
+	a := &response{floor: s.expiry.floor, capacity: s.capacityBits(), wanted: make([]byte, (len(q.offers)+7)/8)}
 	for i, offer := range q.offers {
 		if s.wants(sh, offer) {
 			a.wanted[i/8] |= 1 << (i % 8)
@@ -224,6 +224,9 @@ func (s *Service) answered(sh *shelf, t *tie, q *request, r *reply) {
 	a := readResponse(r.Reader)
 	if r.Err() != nil || len(a.wanted) != (len(q.offers)+7)/8 {
 		return
+	}
+	if a.capacity >= s.capacityBits()+roomierBits {
+		s.expiry.roomierUntil = s.Now.Mono + roomierLasts
 	}
 	if r.boot != t.boot {
 		t.boot, t.covered = r.boot, nil
