@@ -78,6 +78,10 @@ func TestRootsThatTurnVerySlowAtTheClose(t *testing.T) {
 				if hosts[m].Link.Strained() {
 					t.Fatalf("%v after the close, #%d takes the slow replies for a queue", at-f.Close(3), m)
 				}
+				// The last revision waits for the slow roots' own readings, which take three to five crossings.
+				if at == f.Close(3)+firstAfterFailure && f.Answer(m, 3).Total.Counted < len(f.all)-len(s.Links[0].From.Nodes) {
+					t.Fatalf("#%d still counts %d", m, f.Answer(m, 3).Total.Counted)
+				}
 			}
 		}
 		f.until(s.End())
