@@ -66,6 +66,13 @@ Now a header says that its address is a guess, and a peer drops the datagram if 
 
 Parents wait two levels longer in a fleet that has guests. By itself, on three seeds of the real day, that took the first answer's p99 from 0.96, 1.16 and 1.08 s to 0.95, 1.08 and 1.02 s, and saved 2 to 7% of the bytes.
 
+NAT costs time, since a borrowing site's parts cross the world twice more. With 10,000 nodes the real day's first answer took 1.8 s at p99 (seed 7). With 2,000 nodes and 95% behind NAT it took 1.35 s, and every epoch was still whole.
+
+**Tests must rest under strain.** At first they did not, and the starved day's worst epoch, which ends within a second of its deadline, was whole on none of seeds 8801 to 8810, against two before.
+Now a strained node does not test a proven address, and is slower to doubt a size. On 20 seeds that epoch was then whole on three, against four before, and all others were on both.
+
+**Clones behind NATs lost each other** when a port changed, until the next call to the host up to 10 s later. Both would then have confirmed writes. So a guest that expects anything through its host calls it every second.
+
 ## Two address families
 
 Putting both addresses in every header would cost a dual-stack fleet 18 bytes in each datagram, for the sake of hosts that most fleets do not have.

@@ -14,7 +14,7 @@ import (
 const (
 	// missesToMove welcomes come without their knocks once in 4,000 times, if half of all datagrams are lost.
 	missesToMove = 12
-	// A trial says hello every trialGap, and after soloRounds for the node's other addresses too. A guest's has guestRounds.
+	// A trial says hello every trialGap, but only four times in a round trip, and after soloRounds for the node's other addresses too. A guest's has guestRounds.
 	trialGap                             = 50 * time.Millisecond
 	soloRounds, trialRounds, guestRounds = 3, 30, 2
 	// Tests rest for shortestRest after a knock, and twice as long after each trial that finds no address.
@@ -36,9 +36,9 @@ type locator struct {
 	// found is the best other address at which a knock has come.
 	found Addr
 	// witness is the peer that a trial asks. Its next round is at roundAt, unless it has no rounds left.
-	witness Addr
-	rounds  int
-	roundAt time.Duration
+	witness      Addr
+	rounds       int
+	roundAt, gap time.Duration
 	// restUntil is when hellos test the address again, and returnAt when one that says hello may be asked to.
 	rest, restUntil, returnAt time.Duration
 }
@@ -85,9 +85,10 @@ func (e *Endpoint) IsOwn(a Addr) bool {
 	return a == e.self.Addr || a == a.Guest(e.boot) || slices.Contains(e.locator.local, a)
 }
 
-// tests reports whether the node's next hello tests its address.
+// tests reports whether the node's next hello tests its address. Under strain silence casts no doubt on a proven one.
 func (e *Endpoint) tests() bool {
-	return e.locator.chooses && e.self.Reachable() && e.now.Mono >= e.locator.restUntil
+	l := &e.locator
+	return l.chooses && e.self.Reachable() && e.now.Mono >= l.restUntil && (!l.proven || !e.Strained())
 }
 
 // guesses reports whether the node has yet to hear a knock at its address, or to give up on one.
@@ -133,8 +134,9 @@ func (e *Endpoint) missed(m handshake, from Peer) {
 	if m.claim != e.self.Addr || m.sent <= l.provenAt || !e.tests() {
 		return
 	}
+	l.gap = (e.now.Mono - m.sent) / 4
 	if l.misses++; l.rounds == 0 {
-		l.witness, l.rounds, l.roundAt = m.asked, trialRounds, e.now.Mono+trialGap
+		l.witness, l.rounds, l.roundAt = m.asked, trialRounds, e.now.Mono+max(trialGap, l.gap)
 	}
 	if l.misses < missesToMove {
 		return
@@ -183,7 +185,7 @@ func (e *Endpoint) stepTrial() {
 		l.rounds = guestRounds
 		e.restTests()
 	}
-	l.rounds, l.roundAt = l.rounds-1, e.now.Mono+trialGap
+	l.rounds, l.roundAt = l.rounds-1, e.now.Mono+max(trialGap, l.gap)
 	for _, claim := range l.candidates() {
 		if claim == e.self.Addr || l.rounds < trialRounds-soloRounds {
 			e.hello(l.witness, handshake{flags: tested | quiet, claim: claim})

@@ -18,7 +18,8 @@ var sizes = [...]int{MaxPayload + SealOverhead, 1152, 1024, 768, 512}
 
 const (
 	// stallsToDoubt is how often a peer must answer a probe and not get the message before the path is tested.
-	stallsToDoubt = 2
+	// Under strain a queue is the likelier cause, but the retries on such a path may be what strains the node.
+	stallsToDoubt, strainedStalls = 2, 6
 	// A message that is sent only once can show no such thing. So one of over doubtAbove bytes has its path tested, once in doubtLasts.
 	doubtAbove, doubtLasts = 900, 10 * time.Minute
 	// sizingRest lies between two tests. A limit is tested again after that, and after twice as long each time.
@@ -72,14 +73,14 @@ const sizingRounds = 40
 
 // stalled notes that a peer has answered a probe, and has got no more of a message.
 func (e *Endpoint) stalled(t *Transfer) {
-	if t.stalls++; t.stalls >= stallsToDoubt {
+	if t.stalls++; t.stalls >= stallsToDoubt && !e.Strained() || t.stalls >= strainedStalls {
 		e.testSize(t.to)
 	}
 }
 
 // doubtSize is told of each message that is sent only once.
 func (e *Endpoint) doubtSize(to Peer, size int) {
-	if size <= doubtAbove {
+	if size <= doubtAbove || e.Strained() {
 		return
 	}
 	if _, tested := e.sizer.tested.get(to.Addr); !tested {
@@ -87,6 +88,7 @@ func (e *Endpoint) doubtSize(to Peer, size int) {
 	}
 }
 
+// testSize begins a test, unless one is under way or has just ended.
 func (e *Endpoint) testSize(to Peer) {
 	if s := &e.sizer; s.rounds == 0 && e.now.Mono >= s.nextAt && e.Punctual() {
 		s.peer, s.rounds, s.nextAt, s.best, s.echoes = to, sizingRounds, e.now.Mono, 0, 0
