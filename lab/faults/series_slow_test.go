@@ -7,7 +7,6 @@ import (
 
 	"peerstat/internal/protocol/engine"
 	"peerstat/internal/testtool"
-	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
 )
 
@@ -31,26 +30,14 @@ func TestSeriesAreWholeWhenEveryLinkIsSlow(t *testing.T) {
 	links := map[string]scenario.LinkFault{"jitter": {Jitter: 250 * ms}, "a steady delay": {Delay: 500 * ms}}
 	each(t, links, func(t *testing.T, link scenario.LinkFault) {
 		within(t, layouts, func(t *testing.T, stripeBytes int) {
-			runSlow(t, link.Delay > 0 && stripeBytes == smallStripes, func(t *testing.T, luck uint64) {
-				l := startStriped(t, stripeBytes, lossy, 10, 10, 10, 10, 10, 10)
-				l.s.Luck += luck
-				link := link
-				link.From, link.To = scenario.Everyone(), scenario.Everyone()
-				l.after(2, 0)
-				l.Impair(link)
-				l.wantEachEpoch(struck, struck+9, every(10, l.all), []int{5, 27, 59})
-			})
+			l := startStriped(t, stripeBytes, lossy, 10, 10, 10, 10, 10, 10)
+			link := link
+			link.From, link.To = scenario.Everyone(), scenario.Everyone()
+			l.after(2, 0)
+			l.Impair(link)
+			l.wantEachEpoch(struck, struck+9, every(10, l.all), []int{5, 27, 59})
 		})
 	})
-}
-
-// runSlow runs a case in which every link is slow. One that is known to leave a reader without its figures must still do so.
-func runSlow(t *testing.T, endsShort bool, run func(t *testing.T, luck uint64)) {
-	if !endsShort {
-		run(t, 0)
-		return
-	}
-	known.Bug(t, "Labelled metrics can end short while every link is slow", `ended on summaries of \[\] nodes .*could not be fetched`, untilOneFails(20, run))
 }
 
 func TestSeriesCrossASlowChainOfNodes(t *testing.T) {

@@ -36,6 +36,7 @@ type peer struct {
 	star       *star
 	sent       int
 	recounts   int
+	notices    int
 	mute       bool
 }
 
@@ -48,6 +49,9 @@ func (p *peer) Transmit(to netip.AddrPort, payload []byte) {
 }
 
 func (p *peer) Handle(from link.Sender, kind link.Kind, body []byte) error {
+	if kind == link.KindComing {
+		p.notices++
+	}
 	return p.Store.Handle(from, kind, body)
 }
 func (*peer) Heard(link.Sender)                            {}
@@ -142,6 +146,32 @@ func TestAStripesOnlyMetricIsServed(t *testing.T) {
 	s := newStar(t, 2, 1000, "a")
 	if s.peers[0].Layered(s.layer); s.read(s.peers[1:], time.Second, "a") != 1 {
 		t.Error("it did not come")
+	}
+}
+
+// The link's own retries come late, or never on a node that takes its slow links for a queue.
+func TestAReaderThatAsksAgainIsSentAShortLayerAtOnce(t *testing.T) {
+	s := newStar(t, 2, 3, "a")
+	root, reader := s.peers[0], s.peers[1]
+	root.Layered(s.layer)
+	root.mute = true
+	root.takeRequest(reader.self(), request{key: key{testEpoch, s.layer.Lane, s.layer.Digest}, mask: everything, reader: reader.self()})
+	s.read(nil, 5*time.Second)
+	if root.mute = false; s.read(s.peers[1:], 10*time.Millisecond) != 1 {
+		t.Error("it did not come in reply")
+	}
+}
+
+func TestOnlyALongLayerIsWorthANotice(t *testing.T) {
+	for values, worth := range map[int]bool{3: false, 1000: true} {
+		s := newStar(t, 2, values, "a")
+		root, reader := s.peers[0], s.peers[1]
+		root.Layered(s.layer)
+		root.takeRequest(reader.self(), request{key: key{testEpoch, s.layer.Lane, s.layer.Digest}, mask: everything, reader: reader.self()})
+		s.now.Mono += noticeGap // as on a slow link, nothing has been acknowledged
+		if s.read(nil, 10*time.Millisecond); reader.notices > 0 != worth {
+			t.Errorf("a layer of %d bytes had %d notices", len(s.layer.Encoded), reader.notices)
+		}
 	}
 }
 

@@ -47,6 +47,9 @@ type client struct {
 	request
 	layer    *layer
 	transfer *link.Transfer
+	// short is set once it has been sent a piece that fits one datagram. A notice would cost as much as that piece,
+	// so it gets none, and gets the piece again if it asks again.
+	short bool
 	// charged is its share of its epoch's spent.
 	charged         int
 	since, noticeAt time.Duration
@@ -227,6 +230,12 @@ func (s *Store) promise(l *layer, q request) {
 		// Two requests that come together are a hedge. Later ones are retries, which a slow link brings about.
 		if c.layer == l && c.reader == q.reader && c.mask == q.mask && s.now() > c.since+noticeGap {
 			c.request, c.noticeAt = q, s.now()
+			if c.short {
+				// The request pays for a reply, and the link may have nothing left for retries.
+				c.transfer.Cancel()
+				c.transfer, c.short = nil, false
+				s.serve(l)
+			}
 			return
 		}
 	}
@@ -251,7 +260,7 @@ func (s *Store) serve(l *layer) {
 		case p == nil:
 		case p.mask == c.mask || len(p.encoded) <= cutAbove:
 			l.stripe.epoch.spent += len(p.message) + requestCost - c.charged
-			c.charged = len(p.message) + requestCost
+			c.charged, c.short = len(p.message)+requestCost, len(p.message) <= link.MaxBody
 			c.transfer = s.host.Link.Deliver(c.reader, link.KindLayer, p.message, link.Bulk, c.since+fetchFor)
 		case !l.cutting:
 			s.cut(l, p, c.mask)
@@ -301,6 +310,9 @@ func (s *Store) stepClients() time.Duration {
 			c.transfer == nil && c.layer.piece(c.mask) == nil && s.fetching(c.layer, c.mask) == nil
 	})
 	for _, c := range s.clients {
+		if c.short {
+			continue
+		}
 		if c.noticeAt <= now {
 			c.noticeAt = now + noticeGap + s.host.Link.Queueing()
 			if !c.transfer.Overdue() {
