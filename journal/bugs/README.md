@@ -153,7 +153,8 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | [a-stripe-behind-its-headlines-way-out](a-stripe-behind-its-headlines-way-out.md), [stripes-that-end-short](stripes-that-end-short.md) | A stripe lacked a node that its headline counted. It is open in part. |
 | [one-contact-in-reach](one-contact-in-reach.md), [few-working-links](few-working-links.md), [a-latecomer-and-a-slow-root](a-latecomer-and-a-slow-root.md) | A connected node can find the fleet too late. These are open. |
 | [halves-of-a-slow-tree](halves-of-a-slow-tree.md), [a-call-from-a-dead-namesake](a-call-from-a-dead-namesake.md) | Connected nodes were left out, or sat out. These are open. |
-| [a-request-on-a-slow-link](a-request-on-a-slow-link.md) | A reader behind slow links missed the deadline. |
+| [a-request-on-a-slow-link](a-request-on-a-slow-link.md), [a-promise-that-was-never-kept](a-promise-that-was-never-kept.md) | A reader behind slow links missed the deadline. |
+| [a-maker-with-no-way-out](a-maker-with-no-way-out.md) | A stripe lacked a node that its headline had. It is open. |
 | [a-stream-held-up-by-a-missed-epoch](a-stream-held-up-by-a-missed-epoch.md) | A stream was seconds late, and a test failed now and then. |
 
 ## Hangs, security and cost

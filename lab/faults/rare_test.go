@@ -2,12 +2,14 @@ package faults
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"peerstat/internal/testtool"
 	"peerstat/internal/testtool/known"
 	"peerstat/lab/aim"
+	"peerstat/lab/check"
 	"peerstat/lab/scenario"
 )
 
@@ -41,25 +43,45 @@ func TestALatecomerIsCountedThoughOthersRevisedASlowRootsTotal(t *testing.T) {
 }
 
 // fourOnSlowLinks has one node that reaches only one other, and takes the slowness for a queue. Its headline finds that link at 7 s.
-func fourOnSlowLinks(t *testing.T, fleet, luck uint64) {
+func fourOnSlowLinks(fleet uint64) *scenario.Scenario {
 	s := aim.Mixed(9220173)
-	s.Seed, s.Luck, s.Thorough = s.Seed+fleet*7919, luck, true
-	playWithSeries(t, s)
+	s.Seed, s.Thorough = s.Seed+fleet*7919, true
+	return s
 }
+
+// endsShort is the one of twenty such fleets that the next test plays first.
+const endsShort = 13
 
 func TestAStripeTakesTheWayOutThatItsHeadlineFound(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
-	const endsShort = 13
-	t.Run("in time", func(t *testing.T) {
-		for _, fleet := range without(span(0, 20), endsShort) {
-			fourOnSlowLinks(t, uint64(fleet), 0)
+	for _, fleet := range without(span(0, 20), endsShort) {
+		playWithSeries(t, fourOnSlowLinks(uint64(fleet)))
+	}
+}
+
+// Where that node makes the headline itself, its stripe has no way out to borrow. See journal/bugs/a-maker-with-no-way-out.md.
+func TestTheStripeOfAHeadlinesMakerFindsItsOneLink(t *testing.T) {
+	testtool.Long(t)
+	t.Parallel()
+	known.Bug(t, "Labelled metrics can end short while every link is slow", `ends on series that lack `, untilOneFails(1000, func(t *testing.T, luck uint64) {
+		s := fourOnSlowLinks((endsShort + luck) % 20)
+		s.Luck = luck
+		addSeries(t, s)
+		f := start(t, s)
+		f.until(s.End())
+		report := f.Check()
+		if report.Answers == 0 {
+			known.Errorf(t, "the checker saw no answers")
 		}
-	})
-	t.Run("too late", func(t *testing.T) {
-		known.Bug(t, "Labelled metrics can end short while every link is slow", `promise 3.* ends on series that lack #1 `,
-			untilOneFails(1000, func(t *testing.T, luck uint64) { fourOnSlowLinks(t, (endsShort+luck)%20, luck) }))
-	})
+		for _, v := range report.Violations {
+			if v.Rule == check.Convergence && v.Epoch == 3 && v.Times == 1 && strings.Contains(v.Example, "ends on series that lack ") {
+				t.Error(v)
+			} else {
+				known.Errorf(t, "%v", v)
+			}
+		}
+	}))
 }
 
 // A node wakes 9.6 s after the close, in a region that reaches the fleet over two slow links. Only its stripes are counted.

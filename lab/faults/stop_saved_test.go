@@ -247,45 +247,62 @@ func TestSavedReadingsThatComeBackAfterTheFreezeUnsettleNoAnswer(t *testing.T) {
 	}
 }
 
+// timeForAllStops is an epoch in which nine nodes stop before the close, whatever is lost.
+const timeForAllStops = 30 * time.Second
+
 // restartWithoutTheLastDisk stops nine nodes in turn, some of them only once they have the epoch's total, and starts all again.
-// The epoch is long enough for all the others to stop before its close.
-func restartWithoutTheLastDisk(t *testing.T, afterTheClose int) {
-	f := startWith(t, inRegions(t, scenario.Options{Day: scenario.Lossy, Epoch: 30 * time.Second}, 3, 3, 3), sim.Options{Unfed: true})
+// It demands every request in each node's final answer, and returns how many stops ended after the close.
+func restartWithoutTheLastDisk(t *testing.T, epoch time.Duration, afterTheClose int) (f *fleet, late int) {
+	f = startWith(t, inRegions(t, scenario.Options{Day: scenario.Lossy, Epoch: epoch}, 3, 3, 3), sim.Options{Unfed: true})
 	f.until(f.Open(4) + 100*ms)
 	f.confirm(span(0, 8))
 	for _, m := range f.all {
 		if m == len(f.all)-afterTheClose {
 			f.until(f.Close(4) + 2*time.Second)
 		}
-		f.stop(m)
+		if f.stop(m); f.Now() > f.Close(4) {
+			late++
+		}
 	}
 	for _, m := range span(0, 8) {
 		f.Start(m, scenario.SameDisk)
 	}
 	f.Start(8, scenario.EmptyDisk)
-	f.until(f.Deadline(4) + time.Second)
+	f.until(f.Deadline(4) + 500*ms)
 	for _, machine := range f.all {
 		var m *summary.Metric
-		if a := f.Answer(machine, 4); a.Total != nil {
+		if a := f.Answer(machine, 4); a.Total != nil && a.Final {
 			m = a.Total.Summary().Metric(summary.Counter, "requests")
 		}
 		if m == nil || m.Total().Int64() != 8 {
 			known.Errorf(t, "#%d has the requests %+v", machine, m)
 		}
 	}
-	f.final(4, f.all)
+	return f, late
 }
 
 // Each node hands its readings to those that stop after it, so the last one has them all.
 func TestARestartOfTheWholeFleetOutlivesTheDiskOfTheLastToStop(t *testing.T) {
-	each(t, map[string]int{"all stop before the close": 0, "the last stops after it": 1}, restartWithoutTheLastDisk)
+	each(t, map[string]int{"all stop before the close": 0, "the last stops after it": 1}, func(t *testing.T, afterTheClose int) {
+		f, _ := restartWithoutTheLastDisk(t, timeForAllStops, afterTheClose)
+		f.final(4, f.all)
+	})
+}
+
+// Losses decide how many stops end after the close. With two, the fleet may end on two answers, as the next test shows.
+func TestStopsThatEndAboutTheCloseOutliveTheLastDisk(t *testing.T) {
+	t.Parallel()
+	if f, late := restartWithoutTheLastDisk(t, 10*time.Second, 0); late < 2 {
+		f.final(4, f.all)
+	}
 }
 
 // The last but one has saved a total that counts the last. The others count afresh, and the last has no saved copy.
 func TestAFleetThatRestartsBesideOneSavedTotalEndsOnOneAnswer(t *testing.T) {
 	t.Parallel()
 	known.Bug(t, "Saved readings are lost in the last seconds of their epoch", "ends on 8 of 9, and #7 on another answer", func(t *testing.T) {
-		restartWithoutTheLastDisk(t, 2)
+		f, _ := restartWithoutTheLastDisk(t, timeForAllStops, 2)
+		f.final(4, f.all)
 	})
 }
 

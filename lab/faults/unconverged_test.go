@@ -125,8 +125,13 @@ func TestAStarThatFormsAfterTheFirstTotalCountsALatecomer(t *testing.T) {
 
 func playWithSeries(t *testing.T, s *scenario.Scenario) {
 	t.Helper()
-	testtool.Must(t, s.AddSeries(scenario.SeriesOptions{CounterSeries: 200, FirstReads: 5, StripeBytes: 4000}))
+	addSeries(t, s)
 	play(t, s)
+}
+
+func addSeries(t *testing.T, s *scenario.Scenario) {
+	t.Helper()
+	testtool.Must(t, s.AddSeries(scenario.SeriesOptions{CounterSeries: 200, FirstReads: 5, StripeBytes: 4000}))
 }
 
 // Some regions of these chains have one node.
