@@ -175,6 +175,8 @@ func (p *Reader) survey(ask WindowAsk, from, to int64, done func(Figures, error)
 		p.readParts(ask, p.plan(ask, from, to, to, nil), "", done)
 		return
 	}
+	// Nearly always the keepers have every minute. Equal reads share a result, so theirs is on its way by the time that is known.
+	p.fetchSettled(ask, from, to, 0, func(fetched, error) {})
 	p.Settled(settle.Query{Shelf: settle.HistoryShelf(0), From: 60 * known, To: 60 * to, Step: 60, Metrics: noMetric}, func(rows []settle.Row, err error) {
 		minutes := map[int64]*body.Body{}
 		for i := 0; i < len(rows) && err == nil; i++ {
