@@ -135,14 +135,19 @@ func (s *Service) handleReply(from link.Sender, r *wire.Reader) {
 	if r.Err() != nil {
 		return
 	}
-	s.noteStayer(from.Peer, flags&declines == 0)
-	if flags&declines != 0 {
-		s.passOver(from.Peer)
-	} else {
-		delete(s.passed, from.Peer)
+	// A peer is known by the address at which it was asked, and may reply from another.
+	at, asked := slices.IndexFunc(s.calls.open, func(c *call) bool { return c.id == id && c.to.ID == from.ID }), from.Peer
+	if at >= 0 {
+		asked = s.calls.open[at].to
 	}
-	if at := slices.IndexFunc(s.calls.open, func(c *call) bool { return c.id == id && c.to.ID == from.ID }); at >= 0 {
+	if s.noteStayer(asked, flags&declines == 0); flags&declines != 0 {
+		s.passOver(asked)
+	} else {
+		delete(s.passed, asked)
+	}
+	if at >= 0 {
 		c := s.calls.open[at]
+		c.transfer.Cancel()
 		s.calls.open = slices.Delete(s.calls.open, at, at+1)
 		if len(s.calls.open)+len(s.calls.timers) == 0 {
 			s.calls.next = clock.Never

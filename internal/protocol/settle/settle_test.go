@@ -4,10 +4,12 @@ import (
 	"flag"
 	"fmt"
 	"maps"
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
 
+	"peerstat/internal/base/clock"
 	"peerstat/internal/base/ident"
 	"peerstat/internal/base/wire"
 	"peerstat/internal/protocol/link"
@@ -257,6 +259,30 @@ func TestAKeeperThatLosesItsDiskIsSoonRefilled(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestAKeeperThatDeclinesFromANewAddressIsPassedOver(t *testing.T) {
+	f := newFleet(t, 16, 5, 2)
+	f.epochs(12)
+	for _, n := range f.nodes[:4] {
+		n.link.Move(link.AddrOf(netip.AddrPortFrom(n.Addr.AddrPort().Addr(), 2)))
+		n.service.expiry.floor, n.service.expiry.roomierUntil = int64(testStart/time.Second), clock.Never // so that it declines
+	}
+	f.epochs(12)
+	f.run(healsWithin)
+	for _, n := range f.nodes {
+		if len(n.log) > 0 {
+			t.Errorf("%v has %d untaken rows", n.Addr, len(n.log))
+		}
+		for _, sh := range n.service.shelves {
+			for _, tie := range sh.ties {
+				if slices.ContainsFunc(f.nodes[:4], func(o *testNode) bool { return o.ID == tie.ID }) {
+					t.Errorf("%v is still tied to %v", n.Addr, tie.Addr)
+				}
+			}
+		}
+	}
+	f.nodes[6].expect(nil)
 }
 
 func TestNodesThatAreNoKeepersDropOthersRows(t *testing.T) {

@@ -165,7 +165,7 @@ func (s *Service) serveSync(from link.Sender, r *wire.Reader) {
 		return
 	}
 	sh, back := s.held(q.shelf), &tie{}
-	if at := slices.IndexFunc(sh.ties, func(t *tie) bool { return t.Peer == from.Peer }); at >= 0 {
+	if at := slices.IndexFunc(sh.ties, func(t *tie) bool { return t.ID == from.ID }); at >= 0 {
 		back = sh.ties[at]
 	}
 	for _, row := range q.rows {
