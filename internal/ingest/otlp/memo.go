@@ -63,7 +63,9 @@ func (m *memo) carry(c *growth.Codec) {
 func (e *export) noteTotal(r reading, verdict growth.Verdict) (owed bool) {
 	p, left := r.point, &e.inherited
 	last, known := left.bases[p.ID]
-	delete(left.bases, p.ID)
+	if delete(left.bases, p.ID); known && p.At < e.since && verdict == growth.Unbased {
+		left.bases[p.ID] = base{p.ID, p.At, p.Total} // The live path does not trust a base from before its start either.
+	}
 	buckets, rose := p.Buckets.Since(last.Buckets)
 	if owed = known && verdict == growth.Unbased && rose && p.Value > last.Value && p.At-last.at <= maxSpan; owed {
 		if len(left.debts) == 0 {

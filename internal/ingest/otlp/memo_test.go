@@ -33,8 +33,13 @@ func TestCrashesLoseNoConfirmedGrowthAndRepeatNone(t *testing.T) {
 		crashEvery, isDelta := 1+i/2, i%2 == 0
 		r := newRig()
 		log := &books{Sink: r.sink}
+		var note []byte
 		crash := func() {
+			if len(r.notes) > 0 {
+				note = <-r.notes
+			}
 			r.Receiver = newReceiver(r.cfg, log, r.sink.now)
+			r.Recall(note)
 			r.Recover(log.memos, len(log.memos), func(time.Duration) local.Sink { return log })
 		}
 		crash()
@@ -64,5 +69,35 @@ func TestCrashesLoseNoConfirmedGrowthAndRepeatNone(t *testing.T) {
 		if got := fmt.Sprint(log.n, log.reads); got != fmt.Sprint(counted*601, counted*13) {
 			t.Errorf("with a crash every %d epochs, and deltas %v: %s", crashEvery, isDelta, got)
 		}
+	}
+}
+
+// The sender repeats a report until the new process takes it, and makes its next one only then.
+func TestGrowthAfterAReportThatWaitedOutACrashSettles(t *testing.T) {
+	r := newRig()
+	log := &books{Sink: r.sink}
+	r.Receiver = newReceiver(r.cfg, log, r.sink.now)
+	report := func(at, total int) {
+		r.post(jsonFormat, "", []byte(request("a", metric("n", "sum", 2, point(10, at, fmt.Sprint(`"asInt": `, total))))))
+	}
+	for at := 18; at <= 38; at += 10 {
+		r.close()
+		report(at, at-10)
+	}
+	r.close()
+	r.close()
+	note := <-r.notes
+	r.Receiver = newReceiver(r.cfg, log, r.sink.now)
+	r.Recall(note)
+	r.Recover(log.memos, len(log.memos), func(time.Duration) local.Sink { return log })
+	r.close()
+	report(48, 38)
+	r.close()
+	report(78, 68)
+	for range 5 {
+		r.close()
+	}
+	if log.n != 68 {
+		t.Errorf("%d of 68", log.n)
 	}
 }
