@@ -29,8 +29,8 @@ type writeLog struct {
 	// path is empty if nothing is logged.
 	path string
 	dir  *store.Dir
-	// urgent holds a token while someone waits for a sync, and rekeyed while the folder's owner is out of date.
-	urgent, rekeyed chan struct{}
+	// rekeyed holds a token while the folder's owner is out of date.
+	rekeyed chan struct{}
 	// stalled is set from when a receipt has waited in vain until the disk has taken that write.
 	stalled atomic.Bool
 	ended   chan struct{}
@@ -47,7 +47,7 @@ func (l *writeLog) fleet() store.Owner {
 
 // open recovers what earlier processes logged in a data directory, which may be empty.
 func (l *writeLog) open(a *Agent, dataDir string, isCopy bool) *own.Book {
-	l.Log, l.agent, l.urgent, l.rekeyed, l.ended = wal.New(nil), a, make(chan struct{}, 1), make(chan struct{}, 1), make(chan struct{})
+	l.Log, l.agent, l.rekeyed, l.ended = wal.New(nil), a, make(chan struct{}, 1), make(chan struct{})
 	if dataDir == "" {
 		return nil
 	}
@@ -66,7 +66,7 @@ func (l *writeLog) open(a *Agent, dataDir string, isCopy bool) *own.Book {
 		"Check the disk and --data-dir's permissions; the notice ends at the next start", err)
 	l.memos, l.currentMemos = book.Memos()
 	outdate(l.rekeyed)
-	outdate(l.urgent) // so that the folder says whose it is before it has a row
+	l.Hurry() // so that the folder says whose it is before it has a row
 	return book
 }
 
@@ -98,11 +98,11 @@ func (l *writeLog) run() {
 		case <-l.Unsynced:
 			select {
 			case <-time.After(wal.SyncEvery):
-			case <-l.urgent:
+			case <-l.Urgent:
 			case <-l.agent.stopping:
 			case <-done:
 			}
-		case <-l.urgent:
+		case <-l.Urgent:
 		case <-done:
 		}
 		last = isClosed(done)
@@ -145,7 +145,7 @@ func (l *writeLog) awaitWritten(t wal.Ticket) error {
 // awaitSynced is awaitWritten for a power cut.
 func (l *writeLog) awaitSynced(t wal.Ticket, limit time.Duration) error {
 	if !isClosed(t.Synced.Done()) {
-		outdate(l.urgent)
+		l.Hurry()
 		awaitClose(t.Synced.Done(), limit)
 	}
 	if err := t.Written.Err(); err != nil {

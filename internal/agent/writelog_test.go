@@ -30,7 +30,7 @@ func (d hungDir) Append(name string, data []byte) error {
 func TestAHungDiskHoldsUpOneReceiptAndIsUsedAgain(t *testing.T) {
 	t.Parallel()
 	a, dir := &Agent{notices: newNotices(slog.New(slog.DiscardHandler)), done: make(chan struct{})}, hungDir{new(disktest.Disk).Dir("log"), make(chan struct{})}
-	l := &writeLog{Log: wal.New(dir), agent: a, path: "log", dir: store.NewDir("log"), urgent: make(chan struct{}, 1), ended: make(chan struct{})}
+	l := &writeLog{Log: wal.New(dir), agent: a, path: "log", dir: store.NewDir("log"), ended: make(chan struct{})}
 	go l.run()
 	defer close(a.done)
 	number := uint64(0)

@@ -49,7 +49,8 @@ var noDisk = Ended(ErrNoDisk)
 type Log struct {
 	dir disk.Dir
 	// Unflushed and Unsynced hold a token when Flush or Sync has work to do.
-	Unflushed, Unsynced chan struct{}
+	// Urgent holds one when Sync should not wait for more entries, because a snapshot is in memory alone or someone has called Hurry.
+	Unflushed, Unsynced, Urgent chan struct{}
 	// flushing and syncing let one of each run at a time. Neither is taken while mu is held.
 	flushing, syncing sync.Mutex
 
@@ -94,8 +95,11 @@ type snapshot struct {
 
 // New returns an empty log. With a nil folder it keeps nothing.
 func New(dir disk.Dir) *Log {
-	return &Log{dir: dir, Unflushed: make(chan struct{}, 1), Unsynced: make(chan struct{}, 1)}
+	return &Log{dir: dir, Unflushed: make(chan struct{}, 1), Unsynced: make(chan struct{}, 1), Urgent: make(chan struct{}, 1)}
 }
+
+// Hurry asks the host to call Sync at once.
+func (l *Log) Hurry() { signal(l.Urgent) }
 
 // HasDisk reports whether entries are worth encoding.
 func (l *Log) HasDisk() bool { return l.dir != nil }
@@ -156,6 +160,7 @@ func (l *Log) segmentFor(stream string, number uint64) *segment {
 // before any later snapshot removes those entries. If it cannot be, the old one is removed, as it would be out of date.
 func (l *Log) Snapshot(stream string, through uint64, data []byte) {
 	l.enqueue(&l.snapshots, &snapshot{stream, through, data})
+	l.Hurry()
 }
 
 // Drop queues the removal of all of a stream. A power cut may bring any of its files back.
