@@ -12,3 +12,5 @@ The reader's next request paid for another reply, but the root only noted that t
 **Tests.** `series.TestAReaderThatAsksAgainIsSentAShortLayerAtOnce` and `TestOnlyALongLayerIsWorthANotice` fail without it. The three draws that were traced pass with it. With three latecomers, 1 of 8 draws failed before, and none of 12 after, which is too few to give a rate.
 
 **What is left.** The usual fetch is no quicker: 1.3 s, and about 4 s for the slowest 1%. Two losses in a row can still take nearly 8 s, which is too long after a revision at 10 s.
+
+**Cost.** None was seen under overload. On five seeds of `bench --day starved --series-per-node 100`, 35 of 40 epochs were whole, as with 25870f5.
