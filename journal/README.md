@@ -20,10 +20,11 @@ An entry that speaks of carriers' seats, manifests or enlisting was written for 
 | [format-4](format-4.md) | How can the datagram format grow without splitting a fleet again? |
 | [narrow-links-on-rolls](narrow-links-on-rolls.md) | How does a large headline cross narrow links? |
 
-## Reading the settled view
+## The settled view
 
 | File | Question |
 | --- | --- |
+| [settlement](settlement.md) | How does every logged write reach the history once, without harming the live answer? |
 | [settled-windows](settled-windows.md) | How does a window know what it lacks, and when is it final? |
 | [row-store](row-store.md) | Which library should keep settlement's rows on disk? |
 

@@ -45,6 +45,9 @@ type expiry struct {
 // age moves on towards the time of the latest answer, if there is one.
 func (x *expiry) age(answered, now time.Duration) {
 	if limit := x.newest + fastestAgeing*min(now-x.agedAt, time.Hour); x.newest > 0 {
+		if answered > limit+time.Hour { // If the clock comes back, the node's hour must be made of its minutes from before and after.
+			x.lateUntil = now + MinutesFor
+		}
 		answered = min(cmp.Or(answered, x.newest), limit)
 	}
 	x.newest, x.agedAt = answered, now

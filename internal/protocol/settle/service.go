@@ -116,7 +116,7 @@ func (s *Service) Put(row Row) {
 		return
 	}
 	if s.expired(row.Key) {
-		s.expiry.lateUntil = s.Now.Mono + keepLateFor
+		s.expiry.lateUntil = max(s.expiry.lateUntil, s.Now.Mono+keepLateFor)
 	}
 	sh := s.shelf(row.Shelf())
 	s.keep(sh, row)

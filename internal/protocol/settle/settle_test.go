@@ -201,6 +201,23 @@ func TestAFleetWhoseClocksAreWrongForAWhileKeepsItsHistory(t *testing.T) {
 	f.nodes[0].expect(nil)
 }
 
+func TestAnHourIsWholeThoughTheClocksJumpedAheadInIt(t *testing.T) {
+	f := newFleet(t, 17, 3)
+	f.epochs(60)
+	f.run(keepLateFor)
+	f.now.Wall += 8 * time.Hour
+	f.run(15 * time.Minute)
+	f.now.Wall -= 8 * time.Hour
+	for _, n := range f.nodes { // A link takes no datagram that is older than one it has had, until a handshake.
+		n.link = link.New(n.Peer, n.boot, testEpochs.Length, &f.now, n)
+		n.service.Link = n.link
+	}
+	f.epochs(90)
+	f.skip(time.Hour)
+	f.run(healsWithin)
+	f.nodes[0].expect(nil)
+}
+
 func TestAScaleInKeepsTheOpenMinute(t *testing.T) {
 	f := newFleet(t, 4, 12, 12)
 	f.epochs(15)

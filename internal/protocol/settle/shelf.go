@@ -181,7 +181,7 @@ const groupBatch = 300
 func (s *Service) compared(name Shelf) int64 {
 	cutoff := s.cutoff(name)
 	if name.Level == Group {
-		cutoff -= cutoff % groupBatch
+		cutoff -= (cutoff + 60*int64(name.ID.Region>>(32-groupBits))) % groupBatch // Groups take turns.
 	}
 	return cutoff
 }

@@ -1,0 +1,93 @@
+# How does every logged write reach the history, once?
+
+## The problem
+
+Whatever missed the live answer was gone. With nginx on 30 nodes, a 40 s cut lost 7% of the requests from one side's windows and 27% from the other's.
+The cure had to count nothing twice through crashes, clones and restored disks, take a node that was away for days, cost about 1 KB a node and epoch, and leave the live answer alone.
+[The design](../docs/design.md#settlement) describes what was built. Unless it says otherwise, a figure here is simulated.
+
+## The rule
+
+Two designs were modelled before any code was written.
+
+| Design | In its model | Cost |
+| --- | --- | --- |
+| Region heads keep the live shares with their rolls, and add late leaves | Shares overlap and cannot be split. It lost 26 of 787,076 readings that had a surviving copy, and swapped a counted process out in 247 of 5,000 schedules. | Nearly free when calm. If 40,000 nodes with 200 series miss an epoch, three nodes get 48 MB each. |
+| A second tree of fixed shape, in which the heavier of two copies wins | No double count in 6,000 schedules | About 1 KB a node and epoch |
+
+The second was built. Its variants, on 500 schedules each, showed what it needs. Surviving rows were lost in 442 if a region's depth followed its size, in 57 if keys had no boot, and in 5 if a sum was sent only once.
+
+## What changed on the way to code
+
+**One mechanism.** The model had three: a process sends to its keepers, keepers compare, and a first keeper sends sums up. In the code a node puts whatever it makes on its own copy of the shelf, and every shelf that it holds is pushed to the keepers.
+Finding keepers is part of the same exchange, since each reply names nearer ones. The only state is two bits for each row and keeper.
+
+**Hours go up the tree too.** The model stopped at six hours, because a late row cannot be told from a counted one once its siblings have expired. Now each process's minutes become an hour, and hours are kept for seven days at every level. That adds one row in sixty.
+
+**A star, not all pairs.** Keepers talk only to the first, whose check stands for theirs. A digest rides on a push that goes anyway.
+
+**A beat of 5 s, not a minute.** With a loop each minute, six levels could not heal in two.
+
+## Bytes
+
+These are for a calm day with two metrics, in bytes sent by a node in an epoch. Each row adds to the one before. The first two are over three minutes, and the rest over five.
+
+| Change | 10 nodes | 100 | 1,000 |
+| --- | --: | --: | --: |
+| An open minute goes to one other node | 1,191 | 835 | 569 |
+| It goes to two | 1,462 | 1,114 | 854 |
+| A group's keepers share rows every five minutes | 1,451 | 1,086 | |
+| A short form for the usual request, and slices that share their heads | 1,369 | 1,002 | |
+| Request ids of two bytes | 1,353 | 990 | |
+
+One other node was too few. About 1% of random schedules lost two disks within a minute, and with them up to a minute of writes. Spreading a row only once it had stopped growing mended one of the four schedules that were looked at, and was removed again.
+
+The five-minute batch was expected to save 105 bytes, and saved about 40. Requests to one peer already shared datagrams, and a batch needs fragments.
+Three keepers for a group in place of five would have saved about 100. That was not tried, since they hold the only copies of each region's last 28 days.
+
+Fleets of under 40 nodes stay above 1 KB. There each node keeps nearly every shelf.
+
+## Keeping out of the live answer's way
+
+**Settlement's replies must teach the link nothing.** At first they were messages like any other. But they go to the same few keepers at quiet moments, so they would make those everyone's freshest contacts, and clear the signs of a queue. They now skip contacts, loss, delay and the search for relays.
+
+**When the row leaves.** A machine that vanishes after the live answer has counted it, and before its row has left, makes the live view the larger for that minute. That can hide other nodes' late writes.
+
+| The row leaves | The gap | Median wait on the starved day | With 100 series a node |
+| --- | --- | --- | --- |
+| At the next beat | 2 to 3.5 s | 0.58 to 1.06 s | 1.05 to 1.32 s |
+| At the close | None | 1.23 to 1.39 s | 1.77 to 2.09 s |
+| At the close, unless the link shows any delay | Mostly none | 0.85 to 1.20 s | 1.03 to 1.32 s |
+| With the node's first total | About 0.3 s | 0.88 to 1.09 s | |
+
+The first three have seeds 1 to 3, and the last 9101 to 9112. The third left every node without a whole answer in one epoch of two runs in six, and raised the real day's p99 on two seeds of three. The last was chosen.
+On its twelve seeds, 85 of 96 epochs were whole, as they were with settlement switched off. 25870f5 had 86.
+
+**Stops on saturated hosts.** In a deploy of 150 labelled nodes, the hand-over that the live answer needs has no bandwidth to spare. These are the ranges over two to eight seeds.
+
+| A strained stop | Median stop | Longest |
+| --- | --- | --- |
+| Has no settlement | 1.0 to 1.9 s | 4 to 11 s |
+| Gives every shelf to two nodes, and waits | 2.5 to 2.9 s | 20 s |
+| Gives every shelf to one, and waits up to 1.8 s | 1.6 to 2.6 s | 5 to 23 s |
+| Gives only the rows that may have no other copy, and waits | 1.5 to 2.4 s | 5 to 16 s |
+| The same, after the live hand-over | 1.5 to 2.5 s | 6 to 23 s |
+| The same, with the goodbyes, and does not wait | 1.1 to 1.8 s | 4 to 8 s |
+
+The guess was that the bytes did the harm. The wait did as much: a node that lingers is handed other stopping nodes' records.
+
+**Under strain** the loop first ran every 30 s. On hosts that stay a little strained, a minute then took over two to settle. It runs every 10 s, and the byte rate does the yielding.
+
+## Wrong guesses
+
+- *A tie that was in step is still in step.* An idle shelf is checked rarely, so a stop trusted a keeper that had gone minutes before. Replacing all nodes in turn lost a slice of the history. A stop now checks afresh.
+- *Ask all five keepers, and take the heaviest.* A window by region reads hundreds of shelves. The requests used up the allowance, the keepers looked slow, and a node with no rows answered in their place. Reads now go to the first keeper, who asks the others only if they differed at the last check.
+- *A node with little room can just refuse old rows.* If it is a first keeper, no late row for that time can pass. A fixed threshold for declining left a fleet of equal small nodes with no keeper at all. So a node declines only if it knows a roomier one.
+- *A reply comes from where the request went.* Keepers that had come to be behind NAT declined from their new addresses, and stayed keepers at their old ones.
+- *The latest answer is a safe clock for expiry.* A whole fleet can be wrong together, so ageing has a top speed. That alone let a jump of eight hours expire the first part of the hour in which it came, so after a jump a process also keeps its own minutes.
+
+## Open
+
+- A late row is lost if every copy of one of its siblings went after they were added up, and the old sum is the heavier.
+- A strained node that stops, and whose disk is then discarded, has only its goodbyes' time to pass its rows on. It does not pass on its share of the history.
+- A region far past 40,000 nodes would need another level.
