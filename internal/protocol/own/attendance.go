@@ -54,7 +54,7 @@ func (b *Book) attend(epoch int64) bool {
 	return fresh
 }
 
-// recallAttendance finds the last epoch that the node's earlier processes accounted for. The fleet may have gone on expecting it.
+// recallAttendance finds the last epoch that the node's earlier processes accounted for. Unless it left, the fleet may have gone on expecting it.
 func (b *Book) recallAttendance(cfg Config) {
 	keys := slices.Clone(b.unread)
 	for _, r := range b.rebuilt {
@@ -76,7 +76,7 @@ func (b *Book) recallAttendance(cfg Config) {
 			}
 		}
 	}
-	if last := b.attendance.accounted.Last(); last > 0 && b.feeders.sound {
+	if last := b.attendance.accounted.Last(); last > 0 && b.feeders.sound && !b.feeders.left {
 		b.attendance.next, b.attendance.sure, b.attendance.rested = last+1, true, !b.feeders.crashed
 	}
 }

@@ -60,6 +60,8 @@ type feeders struct {
 	// name is the node's, and stopped is set once it takes no more writes.
 	name    string
 	stopped bool
+	// leaves is set if it does so for good, and left if the recovered table's process did.
+	leaves, left bool
 	// sound is set if the recovered table came from this node's last process, and crashed if that did not stop cleanly.
 	sound, crashed bool
 }
@@ -178,7 +180,7 @@ func (t *feeders) save(log *wal.Log) {
 		}
 	}
 	t.changed = false
-	log.Snapshot(feedersStream, 0, b)
+	log.Snapshot(feedersStream, 0, wire.AppendBool(b, t.leaves))
 }
 
 func (t *feeders) load(log *wal.Log, cfg Config) error {
@@ -202,6 +204,7 @@ func (t *feeders) load(log *wal.Log, cfg Config) error {
 			return fmt.Errorf("the table of feeders %w", wal.ErrDamaged)
 		}
 	}
+	t.left = r.Bool()
 	return nil
 }
 

@@ -189,6 +189,27 @@ func TestACleanStopThatTheFleetMissedIsNotOwedForEver(t *testing.T) {
 	}
 }
 
+func TestANodeThatComesBackPaysNoOtherNodesDebt(t *testing.T) {
+	t.Parallel()
+	for _, how := range []scenario.Action{scenario.Leave, scenario.Stop, scenario.Kill} {
+		t.Run(string(how), func(t *testing.T) {
+			t.Parallel()
+			f := newFleet(t, scenario.Options{Seed: 2, Nodes: 7, Layout: scenario.World}, oneStripe)
+			f.after(5, 3*second)
+			f.Do(scenario.Event{Action: how, Node: 3})
+			first := f.minuteFrom(14)
+			f.after(first-2, 8*second)
+			f.Cut(scenario.Nodes(4))
+			f.after(first+12, 3*second)
+			f.Start(3, scenario.SameDisk)
+			f.after(first+26, 0)
+			if r, err := f.read(0, 0, f.minutes(first, first+11, node.Ask{})); err != nil || r.Final || r.Window.Owed != 12 {
+				t.Errorf("%+v is final: %v (%v)", r.Window, r.Final, err)
+			}
+		})
+	}
+}
+
 func TestMinutesAreNotFinalWhileANodeIsAwayThatIsNoLongerExpected(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t, scenario.Options{Seed: 4, Nodes: 5, Layout: scenario.World}, oneStripe)

@@ -117,6 +117,9 @@ func (m *Machine) Running() bool { return m.exit.phase == running }
 // Stopping reports whether the node has begun to hand over. It must take no more readings.
 func (m *Machine) Stopping() bool { return m.exit.stopping }
 
+// ForGood reports whether the node has been told to leave the fleet.
+func (m *Machine) ForGood() bool { return m.exit.forGood }
+
 // Silent reports whether the node has left the engine, which must send and take nothing.
 func (m *Machine) Silent() bool { return m.exit.silent }
 
