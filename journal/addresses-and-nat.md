@@ -23,6 +23,9 @@ Only the machine's own addresses are tested, and those at which it is called as 
 Loss must not make a guest, so silence counts for nothing. Only a welcome that comes without its knock does, and it takes twelve in a row.
 A firewall may admit only port 7479 at both ends. Then no knock ever comes, and the seeds would become each other's guests. So only a peer that is itself known to be reachable can be a host.
 
+At first any peer's knock proved an address. Behind one NAT with a seed or a forwarded port inside, neighbours then kept proving each other's private addresses, and the fleet split for minutes with no fault on any path.
+The simulator, which gives each node a NAT of its own, could not show that. Now one peer's failure outweighs all others' success, and only that peer can undo it.
+
 A node begins by believing its best guess, so a fleet with no NAT joins as fast as before, and the knock takes the place of the old welcome.
 
 ## Reaching a node behind a NAT

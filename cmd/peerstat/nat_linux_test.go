@@ -164,3 +164,24 @@ func TestFirewallsMayAdmitOnlyTheUsualPort(t *testing.T) {
 	n.wantWhole()
 	n.wantGuests(3)
 }
+
+// Its neighbours reach a node at its private address. That must not outweigh the seeds, which do not.
+func TestANeighboursKnockDoesNotMakeAPrivateAddressReachable(t *testing.T) {
+	testtool.Need(t, "iptables")
+	if !onHosts(t) {
+		return
+	}
+	n, _ := ipv4Fleet(t, 2, "--region", "dc")
+	router := newRouter(t, ipv4(100), "")
+	for i := range 4 {
+		n.addOn(router.newInside(i), ipv4Seeds+",192.168.0.10", "--region", "shop")
+	}
+	n.wantWhole()
+	n.check(n.feed(), n.feed(), n.feed(), n.feed()) // guests test again after 2 s and 6 s
+	n.wantGuests(2)
+	for _, p := range n.nodes[2:] {
+		if text := p.Text(); strings.Count(text, "as a guest") != 1 {
+			t.Errorf("a node has changed its mind:\n%s", text)
+		}
+	}
+}

@@ -9,8 +9,9 @@ import (
 // reply to a hello that goes to the address under test, from a port that the node has never sent to. So it gets through
 // no hole that the node's own datagrams have made in a NAT or a firewall. A welcome goes to the hello's source beside it.
 //
-// Silence says nothing. But a run of welcomes with no knock ends the address. The node then takes the best of its others
-// at which a knock has come. With none it becomes the guest of the peer that replied, and tries again ever more rarely.
+// Silence says nothing. But a run of welcomes with no knock from one peer, the witness, ends the address, whoever else
+// has knocked: a neighbour reaches even a private one. The node then takes the best of its others at which the
+// witness has knocked. With none it becomes a guest, and tries the same witness again ever more rarely.
 const (
 	// missesToMove welcomes come without their knocks once in 4,000 times, if half of all datagrams are lost.
 	missesToMove = 12
@@ -29,10 +30,10 @@ type locator struct {
 	// local are the machine's addresses, best first. asked is the last other one at which a hello has come, as through a forwarded port.
 	local []Addr
 	asked Addr
-	// proven is set once a knock has come at the present address. The last answered a hello that was sent at provenAt.
-	proven   bool
-	provenAt time.Duration
-	misses   int
+	// proven is set once a knock has come at the present address. knocks says when the hello was sent that each peer's last answered.
+	proven bool
+	knocks recent[Addr, time.Duration]
+	misses int
 	// found is the best other address at which a knock has come.
 	found Addr
 	// witness is the peer that a trial asks. Its next round is at roundAt, unless it has no rounds left.
@@ -52,7 +53,7 @@ func (l *locator) candidates() []Addr {
 
 // Choose has the node find its own address, beginning with the present one.
 func (e *Endpoint) Choose() {
-	e.locator = locator{chooses: true, local: []Addr{e.self.Addr}, provenAt: -1}
+	e.locator = locator{chooses: true, local: []Addr{e.self.Addr}}
 }
 
 // SetLocal gives the machine's addresses, best first. They tell which families the node can send to, and
@@ -75,9 +76,7 @@ func (e *Endpoint) Move(to Addr) {
 	if to.process() != e.self.Addr.process() {
 		l.proven, l.misses, l.found, l.rounds = false, 0, Addr{}, 0
 	}
-	if e.self.Addr = to; !to.Reachable() {
-		l.witness = to.Host()
-	}
+	e.self.Addr = to
 }
 
 // IsOwn reports whether an address is one that this process has or may have had, so that no other process has it.
@@ -118,12 +117,17 @@ func (e *Endpoint) greetedAt(asked, source Addr) {
 func (e *Endpoint) knocked(m handshake) {
 	l, candidates := &e.locator, e.locator.candidates()
 	rank := slices.Index(candidates, m.claim)
-	switch {
-	case m.claim == e.self.Addr || rank >= 0 && !e.self.Reachable():
+	if rank >= 0 && m.asked == l.witness && !e.self.Reachable() {
 		e.Move(m.claim)
-		l.proven, l.provenAt, l.misses, l.found, l.rounds = true, max(l.provenAt, m.sent), 0, Addr{}, 0
-		l.rest, l.restUntil = 0, e.now.Mono+shortestRest
-	case rank >= 0 && !slices.Contains(candidates[:rank], l.found):
+	}
+	switch {
+	case m.claim == e.self.Addr:
+		l.knocks.put(m.asked, m.sent, e.now.Mono, maxAge, maxPaths)
+		l.proven, l.rest, l.restUntil = true, 0, e.now.Mono+shortestRest
+		if m.asked == l.witness {
+			l.misses, l.found, l.rounds = 0, Addr{}, 0
+		}
+	case rank >= 0 && m.asked == l.witness && !slices.Contains(candidates[:rank], l.found):
 		l.found = m.claim
 	}
 }
@@ -131,8 +135,15 @@ func (e *Endpoint) knocked(m handshake) {
 // missed takes the welcome that is sent beside a knock, which may yet come.
 func (e *Endpoint) missed(m handshake, from Peer) {
 	l := &e.locator
-	if m.claim != e.self.Addr || m.sent <= l.provenAt || !e.tests() {
+	knockedAt, knocked := l.knocks.get(m.asked)
+	switch {
+	case m.claim != e.self.Addr || knocked && m.sent <= knockedAt || l.rest > 0 && e.now.Mono < l.restUntil:
 		return
+	case m.asked == l.witness:
+	case l.rounds > 0:
+		return
+	default:
+		l.misses, l.found = 0, Addr{}
 	}
 	l.gap = (e.now.Mono - m.sent) / 4
 	if l.misses++; l.rounds == 0 {
@@ -145,13 +156,13 @@ func (e *Endpoint) missed(m handshake, from Peer) {
 	case l.found != Addr{}:
 		found := l.found
 		e.Move(found)
-		e.knocked(handshake{claim: found, sent: m.sent})
+		e.knocked(handshake{claim: found, asked: m.asked, sent: m.sent})
 	case m.flags&hosts != 0:
 		e.Move(from.Addr.Guest(e.boot))
 		e.restTests()
 	default:
-		// No peer is known to be reachable either. A firewall may admit only the usual port, so the node keeps its address.
-		l.proven, l.misses, l.rounds = false, 0, 0
+		// The witness is not known to be reachable either. A firewall may admit only the usual port, so the node keeps its address.
+		l.misses, l.rounds = 0, 0
 		e.restTests()
 	}
 	e.Hello(m.asked, false)
