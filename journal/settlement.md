@@ -45,7 +45,7 @@ One other node was too few. About 1% of random schedules lost two disks within a
 The five-minute batch was expected to save 105 bytes, and saved about 40. Requests to one peer already shared datagrams, and a batch needs fragments.
 Three keepers for a group in place of five would have saved about 100. That was not tried, since they hold the only copies of each region's last 28 days.
 
-Fleets of under 40 nodes stay above 1 KB. There each node keeps nearly every shelf.
+With groups taking turns and the other changes since, the figures are those of [performance](../docs/performance.md#settlement). Fleets of under 40 nodes stay above 1 KB. There each node keeps nearly every shelf.
 
 ## Keeping out of the live answer's way
 
@@ -75,6 +75,8 @@ On its twelve seeds, 85 of 96 epochs were whole, as they were with settlement sw
 | The same, with the goodbyes, and does not wait | 1.1 to 1.8 s | 4 to 8 s |
 
 The guess was that the bytes did the harm. The wait did as much: a node that lingers is handed other stopping nodes' records.
+
+Random schedules then lost closed minutes in 3 of 1,050, when most of a fleet stopped within seconds and discarded its disks. A stop now gives a new taker 16 KB of each lowest shelf without asking, and uses two takers when keepers are going. That mended two. In the third no node that had joined was left.
 
 **Under strain** the loop first ran every 30 s. On hosts that stay a little strained, a minute then took over two to settle. It runs every 10 s, and the byte rate does the yielding.
 

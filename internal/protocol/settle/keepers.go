@@ -115,7 +115,7 @@ func (s *Service) elect(sh *shelf) {
 	case s.stopping && n == 1:
 		keepers = nil
 	case s.stopping:
-		keepers = s.taker(sh, keepers)
+		keepers = s.takers(sh, keepers, passedAt > s.Now.Mono-restartTakes)
 	case first:
 		keepers = keepers[min(len(keepers), 1):]
 	default:

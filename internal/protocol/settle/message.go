@@ -35,6 +35,8 @@ type request struct {
 	// named is a hash of the keepers that the receiver last named.
 	named uint16
 	rows  []Row
+	// needed is how many of them the receiver is known to lack. The others go only if they are small. It is not sent.
+	needed int
 	// offers are rows without their bodies.
 	offers []Row
 	check  check

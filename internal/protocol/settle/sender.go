@@ -87,11 +87,11 @@ func load(store Store, round []outgoing) (loaded int, lost []Key) {
 		q := round[loaded].request
 		planned, bytes := q.rows, 0
 		q.rows = nil
-		for _, want := range planned {
+		for i, want := range planned {
 			row, ok := store.Get(want.Key)
 			if !ok {
 				lost = append(lost, want.Key)
-			} else if bytes += len(row.Body); len(q.rows) == 0 || bytes <= requestBytes {
+			} else if bytes += len(row.Body); i < q.needed && (len(q.rows) == 0 || bytes <= requestBytes) || bytes <= blindBytes {
 				q.rows = append(q.rows, row)
 			} else {
 				break

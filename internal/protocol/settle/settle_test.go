@@ -294,7 +294,7 @@ func TestAKeeperThatDeclinesFromANewAddressIsPassedOver(t *testing.T) {
 		for _, sh := range n.service.shelves {
 			for _, tie := range sh.ties {
 				if slices.ContainsFunc(f.nodes[:4], func(o *testNode) bool { return o.ID == tie.ID }) {
-					t.Errorf("%v is still tied to %v", n.Addr, tie.Addr)
+					t.Errorf("%v is still tied to %v for %+v", n.Addr, tie.Addr, sh.name)
 				}
 			}
 		}

@@ -29,6 +29,9 @@ func (s *Service) isOnlyCopy(e *entry) bool {
 	return !e.taken && e.Level == Process && (e.entrusted || s.isOwn(e))
 }
 
+// blindBytes is how much of a shelf a stopping node sends without asking whether the taker has it. A stop may leave no time to ask.
+const blindBytes = 16 << 10
+
 // Pass has a stopping node give each row that is not merely a cache to a node that stays, which will pass it on in turn.
 // It reports whether that is done, or no such node is to be had. If the first call is hurried, only rows that may have no other copy go.
 func (s *Service) Pass(hurried bool) bool {
@@ -70,9 +73,9 @@ func (s *Service) canvassing() bool {
 	return c.waves > 0 && c.waves <= waves && len(c.stayers) == 0
 }
 
-// taker returns the one peer, if any, to which a stopping node gives a shelf. It stays with a tie until that fails,
-// and once some have, it tries only nodes that have said that they stay. Keepers have most rows already.
-func (s *Service) taker(sh *shelf, keepers []link.Peer) []link.Peer {
+// takers returns the peers to which a stopping node gives a shelf: one, or two if other keepers are going too. It stays with
+// a tie until that fails, and once some have, it tries only nodes that have said that they stay. Keepers have most rows already.
+func (s *Service) takers(sh *shelf, keepers []link.Peer, keeperWent bool) []link.Peer {
 	var peers []link.Peer
 	for _, t := range sh.ties {
 		if s.passed[t.Peer] == nil {
@@ -80,9 +83,12 @@ func (s *Service) taker(sh *shelf, keepers []link.Peer) []link.Peer {
 		}
 	}
 	for _, p := range slices.Concat(keepers, s.canvass.stayers) {
-		if s.canvass.waves == 0 || slices.Contains(s.canvass.stayers, p) {
+		if !slices.Contains(peers, p) && (s.canvass.waves == 0 || slices.Contains(s.canvass.stayers, p)) {
 			peers = append(peers, p)
 		}
+	}
+	if !s.hurried && (s.canvass.waves > 0 || keeperWent) {
+		return peers[:min(len(peers), 2)]
 	}
 	return peers[:min(len(peers), 1)]
 }
@@ -102,7 +108,7 @@ func (s *Service) noteStayer(p link.Peer, stays bool) {
 	if !stays {
 		c.waves = max(c.waves, 1)
 	}
-	if c.waves > 0 && len(c.stayers) <= 1 || !stays {
+	if c.waves > 0 && len(c.stayers) <= 2 || !stays {
 		s.beatAt = s.Now.Mono
 	}
 }

@@ -28,6 +28,8 @@ type tie struct {
 	// checked is set once the peer has compared its rows. From then on it has each row whose bits are clear.
 	checked   bool
 	checkedAt time.Duration
+	// tried is set once a stopping node has planned a request for it.
+	tried bool
 	// agreed is set if the last check found no difference.
 	agreed bool
 	// covered has the pairs of digests, of buckets that differ, with which the peer wanted nothing.
@@ -83,6 +85,8 @@ func (s *Service) isUrgent(sh *shelf, t *tie, e *entry) bool {
 // plan returns the next request for a tie, without the rows' bodies, or nil if there is nothing to say. The newest rows go first.
 func (s *Service) plan(sh *shelf, t *tie) *request {
 	q := &request{shelf: sh.name, named: hashPeers(t.named), check: check{to: s.compared(sh.name)}}
+	blind := s.passing && !t.tried && sh.name.Level == Cluster
+	var spare []Row
 	due := q.check.to
 	if !sh.first {
 		due = s.cutoff(sh.name)
@@ -97,6 +101,10 @@ func (s *Service) plan(sh *shelf, t *tie) *request {
 			c.from = min(c.from, e.Start)
 		}
 		switch {
+		case blind && !s.isOnlyCopy(e) && (t.boot == 0 || (e.unsent|e.unsure)&t.bit != 0):
+			if len(spare) < maxRows/2 {
+				spare = append(spare, Row{Key: e.Key})
+			}
 		case s.hurried:
 			if s.isOnlyCopy(e) && len(q.rows) < maxRows {
 				q.rows = append(q.rows, Row{Key: e.Key})
@@ -111,11 +119,13 @@ func (s *Service) plan(sh *shelf, t *tie) *request {
 			left = true
 		}
 	}
+	q.needed, t.tried = len(q.rows), s.passing
+	q.rows = append(q.rows, spare[:min(len(spare), maxRows-len(q.rows))]...)
 	gap, idle := checkGap, len(q.rows)+len(q.offers) == 0
 	if !idle {
 		gap -= 3 * beat
 	} else if sh.name.Level == Group {
-		gap += groupBatch * time.Second
+		gap = groupBatch*time.Second/2 + beat // halfway between batches
 	} else if sh.name.Level < Group {
 		gap = min(max(time.Duration(c.to-newest)*time.Second/10, gap), longestCheckGap)
 	}
@@ -175,7 +185,10 @@ func (s *Service) serveSync(from link.Sender, r *wire.Reader) {
 			e.unsent, e.entrusted = e.unsent&^back.bit, q.flags&stops != 0
 		}
 	}
-	if sh.first && sh.name.Level == Cluster && len(q.rows) > 0 && !s.Link.Strained() {
+	if q.flags&stops != 0 && len(sh.rows) > 0 && !s.stopping && s.Joined() { // This node may have the last copy.
+		s.passOver(from.Peer)
+		s.elect(sh)
+	} else if sh.first && sh.name.Level == Cluster && len(q.rows) > 0 && !s.Link.Strained() {
 		s.offer(sh)
 	}
 	a := &response{floor: s.expiry.floor, capacity: s.capacityBits(), wanted: make([]byte, (len(q.offers)+7)/8)}
