@@ -194,11 +194,11 @@ func (p *Reader) survey(ask WindowAsk, from, to int64, done func(Figures, error)
 				return
 			}
 			// The figures behind the node's own answers are out of reach, so the keepers may have more after all.
-			p.readParts(ask, settled, "", func(kept Figures, err error) {
-				if kept.Open = true; err != nil || kept.MissingEpochs >= f.MissingEpochs {
-					kept = f
+			p.readParts(ask, settled, "", func(kept Figures, failure error) {
+				if kept.Open = true; failure == nil && (err != nil || kept.MissingEpochs < f.MissingEpochs) {
+					f, err = kept, nil
 				}
-				done(kept, nil)
+				done(f, err)
 			})
 		})
 	})
