@@ -24,10 +24,12 @@ type custody struct {
 	boot uint32
 	// epochs have confirmed lines, and no final answer yet. The oldest is first.
 	epochs []int64
-	// sequence and since are of the last request that it took. unlogged is set if any of its receipts was not logged.
-	sequence uint64
-	since    time.Time
-	unlogged bool
+	// sequence and since are of the last request that it took. unlogged is set while it has lines that may be in
+	// no log, and lastUnlogged is the last epoch with such lines.
+	sequence     uint64
+	since        time.Time
+	unlogged     bool
+	lastUnlogged int64
 	// exits has the last words of the agent's processes.
 	exits chan api.Exit
 }
@@ -64,7 +66,10 @@ func (s *lineStream) confirmed(p *parcel, sent time.Time, receipt api.Receipt) {
 		return epoch > receipt.LeftOut && sent.UnixNano() > int64(s.epochs.Deadline(epoch)) || sent.UnixNano() > int64(s.epochs.Deadline(max(epoch, receipt.LeftOut))+backlogAge)
 	})
 	if p.named.ID != "" && receipt.Counted {
-		c.sequence, c.since, c.unlogged = p.named.Sequence, p.since, !receipt.Logged || c.unlogged && len(c.epochs) > 0
+		if !receipt.Logged {
+			c.lastUnlogged = receipt.Epoch
+		}
+		c.sequence, c.since, c.unlogged = p.named.Sequence, p.since, !receipt.Logged || len(c.epochs) > 0 && c.epochs[0] <= c.lastUnlogged
 	}
 	if p.numbers > 0 && receipt.Counted && !slices.Contains(c.epochs, receipt.Epoch) {
 		c.epochs = append(c.epochs, receipt.Epoch)

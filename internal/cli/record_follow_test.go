@@ -16,6 +16,7 @@ import (
 
 	"peerstat/api"
 	"peerstat/client"
+	"peerstat/internal/base/clock"
 	"peerstat/internal/ingest/follow"
 	"peerstat/internal/testtool"
 )
@@ -162,4 +163,15 @@ func TestOneOfTwoFollowersOfALogGivesWay(t *testing.T) {
 		t.Errorf("it ends with %v", err)
 	}
 	a.await(t, 1)
+}
+
+func TestABusyFollowerTrustsTheLogAgainOnceItsUnloggedEpochIsFinal(t *testing.T) {
+	s := &lineStream{epochs: clock.Epochs{Length: time.Second}}
+	for epoch := range int64(10) {
+		p := &parcel{numbers: 1, named: api.Feeder{ID: "f", Sequence: uint64(epoch + 1)}}
+		s.confirmed(p, time.Unix(100+epoch, 0), api.Receipt{Epoch: 100 + epoch, Counted: true, Logged: epoch != 2})
+		if want := epoch >= 2 && epoch <= 4; s.custody.unlogged != want {
+			t.Errorf("in epoch %d unlogged is %v", epoch, s.custody.unlogged)
+		}
+	}
 }
