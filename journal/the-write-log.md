@@ -63,6 +63,9 @@ So each write's memo also has what its series still have waiting, and a successo
 That left cumulative sums, the SDKs' default. The first report after a crash was only a base, so 11 kills lost 9,000 of 15,000 from a sender that reported every 13 s. Memos now have each total too.
 The successor does not put those into its table, whose rules for resets and workers assume an unbroken run. It only settles the difference to a series' first report, and the live path is as it was.
 
+With batches of 8,192 histograms and two agents to a core, the peak went from 115-118 MB to 143-150, past the 128 that a test allows. A memo was 4.5 MB, mostly labels, and the log held several copies.
+Compressing large memos as they are encoded gave 126-129. Recording histograms every 2 MB and not 4, with fewer allocations in the codec, gave 121-124.
+
 ## On real agents
 
 Three agents ran for 150 s with a log of 2,000 lines a second and an OTLP sender that repeated every report. About every 2.5 s the follower or its agent was killed, stopped or paused, or the log was rotated and perhaps compressed.

@@ -24,7 +24,11 @@ func (b *Batch) IsBlank() bool {
 
 // AppendBatches appends batches without their promises, or returns the error of one that is not valid. None may come from Condense.
 func AppendBatches(b []byte, batches []*Batch) ([]byte, error) {
-	b = wire.AppendInt(b, len(batches))
+	size := 0
+	for _, batch := range batches {
+		size += len(batch.Labels.text) + 32
+	}
+	b = wire.AppendInt(slices.Grow(b, size), len(batches))
 	for _, batch := range batches {
 		writes, err := batch.writes()
 		if err != nil {

@@ -18,6 +18,10 @@ type Codec struct {
 	Out []byte
 	// In is what is being read, or nil.
 	In *wire.Reader
+
+	// These are used again from field to field.
+	pairs   []summary.Label
+	encoded []byte
 }
 
 // Number carries a whole number.
@@ -73,17 +77,17 @@ func (c *Codec) Key(key *summary.Key) {
 
 // Labels carries a series' labels.
 func (c *Codec) Labels(labels *summary.Labels) {
-	var pairs []summary.Label
+	c.pairs = c.pairs[:0]
 	for name, value := range labels.All() {
-		pairs = append(pairs, summary.Label{Name: name, Value: value})
+		c.pairs = append(c.pairs, summary.Label{Name: name, Value: value})
 	}
-	List(c, &pairs, func(l *summary.Label) {
+	List(c, &c.pairs, func(l *summary.Label) {
 		c.Text(&l.Name)
 		c.Text(&l.Value)
 	})
 	if c.In != nil {
 		var err error
-		*labels, err = summary.LabelsOf(pairs)
+		*labels, err = summary.LabelsOf(c.pairs)
 		c.fail(err)
 	}
 }
@@ -95,13 +99,14 @@ func (c *Codec) Total(t *Total) {
 }
 
 func (c *Codec) buckets(h *histogram.Histogram) {
-	encoded := string(h.Append(nil))
-	c.Text(&encoded)
-	if c.In != nil {
-		var err error
-		*h, _, err = histogram.Decode([]byte(encoded))
-		c.fail(err)
+	if c.In == nil {
+		c.encoded = h.Append(c.encoded[:0])
+		c.Out = wire.AppendBytes(c.Out, c.encoded)
+		return
 	}
+	var err error
+	*h, _, err = histogram.Decode(c.In.Bytes(c.In.Len()))
+	c.fail(err)
 }
 
 func (c *Codec) fail(err error) {

@@ -24,7 +24,7 @@ type Write struct {
 }
 
 // A histogram's batch takes batchSize besides its boundaries, and a write spills at spillBytes.
-const batchSize, spillBytes = 1500, 4 << 20
+const batchSize, spillBytes = 1500, 2 << 20
 
 // NewWrite returns an empty write.
 func NewWrite(rounder *Rounder) *Write {

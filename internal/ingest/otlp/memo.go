@@ -4,6 +4,9 @@ package otlp
 // and running totals that it has taken, and what each series that it has touched still has waiting for later epochs.
 
 import (
+	"bytes"
+	"compress/flate"
+	"io"
 	"maps"
 	"slices"
 	"time"
@@ -14,7 +17,8 @@ import (
 	"peerstat/internal/ingest/growth"
 )
 
-const memoFormat = 1
+// The first byte of a memo.
+const plainMemo, deflatedMemo = 1, 2
 
 type memo struct {
 	at time.Duration
@@ -40,7 +44,8 @@ type base struct {
 	growth.Total
 }
 
-func (m *memo) carry(c *growth.Codec) {
+// carry takes the memo's items, and calls pause after each.
+func (m *memo) carry(c *growth.Codec, pause func()) {
 	c.Times(&m.at, &m.latest)
 	growth.List(c, &m.prints, func(hash *uint64) { growth.Number(c, hash) })
 	growth.List(c, &m.debts, func(d *debt) {
@@ -50,12 +55,49 @@ func (m *memo) carry(c *growth.Codec) {
 			c.Key(&d.key)
 			c.Labels(&d.labels)
 		}
+		pause()
 	})
 	growth.List(c, &m.bases, func(b *base) {
 		growth.Number(c, &b.id)
 		c.Times(&b.at)
 		c.Total(&b.Total)
+		pause()
 	})
+}
+
+// encode compresses a large memo as it goes. Its labels repeat, and the log holds several copies of it for a moment.
+func (m *memo) encode() []byte {
+	const piece = 256 << 10
+	var c growth.Codec
+	var deflater *flate.Writer
+	deflated := bytes.NewBuffer([]byte{deflatedMemo})
+	m.carry(&c, func() {
+		if len(c.Out) < piece {
+			return
+		}
+		if deflater == nil {
+			deflater, _ = flate.NewWriter(deflated, flate.BestSpeed) // The level is valid, and a buffer takes all.
+		}
+		_, _ = deflater.Write(c.Out)
+		c.Out = c.Out[:0]
+	})
+	if deflater == nil {
+		return append([]byte{plainMemo}, c.Out...)
+	}
+	_, _ = deflater.Write(c.Out)
+	_ = deflater.Close()
+	return deflated.Bytes()
+}
+
+func decodeMemo(encoded []byte) (m memo, ok bool) {
+	r := wire.NewReader(encoded)
+	format, plain := r.Byte(), r.Rest()
+	if format == deflatedMemo {
+		plain, _ = io.ReadAll(flate.NewReader(bytes.NewReader(plain))) // The fields are then cut short.
+	}
+	c := growth.Codec{In: wire.NewReader(plain)}
+	m.carry(&c, func() {})
+	return m, c.In.Err() == nil && (format == plainMemo || format == deflatedMemo)
 }
 
 // noteTotal follows each new point of a cumulative series. If this process has no base for it but the last one had, the growth
@@ -108,10 +150,8 @@ func (e entry) noteWaiting(s *series) {
 // attachMemo puts what has been noted into the write.
 func (e entry) attachMemo() {
 	if m := e.memo; len(m.prints)+len(m.debts)+len(m.bases) > 0 {
-		c := growth.Codec{Out: []byte{memoFormat}}
 		m.at = e.now
-		m.carry(&c)
-		e.write.Memo, *m = c.Out, memo{}
+		e.write.Memo, *m = m.encode(), memo{}
 	}
 }
 
@@ -129,11 +169,8 @@ type inheritance struct {
 func (r *Receiver) Recover(memos [][]byte, current int, late func(at time.Duration) local.Sink) {
 	r.inherited = inheritance{debts: map[uint64]debt{}, bases: map[uint64]base{}, sink: late}
 	for i, encoded := range memos {
-		c, m := growth.Codec{In: wire.NewReader(encoded)}, memo{}
-		if c.In.Byte() != memoFormat {
-			continue
-		}
-		if m.carry(&c); c.In.Err() != nil {
+		m, ok := decodeMemo(encoded)
+		if !ok {
 			continue
 		}
 		if now := r.now(); now-m.latest <= growth.MaxAge && m.latest <= now { // Otherwise its clock was wrong.

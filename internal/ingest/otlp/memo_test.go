@@ -8,6 +8,7 @@ import (
 	"peerstat/api"
 	"peerstat/internal/agent/local"
 	"peerstat/internal/figures/summary"
+	"peerstat/internal/ingest/growth"
 )
 
 // books adds up what a node takes of one counter and one histogram, live or not, and keeps the memos.
@@ -99,5 +100,17 @@ func TestGrowthAfterAReportThatWaitedOutACrashSettles(t *testing.T) {
 	}
 	if log.n != 68 {
 		t.Errorf("%d of 68", log.n)
+	}
+}
+
+func TestALargeMemoIsCompressedAndReadBack(t *testing.T) {
+	var m memo
+	for i := range 50_000 {
+		m.bases = append(m.bases, base{uint64(i), time.Second, growth.Total{Value: 7}})
+	}
+	encoded := m.encode()
+	got, ok := decodeMemo(encoded)
+	if !ok || len(encoded) > 5*len(m.bases) || len(got.bases) != len(m.bases) || got.bases[49_999].id != 49_999 || got.bases[49_999].Value != 7 {
+		t.Errorf("%d bytes give %d bases, %v", len(encoded), len(got.bases), ok)
 	}
 }
