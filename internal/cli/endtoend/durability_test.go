@@ -18,6 +18,7 @@ import (
 	"peerstat/api"
 	"peerstat/client"
 	"peerstat/internal/testtool"
+	"peerstat/internal/testtool/known"
 )
 
 // awaitSettled returns a window of the last whole minutes, once the present minute is in it and a counter has its total there.
@@ -225,6 +226,28 @@ func TestANumberedWriteIsTakenOnceThroughACrash(t *testing.T) {
 	if position, err := a.client.NewFeeder("job").Position(t.Context()); position != "row 3" {
 		t.Errorf("the position is %q, %v", position, err)
 	}
+}
+
+func TestARetryToAnAgentOnAnEmptyDiskCountsOnce(t *testing.T) {
+	testtool.Long(t)
+	t.Parallel()
+	known.Bug(t, "A retry to an agent whose log is lost or behind counts twice", "counts 2 times", func(t *testing.T) {
+		stays := countedAgent(t)
+		answers := stays.answersOf(t, func() {
+			for range 2 {
+				a := startAgent(t, "pod", "fra", "--join", stays.bind, "--data-dir", t.TempDir())
+				testtool.Eventually(t, func() (bool, string) {
+					receipt, err := a.client.Record(t.Context(), hit(&api.Feeder{ID: "job", Sequence: 7}))
+					return receipt.Counted, fmt.Sprint(receipt, err)
+				})
+				a.Signal(t, syscall.SIGTERM)
+				a.ExitCode(t)
+			}
+		})
+		if n := counterTotal(answers, "hits"); n != 1 {
+			t.Errorf("the write counts %d times", n)
+		}
+	})
 }
 
 func TestBadFeedersAndDatesNameTheCause(t *testing.T) {
