@@ -228,6 +228,19 @@ func TestAScaleInKeepsTheOpenMinute(t *testing.T) {
 	f.nodes[0].expect(nil)
 }
 
+func TestAScaleInByStepsKeepsTheOpenMinute(t *testing.T) {
+	for seed := range uint64(20) {
+		f := newFleet(t, seed, 4, 4, 3)
+		f.epochs(7)
+		for batch := range slices.Chunk(f.nodes[1:], 4) {
+			f.run(3 * time.Second)
+			f.stop(batch...)
+		}
+		f.run(time.Minute + healsWithin)
+		f.nodes[0].expect(nil)
+	}
+}
+
 func TestAHurriedStopPassesOnTheRowsThatNoOtherNodeHas(t *testing.T) {
 	f := newFleet(t, 11, 4)
 	f.epochs(15)

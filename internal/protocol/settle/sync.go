@@ -54,7 +54,7 @@ func (sh *shelf) reset(t *tie, cutoff int64) {
 	}
 }
 
-// inStep reports whether all the keepers that a shelf is tied to have its rows up to a cutoff, and the urgent ones if the node is stopping.
+// inStep reports whether all the keepers that a shelf is tied to have its rows up to a cutoff, and all of them if the node is stopping.
 func (s *Service) inStep(sh *shelf, cutoff int64) bool {
 	var bits uint8
 	for _, t := range sh.ties {
@@ -63,16 +63,17 @@ func (s *Service) inStep(sh *shelf, cutoff int64) bool {
 		}
 	}
 	return !slices.ContainsFunc(sh.rows, func(e entry) bool {
-		return (e.unsent|e.unsure)&bits != 0 && (e.End() <= cutoff || s.stopping && s.isUrgent(sh, nil, &e))
+		return (e.unsent|e.unsure)&bits != 0 && (e.End() <= cutoff || s.stopping)
 	})
 }
 
 // isUrgent reports whether a row goes to a keeper before its period has ended. A process's row goes to two other nodes,
 // so that it outlives the loss of two disks, and any other row that is made here to one. A strained node sends each only once.
+// A stopping one sends all, since a row's process may have gone before it.
 func (s *Service) isUrgent(sh *shelf, t *tie, e *entry) bool {
 	switch {
 	case s.stopping:
-		return e.entrusted || e.Level != Process || s.isOwn(e)
+		return true
 	case e.Level != Process:
 		return t.nearest && (s.makes(e) || e.Level == Live && !sh.first)
 	case s.Link.Strained():
