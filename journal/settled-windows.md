@@ -58,3 +58,13 @@ Writing it found that no day could be read with epochs of a second: a day's row 
 ## Quantiles
 
 Readings went through four levels of the tree and then three of time, with a pruning at each. The stated rank error was 0.38% at p50 and 0.06% at p99.
+
+## Random schedules
+
+`peerstat-lab fuzz --mode settling --schedules 3000 --seed 100000` ran on 5ebde13, and checked 152,274 windows. None had a write twice, and none that was short passed for whole. 17 schedules failed:
+
+| Schedules | What failed | On 0da6e65 |
+| --: | --- | --- |
+| 7 | Some read still lacked writes two minutes after the last fault, and said so | Seeds 100021, 100573 and 101611 still fail. In the first, most of the fleet stops within seconds and returns on empty disks. |
+| 4 | Figures were right, but up to 5 node-epochs stayed owed in the three that were looked into | Not run again |
+| 6 | The run gave no report. The three that were printed did not end within three minutes. Those that were looked into have 30% or 60% loss on all links, and in a like one the live answer's retries were nearly all the traffic. | Not run again |
