@@ -142,10 +142,11 @@ func TestABatchThatStopsDoesNotWaitForANodeThatHasCrashed(t *testing.T) {
 }
 
 // The hand-overs of an epoch that is about to close take the CPU that its totals need.
+// As few as one fleet in fifty shows it, so a hundred may all pass.
 func TestEveryScaleInOnBusyHostsKeepsTheClosedEpoch(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
-	known.Bug(t, "A large scale-in on overloaded hosts can leave nodes out of that epoch", "confirmed hits|want converged|another answer", untilOneFails(100, func(t *testing.T, seed uint64) {
+	known.Bug(t, "A large scale-in on overloaded hosts can leave nodes out of that epoch", "confirmed hits|want converged|another answer", untilOneFails(300, func(t *testing.T, seed uint64) {
 		f, stay := scaledInTo(t, scenario.Options{Day: scenario.Lossy, Seed: seed}, true, 6, -500*ms)
 		f.wantBusyEpochWhole(stay)
 	}))
