@@ -118,6 +118,8 @@ type Forget struct {
 	// Region is expected to have only Keep nodes from now on.
 	Region string `json:"region,omitzero"`
 	Keep   int    `json:"keep,omitzero"`
+	// Names, in place of Keep, are up to 100 nodes that are gone. Region is then needed only if two missing nodes share a name.
+	Names []string `json:"names,omitzero"`
 	// Seeds, in place of a region, says that an answer's UnreachedSeeds are gone.
 	Seeds bool `json:"seeds,omitzero"`
 }

@@ -83,6 +83,7 @@ type Missing struct {
 
 // Absentee is one missing node.
 type Absentee struct {
+	// Name is empty if no node that knows it could be reached. The list is then truncated.
 	Name     string    `json:"name"`
 	Region   string    `json:"region"`
 	LastSeen time.Time `json:"last_seen"`

@@ -24,8 +24,10 @@ type Trace struct {
 	Missed []int64 `json:"missed_epochs,omitempty"`
 }
 
-// Node is another agent. Nodes know each other by address and id, and not by name.
+// Node is another agent.
 type Node struct {
+	// Name is absent if this node does not have it, and the peer did not say within about a second.
+	Name    string `json:"name,omitempty"`
 	Address string `json:"address"`
 	// Region is absent if this node has not learnt its name yet.
 	Region string `json:"region,omitempty"`

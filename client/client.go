@@ -215,9 +215,13 @@ func (c *Client) Forget(ctx context.Context, region string) (api.Done, error) {
 	return c.ForgetSome(ctx, api.Forget{Region: region})
 }
 
-// ForgetSome is Forget for a part of a region, or for seeds.
+// ForgetSome is Forget for named nodes, for a part of a region, or for seeds.
 func (c *Client) ForgetSome(ctx context.Context, gone api.Forget) (api.Done, error) {
-	return post[api.Done](ctx, c, "forget", gone)
+	body, err := json.Marshal(gone)
+	if err != nil {
+		return api.Done{}, err
+	}
+	return call[api.Done](ctx, c, request{route: "forget", body: body, wait: gathering})
 }
 
 // gathering is the extra time that an agent gets when it must ask its peers.

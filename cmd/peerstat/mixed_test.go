@@ -17,7 +17,7 @@ import (
 
 	"peerstat/api"
 	"peerstat/client"
-	"peerstat/internal/protocol/ledger"
+	"peerstat/internal/protocol/roster"
 	"peerstat/internal/testtool"
 )
 
@@ -27,7 +27,7 @@ const releasedVariable = "PEERSTAT_TEST_RELEASED"
 // lastRelease has another datagram format, so a fleet of both has two halves.
 const lastRelease = "25870f5"
 
-var halfway = flag.Duration("halfway", (ledger.StopEpochs+4)*time.Second, "how long a mixed fleet stays as it is; by default until stopped nodes are no longer expected")
+var halfway = flag.Duration("halfway", (roster.StopEpochs+4)*time.Second, "how long a mixed fleet stays as it is; by default until stopped nodes are no longer expected")
 
 // mixedFleet is nodes that keep their names, addresses and folders while their programs change. All are fed and read throughout.
 type mixedFleet struct {

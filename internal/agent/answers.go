@@ -11,6 +11,7 @@ import (
 	"peerstat/internal/host/quiet"
 	"peerstat/internal/protocol/node"
 	"peerstat/internal/protocol/recall"
+	"peerstat/internal/protocol/roster"
 )
 
 // watchBacklog is how many answers a reader may fall behind before its watcher is ended.
@@ -90,10 +91,15 @@ func (a *Agent) Refill(ctx context.Context) error {
 }
 
 // Missing fetches the list of nodes that are no longer counted.
-func (a *Agent) Missing(ctx context.Context) (recall.Missing, error) {
-	return fetch(ctx, a, func(now clock.Time, done func(recall.Missing, error)) {
-		a.node.Missing(now, func(m recall.Missing) { done(m, nil) })
+func (a *Agent) Missing(ctx context.Context) (roster.List, error) {
+	return fetch(ctx, a, func(now clock.Time, done func(roster.List, error)) {
+		a.node.Missing(now, func(m roster.List) { done(m, nil) })
 	})
+}
+
+// Members fetches a page of the fleet's nodes.
+func (a *Agent) Members(ctx context.Context, q roster.Query) (roster.List, error) {
+	return fetch(ctx, a, func(now clock.Time, done func(roster.List, error)) { a.node.Members(now, q, done) })
 }
 
 // fetch starts something that the node finishes later, and waits for it.

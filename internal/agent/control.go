@@ -2,6 +2,7 @@ package agent
 
 import (
 	"cmp"
+	"context"
 	"slices"
 	"time"
 
@@ -19,7 +20,13 @@ func (a *Agent) Leave() {
 }
 
 // Forget makes the network stop expecting nodes that are gone, or stop waiting for its seeds.
-func (a *Agent) Forget(f api.Forget) (err error) {
+func (a *Agent) Forget(ctx context.Context, f api.Forget) (err error) {
+	if len(f.Names) > 0 {
+		_, err = fetch(ctx, a, func(now clock.Time, done func(struct{}, error)) {
+			a.node.ForgetNodes(now, f.Region, f.Names, func(err error) { done(struct{}{}, err) })
+		})
+		return err
+	}
 	a.drive(func(now clock.Time) {
 		if f.Seeds {
 			err = a.node.ForgetSeeds(now)

@@ -2,12 +2,15 @@ package agent
 
 import (
 	"cmp"
+	"context"
 	"slices"
 	"time"
 
 	"peerstat/api"
 	"peerstat/internal/base/clock"
+	"peerstat/internal/base/ident"
 	"peerstat/internal/protocol/engine"
+	"peerstat/internal/protocol/link"
 	"peerstat/internal/protocol/node"
 )
 
@@ -25,10 +28,10 @@ const (
 // roleOrder lists the peers that matter most first.
 var roleOrder = []engine.Role{engine.Parent, engine.Standby, engine.Bridge, engine.Mate, engine.Child, engine.NoRole}
 
-// Peers lists the node's parents, children and contacts. It sends nothing.
-func (a *Agent) Peers() api.Peers {
+// Peers lists the node's parents, children and contacts. It sends nothing until it has the list, and then only asks for names.
+func (a *Agent) Peers(ctx context.Context) api.Peers {
 	var peers []node.Peer
-	var regions regionNames
+	var regions map[uint32]string
 	var now time.Duration
 	a.drive(func(t clock.Time) { peers, regions, now = a.node.Peers(t), a.node.RegionNames(), t.Mono })
 	slices.SortFunc(peers, func(p, q node.Peer) int {
@@ -43,10 +46,15 @@ func (a *Agent) Peers() api.Peers {
 		}
 		return new(seconds(now - at))
 	}
+	listed := make([]link.Peer, len(peers))
+	for i, p := range peers {
+		listed[i] = p.Peer
+	}
+	names := a.namesOf(ctx, regions, listed)
 	list := make([]api.Peer, len(peers))
 	for i, p := range peers {
 		list[i] = api.Peer{
-			Node: regions.node(engine.Tie{Peer: p.Peer, Role: p.Role}), ID: p.ID.String(), Contact: p.Contact,
+			Node: names.node(engine.Tie{Peer: p.Peer, Role: p.Role}), ID: p.ID.String(), Contact: p.Contact,
 			State:           stateOf(p, regions[p.ID.Region] == a.cfg.Region, now),
 			HeardSecondsAgo: ago(p.HeardAt), RelayedSecondsAgo: ago(p.RelayedAt), AckedSecondsAgo: ago(p.AckedAt), Unanswered: p.Unanswered,
 		}
@@ -81,11 +89,22 @@ func stateOf(p node.Peer, atHome bool, now time.Duration) api.PeerState {
 	return api.PeerUntried
 }
 
-// regionNames are those of the regions, by id.
-type regionNames map[uint32]string
+// peerNames are those of regions and of nodes, by id.
+type peerNames struct {
+	regions map[uint32]string
+	nodes   map[ident.ID]string
+}
 
-func (r regionNames) node(t engine.Tie) api.Node {
-	return api.Node{Address: t.Addr.String(), Region: r[t.ID.Region], Role: string(t.Role)}
+// namesOf goes without the nodes' names if the request ends first.
+func (a *Agent) namesOf(ctx context.Context, regions map[uint32]string, peers []link.Peer) peerNames {
+	nodes, _ := fetch(ctx, a, func(now clock.Time, done func(map[ident.ID]string, error)) {
+		a.node.Names(now, peers, func(names map[ident.ID]string) { done(names, nil) })
+	})
+	return peerNames{regions, nodes}
+}
+
+func (n peerNames) node(t engine.Tie) api.Node {
+	return api.Node{Name: n.nodes[t.ID], Address: t.Addr.String(), Region: n.regions[t.ID.Region], Role: string(t.Role)}
 }
 
 func seconds(d time.Duration) float64 {

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"slices"
 	"time"
@@ -22,12 +23,12 @@ type traced struct {
 	took     bool
 	obstacle string
 	traffic  api.Traffic
-	regions  regionNames
+	names    peerNames
 }
 
 // Trace returns the node's part in a recent epoch, or in the newest that has had time to settle if epoch is nil.
-// It sends nothing. The error says which epochs are traced.
-func (a *Agent) Trace(epoch *int64) (api.Trace, error) {
+// It sends nothing but to ask peers their names. The error says which epochs are traced.
+func (a *Agent) Trace(ctx context.Context, epoch *int64) (api.Trace, error) {
 	var t traced
 	var missed []int64
 	var err error
@@ -42,7 +43,7 @@ func (a *Agent) Trace(epoch *int64) (api.Trace, error) {
 		}
 		t.Trace, t.took = a.node.Trace(now, wanted)
 		t.Epoch, t.Ended = wanted, t.Ended || now.Wall >= epochs.Deadline(wanted)
-		t.obstacle, t.regions, t.traffic = a.node.Uncounted(now), a.node.RegionNames(), a.tallies.during(at, a.socket.counts())
+		t.obstacle, t.names.regions, t.traffic = a.node.Uncounted(now), a.node.RegionNames(), a.tallies.during(at, a.socket.counts())
 		for _, other := range a.tallies {
 			trace, _ := a.node.Trace(now, other.epoch)
 			if now.Wall >= epochs.Deadline(other.epoch) && now.MonoAt(epochs.Open(other.epoch)) > 0 && !counts(trace) {
@@ -53,6 +54,11 @@ func (a *Agent) Trace(epoch *int64) (api.Trace, error) {
 	if err != nil {
 		return api.Trace{}, err
 	}
+	peers := slices.Clone(t.Absent)
+	for _, m := range t.Messages {
+		peers = append(peers, m.Peer)
+	}
+	t.names = a.namesOf(ctx, t.names.regions, peers)
 	out := t.public()
 	out.Missed = missed
 	return out, nil
@@ -72,7 +78,7 @@ func (t traced) public() api.Trace {
 		out.Messages = append(out.Messages, t.message(m))
 	}
 	for _, child := range t.Absent {
-		out.SilentChildren = append(out.SilentChildren, t.regions.node(engine.Tie{Peer: child}))
+		out.SilentChildren = append(out.SilentChildren, t.names.node(engine.Tie{Peer: child}))
 	}
 	for _, held := range t.Totals {
 		out.Totals = append(out.Totals, t.total(held))
@@ -86,7 +92,7 @@ func (t traced) public() api.Trace {
 
 func (t traced) message(m engine.Message) api.TracedMessage {
 	out := api.TracedMessage{
-		AtSeconds: seconds(m.At), Direction: "sent", Kind: m.Kind.String(), Peer: t.regions.node(m.Tie),
+		AtSeconds: seconds(m.At), Direction: "sent", Kind: m.Kind.String(), Peer: t.names.node(m.Tie),
 		Nodes: m.Nodes, Bytes: m.Bytes, Tries: m.Tries,
 	}
 	if m.Incoming {
@@ -104,7 +110,7 @@ func (t traced) total(held engine.Held) api.TracedTotal {
 		out.Maker, out.Fingerprint = held.Maker.String(), fmt.Sprintf("%016x", held.Fingerprint)
 	}
 	if held.Giver != (engine.Tie{}) {
-		out.Giver = new(t.regions.node(held.Giver))
+		out.Giver = new(t.names.node(held.Giver))
 	}
 	return out
 }

@@ -24,6 +24,7 @@ import (
 	"peerstat/internal/host/hangup"
 	"peerstat/internal/ingest/relabel"
 	"peerstat/internal/protocol/engine"
+	"peerstat/internal/protocol/roster"
 	"peerstat/internal/serve/httpapi"
 	"peerstat/internal/serve/render"
 )
@@ -98,6 +99,7 @@ Every flag can also be set in the environment: --key-file as PEERSTAT_KEY_FILE.`
 	// fixed number goes wrong whenever the fleet changes size. Set it during a change of datagram format, or if all seeds share a region.
 	// See journal/a-part-is-not-the-whole.md and journal/bugs/restored-disks-inside-a-cut.md.
 	f.IntVar(&o.agent.Expect, "expect", 0, "`number` of nodes in the network (default: learnt from peers)")
+	f.DurationVar(&o.agent.ForgetAfter, "forget-after", roster.DefaultForgetAfter, "how long a silent node stays expected, at least three epochs; the same on every node")
 	f.StringSliceVar(&o.http.Addresses, "http", []string{api.DefaultAddress}, "TCP `addresses` for HTTP; any but loopback needs a token")
 	// Tokens let other machines use HTTP, and a certificate hides their traffic; there is no gain to measure. Both are off because they
 	// need secrets that only the operator can make, and loopback needs neither. Turn them on to serve any other address. See
@@ -170,6 +172,9 @@ func (o *agentOptions) run(ctx context.Context, log *slog.Logger) (err error) {
 	}
 	cfg := o.agent
 	cfg.Log, cfg.Resolver, cfg.Version = log, net.DefaultResolver, version()
+	if cfg.ForgetAfter <= 0 {
+		return usageErrorf("--forget-after must be above zero")
+	}
 	if cfg.Name == "" {
 		if cfg.Name, err = os.Hostname(); err != nil {
 			return fmt.Errorf("pass --name, because the host name is unknown: %w", err)

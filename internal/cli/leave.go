@@ -25,16 +25,22 @@ SIGTERM does the same six epochs later, unless the node is back by then.`,
 
 func forgetCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "forget {--region NAME [--keep N] | --seeds}",
+		Use:   "forget {NODE... [--region NAME] | --region NAME [--keep N] | --seeds}",
 		Short: "Stop expecting nodes that are gone",
 		Long: `Stop expecting nodes that are gone. The fleet cannot tell nodes that vanished from nodes
 that are cut off, so it expects them until it is told otherwise.`,
-		Example: `  peerstat forget --region fra            # all of it is gone
+		Example: `  peerstat forget web-7 web-9             # these nodes are gone
+  peerstat forget --region fra            # all of it is gone
   peerstat forget --region fra --keep 50  # 50 of its nodes remain
   peerstat forget --seeds                 # the answer's unreached seeds are gone`,
-		Args: cobra.NoArgs,
 	}
 	var gone api.Forget
+	cmd.Args = func(_ *cobra.Command, names []string) error {
+		if len(names) > 0 {
+			gone.Names = names
+		}
+		return nil
+	}
 	cmd.Flags().StringVar(&gone.Region, "region", "", "`name` of the region")
 	cmd.Flags().IntVar(&gone.Keep, "keep", 0, "`number` of its nodes that remain")
 	// --seeds ends the partial status of a fleet that waits for seeds it never reached; there is no gain to measure. It is off because
@@ -47,8 +53,11 @@ that are cut off, so it expects them until it is told otherwise.`,
 	}
 	return withOrder(cmd, func(agent *client.Client, ctx context.Context) (api.Done, error) {
 		gone.Region = strings.TrimSpace(gone.Region)
-		if (gone.Region != "") == gone.Seeds {
-			return api.Done{}, usageErrorf("name the region with --region, or else pass --seeds; peerstat answer lists what is missing")
+		switch named := len(gone.Names) > 0; {
+		case named && (cmd.Flags().Changed("keep") || gone.Seeds):
+			return api.Done{}, usageErrorf("the names of nodes go with neither --keep nor --seeds")
+		case !named && (gone.Region != "") == gone.Seeds:
+			return api.Done{}, usageErrorf("name nodes, or name the region with --region, or else pass --seeds; peerstat missing lists what is missing")
 		}
 		return agent.ForgetSome(ctx, gone)
 	})

@@ -32,7 +32,7 @@ func showMissing(s *screen, missing api.Missing, now time.Time) {
 		return cmp.Or(cmp.Compare(a.Region, b.Region), cmp.Compare(a.Name, b.Name))
 	})
 	for _, n := range missing.Nodes {
-		s.row(n.Name, n.Region, n.State, n.LastSeen.Local().Format("2006-01-02 15:04:05 MST")+" ("+span(now.Sub(n.LastSeen).Seconds())+" ago)", n.Reason)
+		s.row(cmp.Or(n.Name, "?"), n.Region, n.State, n.LastSeen.Local().Format("2006-01-02 15:04:05 MST")+" ("+span(now.Sub(n.LastSeen).Seconds())+" ago)", n.Reason)
 	}
 	showRegionList(s, "Missing regions, whose nodes may not be listed", missing.MissingRegions)
 	if missing.Truncated {

@@ -14,7 +14,7 @@ func peersCommand() *cobra.Command {
 		Use:   "peers",
 		Short: "List a node's parents, children and contacts, and the state of each link",
 		Long: `List a node's parents, children and contacts, with round trips and when each was last heard.
-Nothing is sent for this, so a contact that the node has had no need of is "untried".`,
+No link is tested for this, so a contact that the node has had no need of is "untried".`,
 		Args: cobra.NoArgs,
 	}
 	return withReport(cmd, (*client.Client).Peers, showPeers)
@@ -37,7 +37,7 @@ func showPeers(s *screen, peers api.Peers) {
 		return
 	}
 	count := map[api.PeerState]int{}
-	s.row("PEER", "REGION", "ROLE", "STATE", "ROUND TRIP", "LAST HEARD", "UNANSWERED")
+	s.row("PEER", "NAME", "REGION", "ROLE", "STATE", "ROUND TRIP", "LAST HEARD", "UNANSWERED")
 	for _, p := range peers.Peers {
 		role, roundTrip, heard := "-", "-", "never"
 		if p.Contact {
@@ -53,7 +53,7 @@ func showPeers(s *screen, peers api.Peers) {
 			heard += " (relayed " + span(*p.RelayedSecondsAgo) + " ago)"
 		}
 		count[p.State]++
-		s.row(p.Address, cmp.Or(p.Region, "?"), cmp.Or(p.Role, role), string(p.State), roundTrip, heard, whole(p.Unanswered))
+		s.row(p.Address, cmp.Or(p.Name, "?"), cmp.Or(p.Region, "?"), cmp.Or(p.Role, role), string(p.State), roundTrip, heard, whole(p.Unanswered))
 	}
 	for _, trouble := range peerTroubles {
 		if n := count[trouble.state]; n > 0 {

@@ -31,6 +31,7 @@ Every flag can also be set in the environment: --key-file as PEERSTAT_KEY_FILE.`
 		recordCommand(),
 		answerCommand(),
 		statusCommand(),
+		membersCommand(),
 		missingCommand(),
 		traceCommand(),
 		peersCommand(),

@@ -55,7 +55,7 @@ func showTrace(s *screen, t api.Trace) {
 		kinds = append(kinds, kind+" "+whole(bytes[kind]))
 	}
 	for _, child := range t.SilentChildren {
-		children = append(children, child.Address)
+		children = append(children, strings.TrimSpace(child.Address+" "+child.Name))
 	}
 	s.gap()
 	if len(children) > 0 {
@@ -72,7 +72,7 @@ func showMessages(s *screen, t api.Trace) {
 		return
 	}
 	s.gap()
-	s.row("MESSAGE", "AT", "PEER", "REGION", "ROLE", "NODES", "BYTES", "TRIES", "ACKNOWLEDGED")
+	s.row("MESSAGE", "AT", "PEER", "NAME", "REGION", "ROLE", "NODES", "BYTES", "TRIES", "ACKNOWLEDGED")
 	for _, m := range t.Messages {
 		what, nodes, bytes, tries, acked := m.Kind+" from", "-", "-", "-", "-"
 		if m.Nodes > 0 {
@@ -84,7 +84,7 @@ func showMessages(s *screen, t api.Trace) {
 		if m.AckedSeconds != nil {
 			acked = "after " + span(*m.AckedSeconds-m.AtSeconds)
 		}
-		s.row(what, afterClose(m.AtSeconds), m.Peer.Address, cmp.Or(m.Peer.Region, "?"), cmp.Or(m.Peer.Role, "-"), nodes, bytes, tries, acked)
+		s.row(what, afterClose(m.AtSeconds), m.Peer.Address, cmp.Or(m.Peer.Name, "?"), cmp.Or(m.Peer.Region, "?"), cmp.Or(m.Peer.Role, "-"), nodes, bytes, tries, acked)
 	}
 	if t.OmittedMessages > 0 {
 		s.linef("Not kept: %s.", countOf(t.OmittedMessages, "later message"))

@@ -7,9 +7,9 @@ import (
 	"testing"
 
 	"peerstat/internal/base/ident"
-	"peerstat/internal/protocol/ledger"
 	"peerstat/internal/protocol/lot"
 	"peerstat/internal/protocol/rollcall"
+	"peerstat/internal/protocol/roster"
 	"peerstat/lab/audit/record"
 )
 
@@ -23,9 +23,9 @@ func TestTheLotIsTheProducts(t *testing.T) {
 		ids = append(ids, ident.Of(plan.RegionName(node), record.NodeName(node)))
 	}
 	id := func(node int) ident.ID { return ids[node] }
-	var regions []ledger.Sized
+	var regions []roster.Sized
 	for region, size := range plan.Regions {
-		regions = append(regions, ledger.Sized{ID: id(plan.First(region)).Region, Nodes: size})
+		regions = append(regions, roster.Sized{ID: id(plan.First(region)).Region, Nodes: size})
 	}
 	spared := map[int]bool{}
 	for epoch := int64(0); epoch < 200*lot.Term; epoch += lot.Term - 3 {

@@ -8,16 +8,16 @@ import (
 
 	"peerstat/internal/base/clock"
 	"peerstat/internal/protocol/node"
-	"peerstat/internal/protocol/recall"
+	"peerstat/internal/protocol/roster"
 	"peerstat/internal/testtool"
 	"peerstat/lab/scenario"
 )
 
 // missing returns the machines that a node lists in some states, in order, and whether its list is whole.
-func (f *fleet) missing(asker int, states ...recall.State) (machines []int, whole bool) {
+func (f *fleet) missing(asker int, states ...roster.State) (machines []int, whole bool) {
 	f.t.Helper()
-	var found *recall.Missing
-	f.With(asker, func(n *node.Node, now clock.Time) { n.Missing(now, func(m recall.Missing) { found = &m }) })
+	var found *roster.List
+	f.With(asker, func(n *node.Node, now clock.Time) { n.Missing(now, func(m roster.List) { found = &m }) })
 	for found == nil {
 		f.until(f.Now() + 50*ms)
 	}
@@ -39,7 +39,7 @@ func (f *fleet) wantDeparted(epoch int64, rest, departed []int) {
 			f.t.Fatalf("epoch %d: #%d says that %d have departed, want %d", epoch, m, a.Departed, len(departed))
 		}
 	}
-	if listed, whole := f.missing(rest[0], recall.Stopped); !slices.Equal(listed, departed) || !whole {
+	if listed, whole := f.missing(rest[0], roster.Stopped); !slices.Equal(listed, departed) || !whole {
 		f.t.Errorf("after epoch %d: #%d lists %v as stopped (whole: %v), want %v", epoch, rest[0], listed, whole, departed)
 	}
 }
@@ -144,7 +144,7 @@ func TestANodeThatIsCountedThroughItsRestartIsNotMissing(t *testing.T) {
 			if f.latest(asker).Epoch != f.Base()+epoch {
 				break
 			}
-			if listed, _ := f.missing(asker, recall.Restarted); len(listed) > 0 {
+			if listed, _ := f.missing(asker, roster.Restarted); len(listed) > 0 {
 				t.Fatalf("epoch %d counts %d nodes, and #%d lists %v", epoch, f.latest(asker).Total.Counted, asker, listed)
 			}
 		}

@@ -306,7 +306,7 @@ func TestARegionOverTheLimitIsRefused(t *testing.T) {
 		if m > 0 {
 			return
 		}
-		// Saved state of format 1 from the future, with no contacts and a ledger that is full.
+		// Saved state of format 1 from the future, with no contacts and as many regions as there may be.
 		cfg.Saved = wire.AppendInt(append(binary.AppendVarint([]byte{1}, 4e9), 0, 0, 0, 0, 0), ident.MaxRegions)
 		cfg.Saved = append(wire.AppendBytes(cfg.Saved, cfg.Region), 3, 0)
 		for i := range ident.MaxRegions - 1 {

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"peerstat/internal/protocol/recall"
+	"peerstat/internal/protocol/roster"
 	"peerstat/internal/testtool"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
@@ -28,7 +28,7 @@ func TestForgottenNodesAreNotListedAsMissing(t *testing.T) {
 		f.Kill(dies)
 		f.Stop(stops)
 		f.until(f.midway(13))
-		if listed, whole := f.missing(0, recall.Silent); !slices.Equal(listed, []int{dies, stops}) || !whole {
+		if listed, whole := f.missing(0, roster.Silent); !slices.Equal(listed, []int{dies, stops}) || !whole {
 			t.Errorf("%v are listed (whole: %v)", listed, whole)
 		}
 	})
@@ -48,7 +48,7 @@ func TestACrashedNodeIsListedWhileAnotherIsReplaced(t *testing.T) {
 		f.Start(spare, scenario.EmptyDisk)
 		for epoch := int64(7); epoch < 16; epoch++ {
 			f.until(f.midway(epoch))
-			if listed, _ := f.missing(0, recall.Silent); !slices.Equal(listed, []int{dies}) {
+			if listed, _ := f.missing(0, roster.Silent); !slices.Equal(listed, []int{dies}) {
 				t.Errorf("in epoch %d, %v are listed as silent", epoch, listed)
 			}
 		}
@@ -122,7 +122,7 @@ func TestANodeWhoseGoodbyeIsLostIsListedAsStopped(t *testing.T) {
 		f.until(f.midway(6))
 		f.Kill(crashes)
 		f.want(11, span(0, crashes), 6, 7)
-		if listed, whole := f.missing(0, recall.Stopped); !slices.Equal(listed, []int{stops}) || !whole {
+		if listed, whole := f.missing(0, roster.Stopped); !slices.Equal(listed, []int{stops}) || !whole {
 			t.Errorf("%v are listed as stopped (whole: %v)", listed, whole)
 		}
 	})

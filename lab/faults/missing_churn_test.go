@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"peerstat/internal/figures/summary"
-	"peerstat/internal/protocol/recall"
+	"peerstat/internal/protocol/roster"
 	"peerstat/internal/testtool"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
@@ -45,7 +45,7 @@ func (c *upheaval) upset(epoch int64) (paused int) {
 // wantRightList demands that a node lists no node that its answer counts, and each member that it lacks, unless it says that there may be more.
 func (c *upheaval) wantRightList(epoch int64, asker int) {
 	a := c.latest(asker)
-	listed, whole := c.missing(asker, recall.Silent, recall.Late, recall.Restarted, recall.Stopped, recall.Left)
+	listed, whole := c.missing(asker, roster.Silent, roster.Late, roster.Restarted, roster.Stopped, roster.Left)
 	if a.Total == nil || a.Epoch != c.Base()+epoch || c.latest(asker).Total != a.Total {
 		return
 	}
@@ -103,7 +103,7 @@ func TestNewcomersDoNotStandForCrashedNodesWhoseNamesAreLost(t *testing.T) {
 			f.Kill(m)
 		}
 		f.until(f.Close(5) + 6*time.Second)
-		if listed, whole := f.missing(0, recall.Silent); whole && len(listed) < nodes-stay {
+		if listed, whole := f.missing(0, roster.Silent); whole && len(listed) < nodes-stay {
 			t.Errorf("the whole list has %d of %d", len(listed), nodes-stay)
 		}
 	})

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"peerstat/internal/protocol/recall"
+	"peerstat/internal/protocol/roster"
 	"peerstat/internal/testtool"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
@@ -14,7 +14,7 @@ import (
 // wantOnlyListed demands that #0 lists no machine but one, and that one too unless it says that there may be more.
 func (f *fleet) wantOnlyListed(machine int) {
 	f.t.Helper()
-	listed, whole := f.missing(0, recall.Silent, recall.Late, recall.Restarted, recall.Stopped)
+	listed, whole := f.missing(0, roster.Silent, roster.Late, roster.Restarted, roster.Stopped)
 	if len(without(listed, machine)) > 0 || whole && !slices.Contains(listed, machine) {
 		f.t.Errorf("the list is %v (whole: %v)", listed, whole)
 	}
@@ -77,7 +77,7 @@ func TestAReplacedNodeDoesNotStandForOneWhoseNameIsLost(t *testing.T) {
 		f.stop(replaced)
 		f.Start(newcomer, scenario.EmptyDisk)
 		f.want(18, []int{0}, 8, 9)
-		if listed, whole := f.missing(0, recall.Silent); whole && !slices.Contains(listed, crashes) {
+		if listed, whole := f.missing(0, roster.Silent); whole && !slices.Contains(listed, crashes) {
 			t.Errorf("the whole list is %v", listed)
 		}
 	})

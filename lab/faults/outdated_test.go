@@ -8,7 +8,7 @@ import (
 	"peerstat/lab/scenario"
 )
 
-// Nodes that come back with old disks take each other's ledgers for the fleet's.
+// Nodes that come back with old disks take each other's floors for the fleet's.
 func TestANodeShowsNoTotalThatExpectsTooFew(t *testing.T) {
 	t.Parallel()
 	const survivor = 6

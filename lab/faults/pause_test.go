@@ -8,7 +8,7 @@ import (
 
 	"peerstat/internal/base/clock"
 	"peerstat/internal/protocol/node"
-	"peerstat/internal/protocol/recall"
+	"peerstat/internal/protocol/roster"
 	"peerstat/internal/testtool"
 	"peerstat/lab/scenario"
 )
@@ -73,7 +73,7 @@ func TestANodeThatIsPausedAcrossEachCloseIsNamed(t *testing.T) {
 			// A query may last until the node has woken, or is paused again.
 			for asker, at := range []time.Duration{f.Now(), f.Close(epoch+2) + 1500*ms} {
 				f.until(at)
-				if listed, whole := f.missing(asker, recall.Silent, recall.Late); !slices.Equal(listed, []int{paused}) || !whole {
+				if listed, whole := f.missing(asker, roster.Silent, roster.Late); !slices.Equal(listed, []int{paused}) || !whole {
 					t.Errorf("at %v: %v are listed (whole: %v)", at, listed, whole)
 				}
 			}
@@ -94,7 +94,7 @@ func TestANodeThatWasCutOffAtTheCloseIsNamed(t *testing.T) {
 	heal := f.Cut(scenario.Nodes(9))
 	f.until(f.Close(4) + 7*time.Second)
 	heal()
-	if listed, _ := f.missing(0, recall.Late); f.Answer(0, 4).Total.Counted == 39 && !slices.Equal(listed, []int{9}) {
+	if listed, _ := f.missing(0, roster.Late); f.Answer(0, 4).Total.Counted == 39 && !slices.Equal(listed, []int{9}) {
 		t.Errorf("%v are late", listed)
 	}
 	f.wantNoComplaints(f.all)

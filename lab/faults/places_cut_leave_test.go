@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"peerstat/internal/testtool"
-	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
 )
@@ -61,7 +60,7 @@ func TestNewcomersOnTwoSidesWithNoMajorityTakeNoPlaces(t *testing.T) {
 	}
 }
 
-// Neither side has a majority, so the stop reaches the ledger by name, and the start that should cancel it does not.
+// Neither side has a majority to see the stop, or the start that undoes it.
 func TestARestartInsideACutTakesNoPlace(t *testing.T) {
 	each(t, map[string]time.Duration{"early": time.Second, "later": 3 * time.Second, "near the deadline": 4500 * ms}, func(t *testing.T, healAfter time.Duration) {
 		const restarts = 8
@@ -120,17 +119,15 @@ func TestNodesThatWereCutOffTakeNoStoppedNodeForSilent(t *testing.T) {
 
 func TestLeavesOnBothSidesOfACutAddUp(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "Nodes that have gone can stay expected", "10 of 11; want", func(t *testing.T) {
-		f := unfed(t, 12)
-		f.until(f.midway(4))
-		heal := f.Cut(scenario.Nodes(8, 9, 10))
-		f.until(f.midway(5))
-		f.Leave(10)
-		f.Leave(11)
-		f.until(f.midway(7))
-		heal()
-		f.wantWhole(14, span(0, 10))
-	})
+	f := unfed(t, 12)
+	f.until(f.midway(4))
+	heal := f.Cut(scenario.Nodes(8, 9, 10))
+	f.until(f.midway(5))
+	f.Leave(10)
+	f.Leave(11)
+	f.until(f.midway(7))
+	heal()
+	f.wantWhole(14, span(0, 10))
 }
 
 func TestNodesThatWereCutOffAddNoPlaceForAStopOrALeaveThatTheyMissed(t *testing.T) {

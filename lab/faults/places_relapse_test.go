@@ -75,7 +75,7 @@ func cutAfterRestarts(t *testing.T, o scenario.Options, stops ...int) {
 	f.until(f.Now() + time.Duration(2+o.Seed)*time.Second)
 	heal := f.Cut(scenario.Nodes(span(26, 31)...))
 	for epoch := int64(9); epoch <= 14; epoch++ {
-		f.want(epoch, span(0, 26), 26, 31)
+		f.want(epoch, span(0, 26), 26, 31-len(stops))
 	}
 	heal()
 	f.wantWhole(19, without(f.all, stops...))
@@ -90,7 +90,7 @@ func TestACutRegionKeepsThePlacesOfItsRestartedNodes(t *testing.T) {
 
 func TestAStopBesideRestartsTakesEffectAfterACut(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "Nodes that have gone can stay expected", "30 of 31; want", func(t *testing.T) { cutAfterRestarts(t, scenario.Options{Seed: 1}, 26) })
+	cutAfterRestarts(t, scenario.Options{Seed: 1}, 26)
 }
 
 // In the larger regions most nodes are no witnesses, and no witness has heard all the new processes.
@@ -176,29 +176,25 @@ func TestNodesThatRestartInsideACutKeepTheirPlaces(t *testing.T) {
 // The rest of its region restarts after it has told them of its start.
 func TestANodeThatCrashesAfterARestartKeepsItsPlaceThoughItsWitnessesRestart(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "A restart that the majority never hears of passes for a stop", "8 of 8; want", func(t *testing.T) {
-		f := unfed(t, 6, 3)
-		f.until(f.Open(4) + 500*ms)
-		f.restartEach([]int{8}, func(int) time.Duration { return 0 })
-		f.until(f.Now() + 2*time.Second)
-		f.restartEach([]int{6, 7}, func(int) time.Duration { return 0 })
-		f.until(f.Close(4) - time.Second)
-		f.Kill(8)
-		f.want(12, span(0, 8), 8, 9)
-	})
+	f := unfed(t, 6, 3)
+	f.until(f.Open(4) + 500*ms)
+	f.restartEach([]int{8}, func(int) time.Duration { return 0 })
+	f.until(f.Now() + 2*time.Second)
+	f.restartEach([]int{6, 7}, func(int) time.Duration { return 0 })
+	f.until(f.Close(4) - time.Second)
+	f.Kill(8)
+	f.want(12, span(0, 8), 8, 9)
 }
 
 // A region stops for good. One of its nodes starts again, and crashes before it is counted.
 func TestOneStartHoldsNoOtherStopOfItsRegion(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "Nodes that have gone can stay expected", "8 of 14; want", func(t *testing.T) {
-		f := unfed(t, 8, 6)
-		f.until(f.midway(4))
-		f.stop(span(8, 14)...)
-		f.until(f.Open(6) + time.Second)
-		f.Start(8, scenario.SameDisk)
-		f.until(f.Now() + 4*time.Second)
-		f.Kill(8)
-		f.want(14, span(0, 8), 8, 9)
-	})
+	f := unfed(t, 8, 6)
+	f.until(f.midway(4))
+	f.stop(span(8, 14)...)
+	f.until(f.Open(6) + time.Second)
+	f.Start(8, scenario.SameDisk)
+	f.until(f.Now() + 4*time.Second)
+	f.Kill(8)
+	f.want(14, span(0, 8), 8, 9)
 }

@@ -5,9 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"peerstat/internal/protocol/recall"
+	"peerstat/internal/protocol/roster"
 	"peerstat/internal/testtool"
-	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
 )
@@ -110,7 +109,7 @@ func TestANodeThatIsCutOffAsItGetsAShortEpochsTotalExpectsAsManyAsTheRest(t *tes
 	testtool.Long(t)
 	t.Parallel()
 	const far, moments = 20, 12
-	known.Bug(t, "With short epochs, a node that is cut off as a total arrives can expect too few", "18 of 19; want", untilOneFails(40*moments, func(t *testing.T, try uint64) {
+	untilOneFails(40*moments, func(t *testing.T, try uint64) {
 		s := inRegions(t, scenario.Options{Seed: 5 + try/moments, Epoch: 3 * time.Second}, 15, 6)
 		s.Nodes[14].Spare = true
 		f := startWith(t, s, sim.Options{Unfed: true, Unchecked: true})
@@ -120,7 +119,7 @@ func TestANodeThatIsCutOffAsItGetsAShortEpochsTotalExpectsAsManyAsTheRest(t *tes
 		if a := f.final(6, []int{far}); a.Total.Counted == 18 {
 			f.want(6, []int{far}, 18, 20)
 		}
-	}))
+	})(t)
 }
 
 func TestACrashedNodeIsMissingThoughANewcomerSitsOut(t *testing.T) {
@@ -134,7 +133,7 @@ func TestACrashedNodeIsMissingThoughANewcomerSitsOut(t *testing.T) {
 	f.until(f.Close(4) + 200*ms)
 	f.Start(crashes, scenario.SameDisk)
 	f.until(f.Close(4) + 3500*ms)
-	if listed, whole := f.missing(0, recall.Restarted); !whole || !slices.Contains(listed, crashes) {
+	if listed, whole := f.missing(0, roster.Restarted); !whole || !slices.Contains(listed, crashes) {
 		t.Errorf("the list is %v (whole: %v)", listed, whole)
 	}
 }

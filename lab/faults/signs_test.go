@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"peerstat/internal/base/clock"
-	"peerstat/internal/protocol/ledger"
 	"peerstat/internal/protocol/node"
+	"peerstat/internal/protocol/roster"
 	"peerstat/internal/testtool"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
@@ -98,7 +98,7 @@ func TestSavedContactsThatDoNotAnswerMakeASidePartial(t *testing.T) {
 		heal := f.Cut(scenario.Nodes(side...))
 		f.s.Seeds = nil
 		for _, m := range side {
-			saved[m] = backdated(f.save(m), ledger.Memory)
+			saved[m] = backdated(f.save(m), roster.Memory)
 			f.restart(m, scenario.EmptyDisk)
 		}
 		f.wantDoubt(6, side, "saved state")

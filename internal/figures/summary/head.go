@@ -20,25 +20,11 @@ const (
 
 const headCounts = 13
 
-// A filter of nodes has filterBits bits, of which each node sets up to three.
-const (
-	filterBits = 28
-	FullFilter = 1<<filterBits - 1
-)
-
-// FilterOf returns the Bloom filter that holds one node.
-func FilterOf(id ident.ID) int {
-	return 1<<(uint16(id.Node)%filterBits) | 1<<(uint16(id.Node>>16)%filterBits) | 1<<(uint16(id.Node>>32)%filterBits)
-}
-
-// LeaverFilterOf is FilterOf for a node that leaves. It has other bits, so that one filter holds both kinds and tells them apart.
-func LeaverFilterOf(id ident.ID) int { return FilterOf(ident.ID{Node: id.Node >> 8}) }
-
-// counts returns the head's counts, each in a form that is usually 0.
+// counts returns the head's counts, each in a form that is usually 0. Two places are taken by counts that only saved summaries have.
 func (h *Head) counts() [headCounts]int {
 	return [...]int{
 		h.Counted ^ 1, h.Counted ^ h.Feeding, h.Idle, h.Stripes, h.Leaving, h.Incomplete, h.Stopping, h.Clones,
-		h.Epochs, int(h.Epoch - h.firstEpoch()), h.Starting, h.Stoppers, oneIf(h.Strangers),
+		h.Epochs, int(h.Epoch - h.firstEpoch()), 0, 0, oneIf(h.Strangers),
 	}
 }
 
@@ -77,12 +63,11 @@ func readHead(r *wire.Reader) (h Head, flags int) {
 	r.SkipFlagged(uint64(flags / (firstCount << len(c))))
 	h.Counted, h.Feeding = c[0]^1, c[0]^1^c[1]
 	h.Idle, h.Stripes, h.Leaving, h.Incomplete, h.Stopping, h.Clones, h.Epochs = c[2], c[3], c[4], c[5], c[6], c[7], c[8]
-	h.Starting, h.Stoppers = c[10], c[11]&FullFilter
 	if h.Epochs > 0 {
 		h.FirstEpoch = h.Epoch - int64(c[9])
 	}
 	h.Strangers, h.Fingerprint = c[12] != 0, r.Uint64()
-	if max(h.Counted+h.Idle, h.Clones, h.Stripes) > MaxNodes || max(h.Leaving, h.Stopping, h.Starting) > h.Counted+h.Idle ||
+	if max(h.Counted+h.Idle, h.Clones, h.Stripes) > MaxNodes || max(h.Leaving, h.Stopping) > h.Counted+h.Idle ||
 		max(h.Feeding, h.Incomplete) > h.mostNodes() || h.Epochs > min(c[9]+1, maxEpochs) {
 		r.Fail("counts contradict each other")
 	}

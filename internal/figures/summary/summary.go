@@ -48,11 +48,8 @@ type Head struct {
 	// Of the counted nodes, Feeding ones had any reading, and Incomplete ones lost input without
 	// knowing of which metrics.
 	Feeding, Incomplete int
-	// Of the counted and idle nodes, Stopping ones stopped cleanly and handed their readings over,
-	// and Starting ones are processes that no total has shown before.
-	Stopping, Starting int
-	// Stoppers is a Bloom filter of the nodes that stop or leave: the union of their FilterOf or LeaverFilterOf.
-	Stoppers int
+	// Of the counted and idle nodes, Stopping ones stopped cleanly and handed their readings over.
+	Stopping int
 	// Clones are further processes that were seen to use a covered node's identity.
 	Clones int
 	// Strangers is set if any covered node hears an agent that has the network's key and that it cannot work with.

@@ -2,17 +2,6 @@ package total
 
 import "slices"
 
-// ExpectsFewerThan returns those of the given regions that this total expects fewer nodes in. Clones come on top of either count.
-func (t *Total) ExpectsFewerThan(known []Region) (least []Region) {
-	rows := t.Regions()
-	for _, k := range known {
-		if at, found := findRow(rows, k.Name); !found || rows[at].Expected-rows[at].Clones < k.Expected {
-			least = append(least, k)
-		}
-	}
-	return least
-}
-
 // Expecting returns the total as a node shows it that knows some regions to have at least so many nodes.
 // Its bytes and its digest stay those of the original.
 func (t *Total) Expecting(least []Region) *Total {
@@ -20,13 +9,21 @@ func (t *Total) Expecting(least []Region) *Total {
 		return t
 	}
 	shown := *t
-	shown.least = least
+	shown.least, shown.made = least, t.AsMade()
 	expected := 0
 	for _, r := range shown.Regions() {
 		expected += r.Expected
 	}
 	shown.Expected = max(t.Expected, expected)
 	return &shown
+}
+
+// AsMade undoes Expecting.
+func (t *Total) AsMade() *Total {
+	if t.made != nil {
+		return t.made
+	}
+	return t
 }
 
 // raise makes the rows expect what Expecting was given.

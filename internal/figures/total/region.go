@@ -13,40 +13,35 @@ const maxNodes = math.MaxInt32 / 8
 
 // Region is one region's row in a total. Its counts are those of summary.Head.
 type Region struct {
-	Name                        string
-	Counted, Idle               int
-	Leaving, Stopping, Starting int
-	Clones, Stoppers            int
-	// Expected is filled in by the ledger.
+	Name                      string
+	Counted, Idle             int
+	Leaving, Stopping, Clones int
+	// Expected is filled in by the roster.
 	Expected int
 }
 
 // RowOf returns the row of a region's summary, or of a part of it.
 func RowOf(name string, h summary.Head) Region {
-	return Region{
-		Name: name, Counted: h.Counted, Idle: h.Idle,
-		Leaving: h.Leaving, Stopping: h.Stopping, Starting: h.Starting, Clones: h.Clones, Stoppers: h.Stoppers,
-	}
+	return Region{Name: name, Counted: h.Counted, Idle: h.Idle, Leaving: h.Leaving, Stopping: h.Stopping, Clones: h.Clones}
 }
 
 // Plus adds the counts of further nodes of the region. Their Idle is that of the whole region, and replaces the
 // row's, since a node that was idle may now be counted through its last process. Expected stays.
 func (r Region) Plus(more Region) Region {
 	r.Counted, r.Idle = r.Counted+more.Counted, 0
-	added, stoppers := more.rare(), r.Stoppers|more.Stoppers
+	added := more.rare()
 	for i, n := range r.rare() {
 		*n += *added[i]
 	}
-	r.Stoppers = stoppers
 	return r
 }
 
 // Present returns the nodes that were up, counted or not.
 func (r Region) Present() int { return r.Counted + r.Idle }
 
-// rare returns the counts that are zero in most rows.
+// rare returns the counts that are zero in most rows. Two places are taken by counts that only saved totals have.
 func (r *Region) rare() [6]*int {
-	return [...]*int{&r.Idle, &r.Leaving, &r.Stopping, &r.Starting, &r.Clones, &r.Stoppers}
+	return [...]*int{&r.Idle, &r.Leaving, &r.Stopping, new(int), &r.Clones, new(int)}
 }
 
 // Append appends the name and the counts. The lowest bit of Counted says whether the region is short, and

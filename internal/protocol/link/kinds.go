@@ -20,8 +20,11 @@ const (
 	KindGreet    Kind = 10
 	KindGoodbye  Kind = 11
 
-	// Package ledger.
-	KindLedger Kind = 16
+	// Package roster.
+	KindFloors Kind = 12
+	KindRoster Kind = 13
+	KindRouted Kind = 14
+	KindList   Kind = 15
 
 	// Package node.
 	KindCheck    Kind = 17
@@ -59,7 +62,8 @@ const (
 var kindNames = [128]string{
 	kindAck: "ack", kindHello: "hello", kindWelcome: "welcome", kindKnock: "knock", kindSize: "size", kindSized: "size", kindPiece: "piece",
 	KindSwap: "swap", KindContacts: "contacts", KindGreet: "greet", KindGoodbye: "goodbye",
-	KindLedger: "ledger", KindCheck: "check", KindHandOver: "handover", KindClone: "clone", KindAsk: "ask", KindReply: "reply",
+	KindFloors: "floors", KindRoster: "roster", KindRouted: "routed", KindList: "list",
+	KindCheck: "check", KindHandOver: "handover", KindClone: "clone", KindAsk: "ask", KindReply: "reply",
 	KindRows: "rows", KindRead: "read", KindKept: "kept",
 	KindWant: "want", KindLayer: "layer", KindComing: "coming",
 	KindState: "state", KindOffer: "offer", KindTotal: "total", KindProbe: "probe", KindHints: "hints", KindSearch: "search",

@@ -105,7 +105,7 @@ func (j *Joiner) Heard(p link.Peer) {
 	j.connectedUntil, j.rounds = j.now.Mono+lonelyAfter, 0
 	j.Table.Heard(p)
 	if lonely {
-		j.Swap(p) // which also brings the peer's ledger and the time
+		j.Swap(p) // which also brings the peer's floors and the time
 	}
 }
 

@@ -61,7 +61,7 @@ func (b *buggy) summary(epoch int64, at ident.Prefix, counted int) *summary.Summ
 	}
 	s.Idle = b.or(0, summary.MaxNodes-counted)
 	s.Feeding, s.Incomplete, s.Stripes, s.Clones = b.or(counted, counted), b.or(0, counted), b.or(s.Stripes, summary.MaxNodes), b.or(0, summary.MaxNodes)
-	s.Leaving, s.Stopping, s.Starting, s.Stoppers = b.or(0, counted), b.or(0, counted), b.or(0, counted), b.or(0, summary.FullFilter)
+	s.Leaving, s.Stopping = b.or(0, counted), b.or(0, counted)
 	s.Fingerprint = oneOf(b, b.Uint64(), b.Uint64(), 1, 0)
 	if b.IntN(12) == 0 {
 		s.Epochs = oneOf(b, 1, 2, 1<<19)
@@ -80,7 +80,7 @@ func (b *buggy) rows(counted int) (rows []total.Region) {
 	for i := range oneOf(b, 0, 1, 2, 2, 2, 4) {
 		r := total.Region{Name: []string{"fra", "sin"}[i%2], Counted: b.or(counted/2, most), Idle: b.or(0, most), Expected: b.or(counted/2, most)}
 		if b.IntN(3) == 0 {
-			r.Name, r.Leaving, r.Stopping, r.Starting, r.Clones, r.Stoppers = b.region(), b.or(0, most), b.or(0, most), b.or(0, most), b.or(0, most), b.or(0, most)
+			r.Name, r.Leaving, r.Stopping, r.Clones = b.region(), b.or(0, most), b.or(0, most), b.or(0, most)
 		}
 		rows = append(rows, r)
 	}
@@ -180,22 +180,40 @@ func (b *buggy) message(epoch int64, held *total.Total) []frame {
 		b.log = append(b.log, fmt.Sprintf("offer %q %+v", region, s.Head))
 		return []frame{{byte(link.KindOffer), wire.AppendBytes(keys.Append(wire.AppendBytes(append(b.header(epoch, b.or(0, 127), 0, 0, 0, 0), 1), region), nil), s.Append(nil))}}
 	}
-	rows := 1 + b.IntN(2)
-	m := append(binary.BigEndian.AppendUint32([]byte{byte(b.IntN(2))}, 7), 1, byte(rows))
-	for range rows {
-		m = wire.AppendInt(wire.AppendInt(wire.AppendBytes(m, b.region()), b.or(3, math.MaxInt32/2)), b.or(int(epoch*10_000), math.MaxInt))
-		if changes := b.IntN(2); changes == 0 {
-			m = append(m, 0)
-		} else {
-			m = wire.AppendInt(wire.AppendInt(append(m, 1), b.or(0, summary.MaxNodes)), b.or(int(epoch)-b.IntN(8), math.MaxUint32))
-			for range 4 {
-				m = wire.AppendInt(m, b.or(1, summary.MaxNodes))
-			}
-		}
-		m = wire.AppendInt(wire.AppendInt(append(m, 1), b.or(int(epoch), math.MaxUint32)), b.or(3, summary.MaxNodes))
+	kind, m := link.KindFloors, b.floors(epoch)
+	if b.IntN(2) == 0 {
+		kind, m = link.KindRoster, b.entries(epoch)
 	}
-	b.log = append(b.log, fmt.Sprintf("ledger %x", m))
-	return []frame{{byte(link.KindLedger), m}}
+	b.log = append(b.log, fmt.Sprintf("%v %x", kind, m))
+	return []frame{{byte(kind), m}}
+}
+
+// date appends a time near an epoch, or any.
+func (b *buggy) date(m []byte, epoch int64) []byte {
+	return binary.AppendVarint(m, int64(b.or(int(epoch*10_000), math.MaxInt/4_000_000)))
+}
+
+func (b *buggy) floors(epoch int64) []byte {
+	rows := 1 + b.IntN(2)
+	m := append(binary.BigEndian.AppendUint32([]byte{byte(b.IntN(16))}, 7), 0, byte(rows))
+	for range rows {
+		item := b.date(wire.AppendInt(wire.AppendInt(wire.AppendBytes(nil, b.region()), b.or(3, summary.MaxNodes)), b.or(0, total.MaxFalls)), epoch)
+		item = append(wire.AppendInt(b.date(b.date(item, epoch), epoch), b.or(0, summary.MaxNodes)), byte(b.IntN(2)))
+		for range 5 {
+			item = wire.AppendInt(item, b.or(1, summary.MaxNodes))
+		}
+		m = wire.AppendBytes(m, item)
+	}
+	return m
+}
+
+func (b *buggy) entries(epoch int64) []byte {
+	id, bits := ident.Of(b.region(), oneOf(b, "x", "edge-0", "edge-2")), b.or(0, 8)
+	entry := b.date(append(binary.BigEndian.AppendUint64(nil, id.Node), byte(b.IntN(6))), epoch)
+	entry = append(wire.AppendInt(entry, b.or(0, math.MaxInt32/2)), 0, 0, 0, 0)
+	part := wire.AppendBytes(append(id.Prefix(b.or(0, 11)).Append(nil), byte(b.IntN(6)), 1), entry)
+	part = append(wire.AppendInt(wire.AppendInt(b.date(part, epoch), b.or(3, summary.MaxNodes)), b.or(0, total.MaxFalls)), 0, byte(bits))
+	return wire.AppendBytes(append(binary.AppendVarint([]byte{byte(b.IntN(4))}, epoch), 1), append(part, make([]byte, 4<<bits)...))
 }
 
 // The asks whose replies carry figures, as docs/wire.md numbers them.

@@ -7,7 +7,6 @@ import (
 	"peerstat/internal/base/clock"
 	"peerstat/internal/figures/summary"
 	"peerstat/internal/protocol/clone"
-	"peerstat/internal/protocol/ledger"
 	"peerstat/internal/protocol/own"
 	"peerstat/internal/protocol/timekeeper"
 )
@@ -36,10 +35,6 @@ type flight struct {
 	page          *own.Page
 	begun, closed bool
 	lanes         lanes
-	// sizes are the ledger's counts while this was the last epoch to have closed.
-	sizes []ledger.Sized
-	// staying are its counts at the close, less the nodes that have gone and those that are yet to report a start.
-	staying []ledger.Sized
 	// headline and own are the readings once they are frozen. The first call of own may take long, and may run beside the node.
 	headline *summary.Summary
 	own      func() *summary.Summary
@@ -53,8 +48,6 @@ type flight struct {
 	adrift bool
 	// spoiled is set if a write was turned away before it was certain that the node would be counted, or was forgotten.
 	spoiled bool
-	// announces is set if the node's summary reports its start.
-	announces bool
 }
 
 func (f *flight) confirm(now clock.Time) {

@@ -12,7 +12,7 @@ import (
 const meetingLasts = 2 * time.Second
 
 // stepFounder lets a node that was a network by itself be so again, if its first peers go before they have confirmed
-// its clock and its ledger. Nobody else could confirm them, so it would never answer. It returns when it next has work.
+// its clock and its floors. Nobody else could confirm them, so it would never answer. It returns when it next has work.
 func (n *Node) stepFounder() time.Duration {
 	alone := n.contacts.Alone()
 	n.founder = alone || n.founder && !n.trusted()

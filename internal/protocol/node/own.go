@@ -19,8 +19,8 @@ func (n *Node) startBook() {
 
 func (n *Node) place() body.Place {
 	return body.Place{
-		Region: n.cfg.Region, Expected: cmp.Or(n.cfg.Expect, n.ledger.Fleet()), ExpectedHere: n.ledger.Expected(n.cfg.Region),
-		Stopped: n.ledger.Stopped(n.calendar.open), Departed: n.latest().Departed,
+		Region: n.cfg.Region, Expected: cmp.Or(n.cfg.Expect, n.members.Fleet()), ExpectedHere: n.members.Expected(n.self.ID.Region),
+		Stopped: n.members.Stopped(), Departed: n.latest().Departed,
 	}
 }
 

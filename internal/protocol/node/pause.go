@@ -41,7 +41,7 @@ func (n *Node) notePause() (stalled bool) {
 		// The node asks to run at each close, so a pause across one is late from then or sooner.
 		if first, open := n.epochs.At(n.now.Wall-late-time.Millisecond), n.epochs.At(n.now.Wall); first < open {
 			n.pause.lasted = late
-			n.recall.Attendance.Paused(first, open-1)
+			n.attendance.Paused(first, open-1)
 		}
 	}
 	n.notePulse(n.now.Mono)
@@ -56,7 +56,7 @@ func (n *Node) notePause() (stalled bool) {
 func (n *Node) judgePause(epoch int64) {
 	p := &n.pause
 	switch {
-	case epoch >= n.calendar.first && n.recall.Attendance.MissedForPause(epoch, n.ledger.Fleet()):
+	case epoch >= n.calendar.first && n.attendance.MissedForPause(epoch, n.members.Fleet()):
 		p.missed = epoch
 		n.report(ProblemPaused, fmt.Sprintf("this agent did not run for at least %v across a close, so epoch %d does not count it: "+
 			"look for a paused or throttled process, swapping, or a host that is short of CPU", p.lasted.Round(100*time.Millisecond), epoch))

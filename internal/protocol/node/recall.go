@@ -5,8 +5,6 @@ import (
 	"slices"
 
 	"peerstat/internal/base/clock"
-	"peerstat/internal/base/ident"
-	"peerstat/internal/figures/roll"
 	"peerstat/internal/figures/total"
 	"peerstat/internal/protocol/engine"
 	"peerstat/internal/protocol/link"
@@ -17,25 +15,14 @@ import (
 func (n *Node) newRecall() *recall.Service {
 	return recall.New(recall.Host{
 		Self: n.self, Boot: n.boot, Name: n.cfg.Name, Region: n.cfg.Region, Epochs: n.epochs, Now: &n.now,
-		Link: n.link, Contacts: n.contacts.Table, Ledger: n.ledger.Ledger, Archive: n.archive,
+		Link: n.link, Contacts: n.contacts.Table, Roster: &n.members.Floors, Archive: n.archive,
 		Joined:       n.trusted,
 		FirstCounted: func() int64 { return n.calendar.first },
-		MayBeNew:     n.mayBeNew,
 		Best: func(epoch int64) (recall.Entry, bool) {
 			if d := n.answers.draft(epoch); d != nil {
 				return n.entryOf(d.latest), true
 			}
 			return recall.Entry{}, false
-		},
-		Counts: func(epoch int64, id ident.ID) bool {
-			lister, ok := n.engine.(engine.Lister)
-			return ok && lister.Counts(epoch, id)
-		},
-		Roll: func(epoch int64) roll.Roll {
-			if lister, ok := n.engine.(engine.Lister); ok {
-				return lister.Roll(epoch)
-			}
-			return nil
 		},
 		Parts: func(epoch int64, lane engine.Lane) [][]byte {
 			if lister, ok := n.engine.(engine.Lister); ok {
@@ -64,18 +51,6 @@ func (n *Node) entryOf(t *total.Total) recall.Entry {
 		e.Covers[i] = recall.Cover{Counted: o.Counted, Fingerprint: o.Fingerprint}
 	}
 	return e
-}
-
-// Missing asks the fleet which nodes the latest answer lacks. Without an answer the
-// list is empty and truncated. It calls done once, which must not call the node.
-func (n *Node) Missing(now clock.Time, done func(recall.Missing)) {
-	n.advance(now)
-	defer n.step()
-	if t := n.Latest(now).Total; t != nil {
-		n.recall.Missing(t, done)
-	} else {
-		done(recall.Missing{Truncated: true})
-	}
 }
 
 // Refill fetches the final answers that History lacks, as far as peers have them.

@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"peerstat/internal/protocol/ledger"
 	"peerstat/internal/protocol/node"
+	"peerstat/internal/protocol/roster"
 )
 
 // golden is what node 0 of six saved in epoch 3. Disks outlive releases, so the file is never rewritten.
@@ -50,7 +50,7 @@ func TestSavedContactsRejoinWithoutSeeds(t *testing.T) {
 
 // Node 0 meets only a node with an empty disk, so what they expect comes from the file.
 func TestSavedCountsAreExpectedUntilTheyAreTooOld(t *testing.T) {
-	for age, expected := range map[time.Duration]int{time.Hour: 6, ledger.Memory + time.Hour: 2} {
+	for age, expected := range map[time.Duration]int{time.Hour: 6, roster.Memory + time.Hour: 2} {
 		n := newNetwork(t, 2)
 		n.now, n.flying = age, nil
 		cfg := config(0)

@@ -42,7 +42,7 @@ func (n *Node) newSettlement() *settle.Service {
 	return settle.New(settle.Host{
 		Epochs: n.epochs, Now: &n.now, Rand: rand.New(rand.NewPCG(n.cfg.Seed, ident.Mix(n.cfg.Seed, 0, uint64(link.KindRows)))),
 		Link: n.link, Store: store, Figures: body.Figures{Epochs: n.epochs}, Offload: n.offload,
-		Contacts: n.possibleKeepers, Joined: n.trusted, Fleet: n.ledger.Fleet, Turn: n.putLiveRows,
+		Contacts: n.possibleKeepers, Joined: n.trusted, Fleet: n.members.Fleet, Turn: n.putLiveRows,
 		Taken:  func(key settle.Key, weight uint64) { n.book.Taken(key, weight) },
 		Newest: func() time.Duration { return n.epochs.Open(n.time.Counted()) },
 	})
@@ -116,7 +116,7 @@ func (n *Node) putLiveRows() {
 			read = func() (*summary.Summary, error) { return sumOfLayers(layers) }
 		}
 		if fingerprint == m.fingerprint {
-			n.putLive(m, summary.Expectation{Nodes: a.Expected, Stopped: n.ledger.Stopped(m.epoch), Departed: a.Departed}, read)
+			n.putLive(m, summary.Expectation{Nodes: a.Expected, Stopped: n.members.StoppedBefore(a.Total), Departed: a.Departed}, read)
 		}
 		return fingerprint == m.fingerprint || a.Final
 	})

@@ -65,7 +65,7 @@ func (n *Node) Status(now clock.Time) Status {
 		ClockOffset: n.time.Offset(), Loss: n.link.Loss(), Drops: maps.Clone(n.link.Drops()),
 	}
 	if t := n.latest().Total; t != nil {
-		s.LeftOut = n.recall.LeftOut(t.Epoch, t.Counted)
+		s.LeftOut = n.ownAbsence(t.Epoch, t.Counted).Reason()
 	}
 	if s.Rows = n.Rows(); s.Rows.Failed > 0 {
 		drops := map[string]uint64{"row_failed": s.Rows.Failed}

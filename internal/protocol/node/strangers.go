@@ -8,7 +8,6 @@ import (
 
 	"peerstat/internal/base/clock"
 	"peerstat/internal/base/wire"
-	"peerstat/internal/figures/summary"
 	"peerstat/internal/figures/total"
 	"peerstat/internal/protocol/link"
 	"peerstat/internal/protocol/member"
@@ -35,7 +34,7 @@ func (n *Node) HeardStranger(now clock.Time, from netip.AddrPort) {
 	addr := link.AddrOf(from)
 	others := slices.DeleteFunc(n.standing.strangers, func(s stranger) bool { return s.addr == addr })
 	n.standing.strangers = append(others[max(len(others)+1-maxStrangers, 0):], stranger{addr, now.Mono})
-	n.answers.reviewed, n.next = ledgerState{}, min(n.next, now.Mono)
+	n.answers.reviewed, n.next = 0, min(n.next, now.Mono)
 }
 
 // noteCaller takes each datagram. A node that takes itself for a fleet of one has just learned better, unless it is a replay.
@@ -47,7 +46,7 @@ func (n *Node) noteCaller(d Datagram) {
 	s := &n.standing
 	sent, fresh := link.SentAt(d.Payload, n.now.Wall)
 	if fresh || s.calledAt != 0 && sent > s.calledAt {
-		s.caller, n.answers.reviewed = stranger{addr: link.AddrOf(d.From), heard: n.now.Mono}, ledgerState{}
+		s.caller, n.answers.reviewed = stranger{addr: link.AddrOf(d.From), heard: n.now.Mono}, 0
 	}
 	s.calledAt = max(s.calledAt, sent)
 }
@@ -70,13 +69,6 @@ func (n *Node) Stranger(now clock.Time) (netip.AddrPort, bool) {
 	return netip.AddrPort{}, false
 }
 
-// hearsStrangers reports whether any of a total's nodes has heard one.
-func hearsStrangers(t *total.Total) bool {
-	encoded := wire.NewReader(t.Bytes()).Bytes(len(t.Bytes()))
-	head, err := summary.DecodeHead(encoded)
-	return err == nil && head.Strangers
-}
-
 // isCopy reports whether saved state lay in a file that was made well after it. It was then put back
 // from a backup, and says nothing of the nodes that have joined since.
 func isCopy(saved []byte, born time.Duration) bool {
@@ -85,22 +77,22 @@ func isCopy(saved []byte, born time.Duration) bool {
 
 // recallsMore reports whether the saved state listed twice the nodes that are expected, and the fleet knows of none that have gone.
 func (n *Node) recallsMore(expected int) bool {
-	return n.ledger.Recalled.Nodes > 0 && !total.Majority(expected, n.ledger.Recalled.Nodes) && !n.ledger.HasFallen()
+	return n.members.Recalled.Nodes > 0 && !total.Majority(expected, n.members.Recalled.Nodes) && !n.members.HasFallen()
 }
 
 // doubt says what sign there is of nodes that a total does not expect, or returns "".
 func (n *Node) doubt(t *total.Total) string {
 	switch caller := n.standing.caller; {
-	case hearsStrangers(t) || len(n.strangers()) > 0:
+	case t.HearsStrangers() || len(n.strangers()) > 0:
 		return "agents of another release are heard, and cannot be counted: finish the upgrade or the rollback"
 	case caller != stranger{} && n.now.Mono < caller.heard+strangerLasts && n.contacts.Alone():
 		return fmt.Sprintf("this node has no peer, but the agent at %v calls it: give it --join", caller.addr)
-	case n.ledger.Copied():
+	case n.members.Copied():
 		return "these nodes know the fleet only from saved state that was put back from a copy, and it may have grown since: " +
 			"if there are no others, run 'peerstat forget --seeds'"
 	case n.recallsMore(t.Expected):
 		return fmt.Sprintf("this node's saved state lists %d nodes, and the others do not answer: if they are gone, run 'peerstat forget --seeds'",
-			n.ledger.Recalled.Nodes)
+			n.members.Recalled.Nodes)
 	}
 	return ""
 }

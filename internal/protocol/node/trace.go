@@ -38,7 +38,7 @@ func (n *Node) Uncounted(now clock.Time) string {
 // RegionNames returns the names of the regions that the node expects, by id.
 func (n *Node) RegionNames() map[uint32]string {
 	names := map[uint32]string{n.self.ID.Region: n.cfg.Region}
-	for _, region := range n.ledger.Sizes() {
+	for _, region := range n.members.Sizes() {
 		names[region.ID] = region.Name
 	}
 	return names

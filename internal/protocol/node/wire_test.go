@@ -10,7 +10,7 @@ import (
 	"peerstat/internal/figures/summary"
 	"peerstat/internal/protocol/link"
 	"peerstat/internal/protocol/node"
-	"peerstat/internal/protocol/recall"
+	"peerstat/internal/protocol/roster"
 )
 
 func TestANewerVersionIsStillCounted(t *testing.T) {
@@ -110,7 +110,7 @@ func eventful(t testing.TB, meddle func(number int, d datagram) []byte) *network
 	n.until(24 * time.Second)
 	for _, h := range n.hosts {
 		h.Read(n.clock(), node.Ask{Epoch: new(base + 1), ByRegion: true}, func(node.Result, error) {})
-		h.Missing(n.clock(), func(recall.Missing) {})
+		h.Missing(n.clock(), func(roster.List) {})
 	}
 	n.until(25 * time.Second)
 	n.hosts[3].Stop(n.clock())

@@ -28,7 +28,7 @@ var archiveLot = lot.Lot{Point: 0x9e3779b97f4a7c15}
 // archivePoints returns where the archivists are, and how many each region gives.
 func (sv *Service) archivePoints() (points []ident.ID, each int) {
 	// An archivist with neighbours refills without crossing the world.
-	regions := sv.Ledger.Regions()
+	regions := sv.Roster.Regions()
 	if large := slices.DeleteFunc(slices.Clone(regions), func(r total.Region) bool { return r.Expected < archivists }); len(large) >= archiveRegions {
 		regions = large
 	}
@@ -37,7 +37,7 @@ func (sv *Service) archivePoints() (points []ident.ID, each int) {
 }
 
 func (sv *Service) isArchivist() bool {
-	if fleet := sv.Ledger.Fleet(); fleet <= 3*archivists {
+	if fleet := sv.Roster.Fleet(); fleet <= 3*archivists {
 		return fleet > 0
 	}
 	nearer := 0

@@ -97,7 +97,7 @@ func (sv *Service) rootSite(t *total.Total, y key) site {
 	var bestPlace lot.Place
 	for _, r := range sv.serving(t.Regions()) {
 		region := ident.RegionOf(r.Name)
-		size, _ := sv.Ledger.Size(region)
+		size, _ := sv.Roster.Size(region)
 		place := tree.PlaceOf(region, size)
 		if r.Present() > 0 && (best.holders == 0 || place.Compare(bestPlace) < 0) {
 			best, bestPlace = site{ident.ID{Region: region, Node: tree.Point(region)}, 2}, place

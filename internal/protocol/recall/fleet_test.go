@@ -13,8 +13,8 @@ import (
 	"peerstat/internal/figures/summary"
 	"peerstat/internal/protocol/lot"
 	"peerstat/internal/protocol/node"
-	"peerstat/internal/protocol/recall"
 	"peerstat/internal/protocol/rollcall"
+	"peerstat/internal/protocol/roster"
 	"peerstat/lab/aim"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
@@ -161,10 +161,10 @@ func (w *world) history(machine int) map[int64]uint64 {
 	return digests
 }
 
-func (w *world) missing(machine int) recall.Missing {
+func (w *world) missing(machine int) roster.List {
 	w.t.Helper()
-	var found *recall.Missing
-	w.With(machine, func(n *node.Node, now clock.Time) { n.Missing(now, func(m recall.Missing) { found = &m }) })
+	var found *roster.List
+	w.With(machine, func(n *node.Node, now clock.Time) { n.Missing(now, func(m roster.List) { found = &m }) })
 	w.await("a query for missing nodes", func() bool { return found != nil })
 	return *found
 }

@@ -81,8 +81,6 @@ type succession struct {
 	stayers []link.Peer
 	// historyTaken is set once a peer has the archive.
 	historyTaken bool
-	// names is nil until the node retires.
-	names *goodbye
 }
 
 // bequest is a record, or the archive, on its way to a successor.
@@ -176,12 +174,9 @@ func (b *bequest) isUnheeded() bool {
 	return !b.stranded && len(b.tried) > 1 && !slices.ContainsFunc(b.open, func(c *call) bool { return c.transfer.Acked() })
 }
 
-// Stays names a peer that is not stopping. It is offered the names and records that have found no successor.
+// Stays names a peer that is not stopping. It is offered the records that have found no successor.
 func (sv *Service) Stays(peer link.Peer) {
 	sv.succession.stayers = append(sv.succession.stayers, peer)
-	if names := sv.succession.names; names != nil {
-		names.leaveWith(peer)
-	}
 	for _, b := range slices.Clone(sv.succession.unplaced) {
 		b.giveAnotherChance(peer)
 		if b.op == opInherit && b.isUnheeded() {

@@ -32,7 +32,7 @@ func (sv *Service) isUnsettled(epoch int64) bool {
 
 // hasOutgrown reports whether the fleet has turned out larger than when gaps were settled, as it does for a seed on an empty disk.
 func (sv *Service) hasOutgrown() bool {
-	return !total.NearlyAll(sv.history.settledAmong, sv.Ledger.Fleet())
+	return !total.NearlyAll(sv.history.settledAmong, sv.Roster.Fleet())
 }
 
 // isLacking reports whether the node has no answer for an epoch, and the fleet may.
@@ -87,11 +87,11 @@ func (sv *Service) isWorthWaitingFor(in Span) bool {
 	if sv.anyEpoch(sv.unasked(in), sv.isOwed) {
 		return true
 	}
-	return sv.isRetryDue(in) && (sv.hasHealed() || total.NearlyAll(sv.inReach(), sv.Ledger.Fleet()))
+	return sv.isRetryDue(in) && (sv.hasHealed() || total.NearlyAll(sv.inReach(), sv.Roster.Fleet()))
 }
 
-// fleet returns how many nodes there may have been. A ledger from an old disk knows too few.
-func (f *refill) fleet() int { return max(f.service.Ledger.Fleet(), f.largest) }
+// fleet returns how many nodes there may have been. Floors from an old disk know too few.
+func (f *refill) fleet() int { return max(f.service.Roster.Fleet(), f.largest) }
 
 // isWhole reports whether no other peer's entry can count more nodes, in the headline or in a stripe.
 func (f *refill) isWhole(o stock) bool { return o.counted >= f.fleet() && o.atLeast().lack == 0 }
@@ -146,7 +146,7 @@ func (f *refill) widen() {
 	contacts := slices.Concat(sv.Contacts.Home(), sv.Contacts.Far())
 	// If the whole fleet has been heard lately, the others are dead. To ask them would use up the node's allowance.
 	heard := slices.DeleteFunc(slices.Clone(contacts), func(c member.Contact) bool { return c.Down || c.Seen < sv.Now.Mono-heardEpochs*sv.Epochs.Length })
-	if newest != nil && len(heard)+1 >= max(sv.Ledger.Fleet(), f.reach) {
+	if newest != nil && len(heard)+1 >= max(sv.Roster.Fleet(), f.reach) {
 		contacts = heard
 	}
 	slices.SortFunc(contacts, func(a, b member.Contact) int { return cmp.Compare(place(a), place(b)) })
@@ -176,7 +176,7 @@ func (f *refill) hasHeard(enough func(nodes, of int) bool) bool {
 	}
 	// After a scale-in a new process has many contacts that have gone, and the newest total shows that they are not worth waiting for.
 	replied := total.NearlyAll(came, awaited) || f.reach > 0 && total.NearlyAll(came+1, f.reach)
-	running := sv.Ledger.Fleet() - sv.Ledger.Stopped(sv.Epochs.At(sv.Now.Wall))
+	running := sv.Roster.Running()
 	return f.wide && f.listing == 0 && replied && enough(max(came+1, f.reach), running)
 }
 
@@ -190,7 +190,7 @@ func (f *refill) end() {
 	sv, h := f.service, &f.service.history
 	heardAll := f.hasHeard(total.NearlyAll) || sv.Contacts.Len() == 0
 	if sv.hasOutgrown() {
-		h.settled, h.settledAmong = clock.EpochSet{}, sv.Ledger.Fleet()
+		h.settled, h.settledAmong = clock.EpochSet{}, sv.Roster.Fleet()
 	}
 	for epoch := f.First; epoch <= f.Last; epoch++ {
 		_, has := sv.Archive.Get(epoch)

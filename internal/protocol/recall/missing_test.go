@@ -15,14 +15,15 @@ import (
 	"peerstat/internal/protocol/lot"
 	"peerstat/internal/protocol/node"
 	"peerstat/internal/protocol/recall"
+	"peerstat/internal/protocol/roster"
 	"peerstat/internal/testtool"
 	"peerstat/lab/scenario"
 )
 
 // states returns the listed nodes by machine.
-func (w *world) states(m recall.Missing) map[int]recall.State {
+func (w *world) states(m roster.List) map[int]roster.State {
 	w.t.Helper()
-	states := map[int]recall.State{}
+	states := map[int]roster.State{}
 	for _, a := range m.Nodes {
 		machine := slices.IndexFunc(w.s.Nodes, func(n scenario.Node) bool { return n.Name == a.Name && w.s.Regions[n.Region] == a.Region })
 		if machine < 0 || states[machine] != "" {
@@ -33,7 +34,7 @@ func (w *world) states(m recall.Missing) map[int]recall.State {
 	return states
 }
 
-func (w *world) needMissing(machine int, want map[int]recall.State) recall.Missing {
+func (w *world) needMissing(machine int, want map[int]roster.State) roster.List {
 	w.t.Helper()
 	m := w.missing(machine)
 	if got := w.states(m); !maps.Equal(got, want) || m.Truncated {
@@ -42,8 +43,8 @@ func (w *world) needMissing(machine int, want map[int]recall.State) recall.Missi
 	return m
 }
 
-func all(state recall.State, machines ...int) map[int]recall.State {
-	states := map[int]recall.State{}
+func all(state roster.State, machines ...int) map[int]roster.State {
+	states := map[int]roster.State{}
 	for _, m := range machines {
 		states[m] = state
 	}
@@ -68,16 +69,16 @@ func TestMissingSaysWhoAndWhy(t *testing.T) {
 			w.Kill(4)
 			w.Start(4, scenario.EmptyDisk)
 			w.afterClose(9, 2*time.Second)
-			m := w.needMissing(0, map[int]recall.State{1: recall.Left, 2: recall.Silent, 3: recall.Silent, 4: recall.Restarted})
+			m := w.needMissing(0, map[int]roster.State{1: roster.Left, 2: roster.Silent, 3: roster.Silent, 4: roster.Restarted})
 			for _, a := range m.Nodes {
-				if early := ended.Sub(a.LastSeen); a.State == recall.Silent && (early > w.s.Epoch || early < -3*time.Second) {
+				if early := ended.Sub(a.LastSeen); a.State == roster.Silent && (early > w.s.Epoch || early < -3*time.Second) {
 					t.Errorf("%s was last seen %v before it ended", a.Name, early)
 				}
 			}
 			w.Start(1, scenario.SameDisk)
 			w.Start(3, scenario.SameDisk)
 			w.afterClose(11, 2*time.Second)
-			w.needMissing(5, all(recall.Silent, 2))
+			w.needMissing(5, all(roster.Silent, 2))
 		})
 	}
 }
@@ -92,12 +93,12 @@ func TestMissingGivesNoCallerTheListOfAnOlderAnswer(t *testing.T) {
 	w.Kill(7)
 	w.afterClose(6, -100*time.Millisecond)
 	answered := false
-	w.With(0, func(n *node.Node, now clock.Time) { n.Missing(now, func(recall.Missing) { answered = true }) })
+	w.With(0, func(n *node.Node, now clock.Time) { n.Missing(now, func(roster.List) { answered = true }) })
 	w.await("the next answer", func() bool { return w.Answer(0, 6).Total != nil })
 	if answered {
 		t.Fatal("the first query is over")
 	}
-	w.needMissing(0, all(recall.Silent, 5, 7))
+	w.needMissing(0, all(roster.Silent, 5, 7))
 }
 
 func TestMissingDatesANodeOfARegionThatIsShort(t *testing.T) {
@@ -137,13 +138,13 @@ func TestMissingNamesSmallRegionsThatAreGone(t *testing.T) {
 	w.Kill(lone[0])
 	heal := w.Cut(scenario.Nodes(cut...))
 	w.afterClose(6, 2*time.Second)
-	w.needMissing(large[0], all(recall.Silent, slices.Concat(lone, cut)...))
+	w.needMissing(large[0], all(roster.Silent, slices.Concat(lone, cut)...))
 	if m := w.missing(cut[0]); !m.Truncated || slices.ContainsFunc(cut, func(i int) bool { return w.states(m)[i] != "" }) {
 		t.Errorf("the cut-off side lists %+v", m)
 	}
 	heal()
 	w.afterClose(w.open()+2, 2*time.Second)
-	w.needMissing(cut[0], all(recall.Silent, lone...))
+	w.needMissing(cut[0], all(roster.Silent, lone...))
 }
 
 func TestMissingSparesANodeThatMoved(t *testing.T) {
@@ -156,7 +157,7 @@ func TestMissingSparesANodeThatMoved(t *testing.T) {
 	w.Kill(21)
 	w.Start(spare, scenario.EmptyDisk)
 	w.afterClose(5, 2*time.Second)
-	w.needMissing(0, all(recall.Silent, 21))
+	w.needMissing(0, all(roster.Silent, 21))
 }
 
 func TestMissingSparesNodesThatAreHardToReach(t *testing.T) {
@@ -177,7 +178,7 @@ func TestMissingSparesNodesThatAreHardToReach(t *testing.T) {
 		w.afterClose(epoch, 5*time.Second)
 		answer := w.Answer(large[2], epoch).Total
 		if answer.Counted == 298 {
-			w.needMissing(large[2], all(recall.Silent, small[0], large[0]))
+			w.needMissing(large[2], all(roster.Silent, small[0], large[0]))
 			whole++
 			continue
 		}
@@ -227,7 +228,7 @@ func TestMissingInAStar(t *testing.T) {
 			if w.afterClose(epoch, 6*time.Second); w.Answer(asker, epoch).Total.Counted != 37 {
 				t.Errorf("the answer counts %d", w.Answer(asker, epoch).Total.Counted)
 			}
-			w.needMissing(asker, all(recall.Silent, dead...))
+			w.needMissing(asker, all(roster.Silent, dead...))
 		}
 	}
 }
@@ -247,7 +248,7 @@ func TestMissingNamesAOneNodeRegionThatDies(t *testing.T) {
 			w.Kill(nodes - 1)
 			for _, epoch := range []int64{2, 12} {
 				w.afterClose(epoch, 3*time.Second)
-				w.needMissing(0, all(recall.Silent, nodes-1))
+				w.needMissing(0, all(roster.Silent, nodes-1))
 			}
 		})
 	}
@@ -266,7 +267,7 @@ func TestMissingNamesAOneNodeRegionThoughAWatcherCrashed(t *testing.T) {
 	w.Kill(watcher)
 	w.Start(watcher, scenario.SameDisk)
 	w.afterClose(6, 3*time.Second)
-	w.needMissing(0, all(recall.Silent, lone))
+	w.needMissing(0, all(roster.Silent, lone))
 }
 
 func TestMissingFollowsCleanStops(t *testing.T) {
@@ -277,14 +278,14 @@ func TestMissingFollowsCleanStops(t *testing.T) {
 	w.Stop(11)
 	w.Stop(12)
 	w.afterClose(4, 2*time.Second)
-	w.needMissing(0, all(recall.Silent, 10))
+	w.needMissing(0, all(roster.Silent, 10))
 	w.afterClose(7, 2*time.Second)
-	w.needMissing(0, all(recall.Silent, 10, 11, 12))
+	w.needMissing(0, all(roster.Silent, 10, 11, 12))
 	w.Stop(13)
 	w.afterClose(10, 2*time.Second)
-	w.needMissing(0, map[int]recall.State{10: recall.Silent, 11: recall.Stopped, 12: recall.Stopped, 13: recall.Silent})
+	w.needMissing(0, map[int]roster.State{10: roster.Silent, 11: roster.Stopped, 12: roster.Stopped, 13: roster.Silent})
 	w.afterClose(15, 2*time.Second)
-	w.needMissing(0, map[int]recall.State{10: recall.Silent, 11: recall.Stopped, 12: recall.Stopped, 13: recall.Stopped})
+	w.needMissing(0, map[int]roster.State{10: roster.Silent, 11: roster.Stopped, 12: roster.Stopped, 13: roster.Stopped})
 }
 
 func TestMissingSurvivesARollingRestart(t *testing.T) {
@@ -298,7 +299,7 @@ func TestMissingSurvivesARollingRestart(t *testing.T) {
 	w.Kill(dead[1])
 	w.roll(10, w.Stop, dead...)
 	w.afterClose(w.open()+1, 2*time.Second)
-	w.needMissing(regions[10][0], all(recall.Silent, dead...))
+	w.needMissing(regions[10][0], all(roster.Silent, dead...))
 }
 
 // On a bad day the list is judged by the record of faults: a node is listed only if one befell it.
@@ -368,6 +369,6 @@ func TestMissingNamesAllOfAScaleInByHalf(t *testing.T) {
 	}
 	for epoch := int64(13); epoch <= 16; epoch++ {
 		w.afterClose(epoch, 3*time.Second)
-		w.needMissing(stay[epoch], all(recall.Stopped, gone...))
+		w.needMissing(stay[epoch], all(roster.Stopped, gone...))
 	}
 }

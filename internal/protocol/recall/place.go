@@ -129,7 +129,7 @@ const (
 
 // purposeOf returns that of an offer to another holder. Nothing is calm if the fleet is small.
 func (sv *Service) purposeOf(r *record) purpose {
-	if sv.Now.Wall > sv.Epochs.Deadline(r.epoch+1) && sv.Ledger.Fleet() > smallFleet {
+	if sv.Now.Wall > sv.Epochs.Deadline(r.epoch+1) && sv.Roster.Fleet() > smallFleet {
 		return repairing
 	}
 	return sharing
@@ -184,7 +184,7 @@ func (sv *Service) serveOffer(q request) {
 	case sv.retiring || len(sv.pulls) >= maxPulls || at >= 0 && len(sv.pulls[at].offers) >= maxPartners:
 		q.decline()
 		return
-	case r != nil && r.rooted && o.why == seeding && sv.Ledger.Fleet() > smallFleet:
+	case r != nil && r.rooted && o.why == seeding && sv.Roster.Fleet() > smallFleet:
 		q.decline() // the other root is as busy
 		return
 	case r != nil:

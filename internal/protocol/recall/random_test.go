@@ -8,8 +8,8 @@ import (
 
 	"peerstat/internal/base/clock"
 	"peerstat/internal/protocol/node"
-	"peerstat/internal/protocol/recall"
 	"peerstat/internal/protocol/rollcall"
+	"peerstat/internal/protocol/roster"
 	"peerstat/internal/testtool"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
@@ -72,10 +72,10 @@ func (w *world) askEverything(machine int) {
 				w.checkAddsUp(epoch, b)
 			}
 		})
-		n.Missing(now, func(m recall.Missing) {
+		n.Missing(now, func(m roster.List) {
 			for listed, state := range w.states(m) {
 				name := w.s.Nodes[listed].Name
-				if state == recall.Restarted && w.startedIn(listed, latest) {
+				if state == roster.Restarted && w.startedIn(listed, latest) {
 					continue
 				}
 				if len(w.s.Links) == 0 && !slices.ContainsFunc(w.s.Events, func(e scenario.Event) bool { return w.s.Nodes[e.Node].Name == name }) {

@@ -87,7 +87,7 @@ func (sv *Service) needed(r *record) bool {
 // and those of small or very large fleets, are repaired all hour.
 func (sv *Service) repairable(r *record) bool {
 	age := sv.Epochs.At(sv.Now.Wall) - r.epoch
-	return sv.needed(r) || sv.Ledger.Fleet() <= smallFleet || age*int64(r.size()) <= repairBytes*int64(max(sv.Ledger.Fleet()/1000, 1))
+	return sv.needed(r) || sv.Roster.Fleet() <= smallFleet || age*int64(r.size()) <= repairBytes*int64(max(sv.Roster.Fleet()/1000, 1))
 }
 
 // checkPartners pings the quiet partners of the records that are worth a repair. The reply of a new process leads to repair.
@@ -103,7 +103,7 @@ func (sv *Service) checkPartners() {
 	for _, id := range slices.SortedFunc(maps.Keys(due), ident.ID.Compare) {
 		p := due[id]
 		p.checkAt = sv.Now.Mono + checkEvery
-		sv.ask(p.Peer, opPing, question{}.ping(), hasty, patience, func(r reply) {
+		sv.ask(p.Peer, opPing, nil, hasty, patience, func(r reply) {
 			if !r.ok() {
 				p.misses++
 				if p.misses >= lostAfter {
@@ -130,7 +130,7 @@ func (sv *Service) placeAgain() {
 	left := maxReplaced
 	for _, r := range slices.Backward(sv.store.sorted()) {
 		kept := r.tier != cached && r.tier != pending
-		if left > 0 && kept && r.lacksPartners() && len(r.partners)+1 < sv.Ledger.Fleet() && r.placeAt <= sv.Now.Mono && sv.repairable(r) {
+		if left > 0 && kept && r.lacksPartners() && len(r.partners)+1 < sv.Roster.Fleet() && r.placeAt <= sv.Now.Mono && sv.repairable(r) {
 			left--
 			sv.place(r)
 		}

@@ -11,13 +11,12 @@ import (
 	"peerstat/internal/base/clock"
 	"peerstat/internal/base/ident"
 	"peerstat/internal/base/wire"
-	"peerstat/internal/figures/roll"
 	"peerstat/internal/figures/summary"
 	"peerstat/internal/figures/total"
 	"peerstat/internal/protocol/engine"
-	"peerstat/internal/protocol/ledger"
 	"peerstat/internal/protocol/link"
 	"peerstat/internal/protocol/member"
+	"peerstat/internal/protocol/roster"
 )
 
 const sampleEpoch = 1000
@@ -49,15 +48,13 @@ func newRig() *rig {
 	contacts.Heard(g.peer.Peer)
 	g.service = New(Host{
 		Self: self, Name: "a", Region: "fra", Epochs: epochs, Now: &g.now, Link: link.New(self, 1, epochs.Length, &g.now, g),
-		Contacts: contacts, Ledger: ledger.New(epochs), Archive: NewArchive(epochs),
+		Contacts: contacts, Roster: &roster.Floors{}, Archive: NewArchive(epochs),
 		Joined: func() bool { return true }, FirstCounted: func() int64 { return sampleEpoch + 3 },
-		Best: func(int64) (Entry, bool) { return Entry{}, false }, Counts: func(int64, ident.ID) bool { return false },
-		MayBeNew: func() bool { return false },
-		Roll:     func(int64) roll.Roll { return nil },
-		Parts:    func(int64, engine.Lane) [][]byte { return nil },
-		Layers:   func(int64, engine.Lane) [][]byte { return nil },
-		Giver:    func() (link.Peer, bool) { return link.Peer{}, false },
-		Offload:  func(job, done func()) { job(); done() },
+		Best:    func(int64) (Entry, bool) { return Entry{}, false },
+		Parts:   func(int64, engine.Lane) [][]byte { return nil },
+		Layers:  func(int64, engine.Lane) [][]byte { return nil },
+		Giver:   func() (link.Peer, bool) { return link.Peer{}, false },
+		Offload: func(job, done func()) { job(); done() },
 	})
 	return g
 }
@@ -229,9 +226,6 @@ func FuzzMessages(f *testing.F) {
 		g.peer.Append([]byte{1}),
 		appendEpochs(nil, []int64{sampleEpoch - 1, sampleEpoch}),
 		Entry{Total: wanted.total}.append([]byte{1}),
-		g.service.appendWatched(&watched{Peer: g.peer.Peer, name: "b"}),
-		wire.AppendInt(RegionPrefix("fra").Append(append(binary.BigEndian.AppendUint32(nil, ident.RegionOf("fra")), 2)), 5000),
-		findings{list: []finding{{"b", restarted, 7, 9, true}}}.append(nil),
 	} {
 		f.Add(seed, uint8(0))
 		f.Add(seed, uint8(1))
@@ -247,7 +241,6 @@ func FuzzMessages(f *testing.F) {
 				t.Errorf("the breakdown is %x", pieces)
 			}
 		})
-		sv.Missing(wanted.total, func(Missing) { ended++ })
 		sv.Refill(Ever, func() { ended++ })
 		for round := range 4 {
 			g.step(time.Millisecond)
@@ -269,8 +262,8 @@ func FuzzMessages(f *testing.F) {
 		for range 100 {
 			g.step(300 * time.Millisecond)
 		}
-		if ended != 3 || sv.missing.scans != 0 || len(sv.pulls)+len(sv.fetches) != 0 {
-			t.Errorf("%d of 3 queries ended; %d scans and %d pulls remain", ended, sv.missing.scans, len(sv.pulls))
+		if ended != 2 || len(sv.pulls)+len(sv.fetches) != 0 {
+			t.Errorf("%d of 2 queries ended, and %d pulls remain", ended, len(sv.pulls))
 		}
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"math/bits"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -15,9 +16,9 @@ import (
 	"peerstat/internal/figures/summary"
 	"peerstat/internal/figures/total"
 	"peerstat/internal/protocol/engine"
-	"peerstat/internal/protocol/ledger"
 	"peerstat/internal/protocol/link"
 	"peerstat/internal/protocol/member"
+	"peerstat/internal/protocol/roster"
 )
 
 const (
@@ -54,8 +55,8 @@ type fleet struct {
 	// ballast is how many further counters each node has in its stripe.
 	ballast int
 	layers  map[uint64][]byte
-	// ledger is shared, since a node takes part only once its own has caught up.
-	ledger *ledger.Ledger
+	// totals are given to every process, since a node takes part only once its floors have caught up.
+	totals []*total.Total
 }
 
 // process is one life of a node.
@@ -93,7 +94,7 @@ func idOf(index int) ident.ID   { return ident.Of(regionOf(index), fmt.Sprint("e
 func newFleet(t testing.TB, seed uint64, nodes int) *fleet {
 	f := &fleet{
 		t: t, rng: rand.New(rand.NewPCG(seed, 1)), now: clock.Time{Wall: testEpochs.Open(firstEpoch)},
-		events: map[time.Duration][]func(){}, layers: map[uint64][]byte{}, ledger: ledger.New(testEpochs),
+		events: map[time.Duration][]func(){}, layers: map[uint64][]byte{},
 		delays: func(_, _ *process) []time.Duration { return []time.Duration{tick} },
 	}
 	for i := range nodes {
@@ -115,7 +116,10 @@ func (f *fleet) start(index, address int) *process {
 		Layered: func(l engine.Layer) { f.layers[l.Digest] = l.Encoded },
 	}
 	h.Link = link.New(self, h.Boot, epochLength, &f.now, (*owner)(p))
-	h.Ledger = ledger.NewSync(f.ledger, h.Link, h.Contacts, &f.now)
+	h.Roster = roster.New(roster.Host{Region: h.Region, Epochs: testEpochs, Now: &f.now, Link: h.Link, Contacts: h.Contacts})
+	for _, t := range f.totals {
+		h.Roster.Raise(t)
+	}
 	p.Engine = Default.New(h).(*Engine)
 	for _, other := range f.processes {
 		h.Contacts.Heard(other.h.Self)
@@ -256,7 +260,12 @@ func (f *fleet) decode(all ...[]byte) (decoded []*summary.Summary) {
 }
 
 func (p *process) published(t *total.Total) {
-	p.h.Ledger.Raise(t)
+	if !slices.ContainsFunc(p.f.totals, func(o *total.Total) bool { return o.Digest == t.Digest }) {
+		p.f.totals = append(p.f.totals, t)
+		for _, other := range p.f.processes {
+			other.h.Roster.Raise(t)
+		}
+	}
 	nodes := p.nodesIn(t.Epoch, t.Counted, t.Fingerprint, t.Summary())
 	p.answers[answerKey{t.Epoch, engine.Headline}] = nodes
 	counted, up := map[string]int{}, map[string]int{}

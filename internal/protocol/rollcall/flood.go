@@ -73,7 +73,7 @@ func (r *round) isSlow(t *tie, limit time.Duration) bool {
 }
 
 func (r *round) lacksMany() bool {
-	return r.rank.lost || sweepShare*(r.running()-r.rank.present()) > r.running()
+	return r.rank.lost || sweepShare*(r.h.Roster.Running()-r.rank.present()) > r.h.Roster.Running()
 }
 
 // mayBeOvertaken reports whether a far heavier total may be seconds on its way over slow links. A seal would beat it.
@@ -81,7 +81,7 @@ func (r *round) mayBeOvertaken() bool { return r.relays || r.tree.allSlow && r.l
 
 // holdsAll reports whether floods have brought a region's head every node, so that it need not wait for a root that is seconds away.
 func (r *round) holdsAll() bool {
-	usual := r.running()
+	usual := r.h.Roster.Running()
 	if before := r.before(); before != nil && before.hasMajority && total.NearlyAll(before.rank.present(), usual) {
 		usual = min(usual, before.rank.present())
 	}

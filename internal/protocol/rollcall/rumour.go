@@ -131,7 +131,7 @@ func (r *round) tellOfFall() {
 // mayHaveRival reports whether the head of a region has long had a majority's total that lacks many nodes. Parts
 // that went to one root before a break go to another after it, so both may have a majority, and neither side searches.
 func (r *round) mayHaveRival() bool {
-	short := r.hasMajority && !total.NearlyAll(r.rank.present(), r.running())
+	short := r.hasMajority && !total.NearlyAll(r.rank.present(), r.h.Roster.Running())
 	return short && r.ladder.isHead() && !r.rank.sealed && r.alarm.reached(r.heldAt+r.wait(r.alarm.scaled(2*stallAfter), 3))
 }
 

@@ -56,7 +56,7 @@ func (r *round) askForBestRegion(headline *round) {
 	}
 	r.polling.askedBest = true
 	best := r.h.Self.ID.Region
-	for _, region := range r.h.Ledger.Sizes() {
+	for _, region := range r.h.Roster.Sizes() {
 		if l.placeOf(region.ID).Compare(l.placeOf(best)) < 0 {
 			best = region.ID
 		}

@@ -148,6 +148,7 @@ func (m *Machine) takeLeaf(from link.Sender, encoded []byte, spare bool) error {
 		err = link.ErrLimit
 	default:
 		h.keep(s, slices.Clone(encoded))
+		m.host.Fleet.Ended(s.Head)
 		if s.Prefix.First() == from.ID {
 			h.find(s).toldBoot = from.Boot
 		}
@@ -229,14 +230,4 @@ func (m *Machine) Restarted() {
 	for _, l := range m.handOver.leaves {
 		l.given = false
 	}
-}
-
-// Stoppers returns the nodes whose summaries of an epoch are kept here, and report a stop and no start.
-func (m *Machine) Stoppers(epoch int64) (nodes []ident.ID) {
-	for _, l := range m.handOver.leaves {
-		if head, err := summary.DecodeHead(l.encoded); err == nil && l.epoch == epoch && head.Stopping > head.Starting {
-			nodes = append(nodes, l.node.First())
-		}
-	}
-	return nodes
 }

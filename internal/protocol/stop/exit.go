@@ -51,8 +51,6 @@ type exit struct {
 	finishedAt time.Duration
 	// noticed are the peers that have been told that it is stopping.
 	noticed []link.Peer
-	// retractions take back the word that the process has started, and are awaited with the goodbyes.
-	retractions []*link.Transfer
 	// told is nil until the node has said goodbye. The goodbyes are awaited until doneAt.
 	told     map[link.Peer]bool
 	goodbyes []*link.Transfer
@@ -168,7 +166,6 @@ func (m *Machine) beginStop() {
 		}
 	}
 	m.startHandOver()
-	x.retractions = m.host.Own.Retract()
 	m.host.Clones.Stop(x.limit())
 }
 
@@ -238,8 +235,12 @@ func (m *Machine) Step() time.Duration {
 			return next
 		}
 		x.goodbyes = slices.DeleteFunc(x.goodbyes, (*link.Transfer).Acked)
-		if (len(x.goodbyes) > 0 || m.handOver.isRefusing()) && m.now.Mono < x.doneAt {
-			return x.doneAt
+		until := x.doneAt
+		if m.handOver.isRefusing() {
+			until = max(until, x.began+hopeLasts) // A peer that misses a refusal waits far longer for this node.
+		}
+		if (len(x.goodbyes) > 0 || m.handOver.isRefusing()) && m.now.Mono < until {
+			return until
 		}
 		x.phase = done
 	}
@@ -257,7 +258,7 @@ func (m *Machine) stepStop() (next time.Duration, finished bool) {
 			return min(next, due), false
 		}
 	}
-	kept := m.host.Records.Retire(x.forGood)
+	kept := m.host.Records.Retire()
 	r, retires := m.host.Engine, m.host.Engine != nil
 	relieved := x.phase == lingering || !retires || r.Retire() || m.isSpare(r)
 	if retires && x.phase == handingOver {
@@ -317,7 +318,7 @@ func (m *Machine) isSpare(r engine.Retirer) bool {
 // sayGoodbye tells the neighbours, the peers that send their parts to this node, and those that it has
 // heard during the stop. Its acknowledgement would otherwise pass with them for a sign that it can be a parent.
 func (m *Machine) sayGoodbye() {
-	m.exit.told, m.exit.goodbyes = map[link.Peer]bool{}, slices.Clone(m.exit.retractions)
+	m.exit.told, m.exit.goodbyes = map[link.Peer]bool{}, nil
 	var peers []link.Peer
 	if r := m.host.Engine; r != nil {
 		peers = r.Dependants()
@@ -343,6 +344,7 @@ func (m *Machine) tellGoodbye(to link.Peer, awaited bool) {
 	if goodbye := m.host.Contacts.Goodbye(to, x.forGood, m.goodbyesEnd()); awaited {
 		x.goodbyes = append(x.goodbyes, goodbye)
 	}
+	m.host.Own.Goodbye(to)
 }
 
 // queueing returns how much longer a stage of the stop may take where replies queue.

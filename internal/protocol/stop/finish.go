@@ -37,7 +37,7 @@ func (m *Machine) stepFinishing(placed bool) time.Duration {
 	case m.now.Mono < x.began+recordsWait && slices.ContainsFunc(m.handOver.leaves, func(l *leaf) bool { return l.labelled }):
 		return min(until, x.began+recordsWait)
 	case !x.busy:
-		m.host.Records.Retire(x.forGood)
+		m.host.Records.Retire()
 	}
 	return until
 }

@@ -134,7 +134,7 @@ func (m *Machine) isWanted(reserve *leaf) bool {
 
 func (m *Machine) useReserve(l *leaf) {
 	if s, err := decodeLeaf(l.encoded); err == nil && m.handOver.find(s) == nil {
-		s.Stopping, s.Leaving, s.Stoppers = 0, 0, 0
+		s.Stopping, s.Leaving = 0, 0
 		m.host.Own.Adopt(m.regionOf(l), s)
 	}
 }

@@ -5,7 +5,7 @@
 // What no peer has taken by then is in Saved, for the next process.
 //
 // It sends messages of link.KindHandOver and goodbyes, and has the engine, the records and the clones each retire in their turn.
-// It never reads a reading, an answer or the ledger: Host tells it what it needs of those.
+// It never reads a reading, an answer or the roster: Host tells it what it needs of those.
 package stop
 
 import (
@@ -50,8 +50,8 @@ type Own struct {
 	EndWith func(last int64)
 	// Freeze ends the readings of the epochs in flight, up to that one, and returns the node's summaries of them.
 	Freeze func() []*summary.Summary
-	// Retract takes back the word that the process has started, unless a total has shown it.
-	Retract func() []*link.Transfer
+	// Goodbye is told of each peer that the node says goodbye to.
+	Goodbye func(to link.Peer)
 	// Adopt adds another node's summary to an epoch that has begun.
 	Adopt func(region string, s *summary.Summary)
 	// Resumed is told that the engine has taken its abdication back, and Relieved that the node has given up its place in the tree.
@@ -62,6 +62,8 @@ type Own struct {
 type Fleet struct {
 	// Expected returns how many nodes the fleet is expected to have.
 	Expected func() int
+	// Ended is told of each summary that is handed to this node.
+	Ended func(summary.Head)
 	// LastMajority returns how many were in the last majority's total that counted this node, and its monotonic time.
 	LastMajority func() (nodes int, at time.Duration)
 	// RegionName returns "" for a region that the node has not heard of.
@@ -76,7 +78,7 @@ type Fleet struct {
 
 // Records are the past figures that the node holds for the fleet. The methods are those of recall.Service.
 type Records interface {
-	Retire(forGood bool) bool
+	Retire() bool
 	Stays(peer link.Peer)
 	IsCopying(peer ident.ID) bool
 	Unplaced() int

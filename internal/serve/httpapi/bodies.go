@@ -256,14 +256,21 @@ func (p *parser) observation() (summary.Observation, error) {
 	return o, err
 }
 
+// maxForgotten bounds the names in one request, each of which is announced by itself.
+const maxForgotten = 100
+
 // decodeForget reads the body of POST /v1/forget.
 func decodeForget(body []byte) (gone api.Forget, err error) {
+	named := false
 	err = parse(body, func(p *parser) error {
 		return p.object(func(name string) (err error) {
 			var keep uint64
 			switch name {
 			case "region":
 				gone.Region, err = p.text()
+			case "names":
+				gone.Names, err = array(p, (*parser).text)
+				named = true
 			case "keep":
 				keep, err = p.whole()
 				gone.Keep = int(min(keep, summary.MaxNodes))
@@ -271,13 +278,20 @@ func decodeForget(body []byte) (gone api.Forget, err error) {
 				_, err = p.expect('t', "true")
 				gone.Seeds = true
 			default:
-				err = fmt.Errorf("unknown field %.64q: the fields are region and keep, or seeds", name)
+				err = fmt.Errorf("unknown field %.64q: the fields are region with names or keep, or else seeds", name)
 			}
 			return err
 		})
 	})
-	if err == nil && (gone.Region != "") == gone.Seeds {
-		err = errors.New(`name the region to forget: {"region": "fra"}, or else the seeds: {"seeds": true}`)
+	switch {
+	case err != nil:
+	case named && (len(gone.Names) == 0 || len(gone.Names) > maxForgotten):
+		// An empty list must not pass for the whole region.
+		err = fmt.Errorf("names must have from 1 to %d names", maxForgotten)
+	case named && (gone.Keep > 0 || gone.Seeds):
+		err = errors.New("names goes with neither keep nor seeds")
+	case !named && (gone.Region != "") == gone.Seeds:
+		err = errors.New(`name the region to forget: {"region": "fra"}, or nodes: {"names": ["web-1"]}, or else the seeds: {"seeds": true}`)
 	}
 	return gone, err
 }

@@ -9,7 +9,6 @@ import (
 	"strconv"
 	"time"
 
-	"peerstat/api"
 	"peerstat/internal/agent"
 	"peerstat/internal/figures/query"
 	"peerstat/internal/protocol/node"
@@ -19,7 +18,7 @@ import (
 const (
 	// fetchTimeout bounds what one request spends on asking peers.
 	fetchTimeout = 15 * time.Second
-	// missingWeight is how many histories a list of missing nodes counts for, since it is not streamed.
+	// missingWeight is how many histories a list of nodes counts for, since it is not streamed.
 	missingWeight = 4
 	// slowestClient is the rate, in bytes a second, below which a large page is given up, since others wait for its memory.
 	slowestClient = 512 << 10
@@ -166,24 +165,4 @@ func (s *Server) names(w http.ResponseWriter, r *http.Request) {
 		startJSON(w, http.StatusOK)
 		_, _ = w.Write(text) // fails only if the client has gone
 	}
-}
-
-func (s *Server) missing(w http.ResponseWriter, r *http.Request) {
-	if !s.queue(w, r, s.fetches, missingWeight) {
-		return
-	}
-	defer s.fetches.Release(missingWeight)
-	allow(w, fetchTimeout)
-	ctx, cancel := context.WithTimeout(r.Context(), fetchTimeout)
-	defer cancel()
-	found, err := s.agent.Missing(ctx)
-	if err != nil {
-		fail(w, http.StatusServiceUnavailable, "the list of missing nodes is not available: "+err.Error())
-		return
-	}
-	body := api.Missing{Nodes: []api.Absentee{}, Truncated: found.Truncated, MissingRegions: s.view.Counts().MissingRegions}
-	for _, n := range found.Nodes {
-		body.Nodes = append(body.Nodes, api.Absentee{Name: n.Name, Region: n.Region, LastSeen: n.LastSeen.UTC(), State: string(n.State), Reason: n.Reason})
-	}
-	reply(w, http.StatusOK, body)
 }

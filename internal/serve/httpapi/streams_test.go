@@ -15,13 +15,13 @@ import (
 )
 
 // resultOf returns the answer of a fleet of one.
-func resultOf(t *testing.T, epoch int64, requests uint64, starting int) agent.Result {
+func resultOf(t *testing.T, epoch int64, requests uint64, stopping int) agent.Result {
 	var readings summary.Readings
 	testtool.Must(t, readings.Add(&summary.Batch{Counters: map[string]uint64{"requests": requests}}))
 	s := readings.Freeze(summary.Origin{ID: ident.Of("fra", "a"), Name: "a", Epoch: epoch})
 	var r agent.Result
 	r.Epoch, r.Status, r.Expected, r.Figures.Summaries = epoch, node.Converged, 1, []*summary.Summary{s}
-	r.Total = total.New(s, []total.Region{{Name: "fra", Counted: 1, Starting: starting}})
+	r.Total = total.New(s, []total.Region{{Name: "fra", Counted: 1, Stopping: stopping}})
 	return r
 }
 
@@ -31,10 +31,10 @@ func TestAStreamSendsNoEventForATotalThatLooksLikeTheLast(t *testing.T) {
 	for i, c := range []struct {
 		epoch    int64
 		requests uint64
-		starting int
+		stopping int
 		news     bool
 	}{{7, 1, 0, true}, {7, 1, 1, false}, {8, 1, 0, true}, {7, 1, 0, false}, {7, 2, 0, true}, {7, 1, 0, true}} {
-		r := resultOf(t, c.epoch, c.requests, c.starting)
+		r := resultOf(t, c.epoch, c.requests, c.stopping)
 		r.Age, r.Wait = time.Duration(i)*time.Second, time.Duration(i)*time.Second
 		page, err := view.Render(t.Context(), r, query.Query{})
 		testtool.Must(t, err)

@@ -88,10 +88,11 @@ func (s *Server) leave(w http.ResponseWriter, _ *http.Request) {
 
 func (s *Server) forget(w http.ResponseWriter, r *http.Request) {
 	s.withBody(w, r, func(body []byte) {
+		allow(w, fetchTimeout)
 		gone, err := decodeForget(body)
 		if err != nil {
 			fail(w, http.StatusBadRequest, err.Error())
-		} else if err := s.agent.Forget(gone); err != nil {
+		} else if err := s.agent.Forget(r.Context(), gone); err != nil {
 			fail(w, http.StatusConflict, err.Error())
 		} else {
 			reply(w, http.StatusOK, api.Done{Message: forgotten(gone) + ", from the next answer on"})
@@ -103,6 +104,10 @@ func forgotten(gone api.Forget) string {
 	switch {
 	case gone.Seeds:
 		return "the seeds are no longer waited for"
+	case len(gone.Names) == 1:
+		return fmt.Sprintf("node %q is no longer expected", gone.Names[0])
+	case len(gone.Names) > 1:
+		return fmt.Sprintf("the %d nodes are no longer expected", len(gone.Names))
 	case gone.Keep > 0:
 		return fmt.Sprintf("region %q is expected to have %d nodes", gone.Region, gone.Keep)
 	}

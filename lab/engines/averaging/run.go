@@ -146,7 +146,8 @@ func (r *run) look() {
 		return
 	}
 	if s := r.pool.result(r.epoch, r.config.Grounds); s != nil {
-		regions := r.host.Ledger.Complete([]total.Region{{Name: wholeFleet, Counted: s.Counted, Idle: s.Idle}})
+		heard := []total.Region{{Name: wholeFleet, Counted: s.Counted, Idle: s.Idle}}
+		regions := total.Complete(heard, r.host.Roster.Census(r.epoch, heard, nil))
 		r.hold(total.New(s, regions), r.pool.blocks[0].version, link.Peer{})
 	}
 }

@@ -292,7 +292,8 @@ func (l *ladder) merge(cluster ident.Prefix, children []*version) *version {
 	case regionDepth:
 		rows = []total.Region{total.RowOf(l.Region, merged.Head)}
 	case 0:
-		rows = l.Ledger.Complete(rows)
+		slices.SortFunc(rows, total.Region.Compare)
+		rows = total.Complete(rows, l.Roster.Census(merged.Epoch, rows, nil))
 	}
 	return newVersion(&labelled, rows)
 }

@@ -1,0 +1,146 @@
+package node
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"peerstat/internal/base/clock"
+	"peerstat/internal/base/ident"
+	"peerstat/internal/figures/total"
+	"peerstat/internal/protocol/link"
+	"peerstat/internal/protocol/member"
+	"peerstat/internal/protocol/roster"
+)
+
+func (n *Node) newRoster(contacts *member.Table) *roster.Roster {
+	return roster.New(roster.Host{
+		Region: n.cfg.Region, Label: roster.Label{Name: n.cfg.Name, Release: n.cfg.Release[:min(len(n.cfg.Release), roster.MaxRelease)]},
+		Epochs: n.epochs, Now: &n.now, Link: n.link, Contacts: contacts, Seed: n.cfg.Seed,
+		ForgetAfter: cmp.Or(n.cfg.ForgetAfter, roster.DefaultForgetAfter), LeftOut: n.ownAbsence,
+	})
+}
+
+// stepRoster comes before the engine's step, so that the offer of a node's last epoch says that it leaves.
+func (n *Node) stepRoster() time.Duration {
+	c := &n.calendar
+	leaves, _ := n.exit.After(c.last)
+	return n.members.Step(roster.Self{Joined: n.trusted(), First: c.first, Last: c.last, ForGood: leaves, Ends: n.exit.Stopping() || c.open > c.last})
+}
+
+// Members fetches a page of the nodes that the latest answer expects, and of those that have lately gone.
+// It calls done once, which must not call the node.
+func (n *Node) Members(now clock.Time, q roster.Query, done func(roster.List, error)) {
+	n.advance(now)
+	defer n.step()
+	if latest := n.Latest(now); latest.Total == nil {
+		done(roster.List{}, &NoAnswerError{latest.Reason})
+	} else {
+		n.members.List(latest.Total, q, func(l roster.List) { done(l, nil) })
+	}
+}
+
+// NoAnswerError refuses what can be told only beside an answer.
+type NoAnswerError struct{ Reason string }
+
+func (e *NoAnswerError) Error() string {
+	return "this node has no answer, so it cannot tell who is counted: " + e.Reason
+}
+
+// Missing is Members for the nodes that are not counted, in one page. Without an answer the list is empty and truncated.
+func (n *Node) Missing(now clock.Time, done func(roster.List)) {
+	n.Members(now, roster.Query{Absent: true, Limit: roster.MaxPage}, func(l roster.List, err error) {
+		l.Truncated = l.Truncated || l.Next != nil || err != nil
+		done(l)
+	})
+}
+
+// Names finds the names of as many peers as it can within about a second. It calls done once, which must not call the node.
+func (n *Node) Names(now clock.Time, peers []link.Peer, done func(map[ident.ID]string)) {
+	n.advance(now)
+	n.members.Names(peers, done)
+	n.step()
+}
+
+// judged returns the answer against which nodes may be forgotten. An order is dated by this node's clock.
+func (n *Node) judged(now clock.Time) (*total.Total, error) {
+	latest := n.Latest(now)
+	switch {
+	case latest.Total == nil:
+		return nil, &NoAnswerError{latest.Reason}
+	case n.time.Adrift():
+		return nil, errors.New(n.adriftMessage())
+	}
+	return latest.Total, nil
+}
+
+// Forget makes the whole fleet expect only keep nodes in a region, whose others are gone for good.
+func (n *Node) Forget(now clock.Time, region string, keep int) error {
+	n.advance(now)
+	defer n.step()
+	t, err := n.judged(now)
+	if err != nil {
+		return err
+	}
+	row := total.RowIn(t.Regions(), region)
+	running, expected, stopped := row.Present()-row.Leaving, row.Expected-row.Clones-row.Leaving, total.CountIn(t.Census(), region).Stopped+row.Stopping
+	switch {
+	case running > keep && row.Stopping > 0:
+		return fmt.Errorf("region %q had %d running nodes at the last close, of which %d were stopping: "+
+			"try again in an epoch, which shows whether they are back", region, running, row.Stopping)
+	case running > keep && running > 0:
+		return fmt.Errorf("region %q still has %d running nodes: pass --keep %d to forget only the others, "+
+			"or run 'peerstat leave' on each", region, running, running)
+	case expected <= 0:
+		return fmt.Errorf("no region named %q is expected", region)
+	case keep < 0 || keep >= expected:
+		return fmt.Errorf("region %q is expected to have %d nodes, so --keep must be from 0 to %d", region, expected, expected-1)
+	case stopped > 0 && keep > row.Counted-row.Leaving-row.Stopping && row.Present() > 0 && n.isSureMajority(t):
+		// A count cannot say whose places are to be kept.
+		return fmt.Errorf("region %q has %d nodes that have stopped and may be restarting: name the nodes to forget, "+
+			"or try again once those are counted, or after %d epochs", region, stopped, roster.StopEpochs)
+	}
+	n.members.Forget(t, region, keep)
+	return nil
+}
+
+// ForgetNodes makes the whole fleet stop expecting the named nodes, or none of them. The region may be empty
+// unless two missing nodes share a name. It calls done once, which must not call the node.
+func (n *Node) ForgetNodes(now clock.Time, region string, names []string, done func(error)) {
+	n.advance(now)
+	defer n.step()
+	t, err := n.judged(now)
+	if err != nil {
+		done(err)
+		return
+	}
+	n.members.List(t, roster.Query{Region: region, Absent: true, Limit: roster.MaxPage}, func(missing roster.List) {
+		ids, err := toForget(missing, names)
+		for _, id := range ids {
+			n.members.ForgetNode(id, t.Epoch)
+		}
+		done(err)
+	})
+}
+
+// toForget finds names among the missing nodes. One whose name is lost is found by its id.
+func toForget(missing roster.List, names []string) (ids []ident.ID, err error) {
+	for _, name := range names {
+		found := slices.DeleteFunc(slices.Clone(missing.Nodes), func(m roster.Member) bool { return ident.Of(m.Region, name).Node|1 != m.ID.Node|1 })
+		switch {
+		case len(found) == 0 && (missing.Truncated || missing.Next != nil):
+			return nil, fmt.Errorf("no node named %q is among the missing nodes that could be listed: pass --region, or forget by count with --keep", name)
+		case len(found) == 0:
+			return nil, fmt.Errorf("no node named %q is missing: check 'peerstat members', and run 'peerstat leave' on a node that is up", name)
+		case len(found) > 1:
+			return nil, fmt.Errorf("regions %q and %q each lack a node named %q: pass --region", found[0].Region, found[1].Region, name)
+		case found[0].State == roster.Late || found[0].State == roster.Restarted:
+			return nil, fmt.Errorf("node %q is up, though it is not counted: run 'peerstat leave' on it", name)
+		case found[0].State != roster.Left:
+			ids = append(ids, found[0].ID)
+		}
+	}
+	return ids, nil
+}

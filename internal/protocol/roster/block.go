@@ -1,0 +1,239 @@
+package roster
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"peerstat/internal/base/clock"
+	"peerstat/internal/base/ident"
+	"peerstat/internal/figures/roll"
+)
+
+const (
+	// StopEpochs is how many epochs after the last that counts it a stopped node is no longer expected.
+	StopEpochs = 6
+	// stopMisses is how many of a majority's totals must lack it first. After a cut, word of a restart needs that long to get round.
+	stopMisses = 3
+	// A region of up to wholeRegion nodes is one block, since its nodes are told all of its roll. The blocks of a
+	// larger one have up to blockSize nodes on average. That makes each a cluster of the tree: eight cells of up to 20.
+	wholeRegion, blockSize = 1024, 21<<3 - 1
+	// maxEntries bounds a block with its tombstones. It is an hour of 2% taking new names in each epoch.
+	maxEntries = 16_384
+)
+
+// BlockDepth returns how many leading id bits the nodes of a block share, in a region of some size.
+func BlockDepth(size int) (depth int) {
+	if size <= wholeRegion {
+		return ident.RegionDepth
+	}
+	for ; size > blockSize; size /= 2 {
+		depth++
+	}
+	return depth
+}
+
+// block is a copy of the entries of one cluster of nodes.
+type block struct {
+	prefix ident.Prefix
+	epochs clock.Epochs
+	// entries are in order of key. None is stamped before the horizon, so an old disk cannot revive a node whose tombstone has gone.
+	entries []entry
+	horizon time.Duration
+	// changes counts those to the entries.
+	changes int
+}
+
+func (b *block) find(key roll.Key) (int, bool) {
+	return slices.BinarySearchFunc(b.entries, key, func(e entry, key roll.Key) int { return cmp.Compare(e.key, key) })
+}
+
+func (b *block) get(key roll.Key) (e entry, found bool) {
+	at, found := b.find(key)
+	if found {
+		e = b.entries[at]
+	}
+	return e, found
+}
+
+func (b *block) has(key roll.Key) bool {
+	return b.prefix.Has(ident.ID{Region: b.prefix.First().Region, Node: uint64(key)})
+}
+
+// put joins an entry, and returns the result. If the two differed in some detail, it says which of them was behind.
+func (b *block) put(e entry, d detail) (held *entry, learned, outdated bool) {
+	at, found := b.find(e.key)
+	if !found && (e.stamp < b.horizon || !b.has(e.key) || len(b.entries) >= maxEntries) {
+		return nil, false, false
+	}
+	b.changes++
+	if !found {
+		e.due = 0
+		b.entries = slices.Insert(b.entries, at, e)
+		return &b.entries[at], true, false
+	}
+	held = &b.entries[at]
+	before := *held
+	*held = before.join(e)
+	if held.state == up && before.state == up && e.state == up && held.label == before.label && before.missed == held.missed {
+		return held, false, false
+	}
+	return held, held.hash(d) != before.hash(d), held.hash(0) != e.hash(0)
+}
+
+// sighting returns what a key in one of an epoch's rolls proves. A counted node was up when the epoch opened,
+// though it may have stopped since and left its readings with a peer. One that sits out was up at the close.
+func (b *block) sighting(key roll.Key, epoch int64) entry {
+	opened := millis(b.epochs.Open(epoch))
+	e := entry{key: roll.KeyOf(ident.ID{Node: uint64(key)}, true), since: opened, stamp: opened + time.Millisecond}
+	if e.key != key {
+		e.stamp = b.closeOf(epoch)
+	}
+	return e
+}
+
+func (b *block) closeOf(epoch int64) time.Duration { return millis(b.epochs.Close(epoch)) }
+
+// epochOf returns the epoch of a stamp. A close belongs to the epoch that it ends.
+func (b *block) epochOf(stamp time.Duration) int64 { return b.epochs.At(stamp - 1) }
+
+// age takes a majority's total of an epoch, whose roll has been sighted. It counts a miss for each stopped node that the
+// total lacks, and for each running one if limit is not zero. It buries those that have missed enough, and yields what is news.
+func (b *block) age(epoch int64, limit int32, news func(e *entry)) {
+	b.changes++
+	for i := range b.entries {
+		e := &b.entries[i]
+		if e.isTombstone() || b.epochOf(e.stamp) >= epoch || e.state == up && limit == 0 {
+			continue
+		}
+		e.missed++
+		switch {
+		case e.state == stopped && e.missed >= stopMisses && b.epochOf(e.counted)+StopEpochs <= epoch+1:
+			e.bury(departed, b.closeOf(epoch))
+		case e.state == up && e.missed >= limit:
+			e.bury(gone, b.closeOf(epoch))
+			news(e)
+		case e.state == up && e.missed == 1:
+			news(e)
+		}
+	}
+}
+
+// forget buries the members that have not been seen since an epoch opened, but for the last few to have been seen.
+// With all set, the departed are forgotten too.
+func (b *block) forget(epoch int64, spare int, all bool, news func(e *entry)) {
+	var absent []*entry
+	for i, s := range b.standings(epoch + 1) {
+		e := &b.entries[i]
+		if s.isExpected() && !e.isTombstone() && b.epochOf(e.stamp) < epoch || all && (e.state == departed || e.state == stopped) {
+			absent = append(absent, e)
+		}
+	}
+	slices.SortStableFunc(absent, func(a, b *entry) int {
+		return cmp.Or(cmp.Compare(oneIf(b.isSilent()), oneIf(a.isSilent())), cmp.Compare(a.stamp, b.stamp))
+	})
+	for _, e := range absent[:max(len(absent)-spare, 0)] {
+		if e.state == stopped && !all {
+			e.bury(departed, b.closeOf(epoch))
+		} else {
+			*e = e.join(b.forgotten(e.key, epoch))
+			e.bury(gone, b.closeOf(epoch))
+		}
+		news(e)
+	}
+	b.changes++
+}
+
+// forgotten is an operator's word that a node has not been seen since an epoch opened, and will not be.
+func (b *block) forgotten(key roll.Key, epoch int64) entry {
+	return entry{key: key, state: gone, stamp: b.closeOf(epoch - 1), until: b.closeOf(epoch), since: b.closeOf(epoch - 1)}
+}
+
+// remembers returns how long a tombstone is kept: an hour, unless epochs are so long that a stop takes that.
+func remembers(epochs clock.Epochs) time.Duration { return max(time.Hour, 2*StopEpochs*epochs.Length) }
+
+// isExpired reports whether an entry no longer has any say in an epoch.
+func (b *block) isExpired(e *entry, epoch int64) bool {
+	return e.isTombstone() && e.stamp+remembers(b.epochs) < b.closeOf(epoch) && e.until < b.closeOf(epoch-StopEpochs)
+}
+
+func (b *block) expired(epoch int64) (n int) {
+	for i := range b.entries {
+		n += oneIf(b.isExpired(&b.entries[i], epoch))
+	}
+	return n
+}
+
+// expire moves the horizon past the tombstones that have expired, or all of them in a block that is nearly full. It never passes another entry.
+func (b *block) expire(epoch int64) {
+	crowded := len(b.entries) > maxEntries*7/8
+	last, bound := time.Duration(0), clock.Never
+	for i := range b.entries {
+		if e := &b.entries[i]; b.isExpired(e, epoch) || crowded && e.isTombstone() && e.until < b.closeOf(epoch-StopEpochs) {
+			last = max(last, e.stamp+time.Millisecond)
+		} else {
+			bound = min(bound, e.stamp)
+		}
+	}
+	b.trim(min(last, bound))
+}
+
+func (b *block) trim(horizon time.Duration) {
+	if horizon > b.horizon {
+		b.horizon = horizon
+		b.entries = slices.DeleteFunc(b.entries, func(e entry) bool { return e.stamp < horizon })
+		b.changes++
+	}
+}
+
+// undate makes whatever is dated after a time as old as can be. A clock that was ahead would otherwise outvote all later news.
+func (b *block) undate(after time.Duration) {
+	if b.horizon > after {
+		b.horizon = 0
+	}
+	for i := range b.entries {
+		if b.entries[i].undate(after, b.horizon) {
+			b.changes++
+		}
+	}
+}
+
+func (e *entry) undate(after, oldest time.Duration) (changed bool) {
+	if e.label != nil && e.label.Started > after {
+		e.label, changed = &Label{e.label.Name, e.label.Release, time.Millisecond}, true
+	}
+	for _, t := range []*time.Duration{&e.stamp, &e.until, &e.since, &e.counted} {
+		if *t > after {
+			*t, changed = max(oldest, time.Millisecond), true
+		}
+	}
+	return changed
+}
+
+// bucket returns which of 2^bits equal parts of the block a key is in.
+func (b *block) bucket(key roll.Key, bits int) int {
+	return int(uint64(key) << b.prefix.Depth() >> (64 - bits))
+}
+
+// digests returns one for each bucket. They are equal for copies that agree in an epoch.
+func (b *block) digests(epoch int64, d detail, bits int) []uint32 {
+	// When a node joined matters only if it may have replaced one that stopped.
+	firstStop := clock.Never
+	for i := range b.entries {
+		if e := &b.entries[i]; (e.state == stopped || e.state == departed) && !b.isExpired(e, epoch) {
+			firstStop = min(firstStop, b.closeOf(b.epochOf(e.stamp)-1))
+		}
+	}
+	sums := make([]uint32, 1<<bits)
+	for i := range b.entries {
+		e := &b.entries[i]
+		if b.isExpired(e, epoch) {
+			continue
+		}
+		sum := &sums[b.bucket(e.key, bits)]
+		if *sum += uint32(e.hash(d)); e.since >= firstStop {
+			*sum += uint32(ident.Mix(uint64(e.key), uint64(e.since), 0))
+		}
+	}
+	return sums
+}

@@ -1,0 +1,330 @@
+package roster
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"peerstat/internal/base/clock"
+	"peerstat/internal/base/ident"
+	"peerstat/internal/figures/roll"
+	"peerstat/internal/figures/summary"
+	"peerstat/internal/figures/total"
+)
+
+// keptRounds is for how many epochs after the next close an epoch can be some node's latest answer.
+const keptRounds = 2
+
+// round is what the node has of one epoch.
+type round struct {
+	epoch int64
+	// reports are the best that peers have sent, in order of block.
+	reports []report
+	// rolls are those of its last few totals, oldest first.
+	rolls []*seen
+	// hasMajority is set once a total is a majority's, and newsThen is what Roster.news was at the first total.
+	hasTotal, hasMajority bool
+	newsThen              int
+}
+
+const (
+	// maxRolls is for a node's answer, the total that will replace it, and those of a few peers that are behind.
+	maxRolls = 4
+	// maxViews is for the answers of the two epochs in flight.
+	maxViews = 2
+)
+
+// seen is who is known to be in a total from this node's block.
+type seen struct {
+	digest  uint64
+	counted int
+	row     total.Region
+	roll    roll.Roll
+	// keys is how many of all regions have been sighted.
+	keys int
+}
+
+// view is a total, decoded.
+type view struct {
+	total     *total.Total
+	rows      []total.Region
+	census    []total.Count
+	strangers bool
+}
+
+func (r *Roster) round(epoch int64) *round {
+	if at := slices.IndexFunc(r.rounds, func(o *round) bool { return o.epoch == epoch }); at >= 0 {
+		return r.rounds[at]
+	}
+	o := &round{epoch: epoch}
+	if epoch >= r.closed-keptRounds && epoch <= r.closed+2 {
+		r.rounds = append(r.rounds, o)
+	}
+	return o
+}
+
+func (r *Roster) view(t *total.Total) *view {
+	if at := slices.IndexFunc(r.views, func(v *view) bool { return v.total.Digest == t.Digest }); at >= 0 {
+		return r.views[at]
+	}
+	t = t.AsMade()
+	v := &view{total: t, rows: t.Regions(), census: t.Census(), strangers: t.HearsStrangers()}
+	r.views = slices.DeleteFunc(r.views, func(o *view) bool { return o.total.Epoch == t.Epoch })
+	r.views = append(slices.Delete(r.views, 0, max(len(r.views)+1-maxViews, 0)), v)
+	return v
+}
+
+// report is what one copy says of its block in an epoch. It is all that a maker needs, however large the block is.
+type report struct {
+	block ident.Prefix
+	tally
+	// These three are the copy's.
+	known, falls int
+	version      int64
+	// isHome is set if it is from one of the block's own nodes, which has no sign of having missed anything.
+	isHome bool
+}
+
+func (r *Roster) reportOf(h *held, epoch int64) report {
+	t := r.tallyOf(h, epoch)
+	if f := r.of(h.region()); h.known < f.Expected && h.version < epoch-1 && f.dated > 0 {
+		// The copy has been put together since the floor was.
+		h.known = max(h.known, h.tally(h.epochOf(f.dated), clock.Never).expected)
+	}
+	return report{h.prefix, t, h.known, h.falls, min(h.version, epoch-1), h == r.home && !h.behind && r.hasAllNames(h)}
+}
+
+// or returns the report from home, then that of the copy that was last known to be right, and then of the one that has had more names.
+// If that leaves a tie it is a's when a is this node's own, since the sender's news came with b. Otherwise it is the higher.
+func (a report) or(b report, isOwn bool) report {
+	order := cmp.Or(cmp.Compare(oneIf(a.isHome), oneIf(b.isHome)), cmp.Compare(a.version, b.version), cmp.Compare(a.known, b.known),
+		oneIf(isOwn), cmp.Compare(a.expected, b.expected))
+	if order < 0 {
+		a, b = b, a
+	}
+	a.known = max(a.known, b.known)
+	return a
+}
+
+func withReport(list []report, more report, isOwn bool) []report {
+	at, found := slices.BinarySearchFunc(list, more.block, func(o report, p ident.Prefix) int { return o.block.Compare(p) })
+	if found {
+		list[at] = more.or(list[at], isOwn)
+	} else if len(list) < maxBlocks {
+		list = slices.Insert(list, at, more)
+	}
+	return list
+}
+
+// reports returns the best for each block, among those that have come and those of some of the node's copies.
+func (r *Roster) reports(epoch int64, speaks func(*held) bool) []report {
+	list := slices.Clone(r.round(epoch).reports)
+	for _, h := range r.blocks {
+		if len(h.entries) > 0 && speaks(h) {
+			list = withReport(list, r.reportOf(h, epoch), true)
+		}
+	}
+	return list
+}
+
+// Census returns a count for each region that a total has heard from, or that has a floor. The rolls are those of its parts.
+func (r *Roster) Census(epoch int64, heard []total.Region, rolls roll.Book) []total.Count {
+	r.sight(epoch, rolls, false)
+	sums := map[uint32]report{}
+	for _, more := range r.reports(epoch, func(*held) bool { return true }) {
+		if id := more.block.First(); more.block == r.blockOf(id) {
+			sum := sums[id.Region]
+			sum.tally = sum.plus(more.tally)
+			sum.known, sum.falls = sum.known+more.known, max(sum.falls, more.falls)
+			sums[id.Region] = sum
+		}
+	}
+	var census []total.Count
+	for _, f := range r.list {
+		c := r.count(epoch, f, total.RowIn(heard, f.Name).Present(), sums[f.id])
+		if c.Expected+c.Departed > 0 || f.Expected > 0 || f.changed > r.closeOf(epoch-StopEpochs) {
+			census = append(census, c)
+		}
+	}
+	for _, row := range heard {
+		if _, found := r.find(row.Name); !found {
+			f := r.named(row.Name)
+			census = append(census, r.count(epoch, f, row.Present(), sums[f.id]))
+		}
+	}
+	return withinLimit(census, heard)
+}
+
+// Recount returns the counts that a revision changes: those of the regions that it adds to, and of those that are still absent.
+func (r *Roster) Recount(onto *total.Total, shares []total.Region, rolls roll.Book) []total.Count {
+	before, rows := r.view(onto).census, onto.RegionsWith(shares)
+	return slices.DeleteFunc(r.Census(onto.Epoch, rows, rolls), func(c total.Count) bool {
+		return c == total.CountIn(before, c.Name) || total.RowIn(shares, c.Name).Present() == 0 && total.RowIn(rows, c.Name).Present() > 0
+	})
+}
+
+// count is the rule for a region. Its names decide if the copies have had as many as its floor counts. If not, some names are
+// out of reach or lost, and the floor stands until they are back, or would have aged out.
+func (r *Roster) count(epoch int64, f floor, present int, names report) total.Count {
+	c, closed := f.Count, r.closeOf(epoch)
+	isNext := f.dated == r.closeOf(epoch-1)
+	if isLarge := BlockDepth(f.Expected) > ident.RegionDepth; isLarge && names.stopped+names.departed > 0 {
+		c.Churn += int((closed - f.dated) / r.host.Epochs.Length)
+		c.Churn = max(min(c.Churn, int(remembers(r.host.Epochs)/r.host.Epochs.Length)), 1)
+	} else {
+		c.Churn = 0
+	}
+	names.tally = names.net()
+	c.Expected = max(names.expected, present)
+	if names.known > 0 && (names.known >= f.Expected || names.falls > f.Falls) || present >= f.Expected && present > 0 || f.Held >= r.silentEpochs() && present > 0 {
+		c.Falls, c.Stopped, c.Relieved, c.Departed, c.Held = max(f.Falls, names.falls), names.stopped, names.relieved, names.departed, 0
+		if isNext && f.stopping > present {
+			c.Relieved = max(c.Relieved, f.stopping-c.Stopped) // After a mass stop the entries may be slower than the total.
+		}
+		if c.Expected < f.Expected && c.Falls == f.Falls && f.changed <= closed {
+			c.Falls = min(c.Falls+1, total.MaxFalls)
+		}
+	} else {
+		if f.changed+remembers(r.host.Epochs) < r.closeOf(epoch+StopEpochs) || names.departed > 0 {
+			c.Departed = names.departed
+		}
+		c.Expected, c.Stopped = max(c.Expected, f.Expected), max(f.Stopped+f.stopping+f.leaving, names.stopped)
+		c.Relieved = max(f.Relieved, names.relieved)
+		c.Held += oneIf(present > 0 && f.dated < closed)
+	}
+	c.Stopped = min(c.Stopped, c.Expected-present)
+	c.Relieved = min(c.Relieved, c.Expected-present-c.Stopped)
+	return bounded(c)
+}
+
+// withinLimit sorts a census, and keeps as many regions as a total has room for, those that were heard from first.
+func withinLimit(census []total.Count, heard []total.Region) []total.Count {
+	if len(census) > ident.MaxRegions {
+		slices.SortStableFunc(census, func(a, b total.Count) int {
+			return cmp.Or(cmp.Compare(total.RowIn(heard, b.Name).Counted, total.RowIn(heard, a.Name).Counted), cmp.Compare(b.Expected, a.Expected))
+		})
+		census = census[:ident.MaxRegions]
+	}
+	slices.SortFunc(census, func(a, b total.Count) int { return strings.Compare(a.Name, b.Name) })
+	return census
+}
+
+// Least returns the regions that have more nodes by this node's floors than a total expects, since its maker knew less.
+// A floor that has changed since the total's epoch says nothing of it, so for such a region the earlier result stands.
+func (r *Roster) Least(t *total.Total, earlier []total.Region) (least []total.Region) {
+	census, closed := r.view(t).census, r.closeOf(t.Epoch)
+	for _, f := range r.list {
+		c, nodes := total.CountIn(census, f.Name), f.Expected
+		if f.changed > closed {
+			nodes = total.RowIn(earlier, f.Name).Expected
+		} else if f.dated < closed {
+			nodes -= f.leaving
+		}
+		if nodes > c.Expected && c.Falls <= f.Falls {
+			least = append(least, total.Region{Name: f.Name, Expected: nodes})
+		}
+	}
+	return least
+}
+
+// IsMajority reports whether a total shows over half of the nodes that it or this node expects, but for those that are stopped or relieved.
+func (r *Roster) IsMajority(t *total.Total) bool {
+	v := r.view(t)
+	running := v.total.Expected
+	for _, c := range v.census {
+		running -= c.Stopped + c.Relieved
+	}
+	for _, more := range r.Least(t, nil) {
+		running += more.Expected - total.CountIn(v.census, more.Name).Expected
+	}
+	return total.Majority(t.Counted+t.Idle, running)
+}
+
+// Raise takes each version of a total. A majority's census becomes the floors. Any other total only raises them to the nodes that it shows.
+func (r *Roster) Raise(t *total.Total) {
+	v, o, closed := r.view(t), r.round(t.Epoch), r.closeOf(t.Epoch)
+	isMajority, knowsMore := r.IsMajority(t) && !r.Unsure, false
+	if isMajority && !o.hasMajority && r.settled < t.Epoch-2+int64(oneIf(t.Epoch <= r.closed)) && r.home.version > 0 {
+		r.home.behind = true
+	}
+	o.hasMajority = o.hasMajority || isMajority
+	for _, c := range v.census {
+		c, f, row := bounded(c), r.named(c.Name), total.RowIn(v.rows, c.Name)
+		switch order := compareCounts(c, f.Count); {
+		case f.changed > closed || f.order.closed >= closed:
+			continue
+		case isMajority && order >= 0 && f.dated <= closed:
+			if order > 0 {
+				f.changed = closed
+			}
+			if v.strangers {
+				c.Held = min(c.Held, f.Held)
+			}
+			f.Count, f.dated, f.stopping, f.leaving = c, closed, row.Stopping, min(row.Leaving, c.Expected)
+		case min(row.Present(), summary.MaxNodes) > f.Expected:
+			f.Expected, f.changed = min(row.Present(), summary.MaxNodes), closed
+		}
+		knowsMore = knowsMore || c.Expected > f.Expected && c.Falls >= f.Falls
+		if at, found := r.find(c.Name); found {
+			r.list[at] = f
+		} else if f.changed > 0 {
+			r.put(f)
+		}
+	}
+	r.followFloors()
+	for _, h := range r.blocks {
+		if total.RowIn(v.rows, r.of(h.region()).Name).Present() > 0 {
+			h.present = max(h.present, closed)
+		}
+	}
+	if !o.hasTotal {
+		o.hasTotal, o.newsThen = true, r.news
+		if knowsMore {
+			r.Verify(false)
+		}
+	}
+}
+
+// Observe takes what is known so far of who is in a total.
+func (r *Roster) Observe(t *total.Total, rolls roll.Book) {
+	o, keys := r.round(t.Epoch), 0
+	for _, page := range rolls {
+		keys += len(page.Roll)
+	}
+	if len(o.rolls) == 0 || o.rolls[len(o.rolls)-1].digest != t.Digest {
+		o.rolls = append(slices.Delete(o.rolls, 0, max(len(o.rolls)+1-maxRolls, 0)), &seen{digest: t.Digest, counted: t.Counted, row: total.RowIn(r.view(t).rows, r.host.Region)})
+	}
+	if s := o.rolls[len(o.rolls)-1]; keys > s.keys {
+		s.keys, s.roll = keys, rolls.Of(r.self.Region).Within(r.home.prefix)
+		r.sight(t.Epoch, rolls, true)
+		if r.isWhole(s) {
+			r.home.rolled = max(r.home.rolled, t.Epoch)
+		}
+	}
+}
+
+// isWhole reports whether a roll has all who are in its total from this node's block. No row says how many that is in a large region.
+func (r *Roster) isWhole(s *seen) bool {
+	if r.home.isWhole() {
+		return s.roll.Counted() == s.row.Counted && s.roll.Idle() == s.row.Idle
+	}
+	return 2*len(s.roll) >= s.row.Present()>>r.home.prefix.Depth()
+}
+
+// StoppedBefore returns how many of the nodes that a total expects had stopped cleanly before its epoch.
+func (r *Roster) StoppedBefore(t *total.Total) (nodes int) {
+	for _, c := range r.view(t).census {
+		nodes += c.Stopped
+	}
+	return nodes
+}
+
+// Departed returns how many nodes a total says have departed, and the regions that have no other.
+func (r *Roster) Departed(t *total.Total) (nodes int, regions []string) {
+	for _, c := range r.view(t).census {
+		if nodes += c.Departed; c.Departed > 0 && c.Expected == 0 {
+			regions = append(regions, c.Name)
+		}
+	}
+	return nodes, regions
+}

@@ -1,0 +1,178 @@
+package roster
+
+import (
+	"cmp"
+	"encoding/binary"
+	"math"
+	"time"
+
+	"peerstat/internal/base/clock"
+	"peerstat/internal/base/ident"
+	"peerstat/internal/base/wire"
+	"peerstat/internal/figures/roll"
+)
+
+// MaxRelease is the longest name of a release, in bytes.
+const MaxRelease = 128
+
+// state is the last thing known of a node. At one stamp the higher state wins. Numbers are part of the wire format.
+type state uint8
+
+const (
+	up state = iota
+	// A stopped node is still expected, since it may be restarting.
+	stopped
+	// The rest are tombstones. A departed node stopped and stayed away. One that is gone aged out or was forgotten.
+	departed
+	gone
+	left
+)
+
+// Label is what a process says of itself. It is immutable.
+type Label struct {
+	Name, Release string
+	Started       time.Duration
+}
+
+func (l *Label) compare(other *Label) int {
+	if l == nil || other == nil {
+		return cmp.Compare(oneIf(l != nil), oneIf(other != nil))
+	}
+	return cmp.Or(cmp.Compare(l.Started, other.Started), cmp.Compare(l.Release, other.Release), cmp.Compare(l.Name, other.Name))
+}
+
+func oneIf(b bool) int {
+	if b {
+		return 1
+	}
+	return 0
+}
+
+// entry is what is known of one node. Its times are on the wall clock, in whole milliseconds.
+type entry struct {
+	key roll.Key
+	// label is nil on most nodes of a large fleet, which need only the key.
+	label *Label
+	// stamp is when the state was last known to be true. Silence never moves it, so any later sighting wins.
+	stamp time.Duration
+	state state
+	// missed is how many of a majority's totals have lacked the node since the stamp.
+	missed int32
+	// until is the close of the last epoch that expects a tombstone's node.
+	until time.Duration
+	// since is the opening of the first epoch in which the node was known, and counted the close of the last that counted it.
+	since, counted time.Duration
+	// due is the last epoch whose totals are to carry the entry as news. It is not shared.
+	due int64
+}
+
+// join is the roster's one rule. It is commutative, associative and idempotent.
+func (e entry) join(other entry) entry {
+	switch cmp.Or(cmp.Compare(e.stamp, other.stamp), cmp.Compare(e.state, other.state)) {
+	case -1:
+		e.stamp, e.state, e.missed, e.until = other.stamp, other.state, other.missed, other.until
+	case 0:
+		e.missed, e.until = max(e.missed, other.missed), min(e.until, other.until)
+	}
+	if e.label.compare(other.label) < 0 {
+		e.label = other.label
+	}
+	e.since, e.counted = min(e.since, other.since), max(e.counted, other.counted)
+	return e
+}
+
+func (e *entry) isTombstone() bool { return e.state > stopped }
+
+func (e *entry) isSilent() bool { return e.state == up && e.missed > 0 }
+
+// bury makes a tombstone of the entry.
+func (e *entry) bury(as state, until time.Duration) { e.state, e.missed, e.until = as, 0, until }
+
+// detail says how much of an entry two copies must agree on.
+type detail uint8
+
+const (
+	// withSilence adds since when a node has been silent, which only its own block sees.
+	withSilence detail = 1 << iota
+	withLabels
+)
+
+// hash is equal for entries that agree. The stamps of running nodes move with every roll, and are left out.
+func (e *entry) hash(d detail) uint64 {
+	var stamp, more uint64
+	if e.state != up || d&withSilence != 0 && e.missed > 0 {
+		stamp = uint64(e.stamp)
+	}
+	if d&withSilence != 0 && e.state == stopped {
+		stamp += uint64(min(e.missed, stopMisses))
+	}
+	if d&withLabels != 0 && e.label != nil {
+		more = uint64(e.label.Started)
+	}
+	return ident.Mix(uint64(e.key), stamp, more+uint64(e.state))
+}
+
+func millis(t time.Duration) time.Duration { return t.Truncate(time.Millisecond) }
+
+func appendTime(b []byte, t, from time.Duration) []byte {
+	return binary.AppendVarint(b, (t - from).Milliseconds())
+}
+
+func readTime(r *wire.Reader, from time.Duration) time.Duration {
+	const most = int64(clock.Never / time.Millisecond / 2)
+	ms := r.Varint()
+	if ms < -from.Milliseconds() || ms > most-from.Milliseconds() {
+		r.Fail("impossible time")
+		return 0
+	}
+	return from + time.Duration(ms)*time.Millisecond
+}
+
+// append appends the entry after its length. The label comes last, and may be left out.
+func (e *entry) append(b []byte, labelled bool) []byte {
+	item := binary.BigEndian.AppendUint64(make([]byte, 0, 64), uint64(e.key))
+	item = wire.AppendInt(appendTime(append(item, byte(e.state)), e.stamp, 0), int(e.missed))
+	item = appendTime(appendTime(item, e.since, e.stamp), e.counted, e.stamp)
+	if e.isTombstone() {
+		item = appendTime(item, e.until, e.stamp)
+	}
+	if labelled && e.label != nil {
+		item = appendTime(wire.AppendBytes(wire.AppendBytes(item, e.label.Name), e.label.Release), e.label.Started, e.stamp)
+	} else {
+		item = wire.AppendBytes(item, "")
+	}
+	return wire.AppendBytes(b, item)
+}
+
+// readEntries reads a number of entries and the entries. It skips those whose state only a later release knows.
+func readEntries(list *wire.Reader) (entries []entry) {
+	for range list.Int(min(maxEntries, list.Len())) {
+		r := wire.NewReader(list.Bytes(list.Len()))
+		e := entry{key: roll.KeyOf(ident.ID{Node: r.Uint64()}, true), state: state(r.Byte()), stamp: readTime(r, 0)}
+		if e.state > left {
+			continue
+		}
+		e.missed, e.since, e.counted = int32(r.Int(math.MaxInt32/2)), readTime(r, e.stamp), readTime(r, e.stamp)
+		if e.isTombstone() {
+			e.until = readTime(r, e.stamp)
+		}
+		if name := string(r.Bytes(ident.MaxName)); name != "" {
+			e.label = &Label{name, string(r.Bytes(MaxRelease)), readTime(r, e.stamp)}
+		}
+		if r.Err() != nil {
+			list.Fail("bad entry")
+			return nil
+		}
+		entries = append(entries, e)
+	}
+	return entries
+}
+
+// appendEntries appends what readEntries reads.
+func appendEntries(b []byte, entries []entry, labelled bool) []byte {
+	b = wire.AppendInt(b, len(entries))
+	for i := range entries {
+		b = entries[i].append(b, labelled)
+	}
+	return b
+}

@@ -1,0 +1,294 @@
+package roster
+
+import (
+	"encoding/binary"
+	"math"
+	"math/bits"
+	"slices"
+	"time"
+
+	"peerstat/internal/base/clock"
+	"peerstat/internal/base/ident"
+	"peerstat/internal/base/wire"
+	"peerstat/internal/figures/summary"
+	"peerstat/internal/figures/total"
+	"peerstat/internal/protocol/link"
+)
+
+// Two copies are made the same by an exchange. Each side cuts the block into buckets, and sends the entries of those whose digests differ.
+
+const (
+	// A bucket has about bucketSize entries, so that the digests cost about as much as one bucket that differs.
+	bucketSize, maxBucketBits = 16, 8
+	// compareAfter is how long a node waits for the rest of a roll before it takes its digest to differ from a peer's.
+	compareAfter = time.Second
+)
+
+// turn is a part's place in an exchange. Numbers are part of the wire format.
+type turn uint8
+
+const (
+	// telling has entries, and asks for nothing.
+	telling turn = iota
+	// asking has digests, and wants an answer. So does checking, but only if they differ.
+	asking
+	checking
+	// answering has digests and the entries of the buckets that differ. So does ending, which gets no answer.
+	answering
+	ending
+)
+
+// The flags of a roster message.
+const (
+	isLabelled = 1 << iota
+	// isAll is set if the sender wants the blocks that it has not listed too.
+	isAll
+)
+
+// part is one block's share of a roster message.
+type part struct {
+	prefix  ident.Prefix
+	turn    turn
+	entries []entry
+	// The rest is left out when telling. Known, falls and version are the copy's.
+	digests      []uint32
+	horizon      time.Duration
+	known, falls int
+	version      int64
+}
+
+func (p *part) bits() int { return bits.Len(uint(len(p.digests))) - 1 }
+
+func entriesMessage(flags int, epoch int64, parts ...part) []byte {
+	b := wire.AppendInt(binary.AppendVarint(wire.AppendInt(nil, flags), epoch), len(parts))
+	for _, p := range parts {
+		item := appendEntries(append(p.prefix.Append(nil), byte(p.turn)), p.entries, flags&isLabelled != 0)
+		if p.turn != telling {
+			item = binary.AppendVarint(wire.AppendInt(wire.AppendInt(appendTime(item, p.horizon, 0), p.known), p.falls), epoch-p.version)
+			item = wire.AppendInt(item, p.bits())
+			for _, digest := range p.digests {
+				item = binary.BigEndian.AppendUint32(item, digest)
+			}
+		}
+		b = wire.AppendBytes(b, item)
+	}
+	return b
+}
+
+func readParts(in *wire.Reader, epoch int64) (parts []part) {
+	for range in.Int(min(maxBlocks, in.Len())) {
+		r := wire.NewReader(in.Bytes(in.Len()))
+		p := part{prefix: readBlockPrefix(r), turn: turn(r.Byte()), entries: readEntries(r)}
+		if p.turn > ending {
+			p.turn = telling
+		}
+		if p.turn != telling {
+			p.horizon, p.known, p.falls, p.version = readTime(r, 0), r.Int(summary.MaxNodes), r.Int(total.MaxFalls), epoch-max(r.Varint(), 0)
+			for range 1 << r.Int(maxBucketBits) {
+				p.digests = append(p.digests, r.Uint32())
+			}
+		}
+		if r.Err() != nil {
+			in.Fail("bad block")
+			return nil
+		}
+		parts = append(parts, p)
+	}
+	return parts
+}
+
+// exchanges is when the node begins one.
+type exchanges struct {
+	// peer has given a total of an epoch, and had this digest. Unless the node's own is the same by dueAt, they exchange.
+	peer   link.Peer
+	epoch  int64
+	digest uint32
+	dueAt  time.Duration
+	// next is the earliest time for another, and tries counts those since the last answer.
+	next  time.Duration
+	tries int
+
+	cached struct {
+		epoch   int64
+		changes int
+		digest  uint32
+	}
+}
+
+func (x *exchanges) compareSoon(with link.Peer, epoch int64, digest uint32, now time.Duration) {
+	if epoch >= x.epoch || x.dueAt == 0 {
+		x.peer, x.epoch, x.digest, x.dueAt = with, epoch, digest, now+compareAfter
+	}
+}
+
+// blocksDigest is equal for two nodes that agree on the blocks that they share.
+func (r *Roster) blocksDigest(epoch int64) uint32 {
+	c, shared, changes := &r.exchanges.cached, r.shared(), 0
+	for _, h := range shared {
+		changes += h.changes
+	}
+	if c.epoch != epoch || c.changes != changes {
+		c.epoch, c.changes, c.digest = epoch, changes, 0
+		for _, h := range shared {
+			c.digest += h.digests(epoch, r.detail()&withLabels, 0)[0]
+		}
+	}
+	return c.digest
+}
+
+// shared returns the blocks that the nodes of this one's block all hold.
+func (r *Roster) shared() []*held {
+	if r.isSmall {
+		return r.blocks
+	}
+	return []*held{r.home}
+}
+
+func (r *Roster) stepExchanges() time.Duration {
+	x := &r.exchanges
+	// Without the roll a copy is bound to differ, and the next close shows whether it has come.
+	if x.dueAt != 0 && (r.blocksDigest(x.epoch) == x.digest || r.now() >= x.dueAt && r.home.rolled < x.epoch) {
+		x.dueAt = 0
+	}
+	at := x.dueAt
+	isBehind := slices.ContainsFunc(r.shared(), func(h *held) bool { return h.behind })
+	switch {
+	case !r.own.announced || r.own.hasEnded:
+		return clock.Never
+	case isBehind:
+		at = r.now()
+	case at == 0:
+		return clock.Never
+	}
+	if at = max(at, x.next); at > r.now() {
+		return at
+	}
+	// An overloaded node has usually missed nothing but time.
+	if x.next = r.now() + min(compareAfter<<min(x.tries, 6), 2*r.host.Epochs.Length); r.host.Link.Strained() && r.hasAllNames(r.home) {
+		x.next = r.now() + r.host.Epochs.Length
+		if x.tries++; x.tries%4 != 0 {
+			return x.next
+		}
+	}
+	peers := r.pick(r.host.Contacts.In(r.home.prefix), 1)
+	if r.isSmall && (len(peers) == 0 || x.tries%2 == 1) {
+		peers = append(r.pick(r.host.Contacts.Far(), 1), peers...)
+	}
+	if x.dueAt != 0 {
+		peers = []link.Peer{x.peer}
+	}
+	x.dueAt, x.tries = 0, x.tries+1
+	if len(peers) == 0 {
+		if r.home.behind = false; !r.isSmall {
+			r.push(r.home) // Only its keepers can know more.
+		}
+		return clock.Never
+	}
+	flags := (isLabelled | isAll) * oneIf(r.isSmall)
+	var parts []part
+	for _, h := range r.shared() {
+		parts = append(parts, r.partOf(h, asking, flags, r.closed, bitsFor(h)))
+	}
+	r.send(peers[0], link.KindRoster, entriesMessage(flags, r.closed, parts...))
+	return x.next
+}
+
+func bitsFor(h *held) int { return min(bits.Len(uint(len(h.entries)/bucketSize)), maxBucketBits) }
+
+func detailFor(flags int) detail { return withSilence | withLabels*detail(flags&isLabelled) }
+
+func (r *Roster) partOf(h *held, t turn, flags int, epoch int64, bits int) part {
+	r.tallyOf(h, r.closed)
+	return part{h.prefix, t, nil, h.digests(epoch, detailFor(flags), bits), h.horizon, h.known, h.falls, h.version}
+}
+
+// handleEntries takes a roster message. If it was routed here, this node is to keep its blocks.
+func (r *Roster) handleEntries(from link.Peer, body []byte, routed bool) error {
+	in := wire.NewReader(body)
+	flags, epoch := in.Int(math.MaxInt32)&(isLabelled|isAll), in.Varint()
+	parts := readParts(in, epoch)
+	if in.Err() != nil {
+		return in.Err()
+	}
+	if epoch < r.closed-StopEpochs || epoch > r.closed+StopEpochs {
+		return link.ErrEpoch
+	}
+	if flags&isAll != 0 && r.isSmall {
+		for _, h := range r.blocks {
+			if !slices.ContainsFunc(parts, func(p part) bool { return p.prefix == h.prefix }) {
+				parts = append(parts, part{prefix: h.prefix, turn: asking, digests: []uint32{0}})
+			}
+		}
+	}
+	var answers []part
+	for _, p := range parts {
+		h := r.copyFor(p.prefix, routed || p.turn == telling)
+		if h == nil {
+			continue
+		}
+		if routed {
+			h.kept = r.closed
+		}
+		if routed && p.turn == checking && h.prefix.Has(from.ID) && !from.Reachable() {
+			h.guest = from
+		}
+		if answer, ok := r.takePart(h, p, flags, epoch); ok && from.ID != r.self {
+			answers = append(answers, answer)
+		}
+	}
+	if len(answers) > 0 {
+		r.send(from, link.KindRoster, entriesMessage(flags&isLabelled, epoch, answers...))
+	}
+	return nil
+}
+
+// takePart joins a part into a copy, and returns the answer if it needs one.
+func (r *Roster) takePart(h *held, p part, flags int, epoch int64) (answer part, ok bool) {
+	// What a copy that was behind learns is no news to the rest.
+	r.learn(h, r.asOfClosed(h, p.entries, epoch), (r.closed+1)*int64(oneIf(!h.behind || p.turn == telling)))
+	if p.turn == telling || p.prefix != h.prefix {
+		return answer, false
+	}
+	own := h.digests(epoch, detailFor(flags), p.bits())
+	agrees := func(e *entry) bool { at := h.bucket(e.key, p.bits()); return own[at] == p.digests[at] }
+	if p.turn >= answering || slices.Equal(own, p.digests) {
+		r.catchUp(h, p, agrees)
+		own = h.digests(epoch, detailFor(flags), p.bits())
+	}
+	if p.turn >= answering {
+		h.behind, r.exchanges.tries = false, 0
+	}
+	switch same := slices.Equal(own, p.digests); {
+	case p.turn == ending, same && p.turn != asking:
+		return answer, false
+	case same || p.turn == answering:
+		answer = r.partOf(h, ending, flags, epoch, p.bits())
+	case p.bits() == 0 && bitsFor(h) > 1 && p.digests[0] != 0:
+		return r.partOf(h, asking, flags, epoch, bitsFor(h)), true
+	default:
+		answer = r.partOf(h, answering, flags, epoch, p.bits())
+	}
+	for i := range h.entries {
+		if !agrees(&h.entries[i]) {
+			answer.entries = append(answer.entries, h.entries[i])
+		}
+	}
+	return answer, true
+}
+
+// catchUp takes what is true of a peer's copy, once this one has all its entries. The peer has those on which they agree,
+// so its horizon has not passed them, however old their stamps are here.
+func (r *Roster) catchUp(h *held, p part, agrees func(*entry) bool) {
+	if p.horizon > h.horizon && p.horizon < r.host.Now.Wall {
+		for i := range h.entries {
+			if e := &h.entries[i]; e.state == up && agrees(e) {
+				e.stamp = max(e.stamp, p.horizon)
+			}
+		}
+		h.trim(p.horizon)
+	}
+	if r.tallyOf(h, r.closed); p.falls == h.falls {
+		h.known = max(h.known, p.known)
+	}
+	h.version = max(h.version, min(p.version, r.closed))
+}

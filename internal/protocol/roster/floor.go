@@ -1,0 +1,327 @@
+package roster
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"peerstat/internal/base/clock"
+	"peerstat/internal/base/ident"
+	"peerstat/internal/base/wire"
+	"peerstat/internal/figures/summary"
+	"peerstat/internal/figures/total"
+)
+
+const (
+	// Memory is how long a region that has no node left is remembered, and so how long saved floors are good for.
+	Memory = 30 * 24 * time.Hour
+	// maxEmptied bounds such regions. They take no place among the others.
+	maxEmptied = 4096
+)
+
+// floor is a region's line in the last census that changed it. It stands in for the region's names where those are out of reach.
+// Of two floors the one that has fallen more often wins, and then the higher, so neither an empty disk nor an old one lowers it.
+type floor struct {
+	total.Count
+	id uint32
+	// changed is the close of the epoch from which Expected holds, and dated that of the census which the other counts are from.
+	changed, dated time.Duration
+	// stopping and leaving are how many nodes were counted for the last time in that epoch. They are not shared.
+	stopping, leaving int
+	order             order
+}
+
+// order is an operator's word that a region's nodes which an epoch lacks are gone, but for a spare few.
+type order struct {
+	// closed is that epoch's close, or zero if there has been no order.
+	closed time.Duration
+	spare  int
+	// absent is set if the epoch lacks the whole region.
+	absent bool
+}
+
+func (o order) compare(other order) int {
+	return cmp.Or(cmp.Compare(o.closed, other.closed), cmp.Compare(other.spare, o.spare), cmp.Compare(oneIf(o.absent), oneIf(other.absent)))
+}
+
+func compareCounts(a, b total.Count) int {
+	return cmp.Or(cmp.Compare(a.Falls, b.Falls), cmp.Compare(a.Expected, b.Expected))
+}
+
+func (f floor) join(other floor) floor {
+	newer := slices.MaxFunc([]order{f.order, other.order}, order.compare)
+	switch compareCounts(f.Count, other.Count) {
+	case -1:
+		f = other
+	case 0:
+		changed := min(f.changed, other.changed)
+		if other.dated > f.dated {
+			f = other
+		}
+		f.changed = changed
+	}
+	f.order = newer
+	return f
+}
+
+// Sized is a region that is expected to have nodes.
+type Sized struct {
+	ID    uint32
+	Name  string
+	Nodes int
+}
+
+// Floors is what every node knows of the whole fleet. The zero value knows of no node.
+type Floors struct {
+	list []floor // by name
+	// seeded is set once the fleet has reached most of its seeds.
+	seeded bool
+	// copied is set if the floors may come from a backup. It means nothing once seeded is set.
+	copied bool
+
+	// lastClose is that of the epoch which the sizes are for.
+	lastClose time.Duration
+
+	// The rest is derived.
+	digest                uint32
+	sum, stopped, running int
+	sizes                 []Sized
+	byID                  map[uint32]int
+}
+
+// Digest is equal for floors that expect the same.
+func (fs *Floors) Digest() uint32 { return fs.digest }
+
+// Fleet returns the nodes that the total of the last epoch to have closed should expect.
+func (fs *Floors) Fleet() int { return fs.sum }
+
+// Stopped returns those of them that are known to have stopped cleanly, in that epoch or before.
+func (fs *Floors) Stopped() int { return fs.stopped }
+
+// Running returns those of them that a majority must outnumber.
+func (fs *Floors) Running() int { return fs.running }
+
+// Sizes returns the regions that are expected to have nodes, by name. The caller must not change it.
+func (fs *Floors) Sizes() []Sized { return fs.sizes }
+
+// Size returns the nodes expected in a region, and in the fleet.
+func (fs *Floors) Size(region uint32) (nodes, fleet int) {
+	f := fs.of(region)
+	return f.Expected - f.leaving*oneIf(f.dated < fs.lastClose), fs.sum
+}
+
+// Expected is Size for the region alone.
+func (fs *Floors) Expected(region uint32) int {
+	nodes, _ := fs.Size(region)
+	return nodes
+}
+
+// Regions returns an empty row for each of Sizes.
+func (fs *Floors) Regions() []total.Region {
+	regions := make([]total.Region, len(fs.sizes))
+	for i, s := range fs.sizes {
+		regions[i] = total.Region{Name: s.Name, Expected: s.Nodes}
+	}
+	return regions
+}
+
+// HasFallen reports whether any region is known to have shrunk, or to be about to.
+func (fs *Floors) HasFallen() bool {
+	return slices.ContainsFunc(fs.list, func(f floor) bool { return f.Falls+f.Stopped+f.stopping+f.leaving > 0 })
+}
+
+// Seeded reports whether the fleet has once reached most of its seeds.
+func (fs *Floors) Seeded() bool { return fs.seeded }
+
+// Copied reports whether the floors come only from copies of saved state. The seeds may be on such copies too,
+// so reaching them proves nothing. It ends when a peer is seeded, or an operator says so.
+func (fs *Floors) Copied() bool { return fs.copied && !fs.seeded }
+
+// Doubt makes the seeds count as not reached, until they are reached again or a peer says that they have been.
+func (fs *Floors) Doubt() {
+	fs.seeded = false
+	fs.derive()
+}
+
+// DoubtCopy is Doubt for floors that were restored from a copy of saved state.
+func (fs *Floors) DoubtCopy() {
+	fs.copied = true
+	fs.Doubt()
+}
+
+// Refusal says why the fleet has no place for a region, or returns "".
+func (fs *Floors) Refusal(region string) string {
+	switch rival := fs.of(ident.RegionOf(region)); {
+	case fs.named(region).Expected > 0:
+	case rival.Expected > 0:
+		return fmt.Sprintf("the name of region %q has the same hash as that of %q, which the fleet has already: choose another --region", region, rival.Name)
+	case len(fs.sizes) >= ident.MaxRegions:
+		return fmt.Sprintf("the fleet has %d regions, which is the limit, and %q is not one of them: "+
+			"choose one with --region, or free a place with 'peerstat forget'", ident.MaxRegions, region)
+	}
+	return ""
+}
+
+func (fs *Floors) find(name string) (int, bool) {
+	return slices.BinarySearchFunc(fs.list, name, func(f floor, name string) int { return strings.Compare(f.Name, name) })
+}
+
+// named returns a region's floor, which may be empty.
+func (fs *Floors) named(name string) floor {
+	if at, found := fs.find(name); found {
+		return fs.list[at]
+	}
+	return floor{Count: total.Count{Name: name}, id: ident.RegionOf(name)}
+}
+
+// of is named for a region's id. It is good only after derive.
+func (fs *Floors) of(region uint32) floor {
+	if at, found := fs.byID[region]; found {
+		return fs.list[at]
+	}
+	return floor{id: region}
+}
+
+// put joins a floor, and reports whether that changed what is expected or ordered. Call derive after the last.
+func (fs *Floors) put(other floor) bool {
+	at, found := fs.find(other.Name)
+	if !found {
+		fs.list = slices.Insert(fs.list, at, other)
+		return true
+	}
+	before := fs.list[at]
+	fs.list[at] = before.join(other)
+	return compareCounts(before.Count, other.Count) < 0 || before.order != fs.list[at].order
+}
+
+// derive drops the floors that find no room, the same on every node, and renews what follows from the rest.
+func (fs *Floors) derive() {
+	fs.index()
+	if len(fs.byID) < len(fs.list) || len(fs.list) > ident.MaxRegions {
+		fs.prune()
+		fs.index()
+	}
+	fs.sum, fs.stopped, fs.running, fs.sizes = 0, 0, 0, make([]Sized, 0, len(fs.list))
+	b := wire.AppendBool(nil, fs.seeded)
+	for _, f := range fs.list {
+		if f.Expected == 0 {
+			continue
+		}
+		b = appendTime(wire.AppendInt(wire.AppendInt(binary.BigEndian.AppendUint32(b, f.id), f.Falls), f.Expected), f.order.closed, 0)
+		isPast := oneIf(f.dated < fs.lastClose)
+		if nodes := f.Expected - f.leaving*isPast; nodes > 0 {
+			fs.sum, fs.sizes = fs.sum+nodes, append(fs.sizes, Sized{f.id, f.Name, nodes})
+			fs.stopped, fs.running = fs.stopped+min(f.Stopped+f.stopping, nodes), fs.running+max(nodes-f.Stopped-f.Relieved-f.stopping*isPast, 0)
+		}
+	}
+	fs.digest = uint32(xxhash.Sum64(b))
+}
+
+func (fs *Floors) index() {
+	if fs.byID == nil {
+		fs.byID = map[uint32]int{}
+	}
+	clear(fs.byID)
+	for i, f := range fs.list {
+		fs.byID[f.id] = i
+	}
+}
+
+// prune keeps the larger of two regions that have one hash, the largest if there are too many, and the last to be emptied.
+func (fs *Floors) prune() {
+	slices.SortStableFunc(fs.list, func(a, b floor) int {
+		return cmp.Or(cmp.Compare(b.Expected, a.Expected), cmp.Compare(b.changed*time.Duration(oneIf(b.Expected == 0)), a.changed*time.Duration(oneIf(a.Expected == 0))))
+	})
+	taken, room := map[uint32]bool{}, [2]int{maxEmptied, ident.MaxRegions}
+	fs.list = slices.DeleteFunc(fs.list, func(f floor) bool {
+		left := &room[oneIf(f.Expected > 0)]
+		if taken[f.id] || *left == 0 {
+			return true
+		}
+		taken[f.id], *left = true, *left-1
+		return false
+	})
+	slices.SortFunc(fs.list, func(a, b floor) int { return strings.Compare(a.Name, b.Name) })
+}
+
+// tidy forgets the regions that were emptied long before now, and drops the dates of a clock that was ahead.
+func (fs *Floors) tidy(now, after time.Duration) {
+	for i := range fs.list {
+		fs.list[i].undate(now, after)
+	}
+	fs.list = slices.DeleteFunc(fs.list, func(f floor) bool { return f.Expected == 0 && f.changed < now-Memory })
+	fs.derive()
+}
+
+func (f *floor) undate(now, after time.Duration) {
+	if f.changed > after {
+		f.changed = max(millis(now)-time.Hour, 0)
+	}
+	if f.dated > after {
+		f.dated = 0
+	}
+	if f.order.closed > after {
+		f.order = order{}
+	}
+}
+
+// lesser returns the counts that are zero for most regions.
+func (f *floor) lesser() [5]*int {
+	return [...]*int{&f.Stopped, &f.Relieved, &f.Departed, &f.Held, &f.Churn}
+}
+
+// bounded keeps a count within what its readers take, whatever a peer has sent.
+func bounded(c total.Count) total.Count {
+	f := floor{Count: c}
+	f.Expected = min(f.Expected, summary.MaxNodes)
+	for _, n := range f.lesser() {
+		*n = min(*n, summary.MaxNodes)
+	}
+	return f.Count
+}
+
+func appendFloors(b []byte, list []floor, now time.Duration) []byte {
+	b, now = wire.AppendInt(appendTime(b, now, 0), len(list)), millis(now)
+	var item []byte
+	for _, f := range list {
+		item = appendTime(wire.AppendInt(wire.AppendInt(wire.AppendBytes(item[:0], f.Name), f.Expected), f.Falls), f.changed, now)
+		if f.Count != (total.Count{Name: f.Name, Expected: f.Expected, Falls: f.Falls}) || f.order.closed > 0 {
+			item = wire.AppendBool(wire.AppendInt(appendTime(appendTime(item, f.dated, now), f.order.closed, 0), f.order.spare), f.order.absent)
+			for _, n := range f.lesser() {
+				item = wire.AppendInt(item, *n)
+			}
+		}
+		b = wire.AppendBytes(b, item)
+	}
+	return b
+}
+
+func readFloors(in *wire.Reader) []floor {
+	now := readTime(in, 0)
+	list := make([]floor, in.Int(min(ident.MaxRegions+maxEmptied, in.Len())))
+	for i := range list {
+		r, f := wire.NewReader(in.Bytes(in.Len())), &list[i]
+		f.Name, f.Expected, f.Falls, f.changed = string(r.Bytes(ident.MaxName)), r.Int(summary.MaxNodes), r.Int(total.MaxFalls), readTime(r, now)
+		if f.id = ident.RegionOf(f.Name); r.Len() > 0 {
+			f.dated, f.order = readTime(r, now), order{readTime(r, 0), r.Int(summary.MaxNodes), r.Bool()}
+			for _, n := range f.lesser() {
+				*n = r.Int(summary.MaxNodes)
+			}
+		}
+		if r.Err() != nil {
+			in.Fail("bad floor")
+			return nil
+		}
+	}
+	return list
+}
+
+// future returns the time after which no clock that agrees with now can have dated anything.
+func future(epochs clock.Epochs, now time.Duration) time.Duration {
+	return now + 2*epochs.Length + 5*time.Second
+}

@@ -1,0 +1,230 @@
+package roster
+
+import (
+	"math/bits"
+	"slices"
+	"time"
+
+	"peerstat/internal/base/clock"
+	"peerstat/internal/base/ident"
+	"peerstat/internal/base/wire"
+	"peerstat/internal/protocol/link"
+	"peerstat/internal/protocol/lot"
+	"peerstat/internal/protocol/member"
+)
+
+// In a fleet that is not small, four nodes keep a block with its labels. Each is whichever running node is nearest to a point.
+// The first point is in the block, and its node is the steward, which keeps the others up to date. Those are abroad, and do so for
+// each other while the block's region is absent.
+const (
+	keepers = 4
+	// pushEpochs is the longest gap between pushes, and so how long a new keeper may be without its copy.
+	pushEpochs = 6
+	// keptEpochs is how long a copy outlasts the last push to it.
+	keptEpochs = 5 * pushEpochs
+	// maxHops is far more than a route takes at a million nodes. It ends one that stopping nodes pass to and fro.
+	maxHops = 16
+	// hopTries is how many peers a node tries for one hop.
+	hopTries = 4
+)
+
+type keeping struct {
+	// looked is the last epoch in which the node looked over its duties.
+	looked int64
+}
+
+// pushed is the last push of a copy.
+type pushed struct {
+	epoch  int64
+	digest uint32
+}
+
+// points returns where a block's keepers are, the steward first. The others are in the regions that a lot
+// prefers among those in reach. It favours large regions, so each node is as likely to be drawn.
+func (r *Roster) points(p ident.Prefix) []ident.ID {
+	first := p.First()
+	draw := lot.Draw{Epoch: int64(ident.Mix(first.Node, uint64(first.Region), uint64(p.Depth())) >> 1)}
+	regions := slices.DeleteFunc(slices.Clone(r.sizes), func(s Sized) bool { return s.ID == first.Region || !r.reaches(s.ID) })
+	slices.SortFunc(regions, func(a, b Sized) int {
+		return draw.PlaceOf(a.ID, roughly(a.Nodes)).Compare(draw.PlaceOf(b.ID, roughly(b.Nodes)))
+	})
+	points := []ident.ID{{Region: r.host.Contacts.Lender(first.Region), Node: first.Node | uint64(draw.Epoch)<<1>>p.Depth()}}
+	for i := range keepers - 1 {
+		point := ident.ID{Region: first.Region, Node: ident.Mix(uint64(draw.Epoch), uint64(i), 0)>>2 | uint64(i+1)<<62 ^ points[0].Node&(3<<62)}
+		if len(regions) > 0 {
+			point.Region = regions[i%len(regions)].ID
+		}
+		points = append(points, point)
+	}
+	return points
+}
+
+// roughly keeps only a size's power of two, so that a draw outlasts a region's growth.
+func roughly(nodes int) int { return 1 << bits.Len(uint(max(nodes-1, 0))) }
+
+func (r *Roster) reaches(region uint32) bool {
+	return region == r.self.Region && r.isKeeper() || member.Live(r.host.Contacts.In(ident.ID{Region: region}.Prefix(ident.RegionDepth))) > 0
+}
+
+// isKeeper reports whether the node can keep anything for others.
+func (r *Roster) isKeeper() bool { return !r.own.hasEnded && r.host.Link.Self().Reachable() }
+
+// nextHop returns the live contact that is nearest to a point, unless this node is nearer. The node that a point is the id of is tried even if it seems down.
+func (r *Roster) nextHop(point ident.ID, tried []ident.ID) (next link.Peer, ok bool) {
+	for _, c := range r.host.Contacts.In(point.Prefix(ident.RegionDepth)) {
+		usable := (!c.Down || isAt(c.ID, point)) && !slices.Contains(tried, c.ID)
+		if usable && (!ok || c.ID.Node^point.Node < next.ID.Node^point.Node) {
+			next, ok = c.Peer, true
+		}
+	}
+	isNearer := point.Region == r.self.Region && r.isKeeper() && r.self.Node^point.Node < next.ID.Node^point.Node
+	return next, ok && !isNearer
+}
+
+// isAt reports whether an id is that of a point, but for the bit that keys leave out.
+func isAt(id, point ident.ID) bool { return id.Region == point.Region && id.Node|1 == point.Node|1 }
+
+// routed is a message for the node nearest to a point.
+type routed struct {
+	point  ident.ID
+	hops   int
+	origin link.Peer
+	// kind is KindRoster, or KindList for a question.
+	kind link.Kind
+	body []byte
+}
+
+// append uses up one hop.
+func (m routed) append(b []byte) []byte {
+	return wire.AppendBytes(append(m.origin.Append(wire.AppendInt(m.point.Append(b), m.hops-1)), byte(m.kind)), m.body)
+}
+
+// hop is a routed message on its way to the next node.
+type hop struct {
+	routed
+	transfer *link.Transfer
+	tried    []ident.ID
+}
+
+// maxPending bounds the hops on their way from a node.
+const maxPending = 1024
+
+func (r *Roster) route(point ident.ID, kind link.Kind, body []byte) {
+	r.forward(&hop{routed: routed{point, maxHops, r.host.Link.Self(), kind, body}})
+}
+
+// forward sends a message on, or takes it if no contact is nearer.
+func (r *Roster) forward(h *hop) {
+	next, ok := r.nextHop(h.point, h.tried)
+	switch {
+	case ok && h.hops > 0 && len(h.tried) <= hopTries && len(r.hops) < maxPending && !isAt(r.self, h.point):
+		h.transfer, h.tried = r.send(next, link.KindRouted, h.append(nil)), append(h.tried, next.ID)
+		r.hops = append(r.hops, h)
+	case h.kind == link.KindList:
+		r.answer(h.origin, h.body)
+	case h.kind == link.KindRoster && h.point.Region == r.self.Region:
+		_ = r.handleEntries(h.origin, h.body, true) // The link has no sender to hold a bad one against.
+	}
+}
+
+func (r *Roster) handleRouted(from link.Peer, body []byte) error {
+	in := wire.NewReader(body)
+	m := routed{ident.ReadID(in), in.Int(maxHops), link.ReadPeer(in), link.Kind(in.Byte()), slices.Clone(in.Bytes(in.Len()))}
+	if in.Err() == nil {
+		r.forward(&hop{routed: m, tried: []ident.ID{from.ID}})
+	}
+	return in.Err()
+}
+
+// stepHops goes round the peers that have not taken a message.
+func (r *Roster) stepHops() {
+	pending := r.hops
+	r.hops = nil
+	for _, h := range pending {
+		if h.transfer.Overdue() {
+			h.transfer.Cancel()
+			r.forward(h)
+		} else if !h.transfer.Acked() {
+			r.hops = append(r.hops, h)
+		}
+	}
+}
+
+// stepKeeping pushes copies once in each epoch, at a time of the node's own between the last call and the next close.
+func (r *Roster) stepKeeping() time.Duration {
+	if !r.own.announced || r.own.hasEnded || r.isSmall && !r.isStranded() || r.keeping.looked == r.closed {
+		return clock.Never
+	}
+	length := r.host.Epochs.Length
+	if at := r.host.Now.MonoAt(r.closeOf(r.closed) + length*3/10 + time.Duration(r.self.Node%uint64(length/4))); at > r.now() {
+		return at
+	}
+	r.keeping.looked = r.closed
+	for _, h := range slices.Clone(r.blocks) {
+		isDue := r.closed >= h.pushed.epoch+pushEpochs || r.closed < h.pushed.epoch
+		if !r.isSmall && r.pushes(h) && (isDue || !r.host.Link.Strained() && r.pushDigest(h) != h.pushed.digest) {
+			r.push(h)
+		} else if h == r.home && r.isStranded() && !r.host.Link.Strained() {
+			r.toKeepers(h.prefix, 1, r.partOf(h, checking, isLabelled, r.closed, 0))
+		}
+	}
+	return clock.Never
+}
+
+func (r *Roster) pushDigest(h *held) uint32 { return h.digests(r.closed, withSilence|withLabels, 0)[0] }
+
+// pushes reports whether it falls to this node to keep a block's keepers up to date.
+func (r *Roster) pushes(h *held) bool {
+	if h != r.home {
+		return h.present < r.closeOf(r.closed-1)
+	}
+	return r.isSteward()
+}
+
+// isStranded reports whether the node is a guest whose block has no node that it can reach. No rider then comes from that
+// block, so each of its guests checks with the first keeper in every epoch.
+func (r *Roster) isStranded() bool {
+	return !r.host.Link.Self().Reachable() && member.Live(r.host.Contacts.In(r.home.prefix)) == 0
+}
+
+func (r *Roster) isSteward() bool {
+	point := r.points(r.home.prefix)[0].Node
+	if r.isStranded() {
+		return !slices.ContainsFunc(r.home.entries, func(e entry) bool {
+			return e.state == up && e.missed == 0 && uint64(e.key)^point < uint64(r.ownKey())^point
+		})
+	}
+	_, isElsewhere := r.nextHop(ident.ID{Region: r.self.Region, Node: point}, nil)
+	return !isElsewhere
+}
+
+// push has a block's keepers compare their copies with this one. A copy that is only a few entries is no better than those.
+func (r *Roster) push(h *held) {
+	p := r.partOf(h, checking, isLabelled, r.closed, 0)
+	if h != r.home && !r.hasAllNames(h) || r.own.hasEnded && len(h.entries) <= 2*bucketSize {
+		p.entries = h.entries
+	}
+	h.pushed = pushed{r.closed, p.digests[0]}
+	r.toKeepers(h.prefix, keepers, p)
+}
+
+// toKeepers routes a part to the first few keepers of its block.
+func (r *Roster) toKeepers(block ident.Prefix, n int, p part) {
+	body := entriesMessage(isLabelled, r.closed, p)
+	for _, point := range r.points(block)[:n] {
+		r.route(point, link.KindRoster, body)
+	}
+}
+
+// dropCopies drops those of other blocks that nobody needs from this node any longer.
+func (r *Roster) dropCopies() {
+	r.blocks = slices.DeleteFunc(r.blocks, func(h *held) bool {
+		if r.isSmall && h.isWhole() && len(h.entries) > 0 {
+			h.kept = r.closed - keptEpochs + stopMisses // Should the fleet grow, that leaves time to find the keepers.
+		}
+		return h != r.home && r.closed > h.kept+keptEpochs
+	})
+	if r.closed%keptEpochs == 0 {
+		r.tidy(r.host.Now.Wall, future(r.host.Epochs, r.host.Now.Wall))
+	}
+}

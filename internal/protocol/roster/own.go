@@ -1,0 +1,164 @@
+package roster
+
+import (
+	"slices"
+	"time"
+
+	"peerstat/internal/base/clock"
+	"peerstat/internal/base/ident"
+	"peerstat/internal/figures/roll"
+	"peerstat/internal/figures/summary"
+	"peerstat/internal/protocol/link"
+)
+
+const (
+	// witnesses is how many peers of its block a process tells that it has started or ends, besides the keepers.
+	witnesses = 3
+	// renewEpochs is how often a process tells its steward its label again, in case all the keepers have lost it at once.
+	renewEpochs = 60
+	// A goodbye from a region of up to fewNodes gives its entry to peers abroad too, since none at home may stay.
+	fewNodes = 32
+)
+
+// Self is what a node says of its process.
+type Self struct {
+	// Joined is set while peers agree with its clock, and have told it what to expect.
+	Joined bool
+	// First is the first epoch that it takes part in.
+	First int64
+	// Ends is set once it takes no more readings. Last is then its last epoch, and ForGood is set if it leaves.
+	Ends, ForGood bool
+	Last          int64
+}
+
+// own is what the process has said of itself.
+type own struct {
+	Self
+	announced, hasEnded bool
+	// isFounder is set if it joined a fleet that had had no total.
+	isFounder bool
+	// renewAt is when it next tells its steward.
+	renewAt time.Duration
+	// end is the entry that says that it has ended.
+	end entry
+}
+
+func (r *Roster) ownKey() roll.Key { return roll.KeyOf(r.self, true) }
+
+func (r *Roster) ownEntry(as state, stamp time.Duration) entry {
+	label := r.host.Label
+	return entry{key: r.ownKey(), label: &label, state: as, stamp: stamp, since: millis(r.host.Epochs.Open(r.host.Epochs.At(label.Started)))}
+}
+
+// stepOwn keeps the process's own entry true.
+func (r *Roster) stepOwn(s Self) time.Duration {
+	o := &r.own
+	o.Self, o.isFounder = s, o.isFounder || s.Joined && r.sum == 0
+	if !s.Joined || r.sum == 0 {
+		return clock.Never
+	}
+	if s.Ends {
+		r.announceEnd()
+		return clock.Never
+	}
+	renewal := renewEpochs * r.host.Epochs.Length
+	switch held, _ := r.home.get(r.ownKey()); {
+	case !o.announced && o.isFounder && !r.isSmall:
+		// All nodes are new, and none has a stop to undo. So they tell only their stewards, and not all at once.
+		o.announced, o.isFounder, r.home.behind = true, false, false
+		o.renewAt = r.now() + time.Duration(r.random.Int64N(int64(r.host.Epochs.Length/2)))
+		r.learn(r.home, []entry{r.ownEntry(up, millis(r.host.Now.Wall))}, 0)
+	case !o.announced, held.state != up && held.stamp < millis(r.host.Now.Wall), held.key == 0:
+		// Another process of this name may have ended, or an operator have been mistaken.
+		r.home.behind = r.home.behind && !o.isFounder
+		o.announced, o.isFounder, o.renewAt = true, false, r.now()+renewal
+		r.announce(r.home, r.ownEntry(up, millis(r.host.Now.Wall)))
+	case r.now() >= o.renewAt:
+		o.renewAt = r.now() + renewal/2 + time.Duration(r.random.Int64N(int64(renewal)))
+		if !r.isSmall {
+			r.toKeepers(r.home.prefix, 1, part{prefix: r.home.prefix, entries: []entry{r.ownEntry(up, millis(r.host.Now.Wall))}})
+		}
+	}
+	return o.renewAt
+}
+
+// announceEnd dates the end within the last epoch, after any sighting of this process.
+func (r *Roster) announceEnd() {
+	o := &r.own
+	closed := r.closeOf(o.Last)
+	stamp := min(max(millis(r.host.Now.Wall), r.closeOf(o.Last-1)+time.Millisecond), closed)
+	// One that sits its last epoch out is seen in it, if it is still there at the close.
+	isSeenSince := o.First > o.Last && stamp == closed && o.end.stamp < closed
+	if o.hasEnded && !isSeenSince {
+		return
+	}
+	if o.end = r.ownEntry(stopped, stamp); o.ForGood {
+		o.end.bury(left, closed)
+	}
+	if held, _ := r.home.get(o.end.key); o.First > o.Last {
+		o.end.counted = held.counted
+	} else {
+		o.end.counted = closed
+	}
+	keeps := !o.hasEnded && !r.isSmall
+	isSteward := keeps && r.isSteward()
+	o.hasEnded = true
+	r.announce(r.home, o.end)
+	for _, h := range slices.Clone(r.blocks) {
+		// A block whose region is present has a steward, which will find the next keeper.
+		if keeps && (h == r.home && isSteward || h != r.home && r.pushes(h)) {
+			r.push(h)
+		}
+	}
+}
+
+// announce joins an entry, and tells those who must not miss it.
+func (r *Roster) announce(h *held, e entry) {
+	r.learn(h, []entry{e}, r.closed+1)
+	if joined, ok := h.get(e.key); ok {
+		e.since = joined.since
+	}
+	p := part{prefix: h.prefix, entries: []entry{e}}
+	peers := r.pick(r.host.Contacts.In(h.prefix), witnesses)
+	switch {
+	case r.isSmall:
+		peers = append(peers, r.pick(r.host.Contacts.Far(), witnesses)...)
+	case e.state == stopped && r.host.Link.Strained() && len(peers) == witnesses:
+		// A deploy has no CPU to spare. A keeper that misses a stop only expects the node for longer.
+	default:
+		r.toKeepers(h.prefix, keepers, p)
+	}
+	body := entriesMessage(isLabelled, r.closed, p)
+	for _, peer := range peers {
+		r.send(peer, link.KindRoster, body)
+	}
+}
+
+// Goodbye is told of each peer that the process says goodbye to. Its entry then shares that datagram.
+func (r *Roster) Goodbye(to link.Peer) {
+	if r.own.hasEnded && (r.shares(r.home, to.ID) || r.of(r.self.Region).Expected <= fewNodes) {
+		r.host.Link.Send(to, link.KindRoster, entriesMessage(isLabelled, r.closed, part{prefix: r.home.prefix, entries: []entry{r.own.end}}))
+	}
+}
+
+// Adopted takes the head of a summary that a node has handed to this one. It says when the node has ended, even if nothing else does.
+func (r *Roster) Adopted(head summary.Head) {
+	id := head.Prefix.First()
+	if head.Stopping+head.Leaving == 0 || r.sum == 0 {
+		return
+	}
+	if h := r.copyFor(r.blockOf(id), true); h != nil {
+		e := h.sighting(roll.KeyOf(id, true), head.Epoch)
+		if e.state, e.counted = stopped, r.closeOf(head.Epoch); head.Leaving > 0 {
+			e.bury(left, r.closeOf(head.Epoch))
+		}
+		r.learn(h, []entry{e}, r.closed+1)
+	}
+}
+
+// ForgetNode makes the whole fleet stop expecting a node that an epoch's total lacks.
+func (r *Roster) ForgetNode(id ident.ID, epoch int64) {
+	if h := r.copyFor(r.blockOf(id), true); h != nil {
+		r.announce(h, h.forgotten(roll.KeyOf(id, true), epoch))
+	}
+}

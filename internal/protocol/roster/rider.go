@@ -1,0 +1,168 @@
+package roster
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"peerstat/internal/base/ident"
+	"peerstat/internal/base/wire"
+	"peerstat/internal/figures/roll"
+	"peerstat/internal/figures/summary"
+	"peerstat/internal/figures/total"
+	"peerstat/internal/protocol/link"
+)
+
+// A rider ends each of the headline's offers and totals. So news goes up to the top of its block and down
+// to all of it in one epoch, and in no datagram of its own.
+//
+//	flags   digest of the floors   digest of the blocks   reports   entries by block
+const (
+	hasFloorsDigest = 1 << iota
+	hasBlocksDigest
+	hasReports
+	hasEntries
+	// maxRiding bounds the bytes of entries, which must not hold a total up. Digests then show that there are more.
+	maxRiding = 3000
+)
+
+// AppendOffer appends the rider of an offer. The rolls are those of its parts.
+func (r *Roster) AppendOffer(b []byte, to ident.ID, epoch int64, rolls roll.Book) []byte {
+	r.sight(epoch, rolls, false)
+	// In a small fleet the maker has a copy of its own, which is as good unless it has been away.
+	reports := r.reports(epoch, func(h *held) bool { return h == r.home || !r.isSmall || h.present < r.closeOf(epoch-1) })
+	if r.round(epoch).hasMajority {
+		reports = slices.DeleteFunc(reports, func(o report) bool { return rolls.Of(o.block.First().Region) == nil })
+	}
+	entries := r.dueFor(to)
+	b = wire.AppendInt(b, hasFloorsDigest|hasReports|hasEntries*oneIf(entries != nil))
+	b = wire.AppendInt(binary.BigEndian.AppendUint32(b, r.digest), len(reports))
+	var item []byte
+	for _, o := range reports {
+		item = o.block.Append(item[:0])
+		for _, n := range []int{int(min(epoch-o.version, math.MaxInt16))<<1 | oneIf(o.isHome), o.known, o.known - o.expected, o.falls} {
+			item = wire.AppendInt(item, n)
+		}
+		numbers := o.numbers()
+		for _, n := range numbers[1:] {
+			item = wire.AppendInt(item, *n)
+		}
+		b = wire.AppendBytes(b, bytes.TrimRight(item, "\x00"))
+	}
+	return append(b, entries...)
+}
+
+// AppendTotal appends the rider of a total, or of a revision of one that the peer has.
+func (r *Roster) AppendTotal(b []byte, to ident.ID, epoch int64, revises bool) []byte {
+	if !r.shares(r.home, to) || r.sum == 0 || revises && r.news == r.round(epoch).newsThen {
+		return b
+	}
+	entries := r.dueFor(to)
+	b = wire.AppendInt(b, hasBlocksDigest|hasEntries*oneIf(entries != nil))
+	return append(binary.BigEndian.AppendUint32(b, r.blocksDigest(epoch)), entries...)
+}
+
+// shares reports whether a peer holds a block as a matter of course.
+func (r *Roster) shares(h *held, with ident.ID) bool {
+	return r.isSmall || h == r.home && h.prefix.Has(with)
+}
+
+// dueFor encodes the entries that no majority's total has carried, in the blocks that a peer shares. It returns nil if there are none.
+func (r *Roster) dueFor(to ident.ID) []byte {
+	var b []byte
+	blocks := 0
+	for _, h := range r.blocks {
+		if !r.shares(h, to) {
+			continue
+		}
+		var list []byte
+		due := 0
+		for i := 0; i < len(h.entries) && len(b)+len(list) < maxRiding; i++ {
+			if e := &h.entries[i]; e.due > r.settled {
+				list, due = e.append(list, r.isSmall || e.state != up), due+1
+			}
+		}
+		if due > 0 {
+			b, blocks = append(wire.AppendInt(h.prefix.Append(b), due), list...), blocks+1
+		}
+	}
+	if blocks == 0 {
+		return nil
+	}
+	return append(wire.AppendInt(nil, blocks), b...)
+}
+
+// TakeRider takes what ends a message of an epoch's headline, if anything does.
+func (r *Roster) TakeRider(from link.Peer, epoch int64, in *wire.Reader) {
+	if in.Len() == 0 {
+		return
+	}
+	flags, o := in.Uvarint(), r.round(epoch)
+	if r.home.prefix.Has(from.ID) {
+		r.home.met = max(r.home.met, epoch)
+	}
+	if flags&hasFloorsDigest != 0 {
+		// The floors of two nodes differ for a moment whenever one has a total first.
+		if digest := in.Uint32(); !o.hasTotal && r.settled < epoch-1 && r.sum > 0 && in.Err() == nil {
+			r.Compare(from, digest)
+		}
+	}
+	if flags&hasBlocksDigest != 0 {
+		r.exchanges.compareSoon(from, epoch, in.Uint32(), r.now())
+	}
+	if flags&hasReports != 0 {
+		for range in.Int(min(maxBlocks, in.Len())) {
+			if more, ok := readReport(wire.NewReader(in.Bytes(in.Len())), epoch); ok {
+				o.reports = withReport(o.reports, more, false)
+			}
+		}
+	}
+	if flags&hasEntries != 0 {
+		for range in.Int(min(maxBlocks, in.Len())) {
+			prefix, entries := readBlockPrefix(in), readEntries(in)
+			if h := r.copyFor(prefix, false); h != nil && in.Err() == nil {
+				r.learn(h, r.asOfClosed(h, entries, epoch), epoch)
+			}
+		}
+	}
+}
+
+// copyFor returns the copy that takes a peer's entries of a block, or nil. The peer may divide the region otherwise.
+func (r *Roster) copyFor(p ident.Prefix, keeps bool) *held {
+	switch {
+	case !r.home.prefix.Disjoint(p):
+		return r.home
+	case keeps || (r.isSmall || r.sum == 0) && p.Depth() == ident.RegionDepth:
+		return r.hold(p)
+	}
+	return r.copyOf(p)
+}
+
+func readBlockPrefix(in *wire.Reader) ident.Prefix {
+	p := ident.ReadPrefix(in)
+	if p == ident.Fleet || p.Depth() > BlockDepth(summary.MaxNodes) {
+		in.Fail("no block")
+		return ident.ID{}.Prefix(ident.RegionDepth)
+	}
+	return p
+}
+
+// readReport takes the numbers that are left off the end for zero.
+func readReport(in *wire.Reader, epoch int64) (o report, ok bool) {
+	o.block = readBlockPrefix(in)
+	age := in.Int(math.MaxUint16)
+	next := func(limit int) int {
+		if in.Len() == 0 {
+			return 0
+		}
+		return in.Int(limit)
+	}
+	o.version, o.isHome, o.known = epoch-int64(max(age>>1, 1)), age&1 != 0, next(summary.MaxNodes)
+	o.expected, o.falls = o.known-next(o.known), next(total.MaxFalls)
+	o.stopped, o.relieved, o.departed, o.spares = next(o.expected), next(o.expected), next(maxEntries), next(maxEntries)
+	if age>>1 == math.MaxInt16 {
+		o.version = 0
+	}
+	return o, in.Err() == nil
+}

@@ -1,0 +1,412 @@
+// Package roster keeps the names of the fleet's nodes. Who is expected, who has departed and who is missing are read from them.
+//
+// It has one rule: of two entries for a node, the one that was true later wins (entry.go). So entries may take any route,
+// any number of times, and neither an old disk nor a cut can undo what has been learned since.
+//
+//   - A block is the entries of a region, or of a cluster of a large one. Every node holds its own (block.go), and three keepers
+//     abroad hold it too (keepers.go). In a small fleet every node holds all of them.
+//   - Rolls say who is up. Other news rides on the engine's offers and totals (rider.go), and digests show what that has missed (exchange.go).
+//   - Offers take each block's tally to the maker, which puts a census into the total (census.go). No key goes further than its block.
+//   - Every node keeps the last census as floors (floor.go, sync.go). A count falls only by a copy that has had that many names.
+//   - Lists of nodes are fetched from the blocks (query.go).
+//
+// Like the node that drives it, a Roster is a pure state machine, and is not safe for concurrent use.
+package roster
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"peerstat/internal/base/clock"
+	"peerstat/internal/base/ident"
+	"peerstat/internal/figures/roll"
+	"peerstat/internal/figures/total"
+	"peerstat/internal/protocol/link"
+	"peerstat/internal/protocol/member"
+)
+
+const (
+	// DefaultForgetAfter is how long a node must be silent to age out. It is never less than minSilentEpochs.
+	DefaultForgetAfter = 20 * time.Minute
+	minSilentEpochs    = 3
+	// In a fleet of up to smallFleet nodes, every node holds every block with its labels.
+	smallFleet = 64
+	// maxBlocks bounds the reports in a round, and the copies on a node. It is enough for a million nodes.
+	maxBlocks = 1 << 14
+)
+
+// Host is what a node lends its Roster.
+type Host struct {
+	Region string
+	Label  Label
+	Epochs clock.Epochs
+	// Now is current during every call.
+	Now      *clock.Time
+	Link     *link.Endpoint
+	Contacts *member.Table
+	Seed     uint64
+	// ForgetAfter is how long a node of this one's block must be silent to age out.
+	ForgetAfter time.Duration
+	// LeftOut says why an epoch's total of so many nodes lacks this process, or Counted if it is not known to.
+	LeftOut func(epoch int64, counted int) Cause
+}
+
+// Roster is one node's part in keeping the names.
+type Roster struct {
+	Floors
+	// Unsure is set by the node while it may know only a part of the fleet, so that a majority proves nothing.
+	Unsure bool
+	// Recalled is what saved state says beside the roster.
+	Recalled Recalled
+
+	host   Host
+	self   ident.ID
+	random *rand.Rand
+	// blocks are in order of prefix. The node is in home.
+	blocks  []*held
+	home    *held
+	isSmall bool
+	// closed is the last epoch to have closed, and settled the last that ended with a majority's total.
+	closed, settled int64
+	// news counts the entries that have been made due.
+	news   int
+	rounds []*round
+	views  []*view
+	own    own
+
+	floorSync floorSync
+	exchanges exchanges
+	keeping   keeping
+	hops      []*hop
+	queries   queries
+}
+
+// held is a block with what this node knows of its copy.
+type held struct {
+	block
+	// known is the most nodes that the copy has expected since the region's count last fell, which it had done falls times.
+	known, falls int
+	// version is the last epoch in which it agreed with a majority's census, and rolled the last whose whole roll it has seen.
+	version, rolled int64
+	// met is the last epoch in which a rider came from another node of the block. The top of a large region may get none.
+	met int64
+	// behind is set if it may have missed something that no digest will show.
+	behind bool
+	// ordered is the date of the last order that it has obeyed.
+	ordered time.Duration
+	// present is the close of the last epoch that had any node of its region.
+	present time.Duration
+	// kept is the last epoch in which this node was asked to keep it, and pushed what it last sent to the keepers.
+	kept   int64
+	pushed pushed
+	// guest is the last of the block's own nodes to push to it, if that cannot be reached by its id.
+	guest link.Peer
+
+	cached struct {
+		epoch   int64
+		from    time.Duration
+		changes int
+		tally   tally
+	}
+}
+
+func (h *held) region() uint32 { return h.prefix.First().Region }
+
+func (h *held) isWhole() bool { return h.prefix.Depth() == ident.RegionDepth }
+
+// New returns a roster that knows of no node.
+func New(h Host) *Roster {
+	r := &Roster{host: h, self: h.Link.Self().ID, random: rand.New(rand.NewPCG(h.Seed, 37)), closed: h.Epochs.At(h.Now.Wall) - 1}
+	r.host.Label.Started = millis(h.Now.Wall)
+	r.derive()
+	r.home = r.hold(r.self.Prefix(ident.RegionDepth))
+	r.home.behind, r.floorSync.nextOffer = true, h.Now.Mono
+	h.Contacts.Size = r.Size
+	return r
+}
+
+func (r *Roster) now() time.Duration { return r.host.Now.Mono }
+
+func (r *Roster) closeOf(epoch int64) time.Duration { return millis(r.host.Epochs.Close(epoch)) }
+
+// detail is what makes an entry news to the nodes that hold it.
+func (r *Roster) detail() detail {
+	if r.isSmall {
+		return withSilence | withLabels
+	}
+	return 0
+}
+
+// blockOf returns the block that a node is in, by its region's floor.
+func (r *Roster) blockOf(id ident.ID) ident.Prefix {
+	return id.Prefix(BlockDepth(r.of(id.Region).Expected))
+}
+
+func (r *Roster) findBlock(p ident.Prefix) (int, bool) {
+	return slices.BinarySearchFunc(r.blocks, p, func(h *held, p ident.Prefix) int { return h.prefix.Compare(p) })
+}
+
+// copyOf returns the node's copy of a block, or nil.
+func (r *Roster) copyOf(p ident.Prefix) *held {
+	if at, found := r.findBlock(p); found {
+		return r.blocks[at]
+	}
+	return nil
+}
+
+// hold returns the node's copy of a block, which may be new. It returns nil if there is no room.
+func (r *Roster) hold(p ident.Prefix) *held {
+	at, found := r.findBlock(p)
+	if !found && len(r.blocks) >= maxBlocks {
+		return nil
+	}
+	if !found {
+		h := &held{block: block{prefix: p, epochs: r.host.Epochs, changes: 1}, kept: r.closed - keptEpochs + pushEpochs, ordered: r.of(p.First().Region).order.closed}
+		r.blocks = slices.Insert(r.blocks, at, h)
+	}
+	return r.blocks[at]
+}
+
+// makeDue has an entry carried by the totals up to an epoch, and by later ones until one is a majority's.
+func (r *Roster) makeDue(e *entry, epoch int64) {
+	e.due = max(e.due, epoch)
+	r.news++
+}
+
+// learn joins entries into a copy. Those that are news are due in an epoch, and those that the sender lacks in the open one.
+func (r *Roster) learn(h *held, entries []entry, due int64) {
+	for _, e := range entries {
+		e.undate(future(r.host.Epochs, r.host.Now.Wall), h.horizon)
+		switch held, learned, outdated := h.put(e, r.detail()); {
+		case outdated && due > 0:
+			r.makeDue(held, r.closed+1)
+		case learned && due > 0:
+			r.makeDue(held, due)
+		}
+	}
+}
+
+// asOfClosed takes the last miss off the entries of a peer that has seen a later close, since this node is about to count it too.
+func (r *Roster) asOfClosed(h *held, entries []entry, peersClosed int64) []entry {
+	for i := 0; peersClosed > r.closed && i < len(entries); i++ {
+		if e := &entries[i]; e.missed > 0 && (h == r.home || e.state == stopped) {
+			e.missed--
+		}
+	}
+	return entries
+}
+
+// sight takes the keys of an epoch's rolls as proof that their nodes were up, and if the rolls are a total's, that it counts them.
+func (r *Roster) sight(epoch int64, rolls roll.Book, counted bool) {
+	for _, page := range rolls {
+		if r.isSmall && len(page.Roll) > 0 && len(page.Roll) <= 2*smallFleet {
+			r.hold(ident.ID{Region: page.Region}.Prefix(ident.RegionDepth))
+		}
+	}
+	for _, h := range r.blocks {
+		// A majority's rolls reach the whole block, so only other blocks need to be told what they say.
+		tells := r.isSmall || r.settled < epoch-1 && h.version > 0
+		for _, key := range rolls.Of(h.region()).Within(h.prefix) {
+			e := h.sighting(key, epoch)
+			if counted && e.key == key {
+				e.counted = r.closeOf(epoch)
+			}
+			if held, learned, _ := h.put(e, r.detail()); learned && tells {
+				r.makeDue(held, epoch)
+			}
+		}
+	}
+}
+
+// tallyOf returns a copy's tally, and keeps its known up to date. Spares count from the first of a large region's recent stops.
+func (r *Roster) tallyOf(h *held, epoch int64) tally {
+	c, f, from := &h.cached, r.of(h.region()), clock.Never
+	if !h.isWhole() && f.Churn+f.stopping > 0 {
+		from = max(f.dated-time.Duration(f.Churn+1)*r.host.Epochs.Length, r.closeOf(epoch)-remembers(r.host.Epochs))
+	}
+	if c.epoch != epoch || c.from != from || c.changes != h.changes {
+		c.epoch, c.from, c.changes, c.tally = epoch, from, h.changes, h.tally(epoch, from)
+	}
+	if f.Falls != h.falls {
+		most := f.Expected
+		if !h.isWhole() {
+			most = c.tally.expected * 17 / 16 // No census gives a block's share.
+		}
+		h.falls, h.known = f.Falls, min(h.known, most)
+	}
+	h.known = max(h.known, c.tally.expected)
+	return c.tally
+}
+
+// hasAllNames reports whether a copy has had as many names as its region's floor counts, or its share of them.
+func (r *Roster) hasAllNames(h *held) bool {
+	r.tallyOf(h, r.closed)
+	floor := r.of(h.region()).Expected
+	return h.known >= floor || !h.isWhole() && h.known >= floor>>h.prefix.Depth()*3/4
+}
+
+// silentEpochs is how many of a majority's totals must lack a node for it to age out.
+func (r *Roster) silentEpochs() int {
+	return max(int(r.host.ForgetAfter/r.host.Epochs.Length), minSilentEpochs)
+}
+
+// Advance is told of each close, with the best total so far of the epoch before, or nil. If that is a majority's,
+// the nodes that it lacks have missed it. Silent nodes may be agents of another release, so none ages while one is heard.
+func (r *Roster) Advance(closed int64, previous *total.Total) {
+	wentBack := closed < r.closed
+	r.closed, r.lastClose = closed, r.closeOf(closed)
+	r.rounds = slices.DeleteFunc(r.rounds, func(o *round) bool { return o.epoch < closed-keptRounds || o.epoch > closed+2 })
+	for _, o := range r.rounds {
+		if o.epoch < closed-1 {
+			o.reports = nil
+		}
+	}
+	if wentBack {
+		r.undate()
+	}
+	if previous != nil && r.IsMajority(previous) && !r.Unsure {
+		r.settle(r.view(previous))
+	}
+	r.followFloors()
+	r.dropCopies()
+}
+
+func (r *Roster) settle(v *view) {
+	epoch := v.total.Epoch
+	r.settled = epoch
+	for _, h := range r.blocks {
+		count := total.CountIn(v.census, r.of(h.region()).Name)
+		agrees := r.tallyOf(h, epoch).expected == count.Expected
+		if !h.isWhole() {
+			agrees = h.rolled >= epoch && h.met >= epoch && !h.behind
+		}
+		// A copy abroad could agree with a count that it has supplied itself.
+		if agrees && (h == r.home || r.isSmall || h.present < r.closeOf(epoch)) {
+			h.version = epoch
+		}
+		limit := 0
+		if h == r.home && h.rolled >= epoch && !h.behind && !v.strangers {
+			limit = r.silentEpochs()
+		}
+		h.age(epoch, int32(limit), func(e *entry) {
+			if e.isTombstone() || r.isSmall {
+				r.makeDue(e, epoch+1)
+			}
+		})
+		// Only a copy that sees the rolls has the stamps that bound a horizon. The others get theirs from it.
+		if limit > 0 && agrees || count.Expected == 0 {
+			h.expire(epoch)
+		}
+		isLost := h == r.home && h.rolled < epoch || !agrees && (count.Held <= stopMisses || !h.isWhole())
+		isLost = isLost && v.total.Counted > 0 // A large fleet's first total tells no rolls.
+		h.behind = h.behind || isLost && (h == r.home || r.isSmall) || r.isSmall && h.expired(epoch) > smallFleet
+	}
+}
+
+// undate is for a clock that has gone back, or saved state that may be from one that was ahead.
+func (r *Roster) undate() {
+	after := future(r.host.Epochs, r.host.Now.Wall)
+	r.tidy(r.host.Now.Wall, after)
+	r.settled, r.own.announced = min(r.settled, r.closed), false
+	r.host.Label.Started = min(r.host.Label.Started, millis(r.host.Now.Wall))
+	for _, h := range r.blocks {
+		h.undate(after)
+		if h.version > r.closed || h.ordered > after {
+			h.version, h.ordered = 0, 0
+		}
+		h.rolled, h.met, h.kept, h.present = min(h.rolled, r.closed), 0, min(h.kept, r.closed), min(h.present, after)
+		for i := range h.entries {
+			h.entries[i].due = min(h.entries[i].due, r.closed+1)
+		}
+	}
+}
+
+// followFloors is called when floors have been put, and at each close.
+func (r *Roster) followFloors() {
+	before := r.sizes
+	r.derive()
+	for _, s := range before {
+		if nodes, _ := r.Size(s.ID); nodes == 0 && s.ID != r.self.Region {
+			r.host.Contacts.Remove(ident.ID{Region: s.ID}.Prefix(ident.RegionDepth))
+		}
+	}
+	// The first totals of a large fleet that is starting may be of a few nodes.
+	wasSmall := r.isSmall
+	r.isSmall = r.sum > 0 && r.sum <= smallFleet && (r.settled > 0 || r.host.Contacts.RegionSize() <= 2*smallFleet)
+	if wasSmall && r.sum > 2*smallFleet && r.home.version == 0 {
+		r.blocks = []*held{r.home}
+		for i := range r.home.entries {
+			r.home.entries[i].due *= int64(oneIf(r.home.entries[i].state != up))
+		}
+	}
+	r.reshape()
+	for _, h := range r.blocks {
+		r.obey(h)
+	}
+}
+
+// reshape splits or widens the node's own block as its region's size asks.
+func (r *Roster) reshape() {
+	old, prefix := r.home, r.blockOf(r.self)
+	if old.prefix == prefix {
+		return
+	}
+	r.blocks = slices.DeleteFunc(r.blocks, func(h *held) bool { return h == old })
+	r.home = r.hold(prefix)
+	r.learn(r.home, old.entries, 0)
+	r.home.trim(old.horizon)
+	if r.home.behind = old.behind || !old.prefix.Holds(prefix); !r.home.behind {
+		r.home.version = old.version
+	}
+}
+
+// obey carries out an order to forget, if it is recent. A copy abroad cannot tell who is silent, unless all are.
+func (r *Roster) obey(h *held) {
+	f := r.of(h.region())
+	if f.order.closed <= h.ordered {
+		return
+	}
+	h.ordered = f.order.closed
+	epoch := h.epochOf(f.order.closed)
+	seesAll := h == r.home && h.rolled >= epoch || f.order.absent
+	if seesAll && epoch >= r.closed-StopEpochs {
+		r.tallyOf(h, epoch)
+		h.forget(epoch, f.order.spare>>h.prefix.Depth(), f.order.absent && f.order.spare == 0, func(e *entry) { r.makeDue(e, r.closed+1) })
+	}
+}
+
+// Forget makes the whole fleet expect only keep nodes in a region, which is no fewer than a total shows running there.
+// The nodes that the total lacks are forgotten, the longest silent first.
+func (r *Roster) Forget(t *total.Total, region string, keep int) {
+	f, row := r.named(region), total.RowIn(t.Regions(), region)
+	if keep == 0 {
+		f.Departed = 0
+	}
+	f.Count = total.Count{Name: region, Expected: keep, Falls: min(f.Falls+1, total.MaxFalls), Departed: f.Departed}
+	f.changed, f.stopping, f.leaving = r.closeOf(r.closed), 0, 0
+	f.order = order{r.closeOf(t.Epoch), keep - (row.Present() - row.Leaving), row.Present() == 0}
+	r.put(f)
+	r.followFloors()
+	r.spread()
+}
+
+// Step does what is due, and returns when more will be.
+func (r *Roster) Step(s Self) time.Duration {
+	r.stepRumours()
+	r.stepHops()
+	return min(r.stepOwn(s), r.stepExchanges(), r.stepKeeping(), r.stepQueries())
+}
+
+// Handle takes one of this package's messages.
+func (r *Roster) Handle(from link.Sender, kind link.Kind, body []byte) error {
+	switch kind {
+	case link.KindFloors:
+		return r.handleFloors(from.Peer, body)
+	case link.KindRoster:
+		return r.handleEntries(from.Peer, body, false)
+	case link.KindRouted:
+		return r.handleRouted(from.Peer, body)
+	}
+	return r.handleList(body)
+}

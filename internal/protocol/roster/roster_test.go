@@ -1,0 +1,194 @@
+package roster
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"peerstat/internal/base/clock"
+	"peerstat/internal/base/ident"
+	"peerstat/internal/base/wire"
+	"peerstat/internal/figures/roll"
+	"peerstat/internal/figures/summary"
+	"peerstat/internal/figures/total"
+	"peerstat/internal/protocol/link"
+	"peerstat/internal/protocol/member"
+)
+
+const rigEpoch = 1000
+
+// rig is a roster whose link leads only to its peer, with no delay or loss.
+type rig struct {
+	*Roster
+	now   *clock.Time
+	peer  *rig
+	inbox [][]byte
+	sent  int
+}
+
+func (g *rig) Transmit(_ netip.AddrPort, payload []byte) {
+	g.peer.inbox, g.sent = append(g.peer.inbox, slices.Clone(payload)), g.sent+len(payload)
+}
+func (g *rig) Heard(link.Sender)                            {}
+func (g *rig) Silent(link.Peer)                             {}
+func (g *rig) Welcomed(link.Welcome)                        {}
+func (g *rig) Timed(ident.ID, time.Duration, time.Duration) {}
+func (g *rig) Relay(link.Peer, bool) (link.Peer, bool)      { return link.Peer{}, false }
+
+// newPair returns two nodes of a region of 500, in the epoch after rigEpoch.
+func newPair() (a, b *rig) {
+	now := &clock.Time{Mono: time.Hour, Wall: testEpochs.Close(rigEpoch) + time.Second}
+	a, b = &rig{now: now}, &rig{now: now}
+	a.peer, b.peer = b, a
+	for i, g := range []*rig{a, b} {
+		name := fmt.Sprint("edge-", i)
+		self := link.Peer{ID: ident.Of("fra", name), Addr: link.AddrOf(netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 0, 0, byte(i + 1)}), 7479))}
+		g.Roster = New(Host{
+			Region: "fra", Label: Label{Name: name}, Epochs: testEpochs, Now: now, Link: link.New(self, 1, testEpochs.Length, now, g),
+			Contacts: member.NewTable(self.ID, now, rand.New(rand.NewPCG(1, 1))), LeftOut: func(int64, int) Cause { return Counted },
+		})
+		g.put(floor{Count: total.Count{Name: "fra", Expected: 500}, id: self.ID.Region})
+		g.followFloors()
+		g.home.behind = false
+	}
+	a.host.Contacts.Heard(b.host.Link.Self())
+	b.host.Contacts.Heard(a.host.Link.Self())
+	return a, b
+}
+
+func (g *rig) run(d time.Duration) {
+	for end := g.now.Mono + d; g.now.Mono < end; {
+		g.now.Mono, g.now.Wall = g.now.Mono+10*time.Millisecond, g.now.Wall+10*time.Millisecond
+		for _, o := range []*rig{g, g.peer} {
+			for _, payload := range o.inbox {
+				o.host.Link.Receive(o.peer.host.Link.Self().Addr.AddrPort(), payload)
+			}
+			o.inbox = nil
+			o.host.Link.Step()
+			o.Step(Self{Joined: true})
+			o.host.Link.CallBy(clock.Never)
+			o.host.Link.Flush()
+		}
+	}
+}
+
+func keysOf(nodes int) (keys roll.Roll) {
+	for i := range nodes {
+		keys = append(keys, roll.KeyOf(ident.Of("fra", fmt.Sprint("edge-", i)), true))
+	}
+	return roll.Of(keys...)
+}
+
+func (g *rig) see(epoch int64, keys roll.Roll) {
+	g.sight(epoch, roll.Book{{Region: g.self.Region, Roll: keys}}, true)
+}
+
+func TestAnExchangeSendsOnlyTheBucketsThatDiffer(t *testing.T) {
+	a, b := newPair()
+	keys := keysOf(500)
+	a.see(rigEpoch, keys)
+	b.see(rigEpoch, keys)
+	a.run(time.Second)
+	for i, g := range []*rig{a, b} {
+		g.home.put(g.home.forgotten(keys[100+200*i], rigEpoch+1), 0)
+	}
+	a.home.behind, a.sent, b.sent = true, 0, 0
+	a.run(time.Second)
+	whole := len(appendEntries(nil, a.home.entries, false))
+	if a.tallyOf(a.home, rigEpoch+2).expected != 498 || b.tallyOf(b.home, rigEpoch+2).expected != 498 || a.home.behind || a.sent+b.sent > whole/4 {
+		t.Errorf("they have %+v and %+v after %d bytes, and a block has %d", a.home.cached, b.home.cached, a.sent+b.sent, whole)
+	}
+}
+
+func TestAnExchangeDropsTheNodesThatAHorizonHasPassedAndNoOthers(t *testing.T) {
+	for _, staleAsks := range []bool{true, false} {
+		stale, current := newPair()
+		keys := keysOf(500)
+		stale.see(rigEpoch-500, keys)
+		current.see(rigEpoch, keys.Minus(keys[7:8]))
+		current.home.trim(testEpochs.Open(rigEpoch - 400))
+		stale.home.behind, current.home.behind = staleAsks, !staleAsks
+		stale.run(time.Second)
+		if len(stale.home.entries) != 499 || len(current.home.entries) != 499 {
+			t.Errorf("if the stale copy asks (%v), they end with %d and %d", staleAsks, len(stale.home.entries), len(current.home.entries))
+		}
+	}
+}
+
+func TestACountFallsOnlyByACopyThatHasHadItsNames(t *testing.T) {
+	for names, want := range map[int]total.Count{500: {Name: "fra", Expected: 499, Falls: 1}, 499: {Name: "fra", Expected: 500, Held: 1}} {
+		g, _ := newPair()
+		keys := keysOf(names)
+		g.see(rigEpoch-2, keys)
+		g.tallyOf(g.home, rigEpoch-2)
+		g.home.put(g.home.forgotten(keys[0], rigEpoch-1), 0)
+		if got := g.Census(rigEpoch, []total.Region{{Name: "fra", Counted: 400}}, nil); !slices.Equal(got, []total.Count{want}) {
+			t.Errorf("with %d names the census is %+v", names, got)
+		}
+	}
+}
+
+func TestSavedStateKeepsTheRosterAndCountsForEarlierReleases(t *testing.T) {
+	a, b := newPair()
+	a.see(rigEpoch, keysOf(500))
+	a.run(time.Second)
+	var whole, counts Saved
+	in := wire.NewReader(a.AppendTrailer(a.AppendCounts(nil), []string{"seed:7479"}))
+	whole.ReadCounts(in, 2)
+	counts = whole
+	if whole.ReadTrailer(in); in.Err() != nil || in.Len() > 0 || len(counts.floors) != 1 || counts.floors[0].Expected != 500 {
+		t.Fatalf("%v, with %d bytes left and %+v", in.Err(), in.Len(), counts)
+	}
+	b.home.entries = nil
+	if b.Restore(&whole, nil, b.now.Wall); b.pushDigest(b.home) != a.pushDigest(a.home) || b.Digest() != a.Digest() || len(b.Recalled.Seeds) != 1 {
+		t.Errorf("it has %d entries, and recalls %+v", len(b.home.entries), b.Recalled)
+	}
+}
+
+// FuzzMessages hands one body to a roster as every kind of message, as a rider and as saved state. Its list must still end, once.
+func FuzzMessages(f *testing.F) {
+	seed, _ := newPair()
+	seed.see(rigEpoch, keysOf(5))
+	seed.run(time.Second)
+	block := entriesMessage(isLabelled, rigEpoch, seed.partOf(seed.home, asking, 0, rigEpoch, 1), part{prefix: seed.home.prefix, entries: seed.home.entries})
+	for _, body := range [][]byte{
+		block, seed.floorsMessage(wantsReply, nil), seed.AppendOffer(nil, seed.self, rigEpoch, nil), seed.AppendTrailer(nil, nil),
+		routed{seed.self, 2, seed.host.Link.Self(), link.KindRoster, block}.append(nil),
+		routed{seed.self, 2, seed.peer.host.Link.Self(), link.KindList, question{block: seed.home.prefix, epoch: rigEpoch}.append(nil)}.append(nil),
+	} {
+		f.Add(body)
+	}
+	f.Fuzz(func(t *testing.T, body []byte) {
+		g, peer := newPair()
+		from, ended := link.Sender{Peer: peer.host.Link.Self()}, 0
+		g.see(rigEpoch, keysOf(20))
+		rows := []total.Region{{Name: "fra", Counted: 10}}
+		makeTotal := func() *total.Total {
+			made, err := total.Decode(total.NewWithCensus(summary.Idle(g.self, rigEpoch), rows, g.Census(rigEpoch, rows, nil)).Bytes())
+			if err != nil {
+				t.Fatal(err)
+			}
+			return made
+		}
+		g.List(makeTotal(), Query{Limit: MaxPage}, func(List) { ended++ })
+		for kind := link.KindFloors; kind <= link.KindList; kind++ {
+			_ = g.Handle(from, kind, body) // most are malformed
+		}
+		g.TakeRider(from.Peer, rigEpoch, wire.NewReader(body))
+		var saved, again Saved
+		in := wire.NewReader(body)
+		if saved.ReadTrailer(in); in.Err() == nil {
+			g.Restore(&saved, nil, g.now.Wall)
+		}
+		g.Raise(makeTotal())
+		g.Advance(rigEpoch+1, makeTotal())
+		g.run(9 * time.Second)
+		in = wire.NewReader(g.AppendTrailer(nil, nil))
+		if again.ReadTrailer(in); ended != 1 || in.Err() != nil {
+			t.Errorf("the list ended %d times, and the saved state gives %v", ended, in.Err())
+		}
+	})
+}

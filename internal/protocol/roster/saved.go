@@ -1,0 +1,151 @@
+package roster
+
+import (
+	"encoding/binary"
+	"math"
+	"time"
+
+	"peerstat/internal/base/ident"
+	"peerstat/internal/base/wire"
+	"peerstat/internal/figures/roll"
+	"peerstat/internal/figures/summary"
+	"peerstat/internal/figures/total"
+)
+
+// Saved state has the regions' counts where earlier releases look for them, and the roster at the end of its trailer.
+
+// Recalled is what saved state says of the fleet beside its counts.
+type Recalled struct {
+	// Seeds are those that its process was started with, or nil if it does not say.
+	Seeds []string
+	// Nodes is how many it lists as up, if that is more than it expects for no known reason.
+	Nodes int
+}
+
+// Saved is the roster's part of saved state.
+type Saved struct {
+	seeded, copied bool
+	// Fallen is set if any count had been lowered.
+	Fallen bool
+	seeds  []string
+	floors []floor
+	// parts are nil if an earlier release saved it.
+	parts []part
+}
+
+// AppendCounts appends the counts as format 2 of the saved state has them.
+func (r *Roster) AppendCounts(b []byte) []byte {
+	b = wire.AppendInt(wire.AppendBool(b, r.seeded), len(r.sizes))
+	for _, s := range r.sizes {
+		b = append(wire.AppendInt(wire.AppendBytes(b, s.Name), s.Nodes), 0, 0)
+	}
+	return b
+}
+
+// ReadCounts reads those of a format. Each becomes a floor that has never fallen: in a slow upgrade the nodes that are
+// still to come stop expecting those that have gone ahead, and that must not prevail among the upgraded.
+func (s *Saved) ReadCounts(in *wire.Reader, format byte) {
+	s.seeded = format == 1 || in.Bool()
+	for range in.Int(min(ident.MaxRegions+maxEmptied, in.Len())) {
+		name, nodes, fell := readOldCount(in, format)
+		if s.Fallen = s.Fallen || fell; nodes > 0 {
+			s.floors = append(s.floors, floor{Count: total.Count{Name: name, Expected: nodes}, id: ident.RegionOf(name)})
+		}
+	}
+}
+
+// readOldCount returns a count without the nodes that had left. Those that had stopped may have come back unseen.
+func readOldCount(in *wire.Reader, format byte) (name string, nodes int, fell bool) {
+	name, nodes, fell = string(in.Bytes(ident.MaxName)), min(in.Int(math.MaxInt32), summary.MaxNodes), in.Uvarint() > 0
+	if format == 1 {
+		return name, nodes, fell
+	}
+	changes := in.Int(in.Len())
+	skip(in, min(changes, 1))
+	for range changes {
+		skip(in, 1)
+		nodes -= in.Int(summary.MaxNodes)
+		skip(in, 3)
+	}
+	return name, nodes, fell
+}
+
+func skip(in *wire.Reader, numbers int) {
+	for range numbers {
+		in.Uvarint()
+	}
+}
+
+// AppendTrailer appends the seeds, what an earlier release takes for an empty ledger of another epoch length, and the roster.
+func (r *Roster) AppendTrailer(b []byte, seeds []string) []byte {
+	b = wire.AppendInt(b, len(seeds))
+	for _, seed := range seeds {
+		b = wire.AppendBytes(b, seed)
+	}
+	b = append(wire.AppendBool(append(b, 0, 0, 0, 0), r.Copied()), 0, 0)
+	parts := make([]part, len(r.blocks))
+	for i, h := range r.blocks {
+		parts[i] = part{h.prefix, ending, h.entries, []uint32{0}, h.horizon, h.known, h.falls, 0}
+	}
+	return append(appendFloors(b, r.list, r.host.Now.Wall), entriesMessage(isLabelled, 0, parts...)...)
+}
+
+// ReadTrailer reads what AppendTrailer wrote, or an earlier release's.
+func (s *Saved) ReadTrailer(in *wire.Reader) {
+	s.seeds = make([]string, in.Int(in.Len()))
+	for i := range s.seeds {
+		s.seeds[i] = string(in.Bytes(in.Len()))
+	}
+	isOld := in.Varint() != 0
+	in.Bool()
+	for range in.Int(in.Len()) {
+		readOldCount(in, 2)
+		skip(in, 2*in.Int(in.Len()))
+	}
+	if in.Len() == 0 {
+		return
+	}
+	for range in.Int(in.Len()) {
+		in.Take(binary.Size(uint32(0)))
+		skip(in, 2)
+	}
+	if s.copied = in.Bool(); !isOld {
+		skip(in, 2)
+		s.floors = readFloors(in)
+		skip(in, 2)
+		s.parts = readParts(in, 0)
+	}
+}
+
+// Restore takes in saved state. The neighbours are the contacts in this node's region that were saved with it.
+func (r *Roster) Restore(s *Saved, neighbours []ident.ID, savedAt time.Duration) {
+	r.seeded, r.copied, r.Recalled.Seeds = s.seeded, s.copied, s.seeds
+	for _, f := range s.floors {
+		r.put(f)
+	}
+	r.followFloors()
+	for _, p := range s.parts {
+		h := r.copyFor(p.prefix, true)
+		if h == nil {
+			continue
+		}
+		for _, e := range p.entries {
+			// No majority has outlasted this stop. If the whole fleet stopped, the others may be restarting out of reach.
+			if e.state == stopped && e.missed == 0 && r.of(h.region()).dated <= h.closeOf(h.epochOf(e.stamp)) {
+				e.state = up
+			}
+			h.put(e, 0)
+		}
+		h.trim(p.horizon)
+		if h.behind, h.ordered = true, r.of(h.region()).order.closed; h.prefix == p.prefix {
+			h.known, h.falls = p.known, p.falls
+		}
+	}
+	// An earlier release kept no names. But where its contacts are as many as it counted, they are the region.
+	if s.parts == nil && len(neighbours)+1 == r.of(r.self.Region).Expected {
+		for _, id := range append(neighbours, r.self) {
+			r.home.put(entry{key: roll.KeyOf(id, true), stamp: millis(savedAt) - time.Millisecond}, 0)
+		}
+	}
+	r.undate()
+}

@@ -1,0 +1,175 @@
+package roster
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"peerstat/internal/base/wire"
+	"peerstat/internal/protocol/link"
+	"peerstat/internal/protocol/member"
+)
+
+const (
+	// rumourFanOut is how many peers hear of an order from each node that learns it. Four reach 98% of a fleet.
+	rumourFanOut = 4
+	// rumourSpares is how many more may hear of it in place of those that are silent. An order often follows an outage.
+	rumourSpares = 8
+	// offerEvery is the least time between floors sent unasked.
+	offerEvery = 500 * time.Millisecond
+	// patience is how long a message is retried.
+	patience = 3 * time.Second
+)
+
+// The flags of a floors message.
+const (
+	wantsReply = 1 << iota
+	// isRumour asks a node that learns anything from it to pass that on.
+	isRumour
+	isSeeded
+	isCopied
+)
+
+// floorSync brings floors to the nodes that no total has.
+type floorSync struct {
+	caughtUp  bool
+	nextOffer time.Duration
+	// rumours are those on their way, and spares how many may yet be replaced.
+	rumours []*link.Transfer
+	spares  int
+}
+
+// CaughtUp reports whether this process has yet matched or joined a peer's floors.
+func (r *Roster) CaughtUp() bool { return r.floorSync.caughtUp }
+
+// Compare sends the floors to a peer whose digest differs. The peer replies with its own if those still differ.
+func (r *Roster) Compare(with link.Peer, digest uint32) {
+	if digest != r.digest {
+		r.offerFloors(with, wantsReply)
+	} else if with.ID != r.self || with.Addr != r.host.Link.Self().Addr {
+		r.floorSync.caughtUp = true
+	}
+}
+
+// Verify compares floors with any contact. With rumour set, whatever that learns goes on to the fleet.
+func (r *Roster) Verify(rumour bool) {
+	if peer, ok := r.anyContact(false); ok {
+		r.offerFloors(peer, wantsReply|isRumour*oneIf(rumour))
+	}
+}
+
+// SetSeeded tells the whole fleet that it has reached its seeds.
+func (r *Roster) SetSeeded() {
+	if !r.seeded {
+		r.seeded = true
+		r.derive()
+		r.spread()
+	}
+}
+
+func (r *Roster) offerFloors(to link.Peer, flags int) {
+	// While floors are changing every peer's differ, and one exchange does as much good as many.
+	if s := &r.floorSync; r.now() >= s.nextOffer {
+		s.nextOffer = r.now() + offerEvery + 4*r.host.Link.Queueing()
+		r.send(to, link.KindFloors, r.floorsMessage(flags, nil))
+	}
+}
+
+// floorsMessage has the regions that were emptied long ago only if they are named.
+func (r *Roster) floorsMessage(flags int, named []floor) []byte {
+	lately := r.host.Now.Wall - remembers(r.host.Epochs)
+	list := slices.DeleteFunc(slices.Clone(r.list), func(f floor) bool { return f.Expected == 0 && f.changed < lately })
+	b := wire.AppendInt(nil, flags|isSeeded*oneIf(r.seeded)|isCopied*oneIf(r.Copied()))
+	return appendFloors(binary.BigEndian.AppendUint32(b, r.digest), append(list, named...), r.host.Now.Wall)
+}
+
+func (r *Roster) handleFloors(from link.Peer, body []byte) error {
+	in := wire.NewReader(body)
+	flags, digest, list := in.Uvarint(), in.Uint32(), readFloors(in)
+	if in.Err() != nil {
+		return in.Err()
+	}
+	var outdated []floor
+	learned, knew, wasSeeded := false, r.CaughtUp(), r.seeded
+	for _, f := range list {
+		f.undate(r.host.Now.Wall, future(r.host.Epochs, r.host.Now.Wall))
+		if learned = r.put(f) || learned; f.Expected > 0 && r.named(f.Name).Expected == 0 {
+			outdated = append(outdated, r.named(f.Name))
+		}
+	}
+	r.seeded, r.copied, r.floorSync.caughtUp = r.seeded || flags&isSeeded != 0, r.copied || flags&isCopied != 0, true
+	r.followFloors()
+	if knew && (learned && flags&isRumour != 0 || r.seeded && !wasSeeded) {
+		r.spread()
+	}
+	if flags&wantsReply != 0 && digest != r.digest || len(outdated) > 0 {
+		r.reply(from, link.KindFloors, r.floorsMessage(0, outdated))
+	}
+	return nil
+}
+
+// spread tells a few peers of the floors. A node that misses a fall expects more than the next total, and asks.
+func (r *Roster) spread() {
+	r.floorSync.rumours, r.floorSync.spares = nil, rumourSpares
+	for i := range rumourFanOut {
+		r.tellRumour(i%2 == 0)
+	}
+}
+
+func (r *Roster) tellRumour(abroad bool) {
+	if peer, ok := r.anyContact(abroad); ok {
+		r.floorSync.rumours = append(r.floorSync.rumours, r.send(peer, link.KindFloors, r.floorsMessage(isRumour, nil)))
+	}
+}
+
+// stepRumours tells another peer for each that has not taken a rumour.
+func (r *Roster) stepRumours() {
+	s := &r.floorSync
+	for _, t := range slices.Clone(s.rumours) {
+		if t.Overdue() && s.spares > 0 {
+			t.Cancel()
+			s.spares--
+			r.tellRumour(false)
+		}
+	}
+	s.rumours = slices.DeleteFunc(s.rumours, func(t *link.Transfer) bool { return t.Acked() || t.Overdue() })
+}
+
+// anyContact returns a live contact at random, from abroad or from home if there is one.
+func (r *Roster) anyContact(abroad bool) (link.Peer, bool) {
+	lists := [][]member.Contact{r.host.Contacts.Home(), r.host.Contacts.Far()}
+	if abroad {
+		slices.Reverse(lists)
+	}
+	peers := append(r.pick(lists[0], 1), r.pick(lists[1], 1)...)
+	if len(peers) == 0 {
+		return link.Peer{}, false
+	}
+	return peers[0], true
+}
+
+// pick returns up to n live contacts at random.
+func (r *Roster) pick(among []member.Contact, n int) (peers []link.Peer) {
+	left := member.Live(among)
+	for i := 0; i < len(among) && len(peers) < n; i++ {
+		if !among[i].Down {
+			if r.random.IntN(left) < n-len(peers) {
+				peers = append(peers, among[i].Peer)
+			}
+			left--
+		}
+	}
+	return peers
+}
+
+func (r *Roster) send(to link.Peer, kind link.Kind, body []byte) *link.Transfer {
+	return r.host.Link.Deliver(to, kind, body, link.Steady, r.now()+patience)
+}
+
+// reply answers a message that is being handled. A short reply shares the acknowledgement's datagram, so the
+// peer's own retries make it reliable, and a seed keeps no transfer for each node of a starting fleet.
+func (r *Roster) reply(to link.Peer, kind link.Kind, body []byte) {
+	if len(body) > link.MaxBody/2 || !r.host.Link.Send(to, kind, body) {
+		r.send(to, kind, body)
+	}
+}

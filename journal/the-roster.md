@@ -1,0 +1,67 @@
+# The roster
+
+**The problem.** The ledger kept a count for each region, and guessed who was behind it from a 28-bit filter, goodbyes and witnesses. It had grown from 931 lines to 3,168 through about ten corrections,
+and `recall` had a second account of who was missing, with watchers of its own. Five known issues remained, and three more were found:
+
+- A crashed node never aged out while others of its region were replaced under new names.
+- After two waves in which half of a fleet crashed and was replaced, the rest took itself for a minority for good.
+- After a deploy, `missing` said of crashed nodes that they had stopped cleanly.
+
+Each correction had patched one way in which a count loses who is in it. So the names are now kept, and the counts derived. [The design](../docs/design.md#the-roster) describes the result.
+
+## Why not simpler
+
+These were settled beforehand, by argument and with a model that played whole epochs.
+
+| Option | Why not |
+| --- | --- |
+| Every node holds every name | With 2% restarting, the changes alone come to about 96 KB a node and epoch at 200,000 nodes. |
+| Counts with versions | Each side of a cut adds two nodes to twelve, and neither 14 is right. |
+| Incarnation numbers | An empty disk has none. Time is shared to within half a second anyway. |
+| "Silent since now" as a state | A stale holder would write it over a tombstone. Silence is counted beside the stamp, and never moves it. |
+| Tombstones that just expire | An old disk revives their nodes. Hence the horizon. |
+
+## What changed from the first design
+
+The first design sent each block's absent keys up to the maker, gave blocks and floors the epoch as a version, and had blocks of up to 1,024 in any region. Only the last was built and measured before it was dropped. The rest lost on paper.
+
+| First design | Now | Why |
+| --- | --- | --- |
+| Absent keys go up, and merge by union. | A report of about 12 bytes for each block | A cut or a mass stall makes the lists as long as the rolls, at the top of the tree and just when it is busiest. The price is that two reports do not add up. Entries ride with them, so they differ for an epoch at most. |
+| A copy is vouched for if its version is the floor's. | It is if it has ever had as many names as the floor counts. | A region that missed one total would stay behind the floor for the whole ageing period. Keepers would also need a message in every epoch. |
+| A region that is not vouched for expects its floor plus its names. | The more of the two | A node that restarts on an empty disk inside a cut would be expected twice, which the checker rightly refuses. |
+| Floors are dated. | They count their falls. | That takes one byte in a total and not five. A fleet that has lost its memory has no falls, so its count never beats a higher one. |
+| An adopted key gets a flag. | A counted key proves only that its node was up when the epoch opened. | That is true of adopted keys too, so rolls stay as they are. |
+| A holder that has missed a roll clears its marks. | Each entry counts the totals that have lacked it. | Counts join by maximum. A time with no majority pauses the wait, and no longer restarts it. |
+| A majority is judged against the period's largest total. | It need not outnumber silent nodes that a newcomer has followed. | A largest total that expires lets a part that was cut off in two steps age the rest out. One that does not blocks a scale-in. |
+| Blocks of up to 1,024 in a large region | About 80 to 170, which is the tree's second level | With one block for 1,100 nodes, the first two totals cost each node 14.8 KB, against a ceiling of 5. |
+| Every node holds names. | In a fleet of over 64, four nodes do for each block. | `expected` needs only keys, which the rolls bring anyway. A cold start would otherwise send every name to every node. |
+
+## Wrong guesses
+
+- **Any copy that agrees with the last census is up to date.** A stale copy abroad agreed with the count that it had itself supplied, and so outranked the region's own for good. One random schedule of 300 showed it. A report from home now comes first.
+- **A leave may lower the fleet's size as soon as a total shows it.** A total that lacked one node then looked whole, so a guest that had missed the revision never asked for it. Leaves and stops take effect at the next close.
+- **Digests can be compared with every total.** A large fleet's first total tells no rolls, so every copy differed, and each node sent 1.6 KB of entries. They are compared only where the roll has come.
+- **A miss can be joined like any other field.** A peer whose clock was ahead had counted it already, so it was counted twice.
+- **Newcomers and stops pair up within a block.** In a large region they seldom share one. Reports therefore carry the spare newcomers, and the maker nets them.
+- **A quicker stop is only better.** Without the watchers' goodbyes, nodes exited before a lost refusal had been repeated, and one peer waited 5 s for them. They now stay for that.
+- **A keeper that stops should pass on every copy.** In a deploy on saturated hosts, the exchanges that followed took the CPU that records needed. Over six draws, 124 stops took more than 3 s, against 77 with the ledger.
+  It now passes on only what no steward can, and 42 do.
+
+## Results
+
+| | Ledger | Roster |
+| --- | --- | --- |
+| Real day, 1,000 nodes, seed 5: mean and busiest node, an epoch | 9.19 and 77.2 KB | 9.03 and 73.5 KB |
+| The same: first answer at p99 | 0.521 s | 0.519 s |
+| The same: a node's state | 135 KB | 132 KB |
+| Tests of `expected` inside `known.Bug` that now pass | | 8 |
+| 400 fresh schedules of churn and cuts: `expected` too low, too high | 0, 2 | 0, 0 |
+
+The three new faults above are gone on real agents too. With `smallFleet` set to 0, so that only keepers hold names, 200 more schedules pass.
+
+## With thousands of regions
+
+Nothing about blocks grows with the fleet. A node holds its own, and keepers are drawn in proportion to regions' sizes, so each node keeps about as many as any other. No key leaves its block except for a keeper.
+Floors and the census do have a line for each region, as the total's rows do. The rule in `Roster.count` takes only a floor and a sum of reports, and reports add up across blocks.
+So when rows become groups of regions, the same rule can run on a group's sum, and a region's floor can stay with the group's keepers. That is not built.
