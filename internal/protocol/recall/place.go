@@ -201,6 +201,18 @@ func (sv *Service) serveOffer(q request) {
 	}
 }
 
+// refusePulls tells the nodes that wait for this one's copy that there will be none. On a busy host the next page may be seconds away.
+func (sv *Service) refusePulls() {
+	for _, p := range sv.pulls {
+		if !p.calm {
+			for _, o := range p.offers {
+				o.send(false, nil)
+			}
+			p.offers = nil
+		}
+	}
+}
+
 // take does what an offer asks of a node that now holds the record.
 func (sv *Service) take(r *record, o offered) {
 	if o.why != mirroring {
