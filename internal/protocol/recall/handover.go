@@ -65,7 +65,7 @@ func (sv *Service) bequeath(op op, body []byte, successors func() []link.Peer, d
 	b := &bequest{service: sv, op: op, body: body}
 	sv.succession.unplaced = append(sv.succession.unplaced, b)
 	sv.handOvers.Run(func(release func()) {
-		b.untried = successors()
+		b.untried = sv.succession.inOrder(successors())
 		b.finish = sync.OnceFunc(func() {
 			done()
 			release()
@@ -79,8 +79,18 @@ type succession struct {
 	unplaced []*bequest
 	// stayers are peers that are known not to be stopping.
 	stayers []link.Peer
+	// overdue are the offers that have had no acknowledgement in time.
+	overdue []*call
 	// historyTaken is set once a peer has the archive.
 	historyTaken bool
+}
+
+// inOrder puts the peers that stay first if the best successor has left an earlier offer unanswered, so that a crashed one costs only one wait.
+func (s *succession) inOrder(peers []link.Peer) []link.Peer {
+	if len(peers) > 0 && slices.ContainsFunc(s.overdue, func(c *call) bool { return c.to == peers[0] && !c.transfer.Acked() }) {
+		return slices.Concat(s.stayers, peers[1:], peers[:1])
+	}
+	return peers
 }
 
 // bequest is a record, or the archive, on its way to a successor.
@@ -122,7 +132,12 @@ func (b *bequest) next() {
 
 func (b *bequest) offer(to link.Peer) {
 	sv, replace := b.service, sync.OnceFunc(b.next)
-	c := &call{op: b.op, to: to, temper: patient, until: sv.Now.Mono + copyingFor, overdue: replace}
+	c := &call{op: b.op, to: to, temper: patient, until: sv.Now.Mono + copyingFor}
+	passOver := func() {
+		sv.succession.overdue = append(sv.succession.overdue, c)
+		replace()
+	}
+	c.overdue = passOver
 	b.tried, b.open = append(b.tried, to), append(b.open, c)
 	c.done = func(re reply) {
 		b.open = slices.DeleteFunc(b.open, func(o *call) bool { return o == c })
@@ -140,7 +155,7 @@ func (b *bequest) offer(to link.Peer) {
 		}
 	}
 	sv.call(c, b.body)
-	sv.After(patience, func() { b.hedge(c, replace) })
+	sv.After(patience, func() { b.hedge(c, passOver) })
 }
 
 // hedge tries another successor, unless this one has the offer and is still heard. A second copy would only slow the first.
