@@ -13,7 +13,7 @@
 
 **Fix.** Each field is kept within its bound where it is read or made. No format changes.
 
-**Tests.** `FuzzABuggyPeersLedger` shows all four. Others cover the rest of the kind, and their seeds run with the ordinary tests:
+**Tests.** `FuzzABuggyPeersLedger` showed all four, and `roster.FuzzABuggyPeersFloors` has taken its place. Others cover the rest of the kind, and their seeds run with the ordinary tests:
 
 | Test | It sends |
 | --- | --- |
