@@ -228,7 +228,7 @@ func TestMinutesAreNotFinalWhileANodeIsAwayThatIsNoLongerExpected(t *testing.T) 
 	}
 }
 
-var nonstop = flag.Bool("nonstop", false, "keep the fleet of TestDaysOfHistory running all day, which takes half an hour")
+var nonstop = flag.Bool("nonstop", false, "keep the fleet of TestDaysOfHistory running all day, which takes over an hour")
 
 // A node is away for three days with writes that no other has. Later every node is replaced.
 // To save time, the whole fleet crashes after a quarter of an hour on each day, and starts again on the next.
