@@ -47,6 +47,8 @@ The first design sent each block's absent keys up to the maker, gave blocks and 
 - **A quicker stop is only better.** Without the watchers' goodbyes, nodes exited before a lost refusal had been repeated, and one peer waited 5 s for them. They now stay for that.
 - **A keeper that stops should pass on every copy.** In a deploy on saturated hosts, the exchanges that followed took the CPU that records needed. Over six draws, 124 stops took more than 3 s, against 77 with the ledger.
   It now passes on only what no steward can, and 42 do.
+- **A node is new in the first epoch that a copy knows of.** To a copy that was made from one roll, all are. In a mass stop, 43 nodes took over from each other, and the survivor expected one of them.
+  Within an epoch it now takes a node that stays to replace one that was there before.
 
 ## Results
 
@@ -59,6 +61,12 @@ The first design sent each block's absent keys up to the maker, gave blocks and 
 | 400 fresh schedules of churn and cuts: `expected` too low, too high | 0, 2 | 0, 0 |
 
 The three new faults above are gone on real agents too. With `smallFleet` set to 0, so that only keepers hold names, 200 more schedules pass.
+
+## Not yet checked
+
+- Forty days of churn. `BenchmarkFortyDaysOfChurn` plays them, but has never been run to its end. One day is a test.
+- A copy made from one roll may still take running nodes for newcomers, if it also has a stopped node's own entry. If the region and its keepers were then cut off, `expected` would be too low by those stops.
+  This follows from the rule, and no schedule has shown it. The likely mend is for a copy abroad to ignore newcomers from its own first roll.
 
 ## With thousands of regions
 

@@ -190,3 +190,18 @@ func TestBlocksAreClustersOfTheTree(t *testing.T) {
 		}
 	}
 }
+
+func TestNodesFirstSeenInTheEpochOfTheirStopDoNotReplaceEachOther(t *testing.T) {
+	const epoch, nodes = 5, 10
+	b := newBlock()
+	for i := range nodes {
+		e := b.sighting(roll.KeyOf(ident.ID{Node: uint64(i+1) << 8}, true), epoch)
+		if e.state = stopped; i == 0 {
+			e.since = 0 // Only this one's own entry has come.
+		}
+		b.put(e, 0)
+	}
+	if got := b.tally(epoch+1, clock.Never); got.expected != nodes || got.stopped != nodes {
+		t.Errorf("%d nodes that stopped together come to %+v", nodes, got)
+	}
+}
