@@ -62,11 +62,11 @@ The first design sent each block's absent keys up to the maker, gave blocks and 
 
 The three new faults above are gone on real agents too. With `smallFleet` set to 0, so that only keepers hold names, 200 more schedules pass.
 
-## Not yet checked
+## What is left
 
 - Forty days of churn. `BenchmarkFortyDaysOfChurn` plays them, but has never been run to its end. One day is a test.
 - A copy made from one roll may still take running nodes for newcomers, if it also has a stopped node's own entry. If the region and its keepers were then cut off, `expected` would be too low by those stops.
-  This follows from the rule, and no schedule has shown it. The likely mend is for a copy abroad to ignore newcomers from its own first roll.
+  A unit test shows it, and it is a known issue. No schedule has shown it. The likely mend is for a copy abroad to ignore newcomers from its own first roll.
 
 ## With thousands of regions
 
