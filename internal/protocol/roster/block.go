@@ -120,18 +120,22 @@ func (b *block) age(epoch int64, limit int32, news func(e *entry)) {
 }
 
 // forget buries the members that have not been seen since an epoch opened, but for the last few to have been seen.
-// With all set, the departed are forgotten too.
-func (b *block) forget(epoch int64, spare int, all bool, news func(e *entry)) {
+// If the whole region is absent, copies differ on who was last seen. They must all spare the same nodes, so keys decide.
+// With none to spare, its departed are forgotten too.
+func (b *block) forget(epoch int64, spare int, isAbsent bool, news func(e *entry)) {
 	var absent []*entry
+	all := isAbsent && spare == 0
 	for i, s := range b.standings(epoch + 1) {
 		e := &b.entries[i]
 		if s.isExpected() && !e.isTombstone() && b.epochOf(e.stamp) < epoch || all && (e.state == departed || e.state == stopped) {
 			absent = append(absent, e)
 		}
 	}
-	slices.SortStableFunc(absent, func(a, b *entry) int {
-		return cmp.Or(cmp.Compare(oneIf(b.isSilent()), oneIf(a.isSilent())), cmp.Compare(a.stamp, b.stamp))
-	})
+	if !isAbsent {
+		slices.SortStableFunc(absent, func(a, b *entry) int {
+			return cmp.Or(cmp.Compare(oneIf(b.isSilent()), oneIf(a.isSilent())), cmp.Compare(a.stamp, b.stamp))
+		})
+	}
 	for _, e := range absent[:max(len(absent)-spare, 0)] {
 		if e.state == stopped && !all {
 			e.bury(departed, b.closeOf(epoch))

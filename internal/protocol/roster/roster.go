@@ -93,8 +93,9 @@ type held struct {
 	met int64
 	// behind is set if it may have missed something that no digest will show.
 	behind bool
-	// ordered is the date of the last order that it has obeyed.
+	// ordered is the date of the last order that it has obeyed, and spared how many that left it.
 	ordered time.Duration
+	spared  int
 	// present is the close of the last epoch that had any node of its region.
 	present time.Duration
 	// kept is the last epoch in which this node was asked to keep it, and pushed what it last sent to the keepers.
@@ -364,15 +365,15 @@ func (r *Roster) reshape() {
 // obey carries out an order to forget, if it is recent. A copy abroad cannot tell who is silent, unless all are.
 func (r *Roster) obey(h *held) {
 	f := r.of(h.region())
-	if f.order.closed <= h.ordered {
+	if f.order.closed < h.ordered || f.order.closed == h.ordered && f.order.spare >= h.spared {
 		return
 	}
-	h.ordered = f.order.closed
+	h.ordered, h.spared = f.order.closed, f.order.spare
 	epoch := h.epochOf(f.order.closed)
 	seesAll := h == r.home && h.rolled >= epoch || f.order.absent
 	if seesAll && epoch >= r.closed-StopEpochs {
 		r.tallyOf(h, epoch)
-		h.forget(epoch, f.order.spare>>h.prefix.Depth(), f.order.absent && f.order.spare == 0, func(e *entry) { r.makeDue(e, r.closed+1) })
+		h.forget(epoch, f.order.spare, f.order.absent, func(e *entry) { r.makeDue(e, r.closed+1) })
 	}
 }
 
