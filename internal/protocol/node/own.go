@@ -28,7 +28,9 @@ func (n *Node) putOwn(row settle.Row) {
 	if n.cfg.OwnRow != nil {
 		n.cfg.OwnRow(row)
 	}
-	n.settlement.Put(row)
+	if n.settlement.Put(row); n.answers.draft(n.calendar.open-1) != nil { // The row was made after the first total.
+		n.settlement.Release()
+	}
 	if n.trusted() && n.contacts.Alone() { // No peer will take it, and the node's own store has it.
 		n.book.Taken(row.Key, row.Weight)
 	}
