@@ -92,4 +92,5 @@ Random schedules then lost closed minutes in 3 of 1,050, when most of a fleet st
 
 - A late row is lost if every copy of one of its siblings went after they were added up, and the old sum is the heavier.
 - A strained node that stops, and whose disk is then discarded, has only its goodbyes' time to pass its rows on. It does not pass on its share of the history.
+- On hosts that stay overloaded, 2 KB a second is too little to catch up in two minutes. In one such schedule, charging a small request 256 bytes in place of 1 KB cut what was owed from 324 node-epochs to 94. It was not kept, since it was not tried on the starved day.
 - A region far past 40,000 nodes would need another level.
