@@ -64,6 +64,9 @@ The three new faults above are gone on real agents too. With `smallFleet` set to
 
 ## What is left
 
+- Keepers renew each other's copies of a region that has emptied, so only `maxBlocks` bounds those.
+- `forget` by name also takes a stopped node off `departed`. A region that shrinks through 1,024 nodes loses its silent nodes' names.
+- `--keep` would be simpler if it buried all the absent nodes, and left the spare places to the floor.
 - Forty days of churn. `BenchmarkFortyDaysOfChurn` plays them, but has never been run to its end. One day is a test.
 - A copy made from one roll may still take running nodes for newcomers, if it also has a stopped node's own entry. If the region and its keepers were then cut off, `expected` would be too low by those stops.
   A unit test shows it, and it is a known issue. No schedule has shown it. The likely mend is for a copy abroad to ignore newcomers from its own first roll.
