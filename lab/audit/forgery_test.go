@@ -155,6 +155,19 @@ func (f *forgery) setApart(sighting *record.Event, metric string, counted int) {
 	f.change(sighting, metric+".counted", to(counted))
 }
 
+// shortenStripe makes the flooded counter cover so many nodes in all that readers followed of an epoch.
+// One node writes it, so an early answer that lacks that node has no such counter.
+func (f *forgery) shortenStripe(epoch int64, counted int) {
+	for i, e := range f.events {
+		if e.Kind != record.Followed || f.epochOf(&e) != epoch {
+			continue
+		}
+		if counters, _ := f.body(&e)["counters"].(object); counters[record.FloodedCounter] != nil {
+			f.setApart(&f.events[i], "counters."+record.FloodedCounter, counted)
+		}
+	}
+}
+
 // addEverywhere changes the final answer of an epoch on every node that gave it.
 func (f *forgery) addEverywhere(epoch int64, path string, amount int64) {
 	final := f.final(steady, epoch)

@@ -13,7 +13,7 @@ const (
 	sleeper       = 4 // a node that is paused for three epochs
 	sleptEpoch    = 4
 	wakingEpoch   = 6
-	latecomer     = 6 // a node that is stopped, and starts early in the waking epoch
+	latecomer     = 6 // a node that gets SIGTERM early in epoch 5
 	metered       = 3 // a node with a meter, which gets SIGTERM late in epoch 4
 	meteredEpoch  = 8 // it has restarted by then, and its meter grows
 	departedEpoch = 12
@@ -41,12 +41,9 @@ var overloadPlants = []plant{
 		list.Node, list.Process, list.Text = steady, f.final(steady, calm).Process, `{"nodes": []}`
 		list.Sent, list.At = f.moment(calmAgain+1.6), f.moment(calmAgain+1.7)
 	}},
-	{"an export taken in the epoch of a start", judge.Acknowledged, func(f *forgery) {
-		f.exportReceipt(latecomer, wakingEpoch, http.StatusServiceUnavailable).Code = http.StatusOK
-	}},
-	{"an export refused with no time to retry", judge.Acknowledged, func(f *forgery) {
-		f.exportReceipt(latecomer, wakingEpoch, http.StatusServiceUnavailable).RetryAfter = false
-	}},
+	{"an export taken in the epoch of a start", judge.Acknowledged, func(f *forgery) { f.exportAtStart(http.StatusOK, false) }},
+	{"an export refused with no time to retry", judge.Acknowledged, func(f *forgery) { f.exportAtStart(http.StatusServiceUnavailable, false) }},
+	{"an export rightly refused in the epoch of a start", nothing, func(f *forgery) { f.exportAtStart(http.StatusServiceUnavailable, true) }},
 	{"an export refused by a connected node", judge.Acknowledged, func(f *forgery) {
 		reply := f.exportReceipt(steady, meteredEpoch, http.StatusOK)
 		reply.Code, reply.RetryAfter = http.StatusServiceUnavailable, true
@@ -66,6 +63,18 @@ var overloadPlants = []plant{
 		f.loseGrowth()
 	}},
 	{"growth counted twice", judge.Meters, func(f *forgery) { f.addEverywhere(meteredEpoch, "counters.meter3.sum", 300) }},
+}
+
+// exportAtStart adds an export and its reply to the epoch in which a node restarts. A record need not have one, since
+// a slow stop puts the start after the node's time to export. The start is well before the close, so that the reply's epoch is certain.
+func (f *forgery) exportAtStart(code int, retryAfter bool) {
+	start := f.find(func(e record.Event) bool {
+		return e.Kind == record.Start && e.At > f.moment(wakingEpoch) && f.plan.EpochAt(e.At+f.plan.Span(0.2)) == f.plan.EpochAt(e.Process)
+	})
+	export := record.Event{Kind: record.Export, At: start.At, Node: start.Node, Process: start.Process, Token: 1}
+	reply := export
+	reply.Kind, reply.Code, reply.RetryAfter = record.Receipt, code, retryAfter
+	f.events = append(f.events, export, reply)
 }
 
 // writesOf is how many of a node's writes were said to count in an epoch.

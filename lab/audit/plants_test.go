@@ -19,6 +19,7 @@ const (
 	cutNode      = 20
 	cutEpoch     = 6
 	stopEpoch    = 11
+	allBack      = 14 // even the slowest stop allowed has ended before it opens
 	lossEpoch    = 16
 )
 
@@ -53,7 +54,7 @@ var plants = []plant{
 	{"a reused fingerprint", judge.Fingerprints, func(f *forgery) {
 		f.set(calm, "fingerprint", f.body(f.final(steady, settled))["fingerprint"])
 	}},
-	{"a final that differs", judge.Converges, func(f *forgery) { f.set(settled, "restarting", 1) }},
+	{"a final that differs", judge.Converges, func(f *forgery) { f.set(allBack, "restarting", 1) }},
 	{"a final that changes", judge.Finality, func(f *forgery) { f.set(calm, "restarting", 1) }},
 	{"connected nodes left out", judge.ConvergesBeyond, func(f *forgery) {
 		f.final(steady, cutEpoch).Hash = f.final(cutNode, cutEpoch).Hash
@@ -149,7 +150,9 @@ var plants = []plant{
 		f.anywhere(record.Exit, restartEpoch+0.4).Code = 0
 	}},
 	{"a gap in a history", judge.Histories, func(f *forgery) {
-		list := f.anywhere(record.Listed, settled+1)
+		list := f.find(func(e record.Event) bool { // a process that has just restarted is owed no history
+			return e.Kind == record.Listed && e.At > f.moment(settled+1) && e.Process < f.moment(stopEpoch)
+		})
 		f.events = slices.DeleteFunc(slices.Clone(f.events), func(e record.Event) bool { return e.Kind == record.History && e.Sent == list.Sent })
 	}},
 	{"a window of other epochs", judge.Windows, func(f *forgery) { f.change(f.queried("window"), "counters.requests.sum", plus(1)) }},
@@ -220,12 +223,7 @@ var labelledPlants = []plant{
 		f.change(f.convergedQuery(labelledWindow), "labelled_counted", to(6))
 	}},
 	{"a window converged over a stripe that readers saw short", judge.LabelledStatus, func(f *forgery) {
-		epoch := f.convergedQuery(labelledWindow).Epoch
-		for i, e := range f.events {
-			if e.Kind == record.Followed && f.epochOf(&e) == epoch && f.body(&e)["status"] == "converged" {
-				f.setApart(&f.events[i], "counters.tenant_requests", 6)
-			}
-		}
+		f.shortenStripe(f.convergedQuery(labelledWindow).Epoch, 6)
 	}},
 	{"a window partial for no reason", judge.Windows, func(f *forgery) { f.change(f.convergedQuery(labelledWindow), "status", to("partial")) }},
 	{"a window rightly partial over a short stripe", nothing, func(f *forgery) {

@@ -17,13 +17,7 @@ var stopPlants = []plant{
 	{"a node that left is not counted", judge.Stops, func(f *forgery) { f.dropEverywhere(leaver, leaveEpoch) }},
 	{"a node that left is still expected", judge.ScaleIn, func(f *forgery) { f.addEverywhere(leaveEpoch+1, "expected", 1) }},
 	{"a node that left is called departed", judge.Departed, func(f *forgery) { f.set(leaveEpoch+1, "departed", 1) }},
-	{"a stripe of only the nodes that did not stop", judge.StoppedSeries, func(f *forgery) {
-		for i, e := range f.events {
-			if e.Kind == record.Followed && f.epochOf(&e) == f.origin+massStop && f.body(&e)["counted"] != nil {
-				f.setApart(&f.events[i], "counters.tenant_requests", 3)
-			}
-		}
-	}},
+	{"a stripe of only the nodes that did not stop", judge.StoppedSeries, func(f *forgery) { f.shortenStripe(f.origin+massStop, 3) }},
 	{"saved readings left out", judge.Saved, func(f *forgery) { f.dropEverywhere(2, wholeRestart) }},
 	{"no answer after a restart of the whole fleet", judge.Saved, func(f *forgery) { f.silence(record.Numbered, steady, wholeRestart) }},
 }
