@@ -158,6 +158,16 @@ func (p *Period) NodeEpochs() (n int64) {
 	return n
 }
 
+// Memory returns about how many bytes the period's figures take.
+func (p *Period) Memory() (bytes int) {
+	for _, slice := range p.slices {
+		if slice.figures != nil {
+			bytes += slice.figures.Memory()
+		}
+	}
+	return bytes
+}
+
 // Has reports whether the period has anything in a slice.
 func (p *Period) Has(slice int) bool { return !p.slices[slice].figures.isBlank() }
 

@@ -26,6 +26,7 @@ type settlement struct {
 	// present are the regions in presentIn, which is a recent total.
 	present   map[uint32]bool
 	presentIn *total.Total
+	turns     body.Turns
 }
 
 type madeTotal struct {
@@ -41,7 +42,7 @@ func (n *Node) newSettlement() *settle.Service {
 	}
 	return settle.New(settle.Host{
 		Epochs: n.epochs, Now: &n.now, Rand: rand.New(rand.NewPCG(n.cfg.Seed, ident.Mix(n.cfg.Seed, 0, uint64(link.KindRows)))),
-		Link: n.link, Store: store, Figures: body.Figures{Epochs: n.epochs}, Offload: n.offload,
+		Link: n.link, Store: store, Figures: body.Figures{Epochs: n.epochs, Turns: &n.settlement.turns}, Offload: n.offload,
 		Contacts: n.possibleKeepers, Joined: n.trusted, Fleet: n.members.Fleet, Turn: n.putLiveRows,
 		Taken:  func(key settle.Key, weight uint64) { n.book.Taken(key, weight) },
 		Newest: func() time.Duration { return n.epochs.Open(n.time.Counted()) },
@@ -105,6 +106,7 @@ func (n *Node) putLiveRows() {
 			return a.Final || !series.Kept(m.epoch, n.calendar.open)
 		}
 		read, fingerprint := func() (*summary.Summary, error) { return a.Total.Summary(), nil }, a.Total.Fingerprint
+		bytes := 0
 		if m.lane != engine.Headline {
 			fingerprint = n.striping.store.Outline(m.epoch, m.lane).Fingerprint
 		}
@@ -114,9 +116,12 @@ func (n *Node) putLiveRows() {
 				return !series.Kept(m.epoch, n.calendar.open)
 			}
 			read = func() (*summary.Summary, error) { return sumOfLayers(layers) }
+			for _, layer := range layers {
+				bytes += len(layer)
+			}
 		}
 		if fingerprint == m.fingerprint {
-			n.putLive(m, summary.Expectation{Nodes: a.Expected, Stopped: n.members.StoppedBefore(a.Total), Departed: a.Departed}, read)
+			n.putLive(m, summary.Expectation{Nodes: a.Expected, Stopped: n.members.StoppedBefore(a.Total), Departed: a.Departed}, bytes, read)
 		}
 		return fingerprint == m.fingerprint || a.Final
 	})
@@ -130,15 +135,17 @@ func sumOfLayers(layers [][]byte) (*summary.Summary, error) {
 	return sums[0], nil
 }
 
-func (n *Node) putLive(m madeTotal, expected summary.Expectation, read func() (*summary.Summary, error)) {
+// putLive makes the live rows of what read returns, for which it decodes so many bytes.
+func (n *Node) putLive(m madeTotal, expected summary.Expectation, bytes int, read func() (*summary.Summary, error)) {
 	key := settle.Key{Source: settle.Source{Level: settle.Live, ID: ident.ID{Node: m.fingerprint}, Boot: uint32(m.lane)}, Period: settle.EpochOf(n.epochs, m.epoch)}
 	var rows []settle.Row
 	n.offload(func() {
+		defer n.settlement.turns.Take(bytes)()
 		s, err := read()
 		if err != nil {
 			return
 		}
-		bodies, _ := body.Figures{}.Split(body.Live(s, expected).Bytes())
+		bodies, _ := body.Live(s, expected).Split()
 		for slice, b := range bodies {
 			if key.Slice = uint8(slice); b != nil {
 				rows = append(rows, settle.Row{Key: key, Weight: uint64(max(s.Counted, 1)), Body: b})

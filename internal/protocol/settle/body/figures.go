@@ -16,20 +16,22 @@ import (
 // batchBytes is how much is decoded before it is added up, which bounds a sum's memory. Counters take twenty times as much decoded.
 const batchBytes = 256 << 10
 
+// sweepBytes is how much memory a minute's live answers take before they are added up.
+const sweepBytes = 3 << 20
+
 // Figures implements settle.Figures for one length of epoch.
-type Figures struct{ Epochs clock.Epochs }
+type Figures struct {
+	Epochs clock.Epochs
+	Turns  *Turns
+}
 
 var errNoRows = errors.New("there are no rows to add up")
 
 // fold adds up rows in batches. It calls add with the bodies of each, and then with those sums, so no reading is pruned more than a few times.
 func fold(rows []settle.Row, read func(settle.Row) (*Body, error), add func(parts []*Body) (*Body, error)) (*Body, error) {
-	bytes := 0
-	for _, row := range rows {
-		bytes += len(row.Body)
-	}
 	const fanIn = 4
 	size := 1
-	if bytes > batchBytes {
+	if bytesOf(rows) > batchBytes {
 		size = (len(rows) + fanIn - 1) / fanIn
 	}
 	var parts []*Body
@@ -82,6 +84,7 @@ func (b *Body) liesIn(first, last int64) bool {
 
 // Add implements settle.Figures.
 func (f Figures) Add(rows []settle.Row) ([]byte, error) {
+	defer f.Turns.Take(bytesOf(rows))()
 	return encode(fold(rows, func(row settle.Row) (*Body, error) {
 		b := f.decode(row, nil)
 		if row.Level == settle.Region {
@@ -95,11 +98,17 @@ func (f Figures) Add(rows []settle.Row) ([]byte, error) {
 const groupBits = 6
 
 // Split implements settle.Figures.
-func (Figures) Split(encoded []byte) (parts [settle.Slices][]byte, err error) {
+func (f Figures) Split(encoded []byte) (parts [settle.Slices][]byte, err error) {
+	defer f.Turns.Take(len(encoded))()
 	b, err := Decode(encoded)
 	if err != nil {
 		return parts, err
 	}
+	return b.Split()
+}
+
+// Split is Figures.Split for a body that is not encoded.
+func (b *Body) Split() (parts [settle.Slices][]byte, err error) {
 	if b.period == nil {
 		return parts, errReadOnly
 	}
@@ -130,6 +139,7 @@ func rollsUp(rows []settle.Row) bool {
 
 // Over implements settle.Figures. Its result can be given to Add only if it has all the metrics of minutes of one hour.
 func (f Figures) Over(rows []settle.Row, metrics []string) ([]byte, error) {
+	defer f.Turns.Take(bytesOf(rows))()
 	if len(metrics) == 0 && rollsUp(rows) {
 		return encode(fold(rows, func(row settle.Row) (*Body, error) { return f.decode(row, nil), nil },
 			func(parts []*Body) (*Body, error) { return sumWith(summary.JoinPeriods, parts) }))
@@ -189,6 +199,7 @@ func choose(first, last int64, own, live *Body) (*Body, error) {
 
 // Best implements settle.Figures.
 func (f Figures) Best(rows []settle.Row, metrics []string) ([]byte, error) {
+	defer f.Turns.Take(bytesOf(rows))()
 	if len(rows) == 0 {
 		return nil, errNoRows
 	}
@@ -250,9 +261,17 @@ func larger(first, last int64, kept, since *Body) (*Body, error) {
 // liveView adds up the live rows of some epochs.
 func (f Figures) liveView(epochs map[int64][]settle.Row, metrics []string) (*Body, error) {
 	var parts []*Body
+	given := 0
 	for _, start := range slices.Sorted(maps.Keys(epochs)) {
+		if given >= sweepBytes && len(parts) > 1 {
+			sum, err := Sum(parts...)
+			if err != nil {
+				return nil, err
+			}
+			parts, given = []*Body{sum}, 0
+		}
 		if part := f.liveEpoch(epochs[start], metrics); part != nil {
-			parts = append(parts, part)
+			parts, given = append(parts, part), given+part.period.Memory()
 		}
 	}
 	if parts == nil {
