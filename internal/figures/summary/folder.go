@@ -5,7 +5,8 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"sync"
+	"sync/atomic"
+	"weak"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -61,12 +62,22 @@ type value struct {
 // member is a series that has a value, and the value's member before it, plus one.
 type member struct{ series, value, earlier int32 }
 
-var censuses = sync.Pool{New: func() any { return &census{places: map[uint64]int32{}, shared: map[shape]int32{}} }}
+// spareCensus is the last one that was released, until the collector takes it. A sync.Pool would keep one for each core, and each may have 10 MB.
+var spareCensus atomic.Pointer[weak.Pointer[census]]
+
+func newCensus() *census {
+	if spare := spareCensus.Swap(nil); spare != nil {
+		if c := spare.Value(); c != nil {
+			return c
+		}
+	}
+	return &census{places: map[uint64]int32{}, shared: map[shape]int32{}}
+}
 
 // release gives the room back, without the labels that it would keep alive.
 func (c *census) release() {
 	clear(c.values)
-	censuses.Put(c)
+	spareCensus.Store(new(weak.Make(c)))
 }
 
 // maxRounds bounds the work on series that have dozens of labels with many values each.
@@ -75,7 +86,7 @@ const maxRounds = 32
 // foldLabels changes the distinct labels of a metric's series until what is left costs at
 // most room, and returns the metric's new folds. The caller adds up the series that have become alike.
 func foldLabels(labels []Labels, weights []uint128, folds []fold, room int) []fold {
-	f := folder{labels: labels, weights: weights, folds: slices.Clone(folds), census: censuses.Get().(*census)}
+	f := folder{labels: labels, weights: weights, folds: slices.Clone(folds), census: newCensus()}
 	defer f.release()
 	f.takeCensus()
 	for round := 0; f.cost > room && round < maxRounds; round++ {

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+	"sync"
 
 	"peerstat/internal/base/wire"
 	"peerstat/internal/protocol/link"
@@ -66,13 +67,44 @@ func (sh *shelf) weigh(q Query) (weight uint64) {
 	return weight
 }
 
+// lightBytes is how much of the store a read loads before it waits for its turn.
+const lightBytes = 1 << 20
+
+// loader is the store as one read uses it. Large reads take turns, since each has its own copy of the rows.
+type loader struct {
+	Store
+	turn  *sync.Mutex
+	bytes int
+	holds bool
+}
+
+// Get implements Store.
+func (l *loader) Get(key Key) (Row, bool) {
+	if !l.holds && l.bytes > lightBytes {
+		l.turn.Lock()
+		l.holds = true
+	}
+	row, ok := l.Store.Get(key)
+	l.bytes += len(row.Body)
+	return row, ok
+}
+
+func (l *loader) end() {
+	if l.holds {
+		l.turn.Unlock()
+	}
+}
+
 // readLocal answers a query from the node's own rows.
 func (s *Service) readLocal(q Query, done func([]Row, error)) {
-	index, store, figures := slices.Clone(s.held(q.Shelf).rows), s.Store, s.Figures
+	index, store, figures := slices.Clone(s.held(q.Shelf).rows), &loader{Store: s.Store, turn: &s.loading}, s.Figures
 	var rows []Row
 	var lost []Key
 	var err error
-	s.Offload(func() { rows, lost, err = q.answer(index, store, figures) }, func() {
+	s.Offload(func() {
+		defer store.end()
+		rows, lost, err = q.answer(index, store, figures)
+	}, func() {
 		s.lose(lost)
 		done(rows, err)
 	})

@@ -20,6 +20,7 @@ import (
 	"iter"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"peerstat/internal/base/clock"
@@ -77,6 +78,8 @@ type Service struct {
 	sender sender
 	reads  reads
 	expiry expiry
+	// loading is held, beside the node, by the one large read that runs.
+	loading sync.Mutex
 	// summing is set while sums are being made. That began at summingSince.
 	summing      bool
 	summingSince time.Duration

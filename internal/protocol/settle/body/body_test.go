@@ -215,3 +215,31 @@ func FuzzRows(f *testing.F) {
 		check(figures.Best([]settle.Row{row(settle.History, a), row(settle.Fleet, b)}, nil))
 	})
 }
+
+func TestAMinuteOfLargeLiveAnswersAddsUpInBatches(t *testing.T) {
+	const series, perEpoch = 5000, 5000 * 3
+	seconds := body.Figures{Epochs: clock.Epochs{Length: time.Second}, Turns: new(body.Turns)}
+	slice := summary.StripeOf("requests", settle.Slices)
+	var rows []settle.Row
+	for epoch := int64(start); epoch < start+20; epoch++ {
+		var r summary.Readings
+		for i := range series {
+			labels := must(summary.NewLabels(map[string]string{"user": fmt.Sprint(epoch, "-", i)}))
+			must(0, r.Add(&summary.Batch{Labels: labels, Counters: map[string]uint64{"requests": perEpoch / series}}))
+		}
+		total := must(summary.Merge(epoch, ident.Fleet, []*summary.Summary{r.Freeze(summary.Origin{ID: ident.Of("fra", "n"), Name: "n", Epoch: epoch})}, summary.Names{}))
+		key := settle.Key{Source: settle.Source{Level: settle.Live, Slice: uint8(slice)}, Period: settle.EpochOf(seconds.Epochs, epoch)}
+		rows = append(rows, settle.Row{Key: key, Body: must(body.Live(total, summary.Expectation{Nodes: 1}).Split())[slice]})
+	}
+	best := settle.Row{Key: settle.Key{Source: settle.Source{Level: settle.History}, Period: minute}, Body: must(seconds.Best(rows, nil))}
+	w, _ := body.Slices{must(body.Read(best, start, start+59))}.Window(start, start+59, nil)
+	var sum int64
+	for _, part := range w.Summaries(ident.Fleet) {
+		for _, m := range part.Metrics {
+			sum += m.Total().Int64()
+		}
+	}
+	if sum != 20*perEpoch || w.NodeEpochs != 20 {
+		t.Errorf("%d in %+v", sum, w.Census)
+	}
+}
