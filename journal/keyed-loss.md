@@ -29,7 +29,7 @@ Of about 500 simulated tests, eight failed. Two more failed from a change to sto
 | --- | --- | --- |
 | A whole restart with stripes | [A real bug](bugs/a-parent-that-only-acknowledged.md), in 2 of 100 draws | Fixed |
 | Two with labelled metrics on slow links | [A real bug](bugs/a-promise-that-was-never-kept.md) | Fixed |
-| A third, with one working link | [A known issue](bugs/a-maker-with-no-way-out.md) | That fleet is an expected failure. |
+| A third, with one working link | [A known issue](bugs/a-maker-with-no-way-out.md) | A run that shows its cause is excused. |
 | A whole restart without the last disk | Its stops took as long as their losses decided. In 5 of 40 draws two slipped past the close, which shows [a known issue](bugs/an-answer-that-was-not-yet-final.md). | Further cases script who stops after the close. |
 | The latecomer and the slow root, a known issue | It stopped showing in 100 seeds. | See below. |
 | Windows through a deploy on busy hosts | It allows a stop 6 s. In 4 of 9 draws one takes longer, 10 s in the one traced, as a slow peer copies its records. That is a known issue. | It passed again with the next change to stops, and still rests on its draw. |

@@ -12,3 +12,8 @@ That happens in 4 of 100 draws of this fleet, and in 2 of 200 over all twenty.
 The cause that these shapes share is that a node with few replies cannot tell a slow link from a queue.
 
 **Test.** `TestTheStripeOfAHeadlinesMakerFindsItsOneLink` is expected to fail. It plays each schedule to its end, and any other violation fails it.
+
+`TestAStripeTakesTheWayOutThatItsHeadlineFound` first set fleet 13 apart by its number, and the next change in traffic drew the same fault in fleet 6. It now plays all twenty, and excuses a short stripe only where the traces show this cause.
+In 500 draws, 5 ended short. Four had this cause. The fifth (fleet 11, `Luck` 20) is not excused and is open: a child gave that node a majority's total, and its stripe had one only at 11.3 s.
+
+Without the borrowing rule 4 more of the 500 end short, but none of the twenty that the test plays. So it also counts the stripes that lack a majority's total 2 s after a bridge gave their headline one: 1 of 11 with the rule, and 4 of 11 without. Its limit of a quarter was set from these figures.

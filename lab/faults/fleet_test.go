@@ -189,9 +189,15 @@ func (f *fleet) check() *check.Report {
 // checkBut is check for a run in which the test itself must judge one rule.
 func (f *fleet) checkBut(excused check.Rule) *check.Report {
 	f.t.Helper()
+	return f.checkExcusing(func(v check.Violation) bool { return v.Rule == excused })
+}
+
+// checkExcusing is check for a run in which the test itself must judge each violation.
+func (f *fleet) checkExcusing(excused func(check.Violation) bool) *check.Report {
+	f.t.Helper()
 	f.s.Epochs = max(f.At(f.Now()-f.Deadline(0))-f.s.Warmup+1, 1)
 	report := f.Check()
-	report.Violations = slices.DeleteFunc(report.Violations, func(v check.Violation) bool { return v.Rule == excused })
+	report.Violations = slices.DeleteFunc(report.Violations, excused)
 	for _, v := range report.Violations[:min(len(report.Violations), 5)] {
 		f.t.Error(v)
 	}

@@ -1,11 +1,15 @@
 package faults
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"peerstat/internal/base/clock"
+	"peerstat/internal/protocol/engine"
+	"peerstat/internal/protocol/node"
 	"peerstat/internal/testtool"
 	"peerstat/internal/testtool/known"
 	"peerstat/lab/aim"
@@ -49,21 +53,86 @@ func fourOnSlowLinks(fleet uint64) *scenario.Scenario {
 	return s
 }
 
-// endsShort is the one of twenty such fleets that the next test plays first.
-const endsShort = 13
+// In fourOnSlowLinks, the node that reaches only one other, and the epoch in which it does.
+const oneLinkNode, oneLinkEpoch = 1, 3
 
+// The only violation that is excused is the known issue of the next test, in a run whose traces show its cause.
+// A stripe that borrows nothing is late far more often than short, so the test also counts the late ones.
 func TestAStripeTakesTheWayOutThatItsHeadlineFound(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
-	for _, fleet := range without(span(0, 20), endsShort) {
-		playWithSeries(t, fourOnSlowLinks(uint64(fleet)))
+	var bridged, late int
+	for fleet := range uint64(20) {
+		s := fourOnSlowLinks(fleet)
+		addSeries(t, s)
+		f := start(t, s)
+		f.until(f.midway(1))
+		for _, m := range f.all {
+			f.With(m, func(n *node.Node, _ clock.Time) { n.KeepTraces() })
+		}
+		if at, ok := f.untilHeadlineIsBridged(); ok {
+			f.until(at + 2*time.Second) // a round trip of 1.2 s, and another try
+			bridged++
+			if !slices.ContainsFunc(f.traceOf(oneLinkNode, oneLinkEpoch).Stripes, f.hasMost) {
+				late++
+			}
+		}
+		f.until(s.End())
+		f.checkExcusing(f.lacksAMakerWithNoWayOut)
 	}
+	t.Logf("%d headlines got a majority's total over a bridge, and %d of their stripes had none 2 s later", bridged, late)
+	if bridged == 0 || 4*late > bridged {
+		t.Error("want some such headlines, and at most a quarter of their stripes late")
+	}
+}
+
+func (f *fleet) traceOf(machine int, epoch int64) (trace engine.Trace) {
+	f.With(machine, func(n *node.Node, now clock.Time) { trace, _ = n.Trace(now, f.Base()+epoch) })
+	return trace
+}
+
+func (f *fleet) hasMost(h engine.Held) bool { return 2*h.Counted > len(f.all) }
+
+// untilHeadlineIsBridged runs until a bridge has given the node with one link a majority's total, or for an epoch after the close.
+func (f *fleet) untilHeadlineIsBridged() (at time.Duration, ok bool) {
+	bridged := func(h engine.Held) bool { return h.Giver.Role == engine.Bridge && f.hasMost(h) }
+	for at = f.Open(oneLinkEpoch + 1); at < f.Open(oneLinkEpoch+2); at += 100 * ms {
+		if f.until(at); slices.ContainsFunc(f.traceOf(oneLinkNode, oneLinkEpoch).Totals, bridged) {
+			return at, true
+		}
+	}
+	return 0, false
+}
+
+// lacksAMakerWithNoWayOut reports whether a violation is that the stripe lacks just one node, which had no way out to borrow.
+// That node made each of its headline's totals itself, the last of the whole fleet, and no peer gave it the stripe's before the last call.
+func (f *fleet) lacksAMakerWithNoWayOut(v check.Violation) bool {
+	const maker, epoch, lastCall = oneLinkNode, oneLinkEpoch, 9 * time.Second
+	if v.Rule != check.Convergence || v.Epoch != epoch || v.Times != 1 || !strings.Contains(v.Example, fmt.Sprintf("ends on series that lack #%d ", maker)) {
+		return false
+	}
+	given := func(h engine.Held) bool { return h.Giver != engine.Tie{} }
+	for _, m := range f.all {
+		trace := f.traceOf(m, epoch)
+		if len(trace.Totals) == 0 || len(trace.Stripes) != 1 || trace.Totals[len(trace.Totals)-1].Counted != len(f.all) {
+			return false
+		}
+		stripe := trace.Stripes[0]
+		if m != maker && stripe.Counted != len(f.all)-1 {
+			return false
+		}
+		if m == maker && (slices.ContainsFunc(trace.Totals, given) || given(stripe) && stripe.At < lastCall) {
+			return false
+		}
+	}
+	return true
 }
 
 // Where that node makes the headline itself, its stripe has no way out to borrow. See journal/bugs/a-maker-with-no-way-out.md.
 func TestTheStripeOfAHeadlinesMakerFindsItsOneLink(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
+	const endsShort = 13 // the fleet in which it was found
 	known.Bug(t, "Labelled metrics can end short while every link is slow", `ends on series that lack `, untilOneFails(1000, func(t *testing.T, luck uint64) {
 		s := fourOnSlowLinks((endsShort + luck) % 20)
 		s.Luck = luck
