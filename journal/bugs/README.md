@@ -57,7 +57,7 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | --- | --- |
 | [a-stop-gave-up-by-the-clock](a-stop-gave-up-by-the-clock.md), [one-refusal-cancelled-a-hand-over](one-refusal-cancelled-a-hand-over.md) | A hand-over ended before its readings had a taker. |
 | [a-leave-lost-its-last-writes](a-leave-lost-its-last-writes.md), [a-leave-in-the-epoch-of-a-start](a-leave-in-the-epoch-of-a-start.md) | `peerstat leave` lost writes, or ended as a plain stop. |
-| [a-stop-is-not-a-crash](a-stop-is-not-a-crash.md), [a-scale-in-on-busy-hosts](a-scale-in-on-busy-hosts.md), [stoppers-that-knew-no-survivor](stoppers-that-knew-no-survivor.md), [the-last-survivor](the-last-survivor.md) | A scale-in lost readings. |
+| [a-stop-is-not-a-crash](a-stop-is-not-a-crash.md), [a-scale-in-on-busy-hosts](a-scale-in-on-busy-hosts.md), [stoppers-that-knew-no-survivor](stoppers-that-knew-no-survivor.md), [the-last-survivor](the-last-survivor.md), [survivors-that-met-and-forgot](survivors-that-met-and-forgot.md) | A scale-in lost readings. |
 | [the-last-save-was-abandoned](the-last-save-was-abandoned.md), [the-last-disk-had-the-only-copy](the-last-disk-had-the-only-copy.md), [a-rollback-lost-the-last-nodes-readings](a-rollback-lost-the-last-nodes-readings.md) | Readings were not saved, or not read back. |
 | [saved-readings-and-the-freeze](saved-readings-and-the-freeze.md), [what-whole-restarts-and-cuts-showed](what-whole-restarts-and-cuts-showed.md), [a-stop-that-took-a-cut-for-the-end](a-stop-that-took-a-cut-for-the-end.md), [a-crash-before-a-stop-of-the-fleet](a-crash-before-a-stop-of-the-fleet.md) | A restart of the whole fleet, or a stop inside a cut, lost readings. |
 | [two-clones-confirmed-one-epoch](two-clones-confirmed-one-epoch.md), [a-clone-that-stopped-before-its-call](a-clone-that-stopped-before-its-call.md), [a-hung-process-that-was-stopped](a-hung-process-that-was-stopped.md), [a-replacement-that-joined-late](a-replacement-that-joined-late.md), [a-woken-process-asks-first](a-woken-process-asks-first.md), [older-successors](older-successors.md) | One of two processes of a name lost confirmed writes. |

@@ -22,6 +22,8 @@ type sought struct {
 	link.Peer
 	call  *link.Transfer
 	until time.Duration
+	// found is set once it has answered, and the engine has been told.
+	found bool
 }
 
 // sortHeirs returns the heirs that stay and those that are stopping too, and whether there are some of the first, but few.
@@ -91,10 +93,21 @@ func (m *Machine) seekUnheard(r *wire.Reader) error {
 		called := slices.ContainsFunc(h.sought, func(s sought) bool { return s.Peer == p })
 		if !called && len(h.sought) < maxSought && p.ID != m.self && !h.hasAdopted(p.ID) {
 			m.link.Favour(p, until)
-			h.sought = append(h.sought, sought{p, m.link.Deliver(p, link.KindCheck, nil, link.Slow, until), until})
+			h.sought = append(h.sought, sought{Peer: p, call: m.link.Deliver(p, link.KindCheck, nil, link.Slow, until), until: until})
 		}
 	}
 	return nil
+}
+
+// hintFound tells the engine of the peers that have answered a call. They may find
+// no place among the contacts, which are still full of nodes that have stopped.
+func (m *Machine) hintFound() {
+	for i := range m.handOver.sought {
+		if s := &m.handOver.sought[i]; !s.found && s.call.Acked() && m.host.Engine != nil {
+			s.found = true
+			m.host.Engine.Hint(s.Peer)
+		}
+	}
 }
 
 // inheritSought makes heirs of the peers that a node still calls when it stops too, so that it names them in its turn.

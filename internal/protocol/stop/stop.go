@@ -149,4 +149,7 @@ func (m *Machine) HeardGoodbye(from link.Sender) {
 }
 
 // StepPeers does what is due for peers that have stopped, and returns when more will be. It comes before the engine's step.
-func (m *Machine) StepPeers() time.Duration { return min(m.stepNotices(), m.stepReserves()) }
+func (m *Machine) StepPeers() time.Duration {
+	m.hintFound()
+	return min(m.stepNotices(), m.stepReserves())
+}
