@@ -33,7 +33,7 @@ The variable alone was a trap: `go test -run NAME` on a long test printed `ok` a
 
 ## CI
 
-`.ci/run` did one thing at a time, though its tests of real agents leave most cores idle. On eight cores or more it now runs the simulations, lints and builds beside them at low priority, and starts the slowest packages first. The gain was not measured by itself.
+`.ci/run` did one thing at a time, though its tests of real agents leave most cores idle. On eight cores or more it now runs lints and builds beside them at low priority, and starts the slowest packages first. With the simulations beside them too, a run took 744 s on 32 shared cores, against 910 s, but an agent's peak of memory rises when it is slowed. So the simulations run beside the race detector.
 `lab/bench` keeps its normal priority. It allows a run three minutes of real time, and one run exceeded that at idle priority on a full machine.
 
 ## One launcher
