@@ -257,6 +257,10 @@ func (r *Roster) Raise(t *total.Total) {
 			if order > 0 {
 				f.changed = closed
 			}
+			if c.Falls > f.Falls && f.id == r.self.Region && r.home.isWhole() && r.tallyOf(r.home, t.Epoch).expected >= f.Expected {
+				// The copy has missed the cause of the fall. If its report has made a revision undo that, the next close would not show it.
+				r.exchanges.owed = true
+			}
 			if v.strangers {
 				c.Held = min(c.Held, f.Held)
 			}

@@ -104,6 +104,8 @@ type exchanges struct {
 	epoch  int64
 	digest uint32
 	dueAt  time.Duration
+	// owed asks for one until one is answered. Unlike a copy's behind, it leaves the weight of the node's reports as it is.
+	owed bool
 	// next is the earliest time for another, and tries counts those since the last answer.
 	next  time.Duration
 	tries int
@@ -155,7 +157,7 @@ func (r *Roster) stepExchanges() time.Duration {
 	switch {
 	case !r.own.announced || r.own.hasEnded:
 		return clock.Never
-	case isBehind:
+	case isBehind || x.owed:
 		at = r.now()
 	case at == 0:
 		return clock.Never
@@ -179,7 +181,7 @@ func (r *Roster) stepExchanges() time.Duration {
 	}
 	x.dueAt, x.tries = 0, x.tries+1
 	if len(peers) == 0 {
-		if r.home.behind = false; !r.isSmall {
+		if r.home.behind, x.owed = false, false; !r.isSmall {
 			r.push(r.home) // Only its keepers can know more.
 		}
 		return clock.Never
@@ -257,6 +259,7 @@ func (r *Roster) takePart(h *held, p part, flags int, epoch int64) (answer part,
 	}
 	if p.turn >= answering {
 		h.behind, r.exchanges.tries = false, 0
+		r.exchanges.owed = r.exchanges.owed && h != r.home
 	}
 	switch same := slices.Equal(own, p.digests); {
 	case p.turn == ending, same && p.turn != asking:

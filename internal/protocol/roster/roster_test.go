@@ -208,3 +208,27 @@ func FuzzMessages(f *testing.F) {
 		}
 	})
 }
+
+// A late report from a copy that has missed a leave makes a revision put the count back, so that the copy agrees with it.
+func TestACopyThatHasMissedTheCauseOfAFallAsksForIt(t *testing.T) {
+	stale, current := newPair()
+	keys := keysOf(500)
+	stale.see(rigEpoch-1, keys)
+	current.see(rigEpoch-1, keys)
+	stale.run(time.Second)
+	leave := current.home.sighting(keys[7], rigEpoch-1)
+	leave.bury(left, current.closeOf(rigEpoch-1))
+	current.home.put(leave, 0)
+
+	whole := summary.Idle(stale.self, rigEpoch)
+	whole.Counted = 499
+	revised := total.NewWithCensus(whole, []total.Region{{Name: "fra", Counted: 499}}, []total.Count{{Name: "fra", Expected: 500, Falls: 1}})
+	stale.Raise(revised)
+	if current.Raise(revised); current.exchanges.owed {
+		t.Error("the copy that knows of the leave asks too")
+	}
+	stale.run(time.Second)
+	if got := stale.tallyOf(stale.home, rigEpoch+1).expected; got != 499 {
+		t.Errorf("it reports %d in the next epoch", got)
+	}
+}
