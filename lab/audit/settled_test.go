@@ -2,6 +2,7 @@ package main
 
 import (
 	"encoding/json"
+	"math/big"
 	"net/http"
 	"slices"
 	"strings"
@@ -22,9 +23,12 @@ func TestSettlingAudit(t *testing.T) {
 }
 
 var settledPlants = []plant{
-	{"a write counts twice", judge.NeverAbove, func(f *forgery) { f.changeSettled("by=region", "counters.requests.sum", plus(1<<60)) }},
-	{"a region has another's write", judge.NeverAbove, func(f *forgery) { f.changeSettled("by=region", "regions.2.counters.requests.sum", plus(1)) }},
-	{"a region that was cut off has not healed", judge.Heals, func(f *forgery) { f.changeSettled("by=region", "regions.2.counters.requests.sum", plus(-1)) }},
+	// One node loses its disk, so the fleet's total may lack writes of any size. The third region's may not.
+	{"writes count twice", judge.NeverAbove, func(f *forgery) {
+		f.changeSettled("by=region", "counters.requests.sum", func(old any) any { return new(big.Int).Lsh(plus(0)(old).(*big.Int), 1) })
+	}},
+	{"a region has another's write", judge.NeverAbove, func(f *forgery) { f.changeSettled("by=region", "regions.2.counters.requests.sum", f.pastDoubt(1)) }},
+	{"a region that was cut off has not healed", judge.Heals, func(f *forgery) { f.changeSettled("by=region", "regions.2.counters.requests.sum", f.pastDoubt(-1)) }},
 	{"the last minute lacks a reading", judge.Heals, func(f *forgery) {
 		f.changeSettled("step=1m", "answers", func(old any) any {
 			last := old.([]any)[len(old.([]any))-1].(object)["distributions"].(object)["request_ms"].(object)
@@ -53,4 +57,25 @@ func (f *forgery) changeSettled(text, path string, change func(old any) any) {
 	forged, err := json.Marshal(replace(f.decode(read.Text), strings.Split(path, "."), change))
 	must(f.T, err)
 	read.Text = string(forged)
+}
+
+// pastDoubt moves a total up or down by one more than the writes that got no reply, which may count or not. As a rule there are none.
+func (f *forgery) pastDoubt(sign int64) func(any) any {
+	unanswered := map[uint64]bool{}
+	for _, e := range f.events {
+		if e.Kind == record.Write {
+			unanswered[e.Token] = true
+		}
+	}
+	for _, e := range f.events {
+		if e.Kind == record.Receipt {
+			delete(unanswered, e.Token)
+		}
+	}
+	step := big.NewInt(1)
+	for token := range unanswered {
+		step.Add(step, new(big.Int).SetUint64(token))
+	}
+	f.Logf("%d writes are in doubt", len(unanswered))
+	return func(old any) any { return step.Add(plus(0)(old).(*big.Int), step.Mul(step, big.NewInt(sign))) }
 }

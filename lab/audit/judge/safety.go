@@ -138,12 +138,12 @@ func (j *judge) checkProcess(p *process) {
 	}
 	for _, read := range p.reads { // a ceiling on reads at once is no excuse for a lone one
 		fillsCeiling := func(e *record.Event) bool {
-			large := e.Kind == record.Breakdown || e.Kind == record.Queried || e.Kind == record.Listed || e.Kind == record.Missing
+			large := e.Kind == record.Breakdown || e.Kind == record.Queried || e.Kind == record.Listed || e.Kind == record.Missing || e.Kind == record.Settled
 			served := e.Code == http.StatusOK || e.Code == http.StatusServiceUnavailable || slices.Contains(p.outOfTime, e)
 			return large && served && e.Sent < read.At && read.At < e.At+slack
 		}
 		if read.Code == http.StatusTooManyRequests {
-			test(Serves, slices.ContainsFunc(p.reads, fillsCeiling), read.At, "a %s read got HTTP 429 while no large one was being served", read.Kind)
+			test(Serves, slices.ContainsFunc(slices.Concat(p.reads, p.settled), fillsCeiling), read.At, "a %s read got HTTP 429 while no large one was being served", read.Kind)
 		}
 	}
 	for _, f := range p.failures {
