@@ -42,10 +42,10 @@ var settledPlants = []plant{
 	{"no window", judge.Heals, func(f *forgery) { f.lastSettled("by=route").Code = http.StatusServiceUnavailable }},
 }
 
-// lastSettled is the last read of the settled view whose path has some text.
+// lastSettled is the last read of the settled view whose path has some text, and whose last minute was past its deadline.
 func (f *forgery) lastSettled(text string) (last *record.Event) {
 	for i, e := range f.events {
-		if e.Kind == record.Settled && strings.Contains(e.Query, text) {
+		if e.Kind == record.Settled && strings.Contains(e.Query, text) && e.Sent%(60*record.Second) > f.plan.Span(1.5) {
 			last = &f.events[i]
 		}
 	}

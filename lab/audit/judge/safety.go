@@ -143,7 +143,7 @@ func (j *judge) checkProcess(p *process) {
 			return large && served && e.Sent < read.At && read.At < e.At+slack
 		}
 		if read.Code == http.StatusTooManyRequests {
-			test(Serves, slices.ContainsFunc(slices.Concat(p.reads, p.settled), fillsCeiling), read.At, "a %s read got HTTP 429 while no large one was being served", read.Kind)
+			test(Serves, slices.ContainsFunc(p.reads, fillsCeiling), read.At, "a %s read got HTTP 429 while no large one was being served", read.Kind)
 		}
 	}
 	for _, f := range p.failures {

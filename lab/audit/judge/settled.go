@@ -108,7 +108,12 @@ func (j *judge) checkSettledRead(p *process, read *record.Event, writes []settle
 		for epoch := b.Window.First; epoch <= b.Epoch; epoch++ {
 			covered[epoch] = true
 		}
-		want, lossy := j.amounts(q, writes, b.Window.First, b.Epoch)
+		// Until an epoch's deadline, only a final window must have its writes.
+		lastDue := j.EpochAt(read.Sent - j.Span(2.5))
+		if b.Final {
+			lastDue = b.Epoch
+		}
+		want, lossy := j.amounts(q, writes, b.Window.First, b.Epoch, lastDue)
 		got := b.cells("")
 		for _, region := range b.Regions {
 			maps.Copy(got, region.cells(region.Name))
@@ -143,7 +148,7 @@ func (j *judge) checkSettledRead(p *process, read *record.Event, writes []settle
 }
 
 // amounts returns what the epochs from first to last may have, and whether any of their confirmed writes may be lost.
-func (j *judge) amounts(q query, writes []settledWrite, first, last int64) (all map[cell]*amount, lossy bool) {
+func (j *judge) amounts(q query, writes []settledWrite, first, last, lastDue int64) (all map[cell]*amount, lossy bool) {
 	all = map[cell]*amount{}
 	for _, w := range writes {
 		if w.last < first || w.first > last {
@@ -162,7 +167,7 @@ func (j *judge) amounts(q query, writes []settledWrite, first, last int64) (all 
 			for _, c := range cells {
 				a := cmp.Or(all[c], new(amount))
 				all[c], a.values = a, append(a.values, point.Values...)
-				if a.most.Add(&a.most, n); w.sure {
+				if a.most.Add(&a.most, n); w.sure && w.last <= lastDue {
 					a.least.Add(&a.least, n)
 				}
 			}
