@@ -24,7 +24,7 @@ func Assemble(head Head, metrics ...Metric) (*Summary, error) {
 // NewGauge returns a gauge with the given ranks and finite sum, for Assemble.
 func NewGauge(name string, ranks sketch.Sketch, sum float64) Metric {
 	nodes := int(ranks.Count())
-	figures := Figures{Nodes: nodes, weight: uint128{lo: ranks.Count()}, spread: &spread{ranks: ranks, sum: new(exact).set(sum)}}
+	figures := Figures{Nodes: nodes, weight: uint128{lo: ranks.Count()}, digest: &spread{ranks: ranks, sum: new(exact).set(sum)}}
 	return Metric{Key: Key{Gauge, name}, Figures: figures, whole: nodes}
 }
 

@@ -88,15 +88,8 @@ type write struct {
 	effect effect
 	gauge  float64
 	amount uint64    // a counter's increase, or the number of observations
-	more   *observed // of a distribution or a histogram
+	more   collector // nil for a gauge and a counter
 	part   *tally    // to absorb
-}
-
-// observed is a write's observations. Short lists stay the batch's own, since they are cheaper to sort together, later.
-type observed struct {
-	values   []float64
-	weighted []Observation
-	stream   *stream // in their place, for long ones and for a histogram
 }
 
 // Prepare does the work of Readings.Add that needs no lock: it checks the batch
@@ -116,7 +109,15 @@ func (b *Batch) Prepared() bool { return b.prepared != nil }
 // MayHaveReadings is false for a batch that only asks for a receipt, makes a promise or says that input was lost.
 func (b *Batch) MayHaveReadings() bool {
 	reading := func(w write) bool { return w.effect == adds || w.effect == absorbs }
-	return slices.ContainsFunc(b.prepared, reading) || len(b.Gauges)+len(b.Counters)+len(b.Distributions)+len(b.Weighted)+len(b.Histograms) > 0
+	return slices.ContainsFunc(b.prepared, reading) || b.metrics() > 0
+}
+
+// metrics returns how many metrics the batch's maps name, at most.
+func (b *Batch) metrics() (n int) {
+	for kind := range knownKinds {
+		n += kinds[kind].count(b)
+	}
+	return n
 }
 
 // writes returns the batch's additions in order of key, or its first fault.
@@ -127,25 +128,11 @@ func (b *Batch) writes() ([]write, error) {
 	if len(b.Labels.text) > maxLabelText {
 		return nil, fmt.Errorf("%w: the labels take more than %d bytes", ErrLabel, maxLabelText)
 	}
-	ws := make([]write, 0, len(b.Gauges)+len(b.Counters)+len(b.Distributions)+len(b.Weighted)+len(b.Histograms)+len(b.Incomplete)+len(b.Missing)+len(b.Refused))
-	for name, v := range b.Gauges {
-		ws = append(ws, write{Key: Key{Gauge, name}, gauge: v})
-	}
-	for name, v := range b.Counters {
-		ws = append(ws, write{Key: Key{Counter, name}, amount: v})
-	}
-	for name, values := range b.Distributions {
-		if len(values) > 0 {
-			ws = append(ws, write{Key: Key{Distribution, name}})
+	ws := make([]write, 0, b.metrics()+len(b.Incomplete)+len(b.Missing)+len(b.Refused))
+	for kind := range knownKinds {
+		if kinds[kind].count(b) > 0 {
+			ws = kinds[kind].list(ws, b)
 		}
-	}
-	for name, obs := range b.Weighted {
-		if len(obs) > 0 && len(b.Distributions[name]) == 0 {
-			ws = append(ws, write{Key: Key{Distribution, name}})
-		}
-	}
-	for name, h := range b.Histograms {
-		ws = append(ws, write{Key: Key{Histogram, name}, amount: h.Histogram.Count()})
 	}
 	slices.SortFunc(ws, func(a, b write) int { return a.compare(b.Key) })
 	for _, key := range b.Incomplete { // last, so that a doubt outlasts the batch's own reading
@@ -179,49 +166,8 @@ func (w *write) complete(b *Batch) error {
 		return refuse(w.Key, ErrName, "there is no such kind")
 	case w.effect != adds:
 		return nil
-	case w.Kind == Gauge:
-		return checkValue(w.Key, w.gauge)
-	case w.Kind == Distribution:
-		return w.observe(b.Distributions[w.Name], b.Weighted[w.Name])
-	case w.Kind == Histogram:
-		h := b.Histograms[w.Name]
-		w.more = &observed{stream: &stream{buckets: &h.Histogram, sumUnknown: !finite(h.Sum) && w.amount > 0}}
-		if finite(h.Sum) {
-			w.more.stream.sum.sum.set(h.Sum)
-		}
 	}
-	return w.checkRoom(0)
-}
-
-// observe checks the observations and collects them in w.
-func (w *write) observe(values []float64, weighted []Observation) error {
-	w.amount = uint64(len(values))
-	for _, v := range values {
-		if err := checkValue(w.Key, v); err != nil {
-			return err
-		}
-	}
-	for _, o := range weighted {
-		if err := checkValue(w.Key, o.Value); err != nil {
-			return err
-		}
-		if o.Weight == 0 {
-			return refuse(w.Key, ErrValue, "an observation's weight must be at least 1")
-		}
-		w.amount = min(w.amount+min(o.Weight, MaxObservations+1), MaxObservations+1)
-	}
-	if err := w.checkRoom(0); err != nil {
-		return err
-	}
-	if len(values)+len(weighted) < maxPending {
-		w.more = &observed{values: values, weighted: weighted}
-		return nil
-	}
-	s := &stream{pending: make([]Observation, 0, maxPending)}
-	s.observeAll(values, weighted)
-	s.flush()
-	s.pending, w.more = nil, &observed{stream: s}
-	return nil
+	return kinds[w.Kind].complete(w, b)
 }
 
 // checkRoom fails if the write would take a node's amount so far past its ceiling.

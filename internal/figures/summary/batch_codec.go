@@ -45,25 +45,10 @@ func AppendBatches(b []byte, batches []*Batch) ([]byte, error) {
 
 func (w *write) append(b []byte) []byte {
 	b = wire.AppendBytes(append(b, byte(w.Kind), byte(w.effect)), w.Name)
-	switch {
-	case w.effect != adds:
+	if w.effect != adds {
 		return b
-	case w.Kind == Gauge:
-		return appendFloat(b, w.gauge)
-	case w.Kind == Counter:
-		return binary.AppendUvarint(b, w.amount)
-	case w.more.stream != nil:
-		return w.more.stream.spread().append(wire.AppendBool(b, true))
 	}
-	b = wire.AppendInt(wire.AppendBool(b, false), len(w.more.values))
-	for _, v := range w.more.values {
-		b = appendFloat(b, v)
-	}
-	b = wire.AppendInt(b, len(w.more.weighted))
-	for _, o := range w.more.weighted {
-		b = binary.AppendUvarint(appendFloat(b, o.Value), o.Weight)
-	}
-	return b
+	return kinds[w.Kind].appendWrite(b, w)
 }
 
 func appendFloat(b []byte, v float64) []byte {
@@ -87,7 +72,8 @@ func ReadBatches(r *wire.Reader) (batches []*Batch) {
 			Input: Input(r.Byte()), Labels: readLabelText(r), prepared: []write{},
 		}
 		for n := r.Int(r.Len()); n > 0 && r.Err() == nil; n-- {
-			b.prepared = append(b.prepared, readWrite(r))
+			b.prepared = append(b.prepared, write{})
+			b.prepared[len(b.prepared)-1].read(r)
 		}
 		batches = append(batches, b)
 	}
@@ -105,44 +91,13 @@ func readLabelText(r *wire.Reader) Labels {
 	return Labels{string(text)}
 }
 
-func readWrite(r *wire.Reader) write {
-	kind := Kind(r.Byte())
-	w := write{effect: effect(r.Byte()), Key: Key{kind, string(r.Bytes(MaxName))}}
-	switch {
-	case kind >= knownKinds || w.effect >= absorbs:
+func (w *write) read(r *wire.Reader) {
+	w.Kind, w.effect, w.Name = Kind(r.Byte()), effect(r.Byte()), string(r.Bytes(MaxName))
+	if w.Kind >= knownKinds || w.effect >= absorbs {
 		r.Fail("unknown kind of write")
-	case w.effect != adds:
-	case kind == Gauge:
-		w.gauge = readFloat(r)
-	case kind == Counter:
-		w.amount = r.Uvarint()
-	case r.Bool():
-		var s *spread
-		if s, w.amount = readSpread(r, kind, false); r.Err() == nil {
-			w.more = &observed{stream: s.stream()}
-		}
-	default:
-		values := make([]float64, r.Int(min(r.Len(), maxPending)))
-		for i := range values {
-			values[i] = readFloat(r)
-		}
-		weighted := make([]Observation, r.Int(min(r.Len(), maxPending)))
-		for i := range weighted {
-			weighted[i] = Observation{Value: readFloat(r), Weight: r.Uvarint()}
-		}
-		if w.observe(values, weighted) != nil || w.amount == 0 || kind != Distribution {
-			r.Fail("bad observations")
-		}
+	} else if w.effect == adds {
+		kinds[w.Kind].readWrite(r, w)
 	}
-	return w
-}
-
-// stream is the inverse of stream.spread.
-func (s *spread) stream() *stream {
-	t := &stream{buckets: s.buckets, sumUnknown: s.sum == unknownSum}
-	t.ranks.AddSketch(s.ranks)
-	t.sum.add(s.exactSum(new(exact)))
-	return t
 }
 
 // Keys returns the metrics that valid batches name, in order.

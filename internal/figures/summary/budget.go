@@ -230,11 +230,8 @@ func (b *bulk) add(m *Metric) *bulk {
 }
 
 func (b *bulk) addFigures(f *Figures) {
-	if b.series++; f.spread != nil {
-		n := f.spread.ranks.Len() + f.spread.thresholds
-		if f.spread.buckets != nil {
-			n = f.spread.buckets.Len()
-		}
+	if b.series++; f.digest != nil {
+		n := f.digest.entries()
 		b.sums, b.thresholds, b.longest = b.sums+1, b.thresholds+n, max(b.longest, n)
 	}
 }
@@ -276,18 +273,10 @@ func (m *Metric) Size() int {
 }
 
 func (f *Figures) figuresSize() int {
-	switch s := f.spread; {
-	case s == nil:
+	if f.digest == nil {
 		return 3
-	case s.packed != "":
-		return len(s.packed)
-	case s.buckets != nil:
-		return 10 + s.buckets.Size()
-	case s.sum == nil:
-		return 8
-	default:
-		return 10 + s.ranks.Size()
 	}
+	return f.digest.size()
 }
 
 // Memory estimates the bytes that the summary takes decoded. For counters that is twenty times its Size.
@@ -297,7 +286,7 @@ func (s *Summary) Memory() int {
 	for i := range s.Metrics {
 		m := &s.Metrics[i]
 		bytes += perMetric + perSeries*len(m.Series)
-		if m.spread != nil {
+		if m.digest != nil {
 			bytes += perSpread * (1 + len(m.Series))
 		}
 		for j := range m.Series {

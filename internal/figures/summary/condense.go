@@ -45,7 +45,7 @@ func Condense(roster *Roster, batches []*Batch) (*Batch, error) {
 		BestEffort: !slices.ContainsFunc(batches, func(b *Batch) bool { return !b.BestEffort }),
 		prepared:   make([]write, 0, len(draft.tallies)+len(draft.refused)),
 	}
-	for _, t := range draft.sorted(Gauge, Counter, Distribution, Histogram) {
+	for _, t := range draft.sorted(Kinds()...) {
 		t.index, t.sieve = nil, nil
 		condensed.prepared = append(condensed.prepared, write{Key: t.Key, effect: absorbs, amount: t.amount, part: t})
 	}
@@ -61,7 +61,7 @@ func (t *tally) absorb(part *tally) {
 	for _, each := range part.cells {
 		c := t.cell(each.labels)
 		c.set(each.gauge, each.doubted, each.inputs)
-		c.add(each.amount, each.stream)
+		c.add(each.amount, each.collector)
 	}
 	if part.folded {
 		t.folds = sumFolds([]*Metric{{folds: t.folds}, {folds: part.folds}})

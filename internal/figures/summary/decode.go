@@ -86,6 +86,8 @@ func (d *decoder) readMetric() Metric {
 		m.whole -= r.Int(nodes)
 	}
 	switch {
+	case r.Err() != nil: // The kind may be unknown.
+		return m
 	case nodes == 0:
 		if m.Incomplete == 0 {
 			r.Fail("a metric of no node")
@@ -113,9 +115,8 @@ func (d *decoder) readMetric() Metric {
 
 func (d *decoder) readFigures(kind Kind, nodes int, packed bool) Figures {
 	f := Figures{Nodes: nodes}
-	if kind == Counter {
-		f.weight = readUint128(d.r)
-	} else if f.spread, f.weight.lo = readSpread(d.r, kind, packed); f.weight.lo < uint64(nodes) && kind != Histogram {
+	f.weight, f.digest = kinds[kind].readFigures(d.r, packed)
+	if f.weight.lo < uint64(nodes) && !kinds[kind].mayBeZero {
 		d.r.Fail("figures do not match the number of nodes")
 	}
 	return f

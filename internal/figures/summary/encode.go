@@ -87,10 +87,10 @@ func (e *encoder) appendMetric(b []byte, m *Metric) []byte {
 }
 
 func (f *Figures) appendFigures(b []byte) []byte {
-	if f.spread == nil {
+	if f.digest == nil {
 		return f.weight.append(b)
 	}
-	return f.spread.append(b)
+	return f.digest.append(b)
 }
 
 func (e *encoder) appendSeries(b []byte, m *Metric) []byte {

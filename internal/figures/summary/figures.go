@@ -15,46 +15,41 @@ type Figures struct {
 	Nodes int
 
 	weight uint128 // a counter's sum, and otherwise the number of readings
-	spread *spread // nil for a counter, and without readings
+	digest digest  // nil for a counter, and without readings
 }
 
 // Quantile is the answer to a query. Its Value and RankError hold only if HasValue.
 type Quantile = histogram.Quantile
 
-// spread is the values of readings. It is immutable once shared.
-type spread struct {
-	ranks   sketch.Sketch
-	buckets *histogram.Histogram // of a histogram, in place of ranks
-	sum     *exact               // nil for a single reading
-	// derived stands in for all the above in the total of a labelled metric.
-	// Nodes that only pass a summary on never read that, so it is worked out on first use and never sent.
-	derived func() *spread
-	// packed is the encoding, and stands in for them in a series. That takes a tenth of the memory,
-	// so a merge of many parts has only one series at a time in full. It has at most so many thresholds.
-	packed     string
-	thresholds int
+// ordered is an unpacked digest whose readings are numbers.
+type ordered interface {
+	// exactSum returns their sum, in spare if it has to be worked out.
+	exactSum(spare *exact) *exact
+	extremes() (lowest, highest float64)
+	quantile(q float64) Quantile
+	share(le float64) sketch.Share
 }
 
-// unknownSum is the sum of histograms of which some came without one.
-var unknownSum = new(exact)
-
-// values returns the spread, which is empty if there is none.
-func (f *Figures) values() *spread {
-	switch {
-	case f.spread == nil:
-		return &spread{sum: new(exact)}
-	case f.spread.derived != nil:
-		return f.spread.derived()
-	case f.spread.packed != "":
-		return f.spread.unpack()
+// unpacked returns the digest in full, or nil if there is none.
+func (f *Figures) unpacked() digest {
+	if f.digest == nil {
+		return nil
 	}
-	return f.spread
+	return f.digest.unpack()
+}
+
+// values returns the readings that are numbers, which may be none.
+func (f *Figures) values() ordered {
+	if o, ok := f.unpacked().(ordered); ok {
+		return o
+	}
+	return &spread{sum: new(exact)}
 }
 
 // Count returns the number of readings: of a gauge, one for each node and set of
 // labels. For a counter it is Nodes.
 func (f *Figures) Count() uint64 {
-	if f.spread == nil {
+	if f.digest == nil {
 		return uint64(f.Nodes)
 	}
 	return f.weight.lo
@@ -62,14 +57,14 @@ func (f *Figures) Count() uint64 {
 
 // Total returns a counter's exact sum, and 0 for other kinds.
 func (f *Figures) Total() *big.Int {
-	if f.spread != nil {
+	if f.digest != nil {
 		return new(big.Int)
 	}
 	return f.weight.into(new(big.Int))
 }
 
 func (f *Figures) exactSum() *exact {
-	if f.spread != nil {
+	if f.digest != nil {
 		return f.values().exactSum(new(exact))
 	}
 	x := new(exact)
@@ -77,18 +72,10 @@ func (f *Figures) exactSum() *exact {
 	return x
 }
 
-// exactSum returns the sum, in spare if it has to be worked out.
-func (s *spread) exactSum(spare *exact) *exact {
-	if s.sum != nil {
-		return s.sum
-	}
-	return spare.set(s.ranks.Min())
-}
-
 // Sum returns the float64 nearest to the exact sum: an infinity if it is beyond that
 // range, and NaN for histograms of which some came without a sum.
 func (f *Figures) Sum() float64 {
-	if f.spread == nil && f.weight.hi == 0 {
+	if f.digest == nil && f.weight.hi == 0 {
 		return float64(f.weight.lo)
 	}
 	x := f.exactSum()
@@ -112,45 +99,31 @@ func (f *Figures) Mean() float64 {
 }
 
 // Min returns the lowest reading. It is 0 if there is none or for a counter, and NaN for a histogram.
-func (f *Figures) Min() float64 { return f.extreme(sketch.Sketch.Min) }
+func (f *Figures) Min() float64 {
+	lowest, _ := f.values().extremes()
+	return lowest
+}
 
 // Max returns the highest reading. It is 0 if there is none or for a counter, and NaN for a histogram.
-func (f *Figures) Max() float64 { return f.extreme(sketch.Sketch.Max) }
-
-func (f *Figures) extreme(of func(sketch.Sketch) float64) float64 {
-	s := f.values()
-	if s.buckets != nil {
-		return math.NaN()
-	}
-	return of(s.ranks)
+func (f *Figures) Max() float64 {
+	_, highest := f.values().extremes()
+	return highest
 }
 
 // Quantile returns the q-quantile of the Count readings, and zeros for a counter.
-func (f *Figures) Quantile(q float64) Quantile {
-	s := f.values()
-	if s.buckets != nil {
-		return s.buckets.Query(q)
-	}
-	return Quantile{Quantile: s.ranks.Query(q), HasValue: f.spread != nil}
-}
+func (f *Figures) Quantile(q float64) Quantile { return f.values().quantile(q) }
 
 // Share returns the share of the Count readings that are at or below le, and zeros for a counter.
-func (f *Figures) Share(le float64) sketch.Share {
-	s := f.values()
-	if s.buckets != nil {
-		return s.buckets.Share(le)
-	}
-	return s.ranks.Share(le)
-}
+func (f *Figures) Share(le float64) sketch.Share { return f.values().share(le) }
 
 // Bucket returns the nearest limits at which Share is exact, if the readings are a histogram's and it is not exact at le.
 func (f *Figures) Bucket(le float64) (low, high float64, inside bool) {
-	h := f.values().buckets
-	if h == nil {
+	h, ok := f.unpacked().(*bucketDigest)
+	if !ok {
 		return 0, 0, false
 	}
-	low, high = h.Bucket(le)
-	share := h.Share(le)
+	low, high = h.counts.Bucket(le)
+	share := h.counts.Share(le)
 	return low, high, share.Low != share.High
 }
 
@@ -158,7 +131,7 @@ func (f *Figures) Bucket(le float64) (low, high float64, inside bool) {
 // disjoint is set; otherwise Nodes is their highest.
 func sumFigures(parts []*Figures, disjoint bool) Figures {
 	var f Figures
-	spreads := 0
+	digests := 0
 	for _, p := range parts {
 		f.weight = f.weight.plus(p.weight)
 		if disjoint {
@@ -166,74 +139,32 @@ func sumFigures(parts []*Figures, disjoint bool) Figures {
 		} else {
 			f.Nodes = max(f.Nodes, p.Nodes)
 		}
-		if p.spread != nil {
-			f.spread = p.spread
-			spreads++
+		if p.digest != nil {
+			f.digest = p.digest
+			digests++
 		}
 	}
-	if spreads > 1 {
-		f.spread = sumSpreads(parts)
-	} else if spreads == 1 {
-		f.spread = f.values()
+	if digests > 1 {
+		f.digest = f.digest.merge(parts)
+	} else if digests == 1 {
+		f.digest = f.unpacked()
 	}
 	return f
 }
 
-func sumSpreads(parts []*Figures) *spread {
-	var sum adder
-	var single exact
-	var buckets []histogram.Histogram
-	ranks := make([]sketch.Sketch, 0, len(parts))
-	s := &spread{sum: &sum.sum}
-	for _, p := range parts {
-		if p.spread == nil {
-			continue
-		}
-		v := p.values()
-		sum.add(v.exactSum(&single))
-		if v.sum == unknownSum {
-			s.sum = unknownSum
-		}
-		if v.buckets != nil {
-			buckets = append(buckets, *v.buckets)
-		} else {
-			ranks = append(ranks, v.ranks)
-		}
-	}
-	s.ranks = sketch.Merge(ranks...)
-	if buckets != nil {
-		s.buckets = new(histogram.Merge(buckets...))
-	}
-	return s
-}
-
-// Byte budgets for one sketch. With one gauge and one counter under names of
-// ordinary length, a cluster's summary fits one datagram.
-const (
-	clusterBudget  = 1000 // shared with the gauge's top nodes
-	seriesBudget   = 720  // of a labelled series, and the least that top nodes leave
-	totalList      = 400  // within which a total keeps every reading: about what its sketch would take
-	hardDataBudget = 1950 // when the others would miss the error targets
-	readerBudget   = 6000 // for what is only read, and so should lose next to nothing
-	// A series with fewThresholds cannot be pruned by enough to pay for trying.
-	fewThresholds = 128
-)
-
 // prune fits the readings in a budget of bytes. See sketch.Sketch.Prune for nodes.
 func (f *Figures) prune(budget, nodes int) {
-	s := f.spread
-	switch {
-	case s == nil:
-	case s.buckets != nil:
-		if s.buckets.Len() > histogram.MaxBoundaries {
-			f.spread = &spread{buckets: new(s.buckets.Prune()), sum: s.sum}
-		}
-	case (s.ranks.Len() > fewThresholds || budget > seriesBudget) && !listFits(s.ranks, budget):
-		f.setRanks(s.ranks.Prune(budget, max(budget, hardDataBudget), nodes))
+	if f.digest != nil {
+		f.digest = f.digest.prune(budget, nodes)
 	}
 }
 
-func (f *Figures) setRanks(ranks sketch.Sketch) { f.spread = &spread{ranks: ranks, sum: f.spread.sum} }
+// pack keeps only the encoding of a series' readings.
+func (f *Figures) pack() {
+	if f.digest != nil {
+		f.digest = f.digest.pack()
+	}
+}
 
 // totalOf returns the figures of all of a metric's series, which that many nodes reported.
 func totalOf(series []Series, nodes int) Figures {
@@ -241,18 +172,30 @@ func totalOf(series []Series, nodes int) Figures {
 	for i := range series {
 		f.weight = f.weight.plus(series[i].weight)
 	}
-	if series[0].spread != nil {
-		f.spread = &spread{derived: sync.OnceValue(func() *spread {
+	if series[0].digest != nil {
+		f.digest = &derived{sync.OnceValue(func() digest {
 			parts := make([]*Figures, len(series))
 			for i := range series {
 				parts[i] = &series[i].Figures
 			}
 			all := sumFigures(parts, false)
-			if all.spread.buckets == nil {
+			if _, ok := all.digest.(*spread); ok {
 				all.prune(readerBudget, MaxNodes)
 			}
-			return all.spread
+			return all.digest
 		})}
 	}
 	return f
 }
+
+// derived is the digest of all of a labelled metric's series. Nodes that only pass a summary on never read that,
+// so it is worked out on first use and never sent.
+type derived struct{ get func() digest }
+
+func (d *derived) append(b []byte) []byte         { return d.get().append(b) }
+func (d *derived) size() int                      { return d.get().size() }
+func (d *derived) entries() int                   { return d.get().entries() }
+func (d *derived) pack() digest                   { return d }
+func (d *derived) unpack() digest                 { return d.get() }
+func (d *derived) merge(parts []*Figures) digest  { return d.get().merge(parts) }
+func (d *derived) prune(budget, nodes int) digest { return d.get().prune(budget, nodes) }

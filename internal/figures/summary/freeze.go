@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"peerstat/internal/base/ident"
-	"peerstat/internal/figures/sketch"
 )
 
 // Origin is the process and epoch that readings belong to.
@@ -74,7 +73,7 @@ func (r *Readings) freeze(o Origin, labelled bool) *Summary {
 		}
 		refusals.Dropped, refusals.refusers[key] = append(refusals.Dropped, key), 1
 	}
-	for _, t := range r.sorted(Gauge, Counter, Distribution, Histogram) {
+	for _, t := range r.sorted(Kinds()...) {
 		var m Metric
 		if labelled || !slices.ContainsFunc(t.cells, func(c cell) bool { return !c.doubted && !c.labels.IsEmpty() }) {
 			m = t.freeze(o)
@@ -178,11 +177,6 @@ func (t *tally) freeze(o Origin) Metric {
 }
 
 func (c *cell) figures(kind Kind) Figures {
-	f := Figures{Nodes: 1, weight: uint128{lo: c.amount}}
-	if kind == Gauge {
-		f.weight.lo, f.spread = 1, &spread{ranks: sketch.One(c.gauge)}
-	} else if c.stream != nil {
-		f.spread = c.stream.spread()
-	}
-	return f
+	weight, d := kinds[kind].freeze(c)
+	return Figures{Nodes: 1, weight: uint128{lo: weight}, digest: d}
 }

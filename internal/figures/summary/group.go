@@ -25,7 +25,7 @@ func (g *Group) Short() bool { return !g.missing.isZero() }
 
 // TotalAtMost returns the most that a counter's true sum can be.
 func (g *Group) TotalAtMost() *big.Int {
-	if g.metric.spread != nil {
+	if g.metric.digest != nil {
 		return new(big.Int)
 	}
 	return g.atMost().into(new(big.Int))
@@ -34,7 +34,7 @@ func (g *Group) TotalAtMost() *big.Int {
 // CountAtMost returns the most that the true Count can be.
 func (g *Group) CountAtMost() uint64 {
 	switch {
-	case g.metric.spread != nil:
+	case g.metric.digest != nil:
 		return g.atMost().lo
 	case g.NodesKnown:
 		return g.Count()
@@ -46,7 +46,7 @@ func (g *Group) atMost() uint128 { return g.weight.plus(g.missing).least(g.metri
 
 // unknown returns how many readings the group may lack.
 func (g *Group) unknown() float64 {
-	if g.metric.spread == nil {
+	if g.metric.digest == nil {
 		return 0
 	}
 	return float64(g.atMost().lo - g.weight.lo)

@@ -169,21 +169,21 @@ func (p plan) sum(parts []*Figures, disjoint bool, budget, nodes int) Figures {
 		return *parts[0]
 	}
 	f := sumFigures(parts, disjoint)
+	s, isSpread := f.digest.(*spread)
 	switch {
-	case f.spread == nil:
+	case f.digest == nil:
 	case p.period:
 		f.prune(budget, p.nodeEpochs)
 	case p.window:
 		f.prune(readerBudget, MaxNodes)
-	case !p.fleet || f.spread.buckets != nil:
+	case !p.fleet || !isSpread:
 		f.prune(budget, nodes)
-	case listFits(f.spread.ranks, totalList):
+	case listFits(s.ranks, totalList):
 	case p.layers:
-		base := parts[0].values().ranks
 		more := sumFigures(parts[1:], disjoint)
-		f.setRanks(base.Extend(more.values().ranks))
+		f.digest = &spread{parts[0].ranks().Extend(more.ranks()), s.sum}
 	default:
-		f.setRanks(f.spread.ranks.PruneTotal(nodes))
+		f.digest = &spread{s.ranks.PruneTotal(nodes), s.sum}
 	}
 	return f
 }

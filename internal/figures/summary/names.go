@@ -10,47 +10,6 @@ import (
 	"github.com/cespare/xxhash/v2"
 )
 
-// Kind is a kind of metric. Each kind has a name space of its own.
-type Kind uint8
-
-// The kinds that this version knows.
-const (
-	Gauge        Kind = iota // one number per node and set of labels; the last write wins
-	Counter                  // one whole number per node and set of labels; writes add up
-	Distribution             // any number of observations
-	Histogram                // observations that arrive in buckets
-	knownKinds
-)
-
-// kinds holds each kind's limits. See the methods of Kind.
-var kinds = [knownKinds]struct {
-	name                    string
-	headline, node, network int
-}{
-	Gauge:        {"gauge", 32, 5000, 20_000},
-	Counter:      {"counter", 160, 5000, 20_000},
-	Distribution: {"distribution", 24, 200, 1000},
-	Histogram:    {"histogram", 24, 200, 1000},
-}
-
-func (k Kind) String() string {
-	if k >= knownKinds {
-		return fmt.Sprintf("kind %d", uint8(k))
-	}
-	return kinds[k].name
-}
-
-// NodeLimit returns how many names of a kind one node takes in an epoch beside its
-// established ones, and how many series it keeps without folding.
-func (k Kind) NodeLimit() int { return kinds[k].node }
-
-// NetworkLimit returns how many names of a kind a merged summary holds, and how many
-// series it keeps without folding.
-func (k Kind) NetworkLimit() int { return kinds[k].network }
-
-// HeadlineLimit returns how many metrics of a kind a headline holds.
-func (k Kind) HeadlineLimit() int { return kinds[k].headline }
-
 // Key identifies a metric.
 type Key struct {
 	Kind Kind

@@ -6,7 +6,6 @@ import (
 	"sync"
 
 	"peerstat/internal/base/wire"
-	"peerstat/internal/figures/histogram"
 	"peerstat/internal/figures/sketch"
 )
 
@@ -134,88 +133,6 @@ func (l *list) read(r *wire.Reader, places int) (count uint64) {
 		l.obs = append(l.obs, Observation{Value: fromUnits(n, places), Weight: weight})
 	}
 	return count
-}
-
-// packAbove is the most thresholds that are not worth packing.
-const packAbove = 2
-
-// pack keeps only the encoding of a series' readings.
-func (f *Figures) pack() {
-	if s := f.spread; s != nil && s.ranks.Len() > packAbove && s.ranks.Len() <= sketch.MaxEntries {
-		f.spread = &spread{packed: string(s.append(make([]byte, 0, 1024))), thresholds: s.ranks.Len()}
-	}
-}
-
-func (s *spread) unpack() *spread {
-	full, _ := readSpread(wire.NewReader([]byte(s.packed)), Distribution, false)
-	return full
-}
-
-func (s *spread) append(b []byte) []byte {
-	switch {
-	case s.packed != "":
-		return append(b, s.packed...)
-	case s.sum == unknownSum:
-		return s.buckets.Append(append(b, formBuckets))
-	case s.buckets != nil:
-		return s.buckets.Append(s.sum.append(append(b, 1<<formBits|formBuckets)))
-	case s.ranks.Count() == 1:
-		return appendNumber(b, s.ranks.Min())
-	}
-	l := lists.Get().(*list)
-	defer lists.Put(l)
-	if places, ok := l.encode(s.ranks); ok && len(l.encoded) < s.ranks.Size() {
-		return append(s.sum.append(wire.AppendInt(b, places<<formBits|formList)), l.encoded...)
-	}
-	return s.ranks.Append(s.sum.append(append(b, formSketch)))
-}
-
-// readSpread returns the readings of a metric of that kind, and their number. If packed is set it only checks those of a sketch.
-func readSpread(r *wire.Reader, kind Kind, packed bool) (s *spread, count uint64) {
-	start := *r
-	first := r.Uvarint()
-	form, rest := first%(1<<formBits), first>>formBits
-	s = new(spread)
-	var err error
-	var after []byte
-	switch {
-	case (form == formBuckets) != (kind == Histogram):
-		r.Fail("figures of another kind")
-	case form == formBuckets:
-		s.sum, s.buckets = unknownSum, new(histogram.Histogram)
-		if rest != 0 {
-			s.sum = readExact(r)
-		}
-		*s.buckets, after, err = histogram.Decode(r.Rest())
-		resume(r, after, err)
-		return s, s.buckets.Count()
-	case form == formSketch:
-		s.sum = readExact(r)
-		if packed {
-			s.thresholds, count, after, err = sketch.Skim(r.Rest())
-		} else {
-			s.ranks, after, err = sketch.Decode(r.Rest())
-		}
-		resume(r, after, err)
-	case form == formList && rest <= maxPlaces:
-		l := lists.Get().(*list)
-		defer lists.Put(l)
-		s.sum = readExact(r)
-		if packed {
-			count = l.read(r, int(rest))
-			s.thresholds = len(l.obs)
-		} else {
-			l.read(r, int(rest))
-			s.ranks = sketch.Exact(l.obs)
-		}
-	default:
-		s.ranks = sketch.One(readNumber(r, first))
-	}
-	if count > 0 && r.Err() == nil {
-		s.sum, s.packed = nil, string(start.Take(start.Len()-r.Len()))
-		return s, count
-	}
-	return s, s.ranks.Count()
 }
 
 // resume goes on reading after another package's decoder.

@@ -225,7 +225,7 @@ func (m *Metric) countNodes(epochs int, epoch func(i int) (r reporters, expected
 			whole, lowest = min(whole, r.whole), lowest.Lower(Coverage{r.whole, expected})
 		}
 	}
-	if m.Kind != Counter && m.Kind != Histogram { // Each node has a reading.
+	if !kinds[m.Kind].mayBeZero { // Each node has a reading.
 		most = int(min(uint64(most), m.weight.lo))
 	}
 	if m.Nodes > 0 {

@@ -22,12 +22,12 @@ type tally struct {
 
 // cell is all that a node has taken of one series.
 type cell struct {
-	labels  Labels
-	gauge   float64
-	doubted bool  // the gauge has been taken back
-	inputs  Input // that have set the gauge
-	amount  uint64
-	stream  *stream
+	labels    Labels
+	gauge     float64
+	doubted   bool  // the gauge has been taken back
+	inputs    Input // that have set the gauge
+	amount    uint64
+	collector collector
 }
 
 func (t *tally) extra() int { return max(t.cost-1, 0) }
@@ -50,12 +50,7 @@ func (t *tally) take(w *write, labels Labels, input Input) (growth int) {
 	}
 	c := t.cell(labels)
 	c.set(w.gauge, w.effect == withdraws, input)
-	if w.more == nil {
-		c.amount += w.amount
-	} else {
-		c.add(w.amount, w.more.stream)
-		c.open().observeAll(w.more.values, w.more.weighted)
-	}
+	c.add(w.amount, w.more)
 	return t.extra() - before
 }
 
@@ -65,19 +60,11 @@ func (c *cell) set(gauge float64, doubted bool, inputs Input) {
 	c.gauge, c.doubted = gauge, doubted || bits.OnesCount8(uint8(c.inputs)) > 1
 }
 
-func (c *cell) add(amount uint64, s *stream) {
+func (c *cell) add(amount uint64, more collector) {
 	c.amount += amount
-	if s != nil {
-		c.open().absorb(s)
+	if more != nil {
+		c.collector = more.addTo(c.collector)
 	}
-}
-
-// open returns the cell's stream, which it makes if there is none.
-func (c *cell) open() *stream {
-	if c.stream == nil {
-		c.stream = new(stream)
-	}
-	return c.stream
 }
 
 // cell returns the cell with these labels, which it adds if there is none.
@@ -128,10 +115,10 @@ func (t *tally) fold(room int, sieves *int) {
 		if t.sieve != nil {
 			t.sieve.note(was.labels, labels[i], was.amount)
 		}
-		if c := t.cell(labels[i]); c.stream == nil {
-			c.amount, c.stream = c.amount+was.amount, was.stream
+		if c := t.cell(labels[i]); c.collector == nil {
+			c.amount, c.collector = c.amount+was.amount, was.collector
 		} else {
-			c.add(was.amount, was.stream)
+			c.add(was.amount, was.collector)
 		}
 	}
 	clear(old[len(t.cells):])

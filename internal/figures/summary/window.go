@@ -116,7 +116,7 @@ func (s *Summary) Compact() *Summary {
 		switch m := &small.Metrics[i]; {
 		case m.Series == nil:
 			m.compact()
-		case m.spread != nil:
+		case m.digest != nil:
 			series := slices.Clone(m.Series)
 			for j := range series {
 				series[j].compact()
@@ -128,7 +128,7 @@ func (s *Summary) Compact() *Summary {
 }
 
 func (f *Figures) compact() {
-	if s := f.values(); s.buckets == nil && s.ranks.Len() > 0 && !listFits(s.ranks, totalList) {
-		f.spread = &spread{ranks: sketch.Sketch{}.Extend(s.ranks), sum: s.sum}
+	if s, ok := f.unpacked().(*spread); ok && s.ranks.Len() > 0 && !listFits(s.ranks, totalList) {
+		f.digest = &spread{ranks: sketch.Sketch{}.Extend(s.ranks), sum: s.sum}
 	}
 }

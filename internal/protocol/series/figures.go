@@ -64,7 +64,7 @@ func (f *Figures) noteGaps(stripe *summary.Summary, i, n int, m mask) {
 	}
 }
 
-var kinds = []summary.Kind{summary.Gauge, summary.Counter, summary.Distribution, summary.Histogram}
+var kinds = summary.Kinds()
 
 func (f Figures) selects(name string) bool {
 	return len(f.Selected) == 0 || slices.Contains(f.Selected, name)
