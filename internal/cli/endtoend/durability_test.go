@@ -22,14 +22,14 @@ import (
 )
 
 // awaitSettled returns a window of the last whole minutes, once the present minute is in it and a counter has its total there.
+// Its end moves on with the clock, since a feeder that is still catching up writes to a later minute.
 func (a *agent) awaitSettled(t *testing.T, counter string, want int64) (window api.Answer) {
 	t.Helper()
 	time.Sleep(time.Until(time.Now().Truncate(time.Minute).Add(time.Minute)))
-	end := client.EndAt(time.Now())
 	testtool.Within(t, 2*time.Minute, func() (bool, string) {
 		time.Sleep(time.Second)
 		var err error
-		window, err = a.client.Answer(t.Context(), client.Query{Window: 20 * time.Minute, End: end})
+		window, err = a.client.Answer(t.Context(), client.Query{Window: 20 * time.Minute, End: client.EndAt(time.Now().Truncate(time.Minute))})
 		got := counterTotal([]api.Answer{window}, counter)
 		if got > want {
 			t.Fatalf("the window has %d %s, and only %d were written", got, counter, want)
@@ -115,6 +115,26 @@ func TestAFollowerResumesThroughKillsAndRotations(t *testing.T) {
 	window := a.awaitSettled(t, "lines", written)
 	if _, sum := observed([]api.Answer{window}, "ms"); int64(sum) != written*(written+1)/2 {
 		t.Errorf("%d lines add up to %v", written, sum)
+	}
+}
+
+// The agent sits out the minute's last epoch, so the lines that waited for it count in the next minute.
+func TestABacklogThatCrossesTheEndOfAMinuteCountsOnce(t *testing.T) {
+	testtool.Long(t)
+	t.Parallel()
+	flags := []string{"--http", testtool.LastingAddress(t), "--data-dir", t.TempDir()}
+	a := countedAgent(t, flags...)
+	follower, path, add := a.startFollower(t)
+	end := time.Now().Add(3 * time.Second).Truncate(time.Minute).Add(time.Minute)
+	time.Sleep(time.Until(end) - 2*time.Second)
+	a.Kill()
+	follower.Kill()
+	add("1\n2\n3\n")
+	time.Sleep(time.Until(end) - time.Second)
+	a = startAgent(t, "edge", "fra", flags...)
+	testtool.Start(t, a.command("record", "--follow", path, "ms", "--count", "lines"))
+	if window := a.awaitSettled(t, "lines", 3); !flagged([]api.Answer{window}, "lines") {
+		t.Errorf("the lines are in another minute than their own, with no flag: %+v", window.Counters)
 	}
 }
 
