@@ -39,6 +39,8 @@ type Readings struct {
 	Distributions map[string][]float64 `json:"distributions,omitempty"`
 	// Weighted adds to the distributions of the same names.
 	Weighted map[string][]Observation `json:"weighted,omitempty"`
+	// Sets hold members, of which the different ones are counted. An empty list counts the node as reporting the set.
+	Sets map[string][]string `json:"sets,omitempty"`
 	// Incomplete names metrics of which the writer lost some input in this epoch.
 	Incomplete *Names `json:"incomplete,omitempty"`
 	// Promise says when the writer will write again.
@@ -75,6 +77,7 @@ type Names struct {
 	Gauges        []string `json:"gauges,omitempty"`
 	Counters      []string `json:"counters,omitempty"`
 	Distributions []string `json:"distributions,omitempty"`
+	Sets          []string `json:"sets,omitempty"`
 }
 
 // Observation stands for Weight observations of one value. Weight is at least 1.

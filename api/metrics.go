@@ -14,6 +14,8 @@ type Metrics struct {
 	Distributions map[string]Spread `json:"distributions,omitempty"`
 	// Histograms are observations that arrived in buckets.
 	Histograms map[string]Spread `json:"histograms,omitempty"`
+	// Sets count different members.
+	Sets map[string]Set `json:"sets,omitempty"`
 	// Dropped is set when the nodes reported more metrics than a network carries.
 	Dropped *Dropped `json:"dropped,omitempty"`
 }
@@ -132,6 +134,7 @@ type Dropped struct {
 	Counters      []string `json:"counters,omitempty"`
 	Distributions []string `json:"distributions,omitempty"`
 	Histograms    []string `json:"histograms,omitempty"`
+	Sets          []string `json:"sets,omitempty"`
 	// More is true when others were left out too.
 	More bool `json:"more"`
 	// Reason says what the limit is.

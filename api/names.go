@@ -6,6 +6,7 @@ type Catalog struct {
 	Counters      map[string][]string `json:"counters"`
 	Distributions map[string][]string `json:"distributions"`
 	Histograms    map[string][]string `json:"histograms"`
+	Sets          map[string][]string `json:"sets"`
 	// Truncated is true when there may be more names than are listed.
 	Truncated bool `json:"truncated"`
 }

@@ -135,7 +135,7 @@ func (c *Client) Close() { c.http.CloseIdleConnections() }
 // Record writes readings to the open epoch. Their JSON may take up to api.MaxBody bytes.
 func (c *Client) Record(ctx context.Context, r api.Readings) (api.Receipt, error) {
 	encoded, err := json.Marshal(r)
-	if err := cmp.Or(err, checkLabels(r)); err != nil {
+	if err := cmp.Or(err, checkText(r)); err != nil {
 		return api.Receipt{}, c.lose(ctx, err, r)
 	}
 	return call[api.Receipt](ctx, c, request{route: "readings", query: c.writing, body: encoded})
@@ -144,7 +144,7 @@ func (c *Client) Record(ctx context.Context, r api.Readings) (api.Receipt, error
 // RecordAll writes readings with different labels in one request. The agent takes all of them or none.
 func (c *Client) RecordAll(ctx context.Context, writes []api.Readings) (api.Receipt, error) {
 	encoded, err := json.Marshal(append([]api.Readings{}, writes...))
-	if err := cmp.Or(err, checkLabels(writes...)); err != nil {
+	if err := cmp.Or(err, checkText(writes...)); err != nil {
 		return api.Receipt{}, c.lose(ctx, err, writes...)
 	}
 	return call[api.Receipt](ctx, c, request{route: "readings", query: c.writing, body: encoded})
@@ -154,7 +154,7 @@ func (c *Client) RecordAll(ctx context.Context, writes []api.Readings) (api.Rece
 // only once the agent asks for them. So an agent that is down or stopping gives an error that says they are Unsent.
 func (c *Client) Offer(ctx context.Context, writes []api.Readings) (api.Receipt, error) {
 	encoded, err := json.Marshal(append([]api.Readings{}, writes...))
-	if err := cmp.Or(err, checkLabels(writes...)); err != nil {
+	if err := cmp.Or(err, checkText(writes...)); err != nil {
 		return api.Receipt{}, c.lose(ctx, err, writes...)
 	}
 	body := &offer{text: bytes.NewReader(encoded)}
@@ -165,12 +165,19 @@ func (c *Client) Offer(ctx context.Context, writes []api.Readings) (api.Receipt,
 	return receipt, err
 }
 
-// checkLabels refuses values that are not UTF-8. JSON would replace their bad bytes, and so make different series one.
-func checkLabels(writes ...api.Readings) error {
+// checkText refuses labels' values and members that are not UTF-8. JSON would replace their bad bytes, and so make different ones alike.
+func checkText(writes ...api.Readings) error {
 	for _, w := range writes {
 		for name, value := range w.Labels {
 			if !utf8.ValidString(value) {
 				return fmt.Errorf("the label %.80q has the value %.80q, which is not valid UTF-8", name, value)
+			}
+		}
+		for name, members := range w.Sets {
+			for _, member := range members {
+				if !utf8.ValidString(member) {
+					return fmt.Errorf("the set %.80q has the member %.80q, which is not valid UTF-8", name, member)
+				}
 			}
 		}
 	}
@@ -184,6 +191,7 @@ func (c *Client) lose(ctx context.Context, cause error, writes ...api.Readings) 
 		lost.Gauges = slices.AppendSeq(lost.Gauges, maps.Keys(w.Gauges))
 		lost.Counters = slices.AppendSeq(lost.Counters, maps.Keys(w.Counters))
 		lost.Distributions = slices.AppendSeq(slices.AppendSeq(lost.Distributions, maps.Keys(w.Distributions)), maps.Keys(w.Weighted))
+		lost.Sets = slices.AppendSeq(lost.Sets, maps.Keys(w.Sets))
 	}
 	_, _ = post[api.Receipt](ctx, c, "readings", api.Readings{Incomplete: &lost}) // The caller has an error either way.
 	return cause

@@ -62,6 +62,9 @@ func metricNames(m api.Metrics) map[string]bool {
 	for name := range m.Counters {
 		names[name] = true
 	}
+	for name := range m.Sets {
+		names[name] = true
+	}
 	return names
 }
 
@@ -108,8 +111,11 @@ func showCaveats(s *screen, a api.Answer) {
 	for _, name := range slices.Sorted(maps.Keys(a.Counters)) {
 		note(name, a.Counters[name].Incomplete, a.Counters[name].Counted)
 	}
+	for _, name := range slices.Sorted(maps.Keys(a.Sets)) {
+		note(name, a.Sets[name].Incomplete, a.Sets[name].Counted)
+	}
 	if d := a.Dropped; d != nil {
-		dropped := slices.Concat(d.Gauges, d.Counters, d.Distributions, d.Histograms)
+		dropped := slices.Concat(d.Gauges, d.Counters, d.Distributions, d.Histograms, d.Sets)
 		if d.More {
 			dropped = append(dropped, "others")
 		}

@@ -35,6 +35,7 @@ func showTables(s *screen, a api.Answer, by []string) {
 	if len(a.Regions)+len(by) == 0 {
 		showList(s, a, "METRIC", spreads...)
 		showList(s, a, "COUNTER", counters)
+		showList(s, a, "SET", setLayout)
 		return
 	}
 	for _, l := range spreads {
@@ -45,6 +46,9 @@ func showTables(s *screen, a api.Answer, by []string) {
 	}
 	for _, name := range slices.Sorted(maps.Keys(a.Counters)) {
 		counters.showBreakdown(s, a, name, by)
+	}
+	for _, name := range slices.Sorted(maps.Keys(a.Sets)) {
+		setLayout.showBreakdown(s, a, name, by)
 	}
 }
 
@@ -223,6 +227,23 @@ func counterLayout(seconds float64) layout[api.Counter] {
 			return []string{over, coverageCell(c.Coverage, c.CountsNodes()), total, rate}
 		},
 	}
+}
+
+// setLayout gives only the bounds of a group that folding may have left short.
+var setLayout = layout[api.Set]{
+	kind: "set", of: func(m api.Metrics) map[string]api.Set { return m.Sets },
+	heading: func(api.Set) []string { return []string{"OVER", "COVERAGE", "DISTINCT", "STANDARD ERROR"} },
+	parts:   func(s api.Set) (map[string]string, []api.Set, *api.Set) { return s.Labels, s.Groups, s.Other },
+	cells: func(s api.Set) []string {
+		over, distinct, off := "-", whole(s.Distinct), percent(s.Error, math.Ceil, -1)
+		if s.CountsNodes() {
+			over = countOf(s.Nodes, "node")
+		}
+		if s.Short {
+			distinct, off = whole(s.Low)+".."+whole(s.High), "-"
+		}
+		return []string{over, coverageCell(s.Coverage, s.CountsNodes()), distinct, off}
+	},
 }
 
 func totalAndRate(total *big.Int, seconds float64) (string, string) {

@@ -22,17 +22,18 @@ import (
 func recordCommand() *cobra.Command {
 	var lines logReader
 	cmd := &cobra.Command{
-		Use:   "record {GAUGE=NUMBER | COUNTER+=WHOLE}... | {--stdin | --follow FILE} DISTRIBUTION",
+		Use:   "record {GAUGE=NUMBER | COUNTER+=WHOLE | SET@=MEMBER}... | {--stdin | --follow FILE} DISTRIBUTION",
 		Short: "Write readings to the open epoch",
 		Long: `Write readings to this node's open epoch. It fails if they will reach no answer.
 
 GAUGE=NUMBER sets a gauge, whose quantiles are over nodes. COUNTER+=WHOLE adds to a counter.
+SET@=MEMBER adds to a set, whose different members are counted.
 With --stdin or --follow, each line gives one observation of a distribution, whose quantiles
 are over all the fleet's observations. A --follow that is run again goes on where the last one ended.
 
 A FIELD is a word's number (7, or -1 for the last), a part of a word between slashes (10/5),
 or a key in a line of logfmt or JSON (rt, http.status).`,
-		Example: `  peerstat record latency_ms=41.7 requests+=1290 --label route=/cart
+		Example: `  peerstat record latency_ms=41.7 requests+=1290 users@=alice --label route=/cart
   printf '41.7\n38.2\n' | peerstat record --stdin request_ms
   peerstat record --follow access.log request_ms --field -1 --scale 1000 \
       --count-lines requests --label-field route=7,status=9`,
@@ -113,11 +114,13 @@ func refuseReadings(ctx context.Context, agent *client.Client, args []string, ca
 		case summary.CheckName(key.Kind, key.Name) != nil:
 		case key.Kind == summary.Counter:
 			lost.Counters = append(lost.Counters, key.Name)
+		case key.Kind == summary.Set:
+			lost.Sets = append(lost.Sets, key.Name)
 		default:
 			lost.Gauges = append(lost.Gauges, key.Name)
 		}
 	}
-	if len(lost.Counters)+len(lost.Gauges) > 0 {
+	if len(lost.Counters)+len(lost.Gauges)+len(lost.Sets) > 0 {
 		ctx, cancel := context.WithTimeout(ctx, refuseLimit)
 		defer cancel()
 		_, _ = agent.Record(ctx, api.Readings{Incomplete: &lost}) // The command fails either way.
@@ -125,7 +128,7 @@ func refuseReadings(ctx context.Context, agent *client.Client, args []string, ca
 	return usageError(cause)
 }
 
-const readingForms = "write GAUGE=NUMBER or COUNTER+=WHOLE with no spaces, as in: peerstat record latency_ms=41.7 requests+=1290"
+const readingForms = "write GAUGE=NUMBER, COUNTER+=WHOLE or SET@=MEMBER with no spaces, as in: peerstat record latency_ms=41.7 requests+=1290"
 
 // splitReading returns an argument's metric, and the text of its value. It gives the metric with an error too, if there is one.
 func splitReading(arg string) (key summary.Key, value string, err error) {
@@ -134,6 +137,8 @@ func splitReading(arg string) (key summary.Key, value string, err error) {
 	key = summary.Key{Kind: summary.Gauge, Name: strings.TrimSpace(name)}
 	if isCounter {
 		key.Kind = summary.Counter
+	} else if name, isSet := strings.CutSuffix(name, "@"); isSet {
+		key = summary.Key{Kind: summary.Set, Name: strings.TrimSpace(name)}
 	}
 	switch {
 	case !found || key.Name == "":
@@ -141,11 +146,11 @@ func splitReading(arg string) (key summary.Key, value string, err error) {
 	case strings.HasSuffix(key.Name, "-"):
 		return summary.Key{Kind: summary.Counter, Name: strings.TrimRight(key.Name, "- ")}, "", fmt.Errorf("%.80q: a counter cannot go down; set a gauge instead", arg)
 	}
-	return key, strings.TrimSpace(value), summary.CheckName(key.Kind, key.Name)
+	return key, value, summary.CheckName(key.Kind, key.Name)
 }
 
 func parseReadings(args []string) (api.Readings, error) {
-	r := api.Readings{Gauges: map[string]float64{}, Counters: map[string]uint64{}}
+	r := api.Readings{Gauges: map[string]float64{}, Counters: map[string]uint64{}, Sets: map[string][]string{}}
 	if len(args) == 0 {
 		return r, fmt.Errorf("nothing to record; %s", readingForms)
 	}
@@ -155,6 +160,11 @@ func parseReadings(args []string) (api.Readings, error) {
 			return r, err
 		}
 		name := key.Name
+		if key.Kind == summary.Set {
+			r.Sets[name] = append(r.Sets[name], value)
+			continue
+		}
+		value = strings.TrimSpace(value)
 		v, err := logline.ParseNumber(value)
 		if err != nil {
 			return r, fmt.Errorf("%s: %w", name, err)

@@ -213,7 +213,7 @@ func TestStatsDAddsUpAcrossNodesTagsAndCloses(t *testing.T) {
 				testtool.Must(t, errors.Join(c.Count("requests", 3, tags, 1), c.TimeInMilliseconds("ms", float64(i), tags, 1), c.Flush()))
 				time.Sleep(10 * time.Millisecond)
 			}
-			testtool.Must(t, errors.Join(c.Gauge("depth", 1, []string{"queue:a"}, 1), c.Set("users", "x", nil, 1), c.Close()))
+			testtool.Must(t, errors.Join(c.Gauge("depth", 1, []string{"queue:a"}, 1), c.SimpleEvent("title", "text"), c.Close()))
 		}
 	})
 	if count, sum := observed(answers, "ms"); count != 2*rounds || sum != rounds*(rounds-1) || counterTotal(answers, "requests") != 6*rounds {
@@ -225,7 +225,7 @@ func TestStatsDAddsUpAcrossNodesTagsAndCloses(t *testing.T) {
 	if !slices.ContainsFunc(answers, func(a api.Answer) bool { return a.Gauges["depth"].Count > 0 }) {
 		t.Error("the tagged gauge has no reading")
 	}
-	a.expect(t, "status", nil, 0, `statsd_unsupported_type +1\n`, `"users:x\|s.*only the types`)
+	a.expect(t, "status", nil, 0, `statsd_unsupported_type +1\n`, `"_e.*only the types`)
 }
 
 func TestScrapeRecordsEachEpochsGrowthAndShowsFailures(t *testing.T) {

@@ -30,7 +30,7 @@ const (
 )
 
 // Batch is one write. A distribution may be in both Distributions and Weighted. One
-// with no observations is ignored. An empty histogram counts the node as reporting it.
+// with no observations is ignored. An empty histogram or set counts the node as reporting it.
 type Batch struct {
 	// Labels belong to every reading of the batch.
 	Labels Labels
@@ -40,6 +40,7 @@ type Batch struct {
 	Distributions map[string][]float64
 	Weighted      map[string][]Observation
 	Histograms    map[string]Bucketed
+	Sets          map[string][]string
 
 	// Incomplete are the metrics of which this node lost or doubts input in this epoch. For a
 	// gauge it takes back the reading with the batch's labels, until that is written again.

@@ -136,12 +136,16 @@ func (e *encoder) appendTop(b []byte, m *Metric) []byte {
 	return b
 }
 
-// impliedCuts is added to a number of cuts that is not 0. There is one cut for each kind that the writer knows.
+// impliedCuts is added to a number of cuts that is not 0. There is one cut for each kind, but empty ones after the fourth are left off the end.
 const impliedCuts = 3
 
 func (s *Summary) appendAbsences(b []byte) []byte {
-	b = append(b, byte(max(len(s.cuts)-impliedCuts, 0)))
-	for _, c := range s.cuts {
+	cuts := s.cuts
+	for n := len(cuts) - 1; n > impliedCuts && !cuts[n].open && len(cuts[n].marked) == 0; n-- {
+		cuts = cuts[:n]
+	}
+	b = append(b, byte(max(len(cuts)-impliedCuts, 0)))
+	for _, c := range cuts {
 		b = appendHashes(wire.AppendInt(b, len(c.marked)<<1|oneIf(c.open)), c.marked...)
 		if c.open {
 			b = appendHashes(wire.AppendInt(appendHashes(b, c.from), len(c.spared)), c.spared...)

@@ -21,8 +21,8 @@ func TestWhatALaterReleaseAddsIsPassedOver(t *testing.T) {
 			epochAndNode + "8080808003 05 ff01" + fingerprint + oneCounter,
 			epochAndNode + "00" + fingerprint + oneCounter,
 		},
-		"a fifth kind's cut": {
-			epochAndNode + "08" + fingerprint + oneCounter + "02 00 0201020304 00 00 0205060708 00 00",
+		"a sixth kind's cut": {
+			epochAndNode + "08" + fingerprint + oneCounter + "03 00 0201020304 00 00 00 0205060708 00 00",
 			epochAndNode + "08" + fingerprint + oneCounter + "01 00 0201020304 00 00 00 00",
 		},
 	} {

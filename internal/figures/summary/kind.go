@@ -15,6 +15,7 @@ const (
 	Counter                  // one whole number per node and set of labels; writes add up
 	Distribution             // any number of observations
 	Histogram                // observations that arrive in buckets
+	Set                      // members, of which the different ones are counted
 	knownKinds
 )
 
@@ -35,6 +36,7 @@ var kinds = [knownKinds]struct {
 	Counter:      {behaviour: counterKind{}, name: "counter", headline: 160, node: 5000, network: 20_000, mayBeZero: true},
 	Distribution: {behaviour: distributionKind{}, name: "distribution", headline: 24, node: 200, network: 1000, quantiles: true},
 	Histogram:    {behaviour: histogramKind{}, name: "histogram", headline: 24, node: 200, network: 1000, mayBeZero: true, quantiles: true},
+	Set:          {behaviour: setKind{}, name: "set", headline: 4, node: 200, network: 300, mayBeZero: true},
 }
 
 // behaviour takes one kind's readings from a Batch to Figures.

@@ -27,13 +27,13 @@ func (m *Metric) Lacks(label string) bool {
 }
 
 // Query returns the series that pass the matchers, grouped by the named labels if there
-// are any. The heaviest groups come first: a counter's by sum, and others by count.
+// are any. The heaviest groups come first: a counter's by sum, a set's by distinct members, and others by count.
 // If top is positive it lists no more groups than that.
 func (m *Metric) Query(by []string, matchers match.Set, top int) Selection {
 	return m.SortedQuery(by, matchers, top, nil)
 }
 
-// SortedQuery is Query with the groups in order of a quantile, highest first, unless that is nil or m is a counter.
+// SortedQuery is Query with the groups in order of a quantile, highest first, unless that is nil or m has none.
 // A group is judged by the readings that are known to belong to it.
 func (m *Metric) SortedQuery(by []string, matchers match.Set, top int, quantile *float64) Selection {
 	q := query{metric: m, by: by, matchers: matchers}
@@ -82,7 +82,13 @@ func (m *Metric) SortedQuery(by []string, matchers match.Set, top int, quantile 
 			selection.Folded += s.weight.lo
 		}
 	}
-	if m.Kind != Counter && quantile != nil {
+	if m.Kind == Set {
+		for i, b := range buckets {
+			g := q.group(b.labels, b.series, uint128{})
+			buckets[i].height = Height{high: float64(g.Distinct().Value)}
+		}
+	}
+	if m.Kind.HasQuantiles() && quantile != nil {
 		for i, b := range buckets {
 			g := q.group(b.labels, b.series, uint128{})
 			buckets[i].height = g.Height(*quantile)

@@ -45,8 +45,8 @@ func TestDatadogLibrary(t *testing.T) {
 		t.Fatal(err)
 	}
 	eventually(t, sink, func() bool {
-		return describe(sink.Peek()) == "gauge load=1.5; gauge tagged=1; counter requests=7; distribution ms=4 values, sum 14" &&
-			sink.Drops()["statsd_unsupported_type"] == 2
+		return describe(sink.Peek()) == "gauge load=1.5; gauge tagged=1; counter requests=7; distribution ms=4 values, sum 14; set users=1 of 1" &&
+			sink.Drops()["statsd_unsupported_type"] == 1
 	})
 }
 

@@ -57,7 +57,8 @@ func parse(text []byte) (l line, refused *refusal) {
 		}
 	}
 	l.values = head[len(l.name)+1:]
-	if bytes.IndexByte(l.values, ':') >= 0 && !l.splitAmongColons(head, string(typ) == "ms") {
+	// No client packs a set's members, which may have colons, as IPv6 addresses do.
+	if l.kind != summary.Set && bytes.IndexByte(l.values, ':') >= 0 && !l.splitAmongColons(head, string(typ) == "ms") {
 		return l, portOrValue
 	}
 	return l, refused
@@ -71,6 +72,8 @@ func kindOf(typ []byte) (kind summary.Kind, known bool) {
 		return summary.Counter, true
 	case "ms", "h", "d":
 		return summary.Distribution, true
+	case "s":
+		return summary.Set, true
 	}
 	return 0, false
 }

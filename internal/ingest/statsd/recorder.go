@@ -113,6 +113,8 @@ func (r *recorder) take(l *line, refused *refusal, epoch int64, tooLate bool) *r
 		return late
 	case s.Kind == summary.Counter:
 		refused = r.takeCounter(s, l)
+	case s.Kind == summary.Set:
+		refused = r.takeMember(s, l)
 	default:
 		refused = r.takeTimer(s, l)
 	}
@@ -230,6 +232,18 @@ func (r *recorder) takeTimer(s *series, l *line) *refusal {
 	sum.observations = append(sum.observations, r.values...)
 	sum.lines++
 	r.observations += len(r.values)
+	return nil
+}
+
+func (r *recorder) takeMember(s *series, l *line) *refusal {
+	const observationBytes = 16
+	if l.rate < 1 {
+		return sampledSet
+	}
+	sum := r.sumOf(s)
+	sum.members = append(sum.members, string(l.values))
+	sum.lines++
+	r.observations += 2 + len(l.values)/observationBytes
 	return nil
 }
 

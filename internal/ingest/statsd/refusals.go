@@ -16,9 +16,10 @@ type refusal struct{ reason, advice string }
 var (
 	malformed       = &refusal{"statsd_malformed", "a line must be NAME:VALUE|TYPE, then optionally |@RATE and |#TAGS"}
 	portOrValue     = &refusal{"statsd_ambiguous_colon", "the number between the colons may end the name or be a value; use _ in a name, or send one value a line"}
-	unsupported     = &refusal{"statsd_unsupported_type", "only the types g, c, ms, h and d are taken"}
+	unsupported     = &refusal{"statsd_unsupported_type", "only the types g, c, ms, h, d and s are taken"}
 	badValue        = &refusal{"statsd_bad_value", "a value must be a finite number, and a counter's below 2^63"}
 	badRate         = &refusal{"statsd_bad_rate", "a sample rate must be from 0.000001 to 1"}
+	sampledSet      = &refusal{"statsd_sampled_set", "a sample does not tell how many different members a set has; send them all"}
 	negativeCounter = &refusal{"statsd_negative_counter", "counters only go up; send a gauge instead"}
 	noBase          = &refusal{"statsd_gauge_delta_without_base", "a signed gauge value is a change, and this gauge has not been set since the agent started or last lost a line; send it unsigned first, or pass --statsd-signs values"}
 	ambiguousGauge  = &refusal{"statsd_ambiguous_gauge", "some clients mean a decrease by this and others a negative value; pass --statsd-signs changes or --statsd-signs values"}

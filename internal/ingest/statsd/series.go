@@ -52,6 +52,7 @@ type sum struct {
 	lines        uint64
 	amount       uint64
 	observations []summary.Observation
+	members      []string
 	gauge        float64
 	// doubted is set if the last line left the gauge without a reading.
 	doubted bool

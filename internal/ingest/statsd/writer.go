@@ -79,7 +79,7 @@ func (w *writer) doubtName(name string) {
 	if len(w.doubtedNames) < maxNoted {
 		w.doubtedNames[strings.Clone(name)] = struct{}{}
 	}
-	for _, kind := range []summary.Kind{summary.Gauge, summary.Counter, summary.Distribution} {
+	for _, kind := range summary.Kinds() {
 		key := summary.Key{Kind: kind, Name: name}
 		if _, ok := w.taken[key]; ok {
 			w.doubt(key)
@@ -159,19 +159,22 @@ func (w *writer) mark() {
 func (w *writer) fill(i int, s sum) {
 	if i == len(w.batches) {
 		w.batches = append(w.batches, &summary.Batch{
-			Gauges: map[string]float64{}, Counters: map[string]uint64{}, Weighted: map[string][]summary.Observation{},
+			Gauges: map[string]float64{}, Counters: map[string]uint64{}, Weighted: map[string][]summary.Observation{}, Sets: map[string][]string{},
 		})
 	}
 	b := w.batches[i]
 	clear(b.Gauges)
 	clear(b.Counters)
 	clear(b.Weighted)
+	clear(b.Sets)
 	b.Labels, b.Incomplete = s.labels, nil
 	switch {
 	case s.Kind == summary.Counter:
 		b.Counters[s.Name] = s.amount
 	case s.Kind == summary.Distribution:
 		b.Weighted[s.Name] = s.observations
+	case s.Kind == summary.Set:
+		b.Sets[s.Name] = s.members
 	case s.doubted:
 		b.Incomplete = []summary.Key{s.Key}
 	default:

@@ -86,6 +86,8 @@ func (w *writes) next(p *parser) (*summary.Batch, error) {
 			b.Distributions, err = metrics(p, nil, func(p *parser) ([]float64, error) { return array(p, (*parser).float) })
 		case "weighted":
 			b.Weighted, err = metrics(p, nil, func(p *parser) ([]summary.Observation, error) { return array(p, (*parser).observation) })
+		case "sets":
+			b.Sets, err = metrics(p, nil, func(p *parser) ([]string, error) { return array(p, (*parser).text) })
 		case "incomplete":
 			b.Missing, err = p.keys()
 		case "promise":
@@ -95,7 +97,7 @@ func (w *writes) next(p *parser) (*summary.Batch, error) {
 		case "at":
 			err = w.setAt(p)
 		default:
-			err = fmt.Errorf("unknown field %.64q: the fields are epoch, at, feeder, labels, gauges, counters, distributions, weighted, incomplete and promise", name)
+			err = fmt.Errorf("unknown field %.64q: the fields are epoch, at, feeder, labels, gauges, counters, distributions, weighted, sets, incomplete and promise", name)
 		}
 		return err
 	})
@@ -194,14 +196,14 @@ func (p *parser) labels() (summary.Labels, error) {
 	return labels, err
 }
 
-var kindsByField = map[string]summary.Kind{"gauges": summary.Gauge, "counters": summary.Counter, "distributions": summary.Distribution}
+var kindsByField = map[string]summary.Kind{"gauges": summary.Gauge, "counters": summary.Counter, "distributions": summary.Distribution, "sets": summary.Set}
 
 // keys reads lists of metrics' names, by kind.
 func (p *parser) keys() (keys []summary.Key, err error) {
 	err = p.object(func(field string) error {
 		kind, ok := kindsByField[field]
 		if !ok {
-			return p.errorf("unknown field: the fields are gauges, counters and distributions")
+			return p.errorf("unknown field: the fields are gauges, counters, distributions and sets")
 		}
 		more, err := array(p, func(p *parser) (summary.Key, error) {
 			name, err := p.text()

@@ -77,6 +77,9 @@ func (d *dropper) apply(batches []*summary.Batch, now time.Time) []*summary.Batc
 		for name, v := range b.Weighted {
 			put(&part(name).Weighted, name, v)
 		}
+		for name, v := range b.Sets {
+			put(&part(name).Sets, name, v)
+		}
 		if len(b.Missing) > 0 || b.Promise != nil { // Neither depends on labels.
 			out = append(out, &summary.Batch{Missing: b.Missing, Promise: b.Promise})
 		}

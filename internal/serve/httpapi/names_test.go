@@ -48,7 +48,7 @@ func TestNamesListsTheMetricsAndTheirLabels(t *testing.T) {
 	t.Parallel()
 	type names = map[string][]string
 	s, labels := serve(t), []string{"route", "status"}
-	want := api.Catalog{Counters: names{}, Gauges: names{}, Distributions: names{}, Histograms: names{}}
+	want := api.Catalog{Counters: names{}, Gauges: names{}, Distributions: names{}, Histograms: names{}, Sets: names{}}
 	s.wantNames("", want)
 
 	// So many series travel in stripes.

@@ -92,18 +92,34 @@ func (t table) each(f *family, add func(*family, row)) {
 	}
 }
 
-// column gives each row one series. A nil function leaves out the counters, or the others.
-func (t table) column(name, help string, ofCounter func(*api.Counter) float64, ofSpread func(row) float64) {
+// all gives each row one series, unless its figure is unknown.
+func (t table) all(name, help string, of func(row) float64) {
 	t.each(t.gauge(t.prefix+name, help), func(f *family, r row) {
-		v := unknown
-		if r.counter != nil && ofCounter != nil {
-			v = ofCounter(r.counter)
-		} else if r.spread != nil && ofSpread != nil {
-			v = ofSpread(r)
-		}
-		if !math.IsNaN(v) {
+		if v := of(r); !math.IsNaN(v) {
 			f.add(v, r.labels())
 		}
+	})
+}
+
+// column is all for spreads, and for counters unless their function is nil.
+func (t table) column(name, help string, ofCounter func(*api.Counter) float64, ofSpread func(row) float64) {
+	t.all(name, help, func(r row) float64 {
+		switch {
+		case r.counter != nil && ofCounter != nil:
+			return ofCounter(r.counter)
+		case r.spread != nil:
+			return ofSpread(r)
+		}
+		return unknown
+	})
+}
+
+func (t table) sets(name, help string, of func(*api.Set) float64) {
+	t.all(name, help, func(r row) float64 {
+		if r.set == nil {
+			return unknown
+		}
+		return of(r.set)
 	})
 }
 
@@ -196,20 +212,21 @@ func figures(p *page, a api.Answer, q query.Query) {
 		func(r row) float64 {
 			return only(r.kind != gaugeKind && r.isShort(), float64(r.spread.CountAtMost)/seconds)
 		})
+	t.sets("distinct", "The estimated number of a set's different members in one "+span+". Its series do not add up.",
+		func(s *api.Set) float64 { return only(!s.Short, float64(s.Distinct)) })
+	t.sets("distinct_low", "The least that this number can be.", func(s *api.Set) float64 { return float64(s.Low) })
+	t.sets("distinct_high", "The most that this number can be.", func(s *api.Set) float64 { return float64(s.High) })
 
 	t.rows = metricRows(a, q)
-	t.column("coverage_ratio", "Nodes that reported a metric whole, over expected nodes.",
-		func(c *api.Counter) float64 { return c.Coverage },
-		func(r row) float64 { return r.spread.Coverage })
-	t.column("incomplete_nodes", "Counted nodes that know that they lost some of a metric's input.",
-		func(c *api.Counter) float64 { return float64(c.Incomplete) },
-		func(r row) float64 { return float64(r.spread.Incomplete) })
-	t.column("counted_nodes", "Nodes that a metric covers, where they are not the answer's.",
-		func(c *api.Counter) float64 { return only(c.Counted > 0, float64(c.Counted)) },
-		func(r row) float64 { return only(r.spread.Counted > 0, float64(r.spread.Counted)) })
+	t.all("coverage_ratio", "Nodes that reported a metric whole, over expected nodes.",
+		func(r row) float64 { return r.facts().coverage })
+	t.all("incomplete_nodes", "Counted nodes that know that they lost some of a metric's input.",
+		func(r row) float64 { return float64(r.incomplete()) })
+	t.all("counted_nodes", "Nodes that a metric covers, where they are not the answer's.",
+		func(r row) float64 { return only(r.facts().counted > 0, float64(r.facts().counted)) })
 	t.rows = metricRows(a, query.Query{})
 	t.each(t.gauge(t.prefix+"absent_label", "1 for each label of match or by that no series of a metric has."), func(f *family, r row) {
-		for _, name := range r.absentLabels() {
+		for _, name := range r.facts().absentLabels {
 			f.add(1, r.labels(), label("label", name))
 		}
 	})

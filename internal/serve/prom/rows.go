@@ -15,11 +15,12 @@ const (
 	gaugeKind     = "gauge"
 	counterKind   = "counter"
 	histogramKind = "histogram"
+	setKind       = "set"
 	// otherGroup marks what is in none of a metric's groups.
 	otherGroup labels = `,peerstat_group="other"`
 )
 
-// A row is the figures of one metric or group. It has a counter or a spread.
+// A row is the figures of one metric or group. It has a counter, a spread or a set.
 type row struct {
 	name, kind string
 	// region is set under by=region, and group under any other by.
@@ -28,6 +29,7 @@ type row struct {
 	rank    int
 	counter *api.Counter
 	spread  *api.Spread
+	set     *api.Set
 }
 
 func (r row) labels() labels {
@@ -42,33 +44,55 @@ func (r row) otherKey() seriesKey {
 	return r.key()
 }
 
-// other returns a metric's other group, and whether it has one.
-func (r row) other() (row, bool) {
-	if r.counter != nil {
-		r.counter = r.counter.Other
-	} else {
-		r.spread = r.spread.Other
-	}
-	r.group = otherGroup
-	return r, r.counter != nil || r.spread != nil
+// facts are what rows of every kind have.
+type facts struct {
+	labels                      map[string]string
+	incomplete, counted, groups int
+	coverage                    float64
+	absentLabels                []string
 }
 
-func (r row) incomplete() int {
-	if r.counter != nil {
-		return r.counter.Incomplete
+func (r row) facts() facts {
+	if c := r.counter; c != nil {
+		return facts{c.Labels, c.Incomplete, c.Counted, len(c.Groups), c.Coverage, c.AbsentLabels}
 	}
-	return r.spread.Incomplete
+	if s := r.set; s != nil {
+		return facts{s.Labels, s.Incomplete, s.Counted, len(s.Groups), s.Coverage, s.AbsentLabels}
+	}
+	s := r.spread
+	return facts{s.Labels, s.Incomplete, s.Counted, len(s.Groups), s.Coverage, s.AbsentLabels}
 }
+
+// groupAt returns one of a metric's groups, without its labels.
+func (r row) groupAt(rank int) row {
+	switch r.rank = rank; {
+	case r.counter != nil:
+		r.counter = &r.counter.Groups[rank]
+	case r.set != nil:
+		r.set = &r.set.Groups[rank]
+	default:
+		r.spread = &r.spread.Groups[rank]
+	}
+	return r
+}
+
+// other returns a metric's other group, and whether it has one.
+func (r row) other() (row, bool) {
+	switch r.group = otherGroup; {
+	case r.counter != nil:
+		r.counter = r.counter.Other
+	case r.set != nil:
+		r.set = r.set.Other
+	default:
+		r.spread = r.spread.Other
+	}
+	return r, r.counter != nil || r.spread != nil || r.set != nil
+}
+
+func (r row) incomplete() int { return r.facts().incomplete }
 
 // isShort reports whether folding may have taken some of a spread's values.
 func (r row) isShort() bool { return r.spread.CountAtMost > r.spread.Count }
-
-func (r row) absentLabels() []string {
-	if r.counter != nil {
-		return r.counter.AbsentLabels
-	}
-	return r.spread.AbsentLabels
-}
 
 // quantileLabels adds what the quantiles are over.
 func (r row) quantileLabels() labels {
@@ -101,6 +125,11 @@ func metricRows(a api.Answer, q query.Query) iter.Seq[row] {
 					}
 				}
 			}
+			for _, name := range slices.Sorted(maps.Keys(part.Sets)) {
+				if !yield(row{name: name, kind: setKind, region: region, set: new(part.Sets[name])}) {
+					return
+				}
+			}
 			for _, name := range slices.Sorted(maps.Keys(part.Counters)) {
 				if !yield(row{name: name, kind: counterKind, region: region, counter: new(part.Counters[name])}) {
 					return
@@ -124,20 +153,10 @@ func groupRows(a api.Answer, q query.Query) iter.Seq[row] {
 	}
 	return func(yield func(row) bool) {
 		for metric := range metricRows(a, q) {
-			r, groups := metric, 0
-			if metric.counter != nil {
-				groups = len(metric.counter.Groups)
-			} else {
-				groups = len(metric.spread.Groups)
-			}
-			for r.rank = range groups {
-				if metric.counter != nil {
-					r.counter = &metric.counter.Groups[r.rank]
-					r.group = labelsOf(r.counter.Labels)
-				} else {
-					r.spread = &metric.spread.Groups[r.rank]
-					r.group = labelsOf(r.spread.Labels)
-				}
+			groups := metric.facts().groups
+			for rank := range groups {
+				r := metric.groupAt(rank)
+				r.group = labelsOf(r.facts().labels)
 				if !yield(r) {
 					return
 				}

@@ -296,8 +296,10 @@ func (t *tally) add(a api.Answer, heads []api.Answer) {
 	t.boundUnlisted(a)
 }
 
-// addsUp reports whether a row has totals. A gauge's are only counts by limit.
-func (t *tally) addsUp(r row) bool { return r.kind != gaugeKind || len(t.query.Limits) > 0 }
+// addsUp reports whether a row has totals. A gauge's are only counts by limit, and a set has none.
+func (t *tally) addsUp(r row) bool {
+	return r.set == nil && (r.kind != gaugeKind || len(t.query.Limits) > 0)
+}
 
 // anyIncomplete reports whether nodes lost input of any metric. A window gives only the most that did in one epoch, which cannot be added up.
 func (t *tally) anyIncomplete(a api.Answer) bool {

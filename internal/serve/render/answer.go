@@ -226,6 +226,7 @@ func (b *builder) addRegion(out *api.Answer, r node.RegionFigures) {
 	keepThoseOf(share.Counters, out.Counters)
 	keepThoseOf(share.Distributions, out.Distributions)
 	keepThoseOf(share.Histograms, out.Histograms)
+	keepThoseOf(share.Sets, out.Sets)
 	out.Regions = append(out.Regions, share)
 	if len(b.Match) > 0 {
 		return // the highest nodes are of all series

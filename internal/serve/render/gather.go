@@ -49,9 +49,12 @@ func breakdownCost(fleet agent.Result) int {
 	const counterBytes, spreadBytes = 200, 2000
 	bytes := decodedFactor * len(fleet.Total.Bytes())
 	for m := range fleet.Figures.Metrics() {
-		if m.Kind == summary.Counter {
+		switch m.Kind {
+		case summary.Counter:
 			bytes += counterBytes * (1 + len(m.Series))
-		} else {
+		case summary.Set: // A part of a set is no larger than the whole.
+			bytes += counterBytes*(1+len(m.Series)) + 2*m.Size()
+		default:
 			bytes += spreadBytes * (1 + len(m.Series))
 		}
 	}

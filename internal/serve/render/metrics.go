@@ -20,6 +20,8 @@ const (
 	quantileCost = 140
 	shareCost    = 160
 	labelsCost   = 350
+	// setCost is mostly the work of estimating a large set.
+	setCost = 2000
 	// seriesCost stands for the work of matching or grouping one series.
 	seriesCost = 100
 )
@@ -43,6 +45,9 @@ func newBuilder(q query.Query, window bool) *builder {
 func costOf(kind summary.Kind, q query.Query) int {
 	if kind == summary.Counter {
 		return counterCost
+	}
+	if kind == summary.Set {
+		return setCost
 	}
 	return spreadCost + quantileCost*len(q.Quantiles) + shareCost*len(q.Limits)
 }
@@ -124,6 +129,13 @@ func (b *builder) metrics(figures series.Figures, of expectation, whom summary.H
 			out.Counters[m.Name] = c
 			continue
 		}
+		if m.Kind == summary.Set {
+			v := set(m, &chosen.Total, nil, n)
+			v.Groups, v.Other = groups(b, m, chosen, of.nodes, set)
+			v.AbsentLabels = absent
+			put(&out.Sets, m.Name, v)
+			continue
+		}
 		v := b.spread(m, &chosen.Total, nil, n)
 		v.Groups, v.Other = groups(b, m, chosen, of.nodes, b.spread)
 		v.AbsentLabels = absent
@@ -133,14 +145,17 @@ func (b *builder) metrics(figures series.Figures, of expectation, whom summary.H
 		if b.Sort != nil && (chosen.Folded > 0 || chosen.Total.Short()) {
 			b.doubts.folded = append(b.doubts.folded, m.Name)
 		}
-		into := spreads[m.Kind]
-		if *into == nil {
-			*into = map[string]api.Spread{}
-		}
-		(*into)[m.Name] = v
+		put(spreads[m.Kind], m.Name, v)
 	}
 	out.Dropped = dropped(figures)
 	return out
+}
+
+func put[M any](metrics *map[string]M, name string, m M) {
+	if *metrics == nil {
+		*metrics = map[string]M{}
+	}
+	(*metrics)[name] = m
 }
 
 // nodes says whom a metric or a group covers. The zero value says nothing.
@@ -203,6 +218,14 @@ func counter(_ *summary.Metric, g *summary.Group, labels map[string]string, n no
 	return out
 }
 
+func set(_ *summary.Metric, g *summary.Group, labels map[string]string, n nodes) api.Set {
+	e := g.Distinct()
+	return api.Set{
+		Labels: labels, Nodes: n.reported, Incomplete: n.incomplete, Coverage: n.coverage, Counted: n.counted, Fingerprint: n.fingerprint,
+		Intermittent: n.intermittent, Distinct: e.Value, Error: e.Error, Low: e.Low, High: e.High, Short: g.Short(),
+	}
+}
+
 func (b *builder) spread(m *summary.Metric, g *summary.Group, labels map[string]string, n nodes) api.Spread {
 	out := api.Spread{
 		Labels: labels, Nodes: n.reported, Incomplete: n.incomplete, Coverage: n.coverage, Counted: n.counted, Fingerprint: n.fingerprint,
@@ -261,10 +284,12 @@ func dropped(figures series.Figures) *api.Dropped {
 		return nil
 	}
 	out := &api.Dropped{More: more, Reason: fmt.Sprintf(
-		"there are more names than fit: a node takes %d counters or gauges and %d distributions or histograms, and a fleet %d and %d; move what varies into labels",
-		summary.Counter.NodeLimit(), summary.Distribution.NodeLimit(), summary.Counter.NetworkLimit(), summary.Distribution.NetworkLimit())}
+		"there are more names than fit: a node takes %d counters or gauges, %d distributions or histograms and %d sets, and a fleet %d, %d and %d; move what varies into labels",
+		summary.Counter.NodeLimit(), summary.Distribution.NodeLimit(), summary.Set.NodeLimit(),
+		summary.Counter.NetworkLimit(), summary.Distribution.NetworkLimit(), summary.Set.NetworkLimit())}
 	lists := map[summary.Kind]*[]string{
 		summary.Gauge: &out.Gauges, summary.Counter: &out.Counters, summary.Distribution: &out.Distributions, summary.Histogram: &out.Histograms,
+		summary.Set: &out.Sets,
 	}
 	for _, key := range keys {
 		if list := lists[key.Kind]; list != nil {

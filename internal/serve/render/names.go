@@ -72,8 +72,11 @@ type catalog struct {
 }
 
 func newCatalog() *catalog {
-	c := &catalog{kinds: map[summary.Kind]map[string][]string{summary.Gauge: {}, summary.Counter: {}, summary.Distribution: {}, summary.Histogram: {}}}
-	c.Gauges, c.Counters = c.kinds[summary.Gauge], c.kinds[summary.Counter]
+	c := &catalog{kinds: map[summary.Kind]map[string][]string{}}
+	for _, kind := range summary.Kinds() {
+		c.kinds[kind] = map[string][]string{}
+	}
+	c.Gauges, c.Counters, c.Sets = c.kinds[summary.Gauge], c.kinds[summary.Counter], c.kinds[summary.Set]
 	c.Distributions, c.Histograms = c.kinds[summary.Distribution], c.kinds[summary.Histogram]
 	return c
 }

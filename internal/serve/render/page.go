@@ -158,6 +158,13 @@ func (t *text) addMetrics(separator string, m api.Metrics) {
 	if len(m.Histograms) > 0 {
 		addObject(t, `,"histograms":`, m.Histograms, spread)
 	}
+	if len(m.Sets) > 0 {
+		addObject(t, `,"sets":`, m.Sets, func(s api.Set) {
+			groups := s.Groups
+			s.Groups = nil
+			addMetric(t, s, groups)
+		})
+	}
 	if m.Dropped != nil {
 		t.add([]byte(`,"dropped":`), must(json.Marshal(m.Dropped)))
 	}

@@ -102,6 +102,8 @@ func Describe(s *summary.Summary) string {
 			text += fmt.Sprintf("gauge %s=%v", m.Name, m.Min())
 		case summary.Counter:
 			text += fmt.Sprintf("counter %s=%v", m.Name, m.Total())
+		case summary.Set:
+			text += fmt.Sprintf("set %s=%d of %d", m.Name, m.Distinct().Value, m.Count())
 		default:
 			text += fmt.Sprintf("distribution %s=%d values, sum %v", m.Name, m.Count(), m.Sum())
 		}
