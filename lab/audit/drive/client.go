@@ -226,7 +226,7 @@ func request[T any](ctx context.Context, p *process, method, path string, body [
 		}
 	}
 	if err != nil {
-		p.note(record.Event{Kind: record.Failed, Sent: sent, Text: err.Error()})
+		p.note(record.Event{Kind: record.Failed, Sent: sent, Query: path, Text: err.Error()})
 		return nil, false
 	}
 	return reply, true

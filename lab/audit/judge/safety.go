@@ -5,6 +5,7 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"strings"
 
 	"peerstat/lab/audit/record"
 )
@@ -142,8 +143,12 @@ func (j *judge) checkProcess(p *process) {
 			served := e.Code == http.StatusOK || e.Code == http.StatusServiceUnavailable || slices.Contains(p.outOfTime, e)
 			return large && served && e.Sent < read.At && read.At < e.At+slack
 		}
+		// A breakdown that was still being served when the process was killed is recorded only as a failure.
+		cutShort := func(e *record.Event) bool {
+			return strings.Contains(e.Query, "by=") && e.Sent < read.At && read.At < e.At && e.At > p.signalled
+		}
 		if read.Code == http.StatusTooManyRequests {
-			test(Serves, slices.ContainsFunc(p.reads, fillsCeiling), read.At, "a %s read got HTTP 429 while no large one was being served", read.Kind)
+			test(Serves, slices.ContainsFunc(p.reads, fillsCeiling) || slices.ContainsFunc(p.failures, cutShort), read.At, "a %s read got HTTP 429 while no large one was being served", read.Kind)
 		}
 	}
 	for _, f := range p.failures {

@@ -108,9 +108,9 @@ func (j *judge) checkSettledRead(p *process, read *record.Event, writes []settle
 		for epoch := b.Window.First; epoch <= b.Epoch; epoch++ {
 			covered[epoch] = true
 		}
-		// Until an epoch's deadline, only a final window must have its writes.
+		// Until an epoch's deadline, a window may lack its writes, but only if it says that it lacks nodes.
 		lastDue := j.EpochAt(read.Sent - j.Span(2.5))
-		if b.Final {
+		if admits := b.Window.Owed > 0 || b.Window.Missing > 0; b.Final || !admits {
 			lastDue = b.Epoch
 		}
 		want, lossy := j.amounts(q, writes, b.Window.First, b.Epoch, lastDue)

@@ -1,0 +1,34 @@
+package judge
+
+import (
+	"fmt"
+	"net/http"
+	"testing"
+
+	"peerstat/lab/audit/record"
+)
+
+func TestAWindowMayLackAWriteOnlyBeforeItsDeadlineAndIfItSaysSo(t *testing.T) {
+	const epoch = 599 // It closes a minute.
+	written := []settledWrite{{&write{Event: &record.Event{Plain: true, Token: 9}}, epoch, epoch, true}}
+	for _, c := range []struct {
+		sinceClose micros
+		sum, owed  int
+		final      bool
+		broken     int
+	}{
+		{sinceClose: record.Second, sum: 10},
+		{sinceClose: record.Second, owed: 1},
+		{sinceClose: record.Second, broken: 1},
+		{sinceClose: record.Second, owed: 1, final: true, broken: 1},
+		{sinceClose: 16 * record.Second, owed: 1, broken: 1},
+	} {
+		j := &judge{Plan: &record.Plan{EpochSeconds: 10, Regions: []int{1}}, Report: newReport()}
+		text := fmt.Sprintf(`{"status":"converged","epoch":%d,"final":%v,"window":{"first_epoch":%d,"owed":%d},"counters":{%q:{"sum":%d}}}`,
+			epoch, c.final, epoch-5, c.owed, record.Checksum, c.sum)
+		read := &record.Event{Sent: j.Opens(epoch+1) + c.sinceClose, Code: http.StatusOK, Query: "?metric=" + record.Checksum, Text: text}
+		if j.checkSettledRead(&process{}, read, written, true); j.Broken[Heals] != c.broken {
+			t.Errorf("%+v: got %v", c, j.Broken)
+		}
+	}
+}
