@@ -1,0 +1,144 @@
+package recorder
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+	"unicode/utf8"
+
+	"peerstat/api"
+)
+
+const (
+	// requestBytes is the size at which a request is full. Even if JSON escapes every byte, it stays under api.MaxBody.
+	requestBytes = api.MaxBody / 8
+	// A write takes about writeBytes of memory beside its labels' text, and an observation observationBytes.
+	writeBytes, observationBytes = 700, 16
+	// writeObservations is the most that one write holds.
+	writeObservations = 4096
+	// maxValue is the agent's limit on a label's value.
+	maxValue = 256
+)
+
+// readings are one metric's since the last flush.
+type readings struct {
+	series map[string]*series
+	// lost is why some are not here.
+	lost error
+}
+
+// series has a counter's count, a gauge's one value, or a distribution's.
+type series struct {
+	count  uint64
+	values []float64
+}
+
+func (g *readings) of(key []byte) *series {
+	s := g.series[string(key)]
+	if s == nil {
+		if g.series == nil {
+			g.series = map[string]*series{}
+		}
+		s = &series{}
+		g.series[string(key)] = s
+	}
+	return s
+}
+
+// batch is what was recorded between two flushes.
+type batch struct {
+	from, to time.Time
+	// last is set on the recorder's final batch.
+	last     bool
+	requests []request
+	// short are the metrics that have lost readings.
+	short []*metric
+	bytes int
+}
+
+// request has writes of one metric, so that a refusal costs no other metric anything.
+type request struct {
+	metric *metric
+	writes []api.Readings
+	bytes  int
+}
+
+// add turns a metric's readings into requests. It leaves out what the agent would refuse, and returns one reason.
+func (b *batch) add(m *metric, g *readings) error {
+	for key, s := range g.series {
+		labels, err := m.labelsOf(valuesOf(key))
+		if err == nil && s.count > math.MaxInt64 {
+			err = errors.New("a count passed 2^63-1, as when a negative number is converted")
+		}
+		if err != nil {
+			g.lost = err
+			continue
+		}
+		finite := slices.DeleteFunc(s.values, func(v float64) bool { return math.IsNaN(v) || math.IsInf(v, 0) })
+		if len(finite) < len(s.values) {
+			g.lost = errors.New("a number is not finite")
+		}
+		m.recent = key
+		switch m.kind {
+		case counter:
+			b.put(m, api.Readings{Labels: labels, Counters: map[string]uint64{m.name: s.count}}, 0)
+		case gauge:
+			for _, v := range finite {
+				b.put(m, api.Readings{Labels: labels, Gauges: map[string]float64{m.name: v}}, 0)
+			}
+		case distribution:
+			for some := range slices.Chunk(weigh(finite), writeObservations) {
+				b.put(m, api.Readings{Labels: labels, Weighted: map[string][]api.Observation{m.name: some}}, observationBytes*len(some))
+			}
+		}
+	}
+	if g.lost == nil {
+		return nil
+	}
+	b.short = append(b.short, m)
+	return lossOf(m, g.lost)
+}
+
+func (b *batch) put(m *metric, w api.Readings, bytes int) {
+	bytes += writeBytes
+	for name, value := range w.Labels {
+		bytes += len(name) + len(value)
+	}
+	if n := len(b.requests); n == 0 || b.requests[n-1].metric != m || b.requests[n-1].bytes+bytes > requestBytes {
+		b.requests = append(b.requests, request{metric: m})
+	}
+	r := &b.requests[len(b.requests)-1]
+	r.writes, r.bytes, b.bytes = append(r.writes, w), r.bytes+bytes, b.bytes+bytes
+}
+
+func (m *metric) labelsOf(values []string) (map[string]string, error) {
+	if len(values) != len(m.labels) {
+		return nil, fmt.Errorf("%d values were given for the labels %q", len(values), m.labels)
+	}
+	labels := make(map[string]string, len(values))
+	for i, v := range values {
+		if len(v) > maxValue || !utf8.ValidString(v) {
+			return nil, fmt.Errorf("the label %q has the value %.80q, which is not up to %d bytes of UTF-8", m.labels[i], v, maxValue)
+		}
+		labels[m.labels[i]] = v
+	}
+	return labels, nil
+}
+
+// weigh sorts the values, and returns each once with how often it occurs.
+func weigh(values []float64) (weighted []api.Observation) {
+	slices.Sort(values)
+	for i, v := range values {
+		if i == 0 || v != values[i-1] {
+			weighted = append(weighted, api.Observation{Value: v})
+		}
+		weighted[len(weighted)-1].Weight++
+	}
+	return weighted
+}
+
+func lossOf(m *metric, cause error) error {
+	return fmt.Errorf("readings of %q are lost: %w", m.name, cause)
+}

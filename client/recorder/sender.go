@@ -1,0 +1,191 @@
+package recorder
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"peerstat/api"
+	"peerstat/client"
+)
+
+const (
+	retryEvery = 200 * time.Millisecond
+	// promiseNames is the most metrics that one promise may name.
+	promiseNames = 64
+)
+
+// sender delivers batches in order. It numbers its requests, so that it can repeat each until the agent has it.
+type sender struct {
+	agent            *client.Client
+	calendar         calendar
+	backlog          backlog
+	losses, absences complaints
+
+	// The rest belongs to run.
+	id    string
+	taken uint64
+	// promised are the metrics that the agent has taken, and marks incomplete if an epoch's last batch does not come.
+	promised []*metric
+	// shortUntil is a time up to which readings may have missed their epoch's answer.
+	shortUntil time.Time
+	// unsent is why run ended before the last batch had gone.
+	unsent error
+}
+
+func newSender(agent *client.Client, cfg Config) *sender {
+	return &sender{
+		agent: agent, id: rand.Text(), losses: complaints{to: cfg.OnError}, absences: complaints{to: cfg.OnError},
+		calendar: calendar{changed: make(chan struct{}, 1)},
+		backlog:  backlog{limit: cfg.MaxBacklog, grown: make(chan struct{}, 1)},
+	}
+}
+
+func (s *sender) enqueue(b *batch) {
+	if !s.backlog.push(b) {
+		s.losses.report(fmt.Errorf("readings are lost, since %d bytes of them are waiting for the agent", s.backlog.limit))
+	}
+}
+
+// run returns when the last batch has gone, or ctx ends.
+func (s *sender) run(ctx context.Context) {
+	if receipt, err := s.agent.RecordAll(ctx, nil); err == nil { // Otherwise the first batch finds out.
+		s.calendar.learn(receipt.Epoch)
+	}
+	for {
+		b := s.backlog.pop(ctx)
+		err := ctx.Err()
+		if b != nil {
+			err = s.deliver(ctx, b)
+		}
+		if err != nil {
+			s.unsent = fmt.Errorf("the agent may lack the last readings: %w", err)
+		}
+		if err != nil || b.last {
+			return
+		}
+	}
+}
+
+// deliver sends a batch's readings, and then says what the epoch lacks and may still expect. It fails only if ctx ends.
+func (s *sender) deliver(ctx context.Context, b *batch) error {
+	for _, r := range b.requests {
+		// This flags the metric if the close falls between its requests. It stands apart, since the agent may refuse the name.
+		unfinished := api.Readings{Promise: &api.Promise{Feeder: s.id, Otherwise: namesOf(r.metric)}}
+		late := r.writes
+		if r.metric.kind == gauge {
+			late = nil
+		}
+		switch err := s.send(ctx, b, append(slices.Clip(r.writes), unfinished), late); {
+		case err == nil:
+			s.promised = include(s.promised, r.metric)
+		case ctx.Err() != nil:
+			return err
+		default:
+			b.short = include(b.short, r.metric)
+			s.losses.report(lossOf(r.metric, err))
+		}
+	}
+	epoch := s.calendar.epochAt(dateOf(b))
+	// After a pause one batch holds the readings of several epochs.
+	misdated := s.calendar.epochAt(b.to) > epoch
+	for _, m := range include(slices.Clone(b.short), s.promised...) {
+		var live, late []api.Readings
+		if flag := []api.Readings{{Incomplete: new(namesOf(m))}}; misdated || slices.Contains(b.short, m) {
+			live, late = flag, flag
+		} else if !s.shortUntil.IsZero() && s.calendar.epochAt(s.shortUntil) >= epoch {
+			live = flag
+		}
+		_ = s.send(ctx, b, live, late) // A name that the agent refuses is in no answer.
+	}
+	if err := s.send(ctx, b, s.promises(b), nil); ctx.Err() != nil {
+		return err
+	}
+	if b.last {
+		return s.repeat(ctx, func() []api.Readings { return s.promises(b) })
+	}
+	return nil
+}
+
+// promises returns those that follow a batch. They hold across a close only if that epoch has all its readings. The last batch ends them.
+func (s *sender) promises(b *batch) []api.Readings {
+	notes := []api.Readings{{Promise: &api.Promise{Feeder: s.id}}}
+	for some := range slices.Chunk(s.promised, promiseNames) {
+		p := &api.Promise{Feeder: fmt.Sprint(s.id, len(notes))}
+		if !b.last {
+			p.Otherwise = namesOf(some...)
+		}
+		if s.calendar.endsEpoch(b) {
+			p.Seconds = s.calendar.length().Seconds() / 2
+		}
+		notes = append(notes, api.Readings{Promise: p})
+	}
+	return notes
+}
+
+// send writes live to the batch's epoch. If that is not open, it writes late at the batch's date, which only windows get.
+// Both go under one number, so at most one of them counts.
+func (s *sender) send(ctx context.Context, b *batch, live, late []api.Readings) error {
+	if len(live) == 0 {
+		return nil
+	}
+	number := &api.Feeder{ID: s.id, Sequence: s.taken + 1}
+	var err error
+	missed := s.calendar.epochAt(time.Now()) > s.calendar.epochAt(dateOf(b))
+	if !missed {
+		err = s.repeat(ctx, func() []api.Readings {
+			return append(slices.Clip(live), api.Readings{Feeder: number, Epoch: new(s.calendar.epochAt(dateOf(b)))})
+		})
+	}
+	if missed || statusOf(err) == http.StatusConflict { // The agent gives that only for a number which it has not taken.
+		if s.shortUntil = b.to; len(late) == 0 {
+			return nil
+		}
+		err = s.repeat(ctx, func() []api.Readings { return append(slices.Clip(late), api.Readings{Feeder: number, At: dateOf(b)}) })
+	}
+	if err == nil {
+		s.taken++
+	}
+	return err
+}
+
+// repeat sends a request until it is counted, its content or epoch is refused, or ctx ends.
+func (s *sender) repeat(ctx context.Context, writes func() []api.Readings) error {
+	for {
+		receipt, err := s.agent.RecordAll(ctx, writes())
+		switch statusOf(err) {
+		case http.StatusBadRequest, http.StatusRequestEntityTooLarge:
+			return err
+		case http.StatusConflict:
+			if refused, _ := errors.AsType[*client.RefusedError](err); refused.Reply.Epoch == nil || !s.calendar.learn(*refused.Reply.Epoch) {
+				return err
+			}
+			continue
+		}
+		switch {
+		case receipt.Counted:
+			return nil
+		case err == nil: // as in the epoch of the agent's start
+			err = errors.New(receipt.Reason)
+		case ctx.Err() == nil:
+			s.absences.report(fmt.Errorf("readings are being kept until the agent takes them: %w", err))
+		}
+		select {
+		case <-ctx.Done():
+			return err
+		case <-time.After(retryEvery):
+		}
+	}
+}
+
+// statusOf returns the HTTP status of a refusal, or else 0.
+func statusOf(err error) int {
+	if refused, ok := errors.AsType[*client.RefusedError](err); ok {
+		return refused.StatusCode
+	}
+	return 0
+}
