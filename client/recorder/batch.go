@@ -14,8 +14,8 @@ import (
 const (
 	// requestBytes is the size at which a request is full. Even if JSON escapes every byte, it stays under api.MaxBody.
 	requestBytes = api.MaxBody / 8
-	// A write takes about writeBytes of memory beside its labels' text, and an observation observationBytes.
-	writeBytes, observationBytes = 700, 16
+	// A write takes about writeBytes of memory beside its key, and an observation observationBytes.
+	writeBytes, observationBytes = 64, 16
 	// writeObservations is the most that one write holds.
 	writeObservations = 4096
 	// maxValue is the agent's limit on a label's value.
@@ -61,18 +61,22 @@ type batch struct {
 // request has writes of one metric, so that a refusal costs no other metric anything.
 type request struct {
 	metric *metric
-	writes []api.Readings
-	bytes  int
+	writes []write
+	// bytes includes the names, which each write repeats when it is sent.
+	bytes int
+}
+
+// write is a series' readings in a tenth of the memory that api.Readings takes, since it may have to wait.
+type write struct {
+	key    string
+	count  uint64
+	values []api.Observation
 }
 
 // add turns a metric's readings into requests. It leaves out what the agent would refuse, and returns one reason.
 func (b *batch) add(m *metric, g *readings) error {
 	for key, s := range g.series {
-		labels, err := m.labelsOf(valuesOf(key))
-		if err == nil && s.count > math.MaxInt64 {
-			err = errors.New("a count passed 2^63-1, as when a negative number is converted")
-		}
-		if err != nil {
+		if err := m.check(valuesOf(key), s.count); err != nil {
 			g.lost = err
 			continue
 		}
@@ -80,18 +84,11 @@ func (b *batch) add(m *metric, g *readings) error {
 		if len(finite) < len(s.values) {
 			g.lost = errors.New("a number is not finite")
 		}
-		m.recent = key
-		switch m.kind {
-		case counter:
-			b.put(m, api.Readings{Labels: labels, Counters: map[string]uint64{m.name: s.count}}, 0)
-		case gauge:
-			for _, v := range finite {
-				b.put(m, api.Readings{Labels: labels, Gauges: map[string]float64{m.name: v}}, 0)
-			}
-		case distribution:
-			for some := range slices.Chunk(weigh(finite), writeObservations) {
-				b.put(m, api.Readings{Labels: labels, Weighted: map[string][]api.Observation{m.name: some}}, observationBytes*len(some))
-			}
+		if m.recent = key; m.kind == counter {
+			b.put(m, write{key: key, count: s.count})
+		}
+		for some := range slices.Chunk(weigh(finite), writeObservations) {
+			b.put(m, write{key: key, values: some})
 		}
 	}
 	if g.lost == nil {
@@ -101,30 +98,52 @@ func (b *batch) add(m *metric, g *readings) error {
 	return lossOf(m, g.lost)
 }
 
-func (b *batch) put(m *metric, w api.Readings, bytes int) {
-	bytes += writeBytes
-	for name, value := range w.Labels {
-		bytes += len(name) + len(value)
+func (m *metric) check(values []string, count uint64) error {
+	if len(values) != len(m.labels) {
+		return fmt.Errorf("%d values were given for the labels %q", len(values), m.labels)
+	}
+	for i, v := range values {
+		if len(v) > maxValue || !utf8.ValidString(v) {
+			return fmt.Errorf("the label %q has the value %.80q, which is not up to %d bytes of UTF-8", m.labels[i], v, maxValue)
+		}
+	}
+	if count > math.MaxInt64 {
+		return errors.New("a count passed 2^63-1, as when a negative number is converted")
+	}
+	return nil
+}
+
+func (b *batch) put(m *metric, w write) {
+	bytes := writeBytes + len(w.key) + observationBytes*len(w.values)
+	b.bytes += bytes
+	bytes += len(m.name)
+	for _, name := range m.labels {
+		bytes += len(name)
 	}
 	if n := len(b.requests); n == 0 || b.requests[n-1].metric != m || b.requests[n-1].bytes+bytes > requestBytes {
 		b.requests = append(b.requests, request{metric: m})
 	}
 	r := &b.requests[len(b.requests)-1]
-	r.writes, r.bytes, b.bytes = append(r.writes, w), r.bytes+bytes, b.bytes+bytes
+	r.writes, r.bytes = append(r.writes, w), r.bytes+bytes
 }
 
-func (m *metric) labelsOf(values []string) (map[string]string, error) {
-	if len(values) != len(m.labels) {
-		return nil, fmt.Errorf("%d values were given for the labels %q", len(values), m.labels)
-	}
-	labels := make(map[string]string, len(values))
-	for i, v := range values {
-		if len(v) > maxValue || !utf8.ValidString(v) {
-			return nil, fmt.Errorf("the label %q has the value %.80q, which is not up to %d bytes of UTF-8", m.labels[i], v, maxValue)
+func (r request) body() []api.Readings {
+	m, body := r.metric, make([]api.Readings, len(r.writes))
+	for i, w := range r.writes {
+		body[i].Labels = map[string]string{}
+		for label, value := range valuesOf(w.key) {
+			body[i].Labels[m.labels[label]] = value
 		}
-		labels[m.labels[i]] = v
+		switch m.kind {
+		case counter:
+			body[i].Counters = map[string]uint64{m.name: w.count}
+		case gauge:
+			body[i].Gauges = map[string]float64{m.name: w.values[0].Value}
+		case distribution:
+			body[i].Weighted = map[string][]api.Observation{m.name: w.values}
+		}
 	}
-	return labels, nil
+	return body
 }
 
 // weigh sorts the values, and returns each once with how often it occurs.

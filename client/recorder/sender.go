@@ -76,11 +76,12 @@ func (s *sender) deliver(ctx context.Context, b *batch) error {
 	for _, r := range b.requests {
 		// This flags the metric if the close falls between its requests. It stands apart, since the agent may refuse the name.
 		unfinished := api.Readings{Promise: &api.Promise{Feeder: s.id, Otherwise: namesOf(r.metric)}}
-		late := r.writes
+		live := r.body()
+		late := live
 		if r.metric.kind == gauge {
 			late = nil
 		}
-		switch err := s.send(ctx, b, append(slices.Clip(r.writes), unfinished), late); {
+		switch err := s.send(ctx, b, append(live, unfinished), late); {
 		case err == nil:
 			s.promised = include(s.promised, r.metric)
 		case ctx.Err() != nil:

@@ -13,8 +13,8 @@ import (
 
 const (
 	// A table of fillingBytes asks to be drained at once, and one of fullBytes loses further readings.
-	fillingBytes = 2 << 20
-	fullBytes    = 32 << 20
+	fillingBytes = 16 << 20
+	fullBytes    = 64 << 20
 )
 
 var errTooFast = errors.New("they came faster than they could be sent")
