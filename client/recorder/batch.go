@@ -14,10 +14,10 @@ import (
 const (
 	// requestBytes is the size at which a request is full. Even if JSON escapes every byte, it stays under api.MaxBody.
 	requestBytes = api.MaxBody / 8
-	// A write takes about writeBytes of memory beside its key, and an observation observationBytes.
-	writeBytes, observationBytes = 64, 16
-	// writeObservations is the most that one write holds.
-	writeObservations = 4096
+	// A write takes about writeBytes of memory beside its key, and an observation or a member's header itemBytes.
+	writeBytes, itemBytes = 64, 16
+	// One write holds at most so many observations or members.
+	writeObservations, writeMembers = 4096, 64
 	// maxValue is the agent's limit on a label's value.
 	maxValue = 256
 )
@@ -29,10 +29,11 @@ type readings struct {
 	lost error
 }
 
-// series has a counter's count, a gauge's one value, or a distribution's.
+// series has a counter's count, a gauge's one value, a distribution's values, or a set's members.
 type series struct {
-	count  uint64
-	values []float64
+	count   uint64
+	values  []float64
+	members []string
 }
 
 func (g *readings) of(key []byte) *series {
@@ -68,9 +69,10 @@ type request struct {
 
 // write is a series' readings in a tenth of the memory that api.Readings takes, since it may have to wait.
 type write struct {
-	key    string
-	count  uint64
-	values []api.Observation
+	key     string
+	count   uint64
+	values  []api.Observation
+	members []string
 }
 
 // add turns a metric's readings into requests. It leaves out what the agent would refuse, and returns one reason.
@@ -84,8 +86,15 @@ func (b *batch) add(m *metric, g *readings) error {
 		if len(finite) < len(s.values) {
 			g.lost = errors.New("a number is not finite")
 		}
-		if m.recent = key; m.kind == counter {
+		members := slices.DeleteFunc(s.members, func(member string) bool { return !utf8.ValidString(member) })
+		if len(members) < len(s.members) {
+			g.lost = errors.New("a member is not UTF-8")
+		}
+		if m.recent = key; m.kind == counter || m.kind == set && len(members) == 0 {
 			b.put(m, write{key: key, count: s.count})
+		}
+		for some := range slices.Chunk(members, writeMembers) {
+			b.put(m, write{key: key, members: some})
 		}
 		for some := range slices.Chunk(weigh(finite), writeObservations) {
 			b.put(m, write{key: key, values: some})
@@ -114,7 +123,10 @@ func (m *metric) check(values []string, count uint64) error {
 }
 
 func (b *batch) put(m *metric, w write) {
-	bytes := writeBytes + len(w.key) + observationBytes*len(w.values)
+	bytes := writeBytes + len(w.key) + itemBytes*len(w.values)
+	for _, member := range w.members {
+		bytes += itemBytes + len(member)
+	}
 	b.bytes += bytes
 	bytes += len(m.name)
 	for _, name := range m.labels {
@@ -141,6 +153,8 @@ func (r request) body() []api.Readings {
 			body[i].Gauges = map[string]float64{m.name: w.values[0].Value}
 		case distribution:
 			body[i].Weighted = map[string][]api.Observation{m.name: w.values}
+		case set:
+			body[i].Sets = map[string][]string{m.name: append([]string{}, w.members...)}
 		}
 	}
 	return body

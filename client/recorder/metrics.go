@@ -15,6 +15,7 @@ const (
 	counter kind = iota
 	gauge
 	distribution
+	set
 )
 
 // metric is one declaration. Its series are told apart by their keys.
@@ -55,9 +56,9 @@ func (r *Recorder) declare(k kind, name string, labels []string) *metric {
 	return m
 }
 
-// endEpoch adds what is due once an epoch: a gauge's values, and for an idle counter a zero, which keeps the node in its coverage.
+// endEpoch adds what is due once an epoch: a gauge's values, and for an idle counter or set a zero, which keeps the node in its coverage.
 func (m *metric) endEpoch(g *readings) {
-	if m.kind == counter && len(g.series) == 0 {
+	if (m.kind == counter || m.kind == set) && len(g.series) == 0 {
 		g.of([]byte(m.recent))
 	}
 	m.mu.Lock()
@@ -69,7 +70,7 @@ func (m *metric) endEpoch(g *readings) {
 
 func namesOf(metrics ...*metric) (names api.Names) {
 	for _, m := range metrics {
-		list := [...]*[]string{counter: &names.Counters, gauge: &names.Gauges, distribution: &names.Distributions}[m.kind]
+		list := [...]*[]string{counter: &names.Counters, gauge: &names.Gauges, distribution: &names.Distributions, set: &names.Sets}[m.kind]
 		*list = append(*list, m.name)
 	}
 	return names
@@ -107,6 +108,19 @@ func (d Distribution) Observe(v float64, values ...string) {
 		s.table.observations = append(s.table.observations, observation{i, v})
 	}
 	d.m.stripes.unlock(s)
+}
+
+// Set takes members, such as clients' ids. The fleet's answer estimates how many distinct ones there were.
+type Set struct{ m *metric }
+
+// Set declares a set and the names of its labels.
+func (r *Recorder) Set(name string, labels ...string) Set { return Set{r.declare(set, name, labels)} }
+
+// Add puts a member, which is UTF-8, in the series that has these values.
+func (u Set) Add(member string, values ...string) {
+	s := u.m.stripes.lock()
+	s.table.find(u.m, values, member)
+	u.m.stripes.unlock(s)
 }
 
 // Gauge holds a number for each series, and reports it in every epoch until the series is deleted.

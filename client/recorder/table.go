@@ -93,7 +93,7 @@ type table struct {
 	overflowed   map[*metric]bool
 }
 
-// cell is a series. Its key is keys[start:end].
+// cell is a series. Its key is keys[start:end]. A set has a cell for each member, which begins the key.
 type cell struct {
 	metric     *metric
 	start, end int32
@@ -112,13 +112,13 @@ func newTable() table {
 func (t *table) size() int { return len(t.keys) + 48*len(t.cells) + 16*len(t.observations) }
 
 // find returns the number of a series' cell, which it adds if need be. It fails if the table is full.
-func (t *table) find(m *metric, values []string) (number int32, ok bool) {
+func (t *table) find(m *metric, values []string, member ...string) (number int32, ok bool) {
 	if t.size() > fullBytes {
 		t.overflowed[m] = true
 		return 0, false
 	}
 	start := len(t.keys)
-	t.keys = appendKey(t.keys, values)
+	t.keys = appendKey(appendKey(t.keys, member), values)
 	key := t.keys[start:]
 	for hash := maphash.Bytes(t.seed, key) + m.salt; ; hash++ {
 		i, found := t.index[hash]
@@ -137,7 +137,14 @@ func (t *table) find(m *metric, values []string) (number int32, ok bool) {
 func (t *table) moveTo(of func(*metric) *readings) {
 	targets := make([]*series, len(t.cells))
 	for i, c := range t.cells {
-		targets[i] = of(c.metric).of(t.keys[c.start:c.end])
+		key := t.keys[c.start:c.end]
+		if c.metric.kind == set {
+			length, n := binary.Uvarint(key)
+			s := of(c.metric).of(key[n:][length:])
+			s.members = append(s.members, string(key[n:][:length]))
+			continue
+		}
+		targets[i] = of(c.metric).of(key)
 		targets[i].count = plus(targets[i].count, c.count)
 	}
 	for _, o := range t.observations {

@@ -133,15 +133,18 @@ func TestARecordersBadReadingsCostOnlyTheirOwnMetric(t *testing.T) {
 		for ; t.Context().Err() == nil; time.Sleep(20 * time.Millisecond) {
 			rec.Counter("good").Add(1)
 			rec.Counter("bad name").Add(1)
+			for _, user := range []string{"ann", "bo", "ann"} {
+				rec.Set("users", "route").Add(user, "/")
+			}
 			rec.Counter("long", "path").Add(1, strings.Repeat("x", 257))
 			rec.Counter("long", "path").Add(1, strings.Repeat("x", 256))
 			rec.Distribution("nan").Observe(math.NaN())
 			rec.Distribution("nan").Observe(1)
 		}
 	}()
-	awaitView(t, a.client.NewView(t.Context(), client.Query{}), "one whole metric and two short ones", func(a *api.Answer) bool {
+	awaitView(t, a.client.NewView(t.Context(), client.Query{}), "two whole metrics and two short ones", func(a *api.Answer) bool {
 		long, nan := a.Counters["long"], a.Distributions["nan"]
-		return a.Counters["good"].Coverage == 1 && long.Incomplete == 1 && long.Sum.Sign() > 0 && nan.Incomplete == 1 && nan.Count > 0
+		return a.Counters["good"].Coverage == 1 && a.Sets["users"].Distinct == 2 && long.Incomplete == 1 && long.Sum.Sign() > 0 && nan.Incomplete == 1 && nan.Count > 0
 	})
 	if err := rec.Close(t.Context()); err == nil || !strings.Contains(err.Error(), "are lost") {
 		t.Errorf("Close returned %v", err)
