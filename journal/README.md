@@ -82,6 +82,7 @@ These are about c5aead8 or earlier. The engines that they describe no longer shi
 | [wrong-figures](wrong-figures.md), [wrong-figures-checked](wrong-figures-checked.md) | Which figures were wrong at full coverage, which test holds each, and what does it show at c5aead8? |
 | [confirmed-writes](confirmed-writes.md) | Which writes were confirmed and then lost, or were short and passed for whole? |
 | [the-write-log](the-write-log.md) | How does a write outlast its process, and why not with a library? |
+| [the-go-recorder](the-go-recorder.md) | How can a program add up its readings, and still date each and count it once? |
 | [short-replies](short-replies.md) | Which replies passed for whole, when should a page hold, and what does reading cost? |
 | [following-a-log](following-a-log.md) | How is a log followed through rotations? |
 | [statsd-weights-and-signs](statsd-weights-and-signs.md), [statsd-at-a-million-lines](statsd-at-a-million-lines.md) | What do StatsD's rates and signs mean, and how is it read fast? |
