@@ -5,25 +5,15 @@ import (
 	"math"
 	"strconv"
 	"time"
+
+	"peerstat/internal/base/words"
 )
 
-// grouped puts commas in a string of digits.
-func grouped(digits string) string {
-	for i := len(digits) - 3; i > 0; i -= 3 {
-		digits = digits[:i] + "," + digits[i:]
-	}
-	return digits
-}
+func grouped(digits string) string { return words.Grouped(digits) }
 
 func whole[N int | uint64](n N) string { return grouped(fmt.Sprint(n)) }
 
-// countOf writes "1 node" or "2 nodes".
-func countOf[N int | uint64](n N, noun string) string {
-	if n != 1 {
-		noun += "s"
-	}
-	return whole(n) + " " + noun
-}
+func countOf[N int | uint64](n N, noun string) string { return words.Count(n, noun) }
 
 // figure writes a value to six digits, or all the digits before the point if there are more.
 func figure(v float64) string {

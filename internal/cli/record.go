@@ -1,9 +1,7 @@
 package cli
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"math"
 	"math/big"
@@ -16,11 +14,12 @@ import (
 	"peerstat/api"
 	"peerstat/client"
 	"peerstat/internal/figures/summary"
+	"peerstat/internal/ingest/logfeed"
 	"peerstat/internal/ingest/logline"
 )
 
 func recordCommand() *cobra.Command {
-	var lines logReader
+	var lines lineOptions
 	cmd := &cobra.Command{
 		Use:   "record {GAUGE=NUMBER | COUNTER+=WHOLE | SET@=MEMBER}... | {--stdin | --follow FILE} DISTRIBUTION",
 		Short: "Write readings to the open epoch",
@@ -32,11 +31,13 @@ With --stdin or --follow, each line gives one observation of a distribution, who
 are over all the fleet's observations. A --follow that is run again goes on where the last one ended.
 
 A FIELD is a word's number (7, or -1 for the last), a part of a word between slashes (10/5),
-or a key in a line of logfmt or JSON (rt, http.status).`,
+or a key in a line of logfmt or JSON (rt, http.status). In --sum and --distribution it may
+end in a factor (rt*1000). A metric's name may end in labels of its own: 'requests[status,route=7]'.`,
 		Example: `  peerstat record latency_ms=41.7 requests+=1290 users@=alice --label route=/cart
   printf '41.7\n38.2\n' | peerstat record --stdin request_ms
   peerstat record --follow access.log request_ms --field -1 --scale 1000 \
-      --count-lines requests --label-field route=7,status=9`,
+      --count-lines requests --label-field route=7,status=9
+  peerstat record --follow access.log --count-lines 'requests[status=9]' --sum 'bytes[route=7]=10'`,
 	}
 	flags := cmd.Flags()
 	// --stdin and --follow record many lines from one process; the gain was not measured. They are off because the command would then wait
@@ -56,10 +57,12 @@ or a key in a line of logfmt or JSON (rt, http.status).`,
 		case *stdin && *log != "":
 			return usageErrorf("give --stdin or --follow, not both")
 		case *stdin || *log != "":
-			if err := lines.configure(args, labels); err != nil {
+			reader, err := lines.reader(*log, args, labels)
+			if err != nil {
 				return usageError(err)
 			}
-			return newLineStream(&lines, agent, cmd.ErrOrStderr()).run(cmd.Context(), *log, cmd.InOrStdin())
+			warn := func(text string) { cmd.PrintErrln("peerstat:", plain(text)) }
+			return logfeed.NewStream(reader, agent, warn).Run(cmd.Context(), cmd.InOrStdin())
 		}
 		lineFlags.VisitAll(func(f *pflag.Flag) {
 			if f.Changed {
@@ -74,19 +77,8 @@ or a key in a line of logfmt or JSON (rt, http.status).`,
 			return refuseReadings(cmd.Context(), agent, args, err)
 		}
 		readings.Labels = labels
-		return counted(agent.Record(cmd.Context(), readings))
+		return logfeed.Counted(agent.Record(cmd.Context(), readings))
 	})
-}
-
-var errSittingOut = errors.New("this node is sitting out")
-
-// counted returns a write's error, which it also has if it will reach no answer.
-func counted(receipt api.Receipt, err error) error {
-	if err != nil || receipt.Counted {
-		return err
-	}
-	return fmt.Errorf("%w epoch %d, so the readings will reach no answer: %s", errSittingOut,
-		receipt.Epoch, cmp.Or(receipt.Reason, "that is normal in the epoch of its start, and otherwise peerstat status says why"))
 }
 
 func parseRecordLabels(args []string) (map[string]string, error) {

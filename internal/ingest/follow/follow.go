@@ -113,6 +113,14 @@ func Open(ctx context.Context, path string) (*Log, error) {
 	return l, nil
 }
 
+// StartIfNew goes back to the first line of a log that has just been opened, if all its lines can be from after a time at which it
+// did not exist. One that is longer or older may have come with a disk that was mounted late.
+func (l *Log) StartIfNew(absent time.Time) {
+	if f := l.current(); len(l.files) == 1 && f.info.Size() <= MaxLine && f.info.ModTime().After(absent.Add(-fileClock)) {
+		f.place, l.written, l.since = place{}, time.Time{}, absent
+	}
+}
+
 // Written returns when the lines that Open passed over were last added to, or zero if there were none.
 func (l *Log) Written() time.Time { return l.written }
 

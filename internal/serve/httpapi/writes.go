@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"peerstat/api"
+	"peerstat/client"
 	"peerstat/internal/agent"
 	"peerstat/internal/figures/query"
 	"peerstat/internal/figures/summary"
@@ -22,7 +23,13 @@ func (s *Server) readings(w http.ResponseWriter, r *http.Request) {
 	}
 	var pending agent.Pending
 	var taken bool
-	if lost := s.withBody(w, r, func(body []byte) { pending, taken = s.record(w, body) }); lost {
+	if lost := s.withBody(w, r, func(body []byte) {
+		var refused *client.RefusedError
+		if pending, refused = s.record(body); refused != nil {
+			reply(w, refused.StatusCode, refused.Reply)
+		}
+		taken = refused == nil
+	}); lost {
 		_, _ = s.agent.Record(nil, &summary.Batch{LostAny: true}) // fails only if the node takes no more writes
 	}
 	if taken { // The body's memory is free by now, so a slow disk holds up no other request.
@@ -41,31 +48,33 @@ func (s *Server) prepare(b *summary.Batch) ([]*summary.Batch, error) {
 	return parts, nil
 }
 
-// record gives a body to the agent, or else replies with why it is refused.
-func (s *Server) record(w http.ResponseWriter, body []byte) (pending agent.Pending, taken bool) {
+// record gives a body to the agent, or else returns why it is refused.
+func (s *Server) record(body []byte) (pending agent.Pending, _ *client.RefusedError) {
 	writes, err := decodeReadings(body, s.prepare)
 	if err == nil {
 		pending, err = s.agent.Write(node.Write{Write: own.Write{Batches: writes.batches, Feeder: writes.feeder}, Epoch: writes.epoch, At: writes.at})
 	}
-	wrong, misdated := errors.AsType[*node.WrongEpochError](err)
-	switch {
-	case err == nil:
-		return pending, true
+	if err == nil {
+		return pending, nil
+	}
+	refused := &client.RefusedError{StatusCode: http.StatusBadRequest, Reply: api.Error{Message: err.Error()}}
+	switch wrong, misdated := errors.AsType[*node.WrongEpochError](err); {
 	case misdated:
 		// A feeder that makes promises writes again or flags what it loses, so this is no drop.
 		if !writes.promised() {
 			s.agent.Drop("http_wrong_epoch", 1)
 		}
-		reply(w, http.StatusConflict, api.Error{Message: err.Error(), Epoch: &wrong.Open})
+		refused.StatusCode, refused.Reply.Epoch = http.StatusConflict, &wrong.Open
 	case errors.Is(err, node.ErrStopping):
-		s.refuse(w, http.StatusServiceUnavailable, "http_stopping", err.Error())
+		s.agent.Drop("http_stopping", 1)
+		refused.StatusCode = http.StatusServiceUnavailable
 	default:
 		if !errors.Is(err, summary.ErrLimit) || writes.at != 0 { // The node has flagged that.
 			_, _ = s.agent.Record(writes.epoch, refusal(body)) // fails only if the epoch takes no writes
 		}
-		s.refuse(w, http.StatusBadRequest, "http_bad_readings", err.Error())
+		s.agent.Drop("http_bad_readings", 1)
 	}
-	return pending, false
+	return pending, refused
 }
 
 // exit holds a feeder's request for as long as the agent runs. Only a crash leaves it without a reply.

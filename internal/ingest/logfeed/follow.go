@@ -1,8 +1,9 @@
-package cli
+package logfeed
 
 import (
 	"context"
 	"crypto/sha256"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -33,24 +34,37 @@ type rewind struct{ to follow.Position }
 func (*rewind) Error() string { return "the agent has lost its last writes" }
 
 // follow records a log's lines, from where the agent has them up to, or else from its end.
-func (s *lineStream) follow(ctx context.Context, path string) error {
-	s.feeder = followerName(path, s.lines)
-	known, err := s.askAgent(ctx)
+func (s *Stream) follow(ctx context.Context, path string) error {
+	absent := s.awaitLog(ctx, path)
+	log, err := follow.Open(ctx, path) // The agent may take long to reply, and its end is meant as of now.
+	if err != nil {
+		return fmt.Errorf("--follow: %w", err)
+	}
+	defer func() { _ = log.Close() }() // It was only read.
+	if !absent.IsZero() {
+		log.StartIfNew(absent)
+	}
+	if s.inAgent != nil {
+		s.inAgent(nil)
+	}
+	from, err := s.lastPosition(ctx)
 	if err != nil {
 		return err
 	}
-	var from *follow.Position
-	if known.Sequence > 0 {
-		s.sequence = known.Sequence
-		if p, ok := follow.ParsePosition(known.Position); ok && time.Since(p.Since) < maxResume {
-			from = &p
-		} else {
-			s.missed = "the agent's note of where the last command stopped is too old, or is from an old copy of its disk"
-			s.name("lines may have been missed: %s", s.missed)
-		}
+	if from == nil && s.mayBeOfOpenEpoch(log.Written(), time.Now()) { // Those lines have been passed over.
+		s.doubt()
 	}
 	for {
-		err := s.followFrom(ctx, path, from)
+		if from != nil {
+			resumed, err := follow.Resume(ctx, path, *from)
+			if err != nil {
+				return fmt.Errorf("--follow: %w", err)
+			}
+			_ = log.Close()
+			log, s.flow, s.upTo = resumed, catchingUp, from.Since
+		}
+		s.log = log
+		err := s.forward(ctx, log)
 		again, ok := errors.AsType[*rewind](err)
 		if !ok || ctx.Err() != nil {
 			return err
@@ -60,35 +74,48 @@ func (s *lineStream) follow(ctx context.Context, path string) error {
 	}
 }
 
+// lastPosition returns how far the agent has the log, or nil if it does not know.
+func (s *Stream) lastPosition(ctx context.Context) (*follow.Position, error) {
+	known, err := s.askAgent(ctx)
+	if err != nil || known.Sequence == 0 {
+		return nil, err
+	}
+	s.sequence = known.Sequence
+	if p, ok := follow.ParsePosition(known.Position); ok && time.Since(p.Since) < maxResume {
+		return &p, nil
+	}
+	s.missed = "the agent's note of where the last command stopped is too old, or was lost with its disk"
+	s.name("lines may have been missed: %s", s.missed)
+	return nil, nil
+}
+
 // askAgent returns this follower's last request, once the agent can tell. The lines wait in the log meanwhile.
-func (s *lineStream) askAgent(ctx context.Context) (*api.Feeder, error) {
+func (s *Stream) askAgent(ctx context.Context) (*api.Feeder, error) {
 	for ; ; time.Sleep(streamHeartbeat) {
-		receipt, err := s.agent.Record(ctx, api.Readings{Feeder: &api.Feeder{ID: s.feeder}})
+		receipt, err := s.agent.RecordAll(ctx, []api.Readings{{Feeder: &api.Feeder{ID: s.feeder}}})
 		if receipt.Feeder != nil || err != nil && !mayPass(err) {
 			return receipt.Feeder, err
 		}
+		s.flow = catchingUp
 	}
 }
 
-func (s *lineStream) followFrom(ctx context.Context, path string, from *follow.Position) (err error) {
-	if from == nil {
-		s.log, err = follow.Open(ctx, path)
-	} else {
-		s.log, err = follow.Resume(ctx, path, *from)
-		s.flow, s.upTo = catchingUp, from.Since
+// awaitLog waits for the log to exist, if the stream is an agent's. It returns when it last did not, or zero.
+func (s *Stream) awaitLog(ctx context.Context, path string) (absent time.Time) {
+	for ; s.inAgent != nil && ctx.Err() == nil; sleep(ctx, streamHeartbeat) {
+		now := time.Now()
+		_, err := os.Stat(path)
+		if !errors.Is(err, os.ErrNotExist) {
+			break
+		}
+		s.inAgent(err)
+		absent = now
 	}
-	if err != nil {
-		return fmt.Errorf("--follow: %w", err)
-	}
-	defer func() { _ = s.log.Close() }()                 // It was only read.
-	if s.mayBeOfOpenEpoch(s.log.Written(), time.Now()) { // Those lines have been passed over.
-		s.doubt()
-	}
-	return s.forward(ctx, s.log)
+	return absent
 }
 
 // next returns the source's next chunk. A log is its own backlog, so it is not read while there is no room for its lines, nor to its end at a stop.
-func (s *lineStream) next(ctx context.Context, source chunkSource) (follow.Chunk, error) {
+func (s *Stream) next(ctx context.Context, source chunkSource) (follow.Chunk, error) {
 	for s.log != nil && s.backlog.bytes > backlogBytes && s.halt == nil && ctx.Err() == nil {
 		if s.flush(context.WithoutCancel(ctx)); s.flow == waiting {
 			time.Sleep(streamHeartbeat)
@@ -97,7 +124,7 @@ func (s *lineStream) next(ctx context.Context, source chunkSource) (follow.Chunk
 	switch {
 	case s.halt != nil:
 		return follow.Chunk{}, s.halt
-	case ctx.Err() != nil && s.resumable() && time.Since(s.upTo) > s.liveFor():
+	case ctx.Err() != nil && s.resumable() && (time.Since(s.upTo) > s.liveFor() || s.inAgent != nil && s.behind()):
 		s.left = errors.New("it was stopped while it was catching up")
 		return follow.Chunk{}, io.EOF
 	}
@@ -105,12 +132,12 @@ func (s *lineStream) next(ctx context.Context, source chunkSource) (follow.Chunk
 }
 
 // resumable reports whether the next such command would read the lines that this one leaves.
-func (s *lineStream) resumable() bool {
+func (s *Stream) resumable() bool {
 	return s.log != nil && s.custody.sequence > 0 && !s.custody.unlogged
 }
 
 // position returns the log's position before the last chunk's last so many bytes.
-func (s *lineStream) position(unread int) string {
+func (s *Stream) position(unread int) string {
 	if s.log == nil {
 		return ""
 	}
@@ -129,13 +156,18 @@ func minuteOf(line []byte, since time.Time) time.Time {
 
 // mayBeOfOpenEpoch reports whether a line that a file dates so may belong in the epoch that is open now. One from just
 // before a close may count after it, so a follower that is killed then has broken no promise by that close.
-func (s *lineStream) mayBeOfOpenEpoch(written, now time.Time) bool {
+func (s *Stream) mayBeOfOpenEpoch(written, now time.Time) bool {
 	return !written.IsZero() && s.epochAt(written.Add(streamStall+fileDateError)) >= s.epochAt(now)
 }
 
 // followerName is the same for a follower and its successor, which thus takes over its promise and its position.
-func followerName(path string, lines *logReader) string {
-	host, _ := os.Hostname()     // Without it, two containers' followers may stand in for each other.
-	path, _ = filepath.Abs(path) // It has been opened.
-	return fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "%q %q %s", host, path, lines.settings())))
+func followerName(cfg Config) string {
+	host, _ := os.Hostname()             // Without it, two containers' followers may stand in for each other.
+	cfg.Path, _ = filepath.Abs(cfg.Path) // If that fails, so does opening it.
+	return digest(host, cfg)
+}
+
+func digest(parts ...any) string {
+	text, _ := json.Marshal(parts) // They are texts and finite numbers.
+	return fmt.Sprintf("%.16x", sha256.Sum256(text))
 }

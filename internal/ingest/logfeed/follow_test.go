@@ -1,4 +1,4 @@
-package cli
+package logfeed
 
 import (
 	"context"
@@ -91,11 +91,12 @@ func (a *scriptedAgent) follow(t *testing.T, path string) (stop func() error) {
 	server := httptest.NewServer(a)
 	t.Cleanup(server.Close)
 	c, err := client.New(client.Config{Address: server.URL})
-	lines := &logReader{lineCounter: "lines", scale: 1}
-	testtool.Must(t, errors.Join(err, lines.configure(nil, map[string]string{})))
+	testtool.Must(t, err)
+	lines, err := NewReader(Config{Path: path, Metrics: []Metric{{CountLines: "lines"}}})
+	testtool.Must(t, err)
 	ctx, cancel := context.WithCancel(t.Context())
 	ended := make(chan error, 1)
-	go func() { ended <- newLineStream(lines, c, io.Discard).run(ctx, path, nil) }()
+	go func() { ended <- NewStream(lines, c, func(string) {}).Run(ctx, nil) }()
 	return func() error {
 		cancel()
 		return <-ended
@@ -166,7 +167,7 @@ func TestOneOfTwoFollowersOfALogGivesWay(t *testing.T) {
 }
 
 func TestABusyFollowerTrustsTheLogAgainOnceItsUnloggedEpochIsFinal(t *testing.T) {
-	s := &lineStream{epochs: clock.Epochs{Length: time.Second}}
+	s := &Stream{epochs: clock.Epochs{Length: time.Second}}
 	for epoch := range int64(10) {
 		p := &parcel{numbers: 1, named: api.Feeder{ID: "f", Sequence: uint64(epoch + 1)}}
 		s.confirmed(p, time.Unix(100+epoch, 0), api.Receipt{Epoch: 100 + epoch, Counted: true, Logged: epoch != 2})

@@ -1,8 +1,7 @@
-package cli
+package logfeed
 
 import (
 	"encoding/json"
-	"io"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -24,7 +23,7 @@ func TestAFollowerWhoseClockIsBehindStillPromisesAcrossTheClose(t *testing.T) {
 	defer ahead.Close()
 	agent, err := client.New(client.Config{Address: ahead.URL})
 	testtool.Must(t, err)
-	s := newLineStream(&logReader{}, agent, io.Discard)
+	s := NewStream(&Reader{}, agent, func(string) {})
 	s.epochs = epochs
 	if got := s.promised(time.Now(), open()+1); got != 0 {
 		t.Errorf("long before the close it promises %v", got)

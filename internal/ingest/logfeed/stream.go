@@ -1,4 +1,4 @@
-package cli
+package logfeed
 
 import (
 	"context"
@@ -9,15 +9,12 @@ import (
 	"time"
 
 	"peerstat/api"
-	"peerstat/client"
 	"peerstat/internal/base/clock"
+	"peerstat/internal/base/words"
 	"peerstat/internal/ingest/follow"
 )
 
 const (
-	// streamLines and streamGroupBytes are the most in one request, which keeps it under api.MaxBody.
-	streamLines      = 20_000
-	streamGroupBytes = api.MaxBody / 2
 	// streamLinger is how long a number waits for others, so that a busy log costs twenty writes a second.
 	streamLinger = 40 * time.Millisecond
 	// streamStall is how long a line may be held up across a close and still go into the next epoch.
@@ -32,17 +29,25 @@ const (
 
 var errHeldUp = errors.New("the agent or this command was held up until their epoch had closed")
 
+// Agent takes a stream's writes. A *client.Client is one, and any other gives the same errors.
+type Agent interface {
+	RecordAll(ctx context.Context, writes []api.Readings) (api.Receipt, error)
+	AwaitExit(ctx context.Context) (api.Exit, error)
+}
+
 type chunkSource interface{ Next() (follow.Chunk, error) }
 
-// lineStream records the lines of its input, and keeps them while the agent is away. A bad line costs only
+// Stream records the lines of its input, and keeps them while the agent is away. A bad line costs only
 // itself, since the input may be a log that is followed for months. Each loss makes the metrics
-// incomplete in its epoch, and is reported as it happens and again in the exit status.
-type lineStream struct {
-	lines    *logReader
+// incomplete in its epoch, and is reported as it happens and again by Run.
+type Stream struct {
+	lines    *Reader
 	splitter lineSplitter
-	agent    *client.Client
-	warnings io.Writer
-	feeder   string
+	agent    Agent
+	warn     func(text string)
+	// inAgent is set if the stream runs in the agent's process. It then waits for a log that is absent, and says so through this.
+	inAgent func(unreadable error)
+	feeder  string
 	// sequence is the last number that a request was given.
 	sequence uint64
 	// log is nil for a pipe. halt, once set, ends the reading of it.
@@ -84,12 +89,17 @@ type lineStream struct {
 	fed bool
 }
 
-func newLineStream(lines *logReader, agent *client.Client, warnings io.Writer) *lineStream {
-	return &lineStream{lines: lines, agent: agent, warnings: warnings, feeder: rand.Text()}
+// NewStream returns a stream that may run once. Its warnings may quote the input.
+func NewStream(lines *Reader, agent Agent, warn func(text string)) *Stream {
+	s := &Stream{lines: lines, agent: agent, warn: warn, feeder: rand.Text()}
+	if lines.cfg.Path != "" {
+		s.feeder = followerName(lines.cfg)
+	}
+	return s
 }
 
-// run follows the log at path, or else reads stdin.
-func (s *lineStream) run(ctx context.Context, path string, stdin io.Reader) error {
+// Run follows the reader's log, or else reads a pipe, until that or ctx ends. It returns nil only if no line was skipped or lost.
+func (s *Stream) Run(ctx context.Context, pipe io.Reader) error {
 	// A read-only token or a bad counter shows now, and not with the log's first line.
 	receipt, err := s.agent.RecordAll(ctx, s.lines.zeros())
 	if err != nil {
@@ -99,10 +109,10 @@ func (s *lineStream) run(ctx context.Context, path string, stdin io.Reader) erro
 	waiting, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
 	s.custody.exits = awaitExits(waiting, s.agent)
-	if path == "" {
-		return s.forward(ctx, follow.NewPipe(ctx, stdin))
+	if s.lines.cfg.Path == "" {
+		return s.forward(ctx, follow.NewPipe(ctx, pipe))
 	}
-	return s.follow(ctx, path)
+	return s.follow(ctx, s.lines.cfg.Path)
 }
 
 // epochsWith returns the calendar in which an epoch is open now. A feeder's token may not read the status, but
@@ -115,7 +125,7 @@ func epochsWith(open int64, now time.Time) clock.Epochs {
 	return clock.Epochs{Length: max(length.Round(time.Millisecond), time.Second)}
 }
 
-func (s *lineStream) forward(ctx context.Context, source chunkSource) error {
+func (s *Stream) forward(ctx context.Context, source chunkSource) error {
 	writing := context.WithoutCancel(ctx)
 	for {
 		chunk, err := s.next(ctx, source)
@@ -139,7 +149,7 @@ func (s *lineStream) forward(ctx context.Context, source chunkSource) error {
 }
 
 // due reports whether it is time to write.
-func (s *lineStream) due() bool {
+func (s *Stream) due() bool {
 	wait := time.Since(s.sent)
 	switch {
 	case s.flow == catchingUp:
@@ -150,7 +160,7 @@ func (s *lineStream) due() bool {
 	return wait >= streamHeartbeat
 }
 
-func (s *lineStream) take(ctx context.Context, chunk follow.Chunk) {
+func (s *Stream) take(ctx context.Context, chunk follow.Chunk) {
 	s.upTo = chunk.Since
 	if chunk.Doubt != "" {
 		s.doubt()
@@ -185,7 +195,7 @@ func (s *lineStream) take(ctx context.Context, chunk follow.Chunk) {
 			s.doubt()
 			s.name("skipped line %d: %v", s.splitter.number, err)
 		}
-		if s.lines.gathered == streamLines || s.lines.groupBytes >= streamGroupBytes {
+		if s.lines.full() {
 			s.pack(s.splitter.unread)
 			s.flush(ctx)
 		}
@@ -196,21 +206,21 @@ func (s *lineStream) take(ctx context.Context, chunk follow.Chunk) {
 	}
 }
 
-func (s *lineStream) epochAt(t time.Time) int64 { return s.epochs.At(time.Duration(t.UnixNano())) }
+func (s *Stream) epochAt(t time.Time) int64 { return s.epochs.At(time.Duration(t.UnixNano())) }
 
-func (s *lineStream) sameEpoch(a, b time.Time) bool {
+func (s *Stream) sameEpoch(a, b time.Time) bool {
 	return !a.IsZero() && s.epochAt(a) == s.epochAt(b)
 }
 
 // stale reports whether lines that may be so old would inflate the open epoch.
-func (s *lineStream) stale(since time.Time) bool {
+func (s *Stream) stale(since time.Time) bool {
 	return time.Since(since) > streamStall && !s.sameEpoch(since, time.Now())
 }
 
-func (s *lineStream) doubt() { s.doubted, s.untold = time.Now(), true }
+func (s *Stream) doubt() { s.doubted, s.untold = time.Now(), true }
 
 // fail accounts for n numbers that will reach no answer.
-func (s *lineStream) fail(n int, cause error) {
+func (s *Stream) fail(n int, cause error) {
 	if n > 0 {
 		s.lost, s.lastFailure = s.lost+n, cause
 		s.doubt()
@@ -222,7 +232,7 @@ func (s *lineStream) fail(n int, cause error) {
 }
 
 // name reports a fault in the input, unless there are many.
-func (s *lineStream) name(format string, args ...any) {
+func (s *Stream) name(format string, args ...any) {
 	s.named++
 	if s.named <= streamNamed || time.Since(s.lastNamed) >= time.Minute {
 		s.lastNamed = time.Now()
@@ -230,24 +240,19 @@ func (s *lineStream) name(format string, args ...any) {
 	}
 }
 
-func (s *lineStream) warnf(format string, args ...any) {
-	_, _ = fmt.Fprintln(s.warnings, "peerstat:", plain(fmt.Sprintf(format, args...)))
-}
+func (s *Stream) warnf(format string, args ...any) { s.warn(fmt.Sprintf(format, args...)) }
 
-func (s *lineStream) outcome(end error) error {
-	unit := "number"
-	if s.lines.distribution == "" {
-		unit = "line"
-	}
-	recorded := "recorded " + countOf(s.recorded, unit)
+func (s *Stream) outcome(end error) error {
+	unit := s.lines.unit()
+	recorded := "recorded " + words.Count(s.recorded, unit)
 	if s.skipped > 0 {
-		recorded += " and skipped " + countOf(s.skipped, "line")
+		recorded += " and skipped " + words.Count(s.skipped, "line")
 	}
 	switch {
 	case !errors.Is(end, io.EOF):
 		return fmt.Errorf("%s, and then: %w", recorded, end)
 	case s.lost > 0:
-		return fmt.Errorf("%s; lost %s: %w", recorded, countOf(s.lost, unit), s.lastFailure)
+		return fmt.Errorf("%s; lost %s: %w", recorded, words.Count(s.lost, unit), s.lastFailure)
 	case s.left != nil:
 		return fmt.Errorf("%s; the rest of the log is left for the next run of this command: %w", recorded, s.left)
 	case s.missed != "":

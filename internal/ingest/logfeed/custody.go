@@ -1,4 +1,4 @@
-package cli
+package logfeed
 
 import (
 	"context"
@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"peerstat/api"
-	"peerstat/client"
 	"peerstat/internal/ingest/follow"
 )
 
@@ -35,7 +34,7 @@ type custody struct {
 }
 
 // awaitExits keeps a request open at the agent until ctx ends.
-func awaitExits(ctx context.Context, agent *client.Client) chan api.Exit {
+func awaitExits(ctx context.Context, agent Agent) chan api.Exit {
 	exits := make(chan api.Exit, 1)
 	go func() {
 		for ctx.Err() == nil {
@@ -53,7 +52,7 @@ func awaitExits(ctx context.Context, agent *client.Client) chan api.Exit {
 }
 
 // confirmed takes the receipt for a parcel that was sent at some time.
-func (s *lineStream) confirmed(p *parcel, sent time.Time, receipt api.Receipt) {
+func (s *Stream) confirmed(p *parcel, sent time.Time, receipt api.Receipt) {
 	c := &s.custody
 	if receipt.Boot != c.boot {
 		if c.unlogged || !s.recovered(receipt, p.named.ID == "" || !receipt.Counted) {
@@ -78,7 +77,7 @@ func (s *lineStream) confirmed(p *parcel, sent time.Time, receipt api.Receipt) {
 
 // recovered reports whether a new process has all that the last one confirmed, by its first receipt.
 // If it has taken no lines yet, it may do so once the log has been rewound.
-func (s *lineStream) recovered(first api.Receipt, mayRewind bool) bool {
+func (s *Stream) recovered(first api.Receipt, mayRewind bool) bool {
 	latest := first.Feeder
 	if latest == nil || latest.Sequence >= s.custody.sequence {
 		return true
@@ -90,13 +89,13 @@ func (s *lineStream) recovered(first api.Receipt, mayRewind bool) bool {
 	return ok
 }
 
-func (s *lineStream) missConfirmed(cause error) {
+func (s *Stream) missConfirmed(cause error) {
 	s.missed = fmt.Sprintf("the agent confirmed some, and %v", cause)
 	s.name("lines may have been missed: %s", s.missed)
 }
 
 // agentEnded accounts for the lines that were in the custody of a process which has gone.
-func (s *lineStream) agentEnded() {
+func (s *Stream) agentEnded() {
 	c := &s.custody
 	if len(c.epochs) == 0 {
 		return

@@ -1,8 +1,10 @@
-package cli
+package logfeed
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"time"
 
@@ -65,17 +67,17 @@ func (b *backlog) pop() parcel {
 }
 
 // pack moves the gathered lines to the backlog. They end so many bytes before the last chunk does.
-func (s *lineStream) pack(unread int) {
+func (s *Stream) pack(unread int) {
 	if s.lines.gathered == 0 {
 		return
 	}
-	p := parcel{since: s.since, heldUp: s.heldUp, dated: s.dated, named: api.Feeder{Position: s.position(unread)}, bytes: s.lines.groupBytes + 8*s.lines.gathered}
+	p := parcel{since: s.since, heldUp: s.heldUp, dated: s.dated, named: api.Feeder{Position: s.position(unread)}, bytes: s.lines.groupBytes + 8*max(s.lines.gathered, s.lines.numbers)}
 	p.writes, p.numbers = s.lines.take()
 	s.backlog.push(p)
 }
 
 // flush writes what it can, and keeps the accounts.
-func (s *lineStream) flush(ctx context.Context) {
+func (s *Stream) flush(ctx context.Context) {
 	s.sent = time.Now()
 	if s.flow != waiting || time.Since(s.since) >= parcelSpan {
 		s.pack(s.splitter.unread)
@@ -93,10 +95,10 @@ func (s *lineStream) flush(ctx context.Context) {
 }
 
 // behind reports whether some of the lines yet to be read, or to be packed, may have waited for the agent.
-func (s *lineStream) behind() bool { return time.Since(s.oldest(0)) > streamStall/2 }
+func (s *Stream) behind() bool { return time.Since(s.oldest(0)) > streamStall/2 }
 
 // oldest returns a time before which no unsent line was written, leaving out the backlog's first parcels.
-func (s *lineStream) oldest(sent int) time.Time {
+func (s *Stream) oldest(sent int) time.Time {
 	switch {
 	case len(s.backlog.parcels) > sent:
 		return s.backlog.parcels[sent].since
@@ -107,10 +109,10 @@ func (s *lineStream) oldest(sent int) time.Time {
 }
 
 // liveFor is for how long lines may still go into an epoch's answer.
-func (s *lineStream) liveFor() time.Duration { return max(backlogAge, backlogEpochs*s.epochs.Length) }
+func (s *Stream) liveFor() time.Duration { return max(backlogAge, backlogEpochs*s.epochs.Length) }
 
 // expire gives up the parcels that the agent would no longer take, or a pipe's for which there is no room.
-func (s *lineStream) expire() {
+func (s *Stream) expire() {
 	for s.flow != flowing && len(s.backlog.parcels) > 0 {
 		if (s.log != nil || s.backlog.bytes <= backlogBytes) && time.Since(s.backlog.parcels[0].since) <= node.MaxLateness-time.Hour {
 			return
@@ -121,7 +123,7 @@ func (s *lineStream) expire() {
 
 // beat writes no lines. It keeps a quiet log in its counters' coverage, and its position fresh.
 // While the agent is away, it asks instead whether that is back, and what it has.
-func (s *lineStream) beat(ctx context.Context, promise bool) {
+func (s *Stream) beat(ctx context.Context, promise bool) {
 	p := parcel{since: time.Now()}
 	if s.flow != waiting && s.lines.gathered == 0 && len(s.backlog.parcels) == 0 {
 		p.writes, p.named.Position = s.lines.zeros(), s.position(s.splitter.unread)
@@ -142,7 +144,7 @@ func (s *lineStream) beat(ctx context.Context, promise bool) {
 }
 
 // deliver sends the backlog's first parcel.
-func (s *lineStream) deliver(ctx context.Context) {
+func (s *Stream) deliver(ctx context.Context) {
 	switch err := s.send(ctx, &s.backlog.parcels[0], 1, true); {
 	case err == nil:
 		s.taken(s.backlog.pop().numbers)
@@ -153,7 +155,7 @@ func (s *lineStream) deliver(ctx context.Context) {
 	}
 }
 
-func (s *lineStream) taken(numbers int) {
+func (s *Stream) taken(numbers int) {
 	s.recorded, s.fed = s.recorded+numbers, true
 	if s.flow == waiting {
 		s.flow = catchingUp
@@ -164,7 +166,7 @@ func (s *lineStream) taken(numbers int) {
 	}
 }
 
-func (s *lineStream) wait(cause error) {
+func (s *Stream) wait(cause error) {
 	s.flow, s.absence = waiting, cause
 	if !s.failing {
 		s.failing = true
@@ -185,8 +187,8 @@ func mayPass(err error) bool {
 // send writes a parcel, after which so many of the backlog's will have been sent. It names the epoch, so
 // that an agent which was paused does not take old numbers into a later one. That epoch may close
 // on the way, so it tries a second time.
-func (s *lineStream) send(ctx context.Context, p *parcel, sent int, promise bool) (err error) {
-	epoch, names, told := s.epochAt(time.Now()), s.lines.names(), false
+func (s *Stream) send(ctx context.Context, p *parcel, sent int, promise bool) (err error) {
+	epoch, names, told := s.epochAt(time.Now()), s.lines.names, false
 	if p.named.ID == "" && p.writes != nil {
 		s.sequence++
 		p.named.ID, p.named.Sequence = s.feeder, s.sequence
@@ -226,7 +228,7 @@ func (s *lineStream) send(ctx context.Context, p *parcel, sent int, promise bool
 }
 
 // settlesAt returns the time to give to lines that would inflate an epoch's answer, and whether that is not their own. For other lines it is zero.
-func (s *lineStream) settlesAt(p *parcel) (at time.Time, misdated bool) {
+func (s *Stream) settlesAt(p *parcel) (at time.Time, misdated bool) {
 	switch {
 	case !p.dated.IsZero():
 		// In the middle, since an epoch belongs to the minute in which it opens.
@@ -241,7 +243,7 @@ func (s *lineStream) settlesAt(p *parcel) (at time.Time, misdated bool) {
 
 // promised returns how long the promise of a write to an epoch lasts, if no unsent line is older than oldest. The agent counts
 // that from when it takes the write, which may be after a pause. So a promise that should not last across the close is due at once.
-func (s *lineStream) promised(oldest time.Time, epoch int64) time.Duration {
+func (s *Stream) promised(oldest time.Time, epoch int64) time.Duration {
 	due := oldest.Add(streamStall)
 	if s.epochAt(due) <= epoch && !s.lags {
 		return 0
@@ -249,7 +251,7 @@ func (s *lineStream) promised(oldest time.Time, epoch int64) time.Duration {
 	return time.Until(due)
 }
 
-func (s *lineStream) offer(ctx context.Context, p *parcel, note api.Readings) error {
+func (s *Stream) offer(ctx context.Context, p *parcel, note api.Readings) error {
 	sent := time.Now()
 	receipt, err := s.agent.RecordAll(ctx, append(p.writes, note))
 	_, s.unreachable = errors.AsType[*client.UnreachableError](err)
@@ -261,11 +263,22 @@ func (s *lineStream) offer(ctx context.Context, p *parcel, note api.Readings) er
 	if err == nil && (p.named.ID != "" || receipt.Feeder != nil) {
 		s.confirmed(p, sent, receipt)
 	}
-	return counted(receipt, err)
+	return Counted(receipt, err)
+}
+
+var errSittingOut = errors.New("this node is sitting out")
+
+// Counted returns a write's error, which it also has if it will reach no answer.
+func Counted(receipt api.Receipt, err error) error {
+	if err != nil || receipt.Counted {
+		return err
+	}
+	return fmt.Errorf("%w epoch %d, so the readings will reach no answer: %s", errSittingOut,
+		receipt.Epoch, cmp.Or(receipt.Reason, "that is normal in the epoch of its start, and otherwise peerstat status says why"))
 }
 
 // finish sends what is left and withdraws the promise. It waits for an agent that has been taking lines, until ctx ends.
-func (s *lineStream) finish(ctx context.Context) {
+func (s *Stream) finish(ctx context.Context) {
 	writing := context.WithoutCancel(ctx)
 	s.pack(s.splitter.unread)
 	for len(s.backlog.parcels) > 0 && s.halt == nil {

@@ -1,0 +1,250 @@
+package logfeed
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"time"
+
+	"peerstat/api"
+	"peerstat/internal/figures/summary"
+	"peerstat/internal/ingest/logline"
+	"peerstat/internal/ingest/relabel"
+)
+
+const (
+	// maxGathered lines or numbers, and maxGroupBytes, are the most in one request, which keeps it under api.MaxBody.
+	maxGathered   = 20_000
+	maxGroupBytes = api.MaxBody / 2
+	// maxSummand keeps a request's sum within a counter's range.
+	maxSummand = 1e14
+)
+
+// Reader turns lines into readings, and gathers them by their labels. It serves one Stream at a time.
+type Reader struct {
+	cfg       Config
+	names     api.Names
+	sources   []*source
+	groupings []*grouping
+	// gathered counts the lines in the groups, and numbers their observations. groupBytes is the most that their JSON takes without those.
+	gathered, numbers, groupBytes int
+	line                          logline.Line
+}
+
+// use is what a metric makes of a line.
+type use uint8
+
+const (
+	observes use = iota
+	sums
+	countsNumbers
+	countsLines
+)
+
+type metric struct {
+	summary.Key
+	use use
+	// source is nil if it counts lines.
+	source *source
+}
+
+// source is a number's place in a line.
+type source struct {
+	field logline.Field
+	scale float64
+	unit  time.Duration
+	// number is the current line's, if found is set.
+	number float64
+	found  bool
+	// keyFound and keyMissed are set once a line has had the field's key, and once one has not.
+	keyFound, keyMissed bool
+}
+
+// grouping is the metrics that have the same labels, and what has been gathered for them.
+type grouping struct {
+	labels  map[string]string
+	fields  []labelField
+	metrics []metric
+	groups  map[string]*group
+	// lastLabels are the newest group's. A quiet log adds its zero there, so as to invent no series.
+	lastLabels map[string]string
+	// values are the fields of the current line, if it is readable. key is the same with a byte after each.
+	values   []string
+	key      []byte
+	readable bool
+}
+
+type labelField struct {
+	name string
+	logline.Field
+}
+
+// group is the lines that have one set of labels. It has a cell for each metric of its grouping.
+type group struct {
+	labels map[string]string
+	cells  []cell
+}
+
+type cell struct {
+	total   uint64
+	numbers []float64
+}
+
+// add gathers a line for each metric that can read it, and returns the first fault.
+func (r *Reader) add(text []byte) (fault error) {
+	r.line.Reset(string(text))
+	wanted := len(r.sources) == 0
+	for _, by := range r.groupings {
+		fault = cmp.Or(fault, by.read(&r.line))
+		wanted = wanted || len(by.key) > len(by.values)
+	}
+	for _, s := range r.sources {
+		if err := s.read(&r.line); !errors.Is(err, logline.ErrNoKey) {
+			fault, wanted = cmp.Or(fault, err), true
+		}
+	}
+	if !wanted { // It has none of the keys. An application's log has other messages too.
+		return fault
+	}
+	gathered := r.gathered + 1
+	for _, by := range r.groupings {
+		if by.readable {
+			g := r.groupOf(by)
+			for i := range by.metrics {
+				fault = cmp.Or(fault, r.addTo(&g.cells[i], &by.metrics[i]))
+			}
+			r.gathered = gathered
+		}
+	}
+	return fault
+}
+
+func (s *source) read(line *logline.Line) (err error) {
+	s.number, s.found, err = line.Number(&s.field, s.unit)
+	missed := errors.Is(err, logline.ErrNoKey)
+	s.keyMissed, s.keyFound = s.keyMissed || missed, s.keyFound || !missed
+	if s.number *= s.scale; math.IsInf(s.number, 0) {
+		s.found, err = false, errors.New("its number is too large once scaled")
+	}
+	return err
+}
+
+func (g *grouping) read(line *logline.Line) error {
+	g.values, g.key, g.readable = g.values[:0], g.key[:0], false
+	for i := range g.fields {
+		value, err := line.Label(&g.fields[i].Field)
+		if err != nil {
+			return err
+		}
+		value = relabel.Value(value)
+		g.values, g.key = append(g.values, value), append(append(g.key, value...), 0xff) // which no UTF-8 has
+	}
+	g.readable = true
+	return nil
+}
+
+// escaped is the most that JSON makes of a byte.
+const escaped = len(`\u003c`)
+
+// groupOf returns the current line's group.
+func (r *Reader) groupOf(by *grouping) *group {
+	g, ok := by.groups[string(by.key)]
+	if ok {
+		return g
+	}
+	g = &group{labels: maps.Clone(by.labels), cells: make([]cell, len(by.metrics))}
+	for i, f := range by.fields {
+		g.labels[f.name] = by.values[i]
+	}
+	by.groups[string(by.key)], by.lastLabels = g, g.labels
+	const perGroup, perMetric = 60, 25
+	r.groupBytes += perGroup
+	for _, m := range by.metrics {
+		r.groupBytes += perMetric + escaped*len(m.Name)
+	}
+	for name, value := range g.labels {
+		r.groupBytes += escaped * (len(name) + len(value) + 1)
+	}
+	return g
+}
+
+func (r *Reader) addTo(c *cell, m *metric) error {
+	switch {
+	case m.use == countsLines:
+		c.total++
+	case !m.source.found:
+	case m.use == countsNumbers:
+		c.total++
+	case m.use == observes:
+		c.numbers, r.numbers = append(c.numbers, m.source.number), r.numbers+1
+	default:
+		// 0.029 times 1000 is whole, though its float is not.
+		v, whole := m.source.number, math.Round(m.source.number)
+		if v < 0 || v > maxSummand || math.Abs(v-whole) > v*1e-15 {
+			return fmt.Errorf("the counter %s takes whole numbers from 0 to 10^14, not %v; scale a fraction to a finer unit", m.Name, v)
+		}
+		c.total += uint64(whole)
+	}
+	return nil
+}
+
+// full reports whether a request holds no more.
+func (r *Reader) full() bool {
+	return max(r.gathered, r.numbers) >= maxGathered || r.groupBytes >= maxGroupBytes
+}
+
+// misspelt returns an error while there have been lines, and none had some number's key.
+func (r *Reader) misspelt() error {
+	for _, s := range r.sources {
+		if s.keyMissed && !s.keyFound {
+			return fmt.Errorf("no line has had the key %s", &s.field)
+		}
+	}
+	return nil
+}
+
+// unit returns what take counts: numbers if a line has only its observation, and otherwise lines.
+func (r *Reader) unit() string {
+	if len(r.sources) == 1 && len(r.names.Distributions) == 1 {
+		return "number"
+	}
+	return "line"
+}
+
+func (g *grouping) readings(of *group) api.Readings {
+	w := api.Readings{Labels: of.labels, Counters: map[string]uint64{}, Distributions: map[string][]float64{}}
+	for i, m := range g.metrics {
+		switch c := of.cells[i]; {
+		case m.Kind == summary.Counter:
+			w.Counters[m.Name] = c.total
+		case c.numbers != nil:
+			w.Distributions[m.Name] = c.numbers
+		}
+	}
+	return w
+}
+
+// zeros adds nothing to the counters, so that a quiet node is still in their coverage.
+func (r *Reader) zeros() (writes []api.Readings) {
+	for _, by := range r.groupings {
+		writes = append(writes, by.readings(&group{by.lastLabels, make([]cell, len(by.metrics))}))
+	}
+	return writes
+}
+
+// take returns what has been gathered, and how much that is in the reader's unit.
+func (r *Reader) take() (writes []api.Readings, n int) {
+	for _, by := range r.groupings {
+		for _, g := range by.groups {
+			writes = append(writes, by.readings(g))
+		}
+		clear(by.groups)
+	}
+	if n = r.gathered; r.unit() == "number" {
+		n = r.numbers
+	}
+	r.gathered, r.numbers, r.groupBytes = 0, 0, 0
+	return writes, n
+}

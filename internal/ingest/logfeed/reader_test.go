@@ -1,0 +1,171 @@
+package logfeed
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"testing"
+	"testing/iotest"
+	"time"
+
+	"peerstat/api"
+	"peerstat/internal/ingest/follow"
+	"peerstat/internal/testtool"
+)
+
+func TestEveryLineEndingGivesTheSameNumbersAndLineNumbers(t *testing.T) {
+	const lines = follow.MaxLine // together far longer than one line may be
+	for _, ending := range []string{"\n", "\r\n", "\r"} {
+		text := strings.Repeat("7"+ending, lines) + ending + "seven" + ending
+		for _, input := range []io.Reader{strings.NewReader(text), iotest.OneByteReader(strings.NewReader(text))} {
+			var splitter lineSplitter
+			sevens, others := 0, ""
+			pipe := follow.NewPipe(t.Context(), input)
+			for chunk, err := pipe.Next(); err == nil; chunk, err = pipe.Next() {
+				for line, err := range splitter.lines(chunk.Text) {
+					if string(line) == "7" && err == nil {
+						sevens++
+					} else {
+						others += fmt.Sprintf("%d: %s", splitter.number, line)
+					}
+				}
+			}
+			if sevens != lines || others != "65538: seven" {
+				t.Errorf("%q: %d numbers, and %q", ending, sevens, others)
+			}
+		}
+	}
+}
+
+func TestALineThatEndsInACarriageReturnIsNotHeldBack(t *testing.T) {
+	input, log := io.Pipe()
+	defer log.Close()
+	pipe := follow.NewPipe(t.Context(), input)
+	_, _ = io.WriteString(log, "7\r")
+	for deadline := time.Now().Add(10 * time.Second); time.Now().Before(deadline); {
+		chunk, err := pipe.Next()
+		testtool.Must(t, err)
+		if string(chunk.Text) == "7\r" {
+			return
+		}
+	}
+	t.Error("the number waits for more input")
+}
+
+func TestLinesAreGatheredByTheirLabels(t *testing.T) {
+	r, err := NewReader(Config{
+		Labels: map[string]string{"app": "shop"}, LabelFields: map[string]string{"route": "path", "status": "status"},
+		Metrics: []Metric{{Distribution: "ms", Field: "ms"}, {CountLines: "n"}},
+	})
+	testtool.Must(t, err)
+	testtool.Must(t, r.add([]byte(`{"msg":"started"}`)))
+	if r.misspelt() == nil {
+		t.Error("no line has had the key, and that goes unsaid")
+	}
+	for _, line := range []string{`{"path":"/a?x=1","status":200,"ms":1}`, `path=/a status=200 ms=2`, `{"path":"/a","status":499}`, `  at main.go:1`} {
+		testtool.Must(t, r.add([]byte(line)))
+	}
+	writes, numbers := r.take()
+	var got []string
+	for _, w := range writes {
+		got = append(got, fmt.Sprint(w.Labels, w.Counters, w.Distributions))
+	}
+	slices.Sort(got)
+	want := []string{"map[app:shop route:/a status:200] map[n:2] map[ms:[1 2]]", "map[app:shop route:/a status:499] map[n:1] map[]"}
+	if !slices.Equal(got, want) || numbers != 2 || r.misspelt() != nil {
+		t.Errorf("%d numbers in %q", numbers, got)
+	}
+}
+
+func gather(t *testing.T, cfg Config, lines ...string) (writes, faults []string) {
+	t.Helper()
+	r, err := NewReader(cfg)
+	testtool.Must(t, err)
+	for _, line := range lines {
+		if err := r.add([]byte(line)); err != nil {
+			faults = append(faults, err.Error())
+		}
+	}
+	taken, _ := r.take()
+	for _, w := range taken {
+		writes = append(writes, fmt.Sprint(w.Labels, w.Counters, w.Distributions))
+	}
+	slices.Sort(writes)
+	return writes, faults
+}
+
+func TestEachMetricHasItsOwnLabels(t *testing.T) {
+	type m = map[string]string
+	got, faults := gather(t, Config{Metrics: []Metric{
+		{Distribution: "ms", Field: "rt", Scale: new(1000.0), LabelFields: m{"route": "path"}},
+		{Sum: "busy", Field: "rt", Scale: new(1000.0), LabelFields: m{"route": "path"}},
+		{CountLines: "n", LabelFields: m{"status": "status"}},
+		{Sum: "bytes", Field: "in", Labels: m{"way": "in"}},
+		{Sum: "bytes", Field: "out", Labels: m{"way": "out"}},
+	}}, "path=/a status=200 rt=0.5 in=1 out=10", "path=/a status=500 rt=- in=2 out=-", "path=/b status=200 rt=0.25 in=4", "starting up")
+	want := []string{
+		"map[route:/a] map[busy:500] map[ms:[500]]", "map[route:/b] map[busy:250] map[ms:[250]]",
+		"map[status:200] map[n:2] map[]", "map[status:500] map[n:1] map[]", "map[way:in] map[bytes:7] map[]", "map[way:out] map[bytes:10] map[]",
+	}
+	if !slices.Equal(got, want) || faults != nil {
+		t.Errorf("got %q, %q", got, faults)
+	}
+}
+
+func TestASumTakesOnlyWholeNumbersAndSpoilsNoOtherMetric(t *testing.T) {
+	cfg := Config{Metrics: []Metric{{Sum: "ms", Scale: new(1000.0)}, {CountLines: "n"}}}
+	lines := []string{"0.0005", "-1", "1e12", "seven"}
+	for ms := range 10_000 {
+		lines = append(lines, fmt.Sprintf("%d.%03d", ms/1000, ms%1000))
+	}
+	if got, faults := gather(t, cfg, lines...); got[0] != "map[] map[ms:49995000 n:10004] map[]" || len(faults) != 4 {
+		t.Errorf("got %q, %q", got, faults)
+	}
+}
+
+func TestAFullReaderFitsOneRequest(t *testing.T) {
+	var cfg Config
+	for i := range maxMetrics {
+		cfg.Metrics = append(cfg.Metrics, Metric{Distribution: fmt.Sprint("d", i), Field: "1", LabelFields: map[string]string{fmt.Sprint("l", i%8): "2"}})
+	}
+	for _, series := range []int{1, 20, 1e6} {
+		r, err := NewReader(cfg)
+		testtool.Must(t, err)
+		for i := 0; !r.full(); i++ {
+			testtool.Must(t, r.add(fmt.Append(nil, "-1.2345678901234567e-100 ", i%series, strings.Repeat("<", 200))))
+		}
+		writes, _ := r.take()
+		if body, err := json.Marshal(writes); err != nil || len(body) > api.MaxBody {
+			t.Errorf("%d series take %d bytes, %v", series, len(body), err)
+		}
+	}
+}
+
+func TestABadDescriptionNamesItsFault(t *testing.T) {
+	lines := []Metric{{CountLines: "n"}}
+	for want, configs := range map[string][]Config{
+		"begins with /":   {{Path: "a.log", Metrics: lines}},
+		"listed twice":    {{Path: "/a", Metrics: lines}, {Path: "//a", Metrics: lines}},
+		"1 to 64 metrics": {{Path: "/a"}},
+		"as one of":       {{Path: "/a", Metrics: []Metric{{Sum: "a", Count: "b"}}}},
+		"takes no field":  {{Path: "/a", Metrics: []Metric{{CountLines: "a", Field: "1"}}}},
+		"different names": {{Path: "/a", Metrics: append(lines, Metric{CountLines: "n", LabelFields: map[string]string{"a": "1"}})}},
+		"is given twice":  {{Path: "/a", Labels: map[string]string{"a": "1"}, LabelFields: map[string]string{"a": "1"}, Metrics: lines}},
+	} {
+		if err := Check(configs); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %s", err, want)
+		}
+	}
+}
+
+func TestAnEpochsNumberGivesItsLength(t *testing.T) {
+	for _, length := range []time.Duration{time.Second, 1001 * time.Millisecond, 10 * time.Second, 19 * time.Minute, 1201 * time.Second, time.Hour} {
+		for now := time.Unix(1_700_000_000, 0); now.Year() < 2100; now = now.Add(1009*time.Hour + 7919*time.Millisecond) {
+			if got := epochsWith(now.UnixNano()/int64(length), now).Length; got != length {
+				t.Fatalf("at %v, got %v for %v", now, got, length)
+			}
+		}
+	}
+}

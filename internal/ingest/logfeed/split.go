@@ -1,0 +1,53 @@
+package logfeed
+
+import (
+	"bytes"
+	"fmt"
+	"iter"
+
+	"peerstat/internal/ingest/follow"
+)
+
+var errLongLine = fmt.Errorf("it is longer than %d KiB", follow.MaxLine>>10)
+
+// lineSplitter numbers the lines of successive chunks. A line ends in LF, CRLF or CR.
+type lineSplitter struct {
+	number int
+	// unread is how many of the chunk's bytes come after the line that was yielded last, and from is the same with that line.
+	unread, from    int
+	afterCR, inLong bool
+}
+
+// lines yields those of a chunk that are not blank, or once for a line that is too long an error.
+func (s *lineSplitter) lines(chunk []byte) iter.Seq2[[]byte, error] {
+	return func(yield func([]byte, error) bool) {
+		for len(chunk) > 0 {
+			if s.afterCR && chunk[0] == '\n' {
+				chunk, s.afterCR = chunk[1:], false
+				continue
+			}
+			end := bytes.IndexAny(chunk, "\r\n")
+			line, continued := chunk, s.inLong
+			s.from = len(chunk)
+			s.inLong, s.afterCR = end < 0, end >= 0 && chunk[end] == '\r'
+			if end < 0 {
+				chunk = nil
+			} else {
+				line, chunk = chunk[:end], chunk[end+1:]
+			}
+			if s.unread = len(chunk); continued {
+				continue
+			}
+			var err error
+			s.number++
+			if s.inLong || len(line) > follow.MaxLine {
+				err = errLongLine
+			}
+			line = bytes.TrimSpace(bytes.TrimPrefix(line, []byte("\ufeff")))
+			if (len(line) > 0 || err != nil) && !yield(line, err) {
+				return
+			}
+		}
+		s.unread = 0
+	}
+}

@@ -1,0 +1,31 @@
+package httpapi
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+
+	"peerstat/api"
+)
+
+// Local takes writes from inside the agent's process exactly as the server would from a client.Client, with no socket or token.
+type Local struct{ server *Server }
+
+// Local returns the server's.
+func (s *Server) Local() Local { return Local{s} }
+
+// RecordAll is client.Client.RecordAll.
+func (l Local) RecordAll(ctx context.Context, writes []api.Readings) (api.Receipt, error) {
+	body, err := json.Marshal(writes)
+	if err = cmp.Or(err, ctx.Err()); err != nil {
+		return api.Receipt{}, err
+	}
+	pending, refused := l.server.record(body)
+	if refused != nil {
+		return api.Receipt{}, refused
+	}
+	return pending.Receipt(false), nil
+}
+
+// AwaitExit is client.Client.AwaitExit.
+func (l Local) AwaitExit(ctx context.Context) (api.Exit, error) { return l.server.agent.AwaitExit(ctx) }
