@@ -14,10 +14,10 @@ import (
 
 // lineOptions are the record command's flags that say what becomes of a line.
 type lineOptions struct {
-	field, unit, count        string
-	scale                     float64
-	labelFields               []string
-	countLines, sums, spreads []string
+	field, unit, count              string
+	scale                           float64
+	labelFields                     []string
+	countLines, sums, spreads, sets []string
 }
 
 func (o *lineOptions) flags() *pflag.FlagSet {
@@ -29,6 +29,7 @@ func (o *lineOptions) flags() *pflag.FlagSet {
 	flags.StringArrayVar(&o.countLines, "count-lines", nil, "count the lines in this `counter`, with or without a number; repeatable")
 	flags.StringArrayVar(&o.sums, "sum", nil, "add a field's whole numbers to a counter, as `NAME=FIELD`; repeatable")
 	flags.StringArrayVar(&o.spreads, "distribution", nil, "record a field in a further distribution, as `NAME=FIELD`; repeatable")
+	flags.StringArrayVar(&o.sets, "set", nil, "count a field's different values in a set, as `NAME=FIELD`; repeatable")
 	flags.StringSliceVar(&o.labelFields, "label-field", nil, "give every metric a label from each line, as `NAME=FIELD`; repeatable")
 	return flags
 }
@@ -57,6 +58,7 @@ func (o *lineOptions) reader(path string, args []string, labels map[string]strin
 		{"--count-lines", o.countLines, &m.CountLines, logfeed.Metric{}, false},
 		{"--sum", o.sums, &m.Sum, logfeed.Metric{Unit: o.unit}, true},
 		{"--distribution", o.spreads, &m.Distribution, logfeed.Metric{Unit: o.unit}, true},
+		{"--set", o.sets, &m.Set, logfeed.Metric{}, true},
 	} {
 		for _, arg := range flag.args {
 			m = flag.base

@@ -2,8 +2,11 @@ package endtoend
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
+
+	"peerstat/api"
 )
 
 func TestOneCommandRecordsManyMetricsWithTheirOwnLabels(t *testing.T) {
@@ -20,6 +23,21 @@ func TestOneCommandRecordsManyMetricsWithTheirOwnLabels(t *testing.T) {
 	got := fmt.Sprintln(a.totalsBy(t, answers, "n", "status"), a.totalsBy(t, answers, "bytes", "route"), a.totalsBy(t, answers, "bytes", "status"), counterTotal(answers, "busy"), n, sum)
 	if got != "map[200:2 500:1] map[/a:15 /b:1] map[:16] 1029 2 1029\n" {
 		t.Errorf("got %s", got)
+	}
+}
+
+func TestAFieldsDifferentValuesAreCounted(t *testing.T) {
+	t.Parallel()
+	a := countedAgent(t)
+	answers := a.answersOf(t, func() {
+		cmd := a.command("record", "--stdin", "--set", "users=user")
+		cmd.Stdin = strings.NewReader("user=ann\nuser=-\nuser=\xff\nuser=\xfe\nuser=ann\nother=1\n")
+		if out, err := cmd.CombinedOutput(); err != nil {
+			t.Fatalf("%v: %s", err, out)
+		}
+	})
+	if !slices.ContainsFunc(answers, func(a api.Answer) bool { return a.Sets["users"].Distinct == 3 }) {
+		t.Errorf("no answer has three users: %+v", answers)
 	}
 }
 

@@ -36,6 +36,8 @@ type Metric struct {
 	Sum          string `yaml:"sum"`
 	Count        string `yaml:"count"`
 	CountLines   string `yaml:"count-lines"`
+	// Set counts the field's different values.
+	Set string `yaml:"set"`
 
 	// Field is where the number is, or empty for the whole line.
 	Field string `yaml:"field"`
@@ -86,8 +88,11 @@ func (r *Reader) addMetric(described Metric) (err error) {
 	}
 	by.metrics = append(by.metrics, m)
 	names := &r.names.Counters
-	if m.use == observes {
+	switch m.use {
+	case observes:
 		names = &r.names.Distributions
+	case collects:
+		names = &r.names.Sets
 	}
 	*names = append(*names, m.Name)
 	return nil
@@ -99,16 +104,20 @@ func (m Metric) named() (metric, error) {
 		{Key: summary.Key{Kind: summary.Counter, Name: m.Sum}, use: sums},
 		{Key: summary.Key{Kind: summary.Counter, Name: m.Count}, use: countsNumbers},
 		{Key: summary.Key{Kind: summary.Counter, Name: m.CountLines}, use: countsLines},
+		{Key: summary.Key{Kind: summary.Set, Name: m.Set}, use: collects},
 	}, func(one metric) bool { return one.Name == "" })
 	if len(given) != 1 {
-		return metric{}, errors.New("give each metric's name as one of distribution, sum, count and count-lines")
+		return metric{}, errors.New("give each metric's name as one of distribution, sum, count, count-lines and set")
 	}
 	return given[0], summary.CheckName(given[0].Kind, given[0].Name)
 }
 
 // sourceOf returns where a metric's number comes from. Metrics that have the same one share it, so that it is read once.
 func (r *Reader) sourceOf(m Metric) (_ *source, err error) {
-	s := source{scale: *cmp.Or(m.Scale, new(1.0))}
+	s := source{scale: *cmp.Or(m.Scale, new(1.0)), isText: m.Set != ""}
+	if s.isText && (m.Scale != nil || m.Unit != "") {
+		return nil, errors.New("a set takes no scale or unit")
+	}
 	if s.scale == 0 || math.IsNaN(s.scale) || math.IsInf(s.scale, 0) {
 		return nil, errors.New("--scale must be finite and not zero")
 	}

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"slices"
+	"strings"
 	"time"
 
 	"peerstat/api"
@@ -41,6 +43,7 @@ const (
 	sums
 	countsNumbers
 	countsLines
+	collects
 )
 
 type metric struct {
@@ -50,13 +53,15 @@ type metric struct {
 	source *source
 }
 
-// source is a number's place in a line.
+// source is a value's place in a line.
 type source struct {
-	field logline.Field
-	scale float64
-	unit  time.Duration
-	// number is the current line's, if found is set.
+	field  logline.Field
+	scale  float64
+	unit   time.Duration
+	isText bool
+	// number or text is the current line's, if found is set.
 	number float64
+	text   string
 	found  bool
 	// keyFound and keyMissed are set once a line has had the field's key, and once one has not.
 	keyFound, keyMissed bool
@@ -90,6 +95,7 @@ type group struct {
 type cell struct {
 	total   uint64
 	numbers []float64
+	members map[string]bool
 }
 
 // add gathers a line for each metric that can read it, and returns the first fault.
@@ -122,7 +128,12 @@ func (r *Reader) add(text []byte) (fault error) {
 }
 
 func (s *source) read(line *logline.Line) (err error) {
-	s.number, s.found, err = line.Number(&s.field, s.unit)
+	if s.isText {
+		s.text, err = line.Text(&s.field)
+		s.text, s.found = relabel.Value(s.text), err == nil && s.text != ""
+	} else {
+		s.number, s.found, err = line.Number(&s.field, s.unit)
+	}
 	missed := errors.Is(err, logline.ErrNoKey)
 	s.keyMissed, s.keyFound = s.keyMissed || missed, s.keyFound || !missed
 	if s.number *= s.scale; math.IsInf(s.number, 0) {
@@ -177,6 +188,13 @@ func (r *Reader) addTo(c *cell, m *metric) error {
 	case !m.source.found:
 	case m.use == countsNumbers:
 		c.total++
+	case m.use == collects:
+		if c.members == nil {
+			c.members = map[string]bool{}
+		}
+		if member := m.source.text; !c.members[member] {
+			c.members[strings.Clone(member)], r.groupBytes = true, r.groupBytes+escaped*(len(member)+1)
+		}
 	case m.use == observes:
 		c.numbers, r.numbers = append(c.numbers, m.source.number), r.numbers+1
 	default:
@@ -195,7 +213,7 @@ func (r *Reader) full() bool {
 	return max(r.gathered, r.numbers) >= maxGathered || r.groupBytes >= maxGroupBytes
 }
 
-// misspelt returns an error while there have been lines, and none had some number's key.
+// misspelt returns an error while there have been lines, and none had some value's key.
 func (r *Reader) misspelt() error {
 	for _, s := range r.sources {
 		if s.keyMissed && !s.keyFound {
@@ -214,11 +232,13 @@ func (r *Reader) unit() string {
 }
 
 func (g *grouping) readings(of *group) api.Readings {
-	w := api.Readings{Labels: of.labels, Counters: map[string]uint64{}, Distributions: map[string][]float64{}}
+	w := api.Readings{Labels: of.labels, Counters: map[string]uint64{}, Distributions: map[string][]float64{}, Sets: map[string][]string{}}
 	for i, m := range g.metrics {
 		switch c := of.cells[i]; {
 		case m.Kind == summary.Counter:
 			w.Counters[m.Name] = c.total
+		case m.use == collects:
+			w.Sets[m.Name] = slices.AppendSeq([]string{}, maps.Keys(c.members))
 		case c.numbers != nil:
 			w.Distributions[m.Name] = c.numbers
 		}
@@ -226,7 +246,7 @@ func (g *grouping) readings(of *group) api.Readings {
 	return w
 }
 
-// zeros adds nothing to the counters, so that a quiet node is still in their coverage.
+// zeros adds nothing to the counters and sets, so that a quiet node is still in their coverage.
 func (r *Reader) zeros() (writes []api.Readings) {
 	for _, by := range r.groupings {
 		writes = append(writes, by.readings(&group{by.lastLabels, make([]cell, len(by.metrics))}))

@@ -61,10 +61,19 @@ type Line struct {
 // Reset starts on a line that is not empty.
 func (l *Line) Reset(text string) { l.text, l.words, l.pairs = text, l.words[:0], l.pairs[:0] }
 
-// Label returns a field as a label's value. It is empty for a dash or an absent key, and a path loses its query.
+// Label is Text, but empty for an absent key.
 func (l *Line) Label(f *Field) (string, error) {
+	text, err := l.Text(f)
+	if errors.Is(err, ErrNoKey) {
+		return "", nil
+	}
+	return text, err
+}
+
+// Text returns a field as a label's value or a set's member. It is empty for a dash, and a path loses its query.
+func (l *Line) Text(f *Field) (string, error) {
 	text, err := l.get(f)
-	if errors.Is(err, ErrNoKey) || text == "-" {
+	if text == "-" {
 		return "", nil
 	}
 	if strings.HasPrefix(text, "/") {
