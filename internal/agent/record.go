@@ -17,6 +17,9 @@ import (
 // undecidedRetry is how often a write is tried while the node cannot say whether it would count.
 const undecidedRetry = 2 * time.Millisecond
 
+// A named write waits for logCheckWait at most, and is then told to come again.
+const logCheckWait, logCheckRetry = 2 * time.Second, 5 * time.Millisecond
+
 // maxPooledEntry is the largest encoding whose memory is used again.
 const maxPooledEntry = 256 << 10
 
@@ -118,6 +121,9 @@ func (a *Agent) Write(w node.Write) (Pending, error) {
 	case summary.Bulky(w.Batches):
 		w.Batches = a.condense(w.Batches)
 	}
+	if feeder != "" {
+		a.awaitLogCheck()
+	}
 	p := Pending{log: &a.writes, dated: w.At != 0}
 	a.driveOnceDecided(func(now clock.Time) {
 		var taken node.Outcome
@@ -137,6 +143,15 @@ func (a *Agent) Write(w node.Write) (Pending, error) {
 		}
 	})
 	return p, err
+}
+
+// awaitLogCheck holds up a process's first named writes for the moment that it takes to ask its keepers.
+func (a *Agent) awaitLogCheck() {
+	for start, checking := time.Now(), false; time.Since(start) < logCheckWait; time.Sleep(logCheckRetry) {
+		if a.drive(func(now clock.Time) { checking = a.node.ChecksLog(now) }); !checking {
+			return
+		}
+	}
 }
 
 // driveOnceDecided is drive, but just after a pause it waits while the node finds out whether it has been replaced.

@@ -51,3 +51,60 @@ func TestAPositionIsGivenUnlessTheDiskIsAnOldSnapshot(t *testing.T) {
 		}
 	})
 }
+
+// retry sends a named write of one hit until the node takes it, and reports whether it was a duplicate.
+func (f *fleet) retry(machine int, named own.Feeder) (duplicate bool) {
+	f.t.Helper()
+	for limit := f.Now() + 3*f.Length; f.Now() < limit; f.until(f.Now() + 100*time.Millisecond) {
+		var taken node.Outcome
+		f.With(machine, func(n *node.Node, now clock.Time) {
+			hit := &summary.Batch{Counters: map[string]uint64{"hits": 1}}
+			taken, _ = n.Write(now, &node.Write{Write: own.Write{Batches: []*summary.Batch{hit}, Feeder: named}})
+		})
+		if taken.Counted {
+			return taken.Duplicate
+		}
+	}
+	f.t.Fatalf("#%d does not take %+v", machine, named)
+	return false
+}
+
+func TestARetryIsKnownOnAnotherDisk(t *testing.T) {
+	type change struct{ crashes, snapshot bool }
+	each(t, map[string]change{
+		"a stop and an empty disk": {}, "a crash and an empty disk": {crashes: true},
+		"a stop and a snapshot": {snapshot: true}, "a crash and a snapshot": {true, true},
+	}, func(t *testing.T, c change) {
+		f := startWith(t, inRegions(t, scenario.Options{Epochs: 20}, 6), sim.Options{Unfed: true})
+		f.until(f.midway(2))
+		f.retry(5, own.Feeder{ID: "f", Sequence: 1, Position: "old"})
+		f.until(f.midway(3))
+		snapshot := f.Disk(5).Clone()
+		f.retry(5, own.Feeder{ID: "f", Sequence: 3, Position: "new"})
+		f.retry(5, own.Feeder{ID: "g", Sequence: 1})
+		position, disk := "new", scenario.EmptyDisk
+		if c.crashes {
+			f.until(f.midway(4))
+			f.Kill(5)
+			position = ""
+		} else {
+			f.stop(5)
+		}
+		if c.snapshot {
+			f.Disk(5).Restore(snapshot)
+			disk = scenario.SameDisk
+		}
+		f.Start(5, disk)
+		if !f.retry(5, own.Feeder{ID: "g", Sequence: 1}) || !f.retry(5, own.Feeder{ID: "f", Sequence: 3}) {
+			t.Error("a retry was taken again")
+		}
+		f.With(5, func(n *node.Node, _ clock.Time) {
+			if latest, sure := n.LatestOf("f"); !sure || latest.Sequence != 3 || latest.Position != position {
+				t.Errorf("the latest write is %+v, want the position %q", latest, position)
+			}
+		})
+		if f.retry(5, own.Feeder{ID: "f", Sequence: 2}) || f.retry(5, own.Feeder{ID: "f", Sequence: 4}) || f.retry(4, own.Feeder{ID: "f", Sequence: 3}) {
+			t.Error("a new write was taken for a retry")
+		}
+	})
+}

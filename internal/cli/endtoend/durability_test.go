@@ -18,7 +18,6 @@ import (
 	"peerstat/api"
 	"peerstat/client"
 	"peerstat/internal/testtool"
-	"peerstat/internal/testtool/known"
 )
 
 // awaitSettled returns a window of the last whole minutes, once the present minute is in it and a counter has its total there.
@@ -251,23 +250,21 @@ func TestANumberedWriteIsTakenOnceThroughACrash(t *testing.T) {
 func TestARetryToAnAgentOnAnEmptyDiskCountsOnce(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
-	known.Bug(t, "A retry to an agent whose log is lost or behind counts twice", "counts 2 times", func(t *testing.T) {
-		stays := countedAgent(t)
-		answers := stays.answersOf(t, func() {
-			for range 2 {
-				a := startAgent(t, "pod", "fra", "--join", stays.bind, "--data-dir", t.TempDir())
-				testtool.Eventually(t, func() (bool, string) {
-					receipt, err := a.client.Record(t.Context(), hit(&api.Feeder{ID: "job", Sequence: 7}))
-					return receipt.Counted, fmt.Sprint(receipt, err)
-				})
-				a.Signal(t, syscall.SIGTERM)
-				a.ExitCode(t)
-			}
-		})
-		if n := counterTotal(answers, "hits"); n != 1 {
-			t.Errorf("the write counts %d times", n)
+	stays := countedAgent(t)
+	answers := stays.answersOf(t, func() {
+		for range 2 {
+			a := startAgent(t, "pod", "fra", "--join", stays.bind, "--data-dir", t.TempDir())
+			testtool.Eventually(t, func() (bool, string) {
+				receipt, err := a.client.Record(t.Context(), hit(&api.Feeder{ID: "job", Sequence: 7}))
+				return receipt.Counted, fmt.Sprint(receipt, err)
+			})
+			a.Signal(t, syscall.SIGTERM)
+			a.ExitCode(t)
 		}
 	})
+	if n := counterTotal(answers, "hits"); n != 1 {
+		t.Errorf("the write counts %d times", n)
+	}
 }
 
 func TestBadFeedersAndDatesNameTheCause(t *testing.T) {

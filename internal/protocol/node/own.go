@@ -14,7 +14,7 @@ import (
 
 func (n *Node) startBook() {
 	n.book = cmp.Or(n.cfg.Book, own.New())
-	n.book.Start(own.Host{ID: n.self.ID, Boot: n.boot, Epochs: n.epochs, Now: &n.now, Offload: n.offload, Place: n.place, Put: n.putOwn})
+	n.book.Start(own.Host{ID: n.self.ID, Boot: n.boot, Epochs: n.epochs, Now: &n.now, Offload: n.offload, Place: n.place, Put: n.putOwn, Stopping: n.Stopping})
 }
 
 func (n *Node) place() body.Place {

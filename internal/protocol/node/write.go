@@ -67,11 +67,15 @@ func (n *Node) Write(now clock.Time, w *Write) (Outcome, error) {
 	if n.exit.Stopping() {
 		return Outcome{}, ErrStopping
 	}
+	checking := (w.Feeder.ID != "" || w.Recovered) && n.ChecksLog(now)
 	seen, err := n.book.Seen(w.Feeder)
 	if err != nil || seen.Taken {
 		return Outcome{Receipt{Epoch: seen.Epoch, Counted: seen.Taken}, seen.Ticket, seen.Taken}, err
 	}
-	if w.Recovered && n.book.Checking() {
+	if checking {
+		if f := n.openFlight(); w.At == 0 && n.calendar.counts(f.epoch) {
+			f.spoiled = true
+		}
 		return Outcome{Receipt: Receipt{Epoch: n.calendar.open, Reason: CheckingLog}}, nil
 	}
 	if w.Recovered && n.book.Behind() {
@@ -97,10 +101,21 @@ func (n *Node) Write(now clock.Time, w *Write) (Outcome, error) {
 // CheckingLog is why a write must wait for what it needs from the log.
 const CheckingLog = "this node is finding out from its peers whether its log is up to date"
 
-// LatestOf returns a feeder's write with the highest sequence number, or the zero value. It is not sure while its position may be out of date.
+// ChecksLog has the node ask its keepers what its feeders have written, if it has not yet. It reports whether
+// it is waiting for their reply. A node that has not joined asks later, and takes no write until then.
+func (n *Node) ChecksLog(now clock.Time) bool {
+	if n.catchUp(now); n.book.WantCheck() {
+		n.run(now)
+	}
+	return n.book.Checking() && n.trusted() && !n.exit.Stopping()
+}
+
+// LogIsBehind reports whether keepers have shown that the node ran on after the log which this process found.
+func (n *Node) LogIsBehind() bool { return n.book.Behind() }
+
+// LatestOf returns a feeder's write with the highest sequence number, or the zero value. It is not sure while keepers are still to be asked.
 func (n *Node) LatestOf(feeder string) (latest own.Feeder, sure bool) {
-	latest = n.book.Latest(feeder)
-	return latest, latest.Position == "" || !n.book.Checking()
+	return n.book.Latest(feeder), feeder == "" || !n.book.Checking()
 }
 
 func (n *Node) takeLive(now clock.Time, w *Write) (Outcome, error) {

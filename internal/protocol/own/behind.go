@@ -1,50 +1,106 @@
 package own
 
 import (
-	"slices"
 	"time"
 
 	"peerstat/internal/base/ident"
 	"peerstat/internal/protocol/settle"
+	"peerstat/internal/protocol/settle/body"
 )
 
-// A log is behind if its node ran on after it: it is a snapshot of a disk, or the disk hung. Its rows do no harm, but a feeder that
-// went on from its position would write again what keepers have. Only they can tell, by having rows of this node from after the log's end.
+// A log is behind if its node ran on without it: the disk is new, a snapshot, or hung, or the node used another folder meanwhile.
+// Its rows do no harm, but it would take again what keepers already have. So each page marks the feeders that wrote in its epoch,
+// and a process asks its keepers for those marks before it takes a named write.
 
-// checkSpan is how much time after that end is looked at. It holds a whole hour, which is all that keepers have of old minutes.
-const checkSpan = 3 * time.Hour
+const (
+	// Keepers are asked for the rows from retryFor before the log's end on, or with no log for those of the last lookBack.
+	retryFor, lookBack = 15 * time.Minute, 6 * time.Hour
+	// memoMark stands for the feeders inside the agent. No other has an empty name.
+	memoMark = ""
+)
 
-// check is the question whether the log is behind.
+// check is the question whether the log is behind. A process with no feeder never asks it.
 type check struct {
-	// after is the last epoch that the log's own processes can have had, or zero if there is nothing to ask.
-	after         int64
-	asked, behind bool
+	// logEnd is the last epoch in which the recovered log is known to have been written, or zero.
+	logEnd int64
+	// began is the monotonic time of the process's first page.
+	began               time.Duration
+	wanted, asked, done bool
+	behind, unanswered  bool
 }
 
-// Checking reports whether positions and memos must wait until keepers have been asked.
-func (b *Book) Checking() bool { return b.check.after != 0 }
+// WantCheck has the keepers asked, unless the process is too old to get a retry of another's write. It reports whether that is news.
+func (b *Book) WantCheck() bool {
+	isNews := !b.check.wanted && b.age() < retryFor
+	b.check.wanted = b.check.wanted || isNews
+	return isNews
+}
+
+func (b *Book) age() time.Duration { return b.host.Now.Mono - b.check.began }
+
+// Checking reports whether named writes, positions and memos must wait until keepers have been asked.
+func (b *Book) Checking() bool { return b.check.wanted && !b.check.done }
 
 // Behind reports whether keepers have shown that the recovered memos are out of date.
 func (b *Book) Behind() bool { return b.check.behind }
 
 // Check asks the keepers, if that is still to be done. Call it once the node has joined. If none answers, the log is believed.
 func (b *Book) Check(read func(settle.Query, func([]settle.Row, error))) {
-	if !b.Checking() || b.check.asked {
+	c := &b.check
+	if !c.wanted || c.asked {
 		return
 	}
-	b.check.asked = true
-	from := settle.MinuteOf(b.host.Epochs, b.check.after).End()
-	q := settle.Query{Shelf: settle.Source{ID: b.host.ID}.Shelf(), From: from, To: from + int64(checkSpan/time.Second), Metrics: []string{"-"}}
-	if time.Duration(from)*time.Second > b.host.Now.Wall {
-		b.check.after = 0
-		return
+	c.asked = true
+	now, from := b.host.Now.Wall, b.host.Now.Wall-lookBack
+	if c.logEnd > 0 {
+		from = min(b.host.Epochs.Open(c.logEnd), now) - retryFor
 	}
-	read(q, func(rows []settle.Row, _ error) {
-		b.check = check{behind: slices.ContainsFunc(rows, func(r settle.Row) bool { return r.ID == b.host.ID && !b.isOwnBoot(r.Boot) })}
-		if b.check.behind {
-			b.feeders.forgetPositions()
-		}
+	if now-from > time.Hour { // Keepers have only the hours of old minutes.
+		from = from.Truncate(time.Hour)
+	}
+	q := settle.Query{Shelf: settle.Source{ID: b.host.ID}.Shelf(), From: int64(max(from, 0) / time.Second), To: int64((now + 2*time.Minute) / time.Second), Metrics: []string{"-"}}
+	read(q, func(rows []settle.Row, err error) {
+		c.done, c.unanswered = true, err != nil
+		b.learn(rows)
 	})
+}
+
+func (b *Book) learn(rows []settle.Row) {
+	c := &b.check
+	var marks []body.Mark
+	for _, r := range rows {
+		figures, err := body.Decode(r.Body)
+		if err != nil || r.ID != b.host.ID || b.isOwnBoot(r.Boot) {
+			continue
+		}
+		// A crash can come between a close and its snapshot, unless the epoch had writes.
+		_, last := figures.Span()
+		c.behind = c.behind || b.host.Epochs.MinuteOf(last) > b.host.Epochs.MinuteOf(c.logEnd+2)
+		for _, m := range figures.Marks() {
+			marks, c.behind = append(marks, m), c.behind || m.Epoch > c.logEnd
+		}
+	}
+	if c.behind = c.behind && c.logEnd > 0; c.behind {
+		b.feeders.forgetPositions()
+		b.memos.last++ // The gap tells every later process too.
+		b.noteMemo([]byte{})
+	}
+	for _, m := range marks {
+		if m.Feeder != memoMark {
+			b.feeders.learn(m)
+		}
+	}
+}
+
+// seal gives the open page its marks, once it takes no more writes.
+func (b *Book) seal(p *Page) {
+	if p == nil || p != b.unsealed {
+		return
+	}
+	b.unsealed, p.marks = nil, b.feeders.marks(b.host.Stopping())
+	if b.memos.unmarked {
+		b.memos.unmarked, p.marks = false, append(p.marks, body.Mark{Feeder: memoMark, Epoch: p.epoch})
+	}
 }
 
 func (b *Book) madeUpBoot(nth uint64) uint32 { return uint32(ident.Mix(uint64(b.host.Boot), nth, 0)) }

@@ -35,6 +35,8 @@ type Host struct {
 	Offload func(job, done func())
 	// Place returns the node's region, and how many nodes are expected.
 	Place func() body.Place
+	// Stopping reports whether the node has taken its last write.
+	Stopping func() bool
 	// Put hands a row to settlement.
 	Put func(settle.Row)
 }
@@ -53,6 +55,9 @@ type Book struct {
 	minutes    clock.EpochSet
 	madeUp     uint64
 	attendance attendance
+	// open is the epoch of the latest page. unsealed is that page, until it has its marks.
+	open     int64
+	unsealed *Page
 	// working is set while a job runs. Only it touches the rows' figures.
 	working bool
 
@@ -168,7 +173,7 @@ func (b *Book) addPages() bool {
 	// Rows leave once their writes are synced. Otherwise a power cut could leave a log that
 	// lacks writes which keepers have, but whose later entries outweigh the keepers' copy.
 	synced := wal.Needless
-	if slices.ContainsFunc(additions, func(a addition) bool { return slices.ContainsFunc(a.closed, (*Page).hasWrites) }) {
+	if slices.ContainsFunc(additions, func(a addition) bool { return slices.ContainsFunc(a.closed, (*Page).needsSync) }) {
 		synced = b.log.Barrier()
 	}
 	b.offload(func() {
@@ -196,7 +201,7 @@ func (b *Book) addPages() bool {
 // add returns the row's body with some more pages, or nil if it has nothing.
 func (r *row) add(pages []*Page) []byte {
 	for _, p := range pages {
-		r.figures = sum(r.figures, p.figures())
+		r.figures = body.Marked(sum(r.figures, p.figures()), p.epoch, p.marks)
 	}
 	if r.figures == nil {
 		return nil

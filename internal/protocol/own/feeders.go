@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"peerstat/internal/base/wire"
+	"peerstat/internal/protocol/settle/body"
 	"peerstat/internal/protocol/wal"
 )
 
@@ -71,18 +72,50 @@ type feeder struct {
 	runs      []run
 	forgotten uint64
 	position  string
-	epoch     int64
+	// epoch has its last write, and at was open then.
+	epoch, at int64
 	ticket    wal.Ticket
 	// unlogged is the highest number that may have missed the log.
 	unlogged uint64
 	// sure is set if the runs lack no number that was taken.
 	sure bool
-	used uint64
+	// unmarked is set until a page has a mark of its last write.
+	unmarked bool
+	used     uint64
 }
 
 type run struct{ first, last uint64 }
 
 func (f *feeder) highest() uint64 { return f.runs[len(f.runs)-1].last }
+
+// count rises with each number that is taken.
+func (f *feeder) count() uint64 {
+	n := f.forgotten
+	for _, r := range f.runs {
+		n += r.last - r.first + 1
+	}
+	return n
+}
+
+func (f *feeder) append(b []byte, position string) []byte {
+	b = wire.AppendInt(binary.AppendUvarint(binary.AppendVarint(wire.AppendBytes(b, position), f.at-f.epoch), f.forgotten), len(f.runs))
+	for _, r := range f.runs {
+		b = binary.AppendUvarint(binary.AppendUvarint(b, r.first), r.last-r.first)
+	}
+	return b
+}
+
+func readFeeder(r *wire.Reader, at int64) feeder {
+	f := feeder{at: at, position: string(r.Bytes(MaxPosition)), epoch: at - r.Varint(), forgotten: r.Uvarint()}
+	for range r.Int(maxRuns) {
+		first := r.Uvarint()
+		f.runs = append(f.runs, run{first, first + r.Uvarint()})
+	}
+	if f.runs == nil {
+		r.Fail("a feeder with no write")
+	}
+	return f
+}
 
 func (f *feeder) has(sequence uint64) bool {
 	return slices.ContainsFunc(f.runs, func(r run) bool { return r.first <= sequence && sequence <= r.last })
@@ -109,7 +142,7 @@ func (f *feeder) add(sequence uint64) {
 func (b *Book) Seen(named Feeder) (Seen, error) {
 	switch f := b.feeders.byID[named.ID]; {
 	case f == nil || named.Sequence == 0:
-		return Seen{Doubted: named.Sequence > 1}, nil
+		return Seen{Doubted: named.Sequence > 1 || named.Sequence == 1 && b.check.unanswered && b.age() < retryFor}, nil
 	case f.has(named.Sequence) && named.Sequence <= f.unlogged:
 		return Seen{Taken: true, Ticket: wal.Ended(wal.ErrSlow), Epoch: f.epoch}, nil
 	case f.has(named.Sequence):
@@ -129,7 +162,7 @@ func (b *Book) Latest(id string) Feeder {
 	return Feeder{}
 }
 
-func (t *feeders) take(named Feeder, epoch int64, ticket wal.Ticket) {
+func (t *feeders) take(named Feeder, epoch, open int64, ticket wal.Ticket) {
 	if named.ID == "" {
 		return
 	}
@@ -144,9 +177,52 @@ func (t *feeders) take(named Feeder, epoch int64, ticket wal.Ticket) {
 	t.writes++
 	f.add(named.Sequence)
 	f.epoch, f.ticket, f.sure, f.used, t.changed = epoch, ticket, ticket.Written != nil, t.writes, true
+	f.at, f.unmarked = max(f.at, open), true
 	if named.Sequence == f.highest() {
 		f.position = named.Position
 	}
+}
+
+// marks returns those of the feeders that have written since the last call. Only a process's last marks have positions.
+// After any other it may have taken more, which an answer has counted or its disk may yet deliver.
+func (t *feeders) marks(last bool) (marks []body.Mark) {
+	for _, id := range t.ids() {
+		f, position := t.byID[id], ""
+		if last && f.used > t.inherited {
+			position = f.position
+		}
+		if f.unmarked || position != "" {
+			f.unmarked, marks = false, append(marks, body.Mark{Feeder: id, Epoch: f.at, State: f.append(nil, position)})
+		}
+	}
+	return marks
+}
+
+// learn takes the mark of another process, unless the table has later writes of that feeder.
+func (t *feeders) learn(m body.Mark) {
+	r := wire.NewReader(m.State)
+	marked, f := readFeeder(r, m.Epoch), t.byID[m.Feeder]
+	if r.Err() != nil || len(m.Feeder) > MaxFeederID {
+		return
+	}
+	if f == nil {
+		f = t.admit(m.Feeder)
+	}
+	switch t.changed = true; cmp.Or(cmp.Compare(marked.at, f.at), cmp.Compare(marked.count(), f.count())) {
+	case 0:
+		f.position = cmp.Or(f.position, marked.position)
+	case 1:
+		t.writes++
+		marked.ticket, marked.used = wal.Needless, t.writes
+		*f = marked
+	}
+}
+
+func (t *feeders) lastWrite() (epoch int64) {
+	for _, f := range t.byID {
+		epoch = max(epoch, f.at)
+	}
+	return epoch
 }
 
 func (t *feeders) admit(id string) *feeder {
@@ -173,11 +249,7 @@ func (t *feeders) save(log *wal.Log) {
 	b := wire.AppendInt(wire.AppendBool(wire.AppendBytes(nil, t.name), t.stopped), len(t.byID))
 	for _, id := range t.ids() {
 		f := t.byID[id]
-		b = wire.AppendBool(binary.AppendVarint(wire.AppendBytes(wire.AppendBytes(b, id), f.position), f.epoch), f.sure && t.stopped)
-		b = wire.AppendInt(binary.AppendUvarint(b, f.forgotten), len(f.runs))
-		for _, r := range f.runs {
-			b = binary.AppendUvarint(binary.AppendUvarint(b, r.first), r.last-r.first)
-		}
+		b = wire.AppendBool(f.append(binary.AppendVarint(wire.AppendBytes(b, id), f.at), f.position), f.sure && t.stopped)
 	}
 	t.changed = false
 	log.Snapshot(feedersStream, 0, wire.AppendBool(b, t.leaves))
@@ -194,12 +266,8 @@ func (t *feeders) load(log *wal.Log, cfg Config) error {
 	for range r.Int(MaxFeeders) {
 		f := t.admit(string(r.Bytes(MaxFeederID)))
 		t.writes++
-		*f = feeder{position: string(r.Bytes(MaxPosition)), epoch: r.Varint(), sure: r.Bool(), forgotten: r.Uvarint(), used: t.writes}
-		for range r.Int(maxRuns) {
-			first := r.Uvarint()
-			f.runs = append(f.runs, run{first, first + r.Uvarint()})
-		}
-		if r.Err() != nil || f.runs == nil {
+		*f = readFeeder(r, r.Varint())
+		if f.sure, f.used = r.Bool(), t.writes; r.Err() != nil {
 			t.byID, t.sound = nil, false
 			return fmt.Errorf("the table of feeders %w", wal.ErrDamaged)
 		}

@@ -37,6 +37,8 @@ type memoFile struct {
 type memos struct {
 	// last is the number of the last memo. They count on from one process to the next.
 	last uint64
+	// unmarked is set if the open page has any.
+	unmarked bool
 	// unsaved is the encoding of those that are in no file.
 	unsaved   []byte
 	files     []memoFile
@@ -56,7 +58,7 @@ func (b *Book) noteMemo(data []byte) []byte {
 	if data == nil || !b.HasDisk() {
 		return nil
 	}
-	m.last++
+	m.last, m.unmarked = m.last+1, true
 	start := len(m.unsaved)
 	m.unsaved = memo{m.last, data}.append(m.unsaved)
 	return m.unsaved[start:]

@@ -2,6 +2,7 @@ package own_test
 
 import (
 	"errors"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -29,8 +30,9 @@ type host struct {
 	t    *testing.T
 	disk *disktest.Disk
 	// kept is what the keepers have. They hear nothing while cut is set.
-	kept map[settle.Key]settle.Row
-	cut  bool
+	kept     map[settle.Key]settle.Row
+	cut      bool
+	stopping bool
 
 	now      clock.Time
 	boot     uint32
@@ -58,7 +60,8 @@ func (h *host) start(isCopy bool) {
 	h.log, h.book, h.jobs, h.boot = log, book, nil, h.boot+1
 	book.Start(own.Host{
 		ID: ident.Of("r", "a"), Boot: h.boot, Epochs: epochs, Now: &h.now, Place: func() body.Place { return body.Place{Region: "r", Expected: 1, ExpectedHere: 1} },
-		Offload: func(job, done func()) { h.jobs = append(h.jobs, job, done) },
+		Stopping: func() bool { return h.stopping },
+		Offload:  func(job, done func()) { h.jobs = append(h.jobs, job, done) },
 		Put: func(r settle.Row) {
 			if !h.cut {
 				if r.Weight > h.kept[r.Key].Weight {
@@ -459,4 +462,77 @@ func TestMemosOutlastTheirEntriesAndACopysAreNeverCurrent(t *testing.T) {
 		h.settle()
 	}
 	restart(false, "", 0)
+}
+
+// check has the book ask its keepers, who fail with any error that is given.
+func (h *host) check(err error) {
+	h.book.WantCheck()
+	h.book.Check(func(_ settle.Query, done func([]settle.Row, error)) {
+		if err != nil {
+			done(nil, err)
+		} else {
+			done(slices.Collect(maps.Values(h.kept)), nil)
+		}
+	})
+}
+
+func TestOnAnEmptyDiskAWriteIsKnownOrElseDoubted(t *testing.T) {
+	h := newHost(t)
+	h.write(count(1), own.Feeder{ID: "f", Sequence: 1})
+	h.book.LogLate(h.epoch-5000, h.encoded(count(1), own.Feeder{ID: "f", Sequence: 2}))
+	h.settle()
+	h.disk = new(disktest.Disk)
+	h.start(false)
+	h.check(settle.ErrUnreached)
+	h.expectSeen(1, false, true)
+	h.start(false)
+	h.check(nil)
+	h.expectSeen(1, true, false)
+	h.expectSeen(2, true, false)
+	h.expectSeen(3, false, true)
+}
+
+// It was told to begin again, by a process that reached no keeper. Its old numbers must not make its new writes pass for retries.
+func TestAFeedersLatestNumbersReplaceItsOlderOnes(t *testing.T) {
+	h := newHost(t)
+	for sequence := range uint64(5) {
+		h.write(count(1), own.Feeder{ID: "f", Sequence: sequence + 1})
+	}
+	h.settle()
+	first := h.disk
+	h.disk = new(disktest.Disk)
+	h.start(false)
+	h.write(count(1), own.Feeder{ID: "f", Sequence: 1})
+	h.settle()
+	h.disk = first
+	h.start(false)
+	h.check(nil)
+	h.expectSeen(2, false, true)
+}
+
+func TestMemosAreBehindOnlyIfAnotherFolderHasLaterOnes(t *testing.T) {
+	for _, elsewhere := range []bool{false, true} {
+		h := newHost(t)
+		note := func() {
+			h.page.Log(&own.Write{Memo: []byte("a"), Encoded: h.encoded(&summary.Batch{}, own.Feeder{}).Encoded})
+			h.settle()
+		}
+		note()
+		first := h.disk
+		if elsewhere {
+			h.disk = new(disktest.Disk)
+		}
+		h.start(false)
+		note()
+		h.disk = first
+		h.start(false)
+		if h.check(nil); h.book.Behind() != elsewhere {
+			t.Errorf("behind is %v, want %v", h.book.Behind(), elsewhere)
+		}
+		h.settle()
+		h.start(false)
+		if _, current := h.book.Memos(); (current == 0) != elsewhere {
+			t.Errorf("the next process has %d current memos, after another folder: %v", current, elsewhere)
+		}
+	}
 }

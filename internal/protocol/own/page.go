@@ -24,12 +24,16 @@ type Page struct {
 	ticket wal.Ticket
 	// entries are the writes of a late page. Those of any other are in the node's Readings.
 	entries [][]byte
+	marks   []body.Mark
 	// figures is set by the close. It runs beside the node.
 	figures func() *body.Body
 }
 
 // Begin returns the page of an epoch that has just opened. The pages before it take no more writes, and each must be closed sooner or later.
 func (b *Book) Begin(epoch int64) *Page {
+	if b.seal(b.unsealed); b.open == 0 {
+		b.check.began = b.host.Now.Mono
+	}
 	b.closeLate()
 	b.attendance.begin(epoch)
 	minute := settle.MinuteOf(b.host.Epochs, epoch)
@@ -40,6 +44,7 @@ func (b *Book) Begin(epoch int64) *Page {
 		}
 	}
 	p := b.newPage(b.rowFor(minute, false), epoch)
+	b.open, b.unsealed = epoch, p
 	p.place = b.host.Place()
 	p.place.Expected = max(p.place.Expected, 1)
 	return p
@@ -58,8 +63,8 @@ func (p *Page) Log(w *Write) wal.Ticket {
 		return wal.Needless
 	}
 	var room [64]byte
-	p.append(w.head(room[:0], p.epoch, p.place), w.Encoded, p.book.noteMemo(w.Memo))
-	p.book.feeders.take(w.Feeder, p.epoch, p.ticket)
+	p.append(w.head(room[:0], p.epoch, p.epoch, p.place), w.Encoded, p.book.noteMemo(w.Memo))
+	p.book.feeders.take(w.Feeder, p.epoch, p.epoch, p.ticket)
 	if len(p.book.memos.unsaved) > memoFileBytes {
 		p.book.saveMemos()
 	}
@@ -67,6 +72,8 @@ func (p *Page) Log(w *Write) wal.Ticket {
 }
 
 func (p *Page) hasWrites() bool { return p.ticket.Written != nil }
+
+func (p *Page) needsSync() bool { return p.hasWrites() || p.marks != nil }
 
 func (p *Page) append(parts ...[]byte) {
 	r := p.row
@@ -77,6 +84,7 @@ func (p *Page) append(parts ...[]byte) {
 
 // Close ends a page whose epoch counts the node. The function returns the node's summary of itself, and may take long.
 func (p *Page) Close(leaf func() *summary.Summary) {
+	p.book.seal(p)
 	if !p.book.attend(p.epoch) { // The clock has gone back.
 		p.CloseUncounted(leaf, false)
 		return
@@ -88,6 +96,7 @@ func (p *Page) Close(leaf func() *summary.Summary) {
 // CloseUncounted ends a page whose epoch the node sits out. The summary has what it had confirmed before it knew that.
 // Unless its clock is sure, it does not say yet that it sat out, since this may not be the epoch that the fleet is in.
 func (p *Page) CloseUncounted(leaf func() *summary.Summary, clockIsSure bool) {
+	p.book.seal(p)
 	var satOut *body.Body
 	if clockIsSure && p.book.attend(p.epoch) {
 		satOut = body.SatOut(p.epoch, p.epoch)
@@ -105,8 +114,8 @@ func (b *Book) LogLate(epoch int64, w *Write) wal.Ticket {
 	if w.IsBlank() {
 		return wal.Needless
 	}
-	ticket := b.logLate(epoch, slices.Concat(w.head(nil, epoch, body.Place{}), w.Encoded, b.noteMemo(w.Memo)))
-	b.feeders.take(w.Feeder, epoch, ticket)
+	ticket := b.logLate(epoch, slices.Concat(w.head(nil, epoch, b.open, body.Place{}), w.Encoded, b.noteMemo(w.Memo)))
+	b.feeders.take(w.Feeder, epoch, b.open, ticket)
 	return ticket
 }
 

@@ -50,9 +50,8 @@ func Open(cfg Config) (*Book, error) {
 	b.recallAttendance(cfg)
 	b.memos.order(b.log, b.feeders.sound)
 	b.feeders.recovered(b.log, cfg.Name)
-	if last := b.attendance.accounted.Last(); last > 0 && (b.feeders.hasPositions() || b.memos.recovered != nil) {
-		b.check.after = last + 2 // A crash can come between a close and its snapshot.
-	}
+	b.check.logEnd = max(b.check.logEnd, b.attendance.accounted.Last(), b.feeders.lastWrite())
+	b.check.wanted = b.feeders.hasPositions() || b.memos.recovered != nil
 	for _, r := range b.rebuilt {
 		b.log.Snapshot(streamOf(r.Key), r.Weight, r.Body)
 	}
@@ -85,7 +84,8 @@ func (b *Book) rebuild(key settle.Key, cfg Config) error {
 		if err != nil {
 			return
 		}
-		b.feeders.take(e.Feeder, e.epoch, wal.Ticket{})
+		b.feeders.take(e.Feeder, e.epoch, e.epoch+e.late, wal.Ticket{})
+		b.check.logEnd = max(b.check.logEnd, e.epoch+e.late)
 		if e.memo.data != nil {
 			b.memos.recovered = append(b.memos.recovered, memo{e.memo.number, slices.Clone(e.memo.data)})
 		}

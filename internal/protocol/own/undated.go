@@ -28,7 +28,7 @@ func (b *Book) Hold(epoch int64, w *Write) {
 		_ = w.Encode(nil) // It is valid.
 	}
 	if !w.IsBlank() {
-		entry := append(w.head(nil, epoch, body.Place{}), w.Encoded...)
+		entry := append(w.head(nil, epoch, epoch, body.Place{}), w.Encoded...)
 		u.epochs, u.entries, u.bytes = append(u.epochs, epoch), append(u.entries, entry), u.bytes+len(entry)+entryOverhead
 	}
 }

@@ -12,7 +12,7 @@ import (
 
 // Write is readings that are taken together or not at all. Its entry in the log is:
 //
-//	epoch | nodes expected in the fleet and the region, or zeros if the write only settles | feeder's id, and with one: sequence number, position | batches | any memo
+//	epoch | how much later the open one is | nodes expected in the fleet and the region, or zeros if the write only settles | feeder's id, and with one: sequence number, position | batches | any memo
 type Write struct {
 	Batches []*summary.Batch
 	Feeder  Feeder
@@ -35,8 +35,8 @@ func (w *Write) Encode(room []byte) (err error) {
 	return err
 }
 
-func (w *Write) head(b []byte, epoch int64, at body.Place) []byte {
-	b = wire.AppendInt(wire.AppendInt(binary.AppendVarint(b, epoch), at.Expected), at.ExpectedHere)
+func (w *Write) head(b []byte, epoch, open int64, at body.Place) []byte {
+	b = wire.AppendInt(wire.AppendInt(binary.AppendVarint(binary.AppendVarint(b, epoch), open-epoch), at.Expected), at.ExpectedHere)
 	b = wire.AppendBytes(b, w.Feeder.ID)
 	if w.Feeder.ID != "" {
 		b = wire.AppendBytes(binary.AppendUvarint(b, w.Feeder.Sequence), w.Feeder.Position)
@@ -46,14 +46,14 @@ func (w *Write) head(b []byte, epoch int64, at body.Place) []byte {
 
 type entry struct {
 	Write
-	memo  memo
-	epoch int64
-	place body.Place
+	memo        memo
+	epoch, late int64
+	place       body.Place
 }
 
 func readEntry(b []byte) (entry, error) {
 	r := wire.NewReader(b)
-	e := entry{epoch: r.Varint(), place: body.Place{Expected: r.Int(math.MaxInt32), ExpectedHere: r.Int(math.MaxInt32)}}
+	e := entry{epoch: r.Varint(), late: r.Varint(), place: body.Place{Expected: r.Int(math.MaxInt32), ExpectedHere: r.Int(math.MaxInt32)}}
 	if e.Feeder.ID = string(r.Bytes(MaxFeederID)); e.Feeder.ID != "" {
 		e.Feeder.Sequence, e.Feeder.Position = r.Uvarint(), string(r.Bytes(MaxPosition))
 	}

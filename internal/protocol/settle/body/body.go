@@ -33,6 +33,7 @@ type Body struct {
 	stripes int
 	// own is the account of the processes' rows, and live that of the live answers.
 	own, live account
+	marks     []Mark
 }
 
 // account says how far one view of some epochs has come. Each field adds up across nodes and across time.
@@ -125,14 +126,16 @@ func accounts(parts []*Body) *Body {
 		sum.region, sum.groups = cmp.Or(sum.region, part.region), sum.groups|part.groups
 		sum.own.add(part.own)
 		sum.live.add(part.live)
+		sum.marks = append(sum.marks, part.marks...)
 	}
+	sum.marks = latest(sum.marks)
 	return sum
 }
 
 // Bytes returns the encoding: a section of accounts, which may grow, and then the period or the window.
 func (b *Body) Bytes() []byte {
 	head := wire.AppendBytes(wire.AppendInt(wire.AppendBool(nil, b.window != nil), b.stripes), b.region)
-	encoded := wire.AppendBytes(nil, b.live.append(b.own.append(binary.AppendUvarint(head, b.groups))))
+	encoded := wire.AppendBytes(nil, appendMarks(b.live.append(b.own.append(binary.AppendUvarint(head, b.groups))), b.marks))
 	if b.window != nil {
 		return b.window.Append(encoded)
 	}
@@ -178,7 +181,7 @@ func decodeHead(encoded []byte) (b *Body, isWindow bool, r *wire.Reader) {
 	head := wire.NewReader(r.Bytes(len(encoded)))
 	isWindow = head.Bool()
 	b = &Body{stripes: head.Int(engine.MaxStripes), region: string(head.Bytes(ident.MaxName)), groups: head.Uvarint(), own: readAccount(head), live: readAccount(head)}
-	if head.Err() != nil {
+	if b.marks = readMarks(head); head.Err() != nil {
 		r.Fail("bad accounts")
 	}
 	return b, isWindow, r

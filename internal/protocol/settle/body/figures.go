@@ -87,7 +87,7 @@ func (f Figures) Add(rows []settle.Row) ([]byte, error) {
 	defer f.Turns.Take(bytesOf(rows))()
 	return encode(fold(rows, func(row settle.Row) (*Body, error) {
 		b := f.decode(row, nil)
-		if row.Level == settle.Region {
+		if b.marks = nil; row.Level == settle.Region {
 			b.region, b.groups = "", 1<<(row.ID.Region>>(32-groupBits))
 		}
 		return b, nil
@@ -192,7 +192,7 @@ func (b *Body) closed(level settle.Level, first, last int64) (*Body, error) {
 // choose returns the best of the processes' view and the live one. Either may have no period.
 func choose(first, last int64, own, live *Body) (*Body, error) {
 	s, err := summary.Settle(first, last, own.period, live.period)
-	best := &Body{window: s.Window, region: own.region, groups: own.groups, own: own.own, live: live.live}
+	best := &Body{window: s.Window, region: own.region, groups: own.groups, own: own.own, live: live.live, marks: own.marks}
 	best.own.owed, best.live.owed = s.OwnOwed, s.LiveOwed
 	return best, err
 }
