@@ -70,15 +70,15 @@ func TestABequestIsNotTakenOnceAnEarlierReleaseHasRun(t *testing.T) {
 	}
 }
 
-func TestABequestIsNotTakenOnceAProcessHasRunOnAnotherFolder(t *testing.T) {
-	known.Bug(t, "A change of folder that is undone at once counts growth twice", "the third process inherits", func(t *testing.T) {
+func TestABequestIsNotTakenOnceAProcessHasRunUnderAnotherName(t *testing.T) {
+	known.Bug(t, "A change of name that is undone counts OTLP growth twice", "the third process inherits", func(t *testing.T) {
 		dir := t.TempDir()
 		a := prepare(t, Config{Name: "a", Bind: "127.0.0.1:0", DataDir: dir})
 		a.mu.Lock()
 		a.cfg.Epoch = time.Minute
 		a.mu.Unlock()
 		bequeath(t, a, dir)
-		prepare(t, Config{Name: "a", Bind: "127.0.0.1:0", DataDir: t.TempDir()}).Inherit("feeder")
+		prepare(t, Config{Name: "b", Bind: "127.0.0.1:0", DataDir: t.TempDir()}).Inherit("feeder")
 		if got := a.Inherit("feeder"); got != nil {
 			t.Errorf("the third process inherits %q", got)
 		}

@@ -41,7 +41,7 @@ func (s receiptless) Record(epoch *int64, batches ...*summary.Batch) (api.Receip
 	return pending.receipt, err
 }
 
-// Backdated returns the agent as a sink for readings that come from Memos. They only settle, as of a wall time.
+// Backdated returns the agent as a sink for readings that only settle, as of a wall time. It waits for no disk.
 func (a *Agent) Backdated(at time.Duration) local.Sink { return backdated{a, at} }
 
 type backdated struct {
@@ -50,14 +50,20 @@ type backdated struct {
 }
 
 func (s backdated) Record(_ *int64, batches ...*summary.Batch) (api.Receipt, error) {
-	pending, err := s.Write(node.Write{Write: own.Write{Batches: batches}, At: s.at, Recovered: true})
-	return pending.Receipt(false), err
+	pending, err := s.Write(node.Write{Write: own.Write{Batches: batches}, At: s.at})
+	return pending.receipt, err
 }
 
 // Memos returns, once, those that earlier processes logged with their writes. See own.Book.Memos.
 func (a *Agent) Memos() (all [][]byte, current int) {
 	all, a.writes.memos = a.writes.memos, nil
 	return all, a.writes.currentMemos
+}
+
+// LogIsBehind reports whether the node ran on after Memos and the bequests were written, as on another folder. That is known soon after it has joined.
+func (a *Agent) LogIsBehind() (behind, known bool) {
+	a.drive(func(clock.Time) { behind, known = a.node.LogIsBehind() })
+	return behind, known
 }
 
 // Pending is a write that the node has answered, and that may not have reached the disk yet.

@@ -68,9 +68,7 @@ type heirs interface {
 	// A note outlasts any.
 	KeepNotes(ctx context.Context, feeder string, notes <-chan []byte)
 	LastNote(feeder string) []byte
-	// A memo is logged with its write, so it outlasts a crash exactly if that does. Backdated takes what a crash left unrecorded.
-	Memos() (all [][]byte, current int)
-	Backdated(at time.Duration) local.Sink
+	otlp.Log
 	// LastSaved is a time at which an earlier process ran, or zero.
 	LastSaved() time.Time
 }
@@ -167,8 +165,7 @@ func otlpAddon(flags *pflag.FlagSet, scales *growth.Scales) starter {
 		*h.Leavers = append(*h.Leavers, receiver.Leave)
 		receiver.Resume(h.Heirs.Inherit("otlp"))
 		receiver.Recall(h.Heirs.LastNote("otlp-senders"))
-		memos, current := h.Heirs.Memos()
-		receiver.Recover(memos, current, h.Heirs.Backdated)
+		receiver.Recover(h.Heirs)
 		h.Feeders.Go(func() { h.Heirs.KeepNotes(ctx, "otlp-senders", receiver.Notes()) })
 		h.Feeders.Go(func() {
 			receiver.Run(ctx)

@@ -213,6 +213,30 @@ func TestAFolderFromABackupCountsNoRunningTotalTwice(t *testing.T) {
 	witness.awaitTotal(t, "n", 111)
 }
 
+func TestAChangeOfFolderThatIsUndoneCountsNoRunningTotalTwice(t *testing.T) {
+	testtool.Long(t)
+	t.Parallel()
+	witness := startAgent(t, "witness", "fra", "--epoch", "2s")
+	a := startRestartable(t, "a", witness.bind)
+	witness.awaitCount(t, 2, 2)
+	a.awaitOpen(t)
+	start, first := time.Now(), a.dir
+	report := func(total int) {
+		testtool.Eventually(t, func() (bool, string) {
+			return postSum(a.http, cumulative, start, time.Now(), total) == http.StatusOK, "the report is refused"
+		})
+	}
+	report(10)
+	a.restart(t, func() { a.dir = t.TempDir() })
+	report(20) // only a base
+	report(120)
+	a.restart(t, func() { a.dir = first })
+	report(120)
+	report(121)
+	witness.awaitTotal(t, "n", 111)
+	witness.awaitSettled(t, "n", 111)
+}
+
 func TestANodeThatStopsOrLeavesRecordsTheRestOfASlowReport(t *testing.T) {
 	each(t, map[string]func(*testing.T, *agent){
 		"stop":  func(t *testing.T, a *agent) { a.Signal(t, syscall.SIGTERM) },

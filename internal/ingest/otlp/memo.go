@@ -161,13 +161,25 @@ type inheritance struct {
 	// bases are its running totals, until their series report again.
 	bases map[uint64]base
 	at    time.Duration
-	sink  func(at time.Duration) local.Sink
+	// isUnchecked is set from the time of the recovery until the log is known to be up to date, or behind.
+	isUnchecked bool
+	recovered   time.Duration
 }
 
-// Recover takes the memos that earlier processes logged, of which the last so many are current. Call it after Resume and Recall.
-// The growth that they had waiting goes to a sink that only settles, as of some time.
-func (r *Receiver) Recover(memos [][]byte, current int, late func(at time.Duration) local.Sink) {
-	r.inherited = inheritance{debts: map[uint64]debt{}, bases: map[uint64]base{}, sink: late}
+// Log is the agent's write log.
+type Log interface {
+	// Memos returns those that earlier processes logged, of which the last so many are current.
+	Memos() (all [][]byte, current int)
+	// LogIsBehind reports whether the node has counted more since then, once that is known.
+	LogIsBehind() (behind, known bool)
+	// Backdated returns a sink for readings that only settle, as of some time.
+	Backdated(at time.Duration) local.Sink
+}
+
+// Recover takes what earlier processes logged. Call it after Resume and Recall. The growth that they had waiting only settles.
+func (r *Receiver) Recover(log Log) {
+	memos, current := log.Memos()
+	r.log, r.inherited = log, inheritance{debts: map[uint64]debt{}, bases: map[uint64]base{}, isUnchecked: true, recovered: r.now()}
 	for i, encoded := range memos {
 		m, ok := decodeMemo(encoded)
 		if !ok {
@@ -192,13 +204,32 @@ func (r *Receiver) Recover(memos [][]byte, current int, late func(at time.Durati
 	}
 }
 
+// checkInherited reports whether the totals of earlier processes may be used. It forgets them if they prove out of date.
+func (r *Receiver) checkInherited() bool {
+	left := &r.inherited
+	if !left.isUnchecked || !r.resumed && len(left.debts)+len(left.bases) == 0 {
+		left.isUnchecked = false
+		return true
+	}
+	behind, known := r.log.LogIsBehind()
+	if left.isUnchecked = !known; behind {
+		clear(left.debts)
+		clear(left.bases)
+		clear(r.senders)
+		clear(r.origins)
+		r.since, r.table, r.size, r.resumed = left.recovered, growth.NewTable(tableRoom), 0, false
+		r.expectNoted()
+	}
+	return known
+}
+
 // payInherited records the inheritance, if the node takes it now. The caller holds the mutex.
 func (r *Receiver) payInherited() {
 	if r.now()-r.since > maxSpan {
 		r.inherited.bases = nil
 	}
-	left := r.inherited
-	if len(left.debts) == 0 {
+	left := &r.inherited
+	if !r.checkInherited() || len(left.debts) == 0 {
 		return
 	}
 	e := entry{Receiver: r, write: growth.NewWrite(r.rounder), memo: new(memo), now: r.now()}
@@ -212,7 +243,7 @@ func (r *Receiver) payInherited() {
 		}
 	}
 	e.attachMemo()
-	if receipt, err := e.write.Record(left.sink(left.at), nil); err != nil || receipt.Counted {
+	if receipt, err := e.write.Record(r.log.Backdated(left.at), nil); err != nil || receipt.Counted {
 		clear(r.inherited.debts)
 	}
 }

@@ -2,6 +2,7 @@ package otlp
 
 import (
 	"fmt"
+	"net/http"
 	"testing"
 	"time"
 
@@ -14,8 +15,9 @@ import (
 // books adds up what a node takes of one counter and one histogram, live or not, and keeps the memos.
 type books struct {
 	local.Sink
-	memos    [][]byte
-	n, reads uint64
+	memos          [][]byte
+	n, reads       uint64
+	asking, behind bool
 }
 
 func (b *books) Record(_ *int64, batches ...*summary.Batch) (api.Receipt, error) {
@@ -26,6 +28,40 @@ func (b *books) Record(_ *int64, batches ...*summary.Batch) (api.Receipt, error)
 		}
 	}
 	return api.Receipt{Counted: true}, nil
+}
+
+func (b *books) Memos() ([][]byte, int)             { return b.memos, len(b.memos) }
+func (b *books) LogIsBehind() (behind, known bool)  { return b.behind, !b.asking }
+func (b *books) Backdated(time.Duration) local.Sink { return b }
+
+func TestTotalsThatProveOutOfDateAreOnlyABase(t *testing.T) {
+	for behind, want := range map[bool]uint64{false: 1011, true: 11} {
+		r := newRig()
+		log := &books{Sink: r.sink}
+		r.Receiver = newReceiver(r.cfg, log, r.sink.now)
+		report := func(at, total int) int {
+			r.close()
+			return r.post(jsonFormat, "", []byte(request("a", metric("n", "sum", 2, point(10, at, fmt.Sprint(`"asInt": `, total)))))).Code
+		}
+		report(18, 10)
+		r.stop()
+		state := r.State()
+		r.Receiver = newReceiver(r.cfg, log, r.sink.now)
+		r.Resume(state)
+		r.Recover(log)
+		if log.asking = true; report(28, 1000) != http.StatusServiceUnavailable {
+			t.Error("a report was taken before the keepers had replied")
+		}
+		log.asking, log.behind = false, behind
+		report(38, 1010)
+		report(48, 1011)
+		for range 5 {
+			r.close()
+		}
+		if log.n != want {
+			t.Errorf("%d of %d", log.n, want)
+		}
+	}
 }
 
 // Each report spans six epochs, so most of it is still waiting at each crash, after which one or both of the last two are sent again.
@@ -41,7 +77,7 @@ func TestCrashesLoseNoConfirmedGrowthAndRepeatNone(t *testing.T) {
 			}
 			r.Receiver = newReceiver(r.cfg, log, r.sink.now)
 			r.Recall(note)
-			r.Recover(log.memos, len(log.memos), func(time.Duration) local.Sink { return log })
+			r.Recover(log)
 		}
 		crash()
 		var reports [][]byte
@@ -90,7 +126,7 @@ func TestGrowthAfterAReportThatWaitedOutACrashSettles(t *testing.T) {
 	note := <-r.notes
 	r.Receiver = newReceiver(r.cfg, log, r.sink.now)
 	r.Recall(note)
-	r.Recover(log.memos, len(log.memos), func(time.Duration) local.Sink { return log })
+	r.Recover(log)
 	r.close()
 	report(48, 38)
 	r.close()

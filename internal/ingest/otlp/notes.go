@@ -136,7 +136,12 @@ func (r *Receiver) Recall(note []byte) {
 	if max(taken.horizon, taken.older.latest, taken.newer.latest) <= r.now() { // Otherwise its clock was wrong.
 		r.repeats = taken
 	}
-	for service, one := range noted {
+	r.expectNoted()
+}
+
+// expectNoted misses the services of the last process's note, until their senders have reported to this one.
+func (r *Receiver) expectNoted() {
+	for service, one := range r.noted {
 		expected := *one
 		expected.until = r.now() + r.cfg.Epoch + patience(min(one.interval, maxSpan), r.cfg.Epoch)
 		r.expected[service] = &expected

@@ -24,8 +24,6 @@ type Write struct {
 	At time.Duration
 	// NoReceipt is for input whose sender cannot be told to send it again. What the open epoch will not count then settles, if it can be dated.
 	NoReceipt bool
-	// Recovered is for readings that come from the memos of an earlier process. If the log proves to be behind, only the write's own memo is taken.
-	Recovered bool
 }
 
 // Receipt says where readings went.
@@ -67,7 +65,7 @@ func (n *Node) Write(now clock.Time, w *Write) (Outcome, error) {
 	if n.exit.Stopping() {
 		return Outcome{}, ErrStopping
 	}
-	checking := (w.Feeder.ID != "" || w.Recovered) && n.ChecksLog(now)
+	checking := w.Feeder.ID != "" && n.ChecksLog(now)
 	seen, err := n.book.Seen(w.Feeder)
 	if err != nil || seen.Taken {
 		return Outcome{Receipt{Epoch: seen.Epoch, Counted: seen.Taken}, seen.Ticket, seen.Taken}, err
@@ -77,9 +75,6 @@ func (n *Node) Write(now clock.Time, w *Write) (Outcome, error) {
 			f.spoiled = true
 		}
 		return Outcome{Receipt: Receipt{Epoch: n.calendar.open, Reason: CheckingLog}}, nil
-	}
-	if w.Recovered && n.book.Behind() {
-		w.Batches, w.Encoded = nil, nil
 	}
 	if n.book.HasDisk() || w.At != 0 {
 		if err := w.Encode(nil); err != nil {
@@ -111,7 +106,7 @@ func (n *Node) ChecksLog(now clock.Time) bool {
 }
 
 // LogIsBehind reports whether keepers have shown that the node ran on after the log which this process found.
-func (n *Node) LogIsBehind() bool { return n.book.Behind() }
+func (n *Node) LogIsBehind() (behind, known bool) { return n.book.Behind(), !n.book.Checking() }
 
 // LatestOf returns a feeder's write with the highest sequence number, or the zero value. It is not sure while keepers are still to be asked.
 func (n *Node) LatestOf(feeder string) (latest own.Feeder, sure bool) {
