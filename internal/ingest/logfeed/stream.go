@@ -115,14 +115,9 @@ func (s *Stream) Run(ctx context.Context, pipe io.Reader) error {
 	return s.follow(ctx, s.lines.cfg.Path)
 }
 
-// epochsWith returns the calendar in which an epoch is open now. A feeder's token may not read the status, but
-// an epoch's number gives its length: to a millisecond up to twenty minutes, and to a second beyond.
+// epochsWith returns the calendar in which an epoch is open now.
 func epochsWith(open int64, now time.Time) clock.Epochs {
-	length := time.Duration(float64(now.UnixNano()) / (float64(max(open, 0)) + 0.5))
-	if length > 20*time.Minute {
-		return clock.Epochs{Length: length.Round(time.Second)}
-	}
-	return clock.Epochs{Length: max(length.Round(time.Millisecond), time.Second)}
+	return clock.Epochs{Length: api.EpochLength(open, now)}
 }
 
 func (s *Stream) forward(ctx context.Context, source chunkSource) error {

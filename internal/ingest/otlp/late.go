@@ -4,15 +4,24 @@ package otlp
 //
 // A steady sender has an epoch's worth for every later epoch, so such growth has no right place. It is kept, and counts at once
 // in an epoch that is flagged. Left to wait its turn, it would make all the series' later figures that much older.
+// What is later than lateLive only settles, at its own time, so that the end of a long gap does not look like a burst.
 
 import (
 	"time"
 
+	"peerstat/internal/figures/summary"
 	"peerstat/internal/ingest/growth"
 )
 
 // maxSpan is the longest that one report is spread over.
 const maxSpan = time.Hour
+
+const (
+	// lateLive is how late growth may be and still count in an answer. It covers restarts and retries, which must take nothing from their sum.
+	lateLive = growth.MaxAge
+	// maxLateParts is into how many times a series' older growth is cut.
+	maxLateParts = 6
+)
 
 // rhythm is how long a sender is in the habit of being silent. A Collector that batches makes that longer than its reports' spans.
 type rhythm struct {
@@ -82,6 +91,26 @@ func (e *export) catchUp(s *series, r reading, p piece, usual time.Duration) {
 	if lag > allowed || lag > usual+slack(epoch)/2 && lag <= l.owedLag+slack(epoch)/4 {
 		l.opened, l.owedLag = p.to-max(usual, e.now-e.open.opens), 0
 		r.Flag()
+	}
+}
+
+// settleOldest takes from a series the waiting growth that is too late for an answer.
+func (e entry) settleOldest(s *series) {
+	from, until := s.waiting[0].from, s.lane.opened-max(lateLive, 3*e.cfg.Epoch)
+	step := ((until-from)/maxLateParts + time.Minute).Truncate(time.Minute)
+	for old := (lane{paid: from, splitter: s.lane.splitter}); old.paid < until; {
+		old.paid = min(old.paid.Truncate(time.Minute)+step, until)
+		s.waiting = old.pay(s.waiting, func(p piece) { e.owe(s.key, s.labels, p.Total, p.from+(min(p.to, old.paid)-p.from)/2) })
+	}
+}
+
+// owe sets growth aside to settle as of some time. Until it has, the log's memos keep it.
+func (e entry) owe(key summary.Key, labels summary.Labels, total growth.Total, at time.Duration) {
+	const oldest = 24 * time.Hour
+	if total.Value > 0 {
+		e.debts++
+		d := debt{e.debts, key, labels, []growth.Total{total}, min(max(at, e.now-oldest), e.now)}
+		e.owed[d.number], e.memo.debts = d, append(e.memo.debts, d)
 	}
 }
 

@@ -35,6 +35,8 @@ type debt struct {
 	key    summary.Key
 	labels summary.Labels
 	growth []growth.Total
+	// at is the time as of which it settles, once no epoch is to have it. It is not logged.
+	at time.Duration
 }
 
 // base is a cumulative series' total at some time, up to which its growth is recorded or waiting. A zero time says that it is in doubt.
@@ -110,12 +112,7 @@ func (e *export) noteTotal(r reading, verdict growth.Verdict) (owed bool) {
 	}
 	buckets, rose := p.Buckets.Since(last.Buckets)
 	if owed = known && verdict == growth.Unbased && rose && p.Value > last.Value && p.At-last.at <= maxSpan; owed {
-		if len(left.debts) == 0 {
-			left.at = e.now
-		}
-		e.debts++
-		d := debt{e.debts, r.Key, r.labels, []growth.Total{{Value: p.Value - last.Value, Buckets: buckets, Sum: p.Sum - last.Sum}}}
-		left.debts[d.number], e.memo.debts = d, append(e.memo.debts, d)
+		e.owe(r.Key, r.labels, growth.Total{Value: p.Value - last.Value, Buckets: buckets, Sum: p.Sum - last.Sum}, e.now)
 	}
 	switch {
 	case p.Start == 0: // Nothing would tell its total from another process's.
@@ -155,12 +152,10 @@ func (e entry) attachMemo() {
 	}
 }
 
-// inheritance is the growth that a process had confirmed, and had yet to record when it crashed at some time.
+// inheritance is what earlier processes have left in the log.
 type inheritance struct {
-	debts map[uint64]debt
-	// bases are its running totals, until their series report again.
+	// bases are their running totals, until those series report again.
 	bases map[uint64]base
-	at    time.Duration
 	// isUnchecked is set from the time of the recovery until the log is known to be up to date, or behind.
 	isUnchecked bool
 	recovered   time.Duration
@@ -179,7 +174,7 @@ type Log interface {
 // Recover takes what earlier processes logged. Call it after Resume and Recall. The growth that they had waiting only settles.
 func (r *Receiver) Recover(log Log) {
 	memos, current := log.Memos()
-	r.log, r.inherited = log, inheritance{debts: map[uint64]debt{}, bases: map[uint64]base{}, isUnchecked: true, recovered: r.now()}
+	r.log, r.inherited = log, inheritance{bases: map[uint64]base{}, isUnchecked: true, recovered: r.now()}
 	for i, encoded := range memos {
 		m, ok := decodeMemo(encoded)
 		if !ok {
@@ -197,8 +192,9 @@ func (r *Receiver) Recover(log Log) {
 		}
 		for _, d := range m.debts {
 			r.debts = max(r.debts, d.number)
-			if delete(r.inherited.debts, d.number); d.growth != nil && i >= len(memos)-current {
-				r.inherited.debts[d.number], r.inherited.at = d, m.at
+			if delete(r.owed, d.number); d.growth != nil && i >= len(memos)-current {
+				d.at = m.at
+				r.owed[d.number] = d
 			}
 		}
 	}
@@ -207,13 +203,13 @@ func (r *Receiver) Recover(log Log) {
 // checkInherited reports whether the totals of earlier processes may be used. It forgets them if they prove out of date.
 func (r *Receiver) checkInherited() bool {
 	left := &r.inherited
-	if !left.isUnchecked || !r.resumed && len(left.debts)+len(left.bases) == 0 {
+	if !left.isUnchecked || !r.resumed && len(r.owed)+len(left.bases) == 0 {
 		left.isUnchecked = false
 		return true
 	}
 	behind, known := r.log.LogIsBehind()
 	if left.isUnchecked = !known; behind {
-		clear(left.debts)
+		clear(r.owed)
 		clear(left.bases)
 		clear(r.senders)
 		clear(r.origins)
@@ -223,19 +219,28 @@ func (r *Receiver) checkInherited() bool {
 	return known
 }
 
-// payInherited records the inheritance, if the node takes it now. The caller holds the mutex.
-func (r *Receiver) payInherited() {
+// payOwed records the growth that only settles, if the node takes it now. The caller holds the mutex.
+func (r *Receiver) payOwed() {
 	if r.now()-r.since > maxSpan {
 		r.inherited.bases = nil
 	}
-	left := &r.inherited
-	if !r.checkInherited() || len(left.debts) == 0 {
+	if !r.checkInherited() {
 		return
 	}
+	minutes := map[time.Duration][]debt{}
+	for _, number := range slices.Sorted(maps.Keys(r.owed)) {
+		d := r.owed[number]
+		minutes[d.at/time.Minute] = append(minutes[d.at/time.Minute], d)
+	}
+	for _, minute := range slices.Sorted(maps.Keys(minutes)) {
+		r.pay(minutes[minute])
+	}
+}
+
+func (r *Receiver) pay(debts []debt) {
 	e := entry{Receiver: r, write: growth.NewWrite(r.rounder), memo: new(memo), now: r.now()}
-	for _, number := range slices.Sorted(maps.Keys(left.debts)) {
-		d := left.debts[number]
-		e.memo.debts = append(e.memo.debts, debt{number: number})
+	for _, d := range debts {
+		e.memo.debts = append(e.memo.debts, debt{number: d.number})
 		m := e.write.Metric(d.key)
 		m.Flag() // It is more than one epoch's.
 		for _, total := range d.growth {
@@ -243,7 +248,9 @@ func (r *Receiver) payInherited() {
 		}
 	}
 	e.attachMemo()
-	if receipt, err := e.write.Record(r.log.Backdated(left.at), nil); err != nil || receipt.Counted {
-		clear(r.inherited.debts)
+	if receipt, err := e.write.Record(r.log.Backdated(debts[0].at), nil); err != nil || receipt.Counted {
+		for _, d := range debts {
+			delete(r.owed, d.number)
+		}
 	}
 }

@@ -18,6 +18,7 @@ type books struct {
 	memos          [][]byte
 	n, reads       uint64
 	asking, behind bool
+	dates          []time.Duration
 }
 
 func (b *books) Record(_ *int64, batches ...*summary.Batch) (api.Receipt, error) {
@@ -30,9 +31,12 @@ func (b *books) Record(_ *int64, batches ...*summary.Batch) (api.Receipt, error)
 	return api.Receipt{Counted: true}, nil
 }
 
-func (b *books) Memos() ([][]byte, int)             { return b.memos, len(b.memos) }
-func (b *books) LogIsBehind() (behind, known bool)  { return b.behind, !b.asking }
-func (b *books) Backdated(time.Duration) local.Sink { return b }
+func (b *books) Memos() ([][]byte, int)            { return b.memos, len(b.memos) }
+func (b *books) LogIsBehind() (behind, known bool) { return b.behind, !b.asking }
+func (b *books) Backdated(at time.Duration) local.Sink {
+	b.dates = append(b.dates, (at - begin*time.Second).Truncate(time.Minute))
+	return b
+}
 
 func TestTotalsThatProveOutOfDateAreOnlyABase(t *testing.T) {
 	for behind, want := range map[bool]uint64{false: 1011, true: 11} {
@@ -136,6 +140,19 @@ func TestGrowthAfterAReportThatWaitedOutACrashSettles(t *testing.T) {
 	}
 	if log.n != 68 {
 		t.Errorf("%d of 68", log.n)
+	}
+}
+
+func TestGrowthThatIsMinutesLateOnlySettlesInItsOwnMinutes(t *testing.T) {
+	s := script{}
+	s.report("a", 1, 29, 2, onlyOldSum)
+	s.report("a", 481, 539, 2, onlyOldSum)
+	var settled books
+	s.do(549, func(r *rig) { settled = r.settled })
+	epochs := s.play(550)
+	epochs.wantNeverAbove(t, "n", 3120)
+	if live := epochs.total("n"); live+float64(settled.n) != 5380 || fmt.Sprint(settled.dates) != "[0s 1m0s 2m0s]" {
+		t.Errorf("%v are live, and %d settle at %v", live, settled.n, settled.dates)
 	}
 }
 

@@ -34,6 +34,8 @@ const epochLength = 10 * time.Second
 type rig struct {
 	*Receiver
 	sink *node
+	// settled takes what only settles.
+	settled books
 	// clock is the time since the receiver's start.
 	clock time.Duration
 	last  *summary.Summary
@@ -80,6 +82,7 @@ func (r *rig) start() {
 		Epoch: epochLength, Resource: []string{"service.name"}, Scales: growth.Scales{"scaled": 1000},
 		Rules: relabel.Rules{Drop: relabel.Patterns{"noise.*"}, DropLabels: relabel.Patterns{"user"}},
 	}, r.sink, r.sink.now)
+	r.Recover(&r.settled)
 }
 
 func (r *rig) post(f format, coding string, body []byte) *httptest.ResponseRecorder {
@@ -302,9 +305,9 @@ func TestSeriesInEveryEncoding(t *testing.T) {
 
 func TestGrowthOfClosedEpochsIsKeptAndFlagged(t *testing.T) {
 	for want, late := range map[string][]string{
-		"counter n=30 incomplete":    {point(48, 78, `"asInt": 30`)},
-		"counter n=20 incomplete":    {point(68, 78, `"asInt": 10`), point(48, 58, `"asInt": 10`)},
-		"counter n=86400 incomplete": {point(-86400, 78, `"asInt": 86400`)},
+		"counter n=30 incomplete":                         {point(48, 78, `"asInt": 30`)},
+		"counter n=20 incomplete":                         {point(68, 78, `"asInt": 10`), point(48, 58, `"asInt": 10`)},
+		"counter n=309 incomplete, and 86091 only settle": {point(-86400, 78, `"asInt": 86400`)},
 	} {
 		r := newRig()
 		for epoch := range 7 {
@@ -317,7 +320,11 @@ func TestGrowthOfClosedEpochsIsKeptAndFlagged(t *testing.T) {
 		for _, p := range late {
 			reply = r.post(jsonFormat, "", []byte(request("a", metric("n", "sum", 1, p))))
 		}
-		if got := r.close(); got != want || reply.Body.String() != "{}" {
+		got := r.close()
+		if r.settled.n > 0 {
+			got += fmt.Sprintf(", and %d only settle", r.settled.n)
+		}
+		if got != want || reply.Body.String() != "{}" {
 			t.Errorf("recorded %q, want %q, and replied %s", got, want, reply.Body)
 		}
 	}
