@@ -52,6 +52,7 @@ After a power cut of the agent alone, the follower asks where it is and reads th
 The cost is that the agent's position can be stale. A copied folder is known by its files' birth times, and a full disk removes the table of feeders, so both give no position.
 A snapshot of the whole disk has neither sign. The plan for that was to have rows carry each feeder's number. But no row needs to change: the log is behind if keepers have any row of the node from after its end.
 So a process that finds a position asks them once, unless the restart was too quick for a whole minute to lie between. A retry that such a log does not know is taken, and flagged.
+That was too little, and [rows now carry the numbers](retries-on-another-disk.md).
 
 Only the highest number of a feeder would have been enough for the follower. But then 3 before 2 calls 2 a duplicate, and confirms a write that is lost. Runs of numbers are kept instead.
 
