@@ -66,6 +66,7 @@ spec:
             - {name: PEERSTAT_JOIN, value: peerstat-seeds}
             # Plain HTTP is for this node's pods, and HTTPS for everyone else.
             - {name: PEERSTAT_HTTP, value: ":7480"}
+            - {name: PEERSTAT_OTLP, value: 0.0.0.0}
             - {name: PEERSTAT_HTTPS, value: ":7443"}
             - {name: PEERSTAT_TLS_CERT, value: /etc/peerstat/tls.crt}
             - {name: PEERSTAT_TLS_KEY, value: /etc/peerstat/tls.key}
@@ -79,6 +80,8 @@ spec:
             - {name: gossip, containerPort: 7479, protocol: UDP}
             - {name: http, containerPort: 7480}
             - {name: https, containerPort: 7443}
+            - {name: otlp-grpc, containerPort: 4317}
+            - {name: otlp-http, containerPort: 4318}
           # Health does not depend on peers, so a partition restarts nothing.
           livenessProbe:
             httpGet: {path: /healthz, port: http}

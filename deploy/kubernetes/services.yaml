@@ -21,6 +21,8 @@ spec:
   publishNotReadyAddresses: true
   ports:
     - {name: http, port: 7480, targetPort: http}
+    - {name: otlp-grpc, port: 4317, targetPort: otlp-grpc, appProtocol: grpc}
+    - {name: otlp-http, port: 4318, targetPort: otlp-http}
 ---
 # Prometheus, and whatever else reads from other nodes, finds the agents through this name.
 apiVersion: v1

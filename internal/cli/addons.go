@@ -162,6 +162,7 @@ func otlpAddon(flags *pflag.FlagSet, scales *growth.Scales) starter {
 		}
 		receiver := otlp.New(cfg, cfg.Rules.Sink(h.Sink, summary.ByOTLP))
 		h.Mux.Handle(otlp.Path, receiver)
+		h.Mux.Handle(otlp.GRPCPath, receiver)
 		*h.Leavers = append(*h.Leavers, receiver.Leave)
 		receiver.Resume(h.Heirs.Inherit("otlp"))
 		receiver.Recall(h.Heirs.LastNote("otlp-senders"))

@@ -110,6 +110,9 @@ Every flag can also be set in the environment: --key-file as PEERSTAT_KEY_FILE.`
 	f.StringVar(&o.http.CertFile, "tls-cert", "", "PEM certificate `file`, to serve HTTPS; a renewed one loads by itself")
 	f.StringVar(&o.http.KeyFile, "tls-key", "", "PEM private key `file` of --tls-cert")
 	f.StringSliceVar(&o.http.SecureAddresses, "https", nil, "TCP `addresses` for HTTPS with --tls-cert, which leaves --http plain")
+	// --otlp lets an SDK that has no settings reach the agent. It is off because a Collector on the same machine needs these ports, and fails
+	// if the agent starts first. Turn it on where there is none. See journal/grpc-and-unix-sockets.md.
+	f.StringSliceVar(&o.http.OTLPAddresses, "otlp", nil, "further TCP `addresses` for OTLP alone; a bare host, such as localhost, gets the standard ports 4317 and 4318")
 	f.Var(&o.dropLabels, "drop-label", "remove these `labels` from readings, as LABEL or METRIC:LABEL with * for any text; repeatable")
 	f.Var(&o.labels, "label", "add a label to all of this node's readings, as `NAME=VALUE`; repeatable")
 	for _, addon := range addons {
@@ -144,7 +147,7 @@ func (o *agentOptions) prepare(cmd *cobra.Command) (err error) {
 	if !cmd.Flags().Changed("data-dir") {
 		o.agent.StateHome = stateHome()
 	}
-	o.http.NetworkKeyFile = o.agent.KeyFile
+	o.http.NetworkKeyFile, o.http.OTLPAddresses = o.agent.KeyFile, httpapi.WithOTLPPorts(o.http.OTLPAddresses)
 	return nil
 }
 
@@ -260,10 +263,14 @@ func (o *agentOptions) run(ctx context.Context, log *slog.Logger) (err error) {
 }
 
 func (o *agentOptions) listen(node *agent.Agent, view *render.View, log *slog.Logger) (*httpapi.Server, error) {
-	isSecureToo := func(address string) bool { return slices.Contains(o.http.SecureAddresses, address) }
-	return besideRunning(o.check && !slices.ContainsFunc(o.http.Addresses, isSecureToo),
+	isOTLPToo := func(address string) bool { return slices.Contains(o.http.OTLPAddresses, address) }
+	isTwice := func(address string) bool {
+		return slices.Contains(o.http.SecureAddresses, address) || isOTLPToo(address)
+	}
+	return besideRunning(o.check && !slices.ContainsFunc(o.http.Addresses, isTwice) && !slices.ContainsFunc(o.http.SecureAddresses, isOTLPToo),
 		func() (*httpapi.Server, error) { return httpapi.Listen(o.http, node, view, log) },
 		func() {
 			o.http.Addresses, o.http.SecureAddresses = anyPorts(o.http.Addresses), anyPorts(o.http.SecureAddresses)
+			o.http.OTLPAddresses = anyPorts(o.http.OTLPAddresses)
 		})
 }

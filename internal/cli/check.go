@@ -3,11 +3,12 @@ package cli
 import (
 	"errors"
 	"net"
-	"net/netip"
 	"regexp"
 	"strconv"
 	"strings"
 	"syscall"
+
+	"peerstat/internal/host/listen"
 )
 
 // besideRunning opens something at its own ports. In a check, if they are in use, it does so again once elsewhere has changed them.
@@ -31,10 +32,7 @@ func anyPorts(addresses []string) (moved []string) {
 // address that may leave its port out gains one. One that is malformed stays so, for its reader to refuse.
 func anyPort(address string, mayLackPort bool) string {
 	address = strings.TrimSpace(address)
-	host := strings.Trim(address, "[]")
-	_, notIP := netip.ParseAddr(host)
-	_, notNumber := strconv.Atoi(host)
-	if notIP == nil || notNumber != nil && !strings.Contains(host, ":") {
+	if host, isBare := listen.BareHost(address); isBare {
 		if mayLackPort {
 			return net.JoinHostPort(host, "0")
 		}

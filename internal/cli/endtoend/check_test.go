@@ -20,6 +20,7 @@ func TestACheckRefusesWhateverTheStartWould(t *testing.T) {
 		"--statsd 8125", "--statsd 127.0.0.1:99999", "--epoch 5ms", "--expect -1", "--region=", "--join 7479", "--bind 7479", "--bind 127.0.0.1:x",
 		"--advertise 0.0.0.0", "--http 127.0.0.1", "--http 0.0.0.0:7480", "--http https://127.0.0.1:7480", "--tls-key " + keyFile, "--log-level loud",
 		"--https 127.0.0.1:7443", "--bind " + free + " --statsd " + free, "--bind " + free + "/", "--statsd " + free + "/",
+		"--otlp 4317", "--otlp 0.0.0.0", "--http " + free + " --otlp " + free,
 	} {
 		startCode, start := run(flags)
 		checkCode, check := run(flags + " --check")

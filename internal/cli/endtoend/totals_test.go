@@ -116,9 +116,11 @@ func TestInstrumentedServices(t *testing.T) {
 		a.awaitTallies(t, requests, "requests_total", "classic_seconds", "native_seconds", "both_seconds")
 	})
 	for name, env := range map[string][]string{
-		"cumulative":    {often},
-		"delta, zipped": {often, "OTEL_EXPORTER_OTLP_METRICS_TEMPORALITY_PREFERENCE=delta", "OTEL_EXPORTER_OTLP_COMPRESSION=gzip"},
-		"slow":          {"OTEL_METRIC_EXPORT_INTERVAL=2500"},
+		"cumulative":          {often},
+		"delta, zipped":       {often, "OTEL_EXPORTER_OTLP_METRICS_TEMPORALITY_PREFERENCE=delta", "OTEL_EXPORTER_OTLP_COMPRESSION=gzip"},
+		"gRPC":                {often, byGRPC},
+		"gRPC, delta, zipped": {often, byGRPC, "OTEL_EXPORTER_OTLP_METRICS_TEMPORALITY_PREFERENCE=delta", "OTEL_EXPORTER_OTLP_COMPRESSION=gzip"},
+		"slow":                {"OTEL_METRIC_EXPORT_INTERVAL=2500"},
 	} {
 		t.Run("OpenTelemetry "+name, func(t *testing.T) {
 			t.Parallel()
@@ -127,7 +129,13 @@ func TestInstrumentedServices(t *testing.T) {
 			a.awaitTallies(t, requests, "otel.requests", "otel.explicit", "otel.exponential")
 		})
 	}
-	for _, encoding := range []string{"proto", "json"} {
+	t.Run("OpenTelemetry gRPC, TLS, token", func(t *testing.T) {
+		t.Parallel()
+		a, address, env := secureAgent(t)
+		requests, _ := startService(t, service, address, append(env, often, byGRPC)...)
+		a.awaitTallies(t, requests, "otel.requests", "otel.explicit", "otel.exponential")
+	})
+	for _, encoding := range []string{"proto", "json", "gRPC"} {
 		t.Run("Collector "+encoding, func(t *testing.T) {
 			t.Parallel()
 			a := countedAgent(t)
@@ -145,14 +153,18 @@ func startCollector(t *testing.T, agent, encoding, batch string) string {
 		t.Skip("building the Collector takes minutes; set PEERSTAT_TEST_COLLECTOR=1")
 	}
 	program, config := build(t, "otelcol"), filepath.Join(t.TempDir(), "config.yaml")
+	exporter, settings := "otlp_http", "encoding: "+encoding
+	if encoding == "gRPC" {
+		exporter, settings = "otlp_grpc", "tls: {insecure: true}"
+	}
 	testtool.Must(t, os.WriteFile(config, fmt.Appendf(nil, `
 receivers: {otlp: {protocols: {http: {endpoint: "127.0.0.1:0"}}}}
 processors: {batch: {%s}}
-exporters: {otlp_http: {endpoint: "http://%s", encoding: %s}}
+exporters: {%s: {endpoint: "http://%s", %s}}
 service:
   telemetry: {metrics: {level: none}}
-  pipelines: {metrics: {receivers: [otlp], processors: [batch], exporters: [otlp_http]}}
-`, batch, agent, encoding), 0o600))
+  pipelines: {metrics: {receivers: [otlp], processors: [batch], exporters: [%[2]s]}}
+`, batch, exporter, agent, settings), 0o600))
 	return testtool.Start(t, exec.Command(program, "--config", "file:"+config)).Await(t, `(?s)"endpoint": "([^"]+)".*Everything is ready`)
 }
 

@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 )
@@ -72,6 +73,14 @@ func Close[T io.Closer](sockets []T) {
 	for _, socket := range sockets {
 		_ = socket.Close() // Nothing was written.
 	}
+}
+
+// BareHost returns the name or IP address that an address consists of, if it has no port.
+func BareHost(address string) (host string, isBare bool) {
+	host = strings.Trim(strings.TrimSpace(address), "[]")
+	_, notIP := netip.ParseAddr(host)
+	_, notNumber := strconv.Atoi(host)
+	return host, notIP == nil || notNumber != nil && !strings.Contains(host, ":")
 }
 
 func hostsOf(host string) (hosts []string, err error) {

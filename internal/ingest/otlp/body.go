@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strings"
 	"time"
 
 	"peerstat/internal/host/budget"
@@ -43,32 +44,45 @@ func (u upload) reserve(bytes int) error {
 	return nil
 }
 
-// read returns the body as it was sent.
-func (u upload) read(request *http.Request) ([]byte, error) {
-	if request.ContentLength > maxBody {
+// read returns the body as it was sent. Its length is -1 if unknown.
+func (u upload) read(from io.Reader, length int64) ([]byte, error) {
+	if length > maxBody {
 		return nil, errLongBody
 	}
 	var body bytes.Buffer
-	_, err := body.ReadFrom(io.LimitReader(request.Body, smallBody+1))
+	_, err := body.ReadFrom(io.LimitReader(from, smallBody+1))
 	if err == nil && body.Len() > smallBody {
-		size := int(request.ContentLength)
+		size := int(length)
 		if size < 0 {
 			size = maxBody
 		}
 		if err := u.reserve(size); err != nil {
 			return nil, err
 		}
-		body.Grow(int(max(request.ContentLength, 0)) + bytes.MinRead)
-		_, err = body.ReadFrom(io.LimitReader(request.Body, maxBody+1-int64(body.Len())))
+		body.Grow(int(max(length, 0)) + bytes.MinRead)
+		_, err = body.ReadFrom(io.LimitReader(from, maxBody+1-int64(body.Len())))
 		u.claim.Keep(body.Cap())
 	}
 	switch {
 	case err != nil:
-		return nil, &retryLater{0, "the body was not read to its end: " + err.Error()}
+		return nil, cutShort(err)
 	case body.Len() > maxBody:
 		return nil, errLongBody
 	}
 	return body.Bytes(), nil
+}
+
+func cutShort(cause error) error {
+	return &retryLater{0, "the body was not read to its end: " + cause.Error()}
+}
+
+// isZipped reads the name of a compression, and refuses any but gzip.
+func isZipped(coding string) (bool, error) {
+	switch coding = strings.ToLower(coding); coding {
+	case "", "identity", "gzip":
+		return coding == "gzip", nil
+	}
+	return false, &refusal{http.StatusUnsupportedMediaType, fmt.Sprintf("the body is compressed with %.20q; use gzip or none", coding)}
 }
 
 // gunzip returns a body's text. Its last bytes give the size, unless it has several members or is cut short.

@@ -85,5 +85,10 @@ func (f format) encodeStatus(message string) []byte {
 		return body
 	}
 	const messageField = 2
-	return protowire.AppendString(protowire.AppendTag(nil, messageField, protowire.BytesType), message)
+	return appendField(nil, messageField, []byte(message))
+}
+
+// appendField adds a protobuf field that holds text or a message.
+func appendField(b []byte, field protowire.Number, value []byte) []byte {
+	return protowire.AppendBytes(protowire.AppendTag(b, field, protowire.BytesType), value)
 }

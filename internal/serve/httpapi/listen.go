@@ -23,6 +23,8 @@ import (
 type ListenConfig struct {
 	// Addresses are each HOST:PORT, or a URL, as clients take it. A name stands for all its addresses.
 	Addresses []string
+	// OTLPAddresses are served as Addresses are, but take only OTLP.
+	OTLPAddresses []string
 	// TokenFiles hold operators' tokens, which admit everything. Those in ReadTokenFiles only read, and
 	// those in WriteTokenFiles only write readings. With none, every address must be a loopback address.
 	TokenFiles, ReadTokenFiles, WriteTokenFiles []string
@@ -57,26 +59,43 @@ func Listen(cfg ListenConfig, a *agent.Agent, view *render.View, log *slog.Logge
 		return nil, err
 	}
 	s.conns = &conns{evicted: func() { a.Drop("http_idle_closed", 1) }}
-	if err := s.open("--http", cfg.Addresses, cfg.CertFile != "" && len(cfg.SecureAddresses) == 0); err != nil {
-		return nil, err
-	}
-	plain := len(s.conns.ports)
-	if err := s.open("--https", cfg.SecureAddresses, true); err != nil {
+	if err := s.openAll(log); err != nil {
 		listen.Close(s.conns.ports)
 		return nil, err
-	}
-	for _, l := range s.conns.ports[1:plain] {
-		log.Info("serving a further address", "address", l.Addr().String())
-	}
-	for _, l := range s.conns.ports[plain:] {
-		log.Info("serving HTTPS", "https", l.Addr().String())
 	}
 	s.http = &http.Server{
 		Handler: s, BaseContext: s.baseContext, ConnContext: withConn, MaxHeaderBytes: maxHeader, IdleTimeout: idleTimeout,
 		ReadHeaderTimeout: headTimeout, ReadTimeout: clientTimeout, WriteTimeout: 2 * clientTimeout,
 		ErrorLog: slog.NewLogLogger(log.Handler(), slog.LevelDebug),
 	}
+	s.http.Protocols, s.http.HTTP2 = http2Config()
 	return s, nil
+}
+
+// openAll opens every flag's ports, and then logs all but the first.
+func (s *Server) openAll(log *slog.Logger) error {
+	allSecure := s.cfg.CertFile != "" && len(s.cfg.SecureAddresses) == 0
+	if err := s.open("--http", s.cfg.Addresses, allSecure, port{}); err != nil {
+		return err
+	}
+	plain := len(s.conns.ports)
+	if err := s.open("--https", s.cfg.SecureAddresses, true, port{}); err != nil {
+		return err
+	}
+	general := len(s.conns.ports)
+	if err := s.open("--otlp", s.cfg.OTLPAddresses, allSecure, port{exportsOnly: true}); err != nil {
+		return err
+	}
+	for _, l := range s.conns.ports[1:plain] {
+		log.Info("serving a further address", "address", l.Addr().String())
+	}
+	for _, l := range s.conns.ports[plain:general] {
+		log.Info("serving HTTPS", "https", l.Addr().String())
+	}
+	for _, l := range s.conns.ports[general:] {
+		log.Info("taking OTLP", "otlp", l.Addr().String())
+	}
+	return nil
 }
 
 // baseContext gives every route, also those that are added to Mux, the means to be charged for what it holds.
@@ -84,8 +103,8 @@ func (s *Server) baseContext(net.Listener) context.Context {
 	return local.WithQueryReader(s.view.Memory.Over(context.Background()), s.readQuery)
 }
 
-// open adds a flag's ports.
-func (s *Server) open(flag string, addresses []string, secure bool) error {
+// open adds a flag's ports, each a copy of p.
+func (s *Server) open(flag string, addresses []string, secure bool, p port) error {
 	var bare []string
 	for _, address := range addresses {
 		bare = append(bare, strings.TrimPrefix(strings.TrimPrefix(strings.TrimSuffix(address, "/"), "http://"), "https://"))
@@ -95,9 +114,10 @@ func (s *Server) open(flag string, addresses []string, secure bool) error {
 		return fmt.Errorf("%s: %w", flag, err)
 	}
 	for _, raw := range opened {
-		var l net.Listener = port{raw, s.conns}
+		p.Listener, p.owner = raw, s.conns
+		var l net.Listener = p
 		if secure {
-			l = tls.NewListener(l, &tls.Config{GetCertificate: s.currentCertificate})
+			l = tls.NewListener(l, &tls.Config{GetCertificate: s.currentCertificate, NextProtos: tlsProtocols})
 		}
 		s.conns.ports = append(s.conns.ports, l)
 	}

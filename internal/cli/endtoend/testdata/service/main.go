@@ -10,6 +10,7 @@ import (
 	"log"
 	"net"
 	"net/http"
+	"os"
 	"sync/atomic"
 	"time"
 
@@ -17,6 +18,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"go.opentelemetry.io/otel/attribute"
+	"go.opentelemetry.io/otel/exporters/otlp/otlpmetric/otlpmetricgrpc"
 	"go.opentelemetry.io/otel/exporters/otlp/otlpmetric/otlpmetrichttp"
 	"go.opentelemetry.io/otel/metric"
 	sdk "go.opentelemetry.io/otel/sdk/metric"
@@ -27,6 +29,14 @@ func must[T any](v T, err error) T {
 		log.Fatal(err)
 	}
 	return v
+}
+
+// exporter follows OTEL_EXPORTER_OTLP_PROTOCOL, which Go's SDK leaves to the program.
+func exporter(ctx context.Context) sdk.Exporter {
+	if os.Getenv("OTEL_EXPORTER_OTLP_PROTOCOL") == "grpc" {
+		return must(otlpmetricgrpc.New(ctx))
+	}
+	return must(otlpmetrichttp.New(ctx))
 }
 
 func main() {
@@ -44,7 +54,7 @@ func main() {
 	}
 
 	provider := sdk.NewMeterProvider(
-		sdk.WithReader(sdk.NewPeriodicReader(must(otlpmetrichttp.New(ctx)))),
+		sdk.WithReader(sdk.NewPeriodicReader(exporter(ctx))),
 		sdk.WithView(sdk.NewView(sdk.Instrument{Name: "otel.exponential"},
 			sdk.Stream{Aggregation: sdk.AggregationBase2ExponentialHistogram{MaxSize: 160, MaxScale: 20}})))
 	meter := provider.Meter("service")
