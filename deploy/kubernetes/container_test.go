@@ -45,6 +45,7 @@ func (k *kubelet) makeVolumes(p *pod) {
 		switch {
 		case v.EmptyDir != nil:
 			testtool.Must(k.t, os.Chmod(dir, 0o777))
+		case v.HostPath != nil: // It stays root's.
 		case v.Secret != nil:
 			for name, text := range get[core.Secret](k.cluster, inNamespace+"/secrets/"+v.Secret.SecretName).Data {
 				file(name, string(text), v.Secret.DefaultMode)

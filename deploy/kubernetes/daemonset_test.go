@@ -5,6 +5,8 @@ import (
 	"crypto/x509"
 	"flag"
 	"fmt"
+	"net"
+	"net/http"
 	"os"
 	"slices"
 	"strings"
@@ -171,6 +173,7 @@ func TestTheLifeOfADaemonSet(t *testing.T) {
 	checkAgents(t, f)
 	checkAccess(t, f)
 	checkTLS(t, f)
+	checkOTLP(t, f)
 
 	run(t, "sh", "-c", `"$0" keygen >> "$1"`, f.image.root+"/usr/bin/peerstat", f.manifests+"/secrets/key")
 	before := slices.Clone(f.pods)
@@ -214,6 +217,40 @@ func TestTheLifeOfADaemonSet(t *testing.T) {
 	if out := f.exec(f.pods[1], "peerstat", "status"); !strings.Contains(out, "eu-1b") {
 		t.Errorf("the new node is not in its zone: %s", out)
 	}
+	checkStatsD(t, f)
+}
+
+// checkOTLP requires the Service's standard ports to lead to an agent that asks for a token.
+func checkOTLP(t *testing.T, f fleet) {
+	p, served := f.pods[0], get[core.Service](f.cluster, inNamespace+"/services/peerstat").Spec.Ports
+	for _, standard := range []int32{4317, 4318} {
+		name := served[slices.IndexFunc(served, func(s core.ServicePort) bool { return s.Port == standard })].TargetPort.StrVal
+		ports := p.Spec.Containers[0].Ports
+		target := ports[slices.IndexFunc(ports, func(c core.ContainerPort) bool { return c.Name == name })]
+		reply, err := http.Post(fmt.Sprintf("http://%s:%d/v1/metrics", p.ip, target.ContainerPort), "application/json", nil)
+		testtool.Must(t, err)
+		if reply.Body.Close(); reply.StatusCode != http.StatusUnauthorized {
+			t.Errorf("port %d replies %s", standard, reply.Status)
+		}
+	}
+}
+
+// checkStatsD adds the component, and requires a line that is sent to a node's socket to count.
+func checkStatsD(t *testing.T, f fleet) {
+	run(t, "sh", "-ec", `cp -r statsd "$0"; echo "components: [statsd]" >> "$0/kustomization.yaml"`, f.manifests)
+	f.apply(f.manifests)
+	f.settle("a rolling update to a StatsD socket", len(f.pods))
+	path := testtool.SocketPath(t)
+	testtool.Must(t, os.Symlink(f.pods[0].dir+"/volumes/statsd/statsd.sock", path))
+	socket, err := net.Dial("unixgram", path)
+	testtool.Must(t, err)
+	defer socket.Close()
+	f.until(func() (bool, string) {
+		_, err := socket.Write([]byte("depth:7|g"))
+		testtool.Must(t, err)
+		depth := f.answer(f.pods[1], client.Query{}).Gauges["depth"]
+		return depth.Max == 7 && depth.Incomplete == 0, fmt.Sprintf("the gauge is %+v", depth)
+	})
 }
 
 // checkAgents requires each agent to have its node's name and zone, and no problem.

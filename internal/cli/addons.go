@@ -87,7 +87,7 @@ func ruleFlags(flags *pflag.FlagSet, source, title string) func(host) relabel.Ru
 func statsdAddon(flags *pflag.FlagSet) starter {
 	// --statsd takes readings from programs that already speak StatsD: 1,000,000 lines a second on one core, with 4,000 tenants. It is off
 	// because it opens a port that asks for no token. Turn it on where such senders run. See journal/statsd-at-a-million-lines.md.
-	addresses := flags.StringSlice("statsd", nil, "take StatsD lines on these UDP `addresses`, such as 127.0.0.1:8125; senders need no token")
+	addresses := flags.StringSlice("statsd", nil, "take StatsD lines at these `addresses`, such as 127.0.0.1:8125 for UDP or unix:///run/peerstat/statsd.sock; senders need no token")
 	rules := ruleFlags(flags, "statsd", "StatsD")
 	var signs statsd.Signs
 	// --statsd-signs gives a reading for a signed gauge that is otherwise refused; how often that happens was not measured. It is off
@@ -103,9 +103,13 @@ func statsdAddon(flags *pflag.FlagSet) starter {
 		listener, err := besideRunning(h.Checking && !slices.ContainsFunc(*addresses, isGossips), func() (*statsd.Listener, error) {
 			cfg := statsd.Config{Addresses: *addresses, Epoch: h.Epoch, Rules: rules(h), Signs: signs}
 			return statsd.Listen(cfg, cfg.Rules.Sink(h.Receiptless, summary.ByStatsD))
-		}, func() { *addresses = anyPorts(*addresses) })
+		}, func() { *addresses = anyPorts(withoutSockets(*addresses)) })
 		if err != nil {
 			return fmt.Errorf("--statsd: %w", err)
+		}
+		if h.Checking {
+			listener.Run(ctx) // It returns at once, and removes its sockets.
+			return nil
 		}
 		h.Log.Info("taking StatsD", "statsd", listener.Addr().String())
 		listener.Recall(h.Heirs.LastNote("statsd-gauges"))

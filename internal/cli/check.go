@@ -3,12 +3,14 @@ package cli
 import (
 	"errors"
 	"net"
+	"os"
 	"regexp"
 	"strconv"
 	"strings"
 	"syscall"
 
 	"peerstat/internal/host/listen"
+	"peerstat/internal/ingest/statsd"
 )
 
 // besideRunning opens something at its own ports. In a check, if they are in use, it does so again once elsewhere has changed them.
@@ -19,6 +21,19 @@ func besideRunning[T any](checking bool, open func() (T, error), elsewhere func(
 		return open()
 	}
 	return opened, err
+}
+
+// withoutSockets puts a UDP address in place of each Unix socket that is there already.
+func withoutSockets(addresses []string) (moved []string) {
+	for _, address := range addresses {
+		if path, isUnix := statsd.UnixPath(address); isUnix {
+			if file, err := os.Lstat(path); err == nil && file.Mode().Type() == os.ModeSocket {
+				address = "localhost:0"
+			}
+		}
+		moved = append(moved, address)
+	}
+	return moved
 }
 
 func anyPorts(addresses []string) (moved []string) {

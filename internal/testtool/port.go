@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"os"
 	"runtime"
 	"sync/atomic"
 	"syscall"
@@ -42,4 +43,13 @@ func LastingAddress(t testing.TB) string {
 	}
 	t.Fatal("no free port was found")
 	return ""
+}
+
+// SocketPath returns a new path that is short enough for a Unix socket, as one with the test's name may not be.
+func SocketPath(t testing.TB) string {
+	t.Helper()
+	dir, err := os.MkdirTemp("", "socket")
+	Must(t, err)
+	t.Cleanup(func() { _ = os.RemoveAll(dir) })
+	return dir + "/s"
 }

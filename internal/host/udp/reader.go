@@ -15,6 +15,8 @@ import (
 type Datagram struct {
 	Payload []byte
 	From    netip.AddrPort
+	// Process is the sender on a Unix socket. It is zero outside Linux, or for one that this PID namespace does not show.
+	Process int32
 	At      time.Time
 	// Discarded is what Conn.Discarded was when the datagram was queued.
 	Discarded uint32
@@ -83,6 +85,8 @@ func (d *Datagram) readControl(control []byte) {
 			d.At = time.Unix((*unix.Timeval)(unsafe.Pointer(&data[0])).Unix())
 		} else if overflows, ok := overflowsBefore(header, data); ok {
 			d.Discarded = overflows
+		} else if process, ok := processOf(header, data); ok {
+			d.Process = process
 		}
 		control = rest
 	}

@@ -2,6 +2,7 @@
 // that the kernel had no room for, the time at which each arrived, and sending that never waits.
 //
 // Only Linux counts overflows. Elsewhere a Reader counts the datagrams that came when the buffer may have been full.
+// A UnixConn gives the same account of a Unix datagram socket.
 package udp
 
 import (

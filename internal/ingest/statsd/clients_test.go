@@ -99,7 +99,7 @@ func paused(t *testing.T, epoch time.Duration) (*Listener, *localtest.Sink, func
 	}
 	l, sink := newListener(t, epoch)
 	conn, err := net.Dial("udp", l.Addr().String())
-	if err := errors.Join(err, l.sockets[0].SetReadBuffer(8<<10)); err != nil {
+	if err := errors.Join(err, l.sockets[0].conn.(*udp.Conn).SetReadBuffer(8<<10)); err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { conn.Close() })
@@ -167,9 +167,9 @@ func TestTheLargestDatagramIsReadWhole(t *testing.T) {
 func TestAnOverflowIsFlaggedWhereTheKernelDoesNotCountIt(t *testing.T) {
 	for sent, flags := range map[int]int{2: 0, 500: 1} {
 		l, sink, send := paused(t, time.Hour)
-		l.sockets[0].Uncounted = true
+		l.sockets[0].conn.(*udp.Conn).Uncounted = true
 		var err error
-		l.sockets[0].reader, err = udp.NewReader(l.sockets[0].Conn, readBatch, maxDatagram)
+		l.sockets[0].reader, err = udp.NewReader(l.sockets[0].conn.(*udp.Conn), readBatch, maxDatagram)
 		testtool.Must(t, err)
 		for range sent {
 			send("hits:1|c")

@@ -108,6 +108,10 @@ func (t *gauges) apply(g *gauge, text []byte, l *line, epoch int64) *refusal {
 	ambiguous := false
 	switch sign := bytes.TrimSpace(text)[0]; {
 	case sign != '+' && sign != '-' || t.signs == SignsValue || l.packed && t.signs != SignsChange:
+		if l.sender == (sender{}) {
+			g.known = false
+			return anonymousGauge
+		}
 		if g.setters.note(l.sender, epoch) {
 			g.merged = cmp.Or(g.merged, sharedGauge)
 		}

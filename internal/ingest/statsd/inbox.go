@@ -1,7 +1,6 @@
 package statsd
 
 import (
-	"net/netip"
 	"sync"
 	"time"
 
@@ -12,7 +11,7 @@ const (
 	// maxInbox is how many bytes may wait for the recorder: over a tenth of a second at a million lines a second.
 	maxInbox = 8 << 20
 	// arrivalBytes is the size of an arrival.
-	arrivalBytes = 80
+	arrivalBytes = 96
 )
 
 // inbox passes datagrams from the sockets' readers to the recorder. Linux's default buffer holds
@@ -34,7 +33,7 @@ type delivery struct {
 
 type arrival struct {
 	end       int // of the payload in text
-	from      netip.AddrPort
+	from      sender
 	at        time.Time
 	discarded uint32
 	socket    *socket
@@ -55,7 +54,7 @@ func (in *inbox) put(s *socket, datagrams []udp.Datagram) {
 	}
 	for _, d := range datagrams {
 		w.text = append(w.text, d.Payload...)
-		w.arrivals = append(w.arrivals, arrival{len(w.text), d.From, d.At, d.Discarded, s})
+		w.arrivals = append(w.arrivals, arrival{len(w.text), sender{from: d.From, process: d.Process}, d.At, d.Discarded, s})
 	}
 	in.mu.Unlock()
 	select {

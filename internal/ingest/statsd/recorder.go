@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"math"
 	"math/rand/v2"
-	"net/netip"
 	"strconv"
 	"sync"
 	"time"
@@ -60,7 +59,7 @@ func (r *recorder) tooLate(arrived, now time.Time) bool {
 }
 
 // datagram gathers a datagram's lines.
-func (r *recorder) datagram(text []byte, from netip.AddrPort, arrived, now time.Time) {
+func (r *recorder) datagram(text []byte, by sender, arrived, now time.Time) {
 	epoch, tooLate := r.epochAt(arrived), r.tooLate(arrived, now)
 	for text := range bytes.Lines(bytes.Trim(bytes.TrimPrefix(text, []byte("\ufeff")), "\x00")) {
 		text = bytes.TrimSpace(text)
@@ -74,7 +73,7 @@ func (r *recorder) datagram(text []byte, from netip.AddrPort, arrived, now time.
 			r.flush(nil)
 		}
 		l, refused := parse(text)
-		l.sender.from = from
+		l.sender.from, l.sender.process = by.from, by.process
 		if l.stamp != 0 && r.epochAt(time.Unix(l.stamp, 0)) != epoch && l.stamp != arrived.Unix() {
 			refused = timestamped
 		}
@@ -153,9 +152,9 @@ func (r *recorder) flush(then func(*writer)) {
 }
 
 // lose accounts for datagrams that were never read.
-func (r *recorder) lose(datagrams uint64) {
+func (r *recorder) lose(why *refusal, datagrams uint64) {
 	r.flush(nil)
-	r.writer().refusals.add(overflow, datagrams, nil)
+	r.writer().refusals.add(why, datagrams, nil)
 	r.writer().lose()
 }
 

@@ -29,6 +29,8 @@ var (
 	timestamped     = &refusal{"statsd_timestamped", "its timestamp is not in the open epoch"}
 	late            = &refusal{"statsd_late", "the agent was held up until the epoch in which this arrived had closed"}
 	overflow        = &refusal{"statsd_overflow_datagrams", "they came faster than the agent reads; put more lines in each, sample, or raise net.core.rmem_max"}
+	socketFull      = &refusal{"statsd_socket_full", "the Unix socket may have had no room, and most senders then drop them, or one had over 64 KiB; put more lines in each, or raise net.unix.max_dgram_qlen and net.core.wmem_default"}
+	anonymousGauge  = &refusal{"statsd_anonymous_gauge", "the agent cannot see which process set this gauge, and so whether several do; run it in the host's PID namespace, set DD_ENTITY_ID for the sender, or use UDP"}
 	unwanted        = &refusal{reason: "statsd_unwanted"}
 	// Datadog's libraries report on themselves by default, in dozens of counters that nobody asked for.
 	telemetry = &refusal{reason: "statsd_client_telemetry"}

@@ -4,7 +4,9 @@ import "net/netip"
 
 // sender is where a line came from.
 type sender struct {
-	from netip.AddrPort
+	// from is set over UDP, and process, if it is known, over a Unix socket.
+	from    netip.AddrPort
+	process int32
 	// container is the hash of DogStatsD's notes on the sender's container, or zero.
 	container uint64
 }
@@ -16,7 +18,7 @@ func (s sender) apartFrom(other sender) bool {
 
 // setters are the senders that have lately set one series of a gauge outright.
 //
-// Two hosts or containers in one epoch are rivals. Two sockets of one host may not be, since a script opens a
+// Two hosts or containers in one epoch are rivals. Two sockets or processes of one host may not be, since a script has a
 // new one for each line. They are once either comes back after the other.
 type setters struct {
 	last, beforeLast sender

@@ -1,4 +1,4 @@
-// Package statsd records StatsD lines from UDP sockets as a node's readings.
+// Package statsd records StatsD lines from UDP and Unix datagram sockets as a node's readings.
 //
 // Gauges, counters, timers, histograms and distributions are taken, the last three as distributions.
 // Sample rates become weights, and tags become labels. A line is recorded whole in the epoch that is
@@ -8,7 +8,6 @@ package statsd
 
 import (
 	"context"
-	"errors"
 	"math/rand/v2"
 	"net"
 	"sync"
@@ -16,7 +15,6 @@ import (
 
 	"peerstat/internal/agent/local"
 	"peerstat/internal/host/listen"
-	"peerstat/internal/host/udp"
 	"peerstat/internal/ingest/relabel"
 )
 
@@ -34,7 +32,7 @@ const (
 
 // Config is what a listener is opened with.
 type Config struct {
-	// Addresses are each HOST:PORT, and at least one. A name stands for all its addresses.
+	// Addresses are each HOST:PORT or unix:///PATH, and at least one. A name stands for all its addresses.
 	Addresses []string
 	Epoch     time.Duration
 	Rules     relabel.Rules
@@ -57,33 +55,9 @@ type Listener struct {
 	noted int64
 }
 
-// socket is one of a listener's.
-type socket struct {
-	*udp.Conn
-	reader *udp.Reader
-	// discarded is how many of the kernel's discards have been accounted for, and passed how many came before the last datagram.
-	// The first runs ahead while datagrams wait in the socket.
-	discarded, passed uint32
-	// reached is when the last of its datagrams in the current delivery arrived, or zero.
-	reached time.Time
-}
-
-func openSocket(address string) (*socket, net.Addr, error) {
-	conn, err := udp.Listen(address)
-	if err != nil {
-		return nil, nil, err
-	}
-	_ = conn.SetReadBuffer(socketBuffer) // Where that is too much, the usual size stays.
-	reader, err := udp.NewReader(conn, readBatch, maxDatagram)
-	if err != nil {
-		return nil, nil, errors.Join(err, conn.Close())
-	}
-	return &socket{Conn: conn, reader: reader}, conn.LocalAddr(), nil
-}
-
 // Listen opens the sockets. Lines wait in them until Run is called.
 func Listen(cfg Config, sink local.Sink) (*Listener, error) {
-	sockets, err := listen.All(cfg.Addresses, openSocket)
+	sockets, err := openSockets(cfg.Addresses)
 	if err != nil {
 		return nil, err
 	}
@@ -144,11 +118,7 @@ func (l *Listener) untilRenewal() time.Duration {
 // read fills the inbox.
 func (l *Listener) read(ctx context.Context, s *socket) {
 	interrupted := make(chan time.Time)
-	context.AfterFunc(ctx, func() {
-		now := time.Now()
-		_ = s.SetReadDeadline(now) // It fails only if the socket has closed, and so does the read.
-		interrupted <- now
-	})
+	context.AfterFunc(ctx, func() { interrupted <- s.interrupt() })
 	for ctx.Err() == nil {
 		if datagrams, err := s.reader.Read(); err == nil {
 			l.inbox.put(s, datagrams)
@@ -219,6 +189,6 @@ func (l *Listener) deliver() bool {
 func (l *Listener) account(s *socket, discarded uint32) {
 	if more := int32(discarded - s.discarded); more > 0 {
 		s.discarded = discarded
-		l.recorder.lose(uint64(more))
+		l.recorder.lose(s.overflow, uint64(more))
 	}
 }

@@ -42,7 +42,7 @@ func (l *Listener) datagram(text string, arrived, now time.Time) {
 }
 
 func (l *Listener) datagramFrom(from, text string, arrived, now time.Time) {
-	l.recorder.datagram([]byte(text), netip.MustParseAddrPort(from), arrived, now)
+	l.recorder.datagram([]byte(text), sender{from: netip.MustParseAddrPort(from)}, arrived, now)
 	l.recorder.flush(nil)
 	l.recorder.writing.Wait()
 }
@@ -223,7 +223,7 @@ func TestInventedNamesAreBoundedAndSpoilNoOtherMetric(t *testing.T) {
 func TestALossMarksWhatTheEpochTakesBeforeAndAfter(t *testing.T) {
 	l, sink := newListener(t, time.Second)
 	l.feed("before:1|c\nstale:1|g|#a:b\nfresh:1|g")
-	l.recorder.lose(1)
+	l.recorder.lose(overflow, 1)
 	l.feed("after:1|c\nfresh:2|g")
 	s := sink.CloseEpoch()
 	if got := describe(s); got != "gauge fresh=2; gauge stale=1; counter after=1; counter before=1; incomplete after; incomplete before" || s.Incomplete != 1 {
