@@ -17,11 +17,13 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"peerstat/api"
 	"peerstat/internal/agent"
 	"peerstat/internal/figures/summary"
 	"peerstat/internal/host/hangup"
+	"peerstat/internal/ingest/logfeed"
 	"peerstat/internal/ingest/relabel"
 	"peerstat/internal/protocol/engine"
 	"peerstat/internal/protocol/roster"
@@ -42,6 +44,8 @@ type agentOptions struct {
 	regionFile string
 	check      bool
 	profiles   bool
+	config     configured
+	flags      *pflag.FlagSet
 }
 
 // AgentCommand returns the agent command. It calls chooseEngine once the flags are parsed.
@@ -55,8 +59,10 @@ serve each epoch's fleet-wide answer.
 
 A node is its region and name. It sits out the epoch in which it starts.
 
-SIGHUP reloads the key and token files; a bad file leaves the old ones in
-force. At SIGTERM the agent saves its readings, hands them to peers and exits, as a rule
+SIGHUP reloads the key and token files, and of --config the logs to follow, the
+log level and the lists of token files. A bad file leaves the old one in force.
+
+At SIGTERM the agent saves its readings, hands them to peers and exits, as a rule
 within 3 s and always within 30 s. The fleet expects it back for six epochs.
 
 Every flag can also be set in the environment: --key-file as PEERSTAT_KEY_FILE.`,
@@ -64,6 +70,7 @@ Every flag can also be set in the environment: --key-file as PEERSTAT_KEY_FILE.`
   peerstat agent --region fra --key-file key --join 10.0.0.1,10.0.0.2`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			defer func() { err = o.config.file.Locate(err, o.config.overruled) }()
 			if err := o.prepare(cmd); err != nil {
 				return err
 			}
@@ -81,8 +88,14 @@ Every flag can also be set in the environment: --key-file as PEERSTAT_KEY_FILE.`
 			return o.run(cmd.Context(), log)
 		},
 	}
-	f := cmd.Flags()
-	f.SortFlags = false
+	o.declare(cmd.Flags())
+	return cmd
+}
+
+// declare adds the agent's flags, and gives the options their defaults.
+func (o *agentOptions) declare(f *pflag.FlagSet) {
+	o.flags, f.SortFlags = f, false
+	f.StringVar(&o.config.path, "config", "", "YAML `file` of settings, with these flags' names as its keys; flags and variables overrule it")
 	f.StringVar(&o.agent.Name, "name", "", "this node's `name`, unique in its region (default: the host name)")
 	f.StringVar(&o.agent.Region, "region", defaultRegion, "`name` of the site or zone whose nodes are near this one")
 	f.StringVar(&o.regionFile, "region-file", "", "`file` that holds the region's name, in place of --region")
@@ -125,13 +138,15 @@ Every flag can also be set in the environment: --key-file as PEERSTAT_KEY_FILE.`
 	// --check finds bad settings before a restart would; there is no gain to measure, and no journal entry. It is off because the agent
 	// then exits and does not run. Use it before a deploy.
 	f.BoolVar(&o.check, "check", false, "only check that the agent could start with these settings and files; safe beside a running agent")
-	return cmd
 }
 
 // prepare checks and completes what the flags have left.
 func (o *agentOptions) prepare(cmd *cobra.Command) (err error) {
 	if err := checkEnvNames(cmd.Root()); err != nil {
 		return usageErrorf("%w", err)
+	}
+	if err := o.config.load(cmd.Flags()); err != nil {
+		return usageError(err)
 	}
 	if o.agent.Labels, err = summary.NewLabels(o.labels); err != nil {
 		return usageErrorf("--label: %w", err)
@@ -225,6 +240,12 @@ func (o *agentOptions) run(ctx context.Context, log *slog.Logger) (err error) {
 	if o.check {
 		return nil
 	}
+	logs := logfeed.NewGroup(ctx, server.Local(), node, log)
+	if err := logs.Set(o.config.file.Follow); err != nil {
+		return err
+	}
+	feeders.Go(logs.Wait)
+	o.config.logSkipped(log)
 	log.Info("agent started", "name", cfg.Name, "region", cfg.Region, "boot", node.Boot(),
 		"bind", bind, "advertise", advertise, "http", server.Addr())
 	failed := make(chan error, 1)
@@ -238,8 +259,7 @@ func (o *agentOptions) run(ctx context.Context, log *slog.Logger) (err error) {
 		for {
 			select {
 			case <-hangups:
-				node.ReloadKeys()
-				_ = server.Reload() // the status shows it
+				reloader{o, node, server, logs, log}.reload()
 			case <-ctx.Done():
 				return
 			}

@@ -16,22 +16,34 @@ const (
 	flushLimit = 100 * time.Millisecond
 )
 
-type logOptions struct{ format, level string }
+type logOptions struct {
+	format, level string
+	// least is the level in force.
+	least slog.LevelVar
+}
 
 func (o *logOptions) declare(f *pflag.FlagSet) {
 	f.StringVar(&o.format, "log-format", "text", "`format` of the log on standard error: text or json")
 	f.StringVar(&o.level, "log-level", "info", "least `level` that is logged: debug, info, warn or error")
 }
 
+func (o *logOptions) parseLevel() (level slog.Level, err error) {
+	if level.UnmarshalText([]byte(o.level)) != nil {
+		err = fmt.Errorf("--log-level %q: want debug, info, warn or error", o.level)
+	}
+	return level, err
+}
+
 // open returns a logger that never blocks, since a full pipe must not stop gossip.
 // flush writes out what is queued, if that is quick.
 func (o *logOptions) open(w io.Writer) (log *slog.Logger, flush func(), err error) {
-	var level slog.Level
-	if err := level.UnmarshalText([]byte(o.level)); err != nil {
-		return nil, nil, fmt.Errorf("--log-level %q: want debug, info, warn or error", o.level)
+	level, err := o.parseLevel()
+	if err != nil {
+		return nil, nil, err
 	}
+	o.least.Set(level)
 	queue := make(logQueue, logBacklog)
-	switch options := (&slog.HandlerOptions{Level: level}); o.format {
+	switch options := (&slog.HandlerOptions{Level: &o.least}); o.format {
 	case "text":
 		log = slog.New(slog.NewTextHandler(queue, options))
 	case "json":

@@ -12,6 +12,8 @@ import (
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+
+	"peerstat/internal/cli/config"
 )
 
 // overridable are the agent's settings that nobody gives twice to have both. The last wins, so that a wrapper can have defaults.
@@ -21,8 +23,7 @@ var overridable = []string{"name", "region", "network", "data-dir", "epoch", "ex
 func refuseRepeats(root *cobra.Command) {
 	for _, cmd := range root.Commands() {
 		cmd.Flags().VisitAll(func(f *pflag.Flag) {
-			_, isList := f.Value.(pflag.SliceValue)
-			if isList || strings.Contains(f.Usage, "repeatable") || f.NoOptDefVal != "" || cmd.Name() == "agent" && slices.Contains(overridable, f.Name) {
+			if config.IsList(f) || f.NoOptDefVal != "" || cmd.Name() == "agent" && slices.Contains(overridable, f.Name) {
 				return
 			}
 			f.Value = &single{Value: f.Value}
@@ -57,16 +58,22 @@ func (p *pairs) Set(text string) (err error) {
 			return err
 		}
 	}
+	for _, pair := range list {
+		if name, value, found := strings.Cut(pair, "="); !found || p.SetPair(name, value) != nil {
+			return fmt.Errorf("%.80q: write key=value, once for each key", pair)
+		}
+	}
+	return nil
+}
+
+func (p *pairs) SetPair(name, value string) error {
+	if earlier, given := (*p)[name]; given && earlier != value {
+		return fmt.Errorf("%.80q has another value already", name)
+	}
 	if *p == nil {
 		*p = pairs{}
 	}
-	for _, pair := range list {
-		name, value, found := strings.Cut(pair, "=")
-		if earlier, given := (*p)[name]; !found || given && earlier != value {
-			return fmt.Errorf("%.80q: write key=value, once for each key", pair)
-		}
-		(*p)[name] = value
-	}
+	(*p)[name] = value
 	return nil
 }
 

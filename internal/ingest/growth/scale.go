@@ -33,6 +33,9 @@ func (s *Scales) Set(list string) error {
 	return nil
 }
 
+// SetPair adds one counter's factor.
+func (s *Scales) SetPair(name, factor string) error { return s.Set(name + "=" + factor) }
+
 func (s *Scales) String() string {
 	var pairs []string
 	for _, name := range slices.Sorted(maps.Keys(*s)) {
