@@ -63,6 +63,16 @@ func newCanned(t *testing.T, s script) *canned {
 	route("/v1/answer", func(s script, q url.Values) any { return s.at(number(q, "epoch", s.epoch), q) })
 	route("/v1/history", func(s script, q url.Values) any {
 		answers := []api.Answer{}
+		if step, err := time.ParseDuration(q.Get("step")); err == nil {
+			q.Set("window", step.String())
+			epochs := int64(step.Seconds()) / cannedSeconds
+			for last := epochs - 1; last <= s.epoch; last += epochs {
+				if a := s.at(last, q); a.Status != api.NotConverged {
+					answers = append(answers, a)
+				}
+			}
+			return api.History{Answers: answers}
+		}
 		for epoch := number(q, "after", 0) + 1; epoch < s.epoch-1; epoch++ {
 			if a := s.at(epoch, q); a.Status != api.NotConverged {
 				answers = append(answers, a)

@@ -14,12 +14,14 @@ import { Missing } from "./missing.js";
 import { Names } from "./names.js";
 import { showNotices } from "./notices.js";
 import { Breakdown, showRegions } from "./regions.js";
+import { Steps } from "./steps.js";
 import { change, chosen, follow, moment, query, view } from "./view.js";
 
 // A window up to now is asked for once the present has come, so it may be an epoch older than the present may.
 const STALE_WINDOW_EPOCHS = 3;
 
 const feed = new Feed(draw);
+const steps = new Steps(draw);
 const names = new Names(draw);
 const breakdown = new Breakdown(draw);
 const missing = new Missing(draw);
@@ -71,13 +73,14 @@ function draw() {
   const seen = inView();
   const answer = seen.answer && hasFigures(seen.answer) ? seen.answer : undefined;
   drawn = freshness(seen);
-  const range = everyEpoch(held, Number(view.range), feed.past);
+  const healed = steps.over(Number(view.range), query(), feed.connected && (newestEpoch() + 1) * feed.node.epoch_seconds);
+  const range = healed ? markVanished(healed, chosen()) : everyEpoch(held, Number(view.range), feed.past);
 
   const awaited = !seen.answer && !seen.error;
   holdLayout(awaited || (feed.connected && feed.past.loading));
   say(byId("node"), feed.node ? `seen from ${feed.node.name} in ${feed.node.region}` : "");
   byId("start").hidden = !(names.version > 0 && names.empty && present?.feeding === 0);
-  showNotices(seen, feed, held, range, names.error);
+  showNotices(seen, feed, held, range, { names: names.error, steps: steps.error });
   controls.show(range);
   showTiles(answer, held, names.listedAt);
   showCharts(range, answer);
@@ -85,7 +88,7 @@ function draw() {
   showRegions(answer, present, range);
   breakdown.show(answer, present, held, newestEpoch());
   missing.show(present);
-  showIncidents(range, feed.past.loading);
+  showIncidents(range, healed ? steps.loading : feed.past.loading);
   showAge(answer);
 }
 

@@ -2,7 +2,7 @@
 // uPlot is given every value as a share of the axis, so that no magnitude is beyond it.
 
 import { closeTime, words } from "./answer.js";
-import { clock, legible, number, tickLabels } from "./format.js";
+import { clock, legible, number, tickLabels, timeLabels } from "./format.js";
 import { toneOf } from "./incidents.js";
 import { place, timeTicks, valueTicks } from "./scale.js";
 
@@ -29,7 +29,7 @@ export class Chart {
     new ResizeObserver(() => this.#plot?.setSize({ width: holder.clientWidth, height: options.height })).observe(holder);
   }
 
-  // show takes one answer for every epoch, oldest first, and lines of {label, colour, dash, figure(answer)}.
+  // show takes one answer for every epoch or step, oldest first, and lines of {label, colour, dash, figure(answer)}.
   // The span from marked.first to marked.last, in epochs, is outlined. The choice is the metric that the lines are of, if they are of one.
   show(answers, lines, marked, choice = "") {
     const look = (all) => JSON.stringify(all);
@@ -64,7 +64,7 @@ export class Chart {
           ...axis,
           size: 26,
           splits: (plot, _, from, to) => timeTicks(from, to, plot.bbox.width / devicePixelRatio / TIME_LABEL_PX),
-          values: (_, ticks) => ticks.map(clock),
+          values: (_, ticks) => timeLabels(ticks),
         },
         {
           ...axis,
@@ -97,7 +97,8 @@ export class Chart {
     const x = (t) => Math.round(Math.min(Math.max(plot.valToPos(t, "x", true), bbox.left), bbox.left + bbox.width));
     const y = (v, unbounded) => (v == null ? unbounded : plot.valToPos(place(this.#ticks, v), "y", true));
     const column = (a, top = bbox.top, bottom = bbox.top + bbox.height) => {
-      const [from, to] = [x(closeTime(a) - a.epoch_seconds / 2), x(closeTime(a) + a.epoch_seconds / 2)];
+      const half = ((a.window?.epochs ?? 1) * a.epoch_seconds) / 2;
+      const [from, to] = [x(closeTime(a) - half), x(closeTime(a) + half)];
       ctx.fillRect(from, top, Math.max(to - from, 1), Math.max(bottom - top, 2));
     };
     ctx.save();

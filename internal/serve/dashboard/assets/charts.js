@@ -5,11 +5,11 @@ import { Chart } from "./chart.js";
 import { colourOf, giveColours } from "./colours.js";
 import { byId, say } from "./dom.js";
 import { percent } from "./format.js";
-import { byLabels, change, slowestFirst, view } from "./view.js";
+import { byLabels, goTo, slowestFirst, view } from "./view.js";
 
 const [LINES, LEADERS] = [6, 3];
 
-const choose = (epoch) => change({ at: String(epoch) });
+const choose = (epoch) => goTo(epoch);
 const spreadChart = new Chart(byId("spread-chart"), { height: 200, choose });
 const counterChart = new Chart(byId("counter-chart"), { height: 140, choose });
 const coverageChart = new Chart(byId("coverage-chart"), { height: 140, choose, format: percent, ticks: [0, 0.5, 1] });

@@ -3,7 +3,7 @@
 import { KINDS, closeTime, split } from "./answer.js";
 import { byId, control, element, fill } from "./dom.js";
 import { clock } from "./format.js";
-import { byLabels, change, view } from "./view.js";
+import { byLabels, change, goTo, view } from "./view.js";
 
 const MORE = "more";
 const ORDERS = ["slowest", "heaviest"];
@@ -27,7 +27,11 @@ export class Controls {
       };
     }
     // A drag is one step for the browser's Back.
-    byId("at").onchange = ({ target }) => change({ at: target.value === target.max ? "" : target.value }, { replace: Boolean(view.at) });
+    byId("at").onchange = ({ target }) => {
+      const options = { replace: Boolean(view.at) };
+      if (target.value === target.max) change({ at: "" }, options);
+      else goTo(target.value, options);
+    };
     for (const order of ORDERS) byId(order).onclick = () => change({ order });
     byId("now").onclick = () => change({ at: "" });
   }
@@ -78,6 +82,6 @@ function showMoment(range) {
   byId("now").classList.toggle("idle", !view.at);
   if (range.length === 0 || slider.matches(":active")) return;
   const [first, last] = [range[0], range.at(-1)];
-  Object.assign(slider, { min: first.epoch, max: last.epoch, value: view.at || last.epoch });
+  Object.assign(slider, { min: first.epoch, max: last.epoch, step: last.window?.epochs ?? 1, value: view.at || last.epoch });
   slider.ariaValueText = view.at ? clock(closeTime({ ...last, epoch: Math.min(Number(view.at), last.epoch) })) : "now";
 }

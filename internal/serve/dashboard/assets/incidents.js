@@ -3,7 +3,7 @@
 import { closeTime, covered, hasFigures, isScarce, metric, missingRegions, split, unfetched } from "./answer.js";
 import { byId, control, element, say, table } from "./dom.js";
 import { clock, count, list, several } from "./format.js";
-import { change, chosen } from "./view.js";
+import { chosen, goTo } from "./view.js";
 
 const MOST_ROWS = 50;
 
@@ -77,15 +77,15 @@ function runsOf(range) {
 
 export function showIncidents(range, loading) {
   const runs = runsOf(range);
-  const goTo = (key, a, text) => control(`${key} ${a.epoch}`, text, () => change({ at: String(a.epoch) }));
+  const link = (key, a, text) => control(`${key} ${a.epoch}`, text, () => goTo(a.epoch));
   const rows = runs.slice(-MOST_ROWS).reverse().map(({ words, answers, lasts }) => {
     const [first, last, what] = [answers[0], answers.at(-1), words(answers)];
     const worst = answers.reduce((a, b) => (covered(b) < covered(a) ? b : a));
     return [
-      goTo(what, first, clock(closeTime(first))),
+      link(what, first, clock(closeTime(first))),
       element("span", { className: "time" }, lasts ? "now" : clock(closeTime(last))),
       what,
-      hasFigures(worst) ? goTo(`fewest of ${what}`, worst, `${count(covered(worst))} / ${count(worst.expected)}`) : "",
+      hasFigures(worst) ? link(`fewest of ${what}`, worst, `${count(covered(worst))} / ${count(worst.expected)}`) : "",
     ];
   });
   table("incidents", ["From", "To", "What", "Fewest"], rows, 3);

@@ -63,6 +63,11 @@ function coverage(a, range, subject = "These figures") {
   return missing.length > 0 && notice("lost", "Regions are missing.", sentences.join(" "));
 }
 
+function debts({ window }) {
+  if (window?.unsettled) return notice("partial", "Not healed.", `These figures are the agent's live answers alone: ${window.unsettled}.`);
+  return window?.owed > 0 && notice("info", "Still healing.", `${several(window.owed, "epochs")} of single nodes ${window.owed === 1 ? "has" : "have"} yet to come, so the figures may grow.`);
+}
+
 function losses(a) {
   const marked = chosen().filter((choice) => metric(a, choice)?.incomplete);
   const sentences = marked.map((choice) => `${several(metric(a, choice).incomplete, "nodes")} lost some input of ${split(choice).name}.`);
@@ -106,6 +111,7 @@ function withFigures(a, range) {
   const notices = [
     coverage(a, range),
     (view.at || !a.window) && departures(a), // a window up to now has those of the present
+    debts(a),
     losses(a),
     ...scarcities(a, range),
     silent && notice("partial", "No readings.", `No counted node has had any ${since(range, a, (b) => b.feeding === 0) || "in this epoch"}. Check the feeders.`),
@@ -143,7 +149,7 @@ function unfetchedPast({ name, epochs, reason }) {
 
 // showNotices takes the answer in view, or the error that came instead, or neither while it is awaited.
 // The held answers may reach further back than the charts' range, as a window may.
-export function showNotices({ answer, error }, feed, held, range, namesError) {
+export function showNotices({ answer, error }, feed, held, range, errors) {
   let verdict = { status: feed.node ? "loading" : "connecting", tone: "info", notices: [] };
   if (error) verdict = failed(error);
   else if (answer) verdict = hasFigures(answer) ? withFigures(answer, held) : withoutFigures(answer, feed.node, Boolean(view.at));
@@ -157,7 +163,8 @@ export function showNotices({ answer, error }, feed, held, range, namesError) {
     ...(connected ? (node.problems ?? []) : []).filter((p) => p.message !== answer?.reason).map((p) => notice("partial", "This agent has a problem.", p.message)),
     connected && past.error && notice("partial", "The charts lack their past.", past.error),
     ...(connected ? past.failures(range) : []).map(unfetchedPast),
-    connected && namesError && notice("partial", "The metrics cannot be listed.", namesError.message),
+    connected && errors.steps && notice("partial", "The charts lack some of their past.", errors.steps),
+    connected && errors.names && notice("partial", "The metrics cannot be listed.", errors.names.message),
   ].filter(Boolean);
   Object.assign(byId("status"), { textContent: verdict.status, className: verdict.tone });
   byId("banner").hidden = notices.length === 0;

@@ -1,6 +1,6 @@
 // The charts' ticks.
 
-const TIME_STEPS = [1, 2, 5, 10, 15, 30, 60, 120, 300, 600, 900, 1800, 3600];
+const TIME_STEPS = [1, 2, 5, 10, 15, 30, 60, 120, 300, 600, 900, 1800, ...[1, 2, 3, 6, 12, 24, 48, 120, 240].map((hours) => hours * 3600)];
 // Values that differ by less than this share of their size would be one flat line above zero.
 const FLAT = 0.02;
 
@@ -28,6 +28,7 @@ export const place = (ticks, v) => (v / 2 - ticks[0] / 2) / (ticks.at(-1) / 2 - 
 export function timeTicks(from, to, most) {
   const step = TIME_STEPS.find((s) => (to - from) / s <= most) ?? TIME_STEPS.at(-1);
   const ticks = [];
-  for (let t = Math.ceil(from / step) * step; t <= to; t += step) ticks.push(t);
+  const zone = new Date(to * 1000).getTimezoneOffset() * 60; // so that days begin at the reader's midnight
+  for (let t = Math.ceil((from - zone) / step) * step + zone; t <= to; t += step) ticks.push(t);
   return ticks.length ? ticks : [to];
 }
