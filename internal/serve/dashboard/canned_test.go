@@ -60,7 +60,9 @@ func newCanned(t *testing.T, s script) *canned {
 	route("/v1/status", func(script, url.Values) any { return map[string]int{"epoch_seconds": cannedSeconds} })
 	route("/v1/names", func(s script, _ url.Values) any { return s.names })
 	route("/v1/missing", func(script, url.Values) any { return api.Missing{} })
-	route("/v1/answer", func(s script, q url.Values) any { return s.at(number(q, "epoch", s.epoch), q) })
+	route("/v1/answer", func(s script, q url.Values) any {
+		return s.at(number(q, "epoch", number(q, "end", (s.epoch+1)*cannedSeconds)/cannedSeconds-1), q)
+	})
 	route("/v1/history", func(s script, q url.Values) any {
 		answers := []api.Answer{}
 		if step, err := time.ParseDuration(q.Get("step")); err == nil {

@@ -29,6 +29,7 @@ func TestADaysChartsShowHoursAndFollowTheirHealing(t *testing.T) {
 	page.sees("#incidents", "No answer")
 	page.press("#incidents button", "5 / 10")
 	page.says("#total output", "3")
+	page.await("%s.length > 0", requests("end="))
 	page.sees("#banner", "40 epochs of single nodes have yet to come")
 
 	agent.next(day(true))

@@ -33,9 +33,9 @@ let drawn; // what was fresh when the page was last drawn
 
 // inView returns the answer for the tiles and tables, or the error that came instead, or neither while it is awaited.
 function inView() {
-  const params = [...query(), ...moment(), ["region_counts", true]];
+  const params = [...query(), ...moment(view.at, feed.node?.epoch_seconds), ["region_counts", true]];
   const current = feed.current();
-  const wanted = feed.connected && moment().length > 0;
+  const wanted = feed.connected && Boolean(view.at || view.window);
   const settled = view.at && other.reply && lastingFigures(other.reply);
   const fetchAnswer = async (signal) => ({ ...(await get("v1/answer", params, signal)), receivedAt: Date.now() });
   other.ask(wanted ? JSON.stringify(params) : null, settled ? undefined : `${newestEpoch()} ${current.fingerprint}`, fetchAnswer);

@@ -69,8 +69,11 @@ export const errorBound = (ratio) => bound.format(ratio);
 export const clock = (seconds) => (seconds == null ? NONE : dated(new Date(seconds * 1000)));
 
 const shortDay = new Intl.DateTimeFormat("en", { month: "short", day: "numeric" });
-// timeLabels words an axis's ticks: by their days if they are that far apart.
-export const timeLabels = (ticks) => ticks.map((seconds) => (ticks[1] - ticks[0] >= 86400 ? shortDay : time).format(seconds * 1000));
+// timeLabels words an axis's ticks: each day's first by its date, if they are hours apart.
+export function timeLabels(ticks) {
+  const [step, dayOf] = [ticks[1] - ticks[0], (seconds) => shortDay.format(seconds * 1000)];
+  return ticks.map((t) => (step >= 3600 && dayOf(t) !== dayOf(t - step) ? dayOf(t) : time.format(t * 1000)));
+}
 
 // legible spells out the invisible characters that set the direction of text, since one in a name would reverse all that follows.
 // A filter reads the spelling as the character.

@@ -33,7 +33,7 @@ export function showRegions(inView, present, range) {
   const departed = (answer?.departed_regions ?? []).filter((name) => !regions.has(name));
   const gone = departed.map((name) => element("li", { className: "partial" }, element("b", {}, name), element("span", {}, "all stopped")));
   fill(byId("regions"), [...gone, ...[...regions.values()].sort((a, b) => short(b) - short(a) || a.name.localeCompare(b.name)).map(chip)]);
-  const when = answer && moment().length > 0 ? `${answer.window ? ", at their fewest in the window up to" : " at"} ${clock(closeTime(answer))}` : "";
+  const when = answer && (view.at || view.window) ? `${answer.window ? ", at their fewest in the window up to" : " at"} ${clock(closeTime(answer))}` : "";
   say(byId("regions-note"), `counted / expected${when}`);
 }
 
@@ -51,13 +51,13 @@ export class Breakdown {
   // show takes the answer in view and the present one, if there are such, each epoch's, and the newest epoch.
   show(answer, present, held, newest) {
     const asked = this.#asked;
-    const params = [...query({ grouped: false }), ["by", "region"], ...moment().filter(([key]) => key !== "epoch")];
-    const subject = view.regions && answer ? JSON.stringify([params, view.at]) : null;
+    const params = [...query({ grouped: false }), ["by", "region"]];
+    const subject = view.regions && answer ? JSON.stringify([params, view.window, view.at]) : null;
     const failed = asked.error || (asked.reply && !hasFigures(asked.reply));
     this.#retryIfShort(answer, JSON.stringify([subject, document.hidden, present?.status, present && missingRegions(present)]), newest);
     // It takes messages across the fleet, which a tab that nobody sees should not cause.
     const version = document.hidden || !answer ? undefined : `${versionOf(answer)} ${failed ? newest : ""} ${this.#retries}`;
-    asked.ask(subject, version, (signal) => get("v1/answer", [...params, ["epoch", answer.epoch]], signal));
+    asked.ask(subject, version, (signal) => get("v1/answer", [...params, ...moment(answer.epoch, answer.epoch_seconds)], signal));
     byId("break-down").ariaPressed = String(Boolean(view.regions));
 
     const { reply, error } = asked;

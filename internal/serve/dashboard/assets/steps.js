@@ -45,6 +45,7 @@ function withHoles(windows, step) {
     const epochs = step / a.epoch_seconds;
     const absent = Math.round(((windows[i + 1] ?? a).epoch - a.epoch) / epochs) - 1;
     const hole = (_, n) => ({ epoch: Math.round(a.epoch + (n + 1) * epochs), epoch_seconds: a.epoch_seconds, window: { epochs }, status: "not converged" });
-    return [a, ...Array.from({ length: absent }, hole)];
+    // A step that has only dated writes counts no node.
+    return [{ counted: 0, expected: 0, ...a }, ...Array.from({ length: absent }, hole)];
   });
 }
