@@ -60,6 +60,6 @@ func (ts tallies) during(at int, upTo api.Traffic) api.Traffic {
 	return api.Traffic{
 		SentDatagrams: upTo.SentDatagrams - before.SentDatagrams, SentBytes: upTo.SentBytes - before.SentBytes,
 		ReceivedDatagrams: upTo.ReceivedDatagrams - before.ReceivedDatagrams, ReceivedBytes: upTo.ReceivedBytes - before.ReceivedBytes,
-		SentBytesByKind: byKind, LatenessSeconds: seconds(ts[at].late),
+		ReceivedRowBytes: upTo.ReceivedRowBytes - before.ReceivedRowBytes, SentBytesByKind: byKind, LatenessSeconds: seconds(ts[at].late),
 	}
 }
