@@ -11,7 +11,6 @@ import (
 	"peerstat/internal/protocol/node"
 	"peerstat/internal/protocol/roster"
 	"peerstat/internal/testtool"
-	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
 )
@@ -235,20 +234,18 @@ func TestNewcomersTakeOverAcrossTheBlocksOfALargeRegion(t *testing.T) {
 func TestNewcomersToARegionThatIsCutOffAddToItAtOnce(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
-	known.Bug(t, "Newcomers to a region that is cut off can hide it for an epoch", `70 of 70`, func(t *testing.T) {
-		for seed := range uint64(24) {
-			s := inRegions(t, scenario.Options{Seed: seed}, 34, 20, 10, 14)
-			for _, m := range span(70, 78) {
-				s.Nodes[m].Spare = true
-			}
-			f := startWith(t, s, sim.Options{Unfed: true, Unchecked: true})
-			f.until(f.midway(5))
-			cutOff(f, span(64, 70))
-			f.until(f.midway(8))
-			f.startAll(span(70, 76), scenario.EmptyDisk)
-			if f.want(9, span(0, 64), 70, 76); t.Failed() {
-				return
-			}
+	for seed := range uint64(24) {
+		s := inRegions(t, scenario.Options{Seed: seed}, 34, 20, 10, 14)
+		for _, m := range span(70, 78) {
+			s.Nodes[m].Spare = true
 		}
-	})
+		f := startWith(t, s, sim.Options{Unfed: true, Unchecked: true})
+		f.until(f.midway(5))
+		cutOff(f, span(64, 70))
+		f.until(f.midway(8))
+		f.startAll(span(70, 76), scenario.EmptyDisk)
+		if f.want(9, span(0, 64), 70, 76); t.Failed() {
+			return
+		}
+	}
 }

@@ -9,7 +9,6 @@ import (
 	"peerstat/internal/protocol/node"
 	"peerstat/internal/protocol/roster"
 	"peerstat/internal/testtool"
-	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
 )
@@ -17,119 +16,109 @@ import (
 func TestNamesOutlastCrashesInBatches(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
-	known.Bug(t, "Newcomers can take the places of silent nodes whose names are lost", `70 of 70; want`, func(t *testing.T) {
-		s := inRegions(t, ordinary, 34, 20, 10, 12)
-		for _, m := range span(70, 76) {
-			s.Nodes[m].Spare = true
+	s := inRegions(t, ordinary, 34, 20, 10, 12)
+	for _, m := range span(70, 76) {
+		s.Nodes[m].Spare = true
+	}
+	f := startWith(t, s, sim.Options{Unfed: true, Unchecked: true})
+	f.until(f.midway(5))
+	crash(f, span(64, 70))
+	for batch := range 4 {
+		f.until(f.midway(8 + 3*int64(batch)))
+		for m := batch; m < 64; m += 4 {
+			f.Kill(m)
+			f.Start(m, scenario.EmptyDisk)
 		}
-		f := startWith(t, s, sim.Options{Unfed: true, Unchecked: true})
-		f.until(f.midway(5))
-		crash(f, span(64, 70))
-		for batch := range 4 {
-			f.until(f.midway(8 + 3*int64(batch)))
-			for m := batch; m < 64; m += 4 {
-				f.Kill(m)
-				f.Start(m, scenario.EmptyDisk)
-			}
-		}
-		f.until(f.midway(23))
-		f.startAll(span(70, 76), scenario.EmptyDisk)
-		f.want(27, span(0, 64), 70, 76)
-	})
+	}
+	f.until(f.midway(23))
+	f.startAll(span(70, 76), scenario.EmptyDisk)
+	f.want(27, span(0, 64), 70, 76)
 }
 
 func TestPlacesWithNoNamesAgeByTheirOwnRegionsSetting(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
-	known.Bug(t, "Silent nodes whose names are lost can age out by another region's setting", `65 of 65; want`, func(t *testing.T) {
-		f := startWith(t, inRegions(t, ordinary, 34, 20, 10, 6), sim.Options{Unfed: true, Unchecked: true, Configure: func(m int, cfg *node.Config) {
-			if m < 64 {
-				cfg.ForgetAfter = 30 * time.Second
-			}
-		}})
-		f.until(f.midway(5))
-		crash(f, span(64, 70))
-		f.until(f.midway(7))
-		crash(f, span(1, 64))
-		f.startAll(span(1, 64), scenario.EmptyDisk)
-		f.until(f.midway(11))
-		f.Start(64, scenario.EmptyDisk)
-		f.want(22, span(0, 65), 65, 70)
-	})
+	f := startWith(t, inRegions(t, ordinary, 34, 20, 10, 6), sim.Options{Unfed: true, Unchecked: true, Configure: func(m int, cfg *node.Config) {
+		if m < 64 {
+			cfg.ForgetAfter = 30 * time.Second
+		}
+	}})
+	f.until(f.midway(5))
+	crash(f, span(64, 70))
+	f.until(f.midway(7))
+	crash(f, span(1, 64))
+	f.startAll(span(1, 64), scenario.EmptyDisk)
+	f.until(f.midway(11))
+	f.Start(64, scenario.EmptyDisk)
+	f.want(22, span(0, 65), 65, 70)
 }
 
 func TestMembersGivesTheReleaseThatIsRunning(t *testing.T) {
 	each(t, map[string]bool{"after a clone": true, "after a boot with a slow clock": false}, func(t *testing.T, clone bool) {
-		known.Bug(t, "The list of members can give a wrong version", `is listed with v\d, and runs`, func(t *testing.T) {
-			s := inRegions(t, ordinary, 6)
-			s.Nodes[5].Spare, s.Nodes[5].Name = true, s.Nodes[4].Name
-			release := "v1"
-			f := startWith(t, s, sim.Options{Unfed: true, Unchecked: true, Configure: func(_ int, cfg *node.Config) { cfg.Release = release }})
-			f.until(f.midway(4))
-			release = "v2"
-			if clone {
-				f.Start(5, scenario.EmptyDisk)
-				f.until(f.midway(7))
-				f.stop(5)
-				release = "v1"
-			} else {
-				f.stop(4)
-				f.StepClock(4, -5*time.Minute)
-				f.Start(4, scenario.SameDisk)
-				f.until(f.midway(6))
-				f.StepClock(4, 5*time.Minute)
+		s := inRegions(t, ordinary, 6)
+		s.Nodes[5].Spare, s.Nodes[5].Name = true, s.Nodes[4].Name
+		release := "v1"
+		f := startWith(t, s, sim.Options{Unfed: true, Unchecked: true, Configure: func(_ int, cfg *node.Config) { cfg.Release = release }})
+		f.until(f.midway(4))
+		release = "v2"
+		if clone {
+			f.Start(5, scenario.EmptyDisk)
+			f.until(f.midway(7))
+			f.stop(5)
+			release = "v1"
+		} else {
+			f.stop(4)
+			f.StepClock(4, -5*time.Minute)
+			f.Start(4, scenario.SameDisk)
+			f.until(f.midway(6))
+			f.StepClock(4, 5*time.Minute)
+		}
+		f.wantWhole(100, span(0, 5))
+		all, _ := f.members(0, roster.Query{Limit: 9})
+		for _, m := range all {
+			if m.Name == s.Nodes[4].Name && m.Release != release {
+				t.Errorf("%s is listed with %s, and runs %s", m.Name, m.Release, release)
 			}
-			f.wantWhole(100, span(0, 5))
-			all, _ := f.members(0, roster.Query{Limit: 9})
-			for _, m := range all {
-				if m.Name == s.Nodes[4].Name && m.Release != release {
-					t.Errorf("%s is listed with %s, and runs %s", m.Name, m.Release, release)
-				}
-			}
-		})
+		}
 	})
 }
 
 func TestForgettingAStoppedNodeLeavesItDeparted(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "Forgetting a stopped node by name takes it off `departed`", `says that 1 have departed, want 2`, func(t *testing.T) {
-		f := startWith(t, inRegions(t, ordinary, 8, 6, 6), sim.Options{Unfed: true, Unchecked: true})
-		f.until(f.midway(5))
-		f.stop(18, 19)
-		f.until(f.midway(7))
-		testtool.Must(t, f.forgetNodes(0, 19))
-		f.wantDeparted(15, span(0, 18), span(18, 20))
-	})
+	f := startWith(t, inRegions(t, ordinary, 8, 6, 6), sim.Options{Unfed: true, Unchecked: true})
+	f.until(f.midway(5))
+	f.stop(18, 19)
+	f.until(f.midway(7))
+	testtool.Must(t, f.forgetNodes(0, 19))
+	f.wantDeparted(15, span(0, 18), span(18, 20))
 }
 
 func TestKeepersDropTheCopiesOfAnEmptiedRegion(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
-	known.Bug(t, "Nodes keep their copies of an emptied region's names", `copies of rosters, and had`, func(t *testing.T) {
-		s := inRegions(t, scenario.Options{Seed: 1, Epoch: 2 * time.Minute}, 40, 20, 8, 1, 1, 1)
-		for _, m := range span(68, 71) {
-			s.Nodes[m].Spare = true
+	s := inRegions(t, scenario.Options{Seed: 1, Epoch: 2 * time.Minute}, 40, 20, 8, 1, 1, 1)
+	for _, m := range span(68, 71) {
+		s.Nodes[m].Spare = true
+	}
+	f := startWith(t, s, sim.Options{Unfed: true, Unchecked: true})
+	copies := func() (sum int) {
+		for m := range 68 {
+			// No reply shows the copies that a node holds.
+			f.With(m, func(n *node.Node, _ clock.Time) {
+				sum += reflect.ValueOf(n).Elem().FieldByName("members").Elem().FieldByName("blocks").Len()
+			})
 		}
-		f := startWith(t, s, sim.Options{Unfed: true, Unchecked: true})
-		copies := func() (sum int) {
-			for m := range 68 {
-				// No reply shows the copies that a node holds.
-				f.With(m, func(n *node.Node, _ clock.Time) {
-					sum += reflect.ValueOf(n).Elem().FieldByName("members").Elem().FieldByName("blocks").Len()
-				})
-			}
-			return sum
-		}
-		f.until(f.midway(5))
-		before := copies()
-		f.startAll(span(68, 71), scenario.EmptyDisk)
-		f.until(f.midway(8))
-		for _, m := range span(68, 71) {
-			f.Leave(m)
-		}
-		f.wantWhole(80, span(0, 68))
-		if after := copies(); after > before {
-			t.Errorf("over two hours after three regions left, the nodes have %d copies of rosters, and had %d before those came", after, before)
-		}
-	})
+		return sum
+	}
+	f.until(f.midway(5))
+	before := copies()
+	f.startAll(span(68, 71), scenario.EmptyDisk)
+	f.until(f.midway(8))
+	for _, m := range span(68, 71) {
+		f.Leave(m)
+	}
+	f.wantWhole(80, span(0, 68))
+	if after := copies(); after > before {
+		t.Errorf("over two hours after three regions left, the nodes have %d copies of rosters, and had %d before those came", after, before)
+	}
 }

@@ -27,7 +27,9 @@ func (n *Node) newRoster(contacts *member.Table) *roster.Roster {
 func (n *Node) stepRoster() time.Duration {
 	c := &n.calendar
 	leaves, _ := n.exit.After(c.last)
-	return n.members.Step(roster.Self{Joined: n.trusted(), First: c.first, Last: c.last, ForGood: leaves, Ends: n.exit.Stopping() || c.open > c.last})
+	return n.members.Step(roster.Self{
+		Joined: n.trusted(), First: c.first, Last: c.last, ForGood: leaves, Ends: n.exit.Stopping() || c.open > c.last, Clones: n.clones.Count(),
+	})
 }
 
 // Members fetches a page of the nodes that the latest answer expects, and of those that have lately gone.
@@ -119,16 +121,16 @@ func (n *Node) ForgetNodes(now clock.Time, region string, names []string, done f
 		return
 	}
 	n.members.List(t, roster.Query{Region: region, Absent: true, Limit: roster.MaxPage}, func(missing roster.List) {
-		ids, err := toForget(missing, names)
-		for _, id := range ids {
-			n.members.ForgetNode(id, t.Epoch)
+		nodes, err := toForget(missing, names)
+		for _, m := range nodes {
+			n.members.ForgetNode(m, t.Epoch)
 		}
 		done(err)
 	})
 }
 
 // toForget finds names among the missing nodes. One whose name is lost is found by its id.
-func toForget(missing roster.List, names []string) (ids []ident.ID, err error) {
+func toForget(missing roster.List, names []string) (nodes []roster.Member, err error) {
 	for _, name := range names {
 		found := slices.DeleteFunc(slices.Clone(missing.Nodes), func(m roster.Member) bool { return ident.Of(m.Region, name).Node|1 != m.ID.Node|1 })
 		switch {
@@ -141,8 +143,8 @@ func toForget(missing roster.List, names []string) (ids []ident.ID, err error) {
 		case found[0].State == roster.Late || found[0].State == roster.Restarted:
 			return nil, fmt.Errorf("node %q is up, though it is not counted: run 'peerstat leave' on it", name)
 		case found[0].State != roster.Left:
-			ids = append(ids, found[0].ID)
+			nodes = append(nodes, found[0])
 		}
 	}
-	return ids, nil
+	return nodes, nil
 }

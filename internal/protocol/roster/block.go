@@ -75,10 +75,11 @@ func (b *block) put(e entry, d detail) (held *entry, learned, outdated bool) {
 	held = &b.entries[at]
 	before := *held
 	*held = before.join(e)
+	outdated = e.isSilent() && e.stamp < held.stamp
 	if held.state == up && before.state == up && e.state == up && held.label == before.label && before.missed == held.missed {
-		return held, false, false
+		return held, false, outdated
 	}
-	return held, held.hash(d) != before.hash(d), held.hash(0) != e.hash(0)
+	return held, held.hash(d) != before.hash(d), outdated || held.hash(0) != e.hash(0)
 }
 
 // sighting returns what a key in one of an epoch's rolls proves. A counted node was up when the epoch opened,
@@ -111,6 +112,7 @@ func (b *block) age(epoch int64, limit int32, news func(e *entry)) {
 		case e.state == stopped && e.missed >= stopMisses && b.epochOf(e.counted)+StopEpochs <= epoch+1:
 			e.bury(departed, b.closeOf(epoch))
 		case e.state == up && e.missed >= limit:
+			e.stamp = max(e.stamp, b.closeOf(epoch-int64(limit))) // Another copy may have a later sighting that is as overdue.
 			e.bury(gone, b.closeOf(epoch))
 			news(e)
 		case e.state == up && e.missed == 1:
@@ -119,16 +121,26 @@ func (b *block) age(epoch int64, limit int32, news func(e *entry)) {
 	}
 }
 
-// forget buries the members that have not been seen since an epoch opened, but for the last few to have been seen.
+// prolong counts a miss for each node that is known to be silent, in a copy that does not age them.
+// So the count outlasts the disks of the block's own nodes. If the node is back, its later stamp undoes that.
+func (b *block) prolong() {
+	for i := range b.entries {
+		b.entries[i].missed += int32(oneIf(b.entries[i].isSilent()))
+	}
+}
+
+// forget buries members that have not been seen since an epoch opened, the longest silent first, until keep of that epoch's nodes are left.
 // If the whole region is absent, copies differ on who was last seen. They must all spare the same nodes, so keys decide.
-// With none to spare, its departed are forgotten too.
-func (b *block) forget(epoch int64, spare int, isAbsent bool, news func(e *entry)) {
+// With none to keep, its departed are forgotten too.
+func (b *block) forget(epoch int64, keep int, isAbsent bool, news func(e *entry)) {
 	var absent []*entry
-	all := isAbsent && spare == 0
+	all, spare := isAbsent && keep == 0, keep
 	for i, s := range b.standings(epoch + 1) {
 		e := &b.entries[i]
 		if s.isExpected() && !e.isTombstone() && b.epochOf(e.stamp) < epoch || all && (e.state == departed || e.state == stopped) {
 			absent = append(absent, e)
+		} else if s.isExpected() && !e.isTombstone() && e.since < b.closeOf(epoch) {
+			spare = max(spare-1, 0)
 		}
 	}
 	if !isAbsent {
@@ -203,8 +215,8 @@ func (b *block) undate(after time.Duration) {
 }
 
 func (e *entry) undate(after, oldest time.Duration) (changed bool) {
-	if e.label != nil && e.label.Started > after {
-		e.label, changed = &Label{e.label.Name, e.label.Release, time.Millisecond}, true
+	if e.label != nil && max(e.label.Started, e.label.Said) > after {
+		e.label, changed = &Label{e.label.Name, e.label.Release, time.Millisecond, time.Millisecond}, true
 	}
 	for _, t := range []*time.Duration{&e.stamp, &e.until, &e.since, &e.counted} {
 		if *t > after {
@@ -236,7 +248,7 @@ func (b *block) digests(epoch int64, d detail, bits int) []uint32 {
 		}
 		sum := &sums[b.bucket(e.key, bits)]
 		if *sum += uint32(e.hash(d)); e.since >= firstStop {
-			*sum += uint32(ident.Mix(uint64(e.key), uint64(e.since), 0))
+			*sum += uint32(ident.Mix(uint64(e.key), uint64(e.since), uint64(oneIf(e.mayBeOlder))))
 		}
 	}
 	return sums

@@ -16,14 +16,14 @@ import (
 
 var testEpochs = clock.Epochs{Length: 10 * time.Second}
 
-var testLabels = []*Label{nil, {"a", "v1", time.Second}, {"a", "v2", time.Second}, {"a", "v1", 2 * time.Second}}
+var testLabels = []*Label{nil, {"a", "v1", time.Second, time.Minute}, {"a", "v2", time.Second, time.Minute}, {"a", "v1", 2 * time.Second, time.Minute}, {"a", "v1", time.Second, time.Hour}}
 
 // anyEntry draws from few values, so that ties are common.
 func anyEntry(random *rand.Rand, keys int) entry {
 	at := func() time.Duration { return time.Duration(1+random.IntN(4)) * testEpochs.Length }
 	e := entry{
 		key: roll.Key(2 + 2*random.IntN(keys)), label: testLabels[random.IntN(len(testLabels))],
-		stamp: at(), state: state(random.IntN(int(left) + 1)), missed: random.Int32N(3), since: at(), counted: at(),
+		stamp: at(), state: state(random.IntN(int(left) + 1)), missed: random.Int32N(3), since: at(), counted: at(), mayBeOlder: random.IntN(2) == 0,
 	}
 	if e.isTombstone() {
 		e.bury(e.state, at())
@@ -177,7 +177,7 @@ func TestAnOldDiskRevivesNoNodeWhoseTombstoneHasGone(t *testing.T) {
 
 func TestAnOrderForgetsTheLongestSilentFirst(t *testing.T) {
 	s := tell(t, "abcd").pass(1, "acd").pass(1, "ad").pass(1, "a")
-	s.forget(s.epoch-1, 1, false, func(*entry) {})
+	s.forget(s.epoch-1, 2, false, func(*entry) {})
 	if d, _ := s.want(tally{expected: 2}).get(keyOf('d')); d.isTombstone() {
 		t.Errorf("it has %+v", s.entries)
 	}

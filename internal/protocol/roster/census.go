@@ -81,17 +81,21 @@ type report struct {
 	// These three are the copy's.
 	known, falls int
 	version      int64
-	// isHome is set if it is from one of the block's own nodes, which has no sign of having missed anything.
+	// isHome is set if it is from one of the block's own nodes, whose copy has once been right and has no sign of having missed anything.
 	isHome bool
 }
 
 func (r *Roster) reportOf(h *held, epoch int64) report {
-	t := r.tallyOf(h, epoch)
-	if f := r.of(h.region()); h.known < f.Expected && h.version < epoch-1 && f.dated > 0 {
+	t, f := r.tallyOf(h, epoch), r.of(h.region())
+	if h.known < f.Expected && h.version < epoch-1 && f.dated > 0 {
 		// The copy has been put together since the floor was.
 		h.known = max(h.known, h.tally(h.epochOf(f.dated), clock.Never).expected)
 	}
-	return report{h.prefix, t, h.known, h.falls, min(h.version, epoch-1), h == r.home && !h.behind && r.hasAllNames(h)}
+	o := report{h.prefix, t, h.known, h.falls, min(h.version, epoch-1), h == r.home && !h.behind && h.version > 0 && r.hasAllNames(h)}
+	if h == r.home && f.Held >= r.silentEpochs() {
+		o.known = max(o.known, f.Expected) // The names that it lacks have aged out.
+	}
+	return o
 }
 
 // or returns the report from home, then that of the copy that was last known to be right, and then of the one that has had more names.
@@ -176,7 +180,7 @@ func (r *Roster) count(epoch int64, f floor, present int, names report) total.Co
 	}
 	names.tally = names.net()
 	c.Expected = max(names.expected, present)
-	if names.known > 0 && (names.known >= f.Expected || names.falls > f.Falls) || present >= f.Expected && present > 0 || f.Held >= r.silentEpochs() && present > 0 {
+	if names.known > 0 && (names.known >= f.Expected || names.falls > f.Falls) || present >= f.Expected && present > 0 {
 		c.Falls, c.Stopped, c.Relieved, c.Departed, c.Held = max(f.Falls, names.falls), names.stopped, names.relieved, names.departed, 0
 		if isNext && f.stopping > present {
 			c.Relieved = max(c.Relieved, f.stopping-c.Stopped) // After a mass stop the entries may be slower than the total.

@@ -31,14 +31,15 @@ const (
 // Label is what a process says of itself. It is immutable.
 type Label struct {
 	Name, Release string
-	Started       time.Duration
+	// Said is when the process last gave the label. The latest wins, so a process outlasts any other of its name.
+	Started, Said time.Duration
 }
 
 func (l *Label) compare(other *Label) int {
 	if l == nil || other == nil {
 		return cmp.Compare(oneIf(l != nil), oneIf(other != nil))
 	}
-	return cmp.Or(cmp.Compare(l.Started, other.Started), cmp.Compare(l.Release, other.Release), cmp.Compare(l.Name, other.Name))
+	return cmp.Or(cmp.Compare(l.Said, other.Said), cmp.Compare(l.Started, other.Started), cmp.Compare(l.Release, other.Release), cmp.Compare(l.Name, other.Name))
 }
 
 func oneIf(b bool) int {
@@ -56,6 +57,8 @@ type entry struct {
 	// stamp is when the state was last known to be true. Silence never moves it, so any later sighting wins.
 	stamp time.Duration
 	state state
+	// mayBeOlder is set while since comes only from copies that did not know who was there before. Such a node is no newcomer.
+	mayBeOlder bool
 	// missed is how many of a majority's totals have lacked the node since the stamp.
 	missed int32
 	// until is the close of the last epoch that expects a tombstone's node.
@@ -77,7 +80,10 @@ func (e entry) join(other entry) entry {
 	if e.label.compare(other.label) < 0 {
 		e.label = other.label
 	}
-	e.since, e.counted = min(e.since, other.since), max(e.counted, other.counted)
+	if other.since < e.since || other.since == e.since && !other.mayBeOlder {
+		e.since, e.mayBeOlder = other.since, other.mayBeOlder
+	}
+	e.counted = max(e.counted, other.counted)
 	return e
 }
 
@@ -131,13 +137,14 @@ func readTime(r *wire.Reader, from time.Duration) time.Duration {
 // append appends the entry after its length. The label comes last, and may be left out.
 func (e *entry) append(b []byte, labelled bool) []byte {
 	item := binary.BigEndian.AppendUint64(make([]byte, 0, 64), uint64(e.key))
-	item = wire.AppendInt(appendTime(append(item, byte(e.state)), e.stamp, 0), int(e.missed))
+	item = wire.AppendInt(appendTime(append(item, byte(e.state)), e.stamp, 0), int(e.missed)<<1|oneIf(e.mayBeOlder))
 	item = appendTime(appendTime(item, e.since, e.stamp), e.counted, e.stamp)
 	if e.isTombstone() {
 		item = appendTime(item, e.until, e.stamp)
 	}
 	if labelled && e.label != nil {
 		item = appendTime(wire.AppendBytes(wire.AppendBytes(item, e.label.Name), e.label.Release), e.label.Started, e.stamp)
+		item = appendTime(item, e.label.Said, e.label.Started)
 	} else {
 		item = wire.AppendBytes(item, "")
 	}
@@ -152,12 +159,14 @@ func readEntries(list *wire.Reader) (entries []entry) {
 		if e.state > left {
 			continue
 		}
-		e.missed, e.since, e.counted = int32(r.Int(math.MaxInt32/2)), readTime(r, e.stamp), readTime(r, e.stamp)
+		missed := r.Int(math.MaxInt32)
+		e.missed, e.mayBeOlder, e.since, e.counted = int32(missed>>1), missed&1 != 0, readTime(r, e.stamp), readTime(r, e.stamp)
 		if e.isTombstone() {
 			e.until = readTime(r, e.stamp)
 		}
 		if name := string(r.Bytes(ident.MaxName)); name != "" {
-			e.label = &Label{name, string(r.Bytes(MaxRelease)), readTime(r, e.stamp)}
+			e.label = &Label{Name: name, Release: string(r.Bytes(MaxRelease)), Started: readTime(r, e.stamp)}
+			e.label.Said = readTime(r, e.label.Started)
 		}
 		if r.Err() != nil {
 			list.Fail("bad entry")

@@ -247,7 +247,7 @@ func (r *Roster) handleEntries(from link.Peer, body []byte, routed bool) error {
 // takePart joins a part into a copy, and returns the answer if it needs one.
 func (r *Roster) takePart(h *held, p part, flags int, epoch int64) (answer part, ok bool) {
 	// What a copy that was behind learns is no news to the rest.
-	r.learn(h, r.asOfClosed(h, p.entries, epoch), (r.closed+1)*int64(oneIf(!h.behind || p.turn == telling)))
+	r.learn(h, r.asOfClosed(p.entries, epoch), (r.closed+1)*int64(oneIf(!h.behind || p.turn == telling)))
 	if p.turn == telling || p.prefix != h.prefix {
 		return answer, false
 	}

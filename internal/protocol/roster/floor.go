@@ -36,17 +36,17 @@ type floor struct {
 	order             order
 }
 
-// order is an operator's word that a region's nodes which an epoch lacks are gone, but for a spare few.
+// order is an operator's word that a region's nodes which an epoch lacks are gone, as far as that leaves it keep nodes.
 type order struct {
 	// closed is that epoch's close, or zero if there has been no order.
 	closed time.Duration
-	spare  int
+	keep   int
 	// absent is set if the epoch lacks the whole region.
 	absent bool
 }
 
 func (o order) compare(other order) int {
-	return cmp.Or(cmp.Compare(o.closed, other.closed), cmp.Compare(other.spare, o.spare), cmp.Compare(oneIf(o.absent), oneIf(other.absent)))
+	return cmp.Or(cmp.Compare(o.closed, other.closed), cmp.Compare(other.keep, o.keep), cmp.Compare(oneIf(o.absent), oneIf(other.absent)))
 }
 
 func compareCounts(a, b total.Count) int {
@@ -291,7 +291,7 @@ func appendFloors(b []byte, list []floor, now time.Duration) []byte {
 	for _, f := range list {
 		item = appendTime(wire.AppendInt(wire.AppendInt(wire.AppendBytes(item[:0], f.Name), f.Expected), f.Falls), f.changed, now)
 		if f.Count != (total.Count{Name: f.Name, Expected: f.Expected, Falls: f.Falls}) || f.order.closed > 0 {
-			item = wire.AppendBool(wire.AppendInt(appendTime(appendTime(item, f.dated, now), f.order.closed, 0), f.order.spare), f.order.absent)
+			item = wire.AppendBool(wire.AppendInt(appendTime(appendTime(item, f.dated, now), f.order.closed, 0), f.order.keep), f.order.absent)
 			for _, n := range f.lesser() {
 				item = wire.AppendInt(item, *n)
 			}

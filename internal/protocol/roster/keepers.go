@@ -162,7 +162,9 @@ func (r *Roster) stepKeeping() time.Duration {
 	r.keeping.looked = r.closed
 	for _, h := range slices.Clone(r.blocks) {
 		isDue := r.closed >= h.pushed.epoch+pushEpochs || r.closed < h.pushed.epoch
-		if !r.isSmall && r.pushes(h) && (isDue || !r.host.Link.Strained() && r.pushDigest(h) != h.pushed.digest) {
+		// An absent region's keepers have the only copies in reach, so they replace a lost one at once.
+		isScarce := h != r.home && r.of(h.region()).Expected > 0
+		if !r.isSmall && r.pushes(h) && (isDue || !r.host.Link.Strained() && (isScarce || r.pushDigest(h) != h.pushed.digest)) {
 			r.push(h)
 		} else if h == r.home && r.isStranded() && !r.host.Link.Strained() {
 			r.toKeepers(h.prefix, 1, r.partOf(h, checking, isLabelled, r.closed, 0))
@@ -176,7 +178,8 @@ func (r *Roster) pushDigest(h *held) uint32 { return h.digests(r.closed, withSil
 // pushes reports whether it falls to this node to keep a block's keepers up to date.
 func (r *Roster) pushes(h *held) bool {
 	if h != r.home {
-		return h.present < r.closeOf(r.closed-1)
+		f := r.of(h.region())
+		return h.present < r.closeOf(r.closed-1) && (f.Expected > 0 || r.hasLatelyFallen(f))
 	}
 	return r.isSteward()
 }

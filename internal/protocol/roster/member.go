@@ -73,6 +73,8 @@ type Member struct {
 	Reason                string
 	// LastCounted is the close of the last epoch that is known to count it, or the zero time.
 	LastSeen, LastCounted time.Time
+
+	entry entry
 }
 
 // finding is an entry with what an epoch makes of it.

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"peerstat/internal/base/clock"
-	"peerstat/internal/base/ident"
 	"peerstat/internal/figures/roll"
 	"peerstat/internal/figures/summary"
 	"peerstat/internal/protocol/link"
@@ -29,6 +28,8 @@ type Self struct {
 	// Ends is set once it takes no more readings. Last is then its last epoch, and ForGood is set if it leaves.
 	Ends, ForGood bool
 	Last          int64
+	// Clones is how many other processes of its name are running.
+	Clones int
 }
 
 // own is what the process has said of itself.
@@ -37,8 +38,8 @@ type own struct {
 	announced, hasEnded bool
 	// isFounder is set if it joined a fleet that had had no total.
 	isFounder bool
-	// renewAt is when it next tells its steward.
-	renewAt time.Duration
+	// born is when it started, and renewAt when it next tells its steward.
+	born, renewAt time.Duration
 	// end is the entry that says that it has ended.
 	end entry
 }
@@ -50,9 +51,24 @@ func (r *Roster) ownEntry(as state, stamp time.Duration) entry {
 	return entry{key: r.ownKey(), label: &label, state: as, stamp: stamp, since: millis(r.host.Epochs.Open(r.host.Epochs.At(label.Started)))}
 }
 
+// redate dates the label as said now. Until it is announced, the start follows the clock, which may have been wrong at boot.
+func (r *Roster) redate() {
+	l := &r.host.Label
+	if l.Said = millis(r.host.Now.Wall); !r.own.announced {
+		l.Started = max(millis(r.host.Now.Wall-(r.now()-r.own.born)), 0)
+	}
+}
+
+// upNow returns the entry that says that this process is the one running.
+func (r *Roster) upNow() entry {
+	r.redate()
+	return r.ownEntry(up, millis(r.host.Now.Wall))
+}
+
 // stepOwn keeps the process's own entry true.
 func (r *Roster) stepOwn(s Self) time.Duration {
 	o := &r.own
+	lostClone := s.Clones < o.Clones
 	o.Self, o.isFounder = s, o.isFounder || s.Joined && r.sum == 0
 	if !s.Joined || r.sum == 0 {
 		return clock.Never
@@ -65,18 +81,18 @@ func (r *Roster) stepOwn(s Self) time.Duration {
 	switch held, _ := r.home.get(r.ownKey()); {
 	case !o.announced && o.isFounder && !r.isSmall:
 		// All nodes are new, and none has a stop to undo. So they tell only their stewards, and not all at once.
+		r.learn(r.home, []entry{r.upNow()}, 0)
 		o.announced, o.isFounder, r.home.behind = true, false, false
 		o.renewAt = r.now() + time.Duration(r.random.Int64N(int64(r.host.Epochs.Length/2)))
-		r.learn(r.home, []entry{r.ownEntry(up, millis(r.host.Now.Wall))}, 0)
-	case !o.announced, held.state != up && held.stamp < millis(r.host.Now.Wall), held.key == 0:
+	case !o.announced, lostClone, held.state != up && held.stamp < millis(r.host.Now.Wall), held.key == 0:
 		// Another process of this name may have ended, or an operator have been mistaken.
 		r.home.behind = r.home.behind && !o.isFounder
+		r.announce(r.home, r.upNow())
 		o.announced, o.isFounder, o.renewAt = true, false, r.now()+renewal
-		r.announce(r.home, r.ownEntry(up, millis(r.host.Now.Wall)))
 	case r.now() >= o.renewAt:
 		o.renewAt = r.now() + renewal/2 + time.Duration(r.random.Int64N(int64(renewal)))
 		if !r.isSmall {
-			r.toKeepers(r.home.prefix, 1, part{prefix: r.home.prefix, entries: []entry{r.ownEntry(up, millis(r.host.Now.Wall))}})
+			r.toKeepers(r.home.prefix, 1, part{prefix: r.home.prefix, entries: []entry{r.upNow()}})
 		}
 	}
 	return o.renewAt
@@ -156,9 +172,14 @@ func (r *Roster) Adopted(head summary.Head) {
 	}
 }
 
-// ForgetNode makes the whole fleet stop expecting a node that an epoch's total lacks.
-func (r *Roster) ForgetNode(id ident.ID, epoch int64) {
-	if h := r.copyFor(r.blockOf(id), true); h != nil {
-		r.announce(h, h.forgotten(roll.KeyOf(id, true), epoch))
+// ForgetNode makes the whole fleet stop expecting a node that an epoch's total lacks. One that has stopped departs.
+func (r *Roster) ForgetNode(m Member, epoch int64) {
+	switch h, e := r.copyFor(r.blockOf(m.ID), true), m.entry; {
+	case h == nil:
+	case e.state == stopped || e.state == departed:
+		e.bury(departed, h.closeOf(epoch))
+		r.announce(h, e)
+	default:
+		r.announce(h, h.forgotten(e.key, epoch))
 	}
 }

@@ -383,7 +383,7 @@ func (j *job) selects(m Member) bool {
 
 func (f *fetch) member(o finding) Member {
 	m := Member{
-		ID: ident.ID{Region: f.prefix.First().Region, Node: uint64(o.key)}, Region: f.count.Name,
+		ID: ident.ID{Region: f.prefix.First().Region, Node: uint64(o.key)}, Region: f.count.Name, entry: o.entry,
 		State: causes[o.cause].state, Reason: o.cause.Reason(), LastSeen: time.UnixMilli(max(o.stamp, o.counted*time.Duration(oneIf(o.state == up))).Milliseconds()),
 	}
 	if o.counted > 0 {

@@ -122,7 +122,7 @@ func (r *Roster) TakeRider(from link.Peer, epoch int64, in *wire.Reader) {
 		for range in.Int(min(maxBlocks, in.Len())) {
 			prefix, entries := readBlockPrefix(in), readEntries(in)
 			if h := r.copyFor(prefix, false); h != nil && in.Err() == nil {
-				r.learn(h, r.asOfClosed(h, entries, epoch), epoch)
+				r.learn(h, r.asOfClosed(entries, epoch), epoch)
 			}
 		}
 	}

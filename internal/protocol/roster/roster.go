@@ -93,9 +93,8 @@ type held struct {
 	met int64
 	// behind is set if it may have missed something that no digest will show.
 	behind bool
-	// ordered is the date of the last order that it has obeyed, and spared how many that left it.
-	ordered time.Duration
-	spared  int
+	// obeyed is the last order that it has taken.
+	obeyed order
 	// present is the close of the last epoch that had any node of its region.
 	present time.Duration
 	// kept is the last epoch in which this node was asked to keep it, and pushed what it last sent to the keepers.
@@ -119,7 +118,8 @@ func (h *held) isWhole() bool { return h.prefix.Depth() == ident.RegionDepth }
 // New returns a roster that knows of no node.
 func New(h Host) *Roster {
 	r := &Roster{host: h, self: h.Link.Self().ID, random: rand.New(rand.NewPCG(h.Seed, 37)), closed: h.Epochs.At(h.Now.Wall) - 1}
-	r.host.Label.Started = millis(h.Now.Wall)
+	r.own.born = h.Now.Mono
+	r.redate()
 	r.derive()
 	r.home = r.hold(r.self.Prefix(ident.RegionDepth))
 	r.home.behind, r.floorSync.nextOffer = true, h.Now.Mono
@@ -163,7 +163,7 @@ func (r *Roster) hold(p ident.Prefix) *held {
 		return nil
 	}
 	if !found {
-		h := &held{block: block{prefix: p, epochs: r.host.Epochs, changes: 1}, kept: r.closed - keptEpochs + pushEpochs, ordered: r.of(p.First().Region).order.closed}
+		h := &held{block: block{prefix: p, epochs: r.host.Epochs, changes: 1}, kept: r.closed - keptEpochs + pushEpochs, obeyed: r.of(p.First().Region).order}
 		r.blocks = slices.Insert(r.blocks, at, h)
 	}
 	return r.blocks[at]
@@ -189,9 +189,9 @@ func (r *Roster) learn(h *held, entries []entry, due int64) {
 }
 
 // asOfClosed takes the last miss off the entries of a peer that has seen a later close, since this node is about to count it too.
-func (r *Roster) asOfClosed(h *held, entries []entry, peersClosed int64) []entry {
+func (r *Roster) asOfClosed(entries []entry, peersClosed int64) []entry {
 	for i := 0; peersClosed > r.closed && i < len(entries); i++ {
-		if e := &entries[i]; e.missed > 0 && (h == r.home || e.state == stopped) {
+		if e := &entries[i]; e.missed > 0 {
 			e.missed--
 		}
 	}
@@ -210,7 +210,7 @@ func (r *Roster) sight(epoch int64, rolls roll.Book, counted bool) {
 		tells := r.isSmall || r.settled < epoch-1 && h.version > 0
 		for _, key := range rolls.Of(h.region()).Within(h.prefix) {
 			e := h.sighting(key, epoch)
-			if counted && e.key == key {
+			if e.mayBeOlder = h.version == 0; counted && e.key == key {
 				e.counted = r.closeOf(epoch)
 			}
 			if held, learned, _ := h.put(e, r.detail()); learned && tells {
@@ -282,19 +282,26 @@ func (r *Roster) settle(v *view) {
 		if !h.isWhole() {
 			agrees = h.rolled >= epoch && h.met >= epoch && !h.behind
 		}
-		// A copy abroad could agree with a count that it has supplied itself.
-		if agrees && (h == r.home || r.isSmall || h.present < r.closeOf(epoch)) {
+		// A copy abroad could agree with a count that it has supplied itself, and newcomers with that of the nodes that they have yet to hear of.
+		row := total.RowIn(v.rows, count.Name)
+		if agrees && (h == r.home && (row.Counted > 0 || h.version > 0) || r.isSmall || h.present < r.closeOf(epoch)) {
 			h.version = epoch
 		}
 		limit := 0
 		if h == r.home && h.rolled >= epoch && !h.behind && !v.strangers {
 			limit = r.silentEpochs()
+		} else if h != r.home && row.Present() > 0 && !v.strangers {
+			h.prolong()
 		}
 		h.age(epoch, int32(limit), func(e *entry) {
 			if e.isTombstone() || r.isSmall {
 				r.makeDue(e, epoch+1)
 			}
 		})
+		// A forgotten node that is back takes the place of one that was kept.
+		if o := h.obeyed; limit > 0 && o.keep > 0 && o.closed+remembers(r.host.Epochs) > r.closeOf(epoch) {
+			h.forget(h.epochOf(o.closed), o.keep, o.absent, func(e *entry) { r.makeDue(e, epoch+1) })
+		}
 		// Only a copy that sees the rolls has the stamps that bound a horizon. The others get theirs from it.
 		if limit > 0 && agrees || count.Expected == 0 {
 			h.expire(epoch)
@@ -310,11 +317,11 @@ func (r *Roster) undate() {
 	after := future(r.host.Epochs, r.host.Now.Wall)
 	r.tidy(r.host.Now.Wall, after)
 	r.settled, r.own.announced = min(r.settled, r.closed), false
-	r.host.Label.Started = min(r.host.Label.Started, millis(r.host.Now.Wall))
+	r.redate()
 	for _, h := range r.blocks {
 		h.undate(after)
-		if h.version > r.closed || h.ordered > after {
-			h.version, h.ordered = 0, 0
+		if h.version > r.closed || h.obeyed.closed > after {
+			h.version, h.obeyed = 0, order{}
 		}
 		h.rolled, h.met, h.kept, h.present = min(h.rolled, r.closed), 0, min(h.kept, r.closed), min(h.present, after)
 		for i := range h.entries {
@@ -365,15 +372,15 @@ func (r *Roster) reshape() {
 // obey carries out an order to forget, if it is recent. A copy abroad cannot tell who is silent, unless all are.
 func (r *Roster) obey(h *held) {
 	f := r.of(h.region())
-	if f.order.closed < h.ordered || f.order.closed == h.ordered && f.order.spare >= h.spared {
+	if f.order.compare(h.obeyed) <= 0 {
 		return
 	}
-	h.ordered, h.spared = f.order.closed, f.order.spare
+	h.obeyed = f.order
 	epoch := h.epochOf(f.order.closed)
 	seesAll := h == r.home && h.rolled >= epoch || f.order.absent
 	if seesAll && epoch >= r.closed-StopEpochs {
 		r.tallyOf(h, epoch)
-		h.forget(epoch, f.order.spare, f.order.absent, func(e *entry) { r.makeDue(e, r.closed+1) })
+		h.forget(epoch, f.order.keep, f.order.absent, func(e *entry) { r.makeDue(e, r.closed+1) })
 	}
 }
 
@@ -386,7 +393,7 @@ func (r *Roster) Forget(t *total.Total, region string, keep int) {
 	}
 	f.Count = total.Count{Name: region, Expected: keep, Falls: min(f.Falls+1, total.MaxFalls), Departed: f.Departed}
 	f.changed, f.stopping, f.leaving = r.closeOf(r.closed), 0, 0
-	f.order = order{r.closeOf(t.Epoch), keep - (row.Present() - row.Leaving), row.Present() == 0}
+	f.order = order{r.closeOf(t.Epoch), keep, row.Present() == 0}
 	r.put(f)
 	r.followFloors()
 	r.spread()

@@ -16,7 +16,6 @@ import (
 	"peerstat/internal/figures/total"
 	"peerstat/internal/protocol/link"
 	"peerstat/internal/protocol/member"
-	"peerstat/internal/testtool/known"
 )
 
 const rigEpoch = 1000
@@ -133,18 +132,16 @@ func TestACountFallsOnlyByACopyThatHasHadItsNames(t *testing.T) {
 }
 
 func TestACopyMadeFromOneRollTakesNoRunningNodeForANewcomer(t *testing.T) {
-	known.Bug(t, "A cut just after a stop can end that node's place early", `Expected:499`, func(t *testing.T) {
-		g, _ := newPair()
-		keys := keysOf(500)
-		stop := g.home.sighting(keys[0], rigEpoch-1)
-		stop.state, stop.since = stopped, 0
-		g.home.put(stop, 0)
-		g.see(rigEpoch-1, keys)
-		g.tallyOf(g.home, rigEpoch-1)
-		if got := g.Census(rigEpoch, nil, nil); got[0].Expected != 500 {
-			t.Errorf("the census is %+v", got)
-		}
-	})
+	g, _ := newPair()
+	keys := keysOf(500)
+	stop := g.home.sighting(keys[0], rigEpoch-1)
+	stop.state, stop.since = stopped, 0
+	g.home.put(stop, 0)
+	g.see(rigEpoch-1, keys)
+	g.tallyOf(g.home, rigEpoch-1)
+	if got := g.Census(rigEpoch, nil, nil); got[0].Expected != 500 {
+		t.Errorf("the census is %+v", got)
+	}
 }
 
 func TestSavedStateKeepsTheRosterAndCountsForEarlierReleases(t *testing.T) {

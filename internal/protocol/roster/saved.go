@@ -137,7 +137,7 @@ func (r *Roster) Restore(s *Saved, neighbours []ident.ID, savedAt time.Duration)
 			h.put(e, 0)
 		}
 		h.trim(p.horizon)
-		if h.behind, h.ordered = true, r.of(h.region()).order.closed; h.prefix == p.prefix {
+		if h.behind, h.obeyed = true, r.of(h.region()).order; h.prefix == p.prefix {
 			h.known, h.falls = p.known, p.falls
 		}
 	}

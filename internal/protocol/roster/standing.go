@@ -73,7 +73,7 @@ func (b *block) replace(all []standing, stops, silent []int, from, closed time.D
 	}
 	var newcomers []int
 	for i := range b.entries {
-		if since := b.entries[i].since; since >= first && since < closed {
+		if since := b.entries[i].since; since >= first && since < closed && !b.entries[i].mayBeOlder {
 			newcomers = append(newcomers, i)
 		}
 	}
@@ -81,7 +81,7 @@ func (b *block) replace(all []standing, stops, silent []int, from, closed time.D
 	for _, newcomer := range newcomers {
 		cameIn := b.epochOf(b.entries[newcomer].since + time.Millisecond)
 		at, _ := slices.BinarySearchFunc(stops, cameIn-StopEpochs+1, func(i int, epoch int64) int { return cmp.Compare(wentIn(i), epoch) })
-		// To a copy that was made from one roll all nodes are new. So within an epoch it takes one that stays to replace one that was there before.
+		// Nodes that start together are all new. So within an epoch it takes one that stays to replace one that was there before.
 		stays := b.entries[newcomer].state == up || wentIn(newcomer) > cameIn
 		precedes := func(at int) bool {
 			return at < len(stops) && stops[at] != newcomer &&

@@ -1,0 +1,291 @@
+package faults
+
+import (
+	"flag"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"peerstat/internal/figures/total"
+	"peerstat/internal/protocol/node"
+	"peerstat/internal/protocol/roster"
+	"peerstat/internal/testtool"
+	"peerstat/lab/scenario"
+	"peerstat/lab/sim"
+)
+
+var schedules = flag.Uint64("schedules", 12, "how many random schedules test the expected count; one alone logs each census")
+
+// agesAfter is the fleet's --forget-after, in epochs.
+const agesAfter = 24
+
+// named is what is true of one name. Its numbers are epochs.
+type named struct {
+	name   string
+	region int
+	// firstSure and lastSure are the first and last in which #0's side has surely known it to be up.
+	// The other side of the last cut knows only of beforeCut.
+	firstSure, lastSure, beforeCut int64
+	// ended is that of its last process's stop or leave, or zero. isHeard is set if #0's side has surely heard of that.
+	ended         int64
+	left, isHeard bool
+}
+
+// truth is a fleet that goes through random faults, and knows by name which nodes must be expected and which may be.
+// Nothing befalls #0, whose answers are judged.
+type truth struct {
+	*fleet
+	random *rand.Rand
+	names  []*named
+	// on is each machine's name, and since when it has been running and in reach.
+	on    []*named
+	since []time.Duration
+	cut   []int
+	heal  func()
+	// judged is the last epoch whose answer has been checked. Those up to healed may be the other side's.
+	judged, healed int64
+	log            []string
+}
+
+func (f *truth) note(format string, args ...any) {
+	f.log = append(f.log, fmt.Sprintf("%.2f ", float64(f.Now())/float64(f.Length))+fmt.Sprintf(format, args...))
+}
+
+func (f *truth) rename(m, region int) {
+	f.on[m] = &named{name: fmt.Sprint("pod-", len(f.names)), region: region, firstSure: math.MaxInt64, lastSure: math.MinInt64, beforeCut: math.MinInt64}
+	f.names = append(f.names, f.on[m])
+}
+
+func (f *truth) isUp(m int) bool { return f.Running(m) && f.on[m].ended == 0 }
+
+func (f *truth) isSure(m int) bool {
+	return f.isUp(m) && !slices.Contains(f.cut, m) && f.Now() > f.since[m]+f.Length*26/10
+}
+
+func (f *truth) count(region int, is func(*named) bool) (n int) {
+	for _, o := range f.names {
+		if o.region == region && is(o) {
+			n++
+		}
+	}
+	return n
+}
+
+func (f *truth) running(region int) int {
+	return f.count(region, func(o *named) bool { m := slices.Index(f.on, o); return m >= 0 && f.isUp(m) })
+}
+
+// least is the nodes that have neither ended nor had time to age out, and the recent stops that no newcomer can have replaced.
+func (f *truth) least(region int) int {
+	from := f.judged - roster.StopEpochs + 2
+	owed := f.count(region, func(o *named) bool {
+		seen := o.lastSure
+		if f.judged <= f.healed {
+			seen = o.beforeCut
+		}
+		return o.ended == 0 && o.firstSure <= f.judged && seen > f.judged-agesAfter
+	})
+	stops := f.count(region, func(o *named) bool { return o.ended >= from && o.isHeard && !o.left })
+	return owed + max(stops-f.count(region, func(o *named) bool { return o.firstSure >= from-1 }), 0)
+}
+
+// most is all the names but those that are known to have ended.
+func (f *truth) most(region int) int {
+	return f.count(region, func(o *named) bool { return !o.isHeard })
+}
+
+// judge holds each region's count in the last final answer between two bounds.
+func (f *truth) judge(least, most func(region int) int) {
+	a := f.Answer(0, f.judged)
+	if a.Total == nil {
+		f.t.Fatalf("epoch %d has no answer\n%s", f.judged, strings.Join(f.log, "; "))
+	}
+	if *schedules == 1 {
+		f.t.Logf("epoch %d counts %d of %d: %v", f.judged, a.Total.Counted, a.Expected, a.Total.Census())
+	}
+	short := a.Total.Expected - a.Expected // The node's own floors may make up for its maker.
+	for region, name := range f.s.Regions {
+		got := total.RowIn(a.Total.Regions(), name).Expected
+		if short += max(least(region)-got, 0); short > 0 || got > most(region) {
+			f.t.Fatalf("epoch %d expects %d in region %d, want %d to %d\n%+v\n%s",
+				f.judged, got, region, least(region), most(region), a.Total.Census(), strings.Join(f.log, "; "))
+		}
+	}
+}
+
+func (f *truth) pass(epochs float64) {
+	for end := f.Now() + time.Duration(epochs*float64(f.Length)); f.Now() < end; {
+		f.until(min(end, f.Now()+f.Length/4))
+		for m, o := range f.on {
+			if seen := f.At(f.Now() - f.Length*3/2); f.isSure(m) {
+				if o.firstSure, o.lastSure = min(o.firstSure, seen), seen; f.heal == nil {
+					o.beforeCut = seen
+				}
+			}
+		}
+		if f.Now() > f.Deadline(f.judged+1) {
+			f.judged++
+			f.judge(f.least, func(region int) int { return f.count(region, func(*named) bool { return true }) })
+		}
+	}
+}
+
+// some returns one machine, a few of a region or all of it, as far as they qualify.
+func (f *truth) some(qualifies func(m int) bool) []int {
+	region := f.random.IntN(len(f.s.Regions))
+	list := slices.DeleteFunc(f.random.Perm(len(f.on)), func(m int) bool { return m == 0 || f.s.Nodes[m].Region != region || !qualifies(m) })
+	return list[:min(len(list), oneOf(f.random, 1, 1, 3, 12))]
+}
+
+func (f *truth) begin(machines []int) {
+	disk, isNew := oneOf(f.random, scenario.SameDisk, scenario.OldDisk, scenario.EmptyDisk), f.random.IntN(3) == 0
+	f.note("start %v (%v, renamed: %v)", machines, disk, isNew)
+	for _, m := range machines {
+		disk := disk
+		if isNew || f.on[m] == nil {
+			f.rename(m, f.s.Nodes[m].Region)
+			disk = scenario.EmptyDisk
+		}
+		if o := f.on[m]; o.ended > 0 {
+			o.ended, o.isHeard, o.lastSure, o.beforeCut = 0, false, math.MinInt64, math.MinInt64 // A restart counts once it is heard of.
+		}
+		f.since[m] = f.Now()
+		f.Start(m, disk)
+	}
+}
+
+func (f *truth) end(how string, act func(int)) {
+	machines := f.some(f.isUp)
+	f.note("%s %v", how, machines)
+	for _, m := range machines {
+		if o := f.on[m]; how != "kill" {
+			o.isHeard, o.left = f.isSure(m) && f.heal == nil, how == "leave"
+			o.ended = f.At(f.Now())
+		}
+		act(m)
+	}
+	if f.random.IntN(3) == 0 {
+		for slices.ContainsFunc(machines, f.Running) {
+			f.pass(0.01)
+		}
+		f.begin(machines)
+	}
+}
+
+// muffle is for a fault that may take the word of the latest stops and leaves with it.
+func (f *truth) muffle() {
+	for _, o := range f.names {
+		o.isHeard = o.isHeard && f.Close(o.ended)+f.Length/2 < f.Now()
+	}
+}
+
+func (f *truth) toggleCut() {
+	if f.heal != nil {
+		f.note("heal")
+		f.heal()
+		for _, m := range f.cut {
+			f.since[m] = f.Now()
+		}
+		f.cut, f.heal, f.healed = nil, nil, f.At(f.Now())
+		return
+	}
+	for len(f.cut) == 0 || f.random.IntN(2) == 0 {
+		spares := f.random.IntN(2) == 0
+		f.cut = append(f.cut, f.some(func(m int) bool { return (spares || f.Running(m)) && !slices.Contains(f.cut, m) })...)
+	}
+	f.note("cut %v", f.cut)
+	f.heal = f.Cut(scenario.Nodes(f.cut...))
+	f.muffle()
+}
+
+func (f *truth) befall() {
+	switch oneOf(f.random, "kill", "kill", "stop", "stop", "leave", "start", "start", "start", "cut", "cut", "pause") {
+	case "kill":
+		f.muffle()
+		f.end("kill", f.Kill)
+	case "stop":
+		f.end("stop", f.Stop)
+	case "leave":
+		f.end("leave", f.Leave)
+	case "start":
+		f.begin(f.some(func(m int) bool { return !f.Running(m) }))
+	case "cut":
+		f.toggleCut()
+	case "pause":
+		machines, epochs := f.some(f.isUp), 3*f.random.Float64()
+		f.note("pause %v for %.2f", machines, epochs)
+		for _, m := range machines {
+			f.Pause(m)
+			f.since[m] = f.Now() + time.Duration(epochs*float64(f.Length))
+		}
+		f.pass(epochs)
+		for _, m := range machines {
+			f.Resume(m)
+		}
+	}
+}
+
+// rest ends the faults. The ends that were heard of must soon be out of the count, and then all but the running nodes.
+func (f *truth) rest() {
+	if f.pass(3); f.heal != nil {
+		f.toggleCut()
+	}
+	// Nobody ages out of a region that has no running node.
+	for m, n := range f.s.Nodes {
+		if f.running(n.Region) == 0 && !f.Running(m) {
+			f.begin([]int{m})
+		}
+	}
+	f.pass(2 * roster.StopEpochs)
+	lead := 0
+	for region := range f.s.Regions {
+		lead += 2*f.running(region) - f.most(region)
+	}
+	if lead > 0 {
+		f.judge(f.least, f.most)
+	}
+	// Nor does anybody depart or age out of what may be a minority. That takes an operator.
+	if f.pass(agesAfter); lead <= 0 {
+		for region, name := range f.s.Regions {
+			if total.RowIn(f.latest(0).Total.Regions(), name).Expected > f.running(region) {
+				f.note("forget in region %d: %v", region, f.forget(0, region, f.running(region)))
+			}
+		}
+		f.pass(4)
+	}
+	f.judge(f.running, f.running)
+	f.wantWhole(f.judged+1, slices.DeleteFunc(span(0, len(f.on)), func(m int) bool { return !f.Running(m) }))
+}
+
+// One fleet in four has over 64 nodes, so that only keepers hold another region's names.
+func TestExpectedIsNeverTooLowAndDoesNotStayTooHigh(t *testing.T) {
+	testtool.Long(t)
+	t.Parallel()
+	for i := range *schedules {
+		t.Run(fmt.Sprint("seed ", *seed+i), func(t *testing.T) {
+			t.Parallel()
+			f := &truth{random: rand.New(rand.NewPCG(*seed+i, 37)), judged: 2}
+			sizes := oneOf(f.random, []int{12}, []int{9, 4, 4}, []int{4, 3, 1, 1, 1, 1}, []int{48, 20, 12, 9, 3, 1})
+			s := inRegions(t, scenario.Options{Seed: i, Day: scenario.Lossy}, sizes...)
+			f.on, f.since, f.log = make([]*named, len(s.Nodes)), make([]time.Duration, len(s.Nodes)), []string{fmt.Sprint(sizes)}
+			for m := range s.Nodes {
+				if s.Nodes[m].Spare = m%5 == 4; !s.Nodes[m].Spare {
+					f.rename(m, s.Nodes[m].Region)
+				}
+			}
+			f.fleet = startWith(t, s, sim.Options{Unfed: true, Unchecked: true, NoContacts: true, Configure: func(m int, cfg *node.Config) {
+				cfg.Name, cfg.ForgetAfter = f.on[m].name, agesAfter*s.Epoch
+			}})
+			f.pass(4)
+			for range 6 + f.random.IntN(16) {
+				f.befall()
+				f.pass(f.random.Float64() * oneOf(f.random, 0.1, 1, 2, 8))
+			}
+			f.rest()
+		})
+	}
+}
