@@ -22,9 +22,14 @@ import (
 
 // awaitSettled returns a window of the last whole minutes, once the present minute is in it and a counter has its total there.
 // Its end moves on with the clock, since a feeder that is still catching up writes to a later minute.
-func (a *agent) awaitSettled(t *testing.T, counter string, want int64) (window api.Answer) {
+func (a *agent) awaitSettled(t *testing.T, counter string, want int64) api.Answer {
 	t.Helper()
 	time.Sleep(time.Until(time.Now().Truncate(time.Minute).Add(time.Minute)))
+	return a.awaitWindow(t, counter, want)
+}
+
+func (a *agent) awaitWindow(t *testing.T, counter string, want int64) (window api.Answer) {
+	t.Helper()
 	testtool.Within(t, 2*time.Minute, func() (bool, string) {
 		time.Sleep(time.Second)
 		var err error
@@ -77,6 +82,17 @@ func TestAFeedersWritesCountOnceThroughKills(t *testing.T) {
 	stays.awaitSettled(t, "hits", confirmed.Load())
 }
 
+// writeNumbers adds a line to a log every 2 ms for a while. Each is its own number.
+func writeNumbers(t *testing.T, path string, written *int64, d time.Duration) {
+	log, err := os.OpenFile(path, os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
+	testtool.Must(t, err)
+	defer log.Close()
+	for end := time.Now().Add(d); time.Now().Before(end); time.Sleep(2 * time.Millisecond) {
+		*written++
+		fmt.Fprintln(log, *written)
+	}
+}
+
 // Each line is its own number, so the count and the sum together show that each counts once.
 func TestAFollowerResumesThroughKillsAndRotations(t *testing.T) {
 	testtool.Long(t)
@@ -85,15 +101,7 @@ func TestAFollowerResumesThroughKillsAndRotations(t *testing.T) {
 	a := countedAgent(t, flags...)
 	follower, path, _ := a.startFollower(t)
 	written := int64(0)
-	writeFor := func(d time.Duration) {
-		log, err := os.OpenFile(path, os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
-		testtool.Must(t, err)
-		defer log.Close()
-		for end := time.Now().Add(d); time.Now().Before(end); time.Sleep(2 * time.Millisecond) {
-			written++
-			fmt.Fprintln(log, written)
-		}
-	}
+	writeFor := func(d time.Duration) { writeNumbers(t, path, &written, d) }
 	for round := range 6 {
 		writeFor(1300 * time.Millisecond)
 		if round%3 == 2 {

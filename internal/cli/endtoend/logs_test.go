@@ -2,11 +2,19 @@ package endtoend
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 
 	"peerstat/api"
+	"peerstat/client"
+	"peerstat/internal/testtool"
 )
 
 func TestOneCommandRecordsManyMetricsWithTheirOwnLabels(t *testing.T) {
@@ -57,4 +65,94 @@ func TestBadMetricFlagsNameTheCause(t *testing.T) {
 			t.Errorf("%s: %v: %s", args, err, out)
 		}
 	}
+}
+
+// It runs the manual's recipe, in which only the log's folder is changed. The agent starts first, as it may at boot.
+func TestAnAgentFollowsNginxFromItsFirstLine(t *testing.T) {
+	testtool.Long(t)
+	t.Parallel()
+	manual, err := os.ReadFile("../../../docs/readings.md")
+	testtool.Must(t, err)
+	dir := t.TempDir()
+	recipe := regexp.MustCompile("(?s)```nginx\n(.*?)```.*?```yaml\n(follow:.*?)```").FindStringSubmatch(strings.ReplaceAll(string(manual), "/var/log/nginx", dir))
+	a := countedAgent(t, "--config", testtool.File(t, recipe[2]))
+	awaitUnread := func(want bool) {
+		testtool.Eventually(t, func() (bool, string) {
+			status, err := a.client.Status(t.Context())
+			return err == nil && strings.Contains(fmt.Sprint(status.Problems), "follow_unread") == want, fmt.Sprint(status.Problems, err)
+		})
+	}
+	awaitUnread(true)
+	_, get := startNginx(t, dir, recipe[1], "if ($uri = /gone) { return 404; } return 200 hello;")
+	awaitUnread(false)
+	for i := range 99 {
+		testtool.Must(t, get([]string{"/gone", "/a", "/b"}[i%3]))
+	}
+	// A window, since on a busy host some lines may only settle.
+	a.awaitSettled(t, "requests", 100)
+	text, err := os.ReadFile(filepath.Join(dir, "timed.log"))
+	testtool.Must(t, err)
+	var bytes int64
+	for _, m := range regexp.MustCompile(`bytes=(\d+)`).FindAllSubmatch(text, -1) {
+		n, _ := strconv.ParseInt(string(m[1]), 10, 64)
+		bytes += n
+	}
+	testtool.Eventually(t, func() (bool, string) { // Each metric settles by itself.
+		w, err := a.client.Answer(t.Context(), client.Query{Window: 20 * time.Minute, End: client.EndAt(time.Now().Truncate(time.Minute)), By: []string{"route", "status"}})
+		ms := w.Distributions["request_ms"]
+		got := fmt.Sprint(len(w.Counters["requests"].Groups), len(ms.Groups), ms.Count, w.Counters["sent_bytes"].Sum, w.Sets["visitors"].Distinct)
+		return got == fmt.Sprint(2, 4, 100, bytes, 1), fmt.Sprintf("statuses, routes, timings, bytes and visitors are %s, with %d bytes in the log: %v", got, bytes, err)
+	})
+}
+
+// Each line is its own number, so the count and the sum together show that each counts once.
+func TestAnAgentsOwnFollowerResumesThroughRestartsReloadsAndRotations(t *testing.T) {
+	testtool.Long(t)
+	t.Parallel()
+	path, config, dir := testtool.File(t, ""), testtool.File(t, ""), t.TempDir()
+	configure := func(round int) {
+		text := fmt.Appendf(nil, "follow: [{path: %s, metrics: [{count-lines: lines}, {sum: sum, label: {round: %d}}]}]", path, round)
+		testtool.Must(t, os.WriteFile(config, text, 0o600))
+	}
+	configure(0)
+	stays := startAgent(t, "stays", "fra")
+	start := func() *agent {
+		return startAgent(t, "edge", "fra", "--join", stays.bind, "--config", config, "--data-dir", dir)
+	}
+	a, written := start(), int64(0)
+	// Once some lines count, this process has a position.
+	awaitLines := func() {
+		open := a.openEpoch(t)
+		testtool.Eventually(t, func() (bool, string) {
+			writeNumbers(t, path, &written, 50*time.Millisecond)
+			answers, err := stays.client.History(t.Context(), client.Query{After: &open, Metrics: []string{"lines"}})
+			return counterTotal(answers, "lines") > 0, fmt.Sprint("no line counts: ", err)
+		})
+	}
+	stays.awaitCounter(t, "lines") // The log is open, so no line comes before its end.
+	for round, change := range []string{"kill", "stop", "reload", "new disk", "kill", "reload", "stop", "kill"} {
+		writeNumbers(t, path, &written, 1300*time.Millisecond)
+		switch change {
+		case "reload":
+			configure(round)
+			a.Signal(t, syscall.SIGHUP)
+			continue
+		case "kill":
+			a.Kill()
+		case "new disk":
+			awaitLines()
+			dir = t.TempDir()
+			fallthrough
+		default:
+			a.Signal(t, syscall.SIGTERM)
+			a.ExitCode(t)
+		}
+		if writeNumbers(t, path, &written, 200*time.Millisecond); round%2 == 1 {
+			testtool.Must(t, os.Rename(path, fmt.Sprint(path, ".", round)))
+			writeNumbers(t, path, &written, 200*time.Millisecond)
+		}
+		a = start()
+	}
+	stays.awaitSettled(t, "lines", written)
+	stays.awaitWindow(t, "sum", written*(written+1)/2)
 }

@@ -82,6 +82,7 @@ func (s *Stream) lastPosition(ctx context.Context) (*follow.Position, error) {
 	}
 	s.sequence = known.Sequence
 	if p, ok := follow.ParsePosition(known.Position); ok && time.Since(p.Since) < maxResume {
+		s.custody.sequence = known.Sequence
 		return &p, nil
 	}
 	s.missed = "the agent's note of where the last command stopped is too old, or was lost with its disk"
