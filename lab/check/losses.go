@@ -51,10 +51,6 @@ func findLosses(rec *Record) losses {
 		}
 		l.mayBeLost, l.vanished = append(l.mayBeLost, lost), l.vanished || p.Killed && (diskGone || isFull || hasMoved(s, p)) || !p.Killed && p.Quitting > 0 && !stopIsKnown(rec, p)
 	}
-	// Counts do not tell a node that sits an epoch out from one that has stopped, so where there are both, one of them may be owed.
-	stops := slices.ContainsFunc(rec.Processes, func(p *Process) bool { return p.Quitting > 0 })
-	others := slices.ContainsFunc(rec.Processes, func(p *Process) bool { return p.Killed || s.Nodes[p.Node].Spare || len(p.Pauses) > 0 })
-	l.vanished = l.vanished || stops && others
 	return l
 }
 

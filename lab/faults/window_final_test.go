@@ -75,49 +75,120 @@ func (w *writers) read(end, span time.Duration) (result node.Result, lacks int) 
 	return result, lacks
 }
 
-func TestAForgottenNodesReturnHidesNoOthersDebt(t *testing.T) {
-	t.Parallel()
-	known.Bug(t, "A final window can still grow", `is final, and lacks`, func(t *testing.T) {
-		w := startWriters(t, 0)
-		w.until(w.midway(5))
-		w.Kill(3)
-		w.writeFor(time.Minute)
-		testtool.Must(t, w.forgetNodes(0, 3))
-		w.writeFor(2 * time.Minute)
-		w.Cut(scenario.Nodes(4))
-		end := w.writeFor(4 * time.Minute)
-		w.Start(3, scenario.SameDisk)
-		w.writeFor(4 * time.Minute)
-		if r, lacks := w.read(end-time.Minute, 2*time.Minute); r.Final && lacks > 0 {
-			t.Errorf("the window is final, and lacks %d writes of the node that is cut off (owed: %d)", lacks, r.Window.Owed)
-		}
-	})
+// expectFinal checks that a window has every write but some that are lost, and is final.
+func (w *writers) expectFinal(end, span time.Duration, lost int) {
+	w.t.Helper()
+	if r, lacks := w.read(end, span); lacks > lost || r.Window.Owed > 0 || !r.Final {
+		w.t.Errorf("the window of %v lacks %d writes, and owes %d (final: %v)", span, lacks, r.Window.Owed, r.Final)
+	}
 }
 
-// A node accounts for an hour of its absence at most, and under --expect the fleet goes on expecting it.
+func TestANodesReturnHidesNoOthersDebt(t *testing.T) {
+	t.Parallel()
+	for name, goes := range map[string]func(w *writers){
+		"forgotten": func(w *writers) {
+			w.Kill(3)
+			w.writeFor(time.Minute)
+			testtool.Must(w.t, w.forgetNodes(0, 3))
+		},
+		"crashed": func(w *writers) { w.Kill(3) },
+		"stopped": func(w *writers) { w.Stop(3) },
+		"left":    func(w *writers) { w.Leave(3) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for _, debtor := range []int{1, 2, 4} { // At least one is next to it by id.
+				w := startWriters(t, 0)
+				w.until(w.midway(5))
+				goes(w)
+				w.writeFor(2 * time.Minute)
+				heal := w.Cut(scenario.Nodes(debtor))
+				end := w.writeFor(4 * time.Minute)
+				w.Start(3, scenario.SameDisk)
+				w.writeFor(4 * time.Minute)
+				if r, lacks := w.read(end-time.Minute, 2*time.Minute); r.Final || r.Window.Owed != 12 || lacks != 12 {
+					t.Errorf("the window lacks %d writes of node %d, which is cut off, and owes %d (final: %v)", lacks, debtor, r.Window.Owed, r.Final)
+				}
+				heal()
+				w.expectFinal(w.writeFor(3*time.Minute)-2*time.Minute, 12*time.Minute, 0)
+			}
+		})
+	}
+}
+
 func TestANodeThatIsBackAfterOverAnHourOwesNothing(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
-	known.Bug(t, "A window that has every write can stay owed", `has every write, and owes`, func(t *testing.T) {
-		w := startWriters(t, 7)
+	w := startWriters(t, 7)
+	w.until(w.midway(5))
+	w.Kill(3)
+	end := w.writeFor(70 * time.Minute)
+	w.Start(3, scenario.SameDisk)
+	w.writeFor(4 * time.Minute)
+	w.expectFinal(end, 5*time.Minute, 0)
+}
+
+// By then no roster has the debtor's name.
+func TestANodeThatIsBackAfterOverAnHourHidesNoNeighboursDebt(t *testing.T) {
+	testtool.Long(t)
+	t.Parallel()
+	for _, debtor := range []int{1, 2} {
+		w := startWriters(t, 0)
 		w.until(w.midway(5))
 		w.Kill(3)
+		heal := w.Cut(scenario.Nodes(debtor))
 		end := w.writeFor(70 * time.Minute)
 		w.Start(3, scenario.SameDisk)
 		w.writeFor(4 * time.Minute)
-		if r, lacks := w.read(end, 5*time.Minute); lacks > 0 {
-			t.Errorf("the window lacks %d writes", lacks)
-		} else if r.Window.Owed > 0 {
-			t.Errorf("the window has every write, and owes %d (final: %v)", r.Window.Owed, r.Final)
+		for _, end := range []time.Duration{end - time.Hour, end} {
+			if r, lacks := w.read(end, 2*time.Minute); r.Final {
+				t.Errorf("the window is final, and lacks %d writes of node %d", lacks, debtor)
+			}
 		}
-	})
+		heal()
+		w.writeFor(3 * time.Minute)
+		w.expectFinal(end, 70*time.Minute, 0)
+	}
+}
+
+func TestAForgottenNodeOrRegionOwesNothing(t *testing.T) {
+	t.Parallel()
+	for name, gone := range map[string][]int{"nodes": {2, 3}, "a region": {4, 5, 6}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := startWriters(t, 0)
+			w.until(w.midway(11))
+			for _, m := range gone {
+				w.Kill(m)
+			}
+			end := w.writeFor(17 * time.Minute)
+			if r, _ := w.read(end-2*time.Minute, 10*time.Minute); r.Final || r.Window.Owed != int64(60*len(gone)) {
+				t.Errorf("the window owes %d (final: %v)", r.Window.Owed, r.Final)
+			}
+			if name == "nodes" {
+				testtool.Must(t, w.forgetNodes(0, gone...))
+			} else {
+				w.With(0, func(n *node.Node, now clock.Time) { testtool.Must(t, n.Forget(now, w.s.RegionName(4), 0)) })
+			}
+			w.expectFinal(w.writeFor(4*time.Minute)-time.Minute, 21*time.Minute, 0)
+		})
+	}
+}
+
+func TestAnEpochWithOneStopAndOneStartOwesNothing(t *testing.T) {
+	t.Parallel()
+	w := startWriters(t, 0)
+	w.until(w.midway(11))
+	w.Kill(2)
+	w.Stop(3)
+	w.writeFor(20 * time.Second)
+	w.Start(2, scenario.SameDisk)
+	w.expectFinal(w.writeFor(5*time.Minute)-time.Minute, 5*time.Minute, 0)
 }
 
 // In this schedule the whole fleet loses power, and is back on its disks 150 s later.
 func TestNothingStaysOwedAfterAPowerCut(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
-	known.Bug(t, "A window that has every write can stay owed", `with every write settled, nothing is owed`, inDraws(20, func() *scenario.Scenario {
-		return scenario.Settling(100353)
-	}))
+	inDraws(20, func() *scenario.Scenario { return scenario.Settling(100353) })(t)
 }

@@ -19,7 +19,8 @@ const (
 // counts, and how many reported each metric there, so periods of different processes add up exactly. It is immutable.
 type Period struct {
 	first  int64
-	nodes  []attendance // for each epoch from first on
+	nodes  []attendance   // for each epoch from first on
+	covers []ident.Ranges // likewise, or nil
 	slices [Slices]periodSlice
 	// coarse is set if each metric has one count of reporters for all the epochs. See JoinPeriods.
 	coarse bool
@@ -31,8 +32,8 @@ type Expectation struct {
 	Nodes, InRegion int
 	// Stopped ones are still among Nodes, but have stopped cleanly before the epoch, and so owe nothing.
 	Stopped int
-	// Departed ones have stopped cleanly in the last hour, and are no longer among Nodes.
-	Departed int
+	// Least is how many of Nodes an operator has said that there are, whether or not their names are known.
+	Least int
 }
 
 // attendance counts the processes of one epoch, as Head does.
@@ -40,14 +41,12 @@ type attendance struct {
 	counted, idle, feeding, incomplete, stopping int
 	// Expectation has the most that any of them, or the live answer, gave for each count.
 	Expectation
-	// rested ones were down after a clean stop.
-	rested int
 	// answers is 1 if this is a live answer.
 	answers int
 }
 
 func (a *attendance) fields() []*int {
-	return []*int{&a.counted, &a.idle, &a.feeding, &a.incomplete, &a.stopping, &a.Nodes, &a.InRegion, &a.answers, &a.Stopped, &a.rested, &a.Departed}
+	return []*int{&a.counted, &a.idle, &a.feeding, &a.incomplete, &a.stopping, &a.Nodes, &a.InRegion, &a.answers, &a.Stopped, &a.Least}
 }
 
 // reporters counts the processes that reported one metric in one epoch, as Metric does. In a coarse period whole is at
@@ -68,7 +67,7 @@ func Counted(leaf *Summary, expects Expectation) *Period {
 }
 
 func attendanceOf(s *Summary, e Expectation) attendance {
-	e = Expectation{min(e.Nodes, MaxNodes), min(e.InRegion, MaxNodes), min(e.Stopped, MaxNodes), min(e.Departed, MaxNodes)}
+	e = Expectation{min(e.Nodes, MaxNodes), min(e.InRegion, MaxNodes), min(e.Stopped, MaxNodes), min(e.Least, MaxNodes)}
 	return attendance{counted: s.Counted, feeding: s.Feeding, incomplete: s.Incomplete, stopping: s.Stopping, Expectation: e}
 }
 
@@ -79,14 +78,8 @@ func Uncounted(leaf *Summary) *Period {
 }
 
 // SatOut returns the period of a node that no process of its own counts in some epochs, because it was starting or down.
-// It says that the node owes nothing more for them.
 func SatOut(first, last int64) *Period {
 	return &Period{first: first, nodes: slices.Repeat([]attendance{{idle: 1}}, int(last-first+1))}
-}
-
-// Rested is SatOut for epochs that follow a clean stop. The fleet expects the node in those only if it has missed the stop, or for a moment.
-func Rested(first, last int64) *Period {
-	return &Period{first: first, nodes: slices.Repeat([]attendance{{rested: 1}}, int(last-first+1))}
 }
 
 // Empty returns the period of one epoch with nothing in it.
@@ -277,10 +270,11 @@ func addFigures(parts []*Period) (*Period, error) {
 			if live = live || a.answers > 0; to[0].answers+a.answers > 0 && to[0] != (attendance{}) && a != (attendance{}) {
 				return nil, fmt.Errorf("cannot add anything to the live answer of epoch %d", part.first+int64(i))
 			}
-			a.Expectation = Expectation{max(a.Nodes-to[0].Nodes, 0), max(a.InRegion-to[0].InRegion, 0), max(a.Stopped-to[0].Stopped, 0), max(a.Departed-to[0].Departed, 0)}
+			a.Expectation = Expectation{max(a.Nodes-to[0].Nodes, 0), max(a.InRegion-to[0].InRegion, 0), max(a.Stopped-to[0].Stopped, 0), max(a.Least-to[0].Least, 0)}
 			addCounts(to, []attendance{a})
 		}
 	}
+	sum.addCovers(parts)
 	// Live answers are only added up to be read, and have been pruned for the last time.
 	how := plan{window: true, period: !live, nodeEpochs: int(sum.NodeEpochs())}
 	for i := range sum.slices {
@@ -326,17 +320,19 @@ func addCounts[T any, P counts[T]](sum, more []T) {
 	}
 }
 
-// Slice returns the period with only the metrics of one slice. It still counts all its processes.
+// Slice returns the period with only the metrics of one slice. It still counts all its processes. Only slice 0 has the covers.
 func (p *Period) Slice(i int) *Period {
 	part := &Period{first: p.first, nodes: p.nodes, coarse: p.coarse}
-	part.slices[i] = p.slices[i]
+	if part.slices[i] = p.slices[i]; i == 0 {
+		part.covers = p.covers
+	}
 	return part
 }
 
 // Regional returns the period of one region's processes as that region's, so that it expects only the region's nodes.
 func (p *Period) Regional() *Period {
 	regional := *p
-	regional.nodes = slices.Clone(p.nodes)
+	regional.nodes, regional.covers = slices.Clone(p.nodes), nil
 	for i, a := range p.nodes {
 		regional.nodes[i].Expectation = Expectation{Nodes: a.InRegion}
 	}

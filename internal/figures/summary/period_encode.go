@@ -20,7 +20,8 @@ const maxReporters = 1 << 23
 
 // Append appends the period's encoding.
 func (p *Period) Append(b []byte) []byte {
-	b = wire.AppendBytes(b, appendCounts(wire.AppendInt(binary.AppendVarint(nil, p.first), len(p.nodes)<<1|oneIf(p.coarse)), p.nodes))
+	head := wire.AppendInt(binary.AppendVarint(nil, p.first), len(p.nodes)<<2|oneIf(p.covers != nil)<<1|oneIf(p.coarse))
+	b = wire.AppendBytes(b, appendCovers(appendCounts(head, p.nodes), p.covers))
 	usual := p.usualReporters()
 	return appendSlices(b, func(i int) *Summary { return p.slices[i].figures }, func(b []byte, i int, m *Metric) []byte {
 		own := p.slices[i].reporters[m.Key]
@@ -48,8 +49,11 @@ func (p *Period) usualReporters() []reporters {
 func DecodePeriod(b []byte, names ...string) (*Period, error) {
 	r := wire.NewReader(b)
 	head := wire.NewReader(r.Bytes(len(b)))
-	first, length := head.Varint(), head.Int(MaxPeriod<<1|1)
-	p := &Period{first: first, nodes: readCounts[attendance](head, length>>1), coarse: length&1 != 0}
+	first, length := head.Varint(), head.Int(MaxPeriod<<2|3)
+	p := &Period{first: first, nodes: readCounts[attendance](head, length>>2), coarse: length&1 != 0}
+	if length&2 != 0 {
+		p.covers = readCovers(head, len(p.nodes))
+	}
 	if len(p.nodes) == 0 || p.first > math.MaxInt64/2 || p.first < math.MinInt64/2 {
 		head.Fail("bad span")
 	}

@@ -145,12 +145,26 @@ func TestANodeThatHasStoppedCleanlyOwesNothing(t *testing.T) {
 	}
 }
 
-func TestANodeThatRestedPaysOnlyADebtOfItsOwn(t *testing.T) {
-	for expects, owed := range map[summary.Expectation]int64{{Nodes: 3}: 1, {Nodes: 3, Stopped: 1}: 1, {Nodes: 2, Departed: 1}: 1, {Nodes: 2}: 0} {
-		own := addPeriods(t, summary.Counted(nodeAt(t, 0, epoch, nil), expects), summary.Rested(epoch, epoch))
-		if w := settle(t, epoch, epoch, own, nil); w.Owed != owed {
-			t.Errorf("with %+v it is %+v", expects, w.Census)
+func TestANodePaysOnlyADebtOfItsOwn(t *testing.T) {
+	debtor, other := ident.Of("r", "debtor").Range(), ident.Of("r", "other").Range()
+	for _, expects := range []summary.Expectation{{Nodes: 3}, {Nodes: 3, Stopped: 1}, {Nodes: 2}, {Nodes: 1}} {
+		own := summary.Counted(nodeAt(t, 0, epoch, nil), expects).Covering(ident.Ranges{{}}.Minus(debtor))
+		for range 3 {
+			own = addPeriods(t, own, summary.SatOut(epoch, epoch).Covering(other))
+			if w := settle(t, epoch, epoch, own, nil); w.Owed != 1 {
+				t.Errorf("with %+v it is %+v", expects, w.Census)
+			}
 		}
+		if w := settle(t, epoch, epoch, addPeriods(t, own, summary.Cover(epoch, []ident.Ranges{debtor})), nil); w.Owed != 0 {
+			t.Errorf("once paid, with %+v it is %+v", expects, w.Census)
+		}
+	}
+}
+
+func TestNodesWhoseNamesAreUnknownAreOwedByCount(t *testing.T) {
+	own := summary.Counted(nodeAt(t, 0, epoch, nil), summary.Expectation{Nodes: 3, Least: 3}).Covering(ident.Ranges{{}})
+	if w := settle(t, epoch, epoch, addPeriods(t, own), nil); w.Owed != 2 {
+		t.Errorf("%+v", w.Census)
 	}
 }
 

@@ -103,7 +103,12 @@ func Settle(first, last int64, own, live *Period) (Settled, error) {
 		}
 	}
 	expected := expectations(first, last, sides[0], sides[1])
-	w, other := &Window{Census: sides[0].census(first, expected), lowest: map[Key]Coverage{}}, sides[1].census(first, expected)
+	answered := func(epoch int64) int { return at(sides[1], sides[1].nodes, epoch).counted }
+	ownOwes := func(epoch int64, e Expectation) int { return sides[0].owes(epoch, e, answered(epoch)) }
+	liveOwes := func(epoch int64, e Expectation) int {
+		return max(e.Nodes-e.Stopped-answered(epoch), oneIf(answered(epoch) == 0)*ownOwes(epoch, e))
+	}
+	w, other := &Window{Census: sides[0].census(first, expected, ownOwes), lowest: map[Key]Coverage{}}, sides[1].census(first, expected, liveOwes)
 	settled, counter := Settled{w, w.Owed, other.Owed}, sides[0]
 	if cmp.Or(cmp.Compare(other.Owed, w.Owed), other.Unheard-w.Unheard) < 0 {
 		w.Census, counter = other, sides[1]
@@ -166,15 +171,13 @@ func expectations(first, last int64, own, live *Period) []Expectation {
 	return expected
 }
 
-func (p *Period) census(first int64, expected []Expectation) Census {
+func (p *Period) census(first int64, expected []Expectation, owes func(epoch int64, e Expectation) int) Census {
 	sum := Census{First: first}
 	for i, e := range expected {
 		a, of := at(p, p.nodes, first+int64(i)), e.Nodes
-		// A node that has stopped and is starting again is in both counts, and one that has departed is not expected. Neither must make up for one that owes.
-		excused := max(e.Stopped, a.idle+max(a.rested-e.Departed, 0))
 		c := Census{
-			Epochs: 1, Missing: oneIf(a.counted == 0), Unheard: oneIf(a.counted+a.idle+a.rested == 0), Partial: oneIf(a.counted > 0 && !NearlyAll(a.counted, of)),
-			Restarts: oneIf(a.stopping+a.incomplete > 0), NodeEpochs: int64(a.counted), Owed: int64(max(of-a.counted-excused, 0)),
+			Epochs: 1, Missing: oneIf(a.counted == 0), Unheard: oneIf(a.counted+a.idle == 0), Partial: oneIf(a.counted > 0 && !NearlyAll(a.counted, of)),
+			Restarts: oneIf(a.stopping+a.incomplete > 0), NodeEpochs: int64(a.counted), Owed: int64(owes(first+int64(i), e)),
 			Counted: a.counted, Expected: of, MostExpected: of, Feeding: a.feeding, Incomplete: a.incomplete,
 		}
 		sum = sum.then(c)

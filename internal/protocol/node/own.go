@@ -14,13 +14,13 @@ import (
 
 func (n *Node) startBook() {
 	n.book = cmp.Or(n.cfg.Book, own.New())
-	n.book.Start(own.Host{ID: n.self.ID, Boot: n.boot, Epochs: n.epochs, Now: &n.now, Offload: n.offload, Place: n.place, Put: n.putOwn, Stopping: n.Stopping})
+	n.book.Start(own.Host{ID: n.self.ID, Boot: n.boot, Epochs: n.epochs, Now: &n.now, Offload: n.offload, Place: n.place, Names: n.members, Put: n.putOwn, Stopping: n.Stopping})
 }
 
 func (n *Node) place() body.Place {
 	return body.Place{
 		Region: n.cfg.Region, Expected: cmp.Or(n.cfg.Expect, n.members.Fleet()), ExpectedHere: n.members.Expected(n.self.ID.Region),
-		Stopped: n.members.Stopped(), Departed: n.latest().Departed,
+		Stopped: n.members.Stopped(), Least: n.cfg.Expect,
 	}
 }
 

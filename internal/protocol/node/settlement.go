@@ -121,7 +121,7 @@ func (n *Node) putLiveRows() {
 			}
 		}
 		if fingerprint == m.fingerprint {
-			n.putLive(m, summary.Expectation{Nodes: a.Expected, Stopped: n.members.StoppedBefore(a.Total), Departed: a.Departed}, bytes, read)
+			n.putLive(m, summary.Expectation{Nodes: a.Expected, Stopped: n.members.StoppedBefore(a.Total)}, bytes, read)
 		}
 		return fingerprint == m.fingerprint || a.Final
 	})

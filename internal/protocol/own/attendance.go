@@ -1,26 +1,47 @@
 package own
 
 import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
 	"slices"
 	"time"
 
 	"peerstat/internal/base/clock"
 	"peerstat/internal/base/ident"
+	"peerstat/internal/base/wire"
 	"peerstat/internal/protocol/settle"
 	"peerstat/internal/protocol/settle/body"
 )
 
-// maxAbsence is for how much of an absence a node says that it sat out. By then the fleet has stopped expecting it.
-const maxAbsence = time.Hour
+// Names is what the roster knows of the nodes around this one. See roster.Roster.
+type Names interface {
+	Knows(epoch int64) bool
+	Vacant(epoch int64, earlier ident.Ranges) (ids ident.Ranges, waits bool)
+}
 
-// attendance makes a node's rows account for each epoch once, as counted or as sat out. A window is owed the epochs that they do not.
+const (
+	attendanceStream = "attendance"
+	// newsTakes is how many epochs late a node may learn that its neighbour has stopped or fallen silent.
+	newsTakes = 3
+)
+
+// attendance makes a node's rows cover, in every epoch, its own id and the vacant ids around it. A window is owed
+// until all ids are covered. An epoch's page has what is known at its close, and rows with no figures add the rest later.
+// To cover an id twice does no harm, so those rows are not logged: a process that may have lost them makes them again.
 type attendance struct {
+	// accounted are the epochs whose pages cover the node's id.
 	accounted clock.EpochSet
-	// next is the first epoch after them, or the one of the start. sure is set once it does not rest on an unconfirmed clock.
+	// next is the epoch from which it may have been absent. sure is set once that does not rest on an unconfirmed clock.
 	next int64
 	sure bool
-	// rested is set while the absence from next on is one after a clean stop.
-	rested bool
+	// vacant is the last that was covered. Nothing is from the epoch uncovered on, and from waiting on a neighbour is silent. Either may be zero.
+	vacant             ident.Ranges
+	uncovered, waiting int64
+	// redo has next and uncovered as they were before the rows that may not be on any disk until redoUntil.
+	redo      struct{ next, uncovered int64 }
+	redoUntil time.Duration
+	saved     []byte
 }
 
 func (a *attendance) begin(epoch int64) {
@@ -29,54 +50,145 @@ func (a *attendance) begin(epoch int64) {
 	}
 }
 
-// attend notes that a row accounts for an epoch, and reports whether none has before. It accounts for any absence before it.
-func (b *Book) attend(epoch int64) bool {
-	a, epochs := &b.attendance, b.host.Epochs
-	for first, end := a.next, min(epoch, a.next+int64(maxAbsence/epochs.Length)); first < end; {
-		minute := settle.MinuteOf(epochs, first)
-		_, last := epochs.OfMinutes(epochs.MinuteOf(first), 1)
-		if last = min(last, end-1); !a.accounted.Has(first) {
-			satOut := body.SatOut(first, last)
-			if a.rested {
-				satOut = body.Rested(first, last)
+// attend returns the ids that an epoch's page covers, or nil if it has had a page before. It makes up for the epochs before it.
+func (b *Book) attend(epoch int64) ident.Ranges {
+	a, ids := &b.attendance, b.host.ID.Range()
+	if a.next < epoch {
+		a.uncovered, a.redo.next = earliest(a.uncovered, a.next), earliest(a.redo.next, a.next)
+		b.amend(a.next, epoch-1, func(first, last int64) (absences *body.Body) {
+			for from := first; first <= last+1; first++ {
+				if first > last || a.accounted.Has(first) {
+					if from < first {
+						absences = sum(absences, body.SatOut(from, first-1).Covering(ids))
+					}
+					from = first + 1
+				}
 			}
-			b.closeLate()
-			b.newPage(b.rowFor(minute, true), first).figures = func() *body.Body { return satOut }
-			a.accounted.Add(first, last)
-		} else {
-			last = first
-		}
-		first = last + 1
+			return absences
+		})
 	}
-	fresh := !a.accounted.Has(epoch)
+	if a.accounted.Has(epoch) {
+		ids = nil
+	}
+	if ids != nil && b.host.Names.Knows(epoch) {
+		ids = ids.Union(b.coverVacant(epoch))
+	} else {
+		a.uncovered = earliest(a.uncovered, epoch)
+	}
 	a.accounted.Add(epoch, epoch)
-	a.next, a.sure, a.rested = epoch+1, true, false
-	return fresh
+	a.next, a.sure = epoch+1, true
+	b.saveAttendance()
+	return ids
 }
 
-// recallAttendance finds the last epoch that the node's earlier processes accounted for. Unless it left, the fleet may have gone on expecting it.
+// coverVacant returns an epoch's vacant ids, and covers those of earlier epochs that were not known at the time.
+func (b *Book) coverVacant(epoch int64) ident.Ranges {
+	a := &b.attendance
+	vacant, waits := b.host.Names.Vacant(epoch, nil)
+	uncovered, gained := earliest(a.uncovered, epoch), vacant.Minus(a.vacant)
+	lacking := func(epoch int64) ident.Ranges {
+		ids, _ := b.host.Names.Vacant(epoch, a.vacant)
+		if epoch < uncovered {
+			return ids.Intersect(gained)
+		}
+		return ids
+	}
+	first, waiting := uncovered, max(earliest(a.waiting, uncovered-newsTakes), epoch-b.lateEpochs())
+	for a.vacant != nil && gained != nil && first > waiting && lacking(first-1) != nil {
+		first--
+	}
+	if first < epoch {
+		a.redo.uncovered = earliest(a.redo.uncovered, first)
+		b.amend(first, epoch-1, func(first, last int64) *body.Body { return body.Cover(first, last, lacking) })
+	}
+	if a.vacant, a.uncovered, a.waiting = vacant, 0, 0; waits {
+		a.waiting = waiting
+	}
+	return vacant
+}
+
+// lateEpochs is for how many epochs a window can be owed.
+func (b *Book) lateEpochs() int64 { return int64(settle.OpenFor / b.host.Epochs.Length) }
+
+// amend puts a row for each minute that has some of the epochs from first to last, or for each hour where minutes have expired.
+func (b *Book) amend(first, last int64, of func(first, last int64) *body.Body) {
+	epochs := b.host.Epochs
+	// The second bound keeps a clock that is far ahead from filling its past with hours.
+	first, last = max(first, last-b.lateEpochs()), min(last, first+b.lateEpochs())
+	b.madeUp, b.attendance.redoUntil = b.madeUp+1, b.host.Now.Mono+keptFor
+	for first <= last {
+		key := settle.OwnKey(b.host.ID, b.madeUpBoot(b.madeUp), epochs, first)
+		if hour := key.In(settle.Hour); time.Duration(hour.End())*time.Second < b.host.Now.Wall-settle.MinutesFor-time.Minute {
+			key.Period = hour
+		}
+		_, end := epochs.OfMinutes(key.Start/60, key.Span.Seconds()/60)
+		if figures := of(first, min(end, last)); figures != nil {
+			b.amends = append(b.amends, settle.Row{Key: key, Weight: 1, Body: figures.Bytes()})
+		}
+		first = end + 1
+	}
+}
+
+// saveAttendance writes only when something has changed, which on a calm day is never.
+func (b *Book) saveAttendance() {
+	a := &b.attendance
+	if b.host.Now.Mono >= a.redoUntil && b.amends == nil {
+		a.redo.next, a.redo.uncovered = 0, 0
+	}
+	state := a.vacant.Bounded().Append(nil)
+	for _, n := range []int64{int64(b.host.Epochs.Length), a.redo.next, earliest(a.redo.uncovered, a.uncovered), a.waiting} {
+		state = binary.AppendVarint(state, n)
+	}
+	if !bytes.Equal(state, a.saved) {
+		a.saved = state
+		b.log.Snapshot(attendanceStream, 1, state)
+	}
+}
+
+// recallAttendance finds what the node's earlier processes have left to cover.
 func (b *Book) recallAttendance(cfg Config) {
-	keys := slices.Clone(b.unread)
+	a, id, keys := &b.attendance, ident.Of(cfg.Region, cfg.Name), slices.Clone(b.unread)
 	for _, r := range b.rebuilt {
 		keys = append(keys, r.Key)
 	}
-	keys = slices.DeleteFunc(keys, func(k settle.Key) bool { return k.ID != ident.Of(cfg.Region, cfg.Name) })
+	keys = slices.DeleteFunc(keys, func(k settle.Key) bool { return k.ID != id })
 	slices.SortFunc(keys, settle.Key.Compare)
+	var next int64
 	for _, key := range slices.Backward(keys) {
-		if key.Period != keys[len(keys)-1].Period {
+		// A power cut may keep a minute's first page, and lose the last of the minute before.
+		if next != 0 && key.Start < settle.MinuteOf(cfg.Epochs, a.accounted.Last()-newsTakes).Start {
 			break
 		}
 		_, encoded, _ := b.log.ReadSnapshot(streamOf(key)) // Decode fails too.
 		if at := slices.IndexFunc(b.rebuilt, func(r settle.Row) bool { return r.Key == key }); at >= 0 {
 			encoded = b.rebuilt[at].Body
 		}
-		if figures, err := body.Decode(encoded); err == nil {
-			if first, last := figures.Span(); settle.MinuteOf(cfg.Epochs, last) == key.Period { // or the epochs had another length
-				b.attendance.accounted.Add(first, last)
+		figures, err := body.Decode(encoded)
+		for epoch, last := cfg.Epochs.OfMinutes(key.Start/60, 1); err == nil && epoch <= last; epoch++ {
+			if figures.Covers(epoch).Has(id) {
+				a.accounted.Add(epoch, epoch)
+				next = earliest(next, epoch)
 			}
 		}
 	}
-	if last := b.attendance.accounted.Last(); last > 0 && b.feeders.sound && !b.feeders.left {
-		b.attendance.next, b.attendance.sure, b.attendance.rested = last+1, true, !b.feeders.crashed
+	if !b.feeders.sound {
+		return
 	}
+	if b.feeders.crashed {
+		a.uncovered = max(a.accounted.Last()-1, next) // Pages that were rebuilt cover the node alone.
+	}
+	for a.accounted.Has(next) {
+		next++
+	}
+	_, state, _ := b.log.ReadSnapshot(attendanceStream) // The reader fails too.
+	r := wire.NewReader(state)
+	vacant, length, redo, uncovered, waiting := ident.ReadRanges(r), r.Varint(), r.Varint(), r.Varint(), r.Varint()
+	if r.Err() == nil && length == int64(cfg.Epochs.Length) {
+		next, a.uncovered = earliest(next, redo), earliest(a.uncovered, uncovered)
+		a.vacant, a.waiting = vacant, waiting
+	}
+	a.next, a.sure = next, next != 0
 }
+
+// earliest returns the lower of two epochs, of which zero stands for none.
+func earliest(a, b int64) int64 { return min(cmp.Or(a, b), cmp.Or(b, a)) }

@@ -37,6 +37,7 @@ type Host struct {
 	Place func() body.Place
 	// Stopping reports whether the node has taken its last write.
 	Stopping func() bool
+	Names    Names
 	// Put hands a row to settlement.
 	Put func(settle.Row)
 }
@@ -58,6 +59,8 @@ type Book struct {
 	// open is the epoch of the latest page. unsealed is that page, until it has its marks.
 	open     int64
 	unsealed *Page
+	// amends are its rows that have yet to be Put. They wait for those of earlier processes.
+	amends []settle.Row
 	// working is set while a job runs. Only it touches the rows' figures.
 	working bool
 
@@ -130,7 +133,12 @@ func (b *Book) Step() {
 	for _, r := range b.rebuilt {
 		b.put(r)
 	}
-	b.rebuilt = nil
+	if b.rebuilt = nil; len(b.unread) == 0 {
+		for _, r := range b.amends {
+			b.host.Put(r)
+		}
+		b.amends = nil
+	}
 	if !b.working && !b.addPages() {
 		b.readMore()
 	}
@@ -237,7 +245,7 @@ func (b *Book) Taken(key settle.Key, weight uint64) {
 }
 
 // Busy reports whether some closed page, or some row of an earlier process, has yet to be Put.
-func (b *Book) Busy() bool { return b.working || len(b.rebuilt)+len(b.unread) > 0 }
+func (b *Book) Busy() bool { return b.working || len(b.rebuilt)+len(b.unread)+len(b.amends) > 0 }
 
 // Stop closes the late pages, and notes that the log lacks nothing. The node takes no more writes, and may be leaving the fleet.
 func (b *Book) Stop(leaves bool) {

@@ -44,6 +44,15 @@ type host struct {
 	readings *summary.Readings
 }
 
+// alone is the roster of a fleet of one.
+type alone struct{}
+
+func (alone) Knows(int64) bool { return true }
+
+func (alone) Vacant(int64, ident.Ranges) (ident.Ranges, bool) {
+	return ident.Ranges{{}}.Minus(ident.Of("r", "a").Range()), false
+}
+
 func newHost(t *testing.T) *host {
 	h := &host{t: t, disk: new(disktest.Disk), kept: map[settle.Key]settle.Row{}, epoch: 6000}
 	h.start(false)
@@ -62,6 +71,7 @@ func (h *host) start(isCopy bool) {
 		ID: ident.Of("r", "a"), Boot: h.boot, Epochs: epochs, Now: &h.now, Place: func() body.Place { return body.Place{Region: "r", Expected: 1, ExpectedHere: 1} },
 		Stopping: func() bool { return h.stopping },
 		Offload:  func(job, done func()) { h.jobs = append(h.jobs, job, done) },
+		Names:    alone{},
 		Put: func(r settle.Row) {
 			if !h.cut {
 				if r.Weight > h.kept[r.Key].Weight {
@@ -282,7 +292,7 @@ func TestTheLogIsTrimmedOnlyOnceItsRowsAreTaken(t *testing.T) {
 		h.write(count(1), own.Feeder{})
 		h.settle()
 	}
-	if entries, rows := h.files(".log"), h.files(".snapshot"); len(entries) > 0 || len(rows) != 10+1 {
+	if entries, rows := h.files(".log"), h.files(".snapshot"); len(entries) > 0 || len(rows) != 10+2 {
 		t.Fatalf("ten minutes that nobody took left %q and %q", entries, rows)
 	}
 	h.cut = false
@@ -290,7 +300,7 @@ func TestTheLogIsTrimmedOnlyOnceItsRowsAreTaken(t *testing.T) {
 	for range 20 {
 		h.settle()
 	}
-	if total, rows := h.total(), h.files(".snapshot"); total != 59 || len(rows) > 3+1 {
+	if total, rows := h.total(), h.files(".snapshot"); total != 59 || len(rows) > 3+2 {
 		t.Errorf("%d of 59 writes arrived, and the log still has %q", total, rows)
 	}
 }

@@ -85,12 +85,13 @@ func (p *Page) append(parts ...[]byte) {
 // Close ends a page whose epoch counts the node. The function returns the node's summary of itself, and may take long.
 func (p *Page) Close(leaf func() *summary.Summary) {
 	p.book.seal(p)
-	if !p.book.attend(p.epoch) { // The clock has gone back.
+	ids := p.book.attend(p.epoch)
+	if ids == nil { // The clock has gone back.
 		p.CloseUncounted(leaf, false)
 		return
 	}
 	place := p.book.host.Place()
-	p.figures = func() *body.Body { return body.Counted(leaf(), place) }
+	p.figures = func() *body.Body { return body.Counted(leaf(), place).Covering(ids) }
 }
 
 // CloseUncounted ends a page whose epoch the node sits out. The summary has what it had confirmed before it knew that.
@@ -98,8 +99,10 @@ func (p *Page) Close(leaf func() *summary.Summary) {
 func (p *Page) CloseUncounted(leaf func() *summary.Summary, clockIsSure bool) {
 	p.book.seal(p)
 	var satOut *body.Body
-	if clockIsSure && p.book.attend(p.epoch) {
-		satOut = body.SatOut(p.epoch, p.epoch)
+	if clockIsSure {
+		if ids := p.book.attend(p.epoch); ids != nil {
+			satOut = body.SatOut(p.epoch, p.epoch).Covering(ids)
+		}
 	}
 	p.figures = func() *body.Body {
 		if !p.hasWrites() {

@@ -101,7 +101,7 @@ func (p *replay) end() *body.Body {
 			p.figures = sum(p.figures, body.Uncounted(leaf))
 		} else {
 			leaf.Stopping, leaf.Incomplete, r.place.Region = 0, 1, p.region
-			p.figures = sum(p.figures, body.Counted(leaf, r.place))
+			p.figures = sum(p.figures, body.Counted(leaf, r.place).Covering(p.origin.ID.Range()))
 		}
 	}
 	p.epochs = nil

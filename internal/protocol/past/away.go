@@ -20,7 +20,7 @@ func (p *Reader) AllowForTheAway(windows []Figures, done func()) {
 		return
 	}
 	to := p.Epochs.MinuteOf(windows[0].FirstEpoch)
-	from := min(int64((p.Now.Wall-lateFor).Truncate(24*time.Hour)/time.Minute), to)
+	from := min(int64((p.Now.Wall-settle.OpenFor).Truncate(24*time.Hour)/time.Minute), to)
 	p.Settled(settle.Query{Shelf: settle.HistoryShelf(0), From: 60 * from, To: 60 * to, Metrics: noMetric}, func(rows []settle.Row, err error) {
 		owed, before := int64(0), p.spanOf(from, to)
 		if err == nil && len(rows) > 0 {
@@ -40,4 +40,4 @@ func (p *Reader) AllowForTheAway(windows []Figures, done func()) {
 }
 
 // isOld reports whether it is too late for an epoch to grow.
-func (p *Reader) isOld(epoch int64) bool { return p.Now.Wall > p.Epochs.Close(epoch)+lateFor }
+func (p *Reader) isOld(epoch int64) bool { return p.Now.Wall > p.Epochs.Close(epoch)+settle.OpenFor }

@@ -18,8 +18,6 @@ import (
 const (
 	// On a calm day a minute's rows reach its keepers within settlesIn of its end. After a start or a stop, more may come until settleFor.
 	settlesIn, settleFor = time.Minute, 2 * time.Minute
-	// lateFor is the age from which no row can be added to.
-	lateFor = settle.LateFor + 24*time.Hour
 )
 
 var errNoEpoch = errors.New("no epoch of it has an answer or a settled figure")

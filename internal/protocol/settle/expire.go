@@ -14,6 +14,8 @@ const (
 	MinutesFor = 6 * time.Hour
 	// LateFor is how long the hours of single processes are, and so how late a row may come and still count.
 	LateFor = 7 * 24 * time.Hour
+	// OpenFor is the age from which no row can be added to, since hours go by whole days.
+	OpenFor = LateFor + 24*time.Hour
 	// HistoryFor is how long the hours and days of regions and of the fleet are.
 	HistoryFor = 35 * 24 * time.Hour
 )

@@ -74,13 +74,13 @@ type Place struct {
 	Expected, ExpectedHere int
 	// Stopped is how many of the fleet's have stopped cleanly before the epoch.
 	Stopped int
-	// Departed is as in summary.Expectation.
-	Departed int
+	// Least is as in summary.Expectation.
+	Least int
 }
 
 // Counted returns the body of an epoch that counts a process, given the summary that it froze.
 func Counted(leaf *summary.Summary, at Place) *Body {
-	p := summary.Counted(leaf, summary.Expectation{Nodes: at.Expected, InRegion: at.ExpectedHere, Stopped: at.Stopped, Departed: at.Departed})
+	p := summary.Counted(leaf, summary.Expectation{Nodes: at.Expected, InRegion: at.ExpectedHere, Stopped: at.Stopped, Least: at.Least})
 	return &Body{period: p, region: at.Region, own: accountOf(p, 1)}
 }
 
@@ -93,8 +93,24 @@ func Uncounted(leaf *summary.Summary) *Body {
 // SatOut returns the body of a node that no process of its own counts in some epochs. See summary.SatOut.
 func SatOut(first, last int64) *Body { return &Body{period: summary.SatOut(first, last)} }
 
-// Rested is SatOut for epochs that follow a clean stop.
-func Rested(first, last int64) *Body { return &Body{period: summary.Rested(first, last)} }
+// Cover returns a body that only says which ids have nothing more to deliver in the epochs from first to last.
+func Cover(first, last int64, ids func(epoch int64) ident.Ranges) *Body {
+	covers := make([]ident.Ranges, last-first+1)
+	for i := range covers {
+		covers[i] = ids(first + int64(i))
+	}
+	return &Body{period: summary.Cover(first, covers)}
+}
+
+// Covering returns a process's body that says so of some ids in all its epochs.
+func (b *Body) Covering(ids ident.Ranges) *Body {
+	covering := *b
+	covering.period = b.period.Covering(ids)
+	return &covering
+}
+
+// Covers returns the ids of which a process's body says so in an epoch.
+func (b *Body) Covers(epoch int64) ident.Ranges { return b.period.Covers(epoch) }
 
 // Live returns the body of a live answer's headline, or of one of its stripes.
 func Live(total *summary.Summary, expects summary.Expectation) *Body {

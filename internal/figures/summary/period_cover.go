@@ -1,0 +1,80 @@
+package summary
+
+import (
+	"slices"
+
+	"peerstat/internal/base/ident"
+	"peerstat/internal/base/wire"
+)
+
+// A period's cover of an epoch is the ids that have nothing more to deliver for it: those of its own nodes, and those at which
+// some node knows that no other ran. Covers add up as sets, so no node can make up for another. An epoch is owed nothing
+// once its cover has all ids. A cover that grows too long loses ranges, which errs towards owing.
+
+// Cover returns a period that has nothing but a cover for each epoch from first on.
+func Cover(first int64, covers []ident.Ranges) *Period {
+	p := &Period{first: first, nodes: make([]attendance, len(covers))}
+	for _, ids := range covers {
+		p.covers = append(p.covers, ids.Bounded())
+	}
+	return p
+}
+
+// Covering returns the period with the same cover in each of its epochs.
+func (p *Period) Covering(ids ident.Ranges) *Period {
+	covering := *p
+	covering.covers = slices.Repeat([]ident.Ranges{ids.Bounded()}, len(p.nodes))
+	return &covering
+}
+
+// Covers returns the cover of an epoch.
+func (p *Period) Covers(epoch int64) ident.Ranges { return at(p, p.covers, epoch) }
+
+// addCovers gives a sum the covers of its parts.
+func (p *Period) addCovers(parts []*Period) {
+	if !slices.ContainsFunc(parts, func(part *Period) bool { return part.covers != nil }) {
+		return
+	}
+	var all ident.Ranges
+	for i := range p.nodes {
+		epoch := p.first + int64(i)
+		if slices.ContainsFunc(parts, func(part *Period) bool { return !slices.Equal(part.Covers(epoch), part.Covers(epoch-1)) }) {
+			all = nil
+			for _, part := range parts {
+				all = all.Union(part.Covers(epoch))
+			}
+			all = all.Bounded()
+		}
+		p.covers = append(p.covers, all)
+	}
+}
+
+// owes returns how many nodes the processes' own period lacks in an epoch, of which a live answer has counted some.
+// The cover says whether there are any, and the counts about how many.
+func (p *Period) owes(epoch int64, e Expectation, answered int) int {
+	a, cover := at(p, p.nodes, epoch), p.Covers(epoch)
+	if cover.IsAll() { // but for nodes whose names their neighbours had yet to learn
+		return max(max(answered, a.Least-e.Stopped)-a.counted-a.idle, 0)
+	}
+	return max(e.Nodes-a.counted-max(e.Stopped, a.idle), oneIf(cover != nil && e.Nodes+a.idle > 0))
+}
+
+// appendCovers writes runs of equal covers: each run's length, and its cover.
+func appendCovers(b []byte, covers []ident.Ranges) []byte {
+	for len(covers) > 0 {
+		run := 1
+		for run < len(covers) && slices.Equal(covers[run], covers[0]) {
+			run++
+		}
+		b, covers = covers[0].Append(wire.AppendInt(b, run-1)), covers[run:]
+	}
+	return b
+}
+
+func readCovers(r *wire.Reader, epochs int) (covers []ident.Ranges) {
+	for len(covers) < epochs && r.Err() == nil {
+		run := 1 + r.Int(epochs-len(covers)-1)
+		covers = append(covers, slices.Repeat([]ident.Ranges{ident.ReadRanges(r)}, run)...)
+	}
+	return covers
+}

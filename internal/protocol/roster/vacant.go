@@ -1,0 +1,112 @@
+package roster
+
+import (
+	"slices"
+
+	"peerstat/internal/base/ident"
+	"peerstat/internal/figures/roll"
+	"peerstat/internal/figures/total"
+)
+
+// Settlement knows that an epoch lacks no node once every id is accounted for. Each node speaks for the ids between itself and its
+// neighbours, which are the nearest nodes by id that may have taken writes. Past the end of its region they are whole regions.
+
+// maxSilent is how many silent neighbours on each side a node looks past.
+const maxSilent = ident.MaxRanges/2 - 1
+
+// Knows reports whether the names are up to date for an epoch: they were those of a majority at the last close.
+func (r *Roster) Knows(epoch int64) bool {
+	return min(r.settled, r.home.rolled) >= max(r.closed-1, epoch-2) && !r.home.behind && r.hasAllNames(r.home)
+}
+
+// Vacant returns ids near this node's at which no node ran in an epoch, and whether a neighbour is silent, so that there may prove to be more.
+// If the result for an earlier epoch is given, its neighbours still count as such where their tombstones have expired since.
+func (r *Roster) Vacant(epoch int64, earlier ident.Ranges) (ids ident.Ranges, waits bool) {
+	ids = ident.Ranges{{}}.Minus(r.self.Range())
+	for _, side := range []int{-1, 1} {
+		cut := func(neighbour ident.Ranges) {
+			if ids = ids.Minus(neighbour); side < 0 {
+				ids = ids.Intersect(neighbour[:1])
+			} else {
+				ids = ids.Minus(neighbour[:1])
+			}
+		}
+		silent, last := r.neighbours(epoch, side)
+		if ids, waits = ids.Minus(silent), waits || silent != nil; last != nil {
+			cut(last)
+		}
+		for i, edge := range earlier {
+			if edge.Node -= uint64(1 - i%2); edge.Compare(r.self) == side && r.hasLapsed(edge) {
+				cut(edge.Range())
+			}
+		}
+	}
+	return ids, waits
+}
+
+// hasLapsed reports whether an id would be in the node's own block, and no entry has it.
+func (r *Roster) hasLapsed(id ident.ID) bool {
+	ids := id.Range()
+	return r.home.prefix.Has(id) && !ids.Has(r.self) &&
+		!slices.ContainsFunc(r.home.entries, func(e entry) bool { return ids.Has(ident.ID{Region: id.Region, Node: uint64(e.key)}) })
+}
+
+// neighbours returns those below this node if side is -1, and above if it is 1: those that come first and are now silent or gone, and the next, if there is one.
+func (r *Roster) neighbours(epoch int64, side int) (silent, last ident.Ranges) {
+	h := r.home
+	at, found := h.find(roll.KeyOf(r.self, true))
+	if side < 0 || found {
+		at += side
+	}
+	for ; at >= 0 && at < len(h.entries); at += side {
+		if e := &h.entries[at]; h.mayHaveRun(e, epoch) {
+			last = ident.ID{Region: r.self.Region, Node: uint64(e.key)}.Range()
+			if e.state == up && !e.isSilent() || len(silent) >= 2*maxSilent {
+				return silent, last
+			}
+			silent = silent.Union(last)
+		}
+	}
+	for others := range slices.Chunk(r.self.Prefix(ident.RegionDepth).Range().Minus(h.prefix.Range()), 2) {
+		if others[0].Compare(r.self) == side {
+			return silent, others
+		}
+	}
+	var next *floor
+	for i := range r.list {
+		f := &r.list[i]
+		isPast := func(a, b uint32) bool { return ident.ID{Region: a}.Compare(ident.ID{Region: b}) == side }
+		if isPast(f.id, r.self.Region) && (next == nil || isPast(next.id, f.id)) && r.regionMayHaveRun(f, epoch) {
+			next = f
+		}
+	}
+	if next == nil {
+		return silent, nil
+	}
+	last = ident.ID{Region: next.id}.Prefix(ident.RegionDepth).Range()
+	if slices.ContainsFunc(r.views, func(v *view) bool { return total.RowIn(v.rows, next.Name).Present() == 0 }) {
+		silent = silent.Union(last)
+	}
+	return silent, last
+}
+
+// mayHaveRun reports whether a node may have writes of an epoch to deliver. One that an operator has forgotten never has.
+func (b *block) mayHaveRun(e *entry, epoch int64) bool {
+	switch closed := b.closeOf(epoch); {
+	case e.since >= closed:
+		return false
+	case e.state == gone:
+		return e.until >= closed && b.epochOf(e.until) > b.epochOf(e.stamp)+1
+	}
+	return e.state == up || b.epochOf(e.stamp) >= epoch
+}
+
+func (r *Roster) regionMayHaveRun(f *floor, epoch int64) bool {
+	if h := r.copyOf(ident.ID{Region: f.id}.Prefix(ident.RegionDepth)); r.isSmall && h != nil && !h.behind && r.hasAllNames(h) {
+		return slices.ContainsFunc(h.entries, func(e entry) bool { return h.mayHaveRun(&e, epoch) })
+	}
+	if f.Expected == 0 {
+		return r.closeOf(epoch) < f.changed && !f.order.absent
+	}
+	return r.closeOf(epoch) < f.dated || f.Expected > f.Stopped
+}
