@@ -85,7 +85,7 @@ func (n *Node) stepBook() {
 		n.book.Check(n.settlement.Read)
 	}
 	if n.exit.Stopping() {
-		n.book.Stop(n.exit.ForGood())
+		n.book.Stop()
 	}
 	n.book.Step()
 }

@@ -247,12 +247,12 @@ func (b *Book) Taken(key settle.Key, weight uint64) {
 // Busy reports whether some closed page, or some row of an earlier process, has yet to be Put.
 func (b *Book) Busy() bool { return b.working || len(b.rebuilt)+len(b.unread)+len(b.amends) > 0 }
 
-// Stop closes the late pages, and notes that the log lacks nothing. The node takes no more writes, and may be leaving the fleet.
-func (b *Book) Stop(leaves bool) {
+// Stop closes the late pages, and notes that the log lacks nothing. The node takes no more writes.
+func (b *Book) Stop() {
 	if b.feeders.stopped {
 		return
 	}
 	b.closeLate()
-	b.feeders.stopped, b.feeders.leaves, b.feeders.changed = true, leaves, true
+	b.feeders.stopped, b.feeders.changed = true, true
 	b.feeders.save(b.log)
 }

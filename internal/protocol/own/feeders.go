@@ -61,8 +61,6 @@ type feeders struct {
 	// name is the node's, and stopped is set once it takes no more writes.
 	name    string
 	stopped bool
-	// leaves is set if it does so for good, and left if the recovered table's process did.
-	leaves, left bool
 	// sound is set if the recovered table came from this node's last process, and crashed if that did not stop cleanly.
 	sound, crashed bool
 }
@@ -252,7 +250,7 @@ func (t *feeders) save(log *wal.Log) {
 		b = wire.AppendBool(f.append(binary.AppendVarint(wire.AppendBytes(b, id), f.at), f.position), f.sure && t.stopped)
 	}
 	t.changed = false
-	log.Snapshot(feedersStream, 0, wire.AppendBool(b, t.leaves))
+	log.Snapshot(feedersStream, 0, b)
 }
 
 func (t *feeders) load(log *wal.Log, cfg Config) error {
@@ -272,7 +270,6 @@ func (t *feeders) load(log *wal.Log, cfg Config) error {
 			return fmt.Errorf("the table of feeders %w", wal.ErrDamaged)
 		}
 	}
-	t.left = r.Bool()
 	return nil
 }
 

@@ -387,7 +387,7 @@ func TestAFeedersWritesAreKnownThroughCrashesAndTrimming(t *testing.T) {
 		}
 	}
 	h.write(count(1), own.Feeder{ID: "f", Sequence: 5, Position: "y"})
-	h.book.Stop(false)
+	h.book.Stop()
 	h.log.Sync()
 	old := h.disk.Clone()
 	h.start(false)
@@ -434,7 +434,7 @@ func TestARestartOwesNothingForItsDowntime(t *testing.T) {
 		h := newHost(t)
 		h.settle()
 		if !crash {
-			h.book.Stop(false)
+			h.book.Stop()
 			h.log.Sync()
 		}
 		h.epoch += 20
