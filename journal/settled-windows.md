@@ -45,6 +45,7 @@ So a window is final once no node that it expects owes anything, and the manual 
 The first random schedules showed that nothing would ever be final after a deploy. A node that stops cleanly is expected for five more epochs, and never delivers them. Rows now say how many of the expected nodes have stopped.
 Taking off both those and the nodes that sat the epoch out was wrong: a node that restarts is in both, and so paid a crashed node's debt. Only the larger count is taken off now, which errs towards owing.
 That left a stop that no majority saw, such as one of the whole fleet, owed for ever. So a node that comes back says for which epochs it rested, and that counts only beyond the nodes that the fleet knew to have departed.
+More surpluses turned up after that, and [names replaced the counts](owed-by-name.md).
 
 A cut of three hours showed the larger hole. After 20 minutes the node was no longer expected, so every later minute was final, and then grew.
 To mark the fall in the expected count would need runs of debt carried through every sum. But the debt itself is already there, and is paid only by the node's return. So whole minutes stay open while the eight days before them are owed 15 minutes of one node.
