@@ -75,7 +75,7 @@ func (b *Book) learn(rows []settle.Row) {
 		}
 		// A crash can come between a close and its snapshot, unless the epoch had writes.
 		_, last := figures.Span()
-		c.behind = c.behind || b.host.Epochs.MinuteOf(last) > b.host.Epochs.MinuteOf(c.logEnd+2)
+		c.behind = c.behind || figures.CountsNodes() && b.host.Epochs.MinuteOf(last) > b.host.Epochs.MinuteOf(c.logEnd+2)
 		for _, m := range figures.Marks() {
 			marks, c.behind = append(marks, m), c.behind || m.Epoch > c.logEnd
 		}

@@ -7,3 +7,11 @@ func (b *Body) Span() (first, last int64) {
 	}
 	return b.period.Span()
 }
+
+// CountsNodes reports whether any of its epochs counts a node.
+func (b *Body) CountsNodes() bool {
+	if b.window != nil {
+		return b.window.CountsNodes()
+	}
+	return b.period.NodeEpochs() > 0
+}
