@@ -15,6 +15,9 @@ import (
 // Slices' summaries have nearly the same head, so each opens with how many bytes, up to maxShared, it shares with the one before.
 const maxShared = 64
 
+// blankSlice returns the encoding that stands before the first slice.
+func blankSlice(first, last int64) []byte { return (&Summary{Head: spanHead(first, last)}).Append(nil) }
+
 // maxReporters bounds the metrics times the epochs of a decoded period, which its encoding hides.
 const maxReporters = 1 << 23
 
@@ -23,7 +26,7 @@ func (p *Period) Append(b []byte) []byte {
 	head := wire.AppendInt(binary.AppendVarint(nil, p.first), len(p.nodes)<<2|oneIf(p.covers != nil)<<1|oneIf(p.coarse))
 	b = wire.AppendBytes(b, appendCovers(appendCounts(head, p.nodes), p.covers))
 	usual := p.usualReporters()
-	return appendSlices(b, func(i int) *Summary { return p.slices[i].figures }, func(b []byte, i int, m *Metric) []byte {
+	return appendSlices(b, blankSlice(p.Span()), func(i int) *Summary { return p.slices[i].figures }, func(b []byte, i int, m *Metric) []byte {
 		own := p.slices[i].reporters[m.Key]
 		if slices.Equal(own, usual) {
 			return wire.AppendBool(b, false)
@@ -64,7 +67,7 @@ func DecodePeriod(b []byte, names ...string) (*Period, error) {
 	for i := range p.slices {
 		p.slices[i].reporters = map[Key][]reporters{}
 	}
-	figures, err := readSlices(r, names, func(r *wire.Reader, i int, m *Metric) {
+	figures, err := readSlices(r, blankSlice(p.Span()), names, func(r *wire.Reader, i int, m *Metric) {
 		p.slices[i].reporters[m.Key] = usual
 		if room -= len(usual); room < 0 {
 			r.Fail("too many metrics for so many epochs")
@@ -124,13 +127,12 @@ func readCounts[T any, P counts[T]](r *wire.Reader, epochs int) []T {
 	return all
 }
 
-func appendSlices(b []byte, figures func(slice int) *Summary, appendNodes func(b []byte, slice int, m *Metric) []byte) []byte {
+func appendSlices(b, last []byte, figures func(slice int) *Summary, appendNodes func(b []byte, slice int, m *Metric) []byte) []byte {
 	mask := 0
 	for i := range Slices {
 		mask |= oneIf(!figures(i).isBlank()) << i
 	}
 	b = wire.AppendInt(b, mask)
-	var last []byte
 	for i := range Slices {
 		if s := figures(i); !s.isBlank() {
 			var nodes []byte
@@ -147,9 +149,8 @@ func appendSlices(b []byte, figures func(slice int) *Summary, appendNodes func(b
 	return b
 }
 
-func readSlices(r *wire.Reader, names []string, readNodes func(r *wire.Reader, slice int, m *Metric)) (figures [Slices]*Summary, err error) {
+func readSlices(r *wire.Reader, head []byte, names []string, readNodes func(r *wire.Reader, slice int, m *Metric)) (figures [Slices]*Summary, err error) {
 	mask, wanted := r.Int(1<<Slices-1), SlicesOf(names)
-	var head []byte
 	for i := range Slices {
 		if mask&(1<<i) == 0 {
 			continue
@@ -209,7 +210,7 @@ func (w *Window) Append(b []byte) []byte {
 		head = wire.AppendInt(head, *n)
 	}
 	head = binary.AppendUvarint(binary.AppendUvarint(head, uint64(w.NodeEpochs)), uint64(w.Owed))
-	return appendSlices(wire.AppendBytes(b, head), func(i int) *Summary { return w.slices[i] }, func(b []byte, _ int, m *Metric) []byte {
+	return appendSlices(wire.AppendBytes(b, head), blankSlice(w.First, w.Last()), func(i int) *Summary { return w.slices[i] }, func(b []byte, _ int, m *Metric) []byte {
 		share := w.lowest[m.Key]
 		return binary.AppendVarint(binary.AppendVarint(b, int64(share.Whole-m.whole)), int64(w.MostExpected-share.Expected))
 	})
@@ -236,7 +237,7 @@ func DecodeWindow(b []byte, names ...string) (*Window, error) {
 		return nil, head.Err()
 	}
 	var err error
-	w.slices, err = readSlices(r, names, func(r *wire.Reader, _ int, m *Metric) {
+	w.slices, err = readSlices(r, blankSlice(w.First, w.Last()), names, func(r *wire.Reader, _ int, m *Metric) {
 		share := Coverage{Whole: m.whole + int(r.Varint()), Expected: w.MostExpected - int(r.Varint())}
 		if w.lowest[m.Key] = share; min(share.Whole, share.Expected) < 0 || max(share.Whole, share.Expected) > MaxNodes {
 			r.Fail("bad coverage")
