@@ -86,6 +86,7 @@ These are about c5aead8 or earlier. The engines that they describe no longer shi
 | [the-go-recorder](the-go-recorder.md) | How can a program add up its readings, and still date each and count it once? |
 | [short-replies](short-replies.md) | Which replies passed for whole, when should a page hold, and what does reading cost? |
 | [retries-on-another-disk](retries-on-another-disk.md) | How does an agent on an empty or old disk know a retry? |
+| [one-follower-many-metrics](one-follower-many-metrics.md) | How does one log feed many metrics, also from inside the agent? |
 | [following-a-log](following-a-log.md) | How is a log followed through rotations? |
 | [statsd-weights-and-signs](statsd-weights-and-signs.md), [statsd-at-a-million-lines](statsd-at-a-million-lines.md) | What do StatsD's rates and signs mean, and how is it read fast? |
 | [running-totals](running-totals.md), [scrape-in-bounded-memory](scrape-in-bounded-memory.md) | How does a running total become an epoch's growth, in little memory? |
