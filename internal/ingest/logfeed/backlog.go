@@ -168,7 +168,7 @@ func (s *Stream) taken(numbers int) {
 
 func (s *Stream) wait(cause error) {
 	s.flow, s.absence = waiting, cause
-	if !s.failing {
+	if !s.failing && s.inAgent == nil { // An agent says itself why it is not counted.
 		s.failing = true
 		s.warnf("numbers are being kept until the agent takes them: %v", cause)
 	}

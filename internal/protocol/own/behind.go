@@ -97,7 +97,7 @@ func (b *Book) seal(p *Page) {
 	if p == nil || p != b.unsealed {
 		return
 	}
-	b.unsealed, p.marks = nil, b.feeders.marks(b.host.Stopping())
+	b.unsealed, p.marks = nil, b.feeders.marks(b.host.Stopping(), b.check.done && !b.check.unanswered)
 	if b.memos.unmarked {
 		b.memos.unmarked, p.marks = false, append(p.marks, body.Mark{Feeder: memoMark, Epoch: p.epoch})
 	}

@@ -182,11 +182,11 @@ func (t *feeders) take(named Feeder, epoch, open int64, ticket wal.Ticket) {
 }
 
 // marks returns those of the feeders that have written since the last call. Only a process's last marks have positions.
-// After any other it may have taken more, which an answer has counted or its disk may yet deliver.
-func (t *feeders) marks(last bool) (marks []body.Mark) {
+// After any other it may have taken more, which an answer has counted or its disk may yet deliver. Inherited ones need to have been checked.
+func (t *feeders) marks(last, checked bool) (marks []body.Mark) {
 	for _, id := range t.ids() {
 		f, position := t.byID[id], ""
-		if last && f.used > t.inherited {
+		if last && (checked || f.used > t.inherited) {
 			position = f.position
 		}
 		if f.unmarked || position != "" {
@@ -276,7 +276,7 @@ func (t *feeders) load(log *wal.Log, cfg Config) error {
 // recovered ends the recovery. An old table still tells which writes were taken, but not which were not.
 func (t *feeders) recovered(log *wal.Log, name string) {
 	for _, f := range t.byID {
-		f.ticket = log.Barrier()
+		f.ticket, f.unmarked = log.Barrier(), f.unmarked || t.crashed // A row that is rebuilt has no marks of its last epoch.
 	}
 	if t.inherited = t.writes; !t.sound {
 		t.forgetPositions()

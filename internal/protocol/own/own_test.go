@@ -546,3 +546,20 @@ func TestMemosAreBehindOnlyIfAnotherFolderHasLaterOnes(t *testing.T) {
 		}
 	}
 }
+
+func TestAProcessThatTookNoWritePassesOnWhatCrashedOnesTook(t *testing.T) {
+	h := newHost(t)
+	h.write(count(1), own.Feeder{ID: "f", Sequence: 1})
+	h.write(count(1), own.Feeder{ID: "g", Sequence: 1, Position: "here"})
+	h.start(false)
+	h.start(false)
+	h.check(nil)
+	h.stopping = true
+	h.settle()
+	h.disk, h.stopping = new(disktest.Disk), false
+	h.start(false)
+	h.check(nil)
+	if h.expectSeen(1, true, false); h.book.Latest("g").Position != "here" {
+		t.Errorf("the latest is %+v", h.book.Latest("g"))
+	}
+}
