@@ -58,7 +58,6 @@ func (a *Agent) awaitExit() error {
 	savedBy := time.Now().Add(max(ordinaryStop-time.Since(began), lastSaveLimit))
 	awaitClose(a.keeper.ended, time.Until(savedBy))
 	awaitClose(a.writes.ended, min(time.Until(savedBy), lastSaveLimit))
-	awaitClose(a.history.ended, min(time.Until(savedBy), lastSaveLimit))
 	if left.Records > 0 {
 		a.log.Info("no peer took some records of past figures: unless others hold them, windows and breakdowns will lack their epochs", "records", left.Records)
 	}

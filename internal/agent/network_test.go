@@ -56,7 +56,6 @@ func start(t *testing.T, cfg Config) *Agent {
 // crash ends a running agent where it stands, and waits for the last write of its history.
 func crash(a *Agent) {
 	a.Close()
-	<-a.history.ended
 	<-a.writes.ended
 }
 

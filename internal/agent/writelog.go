@@ -121,7 +121,6 @@ func (l *writeLog) sync() {
 			outdate(l.rekeyed)
 		}
 	}
-	l.agent.history.makeRoom(err)
 	l.report(err)
 }
 

@@ -16,7 +16,7 @@ import (
 func wantHistoryAfterSurvivorsRestart(t *testing.T, o scenario.Options, stay int, delay time.Duration, saved bool) {
 	f := startWith(t, inRegions(t, o, 30), sim.Options{Unchecked: true, Unfed: delay > time.Second, Configure: func(_ int, c *node.Config) {
 		if !saved {
-			c.History = nil
+			c.Rows = nil
 		}
 	}})
 	f.until(f.Open(6) + 7*time.Second)

@@ -175,3 +175,16 @@ func decodeBorn(file []byte, owner Owner) (state []byte, born time.Duration, err
 	}
 	return state, born, nil
 }
+
+// ReadOriginal returns what an owner put in one file that has the state's envelope. A copy of the file is foreign.
+func ReadOriginal(path string, owner Owner) ([]byte, error) {
+	file, err := read(path)
+	if err != nil {
+		return nil, err
+	}
+	data, said, err := decodeBorn(file, owner)
+	if err == nil && isCopy(path, said) {
+		return nil, ErrForeign
+	}
+	return data, err
+}

@@ -14,7 +14,7 @@ import (
 
 func (n *Node) newPast() *past.Reader {
 	return past.New(past.Host{
-		Epochs: n.epochs, Now: &n.now, Recall: n.recall, Series: n.striping.store, Answer: n.pastAnswer,
+		Epochs: n.epochs, Now: &n.now, Recall: n.recall, History: n.archive, Series: n.striping.store, Answer: n.pastAnswer,
 		Settled: func(q settle.Query, done func([]settle.Row, error)) { n.settlement.Read(q, done) },
 	})
 }
@@ -22,7 +22,7 @@ func (n *Node) newPast() *past.Reader {
 // readPast finishes a read that needs more than the figures of the last few epochs: a window, regions, or an old stripe.
 func (n *Node) readPast(r *read, last Answer) {
 	n.striping.again = true
-	n.recall.Refill(recall.Span{First: last.Epoch, Last: last.Epoch}, func() {
+	n.archive.Refill(recall.Span{First: last.Epoch, Last: last.Epoch}, func() {
 		e, _ := n.pastAnswer(last.Epoch)
 		switch last = n.answer(last.Epoch); {
 		case last.Total == nil:
@@ -111,7 +111,7 @@ func windowResult(ask Ask, last Answer, f past.Figures) Result {
 // refillFor fetches the total of an epoch that ended before the node took part, and then reads it.
 func (n *Node) refillFor(r *read) {
 	r.refilled, n.striping.again = true, true
-	n.recall.Refill(recall.Span{First: *r.ask.Epoch, Last: *r.ask.Epoch}, func() { n.tryRead(r) })
+	n.archive.Refill(recall.Span{First: *r.ask.Epoch, Last: *r.ask.Epoch}, func() { n.tryRead(r) })
 }
 
 // pastAnswer returns what the node answers for an epoch, if anything.

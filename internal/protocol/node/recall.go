@@ -1,8 +1,7 @@
 package node
 
 import (
-	"cmp"
-	"slices"
+	"time"
 
 	"peerstat/internal/base/clock"
 	"peerstat/internal/figures/total"
@@ -10,20 +9,14 @@ import (
 	"peerstat/internal/protocol/link"
 	"peerstat/internal/protocol/recall"
 	"peerstat/internal/protocol/series"
+	"peerstat/internal/protocol/settle"
 )
 
 func (n *Node) newRecall() *recall.Service {
 	return recall.New(recall.Host{
 		Self: n.self, Boot: n.boot, Name: n.cfg.Name, Region: n.cfg.Region, Epochs: n.epochs, Now: &n.now,
-		Link: n.link, Contacts: n.contacts.Table, Roster: &n.members.Floors, Archive: n.archive,
-		Joined:       n.trusted,
-		FirstCounted: func() int64 { return n.calendar.first },
-		Best: func(epoch int64) (recall.Entry, bool) {
-			if d := n.answers.draft(epoch); d != nil {
-				return n.entryOf(d.latest), true
-			}
-			return recall.Entry{}, false
-		},
+		Link: n.link, Contacts: n.contacts.Table, Roster: &n.members.Floors, Archive: n.archive.Archive,
+		Joined: n.trusted, Best: n.bestEntry,
 		Parts: func(epoch int64, lane engine.Lane) [][]byte {
 			if lister, ok := n.engine.(engine.Lister); ok {
 				return lister.Parts(epoch, lane)
@@ -43,6 +36,21 @@ func (n *Node) newRecall() *recall.Service {
 	})
 }
 
+func (n *Node) newHistory() *recall.History {
+	return recall.NewHistory(recall.HistoryHost{
+		Epochs: n.epochs, Now: &n.now, Roster: &n.members.Floors, Rows: n.settlement.Service,
+		Joined: n.trusted, Alone: n.contacts.Alone, Best: n.bestEntry, After: func(d time.Duration, do func()) { n.recall.After(d, do) },
+	})
+}
+
+// bestEntry returns the best totals known of an epoch, if it is in flight and has any.
+func (n *Node) bestEntry(epoch int64) (recall.Entry, bool) {
+	if d := n.answers.draft(epoch); d != nil {
+		return n.entryOf(d.latest), true
+	}
+	return recall.Entry{}, false
+}
+
 // entryOf adds to a total of this node's what it knows of the stripes.
 func (n *Node) entryOf(t *total.Total) recall.Entry {
 	e := recall.Entry{Total: t, Own: true, Covers: make([]recall.Cover, series.Stripes(t.Stripes))}
@@ -57,30 +65,40 @@ func (n *Node) entryOf(t *total.Total) recall.Entry {
 // It calls done once, at once if there is nothing to fetch. Done must not call the node.
 func (n *Node) Refill(now clock.Time, done func()) {
 	n.advance(now)
-	n.recall.Refill(recall.Ever, done)
+	n.archive.Refill(recall.Ever, done)
 	n.step()
 }
 
 // Lacks returns the final epochs from first on that are not in History, though the fleet may have answers for them.
 func (n *Node) Lacks(now clock.Time, first int64) []recall.Span {
 	n.catchUp(now)
-	return n.recall.Lacks(recall.Span{First: first, Last: recall.Ever.Last})
+	return n.archive.Lacks(recall.Span{First: first, Last: recall.Ever.Last})
 }
 
-// Stock returns the totals that are worth saving for the next process, oldest first. They are the final ones, and
-// at a stop those that only await their deadline. If all nodes stop, there may be no time to add their readings up again.
-func (n *Node) Stock() []recall.Entry {
-	entries := n.recall.Stock()
+// stepHistory has a stopping node store the answers that only await their deadline. If all nodes stop, there may be no time to add their readings up again.
+func (n *Node) stepHistory() {
+	n.archive.Step()
 	for _, d := range n.answers.open {
 		if n.exit.Stopping() && n.isComplete(d) {
-			entries = append(slices.DeleteFunc(entries, func(e recall.Entry) bool { return e.Epoch == d.shown.Epoch }), n.fullestEntry(d))
+			n.archive.Keep(n.fullestEntry(d), false)
 		}
 	}
-	slices.SortFunc(entries, func(a, b recall.Entry) int { return cmp.Compare(a.Epoch, b.Epoch) })
-	return entries
 }
 
 // isComplete reports whether an answer has no node left to wait for: it counts them all, or the next epoch has closed.
 func (n *Node) isComplete(d *draft) bool {
 	return d.shown != nil && (d.shown.Epoch < n.calendar.open-1 || d.shown.Counted >= d.shown.Expecting(d.caveats.Least).Expected)
+}
+
+// holdings is stop.Records.
+type holdings struct {
+	*recall.Service
+	rows *settle.Service
+}
+
+func (h holdings) HistoryUntaken() bool { return h.rows.AnswersUntaken() }
+
+func (h holdings) Stays(p link.Peer) {
+	h.Service.Stays(p)
+	h.rows.Stays(p)
 }

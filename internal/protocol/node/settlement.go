@@ -23,6 +23,8 @@ type settlement struct {
 	*settle.Service
 	// made are the totals that this node has made, of the epochs in flight, and that are not yet live rows.
 	made []madeTotal
+	// lastMade is the epoch of the last. Inside a cut, the keepers may hear of that answer only from its maker.
+	lastMade int64
 	// present are the regions in presentIn, which is a recent total.
 	present   map[uint32]bool
 	presentIn *total.Total
@@ -93,7 +95,7 @@ func (n *Node) possibleKeepers(abroad bool) iter.Seq[link.Peer] {
 func (n *Node) noteMade(epoch int64, lane engine.Lane, fingerprint uint64) {
 	s := &n.settlement
 	s.made = slices.DeleteFunc(s.made, func(m madeTotal) bool { return m.epoch == epoch && m.lane == lane })
-	s.made = append(s.made, madeTotal{epoch, lane, fingerprint})
+	s.made, s.lastMade = append(s.made, madeTotal{epoch, lane, fingerprint}), epoch
 }
 
 // putLiveRows turns the answers that this node has made into live rows. They stand in for the processes' rows

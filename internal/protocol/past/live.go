@@ -20,7 +20,7 @@ func (p *Reader) readLive(window WindowAsk, in part, done func(Figures, error)) 
 		done(Figures{}, errNoEpoch)
 		return
 	}
-	lacks := len(p.Recall.Lacks(in.Span)) > 0
+	lacks := len(p.History.Lacks(in.Span)) > 0
 	p.Read(ask, func(found Result, err error) {
 		if err != nil {
 			done(Figures{}, err)

@@ -44,10 +44,11 @@ var ErrTooLarge = errors.New("it would take over 40 MiB to fetch, so name fewer 
 
 // Host is what a node lends its Reader.
 type Host struct {
-	Epochs clock.Epochs
-	Now    *clock.Time
-	Recall *recall.Service
-	Series *series.Store
+	Epochs  clock.Epochs
+	Now     *clock.Time
+	Recall  *recall.Service
+	History *recall.History
+	Series  *series.Store
 	// Answer returns what the node answers for an epoch, if anything.
 	Answer func(epoch int64) (Answer, bool)
 	// Settled reads the settled view.

@@ -167,7 +167,7 @@ type surroundings struct {
 
 func (p *Reader) surroundingsOf(in recall.Span) surroundings {
 	s := surroundings{answers: p.answers(in), old: p.isOld(in.Last)}
-	if entries := p.Recall.Archive.Entries(); len(entries) > 0 && entries[0].Epoch > p.oldest()+1 && len(p.Recall.Lacks(recall.Span{First: in.First, Last: entries[0].Epoch})) == 0 {
+	if entries := p.Recall.Archive.Entries(); len(entries) > 0 && entries[0].Epoch > p.oldest()+1 && len(p.History.Lacks(recall.Span{First: in.First, Last: entries[0].Epoch})) == 0 {
 		s.unborn = int(max(entries[0].Epoch-max(in.First, p.oldest()), 0))
 	}
 	return s

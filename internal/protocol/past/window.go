@@ -94,7 +94,7 @@ type sharedWindow struct {
 // count more than its keepers do, or if no keeper is reached.
 func (p *Reader) ReadWindow(ask WindowAsk, done func(Figures, error)) {
 	ask.Metrics = slices.Compact(slices.Sorted(slices.Values(ask.Metrics)))
-	p.Recall.Refill(recall.Span{First: max(ask.First, min(p.oldest(), ask.Last)), Last: ask.Last}, func() {
+	p.History.Refill(recall.Span{First: max(ask.First, min(p.oldest(), ask.Last)), Last: ask.Last}, func() {
 		from, to := p.wholeMinutes(ask.Span)
 		for to > from && (ask.Live || p.isUnsettled(p.spanOf(to-1, to).Last) && p.isWhole(to-1)) {
 			to--
@@ -310,7 +310,7 @@ func (p *Reader) readParts(ask WindowAsk, parts []part, unsettled string, done f
 				failure = err
 			}
 			pieces[i].live.lostEpochs = f.lostEpochs || err != nil && !errors.Is(err, errNoEpoch)
-			pieces[i].open = part.open || f.Open || err != nil && (!errors.Is(err, errNoEpoch) || len(p.Recall.Lacks(part.Span)) > 0)
+			pieces[i].open = part.open || f.Open || err != nil && (!errors.Is(err, errNoEpoch) || len(p.History.Lacks(part.Span)) > 0)
 			end()
 		})
 	}

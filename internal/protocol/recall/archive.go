@@ -68,9 +68,9 @@ func (a *Archive) Between(in Span) []Entry {
 }
 
 // wants reports whether a peer's entry would add anything. A total that is here is final, but may lack stripes.
-func (a *Archive) wants(theirs stock) bool {
-	e, has := a.Get(theirs.epoch)
-	return !has || theirs.complete && !e.complete() && theirs.counted == e.Counted
+func (a *Archive) wants(theirs Entry) bool {
+	e, has := a.Get(theirs.Epoch)
+	return !has || theirs.complete() && !e.complete() && theirs.Digest == e.Digest
 }
 
 // Add stores an entry, or if its epoch has the same total takes the stripes that it lacks.
@@ -79,7 +79,7 @@ func (a *Archive) Add(e Entry) {
 	case !found:
 		a.entries = slices.Insert(a.entries, at, e)
 		a.bytes += e.size()
-	case a.wants(e.stock()) && a.entries[at].Digest == e.Digest:
+	case a.wants(e):
 		covers := slices.Clone(a.entries[at].Covers)
 		for i := range min(len(covers), len(e.Covers)) {
 			covers[i] = cmp.Or(covers[i], e.Covers[i])
@@ -137,6 +137,9 @@ func (a *Archive) fit(bytes int) {
 		}
 		return a.bytes > bytes
 	})
+	if len(a.entries) > 0 && a.bytes+2*a.entries[0].size() > bytes { // Peers have had no room for older ones either.
+		a.floor = max(a.floor, a.entries[0].Epoch)
+	}
 }
 
 // remove reports whether it has dropped anything.

@@ -19,7 +19,7 @@ const (
 	// maxReferrals bounds how often a reader is sent on to an earlier one.
 	maxReferrals = 16
 	// A copy that nobody waits for takes one small page each calmGap, or stripeRate times as much for a stripe.
-	stripeRate = 6
+	calmGap, stripeRate = 10 * time.Second, 6
 )
 
 // cause is why a record is read. Numbers are part of the wire format.

@@ -197,7 +197,7 @@ func (f *fetch) mayBeNew() bool {
 func (f *fetch) read(from link.Peer, failed func()) *copying {
 	f.reads++
 	return &copying{
-		service: f.service, key: f.key, names: f.names, from: from, referrals: f.referrals,
+		service: f.service, key: f.key, names: f.names, from: from, cause: asking, referrals: f.referrals,
 		stopped: func() bool { return f.finished },
 		done: func(pieces [][]byte) {
 			f.reads--

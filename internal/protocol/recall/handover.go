@@ -81,8 +81,6 @@ type succession struct {
 	stayers []link.Peer
 	// overdue are the offers that have had no acknowledgement in time.
 	overdue []*call
-	// historyTaken is set once a peer has the archive.
-	historyTaken bool
 }
 
 // inOrder puts the peers that stay first if the best successor has left an earlier offer unanswered, so that a crashed one costs only one wait.
@@ -143,7 +141,6 @@ func (b *bequest) offer(to link.Peer) {
 		b.open = slices.DeleteFunc(b.open, func(o *call) bool { return o == c })
 		if re.ok() {
 			b.taken = true
-			sv.succession.historyTaken = sv.succession.historyTaken || b.op == opInherit
 			sv.succession.unplaced = slices.DeleteFunc(sv.succession.unplaced, func(o *bequest) bool { return o == b })
 		}
 		if re.tried && b.failures < offersAgain {
@@ -184,19 +181,12 @@ func (b *bequest) giveAnotherChance(peer link.Peer) {
 	}
 }
 
-// isUnheeded reports whether offers have failed or several are open, and none that is open has arrived. Each may have gone to a node that has stopped.
-func (b *bequest) isUnheeded() bool {
-	return !b.stranded && len(b.tried) > 1 && !slices.ContainsFunc(b.open, func(c *call) bool { return c.transfer.Acked() })
-}
-
 // Stays names a peer that is not stopping. It is offered the records that have found no successor.
 func (sv *Service) Stays(peer link.Peer) {
 	sv.succession.stayers = append(sv.succession.stayers, peer)
 	for _, b := range slices.Clone(sv.succession.unplaced) {
 		b.giveAnotherChance(peer)
-		if b.op == opInherit && b.isUnheeded() {
-			b.next()
-		} else if b.stranded {
+		if b.stranded {
 			sv.handing++
 			before := b.finish
 			b.finish = sync.OnceFunc(func() {
@@ -210,11 +200,6 @@ func (sv *Service) Stays(peer link.Peer) {
 
 // Unplaced returns how many records a stopping node has yet to give away.
 func (sv *Service) Unplaced() int { return len(sv.succession.unplaced) }
-
-// HistoryUntaken reports whether a stopping node has offered its archive, and no peer has it yet.
-func (sv *Service) HistoryUntaken() bool {
-	return !sv.succession.historyTaken && slices.ContainsFunc(sv.succession.unplaced, func(b *bequest) bool { return b.op == opInherit })
-}
 
 // IsCopying reports whether a peer has got the offer of such a record, and has yet to say whether it has it.
 func (sv *Service) IsCopying(peer ident.ID) bool {

@@ -7,9 +7,8 @@
 //     the others have it (place.go) and replace those that fail (repair.go) or stop (handover.go).
 //   - Any node sends a read towards a holder, or failing that searches for one, and checks the
 //     copy against the total's fingerprint (fetch.go, walk.go, copy.go, serve.go).
-//   - Every node archives the totals that it sees. A restarted one fills the gaps
-//     when asked to, and a few archivists do so at once (archive.go, history.go, lacks.go, archivist.go).
-//     What stopping peers and the disk give it is kept in trust until then (trust.go, saved.go).
+//   - Every node archives the totals that it sees (archive.go). A restarted one fills the gaps, when asked to,
+//     from settlement's shelf of answers (history.go, unity.go).
 //
 // Like the node that drives it, a Service is a pure state machine and is not safe
 // for concurrent use. Its callbacks run inside its own methods and must not call the node.

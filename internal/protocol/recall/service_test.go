@@ -49,7 +49,7 @@ func newRig() *rig {
 	g.service = New(Host{
 		Self: self, Name: "a", Region: "fra", Epochs: epochs, Now: &g.now, Link: link.New(self, 1, epochs.Length, &g.now, g),
 		Contacts: contacts, Roster: &roster.Floors{}, Archive: NewArchive(epochs),
-		Joined: func() bool { return true }, FirstCounted: func() int64 { return sampleEpoch + 3 },
+		Joined:  func() bool { return true },
 		Best:    func(int64) (Entry, bool) { return Entry{}, false },
 		Parts:   func(int64, engine.Lane) [][]byte { return nil },
 		Layers:  func(int64, engine.Lane) [][]byte { return nil },
@@ -200,15 +200,6 @@ func TestAnArchivedTotalNeverChanges(t *testing.T) {
 	}
 }
 
-func TestEpochsRoundTrip(t *testing.T) {
-	for _, epochs := range [][]int64{nil, {0}, {5, 6, 7, 9, 180_000_000, 180_000_001}} {
-		r := wire.NewReader(appendEpochs(nil, epochs))
-		if got := readEpochs(r); !slices.Equal(got, epochs) || r.Err() != nil || r.Len() > 0 {
-			t.Errorf("%v came back as %v (%v)", epochs, got, r.Err())
-		}
-	}
-}
-
 // FuzzMessages hands a service with queries under way one body as every ask and as
 // the reply to every ask of its own. Each query must still end, once.
 func FuzzMessages(f *testing.F) {
@@ -224,8 +215,6 @@ func FuzzMessages(f *testing.F) {
 		read{end: maxPieces}.page(wanted.pieces, nil, pageSize),
 		read{end: 1}.page(wanted.pieces, nil, pageSize),
 		g.peer.Append([]byte{1}),
-		appendEpochs(nil, []int64{sampleEpoch - 1, sampleEpoch}),
-		Entry{Total: wanted.total}.append([]byte{1}),
 	} {
 		f.Add(seed, uint8(0))
 		f.Add(seed, uint8(1))
@@ -241,7 +230,6 @@ func FuzzMessages(f *testing.F) {
 				t.Errorf("the breakdown is %x", pieces)
 			}
 		})
-		sv.Refill(Ever, func() { ended++ })
 		for round := range 4 {
 			g.step(time.Millisecond)
 			for o := range opCollect + 2 {
@@ -249,12 +237,8 @@ func FuzzMessages(f *testing.F) {
 			}
 			for _, c := range slices.Clone(sv.calls.open) {
 				reply := body
-				if round < int(honest%4) {
-					// This says "I hold it" to a walk and "the epoch is here" to a refill, which lets the next round in deeper.
-					reply = appendInventory(nil, []Entry{{Total: wanted.total}})
-					if c.op == opLocate {
-						reply = []byte{holdsBit, 0}
-					}
+				if round < int(honest%4) && c.op == opLocate {
+					reply = []byte{holdsBit, 0} // "I hold it" lets the next round in deeper.
 				}
 				_ = sv.Handle(link.Sender{Peer: c.to}, link.KindReply, slices.Concat(binary.BigEndian.AppendUint32(nil, c.id), []byte{1}, reply))
 			}
@@ -262,8 +246,8 @@ func FuzzMessages(f *testing.F) {
 		for range 100 {
 			g.step(300 * time.Millisecond)
 		}
-		if ended != 2 || len(sv.pulls)+len(sv.fetches) != 0 {
-			t.Errorf("%d of 2 queries ended, and %d pulls remain", ended, len(sv.pulls))
+		if ended != 1 || len(sv.pulls)+len(sv.fetches) != 0 {
+			t.Errorf("the query ended %d times, and %d pulls remain", ended, len(sv.pulls))
 		}
 	})
 }

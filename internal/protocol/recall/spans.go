@@ -1,6 +1,17 @@
 package recall
 
-import "slices"
+import (
+	"math"
+	"slices"
+)
+
+// Span is the epochs from First to Last.
+type Span struct{ First, Last int64 }
+
+// Ever is all epochs.
+var Ever = Span{math.MinInt64, math.MaxInt64}
+
+func (s Span) has(epoch int64) bool { return epoch >= s.First && epoch <= s.Last }
 
 // spans is a set of epochs, oldest first.
 type spans []Span

@@ -105,6 +105,9 @@ func (sh *shelf) known() (peers []link.Peer) {
 // elect ties a shelf to the keepers that it now seems to have. Each names those that it knows in its reply,
 // so ties move ever nearer to the point until they rest on the true keepers.
 func (s *Service) elect(sh *shelf) {
+	if sh.name == AnswersShelf && !s.answers.sharing {
+		return
+	}
 	n := sh.name.copies()
 	keepers, passedAt := s.choose(sh.name, n, sh.known(), nil)
 	first := !s.stopping && (len(keepers) == 0 || keepers[0] == s.Link.Self())

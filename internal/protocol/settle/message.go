@@ -162,7 +162,7 @@ func readRequest(r *wire.Reader, from ident.ID) *request {
 		c.from, c.scope, c.digest = c.to-int64(r.Uvarint()), readList(r, maxScope, r.Uint32), r.Uint64()
 	}
 	for _, row := range slices.Concat(q.rows, q.offers) {
-		if row.Shelf() != q.shelf || (row.Level == Live) != (row.Span == Epoch) {
+		if row.Shelf() != q.shelf || (row.Level >= Live) != (row.Span == Epoch) {
 			r.Fail("a row is on the wrong shelf")
 		}
 	}

@@ -111,6 +111,9 @@ func (s *Service) readLocal(q Query, done func([]Row, error)) {
 }
 
 func (q Query) answer(index []entry, store Store, figures Figures) (result []Row, lost []Key, err error) {
+	if q.Shelf == AnswersShelf {
+		return q.verbatim(index, store)
+	}
 	part := func(k Key) Period {
 		if _, whole := q.step(k.In(Minute)); whole && k.Span == Epoch {
 			return k.In(Minute)

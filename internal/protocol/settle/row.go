@@ -33,6 +33,8 @@ const (
 	History
 	// Live rows are final answers of one epoch. They overlap Fleet rows, and are never added to them.
 	Live
+	// Answer rows are final answers as nodes show them. They have a shelf to themselves, and are never added up (answers.go).
+	Answer
 )
 
 const clusterBits, blockBits, groupBits = 10, 5, 6
@@ -53,6 +55,9 @@ type Shelf Source
 
 // Shelf returns the one place in the tree where the source's rows are kept.
 func (s Source) Shelf() Shelf {
+	if s.Level == Answer {
+		return AnswersShelf
+	}
 	above := Shelf{Level: min(s.Level+1, History), Slice: s.Slice}
 	switch above.Level {
 	case Cluster:
@@ -78,7 +83,7 @@ func GroupShelf(region uint32, slice int) Shelf {
 // Span is the length of time that a row covers. The numbers are stored and sent.
 type Span uint8
 
-// Each span is made of whole ones of the span before it. Only Live rows cover an Epoch.
+// Each span is made of whole ones of the span before it. Only Live and Answer rows cover an Epoch.
 const (
 	Epoch Span = iota
 	Minute
@@ -139,12 +144,12 @@ func (s Source) Append(b []byte) []byte {
 	return b
 }
 
-var idBytes = [...]int{Process: 12, Cluster: 6, Block: 5, Region: 4, Group: 1, Fleet: 0, History: 0, Live: 12}
+var idBytes = [...]int{Process: 12, Cluster: 6, Block: 5, Region: 4, Group: 1, Fleet: 0, History: 0, Live: 12, Answer: 0}
 
 func readSource(r *wire.Reader) (s Source) {
 	first := r.Byte()
 	s.Level, s.Slice = Level(first>>4), first%Slices
-	if s.Level > Live || s.Level < Block && s.Slice != 0 {
+	if s.Level > Answer || (s.Level < Block || s.Level == Answer) && s.Slice != 0 {
 		r.Fail("unknown source")
 		return Source{}
 	}

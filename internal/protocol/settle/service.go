@@ -73,11 +73,12 @@ type Service struct {
 	// passed are the peers that are no keepers for now.
 	passed map[link.Peer]*absence
 	// boots are the processes of the keepers that have been checked.
-	boots  map[ident.ID]uint32
-	calls  calls
-	sender sender
-	reads  reads
-	expiry expiry
+	boots   map[ident.ID]uint32
+	calls   calls
+	sender  sender
+	reads   reads
+	expiry  expiry
+	answers answers
 	// loading is held, beside the node, by the one large read that runs.
 	loading sync.Mutex
 	// summing is set while sums are being made. That began at summingSince.

@@ -35,6 +35,15 @@ type entry struct {
 	entrusted bool
 }
 
+// owe has a row go to the peers of some ties. Each keeper makes its own answers, so those are only offered.
+func (e *entry) owe(bits uint8) {
+	if e.Level == Answer {
+		e.unsure |= bits
+	} else {
+		e.unsent |= bits
+	}
+}
+
 func (sh *shelf) memory() int {
 	const shelfBytes, entryBytes, summedBytes, tieBytes, peerBytes, coveredBytes = 96, 56, 96, 144, 40, 192
 	bytes := shelfBytes + cap(sh.rows)*entryBytes + len(sh.summed)*summedBytes
@@ -49,7 +58,7 @@ func (name Shelf) copies() int {
 	switch name.Level {
 	case Cluster:
 		return 3
-	case Group, History:
+	case Group, History, Answer:
 		return 5
 	}
 	return 1
@@ -111,7 +120,8 @@ func (s *Service) keep(sh *shelf, row Row) *entry {
 		sh.rows = slices.Insert(sh.rows, at, entry{Key: row.Key})
 	}
 	e := &sh.rows[at]
-	e.weight, e.unsent, e.unsure, e.taken, sh.summedTo = row.Weight, math.MaxUint8, 0, false, 0
+	e.weight, e.unsent, e.unsure, e.taken, sh.summedTo = row.Weight, 0, 0, false, 0
+	e.owe(math.MaxUint8)
 	s.Store.Put(row)
 	return e
 }
@@ -171,6 +181,9 @@ func (s *Service) makes(e *entry) bool {
 // cutoff returns the time by which a period must have ended for a shelf's keepers to share it and add it up.
 // Each level waits a beat longer than the one below, so that on a calm day each sum is made once.
 func (s *Service) cutoff(name Shelf) int64 {
+	if name == AnswersShelf {
+		return s.answersCutoff()
+	}
 	return MinuteOf(s.Epochs, s.Epochs.At(s.Now.Wall-time.Duration(name.Level)*beat)).Start
 }
 

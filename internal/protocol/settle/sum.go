@@ -25,7 +25,7 @@ type sum struct {
 // Hours are what a row becomes before its minutes expire, and days spare the reader of a month.
 func (k Key) rolledInto() (Key, bool) {
 	name, span := k.Shelf(), max(k.Span+1, Hour)
-	if name.copies() == 1 || span > Day || span == Day && name.Level == Cluster {
+	if name.copies() == 1 || name.Level > History || span > Day || span == Day && name.Level == Cluster {
 		return Key{}, false
 	}
 	if name.Level == History {

@@ -49,7 +49,7 @@ func (sh *shelf) reset(t *tie, cutoff int64) {
 		e := &sh.rows[i]
 		e.unsent, e.unsure = e.unsent&^t.bit, e.unsure&^t.bit
 		if e.End() > cutoff {
-			e.unsent |= t.bit
+			e.owe(t.bit)
 		}
 	}
 }
@@ -186,7 +186,8 @@ func (s *Service) serveSync(from link.Sender, r *wire.Reader) {
 			e.unsent, e.entrusted = e.unsent&^back.bit, q.flags&stops != 0
 		}
 	}
-	if q.flags&stops != 0 && len(sh.rows) > 0 && !s.stopping && s.Joined() { // This node may have the last copy.
+	s.answers.sharing = s.answers.sharing || q.shelf == AnswersShelf && !s.stopping // The sender relies on this copy.
+	if q.flags&stops != 0 && len(sh.rows) > 0 && !s.stopping && s.Joined() {        // This node may have the last copy.
 		s.passOver(from.Peer)
 		s.elect(sh)
 	} else if sh.first && sh.name.Level == Cluster && len(q.rows) > 0 && !s.Link.Strained() {
@@ -220,7 +221,7 @@ func (s *Service) serveCheck(from link.Sender, sh *shelf, back *tie, q *request,
 }
 
 func (s *Service) wants(sh *shelf, row Row) bool {
-	return row.Weight > sh.weight(row.Key) && s.hasRoomFor(row.Key)
+	return row.Weight > sh.weight(row.Key) && s.hasRoomFor(row.Key) && (row.Level != Answer || row.Start >= s.answers.from)
 }
 
 // answered takes the reply to a request, or nil if there was none.
@@ -297,8 +298,12 @@ func (s *Service) delivered(sh *shelf, t *tie, q *request, a *response) {
 			s.take(e)
 		}
 	}
-	if a.flags&releases != 0 && !sh.first && len(q.rows) == 0 {
+	switch {
+	case a.flags&releases == 0 || sh.first || len(q.rows) > 0:
+	case sh.name != AnswersShelf:
 		s.drop(sh, func(e *entry) bool { return has(e) && q.check.covers(e) && !s.makes(e) })
+	case s.inStep(sh, EpochOf(s.Epochs, s.Epochs.FirstInFlight(s.Now.Wall)).Start):
+		s.stopSharing(sh)
 	}
 }
 

@@ -1,0 +1,152 @@
+package settle
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"peerstat/internal/protocol/link"
+)
+
+// AnswersShelf has one row for each epoch of the last hour: the final answer that counts the most nodes.
+//
+// Every node makes these rows for itself, so they cost no datagrams on a calm day, and each disk has a copy. If every node
+// also compared its copy with the first keeper's, that one's work would grow with the fleet. So only the keepers do, and
+// any node that may have a row which they lack, until it hears that they have them all.
+var AnswersShelf = Shelf{Level: Answer}
+
+// When a fleet has restarted or healed, about volunteers nodes offer the keepers what their disks have.
+const volunteers = 64
+
+type answers struct {
+	// sharing is set while the node has ties to the shelf's keepers, and started once Retain has been called.
+	sharing, started bool
+	// passed is set once a peer has had all that a stopping node has.
+	passed bool
+	// from is the start of the oldest row that is wanted.
+	from int64
+}
+
+// Remember stores an epoch's answer, unless the node has a heavier one. A final one replaces a peer's copy, whose caveats may differ.
+func (s *Service) Remember(epoch int64, weight uint64, body []byte, final bool) {
+	row := Row{Key: s.answerKey(epoch), Weight: weight, Body: body}
+	sh := s.shelf(AnswersShelf)
+	switch e := s.keep(sh, row); {
+	case e != nil && len(s.passed) == 0:
+		e.unsure = 0 // On a calm day the keepers have the same, and otherwise the next check shows it.
+	case e == nil && final && sh.weight(row.Key) == weight:
+		s.Store.Put(row)
+	}
+}
+
+// ShareAnswer offers the keepers an epoch's answer, and has the node see to it that they have all the others.
+func (s *Service) ShareAnswer(epoch int64) {
+	if e := s.held(AnswersShelf).find(s.answerKey(epoch)); e != nil {
+		s.answers.sharing, e.unsure = true, math.MaxUint8
+	}
+}
+
+func (s *Service) answerKey(epoch int64) Key {
+	return Key{Source(AnswersShelf), EpochOf(s.Epochs, epoch)}
+}
+
+// Healed is told that many more nodes are counted. The keepers may then lack answers, and those that were passed over are due a probe.
+func (s *Service) Healed() {
+	s.volunteer()
+	for _, t := range s.held(AnswersShelf).ties {
+		t.checked = false
+	}
+	for _, a := range s.passed {
+		a.probedAt = min(a.probedAt, s.Now.Mono-longestProbeGap)
+	}
+}
+
+// Retain drops the answers outside the epochs from first to last, and has the keepers compare the rest.
+// Call it when the node has joined, and at each deadline, so that the shelf keeps pace with epochs that are shorter than a beat.
+func (s *Service) Retain(first, last int64) {
+	a, sh := &s.answers, s.held(AnswersShelf)
+	a.from = EpochOf(s.Epochs, first).Start
+	s.drop(sh, func(e *entry) bool {
+		return e.Start < a.from || s.Epochs.At(time.Duration(e.End())*time.Second-1) > last
+	})
+	if a.sharing = a.sharing || s.keepsAnswers(); !a.started && len(sh.rows) > 0 {
+		s.volunteer()
+	}
+	if a.started = true; len(sh.rows) > 0 && (!s.stopping || s.passing) {
+		s.elect(sh)
+	}
+}
+
+func (s *Service) volunteer() {
+	s.answers.sharing = s.answers.sharing || s.Rand.IntN(max(s.Fleet(), 1)) < volunteers
+}
+
+// keepsAnswers reports whether the node is one of the shelf's keepers, as far as its contacts show.
+func (s *Service) keepsAnswers() bool {
+	self, point, nearer := s.Link.Self(), AnswersShelf.point().Node, 0
+	for p := range s.Contacts(false) {
+		if p.ID.Node^point < self.ID.Node^point {
+			nearer++
+		}
+	}
+	if nearer >= AnswersShelf.copies() { // This spares most nodes of a large fleet a look at all its regions.
+		return false
+	}
+	keepers, _ := s.choose(AnswersShelf, AnswersShelf.copies(), nil, nil)
+	return slices.Contains(keepers, self)
+}
+
+// stopSharing is told that the node is no keeper, and that all who are have its answers.
+func (s *Service) stopSharing(sh *shelf) {
+	for _, t := range sh.ties {
+		t.cut = true
+	}
+	s.answers.sharing, sh.ties = false, nil
+}
+
+// answersCutoff leaves each keeper the time to make its own row of an epoch, before it is offered another's.
+func (s *Service) answersCutoff() int64 {
+	return EpochOf(s.Epochs, s.Epochs.FirstInFlight(s.Now.Wall-min(time.Second, s.Epochs.Length/2))).Start
+}
+
+// ReadAnswers reads the answers of the epochs from first to last, from the keepers or from the node's own store. It calls done once.
+func (s *Service) ReadAnswers(first, last int64, fromKeepers bool, done func([]Row, error)) {
+	q := Query{Shelf: AnswersShelf, From: EpochOf(s.Epochs, first).Start, To: EpochOf(s.Epochs, last).End()}
+	if fromKeepers {
+		s.Read(q, done)
+	} else {
+		s.readLocal(q, done)
+	}
+}
+
+// verbatim is Query.answer for a shelf whose rows are never added up.
+func (q Query) verbatim(index []entry, store Store) (rows []Row, lost []Key, err error) {
+	var keys []Key
+	for _, e := range index {
+		if _, inside := q.step(e.Period); inside {
+			keys = append(keys, e.Key)
+		}
+	}
+	rows, lost = get(store, keys)
+	return rows, lost, nil
+}
+
+// AnswersUntaken reports whether a stopping node has found no peer to give its answers to.
+func (s *Service) AnswersUntaken() bool {
+	sh := s.held(AnswersShelf)
+	cutoff := s.answersCutoff()
+	s.answers.passed = s.answers.passed || s.passing && slices.ContainsFunc(sh.ties, func(t *tie) bool {
+		return t.checked && !slices.ContainsFunc(sh.rows, func(e entry) bool { return (e.unsent|e.unsure)&t.bit != 0 && e.End() <= cutoff })
+	})
+	return s.passing && !s.hurried && s.answers.sharing && len(sh.rows) > 0 && !s.answers.passed
+}
+
+// Stays tells a stopping node of a peer that has joined, and is not stopping.
+func (s *Service) Stays(p link.Peer) {
+	if !slices.Contains(s.canvass.stayers, p) {
+		s.canvass.stayers = append(s.canvass.stayers, p)
+	}
+	if delete(s.passed, p); s.passing {
+		s.beatAt = s.Now.Mono
+	}
+}
