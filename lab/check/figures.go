@@ -48,6 +48,7 @@ func (e *epochCheck) checkFigures(f *Figures, t *truth) {
 			e.fail(ExactlyOnce, "region %s is said to have %d counted, not %d", region, f.Regions[region], t.regions[region])
 		}
 	}
+	e.checkDistinct("the answer", f.Clients, t.clients, t.clients)
 	mayDrop := len(e.s.Gauges) > carriedGauges || len(e.s.Counters) > carriedCounters || len(e.s.Distributions) > carriedDistributions
 	known := 0
 	for _, name := range slices.Sorted(maps.Keys(t.counters)) {

@@ -119,6 +119,7 @@ type Figures struct {
 	Gauges        map[string]Gauge
 	Counters      map[string]Counter
 	Distributions map[string]Gauge
+	Clients       Distinct
 }
 
 // Gauge is an answer's figures for one gauge or distribution.

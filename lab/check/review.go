@@ -34,7 +34,8 @@ type Sums map[string]Sum
 
 // Sum is a counter's total, or how many readings another kind of metric has.
 type Sum struct {
-	Amount *big.Int
+	Amount  *big.Int
+	Clients Distinct
 	Cover
 }
 
@@ -141,6 +142,9 @@ func (e *epochCheck) checkView(process int, v *View, finals map[string]Cover) {
 		if want := e.amountOf(name, members); sum.Amount.Cmp(want) != 0 {
 			e.fail(ExactlyOnce, "%s later gave %v for %.60s, not %v", e.name(process), sum.Amount, name, want)
 		}
+		if name == scenario.ClientSet {
+			e.checkClients(process, v, members)
+		}
 		for _, region := range slices.Sorted(maps.Keys(v.Regions)) {
 			if got, want := v.Regions[region].amount(name), e.amountOf(name, e.inRegion(members, region)); got.Cmp(want) != 0 {
 				e.fail(Views, "%s gave %v for %.60s in %s, not %v", e.name(process), got, name, region, want)
@@ -168,6 +172,9 @@ func (e *epochCheck) amountOf(name string, members set) *big.Int {
 		}
 	}
 	t := e.readings.truthOf(members)
+	if name == scenario.ClientSet {
+		return big.NewInt(int64(t.clients.written))
+	}
 	if c, isCounter := t.counters[name]; isCounter {
 		return c.Sum
 	}

@@ -55,6 +55,7 @@ type Tallied struct {
 	// ByProcess is by Process.Label.
 	ByProcess map[string]int
 	Values    Gauge
+	Clients   Distinct
 	// Flagged is set if any of them is incomplete.
 	Flagged bool
 }
@@ -77,6 +78,8 @@ type confirmed struct {
 	all, safe map[string]int
 	values    []float64
 	safeCount int
+
+	clients, safeClients clients
 }
 
 // settledCheck is the checking of a run's windows.
@@ -135,9 +138,11 @@ func (s settledCheck) writes(first, last int64, region string) confirmed {
 				continue
 			}
 			w.all[p.Label]++
+			w.clients.add(s.s, p.Node, int64(t.At))
 			if w.values = append(w.values, t.Value); !s.losses.mayBeLost[i][j] {
 				w.safe[p.Label]++
 				w.safeCount++
+				w.safeClients.add(s.s, p.Node, int64(t.At))
 			}
 		}
 	}
@@ -177,6 +182,11 @@ func (s settledCheck) checkAtMost(who string, got Tallied, want confirmed) {
 			s.fail(NeverAbove, "%s has %d writes of process %s, which confirmed %d", who, got.ByProcess[process], process, want.all[process])
 		}
 	}
+	var least clients
+	if got.Clients.Written == want.clients.written {
+		least = want.clients
+	}
+	s.checkDistinct(who, got.Clients, least, want.clients)
 	if got.Values.Count == len(want.values) {
 		var values sample
 		for _, v := range want.values {
@@ -205,6 +215,11 @@ func (s settledCheck) checkHealed(who string, a *Audit) {
 				s.fail(Heals, "%s has %d of the %d writes of process %s from epoch %d on", who, w.ByProcess[process], want.safe[process], process, w.First)
 			}
 		}
+		least := want.safeClients
+		if lossy {
+			least.seen = nil
+		}
+		s.checkDistinct(who, w.Clients, least, want.clients)
 		if w.Owed > 0 && !s.losses.vanished {
 			s.fail(NothingOwed, "%s is owed %d node-epochs from epoch %d on", who, w.Owed, w.First)
 		}

@@ -67,6 +67,7 @@ type truth struct {
 	regions               map[string]int
 	gauges, distributions map[string]sample
 	counters              map[string]Counter
+	clients               clients
 }
 
 // sample is one gauge's readings, or one distribution's.
@@ -77,7 +78,7 @@ type sample struct {
 }
 
 func (r *readings) truthOf(members set) *truth {
-	t := &truth{counted: members.size(), regions: map[string]int{}, counters: map[string]Counter{}}
+	t := &truth{counted: members.size(), regions: map[string]int{}, counters: map[string]Counter{}, clients: r.clientsOf(members)}
 	t.gauges, t.distributions = samples(r.s.Gauges, r.gauges, members), samples(r.s.Distributions, r.distributions, members)
 	for i := range members.all() {
 		t.regions[r.s.RegionName(r.rec.Processes[i].Node)]++

@@ -32,6 +32,7 @@ const (
 	forStops
 	forSlowness
 	forNAT
+	forClients
 )
 
 // dice is a SplitMix64 generator. It is a value, so that a pure function can

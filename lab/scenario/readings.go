@@ -28,6 +28,9 @@ func (s *Scenario) Plain() []string {
 	if s.LoadEvery > 0 {
 		names = append(names, LoadCounter)
 	}
+	if s.Clients > 0 {
+		names = append(names, ClientSet)
+	}
 	return names
 }
 

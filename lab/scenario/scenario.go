@@ -30,6 +30,8 @@ type Scenario struct {
 
 	Gauges, Counters, Distributions []string
 	Values                          Values
+	// Clients is how many members of ClientSet each write has. Only the simulator writes them.
+	Clients int
 	// Sparse is the chance that a node has no reading of a given metric in an epoch.
 	Sparse float64
 

@@ -37,7 +37,7 @@ func (m *machine) tally() {
 	labels, _ := summary.NewLabels(map[string]string{scenario.ProcessLabel: m.life.Label}) // It is a valid label.
 	value := w.s.WriteValue(m.index, now)
 	receipt, err := m.node.Record(m.clock(), nil,
-		&summary.Batch{Counters: map[string]uint64{scenario.WritesCounter: 1}, Distributions: map[string][]float64{scenario.WritesDistribution: {value}}},
+		&summary.Batch{Counters: map[string]uint64{scenario.WritesCounter: 1}, Distributions: map[string][]float64{scenario.WritesDistribution: {value}}, Sets: m.sets(int64(now))},
 		&summary.Batch{Labels: labels, Counters: map[string]uint64{scenario.WritesByProcess: 1}})
 	switch {
 	case err == nil && receipt.Counted:
@@ -54,6 +54,9 @@ func (m *machine) audit(plan scenario.Audit) {
 	ask := node.Ask{Window: plan.Window, ByRegion: plan.ByRegion, Once: true}
 	if plan.Named {
 		ask.Metrics = []string{scenario.WritesCounter, scenario.WritesByProcess, scenario.WritesDistribution}
+		if m.shard.world.s.Clients > 0 {
+			ask.Metrics = append(ask.Metrics, scenario.ClientSet)
+		}
 	}
 	if plan.Minutes {
 		ask.End, ask.Window = (m.clock().Wall - plan.Ago).Truncate(time.Minute), plan.Window.Truncate(time.Minute)+time.Minute
@@ -109,6 +112,8 @@ func talliedOf(f series.Figures) check.Tallied {
 			t.Writes = count(&m.Figures)
 		case scenario.WritesDistribution:
 			t.Values = gaugeOf(m)
+		case scenario.ClientSet:
+			t.Clients = distinctOf(m)
 		case scenario.WritesByProcess:
 			for _, s := range m.Series {
 				t.ByProcess[s.Labels.Get(scenario.ProcessLabel)] = count(&s.Figures)

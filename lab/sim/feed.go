@@ -17,6 +17,7 @@ func (m *machine) write(epoch int64) {
 	var batch summary.Batch
 	batch.Gauges, batch.Counters = w.s.Readings(m.index, epoch)
 	batch.Distributions = w.s.Observed(m.index, epoch)
+	batch.Sets = m.sets(epoch)
 	receipt, err := m.node.Record(m.clock(), nil, append(w.labelledBatches(m.index, epoch), &batch)...)
 	if err == nil {
 		m.life.Writes = append(m.life.Writes, check.Write{For: epoch, Epoch: receipt.Epoch - w.base, Counted: receipt.Counted})

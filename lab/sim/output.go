@@ -58,6 +58,8 @@ func figuresOf(t *total.Total) *check.Figures {
 			d := gaugeOf(&m)
 			d.Incomplete = m.Incomplete
 			f.Distributions[m.Name] = d
+		case summary.Set:
+			f.Clients = distinctOf(&m)
 		}
 	}
 	return f

@@ -74,7 +74,7 @@ func sumsOf(f series.Figures) check.Sums {
 		if metric.Kind == summary.Counter {
 			amount = metric.Total()
 		}
-		sums[metric.Name] = check.Sum{Amount: amount, Cover: check.Cover{Counted: holder.Counted, Fingerprint: holder.Fingerprint}}
+		sums[metric.Name] = check.Sum{Amount: amount, Clients: distinctOf(metric), Cover: check.Cover{Counted: holder.Counted, Fingerprint: holder.Fingerprint}}
 	}
 	return sums
 }
