@@ -3,7 +3,7 @@
 import { NONE, between, count, errorBound, number, percent, several } from "./format.js";
 
 // The kinds of metric that each picker offers.
-export const KINDS = { spread: ["distributions", "histograms", "gauges"], counter: ["counters"] };
+export const KINDS = { spread: ["distributions", "histograms", "gauges"], counter: ["counters", "sets"] };
 
 // The share of nodes that a converged answer counts.
 const NEARLY_ALL = 0.9;
@@ -32,8 +32,11 @@ export function metric(holder, choice) {
   return Object.hasOwn(all, name) ? all[name] : undefined;
 }
 
+export const isSet = (m) => m?.distinct !== undefined;
+export const choosesSet = (choice) => split(choice).kind === "sets";
+
 // reporters returns the nodes that reported a metric. For a window, that is the fewest of any epoch.
-export const reporters = (m) => (m.quantiles ? m.nodes : m.count);
+export const reporters = (m) => (m.quantiles || isSet(m) ? m.nodes : m.count);
 // A window's fewest reporters and fewest nodes may be of different epochs. If the fleet's size changed, only coverage shows its thinnest epoch.
 const isThinnerElsewhere = (m, holder) => m.coverage < (reporters(m) - (m.incomplete ?? 0)) / Math.max(holder.expected, reporters(m));
 export const fewOfCounted = (m, holder) => reporters(m) < NEARLY_ALL * (m.counted ?? holder.counted);
@@ -42,10 +45,10 @@ export const fewReport = (m, holder) => fewOfCounted(m, holder) || (isThinnerEls
 export const thinnestWords = (m) => `as few as ${percent(m.coverage)} of the nodes then expected`;
 export const isShort = (m, holder) => m.incomplete > 0 || fewReport(m, holder);
 
-// counterOf returns a counter that has a total. One that no node reported has none, which is not a total of 0.
+// counterOf returns a counter or a set that has a total. One that no node reported has none, which is not a total of 0.
 export function counterOf(holder, choice) {
   const m = metric(holder, choice);
-  return m?.count || m?.sum || m?.intermittent ? m : undefined;
+  return m?.count || m?.sum || m?.nodes || m?.high || m?.intermittent ? m : undefined;
 }
 
 // unfetched reports whether an epoch has an answer, but the page lacks its figures of the chosen metric.
@@ -95,6 +98,19 @@ export function perSecond(counter, answer) {
   if (!counter) return undefined;
   const [low, high] = [counter.sum / spanOf(answer), counter.sum_at_most / spanOf(answer)];
   return high > low ? { low, high } : { value: low };
+}
+
+// distinct gives only the bounds of a set that folding may have left short.
+export const distinct = (set) => (set.short ? { low: set.low, high: set.high } : { value: set.distinct });
+
+// amount is a counter's rate, or a set's different members, which have no rate.
+export const amount = (m, answer) => (isSet(m) ? distinct(m) : perSecond(m, answer));
+export const amountWords = (m, answer) => words(amount(m, answer), isSet(m) ? count : number);
+export const amountTitle = (choice, unnamed) => (choosesSet(choice) ? `distinct ${split(choice).name}` : `${split(choice).name || unnamed} per second`);
+
+export function setErrorWords(set) {
+  if (set.short) return "known only within these bounds";
+  return set.error ? `standard error ${errorBound(set.error)}` : "exact";
 }
 
 export function shareOf(spread) {

@@ -1,6 +1,6 @@
 // The three charts, and the lines that the view asks of each.
 
-import { counterOf, groupKey, groupName, hasFigures, height, metric, perSecond, quantile, split, unfetched } from "./answer.js";
+import { amount, amountTitle, choosesSet, counterOf, groupKey, groupName, hasFigures, height, metric, quantile, split, unfetched } from "./answer.js";
 import { Chart } from "./chart.js";
 import { colourOf, giveColours } from "./colours.js";
 import { byId, say } from "./dom.js";
@@ -24,7 +24,7 @@ function chartedGroups(range, shown, choice) {
       const key = groupKey(g);
       if (!groups.has(key)) groups.set(key, { key, label: groupName(g, byLabels()), weight: 0, peak: -Infinity, byEpoch: new Map() });
       const group = groups.get(key);
-      group.weight += g.quantiles ? g.count : g.sum;
+      group.weight += g.quantiles ? g.count : (g.sum ?? g.distinct);
       if (byHeight) group.peak = Math.max(group.peak, height(g));
       group.byEpoch.set(a.epoch, g);
     }
@@ -53,9 +53,9 @@ export function showCharts(range, shown) {
   const over = spread.kind === "gauges" ? "nodes" : "observations";
   say(byId("over"), spread.name ? `${by ? "p99" : "Quantiles"} of ${spread.name}${by}, over ${over}` : "Quantiles");
 
-  const rate = [{ label: "per second", colour: "teal", figure: (a) => perSecond(counterOf(a, view.counter), a) }];
-  counterChart.show(range, by ? groupLines(counterGroups, perSecond) : rate, marked, view.counter);
-  say(byId("rate"), `${counter.name || "Total"} per second${by}`);
+  const rate = [{ label: choosesSet(view.counter) ? "distinct" : "per second", colour: "teal", figure: (a) => amount(counterOf(a, view.counter), a) }];
+  counterChart.show(range, by ? groupLines(counterGroups, amount) : rate, marked, view.counter);
+  say(byId("rate"), `${amountTitle(view.counter, "Total")}${choosesSet(view.counter) ? " in each epoch" : ""}${by}`);
 
   const covering = view.spread || view.counter;
   const counted = (a) => (hasFigures(a) ? { value: a.counted / a.expected } : undefined);

@@ -1,7 +1,8 @@
 // The figures of the answer in view, one to a tile.
 
 import {
-  countWords, counterOf, errorWords, isShort, lackingEpochs, mayHaveReadings, metric, overWords, perSecond, quantile, shareWords, shortfalls, spanOf, split, thinnest, words,
+  amountTitle, amountWords, countWords, counterOf, errorWords, isSet, isShort, lackingEpochs, mayHaveReadings, metric, overWords, quantile,
+  setErrorWords, shareWords, shortfalls, spanOf, split, thinnest, words,
 } from "./answer.js";
 import { byId, say } from "./dom.js";
 import { NONE, clock, count, percent, several } from "./format.js";
@@ -34,7 +35,7 @@ function absence(answer, choice, what, listedAt) {
 // sources says how many nodes a total is from. For a window the agent gives the fewest of any epoch.
 function sources(counter, answer) {
   if (counter.intermittent) return "";
-  return ` from ${answer.window ? "at least " : ""}${several(counter.count, "nodes")}${answer.window ? " in each epoch" : ""}`;
+  return ` from ${answer.window ? "at least " : ""}${several(counter.count ?? counter.nodes, "nodes")}${answer.window ? " in each epoch" : ""}`;
 }
 
 // showTiles takes no answer when there are no figures to show. The metrics were last listed at listedAt.
@@ -51,12 +52,11 @@ export function showTiles(answer, held, listedAt) {
   if (limit() === undefined) tile("share", "Share", NONE, `“${view.le}” is not a number. Write it without a unit, as in 300, 0.25 or 1,000.`, true);
   else tile("share", `${name || "Share"} up to ${limitWords()}`, shareWords(spread), spreadNote(() => ""), doubtful(spread, answer));
 
-  const counterName = split(view.counter).name;
   const counter = counterOf(answer, view.counter);
   const note = counter
-    ? `${countWords(counter.sum, counter.sum_at_most)} in ${count(spanOf(answer))} s${sources(counter, answer)}${caveats(counter, answer)}`
+    ? `${isSet(counter) ? `${setErrorWords(counter)},` : countWords(counter.sum, counter.sum_at_most)} in ${count(spanOf(answer))} s${sources(counter, answer)}${caveats(counter, answer)}`
     : absence(answer, view.counter, "counter", listedAt);
-  tile("total", `${counterName || "Total"} per second`, words(perSecond(counter, answer)), note, doubtful(counter, answer));
+  tile("total", amountTitle(view.counter, "Total"), amountWords(counter, answer), note, doubtful(counter, answer));
 
   const unfed = answer?.feeding < answer?.counted ? `; ${count(answer.counted - answer.feeding)} without readings` : "";
   const departed = answer?.departed ? `; ${count(answer.departed)} more departed` : "";

@@ -1,6 +1,6 @@
 // The tables of groups of the answer in view.
 
-import { countWords, groupKey, groupName, metric, perSecond, quantile, shareWords, split, words } from "./answer.js";
+import { amountWords, countWords, groupKey, groupName, isSet, metric, perSecond, quantile, setErrorWords, shareWords, split, words } from "./answer.js";
 import { colourOf } from "./colours.js";
 import { byId, control, element, say, table } from "./dom.js";
 import { NONE, percent, several } from "./format.js";
@@ -52,7 +52,7 @@ export function showGroups(answer, awaited) {
     ...(limit() === undefined ? [] : [[`≤ ${limitWords()}`, shareWords]]),
   ]);
   say(byId("spread-other"), otherWords(spread?.other));
-  groupTable("counter-groups", view.counter, answer, [
+  groupTable("counter-groups", view.counter, answer, isSet(counter) ? [["Distinct", (g) => amountWords(g, answer)], ["Error", setErrorWords]] : [
     ["Total", (g) => countWords(g.sum, g.sum_at_most)],
     ["Per second", (g) => words(perSecond(g, answer))],
     ["Share", (g, m) => (m.sum ? (g.sum_at_most || m.sum_at_most ? "≥ " : "") + percent(g.sum / (m.sum_at_most ?? m.sum)) : NONE)],

@@ -1,6 +1,6 @@
 // Where: the regions' counts, and their figures.
 
-import { closeTime, counterOf, covered, epochsOf, hasFigures, height, lackingEpochs, metric, missingRegions, perSecond, quantile, shareWords, shortfalls, split, thinnest, words } from "./answer.js";
+import { amountTitle, amountWords, closeTime, counterOf, covered, epochsOf, hasFigures, height, lackingEpochs, metric, missingRegions, quantile, shareWords, shortfalls, split, thinnest, words } from "./answer.js";
 import { Asked, get } from "./api.js";
 import { byId, element, fill, say, table } from "./dom.js";
 import { clock, count, number, several } from "./format.js";
@@ -117,14 +117,14 @@ function showFigures(reply, held) {
   const ifCaveats = (cell) => (anyCaveat ? [cell] : []);
   table(
     "by-region",
-    ["Region", reply?.window ? "Fewest counted" : "Counted", "p50", "p99", ...ifShare(`≤ ${limitWords()}`), `${split(view.counter).name || "total"} per second`, ...ifCaveats("Lacks")],
+    ["Region", reply?.window ? "Fewest counted" : "Counted", "p50", "p99", ...ifShare(`≤ ${limitWords()}`), amountTitle(view.counter, "total"), ...ifCaveats("Lacks")],
     (reply?.regions ?? []).toSorted((a, b) => height(spread(b)) - height(spread(a)) || 0).map((r) => [
       r.name,
       `${count(r.counted)} / ${count(r.expected)}`,
       words(quantile(spread(r), 0.5)),
       words(quantile(spread(r), 0.99)),
       ...ifShare(shareWords(spread(r))),
-      words(perSecond(counterOf(r, view.counter), reply)),
+      amountWords(counterOf(r, view.counter), reply),
       ...ifCaveats(element("span", { className: "doubt" }, caveats(r))),
     ]),
   );
