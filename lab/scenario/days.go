@@ -69,6 +69,8 @@ type Options struct {
 	Bandwidth *float64
 	// Gauges, Counters and Distributions are how many of each a node writes [1, 1 and 0, if all are zero].
 	Gauges, Counters, Distributions int
+	// Clients is as in a Scenario.
+	Clients int
 }
 
 // New returns the scenario that the options describe.
@@ -117,6 +119,7 @@ func New(o Options) (*Scenario, error) {
 	s.Launch = Span{s.Epoch / 20, s.Epoch * 3 / 20}
 	s.Gauges, s.Counters = metricNames("latency_ms", o.Gauges), metricNames("requests", o.Counters)
 	s.Distributions = metricNames("wait_ms", o.Distributions)
+	s.Clients = o.Clients
 	if err := s.lay(cmp.Or(o.Layout, Uneven), o.Nodes); err != nil {
 		return nil, err
 	}
