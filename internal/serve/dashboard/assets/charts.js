@@ -5,6 +5,7 @@ import { Chart } from "./chart.js";
 import { colourOf, giveColours } from "./colours.js";
 import { byId, say } from "./dom.js";
 import { percent } from "./format.js";
+import { stepFor } from "./steps.js";
 import { byLabels, goTo, slowestFirst, view } from "./view.js";
 
 const [LINES, LEADERS] = [6, 3];
@@ -55,7 +56,7 @@ export function showCharts(range, shown) {
 
   const rate = [{ label: choosesSet(view.counter) ? "distinct" : "per second", colour: "teal", figure: (a) => amount(counterOf(a, view.counter), a) }];
   counterChart.show(range, by ? groupLines(counterGroups, amount) : rate, marked, view.counter);
-  say(byId("rate"), `${amountTitle(view.counter, "Total")}${choosesSet(view.counter) ? " in each epoch" : ""}${by}`);
+  say(byId("rate"), `${amountTitle(view.counter, "Total")}${choosesSet(view.counter) ? ` in each ${stepFor(Number(view.range)) ? "step" : "epoch"}` : ""}${by}`);
 
   const covering = view.spread || view.counter;
   const counted = (a) => (hasFigures(a) ? { value: a.counted / a.expected } : undefined);
