@@ -28,3 +28,16 @@ func TestWhatHTTP2BuffersIsChargedUntilItsLastStreamEnds(t *testing.T) {
 		t.Errorf("at rest the charge is %d", owner.feeders.bytes)
 	}
 }
+
+func TestARequestEndsWhenItsConnectionMakesRoom(t *testing.T) {
+	owner := &conns{evicted: func() {}}
+	socket, _ := net.Pipe()
+	oldest, newest := &conn{Conn: socket, owner: owner}, &conn{owner: owner}
+	evicted, kept := withConn(t.Context(), oldest), withConn(t.Context(), newest)
+	for _, c := range []*conn{oldest, newest} {
+		owner.change(func() { c.move(&owner.feeders, maxConnBytes) })
+	}
+	if evicted.Err() == nil || kept.Err() != nil {
+		t.Errorf("the oldest has %v, and the newest %v", evicted.Err(), kept.Err())
+	}
+}
