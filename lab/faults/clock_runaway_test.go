@@ -6,10 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"peerstat/internal/base/clock"
 	"peerstat/internal/figures/summary"
 	"peerstat/internal/protocol/node"
 	"peerstat/internal/testtool"
-	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
 )
@@ -20,13 +20,14 @@ type slewed struct {
 	rate       time.Duration
 }
 
-// wantEachWriteOnce writes ten times a second to the writers, and demands that a judge's answers have just the confirmed writes.
-// It returns how far outside its epoch any of them was made.
-func (s slewed) wantEachWriteOnce(t *testing.T, seed uint64, writers []int, judge int) (f *fleet, misdated time.Duration) {
-	const first, last, tick = 4, 18, 100 * ms
+const firstSlewed, lastSlewed = 4, 18
+
+// write writes ten times a second to the writers. It returns the confirmed writes by epoch, and how far outside its epoch any was made.
+func (s slewed) write(t *testing.T, seed uint64, writers []int) (f *fleet, confirmed map[int64]int64, misdated time.Duration) {
+	const first, last, tick = firstSlewed, lastSlewed, 100 * ms
 	f = startWith(t, inRegions(t, scenario.Options{Seed: seed, Day: scenario.Lossy}, s.sizes...), sim.Options{Unfed: true, Unchecked: true})
 	f.until(f.Open(first) + time.Duration(seed)*1037*ms%f.Length)
-	confirmed := map[int64]int64{}
+	confirmed = map[int64]int64{}
 	for moved := time.Duration(0); f.Now() < f.Close(last); f.until(f.Now() + tick) {
 		if moved += s.rate / 10; moved.Abs() <= 2500*ms {
 			for _, m := range s.off {
@@ -41,7 +42,13 @@ func (s slewed) wantEachWriteOnce(t *testing.T, seed uint64, writers []int, judg
 			}
 		}
 	}
-	for epoch := int64(first); epoch <= last-2; epoch++ {
+	return f, confirmed, misdated
+}
+
+// wantEachWriteOnce demands that a judge's answers have just the confirmed writes.
+func (s slewed) wantEachWriteOnce(t *testing.T, seed uint64, writers []int, judge int) (f *fleet, misdated time.Duration) {
+	f, confirmed, misdated := s.write(t, seed, writers)
+	for epoch := int64(firstSlewed); epoch <= lastSlewed-2; epoch++ {
 		var counted int64
 		if a := f.Answer(judge, epoch); a.Total != nil {
 			if m := a.Total.Summary().Metric(summary.Counter, "requests"); m != nil {
@@ -88,11 +95,50 @@ func TestClocksThatAllRunOffKeepEachWrite(t *testing.T) {
 	})
 }
 
-func TestMostClocksThatRunOffLoseNoWriteOfAnyNode(t *testing.T) {
-	t.Parallel()
-	known.Bug(t, "Confirmed writes can be lost when most clocks, but not all, are slewed", "confirmed writes", untilOneFails(10, func(t *testing.T, seed uint64) {
-		slewed{[]int{5, 5, 5}, span(0, 10), -40 * ms}.wantEachWriteOnce(t, seed, span(0, 15), 0)
-	}))
+// The fleet splits before a total has shown which side must give way, so answers lack some of the writes, as in any cut.
+func TestWindowsHaveEachWriteOnceAfterMostClocksHaveRunOff(t *testing.T) {
+	testtool.Long(t)
+	each(t, map[string]time.Duration{"behind": -40 * ms, "ahead": 40 * ms, "far ahead": 83 * ms}, func(t *testing.T, rate time.Duration) {
+		for seed := range uint64(2) {
+			s := slewed{[]int{5, 5, 5}, span(0, 10), rate}
+			f, confirmed, _ := s.write(t, seed, span(0, 15))
+			// Either side's clocks are set by the other's.
+			set, by := s.off, -2500*ms*(rate/rate.Abs())
+			if seed%2 == 1 {
+				set, by = without(f.all, s.off...), -by
+			}
+			for _, m := range set {
+				f.StepClock(m, by)
+			}
+			f.until(f.Now() + 2*time.Minute)
+			var want int64
+			for _, writes := range confirmed {
+				want += writes
+			}
+			for _, reader := range []int{0, 14} {
+				if got := f.requestsOver(reader, 10*time.Minute); got != want {
+					t.Errorf("fleet %d: the window of #%d has %d of %d confirmed writes", seed, reader, got, want)
+				}
+			}
+		}
+	})
+}
+
+func (f *fleet) requestsOver(reader int, window time.Duration) (requests int64) {
+	done := false
+	f.With(reader, func(n *node.Node, now clock.Time) {
+		n.Read(now, node.Ask{Window: window, Once: true}, func(r node.Result, err error) {
+			testtool.Must(f.t, err)
+			for metric := range r.Figures.Metrics() {
+				requests += metric.Figures.Total().Int64()
+			}
+			done = true
+		})
+	})
+	for !done {
+		f.until(f.Now() + 100*ms)
+	}
+	return requests
 }
 
 // The node has seen its clock move, but that is not all that it is off by.

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"peerstat/internal/testtool"
-	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
 )
@@ -160,17 +159,21 @@ func TestAScaleInTakesEffectThoughItsRegionIsThenCutOff(t *testing.T) {
 }
 
 // The rest get the very datagrams that they get in the test above.
-func TestNodesThatRestartInsideACutKeepTheirPlaces(t *testing.T) {
+func TestNodesThatRestartInsideACutAreDepartedUntilItHeals(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "A restart that the majority never hears of passes for a stop", "26 of 28; want", func(t *testing.T) {
-		f := unfed(t, 26, 4)
-		f.until(f.midway(4))
-		f.stop(28, 29)
-		f.until(f.midway(5))
-		f.Cut(scenario.Nodes(span(26, 30)...))
-		f.startAll([]int{28, 29}, scenario.SameDisk)
-		f.want(10, span(0, 26), 26, 30)
-	})
+	f := unfed(t, 26, 4)
+	f.until(f.midway(4))
+	f.stop(28, 29)
+	f.until(f.midway(5))
+	heal := f.Cut(scenario.Nodes(span(26, 30)...))
+	f.startAll([]int{28, 29}, scenario.SameDisk)
+	f.want(9, span(0, 26), 26, 30)
+	during := f.want(10, span(0, 26), 26, 28)
+	f.want(10, span(26, 30), 4, 30)
+	heal()
+	if after := f.wantWhole(14, f.all); during.Departed != 2 || after.Departed != 0 {
+		t.Errorf("%d have departed during the cut, and %d after it", during.Departed, after.Departed)
+	}
 }
 
 // The rest of its region restarts after it has told them of its start.

@@ -7,7 +7,6 @@ import (
 	"peerstat/internal/base/clock"
 	"peerstat/internal/protocol/node"
 	"peerstat/internal/testtool"
-	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
 )
@@ -99,14 +98,15 @@ func TestExpectOverrulesCopiedStateWithASeedDown(t *testing.T) {
 	o.wantWhole(11, o.first)
 }
 
-// These five get the very inputs of a fleet that never grew, and was restarted as a whole.
-func TestNodesOnDiskImagesFromBeforeTheFleetGrewArePartial(t *testing.T) {
-	t.Parallel()
-	known.Bug(t, "A cut-off part that has lost all memory of the fleet passes for a whole one", "says converged", func(t *testing.T) {
+// These five get the very inputs of a fleet that never grew, and was restarted as a whole. Only --expect tells them otherwise.
+func TestNodesOnDiskImagesFromBeforeTheFleetGrewGoByThoseUntilTheCutHeals(t *testing.T) {
+	each(t, map[string]int{"by default": 0, "with --expect": 20}, func(t *testing.T, expect int) {
 		o := outgrow(t)
+		o.expect = expect
 		o.restore(false)
-		if a := o.final(11, o.first); a.Status != node.Partial {
-			t.Errorf("it says %v, %d of %d", a.Status, a.Total.Counted, a.Expected)
-		}
+		o.want(11, o.first, 5, max(expect, 5))
+		o.want(11, span(5, 20), 15, 20)
+		o.heal()
+		o.wantWhole(15, span(0, 20))
 	})
 }

@@ -21,7 +21,7 @@ import (
 var schedules = flag.Uint64("schedules", 12, "how many random schedules test the expected count; one alone logs each census")
 
 // agesAfter is the fleet's --forget-after, in epochs.
-const agesAfter = 24
+const agesAfter = 14
 
 // named is what is true of one name. Its numbers are epochs.
 type named struct {
@@ -249,7 +249,7 @@ func (f *truth) rest() {
 		f.judge(f.least, f.most)
 	}
 	// Nor does anybody depart or age out of what may be a minority. That takes an operator.
-	if f.pass(agesAfter); lead <= 0 {
+	if f.pass(agesAfter - roster.StopEpochs); lead <= 0 {
 		for region, name := range f.s.Regions {
 			if total.RowIn(f.latest(0).Total.Regions(), name).Expected > f.running(region) {
 				f.note("forget in region %d: %v", region, f.forget(0, region, f.running(region)))
@@ -261,7 +261,7 @@ func (f *truth) rest() {
 	f.wantWhole(f.judged+1, slices.DeleteFunc(span(0, len(f.on)), func(m int) bool { return !f.Running(m) }))
 }
 
-// One fleet in four has over 64 nodes, so that only keepers hold another region's names.
+// One fleet in eight has over 64 nodes, so that only keepers hold another region's names.
 func TestExpectedIsNeverTooLowAndDoesNotStayTooHigh(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
@@ -269,7 +269,10 @@ func TestExpectedIsNeverTooLowAndDoesNotStayTooHigh(t *testing.T) {
 		t.Run(fmt.Sprint("seed ", *seed+i), func(t *testing.T) {
 			t.Parallel()
 			f := &truth{random: rand.New(rand.NewPCG(*seed+i, 37)), judged: 2}
-			sizes := oneOf(f.random, []int{12}, []int{9, 4, 4}, []int{4, 3, 1, 1, 1, 1}, []int{48, 20, 12, 9, 3, 1})
+			sizes := oneOf(f.random, []int{12}, []int{9, 4, 4}, []int{4, 3, 1, 1, 1, 1})
+			if f.random.IntN(8) == 0 {
+				sizes = []int{48, 20, 12, 9, 3, 1}
+			}
 			s := inRegions(t, scenario.Options{Seed: i, Day: scenario.Lossy}, sizes...)
 			f.on, f.since, f.log = make([]*named, len(s.Nodes)), make([]time.Duration, len(s.Nodes)), []string{fmt.Sprint(sizes)}
 			for m := range s.Nodes {

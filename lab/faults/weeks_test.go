@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"peerstat/internal/protocol/node"
-	"peerstat/internal/protocol/roster"
 	"peerstat/internal/testtool"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
@@ -16,18 +15,19 @@ import (
 
 // churnFor has something befall one of seven nodes every five epochs, so that the fleet never rests. Each node that goes is
 // back or replaced within those. So the fleet must expect seven, and the nodes that have crashed for good and not yet aged out.
-func churnFor(t testing.TB, d time.Duration) {
-	const nodes = 7
+func churnFor(t testing.TB, d, epoch time.Duration) {
+	const nodes, period = 7, 20
 	names, named := make([]string, nodes), 0
-	f := startWith(t, inRegions(t, minutes, 3, 2, 2), sim.Options{Unfed: true, Unchecked: true, Configure: func(m int, cfg *node.Config) {
+	f := startWith(t, inRegions(t, scenario.Options{Epoch: epoch}, 3, 2, 2), sim.Options{Unfed: true, Unchecked: true, NoContacts: true, Configure: func(m int, cfg *node.Config) {
 		if names[m] == "" {
 			named++
 			names[m] = fmt.Sprint("pod-", named)
 		}
-		cfg.Name = names[m]
+		cfg.Name, cfg.ForgetAfter = names[m], period*epoch
 	}})
-	random, period := rand.New(rand.NewPCG(f.s.Seed, 3)), f.At(roster.DefaultForgetAfter)
+	random := rand.New(rand.NewPCG(f.s.Seed, 3))
 	var crashes []int64
+	days := time.Duration(1)
 	for epoch := int64(4); f.Now() < d; epoch += 5 {
 		f.until(f.Open(epoch) + time.Duration(random.Int64N(int64(f.Length))))
 		m, disk, back := random.IntN(nodes), oneOf(random, scenario.SameDisk, scenario.OldDisk, scenario.EmptyDisk), func() {}
@@ -66,19 +66,22 @@ func churnFor(t testing.TB, d time.Duration) {
 					f.Now(), kind, m, isReplaced, disk, asker, a, nodes+owed, nodes+len(crashes), a.Total.Census())
 			}
 		}
+		if f.Now() > days*24*time.Hour {
+			t.Logf("day %d: %d names so far, and the saved state has %d bytes", days, named, len(f.save(0)))
+			days++
+		}
 	}
-	t.Logf("%d names; the saved state has %d bytes", named, len(f.save(0)))
 }
 
 func TestExpectedStaysRightThroughADayOfChurn(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
-	churnFor(t, 24*time.Hour)
+	churnFor(t, 24*time.Hour, time.Minute)
 }
 
 // BenchmarkFortyDaysOfChurn outlasts the roster's longest memory.
 func BenchmarkFortyDaysOfChurn(b *testing.B) {
 	for b.Loop() {
-		churnFor(b, 40*24*time.Hour)
+		churnFor(b, 40*24*time.Hour, 10*time.Minute)
 	}
 }

@@ -215,7 +215,7 @@ func TestSeriesInEveryEncoding(t *testing.T) {
 		"an observer that restarts on another total": {epochs: [][]string{
 			{cum(-99, 8, 500), flagged}, {cum(-99, 18, 510), "counter n=10"}, {cum(19, 28, 5e9), flagged}, {cum(19, 38, 5e9+10), "counter n=10"},
 		}},
-		"a job that runs again": {epochs: [][]string{{cum(1, 8, 5), "counter n=5"}, {""}, {cum(22, 28, 7), "counter n=7"}, {""}}},
+		"a job that runs again": {epochs: [][]string{{cum(1, 8, 5), "counter n=5"}, {"counter n=0 incomplete"}, {cum(22, 28, 7), "counter n=7"}, {"counter n=0 incomplete"}}},
 		"a series that began a month ago": {epochs: [][]string{
 			{cum(1, 8, 5), "counter n=5"}, {cum(1, 18, 10), "counter n=5"},
 			{request("a", total(1, 28, 15), metric("n", "sum", 2, point(-30*86400, 28, `"asInt": 40`+failed))), "counter n=5 incomplete"},

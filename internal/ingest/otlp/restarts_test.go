@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-
-	"peerstat/internal/testtool/known"
 )
 
 func upDown(name string, points ...string) string {
@@ -79,15 +77,13 @@ func TestASeriesThatBeganLateShortensNoSpanOfTheNextProcess(t *testing.T) {
 }
 
 func TestAProcessWhoseSecondReportIsLateIsMissed(t *testing.T) {
-	known.Bug(t, "An OTLP process is not missed before its second report", "with no flag", func(t *testing.T) {
-		s := script{}
-		total := func(start, at int) string { return metric("n", "sum", 2, point(start, at, valued(10*(at-start)))) }
-		s.report("a", 12, 200, 10, func(at int) []string { return []string{total(2, at)} })
-		for _, at := range []int{69, 100, 130, 160, 190} {
-			s.post(at, request("b", total(39, at)))
-		}
-		s.play(200).wantRightOrFlagged(t, 60, "n", 200)
-	})
+	s := script{}
+	total := func(start, at int) string { return metric("n", "sum", 2, point(start, at, valued(10*(at-start)))) }
+	s.report("a", 12, 200, 10, func(at int) []string { return []string{total(2, at)} })
+	for _, at := range []int{69, 100, 130, 160, 190} {
+		s.post(at, request("b", total(39, at)))
+	}
+	s.play(200).wantRightOrFlagged(t, 60, "n", 200)
 }
 
 func TestAProcessWhoseFirstReportSpansAKnownIntervalIsMissed(t *testing.T) {
@@ -107,12 +103,20 @@ func TestAProcessWhoseFirstReportSpansAKnownIntervalIsMissed(t *testing.T) {
 	}
 }
 
-func TestAJobThatIsShorterThanItsServicesIntervalIsNotMissed(t *testing.T) {
+func TestAProcessThatReportsOnceIsMissedForAnIntervalUnlessItIsAJob(t *testing.T) {
 	total := func(start, at int) string { return metric("n", "sum", 2, point(start, at, valued(10*(at-start)))) }
-	s := script{}
-	s.report("a", 32, 330, 30, func(at int) []string { return []string{total(2, at)} })
-	s.post(129, request("b", total(109, 129)))
-	s.play(330).wantRight(t, 150, "n", 100)
+	for attribute, rightFrom := range map[string]int{"peerstat.job": 150, "k8s.cronjob.name": 150, "k8s.job.name": 150, "host.name": 170} {
+		s := script{}
+		s.report("a", 32, 330, 30, func(at int) []string { return []string{total(2, at)} })
+		s.post(129, strings.Replace(request("b", total(109, 129)), `"attributes": [`, `"attributes": [{"key": "`+attribute+`", "value": {"stringValue": "x"}},`, 1))
+		epochs := s.play(330)
+		epochs.wantRight(t, rightFrom, "n", 100)
+		epochs.each(150, "n", func(opens int, _ float64, flagged bool) {
+			if opens < rightFrom && !flagged {
+				t.Errorf("with %s the epoch at %d s has no flag", attribute, opens)
+			}
+		})
+	}
 }
 
 func TestAnOldTotalInAProcessesFirstDeltaIsFlagged(t *testing.T) {

@@ -144,11 +144,6 @@ func (p *page) add(s sample) error {
 	return nil
 }
 
-// declares reports whether the page gives the metric's type, as some do before it has a series.
-func (p *page) declares(sel *selector) bool {
-	return cmp.Or(p.types[sel.metric], p.types[sel.family()]) != ""
-}
-
 // noteCreated takes the start time of a family's series.
 func (p *page) noteCreated(family string, labels []*dto.LabelPair, at time.Duration) {
 	if len(p.created) < maxSamples {

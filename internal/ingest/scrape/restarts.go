@@ -18,25 +18,22 @@ type restarts struct {
 	epoch int64
 }
 
-// flagRestart flags all counters and histograms. A target that restarts by habit would spoil them for good,
-// so it flags only its own, and those only if its process has a new start time.
+// flagRestart flags all counters and histograms. A target that resets a total by habit would spoil them for good,
+// so it does so only if its process has a new start time.
 func (t *target) flagRestart(r *round, hasNewStart bool) {
 	if r.epoch-t.restarts.epoch > calmEpochs {
 		t.restarts.count = 0
 	}
 	t.restarts = restarts{t.restarts.count + 1, r.epoch}
-	switch {
-	case t.restarts.count <= maxRestarts:
-		r.flagTotals(nil)
-	case hasNewStart:
-		r.flagTotals(t.feeds)
+	if hasNewStart || t.restarts.count <= maxRestarts {
+		r.flagTotals()
 	}
 }
 
-// flagTotals flags the counters and histograms among some selectors, or among all for nil.
-func (r *round) flagTotals(among []bool) {
-	for i, sel := range r.plan.selectors {
-		if sel.Kind != summary.Gauge && (among == nil || among[i]) {
+// flagTotals flags the counters and histograms.
+func (r *round) flagTotals() {
+	for _, sel := range r.plan.selectors {
+		if sel.Kind != summary.Gauge {
 			r.Metric(sel.Key).Flag()
 		}
 	}

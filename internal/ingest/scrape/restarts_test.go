@@ -10,7 +10,6 @@ import (
 	"testing"
 
 	"peerstat/internal/testtool"
-	"peerstat/internal/testtool/known"
 )
 
 func TestEverySignOfARestartFlagsAllTotals(t *testing.T) {
@@ -72,9 +71,17 @@ func TestATargetThatLeavesItsFileFlagsAllTotalsOnce(t *testing.T) {
 }
 
 func TestFirstErrorsAreMissedWhileTheirTargetIsDown(t *testing.T) {
-	known.Bug(t, "A scraped service's first errors can go unmissed", "gave", func(t *testing.T) {
-		script{problem: codeFailed, steps: [][2]string{
-			{"requests 0", "counter requests=0"}, {down, "counter errors=0 incomplete; counter requests=0 incomplete"},
-		}}.run(t, newRig(t, "", "errors,requests"))
-	})
+	script{problem: codeFailed, steps: [][2]string{
+		{"requests 0", "counter requests=0"}, {down, "counter errors=0 incomplete; counter requests=0 incomplete"},
+	}}.run(t, newRig(t, "", "errors,requests"))
+}
+
+func TestEachRestartOfACrashLoopFlagsAllTotals(t *testing.T) {
+	r := newRig(t, "", "errors,requests")
+	for i := range 3 * maxRestarts {
+		got := r.step(fmt.Sprintf("requests 0\nprocess_start_time_seconds @%d", 10*i-5))
+		if i > 0 && !strings.HasPrefix(got, "counter errors=0 incomplete") {
+			t.Fatalf("restart %d gave %q", i, got)
+		}
+	}
 }

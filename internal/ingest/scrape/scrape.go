@@ -268,7 +268,7 @@ func (s *Scraper) refresh(r *round) {
 	} else {
 		for _, gone := range s.setTargets(listed) {
 			gone.flagVanished(r, nil, false)
-			r.flagTotals(nil)
+			r.flagTotals()
 		}
 		r.targets = s.targets
 	}

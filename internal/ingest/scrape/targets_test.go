@@ -25,7 +25,7 @@ func growing(t testing.TB, by int64) (url string) {
 	})
 }
 
-func TestFiftyTargetsAddUpAndADeadOrSlowOneCostsOnlyItself(t *testing.T) {
+func TestFiftyTargetsAddUpAndADeadOrSlowOneCostsNoOthersFigures(t *testing.T) {
 	var urls []string
 	for range 50 {
 		urls = append(urls, growing(t, 2))
@@ -44,7 +44,7 @@ func TestFiftyTargetsAddUpAndADeadOrSlowOneCostsOnlyItself(t *testing.T) {
 	stalls.Store(true)
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 	defer cancel()
-	if got := r.serve(ctx, nil); got != "gauge load=100; counter n=100; counter other=0 incomplete" || r.last.Metrics[0].Count() != 50 {
+	if got := r.serve(ctx, nil); got != "gauge load=100; counter n=100 incomplete; counter other=0 incomplete" || r.last.Metrics[0].Count() != 50 {
 		t.Errorf("recorded %q", got)
 	}
 	if problem := r.sink.Problems()[codeFailed]; !strings.Contains(problem, "before the close") || !strings.Contains(problem, "refused") {

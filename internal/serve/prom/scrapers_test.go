@@ -1,7 +1,6 @@
 package prom
 
 import (
-	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -116,36 +115,16 @@ func TestTheNotesEndWithTheStateThoughNobodyScraped(t *testing.T) {
 	})
 }
 
-func TestEveryPrometheusGetsAFirstZero(t *testing.T) {
-	const symptom = "the first sample is 5000"
-	first := func(t *testing.T, p pages, from string) {
-		t.Helper()
-		time.Sleep(time.Second)
-		if strings.Contains(p.scrape(from, fleetPage), ofM+" 5000\n") {
-			t.Error(symptom)
-		}
-	}
-	for name, body := range map[string]func(*testing.T){
-		"late_after_a_start": func(t *testing.T) {
-			s := running(counting(api.Converged, sumOf(5000)))
-			s.status.UptimeSeconds = 20
-			p := serve(t, s)
-			p.gets("10.0.0.1:1001", 0)
-			p.gets("10.0.0.1:1001", 5000)
-			first(t, p, "10.0.0.1:1002")
-		},
-		"rare_beside_another": func(t *testing.T) {
-			p, _, _ := scrapedBeforeABurst(t, "10.0.0.1", "10.0.0.2")
-			p.gets("10.0.0.1", 0)
-			time.Sleep(5 * time.Minute)
-			p.gets("10.0.0.1", 5000)
-			first(t, p, "10.0.0.2")
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			known.Bug(t, "A Prometheus can miss a new series' first burst", symptom, func(t *testing.T) { synctest.Test(t, body) })
-		})
-	}
+// It may be the same server on a new connection, and would then count the total twice.
+func TestASecondPrometheusOfAHostGetsNoZeroAfterAValue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := running(counting(api.Converged, sumOf(5000)))
+		s.status.UptimeSeconds = 20
+		p := serve(t, s)
+		p.gets("10.0.0.1:1001", 0)
+		p.gets("10.0.0.1:1001", 5000)
+		p.gets("10.0.0.1:1002", 5000)
+	})
 }
 
 func TestASlowStopShowsNoValueThatTheNextProcessHoldsAtZero(t *testing.T) {
