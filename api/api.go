@@ -112,7 +112,7 @@ type Receipt struct {
 // Exit is the last word of a process that has stopped or left. One that crashes has none.
 type Exit struct {
 	Boot uint32 `json:"boot"`
-	// HandedOver is false if no peer took some confirmed readings. They are then lost, or count only if the agent is back in time.
+	// HandedOver is false if no peer took some confirmed readings. Windows then get them only when the agent is back with its log.
 	HandedOver bool `json:"handed_over"`
 }
 

@@ -27,6 +27,7 @@ An entry that speaks of carriers' seats, manifests or enlisting was written for 
 | [settlement](settlement.md) | How does every logged write reach the history once, without harming the live answer? |
 | [settled-windows](settled-windows.md) | How does a window know what it lacks, and when is it final? |
 | [owed-by-name](owed-by-name.md) | How does a window know that no node is missing, with no list of them? |
+| [one-way-to-stop](one-way-to-stop.md) | Which of a stop's hand-overs does the log make needless, and what should a stop wait for? |
 | [row-store](row-store.md) | Which library should keep settlement's rows on disk? |
 
 ## Earlier engines

@@ -23,7 +23,7 @@ const shownFailures = 10
 var modes = map[string]func(seed uint64) *scenario.Scenario{
 	"plain": scenario.Random, "broken-links": scenario.BrokenLinks, "shapes": scenario.Shaped, "mixed": aim.Mixed, "short": aim.Short,
 	"slow": scenario.Slowed, "stops": scenario.Stops, "restarts": scenario.Restarts, "settling": scenario.Settling,
-	"nat": scenario.BehindNAT, "settling-nat": scenario.SettlingBehindNAT,
+	"nat": scenario.BehindNAT, "settling-nat": scenario.SettlingBehindNAT, "settling-restarts": scenario.SettlingRestarts,
 	"sets": scenario.WithSets(scenario.Random), "settling-sets": scenario.WithSets(scenario.Settling),
 }
 

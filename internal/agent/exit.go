@@ -53,7 +53,7 @@ func (a *Agent) awaitExit() error {
 	})
 	a.handedOver = left.Readings == 0
 	if left.Readings > 0 {
-		awaitClose(a.keeper.secured, StopLimit-time.Since(began))
+		awaitClose(a.writes.ended, StopLimit-time.Since(began))
 	}
 	savedBy := time.Now().Add(max(ordinaryStop-time.Since(began), lastSaveLimit))
 	awaitClose(a.keeper.ended, time.Until(savedBy))
@@ -70,10 +70,10 @@ func (a *Agent) awaitExit() error {
 	if left.ForGood {
 		return fmt.Errorf("%w: the node has left, but no peer took its last readings, so the fleet may still expect it", ErrReadingsLost)
 	}
-	if err := a.keeper.outcome(); err != nil {
+	if err := a.writes.outcome(); err != nil {
 		return fmt.Errorf("%w: no peer took them, and they are not saved: %w", ErrReadingsLost, err)
 	}
-	a.log.Warn("no peer took the last readings: an answer counts them only if this agent is back within one epoch of their close, and windows whenever it is back with its folder")
+	a.log.Warn("no peer took the last readings: windows get them when this agent is back with its folder")
 	return nil
 }
 
@@ -91,4 +91,15 @@ func isClosed(c <-chan struct{}) bool {
 	default:
 		return false
 	}
+}
+
+// outcome returns nil if the writes of a node that has stopped are on disk.
+func (l *writeLog) outcome() error {
+	switch {
+	case l.path == "":
+		return errors.New("the agent has no --data-dir")
+	case !isClosed(l.ended):
+		return errors.New("the disk has not taken them in time")
+	}
+	return l.Fault()
 }

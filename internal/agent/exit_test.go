@@ -7,11 +7,13 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"peerstat/internal/base/clock"
+	"peerstat/internal/base/disk"
 	"peerstat/internal/figures/summary"
 	"peerstat/internal/host/seal"
 	"peerstat/internal/host/store"
@@ -29,8 +31,8 @@ type stoppable struct {
 	ended  chan error
 }
 
-// runStoppable starts an agent whose epochs outlast any stall of a test. Write, if not nil, stands in for its disk.
-func runStoppable(t *testing.T, cfg Config, write func(string, store.Owner, []byte) error) *stoppable {
+// runStoppable starts an agent whose epochs outlast any stall of a test. Before, if not nil, is called before it runs.
+func runStoppable(t *testing.T, cfg Config, before func(*Agent)) *stoppable {
 	t.Helper()
 	if cfg.KeyFile == "" {
 		cfg.KeyFile = testtool.File(t, seal.NewKey())
@@ -39,8 +41,8 @@ func runStoppable(t *testing.T, cfg Config, write func(string, store.Owner, []by
 	a, err := New(t.Context(), cfg)
 	testtool.Must(t, err)
 	t.Cleanup(a.Close)
-	if write != nil {
-		a.keeper.write = write
+	if before != nil {
+		before(a)
 	}
 	ctx, cancel := context.WithCancel(t.Context())
 	s := &stoppable{Agent: a, t: t, cancel: cancel, ended: make(chan error, 1)}
@@ -71,20 +73,44 @@ func (s *stoppable) stop() error {
 }
 
 func hasReadings(dir string) bool {
-	file, _ := os.ReadFile(filepath.Join(dir, store.FileName))
-	return bytes.Contains(file, []byte(lastMetric))
+	files, _ := filepath.Glob(filepath.Join(dir, logName+"*", "*"))
+	return slices.ContainsFunc(files, func(path string) bool {
+		file, _ := os.ReadFile(path)
+		return bytes.Contains(file, []byte(lastMetric))
+	})
+}
+
+// faultyDir calls a function before each write that has the last readings, and fails if that does.
+type faultyDir struct {
+	disk.Dir
+	fault func() error
+}
+
+func (d faultyDir) write(do func(string, []byte) error, name string, data []byte) error {
+	if bytes.Contains(data, []byte(lastMetric)) {
+		if err := d.fault(); err != nil {
+			return err
+		}
+	}
+	return do(name, data)
+}
+
+func (d faultyDir) Append(name string, data []byte) error  { return d.write(d.Dir.Append, name, data) }
+func (d faultyDir) Replace(name string, data []byte) error { return d.write(d.Dir.Replace, name, data) }
+
+func withLogFault(fault func() error) func(*Agent) {
+	return func(a *Agent) { a.writes.files.Dir = faultyDir{a.writes.files.Dir, fault} }
 }
 
 func TestAStopWaitsForASlowDiskToTakeTheReadings(t *testing.T) {
 	t.Parallel()
-	dir := t.TempDir()
-	s := runStoppable(t, Config{Name: "a", DataDir: dir}, func(dir string, owner store.Owner, state []byte) error {
-		if bytes.Contains(state, []byte(lastMetric)) && !hasReadings(dir) {
-			time.Sleep(ordinaryStop + time.Second)
-		}
-		return store.Save(dir, owner, state)
-	})
+	dir, ready := t.TempDir(), make(chan struct{})
+	s := runStoppable(t, Config{Name: "a", DataDir: dir}, withLogFault(func() error {
+		<-ready
+		return nil
+	}))
 	s.confirm()
+	time.AfterFunc(ordinaryStop+time.Second, func() { close(ready) })
 	if err := s.stop(); err != nil || !hasReadings(dir) {
 		t.Errorf("the stop gives %v, and the readings are saved: %t", err, hasReadings(dir))
 	}
@@ -92,7 +118,7 @@ func TestAStopWaitsForASlowDiskToTakeTheReadings(t *testing.T) {
 
 func TestAStopThatLosesReadingsSaysSo(t *testing.T) {
 	t.Parallel()
-	full := func(string, store.Owner, []byte) error { return errors.New("no space left") }
+	full := withLogFault(func() error { return errors.New("no space left") })
 	for cause, dir := range map[string]string{"no space left": t.TempDir(), "no --data-dir": ""} {
 		t.Run(cause, func(t *testing.T) {
 			t.Parallel()
@@ -137,9 +163,11 @@ func TestReadingsAreSavedBeforeTheHandOverEnds(t *testing.T) {
 	dir := t.TempDir()
 	s := forsaken(t, dir)
 	s.cancel()
-	<-s.keeper.secured
-	if waits := !isClosed(s.done); !waits || !hasReadings(dir) {
-		t.Errorf("the node still waits: %t; the readings are saved: %t", waits, hasReadings(dir))
+	<-s.stopping
+	<-s.writes.Barrier().Synced.Done()
+	testtool.Eventually(t, func() (bool, string) { return hasReadings(dir), "the readings are not saved" }) // A snapshot may be replacing their file.
+	if isClosed(s.done) {
+		t.Error("the node no longer waits")
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"peerstat/internal/base/clock"
+	"peerstat/internal/base/disk"
 	"peerstat/internal/host/store"
 	"peerstat/internal/protocol/own"
 	"peerstat/internal/protocol/wal"
@@ -29,6 +30,8 @@ type writeLog struct {
 	// path is empty if nothing is logged.
 	path string
 	dir  *store.Dir
+	// files is dir as the log sees it. Tests put faults between.
+	files struct{ disk.Dir }
 	// rekeyed holds a token while the folder's owner is out of date.
 	rekeyed chan struct{}
 	// stalled is set from when a receipt has waited in vain until the disk has taken that write.
@@ -57,7 +60,7 @@ func (l *writeLog) open(a *Agent, dataDir string, isCopy bool) *own.Book {
 		l.path = filepath.Join(dataDir, fmt.Sprint(logName, ".", nth))
 	}
 	l.dir = store.NewDir(l.path)
-	l.Log = wal.New(l.dir)
+	l.files.Dir, l.Log = l.dir, wal.New(&l.files)
 	book, err := own.Open(own.Config{
 		Log: l.Log, Region: a.cfg.Region, Name: a.cfg.Name, Epochs: clock.Epochs{Length: a.cfg.Epoch}, IsCopy: isCopy,
 		AwaitSync: func(t wal.Ticket) { _ = l.awaitSynced(t, rowWait) }, // The row goes either way.

@@ -22,6 +22,17 @@ func TestSettlingAudit(t *testing.T) {
 	}
 }
 
+// The plan is short-stops, with time to heal. No live answer has the epoch in which the whole fleet restarts.
+func TestSettlingAuditOfStops(t *testing.T) {
+	testtool.Long(t)
+	report := audit(t, build(t), "short-stops-settling", []plant{
+		{"a stopped node's write is left out", judge.Heals, func(f *forgery) { f.changeSettled("by=region", "counters.requests.sum", f.pastDoubt(-1)) }},
+	})
+	if report.Tested[judge.Heals] == 0 {
+		t.Error("no window was read after the stops")
+	}
+}
+
 var settledPlants = []plant{
 	// One node loses its disk, so the fleet's total may lack writes of any size. The third region's may not.
 	{"writes count twice", judge.NeverAbove, func(f *forgery) {

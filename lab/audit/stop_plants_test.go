@@ -7,10 +7,9 @@ import (
 
 // What plans/short-stops.json does, in epochs since the origin.
 const (
-	leaver       = 4
-	leaveEpoch   = 3
-	massStop     = 5
-	wholeRestart = 9
+	leaver     = 4
+	leaveEpoch = 3
+	massStop   = 5
 )
 
 var stopPlants = []plant{
@@ -18,8 +17,6 @@ var stopPlants = []plant{
 	{"a node that left is still expected", judge.ScaleIn, func(f *forgery) { f.addEverywhere(leaveEpoch+1, "expected", 1) }},
 	{"a node that left is called departed", judge.Departed, func(f *forgery) { f.set(leaveEpoch+1, "departed", 1) }},
 	{"a stripe of only the nodes that did not stop", judge.StoppedSeries, func(f *forgery) { f.shortenStripe(f.origin+massStop, 3) }},
-	{"saved readings left out", judge.Saved, func(f *forgery) { f.dropEverywhere(2, wholeRestart) }},
-	{"no answer after a restart of the whole fleet", judge.Saved, func(f *forgery) { f.silence(record.Numbered, steady, wholeRestart) }},
 }
 
 // dropEverywhere takes a node out of the final answer of an epoch.

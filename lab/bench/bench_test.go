@@ -65,6 +65,12 @@ func TestSchedulesOfStopsAndRestarts(t *testing.T) {
 	}
 }
 
+// Those with even seeds restart the whole fleet, whose last writes no live answer has.
+func TestSchedulesOfRestartsSettle(t *testing.T) {
+	testtool.Long(t)
+	wantSound(t, scenario.SettlingRestarts, "--mode settling-restarts ", 140, 12)
+}
+
 func TestAimedSchedules(t *testing.T) {
 	testtool.Long(t)
 	wantSound(t, aim.Mixed, "--mode mixed ", 1, 30)

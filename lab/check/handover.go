@@ -10,9 +10,6 @@ import (
 // They hand it to more than one peer, so that holds while no link is at fault and at most one other process fails.
 // A thorough scenario demands it in labelled metrics too, over slow links, and however many stop.
 func (e *epochCheck) checkHandOvers() {
-	if e.s.Thorough && e.side.connected.size() == 0 {
-		e.checkWholeRestart()
-	}
 	v := e.verdicts[e.report.Answer.Figures]
 	if v == nil || v.members == nil || e.failures() > 1 {
 		return
@@ -37,46 +34,6 @@ func (e *epochCheck) checkHandOvers() {
 	}
 	if e.s.Thorough && e.series != nil {
 		e.checkSeriesHold(stopped, e.side.connected)
-	}
-}
-
-// checkWholeRestart demands the same of the successors, if every process stopped cleanly and was back on its own disk within an epoch of the close.
-func (e *epochCheck) checkWholeRestart() {
-	otherDisk := func(start scenario.Event) bool {
-		return start.Action == scenario.Start && start.Disk != scenario.SameDisk
-	}
-	if !e.inReach() || len(e.side.faults) > 0 || e.failures() > 0 || slices.ContainsFunc(e.s.Events, otherDisk) {
-		return
-	}
-	stopped, successors := newSet(len(e.marks)), newSet(len(e.marks))
-	for i, p := range e.rec.Processes {
-		if !e.ran(i) || p.Started >= e.open {
-			continue
-		}
-		next := slices.IndexFunc(e.rec.Processes, func(o *Process) bool {
-			return o.Node == p.Node && o.Started >= p.Ended && o.Started <= e.close+e.s.Epoch && o.Quitting == 0 && o.Ended > e.deadline
-		})
-		if !e.stoppedCleanly(i) || next < 0 {
-			return
-		}
-		successors.add(next)
-		if e.confirmed(i) {
-			stopped.add(i)
-		}
-	}
-	if stopped.size() == 0 {
-		return
-	}
-	for i := range successors.all() {
-		a, _ := e.held(i)
-		if v := e.verdicts[a.Figures]; v == nil {
-			e.fail(HandOver, "the whole fleet restarted in time, and %s has no answer", e.name(i))
-		} else if v.members != nil && stopped.firstOutside(v.members) >= 0 {
-			e.fail(HandOver, "the whole fleet restarted in time, and %s ends on an answer without %s", e.name(i), e.name(stopped.firstOutside(v.members)))
-		}
-	}
-	if e.series != nil {
-		e.checkSeriesHold(stopped, successors)
 	}
 }
 

@@ -49,7 +49,7 @@ func TestAHangSoonAfterAStallTakesNoEpochFromItsReplacement(t *testing.T) {
 
 func TestAProcessThatIsCutOffTakesNoEpochFromItsReplacement(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "An agent that is replaced while it is cut off can displace its replacement's writes", "replacement's write is lost", func(t *testing.T) {
+	known.Bug(t, "An agent that is replaced while it is cut off can displace its replacement from an answer", "replacement's write is lost", func(t *testing.T) {
 		f, _, back := replaced(t, 0, cutFirst)
 		f.request(firstOfName, 1)
 		back()

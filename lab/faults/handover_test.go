@@ -132,7 +132,7 @@ func TestReadingsThatNoPeerCanTakeWaitOnDisk(t *testing.T) {
 		for _, m := range f.all {
 			f.Start(m, scenario.SameDisk)
 		}
-		f.wantRequests(f.wantWhole(3, f.all), len(f.all), len(f.all))
+		f.wantSettled(3, f.all, len(f.all), 0, true)
 		f.wantWhole(11, f.all)
 	})
 }
@@ -247,13 +247,7 @@ func TestSeriesWaitOnDiskWhileEveryNodeRestarts(t *testing.T) {
 				for _, m := range f.all {
 					f.Start(m, scenario.SameDisk)
 				}
-				for _, at := range []time.Duration{4 * time.Second, 16 * time.Second} {
-					f.until(f.Close(3) + at)
-					if sum, _ := hitsIn(f.readAll(3, len(f.all)-1).Figures); sum != routes*len(f.all) {
-						t.Errorf("after %v it reads %d hits, not %d", at, sum, routes*len(f.all))
-					}
-				}
-				f.wantRequests(f.wantWhole(3, f.all), len(f.all), len(f.all))
+				f.wantWindow(f.minutesOf(2, 3), f.all, counts{"requests": 2 * len(f.all), "hits": 2 * routes * len(f.all)})
 			})
 		})
 	})

@@ -7,7 +7,6 @@ import (
 	"peerstat/internal/base/clock"
 	"peerstat/internal/protocol/node"
 	"peerstat/internal/testtool"
-	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
 )
@@ -226,22 +225,20 @@ func TestASavedAnswerDoesNotGiveWayToAShorterOneOfItsEpoch(t *testing.T) {
 
 func TestNodesThatAreBackAtDifferentTimesEndOnOneAnswerWithStripes(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "Saved readings are lost in the last seconds of their epoch", "has an answer of 3 nodes", func(t *testing.T) {
-		const epoch = 6
-		f := startWith(t, inRegions(t, scenario.Options{Epochs: 20}, 5), sim.Options{Unfed: true, Unchecked: true})
-		f.until(f.midway(epoch))
-		for _, m := range f.all {
-			f.writeRoutes(m, 600)
-		}
-		f.until(f.Close(epoch) + 3*time.Second)
-		f.restartEach(f.all, func(m int) time.Duration {
-			return map[bool]time.Duration{true: 3 * time.Second, false: 30 * time.Second}[m < 3]
-		})
-		f.until(f.Now() + 2*f.Length)
-		for _, m := range f.all {
-			if counted, _ := f.refilled(m); counted[epoch] != len(f.all) {
-				t.Errorf("#%d has an answer of %d nodes", m, counted[epoch])
-			}
-		}
+	const epoch = 6
+	f := startWith(t, inRegions(t, scenario.Options{Epochs: 20}, 5), sim.Options{Unfed: true, Unchecked: true})
+	f.until(f.midway(epoch))
+	for _, m := range f.all {
+		f.writeRoutes(m, 600)
+	}
+	f.until(f.Close(epoch) + 3*time.Second)
+	f.restartEach(f.all, func(m int) time.Duration {
+		return map[bool]time.Duration{true: 3 * time.Second, false: 30 * time.Second}[m < 3]
 	})
+	f.until(f.Now() + 2*f.Length)
+	for _, m := range f.all {
+		if counted, _ := f.refilled(m); counted[epoch] != len(f.all) {
+			t.Errorf("#%d has an answer of %d nodes", m, counted[epoch])
+		}
+	}
 }

@@ -88,11 +88,8 @@ func (f *fleet) readThePast(open int64) {
 func TestADeployOnSaturatedHostsLosesNoReading(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
-	known.Bug(t, "A fast deploy on saturated hosts loses readings", `had confirmed is not in the answer`, untilOneFails(8, func(t *testing.T, seed uint64) {
-		o := scenario.Options{Seed: seed, Day: scenario.Lossy, Epochs: 6, CPU: scenario.CPU{Cost: 3 * ms, Spike: 1, PerCore: 15, Batch: true}}
-		o.CounterSeries = scenario.UsualSeries
-		s := inRegions(t, o, 20, 12, 8, 6, 4, 4, 2, 2, 2)
-		s.Thorough = true
+	known.Bug(t, "A fast deploy on saturated hosts leaves nodes out of answers", `had confirmed is not in the answer`, untilOneFails(8, func(t *testing.T, seed uint64) {
+		s := saturatedFleet(t, seed)
 		deployAndScaleIn(s, s.Calendar().Open(4), 20, 4*scenario.StopWithin)
 		f := start(t, s)
 		f.until(f.Deadline(8) + time.Second)
@@ -102,4 +99,12 @@ func TestADeployOnSaturatedHostsLosesNoReading(t *testing.T) {
 			}
 		}
 	}))
+}
+
+func saturatedFleet(t *testing.T, seed uint64) *scenario.Scenario {
+	o := scenario.Options{Seed: seed, Day: scenario.Lossy, Epochs: 6, CPU: scenario.CPU{Cost: 3 * ms, Spike: 1, PerCore: 15, Batch: true}}
+	o.CounterSeries = scenario.UsualSeries
+	s := inRegions(t, o, 20, 12, 8, 6, 4, 4, 2, 2, 2)
+	s.Thorough = true
+	return s
 }

@@ -8,13 +8,12 @@ import (
 
 	"peerstat/internal/base/ident"
 	"peerstat/internal/testtool"
-	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
 )
 
-// countedPastACut stops the last machine early in epoch 4, and cuts others off from just before the close until after the last call.
-func (f *fleet) countedPastACut(cut []int) {
+// settlesPastACut stops the last machine early in epoch 4, and cuts others off from just before the close until after the last call.
+func (f *fleet) settlesPastACut(cut []int) {
 	f.t.Helper()
 	stopper := len(f.all) - 1
 	f.until(f.Open(4) + time.Second)
@@ -25,23 +24,23 @@ func (f *fleet) countedPastACut(cut []int) {
 	f.until(f.Close(4) + 8*time.Second)
 	heal()
 	rest := without(without(f.all, cut...), stopper)
-	if a := f.final(4, rest); a.Total.Counted <= len(rest) {
-		f.t.Errorf("the answer counts only the %d nodes that run on its side", a.Total.Counted)
+	if a := f.final(4, rest); a.Total.Counted < len(rest) {
+		f.t.Errorf("the answer counts only %d of the nodes that run on its side", a.Total.Counted)
 	}
+	f.wantSettled(4, without(f.all, stopper), len(f.all), 0, true)
 }
 
-func TestAStoppedNodeIsCountedThoughItsRegionIsCutOff(t *testing.T) {
+func TestAStoppedNodeSettlesThoughItsRegionIsCutOff(t *testing.T) {
 	testtool.Long(t)
 	each(t, map[string][2]int{"a small region": {8, 5}, "a large one": {80, 70}}, func(t *testing.T, sizes [2]int) {
 		inFleets(t, 4, func(t *testing.T, o scenario.Options) {
 			f := startWith(t, inRegions(t, o, sizes[:]...), sim.Options{Unfed: true, Unchecked: true})
-			f.countedPastACut(span(sizes[0], len(f.all)-1))
-			f.wantRequests(f.Answer(0, 4), sizes[0]+1, 1)
+			f.settlesPastACut(span(sizes[0], len(f.all)-1))
 		})
 	})
 }
 
-func TestStoppedNodesSeriesAreCountedThoughTheirRegionIsCutOff(t *testing.T) {
+func TestStoppedNodesSeriesSettleThoughTheirRegionIsCutOff(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
 	inFleets(t, 4, func(t *testing.T, o scenario.Options) {
@@ -55,8 +54,9 @@ func TestStoppedNodesSeriesAreCountedThoughTheirRegionIsCutOff(t *testing.T) {
 		f.after(4, 8*time.Second)
 		heal()
 		f.after(5, 8*time.Second)
-		f.want(4, span(0, 22), 24, 30)
-		f.hits[4] = f.hits[4] / 30 * 24
+		f.want(4, span(0, 22), 22, 30)
+		f.wantAllHits(span(0, 28))
+		f.hits[4] = f.hits[4] / 30 * 22
 		f.wantHits(4)
 	})
 }
@@ -74,15 +74,17 @@ func TestNodesThatRestartBeforeTheirRegionIsCutOffStayExpected(t *testing.T) {
 			f.Start(m, scenario.SameDisk)
 			f.until(f.Now() + 1500*ms)
 		}
-		f.Cut(scenario.Regions(2))
-		f.wantRequests(f.want(4, span(0, 26), 28, 30), 28, 2)
+		heal := f.Cut(scenario.Regions(2))
+		f.wantRequests(f.want(4, span(0, 26), 26, 30), 26, 0)
 		for epoch := int64(5); epoch < 13; epoch++ {
 			f.want(epoch, span(0, 26), 26, 30)
 		}
+		heal()
+		f.wantSettled(4, f.all, 30, 0, true)
 	})
 }
 
-// Adopters that are back in time bring the stop with the readings, and the reserve must not take their place.
+// Adopters that are back in time bring the stop with the readings.
 func TestAStopIsTakenOffThoughItsRegionIsLate(t *testing.T) {
 	t.Parallel()
 	inFleets(t, 4, func(t *testing.T, o scenario.Options) {
@@ -99,15 +101,12 @@ func TestAStopIsTakenOffThoughItsRegionIsLate(t *testing.T) {
 	})
 }
 
-// The fleet has one region, so no peer has a reserve.
-func TestAStoppedNodeIsCountedThoughAllItsAdoptersAreCutOff(t *testing.T) {
+func TestAStoppedNodeSettlesThoughAllItsAdoptersAreCutOff(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "A stopped node's readings go out of reach with the peers that took them", "counts only the", func(t *testing.T) {
-		f, others := unfed(t, 13), span(0, 12)
-		hash := func(m int) uint64 { return ident.Of(f.s.Regions[0], f.s.Nodes[m].Name).Node }
-		slices.SortFunc(others, func(a, b int) int { return cmp.Compare(hash(a)^hash(12), hash(b)^hash(12)) })
-		f.countedPastACut(others[:5])
-	})
+	f, others := unfed(t, 13), span(0, 12)
+	hash := func(m int) uint64 { return ident.Of(f.s.Regions[0], f.s.Nodes[m].Name).Node }
+	slices.SortFunc(others, func(a, b int) int { return cmp.Compare(hash(a)^hash(12), hash(b)^hash(12)) })
+	f.settlesPastACut(others[:5])
 }
 
 // The hosts stall for 350 ms in every 500, from 2 s before the close. With no cut they count every node all the same.

@@ -125,7 +125,7 @@ func TestAFleetThatStopsNodeByNodeWaitsForNobody(t *testing.T) {
 	}
 }
 
-// The closed epoch's total goes with the processes, so its readings must be saved though they were counted.
+// The closed epoch's total goes with the processes, and its stripes too.
 func TestTheClosedEpochOutlivesARestartOfTheWholeFleet(t *testing.T) {
 	each(t, map[string]int{"in the headline": 2, "in stripes": 600}, func(t *testing.T, routes int) {
 		within(t, map[string]time.Duration{"together": 0, "one by one": 100 * ms}, func(t *testing.T, gap time.Duration) {
@@ -143,10 +143,11 @@ func TestTheClosedEpochOutlivesARestartOfTheWholeFleet(t *testing.T) {
 			for _, m := range f.all {
 				f.Start(m, scenario.SameDisk)
 			}
-			f.wantRequests(f.wantWhole(4, f.all), 9, 0)
-			if sum, _ := hitsIn(f.readAll(4, 0).Figures); sum != 9*routes {
-				t.Errorf("%d of %d hits are counted", sum, 9*routes)
+			f.wantSettled(4, f.all, 9, routes, false)
+			for _, m := range f.all {
+				f.refilled(m)
 			}
+			f.wantRequests(f.wantWhole(4, f.all), 9, 0)
 		})
 	})
 }
@@ -223,7 +224,7 @@ func TestTheWaitForASilentPeerLeavesTimeForARestart(t *testing.T) {
 	for _, m := range rest {
 		f.Start(m, scenario.SameDisk)
 	}
-	f.wantRequests(f.final(4, rest), 8, 8)
+	f.wantSettled(4, rest, 8, 0, true)
 }
 
 func TestAFleetThatStopsDoesNotWaitForANodeThatCrashedEarlier(t *testing.T) {

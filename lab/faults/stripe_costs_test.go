@@ -58,7 +58,7 @@ func TestStripesLeaveANodeWithItsHeadline(t *testing.T) {
 func TestStripesLeaveANodeWithItsHeadlineThoughDatagramsAreLost(t *testing.T) {
 	testtool.Long(t)
 	each(t, striped, func(t *testing.T, stripeBytes int) {
-		known.Bug(t, "A crash just after a close can lose only labelled readings", `read summaries of \[60 \d+.*not 60 nodes`, untilOneFails(200, func(t *testing.T, seed uint64) {
+		known.Bug(t, "A crash just after a close can leave a node in the headline alone", `read summaries of \[60 \d+.*not 60 nodes`, untilOneFails(200, func(t *testing.T, seed uint64) {
 			l := startStriped(t, stripeBytes, scenario.Options{Seed: seed}, 30, 20, 10)
 			l.wantRead(struck+1, every(10, l.crashAfterTheClose(struck+1, false)), l.all)
 		}))
@@ -68,7 +68,7 @@ func TestStripesLeaveANodeWithItsHeadlineThoughDatagramsAreLost(t *testing.T) {
 func TestStripesLeaveAStrainedNodeWithItsHeadline(t *testing.T) {
 	testtool.Long(t)
 	each(t, striped, func(t *testing.T, stripeBytes int) {
-		known.Bug(t, "A crash just after a close can lose only labelled readings", `read summaries of \[60 \d+.*not 60 nodes`, func(t *testing.T) {
+		known.Bug(t, "A crash just after a close can leave a node in the headline alone", `read summaries of \[60 \d+.*not 60 nodes`, func(t *testing.T) {
 			l := startStriped(t, stripeBytes, ordinary, 30, 20, 10)
 			l.wantRead(struck+1, every(10, l.crashAfterTheClose(struck+1, true)), l.all)
 		})

@@ -79,6 +79,12 @@ func Settling(seed uint64) *Scenario {
 	return s
 }
 
+// AddSettlement turns a finished schedule into one whose windows are read and checked, as those of Settling are.
+func (s *Scenario) AddSettlement() {
+	s.Thorough, s.Labelled, s.Settlement = true, nil, &Settlement{Every: s.Epoch * 3 / 10, StripeBytes: 64}
+	(&lasting{storm: storm{s: s, rng: s.stream(forSchedule)}}).audit()
+}
+
 // lasting is a storm whose faults may last for minutes.
 type lasting struct {
 	storm
@@ -247,4 +253,11 @@ func (g *lasting) audit() {
 	for i, node := range pick(g.rng, len(s.Nodes), min(len(s.Nodes), 8)) {
 		plan.Audits = append(plan.Audits, Audit{At: due, Node: node, Window: due, Ago: HealFor - time.Minute, Minutes: true, Steps: i%2 == 0, ByRegion: i%4 >= 2, Named: either()})
 	}
+}
+
+// SettlingRestarts returns the schedule of Restarts, with its windows checked.
+func SettlingRestarts(seed uint64) *Scenario {
+	s := Restarts(seed)
+	s.AddSettlement()
+	return s
 }

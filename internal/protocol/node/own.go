@@ -13,7 +13,7 @@ import (
 // A flight's readings are exactly the writes that were confirmed, so they settle whatever becomes of the live answer.
 
 func (n *Node) startBook() {
-	n.book = cmp.Or(n.cfg.Book, own.New())
+	n.book, n.settlement.untaken = cmp.Or(n.cfg.Book, own.New()), map[settle.Key]uint64{}
 	n.book.Start(own.Host{ID: n.self.ID, Boot: n.boot, Epochs: n.epochs, Now: &n.now, Offload: n.offload, Place: n.place, Names: n.members, Put: n.putOwn, Stopping: n.Stopping})
 }
 
@@ -28,11 +28,14 @@ func (n *Node) putOwn(row settle.Row) {
 	if n.cfg.OwnRow != nil {
 		n.cfg.OwnRow(row)
 	}
+	if body.HasReadings(row.Body) {
+		n.settlement.untaken[row.Key] = row.Weight
+	}
 	if n.settlement.Put(row); n.answers.draft(n.calendar.open-1) != nil { // The row was made after the first total.
 		n.settlement.Release()
 	}
 	if n.trusted() && n.contacts.Alone() { // No peer will take it, and the node's own store has it.
-		n.book.Taken(row.Key, row.Weight)
+		n.taken(row.Key, row.Weight)
 	}
 }
 

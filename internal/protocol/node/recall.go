@@ -9,7 +9,6 @@ import (
 	"peerstat/internal/protocol/link"
 	"peerstat/internal/protocol/recall"
 	"peerstat/internal/protocol/series"
-	"peerstat/internal/protocol/settle"
 )
 
 func (n *Node) newRecall() *recall.Service {
@@ -88,17 +87,4 @@ func (n *Node) stepHistory() {
 // isComplete reports whether an answer has no node left to wait for: it counts them all, or the next epoch has closed.
 func (n *Node) isComplete(d *draft) bool {
 	return d.shown != nil && (d.shown.Epoch < n.calendar.open-1 || d.shown.Counted >= d.shown.Expecting(d.caveats.Least).Expected)
-}
-
-// holdings is stop.Records.
-type holdings struct {
-	*recall.Service
-	rows *settle.Service
-}
-
-func (h holdings) HistoryUntaken() bool { return h.rows.AnswersUntaken() }
-
-func (h holdings) Stays(p link.Peer) {
-	h.Service.Stays(p)
-	h.rows.Stays(p)
 }

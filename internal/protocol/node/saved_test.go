@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"peerstat/internal/figures/summary"
 	"peerstat/internal/protocol/node"
 	"peerstat/internal/protocol/roster"
 )
@@ -94,17 +95,31 @@ func FuzzSaved(f *testing.F) {
 }
 
 // The file is what node 0 of six saved when it stopped in epoch 4, cut off, with plain and labelled readings.
-func TestReadingsSavedInFormat2AreCounted(t *testing.T) {
+// Node 1 has a copy, as an adopter would.
+func TestReadingsThatAnEarlierReleaseSavedSettleOnce(t *testing.T) {
 	saved, err := os.ReadFile("testdata/saved-format-2")
 	if err != nil {
 		t.Fatal(err)
 	}
-	n := newNetwork(t, 6)
-	n.write(4)
-	n.until(4*length + 8*time.Second)
-	cfg := config(0)
-	cfg.Seed, cfg.Saved = 99, saved
-	n.start(cfg, 0)
-	n.until(5*length + 5*time.Second)
-	n.wantWhole(4)
+	for _, back := range []time.Duration{4*length + 8*time.Second, time.Hour, roster.Memory + time.Hour} {
+		n := newNetwork(t, 6)
+		n.now, n.flying = back, nil
+		for i := range n.hosts {
+			cfg := config(i)
+			if i < 2 {
+				cfg.Saved = saved
+			}
+			n.start(cfg, i, address(0))
+		}
+		n.until(back + 2*time.Minute)
+		span := min(n.now.Truncate(time.Minute), time.Hour)
+		var requests *summary.Metric
+		n.hosts[5].Read(n.clock(), node.Ask{End: origin + span, Window: span, Once: true}, func(r node.Result, failure error) {
+			requests, _ = r.Figures.Metric(summary.Counter, "requests")
+			err = failure
+		})
+		if n.until(n.now + 10*time.Second); requests == nil || requests.Sum() != 1 {
+			t.Errorf("after %v the requests are %+v (%v)", back, requests, err)
+		}
+	}
 }

@@ -29,6 +29,10 @@ type settlement struct {
 	present   map[uint32]bool
 	presentIn *total.Total
 	turns     body.Turns
+	// untaken has the weights of the node's own rows that have readings, and that no peer has taken.
+	untaken map[settle.Key]uint64
+	// progress is that of a stop, as of the last step.
+	progress settle.Progress
 }
 
 type madeTotal struct {
@@ -46,7 +50,7 @@ func (n *Node) newSettlement() *settle.Service {
 		Epochs: n.epochs, Now: &n.now, Rand: rand.New(rand.NewPCG(n.cfg.Seed, ident.Mix(n.cfg.Seed, 0, uint64(link.KindRows)))),
 		Link: n.link, Store: store, Figures: body.Figures{Epochs: n.epochs, Turns: &n.settlement.turns}, Offload: n.offload,
 		Contacts: n.possibleKeepers, Joined: n.trusted, Fleet: n.members.Fleet, Turn: n.putLiveRows,
-		Taken:  func(key settle.Key, weight uint64) { n.book.Taken(key, weight) },
+		Taken:  n.taken,
 		Newest: func() time.Duration { return n.epochs.Open(n.time.Counted()) },
 	})
 }
@@ -160,17 +164,37 @@ func (n *Node) putLive(m madeTotal, expected summary.Expectation, bytes int, rea
 	})
 }
 
-func (n *Node) passRows(hurried bool) bool { return n.settlement.Pass(hurried) && !n.book.Busy() }
+// passing is stop.Rows.
+type passing struct {
+	*settle.Service
+	node *Node
+}
+
+func (p passing) Progress() settle.Progress {
+	if p.node.book.Busy() {
+		return settle.LastCopies
+	}
+	return p.Service.Progress()
+}
+
+func (p passing) Untaken() int { return len(p.node.settlement.untaken) }
+
+// taken is settle.Host's Taken.
+func (n *Node) taken(key settle.Key, weight uint64) {
+	if n.book.Taken(key, weight); weight >= n.settlement.untaken[key] {
+		delete(n.settlement.untaken, key)
+	}
+}
 
 // stepSettlement runs after the stop's step, so it sees a stop begin.
 func (n *Node) stepSettlement() time.Duration {
+	s := &n.settlement
 	if !n.exit.Stopping() {
-		return n.settlement.Step()
+		return s.Step()
 	}
-	passed := n.settlement.Passed()
-	n.settlement.Stop()
-	next := n.settlement.Step()
-	if !passed && n.settlement.Passed() {
+	s.Stop()
+	next, before := s.Step(), s.progress
+	if s.progress = (passing{s.Service, n}).Progress(); s.progress != before {
 		return n.now.Mono // so that the stop goes on
 	}
 	return next

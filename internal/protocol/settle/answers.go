@@ -4,8 +4,6 @@ import (
 	"math"
 	"slices"
 	"time"
-
-	"peerstat/internal/protocol/link"
 )
 
 // AnswersShelf has one row for each epoch of the last hour: the final answer that counts the most nodes.
@@ -21,8 +19,6 @@ const volunteers = 64
 type answers struct {
 	// sharing is set while the node has ties to the shelf's keepers, and started once Retain has been called.
 	sharing, started bool
-	// passed is set once a peer has had all that a stopping node has.
-	passed bool
 	// from is the start of the oldest row that is wanted.
 	from int64
 }
@@ -129,24 +125,4 @@ func (q Query) verbatim(index []entry, store Store) (rows []Row, lost []Key, err
 	}
 	rows, lost = get(store, keys)
 	return rows, lost, nil
-}
-
-// AnswersUntaken reports whether a stopping node has found no peer to give its answers to.
-func (s *Service) AnswersUntaken() bool {
-	sh := s.held(AnswersShelf)
-	cutoff := s.answersCutoff()
-	s.answers.passed = s.answers.passed || s.passing && slices.ContainsFunc(sh.ties, func(t *tie) bool {
-		return t.checked && !slices.ContainsFunc(sh.rows, func(e entry) bool { return (e.unsent|e.unsure)&t.bit != 0 && e.End() <= cutoff })
-	})
-	return s.passing && !s.hurried && s.answers.sharing && len(sh.rows) > 0 && !s.answers.passed
-}
-
-// Stays tells a stopping node of a peer that has joined, and is not stopping.
-func (s *Service) Stays(p link.Peer) {
-	if !slices.Contains(s.canvass.stayers, p) {
-		s.canvass.stayers = append(s.canvass.stayers, p)
-	}
-	if delete(s.passed, p); s.passing {
-		s.beatAt = s.Now.Mono
-	}
 }

@@ -232,7 +232,7 @@ func (n *testNode) crash() { n.link, n.service, n.boot, n.downAt = nil, nil, 0, 
 // stop stops some nodes together, each as soon as it has passed its rows on.
 func (f *fleet) stop(nodes ...*testNode) (took time.Duration) {
 	for _, n := range nodes {
-		n.service.Pass(false)
+		n.service.Pass()
 		n.step()
 	}
 	for nodes = slices.Clone(nodes); len(nodes) > 0; took += 10 * time.Millisecond {
@@ -241,7 +241,8 @@ func (f *fleet) stop(nodes ...*testNode) (took time.Duration) {
 		}
 		f.run(10 * time.Millisecond)
 		nodes = slices.DeleteFunc(nodes, func(n *testNode) bool {
-			passed := n.service.Passed()
+			progress := n.service.Progress()
+			passed := progress == Passed || progress == NoTaker && !n.findTakers()
 			if passed {
 				n.crash()
 			}
@@ -249,6 +250,18 @@ func (f *fleet) stop(nodes ...*testNode) (took time.Duration) {
 		})
 	}
 	return took
+}
+
+// findTakers does what a stop's knocks do, and reports whether there are any.
+func (n *testNode) findTakers() (found bool) {
+	for _, o := range n.fleet.up() {
+		if o.side == n.side && !o.service.stopping {
+			n.service.Stays(o.Peer)
+			found = true
+		}
+	}
+	n.step()
+	return found
 }
 
 func (n *testNode) wipe() { n.store, n.log = &Memory{}, map[Key]Row{} }

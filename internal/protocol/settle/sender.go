@@ -117,12 +117,7 @@ func (s *Service) dispatch(round []outgoing, n int) {
 			o.rows[j].Body = nil
 		}
 		cost += max(len(body), leastCost)
-		s.call(o.tie.Peer, link.KindRows, body, 0, func(r *reply) {
-			if r != nil && r.flags&declines == 0 && s.canvass.waves > 0 && !s.hurried && (len(body) > requestBytes/2 || len(o.rows) == maxRows) {
-				s.canvass.tookAt = s.Now.Mono
-			}
-			s.answered(o.shelf, o.tie, o.request, r)
-		})
+		s.call(o.tie.Peer, link.KindRows, body, 0, func(r *reply) { s.answered(o.shelf, o.tie, o.request, r) })
 	}
 	if s.stopping {
 		return

@@ -87,8 +87,8 @@ type Service struct {
 	// The loop last ran at ranAt, and is next due at beatAt.
 	phase, ranAt, beatAt time.Duration
 	// These are set by Stop and Pass.
-	stopping, passing, hurried bool
-	canvass                    canvass
+	stopping, passing bool
+	company           company
 }
 
 // New returns a service that holds the store's rows.
@@ -154,7 +154,7 @@ func (s *Service) Step() time.Duration {
 			s.run()
 		}
 	}
-	next := min(s.send(), s.stepCanvass())
+	next := s.send()
 	return min(next, s.beatAt, s.calls.next)
 }
 

@@ -245,7 +245,7 @@ func TestAHurriedStopPassesOnTheRowsThatNoOtherNodeHas(t *testing.T) {
 	f := newFleet(t, 11, 4)
 	f.epochs(15)
 	for _, n := range f.nodes[:3] {
-		n.service.Pass(true)
+		n.service.Pass()
 		n.step()
 		f.run(100 * time.Millisecond)
 		n.crash()

@@ -16,6 +16,7 @@ type shelf struct {
 	rows []entry
 	// first is set while the node takes itself for the first keeper.
 	first bool
+	parting
 	// ties are to the keepers that the node gives rows to.
 	ties []*tie
 	// summed has the weights of the sums that have been tried, where the rows held do not show that.

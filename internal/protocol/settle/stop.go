@@ -4,137 +4,180 @@ import (
 	"slices"
 	"time"
 
-	"peerstat/internal/base/clock"
 	"peerstat/internal/protocol/link"
 )
 
-// A stopping node probes firstWave contacts, and twice as many after each waveGap, until one has said that it stays. The last of the waves only waits.
-const firstWave, waves, waveGap = 8, 5, 200 * time.Millisecond
-
-// canvass is the search for nodes that stay. It begins when a keeper turns out to be stopping too, or gone. In a scale-in most are, and
-// to try the nearest in turn would take seconds. Any node will do, since it passes on the rows that it is given.
-type canvass struct {
-	waves   int
-	nextAt  time.Duration
-	stayers []link.Peer
-	// tookAt is when one last took a full request.
-	tookAt time.Duration
-}
-
-// Stop has the node give up keeping. It sends nothing more until Pass.
-func (s *Service) Stop() { s.stopping = true }
-
-// isOnlyCopy reports whether a row may be on no other node that stays.
-func (s *Service) isOnlyCopy(e *entry) bool {
-	return !e.taken && e.Level == Process && (e.entrusted || s.isOwn(e))
-}
+// A stopping node gives each shelf that is not merely a cache to a node that stays. Another keeper is best, since it has most
+// rows already. But any node will do, since it passes on the rows that it is given.
 
 // blindBytes is how much of a shelf a stopping node sends without asking whether the taker has it. A stop may leave no time to ask.
 const blindBytes = 16 << 10
 
-// Pass has a stopping node give each row that is not merely a cache to a node that stays, which will pass it on in turn.
-// It reports whether that is done, or no such node is to be had. If the first call is hurried, only rows that may have no other copy go.
-func (s *Service) Pass(hurried bool) bool {
-	if !s.passing {
-		s.stopping, s.passing, s.hurried, s.beatAt, s.sender.freeAt = true, true, hurried, s.Now.Mono, s.Now.Mono
-		for _, sh := range s.shelves {
-			for _, t := range sh.ties {
-				t.checked = false // The keeper may have gone since.
-			}
+// keepersReplyIn is how long a last copy waits for a keeper, before it also goes to a peer that is known to stay.
+const keepersReplyIn = 600 * time.Millisecond
+
+// freshFor is about how long a row takes to reach all its keepers.
+const freshFor = 2 * time.Minute
+
+// company is what a stopping node has learnt of its peers. Goers are stopping too, or are silent, or will not keep rows.
+type company struct {
+	stayers, goers []link.Peer
+	// overdue is set from keepersReplyIn after Pass.
+	overdue bool
+}
+
+// isScaleIn reports whether so many go that to try the keepers in turn would take seconds.
+func (c *company) isScaleIn() bool { return len(c.goers) > 1 && 4*len(c.goers) > len(c.stayers) }
+
+// parting is what a stopping node knows of one shelf's other copies.
+type parting struct {
+	// copied is set if another keeper was in step when the stop began, and handed once a peer has had all of it since.
+	copied, handed bool
+	// refusals counts the takers that have turned out to be goers.
+	refusals int32
+}
+
+// Progress is how far a stopping node's rows have come. That is the least of any shelf.
+type Progress uint8
+
+const (
+	// NoTaker means that some rows may be on no other node, and that no peer is known which would take them.
+	NoTaker Progress = iota
+	// LastCopies means that such rows are on their way.
+	LastCopies
+	// SpareCopies means that the rows which are left have other keepers.
+	SpareCopies
+	// Passed means that peers which stay have every row.
+	Passed
+)
+
+// Stop has the node give up keeping. It sends nothing more until Pass.
+func (s *Service) Stop() { s.stopping = true }
+
+// Pass has a stopping node send its rows, from now until it exits.
+func (s *Service) Pass() {
+	if s.passing {
+		return
+	}
+	s.stopping, s.passing, s.beatAt, s.sender.freeAt = true, true, s.Now.Mono, s.Now.Mono
+	s.after(keepersReplyIn, func() { s.company.overdue, s.beatAt = true, s.Now.Mono })
+	for _, sh := range s.shelves {
+		settled := s.compared(sh.name) - Minute.Seconds()
+		for _, t := range sh.ties {
+			lacks := func(e entry) bool { return e.End() <= settled && (e.unsent|e.unsure)&t.bit != 0 }
+			sh.copied = sh.copied || t.checked && s.passed[t.Peer] == nil && !slices.ContainsFunc(sh.rows, lacks)
+			t.checked = false // The keeper may have gone since.
 		}
 	}
-	return s.Passed()
 }
 
-// Passed is what Pass would report, if it has been called.
-func (s *Service) Passed() bool {
-	return s.passing && s.beatAt > s.Now.Mono && !s.canvassing() && !slices.ContainsFunc(s.shelves, func(sh *shelf) bool {
-		if s.hurried {
-			return len(sh.ties) > 0 && slices.ContainsFunc(sh.rows, func(e entry) bool { return s.isOnlyCopy(&e) })
-		}
-		return !s.inStep(sh, s.cutoff(sh.name))
-	})
+// Progress is for a node that is stopping.
+func (s *Service) Progress() Progress {
+	if !s.passing || s.beatAt <= s.Now.Mono {
+		return LastCopies
+	}
+	least := Passed
+	for _, sh := range s.shelves {
+		least = min(least, s.progressOf(sh))
+	}
+	return least
 }
 
-// RescuedAt returns when a peer last took many rows from a stopping node whose keepers are going too, or zero.
-// Those may be the last copies, so the stop should go on while they flow.
-func (s *Service) RescuedAt() time.Duration { return s.canvass.tookAt }
+func (s *Service) progressOf(sh *shelf) Progress {
+	if sh.name.copies() == 1 || len(sh.rows) == 0 || sh.name == AnswersShelf && !s.answers.sharing || len(sh.ties) > 0 && s.inStep(sh, never) {
+		return Passed
+	}
+	lacks := func(bits uint8) bool {
+		return slices.ContainsFunc(sh.rows, func(e entry) bool { return (e.unsent|e.unsure)&bits != 0 && s.mayBeLast(sh, &e) })
+	}
+	if !s.keepersStay(sh) && slices.ContainsFunc(sh.ties, func(t *tie) bool { return t.checked && !lacks(t.bit) }) {
+		sh.handed = true // If that peer stops next, it passes them on in turn.
+	}
+	switch {
+	case !slices.ContainsFunc(sh.rows, func(e entry) bool { return s.mayBeLast(sh, &e) }):
+		return SpareCopies
+	case len(sh.ties) > 0:
+		return LastCopies
+	}
+	return NoTaker
+}
+
+func (s *Service) keepersStay(sh *shelf) bool {
+	return sh.handed || sh.copied && sh.refusals < 2 && len(s.company.stayers) > max(len(s.company.goers), 1)
+}
+
+// mayBeLast reports whether a row could go with a stopping node. A strained node sends no others.
+// It also leaves the newest rows of other nodes to those, which still have them or can add them up again.
+func (s *Service) mayBeLast(sh *shelf, e *entry) bool {
+	if e.Level == Process && (e.entrusted || s.isOwn(e)) {
+		return !e.taken || !s.keepersStay(sh)
+	}
+	isFresh := e.Level <= Live && time.Duration(e.End())*time.Second > s.Now.Wall-freshFor
+	return !s.keepersStay(sh) && (!isFresh || !s.Link.Strained())
+}
+
+// isOnlyCopy reports whether a process's row may be on no other node that stays.
+func (s *Service) isOnlyCopy(e *entry) bool {
+	return !e.taken && e.Level == Process && (e.entrusted || s.isOwn(e))
+}
+
+// Stays tells a stopping node of a peer that has joined, and is not stopping.
+func (s *Service) Stays(p link.Peer) {
+	delete(s.passed, p)
+	s.noteStayer(p, true)
+}
 
 // Gone takes a peer's word that it exits.
 func (s *Service) Gone(p link.Peer) {
-	if slices.ContainsFunc(s.shelves, func(sh *shelf) bool { return slices.Contains(sh.known(), p) }) {
+	if s.stopping || slices.ContainsFunc(s.shelves, func(sh *shelf) bool { return slices.Contains(sh.known(), p) }) {
 		s.passOver(p)
 		s.noteStayer(p, false)
 	}
 }
 
-func (s *Service) canvassing() bool {
-	c := &s.canvass
-	return c.waves > 0 && c.waves <= waves && len(c.stayers) == 0
-}
-
-// takers returns the peers to which a stopping node gives a shelf: one, or two if other keepers are going too. It stays with
-// a tie until that fails, and once some have, it tries only nodes that have said that they stay. Keepers have most rows already.
+// takers returns the peers to which a stopping node gives a shelf: one, or two if other keepers are going too. It stays with a tie until that fails.
 func (s *Service) takers(sh *shelf, keepers []link.Peer, keeperWent bool) []link.Peer {
 	var peers []link.Peer
 	for _, t := range sh.ties {
 		if s.passed[t.Peer] == nil {
 			peers = append(peers, t.Peer)
+		} else {
+			sh.refusals++
 		}
 	}
-	for _, p := range slices.Concat(keepers, s.canvass.stayers) {
-		if !slices.Contains(peers, p) && (s.canvass.waves == 0 || slices.Contains(s.canvass.stayers, p)) {
+	c, wanted, strained := &s.company, 1, s.Link.Strained()
+	if !strained && (keeperWent || c.isScaleIn()) {
+		wanted = 2
+	}
+	// On busy hosts a keeper's silence takes seconds to show.
+	mustBeKnown := c.isScaleIn() || strained && len(c.stayers) > 0 && sh.refusals > 0
+	for _, p := range slices.Concat(keepers, c.stayers) {
+		if len(peers) < wanted && !slices.Contains(peers, p) && (!mustBeKnown || slices.Contains(c.stayers, p)) {
 			peers = append(peers, p)
 		}
 	}
-	if !s.hurried && (s.canvass.waves > 0 || keeperWent) {
-		return peers[:min(len(peers), 2)]
+	if !c.overdue { // Until then its ties may be those of a first keeper.
+		peers = peers[:min(len(peers), wanted)]
 	}
-	return peers[:min(len(peers), 1)]
+	stays := func(p link.Peer) bool { return slices.Contains(c.stayers, p) }
+	if c.overdue && !strained && len(c.stayers) > 0 && !slices.ContainsFunc(peers, stays) && s.progressOf(sh) <= LastCopies {
+		return append(peers, c.stayers[0])
+	}
+	return peers
 }
 
-// noteStayer records whether a peer has replied as one that stays.
+// noteStayer records whether a peer stays, and has the takers chosen again if that may change them.
 func (s *Service) noteStayer(p link.Peer, stays bool) {
-	c := &s.canvass
-	at := slices.Index(c.stayers, p)
-	switch {
-	case !s.passing || stays == (at >= 0) && (stays || c.waves > 0):
+	c := &s.company
+	to, from := &c.goers, &c.stayers
+	if stays {
+		to, from = from, to
+	}
+	if !s.stopping || slices.Contains(*to, p) {
 		return
-	case stays:
-		c.stayers = append(c.stayers, p)
-	case at >= 0:
-		c.stayers = slices.Delete(c.stayers, at, at+1)
 	}
-	if !stays {
-		c.waves = max(c.waves, 1)
-	}
-	if c.waves > 0 && len(c.stayers) <= 2 || !stays {
+	*to, *from = append(*to, p), slices.DeleteFunc(*from, func(o link.Peer) bool { return o == p })
+	if !stays || len(c.stayers) <= 2 {
 		s.beatAt = s.Now.Mono
 	}
-}
-
-func (s *Service) stepCanvass() time.Duration {
-	c := &s.canvass
-	if !s.canvassing() {
-		return clock.Never
-	}
-	if s.Now.Mono < c.nextAt {
-		return c.nextAt
-	}
-	c.nextAt = s.Now.Mono + waveGap
-	probed := 0
-	for _, abroad := range []bool{false, true} {
-		peers := slices.DeleteFunc(slices.Collect(s.Contacts(abroad)), func(p link.Peer) bool { return s.passed[p] != nil })
-		s.Rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
-		for _, p := range peers[:min(len(peers), firstWave/2<<(c.waves-1))] {
-			if c.waves < waves {
-				s.Link.Send(p, link.KindRows, probe)
-				probed++
-			}
-		}
-	}
-	if c.waves++; probed == 0 {
-		c.waves = waves + 1
-	}
-	return c.nextAt
 }

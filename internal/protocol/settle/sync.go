@@ -102,13 +102,10 @@ func (s *Service) plan(sh *shelf, t *tie) *request {
 			c.from = min(c.from, e.Start)
 		}
 		switch {
+		case s.stopping && s.Link.Strained() && !s.mayBeLast(sh, e):
 		case blind && !s.isOnlyCopy(e) && (t.boot == 0 || (e.unsent|e.unsure)&t.bit != 0):
 			if len(spare) < maxRows/2 {
 				spare = append(spare, Row{Key: e.Key})
-			}
-		case s.hurried:
-			if s.isOnlyCopy(e) && len(q.rows) < maxRows {
-				q.rows = append(q.rows, Row{Key: e.Key})
 			}
 		case !t.checked && !s.stopping || (e.unsent|e.unsure)&t.bit == 0:
 		case e.End() > due && !s.isUrgent(sh, t, e):
@@ -130,7 +127,7 @@ func (s *Service) plan(sh *shelf, t *tie) *request {
 	} else if sh.name.Level < Group {
 		gap = min(max(time.Duration(c.to-newest)*time.Second/10, gap), longestCheckGap)
 	}
-	if due := !t.checked || !left && len(q.offers) == 0 && s.Now.Mono >= t.checkedAt+gap; due && !s.hurried {
+	if !t.checked || !left && len(q.offers) == 0 && s.Now.Mono >= t.checkedAt+gap {
 		s.addCheck(sh, q)
 	} else if idle {
 		return nil
@@ -202,7 +199,11 @@ func (s *Service) serveSync(from link.Sender, r *wire.Reader) {
 	if q.flags&checks != 0 {
 		s.serveCheck(from, sh, back, q, a)
 	}
-	s.replyNow(from.Peer, a.append(s.replyHead(id)))
+	if reply := a.append(s.replyHead(id)); q.flags&stops != 0 && len(q.rows) > 0 { // A long request is not repeated if only its reply is lost.
+		s.Link.Deliver(from.Peer, link.KindKept, reply, link.Steady, s.Now.Mono+silence/2)
+	} else {
+		s.replyNow(from.Peer, reply)
+	}
 }
 
 func (s *Service) serveCheck(from link.Sender, sh *shelf, back *tie, q *request, a *response) {

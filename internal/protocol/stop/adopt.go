@@ -29,10 +29,6 @@ const (
 	namesGone
 	// namesUnheard is takesNothing, and is followed by peers that have not answered.
 	namesUnheard
-	// givesNotice is takesNothing, and says that the sender is giving up its place in the tree.
-	givesNotice
-	// givesReserve is takesNothing, and is followed by a summary that three of the sender's region have taken.
-	givesReserve
 )
 
 func handOverNote(says byte) []byte { return append(wire.AppendBytes(nil, ""), says) }
@@ -41,14 +37,12 @@ func handOverNote(says byte) []byte { return append(wire.AppendBytes(nil, ""), s
 type leaf struct {
 	epoch int64
 	node  ident.Prefix
-	// encoded ends with the name of its region, unless an earlier release saved it.
+	// encoded ends with the name of its region.
 	encoded []byte
 	// precious is set if it has readings, or says that its node has left.
 	precious bool
 	// labelled is set if it has series.
 	labelled bool
-	// restored is set if an earlier process saved it.
-	restored bool
 	// given is set once the engine has it, and counted once a majority's total is known to.
 	given, counted bool
 	// toldBoot is the last process of its node that is known to know of it.
@@ -63,11 +57,9 @@ func (h *handOver) keep(s *summary.Summary, encoded []byte) {
 }
 
 // find returns the leaf of a summary's node and epoch, or nil.
-func (h *handOver) find(s *summary.Summary) *leaf { return findLeaf(h.leaves, s) }
-
-func findLeaf(leaves []*leaf, s *summary.Summary) *leaf {
-	if at := slices.IndexFunc(leaves, func(l *leaf) bool { return l.epoch == s.Epoch && l.node == s.Prefix }); at >= 0 {
-		return leaves[at]
+func (h *handOver) find(s *summary.Summary) *leaf {
+	if at := slices.IndexFunc(h.leaves, func(l *leaf) bool { return l.epoch == s.Epoch && l.node == s.Prefix }); at >= 0 {
+		return h.leaves[at]
 	}
 	return nil
 }
@@ -77,15 +69,10 @@ func (h *handOver) hasAdopted(node ident.ID) bool {
 }
 
 func (h *handOver) hasRoom(bytes int, spare bool) bool {
-	bytes += charged(h.leaves)
-	return bytes <= maxAdopted/2 || bytes <= maxAdopted && !spare
-}
-
-func charged(leaves []*leaf) (bytes int) {
-	for _, l := range leaves {
+	for _, l := range h.leaves {
 		bytes += max(len(l.encoded), minAdopted)
 	}
-	return bytes
+	return bytes <= maxAdopted/2 || bytes <= maxAdopted && !spare
 }
 
 // Handle takes a summary from a peer that is stopping, or a note about one. Only a node that
@@ -106,7 +93,7 @@ func (m *Machine) Handle(from link.Sender, body []byte) error {
 		}
 		return r.Err()
 	}
-	m.handOver.closedBy(from)
+	m.closedBy(from)
 	if len(encoded) == 0 && says == refers && m.exit.stopping {
 		if stayer := link.ReadPeer(r); r.Err() == nil && stayer.ID != m.self {
 			m.noteRunning(stayer)
@@ -118,18 +105,13 @@ func (m *Machine) Handle(from link.Sender, body []byte) error {
 		return m.handOver.readGone(r)
 	case len(encoded) == 0 && says == namesUnheard:
 		return m.seekUnheard(r)
-	case len(encoded) == 0 && says == givesNotice:
-		m.takeNotice(from)
-		return nil
-	case len(encoded) == 0 && says != knocks && says != givesReserve:
+	case len(encoded) == 0 && says != knocks:
 		return nil
 	case m.exit.stopping:
 		m.refuse(from.Peer)
 		return link.ErrLimit
 	case !m.host.Own.Joined():
 		return link.ErrEpoch
-	case len(encoded) == 0 && says == givesReserve:
-		return m.takeReserve(r)
 	case len(encoded) == 0:
 		return nil
 	}
@@ -138,11 +120,11 @@ func (m *Machine) Handle(from link.Sender, body []byte) error {
 
 func (m *Machine) takeLeaf(from link.Sender, encoded []byte, spare bool) error {
 	h := &m.handOver
-	s, err := decodeLeaf(encoded)
+	s, region, err := DecodeLeaf(encoded)
 	switch {
 	case err != nil:
 		return err
-	case m.regionOf(&leaf{node: s.Prefix, encoded: encoded}) == "" || s.Epoch < m.host.Epochs.FirstInFlight(m.now.Wall) || s.Epoch > m.host.Own.Open()+1:
+	case region == "" || s.Epoch < m.host.Epochs.FirstInFlight(m.now.Wall) || s.Epoch > m.host.Own.Open()+1:
 		err = link.ErrEpoch
 	case h.find(s) == nil && !h.hasRoom(len(encoded), spare):
 		err = link.ErrLimit
@@ -163,34 +145,21 @@ func encodeLeaf(own *summary.Summary, region string) []byte {
 	return append(append(own.Append(nil), region...), byte(len(region)))
 }
 
-// regionIn returns the name that ends a leaf, or "" unless it is that of the node's region.
-func regionIn(encoded []byte, node ident.Prefix) string {
-	end := len(encoded) - 1
-	name := string(encoded[max(end-int(encoded[end]), 0):end])
-	if len(name) > ident.MaxName || ident.RegionOf(name) != node.First().Region {
-		return ""
-	}
-	return name
-}
-
-func decodeLeaf(encoded []byte) (*summary.Summary, error) {
+// DecodeLeaf returns one node's summary, and the name of its region if that follows.
+func DecodeLeaf(encoded []byte) (*summary.Summary, string, error) {
 	s, err := summary.Decode(encoded)
-	if err == nil && s.Prefix.Depth() != ident.LeafDepth {
-		err = errors.New("a summary that is handed over must be one node's")
+	if err != nil {
+		return nil, "", err
 	}
-	return s, err
-}
-
-// regionOf returns the name of a leaf's region, or "" if it has none and this node has not heard of it.
-func (m *Machine) regionOf(l *leaf) string {
-	if name := regionIn(l.encoded, l.node); name != "" {
-		return name
+	if s.Prefix.Depth() != ident.LeafDepth {
+		return nil, "", errors.New("a summary that is handed over must be one node's")
 	}
-	region := l.node.First().Region
-	if region == m.self.Region {
-		return m.host.Region
+	end := len(encoded) - 1
+	region := string(encoded[max(end-int(encoded[end]), 0):end])
+	if len(region) > ident.MaxName || ident.RegionOf(region) != s.Prefix.First().Region {
+		region = ""
 	}
-	return m.host.Fleet.RegionName(region)
+	return s, region, nil
 }
 
 // Begun gives the node the summaries kept for an epoch that has begun.
@@ -199,12 +168,8 @@ func (m *Machine) Begun(epoch int64) {
 		if l.epoch != epoch || l.given || m.exit.stopping {
 			continue
 		}
-		region := m.regionOf(l)
-		if region == "" {
-			continue
-		}
 		l.given = true
-		if s, err := decodeLeaf(l.encoded); err == nil {
+		if s, region, err := DecodeLeaf(l.encoded); err == nil {
 			m.host.Own.Adopt(region, s)
 		}
 	}

@@ -8,15 +8,16 @@ import (
 	"peerstat/internal/base/clock"
 	"peerstat/internal/protocol/engine"
 	"peerstat/internal/protocol/link"
+	"peerstat/internal/protocol/settle"
 )
 
 // There is one way out. A stop takes it at once, and a leave when its last epoch has closed. The node gives peers
-// every summary and record that it holds, says goodbye, and is done. It goes on for longer only while some data has no taker.
+// every summary, row and record that it holds, says goodbye, and is done. It goes on for longer only while some data has no taker.
 const (
 	// Together handOverFor and goodbyeFor keep an ordinary stop under 2.5 s.
 	handOverFor = 1800 * time.Millisecond
 	goodbyeFor  = 500 * time.Millisecond
-	// rowsFor is how long a stop waits for settlement's rows to be taken. They go on during the goodbyes.
+	// rowsFor is how long a stop waits to pass on rows that have other keepers. They go on during the goodbyes.
 	rowsFor = 1200 * time.Millisecond
 	// queuedTries is how many exchanges each is given beyond that, where replies queue, up to longestTries.
 	queuedTries, longestTries = 4, 1500 * time.Millisecond
@@ -24,8 +25,6 @@ const (
 	hopeLasts = time.Second
 	// Limit bounds a stop. With 10 s epochs no reading can count for longer.
 	Limit = 22500 * time.Millisecond
-	// leaveWaits is how much of that a node that leaves may wait for its last epoch to open.
-	leaveWaits = 15 * time.Second
 )
 
 // exit is the progress of Stop or Leave.
@@ -37,7 +36,7 @@ type exit struct {
 	// silent is set from lingering on, which began at silentAt: the engine sends and takes nothing.
 	silent   bool
 	silentAt time.Duration
-	// unannounced is set if the node leaves, and none of its summaries says so.
+	// unannounced is set if the node leaves, and could not say so.
 	unannounced bool
 	// asked is set by Stop, at askedAt. It may have to wait.
 	asked   bool
@@ -49,8 +48,8 @@ type exit struct {
 	// busy is set if replies queued or timers were late while it was finishing, and finishedAt is when that ended.
 	busy       bool
 	finishedAt time.Duration
-	// noticed are the peers that have been told that it is stopping.
-	noticed []link.Peer
+	// rows is how far those had come at the last step.
+	rows settle.Progress
 	// told is nil until the node has said goodbye. The goodbyes are awaited until doneAt.
 	told     map[link.Peer]bool
 	goodbyes []*link.Transfer
@@ -107,40 +106,31 @@ func (m *Machine) endWith(last int64) {
 // stopIfDecided begins the stop that was asked for, unless an empty summary might displace a replacement's readings.
 func (m *Machine) stopIfDecided() {
 	x := &m.exit
-	if x.asked && !x.stopping && !m.host.Clones.AnyUndecided() && !m.awaitsLastEpoch() {
+	if x.asked && !x.stopping && !m.host.Clones.AnyUndecided() {
 		m.beginStop()
 	}
 }
 
-// awaitsLastEpoch reports whether the node leaves, and will soon be counted in an epoch that can say so. It hands over
-// none that has yet to open, since a successor that started meanwhile would take that epoch for its own. Nor does
-// it wait once it has heard one, which keeps the name in the fleet.
-func (m *Machine) awaitsLastEpoch() bool {
-	x := &m.exit
-	soon := max(m.now.Mono, m.now.MonoAt(m.host.Epochs.Close(x.last-1))) <= x.askedAt+leaveWaits
-	return x.phase == leaving && m.host.Own.Open() < x.last && soon && m.host.Own.Joined() && m.host.Clones.Count() == 0
-}
-
 // Unplaced is what no peer has taken from a node that is stopping.
 type Unplaced struct {
-	// Readings is how many summaries with readings are in no total either. Saved has them.
+	// Readings is how many rows and summaries with confirmed readings.
 	Readings int
 	// Records is how many records of past figures. Other nodes may hold them too.
 	Records int
 	// ForGood is set if the node has left, so that no process will read what it saves.
 	ForGood bool
-	// Unannounced is set if it has left with no summary to say so, since it had not joined, its clock was wrong, or its first epoch was far off.
+	// Unannounced is set if it has left without telling the fleet, since it had not joined or its clock was wrong.
 	Unannounced bool
 }
 
 // Unplaced returns what would go with the process now.
 func (m *Machine) Unplaced() Unplaced {
-	u := Unplaced{ForGood: m.exit.forGood, Unannounced: m.exit.unannounced}
+	u := Unplaced{Readings: m.host.Rows.Untaken(), ForGood: m.exit.forGood, Unannounced: m.exit.unannounced}
 	if len(m.handOver.heirs) > 0 {
 		u.Records = m.host.Records.Unplaced()
 	}
 	for _, l := range m.unplaced() {
-		if l.precious && !m.isCounted(l) {
+		if l.precious && m.exit.rows <= settle.LastCopies && !m.isCounted(l) {
 			u.Readings++
 		}
 	}
@@ -158,7 +148,7 @@ func (m *Machine) beginStop() {
 		m.endWith(m.host.Own.Open())
 	}
 	succeeded := outranked || m.host.Clones.Count() > 0 && x.last < m.host.Own.First()
-	x.unannounced = x.forGood && !succeeded
+	x.unannounced = x.forGood && !succeeded && !m.host.Own.Joined()
 	for _, own := range m.host.Own.Freeze() {
 		x.unannounced = x.unannounced && own.Leaving == 0
 		if own.Counted > 0 {
@@ -192,7 +182,7 @@ func (m *Machine) NoteProgress(from link.Sender) {
 		m.exit.hopeAt = m.now.Mono
 	}
 	if !closed && m.exit.told != nil {
-		m.tellCaller(from.Peer)
+		m.tellGoodbye(from.Peer)
 	}
 }
 
@@ -207,7 +197,7 @@ func (m *Machine) clonesAwaitedUntil() time.Duration {
 // giveUpAt returns when the hand-over ends, whatever is left of it.
 func (m *Machine) giveUpAt() time.Duration {
 	x := &m.exit
-	at := max(x.handsOverUntil(), m.rowsAwaitedUntil(), m.awaitedUntil(), m.clonesAwaitedUntil(), m.historyAwaitedUntil())
+	at := max(x.handsOverUntil(), m.awaitedUntil(), m.clonesAwaitedUntil())
 	if m.host.Records.Unplaced() > 0 {
 		at = max(at, m.hopeEnds(max(x.hopeAt, m.link.ResumedAt())))
 	}
@@ -224,16 +214,12 @@ func (m *Machine) Step() time.Duration {
 	if x.stopping && x.phase < sayingGoodbye {
 		next, finished := m.stepStop()
 		if !finished {
-			return min(next, m.offerReserves())
+			return next
 		}
 		x.phase, x.doneAt = sayingGoodbye, m.goodbyesEnd()
 		m.sayGoodbye()
-		m.host.PassRows(true)
 	}
 	if x.phase == sayingGoodbye {
-		if next := m.offerReserves(); next != clock.Never {
-			return next
-		}
 		x.goodbyes = slices.DeleteFunc(x.goodbyes, (*link.Transfer).Acked)
 		until := x.doneAt
 		if m.handOver.isRefusing() {
@@ -251,7 +237,6 @@ func (m *Machine) Step() time.Duration {
 func (m *Machine) stepStop() (next time.Duration, finished bool) {
 	x := &m.exit
 	next, placed := m.stepHandOver()
-	placed = placed && !m.awaitsReferral()
 	if x.phase == finishing {
 		due := m.stepFinishing(placed)
 		if x.phase == finishing {
@@ -261,29 +246,32 @@ func (m *Machine) stepStop() (next time.Duration, finished bool) {
 	kept := m.host.Records.Retire()
 	r, retires := m.host.Engine, m.host.Engine != nil
 	relieved := x.phase == lingering || !retires || r.Retire() || m.isSpare(r)
-	if retires && x.phase == handingOver {
-		m.giveNotice(r)
-	}
 	for _, l := range m.unplaced() {
 		m.isCounted(l) // while the engine still knows
 	}
-	until, serves := m.giveUpAt(), x.handsOverUntil()
+	// On a strained host rows would hold up what the live answer needs, so they follow that.
+	served, serves := placed && relieved && kept, x.handsOverUntil()
+	if served || m.now.Mono >= serves || !m.link.Strained() {
+		m.host.Rows.Pass()
+	}
+	x.rows = m.host.Rows.Progress()
+	next = min(next, m.seekTaker())
+	until := m.giveUpAt()
 	if !relieved {
 		// A root that goes just before its total is out leaves its children to start again, with no time to.
 		serves += m.queueing()
 		until = max(until, serves)
 	}
-	passed := m.passRows()
-	if !passed {
-		next = min(next, m.rowsAwaitedUntil())
+	if m.now.Mono < x.began+rowsFor {
+		next = min(next, x.began+rowsFor)
 	}
-	if m.now.Mono >= until || placed && relieved && kept && passed && m.now.Mono >= max(m.clonesAwaitedUntil(), m.historyAwaitedUntil()) {
+	if m.now.Mono >= until || served && m.hasPassedRows() && m.now.Mono >= m.clonesAwaitedUntil() {
 		return clock.Never, true
 	}
 	if x.phase == lingering {
 		return min(next, until), false
 	}
-	if m.now.Mono < serves {
+	if m.now.Mono < serves && (!served || !m.link.Strained()) {
 		return min(next, serves), false
 	}
 	x.phase, x.silent, x.silentAt = lingering, true, m.now.Mono
@@ -294,25 +282,16 @@ func (m *Machine) stepStop() (next time.Duration, finished bool) {
 	return min(next, until), false
 }
 
-// passRows reports whether the stop need no longer wait for settlement's rows. On a strained host they would hold up
-// the hand-over that the live answer needs, so if a disk will keep them they only go with the goodbyes.
-func (m *Machine) passRows() bool {
-	onDisk := !m.host.Unsaved && !m.exit.forGood
-	return onDisk && m.link.Strained() || m.host.PassRows(false) || m.now.Mono >= m.rowsAwaitedUntil()
-}
-
-func (m *Machine) rowsAwaitedUntil() time.Duration {
-	if at := m.host.RowsRescuedAt(); at > 0 {
-		return max(m.exit.began+rowsFor, at+hopeLasts)
-	}
-	return m.exit.began + rowsFor
+// hasPassedRows reports whether the stop need no longer wait for settlement's rows.
+func (m *Machine) hasPassedRows() bool {
+	x := &m.exit
+	return x.rows == settle.Passed || x.rows == settle.SpareCopies && m.now.Mono >= x.began+rowsFor || x.rows == settle.NoTaker && m.isLastToGo()
 }
 
 // isSpare reports whether the node may go before the totals in flight have come. Where others
 // are stopping too, even a leaf may be the next in line for a parent, and its silence would take seconds to show.
 func (m *Machine) isSpare(r engine.Retirer) bool {
-	othersStop := slices.ContainsFunc(m.handOver.heirs, func(to *heir) bool { return to.closed })
-	return !r.Carries() && len(m.unplaced()) == 0 && !othersStop
+	return !r.Carries() && len(m.unplaced()) == 0 && !m.handOver.othersStop()
 }
 
 // sayGoodbye tells the neighbours, the peers that send their parts to this node, and those that it has
@@ -323,27 +302,19 @@ func (m *Machine) sayGoodbye() {
 	if r := m.host.Engine; r != nil {
 		peers = r.Dependants()
 	}
-	for _, p := range slices.Concat(peers, m.host.Contacts.NeighbourPeers()) {
-		m.tellGoodbye(p, true)
-	}
-	for _, p := range m.handOver.callers() {
-		m.tellCaller(p)
+	for _, p := range slices.Concat(peers, m.host.Contacts.NeighbourPeers(), m.handOver.callers()) {
+		m.tellGoodbye(p)
 	}
 	m.nameUnheard()
 }
 
-// tellCaller does not wait for a peer that was offered a reserve, since that would take a second round trip abroad.
-func (m *Machine) tellCaller(to link.Peer) { m.tellGoodbye(to, !m.handOver.wasOfferedReserve(to)) }
-
-func (m *Machine) tellGoodbye(to link.Peer, awaited bool) {
+func (m *Machine) tellGoodbye(to link.Peer) {
 	x := &m.exit
 	if x.told[to] {
 		return
 	}
 	x.told[to] = true
-	if goodbye := m.host.Contacts.Goodbye(to, x.forGood, m.goodbyesEnd()); awaited {
-		x.goodbyes = append(x.goodbyes, goodbye)
-	}
+	x.goodbyes = append(x.goodbyes, m.host.Contacts.Goodbye(to, x.forGood, m.goodbyesEnd()))
 	m.host.Own.Goodbye(to)
 }
 

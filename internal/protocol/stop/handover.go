@@ -11,6 +11,7 @@ import (
 	"peerstat/internal/protocol/engine"
 	"peerstat/internal/protocol/link"
 	"peerstat/internal/protocol/member"
+	"peerstat/internal/protocol/settle"
 )
 
 const (
@@ -22,6 +23,8 @@ const (
 	heavyLeaf, heavyPatience = 32 << 10, 700 * time.Millisecond
 	// A node with over fewParcels knocks first too, or the retries to peers that have gone would use up its allowance.
 	fewParcels = 4
+	// Each wave of knocks reaches twice as many heirs as the one a waveGap before it.
+	waveGap, maxWaves = 200 * time.Millisecond, 6
 	// maxHeirs bounds the peers that a stop adds to those that it began with.
 	maxHeirs = 1024
 )
@@ -29,8 +32,6 @@ const (
 // handOver is the summaries adopted from nodes that have stopped and, once this one stops, their way to others.
 type handOver struct {
 	leaves []*leaf
-	// reserves are from nodes of other regions (reserve.go).
-	reserves []*leaf
 	// parcels are all that the node had when it stopped, the newest first. They outlast their epochs.
 	parcels []*parcel
 	// heirs are offered each parcel in this order.
@@ -39,13 +40,14 @@ type handOver struct {
 	// gone are the nodes that were known to have stopped when this one did.
 	gone   []ident.ID
 	sought []sought
+	// The next wave of knocks is due at waveAt, and waves have gone before it.
+	waves  int
+	waveAt time.Duration
 }
 
 // heir is a peer that a stopping node may give summaries to.
 type heir struct {
 	link.Peer
-	// When the stop began, down was set if the peer was no live contact, and stopped if this node had adopted its summary.
-	down, stopped bool
 	// company is set if it was lately running, and missed if it may still be: should it say nothing, it may be out of reach.
 	company, missed bool
 	// closed is set once its process, boot, has said that it takes nothing.
@@ -69,7 +71,6 @@ type parcel struct {
 	offers []offer
 	// message is the leaf as it is sent, and spare the same once an heir has it.
 	message, spare []byte
-	reserve        reserveOffers
 }
 
 type offer struct {
@@ -108,10 +109,9 @@ func (m *Machine) startHandOver() {
 	h := &m.handOver
 	m.link.Stopping()
 	h.byPeer = map[link.Peer]*heir{}
-	live := m.host.Contacts.Successors()
-	for i, p := range slices.Concat(live, m.host.Contacts.Links()) {
+	for _, p := range slices.Concat(m.host.Contacts.Successors(), m.host.Contacts.Links()) {
 		if h.byPeer[p] == nil {
-			h.add(&heir{Peer: p, down: i >= len(live), stopped: h.hasAdopted(p.ID)})
+			h.add(&heir{Peer: p})
 		}
 	}
 	m.takeRoll()
@@ -124,10 +124,6 @@ func (m *Machine) startHandOver() {
 	slices.SortStableFunc(h.parcels, func(a, b *parcel) int { return cmp.Compare(b.epoch, a.epoch) })
 }
 
-func (h *handOver) isParcel(l *leaf) bool {
-	return slices.ContainsFunc(h.parcels, func(p *parcel) bool { return p.leaf == l })
-}
-
 func (h *handOver) add(to *heir) *heir {
 	h.heirs, h.byPeer[to.Peer] = append(h.heirs, to), to
 	for _, p := range h.parcels {
@@ -137,22 +133,22 @@ func (h *handOver) add(to *heir) *heir {
 }
 
 // settled reports whether a leaf is in the fleet's total for good. Until the next close a total may be counted
-// afresh, or go with the nodes that hold it, so even a leaf that it counts is handed over and saved.
-// After that a saved copy is enough, in case the whole fleet restarts.
+// afresh, or go with the nodes that hold it, so even a leaf that it counts is handed over.
 func (m *Machine) settled(l *leaf) bool {
-	return !m.host.Unsaved && m.now.Wall >= m.host.Epochs.Close(l.epoch+1) && m.isCounted(l)
+	return m.now.Wall >= m.host.Epochs.Close(l.epoch+1) && m.isCounted(l)
 }
 
 func (m *Machine) expired(l *leaf) bool {
 	return m.now.Wall >= engine.LastTotalAt(m.host.Epochs, l.epoch)
 }
 
-// mayStillCount is also false for what was saved under a shorter --epoch, which lies centuries ahead.
+// mayStillCount is also false for a leaf that lies ahead, as after the clock has gone back.
 func (m *Machine) mayStillCount(l *leaf) bool { return l.epoch <= m.host.Own.Open()+1 && !m.expired(l) }
 
 // closedBy takes a process's word that it is stopping too.
-func (h *handOver) closedBy(from link.Sender) {
-	if to := h.byPeer[from.Peer]; to != nil {
+func (m *Machine) closedBy(from link.Sender) {
+	if to := m.handOver.byPeer[from.Peer]; to != nil {
+		m.host.Rows.Gone(to.Peer)
 		to.closed, to.boot = true, from.Boot
 		to.knock.Cancel()
 		to.knock = nil
@@ -191,7 +187,7 @@ func (m *Machine) noteRunning(peer link.Peer) *heir {
 		return nil
 	}
 	if to == nil {
-		to = h.add(&heir{Peer: peer, down: true})
+		to = h.add(&heir{Peer: peer})
 	}
 	to.heardAt = m.now.Mono
 	m.link.Favour(peer, m.exit.limit())
@@ -226,7 +222,7 @@ func (m *Machine) stepHandOver() (next time.Duration, finished bool) {
 		next, finished = min(next, due), finished && !open
 	}
 	m.referToStayer()
-	return min(next, m.shareGone(), m.seekHistoryHeir()), finished
+	return min(next, m.shareGone()), finished
 }
 
 // stepParcel returns when it next has work, and whether the parcel still waits for any heir.
@@ -353,6 +349,9 @@ func (m *Machine) noteStays(to *heir) {
 	if !to.stays {
 		to.stays, m.exit.hopeAt = true, m.now.Mono
 		m.host.Records.Stays(to.Peer)
+		if !to.closed {
+			m.host.Rows.Stays(to.Peer)
+		}
 	}
 }
 
@@ -364,4 +363,36 @@ func (m *Machine) unplaced() (leaves []*leaf) {
 		}
 	}
 	return leaves
+}
+
+// repliesQueue reports whether hosts are so busy that a silent peer is more likely slow than gone.
+func (m *Machine) repliesQueue() bool { return m.link.Queueing() > adopterPatience/3 }
+
+// knock asks a peer whether it would take anything. One that has yet to join is asked until it has.
+func (m *Machine) knock(to *heir) {
+	if to.knock == nil {
+		to.knock = m.link.Deliver(to.Peer, link.KindHandOver, handOverNote(knocks), link.Eager, m.exit.limit())
+	}
+}
+
+// seekTaker knocks at ever more heirs while rows have no taker, unless a parcel is asking them all anyway. It returns when it next has work.
+func (m *Machine) seekTaker() time.Duration {
+	h := &m.handOver
+	if m.exit.rows != settle.NoTaker || slices.ContainsFunc(m.unplaced(), m.mayStillCount) {
+		return clock.Never
+	}
+	isDue := m.now.Mono >= h.waveAt
+	if isDue {
+		h.waves, h.waveAt = min(h.waves+1, maxWaves), m.now.Mono+waveGap+2*m.link.Stretch()
+	}
+	for i, to := range h.heirs {
+		if to.closed || i >= adopters<<h.waves && to.heardAt == 0 {
+			continue
+		}
+		if m.knock(to); to.knock.Acked() && (isDue || !to.stays) {
+			m.noteStays(to)
+			m.host.Rows.Stays(to.Peer) // It may have been slow, or be a successor.
+		}
+	}
+	return h.waveAt
 }

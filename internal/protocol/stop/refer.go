@@ -52,11 +52,6 @@ func (m *Machine) referToStayer() {
 	}
 }
 
-// awaitsReferral reports whether readings have no taker, and the fleet has nodes that this one has not been able to ask.
-func (m *Machine) awaitsReferral() bool {
-	return m.host.Fleet.Expected() > len(m.handOver.heirs)+1 && slices.ContainsFunc(m.unplaced(), func(l *leaf) bool { return l.precious })
-}
-
 // nameUnheard tells the peers that stay of the heirs that may be running and have said nothing, and of each other.
 func (m *Machine) nameUnheard() {
 	stayers, _, scarce := m.handOver.sortHeirs()
@@ -99,9 +94,9 @@ func (m *Machine) seekUnheard(r *wire.Reader) error {
 	return nil
 }
 
-// hintFound tells the engine of the peers that have answered a call. They may find
-// no place among the contacts, which are still full of nodes that have stopped.
-func (m *Machine) hintFound() {
+// HintFound tells the engine of the peers that have answered a call. They may find
+// no place among the contacts, which are still full of nodes that have stopped. It comes before the engine's step.
+func (m *Machine) HintFound() {
 	for i := range m.handOver.sought {
 		if s := &m.handOver.sought[i]; !s.found && s.call.Acked() && m.host.Engine != nil {
 			s.found = true
@@ -119,7 +114,7 @@ func (m *Machine) inheritSought() {
 		}
 		s.call.Cancel()
 		if h.byPeer[s.Peer] == nil {
-			h.add(&heir{Peer: s.Peer, down: true})
+			h.add(&heir{Peer: s.Peer})
 		}
 		h.byPeer[s.Peer].sought = true
 	}

@@ -1,8 +1,8 @@
 // Package stop takes a node out of its fleet without losing what it holds, and does the peer's part when others stop.
 //
 // A Machine has two jobs. While its node runs, it keeps the summaries that stopping peers hand over, and gives them to the node to add up.
-// After Stop or Leave, it gives peers every summary and record that the node holds, says goodbye, and is Done within Limit.
-// What no peer has taken by then is in Saved, for the next process.
+// After Stop or Leave, it gives peers every summary, row and record that the node holds, says goodbye, and is Done within Limit.
+// What no peer has taken by then is in the write log, for the next process.
 //
 // It sends messages of link.KindHandOver and goodbyes, and has the engine, the records and the clones each retire in their turn.
 // It never reads a reading, an answer or the roster: Host tells it what it needs of those.
@@ -14,30 +14,26 @@ import (
 	"peerstat/internal/base/clock"
 	"peerstat/internal/base/ident"
 	"peerstat/internal/figures/summary"
-	"peerstat/internal/figures/total"
 	"peerstat/internal/protocol/engine"
 	"peerstat/internal/protocol/link"
 	"peerstat/internal/protocol/member"
+	"peerstat/internal/protocol/settle"
 )
 
 // Host is what a Machine needs of its node. Its functions may ask the Machine how far it is, but must tell it nothing.
 type Host struct {
-	Region string
-	Epochs clock.Epochs
-	Now    *clock.Time
-	// Unsaved is set if nothing will keep what Saved returns.
-	Unsaved  bool
+	Region   string
+	Epochs   clock.Epochs
+	Now      *clock.Time
 	Link     *link.Endpoint
 	Contacts *member.Joiner
 	// Engine is nil if the engine has no place to give up.
 	Engine  engine.Retirer
 	Records Records
-	// PassRows is settle.Service's Pass, and RowsRescuedAt its RescuedAt.
-	PassRows      func(hurried bool) bool
-	RowsRescuedAt func() time.Duration
-	Clones        Clones
-	Own           Own
-	Fleet         Fleet
+	Rows    Rows
+	Clones  Clones
+	Own     Own
+	Fleet   Fleet
 }
 
 // Own is the node's own part in the epochs.
@@ -66,12 +62,8 @@ type Fleet struct {
 	Ended func(summary.Head)
 	// LastMajority returns how many were in the last majority's total that counted this node, and its monotonic time.
 	LastMajority func() (nodes int, at time.Duration)
-	// RegionName returns "" for a region that the node has not heard of.
-	RegionName func(id uint32) string
 	// Counts reports whether a node is known to be in a majority's total of an epoch in flight.
 	Counts func(epoch int64, id ident.ID) bool
-	// Row returns a region's row in an epoch's total, if that was a majority's in good time and the node can still add to it.
-	Row func(epoch int64, region string) (total.Region, bool)
 	// Unfinished returns the last epoch that has begun, closes by a monotonic time, and lacks nodes that were running.
 	Unfinished func(closesBy time.Duration) (epoch int64, ok bool)
 }
@@ -82,7 +74,16 @@ type Records interface {
 	Stays(peer link.Peer)
 	IsCopying(peer ident.ID) bool
 	Unplaced() int
-	HistoryUntaken() bool
+}
+
+// Rows are what the node holds of the settled view. The methods are those of settle.Service.
+type Rows interface {
+	Pass()
+	Progress() settle.Progress
+	Stays(peer link.Peer)
+	Gone(peer link.Peer)
+	// Untaken returns how many rows of the node's own readings no peer has.
+	Untaken() int
 }
 
 // Clones are the other processes of the node's name. The methods are those of clone.Arbiter.
@@ -103,14 +104,11 @@ type Machine struct {
 	link     *link.Endpoint
 	exit     exit
 	handOver handOver
-	notices  []notice
 }
 
-// New returns the machine of a node that is running. Saved is what an earlier process's Saved returned.
-func New(h Host, saved [][]byte) *Machine {
-	m := &Machine{host: h, self: h.Link.Self().ID, now: h.Now, link: h.Link}
-	m.restore(saved)
-	return m
+// New returns the machine of a node that is running.
+func New(h Host) *Machine {
+	return &Machine{host: h, self: h.Link.Self().ID, now: h.Now, link: h.Link}
 }
 
 // Running reports whether the node has neither begun to hand over nor been told to leave.
@@ -135,21 +133,12 @@ func (m *Machine) After(epoch int64) (leaves, stops bool) {
 }
 
 // Heard takes each datagram from a peer, before the node's other parts do.
-func (m *Machine) Heard(from link.Sender) {
-	m.warnOfLeaf(from)
-	m.dropNotice(from)
-}
+func (m *Machine) Heard(from link.Sender) { m.warnOfLeaf(from) }
 
 // HeardGoodbye takes a peer's goodbye.
 func (m *Machine) HeardGoodbye(from link.Sender) {
-	m.handOver.closedBy(from)
+	m.closedBy(from)
 	if m.host.Engine != nil {
 		m.host.Engine.Retired(from)
 	}
-}
-
-// StepPeers does what is due for peers that have stopped, and returns when more will be. It comes before the engine's step.
-func (m *Machine) StepPeers() time.Duration {
-	m.hintFound()
-	return min(m.stepNotices(), m.stepReserves())
 }

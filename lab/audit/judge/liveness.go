@@ -50,9 +50,7 @@ func (j *judge) checkEpoch(epoch int64) {
 		}
 	}
 	j.checkHandedSeries(epoch, groups[connected], groups[handedOver])
-	if j.restartedWhole(epoch) {
-		j.checkSaved(epoch, groups[handedOver])
-	} else {
+	if !j.restartedWhole(epoch) {
 		j.checkNewcomers(epoch)
 	}
 	j.measureUsage(epoch, &row)

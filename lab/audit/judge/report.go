@@ -39,7 +39,6 @@ const (
 	HeavyLoss       Promise = "an answer at 30% loss"
 	Stops           Promise = "SIGTERM or leave hands over the open epoch, and exits within 3 s"
 	StoppedSeries   Promise = "the labelled writes of a node that stops or leaves are counted"
-	Saved           Promise = "a fleet that is back within an epoch of the close counts its saved readings"
 	Rotation        Promise = "keys rotate"
 	Status          Promise = "status and coverage match the counts"
 	Expected        Promise = "expected stays the fleet's size"
@@ -72,7 +71,7 @@ const (
 // Promises lists them in the report's order.
 var Promises = []Promise{
 	ExactlyOnce, Solved, Figures, RightEpoch, Quantiles, Converges, ConvergesBeyond, NoFigures, Restarts,
-	Recovers, Sides, Latecomers, LastCall, WrongClocks, MendedClocks, CatchesUp, Histories, Refills, HeavyLoss, Stops, StoppedSeries, Saved, Rotation, Status, LabelledStatus, Incomplete,
+	Recovers, Sides, Latecomers, LastCall, WrongClocks, MendedClocks, CatchesUp, Histories, Refills, HeavyLoss, Stops, StoppedSeries, Rotation, Status, LabelledStatus, Incomplete,
 	Feeding, Shortfalls, Expected, ScaleIn, Departed, Listings, Fingerprints, OwnSets, Finality, Replacements, Fresh, Watch, Regions,
 	Shares, Histograms, Groups, Folding, Windows, NeverAbove, Heals, Series, Available, Receipts, Acknowledged, Meters, Datagrams, Serves,
 }

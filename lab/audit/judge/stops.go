@@ -60,27 +60,3 @@ func (j *judge) lostInRestart(p *process, epoch int64) bool {
 	}
 	return false
 }
-
-// checkSaved tests that the successors of a whole fleet count what it had confirmed, if all were back in time on their own disks.
-func (j *judge) checkSaved(epoch int64, stopped []*process) {
-	var successors []*process
-	for _, p := range stopped {
-		lives := j.byNode[p.node]
-		next := lives[min(slices.Index(lives, p)+1, len(lives)-1)]
-		troubled := j.struck(next, j.Opens(epoch), j.Deadline(epoch), record.Kill, record.Pause, record.Busy, record.Cut, record.Mute, record.Deafen, record.Loss, record.Clock)
-		if next == p || next.up > j.Opens(epoch+2)-slack || next.signalled < j.Deadline(epoch)+j.Span(0.35) || troubled || !j.restartsCleanly(p.node) {
-			return
-		}
-		successors = append(successors, next)
-	}
-	owed := writersAmong(stopped, epoch)
-	for _, p := range successors {
-		final := finalOf(p, epoch)
-		j.test(Saved, final != nil, epoch-j.origin, func() string { return j.name(p) + " has no final figures" + lastReason(p, record.Numbered, epoch) })
-		if final != nil {
-			why := j.omittedByAny(final.answer, owed)
-			j.testAnswer(Saved, why == "", p, final, "omits %s", why)
-		}
-	}
-	j.checkHandedSeries(epoch, successors, stopped)
-}

@@ -12,13 +12,16 @@ import (
 	"peerstat/internal/protocol/engine"
 	"peerstat/internal/protocol/link"
 	"peerstat/internal/protocol/member"
+	"peerstat/internal/protocol/settle"
 )
 
-// A stopping node whose readings have no taker must tell peers that are out of reach from peers that have stopped.
-// The first are worth waiting for. To wait for the others only delays the restart that would count the saved readings.
+// A stop goes on past its ordinary time for one reason: the node has data that no peer which stays is known to have, and some peer may
+// yet take it. So it must tell peers that are out of reach, which are worth waiting for, from peers that have stopped.
 const (
 	// A node that has found no taker after shareAfter tells the peers that are stopping too who has gone.
 	shareAfter = 600 * time.Millisecond
+	// A peer that is taking data, or has yet to join, may be silent for lull.
+	lull = 3 * time.Second
 	// maxGone ids fit in one datagram.
 	maxGone = 80
 	// Contacts that are missed are few if fewShare times as many have stopped. Those abroad are a larger share than that.
@@ -126,44 +129,46 @@ func (m *Machine) seesFleetStop() bool {
 	return !m.exit.forGood && (few || total.Majority(stopping, max(m.host.Fleet.Expected(), len(m.handOver.heirs)+1)))
 }
 
-// awaitedUntil returns how long the readings that no heir has taken are worth waiting for, or zero.
-// That is for as long as they can count, if half of the heirs that were running have said nothing: this node may be
-// cut off, or they may be paused. If any heir at all is missed, it is until a peer's return would be too late. But a stop
-// of the fleet waits for half an epoch at most, since the wait comes out of the time in which it must be back.
-// Otherwise, once every heir has been tried, only one that is heard gives any hope.
-func (m *Machine) awaitedUntil() (until time.Duration) {
-	h, fleetStops, longest := &m.handOver, m.seesFleetStop(), clock.Never
-	if fleetStops {
-		longest = m.exit.began + m.host.Epochs.Length/2
+func (h *handOver) hasStayer() bool {
+	return slices.ContainsFunc(h.heirs, func(to *heir) bool { return to.stays && !to.closed })
+}
+
+func (h *handOver) othersStop() bool {
+	return slices.ContainsFunc(h.heirs, func(to *heir) bool { return to.closed })
+}
+
+// hasUntakenReadings reports whether the node's own rows, or summaries that an answer can still count, have readings that no peer has taken.
+func (m *Machine) hasUntakenReadings() bool {
+	return m.host.Rows.Untaken() > 0 || slices.ContainsFunc(m.unplaced(), func(l *leaf) bool { return l.precious && !m.expired(l) })
+}
+
+// isLastToGo reports whether every other node of the fleet has said that it is stopping too.
+func (m *Machine) isLastToGo() bool {
+	heirs := m.handOver.heirs
+	return m.host.Fleet.Expected() <= len(heirs)+1 && !slices.ContainsFunc(heirs, func(to *heir) bool { return !to.closed })
+}
+
+// awaitedUntil returns how long the data that no peer has is worth waiting for, or zero.
+func (m *Machine) awaitedUntil() time.Duration {
+	x, h, hasReadings := &m.exit, &m.handOver, m.hasUntakenReadings()
+	if !hasReadings && x.rows > settle.LastCopies {
+		return 0
 	}
-	for _, p := range h.parcels {
-		if !p.precious || p.taken() > 0 || m.expired(p.leaf) {
+	until, anyMissed := m.hopeEnds(m.link.ResumedAt()), false
+	for _, to := range h.heirs {
+		if to.closed {
 			continue
 		}
-		hopeAt, dueAt, silent, stopped := m.link.ResumedAt(), time.Duration(0), 0, 0
-		for i, to := range h.heirs {
-			switch {
-			case to.closed || p.offers[i].refused:
-				stopped++
-				continue
-			case to.stopped:
-				stopped++
-			case !to.down:
-				silent++
-			}
-			hopeAt = max(hopeAt, to.heardAt)
-			if to.missed {
-				dueAt = max(dueAt, min(longest, m.now.MonoAt(m.lastReturnAt(p.epoch))))
-			}
-			if p.offers[i].made {
-				dueAt = max(dueAt, m.passOverAt(p, i))
-			}
+		if to.stays || to.heardAt >= x.began+shareAfter { // One that was heard only as the stop began may have been on its way out.
+			until = max(until, to.heardAt+lull+2*m.link.Stretch())
 		}
-		worth := m.now.MonoAt(engine.LastTotalAt(m.host.Epochs, p.epoch))
-		if silent < stopped || silent == 0 || fleetStops {
-			worth = min(worth, max(dueAt, m.hopeEnds(hopeAt)))
-		}
-		until = max(until, worth)
+		anyMissed = anyMissed || to.missed
 	}
-	return until
+	switch fleetStops := m.seesFleetStop(); {
+	case !anyMissed, !hasReadings && (fleetStops || len(h.gone) == 0 && !h.othersStop()): // Other disks have those rows too.
+		return until
+	case fleetStops:
+		return max(until, x.began+m.host.Epochs.Length/2)
+	}
+	return max(until, x.began+2*m.host.Epochs.Length, m.now.MonoAt(engine.LastTotalAt(m.host.Epochs, x.last)))
 }

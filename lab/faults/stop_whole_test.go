@@ -6,16 +6,14 @@ import (
 	"testing"
 	"time"
 
-	"peerstat/internal/figures/summary"
 	"peerstat/internal/protocol/node"
 	"peerstat/internal/testtool"
-	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
 )
 
-// wantSavedReadings stops whole fleets in mid-epoch, and starts them again some time after the close.
-func wantSavedReadings(t *testing.T, fleets uint64, routes int, back time.Duration) {
+// wantWritesAfterRestart stops whole fleets in mid-epoch, and starts them again some time after the close.
+func wantWritesAfterRestart(t *testing.T, fleets uint64, routes int, back time.Duration) {
 	for seed := range fleets {
 		f := startWith(t, inRegions(t, scenario.Options{Seed: seed}, 8, 6, 6), sim.Options{Unfed: true, Unchecked: true})
 		f.until(f.Open(4) + 3*time.Second)
@@ -28,39 +26,24 @@ func wantSavedReadings(t *testing.T, fleets uint64, routes int, back time.Durati
 			f.Start(m, scenario.SameDisk)
 			f.until(f.Now() + 5*ms)
 		}
-		f.wantRequests(f.wantWhole(4, f.all), 20, 20)
-		if sum, _ := hitsIn(f.readAll(4, 0).Figures); sum > 20*routes {
-			known.Errorf(t, "fleet %d: there are %d hits, and only %d were confirmed", seed, sum, 20*routes)
-		} else if sum < 20*routes {
-			t.Errorf("fleet %d: %d of %d hits are counted", seed, sum, 20*routes)
-		}
+		f.wantSettled(4, f.all, 20, routes, true)
 	}
 }
 
-func TestSavedReadingsCountIfTheFleetIsBackInTime(t *testing.T) {
+func TestWritesSettleWheneverTheFleetIsBack(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
 	for routes, backs := range map[int][]time.Duration{
-		2:   {4000 * ms, 5500 * ms, 7400 * ms, 9000 * ms, 10000 * ms, 11000 * ms, 12500 * ms, 13500 * ms},
-		600: {4000 * ms, 5500 * ms, 7400 * ms, 9000 * ms, 10000 * ms, 11000 * ms, 12500 * ms, 13000 * ms},
+		2:   {4000 * ms, 5500 * ms, 7400 * ms, 9000 * ms, 10000 * ms, 11000 * ms, 12500 * ms, 13500 * ms, 14700 * ms},
+		600: {4000 * ms, 5500 * ms, 7400 * ms, 9000 * ms, 10000 * ms, 11000 * ms, 12500 * ms, 13000 * ms, 14000 * ms},
 	} {
 		for _, back := range backs {
 			t.Run(fmt.Sprintf("%d series, %v after the close", routes, back), func(t *testing.T) {
 				t.Parallel()
-				wantSavedReadings(t, 3, routes, back)
+				wantWritesAfterRestart(t, 3, routes, back)
 			})
 		}
 	}
-}
-
-// Joining, adding up and spreading the total take about a second across the world.
-func TestSavedReadingsCountUntilTheirEpochIsFinal(t *testing.T) {
-	testtool.Long(t)
-	t.Parallel()
-	known.Bug(t, "Saved readings are lost in the last seconds of their epoch", "hits are counted|has no final answer|want converged", func(t *testing.T) {
-		wantSavedReadings(t, 3, 600, 14*time.Second)
-		wantSavedReadings(t, 1, 2, 14700*ms)
-	})
 }
 
 var lateRestarts = map[string]time.Duration{"11.5 s": 11500 * ms, "12.3 s": 12300 * ms, "13 s": 13 * time.Second}
@@ -73,10 +56,7 @@ func (f *fleet) wantRoutesAfterRestart(machines []int, back time.Duration, route
 		f.Start(m, scenario.SameDisk)
 		f.until(f.Now() + 5*ms)
 	}
-	f.wantRequests(f.wantWhole(4, f.all), len(f.all), incomplete)
-	if sum, _ := hitsIn(f.readAll(4, 0).Figures); sum != routes*len(f.all) {
-		f.t.Errorf("%d of %d hits are counted", sum, routes*len(f.all))
-	}
+	f.wantSettled(4, f.all, len(f.all), routes, incomplete > 0)
 }
 
 // They are cut off while the others stop, so they adopt nothing, and have only a minority's total at the freeze.
@@ -196,22 +176,21 @@ func TestAQuickRestartAfterTheNextCloseKeepsTheLabelledReadings(t *testing.T) {
 				f.until(f.Close(4) + at)
 				running := slices.DeleteFunc(slices.Clone(f.all), func(m int) bool { return !f.Running(m) })
 				f.restartEach(running, func(m int) time.Duration { return min(time.Duration(m)*250*ms, f.Close(4)+13*time.Second-f.Now()) })
-				back := f.Now() - f.Close(4)
-				f.until(f.Deadline(4) + time.Second)
-				if sum, _ := hitsIn(f.readAll(4, 0).Figures); sum != routes*len(f.all) {
-					t.Errorf("fleet %d is back after %v, and %d of %d hits are counted", seed, back, sum, routes*len(f.all))
-				}
+				f.wantWindow(f.minutesOf(4, 4), running, counts{"hits": routes * len(f.all)})
 			}
 		})
 	})
 }
 
-// Nothing saves its summary, so it hands that over though the total is settled.
 func TestANodeWithNoDiskHandsOverASettledEpoch(t *testing.T) {
 	t.Parallel()
 	const routes, diskless = 600, 8
 	f := startWith(t, inRegions(t, ordinary, 3, 3, 3), sim.Options{
-		Unfed: true, Unchecked: true, Configure: func(m int, cfg *node.Config) { cfg.Unsaved = m == diskless },
+		Unfed: true, Unchecked: true, Configure: func(m int, cfg *node.Config) {
+			if m == diskless {
+				cfg.Book, cfg.Rows = nil, nil
+			}
+		},
 	})
 	f.until(f.midway(4))
 	for _, m := range f.all {
@@ -225,14 +204,11 @@ func TestANodeWithNoDiskHandsOverASettledEpoch(t *testing.T) {
 	for _, m := range without(f.all, diskless) {
 		f.Start(m, scenario.SameDisk)
 	}
-	f.until(f.Deadline(4) + time.Second)
-	if sum, _ := hitsIn(f.readAll(4, 0).Figures); sum != routes*len(f.all) {
-		t.Errorf("%d of %d hits are counted", sum, routes*len(f.all))
-	}
+	f.wantSettled(4, f.all, len(f.all), routes, false)
 }
 
 // A total that late might not reach all of those that ran on.
-func TestSavedReadingsThatComeBackAfterTheFreezeUnsettleNoAnswer(t *testing.T) {
+func TestANodeThatIsBackAfterTheFreezeUnsettlesNoAnswer(t *testing.T) {
 	t.Parallel()
 	for late := range 6 {
 		f := unfed(t, 3, 3)
@@ -244,6 +220,7 @@ func TestSavedReadingsThatComeBackAfterTheFreezeUnsettleNoAnswer(t *testing.T) {
 		heal()
 		f.Start(late, scenario.SameDisk)
 		f.wantRequests(f.want(4, f.all, 5, 6), 5, 0)
+		f.wantSettled(4, f.all, 6, 0, true)
 	}
 }
 
@@ -251,62 +228,37 @@ func TestSavedReadingsThatComeBackAfterTheFreezeUnsettleNoAnswer(t *testing.T) {
 const timeForAllStops = 30 * time.Second
 
 // restartWithoutTheLastDisk stops nine nodes in turn, some of them only once they have the epoch's total, and starts all again.
-// It demands every request in each node's final answer, and returns how many stops ended after the close.
-func restartWithoutTheLastDisk(t *testing.T, epoch time.Duration, afterTheClose int) (f *fleet, late int) {
-	f = startWith(t, inRegions(t, scenario.Options{Day: scenario.Lossy, Epoch: epoch}, 3, 3, 3), sim.Options{Unfed: true})
+// It demands every request in each node's window.
+func restartWithoutTheLastDisk(t *testing.T, epoch time.Duration, afterTheClose int) {
+	f := startWith(t, inRegions(t, scenario.Options{Day: scenario.Lossy, Epoch: epoch}, 3, 3, 3), sim.Options{Unfed: true})
 	f.until(f.Open(4) + 100*ms)
 	f.confirm(span(0, 8))
 	for _, m := range f.all {
 		if m == len(f.all)-afterTheClose {
 			f.until(f.Close(4) + 2*time.Second)
 		}
-		if f.stop(m); f.Now() > f.Close(4) {
-			late++
-		}
+		f.stop(m)
 	}
 	for _, m := range span(0, 8) {
 		f.Start(m, scenario.SameDisk)
 	}
 	f.Start(8, scenario.EmptyDisk)
-	f.until(f.Deadline(4) + 500*ms)
-	for _, machine := range f.all {
-		var m *summary.Metric
-		if a := f.Answer(machine, 4); a.Total != nil && a.Final {
-			m = a.Total.Summary().Metric(summary.Counter, "requests")
-		}
-		if m == nil || m.Total().Int64() != 8 {
-			known.Errorf(t, "#%d has the requests %+v", machine, m)
-		}
-	}
-	return f, late
+	f.wantSettled(4, f.all, 8, 0, true)
 }
 
 // Each node hands its readings to those that stop after it, so the last one has them all.
 func TestARestartOfTheWholeFleetOutlivesTheDiskOfTheLastToStop(t *testing.T) {
-	each(t, map[string]int{"all stop before the close": 0, "the last stops after it": 1}, func(t *testing.T, afterTheClose int) {
-		f, _ := restartWithoutTheLastDisk(t, timeForAllStops, afterTheClose)
-		f.final(4, f.all)
+	each(t, map[string]int{"all stop before the close": 0, "the last stops after it": 1, "two stop after it": 2}, func(t *testing.T, afterTheClose int) {
+		restartWithoutTheLastDisk(t, timeForAllStops, afterTheClose)
 	})
 }
 
-// Losses decide how many stops end after the close. With two, the fleet may end on two answers, as the next test shows.
 func TestStopsThatEndAboutTheCloseOutliveTheLastDisk(t *testing.T) {
 	t.Parallel()
-	if f, late := restartWithoutTheLastDisk(t, 10*time.Second, 0); late < 2 {
-		f.final(4, f.all)
-	}
+	restartWithoutTheLastDisk(t, 10*time.Second, 0)
 }
 
-// The last but one has saved a total that counts the last. The others count afresh, and the last has no saved copy.
-func TestAFleetThatRestartsBesideOneSavedTotalEndsOnOneAnswer(t *testing.T) {
-	t.Parallel()
-	known.Bug(t, "Saved readings are lost in the last seconds of their epoch", "ends on 8 of 9, and #7 on another answer", func(t *testing.T) {
-		f, _ := restartWithoutTheLastDisk(t, timeForAllStops, 2)
-		f.final(4, f.all)
-	})
-}
-
-// The new process has only its predecessor's readings, and its peers have nothing more to send.
+// The new process has no readings, and its peers have nothing more to send.
 func TestARootThatRestartsGetsTheTotalThatItMade(t *testing.T) {
 	t.Parallel()
 	for machine := range 3 {
@@ -321,7 +273,7 @@ func TestARootThatRestartsGetsTheTotalThatItMade(t *testing.T) {
 }
 
 // The new processes save their state 2 s after they start.
-func TestSavedReadingsOutliveACrashOfTheNextProcess(t *testing.T) {
+func TestAStoppedFleetsWritesOutliveACrashOfTheNextProcess(t *testing.T) {
 	t.Parallel()
 	f := unfed(t, 3, 3, 3)
 	f.until(f.Open(4) + 100*ms)
@@ -334,7 +286,7 @@ func TestSavedReadingsOutliveACrashOfTheNextProcess(t *testing.T) {
 	for _, m := range f.all {
 		f.restart(m, scenario.SameDisk)
 	}
-	f.wantRequests(f.final(4, f.all), 9, 9)
+	f.wantSettled(4, f.all, 9, 0, true)
 }
 
 // A script waits for every exit, and takes eight seconds more to start the fleet again.
@@ -365,20 +317,23 @@ func TestACrashBeforeAStopOfTheWholeFleetLeavesEightSecondsToRestart(t *testing.
 		for slices.ContainsFunc(rest, f.Running) {
 			f.until(f.Now() + 100*ms)
 		}
-		f.until(f.Now() + 8*time.Second)
+		if f.until(f.Now() + 8*time.Second); f.Now() > f.Close(4)+13500*ms {
+			t.Errorf("the fleet is back %v after the close", f.Now()-f.Close(4))
+		}
 		for _, m := range rest {
 			f.Start(m, scenario.SameDisk)
 		}
-		f.wantRequests(f.final(4, rest), len(rest), len(rest))
+		f.wantSettled(4, rest, len(rest), 0, true)
 	})
 }
 
 // All 67 nodes stop 7.3 s after a close. The first to be back meet others that are still stopping, and have an outline of that epoch's stripe.
-func TestAWholeRestartCountsAStripeAfreshThoughItsOutlineLingers(t *testing.T) {
+func TestAWholeRestartSettlesThoughAStripesOutlineLingers(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
 	s := scenario.Restarts(9335028)
 	testtool.Must(t, s.AddSeries(scenario.SeriesOptions{CounterSeries: 200, FirstReads: 5, StripeBytes: 4000}))
 	s.Thorough = true
 	play(t, s)
+	playSettling(t, scenario.SettlingRestarts(9335028))
 }
