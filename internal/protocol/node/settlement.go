@@ -143,7 +143,7 @@ func sumOfLayers(layers [][]byte) (*summary.Summary, error) {
 
 // putLive makes the live rows of what read returns, for which it decodes so many bytes.
 func (n *Node) putLive(m madeTotal, expected summary.Expectation, bytes int, read func() (*summary.Summary, error)) {
-	key := settle.Key{Source: settle.Source{Level: settle.Live, ID: ident.ID{Node: m.fingerprint}, Boot: uint32(m.lane)}, Period: settle.EpochOf(n.epochs, m.epoch)}
+	key := settle.LiveKey(n.epochs, m.epoch, uint8(m.lane), m.fingerprint)
 	var rows []settle.Row
 	n.offload(func() {
 		defer n.settlement.turns.Take(bytes)()
@@ -151,7 +151,12 @@ func (n *Node) putLive(m madeTotal, expected summary.Expectation, bytes int, rea
 		if err != nil {
 			return
 		}
-		bodies, _ := body.Live(s, expected).Split()
+		var bodies [settle.Slices][]byte
+		if m.lane == engine.Headline {
+			bodies, _ = body.Live(s, expected).Split()
+		} else {
+			bodies = body.SplitStripe(s, expected)
+		}
 		for slice, b := range bodies {
 			if key.Slice = uint8(slice); b != nil {
 				rows = append(rows, settle.Row{Key: key, Weight: uint64(max(s.Counted, 1)), Body: b})

@@ -1,6 +1,7 @@
 package past_test
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"peerstat/internal/figures/summary"
 	"peerstat/internal/protocol/node"
 	"peerstat/internal/protocol/rollcall"
+	"peerstat/internal/protocol/settle"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
 )
@@ -22,9 +24,11 @@ const (
 // fleet is a simulated fleet that the test feeds. Each machine adds its amount to every series, and observes that too.
 type fleet struct {
 	*sim.World
-	t   testing.TB
-	s   *scenario.Scenario
-	all []int
+	// spoilt is an epoch whose stripes only their holders get to keep.
+	spoilt int64
+	t      testing.TB
+	s      *scenario.Scenario
+	all    []int
 	// routesIn says how many routes an epoch has. With none, the same metrics are written without labels.
 	routesIn func(epoch int64) int
 	// wrote lists the machines whose writes were confirmed, by epoch.
@@ -47,7 +51,9 @@ func newFleet(t testing.TB, o scenario.Options, stripeBytes int) *fleet {
 func fleetOf(t testing.TB, s *scenario.Scenario, stripeBytes int) *fleet {
 	f := &fleet{t: t, s: s, wrote: map[int64][]int{}, routesIn: func(int64) int { return routes }}
 	f.World = sim.New(s, sim.Options{Engine: rollcall.New, Cores: 1, Unfed: true, NoContacts: true,
-		Configure: func(_ int, cfg *node.Config) { cfg.StripeBytes = stripeBytes }})
+		Configure: func(_ int, cfg *node.Config) {
+			cfg.StripeBytes, cfg.Rows = stripeBytes, spoilingStore{cmp.Or[settle.Store](cfg.Rows, new(settle.Memory)), f}
+		}})
 	for m := range s.Nodes {
 		f.all = append(f.all, m)
 	}

@@ -5,7 +5,7 @@
 // Each epoch comes from one of the two only (window.go).
 //
 // Of the live answers, every node archives the headlines, and whom each stripe counted. A stripe's figures stay
-// with three holders, drawn by lot, who read it like any other node (hold.go). A read fetches its epochs' records
+// with three holders, drawn by lot, who read it like any other node (hold.go), and in its live rows (rows.go). A read fetches its epochs' records
 // all at once (read.go), and adds them up (add.go, lanes.go, regions.go). An epoch of which
 // anything asked for cannot be had is left out whole, so every figure is over the same epochs.
 //
@@ -69,6 +69,11 @@ type Reader struct {
 	reads   []*read
 	windows map[uint64]*sharedWindow
 	adding  recall.Queue
+	// unheld is the newest epoch whose stripes the holders have been found to lack, and until when that is believed.
+	unheld struct {
+		epoch int64
+		until time.Duration
+	}
 }
 
 // New returns a reader.

@@ -124,6 +124,7 @@ func TestALostEpochIsMissingFromEveryFigure(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t, scenario.Options{Seed: 4, Nodes: 40, Layout: scenario.World}, oneStripe)
 	lost := f.apart(-3, -2, -1, 1)
+	f.spoilt = lost
 	f.after(lost+1, 9*second)
 	dead := f.holders(lost)
 	f.restart(dead...)

@@ -212,7 +212,7 @@ func (r *read) fetch(w want) {
 	case recent && !r.Window:
 		p.fetchRecent(w.Query, done)
 	default:
-		p.Recall.Fetch(w.Query, done)
+		p.fetchFinal(w.Query, done)
 	}
 }
 
@@ -255,7 +255,9 @@ func (r *read) take(w want, pieces [][]byte, err error) {
 		r.bytes += len(piece)
 	}
 	w.wants, w.err = w.wants-1, err
-	r.outage.note(w.Total.Epoch, err)
+	if err != nil || w.Form == recall.Regions || !r.ByRegion { // Live rows outlast an outage, but have no regions.
+		r.outage.note(w.Total.Epoch, err)
+	}
 	switch {
 	case err != nil:
 	case w.Form == recall.Regions:

@@ -104,6 +104,7 @@ func TestAWindowOutlastsAnEpochsHolders(t *testing.T) {
 			t.Parallel()
 			f := newFleet(t, scenario.Options{Seed: 5, Nodes: 40, Layout: scenario.World}, oneStripe)
 			lost := f.apart(3)
+			f.spoilt = lost
 			holders := f.holders(lost)
 			reader := slices.IndexFunc(f.all, func(m int) bool { return !slices.Contains(holders, m) })
 			before(f, lost, reader)
@@ -128,10 +129,12 @@ func TestAWindowOutlastsSingleEpochs(t *testing.T) {
 	alone := f.minuteFrom(6) + 5 // the only epoch of its minute that has stripes
 	f.routesIn = func(epoch int64) int { return 700 * int(min(max(epoch+1-alone, 0), 1)) }
 	last := alone + 150
+	f.spoilt = alone + 2
 	f.after(last, 3*second)
 	if r, _ := f.read(0, alone+2, node.Ask{}); r.Total != nil {
 		t.Fatal("no single epoch has been dropped")
 	}
+	f.want(0, alone+3, node.Ask{}, f.everyone(alone+3, alone+3))
 	f.want(0, last, node.Ask{Metrics: []string{"hits1"}, Window: 26 * time.Minute}, f.everyone(alone-5, last))
 }
 

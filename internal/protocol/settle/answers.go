@@ -107,7 +107,7 @@ func (s *Service) answersCutoff() int64 {
 
 // ReadAnswers reads the answers of the epochs from first to last, from the keepers or from the node's own store. It calls done once.
 func (s *Service) ReadAnswers(first, last int64, fromKeepers bool, done func([]Row, error)) {
-	q := Query{Shelf: AnswersShelf, From: EpochOf(s.Epochs, first).Start, To: EpochOf(s.Epochs, last).End()}
+	q := Query{Shelf: AnswersShelf, From: EpochOf(s.Epochs, first).Start, To: EpochOf(s.Epochs, last).End(), Step: Verbatim}
 	if fromKeepers {
 		s.Read(q, done)
 	} else {
@@ -115,11 +115,13 @@ func (s *Service) ReadAnswers(first, last int64, fromKeepers bool, done func([]R
 	}
 }
 
-// verbatim is Query.answer for a shelf whose rows are never added up.
+// Verbatim is the Step of a Query whose result is the shelf's rows of single epochs, as they are.
+const Verbatim = -1
+
 func (q Query) verbatim(index []entry, store Store) (rows []Row, lost []Key, err error) {
 	var keys []Key
 	for _, e := range index {
-		if _, inside := q.step(e.Period); inside {
+		if _, inside := q.step(e.Period); inside && e.Span == Epoch {
 			keys = append(keys, e.Key)
 		}
 	}

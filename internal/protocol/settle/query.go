@@ -111,7 +111,7 @@ func (s *Service) readLocal(q Query, done func([]Row, error)) {
 }
 
 func (q Query) answer(index []entry, store Store, figures Figures) (result []Row, lost []Key, err error) {
-	if q.Shelf == AnswersShelf {
+	if q.Step == Verbatim {
 		return q.verbatim(index, store)
 	}
 	part := func(k Key) Period {

@@ -126,6 +126,11 @@ func OwnKey(id ident.ID, boot uint32, epochs clock.Epochs, epoch int64) Key {
 	return Key{Source{ID: id, Boot: boot}, MinuteOf(epochs, epoch)}
 }
 
+// LiveKey returns the key of slice 0 of the total that a lane has made of an epoch.
+func LiveKey(epochs clock.Epochs, epoch int64, lane uint8, fingerprint uint64) Key {
+	return Key{Source{Level: Live, ID: ident.ID{Node: fingerprint}, Boot: uint32(lane)}, EpochOf(epochs, epoch)}
+}
+
 // Compare orders keys by span, then start, then source.
 func (k Key) Compare(o Key) int {
 	if k.Period != o.Period {

@@ -205,6 +205,9 @@ func decodeHead(encoded []byte) (b *Body, isWindow bool, r *wire.Reader) {
 
 // Decode reads what Bytes returned, with only the metrics of some names, or all if none is given.
 func Decode(encoded []byte, names ...string) (b *Body, err error) {
+	if isStripe(encoded) {
+		return decodeStripe(encoded, names)
+	}
 	b, isWindow, r := decodeHead(encoded)
 	if isWindow {
 		b.window, err = summary.DecodeWindow(r.Rest(), names...)

@@ -1,0 +1,96 @@
+package past
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"peerstat/internal/figures/summary"
+	"peerstat/internal/protocol/recall"
+	"peerstat/internal/protocol/settle"
+	"peerstat/internal/protocol/settle/body"
+)
+
+// Live rows are read rowsPage epochs at a time, so that neighbouring epochs share a read.
+const rowsPage = 8
+
+// fetchFinal fetches a stripe's total from its holders, who are quick to find and spread over the fleet, or else from its live rows,
+// which are on disk. To search in vain takes seconds, so epochs as old as one that only the rows had are read from those first.
+func (p *Reader) fetchFinal(q recall.Query, done func([][]byte, error)) {
+	epoch := q.Total.Epoch
+	if epoch <= p.unheld.epoch && p.Now.Mono < p.unheld.until {
+		p.fetchRows(q, func(layers [][]byte, err error) {
+			if err == nil {
+				done(layers, nil)
+				return
+			}
+			if !errors.Is(err, recall.ErrNotHeld) {
+				p.unheld.until = 0
+			}
+			p.Recall.Fetch(q, done)
+		})
+		return
+	}
+	p.Recall.Fetch(q, func(layers [][]byte, unheld error) {
+		if !errors.Is(unheld, recall.ErrNotHeld) || p.Recall.Link.Strained() { // Under strain, holders seem silent.
+			done(layers, unheld)
+			return
+		}
+		p.fetchRows(q, func(layers [][]byte, err error) {
+			if err != nil {
+				done(nil, unheld)
+				return
+			}
+			p.unheld.epoch, p.unheld.until = max(p.unheld.epoch, epoch|(rowsPage-1)), p.Now.Mono+2*readFor
+			done(layers, nil)
+		})
+	})
+}
+
+// fetchRows reads a stripe's total from its live rows, as one layer. Slice 0 says which other slices there are.
+func (p *Reader) fetchRows(q recall.Query, done func([][]byte, error)) {
+	p.fetchSlice(q, 0, func(first *summary.Summary, counts *body.Body, failure error) {
+		parts, left := []*summary.Summary{first}, 1
+		end := func() {
+			var layer []byte
+			switch left--; {
+			case left > 0:
+			case failure != nil:
+				done(nil, failure)
+			default:
+				p.Recall.Offload(func() { layer = summary.Rejoin(parts).Append(nil) }, func() { done([][]byte{layer}, nil) })
+			}
+		}
+		for _, slice := range summary.SlicesOf(q.Names) {
+			if failure == nil && slice > 0 && counts.HasSlice(slice) {
+				left++
+				p.fetchSlice(q, slice, func(part *summary.Summary, _ *body.Body, err error) {
+					parts, failure = append(parts, part), cmp.Or(failure, err)
+					end()
+				})
+			}
+		}
+		end()
+	})
+}
+
+func (p *Reader) fetchSlice(q recall.Query, slice int, done func(*summary.Summary, *body.Body, error)) {
+	first, key := q.Total.Epoch&^(rowsPage-1), settle.LiveKey(p.Epochs, q.Total.Epoch, uint8(q.Lane), q.Version)
+	key.Slice = uint8(slice)
+	page := settle.Query{Shelf: key.Shelf(), From: settle.EpochOf(p.Epochs, first).Start, To: settle.EpochOf(p.Epochs, first+rowsPage).Start, Step: settle.Verbatim}
+	p.Settled(page, func(rows []settle.Row, err error) {
+		at := slices.IndexFunc(rows, func(row settle.Row) bool { return row.Key == key })
+		if at < 0 {
+			done(nil, nil, cmp.Or(err, recall.ErrNotHeld))
+			return
+		}
+		var part *summary.Summary
+		var counts *body.Body
+		p.Recall.Offload(func() { part, counts, err = body.ReadStripe(rows[at].Body) }, func() {
+			if err == nil && (part.Fingerprint != q.Version || part.Epoch != q.Total.Epoch) {
+				err = recall.ErrNotHeld
+			}
+			done(part, counts, err)
+		})
+	})
+}

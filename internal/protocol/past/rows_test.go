@@ -1,0 +1,48 @@
+package past_test
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"peerstat/internal/figures/summary"
+	"peerstat/internal/protocol/node"
+	"peerstat/internal/protocol/settle"
+	"peerstat/lab/scenario"
+)
+
+func TestLabelledMetricsOfSingleEpochsOutlastACrashOfTheWholeFleet(t *testing.T) {
+	t.Parallel()
+	for name, stripeBytes := range map[string]int{"one stripe": oneStripe, "many": smallStripes} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFleet(t, scenario.Options{Seed: 12, Nodes: 6, Day: scenario.Lossy}, stripeBytes)
+			f.after(22, 3*second)
+			before := f.want(0, 5, node.Ask{}, f.everyone(5, 5)).Figures.Summaries
+			for _, m := range f.all {
+				f.Kill(m)
+				f.Start(m, scenario.SameDisk)
+			}
+			f.after(25, 3*second)
+			after := f.want(1, 5, node.Ask{}, f.everyone(5, 5)).Figures.Summaries
+			if !slices.EqualFunc(before, after, func(a, b *summary.Summary) bool { return bytes.Equal(a.Append(nil), b.Append(nil)) }) {
+				t.Error("the final answer has changed")
+			}
+			f.want(2, 19, node.Ask{Metrics: []string{"hits1"}}, f.everyone(19, 19))
+			f.want(3, 20, node.Ask{Window: 180 * second, Live: true}, f.everyone(3, 20))
+		})
+	}
+}
+
+// spoilingStore loses the figures in the stripes' live rows of the fleet's spoilt epoch.
+type spoilingStore struct {
+	settle.Store
+	fleet *fleet
+}
+
+func (s spoilingStore) Put(row settle.Row) {
+	if f := s.fleet; row.Level == settle.Live && row.Boot != 0 && row.Period == settle.EpochOf(f.s.Calendar(), f.Base()+f.spoilt) {
+		row.Body = nil
+	}
+	s.Store.Put(row)
+}
