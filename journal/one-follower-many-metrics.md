@@ -19,3 +19,8 @@ The flags and the agent's file both fill in that description.
 | What if the log does not exist yet? | The agent waits, and reads it from its first line if it is new and under 64 KiB. | Always from the start would count a month of lines when a disk is mounted late. |
 
 None of the other ways was built.
+
+## What it saves
+
+A million of nginx's lines went through `--stdin`, into latency by route, requests by status and bytes. One command took 4.9 and 5.7 s of CPU, and one for each metric took 9.8 and 9.9 s together.
+Those are two alternating runs on a busy virtual machine, and leave out the agent's share.

@@ -34,3 +34,14 @@ It answers 503 until it knows, which as a rule is within the epoch that the agen
 Late growth could now settle at its own time, so that no epoch is too high. But the sum of final answers, which is `peerstat_fleet_total`, would then lose up to an interval of every sender at each deploy, with nothing in Prometheus to show it.
 The followers' limit of two minutes was tried next. It took up to 3.6% from the answers of a run in which a sender of the default interval had paused, in 5 of the tests' cases of that.
 With five minutes, the time for which senders retry, no such test changes. A report of a day's growth now puts 309 of its 86,400 into the live epoch, where it put all.
+
+## On real agents
+
+One of five agents had a follower of its own, a `record --follow`, and a feeder that repeated each write twenty writes later. Every few seconds it was killed, or stopped and moved to a new or an earlier folder.
+Two of the first four runs were wrong, by up to 19 doubled writes and 18,207 lost lines of 377,706. There were two causes.
+
+- A row that is rebuilt after a crash has no marks of its last epoch. If the next process stopped before its feeders wrote, it left no mark or position either. Now it passes on what it inherited.
+- A stop on a busy host did not wait for its last row, since its disk had it. The stop has since been rebuilt, and does.
+
+With both mended, seven runs with 194 restarts were exact. So were both followers through 33 power cuts, made by cutting 0.4 s off the log.
+When the folder changed after kills too, writes were lost with their disks, and one of three runs doubled 22,032 lines. The likely cause is an abandoned folder that came back, and delivered what had meanwhile been read again. No keeper could have known of it.
