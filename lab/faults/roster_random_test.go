@@ -46,9 +46,9 @@ type truth struct {
 	since []time.Duration
 	cut   []int
 	heal  func()
-	// judged is the last epoch whose answer has been checked. Those up to healed may be the other side's.
-	judged, healed int64
-	log            []string
+	// judged is the last epoch whose answer has been checked. Those up to healed may be the other side's, and up to amnesia one's that knew nothing.
+	judged, healed, amnesia int64
+	log                     []string
 }
 
 func (f *truth) note(format string, args ...any) {
@@ -81,6 +81,9 @@ func (f *truth) running(region int) int {
 
 // least is the nodes that have neither ended nor had time to age out, and the recent stops that no newcomer can have replaced.
 func (f *truth) least(region int) int {
+	if f.judged <= f.amnesia {
+		return 0
+	}
 	from := f.judged - roster.StopEpochs + 2
 	owed := f.count(region, func(o *named) bool {
 		seen := o.lastSure
@@ -187,6 +190,10 @@ func (f *truth) toggleCut() {
 	if f.heal != nil {
 		f.note("heal")
 		f.heal()
+		// A side whose processes are all newer than the cut may have no memory of the fleet.
+		if !slices.ContainsFunc(f.cut, func(m int) bool { return f.isUp(m) && f.on[m].beforeCut > f.At(f.since[m]) }) {
+			f.amnesia = f.At(f.Now())
+		}
 		for _, m := range f.cut {
 			f.since[m] = f.Now()
 		}

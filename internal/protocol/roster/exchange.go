@@ -22,6 +22,8 @@ const (
 	bucketSize, maxBucketBits = 16, 8
 	// compareAfter is how long a node waits for the rest of a roll before it takes its digest to differ from a peer's.
 	compareAfter = time.Second
+	// newcomerTries is how many peers a new copy asks for the names from before it, since the first may be as new.
+	newcomerTries = 4
 )
 
 // turn is a part's place in an exchange. Numbers are part of the wire format.
@@ -258,7 +260,9 @@ func (r *Roster) takePart(h *held, p part, flags int, epoch int64) (answer part,
 		own = h.digests(epoch, detailFor(flags), p.bits())
 	}
 	if p.turn >= answering {
-		h.behind, r.exchanges.tries = false, 0
+		if h.behind = h.behind && h == r.home && r.exchanges.tries < newcomerTries && r.lacksOlderNames(h); h == r.home && !h.behind {
+			r.exchanges.tries = 0
+		}
 		r.exchanges.owed = r.exchanges.owed && h != r.home
 	}
 	switch same := slices.Equal(own, p.digests); {

@@ -243,8 +243,21 @@ func (r *Roster) tallyOf(h *held, epoch int64) tally {
 // hasAllNames reports whether a copy has had as many names as its region's floor counts, or its share of them.
 func (r *Roster) hasAllNames(h *held) bool {
 	r.tallyOf(h, r.closed)
+	return h.known >= r.shareOf(h)
+}
+
+// lacksOlderNames reports whether a copy that has never been right has too few names from when its region's floor was set.
+func (r *Roster) lacksOlderNames(h *held) bool {
+	return h.version == 0 && h.tally(h.epochOf(r.of(h.region()).changed), clock.Never).expected < r.shareOf(h)
+}
+
+// shareOf returns how many of its region's floor a block is sure to have.
+func (r *Roster) shareOf(h *held) int {
 	floor := r.of(h.region()).Expected
-	return h.known >= floor || !h.isWhole() && h.known >= floor>>h.prefix.Depth()*3/4
+	if h.isWhole() {
+		return floor
+	}
+	return floor >> h.prefix.Depth() * 3 / 4
 }
 
 // silentEpochs is how many of a majority's totals must lack a node for it to age out.
