@@ -229,6 +229,13 @@ func TestNewcomersTakeOverAcrossTheBlocksOfALargeRegion(t *testing.T) {
 		t.Errorf("%d have departed", a.Departed)
 	}
 	f.wantMembers(30, roster.Query{Limit: 4, State: roster.Silent}, span(3, 3+crashed)...)
+
+	// The blocks become one.
+	for _, m := range span(600, 680) {
+		f.Leave(m)
+	}
+	f.want(f.At(f.Now())+3, rest, nodes-crashed-86, nodes-86)
+	f.wantMembers(30, roster.Query{Limit: 4, State: roster.Silent}, span(3, 3+crashed)...)
 }
 
 func TestNewcomersToARegionThatIsCutOffAddToItAtOnce(t *testing.T) {

@@ -3,6 +3,7 @@ package roster
 import (
 	"math/bits"
 	"slices"
+	"sort"
 	"time"
 
 	"peerstat/internal/base/clock"
@@ -209,6 +210,17 @@ func (r *Roster) push(h *held) {
 	}
 	h.pushed = pushed{r.closed, p.digests[0]}
 	r.toKeepers(h.prefix, keepers, p)
+}
+
+// passLabels gives those of a block that is split or widened to the keepers of the blocks that replace it.
+func (r *Roster) passLabels(old *held) {
+	rest := slices.DeleteFunc(slices.Clone(old.entries), func(e entry) bool { return e.label == nil })
+	for len(rest) > 0 {
+		next := block{prefix: r.blockOf(ident.ID{Region: old.region(), Node: uint64(rest[0].key)})}
+		n := sort.Search(len(rest), func(i int) bool { return !next.has(rest[i].key) })
+		r.toKeepers(next.prefix, keepers, part{prefix: next.prefix, entries: rest[:n]})
+		rest = rest[n:]
+	}
 }
 
 // toKeepers routes a part to the first few keepers of its block.
