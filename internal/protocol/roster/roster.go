@@ -248,7 +248,8 @@ func (r *Roster) hasAllNames(h *held) bool {
 
 // lacksOlderNames reports whether a copy that has never been right has too few names from when its region's floor was set.
 func (r *Roster) lacksOlderNames(h *held) bool {
-	return h.version == 0 && h.tally(h.epochOf(r.of(h.region()).changed), clock.Never).expected < r.shareOf(h)
+	set := r.of(h.region()).changed // That of an earlier release has no date.
+	return h.version == 0 && set > 0 && h.tally(h.epochOf(set), clock.Never).expected < r.shareOf(h)
 }
 
 // shareOf returns how many of its region's floor a block is sure to have.
