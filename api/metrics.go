@@ -55,11 +55,15 @@ type Spread struct {
 	Quantiles []Quantile `json:"quantiles"`
 	// Shares come with le=.
 	Shares []Share `json:"shares,omitempty"`
+	// Tail comes with by=, on the metric and on each region's share of it. TailShare is a group's or a region's share of that tail.
+	Tail      *Tail      `json:"tail,omitzero"`
+	TailShare *TailShare `json:"tail_share,omitzero"`
 	// Top lists up to five nodes with a gauge's highest readings, highest first. It comes with by=region.
 	Top []NodeReading `json:"top,omitempty"`
 	// Other holds what was folded, and the groups beyond top=. With Groups it adds up to the metric.
 	Other *Spread `json:"other,omitzero"`
-	// Groups come with by=, the highest Count first, or with sort= the highest quantile.
+	// Groups come with by=, the highest Count first, or with sort= the highest quantile or share of the tail.
+	// With by=node, a metric that has no such label lists its highest nodes, by the labels node and region, and has no Other.
 	Groups []Spread `json:"groups,omitzero"`
 }
 
@@ -87,6 +91,22 @@ type Share struct {
 	High  float64 `json:"high"`
 	// Bucket is set when Le falls inside one of a histogram's buckets that has values.
 	Bucket *Bucket `json:"bucket,omitzero"`
+}
+
+// Tail is a metric's highest values in the whole answer: those from its Q-quantile up.
+type Tail struct {
+	Q float64 `json:"q"`
+	// From is the lowest value in the tail. A histogram's tail is the buckets above From, which is null if that is all of them.
+	From *float64 `json:"from"`
+	// UnlistedAtMost comes with Groups. Every group with a larger share of the tail is among them.
+	UnlistedAtMost *float64 `json:"unlisted_at_most,omitzero"`
+}
+
+// TailShare is the share of a Tail's values that belong to a group. The truth is from Low to High.
+type TailShare struct {
+	Share float64 `json:"share"`
+	Low   float64 `json:"low"`
+	High  float64 `json:"high"`
 }
 
 // Bucket has the nearest limits at which a histogram's share is exact. An end that has none is nil.

@@ -39,11 +39,16 @@ type Query struct {
 	// OfCounted makes MinCoverage a share of the counted nodes, so that each side of a partition can meet it.
 	OfCounted bool
 	// Match keeps only the series that pass these PromQL matchers, such as `status=~"5..",route!="/"`.
+	// One on region keeps only those regions' nodes.
 	Match string
 	// By gives each metric its groups by these labels. The name "region" is the same as ByRegion.
+	// The name "node" alone gives the highest nodes of a metric that has quantiles and no such label.
 	By []string
 	// Sort orders groups and regions by this quantile, highest first. Without it the heaviest groups come first.
 	Sort *float64
+	// SortByTail orders them by their shares of the tail instead: the readings from the quantile Tail up, or without it from p99.
+	SortByTail bool
+	Tail       *float64
 	// Top keeps only so many of the first groups.
 	Top int
 	// Window, up to 35 days, asks for figures over that span, ending with End, Epoch or the newest epoch.
@@ -110,6 +115,12 @@ func (q Query) request(route string) request {
 	if q.Sort != nil {
 		r.query.Set("sort", strconv.FormatFloat(*q.Sort, 'g', -1, 64))
 	}
+	if q.SortByTail {
+		r.query.Set("sort", "tail")
+	}
+	if q.Tail != nil {
+		r.query.Set("tail", strconv.FormatFloat(*q.Tail, 'g', -1, 64))
+	}
 	if q.Top != 0 {
 		r.query.Set("top", strconv.Itoa(q.Top))
 	}
@@ -125,7 +136,7 @@ func (q Query) request(route string) request {
 	if q.Live {
 		r.query.Set("settled", "false")
 	}
-	if q.ByRegion || len(q.By) > 0 || q.Window != 0 {
+	if q.ByRegion || len(q.By) > 0 || q.Match != "" || q.Window != 0 {
 		r.wait += gathering
 	}
 	if q.Own {

@@ -27,9 +27,7 @@ func (h Histogram) Query(q float64) Quantile {
 		q = 0
 	}
 	list := h.boundaries
-	first, last := sketch.Bracket(q, h.count)
-	low := sort.Search(len(list), func(i int) bool { return list[i].most >= first }) - 1
-	high := sort.Search(len(list), func(i int) bool { return list[i].least >= last })
+	low, high := h.bracket(q)
 	if low >= 0 {
 		got.Low = plain(list[low].le)
 	}
@@ -48,6 +46,14 @@ func (h Histogram) Query(q float64) Quantile {
 		}
 	}
 	return got
+}
+
+// bracket returns the places of the boundaries around the q-quantile. Either may be just outside the list.
+func (h Histogram) bracket(q float64) (low, high int) {
+	list := h.boundaries
+	first, last := sketch.Bracket(q, h.count)
+	return sort.Search(len(list), func(i int) bool { return list[i].most >= first }) - 1,
+		sort.Search(len(list), func(i int) bool { return list[i].least >= last })
 }
 
 // Share returns the share of the readings at or below le, which may be infinite.

@@ -11,6 +11,7 @@ import (
 	"time"
 	"unicode"
 
+	"peerstat/internal/figures/match"
 	"peerstat/internal/figures/summary"
 )
 
@@ -22,7 +23,7 @@ const (
 	maxWait = 3 * time.Hour
 )
 
-// Parse reads a URL's query string. Every route takes q, metric, by, match, sort, top, window, settled and le, and
+// Parse reads a URL's query string. Every route takes q, metric, by, match, sort, tail, top, window, settled and le, and
 // this one also those in extra. Any other is refused: a misspelt min_coverage that was ignored would
 // pass answers that it was meant to stop. Without a q, Quantiles is nil.
 func Parse(raw string, extra ...string) (Query, error) {
@@ -32,7 +33,7 @@ func Parse(raw string, extra ...string) (Query, error) {
 		return q, fmt.Errorf("bad query: %w", err)
 	}
 	delete(values, "_") // what libraries add to defeat caches
-	known := append([]string{"q", "metric", "by", "match", "sort", "top", "window", "settled", "le"}, extra...)
+	known := append([]string{"q", "metric", "by", "match", "sort", "tail", "top", "window", "settled", "le"}, extra...)
 	for name := range values {
 		if !slices.Contains(known, name) {
 			return q, fmt.Errorf("unknown parameter %.64q: this route takes %s", name, strings.Join(known, ", "))
@@ -53,6 +54,10 @@ func Parse(raw string, extra ...string) (Query, error) {
 			}
 		}
 	}
+	isRegion := func(m match.Matcher) bool { return m.Label == summary.RegionLabel }
+	q.Regions = slices.DeleteFunc(slices.Clone(q.Match), func(m match.Matcher) bool { return !isRegion(m) })
+	q.Match = slices.DeleteFunc(q.Match, isRegion)
+	q.ByNode = slices.Equal(q.By, []string{summary.NodeLabel}) && len(q.Match) == 0 && !q.HeldOnly
 	return q, q.check()
 }
 
@@ -72,10 +77,12 @@ func (q *Query) check() error {
 		return fmt.Errorf("too many values of le: the limit is %d", maxNumbers)
 	case q.Top > 0 && len(q.By) == 0:
 		return errors.New("top keeps the first groups: name their labels too, as in by=route")
-	case q.Sort != nil && len(q.By) == 0 && !q.ByRegion:
+	case q.Sorted() && len(q.By) == 0 && !q.ByRegion:
 		return errors.New("sort orders groups: name their labels too, as in by=route")
-	case q.HeldOnly && (q.ByRegion || q.Window > 0):
-		return errors.New("held_only fetches nothing, so it takes no window and no by=region")
+	case q.Tail != nil && len(q.By) == 0 && !q.ByRegion:
+		return errors.New("tail says what groups have shares of: name their labels too, as in by=route")
+	case q.HeldOnly && (q.MayNeedRegions() || q.Window > 0):
+		return errors.New("held_only fetches nothing, so it takes no window and no by=region, nor a match on region")
 	case q.Own && q.Window > 0:
 		return errors.New("own and window exclude each other: a node keeps its own readings only for the newest epochs")
 	}
@@ -137,11 +144,11 @@ func (q *Query) set(name, text string) (err error) {
 	case "limit":
 		q.Limit, err = positive(text)
 	case "sort":
-		v, err := Fraction(text)
-		if err != nil {
-			return errors.New("want a quantile, such as p99 or 0.99")
+		if q.SortByTail = text == "tail"; !q.SortByTail {
+			q.Sort, err = quantile(text, ", or tail")
 		}
-		q.Sort = &v
+	case "tail":
+		q.Tail, err = quantile(text, "")
 	case "top":
 		q.Top, err = positive(text)
 	case "region_counts":
@@ -192,7 +199,7 @@ func (q *Query) addMatch(text string) error {
 		// No series has these labels, so the answer would be a silent zero.
 		switch m.Label {
 		case "region":
-			return errors.New("a region is not a label: ask for by=region. A source's own label of that name is exported_region")
+			continue
 		case "metric", "__name__":
 			return errors.New("a metric's name is not a label: ask for metric=NAME")
 		}
@@ -216,6 +223,14 @@ func fraction(text, example string) (float64, error) {
 		return v, nil
 	}
 	return 0, errors.New("want a number from 0 to 1, such as " + example)
+}
+
+func quantile(text, otherwise string) (*float64, error) {
+	v, err := Fraction(text)
+	if err != nil {
+		return nil, errors.New("want a quantile, such as p99 or 0.99" + otherwise)
+	}
+	return &v, nil
 }
 
 // Fraction reads 0.99, p99 or 99%.

@@ -25,7 +25,7 @@ func TestQueriesAsPeopleWriteThem(t *testing.T) {
 var badQueries = map[string]string{
 	"by=": "labels", "by=a+b": "commas", "by=le": "exported_le", "top=0&by=a": "from 1", "top=1": "by=", "top=1&by=region": "by=",
 	"window=5": "unit", "window=36d": "35d", "window=61m&settled=false": "1h", "window=1m&own=true": "exclude", "le=Inf": "finite", "le=250ms": "number",
-	"coverage_of=all": "counted", "match=a=b": "quotes", `match=region="fra"`: "by=region", `match=__name__="m"`: "metric=",
+	"coverage_of=all": "counted", "match=a=b": "quotes", "tail=p99": "by=", "by=a&sort=slow": "or tail", `match=__name__="m"`: "metric=",
 	"le=1" + strings.Repeat(",1", maxNumbers): "too many", "match=" + url.QueryEscape(`a=~"`+strings.Repeat("x{999}", 20)+`"`): "too large",
 }
 

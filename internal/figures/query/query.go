@@ -32,11 +32,18 @@ type Query struct {
 	Metrics []string
 	// Match keeps only some of each metric's series.
 	Match match.Set
+	// Regions keeps only the nodes of the regions whose names pass.
+	Regions match.Set
 	// By names the labels to group by. The breakdown by region is not one of them.
 	By       []string
 	ByRegion bool
+	// ByNode gives the highest nodes of each metric that has quantiles and no label node. By has only that name then, and Match is empty.
+	ByNode bool
 	// Sort orders groups and regions by this quantile, highest first. Without it the heaviest groups come first.
 	Sort *float64
+	// SortByTail orders them by their shares of the tail instead, which is the readings from the quantile Tail up. See TailQuantile.
+	SortByTail bool
+	Tail       *float64
 	// Top keeps only the first groups; 0 is all.
 	Top       int
 	Quantiles []float64
@@ -63,6 +70,23 @@ var (
 	ErrBusy     = errors.New("this agent's memory for answers is in use: try again, or ask another node")
 	ErrTooLarge = errors.New("the answer is too large")
 )
+
+// TailQuantile returns the quantile at which the tail begins.
+func (q Query) TailQuantile() float64 {
+	if q.Tail == nil {
+		return 0.99
+	}
+	return *q.Tail
+}
+
+// Sorted reports whether groups are in another order than the heaviest first.
+func (q Query) Sorted() bool { return q.Sort != nil || q.SortByTail }
+
+// MayNeedRegions reports whether the answer may have to be made from the breakdown by region.
+func (q Query) MayNeedRegions() bool { return q.ByRegion || q.ByNode || len(q.Regions) > 0 }
+
+// Matchers returns the text of Match and Regions together.
+func (q Query) Matchers() string { return slices.Concat(q.Match, q.Regions).String() }
 
 // Names returns the names that Metrics stands for, given which names an answer has.
 func (q Query) Names(has func(name string) bool) []string {
@@ -96,7 +120,7 @@ func (q Query) Candidates() []string {
 
 // Size estimates the bytes that holding q takes.
 func (q Query) Size() int {
-	size := q.Match.Size() + 8*(len(q.Quantiles)+len(q.Limits))
+	size := q.Match.Size() + q.Regions.Size() + 8*(len(q.Quantiles)+len(q.Limits))
 	// An entry may stand for thousands of names, of which the reader and the node each keep a list.
 	const nameBytes = 64
 	for _, name := range slices.Concat(q.Names(func(string) bool { return false }), q.Metrics, q.By) {

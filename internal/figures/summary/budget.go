@@ -15,12 +15,23 @@ type demand struct {
 	folded, established bool
 }
 
+// budgets are how many series of a kind stay exact, and how many the metrics that do not fit among those share.
+type budgets struct{ exact, folded int }
+
+func (k Kind) nodeSeries() budgets {
+	return cmp.Or(kinds[k].nodeSeries, budgets{k.NodeLimit(), k.NodeLimit()})
+}
+
+func (k Kind) networkSeries() budgets {
+	return cmp.Or(kinds[k].networkSeries, budgets{k.NetworkLimit(), k.NetworkLimit()})
+}
+
 // allot returns the demands that have to be cut, each with its new extra.
 //
 // Metrics stay as they are while they fit the budget: those that were never folded first,
 // then the established, then the smallest. The others share a second budget equally. So a
 // label with a million values takes nothing from the metrics that fit without it.
-func allot(demands []demand, budget int) (cut []demand) {
+func allot(demands []demand, b budgets) (cut []demand) {
 	order := func(d demand) int {
 		switch {
 		case d.folded:
@@ -32,9 +43,9 @@ func allot(demands []demand, budget int) (cut []demand) {
 	}
 	slices.SortStableFunc(demands, func(a, b demand) int { return cmp.Or(order(a)-order(b), a.extra-b.extra) })
 	var rest []demand
-	room := budget
+	room, budget := b.exact, b.folded
 	for _, d := range demands {
-		if d.extra <= room {
+		if d.extra <= room && (!d.folded || d.extra <= b.folded) {
 			room -= d.extra
 		} else {
 			rest = append(rest, d)
@@ -52,7 +63,7 @@ func allot(demands []demand, budget int) (cut []demand) {
 }
 
 // fold brings each kind's series within its budget.
-func (s *Summary) fold(budget func(Kind) int, p plan) {
+func (s *Summary) fold(budget func(Kind) budgets, p plan) {
 	var demands [knownKinds][]demand
 	for i := range s.Metrics {
 		if m := &s.Metrics[i]; m.Series != nil {
@@ -111,7 +122,7 @@ func (m *Metric) foldSeries(series []Series, room int, p plan) []Series {
 	for i := range series {
 		labels[i], weights[i] = series[i].Labels, series[i].weight
 	}
-	m.folds = foldLabels(labels, weights, m.folds, room)
+	m.folds = foldLabels(labels, weights, ceilingsOf(m.Kind, len(series), func(i int) Figures { return series[i].Figures }), m.folds, room)
 
 	changed := 0
 	for i := range series {
@@ -217,7 +228,14 @@ type bulk struct {
 func (b *bulk) add(m *Metric) *bulk {
 	b.metrics, b.marks = b.metrics+1, b.marks+len(m.senders.marks)
 	for _, f := range m.folds {
-		b.credits += 3 + len(f.credits)
+		b.credits += 3 + len(f.credits) + len(f.tail)
+	}
+	if r := m.ranking; r != nil && !m.ranksOnlyItself() {
+		b.credits += 1 + len(r.rest.stairs)
+		for i := range r.nodes {
+			b.marks += len(r.nodes[i].name)
+			b.addFigures(&r.nodes[i].Figures)
+		}
 	}
 	if m.Series == nil {
 		b.addFigures(&m.Figures)
@@ -256,9 +274,14 @@ func (s *Summary) pairs() (n int) {
 
 // Size estimates the bytes that the metric adds to an encoded summary.
 func (m *Metric) Size() int {
-	size := 4 + len(m.Name) + 16*len(m.Top) + len(m.senders.marks)
+	return m.sizeInTotal() + m.rankingSize()
+}
+
+// sizeInTotal is Size without the ranking, which the fleet's total lacks.
+func (m *Metric) sizeInTotal() int {
+	size := 4 + len(m.Name) + len(m.senders.marks)
 	for _, f := range m.folds {
-		size += 2 * len(f.credits)
+		size += 2*len(f.credits) + 8*len(f.tail)
 	}
 	if m.Series == nil {
 		return size + m.figuresSize()
@@ -291,6 +314,9 @@ func (s *Summary) Memory() int {
 		}
 		for j := range m.Series {
 			bytes += len(m.Series[j].Labels.text)
+		}
+		if m.ranking != nil {
+			bytes += (perSeries + perSpread) * len(m.ranking.nodes)
 		}
 		for _, f := range m.folds {
 			bytes += perCredit * len(f.credits)

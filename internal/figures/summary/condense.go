@@ -12,7 +12,7 @@ func Bulky(batches []*Batch) bool {
 		for i := range b.prepared {
 			kind := b.prepared[i].Kind
 			cost[kind] += b.Labels.cost()
-			if cost[kind] > 2*kind.NodeLimit() {
+			if cost[kind] > 2*kind.nodeSeries().folded {
 				return true
 			}
 		}

@@ -36,6 +36,9 @@ func Decode(b []byte) (*Summary, error) {
 	if flags&hasSenders != 0 {
 		s.readSenders(r)
 	}
+	if flags&hasTails != 0 && r.Err() == nil {
+		d.readTails()
+	}
 	if r.Len() > 0 && r.Byte() == clocksTag {
 		s.Clocks = Clocks(r.Bytes(5 * len(clockCounts{})))
 	}
@@ -189,35 +192,6 @@ func (d *decoder) readFolds(weight uint128) (folds []fold) {
 		folds = append(folds, f)
 	}
 	return folds
-}
-
-func (d *decoder) readTop(m *Metric) {
-	r := d.r
-	n := r.Int(min(TopNodes, m.Nodes))
-	if n == 0 {
-		return
-	}
-	m.Top = make([]NodeValue, n)
-	for i := range m.Top {
-		top := &m.Top[i]
-		switch code := r.Int(ident.MaxName<<1 | 1); {
-		case code&1 != 0:
-			top.Node = string(r.Take(code >> 1))
-			d.nodes = append(d.nodes, top.Node)
-		case code > 0 && code>>1 <= len(d.nodes):
-			top.Node = d.nodes[len(d.nodes)-code>>1]
-		default:
-			r.Fail("unknown top node")
-		}
-		if i > 0 || m.Series != nil {
-			top.Value = readNumber(r, r.Uvarint())
-		} else {
-			top.Value = m.Max()
-		}
-	}
-	if !slices.IsSortedFunc(m.Top, compareTop) {
-		r.Fail("top nodes out of order")
-	}
 }
 
 func (s *Summary) readAbsences(r *wire.Reader) {

@@ -2,7 +2,6 @@ package summary
 
 import (
 	"encoding/binary"
-	"slices"
 
 	"peerstat/internal/base/ident"
 	"peerstat/internal/base/wire"
@@ -20,14 +19,11 @@ func (k Kind) inFlags() int { return int(k&3 | k>>2<<6) }
 
 func kindIn(flags byte) Kind { return Kind(flags&3 | flags>>6<<2) }
 
-// recentNodes is how many top nodes a later gauge can refer back to.
-const recentNodes = 63
-
 // Append appends the summary's encoding, at most MaxSize bytes.
 func (s *Summary) Append(b []byte) []byte {
 	e := encoder{context: context{summary: s}, pairs: newPairWriter(s.Metrics)}
 	defer e.pairs.release()
-	flags := isHeadline*oneIf(s.headline) | hasLabels*oneIf(e.pairs != nil && len(e.pairs.pairs) > 0) |
+	flags := isHeadline*oneIf(s.headline) | hasLabels*oneIf(e.pairs != nil && len(e.pairs.pairs) > 0) | hasTails*oneIf(e.needsTails()) |
 		hasAbsences*oneIf(s.cuts != nil || len(s.Dropped) > 0 || s.MoreDropped) | hasSenders*oneIf(s.metricsWithSenders() > 0)
 	b = s.appendHead(b, flags)
 	if flags&hasLabels != 0 {
@@ -42,6 +38,9 @@ func (s *Summary) Append(b []byte) []byte {
 	}
 	if flags&hasSenders != 0 {
 		b = s.appendSenders(b)
+	}
+	if flags&hasTails != 0 {
+		b = e.appendTails(b)
 	}
 	if s.Clocks != "" {
 		b = wire.AppendBytes(append(b, clocksTag), string(s.Clocks))
@@ -114,23 +113,6 @@ func (e *encoder) appendFolds(b []byte, folds []fold) []byte {
 		for _, c := range f.credits {
 			id := e.pairs.nextID()
 			b, previous = f.floor.minus(c.amount).append(binary.AppendVarint(b, int64(id-previous))), id
-		}
-	}
-	return b
-}
-
-func (e *encoder) appendTop(b []byte, m *Metric) []byte {
-	b = wire.AppendInt(b, len(m.Top))
-	for i, top := range m.Top {
-		// A node that tops several gauges is spelt once.
-		recent := e.nodes[max(len(e.nodes)-recentNodes, 0):]
-		if at := slices.Index(recent, top.Node); at >= 0 {
-			b = wire.AppendInt(b, (len(recent)-at)<<1)
-		} else {
-			b, e.nodes = append(wire.AppendInt(b, len(top.Node)<<1|1), top.Node...), append(e.nodes, top.Node)
-		}
-		if i > 0 || m.Series != nil { // otherwise it is the maximum
-			b = appendNumber(b, top.Value)
 		}
 	}
 	return b

@@ -32,7 +32,7 @@ func Example() {
 		log.Fatal(err)
 	}
 	latency := received.Metric(summary.Gauge, "latency_ms")
-	fmt.Println(received.Counted, latency.Mean(), latency.Quantile(0.99).Value, latency.Top[0])
+	fmt.Println(received.Counted, latency.Mean(), latency.Quantile(0.99).Value, latency.Top()[0])
 	fmt.Println(received.Metric(summary.Counter, "requests").Total())
 	// Output:
 	// 1000 500.5 990 {edge-999 1000}

@@ -11,6 +11,7 @@ func SetBudgets(t testing.TB, node, network int) {
 	t.Cleanup(func() { kinds = usual })
 	for i := range kinds {
 		kinds[i].node, kinds[i].network = node, network
+		kinds[i].nodeSeries, kinds[i].networkSeries = budgets{}, budgets{}
 	}
 }
 

@@ -1,6 +1,7 @@
 package summary
 
 import (
+	"iter"
 	"math"
 	"math/big"
 	"sync"
@@ -28,6 +29,9 @@ type ordered interface {
 	extremes() (lowest, highest float64)
 	quantile(q float64) Quantile
 	share(le float64) sketch.Share
+	// above bounds how many lie above v, and thresholds yields the values at which the upper bound falls.
+	above(v float64) (least, most uint64)
+	thresholds() iter.Seq2[float64, uint64]
 }
 
 // unpacked returns the digest in full, or nil if there is none.

@@ -27,12 +27,16 @@ func (l Labels) folded() bool {
 
 // fold bounds the weight that each value of one label has lost to foldedValue: at most
 // floor, less the value's credit. It is the Space-Saving summary, in the form in which a
-// merge is a plain sum. If folding always kept k values, floor is at most 1/(k+1) of the weight.
+// merge is a plain sum. If folding always kept the k heaviest values, floor is at most 1/(k+1) of the weight.
 type fold struct {
 	label   string
 	floor   uint128
 	credits []credit // sorted by pair
+	// tail bounds the readings that any one value has lost above each value. Without it they may lie anywhere.
+	tail []stair
 }
+
+func (f *fold) ceiling() ceiling { return ceiling{f.floor.lo, f.tail} }
 
 // credit is the part of the floor that was run up while a value was kept.
 type credit struct {
@@ -70,10 +74,11 @@ func sumFolds(shares []*Metric) (folds []fold) {
 	}
 	for _, run := range interleave(lists, func(a, b *fold) int { return strings.Compare(a.label, b.label) }) {
 		sum := fold{label: run[0].label}
-		credits := make([][]credit, len(run))
+		credits, tails := make([][]credit, len(run)), make([]ceiling, len(run))
 		for i, f := range run {
-			sum.floor, credits[i] = sum.floor.plus(f.floor), f.credits
+			sum.floor, credits[i], tails[i] = sum.floor.plus(f.floor), f.credits, f.ceiling()
 		}
+		sum.tail = sumCeilings(fine, tails...).stairs
 		for _, same := range interleave(credits, func(a, b *credit) int { return strings.Compare(a.pair, b.pair) }) {
 			c := credit{pair: same[0].pair}
 			for _, each := range same {

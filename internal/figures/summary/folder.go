@@ -15,7 +15,10 @@ import (
 type folder struct {
 	labels  []Labels // changed in place
 	weights []uint128
-	folds   []fold
+	// ceilings has each series' readings, if they have quantiles, and all is their sum.
+	ceilings []ceiling
+	all      ceiling
+	folds    []fold
 
 	cost    int      // of the distinct labels
 	columns []column // in order of name, once the census is taken
@@ -42,11 +45,14 @@ type shape struct {
 // column is one label's values.
 type column struct {
 	name string
-	// kept are the places of those that are not folded: the lightest first, once any is.
+	// kept are the places of those that are not folded: the next to go first, once any is.
 	kept []int32
 	// floor is that of the label's fold, once any is.
 	floor   uint128
 	folding bool
+	// ceilings has the kept values' readings, by place. lost bounds what any value had lost before, and tail what it has by now.
+	ceilings   map[int32]ceiling
+	lost, tail ceiling
 }
 
 // value is one value of one label.
@@ -85,8 +91,8 @@ const maxRounds = 32
 
 // foldLabels changes the distinct labels of a metric's series until what is left costs at
 // most room, and returns the metric's new folds. The caller adds up the series that have become alike.
-func foldLabels(labels []Labels, weights []uint128, folds []fold, room int) []fold {
-	f := folder{labels: labels, weights: weights, folds: slices.Clone(folds), census: newCensus()}
+func foldLabels(labels []Labels, weights []uint128, ceilings []ceiling, folds []fold, room int) []fold {
+	f := folder{labels: labels, weights: weights, ceilings: ceilings, all: sumCeilings(fine, ceilings...), folds: slices.Clone(folds), census: newCensus()}
 	defer f.release()
 	f.takeCensus()
 	for round := 0; f.cost > room && round < maxRounds; round++ {
@@ -180,7 +186,7 @@ func (f *folder) widest() (widest *column, next int) {
 	return widest, next
 }
 
-// foldValues folds a label's lightest values until the series fit or only keep values are left.
+// foldValues folds a label's values in turn, until the series fit or only keep values are left.
 func (f *folder) foldValues(c *column, keep, room int) {
 	if !c.folding {
 		f.startFolding(c)
@@ -192,6 +198,9 @@ func (f *folder) foldValues(c *column, keep, room int) {
 		v.folded = true
 		if v.weight.compare(c.floor) > 0 {
 			c.floor = v.weight
+		}
+		if f.ceilings != nil {
+			c.loseTail(c.kept[0], v.lost.lo)
 		}
 		for i := v.last; i > 0; i = f.members[i-1].earlier {
 			s := &f.shapes[f.members[i-1].series]
@@ -231,6 +240,10 @@ func (f *folder) startFolding(c *column) {
 		}
 		return int(a.last - b.last)
 	})
+	if f.ceilings != nil {
+		c.lost, c.tail = old.ceiling(), old.ceiling()
+		f.spareTheTail(c)
+	}
 }
 
 // leave accounts for a series that gives up a shape.
@@ -284,7 +297,7 @@ func (f *folder) writeFolds() {
 		if !c.folding {
 			continue
 		}
-		now := fold{label: strings.Clone(c.name), floor: c.floor}
+		now := fold{label: strings.Clone(c.name), floor: c.floor, tail: c.stairs()}
 		for _, at := range c.kept {
 			v := &f.values[at]
 			if v.lost != c.floor {

@@ -1,7 +1,6 @@
 package summary
 
 import (
-	"math"
 	"slices"
 
 	"peerstat/internal/base/ident"
@@ -87,7 +86,7 @@ func (r *Readings) freeze(o Origin, labelled bool) *Summary {
 	}
 	var left []Key
 	if labelled || !s.hasLabels() {
-		s.fold(Kind.NodeLimit, plan{})
+		s.fold(Kind.nodeSeries, plan{})
 		left = s.shed(plan{})
 	}
 	s.recordAbsences(left, []*Summary{&refusals}, plan{})
@@ -149,10 +148,9 @@ func oneIf(b bool) int {
 func (t *tally) freeze(o Origin) Metric {
 	m := Metric{Key: t.Key, established: t.established, folds: t.folds}
 	series := make([]Series, 0, len(t.cells))
-	highest := math.Inf(-1)
 	for i := range t.cells {
 		if c := &t.cells[i]; !c.doubted {
-			series, highest = append(series, Series{c.labels, c.figures(t.Kind)}), max(highest, c.gauge)
+			series = append(series, Series{c.labels, c.figures(t.Kind)})
 		}
 	}
 	m.Incomplete = oneIf(t.incomplete || o.Stopping && t.Kind != Gauge || len(series) < len(t.cells))
@@ -170,8 +168,8 @@ func (t *tally) freeze(o Origin) Metric {
 		m.setSeries(series, 1)
 	}
 	m.whole = 1 - m.Incomplete
-	if t.Kind == Gauge {
-		m.Top = []NodeValue{{o.Name, highest + 0}} // -0 + 0 is 0
+	if t.Kind.HasQuantiles() && o.Name != "" && !m.weight.isZero() {
+		m.rankAlone(o.Name)
 	}
 	return m
 }

@@ -18,6 +18,8 @@ type Group struct {
 
 	missing uint128  // the most weight that folding can have taken from it
 	metric  *Figures // all the metric's readings, those too
+	// missingAbove bounds the missing readings that lie above a value.
+	missingAbove func(v float64) uint128
 }
 
 // Short reports whether folding may have taken readings from the group.
@@ -50,6 +52,15 @@ func (g *Group) unknown() float64 {
 		return 0
 	}
 	return float64(g.atMost().lo - g.weight.lo)
+}
+
+// unknownAbove returns how many readings above v the group may lack.
+func (g *Group) unknownAbove(v float64) uint64 {
+	n := g.atMost().lo - g.weight.lo
+	if n == 0 {
+		return n
+	}
+	return min(n, g.missingAbove(v).lo)
 }
 
 // Mean is NaN if the group may lack readings.
@@ -90,35 +101,52 @@ func (g *Group) Max() float64 {
 // slack exceeds the rounding of the few operations that widen a bound.
 const slack = 1e-12
 
-// Quantile holds wherever the readings that the group may lack would lie. It has no value
-// if they could push its rank error past sketch.MaxRankError.
+// Quantile holds wherever the readings that the group may lack can lie. It has no value
+// if they could push its rank error past sketch.MaxRankError, or are so many that it may be below all the known ones.
 func (g *Group) Quantile(q float64) Quantile {
 	got := g.Figures.Quantile(q)
-	n, e := float64(g.weight.lo), g.unknown()
-	if e == 0 {
-		return got
+	if g.unknown() > 0 {
+		got = g.widen(got, min(max(q, 0), 1))
 	}
-	q = min(max(q, 0), 1)
-	got.RankError = math.Ceil((got.RankError+max(q, 1-q)*e/(n+e)+slack)*1e6) / 1e6
-	got.HasValue = got.HasValue && got.RankError <= sketch.MaxRankError && q > 0 && q < 1
-	if !got.HasValue {
+	if got.HasValue = got.HasValue && got.RankError <= sketch.MaxRankError; !got.HasValue {
 		got.Value = 0
 	}
+	return got
+}
+
+// widen turns the q-quantile of the known readings into that of all.
+func (g *Group) widen(known Quantile, q float64) Quantile {
+	n, e, higher := float64(g.weight.lo), g.unknown(), float64(g.unknownAbove(known.Value))
+	if !known.HasValue {
+		higher = e
+	}
+	got := known
+	got.RankError = math.Ceil((known.RankError+max((1-q)*e/(n+e), q*higher/(n+higher))+slack)*1e6) / 1e6
+	got.HasValue = known.HasValue && g.lowestRank(q) > 0 && q < 1
 	got.Low, got.High = g.metric.Quantile(0).Low, g.metric.Quantile(1).High
-	if low := q - (1-q)*e/n - slack; n > 0 && low > 0 {
+	if low := g.lowestRank(q); low > 0 {
 		got.Low = g.Figures.Quantile(low).Low
 	}
-	if high := q*(n+e)/n + slack; n > 0 && high < 1 {
+	if high := q*(n+float64(g.unknownAbove(known.High)))/n + slack; n > 0 && high < 1 {
 		got.High = g.Figures.Quantile(high).High
 	}
 	return got
 }
 
-// Share holds wherever the readings that the group may lack would lie.
+// lowestRank returns which quantile of the known readings the group's q-quantile is, if all that it may lack are lower.
+// That is not positive if it may be below them all.
+func (g *Group) lowestRank(q float64) float64 {
+	if g.weight.isZero() {
+		return 0
+	}
+	return q - (1-q)*g.unknown()/float64(g.weight.lo) - slack
+}
+
+// Share holds wherever the readings that the group may lack can lie.
 func (g *Group) Share(le float64) sketch.Share {
 	got := g.Figures.Share(le)
 	if n, e := float64(g.weight.lo), g.unknown(); e > 0 {
-		got.Low = max(got.Low*n/(n+e)-slack, 0)
+		got.Low = max(got.Low*n/max(n+float64(g.unknownAbove(le)), 1)-slack, 0)
 		got.High = min((got.High*n+e)/(n+e)+slack, 1)
 	}
 	return got

@@ -18,18 +18,21 @@ const (
 	firstCount
 )
 
-const headCounts = 13
+const headCounts = 14
+
+// hasTails is the flag of the last count, which is 1 if the folds' tails and the rankings follow the senders.
+const hasTails = firstCount << 13
 
 // counts returns the head's counts, each in a form that is usually 0. Two places are taken by counts that only saved summaries have.
-func (h *Head) counts() [headCounts]int {
+func (h *Head) counts(flags int) [headCounts]int {
 	return [...]int{
 		h.Counted ^ 1, h.Counted ^ h.Feeding, h.Idle, h.Stripes, h.Leaving, h.Incomplete, h.Stopping, h.Clones,
-		h.Epochs, int(h.Epoch - h.firstEpoch()), 0, 0, oneIf(h.Strangers),
+		h.Epochs, int(h.Epoch - h.firstEpoch()), 0, 0, oneIf(h.Strangers), oneIf(flags&hasTails != 0),
 	}
 }
 
 func (h *Head) appendHead(b []byte, flags int) []byte {
-	counts := h.counts()
+	counts := h.counts(flags)
 	for i, n := range counts {
 		if n != 0 {
 			flags |= firstCount << i

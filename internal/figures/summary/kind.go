@@ -27,6 +27,8 @@ var kinds = [knownKinds]struct {
 	behaviour
 	name                    string
 	headline, node, network int // see the methods of Kind
+	// nodeSeries and networkSeries are set if the kind keeps more series than names.
+	nodeSeries, networkSeries budgets
 	// mayBeZero is set if a node can report the metric with a weight of 0.
 	mayBeZero bool
 	// quantiles is set if the kind's digests are ordered.
@@ -34,10 +36,13 @@ var kinds = [knownKinds]struct {
 }{
 	Gauge:        {behaviour: gaugeKind{}, name: "gauge", headline: 32, node: 5000, network: 20_000, quantiles: true},
 	Counter:      {behaviour: counterKind{}, name: "counter", headline: 160, node: 5000, network: 20_000, mayBeZero: true},
-	Distribution: {behaviour: distributionKind{}, name: "distribution", headline: 24, node: 200, network: 1000, quantiles: true},
-	Histogram:    {behaviour: histogramKind{}, name: "histogram", headline: 24, node: 200, network: 1000, mayBeZero: true, quantiles: true},
+	Distribution: {behaviour: distributionKind{}, name: "distribution", headline: 24, node: 200, network: 1000, quantiles: true, nodeSeries: nodeSketches, networkSeries: networkSketches},
+	Histogram:    {behaviour: histogramKind{}, name: "histogram", headline: 24, node: 200, network: 1000, mayBeZero: true, quantiles: true, nodeSeries: nodeSketches, networkSeries: networkSketches},
 	Set:          {behaviour: setKind{}, name: "set", headline: 4, node: 200, network: 300, mayBeZero: true},
 }
+
+// Sketches that fold get less room than those that stay exact, since every node and every merge then fills it.
+var nodeSketches, networkSketches = budgets{exact: 4000, folded: 1000}, budgets{exact: 4000, folded: 2000}
 
 // behaviour takes one kind's readings from a Batch to Figures.
 type behaviour interface {
@@ -108,10 +113,10 @@ func (k Kind) String() string {
 func (k Kind) HasQuantiles() bool { return kinds[k].quantiles }
 
 // NodeLimit returns how many names of a kind one node takes in an epoch beside its
-// established ones, and how many series it keeps without folding.
+// established ones, and at least how many series it keeps without folding.
 func (k Kind) NodeLimit() int { return kinds[k].node }
 
-// NetworkLimit returns how many names of a kind a merged summary holds, and how many
+// NetworkLimit returns how many names of a kind a merged summary holds, and at least how many
 // series it keeps without folding.
 func (k Kind) NetworkLimit() int { return kinds[k].network }
 

@@ -81,7 +81,7 @@ func TestEveryGroupOfASetBracketsTheTruth(t *testing.T) {
 func TestASetsGroupsAreInOrderOfDistinctMembers(t *testing.T) {
 	var r summary.Readings
 	testtool.Must(t, r.Add(visitors(t, "busy", slices.Repeat([]string{"a"}, 100)...), visitors(t, "varied", "a", "b", "c"), visitors(t, "quiet")))
-	chosen := decode(t, r.Freeze(setOrigin(0, 1)).Append(nil)).Metric(summary.Set, "users").SortedQuery([]string{"site"}, nil, 0, new(0.99))
+	chosen := decode(t, r.Freeze(setOrigin(0, 1)).Append(nil)).Metric(summary.Set, "users").Select(summary.Ask{By: []string{"site"}, Sort: new(0.99)})
 	got := fmt.Sprint(chosen.Total.Distinct())
 	for _, g := range chosen.Groups {
 		got += fmt.Sprint(" ", g.Labels.Get("site"), g.Distinct())

@@ -120,8 +120,8 @@ func TestSumsAndTopNodesAreExact(t *testing.T) {
 		})
 		want := map[ident.Prefix][]summary.NodeValue{region: top[:min(len(top), 5)], ident.Fleet: nil}
 		fleet := tree{TB: t, visit: func(s *summary.Summary, _ int) {
-			if want, ok := want[s.Prefix]; ok && !slices.Equal(s.Metrics[0].Top, want) {
-				t.Errorf("%s: top of %v is %v, want %v", data.Name, s.Prefix, s.Metrics[0].Top, want)
+			if want, ok := want[s.Prefix]; ok && !slices.Equal(s.Metrics[0].Top(), want) {
+				t.Errorf("%s: top of %v is %v, want %v", data.Name, s.Prefix, s.Metrics[0].Top(), want)
 			}
 		}}.fleet(leaves)
 		checkSum(t, fleet.Metric(summary.Gauge, "latency_ms"), all)

@@ -1,8 +1,6 @@
 package summary
 
 import (
-	"cmp"
-	"slices"
 	"strings"
 )
 
@@ -13,8 +11,6 @@ type Metric struct {
 	// Incomplete is how many counted nodes lost or doubt some of its input. Those that
 	// took nothing are not in Nodes, which may therefore be 0.
 	Incomplete int
-	// Top is a gauge's highest nodes, highest first. The fleet's summary has none.
-	Top []NodeValue
 	// Series add up to the metric, in an order that is the same everywhere. It is nil
 	// if no reading has a label. Query selects and groups them.
 	Series []Series
@@ -23,6 +19,7 @@ type Metric struct {
 	established bool   // on some node's Roster, or in a headline's part, in the last answer
 	folds       []fold // sorted by label
 	senders     senders
+	ranking     *ranking // nil if no node is known by name
 }
 
 // Series is the readings that have one set of labels.
@@ -39,16 +36,6 @@ func (s *Series) Folded() bool {
 }
 
 func compareSeries(a, b *Series) int { return strings.Compare(a.Labels.text, b.Labels.text) }
-
-// NodeValue is one node's reading of a gauge: its highest, if it has several series.
-type NodeValue struct {
-	Node  string
-	Value float64
-}
-
-func compareTop(a, b NodeValue) int {
-	return cmp.Or(cmp.Compare(b.Value, a.Value), strings.Compare(a.Node, b.Node))
-}
 
 // Whole returns how many nodes reported the metric and are not incomplete. In a
 // window it is the lowest epoch's number.
@@ -74,9 +61,6 @@ func (m *Metric) allSeries() []Series {
 func combine(shares []*Metric, p plan) Metric {
 	if len(shares) == 1 && (!p.fleet || p.layers || p.window) {
 		m := *shares[0]
-		if p.window {
-			m.Top = nil
-		}
 		if !p.comparesSenders() {
 			m.senders.marks = ""
 		}
@@ -94,24 +78,35 @@ func combine(shares []*Metric, p plan) Metric {
 		labelled = labelled || s.Series != nil
 	}
 	m.compareSenders(shares, p)
-	if m.Kind == Gauge && !p.fleet {
-		m.Top = highest(shares)
+	name, alone := p.onlyNode(shares)
+	if !alone {
+		m.ranking = p.sumRankings(shares)
 	}
 	if labelled {
 		m.setSeries(combineSeries(shares, nodes, p), nodes)
 		m.folds = sumFolds(shares)
-		return m
+	} else {
+		m.setFigures(shares, nodes, p)
 	}
+	if alone {
+		m.rankAlone(name)
+	}
+	return m
+}
+
+// setFigures makes m the sum of shares without labels, which that many nodes reported.
+func (m *Metric) setFigures(shares []*Metric, nodes int, p plan) {
 	parts := make([]*Figures, len(shares))
 	for i, s := range shares {
 		parts[i] = &s.Figures
 	}
 	budget := clusterBudget
-	for _, top := range m.Top {
-		budget -= len(top.Node) + 10
+	if !p.window {
+		for _, top := range m.Top() {
+			budget -= len(top.Node) + 10
+		}
 	}
 	m.Figures = p.sum(parts, !p.window, max(budget, seriesBudget), nodes)
-	return m
 }
 
 func combineSeries(shares []*Metric, nodes int, p plan) []Series {
@@ -174,7 +169,7 @@ func (p plan) sum(parts []*Figures, disjoint bool, budget, nodes int) Figures {
 	case f.digest == nil:
 	case p.period:
 		f.prune(budget, p.nodeEpochs)
-	case p.window:
+	case p.window, p.read:
 		f.prune(readerBudget, MaxNodes)
 	case !p.fleet || !isSpread:
 		f.prune(budget, nodes)
@@ -186,25 +181,4 @@ func (p plan) sum(parts []*Figures, disjoint bool, budget, nodes int) Figures {
 		f.digest = &spread{s.ranks.PruneTotal(nodes), s.sum}
 	}
 	return f
-}
-
-// highest returns the parts' TopNodes highest nodes, unless some part with readings names none.
-func highest(parts []*Metric) []NodeValue {
-	var top []NodeValue
-	for _, p := range parts {
-		if len(p.Top) == 0 && p.Nodes > 0 {
-			return nil
-		}
-		for _, candidate := range p.Top {
-			at, _ := slices.BinarySearchFunc(top, candidate, compareTop)
-			if at == TopNodes {
-				break
-			}
-			if top == nil {
-				top = make([]NodeValue, 0, TopNodes)
-			}
-			top = slices.Insert(top[:min(len(top), TopNodes-1)], at, candidate)
-		}
-	}
-	return top
 }

@@ -167,8 +167,13 @@ func (p *Period) Has(slice int) bool { return !p.slices[slice].figures.isBlank()
 // AddPeriods returns the sum of periods that have no reading in common, which the caller must prove: those of different
 // processes, of different epochs, or both. Its span runs from their first epoch to their last.
 // Counts and sums are exact, and quantiles keep their bounds.
-func AddPeriods(parts ...*Period) (*Period, error) {
-	sum, err := addFigures(parts)
+func AddPeriods(parts ...*Period) (*Period, error) { return addPeriods(parts, false) }
+
+// AddClusters is AddPeriods for periods that have no node in common either. So what it says of each node is closer.
+func AddClusters(parts ...*Period) (*Period, error) { return addPeriods(parts, true) }
+
+func addPeriods(parts []*Period, apart bool) (*Period, error) {
+	sum, err := addFigures(parts, apart)
 	if err != nil {
 		return nil, err
 	}
@@ -195,7 +200,7 @@ func AddPeriods(parts ...*Period) (*Period, error) {
 // JoinPeriods is AddPeriods for different epochs of the same processes, such as an hour's minutes. To stay small, the result
 // only bounds how many of them reported each metric.
 func JoinPeriods(parts ...*Period) (*Period, error) {
-	sum, err := addFigures(parts)
+	sum, err := addFigures(parts, false)
 	if err != nil {
 		return nil, err
 	}
@@ -251,7 +256,7 @@ func (p *Period) countReporters(count func(slice int, key Key) []reporters) {
 }
 
 // addFigures returns the sum of periods but for its reporters.
-func addFigures(parts []*Period) (*Period, error) {
+func addFigures(parts []*Period, apart bool) (*Period, error) {
 	if len(parts) == 0 {
 		return nil, errors.New("a period needs an epoch")
 	}
@@ -276,7 +281,7 @@ func addFigures(parts []*Period) (*Period, error) {
 	}
 	sum.addCovers(parts)
 	// Live answers are only added up to be read, and have been pruned for the last time.
-	how := plan{window: true, period: !live, nodeEpochs: int(sum.NodeEpochs())}
+	how := plan{window: true, period: !live, apart: apart, nodeEpochs: int(sum.NodeEpochs())}
 	for i := range sum.slices {
 		var figures []*Summary
 		for _, part := range parts {
@@ -337,6 +342,21 @@ func (p *Period) Regional() *Period {
 		regional.nodes[i].Expectation = Expectation{Nodes: a.InRegion}
 	}
 	return &regional
+}
+
+// Anonymous returns the period with no node known by name, as sums of several regions are.
+func (p *Period) Anonymous() *Period {
+	plain := *p
+	for i, slice := range p.slices {
+		if slice.figures != nil {
+			s := slice.figures.Select(Named(nil))
+			for j := range s.Metrics {
+				s.Metrics[j].ranking = nil
+			}
+			plain.slices[i].figures = s
+		}
+	}
+	return &plain
 }
 
 // at returns what counts has for an epoch, and zeros outside the period.

@@ -13,6 +13,7 @@ import (
 // of those: its summary, and what is known of each metric's nodes. A reader ignores what follows its own fields in a section.
 
 // Slices' summaries have nearly the same head, so each opens with how many bytes, up to maxShared, it shares with the one before.
+// The first follows the usual head for its span.
 const maxShared = 64
 
 // blankSlice returns the encoding that stands before the first slice.

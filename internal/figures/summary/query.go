@@ -1,7 +1,6 @@
 package summary
 
 import (
-	"cmp"
 	"math"
 	"slices"
 
@@ -19,6 +18,25 @@ type Selection struct {
 	Other *Group
 	// Folded is how many of Other's readings were folded. It is 0 for a counter.
 	Folded uint64
+	// Tail is the one asked for. It is nil if the metric has no quantiles, or Total no reading.
+	Tail *Tail
+	// Unlisted is the most readings that any group which is not in Groups has in the Tail.
+	Unlisted uint64
+}
+
+// Ask says which of a metric's series to select, and how to group them.
+type Ask struct {
+	By    []string
+	Match match.Set
+	// Top, if positive, is the most groups to list.
+	Top int
+	// The heaviest groups come first: a counter's by sum, a set's by distinct members, and others by count. Sort puts those with the highest
+	// quantile first, and SortByTail those with the most of the tail. Both go by the readings that are known to belong to a group,
+	// and Sort puts it last if those are too few to say anything of its quantile.
+	Sort       *float64
+	SortByTail bool
+	// Tail returns the tail that the groups have shares of, given all the selected readings. It may be nil.
+	Tail func(total *Group) *Tail
 }
 
 // Lacks reports whether it is certain that no series has the label.
@@ -26,31 +44,60 @@ func (m *Metric) Lacks(label string) bool {
 	return !slices.ContainsFunc(m.Series, func(s Series) bool { return s.Labels == collapsed || s.Labels.Get(label) != "" })
 }
 
-// Query returns the series that pass the matchers, grouped by the named labels if there
-// are any. The heaviest groups come first: a counter's by sum, a set's by distinct members, and others by count.
-// If top is positive it lists no more groups than that.
+// Query is Select for the heaviest groups, with no tail.
 func (m *Metric) Query(by []string, matchers match.Set, top int) Selection {
-	return m.SortedQuery(by, matchers, top, nil)
+	return m.Select(Ask{By: by, Match: matchers, Top: top})
 }
 
-// SortedQuery is Query with the groups in order of a quantile, highest first, unless that is nil or m has none.
-// A group is judged by the readings that are known to belong to it.
-func (m *Metric) SortedQuery(by []string, matchers match.Set, top int, quantile *float64) Selection {
-	q := query{metric: m, by: by, matchers: matchers}
-	if len(by) == 0 && len(matchers) == 0 {
-		return Selection{Total: q.everything()}
+// Select returns the series that pass the matchers, grouped by the named labels if there are any.
+func (m *Metric) Select(ask Ask) Selection {
+	q := query{metric: m, by: ask.By, matchers: ask.Match}
+	s := Selection{Total: q.everything()}
+	var other []*Series
+	var buckets map[Labels][]*Series
+	if len(ask.By)+len(ask.Match) > 0 {
+		var passed []*Series
+		if passed, other, buckets = q.sort(); len(passed) < len(m.allSeries()) {
+			s.Total = q.group(Labels{}, passed, q.mayPass)
+		}
 	}
-	all := m.allSeries()
-	var passed, other []*Series
-	var buckets []bucket
-	places := map[Labels]int{}
+	if ask.Tail != nil && m.Kind.HasQuantiles() {
+		s.Tail = ask.Tail(&s.Total)
+	}
+	if len(ask.By) == 0 {
+		return s
+	}
+	if m.Kind != Counter {
+		for _, folded := range other {
+			s.Folded += folded.weight.lo
+		}
+	}
+	if s.Tail != nil {
+		s.Unlisted = q.unseen(s.Tail.above).lo
+	}
+	all := make([]contender, 0, len(buckets))
+	for labels, series := range buckets {
+		all = append(all, contender{labels: labels, known: series})
+	}
+	for _, c := range s.list(all, &q, m.Kind, ask) {
+		other = append(other, c.known...)
+	}
+	if other != nil {
+		s.Other = new(q.group(Labels{}, other, q.mayPass))
+	}
+	return s
+}
+
+// sort returns the series that pass, and the same again as those in no group and those of each group. It notes the folded ones.
+func (q *query) sort() (passed, other []*Series, buckets map[Labels][]*Series) {
+	all, buckets := q.metric.allSeries(), map[Labels][]*Series{}
 	for i := range all {
 		s := &all[i]
 		verdict := q.judge(s.Labels)
 		if verdict == fails {
 			continue
 		}
-		labels := s.Labels.Only(by...)
+		labels := s.Labels.Only(q.by...)
 		placed := verdict == passes && s.Labels != collapsed && !labels.folded()
 		if verdict == passes {
 			passed = append(passed, s)
@@ -60,86 +107,11 @@ func (m *Metric) SortedQuery(by []string, matchers match.Set, top int, quantile 
 			if verdict == passes {
 				other = append(other, s)
 			}
-		} else if len(by) > 0 {
-			at, known := places[labels]
-			if !known {
-				at, places[labels] = len(buckets), len(buckets)
-				buckets = append(buckets, bucket{labels: labels})
-			}
-			buckets[at].series, buckets[at].weight = append(buckets[at].series, s), buckets[at].weight.plus(s.weight)
+		} else if len(q.by) > 0 {
+			buckets[labels] = append(buckets[labels], s)
 		}
 	}
-
-	selection := Selection{Total: q.everything()}
-	if len(passed) < len(all) {
-		selection.Total = q.group(Labels{}, passed, q.unmatched.bound(q.pinned))
-	}
-	if len(by) == 0 {
-		return selection
-	}
-	if m.Kind != Counter {
-		for _, s := range other {
-			selection.Folded += s.weight.lo
-		}
-	}
-	if m.Kind == Set {
-		for i, b := range buckets {
-			g := q.group(b.labels, b.series, uint128{})
-			buckets[i].height = Height{high: float64(g.Distinct().Value)}
-		}
-	}
-	if m.Kind.HasQuantiles() && quantile != nil {
-		for i, b := range buckets {
-			g := q.group(b.labels, b.series, uint128{})
-			buckets[i].height = g.Height(*quantile)
-		}
-	}
-	slices.SortFunc(buckets, func(a, b bucket) int {
-		if c := cmp.Or(b.height.Compare(a.height), b.weight.compare(a.weight)); c != 0 {
-			return c
-		}
-		return a.labels.Compare(b.labels)
-	})
-	listed := min(cmp.Or(max(top, 0), len(buckets)), len(buckets))
-	selection.Groups = make([]Group, listed)
-	for i, b := range buckets {
-		if i < listed {
-			selection.Groups[i] = q.group(b.labels, b.series, q.missing(b.labels))
-		} else {
-			other = append(other, b.series...)
-		}
-	}
-	if other != nil {
-		selection.Other = new(q.group(Labels{}, other, selection.Total.missing))
-	}
-	return selection
-}
-
-type bucket struct {
-	labels Labels
-	series []*Series
-	weight uint128
-	height Height
-}
-
-// Height ranks readings by one quantile. Where buckets allow it no value, it goes by the top of its bracket and then the bottom.
-type Height struct{ high, low float64 }
-
-// Height returns the rank of the readings by their q-quantile. Having none is the lowest.
-func (f *Figures) Height(q float64) Height {
-	if f.weight.isZero() {
-		return Height{math.Inf(-1), math.Inf(-1)}
-	}
-	got := f.Quantile(q)
-	if got.HasValue {
-		return Height{got.Value, got.Value}
-	}
-	return Height{got.High, got.Low}
-}
-
-// Compare returns -1, 0 or 1 as h is below, level with or above other.
-func (h Height) Compare(other Height) int {
-	return cmp.Or(cmp.Compare(h.high, other.high), cmp.Compare(h.low, other.low))
+	return passed, other, buckets
 }
 
 // query keeps account of the folded series that may belong where they are not counted.
@@ -154,8 +126,6 @@ type query struct {
 	masks     []Labels
 	unmatched doubted
 	collapsed uint128
-	// pinned is the most that the values named by = matchers have lost together.
-	pinned uint128
 }
 
 // doubted is the weight of folded series. Those that pass only if their folded value is the
@@ -198,24 +168,45 @@ func (q *query) judge(labels Labels) (worst verdict) {
 // judgeFolded tests a value that is unknown, but is not empty.
 func (q *query) judgeFolded(m match.Matcher) verdict {
 	switch {
-	case m.Op == "=" && q.lost(m.Label, m.Value).isZero():
+	case m.Op == "=" && q.lost(m.Label, m.Value, anywhere).isZero():
 		return fails
 	case m.Op == "=":
 		return pinned
-	case m.Op == "!=" && q.lost(m.Label, m.Value).isZero(), m.Op == "=~" && (m.Value == ".*" || m.Value == ".+"):
+	case m.Op == "!=" && q.lost(m.Label, m.Value, anywhere).isZero(), m.Op == "=~" && (m.Value == ".*" || m.Value == ".+"):
 		return passes
 	}
 	return unsure
 }
 
-// lost returns the most weight that one value of a label has lost to foldedValue.
-func (q *query) lost(label, value string) uint128 {
+// anywhere is below every reading. The bounds below are on the weight above some value, and a kind without quantiles has the same above any.
+var anywhere = math.Inf(-1)
+
+// lost returns the most weight that one value of a label has lost to foldedValue. That stands for any value that has no series.
+func (q *query) lost(label, value string, above float64) uint128 {
 	at, found := findFold(q.metric.folds, label)
 	if !found || value == "" || len(value) > MaxLabelValue {
 		return uint128{}
 	}
-	return q.metric.folds[at].lost(pairOf(label, value))
+	f := &q.metric.folds[at]
+	lost := f.lost(pairOf(label, value))
+	if len(f.tail) == 0 {
+		return lost
+	}
+	return lost.least(uint128{lo: f.ceiling().above(above)})
 }
+
+// pinned returns the most that the values named by = matchers have lost together.
+func (q *query) pinned(above float64) (sum uint128) {
+	for _, m := range q.matchers {
+		if m.Op == "=" {
+			sum = sum.plus(q.lost(m.Label, m.Value, above))
+		}
+	}
+	return sum
+}
+
+// mayPass returns the most weight that folding can have taken from the series that pass.
+func (q *query) mayPass(above float64) uint128 { return q.unmatched.bound(q.pinned(above)) }
 
 // doubt notes a folded series that some group may lack. labels are its labels of by.
 func (q *query) doubt(s *Series, labels Labels, v verdict) {
@@ -228,11 +219,6 @@ func (q *query) doubt(s *Series, labels Labels, v verdict) {
 	}
 	if q.unplaced == nil {
 		q.unplaced = map[Labels]doubted{}
-		for _, m := range q.matchers {
-			if m.Op == "=" {
-				q.pinned = q.pinned.plus(q.lost(m.Label, m.Value))
-			}
-		}
 	}
 	q.unplaced[labels] = q.unplaced[labels].plus(s.weight, v)
 	var mask []byte
@@ -247,12 +233,30 @@ func (q *query) doubt(s *Series, labels Labels, v verdict) {
 }
 
 // missing returns the most weight that folding can have taken from a group.
-func (q *query) missing(group Labels) uint128 {
+func (q *query) missing(group Labels, above float64) uint128 {
 	sum := q.collapsed
 	for _, mask := range q.masks {
-		most := q.unplaced[group.With(mask)].bound(q.pinned)
+		most := q.unplaced[group.With(mask)].bound(q.pinned(above))
 		for name := range mask.All() {
-			most = most.least(q.lost(name, group.Get(name)))
+			most = most.least(q.lost(name, group.Get(name), above))
+		}
+		sum = sum.plus(most)
+	}
+	return sum
+}
+
+// unseen returns the most weight of any group that has no series.
+func (q *query) unseen(above float64) uint128 {
+	sum, pinned, heaviest := q.collapsed, q.pinned(above), uint128{}
+	for _, d := range q.unplaced {
+		if most := d.bound(pinned); most.compare(heaviest) > 0 {
+			heaviest = most
+		}
+	}
+	for _, mask := range q.masks {
+		most := heaviest
+		for name := range mask.All() {
+			most = most.least(q.lost(name, foldedValue, above))
 		}
 		sum = sum.plus(most)
 	}
@@ -263,10 +267,15 @@ func (q *query) everything() Group {
 	return Group{Figures: q.metric.Figures, NodesKnown: true, metric: &q.metric.Figures}
 }
 
-func (q *query) group(labels Labels, series []*Series, missing uint128) Group {
+func (q *query) groupOf(c *contender) Group {
+	labels := c.labels
+	return q.group(labels, c.known, func(above float64) uint128 { return q.missing(labels, above) })
+}
+
+func (q *query) group(labels Labels, series []*Series, missing func(above float64) uint128) Group {
 	m := q.metric
 	g := q.everything()
-	g.Labels, g.missing = labels, missing
+	g.Labels, g.missing, g.missingAbove = labels, missing(anywhere), missing
 	if len(series) == max(len(m.Series), 1) {
 		return g
 	}
@@ -279,6 +288,6 @@ func (q *query) group(labels Labels, series []*Series, missing uint128) Group {
 		}
 	}
 	g.Figures = sumFigures(parts, false)
-	g.NodesKnown = g.Nodes == m.Nodes || g.Nodes == most && missing.isZero()
+	g.NodesKnown = g.Nodes == m.Nodes || g.Nodes == most && g.missing.isZero()
 	return g
 }

@@ -94,7 +94,7 @@ func TestAGaugeIsOverItsSeries(t *testing.T) {
 	m := tree{TB: t}.merge(ident.Of("r", "").Prefix(ident.RegionDepth), []*summary.Summary{
 		node(t, 0, gauge(a, "g", 99), gauge(a, "g", 1), gauge(b, "g", 2)), node(t, 1, gauge(a, "g", 9)),
 	}).Metric(summary.Gauge, "g")
-	if got := fmt.Sprint(m.Nodes, m.Count(), m.Sum(), m.Quantile(0.5).Value, m.Top); got != "2 3 12 2 [{n1 9} {n0 2}]" {
+	if got := fmt.Sprint(m.Nodes, m.Count(), m.Sum(), m.Quantile(0.5).Value, m.Top()); got != "2 3 12 2 [{n1 9} {n0 2}]" {
 		t.Errorf("got %s", got)
 	}
 }

@@ -206,7 +206,7 @@ const maxGaugeSeries = 1 << 16
 func (r *Readings) keepWithinBudget(kind Kind) {
 	u := &r.kinds[kind]
 	switch {
-	case kind != Gauge && u.extra > max(u.foldAbove, 2*kind.NodeLimit()):
+	case kind != Gauge && u.extra > max(u.foldAbove, 2*kind.nodeSeries().folded, kind.nodeSeries().exact):
 		r.fold(kind)
 	case kind == Gauge:
 		for u.extra > maxGaugeSeries {
@@ -220,7 +220,7 @@ func (r *Readings) keepWithinBudget(kind Kind) {
 // foldAll brings the kinds that can fold before the close within their budgets.
 func (r *Readings) foldAll() {
 	for kind := Counter; kind < knownKinds; kind++ {
-		if r.kinds[kind].extra > kind.NodeLimit() {
+		if r.kinds[kind].extra > kind.nodeSeries().folded {
 			r.fold(kind)
 		}
 	}
@@ -233,13 +233,13 @@ func (r *Readings) fold(kind Kind) {
 		demands[i] = demand{i, t.extra(), t.folds != nil, t.established}
 	}
 	u := &r.kinds[kind]
-	for _, d := range allot(demands, kind.NodeLimit()) {
+	for _, d := range allot(demands, kind.nodeSeries()) {
 		t := tallies[d.metric]
 		u.extra -= t.extra()
 		t.fold(1+d.extra, &u.sieves)
 		u.extra += t.extra()
 	}
-	u.foldAbove = u.extra + kind.NodeLimit()
+	u.foldAbove = u.extra + kind.nodeSeries().exact
 }
 
 // sorted returns the tallies of some kinds, in order of key.

@@ -327,7 +327,7 @@ func (w *Window) AddRegions(regions ...*Window) (sum *Window, short bool, err er
 				figures = append(figures, region.slices[i])
 			}
 		}
-		if sum.slices[i], err = addSlices(w.First, w.Last(), figures, plan{fleet: true, window: true}); err != nil {
+		if sum.slices[i], err = addSlices(w.First, w.Last(), figures, plan{fleet: true, window: true, apart: true}); err != nil {
 			return nil, false, err
 		}
 		for _, whole := range cmp.Or(own, new(Summary)).Metrics {

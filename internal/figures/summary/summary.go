@@ -34,7 +34,7 @@ const (
 	MaxObservations = 1 << 40
 	// MaxDropped is the most dropped metrics that a Summary names.
 	MaxDropped = 32
-	// TopNodes is how many of a gauge's highest nodes a Summary names.
+	// TopNodes is how many of a metric's highest nodes a region's Summary names.
 	TopNodes = 5
 )
 

@@ -113,7 +113,8 @@ func (s *Summary) Compact() *Summary {
 	small := s.withoutMetrics()
 	small.Metrics = slices.Clone(s.Metrics)
 	for i := range small.Metrics {
-		switch m := &small.Metrics[i]; {
+		m := &small.Metrics[i]
+		switch {
 		case m.Series == nil:
 			m.compact()
 		case m.digest != nil:
@@ -122,6 +123,11 @@ func (s *Summary) Compact() *Summary {
 				series[j].compact()
 			}
 			m.setSeries(series, m.Nodes)
+		}
+		if name, alone := m.onlyNode(); alone {
+			m.rankAlone(name)
+		} else if m.ranking != nil {
+			m.ranking = m.ranking.trimmed(m.Kind, false)
 		}
 	}
 	return small

@@ -28,6 +28,7 @@ const keptFor = time.Minute
 // Host is what a Book needs of its node.
 type Host struct {
 	ID     ident.ID
+	Name   string
 	Boot   uint32
 	Epochs clock.Epochs
 	Now    *clock.Time

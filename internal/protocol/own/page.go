@@ -149,7 +149,7 @@ func (b *Book) closeLate() {
 
 func (p *Page) closeLate() {
 	p.figures = func() *body.Body {
-		again := replay{origin: summary.Origin{ID: p.row.key.ID}}
+		again := replay{origin: summary.Origin{ID: p.row.key.ID, Name: p.book.host.Name}}
 		for _, encoded := range p.entries {
 			if e, err := readEntry(encoded); err == nil {
 				again.add(e)

@@ -67,7 +67,10 @@ func keyOf(stream string) (settle.Key, bool) {
 
 // rebuild adds to a row's snapshot the writes that came after it.
 func (b *Book) rebuild(key settle.Key, cfg Config) error {
-	stream, again := streamOf(key), replay{origin: summary.Origin{ID: key.ID, Name: cfg.Name, Boot: key.Boot}}
+	stream, again := streamOf(key), replay{origin: summary.Origin{ID: key.ID, Boot: key.Boot}}
+	if key.ID == ident.Of(cfg.Region, cfg.Name) {
+		again.origin.Name = cfg.Name
+	}
 	if key.ID.Region == ident.RegionOf(cfg.Region) {
 		again.region = cfg.Region
 	}

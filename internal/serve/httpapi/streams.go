@@ -129,7 +129,7 @@ func (s *sentEvents) news(epoch int64, page render.Page) bool {
 // event returns the page of a watched answer, or one that says why its figures are withheld.
 func (s *Server) event(ctx context.Context, result agent.Result, q query.Query) (page render.Page) {
 	var err error
-	if result.Total != nil && (q.ByRegion || q.Window > 0) {
+	if result.Total != nil && (q.MayNeedRegions() || q.Window > 0) {
 		q.Epoch = &result.Epoch
 		page, err = s.view.ReadSpared(ctx, ctx, q)
 	} else {

@@ -111,7 +111,7 @@ type extent struct {
 // plain reports whether the tally's counters are whole metrics. Then it leaves to the
 // headline's tally whatever that one holds.
 func (t *tally) plain() bool {
-	return len(t.query.By) == 0 && len(t.query.Match) == 0 && !t.query.ByRegion
+	return len(t.query.By) == 0 && len(t.query.Match) == 0 && !t.query.MayNeedRegions()
 }
 
 // catchUp adds the epochs that have become final, the newest first, until ctx ends.

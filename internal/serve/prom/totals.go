@@ -123,9 +123,12 @@ func (ts *totals) catchUp(ctx context.Context, t *tally) {
 
 // newFollowed returns empty totals for a query, which was read from params.
 func (ts *totals) newFollowed(q query.Query, params string) *followed {
-	f := &followed{tally: ts.newTally(), params: params, grouping: fmt.Sprintf("%s %q %t", q.Match.String(), q.By, q.ByRegion)}
+	f := &followed{tally: ts.newTally(), params: params, grouping: fmt.Sprintf("%s %q %t", q.Matchers(), q.By, q.ByRegion)}
 	f.key = fmt.Sprintf("%q %s %v %d %v", q.Metrics, f.grouping, valueOf(q.Sort), q.Top, distinct(q.Limits))
-	f.query = query.Query{Metrics: q.Metrics, Match: q.Match, By: q.By, ByRegion: q.ByRegion, Sort: q.Sort, Top: q.Top, Limits: distinct(q.Limits)}
+	f.query = query.Query{Metrics: q.Metrics, Match: q.Match, Regions: q.Regions, By: q.By, ByRegion: q.ByRegion, Sort: q.Sort, Top: q.Top, Limits: distinct(q.Limits)}
+	if q.SortByTail {
+		f.key, f.query.SortByTail, f.query.Tail = fmt.Sprint(f.key, " ", q.TailQuantile()), true, q.Tail
+	}
 	return f
 }
 

@@ -95,6 +95,15 @@ func build(ctx context.Context, r reading, q query.Query) (api.Answer, int, erro
 		setRegions(&out, r.Window.Regions, q.RegionCounts)
 		of = expectation{max(out.Expected, r.Window.MostExpected), r.Window.Lowest}
 	}
+	if len(q.Regions) > 0 {
+		if reason := narrow(&r, &out, q); reason != "" {
+			return refused(r.Answer, reason), 0, nil
+		}
+		of = expectation{}
+		for _, region := range r.Regions {
+			of.nodes += max(region.Expected, region.MostExpected)
+		}
+	}
 	figures := selected(r.Figures, q)
 	if q.Match.Steps() > 0 {
 		var cancel context.CancelFunc
@@ -110,16 +119,18 @@ func build(ctx context.Context, r reading, q query.Query) (api.Answer, int, erro
 		out.Status = api.Partial
 	}
 	b := newBuilder(q, r.Window != nil)
-	out.Metrics = b.metrics(figures, of, figures.Summaries[0].Head)
+	out.Metrics = b.metrics(figures, of, figures.Summaries[0].Head, scope{regions: r.Regions})
 	out.Warnings = b.doubts.warnings(q.Match.Labels())
 	b.named = nil // a node or a region may well lack a label that the fleet has
 	if r.own != nil {
 		own := series.Figures{Summaries: []*summary.Summary{r.own}, Selected: figures.Selected}
-		out.Own = new(b.metrics(own, expectation{nodes: 1}, r.own.Head))
+		out.Own = new(b.metrics(own, expectation{nodes: 1}, r.own.Head, scope{own: true}))
 	}
-	for _, part := range inOrder(r.Regions, figures, q) {
-		part.Figures.Selected = figures.Selected
-		b.addRegion(&out, part)
+	if q.ByRegion {
+		for _, part := range b.inOrder(r.Regions, figures) {
+			part.Figures.Selected = figures.Selected
+			b.addRegion(&out, part)
+		}
 	}
 	if q.Match.Steps() > 0 && ctx.Err() != nil {
 		return api.Answer{}, 0, context.Cause(ctx)
@@ -220,7 +231,8 @@ func (b *builder) addRegion(out *api.Answer, r node.RegionFigures) {
 	if len(figures.Summaries) > 0 {
 		whom = figures.Summaries[0].Head
 	}
-	share := api.RegionAnswer{Region: region(r.Region), Metrics: b.metrics(figures, expectation{nodes: max(r.Expected, r.MostExpected)}, whom)}
+	of, within := expectation{nodes: max(r.Expected, r.MostExpected)}, scope{regions: []node.RegionFigures{r}, part: true}
+	share := api.RegionAnswer{Region: region(r.Region), Metrics: b.metrics(figures, of, whom, within)}
 	// A metric that the fleet's merge dropped has no figure to add up to.
 	keepThoseOf(share.Gauges, out.Gauges)
 	keepThoseOf(share.Counters, out.Counters)
@@ -228,12 +240,12 @@ func (b *builder) addRegion(out *api.Answer, r node.RegionFigures) {
 	keepThoseOf(share.Histograms, out.Histograms)
 	keepThoseOf(share.Sets, out.Sets)
 	out.Regions = append(out.Regions, share)
-	if len(b.Match) > 0 {
-		return // the highest nodes are of all series
+	if len(b.Match) > 0 || b.window {
+		return // the highest readings are of all series, in one epoch
 	}
 	for name, gauge := range share.Gauges {
 		m, _ := figures.Metric(summary.Gauge, name)
-		for _, top := range m.Top {
+		for _, top := range m.Top() {
 			gauge.Top = append(gauge.Top, api.NodeReading{Name: top.Node, Region: r.Name, Value: top.Value})
 		}
 		share.Gauges[name] = gauge
@@ -243,20 +255,24 @@ func (b *builder) addRegion(out *api.Answer, r node.RegionFigures) {
 	}
 }
 
-// inOrder returns the regions by name, or if q is sorted by the first of the fleet's metrics that has quantiles.
-func inOrder(regions []node.RegionFigures, fleet series.Figures, q query.Query) []node.RegionFigures {
-	if q.Sort == nil {
+// inOrder returns the regions by name, or if the query is sorted by the first of the fleet's metrics that has quantiles.
+func (b *builder) inOrder(regions []node.RegionFigures, fleet series.Figures) []node.RegionFigures {
+	if !b.Sorted() {
 		return regions
 	}
 	for first := range fleet.Metrics() {
-		if first.Kind == summary.Counter {
+		if !first.Kind.HasQuantiles() {
 			continue
 		}
 		heights := map[string]summary.Height{}
 		for _, r := range regions {
 			m, _ := r.Figures.Metric(first.Kind, first.Name)
-			chosen := cmp.Or(m, new(summary.Metric)).Query(nil, q.Match, 0)
-			heights[r.Name] = chosen.Total.Height(*q.Sort)
+			chosen := cmp.Or(m, new(summary.Metric)).Query(nil, b.Match, 0)
+			if b.Sort != nil {
+				heights[r.Name] = chosen.Total.Height(*b.Sort)
+			} else if tail := b.tails[first.Key]; tail != nil {
+				heights[r.Name] = tail.HeightOf(&chosen.Total)
+			}
 		}
 		return slices.SortedStableFunc(slices.Values(regions), func(a, b node.RegionFigures) int { return heights[b.Name].Compare(heights[a.Name]) })
 	}

@@ -118,7 +118,7 @@ func TestSortPutsTheSlowestRegionsFirst(t *testing.T) {
 
 func TestASortedAnswerSaysThatFoldingMayHideASlowGroup(t *testing.T) {
 	batches := []*summary.Batch{on(t, timed(1, 9000), "route", "slow")}
-	for i := range 1000 {
+	for i := range 5000 {
 		batches = append(batches, on(t, timed(2+i%7, 5), "route", fmt.Sprint(i)))
 	}
 	r := readingOf(fleetOf(t, 1, 1, batches...))
@@ -127,7 +127,10 @@ func TestASortedAnswerSaysThatFoldingMayHideASlowGroup(t *testing.T) {
 	}
 	a := ask(t, r, "metric=ms&by=route&sort=p99&top=3")
 	other := a.Distributions["ms"].Other
-	if other.Folded == 0 || other.Folded >= other.Count || other.Max != 9000 || len(a.Warnings) != 1 || !strings.Contains(a.Warnings[0], "folded") {
+	if first := a.Distributions["ms"].Groups[0]; first.Labels["route"] != "slow" || first.Max != 9000 {
+		t.Errorf("the first group is %+v", first)
+	}
+	if other.Folded == 0 || other.Folded >= other.Count || other.Max != 5 || len(a.Warnings) != 1 || !strings.Contains(a.Warnings[0], "folded") {
 		t.Errorf("the rest are %+v, and it warns %q", other, a.Warnings)
 	}
 }
@@ -180,12 +183,15 @@ func TestAMetricInTwoUnitsIsNotWhole(t *testing.T) {
 func TestAFoldedGroupHasNoFigureThatMayBeWrong(t *testing.T) {
 	for _, lost := range []float64{1000, -1000} {
 		// acme keeps 100 readings on one node. On the other, busier customers fold its three away.
-		crowded := []*summary.Batch{on(t, timed(3, lost), "customer", "acme")}
+		var crowded []*summary.Batch
 		for i := range 5000 {
 			crowded = append(crowded, on(t, timed(5, 10), "customer", fmt.Sprint("c", i)))
 		}
+		for i := range 1000 { // Slower ones take the room that is kept for the tail.
+			crowded = append(crowded, on(t, timed(1, 2000), "customer", fmt.Sprint("s", i)), on(t, timed(3, 1000), "customer", fmt.Sprint("s", i)))
+		}
 		var leaves []*summary.Summary
-		for i, batches := range [][]*summary.Batch{{on(t, timed(100, 10), "customer", "acme")}, crowded} {
+		for i, batches := range [][]*summary.Batch{{on(t, timed(100, 10), "customer", "acme")}, append(crowded, on(t, timed(3, lost), "customer", "acme"))} {
 			var readings summary.Readings
 			testtool.Must(t, readings.Add(batches...))
 			leaves = append(leaves, readings.Freeze(summary.Origin{ID: ident.Of("r", fmt.Sprint(i)), Epoch: 1}))
@@ -206,7 +212,7 @@ func TestAFoldedGroupHasNoFigureThatMayBeWrong(t *testing.T) {
 		if other := ask(t, r, `by=customer&top=1&match=customer=~"c.*"`).Distributions["ms"].Other; other.CountAtMost < 5*4999 || !math.IsNaN(other.Mean) {
 			t.Errorf("the rest of a match has 24,995 readings, but is %+v", other)
 		}
-		if whole := ask(t, r, "").Distributions["ms"]; whole.Mean != (250_000+sum)/25_103 {
+		if whole := ask(t, r, "").Distributions["ms"]; whole.Mean != (5_250_000+sum)/29_103 {
 			t.Errorf("the whole metric has the mean %v", whole.Mean)
 		}
 	}

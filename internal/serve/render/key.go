@@ -55,20 +55,20 @@ func keyOf(r reading, q query.Query) key {
 
 func queryKey(q query.Query, r agent.Result) string {
 	b := wire.AppendInt(make([]byte, 0, 128), q.Top)
-	for _, flag := range []bool{q.RegionCounts, q.OfCounted, r.Regions != nil} {
+	for _, flag := range []bool{q.RegionCounts, q.OfCounted, r.Regions != nil, q.ByRegion, q.ByNode, q.SortByTail} {
 		b = wire.AppendBool(b, flag)
 	}
 	sort := -1.0
 	if q.Sort != nil {
 		sort = *q.Sort
 	}
-	for _, numbers := range [][]float64{{q.MinCoverage, sort}, q.Quantiles, q.Limits} {
+	for _, numbers := range [][]float64{{q.MinCoverage, sort, q.TailQuantile()}, q.Quantiles, q.Limits} {
 		b = wire.AppendInt(b, len(numbers))
 		for _, v := range numbers {
 			b = binary.BigEndian.AppendUint64(b, math.Float64bits(v))
 		}
 	}
-	for _, texts := range [][]string{q.Metrics, q.By, {q.Match.String(), r.Doubt}, r.UnreachedSeeds, r.DepartedRegions} {
+	for _, texts := range [][]string{q.Metrics, q.By, {q.Matchers(), r.Doubt}, r.UnreachedSeeds, r.DepartedRegions} {
 		b = wire.AppendInt(b, len(texts))
 		for _, text := range texts {
 			b = wire.AppendBytes(b, text)

@@ -20,6 +20,7 @@ const (
 	quantileCost = 140
 	shareCost    = 160
 	labelsCost   = 350
+	tailCost     = 110
 	// setCost is mostly the work of estimating a large set.
 	setCost = 2000
 	// seriesCost stands for the work of matching or grouping one series.
@@ -34,12 +35,14 @@ type builder struct {
 	// named are the labels of Match and By, each once.
 	named  []string
 	doubts doubts
+	// tails are those of the whole answer's metrics, if it has groups or regions.
+	tails map[summary.Key]*summary.Tail
 }
 
 func newBuilder(q query.Query, window bool) *builder {
 	named := slices.Concat(q.Match.Labels(), q.By)
 	slices.Sort(named)
-	return &builder{Query: q, window: window, named: slices.Compact(named)}
+	return &builder{Query: q, window: window, named: slices.Compact(named), tails: map[summary.Key]*summary.Tail{}}
 }
 
 func costOf(kind summary.Kind, q query.Query) int {
@@ -49,7 +52,7 @@ func costOf(kind summary.Kind, q query.Query) int {
 	if kind == summary.Set {
 		return setCost
 	}
-	return spreadCost + quantileCost*len(q.Quantiles) + shareCost*len(q.Limits)
+	return spreadCost + tailCost*min(len(q.By), 1) + quantileCost*len(q.Quantiles) + shareCost*len(q.Limits)
 }
 
 // estimateCost is an answer's cost as far as it is known without grouping anything.
@@ -92,7 +95,7 @@ func (e expectation) shareOf(m *summary.Metric) summary.Coverage {
 }
 
 // metrics renders the figures of whom, who are some of the expected nodes.
-func (b *builder) metrics(figures series.Figures, of expectation, whom summary.Head) api.Metrics {
+func (b *builder) metrics(figures series.Figures, of expectation, whom summary.Head, within scope) api.Metrics {
 	out := api.Metrics{Gauges: map[string]api.Spread{}, Counters: map[string]api.Counter{}}
 	spreads := [...]*map[string]api.Spread{summary.Gauge: &out.Gauges, summary.Distribution: &out.Distributions, summary.Histogram: &out.Histograms}
 	for m, s := range figures.Metrics() {
@@ -117,8 +120,7 @@ func (b *builder) metrics(figures series.Figures, of expectation, whom summary.H
 		} else if !b.window && s.Fingerprint != whom.Fingerprint {
 			n.counted, n.fingerprint = s.Counted, fingerprint(s.Fingerprint)
 		}
-		chosen := m.SortedQuery(b.By, b.Match, b.Top, b.Sort)
-		absent := b.doubts.absentLabels(m, b.named)
+		chosen, absent := b.choose(m, within)
 		for _, label := range absent {
 			b.spend(textSize(label))
 		}
@@ -137,7 +139,14 @@ func (b *builder) metrics(figures series.Figures, of expectation, whom summary.H
 			continue
 		}
 		v := b.spread(m, &chosen.Total, nil, n)
-		v.Groups, v.Other = groups(b, m, chosen, of.nodes, b.spread)
+		v.Groups, v.Other = groups(b, m, chosen, of.nodes, func(m *summary.Metric, g *summary.Group, labels map[string]string, n nodes) api.Spread {
+			group := b.spread(m, g, labels, n)
+			group.TailShare = tailShare(chosen.Tail, g)
+			return group
+		})
+		if v.Tail = b.tail(chosen); within.part {
+			v.TailShare = tailShare(chosen.Tail, &chosen.Total)
+		}
 		v.AbsentLabels = absent
 		if v.Other != nil {
 			v.Other.Folded = chosen.Folded
@@ -182,6 +191,10 @@ func groups[M any](
 			if !b.spend(textSize(name) + textSize(labels[name])) {
 				return nil, nil
 			}
+		}
+		if region := g.Labels.Get(summary.RegionLabel); region != "" {
+			labels[summary.RegionLabel] = region
+			b.spend(textSize(region))
 		}
 		var n nodes
 		if g.NodesKnown && !b.window {

@@ -28,11 +28,13 @@ func (v *View) ReadSteps(ctx context.Context, q query.Query, each func(Page) err
 		length := v.agent.Latest().Length
 		from = max(from, (time.Duration(min(*q.After+1, int64(to/length)+1)) * length).Truncate(q.Step))
 	}
+	fetched := q
+	fetched.ByRegion = v.needsRegions(ctx, q)
 	for batch := firstBatch; err == nil && from < to; {
 		span, largest := min(time.Duration(batch)*q.Step, to-from), 0
 		from += span
-		ask := agent.Ask{Metrics: q.Candidates(), End: from, Window: span, Step: q.Step, ByRegion: q.ByRegion, Once: true}
-		err = v.gatherAndUse(ctx, q, ask, agent.Answer{}, settledCost, func(r reading) error {
+		ask := agent.Ask{Metrics: q.Candidates(), End: from, Window: span, Step: q.Step, ByRegion: fetched.ByRegion, Once: true}
+		err = v.gatherAndUse(ctx, fetched, ask, agent.Answer{}, settledCost, func(r reading) error {
 			if r.Reason != "" {
 				return &UnavailableError{r.Answer, r.Reason}
 			}

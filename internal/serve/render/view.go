@@ -102,7 +102,7 @@ func (v *View) Headline(q query.Query) agent.Answer {
 // Holds reports whether the node's answer for q's epoch has all that q selects, apart from a breakdown.
 func (v *View) Holds(q query.Query) bool {
 	a := v.Headline(q)
-	return a.Total != nil && q.Window == 0 && series.InHeadline(a.Total.Summary(), q.Candidates())
+	return a.Total != nil && q.Window == 0 && len(q.Regions) == 0 && series.InHeadline(a.Total.Summary(), q.Candidates())
 }
 
 // MayYetHave reports whether a result has no figures, and a later read may. An epoch that has an answer
@@ -113,6 +113,8 @@ func (v *View) MayYetHave(r agent.Result) bool {
 
 // read calls use with the figures that q asks for, which it fetches if need be.
 func (v *View) read(ctx context.Context, q query.Query, use func(reading) error) error {
+	q.ByRegion = v.needsRegions(ctx, q)
+	q.ByNode, q.Regions = false, nil // They matter only to use.
 	a := v.Headline(q)
 	ask := agent.Ask{Epoch: q.Epoch, Metrics: q.Candidates(), Window: q.Window, ByRegion: q.ByRegion, Live: q.Live, Once: q.Once}
 	cost := 0
@@ -177,14 +179,14 @@ func (v *View) Read(ctx context.Context, q query.Query) (page Page, err error) {
 
 // ReadSpared is Read for one of many answers. If only the breakdown fails, the page says so and has the rest.
 func (v *View) ReadSpared(ctx, regionsCtx context.Context, q query.Query) (page Page, err error) {
-	if !q.ByRegion {
+	if !q.MayNeedRegions() {
 		return v.Read(ctx, q)
 	}
 	page, failure := v.Read(regionsCtx, q)
-	if failure == nil || errors.Is(failure, query.ErrTooLarge) {
+	if failure == nil || errors.Is(failure, query.ErrTooLarge) || len(q.Regions) > 0 {
 		return page, failure
 	}
-	q.ByRegion = false
+	q.ByRegion, q.ByNode = false, false
 	ctx, cancel := context.WithTimeout(ctx, readLimit)
 	defer cancel()
 	err = v.read(ctx, q, func(r reading) (err error) {

@@ -72,9 +72,12 @@ func (d *doubts) warnings(matched []string) (list []string) {
 			list = append(list, fmt.Sprintf("no series of %s has the label %q", some(metrics), label))
 		}
 	}
+	if len(d.lacking[summary.NodeLabel]) == d.metrics && d.metrics > 0 {
+		list = append(list, "without that label, by=node names nodes only for gauges, distributions and histograms, and with no other label in by or match")
+	}
 	if len(d.folded) > 0 {
 		list = append(list, fmt.Sprintf(
-			"there were too many series of %s, so the groups with the fewest readings were folded together; one of those may be higher than any listed",
+			"there were too many series of %s, so groups that are neither heavy nor much of the tail were folded together; one of those may be higher than some that are listed",
 			some(d.folded)))
 	}
 	if len(d.shared) > 0 {

@@ -23,7 +23,7 @@ func TestAWindowsCoverageIsNeverAboveItsLowestEpochs(t *testing.T) {
 		Lowest: map[summary.Key]summary.Coverage{{Kind: summary.Counter, Name: "requests"}: {Whole: 6, Expected: 12}},
 	}
 	r.Regions = []node.RegionFigures{{Region: total.Region{Name: "region", Counted: 5, Expected: 5}, Figures: r.Figures, MostExpected: 12}}
-	a, _, err := build(t.Context(), r, query.Query{})
+	a, _, err := build(t.Context(), r, query.Query{ByRegion: true})
 	testtool.Must(t, err)
 	if a.Counters["requests"].Coverage != 0.5 || a.Counters["striped"].Coverage != 5.0/12 || a.Regions[0].Counters["requests"].Coverage != 5.0/12 {
 		t.Errorf("the counters are %+v, and the regions %+v", a.Counters, a.Regions)

@@ -89,9 +89,17 @@ func (f Figures) Add(rows []settle.Row) ([]byte, error) {
 		b := f.decode(row, nil)
 		if b.marks = nil; row.Level == settle.Region {
 			b.region, b.groups = "", 1<<(row.ID.Region>>(32-groupBits))
+			if b.period != nil {
+				b.period = b.period.Anonymous()
+			}
 		}
 		return b, nil
-	}, func(parts []*Body) (*Body, error) { return Sum(parts...) }))
+	}, func(parts []*Body) (*Body, error) {
+		if rows[0].Level == settle.Process { // Several may be of one node.
+			return Sum(parts...)
+		}
+		return sumWith(summary.AddClusters, parts)
+	}))
 }
 
 // groupBits is how many leading bits of their hash the regions of a group share.
