@@ -203,6 +203,13 @@ func (c *Client) AwaitExit(ctx context.Context) (api.Exit, error) {
 	return call[api.Exit](ctx, c, request{route: "exit", wait: math.MaxInt64 - c.timeout})
 }
 
+// Names returns the metrics of the newest answer, with their labels. With a window it returns those of that span up to now.
+func (c *Client) Names(ctx context.Context, window time.Duration) (api.Catalog, error) {
+	r := Query{Window: window}.request("names")
+	r.wait = gathering
+	return call[api.Catalog](ctx, c, r)
+}
+
 // Status returns the node's account of itself.
 func (c *Client) Status(ctx context.Context) (api.Status, error) {
 	return call[api.Status](ctx, c, request{route: "status"})

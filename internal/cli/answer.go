@@ -20,8 +20,9 @@ type answerOptions struct {
 	epoch, after            int64
 	quantiles, by, match    []string
 	minCoverage, coverageOf string
-	sort, window, end       string
+	sort, tail, window, end string
 	json, watch             bool
+	tailFrom                *float64
 	// shown is the query as the agent will read it, which the tables follow.
 	shown query.Query
 }
@@ -39,15 +40,17 @@ Exit status: 0 converged, 3 partial, 4 not converged, 5 agent unreachable,
   peerstat answer latency_ms -q p50,p99.9 --by region
   peerstat answer requests --by route,status --match 'status=~"5.."' --top 10
   peerstat answer request_ms --by route --sort p99 --top 10
+  peerstat answer request_ms --tail p99 --window 5m
   peerstat answer request_ms --window 5m --le 250
   peerstat answer requests --window 1d --end day
   peerstat answer --json --min-coverage 95% --wait 15s`,
 	}
 	flags := cmd.Flags()
 	flags.StringSliceVarP(&o.quantiles, "quantiles", "q", []string{"0.5", "0.99"}, "`list` of quantiles, each like 0.99, p99 or 99%")
-	flags.StringArrayVar(&o.by, "by", nil, "group by these `labels`, such as route,status; region also gives each gauge's five highest nodes")
+	flags.StringArrayVar(&o.by, "by", nil, "group by these `labels`, such as route,status, or by region; node gives the nodes with the highest readings")
 	flags.StringArrayVar(&o.match, "match", nil, "only the series that pass these PromQL `matchers`, such as 'status=~\"5..\"'")
-	flags.StringVar(&o.sort, "sort", "", "put the groups with the highest `quantile` first, such as p99, in place of the heaviest")
+	flags.StringVar(&o.sort, "sort", "", "put the groups with the highest `quantile` first, such as p99, or with tail those with the most of the tail, in place of the heaviest")
+	flags.StringVar(&o.tail, "tail", "", "show the regions, nodes and labels' values that have the readings from this `quantile` up, such as p99; with --by, only those groups")
 	flags.IntVar(&o.query.Top, "top", 0, "only the first `number` of groups")
 	flags.StringVar(&o.window, "window", "", "figures over this `duration`, such as 5m or 7d, up to 35d")
 	flags.StringVar(&o.end, "end", "", "end the window on a whole minute: the latest minute, hour or day, a `time` like 2027-01-08T12:00:00Z, or a time ago like -1d")
@@ -88,6 +91,11 @@ Exit status: 0 converged, 3 partial, 4 not converged, 5 agent unreachable,
 		if err := o.print(cmd.OutOrStdout(), a); err != nil {
 			return err
 		}
+		if o.explainsTail() && a.Status != api.NotConverged {
+			if err := o.explainTail(cmd.Context(), cmd.OutOrStdout(), agent, a); err != nil {
+				return err
+			}
+		}
 		switch a.Status {
 		case api.Converged:
 			return nil
@@ -113,10 +121,19 @@ func (o *answerOptions) check() (err error) {
 			return fmt.Errorf("--min-coverage: %w, such as 0.95 or 95%%", err)
 		}
 	}
-	if o.sort != "" {
+	if o.tail != "" {
+		from, err := query.Fraction(o.tail)
+		if err != nil {
+			return fmt.Errorf("--tail: %w, such as p99 or 0.99", err)
+		}
+		if o.tailFrom = &from; !o.explainsTail() {
+			o.query.Tail = &from
+		}
+	}
+	if o.query.SortByTail = o.sort == "tail"; o.sort != "" && !o.query.SortByTail {
 		sort, err := query.Fraction(o.sort)
 		if err != nil {
-			return fmt.Errorf("--sort: %w, such as p99 or 0.99", err)
+			return fmt.Errorf("--sort: %w, such as p99 or 0.99, nor the word tail", err)
 		}
 		o.query.Sort = &sort
 	}
@@ -131,13 +148,15 @@ func (o *answerOptions) check() (err error) {
 		return fmt.Errorf("--%w", err)
 	}
 	o.query.Window, o.query.End = o.shown.Window, client.End(o.end)
-	o.query.By, o.query.ByRegion, o.query.Match = o.shown.By, o.shown.ByRegion, o.shown.Match.String()
+	o.query.By, o.query.ByRegion, o.query.Match = o.shown.By, o.shown.ByRegion, o.shown.Matchers()
 	o.query.OfCounted = o.coverageOf == "counted"
 	switch {
 	case !o.query.OfCounted && o.coverageOf != "expected":
 		return fmt.Errorf("--coverage-of takes expected or counted, not %q", o.coverageOf)
-	case o.query.Sort != nil && len(o.by) == 0:
+	case o.sort != "" && len(o.by) == 0:
 		return errors.New("--sort orders groups: name their labels too, as in --by route")
+	case o.watch && o.explainsTail():
+		return errors.New("--watch follows one breakdown of the tail: name it too, as in --by node")
 	case o.query.Wait < 0:
 		return errors.New("--wait cannot be negative")
 	case o.watch && (o.query.Epoch != nil || o.query.After != nil || o.query.Wait != 0 || o.end != ""):

@@ -21,27 +21,33 @@ type layout[M any] struct {
 	parts func(M) (labels map[string]string, groups []M, other *M)
 }
 
+var spreadLayouts = []layout[api.Spread]{
+	spreadLayout("gauge", "reading", func(m api.Metrics) map[string]api.Spread { return m.Gauges }),
+	spreadLayout("distribution", "observation", func(m api.Metrics) map[string]api.Spread { return m.Distributions }),
+	spreadLayout("histogram", "observation", func(m api.Metrics) map[string]api.Spread { return m.Histograms }),
+}
+
 func showTables(s *screen, a api.Answer, by []string) {
-	spreads := []layout[api.Spread]{
-		spreadLayout("gauge", "reading", func(m api.Metrics) map[string]api.Spread { return m.Gauges }),
-		spreadLayout("distribution", "observation", func(m api.Metrics) map[string]api.Spread { return m.Distributions }),
-		spreadLayout("histogram", "observation", func(m api.Metrics) map[string]api.Spread { return m.Histograms }),
-	}
 	seconds := a.EpochSeconds
 	if a.Window != nil {
 		seconds *= float64(max(a.Window.Epochs-a.Window.MissingEpochs, 1))
 	}
 	counters := counterLayout(seconds)
 	if len(a.Regions)+len(by) == 0 {
-		showList(s, a, "METRIC", spreads...)
+		showList(s, a, "METRIC", spreadLayouts...)
 		showList(s, a, "COUNTER", counters)
 		showList(s, a, "SET", setLayout)
 		return
 	}
-	for _, l := range spreads {
+	for _, l := range spreadLayouts {
 		for _, name := range slices.Sorted(maps.Keys(l.of(a.Metrics))) {
-			l.showBreakdown(s, a, name, by)
-			showHighest(s, name, l.of(a.Metrics)[name].Top)
+			m := l.of(a.Metrics)[name]
+			l.showBreakdown(s, a, name, columnsOf(by, m.Groups))
+			if m.Tail != nil {
+				s.linef("Here %s.", tailWords(m, l.kind))
+				showUnlisted(s, m)
+			}
+			showHighest(s, name, m.Top)
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(a.Counters)) {
@@ -103,16 +109,19 @@ func (l layout[M]) showRows(s *screen, metrics api.Metrics, name string, scope, 
 	_, groups, other := l.parts(m)
 	for _, group := range groups {
 		labels, _, _ := l.parts(group)
-		row := slices.Clone(scope)
-		for _, label := range by {
-			row = append(row, labelValue(labels[label]))
-		}
-		s.row(append(row, l.cells(group)...)...)
+		s.row(slices.Concat(scope, labelCells(labels, by), l.cells(group))...)
 	}
 	if other != nil && len(by) > 0 {
 		s.row(append(marked("(other)"), l.cells(*other)...)...)
 	}
 	s.row(append(marked("(all)"), l.cells(m)...)...)
+}
+
+func labelCells(labels map[string]string, names []string) (cells []string) {
+	for _, name := range names {
+		cells = append(cells, labelValue(labels[name]))
+	}
+	return cells
 }
 
 // labelValue quotes a value that could pass for no value, several cells, or one of the table's own marks.
@@ -153,12 +162,25 @@ func spreadLayout(kind, unit string, of func(api.Metrics) map[string]api.Spread)
 func spreadHeading(m api.Spread) []string {
 	cells := []string{"OVER", "COVERAGE"}
 	for _, q := range m.Quantiles {
-		cells = append(cells, "p"+strconv.FormatFloat(q.Q*100, 'g', 12, 64))
+		cells = append(cells, quantileName(q.Q))
 	}
 	for _, part := range m.Shares {
 		cells = append(cells, "<="+strconv.FormatFloat(part.Le, 'g', 12, 64))
 	}
-	return append(cells, "MEAN", "MIN", "MAX", "RANK ERROR")
+	cells = append(cells, "MEAN", "MIN", "MAX", "RANK ERROR")
+	if m.Tail != nil {
+		cells = append(cells, "OF THE TAIL")
+	}
+	return cells
+}
+
+func quantileName(q float64) string { return "p" + strconv.FormatFloat(q*100, 'g', 12, 64) }
+
+func shareCell(low, high float64) string {
+	if low == high {
+		return percent(low, math.Floor, 1)
+	}
+	return percent(low, math.Floor, 1) + ".." + percent(high, math.Ceil, -1)
 }
 
 // spreadFigures writes a figure that is known only within bounds as LOW..HIGH. Bounds are rounded outwards.
@@ -175,11 +197,9 @@ func spreadFigures(m api.Spread) (cells []string) {
 		}
 	}
 	for _, part := range m.Shares {
-		cell := percent(part.Low, math.Floor, 1)
+		cell := shareCell(part.Low, part.High)
 		if m.Count == 0 {
 			cell = "-"
-		} else if part.Low != part.High {
-			cell += ".." + percent(part.High, math.Ceil, -1)
 		}
 		cells = append(cells, cell)
 	}
@@ -190,7 +210,7 @@ func spreadFigures(m api.Spread) (cells []string) {
 			cells = append(cells, figure(v))
 		}
 	}
-	return append(cells, strings.Join(rankErrors, ", "))
+	return slices.Concat(cells, []string{strings.Join(rankErrors, ", ")}, tailCell(m))
 }
 
 // percent rounds a fraction to a hundredth of a percent, after a nudge that undoes binary rounding.

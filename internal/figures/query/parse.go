@@ -81,8 +81,8 @@ func (q *Query) check() error {
 		return errors.New("sort orders groups: name their labels too, as in by=route")
 	case q.Tail != nil && len(q.By) == 0 && !q.ByRegion:
 		return errors.New("tail says what groups have shares of: name their labels too, as in by=route")
-	case q.HeldOnly && (q.MayNeedRegions() || q.Window > 0):
-		return errors.New("held_only fetches nothing, so it takes no window and no by=region, nor a match on region")
+	case q.HeldOnly && (q.ByRegion || q.Window > 0):
+		return errors.New("held_only fetches nothing, so it takes no window and no by=region")
 	case q.Own && q.Window > 0:
 		return errors.New("own and window exclude each other: a node keeps its own readings only for the newest epochs")
 	}

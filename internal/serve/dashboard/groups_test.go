@@ -52,13 +52,16 @@ func TestASlowButLightGroup(t *testing.T) {
 	page.await(oneToOne, 12)
 }
 
-// foldingAgent returns the address of an agent with so many tenants that the one named slow is folded.
+// foldingAgent returns the address of an agent with so many heavier and slower tenants that the one named slow is folded.
 func foldingAgent(t *testing.T) string {
 	t.Helper()
 	address, _ := startAgent(t, append(loneAgent(t), "--epoch=2s")...)
 	writes := []api.Readings{tenant("slow", 1, 1, 9000)}
 	for i := range 3000 {
 		writes = append(writes, tenant(fmt.Sprint("t", i), 1, 2+200/(i+1), 10))
+	}
+	for i := range 1100 {
+		writes = append(writes, tenant(fmt.Sprint("s", i), 1, 2, 9500))
 	}
 	feed(t, client.Config{Address: address}, writes...)
 	return "http://" + address
@@ -68,6 +71,6 @@ func TestFoldingIsOwnedUpTo(t *testing.T) {
 	t.Parallel()
 	page := newTab(t)
 	page.do(chromedp.Navigate(foldingAgent(t) + "/#by=tenant"))
-	page.sees("#spread-other", "the slowest group may be missing from this table")
+	page.sees("#spread-other", "a slow one may be missing from this table. No other group has over 0.")
 	page.picture("folded")
 }

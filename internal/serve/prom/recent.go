@@ -104,7 +104,7 @@ func (t *tally) withQuantiles(latest api.Answer) []string {
 // recentP99s adds some metrics' p99s that look further back than latest, the answer to q. A scrape
 // sees only one epoch of several, so these are the ones to alert on.
 func recentP99s(ctx context.Context, p *page, source local.Source, latest api.Answer, q query.Query, metrics []string) {
-	past := query.Query{Epoch: &latest.Epoch, Metrics: metrics, Match: q.Match, Quantiles: []float64{p99}}
+	past := query.Query{Epoch: &latest.Epoch, Metrics: metrics, Match: q.Match, Regions: q.Regions, Quantiles: []float64{p99}}
 	if len(past.Metrics) == 0 {
 		return
 	}

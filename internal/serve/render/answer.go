@@ -95,6 +95,12 @@ func build(ctx context.Context, r reading, q query.Query) (api.Answer, int, erro
 		setRegions(&out, r.Window.Regions, q.RegionCounts)
 		of = expectation{max(out.Expected, r.Window.MostExpected), r.Window.Lowest}
 	}
+	if len(q.Regions) > 0 && q.HeldOnly { // A node holds the regions' counts, and none of their metrics.
+		if reason := narrowCounts(&out, r.Total.Regions(), q); reason != "" {
+			return refused(r.Answer, reason), 0, nil
+		}
+		return out, 0, nil
+	}
 	if len(q.Regions) > 0 {
 		if reason := narrow(&r, &out, q); reason != "" {
 			return refused(r.Answer, reason), 0, nil

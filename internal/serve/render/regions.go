@@ -50,14 +50,14 @@ func sharesOf(key summary.Key, regions []node.RegionFigures) map[string]*summary
 
 // narrow leaves in a reading only the regions that pass, and in its answer only their nodes. It returns why there are no figures then, or "".
 func narrow(r *reading, out *api.Answer, q query.Query) (reason string) {
-	var names []string
-	for _, region := range r.Regions {
-		names = append(names, region.Name)
+	rows := make([]total.Region, len(r.Regions))
+	for i, region := range r.Regions {
+		rows[i] = region.Region
+	}
+	if reason := narrowCounts(out, rows, q); reason != "" {
+		return reason
 	}
 	r.Regions = slices.DeleteFunc(slices.Clone(r.Regions), func(region node.RegionFigures) bool { return !passes(q.Regions, region.Name) })
-	if len(r.Regions) == 0 {
-		return fmt.Sprintf("no region passes %.200s; the regions are %s", q.Regions, some(names))
-	}
 	lanes := make([]*summary.Summary, len(r.Figures.Summaries))
 	for i, fleet := range r.Figures.Summaries {
 		heads := make([]summary.Head, len(r.Regions))
@@ -75,18 +75,32 @@ func narrow(r *reading, out *api.Answer, q query.Query) (reason string) {
 	}
 	r.Figures = series.Figures{Summaries: lanes, Selected: r.Figures.Selected}
 
-	whom, rows := lanes[0], make([]total.Region, len(r.Regions))
-	out.Counted, out.Expected, out.Restarting, out.Feeding, out.Incomplete = 0, 0, 0, &whom.Feeding, whom.Incomplete
-	for i, region := range r.Regions {
-		rows[i] = region.Region
-		out.Counted, out.Expected, out.Restarting = out.Counted+region.Counted, out.Expected+region.Expected, out.Restarting+region.Idle
-	}
-	setRegions(out, rows, q.RegionCounts)
+	whom := lanes[0]
+	out.Feeding, out.Incomplete = &whom.Feeding, whom.Incomplete
 	if r.Window == nil {
 		out.Fingerprint = fingerprint(whom.Fingerprint)
 	}
 	if r.Window == nil && fewestCounted(r.Figures) == 0 {
 		return fmt.Sprintf("the figures count no node that passes %.200s", q.Regions)
+	}
+	return ""
+}
+
+// narrowCounts has an answer count only the nodes of the regions that pass. If none does, it says so.
+func narrowCounts(out *api.Answer, all []total.Region, q query.Query) (reason string) {
+	var names []string
+	var rows []total.Region
+	out.Counted, out.Expected, out.Restarting, out.Incomplete, out.Feeding, out.Fingerprint = 0, 0, 0, 0, nil, ""
+	for _, r := range all {
+		if names = append(names, r.Name); passes(q.Regions, r.Name) {
+			rows, out.Counted, out.Expected, out.Restarting = append(rows, r), out.Counted+r.Counted, out.Expected+r.Expected, out.Restarting+r.Idle
+		}
+	}
+	if rows == nil {
+		return fmt.Sprintf("no region passes %.200s; the regions are %s", q.Regions, some(names))
+	}
+	if setRegions(out, rows, q.RegionCounts); !total.NearlyAll(out.Counted, out.Expected) {
+		out.Status = api.Partial
 	}
 	return ""
 }

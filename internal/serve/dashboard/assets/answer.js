@@ -124,7 +124,15 @@ export function words(figure, format = number) {
 }
 
 export const shareWords = (spread) => words(shareOf(spread), percent);
+export const tailWords = (spread) => words(spread.tail_share, percent);
 export const countWords = (n, atMost) => (atMost > n ? between(n, atMost, count) : count(n));
+
+// unlistedWords bounds the share of the tail that a group has which a metric does not list.
+export function unlistedWords(spread, what) {
+  const most = spread?.tail?.unlisted_at_most;
+  if (!most) return "";
+  return most < 1 ? `No other ${what} has over ${percent(most, "ceil")} of the tail.` : `Another ${what} may have any share of the tail.`;
+}
 
 // overWords says what a metric's quantiles are over.
 export function overWords(spread, kind, answer) {

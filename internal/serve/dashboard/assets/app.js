@@ -15,6 +15,7 @@ import { Names } from "./names.js";
 import { showNotices } from "./notices.js";
 import { Breakdown, showRegions } from "./regions.js";
 import { Steps } from "./steps.js";
+import { Tail } from "./tail.js";
 import { change, chosen, follow, moment, query, view } from "./view.js";
 
 // A window up to now is asked for once the present has come, so it may be an epoch older than the present may.
@@ -24,6 +25,7 @@ const feed = new Feed(draw);
 const steps = new Steps(draw);
 const names = new Names(draw);
 const breakdown = new Breakdown(draw);
+const tail = new Tail(draw, names);
 const missing = new Missing(draw);
 const newestEpoch = () => feed.newestEpoch();
 const controls = new Controls(names, newestEpoch);
@@ -87,6 +89,7 @@ function draw() {
   showGroups(answer, awaited);
   showRegions(answer, present, range);
   breakdown.show(answer, present, held, newestEpoch());
+  tail.show(answer, held, newestEpoch());
   missing.show(present);
   showIncidents(range, healed ? steps.loading : feed.past.loading);
   showAge(answer);

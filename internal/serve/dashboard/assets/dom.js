@@ -24,11 +24,15 @@ export function fill(parent, children) {
 }
 
 // table fills a table, or hides it if it has no rows. Its first few columns are text, and the rest numbers.
-export function table(id, heads, rows, textColumns = 1) {
+export function table(id, heads, rows, textColumns) {
+  fill(byId(id), tableParts(heads, rows, textColumns));
+  byId(id).parentElement.hidden = rows.length === 0;
+}
+
+export function tableParts(heads, rows, textColumns = 1) {
   const kind = (cell, i) => (i < textColumns ? "text" : String(cell).includes(" to ") ? "bracket" : "");
   const row = (tag, cells) => element("tr", {}, ...cells.map((cell, i) => element(tag, { className: kind(cell, i) }, cell)));
-  fill(byId(id), [element("thead", {}, row("th", heads)), element("tbody", {}, ...rows.map((cells) => row("td", cells)))]);
-  byId(id).parentElement.hidden = rows.length === 0;
+  return [element("thead", {}, row("th", heads)), element("tbody", {}, ...rows.map((cells) => row("td", cells)))];
 }
 
 let holding = false;

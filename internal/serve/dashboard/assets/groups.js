@@ -1,6 +1,6 @@
 // The tables of groups of the answer in view.
 
-import { amountWords, countWords, groupKey, groupName, isSet, metric, perSecond, quantile, setErrorWords, shareWords, split, words } from "./answer.js";
+import { amountWords, countWords, groupKey, groupName, isSet, metric, perSecond, quantile, setErrorWords, shareWords, split, tailWords, unlistedWords, words } from "./answer.js";
 import { colourOf } from "./colours.js";
 import { byId, control, element, say, table } from "./dom.js";
 import { NONE, percent, several } from "./format.js";
@@ -27,14 +27,15 @@ function groupTable(id, choice, answer, columns) {
 }
 
 // otherWords says what a distribution's last row holds, and so what it may hide.
-function otherWords(other) {
+function otherWords(spread) {
+  const other = spread?.other;
   if (!other) return "";
   const folded = other.folded ?? 0;
   const unlisted = slowestFirst()
     ? "(other) holds the groups past these, which rank lower by p99."
     : "(other) holds the groups with fewer readings. A slow one may be among them: choose Highest p99 to see it.";
   const hidden = `${several(folded, "readings")} in (other) lost their labels, because the fleet has too many series. ` +
-    "That befalls the groups with the fewest readings, however slow they are, so the slowest group may be missing from this table.";
+    `That befalls groups that are neither heavy nor much of the tail, so a slow one may be missing from this table. ${unlistedWords(spread, "group")}`;
   return [other.count > folded && unlisted, folded > 0 && hidden].filter(Boolean).join(" ");
 }
 
@@ -50,8 +51,9 @@ export function showGroups(answer, awaited) {
     ["p50", (g) => words(quantile(g, 0.5))],
     ["p99", (g) => words(quantile(g, 0.99))],
     ...(limit() === undefined ? [] : [[`≤ ${limitWords()}`, shareWords]]),
+    ["Of the tail", tailWords],
   ]);
-  say(byId("spread-other"), otherWords(spread?.other));
+  say(byId("spread-other"), otherWords(spread));
   groupTable("counter-groups", view.counter, answer, isSet(counter) ? [["Distinct", (g) => amountWords(g, answer)], ["Error", setErrorWords]] : [
     ["Total", (g) => countWords(g.sum, g.sum_at_most)],
     ["Per second", (g) => words(perSecond(g, answer))],

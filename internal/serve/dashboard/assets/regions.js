@@ -81,14 +81,14 @@ export class Breakdown {
 }
 
 // limitsOf says how a breakdown falls short, which may be further than the tiles do.
-function limitsOf(reply, held) {
+export function limitsOf(reply, held) {
   const worst = thinnest(reply, held);
   const limits = [lackingEpochs(reply), covered(worst) < worst.expected && `covers ${reply.window ? "as few as " : ""}${count(covered(worst))} of ${count(worst.expected)} nodes`].filter(Boolean);
   return limits.length ? ` It ${limits.join(", and ")}.` : "";
 }
 
 // versionOf changes when a breakdown of an earlier answer will no longer do for this one.
-function versionOf({ epoch, window, fingerprint, labelled_counted, final, status, missing_regions }) {
+export function versionOf({ epoch, window, fingerprint, labelled_counted, final, status, missing_regions }) {
   const part = window ? Math.floor(epoch / Math.ceil(window.epochs * WINDOW_STEP)) : [epoch, fingerprint, labelled_counted];
   return `${part} ${status} ${missing_regions?.length} ${view.at && final}`;
 }
