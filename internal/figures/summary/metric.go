@@ -101,10 +101,11 @@ func (m *Metric) setFigures(shares []*Metric, nodes int, p plan) {
 		parts[i] = &s.Figures
 	}
 	budget := clusterBudget
-	if !p.window {
-		for _, top := range m.Top() {
-			budget -= len(top.Node) + 10
-		}
+	for _, top := range m.Top() {
+		budget -= len(top.Node) + 10
+	}
+	if p.period && m.Kind == Gauge { // Each node has several readings there.
+		budget = clusterBudget - m.ranking.size()
 	}
 	m.Figures = p.sum(parts, !p.window, max(budget, seriesBudget), nodes)
 }

@@ -7,7 +7,10 @@ import (
 )
 
 // NodeLabel and RegionLabel are the labels of the groups that Metric.SelectNodes returns.
-const NodeLabel, RegionLabel = "node", "region"
+const (
+	NodeLabel   = "node"
+	RegionLabel = "region"
+)
 
 // ranking names the nodes with a metric's highest readings, and bounds those of any other node. It is immutable.
 // A region's summaries have one for each metric with quantiles, and the fleet's have none.

@@ -30,18 +30,24 @@ func (m *Metric) ranksOnlyItself() bool {
 }
 
 // rankingSize estimates the bytes of the ranking's encoding.
-func (m *Metric) rankingSize() (size int) {
-	const perName = 8
-	switch {
-	case m.ranking == nil:
+func (m *Metric) rankingSize() int {
+	if m.ranking != nil && (m.ranksOnlyItself() || m.Kind == Gauge && m.Series == nil && m.Count() == uint64(m.Nodes)) {
+		return perNode * len(m.ranking.nodes)
+	}
+	return m.ranking.size()
+}
+
+const perNode = 16
+
+// size is rankingSize if each node's figures are written in full.
+func (r *ranking) size() (size int) {
+	if r == nil {
 		return 0
-	case m.ranksOnlyItself(), m.Kind == Gauge && m.Series == nil && m.Count() == uint64(m.Nodes):
-		return 2 * perName * len(m.ranking.nodes)
 	}
-	for i := range m.ranking.nodes {
-		size += perName + m.ranking.nodes[i].figuresSize()
+	for i := range r.nodes {
+		size += perNode + r.nodes[i].figuresSize()
 	}
-	return size + 8*len(m.ranking.rest.stairs)
+	return size + 8*len(r.rest.stairs)
 }
 
 // appendNode writes a node's name. One that several metrics name is spelt once.
