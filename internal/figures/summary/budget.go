@@ -180,9 +180,28 @@ func (s *Summary) shed(p plan) (dropped []Key) {
 		if excess <= 0 {
 			return dropped
 		}
+		if s.forgetNodes(excess) {
+			continue
+		}
 		victims := s.shrink(excess, limit, p)
 		drop(func(m *Metric) bool { return victims[m.Key] })
 	}
+}
+
+// forgetNodes saves about excess bytes by dropping the largest rankings, and reports whether there were any.
+// It spares those that are only a few names and numbers.
+func (s *Summary) forgetNodes(excess int) (dropped bool) {
+	var large []*Metric
+	for i := range s.Metrics {
+		if s.Metrics[i].rankingSize() > perNode*TopNodes {
+			large = append(large, &s.Metrics[i])
+		}
+	}
+	slices.SortStableFunc(large, func(a, b *Metric) int { return b.rankingSize() - a.rankingSize() })
+	for i := 0; i < len(large) && excess > 0; i++ {
+		excess, large[i].ranking = excess-large[i].rankingSize(), nil
+	}
+	return large != nil
 }
 
 // shrink saves about excess bytes. It halves large labelled metrics first, and then picks
