@@ -75,6 +75,9 @@ func (b *block) put(e entry, d detail) (held *entry, learned, outdated bool) {
 	held = &b.entries[at]
 	before := *held
 	*held = before.join(e)
+	if before.isSilent() && held.state == up && b.epochOf(held.stamp) < before.firstMissed {
+		held.missed = max(held.missed, before.missed) // They all came after this sighting too.
+	}
 	outdated = e.isSilent() && e.stamp < held.stamp
 	if held.state == up && before.state == up && e.state == up && held.label == before.label && before.missed == held.missed {
 		return held, false, outdated
@@ -116,6 +119,7 @@ func (b *block) age(epoch int64, limit int32, news func(e *entry)) {
 			e.bury(gone, b.closeOf(epoch))
 			news(e)
 		case e.state == up && e.missed == 1:
+			e.firstMissed = epoch
 			news(e)
 		}
 	}

@@ -157,6 +157,14 @@ func TestNodesThatAreSilentInTurnDoNotAgeOut(t *testing.T) {
 	tell(t, "abc").pass(9, "ab").pass(9, "ac").pass(9, "ab").want(tally{expected: 3}).pass(1, "ab").want(tally{expected: 2})
 }
 
+func TestWordOfAnOldSightingDoesNotRestartTheWait(t *testing.T) {
+	s := tell(t, "abc")
+	s.epoch += 5 // with no majority
+	s.pass(6, "ab").put(s.sighting(keyOf('c'), 103), 0)
+	s.pass(4, "ab").want(tally{expected: 2}).put(s.sighting(keyOf('c'), 104), 0)
+	s.want(tally{expected: 2})
+}
+
 func TestALaterSightingOutlivesAnyTombstone(t *testing.T) {
 	stale, current := tell(t, "abc").pass(10, "ab").want(tally{expected: 2}), tell(t, "abc").pass(1, "abc").pass(9, "ab")
 	for _, e := range stale.entries {

@@ -65,8 +65,9 @@ type entry struct {
 	until time.Duration
 	// since is the opening of the first epoch in which the node was known, and counted the close of the last that counted it.
 	since, counted time.Duration
-	// due is the last epoch whose totals are to carry the entry as news. It is not shared.
-	due int64
+	// due is the last epoch whose totals are to carry the entry as news, and firstMissed the one in which this copy began to count its misses.
+	// They are not shared.
+	due, firstMissed int64
 }
 
 // join is the roster's one rule. It is commutative, associative and idempotent.
