@@ -6,13 +6,13 @@ import (
 	"sync/atomic"
 )
 
-func inParallel(answers []*answer, work func(*answer)) {
+func inParallel[T any](items []T, work func(T)) {
 	var next atomic.Int64
 	var workers sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
-			for i := int(next.Add(1)) - 1; i < len(answers); i = int(next.Add(1)) - 1 {
-				work(answers[i])
+			for i := int(next.Add(1)) - 1; i < len(items); i = int(next.Add(1)) - 1 {
+				work(items[i])
 			}
 		})
 	}

@@ -114,6 +114,13 @@ func (r *Report) test(promise Promise, ok bool, epoch int64, why func() string) 
 		return
 	}
 	r.Broken[promise]++
+	e := r.examplesOf(promise, epoch)
+	if e.count++; e.count <= examplesPerEpoch {
+		e.first = append(e.first, why())
+	}
+}
+
+func (r *Report) examplesOf(promise Promise, epoch int64) *examples {
 	if r.examples[promise] == nil {
 		r.examples[promise] = map[int64]*examples{}
 	}
@@ -122,9 +129,19 @@ func (r *Report) test(promise Promise, ok bool, epoch int64, why func() string) 
 		e = &examples{}
 		r.examples[promise][epoch] = e
 	}
-	e.count++
-	if e.count <= examplesPerEpoch {
-		e.first = append(e.first, why())
+	return e
+}
+
+// absorb adds the tests of another report, as if they had been made now.
+func (r *Report) absorb(other *Report) {
+	for promise, tested := range other.Tested {
+		r.Tested[promise] += tested
+		for epoch, more := range other.examples[promise] {
+			r.Broken[promise] += more.count
+			e := r.examplesOf(promise, epoch)
+			e.count += more.count
+			e.first = append(e.first, more.first...)[:min(e.count, examplesPerEpoch)]
+		}
 	}
 }
 

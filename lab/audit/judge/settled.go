@@ -25,7 +25,7 @@ var troubles = []record.Action{record.Pause, record.Busy, record.Cut, record.Mut
 // amount is the least and the most that a window may have of a counter's total, or of another metric's readings.
 type amount struct {
 	least, most big.Int
-	values      []float64
+	values      []float64 // sorted
 }
 
 // cell names a metric in a region or in all, and one of its groups or the whole.
@@ -41,6 +41,23 @@ type settledWrite struct {
 	// It is in an epoch from first to last. Sure ones were confirmed, and have a copy that survives.
 	first, last int64
 	sure        bool
+}
+
+// settledRead is a read of the settled view, and what its tests have found.
+type settledRead struct {
+	*record.Event
+	by     *process
+	healed bool
+	report *Report
+}
+
+// stretch is the epochs from first to last, which must have the writes up to lastDue.
+type stretch struct{ first, last, lastDue int64 }
+
+// amounts are what a stretch may have. Lossy is set if any of its confirmed writes may be lost.
+type amounts struct {
+	cells map[cell]*amount
+	lossy bool
 }
 
 // checkSettled tests every read of the settled view.
@@ -62,10 +79,22 @@ func (j *judge) checkSettled() {
 			}
 		}
 	}
+	var reads []*settledRead
+	alike := map[string][]*settledRead{}
 	for _, p := range j.processes {
-		for _, read := range p.settled {
-			j.checkSettledRead(p, read, writes, read.Sent >= calm+healFor)
+		for _, event := range p.settled {
+			read := &settledRead{Event: event, by: p, healed: event.Sent >= calm+healFor, report: newReport()}
+			reads, alike[read.Query] = append(reads, read), append(alike[read.Query], read)
 		}
+	}
+	inParallel(slices.Collect(maps.Values(alike)), func(reads []*settledRead) {
+		var known memo[stretch, amounts] // It has every value of a window, so it is kept for one query at a time.
+		for _, read := range reads {
+			j.checkSettledRead(read, writes, &known)
+		}
+	})
+	for _, read := range reads {
+		j.absorb(read.report)
 	}
 }
 
@@ -82,7 +111,8 @@ func (j *judge) survives(p *process, epoch int64) bool {
 	return closes+leavesWithin < p.signalled && (!j.struck(p, closes-leavesWithin, closes+leavesWithin, troubles...) || !j.struck(p, p.signalled-healFor, p.signalled, troubles...))
 }
 
-func (j *judge) checkSettledRead(p *process, read *record.Event, writes []settledWrite, healed bool) {
+func (j *judge) checkSettledRead(read *settledRead, writes []settledWrite, known *memo[stretch, amounts]) {
+	p, healed := read.by, read.healed
 	var reply struct {
 		body
 		Answers   []body
@@ -90,7 +120,7 @@ func (j *judge) checkSettledRead(p *process, read *record.Event, writes []settle
 	}
 	err := json.Unmarshal([]byte(read.Text), &reply)
 	test := func(promise Promise, ok bool, format string, args ...any) {
-		j.test(promise, ok, j.EpochAt(read.Sent)-j.origin, func() string { return j.name(p) + ", " + read.Query + ": " + fmt.Sprintf(format, args...) })
+		read.report.test(promise, ok, j.EpochAt(read.Sent)-j.origin, func() string { return j.name(p) + ", " + read.Query + ": " + fmt.Sprintf(format, args...) })
 	}
 	if healed {
 		test(Heals, err == nil && read.Code == http.StatusOK && reply.Truncated == "", "got %d: %.200s", read.Code, read.Text)
@@ -113,7 +143,9 @@ func (j *judge) checkSettledRead(p *process, read *record.Event, writes []settle
 		if admits := b.Window.Owed > 0 || b.Window.Missing > 0; b.Final || !admits {
 			lastDue = b.Epoch
 		}
-		want, lossy := j.amounts(q, writes, b.Window.First, b.Epoch, lastDue)
+		in := stretch{b.Window.First, b.Epoch, lastDue}
+		truth := known.get(in, func() amounts { return j.amounts(q, writes, in) })
+		want, lossy := maps.Clone(truth.cells), truth.lossy
 		got := b.cells("")
 		for _, region := range b.Regions {
 			maps.Copy(got, region.cells(region.Name))
@@ -131,7 +163,6 @@ func (j *judge) checkSettledRead(p *process, read *record.Event, writes []settle
 				test(Heals, n.Cmp(&a.least) >= 0, "%+v from epoch %d is %v, of at least %v; it is owed %d", c, b.Window.First-j.origin, n, &a.least, b.Window.Owed)
 			}
 			if len(a.values) > 0 && m.Count == len(a.values) {
-				slices.Sort(a.values)
 				for _, got := range m.Quantiles {
 					why := got.fault(a.values, true, false)
 					test(Quantiles, why == "", "%+v at %v: %s", c, got.Q, why)
@@ -147,11 +178,10 @@ func (j *judge) checkSettledRead(p *process, read *record.Event, writes []settle
 	}
 }
 
-// amounts returns what the epochs from first to last may have, and whether any of their confirmed writes may be lost.
-func (j *judge) amounts(q query, writes []settledWrite, first, last, lastDue int64) (all map[cell]*amount, lossy bool) {
-	all = map[cell]*amount{}
+func (j *judge) amounts(q query, writes []settledWrite, in stretch) amounts {
+	all, lossy := map[cell]*amount{}, false
 	for _, w := range writes {
-		if w.last < first || w.first > last {
+		if w.last < in.first || w.first > in.last {
 			continue
 		}
 		lossy = lossy || !w.sure && w.receipt != nil
@@ -167,13 +197,16 @@ func (j *judge) amounts(q query, writes []settledWrite, first, last, lastDue int
 			for _, c := range cells {
 				a := cmp.Or(all[c], new(amount))
 				all[c], a.values = a, append(a.values, point.Values...)
-				if a.most.Add(&a.most, n); w.sure && w.last <= lastDue {
+				if a.most.Add(&a.most, n); w.sure && w.last <= in.lastDue {
 					a.least.Add(&a.least, n)
 				}
 			}
 		}
 	}
-	return all, lossy
+	for _, a := range all {
+		slices.Sort(a.values)
+	}
+	return amounts{all, lossy}
 }
 
 // cells returns an answer's metrics and their groups, or those of one of its regions.

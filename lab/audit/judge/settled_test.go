@@ -27,7 +27,7 @@ func TestAWindowMayLackAWriteOnlyBeforeItsDeadlineAndIfItSaysSo(t *testing.T) {
 		text := fmt.Sprintf(`{"status":"converged","epoch":%d,"final":%v,"window":{"first_epoch":%d,"owed":%d},"counters":{%q:{"sum":%d}}}`,
 			epoch, c.final, epoch-5, c.owed, record.Checksum, c.sum)
 		read := &record.Event{Sent: j.Opens(epoch+1) + c.sinceClose, Code: http.StatusOK, Query: "?metric=" + record.Checksum, Text: text}
-		if j.checkSettledRead(&process{}, read, written, true); j.Broken[Heals] != c.broken {
+		if j.checkSettledRead(&settledRead{read, &process{}, true, j.Report}, written, new(memo[stretch, amounts])); j.Broken[Heals] != c.broken {
 			t.Errorf("%+v: got %v", c, j.Broken)
 		}
 	}
