@@ -22,7 +22,7 @@ const (
 // The flags of a reply.
 const (
 	declines = 1 << iota // the peer is no keeper
-	busy                 // it is strained, and wants no more until the next beat
+	busy                 // it yields, and wants no more until the next beat
 )
 
 // probe is a KindRows that asks only whether the receiver would be a keeper.
@@ -89,7 +89,7 @@ func (s *Service) paceOf(body []byte) link.Pace {
 	return link.Steady
 }
 
-// stepCalls fails the calls that are overdue. A strained node passes nobody over, since the delay may be its own.
+// stepCalls fails the calls that are overdue. A node that yields passes nobody over, since the delay may be its own.
 func (s *Service) stepCalls() {
 	var failed []*call
 	s.calls.next = clock.Never
@@ -108,7 +108,7 @@ func (s *Service) stepCalls() {
 			s.calls.next = min(s.calls.next, due)
 			return false
 		}
-		if s.stopping && !t.Acked() || t.Overdue() && !s.Link.Strained() {
+		if s.stopping && !t.Acked() || t.Overdue() && !s.yields() {
 			s.passOver(c.to)
 			s.noteStayer(c.to, false)
 		}
@@ -162,7 +162,7 @@ func (s *Service) replyHead(id uint16) []byte {
 	if !s.canKeep() {
 		flags |= declines
 	}
-	if s.Link.Strained() {
+	if s.yields() {
 		flags |= busy
 	}
 	return append(binary.BigEndian.AppendUint16(nil, id), flags)

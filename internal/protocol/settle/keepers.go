@@ -179,7 +179,7 @@ func (s *Service) passOver(p link.Peer) {
 }
 
 func (s *Service) probeIfDue(p link.Peer, a *absence) {
-	if gap := min(max((s.Now.Mono-a.since)/10, beat/2), longestProbeGap); s.Now.Mono >= a.probedAt+gap && !s.Link.Strained() {
+	if gap := min(max((s.Now.Mono-a.since)/10, beat/2), longestProbeGap); s.Now.Mono >= a.probedAt+gap && !s.yields() {
 		a.probedAt = s.Now.Mono
 		s.Link.Send(p, link.KindRows, probe)
 	}

@@ -141,7 +141,11 @@ func (s *Service) serveRead(from link.Sender, r *wire.Reader) {
 	case form != fetches || stage <= Block || stage > local:
 		r.Fail("unknown read")
 	default:
+		until := s.Now.Mono + readFor // By then the reader has given up, and its reply would only delay those of others.
 		s.read(q, stage, func(rows []Row, err error) {
+			if s.Now.Mono >= until {
+				return
+			}
 			body := appendRows(append(s.replyHead(id), 0), rows)
 			if err == nil && len(body) > link.MaxMessage {
 				err = ErrTooLarge
@@ -149,7 +153,9 @@ func (s *Service) serveRead(from link.Sender, r *wire.Reader) {
 			if err != nil {
 				body = appendRows(wire.AppendBytes(s.replyHead(id), err.Error()), nil)
 			}
-			s.Link.Deliver(from.Peer, link.KindKept, body, s.paceOf(body), s.Now.Mono+readFor)
+			if t := s.Link.Deliver(from.Peer, link.KindKept, body, s.paceOf(body), until); t.Flowing() {
+				s.after(until-s.Now.Mono, t.Cancel)
+			}
 		})
 	}
 }

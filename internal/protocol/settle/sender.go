@@ -1,6 +1,8 @@
 package settle
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"peerstat/internal/base/clock"
@@ -10,8 +12,8 @@ import (
 const (
 	// A request takes rows until it has requestBytes, and a round of requests until they have roundBytes.
 	requestBytes, roundBytes = 64 << 10, 256 << 10
-	// Rounds are paced to sendRate bytes a second, or strainedRate, until the node stops. None begins while maxFlying bytes await replies.
-	sendRate, strainedRate, maxFlying = 1 << 20, 2 << 10, 1 << 20
+	// Rounds are paced until the node stops. None begins while maxFlying bytes await replies.
+	maxFlying = 1 << 20
 	// However long a round is, the next may begin after longestRest.
 	longestRest = 30 * time.Second
 	// leastCost is what a request is charged at least.
@@ -68,6 +70,9 @@ func (s *Service) send() time.Duration {
 		s.dispatch(round, len(round))
 		return clock.Never
 	}
+	if !s.stopping { // Otherwise a backlog on a low shelf would shut out those above it.
+		slices.SortStableFunc(round, func(a, b outgoing) int { return cmp.Compare(b.tie.leftOut, a.tie.leftOut) })
+	}
 	store, loaded := s.Store, 0
 	p.loading, p.loadingSince = true, s.Now.Mono
 	s.Offload(func() { loaded, lost = load(store, round) }, func() {
@@ -106,12 +111,14 @@ func load(store Store, round []outgoing) (loaded int, lost []Key) {
 
 // dispatch sends the first n requests of a round. The others stay due.
 func (s *Service) dispatch(round []outgoing, n int) {
-	cost, rate := 0, sendRate
+	cost := 0
 	for i, o := range round {
 		if i >= n || o.tie.cut {
 			o.tie.busy, o.tie.due, s.sender.due = false, true, true
+			o.tie.leftOut++
 			continue
 		}
+		o.tie.leftOut = 0
 		body := o.append(nil, s.Link.Self().ID)
 		for j := range o.rows {
 			o.rows[j].Body = nil
@@ -122,8 +129,5 @@ func (s *Service) dispatch(round []outgoing, n int) {
 	if s.stopping {
 		return
 	}
-	if s.Link.Strained() {
-		rate = strainedRate
-	}
-	s.sender.freeAt = s.Now.Mono + min(time.Duration(cost)*time.Second/time.Duration(rate), longestRest)
+	s.sender.freeAt = s.Now.Mono + min(time.Duration(cost)*time.Second/time.Duration(s.rate()), longestRest)
 }

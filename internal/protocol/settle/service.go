@@ -35,8 +35,8 @@ const (
 	// Each node's beats come from leastPhase to mostPhase after a multiple of beat. With 10 s epochs,
 	// the live answer is out by then, and the next epoch's search for parents is over.
 	leastPhase, mostPhase = 2 * time.Second, 3500 * time.Millisecond
-	// A strained node runs the loop only at every other beat.
-	strainedBeat = 2*beat - beat/2
+	// A node that yields runs the loop only at every other beat.
+	yieldingBeat = 2*beat - beat/2
 	// A node whose disk has held up a job for stuckAfter leaves the keeping to others.
 	stuckAfter = 30 * time.Second
 )
@@ -76,6 +76,7 @@ type Service struct {
 	boots   map[ident.ID]uint32
 	calls   calls
 	sender  sender
+	pace    pace
 	reads   reads
 	expiry  expiry
 	answers answers
@@ -150,7 +151,7 @@ func (s *Service) Step() time.Duration {
 	}
 	if s.Now.Mono >= s.beatAt {
 		s.scheduleBeat()
-		if s.stopping || s.Joined() && (!s.Link.Strained() || s.Now.Mono >= s.ranAt+strainedBeat) {
+		if s.stopping || s.Joined() && (!s.yields() || s.Now.Mono >= s.ranAt+yieldingBeat) {
 			s.run()
 		}
 	}

@@ -98,7 +98,7 @@ func (s *Service) sum() {
 		for _, m := range job {
 			s.summed(m)
 		}
-		if !sums[len(sums)-1].done && !s.Link.Strained() {
+		if !sums[len(sums)-1].done && !s.yields() {
 			s.sum()
 		}
 	})

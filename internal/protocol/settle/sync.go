@@ -36,6 +36,8 @@ type tie struct {
 	covered map[int]uint64
 	// patientUntil is until when old rows wait, since the peer stands in for a keeper that may only be restarting.
 	patientUntil time.Duration
+	// leftOut counts the rounds in a row that have had no room for its request.
+	leftOut int32
 	// nearest is set on the first of the shelf's ties.
 	nearest bool
 	// due is set when there may be something to send, busy while a request is out, and cut once the peer is no keeper.

@@ -1,0 +1,49 @@
+package settle
+
+import "time"
+
+const (
+	// Rows leave at sendRate bytes a second. On a strained node the rate runs from yieldRate to strainedRate: it is
+	// rateGrowth times as high for each epoch in a row whose live answer has been timely, and falls back with one that is not.
+	sendRate, strainedRate, yieldRate, rateGrowth = 1 << 20, 256 << 10, 2 << 10, 8
+	// A live answer is timely if it comes within timelyWithin of its close.
+	timelyWithin = 3 * time.Second
+)
+
+// pace says how much a strained node can spare. Strain alone does not show that: a busy host's timers are late for good,
+// and a keeper that sent less than it is given would never catch up. So it goes by whether the live answers suffer.
+type pace struct {
+	// rate was earned by the timely answers up to epoch.
+	rate  int
+	epoch int64
+}
+
+// Answered tells of a live answer that counts about all the nodes that it can.
+func (s *Service) Answered(epoch int64) {
+	if epoch == s.pace.epoch || s.Now.Wall > s.Epochs.Close(epoch)+timelyWithin {
+		return
+	}
+	was := s.earnedRate()
+	s.pace = pace{rate: min(was*rateGrowth, strainedRate), epoch: epoch}
+	if rest := s.sender.freeAt - s.Now.Mono; rest > 0 {
+		s.sender.freeAt = s.Now.Mono + rest*time.Duration(was)/time.Duration(s.pace.rate)
+	}
+}
+
+func (s *Service) earnedRate() int {
+	if s.Now.Wall > s.Epochs.Close(s.pace.epoch+1)+timelyWithin {
+		return yieldRate
+	}
+	return max(s.pace.rate, yieldRate)
+}
+
+// rate returns the bytes a second at which rows may leave.
+func (s *Service) rate() int {
+	if s.Link.Strained() {
+		return s.earnedRate()
+	}
+	return sendRate
+}
+
+// yields reports whether the node is strained and its live answers are late. It then does as little as it can.
+func (s *Service) yields() bool { return s.rate() == yieldRate }

@@ -1,0 +1,129 @@
+package settle
+
+import (
+	"encoding/binary"
+	"slices"
+	"testing"
+	"time"
+
+	"peerstat/internal/base/ident"
+	"peerstat/internal/protocol/link"
+)
+
+// strainedEpoch is an epoch in which every node's timers run late, and each takes so many writes.
+func (f *fleet) strainedEpoch(writes int, timely bool) {
+	f.run(testEpochs.Length - f.now.Wall%testEpochs.Length)
+	closed := testEpochs.At(f.now.Wall) - 1
+	for _, n := range f.up() {
+		n.link.NoteTimer(60 * time.Millisecond)
+		n.link.NoteTimer(60 * time.Millisecond)
+		if timely {
+			n.service.Answered(closed)
+		}
+		key := OwnKey(n.ID, n.boot, testEpochs, closed)
+		if n.minute.Key != key {
+			n.minute = Row{Key: key}
+		}
+		n.minute.Weight, n.minute.Body = n.minute.Weight+1, slices.Clone(n.minute.Body)
+		for range writes {
+			n.minute.Body = binary.BigEndian.AppendUint32(n.minute.Body, uint32(len(f.written)))
+			f.written = append(f.written, key.Start)
+		}
+		n.service.Put(n.minute)
+		n.step()
+	}
+}
+
+func (f *fleet) strainedFor(span time.Duration, writes int, timely bool) {
+	for range span / testEpochs.Length {
+		f.strainedEpoch(writes, timely)
+	}
+}
+
+func TestHostsThatStayBusyCatchUpOnceTheirAnswersAreTimely(t *testing.T) {
+	f := newFleet(t, 1, 6, 2, 1)
+	f.strainedFor(2*time.Minute, 3000, false)
+	f.strainedFor(healsWithin, 0, true)
+	f.nodes[0].expect(nil)
+}
+
+// backlog gives a node some rows of 100 KB for a shelf.
+func (n *testNode) backlog(of Source, rows int) {
+	for i := range int64(rows) {
+		key := Key{of, Period{Start: int64(testStart/time.Second) - 60*(i+1), Span: Minute}}
+		n.service.Put(Row{Key: key, Weight: 1, Body: make([]byte, 100<<10)})
+	}
+}
+
+// strainedPair returns two nodes that add nothing up, and whose timers have been late for a minute.
+func strainedPair(t *testing.T, timely bool) (f *fleet, from, to *testNode) {
+	f = newFleet(t, 1, 2)
+	for _, n := range f.nodes {
+		n.service.Figures = opaque{}
+	}
+	f.strainedFor(time.Minute, 0, timely)
+	return f, f.nodes[0], f.nodes[1]
+}
+
+func TestAStrainedNodeYieldsOnceAnAnswerIsLate(t *testing.T) {
+	f, n, _ := strainedPair(t, true)
+	n.backlog(Source{ID: n.ID, Boot: 1}, 200)
+	rate := func(timely bool) int {
+		f.strainedEpoch(0, timely)
+		f.strainedEpoch(0, timely)
+		f.bytes = 0
+		f.strainedFor(30*time.Second, 0, timely)
+		return f.bytes / 30
+	}
+	if got := rate(true); got < strainedRate/2 || got > strainedRate*5/4 {
+		t.Errorf("while its answers are timely it sends %d bytes a second", got)
+	}
+	if got := rate(false); got > 2*yieldRate {
+		t.Errorf("while they are late it sends %d bytes a second", got)
+	}
+}
+
+func TestABacklogOnLowShelvesDoesNotShutOutAHighOne(t *testing.T) {
+	f, n, keeper := strainedPair(t, false)
+	for cluster := range uint64(4) {
+		n.backlog(Source{ID: ident.ID{Region: n.ID.Region, Node: cluster << 60}, Boot: 1}, 20)
+	}
+	f.strainedFor(time.Minute, 0, false)
+	n.backlog(Source{Level: Fleet}, 1)
+	f.strainedFor(5*time.Minute, 0, false)
+	if len(keeper.service.held(HistoryShelf(0)).rows) == 0 {
+		t.Error("the fleet's row has not left")
+	}
+}
+
+func TestAStrainedNodeFindsThatAKeeperIsBack(t *testing.T) {
+	f, n, keeper := strainedPair(t, true)
+	n.service.passOver(keeper.Peer)
+	f.strainedFor(20*time.Second, 0, true)
+	if n.service.passed[keeper.Peer] != nil {
+		t.Error("it still passes the keeper over")
+	}
+}
+
+func TestAReplyEndsWhenItsReaderHasGivenUp(t *testing.T) {
+	f := newFleet(t, 1, 2)
+	reader, keeper := f.nodes[0], f.nodes[1]
+	keeper.service.Offload = func(job, done func()) {
+		f.after(readFor+time.Second, func() {
+			job()
+			done()
+			keeper.step()
+		})
+	}
+	keeper.service.Joined = func() bool { return false } // so that it sends no rows of its own accord
+	list := make([]uint32, 100_000)
+	for i := range list {
+		list[i] = uint32(i)
+	}
+	keeper.service.Put(Row{Key: Key{Source{Level: Fleet}, Period{Start: int64(testStart / time.Second), Span: Minute}}, Weight: 1, Body: encodeWrites(list)})
+	reader.service.call(keeper.Peer, link.KindRead, Query{Shelf: HistoryShelf(0), To: never}.append([]byte{fetches, byte(local)}), readFor, func(*reply) {})
+	reader.step()
+	if f.run(time.Minute); f.bytes > 10_000 {
+		t.Errorf("%d bytes were sent", f.bytes)
+	}
+}
