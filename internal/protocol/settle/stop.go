@@ -60,6 +60,12 @@ func (s *Service) Pass() {
 		return
 	}
 	s.stopping, s.passing, s.beatAt, s.sender.freeAt = true, true, s.Now.Mono, s.Now.Mono
+	for _, c := range s.calls.open {
+		if c.until == c.heardBy { // Its tie would be busy for longer than a stop takes.
+			c.heardBy = min(c.heardBy, s.Now.Mono+s.silence(c.to))
+			c.until, s.calls.next = c.heardBy, min(s.calls.next, c.heardBy)
+		}
+	}
 	s.after(keepersReplyIn, func() { s.company.overdue, s.beatAt = true, s.Now.Mono })
 	for _, sh := range s.shelves {
 		settled := s.compared(sh.name) - Minute.Seconds()
@@ -103,7 +109,7 @@ func (s *Service) progressOf(sh *shelf) Progress {
 }
 
 func (s *Service) keepersStay(sh *shelf) bool {
-	return sh.handed || sh.copied && sh.refusals < 2 && len(s.company.stayers) > max(len(s.company.goers), 1)
+	return sh.handed || sh.copied && sh.refusals < 2 && len(s.company.stayers) > len(s.company.goers)
 }
 
 // mayBeLast reports whether a row could go with a stopping node. A strained node sends no others.
@@ -137,20 +143,22 @@ func (s *Service) Gone(p link.Peer) {
 
 // takers returns the peers to which a stopping node gives a shelf: one, or two if other keepers are going too. It stays with a tie until that fails.
 func (s *Service) takers(sh *shelf, keepers []link.Peer, keeperWent bool) []link.Peer {
+	c, wanted, strained := &s.company, 1, s.Link.Strained()
+	stays := func(p link.Peer) bool { return slices.Contains(c.stayers, p) }
+	// On busy hosts a keeper's silence takes seconds to show, so the last writes go to a peer that is known to stay.
+	hasty := strained && len(c.stayers) > 0 && sh.copied && slices.ContainsFunc(sh.rows, func(e entry) bool { return s.isOnlyCopy(&e) })
 	var peers []link.Peer
 	for _, t := range sh.ties {
-		if s.passed[t.Peer] == nil {
-			peers = append(peers, t.Peer)
-		} else {
+		if s.passed[t.Peer] != nil {
 			sh.refusals++
+		} else if t.tried || !hasty || stays(t.Peer) {
+			peers = append(peers, t.Peer)
 		}
 	}
-	c, wanted, strained := &s.company, 1, s.Link.Strained()
 	if !strained && (keeperWent || c.isScaleIn()) {
 		wanted = 2
 	}
-	// On busy hosts a keeper's silence takes seconds to show.
-	mustBeKnown := c.isScaleIn() || strained && len(c.stayers) > 0 && sh.refusals > 0
+	mustBeKnown := c.isScaleIn() || strained && len(c.stayers) > 0 && (sh.refusals > 0 || hasty)
 	for _, p := range slices.Concat(keepers, c.stayers) {
 		if len(peers) < wanted && !slices.Contains(peers, p) && (!mustBeKnown || slices.Contains(c.stayers, p)) {
 			peers = append(peers, p)
@@ -159,7 +167,6 @@ func (s *Service) takers(sh *shelf, keepers []link.Peer, keeperWent bool) []link
 	if !c.overdue { // Until then its ties may be those of a first keeper.
 		peers = peers[:min(len(peers), wanted)]
 	}
-	stays := func(p link.Peer) bool { return slices.Contains(c.stayers, p) }
 	if c.overdue && !strained && len(c.stayers) > 0 && !slices.ContainsFunc(peers, stays) && s.progressOf(sh) <= LastCopies {
 		return append(peers, c.stayers[0])
 	}
@@ -177,7 +184,7 @@ func (s *Service) noteStayer(p link.Peer, stays bool) {
 		return
 	}
 	*to, *from = append(*to, p), slices.DeleteFunc(*from, func(o link.Peer) bool { return o == p })
-	if !stays || len(c.stayers) <= 2 {
+	if !stays || len(c.stayers) <= 2 || c.overdue {
 		s.beatAt = s.Now.Mono
 	}
 }

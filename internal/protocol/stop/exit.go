@@ -199,7 +199,11 @@ func (m *Machine) giveUpAt() time.Duration {
 	x := &m.exit
 	at := max(x.handsOverUntil(), m.awaitedUntil(), m.clonesAwaitedUntil())
 	if m.host.Records.Unplaced() > 0 {
-		at = max(at, m.hopeEnds(max(x.hopeAt, m.link.ResumedAt())))
+		copied := m.hopeEnds(max(x.hopeAt, m.link.ResumedAt()))
+		if m.link.Strained() && m.handOver.hasStayer() { // Windows do not need them, and they would hold a deploy up.
+			copied = min(copied, x.handsOverUntil()+handOverFor)
+		}
+		at = max(at, copied)
 	}
 	return min(at, x.limit())
 }
@@ -249,9 +253,9 @@ func (m *Machine) stepStop() (next time.Duration, finished bool) {
 	for _, l := range m.unplaced() {
 		m.isCounted(l) // while the engine still knows
 	}
-	// On a strained host rows would hold up what the live answer needs, so they follow that.
+	// On a strained host rows would hold up the summaries that the live answer needs, so they follow those.
 	served, serves := placed && relieved && kept, x.handsOverUntil()
-	if served || m.now.Mono >= serves || !m.link.Strained() {
+	if len(m.unplaced()) == 0 || m.now.Mono >= serves || !m.link.Strained() {
 		m.host.Rows.Pass()
 	}
 	x.rows = m.host.Rows.Progress()
