@@ -17,27 +17,37 @@ func (h *History) measureUnity() (u unity) {
 		return unity{true, true}
 	}
 	now, running, last := h.host.Now.Wall, h.host.Roster.Running(), h.finalSpan().Last
-	nearlyAll := true
+	first, nearlyAll, together := h.first(), true, false
 	for epoch := h.epochs.At(now) - 1; epoch > last || !u.lasting; epoch-- {
-		present := h.present(epoch)
-		if present == 0 && epoch >= last {
+		e, known := h.best(epoch)
+		if !known && epoch >= last {
 			continue
 		}
-		if nearlyAll = nearlyAll && (present == 0 || total.NearlyAll(present, running)); !total.Majority(present, running) {
+		if !known { // A fleet that has been together since it began has nothing to merge.
+			born := epoch < first
+			return unity{u.whole || born && nearlyAll, u.lasting || born && together}
+		}
+		present := e.Counted + e.Idle
+		hasGrown := together && total.NearlyAll(present, e.Expected)
+		if !hasGrown && !total.Majority(present, running) {
 			break
 		}
-		u.whole, u.lasting = u.whole || nearlyAll && epoch <= last+1, h.epochs.Close(epoch)+mergesIn <= now
+		together, nearlyAll = true, nearlyAll && (hasGrown || total.NearlyAll(present, running))
+		u.whole, u.lasting = u.whole || nearlyAll && epoch <= last+1, h.epochs.Close(epoch)+min(mergesIn, 3*h.epochs.Length) <= now
 	}
-	u.whole = u.whole || nearlyAll && len(h.entries)+len(h.found) == 0 // A new fleet has nothing to merge.
 	return u
 }
 
-// present returns how many nodes an epoch's best answer saw, or zero.
-func (h *History) present(epoch int64) int {
-	if e, known := h.best(epoch); known {
-		return e.Counted + e.Idle
+// first returns the oldest epoch of which the node has any final answer.
+func (h *History) first() int64 {
+	first := Ever.Last
+	if len(h.entries) > 0 {
+		first = h.entries[0].Epoch
 	}
-	return 0
+	for epoch := range h.found {
+		first = min(first, epoch)
+	}
+	return first
 }
 
 // best returns the node's own answer for an epoch, be it final or not, or else the best that it has found.

@@ -1,0 +1,36 @@
+package faults
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"peerstat/internal/testtool"
+	"peerstat/lab/scenario"
+	"peerstat/lab/sim"
+)
+
+// Every node is replaced within three epochs, a third at a time, and the last is read one epoch after its start.
+func TestTheHistoryIsWholeRightAfterAFastDeployOnEmptyDisks(t *testing.T) {
+	testtool.Long(t)
+	each(t, map[string]time.Duration{"short epochs": 2 * time.Second, "usual ones": 10 * time.Second}, func(t *testing.T, length time.Duration) {
+		inFleets(t, 8, func(t *testing.T, o scenario.Options) {
+			o.Nodes, o.Epoch = 12, length
+			f, dice := startWith(t, plan(t, o), sim.Options{Unchecked: true}), rand.New(rand.NewPCG(o.Seed, 3))
+			f.until(f.Deadline(4) + time.Duration(dice.Int64N(int64(length))))
+			before, lacks := f.refilled(0)
+			if len(lacks) > 0 {
+				t.Errorf("the new fleet lacks %d epochs, and has %v", len(lacks), before)
+			}
+			for batch := range slices.Chunk(f.all, 4) {
+				f.stop(batch...)
+				f.startAll(batch, scenario.EmptyDisk)
+				f.until(f.Now() + length)
+			}
+			if after, lacks := f.refilled(11); after[3] != before[3] || after[4] != before[4] || len(lacks) > 0 {
+				t.Errorf("the history was %v, and is %v with %d epochs lacking", before, after, len(lacks))
+			}
+		})
+	})
+}
