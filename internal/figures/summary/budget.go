@@ -151,7 +151,7 @@ const (
 // returns the keys of those dropped. The size of a sketch has no proved bound; this is
 // what makes MaxSize hold all the same.
 func (s *Summary) shed(p plan) (dropped []Key) {
-	limit := MaxSize - absencesRoom
+	limit := cmp.Or(p.size, MaxSize) - absencesRoom
 	if p.headline {
 		limit = MaxHeadlineSize - absencesRoom
 	}

@@ -294,6 +294,9 @@ func addFigures(parts []*Period, apart bool) (*Period, error) {
 			return nil, err
 		}
 	}
+	if !live {
+		sum.fit(how)
+	}
 	return sum, nil
 }
 
