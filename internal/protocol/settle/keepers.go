@@ -121,6 +121,8 @@ func (s *Service) elect(sh *shelf) {
 		keepers = s.takers(sh, keepers, passedAt > s.Now.Mono-restartTakes)
 	case first:
 		keepers = keepers[min(len(keepers), 1):]
+	case s.Now.Mono < sh.hedgedUntil:
+		keepers = slices.DeleteFunc(keepers, func(p link.Peer) bool { return p == s.Link.Self() })
 	default:
 		keepers = keepers[:1]
 	}

@@ -80,6 +80,8 @@ type Service struct {
 	reads   reads
 	expiry  expiry
 	answers answers
+	// newest is the key of the last row that Put was given of the open minute, if that is short.
+	newest Key
 	// loading is held, beside the node, by the one large read that runs.
 	loading sync.Mutex
 	// summing is set while sums are being made. That began at summingSince.
@@ -127,17 +129,10 @@ func (s *Service) Put(row Row) {
 	s.keep(sh, row)
 	if e := sh.find(row.Key); e != nil && row.Level == Process {
 		e.given, e.taken = true, false
+		s.watchOwn(row)
 	}
 	if s.stopping || row.Level == Live {
 		s.offer(sh)
-	}
-}
-
-// Release has the node's own rows leave now. It is for when the live answer no longer needs the link: at the close
-// they would double the wait on busy hosts.
-func (s *Service) Release() {
-	if at, ok := s.locate(Source{ID: s.Link.Self().ID}.Shelf()); ok && !s.stopping && s.Joined() && !s.Link.Strained() {
-		s.offer(s.shelves[at])
 	}
 }
 
