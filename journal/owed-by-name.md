@@ -30,7 +30,7 @@ Covers add up as sets, so to cover an id twice does no harm, and nobody but a no
 A row keeps at most 16, which errs towards owing. Both neighbours cover the space between them, so one that has missed a stop leaves no debt.
 
 A node covers the space around it only while it has a majority's names. After a cut or a restart it makes up for the epochs between, with rows that have no figures. It does the same when it learns late that a neighbour had stopped, or that an operator has forgotten one.
-That is why `peerstat forget` now clears a node's past debts.
+That is why `peerstat forget` now clears a node's past debts. A name that has aged out has no neighbours, so the node that takes the order covers its id.
 
 The counts remain for two things. They say about how many node-epochs an uncovered epoch lacks. And they are a floor for nodes whose names no neighbour has yet: those that a live answer counted, and those of `--expect`.
 

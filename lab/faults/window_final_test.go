@@ -175,6 +175,22 @@ func TestAForgottenNodeOrRegionOwesNothing(t *testing.T) {
 	}
 }
 
+func TestNodesThatHaveAgedOutCanBeForgotten(t *testing.T) {
+	t.Parallel()
+	w := startWriters(t, 0)
+	w.until(w.midway(11))
+	w.Kill(5)
+	w.Kill(6)
+	if r, _ := w.read(w.writeFor(30*time.Minute)-3*time.Minute, time.Minute); r.Final || r.Window.Expected != 5 {
+		t.Errorf("the window expects %d nodes (final: %v)", r.Window.Expected, r.Final)
+	}
+	if err := w.forgetNodes(0, 4, 5); err == nil {
+		t.Error("a node that is up was forgotten")
+	}
+	testtool.Must(t, w.forgetNodes(0, 5, 6))
+	w.expectFinal(w.writeFor(3*time.Minute)-time.Minute, 32*time.Minute, 0)
+}
+
 func TestAnEpochWithOneStopAndOneStartOwesNothing(t *testing.T) {
 	t.Parallel()
 	w := startWriters(t, 0)

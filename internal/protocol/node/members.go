@@ -110,8 +110,8 @@ func (n *Node) Forget(now clock.Time, region string, keep int) error {
 	return nil
 }
 
-// ForgetNodes makes the whole fleet stop expecting the named nodes, or none of them. The region may be empty
-// unless two missing nodes share a name. It calls done once, which must not call the node.
+// ForgetNodes makes the whole fleet stop expecting the named nodes, or none of them, and windows stop waiting for them.
+// The region may be empty unless two missing nodes share a name. It calls done once, which must not call the node.
 func (n *Node) ForgetNodes(now clock.Time, region string, names []string, done func(error)) {
 	n.advance(now)
 	defer n.step()
@@ -121,18 +121,32 @@ func (n *Node) ForgetNodes(now clock.Time, region string, names []string, done f
 		return
 	}
 	n.members.List(t, roster.Query{Region: region, Absent: true, Limit: roster.MaxPage}, func(missing roster.List) {
-		nodes, err := toForget(missing, names)
-		for _, m := range nodes {
-			n.members.ForgetNode(m, t.Epoch)
-		}
-		done(err)
+		unlisted := slices.DeleteFunc(slices.Clone(names), func(name string) bool {
+			return len(listedAs(missing, name)) > 0 || missing.Truncated || missing.Next != nil
+		})
+		n.findAgedOut(region, unlisted, func(aged []agedOut) {
+			nodes, err := toForget(missing, slices.DeleteFunc(slices.Clone(names), func(name string) bool {
+				return slices.ContainsFunc(aged, func(a agedOut) bool { return a.name == name })
+			}))
+			for _, m := range nodes {
+				n.members.ForgetNode(m, t.Epoch)
+			}
+			for i := 0; i < len(aged) && err == nil; i++ {
+				n.book.WriteOff(aged[i].id, n.epochs.At(n.epochs.Open(aged[i].last)-time.Hour), t.Epoch)
+			}
+			done(err)
+		})
 	})
+}
+
+func listedAs(missing roster.List, name string) []roster.Member {
+	return slices.DeleteFunc(slices.Clone(missing.Nodes), func(m roster.Member) bool { return ident.Of(m.Region, name).Node|1 != m.ID.Node|1 })
 }
 
 // toForget finds names among the missing nodes. One whose name is lost is found by its id.
 func toForget(missing roster.List, names []string) (nodes []roster.Member, err error) {
 	for _, name := range names {
-		found := slices.DeleteFunc(slices.Clone(missing.Nodes), func(m roster.Member) bool { return ident.Of(m.Region, name).Node|1 != m.ID.Node|1 })
+		found := listedAs(missing, name)
 		switch {
 		case len(found) == 0 && (missing.Truncated || missing.Next != nil):
 			return nil, fmt.Errorf("no node named %q is among the missing nodes that could be listed: pass --region, or forget by count with --keep", name)

@@ -55,7 +55,7 @@ func (b *Book) attend(epoch int64) ident.Ranges {
 	a, ids := &b.attendance, b.host.ID.Range()
 	if a.next < epoch {
 		a.uncovered, a.redo.next = earliest(a.uncovered, a.next), earliest(a.redo.next, a.next)
-		b.amend(a.next, epoch-1, func(first, last int64) (absences *body.Body) {
+		b.amend(b.host.ID, a.next, epoch-1, func(first, last int64) (absences *body.Body) {
 			for from := first; first <= last+1; first++ {
 				if first > last || a.accounted.Has(first) {
 					if from < first {
@@ -99,7 +99,7 @@ func (b *Book) coverVacant(epoch int64) ident.Ranges {
 	}
 	if first < epoch {
 		a.redo.uncovered = earliest(a.redo.uncovered, first)
-		b.amend(first, epoch-1, func(first, last int64) *body.Body { return body.Cover(first, last, lacking) })
+		b.amend(b.host.ID, first, epoch-1, func(first, last int64) *body.Body { return body.Cover(first, last, lacking) })
 	}
 	if a.vacant, a.uncovered, a.waiting = vacant, 0, 0; waits {
 		a.waiting = waiting
@@ -110,14 +110,21 @@ func (b *Book) coverVacant(epoch int64) ident.Ranges {
 // lateEpochs is for how many epochs a window can be owed.
 func (b *Book) lateEpochs() int64 { return int64(settle.OpenFor / b.host.Epochs.Length) }
 
-// amend puts a row for each minute that has some of the epochs from first to last, or for each hour where minutes have expired.
-func (b *Book) amend(first, last int64, of func(first, last int64) *body.Body) {
+// WriteOff covers the id of another node in the epochs from first to last, on an operator's word that it will deliver nothing more.
+func (b *Book) WriteOff(id ident.ID, first, last int64) {
+	b.amend(id, first, last, func(first, last int64) *body.Body {
+		return body.Cover(first, last, func(int64) ident.Ranges { return id.Range() })
+	})
+}
+
+// amend puts a row of a node for each minute that has some of the epochs from first to last, or for each hour where minutes have expired.
+func (b *Book) amend(id ident.ID, first, last int64, of func(first, last int64) *body.Body) {
 	epochs := b.host.Epochs
 	// The second bound keeps a clock that is far ahead from filling its past with hours.
 	first, last = max(first, last-b.lateEpochs()), min(last, first+b.lateEpochs())
 	b.madeUp, b.attendance.redoUntil = b.madeUp+1, b.host.Now.Mono+keptFor
 	for first <= last {
-		key := settle.OwnKey(b.host.ID, b.madeUpBoot(b.madeUp), epochs, first)
+		key := settle.OwnKey(id, b.madeUpBoot(b.madeUp), epochs, first)
 		if hour := key.In(settle.Hour); time.Duration(hour.End())*time.Second < b.host.Now.Wall-settle.MinutesFor-time.Minute {
 			key.Period = hour
 		}
