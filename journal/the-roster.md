@@ -62,14 +62,47 @@ The first design sent each block's absent keys up to the maker, gave blocks and 
 
 The three new faults above are gone on real agents too. With `smallFleet` set to 0, so that only keepers hold names, 200 more schedules pass.
 
+## Two kinds of fault in the first roster
+
+It had about a dozen wrong answers. Each was one of two mistakes.
+
+**A copy claimed more than it could know.** "It has had as many names as the floor counts" does not say that they are the same names.
+
+| Fault | Rule now |
+| --- | --- |
+| Six newcomers to a cut-off region of six outranked its keepers: 70 of 70, for 70 of 76. | A report is from home only once its copy has been right, and newcomers that all sit out cannot make it so. |
+| Six newcomers asked only one another for names, and then outranked the one old node: 8 for 14. | A new copy asks up to four peers, until it has names that are as old as the floor. |
+| A copy that was made from one roll took running nodes for newcomers, which replaced a stop. | A sighting by a copy that has never been right dates no newcomer. |
+| The maker aged another region's nameless places by its own setting. | The region's own report says when they have aged. |
+
+**A fact was held in one place, or was dated by the wrong event.**
+
+| Fault | Rule now |
+| --- | --- |
+| The count of misses went with a region's disks. | Copies abroad count on, but bury nobody. |
+| An absent region's keepers replaced one another every minute, and crashes came every 30 s. | They compare in every epoch. |
+| A tombstone had its node's last stamp in that copy, so a copy with a slightly later one revived it. | It is dated one ageing period back. |
+| Such a stamp also restarted the wait. | Misses that all came after a sighting outlast it. |
+| A label was dated by its process's start, so a dead clone's won for good. | It is dated by when it was last given, and is given again when a clone goes. |
+| `--keep` chose names once. | The order stands for an hour, as a number. |
+| Names stayed with the keepers of blocks that had been split or widened. | The old steward passes them on. |
+
+Three other mends lost on paper.
+
+- **Bury all the absent for `--keep`, and leave the places to the floor.** They would have no names in `missing`, and the region's count could not fall meanwhile.
+- **Where names are lost, add every unknown name to the floor.** A fleet that restarts on empty disks would then expect twice its size, have no majority, and never age.
+- **Take the contacts that 25870f5 saved for the names that it lacks.** It keeps 16 that are down for ever, so a fleet with churn would be too large after each upgrade.
+
+## Checking it
+
+The general checker allows any `expected` from the nodes lately counted up to all that ever started. So it cannot see a newcomer take a silent node's place, or a node that never ages out.
+`TestExpectedIsNeverTooLowAndDoesNotStayTooHigh` knows each name's history, and bounds each region's count in every epoch. After the faults it demands exactly the running nodes.
+It excuses what it can prove to be [a limit](../docs/limits.md#what-no-design-can-tell): an unheard restart, an answer from a side whose processes are all newer than the cut, and a fleet that may have no majority, where it runs `forget`.
+It found three of the faults above in its first 1,000 schedules. `-schedules` sets their number, and `-seed` the first.
+
 ## What is left
 
-- Keepers renew each other's copies of a region that has emptied, so only `maxBlocks` bounds those.
-- `forget` by name also takes a stopped node off `departed`. A region that shrinks through 1,024 nodes loses its silent nodes' names.
-- `--keep` would be simpler if it buried all the absent nodes, and left the spare places to the floor.
-- Forty days of churn. `BenchmarkFortyDaysOfChurn` plays them, but has never been run to its end. One day is a test.
-- A copy made from one roll may still take running nodes for newcomers, if it also has a stopped node's own entry. If the region and its keepers were then cut off, `expected` would be too low by those stops.
-  A unit test shows it, and it is a known issue. No schedule has shown it. The likely mend is for a copy abroad to ignore newcomers from its own first roll.
+Newcomers can take the places of silent nodes whose names are lost, as after an upgrade. The last two mends above would close that, at a worse price.
 
 ## With thousands of regions
 

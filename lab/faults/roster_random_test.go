@@ -125,7 +125,7 @@ func (f *truth) pass(epochs float64) {
 		f.until(min(end, f.Now()+f.Length/4))
 		for m, o := range f.on {
 			if seen := f.At(f.Now() - f.Length*3/2); f.isSure(m) {
-				if o.firstSure, o.lastSure = min(o.firstSure, seen), seen; f.heal == nil {
+				if o.firstSure, o.lastSure = min(o.firstSure, seen), seen; f.heal == nil && f.judged > f.healed {
 					o.beforeCut = seen
 				}
 			}
