@@ -178,11 +178,18 @@ func (m *Machine) NoteProgress(from link.Sender) {
 		return
 	}
 	closed := m.heardHeir(from)
-	if !closed && m.host.Records.IsCopying(from.ID) {
-		m.exit.hopeAt = m.now.Mono
+	if !closed && m.link.IsDelivering(link.KindReply) {
+		m.NoteCopying(from)
 	}
 	if !closed && m.exit.told != nil {
 		m.tellGoodbye(from.Peer)
+	}
+}
+
+// NoteCopying takes a message about records. Any other says nothing of a copy, which may have stalled.
+func (m *Machine) NoteCopying(from link.Sender) {
+	if m.exit.stopping && m.host.Records.IsCopying(from.ID) {
+		m.exit.hopeAt = m.now.Mono
 	}
 }
 
