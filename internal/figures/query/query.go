@@ -61,6 +61,8 @@ type Query struct {
 	HeldOnly bool
 	// CountsOnly leaves out every metric, so that nothing is fetched or decoded.
 	CountsOnly bool
+	// AllLabels fetches a window with every label, and not only those of By and Match.
+	AllLabels bool
 	// Once keeps the metrics from being fetched ahead in later epochs.
 	Once bool
 }
@@ -127,4 +129,12 @@ func (q Query) Size() int {
 		size += nameBytes + len(name)
 	}
 	return size
+}
+
+// Labels returns "" and then the labels whose values the answer depends on, in order. It is nil with AllLabels.
+func (q Query) Labels() []string {
+	if q.AllLabels {
+		return nil
+	}
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat([]string{""}, q.By, q.Match.Labels()))))
 }

@@ -49,7 +49,7 @@ func (n *Node) readPast(r *read, last Answer) {
 }
 
 func (n *Node) readWindow(r *read, span recall.Span, then func(past.Figures)) {
-	n.past.ReadWindow(past.WindowAsk{Span: span, Metrics: r.ask.Metrics, ByRegion: r.ask.ByRegion, Live: r.ask.Live}, func(f past.Figures, err error) {
+	n.past.ReadWindow(past.WindowAsk{Span: span, Metrics: r.ask.Metrics, Labels: r.ask.Labels, ByRegion: r.ask.ByRegion, Live: r.ask.Live}, func(f past.Figures, err error) {
 		if err != nil {
 			r.done(Result{}, err)
 			return
@@ -66,7 +66,7 @@ func (n *Node) readMinutes(r *read) {
 	case span.Last >= n.calendar.open || !n.trusted():
 		r.done(Result{Answer: n.noAnswer(span.Last)}, nil)
 	case r.ask.Step > 0:
-		ask := past.WindowAsk{Metrics: r.ask.Metrics, ByRegion: r.ask.ByRegion}
+		ask := past.WindowAsk{Metrics: r.ask.Metrics, Labels: r.ask.Labels, ByRegion: r.ask.ByRegion}
 		n.past.ReadSteps(ask, end-int64(r.ask.Window/time.Minute), end, int64(r.ask.Step/time.Minute), func(steps []past.Figures, err error) {
 			n.past.AllowForTheAway(steps, func() {
 				var all Result

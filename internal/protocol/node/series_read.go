@@ -30,6 +30,8 @@ type Ask struct {
 	Epoch *int64
 	// Metrics are names, of any kind. None selects all.
 	Metrics []string
+	// Labels, if there are any, are the only ones that a window must tell apart. No label is named "".
+	Labels []string
 	// Window, if not zero, asks for the figures of the epochs in that span, ending with Epoch.
 	Window time.Duration
 	// End, if not zero, ends a window of whole minutes in place of Epoch. It counts from 1970, and is on a minute.

@@ -42,7 +42,7 @@ func (p *Reader) fetchSettled(ask WindowAsk, from, to, step int64, done func(fet
 			return
 		}
 		asked[shelf], left = true, left+1
-		p.Settled(settle.Query{Shelf: shelf, From: 60 * from, To: 60 * to, Step: 60 * step, Metrics: ask.Metrics}, func(rows []settle.Row, err error) {
+		p.Settled(settle.Query{Shelf: shelf, From: 60 * from, To: 60 * to, Step: 60 * step, Metrics: ask.Metrics, Labels: ask.Labels}, func(rows []settle.Row, err error) {
 			defer end()
 			if all, bytes = append(all, rows...), bytes+fetched(rows).bytes(); bytes > maxBytes || errors.Is(err, settle.ErrTooLarge) {
 				err = ErrTooLarge
@@ -98,13 +98,21 @@ func (c piece) sheet(ask WindowAsk) (sheet, error) {
 	if f.Partial {
 		census.Partial = 1
 	}
-	s.fleet = summary.WindowOf(census, f.Lowest, f.Summaries...)
+	s.fleet = ask.coarsen(summary.WindowOf(census, f.Lowest, f.Summaries...))
 	for _, r := range f.ByRegion {
 		id := ident.RegionOf(r.Name)
 		census.Counted, census.Expected, census.MostExpected = r.Counted, r.Expected, r.MostExpected
-		s.regions[id], s.names[id] = summary.WindowOf(census, nil, r.Figures.Summaries...), r.Name
+		s.regions[id], s.names[id] = ask.coarsen(summary.WindowOf(census, nil, r.Figures.Summaries...)), r.Name
 	}
 	return s, nil
+}
+
+// coarsen gives live figures the labels of the settled ones. Side by side, the two kinds of series might pass a limit and fold.
+func (ask WindowAsk) coarsen(w *summary.Window) *summary.Window {
+	if len(ask.Labels) == 0 {
+		return w
+	}
+	return w.Coarsen(ask.Labels)
 }
 
 func (c piece) settledSheet(ask WindowAsk) (s sheet, err error) {

@@ -3,8 +3,11 @@ package past
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"peerstat/internal/base/ident"
 	"peerstat/internal/figures/summary"
@@ -27,6 +30,8 @@ type WindowAsk struct {
 	recall.Span
 	// Metrics are names. None selects all.
 	Metrics []string
+	// Labels are as in settle.Query.
+	Labels []string
 	// Live takes every epoch from its live answer, and nothing from the settled view.
 	ByRegion, Live bool
 }
@@ -129,7 +134,7 @@ func (p *Reader) share(ask WindowAsk, done func(Figures, error), read func(done 
 	for _, a := range p.answers(ask.Span) {
 		live.Entries = append(live.Entries, a.Entry)
 	}
-	key := ident.Mix(live.hash(), uint64(ask.First), uint64(ask.Last))
+	key := ident.Mix(live.hash()+xxhash.Sum64(fmt.Appendf(nil, "%q", ask.Labels)), uint64(ask.First), uint64(ask.Last))
 	switch w := p.windows[key]; {
 	case w == nil && len(p.windows) < maxReads:
 		w = &sharedWindow{waiters: []func(Figures, error){done}}
@@ -173,8 +178,10 @@ func (p *Reader) survey(ask WindowAsk, from, to int64, done func(Figures, error)
 		p.readParts(ask, p.plan(ask, from, to, to, nil), "", done)
 		return
 	}
-	// Nearly always the keepers have every minute. Equal reads share a result, so theirs is on its way by the time that is known.
-	p.fetchSettled(ask, from, to, 0, func(fetched, error) {})
+	// The keepers nearly always have a minute that has had time to settle. Equal reads share a result, so theirs is on its way by the time that is known.
+	if !p.isUnsettled(p.spanOf(from, to).Last) {
+		p.fetchSettled(ask, from, to, 0, func(fetched, error) {})
+	}
 	p.Settled(settle.Query{Shelf: settle.HistoryShelf(0), From: 60 * known, To: 60 * to, Step: 60, Metrics: noMetric}, func(rows []settle.Row, err error) {
 		minutes := map[int64]*body.Body{}
 		for i := 0; i < len(rows) && err == nil; i++ {

@@ -49,7 +49,7 @@ func (w writes) Add(rows []Row) ([]byte, error) {
 	return encodeWrites(list), nil
 }
 
-func (w writes) Over(rows []Row, _ []string) ([]byte, error) { return w.Add(rows) }
+func (w writes) Over(rows []Row, _ []string, _ ...string) ([]byte, error) { return w.Add(rows) }
 
 func (w writes) Best(rows []Row, _ []string) (best []byte, _ error) {
 	live, _ := w.Add(slices.DeleteFunc(slices.Clone(rows), func(r Row) bool { return r.Level != Live }))

@@ -27,22 +27,24 @@ type Query struct {
 	Step int64
 	// Metrics are names. None selects all.
 	Metrics []string
+	// Labels, if there are any, are the only ones that the result must tell apart. No label is named "".
+	Labels []string
 }
 
 func (q Query) append(b []byte) []byte {
 	b = binary.AppendVarint(binary.AppendVarint(binary.AppendVarint(Source(q.Shelf).Append(b), q.From), q.To), q.Step)
-	b = wire.AppendInt(b, len(q.Metrics))
-	for _, name := range q.Metrics {
-		b = wire.AppendBytes(b, name)
+	for _, names := range [...][]string{q.Metrics, q.Labels} {
+		b = wire.AppendInt(b, len(names))
+		for _, name := range names {
+			b = wire.AppendBytes(b, name)
+		}
 	}
 	return b
 }
 
 func readQuery(r *wire.Reader) Query {
-	return Query{
-		Shelf: readShelf(r), From: r.Varint(), To: r.Varint(), Step: r.Varint(),
-		Metrics: readList(r, r.Len(), func() string { return string(r.Bytes(r.Len())) }),
-	}
+	names := func() []string { return readList(r, r.Len(), func() string { return string(r.Bytes(r.Len())) }) }
+	return Query{Shelf: readShelf(r), From: r.Varint(), To: r.Varint(), Step: r.Varint(), Metrics: names(), Labels: names()}
 }
 
 // step returns the start of the step that a period lies in, if it lies wholly in one.
@@ -140,7 +142,7 @@ func (q Query) answer(index []entry, store Store, figures Figures) (result []Row
 		for _, row := range rows {
 			sum.Weight += row.Weight
 		}
-		if sum.Body, err = over(figures, rows, part, q.Metrics); err != nil {
+		if sum.Body, err = over(figures, rows, part, q.Metrics, q.Labels...); err != nil {
 			return nil, nil, err
 		}
 		if result, bytes = append(result, sum), bytes+len(sum.Body); bytes > link.MaxMessage {

@@ -199,8 +199,8 @@ type Figures interface {
 	// Add adds up rows of one period and of different sources.
 	Add(rows []Row) ([]byte, error)
 	// Over adds up rows of the same nodes and of different periods, oldest first. Given one hour's minutes of
-	// a process or a region, it returns a body that Add takes.
-	Over(rows []Row, metrics []string) ([]byte, error)
+	// a process or a region, it returns a body that Add takes. Labels are as in a Query.
+	Over(rows []Row, metrics []string, labels ...string) ([]byte, error)
 	// Best chooses among a history shelf's rows for one period, which overlap: the Fleet row, and either the History
 	// row or, for a minute, the Live rows of its epochs. Any may be absent, and an epoch may have several answers.
 	Best(rows []Row, metrics []string) ([]byte, error)

@@ -147,10 +147,10 @@ func get(store Store, keys []Key) (rows []Row, lost []Key) {
 }
 
 // over adds up one stretch of time. On a history shelf the rows of each part of it overlap, and only their best counts.
-func over(figures Figures, rows []Row, part func(Key) Period, metrics []string) ([]byte, error) {
+func over(figures Figures, rows []Row, part func(Key) Period, metrics []string, labels ...string) ([]byte, error) {
 	slices.SortStableFunc(rows, func(a, b Row) int { return cmp.Compare(a.Start, b.Start) })
 	if rows[0].Shelf().Level != History {
-		return figures.Over(rows, metrics)
+		return figures.Over(rows, metrics, labels...)
 	}
 	var parts []Row
 	for len(rows) > 0 {
@@ -164,7 +164,7 @@ func over(figures Figures, rows []Row, part func(Key) Period, metrics []string) 
 		}
 		parts, rows = append(parts, best), rows[n:]
 	}
-	return figures.Over(parts, metrics)
+	return figures.Over(parts, metrics, labels...)
 }
 
 // summed stores a sum. The shelf's other keepers make their own hours and days, so they are asked before being sent one.

@@ -57,7 +57,7 @@ func (v *View) Names(ctx context.Context, window time.Duration) (text []byte, er
 		return text, err
 	}
 	// The newest epoch's labelled metrics may be still to come, and then a read of no epoch takes the one before.
-	q := query.Query{Window: window, Once: true}
+	q := query.Query{Window: window, Once: true, AllLabels: true}
 	if answers[0].Epoch != v.agent.Latest().Epoch || answers[0].Final {
 		q.Epoch = &answers[0].Epoch
 	}

@@ -33,7 +33,7 @@ func (v *View) ReadSteps(ctx context.Context, q query.Query, each func(Page) err
 	for batch := firstBatch; err == nil && from < to; {
 		span, largest := min(time.Duration(batch)*q.Step, to-from), 0
 		from += span
-		ask := agent.Ask{Metrics: q.Candidates(), End: from, Window: span, Step: q.Step, ByRegion: fetched.ByRegion, Once: true}
+		ask := agent.Ask{Metrics: q.Candidates(), Labels: q.Labels(), End: from, Window: span, Step: q.Step, ByRegion: fetched.ByRegion, Once: true}
 		err = v.gatherAndUse(ctx, fetched, ask, agent.Answer{}, settledCost, func(r reading) error {
 			if r.Reason != "" {
 				return &UnavailableError{r.Answer, r.Reason}

@@ -116,7 +116,7 @@ func (v *View) read(ctx context.Context, q query.Query, use func(reading) error)
 	q.ByRegion = v.needsRegions(ctx, q)
 	q.ByNode, q.Regions = false, nil // They matter only to use.
 	a := v.Headline(q)
-	ask := agent.Ask{Epoch: q.Epoch, Metrics: q.Candidates(), Window: q.Window, ByRegion: q.ByRegion, Live: q.Live, Once: q.Once}
+	ask := agent.Ask{Epoch: q.Epoch, Metrics: q.Candidates(), Labels: q.Labels(), Window: q.Window, ByRegion: q.ByRegion, Live: q.Live, Once: q.Once}
 	cost := 0
 	switch {
 	case q.End != nil:

@@ -146,9 +146,9 @@ func rollsUp(rows []settle.Row) bool {
 }
 
 // Over implements settle.Figures. Its result can be given to Add only if it has all the metrics of minutes of one hour.
-func (f Figures) Over(rows []settle.Row, metrics []string) ([]byte, error) {
+func (f Figures) Over(rows []settle.Row, metrics []string, labels ...string) ([]byte, error) {
 	defer f.Turns.Take(bytesOf(rows))()
-	if len(metrics) == 0 && rollsUp(rows) {
+	if len(metrics)+len(labels) == 0 && rollsUp(rows) {
 		return encode(fold(rows, func(row settle.Row) (*Body, error) { return f.decode(row, nil), nil },
 			func(parts []*Body) (*Body, error) { return sumWith(summary.JoinPeriods, parts) }))
 	}
@@ -159,6 +159,9 @@ func (f Figures) Over(rows []settle.Row, metrics []string) ([]byte, error) {
 		}
 		return join(first, last, parts)
 	})
+	if err == nil && len(labels) > 0 {
+		sum.window = sum.window.Coarsen(labels)
+	}
 	if err == nil && rows[len(rows)-1].End()-rows[0].Start >= settle.Hour.Seconds() {
 		sum.window = sum.window.Compact()
 	}

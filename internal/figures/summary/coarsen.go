@@ -1,0 +1,43 @@
+package summary
+
+import "slices"
+
+// Coarsen returns the window for a reader who selects and groups by only some labels: series that differ in no such label
+// are added up. The labels of units and nodes always stay. A metric that has folded one that stays is left as it is.
+func (w *Window) Coarsen(labels []string) *Window {
+	labels = append([]string{UnitLabel, NodeLabel}, labels...)
+	return w.each(func(s *Summary) *Summary {
+		coarse := s.withoutMetrics()
+		coarse.Metrics = slices.Clone(s.Metrics)
+		for i := range coarse.Metrics {
+			coarse.Metrics[i].coarsen(labels)
+		}
+		return coarse
+	})
+}
+
+func (m *Metric) coarsen(labels []string) {
+	groups := map[Labels][]*Figures{}
+	for i := range m.Series {
+		s := &m.Series[i]
+		kept := s.Labels.Only(labels...)
+		if s.Labels == collapsed || kept.folded() {
+			return
+		}
+		groups[kept] = append(groups[kept], &s.Figures)
+	}
+	if len(groups) == len(m.Series) {
+		return
+	}
+	series := make([]Series, 0, len(groups))
+	for kept := range groups {
+		series = append(series, Series{kept, plan{fleet: true, window: true}.sum(groups[kept], false, seriesBudget, m.Nodes)})
+	}
+	slices.SortFunc(series, func(a, b Series) int { return compareSeries(&a, &b) })
+	if m.folds = nil; len(series) > 1 || !series[0].Labels.IsEmpty() {
+		m.setSeries(series, m.Nodes)
+		return
+	}
+	series[0].Nodes = m.Nodes
+	m.Series, m.Figures = nil, series[0].Figures
+}
