@@ -10,6 +10,7 @@ import (
 	"peerstat/internal/testtool"
 	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
+	"peerstat/lab/sim"
 )
 
 // counts are the totals of some counters.
@@ -65,6 +66,18 @@ func playSettling(t *testing.T, s *scenario.Scenario) {
 	if lost := play(t, s).Lost; lost > 0 {
 		t.Errorf("the checker lets %d writes be lost", lost)
 	}
+}
+
+func TestADeployOnSaturatedHostsSettles(t *testing.T) {
+	testtool.Long(t)
+	t.Parallel()
+	const noScaleIn = 1000
+	s := saturatedFleet(t, 0)
+	s.Labelled = nil
+	deployAndScaleIn(s, s.Calendar().Open(4), noScaleIn, 30*time.Second)
+	f := newTenanted(startWith(t, s, sim.Options{Unfed: true, Unchecked: true}), 2000, 40)
+	f.after(11, 0)
+	f.wantAllHits(every(10, f.all))
 }
 
 // None of those that stop is ever back.

@@ -181,6 +181,9 @@ func (a *Arbiter) call(o clone, manner byte, until time.Duration) *link.Transfer
 
 // Concede begins a stop, and reports whether an older clone is running. It may sit out the open epoch, so it comes before that is frozen.
 func (a *Arbiter) Concede() (outranked bool) {
+	if a.AnyUndecided() {
+		a.yieldThrough(a.calendar.Open())
+	}
 	if _, outranked = a.Older(); outranked {
 		a.settleClaim(claim{}, true) // The older's first call of this epoch may be yet to come.
 	}

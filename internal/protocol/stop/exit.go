@@ -23,6 +23,8 @@ const (
 	queuedTries, longestTries = 4, 1500 * time.Millisecond
 	// hopeLasts is how long a stop goes on after a sign that its data may yet be taken.
 	hopeLasts = time.Second
+	// decidesWithin bounds the wait to hear of a replacement. On a starved host each pause begins that again.
+	decidesWithin = 2 * time.Second
 	// Limit bounds a stop. With 10 s epochs no reading can count for longer.
 	Limit = 22500 * time.Millisecond
 )
@@ -106,7 +108,7 @@ func (m *Machine) endWith(last int64) {
 // stopIfDecided begins the stop that was asked for, unless an empty summary might displace a replacement's readings.
 func (m *Machine) stopIfDecided() {
 	x := &m.exit
-	if x.asked && !x.stopping && !m.host.Clones.AnyUndecided() {
+	if x.asked && !x.stopping && (!m.host.Clones.AnyUndecided() || m.now.Mono >= x.askedAt+decidesWithin) {
 		m.beginStop()
 	}
 }
