@@ -34,6 +34,11 @@ That is why `peerstat forget` now clears a node's past debts. A name that has ag
 
 The counts remain for two things. They say about how many node-epochs an uncovered epoch lacks. And they are a floor for nodes whose names no neighbour has yet: those that a live answer counted, and those of `--expect`.
 
+## A node that has aged out
+
+After 20 minutes a silent node has no neighbours, and may still be taking writes. Later windows first stayed open while the eight days before them were owed 90 node-epochs. But small debts that nobody can pay add up: an upgrade of 21 real agents left no window final.
+Rows now mark the three epochs after a node has aged out, in which it is still a neighbour. Later windows are open only while such an epoch is owed.
+
 ## What it replaced
 
 The count of departed nodes in every row, the second kind of absence for clean stops, the log's note of a leave, and the limit of an hour on an absence. The checker's excuse went too.

@@ -50,6 +50,7 @@ More surpluses turned up after that, and [names replaced the counts](owed-by-nam
 A cut of three hours showed the larger hole. After 20 minutes the node was no longer expected, so every later minute was final, and then grew.
 To mark the fall in the expected count would need runs of debt carried through every sum. But the debt itself is already there, and is paid only by the node's return. So whole minutes stay open while the eight days before them are owed 15 minutes of one node.
 In a fleet that loses disks every week they are therefore final only after eight days, which is the truth. Windows up to the present keep the quicker rule, since programs act on them.
+The 15 minutes have since given way to [a mark](owed-by-name.md#a-node-that-has-aged-out).
 
 ## A month
 

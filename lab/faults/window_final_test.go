@@ -191,6 +191,18 @@ func TestNodesThatHaveAgedOutCanBeForgotten(t *testing.T) {
 	w.expectFinal(w.writeFor(3*time.Minute)-time.Minute, 32*time.Minute, 0)
 }
 
+func TestDebtsOfNodesThatAreBackKeepNoLaterWindowOpen(t *testing.T) {
+	t.Parallel()
+	w := startWriters(t, 0)
+	w.until(w.midway(11))
+	w.Kill(2)
+	w.Kill(5)
+	w.writeFor(16 * time.Minute)
+	w.Start(2, scenario.EmptyDisk)
+	w.Start(5, scenario.EmptyDisk)
+	w.expectFinal(w.writeFor(5*time.Minute)-time.Minute, 2*time.Minute, 0)
+}
+
 func TestAnEpochWithOneStopAndOneStartOwesNothing(t *testing.T) {
 	t.Parallel()
 	w := startWriters(t, 0)
@@ -207,4 +219,31 @@ func TestNothingStaysOwedAfterAPowerCut(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
 	inDraws(20, func() *scenario.Scenario { return scenario.Settling(100353) })(t)
+}
+
+// In a fleet of over 64 a node has only its own region's names, and in a region of over 1,024 only its block's.
+func TestLargeFleetsAreOwedByName(t *testing.T) {
+	testtool.Long(t)
+	each(t, map[string][]int{"small regions": {70, 3, 2, 1, 1, 1, 1, 1}, "several blocks": {1100, 1, 1, 1}}, func(t *testing.T, sizes []int) {
+		w := &writers{startWith(t, inRegions(t, ordinary, sizes...), sim.Options{Unfed: true, Unchecked: true}), map[int64]int{}}
+		last := len(w.all) - 1
+		w.until(w.midway(5))
+		w.writeFor(10 * time.Second)
+		heal := w.Cut(scenario.Nodes(20))
+		for _, m := range []int{12, last} {
+			w.Kill(m)
+			w.Stop(m - 1)
+			w.Leave(m - 2)
+		}
+		end := w.writeFor(time.Minute)
+		w.Start(12, scenario.SameDisk)
+		w.Start(last, scenario.SameDisk)
+		w.writeFor(2 * time.Minute)
+		if r, lacks := w.read(end, time.Minute); r.Final || r.Window.Owed == 0 || lacks == 0 {
+			t.Errorf("the window lacks %d writes, and owes %d (final: %v)", lacks, r.Window.Owed, r.Final)
+		}
+		heal()
+		w.writeFor(2 * time.Minute)
+		w.expectFinal(end+time.Minute, 3*time.Minute, 0)
+	})
 }

@@ -218,7 +218,7 @@ func (w *Window) Append(b []byte) []byte {
 }
 
 func (c *Census) fields() []*int {
-	return []*int{&c.Epochs, &c.Missing, &c.Unheard, &c.Partial, &c.Restarts, &c.Counted, &c.Expected, &c.MostExpected, &c.Feeding, &c.Incomplete}
+	return []*int{&c.Epochs, &c.Missing, &c.Unheard, &c.Partial, &c.Restarts, &c.Counted, &c.Expected, &c.MostExpected, &c.Feeding, &c.Incomplete, &c.Lapses}
 }
 
 // DecodeWindow is DecodePeriod for a window.

@@ -26,6 +26,8 @@ type Census struct {
 	Epochs, Missing, Unheard, Partial int
 	// Restarts is how many epochs had a process stop, or lose input as in a crash. Its successor may have taken writes there too.
 	Restarts int
+	// Lapses is how many epochs are still owed in which a node had just aged out. It may have writes for any later epoch too.
+	Lapses int
 	// Counted and Expected are those of the epoch that counts the fewest nodes, and Feeding is the lowest epoch's.
 	// MostExpected and Incomplete are the highest epoch's. Missing epochs are in none of these.
 	Counted, Expected, MostExpected, Feeding, Incomplete int
@@ -54,7 +56,7 @@ func (c Census) CountsNodes() bool { return c.Missing < c.Epochs }
 func (c Census) then(next Census) Census {
 	sum := c.worst(next)
 	sum.Epochs, sum.Missing, sum.Unheard = c.Epochs+next.Epochs, c.Missing+next.Missing, c.Unheard+next.Unheard
-	sum.Partial, sum.Restarts = c.Partial+next.Partial, c.Restarts+next.Restarts
+	sum.Partial, sum.Restarts, sum.Lapses = c.Partial+next.Partial, c.Restarts+next.Restarts, c.Lapses+next.Lapses
 	sum.NodeEpochs, sum.Owed = c.NodeEpochs+next.NodeEpochs, c.Owed+next.Owed
 	return sum
 }
@@ -113,6 +115,10 @@ func Settle(first, last int64, own, live *Period) (Settled, error) {
 	if cmp.Or(cmp.Compare(other.Owed, w.Owed), other.Unheard-w.Unheard) < 0 {
 		w.Census, counter = other, sides[1]
 	}
+	for i, e := range expected {
+		epoch := first + int64(i)
+		w.Lapses += oneIf(at(sides[0], sides[0].nodes, epoch).Lapsing > 0 && ownOwes(epoch, e) > 0)
+	}
 	for slice := range w.slices {
 		s, from := larger(sides[0].slices[slice].figures, sides[1].slices[slice].figures)
 		if w.slices[slice] = s; s == nil {
@@ -146,7 +152,7 @@ func Larger(a, b *Window) (*Window, error) {
 		return nil, errors.New("only windows of one span are chosen between")
 	}
 	w := &Window{Census: a.Census, lowest: map[Key]Coverage{}}
-	if cmp.Or(cmp.Compare(b.NodeEpochs, a.NodeEpochs), cmp.Compare(a.Owed, b.Owed)) > 0 {
+	if cmp.Or(cmp.Compare(b.NodeEpochs, a.NodeEpochs), cmp.Compare(a.Owed, b.Owed), a.Lapses-b.Lapses) > 0 {
 		w.Census = b.Census
 	}
 	for i := range w.slices {

@@ -20,7 +20,7 @@ func (n *Node) startBook() {
 func (n *Node) place() body.Place {
 	return body.Place{
 		Region: n.cfg.Region, Expected: cmp.Or(n.cfg.Expect, n.members.Fleet()), ExpectedHere: n.members.Expected(n.self.ID.Region),
-		Stopped: n.members.Stopped(), Least: n.cfg.Expect,
+		Stopped: n.members.Stopped(), Least: n.cfg.Expect, Lapsing: n.members.Lapsing(),
 	}
 }
 

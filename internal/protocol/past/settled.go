@@ -204,7 +204,7 @@ func figuresOver(ask WindowAsk, pieces []piece, known surroundings) (f Figures, 
 	f.Summaries, f.Window = fleet.Summaries(ident.Fleet), Window{
 		FirstEpoch: fleet.First, Epochs: fleet.Epochs, MissingEpochs: fleet.Missing, Partial: fleet.Partial+fleet.Missing > 0,
 		Counted: fleet.Counted, Expected: fleet.Expected, MostExpected: fleet.MostExpected, Lowest: fleet.Lowest(),
-		Owed: fleet.Owed, Open: (f.Open || fleet.Owed > 0 || unheard > known.unborn) && !known.old,
+		Owed: fleet.Owed, lapses: fleet.Lapses > 0, Open: (f.Open || fleet.Owed > 0 || unheard > known.unborn) && !known.old,
 		// An answer that counts fewer nodes than the window has been healed since.
 		Regions: rowsOf(known.answers, fleet.Counted),
 	}

@@ -50,6 +50,8 @@ type Window struct {
 	Owed int64
 	// Open is set while a later read may have more.
 	Open bool
+	// lapses is set if a node aged out in it, and still owes.
+	lapses bool
 	// Unsettled says why whole minutes were taken from live answers against the reader's wish, if they were.
 	Unsettled string
 	// Regions are, in order of name, each region's row in the epoch that counted the fewest of its nodes.

@@ -2,6 +2,7 @@ package roster
 
 import (
 	"slices"
+	"time"
 
 	"peerstat/internal/base/ident"
 	"peerstat/internal/figures/roll"
@@ -17,6 +18,19 @@ const maxSilent = ident.MaxRanges/2 - 1
 // Knows reports whether the names are up to date for an epoch: they were those of a majority at the last close.
 func (r *Roster) Knows(epoch int64) bool {
 	return min(r.settled, r.home.rolled) >= max(r.closed-1, epoch-2) && !r.home.behind && r.hasAllNames(r.home)
+}
+
+const (
+	// An operator who lets nodes age out sooner than leastAway does not mean them to come back.
+	leastAway = 15 * time.Minute
+	// A node that has aged out stays a neighbour for lapseEpochs, whose debt stands for all the later ones.
+	lapseEpochs = 3
+)
+
+// Lapsing returns 1 if a node of this one's block has just aged out, and may yet come back with writes.
+func (r *Roster) Lapsing() int {
+	lapses := func(e entry) bool { return e.state == gone && r.home.mayHaveRun(&e, r.closed) }
+	return oneIf(r.host.ForgetAfter >= leastAway && slices.ContainsFunc(r.home.entries, lapses))
 }
 
 // Vacant returns ids near this node's at which no node ran in an epoch, and whether a neighbour is silent, so that there may prove to be more.
@@ -92,11 +106,11 @@ func (r *Roster) neighbours(epoch int64, side int) (silent, last ident.Ranges) {
 
 // mayHaveRun reports whether a node may have writes of an epoch to deliver. One that an operator has forgotten never has.
 func (b *block) mayHaveRun(e *entry, epoch int64) bool {
-	switch closed := b.closeOf(epoch); {
-	case e.since >= closed:
+	switch {
+	case e.since >= b.closeOf(epoch):
 		return false
 	case e.state == gone:
-		return e.until >= closed && b.epochOf(e.until) > b.epochOf(e.stamp)+1
+		return e.until >= b.closeOf(epoch-lapseEpochs) && b.epochOf(e.until) > b.epochOf(e.stamp)+1
 	}
 	return e.state == up || b.epochOf(e.stamp) >= epoch
 }

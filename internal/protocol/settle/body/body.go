@@ -74,13 +74,13 @@ type Place struct {
 	Expected, ExpectedHere int
 	// Stopped is how many of the fleet's have stopped cleanly before the epoch.
 	Stopped int
-	// Least is as in summary.Expectation.
-	Least int
+	// These are as in summary.Expectation.
+	Least, Lapsing int
 }
 
 // Counted returns the body of an epoch that counts a process, given the summary that it froze.
 func Counted(leaf *summary.Summary, at Place) *Body {
-	p := summary.Counted(leaf, summary.Expectation{Nodes: at.Expected, InRegion: at.ExpectedHere, Stopped: at.Stopped, Least: at.Least})
+	p := summary.Counted(leaf, summary.Expectation{Nodes: at.Expected, InRegion: at.ExpectedHere, Stopped: at.Stopped, Least: at.Least, Lapsing: at.Lapsing})
 	return &Body{period: p, region: at.Region, own: accountOf(p, 1)}
 }
 
