@@ -46,4 +46,5 @@ The count of departed nodes in every row, the second kind of absence for clean s
 ## Wrong guesses
 
 - *The rebuilt page of a crashed process and the neighbours' covers are enough.* The first node of a region has no neighbour on one side. It showed in 1 of 300 schedules, with a restart inside one epoch.
+- *The ids above the last region need only one neighbour.* That one was down when the region stopped, and a large fleet keeps no dates of other regions' nodes. The first and last regions are now neighbours. If both of a region's neighbours are away, it can still stay owed.
 - *After a long absence the roster says who was there.* A neighbour that went at the same time has aged out by then, and its tombstone has expired. So a node saves its last cover, and a neighbour of which no entry is left still bounds it.

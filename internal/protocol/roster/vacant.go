@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -37,25 +38,21 @@ func (r *Roster) Lapsing() int {
 // If the result for an earlier epoch is given, its neighbours still count as such where their tombstones have expired since.
 func (r *Roster) Vacant(epoch int64, earlier ident.Ranges) (ids ident.Ranges, waits bool) {
 	ids = ident.Ranges{{}}.Minus(r.self.Range())
+	var farEnd ident.Ranges
 	for _, side := range []int{-1, 1} {
-		cut := func(neighbour ident.Ranges) {
-			if ids = ids.Minus(neighbour); side < 0 {
-				ids = ids.Intersect(neighbour[:1])
-			} else {
-				ids = ids.Minus(neighbour[:1])
-			}
-		}
 		silent, last := r.neighbours(epoch, side)
 		if ids, waits = ids.Minus(silent), waits || silent != nil; last != nil {
-			cut(last)
+			ids = ids.Intersect(beyond(last, -side))
+		} else if f := r.firstRegion(epoch, -side, side); f != nil { // The first and the last region are neighbours too.
+			farEnd = beyond(f.ids(), -side)
 		}
 		for i, edge := range earlier {
 			if edge.Node -= uint64(1 - i%2); edge.Compare(r.self) == side && r.hasLapsed(edge) {
-				cut(edge.Range())
+				ids = ids.Intersect(beyond(edge.Range(), -side))
 			}
 		}
 	}
-	return ids, waits
+	return ids.Union(farEnd), waits
 }
 
 // hasLapsed reports whether an id would be in the node's own block, and no entry has it.
@@ -86,22 +83,35 @@ func (r *Roster) neighbours(epoch int64, side int) (silent, last ident.Ranges) {
 			return silent, others
 		}
 	}
-	var next *floor
-	for i := range r.list {
-		f := &r.list[i]
-		isPast := func(a, b uint32) bool { return ident.ID{Region: a}.Compare(ident.ID{Region: b}) == side }
-		if isPast(f.id, r.self.Region) && (next == nil || isPast(next.id, f.id)) && r.regionMayHaveRun(f, epoch) {
-			next = f
-		}
-	}
+	next := r.firstRegion(epoch, side, side)
 	if next == nil {
 		return silent, nil
 	}
-	last = ident.ID{Region: next.id}.Prefix(ident.RegionDepth).Range()
+	last = next.ids()
 	if slices.ContainsFunc(r.views, func(v *view) bool { return total.RowIn(v.rows, next.Name).Present() == 0 }) {
 		silent = silent.Union(last)
 	}
 	return silent, last
+}
+
+// firstRegion returns, of the regions on one side of this node's that may have run, the lowest if order is 1 and the highest if it is -1.
+func (r *Roster) firstRegion(epoch int64, side, order int) (first *floor) {
+	for i := range r.list {
+		if f := &r.list[i]; cmp.Compare(f.id, r.self.Region) == side && (first == nil || cmp.Compare(first.id, f.id) == order) && r.regionMayHaveRun(f, epoch) {
+			first = f
+		}
+	}
+	return first
+}
+
+func (f *floor) ids() ident.Ranges { return ident.ID{Region: f.id}.Prefix(ident.RegionDepth).Range() }
+
+// beyond returns the ids on one side of a range.
+func beyond(ids ident.Ranges, side int) ident.Ranges {
+	if side > 0 {
+		return ids[1:]
+	}
+	return ident.Ranges{{}}.Minus(ids[:1])
 }
 
 // mayHaveRun reports whether a node may have writes of an epoch to deliver. One that an operator has forgotten never has.
