@@ -53,6 +53,7 @@ func seriesFlags(cmd *cobra.Command, o *scenario.SeriesOptions) {
 	cmd.Flags().IntVar(&o.CounterSeries, "series", 0,
 		"labelled counter series, from 100 to 100000, beside a twentieth as many distribution series (default: none, or the day's)")
 	cmd.Flags().IntVar(&o.PerNode, "series-per-node", 0, "instead of --series: labelled counter series that each node writes in an epoch, of 50 times as many")
+	cmd.Flags().IntVar(&o.Routes, "routes", 0, "instead of --series: routes of one distribution, of which each node writes a twentieth; over 4000 fold")
 	cmd.Flags().IntVar(&o.FirstReads, "first-reads", o.FirstReads, "nodes that in each epoch read a labelled metric for the first time")
 	// This is off by default: see scenario.SeriesOptions.AllRead, and journal/series.md.
 	cmd.Flags().BoolVar(&o.AllRead, "all-read", false, "have every node watch every series, not one node in each region")
@@ -61,6 +62,9 @@ func seriesFlags(cmd *cobra.Command, o *scenario.SeriesOptions) {
 
 // seriesArguments is the inverse of seriesFlags.
 func seriesArguments(o scenario.SeriesOptions) string {
+	if o.Routes != 0 {
+		return fmt.Sprintf(" --routes %d --first-reads %d --stripe-bytes %d --all-read=%t", o.Routes, o.FirstReads, o.StripeBytes, o.AllRead)
+	}
 	if o.CounterSeries == 0 && o.PerNode == 0 {
 		return ""
 	}

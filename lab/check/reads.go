@@ -35,11 +35,13 @@ type Metric struct {
 	Groups      []Group
 	// Other is what was folded, or nil.
 	Other *Group
+	// Tail is nil for a counter.
+	Tail *Tail
 }
 
 // AppendFigures appends bytes that two metrics have in common only if they are equal.
 func (m *Metric) AppendFigures(b []byte) []byte {
-	b = fmt.Append(b, m.Name, m.Counted, m.Fingerprint, m.By, m.Other != nil)
+	b = fmt.Append(b, m.Name, m.Counted, m.Fingerprint, m.By, m.Other != nil, m.Tail)
 	groups := append([]Group{m.Total}, m.Groups...)
 	if m.Other != nil {
 		groups = append(groups, *m.Other)
@@ -47,7 +49,7 @@ func (m *Metric) AppendFigures(b []byte) []byte {
 	for _, g := range groups {
 		b = binary.AppendUvarint(binary.AppendUvarint(append(append(b, g.Key...), 0), g.Amount), g.AtMost)
 		if g.Spread != nil {
-			b = fmt.Append(b, *g.Spread)
+			b = fmt.Append(b, *g.Spread, g.TailLow, g.TailHigh)
 		}
 	}
 	return b
@@ -65,6 +67,8 @@ type Group struct {
 	Amount, AtMost uint64
 	// Spread is nil for a counter. A quantile without a value has NaN.
 	Spread *Gauge
+	// Its share of the tail is said to be from TailLow to TailHigh.
+	TailLow, TailHigh float64
 }
 
 // GroupKey names the group that a set of labels is in.

@@ -36,6 +36,8 @@ type Sums map[string]Sum
 type Sum struct {
 	Amount  *big.Int
 	Clients Distinct
+	// Nodes is set in a view by region, if the metric has quantiles and readings.
+	Nodes *Nodes
 	Cover
 }
 
@@ -81,6 +83,7 @@ func (e *epochCheck) checkOutlines() {
 
 // checkReviews tests what the processes said of this epoch after it was final, and the windows that end with it.
 func (e *epochCheck) checkReviews() {
+	e.coversOf[e.epoch] = e.covers
 	for i, p := range e.rec.Processes {
 		finals := e.finalCovers(i)
 		for _, r := range p.Reviews {
@@ -144,6 +147,9 @@ func (e *epochCheck) checkView(process int, v *View, finals map[string]Cover) {
 		}
 		if name == scenario.ClientSet {
 			e.checkClients(process, v, members)
+		}
+		if sum.Nodes != nil {
+			e.checkNodesOfEpoch(name, sum.Nodes, members)
 		}
 		for _, region := range slices.Sorted(maps.Keys(v.Regions)) {
 			if got, want := v.Regions[region].amount(name), e.amountOf(name, e.inRegion(members, region)); got.Cmp(want) != 0 {
@@ -226,6 +232,8 @@ func (e *epochCheck) checkWindow(process int, window *View, epochs []*View) {
 	for _, name := range slices.Sorted(maps.Keys(sums)) {
 		if got := window.Sums.amount(name); got.Cmp(sums[name]) != 0 {
 			e.fail(Views, "%s gave %v for %.60s over %d epochs, which add up to %v", e.name(process), got, name, len(epochs), sums[name])
+		} else if nodes := window.Sums[name].Nodes; nodes != nil {
+			e.checkNodesOfWindow(name, nodes, epochs)
 		}
 	}
 }

@@ -10,7 +10,7 @@ import (
 )
 
 // exactCounters and exactDistributions are how many series a fleet keeps without folding any.
-const exactCounters, exactDistributions = 20_000, 1000
+const exactCounters, exactDistributions = 20_000, 4000
 
 // seriesTruth is what was written to labelled series in one epoch.
 type seriesTruth struct {
@@ -112,6 +112,9 @@ func (t *seriesTruth) check(m *Metric) {
 	t.checkGroup(m.Name, m.Total, whole, distribution, false)
 	// Folding takes values of the label that has the most, so groups by the others stay exact.
 	mayFold := t.mayFold && slices.Contains(m.By, t.catalogue.Labels[0])
+	if m.Tail != nil {
+		t.checkTail(m.Name, *m.Tail, m.Groups, groups)
+	}
 	var sum uint64
 	for _, g := range m.Groups {
 		name := m.Name + "{" + g.Key + "}"
@@ -178,12 +181,17 @@ func (t *seriesTruth) checkGroup(name string, got Group, want sample, distributi
 	case amount < got.Amount || amount > got.AtMost:
 		t.fail(Folding, "%s is said to be from %d to %d, and is %d", name, got.Amount, got.AtMost, amount)
 	case distribution:
-		for _, q := range got.Spread.Quantiles {
-			if math.IsNaN(q.Value) {
-				t.checkBracket(name, q, want)
-			} else {
-				t.checkQuantile(name, q, want)
-			}
+		t.checkBounded(name, got.Spread.Quantiles, want)
+	}
+}
+
+// checkBounded tests quantiles that may have only a bracket.
+func (e *epochCheck) checkBounded(name string, quantiles []Quantile, want sample) {
+	for _, q := range quantiles {
+		if math.IsNaN(q.Value) {
+			e.checkBracket(name, q, want)
+		} else {
+			e.checkQuantile(name, q, want)
 		}
 	}
 }

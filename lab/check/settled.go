@@ -47,6 +47,8 @@ type Window struct {
 	Tallied
 	// Regions is nil unless they were asked for.
 	Regions map[string]Tallied
+	// Nodes is the distribution by node. It comes with Regions.
+	Nodes *Nodes
 }
 
 // Tallied is how many writes each of the three metrics has.
@@ -154,6 +156,9 @@ func (s settledCheck) writes(first, last int64, region string) confirmed {
 func (s settledCheck) checkWindow(who string, w Window, minutes bool) {
 	all := s.writes(w.First, w.Last, "")
 	s.checkAtMost(who, w.Tallied, all)
+	if w.Nodes != nil && w.Values.Count == len(all.values) {
+		s.checkNodes(scenario.WritesDistribution, w.Nodes, s.talliesByNode(w.First, w.Last))
+	}
 	var sum [3]int
 	for _, region := range slices.Sorted(maps.Keys(w.Regions)) {
 		s.checkAtMost(who+" in "+region, w.Regions[region], s.writes(w.First, w.Last, region))

@@ -28,6 +28,8 @@ type SeriesOptions struct {
 	// PerNode is the other way to ask for series: each node writes so many counter series an epoch, of 50 times
 	// as many. There are no distributions, and only a few readers.
 	PerNode int
+	// Routes is a third way: one distribution with so many routes, which folds if they are over 4,000. Each node reports a twentieth of them.
+	Routes int
 	// FirstReads is how many machines that are no readers read one metric in each epoch.
 	FirstReads int
 	// StripeBytes, if not zero, is what simulated nodes make a stripe's total come to.
@@ -94,8 +96,10 @@ const (
 func (s *Scenario) AddSeries(o SeriesOptions) error {
 	counters, firstReads := o.CounterSeries, o.FirstReads
 	switch {
-	case counters == 0 && o.PerNode == 0:
+	case counters == 0 && o.PerNode == 0 && o.Routes == 0:
 		return nil
+	case o.Routes != 0 && (counters != 0 || o.PerNode != 0 || o.Routes < minSeries || o.Routes > maxSeries):
+		return fmt.Errorf("routes must be from %d to %d, with no other series", minSeries, maxSeries)
 	case counters != 0 && o.PerNode != 0:
 		return errors.New("give the number of series either for the fleet or per node, not both")
 	case o.PerNode < 0 || o.PerNode > maxSeries/counterShare:
@@ -127,11 +131,15 @@ func (s *Scenario) AddSeries(o SeriesOptions) error {
 		c.addPool(series, max(take, 1), 0, 10)
 	}
 	counters += o.PerNode * counterShare
-	add("edge_%02d_total", false, counterMetrics, counters, counters/counterShare)
+	if o.Routes == 0 {
+		add("edge_%02d_total", false, counterMetrics, counters, counters/counterShare)
+	} else {
+		c.addManyRoutes(o.Routes)
+	}
 	for region := range s.Regions {
 		c.Readers = append(c.Readers, slices.IndexFunc(s.Nodes, func(n Node) bool { return n.Region == region }))
 	}
-	if o.PerNode == 0 {
+	if o.CounterSeries != 0 {
 		add("edge_%02d_ms", true, distributionMetrics, counters/20, counters/500)
 	} else {
 		c.Readers = c.Readers[:min(len(c.Readers), fewReaders)]
@@ -144,6 +152,19 @@ func (s *Scenario) AddSeries(o SeriesOptions) error {
 	}
 	s.Labelled = c
 	return nil
+}
+
+// addManyRoutes adds a distribution with so many routes, of which one in 500 is slow.
+func (c *Catalogue) addManyRoutes(n int) {
+	c.Metrics = append(c.Metrics, Metric{"route_ms", true})
+	series := make([]Series, n)
+	for rank := range series {
+		series[rank] = Series{len(c.Metrics) - 1, map[string]string{"route": fmt.Sprint("/", rank), "status": []string{"200", "503"}[rank%2]}, 1}
+		if rank%500 == 499 {
+			series[rank].scale = 20
+		}
+	}
+	c.addPool(series, n/20, 0, 10)
 }
 
 // AddRoutes gives the fleet a few series that a person can follow: responses by route and status, and their
@@ -189,9 +210,12 @@ func (s *Scenario) Samples(node int, epoch int64) (samples []Sample) {
 				continue
 			}
 			sample, series := Sample{Series: i}, s.Labelled.Series[i]
-			if s.Labelled.Metrics[series.Metric].Distribution {
+			switch {
+			case s.Labelled.Routes > 0: // So many series have only a reading each.
+				sample.Observations = []float64{s.value(d, median*series.scale)}
+			case s.Labelled.Metrics[series.Metric].Distribution:
 				sample.Observations = s.observe(d, median*series.scale)
-			} else {
+			default:
 				sample.Amount = 1 + uint64(40*series.scale*d.logNormal(0.8))
 			}
 			samples = append(samples, sample)

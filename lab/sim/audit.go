@@ -92,7 +92,7 @@ func (w *World) windowOf(r node.Result) check.Window {
 		Counted: r.Window.Counted, Expected: r.Window.Expected, Missing: r.Window.MissingEpochs, Owed: r.Window.Owed, Unsettled: r.Window.Unsettled, Tallied: talliedOf(r.Figures),
 	}
 	if r.Regions != nil {
-		window.Regions = map[string]check.Tallied{}
+		window.Regions, window.Nodes = map[string]check.Tallied{}, nodesOf(r, scenario.WritesDistribution)
 	}
 	for _, region := range r.Regions {
 		window.Regions[region.Name] = talliedOf(region.Figures)

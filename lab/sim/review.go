@@ -60,6 +60,10 @@ func viewOf(r node.Result) check.View {
 	}
 	if r.Regions != nil {
 		v.Regions = map[string]check.Sums{}
+		for name, sum := range v.Sums {
+			sum.Nodes = nodesOf(r, name)
+			v.Sums[name] = sum
+		}
 	}
 	for _, region := range r.Regions {
 		v.Regions[region.Name] = sumsOf(region.Figures)

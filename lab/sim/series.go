@@ -114,18 +114,16 @@ func (w *World) metricsOf(r node.Result, by []string) (metrics []*check.Metric, 
 }
 
 func metricOf(metric *summary.Metric, holder *summary.Summary, by []string) *check.Metric {
+	selection := metric.Select(summary.Ask{By: by, Tail: tailOf})
 	groupOf := func(g *summary.Group) check.Group {
-		out := check.Group{Key: check.GroupKey(by, g.Labels.Get)}
+		key := check.GroupKey(by, g.Labels.Get)
 		if metric.Kind == summary.Counter {
-			out.Amount, out.AtMost = g.Total().Uint64(), g.TotalAtMost().Uint64()
-		} else {
-			out.Amount, out.AtMost, out.Spread = g.Count(), g.CountAtMost(), new(gaugeOf(g))
+			return check.Group{Key: key, Amount: g.Total().Uint64(), AtMost: g.TotalAtMost().Uint64()}
 		}
-		return out
+		return spreadGroup(key, g, selection.Tail)
 	}
-	selection := metric.Query(by, nil, 0)
 	out := &check.Metric{
-		Name: metric.Name, Counted: holder.Counted, Fingerprint: holder.Fingerprint, By: by,
+		Name: metric.Name, Counted: holder.Counted, Fingerprint: holder.Fingerprint, By: by, Tail: statedTail(selection),
 		Total: groupOf(&selection.Total), Groups: make([]check.Group, len(selection.Groups)),
 	}
 	for i := range selection.Groups {
