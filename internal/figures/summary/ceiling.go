@@ -135,7 +135,7 @@ func (c ceiling) covers(a, b ceiling) bool {
 }
 
 // share returns the largest share of the readings from some value up, out of all, that those of c and of lost can have together.
-// It looks only at the values of c.
+// It looks only at the values of c, and pads each tail with a hundredth of all, or lone outliers would outrank whatever makes up the p99.
 func (c ceiling) share(lost, all ceiling) (largest float64) {
 	for i := range len(c.stairs) + 1 {
 		v := math.MaxFloat64 // A histogram's last bucket has no end.
@@ -143,7 +143,7 @@ func (c ceiling) share(lost, all ceiling) (largest float64) {
 			v = justBelow(c.stairs[i].value)
 		}
 		if n := c.before(i); n > 0 {
-			largest = max(largest, float64(n+lost.above(v))/float64(all.above(v)))
+			largest = max(largest, float64(n+lost.above(v))/(float64(all.above(v))+float64(all.all)/100))
 		}
 	}
 	return largest

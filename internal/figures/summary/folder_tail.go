@@ -21,7 +21,7 @@ func ceilingsOf(kind Kind, n int, series func(i int) Figures) []ceiling {
 // spareTheTail reorders a column that is sorted by weight, so that heavy values and slow ones take turns at being kept.
 //
 // A value is as slow as its largest share of any tail, where a tail is all the readings from some value up. That needs
-// no agreement on where the fleet's tail begins. At most k·(1+ln n) values have over one in k of some tail of n readings.
+// no agreement on where the fleet's tail begins. At most k·ln 101 values have over one in k of some padded tail.
 func (f *folder) spareTheTail(c *column) {
 	c.ceilings = make(map[int32]ceiling, len(c.kept))
 	shares := make([]float64, len(c.kept))

@@ -102,7 +102,7 @@ func (g *Group) Max() float64 {
 const slack = 1e-12
 
 // Quantile holds wherever the readings that the group may lack can lie. It has no value
-// if they could push its rank error past sketch.MaxRankError, or are so many that it may be below all the known ones.
+// if they could push its rank error past sketch.MaxRankError, or are so many that it may lie outside the known ones.
 func (g *Group) Quantile(q float64) Quantile {
 	got := g.Figures.Quantile(q)
 	if g.unknown() > 0 {
@@ -122,12 +122,13 @@ func (g *Group) widen(known Quantile, q float64) Quantile {
 	}
 	got := known
 	got.RankError = math.Ceil((known.RankError+max((1-q)*e/(n+e), q*higher/(n+higher))+slack)*1e6) / 1e6
-	got.HasValue = known.HasValue && g.lowestRank(q) > 0 && q < 1
+	low, high := g.lowestRank(q), q*(n+float64(g.unknownAbove(known.High)))/n+slack
+	got.HasValue = known.HasValue && low > 0 && high < 1
 	got.Low, got.High = g.metric.Quantile(0).Low, g.metric.Quantile(1).High
-	if low := g.lowestRank(q); low > 0 {
+	if low > 0 {
 		got.Low = g.Figures.Quantile(low).Low
 	}
-	if high := q*(n+float64(g.unknownAbove(known.High)))/n + slack; n > 0 && high < 1 {
+	if n > 0 && high < 1 {
 		got.High = g.Figures.Quantile(high).High
 	}
 	return got

@@ -256,3 +256,23 @@ func TestAGroupWithOneKnownOutlierDoesNotSortFirst(t *testing.T) {
 		t.Errorf("the first is %s, and the last %s with a p99 of %+v", first.Labels, last.Labels, last.Quantile(0.99))
 	}
 }
+
+// A million customers, by Zipf's law, write one reading at a time.
+func BenchmarkADistributionThatFolds(b *testing.B) {
+	r := rand.New(rand.NewPCG(43, 0))
+	batches := make([]*summary.Batch, 100_000)
+	for i := range batches {
+		batches[i] = &summary.Batch{
+			Labels:        labels(b, "customer", fmt.Sprint(int(math.Pow(1e6, r.Float64())))),
+			Distributions: map[string][]float64{"ms": {math.Round(10*math.Exp(3+r.NormFloat64()/2)) / 10}},
+		}
+	}
+	for b.Loop() {
+		var readings summary.Readings
+		for _, batch := range batches {
+			testtool.Must(b, readings.Add(batch))
+		}
+		b.ReportMetric(float64(len(readings.Freeze(summary.Origin{Name: "n"}).Append(nil))), "bytes")
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(batches)), "ns/write")
+}
