@@ -107,7 +107,7 @@ func TestWhatAPausedAgentMissedIsNotCountedLater(t *testing.T) {
 }
 
 // startNginx serves one location, and returns once that answers.
-func startNginx(t *testing.T, dir, logging, location string) (server *testtool.Process, get func(path string) error) {
+func startNginx(t testing.TB, dir, logging, location string) (server *testtool.Process, get func(path string) error) {
 	t.Helper()
 	socket := filepath.Join(t.TempDir(), "s")
 	config := fmt.Sprintf(`daemon off; master_process off; pid nginx.pid; events {}
@@ -115,7 +115,10 @@ func startNginx(t *testing.T, dir, logging, location string) (server *testtool.P
 		%s server { listen unix:%s; location / { %s } } }`, logging, socket, location)
 	testtool.Must(t, os.WriteFile(filepath.Join(dir, "nginx.conf"), []byte(config), 0o600))
 	server = testtool.Start(t, exec.Command(testtool.Need(t, "nginx"), "-p", dir, "-e", "stderr", "-c", "nginx.conf"))
-	browser := http.Client{Transport: &http.Transport{DialContext: func(context.Context, string, string) (net.Conn, error) { return net.Dial("unix", socket) }}}
+	browser := http.Client{Transport: &http.Transport{
+		MaxIdleConnsPerHost: 100,
+		DialContext:         func(context.Context, string, string) (net.Conn, error) { return net.Dial("unix", socket) },
+	}}
 	get = func(path string) error {
 		reply, err := browser.Get("http://nginx" + path)
 		if err != nil {
