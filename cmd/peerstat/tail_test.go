@@ -50,5 +50,5 @@ func TestTheTailByNodeAndInOneRegion(t *testing.T) {
 	if a := get[api.Answer](p, `/v1/answer?epoch=%d&match=region="ams"`, slowEpoch); a.Status != api.NotConverged || !strings.Contains(a.Reason, `"fra", "gru"`) {
 		t.Errorf("a region that does not exist gives %+v", a)
 	}
-	p.prints(fmt.Sprint("answer ms --tail p99 --epoch ", slowEpoch), `(?m)^gru .* 100%$`, `(?m)^n3 +gru +4 observations .* 100%$`, `(?m)^/cart .* 100%$`, `from 900 \(p99\) up`)
+	p.prints(fmt.Sprint("answer ms --tail p99 --top 2 --epoch ", slowEpoch), `(?m)^gru .* 100%$`, `(?m)^n3 +gru +4 observations .* 100%$`, `(?m)^/cart .* 100%$`, `from 900 \(p99\) up`)
 }

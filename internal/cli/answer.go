@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,7 +23,9 @@ type answerOptions struct {
 	minCoverage, coverageOf string
 	sort, tail, window, end string
 	json, watch             bool
-	tailFrom                *float64
+	// tailFrom and tailRows are for the breakdowns that --tail chooses.
+	tailFrom *float64
+	tailRows int
 	// shown is the query as the agent will read it, which the tables follow.
 	shown query.Query
 }
@@ -126,7 +129,9 @@ func (o *answerOptions) check() (err error) {
 		if err != nil {
 			return fmt.Errorf("--tail: %w, such as p99 or 0.99", err)
 		}
-		if o.tailFrom = &from; !o.explainsTail() {
+		if o.explainsTail() {
+			o.tailFrom, o.tailRows, o.query.Top = &from, cmp.Or(o.query.Top, tailRows), min(o.query.Top, 0)
+		} else {
 			o.query.Tail = &from
 		}
 	}

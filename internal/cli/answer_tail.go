@@ -37,14 +37,13 @@ func (o *answerOptions) explainTail(ctx context.Context, w io.Writer, agent *cli
 				ways = append(ways, summary.NodeLabel)
 			}
 			for _, by := range append(ways, labels[name]...) {
-				q.Metrics, q.By, q.Top = []string{name}, []string{by}, cmp.Or(o.query.Top, tailRows)
-				rows := q.Top
+				q.Metrics, q.By, q.Top = []string{name}, []string{by}, o.tailRows
 				if by == summary.RegionLabel {
 					q.Top = 0
 				}
 				part, err := agent.Answer(ctx, q)
 				if err == nil {
-					err = output(w, part, o.json, func(s *screen, part api.Answer) { showTail(s, part, spreadLayouts[i], name, by, rows) })
+					err = output(w, part, o.json, func(s *screen, part api.Answer) { showTail(s, part, spreadLayouts[i], name, by, o.tailRows) })
 				}
 				if err != nil {
 					return err

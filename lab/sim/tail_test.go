@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"peerstat/internal/testtool"
 	"peerstat/lab/check"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
@@ -55,4 +56,14 @@ func TestWrongTailsAreCaught(t *testing.T) {
 		wantCaught(t, rec, "another node's readings", &nodes.Groups[0], func(g *check.Group) { g.Spread = nodes.Groups[1].Spread })
 	}
 	wantCaught(t, rec, "too few nodes", review.ByRegion.Sums[s.Gauges[0]].Nodes, func(n *check.Nodes) { n.Groups, n.UnlistedAtMost = n.Groups[1:], 1 })
+}
+
+func TestTailsHoldOnABadDay(t *testing.T) {
+	testtool.Long(t)
+	s := build(t, scenario.Options{Seed: 1, Day: scenario.Bad, Nodes: 50, Layout: scenario.World, Distributions: 1, SeriesOptions: scenario.SeriesOptions{Routes: 8000}, Epochs: 4})
+	s.Thorough = true
+	r := check.Run(run(t, s, sim.Options{Engine: shipped(t)}))
+	if len(r.Violations) > 0 || r.Series < 4*2000 {
+		t.Error(r)
+	}
 }

@@ -229,7 +229,8 @@ func TestALightSlowCustomerAndASlowNodeAreFoundInTheirFirstEpoch(t *testing.T) {
 	if g := got.Groups[0]; g.Labels.Get("customer") != "-1" || g.Count() != 6 || !g.Quantile(0.99).HasValue || g.Quantile(0.99).Low < 900 {
 		t.Errorf("the slowest is %s, with %d readings and a p99 of %+v", g.Labels, g.Count(), g.Quantile(0.99))
 	}
-	if share := got.Tail.AtMost(got.Unlisted); share == 0 || share > 0.005 {
+	share := got.Tail.AtMost(got.Unlisted)
+	if t.Logf("no unlisted customer has over %.2f%% of the tail", 100*share); share == 0 || share > 0.005 {
 		t.Errorf("a customer with %v of the tail may be missing", share)
 	}
 	if g := m.Query([]string{"customer"}, nil, 1).Groups[0]; g.Labels.Get("customer") != "1" || g.Short() {
@@ -275,4 +276,29 @@ func BenchmarkADistributionThatFolds(b *testing.B) {
 		b.ReportMetric(float64(len(readings.Freeze(summary.Origin{Name: "n"}).Append(nil))), "bytes")
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(batches)), "ns/write")
+}
+
+// Of 200,000 nodes with 100 readings each, one is 900 ms slower, and one only 30 ms, which hides among the others' p99.
+func BenchmarkTheSlowestNodesOfAFullFleet(b *testing.B) {
+	r, n := rand.New(rand.NewPCG(44, 0)), 0
+	leaves := fleetOf(b, r, 200_000, func(float64) *summary.Batch {
+		values, slower := make([]float64, 100), map[int]float64{1234: 900, 4321: 30}[n]
+		for i := range values {
+			values[i] = math.Round(10*math.Exp(3+r.NormFloat64()/2))/10 + slower
+		}
+		n++
+		return &summary.Batch{Distributions: map[string][]float64{"ms": values}}
+	})
+	for b.Loop() {
+		regions, shares := tree{TB: b}.children(sorted(leaves), ident.RegionDepth), map[string]*summary.Metric{}
+		for i, s := range regions {
+			shares[fmt.Sprint(i)] = &s.Metrics[0]
+		}
+		got := tree{TB: b}.merge(ident.Fleet, regions).Metrics[0].SelectNodes(summary.Ask{Top: 2, SortByTail: true, Tail: tailAt(0.99)}, shares)
+		if !strings.HasSuffix(got.Groups[0].Labels.Get("node"), "001234") || !strings.HasSuffix(got.Groups[1].Labels.Get("node"), "004321") {
+			b.Errorf("the slowest are %s and %s", got.Groups[0].Labels, got.Groups[1].Labels)
+		}
+		b.ReportMetric(100*got.Tail.AtMost(got.Unlisted), "%-unlisted")
+		b.ReportMetric(float64(len(regions[0].Append(nil))), "region-bytes")
+	}
 }
