@@ -75,6 +75,7 @@ These are about c5aead8 or earlier. The engines that they describe no longer shi
 | --- | --- |
 | [quantile-sketch-compared](quantile-sketch-compared.md), [sketch-pruning](sketch-pruning.md) | Why not DDSketch or t-digest, and how hard is a sketch pruned? |
 | [histograms](histograms.md) | How do different buckets merge? |
+| [who-is-slow](who-is-slow.md) | Which values and nodes should a summary keep, so that it can say who makes up the tail? |
 | [distinct-counts](distinct-counts.md) | Which HyperLogLog gives the same bytes on every node, and what does a new kind of metric take? |
 | [folding](folding.md), [too-many-metrics](too-many-metrics.md) | What happens past the budgets for series and names? |
 | [summary-encoding](summary-encoding.md) | How small can a summary be? |
