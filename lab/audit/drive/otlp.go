@@ -18,15 +18,16 @@ const meterEvery, meterRest = 2, 5
 // export sends one delta histogram. One in four is sent again once it has been taken, as by a sender that lost the reply.
 func (p *process) export(ctx context.Context) {
 	export := p.stamp(record.Event{Kind: record.Export, Token: rand.Uint64N(1 << 60)})
-	metric := p.histogram(&export)
+	// Senders with one id and one time stamp are one process to the fleet, which then flags their metric.
+	sender, metric := "exporter-"+record.NodeName(p.number), p.histogram(&export)
 	p.log.Add(export)
 	receipt := record.Event{Kind: record.Receipt, Token: export.Token}
-	if !p.sendMetric(ctx, "exporter", metric, &receipt) {
+	if !p.sendMetric(ctx, sender, metric, &receipt) {
 		return
 	}
 	p.note(receipt)
 	if receipt.Code == http.StatusOK && export.Token%4 == 0 {
-		p.sendMetric(ctx, "exporter", metric, &record.Event{})
+		p.sendMetric(ctx, sender, metric, &record.Event{})
 	}
 }
 
