@@ -1,0 +1,71 @@
+# Settling on busy hosts
+
+## The problem
+
+The audit's deploy of 1,000 labelled agents, on 90d457d and a shared machine, counted nothing twice, but its windows never healed. Three minutes after the deploy they were owed up to 13,104 node-epochs, calm minutes too.
+Windows by region timed out. A node's mean rose from 130 KB an epoch to between 500 and 900 KB, and the busiest sent 50 MB.
+
+The agents' row files showed where the rows had stopped. These are the weights of slice 0 for one calm minute, about 75 s after its end, taking the heaviest copy of each row on any disk:
+
+| Processes | Clusters | Blocks | Regions | Groups | Fleet |
+| --- | --- | --- | --- | --- | --- |
+| 35,945 | 35,945 | 35,801 | 35,190 | 31,024 | 14,796 |
+
+So nothing was lost, and the top two levels were behind. Even the first minute, four minutes old, had only 6,864 of 12,617 in the fleet's row. The calm minute's live rows had 1.8 copies each, where a maker and five keepers make six.
+
+## The causes
+
+1. **A strained node sent 2 KB a second.** Two timers that are 50 ms late make a node strained for 20 s, so on a busy host it is nearly always so. Each node made a row of 33 KB a minute, and one of the fleet's had up to 213 KB. A keeper was given far more than it could pass on.
+2. **Each round began with the lowest shelf,** and was full at 256 KB. With a backlog, the shelves above never had a turn.
+3. **A strained node never probed a keeper that it had passed over.** In a deploy every keeper is passed over once.
+4. **A read fetched every series of its metrics,** though the reader wanted one total for each region, or five statuses.
+5. **Work went on after its reader had gone.** A keeper's reply had 8 s from when it was ready, and more while it flowed. A window was also fetched ahead of knowing which minutes the keepers had, and again if that was not all.
+
+The first three were found by reading the code beside that table. Each now has a scripted test in `settle/pace_test.go`.
+A window whose minutes have not settled is read from live answers, which by region is the costliest read there is, and those replies go before rows. That is the likely source of the 50 MB, but the record has no bytes by kind.
+
+## The pace
+
+| Option | Outcome |
+| --- | --- |
+| A higher fixed rate under strain | Not tried. Strain cannot tell a busy host from one that is collapsing, and every cure that sends more has made the second worse. |
+| Charge a small request less | [Tried before](settlement.md). It helps small rows only. |
+| Rest for as long as the last round took | Not tried. It takes a fixed share of a host that has none to give. |
+| **Follow the live answers** | Kept. |
+
+The rate of a strained node is 16, 128 and then 256 KB a second while each answer comes within 3 s of its close, and counts a majority and 90% of the one before. After any other it is 2 KB again.
+The live answer is what the pace exists to protect, and every node has it for nothing.
+
+Of three simulated schedules with about 60 nodes on one core that failed to heal in two minutes, the pace and the turns together healed two (`fuzz --mode settling`, seeds 40468 and 101611). The third, 100573, passed after later changes, and why was not traced.
+
+Whole epochs of 40 on the starved day, with seeds 7701 to 7705:
+
+| | 25870f5 | With this pace |
+| --- | --- | --- |
+| No labels | 36 | 37 |
+| 100 series a node | 35 | 35 |
+
+## The reads
+
+A read names the labels of its `by` and `match`, and the keeper adds up the series that differ only in others.
+These are megabytes in 30 s for 109 simulated nodes in 40 regions on a calm day, with the audit's writes and its 40 readers, in the half minute after a minute's end and in the one after that:
+
+| | Every series | Only the labels asked for, and no early fetch of a new minute |
+| --- | --- | --- |
+| Keepers' replies, in all | 48.2, 52.4 | 14.1, 20.9 |
+| Those of the busiest node | 14.4, 16.5 | 3.3, 5.1 |
+| Rows | 33.5, 31.0 | 34.6, 31.1 |
+| Live series for watchers | 45.3, 47.6 | 45.7, 47.9 |
+
+The first version left a window's live ends with all their labels. A random test showed that the two kinds of series could then pass the limit together, and fold groups that had been exact. The ends are now made as coarse as the middle.
+
+## Wrong guesses
+
+- **That the simulator would show the fault.** With the audit's load and its deploy, but no cost for CPU, no node was ever strained, and the deploy's first minute was owed 20 node-epochs within seconds of its end.
+- **That the product wrongly called a histogram incomplete on two nodes.** All the audit's OTLP exporters had one `service.instance.id`. In both epochs, one's start was another's end to the microsecond, which is how the fleet finds a process behind a load balancer. Each now has its own.
+
+## What is left
+
+- A strained node whose answers all take over 3 s stays at 2 KB a second. Its rows wait on its disk, and windows say that they are owed.
+- Above the region, keepers are spread over regions and not over nodes. A region of one node held 70 shelves of groups.
+- A deploy moves many rows to stand-ins: 147 and 196 MB in its two half minutes, among 175 simulated nodes.
