@@ -5,7 +5,7 @@
 The audit's deploy of 1,000 labelled agents, on 90d457d and a shared machine, counted nothing twice, but its windows never healed. Three minutes after the deploy they were owed up to 13,104 node-epochs, calm minutes too.
 Windows by region timed out. A node's mean rose from 130 KB an epoch to between 500 and 900 KB, and the busiest sent 50 MB.
 
-The agents' row files showed where the rows had stopped. These are the weights of slice 0 for one calm minute, about 75 s after its end, taking the heaviest copy of each row on any disk:
+The agents' row files showed where the rows had stopped. These are the weights of slice 0 for one calm minute, over a minute after its end, taking the heaviest copy of each row on any disk:
 
 | Processes | Clusters | Blocks | Regions | Groups | Fleet |
 | --- | --- | --- | --- | --- | --- |
@@ -61,7 +61,7 @@ The first version left a window's live ends with all their labels. A random test
 
 ## Wrong guesses
 
-- **That the simulator would show the fault.** With the audit's load and its deploy, but no cost for CPU, no node was ever strained, and the deploy's first minute was owed 20 node-epochs within seconds of its end.
+- **That the simulator would show the fault.** With the audit's load and its deploy, but no cost for CPU, no node is ever strained.
 - **That the product wrongly called a histogram incomplete on two nodes.** All the audit's OTLP exporters had one `service.instance.id`. In both epochs, one's start was another's end to the microsecond, which is how the fleet finds a process behind a load balancer. Each now has its own.
 
 ## What is left

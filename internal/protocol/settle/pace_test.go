@@ -109,21 +109,21 @@ func TestAReplyEndsWhenItsReaderHasGivenUp(t *testing.T) {
 	f := newFleet(t, 1, 2)
 	reader, keeper := f.nodes[0], f.nodes[1]
 	keeper.service.Offload = func(job, done func()) {
-		f.after(readFor+time.Second, func() {
+		f.after(readFor-100*time.Millisecond, func() {
 			job()
 			done()
 			keeper.step()
 		})
 	}
 	keeper.service.Joined = func() bool { return false } // so that it sends no rows of its own accord
-	list := make([]uint32, 100_000)
+	list := make([]uint32, 1_500_000)
 	for i := range list {
 		list[i] = uint32(i)
 	}
 	keeper.service.Put(Row{Key: Key{Source{Level: Fleet}, Period{Start: int64(testStart / time.Second), Span: Minute}}, Weight: 1, Body: encodeWrites(list)})
 	reader.service.call(keeper.Peer, link.KindRead, Query{Shelf: HistoryShelf(0), To: never}.append([]byte{fetches, byte(local)}), readFor, func(*reply) {})
 	reader.step()
-	if f.run(time.Minute); f.bytes > 10_000 {
-		t.Errorf("%d bytes were sent", f.bytes)
+	if f.run(time.Minute); f.bytes < 100_000 || f.bytes > 2_000_000 {
+		t.Errorf("%d bytes of its 6 MB were sent", f.bytes)
 	}
 }
