@@ -47,6 +47,15 @@ Three keepers for a group in place of five would have saved about 100. That was 
 
 With groups taking turns and the other changes since, the figures are those of [performance](../docs/performance.md#settlement). Fleets of under 40 nodes stay above 1 KB. There each node keeps nearly every shelf.
 
+**Ten nodes still miss the target.** Of 1,290 bytes, 750 were requests and the rest their datagrams' heads and the replies. The requests were 304 for processes' rows, 227 for the history, 182 for groups and 36 for caches.
+
+| Change, each by itself | 10 nodes | 100 | Kept |
+| --- | --: | --: | --- |
+| A row's first slice leaves out its head, which follows from the epochs | −72 | −50 | Yes |
+| A group's keepers share only hours, and check every ten minutes | −254 | −149 | No |
+
+The second still leaves 1,033 at ten nodes. It would make one node the only source of the last hour by region, so each crash of it, and each cut, would empty that hour until it was rebuilt.
+
 ## Keeping out of the live answer's way
 
 **Settlement's replies must teach the link nothing.** At first they were messages like any other. But they go to the same few keepers at quiet moments, so they would make those everyone's freshest contacts, and clear the signs of a queue. They now skip contacts, loss, delay and the search for relays.
@@ -62,6 +71,10 @@ With groups taking turns and the other changes since, the figures are those of [
 
 The first three have seeds 1 to 3, and the last 9101 to 9112. The third left every node without a whole answer in one epoch of two runs in six, and raised the real day's p99 on two seeds of three. The last was chosen.
 On its twelve seeds, 85 of 96 epochs were whole, as they were with settlement switched off. 25870f5 had 86.
+
+A row could still wait 5 s for a keeper that had just failed, and a whole minute on a strained node. With 58 nodes on one simulated core, a node is strained at two beats of three, so that was no rare case.
+It now leaves 2 s after the close at the latest, and goes to all its keepers if none has it a second later. A strained node does the first only, and only if the row fits a datagram.
+On seeds 7701 to 7705 of the starved day, with and without 100 series a node, 70 of 80 epochs were whole, and 71 with 25870f5. The one epoch that differs was short before this change too.
 
 **Stops on saturated hosts.** In a deploy of 150 labelled nodes, the hand-over that the live answer needs has no bandwidth to spare. These are the ranges over two to eight seeds.
 
