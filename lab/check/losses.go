@@ -49,7 +49,7 @@ func findLosses(rec *Record) losses {
 				l.count, l.epochs[t.Epoch] = l.count+1, true
 			}
 		}
-		l.mayBeLost, l.vanished = append(l.mayBeLost, lost), l.vanished || p.Killed && (diskGone || isFull || hasMoved(s, p)) || !p.Killed && p.Quitting > 0 && !stopIsKnown(rec, p)
+		l.mayBeLost, l.vanished = append(l.mayBeLost, lost), l.vanished || p.Killed && (diskGone || isFull || hasMoved(s, p)) || !p.Killed && p.Quitting > 0 && (diskGone || isFull) && !stopIsKnown(rec, p)
 	}
 	return l
 }
