@@ -47,3 +47,20 @@ func TestASidesHistoryOutlivesARestartOfAllOfIt(t *testing.T) {
 	t.Parallel()
 	inFleets(t, 4, func(t *testing.T, o scenario.Options) { wantTheMajoritysHistory(t, o, 0, sim.Options{}) })
 }
+
+// Five keepers are in at most five of the ten regions, so most sides must find their own.
+func TestACutOffRegionGivesAnOldDiskTheAnswersFromBeforeTheCut(t *testing.T) {
+	testtool.Long(t)
+	inFleets(t, 10, func(t *testing.T, o scenario.Options) {
+		region := int(o.Seed % 10)
+		f, back := start(t, inRegions(t, o, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3)), 3*region+2
+		f.until(f.midway(6))
+		f.Cut(scenario.Regions(region))
+		f.until(f.midway(8))
+		f.restart(back, scenario.OldDisk)
+		f.until(f.midway(9))
+		if counted, _ := f.refilled(back); counted[3] != len(f.all) || counted[4] != len(f.all) {
+			t.Errorf("it has %v", counted)
+		}
+	})
+}
