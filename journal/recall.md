@@ -1,5 +1,7 @@
 # Keeping breakdowns, history and names without gossiping them
 
+The archivists and their refill have since been [replaced by rows](answers-as-rows.md).
+
 ## The problem
 
 Operators want an answer's breakdown by region, the last hour of answers and the names of

@@ -34,3 +34,24 @@ func TestTheHistoryIsWholeRightAfterAFastDeployOnEmptyDisks(t *testing.T) {
 		})
 	})
 }
+
+// All but one node lose their disks, so the keepers have nothing until that one has given them its rows.
+func TestNewKeepersDoNotPassTheirEmptyShelfOffAsTheHistory(t *testing.T) {
+	testtool.Long(t)
+	inFleets(t, 8, func(t *testing.T, o scenario.Options) {
+		f := startWith(t, inRegions(t, o, 3, 3, 2), sim.Options{Unchecked: true})
+		fresh := without(f.all, f.s.Seeds[0])
+		f.until(f.midway(8))
+		f.stop(fresh...)
+		f.until(f.midway(30))
+		f.startAll(fresh, scenario.EmptyDisk)
+		for f.Now() < f.midway(36) {
+			f.until(f.Now() + time.Second)
+			for _, m := range fresh[4:] {
+				if counted, lacks := f.refilled(m); counted[4] != len(f.all) && !lacks[4] {
+					t.Fatalf("%v after its start #%d has %v, and does not lack epoch 4", f.Now()-f.midway(30), m, counted)
+				}
+			}
+		}
+	})
+}

@@ -51,7 +51,7 @@ func TestHistoryOutlivesTheRegionsThatMadeIt(t *testing.T) {
 	})
 }
 
-// After a rolling deploy only the archivists hold the past, and those that are next in line stop with them.
+// After a rolling deploy the keepers of the past stop, and those that are next in line stop with them.
 func TestHistoryOutlivesADeployAndThenAScaleIn(t *testing.T) {
 	testtool.Long(t)
 	for first := 0; first < 30; first += 6 {

@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"peerstat/internal/protocol/link"
 )
 
 // AnswersShelf has one row for each epoch of the last hour: the final answer that counts the most nodes.
@@ -127,4 +129,16 @@ func (q Query) verbatim(index []entry, store Store) (rows []Row, lost []Key, err
 	}
 	rows, lost = get(store, keys)
 	return rows, lost, nil
+}
+
+// bystanders returns a few contacts whose answers a read weighs beside the keepers'. New keepers may have yet to be given
+// the rows that every older node has.
+func (s *Service) bystanders() (peers []link.Peer) {
+	const each = 6
+	for _, abroad := range []bool{false, true} {
+		some := slices.Collect(s.Contacts(abroad))
+		s.Rand.Shuffle(len(some), func(i, j int) { some[i], some[j] = some[j], some[i] })
+		peers = append(peers, some[:min(len(some), each)]...)
+	}
+	return peers
 }

@@ -55,6 +55,11 @@ func (s *Service) search(r *read, q Query, stage Level) {
 			s.fetch(w, w.asked[0])
 		}
 	}
+	if q.Shelf == AnswersShelf && stage == History && !s.Link.Strained() {
+		for _, p := range s.bystanders() {
+			s.weigh(w, p)
+		}
+	}
 	s.stepSearch(w)
 }
 
@@ -95,6 +100,7 @@ func (s *Service) stepSearch(w *search) {
 		}
 	}
 	for _, c := range w.asked { // One that is no longer a keeper may have rows that the new ones have yet to get.
+		waiting = waiting || w.shelf == AnswersShelf && w.stage == History && !c.replied && !c.slow && !c.failed
 		if best != nil && !c.failed && c.weight > best.weight {
 			best = c
 		}
