@@ -11,7 +11,8 @@ import (
 	"testing"
 )
 
-const firstPort, lastingPorts = 20_000, 12_768
+// As many ports again, above these, stand for claims on them.
+const firstPort, lastingPorts = 20_000, 6384
 
 // Each process takes its ports in turn from a place of its own, so it is given none twice.
 var (
@@ -20,16 +21,26 @@ var (
 )
 
 // LastingAddress returns a free loopback address for a process that is to come back on it. Its
-// port is below those that the kernel hands out, so no other test is given it while the process is away.
+// port is below those that the kernel hands out, and is claimed until the test ends, so no other test is given it while the process is away.
 func LastingAddress(t testing.TB) string {
 	t.Helper()
 	// A child that was forked meanwhile would hold the trial sockets, and so the port, until it had started.
 	if runtime.GOOS == "linux" { // Elsewhere net takes this lock itself.
+		// The first use of a process forks a probe of the kernel without the lock.
+		self, err := os.FindProcess(os.Getpid())
+		Must(t, err)
+		Must(t, self.Release())
 		syscall.ForkLock.RLock()
 		defer syscall.ForkLock.RUnlock()
 	}
 	for range 100 {
-		address := fmt.Sprint("127.0.0.1:", firstPort+(startPort+portsUsed.Add(1))%lastingPorts)
+		port := firstPort + (startPort+portsUsed.Add(1))%lastingPorts
+		claim, err := net.ListenPacket("udp", fmt.Sprint("127.0.0.1:", port+lastingPorts))
+		if err != nil {
+			continue
+		}
+		t.Cleanup(func() { claim.Close() })
+		address := fmt.Sprint("127.0.0.1:", port)
 		udp, err := net.ListenPacket("udp", address)
 		if err != nil {
 			continue
