@@ -6,8 +6,6 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
-	"os"
-	"path/filepath"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -36,8 +34,9 @@ var testKey = seal.NewKey()
 // prepare returns an agent that is not running yet.
 func prepare(t *testing.T, cfg Config) *Agent {
 	t.Helper()
-	cfg.KeyFile = filepath.Join(t.TempDir(), "key")
-	testtool.Must(t, os.WriteFile(cfg.KeyFile, []byte(testKey), 0o600))
+	if cfg.KeyFile == "" {
+		cfg.KeyFile = testtool.File(t, testKey)
+	}
 	cfg.Region, cfg.Epoch, cfg.Engine, cfg.Log = "fra", time.Second, rollcall.New, slog.New(slog.DiscardHandler)
 	a, err := New(t.Context(), cfg)
 	testtool.Must(t, err)
