@@ -132,7 +132,7 @@ func TestReadingsThatNoPeerCanTakeWaitOnDisk(t *testing.T) {
 		for _, m := range f.all {
 			f.Start(m, scenario.SameDisk)
 		}
-		f.wantSettled(3, f.all, len(f.all), 0, true)
+		f.wantSettled(3, f.all, len(f.all), 0, len(f.all))
 		f.wantWhole(11, f.all)
 	})
 }

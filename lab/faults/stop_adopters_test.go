@@ -27,7 +27,7 @@ func (f *fleet) settlesPastACut(cut []int) {
 	if a := f.final(4, rest); a.Total.Counted < len(rest) {
 		f.t.Errorf("the answer counts only %d of the nodes that run on its side", a.Total.Counted)
 	}
-	f.wantSettled(4, without(f.all, stopper), len(f.all), 0, true)
+	f.wantSettled(4, without(f.all, stopper), len(f.all), 0, 1)
 }
 
 func TestAStoppedNodeSettlesThoughItsRegionIsCutOff(t *testing.T) {
@@ -80,7 +80,8 @@ func TestNodesThatRestartBeforeTheirRegionIsCutOffStayExpected(t *testing.T) {
 			f.want(epoch, span(0, 26), 26, 30)
 		}
 		heal()
-		f.wantSettled(4, f.all, 30, 0, true)
+		f.wantSettled(4, span(0, 26), 30, 0, 2)
+		f.wantSettled(4, span(26, 30), 30, 0, 2)
 	})
 }
 

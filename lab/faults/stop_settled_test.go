@@ -41,12 +41,26 @@ func (f *fleet) wantWindow(ask node.Ask, machines []int, want counts) (r node.Re
 	return r
 }
 
-// wantSettled demands that an epoch's minute has one request and so many hits of each of some writers, and is flagged if any stopped within the epoch.
-func (f *fleet) wantSettled(epoch int64, machines []int, writers, routes int, incomplete bool) {
+// wantSettled demands that an epoch's minute has one request and so many hits of each of some writers, of which so many stopped within the epoch.
+// The machines must also end on one answer or on none, which counts a node only with its request.
+func (f *fleet) wantSettled(epoch int64, machines []int, writers, routes, incomplete int) {
 	f.t.Helper()
 	r := f.wantWindow(f.minutesOf(epoch, epoch), machines, counts{"requests": writers, "hits": writers * routes})
-	if m, _ := r.Figures.Metric(summary.Counter, "requests"); m != nil && m.Incomplete > 0 != incomplete {
-		f.t.Errorf("%d nodes are incomplete", m.Incomplete)
+	if m, _ := r.Figures.Metric(summary.Counter, "requests"); m != nil && m.Incomplete != incomplete {
+		f.t.Errorf("%d nodes are incomplete, not %d", m.Incomplete, incomplete)
+	}
+	for _, m := range machines {
+		f.refilled(m)
+	}
+	if !slices.ContainsFunc(machines, func(m int) bool { return f.Answer(m, epoch).Total != nil }) {
+		return
+	}
+	a, requests := f.final(epoch, machines), 0
+	if m := a.Total.Summary().Metric(summary.Counter, "requests"); m != nil {
+		requests = int(m.Sum())
+	}
+	if idle := len(f.all) - writers; requests > a.Total.Counted || requests < a.Total.Counted-idle || a.Expected < writers {
+		f.t.Errorf("the answer has %d requests from %d of %d nodes", requests, a.Total.Counted, a.Expected)
 	}
 }
 
@@ -137,7 +151,7 @@ func TestAStopWaitsForATakerThatIsSoonBack(t *testing.T) {
 		back()
 		f.until(f.Now() + 5*time.Second)
 		f.wantExited(0)
-		f.wantSettled(3, []int{1}, 1, 0, false)
+		f.wantSettled(3, []int{1}, 1, 0, 0)
 	})
 }
 
@@ -157,7 +171,7 @@ func TestStrainedStopsPassOnOldRowsToo(t *testing.T) {
 	}
 	f.until(f.Now() + 2*scenario.StopWithin)
 	f.wantExited(going...)
-	f.wantSettled(3, []int{last}, len(f.all), 0, false)
+	f.wantSettled(3, []int{last}, len(f.all), 0, 0)
 }
 
 // strain makes every node's timers late at an epoch's close.

@@ -143,7 +143,7 @@ func TestTheClosedEpochOutlivesARestartOfTheWholeFleet(t *testing.T) {
 			for _, m := range f.all {
 				f.Start(m, scenario.SameDisk)
 			}
-			f.wantSettled(4, f.all, 9, routes, false)
+			f.wantSettled(4, f.all, 9, routes, 0)
 			for _, m := range f.all {
 				f.refilled(m)
 			}
@@ -224,7 +224,7 @@ func TestTheWaitForASilentPeerLeavesTimeForARestart(t *testing.T) {
 	for _, m := range rest {
 		f.Start(m, scenario.SameDisk)
 	}
-	f.wantSettled(4, rest, 8, 0, true)
+	f.wantSettled(4, rest, 8, 0, 8)
 }
 
 func TestAFleetThatStopsDoesNotWaitForANodeThatCrashedEarlier(t *testing.T) {

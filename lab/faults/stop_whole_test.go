@@ -26,7 +26,7 @@ func wantWritesAfterRestart(t *testing.T, fleets uint64, routes int, back time.D
 			f.Start(m, scenario.SameDisk)
 			f.until(f.Now() + 5*ms)
 		}
-		f.wantSettled(4, f.all, 20, routes, true)
+		f.wantSettled(4, f.all, 20, routes, 20)
 	}
 }
 
@@ -56,7 +56,10 @@ func (f *fleet) wantRoutesAfterRestart(machines []int, back time.Duration, route
 		f.Start(m, scenario.SameDisk)
 		f.until(f.Now() + 5*ms)
 	}
-	f.wantSettled(4, f.all, len(f.all), routes, incomplete > 0)
+	f.wantSettled(4, f.all, len(f.all), routes, incomplete)
+	if incomplete == 0 { // The epoch had its answer before any stopped.
+		f.wantRequests(f.wantWhole(4, f.all), len(f.all), 0)
+	}
 }
 
 // They are cut off while the others stop, so they adopt nothing, and have only a minority's total at the freeze.
@@ -79,6 +82,7 @@ func TestALateRestartKeepsTheNodesThatRanOn(t *testing.T) {
 				f.wantExited(rest...)
 				heal()
 				f.wantRoutesAfterRestart(rest, back, routes, len(rest))
+				f.wantRequests(f.want(4, f.all, len(ranOn), len(f.all)), len(ranOn), 0)
 			}
 		}
 	})
@@ -204,7 +208,7 @@ func TestANodeWithNoDiskHandsOverASettledEpoch(t *testing.T) {
 	for _, m := range without(f.all, diskless) {
 		f.Start(m, scenario.SameDisk)
 	}
-	f.wantSettled(4, f.all, len(f.all), routes, false)
+	f.wantSettled(4, f.all, len(f.all), routes, 0)
 }
 
 // A total that late might not reach all of those that ran on.
@@ -220,7 +224,7 @@ func TestANodeThatIsBackAfterTheFreezeUnsettlesNoAnswer(t *testing.T) {
 		heal()
 		f.Start(late, scenario.SameDisk)
 		f.wantRequests(f.want(4, f.all, 5, 6), 5, 0)
-		f.wantSettled(4, f.all, 6, 0, true)
+		f.wantSettled(4, f.all, 6, 0, 1)
 	}
 }
 
@@ -233,9 +237,13 @@ func restartWithoutTheLastDisk(t *testing.T, epoch time.Duration, afterTheClose 
 	f := startWith(t, inRegions(t, scenario.Options{Day: scenario.Lossy, Epoch: epoch}, 3, 3, 3), sim.Options{Unfed: true})
 	f.until(f.Open(4) + 100*ms)
 	f.confirm(span(0, 8))
+	early := 0
 	for _, m := range f.all {
 		if m == len(f.all)-afterTheClose {
 			f.until(f.Close(4) + 2*time.Second)
+		}
+		if m < 8 && f.Now() < f.Close(4) {
+			early++
 		}
 		f.stop(m)
 	}
@@ -243,7 +251,7 @@ func restartWithoutTheLastDisk(t *testing.T, epoch time.Duration, afterTheClose 
 		f.Start(m, scenario.SameDisk)
 	}
 	f.Start(8, scenario.EmptyDisk)
-	f.wantSettled(4, f.all, 8, 0, true)
+	f.wantSettled(4, f.all, 8, 0, early)
 }
 
 // Each node hands its readings to those that stop after it, so the last one has them all.
@@ -286,7 +294,7 @@ func TestAStoppedFleetsWritesOutliveACrashOfTheNextProcess(t *testing.T) {
 	for _, m := range f.all {
 		f.restart(m, scenario.SameDisk)
 	}
-	f.wantSettled(4, f.all, 9, 0, true)
+	f.wantSettled(4, f.all, 9, 0, 9)
 }
 
 // A script waits for every exit, and takes eight seconds more to start the fleet again.
@@ -323,7 +331,7 @@ func TestACrashBeforeAStopOfTheWholeFleetLeavesEightSecondsToRestart(t *testing.
 		for _, m := range rest {
 			f.Start(m, scenario.SameDisk)
 		}
-		f.wantSettled(4, rest, len(rest), 0, true)
+		f.wantSettled(4, rest, len(rest), 0, len(rest))
 	})
 }
 
