@@ -68,6 +68,10 @@ func withHistory(t testing.TB, series int) (n *network, dir string) {
 
 func TestDaysAreReadByEveryRouteAndOnlyUnderTheirKey(t *testing.T) {
 	t.Parallel()
+	// Yesterday must stay one day, in which no agent of this test has run.
+	if left := time.Until(time.Now().Truncate(24 * time.Hour).Add(24 * time.Hour)); left < 2*time.Minute {
+		time.Sleep(left + time.Second)
+	}
 	n, dir := withHistory(t, 32)
 	p, yesterday := n.nodes[0], client.Query{Metrics: []string{"hits3"}, Window: 24 * time.Hour, End: client.LatestDay, By: []string{"route"}}
 	a, err := p.goClient().Answer(t.Context(), yesterday)

@@ -100,8 +100,14 @@ func TestAnAgentFollowsNginxFromItsFirstLine(t *testing.T) {
 	testtool.Eventually(t, func() (bool, string) { // Each metric settles by itself.
 		w, err := a.client.Answer(t.Context(), client.Query{Window: 20 * time.Minute, End: client.EndAt(time.Now().Truncate(time.Minute)), By: []string{"route", "status"}})
 		ms := w.Distributions["request_ms"]
-		got := fmt.Sprint(len(w.Counters["requests"].Groups), len(ms.Groups), ms.Count, w.Counters["sent_bytes"].Sum, w.Sets["visitors"].Distinct)
-		return got == fmt.Sprint(2, 4, 100, bytes, 1), fmt.Sprintf("statuses, routes, timings, bytes and visitors are %s, with %d bytes in the log: %v", got, bytes, err)
+		statuses := map[string]int64{}
+		for _, g := range w.Counters["requests"].Groups {
+			if g.Sum.Sign() != 0 { // A log that is seen before its first line adds a zero with no status.
+				statuses[g.Labels["status"]] = g.Sum.Int64()
+			}
+		}
+		got := fmt.Sprint(statuses, len(ms.Groups), ms.Count, w.Counters["sent_bytes"].Sum, w.Sets["visitors"].Distinct)
+		return got == fmt.Sprint(map[string]int{"200": 67, "404": 33}, 4, 100, bytes, 1), fmt.Sprintf("statuses, routes, timings, bytes and visitors are %s, with %d bytes in the log: %v", got, bytes, err)
 	})
 }
 
