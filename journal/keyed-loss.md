@@ -50,3 +50,4 @@ Of about 500 simulated tests, eight failed. Two more failed from a change to sto
 | Survivors are told of each other | no | 0 | A new test in `lab/faults`, with no loss |
 
 Three had stopped guarding their rule before this change. For the way out we tried to script the drops of a failing run, but they made no difference: the race is decided by a few milliseconds of jitter.
+Its scripted failure needed the rule in only 7 of 60 fresh fleets, so one redraw left none among the 24 that are run. A second script, in which the whole cell turns slow, needs it in 17 of 60. With the rule that one broke no promise in 60 fleets, and the first did in one, which is not traced.

@@ -91,6 +91,16 @@ var needs = map[string]need{
 		}
 	}, brokenPromise},
 
+	"a way out: the rest of that node's cell turns half as slow": {[]int{60, 8}, func(s stage) {
+		gateway := s.bystander(67)
+		s.impair(scenario.Gateway(s.span(-50*ms, time.Hour), scenario.SlowLink, 0, gateway)...)
+		for _, m := range s.Cell(67) {
+			if m != gateway {
+				s.impair(scenario.LinkFault{During: s.span(100*ms, time.Hour), From: scenario.Nodes(m), To: scenario.Everyone(), Delay: scenario.SlowLink / 2})
+			}
+		}
+	}, brokenPromise},
+
 	"the last call: a node is back after six seconds": {fiveRegions, func(s stage) {
 		s.late(6100*ms, s.bystander(0))
 	}, missedTarget},
