@@ -129,7 +129,8 @@ func FuzzDecode(f *testing.F) {
 		if err != nil {
 			return
 		}
-		if head, err := summary.DecodeHead(b); err != nil || head != s.Head {
+		head, err := summary.DecodeHead(b)
+		if head.Clocks = s.Clocks; err != nil || head != s.Head { // DecodeHead leaves them out.
 			t.Fatalf("head is %+v, error %v; want %+v", head, err, s.Head)
 		}
 		encoded := s.Append(nil)

@@ -112,15 +112,15 @@ func (p plan) sumRankings(shares []*Metric) *ranking {
 	if p.fleet && p.disjoint() || !slices.ContainsFunc(shares, func(s *Metric) bool { return s.ranking != nil }) {
 		return nil
 	}
-	parts := make([]*ranking, len(shares))
+	parts, readings := make([]*ranking, len(shares)), uint64(0)
 	for i, s := range shares {
-		parts[i] = s.ranked()
+		parts[i], readings = s.ranked(), readings+s.weight.lo
 	}
-	add := acrossEpochs
+	kind, onlyRead := shares[0].Kind, p.window && !p.period
 	if p.disjoint() {
-		add = acrossNodes
+		return acrossNodes(parts).trimmed(kind, onlyRead)
 	}
-	return add(parts).trimmed(shares[0].Kind, p.window && !p.period)
+	return acrossEpochs(parts, readings).trimmed(kind, onlyRead)
 }
 
 // acrossNodes adds rankings that have no node in common.
@@ -132,8 +132,8 @@ func acrossNodes(parts []*ranking) *ranking {
 	return sum
 }
 
-// acrossEpochs adds rankings of which any may have readings of any node.
-func acrossEpochs(parts []*ranking) *ranking {
+// acrossEpochs adds rankings of which any may have readings of any node. They are of so many readings in all.
+func acrossEpochs(parts []*ranking, readings uint64) *ranking {
 	type mentions struct {
 		figures []*Figures
 		// lost is over the parts that name the node, and spared what it could have lost in them had they not.
@@ -154,7 +154,9 @@ func acrossEpochs(parts []*ranking) *ranking {
 	}
 	sum := &ranking{rest: sumCeilings(fine, rests...)}
 	for name, of := range nodes {
-		sum.nodes = append(sum.nodes, rankedNode{name, sumFigures(of.figures, false), sum.rest.all - of.spared + of.lost})
+		known := sumFigures(of.figures, false)
+		lost := min(sum.rest.all-of.spared+of.lost, sum.rest.all, readings-known.weight.lo) // A faulty peer may name a node twice.
+		sum.nodes = append(sum.nodes, rankedNode{name, known, lost})
 	}
 	return sum
 }

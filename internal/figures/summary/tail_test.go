@@ -302,3 +302,39 @@ func BenchmarkTheSlowestNodesOfAFullFleet(b *testing.B) {
 		b.ReportMetric(float64(len(regions[0].Append(nil))), "region-bytes")
 	}
 }
+
+// Whatever ranking a peer sends, a sum of it can be sent on, and read.
+func FuzzRankings(f *testing.F) {
+	var leaves []*summary.Summary
+	for n := range 12 {
+		b := &summary.Batch{Gauges: map[string]float64{"g": float64(n)}, Distributions: map[string][]float64{"d": nil}}
+		for i := range 2 * n {
+			b.Distributions["d"] = append(b.Distributions["d"], float64(n*i%23))
+		}
+		leaves = append(leaves, node(f, n, b))
+	}
+	s := tree{TB: f}.merge(leaves[0].Prefix.First().Prefix(ident.RegionDepth), leaves)
+	window, err := summary.Over(s)
+	testtool.Must(f, err)
+	f.Add(s.Append(nil))
+	f.Add(window.Append(nil))
+	f.Fuzz(func(t *testing.T, b []byte) {
+		s, err := summary.Decode(b)
+		if err != nil {
+			return
+		}
+		later := *s
+		later.Epoch, later.FirstEpoch = s.Epoch+1, s.FirstEpoch+1
+		if both, err := summary.Over(s, &later); err == nil {
+			s = decode(t, both.Compact().Append(nil))
+		}
+		for i := range s.Metrics {
+			m := &s.Metrics[i]
+			for _, g := range m.SelectNodes(summary.Ask{Sort: new(0.99), Tail: tailAt(0.99)}, map[string]*summary.Metric{"r": m}).Groups {
+				if g.Quantile(0.5); g.Count() > g.CountAtMost() {
+					t.Fatalf("%s has the node %+v", m.Key, g)
+				}
+			}
+		}
+	})
+}
