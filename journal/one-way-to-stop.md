@@ -47,18 +47,32 @@ Seconds from the signal to the exit, in simulated fleets of 40 in three regions 
 
 ## Strained stops
 
-This took four tries. The figures are from a deploy of 150 labelled nodes within 45 s on three simulated cores, whose test allows a stop 6 s.
+This took five tries. The figures are from a deploy of 150 labelled nodes within 45 s on three simulated cores, whose test allows a stop 6 s. Ranges are over four draws of the losses. The old stop passed in two of four.
 
 | A strained node sends | 90th percentile | Longest |
 | --- | --- | --- |
 | Every row, as a calm one does (one run, with the scale-in that follows) | 3.9 s | 16 s |
 | The same, and a second copy to a peer that is known to stay | 3.6 to 5.3 s | 13 to 23 s |
 | Only what may be a last copy, to one peer, with a reply that is repeated | 2.5 to 3.3 s | 5 to 23 s |
-| The same, ahead of the records of past figures | | Under 6 s (one run) |
+| The same, ahead of the records of past figures | 2.9 to 4.6 s | 5.5 to 14 s |
+| The same, to a neighbour that is known to stay, and 3.6 s at most for records | 2.1 to 3.3 s | 3.3 to 5.2 s |
 
 The second was a wrong guess: that the time went in waiting for silent keepers. A trace of the calls showed 20 KB rows that took 0.9 s each, so more copies made it worse.
 It also showed that 7% of the long requests arrived and lost their reply. A short request's retry covers that, but a long one is acknowledged piece by piece, so the sender took its taker for gone and began again elsewhere.
 The longest stops were of a node that held many records. Settlement's messages had the lowest precedence, so its own writes waited behind figures that can be done without.
+
+The fourth passed the test's own draw and was taken for done. It failed with the next change to the protocol.
+
+## Two more waits that had no end
+
+Any datagram from a peer that had been offered a record passed for progress. With only messages about records counted, the longest of 1,200 stops in restarts of whole fleets of 12 fell from 7.4 s to 4.2 s.
+
+A process that wakes asks whether it has been replaced before it takes an epoch, and each further pause began that wait again. On saturated hosts a stop was put off for up to 70 s, and no write returned.
+A stop now gives it 2 s, and a write 5 s, after which it is not counted. To end the wait after two renewals and confirm the write was tried first, but then both processes confirmed writes in 12 of 24 fleets with a replacement.
+
+## Cost
+
+`protocol/stop` went from 1,811 lines to 1,443. On the starved day, with seeds 771201 to 771205, 35 of 40 epochs were whole, both with and without series. 25870f5 had 35 and 34.
 
 ## What it does not do
 

@@ -161,10 +161,13 @@ func (a *Agent) awaitLogCheck() {
 }
 
 // driveOnceDecided is drive, but just after a pause it waits while the node finds out whether it has been replaced.
+// A host that keeps stalling may never find out, so after decisionWait the write goes ahead, and is not counted.
 func (a *Agent) driveOnceDecided(call func(now clock.Time)) {
-	for called := false; ; a.awaitDecision() {
+	const decisionWait = 5 * time.Second
+	until := time.Since(a.started) + decisionWait
+	for called := false; ; a.awaitDecision(until) {
 		a.drive(func(now clock.Time) {
-			if called = !a.node.Undecided(now); called {
+			if called = !a.node.Undecided(now) || now.Mono >= until; called {
 				call(now)
 			}
 		})
@@ -174,8 +177,8 @@ func (a *Agent) driveOnceDecided(call func(now clock.Time)) {
 	}
 }
 
-func (a *Agent) awaitDecision() {
-	for undecided := true; undecided; {
+func (a *Agent) awaitDecision(until time.Duration) {
+	for undecided := true; undecided && time.Since(a.started) < until; {
 		time.Sleep(undecidedRetry)
 		a.mu.Lock()
 		undecided = a.node.StillUndecided() && !a.finished

@@ -62,7 +62,7 @@ A node is its region and name. It sits out the epoch in which it starts.
 SIGHUP reloads the key and token files, and of --config the logs to follow, the
 log level and the lists of token files. A bad file leaves the old one in force.
 
-At SIGTERM the agent saves its readings, hands them to peers and exits, as a rule
+At SIGTERM the agent hands its data to peers that stay, and exits, as a rule
 within 3 s and always within 30 s. The fleet expects it back for six epochs.
 
 Every flag can also be set in the environment: --key-file as PEERSTAT_KEY_FILE.`,
@@ -267,6 +267,7 @@ func (o *agentOptions) run(ctx context.Context, log *slog.Logger) (err error) {
 	}()
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))
 	context.AfterFunc(ctx, func() {
+		defer time.AfterFunc(feedersEndIn, stop).Stop()
 		feeders.Wait()
 		stop()
 	})
@@ -281,6 +282,9 @@ func (o *agentOptions) run(ctx context.Context, log *slog.Logger) (err error) {
 	}
 	return err
 }
+
+// feedersEndIn is how long feeders may take over their last writes. The stop needs the rest of a supervisor's grace.
+const feedersEndIn = 10 * time.Second
 
 func (o *agentOptions) listen(node *agent.Agent, view *render.View, log *slog.Logger) (*httpapi.Server, error) {
 	isOTLPToo := func(address string) bool { return slices.Contains(o.http.OTLPAddresses, address) }
