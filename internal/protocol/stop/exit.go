@@ -180,7 +180,7 @@ func (m *Machine) NoteProgress(from link.Sender) {
 		return
 	}
 	closed := m.heardHeir(from)
-	if !closed && m.link.IsDelivering(link.KindReply) {
+	if m.link.IsDelivering(link.KindReply) {
 		m.NoteCopying(from)
 	}
 	if !closed && m.exit.told != nil {
@@ -190,7 +190,7 @@ func (m *Machine) NoteProgress(from link.Sender) {
 
 // NoteCopying takes a message about records. Any other says nothing of a copy, which may have stalled.
 func (m *Machine) NoteCopying(from link.Sender) {
-	if m.exit.stopping && m.host.Records.IsCopying(from.ID) {
+	if to := m.handOver.byPeer[from.Peer]; to != nil && !to.closed && m.host.Records.IsCopying(from.ID) {
 		m.exit.hopeAt = m.now.Mono
 	}
 }
@@ -229,8 +229,11 @@ func (m *Machine) Step() time.Duration {
 		if !finished {
 			return next
 		}
-		x.phase, x.doneAt = sayingGoodbye, m.goodbyesEnd()
-		m.sayGoodbye()
+		if x.phase = sayingGoodbye; m.now.Mono >= x.doneAt { // Otherwise those of its lingering are still on their way.
+			m.sayGoodbye()
+		} else {
+			m.nameUnheard()
+		}
 	}
 	if x.phase == sayingGoodbye {
 		x.goodbyes = slices.DeleteFunc(x.goodbyes, (*link.Transfer).Acked)
@@ -256,7 +259,7 @@ func (m *Machine) stepStop() (next time.Duration, finished bool) {
 			return min(next, due), false
 		}
 	}
-	kept := m.host.Records.Retire()
+	kept := m.host.Records.Retire() || m.isLastToGo()
 	r, retires := m.host.Engine, m.host.Engine != nil
 	relieved := x.phase == lingering || !retires || r.Retire() || m.isSpare(r)
 	for _, l := range m.unplaced() {
@@ -310,7 +313,7 @@ func (m *Machine) isSpare(r engine.Retirer) bool {
 // sayGoodbye tells the neighbours, the peers that send their parts to this node, and those that it has
 // heard during the stop. Its acknowledgement would otherwise pass with them for a sign that it can be a parent.
 func (m *Machine) sayGoodbye() {
-	m.exit.told, m.exit.goodbyes = map[link.Peer]bool{}, nil
+	m.exit.told, m.exit.goodbyes, m.exit.doneAt = map[link.Peer]bool{}, nil, m.goodbyesEnd()
 	var peers []link.Peer
 	if r := m.host.Engine; r != nil {
 		peers = r.Dependants()
@@ -338,5 +341,5 @@ func (m *Machine) queueing() time.Duration { return min(queuedTries*m.link.Stret
 // Those seconds run from when the node left the engine, so one that has lingered for long need not add them.
 func (m *Machine) goodbyesEnd() time.Duration {
 	x := &m.exit
-	return min(max(m.now.Mono, cmp.Or(x.silentAt, m.now.Mono)+m.queueing())+goodbyeFor, x.askedAt+Limit)
+	return min(max(m.now.Mono+goodbyeFor/2, cmp.Or(x.silentAt, m.now.Mono)+m.queueing()+goodbyeFor), x.askedAt+Limit)
 }
