@@ -73,6 +73,7 @@ It had about a dozen wrong answers. Each was one of two mistakes.
 | Six newcomers to a cut-off region of six outranked its keepers: 70 of 70, for 70 of 76. | A report is from home only once its copy has been right, and newcomers that all sit out cannot make it so. |
 | Six newcomers asked only one another for names, and then outranked the one old node: 8 for 14. | A new copy asks up to four peers, until it has names that are as old as the floor. |
 | A copy that was made from one roll took running nodes for newcomers, which replaced a stop. | A sighting by a copy that has never been right dates no newcomer. |
+| In a large region, a copy that had missed five stops seemed to have had more names, and won. | Names do not rank two reports from home there. |
 | The maker aged another region's nameless places by its own setting. | The region's own report says when they have aged. |
 
 **A fact was held in one place, or was dated by the wrong event.**
@@ -81,11 +82,12 @@ It had about a dozen wrong answers. Each was one of two mistakes.
 | --- | --- |
 | The count of misses went with a region's disks. | Copies abroad count on, but bury nobody. |
 | An absent region's keepers replaced one another every minute, and crashes came every 30 s. | They compare in every epoch. |
+| A crashed steward had no successor for ten epochs, since its neighbours had no cause to try it. | Who is steward goes by the roster too. |
 | A tombstone had its node's last stamp in that copy, so a copy with a slightly later one revived it. | It is dated one ageing period back. |
 | Such a stamp also restarted the wait. | Misses that all came after a sighting outlast it. |
 | A label was dated by its process's start, so a dead clone's won for good. | It is dated by when it was last given, and is given again when a clone goes. |
 | `--keep` chose names once. | The order stands for an hour, as a number. |
-| Names stayed with the keepers of blocks that had been split or widened. | The old steward passes them on. |
+| Names stayed with the keepers of blocks that had been split or widened. | Those pass them on later in the epoch. Having the steward do so at once failed: the new keepers may not have the total yet. |
 
 Three other mends lost on paper.
 
@@ -99,6 +101,8 @@ The general checker allows any `expected` from the nodes lately counted up to al
 `TestExpectedIsNeverTooLowAndDoesNotStayTooHigh` knows each name's history, and bounds each region's count in every epoch. After the faults it demands exactly the running nodes.
 It excuses what it can prove to be [a limit](../docs/limits.md#what-no-design-can-tell): an unheard restart, an answer from a side whose processes are all newer than the cut, and a fleet that may have no majority, where it runs `forget`.
 It found three of the faults above in its first 1,000 schedules. `-schedules` sets their number, and `-seed` the first.
+
+`BenchmarkFortyDaysOfChurn` passed with settlement's step taken out to save time: seven nodes had 360 names, and the saved state stayed under 2 KB at each day's end.
 
 ## What is left
 

@@ -101,8 +101,11 @@ func (r *Roster) reportOf(h *held, epoch int64) report {
 // or returns the report from home, then that of the copy that was last known to be right, and then of the one that has had more names.
 // If that leaves a tie it is a's when a is this node's own, since the sender's news came with b. Otherwise it is the higher.
 func (a report) or(b report, isOwn bool) report {
-	order := cmp.Or(cmp.Compare(oneIf(a.isHome), oneIf(b.isHome)), cmp.Compare(a.version, b.version), cmp.Compare(a.known, b.known),
-		oneIf(isOwn), cmp.Compare(a.expected, b.expected))
+	names := cmp.Compare(a.known, b.known)
+	if a.isHome && a.block.Depth() > ident.RegionDepth {
+		names = 0 // After a fall such a copy estimates them from its own tally, so one that has missed a stop would win.
+	}
+	order := cmp.Or(cmp.Compare(oneIf(a.isHome), oneIf(b.isHome)), cmp.Compare(a.version, b.version), names, oneIf(isOwn), cmp.Compare(a.expected, b.expected))
 	if order < 0 {
 		a, b = b, a
 	}

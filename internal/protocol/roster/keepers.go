@@ -9,6 +9,7 @@ import (
 	"peerstat/internal/base/clock"
 	"peerstat/internal/base/ident"
 	"peerstat/internal/base/wire"
+	"peerstat/internal/figures/roll"
 	"peerstat/internal/protocol/link"
 	"peerstat/internal/protocol/lot"
 	"peerstat/internal/protocol/member"
@@ -162,6 +163,10 @@ func (r *Roster) stepKeeping() time.Duration {
 	}
 	r.keeping.looked = r.closed
 	for _, h := range slices.Clone(r.blocks) {
+		if h.version > 0 && h.prefix != r.blockOf(h.prefix.First()) {
+			h.version = 0
+			r.passLabels(h)
+		}
 		isDue := r.closed >= h.pushed.epoch+pushEpochs || r.closed < h.pushed.epoch
 		// An absent region's keepers have the only copies in reach, so they replace a lost one at once.
 		isScarce := h != r.home && r.of(h.region()).Expected > 0
@@ -198,7 +203,14 @@ func (r *Roster) isSteward() bool {
 			return e.state == up && e.missed == 0 && uint64(e.key)^point < uint64(r.ownKey())^point
 		})
 	}
-	_, isElsewhere := r.nextHop(ident.ID{Region: r.self.Region, Node: point}, nil)
+	// A contact seems live until this node has tried it, which may be never.
+	var absent []ident.ID
+	for _, c := range r.host.Contacts.In(r.home.prefix) {
+		if e, _ := r.home.get(roll.KeyOf(c.ID, true)); e.state != up || e.isSilent() {
+			absent = append(absent, c.ID)
+		}
+	}
+	_, isElsewhere := r.nextHop(ident.ID{Region: r.self.Region, Node: point}, absent)
 	return !isElsewhere
 }
 
@@ -212,7 +224,7 @@ func (r *Roster) push(h *held) {
 	r.toKeepers(h.prefix, keepers, p)
 }
 
-// passLabels gives those of a block that is split or widened to the keepers of the blocks that replace it.
+// passLabels gives those of a block that has been split or widened to the keepers of the blocks that replace it.
 func (r *Roster) passLabels(old *held) {
 	rest := slices.DeleteFunc(slices.Clone(old.entries), func(e entry) bool { return e.label == nil })
 	for len(rest) > 0 {

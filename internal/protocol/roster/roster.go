@@ -374,9 +374,6 @@ func (r *Roster) reshape() {
 	if old.prefix == prefix {
 		return
 	}
-	if old.version > 0 && r.isSteward() {
-		r.passLabels(old)
-	}
 	r.blocks = slices.DeleteFunc(r.blocks, func(h *held) bool { return h == old })
 	r.home = r.hold(prefix)
 	r.learn(r.home, old.entries, 0)

@@ -229,3 +229,12 @@ func TestACopyThatHasMissedTheCauseOfAFallAsksForIt(t *testing.T) {
 		t.Errorf("it reports %d in the next epoch", got)
 	}
 }
+
+func TestACopyThatHasMissedStopsInALargeRegionOutranksNoOther(t *testing.T) {
+	current := report{block: ident.ID{}.Prefix(3), tally: tally{expected: 132}, known: 140, version: 5, isHome: true}
+	stale := current
+	stale.expected, stale.known = 137, 142
+	if got := withReport([]report{stale}, current, true); got[0].expected != current.expected {
+		t.Errorf("it passes on %+v", got)
+	}
+}
