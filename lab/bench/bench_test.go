@@ -65,10 +65,10 @@ func TestSchedulesOfStopsAndRestarts(t *testing.T) {
 	}
 }
 
-// Those with even seeds restart the whole fleet, whose last writes no live answer has.
+// No live answer has the last writes of a fleet that restarts whole.
 func TestSchedulesOfRestartsSettle(t *testing.T) {
 	testtool.Long(t)
-	wantSound(t, scenario.SettlingRestarts, "--mode settling-restarts ", 140, 12)
+	wantSound(t, scenario.SettlingRestarts, "--mode settling-restarts ", 70, 12)
 }
 
 func TestAimedSchedules(t *testing.T) {

@@ -343,5 +343,7 @@ func TestAWholeRestartSettlesThoughAStripesOutlineLingers(t *testing.T) {
 	testtool.Must(t, s.AddSeries(scenario.SeriesOptions{CounterSeries: 200, FirstReads: 5, StripeBytes: 4000}))
 	s.Thorough = true
 	play(t, s)
-	playSettling(t, scenario.SettlingRestarts(9335028))
+	s = scenario.Restarts(9335028)
+	s.AddSettlement()
+	playSettling(t, s)
 }

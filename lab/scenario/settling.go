@@ -255,9 +255,12 @@ func (g *lasting) audit() {
 	}
 }
 
-// SettlingRestarts returns the schedule of Restarts, with its windows checked.
+// SettlingRestarts returns a schedule of Restarts in which the whole fleet restarts, with its windows checked. As in Settling, it has up to 60 nodes.
 func SettlingRestarts(seed uint64) *Scenario {
-	s := Restarts(seed)
-	s.AddSettlement()
-	return s
+	for seed *= 2; ; seed += 1 << 32 {
+		if s := Restarts(seed); len(s.Nodes) <= 60 {
+			s.AddSettlement()
+			return s
+		}
+	}
 }
