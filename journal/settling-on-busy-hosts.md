@@ -59,6 +59,15 @@ These are megabytes in 30 s for 109 simulated nodes in 40 regions on a calm day,
 
 The first version left a window's live ends with all their labels. A random test showed that the two kinds of series could then pass the limit together, and fold groups that had been exact. The ends are now made as coarse as the middle.
 
+## On real agents
+
+| Run | Outcome |
+| --- | --- |
+| The same plan with 60 agents in 10 regions, on three cores that other work kept full | Every window was exact, and no read got 429. It was not run before the change. |
+| 1,000 agents, on df6fbcf9 | Windows did not heal, and nothing counted twice. The machine was overloaded throughout: answers took 8 s before the deploy, the audit's proxy ran up to 9 s late, and no epoch's median wait was under 3.3 s. By the rule, strained nodes then yield. |
+
+So healing is yet to be shown at 1,000 agents. The second run's last five epochs had whole headlines in 3 to 6 s, but their series were still late, so there was nothing to spare.
+
 ## Wrong guesses
 
 - **That the simulator would show the fault.** With the audit's load and its deploy, but no cost for CPU, no node is ever strained.
