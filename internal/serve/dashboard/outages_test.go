@@ -130,3 +130,11 @@ func TestSortingTheGroupsKeepsThePlaceAndTheFocus(t *testing.T) {
 	}
 	page.picture("sorted")
 }
+
+func TestAnEpochWithoutTheMetricLeavesTheGroupsInPlace(t *testing.T) {
+	page, agent := openCanned(t, "by=tenant", nil)
+	page.says("#total output", "5")
+	agent.next(func(a *api.Answer, _ url.Values) { clear(a.Counters) })
+	page.sees("#total", "no node reported")
+	page.await(`groups.checkVisibility() && groups.style.minHeight !== ""`)
+}

@@ -1,6 +1,6 @@
 // The page: it asks for what the view needs, and draws what has come.
 
-import { KINDS, closeTime, hasFigures, lastingFigures, markVanished } from "./answer.js";
+import { KINDS, closeTime, hasFigures, lastingFigures, markVanished, metric } from "./answer.js";
 import { Asked, get } from "./api.js";
 import { showCharts } from "./charts.js";
 import { Controls } from "./controls.js";
@@ -79,14 +79,15 @@ function draw() {
   const range = healed ? markVanished(healed, chosen()) : everyEpoch(held, Number(view.range), feed.past);
 
   const awaited = !seen.answer && !seen.error;
-  holdLayout(awaited || (feed.connected && feed.past.loading));
+  const lacksGroups = view.by && !chosen().some((choice) => metric(answer, choice));
+  holdLayout(awaited || lacksGroups || (feed.connected && feed.past.loading));
   say(byId("node"), feed.node ? `seen from ${feed.node.name} in ${feed.node.region}` : "");
   byId("start").hidden = !(names.version > 0 && names.empty && present?.feeding === 0);
   showNotices(seen, feed, held, range, { names: names.error, steps: steps.error });
   controls.show(range);
   showTiles(answer, held, names.listedAt);
   showCharts(range, answer);
-  showGroups(answer, awaited);
+  showGroups(answer);
   showRegions(answer, present, range);
   breakdown.show(answer, present, held, newestEpoch());
   tail.show(answer, held, newestEpoch());

@@ -39,13 +39,11 @@ function otherWords(spread) {
   return [other.count > folded && unlisted, folded > 0 && hidden].filter(Boolean).join(" ");
 }
 
-// showGroups leaves the buttons in place while an answer is awaited, since one of them may have the focus.
-export function showGroups(answer, awaited) {
+// showGroups leaves the buttons in place while there are no figures, since one of them may have the focus.
+export function showGroups(answer) {
   const [spread, counter] = [metric(answer, view.spread), metric(answer, view.counter)];
-  if (!awaited) {
-    byId("groups").hidden = !spread?.groups && !counter?.groups;
-    byId("orders").hidden = !spread?.groups;
-  }
+  byId("groups").hidden = !view.by;
+  byId("orders").hidden = !view.spread;
   groupTable("spread-groups", view.spread, answer, [
     ["Count", (g) => countWords(g.count, g.count_at_most)],
     ["p50", (g) => words(quantile(g, 0.5))],
