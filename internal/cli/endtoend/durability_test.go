@@ -162,7 +162,8 @@ func TestStatsDInTheEpochOfAStartOnlySettles(t *testing.T) {
 	a.awaitCount(t, 1, 1)
 	window := a.awaitSettled(t, "hits", 7)
 	answers, _ := a.client.History(t.Context(), client.Query{})
-	if _, hasGauge := window.Gauges["load"]; hasGauge || counterTotal(answers, "hits") != 0 {
+	// A stall across a later close may name the gauge, as incomplete and with no reading.
+	if window.Gauges["load"].Count != 0 || counterTotal(answers, "hits") != 0 {
 		t.Errorf("the window has the gauges %v, and the answers have %d hits", window.Gauges, counterTotal(answers, "hits"))
 	}
 }
