@@ -77,15 +77,16 @@ func flagged(answers []api.Answer, name string) bool {
 }
 
 // A pause begins partway through an epoch. Lines are written before it, in it, and in the epoch in which it ends.
+// Epochs last 3 s, so that no short stall moves a line into the last half second, from which it may count in the next.
 func pauseWhileWriting(t *testing.T, paused *testtool.Process, write func()) (truth map[int64]int64) {
-	first := inEpoch(100 * time.Millisecond)
+	first := time.Now().Unix()/3 + 1
+	last := first + 3
+	time.Sleep(time.Until(time.Unix(3*first, 1e8)))
 	write()
 	time.Sleep(200 * time.Millisecond)
 	paused.Pause(t)
 	write()
-	inEpoch(0)
-	inEpoch(0)
-	last := inEpoch(100 * time.Millisecond)
+	time.Sleep(time.Until(time.Unix(3*last, 1e8)))
 	write()
 	paused.Signal(t, syscall.SIGCONT)
 	return map[int64]int64{first: 2, last: 1}
@@ -94,7 +95,7 @@ func pauseWhileWriting(t *testing.T, paused *testtool.Process, write func()) (tr
 func TestAPausedFollowerFlagsWhatItMissedAndSettlesIt(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
-	a := countedAgent(t)
+	a := countedAgent(t, "--epoch", "3s")
 	follower, _, add := a.startFollower(t)
 	var truth map[int64]int64
 	answers := a.answersOf(t, func() {
