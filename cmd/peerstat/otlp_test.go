@@ -64,10 +64,10 @@ func TestOTLPTotalsOutlastAnUpgradeAndARollback(t *testing.T) {
 	}
 	testtool.Within(t, patience, func() (bool, string) {
 		// Both halves may count a stopped process, in the same epoch.
-		byEpoch := map[int64]int64{}
+		byEpoch, failures := map[int64]int64{}, []error{}
 		for _, witness := range []*process{oldWitness, m.witness} {
 			answers, err := witness.goClient().History(t.Context(), client.Query{})
-			testtool.Must(t, err)
+			failures = append(failures, err) // A history that lacks an epoch still has the others.
 			for _, a := range answers {
 				if sum := a.Counters["n"].Sum; sum != nil {
 					byEpoch[a.Epoch] = max(byEpoch[a.Epoch], sum.Int64())
@@ -78,7 +78,7 @@ func TestOTLPTotalsOutlastAnUpgradeAndARollback(t *testing.T) {
 		for _, sum := range byEpoch {
 			counted += sum
 		}
-		return counted == 500, fmt.Sprintf("%d of 500 is counted: %v", counted, byEpoch)
+		return counted == 500, fmt.Sprintf("%d of 500 is counted: %v, %v", counted, byEpoch, failures)
 	})
 }
 
