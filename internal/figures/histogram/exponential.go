@@ -35,7 +35,7 @@ func (e Exponential) Histogram() (Histogram, error) {
 	if err := e.check(); err != nil {
 		return Histogram{}, err
 	}
-	var b builder
+	b := builder{list: make([]boundary, 0, 2*(len(e.Negative)+1+len(e.Positive)))}
 	// A negative bucket holds its lower end, so its boundaries are one float lower.
 	under := func(magnitude float64) float64 {
 		return math.Nextafter(-max(magnitude, e.ZeroThreshold), math.Inf(-1))

@@ -9,6 +9,9 @@ import (
 // MaxBoundaries is the most boundaries that Prune keeps.
 const MaxBoundaries = 512
 
+// usualBoundaries is the room on the stack for a list of unknown length. OpenTelemetry's SDKs keep 160 buckets.
+const usualBoundaries = 192
+
 // Merge returns the histogram of all the parts' readings together. It loses nothing,
 // so neither the order nor the grouping of parts changes the result.
 func Merge(parts ...Histogram) Histogram {
@@ -19,11 +22,14 @@ func Merge(parts ...Histogram) Histogram {
 		return parts[0]
 	}
 	a, b := Merge(parts[:len(parts)/2]...), Merge(parts[len(parts)/2:]...)
-	list := make([]boundary, 0, max(a.Len(), b.Len()))
+	if a.count == 0 {
+		return b
+	}
+	list := make([]boundary, 0, usualBoundaries)
 	align(a, b, func(x, y boundary) {
 		list = append(list, boundary{x.le, x.least + y.least, x.most + y.most})
 	})
-	return newHistogram(a.count+b.count, list)
+	return newHistogram(a.count+b.count, slices.Clone(list)) // Sums are kept, so they have no room to spare.
 }
 
 // Since returns the readings that one source's cumulative histogram has gained since

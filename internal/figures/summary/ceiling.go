@@ -78,21 +78,43 @@ func sumCeilings(precision int, parts ...ceiling) ceiling {
 		return parts[0]
 	}
 	var sum ceiling
-	var drops []stair
 	for _, c := range parts {
 		sum.all += c.all
-		for i, s := range c.stairs {
-			drops = append(drops, stair{s.value, c.before(i) - s.most})
-		}
 	}
-	slices.SortFunc(drops, func(a, b stair) int { return cmp.Compare(a.value, b.value) })
 	most := sum.all
-	for i, d := range drops {
-		if most -= d.most; i+1 == len(drops) || drops[i+1].value > d.value {
-			sum.descend(stair{d.value, most}, precision)
-		}
+	for _, d := range appendDrops(make([]stair, 0, 512), parts) {
+		most -= d.most
+		sum.descend(stair{d.value, most}, precision)
 	}
 	return sum
+}
+
+// appendDrops appends each value at which the parts' bounds fall, in order, and by how much they do together.
+func appendDrops(drops []stair, parts []ceiling) []stair {
+	if len(parts) <= 1 {
+		for _, c := range parts {
+			for i, s := range c.stairs {
+				drops = append(drops, stair{s.value, c.before(i) - s.most})
+			}
+		}
+		return drops
+	}
+	start := len(drops)
+	drops = appendDrops(drops, parts[:len(parts)/2])
+	middle := len(drops)
+	drops = appendDrops(drops, parts[len(parts)/2:])
+	end := len(drops)
+	for a, b := drops[start:middle], drops[middle:]; len(a)+len(b) > 0; a = a[1:] {
+		if len(a) == 0 || len(b) > 0 && b[0].value < a[0].value {
+			a, b = b, a
+		}
+		if last := len(drops) - 1; last >= end && drops[last].value == a[0].value {
+			drops[last].most += a[0].most
+		} else {
+			drops = append(drops, a[0])
+		}
+	}
+	return slices.Delete(drops, start, end)
 }
 
 // or returns a ceiling that holds wherever c or other does.

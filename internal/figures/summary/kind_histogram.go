@@ -38,7 +38,7 @@ func (histogramKind) readWrite(r *wire.Reader, w *write) {
 	if !r.Bool() {
 		r.Fail("a histogram without buckets")
 	}
-	if h := readBuckets(r); r.Err() == nil {
+	if h, _ := readBuckets(r); r.Err() == nil {
 		c := &bucketCollector{counts: h.counts, sumUnknown: h.sum == unknownSum}
 		c.sum.add(h.sum)
 		w.amount, w.more = h.counts.Count(), c
@@ -47,8 +47,13 @@ func (histogramKind) readWrite(r *wire.Reader, w *write) {
 
 func (histogramKind) freeze(c *cell) (uint64, digest) { return c.amount, c.collector.digest() }
 
-func (histogramKind) readFigures(r *wire.Reader, _ bool) (uint128, digest) {
-	h := readBuckets(r)
+func (histogramKind) readFigures(r *wire.Reader, packed bool) (uint128, digest) {
+	start := *r
+	h, countsSize := readBuckets(r)
+	// An encoding that is padded past what entries promises is not passed on.
+	if size := start.Len() - r.Len(); packed && r.Err() == nil && size <= 340+48*h.entries() {
+		return uint128{lo: h.counts.Count()}, &packedBuckets{string(start.Take(size)), h.entries(), countsSize}
+	}
 	return uint128{lo: h.counts.Count()}, h
 }
 
@@ -82,37 +87,59 @@ type bucketDigest struct {
 // unknownSum is the sum of histograms of which some came without one.
 var unknownSum = new(exact)
 
-func (h *bucketDigest) append(b []byte) []byte {
+func (h *bucketDigest) append(b []byte) []byte { return h.counts.Append(h.appendSum(b)) }
+
+func (h *bucketDigest) appendSum(b []byte) []byte {
 	if h.sum == unknownSum {
-		return h.counts.Append(append(b, formBuckets))
+		return append(b, formBuckets)
 	}
-	return h.counts.Append(h.sum.append(append(b, 1<<formBits|formBuckets)))
+	return h.sum.append(append(b, 1<<formBits|formBuckets))
 }
 
-func readBuckets(r *wire.Reader) *bucketDigest {
+// readBuckets also returns the bytes that the counts took.
+func readBuckets(r *wire.Reader) (h *bucketDigest, countsSize int) {
 	h, first := &bucketDigest{sum: unknownSum}, r.Uvarint()
 	if first%(1<<formBits) != formBuckets {
 		r.Fail("figures of another kind")
-		return h
+		return h, 0
 	}
 	if first>>formBits != 0 {
 		h.sum = readExact(r)
 	}
+	before := r.Len()
 	counts, after, err := histogram.Decode(r.Rest())
 	resume(r, after, err)
 	h.counts = counts
-	return h
+	return h, before - len(after)
 }
 
-func (h *bucketDigest) size() int      { return 10 + h.counts.Size() }
+// sumSize is about what a histogram's encoding takes beside its counts.
+const sumSize = 10
+
+func (h *bucketDigest) size() int      { return sumSize + h.counts.Size() }
 func (h *bucketDigest) entries() int   { return h.counts.Len() }
-func (h *bucketDigest) pack() digest   { return h }
 func (h *bucketDigest) unpack() digest { return h }
 
-func (*bucketDigest) merge(parts []*Figures) digest {
+func (h *bucketDigest) pack() digest {
+	if h.counts.Len() > histogram.MaxBoundaries { // It could not be read back.
+		return h
+	}
+	sum := h.appendSum(make([]byte, 0, 1024))
+	encoded := h.counts.Append(sum)
+	return &packedBuckets{string(encoded), h.entries(), len(encoded) - len(sum)}
+}
+
+func (*bucketDigest) merge(parts []*Figures) digest { return sumBuckets(parts) }
+
+// sumBuckets unpacks only a few parts at a time.
+func sumBuckets(parts []*Figures) digest {
+	const atOnce = 32
 	var sum adder
-	all, counts := &bucketDigest{sum: &sum.sum}, make([]histogram.Histogram, 0, len(parts))
+	all, counts := &bucketDigest{sum: &sum.sum}, make([]histogram.Histogram, 0, atOnce)
 	for _, p := range parts {
+		if len(counts) == atOnce {
+			counts = append(counts[:0], histogram.Merge(counts...))
+		}
 		if h, ok := p.unpacked().(*bucketDigest); ok {
 			counts = append(counts, h.counts)
 			sum.add(h.sum)
@@ -136,3 +163,21 @@ func (h *bucketDigest) exactSum(*exact) *exact            { return h.sum }
 func (*bucketDigest) extremes() (lowest, highest float64) { return math.NaN(), math.NaN() }
 func (h *bucketDigest) quantile(q float64) Quantile       { return h.counts.Query(q) }
 func (h *bucketDigest) share(le float64) sketch.Share     { return h.counts.Share(le) }
+
+// packedBuckets is the encoding of a pruned bucketDigest, and stands in for it in a series. It takes about a tenth of the memory.
+type packedBuckets struct {
+	encoded                string
+	boundaries, countsSize int
+}
+
+func (p *packedBuckets) append(b []byte) []byte      { return append(b, p.encoded...) }
+func (p *packedBuckets) size() int                   { return sumSize + p.countsSize }
+func (p *packedBuckets) entries() int                { return p.boundaries }
+func (p *packedBuckets) pack() digest                { return p }
+func (*packedBuckets) merge(parts []*Figures) digest { return sumBuckets(parts) }
+func (p *packedBuckets) prune(_, _ int) digest       { return p }
+
+func (p *packedBuckets) unpack() digest {
+	h, _ := readBuckets(wire.NewReader([]byte(p.encoded)))
+	return h
+}
