@@ -14,7 +14,7 @@ import (
 
 func (n *Node) startBook() {
 	n.book, n.settlement.untaken = cmp.Or(n.cfg.Book, own.New()), map[settle.Key]uint64{}
-	n.book.Start(own.Host{ID: n.self.ID, Name: n.cfg.Name, Boot: n.boot, Epochs: n.epochs, Now: &n.now, Offload: n.offload, Place: n.place, Names: n.members, Put: n.putOwn, Stopping: n.Stopping})
+	n.book.Start(own.Host{ID: n.self.ID, Name: n.cfg.Name, Boot: n.boot, Epochs: n.epochs, Now: &n.now, Offload: n.offload, Turns: &n.settlement.turns, Place: n.place, Names: n.members, Put: n.putOwn, Stopping: n.Stopping})
 }
 
 func (n *Node) place() body.Place {

@@ -34,6 +34,8 @@ type Host struct {
 	Now    *clock.Time
 	// Offload runs a long job beside the node, and then done as a call on the node.
 	Offload func(job, done func())
+	// Turns is shared by all the node's heavy sums.
+	Turns *body.Turns
 	// Place returns the node's region, and how many nodes are expected.
 	Place func() body.Place
 	// Stopping reports whether the node has taken its last write.
@@ -86,6 +88,8 @@ type row struct {
 	last, closedAt uint64
 	pages          []*Page // not yet in figures, oldest first
 	figures        *body.Body
+	// bytes is the encoded size of figures.
+	bytes int
 	// late is set if it is for writes that no live answer has, and ended once it takes no more pages.
 	late, ended bool
 }
@@ -187,7 +191,7 @@ func (b *Book) addPages() bool {
 	}
 	b.offload(func() {
 		for i := range additions {
-			additions[i].encoded = additions[i].add(additions[i].closed)
+			additions[i].encoded = additions[i].add(additions[i].closed, b.host.Turns)
 		}
 		if synced != wal.Needless {
 			b.awaitSync(synced)
@@ -208,14 +212,17 @@ func (b *Book) addPages() bool {
 }
 
 // add returns the row's body with some more pages, or nil if it has nothing.
-func (r *row) add(pages []*Page) []byte {
+func (r *row) add(pages []*Page, turns *body.Turns) []byte {
+	defer turns.Take(r.bytes)()
 	for _, p := range pages {
 		r.figures = body.Marked(sum(r.figures, p.figures()), p.epoch, p.marks)
 	}
 	if r.figures == nil {
 		return nil
 	}
-	return r.figures.Bytes()
+	encoded := r.figures.Bytes()
+	r.bytes = len(encoded)
+	return encoded
 }
 
 // sum adds two bodies that may be nil. It leaves out the second if the sum is past the limits of one.

@@ -27,6 +27,7 @@ import (
 	"peerstat/internal/protocol/recall"
 	"peerstat/internal/protocol/series"
 	"peerstat/internal/protocol/settle"
+	"peerstat/internal/protocol/settle/body"
 )
 
 const (
@@ -53,6 +54,8 @@ type Host struct {
 	Answer func(epoch int64) (Answer, bool)
 	// Settled reads the settled view.
 	Settled func(settle.Query, func([]settle.Row, error))
+	// Turns is shared by all the node's heavy sums, so that their memory does not add up.
+	Turns *body.Turns
 }
 
 // Answer is an epoch's live answer.

@@ -158,7 +158,10 @@ func (p *Reader) addPieces(ask WindowAsk, pieces []piece, done func(Figures, err
 	p.inTurn(bytes, func(next func()) {
 		var f Figures
 		var err error
-		p.Recall.Offload(func() { f, err = figuresOver(ask, pieces, known) }, func() {
+		p.Recall.Offload(func() {
+			defer p.Turns.Take(bytes)()
+			f, err = figuresOver(ask, pieces, known)
+		}, func() {
 			done(f, err)
 			next()
 		})
