@@ -31,7 +31,11 @@ func (h Histogram) Append(b []byte) []byte {
 		if !at.exact() {
 			flags = inDoubt
 		}
-		if next, ok := stepOf(at.le); ok {
+		next, ok := step+stride, true
+		if at.le < 0x1p-1022 || power(next) != at.le { // Most are evenly spaced, and need no logarithm.
+			next, ok = stepOf(at.le)
+		}
+		if ok {
 			b = binary.AppendVarint(b, (next-step-stride)<<flagBits|flags)
 			step, stride = next, next-step
 		} else {

@@ -131,6 +131,9 @@ func power(step int64) float64 {
 		v *= roots[maxScale-1-bit]
 		rest -= 1 << bit
 	}
+	if e := step >> maxScale; -1022 <= e && e <= 1023 { // The product is exact, and far quicker.
+		return v * math.Float64frombits(uint64(e+1023)<<52)
+	}
 	return math.Ldexp(v, int(min(max(step>>maxScale, -2000), 2000)))
 }
 

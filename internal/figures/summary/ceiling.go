@@ -37,6 +37,9 @@ func (h *bucketDigest) thresholds() iter.Seq2[float64, uint64] { return h.counts
 // ceiling returns a fine ceiling of the readings.
 func (f *Figures) ceiling() ceiling {
 	c := ceiling{all: f.weight.lo}
+	if f.digest != nil {
+		c.stairs = make([]stair, 0, min(f.digest.entries(), 32))
+	}
 	for value, most := range f.values().thresholds() {
 		c.descend(stair{value, most}, fine)
 	}

@@ -37,12 +37,15 @@ var kinds = [knownKinds]struct {
 	Gauge:        {behaviour: gaugeKind{}, name: "gauge", headline: 32, node: 5000, network: 20_000, quantiles: true},
 	Counter:      {behaviour: counterKind{}, name: "counter", headline: 160, node: 5000, network: 20_000, mayBeZero: true},
 	Distribution: {behaviour: distributionKind{}, name: "distribution", headline: 24, node: 200, network: 1000, quantiles: true, nodeSeries: nodeSketches, networkSeries: networkSketches},
-	Histogram:    {behaviour: histogramKind{}, name: "histogram", headline: 24, node: 200, network: 1000, mayBeZero: true, quantiles: true, nodeSeries: nodeSketches, networkSeries: networkSketches},
+	Histogram:    {behaviour: histogramKind{}, name: "histogram", headline: 24, node: 200, network: 1000, mayBeZero: true, quantiles: true, nodeSeries: nodeHistograms, networkSeries: networkHistograms},
 	Set:          {behaviour: setKind{}, name: "set", headline: 4, node: 200, network: 300, mayBeZero: true},
 }
 
 // Sketches that fold get less room than those that stay exact, since every node and every merge then fills it.
 var nodeSketches, networkSketches = budgets{exact: 4000, folded: 1000}, budgets{exact: 4000, folded: 2000}
+
+// Histograms that fold get less still. A folded series has every bucket of all that it stands for, where a sketch is pruned.
+var nodeHistograms, networkHistograms = budgets{exact: 4000, folded: 200}, budgets{exact: 4000, folded: 1000}
 
 // behaviour takes one kind's readings from a Batch to Figures.
 type behaviour interface {
