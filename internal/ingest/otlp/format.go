@@ -25,7 +25,7 @@ var errManyPoints = tooLarge(fmt.Sprintf("the request has more than %d points or
 
 func (f format) decode(body []byte) (*collectorpb.ExportMetricsServiceRequest, error) {
 	request := new(collectorpb.ExportMetricsServiceRequest)
-	unmarshal := proto.UnmarshalOptions{DiscardUnknown: true, RecursionLimit: maxDepth}.Unmarshal
+	unmarshal := unmarshalProtobuf
 	if f == jsonFormat {
 		// The hexadecimal ids of exemplars happen to be valid base64 too, and are not used.
 		body = bytes.TrimPrefix(body, []byte("\ufeff"))
