@@ -48,7 +48,9 @@ type truth struct {
 	heal  func()
 	// judged is the last epoch whose answer has been checked. Those up to healed may be the other side's, and up to amnesia one's that knew nothing.
 	judged, healed, amnesia int64
-	log                     []string
+	// amnesiacs is the size of that side. An answer that counts more is not its own.
+	amnesiacs int
+	log       []string
 }
 
 func (f *truth) note(format string, args ...any) {
@@ -81,7 +83,7 @@ func (f *truth) running(region int) int {
 
 // least is the nodes that have neither ended nor had time to age out, and the recent stops that no newcomer can have replaced.
 func (f *truth) least(region int) int {
-	if f.judged <= f.amnesia {
+	if f.judged <= f.amnesia && f.Answer(0, f.judged).Total.Counted <= f.amnesiacs {
 		return 0
 	}
 	from := f.judged - roster.StopEpochs + 2
@@ -192,7 +194,7 @@ func (f *truth) toggleCut() {
 		f.heal()
 		// A side whose processes are all newer than the cut may have no memory of the fleet.
 		if !slices.ContainsFunc(f.cut, func(m int) bool { return f.isUp(m) && f.on[m].beforeCut > f.At(f.since[m]) }) {
-			f.amnesia = f.At(f.Now())
+			f.amnesia, f.amnesiacs = f.At(f.Now()), len(f.cut)
 		}
 		for _, m := range f.cut {
 			f.since[m] = f.Now()
