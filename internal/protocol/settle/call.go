@@ -76,10 +76,14 @@ func (s *Service) call(to link.Peer, kind link.Kind, body []byte, patience time.
 }
 
 func (s *Service) silence(of link.Peer) time.Duration {
-	if s.stopping {
-		return min(stoppingTries*s.Link.Timeout(of)+4*s.Link.Stretch(), silence)
+	if !s.stopping {
+		return silence
 	}
-	return silence
+	wait := min(stoppingTries*s.Link.Timeout(of)+4*s.Link.Stretch(), silence)
+	if s.isLingering() && slices.Contains(s.company.stayers, of) { // To give it up would be to send all its shelves again.
+		return max(wait, silence/2)
+	}
+	return wait
 }
 
 func (s *Service) paceOf(body []byte) link.Pace {

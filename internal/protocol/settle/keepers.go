@@ -141,6 +141,7 @@ func (s *Service) elect(sh *shelf) {
 			t := &tie{Peer: p, bit: free, patientUntil: passedAt + restartTakes}
 			sh.ties = append(sh.ties, t)
 			sh.reset(t, s.compared(sh.name))
+			s.offerFirst(sh, t)
 		}
 	}
 	for _, t := range sh.ties {

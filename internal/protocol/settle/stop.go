@@ -173,6 +173,21 @@ func (s *Service) takers(sh *shelf, keepers []link.Peer, keeperWent bool) []link
 	return peers
 }
 
+// isLingering reports whether a stop's first takers have had their time. A strained node is left out: its waits are long already, and it sends few rows.
+func (s *Service) isLingering() bool { return s.company.overdue && !s.Link.Strained() }
+
+// offerFirst has a taker that is found late asked which rows it lacks. It is often a restarted peer, with most of them on its disk.
+func (s *Service) offerFirst(sh *shelf, t *tie) {
+	if !s.isLingering() {
+		return
+	}
+	for i := range sh.rows {
+		if e := &sh.rows[i]; e.taken {
+			e.unsent, e.unsure = e.unsent&^t.bit, e.unsure|e.unsent&t.bit
+		}
+	}
+}
+
 // noteStayer records whether a peer stays, and has the takers chosen again if that may change them.
 func (s *Service) noteStayer(p link.Peer, stays bool) {
 	c := &s.company
