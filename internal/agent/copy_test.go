@@ -33,6 +33,7 @@ func TestAnAgentDoubtsStateThatIsOlderThanItsFile(t *testing.T) {
 		})
 		stop()
 		<-ended
+		end(a) // A stop does not wait long for a slow disk.
 		return a, answer
 	}
 	live()

@@ -29,7 +29,7 @@ func inALull(t *testing.T) *Agent {
 		return err
 	}
 	go a.Run(t.Context())
-	t.Cleanup(func() { <-a.keeper.ended })
+	t.Cleanup(func() { end(a) })
 	<-saved
 	return a
 }
@@ -79,4 +79,14 @@ func TestStateIsSavedAsSoonAsTheKeysChange(t *testing.T) {
 	testtool.Must(t, os.WriteFile(a.cfg.KeyFile, []byte(seal.NewKey()), 0o600))
 	a.ReloadKeys()
 	wantOnDisk(t, a, func(n *node.Node) bool { return n.FleetSize() == 1 })
+	awaitRekeyedRows(t, a)
+}
+
+// awaitRekeyedRows waits for the write that a reload of the keys leaves running.
+func awaitRekeyedRows(t *testing.T, a *Agent) {
+	t.Helper()
+	eventually(t, a, "the rows are the new key's", func() bool {
+		_, err := store.Load(a.rows.dir, a.rows.owner(), func([]byte) error { return nil })
+		return err == nil
+	})
 }
