@@ -78,3 +78,23 @@ So healing is yet to be shown at 1,000 agents. The second run's last five epochs
 - A strained node whose answers all take over 3 s stays at 2 KB a second. Its rows wait on its disk, and windows say that they are owed.
 - Above the region, keepers are spread over regions and not over nodes. A region of one node held 70 shelves of groups.
 - A deploy moves many rows to stand-ins: 147 and 196 MB in its two half minutes, among 175 simulated nodes.
+
+## What catching up cost short epochs
+
+The starved day has epochs of 10 s, and showed no harm. With epochs of 5 s it did: twelve nodes on one core, each event 5 ms, and a stall of 10 s. These are whole epochs of 560, over seeds 1 to 40.
+
+| | Whole |
+| --- | --: |
+| 25870f5 | 475 |
+| Before final answers became rows | 470 |
+| With those rows | 434 |
+| And with the earned rate | 376 |
+| "Timely" in proportion to the epoch, not 3 s | 407 |
+| And no unasked refill of the history under strain | 454 |
+| And no comparing of answers under strain, which is what runs | 461 |
+| Both of those only while answers are late too | 451 |
+| What runs, with "timely" a tenth of an epoch | 463 |
+| And no early row from a strained node | 466 |
+
+The last two gain little, and cost slower healing and a closed epoch on one disk. Our first guess was that early row: without it alone, 420 were whole. A bisection then found the refill.
+The remaining 14 epochs are not traced. With epochs of 10 s the same fleets had 557 whole, at 25870f5 and before these changes.

@@ -6,7 +6,7 @@ const (
 	// Rows leave at sendRate bytes a second. On a strained node the rate runs from yieldRate to strainedRate: it is
 	// rateGrowth times as high for each epoch in a row whose live answer has been timely, and falls back with one that is not.
 	sendRate, strainedRate, yieldRate, rateGrowth = 1 << 20, 256 << 10, 2 << 10, 8
-	// A live answer is timely if it comes within timelyWithin of its close.
+	// A live answer is timely if it comes within timelyWithin of its close, or in proportion if epochs are under 10 s.
 	timelyWithin = 3 * time.Second
 )
 
@@ -20,7 +20,7 @@ type pace struct {
 
 // Answered tells of a live answer that counts about all the nodes that it can.
 func (s *Service) Answered(epoch int64) {
-	if epoch == s.pace.epoch || s.Now.Wall > s.Epochs.Close(epoch)+timelyWithin {
+	if epoch == s.pace.epoch || s.isLateFor(epoch) {
 		return
 	}
 	was := s.earnedRate()
@@ -30,8 +30,12 @@ func (s *Service) Answered(epoch int64) {
 	}
 }
 
+func (s *Service) isLateFor(epoch int64) bool {
+	return s.Now.Wall > s.Epochs.Close(epoch)+min(timelyWithin, s.Epochs.Length*3/10)
+}
+
 func (s *Service) earnedRate() int {
-	if s.Now.Wall > s.Epochs.Close(s.pace.epoch+1)+timelyWithin {
+	if s.isLateFor(s.pace.epoch + 1) {
 		return yieldRate
 	}
 	return max(s.pace.rate, yieldRate)
@@ -44,6 +48,9 @@ func (s *Service) rate() int {
 	}
 	return sendRate
 }
+
+// AnswersWait reports whether old answers are to move only for a reader. Every node has its own copy, so they can wait for strain to pass.
+func (s *Service) AnswersWait() bool { return s.Link.Strained() && !s.stopping }
 
 // yields reports whether the node is strained and its live answers are late. It then does as little as it can.
 func (s *Service) yields() bool { return s.rate() == yieldRate }
