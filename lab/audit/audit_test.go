@@ -19,7 +19,6 @@ import (
 // faults in copies of those records, and demands that each is found.
 func TestShortAudit(t *testing.T) {
 	testtool.Long(t)
-	t.Parallel()
 	binary := build(t)
 	untested := slices.DeleteFunc(slices.Clone(judge.Promises), func(p judge.Promise) bool { return slices.Contains(beyondShort, p) })
 	for name, plants := range map[string][]plant{"short": plants, "short-labelled": labelledPlants, "short-overload": overloadPlants, "short-stops": stopPlants} {
