@@ -1,6 +1,8 @@
 package faults
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -56,12 +58,7 @@ func TestAPositionIsGivenUnlessTheDiskIsAnOldSnapshot(t *testing.T) {
 func (f *fleet) retry(machine int, named own.Feeder) (duplicate bool) {
 	f.t.Helper()
 	for limit := f.Now() + 3*f.Length; f.Now() < limit; f.until(f.Now() + 100*time.Millisecond) {
-		var taken node.Outcome
-		f.With(machine, func(n *node.Node, now clock.Time) {
-			hit := &summary.Batch{Counters: map[string]uint64{"hits": 1}}
-			taken, _ = n.Write(now, &node.Write{Write: own.Write{Batches: []*summary.Batch{hit}, Feeder: named}})
-		})
-		if taken.Counted {
+		if taken := f.writeNamed(machine, named); taken.Counted {
 			return taken.Duplicate
 		}
 	}
@@ -107,4 +104,54 @@ func TestARetryIsKnownOnAnotherDisk(t *testing.T) {
 			t.Error("a new write was taken for a retry")
 		}
 	})
+}
+
+// A deploy on empty disks takes the node and its neighbours within a moment, so those that it asks go or have just come.
+func TestARetryIsKnownWhenTheKeepersRestartToo(t *testing.T) {
+	const writer = 0
+	type deploy struct {
+		stays int
+		gap   time.Duration
+	}
+	deploys := map[string]deploy{}
+	for stays := 1; stays <= 4; stays++ {
+		for _, gap := range []time.Duration{0, 30 * ms, 150 * ms, 400 * ms} {
+			deploys[fmt.Sprintf("all but #%d, %v apart", stays, gap)] = deploy{stays, gap}
+		}
+	}
+	each(t, deploys, func(t *testing.T, c deploy) {
+		f, named := startWith(t, inRegions(t, scenario.Options{Epochs: 20}, 4, 3, 3), sim.Options{Unfed: true}), own.Feeder{ID: "f", Sequence: 2}
+		f.until(f.midway(2))
+		f.retry(writer, own.Feeder{ID: "f", Sequence: 1})
+		f.until(f.Close(4) - 2*time.Second)
+		f.retry(writer, named)
+		going := slices.DeleteFunc(span(0, 4), func(m int) bool { return m == c.stays })
+		began, stopped, back := f.Now(), 0, map[int]bool{}
+		for taken := (node.Outcome{}); !taken.Duplicate; f.until(f.Now() + 5*ms) {
+			for ; stopped < len(going) && f.Now() >= began+time.Duration(stopped)*c.gap; stopped++ {
+				f.Stop(going[stopped])
+			}
+			for _, m := range going[:stopped] {
+				if !back[m] && !f.Running(m) {
+					back[m] = true
+					f.Start(m, scenario.EmptyDisk)
+				}
+			}
+			if back[writer] {
+				taken = f.writeNamed(writer, named)
+			}
+			if taken.Counted && !taken.Duplicate || f.Now() > began+3*f.Length {
+				t.Fatalf("after %v the retry gets %+v", f.Now()-began, taken.Receipt)
+			}
+		}
+	})
+}
+
+// writeNamed sends a named write of one hit.
+func (f *fleet) writeNamed(machine int, named own.Feeder) (taken node.Outcome) {
+	f.With(machine, func(n *node.Node, now clock.Time) {
+		hit := &summary.Batch{Counters: map[string]uint64{"hits": 1}}
+		taken, _ = n.Write(now, &node.Write{Write: own.Write{Batches: []*summary.Batch{hit}, Feeder: named}})
+	})
+	return taken
 }

@@ -139,6 +139,7 @@ func (s *Service) handleReply(from link.Sender, r *wire.Reader) {
 	if r.Err() != nil {
 		return
 	}
+	s.firstPeerAt = min(s.firstPeerAt, s.Now.Mono-uptimeIn(flags))
 	// A peer is known by the address at which it was asked, and may reply from another.
 	at, asked := slices.IndexFunc(s.calls.open, func(c *call) bool { return c.id == id && c.to.ID == from.ID }), from.Peer
 	if at >= 0 {
@@ -162,7 +163,7 @@ func (s *Service) handleReply(from link.Sender, r *wire.Reader) {
 
 // replyHead begins the reply to a request.
 func (s *Service) replyHead(id uint16) []byte {
-	var flags byte
+	flags := uptimeFlags(s.uptime())
 	if !s.canKeep() {
 		flags |= declines
 	}

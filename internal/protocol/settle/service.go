@@ -89,6 +89,8 @@ type Service struct {
 	summingSince time.Duration
 	// The loop last ran at ranAt, and is next due at beatAt.
 	phase, ranAt, beatAt time.Duration
+	// startedAt is when this process began, and firstPeerAt by when the oldest that has replied had.
+	startedAt, firstPeerAt time.Duration
 	// These are set by Stop and Pass.
 	stopping, passing bool
 	company           company
@@ -97,6 +99,7 @@ type Service struct {
 // New returns a service that holds the store's rows.
 func New(h Host) *Service {
 	s := &Service{Host: h, passed: map[link.Peer]*absence{}, boots: map[ident.ID]uint32{}, ranAt: h.Now.Mono}
+	s.startedAt, s.firstPeerAt = h.Now.Mono, clock.Never
 	s.phase = leastPhase + time.Duration(h.Rand.Int64N(int64(mostPhase-leastPhase)))
 	s.calls.lastID = uint16(h.Rand.Uint32())
 	s.expiry.lateUntil, s.expiry.agedAt = h.Now.Mono+keepLateFor, h.Now.Mono
