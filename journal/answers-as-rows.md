@@ -58,5 +58,6 @@ The root would also send a whole copy, where it now sends under half.
 - **A row made during a heal was neither offered nor in any check.** A mass restart 30 s later left 42 nodes with the minority's answer. A heal now starts a check.
 - **A young fleet looked like a cut.** Its first answers count under half of the later fleet, so newcomers listed them in `lacks`. An epoch that had all the nodes it expected now shows no cut.
 - **New keepers passed an empty shelf off as the history,** for some seconds after a scale-out of real agents. The old search had asked many peers for a reason. A read now weighs up to twelve other nodes' rows beside the keepers'.
+- **One disk was no longer enough past 64 nodes,** since its node might be no volunteer. The others now read the weights of the keepers' rows, and volunteer at rising odds while some are lacking. A peer's uptime, in spare bits of each reply, spares them that read after an ordinary restart.
 
 The wrong guess was that most of `recall` was the history's. About a quarter was. The rest gets a breakdown off the busiest node within a round trip, and to any reader.

@@ -242,3 +242,28 @@ func TestNodesThatAreBackAtDifferentTimesEndOnOneAnswerWithStripes(t *testing.T)
 		}
 	}
 }
+
+// Nobody reads from the node that has kept its disk, and it may be back long after the rest.
+func TestOneDiskKeepsTheHistoryOfALargeFleet(t *testing.T) {
+	testtool.Long(t)
+	type outage struct {
+		kept   int
+		backIn int64
+	}
+	each(t, map[string]outage{"#7 with the rest": {7, 8}, "#120 with the rest": {120, 8}, "#60 later": {60, 11}, "#170 later": {170, 11}}, func(t *testing.T, c outage) {
+		f := startWith(t, inRegions(t, scenario.Options{Epochs: 24}, 100, 50, 50), sim.Options{Unfed: true})
+		f.until(f.midway(7))
+		f.killAll()
+		f.until(f.midway(8))
+		f.startAll(without(f.all, c.kept), scenario.EmptyDisk)
+		f.until(f.midway(c.backIn))
+		f.Start(c.kept, scenario.SameDisk)
+		f.until(f.midway(c.backIn + 6))
+		counted, lacks := f.refilled(len(f.all) - 1)
+		for epoch := int64(3); epoch <= 5; epoch++ {
+			if counted[epoch] != len(f.all) || lacks[epoch] {
+				t.Errorf("epoch %d has an answer of %d nodes (lacking: %v)", epoch, counted[epoch], lacks[epoch])
+			}
+		}
+	})
+}

@@ -50,7 +50,7 @@ func (s *Service) answerKey(epoch int64) Key {
 
 // Healed is told that many more nodes are counted. The keepers may then lack answers, and those that were passed over are due a probe.
 func (s *Service) Healed() {
-	s.volunteer()
+	s.volunteer(volunteers)
 	for _, t := range s.held(AnswersShelf).ties {
 		t.checked = false
 	}
@@ -68,15 +68,18 @@ func (s *Service) Retain(first, last int64) {
 		return e.Start < a.from || s.Epochs.At(time.Duration(e.End())*time.Second-1) > last
 	})
 	if a.sharing = a.sharing || s.keepsAnswers(); !a.started && len(sh.rows) > 0 {
-		s.volunteer()
+		if s.volunteer(volunteers); !a.sharing {
+			s.watchSaved(sh.rows)
+		}
 	}
 	if a.started = true; len(sh.rows) > 0 && (!s.stopping || s.passing) {
 		s.elect(sh)
 	}
 }
 
-func (s *Service) volunteer() {
-	s.answers.sharing = s.answers.sharing || s.Rand.IntN(max(s.Fleet(), 1)) < volunteers
+// volunteer has the node share its answers, at such odds that about n of the fleet would.
+func (s *Service) volunteer(n int) {
+	s.answers.sharing = s.answers.sharing || s.Rand.IntN(max(s.Fleet(), 1)) < n
 }
 
 // keepsAnswers reports whether the node is one of the shelf's keepers, as far as its contacts show.

@@ -99,6 +99,10 @@ func (l *loader) end() {
 
 // readLocal answers a query from the node's own rows.
 func (s *Service) readLocal(q Query, done func([]Row, error)) {
+	if q.Step == weightsOnly {
+		done(s.answerWeights(), nil)
+		return
+	}
 	index, store, figures := slices.Clone(s.held(q.Shelf).rows), &loader{Store: s.Store, turn: &s.loading}, s.Figures
 	var rows []Row
 	var lost []Key

@@ -59,7 +59,7 @@ func (s *Service) search(r *read, q Query, stage Level) {
 			s.fetch(w, w.asked[0])
 		}
 	}
-	if w.own || q.Shelf == AnswersShelf && stage == History && !s.Link.Strained() {
+	if w.own || q.Shelf == AnswersShelf && stage == History && q.Step != weightsOnly && !s.Link.Strained() {
 		for _, p := range s.bystanders() {
 			s.weigh(w, p)
 		}
