@@ -44,8 +44,8 @@ var kinds = [knownKinds]struct {
 // Sketches that fold get less room than those that stay exact, since every node and every merge then fills it.
 var nodeSketches, networkSketches = budgets{exact: 4000, folded: 1000}, budgets{exact: 4000, folded: 2000}
 
-// Histograms that fold get less still. A folded series has every bucket of all that it stands for, where a sketch is pruned.
-var nodeHistograms, networkHistograms = budgets{exact: 4000, folded: 200}, budgets{exact: 4000, folded: 1000}
+// Histograms get less still. A series has every bucket of all that it stands for, where a sketch is pruned.
+var nodeHistograms, networkHistograms = budgets{exact: 1000, folded: 200}, budgets{exact: 4000, folded: 1000}
 
 // behaviour takes one kind's readings from a Batch to Figures.
 type behaviour interface {
