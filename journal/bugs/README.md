@@ -175,6 +175,7 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | [relays-that-asked-for-ever](relays-that-asked-for-ever.md) | Relays on a slow chain flooded each other without end. |
 | [relays-that-spread](relays-that-spread.md) | Nodes flooded each other after a heal. |
 | [a-stop-that-idled](a-stop-that-idled.md) | Each stop began 300 ms late, and a test failed now and then. |
+| [histograms-on-a-starved-host](histograms-on-a-starved-host.md) | Batches of 8,192 histograms took 167 MB, and epochs missed their live answers. |
 
 ## Faults of the tests
 
