@@ -36,3 +36,4 @@ The aim is 50 ns, and nothing has been tuned. Things to try: a handle for one se
 
 - Draining a table early at 2 MiB seemed to bound memory. With one goroutine flat out it lost readings in 3 runs of 3: each drain repeats every series' labels, so draining more often made more to send. At 16 MiB, and with the next change, none of 6 did.
 - The backlog first held `api.Readings`, whose two maps take about 700 bytes. With 10,000 busy series, 64 MiB would have lasted 9 s, less than an agent's restart. It now holds keys, at about 100 bytes.
+- A request for each metric seemed cheap. But a dated one waits for the disk, so after a pause of 25 s a recorder with 100 metrics and syncs of 10 ms had not caught up 100 s later. A late batch's metrics now share a request, once the agent has accepted their names.

@@ -23,10 +23,11 @@ import (
 
 // sink stands in for an agent, and adds up what it is sent. Package endtoend tests the recorder on real ones.
 type sink struct {
-	mu     sync.Mutex
-	away   bool
-	totals map[string]uint64
-	short  map[string]bool
+	mu       sync.Mutex
+	away     bool
+	requests int
+	totals   map[string]uint64
+	short    map[string]bool
 }
 
 func (s *sink) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -37,6 +38,7 @@ func (s *sink) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		w.WriteHeader(http.StatusBadGateway)
 		return
 	}
+	s.requests++
 	for _, write := range writes {
 		for name, n := range write.Counters {
 			s.totals[fmt.Sprint(name, write.Labels)] += n
@@ -111,6 +113,24 @@ func TestAFullBacklogIsReportedAndFlagged(t *testing.T) {
 	away(false)
 	if err := rec.Close(t.Context()); err == nil || !agent.short["hits"] || agent.totals["hitsmap[]"] == 0 {
 		t.Errorf("Close returned %v, and the agent has %v with the flags %v", err, agent.totals, agent.short)
+	}
+}
+
+func TestALateBatchTakesOneRequestForAllItsMetrics(t *testing.T) {
+	rec, agent := start(t, Config{})
+	testtool.Must(t, rec.Close(t.Context()))
+	then, want := time.Now().Add(-time.Hour), map[string]uint64{}
+	b := &batch{from: then, to: then}
+	for i := range 100 {
+		b.put(rec.Counter(fmt.Sprint("c", i)).m, write{count: 3})
+		want[fmt.Sprint("c", i, "map[]")] = 6
+	}
+	for range 2 { // The first time, the agent has yet to accept their names.
+		agent.requests = 0
+		testtool.Must(t, rec.sender.deliver(t.Context(), b))
+	}
+	if agent.mustHave(t, want); agent.requests != 1 {
+		t.Errorf("it took %d", agent.requests)
 	}
 }
 

@@ -73,7 +73,13 @@ func (s *sender) run(ctx context.Context) {
 
 // deliver sends a batch's readings, and then says what the epoch lacks and may still expect. It fails only if ctx ends.
 func (s *sender) deliver(ctx context.Context, b *batch) error {
-	for _, r := range b.requests {
+	for rest := b.requests; len(rest) > 0; {
+		if sent := s.sendJoined(ctx, b, rest); sent > 0 {
+			rest = rest[sent:]
+			continue
+		}
+		r := rest[0]
+		rest = rest[1:]
 		// This flags the metric if the close falls between its requests. It stands apart, since the agent may refuse the name.
 		unfinished := api.Readings{Promise: &api.Promise{Feeder: s.id, Otherwise: namesOf(r.metric)}}
 		live := r.body()
@@ -112,6 +118,29 @@ func (s *sender) deliver(ctx context.Context, b *batch) error {
 	return nil
 }
 
+// sendJoined sends the first of a late batch's requests as one, and returns how many were taken. The agent syncs its disk
+// for each dated request, so with one for each metric a backlog could grow faster than it is sent.
+func (s *sender) sendJoined(ctx context.Context, b *batch, requests []request) (n int) {
+	var writes []api.Readings
+	for bytes := 0; s.hasMissed(b) && n < len(requests); n++ {
+		r := requests[n]
+		if bytes += r.bytes; bytes > requestBytes || !slices.Contains(s.promised, r.metric) {
+			break
+		}
+		if r.metric.kind != gauge {
+			writes = append(writes, r.body()...)
+		}
+	}
+	if n < 2 || s.send(ctx, b, writes, writes) != nil {
+		return 0
+	}
+	return n
+}
+
+func (s *sender) hasMissed(b *batch) bool {
+	return s.calendar.epochAt(time.Now()) > s.calendar.epochAt(dateOf(b))
+}
+
 // promises returns those that follow a batch. They hold across a close only if that epoch has all its readings. The last batch ends them.
 func (s *sender) promises(b *batch) []api.Readings {
 	notes := []api.Readings{{Promise: &api.Promise{Feeder: s.id}}}
@@ -136,7 +165,7 @@ func (s *sender) send(ctx context.Context, b *batch, live, late []api.Readings) 
 	}
 	number := &api.Feeder{ID: s.id, Sequence: s.taken + 1}
 	var err error
-	missed := s.calendar.epochAt(time.Now()) > s.calendar.epochAt(dateOf(b))
+	missed := s.hasMissed(b)
 	if !missed {
 		err = s.repeat(ctx, func() []api.Readings {
 			return append(slices.Clip(live), api.Readings{Feeder: number, Epoch: new(s.calendar.epochAt(dateOf(b)))})
