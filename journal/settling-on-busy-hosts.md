@@ -91,10 +91,12 @@ The starved day has epochs of 10 s, and showed no harm. With epochs of 5 s it di
 | And with the earned rate | 376 |
 | "Timely" in proportion to the epoch, not 3 s | 407 |
 | And no unasked refill of the history under strain | 454 |
-| And no comparing of answers under strain, which is what runs | 461 |
+| And no comparing of answers under strain | 461 |
 | Both of those only while answers are late too | 451 |
-| What runs, with "timely" a tenth of an epoch | 463 |
+| Both under strain, with "timely" a tenth of an epoch | 463 |
 | And no early row from a strained node | 466 |
 
 The last two gain little, and cost slower healing and a closed epoch on one disk. Our first guess was that early row: without it alone, 420 were whole. A bisection then found the refill.
-The remaining 14 epochs are not traced. With epochs of 10 s the same fleets had 557 whole, at 25870f5 and before these changes.
+We kept the steps up to 454. Without the comparing, a stop in a busy deploy took over 6 s in three variants of three, though that test is near its limit either way.
+A node whose answers are late no longer sends the early row: behind a shared queue it raised settlement from 1.24 to 1.68 KB a node and epoch. So its closed epochs depend on its disk for longer.
+The remaining 20 epochs or so are not traced. With epochs of 10 s the same fleets had 557 whole, at 25870f5 and before these changes.

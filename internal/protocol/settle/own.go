@@ -19,7 +19,8 @@ func (s *Service) Release() {
 	}
 }
 
-// watchOwn sees to it that a row of the epoch that has just closed leaves in time. A strained node sends only one that fits a datagram, to one keeper.
+// watchOwn sees to it that a row of the epoch that has just closed leaves in time. A strained node sends only one that fits a datagram, to one keeper,
+// and none while its live answers are late.
 func (s *Service) watchOwn(row Row) {
 	key, weight := row.Key, row.Weight
 	if key.Period != MinuteOf(s.Epochs, s.Epochs.At(s.Now.Wall)-1) {

@@ -79,7 +79,7 @@ func (s *Service) isUrgent(sh *shelf, t *tie, e *entry) bool {
 	case e.Level != Process:
 		return t.nearest && (s.makes(e) || e.Level == Live && !sh.first)
 	case s.Link.Strained():
-		return t.nearest && e.Key == s.newest
+		return t.nearest && e.Key == s.newest && !s.yields()
 	}
 	// The first keeper passes a row on to the next, unless that is where it came from.
 	return s.isOwn(e) || !sh.first || t.nearest || slices.ContainsFunc(sh.ties, func(o *tie) bool { return o.nearest && o.ID == e.ID })
