@@ -97,6 +97,6 @@ The starved day has epochs of 10 s, and showed no harm. With epochs of 5 s it di
 | And no early row from a strained node | 466 |
 
 The last two gain little, and cost slower healing and a closed epoch on one disk. Our first guess was that early row: without it alone, 420 were whole. A bisection then found the refill.
-We kept the steps up to 454. Without the comparing, a stop in a busy deploy took over 6 s in three variants of three, though that test is near its limit either way.
+We kept the steps up to 461, and the following one makes it 458.
 A node whose answers are late no longer sends the early row: behind a shared queue it raised settlement from 1.24 to 1.68 KB a node and epoch. So its closed epochs depend on its disk for longer.
-The remaining 20 epochs or so are not traced. With epochs of 10 s the same fleets had 557 whole, at 25870f5 and before these changes.
+The remaining 17 epochs are not traced. With epochs of 10 s the same fleets had 557 whole, at 25870f5 and before these changes.

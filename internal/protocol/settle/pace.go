@@ -49,7 +49,7 @@ func (s *Service) rate() int {
 	return sendRate
 }
 
-// AnswersWait reports whether old answers are to be fetched only for a reader, since that would prolong the strain.
+// AnswersWait reports whether old answers are to move only for a reader. Every node has its own copy, so they can wait for strain to pass.
 func (s *Service) AnswersWait() bool { return s.Link.Strained() && !s.stopping }
 
 // yields reports whether the node is strained and its live answers are late. It then does as little as it can.

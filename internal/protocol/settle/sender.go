@@ -57,6 +57,9 @@ func (s *Service) send() time.Duration {
 	var lost []Key
 	rows := 0
 	for _, sh := range s.shelves {
+		if sh.name == AnswersShelf && s.AnswersWait() {
+			continue
+		}
 		for _, t := range sh.ties {
 			if t.due && !t.busy {
 				t.due = false
