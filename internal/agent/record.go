@@ -163,7 +163,7 @@ func (a *Agent) awaitLogCheck() {
 // driveOnceDecided is drive, but just after a pause it waits while the node finds out whether it has been replaced.
 // A host that keeps stalling may never find out, so after decisionWait the write goes ahead, and is not counted.
 func (a *Agent) driveOnceDecided(call func(now clock.Time)) {
-	const decisionWait = 5 * time.Second
+	const decisionWait = 9 * time.Second // just under a client's usual timeout
 	until := time.Since(a.started) + decisionWait
 	for called := false; ; a.awaitDecision(until) {
 		a.drive(func(now clock.Time) {

@@ -12,3 +12,5 @@ The first guess was that a second read would do. A script of 16 such deploys fai
 | All seeds had restarted, and for a moment took themselves for a new fleet. | It reads again when it learns of a fleet. |
 
 To make every new process wait 20 s would be simpler, but each new fleet and each single restart would decline named writes for that long.
+
+**The fix was taken out again,** so this is a known issue. OTLP waits for the same check, and nodes that restarted together on their own disks refused exports for three more epochs, which the audit caught. Next, try waiting for new keepers only if the log is empty or a copy.

@@ -10,6 +10,7 @@ import (
 	"peerstat/internal/figures/summary"
 	"peerstat/internal/protocol/node"
 	"peerstat/internal/protocol/own"
+	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
 )
@@ -108,6 +109,10 @@ func TestARetryIsKnownOnAnotherDisk(t *testing.T) {
 
 // A deploy on empty disks takes the node and its neighbours within a moment, so those that it asks go or have just come.
 func TestARetryIsKnownWhenTheKeepersRestartToo(t *testing.T) {
+	known.Bug(t, "A retry can count twice when a node and its keepers restart on empty disks", `the retry gets .*Counted:true`, retryAmidRestarts)
+}
+
+func retryAmidRestarts(t *testing.T) {
 	const writer = 0
 	type deploy struct {
 		stays int

@@ -85,11 +85,7 @@ func (n *Node) detach(f *flight) func() *summary.Summary {
 func (n *Node) stepBook() {
 	if n.trusted() {
 		n.book.Date()
-		if s := &n.settlement; s.readTooSoon && n.members.Fleet() > 1 && !n.book.Checking() {
-			s.readTooSoon = false
-			n.book.CheckAgain()
-		}
-		n.book.Check(n.readOwnRows)
+		n.book.Check(n.settlement.Read)
 	}
 	if n.exit.Stopping() {
 		n.book.Stop()

@@ -31,8 +31,6 @@ type settlement struct {
 	turns     body.Turns
 	// untaken has the weights of the node's own rows that have readings, and that no peer has taken.
 	untaken map[settle.Key]uint64
-	// readTooSoon is set if the node read its own rows before it knew of any fleet, as seeds do that restart together on empty disks.
-	readTooSoon bool
 	// progress is that of a stop, as of the last step.
 	progress settle.Progress
 }
@@ -62,15 +60,6 @@ func (n *Node) ReadSettled(now clock.Time, q settle.Query, done func([]settle.Ro
 	n.advance(now)
 	n.settlement.Read(q, done)
 	n.step()
-}
-
-// readOwnRows reads what the node's earlier processes have left with peers.
-func (n *Node) readOwnRows(q settle.Query, done func([]settle.Row, error)) {
-	n.settlement.readTooSoon = n.members.Fleet() == 0
-	n.settlement.ReadOwn(q, func() bool {
-		a := n.latest()
-		return a.Total != nil && !total.Majority(a.Total.Counted, a.Expected)
-	}, done)
 }
 
 // Rows counts the rows that the node holds for settlement. A node by itself has no peer to wait for.

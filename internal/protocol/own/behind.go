@@ -44,7 +44,7 @@ func (b *Book) Checking() bool { return b.check.wanted && !b.check.done }
 // Behind reports whether keepers have shown that the recovered memos are out of date.
 func (b *Book) Behind() bool { return b.check.behind }
 
-// Check asks the keepers, if that is still to be done. Call it once the node has joined. If the read fails, the log is believed.
+// Check asks the keepers, if that is still to be done. Call it once the node has joined. If none answers, the log is believed.
 func (b *Book) Check(read func(settle.Query, func([]settle.Row, error))) {
 	c := &b.check
 	if !c.wanted || c.asked {
@@ -63,13 +63,6 @@ func (b *Book) Check(read func(settle.Query, func([]settle.Row, error))) {
 		c.done, c.unanswered = true, err != nil
 		b.learn(rows)
 	})
-}
-
-// CheckAgain forgets a check that is over, if neither that, a log nor a write has shown any feeder.
-func (b *Book) CheckAgain() {
-	if c := &b.check; c.done && c.logEnd == 0 && b.feeders.writes == 0 {
-		c.asked, c.done = false, false
-	}
 }
 
 func (b *Book) learn(rows []settle.Row) {

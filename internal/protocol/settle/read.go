@@ -32,7 +32,6 @@ const local = Live
 type reads struct {
 	open  []*read
 	hints map[Shelf]hint
-	own   ownRead
 }
 
 // read is one query at one stage, under way or lately done.
@@ -68,11 +67,9 @@ func (s *Service) stageAfter(stage Level) Level {
 	return Fleet
 }
 
-func (q Query) key(stage Level) string { return string(q.append([]byte{byte(stage)})) }
-
 func (s *Service) read(q Query, stage Level, done func([]Row, error)) {
 	s.expireReads()
-	key := q.key(stage)
+	key := string(q.append([]byte{byte(stage)}))
 	switch at := slices.IndexFunc(s.reads.open, func(r *read) bool { return r.key == key }); {
 	case at < 0 && len(s.reads.open) < maxReads:
 	case at < 0 || len(s.reads.open[at].waiters) >= maxWaiters:
@@ -88,7 +85,7 @@ func (s *Service) read(q Query, stage Level, done func([]Row, error)) {
 	r := &read{key: key, waiters: []func([]Row, error){done}, until: s.Now.Mono + readFor}
 	s.reads.open = append(s.reads.open, r)
 	s.after(readFor, func() { s.finish(r, nil, ErrUnreached) })
-	if stage != local && (key == s.reads.own.key && s.uptime() < returnsIn || !s.held(q.Shelf).isAgreed()) {
+	if stage != local && !s.held(q.Shelf).isAgreed() {
 		s.search(r, q, stage)
 		return
 	}

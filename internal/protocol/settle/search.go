@@ -29,20 +29,16 @@ type search struct {
 	known    []link.Peer
 	asked    []*candidate
 	fetching *candidate
-	// own is set if the search is for ReadOwn.
-	own bool
 }
 
 type candidate struct {
 	link.Peer
 	weight                uint64
 	replied, slow, failed bool
-	// keeper is set once it has seemed to be one, and unsteady if it is new or declines.
-	keeper, unsteady bool
 }
 
 func (s *Service) search(r *read, q Query, stage Level) {
-	w := &search{read: r, query: q, shelf: q.Shelf, stage: stage, own: r.key == s.reads.own.key}
+	w := &search{read: r, query: q, shelf: q.Shelf, stage: stage}
 	if stage < Fleet {
 		w.shelf = Source{ID: s.Link.Self().ID}.Shelf()
 		for w.shelf.Level < stage {
@@ -59,7 +55,7 @@ func (s *Service) search(r *read, q Query, stage Level) {
 			s.fetch(w, w.asked[0])
 		}
 	}
-	if w.own || q.Shelf == AnswersShelf && stage == History && q.Step != weightsOnly && !s.Link.Strained() {
+	if q.Shelf == AnswersShelf && stage == History && q.Step != weightsOnly && !s.Link.Strained() {
 		for _, p := range s.bystanders() {
 			s.weigh(w, p)
 		}
@@ -98,17 +94,13 @@ func (s *Service) stepSearch(w *search) {
 			s.weigh(w, p)
 		}
 		c := w.candidate(p)
-		c.keeper = true
 		waiting, late = waiting || !c.replied && !c.slow, late || !c.replied
 		if best == nil && c.replied && !c.failed {
 			best = c
 		}
 	}
 	for _, c := range w.asked { // One that is no longer a keeper may have rows that the new ones have yet to get.
-		waiting = waiting || (w.own || w.shelf == AnswersShelf && w.stage == History) && !c.replied && !c.slow && !c.failed
-		if w.own && c.keeper && c.unsteady {
-			s.reads.own.unsteady = true
-		}
+		waiting = waiting || w.shelf == AnswersShelf && w.stage == History && !c.replied && !c.slow && !c.failed
 		if best != nil && !c.failed && c.weight > best.weight {
 			best = c
 		}
@@ -163,7 +155,6 @@ func (s *Service) weigh(w *search, p link.Peer) {
 	s.ask(w, c, q.append([]byte{weighs, 0}), 0, func(r *reply) {
 		if c.failed = r == nil; r != nil {
 			c.weight, w.known = r.Uvarint(), append(w.known, readPeers(r.Reader)...)
-			c.unsteady = r.flags&declines != 0 || uptimeIn(r.flags) < returnsIn
 			c.replied, c.slow, c.failed = true, false, r.Err() != nil || r.flags&declines != 0 && c.weight == 0
 		}
 		s.stepSearch(w)
