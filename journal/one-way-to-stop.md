@@ -68,7 +68,7 @@ The fourth passed the test's own draw and was taken for done. It failed with the
 Any datagram from a peer that had been offered a record passed for progress. With only messages about records counted, the longest of 1,200 stops in restarts of whole fleets of 12 fell from 7.4 s to 4.2 s.
 
 A process that wakes asks whether it has been replaced before it takes an epoch, and each further pause began that wait again. On saturated hosts a stop was put off for up to 70 s, and no write returned.
-A stop now gives it 2 s, and a write 5 s, after which it is not counted. To end the wait after two renewals and confirm the write was tried first, but then both processes confirmed writes in 12 of 24 fleets with a replacement.
+A stop now gives it 2 s, and a write 5 s, after which it is not counted. To end the wait after two renewals and confirm the write was tried first, but then both processes confirmed writes in 12 of 24 fleets with a replacement. The limit on a write is now 9 s, since 5 s declined one on the audit's busy hosts.
 
 On real agents, whose rows had 100 KB, some stops in a restart of the whole fleet took 11 to 20 s. A taker that missed a deadline of three round trips was given up, and its shelves were sent to the next.
 A peer that is known to stay now has 2.5 s, and a late taker is asked what it lacks. The simulated rows had been too small to show it.
