@@ -16,3 +16,10 @@ None of these has a test yet.
 `TestAScaleInOnBusyHostsDoesNotSplitAStripe` likewise ends on stripes of 31 and 85 nodes in some variants. Of about a dozen variants of what a strained node sends, we kept one that passes both. That is a lucky draw, and mends neither cause.
 
 **A strained stop** gives its breakdowns of single epochs 3.6 s to reach another holder. So a clean stop can lose one, which promise D34 does not allow.
+
+**Real agents under faults, checked from outside,** showed these.
+
+- At 6995954, a clean stop lost 17 confirmed writes when its takers were killed at once, although they kept their disks.
+- At 6b32e654, after disks were lost, one minute had 63,473 of the 63,524 that should have survived. It said `owed`.
+- The minutes of an upgrade from 25870f5 stay owed.
+- Agents that were stalled nine tenths of the time took up to 35 s to stop.
