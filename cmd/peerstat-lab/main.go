@@ -3,9 +3,11 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"runtime/pprof"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -21,8 +23,30 @@ func main() { os.Exit(cli.Execute(rootCommand())) }
 
 func rootCommand() *cobra.Command {
 	root := &cobra.Command{Use: "peerstat-lab", Short: "Benchmarks and fault tests for Peerstat"}
-	root.AddCommand(benchCommand(), fuzzCommand(), gridCommand(), agentCommand())
+	root.AddCommand(profiled(benchCommand()), profiled(fuzzCommand()), gridCommand(), agentCommand())
 	return root
+}
+
+// profiled gives a command the flag --cpu-profile.
+func profiled(cmd *cobra.Command) *cobra.Command {
+	name := cmd.Flags().String("cpu-profile", "", "write a CPU profile of this program to `file`")
+	run := cmd.RunE
+	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
+		if *name == "" {
+			return run(cmd, args)
+		}
+		file, err := os.Create(*name)
+		if err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, file.Close()) }()
+		if err := pprof.StartCPUProfile(file); err != nil {
+			return err
+		}
+		defer pprof.StopCPUProfile()
+		return run(cmd, args)
+	}
+	return cmd
 }
 
 func agentCommand() *cobra.Command {
