@@ -55,6 +55,7 @@ type Options struct {
 	Nodes  int
 	Day    Day           // [Ordinary]
 	Layout Layout        // [Uneven]
+	Sites  int           // [the layout's]
 	Epoch  time.Duration // [10 s]
 	Warmup int64         // [3]; the processes sit out epoch 0
 	Epochs int64         // [5]
@@ -102,6 +103,8 @@ func New(o Options) (*Scenario, error) {
 	switch {
 	case o.Nodes < 1 || o.Nodes > MaxNodes:
 		return nil, fmt.Errorf("nodes must be from 1 to %d, not %d", MaxNodes, o.Nodes)
+	case o.Sites < 0 || o.Sites > o.Nodes:
+		return nil, fmt.Errorf("sites must be from 1 to the number of nodes, not %d", o.Sites)
 	case s.Epoch < time.Second || s.Epoch > time.Hour:
 		return nil, fmt.Errorf("the epoch must last from 1s to 1h, not %v", s.Epoch)
 	case min(s.Epochs, s.Warmup) < 1 || max(s.Epochs, s.Warmup) > MaxEpochs:
@@ -120,7 +123,7 @@ func New(o Options) (*Scenario, error) {
 	s.Gauges, s.Counters = metricNames("latency_ms", o.Gauges), metricNames("requests", o.Counters)
 	s.Distributions = metricNames("wait_ms", o.Distributions)
 	s.Clients = o.Clients
-	if err := s.lay(cmp.Or(o.Layout, Uneven), o.Nodes); err != nil {
+	if err := s.lay(cmp.Or(o.Layout, Uneven), o.Nodes, o.Sites); err != nil {
 		return nil, err
 	}
 	if err := s.setCPU(o.CPU, day); err != nil {
@@ -205,7 +208,7 @@ func (s *Scenario) addCuts(rng *rand.Rand, around func(closes time.Duration) Spa
 
 // twentieth draws places that hold as near to 5% of the nodes as they can without passing it.
 func (s *Scenario) twentieth(rng *rand.Rand) Group {
-	sizes := make([]int, len(s.delays))
+	sizes := make([]int, len(s.places))
 	for _, n := range s.Nodes {
 		sizes[n.Place]++
 	}

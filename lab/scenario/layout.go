@@ -1,9 +1,9 @@
 package scenario
 
 import (
+	"cmp"
 	"fmt"
 	"math"
-	"time"
 )
 
 // Layout is a way to spread nodes over the world.
@@ -43,20 +43,22 @@ var cities = [...]place{
 // tinyRegions are the sizes of the last cities under Uneven, however large the fleet.
 var tinyRegions = [...]int{3, 3, 2, 2, 1, 1}
 
-// lay fills in the regions, the nodes and the delays between them.
-func (s *Scenario) lay(layout Layout, nodes int) error {
-	places := cities[:]
+// lay fills in the regions, the nodes and their places. Sites, if not zero, replaces the layout's number of places.
+func (s *Scenario) lay(layout Layout, nodes, sites int) error {
+	if layout == Many {
+		layout, sites = Equal, cmp.Or(sites, 250)
+	}
+	places := s.scatter(cmp.Or(sites, len(cities)))
 	var sizes []int
-	switch layout {
-	case Uneven, World:
-		sizes = unevenSizes(nodes)
-	case Equal:
+	switch {
+	case layout == Equal:
 		sizes = equalSizes(nodes, len(places))
-	case Many:
-		places = s.scatter(250)
-		sizes = equalSizes(nodes, len(places))
-	default:
+	case layout != Uneven && layout != World:
 		return fmt.Errorf("unknown layout %q: use uneven, equal, world or many", layout)
+	case sites == 0:
+		sizes = unevenSizes(nodes)
+	default:
+		sizes = siteSizes(nodes, sites)
 	}
 	s.populate(places, sizes, layout == World)
 	return nil
@@ -64,13 +66,12 @@ func (s *Scenario) lay(layout Layout, nodes int) error {
 
 // populate puts sizes[i] nodes at places[i].
 func (s *Scenario) populate(places []place, sizes []int, oneRegion bool) {
-	var used []place
 	for i, size := range sizes {
 		if size == 0 {
 			continue
 		}
-		at := len(used)
-		used = append(used, places[i])
+		at := len(s.places)
+		s.places = append(s.places, places[i])
 		s.Regions = append(s.Regions, places[i].name)
 		for n := range size {
 			// The seed is in the name so that each run has ids, and so clusters, of its own.
@@ -85,12 +86,6 @@ func (s *Scenario) populate(places []place, sizes []int, oneRegion bool) {
 	if oneRegion {
 		s.Regions = []string{"world"}
 	}
-	s.delays = make([][]time.Duration, len(used))
-	for i, from := range used {
-		for _, to := range used {
-			s.delays[i] = append(s.delays[i], MinDelay+time.Duration(kilometres(from, to)/200*1.5*float64(time.Millisecond)))
-		}
-	}
 }
 
 func equalSizes(nodes, regions int) []int {
@@ -104,21 +99,32 @@ func equalSizes(nodes, regions int) []int {
 // unevenSizes sets the tiny regions aside, and shares out the rest by a power
 // law whose exponent gives the first region a fifth.
 func unevenSizes(nodes int) []int {
-	const exponent = 0.9
-	sizes := make([]int, len(cities))
-	large := len(cities) - len(tinyRegions)
+	tiny := make([]int, len(tinyRegions))
 	if nodes >= 100 {
 		for i, size := range tinyRegions {
-			sizes[large+i] = size
+			tiny[i] = size
 			nodes -= size
 		}
 	}
+	return append(powerLaw(nodes, len(cities)-len(tiny), 0.9), tiny...)
+}
+
+// siteSizes gives each site a node, and shares out the rest by a power law. Of 400,000 nodes in 4,000 sites, the first has about 5,900 and the last 42.
+func siteSizes(nodes, sites int) []int {
+	sizes := powerLaw(nodes-sites, sites, 0.6)
+	for i := range sizes {
+		sizes[i]++
+	}
+	return sizes
+}
+
+func powerLaw(nodes, regions int, exponent float64) []int {
 	var whole, sofar float64
-	for i := range large {
+	for i := range regions {
 		whole += math.Pow(float64(i+1), -exponent)
 	}
-	given := 0
-	for i := range large {
+	sizes, given := make([]int, regions), 0
+	for i := range sizes {
 		sofar += math.Pow(float64(i+1), -exponent)
 		sizes[i] = int(math.Round(float64(nodes)*sofar/whole)) - given
 		given += sizes[i]
@@ -126,7 +132,7 @@ func unevenSizes(nodes int) []int {
 	return sizes
 }
 
-// scatter returns the cities, then made-up places within 5 degrees of them.
+// scatter returns n places: the cities, then made-up ones within 5 degrees of them, which are named as iad2 is.
 func (s *Scenario) scatter(n int) []place {
 	rng := s.stream(forLayout)
 	places := append([]place(nil), cities[:]...)
@@ -138,7 +144,7 @@ func (s *Scenario) scatter(n int) []place {
 			lon:  near.lon + 10*rng.Float64() - 5,
 		})
 	}
-	return places
+	return places[:n]
 }
 
 // kilometres returns the great-circle distance, by the haversine formula.

@@ -86,7 +86,11 @@ func (s *Scenario) Swallows(from, to, size int, at time.Duration) bool {
 
 // Delay returns the fixed part of the one-way delay between two machines.
 func (s *Scenario) Delay(from, to int) time.Duration {
-	return s.delays[s.Nodes[from].Place][s.Nodes[to].Place]
+	a, b := s.Nodes[from].Place, s.Nodes[to].Place
+	if a == b {
+		return MinDelay
+	}
+	return MinDelay + time.Duration(kilometres(s.places[a], s.places[b])/200*1.5*float64(time.Millisecond))
 }
 
 // drawSlot is short, so that few datagrams share one on a link, and long enough that a timer which moves a little stays in its own.

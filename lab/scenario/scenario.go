@@ -61,8 +61,7 @@ type Scenario struct {
 	// Events are sorted by time.
 	Events []Event
 
-	// delays holds the fixed one-way delay between each pair of places.
-	delays [][]time.Duration
+	places []place
 }
 
 // Node is one machine: an address, a place and a disk, running at most one
@@ -72,7 +71,7 @@ type Node struct {
 	Name string
 	// Region indexes Scenario.Regions.
 	Region int
-	// Place indexes the table of delays. It equals Region unless one region spans the world.
+	// Place says where in the world it is. It equals Region unless one region spans the world.
 	Place int
 	// Skew is how far ahead the machine's wall clock is at first.
 	Skew time.Duration

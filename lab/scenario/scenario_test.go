@@ -48,6 +48,17 @@ func TestLayouts(t *testing.T) {
 	}
 }
 
+func TestThousandsOfSitesAreUnevenAndNoneIsEmpty(t *testing.T) {
+	s := build(t, scenario.Options{Nodes: 30_000, Sites: 10_000, Day: scenario.Real})
+	sizes := map[string]int{}
+	for i := range s.Nodes {
+		sizes[s.RegionName(i)]++
+	}
+	if len(s.Nodes) != 30_000 || len(sizes) != 10_000 || sizes["iad"] < 100 || sizes["kef250"] > 2 {
+		t.Errorf("%d nodes are in %d sites, of which the first has %d and the last %d", len(s.Nodes), len(sizes), sizes["iad"], sizes["kef250"])
+	}
+}
+
 func TestBadDay(t *testing.T) {
 	for seed := range uint64(30) {
 		s := build(t, scenario.Options{Seed: seed, Nodes: 1000, Day: scenario.Bad, Epochs: 5})
