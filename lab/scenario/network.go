@@ -100,16 +100,23 @@ const drawSlot = 10 * time.Millisecond
 // same receiver in that slot. So one more datagram changes no luck on another link or in another slot. See journal/keyed-loss.md.
 type Draws struct {
 	slot time.Duration
-	sent map[int]uint32
+	// sent has the few receivers of this slot.
+	sent []sentTo
 }
+
+type sentTo struct{ to, datagrams uint32 }
 
 // Next returns the draw of a datagram sent now. Time must not go back.
 func (d *Draws) Next(to int, now time.Duration) uint64 {
-	if slot := now / drawSlot; d.sent == nil || slot != d.slot {
-		d.slot, d.sent = slot, map[int]uint32{}
+	if slot := now / drawSlot; slot != d.slot {
+		d.slot, d.sent = slot, d.sent[:0]
 	}
-	d.sent[to]++
-	return uint64(d.slot)<<32 | uint64(d.sent[to])
+	at := slices.IndexFunc(d.sent, func(s sentTo) bool { return int(s.to) == to })
+	if at < 0 {
+		at, d.sent = len(d.sent), append(d.sent, sentTo{to: uint32(to)})
+	}
+	d.sent[at].datagrams++
+	return uint64(d.slot)<<32 | uint64(d.sent[at].datagrams)
 }
 
 // Fate decides what becomes of a datagram that leaves its sender at the given time. It appends to
@@ -128,11 +135,7 @@ func (s *Scenario) Fate(delays []time.Duration, from, to int, at time.Duration, 
 		if !f.During.Has(at) || !s.Hits(f, from, to) {
 			continue
 		}
-		luck := d
-		if f.Burst > 0 {
-			luck = s.roll(forBurst, uint64(from)<<16|uint64(i), uint64(at/f.Burst)+scramble(s.Luck))
-		}
-		if luck.chance(f.Loss) {
+		if f.Burst == 0 && d.chance(f.Loss) || f.Burst > 0 && s.roll(forBurst, uint64(from)<<16|uint64(i), uint64(at/f.Burst)+scramble(s.Luck)).chance(f.Loss) {
 			return delays[:first]
 		}
 		path += f.Delay

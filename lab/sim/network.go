@@ -45,13 +45,14 @@ func (m *machine) Send(addr netip.AddrPort, payload []byte) {
 		m.fail(fmt.Errorf("a datagram of %d bytes is over the limit of %d", sealed, maxDatagram))
 		return
 	}
-	traffic, size := m.count(payload), len(payload)+overhead
+	settles := link.OnlySettles(payload)
+	traffic, size := m.count(payload, settles), len(payload)+overhead
 	if sent := m.sent[len(m.sent)-1] + traffic.settling[m.index]; sent > floodBase+floodPerMachine*int64(len(s.Nodes)) {
 		m.fail(fmt.Errorf("the node floods the network: %d bytes in one epoch, by kind %v", sent, m.kinds))
 		return
 	}
 	to, exists := sh.world.machineAt(addr)
-	if exists && s.Nodes[to].Region != s.Nodes[m.index].Region && !link.OnlySettles(payload) {
+	if exists && s.Nodes[to].Region != s.Nodes[m.index].Region && !settles {
 		traffic.crossRegion += int64(size)
 	}
 	carried, room := m.up.Enter(sh.now, size, s.Bandwidth)
@@ -149,12 +150,12 @@ func (sh *shard) trafficNow() *traffic {
 }
 
 // count adds a datagram to what the machine and its shard have sent in this epoch, and returns the shard's.
-func (m *machine) count(payload []byte) *traffic {
+func (m *machine) count(payload []byte, settles bool) *traffic {
 	t, epoch := m.shard.trafficNow(), int(m.shard.world.s.Calendar().At(m.shard.now))
 	for len(m.sent) <= epoch {
 		m.sent, m.kinds = append(m.sent, 0), make(byKind, 0, len(m.kinds))
 	}
-	if link.OnlySettles(payload) {
+	if settles {
 		if t.settling == nil {
 			t.settling = map[int]int64{}
 		}

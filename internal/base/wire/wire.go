@@ -15,6 +15,8 @@ import (
 // ErrMalformed is wrapped by every error that a Reader returns.
 var ErrMalformed = errors.New("malformed message")
 
+var errTruncated = fmt.Errorf("%w: truncated", ErrMalformed)
+
 // Reader consumes a message from the front. Slices that it returns alias the message.
 type Reader struct {
 	rest []byte
@@ -41,7 +43,9 @@ func (r *Reader) Len() int { return len(r.rest) }
 // Take returns the next n bytes, or nil if there are fewer.
 func (r *Reader) Take(n int) []byte {
 	if n < 0 || n > len(r.rest) {
-		r.Fail("truncated")
+		if r.rest = nil; r.err == nil {
+			r.err = errTruncated
+		}
 		return nil
 	}
 	b := r.rest[:n:n]

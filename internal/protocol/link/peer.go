@@ -14,10 +14,11 @@ import (
 // unasked, as behind a NAT, is the guest of a reachable host: it has the host's UDP address, and a tag of its own.
 // Unlike netip.AddrPort an Addr holds no pointer, which spares the garbage collector the contact tables.
 type Addr struct {
-	ip   [16]byte
-	port uint16
+	ip [16]byte
 	// guest is zero for a reachable process.
 	guest uint32
+	// port is last, so that no padding lies between the fields, and a map hashes them at once.
+	port uint16
 }
 
 // AddrOf converts an address, dropping its IPv6 zone.
@@ -32,7 +33,7 @@ func (a Addr) AddrPort() netip.AddrPort {
 func (a Addr) Reachable() bool { return a.guest == 0 }
 
 // Guest returns the address of a process, named by its boot, that has the host at a.
-func (a Addr) Guest(boot uint32) Addr { return Addr{a.ip, a.port, max(boot, 1)} }
+func (a Addr) Guest(boot uint32) Addr { return Addr{a.ip, max(boot, 1), a.port} }
 
 // At returns a guest's address once it has taken the host at another.
 func (a Addr) At(host Addr) Addr { return host.Guest(a.guest) }

@@ -60,6 +60,9 @@ type delay struct {
 type peak struct{ height, at, lasts time.Duration }
 
 func (p peak) faded(now time.Duration) time.Duration {
+	if p.height == 0 {
+		return 0
+	}
 	return time.Duration(float64(p.height) * max(1-float64(now-p.at)/float64(max(p.lasts, 1)), 0))
 }
 

@@ -60,14 +60,14 @@ func (l *latest) remove(in ident.Prefix) {
 // up or down, the nodes that hold it as theirs, its seeds, the peers lately heard, and the rest of a small fleet.
 // The caller owns the slice.
 func (t *Table) Links() []link.Peer {
-	var contacts []link.Peer
+	contacts := make([]link.Peer, 0, len(t.home)+len(t.far))
 	for _, c := range slices.Concat(t.home, t.far) {
 		contacts = append(contacts, c.Peer)
 	}
 	links := slices.Concat(t.lately, contacts, t.holders, t.knownSeeds, t.heardOf)
 	// Of two addresses for one node, the one lately heard stays.
 	slices.SortStableFunc(links, func(a, b link.Peer) int { return a.ID.Compare(b.ID) })
-	return slices.CompactFunc(links, func(a, b link.Peer) bool { return a.ID == b.ID })
+	return slices.Clone(slices.CompactFunc(links, func(a, b link.Peer) bool { return a.ID == b.ID })) // Callers keep it for long.
 }
 
 func (t *Table) heldBy(p link.Peer) {

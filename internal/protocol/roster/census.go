@@ -221,7 +221,13 @@ func withinLimit(census []total.Count, heard []total.Region) []total.Count {
 func (r *Roster) Least(t *total.Total, earlier []total.Region) (least []total.Region) {
 	census, closed := r.view(t).census, r.closeOf(t.Epoch)
 	for _, f := range r.list {
-		c, nodes := total.CountIn(census, f.Name), f.Expected
+		for len(census) > 0 && census[0].Name < f.Name {
+			census = census[1:]
+		}
+		c, nodes := total.Count{}, f.Expected
+		if len(census) > 0 && census[0].Name == f.Name {
+			c, census = census[0], census[1:]
+		}
 		if f.changed > closed {
 			nodes = total.RowIn(earlier, f.Name).Expected
 		} else if f.dated < closed {

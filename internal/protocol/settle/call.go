@@ -184,8 +184,9 @@ func (s *Service) replyNow(to link.Peer, body []byte) {
 
 func appendPeers(b []byte, peers []link.Peer) []byte {
 	b = wire.AppendInt(b, len(peers))
+	item := make([]byte, 0, 64)
 	for _, p := range peers {
-		b = wire.AppendBytes(b, p.Append(nil))
+		b = wire.AppendBytes(b, p.Append(item))
 	}
 	return b
 }

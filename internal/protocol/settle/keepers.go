@@ -1,10 +1,10 @@
 package settle
 
 import (
-	"cmp"
 	"maps"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"peerstat/internal/base/ident"
@@ -37,17 +37,23 @@ func (name Shelf) point() ident.ID {
 	return ident.ID{Region: uint32(ident.Mix(hash, 0, 0)), Node: hash}
 }
 
+// candidates has room for the lists that choose sorts, which would otherwise be an eighth of all that a node allocates.
+var candidates = sync.Pool{New: func() any { return new([]link.Peer) }}
+
 // choose returns a shelf's n keepers, first first, as far as this node's contacts and some known peers show.
 // It also returns when it last passed over a nearer peer. skip, if not nil, leaves out more.
 func (s *Service) choose(name Shelf, n int, known []link.Peer, skip func(link.Peer) bool) (keepers []link.Peer, passedAt time.Duration) {
 	self, point := s.Link.Self(), name.point()
-	peers := slices.AppendSeq(slices.Clone(known), s.Contacts(false))
+	room := candidates.Get().(*[]link.Peer)
+	defer candidates.Put(room)
+	peers := slices.AppendSeq(append((*room)[:0], known...), s.Contacts(false))
+	defer func() { *room = peers }()
 	peers = slices.DeleteFunc(peers, func(p link.Peer) bool { return p.ID == self.ID })
 	if s.canKeep() {
 		peers = append(peers, self)
 	}
 	if name.Level <= Region && point.Region == self.ID.Region {
-		keepers, passedAt = s.nearest(point, slices.DeleteFunc(slices.Clone(peers), func(p link.Peer) bool { return p.ID.Region != point.Region }), n, n, skip)
+		keepers, passedAt = s.nearest(point, slices.DeleteFunc(append(peers[len(peers):], peers...), func(p link.Peer) bool { return p.ID.Region != point.Region }), n, n, skip)
 		if len(keepers) == n {
 			return keepers, passedAt
 		}
@@ -61,16 +67,18 @@ func (s *Service) choose(name Shelf, n int, known []link.Peer, skip func(link.Pe
 
 // nearest returns the n peers nearest to a point by XOR, with at most perRegion of one region, or else as few as can be.
 func (s *Service) nearest(point ident.ID, peers []link.Peer, n, perRegion int, skip func(link.Peer) bool) (keepers []link.Peer, passedAt time.Duration) {
-	slices.SortStableFunc(peers, func(a, b link.Peer) int {
-		return cmp.Or(cmp.Compare(a.ID.Region^point.Region, b.ID.Region^point.Region), cmp.Compare(a.ID.Node^point.Node, b.ID.Node^point.Node))
-	})
+	sorted := 0
 	passedAt = math.MinInt64
 	for ; perRegion <= n; perRegion++ {
-		for _, p := range peers {
+		for i := range peers {
 			if len(keepers) == n {
 				return keepers, passedAt
 			}
-			alike := 0
+			if i == sorted { // As a rule only the first few are needed.
+				putNearestFirst(point, peers[i:])
+				sorted++
+			}
+			p, alike := peers[i], 0
 			for _, k := range keepers {
 				if k.ID == p.ID {
 					alike = n
@@ -89,6 +97,19 @@ func (s *Service) nearest(point ident.ID, peers []link.Peer, n, perRegion int, s
 		}
 	}
 	return keepers, passedAt
+}
+
+// putNearestFirst keeps the order of the others.
+func putNearestFirst(point ident.ID, peers []link.Peer) {
+	best, region, node := 0, uint32(math.MaxUint32), uint64(math.MaxUint64)
+	for i := range peers {
+		if id := &peers[i].ID; id.Region^point.Region < region || id.Region^point.Region == region && id.Node^point.Node < node {
+			best, region, node = i, id.Region^point.Region, id.Node^point.Node
+		}
+	}
+	nearest := peers[best]
+	copy(peers[1:], peers[:best])
+	peers[0] = nearest
 }
 
 // known returns the keepers that a shelf has ties to, and those that they have named.
