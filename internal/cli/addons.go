@@ -23,6 +23,8 @@ import (
 	"peerstat/internal/ingest/statsd"
 	"peerstat/internal/serve/dashboard"
 	"peerstat/internal/serve/prom"
+	"peerstat/internal/serve/promquery"
+	"peerstat/internal/serve/render"
 )
 
 // addons are the parts of an agent that feed it readings or display its answers.
@@ -41,9 +43,11 @@ type host struct {
 	// Receiptless is Sink for input whose sender hears nothing back.
 	Receiptless local.Sink
 	Source      local.Source
-	Heirs       heirs
-	Epoch       time.Duration
-	Log         *slog.Logger
+	// View is Source for those who need the figures behind its answers.
+	View  *render.View
+	Heirs heirs
+	Epoch time.Duration
+	Log   *slog.Logger
 	// Mux takes further routes. GET routes need the read token, and all others the write token.
 	Mux *http.ServeMux
 	// Feeders is waited for once ctx ends, and only then does the node hand over its readings.
@@ -180,7 +184,7 @@ func otlpAddon(flags *pflag.FlagSet, scales *growth.Scales) starter {
 	}
 }
 
-// displaysAddon serves the Prometheus pages and the dashboard. They have no flags.
+// displaysAddon serves Prometheus's pages and query API, and the dashboard. They have no flags.
 func displaysAddon(*pflag.FlagSet) starter {
 	return func(ctx context.Context, h host) error {
 		totals := prom.Register(ctx, h.Mux, h.Source, h.Epoch)
@@ -193,6 +197,7 @@ func displaysAddon(*pflag.FlagSet) starter {
 			<-ctx.Done()
 			h.Heirs.Bequeath("prometheus-totals", totals.State())
 		})
+		promquery.Register(h.Mux, h.View)
 		dashboard.Register(h.Mux)
 		return nil
 	}

@@ -221,6 +221,20 @@ func figuresOver(ask WindowAsk, pieces []piece, known surroundings) (f Figures, 
 	return f, err
 }
 
+// Join adds up windows that have been read. They lie in the ask's span, and do not overlap.
+// The sum has no summaries if they count no node and have no metric.
+func Join(ask WindowAsk, windows ...Figures) (Figures, error) {
+	pieces := make([]piece, len(windows))
+	for i, w := range windows {
+		pieces[i] = piece{part: part{Span: recall.Span{First: w.FirstEpoch, Last: w.FirstEpoch + int64(w.Epochs) - 1}}, live: w}
+	}
+	f, err := figuresOver(ask, pieces, surroundings{})
+	if errors.Is(err, errNoEpoch) {
+		return Figures{}, nil
+	}
+	return f, err
+}
+
 // addRegions gives a window its regions: those that have parts, and those that the node's answers expect.
 func (f *Figures) addRegions(ask WindowAsk, fleet summary.Census, parts map[uint32][]*summary.Window, names map[uint32]string) error {
 	for _, row := range f.Regions {

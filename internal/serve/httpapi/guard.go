@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"peerstat/internal/ingest/otlp"
+	"peerstat/internal/serve/promquery"
 )
 
 // needs returns the right that a request takes. A route that is added later and changes
@@ -26,7 +27,10 @@ func needs(r *http.Request) rights {
 	return operating
 }
 
-func isRead(r *http.Request) bool { return r.Method == http.MethodGet || r.Method == http.MethodHead }
+// isRead also holds for Prometheus's queries, which its clients post.
+func isRead(r *http.Request) bool {
+	return r.Method == http.MethodGet || r.Method == http.MethodHead || strings.HasPrefix(r.URL.Path, promquery.Path)
+}
 
 func isProbe(r *http.Request) bool {
 	return needs(r) == reading && (r.URL.Path == "/healthz" || r.URL.Path == "/readyz")

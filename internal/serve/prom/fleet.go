@@ -1,6 +1,7 @@
 package prom
 
 import (
+	"cmp"
 	"iter"
 	"math"
 	"strings"
@@ -84,10 +85,10 @@ type table struct {
 var unknown = math.NaN()
 
 func (t table) each(f *family, add func(*family, row)) {
+	if f.unread() {
+		return
+	}
 	for r := range t.rows {
-		if t.failed {
-			return
-		}
 		add(f, r)
 	}
 }
@@ -170,8 +171,8 @@ func sumAtMost(c *api.Counter) float64 {
 	return toFloat(c.SumAtMost)
 }
 
-// figures adds the metrics of a, which answers q.
-func figures(p *page, a api.Answer, q query.Query) {
+// figures adds the metrics of a, which answers q. If only a share of its time is wanted, sums are cut to that, and what cannot be is left out.
+func figures(p *page, a api.Answer, q query.Query, share float64) {
 	t := table{p, prefixOf(a), groupRows(a, q)}
 	t.quantiles("quantile", "The quantile q of a metric, over nodes or over observations.",
 		func(_ row, q api.Quantile) float64 { return q.Value })
@@ -190,19 +191,23 @@ func figures(p *page, a api.Answer, q query.Query) {
 	t.column("max", "The highest of a metric's values.", nil, func(r row) float64 { return r.spread.Max })
 
 	span, seconds := "epoch", a.EpochSeconds
-	if a.Window != nil {
-		span, seconds = "window", seconds*float64(a.Window.Epochs-a.Window.MissingEpochs)
+	if q.Window > 0 {
+		span = "window"
 	}
+	if w := a.Window; w != nil { // Dated writes may be all that it has.
+		seconds *= float64(cmp.Or(w.Epochs-w.MissingEpochs, w.Epochs))
+	}
+	whole := only(share == 1, 1)
 	t.column("sum_in_"+span, "The sum of a metric over the counted nodes in one "+span+".",
-		func(c *api.Counter) float64 { return toFloat(c.Sum) },
-		func(r row) float64 { return valueOf(r.spread.Sum) })
+		func(c *api.Counter) float64 { return share * toFloat(c.Sum) },
+		func(r row) float64 { return share * valueOf(r.spread.Sum) })
 	t.column("sum_at_most", "The most that this sum can be, where folding may have taken some of it.",
-		sumAtMost,
+		func(c *api.Counter) float64 { return whole * sumAtMost(c) },
 		func(r row) float64 {
 			if r.spread.SumAtMost == nil && r.isShort() {
 				return math.Inf(1)
 			}
-			return valueOf(r.spread.SumAtMost)
+			return whole * valueOf(r.spread.SumAtMost)
 		})
 	t.column("per_second", "A counter's sum, or the number of observations, per second.",
 		func(c *api.Counter) float64 { return toFloat(c.Sum) / seconds },
@@ -213,9 +218,9 @@ func figures(p *page, a api.Answer, q query.Query) {
 			return only(r.kind != gaugeKind && r.isShort(), float64(r.spread.CountAtMost)/seconds)
 		})
 	t.sets("distinct", "The estimated number of a set's different members in one "+span+". Its series do not add up.",
-		func(s *api.Set) float64 { return only(!s.Short, float64(s.Distinct)) })
-	t.sets("distinct_low", "The least that this number can be.", func(s *api.Set) float64 { return float64(s.Low) })
-	t.sets("distinct_high", "The most that this number can be.", func(s *api.Set) float64 { return float64(s.High) })
+		func(s *api.Set) float64 { return whole * only(!s.Short, float64(s.Distinct)) })
+	t.sets("distinct_low", "The least that this number can be.", func(s *api.Set) float64 { return whole * float64(s.Low) })
+	t.sets("distinct_high", "The most that this number can be.", func(s *api.Set) float64 { return whole * float64(s.High) })
 
 	t.rows = metricRows(a, q)
 	t.all("coverage_ratio", "Nodes that reported a metric whole, over expected nodes.",

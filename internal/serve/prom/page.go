@@ -12,6 +12,8 @@ type page struct {
 	out *bufio.Writer
 	// failed is set once the scraper has gone.
 	failed bool
+	// visitor, if there is one, gets the series in place of out.
+	visitor Visitor
 }
 
 func newPage(w http.ResponseWriter) *page {
@@ -24,23 +26,46 @@ type family struct {
 	page             *page
 	kind, name, help string
 	begun            bool
+	visit            func(labels string, value float64)
 }
 
+func (p *page) family(kind, name, help string) *family {
+	f := &family{page: p, kind: kind, name: name, help: help}
+	if p.visitor != nil {
+		f.visit = p.visitor(Family{Name: name, Type: kind, Help: help})
+	}
+	return f
+}
+
+// unread reports whether nobody will see the family's series.
+func (f *family) unread() bool { return f.page.failed || f.page.visitor != nil && f.visit == nil }
+
 func (p *page) gauge(name, help string) *family {
-	return &family{page: p, kind: "gauge", name: name, help: help}
+	return p.family("gauge", name, help)
 }
 
 func (p *page) counter(name, help string) *family {
-	return &family{page: p, kind: "counter", name: name, help: help}
+	return p.family("counter", name, help)
 }
 
 // byLimit returns a family whose series have the label le. It states no type, because
 // Prometheus's linter allows that label on no type but its own histogram.
 func (p *page) byLimit(name, help string) *family {
-	return &family{page: p, kind: "untyped", name: name, help: help}
+	return p.family("untyped", name, help)
 }
 
 func (f *family) add(value float64, all ...labels) {
+	if f.unread() {
+		return
+	}
+	if f.visit != nil {
+		var joined labels
+		for _, l := range all {
+			joined += l
+		}
+		f.visit(strings.TrimPrefix(string(joined), ","), value)
+		return
+	}
 	b := f.page.out.AvailableBuffer()
 	if !f.begun {
 		b, f.begun = append(b, "# HELP "+f.name+" "+f.help+"\n# TYPE "+f.name+" "+f.kind+"\n"...), true

@@ -201,7 +201,7 @@ func TestAHistogramOverAWindow(t *testing.T) {
 
 func TestRecentP99IsOfAWindow(t *testing.T) {
 	s := &script{answers: []api.Answer{answer(api.Converged, "m", 900)}, fetch: func(a api.Answer, q query.Query) (api.Answer, error) {
-		if q.Window == recentWindow {
+		if q.Window == RecentWindow {
 			a = answer(api.Partial, "m", 200)
 		}
 		return a, nil
@@ -213,7 +213,7 @@ func TestAMetricThatTheNewestAnswerLacksKeepsItsP99s(t *testing.T) {
 	idle := api.Answer{Status: api.Converged, Counted: 95, Expected: 100}
 	s := &script{answers: []api.Answer{idle, idle, answer(api.Converged, "m", 800), idle, idle}, status: api.Status{UptimeSeconds: 60}}
 	s.fetch = func(a api.Answer, q query.Query) (api.Answer, error) {
-		if q.Window == recentWindow && slices.Contains(q.Metrics, "m") {
+		if q.Window == RecentWindow && slices.Contains(q.Metrics, "m") {
 			a = answer(api.Converged, "m", 700)
 		}
 		return a, nil

@@ -13,11 +13,12 @@ import (
 )
 
 const (
-	p99 = 0.99
+	p99      = 0.99
+	worstP99 = "worst_p99"
 	// kept is how far back a source's history goes.
 	kept = time.Hour
-	// recentWindow is the span of peerstat_recent_p99.
-	recentWindow = 5 * time.Minute
+	// RecentWindow is the span of peerstat_recent_p99.
+	RecentWindow = 5 * time.Minute
 	// maxLately bounds the names that a tally remembers for that.
 	maxLately = 1024
 )
@@ -40,8 +41,8 @@ func countsOf(source local.Source, epoch *int64) api.Answer {
 // p99s are the highest p99 of each metric, by its labels.
 type p99s map[labels]float64
 
-func (highest p99s) include(a api.Answer) {
-	for r := range metricRows(a, query.Query{}) {
+func (highest p99s) include(a api.Answer, q query.Query) {
+	for r := range groupRows(a, q) {
 		if r.spread == nil {
 			continue
 		}
@@ -59,7 +60,7 @@ func (highest p99s) write(f *family) {
 	}
 }
 
-// lately has the metrics with quantiles that the answers of the last recentWindow had, and the last epoch of each.
+// lately has the metrics with quantiles that the answers of the last RecentWindow had, and the last epoch of each.
 type lately map[string]int64
 
 func (l *lately) note(a api.Answer) {
@@ -75,7 +76,7 @@ func (l *lately) note(a api.Answer) {
 }
 
 func isRecent(epoch int64, now api.Answer) bool {
-	return float64(now.Epoch-epoch)*now.EpochSeconds < recentWindow.Seconds()
+	return float64(now.Epoch-epoch)*now.EpochSeconds < RecentWindow.Seconds()
 }
 
 func withQuantiles(a api.Answer) (names []string) {
@@ -108,31 +109,54 @@ func recentP99s(ctx context.Context, p *page, source local.Source, latest api.An
 	if len(past.Metrics) == 0 {
 		return
 	}
-	worst, recent := p99s{}, p99s{}
-	worst.include(latest)
-	covered, epochs := map[labels]float64{}, math.Ceil(60/latest.EpochSeconds)
-	for back := range int64(epochs) {
+	m := newMinute(latest, math.Ceil(60/latest.EpochSeconds))
+	m.worst.include(latest, q)
+	for back := range int64(m.epochs) {
 		one := past
 		one.Epoch = new(latest.Epoch - back)
 		read(ctx, source, one, func(a api.Answer) {
-			if a.Status != latest.Status {
-				return
-			}
-			worst.include(a)
-			for r := range metricRows(a, query.Query{}) {
-				if r.spread != nil {
-					covered[label("metric", r.name)+label("kind", r.kind)] += r.spread.Coverage
-				}
+			if a.Status == latest.Status {
+				m.include(a, q)
 			}
 		})
 	}
-	past.Window, past.Live = recentWindow, true
-	read(ctx, source, past, recent.include)
-	worst.write(p.gauge(prefixOf(latest)+"worst_p99", "The highest p99 of the last minute's answers that have this status."))
-	coverage := p.gauge(prefixOf(latest)+"minute_coverage_ratio", "The mean coverage of the last minute's epochs, with 0 for each that has another status.")
-	for _, metric := range slices.Sorted(maps.Keys(covered)) {
-		coverage.add(covered[metric]/epochs, metric)
+	m.write(p)
+	past.Window, past.Live = RecentWindow, true
+	read(ctx, source, past, func(a api.Answer) { recentP99(p, a, q) })
+}
+
+// minute is the answers of a minute's epochs that have one status.
+type minute struct {
+	prefix  string
+	epochs  float64
+	worst   p99s
+	covered map[labels]float64
+}
+
+func newMinute(latest api.Answer, epochs float64) minute {
+	return minute{prefixOf(latest), epochs, p99s{}, map[labels]float64{}}
+}
+
+func (m minute) include(a api.Answer, q query.Query) {
+	m.worst.include(a, q)
+	for r := range metricRows(a, query.Query{}) {
+		if r.spread != nil {
+			m.covered[label("metric", r.name)+label("kind", r.kind)] += r.spread.Coverage
+		}
 	}
+}
+
+func (m minute) write(p *page) {
+	m.worst.write(p.gauge(m.prefix+worstP99, "The highest p99 of the last minute's answers that have this status."))
+	coverage := p.gauge(m.prefix+"minute_coverage_ratio", "The mean coverage of the last minute's epochs, with 0 for each that has another status.")
+	for _, metric := range slices.Sorted(maps.Keys(m.covered)) {
+		coverage.add(m.covered[metric]/m.epochs, metric)
+	}
+}
+
+func recentP99(p *page, window api.Answer, q query.Query) {
+	recent := p99s{}
+	recent.include(window, q)
 	recent.write(p.gauge("peerstat_recent_p99", "The p99 of all the readings in the last five minutes' answers, partial ones included."))
 }
 

@@ -17,7 +17,7 @@ const (
 	histogramKind = "histogram"
 	setKind       = "set"
 	// otherGroup marks what is in none of a metric's groups.
-	otherGroup labels = `,peerstat_group="other"`
+	otherGroup labels = "," + GroupLabel + `="other"`
 )
 
 // A row is the figures of one metric or group. It has a counter, a spread or a set.
@@ -142,7 +142,7 @@ func metricRows(a api.Answer, q query.Query) iter.Seq[row] {
 // groupRows is metricRows with each metric that has groups replaced by them. The rows
 // add up to the metrics, so that PromQL's sum counts nothing twice.
 func groupRows(a api.Answer, q query.Query) iter.Seq[row] {
-	names := labelNames(q.By)
+	names := LabelNames(q.By)
 	labelsOf := func(values map[string]string) (group labels) {
 		for i, name := range q.By {
 			if values[name] != "" {
@@ -175,9 +175,14 @@ func groupRows(a api.Answer, q query.Query) iter.Seq[row] {
 	}
 }
 
-// labelNames returns names that every Prometheus takes, that differ, and that the page does not use itself.
-func labelNames(by []string) []string {
-	taken := []string{"metric", "kind", "q", "over", "le", "region", "peerstat_group", "bucket_low", "bucket_high"}
+var ownLabels = []string{"metric", "kind", "q", "over", "le", "region", GroupLabel, "bucket_low", "bucket_high"}
+
+// IsOwnLabel reports whether the page uses a label's name itself.
+func IsOwnLabel(name string) bool { return slices.Contains(ownLabels, name) }
+
+// LabelNames returns names that every Prometheus takes, that differ, and that the page does not use itself.
+func LabelNames(by []string) []string {
+	taken := slices.Clone(ownLabels)
 	own := len(taken)
 	for _, name := range by {
 		name = strings.Map(func(r rune) rune {

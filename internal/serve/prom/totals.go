@@ -214,38 +214,43 @@ func (ts *totals) write(p *page, r *http.Request, t *followed) {
 		return
 	}
 	s := ts.scrapers.serve(r, t.key, func(s scrape) { all, extent = ts.snapshot(t, s) })
+	p.gauge("peerstat_answer_omitted_epochs", "Epochs that have ended and are not in this page's totals, including those that a restart may have lost.").
+		add(float64(ts.course.omitted(extent)))
+	writeTotals(p, all, extent, t.query.Limits, func(one series, value int) float64 { return s.counter(one.debut, one.values, value) })
+}
+
+// writeTotals adds the counters. Shown returns one of a series' values.
+func writeTotals(p *page, all []series, extent extent, limits []float64, shown func(one series, value int) float64) {
 	each := func(f *family, value int, has func(series) bool, more labels) {
 		for _, one := range all {
-			if !has(one) || p.failed {
+			if !has(one) || f.unread() {
 				continue
 			}
 			var kind labels
 			if one.kind != counterKind || one.measure == incomplete {
 				kind = label("kind", one.kind)
 			}
-			f.add(s.counter(one.debut, one.values, value), label("metric", one.name), kind, one.labels, more)
+			f.add(shown(one, value), label("metric", one.name), kind, one.labels, more)
 		}
 	}
 	isCounter := func(one series) bool { return one.measure == sums && one.kind == counterKind }
 	isSpread := func(one series) bool { return one.measure == sums && one.kind != counterKind }
-	isFolded := func(one series) bool { return one.measure == sums && one.values[1] > 0 }
+	isFolded := func(one series) bool { return one.measure == sums && (one.values[1] > 0 || p.visitor != nil) }
 	isUndecided := func(one series) bool { return one.measure == undecided }
 	isIncomplete := func(one series) bool { return one.measure == incomplete }
 
 	p.counter("peerstat_answer_epochs_total", "Epochs whose final answers are in this page's totals.").add(float64(extent.epochs))
 	p.counter("peerstat_answer_coverage_total", "The sum over those answers of the fewest nodes that any metric was collected from, over expected nodes.").add(extent.coverage)
-	p.gauge("peerstat_answer_omitted_epochs", "Epochs that have ended and are not in this page's totals, including those that a restart may have lost.").
-		add(float64(ts.course.omitted(extent)))
-	each(p.counter("peerstat_fleet_total", "A counter's sum over the final answers, partial ones included."), 0, isCounter, "")
-	each(p.counter("peerstat_observations_total", "The number of a metric's values in the final answers, partial ones included."), 0, isSpread, "")
-	each(p.counter("peerstat_folded_total", "The most that folding may have taken from a total."), 1, isFolded, "")
+	each(p.counter(FleetTotal, "A counter's sum over the final answers, partial ones included."), 0, isCounter, "")
+	each(p.counter(ObservationsTotal, "The number of a metric's values in the final answers, partial ones included."), 0, isSpread, "")
+	each(p.counter(FoldedTotal, "The most that folding may have taken from a total."), 1, isFolded, "")
 	each(p.counter("peerstat_incomplete_total", "The sum over those answers of the nodes that lost some of a metric's input."), 0, isIncomplete, "")
 	each(p.byLimit("peerstat_observations_undecided_total", "A histogram's values between the bounds nearest to le, which may be on either side of it."), 0, isUndecided, "")
 	for bound, f := range []*family{
 		p.byLimit("peerstat_observations_above_total", "At least this many of those values were above le."),
 		p.byLimit("peerstat_observations_maybe_above_total", "At most this many of those values were above le."),
 	} {
-		for i, le := range t.query.Limits {
+		for i, le := range limits {
 			each(f, firstLimit+2*i+bound, isSpread, numberLabel("le", le))
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"peerstat/internal/agent"
 	"peerstat/internal/figures/query"
 	"peerstat/internal/figures/summary"
+	"peerstat/internal/figures/total"
 	"peerstat/internal/protocol/series"
 )
 
@@ -50,11 +51,19 @@ func (v *View) Refill(ctx context.Context) {
 
 // Regions returns every expected region of an epoch's answer, sorted by name.
 func (v *View) Regions(epoch int64) []api.Region {
-	var regions []api.Region
-	if a := v.agent.Answer(epoch); a.Total != nil {
-		for _, r := range a.Total.Regions() {
-			regions = append(regions, region(r))
-		}
+	return RegionsOf(agent.Result{Answer: v.agent.Answer(epoch)})
+}
+
+// RegionsOf returns the counts of nodes that an answer or a window has for each region, sorted by name.
+func RegionsOf(r agent.Result) (regions []api.Region) {
+	var rows []total.Region
+	if r.Window != nil {
+		rows = r.Window.Regions
+	} else if r.Total != nil {
+		rows = r.Total.Regions()
+	}
+	for _, row := range rows {
+		regions = append(regions, region(row))
 	}
 	return regions
 }

@@ -121,8 +121,8 @@ func isCrowded(headline *summary.Summary, kind summary.Kind) bool {
 	return plain > kind.HeadlineLimit()/2
 }
 
-// labelNames returns the names of the labels that any series of m has.
-func labelNames(m *summary.Metric) map[string]bool {
+// LabelNames returns the names of the labels that any series of m has.
+func LabelNames(m *summary.Metric) map[string]bool {
 	labels := map[string]bool{}
 	for i := range m.Series {
 		for name := range m.Series[i].Labels.All() {
@@ -141,7 +141,7 @@ func (c *catalog) add(m *summary.Metric) {
 	if _, listed := names[m.Name]; listed || names == nil {
 		return
 	}
-	labels, bytes := labelNames(m), 2*entryCost+textSize(m.Name)
+	labels, bytes := LabelNames(m), 2*entryCost+textSize(m.Name)
 	for name := range labels {
 		bytes += entryCost + textSize(name)
 	}

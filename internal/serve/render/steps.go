@@ -28,23 +28,31 @@ func (v *View) ReadSteps(ctx context.Context, q query.Query, each func(Page) err
 		length := v.agent.Latest().Length
 		from = max(from, (time.Duration(min(*q.After+1, int64(to/length)+1)) * length).Truncate(q.Step))
 	}
-	fetched := q
-	fetched.ByRegion = v.needsRegions(ctx, q)
+	if err != nil {
+		return err
+	}
+	return v.readSteps(ctx, q, from, to, func(step reading) error {
+		page, err := v.render(ctx, step, q)
+		if err != nil {
+			return err
+		}
+		defer page.Release()
+		return each(page)
+	})
+}
+
+func (v *View) readSteps(ctx context.Context, q query.Query, from, to time.Duration, each func(reading) error) (err error) {
+	q.ByRegion = v.needsRegions(ctx, q)
 	for batch := firstBatch; err == nil && from < to; {
 		span, largest := min(time.Duration(batch)*q.Step, to-from), 0
 		from += span
-		ask := agent.Ask{Metrics: q.Candidates(), Labels: q.Labels(), End: from, Window: span, Step: q.Step, ByRegion: fetched.ByRegion, Once: true}
-		err = v.gatherAndUse(ctx, fetched, ask, agent.Answer{}, settledCost, func(r reading) error {
+		ask := agent.Ask{Metrics: q.Candidates(), Labels: q.Labels(), End: from, Window: span, Step: q.Step, ByRegion: q.ByRegion, Once: true}
+		err = v.gatherAndUse(ctx, q, ask, agent.Answer{}, settledCost, func(r reading) error {
 			if r.Reason != "" {
 				return &UnavailableError{r.Answer, r.Reason}
 			}
 			for _, step := range r.Steps {
-				page, err := v.render(ctx, reading{Result: step, claimed: r.claimed}, q)
-				if err != nil {
-					return err
-				}
-				err = each(page)
-				if page.Release(); err != nil {
+				if err := each(reading{Result: step, claimed: r.claimed}); err != nil {
 					return err
 				}
 				largest = max(largest, sizeOf(step))

@@ -56,7 +56,7 @@ func (d *doubts) absentLabels(m *summary.Metric, named []string) (absent []strin
 	for _, label := range absent {
 		d.lacking[label] = append(d.lacking[label], m.Name)
 	}
-	maps.Copy(d.labels, labelNames(m))
+	maps.Copy(d.labels, LabelNames(m))
 	return absent
 }
 

@@ -1,0 +1,59 @@
+package promquery
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/prometheus/prometheus/util/annotations"
+)
+
+// A doubt is a reason why a result may not be what it seems.
+type doubt string
+
+func (d doubt) Error() string { return string(d) }
+
+// Is makes the doubt that nearly every graph has an info, and not a warning.
+func (d doubt) Is(target error) bool { return d == byMinute && target == annotations.PromQLInfo }
+
+const (
+	partial    doubt = "some figures are partial: totals lack nodes or epochs, and other series are named peerstat_partial_*"
+	owed       doubt = "some nodes still owe their writes, so the figures may grow"
+	short      doubt = "some live answers lack nodes"
+	missing    doubt = "some epochs have no figures, and totals do not grow in them"
+	unfetched  doubt = "some figures could not be fetched, and are left out"
+	unsettled  doubt = "the settled view is out of reach, so the figures are this node's live answers"
+	folded     doubt = `there were too many series, so some are short or absent, and their readings may be under peerstat_group="other"`
+	incomplete doubt = "some nodes lost or doubt input"
+	dropped    doubt = "some metrics were dropped for lack of room"
+	byHour     doubt = "figures are kept by the hour: sums are spread evenly over it, and other figures are those of all of it"
+	byMinute   doubt = "figures are kept by the minute: sums are spread evenly over it, and other figures are those of all of it"
+	restarts   doubt = "totals count from 0 in each query, so use rate() or increase(): these hold the growth"
+)
+
+// notes has the first and the last epoch that each doubt applies to.
+type notes map[doubt]span
+
+func (n notes) add(d doubt, in span) {
+	if in.epochs() == 0 {
+		return
+	}
+	if before, known := n[d]; known {
+		in = span{min(in.first, before.first), max(in.last, before.last)}
+	}
+	n[d] = in
+}
+
+func (n notes) annotations(c calendar) (all annotations.Annotations) {
+	stamp := func(epoch int64) string { return time.UnixMilli(c.closeOf(epoch)).UTC().Format(time.RFC3339) }
+	for d, in := range n {
+		all.Add(fmt.Errorf("%w (between %s and %s)", d, stamp(in.first-1), stamp(in.last)))
+	}
+	return all
+}
+
+// Unfetched reports whether a result lacks figures that exist and were out of reach.
+func Unfetched(notes annotations.Annotations) bool {
+	return slices.ContainsFunc(notes.AsErrors(), func(err error) bool { return errors.Is(err, unfetched) })
+}

@@ -1,0 +1,137 @@
+package promquery
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"peerstat/internal/agent"
+	"peerstat/internal/figures/query"
+	"peerstat/internal/protocol/recall"
+	"peerstat/internal/protocol/settle"
+	"peerstat/internal/serve/render"
+)
+
+var errNotLive = badRequestError{errors.New("live answers reach back only an hour")}
+
+func neededBy(selections []*selection) span {
+	all := span{0, -1}
+	for _, s := range selections {
+		switch {
+		case all.epochs() == 0:
+			all = s.needed
+		case s.needed.epochs() > 0:
+			all = span{min(all.first, s.needed.first), max(all.last, s.needed.last)}
+		}
+	}
+	return all
+}
+
+// oldestLive returns the first epoch that may have a live answer.
+func (q *querier) oldestLive() int64 { return q.newest - recall.Kept(q.Length) }
+
+// read fills rows, in order. Whole minutes come from the settled view, and then live answers fill in for it or refine it.
+func (q *querier) read(ctx context.Context) error {
+	needed := neededBy(q.selections)
+	beyondLive := needed.first < q.oldestLive()-freshEpochs
+	switch {
+	case needed.epochs() == 0:
+		return nil
+	case q.live && beyondLive:
+		return errNotLive
+	case !q.live:
+		if err := q.readSettled(ctx, needed); isUnavailable(err) && !beyondLive {
+			q.notes.add(unsettled, needed)
+		} else if err != nil {
+			return cmp.Or(ctx.Err(), err)
+		}
+	}
+	failures, err := q.readLive(ctx, needed)
+	if err != nil {
+		return err
+	}
+	slices.SortFunc(q.rows, func(a, b *row) int { return cmp.Compare(a.first, b.first) })
+	for _, s := range q.selections {
+		hasRows := slices.ContainsFunc(q.rows, func(r *row) bool { return r.shares[s] != nil })
+		for epoch, err := range failures {
+			if !s.uses(span{epoch, epoch}) {
+				continue
+			}
+			if !hasRows {
+				return fmt.Errorf("epoch %d: %w", epoch, err)
+			}
+			q.notes.add(unfetched, span{epoch, epoch})
+		}
+	}
+	return nil
+}
+
+func isUnavailable(err error) bool {
+	_, is := errors.AsType[*render.UnavailableError](err)
+	return is
+}
+
+// fetchFor returns one read that has what several selections need, so that they see the same figures.
+func fetchFor(selections []*selection, settled bool) query.Query {
+	q := query.Query{Metrics: noMetric}
+	for _, s := range selections {
+		q = s.widen(q, settled)
+	}
+	if len(q.Metrics) > len(noMetric) {
+		q.Metrics = q.Metrics[len(noMetric):]
+	}
+	return q
+}
+
+func (q *querier) those(pass func(*selection) bool) []*selection {
+	return slices.DeleteFunc(slices.Clone(q.selections), func(s *selection) bool { return !pass(s) })
+}
+
+// readSettled reads the minutes before the newest epoch's, or their hours where no more is kept.
+func (q *querier) readSettled(ctx context.Context, needed span) error {
+	const hour = 60
+	now := q.MinuteOf(q.newest)
+	from, to := max(q.MinuteOf(needed.first), now-int64(query.MaxWindow/time.Minute)), min(q.MinuteOf(needed.last)+1, now)
+	// The margin is for minutes that expire while the query runs.
+	byMinuteFrom := (q.MinuteOf(q.newest+freshEpochs+1) + 2 - int64(settle.MinutesFor/time.Minute) + hour - 1) / hour * hour
+	if from < byMinuteFrom {
+		if err := q.readSteps(ctx, from/hour*hour, min((to+hour-1)/hour*hour, byMinuteFrom), hour); err != nil {
+			return err
+		}
+	}
+	return q.readSteps(ctx, max(from, byMinuteFrom), to, 1)
+}
+
+// readSteps reads the rows of so many minutes each, in runs that the same selections need.
+func (q *querier) readSteps(ctx context.Context, from, to, step int64) error {
+	needing := func(minute int64) []*selection {
+		return q.those(func(s *selection) bool {
+			return s.needed.epochs() > 0 && q.MinuteOf(s.needed.first) < minute+step && minute <= q.MinuteOf(s.needed.last)
+		})
+	}
+	for end := from; from < to; from = end {
+		selections := needing(from)
+		for end < to && slices.Equal(needing(end), selections) {
+			end += step
+		}
+		if len(selections) == 0 {
+			continue
+		}
+		ask := fetchFor(selections, true)
+		if ask.Step = time.Duration(step) * time.Minute; q.listing {
+			ask.Step = time.Duration(end-from) * time.Minute
+		}
+		err := q.view.UseSteps(ctx, ask, time.Duration(from)*time.Minute, time.Duration(end)*time.Minute, func(figures agent.Result) error {
+			r, err := q.newRow(ctx, figures, selections)
+			q.rows = append(q.rows, r)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

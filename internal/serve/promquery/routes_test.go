@@ -1,0 +1,105 @@
+package promquery
+
+import (
+	"context"
+	"net/http"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"peerstat/internal/host/budget"
+	"peerstat/internal/serve/render"
+	"peerstat/internal/testtool"
+)
+
+func TestSeriesAndLabelsAreListed(t *testing.T) {
+	s := newScript(t, steady)
+	for _, c := range []struct{ route, match, want string }{
+		{"labels", "", `["__name__","kind","metric","region","service_name","status"]`},
+		{"labels", "peerstat_answer_counted_nodes", `["__name__"]`},
+		{"label/metric/values", "", `["requests"]`},
+		{"label/region/values", "", `["fra","sin"]`},
+		{"label/service_name/values", "", `["web"]`},
+		{"label/status/values", counter, `["200","500"]`},
+		{"label/region/values", `peerstat_fleet_total{status="500"}`, `["sin"]`},
+		{"label/none/values", "", `[]`},
+		{"label/__name__/values", `{status="500"}`, `["peerstat_fleet_per_second","peerstat_fleet_sum_in_epoch","peerstat_fleet_total"]`},
+		{"series", `peerstat_fleet_total{status="500"}`,
+			`[{"__name__":"peerstat_fleet_total","metric":"requests","region":"sin","service_name":"web","status":"500"}]`},
+	} {
+		pairs := []string{"start", stamp(now.Add(-5 * time.Minute)), "end", stamp(now)}
+		if c.match != "" {
+			pairs = append(pairs, "match[]", c.match)
+		}
+		if r := s.get(c.route, pairs...); string(r.Data) != c.want || r.Warnings != nil {
+			t.Errorf("%s of %s is %s, want %s: %q %s", c.route, c.match, r.Data, c.want, r.Warnings, r.Error)
+		}
+	}
+	if r := s.get("metadata", "metric", "peerstat_fleet_total"); !strings.HasPrefix(string(r.Data), `{"peerstat_fleet_total":[{"type":"counter","help":"A counter`) {
+		t.Errorf("the metadata is %s", r.Data)
+	}
+	if r := s.get("query", "query", "peerstat_fleet_per_second", "time", stamp(now), "limit", "1"); strings.Count(string(r.Data), "status") != 1 || len(r.Warnings) != 1 {
+		t.Errorf("with a limit the result is %s, with the warnings %q", r.Data, r.Warnings)
+	}
+}
+
+func TestTheVersionIsThatOfTheEngine(t *testing.T) {
+	modules, err := os.ReadFile("../../../go.mod")
+	testtool.Must(t, err)
+	if want := "github.com/prometheus/prometheus v0." + strings.Replace(version, ".", "", 1) + "\n"; !strings.Contains(string(modules), want) {
+		t.Errorf("go.mod lacks %s", want)
+	}
+}
+
+func TestBadAndOversizedRequestsAreRefused(t *testing.T) {
+	s := newScript(t, steady)
+	instant := func(query string) []string { return []string{"query", "time", stamp(now), "query", query} }
+	doubled := "vector(1)"
+	for range 40 {
+		doubled = `label_join(` + doubled + `, "a", "x", "a", "a")`
+	}
+	for want, c := range map[string]struct {
+		code int
+		args []string
+	}{
+		"parse error":          {400, instant(`sum(`)},
+		"longer than 16 KiB":   {400, instant(strings.Repeat("(", 20_000))},
+		"it is too large":      {400, instant(`x{a=~ # a comment` + "\n" + `"` + strings.Repeat("a{1000}", 60) + `"}`)},
+		"Unicode classes":      {400, instant(`label_replace(x, "a", "", "a", "` + strings.Repeat(`\\pL`, 100) + `")`)},
+		"up to 64 values":      {400, instant(doubled)},
+		"a span of up to 35d":  {400, instant(`peerstat_fleet_max{__window__="1y"}`)},
+		"takes only =":         {400, instant(`peerstat_fleet_max{__merge__!="a"}`)},
+		"subqueries have over": {422, instant(`max_over_time(vector(1)[30d:1ms])`)},
+		"over 16 MiB":          {422, instant(`max_over_time(peerstat_answer_epoch[10m:1ms])`)},
+		`"time"`:               {400, []string{"query", "query", "1", "time", "NaN"}},
+		`"timeout"`:            {400, []string{"query", "query", "1", "timeout", "-1"}},
+		`"limit"`:              {400, []string{"labels", "limit", "-1"}},
+		`"match[]"`:            {400, []string{"series"}},
+		`"step": write`:        {400, []string{"query_range", "query", "1", "start", "0", "end", "1", "step", "0"}},
+		"11,000 steps":         {400, []string{"query_range", "query", "1", "start", "0", "end", "20000", "step", "1"}},
+		"before start":         {400, []string{"query_range", "query", "1", "start", "9", "end", "1", "step", "1"}},
+		"no such route":        {404, []string{"admin/tsdb/delete_series"}},
+	} {
+		if r := s.get(c.args[0], c.args[1:]...); r.Code != c.code || !strings.Contains(r.Error, want) {
+			t.Errorf("%.100q gives %d %q, want %d %q", c.args, r.Code, r.Error, c.code, want)
+		}
+	}
+}
+
+func TestALargeQueryWaitsForTheAgentsMemoryAndGivesItBack(t *testing.T) {
+	s := newScript(t, steady)
+	const large = `count_over_time(vector(1)[1d:1s])`
+	others := s.view.Memory.For(budget.Reading)
+	testtool.Must(t, others.Grow(t.Context(), render.SharedBytes))
+	if r := s.get("query", "query", large, "timeout", "50ms"); r.Code != http.StatusServiceUnavailable || r.ErrorType != "timeout" {
+		t.Errorf("with no memory free it gives %+v", r)
+	}
+	s.want(now, `peerstat_answer_counted_nodes`, `2`)
+	others.Keep(1)
+	s.want(now, large, `86400`)
+
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	testtool.Must(t, s.view.Memory.For(budget.Reading).Grow(ctx, render.SharedBytes-1))
+}

@@ -1,0 +1,177 @@
+package promquery
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/storage"
+
+	"peerstat/internal/figures/query"
+	"peerstat/internal/serve/prom"
+)
+
+// A selection is the series that one selector has in one section of the page.
+type selection struct {
+	*selector
+	*querier
+	section prom.Section
+	// hasMetrics is unset if its families only count nodes or epochs.
+	hasMetrics bool
+
+	// The engine looks at it at these times, and from each over a range of so many milliseconds, or none.
+	times times
+	width int64
+	// caller is the function that takes the range.
+	caller string
+	// needed is the epochs that its samples are made from.
+	needed span
+
+	// known has each family that passes, and in it the place in series of each text of labels that has been seen, or skipped.
+	known  map[string]map[string]int
+	series []labels.Labels
+	// sampled is those of them that have samples, once the rows are read.
+	sampled []storage.Series
+}
+
+const skipped = -1
+
+func (s *selection) isCounter() bool { return s.section == prom.Growth }
+
+// byGrowth reports whether the engine needs only the counters' values at the two ends of each range.
+func (s *selection) byGrowth() bool { return s.isCounter() && s.width > 0 && isGrowth(s.caller) }
+
+// over returns the time that the figures of one sample are taken over, or 0 for an epoch.
+func (s *selection) over() time.Duration {
+	switch s.section {
+	case prom.Growth:
+		return 0
+	case prom.MinuteMax, prom.MinuteMean:
+		return time.Minute
+	case prom.Recent:
+		return prom.RecentWindow
+	default:
+		return s.window
+	}
+}
+
+// joins reports whether the figures of several rows are merged for a sample.
+func (s *selection) joins() bool {
+	return s.over() > 0 && !s.listing && s.section != prom.MinuteMax && s.section != prom.MinuteMean
+}
+
+// behind returns the epochs of the sample that ends with one.
+func (s *selection) behind(last int64) span {
+	return span{last + 1 - max(s.epochsIn(s.over()), 1), last}
+}
+
+// place works out which epochs are needed.
+func (s *selection) place() {
+	first, fresh := s.shown(s.times.first - s.width)
+	last, _ := s.shown(s.times.last)
+	switch {
+	case !fresh || s.times.count() == 0:
+		s.needed = span{last + 1, last}
+	case s.byGrowth():
+		ends := s.times.earlier(s.lag())
+		s.needed = span{s.At(wall(min(ends.first, s.closeOf(s.newest)) - s.width)), min(s.At(wall(ends.last-1)), s.newest)}
+	case s.width > 0:
+		s.needed = span{s.behind(first + 1).first, last}
+	case s.isCounter():
+		s.needed = span{first + 1 - s.epochsIn(lookback), last}
+	default:
+		s.needed = span{s.behind(first).first, last}
+	}
+}
+
+// lag returns how much earlier than the engine's the ranges of a rate are taken, so that they end on closes and are exact.
+// That can be done only if one lag suits them all.
+func (s *selection) lag() int64 {
+	if epoch, fresh := s.shown(s.times.first); s.times.count() == 1 && fresh {
+		return s.times.first - s.closeOf(epoch)
+	}
+	if wall(s.times.step)%s.Length == 0 {
+		return s.times.first - s.closeOf(s.ended(s.times.first))
+	}
+	return 0
+}
+
+// uses reports whether any sample is made from some epochs.
+func (s *selection) uses(in span) bool {
+	switch {
+	case !s.needed.overlaps(in):
+		return false
+	case s.listing || s.isCounter():
+		return true
+	}
+	last := in.last + s.behind(0).epochs() - 1
+	if last >= s.newest {
+		last = s.newest + freshEpochs
+	}
+	return s.times.anyIn(s.closeOf(in.first), s.closeOf(last+1)+s.width)
+}
+
+// cuts reports whether any sample is made from only a part of some epochs.
+func (s *selection) cuts(in span) bool {
+	inside := func(t times) bool { return t.anyIn(s.closeOf(in.first), s.closeOf(in.last)) }
+	switch {
+	case s.listing || in.epochs() < 2 || !s.uses(in):
+		return false
+	case s.byGrowth():
+		ends := s.times.earlier(s.lag())
+		return inside(ends) || inside(ends.earlier(s.width))
+	case s.width > 0:
+		return true
+	case s.isCounter():
+		return inside(s.times)
+	}
+	first := s.behind(s.needed.last).first // The newest epoch is shown for longer than others.
+	return inside(s.times) || inside(s.times.earlier(s.closeOf(s.behind(0).epochs()-1))) || in.first < first && first <= in.last
+}
+
+// keeps reports whether the series have one of their writers' labels.
+func (s *selection) keeps(label string) bool {
+	addsUp := s.isCounter() || s.section == prom.Sums
+	switch {
+	case slices.Contains(s.merged, label):
+		return false
+	case slices.Contains(s.named, label):
+		return true
+	case addsUp && (!s.summed || slices.Contains(s.named, prom.GroupLabel)):
+		return true
+	}
+	return s.all && !slices.Contains(s.without, label)
+}
+
+func (s *selection) byRegion() bool {
+	return s.hasMetrics && slices.Contains(s.named, regionLabel) && !slices.Contains(s.merged, regionLabel)
+}
+
+// widen has a read fetch what the selection needs too. Its Metrics must not be empty at first, since none is all.
+func (s *selection) widen(q query.Query, settled bool) query.Query {
+	if !s.hasMetrics {
+		// Only a breakdown counts the nodes of each region in the settled view.
+		for name := range s.known {
+			q.ByRegion = q.ByRegion || (settled || s.joins()) && !s.listing && strings.Contains(name, "_region_")
+		}
+		return q
+	}
+	if names := s.metrics(); names == nil || q.Metrics == nil {
+		q.Metrics = nil
+	} else {
+		q.Metrics = slices.Concat(q.Metrics, names)
+	}
+	q.ByRegion = q.ByRegion || s.byRegion() || len(s.regions) > 0
+	q.AllLabels = q.AllLabels || s.keeps(noLabel)
+	for _, label := range s.named {
+		if !isOwn(label) {
+			// An underscore may stand for any sign in the name that was written.
+			q.By, q.AllLabels = append(slices.Clip(q.By), label), q.AllLabels || strings.Contains(label, "_")
+		}
+	}
+	return q
+}
+
+// noLabel is no label's name.
+const noLabel = "\x00"

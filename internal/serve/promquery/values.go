@@ -1,0 +1,231 @@
+package promquery
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+
+	"peerstat/api"
+	"peerstat/internal/agent"
+	"peerstat/internal/figures/query"
+	"peerstat/internal/figures/summary"
+	"peerstat/internal/protocol/past"
+	"peerstat/internal/serve/prom"
+	"peerstat/internal/serve/render"
+)
+
+// What a query keeps for each row of each selection, and for each series besides its labels.
+const shareBytes, seriesBytes = 300, 200
+
+// A row is what a query keeps of the figures of an epoch, a minute or an hour.
+type row struct {
+	span
+	// answered is how many of its epochs count any node, and counted the fewest that one of those does.
+	answered, counted int
+	// amounts has each selected counter's sum, and the number of readings of other metrics.
+	amounts map[summary.Key]float64
+	shares  map[*selection]*share
+}
+
+// A share is what one selection has of some epochs.
+type share struct {
+	span
+	status api.AnswerStatus
+	// values go by the places of the selection's series. Those that are NaN or past the end are absent.
+	values []float64
+	doubts []doubt
+	// If the selection joins rows, it keeps their figures instead.
+	figures *past.Figures
+	answer  *agent.Answer
+}
+
+func (s *share) value(place int) float64 {
+	if place < 0 || place >= len(s.values) {
+		return math.NaN()
+	}
+	return s.values[place]
+}
+
+func (s *share) set(place int, v float64) {
+	for place >= len(s.values) {
+		s.values = append(s.values, math.NaN())
+	}
+	s.values[place] = v
+}
+
+func (s *share) doubtIf(holds bool, d doubt) {
+	if holds && !slices.Contains(s.doubts, d) {
+		s.doubts = append(s.doubts, d)
+	}
+}
+
+func spanOf(r agent.Result) span {
+	if r.Window != nil {
+		return span{r.Window.FirstEpoch, r.Epoch}
+	}
+	return span{r.Epoch, r.Epoch}
+}
+
+func (q *querier) newRow(ctx context.Context, figures agent.Result, selections []*selection) (r *row, err error) {
+	r = &row{span: spanOf(figures), amounts: map[summary.Key]float64{}, shares: map[*selection]*share{}}
+	if w := figures.Window; w != nil {
+		r.answered, r.counted = w.Epochs-w.MissingEpochs, w.Counted
+	}
+	for _, s := range selections {
+		metrics := s.metricsOf(figures)
+		if minute := q.MinuteOf(r.first); r.last >= q.oldestLive() && s.uses(q.minutes(minute, minute+1)) {
+			for _, m := range metrics {
+				r.amounts[m.Key] = amountOf(m.Kind, &m.Figures)
+			}
+		}
+		switch {
+		case !s.uses(r.span) || figures.Total == nil && (s.section != prom.State || s.joins()):
+		case s.joins():
+			r.shares[s], err = s.keep(ctx, figures, metrics)
+		default:
+			r.shares[s], err = s.valuesOf(ctx, figures, metrics)
+		}
+		if err != nil {
+			return r, err
+		}
+	}
+	return r, q.charge(ctx, 64*len(r.amounts))
+}
+
+func amountOf(kind summary.Kind, f *summary.Figures) float64 {
+	if kind == summary.Counter {
+		return f.Sum()
+	}
+	return float64(f.Count())
+}
+
+func (s *selection) metricsOf(r agent.Result) (metrics []*summary.Metric) {
+	for m := range r.Figures.Metrics() {
+		if s.hasMetrics && s.passes(metricLabel, m.Name) && (s.isCounter() || s.passes(kindLabel, m.Kind.String())) {
+			metrics = append(metrics, m)
+		}
+	}
+	return metrics
+}
+
+// valuesOf returns the values that the selection's series have in some figures, whose metrics these are.
+func (s *selection) valuesOf(ctx context.Context, r agent.Result, metrics []*summary.Metric) (*share, error) {
+	q := s.queryOf(r, metrics)
+	a, err := render.Build(ctx, r, q)
+	if err != nil {
+		return nil, err
+	}
+	out := &share{span: spanOf(r), status: a.Status, values: make([]float64, 0, len(s.series))}
+	subject := prom.Subject{Answer: a, Query: q, Share: 1}
+	if !s.listing {
+		subject.Share = min(float64(s.behind(0).epochs())/float64(out.epochs()), 1)
+	}
+	if s.section == prom.State {
+		subject.Regions = render.RegionsOf(r)
+	}
+	bytes := shareBytes
+	if a.Status != api.NotConverged || s.section == prom.State {
+		prom.Visit(s.section, subject, func(f prom.Family) func(string, float64) {
+			if s.known[f.Name] == nil {
+				return nil
+			}
+			return func(text string, v float64) {
+				if place := s.placeOf(f.Name, text, &bytes); place != skipped {
+					out.set(place, v)
+				}
+			}
+		})
+	}
+	if s.section != prom.State {
+		out.judge(a, metrics)
+		out.doubtIf(prom.IsFolded(a, q), folded)
+	}
+	return out, s.charge(ctx, bytes+8*cap(out.values))
+}
+
+func (s *share) judge(a api.Answer, metrics []*summary.Metric) {
+	s.doubtIf(a.Status == api.Partial, partial)
+	s.doubtIf(a.Window != nil && a.Window.Owed > 0, owed)
+	s.doubtIf(a.Window == nil && a.Status == api.Converged && a.Covered() < a.Expected, short)
+	s.doubtIf(a.Dropped != nil, dropped)
+	s.doubtIf(a.Incomplete > 0 || slices.ContainsFunc(metrics, func(m *summary.Metric) bool { return m.Incomplete > 0 || m.HasSharedSender() }), incomplete)
+}
+
+// queryOf returns the parameters of the page that has the selection's series of some metrics.
+func (s *selection) queryOf(r agent.Result, metrics []*summary.Metric) query.Query {
+	q := query.Query{Metrics: noMetric, Window: s.window, ByRegion: s.byRegion(), Quantiles: s.quantiles, Limits: s.limits}
+	if s.hasMetrics {
+		q.Regions = s.regions
+	}
+	if s.isCounter() || s.section == prom.Sums {
+		q.Quantiles = nil
+	}
+	has, mixed := map[string]bool{}, false
+	for _, m := range metrics {
+		q.Metrics, mixed = append(slices.Clip(q.Metrics), m.Name), mixed || m.MixedUnits(nil) != nil
+		maps.Copy(has, render.LabelNames(m))
+		for _, region := range r.Regions { // Each is folded by itself.
+			if part, _ := region.Figures.Metric(m.Kind, m.Name); part != nil && q.ByRegion {
+				maps.Copy(has, render.LabelNames(part))
+			}
+		}
+	}
+	// Of names that clash once they are mended, one that needs no mending keeps its own.
+	written := slices.SortedFunc(maps.Keys(has), func(a, b string) int { return cmp.Or(mending(a)-mending(b), cmp.Compare(a, b)) })
+	shown := prom.LabelNames(written)
+	for i, name := range written {
+		if s.keeps(shown[i]) || mixed && name == summary.UnitLabel {
+			q.By = append(q.By, name)
+		}
+	}
+	for _, m := range s.users {
+		at := slices.Index(shown, m.Label)
+		if m.Label = noLabel; at >= 0 {
+			m.Label = written[at]
+		}
+		q.Match = append(q.Match, m)
+	}
+	return q
+}
+
+func mending(label string) int {
+	if prom.LabelNames([]string{label})[0] == label {
+		return 0
+	}
+	return 1
+}
+
+// placeOf returns the place of one of a family's series, or skipped. It adds to bytes what a new one takes.
+func (s *selection) placeOf(family, text string, bytes *int) int {
+	place, known := s.known[family][text]
+	if !known {
+		place = skipped
+		if series := labels.FromStrings(append(prom.Pairs(text), model.MetricNameLabel, family)...); s.admits(series) {
+			place, s.series = len(s.series), append(s.series, series)
+		}
+		s.known[family][text] = place
+		*bytes += seriesBytes + 2*len(text)
+	}
+	return place
+}
+
+func (s *selection) admits(series labels.Labels) bool {
+	group := series.Get(prom.GroupLabel)
+	for _, m := range s.own {
+		if !m.Matches(series.Get(m.Name)) && (m.Name != prom.GroupLabel || group != prom.Unlisted) {
+			return false
+		}
+	}
+	// The other matchers have chosen the readings already. But a metric of which none passes still has a series without labels.
+	for _, m := range s.users {
+		if group == "" && s.keeps(m.Label) && !m.Matches(series.Get(m.Label)) {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,49 @@
+package render
+
+import (
+	"context"
+	"time"
+
+	"peerstat/api"
+	"peerstat/internal/agent"
+	"peerstat/internal/figures/query"
+	"peerstat/internal/protocol/series"
+)
+
+// These are for a reader that makes several answers of the same figures. The figures' memory is set aside only during each call of use.
+
+// UseEpoch calls use with the figures of q's epoch. Its error is that call's, or one that Read may return.
+func (v *View) UseEpoch(ctx context.Context, q query.Query, use func(agent.Result) error) error {
+	if a := v.Headline(q); a.Total != nil && !q.MayNeedRegions() {
+		if r := held(a, q.Candidates()); series.InHeadline(r.Figures.Summaries[0], r.Figures.Selected) {
+			return use(r)
+		}
+	}
+	return v.read(ctx, q, func(r reading) error {
+		switch {
+		case r.Total == nil:
+			return Unavailable(r.Answer)
+		case fewestCounted(r.Figures) == 0:
+			return &UnavailableError{r.Answer, fromNoNode}
+		}
+		return use(r.Result)
+	})
+}
+
+// UseSteps calls use with the settled figures of each q.Step that has any, between two whole minutes counted from 1970.
+func (v *View) UseSteps(ctx context.Context, q query.Query, from, to time.Duration, use func(agent.Result) error) error {
+	q.Window = to - from
+	return v.readSteps(ctx, q, from, to, func(step reading) error { return use(step.Result) })
+}
+
+// Build returns the answer that q makes of some figures.
+func Build(ctx context.Context, r agent.Result, q query.Query) (api.Answer, error) {
+	if r.Total == nil {
+		return head(r.Answer), nil
+	}
+	answer, _, err := build(ctx, reading{Result: r}, q)
+	return answer, err
+}
+
+// Unavailable returns why an answer has no figures.
+func Unavailable(a agent.Answer) error { return &UnavailableError{a, a.Reason} }
