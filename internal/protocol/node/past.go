@@ -61,7 +61,7 @@ func (n *Node) readWindow(r *read, span recall.Span, then func(past.Figures)) {
 // readMinutes finishes a read of whole minutes, which needs no live answer.
 func (n *Node) readMinutes(r *read) {
 	n.striping.again = true
-	end := int64(r.ask.End / time.Minute)
+	end, began := int64(r.ask.End/time.Minute), n.now.Wall
 	switch span := n.past.Until(end, r.ask.Window); {
 	case span.Last >= n.calendar.open || !n.trusted():
 		r.done(Result{Answer: n.noAnswer(span.Last)}, nil)
@@ -71,7 +71,7 @@ func (n *Node) readMinutes(r *read) {
 			n.past.AllowForTheAway(steps, func() {
 				var all Result
 				for _, f := range steps {
-					all.Steps = append(all.Steps, windowResult(r.ask, n.answerOver(f), f))
+					all.Steps = append(all.Steps, windowResult(r.ask, n.answerOver(f, began), f))
 				}
 				r.done(all, err)
 			})
@@ -81,7 +81,7 @@ func (n *Node) readMinutes(r *read) {
 	default:
 		n.readWindow(r, span, func(f past.Figures) {
 			one := []past.Figures{f}
-			if finish := func() { r.done(windowResult(r.ask, n.answerOver(f), one[0]), nil) }; r.ask.Live {
+			if finish := func() { r.done(windowResult(r.ask, n.answerOver(f, began), one[0]), nil) }; r.ask.Live {
 				finish()
 			} else {
 				n.past.AllowForTheAway(one, finish)
@@ -91,10 +91,11 @@ func (n *Node) readMinutes(r *read) {
 }
 
 // answerOver stands for the last answer of a window of whole minutes. It has the doubts of the node's latest.
-func (n *Node) answerOver(f past.Figures) Answer {
+// It is final only if the read began after its deadline, since the figures may be as old as that.
+func (n *Node) answerOver(f past.Figures, began time.Duration) Answer {
 	epoch, latest := f.FirstEpoch+int64(f.Epochs)-1, n.latest()
 	return Answer{
-		Epoch: epoch, Final: n.now.Wall >= n.epochs.Deadline(epoch), Expected: f.Expected, UnreachedSeeds: latest.UnreachedSeeds, Doubt: latest.Doubt,
+		Epoch: epoch, Final: began >= n.epochs.Deadline(epoch), Expected: f.Expected, UnreachedSeeds: latest.UnreachedSeeds, Doubt: latest.Doubt,
 		Total: total.New(&summary.Summary{Head: summary.Head{Epoch: epoch, Prefix: ident.Fleet, Counted: f.Counted}}, nil),
 	}
 }

@@ -23,12 +23,7 @@ func TestAWindowTakesFromEachHeadlineWhatThatHolds(t *testing.T) {
 		}
 		return 3
 	}
-	for epoch := int64(plain - 2); epoch < plain; epoch++ { // A strained node's stripes close 0.3 s after its headline.
-		f.after(epoch, -100*time.Millisecond)
-		f.Pause(victim)
-		f.after(epoch, 100*time.Millisecond)
-		f.Resume(victim)
-	}
+	f.strain(victim, plain)
 	f.after(plain, -second)
 	for _, m := range f.all { // Another metric keeps the stripes in use.
 		f.With(m, func(n *node.Node, now clock.Time) {
@@ -57,4 +52,42 @@ func TestAWindowTakesFromEachHeadlineWhatThatHolds(t *testing.T) {
 	}
 	f.after(plain+9, 3*second) // Its minute has settled by now.
 	f.want(reader+1, plain+9, node.Ask{Window: 160 * second}, f.everyone(plain-6, plain+9))
+}
+
+// The read begins when the headline counts everyone and no stripe has come, so the minute seems whole.
+func TestAMinuteOwesTheNodesThatItsStripesLack(t *testing.T) {
+	t.Parallel()
+	const victim, reader = 5, 0
+	f := newFleet(t, scenario.Options{Seed: 1, Nodes: 12}, smallStripes)
+	last := f.minuteFrom(4) + 5
+	f.strain(victim, last)
+	f.after(last, 250*time.Millisecond)
+	f.Kill(victim)
+	for f.Answer(reader, last).Total == nil {
+		f.runTo(f.Now() + time.Millisecond)
+	}
+	ask := f.minutes(last-5, last, node.Ask{Metrics: []string{"hits2"}})
+	for _, when := range []string{"before the stripes have come", "at the deadline"} {
+		r, err := f.read(reader, 0, ask)
+		if err != nil || r.Window == nil {
+			t.Fatal(err, r.Reason)
+		}
+		if hits, _ := r.Figures.Metric(summary.Counter, "hits2"); f.Answer(reader, last).Total.Counted < len(f.all) || hits.Whole() == len(f.all) {
+			t.Fatal("the crash did not fall between the headline and the stripes")
+		}
+		if r.Window.Owed != 1 || !r.Window.Open {
+			t.Errorf("%s the window is %+v", when, r.Window)
+		}
+		f.runTo(f.s.Calendar().Deadline(last))
+	}
+}
+
+// strain has a machine run late at the two closes before an epoch's. That epoch's stripes then close 0.3 s after its headline.
+func (f *fleet) strain(machine int, before int64) {
+	for epoch := before - 2; epoch < before; epoch++ {
+		f.after(epoch, -100*time.Millisecond)
+		f.Pause(machine)
+		f.after(epoch, 100*time.Millisecond)
+		f.Resume(machine)
+	}
 }

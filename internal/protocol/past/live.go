@@ -34,7 +34,10 @@ func (p *Reader) readLive(window WindowAsk, in part, done func(Figures, error)) 
 		f := Figures{Window: windowOf(in.Span, had), Summaries: found.Summaries}
 		// A window may yet gain the epochs that are out of reach.
 		f.lostEpochs = len(had) < len(answers)
-		f.Owed, f.Open = in.owed, in.open || lacks || f.lostEpochs
+		if f.Owed = in.owed; !window.Live {
+			f.Owed += stripesLack(had, p.spanOf(p.wholeMinutes(in.Span)))
+		}
+		f.Open = in.open || lacks || f.lostEpochs || f.Owed > 0
 		if window.ByRegion {
 			f.ByRegion = found.ByRegion(window.Metrics)
 		}
@@ -45,6 +48,20 @@ func (p *Reader) readLive(window WindowAsk, in part, done func(Figures, error)) 
 			done(f, nil)
 		}
 	})
+}
+
+// stripesLack returns the node-epochs of a span that some answers count, and their shortest stripes do not.
+func stripesLack(answers []Answer, in recall.Span) (lack int64) {
+	for _, a := range answers {
+		fewest := a.Counted
+		for _, c := range a.Covers {
+			if c.Counted > 0 && in.First <= a.Epoch && a.Epoch <= in.Last {
+				fewest = min(fewest, c.Counted)
+			}
+		}
+		lack += int64(a.Counted - fewest)
+	}
+	return lack
 }
 
 func windowOf(in recall.Span, answers []Answer) Window {

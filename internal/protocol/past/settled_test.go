@@ -85,6 +85,27 @@ func TestACalmWindowIsFinalAtItsDeadlineAndStaysAsItIs(t *testing.T) {
 	f.want(0, first+23, node.Ask{Window: time.Minute}, f.everyone(first+18, first+23))
 }
 
+// Its figures are those of the moment at which it began, and those could still be revised.
+func TestAReadThatBeganBeforeTheDeadlineIsNotFinal(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, scenario.Options{Seed: 5, Nodes: 12, Layout: scenario.World}, smallStripes)
+	last := f.minuteFrom(4) + 5
+	ask, deadline := f.minutes(last-5, last, node.Ask{ByRegion: true}), f.s.Calendar().Deadline(last)
+	f.runTo(deadline - second)
+	heal := f.Cut(scenario.Nodes(0))
+	var early *node.Result
+	f.With(0, func(n *node.Node, now clock.Time) { n.Read(now, ask, func(r node.Result, _ error) { early = &r }) })
+	f.runTo(deadline + second/10)
+	heal()
+	f.runTo(deadline + 5*second)
+	if early == nil || early.Window == nil || early.Window.MissingEpochs > 0 || early.Final {
+		t.Errorf("the read has ended with %+v", early)
+	}
+	if r := f.want(0, 0, ask, f.everyone(last-5, last)); !r.Final {
+		t.Errorf("a later one has %+v, and is not final", r.Window)
+	}
+}
+
 func TestAWindowOutlastsAnEpochsHolders(t *testing.T) {
 	t.Parallel()
 	for name, before := range map[string]func(f *fleet, lost int64, reader int){

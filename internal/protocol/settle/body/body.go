@@ -42,12 +42,28 @@ type account struct {
 	owed int64
 	// sent is the node-epochs that have put metrics into each slice, and held those of them whose metrics are in this body.
 	sent, held [settle.Slices]int64
+	// sentSum and heldSum are checksums of those over a window's minutes. Where a view owes, a slice may be ahead of
+	// slice 0, and the counts alone would let that make up for a minute in which it is behind.
+	sentSum, heldSum [settle.Slices]uint32
 }
+
+// close gives the account of the period that starts with an epoch what only a window has.
+func (a *account) close(first, owed int64) {
+	factor := uint32(ident.Mix(uint64(first), 0, 0)) | 1
+	a.owed = owed
+	for i := range a.sent {
+		a.sentSum[i], a.heldSum[i] = uint32(a.sent[i])*factor, uint32(a.held[i])*factor
+	}
+}
+
+// matches reports whether a slice holds, in every minute, what this account of slice 0 says was sent.
+func (a account) matches(slice account, i int) bool { return a.sentSum[i] == slice.heldSum[i] }
 
 func (a *account) add(more account) {
 	a.owed += more.owed
 	for i := range a.sent {
 		a.sent[i], a.held[i] = a.sent[i]+more.sent[i], a.held[i]+more.held[i]
+		a.sentSum[i], a.heldSum[i] = a.sentSum[i]+more.sentSum[i], a.heldSum[i]+more.heldSum[i]
 	}
 }
 
@@ -151,14 +167,15 @@ func accounts(parts []*Body) *Body {
 // Bytes returns the encoding: a section of accounts, which may grow, and then the period or the window.
 func (b *Body) Bytes() []byte {
 	head := wire.AppendBytes(wire.AppendInt(wire.AppendBool(nil, b.window != nil), b.stripes), b.region)
-	encoded := wire.AppendBytes(nil, appendMarks(b.live.append(b.own.append(binary.AppendUvarint(head, b.groups))), b.marks))
+	head = b.own.append(binary.AppendUvarint(head, b.groups), b.window != nil)
+	encoded := wire.AppendBytes(nil, appendMarks(b.live.append(head, b.window != nil), b.marks))
 	if b.window != nil {
 		return b.window.Append(encoded)
 	}
 	return b.period.Append(encoded)
 }
 
-func (a account) append(b []byte) []byte {
+func (a account) append(b []byte, ofWindow bool) []byte {
 	mask := 0
 	for i := range a.sent {
 		if a.sent[i]+a.held[i] > 0 {
@@ -167,14 +184,18 @@ func (a account) append(b []byte) []byte {
 	}
 	b = wire.AppendInt(binary.AppendUvarint(b, uint64(a.owed)), mask)
 	for i := range a.sent {
-		if mask&(1<<i) != 0 {
-			b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(a.sent[i])), uint64(a.held[i]))
+		if mask&(1<<i) == 0 {
+			continue
+		}
+		b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(a.sent[i])), uint64(a.held[i]))
+		if ofWindow {
+			b = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(b, a.sentSum[i]), a.heldSum[i])
 		}
 	}
 	return b
 }
 
-func readAccount(r *wire.Reader) (a account) {
+func readAccount(r *wire.Reader, ofWindow bool) (a account) {
 	count := func() int64 {
 		n := r.Uvarint()
 		if n > math.MaxInt64>>12 {
@@ -184,8 +205,12 @@ func readAccount(r *wire.Reader) (a account) {
 	}
 	a.owed = count()
 	for i, mask := 0, r.Int(1<<settle.Slices-1); i < settle.Slices; i++ {
-		if mask&(1<<i) != 0 {
-			a.sent[i], a.held[i] = count(), count()
+		if mask&(1<<i) == 0 {
+			continue
+		}
+		a.sent[i], a.held[i] = count(), count()
+		if ofWindow {
+			a.sentSum[i], a.heldSum[i] = r.Uint32(), r.Uint32()
 		}
 	}
 	return a
@@ -196,7 +221,7 @@ func decodeHead(encoded []byte) (b *Body, isWindow bool, r *wire.Reader) {
 	r = wire.NewReader(encoded)
 	head := wire.NewReader(r.Bytes(len(encoded)))
 	isWindow = head.Bool()
-	b = &Body{stripes: head.Int(engine.MaxStripes), region: string(head.Bytes(ident.MaxName)), groups: head.Uvarint(), own: readAccount(head), live: readAccount(head)}
+	b = &Body{stripes: head.Int(engine.MaxStripes), region: string(head.Bytes(ident.MaxName)), groups: head.Uvarint(), own: readAccount(head, isWindow), live: readAccount(head, isWindow)}
 	if b.marks = readMarks(head); head.Err() != nil {
 		r.Fail("bad accounts")
 	}

@@ -143,6 +143,30 @@ func TestAWindowOwesWhateverAnySliceLacks(t *testing.T) {
 	}
 }
 
+// In the first minute the tree's errors have come ahead of their node's slice 0, and the answers are whole. In the second they are behind it.
+func TestASliceThatIsAheadInOneMinutePaysNoDebtOfAnother(t *testing.T) {
+	next := settle.Period{Start: minute.End(), Span: settle.Minute}
+	var ahead, behind shelves
+	ahead.addTree([]settle.Row{ownRow(0, minute)}, func(slice int) bool { return slice == errors })
+	ahead.addLive([]int{0, 1, 2}, func(engine.Lane) bool { return true })
+	behind.addTree([]settle.Row{ownRow(0, next), ownRow(1, next), ownRow(2, next)}, func(slice int) bool { return slice != errors })
+	var got body.Slices
+	for i := range got {
+		var rows []settle.Row
+		for p, s := range map[settle.Period]shelves{minute: ahead, next: behind} {
+			if s[i] != nil {
+				rows = append(rows, settle.Row{Key: settle.Key{Source: settle.Source{Level: settle.History}, Period: p}, Body: must(figures.Best(s[i], names))})
+			}
+		}
+		if rows != nil {
+			got[i] = must(body.Read(settle.Row{Body: must(figures.Over(rows, names))}, first, first+11))
+		}
+	}
+	if w, whole := got.Window(first, first+11, summary.SlicesOf(names)); whole || w.Owed == 0 {
+		t.Errorf("half of the errors are missing from %+v", w.Census)
+	}
+}
+
 func TestARowThatDoesNotFitIsOwedAndSpoilsNoOther(t *testing.T) {
 	misdated := ownRow(2, settle.Period{Start: 2 * start, Span: settle.Minute})
 	for _, bad := range [][]byte{misdated.Body, []byte("junk")} {

@@ -204,7 +204,8 @@ func (b *Body) closed(level settle.Level, first, last int64) (*Body, error) {
 func choose(first, last int64, own, live *Body) (*Body, error) {
 	s, err := summary.Settle(first, last, own.period, live.period)
 	best := &Body{window: s.Window, region: own.region, groups: own.groups, own: own.own, live: live.live, marks: own.marks}
-	best.own.owed, best.live.owed = s.OwnOwed, s.LiveOwed
+	best.own.close(first, s.OwnOwed)
+	best.live.close(first, s.LiveOwed)
 	return best, err
 }
 

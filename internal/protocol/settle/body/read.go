@@ -67,7 +67,11 @@ func (s Slices) Window(first, last int64, wanted []int) (w *summary.Window, whol
 		}
 		w = w.WithSlice(i, slice.window)
 		own, live := max(s[0].own.sent[i]-slice.own.held[i], 0), max(s[0].live.sent[i]-slice.live.held[i], 0)
-		least := min(s[0].own.owed+own, s[0].live.owed+live, s[0].window.Owed+own+live)
+		either := s[0].window.Owed + own + live
+		if !s[0].own.matches(slice.own, i) || !s[0].live.matches(slice.live, i) {
+			either = max(either, 1)
+		}
+		least := min(s[0].own.owed+own, s[0].live.owed+live, either)
 		owed, behind, settled = max(owed, least), max(behind, min(least-s[0].window.Owed, own+live)), settled && own == 0
 	}
 	if w.Owed = max(w.Owed, owed); behind > 0 && !summary.NearlyAll(w.Counted-int(min(behind, summary.MaxNodes)), w.Expected) {
