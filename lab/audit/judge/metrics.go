@@ -142,8 +142,13 @@ func (j *judge) compareOver(a *answer, b *body, covers []*cover, wanted func(nam
 }
 
 // stripeMayLack reports whether a stripe of labelled_counted nodes could be without every node that wrote the series asked for.
+// A window states that number only if it is below its counted, which may be another epoch's.
 func (j *judge) stripeMayLack(a *answer, covers []*cover, region, name string) bool {
-	if a.body.LabelledCounted == nil {
+	fewest := a.body.LabelledCounted
+	if fewest == nil && a.body.Window != nil {
+		fewest = &a.body.Counted
+	}
+	if fewest == nil {
 		return false
 	}
 	wrote := func(w *write) bool {
@@ -157,7 +162,7 @@ func (j *judge) stripeMayLack(a *answer, covers []*cover, region, name string) b
 				writers++
 			}
 		}
-		if writers > 0 && j.countable(c.epoch)-writers < *a.body.LabelledCounted {
+		if writers > 0 && j.countable(c.epoch)-writers < *fewest {
 			return false
 		}
 	}

@@ -170,12 +170,20 @@ func (j *judge) endedCover(p *process, final *answer, name string) *cover {
 	return j.coverOf(every, name)
 }
 
-// followed is a final answer with every series, as the process or else another reader ended on it, or nil.
-func (j *judge) followed(p *process, final *answer) *answer {
+// followed is a final answer with every series, as the process ended on it, or else as all other readers did. It is nil if they differ.
+// A reader that stopped before the deadline shows nothing, since the stripes may have been added up again since.
+func (j *judge) followed(p *process, final *answer) (agreed *answer) {
 	for _, reader := range append([]*process{p}, j.readers...) {
-		if s := lastFollowed(reader, final.body.Epoch); s != nil && s.body.Fingerprint == final.body.Fingerprint {
+		switch s := lastFollowed(reader, final.body.Epoch); {
+		case s == nil || s.body.Fingerprint != final.body.Fingerprint:
+		case reader == p:
 			return s.answer
+		case reader.signalled < j.Deadline(final.body.Epoch):
+		case agreed != nil && agreed != s.answer:
+			return nil
+		default:
+			agreed = s.answer
 		}
 	}
-	return nil
+	return agreed
 }
