@@ -5,12 +5,18 @@ Its one read of its earlier rows had run out after 8 s, and the empty log was be
 
 The first guess was that a second read would do. A script of 16 such deploys failed in 3, and in each a read had succeeded:
 
-| Why the result lacked the write | What the node does now |
+- The keepers were new, and the stop had left the last row with another peer.
+- The node was the first keeper, and read its own rows since the others agreed with them. They had compared only whole minutes.
+- All seeds had restarted, and for a moment took themselves for a new fleet.
+
+| Option | Outcome |
 | --- | --- |
-| The keepers were new, and the stop had left the last row with another peer. | It weighs other peers' rows too, and reads again for its first 20 s if a keeper is new and the fleet is not. |
-| It was the first keeper, and read its own rows since the others agreed with them. They had compared only whole minutes. | For those 20 s it always asks peers. |
-| All seeds had restarted, and for a moment took themselves for a new fleet. | It reads again when it learns of a fleet. |
+| Every new process waits 20 s | Not built. Each new fleet and each restart would decline named writes for that long. |
+| Wait while a keeper is new | Built, and taken out. Nodes that restarted together on their own disks refused OTLP for three epochs. Limited to empty logs, it would still hold up a scale-out, and would miss a keeper that has gone and is not back yet. |
+| Drop the double when the marks meet | Not built. The retry is in a live answer by then, and a row cannot give one write back. |
+| **Wait for the predecessor's last row** | Shipped. |
 
-To make every new process wait 20 s would be simpler, but each new fleet and each single restart would decline named writes for that long.
+The last asks for proof where the second looked for a cause of doubt. A stop marks all its feeders in its last row, and says so there. The roster knows whether the name has run before, and in which epoch it last counted.
+So a new name, a sound log and a clean stop cost no wait: `TestAnOrdinaryStartHoldsUpNoNamedWrite` has five such starts. A crash that takes the disk leaves no proof, and costs 20 s.
 
-**The fix was taken out again,** so this is a known issue. OTLP waits for the same check, and nodes that restarted together on their own disks refused exports for three more epochs, which the audit caught. Next, try waiting for new keepers only if the log is empty or a copy.
+The uptime in replies stays, since saved answers have come to use it.

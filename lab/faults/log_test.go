@@ -2,7 +2,6 @@ package faults
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -10,7 +9,7 @@ import (
 	"peerstat/internal/figures/summary"
 	"peerstat/internal/protocol/node"
 	"peerstat/internal/protocol/own"
-	"peerstat/internal/testtool/known"
+	"peerstat/internal/testtool"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
 )
@@ -19,21 +18,12 @@ import (
 func TestAPositionIsGivenUnlessTheDiskIsAnOldSnapshot(t *testing.T) {
 	each(t, map[string]bool{"the same disk": false, "a snapshot": true}, func(t *testing.T, restored bool) {
 		f := startWith(t, inRegions(t, scenario.Options{Epochs: 80}, 6), sim.Options{Unfed: true})
-		write := func(sequence uint64, position string) {
-			f.With(5, func(n *node.Node, now clock.Time) {
-				hit := &summary.Batch{Counters: map[string]uint64{"hits": 1}}
-				w := own.Write{Batches: []*summary.Batch{hit}, Feeder: own.Feeder{ID: "f", Sequence: sequence, Position: position}}
-				if taken, err := n.Write(now, &node.Write{Write: w}); !taken.Counted {
-					t.Fatal(taken.Reason, err)
-				}
-			})
-		}
 		f.until(f.midway(2))
-		write(1, "old")
+		f.retry(5, own.Feeder{ID: "f", Sequence: 1, Position: "old"})
 		f.until(f.midway(4))
 		snapshot, want := f.Disk(5).Clone(), "new"
 		f.until(f.midway(25))
-		write(2, "new")
+		f.retry(5, own.Feeder{ID: "f", Sequence: 2, Position: "new"})
 		f.Kill(5)
 		if restored {
 			f.Disk(5).Restore(snapshot)
@@ -96,6 +86,9 @@ func TestARetryIsKnownOnAnotherDisk(t *testing.T) {
 		if !f.retry(5, own.Feeder{ID: "g", Sequence: 1}) || !f.retry(5, own.Feeder{ID: "f", Sequence: 3}) {
 			t.Error("a retry was taken again")
 		}
+		if c.crashes && f.retry(5, own.Feeder{ID: "g", Sequence: 2}) { // It waits for last marks, which a crash does not leave.
+			t.Error("a new write was taken for a retry")
+		}
 		f.With(5, func(n *node.Node, _ clock.Time) {
 			if latest, sure := n.LatestOf("f"); !sure || latest.Sequence != 3 || latest.Position != position {
 				t.Errorf("the latest write is %+v, want the position %q", latest, position)
@@ -109,10 +102,6 @@ func TestARetryIsKnownOnAnotherDisk(t *testing.T) {
 
 // A deploy on empty disks takes the node and its neighbours within a moment, so those that it asks go or have just come.
 func TestARetryIsKnownWhenTheKeepersRestartToo(t *testing.T) {
-	known.Bug(t, "A retry can count twice when a node and its keepers restart on empty disks", `the retry gets .*Counted:true`, retryAmidRestarts)
-}
-
-func retryAmidRestarts(t *testing.T) {
 	const writer = 0
 	type deploy struct {
 		stays int
@@ -130,23 +119,102 @@ func retryAmidRestarts(t *testing.T) {
 		f.retry(writer, own.Feeder{ID: "f", Sequence: 1})
 		f.until(f.Close(4) - 2*time.Second)
 		f.retry(writer, named)
-		going := slices.DeleteFunc(span(0, 4), func(m int) bool { return m == c.stays })
-		began, stopped, back := f.Now(), 0, map[int]bool{}
-		for taken := (node.Outcome{}); !taken.Duplicate; f.until(f.Now() + 5*ms) {
-			for ; stopped < len(going) && f.Now() >= began+time.Duration(stopped)*c.gap; stopped++ {
-				f.Stop(going[stopped])
+		f.retryAmidDeploy(writer, named, without(span(0, 4), c.stays), c.gap, 0)
+	})
+}
+
+// The takers of the stops are then no keepers, and the second process has next to no time to pass on what it learnt.
+func TestARetryIsKnownThroughTwoDeploysOfALargeRegion(t *testing.T) {
+	testtool.Long(t)
+	type deploy struct {
+		region, going int
+		down          time.Duration
+	}
+	deploys := map[string]deploy{}
+	for region := range 2 {
+		for _, going := range []int{20, 38, 40} {
+			for _, down := range []time.Duration{0, 4 * time.Second} {
+				deploys[fmt.Sprintf("%d of region %d, the others down for %v", going, region, down)] = deploy{region, going, down}
 			}
-			for _, m := range going[:stopped] {
-				if !back[m] && !f.Running(m) {
-					back[m] = true
-					f.Start(m, scenario.EmptyDisk)
+		}
+	}
+	each(t, deploys, func(t *testing.T, c deploy) {
+		f := startWith(t, inRegions(t, scenario.Options{Epochs: 20, Loss: new(0.05)}, 40, 40, 10), sim.Options{Unfed: true})
+		going := span(40*c.region, 40*c.region+c.going)
+		f.until(f.Close(4) - 2*time.Second)
+		for sequence := range uint64(2) {
+			named := own.Feeder{ID: "f", Sequence: sequence + 1}
+			f.retry(going[7], named)
+			f.retryAmidDeploy(going[7], named, going, 10*ms, c.down)
+		}
+	})
+}
+
+// retryAmidDeploy stops machines a gap apart and starts each on an empty disk, the writer at once and the others after a time. The retry must be known.
+func (f *fleet) retryAmidDeploy(writer int, named own.Feeder, going []int, gap, down time.Duration) {
+	f.t.Helper()
+	began, stopped, back := f.Now(), 0, map[int]bool{}
+	for taken := (node.Outcome{}); !taken.Duplicate || len(back) < len(going); f.until(f.Now() + 5*ms) {
+		for ; stopped < len(going) && f.Now() >= began+time.Duration(stopped)*gap; stopped++ {
+			f.Stop(going[stopped])
+		}
+		for _, m := range going[:stopped] {
+			if !back[m] && !f.Running(m) && (m == writer || f.Now() >= began+down) {
+				back[m] = true
+				f.Start(m, scenario.EmptyDisk)
+			}
+		}
+		if back[writer] {
+			taken = f.writeNamed(writer, named)
+		}
+		if taken.Counted && !taken.Duplicate || f.Now() > began+3*f.Length {
+			f.t.Fatalf("after %v the retry gets %+v", f.Now()-began, taken.Receipt)
+		}
+	}
+}
+
+// Each case returns the machines that it has started. Once the epoch that they sit out is over, they take named writes.
+func TestAnOrdinaryStartHoldsUpNoNamedWrite(t *testing.T) {
+	restart := func(disk scenario.Disk, machines ...int) func(*fleet) []int {
+		return func(f *fleet) []int {
+			for i, m := range machines {
+				f.until(f.Open(3) + time.Duration(i)*ms)
+				f.retry(m, own.Feeder{ID: "f", Sequence: 1})
+			}
+			f.until(f.Open(5) + time.Second)
+			for _, m := range machines {
+				f.stop(m)
+				f.Start(m, disk)
+			}
+			return machines
+		}
+	}
+	each(t, map[string]func(*fleet) []int{
+		"a new fleet":             func(*fleet) []int { return span(0, 8) },
+		"all on their own disks":  restart(scenario.SameDisk, span(0, 8)...),
+		"one on an empty disk":    restart(scenario.EmptyDisk, 5),
+		"a roll with empty disks": restart(scenario.EmptyDisk, 4, 5, 6, 7),
+		"a scale-out": func(f *fleet) []int {
+			f.until(f.Open(5) + time.Second)
+			for _, m := range span(8, 16) {
+				f.Start(m, scenario.EmptyDisk)
+			}
+			return span(8, 16)
+		},
+	}, func(t *testing.T, start func(*fleet) []int) {
+		s := inRegions(t, scenario.Options{Epochs: 20}, 16)
+		for _, m := range span(8, 16) {
+			s.Nodes[m].Spare = true
+		}
+		f := startWith(t, s, sim.Options{Unfed: true})
+		started, named := start(f), own.Feeder{ID: "f", Sequence: 2}
+		opens := f.Now().Truncate(f.Length) + f.Length
+		for _, at := range []time.Duration{opens - time.Second, opens + 200*ms} {
+			f.until(at)
+			for _, m := range started {
+				if taken := f.writeNamed(m, named); at > opens && !taken.Counted {
+					t.Errorf("#%d: %s", m, taken.Reason)
 				}
-			}
-			if back[writer] {
-				taken = f.writeNamed(writer, named)
-			}
-			if taken.Counted && !taken.Duplicate || f.Now() > began+3*f.Length {
-				t.Fatalf("after %v the retry gets %+v", f.Now()-began, taken.Receipt)
 			}
 		}
 	})

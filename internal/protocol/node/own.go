@@ -2,7 +2,9 @@ package node
 
 import (
 	"cmp"
+	"time"
 
+	"peerstat/internal/base/clock"
 	"peerstat/internal/figures/summary"
 	"peerstat/internal/protocol/own"
 	"peerstat/internal/protocol/settle"
@@ -82,13 +84,15 @@ func (n *Node) detach(f *flight) func() *summary.Summary {
 	return func() *summary.Summary { return readings.Freeze(origin) }
 }
 
-func (n *Node) stepBook() {
+func (n *Node) stepBook() time.Duration {
+	next := clock.Never
 	if n.trusted() {
 		n.book.Date()
-		n.book.Check(n.settlement.Read)
+		next = n.book.Check(n.settlement.Read)
 	}
 	if n.exit.Stopping() {
 		n.book.Stop()
 	}
 	n.book.Step()
+	return next
 }

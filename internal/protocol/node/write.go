@@ -106,7 +106,9 @@ func (n *Node) ChecksLog(now clock.Time) bool {
 }
 
 // LogIsBehind reports whether keepers have shown that the node ran on after the log which this process found.
-func (n *Node) LogIsBehind() (behind, known bool) { return n.book.Behind(), !n.book.Checking() }
+func (n *Node) LogIsBehind() (behind, known bool) {
+	return n.book.Behind(), n.book.Behind() || !n.book.Checking()
+}
 
 // LatestOf returns a feeder's write with the highest sequence number, or the zero value. It is not sure while keepers are still to be asked.
 func (n *Node) LatestOf(feeder string) (latest own.Feeder, sure bool) {

@@ -17,6 +17,7 @@ import (
 // Names is what the roster knows of the nodes around this one. See roster.Roster.
 type Names interface {
 	Knows(epoch int64) bool
+	Predecessor() (counted int64, sure bool)
 	Vacant(epoch int64, earlier ident.Ranges) (ids ident.Ranges, waits bool)
 }
 

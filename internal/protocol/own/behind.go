@@ -3,30 +3,44 @@ package own
 import (
 	"time"
 
+	"peerstat/internal/base/clock"
 	"peerstat/internal/base/ident"
 	"peerstat/internal/protocol/settle"
 	"peerstat/internal/protocol/settle/body"
+	"peerstat/internal/protocol/wal"
 )
 
 // A log is behind if its node ran on without it: the disk is new, a snapshot, or hung, or the node used another folder meanwhile.
 // Its rows do no harm, but it would take again what keepers already have. So each page marks the feeders that wrote in its epoch,
 // and a process asks its keepers for those marks before it takes a named write.
+//
+// Keepers that lack a mark prove nothing, since a stop may leave its rows with any peer. So a process that lacks its predecessor's
+// log asks until it has that one's last marks, or until those have had time to reach the keepers.
 
 const (
 	// Keepers are asked for the rows from retryFor before the log's end on, or with no log for those of the last lookBack.
 	retryFor, lookBack = 15 * time.Minute, 6 * time.Hour
-	// memoMark stands for the feeders inside the agent. No other has an empty name.
-	memoMark = ""
+	// They are asked every askGap, for settle.ReturnsIn if they answer and otherwise for askFor.
+	askGap, askFor = time.Second, time.Minute
+	// A crash can leave a log unsavedEpochs short, unless those had writes.
+	unsavedEpochs = 2
+	// memoMark stands for the feeders inside the agent, and lastMark says that a process has stopped and marked all its feeders.
+	// No feeder has these names.
+	memoMark, lastMark = "", "\xff"
 )
 
 // check is the question whether the log is behind. A process with no feeder never asks it.
 type check struct {
-	// logEnd is the last epoch in which the recovered log is known to have been written, or zero.
-	logEnd int64
-	// began is the monotonic time of the process's first page.
-	began               time.Duration
-	wanted, asked, done bool
-	behind, unanswered  bool
+	// logEnd is the last epoch in which the recovered log is known to have been written, or zero. firstEpoch is this process's.
+	logEnd, firstEpoch int64
+	// stoppedIn is the epoch of the latest lastMark. ranUntil ends the latest minute of a process whose rows had none at the last read.
+	stoppedIn, ranUntil int64
+	// began is the monotonic time of the process's first page, and askAt the earliest for another read.
+	began, askAt time.Duration
+	// wanted is set once a feeder needs the result, asked once a read has ended, and answered once one has succeeded.
+	wanted, asking, asked, answered bool
+	// over is set once nothing more is to be learnt.
+	over, behind bool
 }
 
 // WantCheck has the keepers asked, unless the process is too old to get a retry of another's write. It reports whether that is news.
@@ -38,49 +52,91 @@ func (b *Book) WantCheck() bool {
 
 func (b *Book) age() time.Duration { return b.host.Now.Mono - b.check.began }
 
-// Checking reports whether named writes, positions and memos must wait until keepers have been asked.
-func (b *Book) Checking() bool { return b.check.wanted && !b.check.done }
+// Checking reports whether named writes, positions and memos must wait for the keepers.
+func (b *Book) Checking() bool {
+	c := &b.check
+	return c.wanted && !c.over && (!c.asked || b.awaitsPredecessor())
+}
+
+// awaitsPredecessor reports whether another process may have taken writes that neither the log nor the keepers have shown.
+// That can turn true later, since seeds that restart together on empty disks at first take themselves for a new fleet.
+func (b *Book) awaitsPredecessor() bool {
+	c := &b.check
+	counted, sure := b.host.Names.Predecessor()
+	if b.feeders.sound && !c.behind && counted <= c.logEnd+unsavedEpochs {
+		return false
+	}
+	if !sure {
+		counted = c.firstEpoch
+	}
+	return c.stoppedIn < max(counted, c.ranUntil)
+}
+
+// rowsAreDue reports whether all that an earlier process has left with peers has had time to reach the keepers.
+func (b *Book) rowsAreDue() bool {
+	counted, sure := b.host.Names.Predecessor()
+	return b.age() >= settle.ReturnsIn || sure && counted > 0 && b.host.Now.Wall >= b.host.Epochs.Close(counted+newsTakes)+settle.ReturnsIn
+}
 
 // Behind reports whether keepers have shown that the recovered memos are out of date.
 func (b *Book) Behind() bool { return b.check.behind }
 
-// Check asks the keepers, if that is still to be done. Call it once the node has joined. If none answers, the log is believed.
-func (b *Book) Check(read func(settle.Query, func([]settle.Row, error))) {
+// Check asks the keepers if that is due, and returns when it next may be. Call it once the node has joined.
+func (b *Book) Check(read func(settle.Query, func([]settle.Row, error))) time.Duration {
 	c := &b.check
-	if !c.wanted || c.asked {
-		return
+	if !c.asking && b.host.Now.Mono >= c.askAt && b.Checking() {
+		isLast := b.rowsAreDue()
+		c.asking = true
+		read(b.ownRows(), func(rows []settle.Row, err error) {
+			c.asking, c.asked, c.answered, c.askAt = false, true, c.answered || err == nil, b.host.Now.Mono+askGap
+			c.over = c.over || isLast && c.answered || b.age() >= askFor
+			if err == nil {
+				b.learn(rows)
+			}
+		})
 	}
-	c.asked = true
+	if c.asking || !b.Checking() {
+		return clock.Never
+	}
+	return c.askAt
+}
+
+func (b *Book) ownRows() settle.Query {
 	now, from := b.host.Now.Wall, b.host.Now.Wall-lookBack
-	if c.logEnd > 0 {
-		from = min(b.host.Epochs.Open(c.logEnd), now) - retryFor
+	if end := b.check.logEnd; end > 0 {
+		from = min(b.host.Epochs.Open(end), now) - retryFor
 	}
 	if now-from > time.Hour { // Keepers have only the hours of old minutes.
 		from = from.Truncate(time.Hour)
 	}
-	q := settle.Query{Shelf: settle.Source{ID: b.host.ID}.Shelf(), From: int64(max(from, 0) / time.Second), To: int64((now + 2*time.Minute) / time.Second), Metrics: []string{"-"}}
-	read(q, func(rows []settle.Row, err error) {
-		c.done, c.unanswered = true, err != nil
-		b.learn(rows)
-	})
+	return settle.Query{Shelf: settle.Source{ID: b.host.ID}.Shelf(), From: int64(max(from, 0) / time.Second), To: int64((now + 2*time.Minute) / time.Second), Metrics: []string{"-"}}
 }
 
 func (b *Book) learn(rows []settle.Row) {
-	c := &b.check
+	c, behind := &b.check, false
 	var marks []body.Mark
+	c.ranUntil = 0
 	for _, r := range rows {
 		figures, err := body.Decode(r.Body)
 		if err != nil || r.ID != b.host.ID || b.isOwnBoot(r.Boot) {
 			continue
 		}
-		// A crash can come between a close and its snapshot, unless the epoch had writes.
-		_, last := figures.Span()
-		c.behind = c.behind || figures.CountsNodes() && b.host.Epochs.MinuteOf(last) > b.host.Epochs.MinuteOf(c.logEnd+2)
+		stopped := false
 		for _, m := range figures.Marks() {
-			marks, c.behind = append(marks, m), c.behind || m.Epoch > c.logEnd
+			if m.Feeder == lastMark {
+				stopped, c.stoppedIn = true, max(c.stoppedIn, m.Epoch)
+			} else {
+				marks, behind = append(marks, m), behind || m.Epoch > c.logEnd
+			}
+		}
+		if _, last := figures.Span(); figures.CountsNodes() {
+			if behind = behind || b.host.Epochs.MinuteOf(last) > b.host.Epochs.MinuteOf(c.logEnd+unsavedEpochs); !stopped {
+				c.ranUntil = max(c.ranUntil, last)
+			}
 		}
 	}
-	if c.behind = c.behind && c.logEnd > 0; c.behind {
+	if behind && c.logEnd > 0 && !c.behind {
+		c.behind = true
 		b.feeders.forgetPositions()
 		b.memos.last++ // The gap tells every later process too.
 		b.noteMemo([]byte{})
@@ -97,10 +153,20 @@ func (b *Book) seal(p *Page) {
 	if p == nil || p != b.unsealed {
 		return
 	}
-	b.unsealed, p.marks = nil, b.feeders.marks(b.host.Stopping(), b.check.done && !b.check.unanswered)
+	last, checked := b.host.Stopping(), b.check.answered && !b.Checking()
+	b.unsealed, p.marks = nil, b.feeders.marks(last, checked)
 	if b.memos.unmarked {
 		b.memos.unmarked, p.marks = false, append(p.marks, body.Mark{Feeder: memoMark, Epoch: p.epoch})
 	}
+	if last && (checked || b.age() >= retryFor || !b.awaitsPredecessor()) {
+		p.marks = append(p.marks, body.Mark{Feeder: lastMark, Epoch: p.epoch})
+	}
+}
+
+// take notes a named write. From then on it is too late to wait for a predecessor's.
+func (b *Book) take(named Feeder, epoch, open int64, ticket wal.Ticket) {
+	b.feeders.take(named, epoch, open, ticket)
+	b.check.over = b.check.over || b.check.asked && named.ID != ""
 }
 
 func (b *Book) madeUpBoot(nth uint64) uint32 { return uint32(ident.Mix(uint64(b.host.Boot), nth, 0)) }

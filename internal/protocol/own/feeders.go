@@ -140,7 +140,7 @@ func (f *feeder) add(sequence uint64) {
 func (b *Book) Seen(named Feeder) (Seen, error) {
 	switch f := b.feeders.byID[named.ID]; {
 	case f == nil || named.Sequence == 0:
-		return Seen{Doubted: named.Sequence > 1 || named.Sequence == 1 && b.check.unanswered && b.age() < retryFor}, nil
+		return Seen{Doubted: named.Sequence > 1 || named.Sequence == 1 && b.check.asked && !b.check.answered && b.age() < retryFor}, nil
 	case f.has(named.Sequence) && named.Sequence <= f.unlogged:
 		return Seen{Taken: true, Ticket: wal.Ended(wal.ErrSlow), Epoch: f.epoch}, nil
 	case f.has(named.Sequence):
@@ -181,7 +181,7 @@ func (t *feeders) take(named Feeder, epoch, open int64, ticket wal.Ticket) {
 	}
 }
 
-// marks returns those of the feeders that have written since the last call. Only a process's last marks have positions.
+// marks returns those of the feeders that have written since the last call. A process's last marks are of all, and only they have positions.
 // After any other it may have taken more, which an answer has counted or its disk may yet deliver. Inherited ones need to have been checked.
 func (t *feeders) marks(last, checked bool) (marks []body.Mark) {
 	for _, id := range t.ids() {
@@ -189,7 +189,7 @@ func (t *feeders) marks(last, checked bool) (marks []body.Mark) {
 		if last && (checked || f.used > t.inherited) {
 			position = f.position
 		}
-		if f.unmarked || position != "" {
+		if f.unmarked || last {
 			f.unmarked, marks = false, append(marks, body.Mark{Feeder: id, Epoch: f.at, State: f.append(nil, position)})
 		}
 	}

@@ -49,6 +49,8 @@ type alone struct{}
 
 func (alone) Knows(int64) bool { return true }
 
+func (alone) Predecessor() (int64, bool) { return 0, true }
+
 func (alone) Vacant(int64, ident.Ranges) (ident.Ranges, bool) {
 	return ident.Ranges{{}}.Minus(ident.Of("r", "a").Range()), false
 }

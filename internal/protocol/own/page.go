@@ -32,7 +32,7 @@ type Page struct {
 // Begin returns the page of an epoch that has just opened. The pages before it take no more writes, and each must be closed sooner or later.
 func (b *Book) Begin(epoch int64) *Page {
 	if b.seal(b.unsealed); b.open == 0 {
-		b.check.began = b.host.Now.Mono
+		b.check.began, b.check.firstEpoch = b.host.Now.Mono, epoch
 	}
 	b.closeLate()
 	b.attendance.begin(epoch)
@@ -64,7 +64,7 @@ func (p *Page) Log(w *Write) wal.Ticket {
 	}
 	var room [64]byte
 	p.append(w.head(room[:0], p.epoch, p.epoch, p.place), w.Encoded, p.book.noteMemo(w.Memo))
-	p.book.feeders.take(w.Feeder, p.epoch, p.epoch, p.ticket)
+	p.book.take(w.Feeder, p.epoch, p.epoch, p.ticket)
 	if len(p.book.memos.unsaved) > memoFileBytes {
 		p.book.saveMemos()
 	}
@@ -73,7 +73,9 @@ func (p *Page) Log(w *Write) wal.Ticket {
 
 func (p *Page) hasWrites() bool { return p.ticket.Written != nil }
 
-func (p *Page) needsSync() bool { return p.hasWrites() || p.marks != nil }
+func (p *Page) needsSync() bool {
+	return p.hasWrites() || slices.ContainsFunc(p.marks, func(m body.Mark) bool { return m.Feeder != lastMark })
+}
 
 func (p *Page) append(parts ...[]byte) {
 	r := p.row
@@ -118,7 +120,7 @@ func (b *Book) LogLate(epoch int64, w *Write) wal.Ticket {
 		return wal.Needless
 	}
 	ticket := b.logLate(epoch, slices.Concat(w.head(nil, epoch, b.open, body.Place{}), w.Encoded, b.noteMemo(w.Memo)))
-	b.feeders.take(w.Feeder, epoch, b.open, ticket)
+	b.take(w.Feeder, epoch, b.open, ticket)
 	return ticket
 }
 

@@ -11,6 +11,9 @@ import (
 // It leaves by leastPhase, and goes to all its keepers if none has taken it ownPatience later.
 const ownPatience = time.Second
 
+// ReturnsIn is how long the rows that a stop has left with any peer may take to reach their keepers.
+const ReturnsIn = 4 * beat
+
 // Release has the node's own rows leave now. It is for when the live answer no longer needs the link: at the close
 // they would double the wait on busy hosts.
 func (s *Service) Release() {

@@ -99,9 +99,9 @@ func (s *Service) read(q Query, stage Level, done func([]Row, error)) {
 }
 
 // isAgreed reports whether the node is the first keeper, and the others had the same rows when last checked.
-// What is read of the answers is final, so for those that is too long ago.
+// What is read of the answers is final, and a cluster is read for its newest rows, so for those that is too long ago.
 func (sh *shelf) isAgreed() bool {
-	return sh.first && sh.name != AnswersShelf && len(sh.ties) > 0 && !slices.ContainsFunc(sh.ties, func(t *tie) bool { return !t.checked || !t.agreed })
+	return sh.first && sh.name != AnswersShelf && sh.name.Level != Cluster && len(sh.ties) > 0 && !slices.ContainsFunc(sh.ties, func(t *tie) bool { return !t.checked || !t.agreed })
 }
 
 func (s *Service) finish(r *read, rows []Row, err error) {
