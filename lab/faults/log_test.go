@@ -220,6 +220,22 @@ func TestAnOrdinaryStartHoldsUpNoNamedWrite(t *testing.T) {
 	})
 }
 
+// By then the roster shows the new process's own epochs, which must not pass for those of one that left no rows.
+func TestAFirstNamedWriteAfterTheFirstAnswerIsNotHeldUp(t *testing.T) {
+	each(t, map[string]scenario.Disk{"the same disk": scenario.SameDisk, "an empty disk": scenario.EmptyDisk}, func(t *testing.T, disk scenario.Disk) {
+		f := startWith(t, inRegions(t, scenario.Options{Epochs: 30, Epoch: 2 * time.Second}, 6), sim.Options{Unfed: true})
+		f.until(f.midway(3))
+		f.retry(5, own.Feeder{ID: "f", Sequence: 1})
+		f.stop(5)
+		f.until(f.midway(8))
+		f.Start(5, disk)
+		f.until(f.midway(11))
+		if f.retry(5, own.Feeder{ID: "f", Sequence: 2}); f.Now() > f.midway(12) {
+			t.Errorf("it took %v", f.Now()-f.midway(11))
+		}
+	})
+}
+
 // writeNamed sends a named write of one hit.
 func (f *fleet) writeNamed(machine int, named own.Feeder) (taken node.Outcome) {
 	f.With(machine, func(n *node.Node, now clock.Time) {

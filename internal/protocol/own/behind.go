@@ -31,8 +31,10 @@ const (
 
 // check is the question whether the log is behind. A process with no feeder never asks it.
 type check struct {
-	// logEnd is the last epoch in which the recovered log is known to have been written, or zero. firstEpoch is this process's.
-	logEnd, firstEpoch int64
+	// logEnd is the last epoch in which the recovered log is known to have been written, or zero.
+	logEnd int64
+	// firstEpoch is this process's, and counted the last that is known to count another.
+	firstEpoch, counted int64
 	// stoppedIn is the epoch of the latest lastMark. ranUntil ends the latest minute of a process whose rows had none at the last read.
 	stoppedIn, ranUntil int64
 	// began is the monotonic time of the process's first page, and askAt the earliest for another read.
@@ -62,7 +64,7 @@ func (b *Book) Checking() bool {
 // That can turn true later, since seeds that restart together on empty disks at first take themselves for a new fleet.
 func (b *Book) awaitsPredecessor() bool {
 	c := &b.check
-	counted, sure := b.host.Names.Predecessor()
+	counted, sure := b.predecessor()
 	if b.feeders.sound && !c.behind && counted <= c.logEnd+unsavedEpochs {
 		return false
 	}
@@ -72,9 +74,16 @@ func (b *Book) awaitsPredecessor() bool {
 	return c.stoppedIn < max(counted, c.ranUntil)
 }
 
+// predecessor is Names.Predecessor, but remembers the latest epoch that that has given.
+func (b *Book) predecessor() (counted int64, sure bool) {
+	counted, sure = b.host.Names.Predecessor()
+	b.check.counted = max(b.check.counted, counted)
+	return b.check.counted, sure
+}
+
 // rowsAreDue reports whether all that an earlier process has left with peers has had time to reach the keepers.
 func (b *Book) rowsAreDue() bool {
-	counted, sure := b.host.Names.Predecessor()
+	counted, sure := b.predecessor()
 	return b.age() >= settle.ReturnsIn || sure && counted > 0 && b.host.Now.Wall >= b.host.Epochs.Close(counted+newsTakes)+settle.ReturnsIn
 }
 

@@ -33,6 +33,8 @@ type Page struct {
 func (b *Book) Begin(epoch int64) *Page {
 	if b.seal(b.unsealed); b.open == 0 {
 		b.check.began, b.check.firstEpoch = b.host.Now.Mono, epoch
+	} else if epoch <= b.check.firstEpoch+2 { // No total has counted this process yet.
+		b.predecessor()
 	}
 	b.closeLate()
 	b.attendance.begin(epoch)
