@@ -44,8 +44,28 @@ At first every fleet started between 0.5 and 1.5 s into its first epoch. Real
 processes that started 80 ms before an opening broke a rule that the simulator
 had never seen broken. Random schedules now start at any moment, a third of them in the last 100 ms.
 
-## What it does not show
+## Making it cheaper
 
-Computation is free and links have no bandwidth limit. A cold start of 1,000 real
-processes tipped into a storm of retries once the host ran out of CPU, which this
-simulator cannot reproduce.
+The fault tests took over an hour of CPU, and a day of 200,000 nodes three hours. The aim was several times less, with the same output for a seed. **That was missed.**
+The simulator's own queue and network take under a tenth of the time, and the checker under a fiftieth. The rest is the node, in which no function has over 3%.
+A large fleet mostly waits for memory: on this virtual machine a miss in 2 GB took 438 ns, or 252 ns with huge pages.
+
+| Workload, on one core | Before | After |
+| --- | --- | --- |
+| 30 roster schedules, side by side | 39.6 s | 29.5 s |
+| 10 of them, alternately, on a machine that other work kept full | 29.3, 23.4 and 19.4 s | 12.0, 14.1 and 9.9 s |
+| The real day at 2,000 nodes, side by side | 69.7 s | 56.6 s |
+
+The changes were timed only together. These are their shares of the profiles.
+
+| Change | Before | After |
+| --- | --- | --- |
+| 64 MB of ballast, so that a small fleet is not collected all the time | About 12% of a roster schedule | Not listed |
+| Huge pages for every fleet and the whole heap. They covered a third of it, and only over 5,000 nodes. | No profile shows it. | |
+| Settlement sorts only as many candidates for keeper as it needs, in a list that it reuses. | 7.6% of a roster schedule | 4.1% |
+| Floors and a census are walked side by side. | 5.2% of a day of 6,000 nodes | 1.7% of one of 2,000 |
+| A sender's draws need no map. | 2.1% of a roster schedule | Not listed |
+
+- **Profile-guided optimisation gained nothing:** 15.2, 14.3 and 10.1 s, beside the second row above.
+- **Memory did not fall.** Most of it is the nodes' own state, and about two fifths of that is tables with a line for each region.
+- **The cold start is over half of a short day.** At 25,000 nodes the first 20 s took 198 s, and a calm epoch 17 to 29 s.
