@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"net/url"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -80,6 +81,18 @@ func TestDaysAreReadByEveryRouteAndOnlyUnderTheirKey(t *testing.T) {
 	}
 	if text := p.run("answer", "hits3", "--window", "30d", "--end", "-2d"); !strings.Contains(text, "1,440") {
 		t.Errorf("a month is:\n%s", text)
+	}
+	midnight := time.Now().UTC().Truncate(24 * time.Hour)
+	days := p.run("answer", "hits3", "--window", "3d", "--step", "1d")
+	if strings.Count(days, "From ") != 3 || strings.Count(days, "  48  ") != 3 || !strings.Contains(days, "From "+midnight.AddDate(0, 0, -3).Format(time.RFC3339)) {
+		t.Errorf("three days are:\n%s", days)
+	}
+	if text := p.run("answer", "hits3", "--window", "1h", "--end", "-2d", "--settled=false"); strings.Contains(text, "hits3") {
+		t.Errorf("live answers have the past:\n%s", text)
+	}
+	month := url.Values{"query": {`round(sum(increase(peerstat_fleet_total{metric="hits3"}[30d])))`}, "time": {fmt.Sprint(midnight.Unix())}}
+	if _, text := p.do("GET", "/api/v1/query?"+month.Encode(), ""); !strings.Contains(text, `"1440"`) || !strings.Contains(text, "partial") {
+		t.Errorf("in PromQL a month is %s", text)
 	}
 	steps, err := p.goClient().History(t.Context(), client.Query{Metrics: []string{"hits3"}, Window: 34 * 24 * time.Hour, End: client.LatestDay, Step: time.Hour})
 	if err != nil || len(steps) != 34*24 {

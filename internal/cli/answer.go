@@ -6,8 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net/url"
+	"slices"
+	"strconv"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -22,7 +26,8 @@ type answerOptions struct {
 	quantiles, by, match    []string
 	minCoverage, coverageOf string
 	sort, tail, window, end string
-	json, watch             bool
+	step                    string
+	json, watch, settled    bool
 	// tailFrom and tailRows are for the breakdowns that --tail chooses.
 	tailFrom *float64
 	tailRows int
@@ -46,6 +51,7 @@ Exit status: 0 converged, 3 partial, 4 not converged, 5 agent unreachable,
   peerstat answer request_ms --tail p99 --window 5m
   peerstat answer request_ms --window 5m --le 250
   peerstat answer requests --window 1d --end day
+  peerstat answer requests --window 7d --step 1d
   peerstat answer --json --min-coverage 95% --wait 15s`,
 	}
 	flags := cmd.Flags()
@@ -57,6 +63,8 @@ Exit status: 0 converged, 3 partial, 4 not converged, 5 agent unreachable,
 	flags.IntVar(&o.query.Top, "top", 0, "only the first `number` of groups")
 	flags.StringVar(&o.window, "window", "", "figures over this `duration`, such as 5m or 7d, up to 35d")
 	flags.StringVar(&o.end, "end", "", "end the window on a whole minute: the latest minute, hour or day, a `time` like 2027-01-08T12:00:00Z, or a time ago like -1d")
+	flags.StringVar(&o.step, "step", "", "show the window as one answer for each `duration` of whole minutes, such as 1m, 1h or 1d; without --window, the last 60")
+	flags.BoolVar(&o.settled, "settled", true, "take a window's whole minutes from the settled view; --settled=false adds up its epochs' live answers")
 	flags.Float64SliceVar(&o.query.Le, "le", nil, "show the share of readings at or below these `limits`")
 	// --own sets this node beside the fleet; it has no measured gain and no journal entry. It is off because it makes replies
 	// differ from node to node. Use it to see whether this node is an outlier.
@@ -86,6 +94,9 @@ Exit status: 0 converged, 3 partial, 4 not converged, 5 agent unreachable,
 		}
 		if o.watch {
 			return o.follow(cmd.Context(), cmd.OutOrStdout(), agent)
+		}
+		if o.query.Step > 0 {
+			return o.showSteps(cmd.Context(), cmd.OutOrStdout(), agent)
 		}
 		a, err := agent.Answer(cmd.Context(), o.query)
 		if err != nil {
@@ -142,17 +153,20 @@ func (o *answerOptions) check() (err error) {
 		}
 		o.query.Sort = &sort
 	}
-	values := url.Values{"by": o.by, "match": o.match, "metric": o.query.Metrics}
+	values := url.Values{"by": o.by, "match": o.match, "metric": o.query.Metrics, "settled": {strconv.FormatBool(o.settled)}}
 	if none, err := query.ParseDuration(o.window); o.window != "" && (err != nil || none != 0) {
 		values.Set("window", o.window)
 	}
 	if o.end != "" {
 		values.Set("end", o.end)
 	}
-	if o.shown, err = query.Parse(values.Encode(), "end"); err != nil {
+	if o.step != "" {
+		values.Set("step", o.step)
+	}
+	if o.shown, err = query.Parse(values.Encode(), "end", "step"); err != nil {
 		return fmt.Errorf("--%w", err)
 	}
-	o.query.Window, o.query.End = o.shown.Window, client.End(o.end)
+	o.query.Window, o.query.End, o.query.Step, o.query.Live = o.shown.Window, client.End(o.end), o.shown.Step, o.shown.Live
 	o.query.By, o.query.ByRegion, o.query.Match = o.shown.By, o.shown.ByRegion, o.shown.Matchers()
 	o.query.OfCounted = o.coverageOf == "counted"
 	switch {
@@ -166,6 +180,34 @@ func (o *answerOptions) check() (err error) {
 		return errors.New("--wait cannot be negative")
 	case o.watch && (o.query.Epoch != nil || o.query.After != nil || o.query.Wait != 0 || o.end != ""):
 		return errors.New("--watch shows every new answer, so it takes no --epoch, --after, --end or --wait")
+	case o.step != "" && (o.watch || o.query.Epoch != nil || o.query.Wait != 0 || o.query.Own || o.minCoverage != "" || o.query.OfCounted):
+		return errors.New("--step shows the past, so it takes no --watch, --epoch, --wait, --own, --min-coverage or --coverage-of")
+	case o.step != "" && o.explainsTail():
+		return errors.New("--step shows one breakdown of the tail: name it too, as in --by node")
+	}
+	return nil
+}
+
+// showSteps prints a window for each step that has figures. Its exit status is that of the worst.
+func (o *answerOptions) showSteps(ctx context.Context, w io.Writer, agent *client.Client) error {
+	steps, failure := agent.History(ctx, o.query)
+	for _, a := range steps {
+		if err := o.print(w, a); err != nil {
+			return err
+		}
+	}
+	has := func(status api.AnswerStatus) bool {
+		return slices.ContainsFunc(steps, func(a api.Answer) bool { return a.Status == status })
+	}
+	switch {
+	case failure != nil:
+		return failure
+	case len(steps) == 0:
+		return &ExitError{Code: exitNotConverged, Err: errors.New("no whole step of that time has figures")}
+	case has(api.NotConverged):
+		return &ExitError{Code: exitNotConverged}
+	case has(api.Partial):
+		return &ExitError{Code: exitPartial}
 	}
 	return nil
 }
@@ -187,8 +229,12 @@ func (o *answerOptions) follow(ctx context.Context, w io.Writer, agent *client.C
 
 func (o *answerOptions) print(w io.Writer, a api.Answer) error {
 	return output(w, a, o.json, func(s *screen, a api.Answer) {
+		if step := o.query.Step; step > 0 {
+			opened := time.Duration(a.Epoch) * time.Duration(math.Round(a.EpochSeconds*float64(time.Second)))
+			s.linef("From %s", time.Unix(0, 0).Add(opened.Truncate(step)).UTC().Format(time.RFC3339))
+		}
 		showAnswer(s, a, o.shown)
-		if o.watch {
+		if o.watch || o.query.Step > 0 {
 			s.gap()
 		}
 	})

@@ -68,7 +68,7 @@ func (q *Query) check() error {
 	case q.End != nil && q.Step == 0 && (q.Window == 0 || q.Epoch != nil || q.After != nil):
 		return errors.New("end says where a window ends: give it with window, and without epoch or after")
 	case q.Live && (q.Step > 0 || q.Window > time.Hour):
-		return errors.New("live answers are kept for an hour, so settled=false takes a window of up to 1h, and no step")
+		return errors.New("settled=false takes a window of up to 1h, and no step, since live answers are kept for an hour")
 	case q.HeldOnly && q.Step > 0:
 		return errors.New("held_only fetches nothing, so it takes no step")
 	case len(q.Quantiles) > maxNumbers:
