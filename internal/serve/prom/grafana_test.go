@@ -23,7 +23,7 @@ import (
 // dashboardQueries returns the query of every panel and variable of the shipped dashboard.
 func dashboardQueries(t *testing.T) (queries []string) {
 	t.Helper()
-	text, err := os.ReadFile("../../../deploy/grafana/peerstat.json")
+	text, err := os.ReadFile("../../../deploy/grafana/scraped.json")
 	testtool.Must(t, err)
 	var dashboard struct {
 		Panels     []struct{ Targets []struct{ Expr string } }

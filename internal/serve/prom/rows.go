@@ -143,20 +143,12 @@ func metricRows(a api.Answer, q query.Query) iter.Seq[row] {
 // add up to the metrics, so that PromQL's sum counts nothing twice.
 func groupRows(a api.Answer, q query.Query) iter.Seq[row] {
 	names := LabelNames(q.By)
-	labelsOf := func(values map[string]string) (group labels) {
-		for i, name := range q.By {
-			if values[name] != "" {
-				group += label(names[i], values[name])
-			}
-		}
-		return group
-	}
 	return func(yield func(row) bool) {
 		for metric := range metricRows(a, q) {
 			groups := metric.facts().groups
 			for rank := range groups {
 				r := metric.groupAt(rank)
-				r.group = labelsOf(r.facts().labels)
+				r.group = groupLabels(q.By, names, r.facts().labels)
 				if !yield(r) {
 					return
 				}
@@ -173,6 +165,16 @@ func groupRows(a api.Answer, q query.Query) iter.Seq[row] {
 			}
 		}
 	}
+}
+
+// groupLabels gives the values of the labels in by under their names on the page.
+func groupLabels(by, names []string, values map[string]string) (group labels) {
+	for i, name := range by {
+		if values[name] != "" {
+			group += label(names[i], values[name])
+		}
+	}
+	return group
 }
 
 var ownLabels = []string{"metric", "kind", "q", "over", "le", "region", GroupLabel, "bucket_low", "bucket_high"}

@@ -298,7 +298,7 @@ func (t *tally) add(a api.Answer, heads []api.Answer) {
 
 // addsUp reports whether a row has totals. A gauge's are only counts by limit, and a set has none.
 func (t *tally) addsUp(r row) bool {
-	return r.set == nil && (r.kind != gaugeKind || len(t.query.Limits) > 0)
+	return r.kind != setKind && (r.kind != gaugeKind || len(t.query.Limits) > 0)
 }
 
 // anyIncomplete reports whether nodes lost input of any metric. A window gives only the most that did in one epoch, which cannot be added up.

@@ -219,6 +219,13 @@ func (ts *totals) write(p *page, r *http.Request, t *followed) {
 	writeTotals(p, all, extent, t.query.Limits, func(one series, value int) float64 { return s.counter(one.debut, one.values, value) })
 }
 
+func (k seriesKey) metricLabels() labels {
+	if k.kind == counterKind && k.measure != incomplete {
+		return label("metric", k.name)
+	}
+	return label("metric", k.name) + label("kind", k.kind)
+}
+
 // writeTotals adds the counters. Shown returns one of a series' values.
 func writeTotals(p *page, all []series, extent extent, limits []float64, shown func(one series, value int) float64) {
 	each := func(f *family, value int, has func(series) bool, more labels) {
@@ -226,11 +233,7 @@ func writeTotals(p *page, all []series, extent extent, limits []float64, shown f
 			if !has(one) || f.unread() {
 				continue
 			}
-			var kind labels
-			if one.kind != counterKind || one.measure == incomplete {
-				kind = label("kind", one.kind)
-			}
-			f.add(shown(one, value), label("metric", one.name), kind, one.labels, more)
+			f.add(shown(one, value), one.metricLabels(), one.labels, more)
 		}
 	}
 	isCounter := func(one series) bool { return one.measure == sums && one.kind == counterKind }

@@ -151,6 +151,20 @@ func visitGrowth(p *page, a api.Answer, q query.Query) {
 	writeTotals(p, slices.Collect(maps.Values(t.series)), added, q.Limits, func(one series, value int) float64 { return one.values[value] })
 }
 
+// TotalOf returns the total that a series which is not folded adds its sum or its count to. The family is "" for a kind that has none.
+func TotalOf(q query.Query, kind, metric, region string, values map[string]string) (family, text string) {
+	r := row{name: metric, kind: kind, group: groupLabels(q.By, LabelNames(q.By), values)}
+	if q.ByRegion {
+		r.region = label("region", region)
+	}
+	if kind == counterKind {
+		family = FleetTotal
+	} else if (&tally{query: q}).addsUp(r) {
+		family = ObservationsTotal
+	}
+	return family, string(r.key().metricLabels() + r.key().labels)[1:]
+}
+
 // IsFolded reports whether folding may have taken readings from any series of a, which answers q.
 func IsFolded(a api.Answer, q query.Query) bool {
 	for r := range metricRows(a, q) {

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"peerstat/api"
 	"peerstat/internal/agent"
 	"peerstat/internal/figures/query"
 	"peerstat/internal/protocol/recall"
@@ -21,6 +22,8 @@ const (
 	fetchesAtOnce, fetchLimit = 8, 12 * time.Second
 	// To look inside settled minutes is worth only so many fetches, and so long a wait.
 	maxRefined, refineFor = 120, 2 * time.Second
+	// settlesIn is how long after its end a minute's row may still be arriving.
+	settlesIn = 2 * time.Minute
 	// refillFor is how long a query waits for the answers that the node missed.
 	refillFor = time.Second
 )
@@ -43,11 +46,13 @@ func (q *querier) readLive(ctx context.Context, needed span) (failures map[int64
 	if q.listing { // The settled view has the names of all but the last moments.
 		needed.first = max(needed.first, q.newest-q.epochsIn(time.Minute))
 	}
+	q.lacking = q.view.Lacks(needed.first - 1)
 	minutes := q.planLive(needed)
 	if slices.ContainsFunc(minutes, func(m *minute) bool { return slices.ContainsFunc(m.answers, q.lacks) }) {
 		refilling, cancel := context.WithTimeout(ctx, min(refillFor, patience(ctx)/2))
 		q.view.Refill(refilling)
 		cancel()
+		q.lacking = q.view.Lacks(needed.first - 1)
 		minutes = q.planLive(needed)
 	}
 	if err := q.fetchLive(ctx, minutes); err != nil {
@@ -73,7 +78,7 @@ func patience(ctx context.Context) time.Duration {
 
 // lacks reports whether the fleet may have an answer for an epoch that has ended, though the node has none.
 func (q *querier) lacks(a agent.Answer) bool {
-	return a.Total == nil && !a.Final && a.Epoch < q.newest
+	return a.Total == nil && !a.Final && slices.ContainsFunc(q.lacking, func(in api.Epochs) bool { return in.FirstEpoch <= a.Epoch && a.Epoch <= in.LastEpoch })
 }
 
 // planLive returns the minutes to read, the newest first.
@@ -94,13 +99,14 @@ func (q *querier) planLive(needed span) (minutes []*minute) {
 		}
 		if m.settled != nil {
 			order := m.compareCounts()
-			m.optional = order == 0
+			// A new row may count every node while its labelled metrics or its regions are still on their way.
+			m.optional = order == 0 && (!m.settled.owed || in.last < q.newest-q.epochsIn(settlesIn))
 			if order < 0 || m.optional && !slices.ContainsFunc(m.selections, func(s *selection) bool { return s.cuts(in) }) {
 				continue
 			}
 		}
 		ask := fetchFor(m.selections, false)
-		if ask.Epoch = &in.last; m.optional && (ask.ByRegion || !q.view.Holds(ask)) {
+		if ask.Epoch = &in.last; m.optional && !ask.HeldOnly && (ask.ByRegion || !q.view.Holds(ask)) {
 			if refined += in.epochs(); refined > maxRefined || in.first <= q.newest-q.epochsIn(recall.SinglesFor) {
 				continue
 			}
@@ -170,7 +176,6 @@ func (q *querier) fetchEpoch(ctx context.Context, until time.Time, m *minute, a 
 	ask := fetchFor(m.selections, false)
 	// Only named metrics are worth having sent to this node in the epochs that follow.
 	ask.Epoch, ask.Once = &a.Epoch, a.Epoch < q.newest || ask.Metrics == nil || q.listing
-	ask.HeldOnly = slices.Equal(ask.Metrics, noMetric) && !ask.ByRegion
 	fetching, cancel := context.WithDeadline(ctx, until)
 	defer cancel()
 	var err error

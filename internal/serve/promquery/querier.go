@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/util/annotations"
 
+	"peerstat/api"
 	"peerstat/internal/base/clock"
 	"peerstat/internal/figures/query"
 	"peerstat/internal/host/budget"
@@ -41,6 +42,8 @@ type querier struct {
 	places     map[*labels.Matcher]place
 	selections []*selection
 	load       func() error
+	// lacking are the epochs whose answers the node may have missed.
+	lacking []api.Epochs
 
 	// mu guards the rest, and the selections, while epochs are being fetched.
 	mu    sync.Mutex

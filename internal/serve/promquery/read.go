@@ -80,6 +80,7 @@ func fetchFor(selections []*selection, settled bool) query.Query {
 	for _, s := range selections {
 		q = s.widen(q, settled)
 	}
+	q.HeldOnly = !settled && !q.ByRegion && slices.Equal(q.Metrics, noMetric)
 	if len(q.Metrics) > len(noMetric) {
 		q.Metrics = q.Metrics[len(noMetric):]
 	}

@@ -2,12 +2,14 @@ package promquery
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"os"
 	"strings"
 	"testing"
 	"time"
 
+	"peerstat/internal/figures/summary"
 	"peerstat/internal/host/budget"
 	"peerstat/internal/serve/render"
 	"peerstat/internal/testtool"
@@ -102,4 +104,30 @@ func TestALargeQueryWaitsForTheAgentsMemoryAndGivesItBack(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	testtool.Must(t, s.view.Memory.For(budget.Reading).Grow(ctx, render.SharedBytes-1))
+}
+
+func FuzzAnyQueryGetsAResultOrAReason(f *testing.F) {
+	for _, query := range []string{
+		`{__name__=~".+", __window__="25s", region=~".*", le="1"}`, `{metric=~".*", __merge__="region,route", region="none"}`,
+		`{__name__=~"peerstat_answer.*"}[1m] offset -30s`, `rate(peerstat_fleet_total[1ms] @ 1)`, `increase(peerstat_folded_total[3m] offset 100y)`,
+		`max_over_time(timestamp(peerstat_fleet_total)[1s:1m])`, `"text"`, `absent_over_time({metric=""}[20s] @ 1e12)`,
+		`max_over_time(min_over_time(rate(peerstat_fleet_total[30s] offset -1h)[1m:7s])[1m:] @ start())`,
+	} {
+		f.Add(query, uint16(7))
+	}
+	f.Fuzz(func(t *testing.T, query string, step uint16) {
+		s := newScript(t, func(epoch int64, region string) []*summary.Batch {
+			if epoch < ago(3*time.Minute) || epoch%7 == 0 {
+				return nil
+			}
+			return append(steady(epoch, region), routes(epoch, region)...)
+		})
+		s.cut, s.holdersGone = span{ago(90 * time.Second), ago(time.Minute)}, span{newest - 1, newest - 1}
+		for _, route := range []string{"query", "query_range"} {
+			r := s.get(route, "query", query, "time", stamp(now), "start", stamp(now.Add(-4*time.Minute)), "end", stamp(now.Add(time.Minute)), "step", fmt.Sprint(step))
+			if r.Code != http.StatusOK && (r.Error == "" || strings.Contains(r.Error, "unexpected error")) { // That is what the engine makes of a panic.
+				t.Errorf("%s gives %+v", route, r)
+			}
+		}
+	})
 }

@@ -55,6 +55,11 @@ type script struct {
 	// keepersGone and holdersGone make reads fail. Those of single epochs do so only by region.
 	keepersGone bool
 	holdersGone span
+	// behind are the epochs whose nodes the settled view counts, and whose figures it is still owed.
+	behind span
+	// early makes the newest answer so much younger.
+	early time.Duration
+	lacks []api.Epochs
 	// dated are in the settled view only, by epoch.
 	dated map[int64]*summary.Batch
 
@@ -93,8 +98,8 @@ func requests(n uint64, pairs ...string) *summary.Batch {
 }
 
 func (s *script) figures(epoch int64, settled bool) (r agent.Result) {
-	r.Epoch, r.Length, r.Final, r.Reason = epoch, epochs.Length, epoch < newest, "there is no answer"
-	r.Age = now.Sub(time.Unix(10*(epoch+1), 0))
+	r.Epoch, r.Length, r.Final, r.Reason = epoch, epochs.Length, epoch < newest && s.lacks == nil, "there is no answer"
+	r.Age = now.Sub(time.Unix(10*(epoch+1), 0)) - s.early
 	var parts []*summary.Summary
 	var rows []total.Region
 	for _, name := range regions {
@@ -106,6 +111,9 @@ func (s *script) figures(epoch int64, settled bool) (r agent.Result) {
 		if name != "sin" || !s.cut.overlaps(span{epoch, epoch}) || settled && !s.owes {
 			if dated := s.dated[epoch]; settled && name == "fra" && dated != nil {
 				batches = append(batches, dated)
+			}
+			if settled && s.behind.overlaps(span{epoch, epoch}) {
+				batches = nil
 			}
 			var readings summary.Readings
 			must(0, readings.Add(batches...))
@@ -127,6 +135,7 @@ func (s *script) figures(epoch int64, settled bool) (r agent.Result) {
 
 func (s *script) Answer(epoch int64) agent.Answer { return s.figures(epoch, false).Answer }
 func (s *script) Latest() agent.Answer            { return s.Answer(newest) }
+func (s *script) Lacks(int64) []api.Epochs        { return s.lacks }
 func (*script) Refill(context.Context) error      { return nil }
 func (*script) Status() api.Status                { return api.Status{Version: "test"} }
 
@@ -167,6 +176,7 @@ func (s *script) window(ask agent.Ask, in recall.Span) (r agent.Result) {
 		return r
 	}
 	f := must(past.Join(past.WindowAsk{Span: in, Labels: ask.Labels, ByRegion: ask.ByRegion}, all...))
+	f.Owed += s.behind.within(span{in.First, in.Last}).epochs()
 	r.Epoch, r.Figures, r.Regions, r.Window = in.Last, series.FiguresOf(f.Summaries, ask.Metrics), f.ByRegion, &f.Window
 	return r
 }

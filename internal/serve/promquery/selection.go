@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/prometheus/storage"
 
 	"peerstat/internal/figures/query"
+	"peerstat/internal/figures/summary"
 	"peerstat/internal/serve/prom"
 )
 
@@ -31,6 +32,8 @@ type selection struct {
 	// known has each family that passes, and in it the place in series of each text of labels that has been seen, or skipped.
 	known  map[string]map[string]int
 	series []labels.Labels
+	// totals has the places that addUp has found.
+	totals map[partKey]map[summary.Labels]int
 	// sampled is those of them that have samples, once the rows are read.
 	sampled []storage.Series
 }

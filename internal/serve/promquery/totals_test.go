@@ -6,9 +6,11 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"peerstat/api"
 	"peerstat/internal/figures/summary"
 	"peerstat/internal/testtool"
 )
@@ -100,6 +102,33 @@ func TestAHealedCutHasNoDipAndNoSpike(t *testing.T) {
 	s.want(now, `sum(resets(`+counter+`[10m]))`, `0`)
 }
 
+func TestFiguresThatAreStillArrivingMakeNoDip(t *testing.T) {
+	s := newScript(t, steady)
+	s.behind = span{ago(time.Minute), newest}
+	s.want(now.Truncate(time.Minute), `sum(rate(`+counter+`[1m]))`, `3`)
+
+	s.cut = span{newest, newest}
+	s.want(now, `sum(rate(`+counter+`[20s]))`, `2.5`, partial)
+	s.early = 5 * time.Second
+	s.want(now.Add(-s.early), `sum(rate(`+counter+`[20s]))`, `3`)
+}
+
+func TestTheShortCutGivesThePagesTotals(t *testing.T) {
+	s := newScript(t, func(epoch int64, region string) []*summary.Batch {
+		others := &summary.Batch{Gauges: map[string]float64{"load": 1}, Sets: map[string][]string{"users": {"a"}}, Counters: map[string]uint64{"plain": 3}}
+		return slices.Concat(steady(epoch, region), routes(epoch, region), []*summary.Batch{others, requests(uint64(epoch%7), "status", fmt.Sprint(epoch%3))})
+	})
+	for _, matchers := range []string{``, `region=~".+"`, `status!="200"`, `service_name="web", region="sin"`, `kind="distribution"`} {
+		ask := func(names string) string {
+			return string(s.get("query", "time", stamp(now), "query", fmt.Sprintf(`{__name__=~"peerstat_(%s)_total", %s}`, names, matchers)).Data)
+		}
+		// Nothing is incomplete, but only the page's code can tell.
+		if got, want := ask("fleet|observations"), ask("fleet|observations|incomplete"); got != want || !strings.Contains(got, "_total") {
+			t.Errorf("with %s\n got %s\nwant %s", matchers, got, want)
+		}
+	}
+}
+
 func TestADatedWriteCounts(t *testing.T) {
 	s := newScript(t, steady)
 	s.dated = map[int64]*summary.Batch{ago(3 * time.Minute): requests(500)}
@@ -137,6 +166,9 @@ func TestAGapIsNoGrowth(t *testing.T) {
 	s.want(now, `sum(increase(`+counter+`[1d]))`, `2520`, missing, partial)
 	s.want(now.Add(-5*time.Minute), `sum(increase(`+counter+`[2m]))`, ``, missing)
 	s.want(now.Add(-5*time.Minute), `peerstat_answer_status == 1`, `{status="not_converged"} 1`)
+
+	s.lacks = []api.Epochs{{FirstEpoch: ago(7 * time.Minute), LastEpoch: ago(6 * time.Minute)}}
+	s.want(now, `sum(increase(`+counter+`[7m]))`, `720`, missing, partial, unfetched)
 }
 
 func TestSelectorsShareOneReadOfOnlyTheLabelsThatTheyNeed(t *testing.T) {

@@ -27,6 +27,7 @@ type row struct {
 	span
 	// answered is how many of its epochs count any node, and counted the fewest that one of those does.
 	answered, counted int
+	owed              bool
 	// amounts has each selected counter's sum, and the number of readings of other metrics.
 	amounts map[summary.Key]float64
 	shares  map[*selection]*share
@@ -74,7 +75,7 @@ func spanOf(r agent.Result) span {
 func (q *querier) newRow(ctx context.Context, figures agent.Result, selections []*selection) (r *row, err error) {
 	r = &row{span: spanOf(figures), amounts: map[summary.Key]float64{}, shares: map[*selection]*share{}}
 	if w := figures.Window; w != nil {
-		r.answered, r.counted = w.Epochs-w.MissingEpochs, w.Counted
+		r.answered, r.counted, r.owed = w.Epochs-w.MissingEpochs, w.Counted, w.Owed > 0
 	}
 	for _, s := range selections {
 		metrics := s.metricsOf(figures)
@@ -115,6 +116,9 @@ func (s *selection) metricsOf(r agent.Result) (metrics []*summary.Metric) {
 
 // valuesOf returns the values that the selection's series have in some figures, whose metrics these are.
 func (s *selection) valuesOf(ctx context.Context, r agent.Result, metrics []*summary.Metric) (*share, error) {
+	if parts, can := s.plainParts(r, metrics); can {
+		return s.addUp(ctx, r, metrics, parts)
+	}
 	q := s.queryOf(r, metrics)
 	a, err := render.Build(ctx, r, q)
 	if err != nil {
@@ -142,23 +146,25 @@ func (s *selection) valuesOf(ctx context.Context, r agent.Result, metrics []*sum
 		})
 	}
 	if s.section != prom.State {
-		out.judge(a, metrics)
+		s.judge(out, r, a, metrics)
 		out.doubtIf(prom.IsFolded(a, q), folded)
 	}
 	return out, s.charge(ctx, bytes+8*cap(out.values))
 }
 
-func (s *share) judge(a api.Answer, metrics []*summary.Metric) {
-	s.doubtIf(a.Status == api.Partial, partial)
-	s.doubtIf(a.Window != nil && a.Window.Owed > 0, owed)
-	s.doubtIf(a.Window == nil && a.Status == api.Converged && a.Covered() < a.Expected, short)
-	s.doubtIf(a.Dropped != nil, dropped)
-	s.doubtIf(a.Incomplete > 0 || slices.ContainsFunc(metrics, func(m *summary.Metric) bool { return m.Incomplete > 0 || m.HasSharedSender() }), incomplete)
+// judge notes what some figures lack, given an answer that was made of them.
+func (s *selection) judge(out *share, r agent.Result, a api.Answer, metrics []*summary.Metric) {
+	out.doubtIf(a.Status == api.Partial, partial)
+	out.doubtIf(a.Window != nil && a.Window.Owed > 0, owed)
+	out.doubtIf(a.Window == nil && a.Status == api.Converged && a.Covered() < a.Expected, short)
+	keys, more := r.Figures.Dropped()
+	out.doubtIf(more || slices.ContainsFunc(keys, func(key summary.Key) bool { return s.passes(metricLabel, key.Name) }), dropped)
+	out.doubtIf(a.Incomplete > 0 || slices.ContainsFunc(metrics, func(m *summary.Metric) bool { return m.Incomplete > 0 || m.HasSharedSender() }), incomplete)
 }
 
 // queryOf returns the parameters of the page that has the selection's series of some metrics.
 func (s *selection) queryOf(r agent.Result, metrics []*summary.Metric) query.Query {
-	q := query.Query{Metrics: noMetric, Window: s.window, ByRegion: s.byRegion(), Quantiles: s.quantiles, Limits: s.limits}
+	q := query.Query{Metrics: slices.Clone(noMetric), Window: s.window, ByRegion: s.byRegion(), Quantiles: s.quantiles, Limits: s.limits}
 	if s.hasMetrics {
 		q.Regions = s.regions
 	}
@@ -167,13 +173,16 @@ func (s *selection) queryOf(r agent.Result, metrics []*summary.Metric) query.Que
 	}
 	has, mixed := map[string]bool{}, false
 	for _, m := range metrics {
-		q.Metrics, mixed = append(slices.Clip(q.Metrics), m.Name), mixed || m.MixedUnits(nil) != nil
+		q.Metrics, mixed = append(q.Metrics, m.Name), mixed || m.MixedUnits(nil) != nil
 		maps.Copy(has, render.LabelNames(m))
 		for _, region := range r.Regions { // Each is folded by itself.
 			if part, _ := region.Figures.Metric(m.Kind, m.Name); part != nil && q.ByRegion {
 				maps.Copy(has, render.LabelNames(part))
 			}
 		}
+	}
+	if s.hasMetrics && !slices.ContainsFunc(s.own, func(m *labels.Matcher) bool { return m.Name == metricLabel || m.Name == kindLabel }) {
+		q.Metrics = nil // A long list is slow.
 	}
 	// Of names that clash once they are mended, one that needs no mending keeps its own.
 	written := slices.SortedFunc(maps.Keys(has), func(a, b string) int { return cmp.Or(mending(a)-mending(b), cmp.Compare(a, b)) })

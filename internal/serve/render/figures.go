@@ -14,10 +14,14 @@ import (
 
 // UseEpoch calls use with the figures of q's epoch. Its error is that call's, or one that Read may return.
 func (v *View) UseEpoch(ctx context.Context, q query.Query, use func(agent.Result) error) error {
-	if a := v.Headline(q); a.Total != nil && !q.MayNeedRegions() {
-		if r := held(a, q.Candidates()); series.InHeadline(r.Figures.Summaries[0], r.Figures.Selected) {
+	a := v.Headline(q)
+	if a.Total != nil && !q.MayNeedRegions() {
+		if r := held(a, q.Candidates()); q.HeldOnly || series.InHeadline(r.Figures.Summaries[0], r.Figures.Selected) {
 			return use(r)
 		}
+	}
+	if ctx.Err() != nil { // A fetch would go on without its reader.
+		return &UnavailableError{a, "peers did not reply in time"}
 	}
 	return v.read(ctx, q, func(r reading) error {
 		switch {

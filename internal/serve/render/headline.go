@@ -44,6 +44,9 @@ func (v *View) History(after int64, q []float64) []api.Answer {
 	return answers
 }
 
+// Lacks returns the epochs above after of which the node has no answer, or not the best, though the fleet may.
+func (v *View) Lacks(after int64) []api.Epochs { return v.agent.Lacks(after) }
+
 // Refill implements local.Source.
 func (v *View) Refill(ctx context.Context) {
 	_ = v.agent.Refill(ctx) // fails only if ctx has ended or the agent is stopping

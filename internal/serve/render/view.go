@@ -45,6 +45,7 @@ type source interface {
 	Answer(epoch int64) agent.Answer
 	Latest() agent.Answer
 	History(after int64) []agent.Answer
+	Lacks(after int64) []api.Epochs
 	Own(epoch int64) *summary.Summary
 	Read(context.Context, agent.Ask) (agent.Result, error)
 	Refill(context.Context) error
