@@ -6,12 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
-	"peerstat/internal/agent"
 	"peerstat/internal/figures/query"
 	"peerstat/internal/protocol/recall"
-	"peerstat/internal/protocol/settle"
 	"peerstat/internal/serve/render"
 )
 
@@ -89,50 +86,4 @@ func fetchFor(selections []*selection, settled bool) query.Query {
 
 func (q *querier) those(pass func(*selection) bool) []*selection {
 	return slices.DeleteFunc(slices.Clone(q.selections), func(s *selection) bool { return !pass(s) })
-}
-
-// readSettled reads the minutes before the newest epoch's, or their hours where no more is kept.
-func (q *querier) readSettled(ctx context.Context, needed span) error {
-	const hour = 60
-	now := q.MinuteOf(q.newest)
-	from, to := max(q.MinuteOf(needed.first), now-int64(query.MaxWindow/time.Minute)), min(q.MinuteOf(needed.last)+1, now)
-	// The margin is for minutes that expire while the query runs.
-	byMinuteFrom := (q.MinuteOf(q.newest+freshEpochs+1) + 2 - int64(settle.MinutesFor/time.Minute) + hour - 1) / hour * hour
-	if from < byMinuteFrom {
-		if err := q.readSteps(ctx, from/hour*hour, min((to+hour-1)/hour*hour, byMinuteFrom), hour); err != nil {
-			return err
-		}
-	}
-	return q.readSteps(ctx, max(from, byMinuteFrom), to, 1)
-}
-
-// readSteps reads the rows of so many minutes each, in runs that the same selections need.
-func (q *querier) readSteps(ctx context.Context, from, to, step int64) error {
-	needing := func(minute int64) []*selection {
-		return q.those(func(s *selection) bool {
-			return s.needed.epochs() > 0 && q.MinuteOf(s.needed.first) < minute+step && minute <= q.MinuteOf(s.needed.last)
-		})
-	}
-	for end := from; from < to; from = end {
-		selections := needing(from)
-		for end < to && slices.Equal(needing(end), selections) {
-			end += step
-		}
-		if len(selections) == 0 {
-			continue
-		}
-		ask := fetchFor(selections, true)
-		if ask.Step = time.Duration(step) * time.Minute; q.listing {
-			ask.Step = time.Duration(end-from) * time.Minute
-		}
-		err := q.view.UseSteps(ctx, ask, time.Duration(from)*time.Minute, time.Duration(end)*time.Minute, func(figures agent.Result) error {
-			r, err := q.newRow(ctx, figures, selections)
-			q.rows = append(q.rows, r)
-			return err
-		})
-		if err != nil {
-			return err
-		}
-	}
-	return nil
 }

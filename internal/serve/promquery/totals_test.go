@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"peerstat/api"
+	"peerstat/internal/agent"
 	"peerstat/internal/figures/summary"
 	"peerstat/internal/testtool"
 )
@@ -87,6 +88,12 @@ func TestAnIncreaseIsWhatWasWrittenInItsEpochs(t *testing.T) {
 	check(now.Add(-10*time.Minute), 30*time.Second, 10*time.Second)
 	check(now.Add(-10*time.Minute), 30*time.Second, 170*time.Second)
 	check(now.Add(-2*time.Hour).Truncate(time.Minute), time.Minute, 3*time.Minute)
+
+	s.asks = nil
+	check(now.Add(-4*time.Hour).Truncate(time.Minute), 10*time.Minute, 15*time.Minute)
+	if !slices.ContainsFunc(s.asks, func(ask agent.Ask) bool { return ask.Step == 5*time.Minute }) {
+		t.Errorf("the keepers were not asked to add minutes up: %+v", s.asks)
+	}
 }
 
 func TestAHealedCutHasNoDipAndNoSpike(t *testing.T) {
