@@ -16,6 +16,9 @@ type Metrics struct {
 	Histograms map[string]Spread `json:"histograms,omitempty"`
 	// Sets count different members.
 	Sets map[string]Set `json:"sets,omitempty"`
+	// Late is growth of counters and histograms that came in these epochs but belongs to others, and so is in none of the figures above.
+	// Add it to a running total of answers. A settled window has none, since it has such growth at its own time.
+	Late *Metrics `json:"late,omitempty"`
 	// Dropped is set when the nodes reported more metrics than a network carries.
 	Dropped *Dropped `json:"dropped,omitempty"`
 }

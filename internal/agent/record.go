@@ -50,7 +50,7 @@ type backdated struct {
 }
 
 func (s backdated) Record(_ *int64, batches ...*summary.Batch) (api.Receipt, error) {
-	pending, err := s.Write(node.Write{Write: own.Write{Batches: batches}, At: s.at})
+	pending, err := s.Write(node.Write{Write: own.Write{Batches: batches}, At: s.at, Ahead: 3 * time.Hour})
 	return pending.receipt, err
 }
 

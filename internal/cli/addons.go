@@ -155,7 +155,7 @@ func scrapeAddon(flags *pflag.FlagSet, scales *growth.Scales) starter {
 		if err != nil {
 			return err
 		}
-		go scraper.Run(ctx)
+		h.Feeders.Go(func() { scraper.Run(ctx) })
 		return nil
 	}
 }

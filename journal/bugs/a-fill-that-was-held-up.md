@@ -8,6 +8,6 @@ The record does not show the fill itself, so that this is what the six did is in
 
 Now only the metrics of the write itself are flagged.
 
-**Tests.** `TestAFillThatIsHeldUpFlagsNoMetricThatItDidNotWrite` and `TestAWriteThatIsHeldUpIsFlaggedWhereItLands`.
+**Tests.** `TestAFillThatIsHeldUpFlagsNoMetricThatItDidNotWrite` and `TestAWriteThatIsHeldUpIsLateWhereItLands`.
 
 **Cost.** None.

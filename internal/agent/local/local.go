@@ -5,6 +5,7 @@ package local
 
 import (
 	"context"
+	"time"
 
 	"peerstat/api"
 	"peerstat/internal/figures/query"
@@ -16,6 +17,8 @@ type Sink interface {
 	// Record adds all the batches to the open epoch, or none. If epoch is not nil it must be the open one.
 	// They are neither kept nor changed.
 	Record(epoch *int64, batches ...*summary.Batch) (api.Receipt, error)
+	// Backdated returns a sink for readings that only settle, as of a wall time.
+	Backdated(at time.Duration) Sink
 	// Drop counts n discarded things in the status. Reasons are constants, such as "statsd_tagged_gauge".
 	Drop(reason string, n uint64)
 	// Report shows a problem in the status and logs it when it is new. Codes are constants.

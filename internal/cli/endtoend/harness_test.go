@@ -139,6 +139,9 @@ func counterTotal(answers []api.Answer, name string) (total int64) {
 		if c, ok := a.Counters[name]; ok {
 			total += c.Sum.Int64()
 		}
+		if a.Late != nil {
+			total += counterTotal([]api.Answer{{Metrics: *a.Late}}, name)
+		}
 	}
 	return total
 }

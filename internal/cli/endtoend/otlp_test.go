@@ -253,6 +253,49 @@ func TestANodeThatStopsOrLeavesRecordsTheRestOfASlowReport(t *testing.T) {
 	})
 }
 
+// A report of a minute has 100 a second. Most of it is still waiting at the stop, for epochs of this minute and the next.
+func TestGrowthThatWaitsAtAStopReachesTotalsAndWindowsButNoEpoch(t *testing.T) {
+	testtool.Long(t)
+	each(t, map[string]int{"in the headline": 1, "in a stripe": 600}, func(t *testing.T, routes int) {
+		witness := startAgent(t, "witness", "fra", "--epoch", "2s")
+		a := startAgent(t, "a", "fra", "--epoch", "2s", "--join", witness.bind)
+		witness.awaitCount(t, 2, 2)
+		points := func(value string) (all []string) {
+			now := time.Now()
+			for route := range routes {
+				attributes := fmt.Sprintf(`{"key": "route", "value": {"intValue": %d}}`, route)
+				all = append(all, fmt.Sprintf(`{"startTimeUnixNano": "%d", "timeUnixNano": "%d", %q: %d, "attributes": [%s]}`,
+					now.Add(-time.Minute).UnixNano(), now.UnixNano(), value, 6000/routes, strings.Repeat(attributes, min(routes-1, 1))))
+			}
+			return all
+		}
+		for kind, value := range map[string]string{"sum": "asInt", "histogram": "count"} {
+			metric := fmt.Sprintf(`"name": "n", %q: {"aggregationTemporality": 1, "dataPoints": [%s]}`, kind, strings.Join(points(value), ","))
+			if code := postOTLP(a.http, metric); code != http.StatusOK {
+				t.Fatal(code)
+			}
+		}
+		a.Signal(t, syscall.SIGTERM)
+		for _, page := range []string{"", "?metric=n&by=route", "?by=region"} {
+			testtool.Eventually(t, func() (bool, string) {
+				totals := map[string]float64{}
+				for line := range strings.Lines(witness.fetch(t, "/metrics/fleet"+page)) {
+					name, _, _ := strings.Cut(line, "{")
+					v, _ := strconv.ParseFloat(strings.TrimSpace(line[strings.LastIndex(line, " ")+1:]), 64)
+					totals[name] += v
+				}
+				return totals["peerstat_fleet_total"] == 6000 && totals["peerstat_observations_total"] == 6000, fmt.Sprint(page, totals)
+			})
+		}
+		live, err := witness.client.Answer(t.Context(), client.Query{Window: 50 * time.Second})
+		if sum := live.Counters["n"].Sum; err != nil || sum == nil || sum.Int64() > 3000 {
+			t.Errorf("the epochs so far have %v: %v", sum, err)
+		}
+		time.Sleep(time.Minute)
+		witness.awaitSettled(t, "n", 6000)
+	})
+}
+
 func TestUnitsThatDifferBetweenNodesAreFlagged(t *testing.T) {
 	t.Parallel()
 	a := startAgent(t, "a", "fra")

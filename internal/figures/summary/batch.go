@@ -42,6 +42,8 @@ type Batch struct {
 	Histograms    map[string]Bucketed
 	Sets          map[string][]string
 
+	// Late says that the counters and histograms belong to other epochs. They are then of the late kinds.
+	Late bool
 	// Incomplete are the metrics of which this node lost or doubts input in this epoch. For a
 	// gauge it takes back the reading with the batch's labels, until that is written again.
 	Incomplete []Key
@@ -135,6 +137,9 @@ func (b *Batch) writes() ([]write, error) {
 			ws = kinds[kind].list(ws, b)
 		}
 	}
+	for i := 0; b.Late && i < len(ws); i++ {
+		ws[i].Kind = ws[i].Kind.late()
+	}
 	slices.SortFunc(ws, func(a, b write) int { return a.compare(b.Key) })
 	for _, key := range b.Incomplete { // last, so that a doubt outlasts the batch's own reading
 		if key.Kind == Gauge {
@@ -174,9 +179,9 @@ func (w *write) complete(b *Batch) error {
 // checkRoom fails if the write would take a node's amount so far past its ceiling.
 func (w *write) checkRoom(soFar uint64) error {
 	switch {
-	case w.Kind == Counter && w.amount > math.MaxInt64-soFar:
+	case w.Kind.Plain() == Counter && w.amount > math.MaxInt64-soFar:
 		return refuse(w.Key, ErrOverflow, "one node's total for an epoch may be at most 2^63-1")
-	case w.Kind != Counter && w.amount > MaxObservations-soFar:
+	case w.Kind.Plain() != Counter && w.amount > MaxObservations-soFar:
 		return refuse(w.Key, ErrOverflow, "one node takes at most 2^40 observations an epoch, weights included")
 	}
 	return nil

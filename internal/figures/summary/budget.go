@@ -217,7 +217,7 @@ func (s *Summary) shrink(excess, limit int, p plan) (victims map[Key]bool) {
 		c := candidate{&s.Metrics[i], other, s.Metrics[i].Size()}
 		if len(c.Series) > 1 && c.size > limit/64 {
 			c.class = toFold
-		} else if c.Kind != Counter && p.rank(c.Key, c.established) >= newcomer {
+		} else if c.Kind.Plain() != Counter && p.rank(c.Key, c.established) >= newcomer {
 			c.class = newSketch
 		}
 		candidates[i] = c

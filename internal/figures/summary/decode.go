@@ -130,7 +130,7 @@ func (d *decoder) checkWeight(kind Kind, weight uint128, nodes int) {
 	most := uint128{lo: uint64(nodes) * MaxObservations}
 	if d.summary.Epochs > 0 {
 		most = windowWeight(kind)
-	} else if kind == Counter {
+	} else if kind.Plain() == Counter {
 		most = uint128{uint64(nodes) >> 1, uint64(nodes) << 63}
 	}
 	if weight.compare(most) > 0 {

@@ -16,6 +16,9 @@ const (
 	Distribution             // any number of observations
 	Histogram                // observations that arrive in buckets
 	Set                      // members, of which the different ones are counted
+	// The late kinds are growth that came in an epoch, but belongs to others. Only running totals add it.
+	LateCounter
+	LateHistogram
 	knownKinds
 )
 
@@ -39,6 +42,9 @@ var kinds = [knownKinds]struct {
 	Distribution: {behaviour: distributionKind{}, name: "distribution", headline: 24, node: 200, network: 1000, quantiles: true, nodeSeries: nodeSketches, networkSeries: networkSketches},
 	Histogram:    {behaviour: histogramKind{}, name: "histogram", headline: 24, node: 200, network: 1000, mayBeZero: true, quantiles: true, nodeSeries: nodeHistograms, networkSeries: networkHistograms},
 	Set:          {behaviour: setKind{}, name: "set", headline: 4, node: 200, network: 300, mayBeZero: true},
+
+	LateCounter:   {behaviour: lateKind{counterKind{}}, name: "late counter", headline: 160, node: 5000, network: 20_000, mayBeZero: true},
+	LateHistogram: {behaviour: lateKind{histogramKind{}}, name: "late histogram", headline: 24, node: 200, network: 1000, mayBeZero: true, quantiles: true, nodeSeries: nodeHistograms, networkSeries: networkHistograms},
 }
 
 // Sketches that fold get less room than those that stay exact, since every node and every merge then fills it.

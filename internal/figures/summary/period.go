@@ -64,8 +64,9 @@ type periodSlice struct {
 }
 
 // Counted returns the period of one epoch in which a process was counted. The summary is the one that it froze.
+// Late growth is left out, since it is written to its own epochs too.
 func Counted(leaf *Summary, expects Expectation) *Period {
-	return periodOf(leaf, attendanceOf(leaf, expects), true)
+	return periodOf(leaf.Select(func(k Key) bool { return !k.Kind.IsLate() }), attendanceOf(leaf, expects), true)
 }
 
 func attendanceOf(s *Summary, e Expectation) attendance {
@@ -76,7 +77,7 @@ func attendanceOf(s *Summary, e Expectation) attendance {
 // Uncounted returns the period of readings that no epoch counts a process for: those of an epoch that it sat out, or
 // further ones of an epoch that Counted has. Gauges are left out, since they have one reading for each counted process.
 func Uncounted(leaf *Summary) *Period {
-	return periodOf(leaf.Select(func(k Key) bool { return k.Kind != Gauge }), attendance{}, false)
+	return periodOf(leaf.Select(func(k Key) bool { return k.Kind != Gauge && !k.Kind.IsLate() }), attendance{}, false)
 }
 
 // SatOut returns the period of a node that no process of its own counts in some epochs, because it was starting or down.

@@ -67,7 +67,7 @@ func (m *Metric) Select(ask Ask) Selection {
 	if len(ask.By) == 0 {
 		return s
 	}
-	if m.Kind != Counter {
+	if m.Kind.Plain() != Counter {
 		for _, folded := range other {
 			s.Folded += folded.weight.lo
 		}

@@ -49,7 +49,7 @@ func (r *Roster) note(own *Summary) {
 		key := own.Metrics[i].Key
 		if at, found := r.find(key); found {
 			r.entries[at].last = now
-		} else {
+		} else if !key.Kind.IsLate() {
 			fresh = append(fresh, rosterEntry{Key: key, first: now, last: now})
 		}
 	}

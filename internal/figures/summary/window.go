@@ -66,7 +66,7 @@ func checkWeights(parts []*Summary) error {
 
 // windowWeight returns the most that a window holds of one metric.
 func windowWeight(kind Kind) uint128 {
-	if kind == Counter {
+	if kind.Plain() == Counter {
 		return uint128{1<<(weightBits-64) - 1, math.MaxUint64}
 	}
 	return uint128{lo: sketch.MaxCount}

@@ -91,7 +91,7 @@ func TestFractionsAddUpInEachSeriesAndInTheTotal(t *testing.T) {
 	truth, counted := map[string]float64{}, map[string]float64{}
 	var behind float64
 	for epoch := range 500 {
-		write := NewWrite(rounder)
+		write := NewWrite(sink, rounder)
 		for i := range 64 {
 			labels, _ := summary.NewLabels(map[string]string{"series": strconv.Itoa(i % 32)})
 			grown := math.Round(rng.Float64()*float64(i*i)) / 1000
@@ -99,7 +99,7 @@ func TestFractionsAddUpInEachSeriesAndInTheTotal(t *testing.T) {
 			truth[labels.String()] += grown
 			behind += grown
 		}
-		_, err := write.Record(sink, nil)
+		_, err := write.Record()
 		testtool.Must(t, err)
 		for _, s := range sink.CloseEpoch().Metrics[0].Series {
 			counted[s.Labels.String()] += s.Sum()
@@ -129,10 +129,10 @@ func TestFractionsAddUpAcrossWritesAndIdleSeries(t *testing.T) {
 		owed, behind := map[string]float64{}, 0.0
 		for epoch := range 120 {
 			for i := range c.writes {
-				write := NewWrite(rounder)
+				write := NewWrite(sink, rounder)
 				labels, _ := summary.NewLabels(map[string]string{"series": strconv.Itoa(c.series(epoch, i))})
 				write.Metric(summary.Key{Kind: summary.Counter, Name: "seconds"}).Add(labels, Total{Value: 0.45})
-				_, err := write.Record(sink, nil)
+				_, err := write.Record()
 				testtool.Must(t, err)
 				owed[labels.String()] += 0.45
 				behind += 0.45

@@ -13,6 +13,8 @@ import (
 
 // Write collects the readings of one round of scrapes, or of one request.
 type Write struct {
+	// Sink takes the readings.
+	Sink local.Sink
 	// Memo, if not nil, is logged with the last of the readings.
 	Memo []byte
 
@@ -27,8 +29,8 @@ type Write struct {
 const batchSize, spillBytes = 1500, 2 << 20
 
 // NewWrite returns an empty write.
-func NewWrite(rounder *Rounder) *Write {
-	return &Write{rounder: rounder, byKey: map[summary.Key]*Metric{}}
+func NewWrite(sink local.Sink, rounder *Rounder) *Write {
+	return &Write{Sink: sink, rounder: rounder, byKey: map[summary.Key]*Metric{}}
 }
 
 // Metric is one metric's part of a Write.
@@ -148,8 +150,8 @@ func (m *Metric) Set(labels summary.Labels, id uint64, value float64) {
 }
 
 // Record records all the metrics at once, or else each by itself, so that one that is refused spoils
-// no other. It fails only if the node takes no writes, or if the epoch is given and has closed.
-func (w *Write) Record(sink local.Sink, epoch *int64) (api.Receipt, error) {
+// no other. It fails only if the node takes no writes.
+func (w *Write) Record() (api.Receipt, error) {
 	var all []*summary.Batch
 	for _, m := range w.metrics {
 		for _, labels := range w.rounder.share(m.Name, m.fractions) {
@@ -165,37 +167,37 @@ func (w *Write) Record(sink local.Sink, epoch *int64) (api.Receipt, error) {
 	if len(all) == 0 {
 		return api.Receipt{Counted: true}, nil
 	}
-	receipt, err := sink.Record(epoch, all...)
+	receipt, err := w.Sink.Record(nil, all...)
 	if _, refused := errors.AsType[*summary.RefusedError](err); !refused {
 		return receipt, err
 	}
 	for _, m := range w.metrics {
-		receipt, err = m.record(sink, epoch)
+		receipt, err = m.record()
 		if err != nil {
 			return receipt, err
 		}
 	}
 	if w.Memo != nil {
-		return sink.Record(epoch, memo)
+		return w.Sink.Record(nil, memo)
 	}
 	return receipt, nil
 }
 
 // record records the metric by itself. A refusal is the metric's fault, and no error.
-func (m *Metric) record(sink local.Sink, epoch *int64) (api.Receipt, error) {
-	receipt, err := sink.Record(epoch, m.appendBatches(nil)...)
+func (m *Metric) record() (api.Receipt, error) {
+	receipt, err := m.write.Sink.Record(nil, m.appendBatches(nil)...)
 	refusal, refused := errors.AsType[*summary.RefusedError](err)
 	if !refused {
 		return receipt, err
 	}
 	m.Refuse(len(m.batches), fmt.Errorf("%w: %s", refusal.Cause, refusal.Detail))
 	// The answer shows the metric as incomplete, or as dropped if its name has no room.
-	_, _ = sink.Record(epoch, &summary.Batch{Missing: []summary.Key{m.Key}, BestEffort: true})
+	_, _ = m.write.Sink.Record(nil, &summary.Batch{Missing: []summary.Key{m.Key}, BestEffort: true})
 	return receipt, nil
 }
 
 // Spill records the histograms that have been added so far, if they take much memory.
-func (w *Write) Spill(sink local.Sink) {
+func (w *Write) Spill() {
 	if w.histogramBytes < spillBytes {
 		return
 	}
@@ -204,7 +206,7 @@ func (w *Write) Spill(sink local.Sink) {
 		if m.Kind != summary.Histogram || len(m.batches) == 0 {
 			continue
 		}
-		receipt, err := m.record(sink, nil)
+		receipt, err := m.record()
 		if err != nil || !receipt.Counted {
 			m.Refuse(len(m.batches), cmp.Or(err, errors.New(receipt.Reason)))
 		}

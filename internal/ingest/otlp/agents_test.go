@@ -69,7 +69,7 @@ func (p steady) report(last, at time.Duration) string {
 }
 
 func amountOf(m *summary.Metric) float64 {
-	if m.Kind == summary.Histogram {
+	if m.Kind.Plain() == summary.Histogram {
 		return float64(m.Count())
 	}
 	return m.Sum()
@@ -109,6 +109,10 @@ func TestAProcessThatReachesSeveralAgentsCountsOnceOrIsFlagged(t *testing.T) {
 								last, k = at, k+1
 							}
 							for _, m := range all.close(t, epoch).Metrics {
+								if m.Kind.IsLate() {
+									sums[summary.Key{Kind: m.Kind.Plain(), Name: m.Name}] += amountOf(&m)
+									continue
+								}
 								if amountOf(&m) > 106 && m.Incomplete == 0 {
 									t.Errorf("epoch %d has %v of %s for 100, and no flag", epoch, amountOf(&m), m.Key)
 								}

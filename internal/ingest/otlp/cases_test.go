@@ -16,7 +16,6 @@ import (
 	"peerstat/internal/figures/summary"
 	"peerstat/internal/ingest/relabel"
 	"peerstat/internal/testtool"
-	"peerstat/internal/testtool/known"
 )
 
 // A script has what happens in each second since the receiver's start.
@@ -72,7 +71,7 @@ func (s script) play(seconds int) timeline {
 func (l timeline) figure(opens int, name string) (value float64, flagged bool) {
 	for i := range l[opens].Metrics {
 		switch m := &l[opens].Metrics[i]; {
-		case m.Name != name:
+		case m.Name != name, m.Kind.IsLate():
 		case m.Nodes == 0:
 			return 0, m.Incomplete > 0
 		case m.Kind == summary.Histogram:
@@ -120,9 +119,31 @@ func (l timeline) wantNeverAbove(t *testing.T, name string, most float64) {
 	})
 }
 
+// total is what a running total of the answers has, which includes their late growth.
 func (l timeline) total(name string) (sum float64) {
-	l.each(0, name, func(_ int, value float64, _ bool) { sum += value })
+	l.each(0, name, func(opens int, value float64, _ bool) { sum += value + lateIn(l[opens], name) })
 	return sum
+}
+
+func lateIn(s *summary.Summary, name string) float64 {
+	for _, m := range s.Metrics {
+		if m.Name == name && m.Kind.IsLate() {
+			return amountOf(&m)
+		}
+	}
+	return 0
+}
+
+// playAndSettle also returns what each minute's window has of the counter n.
+func (s script) playAndSettle(seconds int) (epochs timeline, minutes []float64) {
+	var sink *node
+	s.do(0, func(r *rig) { sink = r.sink })
+	epochs, minutes = s.play(seconds), make([]float64, (seconds+59)/60)
+	epochs.each(0, "n", func(opens int, value float64, _ bool) { minutes[opens/60] += value })
+	for at, dated := range sink.Dated() {
+		minutes[(at-begin*time.Second)/time.Minute] += dated.Metric(summary.Counter, "n").Sum()
+	}
+	return epochs, minutes
 }
 
 // longAgo is when an old process started.
@@ -422,23 +443,42 @@ func TestAHistogramWithANewStartAndALowerBucketHasBegunAnew(t *testing.T) {
 }
 
 func TestLateGrowthMakesNoEpochTooHigh(t *testing.T) {
-	gap, stop := script{}, script{}
+	gap, backlog, restart, crash, stall := script{}, script{}, script{}, script{}, script{}
 	gap.report("a", 1, 29, 2, onlyOldSum)
-	gap.report("a", 71, 129, 2, onlyOldSum)
-	stop.report("a", 3, 63, 60, onlyOldSum)
-	stop.do(73, (*rig).stop)
+	gap.report("a", 131, 239, 2, onlyOldSum)
+	for at := 1; at < 240; at += 2 {
+		backlog.post(max(at, 131*min(at/30, 1)), request("a", onlyOldSum(at)...))
+	}
+	for _, s := range []script{restart, crash, stall} {
+		s.report("a", 33, 213, 60, onlyOldSum)
+	}
+	restart.restart(103, func(*Config) {})
+	crash.do(103, func(r *rig) {
+		note := <-r.notes
+		r.start()
+		r.Recall(note)
+		r.Recover(&books{memos: r.sink.memos})
+	})
+	stall.do(108, func(r *rig) {
+		r.sink.stall = func() { r.clock += 2 * time.Second }
+	})
 	for name, c := range map[string]struct {
 		script
-		seconds int
-		growth  float64
-	}{"after a gap": {gap, 130, 1280}, "at a stop": {stop, 80, 600}} {
+		want string
+	}{
+		"after a gap":     {gap, "2380 [580 600 600 600]"},
+		"after a backlog": {backlog, "2340 [580 600 560 600]"}, // It goes on 4 s further behind.
+		"at a restart":    {restart, "1500 [0 300 600 600]"},
+		"after a crash":   {crash, "1500 [0 300 600 600]"},
+		"past the close":  {stall, "1500 [0 300 600 600]"},
+	} {
 		t.Run(name, func(t *testing.T) {
-			epochs := c.play(c.seconds)
-			epochs.wantRightOrFlagged(t, 10, "n", 100)
-			if total := epochs.total("n"); total != c.growth {
-				t.Fatalf("the epochs add up to %v of %v", total, c.growth)
+			epochs, minutes := c.playAndSettle(240)
+			epochs.wantRightOrFlagged(t, 30, "n", 100)
+			epochs.wantNeverAbove(t, "n", 100)
+			if got := fmt.Sprint(epochs.total("n"), minutes); got != c.want {
+				t.Errorf("the answers and the minutes have %s, want %s", got, c.want)
 			}
-			known.Bug(t, "Late OTLP growth makes one flagged epoch too high", "which is over 100", func(t *testing.T) { epochs.wantNeverAbove(t, "n", 100) })
 		})
 	}
 }

@@ -95,7 +95,7 @@ func (e *export) place(s *series, l *lane, from time.Duration) {
 		l.from, l.at, l.paid = s.at-s.interval, s.at, max(l.opened, min(l.paid, s.at))
 		s.sender.addLane(s.key, l)
 	case l == nil:
-		l = &lane{born: e.open.epoch, paid: from, from: from, at: from, isEmpty: true}
+		l = &lane{born: e.open.epoch, paid: from, from: from, at: from, delay: e.open.opens - from, isEmpty: true}
 		s.sender.addLane(s.key, l)
 	}
 	s.lane = l
@@ -159,7 +159,9 @@ func (e *export) lead(s *series, r reading, p piece, usual time.Duration) {
 		sender.sharedUntil = e.now + sender.patience(e.cfg.Epoch)
 	}
 	sender.hasTimer = sender.hasTimer || span > 0 && (span-(l.at-l.from)).Abs() <= span/50
-	e.catchUp(s, r, p, usual+max(l.wait, l.lastWait))
+	if !e.queueBehind(s, p) {
+		e.catchUp(s, r, p, usual+max(l.wait, l.lastWait))
+	}
 	l.beat.note(p.to, span)
 	l.heard, l.wait, l.lastWait = e.now, 0, l.wait
 	l.from, l.message, l.start, l.isEmpty = p.from, r.message, 0, false
@@ -170,12 +172,15 @@ func (e *export) lead(s *series, r reading, p piece, usual time.Duration) {
 func (e *export) follow(s *series, p piece) {
 	l, span, epoch := s.lane, p.to-p.from, e.cfg.Epoch
 	late := l.opened - p.from
-	if !l.hasSpanLike(span) || late > span+2*epoch || l.heard == 0 {
+	if !l.hasSpanLike(span) || late > span+2*epoch || l.heard == 0 || l.skipped {
 		return
 	}
 	l.wait = max(l.wait, min(e.now-l.heard+l.at-p.to, span+2*epoch))
 	if late > epoch/20 {
 		e.shortfalls.last(s.key, e.open.closes+late+l.taken()-epoch+jitter) // Until then its other series have given their growth already.
+		if p.to < l.at-jitter { // Its traffic may have moved to the series of the later report.
+			l.kept = max(l.kept, l.taken())
+		}
 		l.opened, l.paid = p.from, p.from
 	}
 }

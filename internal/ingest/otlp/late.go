@@ -2,13 +2,15 @@ package otlp
 
 // This file decides what becomes of growth whose own epochs have closed.
 //
-// A steady sender has an epoch's worth for every later epoch, so such growth has no right place. It is kept, and counts at once
-// in an epoch that is flagged. Left to wait its turn, it would make all the series' later figures that much older.
-// What is later than lateLive only settles, at its own time, so that the end of a long gap does not look like a burst.
+// A steady sender has an epoch's worth for every later epoch, so none of those has room for it. Left to wait its turn, it would
+// make all the series' later figures that much older. So it becomes a debt to the epochs that lack it, and is paid as growth.Late.
 
 import (
+	"maps"
+	"slices"
 	"time"
 
+	"peerstat/internal/base/clock"
 	"peerstat/internal/figures/summary"
 	"peerstat/internal/ingest/growth"
 )
@@ -16,12 +18,9 @@ import (
 // maxSpan is the longest that one report is spread over.
 const maxSpan = time.Hour
 
-const (
-	// lateLive is how late growth may be and still count in an answer. It covers restarts and retries, which must take nothing from their sum.
-	lateLive = growth.MaxAge
-	// maxLateParts is into how many times a series' older growth is cut.
-	maxLateParts = 6
-)
+// lateLive is how late growth may be and still reach the running totals of answers. It covers restarts and retries.
+// Older growth only settles, so that the end of a long gap does not look like a burst.
+const lateLive = growth.MaxAge
 
 // rhythm is how long a sender is in the habit of being silent. A Collector that batches makes that longer than its reports' spans.
 type rhythm struct {
@@ -77,7 +76,7 @@ func (e *export) isOvertaken(r reading, how relation) bool {
 	return p.At < e.open.opens || how == overlaps && len(sender.series[r.id]) > 0 && !sender.isShared(e.now)
 }
 
-// catchUp has the open epoch take a lane's backlog, if a new report would leave it further behind than its sender's habits explain.
+// catchUp has a lane skip its backlog, if a new report would leave it further behind than its sender's habits explain.
 func (e *export) catchUp(s *series, r reading, p piece, usual time.Duration) {
 	epoch, l := e.cfg.Epoch, s.lane
 	allowed := s.sender.rhythm.habit(usual) + slack(epoch)
@@ -89,29 +88,105 @@ func (e *export) catchUp(s *series, r reading, p piece, usual time.Duration) {
 		l.owedLag = lag
 	}
 	if lag > allowed || lag > usual+slack(epoch)/2 && lag <= l.owedLag+slack(epoch)/4 {
-		l.opened, l.owedLag = p.to-max(usual, e.now-e.open.opens), 0
+		l.skip(p.to - max(usual, e.now-e.open.opens))
 		r.Flag()
 	}
 }
 
-// settleOldest takes from a series the waiting growth that is too late for an answer.
-func (e entry) settleOldest(s *series) {
-	from, until := s.waiting[0].from, s.lane.opened-max(lateLive, 3*e.cfg.Epoch)
-	step := ((until-from)/maxLateParts + time.Minute).Truncate(time.Minute)
-	for old := (lane{paid: from, splitter: s.lane.splitter}); old.paid < until; {
-		old.paid = min(old.paid.Truncate(time.Minute)+step, until)
-		s.waiting = old.pay(s.waiting, func(p piece) { e.owe(s.key, s.labels, p.Total, p.from+(min(p.to, old.paid)-p.from)/2) })
+// oweBacklog makes debts of the waiting growth that a series' lane has left behind.
+func (e entry) oweBacklog(s *series, m *growth.Metric) {
+	l := s.lane
+	until := l.opened + l.kept
+	if !slices.ContainsFunc(s.waiting, func(p piece) bool { return p.from < until-e.cfg.Epoch/20 }) {
+		return
+	}
+	s.waiting = l.pay(s.waiting, until, func(p piece) {
+		if p.doubted || p.Value > 0 {
+			m.Flag()
+		}
+		e.owe(s.key, s.labels, p.delayed(min(l.delay-l.kept, e.open.opens-p.to)))
+	})
+}
+
+// oweOvertaken makes a debt of growth that has come after later growth of its sender's.
+func (e *export) oweOvertaken(r reading, p piece) {
+	var delay time.Duration
+	if l := find(r.resource.sender.lanes[r.Key], func(*lane) bool { return true }); l != nil {
+		delay = l.delay
+	}
+	r.Flag()
+	e.owe(r.Key, r.labels, p.delayed(min(delay, e.open.closes-p.to)))
+}
+
+// owe sets growth aside for the epochs of a span, by this node's clock. Until it is paid, the log's memos keep it.
+func (e entry) owe(key summary.Key, labels summary.Labels, p piece) {
+	if p.Value > 0 {
+		e.debts++
+		d := debt{e.debts, key, labels, []piece{p}}
+		e.owed[d.number], e.memo.debts = d, append(e.memo.debts, d)
 	}
 }
 
-// owe sets growth aside to settle as of some time. Until it has, the log's memos keep it.
-func (e entry) owe(key summary.Key, labels summary.Labels, total growth.Total, at time.Duration) {
-	const oldest = 24 * time.Hour
-	if total.Value > 0 {
-		e.debts++
-		d := debt{e.debts, key, labels, []growth.Total{total}, min(max(at, e.now-oldest), e.now)}
-		e.owed[d.number], e.memo.debts = d, append(e.memo.debts, d)
+// payOwed records the debts a minute at a time, if the node takes them now. The caller holds the mutex.
+func (r *Receiver) payOwed() {
+	const oldest, debtsAtOnce = 24 * time.Hour, 1000
+	for now := r.now(); len(r.owed) > 0 && r.checkInherited(); {
+		from := now + maxSpan
+		for _, d := range r.owed {
+			for _, p := range d.growth {
+				from = min(from, p.from, p.to)
+			}
+		}
+		from = max(from, now-oldest)
+		minuteEnds := from.Truncate(time.Minute) + time.Minute
+		until := minuteEnds
+		switch {
+		case from < now-2*maxSpan:
+			until = from.Truncate(time.Hour) + time.Hour
+		case from == now+maxSpan:
+			until = clock.Never
+		}
+		for numbers := range slices.Chunk(slices.Sorted(maps.Keys(r.owed)), debtsAtOnce) {
+			if !r.pay(numbers, minuteEnds-1, until) {
+				return
+			}
+		}
 	}
+}
+
+// pay records what some debts have up to a time as of another, and reports whether that is done with.
+func (r *Receiver) pay(numbers []uint64, at, until time.Duration) bool {
+	e := entry{Receiver: r, write: growth.NewWrite(growth.Late(r.sink, at), r.rounder), memo: new(memo), now: r.now()}
+	splitters := map[summary.Key]*growth.Splitter{}
+	for _, number := range numbers {
+		d, isDue := r.owed[number], false
+		if splitters[d.key] == nil {
+			splitters[d.key] = growth.NewSplitter(growth.Mix(number, uint64(at)))
+		}
+		d.growth = (&lane{splitter: splitters[d.key]}).pay(slices.Clone(d.growth), until, func(p piece) {
+			m := e.write.Metric(d.key)
+			m.Flag() // When it grew is known only roughly.
+			m.Add(d.labels, p.Total)
+			isDue = true
+		})
+		if isDue {
+			e.memo.debts = append(e.memo.debts, d)
+		}
+	}
+	if e.now-until > max(lateLive, 3*r.cfg.Epoch) {
+		e.write.Sink = r.sink.Backdated(at)
+	}
+	rest := e.memo.debts
+	e.attachMemo()
+	if receipt, err := e.write.Record(); err == nil && !receipt.Counted {
+		return false
+	}
+	for _, d := range rest {
+		if r.owed[d.number] = d; len(d.growth) == 0 {
+			delete(r.owed, d.number)
+		}
+	}
+	return true
 }
 
 // mayBeOutOfOrder reports whether a point comes after a gap in its sender's reports, which may yet be filled.
@@ -130,8 +205,6 @@ func (e *export) lowerBase(s *series, r reading) {
 	if !ok || p.Value > s.base.Value {
 		return
 	}
-	r.Add(r.labels, growth.Total{Value: s.base.Value - p.Value, Buckets: buckets, Sum: s.base.Sum - p.Sum})
-	r.Flag()
-	e.write.Spill(e.sink)
+	e.oweOvertaken(r, piece{Total: growth.Total{Value: s.base.Value - p.Value, Buckets: buckets, Sum: s.base.Sum - p.Sum}, from: p.At, to: s.base.to})
 	s.base = &piece{Total: p.Total, to: p.At}
 }

@@ -7,18 +7,15 @@ import (
 	"bytes"
 	"compress/flate"
 	"io"
-	"maps"
-	"slices"
 	"time"
 
-	"peerstat/internal/agent/local"
 	"peerstat/internal/base/wire"
 	"peerstat/internal/figures/summary"
 	"peerstat/internal/ingest/growth"
 )
 
 // The first byte of a memo.
-const plainMemo, deflatedMemo = 1, 2
+const plainMemo, deflatedMemo = 3, 4
 
 type memo struct {
 	at time.Duration
@@ -29,14 +26,13 @@ type memo struct {
 	bases  []base
 }
 
-// debt is the growth that a series has waiting. It replaces any earlier one of its number.
+// debt is growth that is owed, or that a series has waiting. It replaces any earlier one of its number.
 type debt struct {
 	number uint64
 	key    summary.Key
 	labels summary.Labels
-	growth []growth.Total
-	// at is the time as of which it settles, once no epoch is to have it. It is not logged.
-	at time.Duration
+	// growth spans the epochs that it is for, by this node's clock.
+	growth []piece
 }
 
 // base is a cumulative series' total at some time, up to which its growth is recorded or waiting. A zero time says that it is in doubt.
@@ -52,7 +48,10 @@ func (m *memo) carry(c *growth.Codec, pause func()) {
 	growth.List(c, &m.prints, func(hash *uint64) { growth.Number(c, hash) })
 	growth.List(c, &m.debts, func(d *debt) {
 		growth.Number(c, &d.number)
-		growth.List(c, &d.growth, c.Total)
+		growth.List(c, &d.growth, func(p *piece) {
+			c.Total(&p.Total)
+			c.Times(&p.from, &p.to)
+		})
 		if len(d.growth) > 0 {
 			c.Key(&d.key)
 			c.Labels(&d.labels)
@@ -103,7 +102,7 @@ func decodeMemo(encoded []byte) (m memo, ok bool) {
 }
 
 // noteTotal follows each new point of a cumulative series. If this process has no base for it but the last one had, the growth
-// between the two is owed. It only settles, since it belongs to epochs that have closed.
+// between the two is owed.
 func (e *export) noteTotal(r reading, verdict growth.Verdict) (owed bool) {
 	p, left := r.point, &e.inherited
 	last, known := left.bases[p.ID]
@@ -112,7 +111,9 @@ func (e *export) noteTotal(r reading, verdict growth.Verdict) (owed bool) {
 	}
 	buckets, rose := p.Buckets.Since(last.Buckets)
 	if owed = known && verdict == growth.Unbased && rose && p.Value > last.Value && p.At-last.at <= maxSpan; owed {
-		e.owe(r.Key, r.labels, growth.Total{Value: p.Value - last.Value, Buckets: buckets, Sum: p.Sum - last.Sum}, e.now)
+		gap := piece{Total: growth.Total{Value: p.Value - last.Value, Buckets: buckets, Sum: p.Sum - last.Sum}, from: last.at, to: p.At}
+		resumes := (e.now + r.resource.sender.notedInterval).Truncate(e.cfg.Epoch) // with the next report
+		e.owe(r.Key, r.labels, gap.delayed(resumes-e.now))
 	}
 	switch {
 	case p.Start == 0: // Nothing would tell its total from another process's.
@@ -129,7 +130,7 @@ func (e entry) noteWaiting(s *series) {
 	d := debt{number: s.debt, key: s.key, labels: s.labels}
 	for _, p := range s.waiting {
 		if p.Value > 0 {
-			d.growth = append(d.growth, p.Total)
+			d.growth = append(d.growth, p.delayed(e.open.opens-s.lane.opened))
 		}
 	}
 	switch {
@@ -167,11 +168,9 @@ type Log interface {
 	Memos() (all [][]byte, current int)
 	// LogIsBehind reports whether the node has counted more since then, once that is known.
 	LogIsBehind() (behind, known bool)
-	// Backdated returns a sink for readings that only settle, as of some time.
-	Backdated(at time.Duration) local.Sink
 }
 
-// Recover takes what earlier processes logged. Call it after Resume and Recall. The growth that they had waiting only settles.
+// Recover takes what earlier processes logged. Call it after Resume and Recall. The growth that they had waiting is owed.
 func (r *Receiver) Recover(log Log) {
 	memos, current := log.Memos()
 	r.log, r.inherited = log, inheritance{bases: map[uint64]base{}, isUnchecked: true, recovered: r.now()}
@@ -192,8 +191,7 @@ func (r *Receiver) Recover(log Log) {
 		}
 		for _, d := range m.debts {
 			r.debts = max(r.debts, d.number)
-			if delete(r.owed, d.number); d.growth != nil && i >= len(memos)-current {
-				d.at = m.at
+			if delete(r.owed, d.number); len(d.growth) > 0 && i >= len(memos)-current {
 				r.owed[d.number] = d
 			}
 		}
@@ -217,40 +215,4 @@ func (r *Receiver) checkInherited() bool {
 		r.expectNoted()
 	}
 	return known
-}
-
-// payOwed records the growth that only settles, if the node takes it now. The caller holds the mutex.
-func (r *Receiver) payOwed() {
-	if r.now()-r.since > maxSpan {
-		r.inherited.bases = nil
-	}
-	if !r.checkInherited() {
-		return
-	}
-	minutes := map[time.Duration][]debt{}
-	for _, number := range slices.Sorted(maps.Keys(r.owed)) {
-		d := r.owed[number]
-		minutes[d.at/time.Minute] = append(minutes[d.at/time.Minute], d)
-	}
-	for _, minute := range slices.Sorted(maps.Keys(minutes)) {
-		r.pay(minutes[minute])
-	}
-}
-
-func (r *Receiver) pay(debts []debt) {
-	e := entry{Receiver: r, write: growth.NewWrite(r.rounder), memo: new(memo), now: r.now()}
-	for _, d := range debts {
-		e.memo.debts = append(e.memo.debts, debt{number: d.number})
-		m := e.write.Metric(d.key)
-		m.Flag() // It is more than one epoch's.
-		for _, total := range d.growth {
-			m.Add(d.labels, total)
-		}
-	}
-	e.attachMemo()
-	if receipt, err := e.write.Record(r.log.Backdated(debts[0].at), nil); err != nil || receipt.Counted {
-		for _, d := range debts {
-			delete(r.owed, d.number)
-		}
-	}
 }

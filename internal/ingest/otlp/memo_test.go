@@ -2,6 +2,7 @@ package otlp
 
 import (
 	"fmt"
+	"math"
 	"net/http"
 	"testing"
 	"time"
@@ -18,11 +19,13 @@ type books struct {
 	memos          [][]byte
 	n, reads       uint64
 	asking, behind bool
-	dates          []time.Duration
 }
 
 func (b *books) Record(_ *int64, batches ...*summary.Batch) (api.Receipt, error) {
 	for _, batch := range batches {
+		if batch.Late {
+			continue
+		}
 		b.n, b.reads = b.n+batch.Counters["n"], b.reads+batch.Histograms["h"].Histogram.Count()
 		if batch.Memo != nil {
 			b.memos = append(b.memos, batch.Memo)
@@ -31,12 +34,9 @@ func (b *books) Record(_ *int64, batches ...*summary.Batch) (api.Receipt, error)
 	return api.Receipt{Counted: true}, nil
 }
 
-func (b *books) Memos() ([][]byte, int)            { return b.memos, len(b.memos) }
-func (b *books) LogIsBehind() (behind, known bool) { return b.behind, !b.asking }
-func (b *books) Backdated(at time.Duration) local.Sink {
-	b.dates = append(b.dates, (at - begin*time.Second).Truncate(time.Minute))
-	return b
-}
+func (b *books) Memos() ([][]byte, int)             { return b.memos, len(b.memos) }
+func (b *books) LogIsBehind() (behind, known bool)  { return b.behind, !b.asking }
+func (b *books) Backdated(time.Duration) local.Sink { return b }
 
 func TestTotalsThatProveOutOfDateAreOnlyABase(t *testing.T) {
 	for behind, want := range map[bool]uint64{false: 1011, true: 11} {
@@ -147,12 +147,16 @@ func TestGrowthThatIsMinutesLateOnlySettlesInItsOwnMinutes(t *testing.T) {
 	s := script{}
 	s.report("a", 1, 29, 2, onlyOldSum)
 	s.report("a", 481, 539, 2, onlyOldSum)
-	var settled books
-	s.do(549, func(r *rig) { settled = r.settled })
-	epochs := s.play(550)
-	epochs.wantNeverAbove(t, "n", 3120)
-	if live := epochs.total("n"); live+float64(settled.n) != 5380 || fmt.Sprint(settled.dates) != "[0s 1m0s 2m0s]" {
-		t.Errorf("%v are live, and %d settle at %v", live, settled.n, settled.dates)
+	epochs, minutes := s.playAndSettle(550)
+	epochs.wantNeverAbove(t, "n", 100)
+	var settled float64
+	for i, minute := range minutes[:9] {
+		if settled += minute; math.Abs(minute-600) > 100 {
+			t.Errorf("minute %d has %v, which is over an epoch's growth from 600", i, minute)
+		}
+	}
+	if live := epochs.total("n"); live != 3960 || settled != 5380 {
+		t.Errorf("the answers have %v, and the minutes %v", live, settled)
 	}
 }
 

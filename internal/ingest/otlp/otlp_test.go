@@ -34,8 +34,6 @@ const epochLength = 10 * time.Second
 type rig struct {
 	*Receiver
 	sink *node
-	// settled takes what only settles.
-	settled books
 	// clock is the time since the receiver's start.
 	clock time.Duration
 	last  *summary.Summary
@@ -47,16 +45,23 @@ type node struct {
 	now      func() time.Duration
 	promises map[string]summary.Promise // with Within counted from 1970
 	sitsOut  bool
+	memos    [][]byte
 	// stall, if it is set, runs before the next write.
 	stall func()
 }
 
-func (n *node) Record(_ *int64, batches ...*summary.Batch) (api.Receipt, error) {
+func (n *node) Record(epoch *int64, batches ...*summary.Batch) (api.Receipt, error) {
 	if stall := n.stall; stall != nil {
 		n.stall = nil
 		stall()
 	}
+	if epoch != nil && *epoch != int64(n.now()/epochLength) {
+		return api.Receipt{}, fmt.Errorf("epoch %d is not open", *epoch)
+	}
 	for _, b := range batches {
+		if b.Memo != nil {
+			n.memos = append(n.memos, b.Memo)
+		}
 		if p := b.Promise; p != nil {
 			n.promises[p.Feeder] = summary.Promise{Within: n.now() + p.Within, Otherwise: p.Otherwise}
 		}
@@ -82,7 +87,7 @@ func (r *rig) start() {
 		Epoch: epochLength, Resource: []string{"service.name"}, Scales: growth.Scales{"scaled": 1000},
 		Rules: relabel.Rules{Drop: relabel.Patterns{"noise.*"}, DropLabels: relabel.Patterns{"user"}},
 	}, r.sink, r.sink.now)
-	r.Recover(&r.settled)
+	r.Recover(new(books))
 }
 
 func (r *rig) post(f format, coding string, body []byte) *httptest.ResponseRecorder {
@@ -241,7 +246,7 @@ func TestSeriesInEveryEncoding(t *testing.T) {
 		"equal deltas of equal resources": {epochs: [][]string{
 			{strings.TrimSuffix(add("a", 0, 8, 3), "]}") + "," + strings.TrimPrefix(add("a", 0, 8, 3), `{"resourceMetrics": [`), "counter n=6 incomplete"},
 		}},
-		"deltas out of order": {epochs: [][]string{{add("a", 0, 2, 1), add("a", 2, 4, 1), add("a", 6, 8, 1), add("a", 4, 6, 1), "counter n=4 incomplete"}}},
+		"deltas out of order": {epochs: [][]string{{add("a", 0, 2, 1), add("a", 2, 4, 1), add("a", 6, 8, 1), add("a", 4, 6, 1), "counter n=3 incomplete; late counter n=1"}}},
 		"two lost reports": {epochs: [][]string{
 			{add("a", 5, 7, 10), add("a", 7, 9, 10), "counter n=20"}, {add("a", 9, 11, 10), add("a", 15, 17, 10), add("a", 17, 19, 10), "counter n=30 incomplete"},
 		}},
@@ -305,9 +310,9 @@ func TestSeriesInEveryEncoding(t *testing.T) {
 
 func TestGrowthOfClosedEpochsIsKeptAndFlagged(t *testing.T) {
 	for want, late := range map[string][]string{
-		"counter n=30 incomplete":                         {point(48, 78, `"asInt": 30`)},
-		"counter n=20 incomplete":                         {point(68, 78, `"asInt": 10`), point(48, 58, `"asInt": 10`)},
-		"counter n=309 incomplete, and 86091 only settle": {point(-86400, 78, `"asInt": 86400`)},
+		"counter n=10 incomplete; late counter n=20, and 20 settle":    {point(48, 78, `"asInt": 30`)},
+		"counter n=10 incomplete; late counter n=10, and 10 settle":    {point(68, 78, `"asInt": 10`), point(48, 58, `"asInt": 10`)},
+		"counter n=9 incomplete; late counter n=310, and 86391 settle": {point(-86400, 78, `"asInt": 86400`)},
 	} {
 		r := newRig()
 		for epoch := range 7 {
@@ -321,9 +326,11 @@ func TestGrowthOfClosedEpochsIsKeptAndFlagged(t *testing.T) {
 			reply = r.post(jsonFormat, "", []byte(request("a", metric("n", "sum", 1, p))))
 		}
 		got := r.close()
-		if r.settled.n > 0 {
-			got += fmt.Sprintf(", and %d only settle", r.settled.n)
+		var settle float64
+		for _, minute := range r.sink.Dated() {
+			settle += minute.Metrics[0].Sum()
 		}
+		got += fmt.Sprintf(", and %v settle", settle)
 		if got != want || reply.Body.String() != "{}" {
 			t.Errorf("recorded %q, want %q, and replied %s", got, want, reply.Body)
 		}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"peerstat/internal/base/clock"
 	"peerstat/internal/ingest/growth"
 )
 
@@ -24,6 +25,11 @@ type lane struct {
 	heard, wait, lastWait time.Duration
 	// paid is the time up to which growth is being recorded, and opened is what that was when the epoch opened.
 	paid, opened time.Duration
+	// skipped is set once the epoch has left a backlog behind, and kept is how much time it had taken by then.
+	skipped bool
+	kept    time.Duration
+	// delay is how long after its own time growth has last counted, with the difference between the clocks.
+	delay time.Duration
 	// owedLag is how far behind the agent's last absence has left it.
 	owedLag time.Duration
 	turnout turnout
@@ -45,9 +51,24 @@ type piece struct {
 // size is about what the piece takes, in bytes.
 func (p piece) size() int { return 100 + 24*p.Buckets.Len() }
 
+func (p piece) delayed(by time.Duration) piece {
+	p.from, p.to = p.from+by, p.to+by
+	return p
+}
+
 // enter makes the epoch the one that is being filled.
-func (l *lane) enter(epoch int64, splitter *growth.Splitter) {
-	l.epoch, l.opened, l.splitter = epoch, l.paid, splitter
+func (l *lane) enter(epoch int64, epochs clock.Epochs, splitter *growth.Splitter) {
+	if l.epoch != 0 && l.taken() > 0 {
+		l.delay = epochs.Open(l.epoch) - l.opened
+	}
+	l.epoch, l.opened, l.splitter, l.skipped, l.kept = epoch, l.paid, splitter, false, 0
+}
+
+// skip goes on as if the epoch had opened at a later time.
+func (l *lane) skip(to time.Duration) {
+	if l.owedLag = 0; to > l.opened {
+		l.opened, l.paid, l.skipped, l.kept = to, to+l.taken(), true, l.taken()
+	}
 }
 
 // isLedBy reports whether a point of this date is the first of a new report.
@@ -62,18 +83,18 @@ func (l *lane) taken() time.Duration { return l.paid - l.opened }
 // moveTo goes on from another time, without adding to what the epoch has taken.
 func (l *lane) moveTo(at time.Duration) { l.opened, l.paid = at-l.taken(), at }
 
-// pay records the pieces' growth up to the lane's time, and returns what is left of them.
-func (l *lane) pay(waiting []piece, record func(piece)) []piece {
+// pay records the pieces' growth up to a time, and returns what is left of them.
+func (l *lane) pay(waiting []piece, until time.Duration, record func(piece)) []piece {
 	for i := range waiting {
 		switch w := &waiting[i]; {
-		case w.to <= l.paid:
+		case w.to <= until:
 			record(*w)
-		case w.from < l.paid:
+		case w.from < until:
 			part := *w
-			part.Total, w.Total = l.splitter.Split(w.Total, float64(l.paid-w.from)/float64(w.to-w.from))
-			w.from = l.paid
+			part.Total, w.Total = l.splitter.Split(w.Total, float64(until-w.from)/float64(w.to-w.from))
+			part.to, w.from = until, until
 			record(part)
 		}
 	}
-	return slices.DeleteFunc(waiting, func(w piece) bool { return w.to <= l.paid })
+	return slices.DeleteFunc(waiting, func(w piece) bool { return w.to <= until })
 }

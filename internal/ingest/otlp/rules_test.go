@@ -301,7 +301,7 @@ func (tr *trial) runEpoch(opens time.Duration) {
 	}
 	tr.clock = opens
 	tr.end()
-	tr.counted += figuresOf(tr.last).n
+	tr.counted += figuresOf(tr.last).n + lateIn(tr.last, "n")
 	if sent := growthOf(tr.sent, true); tr.counted > sent {
 		tr.t.Errorf("by %v the epochs hold %v of %v", tr.clock, tr.counted, sent)
 	}
@@ -334,6 +334,8 @@ func (tr *trial) checkFigures(opens time.Duration) {
 			tr.t.Errorf("at %v %s is still flagged", opens, key.Name)
 		case m.Incomplete == 0 && math.Abs(m.Sum()-want) > want/20:
 			tr.t.Errorf("at %v %s is %v with no flag, want %v", opens, key.Name, m.Sum(), want)
+		case key.Kind == summary.Counter && m.Nodes > 0 && m.Sum() > want*1.05 && !slices.ContainsFunc(tr.services, func(s *service) bool { return s.step < 0 }):
+			tr.t.Errorf("at %v %s is %v, which is over %v", opens, key.Name, m.Sum(), want)
 		case len(tr.cfg.Rules.DropLabels) > 0 && slices.ContainsFunc(m.Series, func(s summary.Series) bool { return s.Labels.Get("user") != "" }):
 			tr.t.Errorf("at %v %s has a label that was dropped", opens, key.Name)
 		}
@@ -361,7 +363,7 @@ func TestFaultsGiveNoWrongFigureAndLoseNothingAcknowledged(t *testing.T) {
 			}
 			tr.stop()
 			tr.end()
-			if counted, due := tr.counted+figuresOf(tr.last).n, growthOf(tr.acknowledged, false); counted < due && tr.fault != crashes {
+			if counted, due := tr.counted+figuresOf(tr.last).n+lateIn(tr.last, "n"), growthOf(tr.acknowledged, false); counted < due && tr.fault != crashes {
 				t.Errorf("%v was acknowledged, and %v counted", due, counted)
 			}
 		})

@@ -73,14 +73,19 @@ func (p *program) report(at time.Duration) []byte {
 // figures are an epoch's gauge, counter and histogram.
 type figures struct {
 	g, n, h, slowShare float64
+	// lateN and lateH are the growth of other epochs that it carries.
+	lateN, lateH float64
 	// flagged has the metrics that are incomplete or absent.
 	flagged string
 }
 
 func figuresOf(s *summary.Summary) (f figures) {
-	f.flagged = "gnh"
+	f.flagged, f.lateN, f.lateH = "gnh", lateIn(s, "n"), lateIn(s, "h")
 	for i := range s.Metrics {
 		m := &s.Metrics[i]
+		if m.Kind.IsLate() {
+			continue
+		}
 		if m.Incomplete == 0 {
 			f.flagged = strings.ReplaceAll(f.flagged, m.Name, "")
 		}
@@ -143,6 +148,7 @@ func (f figures) String() string { return fmt.Sprintf("(%v %v %v %s)", f.g, f.n,
 // checkRightOrFlagged checks epochs in which so many programs are at work, and returns how many are flagged.
 func checkRightOrFlagged(t *testing.T, epochs []figures, programs float64) (flagged int) {
 	t.Helper()
+	checkNeverAbove(t, epochs, programs)
 	near := func(got, want float64) bool { return math.Abs(got-want) <= want/20 }
 	for i, f := range epochs {
 		right := map[string]bool{"g": f.g == 75*programs, "n": near(f.n, 5000*programs), "h": near(f.h, 5000*programs) && near(f.slowShare, 0.1)}
@@ -158,16 +164,14 @@ func checkRightOrFlagged(t *testing.T, epochs []figures, programs float64) (flag
 	return flagged
 }
 
-// checkLateGrowth checks that only the epochs in which growth comes late hold more than so many programs count in one,
-// that they are flagged, and that the epochs never add up to more than has happened.
-func checkLateGrowth(t *testing.T, epochs []figures, programs float64, from, to time.Duration) {
+// checkLateGrowth is checkNeverAbove, and checks that the epochs and their late growth never add up to more than has happened.
+func checkLateGrowth(t *testing.T, epochs []figures, programs float64) {
 	t.Helper()
+	checkNeverAbove(t, epochs, programs)
 	var n, h float64
 	for i, f := range epochs {
-		closes := time.Duration(i+1) * epochLength
-		isLate := from < closes && closes-epochLength <= to && strings.HasSuffix(f.flagged, "nh")
-		n, h = n+f.n, h+f.h
-		if max(f.n, f.h) > 5000*programs*1.05 && !isLate || max(n, h) > programs*float64(countAt(closes)) {
+		n, h = n+f.n+f.lateN, h+f.h+f.lateH
+		if max(n, h) > programs*float64(countAt(time.Duration(i+1)*epochLength)) {
 			t.Errorf("epoch %d has %+v", i, f)
 		}
 	}
@@ -178,7 +182,7 @@ func checkNeverAbove(t *testing.T, epochs []figures, programs float64) {
 	t.Helper()
 	for i, f := range epochs {
 		if max(f.n, f.h) > 5000*programs*1.05 {
-			t.Errorf("epoch %d has %+v", i, f)
+			t.Errorf("epoch %d has %+v, which is too high", i, f)
 		}
 	}
 }
@@ -198,7 +202,7 @@ func (r *rig) checkTotals(t *testing.T, epochs []figures, programs ...*program) 
 		sent += float64(countAt(p.last) - countAt(p.start))
 	}
 	for _, f := range append(epochs, figuresOf(r.last)) {
-		n, h = n+f.n, h+f.h
+		n, h = n+f.n+f.lateN, h+f.h+f.lateH
 	}
 	if n != sent || h != sent {
 		t.Errorf("of %v, the counter has %v and the histogram %v", sent, n, h)
@@ -256,7 +260,7 @@ func TestASenderThatPausesIsMissedAndLosesNothing(t *testing.T) {
 				if checkRightOrFlagged(t, epochs[25:], 2) == 0 || checkRightOrFlagged(t, epochs[80:], 2) > 1 {
 					t.Errorf("the epochs have %+v", epochs)
 				}
-				checkLateGrowth(t, epochs, 2, b.resumes, b.resumes+interval+b.jitter)
+				checkLateGrowth(t, epochs, 2)
 				r.checkTotals(t, epochs, a, b)
 			})
 		}
@@ -282,14 +286,14 @@ func eachInterval(t *testing.T, test func(t *testing.T, interval time.Duration, 
 }
 
 // The Collector loses its connection for a while, and then sends all the reports that it has held.
-func TestReportsThatWereHeldUpCountAtOnceAndAreFlagged(t *testing.T) {
+func TestReportsThatWereHeldUpAreLateAndFlagged(t *testing.T) {
 	eachInterval(t, func(t *testing.T, interval time.Duration, seed uint64) {
 		rng, r := rand.New(rand.NewPCG(seed, 8)), newTimedRig()
 		p, _ := twoPrograms(rng, seed, interval)
 		p.batch, p.pauses = 200*time.Millisecond, 5*time.Minute+time.Duration(rng.Int64N(int64(time.Minute)))
 		p.resumes = p.pauses + interval + time.Duration(rng.Int64N(int64(2*time.Minute)))
 		epochs := r.run(rng, 110, p)
-		checkLateGrowth(t, epochs, 1, p.resumes, p.resumes+3*interval+p.batch)
+		checkLateGrowth(t, epochs, 1)
 		checkRightOrFlagged(t, epochs[25:100], 1)
 		if checkRightOrFlagged(t, epochs[100:], 1) > 1 {
 			t.Errorf("the epochs have %+v", epochs)
@@ -298,7 +302,7 @@ func TestReportsThatWereHeldUpCountAtOnceAndAreFlagged(t *testing.T) {
 	})
 }
 
-func TestACollectorThatSendsSeldomLosesNothingAndInflatesOnlyItsFirstEpochs(t *testing.T) {
+func TestACollectorThatSendsSeldomLosesNothingAndInflatesNoEpoch(t *testing.T) {
 	for _, batch := range []time.Duration{5 * time.Second, epochLength, 30 * time.Second, time.Minute} {
 		for seed := range uint64(4) {
 			t.Run(fmt.Sprint(batch, ", seed ", seed), func(t *testing.T) {
@@ -307,7 +311,7 @@ func TestACollectorThatSendsSeldomLosesNothingAndInflatesOnlyItsFirstEpochs(t *t
 				p.start, p.batch = p.start+epochLength, batch
 				epochs := r.run(rng, 15, p)
 				epochs = append(epochs, r.run(rng, 90, p)...)
-				checkLateGrowth(t, epochs, 1, 0, 14*epochLength)
+				checkLateGrowth(t, epochs, 1)
 				if batch <= epochLength {
 					checkNeverAbove(t, epochs, 1)
 				}
@@ -317,7 +321,7 @@ func TestACollectorThatSendsSeldomLosesNothingAndInflatesOnlyItsFirstEpochs(t *t
 	}
 }
 
-// Here the agent is the cause of the gap, so it takes all the growth, in a flagged epoch.
+// Here the agent is the cause of the gap, and it takes all the growth.
 func TestAPausedAgentRejectsNothing(t *testing.T) {
 	eachInterval(t, func(t *testing.T, interval time.Duration, seed uint64) {
 		rng, r := rand.New(rand.NewPCG(seed, 10)), newTimedRig()

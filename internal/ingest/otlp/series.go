@@ -164,8 +164,8 @@ func (s *series) covered(now time.Duration) time.Duration {
 }
 
 // pay records what the open epoch is due of the series' growth.
-func (s *series) pay(m *growth.Metric, now, epoch time.Duration) {
-	l := s.lane
+func (s *series) pay(e entry) {
+	l, m, now, epoch := s.lane, e.write.Metric(s.key), e.now, e.cfg.Epoch
 	until, known := l.opened+epoch, s.known(now)
 	if len(s.waiting) > 0 && s.interval > 0 && s.at-until > max(s.longest(), s.sender.interval)+slack(epoch) {
 		m.Flag() // The figures are older than the interval explains.
@@ -180,28 +180,27 @@ func (s *series) pay(m *growth.Metric, now, epoch time.Duration) {
 	if min(max(until, l.paid), known) > max(s.given, s.at) && len(s.waiting) == 0 && !s.mislabelled {
 		m.Add(s.labels, growth.Total{}) // That tells an idle series from a silent one.
 	}
-	s.record(m, until, epoch)
-	s.given = min(l.paid, known)
-}
-
-// flush records all the growth that is waiting, which is more than the epoch's own.
-func (s *series) flush(m *growth.Metric, epoch time.Duration) {
-	m.Flag()
-	s.record(m, max(s.at, s.lane.at), epoch)
-}
-
-// record records the growth up to a time, or as far as the lane's other series have.
-func (s *series) record(m *growth.Metric, until, epoch time.Duration) {
-	l := s.lane
-	l.paid = max(l.paid, until)
-	s.waiting = l.pay(s.waiting, func(p piece) {
-		if p.doubted || p.Value > 0 && p.from < l.opened-epoch/20 {
+	l.paid, e.write.Sink = max(l.paid, until), e.open.sink
+	e.oweBacklog(s, m)
+	s.waiting = l.pay(s.waiting, l.paid, func(p piece) {
+		if p.doubted {
 			m.Flag()
 		}
 		if !p.doubted || p.Value > 0 {
 			m.Add(s.labels, p.Total)
 		}
 	})
+	s.given = min(l.paid, known)
+}
+
+// flush makes debts of all the growth that is waiting for later epochs.
+func (s *series) flush(e entry) {
+	s.pay(e)
+	e.write.Metric(s.key).Flag()
+	for _, p := range s.waiting {
+		e.owe(s.key, s.labels, p.delayed(e.open.opens-s.lane.opened))
+	}
+	s.waiting = nil
 }
 
 // lose notes a span whose growth is lost. If growth waits before it, the epochs that reach it are flagged. Otherwise they have been.

@@ -24,13 +24,13 @@ func TestAFillThatIsHeldUpFlagsNoMetricThatItDidNotWrite(t *testing.T) {
 	timeline{20: r.last}.wantRight(t, 20, "n", 20)
 }
 
-func TestAWriteThatIsHeldUpIsFlaggedWhereItLands(t *testing.T) {
+func TestAWriteThatIsHeldUpIsLateWhereItLands(t *testing.T) {
 	r := newTimedRig()
 	r.clock, r.sink.stall = 9*time.Second, func() { r.end() }
 	r.post(jsonFormat, "", []byte(request("a", oneSecondOf("n", 9))))
 	r.clock = 18 * time.Second
 	r.close()
-	if value, flagged := (timeline{10: r.last}).figure(10, "n"); value != 20 || !flagged {
+	if value, flagged := (timeline{10: r.last}).figure(10, "n"); value != 0 || !flagged || lateIn(r.last, "n") != 20 {
 		t.Errorf("n is %v (flagged: %v)", value, flagged)
 	}
 }

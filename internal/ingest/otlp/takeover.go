@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"peerstat/internal/base/clock"
 	"peerstat/internal/figures/summary"
 )
 
@@ -46,10 +47,37 @@ func (e *export) arrive(s *series, r reading) {
 	e.unsettled = e.unsettled || isWatched
 }
 
+// maxPeers is how many lanes of one service's metric a new one is compared with. Among more, an overlap is within the tolerance.
+const maxPeers = 32
+
+// left is how much of its time a lane has for the open epoch and later ones.
+func (e entry) left(l *lane) time.Duration {
+	if l.epoch == e.open.epoch {
+		return max(l.at, l.paid) - l.opened
+	}
+	return l.at - l.paid
+}
+
+// queueBehind takes a lane's next report. If that is its first, it waits for what is left of the lanes of its service that ended before it began.
+// It reports whether there are any.
+func (e *export) queueBehind(s *series, p piece) bool {
+	l, peers, left := s.lane, e.peers[s.serviceMetric()], time.Duration(0)
+	if !slices.Contains(peers, l) {
+		put(e.peers, s.serviceMetric(), append(peers[max(len(peers)+1-maxPeers, 0):], l))
+	}
+	for _, old := range peers {
+		if l.isEmpty && old.at <= p.from+jitter {
+			left = max(left, e.left(old))
+		}
+	}
+	l.opened, l.paid = l.opened-left, l.paid-left
+	return left > 0
+}
+
 // enlist makes the open epoch the one that a series is filling.
 func (e entry) enlist(s *series) {
 	if s.lane != nil && s.lane.epoch != e.open.epoch {
-		s.lane.enter(e.open.epoch, e.splitterOf(s.key))
+		s.lane.enter(e.open.epoch, clock.Epochs{Length: e.cfg.Epoch}, e.splitterOf(s.key))
 	}
 	if s.epoch != e.open.epoch {
 		s.epoch = e.open.epoch

@@ -29,13 +29,16 @@ func TestAStepBackDoesNotPutTheScraperToSleep(t *testing.T) {
 
 // A sleep that began before a step of the clock ends at the wrong moment of its epoch.
 func TestGrowthBetweenScrapesThatAreNotAnEpochApartIsFlagged(t *testing.T) {
-	for _, late := range []time.Duration{-4 * time.Second, 1500 * time.Millisecond} {
+	for late, steps := range map[time.Duration][][2]string{
+		-4 * time.Second:        {{"n 2400", "counter n=1000 incomplete"}, {"n 3400", "counter n=1000; late counter n=400"}},
+		1500 * time.Millisecond: {{"n 2400", "counter n=1400 incomplete"}, {"n 3400", "counter n=1000"}},
+	} {
 		r := newRig(t, "", "n")
 		onTime := r.scraper.now
 		r.scraper.now = func() time.Duration { return onTime() + late }
 		r.step("n 1000")
 		r.scraper.now = onTime
-		script{steps: [][2]string{{"n 2400", "counter n=1400 incomplete"}, {"n 3400", "counter n=1000"}}}.run(t, r)
+		script{steps: steps}.run(t, r)
 	}
 }
 
@@ -51,8 +54,8 @@ func TestGrowthBetweenRepliesThatAreNotAnEpochApartIsFlagged(t *testing.T) {
 	}{
 		{0, "counter n=0"},
 		{300, "counter n=1030"},
-		{1300, "counter n=1100 incomplete; counter newcomer=1100 incomplete"},
-		{1300, "counter n=1000; counter newcomer=1000"},
+		{1300, "counter n=1000 incomplete; counter newcomer=1000 incomplete"},
+		{1300, "counter n=1000; counter newcomer=1000; late counter n=100; late counter newcomer=100"},
 		{0, "counter n=870 incomplete; counter newcomer=870 incomplete"},
 		{0, "counter n=1000; counter newcomer=1000"},
 	} {

@@ -184,7 +184,7 @@ func FuzzPage(f *testing.F) {
 			}
 			round := r.scraper.newRound(r.epoch)
 			r.scraper.targets[0].take(round, scraped{page: p, at: r.scraper.now()})
-			if _, err := round.Record(r.sink, nil); err != nil {
+			if _, err := round.Record(); err != nil {
 				t.Fatal(err)
 			}
 			r.close()

@@ -11,6 +11,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 	"time"
@@ -64,6 +65,8 @@ type Scraper struct {
 	targets []*target
 	// seen has, by selector, whether any page has ever had the metric.
 	seen []bool
+	// carried is the growth that waits for room in the next epoch.
+	carried map[carryKey]excess
 }
 
 // New checks the configuration. It contacts no endpoint, and a file need not be there, or be right, yet.
@@ -147,6 +150,7 @@ func (s *Scraper) reach(ctx context.Context, wall time.Duration) bool {
 
 // Run scrapes each epoch until ctx ends.
 func (s *Scraper) Run(ctx context.Context) {
+	defer func() { s.recordLate(s.carried, s.now()) }()
 	epochs := clock.Epochs{Length: s.cfg.Epoch}
 	for last := int64(-1); ; {
 		epoch := epochs.At(s.now() + s.lead())
@@ -250,10 +254,11 @@ func (s *Scraper) startAfresh() {
 }
 
 func (s *Scraper) newRound(epoch int64) *round {
-	n := len(s.plan.selectors)
+	n, opens := len(s.plan.selectors), clock.Epochs{Length: s.cfg.Epoch}.Open(epoch)
 	return &round{
-		Write: growth.NewWrite(s.rounder), plan: s.plan, targets: s.targets, epoch: epoch, length: s.cfg.Epoch,
+		Write: growth.NewWrite(growth.OrLate(s.sink, epoch, opens), s.rounder), plan: s.plan, targets: s.targets, epoch: epoch, length: s.cfg.Epoch,
 		present: make([]bool, n), matched: make([]bool, n),
+		carried: maps.Clone(s.carried), carries: map[carryKey]excess{}, splitter: growth.NewSplitter(uint64(s.since + opens)),
 	}
 }
 
@@ -302,10 +307,12 @@ func (s *Scraper) record(r *round) {
 			s.sink.Drop(codeNoSeries, 1)
 		}
 	}
-	if _, err := r.Record(s.sink, &r.epoch); err != nil {
+	if _, err := r.Record(); err != nil {
 		s.sink.Drop(codeFailed, 1)
 		r.failed.Add("the scrapes were not recorded: %v", err)
 	}
+	s.recordLate(r.carried, clock.Epochs{Length: s.cfg.Epoch}.Open(r.epoch-1))
+	s.carried = r.carries
 	s.promise(r.epoch + 1)
 	reasons, refused := r.Explain()
 	if refused > 0 {

@@ -223,11 +223,11 @@ func TestCounters(t *testing.T) {
 		"a day old":             {problem: codeSelection, steps: [][2]string{{"n 1 @@-86400", flagged}, {"n 9 @@-86390", flagged}}},
 		"dated now":             {steps: [][2]string{{"n 1 @@0", flagged}, {"n 9 @@10", "counter n=8"}}},
 		"dated out of step": {problem: "scrape_slow", steps: [][2]string{
-			{"n 0 @@0", "counter n=0"}, {"n 70 @@7", "counter n=70 incomplete"}, {"n 190 @@19", "counter n=120 incomplete"},
-			{"n 290 @@29", "counter n=100"}, {"n 380 @@38", "counter n=90 incomplete"},
+			{"n 0 @@0", "counter n=0"}, {"n 70 @@7", "counter n=70 incomplete"}, {"n 190 @@19", "counter n=100 incomplete"},
+			{"n 290 @@29", "counter n=100; late counter n=20"}, {"n 380 @@38", "counter n=90 incomplete"},
 		}},
 		"renewed every 20 s": {problem: codeSlow, steps: [][2]string{
-			{"n 1 @@0", flagged}, {"n 1 @@0", flagged}, {"n 21 @@20", "counter n=20 incomplete"}, {"n 21 @@20", flagged},
+			{"n 1 @@0", flagged}, {"n 1 @@0", flagged}, {"n 21 @@20", "counter n=10 incomplete"}, {"n 21 @@20", "counter n=10 incomplete"},
 		}},
 		"as saved on Windows": {steps: [][2]string{{"\ufeffn 1\r\n", flagged}, {"# TYPE n counter\r\n\r\n  n\t1.5e1 @@10 \r\n", "counter n=14"}}},
 	} {

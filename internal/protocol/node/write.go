@@ -22,6 +22,8 @@ type Write struct {
 	Epoch *int64
 	// At, if not zero, is the wall time to which the readings belong. They then only settle.
 	At time.Duration
+	// Ahead is how far At may be in the future, for growth that was waiting for later epochs.
+	Ahead time.Duration
 	// NoReceipt is for input whose sender cannot be told to send it again. What the open epoch will not count then settles, if it can be dated.
 	NoReceipt bool
 }
@@ -159,9 +161,9 @@ func (n *Node) takeLate(now clock.Time, w *Write) (Outcome, error) {
 		return Outcome{Receipt: Receipt{Epoch: n.calendar.open, Reason: n.obstacle()}}, nil
 	}
 	const skew = time.Second
-	if age := now.Wall - w.At; age < -skew || age > MaxLateness {
+	if age := now.Wall - w.At; age < -skew-w.Ahead || age > MaxLateness {
 		return Outcome{}, errors.New(`"at" must be in the last six days, by the agent's clock`)
 	}
-	epoch := min(n.epochs.At(w.At), n.calendar.open)
+	epoch := min(n.epochs.At(w.At), n.calendar.open+int64(w.Ahead/n.epochs.Length))
 	return Outcome{Receipt: Receipt{Epoch: epoch, Counted: true}, Ticket: n.book.LogLate(epoch, &w.Write)}, nil
 }

@@ -74,7 +74,7 @@ func isHeard(s *summary.Summary) bool { return s.Counted > 0 || len(s.Metrics) >
 
 // amountOf returns the figure of a metric that always adds up exactly: a counter's total, or else the number of readings.
 func amountOf(m *summary.Metric) *big.Int {
-	if m.Kind == summary.Counter {
+	if m.Kind.Plain() == summary.Counter {
 		return new(big.Int).Set(m.Total())
 	}
 	return new(big.Int).SetUint64(m.Count())

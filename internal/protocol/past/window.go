@@ -103,6 +103,9 @@ func (p *Reader) ReadWindow(ask WindowAsk, done func(Figures, error)) {
 	ask.Metrics = slices.Compact(slices.Sorted(slices.Values(ask.Metrics)))
 	p.History.Refill(recall.Span{First: max(ask.First, min(p.oldest(), ask.Last)), Last: ask.Last}, func() {
 		from, to := p.wholeMinutes(ask.Span)
+		if to > from && !ask.Live && p.isNew(p.spanOf(from, to).Last) {
+			done = openIfIncomplete(ask, done)
+		}
 		for to > from && (ask.Live || p.isUnsettled(p.spanOf(to-1, to).Last) && p.isWhole(to-1)) {
 			to--
 		}
@@ -112,6 +115,16 @@ func (p *Reader) ReadWindow(ask WindowAsk, done func(Figures, error)) {
 		}
 		p.share(ask, done, func(done func(Figures, error)) { p.survey(ask, from, to, done) })
 	})
+}
+
+// openIfIncomplete keeps a new window open if one of its counters or histograms lacks input, since late growth is dated to it.
+func openIfIncomplete(ask WindowAsk, done func(Figures, error)) func(Figures, error) {
+	return func(f Figures, err error) {
+		for m := range (series.Figures{Summaries: f.Summaries, Selected: ask.Metrics}).Metrics() {
+			f.Open = f.Open || m.Incomplete > 0 && (m.Kind == summary.Counter || m.Kind == summary.Histogram)
+		}
+		done(f, err)
+	}
 }
 
 // isWhole reports whether a minute's live answers leave nothing to settle.

@@ -215,7 +215,8 @@ func (t *tally) failed(heads []api.Answer) {
 func (t *tally) withCounters(head api.Answer) api.Answer {
 	a := api.Answer{Epoch: head.Epoch, EpochSeconds: head.EpochSeconds, Counted: head.Counted, Expected: head.Expected}
 	if t.plain() {
-		a.Counters = t.source.Answer(head.Epoch, nil).Counters
+		held := t.source.Answer(head.Epoch, nil)
+		a.Counters, a.Late = held.Counters, &api.Metrics{Counters: lateOf(held).Counters}
 	}
 	return a
 }
@@ -286,6 +287,27 @@ func (t *tally) add(a api.Answer, heads []api.Answer) {
 	if !t.headline {
 		t.addIncomplete(a)
 		t.lately.note(a)
+	}
+	t.addGrowth(a, heads)
+	late := make([]api.Answer, len(heads))
+	for i, head := range heads {
+		late[i] = lateOf(head)
+	}
+	t.addGrowth(lateOf(a), late)
+}
+
+// lateOf returns an answer with its late growth in place of its figures.
+func lateOf(a api.Answer) api.Answer {
+	a.Metrics, a.Regions = *cmp.Or(a.Late, new(api.Metrics)), slices.Clone(a.Regions)
+	for i := range a.Regions {
+		a.Regions[i].Metrics = *cmp.Or(a.Regions[i].Late, new(api.Metrics))
+	}
+	return a
+}
+
+// addGrowth adds an answer's figures to the series. The caller holds the mutex.
+func (t *tally) addGrowth(a api.Answer, heads []api.Answer) {
+	if !t.headline {
 		a.Counters = withoutHeadlines(a.Counters, heads)
 	}
 	for r := range groupRows(a, t.query) {

@@ -107,7 +107,7 @@ func amountOf(kind summary.Kind, f *summary.Figures) float64 {
 
 func (s *selection) metricsOf(r agent.Result) (metrics []*summary.Metric) {
 	for m := range r.Figures.Metrics() {
-		if s.hasMetrics && s.passes(metricLabel, m.Name) && (s.isCounter() || s.passes(kindLabel, m.Kind.String())) {
+		if s.hasMetrics && !m.Kind.IsLate() && s.passes(metricLabel, m.Name) && (s.isCounter() || s.passes(kindLabel, m.Kind.String())) {
 			metrics = append(metrics, m)
 		}
 	}

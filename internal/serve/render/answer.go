@@ -198,6 +198,9 @@ func shortfall(a api.Answer, figures series.Figures, expected expectation, q que
 	}
 	lowest := map[string]summary.Coverage{} // by name, over its kinds
 	for m := range figures.Metrics() {
+		if m.Kind.IsLate() {
+			continue
+		}
 		share := expected.shareOf(m)
 		if m.MixedUnits(q.Match) != nil {
 			share.Whole = 0

@@ -49,7 +49,7 @@ func breakdownCost(fleet agent.Result) int {
 	const counterBytes, spreadBytes = 200, 2000
 	bytes := decodedFactor * len(fleet.Total.Bytes())
 	for m := range fleet.Figures.Metrics() {
-		switch m.Kind {
+		switch m.Kind.Plain() {
 		case summary.Counter:
 			bytes += counterBytes * (1 + len(m.Series))
 		case summary.Set: // A part of a set is no larger than the whole.

@@ -55,7 +55,7 @@ func keyOf(r reading, q query.Query) key {
 
 func queryKey(q query.Query, r agent.Result) string {
 	b := wire.AppendInt(make([]byte, 0, 128), q.Top)
-	for _, flag := range []bool{q.RegionCounts, q.OfCounted, r.Regions != nil, q.ByRegion, q.ByNode, q.SortByTail} {
+	for _, flag := range []bool{q.RegionCounts, q.OfCounted, r.Regions != nil, q.ByRegion, q.ByNode, q.SortByTail, q.Live} {
 		b = wire.AppendBool(b, flag)
 	}
 	sort := -1.0

@@ -46,7 +46,7 @@ func newBuilder(q query.Query, window bool) *builder {
 }
 
 func costOf(kind summary.Kind, q query.Query) int {
-	if kind == summary.Counter {
+	if kind.Plain() == summary.Counter {
 		return counterCost
 	}
 	if kind == summary.Set {
@@ -96,9 +96,16 @@ func (e expectation) shareOf(m *summary.Metric) summary.Coverage {
 
 // metrics renders the figures of whom, who are some of the expected nodes.
 func (b *builder) metrics(figures series.Figures, of expectation, whom summary.Head, within scope) api.Metrics {
-	out := api.Metrics{Gauges: map[string]api.Spread{}, Counters: map[string]api.Counter{}}
-	spreads := [...]*map[string]api.Spread{summary.Gauge: &out.Gauges, summary.Distribution: &out.Distributions, summary.Histogram: &out.Histograms}
+	all := noMetrics()
 	for m, s := range figures.Metrics() {
+		out := all
+		if m.Kind.IsLate() {
+			if b.window && !b.Live || m.Nodes == 0 {
+				continue
+			}
+			all.Late = cmp.Or(all.Late, noMetrics())
+			out = all.Late
+		}
 		if !b.spend(costOf(m.Kind, b.Query) + len(m.Name)) {
 			break
 		}
@@ -124,7 +131,7 @@ func (b *builder) metrics(figures series.Figures, of expectation, whom summary.H
 		for _, label := range absent {
 			b.spend(textSize(label))
 		}
-		if m.Kind == summary.Counter {
+		if m.Kind.Plain() == summary.Counter {
 			c := counter(m, &chosen.Total, nil, n)
 			c.Groups, c.Other = groups(b, m, chosen, of.nodes, counter)
 			c.AbsentLabels = absent
@@ -151,13 +158,18 @@ func (b *builder) metrics(figures series.Figures, of expectation, whom summary.H
 		if v.Other != nil {
 			v.Other.Folded = chosen.Folded
 		}
-		if b.Sort != nil && (chosen.Folded > 0 || chosen.Total.Short()) {
+		if b.Sort != nil && (chosen.Folded > 0 || chosen.Total.Short()) && !m.Kind.IsLate() {
 			b.doubts.folded = append(b.doubts.folded, m.Name)
 		}
-		put(spreads[m.Kind], m.Name, v)
+		spreads := [...]*map[string]api.Spread{summary.Gauge: &out.Gauges, summary.Distribution: &out.Distributions, summary.Histogram: &out.Histograms}
+		put(spreads[m.Kind.Plain()], m.Name, v)
 	}
-	out.Dropped = dropped(figures)
-	return out
+	all.Dropped = dropped(figures)
+	return *all
+}
+
+func noMetrics() *api.Metrics {
+	return &api.Metrics{Gauges: map[string]api.Spread{}, Counters: map[string]api.Counter{}}
 }
 
 func put[M any](metrics *map[string]M, name string, m M) {
@@ -307,7 +319,7 @@ func dropped(figures series.Figures) *api.Dropped {
 	for _, key := range keys {
 		if list := lists[key.Kind]; list != nil {
 			*list = append(*list, key.Name)
-		} else {
+		} else if !key.Kind.IsLate() {
 			out.More = true
 		}
 	}

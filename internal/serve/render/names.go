@@ -74,7 +74,7 @@ type catalog struct {
 func newCatalog() *catalog {
 	c := &catalog{kinds: map[summary.Kind]map[string][]string{}}
 	for _, kind := range summary.Kinds() {
-		c.kinds[kind] = map[string][]string{}
+		c.kinds[kind.Plain()] = map[string][]string{}
 	}
 	c.Gauges, c.Counters, c.Sets = c.kinds[summary.Gauge], c.kinds[summary.Counter], c.kinds[summary.Set]
 	c.Distributions, c.Histograms = c.kinds[summary.Distribution], c.kinds[summary.Histogram]

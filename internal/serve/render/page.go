@@ -165,6 +165,11 @@ func (t *text) addMetrics(separator string, m api.Metrics) {
 			addMetric(t, s, groups)
 		})
 	}
+	if m.Late != nil {
+		t.add([]byte(`,"late":{`))
+		t.addMetrics("", *m.Late)
+		t.add([]byte("}"))
+	}
 	if m.Dropped != nil {
 		t.add([]byte(`,"dropped":`), must(json.Marshal(m.Dropped)))
 	}

@@ -23,6 +23,7 @@ type body struct {
 	Departed                                           int
 	DepartedRegions                                    []string `json:"departed_regions"`
 	Gauges, Counters, Distributions, Histograms        map[string]*metric
+	Late                                               *body
 	Regions                                            []body
 	Missing                                            []body   `json:"missing_regions"`
 	Short                                              []body   `json:"short_regions"`

@@ -3,11 +3,14 @@
 package localtest
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"sync"
+	"time"
 
 	"peerstat/api"
+	"peerstat/internal/agent/local"
 	"peerstat/internal/base/ident"
 	"peerstat/internal/figures/summary"
 )
@@ -19,10 +22,33 @@ type Sink struct {
 	readings summary.Readings
 	drops    map[string]uint64
 	problems map[string]string
+	dated    map[time.Duration]*Sink
 }
 
 // NewSink returns an empty sink.
-func NewSink() *Sink { return &Sink{drops: map[string]uint64{}, problems: map[string]string{}} }
+func NewSink() *Sink {
+	return &Sink{drops: map[string]uint64{}, problems: map[string]string{}, dated: map[time.Duration]*Sink{}}
+}
+
+// Backdated implements local.Sink.
+func (s *Sink) Backdated(at time.Duration) local.Sink {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	at = at.Truncate(time.Minute)
+	s.dated[at] = cmp.Or(s.dated[at], NewSink())
+	return s.dated[at]
+}
+
+// Dated returns what has been backdated, by the start of its minute.
+func (s *Sink) Dated() map[time.Duration]*summary.Summary {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	minutes := map[time.Duration]*summary.Summary{}
+	for at, sink := range s.dated {
+		minutes[at] = sink.Peek()
+	}
+	return minutes
+}
 
 // Record implements local.Sink.
 func (s *Sink) Record(epoch *int64, batches ...*summary.Batch) (api.Receipt, error) {

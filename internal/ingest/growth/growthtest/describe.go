@@ -14,7 +14,7 @@ func Describe(s *summary.Summary) string {
 	for i := range s.Metrics {
 		m := &s.Metrics[i]
 		var figure string
-		switch m.Kind {
+		switch m.Kind.Plain() {
 		case summary.Gauge:
 			figure = fmt.Sprint(m.Sum())
 		case summary.Counter:

@@ -1,0 +1,32 @@
+package summary
+
+// lateKind is another kind's behaviour, for the readings of a batch that is Late.
+type lateKind struct{ behaviour }
+
+func (lateKind) count(*Batch) int { return 0 }
+
+// IsLate reports whether the kind is of growth that belongs to other epochs.
+func (k Kind) IsLate() bool { return k.Plain() != k }
+
+// Plain returns the kind of which k is the late growth, or else k.
+func (k Kind) Plain() Kind {
+	switch k {
+	case LateCounter:
+		return Counter
+	case LateHistogram:
+		return Histogram
+	default:
+		return k
+	}
+}
+
+func (k Kind) late() Kind {
+	switch k {
+	case Counter:
+		return LateCounter
+	case Histogram:
+		return LateHistogram
+	default:
+		return k
+	}
+}
