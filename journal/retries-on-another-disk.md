@@ -30,10 +30,7 @@ These were argued, and only the one that shipped was built.
 
 Memos leave one mark with no name. If keepers have any mark from after the log's last epoch, the receiver drops the totals that it inherited, and each series starts from a new base.
 It answers 503 until it knows, which as a rule is within the epoch that the agent sits out. A process under another name has other keepers, so that case remains.
-
-Late growth could now settle at its own time, so that no epoch is too high. But the sum of final answers, which is `peerstat_fleet_total`, would then lose up to an interval of every sender at each deploy, with nothing in Prometheus to show it.
-The followers' limit of two minutes was tried next. It took up to 3.6% from the answers of a run in which a sender of the default interval had paused, in 5 of the tests' cases of that.
-With five minutes, the time for which senders retry, no such test changes. A report of a day's growth now puts 309 of its 86,400 into the live epoch, where it put all.
+A stop puts the hashes of its last 512 requests of deltas into that mark. Each point's would not fit: one batch of a Collector's has 64 KB of them.
 
 ## On real agents
 

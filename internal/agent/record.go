@@ -66,6 +66,16 @@ func (a *Agent) LogIsBehind() (behind, known bool) {
 	return behind, known
 }
 
+// HandOver has the node's stop leave some bytes with its keepers.
+func (a *Agent) HandOver(state []byte) { a.drive(func(clock.Time) { a.node.HandOver(state) }) }
+
+// HandedOver returns what earlier processes gave to HandOver, joined. It waits a moment for the keepers, and reports whether they have said all.
+func (a *Agent) HandedOver() (all []byte, known bool) {
+	a.awaitLogCheck()
+	a.drive(func(clock.Time) { all, known = a.node.HandedOver() })
+	return all, known
+}
+
 // Pending is a write that the node has answered, and that may not have reached the disk yet.
 type Pending struct {
 	receipt api.Receipt

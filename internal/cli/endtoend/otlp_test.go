@@ -189,6 +189,24 @@ func TestARollingRestartUnderOTLPTrafficLosesNothing(t *testing.T) {
 	witness.awaitTotal(t, "otel.requests", served)
 }
 
+func TestADeltaThatIsRepeatedAfterAStopCountsOnceOnAnEmptyDisk(t *testing.T) {
+	t.Parallel()
+	witness := startAgent(t, "witness", "fra", "--epoch", "2s")
+	a := startRestartable(t, "a", witness.bind)
+	witness.awaitCount(t, 2, 2)
+	report := func(at time.Time, value int) {
+		testtool.Eventually(t, func() (bool, string) {
+			return postSum(a.http, delta, at.Add(-time.Second), at, value) == http.StatusOK, "the report is refused"
+		})
+	}
+	first := time.Now()
+	report(first, 10)
+	a.restart(t, func() { a.dir = t.TempDir() })
+	report(first, 10)
+	report(time.Now(), 1)
+	witness.awaitTotal(t, "n", 11)
+}
+
 func TestAFolderFromABackupCountsNoRunningTotalTwice(t *testing.T) {
 	t.Parallel()
 	witness := startAgent(t, "witness", "fra", "--epoch", "2s")

@@ -178,7 +178,7 @@ func (e *export) follow(s *series, p piece) {
 	l.wait = max(l.wait, min(e.now-l.heard+l.at-p.to, span+2*epoch))
 	if late > epoch/20 {
 		e.shortfalls.last(s.key, e.open.closes+late+l.taken()-epoch+jitter) // Until then its other series have given their growth already.
-		if p.to < l.at-jitter { // Its traffic may have moved to the series of the later report.
+		if p.to < l.at-jitter {                                             // Its traffic may have moved to the series of the later report.
 			l.kept = max(l.kept, l.taken())
 		}
 		l.opened, l.paid = p.from, p.from

@@ -168,6 +168,9 @@ type Log interface {
 	Memos() (all [][]byte, current int)
 	// LogIsBehind reports whether the node has counted more since then, once that is known.
 	LogIsBehind() (behind, known bool)
+	// HandOver has the node's stop leave some bytes with peers. HandedOver returns those of earlier stops, once they are known.
+	HandOver([]byte)
+	HandedOver() (all []byte, known bool)
 }
 
 // Recover takes what earlier processes logged. Call it after Resume and Recall. The growth that they had waiting is owed.

@@ -36,6 +36,8 @@ func (b *books) Record(_ *int64, batches ...*summary.Batch) (api.Receipt, error)
 
 func (b *books) Memos() ([][]byte, int)             { return b.memos, len(b.memos) }
 func (b *books) LogIsBehind() (behind, known bool)  { return b.behind, !b.asking }
+func (b *books) HandOver([]byte)                    {}
+func (b *books) HandedOver() ([]byte, bool)         { return nil, true }
 func (b *books) Backdated(time.Duration) local.Sink { return b }
 
 func TestTotalsThatProveOutOfDateAreOnlyABase(t *testing.T) {

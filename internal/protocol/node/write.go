@@ -112,6 +112,12 @@ func (n *Node) LogIsBehind() (behind, known bool) {
 	return n.book.Behind(), n.book.Behind() || !n.book.Checking()
 }
 
+// HandOver has the node's last row carry some bytes for its later processes.
+func (n *Node) HandOver(state []byte) { n.book.HandOver(state) }
+
+// HandedOver returns those of earlier processes, and whether the keepers have said all.
+func (n *Node) HandedOver() (all []byte, known bool) { return n.book.HandedOver(), !n.book.Checking() }
+
 // LatestOf returns a feeder's write with the highest sequence number, or the zero value. It is not sure while keepers are still to be asked.
 func (n *Node) LatestOf(feeder string) (latest own.Feeder, sure bool) {
 	return n.book.Latest(feeder), feeder == "" || !n.book.Checking()

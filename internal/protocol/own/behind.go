@@ -1,6 +1,8 @@
 package own
 
 import (
+	"bytes"
+	"slices"
 	"time"
 
 	"peerstat/internal/base/clock"
@@ -43,6 +45,8 @@ type check struct {
 	wanted, asking, asked, answered bool
 	// over is set once nothing more is to be learnt.
 	over, behind bool
+	// handOver is the state of this process's last memoMark, and handedOver has those of others.
+	handOver, handedOver []byte
 }
 
 // WantCheck has the keepers asked, unless the process is too old to get a retry of another's write. It reports whether that is news.
@@ -89,6 +93,12 @@ func (b *Book) rowsAreDue() bool {
 
 // Behind reports whether keepers have shown that the recovered memos are out of date.
 func (b *Book) Behind() bool { return b.check.behind }
+
+// HandOver sets what the process's last row carries for later ones.
+func (b *Book) HandOver(state []byte) { b.check.handOver = state }
+
+// HandedOver returns what earlier processes gave to HandOver, joined, as far as keepers have shown it.
+func (b *Book) HandedOver() []byte { return b.check.handedOver }
 
 // Check asks the keepers if that is due, and returns when it next may be. Call it once the node has joined.
 func (b *Book) Check(read func(settle.Query, func([]settle.Row, error))) time.Duration {
@@ -153,6 +163,8 @@ func (b *Book) learn(rows []settle.Row) {
 	for _, m := range marks {
 		if m.Feeder != memoMark {
 			b.feeders.learn(m)
+		} else if !bytes.Contains(c.handedOver, m.State) {
+			c.handedOver = slices.Concat(c.handedOver, m.State)
 		}
 	}
 }
@@ -164,8 +176,8 @@ func (b *Book) seal(p *Page) {
 	}
 	last, checked := b.host.Stopping(), b.check.answered && !b.Checking()
 	b.unsealed, p.marks = nil, b.feeders.marks(last, checked)
-	if b.memos.unmarked {
-		b.memos.unmarked, p.marks = false, append(p.marks, body.Mark{Feeder: memoMark, Epoch: p.epoch})
+	if b.memos.unmarked || b.check.handOver != nil {
+		b.memos.unmarked, p.marks = false, append(p.marks, body.Mark{Feeder: memoMark, Epoch: p.epoch, State: b.check.handOver})
 	}
 	if last && (checked || b.age() >= retryFor || !b.awaitsPredecessor()) {
 		p.marks = append(p.marks, body.Mark{Feeder: lastMark, Epoch: p.epoch})
