@@ -32,4 +32,4 @@ The seeded fault test used to let a flagged epoch hold anything. With a ceiling 
 - A write that a stall carried past the close is late too.
 
 A sender whose clock steps back squeezes its growth into less time, and the test leaves those schedules out of the ceiling. To cut such spans would also cut a sender that is merely irregular.
-RESIDUAL
+Of 1,028 schedules, 3 others still have one flagged epoch above it. One is within the 25% of an irregular sender. In one a process was replaced just after the agent had crashed, and in one a series came back after 100 s of rejected labels.

@@ -103,7 +103,7 @@ func (p *Reader) ReadWindow(ask WindowAsk, done func(Figures, error)) {
 	ask.Metrics = slices.Compact(slices.Sorted(slices.Values(ask.Metrics)))
 	p.History.Refill(recall.Span{First: max(ask.First, min(p.oldest(), ask.Last)), Last: ask.Last}, func() {
 		from, to := p.wholeMinutes(ask.Span)
-		if to > from && !ask.Live && p.isNew(p.spanOf(from, to).Last) {
+		if to > from && !ask.Live && p.isUnsettled(p.spanOf(from, to).Last) {
 			done = openIfIncomplete(ask, done)
 		}
 		for to > from && (ask.Live || p.isUnsettled(p.spanOf(to-1, to).Last) && p.isWhole(to-1)) {
