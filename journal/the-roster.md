@@ -104,9 +104,26 @@ It found three of the faults above in its first 1,000 schedules. `-schedules` se
 
 `BenchmarkFortyDaysOfChurn` passed with settlement's step taken out to save time: seven nodes had 360 names, and the saved state stayed under 2 KB at each day's end.
 
-## What is left
+## Where names are lost
 
-Newcomers can take the places of silent nodes whose names are lost, as after an upgrade. The last two mends above would close that, at a worse price.
+Newcomers still took the places of silent nodes whose names were lost: 40 of 40 after an upgrade, for 40 of 44. A copy was believed once it had *as many* names as the floor, and newcomers made up the number.
+
+| Option | Outcome |
+| --- | --- |
+| Keep the count, and call the answer `partial` | `expected` stays too low. |
+| A filter of the names in each floor | It grows with the fleet, and each false match is a count that is too low. |
+| Raise the floor itself for each unknown name | One late report from a keeper would leave the count too high for the whole ageing period. |
+| **Date the floor, and count later names apart** | Built. They are `Added`, which goes back to zero when the older names turn up. |
+
+The objection to adding unknown names was that a diskless fleet would expect twice its size and never age. Two things answer it. Each added name relieves a lost place, so a majority is what it was.
+And a floor has a 28-bit sum of its keys, so a region that comes back whole is known at once. A total carries the sum only when it changes, and each report is five bytes longer.
+What remains is too high: a part of a region that returns on empty disks, which the kept state cannot tell from newcomers.
+
+Wrong guesses, all shown by `TestADeployOnCollapsedHostsGivesNoWrongStatus` or the tests in `places_lost_test.go`:
+
+- **Only keepers hold copies abroad.** So does every node that adopts a summary or hears a goodbye. Such a fragment took a stopping or restarting node for a newcomer, which gave 92 for 90.
+- **A disk's names are as good as the floor's.** That of a node which had been replaced stood in for its replacement.
+- **Repeating the sum every 30 epochs keeps it in step.** A restarted node's floors had the same digest, so it kept its stale one. The digest now covers it.
 
 ## With thousands of regions
 

@@ -16,6 +16,7 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | [a-wait-that-vanished](a-wait-that-vanished.md) | A final answer lost its `wait_seconds`. |
 | [regions-that-did-not-add-up](regions-that-did-not-add-up.md) | Regions added up to more than the fleet. |
 | [a-window-short-of-its-epochs](a-window-short-of-its-epochs.md), [a-metric-from-outside-the-answer](a-metric-from-outside-the-answer.md) | A window was not the sum of its epochs. |
+| [statuses-of-a-collapsed-deploy](statuses-of-a-collapsed-deploy.md), [a-keeper-that-confirmed-itself](a-keeper-that-confirmed-itself.md) | A stale copy of the roster made `expected` and `departed` wrong. |
 | [a-windows-missing-regions](a-windows-missing-regions.md) | A window did not name a region that it lacked. |
 | [pauses-between-timers](pauses-between-timers.md) | Long pauses were not flagged. |
 | [the-makers-ledger](the-makers-ledger.md), [rises-had-no-date](rises-had-no-date.md), [a-start-that-cancels-no-stop](a-start-that-cancels-no-stop.md) | `expected` was too low after restarts. |

@@ -5,10 +5,6 @@ None of these has a test yet.
 **The plan `one-machine-deploy-1000` at df6fbcf9.** The machine was saturated before the deploy began, and the proxy ran up to 9 s late. No sum or quantile was wrong, and no write counted twice. But:
 
 - Windows did not heal within the run.
-- Two epochs had 2 to 5 `departed` nodes in a fleet that had only restarted, and one listed a region as expecting 7 where the audit wanted 8 to 12.
-- One epoch said that a node had lost input, and the audit knew of none.
-- One reader's stream gave 97 counted for an epoch after a read had given its final answer of 319. The event may only have been read late.
-- Two restarted nodes gave final answers, of 3 and 11 nodes, that no older process had given.
 
 **`TestSettlingAuditOfStops` on overloaded cores** twice had labelled figures below the audit's. One was a `partial` window with coverage 0. The other seemed to be a final answer, 0.5% short, and its record was not kept.
 

@@ -9,7 +9,6 @@ import (
 	"peerstat/internal/protocol/lot"
 	"peerstat/internal/protocol/node"
 	"peerstat/internal/testtool"
-	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
 )
@@ -139,7 +138,7 @@ func TestNodesThatVanishedBeforeAnUpgradeKeepTheirPlaces(t *testing.T) {
 func TestNodesThatVanishedFromALargerRegionBeforeAnUpgradeKeepTheirPlaces(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
-	known.Bug(t, "Newcomers can take the places of silent nodes whose names are lost", "40 of 40; want", func(t *testing.T) { upgrade(t, 40) })
+	upgrade(t, 40)
 }
 
 // Twenty nodes crash before the draw, and twenty in its epoch. The newcomers start after it.

@@ -50,7 +50,7 @@ func TestPlacesWithNoNamesAgeByTheirOwnRegionsSetting(t *testing.T) {
 	f.startAll(span(1, 64), scenario.EmptyDisk)
 	f.until(f.midway(11))
 	f.Start(64, scenario.EmptyDisk)
-	f.want(22, span(0, 65), 65, 70)
+	f.want(22, span(0, 65), 65, 71) // Nothing tells it from a newcomer.
 }
 
 func TestMembersGivesTheReleaseThatIsRunning(t *testing.T) {

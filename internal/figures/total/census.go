@@ -27,10 +27,15 @@ type Count struct {
 	Held int
 	// Churn is for how many epochs a region of several blocks has had nodes that are stopped or departed, up to an hour.
 	Churn int
+	// Fingerprint is a sum over the keys of the expected nodes. It is zero in most totals, which leave it as it was.
+	Fingerprint int
+	// Lacking is for how many epochs some of the region's names have been out of reach. Added is how many of the expected nodes
+	// were first heard of in that time. Each may be a newcomer, so it has a place of its own.
+	Lacking, Added int
 }
 
-func (c *Count) extras() [6]*int {
-	return [...]*int{&c.Falls, &c.Stopped, &c.Departed, &c.Relieved, &c.Held, &c.Churn}
+func (c *Count) extras() [9]*int {
+	return [...]*int{&c.Falls, &c.Fingerprint, &c.Stopped, &c.Departed, &c.Relieved, &c.Held, &c.Churn, &c.Lacking, &c.Added}
 }
 
 // Complete returns the rows of the regions that were heard from and of the silent ones, with what a census expects.

@@ -39,7 +39,9 @@ func (t tap) Answer(a Answer) {
 	}
 	for _, w := range n.reads.watches {
 		f := w.follow(a.Epoch)
+		isOwed := f.answer.Total != nil && !f.told
 		f.answer, f.told, f.until = a, false, n.now.Mono+min(readPatience, n.cfg.Epoch/4)
+		f.answer.Repeat = a.Repeat && !isOwed
 		n.stepWatch(w)
 	}
 	n.reads.due = n.now.Mono

@@ -40,6 +40,8 @@ type block struct {
 	// entries are in order of key. None is stamped before the horizon, so an old disk cannot revive a node whose tombstone has gone.
 	entries []entry
 	horizon time.Duration
+	// lackingSince is when the region's floor last had names, while it lacks some. Otherwise it is zero.
+	lackingSince time.Duration
 	// changes counts those to the entries.
 	changes int
 }
@@ -101,16 +103,16 @@ func (b *block) closeOf(epoch int64) time.Duration { return millis(b.epochs.Clos
 // epochOf returns the epoch of a stamp. A close belongs to the epoch that it ends.
 func (b *block) epochOf(stamp time.Duration) int64 { return b.epochs.At(stamp - 1) }
 
-// age takes a majority's total of an epoch, whose roll has been sighted. It counts a miss for each stopped node that the
-// total lacks, and for each running one if limit is not zero. It buries those that have missed enough, and yields what is news.
-func (b *block) age(epoch int64, limit int32, news func(e *entry)) {
+// age takes a majority's total of an epoch, whose roll has been sighted. Unless the copy is blind, it counts a miss for each stopped
+// node that the total lacks, and for each running one if limit is not zero. It buries those that have missed enough, and yields what is news.
+func (b *block) age(epoch int64, limit int32, blind bool, news func(e *entry)) {
 	b.changes++
 	for i := range b.entries {
 		e := &b.entries[i]
 		if e.isTombstone() || b.epochOf(e.stamp) >= epoch || e.state == up && limit == 0 {
 			continue
 		}
-		e.missed++
+		e.missed += int32(oneIf(!blind))
 		switch {
 		case e.state == stopped && e.missed >= stopMisses && b.epochOf(e.counted)+StopEpochs <= epoch+1:
 			e.bury(departed, b.closeOf(epoch))
@@ -123,6 +125,17 @@ func (b *block) age(epoch int64, limit int32, news func(e *entry)) {
 			news(e)
 		}
 	}
+}
+
+// doubtStops takes the nodes that stopped before an epoch to be running, in a copy that has missed the restart of some.
+// Any copy that knows better undoes that.
+func (b *block) doubtStops(epoch int64) {
+	for i, s := range b.standings(epoch) {
+		if s == hasStopped {
+			b.entries[i].state, b.entries[i].missed = up, 0
+		}
+	}
+	b.changes++
 }
 
 // prolong counts a miss for each node that is known to be silent, in a copy that does not age them.
@@ -237,8 +250,8 @@ func (b *block) bucket(key roll.Key, bits int) int {
 
 // digests returns one for each bucket. They are equal for copies that agree in an epoch.
 func (b *block) digests(epoch int64, d detail, bits int) []uint32 {
-	// When a node joined matters only if it may have replaced one that stopped.
-	firstStop := clock.Never
+	// When a node joined matters only if it may have replaced one that stopped, or be one whose name is lost.
+	firstStop := cmp.Or(b.lackingSince, clock.Never)
 	for i := range b.entries {
 		if e := &b.entries[i]; (e.state == stopped || e.state == departed) && !b.isExpired(e, epoch) {
 			firstStop = min(firstStop, b.closeOf(b.epochOf(e.stamp)-1))
@@ -252,7 +265,7 @@ func (b *block) digests(epoch int64, d detail, bits int) []uint32 {
 		}
 		sum := &sums[b.bucket(e.key, bits)]
 		if *sum += uint32(e.hash(d)); e.since >= firstStop {
-			*sum += uint32(ident.Mix(uint64(e.key), uint64(e.since), uint64(oneIf(e.mayBeOlder))))
+			*sum += uint32(ident.Mix(uint64(e.key), uint64(e.since), uint64(e.basis)))
 		}
 	}
 	return sums

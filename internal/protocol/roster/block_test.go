@@ -23,7 +23,7 @@ func anyEntry(random *rand.Rand, keys int) entry {
 	at := func() time.Duration { return time.Duration(1+random.IntN(4)) * testEpochs.Length }
 	e := entry{
 		key: roll.Key(2 + 2*random.IntN(keys)), label: testLabels[random.IntN(len(testLabels))],
-		stamp: at(), state: state(random.IntN(int(left) + 1)), missed: random.Int32N(3), since: at(), counted: at(), mayBeOlder: random.IntN(2) == 0,
+		stamp: at(), state: state(random.IntN(int(left) + 1)), missed: random.Int32N(3), since: at(), counted: at(), basis: basis(random.IntN(3)),
 	}
 	if e.isTombstone() {
 		e.bury(e.state, at())
@@ -105,7 +105,7 @@ func (s *story) pass(epochs int, nodes string) *story {
 			e.counted = s.closeOf(s.epoch)
 			s.put(e, 0)
 		}
-		s.age(s.epoch, 10, func(*entry) {})
+		s.age(s.epoch, 10, false, func(*entry) {})
 		s.expire(s.epoch)
 		s.epoch++
 	}
@@ -124,7 +124,8 @@ func (s *story) say(node rune, as state) *story {
 
 func (s *story) want(want tally) *story {
 	s.t.Helper()
-	if got := s.tally(s.epoch, clock.Never); got != want {
+	got := s.tally(s.epoch, clock.Never)
+	if want.fingerprint = got.fingerprint; got != want {
 		s.t.Fatalf("epoch %d has %+v, want %+v", s.epoch, got, want)
 	}
 	return s

@@ -87,11 +87,14 @@ type report struct {
 
 func (r *Roster) reportOf(h *held, epoch int64) report {
 	t, f := r.tallyOf(h, epoch), r.of(h.region())
-	if h.known < f.Expected && h.version < epoch-1 && f.dated > 0 {
+	if h.known < f.Expected && h.version < epoch-1 {
 		// The copy has been put together since the floor was.
-		h.known = max(h.known, h.tally(h.epochOf(f.dated), clock.Never).expected)
+		h.known = max(h.known, h.tally(h.epochOf(f.named), clock.Never).expected)
 	}
 	o := report{h.prefix, t, h.known, h.falls, min(h.version, epoch-1), h == r.home && !h.behind && h.version > 0 && r.hasAllNames(h)}
+	if h.version == 0 {
+		o.known = max(o.known-h.undated(r.closeOf(epoch)), 0) // Its tally lacks them, and must not pass for a fall.
+	}
 	if h == r.home && f.Held >= r.silentEpochs() {
 		o.known = max(o.known, f.Expected) // The names that it lacks have aged out.
 	}
@@ -108,6 +111,9 @@ func (a report) or(b report, isOwn bool) report {
 	order := cmp.Or(cmp.Compare(oneIf(a.isHome), oneIf(b.isHome)), cmp.Compare(a.version, b.version), names, oneIf(isOwn), cmp.Compare(a.expected, b.expected))
 	if order < 0 {
 		a, b = b, a
+	}
+	if a.known == b.known {
+		a.added, a.newest = max(a.added, b.added), max(a.newest, b.newest)
 	}
 	a.known = max(a.known, b.known)
 	return a
@@ -137,12 +143,17 @@ func (r *Roster) reports(epoch int64, speaks func(*held) bool) []report {
 // Census returns a count for each region that a total has heard from, or that has a floor. The rolls are those of its parts.
 func (r *Roster) Census(epoch int64, heard []total.Region, rolls roll.Book) []total.Count {
 	r.sight(epoch, rolls, false)
-	sums := map[uint32]report{}
+	sums := map[uint32]reported{}
 	for _, more := range r.reports(epoch, func(*held) bool { return true }) {
 		if id := more.block.First(); more.block == r.blockOf(id) {
 			sum := sums[id.Region]
 			sum.tally = sum.plus(more.tally)
 			sum.known, sum.falls = sum.known+more.known, max(sum.falls, more.falls)
+			if all := places(r.of(id.Region).Count); more.known >= all {
+				sum.blocks = maxBlocks // It speaks for the names that have aged out.
+			} else if more.known > all>>more.block.Depth()/4 {
+				sum.blocks++
+			}
 			sums[id.Region] = sum
 		}
 	}
@@ -170,9 +181,21 @@ func (r *Roster) Recount(onto *total.Total, shares []total.Region, rolls roll.Bo
 	})
 }
 
-// count is the rule for a region. Its names decide if the copies have had as many as its floor counts. If not, some names are
-// out of reach or lost, and the floor stands until they are back, or would have aged out.
-func (r *Roster) count(epoch int64, f floor, present int, names report) total.Count {
+// reported is the sum of a region's reports. Blocks is how many have had over a quarter of their share of the names.
+type reported struct {
+	tally
+	known, falls, blocks int
+}
+
+// covers reports whether the copies have had the names that a floor counts: as many as old, or the very same.
+func (o reported) covers(f floor) bool {
+	asMany := o.known >= places(f.Count) && o.blocks >= 1<<BlockDepth(f.Expected)
+	return f.Expected == 0 || asMany || o.known > 0 && o.falls > f.Falls || o.expected == places(f.Count) && o.fingerprint%fingerprints == f.Fingerprint
+}
+
+// count is the rule for a region. Its names decide if they cover its floor. If not, some are out of reach or lost.
+// Until those are back or would have aged out, the floor stands, and each node that is first heard of adds to it.
+func (r *Roster) count(epoch int64, f floor, present int, names reported) total.Count {
 	c, closed := f.Count, r.closeOf(epoch)
 	isNext := f.dated == r.closeOf(epoch-1)
 	if isLarge := BlockDepth(f.Expected) > ident.RegionDepth; isLarge && names.stopped+names.departed > 0 {
@@ -182,21 +205,32 @@ func (r *Roster) count(epoch int64, f floor, present int, names report) total.Co
 		c.Churn = 0
 	}
 	names.tally = names.net()
-	c.Expected = max(names.expected, present)
-	if names.known > 0 && (names.known >= f.Expected || names.falls > f.Falls) || present >= f.Expected && present > 0 {
-		c.Falls, c.Stopped, c.Relieved, c.Departed, c.Held = max(f.Falls, names.falls), names.stopped, names.relieved, names.departed, 0
+	c.Expected, c.Fingerprint, c.Lacking, c.Added = max(names.expected, present), 0, 0, 0
+	if names.known+present > 0 && names.covers(f) || present-names.added >= f.Expected && present > 0 {
+		sum := names.fingerprint % fingerprints
+		if c.Expected == names.expected && (sum != f.Fingerprint || f.renamed == closed) {
+			c.Fingerprint = sum
+		}
+		c.Falls, c.Stopped, c.Relieved, c.Departed, c.Held = max(f.Falls, names.falls), names.stopped, names.relieved, max(names.departed+names.expected-c.Expected, 0), 0
 		if isNext && f.stopping > present {
 			c.Relieved = max(c.Relieved, f.stopping-c.Stopped) // After a mass stop the entries may be slower than the total.
 		}
-		if c.Expected < f.Expected && c.Falls == f.Falls && f.changed <= closed {
+		if c.Expected < places(f.Count) && c.Falls == f.Falls && f.changed <= closed {
 			c.Falls = min(c.Falls+1, total.MaxFalls)
 		}
 	} else {
-		if f.changed+remembers(r.host.Epochs) < r.closeOf(epoch+StopEpochs) || names.departed > 0 {
-			c.Departed = names.departed
+		if f.changed+remembers(r.host.Epochs) < r.closeOf(epoch+StopEpochs) {
+			c.Departed = min(f.Departed, names.departed)
 		}
-		c.Expected, c.Stopped = max(c.Expected, f.Expected), max(f.Stopped+f.stopping+f.leaving, names.stopped)
-		c.Relieved = max(f.Relieved, names.relieved)
+		if added := f.Added; f.Expected > 0 {
+			if present > 0 {
+				// Names that were added before may be lost too. But some may have proved to be older.
+				added = max(names.added, added-names.known+names.newest*oneIf(f.dated < closed))
+			}
+			c.Expected = max(c.Expected, places(f.Count)+added)
+			c.Lacking, c.Added = max(int((closed-f.named)/r.host.Epochs.Length), 0), c.Expected-places(f.Count)
+		}
+		c.Stopped, c.Relieved = max(f.Stopped+f.stopping+f.leaving, names.stopped), max(f.Relieved+c.Added-f.Added, names.relieved)
 		c.Held += oneIf(present > 0 && f.dated < closed)
 	}
 	c.Stopped = min(c.Stopped, c.Expected-present)
@@ -263,13 +297,10 @@ func (r *Roster) Raise(t *total.Total) {
 	o.hasMajority = o.hasMajority || isMajority
 	for _, c := range v.census {
 		c, f, row := bounded(c), r.named(c.Name), total.RowIn(v.rows, c.Name)
-		switch order := compareCounts(c, f.Count); {
+		switch order, present := compareCounts(c, f.Count), min(row.Present(), summary.MaxNodes); {
 		case f.changed > closed || f.order.closed >= closed:
 			continue
 		case isMajority && order >= 0 && f.dated <= closed:
-			if order > 0 {
-				f.changed = closed
-			}
 			if c.Falls > f.Falls && f.id == r.self.Region && r.home.isWhole() && r.tallyOf(r.home, t.Epoch).expected >= f.Expected {
 				// The copy has missed the cause of the fall. If its report has made a revision undo that, the next close would not show it.
 				r.exchanges.owed = true
@@ -277,9 +308,12 @@ func (r *Roster) Raise(t *total.Total) {
 			if v.strangers {
 				c.Held = min(c.Held, f.Held)
 			}
-			f.Count, f.dated, f.stopping, f.leaving = c, closed, row.Stopping, min(row.Leaving, c.Expected)
-		case min(row.Present(), summary.MaxNodes) > f.Expected:
-			f.Expected, f.changed = min(row.Present(), summary.MaxNodes), closed
+			f.take(c, closed, r.host.Epochs.Length)
+			f.stopping, f.leaving = row.Stopping, min(row.Leaving, c.Expected)
+		case present > f.Expected && c.Added > 0:
+			f.Expected, f.Added, f.changed = present, present-places(f.Count), closed
+		case present > f.Expected:
+			f.Expected, f.Added, f.changed, f.named = present, 0, closed, closed
 		}
 		knowsMore = knowsMore || c.Expected > f.Expected && c.Falls >= f.Falls
 		if at, found := r.find(c.Name); found {

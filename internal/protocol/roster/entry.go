@@ -28,6 +28,17 @@ const (
 	left
 )
 
+// basis is how an entry's first epoch is known. For one epoch the lower wins. Numbers are part of the wire format.
+type basis uint8
+
+const (
+	// The node has said so itself, or a copy that knew who was there before.
+	firstStart basis = iota
+	// Any other copy has only a roll, so the node may be older. One that sat out had just started, and one that was counted had not.
+	firstIdle
+	firstCounted
+)
+
 // Label is what a process says of itself. It is immutable.
 type Label struct {
 	Name, Release string
@@ -57,8 +68,7 @@ type entry struct {
 	// stamp is when the state was last known to be true. Silence never moves it, so any later sighting wins.
 	stamp time.Duration
 	state state
-	// mayBeOlder is set while since comes only from copies that did not know who was there before. Such a node is no newcomer.
-	mayBeOlder bool
+	basis basis
 	// missed is how many of a majority's totals have lacked the node since the stamp.
 	missed int32
 	// until is the close of the last epoch that expects a tombstone's node.
@@ -81,8 +91,8 @@ func (e entry) join(other entry) entry {
 	if e.label.compare(other.label) < 0 {
 		e.label = other.label
 	}
-	if other.since < e.since || other.since == e.since && !other.mayBeOlder {
-		e.since, e.mayBeOlder = other.since, other.mayBeOlder
+	if other.since < e.since || other.since == e.since && other.basis < e.basis {
+		e.since, e.basis = other.since, other.basis
 	}
 	e.counted = max(e.counted, other.counted)
 	return e
@@ -138,7 +148,7 @@ func readTime(r *wire.Reader, from time.Duration) time.Duration {
 // append appends the entry after its length. The label comes last, and may be left out.
 func (e *entry) append(b []byte, labelled bool) []byte {
 	item := binary.BigEndian.AppendUint64(make([]byte, 0, 64), uint64(e.key))
-	item = wire.AppendInt(appendTime(append(item, byte(e.state)), e.stamp, 0), int(e.missed)<<1|oneIf(e.mayBeOlder))
+	item = wire.AppendInt(appendTime(append(item, byte(e.state)), e.stamp, 0), int(e.missed)<<2|int(e.basis))
 	item = appendTime(appendTime(item, e.since, e.stamp), e.counted, e.stamp)
 	if e.isTombstone() {
 		item = appendTime(item, e.until, e.stamp)
@@ -161,7 +171,7 @@ func readEntries(list *wire.Reader) (entries []entry) {
 			continue
 		}
 		missed := r.Int(math.MaxInt32)
-		e.missed, e.mayBeOlder, e.since, e.counted = int32(missed>>1), missed&1 != 0, readTime(r, e.stamp), readTime(r, e.stamp)
+		e.missed, e.basis, e.since, e.counted = int32(missed>>2), basis(missed&3), readTime(r, e.stamp), readTime(r, e.stamp)
 		if e.isTombstone() {
 			e.until = readTime(r, e.stamp)
 		}

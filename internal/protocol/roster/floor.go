@@ -31,6 +31,8 @@ type floor struct {
 	id uint32
 	// changed is the close of the epoch from which Expected holds, and dated that of the census which the other counts are from.
 	changed, dated time.Duration
+	// named is the close of the last epoch whose count came from names, and renamed that of the last to give a new fingerprint.
+	named, renamed time.Duration
 	// stopping and leaving are how many nodes were counted for the last time in that epoch. They are not shared.
 	stopping, leaving int
 	order             order
@@ -49,8 +51,27 @@ func (o order) compare(other order) int {
 	return cmp.Or(cmp.Compare(o.closed, other.closed), cmp.Compare(other.keep, o.keep), cmp.Compare(oneIf(o.absent), oneIf(other.absent)))
 }
 
+// places returns the count as it was when it last came from names.
+func places(c total.Count) int { return max(c.Expected-c.Added, 0) }
+
 func compareCounts(a, b total.Count) int {
-	return cmp.Or(cmp.Compare(a.Falls, b.Falls), cmp.Compare(a.Expected, b.Expected))
+	return cmp.Or(cmp.Compare(a.Falls, b.Falls), cmp.Compare(places(a), places(b)))
+}
+
+// take makes a majority's count the floor.
+func (f *floor) take(c total.Count, closed, epochLength time.Duration) {
+	switch {
+	case c.Fingerprint == 0 && compareCounts(c, f.Count) == 0:
+		c.Fingerprint = f.Fingerprint
+	case c.Fingerprint == 0:
+		f.renamed = 0
+	default:
+		f.renamed = closed
+	}
+	if c.Falls != f.Falls || c.Expected != f.Expected {
+		f.changed = closed
+	}
+	f.Count, f.dated, f.named = c, closed, closed-time.Duration(min(c.Lacking, int(closed/epochLength)))*epochLength
 }
 
 func (f floor) join(other floor) floor {
@@ -59,11 +80,15 @@ func (f floor) join(other floor) floor {
 	case -1:
 		f = other
 	case 0:
-		changed := min(f.changed, other.changed)
-		if other.dated > f.dated {
-			f = other
+		if cmp.Or(cmp.Compare(other.dated, f.dated), cmp.Compare(other.Added, f.Added)) > 0 {
+			f, other = other, f
 		}
-		f.changed = changed
+		if cmp.Or(cmp.Compare(other.renamed, f.renamed), cmp.Compare(other.Fingerprint, f.Fingerprint)) > 0 {
+			f.renamed, f.Fingerprint = other.renamed, other.Fingerprint
+		}
+		if f.Expected == other.Expected {
+			f.changed = min(f.changed, other.changed)
+		}
 	}
 	f.order = newer
 	return f
@@ -213,6 +238,7 @@ func (fs *Floors) derive() {
 			continue
 		}
 		b = appendTime(wire.AppendInt(wire.AppendInt(binary.BigEndian.AppendUint32(b, f.id), f.Falls), f.Expected), f.order.closed, 0)
+		b = wire.AppendInt(b, f.Fingerprint)
 		isPast := oneIf(f.dated < fs.lastClose)
 		if nodes := f.Expected - f.leaving*isPast; nodes > 0 {
 			fs.sum, fs.sizes = fs.sum+nodes, append(fs.sizes, Sized{f.id, f.Name, nodes})
@@ -265,20 +291,23 @@ func (f *floor) undate(now, after time.Duration) {
 	if f.dated > after {
 		f.dated = 0
 	}
+	if max(f.named, f.renamed) > after {
+		f.named, f.renamed = millis(now), 0
+	}
 	if f.order.closed > after {
 		f.order = order{}
 	}
 }
 
 // lesser returns the counts that are zero for most regions.
-func (f *floor) lesser() [5]*int {
-	return [...]*int{&f.Stopped, &f.Relieved, &f.Departed, &f.Held, &f.Churn}
+func (f *floor) lesser() [7]*int {
+	return [...]*int{&f.Stopped, &f.Relieved, &f.Departed, &f.Held, &f.Churn, &f.Lacking, &f.Added}
 }
 
 // bounded keeps a count within what its readers take, whatever a peer has sent.
 func bounded(c total.Count) total.Count {
 	f := floor{Count: c}
-	f.Expected = min(f.Expected, summary.MaxNodes)
+	f.Expected, f.Fingerprint = min(f.Expected, summary.MaxNodes), f.Fingerprint%fingerprints
 	for _, n := range f.lesser() {
 		*n = min(*n, summary.MaxNodes)
 	}
@@ -290,7 +319,8 @@ func appendFloors(b []byte, list []floor, now time.Duration) []byte {
 	var item []byte
 	for _, f := range list {
 		item = appendTime(wire.AppendInt(wire.AppendInt(wire.AppendBytes(item[:0], f.Name), f.Expected), f.Falls), f.changed, now)
-		if f.Count != (total.Count{Name: f.Name, Expected: f.Expected, Falls: f.Falls}) || f.order.closed > 0 {
+		item = appendTime(appendTime(wire.AppendInt(item, f.Fingerprint), f.renamed, f.changed), f.named, now)
+		if f.Count != (total.Count{Name: f.Name, Expected: f.Expected, Falls: f.Falls, Fingerprint: f.Fingerprint}) || f.order.closed > 0 || f.dated != f.named {
 			item = wire.AppendBool(wire.AppendInt(appendTime(appendTime(item, f.dated, now), f.order.closed, 0), f.order.keep), f.order.absent)
 			for _, n := range f.lesser() {
 				item = wire.AppendInt(item, *n)
@@ -307,7 +337,8 @@ func readFloors(in *wire.Reader) []floor {
 	for i := range list {
 		r, f := wire.NewReader(in.Bytes(in.Len())), &list[i]
 		f.Name, f.Expected, f.Falls, f.changed = string(r.Bytes(ident.MaxName)), r.Int(summary.MaxNodes), r.Int(total.MaxFalls), readTime(r, now)
-		if f.id = ident.RegionOf(f.Name); r.Len() > 0 {
+		f.Fingerprint, f.renamed, f.named = r.Int(fingerprints-1), readTime(r, f.changed), readTime(r, now)
+		if f.id, f.dated = ident.RegionOf(f.Name), f.named; r.Len() > 0 {
 			f.dated, f.order = readTime(r, now), order{readTime(r, 0), r.Int(summary.MaxNodes), r.Bool()}
 			for _, n := range f.lesser() {
 				*n = r.Int(summary.MaxNodes)

@@ -165,7 +165,7 @@ func (r *Roster) Adopted(head summary.Head) {
 	}
 	if h := r.copyFor(r.blockOf(id), true); h != nil {
 		e := h.sighting(roll.KeyOf(id, true), head.Epoch)
-		if e.state, e.counted = stopped, r.closeOf(head.Epoch); head.Leaving > 0 {
+		if e.state, e.basis, e.counted = stopped, firstCounted, r.closeOf(head.Epoch); head.Leaving > 0 {
 			e.bury(left, r.closeOf(head.Epoch))
 		}
 		r.learn(h, []entry{e}, r.closed+1)

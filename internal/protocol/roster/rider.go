@@ -41,7 +41,7 @@ func (r *Roster) AppendOffer(b []byte, to ident.ID, epoch int64, rolls roll.Book
 	var item []byte
 	for _, o := range reports {
 		item = o.block.Append(item[:0])
-		for _, n := range []int{int(min(epoch-o.version, math.MaxInt16))<<1 | oneIf(o.isHome), o.known, o.known - o.expected, o.falls} {
+		for _, n := range []int{int(min(epoch-o.version, math.MaxInt16))<<1 | oneIf(o.isHome), o.known, o.expected, o.falls} {
 			item = wire.AppendInt(item, n)
 		}
 		numbers := o.numbers()
@@ -159,8 +159,9 @@ func readReport(in *wire.Reader, epoch int64) (o report, ok bool) {
 		return in.Int(limit)
 	}
 	o.version, o.isHome, o.known = epoch-int64(max(age>>1, 1)), age&1 != 0, next(summary.MaxNodes)
-	o.expected, o.falls = o.known-next(o.known), next(total.MaxFalls)
-	o.stopped, o.relieved, o.departed, o.spares = next(o.expected), next(o.expected), next(maxEntries), next(maxEntries)
+	o.expected, o.falls, o.fingerprint = next(maxEntries), next(total.MaxFalls), next(fingerprints-1)
+	o.stopped, o.relieved, o.departed, o.spares, o.added = next(maxEntries), next(maxEntries), next(maxEntries), next(maxEntries), next(maxEntries)
+	o.newest = next(maxEntries)
 	if age>>1 == math.MaxInt16 {
 		o.version = 0
 	}

@@ -93,6 +93,9 @@ type held struct {
 	met int64
 	// behind is set if it may have missed something that no digest will show.
 	behind bool
+	// savedAt is when it was saved, if it is from disk, and savedWith its floor's fingerprint then.
+	savedAt   time.Duration
+	savedWith int
 	// obeyed is the last order that it has taken.
 	obeyed order
 	// present is the close of the last epoch that had any node of its region.
@@ -104,10 +107,10 @@ type held struct {
 	guest link.Peer
 
 	cached struct {
-		epoch   int64
-		from    time.Duration
-		changes int
-		tally   tally
+		epoch           int64
+		from, named     time.Duration
+		changes, before int
+		tally           tally
 	}
 }
 
@@ -210,7 +213,10 @@ func (r *Roster) sight(epoch int64, rolls roll.Book, counted bool) {
 		tells := r.isSmall || r.settled < epoch-1 && h.version > 0
 		for _, key := range rolls.Of(h.region()).Within(h.prefix) {
 			e := h.sighting(key, epoch)
-			if e.mayBeOlder = h.version == 0; counted && e.key == key {
+			if h.version == 0 {
+				e.basis = firstIdle + basis(oneIf(e.key == key))
+			}
+			if counted && e.key == key {
 				e.counted = r.closeOf(epoch)
 			}
 			if held, learned, _ := h.put(e, r.detail()); learned && tells {
@@ -226,8 +232,12 @@ func (r *Roster) tallyOf(h *held, epoch int64) tally {
 	if !h.isWhole() && f.Churn+f.stopping > 0 {
 		from = max(f.dated-time.Duration(f.Churn+1)*r.host.Epochs.Length, r.closeOf(epoch)-remembers(r.host.Epochs))
 	}
-	if c.epoch != epoch || c.from != from || c.changes != h.changes {
-		c.epoch, c.from, c.changes, c.tally = epoch, from, h.changes, h.tally(epoch, from)
+	if c.epoch != epoch || c.from != from || c.named != f.named || c.changes != h.changes {
+		c.epoch, c.from, c.named, c.changes, c.tally = epoch, from, f.named, h.changes, h.tally(epoch, from)
+		c.before, c.tally.added = h.against(c.tally.expected, f.named)
+		if f.Added > 0 {
+			_, c.tally.newest = h.against(c.tally.expected, r.closeOf(epoch-1))
+		}
 	}
 	if f.Falls != h.falls {
 		most := f.Expected
@@ -236,7 +246,10 @@ func (r *Roster) tallyOf(h *held, epoch int64) tally {
 		}
 		h.falls, h.known = f.Falls, min(h.known, most)
 	}
-	h.known = max(h.known, c.tally.expected)
+	// Newcomers make up for no name that a copy lacks. In a large region another block may lack them.
+	if h.known = max(h.known, c.before); h.isWhole() && h.known >= places(f.Count) {
+		h.known = max(h.known, c.tally.expected)
+	}
 	return c.tally
 }
 
@@ -246,15 +259,12 @@ func (r *Roster) hasAllNames(h *held) bool {
 	return h.known >= r.shareOf(h)
 }
 
-// lacksOlderNames reports whether a copy that has never been right has too few names from when its region's floor was set.
-func (r *Roster) lacksOlderNames(h *held) bool {
-	set := r.of(h.region()).changed // That of an earlier release has no date.
-	return h.version == 0 && set > 0 && h.tally(h.epochOf(set), clock.Never).expected < r.shareOf(h)
-}
+// lacksOlderNames reports whether a copy that has never been right has too few of the names that its region's floor counts.
+func (r *Roster) lacksOlderNames(h *held) bool { return h.version == 0 && !r.hasAllNames(h) }
 
 // shareOf returns how many of its region's floor a block is sure to have.
 func (r *Roster) shareOf(h *held) int {
-	floor := r.of(h.region()).Expected
+	floor := places(r.of(h.region()).Count)
 	if h.isWhole() {
 		return floor
 	}
@@ -292,13 +302,19 @@ func (r *Roster) settle(v *view) {
 	r.settled = epoch
 	for _, h := range r.blocks {
 		count := total.CountIn(v.census, r.of(h.region()).Name)
-		agrees := r.tallyOf(h, epoch).expected == count.Expected
+		row := total.RowIn(v.rows, count.Name)
+		// A copy abroad cannot see who of a present region is in the total, and word of a restart is sent only once.
+		blind := h != r.home && !r.isSmall && h.isWhole() && row.Present() > 0
+		if blind && r.tallyOf(h, epoch).stopped > count.Stopped {
+			h.doubtStops(epoch)
+		}
+		excess := r.tallyOf(h, epoch).expected - count.Expected
+		agrees := excess == 0 || excess > 0 && excess <= h.backSince(epoch)
 		if !h.isWhole() {
 			agrees = h.rolled >= epoch && h.met >= epoch && !h.behind
 		}
 		// A copy abroad could agree with a count that it has supplied itself, and newcomers with that of the nodes that they have yet to hear of.
-		row := total.RowIn(v.rows, count.Name)
-		if agrees && (h == r.home && (row.Counted > 0 || h.version > 0) || r.isSmall || h.present < r.closeOf(epoch)) {
+		if agrees && (h == r.home && (row.Counted > 0 || h.version > 0) || r.isSmall || h.present < r.closeOf(epoch) && h.kept >= epoch-1) {
 			h.version = epoch
 		}
 		limit := 0
@@ -307,7 +323,7 @@ func (r *Roster) settle(v *view) {
 		} else if h != r.home && row.Present() > 0 && !v.strangers {
 			h.prolong()
 		}
-		h.age(epoch, int32(limit), func(e *entry) {
+		h.age(epoch, int32(limit), blind, func(e *entry) {
 			if e.isTombstone() || r.isSmall {
 				r.makeDue(e, epoch+1)
 			}
@@ -320,7 +336,12 @@ func (r *Roster) settle(v *view) {
 		if limit > 0 && agrees || count.Expected == 0 {
 			h.expire(epoch)
 		}
-		isLost := h == r.home && h.rolled < epoch || !agrees && (count.Held <= stopMisses || !h.isWhole())
+		// A copy that still differs after an exchange keeps its say, or a stale one abroad would confirm its own count for good.
+		differs := !agrees && (count.Held <= stopMisses || !h.isWhole())
+		if differs && h == r.home && h.isWhole() && h.version < epoch-1 && v.total.Counted > 0 {
+			differs, r.exchanges.owed = false, true
+		}
+		isLost := h == r.home && h.rolled < epoch || differs
 		isLost = isLost && v.total.Counted > 0 // A large fleet's first total tells no rolls.
 		h.behind = h.behind || isLost && (h == r.home || r.isSmall) || r.isSmall && h.expired(epoch) > smallFleet
 	}
@@ -364,6 +385,9 @@ func (r *Roster) followFloors() {
 	}
 	r.reshape()
 	for _, h := range r.blocks {
+		f := r.of(h.region())
+		h.lackingSince = f.named * time.Duration(oneIf(f.Lacking > 0))
+		r.doubtSaved(h)
 		r.obey(h)
 	}
 }
@@ -406,7 +430,7 @@ func (r *Roster) Forget(t *total.Total, region string, keep int) {
 		f.Departed = 0
 	}
 	f.Count = total.Count{Name: region, Expected: keep, Falls: min(f.Falls+1, total.MaxFalls), Departed: f.Departed}
-	f.changed, f.stopping, f.leaving = r.closeOf(r.closed), 0, 0
+	f.changed, f.named, f.stopping, f.leaving = r.closeOf(r.closed), r.closeOf(t.Epoch), 0, 0
 	f.order = order{r.closeOf(t.Epoch), keep, row.Present() == 0}
 	r.put(f)
 	r.followFloors()

@@ -50,7 +50,7 @@ func newPair() (a, b *rig) {
 			Region: "fra", Label: Label{Name: name}, Epochs: testEpochs, Now: now, Link: link.New(self, 1, testEpochs.Length, now, g),
 			Contacts: member.NewTable(self.ID, now, rand.New(rand.NewPCG(1, 1))), LeftOut: func(int64, int) Cause { return Counted },
 		})
-		g.put(floor{Count: total.Count{Name: "fra", Expected: 500}, id: self.ID.Region})
+		g.put(floor{Count: total.Count{Name: "fra", Expected: 500}, id: self.ID.Region, named: g.closeOf(rigEpoch)})
 		g.followFloors()
 		g.home.behind = false
 	}
@@ -125,6 +125,7 @@ func TestACountFallsOnlyByACopyThatHasHadItsNames(t *testing.T) {
 		g.see(rigEpoch-2, keys)
 		g.tallyOf(g.home, rigEpoch-2)
 		g.home.put(g.home.forgotten(keys[0], rigEpoch-1), 0)
+		want.Fingerprint = g.home.tally(rigEpoch, clock.Never).fingerprint * want.Falls
 		if got := g.Census(rigEpoch, []total.Region{{Name: "fra", Counted: 400}}, nil); !slices.Equal(got, []total.Count{want}) {
 			t.Errorf("with %d names the census is %+v", names, got)
 		}
@@ -236,5 +237,19 @@ func TestACopyThatHasMissedStopsInALargeRegionOutranksNoOther(t *testing.T) {
 	stale.expected, stale.known = 137, 142
 	if got := withReport([]report{stale}, current, true); got[0].expected != current.expected {
 		t.Errorf("it passes on %+v", got)
+	}
+}
+
+func TestACopyAtHomeThatStillDisagreesKeepsItsSay(t *testing.T) {
+	g, _ := newPair()
+	g.see(rigEpoch-2, keysOf(501))
+	g.home.version = rigEpoch - 2
+	for i, wantsSay := range []bool{false, true} {
+		epoch := rigEpoch - 1 + int64(i)
+		stale := total.NewWithCensus(&summary.Summary{Head: summary.Head{Epoch: epoch, Counted: 500}}, []total.Region{wholeFra}, []total.Count{{Name: "fra", Expected: 500}})
+		g.home.rolled, g.home.behind = epoch, false
+		if g.Advance(epoch+1, stale); g.reportOf(g.home, epoch+1).isHome != wantsSay || !g.home.behind && !g.exchanges.owed {
+			t.Errorf("after %d disagreements it reports %+v", i+1, g.reportOf(g.home, epoch+1))
+		}
 	}
 }

@@ -121,6 +121,9 @@ func (s *Saved) ReadTrailer(in *wire.Reader) {
 func (r *Roster) Restore(s *Saved, neighbours []ident.ID, savedAt time.Duration) {
 	r.seeded, r.copied, r.Recalled.Seeds = s.seeded, s.copied, s.seeds
 	for _, f := range s.floors {
+		if s.parts == nil {
+			f.named = r.closeOf(r.host.Epochs.At(savedAt) - 1)
+		}
 		r.put(f)
 	}
 	r.followFloors()
@@ -142,10 +145,31 @@ func (r *Roster) Restore(s *Saved, neighbours []ident.ID, savedAt time.Duration)
 		}
 	}
 	// An earlier release kept no names. But where its contacts are as many as it counted, they are the region.
-	if s.parts == nil && len(neighbours)+1 == r.of(r.self.Region).Expected {
+	if s.parts == nil {
+		if len(neighbours)+1 != r.of(r.self.Region).Expected {
+			neighbours = nil
+		}
 		for _, id := range append(neighbours, r.self) {
 			r.home.put(entry{key: roll.KeyOf(id, true), stamp: millis(savedAt) - time.Millisecond}, 0)
 		}
 	}
+	for _, h := range r.blocks {
+		h.savedAt, h.savedWith = millis(savedAt), r.of(h.region()).Fingerprint
+	}
 	r.undate()
+}
+
+// doubtSaved is for a copy from disk, once peers' floors have come. If the region has had other nodes since, its names need not be
+// those that the floor counts. So they are as good as new until another copy shows otherwise.
+func (r *Roster) doubtSaved(h *held) {
+	f := r.of(h.region())
+	if h.savedAt == 0 || h.version > 0 || f.named < h.savedAt+(StopEpochs-1)*r.host.Epochs.Length || f.Fingerprint != 0 && f.Fingerprint == h.savedWith || f.Lacking == 0 {
+		return
+	}
+	for i := range h.entries {
+		if e := &h.entries[i]; e.since < f.named {
+			e.since, e.basis = f.named, firstIdle
+		}
+	}
+	h.savedAt, h.known, h.changes = 0, 0, h.changes+1
 }

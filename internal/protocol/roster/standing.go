@@ -73,7 +73,7 @@ func (b *block) replace(all []standing, stops, silent []int, from, closed time.D
 	}
 	var newcomers []int
 	for i := range b.entries {
-		if since := b.entries[i].since; since >= first && since < closed && !b.entries[i].mayBeOlder {
+		if since := b.entries[i].since; since >= first && since < closed && b.entries[i].basis == firstStart {
 			newcomers = append(newcomers, i)
 		}
 	}
@@ -103,10 +103,14 @@ func (b *block) replace(all []standing, stops, silent []int, from, closed time.D
 }
 
 // tally is some nodes in one epoch, by standing. Those that are stopped or relieved are among the expected.
-type tally struct{ expected, stopped, relieved, departed, spares int }
+// So are the added, which is how many more there are than when the floor last had names, and the newest, who were added in this epoch.
+type tally struct{ expected, stopped, relieved, departed, spares, added, newest, fingerprint int }
 
-func (t *tally) numbers() [5]*int {
-	return [...]*int{&t.expected, &t.stopped, &t.relieved, &t.departed, &t.spares}
+// fingerprints is how many there are. Each takes four bytes.
+const fingerprints = 1 << 28
+
+func (t *tally) numbers() [8]*int {
+	return [...]*int{&t.expected, &t.fingerprint, &t.stopped, &t.relieved, &t.departed, &t.spares, &t.added, &t.newest}
 }
 
 func (t tally) plus(more tally) tally {
@@ -120,15 +124,58 @@ func (t tally) plus(more tally) tally {
 func (t tally) net() tally {
 	departed := min(t.spares, t.departed)
 	stopped := min(t.spares-departed, t.stopped)
-	return tally{t.expected - stopped, t.stopped - stopped, t.relieved, t.departed - departed, 0}
+	t.expected, t.stopped, t.departed, t.spares, t.added = t.expected-stopped, t.stopped-stopped, t.departed-departed, 0, max(t.added-stopped, 0)
+	return t
 }
 
 func (b *block) tally(epoch int64, sparesFrom time.Duration) tally {
 	all, spares := b.standingsAndSpares(epoch, sparesFrom)
 	t := tally{spares: spares}
-	for _, s := range all {
+	for i, s := range all {
+		if s.isExpected() {
+			t.fingerprint = (t.fingerprint + int(b.entries[i].key>>1%fingerprints)) % fingerprints
+		}
 		t.expected, t.departed = t.expected+oneIf(s.isExpected()), t.departed+oneIf(s == hasDeparted)
 		t.stopped, t.relieved = t.stopped+oneIf(s == hasStopped), t.relieved+oneIf(s == isRelieved)
 	}
 	return t
+}
+
+// against compares some expected nodes with those of an earlier close. It returns how many there surely were then, and how many
+// more may be newcomers. The rest were running when the copy first saw them, and may be either.
+func (b *block) against(expected int, closed time.Duration) (before, added int) {
+	var started, ran, unsure int
+	for i := range b.entries {
+		switch e := &b.entries[i]; {
+		case e.since < closed || e.isTombstone():
+		case e.basis != firstCounted:
+			started++
+		case e.since == closed:
+			ran++
+		default:
+			unsure++
+		}
+	}
+	if started+unsure == 0 {
+		return expected, 0
+	}
+	before = min(ran+b.tally(b.epochOf(closed), clock.Never).expected, expected)
+	return before, max(expected-before-unsure, 0)
+}
+
+// undated returns how many nodes the copy first saw after a close, which may have been there before.
+func (b *block) undated(closed time.Duration) (n int) {
+	for i := range b.entries {
+		n += oneIf(b.entries[i].since >= closed && b.entries[i].basis != firstStart)
+	}
+	return n
+}
+
+// backSince returns how many nodes may have come back after an epoch. Their entries no longer show that they had gone.
+func (b *block) backSince(epoch int64) (n int) {
+	for i, closed := 0, b.closeOf(epoch); i < len(b.entries); i++ {
+		e := &b.entries[i]
+		n += oneIf(e.stamp > closed && max(e.since, e.counted) < closed)
+	}
+	return n
 }
