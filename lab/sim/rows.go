@@ -35,6 +35,18 @@ func (f *rowFiles) Delete(key settle.Key) {
 	f.Memory.Delete(key)
 }
 
+// Saved implements settle.Store.
+func (f *rowFiles) Saved(key settle.Key) bool {
+	f.sync()
+	return !slices.ContainsFunc(f.unsynced, func(was replacedRow) bool { return was.Key == key })
+}
+
+// Save implements settle.Store.
+func (f *rowFiles) Save([]settle.Key) bool {
+	f.unsynced = nil
+	return true
+}
+
 func (f *rowFiles) note(key settle.Key) {
 	f.sync()
 	was, _ := f.Get(key)

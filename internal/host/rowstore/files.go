@@ -18,6 +18,7 @@ import (
 	boltErrors "go.etcd.io/bbolt/errors"
 
 	"peerstat/internal/base/wire"
+	"peerstat/internal/host/store"
 	"peerstat/internal/protocol/settle"
 )
 
@@ -201,7 +202,8 @@ func (f *files) write(name string, rows []*settle.Row) error {
 		empty := false
 		err := db.Update(func(tx *bbolt.Tx) error {
 			if !f.sound[name] {
-				if err := checkPages(tx); err != nil {
+				// A new file outlasts a power cut only once its folder is synced, which bbolt does not do.
+				if err := errors.Join(checkPages(tx), store.SyncPath(f.dir)); err != nil {
 					return err
 				}
 				f.sound[name] = true

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"iter"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -91,7 +92,7 @@ func (s *Store) Put(row settle.Row) {
 	defer s.mu.Unlock()
 	if s.waiting+len(row.Body) > maxUnwritten {
 		s.report(ErrBehind)
-		s.change(&settle.Row{Key: row.Key}, 0)
+		s.charge(row.Key, 0) // Any older copy stays on disk, where the next start finds it.
 		return
 	}
 	s.change(&row, costOf(len(row.Body)))
@@ -153,6 +154,21 @@ func (s *Store) Get(key settle.Key) (settle.Row, bool) {
 		}
 	}
 	return found, err == nil
+}
+
+// Saved implements settle.Store.
+func (s *Store) Saved(key settle.Key) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.unwritten[key] == nil && s.costs[hashOf(key)] != 0
+}
+
+// Save implements settle.Store.
+func (s *Store) Save(keys []settle.Key) bool {
+	err := s.Sync()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return err == nil && !s.closed && !slices.ContainsFunc(keys, func(key settle.Key) bool { return s.costs[hashOf(key)] == 0 })
 }
 
 // Capacity implements settle.Store.

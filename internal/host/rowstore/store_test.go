@@ -204,3 +204,35 @@ func TestRowsWaitForADiskThatFailsOrHangs(t *testing.T) {
 		t.Error("the disk is not used once it is back")
 	}
 }
+
+func TestSaveOutlastsACrash(t *testing.T) {
+	dir, row := t.TempDir(), rowOf(1, 1, 1, 10)
+	s, _ := open(t, dir)
+	s.writing.Lock()
+	s.Put(row)
+	if s.Saved(row.Key) {
+		t.Error("a row is saved before it is written")
+	}
+	s.writing.Unlock()
+	if !s.Save([]settle.Key{row.Key}) || !s.Saved(row.Key) {
+		t.Fatal("the row is not saved")
+	}
+	if next, _ := open(t, copyOf(t, dir)); !has(next, row) {
+		t.Error("a crash would have lost the row")
+	}
+}
+
+func TestARowThatFindsNoRoomIsNotSavedAndLeavesItsOlderCopy(t *testing.T) {
+	dir, older := t.TempDir(), rowOf(1, 1, 1, 10)
+	s, _ := open(t, dir)
+	s.Put(older)
+	must(t, s.Sync())
+	s.Put(settle.Row{Key: older.Key, Weight: 2, Body: make([]byte, maxUnwritten+1)})
+	if s.Save([]settle.Key{older.Key}) || s.Saved(older.Key) {
+		t.Error("it passes for saved")
+	}
+	must(t, s.Close())
+	if next, _ := open(t, dir); !has(next, older) {
+		t.Error("the older copy is gone")
+	}
+}

@@ -59,7 +59,7 @@ func (d *Dir) Append(name string, data []byte) (err error) {
 
 // Sync makes a file and its name durable.
 func (d *Dir) Sync(name string) error {
-	return errors.Join(syncPath(filepath.Join(d.path, name)), syncPath(d.path))
+	return errors.Join(SyncPath(filepath.Join(d.path, name)), SyncPath(d.path))
 }
 
 // Replace replaces a file atomically and durably.
@@ -70,7 +70,7 @@ func (d *Dir) Replace(name string, data []byte) error {
 	if err := renameio.WriteFile(filepath.Join(d.path, name), data, 0o600, renameio.WithTempDir(d.path)); err != nil {
 		return err
 	}
-	return syncPath(d.path)
+	return SyncPath(d.path)
 }
 
 // Remove deletes a file.
@@ -94,14 +94,15 @@ func (d *Dir) Close() {
 func (d *Dir) make() error {
 	switch err := os.Mkdir(d.path, 0o700); {
 	case err == nil:
-		return syncPath(filepath.Dir(d.path))
+		return SyncPath(filepath.Dir(d.path))
 	case !errors.Is(err, fs.ErrExist):
 		return err
 	}
 	return nil
 }
 
-func syncPath(path string) error {
+// SyncPath waits until a file, or the names in a folder, are on disk.
+func SyncPath(path string) error {
 	file, err := os.Open(path)
 	if err != nil {
 		return err

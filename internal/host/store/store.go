@@ -68,7 +68,7 @@ func Save(dir string, owner Owner, state []byte) error {
 		return err
 	}
 	// Until the folder is synced, a power loss may undo the rename.
-	return syncPath(dir)
+	return SyncPath(dir)
 }
 
 // Leave puts the state in dir for a process that starts soon. It does not wait for the disk, so a power loss may leave none, or a damaged one.

@@ -55,6 +55,7 @@ const (
 	differs  = 1 << iota // the check has failed, and buckets follow
 	releases             // the sender is no keeper, and all that are have the receiver's rows
 	renames              // the keepers are not those last named, and follow
+	unsaved              // the sender is stopping, and the receiver's disk has not taken the rows in time
 )
 
 // response is the reply to a request.

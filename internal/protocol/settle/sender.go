@@ -127,7 +127,7 @@ func (s *Service) dispatch(round []outgoing, n int) {
 			o.rows[j].Body = nil
 		}
 		cost += max(len(body), leastCost)
-		s.call(o.tie.Peer, link.KindRows, body, 0, func(r *reply) { s.answered(o.shelf, o.tie, o.request, r) })
+		s.call(o.tie.Peer, link.KindRows, body, o.patience(), func(r *reply) { s.answered(o.shelf, o.tie, o.request, r) })
 	}
 	if s.stopping {
 		return

@@ -84,6 +84,8 @@ type Service struct {
 	newest Key
 	// loading is held, beside the node, by the one large read that runs.
 	loading sync.Mutex
+	// saves counts the jobs that wait for the disk.
+	saves int
 	// summing is set while sums are being made. That began at summingSince.
 	summing      bool
 	summingSince time.Duration
@@ -170,6 +172,7 @@ func (s *Service) run() {
 	s.expireReads()
 	s.expire()
 	for _, sh := range s.shelves {
+		sh.countBeat()
 		s.elect(sh)
 	}
 	s.sum()

@@ -36,6 +36,10 @@ type entry struct {
 	given, taken bool
 	// entrusted is set if it came from a node that was stopping.
 	entrusted bool
+	// unproven is for how many more beats a peer's copy may be in its memory alone.
+	unproven uint8
+	// safe is set once a stopping node knows it to be on a peer's disk.
+	safe bool
 }
 
 // owe has a row go to the peers of some ties. Each keeper makes its own answers, so those are only offered.
@@ -124,6 +128,7 @@ func (s *Service) keep(sh *shelf, row Row) *entry {
 	}
 	e := &sh.rows[at]
 	e.weight, e.unsent, e.unsure, e.taken, sh.summedTo = row.Weight, 0, 0, false, 0
+	e.unproven, e.safe = unprovenBeats, false
 	e.owe(math.MaxUint8)
 	s.Store.Put(row)
 	return e

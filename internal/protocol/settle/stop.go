@@ -16,6 +16,9 @@ const blindBytes = 16 << 10
 // keepersReplyIn is how long a last copy waits for a keeper, before it also goes to a peer that is known to stay.
 const keepersReplyIn = 600 * time.Millisecond
 
+// A stop tries so many disks for a shelf. After that a peer's memory has to do.
+const disksTried = 3
+
 // freshFor is about how long a row takes to reach all its keepers.
 const freshFor = 2 * time.Minute
 
@@ -35,6 +38,8 @@ type parting struct {
 	copied, handed bool
 	// refusals counts the takers that have turned out to be goers.
 	refusals int32
+	// unsaving are those whose disks have failed to take it.
+	unsaving []link.Peer
 }
 
 // Progress is how far a stopping node's rows have come. That is the least of any shelf.
@@ -71,7 +76,13 @@ func (s *Service) Pass() {
 		settled := s.compared(sh.name) - Minute.Seconds()
 		for _, t := range sh.ties {
 			lacks := func(e entry) bool { return e.End() <= settled && (e.unsent|e.unsure)&t.bit != 0 }
-			sh.copied = sh.copied || t.checked && s.passed[t.Peer] == nil && !slices.ContainsFunc(sh.rows, lacks)
+			if t.checked && s.passed[t.Peer] == nil {
+				sh.copied = sh.copied || !slices.ContainsFunc(sh.rows, lacks)
+				for i := range sh.rows {
+					e := &sh.rows[i]
+					e.safe = e.safe || e.unproven == 0 && (e.unsent|e.unsure)&t.bit == 0
+				}
+			}
 			t.checked = false // The keeper may have gone since.
 		}
 	}
@@ -113,10 +124,10 @@ func (s *Service) keepersStay(sh *shelf) bool {
 }
 
 // mayBeLast reports whether a row could go with a stopping node. A strained node sends no others.
-// It also leaves the newest rows of other nodes to those, which still have them or can add them up again.
+// It also leaves the newest sums to the keepers below, which can add them up again.
 func (s *Service) mayBeLast(sh *shelf, e *entry) bool {
-	if e.Level == Process && (e.entrusted || s.isOwn(e)) {
-		return !e.taken || !s.keepersStay(sh)
+	if e.Level == Process {
+		return !e.safe || !s.keepersStay(sh)
 	}
 	isFresh := e.Level <= Live && time.Duration(e.End())*time.Second > s.Now.Wall-freshFor
 	return !s.keepersStay(sh) && (!isFresh || !s.Link.Strained())
@@ -124,7 +135,7 @@ func (s *Service) mayBeLast(sh *shelf, e *entry) bool {
 
 // isOnlyCopy reports whether a process's row may be on no other node that stays.
 func (s *Service) isOnlyCopy(e *entry) bool {
-	return !e.taken && e.Level == Process && (e.entrusted || s.isOwn(e))
+	return !e.safe && e.Level == Process && (e.entrusted || s.isOwn(e))
 }
 
 // Stays tells a stopping node of a peer that has joined, and is not stopping.
@@ -159,7 +170,8 @@ func (s *Service) takers(sh *shelf, keepers []link.Peer, keeperWent bool) []link
 		wanted = 2
 	}
 	mustBeKnown := c.isScaleIn() || strained && len(c.stayers) > 0 && (sh.refusals > 0 || hasty)
-	for _, p := range slices.Concat(keepers, c.stayers) {
+	untried := slices.DeleteFunc(slices.Concat(keepers, c.stayers), func(p link.Peer) bool { return slices.Contains(sh.unsaving, p) })
+	for _, p := range slices.Concat(untried, keepers, c.stayers) {
 		if len(peers) < wanted && !slices.Contains(peers, p) && (!mustBeKnown || slices.Contains(c.stayers, p)) {
 			peers = append(peers, p)
 		}
@@ -171,6 +183,17 @@ func (s *Service) takers(sh *shelf, keepers []link.Peer, keeperWent bool) []link
 		return append(peers, c.stayers[0])
 	}
 	return peers
+}
+
+// seeksAnotherDisk is told that a taker has a shelf in its memory alone. It reports whether that is given up for the next.
+func (s *Service) seeksAnotherDisk(sh *shelf, t *tie) bool {
+	if len(sh.unsaving) >= disksTried {
+		return false
+	}
+	t.cut, sh.unsaving = true, append(sh.unsaving, t.Peer)
+	sh.ties = slices.DeleteFunc(sh.ties, func(o *tie) bool { return o == t })
+	s.elect(sh)
+	return true
 }
 
 // isLingering reports whether a stop's first takers have had their time. A strained node is left out: its waits are long already, and it sends few rows.

@@ -9,7 +9,7 @@ import (
 )
 
 // Store has the rows that a node holds. The node decides what is kept, and has its own index of keys and weights.
-// Only Get may wait for a disk. It is called beside the node, while the other methods are.
+// Only Get and Save may wait for a disk. They are called beside the node, while the other methods are.
 type Store interface {
 	// All yields the key and weight of each row that earlier processes left. It is called once, before the others.
 	All() iter.Seq2[Key, uint64]
@@ -17,6 +17,10 @@ type Store interface {
 	Put(Row)
 	// Get returns the last row put with a key. If that is lost or damaged it returns false, and peers send it again.
 	Get(Key) (Row, bool)
+	// Saved reports whether the last row put with a key is on disk. A store with no disk has nothing to wait for.
+	Saved(Key) bool
+	// Save writes the rows that have been put with some keys, and reports whether they are on disk.
+	Save([]Key) bool
 	// Delete drops a row.
 	Delete(Key)
 	// Excess returns by how many bytes the rows are over the store's ceiling, counting every Put and Delete so far.
@@ -65,6 +69,12 @@ func (m *Memory) Get(key Key) (Row, bool) {
 	row, ok := m.rows[key]
 	return row, ok
 }
+
+// Saved implements Store.
+func (*Memory) Saved(Key) bool { return true }
+
+// Save implements Store.
+func (*Memory) Save([]Key) bool { return true }
 
 // Delete implements Store.
 func (m *Memory) Delete(key Key) {

@@ -105,7 +105,7 @@ func (s *Service) plan(sh *shelf, t *tie) *request {
 		}
 		switch {
 		case s.stopping && s.Link.Strained() && !s.mayBeLast(sh, e):
-		case blind && !s.isOnlyCopy(e) && (t.boot == 0 || (e.unsent|e.unsure)&t.bit != 0):
+		case blind && (!s.isOnlyCopy(e) || e.unsent&t.bit == 0) && (t.boot == 0 || (e.unsent|e.unsure)&t.bit != 0):
 			if len(spare) < maxRows/2 {
 				spare = append(spare, Row{Key: e.Key})
 			}
@@ -201,10 +201,28 @@ func (s *Service) serveSync(from link.Sender, r *wire.Reader) {
 	if q.flags&checks != 0 {
 		s.serveCheck(from, sh, back, q, a)
 	}
-	if reply := a.append(s.replyHead(id)); q.flags&stops != 0 && len(q.rows) > 0 { // A long request is not repeated if only its reply is lost.
-		s.Link.Deliver(from.Peer, link.KindKept, reply, link.Steady, s.Now.Mono+silence/2)
+	if q.flags&stops != 0 {
+		s.replyOnceSaved(from.Peer, id, sh, q, a)
 	} else {
-		s.replyNow(from.Peer, reply)
+		s.replyNow(from.Peer, a.append(s.replyHead(id)))
+	}
+}
+
+// replyOnceSaved answers a peer that is stopping. A request is not repeated if only its reply is lost, unless both are short and the reply is made at once.
+func (s *Service) replyOnceSaved(to link.Peer, id uint16, sh *shelf, q *request, a *response) {
+	deliver := func(saved bool) {
+		if !saved {
+			a.flags |= unsaved
+		}
+		s.Link.Deliver(to, link.KindKept, a.append(s.replyHead(id)), link.Steady, s.Now.Mono+silence/2)
+	}
+	switch keys := s.unsaved(sh); {
+	case len(keys) > 0 && !s.stopping:
+		s.save(keys, deliver)
+	case len(q.rows) > 0:
+		deliver(true)
+	default:
+		s.replyNow(to, a.append(s.replyHead(id)))
 	}
 }
 
@@ -218,7 +236,7 @@ func (s *Service) serveCheck(from link.Sender, sh *shelf, back *tie, q *request,
 	if a.named, _ = s.choose(sh.name, sh.name.copies(), sh.known(), nil); hashPeers(a.named) != q.named {
 		a.flags |= renames
 	}
-	if q.flags&wantsToDrop != 0 && sh.first && back.bit == 0 && !slices.Contains(a.named, from.Peer) && s.inStep(sh, q.check.to) {
+	if q.flags&wantsToDrop != 0 && sh.first && back.bit == 0 && !slices.Contains(a.named, from.Peer) && s.inStep(sh, q.check.to) && len(s.unsaved(sh)) == 0 {
 		a.flags |= releases
 	}
 }
@@ -243,6 +261,9 @@ func (s *Service) answered(sh *shelf, t *tie, q *request, r *reply) {
 	if r.Err() != nil || len(a.wanted) != (len(q.offers)+7)/8 {
 		return
 	}
+	if a.flags&unsaved != 0 && s.seeksAnotherDisk(sh, t) {
+		return
+	}
 	if a.capacity >= s.capacityBits()+roomierBits {
 		s.expiry.roomierUntil = s.Now.Mono + roomierLasts
 	}
@@ -254,6 +275,7 @@ func (s *Service) answered(sh *shelf, t *tie, q *request, r *reply) {
 			e.unsent, e.unsure = e.unsent&^t.bit, e.unsure&^t.bit
 			if i >= len(q.offers) && e.End() > a.floor {
 				s.take(e)
+				e.unproven, e.safe = unprovenBeats, e.safe || q.flags&stops != 0
 			}
 			if i < len(q.offers) && a.wanted[i/8]&(1<<(i%8)) != 0 {
 				e.unsent, t.covered = e.unsent|t.bit, nil
@@ -261,7 +283,7 @@ func (s *Service) answered(sh *shelf, t *tie, q *request, r *reply) {
 		}
 	}
 	if q.flags&checks != 0 {
-		t.checked, t.checkedAt, t.agreed = true, s.Now.Mono, a.flags&differs == 0
+		t.checked, t.checkedAt, t.agreed = !s.passing || q.flags&stops != 0, s.Now.Mono, a.flags&differs == 0
 	}
 	if a.flags&differs != 0 {
 		sh.doubt(t, &q.check, a.buckets)
@@ -297,9 +319,11 @@ func (sh *shelf) doubt(t *tie, c *check, theirs map[int]uint64) {
 func (s *Service) delivered(sh *shelf, t *tie, q *request, a *response) {
 	has := func(e *entry) bool { return t.checked && (e.unsent|e.unsure)&t.bit == 0 && e.End() > a.floor }
 	for i := range sh.rows {
-		if e := &sh.rows[i]; !e.taken && has(e) {
+		e := &sh.rows[i]
+		if !e.taken && has(e) {
 			s.take(e)
 		}
+		e.safe = e.safe || q.flags&stops != 0 && has(e)
 	}
 	switch {
 	case a.flags&releases == 0 || sh.first || len(q.rows) > 0:
