@@ -6,8 +6,9 @@ import "time"
 // that has restarted. A sender that is to give up its copy needs more: it is told that the keeper has the rows only once they are on disk.
 
 const (
-	// saveWithin is how long a stopping peer waits for the disk, before it is told to try another.
-	saveWithin = time.Second
+	// saveWithin is how long a stopping peer waits for the disk, before it is told to try another. A disk that is only slow is
+	// often shared, and each further taker would slow it more.
+	saveWithin = 4 * time.Second
 	// maxSaves bounds the jobs that wait for a disk which hangs.
 	maxSaves = 256
 	// Within unprovenBeats of taking a row, a keeper has written it or has shown that it crashed.
@@ -49,6 +50,16 @@ func (sh *shelf) countBeat() {
 	for i := range sh.rows {
 		sh.rows[i].unproven = max(sh.rows[i].unproven, 1) - 1
 	}
+}
+
+// AwaitedUntil returns by when the peers that have taken a stopping node's requests must reply, or zero.
+func (s *Service) AwaitedUntil() (until time.Duration) {
+	for _, c := range s.calls.open {
+		if c.transfer.Acked() && s.passed[c.to] == nil {
+			until = max(until, c.until)
+		}
+	}
+	return until
 }
 
 // patience returns how long the reply to a request may wait for the disk.

@@ -80,6 +80,7 @@ type Records interface {
 type Rows interface {
 	Pass()
 	Progress() settle.Progress
+	AwaitedUntil() time.Duration
 	Stays(peer link.Peer)
 	Gone(peer link.Peer)
 	// Untaken returns how many rows of the node's own readings no peer has.

@@ -154,7 +154,7 @@ func (m *Machine) awaitedUntil() time.Duration {
 	if !hasReadings && x.rows > settle.LastCopies {
 		return 0
 	}
-	until, anyMissed := m.hopeEnds(m.link.ResumedAt()), false
+	until, anyMissed := max(m.hopeEnds(m.link.ResumedAt()), m.host.Rows.AwaitedUntil()), false
 	for _, to := range h.heirs {
 		if to.closed {
 			continue
