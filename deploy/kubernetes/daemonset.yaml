@@ -64,6 +64,7 @@ spec:
             - {name: PEERSTAT_REGION_FILE, value: /run/peerstat/region}
             - {name: PEERSTAT_ADVERTISE, valueFrom: {fieldRef: {fieldPath: status.podIP}}}
             - {name: PEERSTAT_JOIN, value: peerstat-seeds}
+            - {name: PEERSTAT_EPHEMERAL, value: "true"}
             # Plain HTTP is for this node's pods, and HTTPS for everyone else.
             - {name: PEERSTAT_HTTP, value: ":7480"}
             - {name: PEERSTAT_OTLP, value: 0.0.0.0}

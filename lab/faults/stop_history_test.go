@@ -6,7 +6,6 @@ import (
 
 	"peerstat/internal/protocol/node"
 	"peerstat/internal/testtool"
-	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
 )
@@ -73,7 +72,50 @@ func TestAStopWaitsForAJoiningPeerToTakeTheHistory(t *testing.T) {
 func TestAnUnsavedHistoryOutlivesARestartOfTheSurvivorsThatAreSlowToJoin(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
-	known.Bug(t, "With no lasting disks, a quick restart of a mass stop's last survivors can lose the history", "the history has answers", func(t *testing.T) {
-		wantHistoryAfterSurvivorsRestart(t, lossy, 2, 3*time.Second, false)
+	wantHistoryAfterSurvivorsRestart(t, lossy, 2, 3*time.Second, false)
+}
+
+// Only #0 is a seed, so its next process knows nothing of the last node.
+func TestTheLastNodeWaitsForAPeerToReturnUnlessItsDiskLasts(t *testing.T) {
+	each(t, map[string]func(*node.Config){
+		"no disk":           func(c *node.Config) { c.Book, c.Rows = nil, nil },
+		"an ephemeral disk": func(c *node.Config) { c.Ephemeral = true },
+		"a lasting disk":    nil,
+	}, func(t *testing.T, lose func(*node.Config)) {
+		s := inRegions(t, lossy, 3)
+		s.Seeds = []int{0}
+		f := startWith(t, s, sim.Options{Unfed: true, Unchecked: true, Configure: func(_ int, c *node.Config) {
+			if lose != nil {
+				lose(c)
+			}
+		}})
+		f.until(f.midway(3))
+		f.confirm(f.all)
+		f.until(f.Open(20))
+		f.stop(0)
+		f.stop(1)
+		f.Stop(2)
+		f.until(f.Now() + 15*time.Second)
+		if f.Start(0, scenario.EmptyDisk); lose == nil {
+			f.wantExited(2)
+			f.Start(2, scenario.SameDisk)
+		}
+		f.wantWindow(f.minutesOf(3, 3), []int{0}, counts{"requests": 3})
 	})
+}
+
+// The last to stop has long had answers without the node that runs on.
+func TestTheLastOfADeployWaitsForANodeThatWasCutOffEarlier(t *testing.T) {
+	t.Parallel()
+	f := startWith(t, inRegions(t, scenario.Options{Epoch: 4 * time.Second}, 3, 1), sim.Options{Unfed: true, Unchecked: true})
+	f.until(f.midway(4))
+	heal := f.Cut(scenario.Nodes(3))
+	f.confirm(span(0, 3))
+	for m := range 3 {
+		f.until(f.Now() + 12*time.Second)
+		f.Stop(m)
+	}
+	f.until(f.Now() + 15*time.Second)
+	heal()
+	f.wantWindow(f.minutesOf(4, 4), []int{3}, counts{"requests": 3})
 }

@@ -110,6 +110,9 @@ func (b *Book) Start(host Host) { b.host = host }
 // HasDisk reports whether writes are logged.
 func (b *Book) HasDisk() bool { return b.log.HasDisk() }
 
+// Fault returns why the log cannot be written, or nil.
+func (b *Book) Fault() error { return b.log.Fault() }
+
 func streamOf(key settle.Key) string { return hex.EncodeToString(key.Append(nil)) }
 
 // rowFor returns the row that takes a minute's pages. A key is used only once, since what a row had is forgotten when it ends.

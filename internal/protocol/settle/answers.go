@@ -35,6 +35,9 @@ func (s *Service) Remember(epoch int64, weight uint64, body []byte, final bool) 
 	case e == nil && final && sh.weight(row.Key) == weight:
 		s.Store.Put(row)
 	}
+	if s.passing {
+		s.offer(sh)
+	}
 }
 
 // ShareAnswer offers the keepers an epoch's answer, and has the node see to it that they have all the others.

@@ -41,6 +41,7 @@ type call struct {
 	id       uint16
 	to       link.Peer
 	bytes    int
+	sentAt   time.Duration
 	transfer *link.Transfer
 	// The call fails at until, and also at heardBy unless the peer is taking the request.
 	heardBy, until time.Duration
@@ -67,7 +68,7 @@ type reply struct {
 // call sends a request. Once the peer has taken it, its reply may take as long as patience.
 func (s *Service) call(to link.Peer, kind link.Kind, body []byte, patience time.Duration, done func(*reply)) *link.Transfer {
 	s.calls.lastID = max(s.calls.lastID+1, 1)
-	c := &call{id: s.calls.lastID, to: to, bytes: len(body), heardBy: s.Now.Mono + s.silence(to), done: done}
+	c := &call{id: s.calls.lastID, to: to, bytes: len(body), sentAt: s.Now.Mono, heardBy: s.Now.Mono + s.silence(to), done: done}
 	c.until = c.heardBy + patience
 	body = append(binary.BigEndian.AppendUint16(make([]byte, 0, 2+len(body)), c.id), body...)
 	c.transfer = s.Link.Deliver(to, kind, body, s.paceOf(body), s.Now.Mono+longestCall)
@@ -78,6 +79,9 @@ func (s *Service) call(to link.Peer, kind link.Kind, body []byte, patience time.
 func (s *Service) silence(of link.Peer) time.Duration {
 	if !s.stopping {
 		return silence
+	}
+	if of == s.company.joining { // The search for a better goes on meanwhile.
+		return 2 * silence
 	}
 	wait := min(stoppingTries*s.Link.Timeout(of)+4*s.Link.Stretch(), silence)
 	if s.isLingering() && slices.Contains(s.company.stayers, of) { // To give it up would be to send all its shelves again.
@@ -162,9 +166,11 @@ func (s *Service) handleReply(from link.Sender, r *wire.Reader) {
 }
 
 // replyHead begins the reply to a request.
-func (s *Service) replyHead(id uint16) []byte {
+func (s *Service) replyHead(id uint16) []byte { return s.replyHeadAs(id, s.canKeep()) }
+
+func (s *Service) replyHeadAs(id uint16, keeps bool) []byte {
 	flags := uptimeFlags(s.uptime())
-	if !s.canKeep() {
+	if !keeps {
 		flags |= declines
 	}
 	if s.yields() {

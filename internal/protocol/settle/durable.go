@@ -69,3 +69,6 @@ func (q *request) patience() time.Duration {
 	}
 	return 0
 }
+
+// provesSaved reports whether the sender may give up what the reply says that the peer has.
+func (q *request) provesSaved() bool { return q.flags&(stops|lastResort) == stops }

@@ -182,6 +182,7 @@ func (s *Service) offer(sh *shelf) {
 
 // Heard is told who sent any datagram. A keeper that has restarted may have lost its rows, so it is checked at the next beat.
 func (s *Service) Heard(from link.Sender) {
+	s.awaitOnlyTaker(from.Peer)
 	if boot, known := s.boots[from.ID]; !known || boot == from.Boot {
 		return
 	}

@@ -26,6 +26,7 @@ const (
 	wantsToDrop             // the sender holds rows that it does not make
 	stops                   // it is stopping
 	bare                    // it is only one row of the sender's own, with no shelf and no id
+	lastResort              // it is stopping, and knows no peer that has joined
 )
 
 // request gives a keeper rows, offers it others, and may check that it has all the rest.

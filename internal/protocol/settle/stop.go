@@ -25,6 +25,8 @@ const freshFor = 2 * time.Minute
 // company is what a stopping node has learnt of its peers. Goers are stopping too, or are silent, or will not keep rows.
 type company struct {
 	stayers, goers []link.Peer
+	// joining is a stayer that has yet to join, while there is no other. It is given the rows, but not relied on.
+	joining link.Peer
 	// overdue is set from keepersReplyIn after Pass.
 	overdue bool
 }
@@ -101,19 +103,21 @@ func (s *Service) Progress() Progress {
 }
 
 func (s *Service) progressOf(sh *shelf) Progress {
-	if sh.name.copies() == 1 || len(sh.rows) == 0 || sh.name == AnswersShelf && !s.answers.sharing || len(sh.ties) > 0 && s.inStep(sh, never) {
+	isTaker := func(t *tie) bool { return t.Peer != s.company.joining }
+	hasTaker := slices.ContainsFunc(sh.ties, isTaker)
+	if sh.name.copies() == 1 || len(sh.rows) == 0 || sh.name == AnswersShelf && !s.answers.sharing || hasTaker && s.inStep(sh, never) {
 		return Passed
 	}
 	lacks := func(bits uint8) bool {
 		return slices.ContainsFunc(sh.rows, func(e entry) bool { return (e.unsent|e.unsure)&bits != 0 && s.mayBeLast(sh, &e) })
 	}
-	if !s.keepersStay(sh) && slices.ContainsFunc(sh.ties, func(t *tie) bool { return t.checked && !lacks(t.bit) }) {
+	if !s.keepersStay(sh) && slices.ContainsFunc(sh.ties, func(t *tie) bool { return isTaker(t) && t.checked && !lacks(t.bit) }) {
 		sh.handed = true // If that peer stops next, it passes them on in turn.
 	}
 	switch {
 	case !slices.ContainsFunc(sh.rows, func(e entry) bool { return s.mayBeLast(sh, &e) }):
 		return SpareCopies
-	case len(sh.ties) > 0:
+	case hasTaker:
 		return LastCopies
 	}
 	return NoTaker
@@ -140,8 +144,32 @@ func (s *Service) isOnlyCopy(e *entry) bool {
 
 // Stays tells a stopping node of a peer that has joined, and is not stopping.
 func (s *Service) Stays(p link.Peer) {
+	if was := s.company.joining; was != (link.Peer{}) && was != p {
+		s.Gone(was)
+	}
+	s.company.joining = link.Peer{}
 	delete(s.passed, p)
 	s.noteStayer(p, true)
+}
+
+// Joining tells a stopping node of a peer that runs, and has not said that it stays. It may be unable to join before this node must exit.
+func (s *Service) Joining(p link.Peer) {
+	if len(s.company.stayers) == 0 {
+		s.Stays(p)
+		s.company.joining = p
+	}
+}
+
+// awaitOnlyTaker has a stop wait longer for a slow peer that it still hears, if it knows no other.
+func (s *Service) awaitOnlyTaker(heard link.Peer) {
+	if !s.company.overdue || !slices.Equal(s.company.stayers, []link.Peer{heard}) {
+		return
+	}
+	for _, c := range s.calls.open {
+		if c.to == heard {
+			c.heardBy = max(c.heardBy, min(s.Now.Mono+silence/2, c.sentAt+2*silence))
+		}
+	}
 }
 
 // Gone takes a peer's word that it exits.

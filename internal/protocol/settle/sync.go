@@ -98,6 +98,9 @@ func (s *Service) plan(sh *shelf, t *tie) *request {
 	if c.from = c.to; s.stopping {
 		q.flags |= stops
 	}
+	if t.Peer == s.company.joining {
+		q.flags |= lastResort
+	}
 	for i := len(sh.rows) - 1; i >= 0; i-- {
 		e := &sh.rows[i]
 		if newest = max(newest, e.End()); e.End() <= c.to {
@@ -210,11 +213,14 @@ func (s *Service) serveSync(from link.Sender, r *wire.Reader) {
 
 // replyOnceSaved answers a peer that is stopping. A request is not repeated if only its reply is lost, unless both are short and the reply is made at once.
 func (s *Service) replyOnceSaved(to link.Peer, id uint16, sh *shelf, q *request, a *response) {
+	reply := func() []byte {
+		return a.append(s.replyHeadAs(id, s.canKeep() || q.flags&lastResort != 0 && !s.stopping))
+	}
 	deliver := func(saved bool) {
 		if !saved {
 			a.flags |= unsaved
 		}
-		s.Link.Deliver(to, link.KindKept, a.append(s.replyHead(id)), link.Steady, s.Now.Mono+silence/2)
+		s.Link.Deliver(to, link.KindKept, reply(), link.Steady, s.Now.Mono+silence/2)
 	}
 	switch keys := s.unsaved(sh); {
 	case len(keys) > 0 && !s.stopping:
@@ -222,7 +228,7 @@ func (s *Service) replyOnceSaved(to link.Peer, id uint16, sh *shelf, q *request,
 	case len(q.rows) > 0:
 		deliver(true)
 	default:
-		s.replyNow(to, a.append(s.replyHead(id)))
+		s.replyNow(to, reply())
 	}
 }
 
@@ -275,7 +281,7 @@ func (s *Service) answered(sh *shelf, t *tie, q *request, r *reply) {
 			e.unsent, e.unsure = e.unsent&^t.bit, e.unsure&^t.bit
 			if i >= len(q.offers) && e.End() > a.floor {
 				s.take(e)
-				e.unproven, e.safe = unprovenBeats, e.safe || q.flags&stops != 0
+				e.unproven, e.safe = unprovenBeats, e.safe || q.provesSaved()
 			}
 			if i < len(q.offers) && a.wanted[i/8]&(1<<(i%8)) != 0 {
 				e.unsent, t.covered = e.unsent|t.bit, nil
@@ -286,7 +292,7 @@ func (s *Service) answered(sh *shelf, t *tie, q *request, r *reply) {
 		t.checked, t.checkedAt, t.agreed = !s.passing || q.flags&stops != 0, s.Now.Mono, a.flags&differs == 0
 	}
 	if a.flags&differs != 0 {
-		sh.doubt(t, &q.check, a.buckets)
+		sh.doubt(t, &q.check, a.buckets, s.stopping)
 	} else if q.flags&checks != 0 {
 		t.covered = nil
 	}
@@ -299,7 +305,8 @@ func (s *Service) answered(sh *shelf, t *tie, q *request, r *reply) {
 }
 
 // doubt marks the rows of the buckets in which a peer differs, to be offered. It may simply have more.
-func (sh *shelf) doubt(t *tie, c *check, theirs map[int]uint64) {
+// A node in haste sends those of the peer's empty buckets unasked.
+func (sh *shelf) doubt(t *tie, c *check, theirs map[int]uint64, haste bool) {
 	ours, _ := sh.digests(c)
 	covered := map[int]uint64{}
 	for bucket, digest := range ours {
@@ -309,7 +316,9 @@ func (sh *shelf) doubt(t *tie, c *check, theirs map[int]uint64) {
 	}
 	for i := range sh.rows {
 		if e := &sh.rows[i]; covered[e.bucket()] != 0 && covered[e.bucket()] != t.covered[e.bucket()] && c.covers(e) {
-			e.unsure |= t.bit
+			if e.unsure |= t.bit; haste && theirs[e.bucket()] == 0 {
+				e.unsent |= t.bit
+			}
 		}
 	}
 	t.covered = covered
@@ -323,7 +332,7 @@ func (s *Service) delivered(sh *shelf, t *tie, q *request, a *response) {
 		if !e.taken && has(e) {
 			s.take(e)
 		}
-		e.safe = e.safe || q.flags&stops != 0 && has(e)
+		e.safe = e.safe || q.provesSaved() && has(e)
 	}
 	switch {
 	case a.flags&releases == 0 || sh.first || len(q.rows) > 0:

@@ -271,7 +271,7 @@ func (m *Machine) stepStop() (next time.Duration, finished bool) {
 		m.host.Rows.Pass()
 	}
 	x.rows = m.host.Rows.Progress()
-	next = min(next, m.seekTaker())
+	next = min(next, m.seekTaker(), m.seekSuccessors())
 	until := m.giveUpAt()
 	if !relieved {
 		// A root that goes just before its total is out leaves its children to start again, with no time to.
@@ -301,7 +301,7 @@ func (m *Machine) stepStop() (next time.Duration, finished bool) {
 // hasPassedRows reports whether the stop need no longer wait for settlement's rows.
 func (m *Machine) hasPassedRows() bool {
 	x := &m.exit
-	return x.rows == settle.Passed || x.rows == settle.SpareCopies && m.now.Mono >= x.began+rowsFor || x.rows == settle.NoTaker && m.isLastToGo()
+	return x.rows == settle.Passed || x.rows == settle.SpareCopies && m.now.Mono >= x.began+rowsFor || x.rows == settle.NoTaker && m.isLastToGo() && !m.takesItsDataAlong()
 }
 
 // isSpare reports whether the node may go before the totals in flight have come. Where others

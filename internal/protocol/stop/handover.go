@@ -25,6 +25,8 @@ const (
 	fewParcels = 4
 	// Each wave of knocks reaches twice as many heirs as the one a waveGap before it.
 	waveGap, maxWaves = 200 * time.Millisecond, 6
+	// The heirs that have stopped are called in turn, successorsCalled in each successorGap.
+	successorGap, successorsCalled = 2 * time.Second, 16
 	// maxHeirs bounds the peers that a stop adds to those that it began with.
 	maxHeirs = 1024
 )
@@ -43,6 +45,9 @@ type handOver struct {
 	// The next wave of knocks is due at waveAt, and waves have gone before it.
 	waves  int
 	waveAt time.Duration
+	// successorsAt is when the heirs that have stopped are next called, and called counts those calls.
+	successorsAt time.Duration
+	called       int
 }
 
 // heir is a peer that a stopping node may give summaries to.
@@ -395,4 +400,27 @@ func (m *Machine) seekTaker() time.Duration {
 		}
 	}
 	return h.waveAt
+}
+
+// seekSuccessors calls the heirs that have stopped while rows have no taker, since their next processes may not know of this node.
+// Any peer that is heard is given the rows, even before it has joined. It returns when it next has work.
+func (m *Machine) seekSuccessors() time.Duration {
+	h := &m.handOver
+	if m.exit.rows != settle.NoTaker || !m.exit.silent {
+		return clock.Never
+	}
+	for _, to := range h.heirs {
+		if !to.closed && to.heardAt == m.now.Mono {
+			m.host.Rows.Joining(to.Peer)
+		}
+	}
+	if m.now.Mono >= h.successorsAt {
+		h.successorsAt = m.now.Mono + successorGap
+		_, stopping, _ := h.sortHeirs()
+		for range min(len(stopping), successorsCalled) {
+			h.called++
+			m.link.Deliver(stopping[h.called%len(stopping)].Peer, link.KindCheck, nil, link.Slow, h.successorsAt)
+		}
+	}
+	return h.successorsAt
 }

@@ -40,6 +40,8 @@ type Host struct {
 type Own struct {
 	// Joined reports whether the node may contribute and answer.
 	Joined func() bool
+	// Lasts reports whether a later process can find the node's rows on its disk.
+	Lasts func() bool
 	// Open returns the epoch that takes readings, and First the first that the node takes part in.
 	Open, First func() int64
 	// EndWith keeps the node out of all epochs after one.
@@ -62,6 +64,8 @@ type Fleet struct {
 	Ended func(summary.Head)
 	// LastMajority returns how many were in the last majority's total that counted this node, and its monotonic time.
 	LastMajority func() (nodes int, at time.Duration)
+	// Absent returns how many nodes that total lacked which were not known to have stopped.
+	Absent func() int
 	// Counts reports whether a node is known to be in a majority's total of an epoch in flight.
 	Counts func(epoch int64, id ident.ID) bool
 	// Unfinished returns the last epoch that has begun, closes by a monotonic time, and lacks nodes that were running.
@@ -82,6 +86,7 @@ type Rows interface {
 	Progress() settle.Progress
 	AwaitedUntil() time.Duration
 	Stays(peer link.Peer)
+	Joining(peer link.Peer)
 	Gone(peer link.Peer)
 	// Untaken returns how many rows of the node's own readings no peer has.
 	Untaken() int

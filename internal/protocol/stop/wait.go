@@ -9,7 +9,6 @@ import (
 	"peerstat/internal/base/ident"
 	"peerstat/internal/base/wire"
 	"peerstat/internal/figures/total"
-	"peerstat/internal/protocol/engine"
 	"peerstat/internal/protocol/link"
 	"peerstat/internal/protocol/member"
 	"peerstat/internal/protocol/settle"
@@ -113,7 +112,8 @@ func (m *Machine) lastReturnAt(epoch int64) time.Duration {
 // seesFleetStop reports whether the heirs that are missed have more likely crashed: either most
 // of the fleet is stopping with this node, or they are few. A restart is then to be expected, unless this node leaves.
 func (m *Machine) seesFleetStop() bool {
-	stopping, stopped, missed := 1, 0, 0
+	others := max(m.host.Fleet.Expected()-1, 1) // The absent count in proportion to the share of the fleet that this node knows.
+	stopping, stopped, missed := 1, 0, (m.host.Fleet.Absent()*min(len(m.handOver.heirs), others)+others-1)/others
 	for _, to := range m.handOver.heirs {
 		if to.closed {
 			stopping++
@@ -148,11 +148,19 @@ func (m *Machine) isLastToGo() bool {
 	return m.host.Fleet.Expected() <= len(heirs)+1 && !slices.ContainsFunc(heirs, func(to *heir) bool { return !to.closed })
 }
 
+// takesItsDataAlong reports whether what no peer takes is lost for certain, and there are peers. Even one that has said goodbye may be back in time.
+func (m *Machine) takesItsDataAlong() bool {
+	return !m.host.Own.Lasts() && (len(m.handOver.heirs) > 0 || m.host.Own.Joined() && m.host.Fleet.Expected() > 1)
+}
+
 // awaitedUntil returns how long the data that no peer has is worth waiting for, or zero.
 func (m *Machine) awaitedUntil() time.Duration {
 	x, h, hasReadings := &m.exit, &m.handOver, m.hasUntakenReadings()
 	if !hasReadings && x.rows > settle.LastCopies {
 		return 0
+	}
+	if m.takesItsDataAlong() {
+		return x.limit()
 	}
 	until, anyMissed := max(m.hopeEnds(m.link.ResumedAt()), m.host.Rows.AwaitedUntil()), false
 	for _, to := range h.heirs {
@@ -165,10 +173,10 @@ func (m *Machine) awaitedUntil() time.Duration {
 		anyMissed = anyMissed || to.missed
 	}
 	switch fleetStops := m.seesFleetStop(); {
-	case !anyMissed, !hasReadings && (fleetStops || len(h.gone) == 0 && !h.othersStop()): // Other disks have those rows too.
+	case !anyMissed && (fleetStops || m.host.Fleet.Absent() == 0), !hasReadings && (fleetStops || len(h.gone) == 0 && !h.othersStop()): // Other disks have those rows too.
 		return until
 	case fleetStops:
 		return max(until, x.began+m.host.Epochs.Length/2)
 	}
-	return max(until, x.began+2*m.host.Epochs.Length, m.now.MonoAt(engine.LastTotalAt(m.host.Epochs, x.last)))
+	return x.limit()
 }
