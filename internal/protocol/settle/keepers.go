@@ -142,8 +142,6 @@ func (s *Service) elect(sh *shelf) {
 		keepers = s.takers(sh, keepers, passedAt > s.Now.Mono-restartTakes)
 	case first:
 		keepers = keepers[min(len(keepers), 1):]
-	case s.Now.Mono < sh.hedgedUntil:
-		keepers = slices.DeleteFunc(keepers, func(p link.Peer) bool { return p == s.Link.Self() })
 	default:
 		keepers = keepers[:1]
 	}
@@ -183,6 +181,7 @@ func (s *Service) offer(sh *shelf) {
 // Heard is told who sent any datagram. A keeper that has restarted may have lost its rows, so it is checked at the next beat.
 func (s *Service) Heard(from link.Sender) {
 	s.awaitOnlyTaker(from.Peer)
+	s.copying.hear(from.Peer)
 	if boot, known := s.boots[from.ID]; !known || boot == from.Boot {
 		return
 	}

@@ -27,6 +27,7 @@ const (
 	stops                   // it is stopping
 	bare                    // it is only one row of the sender's own, with no shelf and no id
 	lastResort              // it is stopping, and knows no peer that has joined
+	spareCopy               // the sender sees to the row's other copies itself
 )
 
 // request gives a keeper rows, offers it others, and may check that it has all the rest.

@@ -4,12 +4,35 @@ import (
 	"slices"
 	"time"
 
+	"peerstat/internal/base/clock"
+	"peerstat/internal/base/ident"
 	"peerstat/internal/protocol/link"
 )
 
-// A process's newest row has the only copy of a closed epoch, so it does not wait for a keeper that may have failed.
-// It leaves by leastPhase, and goes to all its keepers if none has taken it ownPatience later.
-const ownPatience = time.Second
+// A process's newest row has the only copy of a closed epoch, so it does not wait for keepers that may have failed. It leaves by leastPhase,
+// for the first keeper, which passes it to the next. Whichever of the two has no reply after ownPatience gives it to the other keepers,
+// and then every spareGap to peers that it has just heard, until two nodes beside its maker have it.
+const (
+	ownPatience, spareGap = time.Second, 500 * time.Millisecond
+	spareRounds           = 6
+)
+
+// copying is the newest rows that have too few copies.
+type copying struct {
+	rows []*uncopied
+	// heard are the last peers to have sent anything, the latest first.
+	heard []link.Peer
+}
+
+type uncopied struct {
+	Row
+	// lacks is how many more peers should have it, beside holders. asked have been sent a spare copy.
+	lacks          int
+	holders, asked []ident.ID
+	// Round 0 is for the first keeper, and 1 for the others. The next is due at dueAt.
+	round int
+	dueAt time.Duration
+}
 
 // ReturnsIn is how long the rows that a stop has left with any peer may take to reach their keepers.
 const ReturnsIn = 4 * beat
@@ -25,23 +48,92 @@ func (s *Service) Release() {
 // watchOwn sees to it that a row of the epoch that has just closed leaves in time. A strained node sends only one that fits a datagram, to one keeper,
 // and none while its live answers are late.
 func (s *Service) watchOwn(row Row) {
-	key, weight := row.Key, row.Weight
-	if key.Period != MinuteOf(s.Epochs, s.Epochs.At(s.Now.Wall)-1) {
+	if row.Period != MinuteOf(s.Epochs, s.Epochs.At(s.Now.Wall)-1) {
 		return
 	}
 	if s.newest = (Key{}); len(row.Body) <= link.MaxBody {
-		s.newest = key
+		s.newest = row.Key
 	}
-	for _, wait := range []time.Duration{leastPhase, leastPhase + ownPatience} {
-		s.after(wait, func() {
-			sh := s.held(key.Shelf())
-			if e := sh.find(key); e == nil || e.taken || e.weight != weight || s.stopping || !s.Joined() {
-				return
+	s.copying.rows = append(s.copying.rows, &uncopied{Row: row, lacks: 2, dueAt: s.Now.Mono + leastPhase})
+}
+
+// passOn takes on a row whose maker relies on this node for its second copy.
+func (s *Service) passOn(row Row) {
+	if row.Span == Minute && row.Start >= MinuteOf(s.Epochs, s.Epochs.At(s.Now.Wall-beat)-1).Start {
+		s.copying.rows = append(s.copying.rows, &uncopied{Row: row, lacks: 1, round: 1, dueAt: s.Now.Mono + ownPatience})
+	}
+}
+
+func (c *copying) hear(p link.Peer) {
+	const kept = 6
+	if !p.Reachable() || len(c.heard) > 0 && c.heard[0] == p {
+		return
+	}
+	at := slices.Index(c.heard, p)
+	if at < 0 {
+		at = min(len(c.heard), kept-1)
+		c.heard = append(c.heard[:at], p)
+	}
+	copy(c.heard[1:], c.heard[:at])
+	c.heard[0] = p
+}
+
+// copied notes that a peer has taken a row, and sees to so many copies.
+func (c *copying) copied(row Row, by ident.ID, copies int) {
+	c.rows = slices.DeleteFunc(c.rows, func(u *uncopied) bool {
+		if u.Key == row.Key && u.Weight <= row.Weight && by != row.ID && !slices.Contains(u.holders, by) {
+			u.lacks, u.holders = u.lacks-copies, append(u.holders, by)
+		}
+		return u.lacks <= 0
+	})
+}
+
+// stepCopying returns when it next has work.
+func (s *Service) stepCopying() time.Duration {
+	next := clock.Never
+	s.copying.rows = slices.DeleteFunc(s.copying.rows, func(u *uncopied) bool {
+		if s.Now.Mono >= u.dueAt {
+			sh := s.held(u.Shelf())
+			switch {
+			case s.stopping || !s.Joined() || len(sh.rows) == 0 || u.round > spareRounds || u.round > 0 && s.Link.Strained():
+				return true
+			case u.round == 0:
+				s.elect(sh)
+				u.dueAt = s.Now.Mono + ownPatience
+			default:
+				s.sendSpares(sh, u)
+				u.dueAt = s.Now.Mono + spareGap
 			}
-			if !s.Link.Strained() && slices.ContainsFunc(sh.ties, func(t *tie) bool { return t.busy }) {
-				sh.hedgedUntil = s.Now.Mono + beat/2
+			u.round++
+		}
+		next = min(next, u.dueAt)
+		return false
+	})
+	return next
+}
+
+// sendSpares gives a row to further peers. One that is no keeper passes it on to those, as it would any row.
+func (s *Service) sendSpares(sh *shelf, u *uncopied) {
+	isAwaited := func(p link.Peer) bool {
+		return slices.ContainsFunc(sh.ties, func(t *tie) bool { return t.Peer == p && t.busy })
+	}
+	if slices.ContainsFunc(s.calls.open, func(c *call) bool { return c.transfer.Flowing() && (isAwaited(c.to) || slices.Contains(u.asked, c.to.ID)) }) {
+		return // More copies would only slow the one that is on its way.
+	}
+	peers := s.copying.heard
+	if u.round == 1 {
+		peers, _ = s.choose(sh.name, sh.name.copies(), sh.known(), nil)
+	}
+	peers = slices.DeleteFunc(slices.Clone(peers), func(p link.Peer) bool {
+		return p.ID == u.ID || p.ID == s.Link.Self().ID || s.passed[p] != nil || slices.Contains(slices.Concat(u.holders, u.asked), p.ID) || isAwaited(p)
+	})
+	q := &request{shelf: sh.name, flags: spareCopy, rows: []Row{u.Row}}
+	for _, p := range peers[:min(len(peers), u.lacks)] {
+		u.asked = append(u.asked, p.ID)
+		s.call(p, link.KindRows, q.append(nil, s.Link.Self().ID), 0, func(r *reply) {
+			if r != nil && r.flags&declines == 0 {
+				s.copying.copied(u.Row, p.ID, 1)
 			}
-			s.elect(sh)
 		})
 	}
 }

@@ -80,6 +80,7 @@ type Service struct {
 	reads   reads
 	expiry  expiry
 	answers answers
+	copying copying
 	// newest is the key of the last row that Put was given of the open minute, if that is short.
 	newest Key
 	// loading is held, beside the node, by the one large read that runs.
@@ -155,7 +156,7 @@ func (s *Service) Step() time.Duration {
 			s.run()
 		}
 	}
-	next := s.send()
+	next := min(s.stepCopying(), s.send())
 	return min(next, s.beatAt, s.calls.next)
 }
 

@@ -19,8 +19,6 @@ type shelf struct {
 	parting
 	// ties are to the keepers that the node gives rows to.
 	ties []*tie
-	// hedgedUntil is until when a node that is not the first keeper has ties to all of them.
-	hedgedUntil time.Duration
 	// summed has the weights of the sums that have been tried, where the rows held do not show that.
 	summed map[Key]uint64
 	// summedTo is the cutoff up to which no sum is left to make. Any change resets it.

@@ -98,6 +98,9 @@ func (s *Service) plan(sh *shelf, t *tie) *request {
 	if c.from = c.to; s.stopping {
 		q.flags |= stops
 	}
+	if sh.first {
+		q.flags |= spareCopy
+	}
 	if t.Peer == s.company.joining {
 		q.flags |= lastResort
 	}
@@ -181,18 +184,23 @@ func (s *Service) serveSync(from link.Sender, r *wire.Reader) {
 	if at := slices.IndexFunc(sh.ties, func(t *tie) bool { return t.ID == from.ID }); at >= 0 {
 		back = sh.ties[at]
 	}
+	passesOn := sh.first && sh.name.Level == Cluster && len(q.rows) > 0
 	for _, row := range q.rows {
 		if s.wants(sh, row) && !s.stopping { // the reply declines, so the sender goes elsewhere
 			sh = s.shelf(q.shelf)
 			e := s.keep(sh, row)
 			e.unsent, e.entrusted = e.unsent&^back.bit, q.flags&stops != 0
+			if row.Level == Process && row.ID == from.ID && q.flags&(stops|spareCopy) == 0 && s.Joined() {
+				passesOn = true
+				s.passOn(row)
+			}
 		}
 	}
 	s.answers.sharing = s.answers.sharing || q.shelf == AnswersShelf && !s.stopping // The sender relies on this copy.
 	if q.flags&stops != 0 && len(sh.rows) > 0 && !s.stopping && s.Joined() {        // This node may have the last copy.
 		s.passOver(from.Peer)
 		s.elect(sh)
-	} else if sh.first && sh.name.Level == Cluster && len(q.rows) > 0 && !s.Link.Strained() {
+	} else if passesOn && !s.Link.Strained() {
 		s.offer(sh)
 	}
 	a := &response{floor: s.expiry.floor, capacity: s.capacityBits(), wanted: make([]byte, (len(q.offers)+7)/8)}
@@ -275,6 +283,13 @@ func (s *Service) answered(sh *shelf, t *tie, q *request, r *reply) {
 	}
 	if r.boot != t.boot {
 		t.boot, t.covered = r.boot, nil
+	}
+	for _, row := range q.rows {
+		if q.flags&spareCopy != 0 {
+			s.copying.copied(row, t.ID, 1)
+		} else {
+			s.copying.copied(row, t.ID, 2)
+		}
 	}
 	for i, row := range slices.Concat(q.offers, q.rows) {
 		if e := sh.find(row.Key); e != nil && e.weight <= row.Weight {
