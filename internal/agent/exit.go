@@ -38,6 +38,12 @@ func (a *Agent) AwaitExit(ctx context.Context) (api.Exit, error) {
 	}
 }
 
+// Signalled has StopLimit count from now. It is for a caller that lets its feeders finish before it ends Run.
+func (a *Agent) Signalled() {
+	a.deadline()
+	a.drive(a.node.Signalled)
+}
+
 // awaitExit waits while the node hands over and the keeper saves, and reports readings that neither has made safe.
 func (a *Agent) awaitExit() error {
 	began := time.Now()
@@ -45,7 +51,7 @@ func (a *Agent) awaitExit() error {
 		a.log.Warn("the stop is waiting for peers or the disk to take this node's data", "at_most", StopLimit)
 	})
 	defer notice.Stop()
-	awaitClose(a.done, StopLimit-time.Second)
+	awaitClose(a.done, time.Until(a.deadline())-time.Second)
 	var left node.Unplaced
 	a.drive(func(clock.Time) {
 		left = a.node.Unplaced()
@@ -53,11 +59,11 @@ func (a *Agent) awaitExit() error {
 	})
 	a.handedOver = left.Readings == 0
 	if left.Readings > 0 {
-		awaitClose(a.writes.ended, StopLimit-time.Since(began))
+		a.awaitInTime(a.writes.ended, StopLimit)
 	}
 	savedBy := time.Now().Add(max(ordinaryStop-time.Since(began), lastSaveLimit))
-	awaitClose(a.keeper.ended, time.Until(savedBy))
-	awaitClose(a.writes.ended, min(time.Until(savedBy), lastSaveLimit))
+	a.awaitInTime(a.keeper.ended, time.Until(savedBy))
+	a.awaitInTime(a.writes.ended, min(time.Until(savedBy), lastSaveLimit))
 	if left.Records > 0 {
 		a.log.Info("no peer took some records of past figures: unless others hold them, windows and breakdowns will lack their epochs", "records", left.Records)
 	}
@@ -75,6 +81,11 @@ func (a *Agent) awaitExit() error {
 	}
 	a.log.Warn("no peer took the last readings: windows get them when this agent is back with its folder")
 	return nil
+}
+
+// awaitInTime is awaitClose within the stop's deadline.
+func (a *Agent) awaitInTime(c <-chan struct{}, limit time.Duration) {
+	awaitClose(c, min(limit, time.Until(a.deadline())))
 }
 
 func awaitClose(c <-chan struct{}, limit time.Duration) {

@@ -101,5 +101,5 @@ func (r *savedRows) close() {
 		defer close(closed)
 		_ = r.store.Close() // It reports its failures.
 	}()
-	awaitClose(closed, 3*lastSaveLimit)
+	r.agent.awaitInTime(closed, 3*lastSaveLimit)
 }

@@ -268,6 +268,7 @@ func (o *agentOptions) run(ctx context.Context, log *slog.Logger) (err error) {
 	}()
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))
 	context.AfterFunc(ctx, func() {
+		node.Signalled()
 		defer time.AfterFunc(feedersEndIn, stop).Stop()
 		feeders.Wait()
 		stop()
@@ -284,7 +285,7 @@ func (o *agentOptions) run(ctx context.Context, log *slog.Logger) (err error) {
 	return err
 }
 
-// feedersEndIn is how long feeders may take over their last writes. The stop needs the rest of a supervisor's grace.
+// feedersEndIn is how long feeders may take over their last writes. It is part of the stop's limit.
 const feedersEndIn = 10 * time.Second
 
 func (o *agentOptions) listen(node *agent.Agent, view *render.View, log *slog.Logger) (*httpapi.Server, error) {

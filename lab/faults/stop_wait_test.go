@@ -285,3 +285,18 @@ func TestALostRefusalDoesNotHoldUpAStopOfTheFleet(t *testing.T) {
 		f.wantExited(f.all...)
 	})
 }
+
+// The feeders take ten seconds over their last writes, and then no peer answers.
+func TestAStopsLimitCountsFromItsSignal(t *testing.T) {
+	t.Parallel()
+	f := unfed(t, 4)
+	f.until(f.Open(4) + 100*ms)
+	signal := f.Now()
+	f.With(3, (*node.Node).Signalled)
+	f.until(signal + 10*time.Second)
+	f.confirm([]int{3})
+	f.Cut(scenario.Nodes(3))
+	f.Stop(3)
+	f.until(signal + node.StopLimit)
+	f.wantExited(3)
+}

@@ -25,7 +25,7 @@ const (
 	hopeLasts = time.Second
 	// decidesWithin bounds the wait to hear of a replacement. On a starved host each pause begins that again.
 	decidesWithin = 2 * time.Second
-	// Limit bounds a stop. With 10 s epochs no reading can count for longer.
+	// Limit bounds a stop, from its signal. With 10 s epochs no reading can count for longer.
 	Limit = 22500 * time.Millisecond
 )
 
@@ -43,6 +43,8 @@ type exit struct {
 	// asked is set by Stop, at askedAt. It may have to wait.
 	asked   bool
 	askedAt time.Duration
+	// endsBy is Limit after the signal, or zero before that.
+	endsBy time.Duration
 	// last is the last epoch that the node is counted in.
 	last int64
 	// began is when it began to hand over, and hopeAt the last sign that a peer is taking its records.
@@ -73,7 +75,7 @@ const (
 	done
 )
 
-func (x *exit) limit() time.Duration { return x.askedAt + Limit - goodbyeFor }
+func (x *exit) limit() time.Duration { return x.endsBy - goodbyeFor }
 
 // handsOverUntil ends an ordinary hand-over. Time in which the node kept its place for a scale-in is not part of it.
 func (x *exit) handsOverUntil() time.Duration {
@@ -82,9 +84,12 @@ func (x *exit) handsOverUntil() time.Duration {
 
 func (x *exit) ask(now time.Duration) {
 	if !x.asked {
-		x.asked, x.askedAt = true, now
+		x.asked, x.askedAt, x.endsBy = true, now, cmp.Or(x.endsBy, now+Limit)
 	}
 }
+
+// Signalled starts the time of a Stop that is to follow.
+func (m *Machine) Signalled() { m.exit.endsBy = cmp.Or(m.exit.endsBy, m.now.Mono+Limit) }
 
 // Stop ends the process cleanly. A Leave stays in force.
 func (m *Machine) Stop() {
@@ -341,5 +346,5 @@ func (m *Machine) queueing() time.Duration { return min(queuedTries*m.link.Stret
 // Those seconds run from when the node left the engine, so one that has lingered for long need not add them.
 func (m *Machine) goodbyesEnd() time.Duration {
 	x := &m.exit
-	return min(max(m.now.Mono+goodbyeFor/2, cmp.Or(x.silentAt, m.now.Mono)+m.queueing()+goodbyeFor), x.askedAt+Limit)
+	return min(max(m.now.Mono+goodbyeFor/2, cmp.Or(x.silentAt, m.now.Mono)+m.queueing()+goodbyeFor), x.endsBy)
 }

@@ -47,7 +47,7 @@ func (m *Machine) stepFinishing(placed bool) time.Duration {
 func (m *Machine) keepsPlaceUntil(placed bool) (until time.Duration, sure bool) {
 	x := &m.exit
 	stayers, stopping, _ := m.handOver.sortHeirs()
-	scaleIn, until := len(stayers) > 0 && len(stopping) >= scaleInPeers, min(m.unfinishedUntil(), x.askedAt+finishLimit)
+	scaleIn, until := len(stayers) > 0 && len(stopping) >= scaleInPeers, min(m.unfinishedUntil(), x.endsBy-Limit+finishLimit)
 	switch {
 	case scaleIn && x.busy:
 		return until, true
