@@ -16,8 +16,8 @@ const (
 	maxHolders = 512
 	// maxLately is how many peers are remembered only for having been heard.
 	maxLately = 32
-	// In a fleet of up to smallFleet a node remembers all that it hears of, since it can afford to try them all.
-	smallFleet = 64
+	// In a fleet of up to SmallFleet a node remembers all that it hears of, since it can afford to try them all.
+	SmallFleet = 64
 	// New contacts are greeted after greetDelay, in which a filling table replaces many of them again.
 	// One that does not reply to greetTries, as far apart, is down.
 	// Link's retries would cost five times as much for a node that is only remembered by others.
@@ -82,11 +82,11 @@ func (t *Table) hearOf(c Contact) {
 		return
 	}
 	_, fleet := t.Size(c.ID.Region)
-	if fleet > smallFleet {
+	if fleet > SmallFleet {
 		t.heardOf = nil
 		return
 	}
-	t.heardOf.add(c.Peer, smallFleet)
+	t.heardOf.add(c.Peer, SmallFleet)
 }
 
 // Holders returns the nodes that have said that they hold this one, for AppendContacts.

@@ -109,11 +109,21 @@ func (m *Machine) lastReturnAt(epoch int64) time.Duration {
 	return m.host.Epochs.Close(epoch) + m.host.Epochs.Length*6/10
 }
 
+// unseen returns how many nodes may be running beside the company: those that had fallen silent earlier, and those behind NAT.
+// Only in a small fleet are all others heirs.
+func (m *Machine) unseen() int {
+	nodes := m.host.Fleet.Absent()
+	if fleet, _ := m.host.Fleet.LastMajority(); m.host.Fleet.Expected() <= member.SmallFleet {
+		nodes += max(fleet-1-len(m.handOver.heirs), 0)
+	}
+	return nodes
+}
+
 // seesFleetStop reports whether the heirs that are missed have more likely crashed: either most
 // of the fleet is stopping with this node, or they are few. A restart is then to be expected, unless this node leaves.
 func (m *Machine) seesFleetStop() bool {
 	others := max(m.host.Fleet.Expected()-1, 1) // The absent count in proportion to the share of the fleet that this node knows.
-	stopping, stopped, missed := 1, 0, (m.host.Fleet.Absent()*min(len(m.handOver.heirs), others)+others-1)/others
+	stopping, stopped, missed := 1, 0, (m.unseen()*min(len(m.handOver.heirs), others)+others-1)/others
 	for _, to := range m.handOver.heirs {
 		if to.closed {
 			stopping++
@@ -173,7 +183,7 @@ func (m *Machine) awaitedUntil() time.Duration {
 		anyMissed = anyMissed || to.missed
 	}
 	switch fleetStops := m.seesFleetStop(); {
-	case !anyMissed && (fleetStops || m.host.Fleet.Absent() == 0), !hasReadings && (fleetStops || len(h.gone) == 0 && !h.othersStop()): // Other disks have those rows too.
+	case !anyMissed && (fleetStops || m.unseen() == 0), !hasReadings && (fleetStops || len(h.gone) == 0 && !h.othersStop()): // Other disks have those rows too.
 		return until
 	case fleetStops:
 		return max(until, x.began+m.host.Epochs.Length/2)
