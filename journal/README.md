@@ -28,6 +28,7 @@ An entry that speaks of carriers' seats, manifests or enlisting was written for 
 | [settled-windows](settled-windows.md) | How does a window know what it lacks, and when is it final? |
 | [owed-by-name](owed-by-name.md) | How does a window know that no node is missing, with no list of them? |
 | [one-way-to-stop](one-way-to-stop.md) | Which of a stop's hand-overs does the log make needless, and what should a stop wait for? |
+| [last-copies](last-copies.md) | When may a node give up its copy of a row? |
 | [answers-as-rows](answers-as-rows.md) | How much of the old history could rows replace? |
 | [row-store](row-store.md) | Which library should keep settlement's rows on disk? |
 | [settling-on-busy-hosts](settling-on-busy-hosts.md) | How fast may a strained node send its rows, and what should a read of them move? |

@@ -77,7 +77,4 @@ A peer that is known to stay now has 2.5 s, and a late taker is asked what it la
 
 `protocol/stop` went from 1,811 lines to 1,443. On the starved day, with seeds 771201 to 771205, 35 of 40 epochs were whole, both with and without series. 25870f5 had 35 and 34.
 
-## What it does not do
-
-The last node of a fleet does not wait for peers that have said goodbye, though one may be about to return on an empty disk. That would make every shutdown take 22 s.
-Its rows are on its disk, and are lost only with that.
+[Last copies](last-copies.md) has three losses that this rule still allowed.

@@ -15,7 +15,4 @@ None of these has a test yet.
 
 **Real agents under faults, checked from outside,** showed these.
 
-- At 6995954, a clean stop lost 17 confirmed writes when its takers were killed at once, although they kept their disks.
-- At 6b32e654, after disks were lost, one minute had 63,473 of the 63,524 that should have survived. It said `owed`.
 - The minutes of an upgrade from 25870f5 stay owed.
-- Agents that were stalled nine tenths of the time took up to 35 s to stop.
