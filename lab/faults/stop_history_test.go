@@ -107,12 +107,12 @@ func TestTheLastNodeWaitsForAPeerToReturnUnlessItsDiskLasts(t *testing.T) {
 // The last to stop has long had answers without the node that runs on.
 func TestTheLastOfADeployWaitsForANodeThatWasCutOffEarlier(t *testing.T) {
 	t.Parallel()
-	f := startWith(t, inRegions(t, scenario.Options{Epoch: 4 * time.Second}, 3, 1), sim.Options{Unfed: true, Unchecked: true})
+	f := startWith(t, inRegions(t, ordinary, 3, 1), sim.Options{Unfed: true, Unchecked: true})
 	f.until(f.midway(4))
 	heal := f.Cut(scenario.Nodes(3))
 	f.confirm(span(0, 3))
 	for m := range 3 {
-		f.until(f.Now() + 12*time.Second)
+		f.until(f.Now() + 3*f.Length)
 		f.Stop(m)
 	}
 	f.until(f.Now() + 15*time.Second)

@@ -228,13 +228,17 @@ func (s *Service) seeksAnotherDisk(sh *shelf, t *tie) bool {
 func (s *Service) isLingering() bool { return s.company.overdue && !s.Link.Strained() }
 
 // offerFirst has a taker that is found late asked which rows it lacks. It is often a restarted peer, with most of them on its disk.
+// A strained node sends the rows that have just moved unasked, since each exchange takes it a second.
 func (s *Service) offerFirst(sh *shelf, t *tie) {
-	if !s.isLingering() {
+	if !s.stopping {
 		return
 	}
+	lingering, strained := s.isLingering(), s.Link.Strained()
 	for i := range sh.rows {
-		if e := &sh.rows[i]; e.taken {
+		if e := &sh.rows[i]; lingering && e.taken {
 			e.unsent, e.unsure = e.unsent&^t.bit, e.unsure|e.unsent&t.bit
+		} else if strained && e.Level == Process && !e.safe && e.unproven > 0 {
+			e.unsent |= t.bit
 		}
 	}
 }

@@ -111,7 +111,7 @@ func (s *Service) plan(sh *shelf, t *tie) *request {
 		}
 		switch {
 		case s.stopping && s.Link.Strained() && !s.mayBeLast(sh, e):
-		case blind && (!s.isOnlyCopy(e) || e.unsent&t.bit == 0) && (t.boot == 0 || (e.unsent|e.unsure)&t.bit != 0):
+		case blind && (e.safe || e.unsent&t.bit == 0) && (t.boot == 0 || (e.unsent|e.unsure)&t.bit != 0):
 			if len(spare) < maxRows/2 {
 				spare = append(spare, Row{Key: e.Key})
 			}

@@ -9,6 +9,7 @@ import (
 	"peerstat/internal/base/ident"
 	"peerstat/internal/base/wire"
 	"peerstat/internal/figures/total"
+	"peerstat/internal/protocol/engine"
 	"peerstat/internal/protocol/link"
 	"peerstat/internal/protocol/member"
 	"peerstat/internal/protocol/settle"
@@ -188,5 +189,5 @@ func (m *Machine) awaitedUntil() time.Duration {
 	case fleetStops:
 		return max(until, x.began+m.host.Epochs.Length/2)
 	}
-	return x.limit()
+	return max(until, x.began+2*m.host.Epochs.Length, m.now.MonoAt(engine.LastTotalAt(m.host.Epochs, x.last)))
 }
