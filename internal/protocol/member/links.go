@@ -16,7 +16,7 @@ const (
 	maxHolders = 512
 	// maxLately is how many peers are remembered only for having been heard.
 	maxLately = 32
-	// In a fleet of up to SmallFleet a node remembers all that it hears of, since it can afford to try them all.
+	// SmallFleet is the largest in which a node remembers all that it hears of, since it can afford to try them all.
 	SmallFleet = 64
 	// New contacts are greeted after greetDelay, in which a filling table replaces many of them again.
 	// One that does not reply to greetTries, as far apart, is down.
