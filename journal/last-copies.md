@@ -26,6 +26,9 @@ Seconds to the exit in simulated fleets of 40 at 10% loss, as the median and the
 | 20 | 0.58, 1.38 | 0.65, 1.26 |
 | All | 0.79, 1.14 | 0.79, 1.14 |
 
+In the deploy of 150 labelled nodes on three simulated cores, the longest stop of four draws took 5.2, 5.8, 7.0 and 10.9 s. Before these changes it took 4.1 to 8.3 s in eight.
+Asking each row's maker whether it still runs, and leaving the row to it, gave 4.7 to 11.0 s in eight, and was dropped.
+
 ## A goodbye is not a shutdown
 
 The last node cannot tell a fleet that is shutting down from one whose new processes it has yet to hear. If it always waited, each restart of a whole fleet would refuse writes for 22 s more.
@@ -42,6 +45,13 @@ A closed epoch's row went to the first keeper, and after a second to the others.
 Of 21 real agents, three of a region were killed, and two more lost their disks 4.5 s after the next close. One minute then had 2,742 of the 2,791 writes that should have left. Of 60 simulated fleets 34 fell short, and none does now.
 
 More ties would have sent ten minutes of the shelf to each stand-in. Instead that one row goes to peers that have just been heard, which pass it on like any other.
+
+## Breakdowns
+
+A strained stop gave all its records 3.6 s. When ten of twelve stalled nodes stopped, 2 of 6 simulated fleets lost some. It now asks the other holders, and waits for the records that none keeps.
+
+Breakdowns of over 256 KB are left out of that wait, and remain a known issue. A strained root keeps them to itself, and in a deploy on saturated hosts three of them held its stop for 10 s, where the test allows 6.
+On hosts that ran a fifth of the time they were lost even with the wait. The cure is likely to copy them while the root runs, which was not tried.
 
 ## The limit of a stop
 

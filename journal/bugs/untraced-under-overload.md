@@ -8,10 +8,8 @@ None of these has a test yet.
 
 **`TestSettlingAuditOfStops` on overloaded cores** twice had labelled figures below the audit's. One was a `partial` window with coverage 0. The other seemed to be a final answer, 0.5% short, and its record was not kept.
 
-**`TestWindowsOutliveADeployAndAScaleInOnBusyHosts`** is near its limits. With small changes in traffic, a stop takes over 6 s or no keeper of the history answers a read.
+**`TestWindowsOutliveADeployAndAScaleInOnBusyHosts`** is near its limits: a stop took over 6 s in 2 of 4 draws, and in 1 of 8 before stops passed on [all last copies](../last-copies.md). With small changes in traffic, a stop takes over 6 s or no keeper of the history answers a read.
 `TestAScaleInOnBusyHostsDoesNotSplitAStripe` likewise ends on stripes of 31 and 85 nodes in some variants. Of about a dozen variants of what a strained node sends, we kept one that passes both. That is a lucky draw, and mends neither cause.
-
-**A strained stop** gives its breakdowns of single epochs 3.6 s to reach another holder. So a clean stop can lose one, which promise D34 does not allow.
 
 **Real agents under faults, checked from outside,** showed these.
 

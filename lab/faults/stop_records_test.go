@@ -10,6 +10,7 @@ import (
 	"peerstat/internal/base/clock"
 	"peerstat/internal/protocol/node"
 	"peerstat/internal/testtool"
+	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
 )
 
@@ -113,4 +114,52 @@ func TestNoRecordIsLostToCleanExits(t *testing.T) {
 			}
 		}
 	})
+}
+
+// Hosts stall so much that the records take many seconds to reach the nodes that stay.
+func TestStrainedStopsWaitForTheLastCopiesOfTheirRecords(t *testing.T) {
+	testtool.Long(t)
+	inFleets(t, 6, func(t *testing.T, o scenario.Options) {
+		startStriped(t, 4*smallStripes, o, 6, 3, 3).wantRecordsAfterStalledStops(3, 30)
+	})
+}
+
+func TestStrainedStopsWaitForTheLastCopiesOfLargeBreakdowns(t *testing.T) {
+	testtool.Long(t)
+	t.Parallel()
+	known.Bug(t, "A stop on an overloaded host can lose a large breakdown of one epoch", "it cannot read", untilOneFails(6, func(t *testing.T, seed uint64) {
+		const first, last = 4, 8
+		l := startStriped(t, 1<<20, scenario.Options{Day: scenario.Lossy, Seed: seed}, 2, 2, 2, 2, 2, 2)
+		for epoch := int64(first); epoch <= last; epoch++ {
+			l.after(epoch, -time.Second)
+			for _, m := range every(2, l.all) {
+				l.writeLong(m, 600)
+			}
+		}
+		l.wantRecordsAfterStalledStops(first, last)
+	}))
+}
+
+// wantRecordsAfterStalledStops stops all but two nodes after an epoch, while all run a fifth of the time.
+func (l *labelled) wantRecordsAfterStalledStops(first, last int64) {
+	l.after(last, 6*time.Second)
+	heal := l.Impair(scenario.LinkFault{From: scenario.Everyone(), To: scenario.Everyone(), Delay: 200 * ms})
+	for stall := range 50 {
+		for _, m := range l.all {
+			if stall == 6 && m > 1 {
+				l.Stop(m)
+			}
+			l.Pause(m)
+		}
+		l.until(l.Now() + 400*ms)
+		for _, m := range l.all {
+			l.Resume(m)
+		}
+		l.until(l.Now() + 100*ms)
+	}
+	heal()
+	l.until(l.Now() + 30*time.Second)
+	if failed := l.unreadable(0, first, last); len(failed) > 0 {
+		l.t.Errorf("it cannot read %v", failed)
+	}
 }

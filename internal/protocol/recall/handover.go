@@ -22,6 +22,9 @@ const copyingFor, copyingGap = 7 * patience, patience / 3
 // A successor gives up a copy as soon as the stopping node is slow. If there is no other, it is asked up to offersAgain times more.
 const offersAgain = 8
 
+// A hand-over that lasts partnersAskedAfter may have to be cut short, so it learns which records can be left behind.
+const partnersAskedAfter = 1500 * time.Millisecond
+
 // isBulky reports whether a record is a stripe's regions, which are seldom read, and too large to copy at a moment's notice.
 func (r *record) isBulky() bool { return r.finalTier() == stripeRegions && r.size() > calmPageSize }
 
@@ -42,30 +45,43 @@ func (sv *Service) handOverRecords() {
 		sv.handing--
 	})
 	for _, r := range slices.Backward(sv.store.sorted()) {
-		switch {
-		case r.tier == cached || !sv.current(r):
-		case !r.isBulky():
+		if r.tier == cached || !sv.current(r) {
+			continue
+		}
+		if sv.succession.held = append(sv.succession.held, r); r.isBulky() {
+			regions = append(regions, r)
+		} else {
 			rest.add()
 			sv.handOver(r, rest.finish)
-		default:
-			regions = append(regions, r)
 		}
 	}
 	rest.finish()
+	sv.After(partnersAskedAfter, sv.askPartners)
+}
+
+// askPartners finds out which other holders of the unplaced records stay. One that stops later asks in its turn.
+func (sv *Service) askPartners() {
+	asked := map[*partner]bool{}
+	for _, r := range sv.succession.held {
+		for _, id := range r.partners {
+			if p := sv.placing.partners[id]; p != nil && !asked[p] && !p.stays {
+				asked[p] = true
+				sv.ask(p.Peer, opPing, nil, hasty, patience, func(r reply) { p.stays = p.stays || !r.Bool() && r.ok() && r.from.Boot == p.boot })
+			}
+		}
+	}
+	if !sv.handedOver() {
+		sv.After(patience, sv.askPartners)
+	}
 }
 
 // handOver offers a record to one successor after another, until one has it. One that is overdue may yet take it.
 func (sv *Service) handOver(r *record, done func()) {
 	sv.renewSites(r)
-	sv.bequeath(opOffer, r.offer(leaving), func() []link.Peer { return sv.successors(r) }, done)
-}
-
-// bequeath makes a request of one successor after another, and of the peers that stay, until one has done it.
-func (sv *Service) bequeath(op op, body []byte, successors func() []link.Peer, done func()) {
-	b := &bequest{service: sv, op: op, body: body}
+	b := &bequest{service: sv, record: r, body: r.offer(leaving)}
 	sv.succession.unplaced = append(sv.succession.unplaced, b)
 	sv.handOvers.Run(func(release func()) {
-		b.untried = sv.succession.inOrder(successors())
+		b.untried = sv.succession.inOrder(sv.successors(r))
 		b.finish = sync.OnceFunc(func() {
 			done()
 			release()
@@ -76,6 +92,8 @@ func (sv *Service) bequeath(op op, body []byte, successors func() []link.Peer, d
 
 // succession is the state of a stopping node's records.
 type succession struct {
+	// held are those that no successor has. The unplaced are on their way.
+	held     []*record
 	unplaced []*bequest
 	// stayers are peers that are known not to be stopping.
 	stayers []link.Peer
@@ -91,10 +109,10 @@ func (s *succession) inOrder(peers []link.Peer) []link.Peer {
 	return peers
 }
 
-// bequest is a record, or the archive, on its way to a successor.
+// bequest is a record on its way to a successor.
 type bequest struct {
 	service        *Service
-	op             op
+	record         *record
 	body           []byte
 	untried, tried []link.Peer
 	// willing are the peers that have tried to copy it and failed, and failures how often any has.
@@ -130,7 +148,7 @@ func (b *bequest) next() {
 
 func (b *bequest) offer(to link.Peer) {
 	sv, replace := b.service, sync.OnceFunc(b.next)
-	c := &call{op: b.op, to: to, temper: patient, until: sv.Now.Mono + copyingFor}
+	c := &call{op: opOffer, to: to, temper: patient, until: sv.Now.Mono + copyingFor}
 	passOver := func() {
 		sv.succession.overdue = append(sv.succession.overdue, c)
 		replace()
@@ -141,6 +159,7 @@ func (b *bequest) offer(to link.Peer) {
 		b.open = slices.DeleteFunc(b.open, func(o *call) bool { return o == c })
 		if re.ok() {
 			b.taken = true
+			sv.succession.held = slices.DeleteFunc(sv.succession.held, func(r *record) bool { return r == b.record })
 			sv.succession.unplaced = slices.DeleteFunc(sv.succession.unplaced, func(o *bequest) bool { return o == b })
 		}
 		if re.tried && b.failures < offersAgain {
@@ -200,6 +219,14 @@ func (sv *Service) Stays(peer link.Peer) {
 
 // Unplaced returns how many records a stopping node has yet to give away.
 func (sv *Service) Unplaced() int { return len(sv.succession.unplaced) }
+
+// HasLastCopy reports whether any of them has no other holder that is known to stay. It leaves out heavy regions, which take a strained node five seconds each.
+func (sv *Service) HasLastCopy() bool {
+	stays := func(id ident.ID) bool { p := sv.placing.partners[id]; return p != nil && p.stays }
+	return slices.ContainsFunc(sv.succession.held, func(r *record) bool {
+		return (!r.isBulky() || r.size() <= heavyRegions) && !slices.ContainsFunc(r.partners, stays)
+	})
+}
 
 // IsCopying reports whether a peer has got the offer of such a record, and has yet to say whether it has it.
 func (sv *Service) IsCopying(peer ident.ID) bool {

@@ -28,6 +28,8 @@ type partner struct {
 	boot                uint32
 	checkAt, quietUntil time.Duration
 	misses              int
+	// stays is set once that process has told this node's stop that it is not stopping.
+	stays bool
 }
 
 func (sv *Service) addPartner(r *record, with link.Sender) {

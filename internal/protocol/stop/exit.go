@@ -214,7 +214,11 @@ func (m *Machine) giveUpAt() time.Duration {
 	at := max(x.handsOverUntil(), m.awaitedUntil(), m.clonesAwaitedUntil())
 	if m.host.Records.Unplaced() > 0 {
 		copied := m.hopeEnds(max(x.hopeAt, m.link.ResumedAt()))
-		if m.link.Strained() && m.handOver.hasStayer() { // Windows do not need them, and they would hold a deploy up.
+		switch {
+		case !m.handOver.hasStayer():
+		case m.host.Records.HasLastCopy():
+			copied += lull - hopeLasts
+		case m.link.Strained(): // Spare copies would hold a deploy up.
 			copied = min(copied, x.handsOverUntil()+handOverFor)
 		}
 		at = max(at, copied)

@@ -78,6 +78,7 @@ type Records interface {
 	Stays(peer link.Peer)
 	IsCopying(peer ident.ID) bool
 	Unplaced() int
+	HasLastCopy() bool
 }
 
 // Rows are what the node holds of the settled view. The methods are those of settle.Service.
