@@ -117,7 +117,9 @@ func (s *Service) sendSpares(sh *shelf, u *uncopied) {
 	isAwaited := func(p link.Peer) bool {
 		return slices.ContainsFunc(sh.ties, func(t *tie) bool { return t.Peer == p && t.busy })
 	}
-	if slices.ContainsFunc(s.calls.open, func(c *call) bool { return c.transfer.Flowing() && (isAwaited(c.to) || slices.Contains(u.asked, c.to.ID)) }) {
+	if slices.ContainsFunc(s.calls.open, func(c *call) bool {
+		return c.transfer.Flowing() && (isAwaited(c.to) || slices.Contains(u.asked, c.to.ID))
+	}) {
 		return // More copies would only slow the one that is on its way.
 	}
 	peers := s.copying.heard
