@@ -8,6 +8,7 @@ import (
 
 	"peerstat/api"
 	"peerstat/internal/base/clock"
+	"peerstat/internal/figures/summary"
 	"peerstat/internal/host/quiet"
 	"peerstat/internal/protocol/node"
 	"peerstat/internal/protocol/recall"
@@ -70,6 +71,13 @@ func (a *Agent) History(after int64) (answers []Answer) {
 		}
 	})
 	return answers
+}
+
+// Enter sets the lots that the node takes part in from the next close on.
+func (a *Agent) Enter(lots summary.Lots) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.node.Enter(lots)
 }
 
 // Lacks returns the epochs above after that are not in History, though the fleet may have answers for them.

@@ -39,13 +39,25 @@ func Decode(b []byte) (*Summary, error) {
 	if flags&hasTails != 0 && r.Err() == nil {
 		d.readTails()
 	}
-	if r.Len() > 0 && r.Byte() == clocksTag {
-		s.Clocks = Clocks(r.Bytes(5 * len(clockCounts{})))
-	}
+	s.readTagged(r)
 	if r.Err() != nil {
 		return nil, r.Err()
 	}
 	return s, nil
+}
+
+// readTagged reads the fields that end a summary, up to one that it does not know.
+func (h *Head) readTagged(r *wire.Reader) {
+	for r.Len() > 0 {
+		switch r.Byte() {
+		case clocksTag:
+			h.Clocks = Clocks(r.Bytes(5 * len(clockCounts{})))
+		case lotsTag:
+			h.Lots = Lots(r.Bytes(maxLotsSize))
+		default:
+			return
+		}
+	}
 }
 
 type decoder struct {

@@ -45,6 +45,9 @@ func (s *Summary) Append(b []byte) []byte {
 	if s.Clocks != "" {
 		b = wire.AppendBytes(append(b, clocksTag), string(s.Clocks))
 	}
+	if s.Lots != "" {
+		b = wire.AppendBytes(append(b, lotsTag), string(s.Lots))
+	}
 	return b
 }
 

@@ -54,8 +54,9 @@ type Head struct {
 	Clones int
 	// Strangers is set if any covered node hears an agent that has the network's key and that it cannot work with.
 	Strangers bool
-	// Clocks are those of the counted nodes. They end the encoding, so DecodeHead leaves them out.
+	// Clocks and Lots are those of the counted nodes. They end the encoding, so DecodeHead leaves them out.
 	Clocks Clocks
+	Lots   Lots
 	// Stripes is the number of stripes that the nodes propose: a power of two, or 0 if
 	// the headline holds everything. A merge takes the highest.
 	Stripes int
