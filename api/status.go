@@ -45,6 +45,8 @@ type Status struct {
 	Keys []string `json:"keys"`
 	// Problems lists what is wrong now, sorted by code.
 	Problems []Problem `json:"problems"`
+	// Alerts is absent unless some node in reach has rules.
+	Alerts *Alerts `json:"alerts,omitzero"`
 	// Drops counts what was discarded since the start, by reason.
 	Drops   map[string]uint64 `json:"drops"`
 	Traffic Traffic           `json:"traffic"`

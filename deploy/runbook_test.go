@@ -24,7 +24,13 @@ func TestTheRunbookHasThreeCommandsAndTheCausesOfEachAlert(t *testing.T) {
 	}
 	complete := regexp.MustCompile("(?s)\\w.*```sh\n([^\n]+\n){3}```\n\n- ")
 	rules := read(t, "prometheus/alerts.yml") + read(t, "prometheus/slo.yml")
-	for _, alert := range regexp.MustCompile(`- alert: (\w+)`).FindAllStringSubmatch(rules, -1) {
+	alerts := regexp.MustCompile(`- alert: (\w+)`)
+	for _, alert := range alerts.FindAllStringSubmatch(read(t, "prometheus/agent-rules.yml"), -1) {
+		if sections[alert[1]] == "" {
+			t.Errorf("the runbook lacks %s", alert[1])
+		}
+	}
+	for _, alert := range alerts.FindAllStringSubmatch(rules, -1) {
 		if !complete.MatchString(sections[alert[1]]) {
 			t.Errorf("the runbook lacks the meaning, three commands or the causes of %s", alert[1])
 		}

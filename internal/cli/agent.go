@@ -27,6 +27,7 @@ import (
 	"peerstat/internal/ingest/relabel"
 	"peerstat/internal/protocol/engine"
 	"peerstat/internal/protocol/roster"
+	"peerstat/internal/serve/alert"
 	"peerstat/internal/serve/httpapi"
 	"peerstat/internal/serve/render"
 )
@@ -38,6 +39,7 @@ type agentOptions struct {
 	agent      agent.Config
 	http       httpapi.ListenConfig
 	log        logOptions
+	alerts     alert.Flags
 	starters   []starter
 	dropLabels relabel.Patterns
 	labels     pairs
@@ -59,8 +61,9 @@ serve each epoch's fleet-wide answer.
 
 A node is its region and name. It sits out the epoch in which it starts.
 
-SIGHUP reloads the key and token files, and of --config the logs to follow, the
-log level and the lists of token files. A bad file leaves the old one in force.
+SIGHUP reloads the key, token and rule files. Of --config it takes the logs to
+follow, the log level, the lists of token and rule files, and where alerts go.
+A bad file leaves the old one in force.
 
 At SIGTERM the agent hands its data to peers that stay, and exits, as a rule
 within 3 s and always within 30 s. The fleet expects it back for six epochs.
@@ -132,6 +135,11 @@ func (o *agentOptions) declare(f *pflag.FlagSet) {
 	for _, addon := range addons {
 		o.starters = append(o.starters, addon(f))
 	}
+	// Rules raise alerts where no Prometheus is in reach, as inside a cut. They are off because only the operator knows the limits and
+	// the receivers. Turn them on wherever a cut-off site should page. See journal/alerts-by-lot.md.
+	f.StringArrayVar(&o.alerts.Rules, "rules", nil, "`file` of Prometheus rules, which a few nodes on each side of a partition evaluate; repeatable")
+	f.StringArrayVar(&o.alerts.Alertmanagers, "alertmanager", nil, "send the rules' alerts to the Alertmanager at this `URL`; repeatable")
+	f.StringArrayVar(&o.alerts.Webhooks, "alert-webhook", nil, "post the rules' alerts to this `URL`, as an Alertmanager would; repeatable")
 	o.log.declare(f)
 	// --profiles shows where an agent's CPU and memory go; neither its gain nor its cost was measured. It is off because profiles show the
 	// process's insides, and take CPU while they run. Turn it on to trace a slow or large agent. See journal/bugs/profiles-and-secrets.md.
@@ -238,15 +246,20 @@ func (o *agentOptions) run(ctx context.Context, log *slog.Logger) (err error) {
 			return err
 		}
 	}
-	if o.check {
-		return nil
+	rules, err := alert.Load(o.alerts)
+	if err != nil || o.check {
+		return err
 	}
+	alerts := alert.New(alert.Host{Node: node, Epoch: cfg.Epoch, Engine: alert.Live(view)})
+	alerts.Use(rules)
+	go alerts.Run(ctx)
 	logs := logfeed.NewGroup(ctx, server.Local(), node, log)
 	if err := logs.Set(o.config.file.Follow); err != nil {
 		return err
 	}
 	feeders.Go(logs.Wait)
 	o.config.logSkipped(log)
+	unmapCode()
 	log.Info("agent started", "name", cfg.Name, "region", cfg.Region, "boot", node.Boot(),
 		"bind", bind, "advertise", advertise, "http", server.Addr())
 	failed := make(chan error, 1)
@@ -260,7 +273,7 @@ func (o *agentOptions) run(ctx context.Context, log *slog.Logger) (err error) {
 		for {
 			select {
 			case <-hangups:
-				reloader{o, node, server, logs, log}.reload()
+				reloader{o, node, server, logs, alerts, log}.reload()
 			case <-ctx.Done():
 				return
 			}

@@ -5,6 +5,7 @@ package cli
 import (
 	"fmt"
 	"log/slog"
+	"reflect"
 	"slices"
 	"strings"
 
@@ -13,11 +14,12 @@ import (
 	"peerstat/internal/agent"
 	"peerstat/internal/cli/config"
 	"peerstat/internal/ingest/logfeed"
+	"peerstat/internal/serve/alert"
 	"peerstat/internal/serve/httpapi"
 )
 
 // reloadable are the flags whose changes in the file a running agent takes. It takes those of follow too.
-var reloadable = []string{"log-level", "token-file", "read-token-file", "write-token-file"}
+var reloadable = []string{"log-level", "token-file", "read-token-file", "write-token-file", "rules", "alertmanager", "alert-webhook"}
 
 // configured is what the file gave to an agent's flags.
 type configured struct {
@@ -56,10 +58,11 @@ type reloader struct {
 	node    *agent.Agent
 	server  *httpapi.Server
 	logs    *logfeed.Group
+	alerts  *alert.Service
 	log     *slog.Logger
 }
 
-// reload reads the configuration, the keys and the tokens again. The status shows which failed, and one that does holds up no other.
+// reload reads the configuration, the keys, the tokens and the rules again. The status shows which failed, and one that does holds up no other.
 func (r reloader) reload() {
 	r.node.ReloadKeys()
 	if r.started.config.path != "" {
@@ -70,6 +73,12 @@ func (r reloader) reload() {
 		}
 	}
 	_ = r.server.Reload() // the status shows it
+	if rules, err := alert.Load(r.started.alerts); err != nil {
+		r.node.Report("rules_reload_failed", fmt.Sprintf("the old rules stay in force: %v. Mend the file and send SIGHUP again", err))
+	} else {
+		r.node.Resolve("rules_reload_failed")
+		r.alerts.Use(rules)
+	}
 }
 
 // reconfigure takes all of the file's reloadable settings, or with an error none.
@@ -113,9 +122,15 @@ func (r reloader) adopt(next *agentOptions) error {
 	if err != nil {
 		return err
 	}
+	if !reflect.DeepEqual(next.alerts, r.started.alerts) {
+		if _, err := alert.Load(next.alerts); err != nil {
+			return err
+		}
+	}
 	if err := r.server.UseTokenFiles(next.http); err != nil {
 		return err
 	}
+	r.started.alerts = next.alerts
 	r.started.log.least.Set(level)
 	return r.logs.Set(next.config.file.Follow) // Reading the file has checked these.
 }

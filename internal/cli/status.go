@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -30,6 +31,9 @@ func showStatus(s *screen, status api.Status) {
 	}
 	for _, p := range status.Problems {
 		s.linef("Problem (%s): %s", p.Code, p.Message)
+	}
+	if status.Alerts != nil {
+		showAlerts(s, *status.Alerts)
 	}
 	ready := "no, no answer has counted this process yet"
 	if status.Ready {
@@ -67,5 +71,26 @@ func showStatus(s *screen, status api.Status) {
 	}
 	for _, reason := range slices.Sorted(maps.Keys(drops)) {
 		s.row(reason, whole(drops[reason]))
+	}
+}
+
+func showAlerts(s *screen, alerts api.Alerts) {
+	for _, a := range alerts.Firing {
+		var labels []string
+		for _, name := range slices.Sorted(maps.Keys(a.Labels)) {
+			if name != "alertname" {
+				labels = append(labels, fmt.Sprintf("%s=%q", name, a.Labels[name]))
+			}
+		}
+		s.row(strings.TrimSpace(fmt.Sprintf("Firing since %s: %s{%s} %s",
+			a.FiredAt.Local().Format(time.DateTime), a.Labels["alertname"], strings.Join(labels, ", "), a.Annotations["summary"])))
+	}
+	if alerts.Omitted > 0 {
+		s.linef("Firing, and not listed: %s.", countOf(alerts.Omitted, "alert"))
+	} else if len(alerts.Firing) == 0 {
+		s.linef("No alert is firing.")
+	}
+	for _, err := range alerts.Errors {
+		s.linef("Alerting has an error: %s", err)
 	}
 }

@@ -85,7 +85,14 @@ func Run(ctx context.Context, c Config) (err error) {
 
 	d.sayf("Lanternmesh, a made-up fleet of edge caches: %d agent processes in %d regions,", len(d.plan.Nodes), len(d.plan.Regions))
 	d.sayf("with the delays between real cities, %.4g%% loss and epochs of %v (seed %d).", 100*c.Loss, c.Epoch, c.Seed)
-	d.fleet, err = fleet.Start(running, d.plan, fleet.Options{Command: c.Agent, Progress: func(line string) { d.sayf("  %s", line) }})
+	webhook, server, err := d.listenForAlerts()
+	if err != nil {
+		return err
+	}
+	defer server.Close()
+	d.fleet, err = fleet.Start(running, d.plan, fleet.Options{
+		Command: slices.Concat(c.Agent, []string{"--alert-webhook", webhook}), Rules: rules, Progress: func(line string) { d.sayf("  %s", line) },
+	})
 	if err != nil {
 		if ctx.Err() != nil {
 			return nil

@@ -100,6 +100,17 @@ func TestAScriptedCutShowsBothSides(t *testing.T) {
 	s.exits(0)
 }
 
+func TestAnAlertComesFromInsideACut(t *testing.T) {
+	s := start(t, "--nodes", "8", "--epoch", "2s", "--loss", "0")
+	s.await(`all +converged +8 \(8\)`)
+	s.typeIn("cut iad\n")
+	s.await(`posted the alert "CutOff".*"iad cannot reach the fleet. Its p99 is [\d.]+ ms."`)
+	s.typeIn("heal\n")
+	s.await(`"CutOff" is resolved for "iad"`)
+	s.typeIn("quit\n")
+	s.exits(0)
+}
+
 func TestTypedCommands(t *testing.T) {
 	s := start(t, "--nodes", "8")
 	s.expectPage(s.await(`dashboard +(http\S+)`)[1])

@@ -21,6 +21,7 @@ func TestACheckRefusesWhateverTheStartWould(t *testing.T) {
 		"--advertise 0.0.0.0", "--http 127.0.0.1", "--http 0.0.0.0:7480", "--http https://127.0.0.1:7480", "--tls-key " + keyFile, "--log-level loud",
 		"--https 127.0.0.1:7443", "--bind " + free + " --statsd " + free, "--bind " + free + "/", "--statsd " + free + "/",
 		"--otlp 4317", "--otlp 0.0.0.0", "--http " + free + " --otlp " + free,
+		"--rules " + testtool.File(t, "groups: [{rules: []}]"), "--alertmanager http://" + free, "--rules " + testtool.File(t, "") + " --alert-webhook " + free,
 	} {
 		startCode, start := run(flags)
 		checkCode, check := run(flags + " --check")

@@ -77,6 +77,6 @@ func (v *View) Counts() api.Answer { return counts(v.agent.Latest(), false) }
 // Status returns the node's account of itself.
 func (v *View) Status() api.Status {
 	s := v.agent.Status()
-	s.Latest = v.Counts()
+	s.Latest, s.Alerts = v.Counts(), v.alerts(s.Epoch)
 	return s
 }

@@ -3,7 +3,7 @@
 import { closeTime, covered, epochsOf, fewOfCounted, hasFigures, isScarce, metric, missingRegions, reporters, split, thinnest, thinnestWords } from "./answer.js";
 import { Refusal } from "./api.js";
 import { byId, element, fill } from "./dom.js";
-import { clock, count, list, several } from "./format.js";
+import { clock, count, dated, list, several } from "./format.js";
 import { since } from "./incidents.js";
 import { chosen, faults, view } from "./view.js";
 
@@ -11,6 +11,7 @@ import { chosen, faults, view } from "./view.js";
 const STARTING_EPOCHS = 3.5;
 // The share of the fleet whose departure is a warning, as for the alert PeerstatFleetShrank.
 const GRAVE_SHARE = 0.25;
+const MOST_ALERTS = 5;
 
 const notice = (tone, lead, text) => ({ tone, lead, text });
 
@@ -147,6 +148,19 @@ function unfetchedPast({ name, epochs, reason }) {
   return notice("info", "A chart lacks some of its past.", reason ? `${text} The agent says: ${reason}.` : text);
 }
 
+function alertNotices({ firing = [], omitted = 0, errors = [] } = {}) {
+  const more = Math.max(firing.length - MOST_ALERTS, 0) + omitted;
+  const shown = firing.slice(0, MOST_ALERTS).map(({ labels: { alertname, ...labels }, annotations, fired_at }) => {
+    const facts = [`Since ${dated(new Date(fired_at))}`, ...Object.entries(labels).map(([name, value]) => `${name}="${value}"`)];
+    return notice("absent", `${alertname} is firing.`, `${annotations?.summary ?? ""} ${facts.join(", ")}.`);
+  });
+  return [
+    ...shown,
+    more > 0 && notice("absent", `${count(more)} more ${more === 1 ? "is" : "are"} firing.`, 'See "peerstat status".'),
+    ...errors.map((text) => notice("partial", "Alerting has an error.", text)),
+  ];
+}
+
 // showNotices takes the answer in view, or the error that came instead, or neither while it is awaited.
 // The held answers may reach further back than the charts' range, as a window may.
 export function showNotices({ answer, error }, feed, held, range, errors) {
@@ -157,6 +171,7 @@ export function showNotices({ answer, error }, feed, held, range, errors) {
   const elsewhen = view.at || (view.window && hasFigures(feed.current()));
   if (connected && elsewhen && error?.status !== 400) verdict = besidePresent(verdict, answer, feed, held);
   const notices = [
+    ...(connected ? alertNotices(node.alerts) : []),
     ...verdict.notices,
     faults.length > 0 && notice("partial", "Part of the address is ignored.", faults.join(" ")),
     formerLength && notice("info", "New epoch length.", `The agent's epochs now last ${node.epoch_seconds} s, not ${formerLength} s, so the charts start afresh.`),

@@ -1,0 +1,108 @@
+package alert
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/template"
+
+	"peerstat/internal/serve/alert/state"
+	"peerstat/internal/serve/promquery"
+)
+
+const (
+	// maxSeries is the most that one rule may give: more than a fleet has regions.
+	maxSeries = 5000
+	// maxText is the most characters of a label or an annotation.
+	maxText = 2000
+	// ruleLimit bounds one rule, with the recording rules that it reads and its templates.
+	ruleLimit = 30 * time.Second
+
+	templateVariables = "{{$labels := .Labels}}{{$externalLabels := .ExternalLabels}}{{$externalURL := .ExternalURL}}{{$value := .Value}}"
+)
+
+// evaluation is that of one alerting rule in one epoch. It is also the storage of the series that rules make.
+type evaluation struct {
+	engine Engine
+	calendar
+	config *Config
+	alerts *state.State
+	// read has the names of the metrics that have been asked for, and unfetched is set if some of their figures could not be had.
+	read      map[string]bool
+	unfetched bool
+}
+
+func newEvaluation(s *sender) *evaluation {
+	e := &evaluation{calendar: s.calendar, config: s.config, alerts: s.alerts, read: map[string]bool{}}
+	e.engine = s.Engine(e)
+	return e
+}
+
+// needsConverged reports whether the rule has read figures of converged answers, and not those of partial ones.
+func (e *evaluation) needsConverged() bool {
+	for name := range e.read {
+		if figure, ok := strings.CutPrefix(name, "peerstat_fleet_"); ok && figure != "total" && !e.read["peerstat_partial_"+figure] {
+			return true
+		}
+	}
+	return false
+}
+
+// alertsOf returns the labels and annotations of each series for which a rule holds.
+func (e *evaluation) alertsOf(ctx context.Context, r *rule) ([]*state.Alert, error) {
+	ctx, cancel := context.WithTimeout(ctx, ruleLimit)
+	defer cancel()
+	at := e.close(e.alerts.Epoch).Add(-r.Offset)
+	samples, err := e.instant(ctx, r.Expr, at)
+	if err := errors.Join(err, r.checkLimit(len(samples))); err != nil {
+		return nil, err
+	}
+	alerts, keys := make([]*state.Alert, len(samples)), map[state.Key]bool{}
+	for i, sample := range samples {
+		// A series' labels are only ever a template's data, and never a template.
+		data := template.AlertTemplateData(sample.Metric.Map(), nil, "", sample)
+		expand := func(text string) string {
+			if !strings.Contains(text, "{{") {
+				return text
+			}
+			text, err := template.NewTemplateExpander(ctx, templateVariables+text, r.Alert, data, model.Time(at.UnixMilli()), e.instant, &url.URL{}, nil).Expand()
+			if err != nil {
+				text = fmt.Sprintf("<error expanding template: %v>", err) // An alert with a flawed text is better than none.
+			}
+			return fmt.Sprintf("%.*s", maxText, strings.ToValidUTF8(text, "\uFFFD"))
+		}
+		all := labels.NewBuilder(sample.Metric).Del(model.MetricNameLabel)
+		for name, text := range r.Labels {
+			all.Set(name, expand(text))
+		}
+		alerts[i] = &state.Alert{Labels: all.Set(model.AlertNameLabel, r.Alert).Labels().Map(), Annotations: map[string]string{}}
+		for name, text := range r.Annotations {
+			alerts[i].Annotations[name] = expand(text)
+		}
+		keys[alerts[i].Key()] = true
+	}
+	if len(keys) < len(alerts) {
+		return nil, errors.New("two of its series have the same labels once the rule's own are applied")
+	}
+	return alerts, ctx.Err()
+}
+
+func (r *rule) checkLimit(series int) error {
+	if series > r.Limit {
+		return fmt.Errorf("it gives %d series, and the limit is %d", series, r.Limit)
+	}
+	return nil
+}
+
+func (e *evaluation) instant(ctx context.Context, expr string, at time.Time) (promql.Vector, error) {
+	samples, warnings, err := e.engine.Instant(ctx, expr, at)
+	e.unfetched = e.unfetched || promquery.Unfetched(warnings)
+	return samples, err
+}

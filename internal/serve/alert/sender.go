@@ -1,0 +1,318 @@
+package alert
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"peerstat/internal/agent"
+	"peerstat/internal/base/clock"
+	"peerstat/internal/figures/summary"
+	"peerstat/internal/figures/total"
+	"peerstat/internal/protocol/node"
+	"peerstat/internal/serve/alert/state"
+)
+
+const (
+	// noteBytes is the room of all the notes in a total together. Every node gets them in every epoch.
+	noteBytes = 2 * summary.MaxNote
+	// memory is how long a resolved alert stays in the note, and a pending one outlasts a lack of answers. It is at least memoryEpochs.
+	memory       = 5 * time.Minute
+	memoryEpochs = 10
+	// doubtFor is how long an alert goes on firing while what raised it may be out of sight.
+	doubtFor = time.Hour
+	// retryFor is how long a resolved alert is kept for a receiver that is out of reach.
+	retryFor = 24 * time.Hour
+	// After so many failures in a row a sender gives way to others, for handicapFor.
+	maxFailures = 3
+	handicapFor = 10 * time.Minute
+	// A note has so many errors, of so many characters.
+	maxErrors, maxErrorLength = 3, 200
+)
+
+// sender is one node's part in alerting. One goroutine calls all its methods.
+type sender struct {
+	Host
+	calendar
+	config *Config
+	entry  entry
+	// handicapUntil and seen are epochs. Seen is that of the last answer, which had a majority unless inMinority.
+	handicapUntil, seen int64
+	inMinority          bool
+
+	// alerts is nil unless the node is a sender, or was one and has yet to hand over.
+	alerts   *state.State
+	place    int
+	knewMore bool
+	room     int
+	// evaluated has the last epoch of each rule that worked, and broken the errors of the others.
+	evaluated map[*rule]int64
+	broken    []string
+
+	outboxes   map[uint32]*outbox
+	deliveries chan delivery
+}
+
+// outbox is how things stand with one receiver.
+type outbox struct {
+	busy     bool
+	failures int
+	err      error
+}
+
+// delivery is what a receiver has taken of an epoch's requests, and why not the rest.
+type delivery struct {
+	to    uint32
+	epoch int64
+	told  []*state.Alert
+	err   error
+}
+
+func newSender(h Host) *sender {
+	return &sender{
+		Host: h, calendar: calendar{clock.Epochs{Length: h.Epoch}}, config: &Config{}, entry: newEntry(),
+		outboxes: map[uint32]*outbox{}, deliveries: make(chan delivery),
+	}
+}
+
+func (s *sender) hasWork() bool { return s.config.lot != 0 }
+
+func (s *sender) use(c *Config) {
+	if c.lot == s.config.lot {
+		return
+	}
+	s.config, s.entry.overlooked, s.evaluated = c, 0, map[*rule]int64{}
+	maps.DeleteFunc(s.outboxes, func(id uint32, _ *outbox) bool {
+		return !slices.ContainsFunc(c.receivers, func(r receiver) bool { return r.id == id })
+	})
+	if !s.hasWork() {
+		s.Node.Resolve("alert_configs_differ")
+		s.standDown()
+	}
+	s.publish()
+}
+
+// step acts on the newest answer, if that is new. Without one it sends nothing, since others may know better by now.
+func (s *sender) step(ctx context.Context) {
+	a := s.Node.Latest()
+	// Where most nodes have just started, a rule would not hold for lack of figures.
+	if a.Total == nil || a.Epoch == s.seen || a.Total.Idle > a.Total.Counted {
+		return
+	}
+	// A node that was paused or starved often answers once for itself alone, and is not cut off.
+	wasInMinority := s.inMinority
+	s.seen, s.inMinority = a.Epoch, !total.Majority(a.Total.Counted+a.Total.Idle, a.Expected)
+	if s.inMinority && !wasInMinority {
+		return
+	}
+	var crowded bool
+	s.place, crowded = s.entry.draw(s.config.lot, a.Total)
+	s.report(crowded, "alert_configs_differ", "the fleet's agents have over %d different sets of rules and receivers, and this one's finds no room, "+
+		"so its alerts may be sent many times, or in a fleet of over %d nodes not at all. Give more agents the same flags and files", summary.MaxLots, volunteers)
+	defer s.publish()
+	if !s.catchUp(a) {
+		s.standDown()
+		return
+	}
+	s.forget(a.Epoch)
+	s.evaluate(ctx, a)
+	s.send(ctx)
+}
+
+// catchUp takes what the side's senders have said, and reports whether the node has to evaluate.
+func (s *sender) catchUp(a agent.Answer) bool {
+	drawn := s.place < summary.Winners
+	if !drawn && s.alerts == nil {
+		return false
+	}
+	lot, _ := a.Total.Lots.Find(s.config.lot)
+	shared := state.Read(lot)
+	// A state from the future is that of a clock which has been set back since.
+	if s.alerts == nil || shared.Epoch-s.alerts.Epoch > s.memory() || s.alerts.Epoch > a.Epoch {
+		s.alerts, s.evaluated = s.inherit(a.Epoch), map[*rule]int64{}
+	}
+	s.knewMore, s.room = s.alerts.Merge(shared), min(summary.MaxNote, noteBytes/max(len(a.Total.Lots.All()), 1))
+	// One that has lost its place stays until the note has all that it knows. A full note never has, and while
+	// a receiver is down the places go round the fleet, so those who gave theirs up would all stay.
+	return drawn || s.knewMore && (!shared.Truncated || !s.entry.handicap)
+}
+
+// inherit returns the last state that this node's totals have brought. Rules that are new start from that of the others.
+func (s *sender) inherit(epoch int64) *state.State {
+	var totals []summary.Lots
+	for _, a := range append(s.Node.History(0), s.Node.Answer(epoch-1), s.Node.Answer(epoch)) {
+		if a.Total != nil && a.Epoch <= epoch {
+			totals = append(totals, a.Total.Lots)
+		}
+	}
+	states, inherited := state.Newest(totals), state.New()
+	var newest int64
+	for _, other := range states {
+		newest = max(newest, other.Epoch)
+	}
+	maps.DeleteFunc(states, func(lot uint64, other *state.State) bool { return lot != s.config.lot && other.Epoch < newest-turn })
+	if own := states[s.config.lot]; own != nil && own.Epoch >= newest-turn {
+		states = map[uint64]*state.State{s.config.lot: own}
+	}
+	for _, other := range states {
+		inherited.Merge(other)
+	}
+	return inherited
+}
+
+func (s *sender) memory() int64 { return max(s.epochs(memory), memoryEpochs) }
+
+// forget moves the state on to an epoch.
+func (s *sender) forget(epoch int64) {
+	maps.DeleteFunc(s.alerts.Open, func(_ state.Key, a *state.Alert) bool { return !a.Firing() && epoch-s.alerts.Epoch > s.memory() })
+	maps.DeleteFunc(s.alerts.Ended, func(key state.Key, a *state.Alert) bool {
+		untold := !s.alerts.Open[key].Firing() && slices.ContainsFunc(s.config.receivers, func(r receiver) bool { return a.Told[r.id] < a.Due })
+		return epoch-a.Resolved > s.memory() && (!untold || epoch-a.Resolved > s.epochs(retryFor))
+	})
+	s.alerts.Epoch = epoch
+}
+
+func (s *sender) evaluate(ctx context.Context, a agent.Answer) {
+	side := state.Side{Lot: s.config.lot, Nodes: a.Total.Counted + a.Total.Idle, Expected: a.Expected, Missing: a.Expected - a.Total.Counted}
+	for _, region := range a.Total.Regions() {
+		if region.Counted == 0 {
+			side.Cut += region.Expected
+		}
+	}
+	s.settleInherited(a.Total.Lots, side)
+	s.broken = nil
+	for _, r := range s.config.alerts {
+		if every := max(s.epochs(r.Interval), 1); s.evaluated[r]/every == a.Epoch/every {
+			continue
+		}
+		e := newEvaluation(s)
+		holds, err := e.alertsOf(ctx, r)
+		if err != nil {
+			s.broken = append(s.broken, fmt.Sprintf("rule %s: %v", r.Alert, err))
+			continue
+		}
+		s.evaluated[r] = a.Epoch
+		s.alerts.Apply(state.Outcome{
+			Rule: r.id, Holds: holds, For: s.epochs(time.Duration(r.For)), KeepFiringFor: s.epochs(time.Duration(r.KeepFiringFor)),
+			Blind: e.unfetched || a.Status != node.Converged && e.needsConverged(), DoubtFor: s.epochs(doubtFor),
+		}, side)
+	}
+}
+
+// settleInherited leaves the alerts of other rules to their own senders. Once there are none, it takes them over.
+func (s *sender) settleInherited(lots summary.Lots, side state.Side) {
+	theirs, deleted := map[uint64]*state.State{}, map[uint32]bool{}
+	for key, a := range s.alerts.Open {
+		if !s.config.hasAlert(a.Rule) {
+			deleted[a.Rule] = true
+		}
+		if a.Lot == side.Lot {
+			continue
+		}
+		lot, hasSenders := lots.Find(a.Lot)
+		if theirs[a.Lot] == nil {
+			theirs[a.Lot] = state.Read(lot)
+		}
+		if t := theirs[a.Lot]; !hasSenders {
+			a.Lot = side.Lot
+		} else if t.Epoch != 0 && t.Open[key] == nil {
+			delete(s.alerts.Open, key)
+		}
+	}
+	for id := range deleted {
+		s.alerts.Apply(state.Outcome{Rule: id}, side)
+	}
+}
+
+// send starts what is due, for each receiver apart, so that a slow one holds up nothing.
+func (s *sender) send(ctx context.Context) {
+	for _, r := range s.config.receivers {
+		if s.outboxes[r.id] == nil {
+			s.outboxes[r.id] = &outbox{}
+		}
+		box := s.outboxes[r.id]
+		if box.busy {
+			continue
+		}
+		requests, d := r.requests(s.calendar, s.alerts, s.place), delivery{to: r.id, epoch: s.alerts.Epoch}
+		if box.busy = len(requests) > 0; !box.busy {
+			box.err = nil // Another sender may have got through.
+			continue
+		}
+		go func() {
+			for _, req := range requests {
+				if d.err = r.post(ctx, req.body); d.err != nil {
+					break
+				}
+				d.told = append(d.told, req.alerts...)
+			}
+			select {
+			case s.deliveries <- d:
+			case <-ctx.Done():
+			}
+		}()
+	}
+}
+
+func (s *sender) delivered(d delivery) {
+	box := s.outboxes[d.to]
+	if box == nil {
+		return
+	}
+	for _, a := range d.told {
+		a.Tell(d.to, d.epoch)
+	}
+	if box.busy, box.err = false, d.err; d.err == nil {
+		box.failures = 0
+	} else if box.failures++; box.failures >= maxFailures {
+		s.handicapUntil = s.seen + max(s.epochs(handicapFor), memoryEpochs)
+	}
+	s.publish()
+}
+
+func (s *sender) standDown() {
+	s.alerts, s.broken = nil, nil
+	clear(s.outboxes)
+}
+
+// publish gives the node its ticket and its note for the next close, and its problems.
+func (s *sender) publish() {
+	var unsent []string
+	for _, box := range s.outboxes {
+		if box.err != nil {
+			unsent = append(unsent, box.err.Error())
+		}
+	}
+	slices.Sort(unsent)
+	s.report(len(unsent) > 0, "alerts_not_sent", "alerts are not getting through, and are tried again in each epoch: %s", strings.Join(brief(unsent), "; "))
+	s.report(len(s.broken) > 0, "rules_failed", "these rules cannot be evaluated, so their alerts stay as they were: %s", strings.Join(brief(s.broken), "; "))
+	if !s.hasWork() {
+		s.Node.Enter("")
+		return
+	}
+	s.entry.handicap = s.seen < s.handicapUntil
+	lot := summary.Lot{ID: s.config.lot, Tickets: []uint32{s.entry.ticket()}}
+	if s.alerts != nil {
+		s.alerts.Errors = brief(append(unsent, s.broken...))
+		lot.Rank, lot.Note = s.alerts.Rank(s.knewMore, s.place), s.alerts.Note(s.room)
+	}
+	s.Node.Enter(lot.Pack())
+}
+
+func brief(errors []string) (few []string) {
+	for _, err := range errors[:min(len(errors), maxErrors)] {
+		few = append(few, fmt.Sprintf("%.*s", maxErrorLength, err))
+	}
+	return few
+}
+
+func (s *sender) report(present bool, code, format string, args ...any) {
+	if present {
+		s.Node.Report(code, fmt.Sprintf(format, args...))
+	} else {
+		s.Node.Resolve(code)
+	}
+}
