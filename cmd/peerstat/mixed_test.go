@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"flag"
+	"fmt"
 	"math/bits"
 	"os"
 	"path/filepath"
@@ -260,5 +261,25 @@ func TestTheHistoryOutlastsAnUpgrade(t *testing.T) {
 				t.Errorf("node %d has lost %+v", i, a)
 			}
 		}
+	}
+}
+
+func TestTheMinutesOfAnUpgradeTurnFinal(t *testing.T) {
+	testtool.Long(t)
+	t.Parallel()
+	for name, flags := range map[string][]string{"with --expect": {"--expect", "6"}, "without": nil} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newMixedFleet(t, 6, flags...)
+			time.Sleep(3 * time.Second) // for a few final answers
+			f.roll(true, 0, 1, 2, 3, 4, 5)
+			f.awaitWhole()
+			end := time.Now().Truncate(time.Minute).Add(time.Minute)
+			time.Sleep(time.Until(end) + 2*time.Minute)
+			testtool.Within(t, time.Minute, func() (bool, string) {
+				a, err := f.running[3].Load().Answer(t.Context(), client.Query{Window: 2 * time.Minute, End: client.EndAt(end)})
+				return err == nil && a.Final && a.Window.Owed == 0 && a.Status == api.Partial, fmt.Sprintf("%+v %+v %v", a, a.Window, err)
+			})
+		})
 	}
 }

@@ -13,4 +13,3 @@ None of these has a test yet.
 
 **Real agents under faults, checked from outside,** showed these.
 
-- The minutes of an upgrade from 25870f5 stay owed.

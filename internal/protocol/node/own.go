@@ -2,11 +2,13 @@ package node
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"peerstat/internal/base/clock"
 	"peerstat/internal/figures/summary"
 	"peerstat/internal/protocol/own"
+	"peerstat/internal/protocol/recall"
 	"peerstat/internal/protocol/settle"
 	"peerstat/internal/protocol/settle/body"
 )
@@ -17,6 +19,18 @@ import (
 func (n *Node) startBook() {
 	n.book, n.settlement.untaken = cmp.Or(n.cfg.Book, own.New()), map[settle.Key]uint64{}
 	n.book.Start(own.Host{ID: n.self.ID, Name: n.cfg.Name, Boot: n.boot, Epochs: n.epochs, Now: &n.now, Offload: n.offload, Turns: &n.settlement.turns, Place: n.place, Names: n.members, Put: n.putOwn, Stopping: n.Stopping})
+}
+
+// noteUpgrade takes the answers that a release without rows has saved. Upgraded nodes have been expecting this one's rows since those first heard of them.
+func (n *Node) noteUpgrade(saved []recall.Entry) {
+	switch split := slices.IndexFunc(saved, func(e recall.Entry) bool { return e.HearsStrangers() }); {
+	case split == 0:
+		n.book.Unlogged(n.epochs.At(n.now.Wall - MaxLateness))
+	case split > 0:
+		n.book.Unlogged(saved[split].Epoch)
+	case len(saved) > 0:
+		n.book.Unlogged(saved[len(saved)-1].Epoch)
+	}
 }
 
 func (n *Node) place() body.Place {

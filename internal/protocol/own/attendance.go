@@ -118,6 +118,15 @@ func (b *Book) WriteOff(id ident.ID, first, last int64) {
 	})
 }
 
+// Unlogged says that the node has run without making rows since about an epoch, so that it has none to deliver. Call it before Begin.
+// Its neighbours may go by an earlier epoch, so its ids are covered for longer than it says that it sat out.
+func (b *Book) Unlogged(since int64) {
+	if a, minute := &b.attendance, int64(time.Minute/b.host.Epochs.Length)+1; a.next == 0 {
+		a.next, a.uncovered = since-minute, since-3*minute
+		b.WriteOff(b.host.ID, a.uncovered, a.next)
+	}
+}
+
 // amend puts a row of a node for each minute that has some of the epochs from first to last, or for each hour where minutes have expired.
 func (b *Book) amend(id ident.ID, first, last int64, of func(first, last int64) *body.Body) {
 	epochs := b.host.Epochs
