@@ -277,8 +277,13 @@ func TestTheMinutesOfAnUpgradeTurnFinal(t *testing.T) {
 			end := time.Now().Truncate(time.Minute).Add(time.Minute)
 			time.Sleep(time.Until(end) + 2*time.Minute)
 			testtool.Within(t, time.Minute, func() (bool, string) {
-				a, err := f.running[3].Load().Answer(t.Context(), client.Query{Window: 2 * time.Minute, End: client.EndAt(end)})
-				return err == nil && a.Final && a.Window.Owed == 0 && a.Status == api.Partial, fmt.Sprintf("%+v %+v %v", a, a.Window, err)
+				q := client.Query{Window: 2 * time.Minute, End: client.EndAt(end)}
+				a, err := f.running[3].Load().Answer(t.Context(), q)
+				q.Step = time.Minute
+				steps, _ := f.running[3].Load().History(t.Context(), q)
+				isOpen := func(a api.Answer) bool { return !a.Final }
+				return err == nil && a.Window.Owed == 0 && a.Status == api.Partial && len(steps) > 0 && !slices.ContainsFunc(steps, isOpen),
+					fmt.Sprintf("%+v, %v, and step %d of %d is not final", a.Window, err, slices.IndexFunc(steps, isOpen), len(steps))
 			})
 		})
 	}

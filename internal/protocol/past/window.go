@@ -266,7 +266,7 @@ func (p *Reader) plan(ask WindowAsk, from, known, to int64, minutes map[int64]*b
 	for minute := known; minute < to; minute++ {
 		next := part{Span: p.spanOf(minute, minute+1), from: minute, to: minute + 1}
 		answers := p.answers(next.Span)
-		if next.settled = !p.outdo(answers, minutes[minute], ask.ByRegion); !next.settled {
+		if next.settled = !p.outdo(answers, minutes[minute], ask.ByRegion); !next.settled && mayGrow(minutes[minute]) {
 			next.owed = p.owedBy(next.Span)
 		}
 		next.open = !next.settled || len(answers) > 0 && p.isNew(next.Last) && !p.isWhole(minute)
@@ -274,6 +274,15 @@ func (p *Reader) plan(ask WindowAsk, from, known, to int64, minutes map[int64]*b
 	}
 	add(part{Span: recall.Span{First: p.spanOf(to, to).First, Last: ask.Last}})
 	return parts
+}
+
+// mayGrow reports whether any node has yet to deliver to a minute's settled row, which may be nil.
+func mayGrow(settled *body.Body) bool {
+	if settled == nil {
+		return true
+	}
+	c, _ := settled.Census()
+	return c.Owed > 0 || c.NodeEpochs == 0
 }
 
 // outdo reports whether a minute's live answers count more than its settled row, which may be nil. The row may have writes
