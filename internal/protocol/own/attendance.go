@@ -122,7 +122,7 @@ func (b *Book) WriteOff(id ident.ID, first, last int64) {
 // Its neighbours may go by an earlier epoch, so its ids are covered for longer than it says that it sat out.
 func (b *Book) Unlogged(since int64) {
 	if a, minute := &b.attendance, int64(time.Minute/b.host.Epochs.Length)+1; a.next == 0 {
-		a.next, a.uncovered = since-minute, since-3*minute
+		a.next, a.uncovered, a.sure = since-minute, since-3*minute, true
 		b.WriteOff(b.host.ID, a.uncovered, a.next)
 	}
 }
