@@ -19,4 +19,7 @@ The first guess was that a second read would do. A script of 16 such deploys fai
 The last asks for proof where the second looked for a cause of doubt. A stop marks all its feeders in its last row, and says so there. The roster knows whether the name has run before, and in which epoch it last counted.
 So a new name, a sound log and a clean stop cost no wait: `TestAnOrdinaryStartHoldsUpNoNamedWrite` has five such starts. A crash that takes the disk leaves no proof, and costs 20 s.
 
+On real agents with busy cores, 66 retries still doubled after clean stops, since the 20 s ran out first. A read took only the heaviest keeper, which was often the new process itself, and busy hosts hold an open minute back.
+So the read now joins the rows of all whom it asks, and the wait is two minutes while they lack an epoch that is known to have counted the node. A wait that runs out gives no position: one from an older process had doubled 706 lines.
+
 The uptime in replies stays, since saved answers have come to use it.

@@ -22,8 +22,8 @@ import (
 const (
 	// Keepers are asked for the rows from retryFor before the log's end on, or with no log for those of the last lookBack.
 	retryFor, lookBack = 15 * time.Minute, 6 * time.Hour
-	// They are asked every askGap, for settle.ReturnsIn if they answer and otherwise for askFor.
-	askGap, askFor = time.Second, time.Minute
+	// They are asked every askGap for settle.ReturnsIn, or for askFor while they lack an epoch. Busy hosts pass a minute on only after its end.
+	askGap, askFor = time.Second, 2 * time.Minute
 	// A crash can leave a log unsavedEpochs short, unless those had writes.
 	unsavedEpochs = 2
 	// memoMark stands for the feeders inside the agent, and lastMark says that a process has stopped and marked all its feeders.
@@ -39,6 +39,8 @@ type check struct {
 	firstEpoch, counted int64
 	// stoppedIn is the epoch of the latest lastMark. ranUntil ends the latest minute of a process whose rows had none at the last read.
 	stoppedIn, ranUntil int64
+	// markedIn is the epoch of the latest other mark.
+	markedIn int64
 	// began is the monotonic time of the process's first page, and askAt the earliest for another read.
 	began, askAt time.Duration
 	// wanted is set once a feeder needs the result, asked once a read has ended, and answered once one has succeeded.
@@ -88,7 +90,11 @@ func (b *Book) predecessor() (counted int64, sure bool) {
 // rowsAreDue reports whether all that an earlier process has left with peers has had time to reach the keepers.
 func (b *Book) rowsAreDue() bool {
 	counted, sure := b.predecessor()
-	return b.age() >= settle.ReturnsIn || sure && counted > 0 && b.host.Now.Wall >= b.host.Epochs.Close(counted+newsTakes)+settle.ReturnsIn
+	wait, c := askFor, &b.check
+	if sure && (c.markedIn >= counted || c.markedIn == 0 && c.ranUntil >= counted) {
+		wait = settle.ReturnsIn
+	}
+	return b.age() >= wait || sure && counted > 0 && b.host.Now.Wall >= b.host.Epochs.Close(counted+newsTakes)+wait
 }
 
 // Behind reports whether keepers have shown that the recovered memos are out of date.
@@ -108,9 +114,13 @@ func (b *Book) Check(read func(settle.Query, func([]settle.Row, error))) time.Du
 		c.asking = true
 		read(b.ownRows(), func(rows []settle.Row, err error) {
 			c.asking, c.asked, c.answered, c.askAt = false, true, c.answered || err == nil, b.host.Now.Mono+askGap
-			c.over = c.over || isLast && c.answered || b.age() >= askFor
 			if err == nil {
 				b.learn(rows)
+			}
+			if isLast && c.answered || b.age() >= askFor {
+				if c.over = true; b.awaitsPredecessor() { // Any position is from before that process.
+					b.feeders.forgetPositions()
+				}
 			}
 		})
 	}
@@ -134,24 +144,28 @@ func (b *Book) ownRows() settle.Query {
 func (b *Book) learn(rows []settle.Row) {
 	c, behind := &b.check, false
 	var marks []body.Mark
-	c.ranUntil = 0
+	ranUntil, stopped := map[uint32]int64{}, map[uint32]bool{}
 	for _, r := range rows {
 		figures, err := body.Decode(r.Body)
 		if err != nil || r.ID != b.host.ID || b.isOwnBoot(r.Boot) {
 			continue
 		}
-		stopped := false
 		for _, m := range figures.Marks() {
 			if m.Feeder == lastMark {
-				stopped, c.stoppedIn = true, max(c.stoppedIn, m.Epoch)
+				stopped[r.Boot], c.stoppedIn = true, max(c.stoppedIn, m.Epoch)
 			} else {
-				marks, behind = append(marks, m), behind || m.Epoch > c.logEnd
+				marks, behind, c.markedIn = append(marks, m), behind || m.Epoch > c.logEnd, max(c.markedIn, m.Epoch)
 			}
 		}
 		if _, last := figures.Span(); figures.CountsNodes() {
-			if behind = behind || b.host.Epochs.MinuteOf(last) > b.host.Epochs.MinuteOf(c.logEnd+unsavedEpochs); !stopped {
-				c.ranUntil = max(c.ranUntil, last)
-			}
+			behind = behind || b.host.Epochs.MinuteOf(last) > b.host.Epochs.MinuteOf(c.logEnd+unsavedEpochs)
+			ranUntil[r.Boot] = max(ranUntil[r.Boot], last)
+		}
+	}
+	c.ranUntil = 0
+	for _, r := range rows {
+		if !stopped[r.Boot] {
+			c.ranUntil = max(c.ranUntil, ranUntil[r.Boot])
 		}
 	}
 	if behind && c.logEnd > 0 && !c.behind {

@@ -79,6 +79,8 @@ type feeder struct {
 	sure bool
 	// unmarked is set until a page has a mark of its last write.
 	unmarked bool
+	// isLearnt is set while all that is known of it is from keepers.
+	isLearnt bool
 	used     uint64
 }
 
@@ -175,7 +177,7 @@ func (t *feeders) take(named Feeder, epoch, open int64, ticket wal.Ticket) {
 	t.writes++
 	f.add(named.Sequence)
 	f.epoch, f.ticket, f.sure, f.used, t.changed = epoch, ticket, ticket.Written != nil, t.writes, true
-	f.at, f.unmarked = max(f.at, open), true
+	f.at, f.unmarked, f.isLearnt = max(f.at, open), true, false
 	if named.Sequence == f.highest() {
 		f.position = named.Position
 	}
@@ -211,7 +213,7 @@ func (t *feeders) learn(m body.Mark) {
 		f.position = cmp.Or(f.position, marked.position)
 	case 1:
 		t.writes++
-		marked.ticket, marked.used = wal.Needless, t.writes
+		marked.ticket, marked.used, marked.isLearnt = wal.Needless, t.writes, true
 		*f = marked
 	}
 }
@@ -288,7 +290,7 @@ func (t *feeders) recovered(log *wal.Log, name string) {
 // forgetPositions doubts the feeders that have not written to this process.
 func (t *feeders) forgetPositions() {
 	for _, f := range t.byID {
-		if f.used <= t.inherited {
+		if f.used <= t.inherited || f.isLearnt {
 			f.position, f.sure, t.changed = "", false, true
 		}
 	}

@@ -45,11 +45,14 @@ type read struct {
 }
 
 // Read asks a shelf's keepers, and takes the answer of the one whose rows weigh most. It calls done once.
+// A cluster's newest rows may be anywhere, so for those it joins the answers of all whom it asks. A source may then come twice.
 // The rows are shared, and must not be changed.
 func (s *Service) Read(q Query, done func([]Row, error)) {
 	stage := Fleet
 	if q.Shelf.Level > Region {
 		stage = s.stageAfter(Cluster)
+	} else if q.Shelf.Level == Cluster {
+		stage = History
 	}
 	q.Metrics = slices.Compact(slices.Sorted(slices.Values(q.Metrics)))
 	s.read(q, stage, done)

@@ -55,12 +55,16 @@ func (s *Service) search(r *read, q Query, stage Level) {
 			s.fetch(w, w.asked[0])
 		}
 	}
-	if q.Shelf == AnswersShelf && stage == History && q.Step != weightsOnly && !s.Link.Strained() {
+	if w.asksWidely() && q.Step != weightsOnly && !s.Link.Strained() {
 		for _, p := range s.bystanders() {
 			s.weigh(w, p)
 		}
 	}
 	s.stepSearch(w)
+}
+
+func (w *search) asksWidely() bool {
+	return w.stage == History && (w.shelf == AnswersShelf || w.shelf.Level == Cluster)
 }
 
 func (w *search) candidate(p link.Peer) *candidate {
@@ -100,12 +104,16 @@ func (s *Service) stepSearch(w *search) {
 		}
 	}
 	for _, c := range w.asked { // One that is no longer a keeper may have rows that the new ones have yet to get.
-		waiting = waiting || w.shelf == AnswersShelf && w.stage == History && !c.replied && !c.slow && !c.failed
+		waiting = waiting || w.asksWidely() && !c.replied && !c.slow && !c.failed
 		if best != nil && !c.failed && c.weight > best.weight {
 			best = c
 		}
 	}
 	if waiting || best == nil || best == w.fetching || late && best.weight == 0 {
+		return
+	}
+	if w.stage == History && w.shelf.Level == Cluster {
+		s.fetchAll(w, best)
 		return
 	}
 	if len(s.reads.hints) == 0 || len(s.reads.hints) >= maxHints {
@@ -162,8 +170,8 @@ func (s *Service) weigh(w *search, p link.Peer) {
 }
 
 func (s *Service) fetch(w *search, from *candidate) {
-	next := s.stageAfter(w.stage)
-	done := func(rows []Row, err error) {
+	w.fetching = from
+	s.fetchFrom(w, from, func(rows []Row, err error) {
 		if !errors.Is(err, ErrUnreached) {
 			s.finish(w.read, rows, err)
 			return
@@ -172,8 +180,36 @@ func (s *Service) fetch(w *search, from *candidate) {
 			w.fetching = nil
 		}
 		s.stepSearch(w)
+	})
+}
+
+// fetchAll ends a search with the rows of the best candidate, and of each that has others. It fails if the best does.
+func (s *Service) fetchAll(w *search, best *candidate) {
+	sources := []*candidate{best}
+	for _, c := range w.asked {
+		if c.weight > 0 && !slices.ContainsFunc(sources, func(o *candidate) bool { return o.weight == c.weight }) {
+			sources = append(sources, c)
+		}
 	}
-	if w.fetching = from; from.Peer == s.Link.Self() {
+	var all []Row
+	var failure error
+	left := len(sources)
+	w.fetching = new(candidate) // It is never slow, so no other is tried.
+	for _, from := range sources {
+		s.fetchFrom(w, from, func(rows []Row, err error) {
+			if all = append(all, rows...); from == best {
+				failure = err
+			}
+			if left--; left == 0 {
+				s.finish(w.read, all, failure)
+			}
+		})
+	}
+}
+
+func (s *Service) fetchFrom(w *search, from *candidate, done func([]Row, error)) {
+	next := s.stageAfter(w.stage)
+	if from.Peer == s.Link.Self() {
 		s.read(w.query, next, done)
 		return
 	}
