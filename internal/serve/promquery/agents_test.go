@@ -51,6 +51,14 @@ type ledger struct {
 	requests map[int64]uint64
 }
 
+func newLedger() *ledger { return &ledger{requests: map[int64]uint64{}} }
+
+func (l *ledger) add(epoch int64, n uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.requests[epoch] += n
+}
+
 func (l *ledger) between(start, end time.Time) (sum float64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -64,7 +72,7 @@ func (l *ledger) between(start, end time.Time) (sum float64) {
 func startFed(t *testing.T, scale func(write uint64) uint64) (*fleet.Fleet, *ledger) {
 	t.Helper()
 	f := fleettest.Start(t, fleettest.Scenario(t, scenario.Options{Seed: 2, Nodes: nodes, Epochs: 500, Loss: new(0.0)}))
-	l := &ledger{requests: map[int64]uint64{}}
+	l := newLedger()
 	for node := range nodes {
 		agent, err := client.New(client.Config{Address: f.URL(node)})
 		testtool.Must(t, err)
@@ -83,9 +91,7 @@ func startFed(t *testing.T, scale func(write uint64) uint64) (*fleet.Fleet, *led
 					traffic("/", "200", 7*n, ms, 2*ms, 3*ms), traffic("/cart", "200", 2*n, 40*ms), traffic("/cart", "503", n, 150*ms),
 				})
 				if err == nil { // A failure shows in the figures.
-					l.mu.Lock()
-					l.requests[receipt.Epoch] += 10 * n
-					l.mu.Unlock()
+					l.add(receipt.Epoch, 10*n)
 				}
 			}
 		}()

@@ -57,6 +57,8 @@ type script struct {
 	holdersGone span
 	// behind are the epochs whose nodes the settled view counts, and whose figures it is still owed.
 	behind span
+	// away are the epochs for which a node that is no longer expected may have writes.
+	away span
 	// early makes the newest answer so much younger.
 	early time.Duration
 	lacks []api.Epochs
@@ -176,6 +178,7 @@ func (s *script) window(ask agent.Ask, in recall.Span) (r agent.Result) {
 		return r
 	}
 	f := must(past.Join(past.WindowAsk{Span: in, Labels: ask.Labels, ByRegion: ask.ByRegion}, all...))
+	f.Open = f.Open || s.away.overlaps(span{in.First, in.Last})
 	f.Owed += s.behind.within(span{in.First, in.Last}).epochs()
 	r.Epoch, r.Figures, r.Regions, r.Window = in.Last, series.FiguresOf(f.Summaries, ask.Metrics), f.ByRegion, &f.Window
 	return r

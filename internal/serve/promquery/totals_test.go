@@ -109,6 +109,13 @@ func TestAHealedCutHasNoDipAndNoSpike(t *testing.T) {
 	s.want(now, `sum(resets(`+counter+`[10m]))`, `0`)
 }
 
+func TestANodeThatHasAgedOutStillOwes(t *testing.T) {
+	s := newScript(t, steady)
+	s.away = span{ago(30 * time.Minute), newest}
+	s.want(now, `sum(rate(`+counter+`[5m]))`, `3`, owed)
+	s.want(now, `sum(peerstat_fleet_per_second{__window__="5m"})`, `3`, owed)
+}
+
 func TestFiguresThatAreStillArrivingMakeNoDip(t *testing.T) {
 	s := newScript(t, steady)
 	s.behind = span{ago(time.Minute), newest}

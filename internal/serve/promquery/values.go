@@ -155,11 +155,16 @@ func (s *selection) valuesOf(ctx context.Context, r agent.Result, metrics []*sum
 // judge notes what some figures lack, given an answer that was made of them.
 func (s *selection) judge(out *share, r agent.Result, a api.Answer, metrics []*summary.Metric) {
 	out.doubtIf(a.Status == api.Partial, partial)
-	out.doubtIf(a.Window != nil && a.Window.Owed > 0, owed)
+	out.doubtIf(s.isOwed(r), owed)
 	out.doubtIf(a.Window == nil && a.Status == api.Converged && a.Covered() < a.Expected, short)
 	keys, more := r.Figures.Dropped()
 	out.doubtIf(more || slices.ContainsFunc(keys, func(key summary.Key) bool { return s.passes(metricLabel, key.Name) }), dropped)
 	out.doubtIf(a.Incomplete > 0 || slices.ContainsFunc(metrics, func(m *summary.Metric) bool { return m.Incomplete > 0 || m.HasSharedSender() }), incomplete)
+}
+
+// isOwed reports whether nodes have yet to deliver to a window. Those that are no longer expected show only in that it does not turn final.
+func (q *querier) isOwed(r agent.Result) bool {
+	return r.Window != nil && (r.Window.Owed > 0 || r.Window.Open && r.Window.MissingEpochs == 0 && r.Epoch < q.newest-q.epochsIn(settlesIn))
 }
 
 // queryOf returns the parameters of the page that has the selection's series of some metrics.

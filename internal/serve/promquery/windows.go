@@ -60,7 +60,9 @@ func (s *selection) keep(ctx context.Context, r agent.Result, metrics []*summary
 	for _, one := range all {
 		bytes += shareBytes + one.Memory()
 	}
-	return &share{span: spanOf(r), figures: &kept, answer: new(r.Answer)}, s.charge(ctx, bytes)
+	out := &share{span: spanOf(r), figures: &kept, answer: new(r.Answer)}
+	out.doubtIf(s.isOwed(r), owed)
+	return out, s.charge(ctx, bytes)
 }
 
 // merge returns the values of a sample that should be of some epochs, given the rows that have any of them.
