@@ -136,7 +136,15 @@ func visitGrowth(p *page, a api.Answer, q query.Query) {
 	for _, s := range t.series { // A window has only its worst epoch's.
 		s.values[0] *= float64(max(epochs, 1))
 	}
-	for r := range groupRows(a, q) {
+	if t.addVisited(a); q.Live {
+		t.addVisited(lateOf(a))
+	}
+	added := extent{epochs: epochs, coverage: float64(epochs) * coverage(a)}
+	writeTotals(p, slices.Collect(maps.Values(t.series)), added, q.Limits, func(one series, value int) float64 { return one.values[value] })
+}
+
+func (t *tally) addVisited(a api.Answer) {
+	for r := range groupRows(a, t.query) {
 		if t.addsUp(r) {
 			t.addRow(r, a.Epoch)
 		}
@@ -147,8 +155,6 @@ func visitGrowth(p *page, a api.Answer, q query.Query) {
 			t.grow(key, bound.most, a.Epoch, false)
 		}
 	}
-	added := extent{epochs: epochs, coverage: float64(epochs) * coverage(a)}
-	writeTotals(p, slices.Collect(maps.Values(t.series)), added, q.Limits, func(one series, value int) float64 { return one.values[value] })
 }
 
 // TotalOf returns the total that a series which is not folded adds its sum or its count to. The family is "" for a kind that has none.

@@ -41,7 +41,7 @@ func (s *selection) plainParts(r agent.Result, metrics []*summary.Metric) (parts
 		for i := range all {
 			plain = plain && !all[i].Folded()
 		}
-		parts, plain = append(parts, part{partKey{m.Key, region}, all}), plain && m.MixedUnits(nil) == nil
+		parts, plain = append(parts, part{partKey{m.Key, region}, all}), plain && !m.Kind.IsLate() && m.MixedUnits(nil) == nil
 	}
 	for _, m := range metrics {
 		if !s.byRegion() {

@@ -224,6 +224,19 @@ func TestWithoutTheSettledViewAQueryHasOnlyTheLastHour(t *testing.T) {
 	}
 }
 
+func TestOnlyALiveEngineAddsLateGrowth(t *testing.T) {
+	s := newScript(t, func(epoch int64, region string) []*summary.Batch {
+		late := requests(100, "status", "404")
+		late.Late = true
+		return append(steady(epoch, region), late)
+	})
+	const query = `sum(increase(peerstat_fleet_total{region="sin"}[20s]))`
+	s.want(now, query, `20`)
+	if v, _, err := NewLive(s.view).Instant(t.Context(), query, now); err != nil || len(v) != 1 || math.Round(v[0].F) != 220 {
+		t.Errorf("it gives %v and %v", v, err)
+	}
+}
+
 func TestALiveEngineSaysWhatItCannotFetch(t *testing.T) {
 	s := newScript(t, steady)
 	s.keepersGone, s.cut, s.holdersGone = true, span{ago(time.Minute), newest}, span{0, ago(time.Minute) - 1}

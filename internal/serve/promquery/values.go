@@ -106,8 +106,9 @@ func amountOf(kind summary.Kind, f *summary.Figures) float64 {
 }
 
 func (s *selection) metricsOf(r agent.Result) (metrics []*summary.Metric) {
+	addsLate := s.live && s.isCounter() // The settled view has late growth at its own time.
 	for m := range r.Figures.Metrics() {
-		if s.hasMetrics && !m.Kind.IsLate() && s.passes(metricLabel, m.Name) && (s.isCounter() || s.passes(kindLabel, m.Kind.String())) {
+		if s.hasMetrics && (addsLate || !m.Kind.IsLate()) && s.passes(metricLabel, m.Name) && (s.isCounter() || s.passes(kindLabel, m.Kind.String())) {
 			metrics = append(metrics, m)
 		}
 	}
@@ -169,7 +170,7 @@ func (q *querier) isOwed(r agent.Result) bool {
 
 // queryOf returns the parameters of the page that has the selection's series of some metrics.
 func (s *selection) queryOf(r agent.Result, metrics []*summary.Metric) query.Query {
-	q := query.Query{Metrics: slices.Clone(noMetric), Window: s.window, ByRegion: s.byRegion(), Quantiles: s.quantiles, Limits: s.limits}
+	q := query.Query{Metrics: slices.Clone(noMetric), Window: s.window, Live: s.live, ByRegion: s.byRegion(), Quantiles: s.quantiles, Limits: s.limits}
 	if s.hasMetrics {
 		q.Regions = s.regions
 	}
