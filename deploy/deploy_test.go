@@ -26,7 +26,7 @@ func TestExampleConfig(t *testing.T) {
 
 func TestAlertRules(t *testing.T) {
 	testtool.Long(t)
-	run(t, "promtool", "test", "rules", "prometheus/alerts_test.yml", "prometheus/slo_test.yml")
+	run(t, "promtool", "test", "rules", "prometheus/alerts_test.yml", "prometheus/slo_test.yml", "prometheus/agent-rules_test.yml")
 }
 
 func TestUnit(t *testing.T) {
