@@ -85,6 +85,7 @@ It had about a dozen wrong answers. Each was one of two mistakes.
 | A crashed steward had no successor for ten epochs, since its neighbours had no cause to try it. | Who is steward goes by the roster too. |
 | A tombstone had its node's last stamp in that copy, so a copy with a slightly later one revived it. | It is dated one ageing period back. |
 | Such a stamp also restarted the wait. | Misses that all came after a sighting outlast it. |
+| A node that lived for 2 s was known only to a keeper, and began to age when its block heard of it, 15 epochs later. | It has missed all the rolls in a row that the copy has seen since its stamp. |
 | A label was dated by its process's start, so a dead clone's won for good. | It is dated by when it was last given, and is given again when a clone goes. |
 | `--keep` chose names once. | The order stands for an hour, as a number. |
 | Names stayed with the keepers of blocks that had been split or widened. | Those pass them on later in the epoch. Having the steward do so at once failed: the new keepers may not have the total yet. |

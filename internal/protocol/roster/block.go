@@ -42,6 +42,8 @@ type block struct {
 	horizon time.Duration
 	// lackingSince is when the region's floor last had names, while it lacks some. Otherwise it is zero.
 	lackingSince time.Duration
+	// watched is how many epochs in a row, up to the epoch aged, the copy has counted misses in.
+	watched, aged int64
 	// changes counts those to the entries.
 	changes int
 }
@@ -107,12 +109,19 @@ func (b *block) epochOf(stamp time.Duration) int64 { return b.epochs.At(stamp - 
 // node that the total lacks, and for each running one if limit is not zero. It buries those that have missed enough, and yields what is news.
 func (b *block) age(epoch int64, limit int32, blind bool, news func(e *entry)) {
 	b.changes++
+	if epoch != b.aged+1 || limit == 0 {
+		b.watched = 0
+	}
+	b.watched, b.aged = b.watched+int64(oneIf(limit > 0)), epoch
 	for i := range b.entries {
 		e := &b.entries[i]
 		if e.isTombstone() || b.epochOf(e.stamp) >= epoch || e.state == up && limit == 0 {
 			continue
 		}
-		e.missed += int32(oneIf(!blind))
+		wasSilent := e.isSilent()
+		if e.missed += int32(oneIf(!blind)); e.state == up {
+			e.missed = max(e.missed, int32(min(b.watched, epoch-b.epochOf(e.stamp)))) // The copy may have heard of it late.
+		}
 		switch {
 		case e.state == stopped && e.missed >= stopMisses && b.epochOf(e.counted)+StopEpochs <= epoch+1:
 			e.bury(departed, b.closeOf(epoch))
@@ -120,7 +129,7 @@ func (b *block) age(epoch int64, limit int32, blind bool, news func(e *entry)) {
 			e.stamp = max(e.stamp, b.closeOf(epoch-int64(limit))) // Another copy may have a later sighting that is as overdue.
 			e.bury(gone, b.closeOf(epoch))
 			news(e)
-		case e.state == up && e.missed == 1:
+		case e.state == up && !wasSilent:
 			e.firstMissed = epoch
 			news(e)
 		}

@@ -214,3 +214,10 @@ func TestNodesFirstSeenInTheEpochOfTheirStopDoNotReplaceEachOther(t *testing.T) 
 		t.Errorf("%d nodes that stopped together come to %+v", nodes, got)
 	}
 }
+
+func TestANodeThatIsHeardOfLateAgesFromItsLastSighting(t *testing.T) {
+	s := tell(t, "ab")
+	late := s.sighting(keyOf('c'), s.epoch)
+	s.pass(8, "ab").put(late, 0)
+	s.pass(2, "ab").want(tally{expected: 3}).pass(1, "ab").want(tally{expected: 2})
+}
