@@ -125,6 +125,7 @@ func Settle(first, last int64, own, live *Period) (Settled, error) {
 			continue
 		}
 		s.Head = spanHead(first, last)
+		s.Metrics = slices.DeleteFunc(s.Metrics, func(m Metric) bool { return m.Kind.IsLate() }) // The own view has that growth at its time.
 		for j := range s.Metrics {
 			m := &s.Metrics[j]
 			side := sides[from[m.Key]]
