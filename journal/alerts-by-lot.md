@@ -43,15 +43,16 @@ Kilobytes after 150 s, for three idle agents of each build, with no peers:
 
 `text/template` calls methods by name, so the linker keeps every exported one, and the program grew by 4.2 MB of code and tables. An executor of our own would avoid that, but would not run every template that Prometheus does.
 
-The growth is all pages of the program's file, which the kernel maps around each one that the start touches. So the agent now unmaps its code once it has started. That frees no memory by itself, since the pages stay cached until the kernel needs them. In fleets of six:
+The growth is all pages of the program's file, which the kernel maps around each one that the start touches. We tried unmapping the code once the agent has started. That frees no memory, since the pages stay cached until the kernel needs them. In fleets of six:
 
 | Agent | Resident | Private |
 | --- | --- | --- |
 | With PromQL, as above | 23,784 to 23,944 | 5,020 to 5,188 |
-| Now, with no rules | 22,416 to 22,864 | 4,988 to 5,264 |
+| Unmapped, with no rules | 22,416 to 22,864 | 4,988 to 5,264 |
 | With the shipped rules: the three smallest | 22,668 to 23,048 | 4,940 to 5,320 |
 | The other three, presumably the senders | 25,948 to 27,260 | 6,304 to 7,424 |
 
 Unmapping the read-only data too gave 19,400, but would undo a dynamic loader's relocations.
+We took the unmapping out again, since it only lowered the figure. So an idle agent misses its target of 25 MB by about 1.5.
 
 Prometheus's `rules` package was not tried. Its alerts' state cannot be merged with another sender's.

@@ -259,7 +259,6 @@ func (o *agentOptions) run(ctx context.Context, log *slog.Logger) (err error) {
 	}
 	feeders.Go(logs.Wait)
 	o.config.logSkipped(log)
-	unmapCode()
 	log.Info("agent started", "name", cfg.Name, "region", cfg.Region, "boot", node.Boot(),
 		"bind", bind, "advertise", advertise, "http", server.Addr())
 	failed := make(chan error, 1)
