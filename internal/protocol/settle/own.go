@@ -45,14 +45,10 @@ func (s *Service) Release() {
 	}
 }
 
-// watchOwn sees to it that a row of the epoch that has just closed leaves in time. A strained node sends only one that fits a datagram, to one keeper,
-// and none while its live answers are late.
+// watchOwn sees to it that a row of the epoch that has just closed leaves in time. None does while the node yields.
 func (s *Service) watchOwn(row Row) {
 	if row.Period != MinuteOf(s.Epochs, s.Epochs.At(s.Now.Wall)-1) {
 		return
-	}
-	if s.newest = (Key{}); len(row.Body) <= link.MaxBody {
-		s.newest = row.Key
 	}
 	s.copying.rows = append(s.copying.rows, &uncopied{Row: row, lacks: 2, dueAt: s.Now.Mono + leastPhase})
 }
@@ -95,14 +91,14 @@ func (s *Service) stepCopying() time.Duration {
 		if s.Now.Mono >= u.dueAt {
 			sh := s.held(u.Shelf())
 			switch {
-			case s.stopping || !s.Joined() || len(sh.rows) == 0 || u.round > spareRounds || u.round > 0 && s.Link.Strained():
+			case s.stopping || !s.Joined() || len(sh.rows) == 0 || u.round > spareRounds || s.yields():
 				return true
 			case u.round == 0:
 				s.elect(sh)
-				u.dueAt = s.Now.Mono + ownPatience
+				u.dueAt = s.Now.Mono + ownPatience + 4*s.Link.Stretch()
 			default:
 				s.sendSpares(sh, u)
-				u.dueAt = s.Now.Mono + spareGap
+				u.dueAt = s.Now.Mono + spareGap + 4*s.Link.Stretch()
 			}
 			u.round++
 		}

@@ -8,6 +8,8 @@ const (
 	sendRate, strainedRate, yieldRate, rateGrowth = 1 << 20, 256 << 10, 2 << 10, 8
 	// A live answer is timely if it comes within timelyWithin of its close, or in proportion if epochs are under 10 s.
 	timelyWithin = 3 * time.Second
+	// Most overloads pass within pauseFor, and sooner if settlement adds nothing to them.
+	pauseFor = 30 * time.Second
 )
 
 // pace says how much a strained node can spare. Strain alone does not show that: a busy host's timers are late for good,
@@ -43,14 +45,23 @@ func (s *Service) earnedRate() int {
 
 // rate returns the bytes a second at which rows may leave.
 func (s *Service) rate() int {
-	if s.Link.Strained() {
+	// A second late timer, which shows strain, may come a second after a stall.
+	if s.Link.Strained() || s.Link.StalledAfter(s.Now.Mono-time.Second) {
 		return s.earnedRate()
 	}
 	return sendRate
 }
 
 // AnswersWait reports whether old answers are to move only for a reader. Every node has its own copy, so they can wait for strain to pass.
-func (s *Service) AnswersWait() bool { return s.Link.Strained() && !s.stopping }
+func (s *Service) AnswersWait() bool { return s.rate() < sendRate && !s.stopping }
 
 // yields reports whether the node is strained and its live answers are late. It then does as little as it can.
 func (s *Service) yields() bool { return s.rate() == yieldRate }
+
+// pausedUntil returns until when a node that has begun to yield sends no rows at all.
+func (s *Service) pausedUntil() time.Duration {
+	if s.stopping || !s.yields() {
+		return 0
+	}
+	return s.Now.MonoAt(s.Epochs.Close(s.pace.epoch+1) + pauseFor)
+}

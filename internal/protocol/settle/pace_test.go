@@ -83,6 +83,35 @@ func TestAStrainedNodeYieldsOnceAnAnswerIsLate(t *testing.T) {
 	}
 }
 
+func TestAStrainedNodeWithTimelyAnswersSendsEachClosedEpoch(t *testing.T) {
+	f := newFleet(t, 1, 6, 2, 1)
+	f.strainedFor(time.Minute, 0, true)
+	for range 6 {
+		f.strainedEpoch(1000, true)
+		f.run(timelyWithin)
+		for _, n := range f.nodes {
+			has := func(o *testNode) bool {
+				return o != n && o.service.held(n.minute.Shelf()).weight(n.minute.Key) == n.minute.Weight
+			}
+			if !slices.ContainsFunc(f.nodes, has) {
+				t.Fatalf("epoch %d of a minute is on its node alone", n.minute.Weight)
+			}
+		}
+	}
+}
+
+func TestNoRowLeavesWhileAnOverloadIsNew(t *testing.T) {
+	f, _, _ := strainedPair(t, true)
+	f.strainedFor(20*time.Second, 10, false)
+	f.bytes = 0
+	if f.strainedEpoch(10, false); f.bytes > 0 {
+		t.Errorf("%d bytes were sent", f.bytes)
+	}
+	if f.strainedFor(time.Minute, 10, false); f.bytes == 0 {
+		t.Error("nothing is sent though it lasts")
+	}
+}
+
 func TestABacklogOnLowShelvesDoesNotShutOutAHighOne(t *testing.T) {
 	f, n, keeper := strainedPair(t, false)
 	for cluster := range uint64(4) {

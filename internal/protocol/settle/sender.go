@@ -43,8 +43,8 @@ func (s *Service) send() time.Duration {
 	if !p.due || p.loading {
 		return clock.Never
 	}
-	if s.Now.Mono < p.freeAt {
-		return p.freeAt
+	if at := max(p.freeAt, s.pausedUntil()); s.Now.Mono < at {
+		return at
 	}
 	flying := 0
 	for _, c := range s.calls.open {

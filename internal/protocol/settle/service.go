@@ -81,8 +81,6 @@ type Service struct {
 	expiry  expiry
 	answers answers
 	copying copying
-	// newest is the key of the last row that Put was given of the open minute, if that is short.
-	newest Key
 	// loading is held, beside the node, by the one large read that runs.
 	loading sync.Mutex
 	// saves counts the jobs that wait for the disk.

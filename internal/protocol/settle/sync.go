@@ -70,7 +70,7 @@ func (s *Service) inStep(sh *shelf, cutoff int64) bool {
 }
 
 // isUrgent reports whether a row goes to a keeper before its period has ended. A process's row goes to two other nodes,
-// so that it outlives the loss of two disks, and any other row that is made here to one. For a strained node, see watchOwn.
+// so that it outlives the loss of two disks, and any other row that is made here to one. A strained node sends only its own.
 // A stopping one sends all, since a row's process may have gone before it.
 func (s *Service) isUrgent(sh *shelf, t *tie, e *entry) bool {
 	switch {
@@ -79,7 +79,7 @@ func (s *Service) isUrgent(sh *shelf, t *tie, e *entry) bool {
 	case e.Level != Process:
 		return t.nearest && (s.makes(e) || e.Level == Live && !sh.first)
 	case s.Link.Strained():
-		return t.nearest && e.Key == s.newest && !s.yields()
+		return t.nearest && s.isOwn(e) && !s.yields()
 	}
 	// The first keeper passes a row on to the next, unless that is where it came from.
 	return s.isOwn(e) || !sh.first || t.nearest || slices.ContainsFunc(sh.ties, func(o *tie) bool { return o.nearest && o.ID == e.ID })
@@ -190,7 +190,7 @@ func (s *Service) serveSync(from link.Sender, r *wire.Reader) {
 			sh = s.shelf(q.shelf)
 			e := s.keep(sh, row)
 			e.unsent, e.entrusted = e.unsent&^back.bit, q.flags&stops != 0
-			if row.Level == Process && row.ID == from.ID && q.flags&(stops|spareCopy) == 0 && s.Joined() {
+			if row.Level == Process && row.ID == from.ID && q.flags&(stops|spareCopy) == 0 && s.Joined() && !s.Link.Strained() {
 				passesOn = true
 				s.passOn(row)
 			}
