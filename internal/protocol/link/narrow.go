@@ -63,7 +63,7 @@ func (e *Endpoint) precedence(t *Transfer) int {
 	switch {
 	case t.first, t.kind.Settles() && e.bequeaths(t):
 		return 3
-	case t.kind.Settles():
+	case t.kind == KindRows:
 		return -1
 	case t.pace != Bulk, e.bequeaths(t):
 		return 2

@@ -148,6 +148,7 @@ func (s *Service) elect(sh *shelf) {
 	var used uint8
 	sh.ties = slices.DeleteFunc(sh.ties, func(t *tie) bool {
 		if t.cut = !slices.Contains(keepers, t.Peer); t.cut {
+			s.withdraw(t)
 			return true
 		}
 		used |= t.bit

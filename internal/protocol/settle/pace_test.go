@@ -125,6 +125,28 @@ func TestABacklogOnLowShelvesDoesNotShutOutAHighOne(t *testing.T) {
 	}
 }
 
+// queuingPair returns a node that has just begun to send its peer 6 MB, which takes a second.
+func queuingPair(t *testing.T) (f *fleet, from, to *testNode) {
+	f, from, to = strainedPair(t, true)
+	from.service.Put(Row{Key: Key{Source{ID: from.ID, Boot: 1}, Period{Start: int64(testStart / time.Second), Span: Minute}}, Weight: 1, Body: make([]byte, 6<<20)})
+	for !from.link.IsDelivering(link.KindRows) {
+		f.run(time.Millisecond)
+	}
+	f.bytes = 0
+	return f, from, to
+}
+
+func TestAStopWithdrawsTheRowsThatQueue(t *testing.T) {
+	f, n, _ := queuingPair(t)
+	n.service.Stop()
+	if f.run(2 * time.Second); f.bytes > 100_000 {
+		t.Errorf("%d more bytes were sent", f.bytes)
+	}
+	if f.stop(n); f.bytes < 6<<20 {
+		t.Errorf("the stop then passed on only %d bytes", f.bytes)
+	}
+}
+
 func TestAStrainedNodeFindsThatAKeeperIsBack(t *testing.T) {
 	f, n, keeper := strainedPair(t, true)
 	n.service.passOver(keeper.Peer)

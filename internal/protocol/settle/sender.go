@@ -127,10 +127,19 @@ func (s *Service) dispatch(round []outgoing, n int) {
 			o.rows[j].Body = nil
 		}
 		cost += max(len(body), leastCost)
-		s.call(o.tie.Peer, link.KindRows, body, o.patience(), func(r *reply) { s.answered(o.shelf, o.tie, o.request, r) })
+		o.tie.sending = s.call(o.tie.Peer, link.KindRows, body, o.patience(), func(r *reply) { s.answered(o.shelf, o.tie, o.request, r) })
 	}
 	if s.stopping {
 		return
 	}
 	s.sender.freeAt = s.Now.Mono + min(time.Duration(cost)*time.Second/time.Duration(s.rate()), longestRest)
+}
+
+// withdraw ends a tie's request, if the link has yet to deliver it.
+func (s *Service) withdraw(t *tie) {
+	if t.sending.Flowing() || t.sending.Unpaid() {
+		t.sending.Cancel()
+		s.calls.open = slices.DeleteFunc(s.calls.open, func(c *call) bool { return c.transfer == t.sending })
+		t.sending, t.busy = nil, false
+	}
 }

@@ -58,15 +58,27 @@ const (
 	Passed
 )
 
-// Stop has the node give up keeping. It sends nothing more until Pass.
-func (s *Service) Stop() { s.stopping = true }
+// Stop has the node give up keeping. It sends nothing more until Pass, and withdraws the rows that still queue, since
+// on a busy host those would hold up the hand-over for many seconds.
+func (s *Service) Stop() {
+	if s.stopping {
+		return
+	}
+	s.stopping = true
+	for _, sh := range s.shelves {
+		for _, t := range sh.ties {
+			s.withdraw(t)
+		}
+	}
+}
 
 // Pass has a stopping node send its rows, from now until it exits.
 func (s *Service) Pass() {
 	if s.passing {
 		return
 	}
-	s.stopping, s.passing, s.beatAt, s.sender.freeAt = true, true, s.Now.Mono, s.Now.Mono
+	s.Stop()
+	s.passing, s.beatAt, s.sender.freeAt = true, s.Now.Mono, s.Now.Mono
 	for _, c := range s.calls.open {
 		if c.until == c.heardBy { // Its tie would be busy for longer than a stop takes.
 			c.heardBy = min(c.heardBy, s.Now.Mono+s.silence(c.to))

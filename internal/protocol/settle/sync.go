@@ -42,6 +42,8 @@ type tie struct {
 	nearest bool
 	// due is set when there may be something to send, busy while a request is out, and cut once the peer is no keeper.
 	due, busy, cut bool
+	// sending is the request that is out.
+	sending *link.Transfer
 }
 
 // reset forgets what a keeper has. Its next check will show that for the rows up to a cutoff.
@@ -261,7 +263,7 @@ func (s *Service) wants(sh *shelf, row Row) bool {
 
 // answered takes the reply to a request, or nil if there was none.
 func (s *Service) answered(sh *shelf, t *tie, q *request, r *reply) {
-	if t.busy = false; t.cut {
+	if t.busy, t.sending = false, nil; t.cut {
 		return
 	}
 	if s.passed[t.Peer] != nil || r == nil && s.stopping {
