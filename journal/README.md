@@ -105,6 +105,7 @@ These are about c5aead8 or earlier. The engines that they describe no longer shi
 | [one-process-on-several-agents](one-process-on-several-agents.md) | How does a fleet notice an OTLP process behind a load balancer? |
 | [prometheus-pages](prometheus-pages.md), [dashboard](dashboard.md) | How are answers shown and alerted on? |
 | [alerts-by-lot](alerts-by-lot.md) | Which nodes send alerts, and how does an alert outlive them? |
+| [promql](promql.md) | How does an agent that stores no series answer PromQL? |
 | [dashboard-in-a-cut](dashboard-in-a-cut.md) | Why did a page inside a cut show no answers, and what does keeping it fresh cost? |
 | [agent-runtime](agent-runtime.md), [bounded-readers](bounded-readers.md), [memory-over-an-hour](memory-over-an-hour.md) | How does an agent stay small under load? |
 | [cheap-events](cheap-events.md) | Where did an agent's CPU go? It replaces agent-runtime's first choice of settings. |
