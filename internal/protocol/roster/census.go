@@ -262,6 +262,9 @@ func (r *Roster) Least(t *total.Total, earlier []total.Region) (least []total.Re
 		if len(census) > 0 && census[0].Name == f.Name {
 			c, census = census[0], census[1:]
 		}
+		if c.Lacking == 0 {
+			nodes = places(f.Count) // The names are back.
+		}
 		if f.changed > closed {
 			nodes = total.RowIn(earlier, f.Name).Expected
 		} else if f.dated < closed {
@@ -282,7 +285,7 @@ func (r *Roster) IsMajority(t *total.Total) bool {
 		running -= c.Stopped + c.Relieved
 	}
 	for _, more := range r.Least(t, nil) {
-		running += more.Expected - total.CountIn(v.census, more.Name).Expected
+		running += max(min(more.Expected, places(r.named(more.Name).Count))-total.CountIn(v.census, more.Name).Expected, 0)
 	}
 	return total.Majority(t.Counted+t.Idle, running)
 }
@@ -300,6 +303,7 @@ func (r *Roster) Raise(t *total.Total) {
 		switch order, present := compareCounts(c, f.Count), min(row.Present(), summary.MaxNodes); {
 		case f.changed > closed || f.order.closed >= closed:
 			continue
+		case order == 0 && present == 0 && c.Lacking > 0 && c.Added < f.Added: // Its maker has missed them.
 		case isMajority && order >= 0 && f.dated <= closed:
 			if c.Falls > f.Falls && f.id == r.self.Region && r.home.isWhole() && r.tallyOf(r.home, t.Epoch).expected >= f.Expected {
 				// The copy has missed the cause of the fall. If its report has made a revision undo that, the next close would not show it.

@@ -183,3 +183,13 @@ func FuzzABuggyPeersFloors(f *testing.F) {
 		}
 	})
 }
+
+func TestACountByNamesEndsTheDoubtAboutAddedNodes(t *testing.T) {
+	g, _ := newPair()
+	g.see(rigEpoch-2, keysOf(500))
+	g.put(floor{Count: total.Count{Name: "fra", Expected: 1000, Relieved: 500, Lacking: 1, Added: 500}, id: g.self.Region, dated: g.closeOf(rigEpoch - 1), named: g.closeOf(rigEpoch - 2)})
+	g.followFloors()
+	if made := g.count(rigEpoch, total.Region{Name: "fra", Counted: 400}); made.Expected != 500 || g.Fleet() != 500 {
+		t.Errorf("the total expects %d, and the floors %d", made.Expected, g.Fleet())
+	}
+}
