@@ -49,9 +49,10 @@ func (r *round) hintHeadlinePeers(headline *round) {
 }
 
 // askForBestRegion has the headline's giver name nodes of a stripe's best region, once those that the node knew there have failed.
+// It may have passed none, since a contact that says goodbye is no candidate.
 func (r *round) askForBestRegion(headline *round) {
 	l := r.ladder
-	if r.polling.askedBest || len(l.parents)+len(l.mates) > 0 || len(l.passed) == 0 || !headline.hasMajority || headline.giver == nil {
+	if r.polling.askedBest || len(l.parents)+len(l.mates) > 0 || len(l.passed) == 0 && !l.isTop() || !headline.hasMajority || headline.giver == nil {
 		return
 	}
 	r.polling.askedBest = true
