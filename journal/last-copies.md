@@ -56,3 +56,4 @@ On hosts that ran a fifth of the time they were lost even with the wait. The cur
 ## The limit of a stop
 
 Stalled agents took 35 s where 27 s is promised. Feeders had up to 10 s before the node's own 22.5 s began. One deadline now runs from the signal.
+That cause is from reading, and the 35 s were not reproduced. With no taker and quick feeders, agents that were frozen for 0.9, 2.7 and 4.5 s at a time took 23, 27 and 30 s, before and after. A frozen process can neither see its signal nor exit.
