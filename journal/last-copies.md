@@ -37,7 +37,7 @@ So it goes by what an exit would cost. With a disk that lasts, nothing is lost. 
 Waiting was not enough for the test, whose links are 3 s slower. The new process could not join in time, did not know of the old one unless that was a seed, and each call timed out before its reply.
 A stop now calls the successors of those that said goodbye, gives its rows to one that has yet to join while it looks for a better, and skips the offers where a taker has nothing.
 
-Two random schedules showed peers that a stop did not wait for. In `settling-nat` 210288 one had been cut off before the last majority's total, and in 3820235 those left were behind NAT, and so nobody's contacts. Both now count as missed.
+Three random schedules showed peers that a stop did not wait for. In `settling-nat` 210288 one had been cut off before the last majority's total, and in 3820235 and 3840088 those left were behind NAT, and so nobody's contacts. Both now count as missed.
 
 ## A keeper is not known to be up
 

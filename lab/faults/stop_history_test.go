@@ -119,3 +119,10 @@ func TestTheLastOfADeployWaitsForANodeThatWasCutOffEarlier(t *testing.T) {
 	heal()
 	f.wantWindow(f.minutesOf(4, 4), []int{3}, counts{"requests": 3})
 }
+
+// Every node that can be reached stops, and is back on an empty disk 20 s later.
+func TestStopsWaitForAFleetThatGoesOnBehindNAT(t *testing.T) {
+	each(t, map[string]uint64{"one is cut off": 210288, "one of them stops": 3820235, "with short epochs": 3840088}, func(t *testing.T, seed uint64) {
+		play(t, scenario.SettlingBehindNAT(seed))
+	})
+}

@@ -111,13 +111,15 @@ func (m *Machine) lastReturnAt(epoch int64) time.Duration {
 }
 
 // unseen returns how many nodes may be running beside the company: those that had fallen silent earlier, and those behind NAT.
-// Only in a small fleet are all others heirs.
-func (m *Machine) unseen() int {
-	nodes := m.host.Fleet.Absent()
-	if fleet, _ := m.host.Fleet.LastMajority(); m.host.Fleet.Expected() <= member.SmallFleet {
-		nodes += max(fleet-1-len(m.handOver.heirs), 0)
+func (m *Machine) unseen() int { return m.host.Fleet.Absent() + m.hidden() }
+
+// hidden returns how many other nodes are behind NAT, and so no heirs. Only in a small fleet are all the rest.
+func (m *Machine) hidden() int {
+	expected := m.host.Fleet.Expected()
+	if fleet, _ := m.host.Fleet.LastMajority(); fleet > 0 && expected <= member.SmallFleet {
+		return max(max(fleet, expected-m.host.Fleet.Absent())-1-len(m.handOver.heirs), 0)
 	}
-	return nodes
+	return 0
 }
 
 // seesFleetStop reports whether the heirs that are missed have more likely crashed: either most
@@ -188,6 +190,8 @@ func (m *Machine) awaitedUntil() time.Duration {
 		return until
 	case fleetStops:
 		return max(until, x.began+m.host.Epochs.Length/2)
+	case m.hidden() > 0: // They are reached only once another node has restarted, which shorter epochs do not hasten.
+		return x.limit()
 	}
 	return max(until, x.began+2*m.host.Epochs.Length, m.now.MonoAt(engine.LastTotalAt(m.host.Epochs, x.last)))
 }
