@@ -200,18 +200,10 @@ func (a *Agent) awaitDecision(until time.Duration) {
 func (a *Agent) prepare(batches []*summary.Batch) ([]*summary.Batch, error) {
 	prepared := make([]*summary.Batch, len(batches))
 	for i, b := range batches {
-		labels, err := b.Labels.Under(a.cfg.Labels)
-		if err != nil {
+		var err error
+		if prepared[i], err = b.PreparedUnder(a.cfg.Labels); err != nil {
 			return nil, err
 		}
-		if labels != b.Labels || !b.Prepared() {
-			b = new(*b)
-			b.Labels = labels
-			if err := b.Prepare(); err != nil {
-				return nil, err
-			}
-		}
-		prepared[i] = b
 	}
 	return prepared, nil
 }

@@ -1,6 +1,7 @@
 package summary
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -32,7 +33,7 @@ const (
 // Batch is one write. A distribution may be in both Distributions and Weighted. One
 // with no observations is ignored. An empty histogram or set counts the node as reporting it.
 type Batch struct {
-	// Labels belong to every reading of the batch.
+	// Labels belong to every reading in the maps.
 	Labels Labels
 
 	Gauges        map[string]float64
@@ -71,6 +72,7 @@ type Batch struct {
 	// Memo, if not nil, is what the feeder must remember of the write. The agent logs one with each write, and Readings ignores it.
 	Memo []byte
 
+	// prepared has what was added by a Ref, and what Prepare has made of the maps and lists.
 	prepared []write
 }
 
@@ -93,6 +95,15 @@ type write struct {
 	amount uint64    // a counter's increase, or the number of observations
 	more   collector // nil for a gauge and a counter
 	part   *tally    // to absorb
+	ref    *Ref      // nil if the write has its batch's labels
+}
+
+// series returns the labels and the input of one of a batch's writes.
+func (w *write) series(b *Batch) (Labels, Input) {
+	if w.ref == nil {
+		return b.Labels, b.Input
+	}
+	return w.ref.Labels, w.ref.Input | b.Input
 }
 
 // Prepare does the work of Readings.Add that needs no lock: it checks the batch
@@ -106,8 +117,30 @@ func (b *Batch) Prepare() error {
 	return err
 }
 
-// Prepared reports whether Prepare has succeeded.
-func (b *Batch) Prepared() bool { return b.prepared != nil }
+// PreparedUnder returns the batch prepared, and with all its labels Under a node's own. It leaves b unchanged, and may return it.
+func (b *Batch) PreparedUnder(own Labels) (_ *Batch, err error) {
+	if own.IsEmpty() && b.unprepared() == 0 {
+		return b, b.Labels.checkLength()
+	}
+	b = new(*b)
+	if b.Labels, err = b.Labels.Under(own); err != nil {
+		return nil, err
+	}
+	if !own.IsEmpty() {
+		b.prepared = slices.Clone(b.prepared)
+		for i := 0; i < len(b.prepared) && err == nil; i++ {
+			if w := &b.prepared[i]; w.ref != nil {
+				w.ref, err = w.ref.under(own)
+			}
+		}
+	}
+	return b, cmp.Or(err, b.Prepare())
+}
+
+// unprepared returns how many writes the batch's maps and lists stand for, at most.
+func (b *Batch) unprepared() int {
+	return b.metrics() + len(b.Incomplete) + len(b.Missing) + len(b.Refused)
+}
 
 // MayHaveReadings is false for a batch that only asks for a receipt, makes a promise or says that input was lost.
 func (b *Batch) MayHaveReadings() bool {
@@ -123,15 +156,13 @@ func (b *Batch) metrics() (n int) {
 	return n
 }
 
-// writes returns the batch's additions in order of key, or its first fault.
+// writes returns the batch's writes, with those of its maps in order of key, or its first fault.
 func (b *Batch) writes() ([]write, error) {
-	if b.prepared != nil {
-		return b.prepared, nil
+	n := b.unprepared()
+	if err := b.Labels.checkLength(); err != nil || n == 0 {
+		return b.prepared, err
 	}
-	if len(b.Labels.text) > maxLabelText {
-		return nil, fmt.Errorf("%w: the labels take more than %d bytes", ErrLabel, maxLabelText)
-	}
-	ws := make([]write, 0, b.metrics()+len(b.Incomplete)+len(b.Missing)+len(b.Refused))
+	ws := make([]write, 0, n+len(b.prepared))
 	for kind := range knownKinds {
 		if kinds[kind].count(b) > 0 {
 			ws = kinds[kind].list(ws, b)
@@ -159,19 +190,27 @@ func (b *Batch) writes() ([]write, error) {
 			return nil, err
 		}
 	}
-	return ws, nil
+	return slices.Insert(ws, 0, b.prepared...), nil
+}
+
+func (l Labels) checkLength() error {
+	if len(l.text) > maxLabelText {
+		return fmt.Errorf("%w: the labels take more than %d bytes", ErrLabel, maxLabelText)
+	}
+	return nil
+}
+
+func (k Key) check() error {
+	if k.Kind >= knownKinds {
+		return refuse(k, ErrName, "there is no such kind")
+	}
+	return CheckName(k.Kind, k.Name)
 }
 
 // complete checks the write, and gives it the batch's observations.
 func (w *write) complete(b *Batch) error {
-	if err := CheckName(w.Kind, w.Name); err != nil {
+	if err := w.check(); err != nil || w.effect != adds {
 		return err
-	}
-	switch {
-	case w.Kind >= knownKinds:
-		return refuse(w.Key, ErrName, "there is no such kind")
-	case w.effect != adds:
-		return nil
 	}
 	return kinds[w.Kind].complete(w, b)
 }

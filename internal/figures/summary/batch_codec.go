@@ -2,13 +2,14 @@ package summary
 
 import (
 	"encoding/binary"
+	"iter"
 	"math"
 	"slices"
 
 	"peerstat/internal/base/wire"
 )
 
-// A batch is encoded for the write log, so speed comes before size:
+// A batch is encoded for the write log, so speed comes before size. Each run of its writes that have the same labels becomes a batch:
 //
 //	flags | input | labels | number of writes | each: kind, effect, name, and what it adds
 const (
@@ -24,23 +25,50 @@ func (b *Batch) IsBlank() bool {
 
 // AppendBatches appends batches without their promises, or returns the error of one that is not valid. None may come from Condense.
 func AppendBatches(b []byte, batches []*Batch) ([]byte, error) {
-	size := 0
-	for _, batch := range batches {
-		size += len(batch.Labels.text) + 32
-	}
-	b = wire.AppendInt(slices.Grow(b, size), len(batches))
+	var room [4][]write
+	all, runs := room[:0], 0
 	for _, batch := range batches {
 		writes, err := batch.writes()
 		if err != nil {
 			return nil, err
 		}
+		for range batch.runs(writes) {
+			runs++
+		}
+		all = append(all, writes)
+	}
+	b = wire.AppendInt(b, runs)
+	for i, batch := range batches {
 		flags := batchLost*oneIf(batch.Lost) | batchLostAny*oneIf(batch.LostAny) | batchBestEffort*oneIf(batch.BestEffort)
-		b = wire.AppendInt(wire.AppendBytes(append(b, byte(flags), byte(batch.Input)), batch.Labels.text), len(writes))
-		for i := range writes {
-			b = writes[i].append(b)
+		for run := range batch.runs(all[i]) {
+			labels, input := batch.Labels, batch.Input
+			if len(run) > 0 {
+				labels, input = run[0].series(batch)
+			}
+			b = wire.AppendInt(wire.AppendBytes(append(b, byte(flags), byte(input)), labels.text), len(run))
+			for i := range run {
+				b = run[i].append(b)
+			}
 		}
 	}
 	return b, nil
+}
+
+// runs splits a batch's writes wherever their labels or their input change. With no writes it yields one empty run.
+func (b *Batch) runs(writes []write) iter.Seq[[]write] {
+	return func(yield func([]write) bool) {
+		start := 0
+		for i := 1; i < len(writes); i++ {
+			labels, input := writes[start].series(b)
+			if next, nextInput := writes[i].series(b); next != labels || nextInput != input {
+				if !yield(writes[start:i]) {
+					return
+				}
+				start = i
+			}
+		}
+		yield(writes[start:])
+	}
 }
 
 func (w *write) append(b []byte) []byte {

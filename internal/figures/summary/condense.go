@@ -6,15 +6,15 @@ import "slices"
 func Bulky(batches []*Batch) bool {
 	var cost [knownKinds]int
 	for _, b := range batches {
-		if b.Labels.IsEmpty() {
-			continue
-		}
 		for i := range b.prepared {
-			kind := b.prepared[i].Kind
-			cost[kind] += b.Labels.cost()
-			if cost[kind] > 2*kind.nodeSeries().folded {
-				return true
+			if labels, _ := b.prepared[i].series(b); !labels.IsEmpty() {
+				cost[b.prepared[i].Kind] += labels.cost()
 			}
+		}
+	}
+	for kind := range knownKinds {
+		if cost[kind] > 2*kind.nodeSeries().folded {
+			return true
 		}
 	}
 	return false

@@ -14,14 +14,16 @@ type histogramKind struct{}
 func (histogramKind) count(b *Batch) int { return len(b.Histograms) }
 
 func (histogramKind) list(ws []write, b *Batch) []write {
-	for name, h := range b.Histograms {
-		ws = append(ws, write{Key: Key{Histogram, name}, amount: h.Histogram.Count()})
+	for name := range b.Histograms {
+		ws = append(ws, write{Key: Key{Histogram, name}})
 	}
 	return ws
 }
 
-func (histogramKind) complete(w *write, b *Batch) error {
-	h := b.Histograms[w.Name]
+func (histogramKind) complete(w *write, b *Batch) error { return w.addBuckets(b.Histograms[w.Name]) }
+
+func (w *write) addBuckets(h Bucketed) error {
+	w.amount = h.Histogram.Count()
 	c := &bucketCollector{counts: h.Histogram, sumUnknown: !finite(h.Sum) && w.amount > 0}
 	if finite(h.Sum) {
 		c.sum.sum.set(h.Sum)

@@ -14,16 +14,19 @@ type setKind struct{}
 func (setKind) count(b *Batch) int { return len(b.Sets) }
 
 func (setKind) list(ws []write, b *Batch) []write {
-	for name, members := range b.Sets {
-		ws = append(ws, write{Key: Key{Set, name}, amount: uint64(len(members))})
+	for name := range b.Sets {
+		ws = append(ws, write{Key: Key{Set, name}})
 	}
 	return ws
 }
 
-// complete is the last to see the members, so that they reach neither the log nor a peer.
-func (setKind) complete(w *write, b *Batch) error {
+func (setKind) complete(w *write, b *Batch) error { return w.include(b.Sets[w.Name]) }
+
+// include is the last to see the members, so that they reach neither the log nor a peer.
+func (w *write) include(members []string) error {
+	w.amount = uint64(len(members))
 	var all distinct.Builder
-	for _, member := range b.Sets[w.Name] {
+	for _, member := range members {
 		all.Add(member)
 	}
 	w.more = &setDigest{written: w.amount, sketch: all.Sketch()}

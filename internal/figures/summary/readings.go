@@ -72,7 +72,7 @@ func (r *Readings) Add(batches ...*Batch) error {
 	for _, s := range steps {
 		switch {
 		case s.tally != nil:
-			r.kinds[s.Kind].extra += s.tally.take(s.write, s.batch.Labels, s.batch.Input)
+			r.kinds[s.Kind].extra += s.tally.take(s.write, s.batch)
 		case s.effect == doubts:
 			r.doubt(s.Key)
 		default:
@@ -96,7 +96,11 @@ func (r *Readings) Add(batches ...*Batch) error {
 func (r *Readings) reserve(steps []step) error {
 	for i := range steps {
 		s := &steps[i]
-		s.tally = r.tallies[s.Key]
+		if i > 0 && steps[i-1].Key == s.Key {
+			s.tally = steps[i-1].tally
+		} else {
+			s.tally = r.tallies[s.Key]
+		}
 		if s.tally == nil && (s.effect != doubts || r.expects(s.Key)) {
 			s.tally, s.fresh = r.admit(s.Key), true
 		}

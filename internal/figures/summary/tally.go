@@ -33,7 +33,7 @@ type cell struct {
 func (t *tally) extra() int { return max(t.cost-1, 0) }
 
 // take adds a write, and returns by how much extra has grown.
-func (t *tally) take(w *write, labels Labels, input Input) (growth int) {
+func (t *tally) take(w *write, b *Batch) (growth int) {
 	if t.givenUp || w.effect == flags || w.effect == doubts {
 		t.incomplete = true
 		return 0
@@ -43,15 +43,31 @@ func (t *tally) take(w *write, labels Labels, input Input) (growth int) {
 		t.absorb(w.part)
 		return t.extra() - before
 	}
+	labels, input := w.series(b)
+	at := t.placeFor(w, labels)
+	c := &t.cells[at]
+	c.set(w.gauge, w.effect == withdraws, input)
+	c.add(w.amount, w.more)
+	return t.extra() - before
+}
+
+// placeFor returns which cell takes a write.
+func (t *tally) placeFor(w *write, labels Labels) int {
+	if w.ref != nil {
+		if at := int(w.ref.cell.Load()); at < len(t.cells) && t.cells[at].labels == labels {
+			return at
+		}
+	}
 	if t.sieve != nil {
 		if _, held := t.index[labels]; !held {
 			labels = t.sieve.sift(labels, w.amount, t.folds)
 		}
 	}
-	c := t.cell(labels)
-	c.set(w.gauge, w.effect == withdraws, input)
-	c.add(w.amount, w.more)
-	return t.extra() - before
+	at := t.place(labels)
+	if w.ref != nil {
+		w.ref.cell.Store(int32(at))
+	}
+	return at
 }
 
 // set replaces a gauge's reading.
@@ -69,10 +85,15 @@ func (c *cell) add(amount uint64, more collector) {
 
 // cell returns the cell with these labels, which it adds if there is none.
 func (t *tally) cell(labels Labels) *cell {
+	at := t.place(labels)
+	return &t.cells[at]
+}
+
+func (t *tally) place(labels Labels) int {
 	const few = 8
 	if t.index == nil {
 		if i := slices.IndexFunc(t.cells, func(c cell) bool { return c.labels == labels }); i >= 0 {
-			return &t.cells[i]
+			return i
 		}
 		if len(t.cells) == few {
 			t.index = make(map[Labels]int, 2*few)
@@ -81,13 +102,13 @@ func (t *tally) cell(labels Labels) *cell {
 			}
 		}
 	} else if i, found := t.index[labels]; found {
-		return &t.cells[i]
+		return i
 	}
 	if t.index != nil {
 		t.index[labels] = len(t.cells)
 	}
 	t.cells, t.cost = append(t.cells, cell{labels: labels}), t.cost+labels.cost()
-	return &t.cells[len(t.cells)-1]
+	return len(t.cells) - 1
 }
 
 func (t *tally) giveUp() {

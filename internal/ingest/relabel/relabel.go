@@ -11,6 +11,8 @@ import (
 	"slices"
 	"strings"
 	"unicode"
+
+	"peerstat/internal/figures/summary"
 )
 
 // Rules are one source's rules. The zero value keeps everything.
@@ -40,6 +42,15 @@ func (r Rules) MayMerge(metric string) bool {
 		_, applies := labelsToDrop(pattern, metric)
 		return applies
 	})
+}
+
+// Ref returns a series' Ref. That of a gauge which may have lost a label tells the node by which input it comes.
+func (r Rules) Ref(key summary.Key, labels summary.Labels, input summary.Input) (*summary.Ref, error) {
+	ref, err := summary.NewRef(key, labels)
+	if err == nil && key.Kind == summary.Gauge && r.MayMerge(key.Name) {
+		ref.Input = input
+	}
+	return ref, err
 }
 
 // labelsToDrop returns the part of one of DropLabels that matches labels, and whether the rest matches the metric.
