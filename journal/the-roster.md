@@ -125,6 +125,7 @@ Wrong guesses, all shown by `TestADeployOnCollapsedHostsGivesNoWrongStatus` or t
 - **Only keepers hold copies abroad.** So does every node that adopts a summary or hears a goodbye. Such a fragment took a stopping or restarting node for a newcomer, which gave 92 for 90.
 - **A disk's names are as good as the floor's.** That of a node which had been replaced stood in for its replacement.
 - **A floor is a floor, added nodes and all.** A side that had doubled its count then found no majority in the first total that had the names again.
+- **A new copy that has the census's count is right.** A lone newcomer's agreed with its keepers' count of the node before it, and then outranked them. It needs the sum too.
 - **Repeating the sum every 30 epochs keeps it in step.** A restarted node's floors had the same digest, so it kept its stale one. The digest now covers it.
 
 ## With thousands of regions

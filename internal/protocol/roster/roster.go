@@ -310,6 +310,9 @@ func (r *Roster) settle(v *view) {
 		}
 		excess := r.tallyOf(h, epoch).expected - count.Expected
 		agrees := excess == 0 || excess > 0 && excess <= h.backSince(epoch)
+		if sum := r.of(h.region()).Fingerprint; h.version == 0 && sum != 0 {
+			agrees = agrees && sum == r.tallyOf(h, epoch).fingerprint
+		}
 		if !h.isWhole() {
 			agrees = h.rolled >= epoch && h.met >= epoch && !h.behind
 		}
