@@ -3,91 +3,218 @@ package roll
 import (
 	"encoding/binary"
 	"errors"
+	"math/bits"
+	"slices"
 
 	"peerstat/internal/base/wire"
 )
 
-// ErrBase is for a roll that was written as changes to a base that the reader lacks.
+// A roll is written as pieces of rolls that the reader has, and then its other keys. A key takes about
+// seven bytes, and a place in a piece at most about one bit. docs/wire.md has the layout.
+
+// ErrBase is for a roll that was written against one that the reader lacks.
 var ErrBase = errors.New("a roll is written against another base")
 
-// changesCost is about what the form with changes takes besides them, in keys.
-const changesCost = 3
+// Named is a roll with its name.
+type Named struct {
+	Name Name
+	Keys Roll
+}
 
-// Append appends the roll: whole, or if that is shorter as its changes to a stretch of a base, which may be nil.
-//
-//	whole:    2n    n gaps between keys
-//	changes:  2n+1  first key kept   lengths of n runs kept, and of those dropped between   keys added, whole   name of the result
-func (r Roll) Append(b []byte, base Roll) []byte {
-	if len(r) <= changesCost || len(base) == 0 {
-		return r.appendWhole(b)
+// Bases are the rolls that a reader is taken to have.
+type Bases struct {
+	// Parts are those of this epoch's parts.
+	Parts []Named
+	// Last are stretches of the Nodes of the last epoch's roll.
+	Last []Roll
+}
+
+// source says what a piece is taken from.
+type source uint64
+
+const (
+	fromPart source = iota
+	fromLast
+	// fromLastIdle gives the keys that its nodes have when they sit out.
+	fromLastIdle
+)
+
+const (
+	// A piece refers to a part by the first refBits of its name, and to a stretch by those of its first key.
+	sourceBits, refBits = 2, 30
+	// A piece of fewer than leastPiece keys saves nothing, nor do pieces of fewer than leastSaved in all.
+	leastPiece, leastSaved = 2, 3
+	orderBits              = 6
+	mostKeys               = 1 << 23
+)
+
+func (n Name) ref() uint64 { return uint64(n) >> (8*NameSize - refBits) }
+
+// Append appends the roll.
+func (r Roll) Append(b []byte, bases Bases) []byte {
+	var w wire.BitWriter
+	pieces, left := 0, r
+	for _, part := range bases.Parts {
+		if kept := left.Both(part.Keys); len(kept) >= leastPiece {
+			putPiece(&w, fromPart, part.Name.ref(), kept, part.Keys)
+			pieces, left = pieces+1, left.Minus(kept)
+		}
 	}
-	added, kept := r.Minus(base), r.Both(base)
-	if changesCost+len(added) >= len(r) {
-		return r.appendWhole(b)
+	for _, from := range []source{fromLast, fromLastIdle} {
+		var taken Roll
+		nodes := left.having(Key(from - fromLast))
+		for _, stretch := range bases.Last {
+			if kept := nodes.Both(stretch); len(kept) >= leastPiece {
+				ref := uint64(kept[0]) >> (64 - refBits)
+				putPiece(&w, from, ref, kept, stretch.from(Key(ref<<(64-refBits))))
+				pieces, taken = pieces+1, appendAs(taken, kept, from)
+			}
+		}
+		left = left.Minus(taken)
 	}
-	var runs []byte
-	count, first := 0, kept[0]
-	for base = base.from(first); len(kept) > 0; count++ {
-		run := 0
-		for run < len(kept) && kept[run] == base[run] {
+	if len(r)-len(left) < leastSaved {
+		return r.appendKeys(wire.AppendInt(b, 2*len(r)))
+	}
+	b = wire.AppendBytes(wire.AppendInt(b, 2*pieces+1), w.Finish())
+	return r.Name().Append(left.appendKeys(wire.AppendInt(b, len(left))))
+}
+
+// appendAs appends the keys that a piece makes of some of its base's.
+func appendAs(r, keys Roll, from source) Roll {
+	for _, k := range keys {
+		if from == fromLastIdle {
+			k |= idleBit
+		}
+		r = append(r, k)
+	}
+	return r
+}
+
+// putPiece writes some keys of a base as runs, each of which passes over some keys and then keeps some.
+func putPiece(w *wire.BitWriter, from source, ref uint64, kept, base Roll) {
+	var gaps, runs []uint64
+	for len(kept) > 0 {
+		rest, run := base.from(kept[0]), 1
+		for run < len(kept) && kept[run] == rest[run] {
 			run++
 		}
-		base, kept, runs = base[run:], kept[run:], wire.AppendInt(runs, run)
-		if len(kept) > 0 {
-			rest := base.from(kept[0])
-			base, runs = rest, wire.AppendInt(runs, len(base)-len(rest))
-		}
+		gaps, runs = append(gaps, uint64(len(base)-len(rest))), append(runs, uint64(run-1))
+		base, kept = rest[min(run+1, len(rest)):], kept[run:] // the key after a run is never kept
 	}
-	b = append(binary.BigEndian.AppendUint64(wire.AppendInt(b, 2*count+1), uint64(first)), runs...)
-	return r.Name().Append(added.appendWhole(b))
+	w.Put(uint64(from)<<refBits|ref, sourceBits+refBits)
+	w.Golomb(uint64(len(runs)), 0)
+	putNumbers(w, gaps)
+	putNumbers(w, runs)
 }
 
-func (r Roll) appendWhole(b []byte) []byte {
-	b = wire.AppendInt(b, 2*len(r))
-	var last Key
-	for _, k := range r {
-		b, last = binary.AppendUvarint(b, uint64(k-last)), k
+// putNumbers writes numbers below 2^63 in a code that suits their usual length.
+func putNumbers(w *wire.BitWriter, numbers []uint64) {
+	lengths := 0
+	for _, n := range numbers {
+		lengths += bits.Len64(n)
 	}
-	return b
+	order := uint(max(2*lengths/len(numbers)-1, 0) / 2)
+	w.Put(uint64(order), orderBits)
+	for _, n := range numbers {
+		w.Golomb(n, order)
+	}
 }
 
-// Read reads what Append wrote. After ErrBase the reader is past the roll, and may go on.
-func Read(in *wire.Reader, base Roll) (Roll, error) {
-	const mostKeys = 1 << 23
+func takeNumbers(in *wire.BitReader, count int) []uint64 {
+	numbers, order := make([]uint64, count), uint(in.Take(orderBits))
+	for i := range numbers {
+		numbers[i] = in.Golomb(order)
+	}
+	return numbers
+}
+
+// appendKeys appends the first key, the gaps between the nodes, and the others' idle bits.
+func (r Roll) appendKeys(b []byte) []byte {
+	if len(r) > 0 {
+		b = binary.BigEndian.AppendUint64(b, uint64(r[0]))
+	}
+	if len(r) <= 1 {
+		return b
+	}
+	gaps := make([]uint64, len(r)-1)
+	for i := range gaps {
+		gaps[i] = uint64(r[i+1]>>1 - r[i]>>1)
+	}
+	var w wire.BitWriter
+	putNumbers(&w, gaps)
+	for _, k := range r[1:] {
+		w.Put(uint64(k&idleBit), 1)
+	}
+	return wire.AppendBytes(b, w.Finish())
+}
+
+// Read reads what Append wrote, given the reader's parts and the Nodes of its last roll. After ErrBase it is past the roll, and may go on.
+func Read(in *wire.Reader, parts []Named, last Roll) (Roll, error) {
 	form := in.Int(2 * mostKeys)
 	if form%2 == 0 {
-		return readWhole(in, form/2), in.Err()
+		return readKeys(in, form/2), in.Err()
 	}
-	base = base.from(Key(in.Uint64()))
-	var kept Roll
-	for i := range min(form/2, in.Len()) {
-		if i > 0 {
-			base = base[min(in.Int(mostKeys), len(base)):]
-		}
-		run := min(in.Int(mostKeys), len(base))
-		kept, base = append(kept, base[:run]...), base[run:]
-	}
-	r := kept.Plus(readWhole(in, in.Int(2*mostKeys)/2))
-	if name := ReadName(in); in.Err() == nil && name != r.Name() {
+	kept, found := readPieces(in.Bytes(in.Len()), form/2, parts, last)
+	r := kept.Plus(readKeys(in, in.Int(mostKeys)))
+	if name := ReadName(in); in.Err() == nil && (!found || name != r.Name()) {
 		return nil, ErrBase
 	}
 	return r, in.Err()
 }
 
-func readWhole(in *wire.Reader, n int) Roll {
-	if n > in.Len() {
+// readPieces returns the keys of so many pieces, and whether the bases have them.
+func readPieces(b []byte, pieces int, parts []Named, last Roll) (kept Roll, found bool) {
+	in, most := wire.BitReader{In: b}, 2*len(last)
+	for _, part := range parts {
+		most += len(part.Keys)
+	}
+	for range pieces {
+		from, ref, count := source(in.Take(sourceBits)), in.Take(refBits), in.Golomb(0)
+		var base Roll
+		if from != fromPart {
+			base = last.from(Key(ref << (64 - refBits)))
+		} else if at := slices.IndexFunc(parts, func(p Named) bool { return p.Name.ref() == ref }); at >= 0 {
+			base = parts[at].Keys
+		}
+		if count == 0 || count > uint64(len(base)) || len(kept) > most {
+			return nil, false
+		}
+		gaps := takeNumbers(&in, int(count))
+		for i, run := range takeNumbers(&in, int(count)) {
+			if left := uint64(len(base)); gaps[i] >= left || run >= left-gaps[i] {
+				return nil, false
+			}
+			base = base[gaps[i]:]
+			kept, base = appendAs(kept, base[:run+1], from), base[min(int(run)+2, len(base)):]
+		}
+	}
+	slices.Sort(kept)
+	return slices.Compact(kept), true
+}
+
+func readKeys(in *wire.Reader, n int) Roll {
+	if n == 0 {
+		return nil
+	}
+	r := Roll{Key(in.Uint64())}
+	if n == 1 {
+		return r
+	}
+	rest := wire.BitReader{In: in.Bytes(in.Len())}
+	if n > 4*len(rest.In) {
 		in.Fail("a roll is longer than its message")
 		return nil
 	}
-	r := make(Roll, n)
-	var last Key
-	for i := range r {
-		r[i] = last + Key(in.Uvarint())
-		if i > 0 && r[i] <= last {
+	r = slices.Grow(r, n-1)
+	for i, gap := range takeNumbers(&rest, n-1) {
+		if r = append(r, (r[i]>>1+Key(gap))<<1|Key(rest.Take(1))); r[i+1] <= r[i] {
 			in.Fail("a roll is out of order")
 			return nil
 		}
-		last = r[i]
+	}
+	if rest.Pos > 8*uint(len(rest.In)) {
+		in.Fail("a roll is cut short")
+		return nil
 	}
 	return r
 }

@@ -23,17 +23,49 @@ func changed(r *rand.Rand, from roll.Roll, keys []roll.Key, most int) roll.Roll 
 	return from
 }
 
+// form is a way to use a roll as a base.
+type form struct {
+	bases func(base roll.Roll) roll.Bases
+	read  func(in *wire.Reader, base roll.Roll) (roll.Roll, error)
+}
+
+// partsOf returns two parts that overlap, and have all of a roll.
+func partsOf(r roll.Roll) []roll.Named {
+	first, second := r[:len(r)*2/3], r[len(r)/2:]
+	return []roll.Named{{Name: first.Name(), Keys: first}, {Name: second.Name(), Keys: second}}
+}
+
+func halves(r roll.Roll) []roll.Roll { return []roll.Roll{r[:len(r)/2], r[len(r)/2:]} }
+
+var (
+	asLast = form{
+		func(base roll.Roll) roll.Bases { return roll.Bases{Last: []roll.Roll{base.Nodes()}} },
+		func(in *wire.Reader, base roll.Roll) (roll.Roll, error) { return roll.Read(in, nil, base.Nodes()) },
+	}
+	asParts = form{
+		func(base roll.Roll) roll.Bases { return roll.Bases{Parts: partsOf(base)} },
+		func(in *wire.Reader, base roll.Roll) (roll.Roll, error) { return roll.Read(in, partsOf(base), nil) },
+	}
+	asBoth = form{
+		func(base roll.Roll) roll.Bases { return roll.Bases{Parts: partsOf(base[:len(base)/4]), Last: halves(base.Nodes())} },
+		func(in *wire.Reader, base roll.Roll) (roll.Roll, error) {
+			return roll.Read(in, partsOf(base[:len(base)/4]), base.Nodes())
+		},
+	}
+	forms = []form{asLast, asParts, asBoth}
+)
+
 func TestARollIsReadAsWrittenOrRefusedWhateverTheReadersBase(t *testing.T) {
 	refused := 0
-	for seed := range uint64(5000) {
-		r := rand.New(rand.NewPCG(seed, 7))
+	for seed := range uint64(15_000) {
+		f, r := forms[seed%3], rand.New(rand.NewPCG(seed, 7))
 		keys := universe(r, 1<<r.IntN(8))
 		base := someOf(r, keys)
 		sent := changed(r, base[r.IntN(len(base)/2+1):len(base)-r.IntN(len(base)/2+1)], keys, 1<<r.IntN(5))
-		encoded := append(sent.Append(nil, base), 42)
+		encoded := append(sent.Append(nil, f.bases(base)), 42)
 		for i, theirs := range []roll.Roll{base, nil, changed(r, base, keys, 3), someOf(r, keys)} {
 			was, in := slices.Clone(theirs), wire.NewReader(encoded)
-			got, err := roll.Read(in, theirs)
+			got, err := f.read(in, theirs)
 			switch {
 			case i > 0 && errors.Is(err, roll.ErrBase) && got == nil:
 				refused++
@@ -45,17 +77,45 @@ func TestARollIsReadAsWrittenOrRefusedWhateverTheReadersBase(t *testing.T) {
 			}
 		}
 	}
-	if refused < 1000 {
+	if refused < 3000 {
 		t.Errorf("only %d wrong bases were refused", refused)
 	}
 }
 
 func TestAFewChangesTakeAFewBytes(t *testing.T) {
 	r := rand.New(rand.NewPCG(1, 8))
-	base := roll.Of(universe(r, 5000)...)
+	base := roll.Of(universe(r, 5000)...).Nodes()
 	sent := base[100:4000].Minus(roll.Of(base[200], base[3000])).Plus(roll.Of(base[500] + 2))
-	if size, whole := len(sent.Append(nil, base)), len(sent.Append(nil, nil)); size > 40 || whole > 9*len(sent) {
+	if size, whole := len(sent.Append(nil, asLast.bases(base))), len(sent.Append(nil, roll.Bases{})); size > 40 || whole > 9*len(sent) {
 		t.Errorf("%d keys take %d bytes whole, and %d as three changes", len(sent), whole, size)
+	}
+}
+
+// The least possible are 0.92, 0.31 and 49.2 bits.
+func TestBitsForEachNode(t *testing.T) {
+	r := rand.New(rand.NewPCG(1, 11))
+	var keys, stalled, restarted []roll.Key
+	for range 40_000 {
+		k := roll.Key(r.Uint64() &^ 1)
+		if keys = append(keys, k); r.IntN(3) > 0 {
+			stalled = append(stalled, k)
+		}
+		if draw := r.IntN(200); draw < 4 {
+			restarted = append(restarted, k|1)
+		} else if draw >= 9 {
+			restarted = append(restarted, k)
+		}
+	}
+	all := roll.Of(keys...)
+	for name, c := range map[string]struct {
+		sent, base roll.Roll
+		most       float64
+	}{"a third is absent": {roll.Of(stalled...), all, 1.2}, "a few are absent or idle": {roll.Of(restarted...), all, 0.5}, "no base": {all, nil, 51}} {
+		if bits := 8 * float64(len(c.sent.Append(nil, asLast.bases(c.base)))) / float64(len(all)); bits > c.most {
+			t.Errorf("%s: %.2f bits", name, bits)
+		} else {
+			t.Logf("%s: %.2f bits", name, bits)
+		}
 	}
 }
 
@@ -64,9 +124,9 @@ func TestARollThatIsCutShortIsRefused(t *testing.T) {
 	keys := universe(r, 40)
 	base := roll.Of(keys[:30]...)
 	for _, against := range []roll.Roll{nil, base} {
-		encoded := changed(r, base, keys, 6).Append(nil, against)
+		encoded := changed(r, base, keys, 6).Append(nil, asBoth.bases(against))
 		for size := range encoded {
-			if _, err := roll.Read(wire.NewReader(encoded[:size]), against); !errors.Is(err, wire.ErrMalformed) {
+			if _, err := asBoth.read(wire.NewReader(encoded[:size]), against); !errors.Is(err, wire.ErrMalformed) {
 				t.Errorf("%d of %d bytes: error %v", size, len(encoded), err)
 			}
 		}
@@ -79,14 +139,14 @@ func FuzzRead(f *testing.F) {
 	keys := universe(r, 40)
 	base := roll.Of(keys[:30]...)
 	for range 10 {
-		f.Add(changed(r, base, keys, 6).Append(nil, base))
-		f.Add(someOf(r, keys).Append(nil, nil))
+		f.Add(changed(r, base, keys, 6).Append(nil, asBoth.bases(base)))
+		f.Add(someOf(r, keys).Append(nil, roll.Bases{}))
 	}
 	f.Add([]byte{4, 5, 0})
 	f.Add([]byte{4, 5, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 1})
 	f.Fuzz(func(t *testing.T, b []byte) {
-		got, err := roll.Read(wire.NewReader(b), base)
-		if err == nil && (!slices.Equal(got, roll.Of(got...)) || len(got) > len(base)+len(b)) {
+		got, err := asBoth.read(wire.NewReader(b), base)
+		if err == nil && (!slices.Equal(got, roll.Of(got...)) || len(got) > 2*len(base)+4*len(b)) {
 			t.Errorf("read %x", got)
 		}
 	})

@@ -60,23 +60,23 @@ func (r Roll) Idle() (idle int) {
 
 // Split returns the nodes that are counted, and the others that sit out. Both have the keys of counted nodes.
 func (r Roll) Split() (counted, idle Roll) {
-	if r.Counted() == len(r) {
-		return r, nil
-	}
-	for _, k := range r {
-		if k&idleBit == 0 {
-			counted = append(counted, k)
-		} else {
-			idle = append(idle, k&^idleBit)
-		}
-	}
-	return counted, idle.Minus(counted)
+	counted = r.having(0)
+	return counted, r.SittingOut().Minus(counted)
 }
 
 // SittingOut returns the nodes of which a process sits out, even if another is counted. They have the keys of counted nodes.
-func (r Roll) SittingOut() (nodes Roll) {
+func (r Roll) SittingOut() Roll { return r.having(idleBit) }
+
+// Nodes returns all its nodes, with the keys of counted ones.
+func (r Roll) Nodes() Roll { return r.having(0).Plus(r.SittingOut()) }
+
+// having returns the nodes whose keys have a given idle bit, with the keys of counted ones.
+func (r Roll) having(bit Key) (nodes Roll) {
+	if bit == 0 && r.Counted() == len(r) {
+		return r
+	}
 	for _, k := range r {
-		if k&idleBit != 0 {
+		if k&idleBit == bit {
 			nodes = append(nodes, k&^idleBit)
 		}
 	}
@@ -172,6 +172,25 @@ func (r Roll) Within(cluster ident.Prefix) Roll {
 	first, depth := Key(cluster.First().Node), cluster.Depth()
 	r = r.from(first)
 	return r[:sort.Search(len(r), func(i int) bool { return bits.LeadingZeros64(uint64(r[i]^first)) < depth })]
+}
+
+// Around returns the keys that share their first so many bits with any of some others. Clusters that are next to each other make one stretch.
+func (r Roll) Around(others Roll, depth int) (stretches []Roll) {
+	width := Key(1) << (64 - depth)
+	for len(others) > 0 {
+		end := others[0] &^ (width - 1)
+		stretch := r.from(end)
+		for len(others) > 0 && others[0]&^(width-1) == end {
+			if end += width; end == 0 {
+				r, others = nil, nil
+			}
+			r, others = r.from(end), others.from(end)
+		}
+		if len(stretch) > len(r) {
+			stretches = append(stretches, slices.Clip(stretch[:len(stretch)-len(r)]))
+		}
+	}
+	return stretches
 }
 
 // Name is a hash of a roll, in NameSize bytes. That of the empty roll is zero.

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"math/bits"
 	"slices"
+
+	"peerstat/internal/base/wire"
 )
 
 // MaxEntries is the most thresholds that Decode accepts.
@@ -78,19 +80,19 @@ func (c *cursor) advance(e entry, g grid) delta {
 func (s Sketch) Size() int { return encodedSize(s.entries) }
 
 func encodedSize(entries []entry) int {
-	size := golombBits(uint64(len(entries)), 0)
+	size := wire.GolombBits(uint64(len(entries)), 0)
 	if len(entries) == 0 {
 		return 1
 	}
 	g := gridOf(entries)
-	size += golombBits(g.n, 0) + golombBits(uint64(g.bits), 0)
+	size += wire.GolombBits(g.n, 0) + wire.GolombBits(uint64(g.bits), 0)
 	var c cursor
 	var span, rise, doubt adaptive
 	for _, e := range entries {
 		d := c.advance(e, g)
 		width := bits.Len64(d.step) - 1
-		size += golombBits(d.dropped, 0) + golombBits(uint64(width), span.order()) + width +
-			golombBits(d.rise, rise.order()) + golombBits(d.doubt, doubt.order())
+		size += wire.GolombBits(d.dropped, 0) + wire.GolombBits(uint64(width), span.order()) + width +
+			wire.GolombBits(d.rise, rise.order()) + wire.GolombBits(d.doubt, doubt.order())
 		span.saw(uint64(width))
 		rise.saw(d.rise)
 		doubt.saw(d.doubt)
@@ -100,29 +102,29 @@ func encodedSize(entries []entry) int {
 
 // Append appends the sketch as a bit stream that marks its own end.
 func (s Sketch) Append(b []byte) []byte {
-	w := bitWriter{out: b}
-	w.golomb(uint64(len(s.entries)), 0)
+	w := wire.BitWriter{Out: b}
+	w.Golomb(uint64(len(s.entries)), 0)
 	if len(s.entries) == 0 {
-		return w.finish()
+		return w.Finish()
 	}
 	g := gridOf(s.entries)
-	w.golomb(g.n, 0)
-	w.golomb(uint64(g.bits), 0)
+	w.Golomb(g.n, 0)
+	w.Golomb(uint64(g.bits), 0)
 	var c cursor
 	var span, rise, doubt adaptive
 	for _, e := range s.entries {
 		d := c.advance(e, g)
 		width := uint(bits.Len64(d.step) - 1)
-		w.golomb(d.dropped, 0)
-		w.golomb(uint64(width), span.order())
-		w.put(d.step-1<<width, width)
-		w.golomb(d.rise, rise.order())
-		w.golomb(d.doubt, doubt.order())
+		w.Golomb(d.dropped, 0)
+		w.Golomb(uint64(width), span.order())
+		w.Put(d.step-1<<width, width)
+		w.Golomb(d.rise, rise.order())
+		w.Golomb(d.doubt, doubt.order())
 		span.saw(uint64(width))
 		rise.saw(d.rise)
 		doubt.saw(d.doubt)
 	}
-	return w.finish()
+	return w.Finish()
 }
 
 // Decode reads what Append wrote at the front of b and returns the bytes after it.
@@ -141,15 +143,15 @@ func Skim(b []byte) (length int, count uint64, rest []byte, err error) {
 }
 
 func decodeInto(entries []entry, b []byte) (s Sketch, rest []byte, err error) {
-	r := bitReader{in: b}
-	length := r.golomb(0)
-	if len(b) == 0 || length > uint64(min(MaxEntries, 2*len(b))) || r.pos > 64 {
+	r := wire.BitReader{In: b}
+	length := r.Golomb(0)
+	if len(b) == 0 || length > uint64(min(MaxEntries, 2*len(b))) || r.Pos > 64 {
 		return Sketch{}, nil, errEncoding
 	}
-	if r.pos == 1 {
+	if r.Pos == 1 {
 		return Sketch{}, b[1:], nil
 	}
-	n, unit := r.golomb(0), r.golomb(0)
+	n, unit := r.Golomb(0), r.Golomb(0)
 	if n > MaxCount || unit > 62 {
 		return Sketch{}, nil, errEncoding
 	}
@@ -158,23 +160,23 @@ func decodeInto(entries []entry, b []byte) (s Sketch, rest []byte, err error) {
 	var c cursor
 	var span, rise, doubt adaptive
 	for i := range entries {
-		c.dropped += int(unzigzag(r.golomb(0)))
-		width := r.golomb(span.order())
+		c.dropped += int(unzigzag(r.Golomb(0)))
+		width := r.Golomb(span.order())
 		span.saw(width)
 		if uint64(c.dropped)|width > 63 {
 			return Sketch{}, nil, errEncoding
 		}
-		c.key = (c.key>>uint(c.dropped) + 1<<width + r.take(uint(width))) << uint(c.dropped)
-		v := r.golomb(rise.order())
+		c.key = (c.key>>uint(c.dropped) + 1<<width + r.Take(uint(width))) << uint(c.dropped)
+		v := r.Golomb(rise.order())
 		rise.saw(v)
 		c.l += v
-		v = r.golomb(doubt.order())
+		v = r.Golomb(doubt.order())
 		doubt.saw(v)
 		c.doubt += unzigzag(v)
 		// Sums that wrap around give entries that check refuses, or valid ones.
 		entries[i] = entry{c.key, g.rank(c.l + uint64(c.doubt)), g.rank(c.l)}
 	}
-	end := int((r.pos + 7) / 8)
+	end := int((r.Pos + 7) / 8)
 	if end > len(b) || count(entries) != n {
 		return Sketch{}, nil, errEncoding
 	}
