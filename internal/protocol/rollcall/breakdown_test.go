@@ -27,7 +27,7 @@ func TestARegionThatCameInTwoPartsIsLeftToTheirSource(t *testing.T) {
 		parts = append(parts, offered{"gru", &part{roll: roll.Of(roll.KeyOf(id, true)), encoded: own.Append(nil)}})
 	}
 	f.garbled = true // the two have no bits of their own
-	_ = root.hear(link.KindOffer, appendOffer(headerOf(1, 0, rank{}), parts, nil))
+	_ = root.hear(link.KindOffer, appendOffer(headerOf(1, 0, rank{}), parts, wholeRolls))
 	f.until(closeOf(secondEpoch) + 2*time.Second)
 	theirs := slices.DeleteFunc(last.Sources, func(p link.Peer) bool { return p != outsider.Peer })
 	if len(theirs) != 2 {

@@ -119,8 +119,12 @@ func (a report) or(b report, isOwn bool) report {
 	return a
 }
 
+func findReport(list []report, block ident.Prefix) (int, bool) {
+	return slices.BinarySearchFunc(list, block, func(o report, p ident.Prefix) int { return o.block.Compare(p) })
+}
+
 func withReport(list []report, more report, isOwn bool) []report {
-	at, found := slices.BinarySearchFunc(list, more.block, func(o report, p ident.Prefix) int { return o.block.Compare(p) })
+	at, found := findReport(list, more.block)
 	if found {
 		list[at] = more.or(list[at], isOwn)
 	} else if len(list) < maxBlocks {

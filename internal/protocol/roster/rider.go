@@ -27,14 +27,33 @@ const (
 	maxRiding = 3000
 )
 
+// Told is the reports that a peer has been sent in an epoch, in order of block.
+type Told []report
+
+// add reports whether a report is new to the peer.
+func (t *Told) add(more report) bool {
+	at, found := findReport(*t, more.block)
+	if !found {
+		*t = slices.Insert(*t, at, more)
+		return true
+	}
+	isNew := (*t)[at] != more
+	(*t)[at] = more
+	return isNew
+}
+
 // AppendOffer appends the rider of an offer. The rolls are those of its parts.
-func (r *Roster) AppendOffer(b []byte, to ident.ID, epoch int64, rolls roll.Book) []byte {
+// A peer that has the same children, and is offered none of their parts, is not passed the reports of large regions.
+func (r *Roster) AppendOffer(b []byte, to ident.ID, epoch int64, rolls roll.Book, told *Told, sameChildren bool) []byte {
 	r.sight(epoch, rolls, false)
 	// In a small fleet the maker has a copy of its own, which is as good unless it has been away.
 	reports := r.reports(epoch, func(h *held) bool { return h == r.home || !r.isSmall || h.present < r.closeOf(epoch-1) })
 	if r.round(epoch).hasMajority {
 		reports = slices.DeleteFunc(reports, func(o report) bool { return rolls.Of(o.block.First().Region) == nil })
 	}
+	reports = slices.DeleteFunc(reports, func(o report) bool {
+		return sameChildren && o.block.Depth() > ident.RegionDepth && r.copyOf(o.block) == nil || !told.add(o)
+	})
 	entries := r.dueFor(to)
 	b = wire.AppendInt(b, hasFloorsDigest|hasReports|hasEntries*oneIf(entries != nil))
 	b = wire.AppendInt(binary.BigEndian.AppendUint32(b, r.digest), len(reports))

@@ -169,7 +169,7 @@ func FuzzMessages(f *testing.F) {
 	seed.run(time.Second)
 	block := entriesMessage(isLabelled, rigEpoch, seed.partOf(seed.home, asking, 0, rigEpoch, 1), part{prefix: seed.home.prefix, entries: seed.home.entries})
 	for _, body := range [][]byte{
-		block, seed.floorsMessage(wantsReply, nil), seed.AppendOffer(nil, seed.self, rigEpoch, nil), seed.AppendTrailer(nil, nil),
+		block, seed.floorsMessage(wantsReply, nil), seed.AppendOffer(nil, seed.self, rigEpoch, nil, new(Told), false), seed.AppendTrailer(nil, nil),
 		routed{seed.self, 2, seed.host.Link.Self(), link.KindRoster, block}.append(nil),
 		routed{seed.self, 2, seed.peer.host.Link.Self(), link.KindList, question{block: seed.home.prefix, epoch: rigEpoch}.append(nil)}.append(nil),
 	} {
