@@ -25,9 +25,10 @@ func (r *round) around(t *tie, region uint32, of, nodes roll.Roll) []roll.Roll {
 	if t.ID.Region == region {
 		nodes = nodes.Plus(roll.Roll{roll.KeyOf(t.ID, true)})
 	}
-	size, _ := r.h.Roster.Size(region)
-	return of.Around(nodes, roster.BlockDepth(size))
+	return of.Around(nodes, r.blockDepth(region))
 }
+
+func (r *round) blockDepth(region uint32) int { return roster.BlockDepth(r.h.Roster.Expected(region)) }
 
 // concerns returns the nodes of a pile that are in the total, and that a peer needs to know of.
 func (r *round) concerns(t *tie, p *pile, gives bool) roll.Roll {
@@ -36,7 +37,7 @@ func (r *round) concerns(t *tie, p *pile, gives bool) roll.Roll {
 	switch {
 	case r.link().Strained() && abroad && !asks && !t.familiar:
 		return p.in.Both(offered)
-	case t.isMate() && !t.untold && (t.familiar && t.restartedAt == 0 || asks), t.isParent() && asks && len(p.held) > 0:
+	case t.isMate() && (t.familiar && t.restartedAt == 0 || asks), t.isParent() && asks && len(p.held) > 0:
 		return p.in
 	case t.isParent() && gives:
 		return p.in.Both(offered.Plus(t.belief.holds.Of(p.region)))
@@ -57,11 +58,24 @@ func (r *round) concerns(t *tie, p *pile, gives bool) roll.Roll {
 	return slices.Concat(stretches...)
 }
 
-// tellAgain has a peer told who is in the total, though it has been. Of a large roll, a child doubts only what it has offered.
+// has notes nodes that the peer knows to be in the total, and unread rolls that it holds.
+func (b *belief) has(in roll.Book, unread []*blockRoll) {
+	for _, page := range in {
+		b.knows.Add(page.Region, page.Roll)
+	}
+	for _, block := range unread {
+		if b.unread == nil {
+			b.unread = map[*blockRoll]bool{}
+		}
+		b.unread[block] = true
+	}
+}
+
+// tellAgain has a peer told who is in the total, though it has been. Of large rolls, a peer below doubts only what it has offered.
 func (t *tie) tellAgain() {
 	var kept roll.Book
 	for _, page := range t.belief.knows {
-		if t.isChild() && len(page.Roll) > wholeRoll {
+		if t.down != none && nodesIn(t.belief.knows) > wholeRoll {
 			kept.Set(page.Region, page.Roll.Minus(t.offered.Of(page.Region)))
 		}
 	}
@@ -129,10 +143,7 @@ func (t *tie) doubtShared() {
 }
 
 // spokenOf returns a node of each block whose roll a peer is taken to have by the end of the round.
-func (r *round) spokenOf(t *tie) (nodes roll.Book) {
-	if t.untold {
-		return r.bag.known() // Its children have told it.
-	}
+func (t *tie) spokenOf() (nodes roll.Book) {
 	for _, page := range slices.Concat(t.belief.knows, t.belief.holds) {
 		nodes.Add(page.Region, page.Roll)
 	}

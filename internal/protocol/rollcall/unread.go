@@ -1,0 +1,81 @@
+package rollcall
+
+import (
+	"bytes"
+	"slices"
+
+	"peerstat/internal/base/ident"
+	"peerstat/internal/base/wire"
+	"peerstat/internal/figures/roll"
+)
+
+// A node that stands in for a carrier lacks the last epoch's rolls, and the keys of nodes that took another way would cost it fifty
+// times as much as their places there. But only the blocks below it need them. So in a large fleet it passes them on unread.
+
+// blockRoll is nodes of one block that are in the total, written against the last epoch's roll.
+type blockRoll struct {
+	block   ident.Prefix
+	encoded []byte
+}
+
+// packBlocks takes out of some nodes those that a peer could be told only key by key, and returns them by block.
+func (r *round) packBlocks(t *tie, region uint32, nodes roll.Roll) (packed roll.Roll, blocks []*blockRoll) {
+	if r.rank.present() <= wholeRoll || t.isParent() || r.tree.shape.WholeRolls || r.tree.mayBeNarrow() {
+		return nil, nil
+	}
+	base := r.base().Of(region)
+	nodes = nodes.Minus(t.offered.Of(region))
+	nodes = nodes[min(len(nodes), 1):] // One stays, and brings the name of its region's roll.
+	for len(nodes) > 0 {
+		block := ident.ID{Region: region, Node: uint64(nodes[0])}.Prefix(r.blockDepth(region))
+		keys, last := nodes.Within(block), base.Within(block)
+		nodes = nodes[len(keys):]
+		if len(keys) >= leastPacked && len(last) > 0 && !block.Has(t.ID) && len(t.spokeOf.Of(region).Within(block)) == 0 {
+			packed, blocks = append(packed, keys...), append(blocks, &blockRoll{block, keys.Append(nil, roll.Bases{Last: []roll.Roll{last}})})
+		}
+	}
+	return packed, blocks
+}
+
+// unreadFor returns those of a pile's unread rolls that concern a peer, and that it has not been given.
+func (r *round) unreadFor(t *tie, p *pile) []*blockRoll {
+	return slices.DeleteFunc(slices.Clone(p.unread), func(b *blockRoll) bool {
+		return t.isParent() || t.belief.unread[b] || !b.block.Has(t.ID) && len(t.offered.Of(p.region).Within(b.block)) == 0
+	})
+}
+
+// learnBlocks learns the nodes of the rolls that it can read, and keeps the other rolls.
+func (r *round) learnBlocks(from *tie, blocks []*blockRoll) {
+	var in roll.Book
+	for _, b := range blocks {
+		region := b.block.First().Region
+		nodes, err := roll.Read(wire.NewReader(b.encoded), nil, r.base().Of(region))
+		same := func(o *blockRoll) bool { return bytes.Equal(o.encoded, b.encoded) }
+		if p := r.bag.pile(region); err == nil {
+			in.Add(region, nodes)
+		} else if p != nil && !r.rank.lost && len(p.unread) < maxUnread && !slices.ContainsFunc(p.unread, same) {
+			b.encoded, p.unread = bytes.Clone(b.encoded), append(p.unread, b)
+			from.belief.has(nil, []*blockRoll{b})
+			r.learning++
+		}
+	}
+	if len(in) > 0 {
+		from.belief.has(in, nil)
+		r.learn(in)
+	}
+}
+
+func appendBlocks(b []byte, blocks []*blockRoll) []byte {
+	b = wire.AppendInt(b, len(blocks))
+	for _, o := range blocks {
+		b = wire.AppendBytes(o.block.Append(b), o.encoded)
+	}
+	return b
+}
+
+func readBlocks(in *wire.Reader) (blocks []*blockRoll) {
+	for range in.Int(in.Len()) {
+		blocks = append(blocks, &blockRoll{ident.ReadPrefix(in), in.Bytes(maxBlockRoll)})
+	}
+	return blocks
+}
