@@ -175,3 +175,49 @@ func TestABookAgreesWithAMap(t *testing.T) {
 		}
 	}
 }
+
+func TestAroundGivesTheClustersOfSomeKeysInTheFewestStretches(t *testing.T) {
+	for seed := range uint64(2000) {
+		r := rand.New(rand.NewPCG(seed, 12))
+		keys, depth := universe(r, 1<<r.IntN(8)), r.IntN(8)
+		all, some, clusters := someOf(r, keys), someOf(r, keys), map[roll.Key]bool{}
+		for _, k := range some {
+			clusters[k>>(64-depth)] = true
+		}
+		// first returns the first of the unbroken line of clusters that a key is in.
+		first := func(k roll.Key) roll.Key {
+			for k >>= 64 - depth; clusters[k-1]; {
+				k--
+			}
+			return k
+		}
+		stretches := all.Around(some, depth)
+		if want := where(all, func(k roll.Key) bool { return clusters[k>>(64-depth)] }); !slices.Equal(slices.Concat(stretches...), want) {
+			t.Fatalf("seed %d: got %x, want %x", seed, stretches, want)
+		}
+		for i, s := range stretches {
+			if first(s[0]) != first(s[len(s)-1]) || i > 0 && first(s[0]) == first(stretches[i-1][0]) {
+				t.Fatalf("seed %d: at depth %d around %x, the stretches are %x", seed, depth, some, stretches)
+			}
+		}
+	}
+}
+
+func TestAPoolHandsOutEachKeyOnce(t *testing.T) {
+	for seed := range uint64(1000) {
+		r := rand.New(rand.NewPCG(seed, 13))
+		keys := universe(r, 1<<r.IntN(8))
+		left := someOf(r, keys)
+		pool := left.Pool()
+		for range 10 {
+			asked := someOf(r, keys)
+			has := left.Holds(asked)
+			if has {
+				left = left.Minus(asked)
+			}
+			if pool.Take(asked) != has || !slices.Equal(pool.Left(), left) {
+				t.Fatalf("seed %d: after %x the pool has %x, want %x", seed, asked, pool.Left(), left)
+			}
+		}
+	}
+}
