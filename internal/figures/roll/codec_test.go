@@ -47,7 +47,9 @@ var (
 		func(in *wire.Reader, base roll.Roll) (roll.Roll, error) { return roll.Read(in, partsOf(base), nil) },
 	}
 	asBoth = form{
-		func(base roll.Roll) roll.Bases { return roll.Bases{Parts: partsOf(base[:len(base)/4]), Last: halves(base.Nodes())} },
+		func(base roll.Roll) roll.Bases {
+			return roll.Bases{Parts: partsOf(base[:len(base)/4]), Last: halves(base.Nodes())}
+		},
 		func(in *wire.Reader, base roll.Roll) (roll.Roll, error) {
 			return roll.Read(in, partsOf(base[:len(base)/4]), base.Nodes())
 		},

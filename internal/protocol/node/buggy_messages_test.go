@@ -91,7 +91,7 @@ func (b *buggy) header(epoch int64, lane, counted, idle, recounts int, digest ui
 	b.serial++
 	role := oneOf(b, 0, 1, 3, 4)
 	h := wire.AppendInt(append(binary.BigEndian.AppendUint16(nil, uint16(epoch)), byte(lane)), oneOf(b, 0, 0, 4, b.IntN(2048))<<3|role)
-	h = wire.AppendInt(wire.AppendInt(wire.AppendInt(h, b.or(b.serial+100, math.MaxInt32)), b.or(0, ident.LeafDepth<<4)), counted+idle)
+	h = wire.AppendInt(wire.AppendInt(wire.AppendInt(h, b.or(b.serial+100, math.MaxInt32)), b.or(0, 15)), counted+idle)
 	if counted+idle == 0 {
 		return h
 	}
@@ -109,7 +109,7 @@ func (b *buggy) book(m []byte) []byte {
 	pages := b.IntN(3)
 	m = wire.AppendInt(m, pages)
 	for range pages {
-		m = b.roll().Append(binary.BigEndian.AppendUint32(m, ident.RegionOf(b.region())), nil)
+		m = b.roll().Append(binary.BigEndian.AppendUint32(m, ident.RegionOf(b.region())), roll.Bases{})
 	}
 	return m
 }
@@ -121,7 +121,12 @@ func (b *buggy) news(h, whole []byte, onto uint64, revision []byte) frame {
 	} else {
 		m = wire.AppendBytes(binary.BigEndian.AppendUint64(append(m, 1), onto), revision)
 	}
-	return frame{byte(link.KindTotal), b.book(b.book(append(b.peer().Addr.Append(m), 0)))}
+	blocks := b.IntN(3)
+	m = wire.AppendInt(b.book(b.book(append(b.peer().Addr.Append(m), 0))), blocks)
+	for range blocks {
+		m = wire.AppendBytes(b.prefix().Append(m), b.roll().Append(nil, roll.Bases{})[b.IntN(2):])
+	}
+	return frame{byte(link.KindTotal), m}
 }
 
 func (b *buggy) message(epoch int64, held *total.Total) []frame {
@@ -178,7 +183,7 @@ func (b *buggy) message(epoch int64, held *total.Total) []frame {
 		s := b.summary(epoch, ident.Of(region, "x").Prefix(oneOf(b, ident.RegionDepth, 5, ident.LeafDepth)), keys.Counted())
 		s.Idle = len(keys) - s.Counted
 		b.log = append(b.log, fmt.Sprintf("offer %q %+v", region, s.Head))
-		return []frame{{byte(link.KindOffer), wire.AppendBytes(keys.Append(wire.AppendBytes(append(b.header(epoch, b.or(0, 127), 0, 0, 0, 0), 1), region), nil), s.Append(nil))}}
+		return []frame{{byte(link.KindOffer), wire.AppendBytes(keys.Append(wire.AppendBytes(append(b.header(epoch, b.or(0, 127), 0, 0, 0, 0), 1), region), roll.Bases{}), s.Append(nil))}}
 	}
 	kind, m := link.KindFloors, b.floors(epoch)
 	if b.IntN(2) == 0 {
