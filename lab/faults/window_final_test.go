@@ -83,6 +83,22 @@ func (w *writers) expectFinal(end, span time.Duration, lost int) {
 	}
 }
 
+// In a fleet of over 64, no other region knows when this one's nodes began.
+func TestARegionThatStartsJustAfterTheFleetOwesNothingFromBefore(t *testing.T) {
+	testtool.Long(t)
+	t.Parallel()
+	for _, late := range []int{1, 10} {
+		s := inRegions(t, ordinary, 40, 20, 9, 1)
+		for _, m := range span(len(s.Nodes)-late, len(s.Nodes)) {
+			s.Nodes[m].Spare = true
+			s.Add(scenario.Event{At: s.Calendar().Close(0) + 100*ms, Action: scenario.Start, Node: m})
+		}
+		w := &writers{startWith(t, s, sim.Options{Unfed: true, Unchecked: true}), map[int64]int{}}
+		w.until(w.midway(0))
+		w.expectFinal(w.writeFor(5*time.Minute)-2*time.Minute, 4*time.Minute, 0)
+	}
+}
+
 func TestANodesReturnHidesNoOthersDebt(t *testing.T) {
 	t.Parallel()
 	for name, goes := range map[string]func(w *writers){

@@ -25,6 +25,8 @@ const (
 	attendanceStream = "attendance"
 	// newsTakes is how many epochs late a node may learn that its neighbour has stopped or fallen silent.
 	newsTakes = 3
+	// A fleet that starts has its names within startsWithin.
+	startsWithin = 30 * time.Second
 )
 
 // attendance makes a node's rows cover, in every epoch, its own id and the vacant ids around it. A window is owed
@@ -36,6 +38,8 @@ type attendance struct {
 	// next is the epoch from which it may have been absent. sure is set once that does not rest on an unconfirmed clock.
 	next int64
 	sure bool
+	// born is the first epoch of a process that found no log, until it knows whether its name is new.
+	born int64
 	// vacant is the last that was covered. Nothing is from the epoch uncovered on, and from waiting on a neighbour is silent. Either may be zero.
 	vacant             ident.Ranges
 	uncovered, waiting int64
@@ -47,7 +51,7 @@ type attendance struct {
 
 func (a *attendance) begin(epoch int64) {
 	if a.next == 0 {
-		a.next = epoch
+		a.next, a.born = epoch, epoch
 	}
 }
 
@@ -87,8 +91,17 @@ func (b *Book) coverVacant(epoch int64) ident.Ranges {
 	a := &b.attendance
 	vacant, waits := b.host.Names.Vacant(epoch, nil)
 	uncovered, gained := earliest(a.uncovered, epoch), vacant.Minus(a.vacant)
+	// Nodes of other regions that cover their own first epochs only now cannot tell that this region had yet to start.
+	unborn := int64(0)
+	if a.born != 0 && b.hasJoinedOthers() {
+		unborn, uncovered = a.born, min(uncovered, a.born-int64(startsWithin/b.host.Epochs.Length)-1)
+	}
+	a.born = 0
 	lacking := func(epoch int64) ident.Ranges {
 		ids, _ := b.host.Names.Vacant(epoch, a.vacant)
+		if epoch < unborn {
+			ids = ids.Union(b.host.ID.Range())
+		}
 		if epoch < uncovered {
 			return ids.Intersect(gained)
 		}
@@ -106,6 +119,13 @@ func (b *Book) coverVacant(epoch int64) ident.Ranges {
 		a.waiting = waiting
 	}
 	return vacant
+}
+
+// hasJoinedOthers reports whether the node's name is new, and other nodes may have run before it.
+func (b *Book) hasJoinedOthers() bool {
+	earlier, sure := b.host.Names.Predecessor()
+	vacant, _ := b.host.Names.Vacant(b.attendance.born-1, nil)
+	return sure && earlier == 0 && !vacant.Union(b.host.ID.Range()).IsAll()
 }
 
 // lateEpochs is for how many epochs a window can be owed.
