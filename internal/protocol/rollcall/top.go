@@ -52,10 +52,14 @@ func (r *round) hintHeadlinePeers(headline *round) {
 // It may have passed none, since a contact that says goodbye is no candidate.
 func (r *round) askForBestRegion(headline *round) {
 	l := r.ladder
-	if r.polling.askedBest || len(l.parents)+len(l.mates) > 0 || len(l.passed) == 0 && !l.isTop() || !headline.hasMajority || headline.giver == nil {
+	if len(l.parents)+len(l.mates) > 0 || len(l.passed) == 0 && !l.isTop() || !headline.hasMajority || headline.giver == nil {
 		return
 	}
-	r.polling.askedBest = true
+	// The reply may be lost. Without goodbyes the region is more likely out of reach, and one try is enough.
+	if asked := r.polling.askedBestAt; asked != 0 && (!l.isTop() || !r.tree.isShaken() || r.now() < asked+r.wait(pollAfter, 2)) {
+		return
+	}
+	r.polling.askedBestAt = r.now()
 	best := r.h.Self.ID.Region
 	for _, region := range r.h.Roster.Sizes() {
 		if l.placeOf(region.ID).Compare(l.placeOf(best)) < 0 {
