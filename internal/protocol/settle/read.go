@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// A read gives up after readFor.
-	readFor = 8 * time.Second
+	// A read gives up after searchFor, or after readFor if a node has taken it on. On busy hosts a long reply may be nearly there.
+	searchFor, readFor = 8 * time.Second, 13 * time.Second
 	// A result is shared with those who ask the same within shareFor, as far as maxSharedBytes allow.
 	shareFor, maxSharedBytes = 2 * time.Second, 16 << 20
 	// maxReads bounds the different reads under way, and maxWaiters those who wait for one.

@@ -9,8 +9,9 @@ import (
 )
 
 const (
-	// A peer is slow if it has not taken a request within slowAfter and two round trips.
-	slowAfter = 300 * time.Millisecond
+	// A peer is slow if it has not taken a request within slowAfter and two round trips. To replace one that is
+	// fetched from has the rows sent twice, so it must also have missed so many tries that loss does not explain it.
+	slowAfter, fetchTries = 300 * time.Millisecond, 4
 	// A first keeper that has been found is asked without a search for hintLasts. At most maxHints are remembered.
 	hintLasts, maxHints = time.Minute, 2048
 )
@@ -48,6 +49,11 @@ func (s *Service) search(r *read, q Query, stage Level) {
 			w.shelf = Source(w.shelf).Shelf()
 		}
 	}
+	s.after(searchFor, func() {
+		if w.fetching == nil || w.fetching.slow {
+			s.finish(r, nil, ErrUnreached)
+		}
+	})
 	w.known = s.held(w.shelf).known()
 	if h, ok := s.reads.hints[w.shelf]; ok && stage < History {
 		if w.known = append(w.known, h.Peer); s.Now.Mono < h.foundAt+hintLasts && s.passed[h.Peer] == nil {
@@ -139,7 +145,7 @@ func (s *Service) ask(w *search, c *candidate, body []byte, patience time.Durati
 	watch = func() {
 		switch {
 		case w.waiters == nil || c.failed || t.Acked():
-		case t.Unpaid():
+		case t.Unpaid(), c.replied && t.Misses() <= fetchTries && !t.Overdue():
 			wait()
 		default:
 			c.slow = true
