@@ -61,6 +61,8 @@ func (e *Endpoint) mayBeQueued(t *Transfer) bool {
 // precedence is higher for the paced transfers that go first. A layer has a deadline, which a record of the past has not until its holder stops.
 func (e *Endpoint) precedence(t *Transfer) int {
 	switch {
+	case t.kind == KindHandOver && e.Strained():
+		return 4
 	case t.first, t.kind.Settles() && e.bequeaths(t):
 		return 3
 	case t.kind == KindRows:

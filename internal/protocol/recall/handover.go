@@ -87,7 +87,32 @@ func (sv *Service) handOver(r *record, done func()) {
 			release()
 		})
 		sv.After(0, b.next)
+		if r.rooted && r.tier == stripeFigures {
+			b.askHolders()
+		}
 	})
+}
+
+// askHolders ends the bequest of a root's layers if a holder has them. Holders fetch those by themselves, so as a rule one does.
+func (b *bequest) askHolders() {
+	for _, s := range b.record.sites {
+		w := b.service.walkTo(s, b.record)
+		w.stopped = func() bool { return b.taken }
+		w.done = func(holders []*candidate) {
+			if slices.ContainsFunc(holders, func(c *candidate) bool { return c.holds && !c.retiring }) {
+				b.take()
+				b.finish()
+			}
+		}
+		b.service.walk(w)
+	}
+}
+
+func (b *bequest) take() {
+	s := &b.service.succession
+	b.taken = true
+	s.held = slices.DeleteFunc(s.held, func(r *record) bool { return r == b.record })
+	s.unplaced = slices.DeleteFunc(s.unplaced, func(o *bequest) bool { return o == b })
 }
 
 // succession is the state of a stopping node's records.
@@ -158,9 +183,7 @@ func (b *bequest) offer(to link.Peer) {
 	c.done = func(re reply) {
 		b.open = slices.DeleteFunc(b.open, func(o *call) bool { return o == c })
 		if re.ok() {
-			b.taken = true
-			sv.succession.held = slices.DeleteFunc(sv.succession.held, func(r *record) bool { return r == b.record })
-			sv.succession.unplaced = slices.DeleteFunc(sv.succession.unplaced, func(o *bequest) bool { return o == b })
+			b.take()
 		}
 		if re.tried && b.failures < offersAgain {
 			b.willing, b.failures = append(b.willing, to), b.failures+1

@@ -200,9 +200,10 @@ func (s *Service) takers(sh *shelf, keepers []link.Peer, keeperWent bool) []link
 	hasty := strained && len(c.stayers) > 0 && sh.copied && slices.ContainsFunc(sh.rows, func(e entry) bool { return s.isOnlyCopy(&e) })
 	var peers []link.Peer
 	for _, t := range sh.ties {
-		if s.passed[t.Peer] != nil {
+		switch passed := s.passed[t.Peer] != nil; {
+		case passed && !t.checked: // One that has begun to stop since it took the shelf sees to that itself.
 			sh.refusals++
-		} else if t.tried || !hasty || stays(t.Peer) {
+		case !passed && (t.tried || !hasty || stays(t.Peer)):
 			peers = append(peers, t.Peer)
 		}
 	}

@@ -21,6 +21,8 @@ const (
 	rowsFor = 1200 * time.Millisecond
 	// queuedTries is how many exchanges each is given beyond that, where replies queue, up to longestTries.
 	queuedTries, longestTries = 4, 1500 * time.Millisecond
+	// No stage gets that time from busyStop on, or together they would triple a stop.
+	busyStop = 4500 * time.Millisecond
 	// hopeLasts is how long a stop goes on after a sign that its data may yet be taken.
 	hopeLasts = time.Second
 	// decidesWithin bounds the wait to hear of a replacement. On a starved host each pause begins that again.
@@ -219,7 +221,7 @@ func (m *Machine) giveUpAt() time.Duration {
 		case m.host.Records.HasLastCopy():
 			copied += lull - hopeLasts
 		case m.link.Strained(): // Spare copies would hold a deploy up.
-			copied = min(copied, x.handsOverUntil()+handOverFor)
+			copied = min(copied, x.extend(x.handsOverUntil(), handOverFor))
 		}
 		at = max(at, copied)
 	}
@@ -284,7 +286,7 @@ func (m *Machine) stepStop() (next time.Duration, finished bool) {
 	until := m.giveUpAt()
 	if !relieved {
 		// A root that goes just before its total is out leaves its children to start again, with no time to.
-		serves += m.queueing()
+		serves = x.extend(serves, m.queueing())
 		until = max(until, serves)
 	}
 	if m.now.Mono < x.began+rowsFor {
@@ -346,9 +348,14 @@ func (m *Machine) tellGoodbye(to link.Peer) {
 // queueing returns how much longer a stage of the stop may take where replies queue.
 func (m *Machine) queueing() time.Duration { return min(queuedTries*m.link.Stretch(), longestTries) }
 
+// extend returns the end of a stage on a busy host, as far as the stop has time left.
+func (x *exit) extend(end, by time.Duration) time.Duration {
+	return max(end, min(end+by, x.askedAt+busyStop))
+}
+
 // goodbyesEnd leaves time for a few tries. On busy hosts a peer that misses the goodbye waits seconds for this node, and may miss its epoch.
 // Those seconds run from when the node left the engine, so one that has lingered for long need not add them.
 func (m *Machine) goodbyesEnd() time.Duration {
 	x := &m.exit
-	return min(max(m.now.Mono+goodbyeFor/2, cmp.Or(x.silentAt, m.now.Mono)+m.queueing()+goodbyeFor), x.endsBy)
+	return min(max(m.now.Mono+goodbyeFor/2, x.extend(cmp.Or(x.silentAt, m.now.Mono), m.queueing())+goodbyeFor), x.endsBy)
 }
