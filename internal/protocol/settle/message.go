@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
+	"github.com/klauspost/compress/snappy"
 
 	"peerstat/internal/base/ident"
 	"peerstat/internal/base/wire"
@@ -18,6 +19,8 @@ const (
 	maxRows, maxOffers = 256, 512
 	// A check names up to maxScope sources, and otherwise covers all.
 	maxScope = 8
+	// A request of several rows is compressed if it has up to maxPacked bytes. Small rows are mostly the same heads and names.
+	maxPacked = 16 << 10
 )
 
 // The flags of a request.
@@ -28,6 +31,7 @@ const (
 	bare                    // it is only one row of the sender's own, with no shelf and no id
 	lastResort              // it is stopping, and knows no peer that has joined
 	spareCopy               // the sender sees to the row's other copies itself
+	packed                  // all that follows the flags is compressed
 )
 
 // request gives a keeper rows, offers it others, and may check that it has all the rest.
@@ -136,6 +140,7 @@ func readShelf(r *wire.Reader) Shelf {
 
 // append writes a request of a node's. The usual one, which has only the node's own minute, has a short form.
 func (q *request) append(b []byte, from ident.ID) []byte {
+	flagsAt := len(b)
 	if len(q.rows) == 1 && len(q.offers) == 0 && q.rows[0].Source == (Source{ID: from, Boot: q.rows[0].Boot}) {
 		b = appendDated(binary.BigEndian.AppendUint32(append(b, q.flags|bare), q.rows[0].Boot), q.rows[0])
 	} else {
@@ -149,11 +154,30 @@ func (q *request) append(b []byte, from ident.ID) []byte {
 		}
 		b = binary.BigEndian.AppendUint64(b, c.digest)
 	}
+	if rest := b[flagsAt+1:]; len(q.rows) > 1 && len(rest) <= maxPacked {
+		b[flagsAt] |= packed
+		b = wire.AppendBytes(b[:flagsAt+1], snappy.Encode(nil, rest))
+	}
 	return b
+}
+
+// unpack has a reader go on with what its next field decompresses to.
+func unpack(r *wire.Reader) {
+	block := r.Bytes(r.Len())
+	if n, err := snappy.DecodedLen(block); err == nil && n <= maxPacked {
+		if plain, err := snappy.Decode(nil, block); err == nil {
+			*r = *wire.NewReader(plain)
+			return
+		}
+	}
+	r.Fail("rows do not decompress")
 }
 
 func readRequest(r *wire.Reader, from ident.ID) *request {
 	q := &request{flags: r.Byte()}
+	if q.flags&packed != 0 {
+		unpack(r)
+	}
 	if q.flags&bare != 0 {
 		q.rows = []Row{readDated(r, Source{ID: from, Boot: r.Uint32()})}
 		q.shelf = q.rows[0].Shelf()
