@@ -13,6 +13,7 @@ import (
 	"peerstat/internal/figures/summary"
 	"peerstat/internal/figures/total"
 	"peerstat/internal/protocol/link"
+	"peerstat/internal/protocol/member"
 )
 
 // Two copies are made the same by an exchange. Each side cuts the block into buckets, and sends the entries of those whose digests differ.
@@ -22,6 +23,8 @@ const (
 	bucketSize, maxBucketBits = 16, 8
 	// compareAfter is how long a node waits for the rest of a roll before it takes its digest to differ from a peer's.
 	compareAfter = time.Second
+	// In a large region a cell may get its totals from another block, and so no digests. Each node compares every compareEpochs.
+	compareEpochs = 16
 	// newcomerTries is how many peers a new copy asks for the names from before it, since the first may be as new.
 	newcomerTries = 4
 )
@@ -174,7 +177,11 @@ func (r *Roster) stepExchanges() time.Duration {
 			return x.next
 		}
 	}
-	peers := r.pick(r.host.Contacts.In(r.home.prefix), 1)
+	among := r.host.Contacts.In(r.home.prefix)
+	if farther := among[len(among)*2/3:]; !r.home.isWhole() && member.Live(farther) > 0 {
+		among = farther
+	}
+	peers := r.pick(among, 1)
 	if r.isSmall && (len(peers) == 0 || x.tries%2 == 1) {
 		peers = append(r.pick(r.host.Contacts.Far(), 1), peers...)
 	}

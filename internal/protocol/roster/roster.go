@@ -300,6 +300,7 @@ func (r *Roster) Advance(closed int64, previous *total.Total) {
 func (r *Roster) settle(v *view) {
 	epoch := v.total.Epoch
 	r.settled = epoch
+	r.exchanges.owed = r.exchanges.owed || !r.home.isWhole() && (uint64(epoch)+r.self.Node)%compareEpochs == 0
 	for _, h := range r.blocks {
 		count := total.CountIn(v.census, r.of(h.region()).Name)
 		row := total.RowIn(v.rows, count.Name)
