@@ -253,3 +253,10 @@ func TestACopyAtHomeThatStillDisagreesKeepsItsSay(t *testing.T) {
 		}
 	}
 }
+
+func TestStateThatIsTooOldToCountMakesNoNodeAnOldMember(t *testing.T) {
+	g, _ := newPair()
+	if g.Restore(&Saved{}, nil, time.Second); len(g.home.entries) > 0 {
+		t.Errorf("it has %+v", g.home.entries)
+	}
+}

@@ -145,7 +145,7 @@ func (r *Roster) Restore(s *Saved, neighbours []ident.ID, savedAt time.Duration)
 		}
 	}
 	// An earlier release kept no names. But where its contacts are as many as it counted, they are the region.
-	if s.parts == nil {
+	if s.parts == nil && len(s.floors) > 0 {
 		if len(neighbours)+1 != r.of(r.self.Region).Expected {
 			neighbours = nil
 		}
