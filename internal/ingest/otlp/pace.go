@@ -30,6 +30,8 @@ type lane struct {
 	kept    time.Duration
 	// delay is how long after its own time growth has last counted, with the difference between the clocks.
 	delay time.Duration
+	// queuedUntil is the time up to which it only waits for another lane.
+	queuedUntil time.Duration
 	// owedLag is how far behind the agent's last absence has left it.
 	owedLag time.Duration
 	turnout turnout

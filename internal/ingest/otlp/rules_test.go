@@ -343,7 +343,7 @@ func (tr *trial) checkFigures(opens time.Duration) {
 }
 
 func TestFaultsGiveNoWrongFigureAndLoseNothingAcknowledged(t *testing.T) {
-	for _, seed := range seedsWith(523, 1002, 1010, 1072, 1197, 1204, 1311, 1766, 2027, 2703, 3278, 4405, 4437, 5703, 6179, 6327, 6736, 8805, 10149, 14558, 15174, 16856, 17264, 19458, 23690, 25018, 26569, 27563) {
+	for _, seed := range seedsWith(187, 335, 939, 1455, 1802, 523, 1002, 1010, 1072, 1197, 1204, 1311, 1766, 2027, 2703, 3278, 4405, 4437, 5703, 6179, 6327, 6736, 8805, 10149, 14558, 15174, 16856, 17264, 19458, 23690, 25018, 26569, 27563) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			rng := rand.New(rand.NewPCG(seed, 12))

@@ -53,13 +53,13 @@ const maxPeers = 32
 // left is how much of its time a lane has for the open epoch and later ones.
 func (e entry) left(l *lane) time.Duration {
 	if l.epoch == e.open.epoch {
-		return max(l.at, l.paid) - l.opened
+		return max(l.at-l.opened, l.taken(), l.kept)
 	}
 	return l.at - l.paid
 }
 
 // queueBehind takes a lane's next report. If that is its first, it waits for what is left of the lanes of its service that ended before it began.
-// It reports whether there are any.
+// It reports whether it still does.
 func (e *export) queueBehind(s *series, p piece) bool {
 	l, peers, left := s.lane, e.peers[s.serviceMetric()], time.Duration(0)
 	if !slices.Contains(peers, l) {
@@ -70,8 +70,10 @@ func (e *export) queueBehind(s *series, p piece) bool {
 			left = max(left, e.left(old))
 		}
 	}
-	l.opened, l.paid = l.opened-left, l.paid-left
-	return left > 0
+	if left > 0 {
+		l.opened, l.paid, l.queuedUntil = l.opened-left, l.paid-left, p.from
+	}
+	return l.opened < l.queuedUntil
 }
 
 // enlist makes the open epoch the one that a series is filling.
