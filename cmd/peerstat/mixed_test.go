@@ -282,7 +282,7 @@ func TestTheMinutesOfAnUpgradeTurnFinal(t *testing.T) {
 				q.Step = time.Minute
 				steps, _ := f.running[3].Load().History(t.Context(), q)
 				isOpen := func(a api.Answer) bool { return !a.Final }
-				return err == nil && a.Window.Owed == 0 && a.Status == api.Partial && len(steps) > 0 && !slices.ContainsFunc(steps, isOpen),
+				return err == nil && a.Final && a.Window.Owed == 0 && a.Status == api.Partial && len(steps) > 0 && !slices.ContainsFunc(steps, isOpen),
 					fmt.Sprintf("%+v, %v, and step %d of %d is not final", a.Window, err, slices.IndexFunc(steps, isOpen), len(steps))
 			})
 		})

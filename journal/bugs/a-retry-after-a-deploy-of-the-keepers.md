@@ -21,5 +21,6 @@ So a new name, a sound log and a clean stop cost no wait: `TestAnOrdinaryStartHo
 
 On real agents with busy cores, 66 retries still doubled after clean stops, since the 20 s ran out first. A read took only the heaviest keeper, which was often the new process itself, and busy hosts hold an open minute back.
 So the read now joins the rows of all whom it asks, and the wait is two minutes while they lack an epoch that is known to have counted the node. A wait that runs out gives no position: one from an older process had doubled 706 lines.
+That in turn lost 7 lines, when a process that had crashed earlier in the same minute passed for a later one. Marks now date it.
 
 The uptime in replies stays, since saved answers have come to use it.

@@ -236,6 +236,38 @@ func TestAFirstNamedWriteAfterTheFirstAnswerIsNotHeldUp(t *testing.T) {
 	})
 }
 
+func TestAStopsPositionIsFoundAmidCrashes(t *testing.T) {
+	each(t, map[string]time.Duration{"its takers are back at once": time.Second, "they stay away": 45 * time.Second}, func(t *testing.T, down time.Duration) {
+		const writer = 7
+		f := startWith(t, inRegions(t, scenario.Options{Epochs: 40}, 5, 4), sim.Options{Unfed: true})
+		takers, last := without(span(5, 9), writer), own.Feeder{ID: "f", Sequence: 3, Position: "last"}
+		f.until(f.Open(3).Truncate(time.Minute) + time.Minute)
+		f.retry(writer, own.Feeder{ID: "f", Sequence: 1, Position: "first"})
+		f.Kill(writer)
+		f.Start(writer, scenario.SameDisk)
+		f.retry(writer, own.Feeder{ID: "f", Sequence: 2, Position: "second"})
+		f.until(f.Now() + f.Length + 3*time.Second)
+		f.retry(writer, last)
+		f.stop(writer)
+		for _, m := range takers {
+			f.Kill(m)
+		}
+		f.Start(writer, scenario.EmptyDisk)
+		for back, sure := f.Now()+down, false; !sure; f.until(f.Now() + 100*ms) {
+			for ; f.Now() >= back && len(takers) > 0; takers = takers[1:] {
+				f.Start(takers[0], scenario.SameDisk)
+			}
+			f.With(writer, func(n *node.Node, now clock.Time) {
+				var latest own.Feeder
+				n.ChecksLog(now)
+				if latest, sure = n.LatestOf("f"); sure && latest != last {
+					t.Errorf("the latest write is %+v", latest)
+				}
+			})
+		}
+	})
+}
+
 // writeNamed sends a named write of one hit.
 func (f *fleet) writeNamed(machine int, named own.Feeder) (taken node.Outcome) {
 	f.With(machine, func(n *node.Node, now clock.Time) {

@@ -7,6 +7,7 @@ import (
 
 	"peerstat/internal/base/clock"
 	"peerstat/internal/figures/summary"
+	"peerstat/internal/figures/total"
 	"peerstat/internal/protocol/own"
 	"peerstat/internal/protocol/recall"
 	"peerstat/internal/protocol/settle"
@@ -18,18 +19,22 @@ import (
 
 func (n *Node) startBook() {
 	n.book, n.settlement.untaken = cmp.Or(n.cfg.Book, own.New()), map[settle.Key]uint64{}
-	n.book.Start(own.Host{ID: n.self.ID, Name: n.cfg.Name, Boot: n.boot, Epochs: n.epochs, Now: &n.now, Offload: n.offload, Turns: &n.settlement.turns, Place: n.place, Names: n.members, Put: n.putOwn, Stopping: n.Stopping})
+	n.book.Start(own.Host{ID: n.self.ID, Name: n.cfg.Name, Boot: n.boot, Epochs: n.epochs, Now: &n.now, Offload: n.offload, Turns: &n.settlement.turns, Place: n.place, Names: n.members, Put: n.putOwn, Stopping: n.Stopping, LacksNodes: n.lacksNodes})
 }
 
-// noteUpgrade takes the answers that a release without rows has saved. Upgraded nodes have been expecting this one's rows since those first heard of them.
+func (n *Node) lacksNodes() bool {
+	t := n.latest().Total
+	return t != nil && slices.ContainsFunc(t.Regions(), func(r total.Region) bool { return r.Present() < r.Expected })
+}
+
+// noteUpgrade takes the answers that a release without rows has saved. If even the oldest hears upgraded nodes, those have expected rows for longer.
 func (n *Node) noteUpgrade(saved []recall.Entry) {
-	switch split := slices.IndexFunc(saved, func(e recall.Entry) bool { return e.HearsStrangers() }); {
-	case split == 0:
+	switch {
+	case len(saved) == 0:
+	case saved[0].HearsStrangers():
 		n.book.Unlogged(n.epochs.At(n.now.Wall - MaxLateness))
-	case split > 0:
-		n.book.Unlogged(saved[split].Epoch)
-	case len(saved) > 0:
-		n.book.Unlogged(saved[len(saved)-1].Epoch)
+	default:
+		n.book.Unlogged(saved[0].Epoch)
 	}
 }
 

@@ -22,7 +22,7 @@ import (
 const (
 	// Keepers are asked for the rows from retryFor before the log's end on, or with no log for those of the last lookBack.
 	retryFor, lookBack = 15 * time.Minute, 6 * time.Hour
-	// They are asked every askGap for settle.ReturnsIn, or for askFor while they lack an epoch. Busy hosts pass a minute on only after its end.
+	// They are asked every askGap for settle.ReturnsIn, or for askFor while they lack an epoch or a node is away. Busy hosts pass a minute on only after its end.
 	askGap, askFor = time.Second, 2 * time.Minute
 	// A crash can leave a log unsavedEpochs short, unless those had writes.
 	unsavedEpochs = 2
@@ -37,12 +37,14 @@ type check struct {
 	logEnd int64
 	// firstEpoch is this process's, and counted the last that is known to count another.
 	firstEpoch, counted int64
-	// stoppedIn is the epoch of the latest lastMark. ranUntil ends the latest minute of a process whose rows had none at the last read.
+	// stoppedIn is the epoch of the latest lastMark. ranUntil is the latest in which a process whose rows had none at the last read is known to have run.
 	stoppedIn, ranUntil int64
 	// markedIn is the epoch of the latest other mark.
 	markedIn int64
 	// began is the monotonic time of the process's first page, and askAt the earliest for another read.
 	began, askAt time.Duration
+	// absentAt is when some node was last known to be away, whose disk may have the rows.
+	absentAt time.Duration
 	// wanted is set once a feeder needs the result, asked once a read has ended, and answered once one has succeeded.
 	wanted, asking, asked, answered bool
 	// over is set once nothing more is to be learnt.
@@ -90,11 +92,13 @@ func (b *Book) predecessor() (counted int64, sure bool) {
 // rowsAreDue reports whether all that an earlier process has left with peers has had time to reach the keepers.
 func (b *Book) rowsAreDue() bool {
 	counted, sure := b.predecessor()
-	wait, c := askFor, &b.check
-	if sure && (c.markedIn >= counted || c.markedIn == 0 && c.ranUntil >= counted) {
-		wait = settle.ReturnsIn
+	c, now := &b.check, b.host.Now
+	ago := b.age()
+	if sure && counted > 0 {
+		ago = max(ago, now.Wall-b.host.Epochs.Close(counted+newsTakes))
 	}
-	return b.age() >= wait || sure && counted > 0 && b.host.Now.Wall >= b.host.Epochs.Close(counted+newsTakes)+wait
+	lacksNoEpoch := sure && (c.markedIn >= counted || c.markedIn == 0 && b.host.Epochs.MinuteOf(c.ranUntil) >= b.host.Epochs.MinuteOf(counted))
+	return ago >= askFor || lacksNoEpoch && min(ago, now.Mono-c.absentAt) >= settle.ReturnsIn
 }
 
 // Behind reports whether keepers have shown that the recovered memos are out of date.
@@ -110,6 +114,9 @@ func (b *Book) HandedOver() []byte { return b.check.handedOver }
 func (b *Book) Check(read func(settle.Query, func([]settle.Row, error))) time.Duration {
 	c := &b.check
 	if !c.asking && b.host.Now.Mono >= c.askAt && b.Checking() {
+		if b.host.LacksNodes() {
+			c.absentAt = b.host.Now.Mono
+		}
 		isLast := b.rowsAreDue()
 		c.asking = true
 		read(b.ownRows(), func(rows []settle.Row, err error) {
@@ -155,11 +162,13 @@ func (b *Book) learn(rows []settle.Row) {
 				stopped[r.Boot], c.stoppedIn = true, max(c.stoppedIn, m.Epoch)
 			} else {
 				marks, behind, c.markedIn = append(marks, m), behind || m.Epoch > c.logEnd, max(c.markedIn, m.Epoch)
+				ranUntil[r.Boot] = max(ranUntil[r.Boot], m.Epoch)
 			}
 		}
 		if _, last := figures.Span(); figures.CountsNodes() {
 			behind = behind || b.host.Epochs.MinuteOf(last) > b.host.Epochs.MinuteOf(c.logEnd+unsavedEpochs)
-			ranUntil[r.Boot] = max(ranUntil[r.Boot], last)
+			first, _ := b.host.Epochs.OfMinutes(b.host.Epochs.MinuteOf(last), 1) // A row that is read spans whole minutes.
+			ranUntil[r.Boot] = max(ranUntil[r.Boot], first)
 		}
 	}
 	c.ranUntil = 0

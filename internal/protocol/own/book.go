@@ -40,7 +40,9 @@ type Host struct {
 	Place func() body.Place
 	// Stopping reports whether the node has taken its last write.
 	Stopping func() bool
-	Names    Names
+	// LacksNodes reports whether the latest answer shows any node to be away.
+	LacksNodes func() bool
+	Names      Names
 	// Put hands a row to settlement.
 	Put func(settle.Row)
 }

@@ -71,9 +71,10 @@ func (h *host) start(isCopy bool) {
 	h.log, h.book, h.jobs, h.boot = log, book, nil, h.boot+1
 	book.Start(own.Host{
 		ID: ident.Of("r", "a"), Boot: h.boot, Epochs: epochs, Now: &h.now, Place: func() body.Place { return body.Place{Region: "r", Expected: 1, ExpectedHere: 1} },
-		Stopping: func() bool { return h.stopping },
-		Offload:  func(job, done func()) { h.jobs = append(h.jobs, job, done) },
-		Names:    alone{},
+		Stopping:   func() bool { return h.stopping },
+		Offload:    func(job, done func()) { h.jobs = append(h.jobs, job, done) },
+		Names:      alone{},
+		LacksNodes: func() bool { return false },
 		Put: func(r settle.Row) {
 			if !h.cut {
 				if r.Weight > h.kept[r.Key].Weight {

@@ -266,23 +266,25 @@ func (p *Reader) plan(ask WindowAsk, from, known, to int64, minutes map[int64]*b
 	for minute := known; minute < to; minute++ {
 		next := part{Span: p.spanOf(minute, minute+1), from: minute, to: minute + 1}
 		answers := p.answers(next.Span)
-		if next.settled = !p.outdo(answers, minutes[minute], ask.ByRegion); !next.settled && mayGrow(minutes[minute]) {
-			next.owed = p.owedBy(next.Span)
+		if counts, done := p.isDelivered(minutes[minute], next.Last); done { // Answers that count more are those of a release that made no rows.
+			next.settled = counts || len(answers) == 0
+		} else if next.settled = !p.outdo(answers, minutes[minute], ask.ByRegion); !next.settled {
+			next.owed, next.open = p.owedBy(next.Span), true
 		}
-		next.open = !next.settled || len(answers) > 0 && p.isNew(next.Last) && !p.isWhole(minute)
+		next.open = next.open || len(answers) > 0 && p.isNew(next.Last) && !p.isWhole(minute)
 		add(next)
 	}
 	add(part{Span: recall.Span{First: p.spanOf(to, to).First, Last: ask.Last}})
 	return parts
 }
 
-// mayGrow reports whether any node has yet to deliver to a minute's settled row, which may be nil.
-func mayGrow(settled *body.Body) bool {
-	if settled == nil {
-		return true
+// isDelivered reports whether every node has delivered to the settled row of the minute that ends with an epoch, and whether that counts any. The row may be nil.
+func (p *Reader) isDelivered(settled *body.Body, last int64) (counts, done bool) {
+	if settled == nil || p.isUnsettled(last) {
+		return false, false
 	}
-	c, _ := settled.Census()
-	return c.Owed > 0 || c.NodeEpochs == 0
+	c, unsettled := settled.Census()
+	return c.CountsNodes(), c.Owed+unsettled == 0 && c.Unheard == 0
 }
 
 // outdo reports whether a minute's live answers count more than its settled row, which may be nil. The row may have writes
