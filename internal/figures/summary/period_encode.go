@@ -211,6 +211,9 @@ func (w *Window) Append(b []byte) []byte {
 		head = wire.AppendInt(head, *n)
 	}
 	head = binary.AppendUvarint(binary.AppendUvarint(head, uint64(w.NodeEpochs)), uint64(w.Owed))
+	if w.Lead > 0 {
+		head = wire.AppendInt(head, w.Lead)
+	}
 	return appendSlices(wire.AppendBytes(b, head), blankSlice(w.First, w.Last()), func(i int) *Summary { return w.slices[i] }, func(b []byte, _ int, m *Metric) []byte {
 		share := w.lowest[m.Key]
 		return binary.AppendVarint(binary.AppendVarint(b, int64(share.Whole-m.whole)), int64(w.MostExpected-share.Expected))
@@ -230,6 +233,9 @@ func DecodeWindow(b []byte, names ...string) (*Window, error) {
 		*n = head.Int(maxEpochs)
 	}
 	w.NodeEpochs, w.Owed = int64(head.Uvarint()), int64(head.Uvarint())
+	if head.Len() > 0 {
+		w.Lead = head.Int(w.Epochs)
+	}
 	if w.Epochs == 0 || max(w.Missing, w.Unheard, w.Partial) > w.Epochs || max(w.Counted, w.Expected, w.MostExpected, w.Feeding, w.Incomplete) > MaxNodes ||
 		max(uint64(w.NodeEpochs), uint64(w.Owed)) > uint64(w.Epochs)*MaxNodes || w.First > math.MaxInt64/2 || w.First < math.MinInt64/2 {
 		head.Fail("counts contradict each other")

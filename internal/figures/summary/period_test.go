@@ -284,3 +284,21 @@ func FuzzDecodePeriod(f *testing.F) {
 		}
 	})
 }
+
+func TestAWindowGivesUpOnlyEpochsThatNeitherViewCounts(t *testing.T) {
+	in := func(e int64) *summary.Period { return summary.Counted(nodeAt(t, 0, epoch+e, nil, mainJob(1, 7)), four) }
+	early, late := in(2), addPeriods(t, in(4), in(5))
+	for _, w := range []*summary.Window{settle(t, epoch, epoch+5, early, late), settle(t, epoch, epoch+5, late, early)} {
+		w, err := summary.DecodeWindow(w.Append(nil))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if _, ok := w.WithoutLead(3); ok {
+			t.Error("it gave up an epoch that counts a node")
+		}
+		rest, ok := w.WithoutLead(2)
+		if whole := join(t, epoch, epoch+5, settle(t, epoch, epoch+1, addPeriods(t, in(0), in(1)), nil), rest); !ok || whole.Missing != w.Missing-2 {
+			t.Errorf("%v, %+v", ok, whole.Census)
+		}
+	}
+}

@@ -28,6 +28,8 @@ type Census struct {
 	Restarts int
 	// Lapses is how many epochs are still owed in which a node had just aged out. It may have writes for any later epoch too.
 	Lapses int
+	// Lead is how many of the first epochs are known to count no node in any view.
+	Lead int
 	// Counted and Expected are those of the epoch that counts the fewest nodes, and Feeding is the lowest epoch's.
 	// MostExpected and Incomplete are the highest epoch's. Missing epochs are in none of these.
 	Counted, Expected, MostExpected, Feeding, Incomplete int
@@ -58,6 +60,7 @@ func (c Census) then(next Census) Census {
 	sum.Epochs, sum.Missing, sum.Unheard = c.Epochs+next.Epochs, c.Missing+next.Missing, c.Unheard+next.Unheard
 	sum.Partial, sum.Restarts, sum.Lapses = c.Partial+next.Partial, c.Restarts+next.Restarts, c.Lapses+next.Lapses
 	sum.NodeEpochs, sum.Owed = c.NodeEpochs+next.NodeEpochs, c.Owed+next.Owed
+	sum.Lead = c.Lead + next.Lead*oneIf(c.Lead == c.Epochs)
 	return sum
 }
 
@@ -78,7 +81,7 @@ func (c Census) worst(other Census) Census {
 // Blank returns the window of some epochs of which nothing is known.
 func Blank(first, last int64) *Window {
 	n := int(last - first + 1)
-	return &Window{Census: Census{First: first, Epochs: n, Missing: n, Unheard: n}}
+	return &Window{Census: Census{First: first, Epochs: n, Missing: n, Unheard: n, Lead: n}}
 }
 
 // Settled is a run of epochs as two views have it: the sum of the processes' own periods, and the sum of the live answers.
@@ -112,6 +115,8 @@ func Settle(first, last int64, own, live *Period) (Settled, error) {
 	}
 	w, other := &Window{Census: sides[0].census(first, expected, ownOwes), lowest: map[Key]Coverage{}}, sides[1].census(first, expected, liveOwes)
 	settled, counter := Settled{w, w.Owed, other.Owed}, sides[0]
+	w.Lead = min(w.Lead, other.Lead)
+	other.Lead = w.Lead
 	if cmp.Or(cmp.Compare(other.Owed, w.Owed), other.Unheard-w.Unheard) < 0 {
 		w.Census, counter = other, sides[1]
 	}
@@ -156,6 +161,7 @@ func Larger(a, b *Window) (*Window, error) {
 	if cmp.Or(cmp.Compare(b.NodeEpochs, a.NodeEpochs), cmp.Compare(a.Owed, b.Owed), a.Lapses-b.Lapses) > 0 {
 		w.Census = b.Census
 	}
+	w.Lead = min(a.Lead, b.Lead)
 	for i := range w.slices {
 		var from map[Key]int
 		w.slices[i], from = larger(a.slices[i], b.slices[i])
@@ -183,7 +189,7 @@ func (p *Period) census(first int64, expected []Expectation, owes func(epoch int
 	for i, e := range expected {
 		a, of := at(p, p.nodes, first+int64(i)), e.Nodes
 		c := Census{
-			Epochs: 1, Missing: oneIf(a.counted == 0), Unheard: oneIf(a.counted+a.idle == 0), Partial: oneIf(a.counted > 0 && !NearlyAll(a.counted, of)),
+			Epochs: 1, Missing: oneIf(a.counted == 0), Lead: oneIf(a.counted == 0), Unheard: oneIf(a.counted+a.idle == 0), Partial: oneIf(a.counted > 0 && !NearlyAll(a.counted, of)),
 			Restarts: oneIf(a.stopping+a.incomplete > 0), NodeEpochs: int64(a.counted), Owed: int64(owes(first+int64(i), e)),
 			Counted: a.counted, Expected: of, MostExpected: of, Feeding: a.feeding, Incomplete: a.incomplete,
 		}
@@ -368,6 +374,21 @@ func WindowOf(c Census, lowest map[Key]Coverage, summaries ...*Summary) *Window 
 		}
 	}
 	return w
+}
+
+// WithoutLead returns the window without its first n epochs, and false if one of those may count a node.
+func (w *Window) WithoutLead(n int) (*Window, bool) {
+	if n == 0 || n > min(w.Lead, w.Missing) {
+		return w, n == 0
+	}
+	rest := w.each(func(s *Summary) *Summary {
+		shorter := *s
+		shorter.Head = spanHead(w.First+int64(n), w.Last())
+		return &shorter
+	})
+	rest.First, rest.Epochs, rest.Missing, rest.Lead = w.First+int64(n), w.Epochs-n, w.Missing-n, w.Lead-n
+	rest.Unheard = min(rest.Unheard, rest.Missing)
+	return rest, true
 }
 
 // Select returns the window with only some of its metrics.

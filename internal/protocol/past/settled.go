@@ -81,7 +81,12 @@ type sheet struct {
 
 func (c piece) sheet(ask WindowAsk) (sheet, error) {
 	if c.settled {
-		return c.settledSheet(ask)
+		c.First -= int64(c.lead)
+		s, err := c.settledSheet(ask)
+		if err == nil && !s.dropLead(c.lead) { // Rows have come for those epochs since the survey.
+			err = recall.ErrBusy
+		}
+		return s, err
 	}
 	s := sheet{fleet: summary.Blank(c.First, c.Last), regions: map[uint32]*summary.Window{}, names: map[uint32]string{}, open: c.open}
 	if s.fleet.Owed = c.owed; c.live.Summaries == nil {
@@ -105,6 +110,16 @@ func (c piece) sheet(ask WindowAsk) (sheet, error) {
 		s.regions[id], s.names[id] = ask.coarsen(summary.WindowOf(census, nil, r.Figures.Summaries...)), r.Name
 	}
 	return s, nil
+}
+
+func (s *sheet) dropLead(epochs int) (ok bool) {
+	for id, w := range s.regions {
+		if s.regions[id], ok = w.WithoutLead(epochs); !ok {
+			return false
+		}
+	}
+	s.fleet, ok = s.fleet.WithoutLead(epochs)
+	return ok
 }
 
 // coarsen gives live figures the labels of the settled ones. Side by side, the two kinds of series might pass a limit and fold.

@@ -85,6 +85,8 @@ type part struct {
 	// settled is set for the minutes from from up to to, if they come from the settled view.
 	settled  bool
 	from, to int64
+	// lead is how many epochs of the first of them are left to the part before.
+	lead int
 	// owed is what the live answers of its whole minutes lack, and open whether they may yet settle to more.
 	owed int64
 	open bool
@@ -267,7 +269,14 @@ func (p *Reader) plan(ask WindowAsk, from, known, to int64, minutes map[int64]*b
 		next := part{Span: p.spanOf(minute, minute+1), from: minute, to: minute + 1}
 		answers := p.answers(next.Span)
 		if counts, done := p.isDelivered(minutes[minute], next.Last); done { // Answers that count more are those of a release that made no rows.
-			next.settled = counts || len(answers) == 0
+			if next.settled = counts || len(answers) == 0; counts && len(answers) > 0 {
+				c, _ := minutes[minute].Census()
+				lead := recall.Span{First: next.First, Last: next.First + int64(c.Lead) - 1}
+				if slices.ContainsFunc(answers, func(a Answer) bool { return a.Epoch <= lead.Last && a.Counted > 0 }) {
+					add(part{Span: lead})
+					next.First, next.lead = lead.Last+1, c.Lead
+				}
+			}
 		} else if next.settled = !p.outdo(answers, minutes[minute], ask.ByRegion); !next.settled {
 			next.owed, next.open = p.owedBy(next.Span), true
 		}
