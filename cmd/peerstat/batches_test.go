@@ -63,7 +63,12 @@ func TestBatchesOfExponentialHistogramsExhaustNothing(t *testing.T) {
 			}
 			eventually(t, "every reading is counted", func() bool {
 				time.Sleep(time.Second)
-				return get[api.Answer](p, "/v1/answer?window=1m").Histograms["latency"].Count == batches*batchPoints*filledBuckets*30
+				a := get[api.Answer](p, "/v1/answer?window=1m&settled=false")
+				count := a.Histograms["latency"].Count
+				if a.Late != nil { // A batch spans three epochs, so some of it comes after theirs.
+					count += a.Late.Histograms["latency"].Count
+				}
+				return count == batches*batchPoints*filledBuckets*30
 			})
 			peak := p.peakMB()
 			t.Logf("the peak is %.0f MB", peak)
