@@ -1,11 +1,13 @@
 // Package rowstore keeps settlement's rows on disk.
 //
 // Changes wait in memory, and one goroutine writes them a moment later, so a slow disk holds up nobody but a reader.
-// Rows are in bbolt files, one for each day and kind of row (files.go). Damage then costs one file at most, and
+// They go to a short journal first (journal.go). From there rows move to bbolt files,
+// one for each day and kind of row (files.go). Damage then costs one file at most, and
 // the room of a day that has expired goes back to the disk.
 package rowstore
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"iter"
@@ -32,6 +34,7 @@ var ErrBehind = fmt.Errorf("%d MiB of rows are waiting for the disk, so further 
 // Store is a settle.Store in a folder. It is safe for concurrent use.
 type Store struct {
 	files   *files
+	journal *journal
 	ceiling int64
 	report  func(error)
 	// found is what earlier processes left, until All has been called.
@@ -43,11 +46,11 @@ type Store struct {
 	// costs has each row's room on disk, by the hash of its key, and cost their sum.
 	costs map[uint64]uint32
 	cost  int64
-	// unwritten has the rows that the disk lacks. One of no weight is to be deleted.
-	unwritten map[settle.Key]*settle.Row
-	waiting   int
-	due       bool
-	closed    bool
+	// unwritten are the changes that the disk lacks, and journaled those that only the journal has.
+	unwritten, journaled changes
+	waiting              int
+	due                  bool
+	closed               bool
 }
 
 // Open reads the keys of the rows in a folder, which need not exist. The rows may take ceiling bytes there.
@@ -55,13 +58,22 @@ type Store struct {
 func Open(dir string, ceiling int64, report func(error)) *Store {
 	s := &Store{
 		files: newFiles(dir), ceiling: ceiling, report: report,
-		found: map[settle.Key]uint64{}, costs: map[uint64]uint32{}, unwritten: map[settle.Key]*settle.Row{},
+		found: map[settle.Key]uint64{}, costs: map[uint64]uint32{}, unwritten: changes{},
 	}
-	if err := s.files.scan(func(key settle.Key, weight uint64, size int) {
+	find := func(key settle.Key, weight uint64, size int) {
 		s.found[key] = weight
 		s.charge(key, costOf(size))
-	}); err != nil {
+	}
+	var unread error
+	s.journal, s.journaled, unread = openJournal(dir)
+	if err := errors.Join(unread, s.files.scan(find)); err != nil {
 		report(err)
+	}
+	for key, row := range s.journaled {
+		if find(key, row.Weight, len(row.Body)); row.Weight == 0 {
+			delete(s.found, key)
+			s.charge(key, 0)
+		}
 	}
 	return s
 }
@@ -126,14 +138,18 @@ func (s *Store) change(row *settle.Row, cost uint32) {
 func (s *Store) writeIn(wait time.Duration) {
 	if !s.due && !s.closed {
 		s.due = true
-		time.AfterFunc(wait, func() { _ = s.write(true) }) // It reports its failures.
+		time.AfterFunc(wait, func() {
+			s.writing.Lock()
+			defer s.writing.Unlock()
+			s.writeAgain(s.write(false))
+		})
 	}
 }
 
 // Get implements settle.Store.
 func (s *Store) Get(key settle.Key) (settle.Row, bool) {
 	s.mu.Lock()
-	row, held := s.unwritten[key], s.costs[hashOf(key)] != 0
+	row, held := cmp.Or(s.unwritten[key], s.journaled[key]), s.costs[hashOf(key)] != 0
 	s.mu.Unlock()
 	if !held {
 		return settle.Row{}, false
@@ -165,7 +181,7 @@ func (s *Store) Saved(key settle.Key) bool {
 
 // Save implements settle.Store.
 func (s *Store) Save(keys []settle.Key) bool {
-	err := s.Sync()
+	err := s.writeNow(false)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return err == nil && !s.closed && !slices.ContainsFunc(keys, func(key settle.Key) bool { return s.costs[hashOf(key)] == 0 })
@@ -181,12 +197,14 @@ func (s *Store) Excess() int64 {
 	return s.cost - s.ceiling
 }
 
-// Sync returns once all changes so far are on disk, or some have failed.
-func (s *Store) Sync() error { return s.write(false) }
+// Sync returns once all changes so far are in the files, or some have failed.
+func (s *Store) Sync() error { return s.writeNow(true) }
 
 // Close is Sync for the last time. Later changes stay in memory.
 func (s *Store) Close() error {
-	err := s.write(false)
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	err := s.write(true)
 	s.mu.Lock()
 	s.closed = true
 	s.mu.Unlock()
@@ -194,41 +212,73 @@ func (s *Store) Close() error {
 	return err
 }
 
-func (s *Store) write(timed bool) (failure error) {
+func (s *Store) writeNow(toFiles bool) error {
 	s.writing.Lock()
 	defer s.writing.Unlock()
-	byFile := map[string][]*settle.Row{}
-	s.mu.Lock()
-	for key, row := range s.unwritten {
-		if !s.closed {
-			byFile[nameOf(key)] = append(byFile[nameOf(key)], row)
-		}
-	}
-	s.mu.Unlock()
-	var written []*settle.Row
-	for name, rows := range byFile {
-		err := s.files.write(name, rows)
-		if failure = errors.Join(failure, err); err == nil {
-			written = append(written, rows...)
-		}
-	}
+	return s.write(toFiles)
+}
+
+// writeAgain follows a timed write with the next, if any changes are left.
+func (s *Store) writeAgain(failure error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, row := range written {
-		if s.unwritten[row.Key] == row {
-			s.waiting -= memoryOf(row)
-			delete(s.unwritten, row.Key)
-		}
-	}
-	s.report(failure)
-	s.due = s.due && !timed
-	switch {
+	switch s.due = false; {
 	case failure != nil:
 		s.writeIn(retryAfter)
 	case len(s.unwritten) > 0:
 		s.writeIn(writeAfter)
 	default:
-		s.unwritten = map[settle.Key]*settle.Row{} // A map never shrinks.
+		s.unwritten = changes{} // A map never shrinks.
 	}
+}
+
+// write saves the changes so far, in the journal if they fit and may. Its caller holds writing, and only it changes journaled.
+func (s *Store) write(toFiles bool) (failure error) {
+	s.mu.Lock()
+	saved, closed := maps.Clone(s.unwritten), s.closed
+	s.mu.Unlock()
+	if closed {
+		return nil
+	}
+	left, toFiles := s.journaled, toFiles || len(saved) > 0 && !s.journal.add(saved)
+	if toFiles {
+		left, failure = s.moveToFiles(saved)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.journaled = left; !toFiles {
+		maps.Copy(s.journaled, saved)
+	}
+	for key, row := range saved {
+		if s.unwritten[key] == row {
+			s.waiting -= memoryOf(row)
+			delete(s.unwritten, key)
+		}
+	}
+	s.report(failure)
 	return failure
+}
+
+// moveToFiles writes the journal's changes and some newer ones. It takes out of those any that fail, and returns what the journal still has.
+func (s *Store) moveToFiles(newer changes) (left changes, failure error) {
+	all, byFile, left := maps.Clone(s.journaled), map[string][]*settle.Row{}, changes{}
+	maps.Copy(all, newer)
+	for key, row := range all {
+		byFile[nameOf(key)] = append(byFile[nameOf(key)], row)
+	}
+	for name, rows := range byFile {
+		err := s.files.write(name, rows)
+		failure = errors.Join(failure, err)
+		for i := 0; err != nil && i < len(rows); i++ {
+			key := rows[i].Key
+			if delete(newer, key); s.journaled[key] != nil {
+				left[key] = s.journaled[key]
+			}
+		}
+	}
+	if err := s.journal.reset(left); err != nil {
+		clear(newer)
+		return s.journaled, errors.Join(failure, err)
+	}
+	return left, failure
 }

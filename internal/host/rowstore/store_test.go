@@ -101,6 +101,48 @@ func TestItAgreesWithAMapThroughRestarts(t *testing.T) {
 	}
 }
 
+func TestWhatIsSavedOutlastsCrashesAndTornJournals(t *testing.T) {
+	dir, r, want := t.TempDir(), rand.New(rand.NewPCG(2, 2)), map[settle.Key]settle.Row{}
+	s, _ := open(t, dir)
+	for i := range 600 {
+		row := rowOf(r.IntN(3), 58+r.IntN(4), 1+r.Uint64N(9), r.IntN(30_000))
+		if s.Put(row); i%4 == 0 {
+			s.Delete(row.Key)
+			delete(want, row.Key)
+		} else {
+			want[row.Key] = row
+		}
+		if i%5 == 4 && !s.Save(nil) {
+			t.Fatal("the changes are not saved")
+		}
+		if i%30 < 29 {
+			continue
+		}
+		dir = copyOf(t, dir)
+		journal, _ := os.ReadFile(filepath.Join(dir, journalName)) // It may just have moved to the files.
+		must(t, os.WriteFile(filepath.Join(dir, journalName), append(journal, changes{row.Key: &row}.frames()[:9]...), 0o600))
+		s, _ = open(t, dir)
+		if all := maps.Collect(s.All()); !maps.EqualFunc(all, want, func(weight uint64, row settle.Row) bool { return weight == row.Weight && has(s, row) }) {
+			t.Fatalf("a crash after step %d leaves other rows than were saved", i)
+		}
+	}
+}
+
+func TestAFileThatFailsKeepsItsRowsInTheJournalAndHoldsUpNoOther(t *testing.T) {
+	dir, blocked, other := t.TempDir(), rowOf(1, 1, 1, 10), rowOf(1, 61, 2, 10)
+	s, _ := open(t, dir)
+	s.Put(blocked)
+	s.Put(rowOf(1, 61, 1, 10))
+	s.Save(nil)
+	must(t, os.Mkdir(filepath.Join(dir, nameOf(blocked.Key)), 0o700))
+	if s.Put(other); s.Sync() == nil || !s.Saved(other.Key) {
+		t.Fatal("the failure is hidden, or has spread")
+	}
+	if next, _ := open(t, copyOf(t, dir)); !has(next, blocked) || !has(next, other) {
+		t.Error("a crash would have lost a row")
+	}
+}
+
 func TestChangesReachTheDiskByThemselves(t *testing.T) {
 	dir, written := t.TempDir(), make(chan error, 1)
 	s := Open(dir, 0, func(err error) {

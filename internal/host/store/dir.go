@@ -16,6 +16,8 @@ type Dir struct {
 	path string
 	// tail is the file that was last appended to, kept open.
 	tail atomic.Pointer[os.File]
+	// opened counts the files that Append has opened, and named those of them whose names are on disk.
+	opened, named atomic.Uint64
 }
 
 // NewDir returns the folder at a path.
@@ -52,6 +54,7 @@ func (d *Dir) Append(name string, data []byte) (err error) {
 			return err
 		}
 		d.tail.Store(file)
+		d.opened.Add(1)
 	}
 	_, err = file.Write(data)
 	return err
@@ -59,7 +62,15 @@ func (d *Dir) Append(name string, data []byte) (err error) {
 
 // Sync makes a file and its name durable.
 func (d *Dir) Sync(name string) error {
-	return errors.Join(SyncPath(filepath.Join(d.path, name)), SyncPath(d.path))
+	opened := d.opened.Load()
+	if err := SyncPath(filepath.Join(d.path, name)); err != nil || d.named.Load() == opened {
+		return err
+	}
+	err := SyncPath(d.path)
+	if err == nil {
+		d.named.Store(opened)
+	}
+	return err
 }
 
 // Replace replaces a file atomically and durably.

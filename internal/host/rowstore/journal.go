@@ -1,0 +1,87 @@
+package rowstore
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"io/fs"
+
+	"peerstat/internal/base/disk"
+	"peerstat/internal/base/wire"
+	"peerstat/internal/host/store"
+	"peerstat/internal/protocol/settle"
+)
+
+const (
+	journalName = "recent.log"
+	// maxJournal is the length at which its changes move to the files. Until then they are also in memory.
+	maxJournal = 256 << 10
+)
+
+// changes are the last rows put with some keys. One of no weight has been deleted.
+type changes map[settle.Key]*settle.Row
+
+// journal is a file of the changes that the other files lack, each a frame of key | weight | body.
+// An append writes one page with one sync, where a commit of bbolt's writes about eight with two.
+type journal struct {
+	path string
+	dir  *store.Dir
+	// length is maxJournal if the file may end in a torn frame, which nothing must follow.
+	length int
+}
+
+func openJournal(path string) (*journal, changes, error) {
+	j, found := &journal{path: path, dir: store.NewDir(path)}, changes{}
+	file, err := j.dir.Read(journalName)
+	if errors.Is(err, fs.ErrNotExist) {
+		return j, found, nil
+	}
+	j.length = maxJournal
+	for frame := range disk.Frames(file) {
+		r := wire.NewReader(frame)
+		if row := (&settle.Row{Key: settle.ReadKey(r), Weight: r.Uvarint(), Body: bytes.Clone(r.Rest())}); r.Err() == nil {
+			found[row.Key] = row
+		}
+	}
+	return j, found, err
+}
+
+func (c changes) frames() (b []byte) {
+	for key, row := range c {
+		b = disk.AppendFrame(b, binary.AppendUvarint(key.Append(nil), row.Weight), row.Body)
+	}
+	return b
+}
+
+// add reports whether some changes have found room, and are on disk.
+func (j *journal) add(c changes) bool {
+	length := j.length
+	for _, row := range c {
+		length += memoryOf(row)
+	}
+	if length > maxJournal {
+		return false
+	}
+	frames := c.frames()
+	if j.dir.Append(journalName, frames) != nil || j.dir.Sync(journalName) != nil {
+		j.length = maxJournal
+		return false
+	}
+	j.length += len(frames)
+	return true
+}
+
+// reset leaves only some changes. No other comes back after a power cut, to undo a later one in the files.
+func (j *journal) reset(c changes) (err error) {
+	frames := c.frames()
+	j.dir.Close()
+	if len(frames) > 0 {
+		err = j.dir.Replace(journalName, frames)
+	} else if j.length > 0 {
+		err = errors.Join(j.dir.Remove(journalName), store.SyncPath(j.path))
+	}
+	if j.length = len(frames); err != nil {
+		j.length = maxJournal
+	}
+	return err
+}
