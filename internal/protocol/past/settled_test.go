@@ -252,7 +252,7 @@ func TestMinutesAreNotFinalWhileANodeIsAwayThatIsNoLongerExpected(t *testing.T) 
 	}
 }
 
-var nonstop = flag.Bool("nonstop", false, "keep the fleet of TestDaysOfHistory running all day, which takes over an hour")
+var nonstop = flag.Bool("nonstop", false, "keep the fleet of TestDaysOfHistory running, but for one restart of all")
 
 // A node is away for three days with writes that no other has. Later every node is replaced.
 // To save time, the whole fleet crashes after a quarter of an hour on each day, and starts again on the next.
@@ -264,7 +264,8 @@ func TestDaysOfHistory(t *testing.T) {
 	f.routesIn = func(int64) int { return 2 }
 	first := 10 + (perDay-(f.Base()+10)%perDay)%perDay // of the first whole day
 	skipTo := func(day int64) {
-		running := slices.DeleteFunc(slices.Clone(f.all), func(m int) bool { return *nonstop || !f.Running(m) })
+		t.Log("day", day)
+		running := slices.DeleteFunc(slices.Clone(f.all), func(m int) bool { return *nonstop && day != days/2 || !f.Running(m) })
 		for _, m := range running {
 			f.Kill(m)
 		}

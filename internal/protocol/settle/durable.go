@@ -47,7 +47,7 @@ func (s *Service) save(keys []Key, done func(saved bool)) {
 }
 
 func (sh *shelf) countBeat() {
-	for i := range sh.rows {
+	for i := 0; sh.name.Level == Cluster && i < len(sh.rows); i++ { // Only a process's row must be proven.
 		sh.rows[i].unproven = max(sh.rows[i].unproven, 1) - 1
 	}
 }

@@ -85,7 +85,11 @@ func (s *Service) expire() {
 	s.expiry.age(s.Newest(), s.Now.Mono)
 	for _, sh := range s.shelves {
 		old := func(e *entry) bool { return s.expired(e.Key) && (!s.isOwn(e) || s.Now.Mono >= s.expiry.lateUntil) }
-		if !slices.ContainsFunc(sh.rows, func(e entry) bool { return old(&e) }) {
+		anyExpired := false
+		for run := range sh.runs {
+			anyExpired = anyExpired || s.expired(run[0].Key)
+		}
+		if !anyExpired {
 			continue
 		}
 		needed := map[Key]bool{}

@@ -3,6 +3,7 @@ package settle
 import (
 	"math"
 	"slices"
+	"sort"
 	"time"
 )
 
@@ -21,7 +22,7 @@ type shelf struct {
 	ties []*tie
 	// summed has the weights of the sums that have been tried, where the rows held do not show that.
 	summed map[Key]uint64
-	// summedTo is the cutoff up to which no sum is left to make. Any change resets it.
+	// summedTo is the cutoff up to which no sum is left to make. A new row sets it back to its start.
 	summedTo int64
 }
 
@@ -99,6 +100,17 @@ func (sh *shelf) search(key Key) (int, bool) {
 	return slices.BinarySearchFunc(sh.rows, key, func(e entry, key Key) int { return e.Compare(key) })
 }
 
+// runs yields the rows of each span that has any, oldest first.
+func (sh *shelf) runs(yield func([]entry) bool) {
+	for rows := sh.rows; len(rows) > 0; {
+		n := sort.Search(len(rows), func(i int) bool { return rows[i].Span > rows[0].Span })
+		if !yield(rows[:n]) {
+			return
+		}
+		rows = rows[n:]
+	}
+}
+
 // find returns a row's entry or nil. It is valid until the shelf next changes.
 func (sh *shelf) find(key Key) *entry {
 	if at, ok := sh.search(key); ok {
@@ -125,7 +137,7 @@ func (s *Service) keep(sh *shelf, row Row) *entry {
 		sh.rows = slices.Insert(sh.rows, at, entry{Key: row.Key})
 	}
 	e := &sh.rows[at]
-	e.weight, e.unsent, e.unsure, e.taken, sh.summedTo = row.Weight, 0, 0, false, 0
+	e.weight, e.unsent, e.unsure, e.taken, sh.summedTo = row.Weight, 0, 0, false, min(sh.summedTo, row.Start)
 	e.unproven, e.safe = unprovenBeats, false
 	e.owe(math.MaxUint8)
 	s.Store.Put(row)

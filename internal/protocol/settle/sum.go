@@ -40,11 +40,15 @@ func (s *Service) sums(sh *shelf) (sums []*sum) {
 	if sh.summedTo == cutoff {
 		return nil
 	}
+	isDue := func(p Period) bool { return sh.summedTo < p.End() && p.End() <= cutoff }
 	into := func(e *entry, add func(Key)) {
-		if key, ok := e.rolledInto(); ok && key.End() <= cutoff {
+		if e.Start+Day.Seconds() <= sh.summedTo {
+			return
+		}
+		if key, ok := e.rolledInto(); ok && isDue(key.Period) {
 			add(key)
 		}
-		if sh.first && sh.name.Level < History && e.Span < Day && e.End() <= cutoff {
+		if sh.first && sh.name.Level < History && e.Span < Day && isDue(e.Period) {
 			add(Key{Source(sh.name), e.Period})
 		}
 	}

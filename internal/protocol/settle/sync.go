@@ -106,12 +106,14 @@ func (s *Service) plan(sh *shelf, t *tie) *request {
 	if t.Peer == s.company.joining {
 		q.flags |= lastResort
 	}
-	for i := len(sh.rows) - 1; i >= 0; i-- {
-		e := &sh.rows[i]
-		if newest = max(newest, e.End()); e.End() <= c.to {
-			c.from = min(c.from, e.Start)
+	for run := range sh.runs {
+		if newest = max(newest, run[len(run)-1].End()); run[0].End() <= c.to {
+			c.from = min(c.from, run[0].Start)
 		}
-		switch {
+	}
+	for i := len(sh.rows) - 1; i >= 0; i-- {
+		switch e := &sh.rows[i]; {
+		case !blind && (e.unsent|e.unsure)&t.bit == 0:
 		case s.stopping && s.Link.Strained() && !s.mayBeLast(sh, e):
 		case blind && (e.safe || e.unsent&t.bit == 0) && (t.boot == 0 || (e.unsent|e.unsure)&t.bit != 0):
 			if len(spare) < maxRows/2 {
