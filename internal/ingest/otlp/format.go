@@ -7,7 +7,6 @@ import (
 
 	collectorpb "go.opentelemetry.io/proto/slim/otlp/collector/metrics/v1"
 	"google.golang.org/protobuf/encoding/protojson"
-	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 )
 
@@ -19,54 +18,17 @@ const (
 	jsonFormat     format = "application/json"
 )
 
-const maxPoints, maxBuckets = 25_000, 400_000
-
-var errManyPoints = tooLarge(fmt.Sprintf("the request has more than %d points or %d buckets", maxPoints, maxBuckets))
-
-func (f format) decode(body []byte) (*collectorpb.ExportMetricsServiceRequest, error) {
-	request := new(collectorpb.ExportMetricsServiceRequest)
-	unmarshal := unmarshalProtobuf
-	if f == jsonFormat {
-		// The hexadecimal ids of exemplars happen to be valid base64 too, and are not used.
-		body = bytes.TrimPrefix(body, []byte("\ufeff"))
-		unmarshal = protojson.UnmarshalOptions{DiscardUnknown: true, RecursionLimit: maxDepth}.Unmarshal
+// toProtobuf returns a request in the one encoding that the decoder reads.
+func (f format) toProtobuf(body []byte) ([]byte, error) {
+	if f == protobufFormat {
+		return body, nil
 	}
-	if err := unmarshal(body, request); err != nil {
-		return nil, fmt.Errorf("the body is not OTLP metrics in %s: %.200s", f, err)
+	// The hexadecimal ids of exemplars happen to be valid base64 too, and are not used.
+	request, options := new(collectorpb.ExportMetricsServiceRequest), protojson.UnmarshalOptions{DiscardUnknown: true, RecursionLimit: maxDepth}
+	if err := options.Unmarshal(bytes.TrimPrefix(body, []byte("\ufeff")), request); err != nil {
+		return nil, err
 	}
-	if points, buckets := measure(request); points > maxPoints || buckets > maxBuckets {
-		return nil, errManyPoints
-	}
-	return request, nil
-}
-
-// measure counts what takes further memory on its way to the node.
-func measure(request *collectorpb.ExportMetricsServiceRequest) (points, buckets int) {
-	for _, rm := range request.GetResourceMetrics() {
-		for _, sm := range rm.GetScopeMetrics() {
-			for _, m := range sm.GetMetrics() {
-				explicit, exponential := m.GetHistogram().GetDataPoints(), m.GetExponentialHistogram().GetDataPoints()
-				points += max(1, len(m.GetGauge().GetDataPoints())+len(m.GetSum().GetDataPoints())+len(explicit)+len(exponential))
-				for _, p := range explicit {
-					buckets += len(p.GetBucketCounts())
-				}
-				for _, p := range exponential {
-					buckets += filled(p.GetPositive().GetBucketCounts()) + filled(p.GetNegative().GetBucketCounts())
-				}
-			}
-		}
-	}
-	return points, buckets
-}
-
-// filled counts the buckets that are not empty. An exponential histogram's others take no memory.
-func filled(counts []uint64) (n int) {
-	for _, count := range counts {
-		if count > 0 {
-			n++
-		}
-	}
-	return n
+	return proto.Marshal(request)
 }
 
 func (f format) encode(response *collectorpb.ExportMetricsServiceResponse) []byte {
@@ -86,9 +48,4 @@ func (f format) encodeStatus(message string) []byte {
 	}
 	const messageField = 2
 	return appendField(nil, messageField, []byte(message))
-}
-
-// appendField adds a protobuf field that holds text or a message.
-func appendField(b []byte, field protowire.Number, value []byte) []byte {
-	return protowire.AppendBytes(protowire.AppendTag(b, field, protowire.BytesType), value)
 }

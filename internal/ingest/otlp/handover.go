@@ -5,8 +5,6 @@ package otlp
 import (
 	"encoding/binary"
 	"slices"
-
-	collectorpb "go.opentelemetry.io/proto/slim/otlp/collector/metrics/v1"
 )
 
 // maxHandedOver is how many requests that is. A sender repeats only those to which it has had no reply.
@@ -18,7 +16,7 @@ func (r *Receiver) noteRequest(hash uint64) {
 }
 
 // wasTakenBefore reports whether an earlier process has taken a request.
-func (r *Receiver) wasTakenBefore(request *collectorpb.ExportMetricsServiceRequest, hash uint64) (bool, error) {
+func (r *Receiver) wasTakenBefore(request []*resourceMetrics, hash uint64) (bool, error) {
 	if !r.hasDeltasFromBefore(request) {
 		return false, nil
 	}
@@ -34,14 +32,11 @@ func (r *Receiver) wasTakenBefore(request *collectorpb.ExportMetricsServiceReque
 	return false, nil
 }
 
-func (r *Receiver) hasDeltasFromBefore(request *collectorpb.ExportMetricsServiceRequest) bool {
-	for _, rm := range request.GetResourceMetrics() {
-		for _, sm := range rm.GetScopeMetrics() {
-			for _, m := range sm.GetMetrics() {
-				temporality := max(m.GetSum().GetAggregationTemporality(), m.GetHistogram().GetAggregationTemporality(), m.GetExponentialHistogram().GetAggregationTemporality())
-				if date := dateOf(m); temporality == delta && 0 < date && date < r.inherited.recovered {
-					return true
-				}
+func (r *Receiver) hasDeltasFromBefore(request []*resourceMetrics) bool {
+	for _, rm := range request {
+		for _, m := range rm.metrics {
+			if m.temporality == delta && 0 < m.date() && m.date() < r.inherited.recovered {
+				return true
 			}
 		}
 	}

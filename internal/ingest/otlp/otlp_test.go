@@ -139,9 +139,7 @@ func point(start, at int, rest string) string {
 }
 
 func asProtobuf(t testing.TB, text string) []byte {
-	decoded, err := jsonFormat.decode([]byte(text))
-	testtool.Must(t, err)
-	body, err := proto.Marshal(decoded)
+	body, err := jsonFormat.toProtobuf([]byte(text))
 	testtool.Must(t, err)
 	return body
 }

@@ -2,13 +2,7 @@ package otlp
 
 // This file estimates the memory that a request takes once it is decoded. A small body can decode into a great many objects.
 
-import (
-	"strings"
-
-	collectorpb "go.opentelemetry.io/proto/slim/otlp/collector/metrics/v1"
-	"google.golang.org/protobuf/encoding/protowire"
-	"google.golang.org/protobuf/reflect/protoreflect"
-)
+import "strings"
 
 const (
 	// These are in bytes. A point takes pointExtra more than other objects, which is claimed but does not count against maxDecoded.
@@ -18,17 +12,16 @@ const (
 	maxDepth   = 32
 )
 
-// estimate is of a request's bytes once decoded, and of its points but for those of summaries.
+// estimate is of a JSON request's bytes once decoded, and of its points but for those of summaries.
 type estimate struct{ size, points int }
 
 // decodedSize returns the bytes to claim, or an error if the request is too large.
 func (f format) decodedSize(body []byte) (size int, err error) {
-	var e estimate
-	if f == jsonFormat {
-		e.addJSON(body)
-	} else {
-		e.addMessage(body, new(collectorpb.ExportMetricsServiceRequest).ProtoReflect().Descriptor(), 1)
+	if f == protobufFormat {
+		return min(10*len(body), maxDecoded/2), nil
 	}
+	var e estimate
+	e.addJSON(body)
 	switch {
 	case e.size > maxDecoded:
 		return 0, tooLarge("the request has too many points and attributes")
@@ -72,38 +65,4 @@ func (e *estimate) addJSON(body []byte) {
 // holdsPoints reports whether a field of a kind of metric has points that count against maxPoints.
 func holdsPoints(kind, field string) bool {
 	return (field == "dataPoints" || field == "data_points") && !strings.EqualFold(kind, "summary")
-}
-
-// addMessage stops at the first fault, which decoding reports.
-func (e *estimate) addMessage(message []byte, kind protoreflect.MessageDescriptor, depth int) {
-	fields := kind.Fields()
-	e.size += objectSize
-	for len(message) > 0 && depth <= maxDepth && e.size <= maxDecoded {
-		number, wire, tag := protowire.ConsumeTag(message)
-		if tag < 0 {
-			break
-		}
-		length := protowire.ConsumeFieldValue(number, wire, message[tag:])
-		if length < 0 {
-			break
-		}
-		if wire == protowire.BytesType {
-			value, _ := protowire.ConsumeBytes(message[tag:])
-			switch field := fields.ByNumber(number); {
-			case field == nil:
-			case field.Kind() == protoreflect.MessageKind:
-				if holdsPoints(string(kind.Name()), string(field.Name())) {
-					e.points++
-				}
-				e.addMessage(value, field.Message(), depth+1)
-			case field.Kind() == protoreflect.Uint64Kind:
-				e.size += numberSize * len(value)
-			default:
-				e.size += len(value) + 2*numberSize
-			}
-		} else {
-			e.size += numberSize
-		}
-		message = message[tag+length:]
-	}
 }

@@ -4,10 +4,6 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-
-	"google.golang.org/protobuf/proto"
-
-	"peerstat/internal/testtool"
 )
 
 func TestACollectorsDefaultBatchFromManyResourcesIsNotTooLarge(t *testing.T) {
@@ -17,14 +13,11 @@ func TestACollectorsDefaultBatchFromManyResourcesIsNotTooLarge(t *testing.T) {
 		metrics := strings.Repeat(`{"name":"m","sum":{"aggregationTemporality":1,"dataPoints":[{"timeUnixNano":9,"asInt":1}]}},`, c.points)
 		resource := fmt.Sprintf(`{"resource":{"attributes":[%s]},"scopeMetrics":[{"metrics":[%s]}]},`, strings.TrimSuffix(attributes, ","), strings.TrimSuffix(metrics, ","))
 		text := []byte(`{"resourceMetrics":[` + strings.TrimSuffix(strings.Repeat(resource, batch/c.points), ",") + "]}")
-		request, err := jsonFormat.decode(text)
-		testtool.Must(t, err)
-		binary, err := proto.Marshal(request)
-		testtool.Must(t, err)
-		for f, body := range map[format][]byte{jsonFormat: text, protobufFormat: binary} {
-			if _, err := f.decodedSize(body); err != nil {
-				t.Errorf("%+v as %s: %v", c, f, err)
-			}
+		if _, err := jsonFormat.decodedSize(text); err != nil {
+			t.Errorf("%+v as JSON: %v", c, err)
+		}
+		if _, err := decoded(asProtobuf(t, string(text))); err != nil {
+			t.Errorf("%+v: %v", c, err)
 		}
 	}
 }

@@ -7,41 +7,8 @@ package otlp
 import (
 	"slices"
 
-	commonpb "go.opentelemetry.io/proto/slim/otlp/common/v1"
-
 	"peerstat/internal/ingest/growth"
 )
-
-// typesOf returns a hash of what the attributes' text does not show. It is the same in any order.
-func typesOf(attributes []*commonpb.KeyValue) (hash uint64) {
-	for _, a := range attributes {
-		hash += growth.Mix(growth.Hash(a.GetKey(), ""), typeOf(a.GetValue()))
-	}
-	return hash
-}
-
-func typeOf(value *commonpb.AnyValue) (hash uint64) {
-	switch v := value.GetValue().(type) {
-	case *commonpb.AnyValue_StringValue:
-		return 1
-	case *commonpb.AnyValue_BoolValue:
-		return 2
-	case *commonpb.AnyValue_IntValue:
-		return 3
-	case *commonpb.AnyValue_DoubleValue:
-		return 4
-	case *commonpb.AnyValue_BytesValue:
-		return 5
-	case *commonpb.AnyValue_KvlistValue:
-		return growth.Mix(6, typesOf(v.KvlistValue.GetValues()))
-	case *commonpb.AnyValue_ArrayValue:
-		hash = 7
-		for _, item := range v.ArrayValue.GetValues() {
-			hash = growth.Mix(hash, typeOf(item))
-		}
-	}
-	return hash
-}
 
 // tellApart gives a gauge's or a running total's point an ID of its own, if its process has another series that reads the same.
 func (e *export) tellApart(r reading) reading {

@@ -2,135 +2,158 @@ package otlp
 
 import (
 	"cmp"
-	"encoding/base64"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"math"
-	"strconv"
-
-	commonpb "go.opentelemetry.io/proto/slim/otlp/common/v1"
-	metricspb "go.opentelemetry.io/proto/slim/otlp/metrics/v1"
 
 	"peerstat/internal/figures/histogram"
 	"peerstat/internal/figures/summary"
 	"peerstat/internal/ingest/growth"
 )
 
-// labelOf writes an attribute as OpenTelemetry asks of systems that have only text: a string as itself, and the rest as JSON.
-func labelOf(a *commonpb.KeyValue) summary.Label {
-	label := summary.Label{Name: a.GetKey()}
-	switch v := a.GetValue().GetValue().(type) {
-	case nil:
-	case *commonpb.AnyValue_StringValue:
-		label.Value = v.StringValue
-	case *commonpb.AnyValue_IntValue:
-		label.Value = strconv.FormatInt(v.IntValue, 10)
-	default:
-		plain := plainValue(a.GetValue())
-		if text, ok := plain.(string); ok {
-			label.Value = text
-		} else {
-			encoded, _ := json.Marshal(plain) // plainValue returns nothing that JSON lacks
-			label.Value = string(encoded)
+// readValue gives a reading its point's value.
+func (e *export) readValue(to *growth.Point, m *metricData, p *dataPoint) (err error) {
+	if h := &e.histogram; m.Kind == summary.Histogram {
+		h.read(fields{rest: p.encoded, fault: new(error)}, m.form) // It has been read before.
+		to.Total, err = h.total(m.form, m.temporality == delta)
+		to.Scale = int8(h.scale)
+		return err
+	}
+	switch to.Value = p.value + 0; { // Adding 0 turns -0 into 0.
+	case !p.hasValue:
+		return errors.New("a point has neither asInt nor asDouble")
+	case m.Kind == summary.Gauge:
+		return nil
+	case m.temporality == delta && p.value < 0:
+		return errors.New("it fell, and counters only go up; send an up-down counter as cumulative")
+	}
+	return growth.CheckTotal(p.value)
+}
+
+// histogramPoint is a point of either kind of histogram. Its sum, min and max are NaN if it has none.
+type histogramPoint struct {
+	count, zeroCount             uint64
+	sum, min, max, zeroThreshold float64
+	scale                        int32
+	// bounds are the bits of floats.
+	bounds, counts     []uint64
+	positive, negative side
+}
+
+type side struct {
+	offset int32
+	counts []uint64
+}
+
+// read uses the memory of the last point again.
+func (h *histogramPoint) read(f fields, form uint64) {
+	*h = histogramPoint{
+		sum: math.NaN(), min: math.NaN(), max: math.NaN(), bounds: h.bounds[:0], counts: h.counts[:0],
+		positive: side{counts: h.positive.counts[:0]}, negative: side{counts: h.negative.counts[:0]},
+	}
+	for f.next() {
+		switch {
+		case f.tag == 4<<3|fixed64:
+			h.count = f.number
+		case f.tag == 5<<3|fixed64:
+			h.sum = f.float()
+		case form == explicitData:
+			h.readExplicit(&f)
+		default:
+			h.readExponential(&f)
 		}
 	}
-	return label
 }
 
-func plainValue(value *commonpb.AnyValue) any {
-	switch v := value.GetValue().(type) {
-	case *commonpb.AnyValue_StringValue:
-		return v.StringValue
-	case *commonpb.AnyValue_BoolValue:
-		return v.BoolValue
-	case *commonpb.AnyValue_IntValue:
-		return v.IntValue
-	case *commonpb.AnyValue_DoubleValue:
-		if math.IsNaN(v.DoubleValue) || math.IsInf(v.DoubleValue, 0) {
-			return fmt.Sprint(v.DoubleValue)
+func (h *histogramPoint) readExplicit(f *fields) {
+	switch {
+	case f.tag>>3 == 6:
+		h.counts = f.appendNumbers(h.counts, fixed64)
+	case f.tag>>3 == 7:
+		h.bounds = f.appendNumbers(h.bounds, fixed64)
+	case f.tag == 11<<3|fixed64:
+		h.min = f.float()
+	case f.tag == 12<<3|fixed64:
+		h.max = f.float()
+	}
+}
+
+func (h *histogramPoint) readExponential(f *fields) {
+	switch f.tag {
+	case 6<<3 | varint:
+		h.scale = f.signed()
+	case 7<<3 | fixed64:
+		h.zeroCount = f.number
+	case 8<<3 | nested:
+		h.positive.read(f.of(f.bytes))
+	case 9<<3 | nested:
+		h.negative.read(f.of(f.bytes))
+	case 12<<3 | fixed64:
+		h.min = f.float()
+	case 13<<3 | fixed64:
+		h.max = f.float()
+	case 14<<3 | fixed64:
+		h.zeroThreshold = f.float()
+	}
+}
+
+func (s *side) read(f fields) {
+	for f.next() {
+		if f.tag == 1<<3|varint {
+			s.offset = f.signed()
+		} else if f.tag>>3 == 2 {
+			s.counts = f.appendNumbers(s.counts, varint)
 		}
-		return v.DoubleValue
-	case *commonpb.AnyValue_BytesValue:
-		return base64.StdEncoding.EncodeToString(v.BytesValue)
-	case *commonpb.AnyValue_ArrayValue:
-		list := make([]any, len(v.ArrayValue.GetValues()))
-		for i, item := range v.ArrayValue.GetValues() {
-			list[i] = plainValue(item)
+	}
+}
+
+// size counts the buckets that take memory, which an exponential histogram's empty ones do not.
+func (h *histogramPoint) size() int { return len(h.counts) + h.positive.filled() + h.negative.filled() }
+
+func (s *side) filled() (n int) {
+	for _, count := range s.counts {
+		if count > 0 {
+			n++
 		}
-		return list
-	case *commonpb.AnyValue_KvlistValue:
-		object := map[string]any{}
-		for _, item := range v.KvlistValue.GetValues() {
-			object[item.GetKey()] = plainValue(item.GetValue())
-		}
-		return object
 	}
-	return nil
+	return n
 }
 
-func numberOf(p *metricspb.NumberDataPoint, _ bool) (growth.Total, error) {
-	if p.GetValue() == nil {
-		return growth.Total{}, errors.New("a point has neither asInt nor asDouble")
-	}
-	return growth.Total{Value: p.GetAsDouble() + float64(p.GetAsInt())}, nil
-}
-
-func countOf(p *metricspb.NumberDataPoint, isDelta bool) (growth.Total, error) {
-	total, err := numberOf(p, isDelta)
-	if isDelta && total.Value < 0 {
-		return total, errors.New("it fell, and counters only go up; send an up-down counter as cumulative")
-	}
-	return total, cmp.Or(err, growth.CheckTotal(total.Value))
-}
-
-func explicitOf(p *metricspb.HistogramDataPoint, isDelta bool) (growth.Total, error) {
-	counts := p.GetBucketCounts()
-	if len(counts)+len(p.GetExplicitBounds()) == 0 {
-		counts = []uint64{p.GetCount()} // A histogram may have only a count and a sum.
-	}
-	buckets, err := histogram.Explicit(p.GetExplicitBounds(), counts)
-	if isDelta {
-		buckets = buckets.Within(optional(p.Min), optional(p.Max))
-	}
-	return totalOf(buckets, p.GetCount(), p.Sum, err)
-}
-
-func exponentialOf(p *metricspb.ExponentialHistogramDataPoint, isDelta bool) (growth.Total, error) {
-	positive, negative := p.GetPositive(), p.GetNegative()
-	if n := len(positive.GetBucketCounts()) + len(negative.GetBucketCounts()); n > histogram.MaxBuckets {
-		return growth.Total{}, fmt.Errorf("a histogram has %d buckets, and the most is %d", n, histogram.MaxBuckets)
-	}
-	buckets, err := histogram.Exponential{
-		Scale: int(p.GetScale()), ZeroThreshold: p.GetZeroThreshold(), ZeroCount: p.GetZeroCount(),
-		Positive: bucketsOf(positive), Negative: bucketsOf(negative),
-	}.Histogram()
-	if isDelta {
-		buckets = buckets.Within(optional(p.Min), optional(p.Max))
-	}
-	return totalOf(buckets, p.GetCount(), p.Sum, err)
-}
-
-func bucketsOf(side *metricspb.ExponentialHistogramDataPoint_Buckets) []histogram.Bucket {
-	buckets := make([]histogram.Bucket, 0, filled(side.GetBucketCounts()))
-	for i, count := range side.GetBucketCounts() {
+func (s *side) buckets() []histogram.Bucket {
+	buckets := make([]histogram.Bucket, 0, s.filled())
+	for i, count := range s.counts {
 		if count > 0 { // OTLP numbers a bucket by its lower end, and package histogram by its upper.
-			buckets = append(buckets, histogram.Bucket{Index: int64(side.GetOffset()) + int64(i) + 1, Count: count})
+			buckets = append(buckets, histogram.Bucket{Index: int64(s.offset) + int64(i) + 1, Count: count})
 		}
 	}
 	return buckets
 }
 
-func totalOf(buckets histogram.Histogram, count uint64, sum *float64, err error) (growth.Total, error) {
-	if err == nil && count != buckets.Count() {
-		err = fmt.Errorf("a histogram's count is %d, but its buckets hold %d", count, buckets.Count())
+func (h *histogramPoint) buckets(form uint64) (histogram.Histogram, error) {
+	switch n := len(h.positive.counts) + len(h.negative.counts); {
+	case n > histogram.MaxBuckets:
+		return histogram.Histogram{}, fmt.Errorf("a histogram has %d buckets, and the most is %d", n, histogram.MaxBuckets)
+	case form == exponentialData:
+		return histogram.Exponential{
+			Scale: int(h.scale), ZeroThreshold: h.zeroThreshold, ZeroCount: h.zeroCount, Positive: h.positive.buckets(), Negative: h.negative.buckets(),
+		}.Histogram()
+	case len(h.counts)+len(h.bounds) == 0: // A histogram may have only a count and a sum.
+		return histogram.Explicit(nil, []uint64{h.count})
 	}
-	return growth.Total{Value: float64(count), Buckets: buckets, Sum: optional(sum)}, cmp.Or(err, growth.CheckTotal(float64(count)))
+	bounds := make([]float64, len(h.bounds))
+	for i, bits := range h.bounds {
+		bounds[i] = math.Float64frombits(bits)
+	}
+	return histogram.Explicit(bounds, h.counts)
 }
 
-func optional(v *float64) float64 {
-	if v == nil {
-		return math.NaN()
+func (h *histogramPoint) total(form uint64, isDelta bool) (growth.Total, error) {
+	buckets, err := h.buckets(form)
+	if isDelta {
+		buckets = buckets.Within(h.min, h.max)
 	}
-	return *v
+	if err == nil && h.count != buckets.Count() {
+		err = fmt.Errorf("a histogram's count is %d, but its buckets hold %d", h.count, buckets.Count())
+	}
+	return growth.Total{Value: float64(h.count), Buckets: buckets, Sum: h.sum}, cmp.Or(err, growth.CheckTotal(float64(h.count)))
 }
