@@ -33,12 +33,12 @@ func (v *visit) add(m *growth.Metric, s *series, grown growth.Total, span time.D
 		m.Flag()
 	}
 	if span > v.length+tolerance && grown.Value > 0 {
-		rest := excess{key: m.Key, labels: s.labels, span: span - v.length}
+		rest := excess{key: m.Key, labels: s.ref.Labels, span: span - v.length}
 		grown, rest.Total = v.splitter.Split(grown, float64(v.length)/float64(span))
 		v.carries[key] = rest
 		m.Flag()
 	}
-	m.Add(s.labels, grown)
+	m.Add(s.ref.Labels, grown)
 }
 
 // recordLate records growth that no epoch will have room for, as of a time.

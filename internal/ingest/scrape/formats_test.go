@@ -178,7 +178,7 @@ func FuzzPage(f *testing.F) {
 	r := rigOf(f, Config{Gauges: []string{"g"}, Counters: []string{"n,h_count"}, Histograms: []string{"h"}})
 	f.Fuzz(func(t *testing.T, body []byte) {
 		for _, media := range []string{protobuf, "application/openmetrics-text", "text/plain"} {
-			p := r.scraper.plan.newPage(r.scraper.cfg.Rules, nil, "")
+			p := r.scraper.plan.newPage(r.scraper.cfg.Rules, nil, newIdentities(""))
 			if p.read(bytes.NewReader(body), media, true) != nil {
 				continue
 			}

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	dto "github.com/prometheus/client_model/go"
+	"github.com/prometheus/common/expfmt"
+	"github.com/prometheus/common/model"
 
 	"peerstat/internal/figures/histogram"
 	"peerstat/internal/figures/summary"
@@ -31,9 +33,9 @@ const (
 type page struct {
 	*plan
 	rules relabel.Rules
-	// common are the target's labels, and instance is its name for gauges, if it needs one.
-	common   []summary.Label
-	instance string
+	identities
+	// common are the target's labels.
+	common []summary.Label
 
 	// found has an entry for each selector.
 	found []found
@@ -48,6 +50,10 @@ type page struct {
 
 	series, samples int
 	labels, kept    []summary.Label // reused from sample to sample
+	key, rest       []byte          // likewise
+	parser          expfmt.TextParser
+	// unwanted begins the last line of a metric that is not wanted, up to and with the byte after its name.
+	unwanted []byte
 }
 
 // birth names a _created series.
@@ -66,7 +72,8 @@ type found struct {
 type series struct {
 	// id is a hash of the labels, and birthID one of those besides le.
 	id, birthID uint64
-	labels      summary.Labels
+	ref         *summary.Ref
+	labelErr    error
 	growth.Total
 	layout growth.Layout
 	stamp  time.Duration
@@ -81,8 +88,7 @@ type classicBucket struct{ le, count float64 }
 
 // sample is one number on the page, or one histogram in protobuf.
 type sample struct {
-	name    string
-	labels  []*dto.LabelPair
+	*identity
 	value   float64
 	stamp   time.Duration
 	buckets *dto.Histogram
@@ -90,9 +96,9 @@ type sample struct {
 	partOfWhole bool
 }
 
-func (p *plan) newPage(rules relabel.Rules, common []summary.Label, instance string) *page {
+func (p *plan) newPage(rules relabel.Rules, common []summary.Label, known identities) *page {
 	return &page{
-		plan: p, rules: rules, common: common, instance: instance,
+		plan: p, rules: rules, common: common, identities: known, parser: expfmt.NewTextParser(model.UTF8Validation),
 		found: make([]found, len(p.selectors)), types: map[string]string{}, created: map[birth]time.Duration{},
 	}
 }
@@ -106,38 +112,26 @@ func seconds(v float64) time.Duration {
 }
 
 // stampOf returns a sample's own time, or zero if it has none. One that is out of range is long ago.
-func stampOf(m *dto.Metric) time.Duration {
-	if m.TimestampMs == nil {
+func stampOf(millis *int64) time.Duration {
+	if millis == nil {
 		return 0
 	}
-	return max(seconds(float64(m.GetTimestampMs())/1000), 1)
+	return max(seconds(float64(*millis)/1000), 1)
 }
 
 func (p *page) add(s sample) error {
 	p.process.note(s)
-	uses := p.uses[s.name]
-	if len(uses) == 0 {
-		return nil
-	}
-	p.labels = append(p.labels[:0], p.common...)
-	for _, l := range s.labels {
-		name := l.GetName()
-		if valueOf(p.common, name) != "" {
-			name = "exported_" + name // as Prometheus settles it
-		}
-		p.labels = append(p.labels, summary.Label{Name: name, Value: l.GetValue()})
-	}
-	for _, u := range uses {
+	for _, u := range s.picks {
 		sel, f := &p.selectors[u.selector], &p.found[u.selector]
 		f.misnamed = f.misnamed || u.part == misnamed
 		if u.part == misnamed || s.partOfWhole && u.part != whole {
 			continue
 		}
 		f.present = true
-		if !sel.matches(p.labels) {
+		if u.ref == nil {
 			continue
 		}
-		if err := p.take(sel, f, u.part, s); err != nil {
+		if err := p.take(sel, f, u, s); err != nil {
 			return err
 		}
 	}
@@ -145,49 +139,28 @@ func (p *page) add(s sample) error {
 }
 
 // noteCreated takes the start time of a family's series.
-func (p *page) noteCreated(family string, labels []*dto.LabelPair, at time.Duration) {
+func (p *page) noteCreated(family string, id uint64, at time.Duration) {
 	if len(p.created) < maxSamples {
-		_, id := hashLabels(labels)
 		p.created[birth{family, id}] = at
 	}
 }
 
-func (p *page) take(sel *selector, f *found, part part, s sample) error {
-	id, birthID := hashLabels(s.labels)
-	if sel.Kind == summary.Histogram {
-		id = birthID
-	}
-	one := f.byID[id]
+func (p *page) take(sel *selector, f *found, as pick, s sample) error {
+	one := f.byID[as.id]
 	if one == nil {
 		if f.byID == nil {
 			f.byID = map[uint64]*series{}
 		}
-		one = &series{id: id, birthID: birthID, Total: growth.Total{Sum: math.NaN()}}
-		one.labels, one.err = p.keptLabels(sel)
-		f.byID[id], f.series = one, append(f.series, one)
+		one = &series{id: as.id, birthID: s.birthID, ref: as.ref, labelErr: as.err, err: as.err, Total: growth.Total{Sum: math.NaN()}}
+		f.byID[as.id], f.series = one, append(f.series, one)
 		p.series++
 	}
-	one.take(sel.Kind, part, s, valueOf(p.labels, "le"))
+	one.take(sel.Kind, as.part, s, s.le)
 	p.samples += 1 + one.Buckets.Len()
 	if p.series > maxSeries || p.samples > maxSamples {
 		return fmt.Errorf("the selections match more than %d series or %d buckets; narrow %s with labels", maxSeries, maxSamples, sel.metric)
 	}
 	return nil
-}
-
-func (p *page) keptLabels(sel *selector) (summary.Labels, error) {
-	p.kept = append(p.kept[:0], p.labels...)
-	if sel.Kind == summary.Gauge && p.instance != "" && valueOf(p.common, "instance") == "" {
-		for i := range p.kept {
-			if p.kept[i].Name == "instance" {
-				p.kept[i].Name = "exported_instance"
-			}
-		}
-		p.kept = append(p.kept, summary.Label{Name: "instance", Value: p.instance})
-	}
-	return summary.LabelsOf(slices.DeleteFunc(p.kept, func(l summary.Label) bool {
-		return l.Name == "le" && sel.Kind == summary.Histogram || !p.rules.KeepsLabel(sel.Name, l.Name)
-	}))
 }
 
 var (
@@ -297,19 +270,4 @@ func (p *page) misfit(i int) error {
 		return errors.New("it is a counter; choose it with --scrape-counter")
 	}
 	return nil
-}
-
-// hashLabels does not depend on the labels' order, which may differ from scrape to scrape.
-func hashLabels(labels []*dto.LabelPair) (all, withoutLE uint64) {
-	for _, l := range labels {
-		if l.GetValue() == "" {
-			continue
-		}
-		h := growth.Hash(l.GetName(), l.GetValue())
-		all += h
-		if l.GetName() != "le" {
-			withoutLE += h
-		}
-	}
-	return all, withoutLE
 }

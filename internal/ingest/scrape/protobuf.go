@@ -26,6 +26,8 @@ const (
 	maxFamily = 16 << 20
 	// The fields of a MetricFamily.
 	nameField, typeField, metricField = 1, 3, 4
+	// labelField is that of a Metric.
+	labelField = 1
 )
 
 var errProtobuf = errors.New("the page is not in Prometheus's protobuf format")
@@ -106,38 +108,88 @@ func (p *page) readFamily(family []byte) error {
 			kind, _ := protowire.ConsumeVarint(value)
 			p.types[name] = strings.ToLower(dto.MetricType(kind).String())
 		case number == metricField:
-			var m dto.Metric
-			if encoded, n := protowire.ConsumeBytes(value); n < 0 || n > maxLine || proto.Unmarshal(encoded, &m) != nil {
-				return fmt.Errorf("a series of %s is not valid protobuf, or is longer than %d KiB", name, maxLine>>10)
+			encoded, n := protowire.ConsumeBytes(value)
+			if n < 0 || n > maxLine {
+				return errSeries(name)
 			}
-			return p.addMetric(name, &m)
+			return p.addMetric(name, encoded)
 		}
 		return nil
 	})
 }
 
-// addMetric adds the samples that the text format would have for m, so that a selection means the same in both.
-func (p *page) addMetric(name string, m *dto.Metric) (err error) {
+func errSeries(name string) error {
+	return fmt.Errorf("a series of %s is not valid protobuf, or is longer than %d KiB", name, maxLine>>10)
+}
+
+// splitMetric returns the encoding of a series' labels, which is good until the next call, and decodes the rest.
+func (p *page) splitMetric(encoded []byte) (labels []byte, m *dto.Metric, err error) {
+	p.key, p.rest, m = p.key[:0], p.rest[:0], new(dto.Metric)
+	for len(encoded) > 0 {
+		number, _, size := protowire.ConsumeField(encoded)
+		switch {
+		case size < 0:
+			return nil, nil, errProtobuf
+		case number == labelField:
+			p.key = append(p.key, encoded[:size]...)
+		default:
+			p.rest = append(p.rest, encoded[:size]...)
+		}
+		encoded = encoded[size:]
+	}
+	return p.key, m, proto.Unmarshal(p.rest, m)
+}
+
+// identityOf returns that of a sample with some encoded labels, and perhaps one more. No line of text has its key, which ends in a line feed.
+func (p *page) identityOf(name string, labels []byte, more ...*dto.LabelPair) (*identity, error) {
+	p.key = append(append(labels, 0), name...) // No field begins with 0.
+	for _, l := range more {
+		p.key = append(append(p.key, 0), l.GetValue()...)
+	}
+	p.key = append(p.key, '\n')
+	if id, known := p.Get(p.key); known {
+		return id, nil
+	}
+	var m dto.Metric
+	if proto.Unmarshal(labels, &m) != nil {
+		return nil, errSeries(name)
+	}
+	return p.identify(p.key, name, append(m.GetLabel(), more...)), nil
+}
+
+// addMetric adds the samples that the text format would have for a series, so that a selection means the same in both.
+func (p *page) addMetric(name string, encoded []byte) error {
+	labels, m, err := p.splitMetric(encoded)
+	if err != nil {
+		return errSeries(name)
+	}
+	own, err := p.identityOf(name, labels)
+	if err != nil {
+		return err
+	}
 	add := func(s sample) {
-		s.stamp, s.labels = stampOf(m), append(slices.Clip(m.GetLabel()), s.labels...)
-		err = cmp.Or(err, p.add(s))
+		if s.stamp = stampOf(m.TimestampMs); err == nil {
+			err = p.add(s)
+		}
 	}
 	// A histogram's own selection takes it whole.
 	addPart := func(suffix string, value float64, label string, bound float64) {
-		s := sample{name: name + suffix, value: value, partOfWhole: true}
-		if !slices.ContainsFunc(p.uses[s.name], func(u use) bool { return u.part == whole }) {
+		if err != nil || !slices.ContainsFunc(p.uses[name+suffix], func(u use) bool { return u.part == whole }) {
 			return
 		}
+		var more []*dto.LabelPair
 		if label != "" {
-			s.labels = []*dto.LabelPair{{Name: &label, Value: new(strconv.FormatFloat(bound, 'g', -1, 64))}}
+			more = []*dto.LabelPair{{Name: &label, Value: new(strconv.FormatFloat(bound, 'g', -1, 64))}}
 		}
+		s := sample{value: value, partOfWhole: true}
+		s.identity, err = p.identityOf(name+suffix, labels, more...)
 		add(s)
 	}
 	family, created := name, m.GetCounter().GetCreatedTimestamp()
 	switch h, s := m.GetHistogram(), m.GetSummary(); {
 	case h != nil:
 		created = h.GetCreatedTimestamp()
-		add(sample{name: name, buckets: h})
+		add(sample{identity: own, buckets: h})
 		addPart("_count", countOf(h), "", 0)
 		addPart("_sum", h.GetSampleSum(), "", 0)
 		for _, b := range classicBuckets(h) {
@@ -152,10 +204,10 @@ func (p *page) addMetric(name string, m *dto.Metric) (err error) {
 		}
 	default:
 		family = strings.TrimSuffix(name, "_total")
-		add(sample{name: name, value: m.GetCounter().GetValue() + m.GetGauge().GetValue() + m.GetUntyped().GetValue()})
+		add(sample{identity: own, value: m.GetCounter().GetValue() + m.GetGauge().GetValue() + m.GetUntyped().GetValue()})
 	}
 	if created != nil {
-		p.noteCreated(family, m.GetLabel(), seconds(float64(created.GetSeconds())+float64(created.GetNanos())/1e9))
+		p.noteCreated(family, own.birthID, seconds(float64(created.GetSeconds())+float64(created.GetNanos())/1e9))
 	}
 	return err
 }

@@ -182,12 +182,15 @@ func (s *Scraper) start(ctx context.Context, t *target, at time.Duration) {
 	if len(s.targets) > 1 || len(s.cfg.Files) > 0 {
 		instance = t.name
 	}
-	pending := make(chan scraped, 1)
+	if t.known.Table == nil || t.known.instance != instance {
+		t.known = newIdentities(instance)
+	}
+	pending, page := make(chan scraped, 1), s.plan.newPage(s.cfg.Rules, t.labels, t.known)
 	t.pending = pending
 	token := s.tokens.of(t.url)
 	go func() {
 		s.reach(ctx, at)
-		result := scraped{page: s.plan.newPage(s.cfg.Rules, t.labels, instance), at: s.now()}
+		result := scraped{page: page, at: s.now()}
 		result.err = result.page.fetch(ctx, s.client, t.url, token)
 		if result.err != nil && ctx.Err() != nil {
 			result.err = ctx.Err()
@@ -250,6 +253,7 @@ func (s *Scraper) startAfresh() {
 	s.since = s.now()
 	for _, t := range s.targets {
 		t.table, t.since, t.pending, t.epoch, t.at = growth.NewTable(tableRoom), s.since, nil, 0, 0
+		t.known = identities{} // A scrape that is under way keeps the old ones.
 	}
 }
 
