@@ -3,7 +3,6 @@ package otlp
 import (
 	"bytes"
 	"encoding/json"
-	"fmt"
 
 	collectorpb "go.opentelemetry.io/proto/slim/otlp/collector/metrics/v1"
 	"google.golang.org/protobuf/encoding/protojson"

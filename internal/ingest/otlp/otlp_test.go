@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
-	"google.golang.org/protobuf/proto"
 
 	"peerstat/api"
 	"peerstat/internal/agent/local/localtest"
