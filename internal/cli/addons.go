@@ -151,7 +151,7 @@ func scrapeAddon(flags *pflag.FlagSet, scales *growth.Scales) starter {
 			return nil
 		}
 		cfg.Epoch, cfg.Scales, cfg.Rules = h.Epoch, *scales, relabel.Rules{DropLabels: h.DropLabels}
-		scraper, err := scrape.New(cfg, cfg.Rules.Sink(h.Sink, summary.ByScrape))
+		scraper, err := scrape.New(cfg, h.Sink)
 		if err != nil {
 			return err
 		}
@@ -168,7 +168,7 @@ func otlpAddon(flags *pflag.FlagSet, scales *growth.Scales) starter {
 		for _, name := range *resource {
 			cfg.Resource = append(cfg.Resource, strings.TrimSpace(name))
 		}
-		receiver := otlp.New(cfg, cfg.Rules.Sink(h.Sink, summary.ByOTLP))
+		receiver := otlp.New(cfg, h.Sink)
 		h.Mux.Handle(otlp.Path, receiver)
 		h.Mux.Handle(otlp.GRPCPath, receiver)
 		*h.Leavers = append(*h.Leavers, receiver.Leave)

@@ -30,3 +30,16 @@ func (k Kind) late() Kind {
 		return k
 	}
 }
+
+// AsLate returns a Late batch with the counters and histograms that b's methods have added, or nil if there are none.
+func (b *Batch) AsLate() (late *Batch) {
+	for _, w := range b.prepared {
+		if w.Kind = w.Kind.late(); w.Kind.IsLate() && w.effect == adds {
+			if late == nil {
+				late = &Batch{Labels: b.Labels, Late: true, BestEffort: true}
+			}
+			late.prepared = append(late.prepared, w)
+		}
+	}
+	return late
+}

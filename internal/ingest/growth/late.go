@@ -25,8 +25,8 @@ func (s lateSink) Record(_ *int64, batches ...*summary.Batch) (api.Receipt, erro
 	}
 	var late []*summary.Batch
 	for _, b := range batches {
-		if len(b.Counters)+len(b.Histograms) > 0 {
-			late = append(late, &summary.Batch{Labels: b.Labels, Counters: b.Counters, Histograms: b.Histograms, Late: true, BestEffort: true})
+		if again := b.AsLate(); again != nil {
+			late = append(late, again)
 		}
 	}
 	_, _ = s.Sink.Record(nil, late...) // If the epoch does not count the node, its answer says so.

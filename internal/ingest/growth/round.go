@@ -1,7 +1,6 @@
 package growth
 
 import (
-	"cmp"
 	"container/heap"
 	"maps"
 	"slices"
@@ -40,10 +39,6 @@ type claim struct {
 // NewRounder returns a rounder that applies the scales.
 func NewRounder(scales Scales) *Rounder {
 	return &Rounder{scales: scales, counters: map[string]*carry{}}
-}
-
-func (r *Rounder) scale(name string, amount float64) float64 {
-	return amount * cmp.Or(r.scales[name], 1)
 }
 
 // share returns the series of one counter that gain 1, given some series' new fractions. They are as many as all its

@@ -95,7 +95,8 @@ func TestFractionsAddUpInEachSeriesAndInTheTotal(t *testing.T) {
 		for i := range 64 {
 			labels, _ := summary.NewLabels(map[string]string{"series": strconv.Itoa(i % 32)})
 			grown := math.Round(rng.Float64()*float64(i*i)) / 1000
-			write.Metric(summary.Key{Kind: summary.Counter, Name: "seconds"}).Add(labels, Total{Value: grown})
+			key := summary.Key{Kind: summary.Counter, Name: "seconds"}
+			write.Metric(key).Add(&summary.Ref{Key: key, Labels: labels}, Total{Value: grown})
 			truth[labels.String()] += grown
 			behind += grown
 		}
@@ -131,7 +132,8 @@ func TestFractionsAddUpAcrossWritesAndIdleSeries(t *testing.T) {
 			for i := range c.writes {
 				write := NewWrite(sink, rounder)
 				labels, _ := summary.NewLabels(map[string]string{"series": strconv.Itoa(c.series(epoch, i))})
-				write.Metric(summary.Key{Kind: summary.Counter, Name: "seconds"}).Add(labels, Total{Value: 0.45})
+				key := summary.Key{Kind: summary.Counter, Name: "seconds"}
+				write.Metric(key).Add(&summary.Ref{Key: key, Labels: labels}, Total{Value: 0.45})
 				_, err := write.Record()
 				testtool.Must(t, err)
 				owed[labels.String()] += 0.45

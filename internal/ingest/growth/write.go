@@ -5,16 +5,21 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"sync"
 
 	"peerstat/api"
 	"peerstat/internal/agent/local"
 	"peerstat/internal/figures/summary"
+	"peerstat/internal/ingest/relabel"
 )
 
 // Write collects the readings of one round of scrapes, or of one request.
 type Write struct {
 	// Sink takes the readings.
 	Sink local.Sink
+	// Input is told to the node for the gauges from which Rules may have dropped a label.
+	Input summary.Input
+	Rules relabel.Rules
 	// Memo, if not nil, is logged with the last of the readings.
 	Memo []byte
 
@@ -25,8 +30,11 @@ type Write struct {
 	histogramBytes int
 }
 
-// A histogram's batch takes batchSize besides its boundaries, and a write spills at spillBytes.
-const batchSize, spillBytes = 1500, 2 << 20
+// A histogram takes histogramSize besides its boundaries, and a write spills at spillBytes.
+const histogramSize, spillBytes = 700, 2 << 20
+
+// spareBatches are those of writes that have been recorded. A large one is most of what a request would allocate.
+var spareBatches = sync.Pool{New: func() any { return new(summary.Batch) }}
 
 // NewWrite returns an empty write.
 func NewWrite(sink local.Sink, rounder *Rounder) *Write {
@@ -40,25 +48,31 @@ type Metric struct {
 	Refused int
 	Err     error
 
-	write   *Write
-	batches []*summary.Batch
-	gauges  map[summary.Labels]gauge
+	write *Write
+	scale float64
+	// batch has so many readings, and is nil until the first.
+	batch    *summary.Batch
+	readings int
+	gauges   []gauge
+	gaugeAt  map[summary.Labels]int
 	// fractions has what each of a counter's series has grown by beyond its batches.
 	fractions  map[summary.Labels]float64
 	incomplete bool
 }
 
-// gauge is the series that has a set of labels, and its reading. That is nil if two series have them.
+// gauge is the series that has a set of labels, and its reading. It is shared if two series have them.
 type gauge struct {
-	id    uint64
-	batch *summary.Batch
+	ref    *summary.Ref
+	id     uint64
+	value  float64
+	shared bool
 }
 
 // Metric returns the part for a metric, which starts empty.
 func (w *Write) Metric(key summary.Key) *Metric {
 	m := w.byKey[key]
 	if m == nil {
-		m = &Metric{Key: key, write: w}
+		m = &Metric{Key: key, write: w, scale: cmp.Or(w.rounder.scales[key.Name], 1)}
 		w.metrics, w.byKey[key] = append(w.metrics, m), m
 	}
 	return m
@@ -82,25 +96,40 @@ func (m *Metric) Decline(points int, err error) {
 	m.Err = cmp.Or(m.Err, err)
 }
 
-// Add adds growth to a counter or a histogram.
-func (m *Metric) Add(labels summary.Labels, growth Total) {
-	b := &summary.Batch{Labels: labels}
+// Add adds growth to a series of a counter or a histogram.
+func (m *Metric) Add(ref *summary.Ref, growth Total) {
+	var err error
 	if m.Kind == summary.Histogram {
 		if math.IsInf(growth.Sum, 0) {
 			growth.Sum = math.NaN()
 		}
-		b.Histograms = map[string]summary.Bucketed{m.Name: {Histogram: growth.Buckets, Sum: growth.Sum}}
-		m.write.histogramBytes += batchSize + boundarySize*growth.Buckets.Len()
+		err = m.next().AddBuckets(ref, summary.Bucketed{Histogram: growth.Buckets, Sum: growth.Sum})
+		m.write.histogramBytes += histogramSize + boundarySize*growth.Buckets.Len()
+	} else if whole, fraction := math.Modf(growth.Value * m.scale); whole >= 1<<63 {
+		err = errors.New("it grew by 2^63 or more at once")
 	} else {
-		whole, fraction := math.Modf(m.write.rounder.scale(m.Name, growth.Value))
-		if whole >= 1<<63 {
-			m.Refuse(1, errors.New("it grew by 2^63 or more at once"))
-			return
-		}
-		b.Counters = map[string]uint64{m.Name: uint64(whole)}
-		m.addFraction(labels, fraction)
+		err = m.next().Count(ref, uint64(whole))
+		m.addFraction(ref.Labels, fraction)
 	}
-	m.batches = append(m.batches, b)
+	if err != nil {
+		m.Refuse(1, err)
+	}
+}
+
+// next returns the batch for one more reading.
+func (m *Metric) next() *summary.Batch {
+	if m.readings++; m.batch == nil {
+		m.batch = spareBatches.Get().(*summary.Batch)
+	}
+	return m.batch
+}
+
+func (m *Metric) release() {
+	if m.batch != nil {
+		m.batch.Reset()
+		spareBatches.Put(m.batch)
+		m.batch, m.readings = nil, 0
+	}
 }
 
 func (m *Metric) addFraction(labels summary.Labels, fraction float64) {
@@ -119,45 +148,60 @@ func (m *Metric) addFraction(labels summary.Labels, fraction float64) {
 }
 
 func (m *Metric) addOne(labels summary.Labels) {
-	m.batches = append(m.batches, &summary.Batch{Labels: labels, Counters: map[string]uint64{m.Name: 1}})
+	_ = m.next().Count(&summary.Ref{Key: m.Key, Labels: labels}, 1) // Any counter takes 1.
 }
 
 // Set gives a gauge's series a reading. NaN, which sources write for "none", gives it none.
-func (m *Metric) Set(labels summary.Labels, id uint64, value float64) {
-	if math.IsNaN(value) {
-		return
-	}
-	g, held := m.gauges[labels]
-	switch {
+func (m *Metric) Set(ref *summary.Ref, id uint64, value float64) {
+	switch at, held := m.gaugeAt[ref.Labels]; {
+	case math.IsNaN(value):
 	case math.IsInf(value, 0):
 		m.Refuse(1, fmt.Errorf("%v is not a finite number", value))
 	case !held:
-		if m.gauges == nil {
-			m.gauges = map[summary.Labels]gauge{}
+		if m.gaugeAt == nil {
+			m.gaugeAt = map[summary.Labels]int{}
 		}
-		b := &summary.Batch{Labels: labels, Gauges: map[string]float64{m.Name: value}}
-		m.gauges[labels], m.batches = gauge{id, b}, append(m.batches, b)
-	case g.id == id && g.batch != nil:
-		g.batch.Gauges[m.Name] = value
+		m.gaugeAt[ref.Labels], m.gauges = len(m.gauges), append(m.gauges, gauge{ref: ref, id: id, value: value})
+	case m.gauges[at].id == id && !m.gauges[at].shared:
+		m.gauges[at].value = value
 	default:
 		m.Refuse(1, errors.New("two of its series have the same labels, and gauges do not add up; keep the label that tells them apart"))
-		if g.batch != nil {
-			g.batch.Gauges, g.batch.Incomplete = nil, []summary.Key{m.Key}
-			m.gauges[labels] = gauge{}
+		if !m.gauges[at].shared {
+			m.gauges[at].shared = true
 			m.Refused++
 		}
 	}
 }
 
+// finish adds the readings that had to wait for all the others.
+func (m *Metric) finish() {
+	for _, labels := range m.write.rounder.share(m.Name, m.fractions) {
+		m.addOne(labels)
+	}
+	for _, g := range m.gauges { // Set has checked them.
+		if g.shared {
+			_ = m.next().Withdraw(g.ref)
+		} else {
+			_ = m.next().Set(g.ref, g.value)
+		}
+	}
+	if m.gauges != nil && m.write.Rules.MayMerge(m.Name) {
+		m.batch.Input = m.write.Input
+	}
+	m.fractions, m.gauges, m.gaugeAt = nil, nil, nil
+}
+
 // Record records all the metrics at once, or else each by itself, so that one that is refused spoils
 // no other. It fails only if the node takes no writes.
 func (w *Write) Record() (api.Receipt, error) {
+	defer func() {
+		for _, m := range w.metrics {
+			m.release()
+		}
+	}()
 	var all []*summary.Batch
 	for _, m := range w.metrics {
-		for _, labels := range w.rounder.share(m.Name, m.fractions) {
-			m.addOne(labels)
-		}
-		m.fractions = nil
+		m.finish()
 		all = m.appendBatches(all)
 	}
 	memo := &summary.Batch{Memo: w.Memo}
@@ -190,7 +234,7 @@ func (m *Metric) record() (api.Receipt, error) {
 	if !refused {
 		return receipt, err
 	}
-	m.Refuse(len(m.batches), fmt.Errorf("%w: %s", refusal.Cause, refusal.Detail))
+	m.Refuse(m.readings, fmt.Errorf("%w: %s", refusal.Cause, refusal.Detail))
 	// The answer shows the metric as incomplete, or as dropped if its name has no room.
 	_, _ = m.write.Sink.Record(nil, &summary.Batch{Missing: []summary.Key{m.Key}, BestEffort: true})
 	return receipt, nil
@@ -203,19 +247,21 @@ func (w *Write) Spill() {
 	}
 	w.histogramBytes = 0
 	for _, m := range w.metrics {
-		if m.Kind != summary.Histogram || len(m.batches) == 0 {
+		if m.Kind != summary.Histogram || m.readings == 0 {
 			continue
 		}
 		receipt, err := m.record()
 		if err != nil || !receipt.Counted {
-			m.Refuse(len(m.batches), cmp.Or(err, errors.New(receipt.Reason)))
+			m.Refuse(m.readings, cmp.Or(err, errors.New(receipt.Reason)))
 		}
-		m.batches = nil
+		m.release()
 	}
 }
 
 func (m *Metric) appendBatches(batches []*summary.Batch) []*summary.Batch {
-	batches = append(batches, m.batches...)
+	if m.batch != nil {
+		batches = append(batches, m.batch)
+	}
 	if m.incomplete {
 		return append(batches, &summary.Batch{Missing: []summary.Key{m.Key}})
 	}

@@ -99,7 +99,7 @@ func (e *export) recentStart(p growth.Point) time.Duration {
 
 // set gives a gauge its reading. Processes that the labels do not tell apart are numbered, so that none overwrites another.
 func (e entry) set(id uint64, s *series) {
-	m, key, by := e.write.Metric(s.key), gaugeSeries{s.key.Name, s.labels}, setter{s.sender.id, s.process, id}
+	m, key, by := e.write.Metric(s.key), gaugeSeries{s.key.Name, s.ref.Labels}, setter{s.sender.id, s.process, id}
 	e.enlist(s)
 	if s.contested {
 		by.number = 0
@@ -118,12 +118,12 @@ func (e entry) set(id uint64, s *series) {
 		}
 		put(e.open.gauges, key, append(setters, by))
 	}
-	labels := s.labels
+	ref := s.ref
 	if place > 0 {
 		number, _ := summary.LabelsOf([]summary.Label{{Name: "otlp_instance", Value: strconv.Itoa(place + 1)}})
-		labels = labels.With(number)
+		ref = &summary.Ref{Key: s.key, Labels: ref.Labels.With(number)}
 	}
-	m.Set(labels, id, s.value)
+	m.Set(ref, id, s.value)
 }
 
 // hold gives a gauge its last reading until the next is due.

@@ -104,7 +104,7 @@ func (e entry) oweBacklog(s *series, m *growth.Metric) {
 		if p.doubted || p.Value > 0 {
 			m.Flag()
 		}
-		e.owe(s.key, s.labels, p.delayed(min(l.delay-l.kept, e.open.opens-p.to)))
+		e.owe(s.ref, p.delayed(min(l.delay-l.kept, e.open.opens-p.to)))
 	})
 }
 
@@ -115,14 +115,14 @@ func (e *export) oweOvertaken(r reading, p piece) {
 		delay = l.delay
 	}
 	r.Flag()
-	e.owe(r.Key, r.labels, p.delayed(min(delay, e.open.closes-p.to)))
+	e.owe(r.ref, p.delayed(min(delay, e.open.closes-p.to)))
 }
 
 // owe sets growth aside for the epochs of a span, by this node's clock. Until it is paid, the log's memos keep it.
-func (e entry) owe(key summary.Key, labels summary.Labels, p piece) {
+func (e entry) owe(ref *summary.Ref, p piece) {
 	if p.Value > 0 {
 		e.debts++
-		d := debt{e.debts, key, labels, []piece{p}}
+		d := debt{e.debts, ref, []piece{p}}
 		e.owed[d.number], e.memo.debts = d, append(e.memo.debts, d)
 	}
 }
@@ -160,13 +160,13 @@ func (r *Receiver) pay(numbers []uint64, at, until time.Duration) bool {
 	splitters := map[summary.Key]*growth.Splitter{}
 	for _, number := range numbers {
 		d, isDue := r.owed[number], false
-		if splitters[d.key] == nil {
-			splitters[d.key] = growth.NewSplitter(growth.Mix(number, uint64(at)))
+		if splitters[d.ref.Key] == nil {
+			splitters[d.ref.Key] = growth.NewSplitter(growth.Mix(number, uint64(at)))
 		}
-		d.growth = (&lane{splitter: splitters[d.key]}).pay(slices.Clone(d.growth), until, func(p piece) {
-			m := e.write.Metric(d.key)
+		d.growth = (&lane{splitter: splitters[d.ref.Key]}).pay(slices.Clone(d.growth), until, func(p piece) {
+			m := e.write.Metric(d.ref.Key)
 			m.Flag() // When it grew is known only roughly.
-			m.Add(d.labels, p.Total)
+			m.Add(d.ref, p.Total)
 			isDue = true
 		})
 		if isDue {

@@ -29,8 +29,7 @@ type memo struct {
 // debt is growth that is owed, or that a series has waiting. It replaces any earlier one of its number.
 type debt struct {
 	number uint64
-	key    summary.Key
-	labels summary.Labels
+	ref    *summary.Ref
 	// growth spans the epochs that it is for, by this node's clock.
 	growth []piece
 }
@@ -53,8 +52,11 @@ func (m *memo) carry(c *growth.Codec, pause func()) {
 			c.Times(&p.from, &p.to)
 		})
 		if len(d.growth) > 0 {
-			c.Key(&d.key)
-			c.Labels(&d.labels)
+			if c.In != nil {
+				d.ref = new(summary.Ref)
+			}
+			c.Key(&d.ref.Key)
+			c.Labels(&d.ref.Labels)
 		}
 		pause()
 	})
@@ -113,7 +115,7 @@ func (e *export) noteTotal(r reading, verdict growth.Verdict) (owed bool) {
 	if owed = known && verdict == growth.Unbased && rose && p.Value > last.Value && p.At-last.at <= maxSpan; owed {
 		gap := piece{Total: growth.Total{Value: p.Value - last.Value, Buckets: buckets, Sum: p.Sum - last.Sum}, from: last.at, to: p.At}
 		resumes := (e.now + r.resource.sender.notedInterval).Truncate(e.cfg.Epoch) // with the next report
-		e.owe(r.Key, r.labels, gap.delayed(resumes-e.now))
+		e.owe(r.ref, gap.delayed(resumes-e.now))
 	}
 	switch {
 	case p.Start == 0: // Nothing would tell its total from another process's.
@@ -127,7 +129,7 @@ func (e *export) noteTotal(r reading, verdict growth.Verdict) (owed bool) {
 
 // noteWaiting follows any change to a series' waiting growth.
 func (e entry) noteWaiting(s *series) {
-	d := debt{number: s.debt, key: s.key, labels: s.labels}
+	d := debt{number: s.debt, ref: s.ref}
 	for _, p := range s.waiting {
 		if p.Value > 0 {
 			d.growth = append(d.growth, p.delayed(e.open.opens-s.lane.opened))

@@ -23,10 +23,12 @@ type books struct {
 
 func (b *books) Record(_ *int64, batches ...*summary.Batch) (api.Receipt, error) {
 	for _, batch := range batches {
-		if batch.Late {
-			continue
+		var readings summary.Readings
+		if err := readings.Add(batch); err != nil {
+			return api.Receipt{}, err
 		}
-		b.n, b.reads = b.n+batch.Counters["n"], b.reads+batch.Histograms["h"].Histogram.Count()
+		f := figuresOf(readings.Freeze(summary.Origin{}))
+		b.n, b.reads = b.n+uint64(f.n), b.reads+uint64(f.h)
 		if batch.Memo != nil {
 			b.memos = append(b.memos, batch.Memo)
 		}

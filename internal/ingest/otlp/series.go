@@ -11,7 +11,7 @@ import (
 // series is one process's points of one metric with one set of attributes.
 type series struct {
 	key     summary.Key
-	labels  summary.Labels
+	ref     *summary.Ref
 	sender  *sender
 	isDelta bool
 	// process tells it from the sender's others that have the same attributes.
@@ -62,10 +62,7 @@ type series struct {
 
 // size is about what the series takes, in bytes.
 func (s *series) size() int {
-	size := 400
-	for name, value := range s.labels.All() {
-		size += len(name) + len(value)
-	}
+	size := 336 + s.ref.Size() - len(s.key.Name)
 	if s.base != nil {
 		size += s.base.size()
 	}
@@ -178,7 +175,7 @@ func (s *series) pay(e entry) {
 		until = l.opened + epoch
 	}
 	if min(max(until, l.paid), known) > max(s.given, s.at) && len(s.waiting) == 0 && !s.mislabelled {
-		m.Add(s.labels, growth.Total{}) // That tells an idle series from a silent one.
+		m.Add(s.ref, growth.Total{}) // That tells an idle series from a silent one.
 	}
 	l.paid, e.write.Sink = max(l.paid, until), e.open.sink
 	e.oweBacklog(s, m)
@@ -187,7 +184,7 @@ func (s *series) pay(e entry) {
 			m.Flag()
 		}
 		if !p.doubted || p.Value > 0 {
-			m.Add(s.labels, p.Total)
+			m.Add(s.ref, p.Total)
 		}
 	})
 	s.given = min(l.paid, known)
@@ -198,7 +195,7 @@ func (s *series) flush(e entry) {
 	s.pay(e)
 	e.write.Metric(s.key).Flag()
 	for _, p := range s.waiting {
-		e.owe(s.key, s.labels, p.delayed(e.open.opens-s.lane.opened))
+		e.owe(s.ref, p.delayed(e.open.opens-s.lane.opened))
 	}
 	s.waiting = nil
 }

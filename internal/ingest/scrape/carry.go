@@ -12,8 +12,7 @@ import (
 
 // excess is growth of a series that no epoch has had room for yet, and the time in which it grew.
 type excess struct {
-	key    summary.Key
-	labels summary.Labels
+	ref *summary.Ref
 	growth.Total
 	span time.Duration
 }
@@ -33,20 +32,20 @@ func (v *visit) add(m *growth.Metric, s *series, grown growth.Total, span time.D
 		m.Flag()
 	}
 	if span > v.length+tolerance && grown.Value > 0 {
-		rest := excess{key: m.Key, labels: s.ref.Labels, span: span - v.length}
+		rest := excess{ref: s.ref, span: span - v.length}
 		grown, rest.Total = v.splitter.Split(grown, float64(v.length)/float64(span))
 		v.carries[key] = rest
 		m.Flag()
 	}
-	m.Add(s.ref.Labels, grown)
+	m.Add(s.ref, grown)
 }
 
 // recordLate records growth that no epoch will have room for, as of a time.
 func (s *Scraper) recordLate(all map[carryKey]excess, at time.Duration) {
 	w := growth.NewWrite(growth.Late(s.sink, at), s.rounder)
 	for _, e := range all {
-		w.Metric(e.key).Add(e.labels, e.Total)
-		w.Metric(e.key).Flag()
+		w.Metric(e.ref.Key).Add(e.ref, e.Total)
+		w.Metric(e.ref.Key).Flag()
 	}
 	_, _ = w.Record() // It fails only if the node takes no more writes.
 }

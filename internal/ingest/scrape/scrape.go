@@ -259,8 +259,10 @@ func (s *Scraper) startAfresh() {
 
 func (s *Scraper) newRound(epoch int64) *round {
 	n, opens := len(s.plan.selectors), clock.Epochs{Length: s.cfg.Epoch}.Open(epoch)
+	write := growth.NewWrite(growth.OrLate(s.sink, epoch, opens), s.rounder)
+	write.Input, write.Rules = summary.ByScrape, s.cfg.Rules
 	return &round{
-		Write: growth.NewWrite(growth.OrLate(s.sink, epoch, opens), s.rounder), plan: s.plan, targets: s.targets, epoch: epoch, length: s.cfg.Epoch,
+		Write: write, plan: s.plan, targets: s.targets, epoch: epoch, length: s.cfg.Epoch,
 		present: make([]bool, n), matched: make([]bool, n),
 		carried: maps.Clone(s.carried), carries: map[carryKey]excess{}, splitter: growth.NewSplitter(uint64(s.since + opens)),
 	}
@@ -306,7 +308,7 @@ func (s *Scraper) record(r *round) {
 		case sel.Kind == summary.Gauge && !s.seen[i]:
 			m.Refuse(1, errors.New("no series matches; check the name, and that the URL is the metrics page"))
 		case sel.Kind == summary.Counter && r.present[i]:
-			m.Add(summary.Labels{}, growth.Total{}) // No such series yet, such as no errors.
+			m.Add(&summary.Ref{Key: sel.Key}, growth.Total{}) // No such series yet, such as no errors.
 		default:
 			s.sink.Drop(codeNoSeries, 1)
 		}
