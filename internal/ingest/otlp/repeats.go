@@ -7,7 +7,7 @@ import (
 	"peerstat/internal/ingest/growth"
 )
 
-// maxRemembered is the most delta points in each of two generations. They take about 18 bytes each.
+// maxRemembered is the most delta points in each of two generations. They take 16 bytes each.
 const maxRemembered = 1 << 18
 
 // repeats remembers the delta points that have been taken, so that one that is sent again counts once, in whatever batch.
@@ -15,35 +15,50 @@ type repeats struct {
 	newer, older generation
 	// horizon is the latest date of any point that has been forgotten.
 	horizon time.Duration
+	// ahead and fetched belong to fetch.
+	ahead   []uint64
+	fetched uint64
 }
 
 type generation struct {
-	prints map[uint64]struct{}
+	prints hashSet
 	// began is when its first point arrived, and latest is the latest date of any.
 	began, latest time.Duration
 }
 
 // fingerprint identifies a point of a series.
-func fingerprint(id uint64, p growth.Point) uint64 {
-	times := growth.Mix(uint64(p.Start), uint64(p.At))
-	return growth.Mix(growth.Mix(id, times), growth.Mix(math.Float64bits(p.Value), math.Float64bits(p.Sum)))
+func fingerprint(id uint64, start, at time.Duration, value, sum float64) uint64 {
+	return growth.Mix(growth.Mix(id, growth.Mix(uint64(start), uint64(at))), growth.Mix(math.Float64bits(value), math.Float64bits(sum)))
 }
 
 // take remembers a point, and reports whether it is new.
 func (r *repeats) take(hash uint64, at, now time.Duration) bool {
-	_, inNewer := r.newer.prints[hash]
-	_, inOlder := r.older.prints[hash]
-	if inNewer || inOlder {
+	if r.newer.prints.has(hash) || r.older.prints.has(hash) {
 		return false
 	}
-	if len(r.newer.prints) == maxRemembered {
+	if r.newer.prints.n >= maxRemembered {
+		spare := r.older.prints.slots
 		r.turn()
+		clear(spare)
+		r.newer.prints.slots = spare
 	}
-	if r.newer.prints == nil {
-		r.newer = generation{prints: map[uint64]struct{}{}, began: now}
+	if r.newer.prints.n == 0 {
+		r.newer.began = now
 	}
-	r.newer.prints[hash], r.newer.latest = struct{}{}, max(r.newer.latest, min(at, now))
-	return true
+	r.newer.latest = max(r.newer.latest, min(at, now))
+	return r.newer.prints.add(hash)
+}
+
+// fetch brings into the processor's cache what take will need for some sums' points. One by one, each would wait for memory twice.
+func (r *repeats) fetch(stream uint64, points []dataPoint) {
+	r.ahead = r.ahead[:0]
+	for i := range points {
+		p := &points[i]
+		r.ahead = append(r.ahead, growth.Mix(fingerprint(growth.Mix(stream, p.hash), p.start, p.at, p.value, 0), 1))
+	}
+	for _, hash := range r.ahead {
+		r.fetched += r.newer.prints.first(hash) + r.older.prints.first(hash)
+	}
 }
 
 func (r *repeats) turn() {

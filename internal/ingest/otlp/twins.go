@@ -30,10 +30,8 @@ func (e *export) tellApart(r reading) reading {
 
 // doubtTwin flags a point if its report has had another that nothing tells from it, as when a Collector removes an attribute. Only one of them can count.
 func (e *export) doubtTwin(r reading) {
-	hash := growth.Mix(growth.Mix(r.point.ID, r.types), uint64(r.point.At))
-	if e.reportOf[hash] == r.resource {
+	if !e.seen.add(growth.Mix(growth.Mix(r.point.ID, r.types), growth.Mix(uint64(r.point.At), r.resource.place))) {
 		e.doubts.Add("%.128q from the OTLP source %q has two series with the same attributes: keep the one that tells them apart", r.Name, r.resource.sender.service)
 		e.miss(r)
 	}
-	e.reportOf[hash] = r.resource
 }
