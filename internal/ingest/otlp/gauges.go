@@ -16,13 +16,13 @@ import (
 var errLateGauge = errors.New("a gauge's point came more than an epoch after its time")
 
 // isSuperseded reports whether a gauge's point is no newer than one that has been taken, as a repeat is.
-func isSuperseded(r reading) bool {
+func isSuperseded(r *reading) bool {
 	s, how := closest(r.resource.sender.series[r.id], r.point)
 	return how == continues && r.point.At <= s.at || hasLater(r)
 }
 
 // hasLater reports whether a point has been taken that begins where this one ends, or after.
-func hasLater(r reading) bool {
+func hasLater(r *reading) bool {
 	at := r.point.At
 	return slices.ContainsFunc(r.resource.sender.series[r.id], func(s *series) bool { return s.start >= at-jitter && s.at > at })
 }
@@ -43,7 +43,7 @@ type setter struct {
 type unpairedPoint struct{ start, at time.Duration }
 
 // setGauge takes a point of a gauge, or of a cumulative sum that may fall.
-func (e *export) setGauge(r reading) {
+func (e *export) setGauge(r *reading) {
 	sender := r.resource.sender
 	p := r.point
 	s, how := e.seriesOf(r)

@@ -39,7 +39,7 @@ func (s *series) skipTo(start time.Duration) {
 }
 
 // endOfHole reports whether a delta shows a hole after its process's last report, however short, and returns its end.
-func (e *export) endOfHole(s *series, l *lane, r reading, last, start time.Duration) (end time.Duration, found bool) {
+func (e *export) endOfHole(s *series, l *lane, r *reading, last, start time.Duration) (end time.Duration, found bool) {
 	switch {
 	case !s.sender.feeding || last == 0:
 		return 0, false
@@ -52,7 +52,7 @@ func (e *export) endOfHole(s *series, l *lane, r reading, last, start time.Durat
 
 // followsCrash reports whether a delta's report may be the first of a new process. All of its points then began after the last report.
 // So may those of an old process whose series start at their first measurements, but its report is on time, and a series that has been following on still does.
-func (e *export) followsCrash(s *series, l *lane, r reading, last time.Duration) bool {
+func (e *export) followsCrash(s *series, l *lane, r *reading, last time.Duration) bool {
 	isShared, dates := s.sender.isShared(e.now), &s.sender.beat
 	if isShared && l != nil {
 		dates = &l.beat

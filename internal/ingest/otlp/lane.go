@@ -27,7 +27,7 @@ func isAbout(a, b time.Duration) bool { return (a - b).Abs() <= jitter }
 
 // hasReportOf reports whether the lane's latest report is a point's. Workers that were forked together report within milliseconds of each other,
 // so a date that is only near counts within one message alone.
-func (l *lane) hasReportOf(r reading) bool {
+func (l *lane) hasReportOf(r *reading) bool {
 	return l.at == r.point.At || l.message == r.message && isAbout(l.at, r.point.At)
 }
 
@@ -39,12 +39,12 @@ func (s *series) outpacesLane(span time.Duration) bool {
 }
 
 // laneOfReport returns the lane that has had other points of this one's report, or nil.
-func laneOfReport(r reading) *lane {
+func laneOfReport(r *reading) *lane {
 	return find(r.resource.sender.lanes[r.Key], func(l *lane) bool { return l.hasReportOf(r) })
 }
 
 // laneOf returns the lane for a point that covers a span, or nil if it needs a new one. If the point is known to follow on in a series, that is given.
-func (e *export) laneOf(r reading, from time.Duration, followed *series) *lane {
+func (e *export) laneOf(r *reading, from time.Duration, followed *series) *lane {
 	sender, at := r.resource.sender, r.point.At
 	lanes := lanesFor(r, followed)
 	if l := find(lanes, func(l *lane) bool { return l.hasReportOf(r) && isAbout(l.from, from) }); l != nil {
@@ -153,7 +153,7 @@ func (s *sender) seriesIn(l *lane, id uint64) *series {
 }
 
 // lead takes the first piece of a lane's next report, which sets the pace for the others.
-func (e *export) lead(s *series, r reading, p piece, usual time.Duration) {
+func (e *export) lead(s *series, r *reading, p piece, usual time.Duration) {
 	l, sender, span := s.lane, s.sender, p.to-p.from
 	if s.isDelta && (!l.isEmpty && sender.runsBeside(s.key, l, p) || sender.hasTwinOf(s.key, l, p)) {
 		sender.sharedUntil = e.now + sender.patience(e.cfg.Epoch)
@@ -186,7 +186,7 @@ func (e *export) follow(s *series, p piece) {
 }
 
 // lanesFor returns the lanes that a point may be in. A delta is not in one that has had its series for the same date from another process.
-func lanesFor(r reading, followed *series) []*lane {
+func lanesFor(r *reading, followed *series) []*lane {
 	p, sender := r.point, r.resource.sender
 	var others map[*lane]bool
 	for _, s := range sender.series[r.id] {
@@ -204,20 +204,20 @@ func lanesFor(r reading, followed *series) []*lane {
 
 // laneBefore returns the lane whose last report ended just where a delta begins, or nil. Of several, it is one that was about as long.
 // Workers that were forked together report within milliseconds of each other, so a lane that ended only about then may be another's.
-func laneBefore(lanes []*lane, r reading) *lane {
+func laneBefore(lanes []*lane, r *reading) *lane {
 	p := r.point
 	endsThere := func(l *lane) bool { return r.temporality == delta && l.at == p.Start }
 	return cmp.Or(find(lanes, func(l *lane) bool { return endsThere(l) && l.hasSpanLike(p.At-p.Start) }), find(lanes, endsThere))
 }
 
 // startsWithALane reports whether a delta's start shows its lane: the one that ended there, or that other points of its message have taken on from there.
-func startsWithALane(r reading) bool {
+func startsWithALane(r *reading) bool {
 	start := r.point.Start
 	return slices.ContainsFunc(r.resource.sender.lanes[r.Key], func(l *lane) bool { return l.at == start || l.message == r.message && l.from == start })
 }
 
 // hasLostLane reports whether another worker has taken the series' lane on without it, while a lane waits about where a delta begins.
 // A series that starts at its first measurement does not show which of some forked workers' lanes is its own, and any will do.
-func (s *series) hasLostLane(r reading) bool {
+func (s *series) hasLostLane(r *reading) bool {
 	return !isAbout(s.at, s.lane.at) && slices.ContainsFunc(s.sender.lanes[r.Key], func(l *lane) bool { return isAbout(l.at, r.point.Start) })
 }

@@ -68,7 +68,7 @@ func (e *export) lag(s *series, at time.Duration) time.Duration {
 func (e *export) isOwed(since time.Duration) bool { return since < e.absentUntil }
 
 // isOvertaken reports whether a delta comes after a later report of its sender's, and has no place in its series' queue.
-func (e *export) isOvertaken(r reading, how relation) bool {
+func (e *export) isOvertaken(r *reading, how relation) bool {
 	p, sender := r.point, r.resource.sender
 	if how == follows || sender.until-p.At <= (p.At-p.Start)/2 {
 		return false
@@ -77,7 +77,7 @@ func (e *export) isOvertaken(r reading, how relation) bool {
 }
 
 // catchUp has a lane skip its backlog, if a new report would leave it further behind than its sender's habits explain.
-func (e *export) catchUp(s *series, r reading, p piece, usual time.Duration) {
+func (e *export) catchUp(s *series, r *reading, p piece, usual time.Duration) {
 	epoch, l := e.cfg.Epoch, s.lane
 	allowed := s.sender.rhythm.habit(usual) + slack(epoch)
 	if l.isDrained() && l.paid < p.from && e.lag(s, p.to) > allowed {
@@ -109,7 +109,7 @@ func (e entry) oweBacklog(s *series, m *growth.Metric) {
 }
 
 // oweOvertaken makes a debt of growth that has come after later growth of its sender's.
-func (e *export) oweOvertaken(r reading, p piece) {
+func (e *export) oweOvertaken(r *reading, p piece) {
 	var delay time.Duration
 	if l := find(r.resource.sender.lanes[r.Key], func(*lane) bool { return true }); l != nil {
 		delay = l.delay
@@ -190,13 +190,13 @@ func (r *Receiver) pay(numbers []uint64, at, until time.Duration) bool {
 }
 
 // mayBeOutOfOrder reports whether a point comes after a gap in its sender's reports, which may yet be filled.
-func (e *export) mayBeOutOfOrder(r reading) bool {
+func (e *export) mayBeOutOfOrder(r *reading) bool {
 	from := r.resource.sender
 	return from.feeding && (growth.Slow(from.until-from.previous, from.cadence) || growth.Slow(r.point.At-from.until, from.interval))
 }
 
 // lowerBase counts the growth from an older point to a series' base, if no process of the agent can have counted it.
-func (e *export) lowerBase(s *series, r reading) {
+func (e *export) lowerBase(s *series, r *reading) {
 	p := r.point
 	if s.base == nil || p.Start != s.start || p.At >= s.base.to || p.At < e.since || e.table.MayHaveForgotten(p) {
 		return

@@ -51,7 +51,7 @@ func (e entry) noteMark(s *series, date time.Duration) {
 
 // doubtFirstReport flags a metric once its timer shows that its first report, which counted from zero, was not the process's first.
 // An agent that took only the one before has no readings in the epochs that follow, and so no marks.
-func (e *export) doubtFirstReport(s *series, r reading) {
+func (e *export) doubtFirstReport(s *series, r *reading) {
 	first := s.firstSpan
 	if first == 0 || s.interval == first || s.before == first {
 		return

@@ -15,7 +15,7 @@ import (
 )
 
 // The first byte of a memo.
-const plainMemo, deflatedMemo = 3, 4
+const plainMemo, deflatedMemo = 5, 6
 
 type memo struct {
 	at time.Duration
@@ -60,9 +60,13 @@ func (m *memo) carry(c *growth.Codec, pause func()) {
 		}
 		pause()
 	})
+	var at time.Duration
 	growth.List(c, &m.bases, func(b *base) {
 		growth.Number(c, &b.id)
-		c.Times(&b.at)
+		since := b.at - at // Most are of one date.
+		c.Times(&since)
+		at += since
+		b.at = at
 		c.Total(&b.Total)
 		pause()
 	})
@@ -105,7 +109,7 @@ func decodeMemo(encoded []byte) (m memo, ok bool) {
 
 // noteTotal follows each new point of a cumulative series. If this process has no base for it but the last one had, the growth
 // between the two is owed.
-func (e *export) noteTotal(r reading, verdict growth.Verdict) (owed bool) {
+func (e *export) noteTotal(r *reading, verdict growth.Verdict) (owed bool) {
 	p, left := r.point, &e.inherited
 	last, known := left.bases[p.ID]
 	if delete(left.bases, p.ID); known && p.At < e.since && verdict == growth.Unbased {

@@ -74,7 +74,7 @@ func (r *repeats) sweep(now time.Duration) {
 }
 
 // doubtRepeat flags a delta that has been left out as a retry, if it may as well be another process's, or other events' of the same instant.
-func (e *export) doubtRepeat(r reading) {
+func (e *export) doubtRepeat(r *reading) {
 	p, from := r.point, r.resource
 	isInstant := p.Start == 0 || p.Start == p.At
 	switch {

@@ -79,13 +79,13 @@ func (r *Receiver) doubtSpans(now time.Duration) {
 }
 
 // reject refuses a point, and flags its metric for as long as it would have counted.
-func (e *export) reject(r reading, err error) {
+func (e *export) reject(r *reading, err error) {
 	r.Refuse(1, err)
 	e.miss(r)
 }
 
 // miss flags a point's metric until its sender's next report.
-func (e *export) miss(r reading) {
+func (e *export) miss(r *reading) {
 	p, from := r.point, r.resource.sender
 	var interval time.Duration
 	if from.feeding {

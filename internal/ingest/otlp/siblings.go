@@ -14,9 +14,9 @@ import (
 
 // noteProcess takes what a gauge's or a running total's point shows of its process, before its series takes it.
 // It reports false if the point may be another process's than that of the series with its start time, since two can begin in one millisecond.
-func (from *resource) noteProcess(r reading) (isPlaced bool) {
+func (from *resource) noteProcess(r *reading) (isPlaced bool) {
 	p, all := r.point, from.sender.series[r.id]
-	same := slices.DeleteFunc(slices.Clone(all), func(s *series) bool { return s.start != p.Start })
+	same := those(all, func(s *series) bool { return s.start == p.Start })
 	from.latestStart = max(from.latestStart, p.Start)
 	switch {
 	case p.Start == 0:
@@ -52,28 +52,33 @@ func mark[K comparable](set *map[K]bool, key K) {
 }
 
 // startingWith returns the series that have a point's attributes and start time, unless they are known to be other processes'.
-func startingWith(r reading) (same []*series) {
-	for _, s := range r.resource.sender.series[r.id] {
-		if s.start == r.point.Start && !r.resource.isBeside(s, r) {
-			same = append(same, s)
-		}
+func startingWith(r *reading) []*series {
+	return those(r.resource.sender.series[r.id], func(s *series) bool { return s.start == r.point.Start && !r.resource.isBeside(s, r) })
+}
+
+// those returns the series that pass a test, which as a rule are all. The result must not be changed.
+func those(all []*series, passes func(*series) bool) []*series {
+	if len(all) == 1 && passes(all[0]) {
+		return all
 	}
-	return same
+	return slices.DeleteFunc(slices.Clone(all), func(s *series) bool { return !passes(s) })
 }
 
 // isBeside reports whether a series last came in another process's report than that of a point.
-func (from *resource) isBeside(s *series, r reading) bool {
+func (from *resource) isBeside(s *series, r *reading) bool {
 	return r.point.Start != 0 && s.at < r.point.At && from.beside[s.at] && !from.before[s.at]
 }
 
 // placeUnplaced takes the points that have waited for the rest of their reports.
 func (e *export) placeUnplaced() {
-	for _, r := range e.unplaced {
+	for i := range e.unplaced {
+		r := &e.unplaced[i]
 		if same := startingWith(r); len(same) == 1 {
 			r.resource.noteBefore(same[0].at)
 		}
 	}
-	for _, r := range e.unplaced {
+	for i := range e.unplaced {
+		r := &e.unplaced[i]
 		if e.mayBeNewHere(r) {
 			e.miss(r)
 		}
@@ -84,13 +89,13 @@ func (e *export) placeUnplaced() {
 			e.advance(r)
 		default: // The total that has its ID is another's.
 			r.point.ID = growth.Mix(r.point.ID, uint64(r.point.At))
-			e.newcomers = append(e.newcomers, r)
+			e.newcomers = append(e.newcomers, *r)
 		}
 	}
 }
 
 // mayBeNewHere reports whether a point that passes for a known series' began after what may have been its own process's last report.
-func (e *export) mayBeNewHere(r reading) bool {
+func (e *export) mayBeNewHere(r *reading) bool {
 	from := r.resource
 	return from.sender.isShared(e.now) && from.goesOn() && from.earliestBefore <= r.point.Start && len(startingWith(r)) > 0
 }
@@ -99,7 +104,7 @@ func (e *export) mayBeNewHere(r reading) bool {
 func (from *resource) goesOn() bool { return len(from.before) > 0 }
 
 // seriesOf returns the series that a gauge's or a running total's point belongs to or takes the place of, or nil.
-func (e *export) seriesOf(r reading) (*series, relation) {
+func (e *export) seriesOf(r *reading) (*series, relation) {
 	if same := startingWith(r); len(same) > 0 {
 		isOwn := func(s *series) bool { return s.at == r.point.At || r.resource.before[s.at] }
 		if own := slices.IndexFunc(same, isOwn); own >= 0 {
@@ -112,7 +117,7 @@ func (e *export) seriesOf(r reading) (*series, relation) {
 }
 
 // mayRunBeside reports whether a series may be that of another process than a point's, which is still running.
-func (e *export) mayRunBeside(s *series, r reading) bool {
+func (e *export) mayRunBeside(s *series, r *reading) bool {
 	from, isDue := s.sender, s.isDueBy(r.point.At)
 	switch {
 	case r.Kind == summary.Gauge:
@@ -140,7 +145,7 @@ func (s *series) timer() time.Duration {
 func dueBy(at, interval time.Duration) time.Duration { return at - interval + interval/20 }
 
 // noteRestart takes a point that has replaced a series. Unless its process is an old one, the others of the same age are not missed either.
-func (e *export) noteRestart(r reading) {
+func (e *export) noteRestart(r *reading) {
 	from, ended := r.resource.sender, r.point.Start
 	if r.resource.goesOn() {
 		return
@@ -190,14 +195,14 @@ func (e *export) doubtPools(resources []*resource) {
 }
 
 // overlapsReport reports whether a delta's report, which is of a usual length, began before another of its metric ended.
-func overlapsReport(r reading) bool {
+func overlapsReport(r *reading) bool {
 	from, start, at := r.resource.sender, r.earliest[r.point.At], r.point.At
 	return !growth.Slow(at-start, from.longestInterval()) &&
 		slices.ContainsFunc(from.lanes[r.Key], func(l *lane) bool { return start+jitter < l.at && l.at < at && !l.hasReportOf(r) })
 }
 
 // startOfDelta returns the start of a point's report if it may be any of several processes', since its own start does not tell which.
-func (e *export) startOfDelta(r reading) time.Duration {
+func (e *export) startOfDelta(r *reading) time.Duration {
 	p, from := r.point, r.resource.sender
 	mayBeAnys := from.isShared(e.now) || overlapsReport(r)
 	for _, s := range from.series[r.id] {
@@ -214,7 +219,7 @@ func (e *export) startOfDelta(r reading) time.Duration {
 
 // predecessorOf returns the series that a delta most likely belongs to. One that ended just where it begins goes before one with the same start,
 // since two processes can report in one millisecond.
-func predecessorOf(r reading) (*series, relation) {
+func predecessorOf(r *reading) (*series, relation) {
 	all := r.resource.sender.series[r.id]
 	if i := slices.IndexFunc(all, func(s *series) bool { return s.at == r.point.Start }); i >= 0 {
 		return all[i], follows
@@ -223,7 +228,7 @@ func predecessorOf(r reading) (*series, relation) {
 }
 
 // mayBeAligned reports whether a delta with the start of its series' last may be another process's, whose reports had the same dates until then.
-func (e *export) mayBeAligned(r reading) bool {
+func (e *export) mayBeAligned(r *reading) bool {
 	from := r.resource.sender
 	return e.now < from.alignedUntil && !growth.Slow(r.point.At-r.point.Start, from.longestInterval())
 }

@@ -39,7 +39,7 @@ func (a arrival) mayReplace(s *series) bool {
 }
 
 // arrive notes a series' point, which is about to be taken.
-func (e *export) arrive(s *series, r reading) {
+func (e *export) arrive(s *series, r *reading) {
 	if s.at == 0 && (s.key.Kind == summary.Gauge || !s.sender.feeding) {
 		put(e.arrivals, s.serviceMetric(), arrival{s.sender.id, r.point.Start, r.point.At, e.now})
 	}

@@ -52,7 +52,7 @@ func (s *series) idleUntil() time.Duration {
 }
 
 // mayHaveOwnTimer reports whether a point is the first of its metric, and did not come in a report of the sender's others.
-func mayHaveOwnTimer(r reading) bool {
+func mayHaveOwnTimer(r *reading) bool {
 	from := r.resource.sender
 	anchor := from.anchors[r.Key]
 	return from.feeding && !r.resource.hasKnown && (anchor == nil || !anchor.confirmed && isAbout(anchor.at, r.point.At))

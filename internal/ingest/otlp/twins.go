@@ -11,25 +11,30 @@ import (
 )
 
 // tellApart gives a gauge's or a running total's point an ID of its own, if its process has another series that reads the same.
-func (e *export) tellApart(r reading) reading {
-	all, typed := r.resource.sender.series, r
+func (e *export) tellApart(r *reading) {
+	all := r.resource.sender.series
+	if slices.ContainsFunc(all[r.id], func(s *series) bool { return s.start == r.point.Start && s.types == r.types }) {
+		return
+	}
+	typed := *r
 	typed.identify(growth.Mix(r.id, r.types))
 	if len(all[typed.id]) > 0 || e.table.Knows(typed.point.ID) {
-		return typed
+		*r = typed
+		return
 	}
-	at := slices.IndexFunc(all[r.id], func(s *series) bool { return s.start == r.point.Start && s.types != 0 && s.types != r.types })
+	at := slices.IndexFunc(all[r.id], func(s *series) bool { return s.start == r.point.Start && s.types != 0 })
 	if at < 0 {
-		return r
+		return
 	}
 	// Types are not saved, so after a restart the twin that came first may have taken this one's total.
 	if twin := all[r.id][at]; e.isOwed(twin.at - twin.interval) {
 		e.table.Skip(typed.point.ID, e.now)
 	}
-	return typed
+	*r = typed
 }
 
 // doubtTwin flags a point if its report has had another that nothing tells from it, as when a Collector removes an attribute. Only one of them can count.
-func (e *export) doubtTwin(r reading) {
+func (e *export) doubtTwin(r *reading) {
 	if !e.seen.add(growth.Mix(growth.Mix(r.point.ID, r.types), growth.Mix(uint64(r.point.At), r.resource.place))) {
 		e.doubts.Add("%.128q from the OTLP source %q has two series with the same attributes: keep the one that tells them apart", r.Name, r.resource.sender.service)
 		e.miss(r)

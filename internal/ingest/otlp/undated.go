@@ -22,18 +22,18 @@ type run struct{ first, last time.Duration }
 func (r run) isQuick(epoch time.Duration) bool { return r.last-r.first > epoch }
 
 // noteDate takes any delta. One event of unknown start is no cause for doubt, and no instrument observes a histogram.
-func (e *export) noteDate(r reading) {
+func (e *export) noteDate(r *reading) {
 	p, key := r.point, senderMetric{r.resource.sender.id, r.Key}
 	if one, had := e.runs[key]; had && p.At > one.last && !growth.Slow(p.At-one.last, e.cfg.Epoch) {
 		e.runs[key] = run{one.first, p.At}
 	}
 	if p.Start == p.At && r.Kind == summary.Counter && p.Value != 0 && p.Value != 1 {
-		e.undated = append(e.undated, r)
+		e.undated = append(e.undated, *r)
 	}
 }
 
 // doubtUndated takes a delta of unknown start, once the rest of its request has shown the sender's timers.
-func (e *export) doubtUndated(r reading) {
+func (e *export) doubtUndated(r *reading) {
 	p, from := r.point, r.resource.sender
 	key := senderMetric{from.id, r.Key}
 	p.Birth = growth.Birth{Evidence: growth.Appeared, At: p.At}
@@ -52,7 +52,7 @@ func (e *export) doubtUndated(r reading) {
 
 // mayBeObservedTotal reports whether a sum's delta is its process's first, and too large to pass for growth.
 // Go's SDK gives an observable counter's whole total as that, under the process's start time. It comes before the series has taken the point.
-func (e *export) mayBeObservedTotal(s *series, r reading, last time.Duration) bool {
+func (e *export) mayBeObservedTotal(s *series, r *reading, last time.Duration) bool {
 	p, from := r.point, r.resource
 	isFirst := from.sender.first == 0 || isAbout(from.sender.first, p.At)
 	hasRestarted := last != 0 && isAbout(s.at, last) && from.earliestStart > last && p.Value > 2*s.value
