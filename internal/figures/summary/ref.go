@@ -2,6 +2,7 @@ package summary
 
 import (
 	"cmp"
+	"slices"
 	"strings"
 	"sync/atomic"
 )
@@ -92,6 +93,9 @@ func (b *Batch) AddBuckets(r *Ref, h Bucketed) error {
 func (b *Batch) Include(r *Ref, members []string) error {
 	return b.end(Set, b.begin(r).include(members))
 }
+
+// Grow makes room for so many more readings.
+func (b *Batch) Grow(n int) { b.prepared = slices.Grow(b.prepared, n) }
 
 // Reset empties the batch, and keeps the memory of what those methods added.
 func (b *Batch) Reset() {

@@ -116,10 +116,18 @@ func (m *Metric) Add(ref *summary.Ref, growth Total) {
 	}
 }
 
+// Expect makes room for so many more readings.
+func (m *Metric) Expect(readings int) {
+	if m.batch == nil {
+		m.batch = spareBatches.Get().(*summary.Batch)
+	}
+	m.batch.Grow(readings)
+}
+
 // next returns the batch for one more reading.
 func (m *Metric) next() *summary.Batch {
 	if m.readings++; m.batch == nil {
-		m.batch = spareBatches.Get().(*summary.Batch)
+		m.Expect(1)
 	}
 	return m.batch
 }
@@ -259,7 +267,7 @@ func (w *Write) Spill() {
 }
 
 func (m *Metric) appendBatches(batches []*summary.Batch) []*summary.Batch {
-	if m.batch != nil {
+	if m.readings > 0 {
 		batches = append(batches, m.batch)
 	}
 	if m.incomplete {

@@ -82,7 +82,8 @@ type decoder struct {
 
 // decode returns the whole of a request, or its first fault. The result refers to the body.
 func (d *decoder) decode(cfg *Config, body []byte) (all []*resourceMetrics, fault error) {
-	*d = decoder{identities: d.identities, cfg: cfg}
+	d.cfg = cfg
+	defer func() { *d = decoder{identities: d.identities} }()
 	for f := (fields{rest: body, fault: &fault}); fault == nil && f.next(); {
 		if f.tag == 1<<3|nested {
 			before := d.points

@@ -75,7 +75,7 @@ func (m *memo) carry(c *growth.Codec, pause func()) {
 // encode compresses a large memo as it goes. Its labels repeat, and the log holds several copies of it for a moment.
 func (m *memo) encode() []byte {
 	const piece = 256 << 10
-	var c growth.Codec
+	c := growth.Codec{Out: make([]byte, 0, min(32+10*len(m.prints)+32*len(m.bases), piece+1<<10))}
 	var deflater *flate.Writer
 	deflated := bytes.NewBuffer([]byte{deflatedMemo})
 	m.carry(&c, func() {

@@ -20,10 +20,12 @@ type identities struct {
 	*lookup.Table[*identity]
 	// instance is that name, for gauges, or empty if they need none.
 	instance string
+	// series has how many each selection had on the last page.
+	series map[int]int
 }
 
 func newIdentities(instance string) identities {
-	return identities{lookup.New[*identity](identitiesRoom), instance}
+	return identities{lookup.New[*identity](identitiesRoom), instance, map[int]int{}}
 }
 
 type identity struct {

@@ -65,6 +65,7 @@ type birth struct {
 type found struct {
 	series []*series
 	byID   map[uint64]*series
+	spare  []series
 	// present is set if the metric has any series, even one that does not match.
 	present, misnamed bool
 }
@@ -149,9 +150,14 @@ func (p *page) take(sel *selector, f *found, as pick, s sample) error {
 	one := f.byID[as.id]
 	if one == nil {
 		if f.byID == nil {
-			f.byID = map[uint64]*series{}
+			usual := p.identities.series[as.selector]
+			f.byID, f.series, f.spare = make(map[uint64]*series, usual), make([]*series, 0, usual), make([]series, usual)
 		}
-		one = &series{id: as.id, birthID: s.birthID, ref: as.ref, labelErr: as.err, err: as.err, Total: growth.Total{Sum: math.NaN()}}
+		if len(f.spare) == 0 {
+			f.spare = make([]series, 1)
+		}
+		one, f.spare = &f.spare[0], f.spare[1:]
+		*one = series{id: as.id, birthID: s.birthID, ref: as.ref, labelErr: as.err, err: as.err, Total: growth.Total{Sum: math.NaN()}}
 		f.byID[as.id], f.series = one, append(f.series, one)
 		p.series++
 	}
@@ -203,7 +209,7 @@ func (s *series) take(kind summary.Kind, part part, from sample, le string) {
 func (p *page) finish() {
 	for i := range p.found {
 		sel, f := &p.selectors[i], &p.found[i]
-		f.byID = nil
+		f.byID, p.identities.series[i] = nil, len(f.series)
 		for _, s := range f.series {
 			switch {
 			case s.err != nil, sel.Kind == summary.Gauge:
