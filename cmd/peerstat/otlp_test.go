@@ -64,7 +64,7 @@ func TestOTLPTotalsOutlastAnUpgradeAndARollback(t *testing.T) {
 	}
 	testtool.Within(t, patience, func() (bool, string) {
 		// Both halves may count a stopped process, in the same epoch.
-		byEpoch, failures := map[int64]int64{}, []error{}
+		byEpoch, late, failures := map[int64]int64{}, int64(0), []error{}
 		for _, witness := range []*process{oldWitness, m.witness} {
 			answers, err := witness.goClient().History(t.Context(), client.Query{})
 			failures = append(failures, err) // A history that lacks an epoch still has the others.
@@ -72,9 +72,12 @@ func TestOTLPTotalsOutlastAnUpgradeAndARollback(t *testing.T) {
 				if sum := a.Counters["n"].Sum; sum != nil {
 					byEpoch[a.Epoch] = max(byEpoch[a.Epoch], sum.Int64())
 				}
+				if a.Late != nil && a.Late.Counters["n"].Sum != nil { // Only the new half has any.
+					late += a.Late.Counters["n"].Sum.Int64()
+				}
 			}
 		}
-		var counted int64
+		counted := late
 		for _, sum := range byEpoch {
 			counted += sum
 		}
