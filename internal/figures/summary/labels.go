@@ -147,6 +147,9 @@ func (l Labels) count() (n int) {
 // IsEmpty reports whether the set has no label.
 func (l Labels) IsEmpty() bool { return l.text == "" }
 
+// Size is how many bytes the set takes.
+func (l Labels) Size() int { return len(l.text) }
+
 // Hash is the same for equal sets, in every process.
 func (l Labels) Hash() uint64 { return xxhash.Sum64String(l.text) }
 

@@ -1,9 +1,9 @@
 package httpapi
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"peerstat/api"
@@ -17,81 +17,99 @@ const (
 	maxNames  = 100_000
 )
 
-// writes is the body of POST /v1/readings.
+// writes is what the writes of a body of POST /v1/readings have in common.
 type writes struct {
-	epoch   *int64
-	at      time.Duration
-	feeder  own.Feeder
-	batches []*summary.Batch
-	// hasReadings and hasGauges are set once any write has some.
-	hasReadings, hasGauges bool
-	// Each write's gauges and counters are read into these, since a map costs more than the rest of a write.
-	gauges   map[string]float64
-	counters map[string]uint64
+	epoch  *int64
+	at     time.Duration
+	feeder own.Feeder
+	// hasReadings, hasGauges and promised are set once any write has such.
+	hasReadings, hasGauges, promised bool
 }
 
-// decodeReadings reads one write, or an array of them. It keeps what take makes of each, as soon as that is read.
-// That must not hold the write's maps, which the next write uses again.
-func decodeReadings(body []byte, take func(*summary.Batch) ([]*summary.Batch, error)) (w writes, err error) {
+// write is one of them.
+type write struct {
+	labelSet
+	// spelling is the text of the labels in the body.
+	spelling []byte
+	readings []metric
+	// The readings' lists are parts of these. Numbers stay as they are when the next write is read.
+	values   []float64
+	weighted []summary.Observation
+	members  []string
+
+	missing []summary.Key
+	promise *summary.Promise
+}
+
+// metric is what a write has under one name.
+type metric struct {
+	name       []byte
+	kind       summary.Kind
+	isWeighted bool
+	gauge      float64
+	count      uint64
+	from, to   int32 // in one of the write's lists
+}
+
+// decodeReadings reads one write, or an array of them, and gives each to take, which must not keep it. Labels that are in the table are not read again.
+func decodeReadings(body []byte, table *seriesTable, take func(*write) error) (all writes, err error) {
+	var w write
+	earlier := 0
 	one := func(p *parser) error {
-		b, err := w.next(p)
-		if err != nil {
+		if earlier++; earlier > maxWrites {
+			return fmt.Errorf("too many writes: the limit is %d, so split them over several requests", maxWrites)
+		}
+		w = write{readings: w.readings[:0], values: w.values[len(w.values):], weighted: w.weighted[len(w.weighted):], members: w.members[:0]}
+		if err := all.next(p, table, &w); err != nil {
 			return err
 		}
-		w.hasReadings, w.hasGauges = w.hasReadings || b.MayHaveReadings(), w.hasGauges || len(b.Gauges) > 0
-		taken, err := take(b)
-		w.batches = append(w.batches, taken...)
-		return err
+		all.hasReadings, all.promised = all.hasReadings || len(w.readings) > 0, all.promised || w.promise != nil
+		return take(&w)
 	}
 	err = parse(body, func(p *parser) error {
-		if p.dec.PeekKind() == '[' {
+		if p.peek() == '[' {
 			return p.elements(one)
 		}
 		return one(p)
 	})
 	switch {
 	case err != nil:
-	case w.at != 0 && w.epoch != nil:
+	case all.at != 0 && all.epoch != nil:
 		err = errors.New(`give "at" or "epoch", not both`)
-	case w.at != 0 && w.hasGauges:
+	case all.at != 0 && all.hasGauges:
 		err = errors.New(`a request with "at" cannot have gauges, since a node has one reading of each for an epoch`)
-	case w.feeder.ID != "" && w.feeder.Sequence == 0 && w.hasReadings:
+	case all.feeder.ID != "" && all.feeder.Sequence == 0 && all.hasReadings:
 		err = errors.New(`a request with a "feeder" and readings needs a "sequence", counting from 1`)
 	}
-	return w, err
+	return all, err
 }
 
-func (w *writes) next(p *parser) (*summary.Batch, error) {
-	if _, earlier := p.dec.StackIndex(p.dec.StackDepth()); earlier == maxWrites {
-		return nil, fmt.Errorf("too many writes: the limit is %d, so split them over several requests", maxWrites)
+func (w *writes) next(p *parser, table *seriesTable, one *write) error {
+	if p.peek() != '{' {
+		return p.unexpected("a JSON object")
 	}
-	if p.dec.PeekKind() == 'n' {
-		_, err := p.expect('{', "a JSON object")
-		return nil, err
-	}
-	b := new(summary.Batch)
-	return b, p.object(func(name string) (err error) {
-		switch name {
+	return p.object(func(name []byte) (err error) {
+		switch string(name) {
 		case "epoch":
 			err = w.setEpoch(p)
 		case "labels":
-			b.Labels, err = p.labels()
+			err = one.readLabels(p, table)
 		case "gauges":
-			w.gauges, err = metrics(p, w.gauges, (*parser).float)
-			b.Gauges = w.gauges
+			before := len(one.readings)
+			err = one.readMetrics(p, metric{kind: summary.Gauge})
+			w.hasGauges = w.hasGauges || len(one.readings) > before
 		case "counters":
-			w.counters, err = metrics(p, w.counters, (*parser).whole)
-			b.Counters = w.counters
+			err = one.readMetrics(p, metric{kind: summary.Counter})
 		case "distributions":
-			b.Distributions, err = metrics(p, nil, func(p *parser) ([]float64, error) { return array(p, (*parser).float) })
+			err = one.readMetrics(p, metric{kind: summary.Distribution})
 		case "weighted":
-			b.Weighted, err = metrics(p, nil, func(p *parser) ([]summary.Observation, error) { return array(p, (*parser).observation) })
+			err = one.readMetrics(p, metric{kind: summary.Distribution, isWeighted: true})
 		case "sets":
-			b.Sets, err = metrics(p, nil, func(p *parser) ([]string, error) { return array(p, (*parser).text) })
+			err = one.readMetrics(p, metric{kind: summary.Set})
 		case "incomplete":
-			b.Missing, err = p.keys()
+			one.missing, err = p.keys()
 		case "promise":
-			b.Promise, err = p.promise()
+			one.promise, err = p.promise()
 		case "feeder":
 			err = w.setFeeder(p)
 		case "at":
@@ -103,8 +121,26 @@ func (w *writes) next(p *parser) (*summary.Batch, error) {
 	})
 }
 
-func (w *writes) promised() bool {
-	return slices.ContainsFunc(w.batches, func(b *summary.Batch) bool { return b.Promise != nil })
+// readMetrics reads an object of metrics, which are all of r's kind.
+func (w *write) readMetrics(p *parser, r metric) error {
+	return p.object(func(name []byte) error {
+		err := p.countName()
+		switch r.name = name; {
+		case err != nil:
+		case r.kind == summary.Gauge:
+			r.gauge, err = p.float()
+		case r.kind == summary.Counter:
+			r.count, err = p.whole()
+		case r.kind == summary.Set:
+			r.from, r.to, err = appendArray(p, &w.members, (*parser).text)
+		case r.isWeighted:
+			r.from, r.to, err = appendArray(p, &w.weighted, (*parser).observation)
+		default:
+			r.from, r.to, err = appendArray(p, &w.values, (*parser).float)
+		}
+		w.readings = append(w.readings, r)
+		return err
+	})
 }
 
 func (w *writes) setEpoch(p *parser) error {
@@ -131,7 +167,7 @@ func (w *writes) setAt(p *parser) error {
 	if err != nil {
 		return err
 	}
-	t, err := time.Parse(time.RFC3339, text)
+	t, err := time.Parse(time.RFC3339, string(text))
 	at := max(t.Sub(time.Unix(0, 0)), 1) // Zero would mean none.
 	switch {
 	case err != nil:
@@ -148,8 +184,8 @@ func (w *writes) setFeeder(p *parser) error {
 		return nil
 	}
 	var f own.Feeder
-	err := p.object(func(name string) (err error) {
-		switch name {
+	err := p.object(func(name []byte) (err error) {
+		switch string(name) {
 		case "id":
 			f.ID, err = p.text()
 		case "sequence":
@@ -173,13 +209,45 @@ func (w *writes) setFeeder(p *parser) error {
 	return nil
 }
 
+// readLabels steps over labels that are in the table. That has only whole objects, so a wrong guess at their end finds nothing.
+func (w *write) readLabels(p *parser, table *seriesTable) (err error) {
+	var known bool
+	if p.peek() == '{' {
+		w.spelling = p.body[p.at:p.likelyEndOfMember()]
+		w.labelSet, known = table.find(w.spelling)
+	}
+	if known {
+		p.at += len(w.spelling)
+		return nil
+	}
+	start := p.at
+	w.labels, err = p.labels()
+	w.spelling = p.body[start:p.at]
+	return err
+}
+
+// likelyEndOfMember returns where the next object ends, unless it has another inside it, or a string that looks like its end.
+func (p *parser) likelyEndOfMember() int {
+	for ahead := (parser{body: p.body, at: p.at}); ; {
+		brace := bytes.IndexByte(p.body[ahead.at:], '}')
+		if brace < 0 {
+			return len(p.body)
+		}
+		ahead.at += brace + 1
+		end := ahead.at
+		if next := ahead.peek(); next == ',' || next == '}' {
+			return end
+		}
+	}
+}
+
 func (p *parser) labels() (summary.Labels, error) {
 	pairs := make([]summary.Label, 0, 8)
-	err := p.object(func(name string) (err error) {
+	err := p.object(func(name []byte) (err error) {
 		if len(pairs) == summary.MaxLabels {
 			return p.errorf("too many labels: the limit is %d", summary.MaxLabels)
 		}
-		label := summary.Label{Name: name}
+		label := summary.Label{Name: string(name)}
 		if !p.null() {
 			label.Value, err = p.text()
 		}
@@ -200,8 +268,8 @@ var kindsByField = map[string]summary.Kind{"gauges": summary.Gauge, "counters": 
 
 // keys reads lists of metrics' names, by kind.
 func (p *parser) keys() (keys []summary.Key, err error) {
-	err = p.object(func(field string) error {
-		kind, ok := kindsByField[field]
+	err = p.object(func(field []byte) error {
+		kind, ok := kindsByField[string(field)]
 		if !ok {
 			return p.errorf("unknown field: the fields are gauges, counters, distributions and sets")
 		}
@@ -222,27 +290,12 @@ func (p *parser) countName() error {
 	return nil
 }
 
-// metrics reads an object of metrics. It empties and uses m, unless that is nil or so large that emptying it would be slow.
-func metrics[V any](p *parser, m map[string]V, value func(*parser) (V, error)) (map[string]V, error) {
-	const few = 8
-	if m == nil || len(m) > few {
-		m = map[string]V{}
-	}
-	clear(m)
-	return m, p.object(func(name string) (err error) {
-		if err = p.countName(); err == nil {
-			m[name], err = value(p)
-		}
-		return err
-	})
-}
-
 func (p *parser) observation() (summary.Observation, error) {
 	var o summary.Observation
 	fields := 0
-	err := p.object(func(name string) (err error) {
+	err := p.object(func(name []byte) (err error) {
 		fields++
-		switch name {
+		switch string(name) {
 		case "value":
 			o.Value, err = p.float()
 		case "weight":
@@ -265,9 +318,9 @@ const maxForgotten = 100
 func decodeForget(body []byte) (gone api.Forget, err error) {
 	named := false
 	err = parse(body, func(p *parser) error {
-		return p.object(func(name string) (err error) {
+		return p.object(func(name []byte) (err error) {
 			var keep uint64
-			switch name {
+			switch string(name) {
 			case "region":
 				gone.Region, err = p.text()
 			case "names":
@@ -277,8 +330,9 @@ func decodeForget(body []byte) (gone api.Forget, err error) {
 				keep, err = p.whole()
 				gone.Keep = int(min(keep, summary.MaxNodes))
 			case "seeds":
-				_, err = p.expect('t', "true")
-				gone.Seeds = true
+				if gone.Seeds = p.word("true"); !gone.Seeds {
+					err = p.unexpected("true")
+				}
 			default:
 				err = fmt.Errorf("unknown field %.64q: the fields are region with names or keep, or else seeds", name)
 			}

@@ -3,36 +3,32 @@ package httpapi
 import (
 	"bytes"
 	"errors"
-	"fmt"
-	"io"
 	"math"
 	"math/big"
 	"strconv"
 	"strings"
-	"sync"
+	"unicode/utf8"
 
-	"github.com/cespare/xxhash/v2"
 	"github.com/go-json-experiment/json/jsontext"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 )
 
-// parser reads one request body. It works on tokens rather than by reflection so that
-// whole numbers stay exact in any notation and each error names its place and cause.
+// parser reads one request body, as strictly as RFC 7493 asks. Whole numbers stay exact in any notation.
+//
+// It reads punctuation, plain strings and numbers itself, so that it can step over labels that it has seen before.
+// A library would have to read them again. Escapes, values that are not wanted and the wording of errors are left to one.
 type parser struct {
-	input bytes.Buffer
-	dec   jsontext.Decoder
-	body  []byte
+	body []byte
+	// at is how many bytes have been read.
+	at int
 	// names counts the metrics that have been read.
 	names int
-	// recent are short strings that were read lately, by hash. The writes of a body repeat their fields, names and labels.
-	recent [256]string
+
+	// skipper and its input are for skip.
+	skipper *jsontext.Decoder
+	input   bytes.Buffer
 }
-
-// maxRecent is the longest string that a parser remembers.
-const maxRecent = 64
-
-var parsers = sync.Pool{New: func() any { return new(parser) }}
 
 // parse reads body as one JSON value.
 func parse(body []byte, value func(*parser) error) error {
@@ -45,130 +41,215 @@ func parse(body []byte, value func(*parser) error) error {
 	if len(bytes.TrimSpace(body)) == 0 {
 		return errors.New("the body is empty: send a JSON object")
 	}
-	p := parsers.Get().(*parser)
-	defer func() {
-		p.reset(nil)
-		parsers.Put(p)
-	}()
-	p.reset(body)
-	if p.dec.PeekKind() == 'n' {
+	p := &parser{body: body}
+	if p.peek() == 'n' {
 		return errors.New("the body must be a JSON object")
 	}
 	if err := value(p); err != nil {
 		return err
 	}
-	if _, err := p.dec.ReadToken(); !errors.Is(err, io.EOF) {
+	if p.peek(); p.at < len(body) {
 		return errors.New("more follows the JSON value: send one object in each request, or several writes in one array")
 	}
 	return nil
 }
 
-func (p *parser) reset(body []byte) {
-	p.body, p.names, p.input = body, 0, *bytes.NewBuffer(body)
-	p.dec.Reset(&p.input)
+// peek passes over white space, and returns the next byte, or 0 at the end.
+func (p *parser) peek() byte {
+	for ; p.at < len(p.body); p.at++ {
+		if c := p.body[p.at]; c > ' ' || c != ' ' && c != '\n' && c != '\r' && c != '\t' {
+			return c
+		}
+	}
+	return 0
 }
 
-func array[V any](p *parser, value func(*parser) (V, error)) ([]V, error) {
-	var values []V
-	err := p.elements(func(p *parser) error {
+// accept reads a mark if it comes next.
+func (p *parser) accept(mark byte) bool {
+	if p.peek() != mark {
+		return false
+	}
+	p.at++
+	return true
+}
+
+// null skips the next value if it is null.
+func (p *parser) null() bool { return p.word("null") }
+
+// word is accept for a word.
+func (p *parser) word(text string) bool {
+	if p.peek() != text[0] || !bytes.HasPrefix(p.body[p.at:], []byte(text)) {
+		return false
+	}
+	p.at += len(text)
+	return true
+}
+
+// skip passes over any value.
+func (p *parser) skip() error {
+	if p.skipper == nil {
+		p.skipper = new(jsontext.Decoder)
+	}
+	p.input = *bytes.NewBuffer(p.body[p.at:])
+	p.skipper.Reset(&p.input)
+	err := p.skipper.SkipValue()
+	p.at += int(p.skipper.InputOffset())
+	return err
+}
+
+func array[V any](p *parser, value func(*parser) (V, error)) (values []V, err error) {
+	_, _, err = appendArray(p, &values, value)
+	return values, err
+}
+
+// appendArray adds an array's values to a list, and returns where they are in it.
+func appendArray[V any](p *parser, list *[]V, value func(*parser) (V, error)) (from, to int32, err error) {
+	const usualRoom = 64 // for the short lists of many writes
+	if from = int32(len(*list)); cap(*list) == 0 {
+		*list = make([]V, 0, min(usualRoom, 1+len(p.body)/usualRoom))
+	}
+	err = p.elements(func(p *parser) error {
 		v, err := value(p)
-		values = append(values, v)
+		*list = append(*list, v)
 		return err
 	})
-	return values, err
+	return from, int32(len(*list)), err
 }
 
 // elements reads an array, or null.
 func (p *parser) elements(element func(*parser) error) error {
-	if p.null() {
-		return nil
+	if !p.accept('[') {
+		return p.nullOr("an array")
 	}
-	if _, err := p.expect('[', "an array"); err != nil {
-		return err
-	}
-	for p.dec.PeekKind() != ']' {
+	for first := true; !p.accept(']'); first = false {
+		if !first && !p.accept(',') {
+			return p.unexpected("the end of the array")
+		}
 		if err := element(p); err != nil {
 			return err
 		}
 	}
-	_, err := p.expect(']', "the end of the array")
-	return err
+	return nil
 }
 
 // object reads an object, or null, which is how many encoders write an empty one.
-func (p *parser) object(member func(name string) error) error {
-	if p.null() {
-		return nil
+func (p *parser) object(member func(name []byte) error) error {
+	if !p.accept('{') {
+		return p.nullOr("a JSON object")
 	}
-	if _, err := p.expect('{', "a JSON object"); err != nil {
-		return err
-	}
-	for p.dec.PeekKind() != '}' {
+	var seen nameSet
+	for !p.accept('}') {
+		if seen.n > 0 && !p.accept(',') {
+			return p.unexpected("the end of the object")
+		}
 		name, err := p.str("a name")
 		if err != nil {
 			return err
+		}
+		if !seen.add(name) || !p.accept(':') {
+			return p.unexpected("a colon")
 		}
 		if err := member(name); err != nil {
 			return err
 		}
 	}
-	_, err := p.expect('}', "the end of the object")
-	return err
+	return nil
 }
 
-// null skips the next value if it is null.
-func (p *parser) null() bool { return p.dec.PeekKind() == 'n' && p.dec.SkipValue() == nil }
-
-var kindNames = map[jsontext.Kind]string{
-	'n': "null (which is how some encoders write NaN and infinity)", 't': "true", 'f': "false",
-	'"': "a string", '0': "a number", '{': "an object", '[': "an array",
+func (p *parser) nullOr(want string) error {
+	if p.null() {
+		return nil
+	}
+	return p.unexpected(want)
 }
 
-func (p *parser) expect(kind jsontext.Kind, want string) (jsontext.Token, error) {
-	token, err := p.dec.ReadToken()
-	if err != nil {
-		return token, p.syntax(err)
-	}
-	if token.Kind() != kind {
-		return token, p.errorf("want %s, got %s", want, kindNames[token.Kind()])
-	}
-	return token, nil
+// nameSet is the names of one object.
+type nameSet struct {
+	n     int
+	first [6][]byte
+	rest  map[string]bool
 }
 
-func (p *parser) text() (string, error) { return p.str("a string") }
-
-func (p *parser) str(want string) (string, error) {
-	quoted, err := p.literal('"', want)
-	if err != nil {
-		return "", err
+// add reports whether the name is new.
+func (s *nameSet) add(name []byte) bool {
+	for _, earlier := range s.first[:s.n] {
+		if bytes.Equal(earlier, name) {
+			return false
+		}
 	}
-	text := quoted[1 : len(quoted)-1]
-	if bytes.IndexByte(text, '\\') >= 0 {
-		text, _ = jsontext.AppendUnquote(nil, quoted) // The decoder has checked it.
+	if s.n < len(s.first) {
+		s.first[s.n], s.n = name, s.n+1
+		return true
 	}
-	if len(text) > maxRecent {
-		return string(text), nil
+	if s.rest == nil {
+		s.rest = map[string]bool{}
 	}
-	known := &p.recent[uint8(xxhash.Sum64(text))]
-	if *known != string(text) {
-		*known = string(text)
-	}
-	return *known, nil
+	before := len(s.rest)
+	s.rest[string(name)] = true
+	return len(s.rest) > before
 }
 
-func (p *parser) number() ([]byte, error) { return p.literal('0', "a number") }
+func (p *parser) text() (string, error) {
+	text, err := p.str("a string")
+	return string(text), err
+}
 
-// literal returns the text of the next value, which must be of that kind.
-func (p *parser) literal(kind jsontext.Kind, want string) ([]byte, error) {
-	if p.dec.PeekKind() != kind {
-		_, err := p.expect(kind, want)
-		return nil, err
+// str returns a string's text, which may be a part of the body.
+func (p *parser) str(want string) ([]byte, error) {
+	if p.peek() != '"' {
+		return nil, p.unexpected(want)
 	}
-	text, err := p.dec.ReadValue()
-	if err != nil {
-		return nil, p.syntax(err)
+	rest, isPlain := p.body[p.at:], true
+	for i := 1; i < len(rest); i++ {
+		switch c := rest[i]; {
+		case c == '"' && isPlain:
+			p.at += i + 1
+			return rest[1:i], nil
+		case c == '"':
+			text, err := jsontext.AppendUnquote(nil, rest[:i+1])
+			if err != nil {
+				return nil, p.unexpected(want)
+			}
+			p.at += i + 1
+			return text, nil
+		case c == '\\':
+			i, isPlain = i+1, false
+		case c < ' ' || c >= utf8.RuneSelf:
+			isPlain = false
+		}
 	}
-	return text, nil
+	return nil, p.unexpected(want)
+}
+
+// number returns a number's text.
+func (p *parser) number() ([]byte, error) {
+	p.peek()
+	rest, end := p.body[p.at:], 0
+	takes := func(a, b byte) bool {
+		found := end < len(rest) && (rest[end] == a || rest[end] == b)
+		if found {
+			end++
+		}
+		return found
+	}
+	digits := func() bool {
+		start := end
+		for end < len(rest) && rest[end]-'0' <= 9 {
+			end++
+		}
+		return end > start
+	}
+	takes('-', '-')
+	valid := (takes('0', '0') || digits()) && (!takes('.', '.') || digits())
+	if valid && takes('e', 'E') {
+		takes('+', '-')
+		valid = digits()
+	}
+	if !valid {
+		return nil, p.unexpected("a number")
+	}
+	p.at += end
+	return rest[:end], nil
 }
 
 func (p *parser) float() (float64, error) {
@@ -214,32 +295,4 @@ func (p *parser) whole() (uint64, error) {
 		}
 	}
 	return 0, p.errorf("%.40s %s: want a whole number from 0 to 2^63-1", text, cause)
-}
-
-// errorf returns an error about the value that was read last.
-func (p *parser) errorf(format string, args ...any) error {
-	return fmt.Errorf("%s: %s", place(p.dec.StackPointer()), fmt.Sprintf(format, args...))
-}
-
-func place(at jsontext.Pointer) string {
-	if at == "" {
-		return "the body"
-	}
-	return fmt.Sprintf("%.160q", strings.TrimPrefix(string(at), "/"))
-}
-
-// syntax rewords the decoder's error.
-func (p *parser) syntax(err error) error {
-	e, ok := errors.AsType[*jsontext.SyntacticError](err)
-	if !ok {
-		return fmt.Errorf("invalid JSON: %w", err)
-	}
-	if errors.Is(err, jsontext.ErrDuplicateName) {
-		return fmt.Errorf("%s: duplicate name: give each name once in a request", place(e.JSONPointer))
-	}
-	value := bytes.TrimLeft(p.body[p.dec.InputOffset():], ":,+- \t\r\n")
-	if start := value[:min(len(value), 3)]; bytes.EqualFold(start, []byte("nan")) || bytes.EqualFold(start, []byte("inf")) {
-		return fmt.Errorf("%s: NaN and Infinity are not JSON: a value must be a finite number", place(e.JSONPointer))
-	}
-	return fmt.Errorf("%s: invalid JSON at byte %d: %w", place(e.JSONPointer), e.ByteOffset, e.Err)
 }

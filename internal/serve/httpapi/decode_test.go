@@ -8,20 +8,56 @@ import (
 	"math"
 	"math/big"
 	"reflect"
+	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/go-json-experiment/json/jsontext"
 
 	"peerstat/api"
 	"peerstat/internal/figures/summary"
 )
 
+type decoded struct {
+	writes
+	batches []*summary.Batch
+}
+
+// sharedTable lets each test meet the labels of those before it.
+var sharedTable = newSeriesTable(newDropper(nil, time.Second))
+
 // decodeAll returns a body's writes as they are read.
-func decodeAll(body []byte) (writes, error) {
-	return decodeReadings(body, func(b *summary.Batch) ([]*summary.Batch, error) {
-		b.Gauges, b.Counters = maps.Clone(b.Gauges), maps.Clone(b.Counters)
-		return []*summary.Batch{b}, nil
+func decodeAll(body []byte) (d decoded, err error) {
+	d.writes, err = decodeReadings(body, sharedTable, func(w *write) error {
+		b := &summary.Batch{Labels: w.labels, Missing: w.missing, Promise: w.promise}
+		for _, r := range w.readings {
+			switch {
+			case r.kind == summary.Gauge:
+				put(&b.Gauges, r.name, r.gauge)
+			case r.kind == summary.Counter:
+				put(&b.Counters, r.name, r.count)
+			case r.kind == summary.Set:
+				put(&b.Sets, r.name, slices.Clone(w.members[r.from:r.to]))
+			case r.isWeighted:
+				put(&b.Weighted, r.name, w.weighted[r.from:r.to])
+			default:
+				put(&b.Distributions, r.name, w.values[r.from:r.to])
+			}
+		}
+		d.batches = append(d.batches, b)
+		_ = newRequest(sharedTable).add(w) // It only fills the table.
+		return nil
 	})
+	return d, err
+}
+
+func put[V any](m *map[string]V, name []byte, v V) {
+	if *m == nil {
+		*m = map[string]V{}
+	}
+	(*m)[string(name)] = v
 }
 
 // decodeOne returns a body's first write.
@@ -168,23 +204,33 @@ func TestBadBodiesNameTheCause(t *testing.T) {
 	}
 }
 
-// FuzzReadings checks whatever is taken against encoding/json and exact arithmetic.
+// FuzzReadings checks the verdict against jsontext, and whatever is taken against encoding/json and exact arithmetic.
 func FuzzReadings(f *testing.F) {
 	for body := range badBodies {
 		f.Add([]byte(body))
 	}
 	f.Add([]byte(`{"epoch":3,"gauges":{"g":1.5},"counters":{"c":1.20e2},"distributions":{"d":[1]},"weighted":{"d":[{"value":1,"weight":2}]}}`))
 	f.Add([]byte(`[{"labels":{"route":"/","status":"200"},"counters":{"c":1}},{"labels":{"a":""},"incomplete":{"gauges":["g"]}}]`))
+	f.Add([]byte(`[{"sets":{"s":["\u00e9\ud83d\ude00","é"]},"labels":{"a":"/{id},}"} },{"labels":{"a":"\"}"},"gauges":{"a":-0.1E+2,"b":0,"c":1,"d":2,"e":3,"f":4,"g":5,"h":6}}]`))
+	// A valid value of the kind that is wanted must not be refused, and the library must find a fault in the syntax wherever the parser does.
+	unfounded := regexp.MustCompile(`: want (a number, got a number|a string, got a string|an array, got an array|a JSON object, got an object|(a name|a colon|the end of the \w+), got [^"]*|[^"]*, got )$`)
 	f.Fuzz(func(t *testing.T, body []byte) {
 		got, err := decodeAll(body)
+		if again, errAgain := decodeAll(body); !reflect.DeepEqual(got, again) || fmt.Sprint(err) != fmt.Sprint(errAgain) {
+			t.Fatalf("first %+v and %v, but with known labels %+v and %v", got, err, again, errAgain)
+		}
 		if err != nil {
-			if len(err.Error()) > 2000 {
-				t.Fatalf("an error of %d bytes", len(err.Error()))
+			if len(err.Error()) > 2000 || unfounded.MatchString(err.Error()) {
+				t.Fatalf("an error of %d bytes: %.300v", len(err.Error()), err)
 			}
+			refusal(body)
 			return
 		}
 		if body[0] >= 0xef {
 			return
+		}
+		if !jsontext.Value(body).IsValid() {
+			t.Fatal("it is taken, but is not valid")
 		}
 		if bytes.TrimSpace(body)[0] != '[' {
 			body = fmt.Appendf(nil, "[%s]", body)
@@ -204,11 +250,12 @@ type plainWrite struct {
 	Gauges        map[string]float64
 	Counters      map[string]json.Number
 	Distributions map[string][]float64
+	Sets          map[string][]string
 }
 
 func (want plainWrite) check(t *testing.T, got *summary.Batch) {
 	labels, err := summary.NewLabels(want.Labels)
-	if err != nil || fmt.Sprint(got.Labels, got.Gauges, got.Distributions, len(got.Counters)) != fmt.Sprint(labels, want.Gauges, want.Distributions, len(want.Counters)) {
+	if err != nil || fmt.Sprint(got.Labels, got.Gauges, got.Distributions, got.Sets, len(got.Counters)) != fmt.Sprint(labels, want.Gauges, want.Distributions, want.Sets, len(want.Counters)) {
 		t.Fatalf("decoded %+v, want %+v (%v)", got, want, err)
 	}
 	for name, text := range want.Counters {
@@ -238,12 +285,13 @@ func BenchmarkDecodeSeries(b *testing.B) {
 			i%16, 1+i%50, i*i%157, 200+i%4*100))
 	}
 	body := []byte("[" + strings.Join(writes, ",") + "]")
-	s := &Server{dropper: newDropper(nil, time.Second)}
 	b.SetBytes(int64(len(body)))
 	b.ReportAllocs()
 	for b.Loop() {
-		if _, err := decodeReadings(body, s.prepare); err != nil {
+		r := newRequest(sharedTable)
+		if _, err := decodeReadings(body, sharedTable, r.add); err != nil {
 			b.Fatal(err)
 		}
+		r.release()
 	}
 }

@@ -20,6 +20,7 @@ type dropper struct {
 	rules relabel.Rules
 	epoch time.Duration
 	seed  maphash.Seed
+	now   func() time.Time
 
 	mu     sync.Mutex
 	gauges map[uint64]origin // by the hash of the name and the labels kept
@@ -27,7 +28,7 @@ type dropper struct {
 }
 
 func newDropper(labels relabel.Patterns, epoch time.Duration) *dropper {
-	return &dropper{rules: relabel.Rules{DropLabels: labels}, epoch: epoch, seed: maphash.MakeSeed(), gauges: map[uint64]origin{}}
+	return &dropper{rules: relabel.Rules{DropLabels: labels}, epoch: epoch, seed: maphash.MakeSeed(), now: time.Now, gauges: map[uint64]origin{}}
 }
 
 // origin is the series that last wrote to a gauge.
@@ -36,62 +37,12 @@ type origin struct {
 	written, clashed time.Time
 }
 
-// partKey is what the metrics of one batch have in common.
-type partKey struct {
-	labels summary.Labels
-	input  summary.Input
-}
-
-// apply returns the batches, split wherever their metrics keep different labels.
-func (d *dropper) apply(batches []*summary.Batch, now time.Time) []*summary.Batch {
-	if len(d.rules.DropLabels) == 0 {
-		return batches
+// ref returns the series that a metric's readings go to, if they are sent with these labels.
+func (d *dropper) ref(key summary.Key, sent summary.Labels) (*summary.Ref, error) {
+	if len(d.rules.DropLabels) > 0 {
+		sent = d.kept(key.Name, sent)
 	}
-	out := make([]*summary.Batch, 0, len(batches))
-	for _, b := range batches {
-		parts := map[partKey]*summary.Batch{}
-		part := func(metric string) *summary.Batch {
-			key := partKey{labels: d.kept(metric, b.Labels)}
-			if d.rules.MayMerge(metric) {
-				key.input = summary.ByHTTP
-			}
-			if parts[key] == nil {
-				parts[key] = &summary.Batch{Labels: key.labels, Input: key.input}
-				out = append(out, parts[key])
-			}
-			return parts[key]
-		}
-		for name, v := range b.Gauges {
-			if p := part(name); d.clashes(name, b.Labels, p.Labels, now) {
-				p.Incomplete = append(p.Incomplete, summary.Key{Kind: summary.Gauge, Name: name})
-			} else {
-				put(&p.Gauges, name, v)
-			}
-		}
-		for name, v := range b.Counters {
-			put(&part(name).Counters, name, v)
-		}
-		for name, v := range b.Distributions {
-			put(&part(name).Distributions, name, v)
-		}
-		for name, v := range b.Weighted {
-			put(&part(name).Weighted, name, v)
-		}
-		for name, v := range b.Sets {
-			put(&part(name).Sets, name, v)
-		}
-		if len(b.Missing) > 0 || b.Promise != nil { // Neither depends on labels.
-			out = append(out, &summary.Batch{Missing: b.Missing, Promise: b.Promise})
-		}
-	}
-	return out
-}
-
-func put[V any](m *map[string]V, name string, v V) {
-	if *m == nil {
-		*m = map[string]V{}
-	}
-	(*m)[name] = v
+	return d.rules.Ref(key, sent, summary.ByHTTP)
 }
 
 func (d *dropper) kept(metric string, labels summary.Labels) summary.Labels {
@@ -109,9 +60,13 @@ func (d *dropper) kept(metric string, labels summary.Labels) summary.Labels {
 }
 
 // clashes notes a write to a gauge, and reports whether another series may have written to it in this epoch.
-func (d *dropper) clashes(name string, sent, kept summary.Labels, now time.Time) bool {
+func (d *dropper) clashes(gauge *summary.Ref, sent summary.Labels) bool {
+	if len(d.rules.DropLabels) == 0 {
+		return false
+	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	name, kept, now := gauge.Name, gauge.Labels, d.now()
 	recent := func(t time.Time) bool { return now.Sub(t) <= d.epoch }
 	if !recent(d.swept) {
 		maps.DeleteFunc(d.gauges, func(_ uint64, o origin) bool { return !recent(o.written) })

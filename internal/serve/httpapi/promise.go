@@ -22,8 +22,8 @@ func (p *parser) promise() (*summary.Promise, error) {
 	var feeder string
 	var seconds float64
 	var keys []summary.Key
-	err := p.object(func(name string) (err error) {
-		switch name {
+	err := p.object(func(name []byte) (err error) {
+		switch string(name) {
 		case "feeder":
 			feeder, err = p.text()
 		case "seconds":

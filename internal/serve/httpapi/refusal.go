@@ -15,7 +15,7 @@ const maxRefusedNames = 4096
 func refusal(body []byte) *summary.Batch {
 	found := map[summary.Key]bool{}
 	err := parse(body, func(p *parser) error {
-		if p.dec.PeekKind() != '[' {
+		if p.peek() != '[' {
 			return p.noteMetrics(found)
 		}
 		return p.elements(func(p *parser) error { return p.noteMetrics(found) })
@@ -38,7 +38,7 @@ func (p *parser) noteMetrics(found map[summary.Key]bool) error {
 			return p.errorf("an unknown field may hold metrics")
 		}
 		if !isMetrics {
-			return p.dec.SkipValue()
+			return p.skip()
 		}
 		return p.members(func(name string) error {
 			if len(found) == maxRefusedNames {
@@ -47,15 +47,15 @@ func (p *parser) noteMetrics(found map[summary.Key]bool) error {
 			if summary.CheckName(kind, name) == nil {
 				found[summary.Key{Kind: kind, Name: name}] = true
 			}
-			return p.dec.SkipValue()
+			return p.skip()
 		})
 	})
 }
 
 // members is object, but passes over a value of any other kind.
 func (p *parser) members(member func(name string) error) error {
-	if p.dec.PeekKind() != '{' {
-		return p.dec.SkipValue()
+	if p.peek() != '{' {
+		return p.skip()
 	}
-	return p.object(member)
+	return p.object(func(name []byte) error { return member(string(name)) })
 }

@@ -37,22 +37,13 @@ func (s *Server) readings(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-// prepare puts a write into its compact form. A body's maps together would take ten times its text.
-func (s *Server) prepare(b *summary.Batch) ([]*summary.Batch, error) {
-	parts := s.dropper.apply([]*summary.Batch{b}, time.Now())
-	for _, part := range parts {
-		if err := part.Prepare(); err != nil {
-			return nil, err
-		}
-	}
-	return parts, nil
-}
-
 // record gives a body to the agent, or else returns why it is refused.
 func (s *Server) record(body []byte) (pending agent.Pending, _ *client.RefusedError) {
-	writes, err := decodeReadings(body, s.prepare)
+	request := newRequest(s.series)
+	defer request.release()
+	writes, err := decodeReadings(body, s.series, request.add)
 	if err == nil {
-		pending, err = s.agent.Write(node.Write{Write: own.Write{Batches: writes.batches, Feeder: writes.feeder}, Epoch: writes.epoch, At: writes.at})
+		pending, err = s.agent.Write(node.Write{Write: own.Write{Batches: request.batches, Feeder: writes.feeder}, Epoch: writes.epoch, At: writes.at})
 	}
 	if err == nil {
 		return pending, nil
@@ -61,7 +52,7 @@ func (s *Server) record(body []byte) (pending agent.Pending, _ *client.RefusedEr
 	switch wrong, misdated := errors.AsType[*node.WrongEpochError](err); {
 	case misdated:
 		// A feeder that makes promises writes again or flags what it loses, so this is no drop.
-		if !writes.promised() {
+		if !writes.promised {
 			s.agent.Drop("http_wrong_epoch", 1)
 		}
 		refused.StatusCode, refused.Reply.Epoch = http.StatusConflict, &wrong.Open
