@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -89,6 +90,7 @@ func (l *writeLog) run() {
 		for {
 			select {
 			case <-l.Unflushed:
+				runtime.Gosched() // Requests that are ready to run then share this write.
 				l.Flush()
 				l.stalled.Store(false)
 			case <-done:

@@ -2,47 +2,57 @@
 // That usually holds a summary.Ref, so a series that comes again is not parsed, checked or hashed again.
 package lookup
 
-// entryBytes is about what the table takes for an entry, beside its key and what its value points to.
+import "hash/maphash"
+
+// entryBytes is about what the table takes for an entry, beside what its value points to.
 const entryBytes = 96
 
 // Table is a cache of bounded size, which forgets first what has not been asked for lately. It is not safe for concurrent use.
+//
+// In place of a key it keeps two 64-bit hashes with secret seeds, since comparing the bytes would double the reads from memory.
 type Table[V any] struct {
 	// An entry that is asked for moves to young. When that has half of the room it replaces old.
-	young, old       map[string]entry[V]
+	young, old       map[uint64]entry[V]
 	youngBytes, room int
 }
 
 type entry[V any] struct {
+	check uint64
 	value V
 	bytes int
 }
+
+var keySeed, checkSeed = maphash.MakeSeed(), maphash.MakeSeed()
 
 // New returns an empty table that will take about maxBytes at most.
 func New[V any](maxBytes int) *Table[V] { return &Table[V]{room: maxBytes} }
 
 // Get returns the value for some bytes, if the table still has it.
 func (t *Table[V]) Get(raw []byte) (value V, found bool) {
-	e, found := t.young[string(raw)]
-	if found {
-		return e.value, true
+	key, check := maphash.Bytes(keySeed, raw), maphash.Bytes(checkSeed, raw)
+	e, found := t.young[key]
+	if !found {
+		if e, found = t.old[key]; found {
+			delete(t.old, key)
+			t.add(key, e)
+		}
 	}
-	if e, found = t.old[string(raw)]; found {
-		delete(t.old, string(raw))
-		t.add(raw, e)
+	if !found || e.check != check {
+		return value, false
 	}
-	return e.value, found
+	return e.value, true
 }
 
-// Put notes a value, which points to about size bytes. It copies raw.
+// Put notes a value, which points to about size bytes. It does not keep raw.
 func (t *Table[V]) Put(raw []byte, value V, size int) {
-	t.add(raw, entry[V]{value, entryBytes + len(raw) + size})
+	t.add(maphash.Bytes(keySeed, raw), entry[V]{maphash.Bytes(checkSeed, raw), value, entryBytes + size})
 }
 
-func (t *Table[V]) add(raw []byte, e entry[V]) {
+func (t *Table[V]) add(key uint64, e entry[V]) {
 	if t.young == nil || t.youngBytes+e.bytes > t.room/2 {
-		t.young, t.old, t.youngBytes = make(map[string]entry[V], len(t.young)), t.young, 0
+		t.young, t.old, t.youngBytes = make(map[uint64]entry[V], len(t.young)), t.young, 0
 	}
-	t.young[string(raw)], t.youngBytes = e, t.youngBytes+e.bytes
+	t.young[key], t.youngBytes = e, t.youngBytes+e.bytes
 }
 
 // Clear forgets all, and frees the memory.

@@ -12,8 +12,8 @@ package wal
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 
@@ -78,7 +78,7 @@ type segment struct {
 	err error
 }
 
-func (s *segment) file() string { return fmt.Sprintf("%s.%d%s", s.stream, s.first, logSuffix) }
+func (s *segment) file() string { return s.stream + "." + strconv.FormatUint(s.first, 10) + logSuffix }
 
 const logSuffix, snapshotSuffix = ".log", ".snapshot"
 

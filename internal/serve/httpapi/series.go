@@ -24,7 +24,9 @@ const (
 // labelSet is what one spelling of a write's labels means, and the series that have been written with it. It is immutable.
 type labelSet struct {
 	labels summary.Labels
-	refs   []*summary.Ref
+	// Most have one metric, and reach it with one read from memory less.
+	first *summary.Ref
+	more  []*summary.Ref
 }
 
 // seriesTable finds a write's series by the text of its labels. It is safe for concurrent use.
@@ -48,7 +50,7 @@ func (t *seriesTable) find(spelling []byte) (labelSet, bool) {
 
 func (t *seriesTable) keep(spelling []byte, set labelSet) {
 	size := len(spelling) // for the labels
-	for _, ref := range set.refs {
+	for _, ref := range append(set.more, set.first) {
 		if size += ref.Size(); ref.Labels == set.labels {
 			size -= ref.Labels.Size()
 		}
@@ -98,15 +100,15 @@ func (r *request) add(w *write) error {
 	if w.spelling == nil && len(w.readings) > 0 {
 		w.labelSet, _ = r.table.find(nil)
 	}
-	known := len(w.refs)
+	known := w.labelSet
 	r.readings += len(w.readings)
 	for i := range w.readings {
 		if err := r.addReading(w, &w.readings[i]); err != nil {
 			return err
 		}
 	}
-	if len(w.refs) > known && len(w.spelling) <= maxSpelling {
-		r.table.keep(w.spelling, labelSet{w.labels, slices.Clip(w.refs)})
+	if (w.first != known.first || len(w.more) > len(known.more)) && len(w.spelling) <= maxSpelling {
+		r.table.keep(w.spelling, labelSet{w.labels, w.first, slices.Clip(w.more)})
 	}
 	return nil
 }
@@ -132,14 +134,18 @@ func (r *request) addReading(w *write, one *metric) error {
 }
 
 func (r *request) refOf(w *write, one *metric) (*summary.Ref, error) {
-	for _, ref := range w.refs {
-		if ref.Kind == one.kind && ref.Name == string(one.name) {
-			return ref, nil
-		}
+	matches := func(ref *summary.Ref) bool { return ref.Kind == one.kind && ref.Name == string(one.name) }
+	if w.first != nil && matches(w.first) {
+		return w.first, nil
+	}
+	if i := slices.IndexFunc(w.more, matches); i >= 0 {
+		return w.more[i], nil
 	}
 	ref, err := r.table.ref(summary.Key{Kind: one.kind, Name: string(one.name)}, w.labels)
-	if err == nil && len(w.refs) < maxRefs {
-		w.refs = append(w.refs, ref)
+	if err == nil && w.first == nil {
+		w.first = ref
+	} else if err == nil && 1+len(w.more) < maxRefs {
+		w.more = append(w.more, ref)
 	}
 	return ref, err
 }
