@@ -15,7 +15,6 @@ import (
 	"github.com/spf13/pflag"
 
 	"peerstat/internal/agent/local"
-	"peerstat/internal/figures/summary"
 	"peerstat/internal/ingest/growth"
 	"peerstat/internal/ingest/otlp"
 	"peerstat/internal/ingest/relabel"
@@ -106,7 +105,7 @@ func statsdAddon(flags *pflag.FlagSet) starter {
 		isGossips := func(address string) bool { return strings.HasSuffix(address, fmt.Sprint(":", h.Bind.Port())) }
 		listener, err := besideRunning(h.Checking && !slices.ContainsFunc(*addresses, isGossips), func() (*statsd.Listener, error) {
 			cfg := statsd.Config{Addresses: *addresses, Epoch: h.Epoch, Rules: rules(h), Signs: signs}
-			return statsd.Listen(cfg, cfg.Rules.Sink(h.Receiptless, summary.ByStatsD))
+			return statsd.Listen(cfg, h.Receiptless)
 		}, func() { *addresses = anyPorts(withoutSockets(*addresses)) })
 		if err != nil {
 			return fmt.Errorf("--statsd: %w", err)

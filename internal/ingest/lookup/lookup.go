@@ -55,5 +55,8 @@ func (t *Table[V]) add(key uint64, e entry[V]) {
 	t.young[key], t.youngBytes = e, t.youngBytes+e.bytes
 }
 
+// Len returns how many entries the table has.
+func (t *Table[V]) Len() int { return len(t.young) + len(t.old) }
+
 // Clear forgets all, and frees the memory.
 func (t *Table[V]) Clear() { *t = Table[V]{room: t.room} }

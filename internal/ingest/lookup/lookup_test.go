@@ -13,7 +13,7 @@ func TestAFloodLeavesTheBusyEntriesAndStaysInBounds(t *testing.T) {
 		if v, ok := table.Get(key(i % 100)); !ok || v != i%100 {
 			t.Fatalf("after %d entries, busy entry %d is %d, %t", i, i%100, v, ok)
 		}
-		if held := len(table.young) + len(table.old); held*(entryBytes+size) > room {
+		if held := table.Len(); held*(entryBytes+size) > room {
 			t.Fatalf("it holds %d entries", held)
 		}
 	}

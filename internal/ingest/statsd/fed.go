@@ -46,7 +46,7 @@ func (f *fed) note(s sum, epoch int64) {
 	if f.series == nil || epoch != f.epoch {
 		f.begin(epoch)
 	}
-	id := fedSeries{s.Name, s.labels.Hash()}
+	id := fedSeries{s.Name, s.Labels.Hash()}
 	was, known := f.series[id]
 	switch {
 	case known && was.last == epoch:

@@ -11,6 +11,7 @@ import (
 	"peerstat/internal/agent/local"
 	"peerstat/internal/base/clock"
 	"peerstat/internal/figures/summary"
+	"peerstat/internal/ingest/lookup"
 	"peerstat/internal/ingest/relabel"
 )
 
@@ -39,7 +40,7 @@ func newRecorder(cfg Config, sink local.Sink, seed uint64) *recorder {
 	return &recorder{
 		epochs:    clock.Epochs{Length: cfg.Epoch},
 		random:    rand.New(rand.NewPCG(seed, 0)),
-		spellings: spellings{rules: cfg.Rules, known: map[string]*series{}, names: map[summary.Key]bool{}},
+		spellings: spellings{rules: cfg.Rules, known: lookup.New[*series](maxSpelt), names: map[summary.Key]bool{}},
 		gauges:    gauges{signs: cfg.Signs, held: map[identity]*gauge{}},
 		w:         newWriter(sink),
 	}
@@ -66,10 +67,7 @@ func (r *recorder) datagram(text []byte, by sender, arrived, now time.Time) {
 		if len(text) == 0 {
 			continue
 		}
-		if r.spellings.full() {
-			r.flush(nil)
-			r.spellings.clear()
-		} else if r.observations >= maxObservations {
+		if r.observations >= maxObservations {
 			r.flush(nil)
 		}
 		l, refused := parse(text)
@@ -128,7 +126,7 @@ func (r *recorder) sumOf(s *series) *sum { return r.sumAt(&s.place, s) }
 
 func (r *recorder) sumAt(place *int, s *series) *sum {
 	if *place == 0 {
-		r.places, r.sums = append(r.places, place), append(r.sums, sum{identity: &s.identity})
+		r.places, r.sums = append(r.places, place), append(r.sums, sum{Ref: s.ref})
 		*place = len(r.sums)
 	}
 	return &r.sums[*place-1]

@@ -7,11 +7,12 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"peerstat/internal/figures/summary"
+	"peerstat/internal/ingest/lookup"
 	"peerstat/internal/ingest/relabel"
 )
 
 const (
-	// maxSpelt is the most bytes that the table of spellings stands for. A full table starts again empty.
+	// maxSpelt is the most bytes that the table of spellings stands for.
 	maxSpelt = 8 << 20
 	// seriesBytes is about what an entry takes besides its text.
 	seriesBytes     = 256
@@ -29,8 +30,9 @@ type identity struct {
 // series is what one spelling of a name and its tags means.
 type series struct {
 	identity
-	// refused, if not nil, holds for all its lines.
+	// refused, if not nil, holds for all its lines. Otherwise it has a ref.
 	refused *refusal
+	ref     *summary.Ref
 	// sent are a gauge's labels before any was dropped.
 	sent summary.Labels
 	// debt is what rounding owes to the counter or to the distribution's weights, between -1 and 1.
@@ -48,7 +50,7 @@ type series struct {
 
 // sum is what a series' lines have added since the last flush.
 type sum struct {
-	*identity
+	*summary.Ref
 	lines        uint64
 	amount       uint64
 	observations []summary.Observation
@@ -61,22 +63,13 @@ type sum struct {
 // spellings saves reading a line's name and tags each time.
 type spellings struct {
 	rules relabel.Rules
-	known map[string]*series
+	known *lookup.Table[*series]
 	// names has the metrics that have come in a line that shows where their names end.
 	names map[summary.Key]bool
-	bytes int
 
 	// Reused from line to line.
 	key  []byte
 	tags []summary.Label
-}
-
-func (t *spellings) full() bool { return t.bytes >= maxSpelt }
-
-func (t *spellings) clear() {
-	clear(t.known)
-	clear(t.names)
-	t.bytes = 0
 }
 
 // vouches reports whether all the numbers in a line are values. In db:5432:7|h they are only if db is a known name:
@@ -84,6 +77,9 @@ func (t *spellings) clear() {
 // must be known to be packed, since requests:1|c may well stand beside requests:200:1|c.
 func (t *spellings) vouches(s *series, l *line) bool {
 	if !s.named && (l.mayEndName && t.names[s.Key] || !l.mayEndName && (l.packed || s.Kind == summary.Distribution)) {
+		if len(t.names) == maxSpelt/seriesBytes {
+			clear(t.names)
+		}
 		s.named, t.names[s.Key] = true, true
 	}
 	return s.named || !l.mayEndName
@@ -91,12 +87,11 @@ func (t *spellings) vouches(s *series, l *line) bool {
 
 func (t *spellings) find(l *line) *series {
 	t.key = append(append(append(append(t.key[:0], byte(l.kind)), l.name...), '|'), l.tags...)
-	s, ok := t.known[string(t.key)]
+	s, ok := t.known.Get(t.key)
 	if !ok {
 		key := string(t.key)
 		s = t.read(l.kind, key[1:1+len(l.name)], key[2+len(l.name):])
-		t.known[key] = s
-		t.bytes += 2*len(key) + seriesBytes
+		t.known.Put(t.key, s, len(key)+seriesBytes)
 	}
 	return s
 }
@@ -127,11 +122,16 @@ func (t *spellings) read(kind summary.Kind, name, tags string) *series {
 	if err == nil {
 		s.labels, err = summary.LabelsOf(kept)
 	}
+	if err == nil {
+		s.ref, err = t.rules.Ref(s.Key, s.labels, summary.ByStatsD)
+	}
 	switch {
 	case err != nil:
 		s.refused = refusalOf(err)
 	case contradicts(kept, s.labels):
 		s.refused = repeatedTag
+	default:
+		s.Key = s.ref.Key // The line's text can now be freed.
 	}
 	return s
 }

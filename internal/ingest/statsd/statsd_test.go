@@ -212,7 +212,7 @@ func TestInventedNamesAreBoundedAndSpoilNoOtherMetric(t *testing.T) {
 	if kept.Total().Int64() != datagrams*each || kept.Incomplete != 0 || taken+refused != 2*datagrams*each {
 		t.Errorf("kept %v (incomplete on %d); %d lines taken and %d refused", kept.Total(), kept.Incomplete, taken, refused)
 	}
-	if n := len(l.recorder.spellings.known); n > maxSpelt/seriesBytes {
+	if n := l.recorder.spellings.known.Len(); n > maxSpelt/seriesBytes {
 		t.Errorf("%d spellings are held", n)
 	}
 	if problem := sink.Problems()[problemCode]; !strings.Contains(problem, "at most") {

@@ -37,7 +37,7 @@ type writer struct {
 	doubted map[summary.Key]struct{}
 	// Reused from write to write.
 	together []sum
-	batches  []*summary.Batch
+	batch    summary.Batch
 }
 
 func newWriter(sink local.Sink) *writer {
@@ -120,10 +120,11 @@ func (w *writer) write(gathered []sum) {
 				w.writeAlone(s)
 			}
 		}
-		for i, s := range w.together {
-			w.fill(i, s)
+		err := w.fill(w.together...)
+		if err == nil {
+			_, err = w.sink.Record(&epoch, &w.batch)
 		}
-		if _, err := w.sink.Record(&epoch, w.batches[:len(w.together)]...); err != nil {
+		if err != nil {
 			for _, s := range w.together {
 				w.writeAlone(s)
 			}
@@ -139,8 +140,11 @@ func (w *writer) write(gathered []sum) {
 }
 
 func (w *writer) writeAlone(s sum) {
-	w.fill(0, s)
-	if err := w.record(w.batches[0]); err != nil {
+	err := w.fill(s)
+	if err == nil {
+		err = w.record(&w.batch)
+	}
+	if err != nil {
 		w.refusals.add(refusalOf(err), s.lines, []byte(s.Name))
 		w.doubt(s.Key)
 	} else {
@@ -156,30 +160,24 @@ func (w *writer) mark() {
 	clear(w.doubted)
 }
 
-func (w *writer) fill(i int, s sum) {
-	if i == len(w.batches) {
-		w.batches = append(w.batches, &summary.Batch{
-			Gauges: map[string]float64{}, Counters: map[string]uint64{}, Weighted: map[string][]summary.Observation{}, Sets: map[string][]string{},
-		})
+// fill makes the batch that of some sums.
+func (w *writer) fill(sums ...sum) (err error) {
+	w.batch.Reset()
+	for i := 0; i < len(sums) && err == nil; i++ {
+		switch s := &sums[i]; {
+		case s.Kind == summary.Counter:
+			err = w.batch.Count(s.Ref, s.amount)
+		case s.Kind == summary.Distribution:
+			err = w.batch.Observe(s.Ref, nil, s.observations)
+		case s.Kind == summary.Set:
+			err = w.batch.Include(s.Ref, s.members)
+		case s.doubted:
+			err = w.batch.Withdraw(s.Ref)
+		default:
+			err = w.batch.Set(s.Ref, s.gauge)
+		}
 	}
-	b := w.batches[i]
-	clear(b.Gauges)
-	clear(b.Counters)
-	clear(b.Weighted)
-	clear(b.Sets)
-	b.Labels, b.Incomplete = s.labels, nil
-	switch {
-	case s.Kind == summary.Counter:
-		b.Counters[s.Name] = s.amount
-	case s.Kind == summary.Distribution:
-		b.Weighted[s.Name] = s.observations
-	case s.Kind == summary.Set:
-		b.Sets[s.Name] = s.members
-	case s.doubted:
-		b.Incomplete = []summary.Key{s.Key}
-	default:
-		b.Gauges[s.Name] = s.gauge
-	}
+	return err
 }
 
 // note remembers that the epoch has taken something from StatsD.
