@@ -147,7 +147,12 @@ func (c *Client) RecordAll(ctx context.Context, writes []api.Readings) (api.Rece
 	if err := cmp.Or(err, checkText(writes...)); err != nil {
 		return api.Receipt{}, c.lose(ctx, err, writes...)
 	}
-	return call[api.Receipt](ctx, c, request{route: "readings", query: c.writing, body: encoded})
+	return c.RecordJSON(ctx, encoded)
+}
+
+// RecordJSON is RecordAll for writes that are already encoded.
+func (c *Client) RecordJSON(ctx context.Context, body []byte) (api.Receipt, error) {
+	return call[api.Receipt](ctx, c, request{route: "readings", query: c.writing, body: body})
 }
 
 // Offer is RecordAll for a feeder that keeps what is not taken. At the cost of a round trip, it sends the readings

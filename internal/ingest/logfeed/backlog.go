@@ -39,7 +39,7 @@ const (
 
 // parcel is one request's lines.
 type parcel struct {
-	writes         []api.Readings
+	writes         writes
 	numbers, bytes int
 	// since is a time before which none of them was written.
 	since time.Time
@@ -71,8 +71,9 @@ func (s *Stream) pack(unread int) {
 	if s.lines.gathered == 0 {
 		return
 	}
-	p := parcel{since: s.since, heldUp: s.heldUp, dated: s.dated, named: api.Feeder{Position: s.position(unread)}, bytes: s.lines.groupBytes + 8*max(s.lines.gathered, s.lines.numbers)}
+	p := parcel{since: s.since, heldUp: s.heldUp, dated: s.dated, named: api.Feeder{Position: s.position(unread)}}
 	p.writes, p.numbers = s.lines.take()
+	p.bytes = cap(p.writes) + len(p.named.Position)
 	s.backlog.push(p)
 }
 
@@ -253,7 +254,7 @@ func (s *Stream) promised(oldest time.Time, epoch int64) time.Duration {
 
 func (s *Stream) offer(ctx context.Context, p *parcel, note api.Readings) error {
 	sent := time.Now()
-	receipt, err := s.agent.RecordAll(ctx, append(p.writes, note))
+	receipt, err := s.agent.RecordJSON(ctx, p.writes.with(note))
 	_, s.unreachable = errors.AsType[*client.UnreachableError](err)
 	p.inDoubt = p.inDoubt || s.unreachable
 	if receipt.Duplicate && !p.inDoubt {

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"peerstat/internal/figures/summary"
+	"peerstat/internal/ingest/lookup"
 )
 
 // maxMetrics is as many as a feeder's promise may name.
@@ -55,7 +56,7 @@ func NewReader(cfg Config) (*Reader, error) {
 	if len(cfg.Metrics) == 0 || len(cfg.Metrics) > maxMetrics {
 		return nil, fmt.Errorf("a log needs 1 to %d metrics, and has %d", maxMetrics, len(cfg.Metrics))
 	}
-	r := &Reader{cfg: cfg}
+	r := &Reader{known: lookup.New[*group](maxKnownBytes), cfg: cfg}
 	for _, m := range cfg.Metrics {
 		if err := r.addMetric(m); err != nil {
 			return nil, err
@@ -86,7 +87,9 @@ func (r *Reader) addMetric(described Metric) (err error) {
 			return fmt.Errorf("%s is given twice; a log's metrics need different names, or different fixed labels", m.Name)
 		}
 	}
+	m.quoted = toJSON(m.Name)
 	by.metrics = append(by.metrics, m)
+	slices.SortStableFunc(by.metrics, func(a, b metric) int { return cmp.Compare(a.Kind, b.Kind) })
 	names := &r.names.Counters
 	switch m.use {
 	case observes:
@@ -139,7 +142,7 @@ func (r *Reader) sourceOf(m Metric) (_ *source, err error) {
 }
 
 func (r *Reader) groupingOf(m Metric) (*grouping, error) {
-	g := &grouping{labels: map[string]string{}, groups: map[string]*group{}}
+	g := &grouping{labels: map[string]string{}}
 	fields, longest := map[string]string{}, map[string]string{}
 	for i, given := range []map[string]string{r.cfg.Labels, m.Labels, r.cfg.LabelFields, m.LabelFields} {
 		for name, text := range given {
@@ -168,6 +171,6 @@ func (r *Reader) groupingOf(m Metric) (*grouping, error) {
 			return other, nil
 		}
 	}
-	g.lastLabels, r.groupings = g.labels, append(r.groupings, g)
+	g.lastLabels, r.groupings = toJSON(g.labels), append(r.groupings, g)
 	return g, nil
 }

@@ -3,7 +3,6 @@ package logfeed
 import (
 	"context"
 	"crypto/sha256"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -93,7 +92,7 @@ func (s *Stream) lastPosition(ctx context.Context) (*follow.Position, error) {
 // askAgent returns this follower's last request, once the agent can tell. The lines wait in the log meanwhile.
 func (s *Stream) askAgent(ctx context.Context) (*api.Feeder, error) {
 	for ; ; time.Sleep(streamHeartbeat) {
-		receipt, err := s.agent.RecordAll(ctx, []api.Readings{{Feeder: &api.Feeder{ID: s.feeder}}})
+		receipt, err := s.agent.RecordJSON(ctx, toJSON(api.Readings{Feeder: &api.Feeder{ID: s.feeder}}))
 		if receipt.Feeder != nil || err != nil && !mayPass(err) {
 			return receipt.Feeder, err
 		}
@@ -169,6 +168,5 @@ func followerName(cfg Config) string {
 }
 
 func digest(parts ...any) string {
-	text, _ := json.Marshal(parts) // They are texts and finite numbers.
-	return fmt.Sprintf("%.16x", sha256.Sum256(text))
+	return fmt.Sprintf("%.16x", sha256.Sum256(toJSON(parts)))
 }

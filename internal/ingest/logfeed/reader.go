@@ -11,8 +11,10 @@ import (
 	"time"
 
 	"peerstat/api"
+	"peerstat/internal/base/wire"
 	"peerstat/internal/figures/summary"
 	"peerstat/internal/ingest/logline"
+	"peerstat/internal/ingest/lookup"
 	"peerstat/internal/ingest/relabel"
 )
 
@@ -22,6 +24,8 @@ const (
 	maxGroupBytes = api.MaxBody / 2
 	// maxSummand keeps a request's sum within a counter's range.
 	maxSummand = 1e14
+	// maxKnownBytes bounds the groups that are remembered between requests.
+	maxKnownBytes = 8 << 20
 )
 
 // Reader turns lines into readings, and gathers them by their labels. It serves one Stream at a time.
@@ -30,6 +34,7 @@ type Reader struct {
 	names     api.Names
 	sources   []*source
 	groupings []*grouping
+	known     *lookup.Table[*group]
 	// gathered counts the lines in the groups, and numbers their observations. groupBytes is the most that their JSON takes without those.
 	gathered, numbers, groupBytes int
 	line                          logline.Line
@@ -48,7 +53,9 @@ const (
 
 type metric struct {
 	summary.Key
-	use use
+	// quoted is the name as JSON.
+	quoted []byte
+	use    use
 	// source is nil if it counts lines.
 	source *source
 }
@@ -71,11 +78,12 @@ type source struct {
 type grouping struct {
 	labels  map[string]string
 	fields  []labelField
-	metrics []metric
-	groups  map[string]*group
+	metrics []metric // in order of kind
+	// groups are those that have lines.
+	groups []*group
 	// lastLabels are the newest group's. A quiet log adds its zero there, so as to invent no series.
-	lastLabels map[string]string
-	// values are the fields of the current line, if it is readable. key is the same with a byte after each.
+	lastLabels []byte
+	// values are the fields of the current line, if it is readable. key is the grouping's number, and then each of them after its length.
 	values   []string
 	key      []byte
 	readable bool
@@ -88,8 +96,9 @@ type labelField struct {
 
 // group is the lines that have one set of labels. It has a cell for each metric of its grouping.
 type group struct {
-	labels map[string]string
-	cells  []cell
+	labels   []byte // as JSON
+	cells    []cell
+	hasLines bool
 }
 
 type cell struct {
@@ -102,9 +111,9 @@ type cell struct {
 func (r *Reader) add(text []byte) (fault error) {
 	r.line.Reset(string(text))
 	wanted := len(r.sources) == 0
-	for _, by := range r.groupings {
-		fault = cmp.Or(fault, by.read(&r.line))
-		wanted = wanted || len(by.key) > len(by.values)
+	for i, by := range r.groupings {
+		fault = cmp.Or(fault, by.read(i, &r.line))
+		wanted = wanted || slices.ContainsFunc(by.values, func(value string) bool { return value != "" })
 	}
 	for _, s := range r.sources {
 		if err := s.read(&r.line); !errors.Is(err, logline.ErrNoKey) {
@@ -142,15 +151,14 @@ func (s *source) read(line *logline.Line) (err error) {
 	return err
 }
 
-func (g *grouping) read(line *logline.Line) error {
-	g.values, g.key, g.readable = g.values[:0], g.key[:0], false
+func (g *grouping) read(number int, line *logline.Line) error {
+	g.values, g.key, g.readable = g.values[:0], wire.AppendInt(g.key[:0], number), false
 	for i := range g.fields {
 		value, err := line.Label(&g.fields[i].Field)
 		if err != nil {
 			return err
 		}
-		value = relabel.Value(value)
-		g.values, g.key = append(g.values, value), append(append(g.key, value...), 0xff) // which no UTF-8 has
+		g.values, g.key = append(g.values, value), wire.AppendBytes(g.key, value)
 	}
 	g.readable = true
 	return nil
@@ -161,22 +169,24 @@ const escaped = len(`\u003c`)
 
 // groupOf returns the current line's group.
 func (r *Reader) groupOf(by *grouping) *group {
-	g, ok := by.groups[string(by.key)]
-	if ok {
+	g, known := r.known.Get(by.key)
+	if !known {
+		labels := maps.Clone(by.labels)
+		for i, f := range by.fields {
+			labels[f.name] = relabel.Value(by.values[i])
+		}
+		g = &group{labels: toJSON(labels), cells: make([]cell, len(by.metrics))}
+		const perGroup, perCell = 64, 40 + 8*keptNumbers
+		r.known.Put(by.key, g, perGroup+len(g.labels)+perCell*len(g.cells))
+	}
+	if g.hasLines {
 		return g
 	}
-	g = &group{labels: maps.Clone(by.labels), cells: make([]cell, len(by.metrics))}
-	for i, f := range by.fields {
-		g.labels[f.name] = by.values[i]
-	}
-	by.groups[string(by.key)], by.lastLabels = g, g.labels
+	g.hasLines, by.groups, by.lastLabels = true, append(by.groups, g), g.labels
 	const perGroup, perMetric = 60, 25
-	r.groupBytes += perGroup
-	for _, m := range by.metrics {
-		r.groupBytes += perMetric + escaped*len(m.Name)
-	}
-	for name, value := range g.labels {
-		r.groupBytes += escaped * (len(name) + len(value) + 1)
+	r.groupBytes += perGroup + len(g.labels)
+	for i := range by.metrics {
+		r.groupBytes += perMetric + len(by.metrics[i].quoted)
 	}
 	return g
 }
@@ -229,42 +239,4 @@ func (r *Reader) unit() string {
 		return "number"
 	}
 	return "line"
-}
-
-func (g *grouping) readings(of *group) api.Readings {
-	w := api.Readings{Labels: of.labels, Counters: map[string]uint64{}, Distributions: map[string][]float64{}, Sets: map[string][]string{}}
-	for i, m := range g.metrics {
-		switch c := of.cells[i]; {
-		case m.Kind == summary.Counter:
-			w.Counters[m.Name] = c.total
-		case m.use == collects:
-			w.Sets[m.Name] = slices.AppendSeq([]string{}, maps.Keys(c.members))
-		case c.numbers != nil:
-			w.Distributions[m.Name] = c.numbers
-		}
-	}
-	return w
-}
-
-// zeros adds nothing to the counters and sets, so that a quiet node is still in their coverage.
-func (r *Reader) zeros() (writes []api.Readings) {
-	for _, by := range r.groupings {
-		writes = append(writes, by.readings(&group{by.lastLabels, make([]cell, len(by.metrics))}))
-	}
-	return writes
-}
-
-// take returns what has been gathered, and how much that is in the reader's unit.
-func (r *Reader) take() (writes []api.Readings, n int) {
-	for _, by := range r.groupings {
-		for _, g := range by.groups {
-			writes = append(writes, by.readings(g))
-		}
-		clear(by.groups)
-	}
-	if n = r.gathered; r.unit() == "number" {
-		n = r.numbers
-	}
-	r.gathered, r.numbers, r.groupBytes = 0, 0, 0
-	return writes, n
 }

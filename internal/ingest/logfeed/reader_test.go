@@ -1,6 +1,7 @@
 package logfeed
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -69,7 +70,7 @@ func TestLinesAreGatheredByTheirLabels(t *testing.T) {
 	}
 	writes, numbers := r.take()
 	var got []string
-	for _, w := range writes {
+	for _, w := range decode(t, writes) {
 		got = append(got, fmt.Sprint(w.Labels, w.Counters, w.Distributions))
 	}
 	slices.Sort(got)
@@ -77,6 +78,49 @@ func TestLinesAreGatheredByTheirLabels(t *testing.T) {
 	if !slices.Equal(got, want) || numbers != 2 || r.misspelt() != nil {
 		t.Errorf("%d numbers in %q", numbers, got)
 	}
+}
+
+func decode(t *testing.T, w writes) (all []api.Readings) {
+	t.Helper()
+	testtool.Must(t, json.Unmarshal(w.with(api.Readings{}), &all))
+	return all[:len(all)-1]
+}
+
+// There are more groups than the reader remembers, and a busy one.
+func TestNoLineIsInTwoRequestsOrInNone(t *testing.T) {
+	r, err := NewReader(Config{LabelFields: map[string]string{"l": "1"}, Metrics: []Metric{{Set: "s", Field: "2"}, {Distribution: "d", Field: "2"}, {Sum: `"n"`, Field: "2"}}})
+	testtool.Must(t, err)
+	owed := map[string]int{}
+	for i := range 30_000 {
+		label := fmt.Sprint(`é\"`, strings.Repeat("x", 200), i%2*i%25_000)
+		testtool.Must(t, r.add(fmt.Append(nil, label, " ", i)))
+		if owed[label] += 2*i + 1; !r.full() && i < 29_999 {
+			continue
+		}
+		writes, _ := r.take()
+		for _, w := range decode(t, writes) {
+			owed[w.Labels["l"]] -= int(w.Counters[`"n"`]) + len(w.Sets["s"])
+			for _, v := range w.Distributions["d"] {
+				owed[w.Labels["l"]] -= int(v)
+			}
+		}
+	}
+	for label, n := range owed {
+		if n != 0 {
+			t.Fatalf("%s is off by %d", label, n)
+		}
+	}
+}
+
+func FuzzLineEnd(f *testing.F) {
+	f.Add([]byte("a\rb\n"), 511)
+	f.Add([]byte("\nb\r"), 512)
+	f.Fuzz(func(t *testing.T, text []byte, before int) {
+		text = append(make([]byte, uint(before)%2000), text...)
+		if got, want := lineEnd(text), bytes.IndexAny(text, "\r\n"); got != want {
+			t.Errorf("got %d, want %d", got, want)
+		}
+	})
 }
 
 func gather(t *testing.T, cfg Config, lines ...string) (writes, faults []string) {
@@ -89,7 +133,7 @@ func gather(t *testing.T, cfg Config, lines ...string) (writes, faults []string)
 		}
 	}
 	taken, _ := r.take()
-	for _, w := range taken {
+	for _, w := range decode(t, taken) {
 		writes = append(writes, fmt.Sprint(w.Labels, w.Counters, w.Distributions))
 	}
 	slices.Sort(writes)
@@ -137,8 +181,8 @@ func TestAFullReaderFitsOneRequest(t *testing.T) {
 			testtool.Must(t, r.add(fmt.Append(nil, "-1.2345678901234567e-100 ", i%series, strings.Repeat("<", 200))))
 		}
 		writes, _ := r.take()
-		if body, err := json.Marshal(writes); err != nil || len(body) > api.MaxBody {
-			t.Errorf("%d series take %d bytes, %v", series, len(body), err)
+		if body := writes.with(api.Readings{}); !json.Valid(body) || len(body) > api.MaxBody {
+			t.Errorf("%d series take %d bytes, or are not JSON", series, len(body))
 		}
 	}
 }

@@ -18,6 +18,18 @@ type lineSplitter struct {
 	afterCR, inLong bool
 }
 
+// lineEnd is bytes.IndexAny for CR and LF, and many times as fast. It goes by pieces, since a log may lack either.
+func lineEnd(text []byte) int {
+	const piece = 512
+	for start := 0; start < len(text); start += piece {
+		line, _, hasLF := bytes.Cut(text[start:min(start+piece, len(text))], []byte{'\n'})
+		if line, _, hasCR := bytes.Cut(line, []byte{'\r'}); hasCR || hasLF {
+			return start + len(line)
+		}
+	}
+	return -1
+}
+
 // lines yields those of a chunk that are not blank, or once for a line that is too long an error.
 func (s *lineSplitter) lines(chunk []byte) iter.Seq2[[]byte, error] {
 	return func(yield func([]byte, error) bool) {
@@ -26,7 +38,7 @@ func (s *lineSplitter) lines(chunk []byte) iter.Seq2[[]byte, error] {
 				chunk, s.afterCR = chunk[1:], false
 				continue
 			}
-			end := bytes.IndexAny(chunk, "\r\n")
+			end := lineEnd(chunk)
 			line, continued := chunk, s.inLong
 			s.from = len(chunk)
 			s.inLong, s.afterCR = end < 0, end >= 0 && chunk[end] == '\r'

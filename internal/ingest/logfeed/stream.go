@@ -31,7 +31,7 @@ var errHeldUp = errors.New("the agent or this command was held up until their ep
 
 // Agent takes a stream's writes. A *client.Client is one, and any other gives the same errors.
 type Agent interface {
-	RecordAll(ctx context.Context, writes []api.Readings) (api.Receipt, error)
+	RecordJSON(ctx context.Context, body []byte) (api.Receipt, error)
 	AwaitExit(ctx context.Context) (api.Exit, error)
 }
 
@@ -101,7 +101,7 @@ func NewStream(lines *Reader, agent Agent, warn func(text string)) *Stream {
 // Run follows the reader's log, or else reads a pipe, until that or ctx ends. It returns nil only if no line was skipped or lost.
 func (s *Stream) Run(ctx context.Context, pipe io.Reader) error {
 	// A read-only token or a bad counter shows now, and not with the log's first line.
-	receipt, err := s.agent.RecordAll(ctx, s.lines.zeros())
+	receipt, err := s.agent.RecordJSON(ctx, s.lines.zeros().with(api.Readings{}))
 	if err != nil {
 		return err
 	}

@@ -108,8 +108,16 @@ func (l *Line) get(f *Field) (string, error) {
 func (l *Line) index(f *Field) (int, error) {
 	if len(l.words) == 0 {
 		// A no-break space divides no words, since it groups digits.
-		for word := range strings.FieldsFuncSeq(l.text, isBlank) {
-			l.words = append(l.words, word)
+		for rest := strings.ReplaceAll(l.text, "\t", " "); rest != ""; {
+			word := rest
+			if end := strings.IndexByte(rest, ' '); end < 0 {
+				rest = ""
+			} else {
+				word, rest = rest[:end], rest[end+1:]
+			}
+			if word != "" {
+				l.words = append(l.words, word)
+			}
 		}
 	}
 	i := position(f.word, len(l.words))

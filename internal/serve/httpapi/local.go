@@ -1,9 +1,7 @@
 package httpapi
 
 import (
-	"cmp"
 	"context"
-	"encoding/json"
 
 	"peerstat/api"
 )
@@ -14,10 +12,9 @@ type Local struct{ server *Server }
 // Local returns the server's.
 func (s *Server) Local() Local { return Local{s} }
 
-// RecordAll is client.Client.RecordAll.
-func (l Local) RecordAll(ctx context.Context, writes []api.Readings) (api.Receipt, error) {
-	body, err := json.Marshal(writes)
-	if err = cmp.Or(err, ctx.Err()); err != nil {
+// RecordJSON is client.Client.RecordJSON.
+func (l Local) RecordJSON(ctx context.Context, body []byte) (api.Receipt, error) {
+	if err := ctx.Err(); err != nil {
 		return api.Receipt{}, err
 	}
 	pending, refused := l.server.record(body)
