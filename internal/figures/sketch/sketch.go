@@ -50,9 +50,14 @@ func One(v float64) Sketch { return Sketch{[]entry{{KeyOf(v), 0, 1}}} }
 // Exact returns the exact sketch of the observations, which it sorts in place.
 func Exact(obs []Observation) Sketch { return Sketch{appendExact(make([]entry, 0, len(obs)), obs)} }
 
+// Sort puts observations in order of value.
+func Sort(obs []Observation) {
+	slices.SortFunc(obs, func(a, b Observation) int { return cmp.Compare(a.Value, b.Value) })
+}
+
 // appendExact fills an empty list with the exact ranks of the observations.
 func appendExact(entries []entry, obs []Observation) []entry {
-	slices.SortFunc(obs, func(a, b Observation) int { return cmp.Compare(a.Value, b.Value) })
+	Sort(obs)
 	var n uint64
 	for _, o := range obs {
 		key := KeyOf(o.Value)

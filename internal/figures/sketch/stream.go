@@ -27,6 +27,9 @@ func (s *Stream) AddStream(other *Stream) { s.take(other.entries) }
 // AddSketch takes the readings of a sketch.
 func (s *Stream) AddSketch(other Sketch) { s.take(other.entries) }
 
+// Len returns the number of thresholds.
+func (s *Stream) Len() int { return len(s.entries) }
+
 // Sketch returns the sketch of the readings so far.
 func (s *Stream) Sketch() Sketch { return Sketch{slices.Clone(s.entries)} }
 

@@ -122,7 +122,7 @@ func (m *Metric) foldSeries(series []Series, room int, p plan) []Series {
 	for i := range series {
 		labels[i], weights[i] = series[i].Labels, series[i].weight
 	}
-	m.folds = foldLabels(labels, weights, ceilingsOf(m.Kind, len(series), func(i int) Figures { return series[i].Figures }), m.folds, room)
+	m.folds = foldLabels(labels, weights, ceilingsOf(m.Kind, len(series), func(i int) ceiling { return series[i].ceiling() }), m.folds, room)
 
 	changed := 0
 	for i := range series {

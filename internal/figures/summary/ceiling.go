@@ -10,6 +10,7 @@ import (
 	"sort"
 
 	"peerstat/internal/base/wire"
+	"peerstat/internal/figures/sketch"
 )
 
 // ceiling bounds readings that are not known one by one: how many there are, and how many lie above each value.
@@ -44,6 +45,25 @@ func (f *Figures) ceiling() ceiling {
 		c.descend(stair{value, most}, fine)
 	}
 	return c
+}
+
+// ceiling is that of the cell's figures. It leaves a short stream as a list, since most of those are about to be folded:
+// a list joins another stream for the cost of its own length, and a sketch for that of both.
+func (c *cell) ceiling(kind Kind) ceiling {
+	const short = 64
+	s, isStream := c.collector.(*stream)
+	if !isStream || len(s.pending) > short || s.ranks.Len() > 0 {
+		f := c.figures(kind)
+		return f.ceiling()
+	}
+	sketch.Sort(s.pending)
+	bound, above := ceiling{c.amount, make([]stair, 0, len(s.pending))}, c.amount
+	for i, o := range s.pending {
+		if above -= o.Weight; i+1 == len(s.pending) || s.pending[i+1].Value != o.Value {
+			bound.descend(stair{o.Value + 0, above}, fine)
+		}
+	}
+	return bound
 }
 
 // descend builds a ceiling from its lowest value up. It leaves out a stair that the precision does not tell from the last.

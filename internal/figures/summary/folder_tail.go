@@ -6,14 +6,13 @@ import (
 )
 
 // ceilingsOf returns the ceilings of n series, or nil if their kind has no quantiles.
-func ceilingsOf(kind Kind, n int, series func(i int) Figures) []ceiling {
+func ceilingsOf(kind Kind, n int, series func(i int) ceiling) []ceiling {
 	if !kind.HasQuantiles() {
 		return nil
 	}
 	all := make([]ceiling, n)
 	for i := range all {
-		f := series(i)
-		all[i] = f.ceiling()
+		all[i] = series(i)
 	}
 	return all
 }

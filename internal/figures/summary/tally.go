@@ -123,7 +123,7 @@ func (t *tally) fold(room int, sieves *int) {
 	for i := range old {
 		labels[i], weights[i] = old[i].labels, uint128{lo: old[i].amount}
 	}
-	t.folds = foldLabels(labels, weights, ceilingsOf(t.Kind, len(old), func(i int) Figures { return old[i].figures(t.Kind) }), t.folds, room)
+	t.folds = foldLabels(labels, weights, ceilingsOf(t.Kind, len(old), func(i int) ceiling { return old[i].ceiling(t.Kind) }), t.folds, room)
 	if !t.folded && len(t.folds) == 1 && t.Kind == Counter && len(old) > Counter.NodeLimit() && *sieves < maxSieves {
 		t.sieve = &sieve{label: t.folds[0].label}
 		*sieves++
