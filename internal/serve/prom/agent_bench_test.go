@@ -20,6 +20,33 @@ import (
 
 // BenchmarkPagesOfAnAgent scrapes an agent that has had some epochs of a distribution, a gauge and a counter.
 func BenchmarkPagesOfAnAgent(b *testing.B) {
+	rng := rand.New(rand.NewPCG(1, 2))
+	benchmarkPages(b, func() []*summary.Batch {
+		values := make([]float64, 5000)
+		for i := range values {
+			values[i] = 50 * rng.ExpFloat64()
+		}
+		return []*summary.Batch{{
+			Distributions: map[string][]float64{"ms": values}, Gauges: map[string]float64{"load": 0.3}, Counters: map[string]uint64{"requests": 5000},
+		}}
+	}, "/metrics", "/metrics/fleet")
+}
+
+func BenchmarkAPageOfTenThousandSeries(b *testing.B) {
+	var batches []*summary.Batch
+	for i := range 5000 {
+		labels, err := summary.NewLabels(map[string]string{
+			"method": []string{"GET", "POST", "PUT"}[i%3], "route": fmt.Sprint("/api/v1/r", i/15), "status": fmt.Sprint(200 + i%5), "tier": fmt.Sprint("tier", i%7),
+		})
+		testtool.Must(b, err)
+		batch := &summary.Batch{Labels: labels, Counters: map[string]uint64{"requests": uint64(1 + 100_000/(i+1)), "errors": uint64(1 + i%9)}}
+		testtool.Must(b, batch.Prepare())
+		batches = append(batches, batch)
+	}
+	benchmarkPages(b, func() []*summary.Batch { return batches }, "/metrics/fleet?by=method,route,status,tier")
+}
+
+func benchmarkPages(b *testing.B, eachEpoch func() []*summary.Batch, paths ...string) {
 	const epoch = time.Second
 	key := testtool.File(b, seal.NewKey())
 	a, err := agent.New(b.Context(), agent.Config{
@@ -28,14 +55,8 @@ func BenchmarkPagesOfAnAgent(b *testing.B) {
 	testtool.Must(b, err)
 	go a.Run(b.Context())
 	go func() {
-		for rng := rand.New(rand.NewPCG(1, 2)); b.Context().Err() == nil; time.Sleep(epoch) {
-			values := make([]float64, 5000)
-			for i := range values {
-				values[i] = 50 * rng.ExpFloat64()
-			}
-			_, _ = a.Record(nil, &summary.Batch{ // a failure shows below
-				Distributions: map[string][]float64{"ms": values}, Gauges: map[string]float64{"load": 0.3}, Counters: map[string]uint64{"requests": 5000},
-			})
+		for ; b.Context().Err() == nil; time.Sleep(epoch) {
+			_, _ = a.Record(nil, eachEpoch()...) // a failure shows below
 		}
 	}()
 	mux := http.NewServeMux()
@@ -44,7 +65,7 @@ func BenchmarkPagesOfAnAgent(b *testing.B) {
 		history := a.History(0)
 		return len(history) > 7 && history[len(history)-1].Total.Feeding > 0, fmt.Sprint(history)
 	})
-	for _, path := range []string{"/metrics", "/metrics/fleet"} {
+	for _, path := range paths {
 		b.Run(path, func(b *testing.B) {
 			b.ReportAllocs()
 			for r := httptest.NewRequest(http.MethodGet, path, nil); b.Loop(); {

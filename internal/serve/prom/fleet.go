@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"iter"
 	"math"
+	"slices"
 	"strings"
+	"sync"
 
 	"peerstat/api"
 	"peerstat/internal/figures/query"
@@ -78,7 +80,23 @@ func prefixOf(a api.Answer) string {
 type table struct {
 	*page
 	prefix string
-	rows   iter.Seq[row]
+	rows   func() []row
+}
+
+// collected returns rows that are made once, and only if some family is read.
+func collected(rows iter.Seq[row], about int) func() []row {
+	return sync.OnceValue(func() []row { return slices.AppendSeq(make([]row, 0, about), rows) })
+}
+
+// numberLabels returns numberLabel for one name, which makes each number's label once.
+func numberLabels(name string) func(float64) labels {
+	made := map[float64]labels{}
+	return func(v float64) labels {
+		if made[v] == "" {
+			made[v] = numberLabel(name, v)
+		}
+		return made[v]
+	}
 }
 
 // unknown is a figure that gets no series.
@@ -88,7 +106,7 @@ func (t table) each(f *family, add func(*family, row)) {
 	if f.unread() {
 		return
 	}
-	for r := range t.rows {
+	for _, r := range t.rows() {
 		add(f, r)
 	}
 }
@@ -97,7 +115,7 @@ func (t table) each(f *family, add func(*family, row)) {
 func (t table) all(name, help string, of func(row) float64) {
 	t.each(t.gauge(t.prefix+name, help), func(f *family, r row) {
 		if v := of(r); !math.IsNaN(v) {
-			f.add(v, r.labels())
+			f.add(v, r.metric, r.region, r.group)
 		}
 	})
 }
@@ -125,27 +143,27 @@ func (t table) sets(name, help string, of func(*api.Set) float64) {
 }
 
 func (t table) quantiles(name, help string, of func(row, api.Quantile) float64) {
+	labelOf := numberLabels("q")
 	t.each(t.gauge(t.prefix+name, help), func(f *family, r row) {
 		if r.spread == nil {
 			return
 		}
-		all := r.quantileLabels()
 		for _, q := range r.spread.Quantiles {
 			if v := of(r, q); !math.IsNaN(v) {
-				f.add(v, all, numberLabel("q", q.Q))
+				f.add(v, r.metric, r.over(), r.region, r.group, labelOf(q.Q))
 			}
 		}
 	})
 }
 
 func (t table) shares(name, help string, of func(api.Share) float64) {
+	labelOf := numberLabels("le")
 	t.each(t.byLimit(t.prefix+name, help), func(f *family, r row) {
 		if r.spread == nil || r.spread.Count == 0 {
 			return
 		}
-		all := r.labels()
 		for _, s := range r.spread.Shares {
-			f.add(of(s), all, numberLabel("le", s.Le))
+			f.add(of(s), r.metric, r.region, r.group, labelOf(s.Le))
 		}
 	})
 }
@@ -173,7 +191,11 @@ func sumAtMost(c *api.Counter) float64 {
 
 // figures adds the metrics of a, which answers q. If only a share of its time is wanted, sums are cut to that, and what cannot be is left out.
 func figures(p *page, a api.Answer, q query.Query, share float64) {
-	t := table{p, prefixOf(a), groupRows(a, q)}
+	rows := 0
+	for r := range metricRows(a, q) {
+		rows += r.facts().groups + 1
+	}
+	t := table{p, prefixOf(a), collected(groupRows(a, q), rows)}
 	t.quantiles("quantile", "The quantile q of a metric, over nodes or over observations.",
 		func(_ row, q api.Quantile) float64 { return q.Value })
 	t.quantiles("rank_error_ratio", "The bound on the rank error of that quantile.",
@@ -222,17 +244,17 @@ func figures(p *page, a api.Answer, q query.Query, share float64) {
 	t.sets("distinct_low", "The least that this number can be.", func(s *api.Set) float64 { return whole * float64(s.Low) })
 	t.sets("distinct_high", "The most that this number can be.", func(s *api.Set) float64 { return whole * float64(s.High) })
 
-	t.rows = metricRows(a, q)
+	t.rows = collected(metricRows(a, q), 0)
 	t.all("coverage_ratio", "Nodes that reported a metric whole, over expected nodes.",
 		func(r row) float64 { return r.facts().coverage })
 	t.all("incomplete_nodes", "Counted nodes that know that they lost some of a metric's input.",
 		func(r row) float64 { return float64(r.incomplete()) })
 	t.all("counted_nodes", "Nodes that a metric covers, where they are not the answer's.",
 		func(r row) float64 { return only(r.facts().counted > 0, float64(r.facts().counted)) })
-	t.rows = metricRows(a, query.Query{})
+	t.rows = collected(metricRows(a, query.Query{}), 0)
 	t.each(t.gauge(t.prefix+"absent_label", "1 for each label of match or by that no series of a metric has."), func(f *family, r row) {
 		for _, name := range r.facts().absentLabels {
-			f.add(1, r.labels(), label("label", name))
+			f.add(1, r.metric, label("label", name))
 		}
 	})
 }

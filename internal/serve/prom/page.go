@@ -2,9 +2,11 @@ package prom
 
 import (
 	"bufio"
+	"math"
 	"net/http"
 	"strconv"
 	"strings"
+	"unicode/utf8"
 )
 
 // A page streams Prometheus's text format. A family's series must be added together.
@@ -18,7 +20,7 @@ type page struct {
 
 func newPage(w http.ResponseWriter) *page {
 	w.Header().Set("Content-Type", "text/plain; version=0.0.4; charset=utf-8")
-	return &page{out: bufio.NewWriterSize(w, 16<<10)}
+	return &page{out: bufio.NewWriterSize(w, 64<<10)}
 }
 
 // A family is the series that share a name. One that gets none is left out.
@@ -80,10 +82,16 @@ func (f *family) add(value float64, all ...labels) {
 	if next == ',' {
 		b = append(b, '}')
 	}
-	b = strconv.AppendFloat(append(b, ' '), value, 'g', -1, 64)
-	if _, err := f.page.out.Write(append(b, '\n')); err != nil {
+	if _, err := f.page.out.Write(append(appendNumber(append(b, ' '), value), '\n')); err != nil {
 		f.page.failed = true
 	}
+}
+
+func appendNumber(b []byte, v float64) []byte {
+	if v >= 1 && v < 1e6 && v == math.Trunc(v) { // The text is the same, in a third of the time.
+		return strconv.AppendInt(b, int64(v), 10)
+	}
+	return strconv.AppendFloat(b, v, 'g', -1, 64)
 }
 
 // labels are pairs as the page has them, each after a comma, so that + joins them.
@@ -91,9 +99,21 @@ type labels string
 
 var escaper = strings.NewReplacer(`\`, `\\`, `"`, `\"`, "\n", `\n`)
 
-// label mends a value that is not UTF-8, for which Prometheus would refuse the whole page.
 func label(name, value string) labels {
-	return labels("," + name + `="` + escaper.Replace(strings.ToValidUTF8(value, "\ufffd")) + `"`)
+	var room [128]byte
+	return labels(appendLabel(room[:0], name, value))
+}
+
+// appendLabel mends a value that is not UTF-8, for which Prometheus would refuse the whole page.
+func appendLabel(b []byte, name, value string) []byte {
+	for _, c := range []byte(value) {
+		if c == '\\' || c == '"' || c == '\n' || c >= utf8.RuneSelf {
+			value = escaper.Replace(strings.ToValidUTF8(value, "\ufffd"))
+			break
+		}
+	}
+	b = append(append(append(b, ','), name...), `="`...)
+	return append(append(b, value...), '"')
 }
 
 func numberLabel(name string, v float64) labels {

@@ -141,7 +141,7 @@ func (m minute) include(a api.Answer, q query.Query) {
 	m.worst.include(a, q)
 	for r := range metricRows(a, query.Query{}) {
 		if r.spread != nil {
-			m.covered[label("metric", r.name)+label("kind", r.kind)] += r.spread.Coverage
+			m.covered[r.metric] += r.spread.Coverage
 		}
 	}
 }

@@ -23,8 +23,8 @@ const (
 // A row is the figures of one metric or group. It has a counter, a spread or a set.
 type row struct {
 	name, kind string
-	// region is set under by=region, and group under any other by.
-	region, group labels
+	// metric has the name and the kind. region is set under by=region, and group under any other by.
+	metric, region, group labels
 	// rank is a group's place, from 0 for the first. The other group has the last.
 	rank    int
 	counter *api.Counter
@@ -32,9 +32,7 @@ type row struct {
 	set     *api.Set
 }
 
-func (r row) labels() labels {
-	return label("metric", r.name) + label("kind", r.kind) + r.region + r.group
-}
+func metricLabels(name, kind string) labels { return label("metric", name) + label("kind", kind) }
 
 // key is that of the row's sums.
 func (r row) key() seriesKey { return seriesKey{sums, r.name, r.kind, r.region + r.group} }
@@ -96,11 +94,14 @@ func (r row) isShort() bool { return r.spread.CountAtMost > r.spread.Count }
 
 // quantileLabels adds what the quantiles are over.
 func (r row) quantileLabels() labels {
-	over := "observations"
+	return r.metric + r.over() + r.region + r.group
+}
+
+func (r row) over() labels {
 	if r.kind == gaugeKind {
-		over = "nodes"
+		return `,over="nodes"`
 	}
-	return label("metric", r.name) + label("kind", r.kind) + label("over", over) + r.region + r.group
+	return `,over="observations"`
 }
 
 // metricRows yields each metric of a whole, or under by=region each region's share of it.
@@ -120,18 +121,18 @@ func metricRows(a api.Answer, q query.Query) iter.Seq[row] {
 				spreads map[string]api.Spread
 			}{{gaugeKind, part.Gauges}, {"distribution", part.Distributions}, {histogramKind, part.Histograms}} {
 				for _, name := range slices.Sorted(maps.Keys(of.spreads)) {
-					if !yield(row{name: name, kind: of.kind, region: region, spread: new(of.spreads[name])}) {
+					if !yield(row{name: name, kind: of.kind, metric: metricLabels(name, of.kind), region: region, spread: new(of.spreads[name])}) {
 						return
 					}
 				}
 			}
 			for _, name := range slices.Sorted(maps.Keys(part.Sets)) {
-				if !yield(row{name: name, kind: setKind, region: region, set: new(part.Sets[name])}) {
+				if !yield(row{name: name, kind: setKind, metric: metricLabels(name, setKind), region: region, set: new(part.Sets[name])}) {
 					return
 				}
 			}
 			for _, name := range slices.Sorted(maps.Keys(part.Counters)) {
-				if !yield(row{name: name, kind: counterKind, region: region, counter: new(part.Counters[name])}) {
+				if !yield(row{name: name, kind: counterKind, metric: metricLabels(name, counterKind), region: region, counter: new(part.Counters[name])}) {
 					return
 				}
 			}
@@ -168,13 +169,15 @@ func groupRows(a api.Answer, q query.Query) iter.Seq[row] {
 }
 
 // groupLabels gives the values of the labels in by under their names on the page.
-func groupLabels(by, names []string, values map[string]string) (group labels) {
+func groupLabels(by, names []string, values map[string]string) labels {
+	var room [256]byte
+	group := room[:0]
 	for i, name := range by {
-		if values[name] != "" {
-			group += label(names[i], values[name])
+		if value := values[name]; value != "" {
+			group = appendLabel(group, names[i], value)
 		}
 	}
-	return group
+	return labels(group)
 }
 
 var ownLabels = []string{"metric", "kind", "q", "over", "le", "region", GroupLabel, "bucket_low", "bucket_high"}

@@ -223,24 +223,30 @@ func (k seriesKey) metricLabels() labels {
 	if k.kind == counterKind && k.measure != incomplete {
 		return label("metric", k.name)
 	}
-	return label("metric", k.name) + label("kind", k.kind)
+	return metricLabels(k.name, k.kind)
 }
 
 // writeTotals adds the counters. Shown returns one of a series' values.
 func writeTotals(p *page, all []series, extent extent, limits []float64, shown func(one series, value int) float64) {
-	each := func(f *family, value int, has func(series) bool, more labels) {
-		for _, one := range all {
-			if !has(one) || f.unread() {
+	each := func(f *family, value int, has func(*series) bool, more labels) {
+		var metric seriesKey
+		var named labels
+		for i := 0; i < len(all) && !f.unread(); i++ {
+			one := &all[i]
+			if !has(one) {
 				continue
 			}
-			f.add(shown(one, value), one.metricLabels(), one.labels, more)
+			if one.metric() != metric {
+				metric, named = one.metric(), one.metricLabels()
+			}
+			f.add(shown(*one, value), named, one.labels, more)
 		}
 	}
-	isCounter := func(one series) bool { return one.measure == sums && one.kind == counterKind }
-	isSpread := func(one series) bool { return one.measure == sums && one.kind != counterKind }
-	isFolded := func(one series) bool { return one.measure == sums && (one.values[1] > 0 || p.visitor != nil) }
-	isUndecided := func(one series) bool { return one.measure == undecided }
-	isIncomplete := func(one series) bool { return one.measure == incomplete }
+	isCounter := func(one *series) bool { return one.measure == sums && one.kind == counterKind }
+	isSpread := func(one *series) bool { return one.measure == sums && one.kind != counterKind }
+	isFolded := func(one *series) bool { return one.measure == sums && (one.values[1] > 0 || p.visitor != nil) }
+	isUndecided := func(one *series) bool { return one.measure == undecided }
+	isIncomplete := func(one *series) bool { return one.measure == incomplete }
 
 	p.counter("peerstat_answer_epochs_total", "Epochs whose final answers are in this page's totals.").add(float64(extent.epochs))
 	p.counter("peerstat_answer_coverage_total", "The sum over those answers of the fewest nodes that any metric was collected from, over expected nodes.").add(extent.coverage)
