@@ -7,6 +7,7 @@ import (
 	"math"
 	"math/big"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -68,6 +69,13 @@ func (k seriesKey) metric() seriesKey {
 	return seriesKey{measure: k.measure, name: k.name, kind: k.kind}
 }
 
+func (k seriesKey) compare(other seriesKey) int {
+	if k.metric() == other.metric() {
+		return strings.Compare(string(k.labels), string(other.labels))
+	}
+	return cmp.Or(cmp.Compare(k.measure, other.measure), strings.Compare(k.name, other.name), strings.Compare(k.kind, other.kind))
+}
+
 func (s series) size() int64 {
 	return int64(seriesOverhead + len(s.name) + len(s.labels) + 8*len(s.values))
 }
@@ -88,6 +96,7 @@ type tally struct {
 	mu     sync.Mutex
 	series map[seriesKey]series // nil once released
 	size   int64                // of those
+	order  []seriesKey          // of the last snapshot
 	added  clock.EpochSet
 	extent extent
 	lately lately
@@ -434,7 +443,22 @@ func (t *tally) release() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.forget(func(series) bool { return true })
-	t.series, t.lately = nil, nil
+	t.series, t.order, t.lately = nil, nil, nil
+}
+
+// sorted returns all the series. It sorts only if they are not those of the last call. The caller holds the mutex.
+func (t *tally) sorted() []series {
+	all := make([]series, 0, len(t.series))
+	for _, key := range t.order {
+		if one, held := t.series[key]; held {
+			all = append(all, one)
+		}
+	}
+	if len(all) == len(t.series) && len(all) == len(t.order) {
+		return all
+	}
+	t.order = slices.SortedFunc(maps.Keys(t.series), seriesKey.compare)
+	return t.sorted()
 }
 
 // snapshot returns the series that a scrape shows of some metrics. Those of the metrics that are no news to it make no debut.
@@ -447,14 +471,16 @@ func (t *tally) snapshot(s scrape, wanted, noNews func(metric string) bool) (sho
 			newest[one.metric()] = max(newest[one.metric()], one.last)
 		}
 	}
-	for key, one := range t.series {
+	all := t.sorted()
+	shown = all[:0]
+	for _, one := range all {
 		if !wanted(one.name) {
 			continue
 		}
 		listed := t.query.Top == 0 || one.measure == incomplete || one.listed && one.last == newest[one.metric()]
 		if s.byPrometheus() {
 			listed = one.step(s, listed, noNews(one.name), one.values)
-			t.series[key] = one
+			t.series[one.seriesKey] = one
 		}
 		if listed {
 			shown = append(shown, one)

@@ -182,9 +182,7 @@ func (ts *totals) snapshot(f *followed, s scrape) ([]series, extent) {
 	})
 	extent.last = newest.last // f may not have had its turn
 	all = append(all, headline...)
-	slices.SortFunc(all, func(a, b series) int {
-		return cmp.Or(cmp.Compare(a.measure, b.measure), cmp.Compare(a.name, b.name), cmp.Compare(a.kind, b.kind), cmp.Compare(a.labels, b.labels))
-	})
+	slices.SortFunc(all, func(a, b series) int { return a.compare(b.seriesKey) })
 	// A counter that has labels in some epochs only is in both tallies.
 	for i := 1; i < len(all); i++ {
 		if all[i].seriesKey == all[i-1].seriesKey {
