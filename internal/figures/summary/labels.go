@@ -1,6 +1,7 @@
 package summary
 
 import (
+	"cmp"
 	"fmt"
 	"iter"
 	"slices"
@@ -243,12 +244,10 @@ func (l Labels) Compare(other Labels) int {
 	a, b := l.text, other.text
 	for a != "" && b != "" {
 		nameA, valueA, restA := cutLabel(a)
-		nameB, valueB, restB := cutLabel(b)
-		if c := strings.Compare(nameA, nameB); c != 0 {
-			return c
-		}
-		if c := strings.Compare(valueA, valueB); c != 0 {
-			return c
+		restB, isSame := strings.CutPrefix(b, a[:len(a)-len(restA)])
+		if !isSame {
+			nameB, valueB, _ := cutLabel(b)
+			return cmp.Or(strings.Compare(nameA, nameB), strings.Compare(valueA, valueB))
 		}
 		a, b = restA, restB
 	}

@@ -34,9 +34,11 @@ type grouper interface {
 }
 
 // list puts the first contenders in Groups, in the order asked for, and returns the others.
-func (s *Selection) list(all []contender, of grouper, kind Kind, ask Ask) (rest []contender) {
+func (s *Selection) list(all []contender, of grouper, kind Kind, ask Ask) (rest []*contender) {
+	order := make([]*contender, len(all))
 	for i := range all {
 		c := &all[i]
+		order[i] = c
 		for _, known := range c.known {
 			c.weight = c.weight.plus(known.weight)
 		}
@@ -51,22 +53,29 @@ func (s *Selection) list(all []contender, of grouper, kind Kind, ask Ask) (rest 
 			c.height, c.sure = g.Height(*ask.Sort), g.unknown() == 0 || g.lowestRank(*ask.Sort) > 0
 		}
 	}
-	slices.SortFunc(all, func(a, b contender) int {
-		if c := cmp.Or(oneIf(b.sure)-oneIf(a.sure), b.height.Compare(a.height), b.weight.compare(a.weight)); c != 0 {
-			return c
-		}
-		return a.labels.Compare(b.labels)
-	})
+	slices.SortFunc(order, (*contender).compare)
 	s.Groups = make([]Group, min(cmp.Or(max(ask.Top, 0), len(all)), len(all)))
-	for i := range all {
+	for i, c := range order {
 		if i < len(s.Groups) {
-			s.Groups[i] = of.groupOf(&all[i])
+			s.Groups[i] = of.groupOf(c)
 		} else if s.Tail != nil {
-			_, most := all[i].inTail(s.Tail)
-			s.Unlisted = max(s.Unlisted, most+of.missing(all[i].labels, s.Tail.above).lo)
+			_, most := c.inTail(s.Tail)
+			s.Unlisted = max(s.Unlisted, most+of.missing(c.labels, s.Tail.above).lo)
 		}
 	}
-	return all[len(s.Groups):]
+	return order[len(s.Groups):]
+}
+
+func (c *contender) compare(other *contender) int {
+	if c.sure != other.sure || c.height != other.height {
+		if order := cmp.Or(oneIf(other.sure)-oneIf(c.sure), other.height.Compare(c.height)); order != 0 {
+			return order
+		}
+	}
+	if c.weight != other.weight {
+		return other.weight.compare(c.weight)
+	}
+	return c.labels.Compare(other.labels)
 }
 
 // Height ranks readings by one quantile. Where buckets allow it no value, it goes by the top of its bracket and then the bottom.

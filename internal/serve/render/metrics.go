@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"strings"
 
 	"peerstat/api"
 	"peerstat/internal/figures/query"
@@ -225,7 +224,7 @@ func groups[M any](
 func textSize(text string) int {
 	size := len(text) + len(`"",`)
 	for _, r := range text {
-		if r < ' ' || strings.ContainsRune("\"\\<>&\u2028\u2029", r) {
+		if r < ' ' || r == '"' || r == '\\' || r == '<' || r == '>' || r == '&' || r == '\u2028' || r == '\u2029' {
 			size += len(`u0000`)
 		}
 	}
