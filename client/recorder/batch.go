@@ -3,7 +3,9 @@ package recorder
 import (
 	"errors"
 	"fmt"
+	"iter"
 	"math"
+	"math/bits"
 	"slices"
 	"time"
 	"unicode/utf8"
@@ -96,7 +98,7 @@ func (b *batch) add(m *metric, g *readings) error {
 		for some := range slices.Chunk(members, writeMembers) {
 			b.put(m, write{key: key, members: some})
 		}
-		for some := range slices.Chunk(weigh(finite), writeObservations) {
+		for some := range weigh(finite) {
 			b.put(m, write{key: key, values: some})
 		}
 	}
@@ -152,7 +154,7 @@ func (r request) body() []api.Readings {
 		case gauge:
 			body[i].Gauges = map[string]float64{m.name: w.values[0].Value}
 		case distribution:
-			body[i].Weighted = map[string][]api.Observation{m.name: w.values}
+			body[i].Distributions, body[i].Weighted = w.observations(m.name)
 		case set:
 			body[i].Sets = map[string][]string{m.name: append([]string{}, w.members...)}
 		}
@@ -160,16 +162,45 @@ func (r request) body() []api.Readings {
 	return body
 }
 
-// weigh sorts the values, and returns each once with how often it occurs.
-func weigh(values []float64) (weighted []api.Observation) {
-	slices.Sort(values)
-	for i, v := range values {
-		if i == 0 || v != values[i-1] {
-			weighted = append(weighted, api.Observation{Value: v})
+// observations gives those that came once as plain numbers, which take half the text.
+func (w write) observations(name string) (map[string][]float64, map[string][]api.Observation) {
+	once, often := make([]float64, 0, len(w.values)), []api.Observation{}
+	for _, o := range w.values {
+		if o.Weight == 1 {
+			once = append(once, o.Value)
+		} else {
+			often = append(often, o)
 		}
-		weighted[len(weighted)-1].Weight++
 	}
-	return weighted
+	return map[string][]float64{name: once}, map[string][]api.Observation{name: often}
+}
+
+// weigh yields the values in lists of at most writeObservations. A list has each value once, with how often it occurs.
+func weigh(values []float64) iter.Seq[[]api.Observation] {
+	return func(yield func([]api.Observation) bool) {
+		for len(values) > 0 {
+			var some []api.Observation
+			// places has where each value is in some, plus one, by its hash and with linear probing.
+			width := bits.Len(uint(2*min(len(values), writeObservations) - 1))
+			places := make([]uint16, 1<<width)
+			for ; len(values) > 0 && len(some) < writeObservations; values = values[1:] {
+				const fibonacci = 0x9e3779b97f4a7c15
+				v := values[0]
+				at := int(math.Float64bits(v) * fibonacci >> (64 - width))
+				for places[at] != 0 && some[places[at]-1].Value != v {
+					at = (at + 1) & (len(places) - 1)
+				}
+				if places[at] == 0 {
+					some = append(some, api.Observation{Value: v})
+					places[at] = uint16(len(some))
+				}
+				some[places[at]-1].Weight++
+			}
+			if !yield(some) {
+				return
+			}
+		}
+	}
 }
 
 func lossOf(m *metric, cause error) error {

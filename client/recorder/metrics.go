@@ -2,7 +2,7 @@ package recorder
 
 import (
 	"fmt"
-	"math/rand/v2"
+	"hash/maphash"
 	"slices"
 	"sync"
 
@@ -24,8 +24,10 @@ type metric struct {
 	name    string
 	labels  []string
 	stripes *stripes
-	// salt keeps the hashes of equal keys in different metrics apart.
-	salt uint64
+	// whole is the prefix with no values.
+	whole *prefix
+	// seed keeps the hashes of equal keys in different metrics apart.
+	seed maphash.Seed
 
 	// mu guards levels, the present value of each of a gauge's series.
 	mu     sync.Mutex
@@ -49,10 +51,10 @@ func (r *Recorder) declare(k kind, name string, labels []string) *metric {
 		return m
 	}
 	m := &metric{
-		kind: k, name: name, labels: slices.Clone(labels), stripes: &r.stripes, salt: rand.Uint64(),
+		kind: k, name: name, labels: slices.Clone(labels), stripes: &r.stripes, seed: maphash.MakeSeed(),
 		levels: map[string]*float64{}, recent: string(appendKey(nil, make([]string, len(labels)))),
 	}
-	r.metrics = append(r.metrics, m)
+	m.whole, r.metrics = prefix{metric: m}.with(nil), append(r.metrics, m)
 	return m
 }
 
@@ -76,13 +78,31 @@ func namesOf(metrics ...*metric) (names api.Names) {
 	return names
 }
 
+func (m *metric) hashOf(key []byte) uint32 { return uint32(maphash.Bytes(m.seed, key)) }
+
+// prefix is a metric with the values of its first labels, as a key.
+type prefix struct {
+	*metric
+	key  []byte
+	hash uint32
+}
+
+func (p prefix) with(values []string) *prefix {
+	p.key = appendKey(slices.Clip(p.key), values)
+	p.hash = p.hashOf(p.key)
+	return &p
+}
+
 // Counter adds up whole numbers. The fleet's answer has each epoch's exact total.
-type Counter struct{ m *metric }
+type Counter struct{ m *prefix }
 
 // Counter declares a counter and the names of its labels. Keep the result, since that is quicker than declaring it again.
 func (r *Recorder) Counter(name string, labels ...string) Counter {
-	return Counter{r.declare(counter, name, labels)}
+	return Counter{r.declare(counter, name, labels).whole}
 }
+
+// With returns the counter with the values of its first labels given. One that has them all is quicker to add to, so keep it.
+func (c Counter) With(values ...string) Counter { return Counter{c.m.with(values)} }
 
 // Add adds n to the series that has these values, one for each label.
 func (c Counter) Add(n uint64, values ...string) {
@@ -94,27 +114,33 @@ func (c Counter) Add(n uint64, values ...string) {
 }
 
 // Distribution takes observations, such as each request's duration. The fleet's answer has their quantiles.
-type Distribution struct{ m *metric }
+type Distribution struct{ m *prefix }
 
 // Distribution declares a distribution and the names of its labels.
 func (r *Recorder) Distribution(name string, labels ...string) Distribution {
-	return Distribution{r.declare(distribution, name, labels)}
+	return Distribution{r.declare(distribution, name, labels).whole}
 }
+
+// With is as Counter.With.
+func (d Distribution) With(values ...string) Distribution { return Distribution{d.m.with(values)} }
 
 // Observe adds a finite number to the series that has these values. Equal numbers are sent once, so rounded ones cost less.
 func (d Distribution) Observe(v float64, values ...string) {
 	s := d.m.stripes.lock()
 	if i, ok := s.table.find(d.m, values); ok {
+		s.table.cells[i].count++
 		s.table.observations = append(s.table.observations, observation{i, v})
 	}
 	d.m.stripes.unlock(s)
 }
 
 // Set takes members, such as clients' ids. The fleet's answer estimates how many distinct ones there were.
-type Set struct{ m *metric }
+type Set struct{ m *prefix }
 
 // Set declares a set and the names of its labels.
-func (r *Recorder) Set(name string, labels ...string) Set { return Set{r.declare(set, name, labels)} }
+func (r *Recorder) Set(name string, labels ...string) Set {
+	return Set{r.declare(set, name, labels).whole}
+}
 
 // Add puts a member, which is UTF-8, in the series that has these values.
 func (u Set) Add(member string, values ...string) {

@@ -1,6 +1,7 @@
 package recorder
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -42,6 +43,9 @@ func (s *sink) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	for _, write := range writes {
 		for name, n := range write.Counters {
 			s.totals[fmt.Sprint(name, write.Labels)] += n
+		}
+		for name, values := range write.Distributions {
+			s.totals[fmt.Sprint(name, write.Labels)] += uint64(len(values))
 		}
 		for name, weighted := range write.Weighted {
 			for _, o := range weighted {
@@ -97,6 +101,47 @@ func TestConcurrentReadingsAllArrive(t *testing.T) {
 	agent.mustHave(t, want)
 }
 
+func TestValuesGivenEarlyOrLateNameOneSeries(t *testing.T) {
+	rec, agent := start(t, Config{})
+	hits, ms := rec.Counter("hits", "a", "b"), rec.Distribution("ms", "a")
+	x := hits.With("x")
+	xy, xz := x.With("y"), x.With("z")
+	hits.Add(1, "x", "y")
+	x.Add(2, "y")
+	xy.Add(4)
+	xz.Add(8)
+	ms.Observe(1, "x")
+	ms.With("x").Observe(2)
+	testtool.Must(t, rec.Close(t.Context()))
+	agent.mustHave(t, map[string]uint64{"hitsmap[a:x b:y]": 7, "hitsmap[a:x b:z]": 8, "msmap[a:x]": 2})
+}
+
+func TestWeighingKeepsEachValueAsOftenAsItCame(t *testing.T) {
+	r := rand.New(rand.NewPCG(3, 4))
+	for _, n := range []int{1, 2, 3, 100, writeObservations, writeObservations + 1, 50_000} {
+		for _, different := range []int{1, n, 1 << 40} {
+			values, owed := make([]float64, n), map[float64]uint64{}
+			for i := range values {
+				values[i] = float64(r.IntN(different)-5) / 10
+				owed[values[i]]++
+			}
+			got := map[float64]uint64{}
+			for some := range weigh(values) {
+				once, often := write{values: some}.observations("")
+				for _, v := range once[""] {
+					got[v]++
+				}
+				for _, o := range often[""] {
+					got[o.Value] += o.Weight
+				}
+			}
+			if !maps.Equal(got, owed) {
+				t.Errorf("%d values of %d differ", n, different)
+			}
+		}
+	}
+}
+
 func TestAFullBacklogIsReportedAndFlagged(t *testing.T) {
 	lost := make(chan struct{}, 1)
 	rec, agent := start(t, Config{MaxBacklog: 1, OnError: func(err error) {
@@ -122,7 +167,7 @@ func TestALateBatchTakesOneRequestForAllItsMetrics(t *testing.T) {
 	then, want := time.Now().Add(-time.Hour), map[string]uint64{}
 	b := &batch{from: then, to: then}
 	for i := range 100 {
-		b.put(rec.Counter(fmt.Sprint("c", i)).m, write{count: 3})
+		b.put(rec.Counter(fmt.Sprint("c", i)).m.metric, write{count: 3})
 		want[fmt.Sprint("c", i, "map[]")] = 6
 	}
 	for range 2 { // The first time, the agent has yet to accept their names.
@@ -215,8 +260,15 @@ func BenchmarkRecord(b *testing.B) {
 	}
 	rec, _ := start(b, Config{})
 	hits, ms := rec.Counter("hits", "a", "b", "c", "d"), rec.Distribution("ms", "a", "b", "c", "d")
+	bound := make([]Counter, len(values))
+	for i, byKey := 0, map[string]Counter{}; i < len(values); i++ {
+		key := fmt.Sprint(values[i])
+		byKey[key] = cmp.Or(byKey[key], hits.With(values[i]...))
+		bound[i] = byKey[key]
+	}
 	for name, record := range map[string]func(int){
 		"counter":      func(i int) { hits.Add(1, values[i%len(values)]...) },
+		"with":         func(i int) { bound[i%len(values)].Add(1) },
 		"distribution": func(i int) { ms.Observe(float64(i%50), values[i%len(values)]...) },
 	} {
 		b.Run(name, func(b *testing.B) {

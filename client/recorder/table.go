@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
-	"hash/maphash"
 	"math"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 )
@@ -84,20 +84,26 @@ func (s *stripes) drain() map[*metric]*readings {
 
 // table holds readings in a few flat buffers, which are used again after each drain.
 type table struct {
-	seed maphash.Seed
-	// index finds a cell by its key's hash. Cells whose hashes are equal take the numbers that follow.
-	index        map[uint64]int32
+	// slots find a cell by its key's hash, with linear probing. They are a power of two, and at most half are used.
+	slots        []slot
 	cells        []cell
 	keys         []byte
 	observations []observation
 	overflowed   map[*metric]bool
 }
 
+// slot has a cell's number plus one, or is free.
+type slot struct {
+	hash uint32
+	cell int32
+}
+
 // cell is a series. Its key is keys[start:end]. A set has a cell for each member, which begins the key.
 type cell struct {
 	metric     *metric
 	start, end int32
-	count      uint64
+	// count is a counter's sum, or the number of observations.
+	count uint64
 }
 
 type observation struct {
@@ -105,33 +111,51 @@ type observation struct {
 	value float64
 }
 
-func newTable() table {
-	return table{seed: maphash.MakeSeed(), index: map[uint64]int32{}, overflowed: map[*metric]bool{}}
-}
+func newTable() table { return table{slots: make([]slot, 8), overflowed: map[*metric]bool{}} }
 
 func (t *table) size() int { return len(t.keys) + 48*len(t.cells) + 16*len(t.observations) }
 
 // find returns the number of a series' cell, which it adds if need be. It fails if the table is full.
-func (t *table) find(m *metric, values []string, member ...string) (number int32, ok bool) {
+func (t *table) find(of *prefix, values []string, member ...string) (number int32, ok bool) {
 	if t.size() > fullBytes {
-		t.overflowed[m] = true
+		t.overflowed[of.metric] = true
 		return 0, false
 	}
-	start := len(t.keys)
-	t.keys = appendKey(appendKey(t.keys, member), values)
-	key := t.keys[start:]
-	for hash := maphash.Bytes(t.seed, key) + m.salt; ; hash++ {
-		i, found := t.index[hash]
-		if !found {
-			i = int32(len(t.cells))
-			t.index[hash], t.cells = i, append(t.cells, cell{metric: m, start: int32(start), end: int32(len(t.keys))})
-			return i, true
+	key, hash := of.key, of.hash
+	if len(values)+len(member) > 0 {
+		start := len(t.keys)
+		key = appendKey(append(appendKey(t.keys, member), key...), values)
+		t.keys, key = key[:start], key[start:]
+		hash = of.hashOf(key)
+	}
+	for at := hash; ; at++ {
+		s := &t.slots[at&uint32(len(t.slots)-1)]
+		if s.cell == 0 {
+			*s = slot{hash, int32(len(t.cells) + 1)}
+			return t.add(of.metric, key), true
 		}
-		if c := &t.cells[i]; c.metric == m && bytes.Equal(t.keys[c.start:c.end], key) {
-			t.keys = t.keys[:start]
-			return i, true
+		if c := &t.cells[s.cell-1]; s.hash == hash && c.metric == of.metric && bytes.Equal(t.keys[c.start:c.end], key) {
+			return s.cell - 1, true
 		}
 	}
+}
+
+// add appends the cell that has just been given a slot.
+func (t *table) add(m *metric, key []byte) (number int32) {
+	t.cells = append(t.cells, cell{metric: m, start: int32(len(t.keys)), end: int32(len(t.keys) + len(key))})
+	t.keys = append(t.keys, key...)
+	if old := t.slots; 2*len(t.cells) > len(old) {
+		t.slots = make([]slot, 2*len(old))
+		for _, s := range old {
+			for at := s.hash; s.cell != 0; at++ {
+				if free := &t.slots[at&uint32(len(t.slots)-1)]; free.cell == 0 {
+					*free = s
+					break
+				}
+			}
+		}
+	}
+	return int32(len(t.cells) - 1)
 }
 
 func (t *table) moveTo(of func(*metric) *readings) {
@@ -146,6 +170,9 @@ func (t *table) moveTo(of func(*metric) *readings) {
 		}
 		targets[i] = of(c.metric).of(key)
 		targets[i].count = plus(targets[i].count, c.count)
+		if c.metric.kind == distribution {
+			targets[i].values = slices.Grow(targets[i].values, int(targets[i].count)-len(targets[i].values))
+		}
 	}
 	for _, o := range t.observations {
 		targets[o.cell].values = append(targets[o.cell].values, o.value)
@@ -153,7 +180,7 @@ func (t *table) moveTo(of func(*metric) *readings) {
 	for m := range t.overflowed {
 		of(m).lost = errTooFast
 	}
-	clear(t.index)
+	clear(t.slots)
 	clear(t.overflowed)
 	t.cells, t.keys, t.observations = t.cells[:0], t.keys[:0], t.observations[:0]
 }
