@@ -2,7 +2,7 @@
 //
 // What these rules remove was not wanted, so it is no loss and flags nothing. Counters and distributions
 // add up over a dropped label. Gauges cannot: a source that finds two series of a gauge made
-// one must mark the gauge incomplete. The node finds those of different sources, which write through Rules.Sink.
+// one must mark the gauge incomplete. The node finds those of different sources, which write by Rules.Ref.
 package relabel
 
 import (
