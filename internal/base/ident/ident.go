@@ -20,7 +20,7 @@ import (
 const MaxName = 253
 
 // MaxRegions bounds the regions of a network.
-const MaxRegions = 1024
+const MaxRegions = 16384
 
 // ID identifies a node across restarts and changes of address.
 type ID struct {

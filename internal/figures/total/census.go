@@ -32,10 +32,15 @@ type Count struct {
 	// Lacking is for how many epochs some of the region's names have been out of reach. Added is how many of the expected nodes
 	// were first heard of in that time. Each may be a newcomer, so it has a place of its own.
 	Lacking, Added int
+	// Others is set only for an abridged total's Rest.
+	Others Others
 }
 
-func (c *Count) extras() [9]*int {
-	return [...]*int{&c.Falls, &c.Fingerprint, &c.Stopped, &c.Departed, &c.Relieved, &c.Held, &c.Churn, &c.Lacking, &c.Added}
+func (c *Count) extras() [13]*int {
+	return [...]*int{
+		&c.Falls, &c.Fingerprint, &c.Stopped, &c.Departed, &c.Relieved, &c.Held, &c.Churn, &c.Lacking, &c.Added,
+		&c.Others.Regions, &c.Others.Short, &c.Others.Missing, &c.Others.Cut,
+	}
 }
 
 // Complete returns the rows of the regions that were heard from and of the silent ones, with what a census expects.
@@ -54,10 +59,16 @@ func Complete(heard []Region, census []Count) (rows []Region) {
 func NewWithCensus(s *summary.Summary, heard []Region, census []Count) *Total {
 	rows := Complete(heard, census)
 	t := New(s, rows)
-	plain := func(c Count) bool { return c == Count{Name: c.Name, Expected: c.Expected} }
+	plain := func(c Count) bool { return c == Count{Name: c.Name, Expected: c.Expected} && c.Name != Rest }
 	if listed := slices.DeleteFunc(slices.Clone(census), plain); len(listed) > 0 {
-		return build(s.Head, t.Expected, appendCounts(t.encoded, listed, rows, false))
+		return build(s.Head, t.Expected, appendCounts(t.encoded, listed, rows, false)).noteRest(listed)
 	}
+	return t
+}
+
+func (t *Total) noteRest(counts []Count) *Total {
+	t.hasRest = len(counts) > 0 && counts[0].Name == Rest
+	t.abridged = t.hasRest && counts[0].Others.Regions > 0
 	return t
 }
 
