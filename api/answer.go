@@ -66,6 +66,8 @@ type Answer struct {
 	ShortRegions []Region `json:"short_regions,omitempty"`
 	// RegionCounts is how many nodes each region has in Counted. It comes with region_counts=true.
 	RegionCounts map[string]int `json:"region_counts,omitempty"`
+	// UnlistedRegions is set if those three may leave regions out, as they do without by=region in a fleet of over 64.
+	UnlistedRegions *UnlistedRegions `json:"unlisted_regions,omitzero"`
 	// Regions is the breakdown that by=region asks for, sorted by name or as sort= asks. It adds up to this answer.
 	Regions []RegionAnswer `json:"regions,omitempty"`
 	// RegionsError says why an answer in a History lacks the breakdown that was asked for.
@@ -97,6 +99,26 @@ type Region struct {
 	Name     string `json:"name"`
 	Counted  int    `json:"counted"`
 	Expected int    `json:"expected"`
+}
+
+// UnlistedRegions describes the regions that an answer does not name.
+type UnlistedRegions struct {
+	// Counted and Expected are their nodes.
+	Counted  int `json:"counted"`
+	Expected int `json:"expected"`
+	// Regions is how many are known, of which Missing have no node counted, and Short fewer than expected.
+	// A side that is cut off knows only some of the regions beyond the cut.
+	Regions int `json:"regions"`
+	Missing int `json:"missing"`
+	Short   int `json:"short"`
+}
+
+// AllMissingRegions returns how many regions are known to have no node counted, whether they are listed or not.
+func (a Answer) AllMissingRegions() int {
+	if a.UnlistedRegions != nil {
+		return len(a.MissingRegions) + a.UnlistedRegions.Missing
+	}
+	return len(a.MissingRegions)
 }
 
 // RegionAnswer is one region's share of an answer. Its coverages are over the region's expected nodes.

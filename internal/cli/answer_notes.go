@@ -157,6 +157,9 @@ func verdict(a api.Answer) string {
 func showShortfalls(s *screen, a api.Answer) {
 	showRegionList(s, "Missing regions", a.MissingRegions)
 	showRegionList(s, "Short regions", a.ShortRegions)
+	if u := a.UnlistedRegions; u != nil && u.Counted < u.Expected {
+		s.linef("Regions not named here lack %s; --by region names all that are known", countOf(u.Expected-u.Counted, "node"))
+	}
 	if a.Doubt != "" {
 		s.linef("There may be more nodes: %s", a.Doubt)
 	}

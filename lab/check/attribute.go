@@ -120,7 +120,7 @@ func (s *search) find(f *Figures) set {
 	var gaps []gap
 	for rest := s.candidates; len(rest) > 0; {
 		size, counted := len(rest), f.Counted
-		if f.Regions != nil {
+		if f.Regions != nil && !f.Abridged {
 			counted = f.Regions[s.s.RegionName(s.rec.Processes[rest[0]].Node)]
 			if other := slices.IndexFunc(rest, func(i int) bool { return s.ids[i].Region != s.ids[rest[0]].Region }); other >= 0 {
 				size = other

@@ -44,7 +44,7 @@ func (e *epochCheck) checkFigures(f *Figures, t *truth) {
 		e.fail(ExactlyOnce, "counted is %d, but the fingerprint covers %d processes", f.Counted, t.counted)
 	}
 	for _, region := range e.s.Regions {
-		if f.Regions != nil && f.Regions[region] != t.regions[region] {
+		if got, listed := f.Regions[region]; f.Regions != nil && (listed || !f.Abridged) && got != t.regions[region] {
 			e.fail(ExactlyOnce, "region %s is said to have %d counted, not %d", region, f.Regions[region], t.regions[region])
 		}
 	}

@@ -115,7 +115,9 @@ type Figures struct {
 	Counted     int
 	Fingerprint uint64
 	// Regions is how many nodes are counted in each region; nil if the answer does not say.
-	Regions       map[string]int
+	Regions map[string]int
+	// Abridged is set if Regions leaves some out.
+	Abridged      bool
 	Gauges        map[string]Gauge
 	Counters      map[string]Counter
 	Distributions map[string]Gauge

@@ -106,7 +106,7 @@ func (r *recorder) answered(p *check.Process, at time.Duration, base int64, a *a
 			return err
 		}
 		// Coverage depends on what a node expects, so equal figures may get two keys. That costs only a second check.
-		content, err := json.Marshal(api.Answer{Counted: a.Counted, Fingerprint: a.Fingerprint, Metrics: a.Metrics, RegionCounts: a.RegionCounts})
+		content, err := json.Marshal(api.Answer{Counted: a.Counted, Fingerprint: a.Fingerprint, Metrics: a.Metrics, RegionCounts: a.RegionCounts, UnlistedRegions: a.UnlistedRegions})
 		if err != nil {
 			return err
 		}
@@ -154,7 +154,7 @@ func figuresOf(a *api.Answer) (*check.Figures, error) {
 		return nil, fmt.Errorf("the answer for epoch %d has no fingerprint: %w", a.Epoch, err)
 	}
 	figures := &check.Figures{
-		Counted: a.Counted, Fingerprint: fingerprint, Regions: a.RegionCounts,
+		Counted: a.Counted, Fingerprint: fingerprint, Regions: a.RegionCounts, Abridged: a.UnlistedRegions != nil && a.UnlistedRegions.Counted > 0,
 		Gauges: make(map[string]check.Gauge), Counters: make(map[string]check.Counter), Distributions: make(map[string]check.Gauge),
 	}
 	if _, pooled := a.RegionCounts["*"]; pooled { // from an engine that does not count by region

@@ -42,8 +42,8 @@ func figuresOf(t *total.Total) *check.Figures {
 		Gauges: map[string]check.Gauge{}, Counters: map[string]check.Counter{}, Distributions: map[string]check.Gauge{},
 	}
 	// The averaging engines know no counts by region, and give one row named "*".
-	if regions := t.Regions(); len(regions) > 0 && regions[0].Name != "*" {
-		f.Regions = make(map[string]int, len(regions))
+	if regions := t.Listed(); len(regions) > 0 && regions[0].Name != "*" {
+		f.Regions, f.Abridged = make(map[string]int, len(regions)), t.IsAbridged()
 		for _, r := range regions {
 			f.Regions[r.Name] = r.Counted
 		}

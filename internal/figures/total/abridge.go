@@ -1,6 +1,7 @@
 package total
 
 import (
+	"bytes"
 	"cmp"
 	"math/bits"
 	"slices"
@@ -26,7 +27,7 @@ const (
 type Others struct {
 	// Of the Regions, Missing ones have no node counted, and Short ones fewer than they expect.
 	Regions, Missing, Short int
-	// Cut is the nodes that the missing ones expect.
+	// Cut is the nodes that the missing ones expect, with the places that no known region accounts for.
 	Cut int
 }
 
@@ -34,7 +35,7 @@ type Others struct {
 func (t *Total) HasRest() bool { return t.hasRest }
 
 // IsAbridged reports whether some regions have no row, though the total may count their nodes.
-func (t *Total) IsAbridged() bool { return t.abridged }
+func (t *Total) IsAbridged() bool { return t.Others.Regions > 0 }
 
 // Listed is Regions without Rest.
 func (t *Total) Listed() []Region { return WithoutRest(t.Regions()) }
@@ -47,10 +48,22 @@ func WithoutRest(rows []Region) []Region {
 	return rows
 }
 
+// Cut returns the nodes that are expected in regions of which none is counted, or in no region that is known.
+func (t *Total) Cut() (nodes int) {
+	for _, r := range t.Regions() {
+		if r.Counted == 0 {
+			nodes += r.Expected
+		} else if r.Name == Rest {
+			nodes += t.Others.Cut
+		}
+	}
+	return nodes
+}
+
 // Hubs returns, by name, the regions in which every node that has the total has contacts. So roots and holders are drawn from them.
 // They are all the regions, or those of an abridged total that are largest and present.
 func (t *Total) Hubs() []Region {
-	if !t.abridged {
+	if !t.IsAbridged() {
 		return t.Listed()
 	}
 	return slices.SortedFunc(slices.Values(hubsOf(t.AsMade().Listed())), Region.Compare)
@@ -64,9 +77,14 @@ func hubsOf(rows []Region) []Region {
 }
 
 // lackingOf returns the missing regions and then the short ones, each by how many nodes they lack.
+// An empty row proves that a roll is empty, so it leaves out a region that shares its id, and so its roll, with another.
 func lackingOf(rows []Region) []Region {
+	named := map[uint32]int{}
+	for _, r := range rows {
+		named[ident.RegionOf(r.Name)]++
+	}
 	return best(rows, maxLacking, func(r Region) (uint64, bool) {
-		return uint64(1-min(r.Counted, 1))<<32 | uint64(r.Expected-r.Counted), r.Counted < r.Expected
+		return uint64(1-min(r.Counted, 1))<<32 | uint64(r.Expected-r.Counted), r.Counted < r.Expected && named[ident.RegionOf(r.Name)] == 1
 	})
 }
 
@@ -91,7 +109,7 @@ func best(rows []Region, n int, score func(Region) (uint64, bool)) (chosen []Reg
 
 // Abridge returns a full total as it travels. That is the total itself, unless its census has a count for Rest.
 func (t *Total) Abridge() *Total {
-	if !t.hasRest || t.abridged {
+	if !t.hasRest || t.IsAbridged() {
 		return t
 	}
 	rows := t.AsMade().Listed()
@@ -103,7 +121,7 @@ func (t *Total) Abridge() *Total {
 func (t *Total) fold(listed []Region) ([]Region, []Count) {
 	all, counts := t.AsMade().Regions(), t.Census()
 	rows, census := []Region{{Name: Rest}}, []Count{CountIn(counts, Rest)}
-	census[0].Others = Others{}
+	census[0].Others = Others{Cut: census[0].Expected}
 	for _, c := range counts {
 		row := RowIn(all, c.Name)
 		switch _, found := findRow(listed, c.Name); {
@@ -129,6 +147,25 @@ func (c *Count) absorb(more Count, row Region) {
 	}
 }
 
+// AbridgeShares returns a revision's shares with those of the regions that have no row added up as Rest's.
+// It needs the idle nodes that each of those had before.
+func (t *Total) AbridgeShares(shares []Region, idleBefore map[string]int) []Region {
+	rows := t.Regions()
+	abridged := []Region{{Name: Rest, Idle: RowIn(rows, Rest).Idle}}
+	for _, share := range shares {
+		if _, found := findRow(rows, share.Name); found {
+			abridged = append(abridged, share)
+		} else {
+			share.Idle += abridged[0].Idle - idleBefore[share.Name]
+			abridged[0] = abridged[0].Plus(share)
+		}
+	}
+	if len(abridged) > len(shares) {
+		return shares
+	}
+	return abridged
+}
+
 // ChangedCounts returns the counts that a revision must give an abridged total, to make it that of a later full one.
 func (t *Total) ChangedCounts(full *Total) []Count {
 	before := t.Census()
@@ -136,9 +173,15 @@ func (t *Total) ChangedCounts(full *Total) []Count {
 	return slices.DeleteFunc(census, func(c Count) bool { return c == CountIn(before, c.Name) })
 }
 
+// listingTag opens a listing. No summary begins with it, so listings can travel among the regions' summaries.
+const listingTag = "\x00\xff"
+
+// IsListing tells what AppendListing wrote from an encoded summary.
+func IsListing(b []byte) bool { return bytes.HasPrefix(b, []byte(listingTag)) }
+
 // AppendListing appends the rows that were heard and the counts, of a full total or of a revision of one.
 func AppendListing(b []byte, heard []Region, counts []Count) []byte {
-	b = wire.AppendInt(b, len(heard))
+	b = wire.AppendInt(append(b, listingTag...), len(heard))
 	for _, r := range heard {
 		b = r.Append(b)
 	}
@@ -146,12 +189,15 @@ func AppendListing(b []byte, heard []Region, counts []Count) []byte {
 }
 
 // Unabridge returns the full total that an abridged one stands for, from the listings of its first version and of each revision.
-// It fails unless they count the same number of nodes.
+// It skips other pieces, and fails unless the two count the same number of nodes.
 func (t *Total) Unabridge(listings [][]byte) (*Total, error) {
 	var rows []Region
 	var census []Count
 	for _, listing := range listings {
-		r := wire.NewReader(listing)
+		if !IsListing(listing) {
+			continue
+		}
+		r := wire.NewReader(listing[len(listingTag):])
 		shares := make([]Region, r.Int(min(ident.MaxRegions, r.Len())))
 		for i := range shares {
 			shares[i] = ReadRegion(r)

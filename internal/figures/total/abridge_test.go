@@ -33,13 +33,13 @@ func manyRegions(regions int) (*total.Total, []total.Region, []total.Count) {
 // sumsOf returns all that a total's rows and census say of the fleet.
 func sumsOf(t *total.Total) (sums struct{ counted, idle, expected, stopped, departed, regions, missing, short, cut int }) {
 	others := total.CountIn(t.Census(), total.Rest).Others
-	sums.regions, sums.missing, sums.short, sums.cut = others.Regions+len(t.Listed()), others.Missing, others.Short, others.Cut
+	sums.regions, sums.missing, sums.short, sums.cut = others.Regions+len(t.Listed()), others.Missing, others.Short, t.Cut()
 	for _, r := range t.Regions() {
 		sums.counted, sums.idle, sums.expected = sums.counted+r.Counted, sums.idle+r.Idle, sums.expected+r.Expected
 	}
 	for _, r := range t.Listed() {
 		if r.Counted == 0 {
-			sums.missing, sums.cut = sums.missing+1, sums.cut+r.Expected
+			sums.missing++
 		} else if r.Counted < r.Expected {
 			sums.short++
 		}

@@ -67,8 +67,9 @@ func NewWithCensus(s *summary.Summary, heard []Region, census []Count) *Total {
 }
 
 func (t *Total) noteRest(counts []Count) *Total {
-	t.hasRest = len(counts) > 0 && counts[0].Name == Rest
-	t.abridged = t.hasRest && counts[0].Others.Regions > 0
+	if len(counts) > 0 && counts[0].Name == Rest {
+		t.hasRest, t.Others = true, counts[0].Others
+	}
 	return t
 }
 

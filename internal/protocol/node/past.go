@@ -38,7 +38,9 @@ func (n *Node) readPast(r *read, last Answer) {
 				case err != nil:
 					r.done(Result{Answer: Answer{Epoch: last.Epoch, Final: last.Final, Reason: "the labelled metrics of that epoch are not available: " + err.Error()}}, nil)
 				case r.ask.ByRegion:
-					result.Regions = found.ByRegion(r.ask.Metrics)
+					if result.Regions = found.ByRegion(r.ask.Metrics); last.Total.IsAbridged() {
+						result.Total = found.Entries[0].Total
+					}
 					fallthrough
 				default:
 					r.done(result, nil)

@@ -12,6 +12,7 @@ import (
 	"peerstat/internal/figures/total"
 	"peerstat/internal/protocol/engine"
 	"peerstat/internal/protocol/link"
+	"peerstat/internal/protocol/member"
 	"peerstat/internal/protocol/recall"
 	"peerstat/internal/protocol/series"
 	"peerstat/internal/protocol/settle"
@@ -88,11 +89,21 @@ func (n *Node) possibleKeepers(abroad bool) iter.Seq[link.Peer] {
 	}
 	return func(yield func(link.Peer) bool) {
 		for _, c := range contacts {
-			if !c.Down && (!abroad || s.present == nil || s.present[c.ID.Region]) && !yield(c.Peer) {
+			if !c.Down && (!abroad || n.mayBePresent(c)) && !yield(c.Peer) {
 				return
 			}
 		}
 	}
+}
+
+// mayBePresent reports whether the latest answer may have a contact's region. Where an abridged minority's
+// does not tell, the contact must have been heard of in the last minute.
+func (n *Node) mayBePresent(c member.Contact) bool {
+	s := &n.settlement
+	if present, listed := s.present[c.ID.Region]; listed || s.present == nil || !s.presentIn.IsAbridged() {
+		return present || s.present == nil
+	}
+	return total.Majority(s.presentIn.Counted+s.presentIn.Idle, s.presentIn.Expected) || c.Seen > n.now.Mono-time.Minute
 }
 
 // noteMade is engine.Host's Made.

@@ -65,7 +65,8 @@ func stripesLack(answers []Answer, in recall.Span) (lack int64) {
 }
 
 func windowOf(in recall.Span, answers []Answer) Window {
-	w := Window{FirstEpoch: in.First, Epochs: int(in.Last - in.First + 1), Regions: rowsOf(answers, 0)}
+	w := Window{FirstEpoch: in.First, Epochs: int(in.Last - in.First + 1)}
+	w.takeRows(answers, 0)
 	w.MissingEpochs = w.Epochs - len(answers)
 	w.Partial = w.MissingEpochs > 0
 	for i, a := range answers {
@@ -93,18 +94,19 @@ func lowestCoverage(answers []Answer) (lowest map[summary.Key]summary.Coverage) 
 	return lowest
 }
 
-// rowsOf returns the regions' lowest rows in those of the answers that count at least so many nodes.
-func rowsOf(answers []Answer, least int) (rows []total.Region) {
+// takeRows gives a window the regions' lowest rows in those of the answers that count at least so many nodes.
+func (w *Window) takeRows(answers []Answer, least int) {
 	var entries []recall.Entry
 	for _, a := range answers {
 		if a.Counted >= least {
 			entries = append(entries, a.Entry)
+			o := &w.Others
+			o.Regions, o.Missing, o.Short = max(o.Regions, a.Others.Regions), max(o.Missing, a.Others.Missing), max(o.Short, a.Others.Short)
 		}
 	}
 	for _, r := range lowestRows(entries) {
-		rows = append(rows, r.Region)
+		w.Regions = append(w.Regions, r.Region)
 	}
-	return rows
 }
 
 // lowestRows returns, in order of name, each region's row in the epoch that counted the fewest of its nodes.
@@ -126,7 +128,7 @@ func lowestRows(entries []recall.Entry) (rows []Region) {
 
 // ByRegion returns each region's share of a result that was asked for by region, in order of name.
 func (r Result) ByRegion(metrics []string) []Region {
-	rows := lowestRows(r.Entries)
+	rows := slices.DeleteFunc(lowestRows(r.Entries), func(row Region) bool { return row.Name == total.Rest })
 	for i, row := range rows {
 		rows[i].Figures = series.Figures{Summaries: r.Regions[ident.RegionOf(row.Name)], Selected: metrics}
 	}

@@ -99,6 +99,7 @@ type Ask struct {
 // Result is the figures of some epochs. It is immutable.
 type Result struct {
 	// Entries are those that the figures are over. Their Covers are zero for the stripes that were not needed.
+	// By region, their totals have all rows.
 	Entries []recall.Entry
 	// Summaries are the headline's and then those of the stripes needed, as in series.Figures.
 	Summaries []*summary.Summary

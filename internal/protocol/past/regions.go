@@ -18,7 +18,7 @@ var errRegionsDiffer = errors.New("the regions' figures that peers hold do not a
 func regionsOf(entries []recall.Entry) map[ident.Prefix]bool {
 	listed := map[ident.Prefix]bool{}
 	for _, e := range entries {
-		for _, row := range e.Regions() {
+		for _, row := range e.Listed() {
 			listed[recall.RegionPrefix(row.Name)] = true
 		}
 	}

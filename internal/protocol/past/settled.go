@@ -223,9 +223,8 @@ func figuresOver(ask WindowAsk, pieces []piece, known surroundings) (f Figures, 
 		FirstEpoch: fleet.First, Epochs: fleet.Epochs, MissingEpochs: fleet.Missing, Partial: fleet.Partial+fleet.Missing > 0,
 		Counted: fleet.Counted, Expected: fleet.Expected, MostExpected: fleet.MostExpected, Lowest: fleet.Lowest(),
 		Owed: fleet.Owed, lapses: fleet.Lapses > 0, Open: (f.Open || fleet.Owed > 0 || unheard > known.unborn) && !known.old,
-		// An answer that counts fewer nodes than the window has been healed since.
-		Regions: rowsOf(known.answers, fleet.Counted),
 	}
+	f.takeRows(known.answers, fleet.Counted) // An answer that counts fewer nodes than the window has been healed since.
 	// An answer that has not healed may know of nodes that the keepers do not, or doubt that it has them all.
 	f.Partial = f.Partial || slices.ContainsFunc(known.answers, func(a Answer) bool {
 		return a.Partial && a.Counted >= fleet.Counted && (a.Counted < a.Expects && a.Expects > fleet.MostExpected || total.NearlyAll(a.Counted, a.Expects))
@@ -252,7 +251,7 @@ func Join(ask WindowAsk, windows ...Figures) (Figures, error) {
 
 // addRegions gives a window its regions: those that have parts, and those that the node's answers expect.
 func (f *Figures) addRegions(ask WindowAsk, fleet summary.Census, parts map[uint32][]*summary.Window, names map[uint32]string) error {
-	for _, row := range f.Regions {
+	for _, row := range total.WithoutRest(f.Regions) {
 		if id := ident.RegionOf(row.Name); parts[id] == nil {
 			f.ByRegion = append(f.ByRegion, Region{Region: total.Region{Name: row.Name, Expected: row.Expected}, MostExpected: row.Expected})
 		} else {
@@ -270,7 +269,7 @@ func (f *Figures) addRegions(ask WindowAsk, fleet summary.Census, parts map[uint
 		f.ByRegion = append(f.ByRegion, Region{Region: row, Figures: figures, MostExpected: w.MostExpected})
 	}
 	slices.SortFunc(f.ByRegion, func(a, b Region) int { return a.Compare(b.Region) })
-	f.Regions = nil
+	f.Regions, f.Others = nil, total.Others{}
 	for _, r := range f.ByRegion {
 		f.Regions = append(f.Regions, r.Region)
 	}

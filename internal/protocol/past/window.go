@@ -56,6 +56,8 @@ type Window struct {
 	Unsettled string
 	// Regions are, in order of name, each region's row in the epoch that counted the fewest of its nodes.
 	Regions []total.Region
+	// Others has the most regions of each sort that any epoch's total leaves without a row.
+	Others total.Others
 	// Lowest has some metrics' coverage in the epoch in which that was lowest. The others' is over MostExpected.
 	Lowest map[summary.Key]summary.Coverage
 }

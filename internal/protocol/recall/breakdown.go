@@ -6,6 +6,7 @@ import (
 
 	"peerstat/internal/base/ident"
 	"peerstat/internal/figures/summary"
+	"peerstat/internal/figures/total"
 )
 
 // known returns the pieces that this node has, and that a record may well contain.
@@ -26,6 +27,9 @@ func (sv *Service) known(y key) (pieces [][]byte) {
 // If keep is not nil they have only the metrics that it picks. Of a headline's shares it must pick only those that the total holds.
 func Sums(pieces [][]byte, keep func(summary.Key) bool) (sums []*summary.Summary, err error) {
 	for _, piece := range pieces {
+		if total.IsListing(piece) {
+			continue
+		}
 		s, err := summary.Decode(piece)
 		if err != nil {
 			return nil, err
@@ -44,6 +48,22 @@ func Sums(pieces [][]byte, keep func(summary.Key) bool) (sums []*summary.Summary
 		}
 	}
 	return sums, nil
+}
+
+// Unabridge calls done once, with a total that has the rows of all regions. Those of an abridged one are kept with its breakdown.
+func (sv *Service) Unabridge(t *total.Total, done func(*total.Total, error)) {
+	if !t.IsAbridged() {
+		done(t, nil)
+		return
+	}
+	// No metric has the empty name, so the holder sends none.
+	sv.Fetch(Query{Total: t, Version: t.Fingerprint, Names: []string{""}}, func(pieces [][]byte, err error) {
+		if err != nil {
+			done(nil, err)
+		} else {
+			done(t.Unabridge(pieces))
+		}
+	})
 }
 
 // RegionPrefix returns the cluster that a region is.

@@ -23,7 +23,7 @@ type site struct {
 // sitesOf returns where a record's holders are, best first. Each epoch has its own draw, which spreads the history over
 // the fleet. Only the regions that the total counts take part, so each side of a partition keeps its own.
 func (sv *Service) sitesOf(t *total.Total, y key) []site {
-	return sitesAmong(sv.serving(t.Regions()), y)
+	return sitesAmong(sv.serving(t.Hubs()), y)
 }
 
 // serving returns the regions that have a reachable node, or all if none has.
@@ -44,7 +44,7 @@ func (sv *Service) furtherSites(own []site, y key) []site {
 	if newest == nil {
 		return nil
 	}
-	return sitesAmong(slices.DeleteFunc(slices.Clone(sv.serving(newest.Regions())), func(r total.Region) bool {
+	return sitesAmong(slices.DeleteFunc(slices.Clone(sv.serving(newest.Hubs())), func(r total.Region) bool {
 		return slices.ContainsFunc(own, func(s site) bool { return s.isIn(r) })
 	}), y)
 }
@@ -55,7 +55,7 @@ func (s site) isIn(r total.Region) bool { return s.point.Region == ident.RegionO
 func (sv *Service) hasLostSite(sites []site) bool {
 	newest := sv.newest()
 	return newest != nil && slices.ContainsFunc(sites, func(s site) bool {
-		return !slices.ContainsFunc(newest.Regions(), func(r total.Region) bool { return s.isIn(r) && r.Counted > r.Leaving+r.Stopping })
+		return !slices.ContainsFunc(newest.Hubs(), func(r total.Region) bool { return s.isIn(r) && r.Counted > r.Leaving+r.Stopping })
 	})
 }
 
@@ -95,7 +95,7 @@ func (sv *Service) rootSite(t *total.Total, y key) site {
 	tree := treeOf(y)
 	var best site
 	var bestPlace lot.Place
-	for _, r := range sv.serving(t.Regions()) {
+	for _, r := range sv.serving(t.Hubs()) {
 		region := ident.RegionOf(r.Name)
 		size, _ := sv.Roster.Size(region)
 		place := tree.PlaceOf(region, size)

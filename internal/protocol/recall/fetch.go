@@ -133,7 +133,7 @@ func (sv *Service) fetching(y key) *fetch {
 // cutOff returns the regions of which the newest total has nobody. They get one quick try, and no search.
 func (sv *Service) cutOff() (regions []uint32) {
 	if newest := sv.newest(); newest != nil {
-		for _, r := range newest.Regions() {
+		for _, r := range newest.Listed() {
 			if r.Present() == 0 && r.Name != sv.Region {
 				regions = append(regions, ident.RegionOf(r.Name))
 			}

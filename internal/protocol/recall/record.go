@@ -31,7 +31,7 @@ const (
 type Form uint8
 
 const (
-	// Regions are the shares of a lane's total, in order of region. A region may have several.
+	// Regions are the shares of a lane's total, in order of region. A region may have several. An abridged total's listings come first.
 	Regions Form = iota
 	// Layers are a stripe's first total, followed by its revisions.
 	Layers
@@ -123,6 +123,9 @@ func (y key) copies() int {
 func (y key) matches(pieces [][]byte) bool {
 	var fingerprint uint64
 	for _, piece := range pieces {
+		if y.form == Regions && total.IsListing(piece) {
+			continue
+		}
 		head, err := summary.DecodeHead(piece)
 		if err != nil || head.Epoch != y.epoch || head.Epochs > 0 || (head.Prefix == ident.Fleet) == (y.form == Regions) {
 			return false
@@ -163,8 +166,9 @@ func (r *record) lacksPartners() bool { return len(r.partners) < r.copies()-1 }
 // counted returns how many nodes a record of one epoch counts.
 func (r *record) counted() (nodes int) {
 	for _, piece := range r.pieces {
-		head, _ := summary.DecodeHead(piece)
-		nodes += head.Counted
+		if head, err := summary.DecodeHead(piece); err == nil {
+			nodes += head.Counted
+		}
 	}
 	return nodes
 }
@@ -181,6 +185,9 @@ func (r *record) size() int {
 func cut(pieces [][]byte, names []string) [][]byte {
 	smaller := make([][]byte, len(pieces))
 	for i, piece := range pieces {
+		if smaller[i] = piece; total.IsListing(piece) {
+			continue
+		}
 		s, err := summary.Decode(piece)
 		if err != nil {
 			return nil

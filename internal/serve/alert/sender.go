@@ -177,11 +177,7 @@ func (s *sender) forget(epoch int64) {
 
 func (s *sender) evaluate(ctx context.Context, a agent.Answer) {
 	side := state.Side{Lot: s.config.lot, Nodes: a.Total.Counted + a.Total.Idle, Expected: a.Expected, Missing: a.Expected - a.Total.Counted}
-	for _, region := range a.Total.Regions() {
-		if region.Counted == 0 {
-			side.Cut += region.Expected
-		}
-	}
+	side.Cut = a.Total.Cut()
 	s.settleInherited(a.Total.Lots, side)
 	s.broken = nil
 	for _, r := range s.config.alerts {

@@ -52,7 +52,7 @@ func answerState(p *page, a api.Answer, regions []api.Region) {
 	p.gauge("peerstat_answer_unreached_seeds", "Seeds that keep the answer partial, because the fleet has never reached most of them.").add(float64(len(a.UnreachedSeeds)))
 	p.gauge("peerstat_answer_doubted", "1 if the answer is partial because there is a sign of nodes that it cannot count.").add(oneIf(a.Doubt != ""))
 	p.gauge("peerstat_answer_metrics_dropped", "1 if the nodes reported more metrics than a network carries.").add(oneIf(a.Dropped != nil))
-	p.gauge("peerstat_answer_missing_regions", "Expected regions with no node counted.").add(float64(len(a.MissingRegions)))
+	p.gauge("peerstat_answer_missing_regions", "Expected regions with no node counted.").add(float64(a.AllMissingRegions()))
 	if a.Window != nil {
 		p.gauge("peerstat_answer_window_epochs", "Epochs that the window spans.").add(float64(a.Window.Epochs))
 		p.gauge("peerstat_answer_window_missing_epochs", "Epochs of the window that are not in its figures.").add(float64(a.Window.MissingEpochs))

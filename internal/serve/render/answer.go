@@ -53,17 +53,22 @@ func counts(a agent.Answer, regionCounts bool) api.Answer {
 	for _, r := range rows {
 		out.Restarting += r.Idle
 	}
-	setRegions(&out, rows, regionCounts)
+	setRegions(&out, rows, a.Total.Others, regionCounts)
 	return out
 }
 
 // setRegions has an answer name the regions that lack nodes.
-func setRegions(out *api.Answer, rows []total.Region, regionCounts bool) {
-	out.MissingRegions, out.ShortRegions = nil, nil
+func setRegions(out *api.Answer, rows []total.Region, others total.Others, regionCounts bool) {
+	out.MissingRegions, out.ShortRegions, out.UnlistedRegions = nil, nil, nil
+	if rest := total.RowIn(rows, total.Rest); rest.Expected > 0 {
+		out.UnlistedRegions = &api.UnlistedRegions{
+			Counted: rest.Counted, Expected: rest.Expected, Regions: others.Regions, Missing: others.Missing, Short: others.Short,
+		}
+	}
 	if regionCounts {
 		out.RegionCounts = map[string]int{}
 	}
-	for _, r := range rows {
+	for _, r := range total.WithoutRest(rows) {
 		if r.Counted == 0 && r.Expected > 0 {
 			out.MissingRegions = append(out.MissingRegions, region(r))
 		} else if r.Counted < r.Expected {
@@ -92,11 +97,14 @@ func build(ctx context.Context, r reading, q query.Query) (api.Answer, int, erro
 	of := expectation{nodes: out.Expected}
 	if r.Window != nil {
 		addWindow(&out, r.Result)
-		setRegions(&out, r.Window.Regions, q.RegionCounts)
+		setRegions(&out, r.Window.Regions, r.Window.Others, q.RegionCounts)
 		of = expectation{max(out.Expected, r.Window.MostExpected), r.Window.Lowest}
 	}
 	if len(q.Regions) > 0 && q.HeldOnly { // A node holds the regions' counts, and none of their metrics.
-		if reason := narrowCounts(&out, r.Total.Regions(), q); reason != "" {
+		if r.Total.IsAbridged() {
+			return refused(r.Answer, "this node holds the counts of only some regions: leave out held_only"), 0, nil
+		}
+		if reason := narrowCounts(&out, r.Total.Listed(), q); reason != "" {
 			return refused(r.Answer, reason), 0, nil
 		}
 		return out, 0, nil

@@ -61,7 +61,7 @@ func breakdownCost(fleet agent.Result) int {
 	if fleet.Window != nil {
 		bytes *= windowFactor
 	}
-	return bytes * (1 + len(fleet.Total.Regions()))
+	return bytes * (1 + len(fleet.Total.Regions()) + fleet.Total.Others.Regions)
 }
 
 // gatherCost estimates the bytes that reading q's figures takes, beyond those that readers share.
@@ -79,7 +79,7 @@ func gatherCost(a agent.Answer, q query.Query) int {
 	}
 	cost := decodedFactor*len(a.Total.Bytes()) + striped
 	if q.ByRegion {
-		cost *= 1 + len(a.Total.Regions())
+		cost *= 1 + len(a.Total.Regions()) + a.Total.Others.Regions
 	}
 	if q.Window > 0 {
 		cost *= windowFactor + int(min(q.Window, time.Hour)/(3*time.Minute))

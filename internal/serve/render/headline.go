@@ -52,7 +52,7 @@ func (v *View) Refill(ctx context.Context) {
 	_ = v.agent.Refill(ctx) // fails only if ctx has ended or the agent is stopping
 }
 
-// Regions returns every expected region of an epoch's answer, sorted by name.
+// Regions returns the regions that an epoch's answer lists, sorted by name.
 func (v *View) Regions(epoch int64) []api.Region {
 	return RegionsOf(agent.Result{Answer: v.agent.Answer(epoch)})
 }
@@ -65,7 +65,7 @@ func RegionsOf(r agent.Result) (regions []api.Region) {
 	} else if r.Total != nil {
 		rows = r.Total.Regions()
 	}
-	for _, row := range rows {
+	for _, row := range total.WithoutRest(rows) {
 		regions = append(regions, region(row))
 	}
 	return regions

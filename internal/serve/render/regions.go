@@ -99,7 +99,7 @@ func narrowCounts(out *api.Answer, all []total.Region, q query.Query) (reason st
 	if rows == nil {
 		return fmt.Sprintf("no region passes %.200s; the regions are %s", q.Regions, some(names))
 	}
-	if setRegions(out, rows, q.RegionCounts); !total.NearlyAll(out.Counted, out.Expected) {
+	if setRegions(out, rows, total.Others{}, q.RegionCounts); !total.NearlyAll(out.Counted, out.Expected) {
 		out.Status = api.Partial
 	}
 	return ""

@@ -32,7 +32,10 @@ export function showRegions(inView, present, range) {
   };
   const departed = (answer?.departed_regions ?? []).filter((name) => !regions.has(name));
   const gone = departed.map((name) => element("li", { className: "partial" }, element("b", {}, name), element("span", {}, "all stopped")));
-  fill(byId("regions"), [...gone, ...[...regions.values()].sort((a, b) => short(b) - short(a) || a.name.localeCompare(b.name)).map(chip)]);
+  const named = [...regions.values()].sort((a, b) => short(b) - short(a) || a.name.localeCompare(b.name)).map(chip);
+  const rest = answer?.unlisted_regions;
+  const others = rest ? [element("li", { className: short(rest) ? "partial" : "whole" }, element("b", {}, "all others"), element("span", {}, `${count(rest.counted)} / ${count(rest.expected)}`))] : [];
+  fill(byId("regions"), [...gone, ...named, ...others]);
   const when = answer && (view.at || view.window) ? `${answer.window ? ", at their fewest in the window up to" : " at"} ${clock(closeTime(answer))}` : "";
   say(byId("regions-note"), `counted / expected${when}`);
 }
