@@ -20,6 +20,15 @@ func (t Tree) Point(region uint32) uint64 {
 	return ident.Mix(uint64((t.Epoch+int64(region%Term))/Term), uint64(region), 0)
 }
 
+// RegionPoint returns the id that the best of the regions which are no hubs is nearest to.
+func (t Tree) RegionPoint() uint32 { return uint32(ident.Mix(uint64(t.Epoch/Term), uint64(t.Lane), 1)) }
+
+// PlaceAfterHubs returns the place of a region that only some nodes know. It goes by the id, so contacts lead to ever better ones.
+func (t Tree) PlaceAfterHubs(region uint32) Place {
+	const beyondAnyDraw = 1 << 10
+	return Place{beyondAnyDraw + float64(region^t.RegionPoint())}
+}
+
 // The headline's odds go by this power of a region's size. A large region has nodes to spare
 // for gateways, and a root that fails there is replaced without a trip abroad.
 const headlineBias = 3

@@ -187,6 +187,9 @@ func (r *round) siblings() []member.Contact {
 	switch {
 	case r.ladder.isLeaf():
 		return home[:min(len(home), member.Neighbours)]
+	case r.ladder.isHead() && r.tree.isWide() && len(r.ladder.parents) > 0:
+		// Most nodes may be heads. The regions that are nearest by id have the same gateways.
+		return r.h.Contacts.Toward(r.h.Self.ID, member.Live(home)+behindChild)
 	case r.ladder.isHead() || r.ladder.gateway:
 		return slices.Concat(slices.CompactFunc(slices.Clone(r.h.Contacts.Far()), func(a, b member.Contact) bool {
 			return a.ID.Region == b.ID.Region

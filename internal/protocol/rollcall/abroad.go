@@ -1,0 +1,112 @@
+package rollcall
+
+import (
+	"cmp"
+	"math"
+	"math/bits"
+	"slices"
+
+	"peerstat/internal/base/ident"
+	"peerstat/internal/protocol/engine"
+	"peerstat/internal/protocol/lot"
+	"peerstat/internal/protocol/roster"
+)
+
+// This file is the tree over regions. Each trip between them may cost half the world's round trip, so heads send straight to
+// gateways in the root's region. Only if that has too few nodes for so many regions do they first meet in groups.
+
+// listAbroad fills the last rung with the nodes of better regions, those of the node's group first.
+func (l *ladder) listAbroad() {
+	type drawn struct {
+		candidate
+		outside int
+		place   lot.Place
+	}
+	var better []drawn
+	self, draw, depth := l.h.Self.ID.Region, l.lot(), l.groupDepth()
+	home := l.placeOf(self)
+	for _, p := range l.known(l.h.Contacts.Far()) {
+		region := p.ID.Region
+		d := drawn{candidate{Peer: p, cluster: p.ID.Prefix(ident.RegionDepth), point: draw.Point(region)}, 1, l.placeOf(region)}
+		switch size, isHub := l.sizeOfHub(region); {
+		case d.place.Compare(home) >= 0:
+			continue
+		case !l.isWide():
+			d.point = l.shape.GatewayPoint(draw, l.h.Roster.Sizes(), self, region)
+		case isHub:
+			d.point = l.shape.WideGatewayPoint(draw, self, region, size)
+		case depth > 0 && bits.LeadingZeros32(region^self) >= depth:
+			inGroup := uint32(math.MaxUint32) >> depth
+			d.cluster = ident.ID{Region: self&^inGroup | draw.RegionPoint()&inGroup}.Prefix(ident.RegionDepth)
+			d.outside, d.orNear = 0, true
+		}
+		better = append(better, d)
+	}
+	slices.SortStableFunc(better, func(a, b drawn) int {
+		return cmp.Or(cmp.Compare(a.outside, b.outside), a.place.Compare(b.place), nearer(a.point, a.Peer, b.Peer))
+	})
+	top := len(l.rungs) - 1
+	for _, d := range better {
+		l.rungs[top] = append(l.rungs[top], d.candidate)
+	}
+	l.listedAbroad = true
+}
+
+// isWide reports whether the fleet has too many regions for a node to know them all.
+func (t *tree) isWide() bool { return t.h.Contacts.IsWide() }
+
+// sizeOfHub returns a region's size, and whether all nodes know that region. In a fleet that is not wide they know each.
+func (t *tree) sizeOfHub(region uint32) (size int, isHub bool) {
+	size, _ = t.h.Roster.Size(region)
+	return size, !t.isWide() || slices.ContainsFunc(t.h.Roster.Sizes(), func(s roster.Sized) bool { return s.ID == region })
+}
+
+func (l *ladder) placeOf(region uint32) lot.Place {
+	if size, isHub := l.sizeOfHub(region); isHub {
+		return l.lot().PlaceOf(region, size)
+	}
+	return l.lot().PlaceAfterHubs(region)
+}
+
+// GatewayPoint returns the point in a better region to which another region sends. The regions
+// are dealt into groups, whose points are spread evenly and pick the nodes that are least likely to carry a cell.
+func (Shape) GatewayPoint(draw lot.Tree, regions []roster.Sized, from, to uint32) uint64 {
+	groups := len(regions) / regionsPerGateway
+	if groups < 2 || draw.Lane != uint8(engine.Headline) {
+		return draw.Point(to)
+	}
+	place := 0
+	for _, r := range regions {
+		if r.ID < from {
+			place++
+		}
+	}
+	return ^draw.Point(to) ^ bits.Reverse64(uint64(place%groups))
+}
+
+// WideGatewayPoint is GatewayPoint for a hub of some size in a wide fleet. Regions whose ids begin alike share a point.
+func (Shape) WideGatewayPoint(draw lot.Tree, from, to uint32, size int) uint64 {
+	depth := gatewayDepth(size)
+	if depth == 0 {
+		return draw.Point(to)
+	}
+	return ^draw.Point(to) ^ uint64(from)<<32&^(math.MaxUint64>>depth)
+}
+
+// gatewayDepth returns how many leading bits of a region's id pick its gateways in a hub of some size.
+func gatewayDepth(size int) int { return bits.Len(uint(min(size/nodesPerGateway, maxGateways) / 2)) }
+
+// groupDepth returns how many leading id bits the regions of a group share, or 0 if they need no groups.
+// A group has about as many regions as a gateway then has groups.
+func (l *ladder) groupDepth() int {
+	hubs := l.h.Roster.Sizes()
+	if !l.isWide() || len(hubs) == 0 {
+		return 0
+	}
+	best := slices.MinFunc(hubs, func(a, b roster.Sized) int { return l.placeOf(a.ID).Compare(l.placeOf(b.ID)) })
+	each := l.regions >> gatewayDepth(best.Nodes)
+	if each <= mostPerGateway {
+		return 0
+	}
+	return depthFor(l.regions, int(math.Sqrt(float64(each))))
+}
