@@ -30,7 +30,7 @@ func (f *fleet) machinesIn(regions ...int) []int {
 
 // rootOf returns the machine that made an epoch's last headline.
 func (f *fleet) rootOf(epoch int64) int {
-	held := f.traceOf(0, epoch).Lanes[0].Totals
+	held := f.traceOf(0, epoch).Totals
 	return slices.IndexFunc(f.all, func(m int) bool { return f.addressOf(m) == held[len(held)-1].Maker })
 }
 

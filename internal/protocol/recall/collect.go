@@ -24,12 +24,12 @@ func (sv *Service) sourcesFor(m read) []link.Peer {
 	if m.cause != collecting || r == nil {
 		return nil
 	}
-	sources, lacking := slices.Clone(r.sources), 0
+	sources, lacking, known := slices.Clone(r.sources), 0, placesOf(m.known)
 	for i, source := range sources {
 		if source.ID.Region != sv.Self.ID.Region {
 			sources[i] = link.Peer{}
 		}
-		if !slices.Contains(m.known, xxhash.Sum64(r.pieces[i])) {
+		if _, found := known[xxhash.Sum64(r.pieces[i])]; !found {
 			lacking += len(r.pieces[i])
 		}
 	}
@@ -68,10 +68,10 @@ func (c *copying) collectFrom(source link.Peer, references []reference, done fun
 		hashes[i] = o.hash
 	}
 	c.service.ask(source, opCollect, appendHashes(c.key.append(nil), hashes), hasty, patience/2, func(r reply) {
-		in := readPacked(r.Reader)
+		in, places := readPacked(r.Reader), placesOf(hashes)
 		for in.Len() > 0 && in.Err() == nil {
 			piece := in.Bytes(link.MaxMessage)
-			if at := slices.Index(hashes, xxhash.Sum64(piece)); at >= 0 {
+			if at, found := places[xxhash.Sum64(piece)]; found {
 				c.pieces[references[at].piece] = bytes.Clone(piece)
 			}
 		}
@@ -81,14 +81,14 @@ func (c *copying) collectFrom(source link.Peer, references []reference, done fun
 
 // serveCollect sends those of the engine's parts that are asked for, as far as they fit into a page.
 func (sv *Service) serveCollect(q request) {
-	y, hashes := readKey(q.Reader), readHashes(q.Reader)
+	y, wanted := readKey(q.Reader), placesOf(readHashes(q.Reader))
 	if q.Err() != nil {
 		return
 	}
 	q.answerPage(taking, func() []byte {
 		var page []byte
 		for _, part := range sv.Parts(y.epoch, y.lane) {
-			if len(page) < pageSize && slices.Contains(hashes, xxhash.Sum64(part)) {
+			if _, found := wanted[xxhash.Sum64(part)]; found && len(page) < pageSize {
 				page = wire.AppendBytes(page, part)
 			}
 		}

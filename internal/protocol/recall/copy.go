@@ -85,6 +85,15 @@ func readHashes(r *wire.Reader) []uint64 {
 	return hashes
 }
 
+// placesOf returns where each hash first comes. A breakdown may have thousands.
+func placesOf(hashes []uint64) map[uint64]int {
+	places := make(map[uint64]int, len(hashes))
+	for i, hash := range slices.Backward(hashes) {
+		places[hash] = i
+	}
+	return places
+}
+
 // copying is a record being read from a peer, page by page.
 type copying struct {
 	service *Service

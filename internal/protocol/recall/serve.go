@@ -148,10 +148,10 @@ func (r *record) refer(reader link.Peer, may bool, now time.Duration) (earlier l
 // page returns a read's first pieces. Those that have a source are only referred to.
 func (m read) page(pieces [][]byte, sources []link.Peer, limit int) []byte {
 	var body []byte
-	n := 0
+	n, known := 0, placesOf(m.known)
 	for i := m.start; i < min(m.end, len(pieces)); i++ {
 		hash := xxhash.Sum64(pieces[i])
-		if at := slices.Index(m.known, hash); at >= 0 {
+		if at, found := known[hash]; found {
 			body = wire.AppendInt(body, firstKnown+at)
 		} else if i < len(sources) && sources[i] != (link.Peer{}) {
 			body = binary.BigEndian.AppendUint64(sources[i].Append(append(body, referred)), hash)

@@ -43,8 +43,10 @@ type walk struct {
 
 	service            *Service
 	candidates, guides []*candidate
-	steps              int
-	paused, finished   bool
+	// leads are the guides that contacts lead to, by the regions' ids.
+	leads            []*candidate
+	steps            int
+	paused, finished bool
 }
 
 // candidate is a node that a walk has heard of.
@@ -84,12 +86,26 @@ func (sv *Service) walk(w *walk) {
 	if len(known) == 0 && len(w.candidates) == 0 {
 		known = sv.Contacts.In(region) // they may be back
 	}
+	if len(known) == 0 && len(w.candidates) == 0 {
+		known = sv.toward(w.target)
+	}
 	w.learn(known)
 	sv.After(0, w.step)
 }
 
+// toward returns the contacts that lead to a region in which a node of a wide fleet has none, such as one that is a hub no more.
+func (sv *Service) toward(target ident.ID) []member.Contact {
+	if !sv.Contacts.IsWide() {
+		return nil
+	}
+	return sv.Contacts.Toward(target, 1+spareCandidates)
+}
+
 func (w *walk) learn(contacts []member.Contact) {
 	for _, c := range atMost(contacts, maxCandidates) {
+		if c.ID.Region != w.target.Region && !slices.ContainsFunc(w.leads, func(l *candidate) bool { return l.Peer == c.Peer }) {
+			w.leads = append(w.leads, &candidate{Peer: c.Peer})
+		}
 		if c.ID.Region == w.target.Region && !slices.ContainsFunc(w.candidates, func(l *candidate) bool { return l.Peer == c.Peer }) {
 			w.candidates = append(w.candidates, &candidate{Peer: c.Peer})
 		}
@@ -156,6 +172,14 @@ func (w *walk) askGuides() {
 	if slices.ContainsFunc(w.guides, func(l *candidate) bool { return l.open() && !l.slow }) {
 		return
 	}
+	slices.SortStableFunc(w.leads, func(a, b *candidate) int {
+		return cmp.Compare(a.ID.Region^w.target.Region, b.ID.Region^w.target.Region)
+	})
+	if at := slices.IndexFunc(atMost(w.leads, 1+spareCandidates), func(l *candidate) bool { return !l.asked }); at >= 0 {
+		w.guides = append(w.guides, w.leads[at])
+		w.ask(w.leads[at])
+		return
+	}
 	most := 2*len(w.guides) + 2
 	if w.temper == hasty {
 		most = min(len(w.guides)+1, hastyGuides)
@@ -218,5 +242,9 @@ func (sv *Service) serveLocate(q request) {
 	if sv.retiring {
 		flags |= retiringBit
 	}
-	q.confirm(sv.Contacts.AppendContacts([]byte{flags}, sv.Contacts.Nearest(target.Prefix(ident.RegionDepth), target.Node, want)))
+	near := sv.Contacts.Nearest(target.Prefix(ident.RegionDepth), target.Node, want)
+	if len(near) == 0 && target.Region != sv.Self.ID.Region {
+		near = sv.toward(target)
+	}
+	q.confirm(sv.Contacts.AppendContacts([]byte{flags}, near))
 }
