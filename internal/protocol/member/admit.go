@@ -11,6 +11,9 @@ import (
 func (t *Table) admit(list *[]Contact, at int, c Contact) bool {
 	insert := func() { *list, t.ungreeted = slices.Insert(*list, at, c), t.ungreeted || !c.Down }
 	abroad := list == &t.far
+	if !t.keeps(c.ID.Region) {
+		return t.admitByDistance(at, c)
+	}
 	if !abroad && alike(t.home[:at], c) < Neighbours {
 		insert()
 		t.trimHome(c.Down)

@@ -42,6 +42,7 @@ func (j *joined) Transmit(to netip.AddrPort, payload []byte) {
 func (j *joined) Heard(from link.Sender)                       { j.Joiner.Heard(from.Peer) }
 func (j *joined) Timed(ident.ID, time.Duration, time.Duration) {}
 func (j *joined) Digest() uint32                               { return 0 }
+func (j *joined) CaughtUp() bool                               { return true }
 func (j *joined) Compare(link.Peer, uint32)                    {}
 func (j *joined) Goodbye(ident.ID, bool)                       {}
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"peerstat/internal/base/clock"
+	"peerstat/internal/base/ident"
 	"peerstat/internal/protocol/link"
 )
 
@@ -25,6 +26,10 @@ const (
 	// A connected node asks each seed that has not replied to it seedTries times, or for as long as the fleet needs.
 	// That takes 17 s, since a seed may start later than the node, and be its only link.
 	seedTries = 10
+	// In a fleet of over largeFleet nodes it does so only if the fleet needs that, and begins within seedsWithin.
+	largeFleet, seedsWithin = 1024, 2 * time.Minute
+	// The first singleRounds of hellos to the seeds each go to one.
+	singleRounds = 6
 	// maxSeeds bounds the seed addresses.
 	maxSeeds = 64
 )
@@ -42,6 +47,8 @@ type Joiner struct {
 	NeedSeeds     bool
 	seedRounds    int
 	nextSeedRound time.Duration
+	// seedsAt is when a node of a large fleet may begin to ask them, and joinedAt when it asked one for its first contacts.
+	seedsAt, joinedAt time.Duration
 	// connectedUntil is lonelyAfter past the last datagram from a peer.
 	connectedUntil time.Duration
 	rounds         int
@@ -51,7 +58,8 @@ type Joiner struct {
 
 // NewJoiner returns a joiner with no seeds.
 func NewJoiner(g *Gossip) *Joiner {
-	return &Joiner{Gossip: g, own: []link.Addr{g.link.Self().Addr}, next: g.now.Mono, connectedUntil: g.now.Mono}
+	seedsAt := g.now.Mono + patience + time.Duration(g.self.Node%uint64(seedsWithin))
+	return &Joiner{Gossip: g, own: []link.Addr{g.link.Self().Addr}, next: g.now.Mono, connectedUntil: g.now.Mono, seedsAt: seedsAt}
 }
 
 // SetSeeds replaces the seeds. Unresolved names those whose addresses are not known yet.
@@ -104,7 +112,7 @@ func (j *Joiner) Heard(p link.Peer) {
 	lonely := !j.connected()
 	j.connectedUntil, j.rounds = j.now.Mono+lonelyAfter, 0
 	j.Table.Heard(p)
-	if lonely {
+	if lonely && !j.isJoining() {
 		j.Swap(p) // which also brings the peer's floors and the time
 	}
 }
@@ -140,7 +148,11 @@ func (j *Joiner) IsSelf(a link.Addr) {
 
 // Welcomed takes the reply to a hello from a peer that this node can work with.
 func (j *Joiner) Welcomed(w link.Welcome) {
-	wasConnected := j.connected()
+	wasConnected, isContact := j.connected(), j.isContact(w.From.ID)
+	if !wasConnected && j.Len() == 0 && !j.isSeed && w.From.ID != j.self {
+		j.joinedAt = j.now.Mono
+		j.join(w.From.Peer)
+	}
 	j.Heard(w.From.Peer)
 	if !slices.Contains(j.seeds, w.Asked) {
 		return
@@ -151,9 +163,17 @@ func (j *Joiner) Welcomed(w link.Welcome) {
 	if w.From.ID != j.self && w.From.Reachable() {
 		j.knownSeeds.add(w.From.Peer, maxSeeds)
 	}
-	if wasConnected {
+	if wasConnected && j.sparesSeeds() && !isContact && j.Len() > 1 {
+		j.Remove(w.From.ID.Prefix(ident.LeafDepth))
+		j.reached = slices.DeleteFunc(j.reached, func(a link.Addr) bool { return a == w.Asked }) // It is asked again if the fleet is small.
+	} else if wasConnected && !j.sparesSeeds() {
 		j.Swap(w.From.Peer) // which also tells the seed that it is held
 	}
+}
+
+// sparesSeeds reports whether a seed's welcome is only a late one, which may be among a crowd's.
+func (j *Joiner) sparesSeeds() bool {
+	return j.isJoining() || j.referred && j.now.Mono < j.joinedAt+patience
 }
 
 // Step says hello as due, swaps contacts, and returns when it next has work.
@@ -174,8 +194,14 @@ func (j *Joiner) Step(fleet int) time.Duration {
 func (j *Joiner) askSeeds() time.Duration {
 	if j.seekSeeds {
 		j.seekSeeds, j.seedRounds, j.nextSeedRound = false, 0, j.now.Mono
+	} else if _, fleet := j.Size(j.self.Region); j.seedRounds == 0 && !j.isSeed && (j.referred || fleet > largeFleet) {
+		if !j.NeedSeeds {
+			return clock.Never
+		} else if j.now.Mono < j.seedsAt {
+			return j.seedsAt
+		}
 	}
-	if !j.connected() || len(j.reached) == len(j.seeds) || j.seedRounds >= seedTries && !j.NeedSeeds {
+	if !j.connected() || j.isJoining() || len(j.reached) == len(j.seeds) || j.seedRounds >= seedTries && !j.NeedSeeds {
 		return clock.Never
 	}
 	if j.now.Mono >= j.nextSeedRound {
@@ -199,8 +225,12 @@ func (j *Joiner) search() {
 		}
 	}
 	if j.Len() == 0 || j.rounds >= contactRounds {
-		for _, i := range j.rand.Perm(len(j.seeds))[:min(len(j.seeds), 3)] {
-			j.link.Hello(j.seeds[i], atSource)
+		atOnce := 3
+		if j.rounds < singleRounds && !j.isSeed {
+			atOnce = 1
+		}
+		for i := range min(len(j.seeds), atOnce) {
+			j.link.Hello(j.seeds[(int(j.self.Node%maxSeeds)+j.rounds*atOnce+i)%len(j.seeds)], atSource)
 		}
 	}
 	j.next = j.now.Mono + min(firstHello<<min(j.rounds/2, 8), slowestHello)

@@ -1,7 +1,6 @@
 package member
 
 import (
-	"cmp"
 	"math/bits"
 	"slices"
 
@@ -17,13 +16,7 @@ func (t *Table) Serves(region uint32) bool {
 	if region == t.self.Region {
 		return !t.unreachable || Live(t.home) > 0
 	}
-	at, _ := slices.BinarySearchFunc(t.far, region, func(c Contact, region uint32) int { return cmp.Compare(c.ID.Region, region) })
-	for ; at < len(t.far) && t.far[at].ID.Region == region; at++ {
-		if !t.far[at].Down {
-			return true
-		}
-	}
-	return false
+	return !t.keeps(region) || t.hasLive(region)
 }
 
 // Lender returns the region whose nodes carry and keep things for a region: that one itself if it Serves, or if none does.
@@ -34,9 +27,9 @@ func (t *Table) Lender(region uint32) uint32 {
 	}
 	lender, best := region, lot.Place{}
 	consider := func(other uint32) {
-		size := 1
-		if t.Size != nil {
-			size, _ = t.Size(other)
+		size, _ := t.Size(other)
+		if t.wide && len(t.hubs) > 0 && !slices.Contains(t.hubs, other) {
+			return
 		}
 		// Only the size's power of two counts, so that nodes agree while a region grows.
 		place := lot.Draw{Epoch: int64(region)}.PlaceOf(other, 1<<bits.Len(uint(size)))

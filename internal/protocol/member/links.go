@@ -78,7 +78,7 @@ func (t *Table) heldBy(p link.Peer) {
 
 // hearOf remembers a peer that may not become a contact, or not stay one.
 func (t *Table) hearOf(c Contact) {
-	if t.Size == nil || c.Down {
+	if c.Down {
 		return
 	}
 	_, fleet := t.Size(c.ID.Region)
@@ -128,7 +128,7 @@ func (g *Gossip) greet(tried uint8) {
 	for _, list := range [][]Contact{g.home, g.far} {
 		for i := range list {
 			c := &list[i]
-			if c.Down || c.greeted {
+			if c.Down || c.greeted || g.spares(c.ID.Region) {
 				continue
 			}
 			// A filling table still chooses among the nodes abroad.

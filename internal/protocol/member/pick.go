@@ -31,10 +31,10 @@ func (t *Table) Pick(among []Contact) (link.Peer, bool) {
 func (t *Table) PickFar() (p link.Peer, ok bool) {
 	for range 8 {
 		p, ok = t.Pick(t.far)
-		if !ok || t.Size == nil {
+		if !ok {
 			break
 		}
-		if nodes, fleet := t.Size(p.ID.Region); t.rand.IntN(fleet+1) <= max(nodes, 1)*tinyShare {
+		if nodes, fleet := t.Size(p.ID.Region); t.rand.IntN(fleet+1) <= max(nodes, 1)*tinyShare && !t.wide || t.wide && !t.spares(p.ID.Region) {
 			break
 		}
 	}
@@ -45,11 +45,8 @@ func (t *Table) PickFar() (p link.Peer, ok bool) {
 func (t *Table) Representative() (chosen link.Peer, ok bool) {
 	sum := 0
 	consider := func(region []Contact) {
-		nodes := len(region)
-		if t.Size != nil {
-			known, _ := t.Size(region[0].ID.Region)
-			nodes = max(nodes, known)
-		}
+		known, _ := t.Size(region[0].ID.Region)
+		nodes := max(len(region), known)
 		sum += nodes
 		if t.rand.IntN(sum) < nodes {
 			chosen, ok = region[t.rand.IntN(len(region))].Peer, true
@@ -60,7 +57,9 @@ func (t *Table) Representative() (chosen link.Peer, ok bool) {
 	}
 	for start, end := 0, 0; start < len(t.far); start = end {
 		_, end = t.group(t.far, start, t.far[start].ID)
-		consider(t.far[start:end])
+		if !t.spares(t.far[start].ID.Region) {
+			consider(t.far[start:end])
+		}
 	}
 	return chosen, ok
 }

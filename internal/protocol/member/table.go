@@ -1,6 +1,6 @@
 // Package member keeps a node's contacts: its nearest neighbours by id, a few
-// nodes at every further distance inside its region, and a few in every other
-// region. That is O(log N) contacts, and enough to reach any id in O(log N) hops.
+// nodes at every further distance inside its region, and a few in other
+// regions. That is O(log N) contacts, and enough to reach any id in O(log N) hops.
 //
 // Every contact is reachable, so whatever is drawn from the table may carry or keep things for others.
 // Contacts only decide who is asked. A wrong table can delay an answer or leave a
@@ -63,7 +63,7 @@ type Table struct {
 	holders, knownSeeds, lately, heardOf latest
 	// seekSeeds is set until the joiner has acted on SeekSeeds.
 	seekSeeds bool
-	// Size, if set, returns how many nodes a region and the fleet are believed to have.
+	// Size returns how many nodes a region and the fleet are believed to have.
 	Size func(region uint32) (nodes, fleet int)
 	// heardHome is when a peer in the node's region was last heard. A node that needs relays while it
 	// hears none is stranded: it keeps changing its far contacts, until one of them reaches home.
@@ -81,11 +81,16 @@ type Table struct {
 	// unreachable is set while this node is a guest, and hasGuests once any node of the fleet is known to have been one.
 	unreachable, hasGuests bool
 	guests                 guests
+	// wide is set once the contacts, a peer or the roster show too many regions, and widened once the roster has.
+	wide, widened bool
+	// hubs and neighbours are the regions that a wide table keeps. Rekept is set until a lookup has followed their change.
+	hubs, neighbours []uint32
+	rekept           bool
 }
 
 // NewTable returns an empty table.
 func NewTable(self ident.ID, now *clock.Time, rand *rand.Rand) *Table {
-	return &Table{self: self, now: now, rand: rand, turnedOver: now.Mono}
+	return &Table{self: self, now: now, rand: rand, turnedOver: now.Mono, Size: func(uint32) (int, int) { return 0, 0 }}
 }
 
 // Home returns the contacts in the node's region, nearest first.
@@ -195,6 +200,9 @@ func (t *Table) Learn(c Contact) {
 		t.hearOf(c)
 		if t.admit(list, at, c) {
 			t.gained++
+			if !t.wide && len(t.far) > allRegions && t.regions() > allRegions {
+				t.widen()
+			}
 		}
 		return
 	}
