@@ -40,8 +40,20 @@ func (n *Node) Members(now clock.Time, q roster.Query, done func(roster.List, er
 	if latest := n.Latest(now); latest.Total == nil {
 		done(roster.List{}, &NoAnswerError{latest.Reason})
 	} else {
-		n.members.List(latest.Total, q, func(l roster.List) { done(l, nil) })
+		n.list(latest.Total, q, func(l roster.List) { done(l, nil) })
 	}
+}
+
+// list gives an empty list, which is truncated, if a total's regions cannot be fetched.
+func (n *Node) list(t *total.Total, q roster.Query, done func(roster.List)) {
+	n.recall.Unabridge(t, func(full *total.Total, err error) {
+		if err != nil {
+			done(roster.List{Epoch: t.Epoch, Truncated: true})
+			return
+		}
+		n.members.List(full, q, done)
+		n.recall.After(0, func() {}) // The roster has had its turn in this step.
+	})
 }
 
 // NoAnswerError refuses what can be told only beside an answer.
@@ -95,6 +107,8 @@ func (n *Node) Forget(now clock.Time, region string, keep int) error {
 	case running > keep && running > 0:
 		return fmt.Errorf("region %q still has %d running nodes: pass --keep %d to forget only the others, "+
 			"or run 'peerstat leave' on each", region, running, running)
+	case expected <= 0 && t.IsAbridged():
+		return fmt.Errorf("the latest answer lists no region named %q as missing or short: name the nodes to forget, or forget those that it lists first", region)
 	case expected <= 0:
 		return fmt.Errorf("no region named %q is expected", region)
 	case keep < 0 || keep >= expected:
@@ -120,7 +134,7 @@ func (n *Node) ForgetNodes(now clock.Time, region string, names []string, done f
 		done(err)
 		return
 	}
-	n.members.List(t, roster.Query{Region: region, Absent: true, Limit: roster.MaxPage}, func(missing roster.List) {
+	n.list(t, roster.Query{Region: region, Absent: true, Limit: roster.MaxPage}, func(missing roster.List) {
 		unlisted := slices.DeleteFunc(slices.Clone(names), func(name string) bool {
 			return len(listedAs(missing, name)) > 0 || missing.Truncated || missing.Next != nil
 		})

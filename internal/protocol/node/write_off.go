@@ -29,7 +29,7 @@ func (n *Node) findAgedOut(region string, names []string, done func([]agedOut)) 
 	var regions []string
 	if sizes := n.members.Sizes(); region != "" {
 		regions = []string{region}
-	} else if len(sizes) <= maxSearched {
+	} else if len(sizes) <= maxSearched && !n.members.IsWide() {
 		for _, s := range sizes {
 			regions = append(regions, s.Name)
 		}

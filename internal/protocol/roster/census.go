@@ -25,6 +25,14 @@ type round struct {
 	// hasMajority is set once a total is a majority's, and newsThen is what Roster.news was at the first total.
 	hasTotal, hasMajority bool
 	newsThen              int
+
+	// The rest is for wide fleets. Fleet and floors are as they were before the epoch's first total.
+	fleet     floor
+	floors    map[uint32]floor
+	reporters map[ident.ID]reporter
+	// lines are those of the total, and coming those of one that may be next.
+	total         *total.Total
+	lines, coming lines
 }
 
 const (
@@ -39,17 +47,26 @@ type seen struct {
 	digest  uint64
 	counted int
 	row     total.Region
+	hasRow  bool
 	roll    roll.Roll
 	// keys is how many of all regions have been sighted.
 	keys int
 }
 
-// view is a total, decoded.
+// view is a total, decoded. In a wide fleet it has the regions of this node's lines too.
 type view struct {
 	total     *total.Total
 	rows      []total.Region
 	census    []total.Count
 	strangers bool
+	// all and fleet are the sums of the total's own rows and counts.
+	all   total.Region
+	fleet total.Count
+}
+
+// shows reports whether the view has whatever its total says of a region.
+func (v *view) shows(region string) bool {
+	return !v.total.IsAbridged() || slices.ContainsFunc(v.census, func(c total.Count) bool { return c.Name == region })
 }
 
 func (r *Roster) round(epoch int64) *round {
@@ -63,12 +80,44 @@ func (r *Roster) round(epoch int64) *round {
 	return o
 }
 
+func viewOf(t *total.Total) *view {
+	t = t.AsMade()
+	v := &view{total: t, rows: t.Regions(), census: t.Census(), strangers: t.HearsStrangers()}
+	if t.HasRest() {
+		v.fleet, v.census = v.census[0], v.census[1:]
+	}
+	for _, c := range v.census {
+		f := &v.fleet
+		f.Expected, f.Stopped, f.Relieved, f.Departed = f.Expected+c.Expected, f.Stopped+c.Stopped, f.Relieved+c.Relieved, f.Departed+c.Departed
+	}
+	for _, row := range v.rows {
+		row.Idle += v.all.Idle
+		v.all = v.all.Plus(row)
+	}
+	return v
+}
+
+func (v *view) add(l line) {
+	at, found := slices.BinarySearchFunc(v.census, l.Name, func(c total.Count, name string) int { return strings.Compare(c.Name, name) })
+	if found {
+		v.census[at].Fingerprint = l.Fingerprint
+		return
+	}
+	v.census = slices.Insert(v.census, at, l.Count)
+	at, _ = slices.BinarySearchFunc(v.rows, l.row, total.Region.Compare)
+	v.rows = slices.Insert(v.rows, at, l.row)
+}
+
 func (r *Roster) view(t *total.Total) *view {
 	if at := slices.IndexFunc(r.views, func(v *view) bool { return v.total.Digest == t.Digest }); at >= 0 {
 		return r.views[at]
 	}
-	t = t.AsMade()
-	v := &view{total: t, rows: t.Regions(), census: t.Census(), strangers: t.HearsStrangers()}
+	v := viewOf(t)
+	for _, l := range r.round(t.Epoch).lines.list {
+		if t.HasRest() && r.follows(r.round(t.Epoch), l) {
+			v.add(l)
+		}
+	}
 	r.views = slices.DeleteFunc(r.views, func(o *view) bool { return o.total.Epoch == t.Epoch })
 	r.views = append(slices.Delete(r.views, 0, max(len(r.views)+1-maxViews, 0)), v)
 	return v
@@ -141,47 +190,53 @@ func (r *Roster) reports(epoch int64, speaks func(*held) bool) []report {
 			list = withReport(list, r.reportOf(h, epoch), true)
 		}
 	}
+	for _, f := range r.list {
+		if f.isAhead { // An empty report takes the floor to the maker.
+			list = withReport(list, report{block: ident.ID{Region: f.id}.Prefix(ident.RegionDepth)}, false)
+		}
+	}
 	return list
 }
 
 // Census returns a count for each region that a total has heard from, or that has a floor. The rolls are those of its parts.
 func (r *Roster) Census(epoch int64, heard []total.Region, rolls roll.Book) []total.Count {
 	r.sight(epoch, rolls, false)
+	floors := Floors{list: r.floorsFor(r.round(epoch))}
+	floors.index()
 	sums := map[uint32]reported{}
 	for _, more := range r.reports(epoch, func(*held) bool { return true }) {
-		if id := more.block.First(); more.block == r.blockOf(id) {
-			sum := sums[id.Region]
-			sum.tally = sum.plus(more.tally)
-			sum.known, sum.falls = sum.known+more.known, max(sum.falls, more.falls)
-			if all := places(r.of(id.Region).Count); more.known >= all {
-				sum.blocks = maxBlocks // It speaks for the names that have aged out.
-			} else if more.known > all>>more.block.Depth()/4 {
-				sum.blocks++
-			}
-			sums[id.Region] = sum
+		if f := floors.of(more.block.First().Region); more.block.Depth() == BlockDepth(f.Expected) {
+			sums[f.id] = sums[f.id].with(more, places(f.Count))
 		}
 	}
 	var census []total.Count
-	for _, f := range r.list {
-		c := r.count(epoch, f, total.RowIn(heard, f.Name).Present(), sums[f.id])
-		if c.Expected+c.Departed > 0 || f.Expected > 0 || f.changed > r.closeOf(epoch-StopEpochs) {
+	fleet := accounts{fleet: r.round(epoch).fleet}
+	count := func(f floor) {
+		row := total.RowIn(heard, f.Name)
+		c := r.count(epoch, f, row.Present(), sums[f.id])
+		if fleet.add(f, c, row); c.Expected+c.Departed > 0 || f.Expected > 0 || f.changed > r.closeOf(epoch-StopEpochs) {
 			census = append(census, c)
 		}
 	}
+	for _, f := range floors.list {
+		count(f)
+	}
 	for _, row := range heard {
-		if _, found := r.find(row.Name); !found {
-			f := r.named(row.Name)
-			census = append(census, r.count(epoch, f, row.Present(), sums[f.id]))
+		if _, found := floors.find(row.Name); !found {
+			count(floors.named(row.Name))
 		}
+	}
+	if rest, isWide := r.rest(fleet); isWide {
+		return append([]total.Count{rest}, withinLimit(census, heard)...)
 	}
 	return withinLimit(census, heard)
 }
 
 // Recount returns the counts that a revision changes: those of the regions that it adds to, and of those that are still absent.
 func (r *Roster) Recount(onto *total.Total, shares []total.Region, rolls roll.Book) []total.Count {
-	before, rows := r.view(onto).census, onto.RegionsWith(shares)
-	return slices.DeleteFunc(r.Census(onto.Epoch, rows, rolls), func(c total.Count) bool {
-		return c == total.CountIn(before, c.Name) || total.RowIn(shares, c.Name).Present() == 0 && total.RowIn(rows, c.Name).Present() > 0
+	before, rows := onto.Census(), onto.RegionsWith(shares)
+	return slices.DeleteFunc(r.Census(onto.Epoch, total.WithoutRest(rows), rolls), func(c total.Count) bool {
+		return c.Name == total.Rest && !onto.HasRest() || c == total.CountIn(before, c.Name) || total.RowIn(shares, c.Name).Present() == 0 && total.RowIn(rows, c.Name).Present() > 0
 	})
 }
 
@@ -189,6 +244,16 @@ func (r *Roster) Recount(onto *total.Total, shares []total.Region, rolls roll.Bo
 type reported struct {
 	tally
 	known, falls, blocks int
+}
+
+func (o reported) with(more report, places int) reported {
+	o.tally, o.known, o.falls = o.plus(more.tally), o.known+more.known, max(o.falls, more.falls)
+	if more.known >= places {
+		o.blocks = maxBlocks // It speaks for the names that have aged out.
+	} else if more.known > places>>more.block.Depth()/4 {
+		o.blocks++
+	}
+	return o
 }
 
 // covers reports whether the copies have had the names that a floor counts: as many as old, or the very same.
@@ -257,7 +322,11 @@ func withinLimit(census []total.Count, heard []total.Region) []total.Count {
 // Least returns the regions that have more nodes by this node's floors than a total expects, since its maker knew less.
 // A floor that has changed since the total's epoch says nothing of it, so for such a region the earlier result stands.
 func (r *Roster) Least(t *total.Total, earlier []total.Region) (least []total.Region) {
-	census, closed := r.view(t).census, r.closeOf(t.Epoch)
+	v, closed := r.view(t), r.closeOf(t.Epoch)
+	census := v.census
+	if r.IsWide() || t.HasRest() {
+		return r.leastOfFleet(v, earlier)
+	}
 	for _, f := range r.list {
 		for len(census) > 0 && census[0].Name < f.Name {
 			census = census[1:]
@@ -284,53 +353,42 @@ func (r *Roster) Least(t *total.Total, earlier []total.Region) (least []total.Re
 // IsMajority reports whether a total shows over half of the nodes that it or this node expects, but for those that are stopped or relieved.
 func (r *Roster) IsMajority(t *total.Total) bool {
 	v := r.view(t)
-	running := v.total.Expected
-	for _, c := range v.census {
-		running -= c.Stopped + c.Relieved
-	}
+	running := v.total.Expected - v.fleet.Stopped - v.fleet.Relieved
 	for _, more := range r.Least(t, nil) {
-		running += max(min(more.Expected, places(r.named(more.Name).Count))-total.CountIn(v.census, more.Name).Expected, 0)
+		running += max(min(more.Expected, places(r.named(more.Name).Count))-total.RowIn(v.rows, more.Name).Expected, 0)
 	}
 	return total.Majority(t.Counted+t.Idle, running)
 }
 
 // Raise takes each version of a total. A majority's census becomes the floors. Any other total only raises them to the nodes that it shows.
 func (r *Roster) Raise(t *total.Total) {
-	v, o, closed := r.view(t), r.round(t.Epoch), r.closeOf(t.Epoch)
-	isMajority, knowsMore := r.IsMajority(t) && !r.Unsure, false
+	o, closed := r.round(t.Epoch), r.closeOf(t.Epoch)
+	if !o.hasTotal {
+		r.noteOwnFloors(o)
+	}
+	o.total = t
+	r.takeLines(o, uint32(t.Digest))
+	v, isMajority, knowsMore := r.view(t), r.IsMajority(t) && !r.Unsure, false
 	if isMajority && !o.hasMajority && r.settled < t.Epoch-2+int64(oneIf(t.Epoch <= r.closed)) && r.home.version > 0 {
 		r.home.behind = true
 	}
 	o.hasMajority = o.hasMajority || isMajority
+	r.raiseFleet(v, isMajority)
 	for _, c := range v.census {
-		c, f, row := bounded(c), r.named(c.Name), total.RowIn(v.rows, c.Name)
-		switch order, present := compareCounts(c, f.Count), min(row.Present(), summary.MaxNodes); {
-		case f.changed > closed || f.order.closed >= closed:
-			continue
-		case order == 0 && present == 0 && c.Lacking > 0 && c.Added < f.Added: // Its maker has missed them.
-		case isMajority && order >= 0 && f.dated <= closed:
-			if c.Falls > f.Falls && f.id == r.self.Region && r.home.isWhole() && r.tallyOf(r.home, t.Epoch).expected >= f.Expected {
-				// The copy has missed the cause of the fall. If its report has made a revision undo that, the next close would not show it.
-				r.exchanges.owed = true
-			}
-			if v.strangers {
-				c.Held = min(c.Held, f.Held)
-			}
-			f.take(c, closed, r.host.Epochs.Length)
-			f.stopping, f.leaving = row.Stopping, min(row.Leaving, c.Expected)
-		case present > f.Expected && c.Added > 0:
-			f.Expected, f.Added, f.changed = present, present-places(f.Count), closed
-		case present > f.Expected:
-			f.Expected, f.Added, f.changed, f.named = present, 0, closed, closed
+		f := r.raise(r.named(c.Name), c, total.RowIn(v.rows, c.Name), v, isMajority)
+		knowsMore = knowsMore || min(c.Expected, summary.MaxNodes) > f.Expected && c.Falls >= f.Falls && !r.IsWide()
+		if at, found := o.lines.find(f.id); found {
+			f.order = slices.MaxFunc([]order{f.order, o.lines.list[at].order}, order.compare)
 		}
-		knowsMore = knowsMore || c.Expected > f.Expected && c.Falls >= f.Falls
 		if at, found := r.find(c.Name); found {
 			r.list[at] = f
 		} else if f.changed > 0 {
 			r.put(f)
 		}
 	}
+	r.place(o, isMajority && v.fleet.Lacking == 0)
 	r.followFloors()
+	r.judgeRoll(o, v)
 	for _, h := range r.blocks {
 		if total.RowIn(v.rows, r.of(h.region()).Name).Present() > 0 {
 			h.present = max(h.present, closed)
@@ -344,6 +402,31 @@ func (r *Roster) Raise(t *total.Total) {
 	}
 }
 
+func (r *Roster) raise(f floor, c total.Count, row total.Region, v *view, isMajority bool) floor {
+	c, closed := bounded(c), r.closeOf(v.total.Epoch)
+	switch order, present := compareCounts(c, f.Count), min(row.Present(), summary.MaxNodes); {
+	case f.changed > closed || f.order.closed >= closed:
+	case order == 0 && present == 0 && c.Lacking > 0 && c.Added < f.Added: // Its maker has missed them.
+	case isMajority && order >= 0 && f.dated <= closed:
+		if c.Falls > f.Falls && f.id == r.self.Region && r.home.isWhole() && r.tallyOf(r.home, v.total.Epoch).expected >= f.Expected {
+			// The copy has missed the cause of the fall. If its report has made a revision undo that, the next close would not show it.
+			r.exchanges.owed = true
+		}
+		if v.strangers {
+			c.Held = min(c.Held, f.Held)
+		}
+		f.take(c, closed, r.host.Epochs.Length)
+		f.stopping, f.leaving = row.Stopping, min(row.Leaving, c.Expected)
+	case present > f.Expected && c.Added > 0:
+		f.Expected, f.Added, f.raised, f.changed = present, present-places(f.Count), min(f.raised+present-f.Expected, present), closed
+	case present > f.Expected:
+		f.Expected, f.Added, f.raised, f.changed, f.named = present, 0, min(f.raised+present-f.Expected, present), closed, closed
+	case isMajority && order < 0:
+		f.isAhead = r.IsWide()
+	}
+	return f
+}
+
 // Observe takes what is known so far of who is in a total.
 func (r *Roster) Observe(t *total.Total, rolls roll.Book) {
 	o, keys := r.round(t.Epoch), 0
@@ -351,19 +434,32 @@ func (r *Roster) Observe(t *total.Total, rolls roll.Book) {
 		keys += len(page.Roll)
 	}
 	if len(o.rolls) == 0 || o.rolls[len(o.rolls)-1].digest != t.Digest {
-		o.rolls = append(slices.Delete(o.rolls, 0, max(len(o.rolls)+1-maxRolls, 0)), &seen{digest: t.Digest, counted: t.Counted, row: total.RowIn(r.view(t).rows, r.host.Region)})
+		o.rolls = append(slices.Delete(o.rolls, 0, max(len(o.rolls)+1-maxRolls, 0)), &seen{digest: t.Digest, counted: t.Counted})
+		r.judgeRoll(o, r.view(t))
 	}
 	if s := o.rolls[len(o.rolls)-1]; keys > s.keys {
 		s.keys, s.roll = keys, rolls.Of(r.self.Region).Within(r.home.prefix)
 		r.sight(t.Epoch, rolls, true)
-		if r.isWhole(s) {
-			r.home.rolled = max(r.home.rolled, t.Epoch)
-		}
+		r.judgeRoll(o, r.view(t))
+	}
+}
+
+// judgeRoll is called when more of a total's roll has come, or the row that says how much there is.
+func (r *Roster) judgeRoll(o *round, v *view) {
+	if len(o.rolls) == 0 || o.rolls[len(o.rolls)-1].digest != v.total.Digest {
+		return
+	}
+	s := o.rolls[len(o.rolls)-1]
+	if s.row, s.hasRow = total.RowIn(v.rows, r.host.Region), v.shows(r.host.Region); s.keys > 0 && r.isWhole(s) {
+		r.home.rolled = max(r.home.rolled, o.epoch)
 	}
 }
 
 // isWhole reports whether a roll has all who are in its total from this node's block. No row says how many that is in a large region.
 func (r *Roster) isWhole(s *seen) bool {
+	if !s.hasRow {
+		return false
+	}
 	if r.home.isWhole() {
 		return s.roll.Counted() == s.row.Counted && s.roll.Idle() == s.row.Idle
 	}
@@ -371,18 +467,15 @@ func (r *Roster) isWhole(s *seen) bool {
 }
 
 // StoppedBefore returns how many of the nodes that a total expects had stopped cleanly before its epoch.
-func (r *Roster) StoppedBefore(t *total.Total) (nodes int) {
-	for _, c := range r.view(t).census {
-		nodes += c.Stopped
-	}
-	return nodes
-}
+func (r *Roster) StoppedBefore(t *total.Total) int { return r.view(t).fleet.Stopped }
 
 // Departed returns how many nodes a total says have departed, and the regions that have no other.
 func (r *Roster) Departed(t *total.Total) (nodes int, regions []string) {
-	for _, c := range r.view(t).census {
-		if nodes += c.Departed; c.Departed > 0 && c.Expected == 0 {
-			regions = append(regions, c.Name)
+	if nodes = r.view(t).fleet.Departed; nodes > 0 {
+		for _, c := range t.AsMade().Census() {
+			if c.Departed > 0 && c.Expected == 0 && c.Name != total.Rest {
+				regions = append(regions, c.Name)
+			}
 		}
 	}
 	return nodes, regions

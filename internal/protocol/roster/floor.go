@@ -36,6 +36,10 @@ type floor struct {
 	// stopping and leaving are how many nodes were counted for the last time in that epoch. They are not shared.
 	stopping, leaving int
 	order             order
+	// raised is how many of the nodes only totals of no majority have shown.
+	raised int
+	// isAhead is set until a wide fleet's census has had the floor. It is not shared.
+	isAhead bool
 }
 
 // order is an operator's word that a region's nodes which an epoch lacks are gone, as far as that leaves it keep nodes.
@@ -46,6 +50,12 @@ type order struct {
 	// absent is set if the epoch lacks the whole region.
 	absent bool
 }
+
+func (o order) append(b []byte) []byte {
+	return wire.AppendBool(wire.AppendInt(appendTime(b, o.closed, 0), o.keep), o.absent)
+}
+
+func readOrder(r *wire.Reader) order { return order{readTime(r, 0), r.Int(summary.MaxNodes), r.Bool()} }
 
 func (o order) compare(other order) int {
 	return cmp.Or(cmp.Compare(o.closed, other.closed), cmp.Compare(other.keep, o.keep), cmp.Compare(oneIf(o.absent), oneIf(other.absent)))
@@ -71,6 +81,7 @@ func (f *floor) take(c total.Count, closed, epochLength time.Duration) {
 	if c.Falls != f.Falls || c.Expected != f.Expected {
 		f.changed = closed
 	}
+	f.raised, f.isAhead = 0, false
 	f.Count, f.dated, f.named = c, closed, closed-time.Duration(min(c.Lacking, int(closed/epochLength)))*epochLength
 }
 
@@ -104,6 +115,9 @@ type Sized struct {
 // Floors is what every node knows of the whole fleet. The zero value knows of no node.
 type Floors struct {
 	list []floor // by name
+	// fleet is the floor of all regions together, and hubs are those of the total that it is from. Only a wide fleet has them.
+	fleet floor
+	hubs  []uint32
 	// seeded is set once the fleet has reached most of its seeds.
 	seeded bool
 	// copied is set if the floors may come from a backup. It means nothing once seeded is set.
@@ -131,7 +145,7 @@ func (fs *Floors) Stopped() int { return fs.stopped }
 // Running returns those of them that a majority must outnumber.
 func (fs *Floors) Running() int { return fs.running }
 
-// Sizes returns the regions that are expected to have nodes, by name. The caller must not change it.
+// Sizes returns the regions that are expected to have nodes, by name. In a wide fleet they are the hubs. The caller must not change it.
 func (fs *Floors) Sizes() []Sized { return fs.sizes }
 
 // Size returns the nodes expected in a region, and in the fleet.
@@ -157,7 +171,7 @@ func (fs *Floors) Regions() []total.Region {
 
 // HasFallen reports whether any region is known to have shrunk, or to be about to.
 func (fs *Floors) HasFallen() bool {
-	return slices.ContainsFunc(fs.list, func(f floor) bool { return f.Falls+f.Stopped+f.stopping+f.leaving > 0 })
+	return slices.ContainsFunc(fs.all(), func(f floor) bool { return f.Falls+f.Stopped+f.stopping+f.leaving > 0 })
 }
 
 // Seeded reports whether the fleet has once reached most of its seeds.
@@ -192,12 +206,20 @@ func (fs *Floors) Refusal(region string) string {
 	return ""
 }
 
+// all returns the floors with the fleet's, if it has had one. The caller owns them.
+func (fs *Floors) all() []floor {
+	return slices.Concat([]floor{fs.fleet}[:oneIf(fs.fleet.Name != "")], fs.list)
+}
+
 func (fs *Floors) find(name string) (int, bool) {
 	return slices.BinarySearchFunc(fs.list, name, func(f floor, name string) int { return strings.Compare(f.Name, name) })
 }
 
 // named returns a region's floor, which may be empty.
 func (fs *Floors) named(name string) floor {
+	if name == total.Rest {
+		return fs.fleet
+	}
 	if at, found := fs.find(name); found {
 		return fs.list[at]
 	}
@@ -214,6 +236,13 @@ func (fs *Floors) of(region uint32) floor {
 
 // put joins a floor, and reports whether that changed what is expected or ordered. Call derive after the last.
 func (fs *Floors) put(other floor) bool {
+	if other.Name == total.Rest {
+		if other.Expected > 0 && other.Falls >= fs.fleet.Falls {
+			fs.widen()
+		}
+		fs.fleet = fs.fleet.join(other)
+		return false
+	}
 	at, found := fs.find(other.Name)
 	if !found {
 		fs.list = slices.Insert(fs.list, at, other)
@@ -233,7 +262,11 @@ func (fs *Floors) derive() {
 	}
 	fs.sum, fs.stopped, fs.running, fs.sizes = 0, 0, 0, make([]Sized, 0, len(fs.list))
 	b := wire.AppendBool(nil, fs.seeded)
-	for _, f := range fs.list {
+	counted := fs.list
+	if fs.IsWide() {
+		counted = []floor{fs.fleet}
+	}
+	for _, f := range counted {
 		if f.Expected == 0 {
 			continue
 		}
@@ -245,7 +278,14 @@ func (fs *Floors) derive() {
 			fs.stopped, fs.running = fs.stopped+min(f.Stopped+f.stopping, nodes), fs.running+max(nodes-f.Stopped-f.Relieved-f.stopping*isPast, 0)
 		}
 	}
-	fs.digest = uint32(xxhash.Sum64(b))
+	if fs.digest = uint32(xxhash.Sum64(b)); fs.IsWide() {
+		fs.sizes = nil
+		for _, f := range fs.list {
+			if f.Expected > 0 && slices.Contains(fs.hubs, f.id) {
+				fs.sizes = append(fs.sizes, Sized{f.id, f.Name, f.Expected})
+			}
+		}
+	}
 }
 
 func (fs *Floors) index() {
@@ -277,6 +317,7 @@ func (fs *Floors) prune() {
 
 // tidy forgets the regions that were emptied long before now, and drops the dates of a clock that was ahead.
 func (fs *Floors) tidy(now, after time.Duration) {
+	fs.fleet.undate(now, after)
 	for i := range fs.list {
 		fs.list[i].undate(now, after)
 	}
@@ -300,8 +341,8 @@ func (f *floor) undate(now, after time.Duration) {
 }
 
 // lesser returns the counts that are zero for most regions.
-func (f *floor) lesser() [7]*int {
-	return [...]*int{&f.Stopped, &f.Relieved, &f.Departed, &f.Held, &f.Churn, &f.Lacking, &f.Added}
+func (f *floor) lesser() [8]*int {
+	return [...]*int{&f.Stopped, &f.Relieved, &f.Departed, &f.Held, &f.Churn, &f.Lacking, &f.Added, &f.raised}
 }
 
 // bounded keeps a count within what its readers take, whatever a peer has sent.
@@ -320,8 +361,8 @@ func appendFloors(b []byte, list []floor, now time.Duration) []byte {
 	for _, f := range list {
 		item = appendTime(wire.AppendInt(wire.AppendInt(wire.AppendBytes(item[:0], f.Name), f.Expected), f.Falls), f.changed, now)
 		item = appendTime(appendTime(wire.AppendInt(item, f.Fingerprint), f.renamed, f.changed), f.named, now)
-		if f.Count != (total.Count{Name: f.Name, Expected: f.Expected, Falls: f.Falls, Fingerprint: f.Fingerprint}) || f.order.closed > 0 || f.dated != f.named {
-			item = wire.AppendBool(wire.AppendInt(appendTime(appendTime(item, f.dated, now), f.order.closed, 0), f.order.keep), f.order.absent)
+		if f.Count != (total.Count{Name: f.Name, Expected: f.Expected, Falls: f.Falls, Fingerprint: f.Fingerprint}) || f.order.closed > 0 || f.dated != f.named || f.raised > 0 {
+			item = f.order.append(appendTime(item, f.dated, now))
 			for _, n := range f.lesser() {
 				item = wire.AppendInt(item, *n)
 			}
@@ -339,7 +380,7 @@ func readFloors(in *wire.Reader) []floor {
 		f.Name, f.Expected, f.Falls, f.changed = string(r.Bytes(ident.MaxName)), r.Int(summary.MaxNodes), r.Int(total.MaxFalls), readTime(r, now)
 		f.Fingerprint, f.renamed, f.named = r.Int(fingerprints-1), readTime(r, f.changed), readTime(r, now)
 		if f.id, f.dated = ident.RegionOf(f.Name), f.named; r.Len() > 0 {
-			f.dated, f.order = readTime(r, now), order{readTime(r, 0), r.Int(summary.MaxNodes), r.Bool()}
+			f.dated, f.order = readTime(r, now), readOrder(r)
 			for _, n := range f.lesser() {
 				*n = r.Int(summary.MaxNodes)
 			}

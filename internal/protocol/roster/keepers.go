@@ -25,7 +25,7 @@ const (
 	// keptEpochs is how long a copy outlasts the last push to it.
 	keptEpochs = 5 * pushEpochs
 	// maxHops is far more than a route takes at a million nodes. It ends one that stopping nodes pass to and fro.
-	maxHops = 16
+	maxHops = 24
 	// hopTries is how many peers a node tries for one hop.
 	hopTries = 4
 )
@@ -43,13 +43,22 @@ type pushed struct {
 
 // points returns where a block's keepers are, the steward first. The others are in the regions that a lot
 // prefers among those in reach. It favours large regions, so each node is as likely to be drawn.
-func (r *Roster) points(p ident.Prefix) []ident.ID {
+// In a wide fleet a region of one block has them in its neighbours, among those that the node knows or a full total has.
+func (r *Roster) points(p ident.Prefix, present ...uint32) []ident.ID {
 	first := p.First()
 	draw := lot.Draw{Epoch: int64(ident.Mix(first.Node, uint64(first.Region), uint64(p.Depth())) >> 1)}
 	regions := slices.DeleteFunc(slices.Clone(r.sizes), func(s Sized) bool { return s.ID == first.Region || !r.reaches(s.ID) })
 	slices.SortFunc(regions, func(a, b Sized) int {
 		return draw.PlaceOf(a.ID, roughly(a.Nodes)).Compare(draw.PlaceOf(b.ID, roughly(b.Nodes)))
 	})
+	if r.IsWide() && p.Depth() == ident.RegionDepth {
+		if present == nil {
+			present = slices.DeleteFunc(append(slices.Clone(r.ring), r.self.Region), func(id uint32) bool { return !r.reaches(id) })
+		}
+		for i, id := range ringAround(first.Region, present) {
+			regions = slices.Insert(regions, i, Sized{ID: id})
+		}
+	}
 	points := []ident.ID{{Region: r.host.Contacts.Lender(first.Region), Node: first.Node | uint64(draw.Epoch)<<1>>p.Depth()}}
 	for i := range keepers - 1 {
 		point := ident.ID{Region: first.Region, Node: ident.Mix(uint64(draw.Epoch), uint64(i), 0)>>2 | uint64(i+1)<<62 ^ points[0].Node&(3<<62)}
@@ -77,6 +86,13 @@ func (r *Roster) nextHop(point ident.ID, tried []ident.ID) (next link.Peer, ok b
 		usable := (!c.Down || isAt(c.ID, point)) && !slices.Contains(tried, c.ID)
 		if usable && (!ok || c.ID.Node^point.Node < next.ID.Node^point.Node) {
 			next, ok = c.Peer, true
+		}
+	}
+	if !ok && r.IsWide() {
+		for _, c := range r.host.Contacts.Toward(point, 1+len(tried)) {
+			if c.ID.Region^point.Region < r.self.Region^point.Region && !slices.Contains(tried, c.ID) {
+				return c.Peer, true
+			}
 		}
 	}
 	isNearer := point.Region == r.self.Region && r.isKeeper() && r.self.Node^point.Node < next.ID.Node^point.Node

@@ -77,6 +77,9 @@ func (r *Roster) stepOwn(s Self) time.Duration {
 		r.announceEnd()
 		return clock.Never
 	}
+	if r.IsWide() && !r.isPlaced {
+		return clock.Never
+	}
 	renewal := renewEpochs * r.host.Epochs.Length
 	switch held, _ := r.home.get(r.ownKey()); {
 	case !o.announced && o.isFounder && !r.isSmall:

@@ -75,7 +75,9 @@ func (qs *queries) take(id uint64, a account) {
 // job is the fetching of one list, and then the list.
 type job struct {
 	Query
-	view    *view
+	view *view
+	// present are the regions that its total has heard from.
+	present []uint32
 	waiters []func(List)
 	blocks  []*fetch
 	// asked are the ids of its questions.
@@ -154,9 +156,17 @@ func (r *Roster) List(t *total.Total, q Query, done func(List)) {
 
 // newJob chooses the blocks of a page.
 func (r *Roster) newJob(t *total.Total, q Query) *job {
-	j := &job{Query: q, view: r.view(t), calls: -1, list: List{Epoch: t.Epoch}}
+	j := &job{Query: q, view: viewOf(t), calls: -1, list: List{Epoch: t.Epoch}}
 	census := slices.Clone(j.view.census)
-	for _, more := range r.Least(t, nil) {
+	j.present = idsOf(slices.DeleteFunc(slices.Clone(j.view.rows), func(row total.Region) bool { return row.Present() == 0 }))
+	j.list.Truncated = total.RowIn(j.view.rows, total.Rest).Expected > 0 && q.Region == ""
+	var least []total.Region
+	if r.IsWide() || t.HasRest() {
+		j.list.Truncated = j.list.Truncated || r.leastOfFleet(j.view, nil) != nil
+	} else {
+		least = r.Least(t, nil)
+	}
+	for _, more := range least {
 		census = slices.DeleteFunc(census, func(c total.Count) bool { return c.Name == more.Name })
 		census = append(census, total.Count{Name: more.Name, Expected: more.Expected})
 	}
@@ -280,7 +290,7 @@ func (r *Roster) askHolders(j *job, f *fetch) {
 	if f.isSettled(j.absentOnly()) {
 		return
 	}
-	points := r.points(f.prefix)
+	points := r.points(f.prefix, j.present...)
 	switch isPresent := f.row.Present() > 0; {
 	case isPresent && j.wave == 0:
 		points = points[:1]

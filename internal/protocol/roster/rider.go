@@ -17,12 +17,15 @@ import (
 // A rider ends each of the headline's offers and totals. So news goes up to the top of its block and down
 // to all of it in one epoch, and in no datagram of its own.
 //
-//	flags   digest of the floors   digest of the blocks   reports   entries by block
+//	flags   digest of the floors   digest of the blocks   reports   entries by block   floors   lines
 const (
 	hasFloorsDigest = 1 << iota
 	hasBlocksDigest
 	hasReports
 	hasEntries
+	// In a wide fleet, reports are followed by their regions' floors, and totals by lines.
+	hasFloors
+	hasLines
 	// maxRiding bounds the bytes of entries, which must not hold a total up. Digests then show that there are more.
 	maxRiding = 3000
 )
@@ -48,14 +51,15 @@ func (r *Roster) AppendOffer(b []byte, to ident.ID, epoch int64, rolls roll.Book
 	r.sight(epoch, rolls, false)
 	// In a small fleet the maker has a copy of its own, which is as good unless it has been away.
 	reports := r.reports(epoch, func(h *held) bool { return h == r.home || !r.isSmall || h.present < r.closeOf(epoch-1) })
+	r.noteOwnFloors(r.round(epoch))
 	if r.round(epoch).hasMajority {
 		reports = slices.DeleteFunc(reports, func(o report) bool { return rolls.Of(o.block.First().Region) == nil })
 	}
 	reports = slices.DeleteFunc(reports, func(o report) bool {
 		return sameChildren && o.block.Depth() > ident.RegionDepth && r.copyOf(o.block) == nil || !told.add(o)
 	})
-	entries := r.dueFor(to)
-	b = wire.AppendInt(b, hasFloorsDigest|hasReports|hasEntries*oneIf(entries != nil))
+	entries, isWide := r.dueFor(to), r.round(epoch).floors != nil
+	b = wire.AppendInt(b, hasFloorsDigest|hasReports|hasEntries*oneIf(entries != nil)|hasFloors*oneIf(isWide))
 	b = wire.AppendInt(binary.BigEndian.AppendUint32(b, r.digest), len(reports))
 	var item []byte
 	for _, o := range reports {
@@ -69,17 +73,24 @@ func (r *Roster) AppendOffer(b []byte, to ident.ID, epoch int64, rolls roll.Book
 		}
 		b = wire.AppendBytes(b, bytes.TrimRight(item, "\x00"))
 	}
-	return append(b, entries...)
+	if b = append(b, entries...); isWide {
+		b = r.appendReported(b, r.round(epoch), reports)
+	}
+	return b
 }
 
 // AppendTotal appends the rider of a total, or of a revision of one that the peer has.
 func (r *Roster) AppendTotal(b []byte, to ident.ID, epoch int64, revises bool) []byte {
+	lines := r.linesFor(r.round(epoch), to, revises)
 	if !r.shares(r.home, to) || r.sum == 0 || revises && r.news == r.round(epoch).newsThen {
-		return b
+		if lines == nil {
+			return b
+		}
+		return append(wire.AppendInt(b, hasLines), lines...)
 	}
 	entries := r.dueFor(to)
-	b = wire.AppendInt(b, hasBlocksDigest|hasEntries*oneIf(entries != nil))
-	return append(binary.BigEndian.AppendUint32(b, r.blocksDigest(epoch)), entries...)
+	b = wire.AppendInt(b, hasBlocksDigest|hasEntries*oneIf(entries != nil)|hasLines*oneIf(lines != nil))
+	return slices.Concat(binary.BigEndian.AppendUint32(b, r.blocksDigest(epoch)), entries, lines)
 }
 
 // shares reports whether a peer holds a block as a matter of course.
@@ -134,6 +145,9 @@ func (r *Roster) TakeRider(from link.Peer, epoch int64, in *wire.Reader) {
 		for range in.Int(min(maxBlocks, in.Len())) {
 			if more, ok := readReport(wire.NewReader(in.Bytes(in.Len())), epoch); ok {
 				o.reports = withReport(o.reports, more, false)
+				if r.host.Contacts.IsWide() || r.settled == 0 {
+					o.noteReporter(from.ID, more.block.First().Region)
+				}
 			}
 		}
 	}
@@ -143,6 +157,15 @@ func (r *Roster) TakeRider(from link.Peer, epoch int64, in *wire.Reader) {
 			if h := r.copyFor(prefix, false); h != nil && in.Err() == nil {
 				r.learn(h, r.asOfClosed(entries, epoch), epoch)
 			}
+		}
+	}
+	if flags&hasFloors != 0 {
+		r.takeReported(o, in)
+	}
+	if flags&hasLines != 0 {
+		// Another peer may have brought the total without them.
+		if o.coming = readLines(in); o.total != nil && o.coming.digest == o.lines.digest {
+			r.Raise(o.total)
 		}
 	}
 }
@@ -167,16 +190,10 @@ func readBlockPrefix(in *wire.Reader) ident.Prefix {
 	return p
 }
 
-// readReport takes the numbers that are left off the end for zero.
 func readReport(in *wire.Reader, epoch int64) (o report, ok bool) {
 	o.block = readBlockPrefix(in)
 	age := in.Int(math.MaxUint16)
-	next := func(limit int) int {
-		if in.Len() == 0 {
-			return 0
-		}
-		return in.Int(limit)
-	}
+	next := func(limit int) int { return orZero(in, limit) }
 	o.version, o.isHome, o.known = epoch-int64(max(age>>1, 1)), age&1 != 0, next(summary.MaxNodes)
 	o.expected, o.falls, o.fingerprint = next(maxEntries), next(total.MaxFalls), next(fingerprints-1)
 	o.stopped, o.relieved, o.departed, o.spares, o.added = next(maxEntries), next(maxEntries), next(maxEntries), next(maxEntries), next(maxEntries)

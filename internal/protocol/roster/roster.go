@@ -8,6 +8,7 @@
 //   - Rolls say who is up. Other news rides on the engine's offers and totals (rider.go), and digests show what that has missed (exchange.go).
 //   - Offers take each block's tally to the maker, which puts a census into the total (census.go). No key goes further than its block.
 //   - Every node keeps the last census as floors (floor.go, sync.go). A count falls only by a copy that has had that many names.
+//   - In a fleet of many regions it keeps those of only a few, and one for the fleet (wide.go, line.go).
 //   - Lists of nodes are fetched from the blocks (query.go).
 //
 // Like the node that drives it, a Roster is a pure state machine, and is not safe for concurrent use.
@@ -33,7 +34,7 @@ const (
 	// In a fleet of up to smallFleet nodes, every node holds every block with its labels.
 	smallFleet = 64
 	// maxBlocks bounds the reports in a round, and the copies on a node. It is enough for a million nodes.
-	maxBlocks = 1 << 14
+	maxBlocks = 1 << 15
 )
 
 // Host is what a node lends its Roster.
@@ -74,6 +75,11 @@ type Roster struct {
 	rounds []*round
 	views  []*view
 	own    own
+	// In a wide fleet, ring is the neighbouring regions, and sideHubs those of the last total if that was no majority's.
+	ring, sideHubs []uint32
+	// isPlaced is set once the node has the floors of its part of the ring, and span is the part that is known to lack no region.
+	isPlaced bool
+	span     span
 
 	floorSync floorSync
 	exchanges exchanges
@@ -256,7 +262,7 @@ func (r *Roster) tallyOf(h *held, epoch int64) tally {
 // hasAllNames reports whether a copy has had as many names as its region's floor counts, or its share of them.
 func (r *Roster) hasAllNames(h *held) bool {
 	r.tallyOf(h, r.closed)
-	return h.known >= r.shareOf(h)
+	return h.known >= r.shareOf(h) && (r.isPlaced || !r.IsWide())
 }
 
 // lacksOlderNames reports whether a copy that has never been right has too few of the names that its region's floor counts.
@@ -284,7 +290,7 @@ func (r *Roster) Advance(closed int64, previous *total.Total) {
 	r.rounds = slices.DeleteFunc(r.rounds, func(o *round) bool { return o.epoch < closed-keptRounds || o.epoch > closed+2 })
 	for _, o := range r.rounds {
 		if o.epoch < closed-1 {
-			o.reports = nil
+			o.reports, o.floors, o.reporters = nil, nil, nil
 		}
 	}
 	if wentBack {
@@ -303,6 +309,10 @@ func (r *Roster) settle(v *view) {
 	r.exchanges.owed = r.exchanges.owed || !r.home.isWhole() && (uint64(epoch)+r.self.Node)%compareEpochs == 0
 	for _, h := range r.blocks {
 		count := total.CountIn(v.census, r.of(h.region()).Name)
+		if !v.shows(count.Name) {
+			h.behind = h.behind || h == r.home && v.total.Counted > 0
+			continue
+		}
 		row := total.RowIn(v.rows, count.Name)
 		// A copy abroad cannot see who of a present region is in the total, and word of a restart is sent only once.
 		blind := h != r.home && !r.isSmall && h.isWhole() && row.Present() > 0
@@ -372,15 +382,19 @@ func (r *Roster) undate() {
 // followFloors is called when floors have been put, and at each close.
 func (r *Roster) followFloors() {
 	before := r.sizes
+	if r.ring = nil; r.IsWide() {
+		r.dropDistant()
+	}
 	r.derive()
+	r.keepContacts()
 	for _, s := range before {
-		if nodes, _ := r.Size(s.ID); nodes == 0 && s.ID != r.self.Region {
+		if nodes, _ := r.Size(s.ID); nodes == 0 && s.ID != r.self.Region && !r.IsWide() {
 			r.host.Contacts.Remove(ident.ID{Region: s.ID}.Prefix(ident.RegionDepth))
 		}
 	}
 	// The first totals of a large fleet that is starting may be of a few nodes.
 	wasSmall := r.isSmall
-	r.isSmall = r.sum > 0 && r.sum <= smallFleet && (r.settled > 0 || r.host.Contacts.RegionSize() <= 2*smallFleet)
+	r.isSmall = r.sum > 0 && !r.IsWide() && r.sum <= smallFleet && (r.settled > 0 || r.host.Contacts.RegionSize() <= 2*smallFleet)
 	if wasSmall && r.sum > 2*smallFleet && r.home.version == 0 {
 		r.blocks = []*held{r.home}
 		for i := range r.home.entries {
@@ -394,6 +408,17 @@ func (r *Roster) followFloors() {
 		r.doubtSaved(h)
 		r.obey(h)
 	}
+}
+
+func (r *Roster) keepContacts() {
+	if !r.IsWide() && !r.host.Contacts.IsWide() {
+		return
+	}
+	hubs := slices.Clone(r.sideHubs)
+	for _, s := range r.sizes[:min(len(r.sizes), total.AllListed)] {
+		hubs = append(hubs, s.ID)
+	}
+	r.host.Contacts.Keep(r.IsWide(), hubs, r.ring)
 }
 
 // reshape splits or widens the node's own block as its region's size asks.
@@ -436,16 +461,18 @@ func (r *Roster) Forget(t *total.Total, region string, keep int) {
 	f.Count = total.Count{Name: region, Expected: keep, Falls: min(f.Falls+1, total.MaxFalls), Departed: f.Departed}
 	f.changed, f.named, f.stopping, f.leaving = r.closeOf(r.closed), r.closeOf(t.Epoch), 0, 0
 	f.order = order{r.closeOf(t.Epoch), keep, row.Present() == 0}
+	f.isAhead = r.IsWide()
 	r.put(f)
-	r.followFloors()
-	r.spread()
+	if r.followFloors(); !r.IsWide() {
+		r.spread()
+	}
 }
 
 // Step does what is due, and returns when more will be.
 func (r *Roster) Step(s Self) time.Duration {
 	r.stepRumours()
 	r.stepHops()
-	return min(r.stepOwn(s), r.stepExchanges(), r.stepKeeping(), r.stepQueries())
+	return min(r.stepPlace(), r.stepOwn(s), r.stepExchanges(), r.stepKeeping(), r.stepQueries())
 }
 
 // Handle takes one of this package's messages.

@@ -29,6 +29,7 @@ type Saved struct {
 	Fallen bool
 	seeds  []string
 	floors []floor
+	hubs   []uint32
 	// parts are nil if an earlier release saved it.
 	parts []part
 }
@@ -87,7 +88,7 @@ func (r *Roster) AppendTrailer(b []byte, seeds []string) []byte {
 	for i, h := range r.blocks {
 		parts[i] = part{h.prefix, ending, h.entries, []uint32{0}, h.horizon, h.known, h.falls, 0}
 	}
-	return append(appendFloors(b, r.list, r.host.Now.Wall), entriesMessage(isLabelled, 0, parts...)...)
+	return r.appendHubs(append(appendFloors(b, r.all(), r.host.Now.Wall), entriesMessage(isLabelled, 0, parts...)...))
 }
 
 // ReadTrailer reads what AppendTrailer wrote, or an earlier release's.
@@ -114,6 +115,7 @@ func (s *Saved) ReadTrailer(in *wire.Reader) {
 		s.floors = readFloors(in)
 		skip(in, 2)
 		s.parts = readParts(in, 0)
+		s.hubs = readHubs(in)
 	}
 }
 
@@ -126,6 +128,7 @@ func (r *Roster) Restore(s *Saved, neighbours []ident.ID, savedAt time.Duration)
 		}
 		r.put(f)
 	}
+	r.hubs, r.isPlaced = s.hubs, r.named(r.host.Region).Expected > 0
 	r.followFloors()
 	for _, p := range s.parts {
 		h := r.copyFor(p.prefix, true)

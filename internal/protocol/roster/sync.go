@@ -5,7 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"peerstat/internal/base/clock"
 	"peerstat/internal/base/wire"
+	"peerstat/internal/figures/total"
 	"peerstat/internal/protocol/link"
 	"peerstat/internal/protocol/member"
 )
@@ -28,6 +30,9 @@ const (
 	isRumour
 	isSeeded
 	isCopied
+	// In a wide fleet, wantsPlace asks for a reply in any case, and isPlacing says that the floors are those around the peer's region.
+	wantsPlace
+	isPlacing
 )
 
 // floorSync brings floors to the nodes that no total has.
@@ -37,6 +42,9 @@ type floorSync struct {
 	// rumours are those on their way, and spares how many may yet be replaced.
 	rumours []*link.Transfer
 	spares  int
+	// placeAt is when a node that is not placed next asks, and placeTries how often it has.
+	placeAt    time.Duration
+	placeTries int
 }
 
 // CaughtUp reports whether this process has yet matched or joined a peer's floors.
@@ -71,26 +79,72 @@ func (r *Roster) offerFloors(to link.Peer, flags int) {
 	// While floors are changing every peer's differ, and one exchange does as much good as many.
 	if s := &r.floorSync; r.now() >= s.nextOffer {
 		s.nextOffer = r.now() + offerEvery + 4*r.host.Link.Queueing()
-		r.send(to, link.KindFloors, r.floorsMessage(flags, nil))
+		r.send(to, link.KindFloors, r.floorsMessage(flags|r.placing(to), nil))
 	}
 }
 
 // floorsMessage has the regions that were emptied long ago only if they are named.
 func (r *Roster) floorsMessage(flags int, named []floor) []byte {
 	lately := r.host.Now.Wall - remembers(r.host.Epochs)
-	list := slices.DeleteFunc(slices.Clone(r.list), func(f floor) bool { return f.Expected == 0 && f.changed < lately })
+	list := slices.DeleteFunc(r.all(), func(f floor) bool { return f.Expected == 0 && f.changed < lately && f.Name != total.Rest })
 	b := wire.AppendInt(nil, flags|isSeeded*oneIf(r.seeded)|isCopied*oneIf(r.Copied()))
-	return appendFloors(binary.BigEndian.AppendUint32(b, r.digest), append(list, named...), r.host.Now.Wall)
+	return r.appendHubs(appendFloors(binary.BigEndian.AppendUint32(b, r.digest), append(list, named...), r.host.Now.Wall))
+}
+
+func (r *Roster) appendHubs(b []byte) []byte {
+	if r.IsWide() {
+		b = wire.AppendInt(b, len(r.hubs))
+		for _, hub := range r.hubs {
+			b = binary.BigEndian.AppendUint32(b, hub)
+		}
+	}
+	return b
+}
+
+func readHubs(in *wire.Reader) (hubs []uint32) {
+	for range orZero(in, total.AllListed) {
+		hubs = append(hubs, in.Uint32())
+	}
+	return hubs
+}
+
+// placing returns isPlacing if this node has the floor of a peer's region, and those on both sides of that.
+func (r *Roster) placing(to link.Peer) int {
+	at := slices.Index(r.ring, to.ID.Region)
+	return isPlacing * oneIf(r.isPlaced && (to.ID.Region == r.self.Region || at >= 0 && at < 2*(reach-1)))
+}
+
+// stepPlace asks the nearest peers for the floors of this node's part of the ring. Those of a new region come with its first total.
+func (r *Roster) stepPlace() time.Duration {
+	s := &r.floorSync
+	if r.isPlaced || !r.IsWide() {
+		return clock.Never
+	}
+	if r.now() >= s.placeAt {
+		s.placeAt = r.now() + offerEvery<<min(s.placeTries/2, 6) + 4*r.host.Link.Queueing()
+		if near := r.host.Contacts.Toward(r.self, 1+s.placeTries%8); len(near) > 0 {
+			r.offerFloors(near[len(near)-1].Peer, wantsPlace)
+		}
+		s.placeTries++
+	}
+	return s.placeAt
 }
 
 func (r *Roster) handleFloors(from link.Peer, body []byte) error {
 	in := wire.NewReader(body)
 	flags, digest, list := in.Uvarint(), in.Uint32(), readFloors(in)
+	hubs := readHubs(in)
 	if in.Err() != nil {
 		return in.Err()
 	}
 	var outdated []floor
 	learned, knew, wasSeeded := false, r.CaughtUp(), r.seeded
+	if isWide := len(list) > 0 && list[0].Name == total.Rest; isWide && (list[0].dated > r.fleet.dated || r.hubs == nil) {
+		r.hubs = hubs
+	} else if !isWide && r.IsWide() {
+		list = append(list, sumOf(list))
+	}
+	r.isPlaced = r.isPlaced || flags&isPlacing != 0
 	for _, f := range list {
 		f.undate(r.host.Now.Wall, future(r.host.Epochs, r.host.Now.Wall))
 		if learned = r.put(f) || learned; f.Expected > 0 && r.named(f.Name).Expected == 0 {
@@ -99,11 +153,11 @@ func (r *Roster) handleFloors(from link.Peer, body []byte) error {
 	}
 	r.seeded, r.copied, r.floorSync.caughtUp = r.seeded || flags&isSeeded != 0, r.copied || flags&isCopied != 0, true
 	r.followFloors()
-	if knew && (learned && flags&isRumour != 0 || r.seeded && !wasSeeded) {
+	if knew && (learned && !r.IsWide() && flags&isRumour != 0 || r.seeded && !wasSeeded) {
 		r.spread()
 	}
-	if flags&wantsReply != 0 && digest != r.digest || len(outdated) > 0 {
-		r.reply(from, link.KindFloors, r.floorsMessage(0, outdated))
+	if flags&wantsReply != 0 && digest != r.digest || flags&wantsPlace != 0 && r.placing(from) != 0 || len(outdated) > 0 {
+		r.reply(from, link.KindFloors, r.floorsMessage(r.placing(from), outdated))
 	}
 	return nil
 }

@@ -1,0 +1,227 @@
+package roster
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+
+	"peerstat/internal/base/ident"
+	"peerstat/internal/figures/total"
+)
+
+// A wide fleet has too many regions for a node to keep a floor for each. It keeps one for the whole fleet, and those of the
+// hubs and of its neighbours on the ring of region ids. Reports take the regions' floors to the maker, which needs no others.
+// What the fleet's floor has beyond them stands, like the places of a region whose names are lost.
+
+const (
+	// reach is how many regions on each side of its own a node has floors for.
+	reach = 3
+	// A wide fleet stays so until it has under narrowBelow regions.
+	narrowBelow = total.AllListed * 3 / 4
+)
+
+// IsWide reports whether the node keeps the floors of only a few regions.
+func (fs *Floors) IsWide() bool { return fs.fleet.Expected > 0 }
+
+// widen gives a fleet that has just turned wide the sum of its regions' floors.
+func (fs *Floors) widen() {
+	if !fs.IsWide() {
+		falls := fs.fleet.Falls
+		fs.fleet = sumOf(fs.list)
+		fs.fleet.Falls = falls
+	}
+}
+
+func sumOf(list []floor) floor {
+	sum := floor{Count: total.Count{Name: total.Rest}}
+	for _, f := range list {
+		sum.Expected, sum.Stopped, sum.Relieved, sum.raised = sum.Expected+f.Expected, sum.Stopped+f.Stopped, sum.Relieved+f.Relieved, sum.raised+f.raised
+		sum.Fingerprint, sum.dated = sum.Fingerprint+int(f.id)*oneIf(f.Expected > f.raised), max(sum.dated, f.dated)
+	}
+	sum.Count, sum.named = bounded(sum.Count), sum.dated
+	return sum
+}
+
+// ringAround returns the regions within reach of one, the nearest first.
+func ringAround(region uint32, all []uint32) (near []uint32) {
+	all = slices.DeleteFunc(slices.Clone(all), func(id uint32) bool { return id == region })
+	slices.SortFunc(all, func(a, b uint32) int { return cmp.Compare(a-region, b-region) })
+	for i := range min(len(all), 2*reach) {
+		near = append(near, all[(i/2)*(1-i%2)+(len(all)-1-i/2)*(i%2)])
+	}
+	return near
+}
+
+// dropDistant drops the floors that a node of a wide fleet does not keep. It keeps those of emptied regions among its neighbours.
+func (r *Roster) dropDistant() {
+	var known []uint32
+	for _, f := range r.list {
+		if f.Expected > 0 {
+			known = append(known, f.id)
+		}
+	}
+	self := r.self.Region
+	r.ring = ringAround(self, known)
+	r.list = slices.DeleteFunc(r.list, func(f floor) bool {
+		isNear := len(r.ring) < 2*reach || f.id-self <= r.ring[2*reach-2]-self || self-f.id <= self-r.ring[2*reach-1]
+		isHeld := slices.ContainsFunc(r.blocks, func(h *held) bool { return h.region() == f.id })
+		return !isNear && !isHeld && !f.isAhead && !slices.Contains(r.hubs, f.id)
+	})
+}
+
+func idsOf(rows []total.Region) (ids []uint32) {
+	for _, row := range rows {
+		ids = append(ids, ident.RegionOf(row.Name))
+	}
+	return ids
+}
+
+// noteFloor takes a region's floor for an epoch's census. One that a total of that epoch has changed serves only if there is no other.
+func (r *Roster) noteFloor(o *round, f floor) {
+	if o.floors == nil {
+		o.floors = map[uint32]floor{}
+	}
+	if known, found := o.floors[f.id]; !found {
+		o.floors[f.id] = f
+	} else if f.dated < r.closeOf(o.epoch) && f.Name == known.Name {
+		o.floors[f.id] = known.join(f)
+	}
+}
+
+// noteOwnFloors is called before any of an epoch's totals changes them.
+func (r *Roster) noteOwnFloors(o *round) {
+	if !o.hasTotal {
+		if o.fleet = r.fleet; !r.IsWide() {
+			o.fleet = sumOf(r.list)
+		}
+	}
+	if !r.IsWide() && o.floors == nil {
+		return
+	}
+	for _, f := range r.list {
+		if !r.IsWide() || f.dated >= r.fleet.dated || f.isAhead || r.copyOf(r.blockOf(ident.ID{Region: f.id, Node: r.self.Node})) != nil {
+			r.noteFloor(o, f)
+		}
+	}
+}
+
+// floorsFor returns those that an epoch's census goes by, by name.
+func (r *Roster) floorsFor(o *round) []floor {
+	if r.noteOwnFloors(o); o.floors == nil {
+		return r.list
+	}
+	return slices.SortedFunc(maps.Values(o.floors), func(a, b floor) int { return strings.Compare(a.Name, b.Name) })
+}
+
+// accounts adds up how much of the fleet's floor the regions of a census stand for.
+type accounts struct {
+	fleet                      floor
+	regions, expected, covered int
+	// These are sums of ids: of the regions that the floor may have counted, and of those that the census does.
+	before, after int
+}
+
+func (a *accounts) add(f floor, c total.Count, row total.Region) {
+	had := f.Expected - f.raised
+	switch isStale := f.dated < a.fleet.dated; {
+	case isStale && a.fleet.Lacking > 0:
+		had = min(had, c.Expected)
+	case isStale && had+row.Counted > 0:
+		had = c.Expected // It has most likely missed its line.
+	}
+	a.regions, a.expected, a.covered = a.regions+oneIf(c.Expected > 0), a.expected+c.Expected, a.covered+had
+	a.before, a.after = a.before+int(f.id)*oneIf(f.Expected-f.raised+row.Counted > 0), a.after+int(f.id)*oneIf(c.Expected > 0)
+}
+
+// rest returns the count of the places that no region of a census stands for, unless the fleet needs none.
+func (r *Roster) rest(a accounts) (c total.Count, isWide bool) {
+	f := a.fleet
+	c = total.Count{Name: total.Rest, Falls: r.fleet.Falls, Fingerprint: a.after}
+	isAll := f.raised == 0 && (a.before%fingerprints == f.Fingerprint || a.after%fingerprints == f.Fingerprint)
+	if !isAll && f.Held < r.silentEpochs() {
+		c.Expected = max(f.Expected-f.raised-a.covered, (f.Expected-a.expected)*oneIf(f.raised > 0), 0)
+	}
+	if c.Expected > 0 {
+		c.Lacking, c.Held, c.Fingerprint = 1, f.Held+1, f.Fingerprint+a.after+fingerprints-a.before%fingerprints
+	}
+	falls := a.expected+c.Expected < r.fleet.Expected
+	c.Falls = min(c.Falls+oneIf(falls), total.MaxFalls)
+	return bounded(c), a.regions > total.AllListed || r.IsWide() && (a.regions >= narrowBelow || c.Expected > 0 || falls)
+}
+
+// raiseFleet is Raise for the fleet's floor.
+func (r *Roster) raiseFleet(v *view, isMajority bool) {
+	if !v.total.HasRest() {
+		if isMajority && r.IsWide() && v.fleet.Expected >= r.fleet.Expected {
+			r.fleet = floor{Count: total.Count{Name: total.Rest, Falls: min(r.fleet.Falls+1, total.MaxFalls)}}
+		}
+		return
+	}
+	r.widen()
+	r.fleet = r.raise(r.fleet, v.fleet, v.all, v, isMajority)
+	r.sideHubs = nil
+	switch hubs := idsOf(v.total.Hubs()); {
+	case r.fleet.dated == r.closeOf(v.total.Epoch) && isMajority, r.fleet.dated == 0 && v.all.Present() >= r.fleet.Expected/2:
+		r.hubs = hubs
+	case v.total.IsAbridged():
+		r.sideHubs = hubs
+	}
+}
+
+// leastOfFleet is Least for a wide fleet. What the node knows more goes to Rest.
+func (r *Roster) leastOfFleet(v *view, earlier []total.Region) []total.Region {
+	f, closed, rest := r.fleet, r.closeOf(v.total.Epoch), total.RowIn(v.rows, total.Rest)
+	if !r.IsWide() {
+		f = sumOf(r.list)
+	}
+	if f.changed > closed {
+		return earlier
+	}
+	more := f.Expected - f.leaving*oneIf(f.dated < closed) - v.fleet.Expected
+	if more <= 0 || v.fleet.Falls > f.Falls {
+		return nil
+	}
+	return []total.Region{{Name: total.Rest, Expected: rest.Expected - rest.Clones + more}}
+}
+
+// follows reports whether the node keeps the floor of a line's region, and does not just pass the line on.
+func (r *Roster) follows(o *round, l line) bool {
+	if at, found := o.lines.find(r.self.Region); found {
+		apart := (l.place - o.lines.list[at].place + o.lines.regions) % o.lines.regions
+		if min(apart, o.lines.regions-apart) <= reach {
+			return true
+		}
+	}
+	return r.of(l.id).Name != "" || slices.ContainsFunc(r.blocks, func(h *held) bool { return h.region() == l.id })
+}
+
+// span is a part of the ring, by how far it reaches below and above the node's region, in which an epoch's census lacked no region.
+type span struct {
+	epoch        int64
+	below, above uint32
+}
+
+// place takes a total's lines. If its census had every region, those that lie between them are gone.
+func (r *Roster) place(o *round, hasAll bool) {
+	own, found := o.lines.find(r.self.Region)
+	if r.isPlaced = r.isPlaced || found; !found || !hasAll || o.epoch < r.span.epoch && r.span.epoch <= r.closed {
+		return
+	}
+	ends := [2]int{own, own}
+	for i := range 2 * reach {
+		if next, ok := o.lines.next(ends[i%2], 2*(i%2)-1); ok {
+			ends[i%2] = next
+		}
+	}
+	r.span = span{o.epoch, r.self.Region - o.lines.list[ends[0]].id, o.lines.list[ends[1]].id - r.self.Region}
+	for i, f := range r.list {
+		if _, found := o.lines.find(f.id); !found && f.Expected > 0 && r.spans(f.id) {
+			r.list[i] = floor{Count: total.Count{Name: f.Name, Falls: f.Falls}, id: f.id, changed: r.closeOf(o.epoch)}
+		}
+	}
+}
+
+func (r *Roster) spans(region uint32) bool {
+	return r.self.Region-region <= r.span.below || region-r.self.Region <= r.span.above
+}
