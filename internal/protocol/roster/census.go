@@ -190,11 +190,6 @@ func (r *Roster) reports(epoch int64, speaks func(*held) bool) []report {
 			list = withReport(list, r.reportOf(h, epoch), true)
 		}
 	}
-	for _, f := range r.list {
-		if f.isAhead { // An empty report takes the floor to the maker.
-			list = withReport(list, report{block: ident.ID{Region: f.id}.Prefix(ident.RegionDepth)}, false)
-		}
-	}
 	return list
 }
 

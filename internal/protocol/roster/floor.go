@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"fmt"
@@ -118,6 +119,8 @@ type Floors struct {
 	// fleet is the floor of all regions together, and hubs are those of the total that it is from. Only a wide fleet has them.
 	fleet floor
 	hubs  []uint32
+	// regions is how many the last such total had.
+	regions int
 	// seeded is set once the fleet has reached most of its seeds.
 	seeded bool
 	// copied is set if the floors may come from a backup. It means nothing once seeded is set.
@@ -199,7 +202,7 @@ func (fs *Floors) Refusal(region string) string {
 	case fs.named(region).Expected > 0:
 	case rival.Expected > 0:
 		return fmt.Sprintf("the name of region %q has the same hash as that of %q, which the fleet has already: choose another --region", region, rival.Name)
-	case len(fs.sizes) >= ident.MaxRegions:
+	case max(len(fs.sizes), fs.regions) >= ident.MaxRegions:
 		return fmt.Sprintf("the fleet has %d regions, which is the limit, and %q is not one of them: "+
 			"choose one with --region, or free a place with 'peerstat forget'", ident.MaxRegions, region)
 	}
@@ -345,6 +348,13 @@ func (f *floor) lesser() [8]*int {
 	return [...]*int{&f.Stopped, &f.Relieved, &f.Departed, &f.Held, &f.Churn, &f.Lacking, &f.Added, &f.raised}
 }
 
+func (f *floor) appendLesser(b []byte) []byte {
+	for _, n := range f.lesser() {
+		b = wire.AppendInt(b, *n)
+	}
+	return b
+}
+
 // bounded keeps a count within what its readers take, whatever a peer has sent.
 func bounded(c total.Count) total.Count {
 	f := floor{Count: c}
@@ -363,9 +373,7 @@ func appendFloors(b []byte, list []floor, now time.Duration) []byte {
 		item = appendTime(appendTime(wire.AppendInt(item, f.Fingerprint), f.renamed, f.changed), f.named, now)
 		if f.Count != (total.Count{Name: f.Name, Expected: f.Expected, Falls: f.Falls, Fingerprint: f.Fingerprint}) || f.order.closed > 0 || f.dated != f.named || f.raised > 0 {
 			item = f.order.append(appendTime(item, f.dated, now))
-			for _, n := range f.lesser() {
-				item = wire.AppendInt(item, *n)
-			}
+			item = append(item, bytes.TrimRight(f.appendLesser(nil), "\x00")...)
 		}
 		b = wire.AppendBytes(b, item)
 	}
@@ -382,7 +390,7 @@ func readFloors(in *wire.Reader) []floor {
 		if f.id, f.dated = ident.RegionOf(f.Name), f.named; r.Len() > 0 {
 			f.dated, f.order = readTime(r, now), readOrder(r)
 			for _, n := range f.lesser() {
-				*n = r.Int(summary.MaxNodes)
+				*n = orZero(r, summary.MaxNodes)
 			}
 		}
 		if r.Err() != nil {

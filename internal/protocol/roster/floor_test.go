@@ -76,7 +76,7 @@ func TestRegionsHaveACeiling(t *testing.T) {
 		g.put(floor{Count: total.Count{Name: name, Expected: 1}, id: ident.RegionOf(name)})
 	}
 	g.followFloors()
-	if census := g.Census(rigEpoch, []total.Region{{Name: "new", Counted: 1}}, nil); len(g.list) != ident.MaxRegions || len(census) > ident.MaxRegions {
+	if census := g.Census(rigEpoch, []total.Region{{Name: "new", Counted: 1}}, nil); len(g.list) != ident.MaxRegions || len(census) > ident.MaxRegions+1 || census[0].Name != total.Rest {
 		t.Errorf("there are %d floors, and %d counts", len(g.list), len(census))
 	}
 	if g.Refusal("1") != "" || !strings.Contains(g.Refusal("new"), "1024 regions") {

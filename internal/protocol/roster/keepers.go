@@ -39,6 +39,7 @@ type keeping struct {
 type pushed struct {
 	epoch  int64
 	digest uint32
+	points []ident.ID
 }
 
 // points returns where a block's keepers are, the steward first. The others are in the regions that a lot
@@ -186,13 +187,18 @@ func (r *Roster) stepKeeping() time.Duration {
 		isDue := r.closed >= h.pushed.epoch+pushEpochs || r.closed < h.pushed.epoch
 		// An absent region's keepers have the only copies in reach, so they replace a lost one at once.
 		isScarce := h != r.home && r.of(h.region()).Expected > 0
-		if !r.isSmall && r.pushes(h) && (isDue || !r.host.Link.Strained() && (isScarce || r.pushDigest(h) != h.pushed.digest)) {
+		if !r.isSmall && r.pushes(h) && (isDue || !r.host.Link.Strained() && (isScarce || r.hasChanged(h))) {
 			r.push(h)
 		} else if h == r.home && r.isStranded() && !r.host.Link.Strained() {
 			r.toKeepers(h.prefix, 1, r.partOf(h, checking, isLabelled, r.closed, 0))
 		}
 	}
 	return clock.Never
+}
+
+// hasChanged reports whether a copy or its keepers have, since its last push.
+func (r *Roster) hasChanged(h *held) bool {
+	return r.pushDigest(h) != h.pushed.digest || !slices.Equal(r.points(h.prefix), h.pushed.points)
 }
 
 func (r *Roster) pushDigest(h *held) uint32 { return h.digests(r.closed, withSilence|withLabels, 0)[0] }
@@ -236,7 +242,7 @@ func (r *Roster) push(h *held) {
 	if h != r.home && !r.hasAllNames(h) || r.own.hasEnded && len(h.entries) <= 2*bucketSize {
 		p.entries = h.entries
 	}
-	h.pushed = pushed{r.closed, p.digests[0]}
+	h.pushed = pushed{r.closed, p.digests[0], r.points(h.prefix)}
 	r.toKeepers(h.prefix, keepers, p)
 }
 

@@ -170,10 +170,7 @@ func (f *floor) appendBrief(b []byte, missed, fresh int) []byte {
 	for _, n := range []int{f.Expected, f.Fingerprint, f.Falls, fresh, missed} {
 		item = wire.AppendInt(item, n)
 	}
-	for _, n := range f.lesser() {
-		item = wire.AppendInt(item, *n)
-	}
-	if item = bytes.TrimRight(item, "\x00"); f.order.closed == 0 {
+	if item = bytes.TrimRight(f.appendLesser(item), "\x00"); f.order.closed == 0 {
 		return append(wire.AppendInt(b, 2*len(item)), item...)
 	}
 	return f.order.append(append(wire.AppendInt(b, 2*len(item)+1), item...))

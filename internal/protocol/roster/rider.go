@@ -52,6 +52,12 @@ func (r *Roster) AppendOffer(b []byte, to ident.ID, epoch int64, rolls roll.Book
 	// In a small fleet the maker has a copy of its own, which is as good unless it has been away.
 	reports := r.reports(epoch, func(h *held) bool { return h == r.home || !r.isSmall || h.present < r.closeOf(epoch-1) })
 	r.noteOwnFloors(r.round(epoch))
+	for _, f := range r.list {
+		// An empty report takes a floor to the maker. So a region stays in the census while any of its neighbours is in reach.
+		if f.isAhead || to.Region != r.self.Region && r.settled > 0 && f.dated >= r.fleet.dated && slices.Contains(r.ring, f.id) {
+			reports = withReport(reports, report{block: ident.ID{Region: f.id}.Prefix(ident.RegionDepth)}, false)
+		}
+	}
 	if r.round(epoch).hasMajority {
 		reports = slices.DeleteFunc(reports, func(o report) bool { return rolls.Of(o.block.First().Region) == nil })
 	}

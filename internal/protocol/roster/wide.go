@@ -160,7 +160,7 @@ func (r *Roster) raiseFleet(v *view, isMajority bool) {
 	}
 	r.widen()
 	r.fleet = r.raise(r.fleet, v.fleet, v.all, v, isMajority)
-	r.sideHubs = nil
+	r.sideHubs, r.regions = nil, v.total.Others.Regions+len(v.total.Listed())
 	switch hubs := idsOf(v.total.Hubs()); {
 	case r.fleet.dated == r.closeOf(v.total.Epoch) && isMajority, r.fleet.dated == 0 && v.all.Present() >= r.fleet.Expected/2:
 		r.hubs = hubs
