@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"peerstat/internal/base/clock"
 	"peerstat/internal/figures/summary"
 	"peerstat/internal/figures/total"
 	"peerstat/internal/protocol/node"
@@ -28,10 +29,12 @@ func (f *fleet) machinesIn(regions ...int) []int {
 	return slices.DeleteFunc(slices.Clone(f.all), func(m int) bool { return !slices.Contains(regions, f.s.Nodes[m].Region) })
 }
 
-// rootOf returns the machine that made an epoch's last headline.
-func (f *fleet) rootOf(epoch int64) int {
-	held := f.traceOf(0, epoch).Totals
-	return slices.IndexFunc(f.all, func(m int) bool { return f.addressOf(m) == held[len(held)-1].Maker })
+// root returns the maker of epoch 3, once that has run.
+func (f *fleet) root() int {
+	f.With(0, func(n *node.Node, _ clock.Time) { n.KeepTraces() })
+	f.until(f.Close(3) + 2*time.Second)
+	maker := f.traceOf(0, 3).Totals[0].Maker
+	return slices.IndexFunc(f.all, func(m int) bool { return f.addressOf(m) == maker })
 }
 
 // wantEveryRegion demands that a breakdown names each region, with all its nodes expected, and so many requests of each that is counted.
@@ -97,13 +100,13 @@ func TestEachSideOfACutAmongManySitesAnswersForItself(t *testing.T) {
 	each(t, map[string]func(f *fleet) []int{
 		"a site of one":   func(f *fleet) []int { return f.machinesIn(118) },
 		"a site of three": func(f *fleet) []int { return f.machinesIn(12) },
-		"the root's site": func(f *fleet) []int { return f.machinesIn(f.s.Nodes[f.rootOf(3)].Region) },
+		"the root's site": func(f *fleet) []int { return f.machinesIn(f.s.Nodes[f.root()].Region) },
 		"forty small":     func(f *fleet) []int { return f.machinesIn(span(80, 120)...) },
 		"all the largest": func(f *fleet) []int { return f.machinesIn(span(0, 30)...) },
 	}, func(t *testing.T, side func(*fleet) []int) {
 		f := inSites(t, sim.Options{})
-		f.until(f.midway(4))
 		cut := side(f)
+		f.until(f.midway(4))
 		rest, heal := without(f.all, cut...), f.Cut(scenario.Nodes(cut...))
 		for epoch := int64(4); epoch <= 6; epoch++ {
 			f.want(epoch, cut, len(cut), len(f.all))
@@ -131,8 +134,8 @@ func TestLateSitesAreCountedOnceAfterTheRootDies(t *testing.T) {
 	each(t, map[string][]int{"a few": span(110, 120), "more than a total lists": span(80, 120)}, func(t *testing.T, late []int) {
 		const epoch = 4
 		f := inSites(t, sim.Options{})
+		root, paused := f.root(), append(f.machinesIn(late...), f.machinesIn(25)[0])
 		f.until(f.Close(epoch) - 100*ms)
-		root, paused := f.rootOf(epoch-1), append(f.machinesIn(late...), f.machinesIn(25)[0])
 		for _, m := range paused {
 			f.Pause(m)
 		}
