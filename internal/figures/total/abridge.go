@@ -20,7 +20,7 @@ const (
 	// AllListed is the most regions of a fleet whose totals travel in full.
 	AllListed = 64
 	// An abridged total lists MaxHubs regions for their size, and up to maxLacking for the nodes that they lack.
-	MaxHubs, maxLacking = 16, 32
+	MaxHubs, maxLacking = 8, 32
 )
 
 // Others describes the regions that an abridged total adds up as Rest.

@@ -12,8 +12,8 @@ import (
 	"peerstat/internal/protocol/roster"
 )
 
-// This file is the tree over regions. Each trip between them may cost half the world's round trip, so heads send straight to
-// gateways in the root's region. Only if that has too few nodes for so many regions do they first meet in groups.
+// This file is the tree over regions. Heads send to gateways in the root's region. A wide fleet has too many heads for one
+// region's hosts, so regions whose ids begin alike form a group, whose best region carries it there.
 
 // listAbroad fills the last rung with the nodes of better regions, those of the node's group first.
 func (l *ladder) listAbroad() {
@@ -96,17 +96,10 @@ func (Shape) WideGatewayPoint(draw lot.Tree, from, to uint32, size int) uint64 {
 // gatewayDepth returns how many leading bits of a region's id pick its gateways in a hub of some size.
 func gatewayDepth(size int) int { return bits.Len(uint(min(size/nodesPerGateway, maxGateways) / 2)) }
 
-// groupDepth returns how many leading id bits the regions of a group share, or 0 if they need no groups.
-// A group has about as many regions as a gateway then has groups.
-func (l *ladder) groupDepth() int {
-	hubs := l.h.Roster.Sizes()
-	if !l.isWide() || len(hubs) == 0 {
+// groupDepth returns how many leading id bits the regions of a group share, or 0 if the fleet has no groups.
+func (t *tree) groupDepth() int {
+	if !t.isWide() {
 		return 0
 	}
-	best := slices.MinFunc(hubs, func(a, b roster.Sized) int { return l.placeOf(a.ID).Compare(l.placeOf(b.ID)) })
-	each := l.regions >> gatewayDepth(best.Nodes)
-	if each <= mostPerGateway {
-		return 0
-	}
-	return depthFor(l.regions, int(math.Sqrt(float64(each))))
+	return depthFor(t.regions, regionsPerGroup)
 }
