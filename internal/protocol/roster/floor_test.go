@@ -79,7 +79,7 @@ func TestRegionsHaveACeiling(t *testing.T) {
 	if census := g.Census(rigEpoch, []total.Region{{Name: "new", Counted: 1}}, nil); len(g.list) != ident.MaxRegions || len(census) > ident.MaxRegions+1 || census[0].Name != total.Rest {
 		t.Errorf("there are %d floors, and %d counts", len(g.list), len(census))
 	}
-	if g.Refusal("1") != "" || !strings.Contains(g.Refusal("new"), "1024 regions") {
+	if g.Refusal("1") != "" || !strings.Contains(g.Refusal("new"), "16384 regions") {
 		t.Errorf("a full roster says %q and %q", g.Refusal("1"), g.Refusal("new"))
 	}
 }
