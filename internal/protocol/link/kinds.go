@@ -25,6 +25,7 @@ const (
 	KindRoster Kind = 13
 	KindRouted Kind = 14
 	KindList   Kind = 15
+	KindLines  Kind = 16
 
 	// Package node.
 	KindCheck    Kind = 17
@@ -62,7 +63,7 @@ const (
 var kindNames = [128]string{
 	kindAck: "ack", kindHello: "hello", kindWelcome: "welcome", kindKnock: "knock", kindSize: "size", kindSized: "size", kindPiece: "piece",
 	KindSwap: "swap", KindContacts: "contacts", KindGreet: "greet", KindGoodbye: "goodbye",
-	KindFloors: "floors", KindRoster: "roster", KindRouted: "routed", KindList: "list",
+	KindFloors: "floors", KindRoster: "roster", KindRouted: "routed", KindList: "list", KindLines: "lines",
 	KindCheck: "check", KindHandOver: "handover", KindClone: "clone", KindAsk: "ask", KindReply: "reply",
 	KindRows: "rows", KindRead: "read", KindKept: "kept",
 	KindWant: "want", KindLayer: "layer", KindComing: "coming",

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+	"time"
 
 	"peerstat/internal/base/clock"
 	"peerstat/internal/base/ident"
@@ -33,6 +34,9 @@ type round struct {
 	// lines are those of the total, and coming those of one that may be next.
 	total         *total.Total
 	lines, coming lines
+	// linesAsked is how often the node has asked for its own, and askAt when it next will.
+	linesAsked int
+	askAt      time.Duration
 }
 
 const (

@@ -8,10 +8,12 @@ import (
 	"slices"
 	"time"
 
+	"peerstat/internal/base/clock"
 	"peerstat/internal/base/ident"
 	"peerstat/internal/base/wire"
 	"peerstat/internal/figures/summary"
 	"peerstat/internal/figures/total"
+	"peerstat/internal/protocol/link"
 )
 
 // line is a region's row and count in a wide fleet's total. Lines go down the way that the reports came up, with their neighbours'.
@@ -33,7 +35,7 @@ type lines struct {
 	list    []line
 }
 
-// reporter is a peer that has sent reports of some regions. It was last sent all their lines when they were told many.
+// reporter is a peer that has sent reports of some regions. Told is for how many it has been sent lines.
 type reporter struct {
 	regions []uint32
 	told    int
@@ -115,14 +117,23 @@ func (o *round) noteReporter(from ident.ID, region uint32) {
 }
 
 // linesFor encodes those that a peer needs with a total, or with a revision. It returns nil if there are none.
-func (r *Roster) linesFor(o *round, to ident.ID, revises bool) []byte {
+func (r *Roster) linesFor(o *round, to ident.ID, revises, sameChildren bool) []byte {
+	if len(o.lines.list) == 0 {
+		return nil
+	}
 	p, known := o.reporters[to]
-	hasFirst := revises && p.told == len(p.regions)
-	if p.told = len(p.regions); known && len(o.lines.list) > 0 {
+	regions := append([]uint32{to.Region}, p.regions...)
+	if sameChildren {
+		for _, more := range o.reports {
+			regions = append(regions, more.block.First().Region)
+		}
+	}
+	hasFirst := revises && p.told == len(regions)
+	if p.told = len(regions); known {
 		o.reporters[to] = p
 	}
 	var chosen []int
-	for _, region := range append([]uint32{to.Region}, p.regions...) {
+	for _, region := range regions {
 		for _, side := range []int{-1, 1} {
 			at, ok := o.lines.find(region)
 			for i := 0; ok && i <= reach; i++ {
@@ -144,6 +155,45 @@ func (r *Roster) linesFor(o *round, to ident.ID, revises bool) []byte {
 		b, last = l.appendBrief(l.row.Append(wire.AppendInt(b, 2*(l.place-last)+oneIf(l.isRevised))), 0, 0), l.place
 	}
 	return b
+}
+
+// receiveLines takes some before their total, or after it if another peer has brought that.
+func (r *Roster) receiveLines(o *round, in *wire.Reader) {
+	if o.coming = readLines(in); o.total != nil && o.coming.digest == o.lines.digest {
+		r.Raise(o.total)
+	}
+}
+
+// stepLines asks the neighbours for the node's lines, if a majority's total has come by a way that its reports did not go.
+func (r *Roster) stepLines() time.Duration {
+	if !r.IsWide() {
+		return clock.Never
+	}
+	o := r.round(r.closed)
+	if _, found := o.lines.find(r.self.Region); found || !o.hasMajority || o.linesAsked == linesTries || r.host.Link.Strained() {
+		return clock.Never
+	}
+	if r.now() >= o.askAt {
+		if near := r.host.Contacts.Toward(r.self, 1+o.linesAsked*o.linesAsked); len(near) > 0 && o.askAt != 0 {
+			r.send(near[len(near)-1].Peer, link.KindLines, binary.AppendVarint(nil, o.epoch))
+			o.linesAsked++
+		}
+		o.askAt = r.now() + r.host.Epochs.Length/7
+	}
+	return o.askAt
+}
+
+const linesTries = 5
+
+// handleLines takes an epoch, alone as a request or with lines as the reply.
+func (r *Roster) handleLines(from link.Peer, body []byte) error {
+	in := wire.NewReader(body)
+	if o := r.round(in.Varint()); in.Len() > 0 {
+		r.receiveLines(o, in)
+	} else if lines := r.linesFor(o, from.ID, false, false); lines != nil {
+		r.reply(from, link.KindLines, append(binary.AppendVarint(nil, o.epoch), lines...))
+	}
+	return in.Err()
 }
 
 func readLines(in *wire.Reader) (ls lines) {

@@ -86,8 +86,8 @@ func (r *Roster) AppendOffer(b []byte, to ident.ID, epoch int64, rolls roll.Book
 }
 
 // AppendTotal appends the rider of a total, or of a revision of one that the peer has.
-func (r *Roster) AppendTotal(b []byte, to ident.ID, epoch int64, revises bool) []byte {
-	lines := r.linesFor(r.round(epoch), to, revises)
+func (r *Roster) AppendTotal(b []byte, to ident.ID, epoch int64, revises, sameChildren bool) []byte {
+	lines := r.linesFor(r.round(epoch), to, revises, sameChildren)
 	if !r.shares(r.home, to) || r.sum == 0 || revises && r.news == r.round(epoch).newsThen {
 		if lines == nil {
 			return b
@@ -169,10 +169,7 @@ func (r *Roster) TakeRider(from link.Peer, epoch int64, in *wire.Reader) {
 		r.takeReported(o, in)
 	}
 	if flags&hasLines != 0 {
-		// Another peer may have brought the total without them.
-		if o.coming = readLines(in); o.total != nil && o.coming.digest == o.lines.digest {
-			r.Raise(o.total)
-		}
+		r.receiveLines(o, in)
 	}
 }
 

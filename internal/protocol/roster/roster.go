@@ -296,8 +296,10 @@ func (r *Roster) Advance(closed int64, previous *total.Total) {
 	if wentBack {
 		r.undate()
 	}
-	if previous != nil && r.IsMajority(previous) && !r.Unsure {
+	if r.sideHubs = nil; previous != nil && r.IsMajority(previous) && !r.Unsure {
 		r.settle(r.view(previous))
+	} else if previous != nil && previous.IsAbridged() {
+		r.sideHubs = idsOf(previous.Hubs())
 	}
 	r.followFloors()
 	r.dropCopies()
@@ -472,7 +474,7 @@ func (r *Roster) Forget(t *total.Total, region string, keep int) {
 func (r *Roster) Step(s Self) time.Duration {
 	r.stepRumours()
 	r.stepHops()
-	return min(r.stepPlace(), r.stepOwn(s), r.stepExchanges(), r.stepKeeping(), r.stepQueries())
+	return min(r.stepPlace(), r.stepLines(), r.stepOwn(s), r.stepExchanges(), r.stepKeeping(), r.stepQueries())
 }
 
 // Handle takes one of this package's messages.
@@ -482,6 +484,8 @@ func (r *Roster) Handle(from link.Sender, kind link.Kind, body []byte) error {
 		return r.handleFloors(from.Peer, body)
 	case link.KindRoster:
 		return r.handleEntries(from.Peer, body, false)
+	case link.KindLines:
+		return r.handleLines(from.Peer, body)
 	case link.KindRouted:
 		return r.handleRouted(from.Peer, body)
 	}

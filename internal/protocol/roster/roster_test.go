@@ -188,7 +188,7 @@ func FuzzMessages(f *testing.F) {
 			return made
 		}
 		g.List(makeTotal(), Query{Limit: MaxPage}, func(List) { ended++ })
-		for kind := link.KindFloors; kind <= link.KindList; kind++ {
+		for kind := link.KindFloors; kind <= link.KindLines; kind++ {
 			_ = g.Handle(from, kind, body) // most are malformed
 		}
 		g.TakeRider(from.Peer, rigEpoch, wire.NewReader(body))

@@ -34,7 +34,7 @@ func (fs *Floors) widen() {
 }
 
 func sumOf(list []floor) floor {
-	sum := floor{Count: total.Count{Name: total.Rest}}
+	sum := floor{Count: total.Count{Name: total.Rest}, id: ident.RegionOf(total.Rest)}
 	for _, f := range list {
 		sum.Expected, sum.Stopped, sum.Relieved, sum.raised = sum.Expected+f.Expected, sum.Stopped+f.Stopped, sum.Relieved+f.Relieved, sum.raised+f.raised
 		sum.Fingerprint, sum.dated = sum.Fingerprint+int(f.id)*oneIf(f.Expected > f.raised), max(sum.dated, f.dated)
@@ -160,12 +160,9 @@ func (r *Roster) raiseFleet(v *view, isMajority bool) {
 	}
 	r.widen()
 	r.fleet = r.raise(r.fleet, v.fleet, v.all, v, isMajority)
-	r.sideHubs, r.regions = nil, v.total.Others.Regions+len(v.total.Listed())
-	switch hubs := idsOf(v.total.Hubs()); {
-	case r.fleet.dated == r.closeOf(v.total.Epoch) && isMajority, r.fleet.dated == 0 && v.all.Present() >= r.fleet.Expected/2:
-		r.hubs = hubs
-	case v.total.IsAbridged():
-		r.sideHubs = hubs
+	r.regions = v.total.Others.Regions + len(v.total.Listed())
+	if r.fleet.dated == r.closeOf(v.total.Epoch) && isMajority || r.fleet.dated == 0 && v.all.Present() >= r.fleet.Expected/2 {
+		r.hubs = idsOf(v.total.Hubs())
 	}
 }
 
