@@ -122,6 +122,10 @@ func (f *truth) judge(least, most func(region int) int) {
 	if *schedules == 1 {
 		f.t.Logf("epoch %d counts %d of %d: %v", f.judged, a.Total.Counted, a.Expected, a.Total.Census())
 	}
+	if a.Total.HasRest() {
+		f.judgeSum(a, least, most)
+		return
+	}
 	short := a.Total.Expected - a.Expected // The node's own floors may make up for its maker.
 	for region, name := range f.s.Regions {
 		got := total.RowIn(a.Total.Regions(), name).Expected
@@ -129,6 +133,17 @@ func (f *truth) judge(least, most func(region int) int) {
 			f.t.Fatalf("epoch %d expects %d in region %d, want %d to %d\n%+v\n%s",
 				f.judged, got, region, least(region), most(region), a.Total.Census(), strings.Join(f.log, "; "))
 		}
+	}
+}
+
+// judgeSum is judge for an answer that lists only some regions.
+func (f *truth) judgeSum(a node.Answer, least, most func(region int) int) {
+	from, to := 0, 0
+	for region := range f.s.Regions {
+		from, to = from+least(region), to+most(region)
+	}
+	if a.Expected < from || a.Expected > to {
+		f.t.Fatalf("epoch %d expects %d, want %d to %d\n%+v\n%s", f.judged, a.Expected, from, to, a.Total.Census()[0], strings.Join(f.log, "; "))
 	}
 }
 
@@ -152,6 +167,12 @@ func (f *truth) pass(epochs float64) {
 // some returns one machine, a few of a region or all of it, as far as they qualify.
 func (f *truth) some(qualifies func(m int) bool) []int {
 	region := f.random.IntN(len(f.s.Regions))
+	if len(f.s.Regions) > total.AllListed {
+		// Many sites at once, or some of one of the larger.
+		isAny := f.random.IntN(2) == 0
+		list := slices.DeleteFunc(f.random.Perm(len(f.on)), func(m int) bool { return m == 0 || !isAny && f.s.Nodes[m].Region != region%3 || !qualifies(m) })
+		return list[:min(len(list), oneOf(f.random, 1, 3, 12))]
+	}
 	list := slices.DeleteFunc(f.random.Perm(len(f.on)), func(m int) bool { return m == 0 || f.s.Nodes[m].Region != region || !qualifies(m) })
 	return list[:min(len(list), oneOf(f.random, 1, 1, 3, 12))]
 }
@@ -284,17 +305,29 @@ func (f *truth) rest() {
 
 // One fleet in eight has over 64 nodes, so that only keepers hold another region's names.
 func TestExpectedIsNeverTooLowAndDoesNotStayTooHigh(t *testing.T) {
+	playSchedules(t, *schedules, func(t *testing.T, random *rand.Rand, i uint64) (*scenario.Scenario, []int) {
+		sizes := oneOf(random, []int{12}, []int{9, 4, 4}, []int{4, 3, 1, 1, 1, 1})
+		if random.IntN(8) == 0 {
+			sizes = []int{48, 20, 12, 9, 3, 1}
+		}
+		return inRegions(t, scenario.Options{Seed: i, Day: scenario.Lossy}, sizes...), sizes
+	})
+}
+
+func TestExpectedIsRightAmongManySites(t *testing.T) {
+	playSchedules(t, (*schedules+4)/5, func(t *testing.T, _ *rand.Rand, i uint64) (*scenario.Scenario, []int) {
+		return plan(t, scenario.Options{Seed: i, Day: scenario.Lossy, Nodes: 110, Sites: 86}), nil
+	})
+}
+
+func playSchedules(t *testing.T, n uint64, draw func(t *testing.T, random *rand.Rand, i uint64) (s *scenario.Scenario, sizes []int)) {
 	testtool.Long(t)
 	t.Parallel()
-	for i := range *schedules {
+	for i := range n {
 		t.Run(fmt.Sprint("seed ", *seed+i), func(t *testing.T) {
 			t.Parallel()
 			f := &truth{random: rand.New(rand.NewPCG(*seed+i, 37)), judged: 2}
-			sizes := oneOf(f.random, []int{12}, []int{9, 4, 4}, []int{4, 3, 1, 1, 1, 1})
-			if f.random.IntN(8) == 0 {
-				sizes = []int{48, 20, 12, 9, 3, 1}
-			}
-			s := inRegions(t, scenario.Options{Seed: i, Day: scenario.Lossy}, sizes...)
+			s, sizes := draw(t, f.random, i)
 			f.on, f.since, f.log = make([]*named, len(s.Nodes)), make([]time.Duration, len(s.Nodes)), []string{fmt.Sprint(sizes)}
 			for m := range s.Nodes {
 				if s.Nodes[m].Spare = m%5 == 4; !s.Nodes[m].Spare {
