@@ -31,6 +31,7 @@ func (f *fleet) machinesIn(regions ...int) []int {
 
 // root returns the maker of epoch 3, once that has run.
 func (f *fleet) root() int {
+	f.until(f.midway(1))
 	f.With(0, func(n *node.Node, _ clock.Time) { n.KeepTraces() })
 	f.until(f.Close(3) + 2*time.Second)
 	maker := f.traceOf(0, 3).Totals[0].Maker
@@ -90,7 +91,8 @@ func TestMissingSitesAreNamed(t *testing.T) {
 			t.Errorf("the total lists %v as missing, and %+v", listed, a.Total.Others)
 		}
 		f.wantEveryRegion(f.ask(100, node.Ask{Epoch: new(f.Base() + 7), ByRegion: true}), rest, 1)
-		if named, whole := f.missing(100, roster.Silent); !whole || !slices.Equal(named, dead) {
+		// Among many, a site may have died with all three that keep its names.
+		if named, whole := f.missing(100, roster.Silent); whole != slices.Equal(named, dead) || len(without(named, dead...)) > 0 || 10*len(named) < 8*len(dead) {
 			t.Errorf("the missing nodes are %v (whole: %v), want %v", named, whole, dead)
 		}
 	})

@@ -19,6 +19,9 @@ import (
 // The courier is so many places behind the root in the lot. It carries little, and a search around the root finds it.
 const courierRank = 3
 
+// A record of over mostForCourier pieces has none, since to copy it at once would hold up the total.
+const mostForCourier = 1024
+
 // In case the courier fails, a headline's root and deputy also turn to a holder, after backstop times as long.
 const backstop = 3
 
@@ -39,7 +42,7 @@ func (sv *Service) Rooted(b engine.Breakdown) {
 	}
 	r = sv.hold(r.key, r.pieces, nil)
 	r.sources = b.Sources
-	if b.Lane != engine.Headline {
+	if b.Lane != engine.Headline || len(r.pieces) > mostForCourier {
 		sv.seedAfter(r, 1, func() {})
 		return
 	}

@@ -13,7 +13,7 @@ import (
 )
 
 // This file is the tree over regions. Heads send to gateways in the root's region. A wide fleet has too many heads for one
-// region's hosts, so regions whose ids begin alike form a group, whose best region carries it there.
+// region's hosts, so regions whose ids begin alike form a group, whose best region carries it to the root.
 
 // listAbroad fills the last rung with the nodes of better regions, those of the node's group first.
 func (l *ladder) listAbroad() {
@@ -28,14 +28,12 @@ func (l *ladder) listAbroad() {
 	for _, p := range l.known(l.h.Contacts.Far()) {
 		region := p.ID.Region
 		d := drawn{candidate{Peer: p, cluster: p.ID.Prefix(ident.RegionDepth), point: draw.Point(region)}, 1, l.placeOf(region)}
-		switch size, isHub := l.sizeOfHub(region); {
+		switch _, isHub := l.sizeOfHub(region); {
 		case d.place.Compare(home) >= 0:
 			continue
 		case !l.isWide():
 			d.point = l.shape.GatewayPoint(draw, l.h.Roster.Sizes(), self, region)
-		case isHub:
-			d.point = l.shape.WideGatewayPoint(draw, self, region, size)
-		case depth > 0 && bits.LeadingZeros32(region^self) >= depth:
+		case !isHub && depth > 0 && bits.LeadingZeros32(region^self) >= depth:
 			inGroup := uint32(math.MaxUint32) >> depth
 			d.cluster = ident.ID{Region: self&^inGroup | draw.RegionPoint()&inGroup}.Prefix(ident.RegionDepth)
 			d.outside, d.orNear = 0, true
@@ -50,6 +48,20 @@ func (l *ladder) listAbroad() {
 		l.rungs[top] = append(l.rungs[top], d.candidate)
 	}
 	l.listedAbroad = true
+}
+
+// climbAbroad returns the parents on the last rung. The parts of very many regions go to the root alone, and not to its deputy too.
+func (l *ladder) climbAbroad(c *choice, width int) []*peer {
+	if !l.listedAbroad {
+		l.listAbroad()
+	}
+	parents := c.sift(l, l.want, width)
+	if len(parents) > 1 && l.isWide() && l.regions > mostForDeputy {
+		if _, isHub := l.sizeOfHub(parents[0].ID.Region); isHub {
+			return parents[:1]
+		}
+	}
+	return parents
 }
 
 // isWide reports whether the fleet has too many regions for a node to know them all.
@@ -84,22 +96,11 @@ func (Shape) GatewayPoint(draw lot.Tree, regions []roster.Sized, from, to uint32
 	return ^draw.Point(to) ^ bits.Reverse64(uint64(place%groups))
 }
 
-// WideGatewayPoint is GatewayPoint for a hub of some size in a wide fleet. Regions whose ids begin alike share a point.
-func (Shape) WideGatewayPoint(draw lot.Tree, from, to uint32, size int) uint64 {
-	depth := gatewayDepth(size)
-	if depth == 0 {
-		return draw.Point(to)
-	}
-	return ^draw.Point(to) ^ uint64(from)<<32&^(math.MaxUint64>>depth)
-}
-
-// gatewayDepth returns how many leading bits of a region's id pick its gateways in a hub of some size.
-func gatewayDepth(size int) int { return bits.Len(uint(min(size/nodesPerGateway, maxGateways) / 2)) }
-
 // groupDepth returns how many leading id bits the regions of a group share, or 0 if the fleet has no groups.
+// Among thousands of regions, a group has about as many as the root has groups.
 func (t *tree) groupDepth() int {
 	if !t.isWide() {
 		return 0
 	}
-	return depthFor(t.regions, regionsPerGroup)
+	return depthFor(t.regions, max(regionsPerGroup, int(math.Sqrt(float64(t.regions)))))
 }
