@@ -316,7 +316,9 @@ func TestExpectedIsNeverTooLowAndDoesNotStayTooHigh(t *testing.T) {
 
 func TestExpectedIsRightAmongManySites(t *testing.T) {
 	playSchedules(t, (*schedules+4)/5, func(t *testing.T, _ *rand.Rand, i uint64) (*scenario.Scenario, []int) {
-		return plan(t, scenario.Options{Seed: i, Day: scenario.Lossy, Nodes: 110, Sites: 86}), nil
+		s := plan(t, scenario.Options{Seed: i, Day: scenario.Lossy, Nodes: 110, Sites: 86})
+		s.Seeds = span(0, 3) // which are not spare
+		return s, nil
 	})
 }
 
