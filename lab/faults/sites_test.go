@@ -1,11 +1,13 @@
 package faults
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
 
 	"peerstat/internal/base/clock"
+	"peerstat/internal/base/ident"
 	"peerstat/internal/figures/summary"
 	"peerstat/internal/figures/total"
 	"peerstat/internal/protocol/node"
@@ -91,8 +93,15 @@ func TestMissingSitesAreNamed(t *testing.T) {
 			t.Errorf("the total lists %v as missing, and %+v", listed, a.Total.Others)
 		}
 		f.wantEveryRegion(f.ask(100, node.Ask{Epoch: new(f.Base() + 7), ByRegion: true}), rest, 1)
-		// Among many, a site may have died with all three that keep its names.
-		if named, whole := f.missing(100, roster.Silent); whole != slices.Equal(named, dead) || len(without(named, dead...)) > 0 || 10*len(named) < 8*len(dead) {
+		// Among many, a site may have died with all that keep its names. The next site by id on each side is one of those.
+		ring, kept := span(0, len(f.s.Regions)), []int(nil)
+		slices.SortFunc(ring, func(a, b int) int { return cmp.Compare(ident.RegionOf(f.s.Regions[a]), ident.RegionOf(f.s.Regions[b])) })
+		for i, site := range ring {
+			if slices.Contains(lost, site) && len(without([]int{ring[(i+1)%len(ring)], ring[(i+len(ring)-1)%len(ring)]}, lost...)) > 0 {
+				kept = append(kept, f.machinesIn(site)...)
+			}
+		}
+		if named, whole := f.missing(100, roster.Silent); whole != slices.Equal(named, dead) || len(without(named, dead...))+len(without(kept, named...)) > 0 {
 			t.Errorf("the missing nodes are %v (whole: %v), want %v", named, whole, dead)
 		}
 	})

@@ -8,6 +8,7 @@ import (
 
 	"peerstat/internal/base/ident"
 	"peerstat/internal/protocol/engine"
+	"peerstat/internal/protocol/link"
 	"peerstat/internal/protocol/lot"
 	"peerstat/internal/protocol/roster"
 )
@@ -71,6 +72,20 @@ func (t *tree) isWide() bool { return t.h.Contacts.IsWide() }
 func (t *tree) sizeOfHub(region uint32) (size int, isHub bool) {
 	size, _ = t.h.Roster.Size(region)
 	return size, !t.isWide() || slices.ContainsFunc(t.h.Roster.Sizes(), func(s roster.Sized) bool { return s.ID == region })
+}
+
+// linksInTurn returns the node's links for a pass that a whole fleet may be making. All nodes of a wide one have links
+// to the same few hubs, so those are drawn only as often as makes their nodes no busier than others.
+func (t *tree) linksInTurn() []link.Peer {
+	links := t.h.Contacts.Links()
+	if !t.isWide() {
+		return links
+	}
+	each := len(links)
+	return slices.DeleteFunc(links, func(p link.Peer) bool {
+		size, isHub := t.sizeOfHub(p.ID.Region)
+		return isHub && p.ID.Region != t.h.Self.ID.Region && 4*t.h.Rand.IntN(t.h.Roster.Fleet()+1) > size*each
+	})
 }
 
 func (l *ladder) placeOf(region uint32) lot.Place {
