@@ -21,6 +21,7 @@ const shownFailures = 10
 
 // modes are the ways to make a schedule of a seed.
 var modes = map[string]func(seed uint64) *scenario.Scenario{
+	"sites": scenario.ManySites,
 	"plain": scenario.Random, "broken-links": scenario.BrokenLinks, "shapes": scenario.Shaped, "mixed": aim.Mixed, "short": aim.Short,
 	"slow": scenario.Slowed, "stops": scenario.Stops, "restarts": scenario.Restarts, "settling": scenario.Settling,
 	"nat": scenario.BehindNAT, "settling-nat": scenario.SettlingBehindNAT, "settling-restarts": scenario.SettlingRestarts,

@@ -9,7 +9,12 @@ import (
 // Random returns a schedule of random faults on 2 to 300 nodes, small fleets
 // being likelier. The fleet joins in peace, suffers for one to three epochs,
 // and is then left alone, so that every schedule tests recovery as well.
-func Random(seed uint64) *Scenario {
+func Random(seed uint64) *Scenario { return random(seed, false) }
+
+// ManySites is Random on 60 to 300 nodes in 60 to 120 regions, which is around and above the most that a total lists.
+func ManySites(seed uint64) *Scenario { return random(seed, true) }
+
+func random(seed uint64, inSites bool) *Scenario {
 	s := &Scenario{Seed: seed, Epoch: 10 * time.Second, Warmup: 2}
 	rng := s.stream(forSchedule)
 	stormy := 1 + rng.Int64N(3)
@@ -32,7 +37,12 @@ func Random(seed uint64) *Scenario {
 	for range nodes {
 		sizes[int(float64(len(places))*rng.Float64()*rng.Float64())]++
 	}
-	s.populate(places, sizes, rng.IntN(10) == 0)
+	if inSites {
+		places = s.scatter(60 + rng.IntN(61))
+		nodes = len(places) + rng.IntN(len(places)*3/2)
+		sizes, s.Gauges, s.Counters = siteSizes(nodes, len(places)), s.Gauges[:1], s.Counters[:1]
+	}
+	s.populate(places, sizes, rng.IntN(10) == 0 && !inSites)
 	s.Seeds = pick(rng, nodes, 3)
 	if rng.IntN(8) == 0 {
 		for i := range s.Nodes {
