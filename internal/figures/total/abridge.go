@@ -19,7 +19,7 @@ const (
 	Rest = "\x00"
 	// AllListed is the most regions of a fleet whose totals travel in full.
 	AllListed = 64
-	// An abridged total lists MaxHubs regions for their size, and up to maxLacking for the nodes that they lack.
+	// MaxHubs is how many regions an abridged total lists for their size, and maxLacking how many for the nodes that they lack.
 	MaxHubs, maxLacking = 8, 32
 )
 
