@@ -316,7 +316,7 @@ func TestARegionOverTheLimitIsRefused(t *testing.T) {
 	f.until(f.midway(2))
 	f.Start(3, scenario.EmptyDisk)
 	f.want(4, f.all, 3, ident.MaxRegions+2)
-	f.wantLogged(3, node.ProblemRegion, "1024 regions", "--region")
+	f.wantLogged(3, node.ProblemRegion, "16384 regions", "--region")
 	if r := f.request(3, 1); r.Counted || !strings.Contains(r.Reason, "limit") {
 		t.Errorf("its receipt is %+v", r)
 	}

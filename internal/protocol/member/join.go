@@ -112,7 +112,7 @@ func (j *Joiner) Heard(p link.Peer) {
 	lonely := !j.connected()
 	j.connectedUntil, j.rounds = j.now.Mono+lonelyAfter, 0
 	j.Table.Heard(p)
-	if lonely && !j.isJoining() {
+	if lonely && !j.IsJoining() {
 		j.Swap(p) // which also brings the peer's floors and the time
 	}
 }
@@ -173,7 +173,7 @@ func (j *Joiner) Welcomed(w link.Welcome) {
 
 // sparesSeeds reports whether a seed's welcome is only a late one, which may be among a crowd's.
 func (j *Joiner) sparesSeeds() bool {
-	return j.isJoining() || j.referred && j.now.Mono < j.joinedAt+patience
+	return j.IsJoining() || j.referred && j.now.Mono < j.joinedAt+patience
 }
 
 // Step says hello as due, swaps contacts, and returns when it next has work.
@@ -201,7 +201,7 @@ func (j *Joiner) askSeeds() time.Duration {
 			return j.seedsAt
 		}
 	}
-	if !j.connected() || j.isJoining() || len(j.reached) == len(j.seeds) || j.seedRounds >= seedTries && !j.NeedSeeds {
+	if !j.connected() || j.IsJoining() || len(j.reached) == len(j.seeds) || j.seedRounds >= seedTries && !j.NeedSeeds {
 		return clock.Never
 	}
 	if j.now.Mono >= j.nextSeedRound {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"peerstat/internal/base/clock"
+	"peerstat/internal/base/ident"
 	"peerstat/internal/base/wire"
 	"peerstat/internal/figures/total"
 	"peerstat/internal/protocol/link"
@@ -97,6 +98,7 @@ func (r *Roster) appendHubs(b []byte) []byte {
 		for _, hub := range r.hubs {
 			b = binary.BigEndian.AppendUint32(b, hub)
 		}
+		b = wire.AppendInt(b, min(r.regions, ident.MaxRegions))
 	}
 	return b
 }
@@ -133,14 +135,14 @@ func (r *Roster) stepPlace() time.Duration {
 func (r *Roster) handleFloors(from link.Peer, body []byte) error {
 	in := wire.NewReader(body)
 	flags, digest, list := in.Uvarint(), in.Uint32(), readFloors(in)
-	hubs := readHubs(in)
+	hubs, regions := readHubs(in), orZero(in, ident.MaxRegions)
 	if in.Err() != nil {
 		return in.Err()
 	}
 	var outdated []floor
 	learned, knew, wasSeeded := false, r.CaughtUp(), r.seeded
 	if isWide := len(list) > 0 && list[0].Name == total.Rest; isWide && (list[0].dated > r.fleet.dated || r.hubs == nil) {
-		r.hubs = hubs
+		r.hubs, r.regions = hubs, regions
 	} else if !isWide && r.IsWide() {
 		list = append(list, sumOf(list))
 	}

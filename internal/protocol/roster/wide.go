@@ -160,7 +160,7 @@ func (r *Roster) raiseFleet(v *view, isMajority bool) {
 	}
 	r.widen()
 	r.fleet = r.raise(r.fleet, v.fleet, v.all, v, isMajority)
-	r.regions = v.total.Others.Regions + len(v.total.Listed())
+	r.regions = max(v.total.Others.Regions+len(v.total.Listed()), r.regions*oneIf(v.fleet.Lacking > 0))
 	if r.fleet.dated == r.closeOf(v.total.Epoch) && isMajority || r.fleet.dated == 0 && v.all.Present() >= r.fleet.Expected/2 {
 		r.hubs = idsOf(v.total.Hubs())
 	}
