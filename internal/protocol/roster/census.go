@@ -116,9 +116,9 @@ func (r *Roster) view(t *total.Total) *view {
 	if at := slices.IndexFunc(r.views, func(v *view) bool { return v.total.Digest == t.Digest }); at >= 0 {
 		return r.views[at]
 	}
-	v := viewOf(t)
+	v, near := viewOf(t), r.round(t.Epoch).lines.around(r.self.Region)
 	for _, l := range r.round(t.Epoch).lines.list {
-		if t.HasRest() && r.follows(r.round(t.Epoch), l) {
+		if t.HasRest() && (near.has(r.self.Region, l.id) || r.follows(l.id)) {
 			v.add(l)
 		}
 	}
@@ -147,6 +147,9 @@ func (r *Roster) reportOf(h *held, epoch int64) report {
 	o := report{h.prefix, t, h.known, h.falls, min(h.version, epoch-1), h == r.home && !h.behind && h.version > 0 && r.hasAllNames(h)}
 	if h.version == 0 {
 		o.known = max(o.known-h.undated(r.closeOf(epoch)), 0) // Its tally lacks them, and must not pass for a fall.
+	}
+	if h == r.home && h.behind && !r.exchanges.isAnswered && epoch < r.own.First {
+		o.added = 0 // It sits the epoch out, and has yet to ask who was there before.
 	}
 	if h == r.home && f.Held >= r.silentEpochs() {
 		o.known = max(o.known, f.Expected) // The names that it lacks have aged out.

@@ -111,6 +111,8 @@ type exchanges struct {
 	dueAt  time.Duration
 	// owed asks for one until one is answered. Unlike a copy's behind, it leaves the weight of the node's reports as it is.
 	owed bool
+	// isAnswered is set once any has been.
+	isAnswered bool
 	// next is the earliest time for another, and tries counts those since the last answer.
 	next  time.Duration
 	tries int
@@ -270,7 +272,7 @@ func (r *Roster) takePart(h *held, p part, flags int, epoch int64) (answer part,
 		if h.behind = h.behind && h == r.home && r.exchanges.tries < newcomerTries && r.lacksOlderNames(h); h == r.home && !h.behind {
 			r.exchanges.tries = 0
 		}
-		r.exchanges.owed = r.exchanges.owed && h != r.home
+		r.exchanges.owed, r.exchanges.isAnswered = r.exchanges.owed && h != r.home, true
 	}
 	switch same := slices.Equal(own, p.digests); {
 	case p.turn == ending, same && p.turn != asking:

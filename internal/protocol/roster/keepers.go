@@ -10,6 +10,7 @@ import (
 	"peerstat/internal/base/ident"
 	"peerstat/internal/base/wire"
 	"peerstat/internal/figures/roll"
+	"peerstat/internal/figures/total"
 	"peerstat/internal/protocol/link"
 	"peerstat/internal/protocol/lot"
 	"peerstat/internal/protocol/member"
@@ -54,7 +55,7 @@ func (r *Roster) points(p ident.Prefix, present ...uint32) []ident.ID {
 	})
 	if r.IsWide() && p.Depth() == ident.RegionDepth {
 		if present == nil {
-			present = slices.DeleteFunc(append(slices.Clone(r.ring), r.self.Region), func(id uint32) bool { return !r.reaches(id) })
+			present = slices.DeleteFunc(append(slices.Clone(r.ring), r.self.Region), func(id uint32) bool { return !r.reaches(id) || r.isAbsent(id) })
 		}
 		for i, id := range ringAround(first.Region, present) {
 			regions = slices.Insert(regions, i, Sized{ID: id})
@@ -66,6 +67,9 @@ func (r *Roster) points(p ident.Prefix, present ...uint32) []ident.ID {
 		if len(regions) > 0 {
 			point.Region = regions[i%len(regions)].ID
 		}
+		if r.IsWide() {
+			point.Node = points[0].Node // So a keeper stays one when another's region goes.
+		}
 		points = append(points, point)
 	}
 	return points
@@ -76,6 +80,12 @@ func roughly(nodes int) int { return 1 << bits.Len(uint(max(nodes-1, 0))) }
 
 func (r *Roster) reaches(region uint32) bool {
 	return region == r.self.Region && r.isKeeper() || member.Live(r.host.Contacts.In(ident.ID{Region: region}.Prefix(ident.RegionDepth))) > 0
+}
+
+// isAbsent reports whether the latest totals all lack a region.
+func (r *Roster) isAbsent(region uint32) bool {
+	name := r.of(region).Name
+	return len(r.views) > 0 && !slices.ContainsFunc(r.views, func(v *view) bool { return !v.shows(name) || total.RowIn(v.rows, name).Present() > 0 })
 }
 
 // isKeeper reports whether the node can keep anything for others.
@@ -135,6 +145,9 @@ func (r *Roster) route(point ident.ID, kind link.Kind, body []byte) {
 // forward sends a message on, or takes it if no contact is nearer.
 func (r *Roster) forward(h *hop) {
 	next, ok := r.nextHop(h.point, h.tried)
+	if !ok && h.kind == link.KindList && r.IsWide() && h.point.Region != r.self.Region && !r.isAbsent(h.point.Region) {
+		next, ok = r.host.Contacts.PickFar() // Where many regions are down, another node may have a way.
+	}
 	switch {
 	case ok && h.hops > 0 && len(h.tried) <= hopTries && len(r.hops) < maxPending && !isAt(r.self, h.point):
 		h.transfer, h.tried = r.send(next, link.KindRouted, h.append(nil)), append(h.tried, next.ID)

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"peerstat/internal/base/clock"
 	"peerstat/internal/base/ident"
 	"peerstat/internal/base/wire"
@@ -21,39 +23,50 @@ type line struct {
 	// Only the floor's id, count and order are set.
 	floor
 	row total.Region
-	// place is its number on the ring.
-	place int
-	// isRevised is set if it differs from the first version's.
-	isRevised bool
+	// next is the region that follows on the ring.
+	next uint32
+	// isRevised is set if it differs from the first version's. A plain line has the floor's count, and all of those counted.
+	isRevised, isPlain bool
 }
 
 // lines are some of one total's, by id.
 type lines struct {
 	digest uint32
-	// regions is how many the total has.
-	regions int
-	list    []line
+	list   []line
 }
 
 // reporter is a peer that has sent reports of some regions. Told is for how many it has been sent lines.
 type reporter struct {
-	regions []uint32
-	told    int
+	// centres are those whose own nodes may be behind it. They need their neighbours' lines too.
+	regions, centres []uint32
+	told             int
+	// isSpanned is set if it has its neighbours' floors.
+	isSpanned bool
 }
 
 func (ls *lines) find(region uint32) (int, bool) {
 	return slices.BinarySearchFunc(ls.list, region, func(l line, id uint32) int { return cmp.Compare(l.id, id) })
 }
 
-// next returns the line beside one, if that is its neighbour on the ring.
-func (ls *lines) next(at, side int) (int, bool) {
-	next := (at + side + len(ls.list)) % len(ls.list)
-	return next, ls.list[next].place == (ls.list[at].place+side+ls.regions)%ls.regions
+// walk visits the lines within reach on one side of a region's, as far as none is left out.
+func (ls *lines) walk(region uint32, side int, visit func(at int)) {
+	at, ok := ls.find(region)
+	for i := 0; ok && i < reach; i++ {
+		next := (at + side + len(ls.list)) % len(ls.list)
+		if ok = side > 0 && ls.list[at].next == ls.list[next].id || side < 0 && ls.list[next].next == ls.list[at].id; ok {
+			at = next
+			visit(at)
+		}
+	}
+}
+
+func wholeRow(c total.Count) total.Region {
+	return total.Region{Name: c.Name, Counted: c.Expected, Expected: c.Expected}
 }
 
 // merge takes the lines of a later version.
 func (ls *lines) merge(later lines) {
-	if ls.regions != later.regions || len(ls.list) == 0 {
+	if len(ls.list) == 0 {
 		*ls = later
 		return
 	}
@@ -81,12 +94,12 @@ func (r *Roster) Made(sent, full *total.Total) {
 		made.list = append(made.list, line{floor: floor{Count: c, id: id, order: o.floors[id].order}, row: total.RowIn(rows, c.Name)})
 	}
 	slices.SortFunc(made.list, func(a, b line) int { return cmp.Compare(a.id, b.id) })
-	made.regions = len(made.list)
 	for i := range made.list {
 		l := &made.list[i]
 		at, found := o.lines.find(l.id)
-		l.place, l.row.Name = i, l.Name
-		l.isRevised = o.hasMajority && (!found || o.lines.regions != made.regions || o.lines.list[at] != *l) || o.hasTotal && !o.hasMajority
+		l.next, l.row.Name = made.list[(i+1)%len(made.list)].id, l.Name
+		l.isPlain = l.Count == o.floors[l.id].Count && l.row == wholeRow(l.Count)
+		l.isRevised = o.hasMajority && (!found || o.lines.list[at] != *l) || o.hasTotal && !o.hasMajority
 	}
 	o.coming = made
 }
@@ -104,17 +117,35 @@ func (r *Roster) takeLines(o *round, digest uint32) {
 	o.lines.digest = digest
 }
 
-// noteReporter takes the region of a report from a peer.
-func (o *round) noteReporter(from ident.ID, region uint32) {
+// noteReporter takes a peer's report, and whether the peer has its neighbours' floors.
+func (o *round) noteReporter(from ident.ID, more report, isSpanned bool) {
 	if o.reporters == nil {
 		o.reporters = map[ident.ID]reporter{}
 	}
+	add := func(regions []uint32) []uint32 {
+		if at, found := slices.BinarySearch(regions, more.block.First().Region); !found && len(regions) < maxBlocks {
+			return slices.Insert(regions, at, more.block.First().Region)
+		}
+		return regions
+	}
 	p, known := o.reporters[from]
-	if at, found := slices.BinarySearch(p.regions, region); !found && len(p.regions) < maxBlocks && (known || len(o.reporters) < maxBlocks) {
-		p.regions = slices.Insert(p.regions, at, region)
+	if p.regions, p.isSpanned = add(p.regions), isSpanned; more.expected > 0 && (more.isHome || more.version == 0) {
+		p.centres = add(p.centres)
+	}
+	if known || len(o.reporters) < maxBlocks {
 		o.reporters[from] = p
 	}
 }
+
+// The flags of a line.
+const (
+	lineRevised = 1 << iota
+	// lineShort marks a plain one that has only its id and a check, since the peer has the floor.
+	lineShort
+	linePlain
+	// lineLast marks one that has the next region's id, since that one's line does not follow.
+	lineLast
+)
 
 // linesFor encodes those that a peer needs with a total, or with a revision. It returns nil if there are none.
 func (r *Roster) linesFor(o *round, to ident.ID, revises, sameChildren bool) []byte {
@@ -122,44 +153,64 @@ func (r *Roster) linesFor(o *round, to ident.ID, revises, sameChildren bool) []b
 		return nil
 	}
 	p, known := o.reporters[to]
-	regions := append([]uint32{to.Region}, p.regions...)
+	all := p
 	if sameChildren {
-		for _, more := range o.reports {
-			regions = append(regions, more.block.First().Region)
+		all.regions, all.centres = nil, nil
+		for _, child := range o.reporters {
+			all.regions, all.centres = append(all.regions, child.regions...), append(all.centres, child.centres...)
 		}
+		slices.Sort(all.regions)
 	}
-	hasFirst := revises && p.told == len(regions)
-	if p.told = len(regions); known {
+	hasFirst := revises && known && p.told == len(all.regions)
+	if p.told = len(all.regions); known {
 		o.reporters[to] = p
 	}
+	return o.lines.encode(all, to.Region, hasFirst)
+}
+
+func (ls *lines) encode(p reporter, home uint32, onlyRevised bool) []byte {
 	var chosen []int
-	for _, region := range regions {
-		for _, side := range []int{-1, 1} {
-			at, ok := o.lines.find(region)
-			for i := 0; ok && i <= reach; i++ {
-				if o.lines.list[at].isRevised || !hasFirst {
-					chosen = append(chosen, at)
-				}
-				at, ok = o.lines.next(at, side)
-			}
+	choose := func(at int) {
+		if ls.list[at].isRevised || !onlyRevised {
+			chosen = append(chosen, at)
 		}
+	}
+	for _, region := range append([]uint32{home}, p.regions...) {
+		if at, found := ls.find(region); found {
+			choose(at)
+		}
+	}
+	for _, region := range append([]uint32{home}, p.centres...) {
+		ls.walk(region, -1, choose)
+		ls.walk(region, 1, choose)
 	}
 	if chosen == nil {
 		return nil
 	}
 	slices.Sort(chosen)
 	chosen = slices.Compact(chosen)
-	b, last := wire.AppendInt(wire.AppendInt(binary.BigEndian.AppendUint32(nil, o.lines.digest), o.lines.regions), len(chosen)), 0
-	for _, at := range chosen {
-		l := &o.lines.list[at]
-		b, last = l.appendBrief(l.row.Append(wire.AppendInt(b, 2*(l.place-last)+oneIf(l.isRevised))), 0, 0), l.place
+	b, near := wire.AppendInt(binary.BigEndian.AppendUint32(nil, ls.digest), len(chosen)), ls.around(home)
+	for i, at := range chosen {
+		l := &ls.list[at]
+		_, hasFloor := slices.BinarySearch(p.regions, l.id)
+		isShort, isLast := l.isPlain && (hasFloor || p.isSpanned && near.has(home, l.id)), i+1 == len(chosen) || ls.list[chosen[i+1]].id != l.next
+		if b = append(b, byte(lineRevised*oneIf(l.isRevised)|lineShort*oneIf(isShort)|linePlain*oneIf(l.isPlain)|lineLast*oneIf(isLast))); isShort {
+			b = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint32(b, l.id), l.check())
+		} else {
+			b = l.appendBrief(l.row.Append(b), 0, 0)
+		}
+		if isLast {
+			b = binary.BigEndian.AppendUint32(b, l.next)
+		}
 	}
 	return b
 }
 
+func (f *floor) check() uint16 { return uint16(xxhash.Sum64(f.appendBrief(nil, 0, 0))) }
+
 // receiveLines takes some before their total, or after it if another peer has brought that.
 func (r *Roster) receiveLines(o *round, in *wire.Reader) {
-	if o.coming = readLines(in); o.total != nil && o.coming.digest == o.lines.digest {
+	if o.coming = o.readLines(in); o.total != nil && o.coming.digest == o.lines.digest {
 		r.Raise(o.total)
 	}
 }
@@ -190,27 +241,39 @@ func (r *Roster) handleLines(from link.Peer, body []byte) error {
 	in := wire.NewReader(body)
 	if o := r.round(in.Varint()); in.Len() > 0 {
 		r.receiveLines(o, in)
-	} else if lines := r.linesFor(o, from.ID, false, false); lines != nil {
+	} else if lines := o.lines.encode(reporter{}, from.ID.Region, false); lines != nil {
 		r.reply(from, link.KindLines, append(binary.AppendVarint(nil, o.epoch), lines...))
 	}
 	return in.Err()
 }
 
-func readLines(in *wire.Reader) (ls lines) {
-	ls.digest, ls.regions = in.Uint32(), in.Int(ident.MaxRegions)
-	place := 0
-	for i := range in.Int(min(ls.regions, in.Len())) {
-		step := in.Int(2 * ls.regions)
-		place += step / 2
-		l := line{place: place, row: total.ReadRegion(in), isRevised: step%2 == 1}
-		if l.floor, _, _ = readBrief(in, l.row.Name); i > 0 && l.id <= ls.list[i-1].id {
+// readLines leaves out a short line whose floor differs from the round's.
+func (o *round) readLines(in *wire.Reader) lines {
+	ls, isOpen := lines{digest: in.Uint32()}, false
+	for i := range in.Int(min(ident.MaxRegions, in.Len())) {
+		flags := in.Byte()
+		l := line{isRevised: flags&lineRevised != 0, isPlain: flags&linePlain != 0}
+		if flags&lineShort == 0 {
+			l.row = total.ReadRegion(in)
+			l.floor, _, _ = readBrief(in, l.row.Name)
+		} else {
+			l.id = in.Uint32()
+			if f := o.floors[l.id]; in.Uint16() == f.check() {
+				l.Count, l.order, l.row = f.Count, f.order, wholeRow(f.Count)
+			}
+		}
+		if i > 0 && l.id <= ls.list[i-1].id {
 			in.Fail("lines out of order")
+		}
+		if isOpen {
+			ls.list[i-1].next = l.id
+		}
+		if isOpen = flags&lineLast == 0; !isOpen {
+			l.next = in.Uint32()
 		}
 		ls.list = append(ls.list, l)
 	}
-	if in.Err() != nil {
-		return lines{}
-	}
+	ls.list = slices.DeleteFunc(ls.list, func(l line) bool { return l.Name == "" || in.Err() != nil })
 	return ls
 }
 

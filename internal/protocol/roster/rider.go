@@ -26,6 +26,7 @@ const (
 	// In a wide fleet, reports are followed by their regions' floors, and totals by lines.
 	hasFloors
 	hasLines
+	isSpanned
 	// maxRiding bounds the bytes of entries, which must not hold a total up. Digests then show that there are more.
 	maxRiding = 3000
 )
@@ -65,7 +66,7 @@ func (r *Roster) AppendOffer(b []byte, to ident.ID, epoch int64, rolls roll.Book
 		return sameChildren && o.block.Depth() > ident.RegionDepth && r.copyOf(o.block) == nil || !told.add(o)
 	})
 	entries, isWide := r.dueFor(to), r.round(epoch).floors != nil
-	b = wire.AppendInt(b, hasFloorsDigest|hasReports|hasEntries*oneIf(entries != nil)|hasFloors*oneIf(isWide))
+	b = wire.AppendInt(b, hasFloorsDigest|hasReports|hasEntries*oneIf(entries != nil)|hasFloors*oneIf(isWide)|isSpanned*oneIf(r.spanned == epoch-1 && r.span.regions == 2*reach))
 	b = wire.AppendInt(binary.BigEndian.AppendUint32(b, r.digest), len(reports))
 	var item []byte
 	for _, o := range reports {
@@ -152,7 +153,7 @@ func (r *Roster) TakeRider(from link.Peer, epoch int64, in *wire.Reader) {
 			if more, ok := readReport(wire.NewReader(in.Bytes(in.Len())), epoch); ok {
 				o.reports = withReport(o.reports, more, false)
 				if r.host.Contacts.IsWide() || r.settled == 0 {
-					o.noteReporter(from.ID, more.block.First().Region)
+					o.noteReporter(from.ID, more, flags&isSpanned != 0)
 				}
 			}
 		}

@@ -77,9 +77,10 @@ type Roster struct {
 	own    own
 	// In a wide fleet, ring is the neighbouring regions, and sideHubs those of the last total if that was no majority's.
 	ring, sideHubs []uint32
-	// isPlaced is set once the node has the floors of its part of the ring, and span is the part that is known to lack no region.
+	// isPlaced is set once the node has the floors of its part of the ring, and span is the part that lacked no region in the epoch spanned.
 	isPlaced bool
 	span     span
+	spanned  int64
 
 	floorSync floorSync
 	exchanges exchanges

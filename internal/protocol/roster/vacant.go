@@ -83,7 +83,7 @@ func (r *Roster) neighbours(epoch int64, side int) (silent, last ident.Ranges) {
 			return silent, others
 		}
 	}
-	if r.IsWide() && (r.span.epoch < epoch-2 || r.span.below == 0 || r.span.above == 0) {
+	if r.IsWide() && (r.spanned < epoch-2 || r.span.below == 0 || r.span.above == 0) {
 		last = ident.ID{Region: r.self.Region + uint32(side)}.Prefix(ident.RegionDepth).Range() // Any region may be next.
 		return silent.Union(last), last
 	}
@@ -130,7 +130,7 @@ func (b *block) mayHaveRun(e *entry, epoch int64) bool {
 }
 
 func (r *Roster) regionMayHaveRun(f *floor, epoch int64) bool {
-	if isEnd := r.self.Region-f.id == r.span.below || f.id-r.self.Region == r.span.above; r.IsWide() && (isEnd || !r.spans(f.id)) {
+	if isEnd := r.self.Region-f.id == r.span.below || f.id-r.self.Region == r.span.above; r.IsWide() && (isEnd || !r.span.has(r.self.Region, f.id)) {
 		return true
 	}
 	if h := r.copyOf(ident.ID{Region: f.id}.Prefix(ident.RegionDepth)); r.isSmall && h != nil && !h.behind && r.hasAllNames(h) {

@@ -182,43 +182,38 @@ func (r *Roster) leastOfFleet(v *view, earlier []total.Region) []total.Region {
 	return []total.Region{{Name: total.Rest, Expected: rest.Expected - rest.Clones + more}}
 }
 
-// follows reports whether the node keeps the floor of a line's region, and does not just pass the line on.
-func (r *Roster) follows(o *round, l line) bool {
-	if at, found := o.lines.find(r.self.Region); found {
-		apart := (l.place - o.lines.list[at].place + o.lines.regions) % o.lines.regions
-		if min(apart, o.lines.regions-apart) <= reach {
-			return true
-		}
-	}
-	return r.of(l.id).Name != "" || slices.ContainsFunc(r.blocks, func(h *held) bool { return h.region() == l.id })
+// follows reports whether the node keeps a region's floor already, or a copy that needs it.
+func (r *Roster) follows(region uint32) bool {
+	return r.of(region).Name != "" || slices.ContainsFunc(r.blocks, func(h *held) bool { return h.region() == region })
 }
 
-// span is a part of the ring, by how far it reaches below and above the node's region, in which an epoch's census lacked no region.
+// span is a part of the ring, by how far it reaches below and above a region, and how many others it has.
 type span struct {
-	epoch        int64
 	below, above uint32
+	regions      int
+}
+
+func (s span) has(centre, region uint32) bool {
+	return centre-region <= s.below || region-centre <= s.above
+}
+
+// around returns the span of the lines within reach of a region's.
+func (ls *lines) around(region uint32) (s span) {
+	ls.walk(region, -1, func(at int) { s.below, s.regions = region-ls.list[at].id, s.regions+1 })
+	ls.walk(region, 1, func(at int) { s.above, s.regions = ls.list[at].id-region, s.regions+1 })
+	return s
 }
 
 // place takes a total's lines. If its census had every region, those that lie between them are gone.
 func (r *Roster) place(o *round, hasAll bool) {
-	own, found := o.lines.find(r.self.Region)
-	if r.isPlaced = r.isPlaced || found; !found || !hasAll || o.epoch < r.span.epoch && r.span.epoch <= r.closed {
+	_, found := o.lines.find(r.self.Region)
+	if r.isPlaced = r.isPlaced || found; !found || !hasAll || o.epoch < r.spanned && r.spanned <= r.closed {
 		return
 	}
-	ends := [2]int{own, own}
-	for i := range 2 * reach {
-		if next, ok := o.lines.next(ends[i%2], 2*(i%2)-1); ok {
-			ends[i%2] = next
-		}
-	}
-	r.span = span{o.epoch, r.self.Region - o.lines.list[ends[0]].id, o.lines.list[ends[1]].id - r.self.Region}
+	r.span, r.spanned = o.lines.around(r.self.Region), o.epoch
 	for i, f := range r.list {
-		if _, found := o.lines.find(f.id); !found && f.Expected > 0 && r.spans(f.id) {
+		if _, found := o.lines.find(f.id); !found && f.Expected > 0 && r.span.has(r.self.Region, f.id) {
 			r.list[i] = floor{Count: total.Count{Name: f.Name, Falls: f.Falls}, id: f.id, changed: r.closeOf(o.epoch)}
 		}
 	}
-}
-
-func (r *Roster) spans(region uint32) bool {
-	return r.self.Region-region <= r.span.below || region-r.self.Region <= r.span.above
 }
