@@ -47,7 +47,8 @@ func (r *Roster) Vacant(epoch int64, earlier ident.Ranges) (ids ident.Ranges, wa
 			farEnd = beyond(f.ids(), -side)
 		}
 		for i, edge := range earlier {
-			if edge.Node -= uint64(1 - i%2); edge.Compare(r.self) == side && r.hasLapsed(edge) {
+			isRegions := edge.Node == 0
+			if edge.Node -= uint64(1 - i%2); !isRegions && edge.Compare(r.self) == side && r.hasLapsed(edge) {
 				ids = ids.Intersect(beyond(edge.Range(), -side))
 			}
 		}
