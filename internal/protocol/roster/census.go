@@ -365,7 +365,10 @@ func (r *Roster) IsMajority(t *total.Total) bool {
 // Raise takes each version of a total. A majority's census becomes the floors. Any other total only raises them to the nodes that it shows.
 func (r *Roster) Raise(t *total.Total) {
 	o, closed := r.round(t.Epoch), r.closeOf(t.Epoch)
-	if !o.hasTotal {
+	if t.HasRest() && !r.IsWide() && o.floors == nil {
+		o.floors = map[uint32]floor{} // A revision will need those that are about to go.
+	}
+	if !o.hasTotal || !r.IsWide() {
 		r.noteOwnFloors(o)
 	}
 	o.total = t

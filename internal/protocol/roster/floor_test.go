@@ -76,11 +76,11 @@ func TestRegionsHaveACeiling(t *testing.T) {
 		g.put(floor{Count: total.Count{Name: name, Expected: 1}, id: ident.RegionOf(name)})
 	}
 	g.followFloors()
-	if census := g.Census(rigEpoch, []total.Region{{Name: "new", Counted: 1}}, nil); len(g.list) != ident.MaxRegions || len(census) > ident.MaxRegions+1 || census[0].Name != total.Rest {
+	if census := g.Census(rigEpoch, []total.Region{{Name: "new", Counted: 1}}, nil); len(g.list) > 2*reach+1 || len(census) > 2*reach+3 || g.Fleet() != 499+ident.MaxRegions {
 		t.Errorf("there are %d floors, and %d counts", len(g.list), len(census))
 	}
-	if g.Refusal("1") != "" || !strings.Contains(g.Refusal("new"), "16384 regions") {
-		t.Errorf("a full roster says %q and %q", g.Refusal("1"), g.Refusal("new"))
+	if g.Refusal("fra") != "" || !strings.Contains(g.Refusal("new"), "16384 regions") {
+		t.Errorf("a full roster says %q and %q", g.Refusal("fra"), g.Refusal("new"))
 	}
 }
 

@@ -55,7 +55,7 @@ func (r *Roster) AppendOffer(b []byte, to ident.ID, epoch int64, rolls roll.Book
 	r.noteOwnFloors(r.round(epoch))
 	for _, f := range r.list {
 		// An empty report takes a floor to the maker. So a region stays in the census while any of its neighbours is in reach.
-		if f.isAhead || to.Region != r.self.Region && r.settled > 0 && f.dated >= r.fleet.dated && slices.Contains(r.ring, f.id) {
+		if f.isAhead || to.Region != r.self.Region && (f.dated >= r.fleet.dated || r.fleet.Lacking > 0) && slices.Contains(r.ring, f.id) {
 			reports = withReport(reports, report{block: ident.ID{Region: f.id}.Prefix(ident.RegionDepth)}, false)
 		}
 	}

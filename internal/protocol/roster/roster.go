@@ -385,6 +385,12 @@ func (r *Roster) undate() {
 // followFloors is called when floors have been put, and at each close.
 func (r *Roster) followFloors() {
 	before := r.sizes
+	if len(r.list) > total.AllListed && !r.IsWide() {
+		if r.derive(); len(r.sizes) > total.AllListed {
+			r.regions, r.isPlaced = len(r.sizes), true
+			r.widen()
+		}
+	}
 	if r.ring = nil; r.IsWide() {
 		r.dropDistant()
 	}

@@ -1,0 +1,106 @@
+package faults
+
+import (
+	"encoding/binary"
+	"slices"
+	"testing"
+	"time"
+
+	"peerstat/internal/base/ident"
+	"peerstat/internal/base/wire"
+	"peerstat/internal/protocol/node"
+	"peerstat/internal/protocol/roster"
+	"peerstat/internal/testtool"
+	"peerstat/lab/scenario"
+	"peerstat/lab/sim"
+)
+
+// loneSites returns a lossy fleet that has a site for each node.
+func loneSites(t *testing.T, sites int) *scenario.Scenario {
+	testtool.Long(t)
+	t.Parallel()
+	s := plan(t, scenario.Options{Day: scenario.Lossy, Nodes: sites, Sites: sites, Layout: scenario.Equal})
+	s.Seeds = span(0, 3)
+	return s
+}
+
+func TestAFleetGrowsToManySitesAndShrinksAgain(t *testing.T) {
+	s, first := loneSites(t, 80), without(span(0, 40), 39)
+	for _, m := range span(40, 80) {
+		s.Nodes[m].Spare = true
+	}
+	f := start(t, s)
+	f.until(f.midway(3))
+	f.Kill(39)
+	f.until(f.Open(5) + time.Second)
+	f.startAll(span(40, 80), scenario.EmptyDisk)
+	for epoch := int64(6); epoch <= 8; epoch++ {
+		if a := f.want(epoch, without(span(0, 80), 39), 79, 80); !a.Total.IsAbridged() {
+			t.Errorf("epoch %d lists every site", epoch)
+		}
+	}
+	f.stop(span(40, 80)...)
+	if a := f.want(f.At(f.Now())+roster.StopEpochs+2, first, 39, 40); a.Total.HasRest() || a.Departed != 40 {
+		t.Errorf("%d have departed, and the rows are %+v", a.Departed, a.Total.Regions())
+	}
+	f.check()
+}
+
+func TestManySitesAreUpgradedOneAfterAnother(t *testing.T) {
+	s := loneSites(t, 70)
+	for _, m := range span(10, 70) {
+		s.Nodes[m].Spare = true
+	}
+	f := startWith(t, s, sim.Options{Unfed: true, Configure: func(_ int, cfg *node.Config) {
+		// Saved state of format 1, with no contacts.
+		cfg.Saved = wire.AppendInt(append(binary.AppendVarint([]byte{1}, 10*s.Base()), 0, 0, 0, 0, 0), len(s.Regions))
+		for _, region := range s.Regions {
+			cfg.Saved = append(wire.AppendBytes(cfg.Saved, region), 1, 0)
+		}
+	}})
+	for m := 10; m < 69; m++ {
+		f.until(f.Now() + 700*ms)
+		f.Start(m, scenario.SameDisk)
+	}
+	last := f.At(f.Now()) + 3
+	f.wantRegion(f.want(last, span(0, 69), 69, 70), s.Nodes[69].Region, 0, 1)
+	for epoch := int64(1); epoch < last; epoch++ {
+		if a := f.Answer(0, epoch); a.Expected != 70 {
+			t.Errorf("epoch %d expects %d", epoch, a.Expected)
+		}
+	}
+}
+
+// No neighbour is left of the sites in the middle of the stretch, so no census can name them.
+func TestAStretchOfSitesKeepsItsPlacesBesideNewcomers(t *testing.T) {
+	s, byID := loneSites(t, 90), span(3, 86)
+	for _, m := range span(86, 90) {
+		s.Nodes[m].Spare = true
+	}
+	slices.SortFunc(byID, func(a, b int) int {
+		return int(ident.RegionOf(s.RegionName(a))) - int(ident.RegionOf(s.RegionName(b)))
+	})
+	f, stretch := start(t, s), byID[:30]
+	f.until(f.midway(4))
+	rest, heal := without(f.all, stretch...), f.Cut(scenario.Nodes(stretch...))
+	if a := f.want(5, rest, 56, 86); a.Total.Census()[0].Lacking == 0 {
+		t.Fatal("every site is named")
+	}
+	f.startAll(span(86, 90), scenario.EmptyDisk)
+	f.want(f.At(f.Now())+2, rest, 60, 90)
+	f.Leave(rest[len(rest)-1])
+	f.want(f.At(f.Now())+2, rest[:40], 59, 89)
+	heal()
+	f.wantWhole(f.At(f.Now())+1, without(span(0, 90), rest[len(rest)-1]))
+}
+
+func TestForgettingOneOfManySites(t *testing.T) {
+	f := start(t, loneSites(t, 80))
+	f.until(f.midway(4))
+	crash(f, span(78, 80))
+	f.want(6, span(0, 78), 78, 80)
+	testtool.Must(t, f.forget(5, f.s.Nodes[79].Region, 0))
+	testtool.Must(t, f.forgetNodes(5, 78))
+	f.wantWhole(f.At(f.Now())+2, span(0, 78))
+	f.wantWhole(f.At(f.Now())+2*roster.StopEpochs, span(0, 78))
+}
