@@ -193,3 +193,15 @@ func TestACountByNamesEndsTheDoubtAboutAddedNodes(t *testing.T) {
 		t.Errorf("the total expects %d, and the floors %d", made.Expected, g.Fleet())
 	}
 }
+
+func TestAsManyOtherNamesDoNotCoverAFloor(t *testing.T) {
+	whole, fresh := newPair()
+	keys := keysOf(501)
+	whole.see(rigEpoch-1, keys[1:])
+	fresh.list[0].named = fresh.closeOf(rigEpoch - 5)
+	fresh.Raise(whole.count(rigEpoch-1, wholeFra))
+	fresh.see(rigEpoch-1, keys[:500])
+	if made := fresh.count(rigEpoch, wholeFra); made.Expected != 501 {
+		t.Errorf("its census is %+v", made.Census())
+	}
+}
