@@ -126,10 +126,25 @@ Wrong guesses, all shown by `TestADeployOnCollapsedHostsGivesNoWrongStatus` or t
 - **A disk's names are as good as the floor's.** That of a node which had been replaced stood in for its replacement.
 - **A floor is a floor, added nodes and all.** A side that had doubled its count then found no majority in the first total that had the names again.
 - **A new copy that has the census's count is right.** A lone newcomer's agreed with its keepers' count of the node before it, and then outranked them. It needs the sum too.
+- **Once the floor has a later date, any names from before it will do.** Eleven restarted nodes passed for a floor of eleven that had another in it. A copy whose sum differs lacks at least one.
 - **Repeating the sum every 30 epochs keeps it in step.** A restarted node's floors had the same digest, so it kept its stale one. The digest now covers it.
 
 ## With thousands of regions
 
-Nothing about blocks grows with the fleet. A node holds its own, and keepers are drawn in proportion to regions' sizes, so each node keeps about as many as any other. No key leaves its block except for a keeper.
-Floors and the census do have a line for each region, as the total's rows do. The rule in `Roster.count` takes only a floor and a sum of reports, and reports add up across blocks.
-So when rows become groups of regions, the same rule can run on a group's sum, and a region's floor can stay with the group's keepers. That is not built.
+Blocks never grew with the fleet, but floors and contacts did: 5,000 nodes in 250 regions held 418 KB each.
+
+| Option | Outcome |
+| --- | --- |
+| A floor for each of 64 groups of regions | Every total still has 64 counts, and a group's sum hides a lost region behind another's newcomers, as the ledger did. Not built. |
+| All floors on the few nodes that may make totals | Any node may, inside a cut. A new root would also have to fetch them within the epoch. Not built. |
+| **One floor for the fleet, and regions' floors in the reports** | Built. The maker needs no memory, and `Roster.count` runs as before. |
+
+The fleet's floor less the reported ones is what no report accounts for. By subtraction alone, every floor that had missed a change would leave an error there for good. So the fleet's floor also has the sum of its regions' ids, and a census with that sum has no remainder.
+While there is one, a stale floor can only make it too high. In the epoch in which it first arises, a region with a stale floor is taken to be unchanged, since most are.
+
+Wrong guesses, on the real day with 1,200 nodes in 400 sites and in the tests of many sites:
+
+- **Lines can follow the reports back down.** Mates swap no children's reports, so 174 of 240 nodes never got theirs, and windows stayed owed. Mates now get their children's, and a node that still lacks its own asks a neighbour. That costs 2 bytes a node and epoch.
+- **Three keepers keep a region in the census.** One of 400 dropped out in an ordinary cut. All six neighbours now report its floor.
+- **A node can turn wide with its first such total.** After an upgrade, a maker that had done so dropped its floors while others did not yet send theirs: 121 expected, for 70.
+- **A line can have its number on the ring.** A region that came late then changed all the others. It now names the next region, and one that is as reported takes 7 bytes in place of about 22. Totals fell from 4.6 to 4.1 KB a node, with other changes to the tree.
