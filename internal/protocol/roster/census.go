@@ -141,8 +141,10 @@ type report struct {
 func (r *Roster) reportOf(h *held, epoch int64) report {
 	t, f := r.tallyOf(h, epoch), r.of(h.region())
 	if h.known < f.Expected && h.version < epoch-1 {
-		// The copy has been put together since the floor was.
-		h.known = max(h.known, h.tally(h.epochOf(f.named), clock.Never).expected)
+		// The copy has been put together since the floor was, and some of those nodes may have gone.
+		if then := h.tally(h.epochOf(f.named), clock.Never).expected; then > t.expected {
+			h.known = max(h.known, then)
+		}
 	}
 	o := report{h.prefix, t, h.known, h.falls, min(h.version, epoch-1), h == r.home && !h.behind && h.version > 0 && r.hasAllNames(h)}
 	if h.version == 0 {
