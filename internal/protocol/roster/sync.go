@@ -34,6 +34,8 @@ const (
 	// In a wide fleet, wantsPlace asks for a reply in any case, and isPlacing says that the floors are those around the peer's region.
 	wantsPlace
 	isPlacing
+	// hasHubs says that the hubs and the number of regions follow the floors.
+	hasHubs
 )
 
 // floorSync brings floors to the nodes that no total has.
@@ -86,6 +88,7 @@ func (r *Roster) offerFloors(to link.Peer, flags int) {
 
 // floorsMessage has the regions that were emptied long ago only if they are named.
 func (r *Roster) floorsMessage(flags int, named []floor) []byte {
+	flags |= hasHubs * oneIf(r.IsWide())
 	lately := r.host.Now.Wall - remembers(r.host.Epochs)
 	list := slices.DeleteFunc(r.all(), func(f floor) bool { return f.Expected == 0 && f.changed < lately && f.Name != total.Rest })
 	b := wire.AppendInt(nil, flags|isSeeded*oneIf(r.seeded)|isCopied*oneIf(r.Copied()))
@@ -135,7 +138,10 @@ func (r *Roster) stepPlace() time.Duration {
 func (r *Roster) handleFloors(from link.Peer, body []byte) error {
 	in := wire.NewReader(body)
 	flags, digest, list := in.Uvarint(), in.Uint32(), readFloors(in)
-	hubs, regions := readHubs(in), orZero(in, ident.MaxRegions)
+	hubs, regions := []uint32(nil), 0
+	if flags&hasHubs != 0 {
+		hubs, regions = readHubs(in), in.Int(ident.MaxRegions)
+	}
 	if in.Err() != nil {
 		return in.Err()
 	}
