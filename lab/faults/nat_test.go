@@ -140,7 +140,7 @@ func TestLossMakesNoNodeAGuestAndShowsNoSmallMTU(t *testing.T) {
 
 func TestSeriesCrossAPathThatLosesLargeDatagrams(t *testing.T) {
 	type path struct{ mtu, stripeBytes int }
-	each(t, map[string]path{"a tunnel, in the headline": {1100, 0}, "the least MTU, in stripes": {576, smallStripes}}, func(t *testing.T, p path) {
+	each(t, map[string]path{"a tunnel, in the headline": {800, 0}, "the least MTU, in stripes": {576, smallStripes}}, func(t *testing.T, p path) {
 		l := startStriped(t, p.stripeBytes, lossy, 10, 6, 4)
 		named := func() bool {
 			return slices.ContainsFunc(l.all, func(m int) bool { return l.shows(m, node.ProblemMTU) })
