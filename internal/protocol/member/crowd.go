@@ -13,6 +13,7 @@ import (
 const (
 	// A crowd is over crowdSize nodes that join through one peer, or over crowdRate of them a second.
 	crowdSize, crowdRate = 192, 20
+	joinGap              = time.Second / crowdRate
 	// referrals is how many peers each gets.
 	referrals = 4
 	// maxClusters bounds a seed's memory of a crowd to about 10 MB.
@@ -32,11 +33,10 @@ type joiners struct {
 
 // add notes a node that joins. It returns the peers to refer that to, if it is one of a crowd.
 func (c *joiners) add(joiner Contact) (peers []Contact) {
-	const each = time.Second / crowdRate
 	if c.last == nil {
 		c.last = map[uint64]Contact{}
 	}
-	c.servedAt = min(max(c.servedAt, joiner.Seen)+each, joiner.Seen+2*crowdSize*each)
+	c.servedAt = min(max(c.servedAt, joiner.Seen)+joinGap, joiner.Seen+2*crowdSize*joinGap)
 	id := uint64(joiner.ID.Region)<<32 | joiner.ID.Node>>32
 	for _, depth := range crowdDepths {
 		cluster := ident.Mix(id>>(64-depth), uint64(depth), 0)
@@ -49,11 +49,13 @@ func (c *joiners) add(joiner Contact) (peers []Contact) {
 			c.last[cluster] = joiner
 		}
 	}
-	if c.servedAt <= joiner.Seen+crowdSize*each {
+	if !c.isCrowd(joiner.Seen) {
 		return nil
 	}
 	return peers
 }
+
+func (c *joiners) isCrowd(now time.Duration) bool { return c.servedAt > now+crowdSize*joinGap }
 
 // tidy forgets a crowd that has gone.
 func (c *joiners) tidy(now time.Duration) {

@@ -23,6 +23,8 @@ const (
 	// Link's retries would cost five times as much for a node that is only remembered by others.
 	greetTries = 5
 	greetDelay = time.Second
+	// greetingLasts is the minute between saves, and as long again for a restart.
+	greetingLasts = 2 * time.Minute
 	// A burst of greetings doubles while most of the last was answered, and falls back otherwise:
 	// replies that are late for a congested network must not bring more greetings.
 	leastBurst, firstBurst, mostBurst = 2, 8, 64
@@ -90,18 +92,27 @@ func (t *Table) hearOf(c Contact) {
 }
 
 // Holders returns the nodes that have said that they hold this one, for AppendContacts.
-func (t *Table) Holders() []Contact {
-	holders := make([]Contact, len(t.holders))
-	for i, p := range t.holders {
-		holders[i] = Contact{Peer: p, Seen: t.now.Mono}
+// The node itself comes last, if all its contacts know that it holds them.
+func (g *Gossip) Holders() (holders []Contact) {
+	for _, p := range g.holders {
+		holders = append(holders, Contact{Peer: p, Seen: g.now.Mono})
+	}
+	if !g.ungreeted && g.link.Self().Reachable() {
+		holders = append(holders, Contact{Peer: g.link.Self(), Seen: g.now.Mono})
 	}
 	return holders
 }
 
-// RestoreHolders takes what Holders returned to an earlier process. Its holders do not know that it has restarted.
-func (t *Table) RestoreHolders(holders []Contact) {
+// RestoreHolders takes what Holders returned to an earlier process, some time ago. Its holders do not know that it has restarted.
+// Nor need its contacts abroad, if it is soon back at the same address and has neighbours to tell it of a predecessor.
+func (t *Table) RestoreHolders(holders []Contact, self link.Peer, age time.Duration) {
 	for _, c := range holders {
 		t.heldBy(c.Peer)
+	}
+	if len(holders) > 0 && holders[len(holders)-1].Peer == self && age < greetingLasts && Live(t.home) >= Neighbours {
+		for i := range t.far {
+			t.far[i].greeted = true
+		}
 	}
 }
 

@@ -61,7 +61,7 @@ func (t *Table) Representative() (chosen link.Peer, ok bool) {
 			consider(t.far[start:end])
 		}
 	}
-	return chosen, ok
+	return chosen, ok && !t.IsJoining()
 }
 
 // Several returns up to n live contacts at random, each at another address, from home and abroad in turn.

@@ -61,6 +61,8 @@ type Table struct {
 	far  []Contact // by region
 	// holders have said that this node is their contact or seed. Links adds them, the seeds, and the peers lately heard or heard of.
 	holders, knownSeeds, lately, heardOf latest
+	// joinedBy is when the reply to a first swap is overdue, unless it has come.
+	joinedBy time.Duration
 	// seekSeeds is set until the joiner has acted on SeekSeeds.
 	seekSeeds bool
 	// Size returns how many nodes a region and the fleet are believed to have.
@@ -90,7 +92,7 @@ type Table struct {
 
 // NewTable returns an empty table.
 func NewTable(self ident.ID, now *clock.Time, rand *rand.Rand) *Table {
-	return &Table{self: self, now: now, rand: rand, turnedOver: now.Mono, Size: func(uint32) (int, int) { return 0, 0 }}
+	return &Table{self: self, now: now, rand: rand, turnedOver: now.Mono, joinedBy: now.Mono, Size: func(uint32) (int, int) { return 0, 0 }}
 }
 
 // Home returns the contacts in the node's region, nearest first.
