@@ -69,6 +69,9 @@ func TestManySitesAreUpgradedOneAfterAnother(t *testing.T) {
 			t.Errorf("epoch %d expects %d", epoch, a.Expected)
 		}
 	}
+	testtool.Must(t, f.forget(5, f.s.Nodes[69].Region, 0))
+	f.wantWhole(f.At(f.Now()), span(0, 69))
+	f.wantWhole(f.At(f.Now())+2*roster.StopEpochs, span(0, 69))
 }
 
 // No neighbour is left of the sites in the middle of the stretch, so no census can name them.

@@ -216,9 +216,12 @@ func (r *Roster) Census(epoch int64, heard []total.Region, rolls roll.Book) []to
 	var census []total.Count
 	fleet := accounts{fleet: r.round(epoch).fleet}
 	count := func(f floor) {
-		row := total.RowIn(heard, f.Name)
+		row, before := total.RowIn(heard, f.Name), f
+		if r.IsWide() && f.order.closed >= max(f.changed, r.closeOf(epoch-StopEpochs)) && f.order.closed < r.closeOf(epoch) {
+			f = f.forgotten(r.closeOf(epoch))
+		}
 		c := r.count(epoch, f, row.Present(), sums[f.id])
-		if fleet.add(f, c, row); c.Expected+c.Departed > 0 || f.Expected > 0 || f.changed > r.closeOf(epoch-StopEpochs) {
+		if fleet.add(before, c, row); c.Expected+c.Departed > 0 || f.Expected > 0 || f.changed > r.closeOf(epoch-StopEpochs) {
 			census = append(census, c)
 		}
 	}

@@ -86,6 +86,13 @@ func (f *floor) take(c total.Count, closed, epochLength time.Duration) {
 	f.Count, f.dated, f.named = c, closed, closed-time.Duration(min(c.Lacking, int(closed/epochLength)))*epochLength
 }
 
+// forgotten returns the floor as its order leaves it from a close on.
+func (f floor) forgotten(closed time.Duration) floor {
+	f.Count = total.Count{Name: f.Name, Expected: f.order.keep, Falls: min(f.Falls+1, total.MaxFalls), Departed: f.Departed * oneIf(f.order.keep > 0)}
+	f.changed, f.named, f.stopping, f.leaving = closed, f.order.closed, 0, 0
+	return f
+}
+
 func (f floor) join(other floor) floor {
 	newer := slices.MaxFunc([]order{f.order, other.order}, order.compare)
 	switch compareCounts(f.Count, other.Count) {

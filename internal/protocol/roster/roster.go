@@ -466,14 +466,15 @@ func (r *Roster) obey(h *held) {
 // Forget makes the whole fleet expect only keep nodes in a region, which is no fewer than a total shows running there.
 // The nodes that the total lacks are forgotten, the longest silent first.
 func (r *Roster) Forget(t *total.Total, region string, keep int) {
-	f, row := r.named(region), total.RowIn(t.Regions(), region)
-	if keep == 0 {
-		f.Departed = 0
+	f := r.named(region)
+	f.order = order{r.closeOf(t.Epoch), keep, total.RowIn(t.Regions(), region).Present() == 0}
+	if r.IsWide() {
+		// The next maker must see the count fall, or it would take the places for a region's that no report has.
+		f.Count, f.dated, f.changed, f.isAhead = total.CountIn(t.AsMade().Census(), region), f.order.closed, f.order.closed, true
+		r.list = slices.DeleteFunc(r.list, func(o floor) bool { return o.Name == region })
+	} else {
+		f = f.forgotten(r.closeOf(r.closed))
 	}
-	f.Count = total.Count{Name: region, Expected: keep, Falls: min(f.Falls+1, total.MaxFalls), Departed: f.Departed}
-	f.changed, f.named, f.stopping, f.leaving = r.closeOf(r.closed), r.closeOf(t.Epoch), 0, 0
-	f.order = order{r.closeOf(t.Epoch), keep, row.Present() == 0}
-	f.isAhead = r.IsWide()
 	r.put(f)
 	if r.followFloors(); !r.IsWide() {
 		r.spread()
