@@ -12,15 +12,21 @@ import (
 // Decode reads what Append wrote, and ignores any bytes after its last field. The result does not
 // alias b, and errors wrap wire.ErrMalformed. It limits the number of metrics and series
 // only by MaxSize.
-func Decode(b []byte) (*Summary, error) {
+func Decode(b []byte) (*Summary, error) { return decodeWith(b, nil) }
+
+// decodeWith takes the labels from a dictionary, unless the summary has its own.
+func decodeWith(b []byte, pairs *pairReader) (*Summary, error) {
 	r := wire.NewReader(b)
 	if len(b) > MaxSize {
 		r.Fail("summary is too long")
 	}
 	head, flags := readHead(r)
 	s := &Summary{Head: head, headline: flags&isHeadline != 0}
-	d := decoder{context: context{summary: s}, r: r, pairs: newPairReader()}
-	defer d.pairs.release()
+	if pairs == nil || flags&hasLabels != 0 {
+		pairs = newPairReader()
+		defer pairs.release()
+	}
+	d := decoder{context: context{summary: s}, r: r, pairs: pairs}
 	if flags&hasLabels != 0 {
 		d.pairs.readPairs(r)
 	}

@@ -38,15 +38,17 @@ type numberedPair struct {
 
 var pairWriters = sync.Pool{New: func() any { return &pairWriter{numbers: map[string]int32{}} }}
 
-// newPairWriter returns the dictionary of some metrics, or nil if none is labelled. It must be released.
-func newPairWriter(metrics []Metric) *pairWriter {
-	if !slices.ContainsFunc(metrics, func(m Metric) bool { return m.Series != nil }) {
+// newPairWriter returns the dictionary of some summaries, or nil if no metric is labelled. It must be released.
+func newPairWriter(summaries ...*Summary) *pairWriter {
+	if !slices.ContainsFunc(summaries, (*Summary).HasSeries) {
 		return nil
 	}
 	d := pairWriters.Get().(*pairWriter)
-	for i := range metrics {
-		if m := &metrics[i]; m.Nodes > 0 && m.Series != nil { // as appendMetric writes them
-			d.noteMetric(m)
+	for _, s := range summaries {
+		for i := range s.Metrics {
+			if m := &s.Metrics[i]; m.Nodes > 0 && m.Series != nil { // as appendMetric writes them
+				d.noteMetric(m)
+			}
 		}
 	}
 	slices.SortFunc(d.pairs, func(a, b numberedPair) int { return strings.Compare(a.text, b.text) })
@@ -56,6 +58,8 @@ func newPairWriter(metrics []Metric) *pairWriter {
 	}
 	return d
 }
+
+func (d *pairWriter) hasPairs() bool { return d != nil && len(d.pairs) > 0 }
 
 func (d *pairWriter) release() {
 	if d == nil || len(d.pairs) > maxPooledPairs {

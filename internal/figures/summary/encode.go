@@ -21,9 +21,15 @@ func kindIn(flags byte) Kind { return Kind(flags&3 | flags>>6<<2) }
 
 // Append appends the summary's encoding, at most MaxSize bytes.
 func (s *Summary) Append(b []byte) []byte {
-	e := encoder{context: context{summary: s}, pairs: newPairWriter(s.Metrics)}
-	defer e.pairs.release()
-	flags := isHeadline*oneIf(s.headline) | hasLabels*oneIf(e.pairs != nil && len(e.pairs.pairs) > 0) | hasTails*oneIf(e.needsTails()) |
+	pairs := newPairWriter(s)
+	defer pairs.release()
+	return s.appendWith(b, pairs, hasLabels*oneIf(pairs.hasPairs()))
+}
+
+// appendWith appends the summary that comes next in a dictionary's script, and the dictionary too if flags is hasLabels.
+func (s *Summary) appendWith(b []byte, pairs *pairWriter, flags int) []byte {
+	e := encoder{context: context{summary: s}, pairs: pairs}
+	flags |= isHeadline*oneIf(s.headline) | hasTails*oneIf(e.needsTails()) |
 		hasAbsences*oneIf(s.cuts != nil || len(s.Dropped) > 0 || s.MoreDropped) | hasSenders*oneIf(s.metricsWithSenders() > 0)
 	b = s.appendHead(b, flags)
 	if flags&hasLabels != 0 {

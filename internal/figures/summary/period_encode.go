@@ -128,19 +128,50 @@ func readCounts[T any, P counts[T]](r *wire.Reader, epochs int) []T {
 	return all
 }
 
-func appendSlices(b, last []byte, figures func(slice int) *Summary, appendNodes func(b []byte, slice int, m *Metric) []byte) []byte {
-	mask := 0
-	for i := range Slices {
-		mask |= oneIf(!figures(i).isBlank()) << i
+// Slices repeat each other's labels, so they share a dictionary. Their mask then has the bit sharesLabels.
+const sharesLabels = 1 << Slices
+
+// maxSharedLabels bounds the text of the series that do. Slices are held to their ceilings one by one, and
+// a label may take two bytes more in a larger dictionary.
+const maxSharedLabels = 256 << 10
+
+// sharedDictionary returns that of some slices, or nil if each is to have its own.
+func sharedDictionary(all []*Summary) *pairWriter {
+	if len(all) < 2 {
+		return nil
 	}
-	b = wire.AppendInt(b, mask)
+	var b bulk
+	for _, s := range all {
+		for i := range s.Metrics {
+			b.add(&s.Metrics[i])
+		}
+	}
+	if b.labels+minPair*b.credits > maxSharedLabels {
+		return nil
+	}
+	return newPairWriter(all...)
+}
+
+func appendSlices(b, last []byte, figures func(slice int) *Summary, appendNodes func(b []byte, slice int, m *Metric) []byte) []byte {
+	mask, all := 0, make([]*Summary, 0, Slices)
+	for i := range Slices {
+		if s := figures(i); !s.isBlank() {
+			mask, all = mask|1<<i, append(all, s)
+		}
+	}
+	pairs, encode := sharedDictionary(all), (*Summary).Append
+	defer pairs.release()
+	b = wire.AppendInt(b, mask|sharesLabels*oneIf(pairs.hasPairs()))
+	if pairs.hasPairs() {
+		b, encode = pairs.appendPairs(b), func(s *Summary, b []byte) []byte { return s.appendWith(b, pairs, 0) }
+	}
 	for i := range Slices {
 		if s := figures(i); !s.isBlank() {
 			var nodes []byte
 			for j := range s.Metrics {
 				nodes = appendNodes(nodes, i, &s.Metrics[j])
 			}
-			encoded, shared := s.Append(nil), 0
+			encoded, shared := encode(s, nil), 0
 			for shared < min(len(encoded), len(last), maxShared) && encoded[shared] == last[shared] {
 				shared++
 			}
@@ -151,7 +182,11 @@ func appendSlices(b, last []byte, figures func(slice int) *Summary, appendNodes 
 }
 
 func readSlices(r *wire.Reader, head []byte, names []string, readNodes func(r *wire.Reader, slice int, m *Metric)) (figures [Slices]*Summary, err error) {
-	mask, wanted := r.Int(1<<Slices-1), SlicesOf(names)
+	mask, wanted, pairs := r.Int(2*sharesLabels-1), SlicesOf(names), newPairReader()
+	defer pairs.release()
+	if mask&sharesLabels != 0 {
+		pairs.readPairs(r)
+	}
 	for i := range Slices {
 		if mask&(1<<i) == 0 {
 			continue
@@ -161,7 +196,7 @@ func readSlices(r *wire.Reader, head []byte, names []string, readNodes func(r *w
 		if r.Err() != nil || !slices.Contains(wanted, i) {
 			continue
 		}
-		s, err := Decode(slices.Concat(shared, rest))
+		s, err := decodeWith(slices.Concat(shared, rest), pairs)
 		if err != nil {
 			return figures, err
 		}
