@@ -7,6 +7,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"peerstat/internal/base/wire"
+	"peerstat/internal/protocol/engine"
 	"peerstat/internal/protocol/link"
 )
 
@@ -18,7 +19,7 @@ type reference struct {
 }
 
 // sourcesFor returns where a reader is to get each piece, or zero for those that this node sends.
-// Only sources in its own region are named, and none if all that the reader lacks fits into a datagram.
+// A source abroad is named only for a stripe's long piece, and none if all that the reader lacks fits into a datagram.
 func (sv *Service) sourcesFor(m read) []link.Peer {
 	r := sv.store.records[m.key]
 	if m.cause != collecting || r == nil {
@@ -26,7 +27,7 @@ func (sv *Service) sourcesFor(m read) []link.Peer {
 	}
 	sources, lacking, known := slices.Clone(r.sources), 0, placesOf(m.known)
 	for i, source := range sources {
-		if source.ID.Region != sv.Self.ID.Region {
+		if source.ID.Region != sv.Self.ID.Region && (m.lane == engine.Headline || len(r.pieces[i]) <= cutAbove) {
 			sources[i] = link.Peer{}
 		}
 		if _, found := known[xxhash.Sum64(r.pieces[i])]; !found {
@@ -67,16 +68,32 @@ func (c *copying) collectFrom(source link.Peer, references []reference, done fun
 	for i, o := range references {
 		hashes[i] = o.hash
 	}
-	c.service.ask(source, opCollect, appendHashes(c.key.append(nil), hashes), hasty, patience/2, func(r reply) {
+	wait := patience
+	if c.key.lane == engine.Headline {
+		wait /= 2 // its root alone has the shares until they are here
+	}
+	c.service.ask(source, opCollect, appendHashes(c.key.append(nil), hashes), hasty, wait, func(r reply) {
 		in, places := readPacked(r.Reader), placesOf(hashes)
 		for in.Len() > 0 && in.Err() == nil {
 			piece := in.Bytes(link.MaxMessage)
 			if at, found := places[xxhash.Sum64(piece)]; found {
 				c.pieces[references[at].piece] = bytes.Clone(piece)
+				c.collected = append(c.collected, references[at])
 			}
 		}
 		done()
 	})
+}
+
+// sources returns the peer from which each piece was collected, or zero.
+func (c *copying) sources() []link.Peer {
+	sources := make([]link.Peer, len(c.pieces))
+	for _, o := range c.collected {
+		if o.piece < len(sources) {
+			sources[o.piece] = o.source
+		}
+	}
+	return sources
 }
 
 // serveCollect sends those of the engine's parts that are asked for, as far as they fit into a page.

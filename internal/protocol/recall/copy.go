@@ -117,8 +117,8 @@ type copying struct {
 	hashes []uint64
 	pieces [][]byte
 	size   int
-	// elsewhere are the pieces that the peer has only named.
-	elsewhere []reference
+	// elsewhere are the pieces that the peer has only named, and collected those that their sources have sent.
+	elsewhere, collected []reference
 	// reading pages are on their way. The next begins at piece next, and has stride pieces.
 	reading, next, stride int
 	failed                bool

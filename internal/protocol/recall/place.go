@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"peerstat/internal/base/ident"
+	"peerstat/internal/protocol/engine"
 	"peerstat/internal/protocol/link"
 )
 
@@ -245,6 +246,11 @@ func (sv *Service) pull(p *pull, sites []site, offer int) {
 		}
 		sv.pulls = slices.DeleteFunc(sv.pulls, func(o *pull) bool { return o == p })
 		taken := pieces != nil && !sv.retiring
+		if taken && p.key.lane != engine.Headline && c.collected != nil {
+			if r := sv.hold(p.key, pieces, sites); r.tier == pending && len(r.pieces) == len(pieces) {
+				r.sources = c.sources() // for the next holder
+			}
+		}
 		for _, o := range p.offers {
 			if taken {
 				sv.take(sv.hold(p.key, pieces, sites), o)

@@ -114,7 +114,7 @@ func byRegion(shares [][]byte) [][]byte {
 // heavyRegions is the bytes of regions that would hold up a stripe's layers.
 const heavyRegions = 256 << 10
 
-// seed offers a record to its holders in turn, and calls taken once one of them has it. Until the deadline a strained root
+// seed offers a record to its holders in turn, and calls taken once one of them has it. For two fifths of an epoch a strained root
 // keeps a stripe's heavy regions, where reads also look: they are far larger than the layers that its readers are waiting for.
 func (sv *Service) seed(r *record, taken func()) {
 	sv.renewSites(r)
@@ -125,7 +125,8 @@ func (sv *Service) seedAt(r *record, sites []site, taken func()) {
 	if len(sites) == 0 || !sv.current(r) {
 		return
 	}
-	if r.tier == pending && r.lane != engine.Headline && r.size() > heavyRegions && sv.Link.Strained() {
+	if wait := sv.Epochs.Close(r.epoch) + sv.Epochs.Length*2/5 - sv.Now.Wall; wait > 0 && r.lane != engine.Headline && r.size() > heavyRegions && sv.Link.Strained() {
+		sv.later(r, wait, func() { sv.seedAt(r, sites, taken) })
 		return
 	}
 	w := sv.walkTo(sites[0], r)

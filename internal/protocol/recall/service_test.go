@@ -257,6 +257,7 @@ func TestAStrainedRootKeepsAStripesHeavyRegions(t *testing.T) {
 		for _, padding := range []int{0, heavyRegions} {
 			g, s := newRig(), newSample(t, sampleEpoch, 1)
 			sv, y := g.service, key{epoch: sampleEpoch, lane: engine.Stripe(0, 1), version: s.version}
+			g.now.Wall = sv.Epochs.Close(sampleEpoch) + 3*time.Second
 			for range 2 {
 				sv.Link.CallBy(g.now.Mono)
 				g.step(late)
@@ -266,6 +267,9 @@ func TestAStrainedRootKeepsAStripesHeavyRegions(t *testing.T) {
 			g.step(0)
 			if sought := sv.calls.lastID > before; sought != (late == 0 || padding == 0) {
 				t.Errorf("with timers %v late and %d more bytes, it looks for holders: %v", late, padding, sought)
+			}
+			if g.step(time.Second); sv.calls.lastID == before {
+				t.Errorf("with timers %v late and %d more bytes, it never looks for holders", late, padding)
 			}
 		}
 	}

@@ -46,20 +46,29 @@ func (v *version) partsIn(p *pile) (parts []*part, whole bool) {
 	return parts, left.Counted() == 0
 }
 
-// sharesOf returns a region's shares of a total that has some of its parts. Those of a headline are left as
+// sharesOf returns a region's shares of a total that has some of its parts. They are left as
 // they came from abroad, so that the children that brought them can send them on.
 func (r *round) sharesOf(p *pile, parts []*part) (shares []*part) {
-	apart := r.lane == engine.Headline && p.region != r.h.Self.ID.Region && len(r.bag.piles) <= maxApartRegions
+	apart := p.region != r.h.Self.ID.Region && len(r.bag.piles) <= maxApartRegions
 	for _, next := range parts {
 		switch {
 		case next.head.Counted == 0:
-		case apart && len(next.summands) > 0 && len(next.summands) <= maxShares:
+		case apart && len(next.summands) > 0 && len(next.summands) <= maxShares && (r.lane == engine.Headline || !next.savesMuch()):
 			shares = append(shares, r.sharesOf(p, next.summands)...)
 		default:
 			shares = append(shares, next)
 		}
 	}
 	return shares
+}
+
+// savesMuch reports whether a sum is shorter than its summands by over a third.
+func (p *part) savesMuch() bool {
+	apart := 0
+	for _, summand := range p.summands {
+		apart += len(summand.encoded)
+	}
+	return 3*len(p.encoded) < 2*apart
 }
 
 // At most maxShares parts stand for their sum, in a fleet of up to maxApartRegions. A breakdown has room for so many.
