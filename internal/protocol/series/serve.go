@@ -11,10 +11,13 @@ import (
 )
 
 const (
-	// A node serves leastServed readers of a layer, and more while it has promised under budget bytes in that
-	// epoch. Retries, which have found nobody else, are served up to retryBudget. Parity and headers come on top.
-	leastServed         = 2
-	budget, retryBudget = 500 << 10, 4 << 20
+	// A node serves leastServed readers of a layer. While it has promised under budget bytes in that epoch it serves usuallyServed,
+	// so that 50 readers are two hops from the root, or as many as layerBudget pays for. Retries, which
+	// have found nobody else, are served up to retryBudget. Parity and headers come on top.
+	leastServed, usuallyServed       = 2, 7
+	layerBudget, budget, retryBudget = 256 << 10, 1200 << 10, 4 << 20
+	// A node that is behind takes on no further reader while it owes maxOwed bytes.
+	maxOwed = 500 << 10
 	// requestCost is what serving a reader costs besides the figures.
 	requestCost = 2 << 10
 	// A piece of up to cutAbove is sent as it is, whatever is wanted of it.
@@ -139,12 +142,13 @@ func (s *Store) swamped(l *layer, q request) bool {
 	for _, c := range s.clients {
 		owed += c.charged
 	}
-	return s.host.Link.Behind() && owed > budget && l.served(q) >= leastServed
+	return s.host.Link.Behind() && owed > maxOwed && l.served(q) >= leastServed
 }
 
 func (l *layer) affords(q request) bool {
-	spent := l.stripe.epoch.spent + l.cost(q.mask)
-	return l.served(q) < leastServed || spent <= budget || q.mode == held && spent <= retryBudget
+	served, cost := l.served(q), l.cost(q.mask)
+	spent, cheap := l.stripe.epoch.spent+cost, (served+1)*cost <= layerBudget
+	return served < leastServed || served < usuallyServed && spent <= budget || cheap && spent <= 2*budget || q.mode == held && spent <= retryBudget
 }
 
 // readerOf picks another node that has asked for all that q does: one of the same region if there
