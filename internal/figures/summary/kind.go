@@ -38,17 +38,20 @@ var kinds = [knownKinds]struct {
 	quantiles bool
 }{
 	Gauge:        {behaviour: gaugeKind{}, name: "gauge", headline: 32, node: 5000, network: 20_000, quantiles: true},
-	Counter:      {behaviour: counterKind{}, name: "counter", headline: 160, node: 5000, network: 20_000, mayBeZero: true},
+	Counter:      {behaviour: counterKind{}, name: "counter", headline: 160, node: 5000, network: 20_000, mayBeZero: true, nodeSeries: nodeCounters, networkSeries: networkCounters},
 	Distribution: {behaviour: distributionKind{}, name: "distribution", headline: 24, node: 200, network: 1000, quantiles: true, nodeSeries: nodeSketches, networkSeries: networkSketches},
 	Histogram:    {behaviour: histogramKind{}, name: "histogram", headline: 24, node: 200, network: 1000, mayBeZero: true, quantiles: true, nodeSeries: nodeHistograms, networkSeries: networkHistograms},
 	Set:          {behaviour: setKind{}, name: "set", headline: 4, node: 200, network: 300, mayBeZero: true},
 
-	LateCounter:   {behaviour: lateKind{counterKind{}}, name: "late counter", headline: 160, node: 5000, network: 20_000, mayBeZero: true},
+	LateCounter:   {behaviour: lateKind{counterKind{}}, name: "late counter", headline: 160, node: 5000, network: 20_000, mayBeZero: true, nodeSeries: nodeCounters, networkSeries: networkCounters},
 	LateHistogram: {behaviour: lateKind{histogramKind{}}, name: "late histogram", headline: 24, node: 200, network: 1000, mayBeZero: true, quantiles: true, nodeSeries: nodeHistograms, networkSeries: networkHistograms},
 }
 
-// Sketches that fold get less room than those that stay exact, since every node and every merge then fills it.
-var nodeSketches, networkSketches = budgets{exact: 4000, folded: 1000}, budgets{exact: 4000, folded: 2000}
+// Series that fold get less room than those that stay exact, since every node and every merge then fills it.
+var (
+	nodeCounters, networkCounters = budgets{exact: 50_000, folded: 5000}, budgets{exact: 50_000, folded: 20_000}
+	nodeSketches, networkSketches = budgets{exact: 4000, folded: 1000}, budgets{exact: 4000, folded: 2000}
+)
 
 // Histograms get less still. A series has every bucket of all that it stands for, where a sketch is pruned.
 var nodeHistograms, networkHistograms = budgets{exact: 1000, folded: 200}, budgets{exact: 4000, folded: 1000}

@@ -1,6 +1,7 @@
 package summary
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 )
@@ -205,12 +206,15 @@ func (r *Readings) flagRefused(steps []step) {
 // since a later write replaces an earlier one.
 const maxGaugeSeries = 1 << 16
 
+// maxFoldGap is the most series that come between two folds, so that a flood's tables stay small.
+const maxFoldGap = 5000
+
 // keepWithinBudget folds whenever a budget's worth of series has been added, so that
 // the work for each is constant.
 func (r *Readings) keepWithinBudget(kind Kind) {
 	u := &r.kinds[kind]
 	switch {
-	case kind != Gauge && u.extra > max(u.foldAbove, 2*kind.nodeSeries().folded, kind.nodeSeries().exact):
+	case kind != Gauge && u.extra > max(cmp.Or(u.foldAbove, kind.nodeSeries().exact), 2*kind.nodeSeries().folded):
 		r.fold(kind)
 	case kind == Gauge:
 		for u.extra > maxGaugeSeries {
@@ -243,7 +247,7 @@ func (r *Readings) fold(kind Kind) {
 		t.fold(1+d.extra, &u.sieves)
 		u.extra += t.extra()
 	}
-	u.foldAbove = u.extra + kind.nodeSeries().exact
+	u.foldAbove = u.extra + min(kind.nodeSeries().exact, maxFoldGap)
 }
 
 // sorted returns the tallies of some kinds, in order of key.

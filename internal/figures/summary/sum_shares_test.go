@@ -17,10 +17,20 @@ func shareOf(s *summary.Summary) summary.Share {
 	return summary.Share{Roll: roll.Of(roll.KeyOf(s.Prefix.First(), s.Counted > 0)), Summary: s}
 }
 
+func addShares(into ident.Prefix, shares []summary.Share) (*summary.Summary, error) {
+	adder := summary.Adder{Epoch: epoch, Into: into}
+	for _, share := range shares {
+		if err := adder.Add(share); err != nil {
+			return nil, err
+		}
+	}
+	return adder.Sum()
+}
+
 // sumOf adds shares, and passes the result through its encoding.
 func sumOf(t *testing.T, into ident.Prefix, shares []summary.Share) (sum summary.Share) {
 	t.Helper()
-	s, err := summary.Sum(epoch, into, shares, summary.Names{})
+	s, err := addShares(into, shares)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -52,7 +62,7 @@ func TestSumTakesExactlyDisjointShares(t *testing.T) {
 			valid, counted = valid && head.Epoch == epoch && into.Holds(head.Prefix), counted+head.Counted
 			shares = append(shares, summary.Share{Roll: roll.Of(keys...), Summary: &summary.Summary{Head: head}})
 		}
-		s, err := summary.Sum(epoch, into, shares, summary.Names{})
+		s, err := addShares(into, shares)
 		if (err == nil) != valid || valid && (s.Counted != counted || s.Counted+s.Idle != len(seen)) {
 			t.Fatalf("%v into %v: error %v", shares, into, err)
 		}
@@ -80,7 +90,7 @@ func TestSumRefusesAShareThatItsRollDoesNotFit(t *testing.T) {
 		if spoil != nil {
 			spoil(&share)
 		}
-		if _, err := summary.Sum(epoch, ident.Fleet, []summary.Share{share}, summary.Names{}); (err == nil) != (spoil == nil) {
+		if _, err := addShares(ident.Fleet, []summary.Share{share}); (err == nil) != (spoil == nil) {
 			t.Errorf("%s: error %v", name, err)
 		}
 	}
@@ -120,5 +130,30 @@ func TestOrderAndGroupingChangeNoCountOrSumAndKeepTheQuantilesBound(t *testing.T
 			checkSum(t, got.Metric(summary.Gauge, "latency_ms"), all)
 			checkQuantiles(t, got.Metric(summary.Gauge, "latency_ms"), all)
 		}
+	}
+}
+
+func TestManySeriesAddUpExactlyInBatches(t *testing.T) {
+	const regions, series = 8, 45_000
+	batches := []*summary.Batch{mainJob(12.5, 1)}
+	for i := range series {
+		batches = append(batches, count(labels(t, "key", fmt.Sprint(i)), "hits", 3))
+	}
+	var shares []summary.Share
+	for region := range regions {
+		var readings summary.Readings
+		if err := readings.Add(batches...); err != nil {
+			t.Fatal(err)
+		}
+		shares = append(shares, shareOf(readings.Freeze(summary.Origin{ID: ident.Of(fmt.Sprint(region), "n"), Name: "n", Epoch: epoch})))
+	}
+	fleet := sumOf(t, ident.Fleet, shares)
+	got := fleet.Metric(summary.Counter, "hits").Series
+	wrong := slices.IndexFunc(got, func(s summary.Series) bool { return s.Sum() != 3*regions || s.Nodes != regions || s.Folded() })
+	if fleet.Counted != regions || len(got) != series || wrong >= 0 {
+		t.Errorf("%d nodes have %d series, and the first that is wrong is number %d", fleet.Counted, len(got), wrong)
+	}
+	if _, err := addShares(ident.Fleet, append(shares, shares[0])); err == nil {
+		t.Error("a share of the first batch was taken again")
 	}
 }

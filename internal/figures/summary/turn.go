@@ -10,9 +10,7 @@ var heavy = make(chan struct{}, 1)
 func takeTurn(parts []*Summary, p plan) (end func()) {
 	series := 0
 	for i := 0; p.window && i < len(parts); i++ {
-		for j := range parts[i].Metrics {
-			series += len(parts[i].Metrics[j].Series)
-		}
+		series += parts[i].series()
 	}
 	if series < heavySeries {
 		return func() {}
