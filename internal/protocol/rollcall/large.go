@@ -21,6 +21,8 @@ const (
 	signEpochs = 3
 	// On narrow links each exchange in a wait adds narrowStretch, and an answer may queue for narrowTrip.
 	narrowStretch, narrowTrip = 250 * time.Millisecond, 2 * time.Second
+	// The usual waits allow for a stripe of usualStripe bytes. The rest is taken to go at stripeRate bytes a second.
+	usualStripe, stripeRate = 160 << 10, 4 << 20
 )
 
 // bulk is what a tree knows of the headline's size.
@@ -113,6 +115,16 @@ func (t *tree) ifNarrow(d time.Duration) time.Duration {
 		return t.alarm.scaled(d)
 	}
 	return 0
+}
+
+// transferTime goes by the last epoch's total. Waits that ran out while long parts were on their way would have them followed
+// by supplements that are nearly as long, and would have carriers make totals of their own.
+func (r *round) transferTime() time.Duration {
+	before := r.before()
+	if before == nil || before.total == nil {
+		return 0
+	}
+	return r.alarm.scaled(min(time.Duration(max(before.total.largest-usualStripe, 0))*time.Second/stripeRate, narrowStretch))
 }
 
 // gathering reports whether the offers of a large headline are still coming in, and there is time to wait for them.
