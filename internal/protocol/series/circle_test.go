@@ -11,7 +11,7 @@ import (
 func TestAPathThatIsACircleSoonLeadsToTheHolders(t *testing.T) {
 	s := newStar(t, 2, 500, "a")
 	root, reader := s.peers[0], s.peers[1]
-	root.find(key{testEpoch, s.layer.Lane, s.layer.Digest}).from = reader.self()
+	root.find(key{testEpoch, s.layer.Lane, s.layer.Digest, 0}).from = reader.self()
 	for _, p := range s.peers {
 		p.host.AskHolders = func(epoch int64, lane engine.Lane) {
 			s.flying = append(s.flying, func() { p.Take(epoch, lane, [][]byte{s.layer.Encoded}) })

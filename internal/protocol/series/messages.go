@@ -11,18 +11,21 @@ import (
 	"peerstat/internal/protocol/link"
 )
 
-// key names a layer.
+// key names a layer, or a chunk of one.
 type key struct {
 	epoch  int64
 	lane   engine.Lane
 	digest uint64
+	chunk  chunk
 }
 
 func (k key) append(b []byte) []byte {
-	return binary.BigEndian.AppendUint64(append(binary.AppendVarint(b, k.epoch), byte(k.lane)), k.digest)
+	return binary.BigEndian.AppendUint64(append(binary.AppendVarint(b, k.epoch), byte(k.lane), byte(k.chunk)), k.digest)
 }
 
-func readKey(r *wire.Reader) key { return key{r.Varint(), engine.Lane(r.Byte()), r.Uint64()} }
+func readKey(r *wire.Reader) key {
+	return key{epoch: r.Varint(), lane: engine.Lane(r.Byte()), chunk: chunk(r.Int(2*maxChunks - 1)), digest: r.Uint64()}
+}
 
 // mask selects metrics by the hash of their names, in 64 buckets.
 type mask uint64
@@ -37,7 +40,13 @@ func (m mask) covers(other mask) bool { return other&^m == 0 }
 // append inverts the mask, so that everything takes one byte.
 func (m mask) append(b []byte) []byte { return binary.AppendUvarint(b, uint64(^m)) }
 
-func readMask(r *wire.Reader) mask { return ^mask(r.Uvarint()) }
+func (k key) readMask(r *wire.Reader) mask {
+	m := ^mask(r.Uvarint())
+	if k.chunk != 0 && m != everything {
+		r.Fail("a chunk has no metrics to select")
+	}
+	return m
+}
 
 // mode says who may answer a request.
 type mode uint8
@@ -76,7 +85,8 @@ func (q request) append(b []byte) []byte {
 }
 
 func readRequest(r *wire.Reader) request {
-	return request{readKey(r), readMask(r), link.ReadPeer(r), r.Uint32(), mode(r.Int(int(through))), r.Byte(), r.Bool()}
+	k := readKey(r)
+	return request{k, k.readMask(r), link.ReadPeer(r), r.Uint32(), mode(r.Int(int(through))), r.Byte(), r.Bool()}
 }
 
 // notice tells a reader that what it asked for is on its way, or that its request has come to nothing.
@@ -108,10 +118,11 @@ func newPiece(k key, m mask, encoded []byte) *piece {
 func readPiece(r *wire.Reader) *piece {
 	message := bytes.Clone(r.Rest())
 	in := wire.NewReader(message)
-	p := &piece{key: readKey(in), mask: readMask(in), message: message}
+	k := readKey(in)
+	p := &piece{key: k, mask: k.readMask(in), message: message}
 	sum := in.Uint64()
 	p.encoded = in.Bytes(link.MaxMessage)
-	if in.Err() != nil || sum != xxhash.Sum64(p.encoded) || p.mask == everything && sum != p.digest {
+	if in.Err() != nil || sum != xxhash.Sum64(p.encoded) || p.mask == everything && p.chunk == 0 && sum != p.digest {
 		r.Fail("a layer does not match its digest")
 	}
 	return p

@@ -94,7 +94,7 @@ func (s *star) outline(fingerprint uint64) engine.Outline {
 	root := s.peers[0].self()
 	return engine.Outline{
 		Epoch: testEpoch, Lane: s.layer.Lane, Counted: 1, Fingerprint: fingerprint,
-		Layers: []uint64{s.layer.Digest}, Size: len(s.layer.Encoded), From: root, Root: root,
+		Layers: []uint64{s.layer.Digest}, Size: len(s.layer.Encoded), Largest: len(s.layer.Encoded), From: root, Root: root,
 	}
 }
 
@@ -155,7 +155,7 @@ func TestAReaderThatAsksAgainIsSentAShortLayerAtOnce(t *testing.T) {
 	root, reader := s.peers[0], s.peers[1]
 	root.Layered(s.layer)
 	root.mute = true
-	root.takeRequest(reader.self(), request{key: key{testEpoch, s.layer.Lane, s.layer.Digest}, mask: everything, reader: reader.self()})
+	root.takeRequest(reader.self(), request{key: key{testEpoch, s.layer.Lane, s.layer.Digest, 0}, mask: everything, reader: reader.self()})
 	s.read(nil, 5*time.Second)
 	if root.mute = false; s.read(s.peers[1:], 10*time.Millisecond) != 1 {
 		t.Error("it did not come in reply")
@@ -167,7 +167,7 @@ func TestOnlyALongLayerIsWorthANotice(t *testing.T) {
 		s := newStar(t, 2, values, "a")
 		root, reader := s.peers[0], s.peers[1]
 		root.Layered(s.layer)
-		root.takeRequest(reader.self(), request{key: key{testEpoch, s.layer.Lane, s.layer.Digest}, mask: everything, reader: reader.self()})
+		root.takeRequest(reader.self(), request{key: key{testEpoch, s.layer.Lane, s.layer.Digest, 0}, mask: everything, reader: reader.self()})
 		s.now.Mono += noticeGap // as on a slow link, nothing has been acknowledged
 		if s.read(nil, 10*time.Millisecond); reader.notices > 0 != worth {
 			t.Errorf("a layer of %d bytes had %d notices", len(s.layer.Encoded), reader.notices)
@@ -194,7 +194,7 @@ func TestALargeRevisionIsNotPromisedToEveryReader(t *testing.T) {
 	}
 	relay.Layers(testEpoch, revised.Lane, nil, Follow)
 	for _, p := range s.peers[2:] {
-		relay.takeRequest(p.self(), request{key: key{testEpoch, revised.Lane, 1}, mask: everything, reader: p.self()})
+		relay.takeRequest(p.self(), request{key: key{testEpoch, revised.Lane, 1, 0}, mask: everything, reader: p.self()})
 	}
 	if len(relay.clients) != 3 {
 		t.Errorf("%d readers were promised a quarter of the budget each", len(relay.clients))
@@ -292,7 +292,7 @@ func TestAMinorityOnlyRaisesThePlan(t *testing.T) {
 
 func FuzzHandle(f *testing.F) {
 	s := newStar(f, 2, 3, "a")
-	k := key{testEpoch, s.layer.Lane, s.layer.Digest}
+	k := key{testEpoch, s.layer.Lane, s.layer.Digest, 0}
 	f.Add(newPiece(k, 5, s.layer.Encoded).message)
 	f.Add(notice{1, true}.append(nil))
 	f.Fuzz(func(t *testing.T, body []byte) {

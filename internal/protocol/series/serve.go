@@ -266,6 +266,9 @@ func (s *Store) serve(l *layer) {
 			l.stripe.epoch.spent += len(p.message) + requestCost - c.charged
 			c.charged, c.short = len(p.message)+requestCost, len(p.message) <= link.MaxBody
 			c.transfer = s.host.Link.Deliver(c.reader, link.KindLayer, p.message, link.Bulk, c.since+fetchFor)
+			if l.whole != nil {
+				c.transfer.KeepOrder()
+			}
 		case !l.cutting:
 			s.cut(l, p, c.mask)
 		}
