@@ -224,7 +224,15 @@ func TestFoldedGroupsStateTrueBounds(t *testing.T) {
 		}
 		writes = append(writes, w)
 	}
-	body, err := json.Marshal(append(writes, writes...))
+	// Smaller counters take all the room but that for 5,000 series.
+	smaller, crowd := map[string]uint64{}, []api.Readings{}
+	for i := range 100 {
+		smaller[fmt.Sprint("small", i)] = 1
+	}
+	for i := range 1 + (manySeries-5000)/len(smaller) {
+		crowd = append(crowd, api.Readings{Labels: map[string]string{"route": fmt.Sprint(i)}, Counters: smaller})
+	}
+	body, err := json.Marshal(slices.Concat(crowd, writes, writes))
 	testtool.Must(t, err)
 	n.feedFor(1, func(int) string { return string(body) })
 	nextEpoch()
