@@ -46,9 +46,10 @@ func BenchmarkColdStarts(b *testing.B) {
 
 // costOf says how many nodes now have an answer that counts all, and what was sent while the epoch was open.
 func (f *fleet) costOf(epoch int64) string {
-	whole, counted, expected := 0, 0, 0
+	whole, counted, expected, contacts, saved := 0, 0, 0, 0, 0
 	for _, m := range f.all {
 		a := f.Answer(m, epoch)
+		contacts, saved = contacts+f.Status(m).Contacts, saved+len(f.save(m))
 		if expected = max(expected, a.Expected); a.Total != nil {
 			whole, counted = whole+a.Total.Counted/len(f.all), max(counted, a.Total.Counted)
 		}
@@ -57,7 +58,8 @@ func (f *fleet) costOf(epoch int64) string {
 	for _, sent := range traffic.Sent {
 		sum += sent
 	}
-	return fmt.Sprintf("epoch %d: whole on %d, counts up to %d of %d\n  mean %d B:%s\n  busiest %d KB:%s", epoch, whole, counted, expected,
+	return fmt.Sprintf("epoch %d: whole on %d, counts up to %d of %d; %d contacts, %d B saved\n  mean %d B:%s\n  busiest %d KB:%s",
+		epoch, whole, counted, expected, contacts/len(f.all), saved/len(f.all),
 		sum/int64(len(f.all)), largest(traffic.Kinds, len(f.all)), slices.Max(traffic.Sent)/1000, largest(traffic.Busiest, 1000))
 }
 
