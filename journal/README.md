@@ -54,6 +54,7 @@ These are about c5aead8 or earlier. The engines that they describe no longer shi
 | --- | --- |
 | [elastic-fleet](elastic-fleet.md) | How do readings survive a stop, and how does `expected` follow a scale-in? |
 | [a-part-is-not-the-whole](a-part-is-not-the-whole.md) | How does a fleet notice that it has shrunk, or that it is only a part? |
+| [cold-starts](cold-starts.md) | How do three seeds welcome a whole fleet? |
 | [the-roster](the-roster.md) | Why does the fleet keep names and derive `expected`, and how is that affordable? |
 | [what-no-design-can-tell](what-no-design-can-tell.md) | Which faults can no design close, and what is the safe default of each? |
 | [upgrading-to-format-3](upgrading-to-format-3.md) | What do the two halves of a fleet say during an upgrade or a rollback? |
