@@ -48,3 +48,4 @@ The count of departed nodes in every row, the second kind of absence for clean s
 - *The rebuilt page of a crashed process and the neighbours' covers are enough.* The first node of a region has no neighbour on one side. It showed in 1 of 300 schedules, with a restart inside one epoch.
 - *The ids above the last region need only one neighbour.* That one was down when the region stopped, and a large fleet keeps no dates of other regions' nodes. The first and last regions are now neighbours. If both of a region's neighbours are away, it can still stay owed.
 - *After a long absence the roster says who was there.* A neighbour that went at the same time has aged out by then, and its tombstone has expired. So a node saves its last cover, and a neighbour of which no entry is left still bounds it.
+- *A region's neighbours cover the time before its start.* In a fleet of over 64, one that started just after the first close left the fleet's first minute owed for ever. A new node now covers its own id for the half minute before its start.

@@ -35,3 +35,13 @@ Pebble alone would use up the agent's memory, and ends the process on a full dis
 
 Recovering from bbolt's panics seemed enough, and 40 damaged files agreed. With 4,000, one flipped bit in a page's length made bbolt list billions of pages as free, and the process ran out of memory, which nothing recovers from.
 Each file's pages are now checked before the first write to it, and all 4,000 pass. A flipped bit that made a branch point back at itself would still loop. None of the 4,000 did.
+
+## A journal in front
+
+An idle agent in a fleet of ten wrote 0.92 GB a day. A commit of bbolt's writes about eight pages with two syncs, however small its rows are. Each sync of the write log also synced its folder.
+Changes are now appended to `recent.log`, at one page and one sync, and move to bbolt at 256 KiB. The folder is synced only for a new file.
+
+| Ten real agents, GB a day each | Before | After both |
+| --- | --: | --: |
+| Idle | 0.92 | 0.20 |
+| Taking writes | 1.18 | 0.31 |

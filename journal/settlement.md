@@ -56,6 +56,8 @@ With groups taking turns and the other changes since, the figures are those of [
 
 The second still leaves 1,033 at ten nodes. It would make one node the only source of the last hour by region, so each crash of it, and each cut, would empty that hour until it was rebuilt.
 
+Snappy on each batch of small rows then took ten nodes from 1,287 to 1,211, and 100 from 1,004 to 978. A node's own row, sent twice with its datagrams' heads, is 600 of those.
+
 ## Keeping out of the live answer's way
 
 **Settlement's replies must teach the link nothing.** At first they were messages like any other. But they go to the same few keepers at quiet moments, so they would make those everyone's freshest contacts, and clear the signs of a queue. They now skip contacts, loss, delay and the search for relays.

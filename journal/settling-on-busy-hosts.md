@@ -65,8 +65,17 @@ The first version left a window's live ends with all their labels. A random test
 | --- | --- |
 | The same plan with 60 agents in 10 regions, on three cores that other work kept full | Every window was exact, and no read got 429. It was not run before the change. |
 | 1,000 agents, on df6fbcf9 | Windows did not heal, and nothing counted twice. The machine was overloaded throughout: answers took 8 s before the deploy, the audit's proxy ran up to 9 s late, and no epoch's median wait was under 3.3 s. By the rule, strained nodes then yield. |
+| 1,000 agents, on 491931f3 and a quiet machine | Windows were exact in all 38,132 checks, and nothing was owed from 60 s after the deploy. |
+| 250 agents, on 8ea6d464 and seven shared cores | Windows were exact, and nothing was owed from 55 s after the deploy. |
 
-So healing is yet to be shown at 1,000 agents. The second run's last five epochs had whole headlines in 3 to 6 s, but their series were still late, so there was nothing to spare.
+Each is one run. The third still had 789 violations, none of them a wrong figure:
+
+| Violations | Cause |
+| --: | --- |
+| 693 | Stops took over 3 s. The CPU was 20 to 35% idle, while up to 970 threads waited to sync the one disk. |
+| 86 | Stripes were short or late, or a window lacked an epoch. Each said so. |
+| 9 | Writes were refused after a stall of 9 s. |
+| 1 | A read got 429. One that is abandoned keeps its memory until the node has finished it. |
 
 ## Wrong guesses
 
@@ -99,4 +108,21 @@ The starved day has epochs of 10 s, and showed no harm. With epochs of 5 s it di
 The last two gain little, and cost slower healing and a closed epoch on one disk. Our first guess was that early row: without it alone, 420 were whole. A bisection then found the refill.
 We kept the steps up to 461, and the following one makes it 458.
 A node whose answers are late no longer sends the early row: behind a shared queue it raised settlement from 1.24 to 1.68 KB a node and epoch. So its closed epochs depend on its disk for longer.
-The remaining 17 epochs are not traced. With epochs of 10 s the same fleets had 557 whole, at 25870f5 and before these changes.
+With epochs of 10 s the same fleets had 557 whole, at 25870f5 and before these changes.
+
+The other 17 were the cost of the rows themselves: with none sent, the loss goes. A node whose answers turn late now sends none for 30 s, which lets a short overload pass. That gives 468.
+Forty seeds cannot tell such variants apart, so these are of 5,600 epochs, over seeds 301 to 700.
+
+| | Whole |
+| --- | --: |
+| 25870f5 | 4,756 |
+| No row is ever sent | 4,757 |
+| **The pause** | 4,705 |
+| With at most four requests open | 4,721 |
+| With queued rows withdrawn at the pause | 4,711 |
+| With two timely answers needed to end it | 4,710 |
+| With those three | 4,744 |
+
+We kept only the pause, which on seeds 1 to 300 won back 71 of 113 epochs. The rest are three more rules for under 1% of the epochs, so starved fleets with short epochs remain 1% behind 25870f5.
+
+A strained node whose answers are timely sends each closed epoch's row, whatever its size. It used to keep any of over a datagram until the minute's end, so a lost disk could take a minute of writes from a node that looked well.

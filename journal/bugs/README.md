@@ -41,6 +41,7 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | [two-claims-of-the-manual](two-claims-of-the-manual.md) | The manual promised too much of folded regions, and of rolling deploys. |
 | [a-stripe-of-no-node](a-stripe-of-no-node.md) | A restarted node gave a final answer without its labelled metrics. |
 | [a-final-window-that-changed](a-final-window-that-changed.md) | A final window changed. |
+| [short-windows-that-passed-for-whole](short-windows-that-passed-for-whole.md) | The audit raised a false alarm, and the search for its cause found three faults. |
 | [names-that-outrank-the-count](names-that-outrank-the-count.md), [names-at-the-top-of-a-large-region](names-at-the-top-of-a-large-region.md) | Leaves and newcomers took silent nodes out of `expected`. |
 | [a-sleeper-that-expected-too-few](a-sleeper-that-expected-too-few.md), [a-newcomer-that-hid-a-crash](a-newcomer-that-hid-a-crash.md) | After churn, `expected` or `/v1/missing` was wrong for an epoch. The first is open in part. |
 | [a-forget-that-cancelled-a-leave](a-forget-that-cancelled-a-leave.md), [a-forget-during-a-restart](a-forget-during-a-restart.md) | `forget` advised a count that undid a leave, or was undone by a restart. |
@@ -192,3 +193,4 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | File | How it showed |
 | --- | --- |
 | [slow-stops-after-an-hour](slow-stops-after-an-hour.md) | Clean stops took 15 s once a fleet was an hour old. |
+| [slow-stops-on-busy-hosts](slow-stops-on-busy-hosts.md) | Stops took up to 22 s, and reads found no keeper. It is open in part. |

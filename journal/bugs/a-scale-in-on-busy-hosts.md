@@ -15,6 +15,7 @@ That was 4 fleets of 150 before, and none after. Last, a stopping root left the 
 **What failed.** Saying goodbye to every contact left 10 of 60, against 5 without: the datagrams cost more than they saved.
 
 **What was left.** In 3 fleets of 150 the answer or its stripe still lacked some nodes, until [their causes were traced](a-scale-in-and-its-lost-goodbyes.md).
+A stripe also still split in 1 fleet of 320. A head asked for others only if it had passed a candidate over, and a contact that says goodbye is no candidate. It now asks then too, and again while nodes are stopping. None of 260 split.
 
 **Tests.** `TestAScaleInOnBusyHostsKeepsTheClosedEpoch` and `TestAScaleInOnBusyHostsDoesNotSplitAStripe`. `TestEveryScaleInOnBusyHostsKeepsTheClosedEpoch` is expected to fail.
 

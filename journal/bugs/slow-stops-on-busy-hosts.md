@@ -1,0 +1,29 @@
+# Slow stops on busy hosts
+
+**Found by** `TestWindowsOutliveADeployAndAScaleInOnBusyHosts` with other values of `-luck`. It is open in part.
+
+**How it showed.** A stop took over 6 s, or no keeper answered a read, in 5 of 16 draws on 491931f3. Once stops waited for their takers' disks, and strained nodes sent each closed epoch, it was 7 of 8. The longest stop took 22 s.
+
+| Cause | Fix |
+| --- | --- |
+| A megabyte of sums could queue for 15 s ahead of a hand-over or a reply. | A stop withdraws them, and replies go before rows. |
+| A starved node sent eight symbols each time that it ran, far under a stop's rate. | It also sends those that are due before it will run again. |
+| Readers' pages went before the successor's, which had no parity. | The successor's go first, with parity. |
+| A shelf was handed over again when its taker began to stop. | The taker sees to that. |
+| A root handed over layers that a holder already had. | It asks the holders. |
+| Each stage of a stop gave itself more time on a busy host. | None does after 4.5 s. |
+| One lost datagram sent a read to a second keeper, and a reply that was nearly there was dropped at 8 s. | A read stays with a keeper that has taken it on, for up to 13 s. |
+
+The steps were not measured singly. Together they take the longest stop to between 7 and 9 s, and about two draws in three pass.
+
+These are the settled reads that real agents answered after stops, on cores shared with busy loops. With the old limit of 8 s they were 97 of 97 and 77 of 82, so the longer one shows no gain here.
+
+| Busy loops | 491931f3 | After |
+| --- | --- | --- |
+| 10 | 77 of 84 | 98 of 99 |
+| 18 | 39 of 70 | 80 of 84 |
+
+**What failed.** A window of 64 symbols, four times the stop's rate, and waiting with stand-ins. Holding back sums during churn was dropped, since it fitted only this test.
+
+**What is left.** A stripe's root may have the last copy of about 450 KB of layers, and a successor whose CPU takes 60 datagrams a second. It cannot both end in 6 s and keep that breakdown.
+More rarely a window lacks one epoch, and says so.
