@@ -38,6 +38,8 @@ func (l *ladder) listAbroad() {
 			inGroup := uint32(math.MaxUint32) >> depth
 			d.cluster = ident.ID{Region: self&^inGroup | draw.RegionPoint()&inGroup}.Prefix(ident.RegionDepth)
 			d.outside, d.orNear = 0, true
+		case l.isStarting():
+			d.cluster, d.orNear = ident.ID{Region: draw.RegionPoint()}.Prefix(ident.RegionDepth), true
 		}
 		better = append(better, d)
 	}
@@ -57,7 +59,7 @@ func (l *ladder) climbAbroad(c *choice, width int) []*peer {
 		l.listAbroad()
 	}
 	parents := c.sift(l, l.want, width)
-	if len(parents) > 1 && l.isWide() && l.regions > mostForDeputy {
+	if len(parents) > 1 && l.isWide() && l.h.Roster.RegionCount() > mostForDeputy {
 		if _, isHub := l.sizeOfHub(parents[0].ID.Region); isHub {
 			return parents[:1]
 		}
@@ -67,6 +69,9 @@ func (l *ladder) climbAbroad(c *choice, width int) []*peer {
 
 // isWide reports whether the fleet has too many regions for a node to know them all.
 func (t *tree) isWide() bool { return t.h.Contacts.IsWide() }
+
+// isStarting reports whether a wide fleet has had no total, and so has no hubs. Its groups then find the best region by hints.
+func (t *tree) isStarting() bool { return len(t.h.Roster.Sizes()) == 0 }
 
 // sizeOfHub returns a region's size, and whether all nodes know that region. In a fleet that is not wide they know each.
 func (t *tree) sizeOfHub(region uint32) (size int, isHub bool) {
@@ -114,8 +119,12 @@ func (Shape) GatewayPoint(draw lot.Tree, regions []roster.Sized, from, to uint32
 // groupDepth returns how many leading id bits the regions of a group share, or 0 if the fleet has no groups.
 // Among thousands of regions, a group has about as many as the root has groups.
 func (t *tree) groupDepth() int {
-	if !t.isWide() {
+	regions := t.h.Roster.RegionCount()
+	switch {
+	case !t.isWide():
 		return 0
+	case regions == 0:
+		return startingDepth
 	}
-	return depthFor(t.regions, max(regionsPerGroup, int(math.Sqrt(float64(t.regions)))))
+	return depthFor(regions, max(regionsPerGroup, int(math.Sqrt(float64(regions)))))
 }
