@@ -26,6 +26,9 @@ func (r *round) packBlocks(t *tie, region uint32, nodes roll.Roll) (packed roll.
 	base := r.base().Of(region)
 	nodes = nodes.Minus(t.offered.Of(region))
 	nodes = nodes[min(len(nodes), 1):] // One stays, and brings the name of its region's roll.
+	if t.isMate() && 2*base.Common(nodes) < len(nodes) {
+		return r.packParts(t, r.bag.pile(region), nodes)
+	}
 	for len(nodes) > 0 {
 		block := ident.ID{Region: region, Node: uint64(nodes[0])}.Prefix(r.blockDepth(region))
 		keys, last := nodes.Within(block), base.Within(block)
@@ -35,6 +38,23 @@ func (r *round) packBlocks(t *tie, region uint32, nodes roll.Roll) (packed roll.
 		}
 	}
 	return packed, blocks
+}
+
+// packParts is packBlocks for a node that itself lacks the last epoch's roll. A mate has the same children, and so most of the same parts.
+// Each roll is addressed to one of its nodes, so a mate that lacks the part passes it to the child that made it.
+func (r *round) packParts(t *tie, p *pile, nodes roll.Roll) (packed roll.Roll, blocks []*blockRoll) {
+	nodes = nodes.Minus(slices.Concat(r.around(t, p.region, nodes, nil)...))
+	left := nodes
+	for _, part := range p.parts {
+		if part.summands != nil {
+			continue
+		}
+		if keys := left.Both(part.roll); len(keys) >= leastPacked {
+			encoded := keys.Append(nil, roll.Bases{Parts: []roll.Named{{Name: part.roll.Name(), Keys: part.roll}}})
+			left, blocks = left.Minus(keys), append(blocks, &blockRoll{ident.ID{Region: p.region, Node: uint64(keys[0])}.Prefix(ident.LeafDepth), encoded})
+		}
+	}
+	return nodes.Minus(left), blocks
 }
 
 // unreadFor returns those of a pile's unread rolls that concern a peer, and that it has not been given.
@@ -49,7 +69,7 @@ func (r *round) learnBlocks(from *tie, blocks []*blockRoll) {
 	var in roll.Book
 	for _, b := range blocks {
 		region := b.block.First().Region
-		nodes, err := roll.Read(wire.NewReader(b.encoded), nil, r.base().Of(region))
+		nodes, err := r.readRoll(wire.NewReader(b.encoded), region)
 		same := func(o *blockRoll) bool { return bytes.Equal(o.encoded, b.encoded) }
 		if p := r.bag.pile(region); err == nil {
 			in.Add(region, nodes)
