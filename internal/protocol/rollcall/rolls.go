@@ -71,15 +71,16 @@ func (b *belief) has(in roll.Book, unread []*blockRoll) {
 	}
 }
 
-// tellAgain has a peer told who is in the total, though it has been. Of large rolls, a peer below doubts only what it has offered.
-func (t *tie) tellAgain() {
+// tellAgain has a peer told who is in the total, though it has been. Of large rolls it doubts only what it has
+// offered, but for a parent's first question about a total. That may have to add to it.
+func (r *round) tellAgain(t *tie) {
 	var kept roll.Book
-	for _, page := range t.belief.knows {
-		if t.down != none && nodesIn(t.belief.knows) > wholeRoll {
+	if nodesIn(t.belief.knows) > wholeRoll && (t.down != none || t.toldAgain == r.total) {
+		for _, page := range t.belief.knows {
 			kept.Set(page.Region, page.Roll.Minus(t.offered.Of(page.Region)))
 		}
 	}
-	t.belief.knows, t.belief.learning = kept, 0
+	t.belief.knows, t.belief.learning, t.toldAgain = kept, 0, r.total
 }
 
 // base returns the nodes that this one knew to be in the last epoch's total.
