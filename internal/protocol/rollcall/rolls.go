@@ -37,9 +37,9 @@ func (r *round) concerns(t *tie, p *pile, gives bool) roll.Roll {
 	switch {
 	case r.link().Strained() && abroad && !asks && !t.familiar:
 		return p.in.Both(offered)
-	case t.isMate() && (t.familiar && t.restartedAt == 0 || asks), t.isParent() && asks && len(p.held) > 0:
+	case t.isMate() && (t.familiar && t.restartedAt == 0 || asks), t.isParent() && asks && len(p.held) > 0 && !r.isLargeDeputy(t):
 		return p.in
-	case t.isParent() && gives:
+	case t.isParent() && (gives || asks):
 		return p.in.Both(offered.Plus(t.belief.holds.Of(p.region)))
 	case t.isParent():
 		return nil
@@ -56,6 +56,12 @@ func (r *round) concerns(t *tie, p *pile, gives bool) roll.Roll {
 		return stretches[0] // It shares the pile's memory.
 	}
 	return slices.Concat(stretches...)
+}
+
+// isLargeDeputy reports whether a parent in a large fleet has a better one beside it. It adds to no total, so it needs no whole rolls.
+func (r *round) isLargeDeputy(t *tie) bool {
+	parents := r.ladder.parents
+	return r.rank.present() > wholeRoll && len(parents) > 0 && t.peer != parents[0] && r.tree.health(parents[0]) != silent
 }
 
 // has notes nodes that the peer knows to be in the total, and unread rolls that it holds.

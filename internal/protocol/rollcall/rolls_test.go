@@ -49,3 +49,12 @@ func TestNodesThatAreAskedForApartAreAddedToNoOthers(t *testing.T) {
 		t.Errorf("the batches are %v and %v, and leave %v", rollOf(asked), rollOf(others), left)
 	}
 }
+
+func TestARequestThatIsMadeAgainLeavesOutTheNodesThatHaveComeSince(t *testing.T) {
+	book := func(keys ...roll.Key) roll.Book { return roll.Book{{Region: 7, Roll: keys}} }
+	peer := &tie{asked: book(4, 8), wanted: book(8)}
+	peer.askAgain(&sentNews{wanted: book(2, 4, 6)})
+	if got := peer.wanted.Of(7); !slices.Equal(got, roll.Of(4, 8)) {
+		t.Errorf("it asks for %v", got)
+	}
+}
