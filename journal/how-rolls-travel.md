@@ -36,6 +36,8 @@ Changes do not cure the busiest node, which sent 3 MB in its worst epoch at 10,0
 
 ## What was chosen
 
+[The mass stall](the-mass-stall.md) has since changed who is told which rolls, and what they are written against.
+
 **Sharding.** A part has nodes of one region. A node is told only its region's roll, or in a larger region the 1,024 keys around its own. Only the nodes that carry other regions' parts hold those regions' rolls.
 A total travels with no roll of its own, but with a 48-bit name for each region's. A maker adds a part only if the roll that it knows has that name.
 

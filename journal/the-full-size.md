@@ -72,6 +72,8 @@ Each revision also holds a hundred nodes or more, so it is nearly as large as a 
 
 ## What is left
 
+[The mass stall](the-mass-stall.md) takes up the first two of these.
+
 **A lost base still costs megabytes at the top.** When two nodes share no roll for the last epoch, as after a cold start or a restart, up to 1.6 MB goes whole. Most of that tells a child the very keys that it has just offered.
 Since d4d8e23 those rolls are written against what the child has offered. The real day has not been run at 200,000 nodes since, but at 100,000 the busiest node still sent 11 MB in the first counted epoch.
 Two things multiplied the cost in the run at 200,000. A poll that asks who is in the total makes the parent forget all that it has told. And a node that has the total but not yet its rolls takes all that it holds to be pending, and offers it again.
