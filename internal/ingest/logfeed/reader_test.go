@@ -2,9 +2,11 @@ package logfeed
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -211,5 +213,33 @@ func TestAnEpochsNumberGivesItsLength(t *testing.T) {
 				t.Fatalf("at %v, got %v for %v", now, got, length)
 			}
 		}
+	}
+}
+
+// BenchmarkLines goes from a log's text to requests' bodies, with 10,000 series by Zipf's law.
+func BenchmarkLines(b *testing.B) {
+	for name, c := range map[string]struct{ format, route, status, time string }{
+		"nginx":  {`192.0.2.17 - - [08/Jan/2027:20:31:10 +0000] "GET /api/r%d?id=77 HTTP/1.1" %d 612 "-" "Mozilla/5.0 (X11; Linux x86_64)" %.3f`, "7", "9", "-1"},
+		"logfmt": {`time=2027-01-08T20:31:10Z level=info msg="request done" path=/api/r%d status=%d bytes=612 rt=%.3f`, "path", "status", "rt"},
+		"json":   {`{"time":"2027-01-08T20:31:10Z","msg":"request done","path":"/api/r%d","status":%d,"bytes":612,"rt":%.3f}`, "path", "status", "rt"},
+	} {
+		b.Run(name, func(b *testing.B) {
+			const lines = 5000
+			var text []byte
+			for zipf, i := rand.NewZipf(rand.New(rand.NewPCG(1, 2)), 1.01, 1, 9999), 0; i < lines; i++ {
+				n := zipf.Uint64()
+				text = fmt.Appendf(text, c.format+"\n", n/5, 200+n%5, float64(i%300)/1000)
+			}
+			r, err := NewReader(Config{LabelFields: map[string]string{"route": c.route, "status": c.status}, Metrics: []Metric{{Distribution: "ms", Field: c.time, Scale: new(1000.0)}}})
+			testtool.Must(b, err)
+			for splitter := (lineSplitter{}); b.Loop(); r.take() {
+				for line, err := range splitter.lines(text) {
+					if err := cmp.Or(err, r.add(line)); err != nil {
+						b.Fatal(err)
+					}
+				}
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N*lines), "ns/line")
+		})
 	}
 }
