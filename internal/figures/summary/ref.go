@@ -3,8 +3,8 @@ package summary
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"sync/atomic"
-	"unique"
 )
 
 // Ref names one series, and has been checked. An input that keeps it pays for the series' name and labels once, and not with each write.
@@ -17,8 +17,6 @@ type Ref struct {
 
 	// cell is where the series was last found in a tally. It is only a hint, so no fold or close has to reset it.
 	cell atomic.Int32
-	// name lets all the series of a metric share its text, which so stays in the processor's cache.
-	name unique.Handle[string]
 	// lastUnder is the last result of under.
 	lastUnder atomic.Pointer[refUnder]
 }
@@ -33,8 +31,20 @@ func NewRef(key Key, labels Labels) (*Ref, error) {
 	if err := cmp.Or(key.check(), labels.checkLength()); err != nil {
 		return nil, err
 	}
-	name := unique.Make(key.Name)
-	return &Ref{Key: Key{key.Kind, name.Value()}, Labels: labels, name: name}, nil
+	return &Ref{Key: Key{key.Kind, key.sharedName()}, Labels: labels}, nil
+}
+
+// recentNames lets the series of a metric share its name, which so stays in the processor's cache.
+var recentNames [256]atomic.Pointer[string]
+
+func (k Key) sharedName() string {
+	recent := &recentNames[uint8(k.hash())]
+	name := recent.Load()
+	if name == nil || *name != k.Name {
+		name = new(strings.Clone(k.Name))
+		recent.Store(name)
+	}
+	return *name
 }
 
 // Size is about how many bytes the Ref takes.

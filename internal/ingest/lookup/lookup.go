@@ -7,6 +7,9 @@ import "hash/maphash"
 // entryBytes is about what the table takes for an entry, beside what its value points to.
 const entryBytes = 96
 
+// smallBytes is the size up to which a table takes every key at once.
+const smallBytes = 256 << 10
+
 // Table is a cache of bounded size, which forgets first what has not been asked for lately. It is not safe for concurrent use.
 //
 // In place of a key it keeps two 64-bit hashes with secret seeds, since comparing the bytes would double the reads from memory.
@@ -14,6 +17,7 @@ type Table[V any] struct {
 	// An entry that is asked for moves to young. When that has half of the room it replaces old.
 	young, old       map[uint64]entry[V]
 	youngBytes, room int
+	offered          filter
 }
 
 type entry[V any] struct {
@@ -43,9 +47,33 @@ func (t *Table[V]) Get(raw []byte) (value V, found bool) {
 	return e.value, true
 }
 
-// Put notes a value, which points to about size bytes. It does not keep raw.
+// Put offers a value, which points to about size bytes. It does not keep raw.
+// A table that is no longer small takes a new key only when it comes again, so series that come once cost it nothing.
 func (t *Table[V]) Put(raw []byte, value V, size int) {
-	t.add(maphash.Bytes(keySeed, raw), entry[V]{maphash.Bytes(checkSeed, raw), value, entryBytes + size})
+	key := maphash.Bytes(keySeed, raw)
+	isSmall := t.old == nil && t.youngBytes < smallBytes
+	if isSmall || t.young[key].bytes > 0 || t.old[key].bytes > 0 || t.offered.note(key) {
+		t.add(key, entry[V]{maphash.Bytes(checkSeed, raw), value, entryBytes + size})
+	}
+}
+
+// filter is a Bloom filter, which starts again empty when it is full. It is then wrong about 1% of new keys.
+type filter struct {
+	words *[16 << 10]uint64
+	keys  int
+}
+
+// note adds a key, and reports whether that seems to have been added before.
+func (f *filter) note(key uint64) bool {
+	if f.words == nil || f.keys == 4*len(f.words) {
+		*f = filter{words: new([len(f.words)]uint64)}
+	}
+	word, bits := &f.words[key>>32%uint64(len(f.words))], uint64(1)<<(key%64)|1<<(key>>6%64)|1<<(key>>12%64)
+	if *word&bits == bits {
+		return true
+	}
+	*word, f.keys = *word|bits, f.keys+1
+	return false
 }
 
 func (t *Table[V]) add(key uint64, e entry[V]) {
