@@ -103,7 +103,16 @@ The general checker allows any `expected` from the nodes lately counted up to al
 It excuses what it can prove to be [a limit](../docs/limits.md#what-no-design-can-tell): an unheard restart, an answer from a side whose processes are all newer than the cut, and a fleet that may have no majority, where it runs `forget`.
 It found three of the faults above in its first 1,000 schedules. `-schedules` sets their number, and `-seed` the first.
 
-`BenchmarkFortyDaysOfChurn` passed with settlement's step taken out to save time: seven nodes had 360 names, and the saved state stayed under 2 KB at each day's end.
+| Run | Too low | Too high |
+| --- | --- | --- |
+| 1,450 schedules from seed 100000, as [lost names](#where-names-are-lost) were being mended | 1 | 1 |
+| 5,000 from seed 200000, at 65578f5f | 2 | 3 |
+| 900 from seed 400000, with all seven mended | 0 | 0 |
+| 19 schedules of 110 nodes in 86 sites, judged by their sum | 0 | 0 |
+
+At the earlier rate of one in a thousand, the clean run is too short to show that none is left.
+
+`BenchmarkFortyDaysOfChurn` failed on day 35 at 65578f5f: a disk of over 30 days passed for an earlier release's, so its node replaced nobody. It passes at 1d41729f, where seven nodes had 360 names.
 
 ## Where names are lost
 
@@ -140,7 +149,7 @@ Blocks never grew with the fleet, but floors and contacts did: 5,000 nodes in 25
 | **One floor for the fleet, and regions' floors in the reports** | Built. The maker needs no memory, and `Roster.count` runs as before. |
 
 The fleet's floor less the reported ones is what no report accounts for. By subtraction alone, every floor that had missed a change would leave an error there for good. So the fleet's floor also has the sum of its regions' ids, and a census with that sum has no remainder.
-While there is one, a stale floor can only make it too high. In the epoch in which it first arises, a region with a stale floor is taken to be unchanged, since most are.
+While there is one, a stale floor can only make it too high. In the epoch in which it first arises, a region with a stale floor is taken to be unchanged, since most are. If it has grown in that very epoch, the remainder is too low by that until the absent regions are back. No run has shown that.
 
 Wrong guesses, on the real day with 1,200 nodes in 400 sites and in the tests of many sites:
 
