@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// rules raise an alert that only a node inside a cut can send.
+// rules raise an alert that only a node inside a cut can send. It waits for an epoch that has a p99, since one in which the machine stalls may have no readings.
 const rules = `
 groups:
   - name: demo
@@ -16,6 +16,7 @@ groups:
         expr: |
           peerstat_answer_region_counted_nodes > 0
           and on () peerstat_answer_counted_nodes + peerstat_answer_restarting_nodes <= peerstat_answer_expected_nodes / 2
+          and on () (peerstat_partial_quantile{metric="latency_ms"} or ALERTS{alertname="CutOff"})
         annotations:
           summary: >-
             {{ $labels.region }} cannot reach the fleet.
