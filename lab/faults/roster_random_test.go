@@ -33,8 +33,6 @@ type named struct {
 	// ended is that of its last process's stop or leave, or zero. isHeard is set if #0's side has surely heard of that.
 	ended         int64
 	left, isHeard bool
-	// lostDisk is the last epoch in which it started on an empty or old disk.
-	lostDisk int64
 }
 
 // truth is a fleet that goes through random faults, and knows by name which nodes must be expected and which may be.
@@ -50,8 +48,6 @@ type truth struct {
 	heal  func()
 	// judged is the last epoch whose answer has been checked. Those up to healed may be the other side's, and up to amnesia one's that knew nothing.
 	judged, healed, amnesia int64
-	// cutIn is the epoch in which the last cut began.
-	cutIn int64
 	// amnesiacs is the size of that side. An answer that counts more is not its own.
 	amnesiacs int
 	log       []string
@@ -107,12 +103,6 @@ func (f *truth) most(region int) int {
 	return f.count(region, func(o *named) bool { return !o.isHeard })
 }
 
-// ever is all the names. A side of a cut may lack them, and must then take each node that has lost its disk for one more.
-func (f *truth) ever(region int) int {
-	inCut := f.heal != nil || f.judged <= f.healed
-	return f.count(region, func(*named) bool { return true }) + f.count(region, func(o *named) bool { return inCut && o.lostDisk >= f.cutIn-1 })
-}
-
 // judge holds each region's count in the last final answer between two bounds.
 func (f *truth) judge(least, most func(region int) int) {
 	a := f.Answer(0, f.judged)
@@ -159,7 +149,7 @@ func (f *truth) pass(epochs float64) {
 		}
 		if f.Now() > f.Deadline(f.judged+1) {
 			f.judged++
-			f.judge(f.least, f.ever)
+			f.judge(f.least, func(region int) int { return f.count(region, func(*named) bool { return true }) })
 		}
 	}
 }
@@ -185,8 +175,6 @@ func (f *truth) begin(machines []int) {
 		if isNew || f.on[m] == nil {
 			f.rename(m, f.s.Nodes[m].Region)
 			disk = scenario.EmptyDisk
-		} else if disk != scenario.SameDisk {
-			f.on[m].lostDisk = f.At(f.Now())
 		}
 		if o := f.on[m]; o.ended > 0 {
 			o.ended, o.isHeard, o.lastSure, o.beforeCut = 0, false, math.MinInt64, math.MinInt64 // A restart counts once it is heard of.
@@ -240,7 +228,7 @@ func (f *truth) toggleCut() {
 		f.cut = append(f.cut, f.some(func(m int) bool { return (spares || f.Running(m)) && !slices.Contains(f.cut, m) })...)
 	}
 	f.note("cut %v", f.cut)
-	f.heal, f.cutIn = f.Cut(scenario.Nodes(f.cut...)), f.At(f.Now())
+	f.heal = f.Cut(scenario.Nodes(f.cut...))
 	f.muffle()
 }
 
