@@ -52,3 +52,8 @@ The machine waited for its processors during the second row, which therefore sho
 
 On the same 3,000 fresh schedules, promise 3 broke 7 times at 70a38ce, and 14 times with c5aead8's engine, whose lab gave no verdict on 9 more (simulated).
 On the starved day's seeds 9760 to 9769, 49d829f had 70, 80 and 72 whole epochs of 80, against 70, 80 and 80.
+
+## With the roster, the log and settlement
+
+The question is whether 20,000 real agents still hold on the dense day, now that each keeps a roster, syncs a log and settles its rows, and whether their windows are exact after a power cut and a healed partition.
+One 32-core machine ran 1,000 labelled agents at 50 to 90% busy, with up to 900 waiting for its one disk at once. It cannot hold 20,000, cut one machine's power, or show blocks of regions on separate hosts. The run takes the day's usual 16 machines, so that it compares with 25870f5's.
