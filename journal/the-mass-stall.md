@@ -54,11 +54,11 @@ At 100,000 nodes, on seed 9423, the total still lacked 12,600 nodes at 5.4 s, wh
 | --- | --- |
 | The root woke at 1.6 s and made a total of itself. That went through its stand-in to the whole fleet, which began to search. | A minority's total waits 1 s after a pause, as after the close. |
 | The stand-in got the next total from its own child, and so offered that child everything. | A bridge that is the maker comes before the one that brought the total. |
-| Stalled peers looked like slow links, so nodes relayed every key to each other, at 600 KB a time. | A fleet of over 10,000 nodes does not relay. |
+| Stalled peers looked like slow links, so nodes relayed every key to each other, at 600 KB a time. | **Open.** No relays in a fleet of over 10,000 nodes was tried, and undone: it weakens promise 3 on chains of slow links. |
 
 Keeping the stand-in's parts from the woken root was worse: the root made three small totals, and the stand-in none.
 
-These runs are of 16,000 nodes in 16 regions, with the root's stall scripted. On seed 1405 its deputy stalls too.
+These runs are of 16,000 nodes in 16 regions, with the root's stall scripted. On seed 1405 its deputy stalls too. **All had relays turned off,** so what ships may do worse.
 
 | Change | Seed 1102: totals, lag, busiest | Seed 1405 |
 | --- | --- | --- |
@@ -75,5 +75,6 @@ On two other seeds the middle row took 1.19 and 1.06 MB to 0.89 and 1.02.
 
 ## What is left
 
+Relays need to tell a peer that was stalled from a slow link.
 A maker that has no last roll must tell key by key the nodes that took another way, and a stand-in offers its keys whole. That was much of the 1 MB at 16,000 nodes, and it grows with the fleet.
 So a stall that takes the root is likely to pass 2 MB at 200,000. Dozens of orphans also climb to the root, which had 200 children at 100,000 nodes.

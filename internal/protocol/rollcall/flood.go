@@ -45,7 +45,7 @@ func (r *round) stepRelay() {
 // mayRelay reports whether the node is on the way from a slow link to a root, and the total still lacks many nodes.
 // A node whose links are all slow starts nothing, since nobody is behind it.
 func (r *round) mayRelay() bool {
-	if !r.lacksMany() || r.h.Roster.Running() > maxRelayedNodes || r.tree.mayBeNarrow() || r.link().Starved() {
+	if !r.lacksMany() || r.tree.mayBeNarrow() || r.link().Starved() {
 		return false
 	}
 	abroad := func(t *tie) bool { return t.ID.Region != r.h.Self.ID.Region }
