@@ -120,8 +120,8 @@ type succession struct {
 	// held are those that no successor has. The unplaced are on their way.
 	held     []*record
 	unplaced []*bequest
-	// stayers are peers that are known not to be stopping.
-	stayers []link.Peer
+	// stayers are peers that are known not to be stopping, and goers those that have said that they are.
+	stayers, goers []link.Peer
 	// overdue are the offers that have had no acknowledgement in time.
 	overdue []*call
 }
@@ -158,7 +158,9 @@ func (b *bequest) next() {
 	if len(b.tried) > 0 || len(peers) == 0 {
 		peers = slices.Concat(b.service.succession.stayers, peers)
 	}
-	at := slices.IndexFunc(peers, func(p link.Peer) bool { return !slices.Contains(b.tried, p) })
+	at := slices.IndexFunc(peers, func(p link.Peer) bool {
+		return !slices.Contains(b.tried, p) && !slices.Contains(b.service.succession.goers, p)
+	})
 	if at < 0 && len(b.willing) > 0 {
 		peers, at, b.willing = b.willing, 0, b.willing[1:]
 	}
@@ -223,9 +225,17 @@ func (b *bequest) giveAnotherChance(peer link.Peer) {
 	}
 }
 
+// Gone names a peer that is stopping too. It would decline an offer, or be silent for seconds if it has exited.
+func (sv *Service) Gone(peer link.Peer) {
+	if s := &sv.succession; !slices.Contains(s.goers, peer) {
+		s.goers = append(s.goers, peer)
+	}
+}
+
 // Stays names a peer that is not stopping. It is offered the records that have found no successor.
 func (sv *Service) Stays(peer link.Peer) {
 	sv.succession.stayers = append(sv.succession.stayers, peer)
+	sv.succession.goers = slices.DeleteFunc(sv.succession.goers, func(p link.Peer) bool { return p == peer })
 	for _, b := range slices.Clone(sv.succession.unplaced) {
 		b.giveAnotherChance(peer)
 		if b.stranded {

@@ -153,6 +153,7 @@ func (m *Machine) mayStillCount(l *leaf) bool { return l.epoch <= m.host.Own.Ope
 // closedBy takes a process's word that it is stopping too.
 func (m *Machine) closedBy(from link.Sender) {
 	if to := m.handOver.byPeer[from.Peer]; to != nil {
+		m.host.Records.Gone(to.Peer)
 		m.host.Rows.Gone(to.Peer)
 		to.closed, to.boot = true, from.Boot
 		to.knock.Cancel()

@@ -76,6 +76,7 @@ type Fleet struct {
 type Records interface {
 	Retire() bool
 	Stays(peer link.Peer)
+	Gone(peer link.Peer)
 	IsCopying(peer ident.ID) bool
 	Unplaced() int
 	HasLastCopy() bool
