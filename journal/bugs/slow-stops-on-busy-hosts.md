@@ -27,3 +27,5 @@ These are the settled reads that real agents answered after stops, on cores shar
 
 **What is left.** A stripe's root may have the last copy of about 450 KB of layers, and a successor whose CPU takes 60 datagrams a second. It cannot both end in 6 s and keep that breakdown.
 More rarely a window lacks one epoch, and says so.
+
+**A stop on calm hosts** could also idle for 1.7 s when most of a small fleet stopped. It offered its records in turn to peers that had said that they were stopping, and one had exited. It now skips them. `TestNewKeepersDoNotPassTheirEmptyShelfOffAsTheHistory` showed that.
