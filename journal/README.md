@@ -72,6 +72,7 @@ These are about c5aead8 or earlier. The engines that they describe no longer shi
 | [series](series.md) | Who gets the figures of many series, and by what route? |
 | [stripes-inside-a-cut](stripes-inside-a-cut.md), [stripes-through-a-deploy](stripes-through-a-deploy.md) | Why were labelled metrics missing inside a cut, and during deploys? |
 | [few-series](few-series.md) | When do labelled metrics travel in the headline? |
+| [ten-times-the-series](ten-times-the-series.md) | Where do labelled metrics' bytes and time go, and how many can stay exact? |
 | [erasure-coded-link](erasure-coded-link.md) | How small can an envelope be, and how does a long message cross a lossy ocean? |
 
 ## Figures
