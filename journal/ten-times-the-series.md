@@ -25,7 +25,7 @@ Simulated figures are single runs with seed 41, and those of 600 and 1,000 nodes
 | | One of 630 KB | 2.7 to 4.2 s | 1.5 s |
 
 The first four together took the labelled day's busiest node from 4.7 to 3.7 MB at 1,000 nodes, and left its mean at 65 KB.
-The starved day has 35 whole epochs of 40 on seeds 77101 to 77105, with 100 series a node and without. With series, so has 25870f5.
+The starved day has 35 whole epochs of 40 on seeds 77101 to 77105, with 100 series a node and without. So has 25870f5.
 
 ## What lost
 
@@ -45,6 +45,8 @@ Distributions stay at 4,000, since 20,000 would not fit a message.
 
 ## What is not met
 
+- The labelled day at 10,000 nodes (557e5331, fresh seed 90417) has both of two epochs whole. Every series takes 4.7 s at p99, for a target of 3, while the headline takes 1.9 s. The mean is 42 KB, and 44 more for settlement.
+  The busiest node sent 19.4 MB in one epoch and 6.2 in the other, for a target of 4. Of the first, 17 MB were replies about past figures, probably regions' shares. That was not traced.
 - With 100,000 series on the real day, 400 nodes now have both of two epochs whole. Readers wait 7.2 s at p99, for a target of 5. The mean is 1.4 MB and 0.7 more for settlement, with one node in ten reading.
   The busiest node was the root of two large stripes, and sent 37 MB, 26 of them layers. Retries that must be served are the suspect. When a root is cut off, all regions send their parts again.
 - With 200 series on the bad day, a node sends 17 KB in 81 datagrams, and 21 KB for settlement. Each epoch it sends its whole minute so far, 3.2 KB, 2.9 times. Sending only the epoch's 1.3 KB would save about 7 KB, but keepers would have to add rows and not only choose between them.
