@@ -140,6 +140,8 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | File | How it showed |
 | --- | --- |
 | [a-first-sample-through-a-restart](a-first-sample-through-a-restart.md) | A new series stayed at 0 for over two minutes. It is open. |
+| [parts-that-waited-for-a-poll](parts-that-waited-for-a-poll.md) | The answer took up to 4.3 s after the best twenty nodes died. |
+| [a-side-behind-a-restarted-carrier](a-side-behind-a-restarted-carrier.md) | Nodes that came back after the last call revised the answer. |
 | [the-backstop](the-backstop.md) | Lines, stars and slow gateways left nodes out. |
 | [relays-along-slow-links](relays-along-slow-links.md), [jitter-is-no-queue](jitter-is-no-queue.md) | A chain of slow links ended short. |
 | [pending-nodes-with-no-way-in](pending-nodes-with-no-way-in.md), [a-queue-that-nothing-disproved](a-queue-that-nothing-disproved.md) | A connected node ended outside the total. |
