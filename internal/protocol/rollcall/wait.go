@@ -3,8 +3,6 @@ package rollcall
 import (
 	"slices"
 	"time"
-
-	"peerstat/internal/protocol/engine"
 )
 
 // expectChildren ties the node to its children and mates of the last epoch.
@@ -24,7 +22,7 @@ func (r *round) expectChildren() {
 		}
 		t.usual, t.awaited = last.offered, t.heard.lag < r.wait(slowTrip/2, 1)
 		if !t.heard.any() && before.lane == r.lane {
-			t.down, t.heard.height, t.heard.due = last.down, last.heard.height, last.heard.due
+			t.down, t.heard.height = last.down, last.heard.height
 		}
 	}
 }
@@ -55,44 +53,14 @@ func (r *round) childrenAreIn() bool {
 
 // waitsFor reports whether a child's offer may still come, and no other child has brought the same nodes.
 func (r *round) waitsFor(t *tie) bool {
-	if !t.awaited || r.passesOn(t.Peer) || t.hasDelivered() || t.heard.any() && t.down == none && t.up != mate {
+	if !t.awaited || r.passesOn(t.Peer) || len(t.offered) > 0 || t.heard.any() && t.down == none && t.up != mate {
 		return false
 	}
+	// The waits of all levels run from the close, so each adds only the time for a few tries.
 	height := t.heard.height
 	if t.isMate() {
 		height = 0
 	}
-	return !r.alarm.reached(r.start()+r.wait(r.dueFrom(t), 3+height)) && !r.bag.holdsMostOf(t.usual)
-}
-
-// hasDelivered reports whether a child has offered what it carries, and not only sent its own part ahead.
-func (t *tie) hasDelivered() bool {
-	return t.hasOffered() && t.heard.flags&flagWaiting == 0
-}
-
-// dueFrom returns how long after the close a living child's offer has come: its own longest wait, its trip, and time for retries.
-// All waits run from the close, so those for dead nodes on several levels do not add up.
-func (r *round) dueFrom(t *tie) time.Duration {
-	least, retry := patience, perLevel
-	if r.hurries() {
-		least, retry = quickPatience, quickPerLevel
-	}
-	return t.heard.lag + max(least, t.heard.due+retry)
-}
-
-// due returns how long after the close the node may wait for the children that it has now, on hosts that keep up.
-func (r *round) due() (due time.Duration) {
-	for _, t := range r.ties {
-		if (t.isChild() || t.isMate()) && t.heard.lag < slowTrip/2 {
-			due = max(due, r.dueFrom(t))
-		}
-	}
-	return min(due, longestWait)
-}
-
-// hurries reports whether the round's time goes on round trips, and not on large messages or late hosts.
-func (r *round) hurries() bool { return r.ladder.hurries() }
-
-func (l *ladder) hurries() bool {
-	return l.lane == engine.Headline && !l.large && l.h.Link.Punctual() && !l.h.Link.Strained()
+	wait := r.wait(patience+time.Duration(height)*perLevel, 3+height)
+	return !r.alarm.reached(r.start()+max(t.heard.lag, 0)+wait) && !r.bag.holdsMostOf(t.usual)
 }
