@@ -29,3 +29,6 @@ These are the settled reads that real agents answered after stops, on cores shar
 More rarely a window lacks one epoch, and says so.
 
 **A stop on calm hosts** could also idle for 1.7 s when most of a small fleet stopped. It offered its records in turn to peers that had said that they were stopping, and one had exited. It now skips them. `TestNewKeepersDoNotPassTheirEmptyShelfOffAsTheHistory` showed that.
+
+One more is open. When a whole fleet stops, a peer may be heard just before it exits, and never get the knock. It passes for one that has yet to join, and is awaited for 3 s, even after another has named it as gone.
+`TestAFleetThatStopsWithinAMomentWaitsForNobody` shows that on caf1571a, as one stop of over 4 s. It does in none of 13 draws on a78b063b. To believe that other peer would mend it, but could end the wait for a successor of the same name.
