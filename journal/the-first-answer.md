@@ -1,6 +1,8 @@
 # The wait for the first answer
 
 *First* is the wait of the slowest 1% for an answer that counts every prompt node. Its target is 1 s at 200,000 nodes, where it was 1.9 s.
+**None of the changes below is in the product.** They are commit caf1571a, which was taken out again because it made overload worse.
+
 Figures are simulated, with `--cost 100us --batch`, unless they say otherwise. Trials used a lighter simulator, with contacts filled in and no settlement.
 
 ## The least wait
@@ -57,5 +59,5 @@ Those seeds were traced while the changes were made, and the second rows also ha
 
 ## What is left
 
-The epoch after a region's new draw is the slowest now: 1.15 s at 10,000 nodes. Its tree is not yet settled, parents wait for children that only passed through, and parts overlap.
+The epoch after a region's new draw is the slowest with these changes: 1.15 s at 10,000 nodes. Its tree is not yet settled, parents wait for children that only passed through, and parts overlap.
 Some region draws in three epochs of five. The changes have not been run at 200,000 nodes.
