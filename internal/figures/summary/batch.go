@@ -74,6 +74,8 @@ type Batch struct {
 
 	// prepared has what was added by a Ref, and what Prepare has made of the maps and lists.
 	prepared []write
+	// counted has hints of where counters are in prepared, by their cells.
+	counted *[1024]int32
 }
 
 // effect is what a write does to its metric.

@@ -2,6 +2,7 @@ package summary
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -72,9 +73,30 @@ func (r *Ref) under(other Labels) (*Ref, error) {
 
 // Count adds to a counter.
 func (b *Batch) Count(r *Ref, n uint64) error {
+	if b.addsToEarlier(r, n) {
+		return nil
+	}
 	w := b.begin(r)
 	w.amount = n
 	return b.end(Counter, w.checkRoom(0))
+}
+
+// addsToEarlier finds most counters that a large batch has already, so that a busy one is logged once. Otherwise it notes that the next write is the counter's.
+func (b *Batch) addsToEarlier(r *Ref, n uint64) bool {
+	const large = 64
+	if len(b.prepared) < large || b.Late {
+		return false
+	}
+	if b.counted == nil {
+		b.counted = new([1024]int32)
+	}
+	at := &b.counted[int(r.cell.Load())%len(b.counted)]
+	if w := &b.prepared[min(int(*at), len(b.prepared)-1)]; w.ref == r && w.Kind == Counter && n <= math.MaxInt64-w.amount {
+		w.amount += n
+		return true
+	}
+	*at = int32(len(b.prepared))
+	return false
 }
 
 // Set gives a gauge its reading.
@@ -113,7 +135,7 @@ func (b *Batch) Grow(n int) { b.prepared = slices.Grow(b.prepared, n) }
 // Reset empties the batch, and keeps the memory of what those methods added.
 func (b *Batch) Reset() {
 	clear(b.prepared)
-	*b = Batch{prepared: b.prepared[:0]}
+	*b = Batch{prepared: b.prepared[:0], counted: b.counted}
 }
 
 func (b *Batch) begin(r *Ref) *write {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"testing"
@@ -79,5 +80,43 @@ func TestABadReadingByRefAddsNothing(t *testing.T) {
 		if err == nil || !b.IsBlank() {
 			t.Errorf("reading %d was taken", i)
 		}
+	}
+}
+
+func TestABusyCounterIsLoggedOnceAndStaysExact(t *testing.T) {
+	r, refs, want := rand.New(rand.NewPCG(8, 0)), make([]*summary.Ref, 6000), map[string]uint64{}
+	for i := range refs {
+		var err error
+		refs[i], err = summary.NewRef(summary.Key{Kind: summary.Counter, Name: fmt.Sprint("m", i%2)}, labels(t, "l", fmt.Sprint(i/2)))
+		testtool.Must(t, err)
+	}
+	var readings summary.Readings
+	var b summary.Batch
+	for range 20 {
+		for range r.IntN(5000) {
+			ref, n := refs[int(math.Pow(6000, r.Float64()))-1], r.Uint64N(100)
+			want[fmt.Sprint(ref.Name, ref.Labels)] += n
+			testtool.Must(t, b.Count(ref, n))
+		}
+		testtool.Must(t, readings.Add(&b))
+		b.Reset()
+	}
+	got := map[string]uint64{}
+	for _, m := range readings.Freeze(summary.Origin{}).Metrics {
+		for _, s := range m.Series {
+			got[fmt.Sprint(m.Name, s.Labels)] = s.Total().Uint64()
+		}
+	}
+	if !maps.Equal(got, want) {
+		t.Error("the sums differ")
+	}
+	for range 2000 {
+		testtool.Must(t, b.Count(refs[0], 1<<53))
+	}
+	if logged, _ := summary.AppendBatches(nil, []*summary.Batch{&b}); len(logged) > 2000 {
+		t.Errorf("2,000 counts take %d bytes of the log", len(logged))
+	}
+	if err := new(summary.Readings).Add(&b); !errors.Is(err, summary.ErrOverflow) {
+		t.Errorf("a sum past 2^63 gives %v", err)
 	}
 }
