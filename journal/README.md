@@ -18,6 +18,7 @@ An entry that speaks of carriers' seats, manifests or enlisting was written for 
 | [stars-and-slow-paths](stars-and-slow-paths.md) | Why did stars, gateways and slow chains lose epochs? |
 | [the-mass-stall](the-mass-stall.md) | Who needs which rolls, and why did a stall of 100,000 nodes end short? |
 | [the-first-answer](the-first-answer.md) | How soon can an answer count every prompt node, and where did the time go? |
+| [thousands-of-sites](thousands-of-sites.md) | How does a fleet have more regions than a node can know, and what still grows with them? |
 | [the-full-size](the-full-size.md) | What grew faster than the fleet on the way to 200,000 nodes? |
 | [format-4](format-4.md) | How can the datagram format grow without splitting a fleet again? |
 | [narrow-links-on-rolls](narrow-links-on-rolls.md) | How does a large headline cross narrow links? |
