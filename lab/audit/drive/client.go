@@ -43,7 +43,11 @@ func (p *process) attend(ctx context.Context) {
 		return p.ask(ctx, record.Event{Kind: kind, Epoch: epoch}, p.headline+query)
 	}
 	p.eachEpoch(ctx, 0.15, 0.3, func(int64) { p.ask(ctx, record.Event{Kind: record.Newest}, p.headline) })
-	p.eachEpoch(ctx, 0.55, 0.15, func(open int64) {
+	// The judge demands every epoch's final answer, so a slow reply must not make the next epoch's read be skipped.
+	unskipped := func(work func(open int64)) func(int64) {
+		return func(open int64) { p.pending.Go(func() { work(open) }) }
+	}
+	p.eachEpoch(ctx, 0.55, 0.15, unskipped(func(open int64) {
 		code := byNumber(record.Numbered, open-2, "")
 		if p.alwaysTraced(open-2) || code == http.StatusServiceUnavailable && p.mayTraceTrouble(open-2) {
 			p.trace(ctx, open-2)
@@ -59,8 +63,8 @@ func (p *process) attend(ctx context.Context) {
 		case turn == 1, refills && open == p.Plan.EpochAt(p.id)+2:
 			p.history(ctx)
 		}
-	})
-	p.eachEpoch(ctx, 0.7, 0.1, func(open int64) { byNumber(record.Numbered, open-3, "") })
+	}))
+	p.eachEpoch(ctx, 0.7, 0.1, unskipped(func(open int64) { byNumber(record.Numbered, open-3, "") }))
 	p.eachEpoch(ctx, 0.8, 0.1, func(open int64) { p.sample(ctx, open) })
 }
 
