@@ -363,3 +363,31 @@ Each run was made once, and no figure was wrong in any.
 - For five epochs after a scale-in by half, agents without labels sent several times their usual bytes: about 30 KB against 5 KB with no loss. The cause was not sought.
 
 With the labelled roll, 14 to 20% of the labelled runs' answers had some figure that could not be tested, since no roll named its nodes. Every final answer that a connected node was owed had its nodes named.
+
+## A thousand labelled agents, before settlement
+
+These are single runs of the plan `one-machine-labelled-1000`, on 32 cores that ran little else. Its deploy restarts all 1,000 agents in 45 s, which saturates the machine. Each cell is violations of checks.
+
+| | `78fb152` | `f6d33d1` | `b581aea` |
+| --- | --: | --: | --: |
+| Answers checked | 198,349 | 198,291 | 210,798 |
+| Promise 3, with 95% connected | **497** of 10,305, in one epoch | 0 of 10,308 | 0 of 10,310 |
+| The same with fewer connected | **1** of 7,866 | 0 of 7,854 | **984** of 7,861, in the deploy |
+| A stop keeps its readings, and ends in 3 s | 0 of 5,292 | **459** of 5,282 | **671** of 5,280 |
+| Stopped nodes' labelled writes | **24** of 425 | **91** of 580 | **221** of 540 |
+| Readers end on whole series | **258** of 3,808 | **38** of 4,040 | **160** of 3,990 |
+| Reads lack nothing | **126** of 3,205 | **7** of 3,309 | **5** of 3,251 |
+| Other checks | **514** | **1** | **7,756** |
+| The network at its latest in the deploy | 0.3 s | 0.55 s | 0.99 s |
+
+So stops take longer than with `78fb152`, and **this deploy [loses readings](../docs/known-issues.md)**. At `b581aea` one epoch's headline also lacked 64 connected nodes, and some that had stopped.
+Runs differ widely, since a few per cent of CPU decide them. Two runs of nearly the same code had 0 and 75 violations for labelled writes. So one run cannot tell whether `b581aea` is worse than `f6d33d1`, but it may be.
+
+| Other violations at `b581aea` | What they were |
+| --- | --- |
+| 7,315 | In one epoch, one node's OTLP histogram was `incomplete` where the audit expects no flag. The cause is not traced. |
+| 424 | In the deploy, some nodes expected up to 8 [too many](../docs/known-issues.md). |
+| 12 | After the hosts had been busy, a window was `converged` though its reader's stream of one epoch had ended on a stripe of 82%. A stripe of that epoch was revised to 95% just before the deadline, so the window may be right. |
+| 5 | Four reads got 429, and one write's connection was reset. |
+
+The agents took 25 MB on average and 74 MB at most. The audit has not run on separate machines, nor with stepped clocks.

@@ -53,7 +53,38 @@ The machine waited for its processors during the second row, which therefore sho
 On the same 3,000 fresh schedules, promise 3 broke 7 times at 70a38ce, and 14 times with c5aead8's engine, whose lab gave no verdict on 9 more (simulated).
 On the starved day's seeds 9760 to 9769, 49d829f had 70, 80 and 72 whole epochs of 80, against 70, 80 and 80.
 
+## On 19 machines
+
+Each column is one run at commit `9ef6f90`, and a range is over its epochs of that kind. No answer was wrong in any run.
+
+| On 19 machines | 11,875 agents | With 200 labelled series each | 25,004 agents |
+| --- | --- | --- | --- |
+| Epochs that hold | 16 of 16 | **15 of 16** | **15 of 16** |
+| Failed writes | 0 | 39 | 640 |
+| The first two epochs: first | 0.68 to 0.69 s | 0.44 to 0.61 s | 0.93 to 0.97 s |
+| Their mean; datagrams; CPU | 3.2 to 3.6 KB; 12 to 15; 4 to 5 ms | 5.4 to 5.9 KB; 18 to 20; 6 ms | 2.9 to 3.1 KB; 11 to 13; 4 ms |
+| With crashes: first | **0.72 to 0.86 s** | 0.63 to **1.08 s** | **0.83 to 1.86 s** |
+| Datagrams | 31 to **46** | **42 to 62** | 28 to 40 |
+| CPU | 9 to 11 ms | 11 to 13 ms | 8 to 9 ms |
+| Mean | 5.3 to 7.7 KB | 9.6 to 11.8 KB | 5.2 to 7.0 KB |
+| Busy hosts: first | 2.1 s | 2.3 s | 5.1 s |
+| Busiest in any epoch, among every fourth agent | 0.2 MB | 3.9 MB | 0.7 MB |
+| Resident memory, mean (target 16 MB) | **21 MB** | **22 MB** | **21 MB** |
+
+The epoch that does not hold is the one after the busy hosts, whose readings are written while they are busy. It lacks the readings of 33 nodes in one run and 536 in the other, a little under the number of failed writes.
+
+Twelve agents also read the labelled counters of each epoch, 9 s after its close. They covered the prompt nodes, but for two epochs. With busy hosts they were `partial` and lacked most nodes, and in the next epoch they lacked as many as the headline.
+
 ## With the roster, the log and settlement
 
 The question is whether 20,000 real agents still hold on the dense day, now that each keeps a roster, syncs a log and settles its rows, and whether their windows are exact after a power cut and a healed partition.
 One 32-core machine ran 1,000 labelled agents at 50 to 90% busy, with up to 900 waiting for its one disk at once. It cannot hold 20,000, cut one machine's power, or show blocks of regions on separate hosts. The run takes the day's usual 16 machines, so that it compares with 25870f5's.
+
+We made one run, at b6dd990, and [Performance](../docs/performance.md#the-dense-day) has its table.
+
+**Windows were exact.** Three minutes of the day equalled the drivers' sums. The fourth was 124,627 short of what they tried, of which 116,855 had been refused, and the rest is within the writes that got no reply.
+After the power cut and the partition, the window had all 156,238 confirmed writes once. 466 of those receipts did not say `saved`. Reading it took 1.1 to 5.8 s.
+
+**The wait got worse, although the busiest node sends a fifth of what it did.** A calm epoch takes 13 to 14 ms of an agent's CPU, against 8. Two machines that we looked at wrote 31 to 40 MB a second to disk, and spent half of their busy time in the kernel.
+The median machine was about a third busy and the busiest 71 to 90%, with timers up to 0.7 s late. We guess that the log's and the rows' syncs, which come just after the close, take the CPU that the total needs then. That is not traced, and the machines were not those of 25870f5's run.
+The simulator charges nothing for a disk, so it could not show this. The next step is to profile a calm close of 1,250 agents on eight cores of one machine.
