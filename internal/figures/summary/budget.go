@@ -16,14 +16,18 @@ type demand struct {
 }
 
 // budgets are how many series of a kind stay exact, and how many the metrics that do not fit among those share.
-type budgets struct{ exact, folded int }
+type budgets struct {
+	exact, folded int
+	// crowded, if set, replaces exact once some metric does not fit.
+	crowded int
+}
 
 func (k Kind) nodeSeries() budgets {
-	return cmp.Or(kinds[k].nodeSeries, budgets{k.NodeLimit(), k.NodeLimit()})
+	return cmp.Or(kinds[k].nodeSeries, budgets{exact: k.NodeLimit(), folded: k.NodeLimit()})
 }
 
 func (k Kind) networkSeries() budgets {
-	return cmp.Or(kinds[k].networkSeries, budgets{k.NetworkLimit(), k.NetworkLimit()})
+	return cmp.Or(kinds[k].networkSeries, budgets{exact: k.NetworkLimit(), folded: k.NetworkLimit()})
 }
 
 // allot returns the demands that have to be cut, each with its new extra.
@@ -43,7 +47,12 @@ func allot(demands []demand, b budgets) (cut []demand) {
 	}
 	slices.SortStableFunc(demands, func(a, b demand) int { return cmp.Or(order(a)-order(b), a.extra-b.extra) })
 	var rest []demand
-	room, budget := b.exact, b.folded
+	room, budget, asked := b.exact, b.folded, 0
+	for _, d := range demands {
+		if asked += d.extra; d.folded || asked > b.exact {
+			room = cmp.Or(b.crowded, b.exact)
+		}
+	}
 	for _, d := range demands {
 		if d.extra <= room && (!d.folded || d.extra <= b.folded) {
 			room -= d.extra
