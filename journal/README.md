@@ -105,6 +105,7 @@ These are about c5aead8 or earlier. The engines that they describe no longer shi
 | [first-values](first-values.md) | When is a total's first value growth? It replaces the rule in running-totals. |
 | [pacing-otlp](pacing-otlp.md) | How does OTLP work at any export interval, and through restarts and repeats? |
 | [late-growth](late-growth.md) | Where does growth go that belongs to other epochs? |
+| [one-series-table](one-series-table.md) | How does an input avoid reading the same labels again, and what is left? |
 | [otlp-and-scrape-speed](otlp-and-scrape-speed.md) | Where does the CPU go in OTLP and in scrapes? |
 | [grpc-and-unix-sockets](grpc-and-unix-sockets.md) | What does gRPC weigh, and how is loss seen on a Unix socket? |
 | [configuration-file](configuration-file.md) | How does a file set the flags, and what may a reload change? |

@@ -25,7 +25,7 @@ What a library would have saved is the framing, which is 30 lines. The rest is p
 The hand-off to a goroutine is 3 to 4 µs, and is the price of a receipt that can give up on a hung disk. Memory-mapping would avoid it, but a page fault on a hung disk cannot be given up on either.
 
 On a real agent a small write's median wait went from 39-45 to 50-55 µs, and its CPU by a quarter. A request of 1,000 writes is within the noise, and StatsD costs 3 to 12% more.
-The entry is encoded before the mutex is taken, so the node only copies bytes. [The manual](../docs/write-log.md#what-it-costs) has the table.
+The entry is encoded before the mutex is taken, so the node only copies bytes. Against 25870f5, a lone small write waited 50 to 55 µs in place of 39 to 45. On 16 connections each took 39 µs of CPU in place of 29 to 32, and large requests and StatsD took up to 12% more.
 
 ## Rows from the live readings, or from the log?
 
