@@ -226,9 +226,19 @@ func (b *bequest) giveAnotherChance(peer link.Peer) {
 }
 
 // Gone names a peer that is stopping too. It would decline an offer, or be silent for seconds if it has exited.
+// So it gets no further offer, and those that it has are not waited for.
 func (sv *Service) Gone(peer link.Peer) {
-	if s := &sv.succession; !slices.Contains(s.goers, peer) {
-		s.goers = append(s.goers, peer)
+	s := &sv.succession
+	if slices.Contains(s.goers, peer) {
+		return
+	}
+	s.goers = append(s.goers, peer)
+	for _, b := range s.unplaced {
+		for _, c := range b.open {
+			if c.to == peer && c.overdue != nil {
+				sv.After(0, c.overdue)
+			}
+		}
 	}
 }
 
