@@ -86,6 +86,8 @@ It had about a dozen wrong answers. Each was one of two mistakes.
 | A tombstone had its node's last stamp in that copy, so a copy with a slightly later one revived it. | It is dated one ageing period back. |
 | Such a stamp also restarted the wait. | Misses that all came after a sighting outlast it. |
 | A node that lived for 2 s was known only to a keeper, and began to age when its block heard of it, 15 epochs later. | It has missed all the rolls in a row that the copy has seen since its stamp. |
+| A site of one left, and a keeper that had not heard of it kept it expected: on busy real agents for five epochs, which stayed owed. | A total in which a whole region leaves tells its keepers. With those cut off from it, the next count was still too high in 1 of 6 fleets, against 4. |
+| A stop went into copies that were about to be dropped, and its keepers had stopped too. | News renews a copy for six epochs. |
 | A label was dated by its process's start, so a dead clone's won for good. | It is dated by when it was last given, and is given again when a clone goes. |
 | `--keep` chose names once. | The order stands for an hour, as a number. |
 | Names stayed with the keepers of blocks that had been split or widened. | Those pass them on later in the epoch. Having the steward do so at once failed: the new keepers may not have the total yet. |
@@ -112,7 +114,7 @@ It found three of the faults above in its first 1,000 schedules. `-schedules` se
 
 At the earlier rate of one in a thousand, the clean run is too short to show that none is left.
 
-`BenchmarkFortyDaysOfChurn` failed on day 35 at 65578f5f: a disk of over 30 days passed for an earlier release's, so its node replaced nobody. It passes at 1d41729f, where seven nodes had 360 names.
+`BenchmarkFortyDaysOfChurn` failed on day 35 at 65578f5f: a disk of over 30 days passed for an earlier release's, so its node replaced nobody. It passes at 1d41729f, where seven nodes had 360 names, and with another seed at 13626a13, without settlement's step.
 
 ## Where names are lost
 

@@ -147,6 +147,18 @@ func (b *block) doubtStops(epoch int64) {
 	b.changes++
 }
 
+// leaveAll takes a total's word that every node which it expects in the block leaves after its epoch.
+func (b *block) leaveAll(epoch int64) {
+	for i, s := range b.standings(epoch) {
+		if e := &b.entries[i]; s.isExpected() {
+			last := b.sighting(e.key, epoch)
+			last.bury(left, b.closeOf(epoch))
+			*e = e.join(last)
+		}
+	}
+	b.changes++
+}
+
 // prolong counts a miss for each node that is known to be silent, in a copy that does not age them.
 // So the count outlasts the disks of the block's own nodes. If the node is back, its later stamp undoes that.
 func (b *block) prolong() {

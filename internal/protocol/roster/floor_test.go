@@ -205,3 +205,18 @@ func TestAsManyOtherNamesDoNotCoverAFloor(t *testing.T) {
 		t.Errorf("its census is %+v", made.Census())
 	}
 }
+
+func TestAKeeperLearnsFromATotalThatAWholeRegionLeaves(t *testing.T) {
+	for leaving, want := range map[int]int{2: 3, 3: 0} {
+		g, _ := newPair()
+		g.see(rigEpoch-1, keysOf(500))
+		h := g.hold(ident.Of("sin", "a").Prefix(ident.RegionDepth))
+		for _, key := range keysOf(3) {
+			h.put(h.sighting(key, rigEpoch-9), 0)
+		}
+		g.Advance(rigEpoch+1, g.count(rigEpoch, wholeFra, total.Region{Name: "sin", Counted: 3, Leaving: leaving}))
+		if got := total.CountIn(g.count(rigEpoch+1, wholeFra).Census(), "sin"); got.Expected != want || got.Departed > 0 {
+			t.Errorf("after %d of three have left, the count is %+v", leaving, got)
+		}
+	}
+}

@@ -166,17 +166,19 @@ func (r *Roster) copyOf(p ident.Prefix) *held {
 	return nil
 }
 
-// hold returns the node's copy of a block, which may be new. It returns nil if there is no room.
+// hold returns the node's copy of a block, which may be new, and keeps it for long enough to pass news on. It returns nil if there is no room.
 func (r *Roster) hold(p ident.Prefix) *held {
 	at, found := r.findBlock(p)
 	if !found && len(r.blocks) >= maxBlocks {
 		return nil
 	}
 	if !found {
-		h := &held{block: block{prefix: p, epochs: r.host.Epochs, changes: 1}, kept: r.closed - keptEpochs + pushEpochs, obeyed: r.of(p.First().Region).order}
+		h := &held{block: block{prefix: p, epochs: r.host.Epochs, changes: 1}, obeyed: r.of(p.First().Region).order}
 		r.blocks = slices.Insert(r.blocks, at, h)
 	}
-	return r.blocks[at]
+	h := r.blocks[at]
+	h.kept = max(h.kept, r.closed-keptEpochs+pushEpochs)
+	return h
 }
 
 // makeDue has an entry carried by the totals up to an epoch, and by later ones until one is a majority's.
@@ -320,6 +322,9 @@ func (r *Roster) settle(v *view) {
 			continue
 		}
 		row := total.RowIn(v.rows, count.Name)
+		if row.Leaving > 0 && row.Leaving == count.Expected && row.Leaving == r.tallyOf(h, epoch).expected {
+			h.leaveAll(epoch) // Nobody stays to tell a keeper that has missed it.
+		}
 		// A copy abroad cannot see who of a present region is in the total, and word of a restart is sent only once.
 		blind := h != r.home && !r.isSmall && h.isWhole() && row.Present() > 0
 		if blind && r.tallyOf(h, epoch).stopped > count.Stopped {
