@@ -138,6 +138,7 @@ Wrong guesses, all shown by `TestADeployOnCollapsedHostsGivesNoWrongStatus` or t
 - **A floor is a floor, added nodes and all.** A side that had doubled its count then found no majority in the first total that had the names again.
 - **A new copy that has the census's count is right.** A lone newcomer's agreed with its keepers' count of the node before it, and then outranked them. It needs the sum too.
 - **Once the floor has a later date, any names from before it will do.** Eleven restarted nodes passed for a floor of eleven that had another in it. A copy whose sum differs lacks at least one.
+- **So an absent region adds nobody.** Newcomers whose first, idle parts missed the total had told the keepers, and were not expected. Keepers' word counts once a majority has found the names lacking.
 - **Repeating the sum every 30 epochs keeps it in step.** A restarted node's floors had the same digest, so it kept its stale one. The digest now covers it.
 
 ## With thousands of regions

@@ -302,6 +302,8 @@ func (r *Roster) count(epoch int64, f floor, present int, names reported) total.
 			if present > 0 {
 				// Names that were added before may be lost too. But some may have proved to be older.
 				added = max(names.added, added-names.known+names.newest*oneIf(f.dated < closed))
+			} else if f.Lacking > 0 {
+				added = max(names.added, added) // Newcomers have told the keepers.
 			}
 			c.Expected = max(c.Expected, places(f.Count)+added)
 			c.Lacking, c.Added = max(int((closed-f.named)/r.host.Epochs.Length), 0), c.Expected-places(f.Count)
