@@ -3,12 +3,13 @@ package dashboard_test
 import (
 	"fmt"
 	"net/url"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/chromedp/chromedp"
 
 	"peerstat/api"
-	"peerstat/client"
 )
 
 // incidents returns once the list has these troubles, the newest first, each with whether it lasts.
@@ -102,16 +103,30 @@ func TestAWindowOverAScaleOutNamesItsWorstEpoch(t *testing.T) {
 	page.picture("scale-out")
 }
 
+// The agent is canned, since a real one that stalls gives the page notices, which move it too.
 func TestSortingTheGroupsKeepsThePlaceAndTheFocus(t *testing.T) {
 	t.Parallel()
-	page := newTab(t)
-	address, _ := startAgent(t, loneAgent(t)...)
-	writes := []api.Readings{tenant("slow", 1, 1, 9000)}
-	for i := range 30 {
-		writes = append(writes, tenant(fmt.Sprintf("t%02d", i), 1, 100-i, float64(10+i)))
+	spread := func(count int, ms float64) api.Spread {
+		return api.Spread{Count: uint64(count), Nodes: 10, Coverage: 1, Quantiles: []api.Quantile{{Q: 0.5, Value: ms, Low: ms, High: ms}, {Q: 0.99, Value: ms, Low: ms, High: ms}}}
 	}
-	feed(t, client.Config{Address: address}, writes...)
-	page.do(chromedp.Navigate("http://" + address + "/#spread=distributions/ms&counter=counters/hits&by=tenant"))
+	answer := func(a *api.Answer, q url.Values) {
+		ms := spread(3000, 20)
+		for i := 0; i < 31 && q.Has("by"); i++ {
+			name, group := fmt.Sprintf("t%02d", i), spread(100-i, float64(10+i))
+			if i == 30 {
+				name, group = "slow", spread(1, 9000)
+			}
+			group.Labels = map[string]string{"tenant": name}
+			ms.Groups = append(ms.Groups, group)
+		}
+		if q.Get("sort") == "p99" {
+			slices.Reverse(ms.Groups)
+		}
+		ms.Groups = ms.Groups[:min(len(ms.Groups), int(number(q, "top", 31)))]
+		a.Distributions = map[string]api.Spread{"ms": ms}
+		time.Sleep(30 * time.Millisecond) // so that frames are drawn while the page waits
+	}
+	page, agent := openCanned(t, "spread=distributions/ms&by=tenant", answer)
 	page.sees("#spread-groups tbody tr:first-child", "slow")
 	page.sees("#spread-chart .u-legend", "slow")
 	page.eval(`(heaviest.scrollIntoView({block: "start"}), scrollBy(0, -200))`)
@@ -124,6 +139,9 @@ func TestSortingTheGroupsKeepsThePlaceAndTheFocus(t *testing.T) {
 	for _, step := range [][2]string{{"heaviest", "t00"}, {"slowest", "slow"}} {
 		page.press("#"+step[0], "")
 		page.sees("#spread-groups tbody tr:first-child", step[1])
+		agent.next(answer)
+		s, _ := agent.now()
+		page.await(`at.max === "%d"`, s.epoch)
 		if got := page.eval(`[document.activeElement.id, moved < 30 || moved]`); got != step[0]+",true" {
 			t.Errorf("after pressing %s, the focus and whether the button stayed in place are %s", step[0], got)
 		}

@@ -35,12 +35,8 @@ export function tableParts(heads, rows, textColumns = 1) {
   return [element("thead", {}, row("th", heads)), element("tbody", {}, ...rows.map((cells) => row("td", cells)))];
 }
 
-let holding = false;
-
 // holdLayout keeps each part of the page from shrinking while it awaits new figures, so that the page stays where its reader is.
 export function holdLayout(hold) {
-  if (Boolean(hold) === holding) return;
-  holding = Boolean(hold);
   const parts = [...document.querySelectorAll("main > *")];
   const heights = parts.map((part) => (hold ? `${part.getBoundingClientRect().height}px` : ""));
   parts.forEach((part, i) => (part.style.minHeight = heights[i]));
