@@ -47,7 +47,30 @@ A minority still searches from its own end, and a node with pending parts sweeps
 | Bad day, seed 22: before | 0.71 s | 0.43 s | 7.6 KB | 54 |
 | After | 0.60 s | 0.35 s | 5.8 KB | 37 |
 
-Those seeds were traced while the changes were made, and the second rows also have the newer rolls.
+Those seeds were traced while the changes were made, and the second rows also have the newer rolls. Each change's own gain on these days was not measured.
+With all of them, a scripted cell whose last parent dies with its parts is counted within 0.67 s, against 1.43 s. In a fleet of 405 that lacks a region, a node's searches fall from 1.7 KB to under 0.5.
+
+## Why it was taken out
+
+`TestOverloadMakesAnswersLateAndPasses` failed in 2 of 6 draws, against none. It puts 200 nodes behind one queue, and allows a mean of 25 KB. The starved day had shown nothing, with 70 of 80 epochs whole as at 25870f5.
+
+These are seeds 501 to 516 of `bench --day loss --nodes 200 --epochs 6 --capacity 6000`, on a slightly earlier build with a switch for each change.
+
+| Changes that are on | Median, KB a node | Runs over 10 KB | Over 25 KB |
+| --- | --: | --: | --: |
+| None | 7.4 | 6 | 2 |
+| All | 14.4 | 11 | 2 |
+| Replacing a parent at once | 7.3 | 6 | 2 |
+| Prompt revisions, and closer offers | 8.3 | 6 | 2 |
+| Parity and repeats | 6.5 | 6 | 2 |
+| A child's own word for its wait | 6.2 | 6 | 2 |
+| That, with the shorter margins | 9.4 | 8 | 1 |
+| A gateway's part ahead, and rolls that may lack one more | 10.7 | 8 | 1 |
+| The last two rows together | 14.1 | 12 | 4 |
+| All but the last four rows | 7.7 | 5 | 1 |
+
+So the harm is in the changes that end a wait sooner. A likely reason, which was not traced, is that a queue of under 300 ms does not count as strain, so a node behind it still takes the short margins.
+The last row keeps the quick replacement and the shared sweep, and is the one to try next. Sixteen runs cannot tell small differences apart. The engine also exceeds the test's ceiling in two of them with no change at all.
 
 ## What failed
 
