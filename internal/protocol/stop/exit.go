@@ -54,8 +54,9 @@ type exit struct {
 	// busy is set if replies queued or timers were late while it was finishing, and finishedAt is when that ended.
 	busy       bool
 	finishedAt time.Duration
-	// rows is how far those had come at the last step.
-	rows settle.Progress
+	// rows is how far those had come at the last step, and rowsPassedAt when the last of them were taken.
+	rows         settle.Progress
+	rowsPassedAt time.Duration
 	// told is nil until the node has said goodbye. The goodbyes are awaited until doneAt.
 	told     map[link.Peer]bool
 	goodbyes []*link.Transfer
@@ -281,7 +282,11 @@ func (m *Machine) stepStop() (next time.Duration, finished bool) {
 	if len(m.unplaced()) == 0 || m.now.Mono >= serves || !m.link.Strained() {
 		m.host.Rows.Pass()
 	}
-	x.rows = m.host.Rows.Progress()
+	rows := m.host.Rows.Progress()
+	if rows == settle.Passed && x.rows != rows {
+		x.rowsPassedAt = m.now.Mono
+	}
+	x.rows = rows
 	next = min(next, m.seekTaker(), m.seekSuccessors())
 	until := m.giveUpAt()
 	if !relieved {

@@ -176,6 +176,9 @@ func (m *Machine) awaitedUntil() time.Duration {
 		return x.limit()
 	}
 	until, anyMissed := max(m.hopeEnds(m.link.ResumedAt()), m.host.Rows.AwaitedUntil()), false
+	if x.rows == settle.Passed { // Their taker is running, although settlement's datagrams mark no heir as heard.
+		until = max(until, x.rowsPassedAt+lull)
+	}
 	for _, to := range h.heirs {
 		if to.closed {
 			continue
