@@ -11,6 +11,7 @@ These were bugs, which broke D27 and D28. A scripted case ended on `converged` w
 | --- | --- |
 | Word of a restart goes to the keepers once, and a strained steward compares with them once a minute. A keeper that had missed it counted every total as lacking the node, and spoke for the region once that was absent. | A copy abroad counts a miss only if the whole region is absent. If a census from home has fewer stops than it has, it takes its own back. |
 | An adopter's copy had one entry, dated after the epoch of its report. So it reported none of one name, and a region of one fell to zero. | A report does not claim names that its tally leaves out. |
+| A restarted node on a starved core lost its one announcement, and was in no total for 50 s, though peers heard it. | Any datagram from over 30 s after a stop's epoch shows that the node is up. |
 | A copy that lacked names raised `departed`, while the count still had those nodes. | `departed` rises only with a count by names. |
 
 `TestARestartThatItsKeepersMissedIsNoDeparture` scripts the first.

@@ -160,6 +160,22 @@ func (r *Roster) Goodbye(to link.Peer) {
 	}
 }
 
+// Heard takes each datagram. One that a stopped node sends after any stop would be over is a new process's,
+// whose word of its start may have been lost.
+func (r *Roster) Heard(from link.Sender) {
+	const longestStop = 30 * time.Second
+	for _, h := range r.blocks {
+		if !h.prefix.Has(from.ID) {
+			continue
+		}
+		e, _ := h.get(roll.KeyOf(from.ID, true))
+		if (e.state == stopped || e.state == departed) && from.Sent > h.closeOf(h.epochOf(e.stamp))+longestStop {
+			e.state, e.stamp, e.missed, e.until = up, millis(from.Sent), 0, 0
+			r.learn(h, []entry{e}, r.closed+1)
+		}
+	}
+}
+
 // Adopted takes the head of a summary that a node has handed to this one. It says when the node has ended, even if nothing else does.
 func (r *Roster) Adopted(head summary.Head) {
 	id := head.Prefix.First()
