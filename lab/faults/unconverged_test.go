@@ -106,11 +106,21 @@ func TestADeepQueueLeavesNobodyOut(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
 	known.Bug(t, "A deep queue that all nodes share can cost an epoch some nodes", `promise 3`, untilOneFails(60, func(t *testing.T, seed uint64) {
-		s := plan(t, scenario.Options{Seed: seed, Nodes: 200, Day: scenario.Lossy, Epochs: 4})
-		f := startWith(t, s, sim.Options{Capacity: 4500})
-		f.until(s.End())
-		f.check()
+		playBehindQueue(t, seed, 6, 3500)
 	}))
+}
+
+func TestASharedQueueLeavesNobodyOut(t *testing.T) {
+	testtool.Long(t)
+	seeds(t, 3, func(seed uint64) { playBehindQueue(t, seed, 4, 4500) })
+}
+
+// playBehindQueue checks 200 nodes on a network that carries only so many datagrams a second.
+func playBehindQueue(t *testing.T, seed uint64, epochs int64, capacity int) {
+	s := plan(t, scenario.Options{Seed: seed, Nodes: 200, Day: scenario.Lossy, Epochs: epochs})
+	f := startWith(t, s, sim.Options{Capacity: capacity})
+	f.until(s.End())
+	f.check()
 }
 
 func TestAStarThatFormsAfterTheFirstTotalCountsALatecomer(t *testing.T) {
