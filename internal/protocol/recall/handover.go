@@ -101,11 +101,32 @@ func (b *bequest) askHolders() {
 		w.done = func(holders []*candidate) {
 			if slices.ContainsFunc(holders, func(c *candidate) bool { return c.holds && !c.retiring }) {
 				b.take()
+				b.withdraw()
 				b.finish()
 			}
 		}
 		b.service.walk(w)
 	}
+}
+
+// withdraw ends the offers that are open, and their pages, which would slow those of the other records.
+func (b *bequest) withdraw() {
+	sv := b.service
+	for len(b.open) > 0 && slices.Contains(sv.calls.open, b.open[0]) {
+		to := b.open[0].to.ID
+		if sv.endCall(slices.Index(sv.calls.open, b.open[0]), noReply()); !sv.isOffering(to) {
+			for _, page := range sv.succession.pages[to] {
+				page.Cancel()
+			}
+		}
+	}
+}
+
+func (s *succession) notePage(to ident.ID, page *link.Transfer) {
+	if s.pages == nil {
+		s.pages = map[ident.ID][]*link.Transfer{}
+	}
+	s.pages[to] = append(s.pages[to], page)
 }
 
 func (b *bequest) take() {
@@ -124,6 +145,8 @@ type succession struct {
 	stayers, goers []link.Peer
 	// overdue are the offers that have had no acknowledgement in time.
 	overdue []*call
+	// pages are the long ones that each successor has been sent.
+	pages map[ident.ID][]*link.Transfer
 }
 
 // inOrder puts the peers that stay first if the best successor has left an earlier offer unanswered, so that a crashed one costs only one wait.
