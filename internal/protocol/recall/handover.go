@@ -181,9 +181,13 @@ func (b *bequest) next() {
 	if len(b.tried) > 0 || len(peers) == 0 {
 		peers = slices.Concat(b.service.succession.stayers, peers)
 	}
-	at := slices.IndexFunc(peers, func(p link.Peer) bool {
+	mayTake := func(p link.Peer) bool {
 		return !slices.Contains(b.tried, p) && !slices.Contains(b.service.succession.goers, p)
-	})
+	}
+	at := slices.IndexFunc(peers, func(p link.Peer) bool { return mayTake(p) && !b.wouldQueueAt(p) })
+	if at < 0 {
+		at = slices.IndexFunc(peers, mayTake)
+	}
 	if at < 0 && len(b.willing) > 0 {
 		peers, at, b.willing = b.willing, 0, b.willing[1:]
 	}
@@ -194,6 +198,14 @@ func (b *bequest) next() {
 	case !b.stranded:
 		b.offer(peers[at])
 	}
+}
+
+// wouldQueueAt reports whether a record is long figures, and a peer is copying others. On busy hosts the successor's CPU sets the pace.
+func (b *bequest) wouldQueueAt(p link.Peer) bool {
+	isLong := func(r *record) bool { return r.tier == stripeFigures && r.size() > calmPageSize }
+	return isLong(b.record) && slices.ContainsFunc(b.service.succession.unplaced, func(o *bequest) bool {
+		return slices.ContainsFunc(o.open, func(c *call) bool { return c.to == p }) && isLong(o.record)
+	})
 }
 
 func (b *bequest) offer(to link.Peer) {
