@@ -95,6 +95,11 @@ Random schedules then lost closed minutes in 3 of 1,050, when most of a fleet st
 
 **Under strain** the loop first ran every 30 s. On hosts that stay a little strained, a minute then took over two to settle. It runs every 10 s, and the byte rate does the yielding.
 
+## A month without a break
+
+`TestDaysOfHistory -nonstop` keeps four simulated nodes running for 35 days. One is away for three, each is replaced, and all are down for most of day 17. Every window and hour was exact, in one run of 52 minutes.
+A simulated day with a full history first took 74 s, since each turn of the loop went through every row. Looking only at what has changed made that 43 s.
+
 ## Wrong guesses
 
 - *A tie that was in step is still in step.* An idle shelf is checked rarely, so a stop trusted a keeper that had gone minutes before. Replacing all nodes in turn lost a slice of the history. A stop now checks afresh.

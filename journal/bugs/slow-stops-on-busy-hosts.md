@@ -14,7 +14,9 @@
 | Each stage of a stop gave itself more time on a busy host. | None does after 4.5 s. |
 | One lost datagram sent a read to a second keeper, and a reply that was nearly there was dropped at 8 s. | A read stays with a keeper that has taken it on, for up to 13 s. |
 
-The steps were not measured singly. Together they take the longest stop to between 7 and 9 s, and about two draws in three pass.
+The steps were not measured singly. Together they made about two draws in three pass. After other changes, on e44987d5, 3 of 8 did.
+A root now also withdraws layers that a holder turns out to have, and gives long records to different successors, since each takes only about 80 KB a second. With that 5 of 8 pass, which is too few draws to prove a gain.
+**So the test still passes only by its draw.**
 
 These are the settled reads that real agents answered after stops, on cores shared with busy loops. With the old limit of 8 s they were 97 of 97 and 77 of 82, so the longer one shows no gain here.
 
@@ -26,6 +28,7 @@ These are the settled reads that real agents answered after stops, on cores shar
 **What failed.** A window of 64 symbols, four times the stop's rate, and waiting with stand-ins. Holding back sums during churn was dropped, since it fitted only this test.
 
 **What is left.** A stripe's root may have the last copy of about 450 KB of layers, and a successor whose CPU takes 60 datagrams a second. It cannot both end in 6 s and keep that breakdown.
+If that successor stops too, the copy begins again. And a node that finds four peers stopping takes the deploy for a scale-in, and keeps its place. Such stops took 14 s.
 More rarely a window lacks one epoch, and says so.
 
 **A stop on calm hosts** could also idle for 1.7 s when most of a small fleet stopped. It offered its records in turn to peers that had said that they were stopping, and one had exited. It now skips them. `TestNewKeepersDoNotPassTheirEmptyShelfOffAsTheHistory` showed that.
