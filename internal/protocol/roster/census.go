@@ -195,9 +195,15 @@ func withReport(list []report, more report, isOwn bool) []report {
 func (r *Roster) reports(epoch int64, speaks func(*held) bool) []report {
 	list := slices.Clone(r.round(epoch).reports)
 	for _, h := range r.blocks {
-		if len(h.entries) > 0 && speaks(h) {
-			list = withReport(list, r.reportOf(h, epoch), true)
+		if len(h.entries) == 0 || !speaks(h) {
+			continue
 		}
+		own := r.reportOf(h, epoch)
+		if at, found := findReport(list, h.prefix); found && h.fell == r.closeOf(epoch) && list[at].expected > own.expected {
+			// A copy that has missed the cause of this epoch's fall has had no more names for that.
+			own.known = max(own.known, min(h.knew, list[at].known))
+		}
+		list = withReport(list, own, true)
 	}
 	return list
 }

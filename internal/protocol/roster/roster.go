@@ -94,6 +94,9 @@ type held struct {
 	block
 	// known is the most nodes that the copy has expected since the region's count last fell, which it had done falls times.
 	known, falls int
+	// knew is what known was before that fall, and fell the close from which the lower count holds.
+	knew int
+	fell time.Duration
 	// version is the last epoch in which it agreed with a majority's census, and rolled the last whose whole roll it has seen.
 	version, rolled int64
 	// met is the last epoch in which a rider came from another node of the block. The top of a large region may get none.
@@ -256,6 +259,7 @@ func (r *Roster) tallyOf(h *held, epoch int64) tally {
 		if !h.isWhole() {
 			most = c.tally.expected * 17 / 16 // No census gives a block's share.
 		}
+		h.knew, h.fell = h.known, f.changed
 		h.falls, h.known = f.Falls, min(h.known, most)
 	}
 	// Newcomers make up for no name that a copy lacks. In a large region another block may lack them.
