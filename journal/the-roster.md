@@ -110,9 +110,10 @@ It found three of the faults above in its first 1,000 schedules. `-schedules` se
 | 1,450 schedules from seed 100000, as [lost names](#where-names-are-lost) were being mended | 1 | 1 |
 | 5,000 from seed 200000, at 65578f5f | 2 | 3 |
 | 900 from seed 400000, with all seven mended | 0 | 0 |
+| 400 from seed 500000, at 999169ef. A floor that a minority had raised was held to its old sum, which is mended. | 0 | 1 |
 | 19 schedules of 110 nodes in 86 sites, judged by their sum | 0 | 0 |
 
-At the earlier rate of one in a thousand, the clean run is too short to show that none is left.
+About one schedule in a thousand has found a fault, so more are likely. No run of 5,000 has been clean.
 
 `BenchmarkFortyDaysOfChurn` failed on day 35 at 65578f5f: a disk of over 30 days passed for an earlier release's, so its node replaced nobody. It passes at 1d41729f, where seven nodes had 360 names, and with another seed at 13626a13, without settlement's step.
 
