@@ -140,6 +140,7 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | File | How it showed |
 | --- | --- |
 | [a-first-sample-through-a-restart](a-first-sample-through-a-restart.md) | A new series stayed at 0 for over two minutes. It is open. |
+| [a-heal-just-before-the-deadline](a-heal-just-before-the-deadline.md) | Connected nodes ended on different answers. |
 | [parts-that-waited-for-a-poll](parts-that-waited-for-a-poll.md) | The answer took up to 4.3 s after the best twenty nodes died. |
 | [a-side-behind-a-restarted-carrier](a-side-behind-a-restarted-carrier.md) | Nodes that came back after the last call revised the answer. |
 | [the-backstop](the-backstop.md) | Lines, stars and slow gateways left nodes out. |
