@@ -24,7 +24,7 @@ func (h Histogram) Split(count uint64, rounding Rounding) (part, rest Histogram)
 		n, some uint64
 		le      float64
 	}
-	cuts := make([]cut, 0, h.Len())
+	cuts := make([]cut, 0, 64) // on the stack, as a rule
 	for _, b := range h.boundaries {
 		cuts = append(cuts, cut{n: b.least, le: b.le})
 		if !b.exact() {
