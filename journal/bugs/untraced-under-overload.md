@@ -28,3 +28,9 @@ None of these has a test yet.
 - `TestWindowsOverNewSeriesExhaustNothing` peaked over 128 MB in about one run in eight, with several copies at once. Its peaks are a window's sum beside a keeper's, or several copies of a minute's row on their way to keepers. Holding the turn for a whole read gave 109 to 120 MB against 115 to 129, in six runs each, which is too few to pay for delaying settlement.
 - `TestWindowsOutliveADeployAndAScaleInOnBusyHosts` passes 5 draws of 8. See [settling on busy hosts](../settling-on-busy-hosts.md).
 - `TestALoneSurvivorThatIsBackWithinHalfAnEpochTakesTheReadings` passes 59 of 60.
+
+**Nineteen short scenarios on real agents, at ef7ee6f4,** held 32 of 35 checks from outside.
+
+- After kills and an empty disk, a window had 1,800 of an OTLP running total where the checker allowed 1,740. An earlier such case was growth dated 2 s early, and not doubled.
+- A minute of an upgrade, read by region, lacks epochs of the old release and says so.
+- After stops for good and then a kill of all, one minute owed nothing and still did not turn final.
