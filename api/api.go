@@ -59,6 +59,7 @@ type Feeder struct {
 	// Sequence counts the writer's requests from 1. A request with none has no readings, and asks for the highest.
 	Sequence uint64 `json:"sequence,omitzero"`
 	// Position is the writer's own note of how far it has read its input, in at most 2,048 bytes. It is logged with the readings.
+	// With no Sequence it is where the writer would start, and the agent gives that from then on if it has no other.
 	Position string `json:"position,omitzero"`
 }
 

@@ -1,8 +1,19 @@
 # Journal
 
-One file for each design decision: the problem, the options that were tried, their numbers, and the wrong guesses. There is also one for each [bug](bugs/README.md). Each is true of
-the commit at which it was written. [The manual](../README.md#documentation) describes the present.
-An entry that speaks of carriers' seats, manifests or enlisting was written for [an earlier engine](#earlier-engines).
+This folder has one file for each design decision: the problem, the options that were tried, their numbers, and the wrong guesses. Single bugs are in [bugs](bugs/README.md).
+Each entry is true of the commit at which it was written. [The manual](../README.md#documentation) describes the present.
+
+## Start here
+
+These decisions shape the rest.
+
+1. Exact sums go up a tree, and are not averaged by gossip: [engine-choice](engine-choice.md).
+2. Each partial sum lists its nodes, so it can take any route: [parents-and-rolls](parents-and-rolls.md).
+3. One rate limit covers every datagram, because retries once kept an overload going: [why-the-core-regressed](why-the-core-regressed.md), [one-allowance](one-allowance.md).
+4. The quantile sketch proves a bound on rank: [quantile-sketch-compared](quantile-sketch-compared.md).
+5. Many series go only to the nodes that read them: [series](series.md).
+6. A log and a second, slow tree give windows what live answers miss: [the-write-log](the-write-log.md), [settlement](settlement.md).
+7. The fleet keeps its members' names, and derives `expected` from them: [the-roster](the-roster.md).
 
 ## The engine
 
@@ -11,6 +22,7 @@ An entry that speaks of carriers' seats, manifests or enlisting was written for 
 | [why-the-core-regressed](why-the-core-regressed.md) | Why did c5aead8 collapse under a load that 49d829f carried? |
 | [replacing-the-engine](replacing-the-engine.md) | Why was the engine replaced, and what did that gain and cost? |
 | [dense-days](dense-days.md) | How do real agents compare with earlier commits? |
+| [the-disk-at-the-close](the-disk-at-the-close.md) | Why do agents that share a host wait longer since they keep a log? |
 | [parents-and-rolls](parents-and-rolls.md) | Should a node send to one parent or to several? |
 | [how-rolls-travel](how-rolls-travel.md) | How does a part say who is in it, in few bytes? |
 | [one-allowance](one-allowance.md) | How much may a node send when things go wrong? |
@@ -29,27 +41,13 @@ An entry that speaks of carriers' seats, manifests or enlisting was written for 
 | --- | --- |
 | [settlement](settlement.md) | How does every logged write reach the history once, without harming the live answer? |
 | [settled-windows](settled-windows.md) | How does a window know what it lacks, and when is it final? |
+| [a-name-with-two-processes](a-name-with-two-processes.md) | Who is owed when a name is reused, and its first process may only be cut off? |
 | [owed-by-name](owed-by-name.md) | How does a window know that no node is missing, with no list of them? |
 | [one-way-to-stop](one-way-to-stop.md) | Which of a stop's hand-overs does the log make needless, and what should a stop wait for? |
 | [last-copies](last-copies.md) | When may a node give up its copy of a row? |
 | [answers-as-rows](answers-as-rows.md) | How much of the old history could rows replace? |
 | [row-store](row-store.md) | Which library should keep settlement's rows on disk? |
 | [settling-on-busy-hosts](settling-on-busy-hosts.md) | How fast may a strained node send its rows, and what should a read of them move? |
-
-## Earlier engines
-
-These are about c5aead8 or earlier. The engines that they describe no longer ship, but the reasons for clusters, and against averaging, still hold.
-
-| File | Question |
-| --- | --- |
-| [baseline](baseline.md), [averaging-design](averaging-design.md), [averaging-failures](averaging-failures.md) | How far does push-sum go, and where does it fail? |
-| [free-coalescence](free-coalescence.md) | Why are clusters id prefixes? |
-| [every-level](every-level.md), [carriers](carriers.md) | Should every node work at every level, or a few drawn by lot? |
-| [engine-choice](engine-choice.md) | Which of the first engines shipped? |
-| [revisions](revisions.md), [old-engine](old-engine.md) | How did the engine of 49d829f, whose totals could only be replaced, take latecomers, and what did it measure? |
-| [totals-that-only-grow](totals-that-only-grow.md) | How did the engine of c5aead8 add a latecomer to a total, exactly once? |
-| [the-busiest-node](the-busiest-node.md) | Why did one node send 600 KB, and where did the long tails come from? |
-| [congestion](congestion.md), [overload-and-narrow-links](overload-and-narrow-links.md) | Why did a busy host or a narrow link make the protocol collapse? |
 
 ## Nodes and fleets
 
@@ -59,6 +57,7 @@ These are about c5aead8 or earlier. The engines that they describe no longer shi
 | [a-part-is-not-the-whole](a-part-is-not-the-whole.md) | How does a fleet notice that it has shrunk, or that it is only a part? |
 | [cold-starts](cold-starts.md) | How do three seeds welcome a whole fleet? |
 | [the-roster](the-roster.md) | Why does the fleet keep names and derive `expected`, and how is that affordable? |
+| [reports-that-disagree](reports-that-disagree.md) | Which copy of the names does a maker believe, and when was that wrong? |
 | [what-no-design-can-tell](what-no-design-can-tell.md) | Which faults can no design close, and what is the safe default of each? |
 | [upgrading-to-format-3](upgrading-to-format-3.md) | What do the two halves of a fleet say during an upgrade or a rollback? |
 | [greetings](greetings.md) | How does a node learn who holds it as a contact? |
@@ -72,7 +71,6 @@ These are about c5aead8 or earlier. The engines that they describe no longer shi
 | [recall](recall.md), [windows](windows.md) | Where are breakdowns, names and the history of many series kept? |
 | [breakdowns-from-a-lasting-root](breakdowns-from-a-lasting-root.md) | How does a breakdown reach its holders without loading the root? |
 | [series](series.md) | Who gets the figures of many series, and by what route? |
-| [stripes-inside-a-cut](stripes-inside-a-cut.md), [stripes-through-a-deploy](stripes-through-a-deploy.md) | Why were labelled metrics missing inside a cut, and during deploys? |
 | [few-series](few-series.md) | When do labelled metrics travel in the headline? |
 | [ten-times-the-series](ten-times-the-series.md) | Where do labelled metrics' bytes and time go, and how many can stay exact? |
 | [erasure-coded-link](erasure-coded-link.md) | How small can an envelope be, and how does a long message cross a lossy ocean? |
@@ -106,6 +104,8 @@ These are about c5aead8 or earlier. The engines that they describe no longer shi
 | [pacing-otlp](pacing-otlp.md) | How does OTLP work at any export interval, and through restarts and repeats? |
 | [late-growth](late-growth.md) | Where does growth go that belongs to other epochs? |
 | [one-series-table](one-series-table.md) | How does an input avoid reading the same labels again, and what is left? |
+| [cheaper-observations](cheaper-observations.md) | What would make observations and log lines cheaper? |
+| [further-speed](further-speed.md) | What did the next steps gain for graphs, inputs and the page? |
 | [otlp-and-scrape-speed](otlp-and-scrape-speed.md) | Where does the CPU go in OTLP and in scrapes? |
 | [grpc-and-unix-sockets](grpc-and-unix-sockets.md) | What does gRPC weigh, and how is loss seen on a Unix socket? |
 | [configuration-file](configuration-file.md) | How does a file set the flags, and what may a reload change? |
@@ -113,13 +113,11 @@ These are about c5aead8 or earlier. The engines that they describe no longer shi
 | [prometheus-pages](prometheus-pages.md), [dashboard](dashboard.md) | How are answers shown and alerted on? |
 | [alerts-by-lot](alerts-by-lot.md) | Which nodes send alerts, and how does an alert outlive them? |
 | [promql](promql.md) | How does an agent that stores no series answer PromQL? |
-| [dashboard-in-a-cut](dashboard-in-a-cut.md) | Why did a page inside a cut show no answers, and what does keeping it fresh cost? |
 | [agent-runtime](agent-runtime.md), [bounded-readers](bounded-readers.md), [memory-over-an-hour](memory-over-an-hour.md) | How does an agent stay small under load? |
 | [cheap-events](cheap-events.md) | Where did an agent's CPU go? It replaces agent-runtime's first choice of settings. |
 | [dense-writes](dense-writes.md) | Which writes does a busy host lose, and what does an agent cost? |
 | [sockets-and-specifications](sockets-and-specifications.md) | What did the code wrongly assume of its formats and sockets? |
 | [packaging](packaging.md), [kubernetes](kubernetes.md) | How is it shipped? |
-| [the-demo-and-sigterm](the-demo-and-sigterm.md) | Why did the demo fail when it was ended? |
 
 ## Testing
 
@@ -131,3 +129,19 @@ These are about c5aead8 or earlier. The engines that they describe no longer shi
 | [keyed-loss](keyed-loss.md) | How can a change add datagrams without redrawing every loss, and what do pinned seeds guard? |
 | [quick-tests](quick-tests.md) | Which tests run in five minutes, and why is there one launcher? |
 | [black-box-audit](black-box-audit.md) | Do the promises hold when checked from outside? |
+
+## Earlier engines
+
+These are about c5aead8 or earlier. The engines that they describe no longer ship, but the reasons for clusters, and against averaging, still hold.
+Any other entry that speaks of carriers' seats, manifests or enlisting is of that time too.
+
+| File | Question |
+| --- | --- |
+| [baseline](baseline.md), [averaging-design](averaging-design.md), [averaging-failures](averaging-failures.md) | How far does push-sum go, and where does it fail? |
+| [free-coalescence](free-coalescence.md) | Why are clusters id prefixes? |
+| [every-level](every-level.md), [carriers](carriers.md) | Should every node work at every level, or a few drawn by lot? |
+| [engine-choice](engine-choice.md) | Which of the first engines shipped? |
+| [revisions](revisions.md), [old-engine](old-engine.md) | How did the engine of 49d829f, whose totals could only be replaced, take latecomers, and what did it measure? |
+| [totals-that-only-grow](totals-that-only-grow.md) | How did the engine of c5aead8 add a latecomer to a total, exactly once? |
+| [the-busiest-node](the-busiest-node.md) | Why did one node send 600 KB, and where did the long tails come from? |
+| [congestion](congestion.md), [overload-and-narrow-links](overload-and-narrow-links.md) | Why did a busy host or a narrow link make the protocol collapse? |

@@ -391,3 +391,39 @@ Runs differ widely, since a few per cent of CPU decide them. Two runs of nearly 
 | 5 | Four reads got 429, and one write's connection was reset. |
 
 The agents took 25 MB on average and 74 MB at most. The audit has not run on separate machines, nor with stepped clocks.
+
+## A second check, write by write
+
+A separate harness, which is not in this repository and shares no code with it, ran fleets of 2 to 75 real agents through 55 scenarios of 4 to 15 minutes.
+Each node had up to ten writers, one for each kind of input. Write number `s` adds `8^(s mod 15)` to a series of its own node and block, so each octal digit of a sum says how often one write counted.
+
+| Commit | Runs with no violation | Writes | Reads |
+| --- | --: | --: | --: |
+| f4a2b96a | 36 of 53 | 2.4 million | 59,000 |
+| f4a2b96a, 14 agents for 96 minutes | 0 of 1 | 0.9 million | 21,000 |
+| 0a4fcf2c | 7 of 10 | 0.5 million | 14,000 |
+| c47f4c9c, on starved cores | 26 of 51, and 3 did not finish | 2.1 million | 65,000 |
+| 5c036372 | 19 of 21 | 1.2 million | 24,000 |
+
+Most violations were of time: a stop of over 3 s, a read that ran out, or a whole minute that was not yet `final`. These were wrong or lost:
+
+| What | What showed it |
+| --- | --- |
+| A final window lacked 572 writes of a cut-off node. | Its [successor](a-name-with-two-processes.md) restarted on an empty disk. |
+| A node's rows went with [three keepers that stopped together](bugs/keepers-that-relied-on-each-other.md), and later writes to those minutes never counted. | Reads by region, where live answers hide no loss, and then a list of every disk's rows |
+| Reads [left out dated writes](bugs/dated-writes-behind-live-answers.md). | The same reads |
+| A node that was back on its own disk skipped 304 lines of a log. | Another machine had its name meanwhile. |
+| After [damage to the log](bugs/retries-after-a-damaged-log.md), 13 retries were lost and 5 counted twice. | Writers that repeat old requests after each restart |
+| A final window shrank by 8% in an upgrade from 25870f5. | The seeds happened to be upgraded just after a minute's end. A scenario now aims at that moment. |
+| One OTLP delta was confirmed and never counted. | Its first try ran out on a starved agent, in the long run. |
+
+All seven were mended, though [a late write](../docs/known-issues.md#lost-data) can still miss a minute whose keepers all crash and lose their disks.
+Ten scenarios were added for the newest mechanisms, but five of the seven faults showed in earlier ones. So one pass clears nothing.
+
+### Our mistakes
+
+- Eighteen fleets on five shared cores starved the harness too. One round of the long fleet's reads took 26 minutes, in which it had no faults, and its longest absentee never came back. Its last two rounds had every confirmed write that the manual demands, but for that delta.
+- The judge let a log line that an agent had held back pass if any reply had it, even a live answer alone. It now demands a window.
+- It was too strict in five places, and each correction was read against the manual in a separate review. For example, it took the third minute of a pause for calm, and called a minute owed while dated writes were still being added to it.
+
+A starved agent refuses StatsD lines that it reads only after their epoch's close: 30 in the long run. They have no receipt, and the manual says so.

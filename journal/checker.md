@@ -43,3 +43,47 @@ Seven of the first 300 schedules failed because a node whose clock was ahead cal
 "not converged" final, had its clock set right, and then answered. Excusing that
 would have taken one line. But a node that cannot vouch for its clock does not know
 that a deadline has passed, so the rule stayed and the node was changed.
+
+## How often fresh schedules broke promise 3
+
+No run gave a wrong sum or quantile, but **promise 3 does not always hold**. The target is that it never breaks.
+"Outside it" counts schedules that did not converge with under 95% connected or over 10% loss, where nothing is promised.
+
+| `peerstat-lab fuzz` | First seed | Schedules | Promise 3 broken | Outside it | Seeds that break it |
+| --- | --- | --: | --: | --: | --- |
+| `--mode mixed` | 9981000 | 300 | 0 | 0 | |
+| `--mode mixed --series 200` | 9982000 | 150 | 0 | 1 | |
+| `--mode shapes` | 9983000 | 300 | 0 | 0 | |
+| `--mode restarts` | 9984000 | 150 | 0 | 0 | |
+| `--mode mixed` | 9910000 | 1,000 | 0 | 1 | |
+| `--mode mixed --series 200` | 9910000 | 500 | 0 | 0 | |
+| `--mode shapes` | 9910000 | 1,000 | 0 | 0 | |
+| `--mode shapes --series 200` | 9910000 | 500 | **1** | 2 | 9912035 |
+| `--mode slow --series 200` | 9920000 | 150 | **1** | 1 | 9920120 |
+| `--mode stops` | 9900000 | 200 | 0 | 0 | |
+| `--mode stops --series 200` | 9900000 | 100 | 0 | 0 | |
+| `--mode mixed` | 9930000 | 500 | 0 | 0 | |
+| `--mode mixed --series 200` | 9930000 | 250 | **1** | 2 | 9930801 |
+| `--mode shapes` | 9930000 | 500 | 0 | 0 | |
+| `--mode shapes --series 200` | 9930000 | 250 | **2** | 1 | 9931016, 9931496 |
+| `--mode plain` | 9310000 | 300 | 0 | 0 | |
+| `--mode plain --series 200` | 9315000 | 150 | 0 | 1 | |
+| `--mode broken-links` | 9320000 | 300 | 0 | 0 | |
+| `--mode broken-links --series 200` | 9325000 | 150 | 0 | 0 | |
+| `--mode slow` | 9340000 | 300 | **1** | 1 | 9340273 |
+| `--mode short` | 9350000 | 300 | **4** | 10 | |
+| `--mode short --series 200` | 9355000 | 150 | **7** | 15 | |
+
+The first four rows are at `b581aea`, the next five at `7f067c6`, the two of stops at `cb3a900`, the next four at `88ac2ed`, and the others at `0f57d0f`. Rows with one first seed take turns, in blocks of ten seeds.
+Seed 9920013 ran out of time, and passed when it was given more cores.
+On seeds 9981225, 9912593 and 9350079, `expected` stayed too high after nodes had left, and on 9981135 one node's was for an epoch. On 9340273 the nodes had one total, and differed by one in `expected`.
+
+The aimed failures are from `grid --nodes 300 --at=-1s,0s,150ms,500ms,2s --seed 9720`, with 50 runs for each role. The one run that broke promise 3 had slow roots, and counted 299 of 300. The worst lags all come from slow nodes.
+
+| Who fails | Promise 3 broken | First, worst run (target 2.5 s) | Lag, worst run (target 1 s) |
+| --- | --: | --: | --: |
+| `roots` | **1** | 1.1 s | **Never** |
+| `gateways` | 0 | 1.6 s | **4.7 s** |
+| `region` | 0 | 1.5 s | **8.6 s** |
+| `cell` | 0 | 1.5 s | **4.6 s** |
+| `best20` | 0 | **6.7 s** | **6.8 s** |

@@ -86,5 +86,5 @@ We made one run, at b6dd990, and [Performance](../docs/performance.md#the-dense-
 After the power cut and the partition, the window had all 156,238 confirmed writes once. 466 of those receipts did not say `saved`. Reading it took 1.1 to 5.8 s.
 
 **The wait got worse, although the busiest node sends a fifth of what it did.** A calm epoch takes 13 to 14 ms of an agent's CPU, against 8. Two machines that we looked at wrote 31 to 40 MB a second to disk, and spent half of their busy time in the kernel.
-The median machine was about a third busy and the busiest 71 to 90%, with timers up to 0.7 s late. We guess that the log's and the rows' syncs, which come just after the close, take the CPU that the total needs then. That is not traced, and the machines were not those of 25870f5's run.
-The simulator charges nothing for a disk, so it could not show this. The next step is to profile a calm close of 1,250 agents on eight cores of one machine.
+The median machine was about a third busy and the busiest 71 to 90%, with timers up to 0.7 s late. We guess that the log's and the rows' syncs, which come just after the close, take the CPU that the total needs then. The machines were not those of 25870f5's run.
+The simulator charges nothing for a disk, so it could not show this. [A profile of 600 agents](the-disk-at-the-close.md) bears the guess out for the log's snapshot.

@@ -33,3 +33,9 @@ The seeded fault test used to let a flagged epoch hold anything. With a ceiling 
 
 A sender whose clock steps back squeezes its growth into less time, and the test leaves those schedules out of the ceiling. To cut such spans would also cut a sender that is merely irregular.
 The rest hold in 2,000 schedules.
+
+## A window that seemed too high
+
+A check from outside found 1,800 of a running total in a window, and allowed 1,740: the last report taken before the window's end. The agent had been killed 5.5 s before that end, and took the next report 0.5 s after it.
+Nothing was doubled. Four minutes had 580, 600, 620 and 580, which is exactly the last report's 2,380. The sender's true total at the window's end was 1,795, so 5 were dated half a second early, in a minute that was marked.
+The manual allows about an epoch. The checker's bound had left no room for growth that comes late.

@@ -42,5 +42,5 @@ So `rate` and `increase` get two samples for each range, in its first and its la
 
 At a step of a minute nothing can be added up, so that column is the gain of the runs alone. Plain totals also skip making an answer of each row. That was timed only on an overloaded machine, so its own gain is not known.
 
-The first guess was that the storage would cost the most. In a profile it took 5% of the fleet's CPU, and the keepers 37%, since they decode and encode each row twice. That is the next thing to cut.
+The first guess was that the storage would cost the most. In a profile it took 5% of the fleet's CPU, and the keepers 37%, since they decoded and encoded each row twice. A single minute [now takes one pass](further-speed.md).
 Reading the whole day by the hour would be quicker still, but would smear a spike of two hours ago that the minutes have.

@@ -45,7 +45,16 @@ One other node was too few. About 1% of random schedules lost two disks within a
 The five-minute batch was expected to save 105 bytes, and saved about 40. Requests to one peer already shared datagrams, and a batch needs fragments.
 Three keepers for a group in place of five would have saved about 100. That was not tried, since they hold the only copies of each region's last 28 days.
 
-With groups taking turns and the other changes since, the figures are those of [performance](../docs/performance.md#settlement). Fleets of under 40 nodes stay above 1 KB. There each node keeps nearly every shelf.
+With groups taking turns and the other changes since, `bench --nodes NODES --warmup 9 --epochs 30 --seed 1` gave these, and [Performance](../docs/performance.md#settlement) has the latest. Fleets of under 40 nodes stay above 1 KB. There each node keeps nearly every shelf.
+
+| Day | Nodes | Mean, KB an epoch | Busiest |
+| --- | --: | --: | --: |
+| `ordinary` (target 1 KB) | 10 | **1.21** | 12 |
+| | 100 | 0.98 | 28 |
+| | 1,000 | 0.70 | 45 |
+| | 10,000 | 0.61 | 75 |
+| `real` | 1,000 | 1.04 | 107 |
+| `ordinary --series-per-node 100` | 1,000 | 9.8 | 477 |
 
 **Ten nodes still miss the target.** Of 1,290 bytes, 750 were requests and the rest their datagrams' heads and the replies. The requests were 304 for processes' rows, 227 for the history, 182 for groups and 36 for caches.
 

@@ -77,6 +77,27 @@ Each is one run. The third still had 789 violations, none of them a wrong figure
 | 9 | Writes were refused after a stall of 9 s. |
 | 1 | A read got 429. One that is abandoned keeps its memory until the node has finished it. |
 
+## Answers that hover at the limit
+
+In a later run of 1,000, answers were whole again 40 s after the deploy, but took 2 to 5 s for two more minutes. Each one over 3 s put a node back to 2 KB a second.
+Rows also gave way to every reader, without end, and windows that had not settled were read from live answers, which costs more. At the end the disks had fleet sums of 96% or more of the deploy's minutes, while readers were told that up to half was owed.
+
+An answer is now timely within 6.5 s, which changes nothing for epochs of 5 s or less. Rows give way to readers for at most 5 s. The two were not measured singly.
+With 170 agents on four cores, the deploy's first minutes owed nothing from about epoch 20 before, and from 16 after. Each is one run, beside other work.
+On the starved day, seeds 88101 to 88105, 35 of 40 epochs were whole both before and after, and 35 with series. 25870f5 had 37 and 35.
+
+These are all the runs of `one-machine-deploy-1000` from that work, with `--nice 10` and data in memory. Other work shared the 32 cores in each. None counted a write twice.
+
+| Build | Cores that the agents got | Windows two minutes after the deploy |
+| --- | --- | --- |
+| Before | 4 to 9 | Short, and said so. No epoch was whole after the deploy began. |
+| Before | 14 to 21 | Short, and said so. 61 of 83 reads failed. |
+| ef725786 | 6 to 12 | Short, and said so. 31 of 66 reads failed, and answers still took 10 s at the end. |
+| ef725786 | 12 to 19 until it had healed | **Exact** in all 111,981 checks, and all 293 reads were served. |
+
+Two more were ended in their first minutes to free the machine, and not judged. So the aim of three exact runs is not met.
+The exact run still broke promises of the live answer: four epochs of the deploy were short, 1,155 of 2,659 checks of a stop failed, and so did 7,849 of status and coverage, which were not traced.
+
 ## Wrong guesses
 
 - **That the simulator would show the fault.** With the audit's load and its deploy, but no cost for CPU, no node is ever strained.
@@ -84,7 +105,7 @@ Each is one run. The third still had 789 violations, none of them a wrong figure
 
 ## What is left
 
-- A strained node whose answers all take over 3 s stays at 2 KB a second. Its rows wait on its disk, and windows say that they are owed.
+- A strained node whose answers all take over 6.5 s stays at 2 KB a second. Its rows wait on its disk, and windows say that they are owed.
 - Above the region, keepers are spread over regions and not over nodes. A region of one node held 70 shelves of groups.
 - A deploy moves many rows to stand-ins: 147 and 196 MB in its two half minutes, among 175 simulated nodes.
 

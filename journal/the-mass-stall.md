@@ -6,7 +6,7 @@ Most are from a *light* build, whose nodes start with full contact tables and ha
 ## The problem
 
 When a third of 100,000 nodes stalled for 3 s, the epoch ended short and the busiest node sent 34 MB. At 25,000 nodes it sent 4.8 MB, of which 81% was rolls.
-The aim was to count all of 200,000, with 2 MB. **Neither is confirmed.** The last run at 100,000 was still failing, and the mends that it led to have run only at 16,000.
+The aim was to count all of 200,000, with 2 MB. **Neither is confirmed.** The [last run at 100,000](#at-100000-nodes) counted all, with 2.2 MB.
 
 ## The roofline
 
@@ -72,6 +72,19 @@ On two other seeds the middle row took 1.19 and 1.06 MB to 0.89 and 1.02.
 
 - **That the top's keys were the cost, and that names would end the overlap.** The cost was on the way down, and the overlap was two livelocks.
 - **That a small fleet would show what 100,000 do.** At 4,000 nodes, with the root stalled, six of seven seeds came out nearly the same with and without the mends to bridges and relays.
+
+## At 100,000 nodes
+
+This is the full build with its relays, shortly after e10c37fd, on seed 9423. It took 69 minutes of CPU and 58 GB.
+
+| Counted | Totals | First | Lag | Mean | Busiest |
+| --- | --: | --: | --: | --: | --: |
+| All | 7 | 4.3 s | 2.6 s | 22.8 KB | 2.2 MB |
+
+No node relayed. Nothing had been done about false relays, so one run does not show that they are gone.
+
+Rolls are no longer the limit: `state` was 12% of the busiest node's bytes, and totals 56%. The root dealt with 248 peers, against 17 in a calm epoch, and made seven totals.
+It held every node at 4.4 s, and needed until 5.7 s to add the last 321.
 
 ## What is left
 

@@ -153,7 +153,7 @@ Blocks never grew with the fleet, but floors and contacts did: 5,000 nodes in 25
 | **One floor for the fleet, and regions' floors in the reports** | Built. The maker needs no memory, and `Roster.count` runs as before. |
 
 The fleet's floor less the reported ones is what no report accounts for. By subtraction alone, every floor that had missed a change would leave an error there for good. So the fleet's floor also has the sum of its regions' ids, and a census with that sum has no remainder.
-While there is one, a stale floor can only make it too high. In the epoch in which it first arises, a region with a stale floor is taken to be unchanged, since most are. If it has grown in that very epoch, the remainder is too low by that until the absent regions are back. No run has shown that.
+While there is one, a stale floor can only make it too high. In the epoch in which it first arises, a region with a stale floor is taken to be unchanged, since most are. That [could make it too low](reports-that-disagree.md).
 
 Wrong guesses, on the real day with 1,200 nodes in 400 sites and in the tests of many sites:
 

@@ -32,7 +32,7 @@ The entry is encoded before the mutex is taken, so the node only copies bytes. A
 Rows could be computed from the log alone, by a second `Readings`. That is the simpler contract, but it adds every write up twice. So a row takes the summary that the close has frozen anyway,
 and the log is read only after a crash. For that, a flight's readings had to become exactly the confirmed writes. They used to take the writes of an epoch that was sat out too, which clients are told to send again.
 
-Raw entries cannot be kept until a peer takes them: a flood is megabytes a second, and a cut may last days. So each close replaces the row's snapshot, and deletes that epoch's entries.
+Raw entries cannot be kept until a peer takes them: a flood is megabytes a second, and a cut may last days. So each close replaced the row's snapshot, and deleted that epoch's entries. A calm close now [appends a checkpoint](the-disk-at-the-close.md).
 
 ## Weights
 

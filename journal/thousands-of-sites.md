@@ -75,11 +75,52 @@ Real agents found what the simulator had not: 70 regions that were upgraded from
 | 3, with 5% cut off | Charged | **24,624** | 26,907 | Never | 107 KB | 5.5 MB |
 
 In epoch 3 the root was strained, and groups turned to its neighbours, which passed their parts on in more copies. The next epoch began no better. Those answers said `partial`, and no sum was wrong.
-But some expected 30,033 nodes of 30,000, which is not traced.
+But some expected 30,033 nodes of 30,000, which is [mended](bugs/places-that-were-expected-twice.md).
+A later run of that seed, before those mends, ended on 26,561, with a mean of 85 KB and 14.8 MB on the busiest node.
+
+With 4,500 nodes in 2,000 sites, first was 4.3 to 4.9 s at `--cost 400us`, 8.7 to 12.2 s at 600 µs, and never at 750 µs.
+The cheapest case is `--nodes 900 --sites 300 --epochs 1 --seed 2 --cost 2ms`, which ends short where the same nodes in 40 regions are just whole.
 
 The limit is the root. A region's part and report are about 110 bytes with two metrics, and come twice. For 10,000 that is 2.2 MB, which takes 0.18 s at 100 Mbit/s, and as long again in the simulator's CPU.
 With a headline of 5 KB, 4,000 regions would take 3.2 s on that link. So no tuning reaches the target, and 400,000 nodes were not run.
 
-The cure is to add parts up at a group's carriers. Rolls and their names would then be by group, the carriers would make their group's census, and a breakdown would be collected from them.
+The cure, which is not built, is to add parts up at a group's carriers. Rolls and their names would then be by group, the carriers would make their group's census, and a breakdown would be collected from them.
 
-Of the mean, a quarter is totals, since both heads of a small site get each from abroad and from each other. Offers are 15%, and searches 9%.
+## What limits each row
+
+These are 1,000 nodes in 400 sites at 5c036372. The first three rows are four epochs of seed 52024, and the last is eight of seeds 52021 to 52023.
+
+| Day | First | Median | Mean, with settlement | Datagrams |
+| --- | --- | --- | --- | --- |
+| Ordinary | 0.58 s | 0.44 s | 6.1 KB | 22 |
+| 10% loss | 0.60 s | 0.45 s | 7.7 KB | 26 |
+| Bad: crashes and cuts too | 1.12 s | 0.73 s | 15.1 KB | 89 |
+| Real | 1.17 to 2.41 s | 0.75 to 0.85 s | 17.5 to 17.9 KB | 101 |
+
+**The wait.** Distance alone takes 0.54 s, so the calm days are near the limit of groups by hash, and loss adds almost nothing.
+With crashes the root waits for dead children until 0.48 to 0.64 s, and the total takes 0.35 s to come down. A prompt node whose parents have failed reaches the root at 0.53 to 0.8 s, and its revision follows the first total by at least 0.25 s.
+So any such epoch takes 1 to 1.1 s. Only groups that follow the map, which save 0.25 s, would meet the target there.
+
+What lies beyond 1.1 s is no limit. In the slowest epoch of seed 52023 the tree had just been drawn anew, 163 nodes were strained, and the root made its first total at 1.8 s.
+A head that has lost its parents doubles its probes every 20 ms, so it tries all its contacts in the hubs before the first reply is due. All heads have the same hubs.
+
+**The mean.** Of 16.6 KB apart from settlement, envelopes are 28%, totals 25%, offers 12%, contacts 7%, acknowledgements 7%, searches 6%, states 6%, and probes with their hints 5%.
+Both heads of a small site get each total from abroad and from each other. Crashes and cuts double the mean, since every node then gets about four versions, and sweeps its links while the total lacks anyone.
+
+**Thousands of sites.** A quarter of the fleet gives the root the same load from parts if it has a quarter of the speed: `--nodes 7500 --sites 2500 --cost 400us --per-core 20 --mbit 25`. That takes 17 minutes of CPU, and fails like the whole. It overstates the cost of each child.
+In the first 4 s of the failing epoch, the root's region handled 5,797 probes, 5,296 states, 2,340 searches and 1,623 offers. So the parts are only the start: a root that is late is polled, and the next three in line are probed.
+Each version then cost the root 0.25 to 0.85 MB, and carriers that lacked it passed parts to each other. One that began with 155 nodes ended up offering 3,002.
+
+## Tried, and not in the product
+
+**Probe the hubs only once the site's own group has failed it.** A candidate is marked if it is outside the group, and `choice.sift` stops at the first such while any before it is untried. That is five lines, and changes no fleet of up to 64 regions.
+
+| Fleet | | First | Mean, apart from settlement |
+| --- | --- | --- | --- |
+| 1,000 in 400, three seeds | Without | 1.17, 1.74, 2.41 s | 15.9 to 16.6 KB |
+| | With | 1.08, 1.03, 1.10 s | 15.2 to 15.8 KB |
+| 7,500 in 2,500, one epoch | Without | Never | 72 KB |
+| | With | 7.7 s, and whole | 39 KB |
+
+The runs with and without it were of nearby commits, not the same one. It was held back because a known loss of data was still open, and it has not had the starved day. It may cost a side that is cut off one more timeout.
+It is the first thing to try. The next is to spare the root's next in line the probes of all its children.

@@ -50,6 +50,11 @@ func withHistory(t testing.TB, series int) (n *network, dir string) {
 			row.Body, err = figures.Over([]settle.Row{row}, nil)
 			testtool.Must(t, err)
 			store.Put(row)
+			if hour.End() > now-int64(settle.MinutesFor/time.Second) { // A recent hour may be read by the minute.
+				minute := row
+				minute.Span, minute.Body = settle.Minute, part
+				store.Put(minute)
+			}
 			if hours[i] = append(hours[i], row); hour.End()%86400 == 0 {
 				row.Period, row.Weight = hour.In(settle.Day), 24
 				row.Body, err = figures.Over(hours[i], nil)
@@ -73,6 +78,7 @@ func TestDaysAreReadByEveryRouteAndOnlyUnderTheirKey(t *testing.T) {
 	if left := time.Until(time.Now().Truncate(24 * time.Hour).Add(24 * time.Hour)); left < 2*time.Minute {
 		time.Sleep(left + time.Second)
 	}
+	stored := time.Now()
 	n, dir := withHistory(t, 32)
 	p, yesterday := n.nodes[0], client.Query{Metrics: []string{"hits3"}, Window: 24 * time.Hour, End: client.LatestDay, By: []string{"route"}}
 	a, err := p.goClient().Answer(t.Context(), yesterday)
@@ -90,9 +96,15 @@ func TestDaysAreReadByEveryRouteAndOnlyUnderTheirKey(t *testing.T) {
 	if text := p.run("answer", "hits3", "--window", "1h", "--end", "-2d", "--settled=false"); strings.Contains(text, "hits3") {
 		t.Errorf("live answers have the past:\n%s", text)
 	}
-	month := url.Values{"query": {`round(sum(increase(peerstat_fleet_total{metric="hits3"}[30d])))`}, "time": {fmt.Sprint(midnight.Unix())}}
-	if _, text := p.do("GET", "/api/v1/query?"+month.Encode(), ""); !strings.Contains(text, `"1440"`) || !strings.Contains(text, "partial") {
-		t.Errorf("in PromQL a month is %s", text)
+	ends := []time.Time{midnight}
+	for ago := time.Duration(0); ago <= settle.MinutesFor; ago += time.Hour { // Midnight can be any of these.
+		ends = append(ends, stored.Truncate(time.Hour).Add(-ago))
+	}
+	for _, end := range ends {
+		month := url.Values{"query": {`round(sum(increase(peerstat_fleet_total{metric="hits3"}[30d])))`}, "time": {fmt.Sprint(end.Unix())}}
+		if _, text := p.do("GET", "/api/v1/query?"+month.Encode(), ""); !strings.Contains(text, `"1440"`) || !strings.Contains(text, "partial") {
+			t.Errorf("in PromQL the month until %v is %s", end, text)
+		}
 	}
 	steps, err := p.goClient().History(t.Context(), client.Query{Metrics: []string{"hits3"}, Window: 34 * 24 * time.Hour, End: client.LatestDay, Step: time.Hour})
 	if err != nil || len(steps) != 34*24 {

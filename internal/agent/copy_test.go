@@ -63,6 +63,10 @@ func TestAnAgentDoubtsStateThatIsOlderThanItsFile(t *testing.T) {
 	_, size := binary.Varint(state[1:])
 	hourOld := append(binary.AppendVarint(state[:1:1], time.Now().Add(-time.Hour).Unix()), state[1+size:]...)
 	testtool.Must(t, store.Save(cfg.DataDir, a.owner(), hourOld))
+	if _, answer = live(); answer.Status != node.Converged {
+		t.Errorf("after a save that waited an hour for its disk it says %+v", answer)
+	}
+	testtool.Must(t, store.Leave(cfg.DataDir, a.owner(), hourOld)) // That file states no birth.
 	if _, answer = live(); answer.Status != node.Partial || !strings.Contains(answer.Doubt, "copy") {
 		t.Errorf("on a backup it says %+v", answer)
 	}

@@ -54,6 +54,9 @@ func (s backdated) Record(_ *int64, batches ...*summary.Batch) (api.Receipt, err
 	return pending.receipt, err
 }
 
+// LostWrites is own.Book.LostWrites as of the start.
+func (a *Agent) LostWrites() bool { return a.writes.lostWrites }
+
 // Memos returns, once, those that earlier processes logged with their writes. See own.Book.Memos.
 func (a *Agent) Memos() (all [][]byte, current int) {
 	all, a.writes.memos = a.writes.memos, nil
@@ -116,8 +119,10 @@ func (a *Agent) Write(w node.Write) (Pending, error) {
 			w.Memo = b.Memo
 		}
 	}
-	if w.Feeder.Sequence == 0 {
-		w.Feeder = own.Feeder{}
+	if asks := w.Feeder; asks.Sequence == 0 {
+		if w.Feeder = (own.Feeder{}); asks.Position != "" {
+			a.drive(func(now clock.Time) { a.node.NoteStart(now, feeder, asks.Position) })
+		}
 	}
 	room := entries.Get().(*[]byte)
 	defer func() {

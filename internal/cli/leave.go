@@ -28,7 +28,8 @@ func forgetCommand() *cobra.Command {
 		Use:   "forget {NODE... [--region NAME] | --region NAME [--keep N] | --seeds}",
 		Short: "Stop expecting nodes that are gone",
 		Long: `Stop expecting nodes that are gone. The fleet cannot tell nodes that vanished from nodes
-that are cut off, so it expects them until it is told otherwise.`,
+that are cut off, so it expects them until it is told otherwise. If a new machine has taken
+a name, this forgets only the name's earlier process.`,
 		Example: `  peerstat forget web-7 web-9             # these nodes are gone
   peerstat forget --region fra            # all of it is gone
   peerstat forget --region fra --keep 50  # 50 of its nodes remain

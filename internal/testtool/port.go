@@ -33,7 +33,7 @@ func LastingAddress(t testing.TB) string {
 		syscall.ForkLock.RLock()
 		defer syscall.ForkLock.RUnlock()
 	}
-	for range 100 {
+	for range lastingPorts { // Another program may hold a long run of them.
 		port := firstPort + (startPort+portsUsed.Add(1))%lastingPorts
 		claim, err := net.ListenPacket("udp", fmt.Sprint("127.0.0.1:", port+lastingPorts))
 		if err != nil {

@@ -9,6 +9,8 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | [a-stripe-added-to-itself](a-stripe-added-to-itself.md) | A labelled metric counted every node twice. |
 | [the-mean-of-a-folded-group](the-mean-of-a-folded-group.md) | A folded group gave the mean of a part of its readings. |
 | [a-total-of-zero-from-no-node](a-total-of-zero-from-no-node.md) | A total read 0 at full coverage. |
+| [seeds-that-passed-for-a-new-fleet](seeds-that-passed-for-a-new-fleet.md) | After a mass stop onto empty disks, retries counted twice and a follower skipped lines. |
+| [a-position-lost-in-a-long-absence](a-position-lost-in-a-long-absence.md) | A follower skipped 9,774 lines after its agent had been away for 68 minutes. |
 | [recounts-that-dropped-living-nodes](recounts-that-dropped-living-nodes.md), [recounts-by-impatient-readers](recounts-by-impatient-readers.md) | A revision dropped living nodes. |
 | [a-final-answer-changed-after-a-step-back](a-final-answer-changed-after-a-step-back.md), [an-answer-whose-deadline-was-stepped-over](an-answer-whose-deadline-was-stepped-over.md) | A final answer changed after a step of the clock. |
 | [an-old-answer-as-the-newest](an-old-answer-as-the-newest.md), [totals-after-a-step-back](totals-after-a-step-back.md) | After all clocks went back, an old answer passed for the newest, and Prometheus's totals stood still. |
@@ -21,6 +23,9 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | [pauses-between-timers](pauses-between-timers.md) | Long pauses were not flagged. |
 | [the-makers-ledger](the-makers-ledger.md), [rises-had-no-date](rises-had-no-date.md), [a-start-that-cancels-no-stop](a-start-that-cancels-no-stop.md) | `expected` was too low after restarts. |
 | [restored-disks-inside-a-cut](restored-disks-inside-a-cut.md), [state-that-was-a-minute-old](state-that-was-a-minute-old.md) | A cut-off part with old state said `converged`. |
+| [a-stale-position-behind-a-memo](a-stale-position-behind-a-memo.md) | After a full disk, a log passed for up to date. |
+| [a-damaged-snapshot-and-a-second-start](a-damaged-snapshot-and-a-second-start.md) | A damaged log doubled some writes, and took others from windows. |
+| [retries-after-a-damaged-log](retries-after-a-damaged-log.md) | Retries of writes that damage had taken were told that they were duplicates. |
 | [newcomers-in-the-places-of-silent-nodes](newcomers-in-the-places-of-silent-nodes.md), [names-that-outlast-processes](names-that-outlast-processes.md) | Replacements erased silent nodes from `expected`. |
 | [rises-with-no-newcomer](rises-with-no-newcomer.md) | `expected` rose with no newcomer, or too late with one. |
 | [a-return-that-cancels-anothers-stop](a-return-that-cancels-anothers-stop.md) | A node that had stopped left `expected` five epochs early. |
@@ -41,6 +46,15 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | [two-claims-of-the-manual](two-claims-of-the-manual.md) | The manual promised too much of folded regions, and of rolling deploys. |
 | [a-stripe-of-no-node](a-stripe-of-no-node.md) | A restarted node gave a final answer without its labelled metrics. |
 | [a-final-window-that-changed](a-final-window-that-changed.md) | A final window changed. |
+| [a-stop-with-no-taker](a-stop-with-no-taker.md) | Most of a fleet stopped and lost its disks, and the checker demanded rows that no disk had. |
+| [minutes-that-stay-owed](minutes-that-stay-owed.md) | Minutes stayed owed after `forget`. It is open in part. |
+| [wakes-at-heavy-loss](wakes-at-heavy-loss.md) | At 60% loss a node woke 1,000 times a second. |
+| [keepers-that-relied-on-each-other](keepers-that-relied-on-each-other.md) | Clean stops on busy hosts lost a whole shelf of rows. |
+| [a-busy-reader-of-many-regions](a-busy-reader-of-many-regions.md) | Among 70 busy regions, minutes by region came `unsettled`. |
+| [keepers-behind-a-sync](keepers-behind-a-sync.md) | No keeper answered for 40 s, and some minutes never turned final. |
+| [keepers-that-had-gone](keepers-that-had-gone.md) | On busy hosts, windows stayed owed for good after keepers had crashed. |
+| [two-keepers-that-had-left](two-keepers-that-had-left.md) | A read of an empty slice failed, since it waited for two silent keepers in turn. |
+| [a-pipe-that-ended-during-a-check](a-pipe-that-ended-during-a-check.md) | `record --stdin` exited 0 after a crash had lost its lines. |
 | [short-windows-that-passed-for-whole](short-windows-that-passed-for-whole.md) | The audit raised a false alarm, and the search for its cause found three faults. |
 | [names-that-outrank-the-count](names-that-outrank-the-count.md), [names-at-the-top-of-a-large-region](names-at-the-top-of-a-large-region.md) | Leaves and newcomers took silent nodes out of `expected`. |
 | [a-sleeper-that-expected-too-few](a-sleeper-that-expected-too-few.md), [a-newcomer-that-hid-a-crash](a-newcomer-that-hid-a-crash.md) | After churn, `expected` or `/v1/missing` was wrong for an epoch. The first is open in part. |
@@ -48,6 +62,7 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | [a-bequest-that-outlived-a-rollback](a-bequest-that-outlived-a-rollback.md) | Prometheus counted its totals twice after a short rollback. |
 | [a-bequest-and-another-folder](a-bequest-and-another-folder.md) | A change of folder that is undone counts growth twice. It is open for OTLP. |
 | [places-that-nobody-was-owed](places-that-nobody-was-owed.md), [a-fall-that-was-not-saved](a-fall-that-was-not-saved.md) | `expected` stayed too high. It is open in part. |
+| [places-that-were-expected-twice](places-that-were-expected-twice.md) | Behind an overloaded root, 30,000 nodes expected 30,033. |
 | [a-crash-that-passed-for-a-stop](a-crash-that-passed-for-a-stop.md) | A crash or a cut just after a restart passed for a stop. It is open in part. |
 | [a-final-window-from-its-roll-up](a-final-window-from-its-roll-up.md) | A final window's quantiles changed. |
 | [pages-that-ended-too-soon](pages-that-ended-too-soon.md) | Pages ended, or never fired, while the trouble lasted. |
@@ -139,9 +154,13 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 
 | File | How it showed |
 | --- | --- |
+| [stripes-inside-a-cut](stripes-inside-a-cut.md) | Labelled metrics were missing inside a cut. |
+| [stripes-through-a-deploy](stripes-through-a-deploy.md) | Labelled metrics were missing during deploys. |
+| [dashboard-in-a-cut](dashboard-in-a-cut.md) | A dashboard inside a cut showed no answers for the healthy past. |
 | [a-first-sample-through-a-restart](a-first-sample-through-a-restart.md) | A new series stayed at 0 for over two minutes. It is open. |
 | [a-heal-just-before-the-deadline](a-heal-just-before-the-deadline.md) | Connected nodes ended on different answers. |
 | [parts-that-waited-for-a-poll](parts-that-waited-for-a-poll.md) | The answer took up to 4.3 s after the best twenty nodes died. |
+| [a-list-behind-dead-contacts](a-list-behind-dead-contacts.md) | With many sites dead, a list of the missing ran out of time on its way to their keepers. |
 | [a-side-behind-a-restarted-carrier](a-side-behind-a-restarted-carrier.md) | Nodes that came back after the last call revised the answer. |
 | [the-backstop](the-backstop.md) | Lines, stars and slow gateways left nodes out. |
 | [relays-along-slow-links](relays-along-slow-links.md), [jitter-is-no-queue](jitter-is-no-queue.md) | A chain of slow links ended short. |
@@ -166,6 +185,8 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 
 | File | How it showed |
 | --- | --- |
+| [the-demo-called-a-start-broken](the-demo-called-a-start-broken.md) | The demo's checker could not tell whom a starting fleet counted. |
+| [the-demo-and-sigterm](the-demo-and-sigterm.md) | The demo failed when it was ended. |
 | [totals-from-a-faulty-peer](totals-from-a-faulty-peer.md), [a-ledger-that-cannot-be-read-back](a-ledger-that-cannot-be-read-back.md) | A faulty peer could stop an agent, or spoil its state. |
 | [a-clone-that-woke-to-a-step](a-clone-that-woke-to-a-step.md) | One of two processes of a name panicked after a pause. |
 | [costly-patterns](costly-patterns.md), [one-budget-for-requests](one-budget-for-requests.md) | Requests took too much memory. |
@@ -181,6 +202,7 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | [relays-that-spread](relays-that-spread.md) | Nodes flooded each other after a heal. |
 | [a-stop-that-idled](a-stop-that-idled.md) | Each stop began 300 ms late, and a test failed now and then. |
 | [histograms-on-a-starved-host](histograms-on-a-starved-host.md) | Batches of 8,192 histograms took 167 MB, and epochs missed their live answers. |
+| [memory-of-large-rows](memory-of-large-rows.md) | Spare copies of a large row queued up, and took 40 MB. |
 
 ## Faults of the tests
 
@@ -189,6 +211,7 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | [what-the-simulator-hid](what-the-simulator-hid.md) | Clean schedules hid a double count and lost writes. |
 | [tests-that-were-loosened](tests-that-were-loosened.md), [two-excuses-in-the-checkers](two-excuses-in-the-checkers.md) | Tests and checkers had come to demand less. |
 | [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md), [a-pause-that-did-not-hold](a-pause-that-did-not-hold.md) | Tests failed by chance. |
+| [writes-that-were-never-confirmed](writes-that-were-never-confirmed.md) | Two short totals had lost nothing, and a delta that met a close was flagged. |
 | [a-backlog-in-the-next-minute](a-backlog-in-the-next-minute.md) | A window lacked 310 of a follower's 4,320 lines. |
 
 ## Stops
@@ -196,4 +219,8 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | File | How it showed |
 | --- | --- |
 | [slow-stops-after-an-hour](slow-stops-after-an-hour.md) | Clean stops took 15 s once a fleet was an hour old. |
+| [a-stop-on-a-slow-disk](a-stop-on-a-slow-disk.md) | Each request of a stop waited for a sync of its own. |
+| [feeders-held-up-after-a-clean-restart](feeders-held-up-after-a-clean-restart.md) | After a deploy on busy hosts, OTLP got 503 for two minutes. |
 | [slow-stops-on-busy-hosts](slow-stops-on-busy-hosts.md) | Stops took up to 22 s, and reads found no keeper. It is open in part. |
+| [a-stalled-demo](a-stalled-demo.md) | The demo reported a broken promise after its own process had stalled. |
+| [dated-writes-behind-live-answers](dated-writes-behind-live-answers.md) | A breakdown by region lacked dated writes that the plain window had. |

@@ -16,4 +16,7 @@ One lost refusal had the same effect as a crash, since its sender exited without
 **What no agent can mend.** In one history the silent node has crashed, and the fleet will be started some seconds after its last exit. In another it is cut off until just after the close, and nobody restarts.
 The stopping nodes get the same bytes in both. The first needs them to exit, and the second to stay. Half an epoch serves the short form of each. Past it the readings are on disk, and count if their agents return.
 
+**A survivor that was back after 4 s** missed one node's readings in 4 of 200 draws. That node tried it every 0.8 s by then, lost one try, and gave up at 5 s, though seven peers had found the survivor.
+A node that finds one late now refers the others to it: 0 of 500 draws fail. To refer only the peers that it had told who had gone changed nothing (10 of 400), since here nobody had.
+
 **Tests.** `TestACrashBeforeAStopOfTheWholeFleetLeavesEightSecondsToRestart`. `TestALoneSurvivorThatIsBackWithinHalfAnEpochTakesTheReadings` and `TestARegionThatStopsInsideALongCutWaitsForTheHeal` hold the other side.

@@ -31,8 +31,13 @@ On real agents, 42 of 56 on one core stopped just after a close, five times. All
 
 **What a tester broke.** "Added up" meant all that the ledger expects, so one crashed node and some jitter made every batch wait its 15 s. It now means as many as the epoch before had, less those that stopped in it. `TestABatchThatStopsDoesNotWaitForANodeThatHasCrashed` shows that.
 
+**Readers that came too late.** In 12 of 147 such fleets a watcher still ended short, so the test of ten failed by its draw. In the three that we traced, one or two watchers could not fetch the figures at all.
+Nearly all the stopping nodes had left the tree together, 8 to 11 s after the close, while the last layers were still on their way. A node with series now keeps its place for 4 s more, within the same 15 s.
+Then 2 of 200 fleets were short, both in the stripe itself. Such stops take up to 4 s longer. No other length was tried.
+That first form also slowed ordinary scale-ins: two real agents of `TestSettlingAuditOfStops` took 5.1 and 5.9 s. So only a node that has already kept its place for 3 s now stays on. The 200 fleets were not run again.
+
 **What is left.** Before a close, the hand-overs and their overlapping copies take CPU that the totals need, so a few fleets are still short.
 
 **Tests.** `TestAScaleInByThreeQuartersOnBusyHostsSeldomLosesReadings`. `TestEveryScaleInOnBusyHostsKeepsTheClosedEpoch` is expected to fail, and now stops the nodes before the close.
 
-**Cost.** The last of those nodes exits after about 14 s, and not 7. Any stop within 4 s of a close may stay in the tree for 0.6 s more, or 2.1 s on busy hosts, until peers have answered.
+**Cost.** The last of those nodes exited after about 14 s, and not 7, before the wait for readers was added. Any stop within 4 s of a close may stay in the tree for 0.6 s more, or 2.1 s on busy hosts, until peers have answered.

@@ -5,7 +5,7 @@
 A process that starts after a close is exempt from the last call, since it may hold readings that were handed over. But inside a cut it can also become a carrier.
 At the heal it offered its whole side, and gave its children the total without saying that they were late.
 
-In caf1571a it is exempt unless its first total was a minority's and it holds nothing that was handed over, and the same 40 epochs have no late revision.
-**That commit was [taken out](../the-first-answer.md) whole, so the bug is open.** The mend is its change to `rollcall/hold.go`, which needs none of the rest.
+It is now exempt unless its first total was a minority's and it holds nothing that was handed over. With that mend in caf1571a, the same 40 epochs had no late revision.
+The rest of that commit was [taken out](../the-first-answer.md).
 
 The test is `TestRestartedCarriersBringNoLatecomersIn`.

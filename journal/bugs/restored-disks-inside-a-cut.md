@@ -24,6 +24,9 @@ The mark passes to peers that know no better, and is saved. It ends on meeting a
 A tester then got `converged`, 4 of 4 in a fleet of 12, from a backup that was made right after a stop and later moved into place. Its file was no younger than its state.
 So each save now writes the file's own birth time into it, to the nanosecond, and a file that was made later is a copy too. The inode would not do: it is used again at once, and on some file systems it changes at each mount.
 
+The rule of 15 s now holds only for files that state no birth. A save that waits for a hung disk also makes its file late. Six real agents whose disks had all hung lost power before their next save, and stayed `partial` for good in three of six runs.
+That first showed as a minute that stayed owed, and 252 simulated power cuts did not find it, since the simulator's files have no birth times.
+
 The time of the last change would not do: `chown` moves it, and containers run that at each start.
 
 `TestNodesOnCopiedStateWaitForOneThatKnowsTheFleet` and `TestAnAgentDoubtsStateThatIsOlderThanItsFile` show it.

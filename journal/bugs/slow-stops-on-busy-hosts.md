@@ -16,7 +16,6 @@
 
 The steps were not measured singly. Together they made about two draws in three pass. After other changes, on e44987d5, 3 of 8 did.
 A root now also withdraws layers that a holder turns out to have, and gives long records to different successors, since each takes only about 80 KB a second. With that 5 of 8 pass, which is too few draws to prove a gain.
-**So the test still passes only by its draw.**
 
 These are the settled reads that real agents answered after stops, on cores shared with busy loops. With the old limit of 8 s they were 97 of 97 and 77 of 82, so the longer one shows no gain here.
 
@@ -25,11 +24,24 @@ These are the settled reads that real agents answered after stops, on cores shar
 | 10 | 77 of 84 | 98 of 99 |
 | 18 | 39 of 70 | 80 of 84 |
 
-**What failed.** A window of 64 symbols, four times the stop's rate, and waiting with stand-ins. Holding back sums during churn was dropped, since it fitted only this test.
+**A trace of every stop** then showed what the slow ones waited for. Before these changes 4 of 8 draws passed, and 3 of 1,200 stops took over 6 s, the longest 10.9 s.
 
-**What is left.** A stripe's root may have the last copy of about 450 KB of layers, and a successor whose CPU takes 60 datagrams a second. It cannot both end in 6 s and keep that breakdown.
-If that successor stops too, the copy begins again. And a node that finds four peers stopping takes the deploy for a scale-in, and keeps its place. Such stops took 14 s.
-More rarely a window lacks one epoch, and says so.
+| Cause | Fix | Draws that then passed |
+| --- | --- | --- |
+| Four peers of a deploy stopped at once, so a node took it for a scale-in and kept its place for 9 s. | Contacts that have just come back count against those that stop. | |
+| A root sent 270 KB of layers to a neighbour that had none, while readers had nearly all. Pages for other holders shared its rate. | Readers are the first successors, and copy only the layers that they lack. Only what the stop waits for goes first. | 11 of 12 |
+| A keeper sent its whole reply for each retry of a fetch: three times 394 KB to one reader. Others timed out. | A fetch gets one long reply. | |
+| A copy had 24 symbols in flight, which is 45 KB a second on such hosts. Its pages went on after the successor had declined. | It has 64, and they end with the offer. The root's longest stop was 8.5 s in 16 draws before, and 5.1 s in 19 after. | |
+| A taker's reply was lost, and was awaited for 4 s as if its disk were slow. | Every reply to a stop is retried, at the full rate. | 5 of 7, with other changes to settlement |
+| A strained stop waited 9 s for a keeper that had acknowledged its rows, or 5 s for a silent one. | After 1.2 s they also go to a peer that is known to stay. | 12 of 12 |
+
+The longest of those last 1,800 stops took 5.8 s. The median stayed at 1.95 s and the 90th percentile at 4.1 s, so only the tail has moved.
+
+**What failed.** Four times the stop's rate, and waiting with stand-ins. A window of 64 symbols showed no gain at first, while the other causes hid it. Holding back sums during churn was dropped, since it fitted only this test.
+To drop the repeats of short replies too saves little, and `TestASharedQueueLeavesNobodyOut` failed with it. We did not find out whether that was harm or only another draw.
+
+**What is left.** The margin is 0.2 s, so a rare draw may still fail. A root whose layers no reader has yet needs 4 s to copy them, and begins again if its successor stops too.
+In one of about 40 draws a window lacked one epoch, and said so. That is not traced.
 
 **A stop on calm hosts** could also idle for 1.7 s when most of a small fleet stopped. It offered its records in turn to peers that had said that they were stopping, and one had exited. It now skips them. `TestNewKeepersDoNotPassTheirEmptyShelfOffAsTheHistory` showed that.
 

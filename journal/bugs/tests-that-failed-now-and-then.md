@@ -11,5 +11,7 @@
 | Those with Prometheus | Another test could take the port that was freed for it. | Prometheus picks its own. |
 | `TestAStarvedNodeIsFound` | It pauses a node 20 ms after a close. On a busy host the node had yet to speak, and so was listed as a silent child an epoch earlier, as the manual says. | The test takes that epoch too, if it did not count the node. |
 | One that calls an agent which has left | Another test's agent was given its port, and answered. | That port is from below the kernel's range. |
+| `TestAGraphWarnsInsideACutAndIsExactOnceThatHasHealed` | It booked writes whose receipts said `counted: false`. [The figures showed which](writes-that-were-never-confirmed.md). | It books a node's writes from its first counted one on. |
+| Three faults that `TestShortAudit` plants in a histogram | An export's reply came near a close, so the judge could not tell that epoch's histogram and skipped it. Pausing one agent for 1.1 s reproduces that. | They are planted in the first epoch with no such export. |
 
 No limit, seed or assertion was loosened, and the agent is unchanged.

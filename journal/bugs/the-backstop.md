@@ -46,7 +46,7 @@ In both runs that still fail, dozens of nodes have made totals before the round 
 
 ## Cost
 
-[Performance](../../docs/performance.md) has the days. A fleet that lacks a node sends one more small datagram a second from each node, and up to five while it lacks one in twenty.
+[The last section](#its-cost-on-the-standard-days) has the days. A fleet that lacks a node sends one more small datagram a second from each node, and up to five while it lacks one in twenty.
 Heavy loss cost far more. At 60%, each of 150 nodes sent 470 KB in the first lossy epoch, against 166 KB at 78fb152, until [silence took more tries](silence-under-heavy-loss.md).
 The flag `detour` is new. Agents of 78fb152 ignore it.
 
@@ -62,7 +62,7 @@ The backstop now meets the case by which that test showed search to be needed. S
 On real agents the line of seven was whole in 30 of 30 trials, and the star with series in two runs of two. A chain of seven regions whose links all turn 590 ms slower failed in 1 of 14 epochs:
 some nodes ended on 39 of 42, and others fell from 39 to 32. We could not make the simulator do that in 45 fleets built alike, and have not traced it.
 
-[Performance](../../docs/performance.md#promises-under-simulated-faults) has the rates on fresh schedules. In one of them a star cut the root off with a total that lacked one node, and it did not find its one link among 39 at one try a second.
+[The checker's entry](../checker.md#how-often-fresh-schedules-broke-promise-3) has the rates on fresh schedules. In one of them a star cut the root off with a total that lacked one node, and it did not find its one link among 39 at one try a second.
 We did not have every pass try the seeds first, since each node of a large fleet would then call them in every epoch.
 
 We mended nothing that is special to 1 s epochs or narrow links. The first leave [too little time](../../docs/limits.md#where-answers-come-late) for a failure across the world. For the second we have no such argument: a leaner tree might do.
@@ -73,3 +73,17 @@ In shapes 1000672 a tail of five slow links is too late. In mixed 159, with 600 
 
 At 4808bcf one case of `TestSeriesAreWholeAtThePromisedDelay` failed on 60 nodes, with every link 600 ms slower, eight stripes and three paused nodes. Every node held every lane's whole total by the deadline, the reader by 8.9 s, but it could not fetch the figures in time.
 We did not trace the fetch. The case passed again at 1364647 with no fix aimed at it, so its margin is thin.
+
+## Its cost on the standard days
+
+These are at 1,000 nodes, with 8 epochs and seeds 88201 and 88202. The starved day has seeds 88101 to 88105.
+
+| Day | KB a node at `78fb152` | At `4808bcf` | Datagrams at `78fb152` | At `4808bcf` | Whole epochs, at both |
+| --- | --: | --: | --: | --: | --: |
+| `ordinary` | 2.3 | 2.3 | 10 | 10 | 16 of 16 |
+| `real` | 6.7 | 8.8 | 42 | 64 | 16 of 16 |
+| `labelled` | 65 | 68 | 135 | 168 | 16 of 16 |
+| `starved` | | | 21 | 20 | 35 of 40 |
+| `starved --series-per-node 100` | | | 34 | 34 | 35 of 40 |
+
+At `b581aea`, on seeds 97701 to 97705, the starved day had 35 of 40 whole epochs in about 22 datagrams, and with series 35 of 40 in 38. On those seeds `78fb152` had 35 of 40 in 20, and 35 of 40 in 33.

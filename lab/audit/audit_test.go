@@ -80,7 +80,7 @@ func run(t *testing.T, binary, name string) (*record.Plan, []record.Event) {
 }
 
 // beyondShort are the promises that need 10 s epochs, a machine's clock, a large fleet or time to heal.
-var beyondShort = []judge.Promise{judge.Solved, judge.Latecomers, judge.LastCall, judge.WrongClocks, judge.MendedClocks, judge.NeverAbove, judge.Heals}
+var beyondShort = []judge.Promise{judge.Solved, judge.Latecomers, judge.LastCall, judge.WrongClocks, judge.MendedClocks, judge.NeverAbove, judge.Heals, judge.Readable}
 
 func TestClocksAreNotSetUnasked(t *testing.T) {
 	plan, err := record.LoadPlan("plans/machines-labelled.json")

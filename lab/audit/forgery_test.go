@@ -187,6 +187,37 @@ func (f *forgery) exportReceipt(node int, after float64, code int) *record.Event
 	})
 }
 
+// exportedInTime is the first epoch, from the calm one on, in which no export was under way near the opening or the close.
+// OTLP's reply names no epoch, so in any other the record cannot tell what the histogram should hold.
+func (f *forgery) exportedInTime() int64 {
+	const margin = record.Second * 31 / 100
+	inDoubt := map[int64]bool{}
+	for i, export := range f.events {
+		if export.Kind != record.Export {
+			continue
+		}
+		end := export // its reply, or else the last that is known of its process
+		for _, e := range f.events[i:] {
+			if e.Node == export.Node && e.Process == export.Process {
+				if end = e; e.Kind == record.Receipt && e.Token == export.Token {
+					break
+				}
+			}
+		}
+		first, last := f.plan.EpochAt(export.At-margin), f.plan.EpochAt(end.At+margin)
+		for epoch := first; epoch <= last; epoch++ {
+			inDoubt[epoch] = inDoubt[epoch] || first < last || end.Kind != record.Receipt || end.Token != export.Token
+		}
+	}
+	for epoch := int64(calm); epoch <= settled; epoch++ {
+		if !inDoubt[f.origin+epoch] {
+			return epoch
+		}
+	}
+	f.Fatal("every epoch has an export that may belong to another")
+	return 0
+}
+
 // stepClock records that a node's clock was wrong for three quarters of an epoch.
 func (f *forgery) stepClock(node int, at float64) {
 	from := f.moment(at).Seconds()

@@ -139,9 +139,9 @@ var plants = []plant{
 	{"a value near no reading", judge.Quantiles, func(f *forgery) {
 		f.set(calm, "gauges.steps.quantiles.3", json.RawMessage(`{"q":0.5,"value":0.5,"low":-3,"high":3,"rank_error":0.01}`))
 	}},
-	{"an observation lost from a histogram", judge.Histograms, func(f *forgery) { f.add(calm, "histograms.bucketed_ms.count", -1) }},
-	{"a repeated export counted twice", judge.Histograms, func(f *forgery) { f.add(calm, "histograms.bucketed_ms.count", 20) }},
-	{"a vague share at a common boundary", judge.Histograms, func(f *forgery) { f.set(calm, "histograms.bucketed_ms.shares.0.low", 0) }},
+	{"an observation lost from a histogram", judge.Histograms, func(f *forgery) { f.add(f.exportedInTime(), "histograms.bucketed_ms.count", -1) }},
+	{"a repeated export counted twice", judge.Histograms, func(f *forgery) { f.add(f.exportedInTime(), "histograms.bucketed_ms.count", 20) }},
+	{"a vague share at a common boundary", judge.Histograms, func(f *forgery) { f.set(f.exportedInTime(), "histograms.bucketed_ms.shares.0.low", 0) }},
 	{"a stopped node called whole", judge.Incomplete, func(f *forgery) { f.set(stopEpoch, "distributions.request_ms.incomplete", 0) }},
 	{"a stopped node called restarting", judge.Feeding, func(f *forgery) { f.set(stopEpoch, "restarting", 3) }},
 	{"a feeder too few", judge.Feeding, func(f *forgery) { f.add(calm, "feeding", -1) }},

@@ -52,7 +52,7 @@ var settledPlants = []plant{
 	{"a minute is absent", judge.Heals, func(f *forgery) {
 		f.changeSettled("step=1m", "answers", func(old any) any { return slices.Delete(old.([]any), 1, 2) })
 	}},
-	{"no window", judge.Heals, func(f *forgery) { f.lastSettled("by=route").Code = http.StatusServiceUnavailable }},
+	{"no window", judge.Readable, func(f *forgery) { f.lastSettled("by=route").Code = http.StatusServiceUnavailable }},
 }
 
 // lastSettled is the last read of the settled view whose path has some text, and whose last minute was past its deadline.

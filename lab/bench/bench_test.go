@@ -65,6 +65,11 @@ func TestSchedulesOfStopsAndRestarts(t *testing.T) {
 	}
 }
 
+// The port of a node behind NAT changes between its request and a keeper's reply.
+func TestAScheduleThatOnceLostAKeepersReply(t *testing.T) {
+	wantSound(t, scenario.SettlingBehindNAT, "--mode settling-nat ", 3820286, 1)
+}
+
 // No live answer has the last writes of a fleet that restarts whole.
 func TestSchedulesOfRestartsSettle(t *testing.T) {
 	testtool.Long(t)
@@ -159,4 +164,9 @@ func TestStandardDays(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestEveryNodeReadsTheHistoryAfterAMassRestart(t *testing.T) {
+	testtool.Long(t)
+	wantSound(t, scenario.Settling, "--mode settling ", 4302392, 1)
 }

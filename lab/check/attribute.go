@@ -154,9 +154,41 @@ func (s *search) find(f *Figures) set {
 		}
 	}
 	if f.Regions == nil {
-		return s.findByRegions(f.Fingerprint)
+		if members := s.findByRegions(f.Fingerprint); members != nil {
+			return members
+		}
+	}
+	return s.findScattered(f.Fingerprint)
+}
+
+// findScattered tries every subset of each answer that has been worked out, and then of the candidates, where
+// those are 44 at most. While a fleet starts, the processes that are counted follow no pattern.
+func (s *search) findScattered(fingerprint uint64) set {
+	var pools [][]int
+	for _, v := range slices.Backward(s.distinct) {
+		pools = append(pools, slices.Collect(v.members.all()))
+	}
+	for _, pool := range append(pools, s.candidates) {
+		if s.work <= 0 {
+			break
+		}
+		var choices []choice
+		for _, i := range pool {
+			choices = append(choices, choice{{}, s.option(gap{sign: 1}, []int{i})})
+		}
+		if picked, found := s.meet(choices, fingerprint); found {
+			return s.setOf(picked)
+		}
 	}
 	return nil
+}
+
+func (s *search) setOf(processes []int) set {
+	members := newSet(len(s.marks))
+	for _, i := range processes {
+		members.add(i)
+	}
+	return members
 }
 
 // guess tries each way to spend exactly so many surprises on the gaps, after the choices made so far.

@@ -9,6 +9,9 @@ import (
 	"peerstat/lab/scenario"
 )
 
+// allListed is up to how many regions an answer must list them all.
+const allListed = 64
+
 const (
 	// maxRankError is promise 2.
 	maxRankError = 0.01
@@ -43,8 +46,9 @@ func (e *epochCheck) checkFigures(f *Figures, t *truth) {
 	if f.Counted != t.counted {
 		e.fail(ExactlyOnce, "counted is %d, but the fingerprint covers %d processes", f.Counted, t.counted)
 	}
+	mayOmit := f.Abridged && len(e.s.Regions) > allListed
 	for _, region := range e.s.Regions {
-		if got, listed := f.Regions[region]; f.Regions != nil && (listed || !f.Abridged) && got != t.regions[region] {
+		if got, listed := f.Regions[region]; f.Regions != nil && (listed || !mayOmit) && got != t.regions[region] {
 			e.fail(ExactlyOnce, "region %s is said to have %d counted, not %d", region, f.Regions[region], t.regions[region])
 		}
 	}

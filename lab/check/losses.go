@@ -16,13 +16,15 @@ const (
 )
 
 // losses are the confirmed writes that the manual allows to be lost, since no copy of them need survive.
-// They follow from the schedule alone, and not from what the nodes did.
+// But for erased, they follow from the schedule alone, and not from what the nodes did.
 type losses struct {
 	// mayBeLost is indexed like Record.Processes and their Tallies.
 	mayBeLost [][]bool
 	count     int
 	// epochs have such writes.
 	epochs map[int64]bool
+	// erased is like mayBeLost for the writes whose log and rows have all gone. A live answer may still have them, but not by region.
+	erased [][]bool
 	// vanished is set if any node may be owed for ever, since no disk can account for its absence.
 	vanished bool
 }
@@ -38,17 +40,21 @@ func (l losses) within(first, last int64) bool {
 
 func findLosses(rec *Record) losses {
 	s, l := rec.Scenario, losses{epochs: map[int64]bool{}}
+	erasedRows := findErased(rec)
 	for _, p := range rec.Processes {
+		erased := make([]bool, len(p.Tallies))
 		lost, diskGone := make([]bool, len(p.Tallies)), !diskSurvives(rec, p)
 		powerCut := slices.ContainsFunc(s.Events, func(e scenario.Event) bool { return e.PowerCut && e.Node == p.Node && e.At == p.Ended })
 		full, isFull := s.Settlement.FullDisks[p.Node]
 		full.To += s.Settlement.Every + lingersFor
 		for i, t := range p.Tallies {
+			erased[i] = diskGone && slices.ContainsFunc(erasedRows, func(r Row) bool { return r.Has(p, t) })
 			unlogged := diskGone || powerCut && t.At > p.Ended-syncWithin || isFull && p.Ended != clock.Never && full.Overlaps(scenario.Span{From: t.At - s.Epoch, To: t.At + syncWithin})
 			if lost[i] = unlogged && !hasLeft(rec, p, t); lost[i] {
 				l.count, l.epochs[t.Epoch] = l.count+1, true
 			}
 		}
+		l.erased = append(l.erased, erased)
 		l.mayBeLost, l.vanished = append(l.mayBeLost, lost), l.vanished || p.Killed && (diskGone || isFull || hasMoved(s, p)) || !p.Killed && p.Quitting > 0 && (diskGone || isFull) && !stopIsKnown(rec, p)
 	}
 	return l

@@ -267,3 +267,47 @@ func TestAnEmptyLabelledDistributionMustBeFlagged(t *testing.T) {
 		f.want(t, rule)
 	}
 }
+
+func TestOnlyASideThatIsStillApartMayLackNewcomers(t *testing.T) {
+	for name, c := range map[string]struct {
+		healsIn int64
+		counts  []int
+		want    check.Rule
+	}{
+		"apart":          {epoch + 2, []int{5}, ""},
+		"has met a peer": {epoch + 2, []int{5, 6}, check.Expectation},
+		"healed before":  {epoch + 1, []int{5}, check.Expectation},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, 200, false)
+			f.Scenario.Epochs = 3
+			f.End = f.Scenario.End()
+			epochs := f.Scenario.Calendar()
+			link(scenario.LinkFault{Loss: 1, During: scenario.Span{From: closes + 200*time.Millisecond, To: epochs.Close(c.healsIn) - 20*time.Millisecond}})(f, nil)
+			f.everyoneAnswers(f.figures(f.allBut(5)))
+			f.Processes[5].Answers = []check.Answer{f.answer(closes+100*time.Millisecond, f.figures([]int{5, 6}))}
+			for f.epoch = epoch + 1; f.epoch <= epoch+2; f.epoch++ {
+				give := func(process int, after time.Duration, figures *check.Figures, expected int) {
+					a := f.answer(epochs.Close(f.epoch)+after, figures)
+					a.Epoch, a.Final, a.Expected = f.epoch, false, expected
+					f.Processes[process].Answers = append(f.Processes[process].Answers, a)
+				}
+				for _, p := range f.Processes {
+					p.Writes = append(p.Writes, check.Write{For: f.epoch, Epoch: f.epoch, Counted: true})
+				}
+				if f.epoch == epoch+2 {
+					give(5, 0, f.figures(c.counts), 198)
+				}
+				side := f.allBut(5)
+				if f.epoch >= c.healsIn {
+					side = f.allBut()
+				}
+				whole := f.figures(side)
+				for _, i := range side {
+					give(i, time.Second, whole, 200)
+				}
+			}
+			f.want(t, c.want)
+		})
+	}
+}

@@ -66,6 +66,8 @@ type Process struct {
 	Label   string
 	Tallies []Tally
 	Audits  []*Audit
+	// Erased are the rows that were on no other disk, alone or in a sum of their region, when its own was emptied. Only the simulator sees them.
+	Erased []Row
 	// Answers are all that it gave, in order of time, replacements too.
 	Answers []Answer
 }

@@ -19,11 +19,7 @@ func (s *search) findByRegions(fingerprint uint64) set {
 	s.floor = max(s.work-workPerAnswer, 0)
 	for split := 0; split <= mostSplit; split++ {
 		if picked, found := s.splitRegions(regions, nil, split, fingerprint); found {
-			members := newSet(len(s.marks))
-			for _, i := range picked {
-				members.add(i)
-			}
-			return members
+			return s.setOf(picked)
 		}
 	}
 	return nil

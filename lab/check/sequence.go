@@ -33,7 +33,7 @@ func (e *epochCheck) checkSequences() {
 		}
 		lately := e.countedLately(i)
 		for k, a := range answers {
-			e.checkForm(i, a, lately)
+			e.checkForm(i, a, max(lately, e.agreedLately(i, a)))
 			if k == 0 || e.same(answers[k-1], a) {
 				continue
 			}
@@ -125,11 +125,9 @@ func (e *epochCheck) checkForm(process int, a Answer, lately int) {
 
 // countedLately returns the most nodes that were counted in a recent epoch and have not stopped, in whom
 // the process must believe unless they have left. That is
-// by an answer that the process itself had before this epoch's close or, if it
-// is connected, by one that the connected nodes had ended on by then.
+// by an answer that the process itself had before this epoch's close.
 func (e *epochCheck) countedLately(process int) int {
 	most := 0
-	note := func(epoch int64, counted int) { most = max(most, counted-e.stoppedSince(epoch)) }
 	answers := e.rec.Processes[process].Answers
 	recent := sort.Search(len(answers), func(i int) bool { return answers[i].At >= e.close-remembered })
 	for _, a := range answers[recent:] {
@@ -137,13 +135,38 @@ func (e *epochCheck) countedLately(process int) int {
 			break
 		}
 		if a.Figures != nil && a.Epoch < e.epoch && e.s.Calendar().Close(a.Epoch) > e.close-remembered {
-			note(a.Epoch, a.Figures.Counted)
+			most = max(most, a.Figures.Counted-e.stoppedSince(a.Epoch))
 		}
 	}
-	if e.side.connected.has(process) && e.side.share >= survivedShare && 2*e.s.Epoch < remembered {
-		note(e.epoch-2, e.agreed[e.epoch-2])
-	}
 	return most
+}
+
+// agreedLately is countedLately for the answer that the connected nodes had ended on by this epoch's close. It binds only them.
+func (e *epochCheck) agreedLately(process int, a Answer) int {
+	if !e.side.connected.has(process) || e.side.share < survivedShare || 2*e.s.Epoch >= remembered {
+		return 0
+	}
+	agreed := e.agreed[e.epoch-2] - e.stoppedSince(e.epoch-2)
+	if a.Expected < agreed && e.isStillApart(process, a) {
+		return 0
+	}
+	return agreed
+}
+
+// isStillApart reports whether an answer is an early, partial one of a side that was cut off from before that epoch's deadline until near this close.
+// Such a side cannot know of the nodes that have joined meanwhile.
+func (e *epochCheck) isStillApart(process int, a Answer) bool {
+	if a.Final || a.Status != Partial || a.Figures == nil || e.verdicts[a.Figures].members == nil {
+		return false
+	}
+	cuts := slices.DeleteFunc(slices.Clone(e.side.faults), func(f *scenario.LinkFault) bool {
+		return f.Loss < 1 || f.During.From >= e.s.Calendar().Deadline(e.epoch-2) || f.During.To < e.close-e.grace()
+	})
+	if len(cuts) == 0 {
+		return false
+	}
+	apart := e.side.steady.without(e.graph(e.side.steady, cuts, 0).sides()[0])
+	return apart.has(process) && e.verdicts[a.Figures].members.firstOutside(apart) < 0
 }
 
 // mayHaveLeft returns how many nodes had been told to leave by a given time.

@@ -131,8 +131,8 @@ func checkSettled(c *checker) *Report {
 	return report
 }
 
-// writes returns what was confirmed for some epochs, in a region or in all.
-func (s settledCheck) writes(first, last int64, region string) confirmed {
+// writes returns what was confirmed for some epochs, in a region or in all. Erased writes are not safe in a read by region.
+func (s settledCheck) writes(first, last int64, region string, byRegion bool) confirmed {
 	w := confirmed{all: map[string]int{}, safe: map[string]int{}}
 	for i, p := range s.rec.Processes {
 		for j, t := range p.Tallies {
@@ -141,7 +141,7 @@ func (s settledCheck) writes(first, last int64, region string) confirmed {
 			}
 			w.all[p.Label]++
 			w.clients.add(s.s, p.Node, int64(t.At))
-			if w.values = append(w.values, t.Value); !s.losses.mayBeLost[i][j] {
+			if w.values = append(w.values, t.Value); !s.losses.mayBeLost[i][j] && (!byRegion || !s.losses.erased[i][j]) {
 				w.safe[p.Label]++
 				w.safeCount++
 				w.safeClients.add(s.s, p.Node, int64(t.At))
@@ -154,14 +154,14 @@ func (s settledCheck) writes(first, last int64, region string) confirmed {
 
 // checkWindow tests what holds at any time.
 func (s settledCheck) checkWindow(who string, w Window, minutes bool) {
-	all := s.writes(w.First, w.Last, "")
+	all := s.writes(w.First, w.Last, "", false) // A window that lacks erased writes must still say so.
 	s.checkAtMost(who, w.Tallied, all)
 	if w.Nodes != nil && w.Values.Count == len(all.values) {
 		s.checkNodes(scenario.WritesDistribution, w.Nodes, s.talliesByNode(w.First, w.Last))
 	}
 	var sum [3]int
 	for _, region := range slices.Sorted(maps.Keys(w.Regions)) {
-		s.checkAtMost(who+" in "+region, w.Regions[region], s.writes(w.First, w.Last, region))
+		s.checkAtMost(who+" in "+region, w.Regions[region], s.writes(w.First, w.Last, region, false))
 		for i, n := range w.Regions[region].counts() {
 			sum[i] += n
 		}
@@ -207,9 +207,9 @@ func (s settledCheck) checkHealed(who string, a *Audit) {
 		s.fail(Heals, "%s has no window: %s", who, a.Failure)
 		return
 	}
-	unread := s.writes(a.First, a.Last, "").safeCount
+	unread := s.writes(a.First, a.Last, "", a.ByRegion).safeCount
 	for _, w := range a.Windows {
-		want, lossy := s.writes(w.First, w.Last, ""), s.losses.within(w.First, w.Last)
+		want, lossy := s.writes(w.First, w.Last, "", a.ByRegion), s.losses.within(w.First, w.Last)
 		s.epoch, unread = w.Last, unread-want.safeCount
 		if w.least() < want.safeCount {
 			s.fail(Heals, "%s has %v of %d writes from epoch %d on, and is owed %d", who, w.counts(), want.safeCount, w.First, w.Owed)
@@ -225,7 +225,9 @@ func (s settledCheck) checkHealed(who string, a *Audit) {
 			least.seen = nil
 		}
 		s.checkDistinct(who, w.Clients, least, want.clients)
-		if w.Owed > 0 && !s.losses.vanished {
+		// A breakdown that lacks a lost write, which the fleet's figure has from a live answer, says so.
+		ownsUp := a.ByRegion && w.least() < len(want.values) && w.Status == Partial && w.Owed == 1
+		if w.Owed > 0 && !s.losses.vanished && !ownsUp {
 			s.fail(NothingOwed, "%s is owed %d node-epochs from epoch %d on", who, w.Owed, w.First)
 		}
 	}

@@ -51,6 +51,9 @@ func TestPlantedFaultsInWindowsAreFound(t *testing.T) {
 		"something owed":          {check.NothingOwed, func(a []*check.Audit) { a[whole].Windows[0].Owed = 1 }},
 		"a wrong quantile":        {check.RankError, func(a []*check.Audit) { a[whole].Windows[0].Values.Quantiles[4].Value *= 1.2 }},
 		"regions that fall short": {check.Views, func(a []*check.Audit) { clear(a[byRegion].Windows[0].Regions) }},
+		"a whole breakdown owed": {check.NothingOwed, func(a []*check.Audit) {
+			a[byRegion].Windows[0].Owed, a[byRegion].Windows[0].Status = 1, check.Partial
+		}},
 		"short and final too soon": {check.ShortShows, func(a []*check.Audit) {
 			a[whole].At, a[whole].Windows[0].Final = 0, true
 			a[whole].Windows[0].Writes--

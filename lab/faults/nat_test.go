@@ -2,6 +2,7 @@ package faults
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -139,9 +140,12 @@ func TestLossMakesNoNodeAGuestAndShowsNoSmallMTU(t *testing.T) {
 }
 
 func TestSeriesCrossAPathThatLosesLargeDatagrams(t *testing.T) {
-	type path struct{ mtu, stripeBytes int }
-	each(t, map[string]path{"a tunnel, in the headline": {800, 0}, "the least MTU, in stripes": {576, smallStripes}}, func(t *testing.T, p path) {
+	type path struct{ mtu, stripeBytes, suffix int }
+	each(t, map[string]path{
+		"a wide tunnel, with long labels": {1100, 0, 40}, "a tunnel, in the headline": {800, 0, 0}, "the least MTU, in stripes": {576, smallStripes, 0},
+	}, func(t *testing.T, p path) {
 		l := startStriped(t, p.stripeBytes, lossy, 10, 6, 4)
+		l.suffix = strings.Repeat("x", p.suffix)
 		named := func() bool {
 			return slices.ContainsFunc(l.all, func(m int) bool { return l.shows(m, node.ProblemMTU) })
 		}

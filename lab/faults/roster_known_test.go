@@ -1,11 +1,9 @@
 package faults
 
 import (
-	"reflect"
 	"testing"
 	"time"
 
-	"peerstat/internal/base/clock"
 	"peerstat/internal/protocol/node"
 	"peerstat/internal/protocol/roster"
 	"peerstat/internal/testtool"
@@ -103,10 +101,7 @@ func TestKeepersDropTheCopiesOfAnEmptiedRegion(t *testing.T) {
 	f := startWith(t, s, sim.Options{Unfed: true, Unchecked: true})
 	copies := func() (sum int) {
 		for m := range 68 {
-			// No reply shows the copies that a node holds.
-			f.With(m, func(n *node.Node, _ clock.Time) {
-				sum += reflect.ValueOf(n).Elem().FieldByName("members").Elem().FieldByName("blocks").Len()
-			})
+			sum += f.copiesOn(m).Len()
 		}
 		return sum
 	}
@@ -121,4 +116,61 @@ func TestKeepersDropTheCopiesOfAnEmptiedRegion(t *testing.T) {
 	if after := copies(); after > before {
 		t.Errorf("over two hours after three regions left, the nodes have %d copies of rosters, and had %d before those came", after, before)
 	}
+}
+
+func TestASideOfNewNamesGetsTheOldOnesWithTheFirstOffer(t *testing.T) {
+	t.Parallel()
+	isRenamed := false
+	f := startWith(t, inRegions(t, ordinary, 8), sim.Options{Unfed: true, Unchecked: true, Configure: func(_ int, cfg *node.Config) {
+		if isRenamed {
+			cfg.Name += "-new"
+		}
+	}})
+	f.until(f.midway(4))
+	side := span(1, 8)
+	heal := f.Cut(scenario.Nodes(side...))
+	crash(f, side)
+	isRenamed = true
+	f.startAll(side, scenario.EmptyDisk)
+	f.until(f.Close(8) + 2*time.Second)
+	heal()
+	f.want(8, f.all, 8, 15)
+	f.want(9, f.all, 8, 15)
+}
+
+func TestNodesThatHaveJoinedHaveTheNamesBeforeACut(t *testing.T) {
+	t.Parallel()
+	f := startWith(t, inRegions(t, ordinary, 12), sim.Options{Unfed: true, Unchecked: true})
+	f.until(f.midway(4))
+	crash(f, span(1, 12))
+	f.until(f.midway(6))
+	side := span(3, 10)
+	f.startAll(side, scenario.EmptyDisk)
+	f.until(f.Now() + 800*ms)
+	f.Cut(scenario.Nodes(side...))
+	f.want(9, side, 7, 12)
+}
+
+// Such a node sits out the epoch that closed before it started, and so is in its roll.
+func TestANewcomerThatStartsJustAfterACloseHasNoPredecessor(t *testing.T) {
+	each(t, map[string]time.Duration{"at once": 20 * ms, "during the count": 100 * ms, "after it": 2 * time.Second}, func(t *testing.T, after time.Duration) {
+		s, newcomers := inRegions(t, ordinary, 8, 8, 8), []int{6, 7, 14, 15, 22, 23}
+		for _, m := range newcomers {
+			s.Nodes[m].Spare = true
+		}
+		f := start(t, s)
+		f.until(f.Close(4) - time.Second)
+		f.Pause(3)
+		f.until(f.Close(4) + after)
+		f.startAll(newcomers, scenario.EmptyDisk)
+		f.until(f.Now() + time.Second)
+		f.Resume(3)
+		if a := f.wantWhole(8, span(0, 24)); a.Total.Awaiting > 0 {
+			t.Errorf("%d of them await an earlier process of their name", a.Total.Awaiting)
+		}
+		for _, m := range newcomers {
+			f.Leave(m)
+		}
+		f.wantWhole(12, f.all)
+	})
 }

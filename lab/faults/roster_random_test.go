@@ -18,7 +18,10 @@ import (
 	"peerstat/lab/sim"
 )
 
-var schedules = flag.Uint64("schedules", 12, "how many random schedules test the expected count; one alone logs each census")
+var (
+	schedules = flag.Uint64("schedules", 12, "how many random schedules test the expected count; one alone logs each census")
+	flurry    = flag.Int("flurry", 0, "how many more faults end each of them, in quick succession")
+)
 
 // agesAfter is the fleet's --forget-after, in epochs.
 const agesAfter = 14
@@ -33,6 +36,17 @@ type named struct {
 	// ended is that of its last process's stop or leave, or zero. isHeard is set if #0's side has surely heard of that.
 	ended         int64
 	left, isHeard bool
+	// lastUp is the last epoch in which it ran, and missed is how many of a majority's totals have had its region and not it since.
+	lastUp int64
+	missed int
+	// ranApart is set if it last ran beyond a cut. The wait begins again whenever word of that comes.
+	ranApart bool
+	// restarted is the epoch in which it last began again, or zero.
+	restarted int64
+	// hasCrashed is set once a process has ended unheard, and isReused if another then starts without its log.
+	hasCrashed, isReused bool
+	// lostIn is the last epoch in which no node had the name from before that, on #0's side and beyond the cut.
+	lostIn [2]int64
 }
 
 // truth is a fleet that goes through random faults, and knows by name which nodes must be expected and which may be.
@@ -103,6 +117,35 @@ func (f *truth) most(region int) int {
 	return f.count(region, func(o *named) bool { return !o.isHeard })
 }
 
+func (f *truth) ever(region int) int { return f.count(region, func(*named) bool { return true }) }
+
+// lately is all the names but those whose time is up. The other side of a cut may not know that.
+func (f *truth) lately(region int) int {
+	return f.count(region, func(o *named) bool {
+		switch {
+		case f.judged <= f.healed || o.ranApart:
+			return true
+		case o.isHeard && o.left:
+			return f.judged <= o.ended+1
+		case o.isHeard:
+			return o.missed <= roster.StopEpochs
+		}
+		return o.missed <= agesAfter+2
+	})
+}
+
+// countMisses takes the last final answer.
+func (f *truth) countMisses() {
+	a := f.Answer(0, f.judged)
+	for _, o := range f.names {
+		if o.lastUp >= f.judged {
+			o.missed = 0
+		} else if f.judged > f.healed && total.Majority(a.Total.Counted, a.Expected) && total.RowIn(a.Total.Regions(), f.s.Regions[o.region]).Counted > 0 {
+			o.missed++
+		}
+	}
+}
+
 // judge holds each region's count in the last final answer between two bounds.
 func (f *truth) judge(least, most func(region int) int) {
 	a := f.Answer(0, f.judged)
@@ -112,16 +155,32 @@ func (f *truth) judge(least, most func(region int) int) {
 	if *schedules == 1 {
 		f.t.Logf("epoch %d counts %d of %d: %v", f.judged, a.Total.Counted, a.Expected, a.Total.Census())
 	}
-	if a.Total.HasRest() {
+	if a.Total.HasRest() && len(f.s.Regions) > total.AllListed {
 		f.judgeSum(a, least, most)
 		return
 	}
 	short := a.Total.Expected - a.Expected // The node's own floors may make up for its maker.
 	for region, name := range f.s.Regions {
 		got := total.RowIn(a.Total.Regions(), name).Expected
-		if short += max(least(region)-got, 0); short > 0 || got > most(region) {
+		if short += max(least(region)-got, 0); short > 0 || got > max(most(region), f.excused(0, a, region)) {
 			f.t.Fatalf("epoch %d expects %d in region %d, want %d to %d\n%+v\n%s",
 				f.judged, got, region, least(region), most(region), a.Total.Census(), strings.Join(f.log, "; "))
+		}
+	}
+}
+
+// judgeOthers demands that no side expects a node twice.
+func (f *truth) judgeOthers() {
+	for m := range f.on {
+		if !f.Running(m) || f.since[m] > f.Now() {
+			continue
+		}
+		if a := f.Answer(m, f.judged); a.Total != nil && !a.Total.HasRest() {
+			for region, name := range f.s.Regions {
+				if got, most := total.CountIn(a.Total.Census(), name).Expected, f.ever(region); got > max(most, f.excused(m, a, region)) {
+					f.t.Fatalf("epoch %d: #%d expects %d in region %d, which has had %d names\n%+v\n%s", f.judged, m, got, region, most, a.Total.Census(), strings.Join(f.log, "; "))
+				}
+			}
 		}
 	}
 }
@@ -139,6 +198,12 @@ func (f *truth) judgeSum(a node.Answer, least, most func(region int) int) {
 
 func (f *truth) pass(epochs float64) {
 	for end := f.Now() + time.Duration(epochs*float64(f.Length)); f.Now() < end; {
+		for m, o := range f.on {
+			if f.Running(m) {
+				o.lastUp, o.missed, o.ranApart = f.At(f.Now()+f.Length/4), 0, slices.Contains(f.cut, m)
+			}
+		}
+		f.noteLostNames()
 		f.until(min(end, f.Now()+f.Length/4))
 		for m, o := range f.on {
 			if seen := f.At(f.Now() - f.Length*3/2); f.isSure(m) {
@@ -149,7 +214,9 @@ func (f *truth) pass(epochs float64) {
 		}
 		if f.Now() > f.Deadline(f.judged+1) {
 			f.judged++
-			f.judge(f.least, func(region int) int { return f.count(region, func(*named) bool { return true }) })
+			f.judge(f.least, f.lately)
+			f.judgeOthers()
+			f.countMisses()
 		}
 	}
 }
@@ -175,11 +242,15 @@ func (f *truth) begin(machines []int) {
 		if isNew || f.on[m] == nil {
 			f.rename(m, f.s.Nodes[m].Region)
 			disk = scenario.EmptyDisk
+		} else {
+			o := f.on[m]
+			o.restarted, o.isReused = f.At(f.Now()), o.isReused || disk != scenario.SameDisk && (o.hasCrashed || !o.isHeard)
+			o.hasCrashed = o.hasCrashed || !o.isHeard
 		}
 		if o := f.on[m]; o.ended > 0 {
 			o.ended, o.isHeard, o.lastSure, o.beforeCut = 0, false, math.MinInt64, math.MinInt64 // A restart counts once it is heard of.
 		}
-		f.since[m] = f.Now()
+		f.since[m], f.on[m].lastUp, f.on[m].missed, f.on[m].ranApart = f.Now(), f.At(f.Now()), 0, slices.Contains(f.cut, m)
 		f.Start(m, disk)
 	}
 }
@@ -189,8 +260,10 @@ func (f *truth) end(how string, act func(int)) {
 	f.note("%s %v", how, machines)
 	for _, m := range machines {
 		if o := f.on[m]; how != "kill" {
-			o.isHeard, o.left = f.isSure(m) && f.heal == nil, how == "leave"
+			o.isHeard, o.left = f.isSure(m) && f.heal == nil && !f.awaitsNamesake(m), how == "leave"
 			o.ended = f.At(f.Now())
+		} else if o.firstSure == math.MaxInt64 && f.Now() < f.since[m]+f.Length {
+			o.isReused = true // Its disk may have no log yet.
 		}
 		act(m)
 	}
@@ -331,6 +404,10 @@ func playSchedules(t *testing.T, n uint64, draw func(t *testing.T, random *rand.
 			for range 6 + f.random.IntN(16) {
 				f.befall()
 				f.pass(f.random.Float64() * oneOf(f.random, 0.1, 1, 2, 8))
+			}
+			for range *flurry {
+				f.befall()
+				f.pass(f.random.Float64() * oneOf(f.random, 0.1, 1, 2.5))
 			}
 			f.rest()
 		})

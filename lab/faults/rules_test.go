@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"peerstat/internal/testtool"
-	"peerstat/internal/testtool/known"
 	"peerstat/lab/aim"
 	"peerstat/lab/check"
 	"peerstat/lab/scenario"
@@ -271,18 +270,16 @@ func last(machines []int) int { return machines[len(machines)-1] }
 
 func TestRestartedCarriersBringNoLatecomersIn(t *testing.T) {
 	testtool.Long(t)
-	known.Bug(t, "A side that comes back late can still revise an answer", "came back too late: [1-9]", func(t *testing.T) {
-		seeds(t, 5, func(seed uint64) {
-			s := inRegions(t, scenario.Options{Seed: seed, Epochs: 1, Loss: new(0.0)}, fiveRegions...)
-			st := stage{s, aim.CastOf(s, s.Warmup)}
-			region := st.Region(last(st.rootless()))
-			st.impair(scenario.Cut(scenario.Nodes(region...), st.span(-time.Second, 9*time.Second)))
-			for _, m := range st.Carriers(region) {
-				s.Add(scenario.Restart(m, st.span(-50*ms, 0).From, 200*ms, scenario.SameDisk)...)
-			}
-			if r := play(t, s); r.LateRevisions > 0 {
-				t.Errorf("wait: %s; %s", r.Wait, r.Oddities)
-			}
-		})
+	seeds(t, 5, func(seed uint64) {
+		s := inRegions(t, scenario.Options{Seed: seed, Epochs: 1, Loss: new(0.0)}, fiveRegions...)
+		st := stage{s, aim.CastOf(s, s.Warmup)}
+		region := st.Region(last(st.rootless()))
+		st.impair(scenario.Cut(scenario.Nodes(region...), st.span(-time.Second, 9*time.Second)))
+		for _, m := range st.Carriers(region) {
+			s.Add(scenario.Restart(m, st.span(-50*ms, 0).From, 200*ms, scenario.SameDisk)...)
+		}
+		if r := play(t, s); r.LateRevisions > 0 {
+			t.Errorf("wait: %s; %s", r.Wait, r.Oddities)
+		}
 	})
 }

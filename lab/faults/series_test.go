@@ -32,7 +32,9 @@ type labelled struct {
 	*fleet
 	// plain, if set, leaves the labelled series out.
 	plain bool
-	fed   int64
+	// suffix ends every route.
+	suffix string
+	fed    int64
 	// makers are the machines that have made a layer, by epoch and stripe.
 	makers map[int64]map[engine.Lane][]int
 	// made is the bytes of those layers, by epoch.
@@ -108,7 +110,7 @@ func (l *labelled) after(epoch int64, d time.Duration) {
 func (l *labelled) write(machine int) {
 	batches := []*summary.Batch{{Counters: map[string]uint64{"requests": uint64(machine + 1)}}}
 	for v := 0; v < labelledValues && !l.plain; v++ {
-		labels, _ := summary.NewLabels(map[string]string{"route": fmt.Sprint("/route/", v*7919)})
+		labels, _ := summary.NewLabels(map[string]string{"route": fmt.Sprint("/route/", v*7919, l.suffix)})
 		b := &summary.Batch{Labels: labels, Counters: map[string]uint64{}, Distributions: map[string][]float64{"ms": {float64(machine + 1)}}}
 		for i := range labelledMetrics {
 			b.Counters[fmt.Sprint("hits", i)] = uint64(machine + 1)

@@ -59,6 +59,9 @@ func (w *writers) read(end, span time.Duration) (result node.Result, lacks int) 
 	for !done {
 		w.until(w.Now() + 100*ms)
 	}
+	if result.Window == nil {
+		w.t.Fatalf("no window: %s", result.Reason)
+	}
 	for i := range int64(result.Window.Epochs) {
 		lacks += w.confirmed[result.Window.FirstEpoch+i]
 	}
@@ -262,4 +265,91 @@ func TestLargeFleetsAreOwedByName(t *testing.T) {
 		w.writeFor(2 * time.Minute)
 		w.expectFinal(end+time.Minute, 3*time.Minute, 0)
 	})
+}
+
+func TestAStopThatTheFleetMissedOwesNothingOnAnEmptyDisk(t *testing.T) {
+	t.Parallel()
+	w := startWriters(t, 0)
+	w.until(w.midway(5))
+	w.writeFor(time.Minute)
+	w.Stop(3)
+	for w.Running(3) {
+		w.until(w.Now() + ms)
+	}
+	for _, m := range without(w.all, 3) {
+		w.Kill(m)
+		w.Start(m, scenario.SameDisk)
+	}
+	w.writeFor(time.Minute)
+	w.Start(3, scenario.EmptyDisk)
+	w.expectFinal(w.writeFor(5*time.Minute)-3*time.Minute, 4*time.Minute, 0)
+}
+
+func TestAClonesStopHidesNoDebtOfItsOriginal(t *testing.T) {
+	t.Parallel()
+	s := inRegions(t, ordinary, 4, 3)
+	clone := s.AddSpare(3, s.Nodes[3].Region)
+	w := &writers{startWith(t, s, sim.Options{Unfed: true, Unchecked: true}), map[int64]int{}}
+	w.until(w.midway(5))
+	heal := w.Cut(scenario.Nodes(3))
+	w.Do(scenario.Event{Action: scenario.Start, Node: clone, Disk: scenario.SameDisk, DiskOf: 3})
+	w.writeFor(30 * time.Second)
+	w.Stop(clone)
+	end := w.writeFor(5*time.Minute) - 2*time.Minute
+	if r, lacks := w.read(end, time.Minute); lacks > 0 && r.Final {
+		t.Errorf("the window lacks %d writes, and is final", lacks)
+	}
+	heal()
+	w.writeFor(2 * time.Minute)
+	if _, lacks := w.read(end, 3*time.Minute); lacks > 0 {
+		t.Errorf("%d writes are lost", lacks)
+	}
+}
+
+// The original is cut off as the clone ends, so it cannot tell the fleet that it still runs.
+func TestACloneThatHearsItsOriginalDoesNotEndTheName(t *testing.T) {
+	testtool.Long(t)
+	t.Parallel()
+	const original = 3
+	for name, ends := range map[string]func(w *writers, clone int){
+		"it stops": func(w *writers, clone int) { w.Stop(clone) },
+		"it leaves": func(w *writers, clone int) {
+			w.Leave(clone)
+			w.until(w.Close(w.At(w.Now())+1) - 100*ms)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w, clone := startCloned(t, original)
+			ends(w, clone)
+			heal := w.Cut(scenario.Nodes(original))
+			end := w.writeFor(5*time.Minute) - 2*time.Minute
+			if r, lacks := w.read(end, time.Minute); lacks != 6 || r.Window.Owed != 6 || r.Final {
+				t.Errorf("the window lacks %d writes, and owes %d (final: %v)", lacks, r.Window.Owed, r.Final)
+			}
+			heal()
+			w.writeFor(3 * time.Minute)
+			w.expectFinal(end, 3*time.Minute, 0)
+		})
+	}
+}
+
+func TestClonesThatStopTogetherOweNothing(t *testing.T) {
+	t.Parallel()
+	const original = 3
+	w, clone := startCloned(t, original)
+	w.Stop(clone)
+	w.Stop(original)
+	w.expectFinal(w.writeFor(5*time.Minute)-2*time.Minute, 3*time.Minute, 0)
+}
+
+// startCloned runs a second process of a node's name for long enough that the two have met.
+func startCloned(t *testing.T, original int) (w *writers, clone int) {
+	s := inRegions(t, ordinary, 4, 3)
+	clone = s.AddSpare(original, s.Nodes[original].Region)
+	w = &writers{startWith(t, s, sim.Options{Unfed: true, Unchecked: true}), map[int64]int{}}
+	w.until(w.midway(5))
+	w.Start(clone, scenario.EmptyDisk)
+	w.writeFor(30 * time.Second)
+	return w, clone
 }

@@ -24,8 +24,10 @@ type files struct {
 	rows, oldRows *rowFiles
 	// isCopy is set if the running process was started on a copy.
 	isCopy bool
-	log    *wal.Log
-	syncAt time.Duration
+	// powerCuts tells the runs of the machine's kernel apart.
+	powerCuts uint64
+	log       *wal.Log
+	syncAt    time.Duration
 }
 
 // mount gives a machine the files that a start finds.
@@ -35,12 +37,15 @@ func (w *World) mount(e scenario.Event) {
 		m.isCopy = m.isCopy && m.node != nil
 		return
 	}
+	if e.Disk == scenario.EmptyDisk {
+		w.noteErased(m)
+	}
 	source, rows := from.volume, from.rows
 	if e.Disk == scenario.OldDisk {
 		source, rows = from.old, from.oldRows
 	}
 	if m.volume, m.rows, m.isCopy = nil, nil, false; e.Disk != scenario.EmptyDisk && source != nil {
-		m.volume, m.rows, m.isCopy = source.Clone(), rows.onDisk(), true
+		m.volume, m.rows, m.isCopy = source.Clone(), rows.onDisk(), !w.options.BlockCopies
 	}
 }
 
@@ -96,7 +101,7 @@ func (m *machine) closeLog() {
 }
 
 func (m *machine) cutPower() {
-	if m.volume != nil {
+	if m.powerCuts++; m.volume != nil {
 		m.volume.PowerCut(ident.Mix(m.shard.world.s.Seed, uint64(m.index), uint64(m.shard.now)))
 	}
 }

@@ -89,6 +89,9 @@ func (w *World) Cut(g scenario.Group) (heal func()) {
 // Running reports whether the machine has a process, paused or not.
 func (w *World) Running(machine int) bool { return w.machines[machine].node != nil }
 
+// Wakes returns how often a timer has woken the machine's processes.
+func (w *World) Wakes(machine int) int { return w.machines[machine].wakes }
+
 // Contacts returns the machines in a node's table of contacts, up or down.
 func (w *World) Contacts(machine int) []int32 {
 	table := w.machines[machine].contacts

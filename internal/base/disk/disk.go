@@ -49,12 +49,48 @@ func AppendFrame(b []byte, parts ...[]byte) []byte {
 // Frames yields a file's payloads, up to the first that is cut short or damaged. They alias the file.
 func Frames(file []byte) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
+		for payload, intact := range AllFrames(file) {
+			if !intact || !yield(payload) {
+				return
+			}
+		}
+	}
+}
+
+// AllFrames is Frames, but goes on past a damaged one as far as its length says, and tells whether each is intact.
+// A frame that is cut short and a tail of zeros are what a power cut leaves, and are not yielded.
+func AllFrames(file []byte) iter.Seq2[[]byte, bool] {
+	return func(yield func([]byte, bool) bool) {
 		for len(file) >= frameHead {
-			end := frameHead + uint64(binary.BigEndian.Uint32(file))
-			if end > uint64(len(file)) || checksum(file[:end]) != binary.BigEndian.Uint32(file[4:]) || !yield(file[frameHead:end:end]) {
+			end := frameEnd(file)
+			if end > uint64(len(file)) || binary.BigEndian.Uint64(file) == 0 {
+				if endsWithFrame(file) {
+					yield(nil, false)
+				}
+				return
+			}
+			if !yield(file[frameHead:end:end], isIntact(file[:end])) {
 				return
 			}
 			file = file[end:]
 		}
 	}
+}
+
+func frameEnd(file []byte) uint64 { return frameHead + uint64(binary.BigEndian.Uint32(file)) }
+
+func isIntact(frame []byte) bool { return checksum(frame) == binary.BigEndian.Uint32(frame[4:]) }
+
+// endsWithFrame tells the rest of a file that begins with a damaged length from one that was cut short.
+func endsWithFrame(rest []byte) bool {
+	repaired := binary.BigEndian.AppendUint32(nil, uint32(len(rest)-frameHead))
+	if isIntact(append(repaired, rest[4:]...)) {
+		return true
+	}
+	for ; len(rest) >= frameHead; rest = rest[1:] {
+		if frameEnd(rest) == uint64(len(rest)) && isIntact(rest) {
+			return true
+		}
+	}
+	return false
 }

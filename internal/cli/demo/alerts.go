@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// rules raise an alert that only a node inside a cut can send. It waits for an epoch that has a p99, since one in which the machine stalls may have no readings.
+// rules raise an alert that only a node inside a cut can send. It gives the side's last p99, since an epoch in which the machine stalls may have no readings.
 const rules = `
 groups:
   - name: demo
@@ -16,11 +16,11 @@ groups:
         expr: |
           peerstat_answer_region_counted_nodes > 0
           and on () peerstat_answer_counted_nodes + peerstat_answer_restarting_nodes <= peerstat_answer_expected_nodes / 2
-          and on () (peerstat_partial_quantile{metric="latency_ms"} or ALERTS{alertname="CutOff"})
+          and on () last_over_time(peerstat_partial_quantile{metric="latency_ms"}[1m])
         annotations:
           summary: >-
             {{ $labels.region }} cannot reach the fleet.
-            {{ with query "peerstat_partial_quantile{metric='latency_ms', q='0.99'}" }}Its p99 is {{ . | first | value | printf "%.1f" }} ms.{{ end }}
+            {{ with query "last_over_time(peerstat_partial_quantile{metric='latency_ms', q='0.99'}[1m])" }}Its p99 is {{ . | first | value | printf "%.1f" }} ms.{{ end }}
 `
 
 // listenForAlerts serves the agents' webhook on loopback, until it is closed.

@@ -16,7 +16,6 @@ import (
 	"sync"
 	"time"
 
-	"peerstat/lab/check"
 	"peerstat/lab/fleet"
 	"peerstat/lab/scenario"
 )
@@ -71,6 +70,8 @@ type demo struct {
 	checked, answers, broken int
 	// firstBroken is repeated at the end, when its own line may be long out of sight.
 	firstBroken string
+	// awake is when the demo last ran, and woke when its last stall ended.
+	awake, woke time.Duration
 }
 
 // Run runs a demonstration. Its error is ErrBroken if an answer was wrong or overdue.
@@ -100,8 +101,10 @@ func Run(ctx context.Context, c Config) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, d.fleet.Close()) }()
+	d.awake = d.fleet.Now()
 	d.introduce()
 	go d.obey()
+	go d.watchForStalls(running)
 
 	if err := d.follow(); err != nil && running.Err() == nil {
 		return err
@@ -197,7 +200,7 @@ func (d *demo) script(shown int64) {
 func (d *demo) look(newest int64) {
 	record := d.fleet.Record()
 	for epoch := max(1, newest-1); epoch <= newest; epoch++ {
-		rows := rowsOf(record, check.Epoch(record, epoch))
+		rows := rowsOf(record, d.report(record, epoch))
 		if !slices.ContainsFunc(rows, func(r row) bool { return !r.settled }) {
 			d.show(epoch, rows)
 		} else if epoch == newest && !d.plan.Measured(epoch) {
@@ -209,7 +212,7 @@ func (d *demo) look(newest int64) {
 // judge checks an epoch whose deadline has passed.
 func (d *demo) judge(epoch int64) {
 	record := d.fleet.Record()
-	report := check.Epoch(record, epoch)
+	report := d.report(record, epoch)
 	if report.Measured {
 		d.show(epoch, rowsOf(record, report))
 	}
@@ -231,12 +234,8 @@ func (d *demo) judge(epoch int64) {
 }
 
 func (d *demo) sumUp() error {
-	health := d.fleet.Relay().Health()
-	d.sayf("\n%s", health)
+	d.sayf("\n%s", d.fleet.Relay().Health())
 	if d.broken > 0 {
-		if health.LateMax > d.Epoch/4 {
-			d.sayf("This machine stalled for up to %.1f s. That can explain an overdue answer, but never a wrong figure.", health.LateMax.Seconds())
-		}
 		return fmt.Errorf("%w, first in %s", ErrBroken, d.firstBroken)
 	}
 	if d.checked == 0 {
@@ -251,6 +250,11 @@ func (d *demo) sumUp() error {
 func (d *demo) sayf(format string, args ...any) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	d.say(format, args...)
+}
+
+// say is sayf for a caller that holds the mutex.
+func (d *demo) say(format string, args ...any) {
 	d.sinceHeader = 0
 	d.println(fmt.Sprintf(format, args...))
 }

@@ -8,11 +8,13 @@ import (
 	"net/http"
 	"os/exec"
 	"regexp"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
+	"peerstat/internal/testtool"
 	"peerstat/lab/fleet/fleettest"
 )
 
@@ -59,6 +61,12 @@ func (s *session) typeIn(text string) {
 	if _, err := io.WriteString(s.keys, text); err != nil {
 		s.t.Fatal(err)
 	}
+}
+
+func (s *session) stall(d time.Duration) {
+	_ = s.cmd.Process.Signal(syscall.SIGSTOP) // fails only if it has ended
+	time.Sleep(d)
+	_ = s.cmd.Process.Signal(syscall.SIGCONT)
 }
 
 func (s *session) exits(code int) {
@@ -108,6 +116,25 @@ func TestAnAlertComesFromInsideACut(t *testing.T) {
 	s.typeIn("heal\n")
 	s.await(`"CutOff" is resolved for "iad"`)
 	s.typeIn("quit\n")
+	s.exits(0)
+}
+
+func TestAStallOfTheMachineBreaksNoPromise(t *testing.T) {
+	testtool.Long(t)
+	s := start(t, "--nodes", "8", "--epoch", "2s", "--loss", "0")
+	nextEpoch := func() int {
+		epoch, err := strconv.Atoi(s.await(`^(\d+) +all +converged +8 \(8\).* right`)[1])
+		testtool.Must(t, err)
+		return epoch
+	}
+	first := nextEpoch()
+	s.stall(7 * time.Second) // past the deadline of a measured epoch
+	s.await(`This machine stalled for`)
+	for epoch := first; epoch < first+8; { // By then every epoch of the stall has been judged.
+		epoch = nextEpoch()
+	}
+	s.typeIn("quit\n")
+	s.await(`Every answer was right`)
 	s.exits(0)
 }
 
@@ -161,18 +188,33 @@ func TestBadFlagsAreExplained(t *testing.T) {
 	}
 }
 
-func TestAWrongAnswerFailsTheDemo(t *testing.T) {
-	s := start(t, "--nodes", "3", "--epoch", "2s", "--epochs", "2")
+// meddle keeps adding requests that the demo knows nothing of, which make the fleet's total differ from its truth.
+func (s *session) meddle(between func()) {
 	url := s.await(`dashboard +(http\S+)/`)[1]
-	// Requests that the demo knows nothing of make the fleet's total differ from its truth.
 	go func() {
-		for t.Context().Err() == nil {
+		for ; s.t.Context().Err() == nil; between() {
 			if reply, err := http.Post(url+"/v1/readings", "application/json", strings.NewReader(`{"counters":{"requests":1}}`)); err == nil {
 				_ = reply.Body.Close()
 			}
-			time.Sleep(200 * time.Millisecond)
 		}
 	}()
+}
+
+func TestAStallExcusesNoWrongAnswer(t *testing.T) {
+	s := start(t, "--nodes", "3", "--epoch", "2s", "--loss", "0")
+	s.meddle(func() { // Every epoch meets a stall.
+		s.stall(700 * time.Millisecond)
+		time.Sleep(time.Second)
+	})
+	s.await(`This machine stalled for`)
+	s.await(`BROKEN .*promise 1.*counter requests`)
+	s.typeIn("quit\n")
+	s.exits(3)
+}
+
+func TestAWrongAnswerFailsTheDemo(t *testing.T) {
+	s := start(t, "--nodes", "3", "--epoch", "2s", "--epochs", "2")
+	s.meddle(func() { time.Sleep(200 * time.Millisecond) })
 	s.await(`BROKEN .*promise 1.*counter requests`)
 	s.await(`some answers broke a promise, first in epoch \d+: promise 1`)
 	s.exits(3)

@@ -184,7 +184,8 @@ func TestAFollowerFailsIfItsAgentEndedWithLinesInHand(t *testing.T) {
 				answer, err := a.client.Answer(t.Context(), client.Query{})
 				return answer.Distributions["ms"].Count > 0, fmt.Sprint("no answer has a line: ", err)
 			})
-			time.Sleep(500 * time.Millisecond) // in which the agent takes the last line
+			_, _ = io.WriteString(log, "1000\n") // After a slow read, the others may be final.
+			time.Sleep(500 * time.Millisecond)   // in which the agent takes the last line
 			a.Signal(t, c.signal)
 			a.ExitWithin(t, time.Minute)
 			if c.back {

@@ -162,3 +162,47 @@ func TestAnAgentsOwnFollowerResumesThroughRestartsReloadsAndRotations(t *testing
 	stays.awaitSettled(t, "lines", written)
 	stays.awaitWindow(t, "sum", written*(written+1)/2)
 }
+
+// A crash leaves peers no position, and a process on another disk takes 20 s or more to be sure of that.
+func TestAKillWhileAPositionIsAwaitedSkipsNoLine(t *testing.T) {
+	testtool.Long(t)
+	t.Parallel()
+	path := testtool.File(t, "")
+	log, err := os.OpenFile(path, os.O_APPEND|os.O_WRONLY, 0)
+	testtool.Must(t, err)
+	defer log.Close()
+	config := testtool.File(t, fmt.Sprintf("follow: [{path: %s, metrics: [{sum: during, field: 1}, {sum: after, field: 2}]}]", path))
+	stays := startAgent(t, "stays", "fra")
+	start := func(dir string) *agent {
+		return startAgent(t, "edge", "fra", "--join", stays.bind, "--config", config, "--data-dir", dir)
+	}
+	a := start(t.TempDir())
+	stays.awaitCounter(t, "after")
+	a.Kill()
+
+	dir, began := t.TempDir(), time.Now()
+	a = start(dir)
+	a.awaitCount(t, 2, 2)
+	stays.answersOf(t, func() { fmt.Fprint(log, strings.Repeat("1 0\n", 3)) })
+	a.Kill()
+
+	start(dir)
+	var answers []api.Answer
+	testtool.Within(t, 3*time.Minute, func() (bool, string) {
+		fmt.Fprintln(log, "0 1")
+		answers, err = stays.client.History(t.Context(), client.Query{})
+		return counterTotal(answers, "after") > 0, fmt.Sprint("no later line counts: ", err)
+	})
+	got := counterTotal(answers, "during")
+	// If the first process died before its rows had left, the wait is two minutes. Lines as old as that reach only windows.
+	if got == 0 && time.Since(began) > 2*time.Minute {
+		testtool.Within(t, 2*time.Minute, func() (bool, string) {
+			window, err := stays.client.Answer(t.Context(), client.Query{Window: 10 * time.Minute})
+			got = counterTotal([]api.Answer{window}, "during")
+			return got > 0, fmt.Sprint("no window has the lines that were written during the wait: ", err)
+		})
+	}
+	if got != 3 {
+		t.Errorf("%d of the 3 lines that were written during the wait count", got)
+	}
+}

@@ -10,7 +10,7 @@ import (
 )
 
 // A roll is written as pieces of rolls that the reader has, and then its other keys. A key takes about
-// seven bytes, and a place in a piece at most about one bit. docs/wire.md has the layout.
+// seven bytes, and a place in a piece at most about one bit. internal/protocol/messages.md has the layout.
 
 // ErrBase is for a roll that was written against one that the reader lacks.
 var ErrBase = errors.New("a roll is written against another base")

@@ -3,6 +3,7 @@ package summary
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"peerstat/internal/figures/sketch"
 )
@@ -127,26 +128,26 @@ func partOf(series []Series, least int) int {
 
 // foldSeries returns what folding leaves of a sorted list, and adds what that loses to the metric's folds.
 func (m *Metric) foldSeries(series []Series, room int, p plan) []Series {
-	labels, weights := make([]Labels, len(series)), make([]uint128, len(series))
+	labels, weight := make([]Labels, len(series)), func(i int) uint128 { return series[i].weight }
 	for i := range series {
-		labels[i], weights[i] = series[i].Labels, series[i].weight
+		labels[i] = series[i].Labels
 	}
-	m.folds = foldLabels(labels, weights, ceilingsOf(m.Kind, len(series), func(i int) ceiling { return series[i].ceiling() }), m.folds, room)
+	m.folds = foldLabels(labels, weight, ceilingsOf(m.Kind, len(series), func(i int) ceiling { return series[i].ceiling() }), m.folds, room)
 
-	changed := 0
-	for i := range series {
-		changed += oneIf(series[i].Labels != labels[i])
-	}
-	kept, moved := make([]Series, 0, len(series)-changed), make([]Series, 0, changed)
-	for i, s := range series {
-		if s.Labels == labels[i] {
-			kept = append(kept, s)
+	kept, moved := make([]int32, 0, len(series)), make([]int32, 0, len(series))
+	for i := range int32(len(series)) {
+		if series[i].Labels == labels[i] {
+			kept = append(kept, i)
 		} else {
-			moved = append(moved, Series{labels[i], s.Figures})
+			moved = append(moved, i)
 		}
 	}
-	slices.SortStableFunc(moved, func(a, b Series) int { return compareSeries(&a, &b) })
-	return p.sumSeries(false, m.Nodes, kept, moved)
+	slices.SortFunc(moved, func(i, j int32) int { return cmp.Or(strings.Compare(labels[i].text, labels[j].text), int(i-j)) })
+	r := newRuns(len(series))
+	for _, list := range [][]int32{kept, moved} {
+		r.addList(len(list), func(i int) (*Labels, *Figures) { return &labels[list[i]], &series[list[i]].Figures })
+	}
+	return r.sum(p, false, m.Nodes)
 }
 
 const (

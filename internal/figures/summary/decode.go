@@ -161,6 +161,9 @@ func (d *decoder) readSeries(kind Kind, nodes int) []Series {
 	series := make([]Series, r.Int(r.Len()/2))
 	d.pairs.beginMetric()
 	for i := range series {
+		if i == sampled {
+			d.pairs.text, d.pairs.ends = growAlike(d.pairs.text, 0, len(series)), growAlike(d.pairs.ends, 0, len(series))
+		}
 		d.pairs.readLabels(r)
 		own := 1
 		if nodes > 1 {

@@ -17,6 +17,15 @@ import (
 // maxPooledPairs keeps large dictionaries out of the pools. A map takes as long to clear as it has ever been large.
 const maxPooledPairs = 1 << 10
 
+// sampled is after how many items the room for the rest is estimated. Appending alone leaves four times a long list in garbage.
+const sampled = 1 << 10
+
+// growAlike makes room for the rest of n items in a list, which had a length of start before the sampled ones.
+func growAlike[T any](list []T, start, n int) []T {
+	const most = 4 << 20 // since n may be a peer's word
+	return slices.Grow(list, int(min(int64(len(list)-start)*int64(n-sampled)/(sampled*7/8), most)))
+}
+
 // pairWriter is a dictionary that is being written.
 type pairWriter struct {
 	// Pairs are numbered as they are first met, and places has their ids in the encoding, by those numbers.
@@ -72,8 +81,11 @@ func (d *pairWriter) release() {
 }
 
 func (d *pairWriter) noteMetric(m *Metric) {
-	previous := Labels{}
+	previous, script, pairs := Labels{}, len(d.script), len(d.pairs)
 	for i := range m.Series {
+		if i == sampled {
+			d.script, d.pairs = growAlike(d.script, script, len(m.Series)), growAlike(d.pairs, pairs, len(m.Series))
+		}
 		shared, rest := m.Series[i].Labels.after(previous)
 		d.script = append(d.script, int32(shared), 0)
 		start := len(d.script)
@@ -212,7 +224,11 @@ func (d *pairReader) readPairs(r *wire.Reader) {
 			return
 		}
 		var value []byte
-		for range n {
+		before := len(d.pairs)
+		for i := range n {
+			if i == sampled {
+				d.pairs = growAlike(d.pairs, before, n)
+			}
 			shared, rest := readDifference(r, len(value), MaxLabelValue)
 			d.pairs = append(append(append(d.pairs, byte(len(name))), name...), byte(shared+len(rest)-1))
 			start := len(d.pairs)

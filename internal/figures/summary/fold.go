@@ -78,17 +78,27 @@ func sumFolds(shares []*Metric) (folds []fold) {
 		for i, f := range run {
 			sum.floor, credits[i], tails[i] = sum.floor.plus(f.floor), f.credits, f.ceiling()
 		}
-		sum.tail = sumCeilings(fine, tails...).stairs
-		for _, same := range interleave(credits, func(a, b *credit) int { return strings.Compare(a.pair, b.pair) }) {
-			c := credit{pair: same[0].pair}
-			for _, each := range same {
-				c.amount = c.amount.plus(each.amount)
-			}
-			sum.credits = append(sum.credits, c)
-		}
+		sum.credits, sum.tail = sumCredits(credits), sumCeilings(fine, tails...).stairs
 		folds = append(folds, sum)
 	}
 	return folds
+}
+
+// sumCredits adds sorted lists, into one that shares nothing with them but text.
+func sumCredits(lists [][]credit) []credit {
+	if len(lists) == 1 {
+		return slices.Clone(lists[0])
+	}
+	runs := interleave(lists, func(a, b *credit) int { return strings.Compare(a.pair, b.pair) })
+	sums := slices.Grow([]credit(nil), len(runs))
+	for _, same := range runs {
+		c := credit{pair: same[0].pair}
+		for _, each := range same {
+			c.amount = c.amount.plus(each.amount)
+		}
+		sums = append(sums, c)
+	}
+	return sums
 }
 
 // cost is what a series takes of a budget. Very long labels count as several.

@@ -13,8 +13,8 @@ import (
 
 // folder gives one metric's series new labels, so that fewer of them are distinct.
 type folder struct {
-	labels  []Labels // changed in place
-	weights []uint128
+	labels []Labels // changed in place
+	weight func(series int) uint128
 	// ceilings has each series' readings, if they have quantiles, and all is their sum.
 	ceilings []ceiling
 	all      ceiling
@@ -91,8 +91,8 @@ const maxRounds = 32
 
 // foldLabels changes the distinct labels of a metric's series until what is left costs at
 // most room, and returns the metric's new folds. The caller adds up the series that have become alike.
-func foldLabels(labels []Labels, weights []uint128, ceilings []ceiling, folds []fold, room int) []fold {
-	f := folder{labels: labels, weights: weights, ceilings: ceilings, all: sumCeilings(fine, ceilings...), folds: slices.Clone(folds), census: newCensus()}
+func foldLabels(labels []Labels, weight func(series int) uint128, ceilings []ceiling, folds []fold, room int) []fold {
+	f := folder{labels: labels, weight: weight, ceilings: ceilings, all: sumCeilings(fine, ceilings...), folds: slices.Clone(folds), census: newCensus()}
 	defer f.release()
 	f.takeCensus()
 	for round := 0; f.cost > room && round < maxRounds; round++ {
@@ -127,7 +127,7 @@ func (f *folder) takeCensus() {
 			at := f.place(pair)
 			v := &f.values[at]
 			f.members = append(f.members, member{int32(i), at, v.last})
-			v.weight, v.last = v.weight.plus(f.weights[i]), int32(len(f.members))
+			v.weight, v.last = v.weight.plus(f.weight(i)), int32(len(f.members))
 			s.hash, folded = s.hash+v.hash, folded || v.folded
 		}
 		f.shapes, f.cost = append(f.shapes, s), f.cost+l.cost()
@@ -319,7 +319,7 @@ func (f *folder) writeFolds() {
 func (f *folder) collapse(room int) {
 	weights := make(map[Labels]uint128, len(f.labels))
 	for i, l := range f.labels {
-		weights[l] = weights[l].plus(f.weights[i])
+		weights[l] = weights[l].plus(f.weight(i))
 	}
 	kept, pairs := map[Labels]bool{}, map[string]bool{}
 	for _, l := range slices.SortedFunc(maps.Keys(weights), func(a, b Labels) int {

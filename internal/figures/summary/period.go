@@ -45,10 +45,14 @@ type attendance struct {
 	Expectation
 	// answers is 1 if this is a live answer.
 	answers int
+	// newborn are those of the idle whose logs begin with this epoch.
+	newborn int
+	// awaiting is as in Head. awaited are the processes whose rows those still lack. Lasting ones may have writes for later epochs too.
+	awaiting, awaited, lasting int
 }
 
 func (a *attendance) fields() []*int {
-	return []*int{&a.counted, &a.idle, &a.feeding, &a.incomplete, &a.stopping, &a.Nodes, &a.InRegion, &a.answers, &a.Stopped, &a.Least, &a.Lapsing}
+	return []*int{&a.counted, &a.idle, &a.feeding, &a.incomplete, &a.stopping, &a.Nodes, &a.InRegion, &a.answers, &a.Stopped, &a.Least, &a.Lapsing, &a.newborn, &a.awaiting, &a.awaited, &a.lasting}
 }
 
 // reporters counts the processes that reported one metric in one epoch, as Metric does. In a coarse period whole is at
@@ -71,18 +75,26 @@ func Counted(leaf *Summary, expects Expectation) *Period {
 
 func attendanceOf(s *Summary, e Expectation) attendance {
 	e = Expectation{min(e.Nodes, MaxNodes), min(e.InRegion, MaxNodes), min(e.Stopped, MaxNodes), min(e.Least, MaxNodes), e.Lapsing}
-	return attendance{counted: s.Counted, feeding: s.Feeding, incomplete: s.Incomplete, stopping: s.Stopping, Expectation: e}
+	return attendance{counted: s.Counted, feeding: s.Feeding, incomplete: s.Incomplete, stopping: s.Stopping, awaiting: s.Awaiting, Expectation: e}
 }
 
 // Uncounted returns the period of readings that no epoch counts a process for: those of an epoch that it sat out, or
 // further ones of an epoch that Counted has. Gauges are left out, since they have one reading for each counted process.
 func Uncounted(leaf *Summary) *Period {
-	return periodOf(leaf.Select(func(k Key) bool { return k.Kind != Gauge && !k.Kind.IsLate() }), attendance{}, false)
+	return periodOf(leaf.Select(func(k Key) bool { return k.Kind != Gauge && !k.Kind.IsLate() }), attendance{incomplete: leaf.Incomplete}, false)
 }
 
 // SatOut returns the period of a node that no process of its own counts in some epochs, because it was starting or down.
 func SatOut(first, last int64) *Period {
 	return &Period{first: first, nodes: slices.Repeat([]attendance{{idle: 1}}, int(last-first+1))}
+}
+
+// Newborn returns a period of SatOut that also says that the node has no epoch before it.
+func (p *Period) Newborn() *Period {
+	born := *p
+	born.nodes = slices.Clone(p.nodes)
+	born.nodes[0].newborn = 1
+	return &born
 }
 
 // Empty returns the period of one epoch with nothing in it.

@@ -20,6 +20,15 @@ func Cover(first int64, covers []ident.Ranges) *Period {
 	return p
 }
 
+// Awaiting returns a period that has nothing but the awaited processes of each epoch from first on, and those that keep later epochs open.
+func Awaiting(first int64, awaited, lasting []int) *Period {
+	p := &Period{first: first}
+	for i := range awaited {
+		p.nodes = append(p.nodes, attendance{awaited: awaited[i], lasting: lasting[i]})
+	}
+	return p
+}
+
 // Covering returns the period with the same cover in each of its epochs.
 func (p *Period) Covering(ids ident.Ranges) *Period {
 	covering := *p
@@ -51,10 +60,10 @@ func (p *Period) addCovers(parts []*Period) {
 
 // owes returns how many nodes the processes' own period lacks in an epoch, of which a live answer has counted some.
 // The cover says whether there are any, and the counts about how many.
-func (p *Period) owes(epoch int64, e Expectation, answered int) int {
+func (p *Period) owes(epoch int64, e Expectation, live attendance) int {
 	a, cover := at(p, p.nodes, epoch), p.Covers(epoch)
-	if cover.IsAll() { // but for nodes whose names their neighbours had yet to learn
-		return max(max(answered, a.Least-e.Stopped)-a.counted-a.idle, 0)
+	if cover.IsAll() { // but for nodes whose names their neighbours had yet to learn, and processes whose names others cover
+		return max(max(live.counted, a.Least-e.Stopped)-a.counted-a.idle, live.awaiting-a.awaiting, 0)
 	}
 	return max(e.Nodes-a.counted-max(e.Stopped, a.idle), oneIf(cover != nil && e.Nodes+a.idle > 0))
 }

@@ -247,7 +247,7 @@ func (w *Window) Append(b []byte) []byte {
 	}
 	head = binary.AppendUvarint(binary.AppendUvarint(head, uint64(w.NodeEpochs)), uint64(w.Owed))
 	if w.Lead > 0 {
-		head = wire.AppendInt(head, w.Lead)
+		head = wire.AppendBool(wire.AppendInt(head, w.Lead), w.founding)
 	}
 	return appendSlices(wire.AppendBytes(b, head), blankSlice(w.First, w.Last()), func(i int) *Summary { return w.slices[i] }, func(b []byte, _ int, m *Metric) []byte {
 		share := w.lowest[m.Key]
@@ -270,6 +270,7 @@ func DecodeWindow(b []byte, names ...string) (*Window, error) {
 	w.NodeEpochs, w.Owed = int64(head.Uvarint()), int64(head.Uvarint())
 	if head.Len() > 0 {
 		w.Lead = head.Int(w.Epochs)
+		w.founding = head.Len() > 0 && head.Bool()
 	}
 	if w.Epochs == 0 || max(w.Missing, w.Unheard, w.Partial) > w.Epochs || max(w.Counted, w.Expected, w.MostExpected, w.Feeding, w.Incomplete) > MaxNodes ||
 		max(uint64(w.NodeEpochs), uint64(w.Owed)) > uint64(w.Epochs)*MaxNodes || w.First > math.MaxInt64/2 || w.First < math.MinInt64/2 {

@@ -18,7 +18,8 @@ type runs struct {
 
 // link is a series, and the next of its run or -1. Only a run's first link knows the last.
 type link struct {
-	*Series
+	labels     *Labels
+	figures    *Figures
 	next, last int32
 }
 
@@ -26,9 +27,42 @@ var runPool = sync.Pool{New: func() any { return new(runs) }}
 
 // sumSeries makes one series of all that have equal labels in some sorted lists, for a metric that has so many nodes.
 func (p plan) sumSeries(disjoint bool, nodes int, lists ...[]Series) []Series {
+	n := 0
+	for _, list := range lists {
+		n += len(list)
+	}
+	r := newRuns(n)
+	for _, list := range lists {
+		r.addList(len(list), func(i int) (*Labels, *Figures) { return &list[i].Labels, &list[i].Figures })
+	}
+	return r.sum(p, disjoint, nodes)
+}
+
+// newRuns returns room for so many series. Their sum gives it back.
+func newRuns(n int) *runs {
 	r := runPool.Get().(*runs)
+	r.links, r.heads, r.spare, r.ends = slices.Grow(r.links[:0], n), slices.Grow(r.heads[:0], n), slices.Grow(r.spare[:0], n), r.ends[:0]
+	return r
+}
+
+// addList makes a stretch of runs of n series, which are in order of their labels.
+func (r *runs) addList(n int, series func(i int) (*Labels, *Figures)) {
+	for i := range n {
+		labels, figures := series(i)
+		at := int32(len(r.links))
+		r.links = append(r.links, link{labels, figures, -1, at})
+		if i > 0 && *labels == *r.links[at-1].labels {
+			r.join(r.heads[len(r.heads)-1], at)
+		} else {
+			r.heads = append(r.heads, at)
+		}
+	}
+	r.ends = append(r.ends, len(r.heads))
+}
+
+// sum returns a series for each set of labels in the lists.
+func (r *runs) sum(p plan, disjoint bool, nodes int) []Series {
 	defer runPool.Put(r)
-	r.begin(lists)
 	for len(r.ends) > 1 {
 		r.mergePairs()
 	}
@@ -36,35 +70,14 @@ func (p plan) sumSeries(disjoint bool, nodes int, lists ...[]Series) []Series {
 	for i, head := range r.heads {
 		r.parts = r.parts[:0]
 		for at := head; at >= 0; at = r.links[at].next {
-			r.parts = append(r.parts, &r.links[at].Figures)
+			r.parts = append(r.parts, r.links[at].figures)
 		}
-		series[i] = Series{r.links[head].Labels, p.sum(r.parts, disjoint, seriesBudget, nodes)}
+		series[i] = Series{*r.links[head].labels, p.sum(r.parts, disjoint, seriesBudget, nodes)}
 		series[i].pack()
 	}
 	clear(r.links)
 	clear(r.parts[:cap(r.parts)])
 	return series
-}
-
-// begin makes each list a stretch of runs.
-func (r *runs) begin(lists [][]Series) {
-	n := 0
-	for _, list := range lists {
-		n += len(list)
-	}
-	r.links, r.heads, r.spare, r.ends = slices.Grow(r.links[:0], n), slices.Grow(r.heads[:0], n), slices.Grow(r.spare[:0], n), r.ends[:0]
-	for _, list := range lists {
-		for i := range list {
-			at := int32(len(r.links))
-			r.links = append(r.links, link{&list[i], -1, at})
-			if i > 0 && list[i].Labels == list[i-1].Labels {
-				r.join(r.heads[len(r.heads)-1], at)
-			} else {
-				r.heads = append(r.heads, at)
-			}
-		}
-		r.ends = append(r.ends, len(r.heads))
-	}
 }
 
 // join puts one run at the end of another.
@@ -80,7 +93,7 @@ func (r *runs) mergePairs() {
 		middle, end := r.ends[i], r.ends[min(i+1, len(r.ends)-1)]
 		a, b := r.heads[start:middle], r.heads[middle:end]
 		for len(a) > 0 && len(b) > 0 {
-			switch strings.Compare(r.links[a[0]].Labels.text, r.links[b[0]].Labels.text) {
+			switch strings.Compare(r.links[a[0]].labels.text, r.links[b[0]].labels.text) {
 			case -1:
 				merged, a = append(merged, a[0]), a[1:]
 			case 1:

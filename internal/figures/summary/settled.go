@@ -26,10 +26,12 @@ type Census struct {
 	Epochs, Missing, Unheard, Partial int
 	// Restarts is how many epochs had a process stop, or lose input as in a crash. Its successor may have taken writes there too.
 	Restarts int
-	// Lapses is how many epochs are still owed in which a node had just aged out. It may have writes for any later epoch too.
+	// Lapses is how many epochs are still owed in which a node had just aged out, or a process was displaced from its name. It may have writes for any later epoch too.
 	Lapses int
 	// Lead is how many of the first epochs are known to count no node in any view.
 	Lead int
+	// founding is set if the first epoch that is heard of is the fleet's first. Nobody can speak for those before it, so they are not Unheard.
+	founding bool
 	// Counted and Expected are those of the epoch that counts the fewest nodes, and Feeding is the lowest epoch's.
 	// MostExpected and Incomplete are the highest epoch's. Missing epochs are in none of these.
 	Counted, Expected, MostExpected, Feeding, Incomplete int
@@ -61,6 +63,9 @@ func (c Census) then(next Census) Census {
 	sum.Partial, sum.Restarts, sum.Lapses = c.Partial+next.Partial, c.Restarts+next.Restarts, c.Lapses+next.Lapses
 	sum.NodeEpochs, sum.Owed = c.NodeEpochs+next.NodeEpochs, c.Owed+next.Owed
 	sum.Lead = c.Lead + next.Lead*oneIf(c.Lead == c.Epochs)
+	if next.founding && c.Unheard == c.Epochs {
+		sum.founding, sum.Unheard = true, next.Unheard
+	}
 	return sum
 }
 
@@ -108,10 +113,14 @@ func Settle(first, last int64, own, live *Period) (Settled, error) {
 		}
 	}
 	expected := expectations(first, last, sides[0], sides[1])
-	answered := func(epoch int64) int { return at(sides[1], sides[1].nodes, epoch).counted }
-	ownOwes := func(epoch int64, e Expectation) int { return sides[0].owes(epoch, e, answered(epoch)) }
+	attended := func(side int, epoch int64) attendance { return at(sides[side], sides[side].nodes, epoch) }
+	lacked := func(epoch int64, e Expectation) int { return sides[0].owes(epoch, e, attended(1, epoch)) }
+	ownOwes := func(epoch int64, e Expectation) int {
+		return min(lacked(epoch, e)+attended(0, epoch).awaited, MaxNodes)
+	}
 	liveOwes := func(epoch int64, e Expectation) int {
-		return max(e.Nodes-e.Stopped-answered(epoch), oneIf(answered(epoch) == 0)*ownOwes(epoch, e))
+		live := attended(1, epoch)
+		return min(max(e.Nodes-e.Stopped-live.counted, oneIf(live.counted == 0)*lacked(epoch, e))+max(live.awaiting, attended(0, epoch).awaited), MaxNodes)
 	}
 	w, other := &Window{Census: sides[0].census(first, expected, ownOwes), lowest: map[Key]Coverage{}}, sides[1].census(first, expected, liveOwes)
 	settled, counter := Settled{w, w.Owed, other.Owed}, sides[0]
@@ -122,7 +131,7 @@ func Settle(first, last int64, own, live *Period) (Settled, error) {
 	}
 	for i, e := range expected {
 		epoch := first + int64(i)
-		w.Lapses += oneIf(at(sides[0], sides[0].nodes, epoch).Lapsing > 0 && ownOwes(epoch, e) > 0)
+		w.Lapses += oneIf(attended(0, epoch).Lapsing > 0 && lacked(epoch, e) > 0 || attended(0, epoch).lasting > 0)
 	}
 	for slice := range w.slices {
 		s, from := larger(sides[0].slices[slice].figures, sides[1].slices[slice].figures)
@@ -191,7 +200,8 @@ func (p *Period) census(first int64, expected []Expectation, owes func(epoch int
 		c := Census{
 			Epochs: 1, Missing: oneIf(a.counted == 0), Lead: oneIf(a.counted == 0), Unheard: oneIf(a.counted+a.idle == 0), Partial: oneIf(a.counted > 0 && !NearlyAll(a.counted, of)),
 			Restarts: oneIf(a.stopping+a.incomplete > 0), NodeEpochs: int64(a.counted), Owed: int64(owes(first+int64(i), e)),
-			Counted: a.counted, Expected: of, MostExpected: of, Feeding: a.feeding, Incomplete: a.incomplete,
+			Counted: a.counted, Expected: of, MostExpected: of, Feeding: a.feeding, Incomplete: min(a.incomplete, a.counted),
+			founding: a.newborn > 0 && a.newborn == a.counted+a.idle && p.Covers(first+int64(i)).IsAll(),
 		}
 		sum = sum.then(c)
 	}

@@ -54,6 +54,8 @@ type Head struct {
 	Clones int
 	// Strangers is set if any covered node hears an agent that has the network's key and that it cannot work with.
 	Strangers bool
+	// Awaiting counted nodes know of another process of their name, which may have writes of the epoch.
+	Awaiting int
 	// Clocks and Lots are those of the counted nodes. They end the encoding, so DecodeHead leaves them out.
 	Clocks Clocks
 	Lots   Lots

@@ -119,11 +119,11 @@ func (t *tally) giveUp() {
 // fold replaces the cells by ones that cost at most room. At its first fold a large counter gets a sieve, while there are any.
 func (t *tally) fold(room int, sieves *int) {
 	old := t.cells
-	labels, weights := make([]Labels, len(old)), make([]uint128, len(old))
+	labels, weight := make([]Labels, len(old)), func(i int) uint128 { return uint128{lo: old[i].amount} }
 	for i := range old {
-		labels[i], weights[i] = old[i].labels, uint128{lo: old[i].amount}
+		labels[i] = old[i].labels
 	}
-	t.folds = foldLabels(labels, weights, ceilingsOf(t.Kind, len(old), func(i int) ceiling { return old[i].ceiling(t.Kind) }), t.folds, room)
+	t.folds = foldLabels(labels, weight, ceilingsOf(t.Kind, len(old), func(i int) ceiling { return old[i].ceiling(t.Kind) }), t.folds, room)
 	if !t.folded && len(t.folds) == 1 && t.Kind == Counter && len(old) > Counter.NodeLimit() && *sieves < maxSieves {
 		t.sieve = &sieve{label: t.folds[0].label}
 		*sieves++

@@ -31,14 +31,18 @@ type Count struct {
 	Fingerprint int
 	// Lacking is for how many epochs some of the region's names have been out of reach. Added is how many of the expected nodes
 	// were first heard of in that time. Each may be a newcomer, so it has a place of its own.
+	// Rest's Lacking is how many of its places no report has accounted for in all of the Held totals.
 	Lacking, Added int
+	// Shrunk is only for a fleet of many regions. A region's is 1 for an hour after its count has fallen.
+	// Rest's is the epochs that remain of the hour after any region has lost its last node, unless those have departed.
+	Shrunk int
 	// Others is set only for an abridged total's Rest.
 	Others Others
 }
 
-func (c *Count) extras() [13]*int {
+func (c *Count) extras() [14]*int {
 	return [...]*int{
-		&c.Falls, &c.Fingerprint, &c.Stopped, &c.Departed, &c.Relieved, &c.Held, &c.Churn, &c.Lacking, &c.Added,
+		&c.Falls, &c.Fingerprint, &c.Stopped, &c.Departed, &c.Relieved, &c.Held, &c.Churn, &c.Lacking, &c.Added, &c.Shrunk,
 		&c.Others.Regions, &c.Others.Short, &c.Others.Missing, &c.Others.Cut,
 	}
 }

@@ -77,73 +77,131 @@ func unseal(key, value []byte) *wire.Reader {
 	return r
 }
 
-// files is the folder. One call uses it at a time.
+// files is the folder. One call writes at a time, and any may read meanwhile: a busy disk can take a minute to sync.
 type files struct {
 	dir string
+	// sound has the files that checkPages has passed. Only the writer uses it.
+	sound map[string]bool
 
 	mu     sync.Mutex
-	open   map[string]*bbolt.DB
+	open   map[string]*file
 	closed bool
-	// sound has the files that checkPages has passed.
-	sound map[string]bool
+}
+
+// file is one opening of a file. The mutex of files guards its counts and flags.
+type file struct {
+	path string
+	once sync.Once
+	db   *bbolt.DB
+	err  error
+
+	users int
+	// expired is set once the last user is to close it. One that has panicked may hold its locks, and cannot be closed.
+	expired, panicked, damaged bool
 }
 
 func newFiles(dir string) *files {
-	return &files{dir: dir, open: map[string]*bbolt.DB{}, sound: map[string]bool{}}
+	return &files{dir: dir, open: map[string]*file{}, sound: map[string]bool{}}
 }
+
+// errEmptied is how a job has its file deleted.
+var errEmptied = errors.New("the file has no rows left")
 
 // use calls job on a file, which it makes if need be. A file that bbolt cannot make sense of is deleted.
 func (f *files) use(name string, job func(*bbolt.DB) error) (err error) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if f.closed {
+	h := f.acquire(filepath.Join(f.dir, name))
+	if h == nil {
 		return fs.ErrClosed
 	}
-	path := filepath.Join(f.dir, name)
 	// bbolt trusts its pages, and panics or reads past its map on a damaged one.
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() {
-		if cause := recover(); cause != nil {
-			delete(f.open, name) // Its locks may be held, so it cannot be closed.
+		cause := recover()
+		if cause != nil {
 			err = fmt.Errorf("%w: %v", boltErrors.ErrInvalid, cause)
 		}
-		if slices.ContainsFunc(unreadable, func(cause error) bool { return errors.Is(err, cause) }) {
-			f.release(name)
-			err = errors.Join(fmt.Errorf("%w: %s has been deleted: %w", ErrDamaged, path, err), os.Truncate(path, 0), os.Remove(path))
-		}
+		err = f.release(h, err, cause != nil)
 	}()
-	if f.open[name] == nil {
-		if info, err := os.Stat(path); err != nil {
-			_ = os.Mkdir(f.dir, 0o700) // Open says why, if the folder is not there now.
-		} else if info.Size() > 0 && info.Size() < int64(4*os.Getpagesize()) {
-			return boltErrors.ErrInvalid // The disk was full when it was made.
-		}
-		db, err := bbolt.Open(path, 0o600, &bbolt.Options{Timeout: time.Second, NoStatistics: true})
-		if err != nil {
-			return err
-		}
-		db.AllocSize, f.open[name] = 1<<20, db
+	if h.once.Do(h.openDB); h.err != nil {
+		return h.err
+	}
+	return job(h.db)
+}
+
+func (h *file) openDB() {
+	h.err = boltErrors.ErrInvalid
+	if info, err := os.Stat(h.path); err != nil {
+		_ = os.Mkdir(filepath.Dir(h.path), 0o700) // Open says why, if the folder is not there now.
+	} else if info.Size() > 0 && info.Size() < int64(4*os.Getpagesize()) {
+		return // The disk was full when it was made.
+	}
+	if h.db, h.err = bbolt.Open(h.path, 0o600, &bbolt.Options{Timeout: time.Second, NoStatistics: true}); h.err == nil {
+		h.db.AllocSize = 1 << 20
+	}
+}
+
+// acquire returns nil once the folder is closed.
+func (f *files) acquire(path string) *file {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.closed {
+		return nil
+	}
+	h := f.open[path]
+	if h == nil {
+		h = &file{path: path}
+		f.open[path] = h
 		time.AfterFunc(openFor, func() {
 			f.mu.Lock()
 			defer f.mu.Unlock()
-			f.release(name)
+			f.expire(h)
 		})
 	}
-	return job(f.open[name])
+	h.users++
+	return h
 }
 
-func (f *files) release(name string) {
-	if db := f.open[name]; db != nil {
-		db.Close()
-		delete(f.open, name)
+// release takes a job's result, and returns that of its use. A write has failed if a reader has had its file deleted meanwhile.
+func (f *files) release(h *file, err error, panicked bool) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	h.users, h.panicked = h.users-1, h.panicked || panicked
+	switch {
+	case h.damaged:
+		err = fmt.Errorf("%w: %s has been deleted", ErrDamaged, h.path)
+	case f.open[h.path] != h: // The path may be a newer file's.
+	case errors.Is(err, errEmptied):
+		delete(f.open, h.path)
+		h.expired, err = true, os.Remove(h.path)
+	case slices.ContainsFunc(unreadable, func(cause error) bool { return errors.Is(err, cause) }):
+		delete(f.open, h.path)
+		h.expired, h.damaged = true, true
+		err = errors.Join(fmt.Errorf("%w: %s has been deleted: %w", ErrDamaged, h.path, err), os.Truncate(h.path, 0), os.Remove(h.path))
+	}
+	if h.expired || h.err != nil {
+		f.expire(h)
+	}
+	return err
+}
+
+// expire closes a file now, or has its last user do so.
+func (f *files) expire(h *file) {
+	if h.expired = true; h.users > 0 {
+		return
+	}
+	if h.db != nil && !h.panicked {
+		h.db.Close()
+	}
+	if f.open[h.path] == h {
+		delete(f.open, h.path)
 	}
 }
 
 func (f *files) close() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	for name := range f.open {
-		f.release(name)
+	for _, h := range f.open {
+		f.expire(h)
 	}
 	f.closed = true
 }
@@ -226,10 +284,8 @@ func (f *files) write(name string, rows []*settle.Row) error {
 			return err
 		})
 		if err == nil && empty {
-			path := db.Path()
-			f.release(name)
 			delete(f.sound, name)
-			return os.Remove(path)
+			return errEmptied
 		}
 		return err
 	})

@@ -1,6 +1,6 @@
 // Package rowstore keeps settlement's rows on disk.
 //
-// Changes wait in memory, and one goroutine writes them a moment later, so a slow disk holds up nobody but a reader.
+// Changes wait in memory, and one goroutine writes them a moment later, so a disk that is slow to sync holds up nobody.
 // They go to a short journal first (journal.go). From there rows move to bbolt files,
 // one for each day and kind of row (files.go). Damage then costs one file at most, and
 // the room of a day that has expired goes back to the disk.
@@ -14,6 +14,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -41,6 +42,9 @@ type Store struct {
 	found map[settle.Key]uint64
 	// writing is held while changes are written, so that they reach the disk in order.
 	writing sync.Mutex
+	// changed counts the changes. The disk has the first written of them, which writing guards.
+	changed atomic.Uint64
+	written uint64
 
 	mu sync.Mutex
 	// costs has each row's room on disk, by the hash of its key, and cost their sum.
@@ -132,6 +136,7 @@ func (s *Store) change(row *settle.Row, cost uint32) {
 	s.charge(row.Key, cost)
 	s.waiting += memoryOf(row) - memoryOf(s.unwritten[row.Key])
 	s.unwritten[row.Key] = row
+	s.changed.Add(1)
 	s.writeIn(writeAfter)
 }
 
@@ -181,7 +186,7 @@ func (s *Store) Saved(key settle.Key) bool {
 
 // Save implements settle.Store.
 func (s *Store) Save(keys []settle.Key) bool {
-	err := s.writeNow(false)
+	err := s.writeUpTo(s.changed.Load())
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return err == nil && !s.closed && !slices.ContainsFunc(keys, func(key settle.Key) bool { return s.costs[hashOf(key)] == 0 })
@@ -198,7 +203,11 @@ func (s *Store) Excess() int64 {
 }
 
 // Sync returns once all changes so far are in the files, or some have failed.
-func (s *Store) Sync() error { return s.writeNow(true) }
+func (s *Store) Sync() error {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	return s.write(true)
+}
 
 // Close is Sync for the last time. Later changes stay in memory.
 func (s *Store) Close() error {
@@ -212,10 +221,14 @@ func (s *Store) Close() error {
 	return err
 }
 
-func (s *Store) writeNow(toFiles bool) error {
+// writeUpTo returns once the first so many changes are on disk. Calls that wait together share one sync.
+func (s *Store) writeUpTo(changes uint64) error {
 	s.writing.Lock()
 	defer s.writing.Unlock()
-	return s.write(toFiles)
+	if s.written >= changes {
+		return nil
+	}
+	return s.write(false)
 }
 
 // writeAgain follows a timed write with the next, if any changes are left.
@@ -235,7 +248,7 @@ func (s *Store) writeAgain(failure error) {
 // write saves the changes so far, in the journal if they fit and may. Its caller holds writing, and only it changes journaled.
 func (s *Store) write(toFiles bool) (failure error) {
 	s.mu.Lock()
-	saved, closed := maps.Clone(s.unwritten), s.closed
+	saved, changed, closed := maps.Clone(s.unwritten), s.changed.Load(), s.closed
 	s.mu.Unlock()
 	if closed {
 		return nil
@@ -255,7 +268,9 @@ func (s *Store) write(toFiles bool) (failure error) {
 			delete(s.unwritten, key)
 		}
 	}
-	s.report(failure)
+	if s.report(failure); failure == nil {
+		s.written = changed
+	}
 	return failure
 }
 

@@ -10,6 +10,9 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"time"
+
+	"go.etcd.io/bbolt"
 
 	"peerstat/internal/base/ident"
 	"peerstat/internal/protocol/settle"
@@ -276,5 +279,91 @@ func TestARowThatFindsNoRoomIsNotSavedAndLeavesItsOlderCopy(t *testing.T) {
 	must(t, s.Close())
 	if next, _ := open(t, dir); !has(next, older) {
 		t.Error("the older copy is gone")
+	}
+}
+
+func TestRowsAreReadWhileAWriteWaitsForTheDisk(t *testing.T) {
+	s, _ := open(t, t.TempDir())
+	rows := []settle.Row{rowOf(1, 0, 1, 100), rowOf(1, 120, 1, 100)}
+	for _, row := range rows {
+		s.Put(row)
+	}
+	must(t, s.Sync())
+	must(t, s.files.use(nameOf(rows[0].Key), func(db *bbolt.DB) error {
+		return db.Update(func(*bbolt.Tx) error {
+			time.Sleep(2 * openFor)
+			read := make(chan bool, 1)
+			go func() { read <- has(s, rows[0]) && has(s, rows[1]) }()
+			select {
+			case ok := <-read:
+				if !ok {
+					return errors.New("a row is missing")
+				}
+				return nil
+			case <-time.After(time.Minute):
+				return errors.New("reads wait for the write")
+			}
+		})
+	}))
+}
+
+func TestReadersFindEveryRowWhileFilesGrowAndGo(t *testing.T) {
+	s, reported := open(t, t.TempDir())
+	kept, done := rowOf(0, 0, 1, 5000), make(chan struct{})
+	s.Put(kept)
+	must(t, s.Sync())
+	var readers sync.WaitGroup
+	defer readers.Wait()
+	defer close(done)
+	for range 3 {
+		readers.Go(func() {
+			for has(s, kept) {
+				select {
+				case <-done:
+					return
+				case <-time.After(100 * time.Microsecond):
+				}
+			}
+			t.Error("the row is missing")
+		})
+	}
+	for node := 1; node < 20; node++ {
+		brief := rowOf(node, 120, 1, 100)
+		s.Put(rowOf(node, 0, 1, 200<<10))
+		s.Put(brief)
+		must(t, s.Sync())
+		s.Delete(brief.Key)
+		must(t, s.Sync())
+	}
+	if reported.has(ErrDamaged) {
+		t.Error("rows are reported as damaged")
+	}
+}
+
+func TestAWriteFailsIfAReaderFindsItsFileDamaged(t *testing.T) {
+	f := newFiles(t.TempDir())
+	defer f.close()
+	err := f.use("a"+suffix, func(db *bbolt.DB) error {
+		return db.Update(func(*bbolt.Tx) error {
+			_ = f.use("a"+suffix, func(*bbolt.DB) error { return unreadable[0] }) // The write's result shows it.
+			return nil
+		})
+	})
+	if !errors.Is(err, ErrDamaged) {
+		t.Errorf("the write ends with %v", err)
+	}
+}
+
+// On a slow disk each of a stop's requests would otherwise wait for a sync of its own.
+func TestASaveThatAnotherHasServedWritesNothing(t *testing.T) {
+	s, _ := open(t, t.TempDir())
+	first, later := rowOf(1, 1, 1, 10), rowOf(1, 2, 1, 10)
+	s.due = true // so that no timer writes
+	s.Put(first)
+	due := s.changed.Load()
+	s.Save(nil)
+	s.Put(later)
+	if must(t, s.writeUpTo(due)); !s.Saved(first.Key) || s.Saved(later.Key) {
+		t.Errorf("its own row is saved: %v, and a later one: %v", s.Saved(first.Key), s.Saved(later.Key))
 	}
 }

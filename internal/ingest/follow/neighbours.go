@@ -25,17 +25,24 @@ type neighbour struct {
 	os.FileInfo
 }
 
-func (n neighbour) zipped() bool { return strings.HasSuffix(n.path, ".gz") }
+// unzippedName returns a name without an archive's ending. Only gzip's archives can be read, but any shows that lines were missed.
+func unzippedName(name string) string {
+	if ending := filepath.Ext(name); slices.Contains([]string{".gz", ".bz2", ".xz", ".zst", ".lz4"}, ending) {
+		return strings.TrimSuffix(name, ending)
+	}
+	return name
+}
 
-// isBeingMadeOf reports whether it is the archive of a file that is still beside it. Its time is then the present.
-func (n neighbour) isBeingMadeOf(f *file) bool {
-	source, err := os.Stat(strings.TrimSuffix(n.path, ".gz"))
-	return n.zipped() && err == nil && os.SameFile(source, f.info)
+func (n neighbour) zipped() bool { return unzippedName(n.path) != n.path }
+
+// isBeingMade reports whether it is the archive of one of some files, which were listed with it. Its time is then the present.
+func (n neighbour) isBeingMade(listed []neighbour) bool {
+	return n.zipped() && slices.ContainsFunc(listed, func(source neighbour) bool { return source.Name() == unzippedName(n.Name()) })
 }
 
 // added returns what the neighbour's name adds to the log's.
 func (l *Log) added(name string) string {
-	added, ok := strings.CutPrefix(strings.TrimSuffix(name, ".gz"), filepath.Base(l.path))
+	added, ok := strings.CutPrefix(unzippedName(name), filepath.Base(l.path))
 	if !ok {
 		return ""
 	}

@@ -2,6 +2,7 @@ package follow
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/base64"
 	"encoding/binary"
@@ -18,6 +19,8 @@ import (
 
 const (
 	positionFormat = 1
+	// maxBookmarks is how many fit a position. The files before them have been read.
+	maxBookmarks = 4 * maxFiles
 
 	doubtGone     = "the file that was being read has gone, and is not among the log's rotations"
 	doubtArchived = "a rotation was compressed before it could be told whether it had been read"
@@ -27,7 +30,7 @@ const (
 type Position struct {
 	// Since is a time before which no unread line was written.
 	Since time.Time
-	// files ends with the one that was the log.
+	// files ends with the one that was the log. Rotations that have not been begun are left out, and found again by their time.
 	files []bookmark
 }
 
@@ -54,8 +57,13 @@ func (f *file) textBefore(offset int64, n int) []byte {
 	return text[:read]
 }
 
+// headBefore returns the hash of the beginning of what comes before an offset, or if nothing does, of the first line.
 func (f *file) headBefore(offset int64) uint64 {
-	return xxhash.Sum64(f.textBefore(min(offset, headBytes), headBytes))
+	text := f.textBefore(min(cmp.Or(offset, headBytes), headBytes), headBytes)
+	if offset == 0 {
+		text, _, _ = bytes.Cut(text, []byte("\n"))
+	}
+	return xxhash.Sum64(text)
 }
 
 // Position returns the position before the last chunk's last so many bytes.
@@ -67,6 +75,9 @@ func (l *Log) Position(unread int) Position {
 			at.offset -= int64(unread)
 			at.mark = f.textBefore(at.offset, markBytes)
 		}
+		if f.standing == guessed && f.skipped+at.offset == 0 {
+			continue
+		}
 		p.files = append(p.files, bookmark{
 			inode: f.inode(), offset: f.skipped + at.offset, mark: xxhash.Sum64(at.mark), markLength: len(at.mark),
 			head: f.headBefore(at.offset), standing: f.standing, unread: at.offset < f.info.Size(),
@@ -77,7 +88,7 @@ func (l *Log) Position(unread int) Position {
 
 // String encodes the position in under 2,048 characters.
 func (p Position) String() string {
-	files := p.files[max(len(p.files)-4*maxFiles, 0):]
+	files := p.files[max(len(p.files)-maxBookmarks, 0):]
 	b := wire.AppendInt(binary.AppendVarint([]byte{positionFormat}, p.Since.UnixMilli()), len(files))
 	for _, f := range files {
 		b = binary.AppendUvarint(binary.AppendUvarint(b, f.inode), uint64(f.offset))
@@ -93,7 +104,7 @@ func ParsePosition(text string) (p Position, ok bool) {
 	r := wire.NewReader(b)
 	format := r.Byte()
 	p.Since = time.UnixMilli(r.Varint())
-	for range r.Int(4 * maxFiles) {
+	for range r.Int(maxBookmarks) {
 		p.files = append(p.files, bookmark{
 			inode: r.Uvarint(), offset: int64(r.Int(math.MaxInt)), mark: r.Uint64(), head: r.Uint64(),
 			markLength: r.Int(markBytes), standing: standing(r.Byte()), unread: r.Bool(),
@@ -113,6 +124,15 @@ func (f *file) seek(b bookmark) bool {
 	return true
 }
 
+// skipIfRead moves a file to its end, if one of some bookmarks is there.
+func (f *file) skipIfRead(bookmarks []bookmark) {
+	for _, b := range bookmarks {
+		if b.offset == f.info.Size() && f.seek(b) {
+			return
+		}
+	}
+}
+
 // Resume is Open, but goes on from a position, through whatever rotations have come since.
 func Resume(ctx context.Context, path string, p Position) (*Log, error) {
 	l := watch(ctx, path)
@@ -123,29 +143,55 @@ func Resume(ctx context.Context, path string, p Position) (*Log, error) {
 	l.since = p.Since
 	var last *file // the one that was the log
 	rotations := slices.DeleteFunc(l.neighbours(), func(n neighbour) bool { return !rotatedName.MatchString(l.added(n.Name())) })
-	archive := -1 // that has the last file
+	reached, lastBegun, ofLog := progress{}, p.lastBegun(), p.files[len(p.files)-1]
+	taken := 0 // the latest rotation that has a bookmark. They lose their paths.
 	for i, b := range p.files {
 		wasLog := i == len(p.files)-1
 		var at int
-		switch last, at = l.find(b, current, rotations, wasLog || b.unread); {
+		switch last, at = l.find(b, current, rotations, i == lastBegun || b.unread); {
 		case last == nil && (wasLog || b.unread):
 			l.doubt = doubtGone
 		case last != nil && last != current:
-			if l.files = append(l.files, last); rotations[at].zipped() && wasLog {
-				archive = at
+			if l.files = append(l.files, last); i == lastBegun {
+				reached = progress{last, at, rotations[at].zipped()}
 			}
-			rotations[at].path = "" // It is taken.
+			rotations[at].path, taken = "", max(taken, at)
 		}
 	}
-	if last != current {
-		l.addRotatedSince(p.Since, rotations, archive, last)
-		l.startReplacement(current, p.files[len(p.files)-1], last)
-	} else if slices.ContainsFunc(rotations, func(r neighbour) bool { return r.path != "" && !r.zipped() && r.changedSince(p.Since) }) {
+	for i := 0; i < taken && len(p.files) >= maxBookmarks; i++ {
+		rotations[i].path = ""
+	}
+	switch found := len(l.files); {
+	case last != current:
+		l.addRotatedSince(p, rotations, reached)
+		l.startReplacement(current, ofLog, last)
+	case ofLog.offset == 0: // Any log begins so, and a later one may have its inode.
+		l.addRotatedSince(p, rotations, reached, current)
+		if len(l.files) > found && (!ofLog.unread || current.headBefore(0) != ofLog.head) {
+			l.doubt = doubtTruncated
+		}
+	case slices.ContainsFunc(rotations, func(r neighbour) bool { return r.path != "" && !r.zipped() && r.changedSince(p.Since) }):
 		l.doubt = doubtCopied
 	}
 	current.standing, l.files = seenAsLog, append(l.files, current)
 	l.noteBystanders()
 	return l, nil
+}
+
+// lastBegun returns the index of the last file of which anything was read, or -1.
+func (p Position) lastBegun() int {
+	i := len(p.files) - 1
+	for i >= 0 && p.files[i].offset == 0 {
+		i--
+	}
+	return i
+}
+
+// progress is that file and its index, if it has been found among the rotations.
+type progress struct {
+	file   *file
+	at     int
+	zipped bool
 }
 
 // find returns the file that has a bookmark, moved to it, and its index if it is one of the rotations.
@@ -182,32 +228,55 @@ func (l *Log) find(b bookmark, current *file, rotations []neighbour, searchArchi
 // archiveAge is how long before a position an archive may be dated, and still be searched. It has the time of its last line.
 const archiveAge = 24 * time.Hour
 
-// addRotatedSince adds the files that were the log only after a position. An archive's time may be that of
-// its making, so it is known to be one of those only if it comes after the archive of the file that was being read.
-func (l *Log) addRotatedSince(since time.Time, rotations []neighbour, archive int, last *file) {
+// addRotatedSince adds the files that were the log only after a position, but for what they have copied from the others.
+// An archive's time may be that of its making. So it is one of them only if it comes after the archive that was reached, or by its dates.
+func (l *Log) addRotatedSince(p Position, rotations []neighbour, reached progress, others ...*file) {
 	for i, r := range rotations {
-		if r.path == "" || !r.changedSince(since) || l.index(r.FileInfo) >= 0 {
+		var missed *file
+		var err error
+		switch last := reached.file; {
+		case r.path == "" || !r.changedSince(p.Since) || l.index(r.FileInfo) >= 0:
 			continue
-		}
-		missed, err := open(r.path)
-		if r.zipped() && err == nil {
-			if _ = missed.Close(); archive < 0 || i < archive {
-				if last == nil || archive < 0 && r.ModTime().After(last.info.ModTime().Add(fileClock)) && !r.isBeingMadeOf(last) {
-					l.doubt = doubtArchived
-				}
+		case !r.zipped():
+			missed, err = open(r.path)
+		case r.isBeingMade(rotations):
+			continue
+		case reached.zipped && i > reached.at:
+			if missed, err = unzip(r.path, place{}); err == nil { // A writer may have stayed with an earlier file for longer.
+				missed.skipIfRead(p.files[:p.lastBegun()])
+			}
+		case reached.zipped, last != nil && !r.ModTime().After(last.info.ModTime().Add(fileClock)):
+			continue
+		default:
+			if missed = p.unzipLater(r); missed == nil {
+				l.doubt = doubtArchived
 				continue
 			}
-			missed, err = unzip(r.path, place{})
 		}
 		if err != nil {
 			l.doubt = doubtCopied
 			continue
 		}
-		if missed.standing = guessed; l.skipCopied(missed, l.files) {
+		if missed.standing = guessed; l.skipCopied(missed, slices.Concat(l.files, others)) {
 			l.doubt = doubtCopied
 		}
 		l.files = append(l.files, missed)
 	}
+}
+
+// unzipLater returns an archive's text if its first line is dated after the position, and has not been read. Otherwise it returns nil.
+func (p Position) unzipLater(archive neighbour) *file {
+	f, err := unzip(archive.path, place{})
+	if err != nil {
+		return nil
+	}
+	first, _, _ := bytes.Cut(f.textBefore(markBytes, markBytes), []byte("\n"))
+	isBegun := slices.ContainsFunc(p.files, func(b bookmark) bool { return b.offset > 0 && f.headBefore(b.offset) == b.head })
+	if at := DateOf(first); isBegun || at.Before(p.Since) || at.After(archive.ModTime().Add(dateUnit)) {
+		_ = f.Close() // It is a temporary copy.
+		return nil
+	}
+	return f
 }
 
 // startReplacement decides where to read a log from that is not the file of a bookmark. That file is last, if it has been found.

@@ -1,6 +1,7 @@
 package follow
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -87,4 +88,119 @@ func TestAResumedFollowerSaysWhatItCannotFindAndRepeatsNothing(t *testing.T) {
 	l.expect("an edited copy", "", true)
 	l.restart(0, replace(func(string) string { return "another\n" }))
 	l.expect("another log", "another\n", true)
+}
+
+// absence is a log's lines and rotations in the hours after a position.
+type absence struct {
+	*testLog
+	now time.Time
+	// plain is how many of the latest rotations are not compressed.
+	plain, rotations int
+	dated            bool
+}
+
+// write adds an hour's lines to the log.
+func (a *absence) write() (text string) {
+	a.now = a.now.Add(time.Hour)
+	if text = a.numbered(3); a.dated {
+		text = strings.ReplaceAll(text, "line", a.now.Format(time.RFC3339))
+	}
+	a.add(a.path, text)
+	testtool.Must(a.t, os.Chtimes(a.path, a.now, a.now))
+	return text
+}
+
+func (a *absence) rotation(nth int) string { return fmt.Sprint(a.path, "-", 20270000+nth) }
+
+// pass writes and rotates for some hours, and returns the lines of each. The log keeps its inode, as a new one often gets it again.
+func (a *absence) pass(hours int) (texts []string) {
+	for range hours {
+		texts, a.rotations = append(texts, a.write()), a.rotations+1
+		a.run("cp", "-p", a.path, a.rotation(a.rotations))
+		testtool.Must(a.t, os.Truncate(a.path, 0))
+		if a.rotations > a.plain {
+			a.run("gzip", a.rotation(a.rotations-a.plain))
+		}
+	}
+	return texts
+}
+
+func TestAFollowerThatIsCatchingUpMayBeKilledAnywhere(t *testing.T) {
+	const hours = 5 * maxFiles
+	for _, plain := range []int{0, 1, hours} {
+		t.Run(fmt.Sprint(plain, " not compressed"), func(t *testing.T) {
+			a := absence{testLog: newLog(t), now: time.Now(), plain: plain}
+			var texts []string
+			a.restart(0, func() { texts = append(a.pass(hours), a.write()) })
+			for hour, text := range texts {
+				for text != "" {
+					c, err := a.Next()
+					if err != nil || string(c.Text) != text || hour > 0 && c.Doubt != "" {
+						t.Fatalf("hour %d: got %q, want %q (%s, %v)", hour, c.Text, text, c.Doubt, err)
+					}
+					_, text, _ = strings.Cut(text, "\n")
+					a.restart(len(text), func() {})
+				}
+			}
+			a.expect("the end", "", false)
+		})
+	}
+}
+
+func TestArchivesAreReadThoughNoFileHasTheLastLineRead(t *testing.T) {
+	for _, cause := range []string{"the log was empty", "its archive has gone"} {
+		for _, dated := range []bool{true, false} {
+			t.Run(fmt.Sprint(cause, ", dated: ", dated), func(t *testing.T) {
+				a, gone := absence{testLog: newLog(t), now: time.Now(), dated: dated}, 1
+				if cause == "the log was empty" {
+					testtool.Must(t, os.Truncate(a.path, 0))
+					a.expect("emptied", "", true)
+					gone = 0
+				}
+				var texts []string
+				a.restart(0, func() {
+					a.add(a.rotation(99), a.now.Add(-time.Hour).Format(time.RFC3339)+" was read, and is compressed only now\n")
+					a.run("gzip", a.rotation(99))
+					texts = append(a.pass(4), a.write())
+					a.run("rm", "-f", a.rotation(gone)+".gz")
+				})
+				if !dated { // Nothing tells them from the one that was read.
+					gone = 4
+				}
+				a.expect("resumed", strings.Join(texts[gone:], ""), true)
+			})
+		}
+	}
+}
+
+func TestArchivesThatCannotBeReadAreDoubted(t *testing.T) {
+	l := newLog(t)
+	testtool.Must(t, os.Truncate(l.path, 0))
+	l.expect("emptied", "", true)
+	l.restart(0, func() { l.add(l.path+".1.xz", "\xfd7zXZ") })
+	l.expect("resumed", "", true)
+}
+
+// A follower does not look at its log while its backlog is full, which may be for days.
+func TestAFollowerThatWasHeldUpReadsTheArchivesInBetween(t *testing.T) {
+	a, want := absence{testLog: newLog(t), now: time.Now(), dated: true}, ""
+	for nth := range 4 {
+		want += a.write()
+		testtool.Must(t, os.Rename(a.path, a.rotation(nth)))
+		a.run("gzip", a.rotation(nth))
+	}
+	a.expect("the next look", want+a.write(), false)
+}
+
+func TestAnArchiveThatWasReadIsNotReadAgainForBeingTheLatest(t *testing.T) {
+	l := newLog(t)
+	testtool.Must(t, os.Rename(l.path, l.path+".2"))
+	l.expect("both", l.add(l.path+".2", "old\n")+l.add(l.path, "new\n"), false)
+	l.restart(0, func() {
+		later := time.Now().Add(time.Second)
+		testtool.Must(t, errors.Join(os.Chtimes(l.path+".2", later, later), os.Rename(l.path, l.path+".1")))
+		l.add(l.path, "newest\n")
+		l.run("gzip", l.path+".1", l.path+".2")
+	})
+	l.expect("resumed", "newest\n", false)
 }

@@ -199,7 +199,9 @@ func (s *Stream) send(ctx context.Context, p *parcel, sent int, promise bool) (e
 		if promise {
 			note.Promise.Otherwise, note.Promise.Seconds = names, s.promised(s.oldest(sent), epoch).Seconds()
 		}
-		note.Feeder = &api.Feeder{ID: s.feeder, Sequence: p.named.Sequence, Position: p.named.Position}
+		if note.Feeder = &p.named; p.named.ID == "" {
+			note.Feeder = s.question()
+		}
 		late := s.stale(p.since)
 		p.heldUp = p.heldUp || late && s.flow == flowing
 		if p.heldUp && sent == 0 {
@@ -258,12 +260,18 @@ func (s *Stream) offer(ctx context.Context, p *parcel, note api.Readings) error 
 	_, s.unreachable = errors.AsType[*client.UnreachableError](err)
 	p.inDoubt = p.inDoubt || s.unreachable
 	if receipt.Duplicate && !p.inDoubt {
-		s.halt = errTwin
-		return errTwin
+		if s.halt = errTwin; s.log != nil && s.custody.sequence == 0 { // The agent has since heard of this follower's predecessor.
+			s.halt = &rewind{}
+		}
+		return s.halt
+	}
+	if p.named.ID != "" && (p.inDoubt || err == nil && receipt.Counted) {
+		s.unsent = p.named.Position
 	}
 	if err == nil && (p.named.ID != "" || receipt.Feeder != nil) {
 		s.confirmed(p, sent, receipt)
 	}
+	s.custody.unsure = err == nil && receipt.Boot != s.custody.boot && len(s.custody.epochs) > 0
 	return Counted(receipt, err)
 }
 
@@ -302,8 +310,10 @@ func (s *Stream) finish(ctx context.Context) {
 		s.fail(s.backlog.pop().numbers, s.absence)
 		s.log = nil // or its position would pass them
 	}
-	s.beat(writing, false)
-	if s.unreachable {
+	for s.beat(writing, false); s.custody.unsure && s.halt == nil && ctx.Err() == nil; s.beat(writing, false) {
+		time.Sleep(streamHeartbeat)
+	}
+	if s.unreachable || s.custody.unsure && !s.resumable() {
 		s.agentEnded()
 	}
 }

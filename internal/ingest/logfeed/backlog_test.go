@@ -2,8 +2,10 @@ package logfeed
 
 import (
 	"encoding/json"
+	"io"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 	"time"
 
@@ -31,5 +33,31 @@ func TestAFollowerWhoseClockIsBehindStillPromisesAcrossTheClose(t *testing.T) {
 	_ = s.send(t.Context(), &parcel{since: time.Now()}, 0, true)
 	if got := s.promised(time.Now().Add(time.Hour), open()+9); got <= 0 {
 		t.Errorf("once it has found its clock behind it promises %v", got)
+	}
+}
+
+func TestAPipeThatEndsWhileTheAgentChecksItsLogAwaitsTheVerdict(t *testing.T) {
+	for _, keepsLog := range []bool{true, false} {
+		a := &scriptedAgent{boot: 1}
+		server := httptest.NewServer(a)
+		t.Cleanup(server.Close)
+		agent, err := client.New(client.Config{Address: server.URL})
+		testtool.Must(t, err)
+		lines, err := NewReader(Config{Metrics: []Metric{{CountLines: "lines"}}})
+		testtool.Must(t, err)
+		pipe, input := io.Pipe()
+		ended := make(chan error, 1)
+		// The input ends with the warning that the agent is away.
+		go func() { ended <- NewStream(lines, agent, func(string) { input.Close() }).Run(t.Context(), pipe) }()
+		_, _ = io.WriteString(input, "a line\n")
+		a.await(t, 1)
+		a.mu.Lock()
+		if a.boot, a.drops, a.checks = 2, 1, 4; !keepsLog {
+			a.log = nil
+		}
+		a.mu.Unlock()
+		if err := <-ended; (err == nil) != keepsLog || err != nil && !strings.Contains(err.Error(), "crashed") {
+			t.Errorf("with its log kept: %v, it ends with %v", keepsLog, err)
+		}
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"peerstat/api"
-	"peerstat/internal/ingest/follow"
 )
 
 const (
@@ -29,6 +28,8 @@ type custody struct {
 	since        time.Time
 	unlogged     bool
 	lastUnlogged int64
+	// unsure is set while a later process runs, and cannot yet say whether it has those lines.
+	unsure bool
 	// exits has the last words of the agent's processes.
 	exits chan api.Exit
 }
@@ -82,9 +83,9 @@ func (s *Stream) recovered(first api.Receipt, mayRewind bool) bool {
 	if latest == nil || latest.Sequence >= s.custody.sequence {
 		return true
 	}
-	to, ok := follow.ParsePosition(latest.Position)
-	if ok = ok && mayRewind && s.custody.since.Sub(to.Since) < maxRewind; ok {
-		s.halt, s.custody.sequence = &rewind{to}, latest.Sequence
+	to, _, ok := parsePosition(latest.Position)
+	if ok = ok && mayRewind && latest.Position != startMark+s.unsent && s.custody.since.Sub(to.Since) < maxRewind; ok {
+		s.halt, s.custody.sequence = &rewind{&to}, latest.Sequence
 	}
 	return ok
 }

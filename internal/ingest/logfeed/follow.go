@@ -1,6 +1,7 @@
 package logfeed
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -8,6 +9,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"peerstat/api"
@@ -23,12 +25,14 @@ const (
 	maxResume = node.MaxLateness - 24*time.Hour
 	// maxRewind is more than a power cut takes from the agent's log. A log that is further behind is an old one, whose peers have the rest.
 	maxRewind = 10 * time.Second
+	// startMark begins a position that came with a question, and not with lines. Those before it may never have counted.
+	startMark = "+"
 )
 
 var errTwin = errors.New("another command follows this log with the same flags, and the agent takes each line from only one")
 
-// rewind ends the reading of a log, which is to go on from an earlier position.
-type rewind struct{ to follow.Position }
+// rewind ends the reading of a log, which is to go on from an earlier position. With none, the agent is to be asked again.
+type rewind struct{ to *follow.Position }
 
 func (*rewind) Error() string { return "the agent has lost its last writes" }
 
@@ -46,9 +50,13 @@ func (s *Stream) follow(ctx context.Context, path string) error {
 	if s.inAgent != nil {
 		s.inAgent(nil)
 	}
+	s.unsent = log.Position(0).String()
 	from, err := s.lastPosition(ctx)
 	if err != nil {
 		return err
+	}
+	if from == nil && s.missed == "" && !log.Written().IsZero() { // After six hours, a new disk looks like a first start.
+		s.warnf("the agent has no note of a position in this log, so only new lines count")
 	}
 	if from == nil && s.mayBeOfOpenEpoch(log.Written(), time.Now()) { // Those lines have been passed over.
 		s.doubt()
@@ -62,37 +70,62 @@ func (s *Stream) follow(ctx context.Context, path string) error {
 			_ = log.Close()
 			log, s.flow, s.upTo = resumed, catchingUp, from.Since
 		}
-		s.log = log
+		s.log, s.unsent = log, log.Position(0).String()
 		err := s.forward(ctx, log)
 		again, ok := errors.AsType[*rewind](err)
 		if !ok || ctx.Err() != nil {
 			return err
 		}
 		s.lines.take()
-		from, s.halt, s.backlog, s.splitter = &again.to, nil, backlog{}, lineSplitter{}
+		from, s.halt, s.backlog, s.splitter = again.to, nil, backlog{}, lineSplitter{}
+		if from == nil {
+			if from, err = s.lastPosition(ctx); err != nil {
+				return err
+			}
+			opened, _ := follow.ParsePosition(s.unsent)
+			from = cmp.Or(from, &opened)
+		}
 	}
 }
 
-// lastPosition returns how far the agent has the log, or nil if it does not know.
+// lastPosition returns how far the agent has the log, or nil if it knows no better than this follower.
 func (s *Stream) lastPosition(ctx context.Context) (*follow.Position, error) {
 	known, err := s.askAgent(ctx)
-	if err != nil || known.Sequence == 0 {
+	if err != nil {
 		return nil, err
 	}
 	s.sequence = known.Sequence
-	if p, ok := follow.ParsePosition(known.Position); ok && time.Since(p.Since) < maxResume {
+	p, isStart, ok := parsePosition(known.Position)
+	if ok = ok && time.Since(p.Since) < maxResume && known.Position != startMark+s.unsent; ok && !isStart {
 		s.custody.sequence = known.Sequence
-		return &p, nil
+	} else if known.Sequence > 0 {
+		s.missed = "the agent's note of where the last command stopped is too old, or was lost with its disk"
+		s.name("lines may have been missed: %s", s.missed)
 	}
-	s.missed = "the agent's note of where the last command stopped is too old, or was lost with its disk"
-	s.name("lines may have been missed: %s", s.missed)
-	return nil, nil
+	if !ok {
+		return nil, nil
+	}
+	return &p, nil
+}
+
+func parsePosition(text string) (p follow.Position, isStart, ok bool) {
+	text, isStart = strings.CutPrefix(text, startMark)
+	p, ok = follow.ParsePosition(text)
+	return p, isStart, ok
+}
+
+// question asks for this follower's last request. It has the agent keep the place from which the follower would go on without one.
+func (s *Stream) question() *api.Feeder {
+	if s.unsent == "" {
+		return &api.Feeder{ID: s.feeder}
+	}
+	return &api.Feeder{ID: s.feeder, Position: startMark + s.unsent}
 }
 
 // askAgent returns this follower's last request, once the agent can tell. The lines wait in the log meanwhile.
 func (s *Stream) askAgent(ctx context.Context) (*api.Feeder, error) {
 	for ; ; time.Sleep(streamHeartbeat) {
-		receipt, err := s.agent.RecordJSON(ctx, toJSON(api.Readings{Feeder: &api.Feeder{ID: s.feeder}}))
+		receipt, err := s.agent.RecordJSON(ctx, toJSON(api.Readings{Feeder: s.question()}))
 		if receipt.Feeder != nil || err != nil && !mayPass(err) {
 			return receipt.Feeder, err
 		}

@@ -28,6 +28,10 @@ type scriptedAgent struct {
 	log  []loggedLines
 	// drops is how many requests are still to get no reply.
 	drops int
+	// checks is how many questions are still to come while it checks its log.
+	checks int
+	// isUnaware is set while it tells a follower nothing of its log, which is until that writes.
+	isUnaware bool
 }
 
 type loggedLines struct {
@@ -56,12 +60,14 @@ func (a *scriptedAgent) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	note, receipt := writes[len(writes)-1], api.Receipt{Epoch: time.Now().Unix() / 10, Counted: true, Logged: true, Boot: a.boot}
 	switch f := note.Feeder; {
 	case f == nil:
-	case f.Sequence == 0 && len(a.log) > 0:
+	case f.Sequence == 0 && a.checks > 0:
+		a.checks, receipt.Counted = a.checks-1, false
+	case f.Sequence == 0 && len(a.log) > 0 && !a.isUnaware:
 		receipt.Feeder = &a.log[len(a.log)-1].Feeder
 	case f.Sequence == 0:
 		receipt.Feeder = f
 	case slices.ContainsFunc(a.log, func(l loggedLines) bool { return l.Sequence == f.Sequence }):
-		receipt.Duplicate = true
+		receipt.Duplicate, a.isUnaware = true, false
 	default:
 		entry := loggedLines{Feeder: *f, at: note.At, flagged: note.Incomplete != nil}
 		for _, write := range writes {
@@ -174,5 +180,18 @@ func TestABusyFollowerTrustsTheLogAgainOnceItsUnloggedEpochIsFinal(t *testing.T)
 		if want := epoch >= 2 && epoch <= 4; s.custody.unlogged != want {
 			t.Errorf("in epoch %d unlogged is %v", epoch, s.custody.unlogged)
 		}
+	}
+}
+
+func TestAFollowerWhoseAgentLearnsItsPositionLateGoesOnFromThere(t *testing.T) {
+	path, a := testtool.File(t, "taken\n"), &scriptedAgent{isUnaware: true}
+	log, err := follow.Open(t.Context(), path)
+	testtool.Must(t, err)
+	a.log = []loggedLines{{Feeder: api.Feeder{Sequence: 1, Position: log.Position(0).String()}}}
+	testtool.Must(t, log.Close())
+	addLines(t, path, "while\naway\n")
+	stop := a.follow(t, path)
+	if a.await(t, 2); errors.Is(stop(), errTwin) {
+		t.Error("it gave way to its predecessor")
 	}
 }

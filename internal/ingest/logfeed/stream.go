@@ -51,8 +51,10 @@ type Stream struct {
 	// sequence is the last number that a request was given.
 	sequence uint64
 	// log is nil for a pipe. halt, once set, ends the reading of it.
-	log    *follow.Log
-	halt   error
+	log  *follow.Log
+	halt error
+	// unsent is a position in the log after which no line can have reached an agent.
+	unsent string
 	epochs clock.Epochs
 	// lags is set once the agent has opened an epoch before this host's clock did. Then that cannot tell when a close is near.
 	lags bool

@@ -5,31 +5,36 @@ package otlp
 import (
 	"encoding/binary"
 	"slices"
+
+	collectorpb "go.opentelemetry.io/proto/slim/otlp/collector/metrics/v1"
 )
 
 // maxHandedOver is how many requests that is. A sender repeats only those to which it has had no reply.
 const maxHandedOver, hashSize = 512, 8
 
-// noteRequest takes the hash of one that had deltas.
+// noteRequest takes the hash of one that had deltas, or its complement if any of those was rejected.
 func (r *Receiver) noteRequest(hash uint64) {
 	r.requests = binary.BigEndian.AppendUint64(r.requests[max(len(r.requests)-(maxHandedOver-1)*hashSize, 0):], hash)
 }
 
-// wasTakenBefore reports whether an earlier process has taken a request.
-func (r *Receiver) wasTakenBefore(request []*resourceMetrics, hash uint64) (bool, error) {
+// earlierReply returns the reply to a request that an earlier process has had, or nil.
+func (r *Receiver) earlierReply(request []*resourceMetrics, hash uint64) (*collectorpb.ExportMetricsServiceResponse, error) {
 	if !r.hasDeltasFromBefore(request) {
-		return false, nil
+		return nil, nil
 	}
 	hashes, known := r.log.HandedOver()
-	for one := range slices.Chunk(hashes, hashSize) {
-		if len(one) == hashSize && binary.BigEndian.Uint64(one) == hash {
-			return true, nil
+	for one := range slices.Chunk(hashes[:len(hashes)-len(hashes)%hashSize], hashSize) {
+		switch binary.BigEndian.Uint64(one) {
+		case hash:
+			return responseOf(0, ""), nil
+		case ^hash:
+			return responseOf(1, "the request was sent again, and some or all of its first try was rejected"), nil
 		}
 	}
 	if !known {
-		return false, &retryLater{0, errChecking.Error()}
+		return nil, &retryLater{0, errChecking.Error()}
 	}
-	return false, nil
+	return nil, nil
 }
 
 func (r *Receiver) hasDeltasFromBefore(request []*resourceMetrics) bool {

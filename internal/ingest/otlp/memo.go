@@ -166,12 +166,16 @@ type inheritance struct {
 	// isUnchecked is set from the time of the recovery until the log is known to be up to date, or behind.
 	isUnchecked bool
 	recovered   time.Duration
+	// Until doubtedUntil, a repeat may be that of a point which no longer counts.
+	doubtedUntil time.Duration
 }
 
 // Log is the agent's write log.
 type Log interface {
 	// Memos returns those that earlier processes logged, of which the last so many are current.
 	Memos() (all [][]byte, current int)
+	// LostWrites reports whether damage may have taken some of those processes' writes.
+	LostWrites() bool
 	// LogIsBehind reports whether the node has counted more since then, once that is known.
 	LogIsBehind() (behind, known bool)
 	// HandOver has the node's stop leave some bytes with peers. HandedOver returns those of earlier stops, once they are known.
@@ -183,6 +187,9 @@ type Log interface {
 func (r *Receiver) Recover(log Log) {
 	memos, current := log.Memos()
 	r.log, r.inherited = log, inheritance{bases: map[uint64]base{}, isUnchecked: true, recovered: r.now()}
+	if log.LostWrites() { // A point may have been dated ahead.
+		r.inherited.doubtedUntil = r.now() + 2*growth.MaxAge
+	}
 	for i, encoded := range memos {
 		m, ok := decodeMemo(encoded)
 		if !ok {

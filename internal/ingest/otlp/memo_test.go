@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -19,6 +21,7 @@ type books struct {
 	memos          [][]byte
 	n, reads       uint64
 	asking, behind bool
+	lost           bool
 }
 
 func (b *books) Record(_ *int64, batches ...*summary.Batch) (api.Receipt, error) {
@@ -38,6 +41,7 @@ func (b *books) Record(_ *int64, batches ...*summary.Batch) (api.Receipt, error)
 
 func (b *books) Memos() ([][]byte, int)             { return b.memos, len(b.memos) }
 func (b *books) LogIsBehind() (behind, known bool)  { return b.behind, !b.asking }
+func (b *books) LostWrites() bool                   { return b.lost }
 func (b *books) HandOver([]byte)                    {}
 func (b *books) HandedOver() ([]byte, bool)         { return nil, true }
 func (b *books) Backdated(time.Duration) local.Sink { return b }
@@ -173,5 +177,103 @@ func TestALargeMemoIsCompressedAndReadBack(t *testing.T) {
 	got, ok := decodeMemo(encoded)
 	if !ok || len(encoded) > 5*len(m.bases) || len(got.bases) != len(m.bases) || got.bases[49_999].id != 49_999 || got.bases[49_999].Value != 7 {
 		t.Errorf("%d bytes give %d bases, %v", len(encoded), len(got.bases), ok)
+	}
+}
+
+// The total grows by 1 a second. Two processes in a row come back, and the sender repeats its last report to each.
+func TestARunningTotalOutlastsAnHourAwayAndLaterStartsFromANewBase(t *testing.T) {
+	for away, lost := range map[int]int{20 * 60: 0, 2 * 3600: 2*3600 + 30, 72 * 3600: 72*3600 + 30} {
+		r := newRig()
+		log := &books{Sink: r.sink}
+		r.Receiver = newReceiver(r.cfg, log, r.sink.now)
+		report := func(at int) {
+			r.post(jsonFormat, "", []byte(request("a", metric("n", "sum", 2, point(10, at, fmt.Sprint(`"asInt": `, at-10))))))
+		}
+		for at := 18; at <= 38; at += 10 {
+			r.close()
+			report(at)
+		}
+		r.close()
+		note := <-r.notes
+		r.Receiver = newReceiver(r.cfg, log, r.sink.now)
+		for range away / 10 {
+			r.close()
+		}
+		for range 2 {
+			r.Receiver = newReceiver(r.cfg, log, r.sink.now)
+			r.Recall(note)
+			r.Recover(log)
+			report(38)
+			r.close()
+		}
+		for at := away + 68; at <= away+98; at += 10 {
+			report(at)
+			r.close()
+		}
+		for range 5 {
+			r.close()
+		}
+		if want := away + 88 - lost; log.n != uint64(want) {
+			t.Errorf("after %d s away it has %d, want %d", away, log.n, want)
+		}
+	}
+}
+
+func TestARepeatIsRejectedIfDamageMayHaveTakenItsFirstTry(t *testing.T) {
+	for _, lost := range []bool{false, true} {
+		r := newRig()
+		log := &books{Sink: r.sink, lost: lost}
+		r.Receiver = newReceiver(r.cfg, log, r.sink.now)
+		isRejected := func(at int) bool {
+			reply := r.post(jsonFormat, "", []byte(request("a", metric("n", "sum", 1, point(at-1, at, `"asInt": 1`)))))
+			return strings.Contains(reply.Body.String(), "rejectedDataPoints")
+		}
+		isRejected(7)
+		r.Receiver = newReceiver(r.cfg, log, r.sink.now)
+		r.Recover(log)
+		repeat, next := isRejected(7), isRejected(8)
+		for range 5 {
+			r.close()
+		}
+		if repeat != lost || next || log.n != 2 {
+			t.Errorf("with damage (%v), the repeat is rejected (%v), so is the next point (%v), and %d were recorded", lost, repeat, next, log.n)
+		}
+	}
+}
+
+// wavering is a node that stops counting within each request that has deltas.
+type wavering struct {
+	*books
+	isSteady   bool
+	handedOver []byte
+}
+
+func (w *wavering) HandOver(state []byte)      { w.handedOver = state }
+func (w *wavering) HandedOver() ([]byte, bool) { return w.handedOver, true }
+
+func (w *wavering) Record(epoch *int64, batches ...*summary.Batch) (api.Receipt, error) {
+	if !w.isSteady && slices.ContainsFunc(batches, func(b *summary.Batch) bool { return b.Memo != nil }) {
+		return api.Receipt{Reason: "it has just woken"}, nil
+	}
+	return w.books.Record(epoch, batches...)
+}
+
+// The first reply may never have arrived.
+func TestARepeatOfARejectedDeltaIsNotConfirmed(t *testing.T) {
+	r := newRig()
+	node := &wavering{books: &books{Sink: r.sink}}
+	r.Receiver = newReceiver(r.cfg, node, r.sink.now)
+	r.Recover(node)
+	for try := range 3 {
+		if try == 2 {
+			r.close()
+			r.stop()
+			r.Receiver = newReceiver(r.cfg, node, r.sink.now)
+			r.Recover(node)
+		}
+		reply := r.post(jsonFormat, "", []byte(request("a", metric("n", "sum", 1, point(6, 7, `"asInt": 1`)))))
+		if node.isSteady = true; !strings.Contains(reply.Body.String(), "rejectedDataPoints") || node.n != 0 {
+			t.Errorf("try %d gets %s, and %d were recorded", try+1, reply.Body, node.n)
+		}
 	}
 }

@@ -21,7 +21,8 @@ type repeats struct {
 }
 
 type generation struct {
-	prints hashSet
+	// rejected are those of prints that were then refused. Some of their growth may be waiting, so they cannot be taken again.
+	prints, rejected hashSet
 	// began is when its first point arrived, and latest is the latest date of any.
 	began, latest time.Duration
 }

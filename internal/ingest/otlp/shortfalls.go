@@ -80,6 +80,9 @@ func (r *Receiver) doubtSpans(now time.Duration) {
 
 // reject refuses a point, and flags its metric for as long as it would have counted.
 func (e *export) reject(r *reading, err error) {
+	if r.print != 0 {
+		e.rejected.add(r.print)
+	}
 	r.Refuse(1, err)
 	e.miss(r)
 }

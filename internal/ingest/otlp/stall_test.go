@@ -3,6 +3,8 @@ package otlp
 // This file has calls on the node that a starved host holds up past a close.
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 )
@@ -32,5 +34,16 @@ func TestAWriteThatIsHeldUpIsLateWhereItLands(t *testing.T) {
 	r.close()
 	if value, flagged := (timeline{10: r.last}).figure(10, "n"); value != 0 || !flagged || lateIn(r.last, "n") != 20 {
 		t.Errorf("n is %v (flagged: %v)", value, flagged)
+	}
+}
+
+func TestADeltaWithNoStartThatMeetsACloseCountsInTheNextEpochUnflagged(t *testing.T) {
+	for held, wantFlag := range map[time.Duration]bool{time.Second: false, 18 * time.Second: true} {
+		r := newTimedRig()
+		r.clock, r.sink.stall = 9*time.Second, func() { r.end(); r.clock += held - time.Second }
+		r.post(jsonFormat, "", []byte(request("a", metric("n", "sum", 1, fmt.Sprintf(`{"timeUnixNano": "%d", "asInt": 20}`, r.now())))))
+		if got := r.close(); !strings.HasPrefix(got, "counter n=20") || strings.Contains(got, "incomplete") != wantFlag {
+			t.Errorf("held up for %v, it is recorded as %q", held, got)
+		}
 	}
 }

@@ -61,6 +61,7 @@ func (a *Arbiter) Suspect(addr link.Addr) {
 	if !slices.ContainsFunc(a.suspected, addr.Same) {
 		a.suspected = append(a.suspected[max(len(a.suspected)+1-maxClones, 0):], addr)
 		a.awaitClone(&suspect)
+		a.host.Suspected()
 	}
 	a.others, a.nextCall = append(a.others, suspect), a.now.Mono
 }
@@ -192,14 +193,20 @@ func (a *Arbiter) Concede() (outranked bool) {
 
 // Stop tells the clones that this process stops, trying until a time. One that has not heard would take the open epoch too once it found this one silent.
 func (a *Arbiter) Stop(until time.Duration) {
-	_, outranked := a.Older()
+	_, a.outlived = a.Older()
 	a.stopping, a.lastCalls = true, map[link.Addr]*link.Transfer{}
 	for _, o := range a.others {
-		if call := a.call(o, callIsPlain, until); o.running && !outranked {
+		if call := a.call(o, callIsPlain, until); o.running && !a.outlived {
 			a.lastCalls[o.addr] = call
 		}
 	}
 	a.others = nil
+}
+
+// Outlived reports whether an older process of this name is running, or was when this one began to stop.
+func (a *Arbiter) Outlived() bool {
+	_, outranked := a.Older()
+	return outranked || a.outlived
 }
 
 // Told reports whether each clone that must has heard of the stop.

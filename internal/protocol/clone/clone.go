@@ -24,8 +24,9 @@ type Host struct {
 	Link     *link.Endpoint
 	Contacts Contacts
 	Calendar Calendar
-	// Found is told of each call from a running clone.
-	Found func(at link.Addr)
+	// Found is told of each call from a running clone, and Suspected of each new address at which there may be one.
+	Found     func(at link.Addr)
+	Suspected func()
 }
 
 // Contacts is what the node knows of its peers.
@@ -75,6 +76,7 @@ type Arbiter struct {
 	// stopping is set by Stop, and lastCalls are those that the stop waits for.
 	stopping  bool
 	lastCalls map[link.Addr]*link.Transfer
+	outlived  bool
 	arrival   arrival
 	vigil     vigil
 }

@@ -34,3 +34,24 @@ func TestSettlementsAcknowledgementsAreNoNewsOfTheLivePath(t *testing.T) {
 		}
 	}
 }
+
+func TestReadersThatNeverLetUpDoNotShutRowsOut(t *testing.T) {
+	n := newNetwork(t, ipv4)
+	deliver := func(kind Kind, size int) *Transfer {
+		return n.a.Deliver(n.b.self, kind, make([]byte, size), Bulk, n.now.Mono+time.Minute)
+	}
+	layers := []*Transfer{deliver(KindLayer, 1<<20), deliver(KindLayer, 2<<20)}
+	rows, began := deliver(KindRows, 50_000), n.now.Mono
+	for !rows.Acked() && n.now.Mono < began+2*rowsYieldFor {
+		n.run(ms)
+		for i, layer := range layers {
+			if layer.Acked() {
+				layers[i] = deliver(KindLayer, 2<<20)
+			}
+		}
+		n.sent, n.b.got = nil, nil
+	}
+	if took := n.now.Mono - began; took < rowsYieldFor || took > rowsYieldFor+time.Second {
+		t.Errorf("the rows waited for %v", took)
+	}
+}

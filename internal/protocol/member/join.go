@@ -15,6 +15,8 @@ const (
 	slowestHello = time.Second
 	// A connected node tries one lost contact every probeGap.
 	probeGap = 5 * time.Second
+	// The few that are left of a fleet try as often as a remnant of so many would. Seeds that come back on empty disks can find it in no other way.
+	remnant = 8
 	// seedProbes is how many nodes of the whole fleet try a seed every probeGap. That
 	// joins networks that formed apart, and costs a seed the same at any size.
 	seedProbes = 4
@@ -238,7 +240,11 @@ func (j *Joiner) search() {
 }
 
 func (j *Joiner) probe(fleet int) {
-	j.next = j.now.Mono + probeGap/2 + time.Duration(j.rand.Int64N(int64(probeGap)))
+	gap := probeGap
+	if live := Live(j.home) + Live(j.far); 2*live < j.Len() && live < remnant {
+		gap = probeGap * time.Duration(live+1) / remnant
+	}
+	j.next = j.now.Mono + gap/2 + time.Duration(j.rand.Int64N(int64(gap)))
 	if len(j.seeds) > 0 && j.rand.IntN(max(fleet, j.RegionSize(), j.Len())+1) < seedProbes {
 		j.link.Hello(j.seeds[j.rand.IntN(len(j.seeds))], false)
 	}

@@ -14,6 +14,8 @@ import (
 type processes struct {
 	boot             uint32
 	latest, previous sighting
+	// restartedAt is when the latest was first heard, if it followed another.
+	restartedAt time.Duration
 }
 
 // sighting is when a process that has not said goodbye was last heard, if one was.
@@ -30,7 +32,10 @@ func (t *Table) HeardProcess(from link.Sender) {
 	}
 	p := &c.processes
 	if p.boot != from.Boot {
-		*p = processes{boot: from.Boot, latest: sighting{heard: true}, previous: p.latest}
+		if p.boot != 0 {
+			p.restartedAt = t.now.Mono
+		}
+		p.boot, p.latest, p.previous = from.Boot, sighting{heard: true}, p.latest
 	}
 	p.latest.at = t.now.Mono
 }
@@ -43,6 +48,9 @@ func (t *Table) saidGoodbye(id ident.ID) {
 
 // SaidGoodbye reports whether the last process that this node has heard of a contact's has said goodbye.
 func (c Contact) SaidGoodbye() bool { return c.processes.boot != 0 && !c.processes.latest.heard }
+
+// RestartedAfter reports whether this node has heard one of a contact's processes follow another since a monotonic time.
+func (c Contact) RestartedAfter(at time.Duration) bool { return c.processes.restartedAt > max(at, 0) }
 
 // HasHeard reports whether this node has itself heard a contact.
 func (t *Table) HasHeard(id ident.ID) bool {

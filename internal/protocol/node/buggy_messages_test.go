@@ -221,7 +221,7 @@ func (b *buggy) entries(epoch int64) []byte {
 	return wire.AppendBytes(append(binary.AppendVarint([]byte{byte(b.IntN(4))}, epoch), 1), append(part, make([]byte, 4<<bits)...))
 }
 
-// The asks whose replies carry figures, as docs/wire.md numbers them.
+// The asks whose replies carry figures, as internal/protocol/messages.md numbers them.
 const askRead, askTotals = 1, 4
 
 // reply makes the answer to an ask, or returns nil if that carries no figures.

@@ -11,7 +11,11 @@ import (
 func (n *Node) newArbiter() *clone.Arbiter {
 	return clone.New(clone.Host{
 		Boot: n.boot, Epochs: n.epochs, Now: &n.now, Link: n.link, Contacts: n.contacts, Calendar: &n.calendar,
-		Found: func(at link.Addr) { n.report(ProblemClash, n.clashMessage(at)) },
+		Found: func(at link.Addr) {
+			n.book.Suspect(true)
+			n.report(ProblemClash, n.clashMessage(at))
+		},
+		Suspected: func() { n.book.Suspect(false) },
 	})
 }
 

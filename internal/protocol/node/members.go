@@ -19,8 +19,12 @@ func (n *Node) newRoster(contacts *member.Table) *roster.Roster {
 	return roster.New(roster.Host{
 		Region: n.cfg.Region, Label: roster.Label{Name: n.cfg.Name, Release: n.cfg.Release[:min(len(n.cfg.Release), roster.MaxRelease)]},
 		Epochs: n.epochs, Now: &n.now, Link: n.link, Contacts: contacts, Seed: n.cfg.Seed,
-		ForgetAfter: cmp.Or(n.cfg.ForgetAfter, roster.DefaultForgetAfter), LeftOut: n.ownAbsence,
+		ForgetAfter: n.forgetAfter(), LeftOut: n.ownAbsence,
 	})
+}
+
+func (n *Node) forgetAfter() time.Duration {
+	return cmp.Or(n.cfg.ForgetAfter, roster.DefaultForgetAfter)
 }
 
 // stepRoster comes before the engine's step, so that the offer of a node's last epoch says that it leaves.
@@ -28,7 +32,8 @@ func (n *Node) stepRoster() time.Duration {
 	c := &n.calendar
 	leaves, _ := n.exit.After(c.last)
 	return n.members.Step(roster.Self{
-		Joined: n.trusted(), First: c.first, Last: c.last, ForGood: leaves, Ends: n.exit.Stopping() || c.open > c.last, Clones: n.clones.Count(),
+		Joined: n.trusted(), First: c.first, Last: c.last, ForGood: leaves, Ends: n.exit.Stopping() || c.open > c.last,
+		Clones: n.clones.Count(), Outlived: n.clones.Outlived() || n.book.Outlived(),
 	})
 }
 
@@ -138,15 +143,16 @@ func (n *Node) ForgetNodes(now clock.Time, region string, names []string, done f
 		unlisted := slices.DeleteFunc(slices.Clone(names), func(name string) bool {
 			return len(listedAs(missing, name)) > 0 || missing.Truncated || missing.Next != nil
 		})
-		n.findAgedOut(region, unlisted, func(aged []agedOut) {
+		n.findDebtors(region, unlisted, func(debtors []debtor) {
 			nodes, err := toForget(missing, slices.DeleteFunc(slices.Clone(names), func(name string) bool {
-				return slices.ContainsFunc(aged, func(a agedOut) bool { return a.name == name })
+				return slices.ContainsFunc(debtors, func(d debtor) bool { return d.name == name })
 			}))
 			for _, m := range nodes {
-				n.members.ForgetNode(m, t.Epoch)
+				n.forgetNode(m, t.Epoch)
 			}
-			for i := 0; i < len(aged) && err == nil; i++ {
-				n.book.WriteOff(aged[i].id, n.epochs.At(n.epochs.Open(aged[i].last)-time.Hour), t.Epoch)
+			if err == nil {
+				n.forgetEmptied(t, nodes)
+				n.writeOff(debtors, t.Epoch)
 			}
 			done(err)
 		})

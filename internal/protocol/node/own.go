@@ -19,7 +19,11 @@ import (
 
 func (n *Node) startBook() {
 	n.book, n.settlement.untaken = cmp.Or(n.cfg.Book, own.New()), map[settle.Key]uint64{}
-	n.book.Start(own.Host{ID: n.self.ID, Name: n.cfg.Name, Boot: n.boot, Epochs: n.epochs, Now: &n.now, Offload: n.offload, Turns: &n.settlement.turns, Place: n.place, Names: n.members, Put: n.putOwn, Stopping: n.Stopping, LacksNodes: n.lacksNodes})
+	n.book.Start(own.Host{
+		ID: n.self.ID, Name: n.cfg.Name, Boot: n.boot, Seat: n.cfg.Seat, ForgetAfter: n.forgetAfter(), Epochs: n.epochs, Now: &n.now, Offload: n.offload,
+		Turns: &n.settlement.turns, Place: n.place, Names: n.members, Put: n.putOwn, Stopping: n.Stopping, LacksNodes: n.lacksNodes,
+		IsLast: func(epoch int64) bool { return epoch >= n.calendar.last },
+	})
 }
 
 func (n *Node) lacksNodes() bool {
@@ -107,7 +111,7 @@ func (n *Node) stepBook() time.Duration {
 	next := clock.Never
 	if n.trusted() {
 		n.book.Date()
-		next = n.book.Check(n.settlement.Read)
+		next = min(n.book.Check(n.settlement.Read), n.book.Watch(n.settlement.Read))
 	}
 	if n.exit.Stopping() {
 		n.book.Stop()

@@ -15,7 +15,7 @@ import (
 func (n *Node) newPast() *past.Reader {
 	return past.New(past.Host{
 		Epochs: n.epochs, Now: &n.now, Recall: n.recall, History: n.archive, Series: n.striping.store, Answer: n.pastAnswer,
-		Settled: func(q settle.Query, done func([]settle.Row, error)) { n.settlement.Read(q, done) }, Turns: &n.settlement.turns,
+		Settled: func(q settle.Query, done func([]settle.Row, error)) { n.settlement.Read(q, done) }, Turns: &n.settlement.turns, Reading: &n.settlement.Reading,
 	})
 }
 

@@ -31,7 +31,9 @@ func (n *Node) newRecall() *recall.Service {
 		Layers: func(epoch int64, lane engine.Lane) [][]byte {
 			return n.striping.store.Layers(epoch, lane, nil, series.Peek)
 		},
-		Offload: n.offload,
+		HeldLayers:   func(epoch int64, lane engine.Lane) [][]byte { return n.striping.store.Held(epoch, lane) },
+		LayerReaders: func(epoch int64, lane engine.Lane) []link.Peer { return n.striping.store.Readers(epoch, lane) },
+		Offload:      n.offload,
 	})
 }
 

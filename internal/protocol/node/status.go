@@ -22,6 +22,7 @@ const (
 	ProblemEpochLength = "epoch_length"
 	ProblemUnreachable = "unreachable"
 	ProblemClash       = "name_clash"
+	ProblemReused      = "name_reused"
 	ProblemNoPeers     = "no_peers"
 	ProblemRegion      = "region"
 	ProblemPaused      = "paused"
@@ -123,13 +124,18 @@ func (n *Node) stepProblems() {
 			return n.contacts.Rounds() == 0 && !n.apart()
 		case ProblemClash:
 			return n.clones.Count() == 0
+		case ProblemReused:
+			return !n.book.HasDisplaced()
 		}
 		return false
 	})
 	switch {
 	case n.time.Blamed() && n.problem(ProblemClock) < 0:
 		n.report(ProblemClock, n.clockMessage())
-	case lonely && !slices.ContainsFunc(n.problems, func(p Problem) bool { return p.Code != ProblemPaused }) && !n.time.Doubted():
+	case n.problem(ProblemReused) < 0 && n.book.HasDisplaced():
+		n.report(ProblemReused, fmt.Sprintf("another process named %q was not seen to end, and may be cut off, so windows wait for it: "+
+			"if it is gone for good, run 'peerstat forget %[1]s'", n.cfg.Name))
+	case lonely && !slices.ContainsFunc(n.problems, func(p Problem) bool { return p.Code != ProblemPaused && p.Code != ProblemReused }) && !n.time.Doubted():
 		n.report(ProblemNoPeers, "no peer answers: check that --join names running nodes, "+
 			"that they have the same key, --network and release, and that UDP is allowed both ways")
 	}

@@ -118,6 +118,13 @@ func (n *Node) HandOver(state []byte) { n.book.HandOver(state) }
 // HandedOver returns those of earlier processes, and whether the keepers have said all.
 func (n *Node) HandedOver() (all []byte, known bool) { return n.book.HandedOver(), !n.book.Checking() }
 
+// NoteStart keeps the position from which a feeder would go on if LatestOf had none for it. LatestOf gives that from then on, to later processes too.
+func (n *Node) NoteStart(now clock.Time, feeder, position string) {
+	if n.catchUp(now); !n.exit.Stopping() {
+		n.book.NoteStart(feeder, position)
+	}
+}
+
 // LatestOf returns a feeder's write with the highest sequence number, or the zero value. It is not sure while keepers are still to be asked.
 func (n *Node) LatestOf(feeder string) (latest own.Feeder, sure bool) {
 	return n.book.Latest(feeder), feeder == "" || !n.book.Checking()

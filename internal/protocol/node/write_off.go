@@ -5,6 +5,9 @@ import (
 	"time"
 
 	"peerstat/internal/base/ident"
+	"peerstat/internal/figures/total"
+	"peerstat/internal/protocol/own"
+	"peerstat/internal/protocol/roster"
 	"peerstat/internal/protocol/settle"
 	"peerstat/internal/protocol/settle/body"
 )
@@ -16,16 +19,18 @@ const (
 	maxSearched = 64
 )
 
-// agedOut is a node that the roster has dropped, and that windows may still wait for.
-type agedOut struct {
+// debtor is a name that windows may wait for, though the roster does not: it has aged out, or another process has taken it.
+type debtor struct {
 	name string
 	id   ident.ID
-	// last is the last epoch of its newest row's minute or hour.
-	last int64
+	// since is an epoch within an hour after its debt began.
+	since int64
+	// isListed is set if the roster has it, so that its neighbours see to all but the claims on its name.
+	isListed bool
 }
 
-// findAgedOut asks the keepers of rows which of some names have run in the last days, and do not now. It calls done once.
-func (n *Node) findAgedOut(region string, names []string, done func([]agedOut)) {
+// findDebtors asks the keepers of rows which of some names have a process that has run in the last days, and does not now. It calls done once.
+func (n *Node) findDebtors(region string, names []string, done func([]debtor)) {
 	var regions []string
 	if sizes := n.members.Sizes(); region != "" {
 		regions = []string{region}
@@ -34,29 +39,68 @@ func (n *Node) findAgedOut(region string, names []string, done func([]agedOut)) 
 			regions = append(regions, s.Name)
 		}
 	}
-	var nodes []agedOut
+	var nodes []debtor
 	for _, name := range names {
 		for _, region := range regions {
-			nodes = append(nodes, agedOut{name: name, id: ident.Of(region, name)})
+			nodes = append(nodes, debtor{name: name, id: ident.Of(region, name)})
 		}
 	}
+	n.lookUp(nodes, done)
+}
+
+// lookUp gives done those of some names that are debtors.
+func (n *Node) lookUp(nodes []debtor, done func([]debtor)) {
 	left, now := len(nodes)+1, n.now.Wall
 	end := func() {
 		if left--; left == 0 {
-			done(slices.DeleteFunc(nodes, func(a agedOut) bool { return a.last == 0 || n.epochs.Close(a.last+2) > now-goneAfter }))
+			done(slices.DeleteFunc(nodes, func(d debtor) bool { return d.since == 0 }))
 		}
 	}
-	for i, a := range nodes {
-		q := settle.Query{Shelf: settle.Source{ID: a.id}.Shelf(), To: int64((now + time.Hour) / time.Second), Metrics: []string{"-"}}
+	for i, d := range nodes {
+		q := settle.Query{Shelf: settle.Source{ID: d.id}.Shelf(), To: int64((now + time.Hour) / time.Second), Metrics: []string{"-"}}
 		n.settlement.Read(q, func(rows []settle.Row, _ error) { // A name that cannot be looked up is unknown.
+			var bodies []*body.Body
+			var last int64
 			for _, row := range rows {
-				if b, err := body.Decode(row.Body); err == nil && row.ID == a.id && b.CountsNodes() {
-					_, last := b.Span()
-					nodes[i].last = max(nodes[i].last, last)
+				if b, err := body.Decode(row.Body); err == nil && row.ID.Range().Has(d.id) { // The roster's ids lack their last bit.
+					if nodes[i].id, bodies = row.ID, append(bodies, b); b.CountsNodes() {
+						_, end := b.Span()
+						last = max(last, end)
+					}
 				}
+			}
+			if nodes[i].since = own.Unpaid(bodies, n.calendar.open); nodes[i].since == 0 && !d.isListed && n.epochs.Close(last+2) <= now-goneAfter {
+				nodes[i].since = last
 			}
 			end()
 		})
 	}
 	end()
+}
+
+// writeOff has windows stop waiting for what some names owe up to an epoch.
+func (n *Node) writeOff(debtors []debtor, last int64) {
+	for _, d := range debtors {
+		n.book.WriteOff(d.id, n.epochs.At(n.epochs.Open(d.since)-time.Hour), last)
+	}
+}
+
+// forgetNode forgets one that an epoch lacks. Its neighbours would not cover its silence if a successor were up by their next close.
+func (n *Node) forgetNode(m roster.Member, epoch int64) {
+	if n.members.ForgetNode(m, epoch); m.State == roster.Silent {
+		n.book.WriteOff(m.ID, n.epochs.At(time.Duration(m.LastSeen.UnixNano())), epoch)
+	}
+	n.lookUp([]debtor{{id: m.ID, isListed: true}}, func(found []debtor) { n.writeOff(found, epoch) })
+}
+
+// forgetEmptied forgets each region whose every place some forgotten nodes had, if none had stopped.
+// In a large fleet the regions next to it have no names of it, so only that order tells them that it owes nothing.
+func (n *Node) forgetEmptied(t *total.Total, forgotten []roster.Member) {
+	named, census := map[string]int{}, t.Census()
+	for _, m := range forgotten {
+		named[m.Region]++
+		if c := total.CountIn(census, m.Region); c.Expected == named[m.Region] && c.Stopped+c.Departed == 0 {
+			n.members.Forget(t, m.Region, 0)
+		}
+	}
 }

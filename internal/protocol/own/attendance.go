@@ -10,6 +10,7 @@ import (
 	"peerstat/internal/base/clock"
 	"peerstat/internal/base/ident"
 	"peerstat/internal/base/wire"
+	"peerstat/internal/protocol/roster"
 	"peerstat/internal/protocol/settle"
 	"peerstat/internal/protocol/settle/body"
 )
@@ -18,6 +19,7 @@ import (
 type Names interface {
 	Knows(epoch int64) bool
 	Predecessor() (counted int64, sure bool)
+	Earlier(started time.Duration) roster.Earlier
 	Vacant(epoch int64, earlier ident.Ranges) (ids ident.Ranges, waits bool)
 }
 
@@ -40,37 +42,39 @@ type attendance struct {
 	sure bool
 	// born is the first epoch of a process that found no log, until it knows whether its name is new.
 	born int64
+	// first is the earliest epoch that the node accounts for, if that falls to this process.
+	first int64
 	// vacant is the last that was covered. Nothing is from the epoch uncovered on, and from waiting on a neighbour is silent. Either may be zero.
 	vacant             ident.Ranges
 	uncovered, waiting int64
 	// redo has next and uncovered as they were before the rows that may not be on any disk until redoUntil.
 	redo      struct{ next, uncovered int64 }
 	redoUntil time.Duration
+	hold      hold
 	saved     []byte
 }
 
 func (a *attendance) begin(epoch int64) {
 	if a.next == 0 {
 		a.next, a.born = epoch, epoch
+		if a.accounted.Last() <= 0 {
+			a.first = epoch
+		}
 	}
+}
+
+func (a *attendance) satOut(first, last int64) *body.Body {
+	if first == a.first {
+		return body.SatOut(first, last).Newborn()
+	}
+	return body.SatOut(first, last)
 }
 
 // attend returns the ids that an epoch's page covers, or nil if it has had a page before. It makes up for the epochs before it.
 func (b *Book) attend(epoch int64) ident.Ranges {
 	a, ids := &b.attendance, b.host.ID.Range()
 	if a.next < epoch {
-		a.uncovered, a.redo.next = earliest(a.uncovered, a.next), earliest(a.redo.next, a.next)
-		b.amend(b.host.ID, a.next, epoch-1, func(first, last int64) (absences *body.Body) {
-			for from := first; first <= last+1; first++ {
-				if first > last || a.accounted.Has(first) {
-					if from < first {
-						absences = sum(absences, body.SatOut(from, first-1).Covering(ids))
-					}
-					from = first + 1
-				}
-			}
-			return absences
-		})
+		b.makeUp(a.next, epoch-1)
 	}
 	if a.accounted.Has(epoch) {
 		ids = nil
@@ -84,6 +88,26 @@ func (b *Book) attend(epoch int64) ident.Ranges {
 	a.next, a.sure = epoch+1, true
 	b.saveAttendance()
 	return ids
+}
+
+// makeUp says that the node sat out those of some epochs that it has not accounted for.
+func (b *Book) makeUp(first, last int64) {
+	a := &b.attendance
+	if first > last {
+		return
+	}
+	a.uncovered, a.redo.next = earliest(a.uncovered, first), earliest(a.redo.next, first)
+	b.amend(b.host.ID, first, last, func(first, last int64) (absences *body.Body) {
+		for from := first; first <= last+1; first++ {
+			if first > last || a.accounted.Has(first) {
+				if from < first {
+					absences = body.Signed(sum(absences, a.satOut(from, first-1).Covering(b.host.ID.Range())), b.tenure(first-1), b.claimsOn(from, first-1)...)
+				}
+				from = first + 1
+			}
+		}
+		return absences
+	})
 }
 
 // coverVacant returns an epoch's vacant ids, and covers those of earlier epochs that were not known at the time.
@@ -134,7 +158,7 @@ func (b *Book) lateEpochs() int64 { return int64(settle.OpenFor / b.host.Epochs.
 // WriteOff covers the id of another node in the epochs from first to last, on an operator's word that it will deliver nothing more.
 func (b *Book) WriteOff(id ident.ID, first, last int64) {
 	b.amend(id, first, last, func(first, last int64) *body.Body {
-		return body.Cover(first, last, func(int64) ident.Ranges { return id.Range() })
+		return body.Signed(body.Cover(first, last, func(int64) ident.Ranges { return id.Range() }), body.Tenure{Last: last, Ended: true})
 	})
 }
 
@@ -142,13 +166,16 @@ func (b *Book) WriteOff(id ident.ID, first, last int64) {
 // Its neighbours may go by an earlier epoch, so its ids are covered for longer than it says that it sat out.
 func (b *Book) Unlogged(since int64) {
 	if a, minute := &b.attendance, int64(time.Minute/b.host.Epochs.Length)+1; a.next == 0 {
-		a.next, a.uncovered, a.sure = since-minute, since-3*minute, true
+		a.first, a.next, a.uncovered, a.sure = since-minute, since-minute, since-3*minute, true
 		b.WriteOff(b.host.ID, a.uncovered, a.next)
 	}
 }
 
 // amend puts a row of a node for each minute that has some of the epochs from first to last, or for each hour where minutes have expired.
 func (b *Book) amend(id ident.ID, first, last int64, of func(first, last int64) *body.Body) {
+	if first > last {
+		return
+	}
 	epochs := b.host.Epochs
 	// The second bound keeps a clock that is far ahead from filling its past with hours.
 	first, last = max(first, last-b.lateEpochs()), min(last, first+b.lateEpochs())
@@ -173,7 +200,7 @@ func (b *Book) saveAttendance() {
 		a.redo.next, a.redo.uncovered = 0, 0
 	}
 	state := a.vacant.Bounded().Append(nil)
-	for _, n := range []int64{int64(b.host.Epochs.Length), a.redo.next, earliest(a.redo.uncovered, a.uncovered), a.waiting} {
+	for _, n := range []int64{int64(b.host.Epochs.Length), a.redo.next, earliest(a.redo.uncovered, a.uncovered), a.waiting, a.hold.first} {
 		state = binary.AppendVarint(state, n)
 	}
 	if !bytes.Equal(state, a.saved) {
@@ -196,11 +223,11 @@ func (b *Book) recallAttendance(cfg Config) {
 		if next != 0 && key.Start < settle.MinuteOf(cfg.Epochs, a.accounted.Last()-newsTakes).Start {
 			break
 		}
-		_, encoded, _ := b.log.ReadSnapshot(streamOf(key)) // Decode fails too.
+		_, row, _ := b.readRow(key) // Decode fails too.
 		if at := slices.IndexFunc(b.rebuilt, func(r settle.Row) bool { return r.Key == key }); at >= 0 {
-			encoded = b.rebuilt[at].Body
+			row = b.rebuilt[at]
 		}
-		figures, err := body.Decode(encoded)
+		figures, err := body.Decode(row.Body)
 		for epoch, last := cfg.Epochs.OfMinutes(key.Start/60, 1); err == nil && epoch <= last; epoch++ {
 			if figures.Covers(epoch).Has(id) {
 				a.accounted.Add(epoch, epoch)
@@ -219,10 +246,10 @@ func (b *Book) recallAttendance(cfg Config) {
 	}
 	_, state, _ := b.log.ReadSnapshot(attendanceStream) // The reader fails too.
 	r := wire.NewReader(state)
-	vacant, length, redo, uncovered, waiting := ident.ReadRanges(r), r.Varint(), r.Varint(), r.Varint(), r.Varint()
+	vacant, length, redo, uncovered, waiting, held := ident.ReadRanges(r), r.Varint(), r.Varint(), r.Varint(), r.Varint(), r.Varint()
 	if r.Err() == nil && length == int64(cfg.Epochs.Length) {
 		next, a.uncovered = earliest(next, redo), earliest(a.uncovered, uncovered)
-		a.vacant, a.waiting = vacant, waiting
+		a.vacant, a.waiting, a.hold.first = vacant, waiting, held
 	}
 	a.next, a.sure = next, next != 0
 }

@@ -2,14 +2,18 @@ package own
 
 import (
 	"bytes"
+	"cmp"
+	"encoding/binary"
+	"maps"
+	"math"
 	"slices"
 	"time"
 
 	"peerstat/internal/base/clock"
 	"peerstat/internal/base/ident"
+	"peerstat/internal/base/wire"
 	"peerstat/internal/protocol/settle"
 	"peerstat/internal/protocol/settle/body"
-	"peerstat/internal/protocol/wal"
 )
 
 // A log is behind if its node ran on without it: the disk is new, a snapshot, or hung, or the node used another folder meanwhile.
@@ -18,6 +22,7 @@ import (
 //
 // Keepers that lack a mark prove nothing, since a stop may leave its rows with any peer. So a process that lacks its predecessor's
 // log asks until it has that one's last marks, or until those have had time to reach the keepers.
+// One that ends sooner leaves the question to the next, in its log and in its own last marks.
 
 const (
 	// Keepers are asked for the rows from retryFor before the log's end on, or with no log for those of the last lookBack.
@@ -26,10 +31,27 @@ const (
 	askGap, askFor = time.Second, 2 * time.Minute
 	// A crash can leave a log unsavedEpochs short, unless those had writes.
 	unsavedEpochs = 2
-	// memoMark stands for the feeders inside the agent, and lastMark says that a process has stopped and marked all its feeders.
+	// memoMark stands for the feeders inside the agent. lastMark says that a process has stopped and marked all its feeders, and has its gap.
 	// No feeder has these names.
 	memoMark, lastMark = "", "\xff"
 )
+
+// A gap stands for the processes from before some epoch, whose last marks are not known. One of them ran until ran at least,
+// which is zero if the roster could not tell. The zero value is no gap.
+type gap struct{ ran, before int64 }
+
+func (g gap) append(b []byte) []byte {
+	return binary.AppendVarint(binary.AppendVarint(b, g.ran), g.before)
+}
+
+func readGap(r *wire.Reader) gap { return gap{r.Varint(), r.Varint()} }
+
+// ending is how far a process is known to have run. If it stopped there, it has left its gap.
+type ending struct {
+	epoch   int64
+	stopped bool
+	left    gap
+}
 
 // check is the question whether the log is behind. A process with no feeder never asks it.
 type check struct {
@@ -37,18 +59,23 @@ type check struct {
 	logEnd int64
 	// firstEpoch is this process's, and counted the last that is known to count another.
 	firstEpoch, counted int64
-	// stoppedIn is the epoch of the latest lastMark. ranUntil is the latest in which a process whose rows had none at the last read is known to have run.
-	stoppedIn, ranUntil int64
-	// markedIn is the epoch of the latest other mark.
+	// inherited is the gap that the recovered log had, and endings are those of the other processes that keepers have shown, by boot.
+	inherited gap
+	endings   map[uint32]ending
+	// markedIn is the epoch of the latest mark of a feeder.
 	markedIn int64
-	// began is the monotonic time of the process's first page, and askAt the earliest for another read.
-	began, askAt time.Duration
+	// began is the monotonic time of the process's first page, joinedAt that of its first chance to ask, and askAt the earliest for another read.
+	began, joinedAt, askAt time.Duration
 	// absentAt is when some node was last known to be away, whose disk may have the rows.
 	absentAt time.Duration
 	// wanted is set once a feeder needs the result, asked once a read has ended, and answered once one has succeeded.
 	wanted, asking, asked, answered bool
 	// over is set once nothing more is to be learnt.
-	over, behind bool
+	over bool
+	// behind is set if any process has run after the log's end, and outrun if one of those has not marked all its feeders.
+	behind, outrun bool
+	// covered has the last number that the recovered log had of each stream.
+	covered map[string]uint64
 	// handOver is the state of this process's last memoMark, and handedOver has those of others.
 	handOver, handedOver []byte
 }
@@ -70,16 +97,95 @@ func (b *Book) Checking() bool {
 
 // awaitsPredecessor reports whether another process may have taken writes that neither the log nor the keepers have shown.
 // That can turn true later, since seeds that restart together on empty disks at first take themselves for a new fleet.
-func (b *Book) awaitsPredecessor() bool {
-	c := &b.check
-	counted, sure := b.predecessor()
-	if b.feeders.sound && !c.behind && counted <= c.logEnd+unsavedEpochs {
-		return false
+func (b *Book) awaitsPredecessor() bool { return b.awaited().until() > 0 }
+
+// awaited is what is known of the processes from before some epoch whose last marks are missing. With none, all is zero but sure.
+type awaited struct {
+	// counted is the last epoch that is known to count one, and ranUntil the last that the rows show.
+	counted, ranUntil, before int64
+	// sure is set if no later epoch can have counted one.
+	sure bool
+}
+
+func (a awaited) until() int64 {
+	if !a.sure {
+		return max(a.before, a.ranUntil)
 	}
-	if !sure {
-		counted = c.firstEpoch
+	return max(a.counted, a.ranUntil)
+}
+
+// across returns what is awaited if the processes that have left a gap are accounted for.
+func (a awaited) across(g gap) awaited {
+	if g == (gap{}) {
+		return awaited{sure: true}
 	}
-	return c.stoppedIn < max(counted, c.ranUntil)
+	if a.sure && a.counted < g.before { // No total has counted them.
+		return awaited{counted: max(a.counted, g.ran), before: g.before, sure: true}
+	}
+	return awaited{counted: g.ran, before: g.before, sure: g.ran > 0}
+}
+
+// awaited goes back from this process through those that have left a log or stopped, to the first that is not accounted for.
+func (b *Book) awaited() awaited {
+	c, a := &b.check, awaited{before: b.check.firstEpoch}
+	a.counted, a.sure = b.predecessor()
+	if !c.behind && b.logAccountsFor(a) {
+		a = a.across(c.inherited)
+	} else if a.sure {
+		a.before = math.MaxInt64
+	}
+	endings := slices.SortedFunc(maps.Values(c.endings), func(a, b ending) int {
+		return cmp.Or(cmp.Compare(b.epoch, a.epoch), cmp.Compare(b.rank(), a.rank()))
+	})
+	for _, e := range endings {
+		switch {
+		case e.epoch > a.before:
+		case !e.stopped:
+			a.ranUntil = max(a.ranUntil, e.epoch)
+		case e.epoch >= a.until():
+			if a = a.across(e.left); e.left.before >= c.logEnd && e.epoch > c.logEnd && b.logAccountsFor(a) {
+				a = a.across(c.inherited)
+			}
+		}
+	}
+	return a
+}
+
+func (b *Book) logAccountsFor(a awaited) bool { return max(a.counted, 1) <= b.ownUntil() }
+
+// ownUntil returns the last epoch in which a process that did not stop is taken for the log's own, or zero.
+func (b *Book) ownUntil() int64 {
+	if c := &b.check; b.feeders.sound && c.logEnd > 0 && !c.outrun {
+		return c.logEnd + unsavedEpochs
+	}
+	return 0
+}
+
+// rank orders the endings of one epoch. A stop that has left no gap is the earliest.
+func (e ending) rank() int64 {
+	if !e.stopped {
+		return math.MaxInt64
+	}
+	return e.left.before
+}
+
+// gap returns what the next process has to find out, if this one ends now.
+func (b *Book) gap() gap {
+	if b.check.over || b.age() >= retryFor {
+		return gap{}
+	}
+	if a := b.awaited(); a.until() > 0 {
+		return gap{max(a.counted, a.ranUntil), min(a.before, b.check.firstEpoch)}
+	}
+	return gap{}
+}
+
+// saveGap must come before the log gains an epoch, which would make it pass for whole.
+func (b *Book) saveGap() {
+	if g := b.gap(); g != b.feeders.gap {
+		b.feeders.gap, b.feeders.changed = g, true
+		b.feeders.save(b.log)
+	}
 }
 
 // predecessor is Names.Predecessor, but remembers the latest epoch that that has given.
@@ -90,14 +196,17 @@ func (b *Book) predecessor() (counted int64, sure bool) {
 }
 
 // rowsAreDue reports whether all that an earlier process has left with peers has had time to reach the keepers.
+// The roster may know only an early epoch of that process, or none. Rows of later ones show that.
 func (b *Book) rowsAreDue() bool {
-	counted, sure := b.predecessor()
-	c, now := &b.check, b.host.Now
-	ago := b.age()
-	if sure && counted > 0 {
-		ago = max(ago, now.Wall-b.host.Epochs.Close(counted+newsTakes))
+	a, c, now, epochs := b.awaited(), &b.check, b.host.Now, b.host.Epochs
+	ago := now.Mono - c.joinedAt
+	if a.ranUntil > a.counted+unsavedEpochs {
+		return max(ago, now.Wall-epochs.Close(a.ranUntil)-retryFor) >= askFor
 	}
-	lacksNoEpoch := sure && (c.markedIn >= counted || c.markedIn == 0 && b.host.Epochs.MinuteOf(c.ranUntil) >= b.host.Epochs.MinuteOf(counted))
+	if a.sure && a.counted > 0 {
+		ago = max(ago, now.Wall-epochs.Close(a.counted+newsTakes))
+	}
+	lacksNoEpoch := a.sure && (c.markedIn >= a.counted || c.markedIn == 0 && epochs.MinuteOf(a.ranUntil) >= epochs.MinuteOf(a.counted))
 	return ago >= askFor || lacksNoEpoch && min(ago, now.Mono-c.absentAt) >= settle.ReturnsIn
 }
 
@@ -113,6 +222,9 @@ func (b *Book) HandedOver() []byte { return b.check.handedOver }
 // Check asks the keepers if that is due, and returns when it next may be. Call it once the node has joined.
 func (b *Book) Check(read func(settle.Query, func([]settle.Row, error))) time.Duration {
 	c := &b.check
+	if c.joinedAt = cmp.Or(c.joinedAt, b.host.Now.Mono); b.feeders.gap != (gap{}) {
+		b.saveGap()
+	}
 	if !c.asking && b.host.Now.Mono >= c.askAt && b.Checking() {
 		if b.host.LacksNodes() {
 			c.absentAt = b.host.Now.Mono
@@ -124,11 +236,13 @@ func (b *Book) Check(read func(settle.Query, func([]settle.Row, error))) time.Du
 			if err == nil {
 				b.learn(rows)
 			}
-			if isLast && c.answered || b.age() >= askFor {
+			if isLast && c.answered && b.rowsAreDue() || b.host.Now.Mono-c.joinedAt >= askFor {
 				if c.over = true; b.awaitsPredecessor() { // Any position is from before that process.
-					b.feeders.forgetPositions()
+					b.feeders.voidPositions(b.awaited().until(), b.host.Boot)
 				}
 			}
+			b.saveGap()
+			b.saveIndexes()
 		})
 	}
 	if c.asking || !b.Checking() {
@@ -142,6 +256,15 @@ func (b *Book) ownRows() settle.Query {
 	if end := b.check.logEnd; end > 0 {
 		from = min(b.host.Epochs.Open(end), now) - retryFor
 	}
+	if b.check.inherited != (gap{}) {
+		from = min(from, now-lookBack)
+	}
+	return b.rowsSince(from)
+}
+
+// rowsSince asks for the rows on the node's own shelf, without their figures.
+func (b *Book) rowsSince(from time.Duration) settle.Query {
+	now := b.host.Now.Wall
 	if now-from > time.Hour { // Keepers have only the hours of old minutes.
 		from = from.Truncate(time.Hour)
 	}
@@ -149,43 +272,53 @@ func (b *Book) ownRows() settle.Query {
 }
 
 func (b *Book) learn(rows []settle.Row) {
-	c, behind := &b.check, false
-	var marks []body.Mark
-	ranUntil, stopped := map[uint32]int64{}, map[uint32]bool{}
+	type signed struct {
+		body.Mark
+		row settle.Key
+	}
+	c, later, ranUntil := &b.check, map[uint32]bool{}, int64(0)
+	var marks []signed
+	if c.endings == nil {
+		c.endings = map[uint32]ending{}
+	}
 	for _, r := range rows {
 		figures, err := body.Decode(r.Body)
 		if err != nil || r.ID != b.host.ID || b.isOwnBoot(r.Boot) {
 			continue
 		}
+		e, ran := c.endings[r.Boot], figures.RanUntil(b.host.Epochs)
+		covered, isLogged := c.covered[streamOf(r.Key)]
+		behind := b.host.Epochs.MinuteOf(ran) > b.host.Epochs.MinuteOf(c.logEnd+unsavedEpochs) || isLogged && r.Weight-1 > covered
 		for _, m := range figures.Marks() {
 			if m.Feeder == lastMark {
-				stopped[r.Boot], c.stoppedIn = true, max(c.stoppedIn, m.Epoch)
+				e = ending{m.Epoch, true, readGap(wire.NewReader(m.State))}
 			} else {
-				marks, behind, c.markedIn = append(marks, m), behind || m.Epoch > c.logEnd, max(c.markedIn, m.Epoch)
-				ranUntil[r.Boot] = max(ranUntil[r.Boot], m.Epoch)
+				marks, behind, c.markedIn, ran = append(marks, signed{m, r.Key}), behind || m.Epoch > c.logEnd, max(c.markedIn, m.Epoch), max(ran, m.Epoch)
 			}
 		}
-		if _, last := figures.Span(); figures.CountsNodes() {
-			behind = behind || b.host.Epochs.MinuteOf(last) > b.host.Epochs.MinuteOf(c.logEnd+unsavedEpochs)
-			first, _ := b.host.Epochs.OfMinutes(b.host.Epochs.MinuteOf(last), 1) // A row that is read spans whole minutes.
-			ranUntil[r.Boot] = max(ranUntil[r.Boot], first)
+		if !e.stopped {
+			e.epoch = max(e.epoch, ran)
+		}
+		c.endings[r.Boot], ranUntil = e, max(ranUntil, ran)
+		if behind && c.logEnd > 0 {
+			later[r.Boot] = later[r.Boot] || figures.MarksAreFull() || len(figures.Marks()) > MaxFeeders
 		}
 	}
-	c.ranUntil = 0
-	for _, r := range rows {
-		if !stopped[r.Boot] {
-			c.ranUntil = max(c.ranUntil, ranUntil[r.Boot])
+	for boot, mayLackMarks := range later {
+		if !c.outrun && (mayLackMarks || !c.endings[boot].stopped) {
+			c.outrun = true
+			b.feeders.forgetPositions(ranUntil, b.host.Boot)
 		}
 	}
-	if behind && c.logEnd > 0 && !c.behind {
+	if len(later) > 0 && !c.behind {
 		c.behind = true
-		b.feeders.forgetPositions()
 		b.memos.last++ // The gap tells every later process too.
 		b.noteMemo([]byte{})
 	}
+	slices.SortStableFunc(marks, func(a, b signed) int { return cmp.Compare(b.Epoch, a.Epoch) })
 	for _, m := range marks {
 		if m.Feeder != memoMark {
-			b.feeders.learn(m)
+			b.feeders.learn(m.Mark, m.row.Boot, b.ownUntil(), b.mayListLostWrites(m.Epoch, m.row))
 		} else if !bytes.Contains(c.handedOver, m.State) {
 			c.handedOver = slices.Concat(c.handedOver, m.State)
 		}
@@ -197,19 +330,37 @@ func (b *Book) seal(p *Page) {
 	if p == nil || p != b.unsealed {
 		return
 	}
-	last, checked := b.host.Stopping(), b.check.answered && !b.Checking()
-	b.unsealed, p.marks = nil, b.feeders.marks(last, checked)
+	last, checkedFrom := b.host.Stopping(), p.epoch-int64(retryFor/b.host.Epochs.Length)
+	if b.check.answered && !b.Checking() {
+		checkedFrom = 0
+	}
+	b.unsealed, p.marks = nil, b.feeders.marks(last, checkedFrom)
 	if b.memos.unmarked || b.check.handOver != nil {
 		b.memos.unmarked, p.marks = false, append(p.marks, body.Mark{Feeder: memoMark, Epoch: p.epoch, State: b.check.handOver})
 	}
-	if last && (checked || b.age() >= retryFor || !b.awaitsPredecessor()) {
-		p.marks = append(p.marks, body.Mark{Feeder: lastMark, Epoch: p.epoch})
+	if b.saveGap(); last {
+		p.marks = append(p.marks, b.feeders.gap.mark(p.epoch))
 	}
 }
 
-// take notes a named write. From then on it is too late to wait for a predecessor's.
-func (b *Book) take(named Feeder, epoch, open int64, ticket wal.Ticket) {
-	b.feeders.take(named, epoch, open, ticket)
+func (g gap) mark(epoch int64) body.Mark {
+	return body.Mark{Feeder: lastMark, Epoch: epoch, State: g.append(nil)}
+}
+
+// markLog gives the last marks of a process that stops before it has joined. It closes no page and cannot trust its clock, so they are dated as its log is.
+func (b *Book) markLog() {
+	if end := b.check.logEnd; b.check.joinedAt == 0 && b.feeders.sound && end > 0 && len(b.feeders.byID) > 0 {
+		marks := append(b.feeders.marks(true, 0), b.check.inherited.mark(end))
+		b.amend(b.host.ID, end, end, func(_, _ int64) *body.Body { return body.Marked(nil, end, marks) })
+	}
+}
+
+// take notes a page's last write. After a named one it is too late to wait for a predecessor's.
+func (b *Book) take(w *Write, p *Page, epoch int64) {
+	named, entry := w.Feeder, entryRef{p.row.stream, p.row.last}
+	if b.feeders.take(named, epoch, b.open, entry, p.ticket); w.Memo != nil {
+		b.feeders.lastMemo, b.feeders.changed = entry, true
+	}
 	b.check.over = b.check.over || b.check.asked && named.ID != ""
 }
 

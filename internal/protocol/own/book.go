@@ -1,8 +1,8 @@
 // Package own makes a process's own rows for settlement, and keeps what they are made of in a write-ahead log.
 //
 // Each row is one stream of the log. A write is an entry, a close uses up one more number, and a row weighs as much
-// as its last number. After each close the row so far is the stream's snapshot. So the next process rebuilds a
-// row from its snapshot and the writes after that, and the result never outweighs a copy that has more.
+// as its last number. After each close the row so far is a checkpoint of the stream. So the next process rebuilds a
+// row from its last checkpoint and the writes after that, and the result never outweighs a copy that has more.
 //
 // A write that no live answer will have goes into a row of its own, under a made-up boot, which counts no node.
 //
@@ -12,6 +12,7 @@ package own
 import (
 	"cmp"
 	"encoding/hex"
+	"maps"
 	"slices"
 	"time"
 
@@ -27,11 +28,14 @@ const keptFor = time.Minute
 
 // Host is what a Book needs of its node.
 type Host struct {
-	ID     ident.ID
-	Name   string
-	Boot   uint32
-	Epochs clock.Epochs
-	Now    *clock.Time
+	ID   ident.ID
+	Name string
+	Boot uint32
+	// Seat is as in body.Tenure, and ForgetAfter as in roster.Host.
+	Seat        uint32
+	ForgetAfter time.Duration
+	Epochs      clock.Epochs
+	Now         *clock.Time
 	// Offload runs a long job beside the node, and then done as a call on the node.
 	Offload func(job, done func())
 	// Turns is shared by all the node's heavy sums.
@@ -40,6 +44,8 @@ type Host struct {
 	Place func() body.Place
 	// Stopping reports whether the node has taken its last write.
 	Stopping func() bool
+	// IsLast reports whether the process takes no write after an epoch.
+	IsLast func(epoch int64) bool
 	// LacksNodes reports whether the latest answer shows any node to be away.
 	LacksNodes func() bool
 	Names      Names
@@ -61,6 +67,7 @@ type Book struct {
 	minutes    clock.EpochSet
 	madeUp     uint64
 	attendance attendance
+	namesakes  namesakes
 	// open is the epoch of the latest page. unsealed is that page, until it has its marks.
 	open     int64
 	unsealed *Page
@@ -72,9 +79,13 @@ type Book struct {
 	// untaken has the weight of each row in the log that no peer has taken. taken are the others, oldest first.
 	untaken map[settle.Key]uint64
 	taken   []takenRow
+	// loose are the untaken rows that still have their entries. misses is the log's count of those at the last close.
+	loose  map[settle.Key]settle.Row
+	misses int
 	// rebuilt and unread are the rows of earlier processes that have yet to be Put.
 	rebuilt []settle.Row
 	unread  []settle.Key
+	damaged []damagedRow
 
 	undated undated
 	feeders feeders
@@ -103,11 +114,14 @@ type takenRow struct {
 
 // New returns a Book that keeps nothing on disk.
 func New() *Book {
-	return &Book{log: wal.New(nil), awaitSync: func(wal.Ticket) {}, untaken: map[settle.Key]uint64{}}
+	return &Book{log: wal.New(nil), awaitSync: func(wal.Ticket) {}, untaken: map[settle.Key]uint64{}, loose: map[settle.Key]settle.Row{}}
 }
 
 // Start gives the Book its node. Call it before any other method.
-func (b *Book) Start(host Host) { b.host = host }
+func (b *Book) Start(host Host) {
+	b.host = host
+	b.beginTenure()
+}
 
 // HasDisk reports whether writes are logged.
 func (b *Book) HasDisk() bool { return b.log.HasDisk() }
@@ -136,8 +150,8 @@ func (b *Book) rowFor(minute settle.Period, late bool) *row {
 
 // Step starts the work that is due. It has no time of its own: a node calls it at each close, and that is often enough.
 func (b *Book) Step() {
-	for len(b.taken) > 0 && b.host.Now.Mono >= b.taken[0].at+keptFor && !b.grows(b.taken[0].key) {
-		b.log.Drop(streamOf(b.taken[0].key))
+	for len(b.taken) > 0 && b.host.Now.Mono >= b.taken[0].at+keptFor && !b.working && !b.grows(b.taken[0].key) {
+		b.drop(b.taken[0].key)
 		b.taken = b.taken[1:]
 	}
 	for _, r := range b.rebuilt {
@@ -154,8 +168,14 @@ func (b *Book) Step() {
 	}
 }
 
+func (b *Book) drop(key settle.Key) {
+	b.feeders.release(streamOf(key))
+	b.saveIndexes()
+	b.log.Drop(streamOf(key))
+}
+
 func (b *Book) grows(key settle.Key) bool {
-	return slices.ContainsFunc(b.rows, func(r *row) bool { return r.key == key })
+	return slices.ContainsFunc(b.rows, func(r *row) bool { return r.key == key && (!r.ended || len(r.pages) > 0) })
 }
 
 func (b *Book) offload(job, done func()) {
@@ -202,18 +222,57 @@ func (b *Book) addPages() bool {
 			b.awaitSync(synced)
 		}
 	}, func() {
-		b.feeders.changed = b.feeders.changed || b.log.Fault() != nil // If it fails too, the next process knows that the log is behind.
-		b.feeders.save(b.log)
-		b.saveMemos()
+		var rows []settle.Row
 		for _, a := range additions {
 			if a.encoded != nil {
-				weight := a.closed[len(a.closed)-1].weight
-				b.log.Snapshot(a.stream, weight, a.encoded)
-				b.put(settle.Row{Key: a.key, Weight: weight, Body: a.encoded})
+				rows = append(rows, settle.Row{Key: a.key, Weight: a.closed[len(a.closed)-1].weight, Body: a.encoded})
 			}
+		}
+		b.logRows(rows)
+		for _, r := range rows {
+			b.put(r)
 		}
 	})
 	return true
+}
+
+// logRows logs those of a close. On a calm day a checkpoint is enough, since a peer soon has the row, and its few entries go with it.
+// Otherwise it is a snapshot too: that outlasts a file which is cut short, is tried again after a fault, and removes entries.
+func (b *Book) logRows(rows []settle.Row) {
+	if !b.HasDisk() {
+		return
+	}
+	misses := b.log.Misses()
+	hasFailed := misses != b.misses || b.log.Fault() != nil
+	b.misses, b.feeders.changed = misses, b.feeders.changed || hasFailed // If it fails too, the next process knows that the log is behind.
+	isCalm := !hasFailed && len(b.untaken) == 0 && !b.host.Stopping()
+	if !isCalm {
+		b.saveIndexes()
+	}
+	for _, r := range rows {
+		if b.loose[r.Key] = r; !isCalm && !b.grows(r.Key) {
+			continue
+		}
+		if isSmall := b.log.Checkpoint(streamOf(r.Key), r.Weight, encodeRow(r)...); !isSmall || !isCalm {
+			b.saveIndexes()
+			b.log.Snapshot(streamOf(r.Key), r.Weight, encodeRow(r)...)
+		}
+	}
+	for _, key := range slices.SortedFunc(maps.Keys(b.loose), settle.Key.Compare) {
+		if r := b.loose[key]; !isCalm && !b.grows(key) {
+			b.log.Snapshot(streamOf(key), r.Weight+1, encodeRow(r)...) // which leaves no checkpoint
+			delete(b.loose, key)
+		}
+	}
+}
+
+// saveIndexes must come before any entries are removed.
+func (b *Book) saveIndexes() {
+	if b.feeders.lostWrites && b.age() > memosLast {
+		b.feeders.lostWrites, b.feeders.changed = false, true
+	}
+	b.feeders.save(b.log)
+	b.saveMemos()
 }
 
 // add returns the row's body with some more pages, or nil if it has nothing.
@@ -221,6 +280,9 @@ func (r *row) add(pages []*Page, turns *body.Turns) []byte {
 	defer turns.Take(r.bytes)()
 	for _, p := range pages {
 		r.figures = body.Marked(sum(r.figures, p.figures()), p.epoch, p.marks)
+		if p.tenure.Disk != 0 && (r.figures != nil || p.tenure.Ended || p.claims != nil) {
+			r.figures = body.Signed(r.figures, p.tenure, p.claims...)
+		}
 	}
 	if r.figures == nil {
 		return nil
@@ -253,6 +315,7 @@ func (b *Book) put(r settle.Row) {
 func (b *Book) Taken(key settle.Key, weight uint64) {
 	if held, ok := b.untaken[key]; ok && weight >= held {
 		delete(b.untaken, key)
+		delete(b.loose, key)
 		b.taken = append(b.taken, takenRow{key, b.host.Now.Mono})
 	}
 }
@@ -266,6 +329,7 @@ func (b *Book) Stop() {
 		return
 	}
 	b.closeLate()
+	b.markLog()
 	b.feeders.stopped, b.feeders.changed = true, true
 	b.feeders.save(b.log)
 }

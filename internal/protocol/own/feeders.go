@@ -1,10 +1,12 @@
 package own
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 
 	"peerstat/internal/base/wire"
@@ -16,7 +18,7 @@ import (
 const (
 	MaxFeederID = 128
 	MaxPosition = 2048
-	// MaxFeeders is how many are remembered. The one that has been silent for longest goes first.
+	// MaxFeeders is how many are remembered.
 	MaxFeeders = 1024
 	// maxRuns is how many runs of consecutive numbers are remembered of one.
 	maxRuns = 32
@@ -50,7 +52,7 @@ type ForgottenError struct {
 }
 
 func (e *ForgottenError) Error() string {
-	return fmt.Sprintf("feeder %q is at sequence number %d, and it is no longer known whether %d was taken: number writes consecutively, or use a new id", e.ID, e.Highest, e.Sequence)
+	return fmt.Sprintf("feeder %q is at sequence number %d, and it is no longer known whether %d was taken: its numbers have too many gaps, or the write log was damaged. Go on consecutively, or use a new id", e.ID, e.Highest, e.Sequence)
 }
 
 type feeders struct {
@@ -63,16 +65,25 @@ type feeders struct {
 	stopped bool
 	// sound is set if the recovered table came from this node's last process, and crashed if that did not stop cleanly.
 	sound, crashed bool
+	// gap is what the table may lack of earlier processes.
+	gap gap
+	// lastMemo is the last write that had one. lostWrites is set from any damage on, until a process has outlived the memos of that time.
+	lastMemo   entryRef
+	lostWrites bool
 }
 
 type feeder struct {
-	// runs are the numbers that were taken, in rising order. Nothing is known of those up to forgotten.
+	// runs are the numbers that were taken, in rising order. Nobody can say whether those up to forgotten count.
 	runs      []run
 	forgotten uint64
 	position  string
+	// void is the last epoch of an unknown process that may have read on from the position, or zero. Then only that one's own log has a position that holds.
+	void   int64
+	starts []start
 	// epoch has its last write, and at was open then.
 	epoch, at int64
 	ticket    wal.Ticket
+	entry     entryRef
 	// unlogged is the highest number that may have missed the log.
 	unlogged uint64
 	// sure is set if the runs lack no number that was taken.
@@ -86,11 +97,32 @@ type feeder struct {
 
 type run struct{ first, last uint64 }
 
-func (f *feeder) highest() uint64 { return f.runs[len(f.runs)-1].last }
+func (r run) has(sequence uint64) bool { return r.first <= sequence && sequence <= r.last }
+
+// entryRef says where in the log a write is. It is zero once peers have taken its row.
+type entryRef struct {
+	stream string
+	number uint64
+}
+
+func (e entryRef) append(b []byte) []byte {
+	return binary.AppendUvarint(wire.AppendBytes(b, e.stream), e.number)
+}
+
+func readEntryRef(r *wire.Reader) entryRef { return entryRef{string(r.Bytes(r.Len())), r.Uvarint()} }
+
+func (f *feeder) highest() uint64 {
+	if f.runs == nil {
+		return 0
+	}
+	return f.runs[len(f.runs)-1].last
+}
 
 // count rises with each number that is taken.
-func (f *feeder) count() uint64 {
-	n := f.forgotten
+func (f *feeder) count() (n uint64) {
+	if f.runs != nil {
+		n = min(f.forgotten, f.runs[0].first-1)
+	}
 	for _, r := range f.runs {
 		n += r.last - r.first + 1
 	}
@@ -102,7 +134,7 @@ func (f *feeder) append(b []byte, position string) []byte {
 	for _, r := range f.runs {
 		b = binary.AppendUvarint(binary.AppendUvarint(b, r.first), r.last-r.first)
 	}
-	return b
+	return appendStarts(binary.AppendVarint(b, f.void), f.starts)
 }
 
 func readFeeder(r *wire.Reader, at int64) feeder {
@@ -111,58 +143,70 @@ func readFeeder(r *wire.Reader, at int64) feeder {
 		first := r.Uvarint()
 		f.runs = append(f.runs, run{first, first + r.Uvarint()})
 	}
-	if f.runs == nil {
-		r.Fail("a feeder with no write")
-	}
+	f.void, f.starts = r.Varint(), readStarts(r)
 	return f
 }
 
 func (f *feeder) has(sequence uint64) bool {
-	return slices.ContainsFunc(f.runs, func(r run) bool { return r.first <= sequence && sequence <= r.last })
+	return slices.ContainsFunc(f.runs, func(r run) bool { return r.has(sequence) })
 }
 
-func (f *feeder) add(sequence uint64) {
-	at := slices.IndexFunc(f.runs, func(r run) bool { return r.first > sequence })
-	if at < 0 {
-		at = len(f.runs)
+func (f *feeder) add(more run) {
+	if more.first = max(more.first, f.forgotten+1); more.first > more.last {
+		return
 	}
-	f.runs = slices.Insert(f.runs, at, run{sequence, sequence})
-	for _, i := range []int{at + 1, at} {
-		if i > 0 && i < len(f.runs) && f.runs[i-1].last+1 == f.runs[i].first {
-			f.runs[i-1].last = f.runs[i].last
-			f.runs = slices.Delete(f.runs, i, i+1)
-		}
+	from := 0
+	for from < len(f.runs) && f.runs[from].last < more.first-1 {
+		from++
 	}
-	if len(f.runs) > maxRuns {
-		f.forgotten, f.runs = f.runs[0].last, slices.Delete(f.runs, 0, 1)
+	to := from
+	for ; to < len(f.runs) && f.runs[to].first-1 <= more.last; to++ {
+		more = run{min(more.first, f.runs[to].first), max(more.last, f.runs[to].last)}
 	}
+	if f.runs = slices.Replace(f.runs, from, to, more); len(f.runs) > maxRuns {
+		f.forgotten, f.runs = max(f.forgotten, f.runs[0].last), slices.Delete(f.runs, 0, 1)
+	}
+}
+
+// absorb adds the numbers of another account of the same feeder, and reports whether any is new.
+func (f *feeder) absorb(other *feeder) bool {
+	count, highest := f.count(), f.highest()
+	for _, r := range other.runs {
+		f.add(r)
+	}
+	if f.highest() > highest {
+		f.position, f.void, f.epoch, f.entry = other.position, 0, other.epoch, other.entry
+	}
+	f.at, f.forgotten = max(f.at, other.at), max(f.forgotten, other.forgotten)
+	return f.count() != count
 }
 
 // Seen says what is known of a named write. The error is a *ForgottenError.
 func (b *Book) Seen(named Feeder) (Seen, error) {
 	switch f := b.feeders.byID[named.ID]; {
-	case f == nil || named.Sequence == 0:
+	case f == nil || f.runs == nil || named.Sequence == 0:
 		return Seen{Doubted: named.Sequence > 1 || named.Sequence == 1 && b.check.asked && !b.check.answered && b.age() < retryFor}, nil
+	case named.Sequence <= f.forgotten:
+		return Seen{}, &ForgottenError{named, f.highest()}
 	case f.has(named.Sequence) && named.Sequence <= f.unlogged:
 		return Seen{Taken: true, Ticket: wal.Ended(wal.ErrSlow), Epoch: f.epoch}, nil
 	case f.has(named.Sequence):
 		return Seen{Taken: true, Ticket: f.ticket, Epoch: f.epoch}, nil
-	case named.Sequence <= f.forgotten:
-		return Seen{}, &ForgottenError{named, f.highest()}
 	default:
 		return Seen{Doubted: !f.sure}, nil
 	}
 }
 
-// Latest returns a feeder's write with the highest number, or the zero value. Its position is empty if a later one may have been taken long ago.
+// Latest returns a feeder's write with the highest number, or the zero value. If a later one may have been taken,
+// its position is the earliest start that holds, or else empty.
 func (b *Book) Latest(id string) Feeder {
 	if f := b.feeders.byID[id]; f != nil {
-		return Feeder{id, f.highest(), f.position}
+		return Feeder{id, f.highest(), f.goesOnFrom()}
 	}
 	return Feeder{}
 }
 
-func (t *feeders) take(named Feeder, epoch, open int64, ticket wal.Ticket) {
+func (t *feeders) take(named Feeder, epoch, open int64, entry entryRef, ticket wal.Ticket) {
 	if named.ID == "" {
 		return
 	}
@@ -175,31 +219,32 @@ func (t *feeders) take(named Feeder, epoch, open int64, ticket wal.Ticket) {
 		f.unlogged = f.highest()
 	}
 	t.writes++
-	f.add(named.Sequence)
+	f.add(run{named.Sequence, named.Sequence})
 	f.epoch, f.ticket, f.sure, f.used, t.changed = epoch, ticket, ticket.Written != nil, t.writes, true
-	f.at, f.unmarked, f.isLearnt = max(f.at, open), true, false
+	f.at, f.unmarked, f.isLearnt, f.starts = max(f.at, open), true, false, nil
 	if named.Sequence == f.highest() {
-		f.position = named.Position
+		f.position, f.void, f.entry = named.Position, 0, entry
 	}
 }
 
 // marks returns those of the feeders that have written since the last call. A process's last marks are of all, and only they have positions.
-// After any other it may have taken more, which an answer has counted or its disk may yet deliver. Inherited ones need to have been checked.
-func (t *feeders) marks(last, checked bool) (marks []body.Mark) {
+// After any other it may have taken more, which an answer has counted or its disk may yet deliver.
+// A position from before some epoch is left out, since the next process may not look as far back for a later one.
+func (t *feeders) marks(last bool, checkedFrom int64) (marks []body.Mark) {
 	for _, id := range t.ids() {
 		f, position := t.byID[id], ""
-		if last && (checked || f.used > t.inherited) {
+		if last && (f.at >= checkedFrom || f.used > t.inherited) {
 			position = f.position
 		}
-		if f.unmarked || last {
+		if f.unmarked && f.runs != nil || last {
 			f.unmarked, marks = false, append(marks, body.Mark{Feeder: id, Epoch: f.at, State: f.append(nil, position)})
 		}
 	}
 	return marks
 }
 
-// learn takes the mark of another process, unless the table has later writes of that feeder.
-func (t *feeders) learn(m body.Mark) {
+// learn takes the mark of another process, unless the table has later writes of that feeder. The log accounts for the epochs up to ownUntil.
+func (t *feeders) learn(m body.Mark, boot uint32, ownUntil int64, mayListLostWrites bool) {
 	r := wire.NewReader(m.State)
 	marked, f := readFeeder(r, m.Epoch), t.byID[m.Feeder]
 	if r.Err() != nil || len(m.Feeder) > MaxFeederID {
@@ -208,13 +253,45 @@ func (t *feeders) learn(m body.Mark) {
 	if f == nil {
 		f = t.admit(m.Feeder)
 	}
-	switch t.changed = true; cmp.Or(cmp.Compare(marked.at, f.at), cmp.Compare(marked.count(), f.count())) {
+	was, starts := f.append(nil, f.position), append(slices.DeleteFunc(f.starts, func(s start) bool { return s.boot == boot }), marked.starts...)
+	order := cmp.Or(cmp.Compare(marked.at, f.at), cmp.Compare(marked.count(), f.count()))
+	if mayListLostWrites {
+		marked.forgetAllBut(f)
+	}
+	switch order {
 	case 0:
-		f.position = cmp.Or(f.position, marked.position)
+		f.position, f.forgotten = cmp.Or(f.position, marked.position), max(f.forgotten, marked.forgotten)
+	case -1: // A log that has lost its table knows only the latest numbers.
+		if t.isInherited(f) && marked.highest() <= f.highest() {
+			f.absorb(&marked)
+		}
 	case 1:
 		t.writes++
 		marked.ticket, marked.used, marked.isLearnt = wal.Needless, t.writes, true
 		*f = marked
+	}
+	if (marked.void > ownUntil || f.isLearnt) && (order == 0 || t.isInherited(f) && marked.void > f.at+unsavedEpochs) {
+		f.void = max(f.void, marked.void)
+	}
+	if f.void > 0 {
+		f.position = ""
+	}
+	f.setStarts(starts)
+	t.changed = t.changed || !bytes.Equal(was, f.append(nil, f.position))
+}
+
+// of returns a feeder, or a blank one that is not in the table.
+func (t *feeders) of(id string) *feeder { return cmp.Or(t.byID[id], new(feeder)) }
+
+// release notes that a stream leaves the log, so that the next process does not miss it.
+func (t *feeders) release(stream string) {
+	if t.lastMemo.stream == stream {
+		t.lastMemo, t.changed = entryRef{}, true
+	}
+	for _, f := range t.byID {
+		if f.entry.stream == stream {
+			f.entry, t.changed = entryRef{}, true
+		}
 	}
 }
 
@@ -230,10 +307,22 @@ func (t *feeders) admit(id string) *feeder {
 		t.byID = map[string]*feeder{}
 	}
 	if len(t.byID) >= MaxFeeders {
-		delete(t.byID, t.ids()[0])
+		delete(t.byID, t.spare())
 	}
 	t.byID[id] = new(feeder)
 	return t.byID[id]
+}
+
+// spare returns the feeder to forget. Those with a position and those with none may each fill half the table, whatever the others do.
+func (t *feeders) spare() string {
+	oldest, size := map[bool]string{}, map[bool]int{}
+	for id, f := range t.byID {
+		placed := f.goesOnFrom() != ""
+		if size[placed]++; size[placed] == 1 || f.used < t.byID[oldest[placed]].used {
+			oldest[placed] = id
+		}
+	}
+	return oldest[size[true] > size[false]]
 }
 
 // ids returns the feeders, from the one that has been silent for longest.
@@ -241,18 +330,19 @@ func (t *feeders) ids() []string {
 	return slices.SortedFunc(maps.Keys(t.byID), func(a, b string) int { return cmp.Compare(t.byID[a].used, t.byID[b].used) })
 }
 
-// save queues the table, if it has changed. It must before a snapshot removes the entries that changed it.
+// save queues the table, if it has changed. It must before a snapshot or a drop removes the entries that changed it.
 func (t *feeders) save(log *wal.Log) {
 	if !t.changed || !log.HasDisk() {
 		return
 	}
-	b := wire.AppendInt(wire.AppendBool(wire.AppendBytes(nil, t.name), t.stopped), len(t.byID))
+	b := wire.AppendInt(t.gap.append(wire.AppendBool(wire.AppendBytes(nil, t.name), t.stopped)), len(t.byID))
 	for _, id := range t.ids() {
 		f := t.byID[id]
 		b = wire.AppendBool(f.append(binary.AppendVarint(wire.AppendBytes(b, id), f.at), f.position), f.sure && t.stopped)
+		b = f.entry.append(b)
 	}
 	t.changed = false
-	log.Snapshot(feedersStream, 0, b)
+	log.Snapshot(feedersStream, 0, wire.AppendBool(t.lastMemo.append(b), t.lostWrites))
 }
 
 func (t *feeders) load(log *wal.Log, cfg Config) error {
@@ -262,17 +352,31 @@ func (t *feeders) load(log *wal.Log, cfg Config) error {
 	}
 	r := wire.NewReader(data)
 	t.sound = string(r.Bytes(r.Len())) == cfg.Name && !cfg.IsCopy
-	t.crashed = !r.Bool() && t.sound
+	t.crashed, t.gap = !r.Bool() && t.sound, readGap(r)
 	for range r.Int(MaxFeeders) {
 		f := t.admit(string(r.Bytes(MaxFeederID)))
 		t.writes++
 		*f = readFeeder(r, r.Varint())
-		if f.sure, f.used = r.Bool(), t.writes; r.Err() != nil {
+		f.sure, f.entry, f.used = r.Bool(), readEntryRef(r), t.writes
+		if r.Err() != nil {
 			t.byID, t.sound = nil, false
 			return fmt.Errorf("the table of feeders %w", wal.ErrDamaged)
 		}
 	}
+	t.lastMemo, t.lostWrites = readEntryRef(r), r.Bool()
 	return nil
+}
+
+// recall adds what the log's rows show of a feeder.
+func (t *feeders) recall(id string, shown *feeder) {
+	f := t.byID[id]
+	if f == nil {
+		f = t.admit(id)
+	}
+	if f.absorb(shown) {
+		t.writes++
+		f.sure, f.unmarked, f.used, f.starts = false, true, t.writes, nil
+	}
 }
 
 // recovered ends the recovery. An old table still tells which writes were taken, but not which were not.
@@ -281,21 +385,36 @@ func (t *feeders) recovered(log *wal.Log, name string) {
 		f.ticket, f.unmarked = log.Barrier(), f.unmarked || t.crashed // A row that is rebuilt has no marks of its last epoch.
 	}
 	if t.inherited = t.writes; !t.sound {
-		t.forgetPositions()
+		t.forgetPositions(math.MaxInt64, 0)
 	}
 	t.name, t.changed = name, true
 	t.save(log)
 }
 
-// forgetPositions doubts the feeders that have not written to this process.
-func (t *feeders) forgetPositions() {
+// forgetPositions doubts the feeders that have not written to this process, whose boot is given, since another ran until some epoch.
+func (t *feeders) forgetPositions(ranUntil int64, boot uint32) {
 	for _, f := range t.byID {
-		if f.used <= t.inherited || f.isLearnt {
-			f.position, f.sure, t.changed = "", false, true
+		f.starts = slices.DeleteFunc(f.starts, func(s start) bool { return s.at < ranUntil && s.boot != boot })
+		if t.changed = true; t.isInherited(f) {
+			f.position, f.sure = "", false
 		}
 	}
 }
 
+// voidPositions is forgetPositions for good.
+func (t *feeders) voidPositions(ranUntil int64, boot uint32) {
+	t.forgetPositions(ranUntil, boot)
+	for _, f := range t.byID {
+		if t.isInherited(f) {
+			f.void = max(f.void, ranUntil)
+		}
+	}
+}
+
+func (t *feeders) isInherited(f *feeder) bool {
+	return f.used <= t.inherited || f.isLearnt || f.runs == nil
+}
+
 func (t *feeders) hasPositions() bool {
-	return slices.ContainsFunc(t.ids(), func(id string) bool { return t.byID[id].position != "" })
+	return slices.ContainsFunc(t.ids(), func(id string) bool { return t.byID[id].goesOnFrom() != "" })
 }

@@ -3,6 +3,7 @@ package own
 import (
 	"cmp"
 	"encoding/binary"
+	"errors"
 	"slices"
 	"strconv"
 	"strings"
@@ -19,7 +20,7 @@ const (
 	memoStream = "memos"
 	// Memos are kept for memosLast, which is twice as long as an OTLP sender retries, in at most maxMemos bytes.
 	memosLast, maxMemos = 11 * time.Minute, 32 << 20
-	// memoFileBytes is how many gather before they are saved without waiting for a close.
+	// memoFileBytes is how many gather before they are saved without waiting for a trim.
 	memoFileBytes = 1 << 20
 )
 
@@ -44,6 +45,7 @@ type memos struct {
 	files     []memoFile
 	bytes     int
 	recovered []memo
+	damaged   []string
 }
 
 func (m memo) append(b []byte) []byte {
@@ -78,11 +80,15 @@ func (b *Book) saveMemos() {
 	}
 }
 
-func (m *memos) load(log *wal.Log, streams []wal.Stream) {
+func (m *memos) load(log *wal.Log, streams []wal.Stream) (failure error) {
 	streams = slices.DeleteFunc(slices.Clone(streams), func(s wal.Stream) bool { return !strings.HasPrefix(s.Name, memoStream) })
 	slices.SortStableFunc(streams, func(a, b wal.Stream) int { return len(a.Name) - len(b.Name) })
 	for _, s := range streams {
-		_, data, _ := log.ReadSnapshot(s.Name) // It leaves a gap in the numbers.
+		_, data, err := log.ReadSnapshot(s.Name)
+		if failure = cmp.Or(failure, err); errors.Is(err, wal.ErrDamaged) {
+			m.damaged = append(m.damaged, s.Name)
+			continue
+		}
 		m.files, m.bytes = append(m.files, memoFile{stream: s.Name, bytes: len(data)}), m.bytes+len(data)
 		for r := wire.NewReader(data); r.Len() > 0; {
 			if one := readMemo(r); r.Err() == nil {
@@ -90,6 +96,7 @@ func (m *memos) load(log *wal.Log, streams []wal.Stream) {
 			}
 		}
 	}
+	return failure
 }
 
 // order ends the recovery. It queues the memos that were only in entries, which are about to be trimmed.
@@ -109,6 +116,10 @@ func (m *memos) order(log *wal.Log, sound bool) {
 		f := memoFile{stream: memoStream + strconv.FormatUint(m.last, 10), bytes: len(unsaved)}
 		log.Snapshot(f.stream, 0, unsaved)
 		m.files, m.bytes = append(m.files, f), m.bytes+f.bytes
+		m.damaged = slices.DeleteFunc(m.damaged, func(stream string) bool { return stream == f.stream })
+	}
+	for _, stream := range m.damaged {
+		log.Drop(stream)
 	}
 }
 

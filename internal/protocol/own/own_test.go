@@ -15,6 +15,7 @@ import (
 	"peerstat/internal/base/wire"
 	"peerstat/internal/figures/summary"
 	"peerstat/internal/protocol/own"
+	"peerstat/internal/protocol/roster"
 	"peerstat/internal/protocol/settle"
 	"peerstat/internal/protocol/settle/body"
 	"peerstat/internal/protocol/wal"
@@ -33,6 +34,10 @@ type host struct {
 	kept     map[settle.Key]settle.Row
 	cut      bool
 	stopping bool
+	// counted is the last epoch in which the next process's roster knows that the node was counted.
+	counted int64
+	// isDamaged is set once a start may find a file to be damaged.
+	isDamaged bool
 
 	now      clock.Time
 	boot     uint32
@@ -45,11 +50,13 @@ type host struct {
 }
 
 // alone is the roster of a fleet of one.
-type alone struct{}
+type alone struct{ counted int64 }
 
 func (alone) Knows(int64) bool { return true }
 
-func (alone) Predecessor() (int64, bool) { return 0, true }
+func (a alone) Predecessor() (int64, bool) { return a.counted, true }
+
+func (alone) Earlier(time.Duration) roster.Earlier { return roster.Earlier{IsSure: true} }
 
 func (alone) Vacant(int64, ident.Ranges) (ident.Ranges, bool) {
 	return ident.Ranges{{}}.Minus(ident.Of("r", "a").Range()), false
@@ -65,15 +72,16 @@ func newHost(t *testing.T) *host {
 func (h *host) start(isCopy bool) {
 	log := wal.New(h.disk.Dir("log"))
 	book, err := own.Open(own.Config{Log: log, Region: "r", Name: "a", Epochs: epochs, IsCopy: isCopy, AwaitSync: func(wal.Ticket) { log.Sync() }})
-	if err != nil {
+	if err != nil && (!h.isDamaged || !errors.Is(err, wal.ErrDamaged)) {
 		h.t.Fatal(err)
 	}
 	h.log, h.book, h.jobs, h.boot = log, book, nil, h.boot+1
 	book.Start(own.Host{
 		ID: ident.Of("r", "a"), Boot: h.boot, Epochs: epochs, Now: &h.now, Place: func() body.Place { return body.Place{Region: "r", Expected: 1, ExpectedHere: 1} },
 		Stopping:   func() bool { return h.stopping },
+		IsLast:     func(int64) bool { return h.stopping },
 		Offload:    func(job, done func()) { h.jobs = append(h.jobs, job, done) },
-		Names:      alone{},
+		Names:      alone{h.counted},
 		LacksNodes: func() bool { return false },
 		Put: func(r settle.Row) {
 			if !h.cut {
@@ -295,7 +303,7 @@ func TestTheLogIsTrimmedOnlyOnceItsRowsAreTaken(t *testing.T) {
 		h.write(count(1), own.Feeder{})
 		h.settle()
 	}
-	if entries, rows := h.files(".log"), h.files(".snapshot"); len(entries) > 0 || len(rows) != 10+2 {
+	if entries, rows := h.files(".log"), h.files(".snapshot"); len(entries) > 0 || len(rows) != 10+3 {
 		t.Fatalf("ten minutes that nobody took left %q and %q", entries, rows)
 	}
 	h.cut = false
@@ -303,7 +311,7 @@ func TestTheLogIsTrimmedOnlyOnceItsRowsAreTaken(t *testing.T) {
 	for range 20 {
 		h.settle()
 	}
-	if total, rows := h.total(), h.files(".snapshot"); total != 59 || len(rows) > 3+2 {
+	if total, rows := h.total(), h.files(".snapshot"); total != 59 || len(rows) > 3+3 {
 		t.Errorf("%d of 59 writes arrived, and the log still has %q", total, rows)
 	}
 }

@@ -25,6 +25,8 @@ type Page struct {
 	// entries are the writes of a late page. Those of any other are in the node's Readings.
 	entries [][]byte
 	marks   []body.Mark
+	tenure  body.Tenure
+	claims  []body.Claim
 	// figures is set by the close. It runs beside the node.
 	figures func() *body.Body
 }
@@ -33,23 +35,25 @@ type Page struct {
 func (b *Book) Begin(epoch int64) *Page {
 	if b.seal(b.unsealed); b.open == 0 {
 		b.check.began, b.check.firstEpoch = b.host.Now.Mono, epoch
-	} else if epoch <= b.check.firstEpoch+2 { // No total has counted this process yet.
-		b.predecessor()
 	}
 	b.closeLate()
 	b.attendance.begin(epoch)
 	minute := settle.MinuteOf(b.host.Epochs, epoch)
 	if minute != b.minute {
 		b.minute = minute
-		for _, r := range b.rows {
-			r.ended = true
-		}
+		b.endRows()
 	}
 	p := b.newPage(b.rowFor(minute, false), epoch)
 	b.open, b.unsealed = epoch, p
 	p.place = b.host.Place()
 	p.place.Expected = max(p.place.Expected, 1)
 	return p
+}
+
+func (b *Book) endRows() {
+	for _, r := range b.rows {
+		r.ended = true
+	}
 }
 
 func (b *Book) newPage(r *row, epoch int64) *Page {
@@ -66,9 +70,9 @@ func (p *Page) Log(w *Write) wal.Ticket {
 	}
 	var room [64]byte
 	p.append(w.head(room[:0], p.epoch, p.epoch, p.place), w.Encoded, p.book.noteMemo(w.Memo))
-	p.book.take(w.Feeder, p.epoch, p.epoch, p.ticket)
+	p.book.take(w, p, p.epoch)
 	if len(p.book.memos.unsaved) > memoFileBytes {
-		p.book.saveMemos()
+		p.book.saveIndexes()
 	}
 	return p.ticket
 }
@@ -94,6 +98,7 @@ func (p *Page) Close(leaf func() *summary.Summary) {
 		p.CloseUncounted(leaf, false)
 		return
 	}
+	p.book.sign(p)
 	place := p.book.host.Place()
 	p.figures = func() *body.Body { return body.Counted(leaf(), place).Covering(ids) }
 }
@@ -105,8 +110,11 @@ func (p *Page) CloseUncounted(leaf func() *summary.Summary, clockIsSure bool) {
 	var satOut *body.Body
 	if clockIsSure {
 		if ids := p.book.attend(p.epoch); ids != nil {
-			satOut = body.SatOut(p.epoch, p.epoch).Covering(ids)
+			satOut = p.book.attendance.satOut(p.epoch, p.epoch).Covering(ids)
 		}
+	}
+	if satOut != nil || p.book.host.IsLast(p.epoch) {
+		p.book.sign(p)
 	}
 	p.figures = func() *body.Body {
 		if !p.hasWrites() {
@@ -121,23 +129,28 @@ func (b *Book) LogLate(epoch int64, w *Write) wal.Ticket {
 	if w.IsBlank() {
 		return wal.Needless
 	}
-	ticket := b.logLate(epoch, slices.Concat(w.head(nil, epoch, b.open, body.Place{}), w.Encoded, b.noteMemo(w.Memo)))
-	b.take(w.Feeder, epoch, b.open, ticket)
-	return ticket
+	p := b.logLate(epoch, slices.Concat(w.head(nil, epoch, b.open, body.Place{}), w.Encoded, b.noteMemo(w.Memo)))
+	b.take(w, p, epoch)
+	b.boundLate()
+	return p.ticket
 }
 
-func (b *Book) logLate(epoch int64, entry []byte) wal.Ticket {
+func (b *Book) logLate(epoch int64, entry []byte) *Page {
 	r := b.rowFor(settle.MinuteOf(b.host.Epochs, epoch), true)
 	if len(r.pages) == 0 || r.pages[len(r.pages)-1].figures != nil {
 		b.newPage(r, epoch)
 	}
 	p := r.pages[len(r.pages)-1]
 	p.append(entry)
-	if p.entries, b.lateBytes = append(p.entries, entry), b.lateBytes+len(entry)+entryOverhead; b.lateBytes > maxLateBytes {
+	p.entries, b.lateBytes = append(p.entries, entry), b.lateBytes+len(entry)+entryOverhead
+	return p
+}
+
+func (b *Book) boundLate() {
+	if b.lateBytes > maxLateBytes {
 		b.closeLate()
 		b.Step()
 	}
-	return p.ticket
 }
 
 // closeLate also ends the late rows of past minutes, or a long backlog would keep all its figures in memory.

@@ -1,8 +1,10 @@
 package own
 
 import (
+	"encoding/binary"
 	"encoding/hex"
 	"errors"
+	"math"
 	"slices"
 
 	"peerstat/internal/base/clock"
@@ -32,30 +34,51 @@ type Config struct {
 // Open returns a Book with what earlier processes left in a log. With an error it still works, and lacks what could not be read.
 func Open(cfg Config) (*Book, error) {
 	b := New()
-	b.log, b.awaitSync = cfg.Log, cfg.AwaitSync
+	b.log, b.awaitSync, b.check.covered = cfg.Log, cfg.AwaitSync, map[string]uint64{}
 	streams, err := b.log.Recover()
 	if slices.Contains(streams, wal.Stream{Name: feedersStream}) {
 		err = errors.Join(err, b.feeders.load(b.log, cfg))
 	}
-	b.memos.load(b.log, streams)
+	err = errors.Join(err, b.memos.load(b.log, streams))
+	b.recallTenure()
+	found := survivors{covered: map[string]uint64{}}
 	for _, s := range streams {
 		switch key, isRow := keyOf(s.Name); {
 		case isRow && s.HasEntries:
-			err = errors.Join(err, b.rebuild(key, cfg))
+			failure := b.rebuild(key, cfg, &found)
+			if err = errors.Join(err, failure); failure != nil && !errors.Is(failure, wal.ErrDamaged) && !b.isDamaged(key) {
+				found.covered[s.Name] = math.MaxUint64 // Its files stay, for a process that can read them.
+			}
 		case isRow:
 			b.unread = append(b.unread, key)
 		}
 	}
 	slices.SortFunc(b.unread, settle.Key.Compare)
+	err = errors.Join(err, b.checkRows(&found, cfg.Epochs))
+	b.recallFeeders(&found, cfg.Epochs)
 	b.recallAttendance(cfg)
-	b.memos.order(b.log, b.feeders.sound)
+	isDamaged := err != nil || b.damaged != nil
+	b.feeders.lostWrites = b.feeders.lostWrites || isDamaged
+	b.memos.order(b.log, b.feeders.sound && !isDamaged)
 	b.feeders.recovered(b.log, cfg.Name)
 	b.check.logEnd = max(b.check.logEnd, b.attendance.accounted.Last(), b.feeders.lastWrite())
-	b.check.wanted = b.feeders.hasPositions() || b.memos.recovered != nil
-	for _, r := range b.rebuilt {
-		b.log.Snapshot(streamOf(r.Key), r.Weight, r.Body)
-	}
+	b.check.wanted, b.check.inherited = b.feeders.hasPositions() || b.memos.recovered != nil, b.feeders.gap
 	return b, err
+}
+
+// checkRows reads the newest finished rows, so that damage to them is known before any retry comes.
+func (b *Book) checkRows(found *survivors, epochs clock.Epochs) (damage error) {
+	for i, end, bytes := len(b.unread)-1, max(len(b.unread)-checkedRows, 0), 0; i >= end && bytes < checkedBytes; i-- {
+		if covered, row, err := b.readRow(b.unread[i]); err == nil {
+			found.add(row, covered)
+			bytes += len(row.Body)
+		} else if errors.Is(err, wal.ErrDamaged) {
+			b.noteDamage(row.Key, epochs)
+			b.log.Drop(streamOf(row.Key))
+			b.unread, damage = slices.Delete(b.unread, i, i+1), err
+		}
+	}
+	return damage
 }
 
 func keyOf(stream string) (settle.Key, bool) {
@@ -65,8 +88,22 @@ func keyOf(stream string) (settle.Key, bool) {
 	return key, r.Err() == nil && streamOf(key) == stream
 }
 
-// rebuild adds to a row's snapshot the writes that came after it.
-func (b *Book) rebuild(key settle.Key, cfg Config) error {
+// encodeRow returns the parts of a row's snapshot. It has its own weight, which after damage is less than the number of its last entry.
+func encodeRow(r settle.Row) [][]byte { return [][]byte{binary.AppendUvarint(nil, r.Weight), r.Body} }
+
+func decodeRow(key settle.Key, snapshot []byte) settle.Row {
+	r := wire.NewReader(snapshot)
+	return settle.Row{Key: key, Weight: r.Uvarint(), Body: r.Rest()}
+}
+
+// readRow returns a row's snapshot, which weighs nothing if there is none, and the number of the last entry that it covers.
+func (b *Book) readRow(key settle.Key) (covered uint64, row settle.Row, err error) {
+	covered, snapshot, err := b.log.ReadSnapshot(streamOf(key))
+	return covered, decodeRow(key, snapshot), err
+}
+
+// rebuild adds to a row's last checkpoint or snapshot the writes that came after it.
+func (b *Book) rebuild(key settle.Key, cfg Config, found *survivors) error {
 	stream, again := streamOf(key), replay{origin: summary.Origin{ID: key.ID, Boot: key.Boot}}
 	if key.ID == ident.Of(cfg.Region, cfg.Name) {
 		again.origin.Name = cfg.Name
@@ -74,41 +111,61 @@ func (b *Book) rebuild(key settle.Key, cfg Config) error {
 	if key.ID.Region == ident.RegionOf(cfg.Region) {
 		again.region = cfg.Region
 	}
-	covered, encoded, damage := b.log.ReadSnapshot(stream)
+	covered, row, damage := b.readRow(key)
 	if damage != nil && !errors.Is(damage, wal.ErrDamaged) {
 		return damage
 	}
-	if encoded != nil {
-		again.figures, damage = body.Decode(encoded)
+	if through, data := b.log.ReadCheckpoint(stream); through > covered {
+		covered, row = through, decodeRow(key, data)
 	}
-	weight := covered
+	// Without what came before them, the entries are likely to give way to a keeper's copy of the row.
+	isRemnant := damage != nil && row.Weight == 0
+	if row.Weight > 0 {
+		var err error
+		again.figures, err = body.Decode(row.Body)
+		isRemnant, damage = err != nil, errors.Join(damage, err)
+	}
+	if !isRemnant {
+		found.add(row, covered)
+	}
 	err := b.log.ReadEntries(stream, func(number uint64, encoded []byte) {
 		e, err := readEntry(encoded)
-		if err != nil {
+		if err != nil || isRemnant && (e.Feeder.ID != "" || e.memo.data != nil) { // A retry of that will count.
+			covered = max(covered, number)
 			return
 		}
-		b.feeders.take(e.Feeder, e.epoch, e.epoch+e.late, wal.Ticket{})
+		found.shown.take(e.Feeder, e.epoch, e.epoch+e.late, entryRef{stream: stream, number: number}, wal.Ticket{})
 		b.check.logEnd = max(b.check.logEnd, e.epoch+e.late)
 		if e.memo.data != nil {
 			b.memos.recovered = append(b.memos.recovered, memo{e.memo.number, slices.Clone(e.memo.data)})
 		}
 		if number > covered {
 			again.add(e)
-			weight = number
+			covered, row.Weight = number, number
 		}
 	})
+	if b.check.covered[stream] = covered; isRemnant || errors.Is(err, wal.ErrDamaged) {
+		b.noteDamage(key, cfg.Epochs)
+	}
 	switch figures := again.end(); {
-	case err != nil:
+	case err != nil && !errors.Is(err, wal.ErrDamaged):
 		return err
 	case figures == nil:
 		b.log.Drop(stream)
 	default:
-		if damage != nil { // Any copy that a keeper has is likely to have more.
-			weight = 1
+		if isRemnant {
+			row.Weight = 1
 		}
-		b.rebuilt = append(b.rebuilt, settle.Row{Key: key, Weight: weight, Body: figures.Bytes()})
+		if _, last := figures.Span(); figures.Covers(last).Has(key.ID) && b.namesakes.own.Disk != 0 {
+			if _, signed := figures.Tenure(); !signed {
+				figures = body.Signed(figures, b.tenure(last))
+			}
+		}
+		row.Body = figures.Bytes()
+		b.rebuilt = append(b.rebuilt, row)
+		b.log.Snapshot(stream, covered, encodeRow(row)...)
 	}
-	return damage
+	return errors.Join(damage, err)
 }
 
 // readMore hands over some more of the rows that earlier processes finished, the newest first.
@@ -116,16 +173,21 @@ func (b *Book) readMore() {
 	if len(b.unread) == 0 {
 		return
 	}
-	unread, rows := b.unread, []settle.Row(nil)
+	unread, rows, damaged := b.unread, []settle.Row(nil), []settle.Key(nil)
 	b.offload(func() {
 		for bytes := 0; len(unread) > 0 && bytes < readBytes; unread = unread[:len(unread)-1] {
-			r := settle.Row{Key: unread[len(unread)-1]}
-			var err error
-			if r.Weight, r.Body, err = b.log.ReadSnapshot(streamOf(r.Key)); errors.Is(err, wal.ErrDamaged) {
-				b.log.Drop(streamOf(r.Key))
+			if _, r, err := b.readRow(unread[len(unread)-1]); errors.Is(err, wal.ErrDamaged) {
+				damaged = append(damaged, r.Key)
 			} else if r.Weight > 0 {
 				rows, bytes = append(rows, r), bytes+len(r.Body)
 			}
 		}
-	}, func() { b.unread, b.rebuilt = unread, rows })
+	}, func() {
+		b.unread, b.rebuilt = unread, rows
+		for _, key := range damaged {
+			b.noteDamage(key, b.host.Epochs)
+			b.forgetLostWrites(&feeders{})
+			b.drop(key)
+		}
+	})
 }

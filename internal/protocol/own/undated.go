@@ -42,6 +42,7 @@ func (b *Book) Date() {
 	b.undated = undated{}
 	for i, entry := range u.entries {
 		b.logLate(u.epochs[i], entry)
+		b.boundLate()
 	}
 	b.closeLate()
 }

@@ -26,9 +26,11 @@ type fleet struct {
 	*sim.World
 	// spoilt is an epoch whose stripes only their holders get to keep.
 	spoilt int64
-	t      testing.TB
-	s      *scenario.Scenario
-	all    []int
+	// loses, if it is set, chooses further rows whose figures are lost.
+	loses func(settle.Key) bool
+	t     testing.TB
+	s     *scenario.Scenario
+	all   []int
 	// routesIn says how many routes an epoch has. With none, the same metrics are written without labels.
 	routesIn func(epoch int64) int
 	// wrote lists the machines whose writes were confirmed, by epoch.

@@ -17,6 +17,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -56,6 +57,8 @@ type Host struct {
 	Settled func(settle.Query, func([]settle.Row, error))
 	// Turns is shared by all the node's heavy sums, so that their memory does not add up.
 	Turns *body.Turns
+	// Reading is held by the one large read that runs, of live answers or of rows. A read keeps its sum so far between turns.
+	Reading sync.Locker
 }
 
 // Answer is an epoch's live answer.

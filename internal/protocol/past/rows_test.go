@@ -43,6 +43,8 @@ type spoilingStore struct {
 func (s spoilingStore) Put(row settle.Row) {
 	if f := s.fleet; row.Level == settle.Live && row.Boot != 0 && row.Period == settle.EpochOf(f.s.Calendar(), f.Base()+f.spoilt) {
 		row.Body = nil
+	} else if f.loses != nil && f.loses(row.Key) {
+		row.Body = nil
 	}
 	s.Store.Put(row)
 }

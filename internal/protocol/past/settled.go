@@ -64,7 +64,7 @@ func (p *Reader) fetchSettled(ask WindowAsk, from, to, step int64, done func(fet
 	end()
 }
 
-// piece is a part of a window with what has been read of it: rows if it is settled, and otherwise figures, unless it has none.
+// piece is a part of a window with what has been read of it: rows if it is settled or compared, and live figures unless it is settled. It may lack either.
 type piece struct {
 	part
 	rows fetched
@@ -80,17 +80,50 @@ type sheet struct {
 }
 
 func (c piece) sheet(ask WindowAsk) (sheet, error) {
-	if c.settled {
-		c.First -= int64(c.lead)
-		s, err := c.settledSheet(ask)
-		if err == nil && !s.dropLead(c.lead) { // Rows have come for those epochs since the survey.
-			err = recall.ErrBusy
+	if !c.settled && c.rows == nil {
+		return c.liveSheet(ask), nil
+	}
+	whole := c
+	whole.First -= int64(c.lead)
+	kept, err := whole.settledSheet(ask)
+	if err == nil && !kept.dropLead(c.lead) { // Rows have come for those epochs since the survey.
+		err = recall.ErrBusy
+	}
+	if err != nil || c.settled {
+		return kept, err
+	}
+	if c.live.Summaries == nil {
+		kept.fleet.Owed = max(kept.fleet.Owed, c.owed)
+		return kept, nil
+	}
+	return c.liveSheet(ask).orMoreOf(kept, ask.ByRegion)
+}
+
+// orMoreOf returns the sheet with each metric of the other's in place of its own, in each region where that has more of it.
+func (s sheet) orMoreOf(other sheet, byRegion bool) (_ sheet, err error) {
+	larger := func(own, theirs *summary.Window) (*summary.Window, error) {
+		w, err := summary.Larger(own, theirs)
+		if err == nil {
+			w.Census = own.Census
 		}
+		return w, err
+	}
+	for id, theirs := range other.regions {
+		if s.regions[id], err = larger(cmp.Or(s.regions[id], theirs), theirs); err != nil {
+			return s, err
+		}
+		s.names[id] = cmp.Or(s.names[id], other.names[id])
+	}
+	if s.fleet, err = larger(s.fleet, other.fleet); err != nil || !byRegion {
 		return s, err
 	}
+	return s.addedUp()
+}
+
+func (c piece) liveSheet(ask WindowAsk) sheet {
 	s := sheet{fleet: summary.Blank(c.First, c.Last), regions: map[uint32]*summary.Window{}, names: map[uint32]string{}, open: c.open}
 	if s.fleet.Owed = c.owed; c.live.Summaries == nil {
-		return s, nil
+		return s
 	}
 	f, headline := c.live, c.live.Summaries[0]
 	census := summary.Census{
@@ -109,7 +142,7 @@ func (c piece) sheet(ask WindowAsk) (sheet, error) {
 		census.Counted, census.Expected, census.MostExpected = r.Counted, r.Expected, r.MostExpected
 		s.regions[id], s.names[id] = ask.coarsen(summary.WindowOf(census, nil, r.Figures.Summaries...)), r.Name
 	}
-	return s, nil
+	return s
 }
 
 func (s *sheet) dropLead(epochs int) (ok bool) {
@@ -149,14 +182,21 @@ func (c piece) settledSheet(ask WindowAsk) (s sheet, err error) {
 	if s.open = c.open || !whole; !ask.ByRegion {
 		return s, nil
 	}
-	var shares []*summary.Window
-	for _, id := range slices.Sorted(maps.Keys(regions)) {
-		if of := regions[id]; of[0] != nil {
+	for id, of := range regions {
+		if of[0] != nil {
 			s.regions[id], _ = of.Window(c.First, c.Last, wanted)
-			s.names[id], shares = of[0].Region(), append(shares, s.regions[id])
+			s.names[id] = of[0].Region()
 		}
 	}
-	// A breakdown adds up to its answer, so the fleet's figures are then the regions'. Those lack what only a live answer has.
+	return s.addedUp()
+}
+
+// addedUp makes the fleet's figures the regions', since a breakdown adds up to its answer. It is partial if they have less.
+func (s sheet) addedUp() (_ sheet, err error) {
+	var shares []*summary.Window
+	for _, id := range slices.Sorted(maps.Keys(s.regions)) {
+		shares = append(shares, s.regions[id])
+	}
 	var short bool
 	if s.fleet, short, err = s.fleet.AddRegions(shares...); short {
 		s.fleet.Partial, s.fleet.Owed, s.open = max(s.fleet.Partial, 1), max(s.fleet.Owed, 1), true
@@ -186,17 +226,12 @@ func (p *Reader) addPieces(ask WindowAsk, pieces []piece, done func(Figures, err
 // surroundings are what the node itself knows of a window's epochs.
 type surroundings struct {
 	answers []Answer
-	// unborn is how many of them came before the fleet's first, and old whether it is too late for any to grow.
-	unborn int
-	old    bool
+	// old is set if it is too late for any to grow.
+	old bool
 }
 
 func (p *Reader) surroundingsOf(in recall.Span) surroundings {
-	s := surroundings{answers: p.answers(in), old: p.isOld(in.Last)}
-	if entries := p.Recall.Archive.Entries(); len(entries) > 0 && entries[0].Epoch > p.oldest()+1 && len(p.History.Lacks(recall.Span{First: in.First, Last: entries[0].Epoch})) == 0 {
-		s.unborn = int(max(entries[0].Epoch-max(in.First, p.oldest()), 0))
-	}
-	return s
+	return surroundings{answers: p.answers(in), old: p.isOld(in.Last)}
 }
 
 func figuresOver(ask WindowAsk, pieces []piece, known surroundings) (f Figures, err error) {
@@ -222,7 +257,7 @@ func figuresOver(ask WindowAsk, pieces []piece, known surroundings) (f Figures, 
 	f.Summaries, f.Window = fleet.Summaries(ident.Fleet), Window{
 		FirstEpoch: fleet.First, Epochs: fleet.Epochs, MissingEpochs: fleet.Missing, Partial: fleet.Partial+fleet.Missing > 0,
 		Counted: fleet.Counted, Expected: fleet.Expected, MostExpected: fleet.MostExpected, Lowest: fleet.Lowest(),
-		Owed: fleet.Owed, lapses: fleet.Lapses > 0, Open: (f.Open || fleet.Owed > 0 || unheard > known.unborn) && !known.old,
+		Owed: fleet.Owed, lapses: fleet.Lapses > 0, Open: (f.Open || fleet.Owed > 0 || unheard > 0) && !known.old,
 	}
 	f.takeRows(known.answers, fleet.Counted) // An answer that counts fewer nodes than the window has been healed since.
 	// An answer that has not healed may know of nodes that the keepers do not, or doubt that it has them all.

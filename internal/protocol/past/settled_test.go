@@ -324,3 +324,56 @@ func TestDaysOfHistory(t *testing.T) {
 		t.Errorf("%d epochs are in none of the %d hours", unread, len(steps))
 	}
 }
+
+// The reader's own answers say nothing of that time, once it has restarted or an hour has passed.
+func TestMinutesFromBeforeTheFleetsStartTurnFinal(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, scenario.Options{Seed: 2, Nodes: 4}, oneStripe)
+	f.routesIn = func(int64) int { return 0 }
+	last := f.minuteFrom(3) - 1
+	f.after(last+2, 3*second)
+	for _, m := range f.all {
+		f.Kill(m)
+	}
+	f.after(last+4, 3*second)
+	for _, m := range f.all {
+		f.Start(m, scenario.SameDisk)
+	}
+	for _, wait := range []time.Duration{3 * time.Minute, time.Hour} {
+		f.runTo(f.Now() + wait)
+		for _, minutes := range []int64{2, 5, 24 * 60} {
+			for _, ask := range []node.Ask{{}, {ByRegion: true}} {
+				if r, err := f.read(1, 0, f.minutes(last+1-6*minutes, last, ask)); err != nil || !r.Final {
+					t.Errorf("after %v, %+v is not final (%v)", wait, r.Window, err)
+				}
+			}
+		}
+	}
+}
+
+// Answers that count every node may still lack writes that came late.
+func TestAWindowThatNoKeeperAnswersIsOwed(t *testing.T) {
+	t.Parallel()
+	for _, layout := range []scenario.Options{{Seed: 2, Nodes: 24}, {Seed: 2, Nodes: 40, Layout: scenario.World}} {
+		f := newFleet(t, layout, oneStripe)
+		f.routesIn = func(int64) int { return 0 }
+		first, ended, open := f.minuteFrom(4), 0, 0
+		f.after(first+24, 8*second)
+		for _, reader := range f.all {
+			f.Cut(scenario.Nodes(reader))
+			f.With(reader, func(n *node.Node, now clock.Time) {
+				n.Read(now, f.minutes(first, first+5, node.Ask{Metrics: []string{"requests"}}), func(r node.Result, err error) {
+					if ended++; err != nil || r.Final { // It keeps those minutes itself.
+						return
+					}
+					if open++; r.Window.Owed == 0 {
+						t.Errorf("#%d counts %d nodes and owes nothing (unsettled: %q)", reader, r.Window.Counted, r.Window.Unsettled)
+					}
+				})
+			})
+		}
+		if f.runTo(f.Now() + 40*second); ended < len(f.all) || open == 0 {
+			t.Errorf("%d reads have ended, and %d are not final", ended, open)
+		}
+	}
+}

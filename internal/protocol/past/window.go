@@ -87,6 +87,8 @@ type part struct {
 	// settled is set for the minutes from from up to to, if they come from the settled view.
 	settled  bool
 	from, to int64
+	// compared is set if they come from live answers, but for the metrics of which their rows have more, as after a dated write.
+	compared bool
 	// lead is how many epochs of the first of them are left to the part before.
 	lead int
 	// owed is what the live answers of its whole minutes lack, and open whether they may yet settle to more.
@@ -101,7 +103,7 @@ type sharedWindow struct {
 }
 
 // ReadWindow calls done once. A window's whole minutes come from the settled view, and its ends from live answers.
-// Each epoch comes from one of them only. A minute is taken from the node's own answers too if those have all that it can have, if they
+// An epoch's metric comes from one of them only. A minute is taken from the node's own answers too if those have all that it can have, if they
 // count more than its keepers do, or if no keeper is reached.
 func (p *Reader) ReadWindow(ask WindowAsk, done func(Figures, error)) {
 	ask.Metrics = slices.Compact(slices.Sorted(slices.Values(ask.Metrics)))
@@ -136,7 +138,7 @@ func (p *Reader) isWhole(minute int64) bool {
 	in := p.spanOf(minute, minute+1)
 	answers := p.answers(in)
 	return int64(len(answers)) == in.Last-in.First+1 && !slices.ContainsFunc(answers, func(a Answer) bool {
-		return a.Counted < a.Expects || a.Idle+a.Incomplete > 0 || slices.ContainsFunc(a.Regions(), func(r total.Region) bool { return r.Stopping > 0 }) ||
+		return a.Counted < a.Expects || a.Idle+a.Incomplete+a.Awaiting > 0 || slices.ContainsFunc(a.Regions(), func(r total.Region) bool { return r.Stopping > 0 }) ||
 			slices.ContainsFunc(a.Covers, func(c recall.Cover) bool {
 				return c.Counted < a.Counted && (c.Counted > 0 || p.Now.Wall >= p.Epochs.Deadline(a.Epoch))
 			})
@@ -228,10 +230,10 @@ func (p *Reader) survey(ask WindowAsk, from, to int64, done func(Figures, error)
 	})
 }
 
-// fallBack reads a window from the node's own answers alone.
+// fallBack reads a window from the node's own answers alone. It is owed however new it is.
 func (p *Reader) fallBack(ask WindowAsk, why error, done func(Figures, error)) {
 	from, to := p.wholeMinutes(ask.Span)
-	whole := part{Span: ask.Span, open: true, owed: p.owedBy(p.spanOf(from, to))}
+	whole := part{Span: ask.Span, open: true, owed: max(p.owedBy(p.spanOf(from, to)), 1)}
 	p.readParts(ask, []part{whole}, why.Error(), func(f Figures, err error) {
 		if errors.Is(err, errNoEpoch) {
 			err = why
@@ -241,6 +243,7 @@ func (p *Reader) fallBack(ask WindowAsk, why error, done func(Figures, error)) {
 }
 
 // owedBy returns the node-epochs that the live answers of a span lack. An epoch with none lacks all that the one before it expected.
+// Answers that count every node still lack late writes, so a span that should have settled is always owed.
 func (p *Reader) owedBy(in recall.Span) (owed int64) {
 	answers := p.answers(in)
 	for i, a := range answers {
@@ -248,7 +251,10 @@ func (p *Reader) owedBy(in recall.Span) (owed int64) {
 		if i+1 < len(answers) {
 			next = answers[i+1].Epoch
 		}
-		owed += int64(a.Expects)*(next-a.Epoch) - int64(a.Counted)
+		owed += int64(a.Expects)*(next-a.Epoch) + int64(a.Awaiting-a.Counted)
+	}
+	if !p.isNew(in.Last) {
+		return max(owed, 1)
 	}
 	return owed
 }
@@ -258,7 +264,7 @@ func (p *Reader) plan(ask WindowAsk, from, known, to int64, minutes map[int64]*b
 	add := func(next part) {
 		switch last := len(parts) - 1; {
 		case next.Last < next.First && (last < 0 || !parts[last].settled || !next.settled):
-		case last >= 0 && parts[last].settled == next.settled:
+		case last >= 0 && parts[last].settled == next.settled && parts[last].compared == next.compared:
 			was := &parts[last]
 			was.Last, was.to, was.owed, was.open = next.Last, next.to, was.owed+next.owed, was.open || next.open
 		default:
@@ -277,11 +283,13 @@ func (p *Reader) plan(ask WindowAsk, from, known, to int64, minutes map[int64]*b
 				if slices.ContainsFunc(answers, func(a Answer) bool { return a.Epoch <= lead.Last && a.Counted > 0 }) {
 					add(part{Span: lead})
 					next.First, next.lead = lead.Last+1, c.Lead
+					next.settled = countedIn(p.answers(next.Span)) <= c.NodeEpochs // Only upgraded nodes have rows of its last epoch.
 				}
 			}
 		} else if next.settled = !p.outdo(answers, minutes[minute], ask.ByRegion); !next.settled {
 			next.owed, next.open = p.owedBy(next.Span), true
 		}
+		next.compared = !next.settled && minutes[minute] != nil && !p.isUnsettled(next.Last)
 		next.open = next.open || len(answers) > 0 && p.isNew(next.Last) && !p.isWhole(minute)
 		add(next)
 	}
@@ -308,19 +316,23 @@ func (p *Reader) outdo(answers []Answer, settled *body.Body, byRegion bool) bool
 	if byRegion { // Regions have no live rows.
 		c.NodeEpochs -= unsettled
 	}
-	counted := 0
-	for _, a := range answers {
-		counted += a.Counted
-	}
+	counted := countedIn(answers)
 	if p.isUnsettled(answers[len(answers)-1].Epoch) {
-		return int(c.NodeEpochs) < counted
+		return c.NodeEpochs < counted
 	}
-	return !total.NearlyAll(int(c.NodeEpochs), counted)
+	return !total.NearlyAll(int(c.NodeEpochs), int(counted))
+}
+
+func countedIn(answers []Answer) (nodeEpochs int64) {
+	for _, a := range answers {
+		nodeEpochs += int64(a.Counted)
+	}
+	return nodeEpochs
 }
 
 // readParts reads the parts at once, and adds them up.
 func (p *Reader) readParts(ask WindowAsk, parts []part, unsettled string, done func(Figures, error)) {
-	if len(parts) == 1 && !parts[0].settled {
+	if len(parts) == 1 && !parts[0].settled && !parts[0].compared {
 		p.readLive(ask, parts[0], func(f Figures, err error) {
 			f.Unsettled = unsettled
 			done(f, err)
@@ -355,7 +367,16 @@ func (p *Reader) readParts(ask WindowAsk, parts []part, unsettled string, done f
 			}
 			pieces[i].live.lostEpochs = f.lostEpochs || err != nil && !errors.Is(err, errNoEpoch)
 			pieces[i].open = part.open || f.Open || err != nil && (!errors.Is(err, errNoEpoch) || len(p.History.Lacks(part.Span)) > 0)
-			end()
+			if !part.compared {
+				end()
+				return
+			}
+			p.fetchSettled(ask, part.from, part.to, 0, func(rows fetched, err error) {
+				if pieces[i].open = pieces[i].open || err != nil; err == nil {
+					pieces[i].rows = rows
+				}
+				end()
+			})
 		})
 	}
 }

@@ -11,6 +11,9 @@ import (
 
 // known returns the pieces that this node has, and that a record may well contain.
 func (sv *Service) known(y key) (pieces [][]byte) {
+	if y.form == Layers && y.selection == 0 {
+		return atMost(sv.HeldLayers(y.epoch, y.lane), maxPieces)
+	}
 	if y.form != Regions || y.selection != 0 {
 		return nil
 	}

@@ -102,7 +102,7 @@ func (sv *Service) serveCollect(q request) {
 	if q.Err() != nil {
 		return
 	}
-	q.answerPage(taking, func() []byte {
+	q.answerPage(y, taking, func() []byte {
 		var page []byte
 		for _, part := range sv.Parts(y.epoch, y.lane) {
 			if _, found := wanted[xxhash.Sum64(part)]; found && len(page) < pageSize {

@@ -16,6 +16,9 @@ import (
 // A record is offered to at most successorsAtHome nodes of the region, and then to the nearest abroad.
 const successorsAtHome = 8
 
+// Long figures are first offered to readersTried of the peers that have fetched them.
+const readersTried = 3
+
 // copyingFor is how long a successor may take to copy a record. Another is tried beside it once it has been silent for copyingGap.
 const copyingFor, copyingGap = 7 * patience, patience / 3
 
@@ -27,6 +30,9 @@ const partnersAskedAfter = 1500 * time.Millisecond
 
 // isBulky reports whether a record is a stripe's regions, which are seldom read, and too large to copy at a moment's notice.
 func (r *record) isBulky() bool { return r.finalTier() == stripeRegions && r.size() > calmPageSize }
+
+// isLong reports whether a record is a stripe's figures, of a size that takes a busy host seconds to copy.
+func (r *record) isLong() bool { return r.tier == stripeFigures && r.size() > calmPageSize }
 
 // handOverRecords gives away every held record, the newest first.
 // Bulky ones go last. Those that no other node has go two at a time, or none might arrive in time.
@@ -113,13 +119,19 @@ func (b *bequest) askHolders() {
 func (b *bequest) withdraw() {
 	sv := b.service
 	for len(b.open) > 0 && slices.Contains(sv.calls.open, b.open[0]) {
-		to := b.open[0].to.ID
-		if sv.endCall(slices.Index(sv.calls.open, b.open[0]), noReply()); !sv.isOffering(to) {
-			for _, page := range sv.succession.pages[to] {
-				page.Cancel()
-			}
-		}
+		sv.endCall(slices.Index(sv.calls.open, b.open[0]), noReply())
 	}
+}
+
+func (s *succession) cancelPages(to ident.ID) {
+	for _, page := range s.pages[to] {
+		page.Cancel()
+	}
+}
+
+// isBequeathing reports whether a record is on its way to a successor.
+func (s *succession) isBequeathing(y key) bool {
+	return slices.ContainsFunc(s.unplaced, func(b *bequest) bool { return b.record.key == y })
 }
 
 func (s *succession) notePage(to ident.ID, page *link.Transfer) {
@@ -202,9 +214,8 @@ func (b *bequest) next() {
 
 // wouldQueueAt reports whether a record is long figures, and a peer is copying others. On busy hosts the successor's CPU sets the pace.
 func (b *bequest) wouldQueueAt(p link.Peer) bool {
-	isLong := func(r *record) bool { return r.tier == stripeFigures && r.size() > calmPageSize }
-	return isLong(b.record) && slices.ContainsFunc(b.service.succession.unplaced, func(o *bequest) bool {
-		return slices.ContainsFunc(o.open, func(c *call) bool { return c.to == p }) && isLong(o.record)
+	return b.record.isLong() && slices.ContainsFunc(b.service.succession.unplaced, func(o *bequest) bool {
+		return slices.ContainsFunc(o.open, func(c *call) bool { return c.to == p }) && o.record.isLong()
 	})
 }
 
@@ -221,6 +232,9 @@ func (b *bequest) offer(to link.Peer) {
 		b.open = slices.DeleteFunc(b.open, func(o *call) bool { return o == c })
 		if re.ok() {
 			b.take()
+		}
+		if !sv.isOffering(to.ID) {
+			sv.succession.cancelPages(to.ID)
 		}
 		if re.tried && b.failures < offersAgain {
 			b.willing, b.failures = append(b.willing, to), b.failures+1
@@ -268,6 +282,7 @@ func (sv *Service) Gone(peer link.Peer) {
 		return
 	}
 	s.goers = append(s.goers, peer)
+	s.cancelPages(peer.ID)
 	for _, b := range s.unplaced {
 		for _, c := range b.open {
 			if c.to == peer && c.overdue != nil {
@@ -313,9 +328,12 @@ func (sv *Service) IsCopying(peer ident.ID) bool {
 }
 
 // successors returns the contacts that a search for a record would find first, and then any that are near.
-// For a bulky one the other holders come before those, since one that stays need not copy it.
+// For a bulky one the other holders come before those, since one that stays need not copy it. So do the readers of long figures.
 func (sv *Service) successors(r *record) []link.Peer {
 	var holders []link.Peer
+	if r.isLong() {
+		holders = atMost(slices.DeleteFunc(sv.LayerReaders(r.epoch, r.lane), func(p link.Peer) bool { return !p.Reachable() }), readersTried)
+	}
 	for _, id := range r.partners {
 		if p := sv.placing.partners[id]; p != nil && p.misses == 0 && r.isBulky() {
 			holders = append(holders, p.Peer)

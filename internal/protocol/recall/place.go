@@ -39,7 +39,7 @@ func (sv *Service) placeSoon(r *record) {
 // later has a record seen to after a time, if it is then still current. A node that is stopping hands it over instead.
 func (sv *Service) later(r *record, wait time.Duration, do func()) {
 	if sv.retiring {
-		if !slices.ContainsFunc(sv.succession.unplaced, func(b *bequest) bool { return b.record.key == r.key }) {
+		if !sv.succession.isBequeathing(r.key) {
 			sv.handOver(r, func() {})
 		}
 		return

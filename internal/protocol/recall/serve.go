@@ -121,7 +121,7 @@ func (sv *Service) servePieces(q request, m read, pieces [][]byte) {
 	} else if earlier, ok := sv.store.records[m.key].refer(q.from.Peer, m.mayRefer, sv.Now.Mono); ok {
 		q.answer(earlier.Append(wire.AppendBool(nil, true)))
 	} else {
-		q.answerPage(m.cause, func() []byte { return m.page(pieces, sv.sourcesFor(m), limit) })
+		q.answerPage(m.key, m.cause, func() []byte { return m.page(pieces, sv.sourcesFor(m), limit) })
 	}
 }
 

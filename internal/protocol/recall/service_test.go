@@ -49,12 +49,14 @@ func newRig() *rig {
 	g.service = New(Host{
 		Self: self, Name: "a", Region: "fra", Epochs: epochs, Now: &g.now, Link: link.New(self, 1, epochs.Length, &g.now, g),
 		Contacts: contacts, Roster: &roster.Floors{}, Archive: NewArchive(epochs),
-		Joined:  func() bool { return true },
-		Best:    func(int64) (Entry, bool) { return Entry{}, false },
-		Parts:   func(int64, engine.Lane) [][]byte { return nil },
-		Layers:  func(int64, engine.Lane) [][]byte { return nil },
-		Giver:   func() (link.Peer, bool) { return link.Peer{}, false },
-		Offload: func(job, done func()) { job(); done() },
+		Joined:       func() bool { return true },
+		Best:         func(int64) (Entry, bool) { return Entry{}, false },
+		Parts:        func(int64, engine.Lane) [][]byte { return nil },
+		Layers:       func(int64, engine.Lane) [][]byte { return nil },
+		HeldLayers:   func(int64, engine.Lane) [][]byte { return nil },
+		LayerReaders: func(int64, engine.Lane) []link.Peer { return nil },
+		Giver:        func() (link.Peer, bool) { return link.Peer{}, false },
+		Offload:      func(job, done func()) { job(); done() },
 	})
 	return g
 }

@@ -28,13 +28,14 @@ func (r *round) headlineOf(recounts int, whole *summary.Summary, rows []total.Re
 // reviseHeadline adds a recipe's sum, whose shares are the rows. A node that lacks the full total leaves the census as it is.
 func (r *round) reviseHeadline(onto *version, c recipe, whole *summary.Summary, encoded []byte, rows []total.Region) (*version, error) {
 	if !onto.isAbridged() {
-		return onto.revise(onto.total.AppendRevision(nil, encoded, rows, r.h.Roster.Recount(onto.total, rows, c.added)...))
+		recounted := r.h.Roster.Recount(onto.total, onto.summands != nil, rows, c.added)
+		return onto.revise(onto.total.AppendRevision(nil, encoded, rows, recounted...))
 	}
 	var recounted, changed []total.Count
 	full := onto.full
 	if full != nil {
 		var err error
-		recounted = r.h.Roster.Recount(full, rows, c.added)
+		recounted = r.h.Roster.Recount(full, true, rows, c.added)
 		full, err = full.Revise(total.Revision{Supplement: summary.Part{Onto: full.Fingerprint, Summary: whole}, Regions: rows, Counts: recounted})
 		if err != nil {
 			return nil, err

@@ -40,7 +40,7 @@ type block struct {
 	// entries are in order of key. None is stamped before the horizon, so an old disk cannot revive a node whose tombstone has gone.
 	entries []entry
 	horizon time.Duration
-	// lackingSince is when the region's floor last had names, while it lacks some. Otherwise it is zero.
+	// lackingSince is when the region's floor last had names, while it or this copy lacks some. Otherwise it is zero.
 	lackingSince time.Duration
 	// watched is how many epochs in a row, up to the epoch aged, the copy has counted misses in.
 	watched, aged int64
@@ -79,23 +79,30 @@ func (b *block) put(e entry, d detail) (held *entry, learned, outdated bool) {
 	held = &b.entries[at]
 	before := *held
 	*held = before.join(e)
-	if before.isSilent() && held.state == up && b.epochOf(held.stamp) < before.firstMissed {
-		held.missed = max(held.missed, before.missed) // They all came after this sighting too.
-	}
-	outdated = e.isSilent() && e.stamp < held.stamp
+	b.noteRest(held, &before, &e)
+	held.keepMisses(&before)
+	held.keepMisses(&e)
+	learned, outdated = before.basis == firstStart && held.since+satOut < before.since, e.isSilent() && e.stamp < held.stamp
 	if held.state == up && before.state == up && e.state == up && held.label == before.label && before.missed == held.missed {
-		return held, false, outdated
+		return held, learned, outdated
 	}
-	return held, held.hash(d) != before.hash(d), outdated || held.hash(0) != e.hash(0)
+	return held, learned || held.hash(d) != before.hash(d), outdated || held.hash(0) != e.hash(0)
+}
+
+// keepMisses gives a joined entry those of one of its sources, if they all came after its stamp.
+func (e *entry) keepMisses(source *entry) {
+	if e.state == up && source.isSilent() && source.missed >= e.missed && e.stamp <= max(source.stamp, source.missedFrom) {
+		e.missed, e.missedFrom = source.missed, source.missedFrom
+	}
 }
 
 // sighting returns what a key in one of an epoch's rolls proves. A counted node was up when the epoch opened,
-// though it may have stopped since and left its readings with a peer. One that sits out was up at the close.
+// though it may have stopped since and left its readings with a peer. One that sits out was up at the close, or has started since.
 func (b *block) sighting(key roll.Key, epoch int64) entry {
 	opened := millis(b.epochs.Open(epoch))
 	e := entry{key: roll.KeyOf(ident.ID{Node: uint64(key)}, true), since: opened, stamp: opened + time.Millisecond}
 	if e.key != key {
-		e.stamp = b.closeOf(epoch)
+		e.stamp, e.since = b.closeOf(epoch), opened+satOut
 	}
 	return e
 }
@@ -104,6 +111,8 @@ func (b *block) closeOf(epoch int64) time.Duration { return millis(b.epochs.Clos
 
 // epochOf returns the epoch of a stamp. A close belongs to the epoch that it ends.
 func (b *block) epochOf(stamp time.Duration) int64 { return b.epochs.At(stamp - 1) }
+
+func (b *block) firstEpoch(e *entry) int64 { return b.epochOf(e.since + time.Millisecond) }
 
 // age takes a majority's total of an epoch, whose roll has been sighted. Unless the copy is blind, it counts a miss for each stopped
 // node that the total lacks, and for each running one if limit is not zero. It buries those that have missed enough, and yields what is news.
@@ -119,8 +128,10 @@ func (b *block) age(epoch int64, limit int32, blind bool, news func(e *entry)) {
 			continue
 		}
 		wasSilent := e.isSilent()
-		if e.missed += int32(oneIf(!blind)); e.state == up {
-			e.missed = max(e.missed, int32(min(b.watched, epoch-b.epochOf(e.stamp)))) // The copy may have heard of it late.
+		e.missed += int32(oneIf(!blind))
+		// The copy may have heard of it late.
+		if inRow := min(b.watched, epoch-b.epochOf(e.stamp)); e.state == up && inRow >= int64(e.missed) {
+			e.missed, e.missedFrom = int32(inRow), b.closeOf(epoch-inRow)
 		}
 		switch {
 		case e.state == stopped && e.missed >= stopMisses && b.epochOf(e.counted)+StopEpochs <= epoch+1:
@@ -130,7 +141,6 @@ func (b *block) age(epoch int64, limit int32, blind bool, news func(e *entry)) {
 			e.bury(gone, b.closeOf(epoch))
 			news(e)
 		case e.state == up && !wasSilent:
-			e.firstMissed = epoch
 			news(e)
 		}
 	}
@@ -256,7 +266,10 @@ func (e *entry) undate(after, oldest time.Duration) (changed bool) {
 	if e.label != nil && max(e.label.Started, e.label.Said) > after {
 		e.label, changed = &Label{e.label.Name, e.label.Release, time.Millisecond, time.Millisecond}, true
 	}
-	for _, t := range []*time.Duration{&e.stamp, &e.until, &e.since, &e.counted} {
+	if max(e.rest.from, e.rest.to) > after {
+		e.rest = rest{}
+	}
+	for _, t := range []*time.Duration{&e.stamp, &e.until, &e.since, &e.counted, &e.missedFrom} {
 		if *t > after {
 			*t, changed = max(oldest, time.Millisecond), true
 		}
@@ -286,7 +299,7 @@ func (b *block) digests(epoch int64, d detail, bits int) []uint32 {
 		}
 		sum := &sums[b.bucket(e.key, bits)]
 		if *sum += uint32(e.hash(d)); e.since >= firstStop {
-			*sum += uint32(ident.Mix(uint64(e.key), uint64(e.since), uint64(e.basis)))
+			*sum += uint32(ident.Mix(uint64(e.key), uint64(b.firstEpoch(e)), uint64(e.basis)))
 		}
 	}
 	return sums

@@ -75,10 +75,25 @@ func TestTheOrderOfNewsDoesNotMatter(t *testing.T) {
 		for _, e := range readEntries(wire.NewReader(appendEntries(nil, news, true))) {
 			b.put(e, 0)
 		}
+		for i := range min(len(a.entries), len(b.entries)) { // A rest says what its copy has seen, and no count depends on it.
+			a.entries[i].rest, b.entries[i].rest = rest{}, rest{}
+		}
 		const all = withSilence | withLabels
 		if !reflect.DeepEqual(a.entries, b.entries) || !slices.Equal(a.digests(5, all, 2), b.digests(5, all, 2)) {
 			t.Fatalf("%+v is not %+v", a.entries, b.entries)
 		}
+	}
+}
+
+func TestAStopAndTheNextStartOutlastLaterNews(t *testing.T) {
+	witness, newcomer := newBlock(), newBlock()
+	for i, s := range []state{up, stopped, up, up} {
+		witness.put(entry{key: 2, state: s, stamp: time.Duration(i+1) * time.Minute}, 0)
+	}
+	newcomer.put(entry{key: 2, stamp: 5 * time.Minute}, 0)
+	held, _, _ := newcomer.put(readEntries(wire.NewReader(appendEntries(nil, witness.entries, false)))[0], 0)
+	if want := (rest{2 * time.Minute, 3 * time.Minute}); held.rest != want {
+		t.Errorf("the rest is %v, not %v", held.rest, want)
 	}
 }
 
@@ -220,4 +235,22 @@ func TestANodeThatIsHeardOfLateAgesFromItsLastSighting(t *testing.T) {
 	late := s.sighting(keyOf('c'), s.epoch)
 	s.pass(8, "ab").put(late, 0)
 	s.pass(2, "ab").want(tally{expected: 3}).pass(1, "ab").want(tally{expected: 2})
+}
+
+func TestAnyCopyKeepsTheMissesThatCameAfterALateSighting(t *testing.T) {
+	home := newBlock()
+	home.put(home.sighting(2, 1), 0)
+	for epoch := int64(10); epoch < 15; epoch++ {
+		home.age(epoch, 100, false, func(*entry) {})
+	}
+	silent := readEntries(wire.NewReader(appendEntries(nil, home.entries, false)))[0]
+	for seenIn, want := range map[int64]int32{9: 5, 10: 0} {
+		for _, news := range [][]entry{{silent, home.sighting(2, seenIn)}, {home.sighting(2, seenIn), silent}} {
+			keeper := newBlock()
+			keeper.put(news[0], 0)
+			if held, _, _ := keeper.put(news[1], 0); held.missed != want {
+				t.Errorf("with a sighting in epoch %d it is %+v", seenIn, *held)
+			}
+		}
+	}
 }

@@ -134,7 +134,7 @@ type report struct {
 	// These three are the copy's.
 	known, falls int
 	version      int64
-	// isHome is set if it is from one of the block's own nodes, whose copy has once been right and has no sign of having missed anything.
+	// isHome is set if rolls and riders keep the copy up to date, and it has once been right and has no sign of having missed anything.
 	isHome bool
 }
 
@@ -146,7 +146,7 @@ func (r *Roster) reportOf(h *held, epoch int64) report {
 			h.known = max(h.known, then)
 		}
 	}
-	o := report{h.prefix, t, h.known, h.falls, min(h.version, epoch-1), h == r.home && !h.behind && h.version > 0 && r.hasAllNames(h)}
+	o := report{h.prefix, t, h.known, h.falls, min(h.version, epoch-1), r.isShared(h) && !h.behind && h.version > 0 && r.hasAllNames(h)}
 	if h.version == 0 {
 		o.known = max(o.known-h.undated(r.closeOf(epoch)), 0) // Its tally lacks them, and must not pass for a fall.
 	}
@@ -160,11 +160,11 @@ func (r *Roster) reportOf(h *held, epoch int64) report {
 }
 
 // or returns the report from home, then that of the copy that was last known to be right, and then of the one that has had more names.
-// If that leaves a tie it is a's when a is this node's own, since the sender's news came with b. Otherwise it is the higher.
+// If that leaves a tie it is the higher, or a's when a is this node's own, since the sender's news came with b.
 func (a report) or(b report, isOwn bool) report {
 	names := cmp.Compare(a.known, b.known)
-	if a.isHome && a.block.Depth() > ident.RegionDepth {
-		names = 0 // After a fall such a copy estimates them from its own tally, so one that has missed a stop would win.
+	if a.isHome && (isOwn || a.block.Depth() > ident.RegionDepth) {
+		names = 0 // One that has missed a stop would seem to have had more.
 	}
 	order := cmp.Or(cmp.Compare(oneIf(a.isHome), oneIf(b.isHome)), cmp.Compare(a.version, b.version), names, oneIf(isOwn), cmp.Compare(a.expected, b.expected))
 	if order < 0 {
@@ -173,7 +173,9 @@ func (a report) or(b report, isOwn bool) report {
 	if a.known == b.known {
 		a.added, a.newest = max(a.added, b.added), max(a.newest, b.newest)
 	}
-	a.known = max(a.known, b.known)
+	if a.expected >= b.expected {
+		a.known = max(a.known, b.known) // A copy vouches for a fall only as far as its own count.
+	}
 	return a
 }
 
@@ -199,19 +201,29 @@ func (r *Roster) reports(epoch int64, speaks func(*held) bool) []report {
 			continue
 		}
 		own := r.reportOf(h, epoch)
-		if at, found := findReport(list, h.prefix); found && h.fell == r.closeOf(epoch) && list[at].expected > own.expected {
-			// A copy that has missed the cause of this epoch's fall has had no more names for that.
-			own.known = max(own.known, min(h.knew, list[at].known))
+		if at, found := findReport(list, h.prefix); found && r.isSmall && r.knowsBetter(h, epoch, own, list[at]) {
+			own.isHome, own.version, own.known = own.isHome || list[at].isHome, max(own.version, list[at].version), max(own.known, list[at].known)
 		}
 		list = withReport(list, own, true)
 	}
 	return list
 }
 
+// knowsBetter reports whether a copy that has once been right can tell why a peer's report expects fewer nodes: news of one is
+// still on its way there, or that copy would lower the count and has never had as many names.
+func (r *Roster) knowsBetter(h *held, epoch int64, own, other report) bool {
+	return h.version > 0 && own.expected > other.expected && (own.known > other.known && own.expected <= r.of(h.region()).Expected ||
+		slices.ContainsFunc(h.entries, func(e entry) bool { return e.state == up && e.due >= epoch }))
+}
+
 // Census returns a count for each region that a total has heard from, or that has a floor. The rolls are those of its parts.
 func (r *Roster) Census(epoch int64, heard []total.Region, rolls roll.Book) []total.Count {
+	return r.census(epoch, heard, rolls, revised{})
+}
+
+func (r *Roster) census(epoch int64, heard []total.Region, rolls roll.Book, earlier revised) []total.Count {
 	r.sight(epoch, rolls, false)
-	floors := Floors{list: r.floorsFor(r.round(epoch))}
+	floors := Floors{list: r.floorsFor(r.round(epoch), heard)}
 	floors.index()
 	sums := map[uint32]reported{}
 	for _, more := range r.reports(epoch, func(*held) bool { return true }) {
@@ -220,14 +232,15 @@ func (r *Roster) Census(epoch int64, heard []total.Region, rolls roll.Book) []to
 		}
 	}
 	var census []total.Count
-	fleet := accounts{fleet: r.round(epoch).fleet}
+	fleet := r.newAccounts(r.round(epoch).fleet, earlier)
 	count := func(f floor) {
 		row, before := total.RowIn(heard, f.Name), f
 		if r.IsWide() && f.order.closed >= max(f.changed, r.closeOf(epoch-StopEpochs)) && f.order.closed < r.closeOf(epoch) {
 			f = f.forgotten(r.closeOf(epoch))
 		}
 		c := r.count(epoch, f, row.Present(), sums[f.id])
-		if fleet.add(before, c, row); c.Expected+c.Departed > 0 || f.Expected > 0 || f.changed > r.closeOf(epoch-StopEpochs) {
+		c.Shrunk = oneIf(r.IsWide() && c.Expected > 0 && (c.Falls > f.Falls || r.hasLatelyFallen(f)))
+		if fleet.add(before, c, row) && (c.Expected+c.Departed > 0 || f.Expected > 0 || f.changed > r.closeOf(epoch-StopEpochs)) {
 			census = append(census, c)
 		}
 	}
@@ -239,16 +252,18 @@ func (r *Roster) Census(epoch int64, heard []total.Region, rolls roll.Book) []to
 			count(floors.named(row.Name))
 		}
 	}
-	if rest, isWide := r.rest(fleet); isWide {
+	if rest, isWide := r.rest(epoch, fleet); isWide {
 		return append([]total.Count{rest}, withinLimit(census, heard)...)
 	}
 	return withinLimit(census, heard)
 }
 
 // Recount returns the counts that a revision changes: those of the regions that it adds to, and of those that are still absent.
-func (r *Roster) Recount(onto *total.Total, shares []total.Region, rolls roll.Book) []total.Count {
+// IsOwn says that this node has made every step of the total.
+func (r *Roster) Recount(onto *total.Total, isOwn bool, shares []total.Region, rolls roll.Book) []total.Count {
 	before, rows := onto.Census(), onto.RegionsWith(shares)
-	return slices.DeleteFunc(r.Census(onto.Epoch, total.WithoutRest(rows), rolls), func(c total.Count) bool {
+	census := r.census(onto.Epoch, total.WithoutRest(rows), rolls, revised{before, isOwn})
+	return slices.DeleteFunc(census, func(c total.Count) bool {
 		return c.Name == total.Rest && !onto.HasRest() || c == total.CountIn(before, c.Name) || total.RowIn(shares, c.Name).Present() == 0 && total.RowIn(rows, c.Name).Present() > 0
 	})
 }
@@ -286,7 +301,9 @@ func (r *Roster) count(epoch int64, f floor, present int, names reported) total.
 	} else {
 		c.Churn = 0
 	}
-	names.tally = names.net()
+	if names.tally = names.net(); min(f.dated, f.named) >= closed && f.Added == 0 {
+		names.added = 0 // They were added to an earlier floor, and this one has them.
+	}
 	c.Expected, c.Fingerprint, c.Lacking, c.Added = max(names.expected, present), 0, 0, 0
 	if names.known+present > 0 && names.covers(f) || present-names.added >= f.Expected && present > 0 {
 		sum := names.fingerprint % fingerprints
@@ -393,7 +410,12 @@ func (r *Roster) Raise(t *total.Total) {
 	o.hasMajority = o.hasMajority || isMajority
 	r.raiseFleet(v, isMajority)
 	for _, c := range v.census {
-		f := r.raise(r.named(c.Name), c, total.RowIn(v.rows, c.Name), v, isMajority)
+		f := r.named(c.Name)
+		// A fall that lowers nothing is an order which has not reached the region.
+		if c.Name == r.host.Region && c.Falls > f.Falls && c.Expected >= f.Expected && f.Expected > 0 && !r.IsWide() {
+			r.verify(true, wantsReply)
+		}
+		f = r.raise(f, c, total.RowIn(v.rows, c.Name), v, isMajority)
 		knowsMore = knowsMore || min(c.Expected, summary.MaxNodes) > f.Expected && c.Falls >= f.Falls && !r.IsWide()
 		if at, found := o.lines.find(f.id); found {
 			f.order = slices.MaxFunc([]order{f.order, o.lines.list[at].order}, order.compare)

@@ -39,6 +39,9 @@ const (
 	firstCounted
 )
 
+// satOut is added to the since of a node that is known only to have sat its first epoch out. It may have started after the close.
+const satOut = time.Millisecond
+
 // Label is what a process says of itself. It is immutable.
 type Label struct {
 	Name, Release string
@@ -69,15 +72,16 @@ type entry struct {
 	stamp time.Duration
 	state state
 	basis basis
-	// missed is how many of a majority's totals have lacked the node since the stamp.
-	missed int32
+	// missed is how many of a majority's totals have lacked the node since the stamp. If it is silent, their epochs all opened from missedFrom on.
+	missed     int32
+	missedFrom time.Duration
 	// until is the close of the last epoch that expects a tombstone's node.
 	until time.Duration
 	// since is the opening of the first epoch in which the node was known, and counted the close of the last that counted it.
 	since, counted time.Duration
-	// due is the last epoch whose totals are to carry the entry as news, and firstMissed the one in which this copy began to count its misses.
-	// They are not shared.
-	due, firstMissed int64
+	rest           rest
+	// due is the last epoch whose totals are to carry the entry as news. It is not shared.
+	due int64
 }
 
 // join is the roster's one rule. It is commutative, associative and idempotent.
@@ -145,19 +149,24 @@ func readTime(r *wire.Reader, from time.Duration) time.Duration {
 	return from + time.Duration(ms)*time.Millisecond
 }
 
-// append appends the entry after its length. The label comes last, and may be left out.
+// append appends the entry after its length. The label may be left out, and the rest follows it.
 func (e *entry) append(b []byte, labelled bool) []byte {
 	item := binary.BigEndian.AppendUint64(make([]byte, 0, 64), uint64(e.key))
 	item = wire.AppendInt(appendTime(append(item, byte(e.state)), e.stamp, 0), int(e.missed)<<2|int(e.basis))
 	item = appendTime(appendTime(item, e.since, e.stamp), e.counted, e.stamp)
 	if e.isTombstone() {
 		item = appendTime(item, e.until, e.stamp)
+	} else if e.isSilent() {
+		item = appendTime(item, e.missedFrom, e.stamp)
 	}
 	if labelled && e.label != nil {
 		item = appendTime(wire.AppendBytes(wire.AppendBytes(item, e.label.Name), e.label.Release), e.label.Started, e.stamp)
 		item = appendTime(item, e.label.Said, e.label.Started)
 	} else {
 		item = wire.AppendBytes(item, "")
+	}
+	if e.rest.to > 0 {
+		item = appendTime(appendTime(item, e.rest.from, e.stamp), e.rest.to, e.rest.from)
 	}
 	return wire.AppendBytes(b, item)
 }
@@ -174,10 +183,16 @@ func readEntries(list *wire.Reader) (entries []entry) {
 		e.missed, e.basis, e.since, e.counted = int32(missed>>2), basis(missed&3), readTime(r, e.stamp), readTime(r, e.stamp)
 		if e.isTombstone() {
 			e.until = readTime(r, e.stamp)
+		} else if e.isSilent() {
+			e.missedFrom = readTime(r, e.stamp)
 		}
 		if name := string(r.Bytes(ident.MaxName)); name != "" {
 			e.label = &Label{Name: name, Release: string(r.Bytes(MaxRelease)), Started: readTime(r, e.stamp)}
 			e.label.Said = readTime(r, e.label.Started)
+		}
+		if r.Len() > 0 {
+			e.rest.from = readTime(r, e.stamp)
+			e.rest.to = readTime(r, e.rest.from)
 		}
 		if r.Err() != nil {
 			list.Fail("bad entry")

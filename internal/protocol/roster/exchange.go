@@ -111,6 +111,8 @@ type exchanges struct {
 	dueAt  time.Duration
 	// owed asks for one until one is answered. Unlike a copy's behind, it leaves the weight of the node's reports as it is.
 	owed bool
+	// teacher has just given the node floors whose names it lacks, and is asked for those at once.
+	teacher *link.Peer
 	// isAnswered is set once any has been.
 	isAnswered bool
 	// next is the earliest time for another, and tries counts those since the last answer.
@@ -121,6 +123,13 @@ type exchanges struct {
 		epoch   int64
 		changes int
 		digest  uint32
+	}
+}
+
+// askTeacher is called when a peer's floors have been news.
+func (r *Roster) askTeacher(peer link.Peer) {
+	if r.shares(r.home, peer.ID) && !r.host.Link.Strained() && (r.home.version == 0 || !r.hasAllNames(r.home)) {
+		r.exchanges.teacher = &peer
 	}
 }
 
@@ -153,6 +162,9 @@ func (r *Roster) shared() []*held {
 	return []*held{r.home}
 }
 
+// isShared reports whether a copy is one of those, so that rolls and riders keep it up to date.
+func (r *Roster) isShared(h *held) bool { return r.isSmall || h == r.home }
+
 func (r *Roster) stepExchanges() time.Duration {
 	x := &r.exchanges
 	// Without the roll a copy is bound to differ, and the next close shows whether it has come.
@@ -162,14 +174,14 @@ func (r *Roster) stepExchanges() time.Duration {
 	at := x.dueAt
 	isBehind := slices.ContainsFunc(r.shared(), func(h *held) bool { return h.behind })
 	switch {
-	case !r.own.announced || r.own.hasEnded:
+	case !r.own.announced && x.teacher == nil || r.own.hasEnded:
 		return clock.Never
-	case isBehind || x.owed:
+	case isBehind || x.owed || x.teacher != nil:
 		at = r.now()
 	case at == 0:
 		return clock.Never
 	}
-	if at = max(at, x.next); at > r.now() {
+	if at = max(at, x.next); at > r.now() && x.teacher == nil {
 		return at
 	}
 	// An overloaded node has usually missed nothing but time.
@@ -190,7 +202,10 @@ func (r *Roster) stepExchanges() time.Duration {
 	if x.dueAt != 0 {
 		peers = []link.Peer{x.peer}
 	}
-	x.dueAt, x.tries = 0, x.tries+1
+	if x.teacher != nil {
+		peers = []link.Peer{*x.teacher}
+	}
+	x.dueAt, x.tries, x.teacher = 0, x.tries+1, nil
 	if len(peers) == 0 {
 		if r.home.behind, x.owed = false, false; !r.isSmall {
 			r.push(r.home) // Only its keepers can know more.
@@ -247,6 +262,8 @@ func (r *Roster) handleEntries(from link.Peer, body []byte, routed bool) error {
 		}
 		if answer, ok := r.takePart(h, p, flags, epoch); ok && from.ID != r.self {
 			answers = append(answers, answer)
+		} else if reminder, ok := r.remind(h, from.ID, p); ok && routed {
+			answers = append(answers, reminder)
 		}
 	}
 	if len(answers) > 0 {
@@ -274,19 +291,21 @@ func (r *Roster) takePart(h *held, p part, flags int, epoch int64) (answer part,
 		}
 		r.exchanges.owed, r.exchanges.isAnswered = r.exchanges.owed && h != r.home, true
 	}
-	switch same := slices.Equal(own, p.digests); {
+	// No digest covers how long a node has been silent, and a copy from disk may have stopped counting long ago.
+	lacks := func(e entry) bool { return !agrees(&e) || p.version == 0 && e.isSilent() }
+	switch same := slices.Equal(own, p.digests) && !slices.ContainsFunc(h.entries, lacks); {
 	case p.turn == ending, same && p.turn != asking:
 		return answer, false
 	case same || p.turn == answering:
 		answer = r.partOf(h, ending, flags, epoch, p.bits())
-	case p.bits() == 0 && bitsFor(h) > 1 && p.digests[0] != 0:
+	case p.bits() == 0 && bitsFor(h) > 1 && p.digests[0] != 0 && p.digests[0] != own[0]:
 		return r.partOf(h, asking, flags, epoch, bitsFor(h)), true
 	default:
 		answer = r.partOf(h, answering, flags, epoch, p.bits())
 	}
-	for i := range h.entries {
-		if !agrees(&h.entries[i]) {
-			answer.entries = append(answer.entries, h.entries[i])
+	for _, e := range h.entries {
+		if lacks(e) {
+			answer.entries = append(answer.entries, e)
 		}
 	}
 	return answer, true

@@ -82,6 +82,11 @@ func TestRegionsHaveACeiling(t *testing.T) {
 	if g.Refusal("fra") != "" || !strings.Contains(g.Refusal("new"), "16384 regions") {
 		t.Errorf("a full roster says %q and %q", g.Refusal("fra"), g.Refusal("new"))
 	}
+	for _, f := range g.list {
+		if refusal := g.Refusal(f.Name); refusal != "" || len(g.list) < 2 {
+			t.Errorf("of one of its %d regions it says %q", len(g.list), refusal)
+		}
+	}
 }
 
 func TestEmptiedRegionsCostNothingStayEmptyAndExpire(t *testing.T) {

@@ -144,7 +144,11 @@ func (r *Roster) route(point ident.ID, kind link.Kind, body []byte) {
 
 // forward sends a message on, or takes it if no contact is nearer.
 func (r *Roster) forward(h *hop) {
-	next, ok := r.nextHop(h.point, h.tried)
+	avoided := h.tried
+	if h.kind == link.KindList && r.IsWide() {
+		avoided = slices.Concat(avoided, r.deadEnds(h.point.Region))
+	}
+	next, ok := r.nextHop(h.point, avoided)
 	if !ok && h.kind == link.KindList && r.IsWide() && h.point.Region != r.self.Region && !r.isAbsent(h.point.Region) {
 		next, ok = r.host.Contacts.PickFar() // Where many regions are down, another node may have a way.
 	}
@@ -157,6 +161,21 @@ func (r *Roster) forward(h *hop) {
 	case h.kind == link.KindRoster && h.point.Region == r.self.Region:
 		_ = r.handleEntries(h.origin, h.body, true) // The link has no sender to hold a bad one against.
 	}
+}
+
+// deadEnds returns the contacts in regions that the latest total lists as absent, but for one. Each would cost a list a second or two.
+func (r *Roster) deadEnds(but uint32) (ids []ident.ID) {
+	if len(r.views) == 0 {
+		return nil
+	}
+	for _, row := range total.WithoutRest(r.views[len(r.views)-1].rows) {
+		if region := ident.RegionOf(row.Name); row.Present() == 0 && region != but {
+			for _, c := range r.host.Contacts.In(ident.ID{Region: region}.Prefix(ident.RegionDepth)) {
+				ids = append(ids, c.ID)
+			}
+		}
+	}
+	return ids
 }
 
 func (r *Roster) handleRouted(from link.Peer, body []byte) error {
@@ -202,11 +221,17 @@ func (r *Roster) stepKeeping() time.Duration {
 		isScarce := h != r.home && r.of(h.region()).Expected > 0
 		if !r.isSmall && r.pushes(h) && (isDue || !r.host.Link.Strained() && (isScarce || r.hasChanged(h))) {
 			r.push(h)
-		} else if h == r.home && r.isStranded() && !r.host.Link.Strained() {
+		} else if (h == r.home && r.isStranded() || r.isLeftOver(h)) && !r.host.Link.Strained() {
 			r.toKeepers(h.prefix, 1, r.partOf(h, checking, isLabelled, r.closed, 0))
 		}
 	}
 	return clock.Never
+}
+
+// isLeftOver reports, every few epochs, that a copy was kept while its region was away and has had no push from the steward since.
+// The steward does not know of it. Yet it still reports, and may have the only word of some node.
+func (r *Roster) isLeftOver(h *held) bool {
+	return h != r.home && h.pushed.epoch > 0 && h.kept <= h.pushed.epoch+1 && !r.pushes(h) && (r.closed-h.pushed.epoch)%stopMisses == 0
 }
 
 // hasChanged reports whether a copy or its keepers have, since its last push.

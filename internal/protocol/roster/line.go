@@ -13,6 +13,7 @@ import (
 	"peerstat/internal/base/clock"
 	"peerstat/internal/base/ident"
 	"peerstat/internal/base/wire"
+	"peerstat/internal/figures/roll"
 	"peerstat/internal/figures/summary"
 	"peerstat/internal/figures/total"
 	"peerstat/internal/protocol/link"
@@ -315,18 +316,26 @@ func orZero(in *wire.Reader, limit int) int {
 	return in.Int(limit)
 }
 
-// appendReported appends the floors of the regions of some reports. Dates go as epochs, and a change only while it is remembered.
-func (r *Roster) appendReported(b []byte, o *round, reports []report) []byte {
+// appendReported appends the floors of the regions of an offer's reports and parts. Dates go as epochs, and a change only while it is remembered.
+// Offers overtake each other, and a maker takes a part that comes without its floor for a new region's.
+func (r *Roster) appendReported(b []byte, o *round, reports []report, parts roll.Book) []byte {
+	var regions []uint32
+	for _, more := range reports {
+		regions = append(regions, more.block.First().Region)
+	}
+	for _, page := range parts {
+		regions = append(regions, page.Region)
+	}
+	slices.Sort(regions)
 	var list []byte
 	n, last := 0, r.closeOf(o.epoch-1)
 	epochs := func(d time.Duration) int { return int(min(max(d/r.host.Epochs.Length, 0), math.MaxInt16)) }
-	for i, more := range reports {
-		region := more.block.First().Region
+	for _, region := range slices.Compact(regions) {
 		f, found := o.floors[region]
 		if !found {
 			f = r.of(region)
 		}
-		if f.Name != "" && (i == 0 || reports[i-1].block.First().Region != region) {
+		if f.Name != "" {
 			f.Lacking = epochs(last - f.named)
 			list, n = f.appendBrief(wire.AppendBytes(list, f.Name), epochs(last-f.dated), epochs(f.changed+remembers(r.host.Epochs)-last)*oneIf(f.Falls > 0)), n+1
 		}

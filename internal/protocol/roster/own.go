@@ -30,14 +30,18 @@ type Self struct {
 	Last          int64
 	// Clones is how many other processes of its name are running.
 	Clones int
+	// Outlived is set if an older one runs, so that the name does not end with this process.
+	Outlived bool
 }
 
 // own is what the process has said of itself.
 type own struct {
 	Self
 	announced, hasEnded bool
-	// isFounder is set if it joined a fleet that had had no total.
-	isFounder bool
+	// isFounder is set if it joined a fleet that had had no total, until it has announced itself.
+	isFounder, wasFounder bool
+	// hadEarlierNames is set once the roster has had the names from before it for good.
+	hadEarlierNames bool
 	// born is when it started, and renewAt when it next tells its steward.
 	born, renewAt time.Duration
 	// end is the entry that says that it has ended.
@@ -70,6 +74,7 @@ func (r *Roster) stepOwn(s Self) time.Duration {
 	o := &r.own
 	lostClone := s.Clones < o.Clones
 	o.Self, o.isFounder = s, o.isFounder || s.Joined && r.sum == 0
+	o.wasFounder = o.wasFounder || o.isFounder
 	if !s.Joined || r.sum == 0 {
 		return clock.Never
 	}
@@ -122,7 +127,9 @@ func (r *Roster) announceEnd() {
 	keeps := !o.hasEnded && !r.isSmall
 	isSteward := keeps && r.isSteward()
 	o.hasEnded = true
-	r.announce(r.home, o.end)
+	if !o.Outlived {
+		r.announce(r.home, o.end)
+	}
 	for _, h := range slices.Clone(r.blocks) {
 		// A block whose region is present has a steward, which will find the next keeper.
 		if keeps && (h == r.home && isSteward || h != r.home && r.pushes(h)) {
@@ -155,8 +162,8 @@ func (r *Roster) announce(h *held, e entry) {
 
 // Goodbye is told of each peer that the process says goodbye to. Its entry then shares that datagram.
 func (r *Roster) Goodbye(to link.Peer) {
-	if r.own.hasEnded && (r.shares(r.home, to.ID) || r.of(r.self.Region).Expected <= fewNodes) {
-		r.host.Link.Send(to, link.KindRoster, entriesMessage(isLabelled, r.closed, part{prefix: r.home.prefix, entries: []entry{r.own.end}}))
+	if r.own.hasEnded && !r.own.Outlived && (r.shares(r.home, to.ID) || r.of(r.self.Region).Expected <= fewNodes) {
+		r.send(to, link.KindRoster, entriesMessage(isLabelled, r.closed, part{prefix: r.home.prefix, entries: []entry{r.own.end}}))
 	}
 }
 

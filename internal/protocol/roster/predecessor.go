@@ -1,13 +1,37 @@
 package roster
 
+import (
+	"slices"
+	"time"
+)
+
+// foundWithin is how long the rest of a fleet may take to find seeds that have come back on empty disks. Until then those look like a new fleet.
+const foundWithin = 5 * time.Second
+
 // Predecessor returns the last epoch that is known to count an earlier process of this node's name, or zero if none is known.
 // It is sure once the roster has the names from before this process. Once this process has been counted, it knows only the first such epoch.
 func (r *Roster) Predecessor() (counted int64, sure bool) {
 	own, found := r.home.get(r.ownKey())
-	if started := r.host.Epochs.At(r.host.Label.Started); found && own.since < r.closeOf(started-1) {
+	started := r.host.Epochs.At(r.host.Label.Started)
+	isOlder := func(e entry) bool { return e.since < r.closeOf(started-1) }
+	if found && isOlder(own) {
 		if counted = r.home.epochOf(own.since + 1); own.counted <= r.closeOf(started) {
 			counted = max(counted, r.home.epochOf(own.counted))
 		}
 	}
-	return counted, r.sum == 0 || found && !r.home.behind && !r.lacksOlderNames(r.home)
+	if r.now() < r.own.born+min(foundWithin, r.host.Epochs.Length) && counted == 0 && (r.own.wasFounder || !slices.ContainsFunc(r.home.entries, isOlder)) {
+		return counted, false
+	}
+	return counted, r.sum == 0 || found && r.hasEarlierNames()
+}
+
+// hasEarlierNames reports whether the roster has the names from before this process.
+func (r *Roster) hasEarlierNames() bool {
+	return r.own.hadEarlierNames && r.hasAllNames(r.home) || !r.home.behind && !r.lacksOlderNames(r.home)
+}
+
+// keepEarlierNames makes that last, once a majority's total is settled. What a copy misses afterwards is about later times,
+// unless its region turns out to have more nodes than it knows.
+func (r *Roster) keepEarlierNames() {
+	r.own.hadEarlierNames = r.hasEarlierNames() && r.now() >= r.own.born+foundWithin
 }

@@ -176,10 +176,13 @@ func (r *Roster) newJob(t *total.Total, q Query) *job {
 		}
 	}
 	slices.SortFunc(census, func(a, b total.Count) int { return strings.Compare(a.Name, b.Name) })
+	if r.shrunkFor(t.Epoch) > 0 && cmp.Or(q.State, Left) == Left && total.CountIn(census, q.Region).Expected == 0 {
+		j.list.Truncated = true // Only its neighbours know of a region that has left a wide fleet.
+	}
 	nodes := 0
 	for _, c := range census {
 		row, depth := total.RowIn(j.view.rows, c.Name), BlockDepth(c.Expected)
-		mayLack := row.Counted < c.Expected || c.Departed > 0 || r.isSmall || r.hasLatelyFallen(r.named(c.Name))
+		mayLack := row.Counted < c.Expected || c.Departed+c.Shrunk > 0 || r.isSmall || r.hasLatelyFallen(r.named(c.Name))
 		if q.Region != "" && q.Region != c.Name || q.absentOnly() && !mayLack {
 			continue
 		}

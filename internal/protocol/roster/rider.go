@@ -50,8 +50,10 @@ func (t *Told) add(more report) bool {
 // A peer that has the same children, and is offered none of their parts, is not passed the reports of large regions.
 func (r *Roster) AppendOffer(b []byte, to ident.ID, epoch int64, rolls roll.Book, told *Told, sameChildren bool) []byte {
 	r.sight(epoch, rolls, false)
-	// In a small fleet the maker has a copy of its own, which is as good unless it has been away.
-	reports := r.reports(epoch, func(h *held) bool { return h == r.home || !r.isSmall || h.present < r.closeOf(epoch-1) })
+	// In a small fleet the maker has a copy of its own, which is as good unless it has been away or is as new as the block's own.
+	reports := r.reports(epoch, func(h *held) bool {
+		return h == r.home || !r.isSmall || h.present < r.closeOf(epoch-1) || h.startedAfter(r.closeOf(epoch-2))
+	})
 	r.noteOwnFloors(r.round(epoch))
 	for _, f := range r.list {
 		// An empty report takes a floor to the maker. So a region stays in the census while any of its neighbours is in reach.
@@ -65,7 +67,7 @@ func (r *Roster) AppendOffer(b []byte, to ident.ID, epoch int64, rolls roll.Book
 	reports = slices.DeleteFunc(reports, func(o report) bool {
 		return sameChildren && o.block.Depth() > ident.RegionDepth && r.copyOf(o.block) == nil || !told.add(o)
 	})
-	entries, isWide := r.dueFor(to), r.round(epoch).floors != nil
+	entries, isWide := r.dueFor(to, r.isRejoining(to, epoch)), r.round(epoch).floors != nil
 	b = wire.AppendInt(b, hasFloorsDigest|hasReports|hasEntries*oneIf(entries != nil)|hasFloors*oneIf(isWide)|isSpanned*oneIf(r.spanned == epoch-1 && r.span.regions == 2*reach))
 	b = wire.AppendInt(binary.BigEndian.AppendUint32(b, r.digest), len(reports))
 	var item []byte
@@ -81,7 +83,7 @@ func (r *Roster) AppendOffer(b []byte, to ident.ID, epoch int64, rolls roll.Book
 		b = wire.AppendBytes(b, bytes.TrimRight(item, "\x00"))
 	}
 	if b = append(b, entries...); isWide {
-		b = r.appendReported(b, r.round(epoch), reports)
+		b = r.appendReported(b, r.round(epoch), reports, rolls)
 	}
 	return b
 }
@@ -95,7 +97,7 @@ func (r *Roster) AppendTotal(b []byte, to ident.ID, epoch int64, revises, sameCh
 		}
 		return append(wire.AppendInt(b, hasLines), lines...)
 	}
-	entries := r.dueFor(to)
+	entries := r.dueFor(to, false)
 	b = wire.AppendInt(b, hasBlocksDigest|hasEntries*oneIf(entries != nil)|hasLines*oneIf(lines != nil))
 	return slices.Concat(binary.BigEndian.AppendUint32(b, r.blocksDigest(epoch)), entries, lines)
 }
@@ -105,8 +107,18 @@ func (r *Roster) shares(h *held, with ident.ID) bool {
 	return r.isSmall || h == r.home && h.prefix.Has(with)
 }
 
+// isRejoining reports whether the node's last total was that of a minority which lacked a peer. Either may have names that the other has never had.
+func (r *Roster) isRejoining(peer ident.ID, epoch int64) bool {
+	h := r.copyOf(r.blockOf(peer))
+	if h == nil || r.home.version == 0 || r.settled >= epoch-1 || !r.round(epoch-1).hasTotal {
+		return false
+	}
+	e, _ := h.get(roll.KeyOf(peer, true))
+	return e.counted < r.closeOf(epoch-1)
+}
+
 // dueFor encodes the entries that no majority's total has carried, in the blocks that a peer shares. It returns nil if there are none.
-func (r *Roster) dueFor(to ident.ID) []byte {
+func (r *Roster) dueFor(to ident.ID, all bool) []byte {
 	var b []byte
 	blocks := 0
 	for _, h := range r.blocks {
@@ -116,8 +128,8 @@ func (r *Roster) dueFor(to ident.ID) []byte {
 		var list []byte
 		due := 0
 		for i := 0; i < len(h.entries) && len(b)+len(list) < maxRiding; i++ {
-			if e := &h.entries[i]; e.due > r.settled {
-				list, due = e.append(list, r.isSmall || e.state != up), due+1
+			if e := &h.entries[i]; e.due > r.settled || all && len(h.entries) <= smallFleet {
+				list, due = e.append(list, e.due > r.settled && (r.isSmall || e.state != up)), due+1
 			}
 		}
 		if due > 0 {

@@ -94,9 +94,6 @@ type held struct {
 	block
 	// known is the most nodes that the copy has expected since the region's count last fell, which it had done falls times.
 	known, falls int
-	// knew is what known was before that fall, and fell the close from which the lower count holds.
-	knew int
-	fell time.Duration
 	// version is the last epoch in which it agreed with a majority's census, and rolled the last whose whole roll it has seen.
 	version, rolled int64
 	// met is the last epoch in which a rider came from another node of the block. The top of a large region may get none.
@@ -259,7 +256,6 @@ func (r *Roster) tallyOf(h *held, epoch int64) tally {
 		if !h.isWhole() {
 			most = c.tally.expected * 17 / 16 // No census gives a block's share.
 		}
-		h.knew, h.fell = h.known, f.changed
 		h.falls, h.known = f.Falls, min(h.known, most)
 	}
 	// Newcomers make up for no name that a copy lacks. In a large region another block may lack them.
@@ -308,6 +304,7 @@ func (r *Roster) Advance(closed int64, previous *total.Total) {
 	}
 	if r.sideHubs = nil; previous != nil && r.IsMajority(previous) && !r.Unsure {
 		r.settle(r.view(previous))
+		r.keepEarlierNames()
 	} else if previous != nil && previous.IsAbridged() {
 		r.sideHubs = idsOf(previous.Hubs())
 	}
@@ -343,7 +340,8 @@ func (r *Roster) settle(v *view) {
 			agrees = h.rolled >= epoch && h.met >= epoch && !h.behind
 		}
 		// A copy abroad could agree with a count that it has supplied itself, and newcomers with that of the nodes that they have yet to hear of.
-		if agrees && (h == r.home && (row.Counted > 0 || h.version > 0) || r.isSmall || h.present < r.closeOf(epoch) && h.kept >= epoch-1) {
+		follows := r.isShared(h) && h.isWhole() && h.version == epoch-1 && !h.behind && r.home.rolled >= epoch
+		if follows || agrees && (h == r.home && (row.Counted > 0 || h.version > 0) || r.isSmall || h.present < r.closeOf(epoch) && h.kept >= epoch-1) {
 			h.version = epoch
 		}
 		limit := 0
@@ -367,7 +365,7 @@ func (r *Roster) settle(v *view) {
 		}
 		// A copy that still differs after an exchange keeps its say, or a stale one abroad would confirm its own count for good.
 		differs := !agrees && (count.Held <= stopMisses || !h.isWhole())
-		if differs && h == r.home && h.isWhole() && h.version < epoch-1 && v.total.Counted > 0 {
+		if differs && (follows || h == r.home && h.isWhole() && h.version < epoch-1) && v.total.Counted > 0 {
 			differs, r.exchanges.owed = false, true
 		}
 		isLost := h == r.home && h.rolled < epoch || differs
@@ -425,7 +423,7 @@ func (r *Roster) followFloors() {
 	r.reshape()
 	for _, h := range r.blocks {
 		f := r.of(h.region())
-		h.lackingSince = f.named * time.Duration(oneIf(f.Lacking > 0))
+		h.lackingSince = f.named * time.Duration(oneIf(f.Lacking > 0 || h.version == 0 && h.known < r.shareOf(h)))
 		r.doubtSaved(h)
 		r.obey(h)
 	}

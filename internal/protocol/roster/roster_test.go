@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -240,17 +241,32 @@ func TestACopyThatHasMissedStopsInALargeRegionOutranksNoOther(t *testing.T) {
 	}
 }
 
-func TestACopyAtHomeThatStillDisagreesKeepsItsSay(t *testing.T) {
-	g, _ := newPair()
-	g.see(rigEpoch-2, keysOf(501))
-	g.home.version = rigEpoch - 2
-	for i, wantsSay := range []bool{false, true} {
-		epoch := rigEpoch - 1 + int64(i)
-		stale := total.NewWithCensus(&summary.Summary{Head: summary.Head{Epoch: epoch, Counted: 500}}, []total.Region{wholeFra}, []total.Count{{Name: "fra", Expected: 500}})
-		g.home.rolled, g.home.behind = epoch, false
-		if g.Advance(epoch+1, stale); g.reportOf(g.home, epoch+1).isHome != wantsSay || !g.home.behind && !g.exchanges.owed {
-			t.Errorf("after %d disagreements it reports %+v", i+1, g.reportOf(g.home, epoch+1))
+func TestACopyAtHomeThatDisagreesKeepsItsSayAndCompares(t *testing.T) {
+	for _, missed := range []int64{0, 1} {
+		g, _ := newPair()
+		g.see(rigEpoch-2, keysOf(501))
+		g.home.version = rigEpoch - 2 - missed
+		for epoch := int64(rigEpoch - 1); epoch <= rigEpoch; epoch++ {
+			stale := total.NewWithCensus(&summary.Summary{Head: summary.Head{Epoch: epoch, Counted: 500}}, []total.Region{wholeFra}, []total.Count{{Name: "fra", Expected: 500}})
+			g.home.rolled, g.exchanges.owed = epoch, false
+			g.Advance(epoch+1, stale)
+			// Only a copy that has had every total is as good as those that agree.
+			if o := g.reportOf(g.home, epoch+1); !o.isHome || !g.exchanges.owed || (o.version == epoch) != (missed == 0) {
+				t.Errorf("having missed %d totals, it reports %+v of epoch %d", missed, o, epoch)
+			}
 		}
+	}
+}
+
+func TestACopyFromDiskLearnsHowLongANodeHasBeenSilent(t *testing.T) {
+	old, current := newPair()
+	for i, g := range []*rig{old, current} {
+		g.see(rigEpoch-20, keysOf(500))
+		g.home.entries[7].missed = int32(2 + 16*i)
+	}
+	old.home.behind, current.home.version = true, rigEpoch-1
+	if old.run(time.Second); old.home.entries[7].missed != 18 {
+		t.Errorf("it has %+v", old.home.entries[7])
 	}
 }
 
@@ -258,5 +274,100 @@ func TestStateThatIsTooOldToCountMakesNoNodeAnOldMember(t *testing.T) {
 	g, _ := newPair()
 	if g.Restore(&Saved{}, nil, time.Second); len(g.home.entries) > 0 {
 		t.Errorf("it has %+v", g.home.entries)
+	}
+}
+
+// The file is from a region of 40, in which two nodes had crashed.
+func TestTheLastReleasesRollGivesTheRegionsKeys(t *testing.T) {
+	trailer, err := os.ReadFile("testdata/trailer-25870f5")
+	if err != nil {
+		t.Fatal(err)
+	}
+	g, _ := newPair()
+	g.list = nil
+	saved := Saved{floors: []floor{{Count: total.Count{Name: "fra", Expected: 40}, id: g.self.Region}}}
+	saved.ReadTrailer(wire.NewReader(trailer))
+	g.Restore(&saved, nil, g.now.Wall)
+	// Two more have started on that release since, and are upgraded too.
+	for _, key := range keysOf(42).Minus(keysOf(40)).Plus(keysOf(38)) {
+		g.home.put(entry{key: key, stamp: g.now.Wall}, 0)
+	}
+	if census := g.Census(rigEpoch+1, []total.Region{{Name: "fra", Counted: 40}}, nil); census[0].Expected != 42 {
+		t.Errorf("the census is %+v", census)
+	}
+}
+
+func TestASideThatHadLostItsMemoryLowersNoCount(t *testing.T) {
+	g, _ := newPair()
+	g.see(rigEpoch-5, keysOf(500))
+	g.home.version = rigEpoch - 5
+	g.round(rigEpoch).reports = []report{{block: g.home.prefix, tally: tally{expected: 3}, known: 3, version: rigEpoch - 1, isHome: true}}
+	if census := g.Census(rigEpoch, []total.Region{{Name: "fra", Counted: 4}}, nil); census[0].Expected != 500 || census[0].Falls != 0 {
+		t.Errorf("the census is %+v", census)
+	}
+}
+
+func TestACopyThatHasMissedALeaveDoesNotConfirmItsOwnCount(t *testing.T) {
+	g, _ := newPair()
+	g.see(rigEpoch-1, keysOf(500))
+	g.tallyOf(g.home, rigEpoch-1)
+	g.home.put(entry{key: keysOf(500)[7], state: left, stamp: g.closeOf(rigEpoch - 1), until: g.closeOf(rigEpoch - 1)}, 0)
+	g.home.version, g.home.rolled = rigEpoch-1, rigEpoch
+	heard := []total.Region{{Name: "fra", Counted: 499}}
+	g.Advance(rigEpoch+1, total.NewWithCensus(&summary.Summary{Head: summary.Head{Epoch: rigEpoch, Counted: 499}}, heard, []total.Count{{Name: "fra", Expected: 500}}))
+	g.round(rigEpoch + 1).reports = []report{{block: g.home.prefix, tally: tally{expected: 500}, known: 500, version: rigEpoch, isHome: true}}
+	if census := g.Census(rigEpoch+1, heard, nil); census[0].Expected != 499 {
+		t.Errorf("the census is %+v", census)
+	}
+}
+
+func TestARevisionAddsNoNewcomerTwice(t *testing.T) {
+	g, _ := newPair()
+	g.see(rigEpoch, keysOf(500))
+	g.list[0].dated = g.closeOf(rigEpoch)
+	g.round(rigEpoch).reports = []report{{block: g.home.prefix, tally: tally{expected: 499, added: 2}, known: 499, version: rigEpoch - 1, isHome: true}}
+	if census := g.Census(rigEpoch, []total.Region{{Name: "fra", Counted: 490}}, nil); census[0].Expected != 500 {
+		t.Errorf("the census is %+v", census)
+	}
+}
+
+func TestASmallFleetsMakerKeepsANodeThatABetterRankedReportLacks(t *testing.T) {
+	for _, isNews := range []bool{true, false} {
+		g, _ := newPair()
+		g.list[0].Expected = 7
+		g.followFloors()
+		g.see(rigEpoch-int64(oneIf(!isNews)), keysOf(7))
+		g.home.version = rigEpoch - 2
+		g.round(rigEpoch).reports = []report{{block: g.home.prefix, tally: tally{expected: 6}, known: 6 + 4*oneIf(isNews), falls: 1, version: rigEpoch - 1, isHome: true}}
+		if census := g.Census(rigEpoch, []total.Region{{Name: "fra", Counted: 4}}, nil); census[0].Expected != 7 {
+			t.Errorf("the census is %+v (news: %v)", census, isNews)
+		}
+	}
+}
+
+func TestACopyFromAnOldDiskOutranksNoOther(t *testing.T) {
+	g, _ := newPair()
+	g.list[0].Expected = 4
+	g.followFloors()
+	g.see(rigEpoch-30, keysOf(11))
+	g.learn(g.home, []entry{g.upNow()}, rigEpoch)
+	g.round(rigEpoch).reports = []report{{block: g.home.prefix, tally: tally{expected: 4}, known: 4, version: rigEpoch - 1, isHome: true}}
+	if census := g.Census(rigEpoch, []total.Region{{Name: "fra", Counted: 4}}, nil); census[0].Expected != 4 {
+		t.Errorf("the census is %+v", census)
+	}
+}
+
+func TestARegionThatHasMissedAnOrderAsksForIt(t *testing.T) {
+	g, told := newPair()
+	rows := []total.Region{{Name: "fra", Counted: 500}}
+	counting := func(epoch int64, falls int) *total.Total {
+		return total.NewWithCensus(&summary.Summary{Head: summary.Head{Epoch: epoch, Counted: 500}}, rows, []total.Count{{Name: "fra", Expected: 500, Falls: falls}})
+	}
+	told.list[0].order = order{closed: g.closeOf(rigEpoch - 1), keep: 400}
+	for falls, want := range []order{{}, told.list[0].order} {
+		g.Raise(counting(rigEpoch-1+int64(falls), falls))
+		if g.run(time.Second); g.home.obeyed != want {
+			t.Errorf("after a total with %d falls it has obeyed %+v", falls, g.home.obeyed)
+		}
 	}
 }

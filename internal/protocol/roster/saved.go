@@ -1,8 +1,8 @@
 package roster
 
 import (
-	"encoding/binary"
 	"math"
+	"slices"
 	"time"
 
 	"peerstat/internal/base/ident"
@@ -30,8 +30,9 @@ type Saved struct {
 	seeds  []string
 	floors []floor
 	hubs   []uint32
-	// parts are nil if an earlier release saved it.
+	// parts are nil if an earlier release saved it. Keys are then those that it surely expected, by region.
 	parts []part
+	keys  map[string]roll.Roll
 }
 
 // AppendCounts appends the counts as format 2 of the saved state has them.
@@ -106,16 +107,54 @@ func (s *Saved) ReadTrailer(in *wire.Reader) {
 	if in.Len() == 0 {
 		return
 	}
-	for range in.Int(in.Len()) {
-		in.Take(binary.Size(uint32(0)))
-		skip(in, 2)
-	}
+	skipByRegion(in)
 	if s.copied = in.Bool(); !isOld {
 		skip(in, 2)
 		s.floors = readFloors(in)
 		skip(in, 2)
 		s.parts = readParts(in, 0)
 		s.hubs = readHubs(in)
+	} else if rest := wire.NewReader(in.Take(in.Len())); rest.Len() > 0 {
+		if s.keys = readOldKeys(rest); rest.Err() != nil {
+			s.keys = nil // The counts do without them.
+		}
+	}
+}
+
+// readOldKeys reads the end of 25870f5's trailer: a region's last roll, and groups of nodes of which so many had fallen silent.
+func readOldKeys(in *wire.Reader) map[string]roll.Roll {
+	byRegion := map[string]roll.Roll{}
+	skipByRegion(in)
+	for range in.Int(in.Len()) {
+		row, keys := total.ReadRegion(in), slices.Concat(readOldRoll(in), readOldRoll(in))
+		skip(in, 4)
+		for range in.Int(in.Len()) {
+			if group := readOldRoll(in); in.Int(len(group)) == len(group) {
+				keys = append(keys, group...)
+			}
+			skip(in, 4)
+		}
+		if row.Leaving == 0 {
+			byRegion[row.Name] = roll.Of(keys...)
+		}
+	}
+	return byRegion
+}
+
+func readOldRoll(in *wire.Reader) (keys []roll.Key) {
+	var key roll.Key
+	for range in.Int(2*in.Len()) / 2 {
+		key += roll.Key(in.Uvarint())
+		keys = append(keys, key)
+	}
+	return keys
+}
+
+// skipByRegion skips a list of region ids that each have two numbers.
+func skipByRegion(in *wire.Reader) {
+	for range in.Int(in.Len()) {
+		in.Uint32()
+		skip(in, 2)
 	}
 }
 
@@ -147,13 +186,16 @@ func (r *Roster) Restore(s *Saved, neighbours []ident.ID, savedAt time.Duration)
 			h.known, h.falls = p.known, p.falls
 		}
 	}
-	// An earlier release kept no names. But where its contacts are as many as it counted, they are the region.
 	if s.parts == nil && len(s.floors) > 0 {
-		if len(neighbours)+1 != r.of(r.self.Region).Expected {
-			neighbours = nil
+		keys, expected := s.keys[r.host.Region], r.of(r.self.Region).Expected
+		// Where an earlier release lacked keys, contacts that are as many as it counted are the region.
+		if len(keys) < expected && len(neighbours)+1 == expected {
+			for _, id := range neighbours {
+				keys = append(keys, roll.KeyOf(id, true))
+			}
 		}
-		for _, id := range append(neighbours, r.self) {
-			r.home.put(entry{key: roll.KeyOf(id, true), stamp: millis(savedAt) - time.Millisecond}, 0)
+		for _, key := range append(keys, r.ownKey()) {
+			r.home.put(entry{key: key, stamp: millis(savedAt) - time.Millisecond}, 0)
 		}
 	}
 	for _, h := range r.blocks {

@@ -77,15 +77,15 @@ func (b *block) replace(all []standing, stops, silent []int, from, closed time.D
 			newcomers = append(newcomers, i)
 		}
 	}
-	slices.SortStableFunc(newcomers, func(i, j int) int { return cmp.Compare(b.entries[i].since, b.entries[j].since) })
+	slices.SortStableFunc(newcomers, func(i, j int) int { return cmp.Compare(b.firstEpoch(&b.entries[i]), b.firstEpoch(&b.entries[j])) })
 	for _, newcomer := range newcomers {
-		cameIn := b.epochOf(b.entries[newcomer].since + time.Millisecond)
+		cameIn := b.firstEpoch(&b.entries[newcomer])
 		at, _ := slices.BinarySearchFunc(stops, cameIn-StopEpochs+1, func(i int, epoch int64) int { return cmp.Compare(wentIn(i), epoch) })
 		// Nodes that start together are all new. So within an epoch it takes one that stays to replace one that was there before.
 		stays := b.entries[newcomer].state == up || wentIn(newcomer) > cameIn
 		precedes := func(at int) bool {
 			return at < len(stops) && stops[at] != newcomer &&
-				(wentIn(stops[at]) < cameIn || wentIn(stops[at]) == cameIn && stays && b.entries[stops[at]].since < b.entries[newcomer].since)
+				(wentIn(stops[at]) < cameIn || wentIn(stops[at]) == cameIn && stays && b.firstEpoch(&b.entries[stops[at]]) < cameIn)
 		}
 		if !precedes(at) {
 			at = 0
@@ -178,4 +178,9 @@ func (b *block) backSince(epoch int64) (n int) {
 		n += oneIf(e.stamp > closed && max(e.since, e.counted) < closed)
 	}
 	return n
+}
+
+// startedAfter reports whether any of the block's processes is known to have started after a close.
+func (b *block) startedAfter(closed time.Duration) bool {
+	return slices.ContainsFunc(b.entries, func(e entry) bool { return e.label != nil && e.label.Started > closed })
 }

@@ -63,9 +63,11 @@ func (r *Roster) Compare(with link.Peer, digest uint32) {
 }
 
 // Verify compares floors with any contact. With rumour set, whatever that learns goes on to the fleet.
-func (r *Roster) Verify(rumour bool) {
-	if peer, ok := r.anyContact(false); ok {
-		r.offerFloors(peer, wantsReply|isRumour*oneIf(rumour))
+func (r *Roster) Verify(rumour bool) { r.verify(false, wantsReply|isRumour*oneIf(rumour)) }
+
+func (r *Roster) verify(abroad bool, flags int) {
+	if peer, ok := r.anyContact(abroad); ok {
+		r.offerFloors(peer, flags)
 	}
 }
 
@@ -160,7 +162,9 @@ func (r *Roster) handleFloors(from link.Peer, body []byte) error {
 		}
 	}
 	r.seeded, r.copied, r.floorSync.caughtUp = r.seeded || flags&isSeeded != 0, r.copied || flags&isCopied != 0, true
-	r.followFloors()
+	if r.followFloors(); learned {
+		r.askTeacher(from)
+	}
 	if knew && (learned && !r.IsWide() && flags&isRumour != 0 || r.seeded && !wasSeeded) {
 		r.spread()
 	}

@@ -22,8 +22,8 @@ func (r *Roster) Knows(epoch int64) bool {
 }
 
 const (
-	// An operator who lets nodes age out sooner than leastAway does not mean them to come back.
-	leastAway = 15 * time.Minute
+	// LeastAway is the shortest ForgetAfter with which an operator means nodes that age out to come back.
+	LeastAway = 15 * time.Minute
 	// A node that has aged out stays a neighbour for lapseEpochs, whose debt stands for all the later ones.
 	lapseEpochs = 3
 )
@@ -31,7 +31,7 @@ const (
 // Lapsing returns 1 if a node of this one's block has just aged out, and may yet come back with writes.
 func (r *Roster) Lapsing() int {
 	lapses := func(e entry) bool { return e.state == gone && r.home.mayHaveRun(&e, r.closed) }
-	return oneIf(r.host.ForgetAfter >= leastAway && slices.ContainsFunc(r.home.entries, lapses))
+	return oneIf(r.host.ForgetAfter >= LeastAway && slices.ContainsFunc(r.home.entries, lapses))
 }
 
 // Vacant returns ids near this node's at which no node ran in an epoch, and whether a neighbour is silent, so that there may prove to be more.

@@ -100,61 +100,51 @@ func (r *Roster) noteOwnFloors(o *round) {
 		return
 	}
 	for _, f := range r.list {
+		if o.hasTotal && f.changed > r.closeOf(o.epoch) {
+			continue // A later epoch's total has brought it.
+		}
 		if !r.IsWide() || f.dated >= r.fleet.dated || f.isAhead || r.copyOf(r.blockOf(ident.ID{Region: f.id, Node: r.self.Node})) != nil {
 			r.noteFloor(o, f)
 		}
 	}
 }
 
+// noteLastLines gives some regions the floors that they would have reported, had the total behind the fleet's floor reached them in time.
+// The maker of that total has all its lines, and usually makes the next.
+func (r *Roster) noteLastLines(o *round, regions []uint32) {
+	last := r.round(o.epoch - 1)
+	if !last.hasMajority || o.fleet.dated != r.closeOf(last.epoch) {
+		return
+	}
+	for _, region := range regions {
+		at, found := last.lines.find(region)
+		if f := o.floors[region]; found && f.dated < o.fleet.dated && f.order.closed < o.fleet.dated {
+			f.id = region
+			f.take(last.lines.list[at].Count, o.fleet.dated, r.host.Epochs.Length)
+			r.noteFloor(o, f)
+		}
+	}
+}
+
 // floorsFor returns those that an epoch's census goes by, by name.
-func (r *Roster) floorsFor(o *round) []floor {
+func (r *Roster) floorsFor(o *round, heard []total.Region) []floor {
 	if r.noteOwnFloors(o); o.floors == nil {
 		return r.list
 	}
+	r.noteLastLines(o, slices.AppendSeq(idsOf(heard), maps.Keys(o.floors)))
 	return slices.SortedFunc(maps.Values(o.floors), func(a, b floor) int { return strings.Compare(a.Name, b.Name) })
 }
 
-// accounts adds up how much of the fleet's floor the regions of a census stand for.
-type accounts struct {
-	fleet                      floor
-	regions, expected, covered int
-	// These are sums of ids: of the regions that the floor may have counted, and of those that the census does.
-	before, after int
-}
-
-func (a *accounts) add(f floor, c total.Count, row total.Region) {
-	had := f.Expected - f.raised
-	switch isStale := f.dated < a.fleet.dated; {
-	case isStale && a.fleet.Lacking > 0:
-		had = min(had, c.Expected)
-	case isStale && had+row.Counted > 0:
-		had = c.Expected // It has most likely missed its line.
-	}
-	a.regions, a.expected, a.covered = a.regions+oneIf(c.Expected > 0), a.expected+c.Expected, a.covered+had
-	a.before, a.after = a.before+int(f.id)*oneIf(f.Expected-f.raised+row.Counted > 0), a.after+int(f.id)*oneIf(c.Expected > 0)
-}
-
-// rest returns the count of the places that no region of a census stands for, unless the fleet needs none.
-func (r *Roster) rest(a accounts) (c total.Count, isWide bool) {
-	f := a.fleet
-	c = total.Count{Name: total.Rest, Falls: r.fleet.Falls, Fingerprint: a.after}
-	isAll := f.raised == 0 && (a.before%fingerprints == f.Fingerprint || a.after%fingerprints == f.Fingerprint)
-	if !isAll && f.Held < r.silentEpochs() {
-		c.Expected = max(f.Expected-f.raised-a.covered, (f.Expected-a.expected)*oneIf(f.raised > 0), 0)
-	}
-	if c.Expected > 0 {
-		c.Lacking, c.Held, c.Fingerprint = 1, f.Held+1, f.Fingerprint+a.after+fingerprints-a.before%fingerprints
-	}
-	falls := a.expected+c.Expected < r.fleet.Expected
-	c.Falls = min(c.Falls+oneIf(falls), total.MaxFalls)
-	return bounded(c), a.regions > total.AllListed || r.IsWide() && (a.regions >= narrowBelow || c.Expected > 0 || falls)
+// shrunkFor returns for how many more epochs a list would have the nodes of a region that a wide fleet has lost.
+func (r *Roster) shrunkFor(epoch int64) int {
+	return max(r.fleet.Shrunk-int(max(r.closeOf(epoch)-r.fleet.dated, 0)/r.host.Epochs.Length), 0)
 }
 
 // raiseFleet is Raise for the fleet's floor.
 func (r *Roster) raiseFleet(v *view, isMajority bool) {
 	if !v.total.HasRest() {
 		if isMajority && r.IsWide() && v.fleet.Expected >= r.fleet.Expected {
-			r.fleet = floor{Count: total.Count{Name: total.Rest, Falls: min(r.fleet.Falls+1, total.MaxFalls)}}
+			r.fleet = floor{Count: total.Count{Name: total.Rest, Falls: min(r.fleet.Falls+1, total.MaxFalls), Shrunk: r.fleet.Shrunk}, dated: r.fleet.dated}
 		}
 		return
 	}

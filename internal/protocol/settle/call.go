@@ -15,6 +15,8 @@ const (
 	silence, stoppingTries = 5 * time.Second, 3
 	// longestCall ends a call however well it flows.
 	longestCall = time.Minute
+	// keepAliveGap is how often a node behind NAT probes a peer whose reply it awaits.
+	keepAliveGap = 2 * time.Second
 	// maxNamed bounds the keepers that a reply lists.
 	maxNamed = 16
 )
@@ -73,7 +75,22 @@ func (s *Service) call(to link.Peer, kind link.Kind, body []byte, patience time.
 	body = append(binary.BigEndian.AppendUint16(make([]byte, 0, 2+len(body)), c.id), body...)
 	c.transfer = s.Link.Deliver(to, kind, body, s.paceOf(body), s.Now.Mono+longestCall)
 	s.calls.open, s.calls.next = append(s.calls.open, c), min(s.calls.next, c.heardBy)
+	if patience > 0 && !s.Link.Self().Reachable() {
+		s.keepAlive(c)
+	}
 	return c.transfer
+}
+
+// keepAlive shows a peer where to reply for as long as a call is open, since a NAT may change the node's port at any time.
+func (s *Service) keepAlive(c *call) {
+	s.after(keepAliveGap, func() {
+		if slices.Contains(s.calls.open, c) {
+			if c.transfer.Acked() {
+				s.Link.Send(c.to, link.KindRows, probe)
+			}
+			s.keepAlive(c)
+		}
+	})
 }
 
 func (s *Service) silence(of link.Peer) time.Duration {
@@ -97,7 +114,7 @@ func (s *Service) paceOf(body []byte) link.Pace {
 	return link.Steady
 }
 
-// stepCalls fails the calls that are overdue. A node that yields passes nobody over, since the delay may be its own.
+// stepCalls fails the calls that are overdue. A node that yields, or could pay for few tries, only doubts the peer, since the delay may be its own.
 func (s *Service) stepCalls() {
 	var failed []*call
 	s.calls.next = clock.Never
@@ -119,6 +136,8 @@ func (s *Service) stepCalls() {
 		if s.stopping && !t.Acked() || t.Overdue() && !s.yields() {
 			s.passOver(c.to)
 			s.noteStayer(c.to, false)
+		} else if !t.Acked() {
+			s.doubt(c.to)
 		}
 		t.Cancel()
 		failed = append(failed, c)

@@ -16,7 +16,9 @@ const (
 	restartTakes = 45 * time.Second
 	// A peer that is passed over is probed while it would be a keeper: at each beat, and later at a tenth of its absence, up to longestProbeGap.
 	longestProbeGap = 20 * time.Second
-	// It is forgotten once it has been no shelf's choice for forgetAfter.
+	// A peer that is doubted is passed over unless it takes a probe within doubtFor.
+	doubtFor = 10 * time.Second
+	// One that is passed over is forgotten once it has been no shelf's choice for forgetAfter.
 	forgetAfter = 2 * time.Minute
 )
 
@@ -203,8 +205,26 @@ func (s *Service) passOver(p link.Peer) {
 	}
 }
 
+// doubt finds out whether a peer that has let a request lapse is there. One probe stands for all its shelves.
+func (s *Service) doubt(p link.Peer) {
+	if s.passed[p] != nil || s.doubted[p] {
+		return
+	}
+	s.doubted[p] = true
+	t := s.Link.Deliver(p, link.KindRows, probe, link.Slow, s.Now.Mono+doubtFor)
+	s.after(doubtFor, func() {
+		if delete(s.doubted, p); t.Misses() > 0 {
+			s.passOver(p)
+		}
+	})
+}
+
 func (s *Service) probeIfDue(p link.Peer, a *absence) {
-	if gap := min(max((s.Now.Mono-a.since)/10, beat/2), longestProbeGap); s.Now.Mono >= a.probedAt+gap && !s.yields() {
+	gap := min(max((s.Now.Mono-a.since)/10, beat/2), longestProbeGap)
+	if s.yields() {
+		gap = longestProbeGap
+	}
+	if s.Now.Mono >= a.probedAt+gap {
 		a.probedAt = s.Now.Mono
 		s.Link.Send(p, link.KindRows, probe)
 	}

@@ -22,6 +22,22 @@ type copying struct {
 	rows []*uncopied
 	// heard are the last peers to have sent anything, the latest first.
 	heard []link.Peer
+	// spares are the copies that await replies.
+	spares []*spare
+}
+
+type spare struct {
+	Key
+	weight   uint64
+	transfer *link.Transfer
+}
+
+// isBehind reports whether an older version of a large row is still on its way. A copy of each newer one would queue up behind it,
+// in memory. Those of a small row take next to none, so they never wait.
+func (c *copying) isBehind(row Row) bool {
+	return len(row.Body) > requestBytes && slices.ContainsFunc(c.spares, func(o *spare) bool {
+		return o.Key == row.Key && o.weight < row.Weight && (o.transfer.Flowing() || o.transfer.Unpaid())
+	})
 }
 
 type uncopied struct {
@@ -113,7 +129,7 @@ func (s *Service) sendSpares(sh *shelf, u *uncopied) {
 	isAwaited := func(p link.Peer) bool {
 		return slices.ContainsFunc(sh.ties, func(t *tie) bool { return t.Peer == p && t.busy })
 	}
-	if slices.ContainsFunc(s.calls.open, func(c *call) bool {
+	if s.copying.isBehind(u.Row) || slices.ContainsFunc(s.calls.open, func(c *call) bool {
 		return c.transfer.Flowing() && (isAwaited(c.to) || slices.Contains(u.asked, c.to.ID))
 	}) {
 		return // More copies would only slow the one that is on its way.
@@ -128,9 +144,12 @@ func (s *Service) sendSpares(sh *shelf, u *uncopied) {
 	q := &request{shelf: sh.name, flags: spareCopy, rows: []Row{u.Row}}
 	for _, p := range peers[:min(len(peers), u.lacks)] {
 		u.asked = append(u.asked, p.ID)
-		s.call(p, link.KindRows, q.append(nil, s.Link.Self().ID), 0, func(r *reply) {
+		sent := &spare{Key: u.Key, weight: u.Weight}
+		s.copying.spares = append(s.copying.spares, sent)
+		sent.transfer = s.call(p, link.KindRows, q.append(nil, s.Link.Self().ID), 0, func(r *reply) {
+			s.copying.spares = slices.DeleteFunc(s.copying.spares, func(o *spare) bool { return o == sent })
 			if r != nil && r.flags&declines == 0 {
-				s.copying.copied(u.Row, p.ID, 1)
+				s.copying.copied(Row{Key: sent.Key, Weight: sent.weight}, p.ID, 1)
 			}
 		})
 	}

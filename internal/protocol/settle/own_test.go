@@ -21,3 +21,27 @@ func TestARowLeavesThoughItsFirstKeeperHasJustFailed(t *testing.T) {
 	f.run(time.Minute + healsWithin)
 	f.up()[0].expect(nil)
 }
+
+func TestVersionsOfALargeRowDoNotQueueUpInMemory(t *testing.T) {
+	const size = 2 << 20
+	f := newFleet(t, 19, 5)
+	f.epochs(8)
+	n, most := f.nodes[0], 0
+	row := Row{Key: n.minute.Key, Weight: n.minute.Weight, Body: make([]byte, size)}
+	for step := range 80 {
+		if step < 8 {
+			row.Weight++
+			n.service.Put(row)
+		}
+		f.run(100 * time.Millisecond)
+		held := 0
+		for _, c := range n.service.calls.open {
+			held += c.bytes
+		}
+		most = max(most, held)
+	}
+	// One for each of three keepers, and two spares.
+	if most/size > 5 || most < size {
+		t.Errorf("%d copies were on their way at once", most/size)
+	}
+}

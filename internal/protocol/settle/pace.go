@@ -6,8 +6,8 @@ const (
 	// Rows leave at sendRate bytes a second. On a strained node the rate runs from yieldRate to strainedRate: it is
 	// rateGrowth times as high for each epoch in a row whose live answer has been timely, and falls back with one that is not.
 	sendRate, strainedRate, yieldRate, rateGrowth = 1 << 20, 256 << 10, 2 << 10, 8
-	// A live answer is timely if it comes within timelyWithin of its close, or in proportion if epochs are under 10 s.
-	timelyWithin = 3 * time.Second
+	// A live answer is timely if it comes within timelyWithin of its close. Epochs under 10 s have as much less to spare, but always three tenths.
+	timelyWithin = 6500 * time.Millisecond
 	// Most overloads pass within pauseFor, and sooner if settlement adds nothing to them.
 	pauseFor = 30 * time.Second
 )
@@ -18,22 +18,33 @@ type pace struct {
 	// rate was earned by the timely answers up to epoch.
 	rate  int
 	epoch int64
+	// The answers from steadyFrom to steadyTo were all timely.
+	steadyFrom, steadyTo int64
 }
 
-// Answered tells of a live answer that counts about all the nodes that it can.
-func (s *Service) Answered(epoch int64) {
-	if epoch == s.pace.epoch || s.isLateFor(epoch) {
+// Answered tells of a live answer that counts about all the nodes of the one before. A minority's may be a shard of
+// a fleet that is collapsing, so those earn nothing until they have been timely for pauseFor.
+func (s *Service) Answered(epoch int64, majority bool) {
+	p := &s.pace
+	if epoch == p.epoch || s.isLateFor(epoch) {
+		return
+	}
+	if epoch != p.steadyTo && epoch != p.steadyTo+1 {
+		p.steadyFrom = epoch
+	}
+	if p.steadyTo = epoch; !majority && s.Epochs.Close(epoch)-s.Epochs.Close(p.steadyFrom) < pauseFor {
 		return
 	}
 	was := s.earnedRate()
-	s.pace = pace{rate: min(was*rateGrowth, strainedRate), epoch: epoch}
+	p.rate, p.epoch = min(was*rateGrowth, strainedRate), epoch
 	if rest := s.sender.freeAt - s.Now.Mono; rest > 0 {
 		s.sender.freeAt = s.Now.Mono + rest*time.Duration(was)/time.Duration(s.pace.rate)
 	}
 }
 
 func (s *Service) isLateFor(epoch int64) bool {
-	return s.Now.Wall > s.Epochs.Close(epoch)+min(timelyWithin, s.Epochs.Length*3/10)
+	spare := max(timelyWithin+s.Epochs.Length-10*time.Second, s.Epochs.Length*3/10)
+	return s.Now.Wall > s.Epochs.Close(epoch)+min(spare, timelyWithin)
 }
 
 func (s *Service) earnedRate() int {

@@ -18,7 +18,7 @@ func (f *fleet) strainedEpoch(writes int, timely bool) {
 		n.link.NoteTimer(60 * time.Millisecond)
 		n.link.NoteTimer(60 * time.Millisecond)
 		if timely {
-			n.service.Answered(closed)
+			n.service.Answered(closed, true)
 		}
 		key := OwnKey(n.ID, n.boot, testEpochs, closed)
 		if n.minute.Key != key {
@@ -88,7 +88,7 @@ func TestAStrainedNodeWithTimelyAnswersSendsEachClosedEpoch(t *testing.T) {
 	f.strainedFor(time.Minute, 0, true)
 	for range 6 {
 		f.strainedEpoch(1000, true)
-		f.run(timelyWithin)
+		f.run(3 * time.Second)
 		for _, n := range f.nodes {
 			has := func(o *testNode) bool {
 				return o != n && o.service.held(n.minute.Shelf()).weight(n.minute.Key) == n.minute.Weight
@@ -167,14 +167,21 @@ func TestAReplyEndsWhenItsReaderHasGivenUp(t *testing.T) {
 		})
 	}
 	keeper.service.Joined = func() bool { return false } // so that it sends no rows of its own accord
-	list := make([]uint32, 1_500_000)
-	for i := range list {
-		list[i] = uint32(i)
-	}
-	keeper.service.Put(Row{Key: Key{Source{Level: Fleet}, Period{Start: int64(testStart / time.Second), Span: Minute}}, Weight: 1, Body: encodeWrites(list)})
+	keeper.putLongMinute(1_500_000)
 	reader.service.call(keeper.Peer, link.KindRead, Query{Shelf: HistoryShelf(0), To: never}.append([]byte{fetches, byte(local)}), readFor, func(*reply) {})
 	reader.step()
 	if f.run(time.Minute); f.bytes < 100_000 || f.bytes > 2_000_000 {
 		t.Errorf("%d bytes of its 6 MB were sent", f.bytes)
+	}
+}
+
+func TestWholeAnswersThatTakeHalfAnEpochKeepTheRate(t *testing.T) {
+	f, n, _ := strainedPair(t, true)
+	for range 3 {
+		f.strainedEpoch(0, false)
+		if f.run(testEpochs.Length / 2); n.service.rate() != strainedRate {
+			t.Fatalf("it sends %d bytes a second", n.service.rate())
+		}
+		n.service.Answered(testEpochs.At(f.now.Wall)-1, true)
 	}
 }

@@ -103,7 +103,7 @@ func (s *Service) readLocal(q Query, done func([]Row, error)) {
 		done(s.answerWeights(), nil)
 		return
 	}
-	index, store, figures := slices.Clone(s.held(q.Shelf).rows), &loader{Store: s.Store, turn: &s.loading}, s.Figures
+	index, store, figures := slices.Clone(s.held(q.Shelf).rows), &loader{Store: s.Store, turn: &s.Reading}, s.Figures
 	var rows []Row
 	var lost []Key
 	var err error

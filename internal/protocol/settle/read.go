@@ -3,6 +3,7 @@ package settle
 import (
 	"encoding/binary"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -32,6 +33,26 @@ const local = Live
 type reads struct {
 	open  []*read
 	hints map[Shelf]hint
+	// served has the fetches that got a long reply, and when that lapses.
+	served map[fetchID]time.Duration
+}
+
+type fetchID struct {
+	reader link.Peer
+	boot   uint32
+	id     uint16
+}
+
+// serveOnce reports whether a fetch is new. The link may deliver one several times, and a long reply to each would shut out other readers.
+func (r *reads) serveOnce(fetch fetchID, until time.Duration) bool {
+	_, again := r.served[fetch]
+	if len(r.served) == 0 {
+		r.served = map[fetchID]time.Duration{}
+	}
+	if !again && len(r.served) < maxReads {
+		r.served[fetch] = until
+	}
+	return !again
 }
 
 // read is one query at one stage, under way or lately done.
@@ -122,6 +143,7 @@ func (s *Service) finish(r *read, rows []Row, err error) {
 }
 
 func (s *Service) expireReads() {
+	maps.DeleteFunc(s.reads.served, func(_ fetchID, until time.Duration) bool { return until <= s.Now.Mono })
 	bytes := 0
 	for i, r := range slices.Backward(s.reads.open) {
 		for _, row := range r.rows {
@@ -155,6 +177,9 @@ func (s *Service) serveRead(from link.Sender, r *wire.Reader) {
 			}
 			if err != nil {
 				body = appendRows(wire.AppendBytes(s.replyHead(id), err.Error()), nil)
+			}
+			if len(body) > link.MaxBody && !s.reads.serveOnce(fetchID{from.Peer, from.Boot, id}, until) {
+				return
 			}
 			if t := s.Link.Deliver(from.Peer, link.KindKept, body, s.paceOf(body), until); t.Flowing() {
 				s.after(until-s.Now.Mono, t.Cancel)

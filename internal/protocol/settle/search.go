@@ -90,10 +90,14 @@ func (s *Service) stepSearch(w *search) {
 	if w.stage == History {
 		n = w.shelf.copies()
 	}
-	keepers, _ := s.choose(w.shelf, n, w.known, func(p link.Peer) bool {
-		c := w.candidate(p)
-		return c != nil && (c.failed || c.slow && w.stage < History)
-	})
+	nearest := func(skipSlow bool) []link.Peer {
+		peers, _ := s.choose(w.shelf, n, w.known, func(p link.Peer) bool {
+			c := w.candidate(p)
+			return c != nil && (c.failed || c.slow && skipSlow)
+		})
+		return peers
+	}
+	keepers := nearest(w.stage < History)
 	if len(keepers) == 0 && (w.stage < History || s.Fleet() <= 1) {
 		keepers = []link.Peer{s.Link.Self()}
 	}
@@ -115,7 +119,15 @@ func (s *Service) stepSearch(w *search) {
 			best = c
 		}
 	}
-	if waiting || best == nil || best == w.fetching || late && best.weight == 0 {
+	if waiting || best == nil || best == w.fetching {
+		return
+	}
+	if late && best.weight == 0 { // A slow one may have the only rows. Those that would replace it are asked meanwhile, since they may be silent too.
+		for _, p := range nearest(true) {
+			if w.candidate(p) == nil {
+				s.weigh(w, p)
+			}
+		}
 		return
 	}
 	if w.stage == History && w.shelf.Level == Cluster {

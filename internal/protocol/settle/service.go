@@ -55,6 +55,8 @@ type Host struct {
 	Contacts func(abroad bool) iter.Seq[link.Peer]
 	// Joined reports whether the node knows its peers and can trust its clock. Until then it only takes rows.
 	Joined func() bool
+	// Outranked, if not nil, reports whether an older process of the node's name runs. Two keepers of one id would never compare their rows.
+	Outranked func() bool
 	// Newest returns the wall time of the fleet's latest answer, or zero. Rows expire by it, and never by the bare clock.
 	Newest func() time.Duration
 	// Fleet returns about how many nodes there are.
@@ -72,6 +74,8 @@ type Service struct {
 	shelves []*shelf
 	// passed are the peers that are no keepers for now.
 	passed map[link.Peer]*absence
+	// doubted are those that are being probed for that.
+	doubted map[link.Peer]bool
 	// boots are the processes of the keepers that have been checked.
 	boots   map[ident.ID]uint32
 	calls   calls
@@ -81,8 +85,8 @@ type Service struct {
 	expiry  expiry
 	answers answers
 	copying copying
-	// loading is held, beside the node, by the one large read that runs.
-	loading sync.Mutex
+	// Reading is held, beside the node, by the one large read that runs.
+	Reading sync.Mutex
 	// saves counts the jobs that wait for the disk.
 	saves int
 	// summing is set while sums are being made. That began at summingSince.
@@ -99,7 +103,7 @@ type Service struct {
 
 // New returns a service that holds the store's rows.
 func New(h Host) *Service {
-	s := &Service{Host: h, passed: map[link.Peer]*absence{}, boots: map[ident.ID]uint32{}, ranAt: h.Now.Mono}
+	s := &Service{Host: h, passed: map[link.Peer]*absence{}, doubted: map[link.Peer]bool{}, boots: map[ident.ID]uint32{}, ranAt: h.Now.Mono}
 	s.startedAt, s.firstPeerAt = h.Now.Mono, clock.Never
 	s.phase = leastPhase + time.Duration(h.Rand.Int64N(int64(mostPhase-leastPhase)))
 	s.calls.lastID = uint16(h.Rand.Uint32())
@@ -180,7 +184,7 @@ func (s *Service) run() {
 // canKeep reports whether the node offers itself as a keeper.
 func (s *Service) canKeep() bool {
 	stuck := s.summing && s.Now.Mono > s.summingSince+stuckAfter || s.sender.loading && s.Now.Mono > s.sender.loadingSince+stuckAfter
-	return !s.stopping && !stuck && !s.cramped() && s.Link.Self().Reachable() && s.Joined()
+	return !s.stopping && !stuck && !s.cramped() && s.Link.Self().Reachable() && s.Joined() && (s.Outranked == nil || !s.Outranked())
 }
 
 // Handle takes one of this package's messages.

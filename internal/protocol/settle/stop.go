@@ -27,8 +27,8 @@ type company struct {
 	stayers, goers []link.Peer
 	// joining is a stayer that has yet to join, while there is no other. It is given the rows, but not relied on.
 	joining link.Peer
-	// overdue is set from keepersReplyIn after Pass.
-	overdue bool
+	// overdue is set from keepersReplyIn after Pass, and on a strained node stalled from twice that.
+	overdue, stalled bool
 }
 
 // isScaleIn reports whether so many go that to try the keepers in turn would take seconds.
@@ -36,8 +36,10 @@ func (c *company) isScaleIn() bool { return len(c.goers) > 1 && 4*len(c.goers) >
 
 // parting is what a stopping node knows of one shelf's other copies.
 type parting struct {
-	// copied is set if another keeper was in step when the stop began, and handed once a peer has had all of it since.
-	copied, handed bool
+	// holders are the keepers that were in step when the stop began, but for those found to have gone since (holders.go).
+	holders []holder
+	// handed is set once one of those has said that it stays, or another peer has taken all of the shelf.
+	handed bool
 	// refusals counts the takers that have turned out to be goers.
 	refusals int32
 	// unsaving are those whose disks have failed to take it.
@@ -86,20 +88,10 @@ func (s *Service) Pass() {
 		}
 	}
 	s.after(keepersReplyIn, func() { s.company.overdue, s.beatAt = true, s.Now.Mono })
-	for _, sh := range s.shelves {
-		settled := s.compared(sh.name) - Minute.Seconds()
-		for _, t := range sh.ties {
-			lacks := func(e entry) bool { return e.End() <= settled && (e.unsent|e.unsure)&t.bit != 0 }
-			if t.checked && s.passed[t.Peer] == nil {
-				sh.copied = sh.copied || !slices.ContainsFunc(sh.rows, lacks)
-				for i := range sh.rows {
-					e := &sh.rows[i]
-					e.safe = e.safe || e.unproven == 0 && (e.unsent|e.unsure)&t.bit == 0
-				}
-			}
-			t.checked = false // The keeper may have gone since.
-		}
+	if s.Link.Strained() {
+		s.after(2*keepersReplyIn, func() { s.company.stalled, s.beatAt = true, s.Now.Mono })
 	}
+	s.askHolders()
 }
 
 // Progress is for a node that is stopping.
@@ -126,17 +118,18 @@ func (s *Service) progressOf(sh *shelf) Progress {
 	if !s.keepersStay(sh) && slices.ContainsFunc(sh.ties, func(t *tie) bool { return isTaker(t) && t.checked && !lacks(t.bit) }) {
 		sh.handed = true // If that peer stops next, it passes them on in turn.
 	}
-	switch {
-	case !slices.ContainsFunc(sh.rows, func(e entry) bool { return s.mayBeLast(sh, &e) }):
-		return SpareCopies
-	case hasTaker:
+	switch isSpare := !slices.ContainsFunc(sh.rows, func(e entry) bool { return s.mayBeLast(sh, &e) }); {
+	case !isSpare && !hasTaker:
+		return NoTaker
+	case !isSpare, s.keepersStay(sh) && !sh.handed:
 		return LastCopies
 	}
-	return NoTaker
+	return SpareCopies
 }
 
+// keepersStay reports whether a shelf seems to outlast the node. That may spare it sending rows, but to exit it must know.
 func (s *Service) keepersStay(sh *shelf) bool {
-	return sh.handed || sh.copied && sh.refusals < 2 && len(s.company.stayers) > len(s.company.goers)
+	return sh.handed || len(sh.holders) > 0 && !s.company.stalled && sh.refusals < 2 && len(s.company.stayers) > len(s.company.goers)
 }
 
 // mayBeLast reports whether a row could go with a stopping node. A strained node sends no others.
@@ -197,7 +190,7 @@ func (s *Service) takers(sh *shelf, keepers []link.Peer, keeperWent bool) []link
 	c, wanted, strained := &s.company, 1, s.Link.Strained()
 	stays := func(p link.Peer) bool { return slices.Contains(c.stayers, p) }
 	// On busy hosts a keeper's silence takes seconds to show, so the last writes go to a peer that is known to stay.
-	hasty := strained && len(c.stayers) > 0 && sh.copied && slices.ContainsFunc(sh.rows, func(e entry) bool { return s.isOnlyCopy(&e) })
+	hasty := strained && len(c.stayers) > 0 && len(sh.holders) > 0 && slices.ContainsFunc(sh.rows, func(e entry) bool { return s.isOnlyCopy(&e) })
 	var peers []link.Peer
 	for _, t := range sh.ties {
 		switch passed := s.passed[t.Peer] != nil; {
@@ -220,7 +213,7 @@ func (s *Service) takers(sh *shelf, keepers []link.Peer, keeperWent bool) []link
 	if !c.overdue { // Until then its ties may be those of a first keeper.
 		peers = peers[:min(len(peers), wanted)]
 	}
-	if c.overdue && !strained && len(c.stayers) > 0 && !slices.ContainsFunc(peers, stays) && s.progressOf(sh) <= LastCopies {
+	if (s.isLingering() || c.stalled) && len(c.stayers) > 0 && !slices.ContainsFunc(peers, stays) && s.progressOf(sh) <= LastCopies {
 		return append(peers, c.stayers[0])
 	}
 	return peers

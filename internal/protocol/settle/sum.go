@@ -168,6 +168,9 @@ func over(figures Figures, rows []Row, part func(Key) Period, metrics []string, 
 		}
 		parts, rows = append(parts, best), rows[n:]
 	}
+	if len(parts) == 1 && parts[0].Span == Minute && len(labels) == 0 { // as in each step of a graph
+		return parts[0].Body, nil
+	}
 	return figures.Over(parts, metrics, labels...)
 }
 

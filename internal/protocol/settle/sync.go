@@ -223,24 +223,19 @@ func (s *Service) serveSync(from link.Sender, r *wire.Reader) {
 	}
 }
 
-// replyOnceSaved answers a peer that is stopping. A request is not repeated if only its reply is lost, unless both are short and the reply is made at once.
+// replyOnceSaved answers a peer that is stopping. If only the reply were lost, that would wait for it as for a slow disk.
 func (s *Service) replyOnceSaved(to link.Peer, id uint16, sh *shelf, q *request, a *response) {
-	reply := func() []byte {
-		return a.append(s.replyHeadAs(id, s.canKeep() || q.flags&lastResort != 0 && !s.stopping))
-	}
 	deliver := func(saved bool) {
 		if !saved {
 			a.flags |= unsaved
 		}
-		s.Link.Deliver(to, link.KindKept, reply(), link.Steady, s.Now.Mono+silence/2)
+		reply := a.append(s.replyHeadAs(id, s.canKeep() || q.flags&lastResort != 0 && !s.stopping))
+		s.Link.Deliver(to, link.KindKept, reply, link.Eager, s.Now.Mono+silence/2)
 	}
-	switch keys := s.unsaved(sh); {
-	case len(keys) > 0 && !s.stopping:
+	if keys := s.unsaved(sh); len(keys) > 0 && !s.stopping {
 		s.save(keys, deliver)
-	case len(q.rows) > 0:
+	} else {
 		deliver(true)
-	default:
-		s.replyNow(to, reply())
 	}
 }
 

@@ -54,6 +54,8 @@ type exit struct {
 	// busy is set if replies queued or timers were late while it was finishing, and finishedAt is when that ended.
 	busy       bool
 	finishedAt time.Duration
+	// servesUntil is how long it keeps its place for readers, in a scale-in on busy hosts.
+	servesUntil time.Duration
 	// rows is how far those had come at the last step, and rowsPassedAt when the last of them were taken.
 	rows         settle.Progress
 	rowsPassedAt time.Duration

@@ -16,8 +16,11 @@ const (
 	// Hand-overs of records would add to the queue, but an ordinary stop needs the time for them.
 	// So they wait for a sign of one only if the node has series to add up, and then for recordsWait.
 	recordsWait = scaleInShows / 2
-	// A stop is part of a scale-in if scaleInPeers are stopping too, and some peer stays. A rolling deploy shows fewer.
+	// A stop is part of a scale-in if some peer stays, and scaleInPeers more are stopping than have just come back.
 	scaleInPeers = 4
+	// Readers fetch a stripe's last layers along the tree, so the node keeps its place for readersTake after they are made.
+	// Hosts that have added the epoch up within slowFinish of the stop have the CPU to find another way.
+	readersTake, slowFinish = 4 * time.Second, 3 * time.Second
 	// finishLimit is how much of Limit a node may keep its place for. The rest is for its records and its goodbyes.
 	finishLimit = 15 * time.Second
 )
@@ -27,6 +30,11 @@ func (m *Machine) stepFinishing(placed bool) time.Duration {
 	x := &m.exit
 	x.busy = x.busy || m.repliesQueue() || m.link.Strained()
 	until, sure := m.keepsPlaceUntil(placed)
+	hasSeries := slices.ContainsFunc(m.handOver.leaves, func(l *leaf) bool { return l.labelled })
+	if sure && hasSeries && m.now.Mono < until && m.now.Mono > x.began+slowFinish {
+		x.servesUntil = min(m.now.Mono+readersTake, x.endsBy-Limit+finishLimit)
+	}
+	until = max(until, x.servesUntil)
 	if r := m.host.Engine; r != nil && r.Abdicate(!sure) {
 		m.host.Own.Resumed()
 	}
@@ -34,7 +42,7 @@ func (m *Machine) stepFinishing(placed bool) time.Duration {
 	case m.now.Mono >= until:
 		x.phase, x.finishedAt = handingOver, m.now.Mono
 		m.host.Own.Relieved()
-	case m.now.Mono < x.began+recordsWait && slices.ContainsFunc(m.handOver.leaves, func(l *leaf) bool { return l.labelled }):
+	case m.now.Mono < x.began+recordsWait && hasSeries:
 		return min(until, x.began+recordsWait)
 	case !x.busy:
 		m.host.Records.Retire()
@@ -47,7 +55,7 @@ func (m *Machine) stepFinishing(placed bool) time.Duration {
 func (m *Machine) keepsPlaceUntil(placed bool) (until time.Duration, sure bool) {
 	x := &m.exit
 	stayers, stopping, _ := m.handOver.sortHeirs()
-	scaleIn, until := len(stayers) > 0 && len(stopping) >= scaleInPeers, min(m.unfinishedUntil(), x.endsBy-Limit+finishLimit)
+	scaleIn, until := len(stayers) > 0 && len(stopping) >= scaleInPeers+m.restarted(), min(m.unfinishedUntil(), x.endsBy-Limit+finishLimit)
 	switch {
 	case scaleIn && x.busy:
 		return until, true
@@ -55,6 +63,16 @@ func (m *Machine) keepsPlaceUntil(placed bool) (until time.Duration, sure bool) 
 		return min(until, x.began+scaleInShows+m.queueing()), false
 	}
 	return 0, false
+}
+
+// restarted returns how many contacts have come back since an epoch before the stop. In a rolling deploy they do as fast as they go.
+func (m *Machine) restarted() (n int) {
+	for _, c := range slices.Concat(m.host.Contacts.Home(), m.host.Contacts.Far()) {
+		if c.RestartedAfter(m.exit.began - m.host.Epochs.Length) {
+			n++
+		}
+	}
+	return n
 }
 
 // unfinishedUntil returns until when totals are made of the epochs that lack nodes, or zero. Those that were far from their close at the stop have time for a new tree.

@@ -38,10 +38,12 @@ func (h *handOver) sortHeirs() (stayers, stopping []*heir, scarce bool) {
 	return stayers, stopping, len(stayers) > 0 && len(stopping)+len(h.gone) >= scarceShare*len(stayers)
 }
 
-// referToStayer tells the peers that are stopping too of one that stays.
+// referToStayer tells the peers that are stopping too of one that stays, if those are scarce, or few and found late.
+// By then the others' tries are rare, and the loss of one could end their wait.
 func (m *Machine) referToStayer() {
 	stayers, stopping, scarce := m.handOver.sortHeirs()
-	if !scarce {
+	isLate := m.exit.silent && len(stayers) > 0 && len(stopping) >= fewShare*len(stayers) && !m.link.Strained()
+	if !scarce && !isLate {
 		return
 	}
 	for i, to := range stopping {

@@ -22,7 +22,7 @@ type Stream struct {
 }
 
 // Recover lists the streams in the folder, by name. Call it first, and give those that have entries no more of them.
-// It and the two methods below wait for the disk.
+// It and the methods below wait for the disk.
 func (l *Log) Recover() (streams []Stream, err error) {
 	if l.dir == nil {
 		return nil, nil
@@ -65,22 +65,50 @@ func (l *Log) ReadSnapshot(stream string) (through uint64, data []byte, err erro
 	return 0, nil, fmt.Errorf("%s%s %w", stream, snapshotSuffix, ErrDamaged)
 }
 
-// ErrDamaged marks a snapshot that can never be read.
+// ErrDamaged marks a file, or a part of one, that can never be read.
 var ErrDamaged = errors.New("is damaged")
 
-// ReadEntries visits a recovered stream's entries in order. Numbers are missing where a fault or a power cut took entries.
-// Those that a snapshot covers may still be there.
+// ReadCheckpoint returns a recovered stream's last intact checkpoint and its number, or zeros.
+func (l *Log) ReadCheckpoint(stream string) (through uint64, data []byte) {
+	_ = l.readFrames(stream, func(number, kind uint64, payload []byte) { // ReadEntries fails too.
+		if kind == isCheckpoint && number > through {
+			through, data = number, payload
+		}
+	})
+	return through, data
+}
+
+// ReadEntries visits a recovered stream's entries in order, those too that are covered. Numbers are missing where a fault or a power cut took entries.
+// It goes on past one damaged frame, and reports ErrDamaged at the end.
 func (l *Log) ReadEntries(stream string, visit func(number uint64, entry []byte)) error {
-	for _, s := range l.selectSegments(func(s *segment) bool { return s.stream == stream }) {
+	return l.readFrames(stream, func(number, kind uint64, payload []byte) {
+		if kind != isCheckpoint {
+			visit(number, payload)
+		}
+	})
+}
+
+// readFrames stops at a second damaged frame, or at the end of a file that has one. An entry and the checkpoint that covers it may both be gone by then.
+func (l *Log) readFrames(stream string, visit func(number, kind uint64, payload []byte)) (damage error) {
+	for _, s := range l.segmentsOf(stream) {
 		file, err := l.dir.Read(s.file())
 		if err != nil {
 			return err
 		}
-		number := s.first
-		for entry := range disk.Frames(file) {
-			visit(number, entry)
-			s.last, s.dirty, number = number, true, number+1 // After a crash they may be in the page cache alone.
+		for frame, intact := range disk.AllFrames(file) {
+			r := wire.NewReader(frame)
+			if head := r.Uvarint(); intact && r.Err() == nil {
+				visit(head>>1, head&1, r.Rest())
+				s.last, s.dirty = max(s.last, head>>1), true // After a crash they may be in the page cache alone.
+			} else if damage == nil {
+				damage = fmt.Errorf("%s %w", s.file(), ErrDamaged)
+			} else {
+				return damage
+			}
+		}
+		if damage != nil {
+			break
 		}
 	}
-	return nil
+	return damage
 }

@@ -1,9 +1,11 @@
 // Package wal is a write-ahead log of named streams. A stream is numbered entries, and a snapshot that replaces those up to some number.
 //
 //	NAME.snapshot    one frame: format, the number of the last entry that it covers, data
-//	NAME.FIRST.log   a frame for each of the entries that are numbered from FIRST on
+//	NAME.FIRST.log   a frame for each entry and checkpoint: twice its number, plus one for a checkpoint, and its data
 //
-// Append, Snapshot and Drop only change memory, so a node may call them. The host does the work on disk, by calling
+// A checkpoint is a snapshot that is kept among the entries, and replaces none. So either outlasts damage to the other.
+//
+// Append, Checkpoint, Snapshot and Drop only change memory, so a node may call them. The host does the work on disk, by calling
 // Flush and Sync from outside the node. A Log is safe for concurrent use.
 //
 // A fault of the disk costs the entries that meet it, and their tickets say so. The log tries again after the next Sync.
@@ -11,7 +13,9 @@ package wal
 
 import (
 	"cmp"
+	"encoding/binary"
 	"errors"
+	"io/fs"
 	"slices"
 	"strconv"
 	"sync"
@@ -28,6 +32,8 @@ const (
 	format = 1
 	// segmentBytes is the size at which a file of entries is ended. It bounds the memory that recovery needs.
 	segmentBytes = 8 << 20
+	// fewEntryBytes is how much a file may have in entries, and still be used after a checkpoint.
+	fewEntryBytes = 1 << 20
 	// maxQueued is how many bytes may wait for a slow disk, and maxLogged how many may be in entries that no snapshot covers.
 	maxQueued, maxLogged = 16 << 20, 1 << 30
 	// maxSnapshots is how many one Sync writes, so that a backlog's do not hold up the next.
@@ -65,13 +71,16 @@ type Log struct {
 	snapshots, drops []*snapshot
 	// failure is set from a failed append or sync until the next Sync. fault is what Fault returns.
 	failure, fault error
+	// misses counts the times that entries were refused or met a fault.
+	misses int
 }
 
 // segment is a file of entries.
 type segment struct {
-	stream      string
-	first, last uint64
-	bytes       int
+	stream string
+	// first orders a stream's files. last is the highest number in it, and checkpoint that of its last checkpoint.
+	first, last, checkpoint uint64
+	bytes, entryBytes       int
 	// written and dirty are set once it has any entry on disk, and any that is not synced.
 	written, dirty bool
 	// err ends it. Recovery would stop at the entry that failed, so none may follow.
@@ -90,7 +99,7 @@ type chunk struct {
 type snapshot struct {
 	stream  string
 	through uint64
-	data    []byte
+	parts   [][]byte
 }
 
 // New returns an empty log. With a nil folder it keeps nothing.
@@ -112,29 +121,86 @@ func signal(token chan<- struct{}) {
 }
 
 // Append queues an entry, given in parts, which it copies. A stream's numbers rise, and its name has no dot.
-// Leave out a number after the last entry that a snapshot will cover, since files are removed whole.
+// Leave out a number after the last entry that a checkpoint or a snapshot will cover, since files are removed whole.
 func (l *Log) Append(stream string, number uint64, parts ...[]byte) Ticket {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	switch {
-	case l.dir == nil:
+	if l.dir == nil {
 		return noDisk
-	case l.failure != nil:
-		return Ended(l.failure)
-	case l.queued > maxQueued:
-		return Ended(ErrSlow)
-	case l.logged > maxLogged:
-		return Ended(ErrFull)
 	}
-	s := l.segmentFor(stream, number)
+	if err := l.refusal(); err != nil {
+		return Ended(err)
+	}
+	s := l.segmentFor(stream, number, func(s *segment) bool { return number == s.last+1 })
+	s.entryBytes += l.queueFrame(s, number, 0, parts)
+	return l.ticket()
+}
+
+// Checkpoint queues data, given in parts, which it copies. That stands for a stream's entries up to the number that was left out.
+// It reports whether the stream is still one small file. If not, only a Snapshot bounds it.
+func (l *Log) Checkpoint(stream string, through uint64, parts ...[]byte) (isSmall bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.dir == nil || l.refusal() != nil {
+		return false
+	}
+	s := l.segmentFor(stream, through, func(s *segment) bool { return through < s.last })
+	l.queueFrame(s, through, isCheckpoint, parts)
+	s.checkpoint = through
+	l.ticket()
+	return !slices.ContainsFunc(l.segments, func(o *segment) bool { return o.stream == stream && o != s })
+}
+
+const isCheckpoint = 1
+
+func (l *Log) refusal() (err error) {
+	switch {
+	case l.failure != nil:
+		err = l.failure
+	case l.queued > maxQueued:
+		err = ErrSlow
+	case l.logged > maxLogged:
+		err = ErrFull
+	default:
+		return nil
+	}
+	l.misses++
+	return err
+}
+
+// segmentFor returns the stream's newest file, or begins another. One that has many entries is used only if they go on.
+func (l *Log) segmentFor(stream string, number uint64, goesOn func(*segment) bool) *segment {
+	for _, s := range slices.Backward(l.segments) {
+		if s.stream != stream {
+			continue
+		}
+		if s.err == nil && s.bytes < segmentBytes && (s.entryBytes < fewEntryBytes || goesOn(s)) {
+			return s
+		}
+		number = max(number, s.first+1)
+		break
+	}
+	s := &segment{stream: stream, first: number}
+	l.segments = append(l.segments, s)
+	return s
+}
+
+// queueFrame returns the frame's size.
+func (l *Log) queueFrame(s *segment, number, kind uint64, parts [][]byte) int {
 	if len(l.queue) == 0 || l.queue[len(l.queue)-1].segment != s {
 		l.queue, l.spare = append(l.queue, chunk{s, l.spare}), nil
 	}
-	c := &l.queue[len(l.queue)-1]
+	var head [binary.MaxVarintLen64]byte
+	c, all := &l.queue[len(l.queue)-1], append(make([][]byte, 0, 4), binary.AppendUvarint(head[:0], number<<1|kind))
 	before := len(c.frames)
-	c.frames = disk.AppendFrame(c.frames, parts...)
+	c.frames = disk.AppendFrame(c.frames, append(all, parts...)...)
 	size := len(c.frames) - before
-	s.last, s.bytes, l.queued, l.logged = number, s.bytes+size, l.queued+size, l.logged+size
+	s.last, s.bytes, l.queued, l.logged = max(s.last, number), s.bytes+size, l.queued+size, l.logged+size
+	return size
+}
+
+// ticket returns that of the queued frames.
+func (l *Log) ticket() Ticket {
 	if l.next.Written == nil {
 		l.next.Written = newOutcome()
 		signal(l.Unflushed)
@@ -142,24 +208,13 @@ func (l *Log) Append(stream string, number uint64, parts ...[]byte) Ticket {
 	return Ticket{l.next.Written, l.nextSync()}
 }
 
-func (l *Log) segmentFor(stream string, number uint64) *segment {
-	for _, s := range slices.Backward(l.segments) {
-		if s.stream == stream && s.last+1 == number && s.err == nil && s.bytes < segmentBytes {
-			return s
-		}
-	}
-	s := &segment{stream: stream, first: number}
-	l.segments = append(l.segments, s)
-	return s
-}
-
-// Snapshot queues data that stands for a stream's entries up to a number, and for its earlier snapshots.
-// It keeps data, which must not change, and writes it after all the entries so far.
+// Snapshot queues data, given in parts, that stands for a stream's entries up to a number, and for its earlier snapshots.
+// It keeps the parts, which must not change, and writes it after all the entries so far. A checkpoint with the same number stays, as its second copy.
 //
 // With the number 0 it is an index: something derived from the entries of other streams. An index is written
 // before any later snapshot removes those entries. If it cannot be, the old one is removed, as it would be out of date.
-func (l *Log) Snapshot(stream string, through uint64, data []byte) {
-	l.enqueue(&l.snapshots, &snapshot{stream, through, data})
+func (l *Log) Snapshot(stream string, through uint64, parts ...[]byte) {
+	l.enqueue(&l.snapshots, &snapshot{stream, through, parts})
 	l.Hurry()
 }
 
@@ -219,7 +274,7 @@ func (l *Log) write(c chunk) error {
 }
 
 func (l *Log) fail(s *segment, err error) {
-	s.err, l.failure = err, err
+	s.err, l.failure, l.misses = err, err, l.misses+1
 	signal(l.Unsynced)
 }
 
@@ -241,14 +296,19 @@ func (l *Log) Sync() {
 	l.Flush()
 	err := l.syncSegments()
 	synced.end(err)
-	err = errors.Join(err, l.writeSnapshots(snapshots))
-	for _, d := range drops { // One that stays is only delivered again.
+	unwritten := l.writeSnapshots(snapshots)
+	drops = slices.DeleteFunc(drops, func(d *snapshot) bool {
+		if unwritten != nil && len(l.segmentsOf(d.stream)) > 0 { // An index may lack those entries.
+			return false
+		}
 		l.removeSegments(d.stream, ^uint64(0))
-		_ = l.dir.Remove(d.stream + snapshotSuffix)
-	}
+		_ = l.dir.Remove(d.stream + snapshotSuffix) // One that stays is only delivered again.
+		return true
+	})
 
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	err, l.drops = errors.Join(err, unwritten), append(drops, l.drops...)
 	if l.failure != nil {
 		err = l.failure
 	}
@@ -282,6 +342,10 @@ func (l *Log) selectSegments(wanted func(*segment) bool) []*segment {
 	return slices.DeleteFunc(slices.Clone(l.segments), func(s *segment) bool { return !wanted(s) })
 }
 
+func (l *Log) segmentsOf(stream string) []*segment {
+	return l.selectSegments(func(s *segment) bool { return s.stream == stream })
+}
+
 // writeSnapshots stops at the first that fails. It and the rest stay queued.
 func (l *Log) writeSnapshots(snapshots []*snapshot) error {
 	slices.SortStableFunc(snapshots, func(a, b *snapshot) int { return cmp.Compare(min(a.through, 1), min(b.through, 1)) })
@@ -291,9 +355,11 @@ func (l *Log) writeSnapshots(snapshots []*snapshot) error {
 			break
 		}
 		head := wire.AppendInt([]byte{format}, int(s.through))
-		if err := l.dir.Replace(s.stream+snapshotSuffix, disk.AppendFrame(nil, head, s.data)); err != nil {
-			if s.through == 0 {
-				_ = l.dir.Remove(s.stream + snapshotSuffix) // A full disk allows that.
+		if err := l.dir.Replace(s.stream+snapshotSuffix, disk.AppendFrame(nil, append([][]byte{head}, s.parts...)...)); err != nil {
+			for _, unwritten := range snapshots[i:] {
+				if unwritten.through == 0 {
+					_ = l.dir.Remove(unwritten.stream + snapshotSuffix) // A full disk allows that.
+				}
 			}
 			return err
 		}
@@ -306,12 +372,25 @@ func (l *Log) writeSnapshots(snapshots []*snapshot) error {
 }
 
 func (l *Log) removeSegments(stream string, through uint64) {
-	for _, s := range l.selectSegments(func(s *segment) bool { return s.stream == stream && s.last <= through }) {
+	for _, s := range l.selectSegments(func(s *segment) bool {
+		isCovered := s.stream == stream && s.last <= through && s.checkpoint != through
+		if isCovered {
+			s.err = fs.ErrClosed
+		}
+		return isCovered
+	}) {
 		_ = l.dir.Remove(s.file()) // Recovery passes over one that stays.
 		l.mu.Lock()
 		l.forget(s)
 		l.mu.Unlock()
 	}
+}
+
+// Misses returns a number that rises whenever an entry or a checkpoint misses the disk.
+func (l *Log) Misses() int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.misses
 }
 
 // Fault returns why the disk did not take all that it was last given, or nil.

@@ -77,6 +77,7 @@ func startFed(t *testing.T, scale func(write uint64) uint64) (*fleet.Fleet, *led
 		agent, err := client.New(client.Config{Address: f.URL(node)})
 		testtool.Must(t, err)
 		go func() {
+			joined := false
 			for write := uint64(1); t.Context().Err() == nil; write++ {
 				time.Sleep(time.Until(time.Now().Truncate(epoch).Add(epoch + epoch/4)))
 				n, ms := scale(write)*uint64(node+1), float64(node+1)
@@ -90,7 +91,8 @@ func startFed(t *testing.T, scale func(write uint64) uint64) (*fleet.Fleet, *led
 				receipt, err := agent.RecordAll(t.Context(), []api.Readings{
 					traffic("/", "200", 7*n, ms, 2*ms, 3*ms), traffic("/cart", "200", 2*n, 40*ms), traffic("/cart", "503", n, 150*ms),
 				})
-				if err == nil { // A failure shows in the figures.
+				// A node may refuse writes until it has joined. Any later refusal or failure shows in the figures.
+				if joined = joined || receipt.Counted; err == nil && joined {
 					l.add(receipt.Epoch, 10*n)
 				}
 			}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"peerstat/internal/figures/query"
 	"peerstat/internal/protocol/recall"
@@ -34,6 +35,9 @@ func (q *querier) oldestLive() int64 { return q.newest - recall.Kept(q.Length) }
 func (q *querier) read(ctx context.Context) error {
 	needed := neededBy(q.selections)
 	beyondLive := needed.first < q.oldestLive()-freshEpochs
+	// The keepers have spoken for the epochs before vouched, so one with no answer is worth only a warning.
+	// While any node is away, this one may seem to lack even those before the fleet began.
+	var vouched int64
 	switch {
 	case needed.epochs() == 0:
 		return nil
@@ -44,6 +48,8 @@ func (q *querier) read(ctx context.Context) error {
 			q.notes.add(unsettled, needed)
 		} else if err != nil {
 			return cmp.Or(ctx.Err(), err)
+		} else {
+			vouched = q.newest - q.epochsIn(time.Minute)
 		}
 	}
 	failures, err := q.readLive(ctx, needed)
@@ -57,7 +63,7 @@ func (q *querier) read(ctx context.Context) error {
 			if !s.uses(span{epoch, epoch}) {
 				continue
 			}
-			if !hasRows {
+			if !hasRows && (epoch >= vouched || q.view.Headline(query.Query{Epoch: &epoch}).Total != nil) {
 				return fmt.Errorf("epoch %d: %w", epoch, err)
 			}
 			q.notes.add(unfetched, span{epoch, epoch})

@@ -258,3 +258,21 @@ func TestALiveEngineSaysWhatItCannotFetch(t *testing.T) {
 		t.Errorf("over two hours it gives %v", v)
 	}
 }
+
+// While any node is away, one that has lost its disk cannot tell that the epochs before the fleet's first had no answers.
+func TestTheTimeBeforeTheFleetBeganIsEmptyThoughTheNodeLacksIt(t *testing.T) {
+	began := ago(5 * time.Minute)
+	s := newScript(t, func(epoch int64, region string) []*summary.Batch {
+		if epoch < began {
+			return nil
+		}
+		return steady(epoch, region)
+	})
+	s.lacks = []api.Epochs{{FirstEpoch: ago(time.Hour), LastEpoch: began - 1}}
+	before, query := now.Add(-10*time.Minute), `sum(increase(`+counter+`[1m])) or vector(-1)`
+	s.want(before, query, `-1`, missing, unfetched)
+	s.keepersGone = true
+	if r := s.get("query", "query", query, "time", stamp(before)); r.Code != http.StatusServiceUnavailable {
+		t.Errorf("without the keepers it gives %+v", r)
+	}
+}

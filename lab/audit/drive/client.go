@@ -91,6 +91,7 @@ func (p *process) eachEpoch(ctx context.Context, from, width float64, work func(
 // A plain epoch has only the first, and a light plan the first and the last.
 func (p *process) feed(ctx context.Context) {
 	p.write(ctx, 0)
+	var exported record.Micros
 	for epoch := p.Plan.EpochAt(p.now()); ctx.Err() == nil; epoch++ {
 		spread := 0.25 * p.phase()
 		for i, at := range []float64{0.05 + spread, 0.35 + spread, 0.65 + spread, 0.998 + 0.004*rand.Float64()} {
@@ -103,7 +104,7 @@ func (p *process) feed(ctx context.Context) {
 				p.write(ctx, epoch)
 			case i == 1:
 				p.write(ctx, 0)
-				p.export(ctx)
+				exported = p.export(ctx, exported)
 			default:
 				p.write(ctx, 0)
 			}

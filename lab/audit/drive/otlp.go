@@ -15,20 +15,28 @@ import (
 // A meter reports every meterEvery epochs, and stops meterRest epochs before the end so that all its growth is in an answer.
 const meterEvery, meterRest = 2, 5
 
+// exportSpan is the share of an epoch that an export covers.
+const exportSpan = 0.1
+
 // export sends one delta histogram. One in four is sent again once it has been taken, as by a sender that lost the reply.
-func (p *process) export(ctx context.Context) {
+// It returns its date, which is well after the last one's: spans that adjoin would promise the agent a report at each tenth of an epoch.
+func (p *process) export(ctx context.Context, last record.Micros) (at record.Micros) {
+	if !p.sleepUntil(ctx, last+p.Plan.Span(3*exportSpan)) {
+		return last
+	}
 	export := p.stamp(record.Event{Kind: record.Export, Token: rand.Uint64N(1 << 60)})
 	// Senders with one id and one time stamp are one process to the fleet, which then flags their metric.
 	sender, metric := "exporter-"+record.NodeName(p.number), p.histogram(&export)
 	p.log.Add(export)
 	receipt := record.Event{Kind: record.Receipt, Token: export.Token}
 	if !p.sendMetric(ctx, sender, metric, &receipt) {
-		return
+		return export.At
 	}
 	p.note(receipt)
 	if receipt.Code == http.StatusOK && export.Token%4 == 0 {
 		p.sendMetric(ctx, sender, metric, &record.Event{})
 	}
+	return export.At
 }
 
 func (p *process) histogram(export *record.Event) string {
@@ -42,7 +50,7 @@ func (p *process) histogram(export *record.Event) string {
 	countsText, _ := json.Marshal(counts)
 	return fmt.Sprintf(`{"name": %q, "histogram": {"aggregationTemporality": 1, "dataPoints": [{
 		"startTimeUnixNano": "%d000", "timeUnixNano": "%d000", "count": "%d", "sum": %v, "explicitBounds": %s, "bucketCounts": %s}]}}`,
-		point.Name, export.At-p.Plan.Span(0.1), export.At, len(point.Values), sum, boundsText, countsText)
+		point.Name, export.At-p.Plan.Span(exportSpan), export.At, len(point.Values), sum, boundsText, countsText)
 }
 
 // meter is a sender that outlives the node's processes. Its total starts to grow with its first report.

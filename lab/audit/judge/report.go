@@ -9,7 +9,7 @@ import (
 	"text/tabwriter"
 )
 
-// Promise is one thing that the documents promise. docs/audit.md says how each is tested.
+// Promise is one thing that the documents promise. docs/audit.md sums them up.
 type Promise string
 
 // The promises.
@@ -61,6 +61,7 @@ const (
 	Windows         Promise = "a window is over the node's final answers"
 	NeverAbove      Promise = "a settled window has no write twice, and none that was refused"
 	Heals           Promise = "a window that is final, or read two minutes after the faults, has every write that survives"
+	Readable        Promise = "a window can be read two minutes after the faults"
 	Series          Promise = "connected readers end on the same series, which count them all"
 	Available       Promise = "a connected node's reads lack nothing"
 	Histories       Promise = "a history is whole, and the majority's after a refill"
@@ -73,7 +74,7 @@ var Promises = []Promise{
 	ExactlyOnce, Solved, Figures, RightEpoch, Quantiles, Converges, ConvergesBeyond, NoFigures, Restarts,
 	Recovers, Sides, Latecomers, LastCall, WrongClocks, MendedClocks, CatchesUp, Histories, Refills, HeavyLoss, Stops, StoppedSeries, Rotation, Status, LabelledStatus, Incomplete,
 	Feeding, Shortfalls, Expected, ScaleIn, Departed, Listings, Fingerprints, OwnSets, Finality, Replacements, Fresh, Watch, Regions,
-	Shares, Histograms, Groups, Folding, Windows, NeverAbove, Heals, Series, Available, Receipts, Acknowledged, Meters, Datagrams, Serves,
+	Shares, Histograms, Groups, Folding, Windows, NeverAbove, Heals, Readable, Series, Available, Receipts, Acknowledged, Meters, Datagrams, Serves,
 }
 
 const examplesPerEpoch = 2

@@ -122,8 +122,9 @@ func (j *judge) checkSettledRead(read *settledRead, writes []settledWrite, known
 	test := func(promise Promise, ok bool, format string, args ...any) {
 		read.report.test(promise, ok, j.EpochAt(read.Sent)-j.origin, func() string { return j.name(p) + ", " + read.Query + ": " + fmt.Sprintf(format, args...) })
 	}
+	served := err == nil && read.Code == http.StatusOK && reply.Truncated == ""
 	if healed {
-		test(Heals, err == nil && read.Code == http.StatusOK && reply.Truncated == "", "got %d: %.200s", read.Code, read.Text)
+		test(Readable, served, "got %d: %.200s", read.Code, read.Text)
 	}
 	if reply.hasFigures() {
 		reply.Answers = []body{reply.body}
@@ -170,7 +171,7 @@ func (j *judge) checkSettledRead(read *settledRead, writes []settledWrite, known
 			}
 		}
 	}
-	if healed {
+	if healed && served {
 		unread := slices.IndexFunc(writes, func(w settledWrite) bool {
 			return w.sure && !covered[w.first] && j.Opens(w.first)+2*settlesIn < read.Sent
 		})

@@ -34,6 +34,8 @@ type Body struct {
 	// own is the account of the processes' rows, and live that of the live answers.
 	own, live account
 	marks     []Mark
+	tenure    Tenure
+	claims    []Claim
 }
 
 // account says how far one view of some epochs has come. Each field adds up across nodes and across time.
@@ -109,6 +111,9 @@ func Uncounted(leaf *summary.Summary) *Body {
 // SatOut returns the body of a node that no process of its own counts in some epochs. See summary.SatOut.
 func SatOut(first, last int64) *Body { return &Body{period: summary.SatOut(first, last)} }
 
+// Newborn returns a body of SatOut that also says that the node has no epoch before it.
+func (b *Body) Newborn() *Body { return &Body{period: b.period.Newborn()} }
+
 // Cover returns a body that only says which ids have nothing more to deliver in the epochs from first to last.
 func Cover(first, last int64, ids func(epoch int64) ident.Ranges) *Body {
 	covers := make([]ident.Ranges, last-first+1)
@@ -159,8 +164,11 @@ func accounts(parts []*Body) *Body {
 		sum.own.add(part.own)
 		sum.live.add(part.live)
 		sum.marks = append(sum.marks, part.marks...)
+		if sum.claims = append(sum.claims, part.claims...); sum.tenure == (Tenure{}) || part.tenure.Compare(sum.tenure) > 0 {
+			sum.tenure = part.tenure
+		}
 	}
-	sum.marks = latest(sum.marks)
+	sum.marks, sum.claims = latest(sum.marks), merged(sum.claims)
 	return sum
 }
 
@@ -168,7 +176,7 @@ func accounts(parts []*Body) *Body {
 func (b *Body) Bytes() []byte {
 	head := wire.AppendBytes(wire.AppendInt(wire.AppendBool(nil, b.window != nil), b.stripes), b.region)
 	head = b.own.append(binary.AppendUvarint(head, b.groups), b.window != nil)
-	encoded := wire.AppendBytes(nil, appendMarks(b.live.append(head, b.window != nil), b.marks))
+	encoded := wire.AppendBytes(nil, b.appendTenure(appendMarks(b.live.append(head, b.window != nil), b.marks)))
 	if b.window != nil {
 		return b.window.Append(encoded)
 	}
@@ -222,7 +230,8 @@ func decodeHead(encoded []byte) (b *Body, isWindow bool, r *wire.Reader) {
 	head := wire.NewReader(r.Bytes(len(encoded)))
 	isWindow = head.Bool()
 	b = &Body{stripes: head.Int(engine.MaxStripes), region: string(head.Bytes(ident.MaxName)), groups: head.Uvarint(), own: readAccount(head, isWindow), live: readAccount(head, isWindow)}
-	if b.marks = readMarks(head); head.Err() != nil {
+	b.marks = readMarks(head)
+	if b.readTenure(head, isWindow); head.Err() != nil {
 		r.Fail("bad accounts")
 	}
 	return b, isWindow, r
@@ -241,6 +250,9 @@ func Decode(encoded []byte, names ...string) (b *Body, err error) {
 	}
 	if err != nil {
 		return nil, err
+	}
+	if _, signed := b.Tenure(); signed && !isWindow {
+		_, b.tenure.Last = b.period.Span()
 	}
 	return b, nil
 }

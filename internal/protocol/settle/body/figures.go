@@ -85,9 +85,9 @@ func (b *Body) liesIn(first, last int64) bool {
 // Add implements settle.Figures.
 func (f Figures) Add(rows []settle.Row) ([]byte, error) {
 	defer f.Turns.Take(bytesOf(rows))()
-	return encode(fold(rows, func(row settle.Row) (*Body, error) {
+	sum, err := fold(rows, func(row settle.Row) (*Body, error) {
 		b := f.decode(row, nil)
-		if b.marks = nil; row.Level == settle.Region {
+		if b.marks, b.tenure, b.claims = nil, (Tenure{}), nil; row.Level == settle.Region {
 			b.region, b.groups = "", 1<<(row.ID.Region>>(32-groupBits))
 			if b.period != nil {
 				b.period = b.period.Anonymous()
@@ -99,7 +99,13 @@ func (f Figures) Add(rows []settle.Row) ([]byte, error) {
 			return Sum(parts...)
 		}
 		return sumWith(summary.AddClusters, parts)
-	}))
+	})
+	if err == nil && rows[0].Level == settle.Process {
+		if unpaid := f.unpaid(rows); unpaid != nil {
+			sum, err = Sum(sum, unpaid)
+		}
+	}
+	return encode(sum, err)
 }
 
 // groupBits is how many leading bits of their hash the regions of a group share.
@@ -203,7 +209,7 @@ func (b *Body) closed(level settle.Level, first, last int64) (*Body, error) {
 // choose returns the best of the processes' view and the live one. Either may have no period.
 func choose(first, last int64, own, live *Body) (*Body, error) {
 	s, err := summary.Settle(first, last, own.period, live.period)
-	best := &Body{window: s.Window, region: own.region, groups: own.groups, own: own.own, live: live.live, marks: own.marks}
+	best := &Body{window: s.Window, region: own.region, groups: own.groups, own: own.own, live: live.live, marks: own.marks, tenure: own.tenure, claims: own.claims}
 	best.own.close(first, s.OwnOwed)
 	best.live.close(first, s.LiveOwed)
 	return best, err

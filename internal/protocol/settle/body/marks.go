@@ -33,14 +33,27 @@ func Marked(b *Body, epoch int64, marks []Mark) *Body {
 // Marks returns the body's, the oldest first. They must not be changed.
 func (b *Body) Marks() []Mark { return b.marks }
 
+// MarksAreFull reports whether some may have been left out.
+func (b *Body) MarksAreFull() bool {
+	bytes := 0
+	for _, m := range b.marks {
+		bytes += m.size()
+	}
+	return bytes >= maxMarkBytes
+}
+
+func (m Mark) size() int {
+	const overhead = 8
+	return len(m.Feeder) + len(m.State) + overhead
+}
+
 // latest keeps each feeder's last mark, as far as there is room.
 func latest(marks []Mark) (kept []Mark) {
 	slices.SortStableFunc(marks, func(a, b Mark) int { return cmp.Compare(a.Epoch, b.Epoch) })
-	const overhead = 8
 	seen, bytes := map[string]bool{}, 0
 	for _, m := range slices.Backward(marks) {
 		if !seen[m.Feeder] && bytes < maxMarkBytes {
-			kept, seen[m.Feeder], bytes = append(kept, m), true, bytes+len(m.Feeder)+len(m.State)+overhead
+			kept, seen[m.Feeder], bytes = append(kept, m), true, bytes+m.size()
 		}
 	}
 	slices.Reverse(kept)

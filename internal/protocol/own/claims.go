@@ -1,0 +1,65 @@
+package own
+
+import (
+	"cmp"
+	"slices"
+
+	"peerstat/internal/protocol/settle/body"
+)
+
+// These read from the rows of one name which processes it has had, and which of them others await.
+
+// tenuresOf returns those of some rows, the latest last.
+func tenuresOf(rows []*body.Body) (tenures []body.Tenure) {
+	for _, figures := range rows {
+		if t, ok := figures.Tenure(); ok {
+			tenures = append(tenures, t)
+		}
+	}
+	slices.SortStableFunc(tenures, body.Tenure.Compare)
+	return tenures
+}
+
+// claimed is a claim with the disk of its claimant.
+type claimed struct {
+	body.Claim
+	by uint32
+}
+
+// unwaived returns the claims of some rows that no waiver has followed, the earliest first.
+func unwaived(rows []*body.Body) (claims []claimed) {
+	waived := map[uint32]int64{}
+	for _, figures := range rows {
+		t, _ := figures.Tenure() // A row that has only a claim still has the disk.
+		for _, c := range figures.Claims() {
+			if claims = append(claims, claimed{c, t.Disk}); c.Kind == body.Waived {
+				waived[c.Disk] = max(waived[c.Disk], c.Last)
+			}
+		}
+	}
+	slices.SortStableFunc(claims, func(a, b claimed) int { return cmp.Compare(a.First, b.First) })
+	return slices.DeleteFunc(claims, func(c claimed) bool { return c.Last <= waived[c.Disk] })
+}
+
+// seeksAnother reports whether a process has claimed one whose disk it did not know, and no tenure can be that one's.
+// Its last row may be some epochs older than the claim.
+func seeksAnother(claims []claimed, tenures []body.Tenure, lag int64) bool {
+	claims = slices.DeleteFunc(slices.Clone(claims), func(c claimed) bool { return c.Disk != 0 })
+	return len(claims) > 0 && !slices.ContainsFunc(tenures, func(t body.Tenure) bool {
+		return t.Disk != 0 && t.Last >= claims[0].First-lag && !slices.ContainsFunc(claims, func(c claimed) bool { return c.by == t.Disk })
+	})
+}
+
+// Unpaid returns the first epoch of the claims in a name's rows that a silent process has not paid by the open epoch, or zero.
+func Unpaid(rows []*body.Body, open int64) int64 {
+	paid := map[uint32]int64{}
+	for _, t := range tenuresOf(rows) {
+		paid[t.Disk] = t.Last
+	}
+	for _, c := range unwaived(rows) {
+		if c.Last > max(paid[c.Disk], paid[0]) && (c.Disk == 0 || paid[c.Disk] < open-newsTakes) {
+			return c.First
+		}
+	}
+	return 0
+}

@@ -1,0 +1,145 @@
+package own
+
+import (
+	"slices"
+
+	"peerstat/internal/base/clock"
+	"peerstat/internal/base/ident"
+	"peerstat/internal/base/wire"
+	"peerstat/internal/figures/summary"
+	"peerstat/internal/protocol/settle"
+	"peerstat/internal/protocol/settle/body"
+)
+
+// The table of feeders and the marks of later rows list every number that was taken, those of a damaged row too.
+// So after damage a number passes for taken only if something that has its write shows it: an entry, or a mark in that row or before it.
+// A feeder's last write is taken again if it is gone. Other numbers that nothing shows are forgotten, so that their retries are refused.
+
+// A start checks the newest finished rows, up to checkedRows or checkedBytes. Any others are checked as they are read.
+const checkedRows, checkedBytes = 256, 16 << 20
+
+// damagedRow is one that may have lost writes, which were taken from some epoch on.
+type damagedRow struct {
+	key  settle.Key
+	from int64
+}
+
+// survivors is what the log's rows show of the named writes.
+type survivors struct {
+	shown feeders
+	// closed has each row as of its last checkpoint or snapshot that could be read, and covered that one's number, by stream.
+	closed  []settle.Row
+	covered map[string]uint64
+}
+
+func (s *survivors) add(row settle.Row, covered uint64) {
+	s.closed, s.covered[streamOf(row.Key)] = append(s.closed, row), covered
+}
+
+// noteDamage flags a row's minute as incomplete. The flag has a key of its own, since a keeper may have an earlier copy of the row.
+func (b *Book) noteDamage(key settle.Key, epochs clock.Epochs) {
+	first, last := epochs.OfMinutes(key.Start/60, 1)
+	b.damaged = append(b.damaged, damagedRow{key, first})
+	key.Boot = uint32(ident.Mix(uint64(key.Boot), 0, 1))
+	lost := replay{origin: summary.Origin{ID: key.ID}}
+	for epoch := first; epoch <= max(first, last); epoch++ {
+		lost.add(entry{epoch: epoch, Write: Write{Batches: []*summary.Batch{{LostAny: true}}}})
+	}
+	b.Inherit([]settle.Row{{Key: key, Weight: 1, Body: lost.end().Bytes()}})
+}
+
+func (b *Book) isDamaged(key settle.Key) bool {
+	return slices.ContainsFunc(b.damaged, func(d damagedRow) bool { return d.key == key })
+}
+
+// mayListLostWrites reports whether a list of numbers as of some epoch may have those of a damaged row, other than the one that it is in.
+func (b *Book) mayListLostWrites(epoch int64, in settle.Key) bool {
+	return slices.ContainsFunc(b.damaged, func(d damagedRow) bool { return d.key != in && epoch >= d.from })
+}
+
+// recallFeeders brings the table up to date. A feeder whose last write is missing is known only as far as the rows show it,
+// and the keepers are asked as on an empty disk.
+func (b *Book) recallFeeders(found *survivors, epochs clock.Epochs) {
+	t := &b.feeders
+	for _, id := range t.ids() {
+		if f := t.byID[id]; !found.shown.of(id).has(f.highest()) && b.hasLost(f.entry, found.covered, epochs) {
+			delete(t.byID, id)
+			t.sound = false
+		}
+	}
+	if b.check.covered[t.lastMemo.stream] < t.lastMemo.number {
+		b.hasLost(t.lastMemo, found.covered, epochs)
+	}
+	if b.damaged != nil {
+		t.lastMemo = entryRef{} // lostWrites stands for it.
+	}
+	if b.damaged != nil || !t.sound {
+		b.recallMarks(found)
+	}
+	for _, id := range found.shown.ids() {
+		t.recall(id, found.shown.byID[id])
+	}
+	b.forgetLostWrites(&found.shown)
+}
+
+// hasLost reports whether a write is past what its row is known to cover, and notes that as damage.
+func (b *Book) hasLost(write entryRef, covered map[string]uint64, epochs clock.Epochs) bool {
+	through, isRead := covered[write.stream]
+	key, _ := keyOf(write.stream)
+	if through >= write.number || !isRead && slices.Contains(b.unread, key) {
+		return false
+	}
+	if !b.isDamaged(key) {
+		b.noteDamage(key, epochs)
+	}
+	return true
+}
+
+// LostWrites reports whether damage may have taken writes that a memo, or any other note of an earlier process, says were taken.
+func (b *Book) LostWrites() bool { return b.feeders.lostWrites }
+
+func (b *Book) recallMarks(found *survivors) {
+	for _, row := range found.closed {
+		figures, err := body.Decode(row.Body)
+		if err != nil {
+			continue
+		}
+		for _, m := range figures.Marks() {
+			r, into := wire.NewReader(m.State), &found.shown
+			if b.mayListLostWrites(m.Epoch, row.Key) {
+				into = &b.feeders
+			}
+			if f := readFeeder(r, m.Epoch); m.Feeder != memoMark && m.Feeder != lastMark && r.Err() == nil && f.runs != nil {
+				into.recall(m.Feeder, &f)
+			}
+		}
+	}
+}
+
+// forgetLostWrites forgets the numbers that a damaged row may have had, unless they are shown.
+func (b *Book) forgetLostWrites(shown *feeders) {
+	for id, f := range b.feeders.byID {
+		if !b.mayListLostWrites(f.at, settle.Key{}) {
+			continue
+		}
+		known := shown.of(id)
+		if key, isKept := keyOf(f.entry.stream); isKept && !b.isDamaged(key) {
+			known.add(run{f.highest(), f.highest()})
+		}
+		f.forgetAllBut(known)
+		f.unmarked, b.feeders.changed = true, true
+	}
+}
+
+// forgetAllBut forgets the numbers up to the highest that another account lacks.
+func (f *feeder) forgetAllBut(known *feeder) {
+	for _, r := range f.runs {
+		if at := slices.IndexFunc(known.runs, func(k run) bool { return k.has(r.last) }); at >= 0 {
+			r.last = known.runs[at].first - 1
+		}
+		if r.first <= r.last {
+			f.forgotten = max(f.forgotten, r.last)
+		}
+	}
+	f.forgotten = max(f.forgotten, known.forgotten)
+}

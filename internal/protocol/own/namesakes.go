@@ -1,0 +1,369 @@
+package own
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"math"
+	"slices"
+	"time"
+
+	"peerstat/internal/base/clock"
+	"peerstat/internal/base/wire"
+	"peerstat/internal/protocol/roster"
+	"peerstat/internal/protocol/settle"
+	"peerstat/internal/protocol/settle/body"
+)
+
+// Another process of the node's name that has fallen silent may have crashed, or be cut off and still take writes. So it is owed
+// as a silent node is, until it is seen to have ended: it stopped, an operator forgot it, or a later process has its log or its seat.
+// The roster says whether there may be one, the keepers' rows say which, and this process's pages claim its epochs.
+
+const (
+	tenureStream = "tenure"
+	// While any is awaited, the keepers are asked at half the time since it was suspected, but at least every lookGap.
+	lookGap = 10 * time.Second
+	// A busy node's rows may be lagsBy behind its last sighting.
+	lagsBy = 3 * time.Minute
+	// maxNamesakes bounds the disks that are awaited at once.
+	maxNamesakes = 32
+)
+
+// namesakes is what a process knows of the others of its name.
+type namesakes struct {
+	// own is this process's tenure, and others are the disks whose latest process has not been seen to end.
+	own    body.Tenure
+	others []namesake
+	// takenOver are the disks on which it has carried on another's claims.
+	takenOver []uint32
+	// unasked is when the disk's first process started, until the roster has told one of them whether the name is older.
+	// It is kept until what isTold has shown is in others.
+	unasked time.Duration
+	isTold  bool
+	// ran is the last epoch in which the roster has seen an earlier process, and ended the last in which it has seen the name end.
+	ran, ended int64
+	// hasEarlier is set once the roster has shown one that may not have ended, and explained once rows have shown that one, or it has.
+	hasEarlier, explained bool
+	// from is the epoch from which the next look reads rows.
+	from int64
+	// Another process was suspected at since. Looks go on until one after until has a majority's answer. The next is due at lookAt.
+	since, until, lookAt time.Duration
+	wanted, looking      bool
+	// calledIn is the last epoch in which one was heard.
+	calledIn int64
+	saved    []byte
+}
+
+// namesake is a disk that is awaited. The disk zero is that of a process which only the roster has seen.
+type namesake struct {
+	disk uint32
+	// last is its last epoch that keepers have. Those from first to claimed have been claimed, and none after until will be.
+	last, first, claimed, until int64
+}
+
+// recallTenure carries on the disk's, unless the log may be a copy.
+func (b *Book) recallTenure() {
+	_, state, _ := b.log.ReadSnapshot(tenureStream) // The reader fails too.
+	n, r := &b.namesakes, wire.NewReader(state)
+	n.own = body.Tenure{Disk: r.Uint32(), Seat: r.Uint32(), Nth: r.Int(math.MaxInt32 / 4)}
+	for range r.Int(maxNamesakes) {
+		n.others = append(n.others, namesake{disk: r.Uint32(), last: r.Varint(), first: r.Varint(), until: r.Varint()})
+	}
+	if n.unasked = time.Duration(r.Varint()); r.Err() != nil || !b.feeders.sound {
+		*n = namesakes{}
+	}
+}
+
+func (b *Book) beginTenure() {
+	n := &b.namesakes
+	if n.own.Disk == 0 {
+		n.unasked = b.host.Now.Wall
+	}
+	n.own = body.Tenure{Disk: cmp.Or(n.own.Disk, b.newDisk()), Seat: b.host.Seat, Nth: n.own.Nth + 1}
+	for i := range n.others {
+		n.others[i].claimed = max(n.others[i].first-1, b.attendance.accounted.Last()-unsavedEpochs)
+	}
+	b.saveTenure()
+}
+
+func (b *Book) newDisk() uint32 { return b.madeUpBoot(0) | 1 }
+
+func (b *Book) saveTenure() {
+	n := &b.namesakes
+	state := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(nil, n.own.Disk), n.own.Seat)
+	state = wire.AppendInt(wire.AppendInt(state, n.own.Nth), len(n.others))
+	for _, o := range n.others {
+		state = binary.BigEndian.AppendUint32(state, o.disk)
+		state = binary.AppendVarint(binary.AppendVarint(binary.AppendVarint(state, o.last), o.first), o.until)
+	}
+	if state = binary.AppendVarint(state, int64(n.unasked)); !bytes.Equal(state, n.saved) {
+		n.saved = state
+		b.log.Snapshot(tenureStream, 1, state)
+	}
+}
+
+// tenure returns this process's as of an epoch.
+func (b *Book) tenure(epoch int64) body.Tenure {
+	t := b.namesakes.own
+	t.Last = epoch
+	return t
+}
+
+// Suspect takes a sign of another process of the node's name. If it has called, it is running.
+func (b *Book) Suspect(hasCalled bool) {
+	n := &b.namesakes
+	if hasCalled {
+		n.calledIn = b.open
+	} else if n.explained && b.age() < askFor { // Peers remember the predecessor's address.
+		return
+	}
+	if !n.wanted {
+		n.since, n.lookAt = b.host.Now.Mono, b.host.Now.Mono
+	}
+	n.wanted, n.until = true, b.host.Now.Mono+settle.ReturnsIn
+}
+
+// Awaits reports whether windows may lack the writes of another process of the node's name.
+func (b *Book) Awaits() bool {
+	return b.lacksPredecessor() || slices.ContainsFunc(b.namesakes.others, func(o namesake) bool { return o.until >= b.open })
+}
+
+// Outlived reports whether one that is silent is awaited, or may have to be, so that the name does not end with this process.
+func (b *Book) Outlived() bool {
+	return !b.namesakes.isTold && b.namesakes.unasked != 0 || b.Awaits() && b.namesakes.calledIn < b.open-newsTakes
+}
+
+// HasDisplaced reports whether one has been awaited in vain for so long that an operator should know.
+func (b *Book) HasDisplaced() bool {
+	return slices.ContainsFunc(b.namesakes.others, func(o namesake) bool { return max(o.last, o.first)+b.epochsIn(askFor) < b.open && o.until >= b.open })
+}
+
+// lacksPredecessor reports whether the roster has seen an earlier process run, of whose end and rows nothing is known.
+func (b *Book) lacksPredecessor() bool {
+	n := &b.namesakes
+	return n.hasEarlier && !n.explained && n.ran > 0
+}
+
+// consultRoster notes what the roster knows of earlier processes. This one's sightings soon hide that.
+func (b *Book) consultRoster() {
+	n, logEnd := &b.namesakes, b.check.logEnd
+	var started time.Duration
+	if n.unasked != 0 && n.own.Nth > 1 { // The log says nothing of the time before it.
+		started, logEnd = n.unasked, 0
+	}
+	was := b.host.Names.Earlier(started)
+	if logEnd == 0 || was.Ended > logEnd+unsavedEpochs { // Any other is this log's own, or an old copy's.
+		if was.Ended > max(n.ended, b.check.firstEpoch) {
+			b.Suspect(false)
+		}
+		n.ended = max(n.ended, was.Ended)
+	}
+	switch n.ran = max(n.ran, was.Ran); {
+	case n.explained || !was.Exists || b.feeders.sound && started == 0 && n.ran <= logEnd+unsavedEpochs:
+	case was.IsNext && n.ended >= max(n.ran, 1):
+		b.explain(n.ended)
+	case !n.hasEarlier:
+		n.hasEarlier, n.from = true, cmp.Or(n.ran, b.check.firstEpoch-b.epochsIn(lookBack))
+		b.Suspect(false)
+	}
+	if n.isTold = n.isTold || was.IsSure; n.unasked != 0 && n.isTold && (!b.lacksPredecessor() || n.others != nil) {
+		n.unasked = 0
+		b.saveTenure()
+	}
+}
+
+func (b *Book) epochsIn(d time.Duration) int64 { return int64(d/b.host.Epochs.Length) + 1 }
+
+// explain notes that the predecessor is known. If it has stopped in some epoch, only those that are awaited have writes from then until this process.
+func (b *Book) explain(stoppedIn int64) {
+	n := &b.namesakes
+	n.explained = true
+	b.waive(0, 0)
+	if stoppedIn > 0 && !b.feeders.sound {
+		for i, o := range n.others {
+			n.others[i].first = min(o.first, max(o.last, stoppedIn)+1)
+		}
+		b.makeUp(stoppedIn+1, b.check.firstEpoch-1)
+	}
+}
+
+// Watch asks the keepers for the rows of the node's name if that is due, and returns when it next may be. Call it once the node has joined.
+func (b *Book) Watch(read func(settle.Query, func([]settle.Row, error))) time.Duration {
+	n, now := &b.namesakes, b.host.Now
+	if b.open == 0 || b.host.Stopping() {
+		return clock.Never
+	}
+	if b.consultRoster(); n.looking || !n.wanted && !b.Awaits() {
+		return clock.Never
+	}
+	if now.Mono < n.lookAt {
+		return n.lookAt
+	}
+	from, epoch := cmp.Or(n.from, b.check.firstEpoch), b.open
+	for _, o := range n.others {
+		if o.until >= epoch {
+			from = min(from, o.last)
+		}
+	}
+	n.looking = true
+	read(b.rowsSince(max(b.host.Epochs.Open(from), now.Wall-lookBack)-lagsBy), func(rows []settle.Row, err error) {
+		n.looking, n.lookAt = false, now.Mono+min(max((now.Mono-n.since)/2, askGap), lookGap)
+		if b.host.Stopping() {
+			return
+		}
+		if b.review(rows); err == nil && b.host.Names.Knows(epoch) {
+			n.from, n.wanted = epoch, now.Mono < n.until
+		}
+		if !b.Awaits() {
+			n.lookAt = max(n.lookAt, n.until, now.Mono+lookGap)
+		}
+	})
+	if n.looking {
+		return clock.Never
+	}
+	return n.lookAt
+}
+
+// review awaits each other disk whose latest process has not been seen to end, and waives the claims on those that have.
+func (b *Book) review(rows []settle.Row) {
+	n, bodies := &b.namesakes, b.othersRows(rows)
+	tenures, ended := tenuresOf(bodies), n.ended
+	for _, t := range tenures {
+		if t.Disk == 0 {
+			ended = max(ended, t.Last)
+		}
+		// The disk is a copy after all, so one of the two processes on it needs another number.
+		if t.Disk == n.own.Disk && t.Last > b.check.logEnd+unsavedEpochs && (t.Nth <= n.own.Nth || b.age() < askFor) {
+			n.own.Disk = b.newDisk()
+			b.endRows()
+		}
+	}
+	for i, t := range tenures {
+		later := tenures[i+1:]
+		switch {
+		case t.Disk == 0 || t.Disk == n.own.Disk || slices.ContainsFunc(later, func(o body.Tenure) bool { return o.Disk == t.Disk }):
+		case t.Ended || t.Seat != 0 && (t.Seat == n.own.Seat || slices.ContainsFunc(later, func(o body.Tenure) bool { return o.Seat == t.Seat })):
+			b.waive(t.Disk, t.Last)
+		case t.Last <= ended:
+			b.waive(t.Disk, ended)
+		default:
+			b.await(t.Disk, t.Last)
+		}
+	}
+	claims := slices.DeleteFunc(unwaived(bodies), func(c claimed) bool { return c.First <= ended })
+	for _, c := range claims { // The awaited one's own rows may be older than any that were read.
+		if c.Disk != 0 && c.Disk != n.own.Disk && c.Kind != body.Held && !slices.Contains(n.takenOver, c.Disk) {
+			if n.takenOver = append(n.takenOver, c.Disk); !slices.ContainsFunc(tenures, func(t body.Tenure) bool { return t.Disk == c.Disk }) {
+				b.await(c.Disk, c.First-1)
+			}
+		}
+	}
+	if b.explainBy(tenures, claims, ended); b.lacksPredecessor() {
+		b.await(0, n.ran)
+	}
+	b.saveTenure()
+}
+
+// othersRows returns those of the name's other processes.
+func (b *Book) othersRows(rows []settle.Row) (bodies []*body.Body) {
+	for _, r := range rows {
+		if r.ID != b.host.ID || b.isOwnBoot(r.Boot) {
+			continue
+		}
+		if figures, err := body.Decode(r.Body); err == nil {
+			bodies = append(bodies, figures)
+		}
+	}
+	return bodies
+}
+
+// explainBy looks for the process that the roster has seen last, and for any that this had yet to find.
+func (b *Book) explainBy(tenures []body.Tenure, claims []claimed, ended int64) {
+	n := &b.namesakes
+	if at := slices.IndexFunc(n.others, func(o namesake) bool { return o.disk == 0 }); at >= 0 { // An earlier process of this disk may have seen it.
+		n.hasEarlier, n.ran = true, max(n.ran, n.others[at].last)
+	}
+	if !n.hasEarlier || n.explained || seeksAnother(claims, tenures, b.epochsIn(lagsBy)) {
+		return
+	}
+	tenures = slices.DeleteFunc(slices.Clone(tenures), func(t body.Tenure) bool { return t.Disk == n.own.Disk })
+	switch latest := slices.MaxFunc(append(tenures, body.Tenure{}), body.Tenure.Compare); {
+	case latest.Ended && latest.Last >= n.ran && latest.Disk != 0:
+		b.explain(latest.Last)
+	case ended >= max(n.ran, 1), !latest.Ended && latest.Disk != 0 && latest.Last >= n.ran-b.epochsIn(lagsBy):
+		b.explain(0)
+	}
+}
+
+// await has pages claim a disk's epochs after its last, for as long as a silent node is expected.
+func (b *Book) await(disk uint32, last int64) {
+	n, until := &b.namesakes, max(last, b.open)+b.epochsIn(b.host.ForgetAfter)
+	at := slices.IndexFunc(n.others, func(o namesake) bool { return o.disk == disk })
+	if at >= 0 && last <= n.others[at].last {
+		return
+	}
+	if at >= 0 && n.others[at].until >= last {
+		n.others[at].last, n.others[at].until = last, until
+		return
+	}
+	first := last + 1
+	if !b.feeders.sound { // Earlier epochs are owed by name.
+		first = max(first, b.check.firstEpoch)
+	}
+	n.others = slices.DeleteFunc(n.others, func(o namesake) bool { return o.disk == disk })
+	n.others = append(n.others[max(len(n.others)+1-maxNamesakes, 0):], namesake{disk: disk, last: last, first: first, claimed: first - 1, until: until})
+}
+
+// waive stops awaiting a disk, and withdraws the claims on its epochs after one.
+func (b *Book) waive(disk uint32, last int64) {
+	b.namesakes.others = slices.DeleteFunc(b.namesakes.others, func(o namesake) bool {
+		if o.disk == disk {
+			b.claim(body.Claim{Disk: disk, First: max(o.first, last+1), Last: o.claimed})
+		}
+		return o.disk == disk
+	})
+}
+
+// claim puts rows that have nothing but a claim.
+func (b *Book) claim(c body.Claim) {
+	b.amend(b.host.ID, c.First, c.Last, func(first, last int64) *body.Body {
+		return body.Claiming(b.namesakes.own.Disk, body.Claim{Disk: c.Disk, Kind: c.Kind, First: first, Last: last})
+	})
+}
+
+// sign gives a page that closes its tenure and its claims, and makes up for the claims of the epochs before it.
+func (b *Book) sign(p *Page) {
+	n := &b.namesakes
+	p.tenure = b.tenure(p.epoch)
+	if p.tenure.Ended = b.host.IsLast(p.epoch); p.tenure.Ended && (n.others != nil || n.calledIn > 0) {
+		b.claim(body.Claim{Disk: n.own.Disk, First: p.epoch + 1, Last: p.epoch + newsTakes}) // Another may stop before it learns of this.
+	}
+	if b.lacksPredecessor() && (p.tenure.Ended || p.epoch > b.check.firstEpoch) { // The first look may take long.
+		b.await(0, n.ran)
+	}
+	for i := range n.others {
+		o := &n.others[i]
+		b.claim(body.Claim{Disk: o.disk, Kind: b.claimKind(), First: o.claimed + 1, Last: min(p.epoch-1, o.until)})
+		o.claimed = max(o.claimed, min(p.epoch, o.until))
+	}
+	p.claims = b.claimsOn(p.epoch, p.epoch)
+	b.holdOpen(p)
+	b.saveTenure()
+}
+
+// claimsOn returns those that a row must have if it covers the node's id in some epochs.
+func (b *Book) claimsOn(first, last int64) (claims []body.Claim) {
+	for _, o := range b.namesakes.others {
+		if c := (body.Claim{Disk: o.disk, Kind: b.claimKind(), First: max(first, o.first), Last: min(last, o.until)}); c.First <= c.Last {
+			claims = append(claims, c)
+		}
+	}
+	return claims
+}
+
+func (b *Book) claimKind() body.ClaimKind {
+	if b.host.ForgetAfter >= roster.LeastAway {
+		return body.Lasting
+	}
+	return body.Owed
+}

@@ -1,0 +1,126 @@
+package roster
+
+import (
+	"testing"
+
+	"peerstat/internal/base/ident"
+	"peerstat/internal/figures/summary"
+	"peerstat/internal/figures/total"
+)
+
+const wideFleet = 30000
+
+// newMaker returns a node of fra, which has 500 nodes, with a floor for the fleet from so many epochs ago.
+func newMaker(fleet int, age int64) *rig {
+	g, _ := newPair()
+	then := g.closeOf(rigEpoch - age)
+	g.fleet, g.list[0].dated = floor{Count: total.Count{Name: total.Rest, Expected: fleet}, dated: then, named: then}, then
+	return g
+}
+
+// hears gives a maker a region's floor and a report of so many names.
+func (g *rig) hears(f floor, names tally, known int) {
+	o := g.round(rigEpoch)
+	f.id = ident.RegionOf(f.Name)
+	g.noteOwnFloors(o)
+	g.noteFloor(o, f)
+	o.reports = withReport(o.reports, report{block: ident.ID{Region: f.id}.Prefix(ident.RegionDepth), tally: names, known: known}, false)
+}
+
+func expectedBy(census []total.Count) int { return revised{counts: census}.expected() }
+
+func TestAnAbsentSiteAddsNothingByAnOutdatedFloor(t *testing.T) {
+	for name, f := range map[string]floor{
+		"emptied":               {Count: total.Count{Name: "mel"}},
+		"raised by a side":      {Count: total.Count{Name: "mel", Expected: 3}, raised: 3},
+		"from before it grew":   {Count: total.Count{Name: "mel", Expected: 1}, dated: testEpochs.Close(rigEpoch - 3)},
+		"from before it shrank": {Count: total.Count{Name: "mel", Expected: 5}, dated: testEpochs.Close(rigEpoch - 3)},
+	} {
+		g := newMaker(wideFleet, 1)
+		g.hears(f, tally{expected: 3}, 5)
+		if got := expectedBy(g.Census(rigEpoch, []total.Region{{Name: "fra", Counted: 500}}, nil)); got != wideFleet {
+			t.Errorf("with a floor that is %s, the census expects %d", name, got)
+		}
+	}
+}
+
+func TestAMakerLowersNoFloorThatItsCensusKnowsNothingOf(t *testing.T) {
+	heard := []total.Region{{Name: "fra", Counted: 500}}
+	t.Run("the floor comes after its first total", func(t *testing.T) {
+		g := newMaker(900, 5)
+		g.Census(rigEpoch, heard, nil)
+		g.round(rigEpoch).hasTotal = true
+		g.put(newMaker(wideFleet, 1).fleet)
+		if census := g.Census(rigEpoch, heard, nil); expectedBy(census) != wideFleet || census[0].Falls != 0 {
+			t.Errorf("the census is %+v", census)
+		}
+	})
+	// A fall would make every node give up the higher floor that this maker has missed.
+	t.Run("it has missed a floor, and a node leaves", func(t *testing.T) {
+		g := newMaker(900, 5)
+		g.hears(floor{Count: total.Count{Name: "mel", Expected: 3}, dated: g.closeOf(rigEpoch - 1)}, tally{expected: 2}, 3)
+		if census := g.Census(rigEpoch, append(heard, total.Region{Name: "mel", Counted: 2}), nil); census[0].Falls != 0 {
+			t.Errorf("the census is %+v", census)
+		}
+	})
+}
+
+func TestRevisingAnotherNodesTotalTakesNothingFromExpected(t *testing.T) {
+	census := []total.Count{{Name: total.Rest, Expected: wideFleet - 10}, {Name: "mel", Expected: 3}, {Name: "sin", Expected: 7}}
+	onto := total.NewWithCensus(ofOneNode(1), []total.Region{{Name: "mel", Counted: 1}}, census)
+	for name, c := range map[string]struct {
+		floor int
+		share string
+	}{
+		"lacks the other sites' floors": {wideFleet, "fra"},
+		"has an old floor of the fleet": {900, "fra"},
+		"lacks the added site's floor":  {wideFleet, "sin"},
+	} {
+		shares := []total.Region{{Name: c.share, Counted: 1}}
+		more := summary.Part{Onto: onto.Fingerprint, Summary: ofOneNode(2)}
+		next, err := onto.Revise(total.Revision{Supplement: more, Regions: shares, Counts: newMaker(c.floor, 1).Recount(onto, false, shares, nil)})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if next.Expected != wideFleet || next.Census()[0].Falls != 0 {
+			t.Errorf("a node that %s makes the census %+v", name, next.Census())
+		}
+	}
+}
+
+// makes has a maker hold a total of an epoch, which counts all the nodes of some regions.
+func (g *rig) makes(epoch int64, heard ...total.Region) *total.Total {
+	whole := &summary.Summary{Head: summary.Head{Epoch: epoch, Fingerprint: 1}}
+	for _, row := range heard {
+		whole.Counted += row.Counted
+	}
+	t := total.NewWithCensus(whole, heard, g.Census(epoch, heard, nil))
+	g.Made(t, t)
+	g.Raise(t)
+	return t
+}
+
+func TestANewSiteThatMissedItsLineIsExpectedOnce(t *testing.T) {
+	g, heard := newMaker(600, 2), []total.Region{{Name: "fra", Counted: 500}, {Name: "new", Counted: 1}}
+	g.fleet.Lacking, g.fleet.Held = 100, 1
+	for _, epoch := range []int64{rigEpoch - 1, rigEpoch} {
+		if got := g.makes(epoch, heard...).Expected; got != 601 {
+			t.Errorf("epoch %d expects %d", epoch, got)
+		}
+	}
+}
+
+func TestALateRevisionGoesByItsOwnEpochsFloor(t *testing.T) {
+	g := newMaker(600, 2)
+	onto := g.makes(rigEpoch-1, total.Region{Name: "fra", Counted: 499})
+	g.makes(rigEpoch, total.Region{Name: "fra", Counted: 500}, total.Region{Name: "new", Counted: 4})
+	for _, c := range g.Recount(onto, true, []total.Region{{Name: "fra", Counted: 1}}, nil) {
+		if was := total.CountIn(onto.Census(), c.Name); c.Expected != was.Expected || c.Falls+c.Shrunk > 0 {
+			t.Errorf("it turns %+v into %+v", was, c)
+		}
+	}
+}
+
+func ofOneNode(fingerprint uint64) *summary.Summary {
+	return &summary.Summary{Head: summary.Head{Epoch: rigEpoch, Counted: 1, Fingerprint: fingerprint}}
+}

@@ -1,0 +1,190 @@
+package body
+
+import (
+	"cmp"
+	"encoding/binary"
+	"maps"
+	"math"
+	"slices"
+
+	"peerstat/internal/base/ident"
+	"peerstat/internal/base/wire"
+	"peerstat/internal/figures/summary"
+	"peerstat/internal/protocol/settle"
+)
+
+// Any process of a name covers the name's id, so covers cannot show that a second one is missing. A process that knows of
+// another therefore claims that one's epochs. All rows of a name meet on one shelf, whose sum counts the claims that none has paid.
+
+// Tenure says which of a name's processes has made a row. Only a process's own rows have one.
+type Tenure struct {
+	// Disk is shared by processes that carry on one log. It is zero in an operator's word that the name has nothing more to deliver.
+	Disk uint32
+	// Seat is shared only by processes that cannot run at once. It is zero if it is not known.
+	Seat uint32
+	// Nth counts the processes of the disk.
+	Nth int
+	// Last is the row's last epoch, and Ended is set if the process took no write after it.
+	Last  int64
+	Ended bool
+}
+
+// Compare orders tenures by time.
+func (t Tenure) Compare(o Tenure) int {
+	return cmp.Or(cmp.Compare(t.Last, o.Last), cmp.Compare(t.Nth, o.Nth))
+}
+
+// Claim says that the epochs from First to Last lack the rows of a disk, or that they need none.
+type Claim struct {
+	// Disk is zero for any disk that makes no such claim itself.
+	Disk        uint32
+	Kind        ClaimKind
+	First, Last int64
+}
+
+// ClaimKind says what follows from a Claim. The numbers are stored and sent.
+type ClaimKind uint8
+
+// An Owed epoch is open until it is paid. A Lasting one keeps all later epochs open too, and so does a Held one, which owes nothing. Waived pays any claim on the disk.
+const (
+	Waived ClaimKind = iota
+	Owed
+	Lasting
+	Held
+)
+
+const maxClaims = 1 << 12
+
+// Signed returns a body with the tenure of its process, and with more claims. The given one may be nil.
+func Signed(b *Body, by Tenure, claims ...Claim) *Body {
+	signed := *cmp.Or(b, &Body{period: summary.Empty(by.Last)})
+	signed.tenure, signed.claims = by, merged(slices.Concat(signed.claims, claims))
+	return &signed
+}
+
+// Claiming returns a body that has nothing but a claim. It says nothing of when its process ran.
+func Claiming(by uint32, c Claim) *Body {
+	return &Body{period: summary.Empty(c.First), tenure: Tenure{Disk: by}, claims: []Claim{c}}
+}
+
+// Tenure returns that of a process's row, if it says when the process ran.
+func (b *Body) Tenure() (t Tenure, ok bool) { return b.tenure, b.tenure.Nth > 0 || b.tenure.Ended }
+
+// Claims returns those of a process's row. They must not be changed.
+func (b *Body) Claims() []Claim { return b.claims }
+
+// merged joins the claims that meet.
+func merged(claims []Claim) (joined []Claim) {
+	slices.SortFunc(claims, func(a, b Claim) int {
+		return cmp.Or(cmp.Compare(a.Disk, b.Disk), cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.First, b.First))
+	})
+	for _, c := range claims {
+		if n := len(joined) - 1; n >= 0 && joined[n].Disk == c.Disk && joined[n].Kind == c.Kind && (c.First <= joined[n].Last+1 || n >= maxClaims/2) {
+			joined[n].Last = max(joined[n].Last, c.Last)
+		} else if len(joined) < maxClaims {
+			joined = append(joined, c)
+		}
+	}
+	return joined
+}
+
+func (c Claim) has(epoch int64) bool { return c.First <= epoch && epoch <= c.Last }
+
+// unpaid returns a body that counts the claims among processes' rows of one period which none of them pays, or nil if there are none.
+func (f Figures) unpaid(rows []settle.Row) *Body {
+	names := map[ident.ID][]*Body{}
+	for _, row := range rows {
+		if head, _, _ := decodeHead(row.Body); head.claims != nil { // A bad row is taken for one of no node.
+			names[row.ID] = nil
+		}
+	}
+	if len(names) == 0 {
+		return nil
+	}
+	for _, row := range rows {
+		if others, ok := names[row.ID]; ok {
+			names[row.ID] = append(others, f.decode(row, []string{" "}))
+		}
+	}
+	first, last := f.span(rows[0].Period)
+	owed, lasting := make([]int, last-first+1), make([]int, last-first+1)
+	for id, bodies := range names {
+		for i := range owed {
+			for kind := range maps.Values(unpaidIn(first+int64(i), id, bodies)) {
+				if kind != Held {
+					owed[i]++
+				}
+				if kind != Owed {
+					lasting[i]++
+				}
+			}
+		}
+	}
+	if slices.Max(owed)+slices.Max(lasting) == 0 {
+		return nil
+	}
+	return &Body{period: summary.Awaiting(first, owed, lasting)}
+}
+
+// unpaidIn returns the disks that one name's rows claim in an epoch, and lack.
+func unpaidIn(epoch int64, id ident.ID, bodies []*Body) map[uint32]ClaimKind {
+	disks, seekers := map[uint32]ClaimKind{}, map[uint32]bool{}
+	for _, b := range bodies {
+		seekers[b.tenure.Disk] = seekers[b.tenure.Disk] || slices.ContainsFunc(b.claims, func(c Claim) bool { return c.Disk == 0 && c.has(epoch) })
+	}
+	for _, claimant := range bodies {
+		for _, c := range claimant.claims {
+			pays := func(b *Body) bool {
+				t, ran := b.Tenure()
+				isAwaited := t.Disk == c.Disk || t.Disk == 0 || c.Disk == 0 && !seekers[t.Disk]
+				return ran && isAwaited && b.period != nil && b.Covers(epoch).Has(id) ||
+					slices.ContainsFunc(b.claims, func(o Claim) bool { return o.Kind == Waived && o.Disk == c.Disk && o.has(epoch) })
+			}
+			if c.has(epoch) && !slices.ContainsFunc(bodies, pays) {
+				disks[c.Disk] = max(disks[c.Disk], c.Kind)
+			}
+		}
+	}
+	return disks
+}
+
+// appendTenure ends a body's head. A period says its last epoch itself.
+func (b *Body) appendTenure(head []byte) []byte {
+	if b.tenure == (Tenure{}) {
+		return head
+	}
+	nth := 2 * b.tenure.Nth
+	if b.tenure.Ended {
+		nth++
+	}
+	head = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(wire.AppendInt(head, nth), b.tenure.Disk), b.tenure.Seat)
+	if b.window != nil {
+		head = binary.AppendVarint(head, b.tenure.Last)
+	}
+	if b.claims != nil {
+		head = wire.AppendInt(head, len(b.claims))
+	}
+	for _, c := range b.claims {
+		head = append(binary.BigEndian.AppendUint32(head, c.Disk), byte(c.Kind))
+		head = wire.AppendInt(binary.AppendVarint(head, c.First), int(c.Last-c.First))
+	}
+	return head
+}
+
+func (b *Body) readTenure(head *wire.Reader, isWindow bool) {
+	if head.Len() == 0 {
+		return
+	}
+	nth := head.Int(math.MaxInt32)
+	if b.tenure = (Tenure{Nth: nth / 2, Ended: nth%2 == 1, Disk: head.Uint32(), Seat: head.Uint32()}); isWindow {
+		b.tenure.Last = head.Varint()
+	}
+	if head.Len() == 0 {
+		return
+	}
+	for range head.Int(min(maxClaims, head.Len())) {
+		c := Claim{Disk: head.Uint32(), Kind: ClaimKind(head.Byte()), First: head.Varint()}
+		c.Last = c.First + int64(head.Int(math.MaxInt32))
+		b.claims = append(b.claims, c)
+	}
+}

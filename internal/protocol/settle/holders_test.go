@@ -1,0 +1,93 @@
+package settle
+
+import (
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"peerstat/internal/testtool/known"
+)
+
+// processRows returns the weight of each process's row that some running node has.
+func (f *fleet) processRows() map[Key]uint64 {
+	weights := map[Key]uint64{}
+	for _, n := range f.up() {
+		for key, weight := range n.store.All() {
+			if key.Level == Process {
+				weights[key] = max(weights[key], weight)
+			}
+		}
+	}
+	return weights
+}
+
+// stopInHaste stops some nodes together. Each knows which peers stay, and exits as soon as its rows seem to have other keepers.
+func (f *fleet) stopInHaste(nodes ...*testNode) {
+	for _, n := range nodes {
+		n.service.Pass()
+	}
+	for _, n := range nodes {
+		n.findTakers()
+	}
+	until := f.now.Mono + 10*time.Second
+	for nodes = slices.Clone(nodes); len(nodes) > 0; f.run(time.Millisecond) {
+		if f.now.Mono > until {
+			f.t.Fatalf("%d nodes have not stopped", len(nodes))
+		}
+		nodes = slices.DeleteFunc(nodes, func(n *testNode) bool {
+			if n.service.Progress() >= SpareCopies {
+				n.crash()
+			}
+			return n.service == nil
+		})
+	}
+}
+
+// A region has all the keepers of its processes' rows. The sums above would hide their loss from a window.
+func TestKeepersThatStopOnBusyHostsDoNotRelyOnEachOther(t *testing.T) {
+	for name, stop := range map[string]func(f *fleet, region []*testNode){
+		"all stop together": func(f *fleet, region []*testNode) { f.stopInHaste(region...) },
+		"the others are back on empty disks": func(f *fleet, region []*testNode) {
+			for _, n := range region[1:] {
+				n.crash()
+				n.wipe()
+				n.start()
+			}
+			f.stopInHaste(region[0])
+		},
+	} {
+		for seed := range uint64(8) {
+			f := newFleet(t, seed, 3, 4, 4)
+			f.epochs(12)
+			f.run(3 * time.Minute)
+			before := f.processRows()
+			for _, n := range f.nodes {
+				n.link.NoteTimer(60 * time.Millisecond)
+				n.link.NoteTimer(60 * time.Millisecond)
+			}
+			if stop(f, f.nodes[:3]); !maps.Equal(f.processRows(), before) {
+				t.Errorf("%s, seed %d: %d of %d rows are left", name, seed, len(f.processRows()), len(before))
+			}
+		}
+	}
+}
+
+func TestALateRowCountsAfterItsRegionHasLostAllItsDisks(t *testing.T) {
+	known.Bug(t, "A late write can miss a minute whose rows were lost", "these are lost, with their minutes: 132@0\n", func(t *testing.T) {
+		f := newFleet(t, 1, 3, 4, 4)
+		f.epochs(12)
+		f.run(10 * time.Minute)
+		for _, n := range f.nodes[:3] {
+			n.crash()
+			n.wipe()
+			n.start()
+		}
+		n := f.nodes[0]
+		late := Row{Key: OwnKey(n.ID, n.boot, testEpochs, testEpochs.At(testStart)), Weight: 1, Body: encodeWrites([]uint32{uint32(len(f.written))})}
+		f.written = append(f.written, late.Start)
+		n.service.Put(late)
+		f.run(healsWithin)
+		f.nodes[5].expect(nil)
+	})
+}

@@ -1,0 +1,33 @@
+package settle
+
+import (
+	"testing"
+	"time"
+
+	"peerstat/internal/protocol/link"
+)
+
+func TestAFetchThatComesThreeTimesGetsOneReply(t *testing.T) {
+	f := newFleet(t, 1, 2)
+	reader, keeper := f.nodes[0], f.nodes[1]
+	keeper.service.Joined = func() bool { return false } // so that it sends no rows of its own accord
+	keeper.putLongMinute(100_000)
+	fetch := Query{Shelf: HistoryShelf(0), To: never}.append([]byte{0, 1, fetches, byte(local)})
+	for range 3 {
+		reader.link.Send(keeper.Peer, link.KindRead, fetch)
+		reader.step()
+		f.run(100 * time.Millisecond)
+	}
+	if f.run(time.Minute); f.bytes < 400_000 || f.bytes > 600_000 {
+		t.Errorf("a reply of 400 KB took %d bytes", f.bytes)
+	}
+}
+
+// putLongMinute gives a node a row of the fleet's with so many writes, of four bytes each.
+func (n *testNode) putLongMinute(writes int) {
+	list := make([]uint32, writes)
+	for i := range list {
+		list[i] = uint32(i)
+	}
+	n.service.Put(Row{Key: Key{Source{Level: Fleet}, Period{Start: int64(testStart / time.Second), Span: Minute}}, Weight: 1, Body: encodeWrites(list)})
+}

@@ -1,0 +1,108 @@
+package faults
+
+import (
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"peerstat/internal/testtool"
+	"peerstat/internal/testtool/known"
+	"peerstat/lab/scenario"
+	"peerstat/lab/sim"
+)
+
+// Nothing more is due for the minutes of these tests, so they should turn final.
+
+// startMidMinute returns writers that have run for a minute, and are in the third epoch of another.
+func startMidMinute(t *testing.T, s *scenario.Scenario) *writers {
+	w := &writers{startWith(t, s, sim.Options{Unfed: true, Unchecked: true}), map[int64]int{}}
+	w.until(w.midway(w.lastOfAMinute(2) + 3))
+	w.writeFor(time.Minute)
+	return w
+}
+
+// In a fleet of over 64, the regions next to it have none of its names.
+func TestARegionWhoseNodesAreForgottenByNameOwesNothing(t *testing.T) {
+	testtool.Long(t)
+	sites := plan(t, scenario.Options{Nodes: 132, Sites: 66, Layout: scenario.Equal})
+	each(t, map[string]*scenario.Scenario{"large": inRegions(t, ordinary, 64, 1, 1, 1, 2, 1), "many regions": sites}, func(t *testing.T, s *scenario.Scenario) {
+		w := startMidMinute(t, s)
+		gone := slices.Concat(w.machinesIn(4), w.machinesIn(5))
+		for _, m := range gone {
+			w.Kill(m)
+		}
+		end := w.writeFor(4*time.Minute) - 2*time.Minute
+		testtool.Must(t, w.forgetNodes(0, gone[1:]...))
+		w.writeFor(2 * time.Minute)
+		if r, _ := w.read(end, time.Minute); r.Final || r.Window.Owed == 0 {
+			t.Errorf("a node is still missing, and the minute owes %d (final: %v)", r.Window.Owed, r.Final)
+		}
+		testtool.Must(t, w.forgetNodes(0, gone[0]))
+		w.expectFinal(w.writeFor(3*time.Minute)-time.Minute, 9*time.Minute, 0)
+	})
+}
+
+func TestAMinuteForWhichNothingIsDueTurnsFinal(t *testing.T) {
+	testtool.Long(t)
+	faults := map[string]func(*testing.T) *writers{
+		"rows were lost with all their keepers": func(t *testing.T) *writers {
+			w := startMidMinute(t, inRegions(t, ordinary, 4, 3))
+			for _, m := range w.machinesIn(1) {
+				w.Kill(m)
+			}
+			w.writeFor(30 * time.Second)
+			testtool.Must(t, w.forget(0, 1, 0))
+			return w
+		},
+		"disks were replaced just after a cut": func(t *testing.T) *writers {
+			w := startMidMinute(t, inRegions(t, ordinary, 1, 1))
+			heal := w.Cut(scenario.Nodes(0))
+			w.writeFor(time.Minute)
+			heal()
+			for _, m := range w.all {
+				w.stop(m)
+				w.Start(m, scenario.EmptyDisk)
+			}
+			return w
+		},
+		"power was cut while a disk was full": func(t *testing.T) *writers {
+			w := startMidMinute(t, inRegions(t, ordinary, 3, 3))
+			w.Disk(4).Fail(syscall.ENOSPC)
+			w.writeFor(time.Minute)
+			w.CutPower(4)
+			w.Disk(4).Fail(nil)
+			w.Start(4, scenario.SameDisk)
+			return w
+		},
+		"a region stopped inside a cut": func(t *testing.T) *writers {
+			w := startMidMinute(t, inRegions(t, ordinary, 66, 2, 1, 1, 1))
+			heal := w.Cut(scenario.Nodes(span(66, 71)...))
+			w.writeFor(10 * time.Second)
+			w.stop(68)
+			w.writeFor(40 * time.Second)
+			heal()
+			return w
+		},
+	}
+	each(t, faults, func(t *testing.T, fault func(*testing.T) *writers) {
+		known.Bug(t, "A minute can stay owed though nothing more is due", `stay owed`, func(t *testing.T) {
+			w := fault(t)
+			if r, _ := w.read(w.writeFor(5*time.Minute)-2*time.Minute, 5*time.Minute); r.Window.Owed > 0 {
+				t.Errorf("%d node-epochs stay owed", r.Window.Owed)
+			}
+		})
+	})
+}
+
+// Its neighbours close no epoch while the name is forgotten.
+func TestAForgottenNodeOwesNothingThoughItsNameIsReusedAtOnce(t *testing.T) {
+	t.Parallel()
+	w, second, _ := startReused(t)
+	w.Kill(reused)
+	w.writeFor(time.Minute)
+	w.until(w.Close(w.At(w.Now())) + time.Second)
+	testtool.Must(t, w.forgetNodes(0, reused))
+	w.Start(second, scenario.EmptyDisk)
+	w.expectFinal(w.writeFor(4*time.Minute)-2*time.Minute, 4*time.Minute, 1)
+}
