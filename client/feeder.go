@@ -27,6 +27,8 @@ type Feeder struct {
 	// sequence is the last number that was used, once known is set.
 	sequence uint64
 	known    bool
+	// inDoubt is set while the write with that number has a position, and may still be on its way.
+	inDoubt bool
 }
 
 // NewFeeder returns a feeder. With an empty id it makes one up. Only one feeder of a node may use an id at a time.
@@ -41,50 +43,72 @@ func (f *Feeder) Record(ctx context.Context, writes ...api.Readings) (api.Receip
 }
 
 // RecordThrough is Record for a program that reads its input from a file or a queue.
-// The agent logs the position with the readings, so it has both or neither.
+// The agent logs the position with the readings, so it has both or neither. After an error, Position tells which.
 func (f *Feeder) RecordThrough(ctx context.Context, position string, writes ...api.Readings) (api.Receipt, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if !f.known {
+	if !f.known || f.inDoubt {
 		if _, err := f.ask(ctx); err != nil {
 			return api.Receipt{}, err
 		}
 	}
 	f.sequence++
-	named := api.Readings{Feeder: &api.Feeder{ID: f.id, Sequence: f.sequence, Position: position}}
-	return f.repeat(ctx, append(slices.Clip(writes), named), true)
+	receipt, tries, err := f.repeat(ctx, api.Feeder{ID: f.id, Sequence: f.sequence, Position: position}, writes...)
+	if receipt.Duplicate && (tries == 1 || f.isAnothers(receipt.Feeder, position)) {
+		f.known = false
+		return api.Receipt{}, fmt.Errorf("the readings were not taken, since another writer has used the feeder id %q", f.id)
+	}
+	f.inDoubt = err != nil && position != ""
+	return receipt, err
+}
+
+// isAnothers reports whether the agent's latest write has this feeder's last number, but not the position that went with it.
+func (f *Feeder) isAnothers(latest *api.Feeder, position string) bool {
+	asSent := string([]rune(position)) // JSON replaces each byte that is not UTF-8.
+	return latest != nil && latest.Sequence == f.sequence && latest.Position != asSent && position != "" && latest.Position != ""
 }
 
 // Position returns that of the last write which the agent has from this id. It is empty if the agent does not know, as with a new or restored disk.
+// A write whose context has ended is either behind that position, or will never count.
 func (f *Feeder) Position(ctx context.Context) (string, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return f.ask(ctx)
 }
 
+// ask returns the agent's position. If that lacks a write in doubt, a blank write uses up its number, so that it cannot be taken later.
 func (f *Feeder) ask(ctx context.Context) (position string, err error) {
-	receipt, err := f.repeat(ctx, []api.Readings{{Feeder: &api.Feeder{ID: f.id}}}, false)
-	if f.known = f.known || err == nil; receipt.Feeder != nil {
-		f.sequence, position = max(f.sequence, receipt.Feeder.Sequence), receipt.Feeder.Position
+	for {
+		receipt, _, err := f.repeat(ctx, api.Feeder{ID: f.id})
+		if err != nil {
+			return "", err
+		}
+		latest := cmp.Or(receipt.Feeder, new(api.Feeder))
+		if !f.inDoubt || latest.Sequence >= f.sequence {
+			f.sequence, f.known, f.inDoubt = max(f.sequence, latest.Sequence), true, false
+			return latest.Position, nil
+		}
+		if _, _, err := f.repeat(ctx, api.Feeder{ID: f.id, Sequence: f.sequence, Position: latest.Position}); err != nil {
+			return "", err
+		}
+		f.inDoubt = false // The next reply shows which of the two came first.
 	}
-	return position, err
 }
 
-func (f *Feeder) repeat(ctx context.Context, writes []api.Readings, untilCounted bool) (api.Receipt, error) {
-	for first := true; ; first = false {
+// repeat sends a request until it is counted or refused, or if it has no number until it is answered.
+func (f *Feeder) repeat(ctx context.Context, named api.Feeder, writes ...api.Readings) (_ api.Receipt, tries int, _ error) {
+	writes = append(slices.Clip(writes), api.Readings{Feeder: &named})
+	for tries = 1; ; tries++ {
 		receipt, err := f.client.RecordAll(ctx, writes)
 		switch {
-		case first && receipt.Duplicate:
-			f.known = false
-			return api.Receipt{}, fmt.Errorf("the readings were not taken, since another writer has used the feeder id %q", f.id)
-		case err == nil && !receipt.Counted && (untilCounted || receipt.Feeder == nil):
+		case err == nil && !receipt.Counted && (named.Sequence > 0 || receipt.Feeder == nil):
 			err = errors.New(receipt.Reason)
 		case !mayPass(err):
-			return receipt, err
+			return receipt, tries, err
 		}
 		select {
 		case <-ctx.Done():
-			return receipt, fmt.Errorf("%w, after: %w", ctx.Err(), err)
+			return receipt, tries, fmt.Errorf("%w, after: %w", ctx.Err(), err)
 		case <-time.After(retryEvery):
 		}
 	}
@@ -92,7 +116,7 @@ func (f *Feeder) repeat(ctx context.Context, writes []api.Readings, untilCounted
 
 func mayPass(err error) bool {
 	if refused, ok := errors.AsType[*RefusedError](err); ok {
-		return refused.StatusCode == http.StatusServiceUnavailable || refused.StatusCode == http.StatusTooManyRequests
+		return slices.Contains([]int{http.StatusServiceUnavailable, http.StatusTooManyRequests, http.StatusRequestTimeout}, refused.StatusCode)
 	}
 	_, unreachable := errors.AsType[*UnreachableError](err)
 	return unreachable
