@@ -19,6 +19,7 @@ import (
 type Names interface {
 	Knows(epoch int64) bool
 	Predecessor() (counted int64, sure bool)
+	RanBefore(epoch int64) bool
 	Earlier(started time.Duration) roster.Earlier
 	Vacant(epoch int64, earlier ident.Ranges) (ids ident.Ranges, waits bool)
 }

@@ -115,14 +115,15 @@ func (a awaited) until() int64 {
 }
 
 // across returns what is awaited if the processes that have left a gap are accounted for.
-func (a awaited) across(g gap) awaited {
+func (b *Book) across(a awaited, g gap) awaited {
 	if g == (gap{}) {
 		return awaited{sure: true}
 	}
 	if a.sure && a.counted < g.before { // No total has counted them.
 		return awaited{counted: max(a.counted, g.ran), before: g.before, sure: true}
 	}
-	return awaited{counted: g.ran, before: g.before, sure: g.ran > 0}
+	_, hasNames := b.predecessor() // The roster may have learnt since that the name was new.
+	return awaited{counted: g.ran, before: g.before, sure: g.ran > 0 || hasNames && !b.host.Names.RanBefore(g.before)}
 }
 
 // awaited goes back from this process through those that have left a log or stopped, to the first that is not accounted for.
@@ -130,7 +131,7 @@ func (b *Book) awaited() awaited {
 	c, a := &b.check, awaited{before: b.check.firstEpoch}
 	a.counted, a.sure = b.predecessor()
 	if !c.behind && b.logAccountsFor(a) {
-		a = a.across(c.inherited)
+		a = b.across(a, c.inherited)
 	} else if a.sure {
 		a.before = math.MaxInt64
 	}
@@ -143,8 +144,8 @@ func (b *Book) awaited() awaited {
 		case !e.stopped:
 			a.ranUntil = max(a.ranUntil, e.epoch)
 		case e.epoch >= a.until():
-			if a = a.across(e.left); e.left.before >= c.logEnd && e.epoch > c.logEnd && b.logAccountsFor(a) {
-				a = a.across(c.inherited)
+			if a = b.across(a, e.left); e.left.before >= c.logEnd && e.epoch > c.logEnd && b.logAccountsFor(a) {
+				a = b.across(a, c.inherited)
 			}
 		}
 	}

@@ -56,6 +56,8 @@ func (alone) Knows(int64) bool { return true }
 
 func (a alone) Predecessor() (int64, bool) { return a.counted, true }
 
+func (a alone) RanBefore(int64) bool { return a.counted > 0 }
+
 func (alone) Earlier(time.Duration) roster.Earlier { return roster.Earlier{IsSure: true} }
 
 func (alone) Vacant(int64, ident.Ranges) (ident.Ranges, bool) {

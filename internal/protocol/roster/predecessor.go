@@ -25,6 +25,12 @@ func (r *Roster) Predecessor() (counted int64, sure bool) {
 	return counted, r.sum == 0 || found && r.hasEarlierNames()
 }
 
+// RanBefore reports whether this node's name is known from before an epoch opened. It is sure when Predecessor is.
+func (r *Roster) RanBefore(epoch int64) bool {
+	own, found := r.home.get(r.ownKey())
+	return found && own.since < r.closeOf(epoch-1)
+}
+
 // hasEarlierNames reports whether the roster has the names from before this process.
 func (r *Roster) hasEarlierNames() bool {
 	return r.own.hadEarlierNames && r.hasAllNames(r.home) || !r.home.behind && !r.lacksOlderNames(r.home)
