@@ -22,6 +22,7 @@ import (
 	"github.com/google/renameio/v2"
 
 	"peerstat/internal/base/wire"
+	"peerstat/internal/host/birth"
 )
 
 const (
@@ -112,6 +113,16 @@ func read(path string) ([]byte, error) {
 	}
 	defer f.Close()
 	return io.ReadAll(io.LimitReader(f, maxFile))
+}
+
+// born returns the Unix time at which a file was made, or zero if that is not known.
+func born(path string) time.Duration {
+	f, err := os.Open(path)
+	if err != nil {
+		return 0
+	}
+	defer f.Close()
+	return birth.Of(f)
 }
 
 func checksum(b []byte) uint32 { return crc32.Checksum(b, crc32.MakeTable(crc32.Castagnoli)) }

@@ -2,13 +2,14 @@ package follow
 
 import (
 	"bytes"
-	"compress/gzip"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"syscall"
 	"time"
+
+	"peerstat/internal/host/birth"
 )
 
 // markBytes is how much of what was read last tells a log from another.
@@ -28,15 +29,23 @@ func (p place) in(f io.ReaderAt) bool {
 	return bytes.Equal(found[:n], p.mark)
 }
 
+// source is an open file, or the text of an archive.
+type source interface {
+	io.ReaderAt
+	io.Closer
+	Name() string
+	Stat() (os.FileInfo, error)
+}
+
 type file struct {
-	*os.File
+	source
 	place
 	// info is from the last look. What was added later waits for the next.
 	info   os.FileInfo
 	active time.Time
 
-	// skipped is how much of an archive's text comes before this file's.
-	skipped int64
+	// born tells the file from a later one that is given its inode. It is zero where the system does not say.
+	born time.Duration
 	// inLine is set while the place is inside a line that is too long, whose rest is left out.
 	inLine bool
 
@@ -84,7 +93,18 @@ func (f *file) end() place {
 }
 
 // sharesText reports whether either file is the other's beginning.
-func (f *file) sharesText(other *file) bool { return f.end().in(other) || other.end().in(f) }
+func (f *file) sharesText(other *file) bool {
+	return f.outline().beginsLike(other.outline()) && (f.end().in(other) || other.end().in(f))
+}
+
+// textBefore returns the n bytes that end at an offset, or those of them that the file has.
+func (f *file) textBefore(offset int64, n int) []byte {
+	text := make([]byte, min(offset, int64(n)))
+	read, _ := f.ReadAt(text, offset-int64(len(text))) // What cannot be read matches nothing.
+	return text[:read]
+}
+
+func inode(info os.FileInfo) uint64 { return info.Sys().(*syscall.Stat_t).Ino }
 
 func open(path string) (*file, error) {
 	// Opening a pipe would block, so look first.
@@ -99,13 +119,13 @@ func open(path string) (*file, error) {
 	if err != nil {
 		return nil, errors.Join(err, f.Close())
 	}
-	return &file{File: f, info: info, active: time.Now()}, nil
+	return &file{source: f, info: info, born: birth.Of(f), active: time.Now()}, nil
 }
 
 func (f *file) deleted() bool { return f.info.Sys().(*syscall.Stat_t).Nlink == 0 }
 
-// finished reports whether the file only takes up the disk.
-func (f *file) finished() bool { return f.deleted() && time.Since(f.active) > linger }
+// finished reports whether the file can get no more lines, or only takes up the disk.
+func (f *file) finished() bool { return f.isArchive() || f.deleted() && time.Since(f.active) > linger }
 
 func (f *file) skipToEnd(buffer []byte) error {
 	f.place = place{offset: max(f.info.Size()-MaxLine, 0)}
@@ -113,28 +133,45 @@ func (f *file) skipToEnd(buffer []byte) error {
 	return err
 }
 
-// lines reads the whole lines after the offset, or a buffer of one that is too long.
+// lines reads the whole lines after the offset, or a buffer of one that is too long, or up to the end of a gap.
 // It reads none if the file has been rewritten.
 func (f *file) lines(buffer []byte) ([]byte, error) {
+	size, marked := min(f.info.Size()-f.offset, MaxLine), len(f.mark)
+	if size <= 0 {
+		return nil, nil
+	}
+	n, err := f.ReadAt(buffer[:marked+int(size)], f.offset-int64(marked))
+	if err != nil && !errors.Is(err, io.EOF) || !bytes.HasPrefix(buffer[:n], f.mark) {
+		return nil, ignoreEOF(err)
+	}
+	start, end := firstGap(buffer[marked:n])
+	text := wholeLines(buffer[marked:][:start])
+	if len(text) == 0 && start < end {
+		text = buffer[marked:][:end]
+	}
+	if len(text) == 0 {
+		return nil, nil
+	}
+	end = marked + len(text)
+	f.offset, f.mark, f.active = f.offset+int64(len(text)), append(f.mark[:0], buffer[max(end-markBytes, 0):end]...), time.Now()
+	return text, nil
+}
+
+// minGap is how many zero bytes inside a line are no part of its text.
+const minGap = 8
+
+// firstGap finds a run of zeros that nobody wrote, or else gives the text's end twice.
+// A power cut leaves one, and so does a writer that does not append, after a truncation.
+func firstGap(text []byte) (start, end int) {
 	for {
-		size, marked := min(f.info.Size()-f.offset, MaxLine), len(f.mark)
-		if size <= 0 {
-			return nil, nil
+		next := bytes.IndexByte(text[end:], 0)
+		if next < 0 {
+			return len(text), len(text)
 		}
-		n, err := f.ReadAt(buffer[:marked+int(size)], f.offset-int64(marked))
-		if err != nil && !errors.Is(err, io.EOF) || !bytes.HasPrefix(buffer[:n], f.mark) {
-			return nil, ignoreEOF(err)
-		}
-		text := wholeLines(buffer[marked:n])
-		if len(text) == 0 {
-			return nil, nil
-		}
-		end := marked + len(text)
-		f.offset, f.mark, f.active = f.offset+int64(len(text)), append(f.mark[:0], buffer[max(end-markBytes, 0):end]...), time.Now()
-		// A writer that does not append leaves a hole where the log was truncated.
-		text = bytes.TrimLeft(text, "\x00")
-		if len(text) > 0 {
-			return text, nil
+		start = end + next
+		end = len(text) - len(bytes.TrimLeft(text[start:], "\x00"))
+		if start == 0 || text[start-1] == '\n' || end-start >= minGap {
+			return start, end
 		}
 	}
 }
@@ -161,40 +198,10 @@ func (f *file) skipShared(other *file, buffer []byte) {
 		for shared < n && text[shared] == theirs[shared] {
 			shared++
 		}
-		f.place = place{offset: before.offset + int64(len(wholeLines(text[:shared])))}
+		f.offset = before.offset + int64(len(wholeLines(text[:shared])))
+		f.mark = f.textBefore(f.offset, markBytes)
 		return
 	}
-}
-
-// unzip returns a deleted temporary file with what an archive has from the start of a mark on.
-func unzip(path string, at place) (*file, error) {
-	archive, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer func() { _ = archive.Close() }() // It was only read.
-	text, err := gzip.NewReader(archive)
-	if err != nil {
-		return nil, err
-	}
-	if _, err := io.CopyN(io.Discard, text, at.offset-int64(len(at.mark))); err != nil {
-		return nil, err
-	}
-	rest, err := os.CreateTemp("", "peerstat-follow")
-	if err != nil {
-		return nil, err
-	}
-	f := &file{File: rest, place: place{int64(len(at.mark)), at.mark}, skipped: at.offset - int64(len(at.mark))}
-	if err = os.Remove(rest.Name()); err == nil {
-		_, err = io.Copy(rest, text)
-	}
-	if err == nil {
-		f.info, err = rest.Stat()
-	}
-	if err != nil {
-		return nil, errors.Join(err, rest.Close())
-	}
-	return f, nil
 }
 
 func ignoreEOF(err error) error {

@@ -58,13 +58,14 @@ type Log struct {
 	bystanders []bystander
 	// listed are those that were beside it when it was last seen in place.
 	listed []neighbour
+	// passed is what a position says of them, and outlines saves opening them again.
+	passed   passed
+	outlines map[version]outline
 	// looked is the time of the latest look at the files, and since that of the one before.
 	looked, since time.Time
-	// rotated is when the last file began to be the log.
-	rotated time.Time
-	denied  time.Time
-	doubt   string
-	writer  writer
+	denied        time.Time
+	doubt         string
+	writer        writer
 	// grown is how many bytes the last look found added.
 	grown int64
 	// written is what Written returns.
@@ -75,7 +76,7 @@ type Log struct {
 
 func watch(ctx context.Context, path string) *Log {
 	now := time.Now()
-	l := &Log{ctx: ctx, path: path, buffer: make([]byte, markBytes+MaxLine), looked: now, since: now, rotated: now, writer: writer{heard: now}}
+	l := &Log{ctx: ctx, path: path, buffer: make([]byte, markBytes+MaxLine), looked: now, since: now, writer: writer{heard: now}}
 	l.arrivals = watchArrivals(path)
 	return l
 }
@@ -101,7 +102,6 @@ func Open(ctx context.Context, path string) (*Log, error) {
 			}
 		}
 	}
-	l.noteBystanders()
 	for _, f := range l.files {
 		if err := f.skipToEnd(l.buffer); err != nil {
 			return nil, errors.Join(err, l.Close())
@@ -110,6 +110,7 @@ func Open(ctx context.Context, path string) (*Log, error) {
 			l.written = f.info.ModTime()
 		}
 	}
+	l.noteBystanders()
 	return l, nil
 }
 
@@ -164,6 +165,13 @@ func (l *Log) linesOf(f *file) ([]byte, error) {
 		if err != nil || len(text) == 0 {
 			return nil, err
 		}
+		if start, end := firstGap(text); start < end {
+			if isHole := start == 0 && len(bytes.Trim(f.textBefore(f.offset-int64(end), 1), "\x00")) == 0; !isHole {
+				l.doubt = doubtGap
+			}
+			f.inLine = false
+			continue
+		}
 		if f.inLine {
 			end := bytes.IndexAny(text, "\r\n")
 			if f.inLine = end < 0; f.inLine {
@@ -206,6 +214,7 @@ func byLastUse(a, b *file) int {
 }
 
 func (l *Log) close(i int) {
+	l.passed = l.passed.with(l.files[i].outline())
 	_ = l.files[i].Close() // It was only read.
 	l.files = slices.Delete(l.files, i, i+1)
 }

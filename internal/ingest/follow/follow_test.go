@@ -201,6 +201,18 @@ func TestAWriterThatDoesNotAppendLeavesAHole(t *testing.T) {
 	l.expect("after the hole", l.add(l.path, "a\n"), true)
 }
 
+func TestTheLineAfterARunOfZerosIsRead(t *testing.T) {
+	l := newLog(t)
+	for _, zeros := range []int{minGap, 3000, 3 * MaxLine} {
+		for _, torn := range []string{"", "li"} {
+			want := l.add(l.path, l.numbered(10))
+			l.add(l.path, torn+strings.Repeat("\x00", zeros))
+			l.expect(fmt.Sprint(zeros, torn), want+l.add(l.path, l.numbered(10)), true)
+		}
+	}
+	l.expect("a zero in a line's text", l.add(l.path, "a\x00b\n"), false)
+}
+
 func TestALogThatIsReplacedByALongerCopy(t *testing.T) {
 	l := newLog(t)
 	source := filepath.Join(t.TempDir(), "source")

@@ -1,9 +1,12 @@
 package follow
 
 import (
+	"encoding/base64"
 	"errors"
 	"fmt"
+	"math"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -37,7 +40,7 @@ func TestAFollowerResumesThroughRotations(t *testing.T) {
 					l.expect("quiet", "", false)
 					l.expect("quiet", "", false)
 					var want string
-					before := l.current().inode()
+					before := inode(l.current().info)
 					l.restart(0, func() {
 						for range rotations {
 							want += l.add(l.path, l.numbered(700))
@@ -46,7 +49,7 @@ func TestAFollowerResumesThroughRotations(t *testing.T) {
 						}
 						want += l.add(l.path, l.numbered(5))
 					})
-					l.expect(fmt.Sprint("resumed ", round), want, rotations > 0 && l.current().inode() == before)
+					l.expect(fmt.Sprint("resumed ", round), want, rotations > 0 && inode(l.current().info) == before)
 				}
 			})
 		}
@@ -147,6 +150,7 @@ func TestAFollowerThatIsCatchingUpMayBeKilledAnywhere(t *testing.T) {
 	}
 }
 
+// An earlier release's position lists no rotations, and with very many a position lists only some.
 func TestArchivesAreReadThoughNoFileHasTheLastLineRead(t *testing.T) {
 	for _, cause := range []string{"the log was empty", "its archive has gone"} {
 		for _, dated := range []bool{true, false} {
@@ -158,6 +162,7 @@ func TestArchivesAreReadThoughNoFileHasTheLastLineRead(t *testing.T) {
 					gone = 0
 				}
 				var texts []string
+				a.passed.whole = false
 				a.restart(0, func() {
 					a.add(a.rotation(99), a.now.Add(-time.Hour).Format(time.RFC3339)+" was read, and is compressed only now\n")
 					a.run("gzip", a.rotation(99))
@@ -203,4 +208,102 @@ func TestAnArchiveThatWasReadIsNotReadAgainForBeingTheLatest(t *testing.T) {
 		l.run("gzip", l.path+".1", l.path+".2")
 	})
 	l.expect("resumed", "newest\n", false)
+}
+
+func TestALinkThatMovesOnDuringARestartIsReadOnce(t *testing.T) {
+	for name, link := range map[string]func(from, to string) error{"symbolic": os.Symlink, "hard": os.Link} {
+		l := newLog(t)
+		l.linkTo(l.path+".20270109", link)
+		l.reopen()
+		l.expect(name, l.add(l.path, l.numbered(5)), false)
+		var want string
+		l.restart(0, func() {
+			want = l.add(l.path, l.numbered(3))
+			l.linkTo(l.path+".20270110", link)
+			want += l.add(l.path, l.numbered(7))
+		})
+		l.expect(name+", resumed", want, false)
+		l.restart(0, func() {})
+		l.expect(name+", resumed again", l.add(l.path, l.numbered(2)), false)
+	}
+}
+
+func TestAPositionThatNamesTheLogTwiceIsMended(t *testing.T) {
+	l := newLog(t)
+	l.linkTo(l.path+".20270109", os.Symlink)
+	l.add(l.path, l.numbered(5))
+	l.reopen()
+	twin, err := open(l.path)
+	testtool.Must(t, err)
+	twin.place, twin.standing = l.current().place, doubted
+	l.files = append([]*file{twin}, l.files...)
+	l.restart(0, func() {})
+	l.expect("resumed", l.add(l.path, l.numbered(2)), false)
+}
+
+func TestRotationsThatAreCompressedLateAreNotReadAgain(t *testing.T) {
+	l := newLog(t)
+	for range 3 {
+		l.expect("running", l.add(l.path, l.numbered(100)), false)
+		l.rotate("create")
+	}
+	l.expect("running", l.add(l.path, l.numbered(100)), false)
+	l.reopen()
+	var want string
+	l.restart(0, func() {
+		want = l.add(l.path, l.numbered(20))
+		l.rotate("create")
+		for nth := 1; nth <= 3; nth++ {
+			l.run("gzip", fmt.Sprint(l.path, ".", nth))
+			testtool.Must(t, os.Chtimes(fmt.Sprint(l.path, ".", nth, ".gz"), time.Time{}, time.Now().Add(time.Duration(nth)*time.Second)))
+		}
+		want += l.add(l.path, l.numbered(5))
+	})
+	l.expect("resumed", want, false)
+}
+
+func TestALogThatWasEmptyAtTheStopIsReadFromItsArchiveWithNoTemporaryFolder(t *testing.T) {
+	l := newLog(t)
+	l.rotate("copytruncate\ncompress")
+	l.expect("emptied", "", true)
+	var want string
+	l.restart(0, func() {
+		want = l.add(l.path, l.numbered(20_000))
+		l.rotate("copytruncate\ncompress")
+		t.Setenv("TMPDIR", l.path+".absent")
+	})
+	l.expect("resumed", want, true)
+}
+
+func TestAnotherWritersLogIsNotCountedAfterARestart(t *testing.T) {
+	l := newLog(t)
+	others := func() { l.add(l.path+".2", l.numbered(5)); l.add(l.path+".3", l.numbered(5)) }
+	others()
+	l.reopen()
+	l.restart(0, others)
+	l.expect("resumed", l.add(l.path, l.numbered(2)), true)
+}
+
+func TestTheLongestPositionFitsARequest(t *testing.T) {
+	p := Position{Since: time.Now(), born: math.MaxInt64, passed: passed{texts: make([]fingerprint, maxPassed)}}
+	p.files = slices.Repeat([]bookmark{{inode: math.MaxUint64, offset: math.MaxInt64, markLength: markBytes}}, keptBookmarks)
+	if _, ok := ParsePosition(p.String()); !ok || len(p.String()) >= 2048 {
+		t.Errorf("it has %d characters, and readable is %v", len(p.String()), ok)
+	}
+}
+
+func TestThePositionOfAnEarlierReleaseIsResumed(t *testing.T) {
+	l := newLog(t)
+	b, err := base64.RawURLEncoding.DecodeString(Position{Since: l.since, files: l.Position(0).files}.String())
+	testtool.Must(t, errors.Join(err, l.Close()))
+	p, ok := ParsePosition(base64.RawURLEncoding.EncodeToString(b[:len(b)-3])) // It ends with its bookmarks.
+	if !ok {
+		t.Fatal("the position cannot be read")
+	}
+	want := l.add(l.path, l.numbered(5))
+	l.rotate("nocreate\ncompress")
+	want += l.add(l.path, l.numbered(5))
+	l.Log, err = Resume(l.ctx, l.path, p)
+	testtool.Must(t, err)
+	l.expect("resumed", want, inode(l.current().info) == p.files[0].inode)
 }

@@ -36,7 +36,7 @@ func TestTwoCopiesOfOneLogAreReadOnce(t *testing.T) {
 	}
 }
 
-func TestRotationsToOtherNamesBetweenTwoLooksAreDoubted(t *testing.T) {
+func TestRotationsToOtherNamesBetweenTwoLooksAreReadOrDoubted(t *testing.T) {
 	for _, format := range []string{"access-2027-01-06T05-40-0%d.000.log", "access.%d.log", "old/access.log.%d"} {
 		l := newLog(t)
 		folder, rotations := filepath.Dir(l.path), 0
@@ -51,8 +51,11 @@ func TestRotationsToOtherNamesBetweenTwoLooksAreDoubted(t *testing.T) {
 			l.expect(format+" once", rotate(), false)
 		}
 		l.looked = l.looked.Add(-time.Minute)
-		rotate()
-		l.expect(format+" twice", rotate(), true)
+		if between := rotate(); filepath.Dir(format) == "." {
+			l.expect(format+" twice", between+rotate(), false)
+		} else {
+			l.expect(format+" twice", rotate(), true)
+		}
 	}
 }
 

@@ -1,0 +1,32 @@
+# Which bytes of a log are unread
+
+A restart, a rename and a truncation each had its own way to choose among a log's rotations, by inodes, times and order. Those doubled lines and lost them. All three now use one search, which goes by text:
+
+1. A text that has a bookmark is read from there.
+2. One that had been passed, or whose file has not changed since, is not read.
+3. Any other is new, and is read but for what it shares with another file that is.
+
+## How a position knows what was passed
+
+| Option | Size | Verdict |
+| --- | --- | --- |
+| The order of the files' times | 0 | It counted 5,025 lines for 3,025. |
+| The date in an archive's first line | 0 | It loses logs without dates. It is kept for positions of e10c37fd, and for logs with over 96 rotations. |
+| A bookmark for every rotation | Up to 39 bytes each | Only about 40 fit. Not built. |
+| A hash of the whole text | 8 bytes each | Every rotation would be read at each start. Not built. |
+| **A hash of the first 4 KiB, and the length** | 8 bytes each | Chosen. A gzipped file gives both without being unpacked. |
+
+The list is added to the end of the position, where e10c37fd ignores it.
+
+## What random schedules found
+
+`TestRandomSchedulesOfRotationsAndKills` plays 15 settings of real logrotate and 6 writers that rotate by themselves, with stops, kills inside a chunk, and late compression.
+The first version of the search failed 52 of 290 schedules, nearly all where a running follower had missed several rotations:
+
+- It searched only if the last log was still on disk.
+- A reused inode made a new rotation pass for a file that had been listed before.
+- `renamecopy` passed for an edit of the log.
+- An archive passed for unfinished because a later rotation had its name.
+- An archive beside a log that was unread, and no longer empty, was no sign of a truncation.
+
+The writers in these schedules never run during a look. For that case the search lists the folder before and after, and starts again if a name has changed.
