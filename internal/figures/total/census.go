@@ -42,8 +42,8 @@ type Count struct {
 
 func (c *Count) extras() [14]*int {
 	return [...]*int{
-		&c.Falls, &c.Fingerprint, &c.Stopped, &c.Departed, &c.Relieved, &c.Held, &c.Churn, &c.Lacking, &c.Added, &c.Shrunk,
-		&c.Others.Regions, &c.Others.Short, &c.Others.Missing, &c.Others.Cut,
+		&c.Falls, &c.Fingerprint, &c.Stopped, &c.Departed, &c.Relieved, &c.Held, &c.Churn, &c.Lacking, &c.Added,
+		&c.Others.Regions, &c.Others.Short, &c.Others.Missing, &c.Others.Cut, &c.Shrunk,
 	}
 }
 

@@ -149,21 +149,22 @@ func readTime(r *wire.Reader, from time.Duration) time.Duration {
 	return from + time.Duration(ms)*time.Millisecond
 }
 
-// append appends the entry after its length. The label may be left out, and the rest follows it.
+// append appends the entry after its length. The label may be left out. e10c37fd reads nothing after it.
 func (e *entry) append(b []byte, labelled bool) []byte {
 	item := binary.BigEndian.AppendUint64(make([]byte, 0, 64), uint64(e.key))
 	item = wire.AppendInt(appendTime(append(item, byte(e.state)), e.stamp, 0), int(e.missed)<<2|int(e.basis))
 	item = appendTime(appendTime(item, e.since, e.stamp), e.counted, e.stamp)
 	if e.isTombstone() {
 		item = appendTime(item, e.until, e.stamp)
-	} else if e.isSilent() {
-		item = appendTime(item, e.missedFrom, e.stamp)
 	}
 	if labelled && e.label != nil {
 		item = appendTime(wire.AppendBytes(wire.AppendBytes(item, e.label.Name), e.label.Release), e.label.Started, e.stamp)
 		item = appendTime(item, e.label.Said, e.label.Started)
 	} else {
 		item = wire.AppendBytes(item, "")
+	}
+	if e.isSilent() {
+		item = appendTime(item, e.missedFrom, e.stamp)
 	}
 	if e.rest.to > 0 {
 		item = appendTime(appendTime(item, e.rest.from, e.stamp), e.rest.to, e.rest.from)
@@ -183,12 +184,13 @@ func readEntries(list *wire.Reader) (entries []entry) {
 		e.missed, e.basis, e.since, e.counted = int32(missed>>2), basis(missed&3), readTime(r, e.stamp), readTime(r, e.stamp)
 		if e.isTombstone() {
 			e.until = readTime(r, e.stamp)
-		} else if e.isSilent() {
-			e.missedFrom = readTime(r, e.stamp)
 		}
 		if name := string(r.Bytes(ident.MaxName)); name != "" {
 			e.label = &Label{Name: name, Release: string(r.Bytes(MaxRelease)), Started: readTime(r, e.stamp)}
 			e.label.Said = readTime(r, e.label.Started)
+		}
+		if e.isSilent() && r.Len() > 0 {
+			e.missedFrom = readTime(r, e.stamp)
 		}
 		if r.Len() > 0 {
 			e.rest.from = readTime(r, e.stamp)
