@@ -177,7 +177,7 @@ func (f *fleet) epoch() {
 	for _, n := range f.up() {
 		key := OwnKey(n.ID, n.boot, testEpochs, testEpochs.At(f.now.Wall)-1)
 		if n.minute.Key != key {
-			n.minute = Row{Key: key}
+			n.minute = Row{Key: key, Weight: OnTime}
 		}
 		n.minute.Weight++
 		n.minute.Body = binary.BigEndian.AppendUint32(slices.Clone(n.minute.Body), uint32(len(f.written)))
@@ -196,13 +196,17 @@ func (f *fleet) up() []*testNode {
 	return slices.DeleteFunc(slices.Clone(f.nodes), func(n *testNode) bool { return n.service == nil })
 }
 
+func (f *fleet) regionSize(region uint32) int {
+	return len(slices.DeleteFunc(slices.Clone(f.nodes), func(n *testNode) bool { return n.ID.Region != region }))
+}
+
 func (n *testNode) start() {
 	f := n.fleet
 	n.boot, n.wakeAt = f.rand.Uint32(), clock.Never
 	n.link = link.New(n.Peer, n.boot, testEpochs.Length, &f.now, n)
 	boot := n.boot
 	n.service = New(Host{
-		Epochs: testEpochs, Now: &f.now, Rand: f.rand, Link: n.link, Store: n.store, Figures: writes{f.t}, Contacts: n.contacts,
+		Epochs: testEpochs, Now: &f.now, Rand: f.rand, Link: n.link, Store: n.store, Figures: writes{f.t}, Contacts: n.contacts, RegionSize: f.regionSize,
 		Joined: func() bool { return true },
 		Newest: func() time.Duration { return f.now.Wall },
 		Fleet:  func() int { return max(f.claims, len(f.nodes)) },

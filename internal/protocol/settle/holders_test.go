@@ -5,8 +5,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"peerstat/internal/testtool/known"
 )
 
 // processRows returns the weight of each process's row that some running node has.
@@ -71,23 +69,4 @@ func TestKeepersThatStopOnBusyHostsDoNotRelyOnEachOther(t *testing.T) {
 			}
 		}
 	}
-}
-
-func TestALateRowCountsAfterItsRegionHasLostAllItsDisks(t *testing.T) {
-	known.Bug(t, "A late write can miss a minute whose rows were lost", "these are lost, with their minutes: 132@0\n", func(t *testing.T) {
-		f := newFleet(t, 1, 3, 4, 4)
-		f.epochs(12)
-		f.run(10 * time.Minute)
-		for _, n := range f.nodes[:3] {
-			n.crash()
-			n.wipe()
-			n.start()
-		}
-		n := f.nodes[0]
-		late := Row{Key: OwnKey(n.ID, n.boot, testEpochs, testEpochs.At(testStart)), Weight: 1, Body: encodeWrites([]uint32{uint32(len(f.written))})}
-		f.written = append(f.written, late.Start)
-		n.service.Put(late)
-		f.run(healsWithin)
-		f.nodes[5].expect(nil)
-	})
 }

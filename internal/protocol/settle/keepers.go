@@ -20,6 +20,8 @@ const (
 	doubtFor = 10 * time.Second
 	// One that is passed over is forgotten once it has been no shelf's choice for forgetAfter.
 	forgetAfter = 2 * time.Minute
+	// A region of up to siteNodes has a keeper of its processes' rows in another region. A larger one could swamp a small neighbour.
+	siteNodes = 64
 )
 
 // absence is what is known of a peer that has not replied, or has declined to be a keeper.
@@ -44,6 +46,8 @@ var candidates = sync.Pool{New: func() any { return new([]link.Peer) }}
 
 // choose returns a shelf's n keepers, first first, as far as this node's contacts and some known peers show.
 // It also returns when it last passed over a nearer peer. skip, if not nil, leaves out more.
+//
+// A site's machines fail together, and its sums are kept elsewhere. A sum can grow only while its parts exist, so those leave the site too.
 func (s *Service) choose(name Shelf, n int, known []link.Peer, skip func(link.Peer) bool) (keepers []link.Peer, passedAt time.Duration) {
 	self, point := s.Link.Self(), name.point()
 	room := candidates.Get().(*[]link.Peer)
@@ -53,6 +57,14 @@ func (s *Service) choose(name Shelf, n int, known []link.Peer, skip func(link.Pe
 	peers = slices.DeleteFunc(peers, func(p link.Peer) bool { return p.ID == self.ID })
 	if s.canKeep() {
 		peers = append(peers, self)
+	}
+	if name.Level == Cluster && s.RegionSize(point.Region) <= siteNodes {
+		peers = slices.AppendSeq(peers, s.Contacts(true))
+		keepers, passedAt = s.nearest(point, peers, n, min(n, name.copies()-1), skip)
+		if len(keepers) > 2 && keepers[1].ID.Region == point.Region && keepers[2].ID.Region != point.Region {
+			keepers[1], keepers[2] = keepers[2], keepers[1] // The second has each epoch at once, and the third only whole minutes.
+		}
+		return keepers, passedAt
 	}
 	if name.Level <= Region && point.Region == self.ID.Region {
 		keepers, passedAt = s.nearest(point, slices.DeleteFunc(append(peers[len(peers):], peers...), func(p link.Peer) bool { return p.ID.Region != point.Region }), n, n, skip)

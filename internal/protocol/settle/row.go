@@ -183,6 +183,10 @@ func readPeriod(r *wire.Reader) Period {
 	return Period{Start: int64(period>>2) * span.Seconds(), Span: span}
 }
 
+// OnTime is the weight from which a process's row of its own epochs starts, while those of late writes start from nothing.
+// So however many late writes a sum has gained, it does not replace a sum of which it lacks such a row.
+const OnTime = 1 << 24
+
 // Row is the figures of one source in one period.
 type Row struct {
 	Key

@@ -59,8 +59,9 @@ type Host struct {
 	Outranked func() bool
 	// Newest returns the wall time of the fleet's latest answer, or zero. Rows expire by it, and never by the bare clock.
 	Newest func() time.Duration
-	// Fleet returns about how many nodes there are.
-	Fleet func() int
+	// Fleet returns about how many nodes there are, and RegionSize how many a region has.
+	Fleet      func() int
+	RegionSize func(region uint32) int
 	// Turn, if not nil, is called before each turn of the loop, and may call Put.
 	Turn func()
 	// Taken, if not nil, is told when another node has a row that Put was given, or a heavier one, or the row expires.

@@ -1,0 +1,84 @@
+package settle
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"peerstat/internal/testtool/known"
+)
+
+func loseDisks(nodes []*testNode) {
+	for _, n := range nodes {
+		n.crash()
+		n.wipe()
+		n.start()
+	}
+}
+
+// writeLate has a node take a write that is dated to the first minute.
+func (n *testNode) writeLate(weight uint64) {
+	f := n.fleet
+	late := Row{Key: OwnKey(n.ID, n.boot, testEpochs, testEpochs.At(testStart)), Weight: weight, Body: encodeWrites([]uint32{uint32(len(f.written))})}
+	f.written = append(f.written, late.Start)
+	n.service.Put(late)
+}
+
+func TestALateRowCountsAfterItsRegionHasLostAllItsDisks(t *testing.T) {
+	f := newFleet(t, 1, 3, 4, 4)
+	f.epochs(12)
+	f.run(10 * time.Minute)
+	loseDisks(f.nodes[:3])
+	f.nodes[0].writeLate(1)
+	f.run(healsWithin)
+	f.nodes[5].expect(nil)
+}
+
+func TestLateWritesDisplaceNothingWhileARegionIsRefilled(t *testing.T) {
+	for seed := range uint64(8) {
+		for _, weight := range []uint64{1, 1000} {
+			f := newFleet(t, seed, 3, 4, 4)
+			f.epochs(12)
+			f.run(10 * time.Minute)
+			loseDisks(f.nodes[:3])
+			late := uint32(len(f.written))
+			f.nodes[0].writeLate(weight)
+			for end := f.now.Mono + healsWithin; f.now.Mono < end; f.epoch() {
+				for range 2 {
+					f.nodes[5].expect(func(write uint32) bool { return write >= late })
+					f.run(beat - time.Second)
+				}
+			}
+			f.nodes[5].expect(func(write uint32) bool { return write > late })
+		}
+	}
+}
+
+func TestAnOpenMinuteOutlivesItsSite(t *testing.T) {
+	for seed := range uint64(8) {
+		f := newFleet(t, seed, 7, 4, 4)
+		f.epochs(9)
+		f.run(beat)
+		for _, n := range f.nodes[:7] {
+			n.crash()
+		}
+		f.run(healsWithin)
+		f.nodes[8].expect(nil)
+	}
+}
+
+func TestALateRowCountsAfterEveryCopyOfItsRegionsRowsIsLost(t *testing.T) {
+	known.Bug(t, "A late write can miss a minute whose rows were lost", "these are lost, with their minutes: 168@0\n", func(t *testing.T) {
+		f := newFleet(t, 1, 3, 4, 4, 3)
+		f.epochs(12)
+		f.run(10 * time.Minute)
+		loseDisks(slices.DeleteFunc(f.up(), func(n *testNode) bool {
+			return !slices.ContainsFunc(n.service.shelves, func(sh *shelf) bool {
+				return sh.name.Level == Cluster && sh.name.ID.Region == f.nodes[0].ID.Region
+			})
+		}))
+		f.nodes[0].writeLate(1)
+		f.run(healsWithin)
+		f.nodes[5].expect(nil)
+	})
+}
