@@ -35,6 +35,12 @@ func (w *World) Start(machine int, disk scenario.Disk) {
 	w.Do(scenario.Event{Action: scenario.Start, Node: machine, Disk: disk, DiskOf: machine})
 }
 
+// SwapDisks exchanges the disks of two idle machines. Neither becomes a copy.
+func (w *World) SwapDisks(one, other int) {
+	a, b := &w.machines[one], &w.machines[other]
+	a.disk, a.volume, a.rows, b.disk, b.volume, b.rows = b.disk, b.volume, b.rows, a.disk, a.volume, a.rows
+}
+
 // Kill ends the machine's process at once.
 func (w *World) Kill(machine int) { w.Do(scenario.Event{Action: scenario.Kill, Node: machine}) }
 

@@ -34,7 +34,7 @@ type namesakes struct {
 	// own is this process's tenure, and others are the disks whose latest process has not been seen to end.
 	own    body.Tenure
 	others []namesake
-	// takenOver are the disks on which it has carried on another's claims.
+	// takenOver are the disks on which it has carried on another's claims, or made up for its log's.
 	takenOver []uint32
 	// unasked is when the disk's first process started, until the roster has told one of them whether the name is older.
 	// It is kept until what isTold has shown is in others.
@@ -243,7 +243,9 @@ func (b *Book) review(rows []settle.Row) {
 		switch {
 		case t.Disk == 0 || t.Disk == n.own.Disk || slices.ContainsFunc(later, func(o body.Tenure) bool { return o.Disk == t.Disk }):
 		case t.Ended || t.Seat != 0 && (t.Seat == n.own.Seat || slices.ContainsFunc(later, func(o body.Tenure) bool { return o.Seat == t.Seat })):
-			b.waive(t.Disk, t.Last)
+			if b.waive(t.Disk, t.Last); !t.Ended && t.Last > ended && len(later) == 0 {
+				b.disownEpochsAfter(t)
+			}
 		case t.Last <= ended:
 			b.waive(t.Disk, ended)
 		default:
@@ -262,6 +264,16 @@ func (b *Book) review(rows []settle.Row) {
 		b.await(0, n.ran)
 	}
 	b.saveTenure()
+}
+
+// disownEpochsAfter is for a process that has crashed on another disk. If it ran after this log's end, the log is wrong to say
+// that the node has sat out since. That process may have been cut off, and taken writes until this one began.
+func (b *Book) disownEpochsAfter(t body.Tenure) {
+	n, c := &b.namesakes, &b.check
+	if b.feeders.sound && t.Last > c.logEnd+unsavedEpochs && !slices.Contains(n.takenOver, t.Disk) {
+		n.takenOver = append(n.takenOver, t.Disk)
+		b.claim(body.Claim{Disk: t.Disk, Kind: body.Owed, First: t.Last + 1, Last: c.firstEpoch - 1})
+	}
 }
 
 // othersRows returns those of the name's other processes.
