@@ -57,40 +57,49 @@ func Frames(file []byte) iter.Seq[[]byte] {
 	}
 }
 
-// AllFrames is Frames, but goes on past a damaged one as far as its length says, and tells whether each is intact.
+// AllFrames is Frames, but goes on past damage, for which it yields false.
 // A frame that is cut short and a tail of zeros are what a power cut leaves, and are not yielded.
 func AllFrames(file []byte) iter.Seq2[[]byte, bool] {
 	return func(yield func([]byte, bool) bool) {
-		for len(file) >= frameHead {
-			end := frameEnd(file)
-			if end > uint64(len(file)) || binary.BigEndian.Uint64(file) == 0 {
-				if endsWithFrame(file) {
-					yield(nil, false)
+		for rest := file; len(rest) >= frameHead; {
+			end := frameEnd(rest)
+			if beginsWithFrame(rest) {
+				if !yield(rest[frameHead:end:end], true) {
+					return
 				}
+				rest = rest[end:]
+				continue
+			}
+			fits := end <= uint64(len(rest)) && binary.BigEndian.Uint64(rest) != 0
+			if !fits || !beginsWithFrame(rest[end:]) {
+				end = soundFrom(rest)
+			}
+			if isTorn := !fits && end == uint64(len(rest)) && !lacksOnlyLength(rest); isTorn || !yield(nil, false) {
 				return
 			}
-			if !yield(file[frameHead:end:end], isIntact(file[:end])) {
-				return
-			}
-			file = file[end:]
+			rest = rest[end:]
 		}
 	}
 }
 
 func frameEnd(file []byte) uint64 { return frameHead + uint64(binary.BigEndian.Uint32(file)) }
 
-func isIntact(frame []byte) bool { return checksum(frame) == binary.BigEndian.Uint32(frame[4:]) }
+func beginsWithFrame(file []byte) bool {
+	return len(file) >= frameHead && frameEnd(file) <= uint64(len(file)) && checksum(file[:frameEnd(file)]) == binary.BigEndian.Uint32(file[4:])
+}
 
-// endsWithFrame tells the rest of a file that begins with a damaged length from one that was cut short.
-func endsWithFrame(rest []byte) bool {
-	repaired := binary.BigEndian.AppendUint32(nil, uint32(len(rest)-frameHead))
-	if isIntact(append(repaired, rest[4:]...)) {
-		return true
-	}
-	for ; len(rest) >= frameHead; rest = rest[1:] {
-		if frameEnd(rest) == uint64(len(rest)) && isIntact(rest) {
-			return true
+// soundFrom returns where the intact frames at the end of a file begin. Searching forwards would take a checksum at nearly every byte.
+func soundFrom(file []byte) uint64 {
+	from := len(file)
+	for at := from - frameHead; at > 0; at-- {
+		if frameEnd(file[at:]) == uint64(from-at) && beginsWithFrame(file[at:]) {
+			from = at
 		}
 	}
-	return false
+	return uint64(from)
+}
+
+// lacksOnlyLength tells a last frame whose length is damaged from one that was cut short.
+func lacksOnlyLength(frame []byte) bool {
+	return beginsWithFrame(append(binary.BigEndian.AppendUint32(nil, uint32(len(frame)-frameHead)), frame[4:]...))
 }

@@ -111,7 +111,7 @@ func (n *Node) stepBook() time.Duration {
 	next := clock.Never
 	if n.trusted() {
 		n.book.Date()
-		next = min(n.book.Check(n.settlement.Read), n.book.Watch(n.settlement.Read))
+		next = min(n.book.Check(n.settlement.Read), n.book.Watch(n.settlement.Read), n.book.Mend(n.settlement.Read))
 	}
 	if n.exit.Stopping() {
 		n.book.Stop()

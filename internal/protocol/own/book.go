@@ -3,6 +3,7 @@
 // Each row is one stream of the log. A write is an entry, a close uses up one more number, and a row weighs as much
 // as its last number. After each close the row so far is a checkpoint of the stream. So the next process rebuilds a
 // row from its last checkpoint and the writes after that, and the result never outweighs a copy that has more.
+// Where some of those writes are missing, it starts from the keepers' copy (gaps.go).
 //
 // A write that no live answer will have goes into a row of its own, under a made-up boot, which counts no node.
 //
@@ -82,8 +83,10 @@ type Book struct {
 	// loose are the untaken rows that still have their entries. misses is the log's count of those at the last close.
 	loose  map[settle.Key]settle.Row
 	misses int
-	// rebuilt and unread are the rows of earlier processes that have yet to be Put.
+	// rebuilt, gapped and unread are the rows of earlier processes that have yet to be Put.
 	rebuilt []settle.Row
+	gapped  []*rebuilding
+	mending mending
 	unread  []settle.Key
 	damaged []damagedRow
 
@@ -144,12 +147,19 @@ func (b *Book) rowFor(minute settle.Period, late bool) *row {
 		b.minutes.Add(nth, nth)
 	}
 	r := &row{key: key, stream: streamOf(key), late: late}
+	if !late {
+		r.last = settle.OnTime
+	}
 	b.rows = append(b.rows, r)
 	return r
 }
 
 // Step starts the work that is due. It has no time of its own: a node calls it at each close, and that is often enough.
 func (b *Book) Step() {
+	if b.feeders.lostWrites && b.open != 0 && b.age() > memosLast {
+		b.feeders.lostWrites, b.feeders.changed = false, true
+		b.saveIndexes()
+	}
 	for len(b.taken) > 0 && b.host.Now.Mono >= b.taken[0].at+keptFor && !b.working && !b.grows(b.taken[0].key) {
 		b.drop(b.taken[0].key)
 		b.taken = b.taken[1:]
@@ -253,14 +263,14 @@ func (b *Book) logRows(rows []settle.Row) {
 		if b.loose[r.Key] = r; !isCalm && !b.grows(r.Key) {
 			continue
 		}
-		if isSmall := b.log.Checkpoint(streamOf(r.Key), r.Weight, encodeRow(r)...); !isSmall || !isCalm {
+		if isSmall := b.log.Checkpoint(streamOf(r.Key), r.Weight, r.Body); !isSmall || !isCalm {
 			b.saveIndexes()
-			b.log.Snapshot(streamOf(r.Key), r.Weight, encodeRow(r)...)
+			b.log.Snapshot(streamOf(r.Key), r.Weight, r.Body)
 		}
 	}
 	for _, key := range slices.SortedFunc(maps.Keys(b.loose), settle.Key.Compare) {
 		if r := b.loose[key]; !isCalm && !b.grows(key) {
-			b.log.Snapshot(streamOf(key), r.Weight+1, encodeRow(r)...) // which leaves no checkpoint
+			b.log.Snapshot(streamOf(key), r.Weight+1, r.Body) // which leaves no checkpoint
 			delete(b.loose, key)
 		}
 	}
@@ -268,9 +278,6 @@ func (b *Book) logRows(rows []settle.Row) {
 
 // saveIndexes must come before any entries are removed.
 func (b *Book) saveIndexes() {
-	if b.feeders.lostWrites && b.age() > memosLast {
-		b.feeders.lostWrites, b.feeders.changed = false, true
-	}
 	b.feeders.save(b.log)
 	b.saveMemos()
 }
@@ -321,7 +328,9 @@ func (b *Book) Taken(key settle.Key, weight uint64) {
 }
 
 // Busy reports whether some closed page, or some row of an earlier process, has yet to be Put.
-func (b *Book) Busy() bool { return b.working || len(b.rebuilt)+len(b.unread)+len(b.amends) > 0 }
+func (b *Book) Busy() bool {
+	return b.working || len(b.rebuilt)+len(b.gapped)+len(b.unread)+len(b.amends) > 0
+}
 
 // Stop closes the late pages, and notes that the log lacks nothing. The node takes no more writes.
 func (b *Book) Stop() {
@@ -329,6 +338,7 @@ func (b *Book) Stop() {
 		return
 	}
 	b.closeLate()
+	b.releaseGapped()
 	b.markLog()
 	b.feeders.stopped, b.feeders.changed = true, true
 	b.feeders.save(b.log)

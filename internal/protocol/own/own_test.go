@@ -121,6 +121,7 @@ func (h *host) runJob() {
 
 // settle closes an epoch, and does all the work that is left.
 func (h *host) settle() {
+	h.book.Mend(h.readKept)
 	for h.close(); len(h.jobs) > 0; {
 		h.runJob()
 	}

@@ -12,7 +12,6 @@ import (
 	"peerstat/internal/base/wire"
 	"peerstat/internal/figures/summary"
 	"peerstat/internal/protocol/settle"
-	"peerstat/internal/protocol/settle/body"
 	"peerstat/internal/protocol/wal"
 )
 
@@ -57,6 +56,7 @@ func Open(cfg Config) (*Book, error) {
 	err = errors.Join(err, b.checkRows(&found, cfg.Epochs))
 	b.recallFeeders(&found, cfg.Epochs)
 	b.recallAttendance(cfg)
+	b.holdGapped()
 	isDamaged := err != nil || b.damaged != nil
 	b.feeders.lostWrites = b.feeders.lostWrites || isDamaged
 	b.memos.order(b.log, b.feeders.sound && !isDamaged)
@@ -88,18 +88,21 @@ func keyOf(stream string) (settle.Key, bool) {
 	return key, r.Err() == nil && streamOf(key) == stream
 }
 
-// encodeRow returns the parts of a row's snapshot. It has its own weight, which after damage is less than the number of its last entry.
-func encodeRow(r settle.Row) [][]byte { return [][]byte{binary.AppendUvarint(nil, r.Weight), r.Body} }
+// A row's snapshot is its body, and weighs as much as its number. One that must weigh less begins with
+// the byte lighter, as no body of a process does, and its weight.
+const lighter = 0
 
-func decodeRow(key settle.Key, snapshot []byte) settle.Row {
-	r := wire.NewReader(snapshot)
-	return settle.Row{Key: key, Weight: r.Uvarint(), Body: r.Rest()}
+func decodeRow(key settle.Key, number uint64, snapshot []byte) settle.Row {
+	if r := wire.NewReader(snapshot); r.Byte() == lighter {
+		return settle.Row{Key: key, Weight: r.Uvarint(), Body: r.Rest()}
+	}
+	return settle.Row{Key: key, Weight: number, Body: snapshot}
 }
 
 // readRow returns a row's snapshot, which weighs nothing if there is none, and the number of the last entry that it covers.
 func (b *Book) readRow(key settle.Key) (covered uint64, row settle.Row, err error) {
 	covered, snapshot, err := b.log.ReadSnapshot(streamOf(key))
-	return covered, decodeRow(key, snapshot), err
+	return covered, decodeRow(key, covered, snapshot), err
 }
 
 // rebuild adds to a row's last checkpoint or snapshot the writes that came after it.
@@ -116,22 +119,19 @@ func (b *Book) rebuild(key settle.Key, cfg Config, found *survivors) error {
 		return damage
 	}
 	if through, data := b.log.ReadCheckpoint(stream); through > covered {
-		covered, row = through, decodeRow(key, data)
+		covered, row = through, decodeRow(key, through, data)
 	}
+	r := &rebuilding{replay: again, tenure: b.namesakes.own}
+	undecoded := r.begin(row, covered, cfg.Epochs)
 	// Without what came before them, the entries are likely to give way to a keeper's copy of the row.
-	isRemnant := damage != nil && row.Weight == 0
-	if row.Weight > 0 {
-		var err error
-		again.figures, err = body.Decode(row.Body)
-		isRemnant, damage = err != nil, errors.Join(damage, err)
-	}
+	isRemnant := damage != nil && row.Weight == 0 || undecoded != nil
 	if !isRemnant {
 		found.add(row, covered)
 	}
 	err := b.log.ReadEntries(stream, func(number uint64, encoded []byte) {
 		e, err := readEntry(encoded)
 		if err != nil || isRemnant && (e.Feeder.ID != "" || e.memo.data != nil) { // A retry of that will count.
-			covered = max(covered, number)
+			r.covered = max(r.covered, number)
 			return
 		}
 		found.shown.take(e.Feeder, e.epoch, e.epoch+e.late, entryRef{stream: stream, number: number}, wal.Ticket{})
@@ -139,33 +139,35 @@ func (b *Book) rebuild(key settle.Key, cfg Config, found *survivors) error {
 		if e.memo.data != nil {
 			b.memos.recovered = append(b.memos.recovered, memo{e.memo.number, slices.Clone(e.memo.data)})
 		}
-		if number > covered {
-			again.add(e)
-			covered, row.Weight = number, number
-		}
+		r.take(number, e)
 	})
-	if b.check.covered[stream] = covered; isRemnant || errors.Is(err, wal.ErrDamaged) {
+	if b.check.covered[stream] = r.covered; isRemnant || errors.Is(err, wal.ErrDamaged) {
 		b.noteDamage(key, cfg.Epochs)
 	}
-	switch figures := again.end(); {
+	switch {
 	case err != nil && !errors.Is(err, wal.ErrDamaged):
 		return err
-	case figures == nil:
+	case !r.finish():
 		b.log.Drop(stream)
+	case isRemnant:
+		r.row.Weight = 1
+		b.keepRebuilt(r)
+	case r.mayLackMore():
+		b.gapped, b.rebuilt = append(b.gapped, r), append(b.rebuilt, r.row)
 	default:
-		if isRemnant {
-			row.Weight = 1
-		}
-		if _, last := figures.Span(); figures.Covers(last).Has(key.ID) && b.namesakes.own.Disk != 0 {
-			if _, signed := figures.Tenure(); !signed {
-				figures = body.Signed(figures, b.tenure(last))
-			}
-		}
-		row.Body = figures.Bytes()
-		b.rebuilt = append(b.rebuilt, row)
-		b.log.Snapshot(stream, covered, encodeRow(row)...)
+		b.keepRebuilt(r)
 	}
-	return errors.Join(damage, err)
+	return errors.Join(damage, undecoded, err)
+}
+
+// keepRebuilt has a row replace its entries, and be Put.
+func (b *Book) keepRebuilt(r *rebuilding) {
+	var weight []byte
+	if r.row.Weight < r.covered {
+		weight = binary.AppendUvarint([]byte{lighter}, r.row.Weight)
+	}
+	b.log.Snapshot(streamOf(r.row.Key), r.covered, weight, r.row.Body)
+	b.rebuilt = append(b.rebuilt, r.row)
 }
 
 // readMore hands over some more of the rows that earlier processes finished, the newest first.

@@ -30,8 +30,9 @@ func (l *Log) Recover() (streams []Stream, err error) {
 	files, err := l.dir.List()
 	for _, file := range files {
 		name, rest, _ := strings.Cut(file, ".")
-		first, notNumber := strconv.ParseUint(strings.TrimSuffix(rest, logSuffix), 10, 64)
-		s := &segment{stream: name, first: first, written: true, err: fs.ErrClosed}
+		number, _, _ := strings.Cut(rest, ".")
+		first, notNumber := strconv.ParseUint(number, 10, 64)
+		s := &segment{stream: name, first: first, written: true, err: fs.ErrClosed, unnumbered: !strings.HasSuffix(file, logSuffix)}
 		isSegment := notNumber == nil && s.file() == file
 		if !isSegment && file != name+snapshotSuffix {
 			continue
@@ -79,7 +80,7 @@ func (l *Log) ReadCheckpoint(stream string) (through uint64, data []byte) {
 }
 
 // ReadEntries visits a recovered stream's entries in order, those too that are covered. Numbers are missing where a fault or a power cut took entries.
-// It goes on past one damaged frame, and reports ErrDamaged at the end.
+// It goes on past damage, and reports ErrDamaged at the end.
 func (l *Log) ReadEntries(stream string, visit func(number uint64, entry []byte)) error {
 	return l.readFrames(stream, func(number, kind uint64, payload []byte) {
 		if kind != isCheckpoint {
@@ -88,27 +89,28 @@ func (l *Log) ReadEntries(stream string, visit func(number uint64, entry []byte)
 	})
 }
 
-// readFrames stops at a second damaged frame, or at the end of a file that has one. An entry and the checkpoint that covers it may both be gone by then.
 func (l *Log) readFrames(stream string, visit func(number, kind uint64, payload []byte)) (damage error) {
 	for _, s := range l.segmentsOf(stream) {
 		file, err := l.dir.Read(s.file())
 		if err != nil {
 			return err
 		}
+		next, last := s.first, uint64(0)
 		for frame, intact := range disk.AllFrames(file) {
-			r := wire.NewReader(frame)
-			if head := r.Uvarint(); intact && r.Err() == nil {
-				visit(head>>1, head&1, r.Rest())
-				s.last, s.dirty = max(s.last, head>>1), true // After a crash they may be in the page cache alone.
-			} else if damage == nil {
-				damage = fmt.Errorf("%s %w", s.file(), ErrDamaged)
-			} else {
-				return damage
+			r, head := wire.NewReader(frame), next<<1
+			if next++; !s.unnumbered {
+				head = r.Uvarint()
 			}
+			if !intact || r.Err() != nil {
+				damage = fmt.Errorf("%s %w", s.file(), ErrDamaged)
+				continue
+			}
+			visit(head>>1, head&1, r.Rest())
+			last = max(last, head>>1)
 		}
-		if damage != nil {
-			break
-		}
+		l.mu.Lock()
+		s.last, s.dirty = last, true // After a crash they may be in the page cache alone.
+		l.mu.Unlock()
 	}
 	return damage
 }

@@ -1,7 +1,8 @@
 // Package wal is a write-ahead log of named streams. A stream is numbered entries, and a snapshot that replaces those up to some number.
 //
-//	NAME.snapshot    one frame: format, the number of the last entry that it covers, data
-//	NAME.FIRST.log   a frame for each entry and checkpoint: twice its number, plus one for a checkpoint, and its data
+//	NAME.snapshot      one frame: format, the number of the last entry that it covers, data
+//	NAME.FIRST.v2.log  a frame for each entry and checkpoint: twice its number, plus one for a checkpoint, and its data
+//	NAME.FIRST.log     as e10c37fd wrote it: a frame for each entry from FIRST on, with only its data
 //
 // A checkpoint is a snapshot that is kept among the entries, and replaces none. So either outlasts damage to the other.
 //
@@ -83,13 +84,21 @@ type segment struct {
 	bytes, entryBytes       int
 	// written and dirty are set once it has any entry on disk, and any that is not synced.
 	written, dirty bool
-	// err ends it. Recovery would stop at the entry that failed, so none may follow.
+	// err ends it. Recovery would take the entry that failed for damage, so none may follow.
 	err error
+	// unnumbered is set if e10c37fd wrote it.
+	unnumbered bool
 }
 
-func (s *segment) file() string { return s.stream + "." + strconv.FormatUint(s.first, 10) + logSuffix }
+func (s *segment) file() string {
+	suffix := logSuffix
+	if s.unnumbered {
+		suffix = unnumberedSuffix
+	}
+	return s.stream + "." + strconv.FormatUint(s.first, 10) + suffix
+}
 
-const logSuffix, snapshotSuffix = ".log", ".snapshot"
+const logSuffix, unnumberedSuffix, snapshotSuffix = ".v2.log", ".log", ".snapshot"
 
 type chunk struct {
 	*segment
