@@ -43,18 +43,27 @@ func TestARegionWhoseNodesAreForgottenByNameOwesNothing(t *testing.T) {
 	})
 }
 
+// loseRegion has the second of two regions vanish within a minute, and be forgotten.
+func loseRegion(t *testing.T, stays, goes int) *writers {
+	w := startMidMinute(t, inRegions(t, ordinary, stays, goes))
+	for _, m := range w.machinesIn(1) {
+		w.Kill(m)
+	}
+	w.writeFor(30 * time.Second)
+	testtool.Must(t, w.forget(0, 1, 0))
+	return w
+}
+
+func TestTheMinuteInWhichASiteVanishesTurnsFinal(t *testing.T) {
+	t.Parallel()
+	w := loseRegion(t, 4, 3)
+	w.expectFinal(w.writeFor(5*time.Minute)-2*time.Minute, 5*time.Minute, 0)
+}
+
 func TestAMinuteForWhichNothingIsDueTurnsFinal(t *testing.T) {
 	testtool.Long(t)
 	faults := map[string]func(*testing.T) *writers{
-		"rows were lost with all their keepers": func(t *testing.T) *writers {
-			w := startMidMinute(t, inRegions(t, ordinary, 4, 3))
-			for _, m := range w.machinesIn(1) {
-				w.Kill(m)
-			}
-			w.writeFor(30 * time.Second)
-			testtool.Must(t, w.forget(0, 1, 0))
-			return w
-		},
+		"rows were lost with all their keepers": func(t *testing.T) *writers { return loseRegion(t, 70, 65) },
 		"disks were replaced just after a cut": func(t *testing.T) *writers {
 			w := startMidMinute(t, inRegions(t, ordinary, 1, 1))
 			heal := w.Cut(scenario.Nodes(0))
