@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"peerstat/internal/base/ident"
 	"peerstat/internal/testtool"
 	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
@@ -43,27 +44,36 @@ func TestARegionWhoseNodesAreForgottenByNameOwesNothing(t *testing.T) {
 	})
 }
 
-// loseRegion has the second of two regions vanish within a minute, and be forgotten.
-func loseRegion(t *testing.T, stays, goes int) *writers {
-	w := startMidMinute(t, inRegions(t, ordinary, stays, goes))
-	for _, m := range w.machinesIn(1) {
+// loseRegions has all regions but the first vanish within a minute, and be forgotten.
+func loseRegions(t *testing.T, s *scenario.Scenario) *writers {
+	w := startMidMinute(t, s)
+	for _, m := range without(w.all, w.machinesIn(0)...) {
 		w.Kill(m)
 	}
 	w.writeFor(30 * time.Second)
-	testtool.Must(t, w.forget(0, 1, 0))
+	for _, region := range span(1, len(s.Regions)) {
+		testtool.Must(t, w.forget(0, region, 0))
+	}
 	return w
 }
 
 func TestTheMinuteInWhichASiteVanishesTurnsFinal(t *testing.T) {
 	t.Parallel()
-	w := loseRegion(t, 4, 3)
+	w := loseRegions(t, inRegions(t, ordinary, 4, 3))
 	w.expectFinal(w.writeFor(5*time.Minute)-2*time.Minute, 5*time.Minute, 0)
 }
 
 func TestAMinuteForWhichNothingIsDueTurnsFinal(t *testing.T) {
 	testtool.Long(t)
 	faults := map[string]func(*testing.T) *writers{
-		"rows were lost with all their keepers": func(t *testing.T) *writers { return loseRegion(t, 70, 65) },
+		"rows were lost with all their keepers": func(t *testing.T) *writers {
+			s := inRegions(t, ordinary, 6, 3, 1)
+			apart := func(i, j int) uint32 { return ident.RegionOf(s.Regions[i]) ^ ident.RegionOf(s.Regions[j]) }
+			for apart(1, 2) > min(apart(0, 1), apart(0, 2)) { // The two that go must keep each other's rows.
+				s.Regions = []string{s.Regions[1], s.Regions[2], s.Regions[0]}
+			}
+			return loseRegions(t, s)
+		},
 		"disks were replaced just after a cut": func(t *testing.T) *writers {
 			w := startMidMinute(t, inRegions(t, ordinary, 1, 1))
 			heal := w.Cut(scenario.Nodes(0))
