@@ -52,6 +52,10 @@ type Readings struct {
 	At time.Time `json:"at,omitzero"`
 }
 
+// FirstTryHeader, with the value "true", says that a named request's readings have never been sent before.
+// An agent that has lost its record of earlier requests then need not mark them incomplete.
+const FirstTryHeader = "Peerstat-First-Try"
+
 // Feeder names a request, so that it can be sent again until it has a receipt.
 type Feeder struct {
 	// ID tells this writer from the node's others, in at most 128 bytes.

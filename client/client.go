@@ -143,11 +143,15 @@ func (c *Client) Record(ctx context.Context, r api.Readings) (api.Receipt, error
 
 // RecordAll writes readings with different labels in one request. The agent takes all of them or none.
 func (c *Client) RecordAll(ctx context.Context, writes []api.Readings) (api.Receipt, error) {
+	return c.recordAll(ctx, writes, false)
+}
+
+func (c *Client) recordAll(ctx context.Context, writes []api.Readings, firstTry bool) (api.Receipt, error) {
 	encoded, err := json.Marshal(append([]api.Readings{}, writes...))
 	if err := cmp.Or(err, checkText(writes...)); err != nil {
 		return api.Receipt{}, c.lose(ctx, err, writes...)
 	}
-	return c.RecordJSON(ctx, encoded)
+	return call[api.Receipt](ctx, c, request{route: "readings", query: c.writing, body: encoded, firstTry: firstTry})
 }
 
 // RecordJSON is RecordAll for writes that are already encoded.
@@ -254,6 +258,8 @@ type request struct {
 	body []byte
 	// offer, if not nil, is read for the body.
 	offer *offer
+	// firstTry sets api.FirstTryHeader.
+	firstTry bool
 	// wait is how long the agent may rightly hold the request.
 	wait time.Duration
 }
@@ -305,6 +311,9 @@ func (c *Client) send(ctx context.Context, r request) (*http.Response, error) {
 	if r.offer != nil {
 		req.Header.Set("Expect", "100-continue")
 		req.Body, req.GetBody = io.NopCloser(r.offer), nil
+	}
+	if r.firstTry {
+		req.Header.Set(api.FirstTryHeader, "true")
 	}
 	if c.token != "" {
 		req.Header.Set("Authorization", "Bearer "+c.token)

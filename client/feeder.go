@@ -99,7 +99,8 @@ func (f *Feeder) ask(ctx context.Context) (position string, err error) {
 func (f *Feeder) repeat(ctx context.Context, named api.Feeder, writes ...api.Readings) (_ api.Receipt, tries int, _ error) {
 	writes = append(slices.Clip(writes), api.Readings{Feeder: &named})
 	for tries = 1; ; tries++ {
-		receipt, err := f.client.RecordAll(ctx, writes)
+		// A program that has lost its position may be reading its input again.
+		receipt, err := f.client.recordAll(ctx, writes, tries == 1 && named.Position == "")
 		switch {
 		case err == nil && !receipt.Counted && (named.Sequence > 0 || receipt.Feeder == nil):
 			err = errors.New(receipt.Reason)

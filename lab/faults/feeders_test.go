@@ -6,8 +6,10 @@ import (
 	"time"
 
 	"peerstat/internal/base/clock"
+	"peerstat/internal/figures/summary"
 	"peerstat/internal/protocol/node"
 	"peerstat/internal/protocol/own"
+	"peerstat/internal/testtool"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
 )
@@ -39,6 +41,78 @@ func TestACrashInAFleetsFirstSecondsHoldsUpNoFeeder(t *testing.T) {
 		opens := f.Now().Truncate(f.Length) + f.Length
 		if f.latestOf(1, "f"); f.Now() > opens+f.Length {
 			t.Errorf("feeders wait until %v after the first epoch opens", f.Now()-opens)
+		}
+	})
+}
+
+// Each process stops cleanly, and the next starts on an empty disk. No feeder calls before the end of the last one's life.
+func TestAFeederIsKnownHoweverLateItFirstCalls(t *testing.T) {
+	testtool.Long(t)
+	each(t, map[string][]time.Duration{
+		"after 16 minutes":                {16 * time.Minute},
+		"after eight hours":               {8 * time.Hour},
+		"after a process that it missed":  {8 * time.Hour, time.Minute},
+		"after short ones that it missed": {time.Minute, 14 * time.Minute, 20 * time.Minute},
+	}, func(t *testing.T, lives []time.Duration) {
+		f := startWith(t, inRegions(t, scenario.Options{Epoch: time.Minute, Epochs: 600}, 4), sim.Options{Unfed: true})
+		named := own.Feeder{ID: "f", Sequence: 1, Position: "here"}
+		f.until(f.midway(2))
+		f.retry(3, named)
+		for _, life := range lives {
+			f.stop(3)
+			f.Start(3, scenario.EmptyDisk)
+			f.until(f.Now() + life)
+		}
+		if latest := f.latestOf(3, "f"); latest != named || !f.retry(3, named) {
+			t.Errorf("the retry is taken again, or the latest write is %+v", latest)
+		}
+	})
+}
+
+// The first tries are in a log that the node has left, and may come back to.
+func TestEachRetryOfALostWriteIsFlaggedAndTheFlagsEnd(t *testing.T) {
+	each(t, map[string]bool{"a crash": true, "a stop": false}, func(t *testing.T, crashes bool) {
+		const m = 5
+		w := startWriters(t, 0)
+		before := w.writeFor(4*time.Minute) - time.Minute
+		if w.retry(m, own.Feeder{ID: "f", Sequence: 1}); crashes {
+			w.Kill(m)
+		} else {
+			w.stop(m)
+		}
+		w.Start(m, scenario.EmptyDisk)
+		w.latestOf(m, "f")
+		after, sequence := w.writeFor(3*time.Minute)-time.Second, uint64(1)
+		send := func(metric string, write node.Write) {
+			sequence++
+			write.Write = own.Write{Feeder: own.Feeder{ID: "f", Sequence: sequence}, Batches: []*summary.Batch{{Counters: map[string]uint64{metric: 1}}}}
+			w.With(m, func(n *node.Node, now clock.Time) {
+				if taken, err := n.Write(now, &write); !taken.Counted {
+					t.Fatalf("%s gets %+v, %v", metric, taken.Receipt, err)
+				}
+			})
+		}
+		send("first", node.Write{})
+		send("undated", node.Write{})
+		send("dated_before", node.Write{At: before - time.Second})
+		send("dated_after", node.Write{At: after})
+		send("first_try", node.Write{FirstTry: true})
+		for range 32 {
+			send("more", node.Write{})
+		}
+		w.writeFor(2 * time.Minute)
+		send("later", node.Write{})
+		end, flagged := w.writeFor(3*time.Minute)-time.Minute, map[string]bool{}
+		for _, window := range [][2]time.Duration{{before, time.Minute}, {end, end - after.Truncate(time.Minute)}} {
+			result, _ := w.read(window[0], window[1])
+			for metric := range result.Figures.Metrics() {
+				flagged[metric.Name] = metric.Incomplete > 0
+			}
+		}
+		for metric, want := range map[string]bool{"undated": crashes, "dated_before": crashes, "dated_after": false, "first_try": false, "later": false} {
+			if got, isThere := flagged[metric]; got != want || !isThere {
+				t.Errorf("%s: flagged is %v, want %v (it is there: %v)", metric, got, want, isThere)
+			}
 		}
 	})
 }

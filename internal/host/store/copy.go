@@ -12,8 +12,8 @@ func Born(dir string) time.Duration { return born(filepath.Join(dir, FileName)) 
 // IsCopy reports whether the state's file was made later than the moment that Save wrote into it.
 // That also finds a copy that was made at once. The files of 78fb152 do not say.
 func IsCopy(dir string, owner Owner) bool {
-	said, ok := statedBirth(dir, owner)
-	return ok && isCopy(filepath.Join(dir, FileName), said)
+	said, _ := statedBirth(dir, owner) // Another node's state says so too.
+	return isCopy(filepath.Join(dir, FileName), said)
 }
 
 func isCopy(path string, said time.Duration) bool {

@@ -32,4 +32,8 @@ func TestOnlyAnOwnersOriginalFileIsRead(t *testing.T) {
 	if _, err := ReadOriginal(filepath.Join(copied, FileName), owner); !errors.Is(err, ErrForeign) {
 		t.Errorf("from a copy: %v", err)
 	}
+	moved := owner
+	if moved.Region += "2"; !IsCopy(copied, moved) || IsCopy(dir, moved) {
+		t.Error("a node of another region cannot tell the copy from the original")
+	}
 }

@@ -180,7 +180,7 @@ func decodeBorn(file []byte, owner Owner) (state []byte, born time.Duration, err
 	case r.Err() != nil:
 		return nil, 0, fmt.Errorf("%w: %w", ErrDamaged, r.Err())
 	case network != owner.Network || region != owner.Region || name != owner.Name:
-		return nil, 0, fmt.Errorf("%w: it was saved by node %q of region %q in network %q", ErrForeign, name, region, network)
+		return nil, born, fmt.Errorf("%w: it was saved by node %q of region %q in network %q", ErrForeign, name, region, network)
 	case !keyShared:
 		return nil, 0, fmt.Errorf("%w: it was saved under another network key", ErrForeign)
 	}

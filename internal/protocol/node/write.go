@@ -26,6 +26,8 @@ type Write struct {
 	Ahead time.Duration
 	// NoReceipt is for input whose sender cannot be told to send it again. What the open epoch will not count then settles, if it can be dated.
 	NoReceipt bool
+	// FirstTry is the feeder's word that it has never sent these readings before.
+	FirstTry bool
 }
 
 // Receipt says where readings went.
@@ -87,12 +89,21 @@ func (n *Node) Write(now clock.Time, w *Write) (Outcome, error) {
 	if w.At != 0 {
 		take = n.takeLate
 	}
+	doubted := seen.Doubted || !w.FirstTry && n.book.MayRepeat(w.Feeder, n.statedEpoch(w))
 	result, err := take(now, w)
-	if result.Counted && seen.Doubted {
+	if result.Counted && doubted {
 		flags := &summary.Batch{Missing: summary.Keys(w.Batches), BestEffort: true}
 		_, _ = n.Write(now, &Write{Write: own.Write{Batches: []*summary.Batch{flags}}, At: w.At}) // It goes where the write went.
 	}
 	return result, err
+}
+
+// statedEpoch returns the one that a write names or is dated in, or zero.
+func (n *Node) statedEpoch(w *Write) int64 {
+	if w.Epoch != nil {
+		return *w.Epoch
+	}
+	return n.epochs.At(w.At)
 }
 
 // CheckingLog is why a write must wait for what it needs from the log.
@@ -109,14 +120,16 @@ func (n *Node) ChecksLog(now clock.Time) bool {
 
 // LogIsBehind reports whether keepers have shown that the node ran on after the log which this process found.
 func (n *Node) LogIsBehind() (behind, known bool) {
-	return n.book.Behind(), n.book.Behind() || !n.book.Checking()
+	return n.book.Behind(), n.book.Behind() || !n.book.CheckingMemos()
 }
 
 // HandOver has the node's last row carry some bytes for its later processes.
 func (n *Node) HandOver(state []byte) { n.book.HandOver(state) }
 
 // HandedOver returns those of earlier processes, and whether the keepers have said all.
-func (n *Node) HandedOver() (all []byte, known bool) { return n.book.HandedOver(), !n.book.Checking() }
+func (n *Node) HandedOver() (all []byte, known bool) {
+	return n.book.HandedOver(), !n.book.CheckingMemos()
+}
 
 // NoteStart keeps the position from which a feeder would go on if LatestOf had none for it. LatestOf gives that from then on, to later processes too.
 func (n *Node) NoteStart(now clock.Time, feeder, position string) {

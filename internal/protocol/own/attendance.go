@@ -168,6 +168,7 @@ func (b *Book) WriteOff(id ident.ID, first, last int64) {
 func (b *Book) Unlogged(since int64) {
 	if a, minute := &b.attendance, int64(time.Minute/b.host.Epochs.Length)+1; a.next == 0 {
 		a.first, a.next, a.uncovered, a.sure = since-minute, since-minute, since-3*minute, true
+		b.check.followsUnlogged = true
 		b.WriteOff(b.host.ID, a.uncovered, a.next)
 	}
 }
@@ -247,10 +248,10 @@ func (b *Book) recallAttendance(cfg Config) {
 	}
 	_, state, _ := b.log.ReadSnapshot(attendanceStream) // The reader fails too.
 	r := wire.NewReader(state)
-	vacant, length, redo, uncovered, waiting, held := ident.ReadRanges(r), r.Varint(), r.Varint(), r.Varint(), r.Varint(), r.Varint()
+	vacant, length, redo, uncovered, waiting := ident.ReadRanges(r), r.Varint(), r.Varint(), r.Varint(), r.Varint()
 	if r.Err() == nil && length == int64(cfg.Epochs.Length) {
 		next, a.uncovered = earliest(next, redo), earliest(a.uncovered, uncovered)
-		a.vacant, a.waiting, a.hold.first = vacant, waiting, held
+		a.vacant, a.waiting, a.hold.first = vacant, waiting, r.Varint() // e10c37fd saved no hold, which reads as zero.
 	}
 	a.next, a.sure = next, next != 0
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"errors"
 	"maps"
 	"math"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"peerstat/internal/base/clock"
 	"peerstat/internal/base/ident"
 	"peerstat/internal/base/wire"
+	"peerstat/internal/figures/summary"
 	"peerstat/internal/protocol/settle"
 	"peerstat/internal/protocol/settle/body"
 )
@@ -23,15 +25,19 @@ import (
 // Keepers that lack a mark prove nothing, since a stop may leave its rows with any peer. So a process that lacks its predecessor's
 // log asks until it has that one's last marks, or until those have had time to reach the keepers.
 // One that ends sooner leaves the question to the next, in its log and in its own last marks.
+// If they never come, the writes that could repeat that process's are flagged. See doubt.
 
 const (
-	// Keepers are asked for the rows from retryFor before the log's end on, or with no log for those of the last lookBack.
+	// Keepers are asked for the rows from retryFor before the log's end on, or with no log for those from lookBack before the start on.
+	// A process that lacks its predecessor's log asks after retryFor even if no feeder has called, so that it can pass the marks on.
 	retryFor, lookBack = 15 * time.Minute, 6 * time.Hour
 	// They are asked every askGap for settle.ReturnsIn, or for askFor while they lack an epoch or a node is away. Busy hosts pass a minute on only after its end.
 	askGap, askFor = time.Second, 2 * time.Minute
+	// Once nobody waits for them, they are asked every idleAskGap until their reply is confirmed.
+	idleAskGap = 30 * time.Second
 	// A crash can leave a log unsavedEpochs short, unless those had writes.
 	unsavedEpochs = 2
-	// memoMark stands for the feeders inside the agent. lastMark says that a process has stopped and marked all its feeders, and has its gap.
+	// memoMark stands for the feeders inside the agent. lastMark says that a process has stopped and marked its feeders, and has its gap and its register.
 	// No feeder has these names.
 	memoMark, lastMark = "", "\xff"
 )
@@ -53,7 +59,7 @@ type ending struct {
 	left    gap
 }
 
-// check is the question whether the log is behind. A process with no feeder never asks it.
+// check is the question whether the log is behind.
 type check struct {
 	// logEnd is the last epoch in which the recovered log is known to have been written, or zero.
 	logEnd int64
@@ -64,12 +70,18 @@ type check struct {
 	endings   map[uint32]ending
 	// markedIn is the epoch of the latest mark of a feeder.
 	markedIn int64
-	// began is the monotonic time of the process's first page, joinedAt that of its first chance to ask, and askAt the earliest for another read.
-	began, joinedAt, askAt time.Duration
+	// began is the monotonic time of the process's first page, joinedAt that of its first chance to ask, and askedAt that of the end of its last read.
+	began, joinedAt, askedAt time.Duration
 	// absentAt is when some node was last known to be away, whose disk may have the rows.
 	absentAt time.Duration
 	// wanted is set once a feeder needs the result, asked once a read has ended, and answered once one has succeeded.
 	wanted, asking, asked, answered bool
+	// hasNames is set once the roster has been sure of the predecessor for good. followsUnlogged is set if that one took no named writes.
+	hasNames, followsUnlogged bool
+	// confirmed is set once a read has succeeded among a majority: inside a cut, empty stand-ins may reply for the keepers.
+	// guessed are the metrics of the writes that were taken on the log's word before that.
+	confirmed bool
+	guessed   map[summary.Key]bool
 	// over is set once nothing more is to be learnt.
 	over bool
 	// behind is set if any process has run after the log's end, and outrun if one of those has not marked all its feeders.
@@ -80,20 +92,25 @@ type check struct {
 	handOver, handedOver []byte
 }
 
-// WantCheck has the keepers asked, unless the process is too old to get a retry of another's write. It reports whether that is news.
+// WantCheck has the keepers asked. It reports whether that is news.
 func (b *Book) WantCheck() bool {
-	isNews := !b.check.wanted && b.age() < retryFor
-	b.check.wanted = b.check.wanted || isNews
+	isNews := !b.check.wanted
+	b.check.wanted = true
 	return isNews
 }
 
 func (b *Book) age() time.Duration { return b.host.Now.Mono - b.check.began }
 
-// Checking reports whether named writes, positions and memos must wait for the keepers.
+// Checking reports whether named writes and positions must wait for the keepers.
 func (b *Book) Checking() bool {
 	c := &b.check
 	return c.wanted && !c.over && (!c.asked || b.awaitsPredecessor())
 }
+
+// CheckingMemos is Checking for the feeders inside the agent. Their senders cannot wait for long, so memos in doubt are given up.
+func (b *Book) CheckingMemos() bool { return b.Checking() && !b.isOverdue() }
+
+func (b *Book) isOverdue() bool { return b.check.asked && b.check.askedAt-b.check.joinedAt >= askFor }
 
 // awaitsPredecessor reports whether another process may have taken writes that neither the log nor the keepers have shown.
 // That can turn true later, since seeds that restart together on empty disks at first take themselves for a new fleet.
@@ -113,6 +130,8 @@ func (a awaited) until() int64 {
 	}
 	return max(a.counted, a.ranUntil)
 }
+
+func (a awaited) hasRun() bool { return max(a.counted, a.ranUntil) > 0 }
 
 // across returns what is awaited if the processes that have left a gap are accounted for.
 func (b *Book) across(a awaited, g gap) awaited {
@@ -172,7 +191,7 @@ func (e ending) rank() int64 {
 
 // gap returns what the next process has to find out, if this one ends now.
 func (b *Book) gap() gap {
-	if b.check.over || b.age() >= retryFor {
+	if b.check.over {
 		return gap{}
 	}
 	if a := b.awaited(); a.until() > 0 {
@@ -183,17 +202,22 @@ func (b *Book) gap() gap {
 
 // saveGap must come before the log gains an epoch, which would make it pass for whole.
 func (b *Book) saveGap() {
-	if g := b.gap(); g != b.feeders.gap {
-		b.feeders.gap, b.feeders.changed = g, true
-		b.feeders.save(b.log)
+	t, node := &b.feeders, b.host.ID
+	if t.hasMoved(node) && !b.check.answered {
+		node = t.node
+	}
+	if g := b.gap(); g != t.gap || node != t.node {
+		t.gap, t.node, t.changed = g, node, true
+		t.save(b.log)
 	}
 }
 
 // predecessor is Names.Predecessor, but remembers the latest epoch that that has given.
 func (b *Book) predecessor() (counted int64, sure bool) {
 	counted, sure = b.host.Names.Predecessor()
-	b.check.counted = max(b.check.counted, counted)
-	return b.check.counted, sure
+	c := &b.check
+	c.counted, c.hasNames = max(c.counted, counted), c.hasNames || sure && b.age() >= retryFor
+	return c.counted, sure || c.hasNames
 }
 
 // rowsAreDue reports whether all that an earlier process has left with peers has had time to reach the keepers.
@@ -226,41 +250,85 @@ func (b *Book) Check(read func(settle.Query, func([]settle.Row, error))) time.Du
 	if c.joinedAt = cmp.Or(c.joinedAt, b.host.Now.Mono); b.feeders.gap != (gap{}) {
 		b.saveGap()
 	}
-	if !c.asking && b.host.Now.Mono >= c.askAt && b.Checking() {
+	if b.host.Now.Mono >= b.askAt() {
 		if b.host.LacksNodes() {
 			c.absentAt = b.host.Now.Mono
 		}
-		isLast := b.rowsAreDue()
+		isLast, hasMajority := b.rowsAreDue(), b.host.Names.Knows(b.open)
 		c.asking = true
-		read(b.ownRows(), func(rows []settle.Row, err error) {
-			c.asking, c.asked, c.answered, c.askAt = false, true, c.answered || err == nil, b.host.Now.Mono+askGap
+		b.readOwnRows(read, func(rows []settle.Row, err error) {
+			c.asking, c.asked, c.answered, c.askedAt = false, true, c.answered || err == nil, b.host.Now.Mono
 			if err == nil {
+				c.confirmed = c.confirmed || hasMajority
 				b.learn(rows)
+			} else if err.Error() == settle.ErrTooLarge.Error() { // A peer sends only the text. No later read would fit either.
+				c.answered, c.confirmed = true, true
+				b.feeders.lose(c.firstEpoch)
 			}
-			if isLast && c.answered && b.rowsAreDue() || b.host.Now.Mono-c.joinedAt >= askFor {
-				if c.over = true; b.awaitsPredecessor() { // Any position is from before that process.
-					b.feeders.voidPositions(b.awaited().until(), b.host.Boot)
-				}
+			// A predecessor that is known to have run is awaited for as long as the keepers are out of reach.
+			mayYetLearn := errors.Is(err, settle.ErrUnreached) && b.awaited().hasRun()
+			if !c.over && !mayYetLearn && (isLast && c.answered && b.rowsAreDue() || b.isOverdue()) {
+				b.endCheck()
+			}
+			if a := b.awaited(); !b.CheckingMemos() && c.logEnd > 0 && a.counted > c.logEnd+unsavedEpochs { // Only the roster has seen it.
+				b.fallBehind()
 			}
 			b.saveGap()
 			b.saveIndexes()
 		})
 	}
-	if c.asking || !b.Checking() {
-		return clock.Never
-	}
-	return c.askAt
+	return b.askAt()
 }
 
-func (b *Book) ownRows() settle.Query {
-	now, from := b.host.Now.Wall, b.host.Now.Wall-lookBack
-	if end := b.check.logEnd; end > 0 {
-		from = min(b.host.Epochs.Open(end), now) - retryFor
+// askAt returns when the next read is due. The question stays open even if no feeder waits, and is then asked seldom.
+func (b *Book) askAt() time.Duration {
+	switch c := &b.check; {
+	case c.asking:
+	case b.Checking() && !c.asked:
+		return 0
+	case b.Checking():
+		return c.askedAt + askGap
+	case b.host.Stopping():
+	case c.wanted && !c.confirmed && (!c.answered || b.host.Names.Knows(b.open)):
+		return c.askedAt + idleAskGap
+	case !c.over && b.feeders.gap.ran > 0:
+		return max(c.joinedAt, c.askedAt) + retryFor
 	}
-	if b.check.inherited != (gap{}) {
-		from = min(from, now-lookBack)
+	return clock.Never
+}
+
+// endCheck gives up on any process whose last marks have not come. Any position is from before that one.
+func (b *Book) endCheck() {
+	if b.check.over = true; b.awaitsPredecessor() {
+		b.feeders.voidPositions(b.awaited().until(), b.host.Boot)
+		if !b.check.followsUnlogged {
+			b.feeders.lose(b.check.firstEpoch)
+		}
 	}
-	return b.rowsSince(from)
+}
+
+// readOwnRows reads those of the other processes that may have run before this one, or beside it at first.
+// After a change of region it adds those of the former id, whose keepers may all have moved too.
+func (b *Book) readOwnRows(read func(settle.Query, func([]settle.Row, error)), done func([]settle.Row, error)) {
+	c, now := &b.check, b.host.Now
+	began := now.Wall - b.age()
+	from := began - lookBack
+	if c.logEnd > 0 {
+		from = min(b.host.Epochs.Open(c.logEnd), began) - retryFor
+	}
+	if c.inherited != (gap{}) {
+		from = min(from, min(b.host.Epochs.Open(c.inherited.before), began)-lookBack)
+	}
+	q := b.rowsSince(from)
+	q.To = min(q.To, int64((now.Wall-(now.Mono-c.joinedAt)+retryFor+time.Hour).Truncate(time.Hour)/time.Second))
+	read(q, func(rows []settle.Row, err error) {
+		if err != nil || !b.feeders.hasMoved(b.host.ID) {
+			done(rows, err)
+			return
+		}
+		q.Shelf = settle.Source{ID: b.feeders.node}.Shelf()
+		read(q, func(former []settle.Row, _ error) { done(slices.Concat(rows, former), nil) })
+	})
 }
 
 // rowsSince asks for the rows on the node's own shelf, without their figures.
@@ -279,20 +347,33 @@ func (b *Book) learn(rows []settle.Row) {
 	}
 	c, later, ranUntil := &b.check, map[uint32]bool{}, int64(0)
 	var marks []signed
+	var registers []register
 	if c.endings == nil {
 		c.endings = map[uint32]ending{}
 	}
 	for _, r := range rows {
 		figures, err := body.Decode(r.Body)
-		if err != nil || r.ID != b.host.ID || b.isOwnBoot(r.Boot) {
+		if err != nil || r.ID != b.host.ID && r.ID != b.feeders.node || b.isOwnBoot(r.Boot) {
 			continue
 		}
 		e, ran := c.endings[r.Boot], figures.RanUntil(b.host.Epochs)
 		covered, isLogged := c.covered[streamOf(r.Key)]
 		behind := b.host.Epochs.MinuteOf(ran) > b.host.Epochs.MinuteOf(c.logEnd+unsavedEpochs) || isLogged && r.Weight-1 > covered
+		if r.ID != b.host.ID { // If the node ran on in its former region, this folder is a copy, and the marks are another node's.
+			if behind || slices.ContainsFunc(figures.Marks(), func(m body.Mark) bool { return m.Feeder != lastMark && m.Epoch > c.logEnd }) {
+				later[r.Boot], ranUntil = true, max(ranUntil, ran)
+				b.feeders.lose(c.firstEpoch)
+			}
+			continue
+		}
 		for _, m := range figures.Marks() {
-			if m.Feeder == lastMark {
-				e = ending{m.Epoch, true, readGap(wire.NewReader(m.State))}
+			if state := wire.NewReader(m.State); m.Feeder == lastMark {
+				e = ending{m.Epoch, true, readGap(state)}
+				if all := readRegister(state); state.Err() == nil {
+					registers = append(registers, all)
+				} else if mayLackMarks(figures) { // e10c37fd leaves no register.
+					b.feeders.lose(m.Epoch)
+				}
 			} else {
 				marks, behind, c.markedIn, ran = append(marks, signed{m, r.Key}), behind || m.Epoch > c.logEnd, max(c.markedIn, m.Epoch), max(ran, m.Epoch)
 			}
@@ -302,19 +383,17 @@ func (b *Book) learn(rows []settle.Row) {
 		}
 		c.endings[r.Boot], ranUntil = e, max(ranUntil, ran)
 		if behind && c.logEnd > 0 {
-			later[r.Boot] = later[r.Boot] || figures.MarksAreFull() || len(figures.Marks()) > MaxFeeders
+			later[r.Boot] = later[r.Boot] || mayLackMarks(figures)
 		}
 	}
-	for boot, mayLackMarks := range later {
-		if !c.outrun && (mayLackMarks || !c.endings[boot].stopped) {
+	for boot, isShort := range later {
+		if !c.outrun && (isShort || !c.endings[boot].stopped) {
 			c.outrun = true
 			b.feeders.forgetPositions(ranUntil, b.host.Boot)
 		}
 	}
-	if len(later) > 0 && !c.behind {
-		c.behind = true
-		b.memos.last++ // The gap tells every later process too.
-		b.noteMemo([]byte{})
+	if len(later) > 0 {
+		b.fallBehind()
 	}
 	slices.SortStableFunc(marks, func(a, b signed) int { return cmp.Compare(b.Epoch, a.Epoch) })
 	for _, m := range marks {
@@ -323,6 +402,24 @@ func (b *Book) learn(rows []settle.Row) {
 		} else if !bytes.Contains(c.handedOver, m.State) {
 			c.handedOver = slices.Concat(c.handedOver, m.State)
 		}
+	}
+	for _, all := range registers {
+		b.feeders.adopt(b.withoutLostWrites(all))
+	}
+}
+
+func mayLackMarks(row *body.Body) bool { return row.MarksAreFull() || len(row.Marks()) > MaxFeeders }
+
+// fallBehind notes that another process has run after the log's end. If this one has gone on from the log, any minute since may have writes twice.
+func (b *Book) fallBehind() {
+	c := &b.check
+	if c.behind {
+		return
+	}
+	c.behind = true
+	b.memos.last++ // The gap tells every later process too.
+	if b.noteMemo([]byte{}); len(c.guessed) > 0 {
+		b.amend(b.host.ID, c.logEnd-unsavedEpochs, b.open, b.flagGuessed)
 	}
 }
 
@@ -340,18 +437,18 @@ func (b *Book) seal(p *Page) {
 		b.memos.unmarked, p.marks = false, append(p.marks, body.Mark{Feeder: memoMark, Epoch: p.epoch, State: b.check.handOver})
 	}
 	if b.saveGap(); last {
-		p.marks = append(p.marks, b.feeders.gap.mark(p.epoch))
+		p.marks = append(p.marks, b.feeders.lastMark(b.feeders.gap, p.epoch))
 	}
 }
 
-func (g gap) mark(epoch int64) body.Mark {
-	return body.Mark{Feeder: lastMark, Epoch: epoch, State: g.append(nil)}
+func (t *feeders) lastMark(g gap, epoch int64) body.Mark {
+	return body.Mark{Feeder: lastMark, Epoch: epoch, State: t.register().append(g.append(nil))}
 }
 
 // markLog gives the last marks of a process that stops before it has joined. It closes no page and cannot trust its clock, so they are dated as its log is.
 func (b *Book) markLog() {
 	if end := b.check.logEnd; b.check.joinedAt == 0 && b.feeders.sound && end > 0 && len(b.feeders.byID) > 0 {
-		marks := append(b.feeders.marks(true, 0), b.check.inherited.mark(end))
+		marks := append(b.feeders.marks(true, 0), b.feeders.lastMark(b.check.inherited, end))
 		b.amend(b.host.ID, end, end, func(_, _ int64) *body.Body { return body.Marked(nil, end, marks) })
 	}
 }
@@ -362,7 +459,10 @@ func (b *Book) take(w *Write, p *Page, epoch int64) {
 	if b.feeders.take(named, epoch, b.open, entry, p.ticket); w.Memo != nil {
 		b.feeders.lastMemo, b.feeders.changed = entry, true
 	}
-	b.check.over = b.check.over || b.check.asked && named.ID != ""
+	if b.noteGuess(w); named.ID != "" {
+		b.resume(&b.feeders.byID[named.ID].doubt, named.Sequence)
+		b.check.over = b.check.over || b.check.asked
+	}
 }
 
 func (b *Book) madeUpBoot(nth uint64) uint32 { return uint32(ident.Mix(uint64(b.host.Boot), nth, 0)) }

@@ -76,6 +76,7 @@ func (b *Book) recallFeeders(found *survivors, epochs clock.Epochs) {
 	if b.damaged != nil || !t.sound {
 		b.recallMarks(found)
 	}
+	t.adopt(register{found.shown.lostIn, found.shown.retirees()})
 	for _, id := range found.shown.ids() {
 		t.recall(id, found.shown.byID[id])
 	}
@@ -118,6 +119,7 @@ func (b *Book) recallMarks(found *survivors) {
 
 // forgetLostWrites forgets the numbers that a damaged row may have had, unless they are shown.
 func (b *Book) forgetLostWrites(shown *feeders) {
+	b.feeders.dropRetired(func(r retiree) bool { return b.mayListLostWrites(r.at, settle.Key{}) })
 	for id, f := range b.feeders.byID {
 		if !b.mayListLostWrites(f.at, settle.Key{}) {
 			continue
@@ -129,6 +131,19 @@ func (b *Book) forgetLostWrites(shown *feeders) {
 		f.forgetAllBut(known)
 		f.unmarked, b.feeders.changed = true, true
 	}
+}
+
+// withoutLostWrites leaves out the feeders whose numbers a damaged row may have had.
+func (b *Book) withoutLostWrites(all register) register {
+	kept := register{lostIn: all.lostIn}
+	for _, r := range all.retirees {
+		if b.mayListLostWrites(r.at, settle.Key{}) {
+			kept.lostIn = max(kept.lostIn, r.at)
+		} else {
+			kept.retirees = append(kept.retirees, r)
+		}
+	}
+	return kept
 }
 
 // forgetAllBut forgets the numbers up to the highest that another account lacks.

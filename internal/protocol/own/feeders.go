@@ -9,6 +9,9 @@ import (
 	"math"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
+	"peerstat/internal/base/ident"
 	"peerstat/internal/base/wire"
 	"peerstat/internal/protocol/settle/body"
 	"peerstat/internal/protocol/wal"
@@ -18,13 +21,11 @@ import (
 const (
 	MaxFeederID = 128
 	MaxPosition = 2048
-	// MaxFeeders is how many are remembered.
+	// MaxFeeders is how many are remembered in full.
 	MaxFeeders = 1024
 	// maxRuns is how many runs of consecutive numbers are remembered of one.
 	maxRuns = 32
 )
-
-const feedersStream = "feeders"
 
 // Feeder names a write, so that it is taken only once. The zero value names none.
 type Feeder struct {
@@ -57,6 +58,9 @@ func (e *ForgottenError) Error() string {
 
 type feeders struct {
 	byID map[string]*feeder
+	// retired are those that have made room, by the hashes of their ids. Any other may have had writes taken up to the epoch lostIn.
+	retired map[uint64]retiree
+	lostIn  int64
 	// writes counts those with a feeder, and inherited those of earlier processes. changed is set while the log lacks the table as it is.
 	writes, inherited uint64
 	changed           bool
@@ -65,6 +69,10 @@ type feeders struct {
 	stopped bool
 	// sound is set if the recovered table came from this node's last process, and crashed if that did not stop cleanly.
 	sound, crashed bool
+	// isCopy is as in Config, and isAnothers is set if the recovered table was written under another name or region.
+	isCopy, isAnothers bool
+	// node is whose keepers can tell whether the table is behind. After a change of region it stays until they have.
+	node ident.ID
 	// gap is what the table may lack of earlier processes.
 	gap gap
 	// lastMemo is the last write that had one. lostWrites is set from any damage on, until a process has outlived the memos of that time.
@@ -87,7 +95,10 @@ type feeder struct {
 	// unlogged is the highest number that may have missed the log.
 	unlogged uint64
 	// sure is set if the runs lack no number that was taken.
-	sure bool
+	sure  bool
+	doubt doubt
+	// borrowed is its highest number at another node, until it has written to this one.
+	borrowed uint64
 	// unmarked is set until a page has a mark of its last write.
 	unmarked bool
 	// isLearnt is set while all that is known of it is from keepers.
@@ -129,24 +140,6 @@ func (f *feeder) count() (n uint64) {
 	return n
 }
 
-func (f *feeder) append(b []byte, position string) []byte {
-	b = wire.AppendInt(binary.AppendUvarint(binary.AppendVarint(wire.AppendBytes(b, position), f.at-f.epoch), f.forgotten), len(f.runs))
-	for _, r := range f.runs {
-		b = binary.AppendUvarint(binary.AppendUvarint(b, r.first), r.last-r.first)
-	}
-	return appendStarts(binary.AppendVarint(b, f.void), f.starts)
-}
-
-func readFeeder(r *wire.Reader, at int64) feeder {
-	f := feeder{at: at, position: string(r.Bytes(MaxPosition)), epoch: at - r.Varint(), forgotten: r.Uvarint()}
-	for range r.Int(maxRuns) {
-		first := r.Uvarint()
-		f.runs = append(f.runs, run{first, first + r.Uvarint()})
-	}
-	f.void, f.starts = r.Varint(), readStarts(r)
-	return f
-}
-
 func (f *feeder) has(sequence uint64) bool {
 	return slices.ContainsFunc(f.runs, func(r run) bool { return r.has(sequence) })
 }
@@ -183,9 +176,14 @@ func (f *feeder) absorb(other *feeder) bool {
 
 // Seen says what is known of a named write. The error is a *ForgottenError.
 func (b *Book) Seen(named Feeder) (Seen, error) {
-	switch f := b.feeders.byID[named.ID]; {
-	case f == nil || f.runs == nil || named.Sequence == 0:
-		return Seen{Doubted: named.Sequence > 1 || named.Sequence == 1 && b.check.asked && !b.check.answered && b.age() < retryFor}, nil
+	if named.Sequence == 0 {
+		return Seen{}, nil
+	}
+	switch f := b.feeders.find(named.ID); {
+	case f.startsOver(named.Sequence):
+		return Seen{Doubted: true}, nil
+	case f.runs == nil:
+		return Seen{Doubted: named.Sequence > 1 || b.check.asked && !b.check.answered}, nil
 	case named.Sequence <= f.forgotten:
 		return Seen{}, &ForgottenError{named, f.highest()}
 	case f.has(named.Sequence) && named.Sequence <= f.unlogged:
@@ -200,7 +198,7 @@ func (b *Book) Seen(named Feeder) (Seen, error) {
 // Latest returns a feeder's write with the highest number, or the zero value. If a later one may have been taken,
 // its position is the earliest start that holds, or else empty.
 func (b *Book) Latest(id string) Feeder {
-	if f := b.feeders.byID[id]; f != nil {
+	if f := b.feeders.find(id); f.runs != nil || f.starts != nil {
 		return Feeder{id, f.highest(), f.goesOnFrom()}
 	}
 	return Feeder{}
@@ -210,18 +208,21 @@ func (t *feeders) take(named Feeder, epoch, open int64, entry entryRef, ticket w
 	if named.ID == "" {
 		return
 	}
-	f := t.byID[named.ID]
-	if f == nil {
-		f = t.admit(named.ID)
-	} else if f.has(named.Sequence) {
+	f := t.admit(named.ID)
+	if f.startsOver(named.Sequence) {
+		f.disown()
+		f.doubt = doubt{lostIn: open, through: f.borrowed}
+	}
+	if f.has(named.Sequence) {
 		return
-	} else if f.ticket.Failed() {
+	}
+	if f.runs != nil && f.ticket.Failed() {
 		f.unlogged = f.highest()
 	}
 	t.writes++
 	f.add(run{named.Sequence, named.Sequence})
 	f.epoch, f.ticket, f.sure, f.used, t.changed = epoch, ticket, ticket.Written != nil, t.writes, true
-	f.at, f.unmarked, f.isLearnt, f.starts = max(f.at, open), true, false, nil
+	f.at, f.unmarked, f.isLearnt, f.starts, f.borrowed = max(f.at, open), true, false, nil, 0
 	if named.Sequence == f.highest() {
 		f.position, f.void, f.entry = named.Position, 0, entry
 	}
@@ -246,13 +247,16 @@ func (t *feeders) marks(last bool, checkedFrom int64) (marks []body.Mark) {
 // learn takes the mark of another process, unless the table has later writes of that feeder. The log accounts for the epochs up to ownUntil.
 func (t *feeders) learn(m body.Mark, boot uint32, ownUntil int64, mayListLostWrites bool) {
 	r := wire.NewReader(m.State)
-	marked, f := readFeeder(r, m.Epoch), t.byID[m.Feeder]
+	marked := readFeeder(r, m.Epoch)
 	if r.Err() != nil || len(m.Feeder) > MaxFeederID {
 		return
 	}
-	if f == nil {
-		f = t.admit(m.Feeder)
+	if brief := marked.retiree(m.Feeder); t.byID[m.Feeder] == nil && len(t.byID) >= MaxFeeders && marked.goesOnFrom() == "" {
+		brief.hasGaps = brief.hasGaps || mayListLostWrites
+		t.retire(brief)
+		return
 	}
+	f := t.admit(m.Feeder)
 	was, starts := f.append(nil, f.position), append(slices.DeleteFunc(f.starts, func(s start) bool { return s.boot == boot }), marked.starts...)
 	order := cmp.Or(cmp.Compare(marked.at, f.at), cmp.Compare(marked.count(), f.count()))
 	if mayListLostWrites {
@@ -266,9 +270,10 @@ func (t *feeders) learn(m body.Mark, boot uint32, ownUntil int64, mayListLostWri
 			f.absorb(&marked)
 		}
 	case 1:
-		t.writes++
-		marked.ticket, marked.used, marked.isLearnt = wal.Needless, t.writes, true
-		*f = marked
+		t.replace(f, marked)
+	}
+	if marked.doubt.lostIn > f.doubt.lostIn {
+		f.doubt = marked.doubt
 	}
 	if (marked.void > ownUntil || f.isLearnt) && (order == 0 || t.isInherited(f) && marked.void > f.at+unsavedEpochs) {
 		f.void = max(f.void, marked.void)
@@ -278,6 +283,23 @@ func (t *feeders) learn(m body.Mark, boot uint32, ownUntil int64, mayListLostWri
 	}
 	f.setStarts(starts)
 	t.changed = t.changed || !bytes.Equal(was, f.append(nil, f.position))
+}
+
+// replace gives a feeder the later account of another process.
+func (t *feeders) replace(f *feeder, later feeder) {
+	if later.doubt.lostIn < f.doubt.lostIn {
+		later.doubt = f.doubt
+	}
+	later.ticket, later.isLearnt = wal.Needless, true
+	*f, t.changed = later, true
+	t.use(f)
+}
+
+// use makes a feeder the last to be retired.
+func (t *feeders) use(f *feeder) *feeder {
+	t.writes++
+	f.used = t.writes
+	return f
 }
 
 // of returns a feeder, or a blank one that is not in the table.
@@ -302,18 +324,25 @@ func (t *feeders) lastWrite() (epoch int64) {
 	return epoch
 }
 
+// admit returns a feeder, which it puts in the table if that lacks it.
 func (t *feeders) admit(id string) *feeder {
+	f := t.find(id)
+	if t.byID[id] != nil {
+		return f
+	}
 	if t.byID == nil {
 		t.byID = map[string]*feeder{}
 	}
-	if len(t.byID) >= MaxFeeders {
-		delete(t.byID, t.spare())
+	if delete(t.retired, xxhash.Sum64String(id)); len(t.byID) >= MaxFeeders {
+		spare := t.spare()
+		t.retire(t.byID[spare].retiree(spare))
+		delete(t.byID, spare)
 	}
-	t.byID[id] = new(feeder)
-	return t.byID[id]
+	t.byID[id], f.isLearnt = f, true
+	return t.use(f)
 }
 
-// spare returns the feeder to forget. Those with a position and those with none may each fill half the table, whatever the others do.
+// spare returns the feeder to retire. Those with a position and those with none may each fill half the table, whatever the others do.
 func (t *feeders) spare() string {
 	oldest, size := map[bool]string{}, map[bool]int{}
 	for id, f := range t.byID {
@@ -330,52 +359,11 @@ func (t *feeders) ids() []string {
 	return slices.SortedFunc(maps.Keys(t.byID), func(a, b string) int { return cmp.Compare(t.byID[a].used, t.byID[b].used) })
 }
 
-// save queues the table, if it has changed. It must before a snapshot or a drop removes the entries that changed it.
-func (t *feeders) save(log *wal.Log) {
-	if !t.changed || !log.HasDisk() {
-		return
-	}
-	b := wire.AppendInt(t.gap.append(wire.AppendBool(wire.AppendBytes(nil, t.name), t.stopped)), len(t.byID))
-	for _, id := range t.ids() {
-		f := t.byID[id]
-		b = wire.AppendBool(f.append(binary.AppendVarint(wire.AppendBytes(b, id), f.at), f.position), f.sure && t.stopped)
-		b = f.entry.append(b)
-	}
-	t.changed = false
-	log.Snapshot(feedersStream, 0, wire.AppendBool(t.lastMemo.append(b), t.lostWrites))
-}
-
-func (t *feeders) load(log *wal.Log, cfg Config) error {
-	_, data, err := log.ReadSnapshot(feedersStream)
-	if err != nil {
-		return err
-	}
-	r := wire.NewReader(data)
-	t.sound = string(r.Bytes(r.Len())) == cfg.Name && !cfg.IsCopy
-	t.crashed, t.gap = !r.Bool() && t.sound, readGap(r)
-	for range r.Int(MaxFeeders) {
-		f := t.admit(string(r.Bytes(MaxFeederID)))
-		t.writes++
-		*f = readFeeder(r, r.Varint())
-		f.sure, f.entry, f.used = r.Bool(), readEntryRef(r), t.writes
-		if r.Err() != nil {
-			t.byID, t.sound = nil, false
-			return fmt.Errorf("the table of feeders %w", wal.ErrDamaged)
-		}
-	}
-	t.lastMemo, t.lostWrites = readEntryRef(r), r.Bool()
-	return nil
-}
-
 // recall adds what the log's rows show of a feeder.
 func (t *feeders) recall(id string, shown *feeder) {
-	f := t.byID[id]
-	if f == nil {
-		f = t.admit(id)
-	}
-	if f.absorb(shown) {
+	if f := t.admit(id); f.absorb(shown) {
 		t.writes++
-		f.sure, f.unmarked, f.used, f.starts = false, true, t.writes, nil
+		f.sure, f.unmarked, f.isLearnt, f.used, f.starts = false, true, false, t.writes, nil
 	}
 }
 
@@ -386,6 +374,9 @@ func (t *feeders) recovered(log *wal.Log, name string) {
 	}
 	if t.inherited = t.writes; !t.sound {
 		t.forgetPositions(math.MaxInt64, 0)
+	}
+	if t.isAnothers {
+		t.borrow()
 	}
 	t.name, t.changed = name, true
 	t.save(log)

@@ -25,12 +25,7 @@ type start struct {
 // NoteStart keeps a position after which a feeder has sent nothing. Only its first counts, and none once it has written to this process.
 func (b *Book) NoteStart(id, position string) {
 	t := &b.feeders
-	f := t.byID[id]
-	if f == nil {
-		f = t.admit(id)
-		t.writes++
-		f.used, f.isLearnt = t.writes, true
-	}
+	f := t.admit(id)
 	if t.isInherited(f) && !slices.ContainsFunc(f.starts, func(s start) bool { return s.boot == b.host.Boot }) {
 		f.setStarts(append(f.starts, start{position, b.host.Boot, b.open, b.host.Now.Wall}))
 		t.changed = true

@@ -17,7 +17,7 @@ func (l Local) RecordJSON(ctx context.Context, body []byte) (api.Receipt, error)
 	if err := ctx.Err(); err != nil {
 		return api.Receipt{}, err
 	}
-	pending, refused := l.server.record(body)
+	pending, refused := l.server.record(body, false)
 	if refused != nil {
 		return api.Receipt{}, refused
 	}

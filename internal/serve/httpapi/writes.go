@@ -25,7 +25,7 @@ func (s *Server) readings(w http.ResponseWriter, r *http.Request) {
 	var taken bool
 	if lost := s.withBody(w, r, func(body []byte) {
 		var refused *client.RefusedError
-		if pending, refused = s.record(body); refused != nil {
+		if pending, refused = s.record(body, r.Header.Get(api.FirstTryHeader) == "true"); refused != nil {
 			reply(w, refused.StatusCode, refused.Reply)
 		}
 		taken = refused == nil
@@ -38,12 +38,12 @@ func (s *Server) readings(w http.ResponseWriter, r *http.Request) {
 }
 
 // record gives a body to the agent, or else returns why it is refused.
-func (s *Server) record(body []byte) (pending agent.Pending, _ *client.RefusedError) {
+func (s *Server) record(body []byte, firstTry bool) (pending agent.Pending, _ *client.RefusedError) {
 	request := newRequest(s.series)
 	defer request.release()
 	writes, err := decodeReadings(body, s.series, request.add)
 	if err == nil {
-		pending, err = s.agent.Write(node.Write{Write: own.Write{Batches: request.batches, Feeder: writes.feeder}, Epoch: writes.epoch, At: writes.at})
+		pending, err = s.agent.Write(node.Write{Write: own.Write{Batches: request.batches, Feeder: writes.feeder}, Epoch: writes.epoch, At: writes.at, FirstTry: firstTry})
 	}
 	if err == nil {
 		return pending, nil

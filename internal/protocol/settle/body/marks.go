@@ -9,8 +9,8 @@ import (
 	"peerstat/internal/figures/summary"
 )
 
-// maxMarkBytes is about the most that a body's marks take. The oldest go first.
-const maxMarkBytes = 64 << 10
+// maxMarkBytes is about the most that a body's marks take. The oldest go first. e10c37fd keeps only leastMarkBytes.
+const maxMarkBytes, leastMarkBytes = 256 << 10, 64 << 10
 
 // Mark is what a process knew of one of its feeders at the end of an epoch. It is for the node's later processes, which may lack
 // that one's log. Only a process's own rows have marks, and of each feeder only the latest.
@@ -39,7 +39,7 @@ func (b *Body) MarksAreFull() bool {
 	for _, m := range b.marks {
 		bytes += m.size()
 	}
-	return bytes >= maxMarkBytes
+	return bytes >= leastMarkBytes
 }
 
 func (m Mark) size() int {

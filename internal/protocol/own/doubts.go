@@ -1,0 +1,128 @@
+package own
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"peerstat/internal/figures/summary"
+	"peerstat/internal/protocol/settle/body"
+)
+
+// A process that ends without leaving its log or its last marks may have taken writes of which nothing else knows. Their retries
+// cannot be told from new writes, so every write that could be one is flagged.
+
+const (
+	// doubtFor is how long after its first try a write may be sent again. Nothing can be dated further back.
+	doubtFor = 6 * 24 * time.Hour
+	// A feeder sends its retries first: among its next maxRuns numbers, or within resumesIn of its first write.
+	resumesIn = time.Minute
+	// Beyond maxGuessed metrics, the node as a whole is flagged.
+	maxGuessed = 64
+)
+
+// doubt is what may have been lost of one feeder. The zero value is nothing.
+type doubt struct {
+	// lostIn is the last epoch in which a lost write may have been taken.
+	lostIn int64
+	// resumedIn is the epoch of the feeder's first write after that, or zero. Numbers up to through may be retries, whenever they come.
+	resumedIn int64
+	through   uint64
+}
+
+// MayRepeat reports whether a write that is not known to be taken could be the retry of one whose record is lost.
+// The epoch is the one that the write names or is dated in, or zero.
+func (b *Book) MayRepeat(named Feeder, epoch int64) bool {
+	if named.ID == "" {
+		return false
+	}
+	d := b.feeders.find(named.ID).doubt
+	switch {
+	case d.lostIn == 0 || b.open > d.lostIn+b.epochsIn(doubtFor):
+		return false
+	case epoch != 0:
+		return epoch <= d.lostIn
+	}
+	return b.isResuming(d) || named.Sequence <= d.through
+}
+
+func (b *Book) isResuming(d doubt) bool {
+	return d.lostIn != 0 && (d.resumedIn == 0 || b.open < d.resumedIn+b.epochsIn(resumesIn))
+}
+
+// resume notes a feeder's write in its doubt.
+func (b *Book) resume(d *doubt, sequence uint64) {
+	if !b.isResuming(*d) {
+		return
+	}
+	if d.resumedIn == 0 {
+		d.resumedIn, d.through = b.open, max(d.through, sequence+maxRuns-1)
+	}
+	d.through = max(d.through, sequence)
+}
+
+// lose notes that any feeder, known or not, may have had writes taken up to an epoch of which there is no record.
+func (t *feeders) lose(epoch int64) {
+	t.loseOthers(epoch)
+	for _, f := range t.byID {
+		if f.doubt.lostIn < epoch {
+			f.doubt, t.changed = doubt{lostIn: epoch, through: f.doubt.through}, true
+		}
+	}
+}
+
+// loseOthers is lose for the feeders that are not in the table.
+func (t *feeders) loseOthers(epoch int64) {
+	if epoch > t.lostIn {
+		t.lostIn, t.changed = epoch, true
+	}
+}
+
+// noteGuess remembers the metrics of a write that repeats another if the log proves to be behind.
+func (b *Book) noteGuess(w *Write) {
+	c := &b.check
+	if !c.wanted || c.confirmed || w.Feeder.ID == "" && w.Memo == nil || len(c.guessed) == maxGuessed {
+		return
+	}
+	if c.guessed == nil {
+		c.guessed = map[summary.Key]bool{}
+	}
+	for _, key := range summary.Keys(w.Batches) {
+		if key.Kind != summary.Gauge && len(c.guessed) < maxGuessed {
+			c.guessed[key] = true
+		}
+	}
+}
+
+// flagGuessed returns figures that flag those metrics in each minute of some epochs.
+func (b *Book) flagGuessed(first, last int64) *body.Body {
+	keys := slices.SortedFunc(maps.Keys(b.check.guessed), func(a, b summary.Key) int {
+		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Kind, b.Kind))
+	})
+	flags, epochs := replay{origin: summary.Origin{ID: b.host.ID}}, b.host.Epochs
+	for epoch := first; epoch <= last; epoch++ {
+		if epoch == first || epochs.MinuteOf(epoch) != epochs.MinuteOf(epoch-1) {
+			flags.add(entry{epoch: epoch, Write: Write{Batches: []*summary.Batch{{Missing: keys, Lost: len(keys) == maxGuessed, BestEffort: true}}}})
+		}
+	}
+	return flags.end()
+}
+
+// borrow takes over the table of a node with another name or region. A copy's numbers are that node's alone. If the folder is no known copy,
+// the node may have been renamed or cloned, and each feeder's next write tells which.
+func (t *feeders) borrow() {
+	t.dropRetired(func(retiree) bool { return true })
+	for _, f := range t.byID {
+		if f.borrowed = max(f.borrowed, f.highest()); t.isCopy {
+			f.disown()
+		}
+	}
+}
+
+// startsOver reports whether a number shows that the feeder does not go on from those of another node. Its last one may be sent again.
+func (f *feeder) startsOver(sequence uint64) bool {
+	return sequence <= f.borrowed && (sequence != f.highest() || sequence == 1)
+}
+
+func (f *feeder) disown() { f.runs, f.forgotten, f.position, f.entry = nil, 0, "", entryRef{} }

@@ -1,0 +1,114 @@
+package own
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"peerstat/internal/base/ident"
+	"peerstat/internal/base/wire"
+	"peerstat/internal/protocol/wal"
+)
+
+// These are the bytes of the log's table of feeders, and of a feeder's mark.
+// Each has a first part, which is all that e10c37fd writes and reads, and the rest after it.
+
+const feedersStream = "feeders"
+
+func (f *feeder) appendFirst(b []byte, position string) []byte {
+	b = wire.AppendInt(binary.AppendUvarint(binary.AppendVarint(wire.AppendBytes(b, position), f.at-f.epoch), f.forgotten), len(f.runs))
+	for _, r := range f.runs {
+		b = binary.AppendUvarint(binary.AppendUvarint(b, r.first), r.last-r.first)
+	}
+	return b
+}
+
+func readFirst(r *wire.Reader, at int64) feeder {
+	f := feeder{at: at, position: string(r.Bytes(MaxPosition)), epoch: at - r.Varint(), forgotten: r.Uvarint()}
+	for range r.Int(maxRuns) {
+		first := r.Uvarint()
+		f.runs = append(f.runs, run{first, first + r.Uvarint()})
+	}
+	return f
+}
+
+func (f *feeder) appendRest(b []byte) []byte {
+	b = appendStarts(binary.AppendVarint(b, f.void), f.starts)
+	b = binary.AppendVarint(binary.AppendVarint(b, f.doubt.lostIn), f.doubt.resumedIn)
+	return binary.AppendUvarint(binary.AppendUvarint(b, f.doubt.through), f.borrowed)
+}
+
+func (f *feeder) readRest(r *wire.Reader) {
+	f.void, f.starts, f.doubt, f.borrowed = r.Varint(), readStarts(r), doubt{r.Varint(), r.Varint(), r.Uvarint()}, r.Uvarint()
+}
+
+// append adds the state of a mark.
+func (f *feeder) append(b []byte, position string) []byte {
+	return f.appendRest(f.appendFirst(b, position))
+}
+
+func readFeeder(r *wire.Reader, at int64) feeder {
+	f := readFirst(r, at)
+	if r.Len() > 0 {
+		f.readRest(r)
+	}
+	return f
+}
+
+// save queues the table, if it has changed. It must before a snapshot or a drop removes the entries that changed it.
+func (t *feeders) save(log *wal.Log) {
+	if !t.changed || !log.HasDisk() {
+		return
+	}
+	ids := t.ids()
+	numbered := slices.DeleteFunc(slices.Clone(ids), func(id string) bool { return t.byID[id].runs == nil })
+	b := wire.AppendInt(wire.AppendBool(wire.AppendBytes(nil, t.name), t.stopped), len(numbered))
+	for _, id := range numbered {
+		f := t.byID[id]
+		b = wire.AppendBool(f.appendFirst(binary.AppendVarint(wire.AppendBytes(b, id), f.at), f.position), f.sure && t.stopped)
+	}
+	b = wire.AppendInt(b, len(ids))
+	for _, id := range ids {
+		b = t.byID[id].entry.append(t.byID[id].appendRest(wire.AppendBytes(b, id)))
+	}
+	b = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(t.gap.append(b), t.node.Node), t.node.Region)
+	t.changed = false
+	log.Snapshot(feedersStream, 0, register{t.lostIn, t.retirees()}.append(wire.AppendBool(t.lastMemo.append(b), t.lostWrites)))
+}
+
+func (t *feeders) load(log *wal.Log, cfg Config) error {
+	_, data, err := log.ReadSnapshot(feedersStream)
+	if err != nil {
+		return err
+	}
+	r := wire.NewReader(data)
+	name, stopped := string(r.Bytes(r.Len())), r.Bool()
+	next := func() *feeder { return t.use(t.admit(string(r.Bytes(MaxFeederID)))) }
+	for range r.Int(MaxFeeders) {
+		f := next()
+		*f = readFirst(r, r.Varint())
+		f.sure, f.used = r.Bool(), t.writes
+	}
+	if r.Len() > 0 {
+		for range r.Int(MaxFeeders) {
+			f := next()
+			f.readRest(r)
+			f.entry = readEntryRef(r)
+		}
+		t.gap, t.node, t.lastMemo, t.lostWrites = readGap(r), ident.ID{Node: r.Uint64(), Region: r.Uint32()}, readEntryRef(r), r.Bool()
+		t.adopt(readRegister(r))
+	}
+	if r.Err() != nil {
+		*t = feeders{}
+		return fmt.Errorf("the table of feeders %w", wal.ErrDamaged)
+	}
+	t.sound, t.isCopy = name == cfg.Name && !cfg.IsCopy, cfg.IsCopy
+	t.crashed, t.isAnothers = !stopped && t.sound, name != cfg.Name || t.hasMoved(ident.Of(cfg.Region, cfg.Name))
+	if !t.sound {
+		t.node = ident.ID{}
+	}
+	return nil
+}
+
+// hasMoved reports whether the table was written in another region than that of an id.
+func (t *feeders) hasMoved(to ident.ID) bool { return t.node != ident.ID{} && t.node != to }
