@@ -3,7 +3,6 @@ package statsd
 import (
 	"bytes"
 	"math"
-	"math/rand/v2"
 	"strconv"
 	"sync"
 	"time"
@@ -21,7 +20,7 @@ const maxObservations = 1 << 16
 // recorder turns lines into readings. It gathers them by series until a flush.
 type recorder struct {
 	epochs    clock.Epochs
-	random    *rand.Rand
+	rounder   rounder
 	spellings spellings
 	gauges    gauges
 
@@ -39,7 +38,7 @@ type recorder struct {
 func newRecorder(cfg Config, sink local.Sink, seed uint64) *recorder {
 	return &recorder{
 		epochs:    clock.Epochs{Length: cfg.Epoch},
-		random:    rand.New(rand.NewPCG(seed, 0)),
+		rounder:   newRounder(seed),
 		spellings: spellings{rules: cfg.Rules, known: lookup.New[*series](maxSpelt), names: map[summary.Key]bool{}},
 		gauges:    gauges{signs: cfg.Signs, held: map[identity]*gauge{}},
 		w:         newWriter(sink),
@@ -90,6 +89,7 @@ func (r *recorder) take(l *line, refused *refusal, epoch int64, tooLate bool) *r
 		return refused
 	}
 	s := r.spellings.find(l)
+	r.rounder.epoch, r.rounder.isInexact = epoch, false
 	if refused == nil && s.refused == nil && !r.spellings.vouches(s, l) {
 		refused = portOrValue
 	}
@@ -115,7 +115,7 @@ func (r *recorder) take(l *line, refused *refusal, epoch int64, tooLate bool) *r
 	default:
 		refused = r.takeTimer(s, l)
 	}
-	if refused != nil {
+	if refused != nil || r.rounder.isInexact {
 		r.writer().doubt(s.Key)
 	}
 	return refused
@@ -198,7 +198,7 @@ func (r *recorder) takeCounter(s *series, l *line) *refusal {
 		if rough+float64(amount) >= 1<<63 {
 			return badValue
 		}
-		amount += r.round(rough, s)
+		amount += r.rounder.round(rough, s)
 	}
 	if amount > math.MaxInt64-r.sumOf(s).amount { // The node will refuse it, and it must not take other lines with it.
 		r.flush(nil)
@@ -223,7 +223,7 @@ func (r *recorder) takeTimer(s *series, l *line) *refusal {
 		if !ok {
 			return badValue
 		}
-		r.values = append(r.values, summary.Observation{Value: v, Weight: r.round(1/l.rate, s)})
+		r.values = append(r.values, summary.Observation{Value: v, Weight: r.rounder.round(1/l.rate, s)})
 	}
 	sum := r.sumOf(s)
 	sum.observations = append(sum.observations, r.values...)
@@ -242,19 +242,4 @@ func (r *recorder) takeMember(s *series, l *line) *refusal {
 	sum.lines++
 	r.observations += 2 + len(l.values)/observationBytes
 	return nil
-}
-
-// round rounds x up or down at random, leaning toward repaying the series' debt. The debt keeps its
-// total within 1 of the true one. The chance keeps weights from falling in step with periodic values.
-func (r *recorder) round(x float64, s *series) uint64 {
-	whole, fraction := math.Modf(x)
-	if fraction == 0 {
-		return uint64(whole)
-	}
-	s.debt += fraction
-	if r.random.Float64() < s.debt {
-		s.debt--
-		whole++
-	}
-	return uint64(whole)
 }

@@ -35,8 +35,8 @@ type series struct {
 	ref     *summary.Ref
 	// sent are a gauge's labels before any was dropped.
 	sent summary.Labels
-	// debt is what rounding owes to the counter or to the distribution's weights, between -1 and 1.
-	debt float64
+	// hash is that of the identity, or zero until rounding needs it.
+	hash uint64
 	// origin is the hash of the tags by which DogStatsD names a gauge's sender, or zero.
 	origin uint64
 	// named is set once its name is known to end where it seems to.

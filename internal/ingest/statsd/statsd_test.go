@@ -362,3 +362,29 @@ func BenchmarkDelivery(b *testing.B) {
 		})
 	}
 }
+
+func TestManySampledSeriesStayWithinOneOrAreFlagged(t *testing.T) {
+	feed := func(series, rounds int) summary.Metric {
+		l, sink := newListener(t, time.Second)
+		var text strings.Builder
+		for i := range series {
+			fmt.Fprintf(&text, "hits:1|c|@0.4|#part:%d\n", i)
+		}
+		for range rounds {
+			l.feed(text.String())
+		}
+		return sink.CloseEpoch().Metrics[0]
+	}
+	m := feed(30_000, 12)
+	if len(m.Series) != 30_000 || m.Incomplete > 0 {
+		t.Fatalf("it has %d series, and incomplete is %d", len(m.Series), m.Incomplete)
+	}
+	for _, s := range m.Series {
+		if math.Abs(s.Sum()-30) > 1 {
+			t.Fatalf("%s has %v, want 30", s.Labels, s.Sum())
+		}
+	}
+	if feed(maxDebts+1, 1).Incomplete == 0 {
+		t.Error("fractions were forgotten with no flag")
+	}
+}
