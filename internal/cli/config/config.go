@@ -10,6 +10,7 @@ import (
 	"io"
 	"os"
 	"regexp"
+	"slices"
 	"strings"
 
 	"go.yaml.in/yaml/v3"
@@ -28,7 +29,7 @@ type File struct {
 	settings []setting
 }
 
-// setting is a flag's key in the file.
+// setting is a key in the file, with its value.
 type setting struct {
 	name  string
 	line  int
@@ -42,23 +43,24 @@ func Read(path string) (File, error) {
 		return File{}, err
 	}
 	f := File{path: path}
-	var document, second yaml.Node
-	documents := yaml.NewDecoder(bytes.NewReader(text))
-	for _, node := range []*yaml.Node{&document, &second} {
-		if err := documents.Decode(node); err != nil && !errors.Is(err, io.EOF) {
+	var top *yaml.Node
+	for documents := yaml.NewDecoder(bytes.NewReader(text)); ; {
+		var document yaml.Node
+		switch err := documents.Decode(&document); {
+		case errors.Is(err, io.EOF) && top == nil:
+			return f, nil
+		case errors.Is(err, io.EOF):
+			err = f.readKeys(top)
+			return f, err
+		case err != nil:
 			return File{}, f.reword(err)
+		case isEmpty(document):
+		case top != nil:
+			return File{}, f.errorf(document.Line, "a second document begins here: remove the ---")
+		default:
+			top = document.Content[0]
 		}
 	}
-	switch {
-	case !isEmpty(second):
-		return File{}, f.errorf(second.Line, "a second document begins here: remove the ---")
-	case isEmpty(document):
-		return f, nil
-	case document.Content[0].Kind != yaml.MappingNode:
-		return File{}, f.errorf(document.Content[0].Line, `write each setting as "name: value", such as "region: fra"`)
-	}
-	err = f.readKeys(text, document.Content[0])
-	return f, err
 }
 
 func isEmpty(document yaml.Node) bool {
@@ -80,52 +82,56 @@ func readText(path string) ([]byte, error) {
 	return text, err
 }
 
-// readKeys decodes the text once more, since only a Decoder refuses unknown and repeated keys, and only a Node has lines.
-func (f *File) readKeys(text []byte, top *yaml.Node) error {
-	var typed struct {
-		Follow []*logfeed.Config    `yaml:"follow"`
-		Flags  map[string]yaml.Node `yaml:",inline"`
+func (f *File) readKeys(top *yaml.Node) error {
+	if top.Kind != yaml.MappingNode {
+		return f.errorf(top.Line, `write each setting as "name: value", such as "region: fra"`)
 	}
-	strict := yaml.NewDecoder(bytes.NewReader(text))
-	strict.KnownFields(true)
-	if err := strict.Decode(&typed); err != nil {
+	// The library refuses repeated keys, bad merges, and aliases that loop or multiply.
+	if err := top.Decode(new(any)); err != nil {
 		return f.reword(err)
 	}
-	for key, value := range entries(top) {
-		if key.Value != "follow" {
-			f.settings = append(f.settings, setting{key.Value, key.Line, value})
-			continue
-		}
-		for i, log := range typed.Follow {
-			if log == nil {
-				return f.errorf(value.Content[i].Line, "follow has an empty item")
-			}
-			f.Follow = append(f.Follow, *log)
-			if err := logfeed.Check(f.Follow); err != nil {
-				return f.errorf(value.Content[i].Line, "%w", err)
-			}
+	for _, s := range entries(top) {
+		if s.name != "follow" {
+			f.settings = append(f.settings, s)
+		} else if err := f.eachItem(s, f.addLog); err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+// entries returns a mapping's keys and values, and then those that it merges in with << and does not have itself.
+func entries(mapping *yaml.Node) (all []setting) {
+	var merged []setting
+	for pair := range slices.Chunk(mapping.Content, 2) {
+		switch key, value := resolve(pair[0]), resolve(pair[1]); {
+		case key.ShortTag() != "!!merge":
+			all = append(all, setting{key.Value, key.Line, value})
+		case value.Kind == yaml.SequenceNode:
+			for _, item := range value.Content {
+				merged = append(merged, entries(resolve(item))...)
+			}
+		default:
+			merged = append(merged, entries(value)...)
+		}
+	}
+	for _, m := range merged {
+		if !slices.ContainsFunc(all, func(s setting) bool { return s.name == m.name }) {
+			all = append(all, m)
+		}
+	}
+	return all
 }
 
 func (f File) errorf(line int, format string, args ...any) error {
 	return fmt.Errorf("%s, line %d: %w", f.path, line, fmt.Errorf(format, args...))
 }
 
-// plainWords takes Go's types out of the YAML library's errors.
-var plainWords = []string{
-	"not found in type logfeed.Config", "is no key of a log", "not found in type logfeed.Metric", "is no key of a metric",
-	"cannot unmarshal !!", "found ", "into []*logfeed.Config", "in place of a list of logs", "into []logfeed.Metric", "in place of a list of metrics",
-	"into logfeed.Config", "in place of a log's keys", "into logfeed.Metric", "in place of a metric's keys",
-	"into map[string]string", `in place of "name: value" pairs`, "into string", "in place of text", "into float64", "in place of a number",
-}
-
 // reword gives the first of the YAML library's complaints the form of this package's.
 func (f File) reword(err error) error {
 	message := strings.TrimPrefix(err.Error(), "yaml: ")
 	if several, ok := errors.AsType[*yaml.TypeError](err); ok {
-		message, _, _ = strings.Cut(strings.NewReplacer(plainWords...).Replace(several.Errors[0]), " in type ")
+		message = several.Errors[0]
 	}
 	if strings.HasPrefix(message, "line ") {
 		return fmt.Errorf("%s, %.300s", f.path, message)

@@ -5,7 +5,6 @@ package config
 import (
 	"errors"
 	"fmt"
-	"iter"
 	"slices"
 	"strings"
 
@@ -71,8 +70,8 @@ func (f File) set(flag *pflag.Flag, s setting) (texts []string, err error) {
 	}
 	switch pairs, takesPairs := flag.Value.(Pairs); {
 	case s.value.Kind == yaml.MappingNode && takesPairs:
-		for name, value := range entries(s.value) {
-			one(name.Value+"=", value, func(text string) error { return pairs.SetPair(name.Value, text) })
+		for _, pair := range entries(s.value) {
+			one(pair.name+"=", pair.value, func(text string) error { return pairs.SetPair(pair.name, text) })
 		}
 	case s.value.Kind == yaml.SequenceNode && IsList(flag):
 		if slice, hasDefault := flag.Value.(pflag.SliceValue); hasDefault {
@@ -99,17 +98,6 @@ func setScalar(node *yaml.Node, set func(string) error) error {
 		return fmt.Errorf("%.80q is not valid: %.300s", node.Value, err)
 	}
 	return nil
-}
-
-// entries yields a mapping's keys and values.
-func entries(mapping *yaml.Node) iter.Seq2[*yaml.Node, *yaml.Node] {
-	return func(yield func(key, value *yaml.Node) bool) {
-		for pair := range slices.Chunk(mapping.Content, 2) {
-			if !yield(resolve(pair[0]), resolve(pair[1])) {
-				return
-			}
-		}
-	}
 }
 
 func resolve(node *yaml.Node) *yaml.Node {

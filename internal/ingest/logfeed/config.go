@@ -23,32 +23,32 @@ const maxMetrics = 64
 // Config describes a log and what its lines add to. Its keys have the names of the record command's flags.
 type Config struct {
 	// Path is empty for a pipe.
-	Path string `yaml:"path"`
+	Path string
 	// Labels and LabelFields are given to every metric. The second takes each value from a field of the line.
-	Labels      map[string]string `yaml:"label"`
-	LabelFields map[string]string `yaml:"label-field"`
-	Metrics     []Metric          `yaml:"metrics"`
+	Labels      map[string]string
+	LabelFields map[string]string
+	Metrics     []Metric
 }
 
 // Metric is one that lines add to. Exactly one of its first fields has its name.
 type Metric struct {
 	// Distribution observes each line's number, Sum adds those up, and Count counts them. CountLines counts lines, and takes no field.
-	Distribution string `yaml:"distribution"`
-	Sum          string `yaml:"sum"`
-	Count        string `yaml:"count"`
-	CountLines   string `yaml:"count-lines"`
+	Distribution string
+	Sum          string
+	Count        string
+	CountLines   string
 	// Set counts the field's different values.
-	Set string `yaml:"set"`
+	Set string
 
 	// Field is where the number is, or empty for the whole line.
-	Field string `yaml:"field"`
+	Field string
 	// Scale, if not nil, multiplies it.
-	Scale *float64 `yaml:"scale"`
+	Scale *float64
 	// Unit is the one in which a duration such as 1.5s is recorded.
-	Unit string `yaml:"unit"`
+	Unit string
 	// Labels and LabelFields are added to the log's.
-	Labels      map[string]string `yaml:"label"`
-	LabelFields map[string]string `yaml:"label-field"`
+	Labels      map[string]string
+	LabelFields map[string]string
 }
 
 // NewReader checks a description. No line can then make readings that an agent would refuse for their names or labels.
