@@ -43,12 +43,18 @@ type parcel struct {
 	numbers, bytes int
 	// since is a time before which none of them was written.
 	since time.Time
-	// heldUp is set if they were read too late for an answer, and dated is the minute that they say they are of, if that was long ago.
-	heldUp bool
-	dated  time.Time
+	timing
 	// named has a number from when it is first sent, and inDoubt is set once the agent may have taken it.
 	named   api.Feeder
 	inDoubt bool
+}
+
+// timing is what is known of when some lines were written, besides the time that they came after.
+type timing struct {
+	// heldUp is set if they were read too late for an answer, and readLate if too late to tell their minute by that.
+	heldUp, readLate bool
+	// dated is then the minute that they say they are of, if any.
+	dated time.Time
 }
 
 // backlog is the parcels that no agent has taken, the oldest first.
@@ -71,7 +77,7 @@ func (s *Stream) pack(unread int) {
 	if s.lines.gathered == 0 {
 		return
 	}
-	p := parcel{since: s.since, heldUp: s.heldUp, dated: s.dated, named: api.Feeder{Position: s.position(unread)}}
+	p := parcel{since: s.since, timing: s.timing, named: api.Feeder{Position: s.position(unread)}}
 	p.writes, p.numbers = s.lines.take()
 	p.bytes = cap(p.writes) + len(p.named.Position)
 	s.backlog.push(p)
@@ -179,10 +185,18 @@ func (s *Stream) wait(cause error) {
 func mayPass(err error) bool {
 	if refused, ok := errors.AsType[*client.RefusedError](err); ok {
 		code := refused.StatusCode
-		return code == http.StatusServiceUnavailable || code == http.StatusTooManyRequests || code == http.StatusConflict
+		return code == http.StatusServiceUnavailable || code == http.StatusTooManyRequests || code == http.StatusConflict || code == http.StatusRequestTimeout || gotNoReply(err)
+	}
+	return gotNoReply(err) || errors.Is(err, errSittingOut)
+}
+
+// gotNoReply reports whether the agent gave none, to this command or to a proxy. It may still have taken the write.
+func gotNoReply(err error) bool {
+	if refused, ok := errors.AsType[*client.RefusedError](err); ok {
+		return refused.StatusCode == http.StatusBadGateway || refused.StatusCode == http.StatusGatewayTimeout
 	}
 	_, unreachable := errors.AsType[*client.UnreachableError](err)
-	return unreachable || errors.Is(err, errSittingOut)
+	return unreachable
 }
 
 // send writes a parcel, after which so many of the backlog's will have been sent. It names the epoch, so
@@ -232,13 +246,13 @@ func (s *Stream) send(ctx context.Context, p *parcel, sent int, promise bool) (e
 
 // settlesAt returns the time to give to lines that would inflate an epoch's answer, and whether that is not their own. For other lines it is zero.
 func (s *Stream) settlesAt(p *parcel) (at time.Time, misdated bool) {
-	switch {
-	case !p.dated.IsZero():
+	switch isOld := time.Since(p.since) > s.liveFor(); {
+	case isOld && !p.dated.IsZero():
 		// In the middle, since an epoch belongs to the minute in which it opens.
 		return p.dated.Add(min(time.Minute/2, time.Since(p.dated))), false
-	case p.heldUp:
+	case p.heldUp, isOld && p.readLate:
 		return time.Now(), true
-	case time.Since(p.since) > s.liveFor():
+	case isOld:
 		return p.since, false
 	}
 	return time.Time{}, false
@@ -257,7 +271,7 @@ func (s *Stream) promised(oldest time.Time, epoch int64) time.Duration {
 func (s *Stream) offer(ctx context.Context, p *parcel, note api.Readings) error {
 	sent := time.Now()
 	receipt, err := s.agent.RecordJSON(ctx, p.writes.with(note))
-	_, s.unreachable = errors.AsType[*client.UnreachableError](err)
+	s.unreachable = gotNoReply(err)
 	p.inDoubt = p.inDoubt || s.unreachable
 	if receipt.Duplicate && !p.inDoubt {
 		if s.halt = errTwin; s.log != nil && s.custody.sequence == 0 { // The agent has since heard of this follower's predecessor.

@@ -2,16 +2,19 @@ package logfeed
 
 import (
 	"encoding/json"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"peerstat/api"
 	"peerstat/client"
 	"peerstat/internal/base/clock"
+	"peerstat/internal/ingest/follow"
 	"peerstat/internal/testtool"
 )
 
@@ -60,4 +63,32 @@ func TestAPipeThatEndsWhileTheAgentChecksItsLogAwaitsTheVerdict(t *testing.T) {
 			t.Errorf("with its log kept: %v, it ends with %v", keepsLog, err)
 		}
 	}
+}
+
+func TestLinesThatGrowOldAfterTheyAreReadKeepTheirOwnMinutes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		lines, err := NewReader(Config{Metrics: []Metric{{CountLines: "lines"}}})
+		testtool.Must(t, err)
+		s, minute := NewStream(lines, nil, func(string) {}), time.Now()
+		s.epochs, s.flow = clock.Epochs{Length: 10 * time.Second}, waiting
+		text := ""
+		for _, second := range []time.Duration{-1, 1, 59, 70} {
+			text += minute.Add(second*time.Second).Format(time.RFC3339) + "\n"
+		}
+		time.Sleep(111 * time.Second)
+		s.take(t.Context(), follow.Chunk{Text: []byte(text + "no date\n"), Since: minute.Add(-2 * time.Second)})
+		s.pack(0)
+		if at, _ := s.settlesAt(&s.backlog.parcels[0]); !at.IsZero() {
+			t.Errorf("lines that may still count in an answer are dated %v", at)
+		}
+		time.Sleep(10 * time.Second)
+		got := ""
+		for _, p := range s.backlog.parcels {
+			at, flagged := s.settlesAt(&p)
+			got += fmt.Sprintf("%d in %v %v; ", p.numbers, at.Truncate(time.Minute).Sub(minute), flagged)
+		}
+		if want := "1 in -1m0s false; 2 in 0s false; 1 in 1m0s false; 1 in 2m0s true; "; got != want {
+			t.Errorf("got %q, want %q", got, want)
+		}
+	})
 }

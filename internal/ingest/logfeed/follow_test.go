@@ -28,6 +28,8 @@ type scriptedAgent struct {
 	log  []loggedLines
 	// drops is how many requests are still to get no reply.
 	drops int
+	// refusals are the statuses that the next requests with lines get. A proxy gives those of 500 and up, once the agent has the lines.
+	refusals []int
 	// checks is how many questions are still to come while it checks its log.
 	checks int
 	// isUnaware is set while it tells a follower nothing of its log, which is until that writes.
@@ -73,7 +75,17 @@ func (a *scriptedAgent) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		for _, write := range writes {
 			entry.lines += write.Counters["lines"]
 		}
-		a.log = append(a.log, entry)
+		status := http.StatusOK
+		if entry.lines > 0 && len(a.refusals) > 0 {
+			status, a.refusals = a.refusals[0], a.refusals[1:]
+		}
+		if w.WriteHeader(status); status/100 != 4 {
+			a.log = append(a.log, entry)
+		}
+		if status != http.StatusOK {
+			_ = json.NewEncoder(w).Encode(api.Error{Message: "it took too long"})
+			return
+		}
 	}
 	_ = json.NewEncoder(w).Encode(receipt)
 }
@@ -193,5 +205,20 @@ func TestAFollowerWhoseAgentLearnsItsPositionLateGoesOnFromThere(t *testing.T) {
 	stop := a.follow(t, path)
 	if a.await(t, 2); errors.Is(stop(), errTwin) {
 		t.Error("it gave way to its predecessor")
+	}
+}
+
+func TestLinesWhoseRequestTimedOutCountOnce(t *testing.T) {
+	for _, status := range []int{http.StatusRequestTimeout, http.StatusBadGateway, http.StatusGatewayTimeout} {
+		path, a := testtool.File(t, ""), &scriptedAgent{refusals: []int{status}}
+		stop := a.follow(t, path)
+		a.await(t, 0)
+		addLines(t, path, "one\ntwo\n")
+		a.await(t, 2)
+		addLines(t, path, "three\n")
+		a.await(t, 3)
+		if err := stop(); err != nil {
+			t.Errorf("after a %d: %v", status, err)
+		}
 	}
 }

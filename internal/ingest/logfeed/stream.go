@@ -62,9 +62,8 @@ type Stream struct {
 	// since is a time before which no gathered line was written, and upTo the same for lines yet to be read.
 	since, upTo time.Time
 	sent        time.Time
-	// heldUp and dated are as in the parcel that the gathered lines will make.
-	heldUp  bool
-	dated   time.Time
+	// timing is that of the gathered lines.
+	timing  timing
 	flow    flow
 	backlog backlog
 	custody custody
@@ -171,18 +170,18 @@ func (s *Stream) take(ctx context.Context, chunk follow.Chunk) {
 		}
 	}
 	s.held = chunk.Held != ""
-	isOld := time.Since(chunk.Since) > s.liveFor()
-	heldUp := isOld || s.flow == flowing && s.stale(chunk.Since)
+	age := time.Since(chunk.Since)
+	when := timing{heldUp: age > s.liveFor() || s.flow == flowing && s.stale(chunk.Since)}
+	when.readLate = age > parcelSpan+streamStall && !chunk.Since.After(time.Now().Truncate(time.Minute))
 	for line, err := range s.splitter.lines(chunk.Text) {
-		var dated time.Time
-		if isOld {
-			dated = minuteOf(line, chunk.Since)
+		if when.readLate {
+			when.dated = minuteOf(line, chunk.Since).UTC()
 		}
-		if heldUp != s.heldUp || !dated.Equal(s.dated) {
+		if when != s.timing {
 			s.pack(s.splitter.from)
 		}
 		if s.lines.gathered == 0 {
-			s.since, s.heldUp, s.dated = chunk.Since, heldUp, dated
+			s.since, s.timing = chunk.Since, when
 		}
 		if err == nil {
 			err = s.lines.add(line)
