@@ -8,7 +8,6 @@ import (
 
 	"peerstat/api"
 	"peerstat/internal/agent/local"
-	"peerstat/internal/host/seal"
 	"peerstat/internal/host/store"
 	"peerstat/internal/testtool"
 )
@@ -37,8 +36,7 @@ func TestANoteOutlastsAKeyRotation(t *testing.T) {
 	t.Parallel()
 	a := runStoppable(t, Config{Name: "a", DataDir: t.TempDir()}, nil)
 	keepNote(a.Agent)()
-	testtool.Must(t, os.WriteFile(a.cfg.KeyFile, []byte(seal.NewKey()), 0o600))
-	a.ReloadKeys()
+	rotateKey(t, a.Agent)
 	if note := a.LastNote(notedFeeder); string(note) != "note" {
 		t.Errorf("the note is %q", note)
 	}

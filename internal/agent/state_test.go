@@ -4,6 +4,7 @@ package agent
 
 import (
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -76,8 +77,7 @@ func TestStateIsSavedAsSoonAsTheKeysChange(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
 	a := inALull(t)
-	testtool.Must(t, os.WriteFile(a.cfg.KeyFile, []byte(seal.NewKey()), 0o600))
-	a.ReloadKeys()
+	rotateKey(t, a)
 	wantOnDisk(t, a, func(n *node.Node) bool { return n.FleetSize() == 1 })
 	awaitRekeyedRows(t, a)
 }
@@ -89,4 +89,48 @@ func awaitRekeyedRows(t *testing.T, a *Agent) {
 		_, err := store.Load(a.rows.dir, a.rows.owner(), func([]byte) error { return nil })
 		return err == nil
 	})
+}
+
+func reloadKeys(t *testing.T, a *Agent, keys string) {
+	t.Helper()
+	testtool.Must(t, os.WriteFile(a.cfg.KeyFile, []byte(keys), 0o600))
+	a.ReloadKeys()
+}
+
+// rotateKey leaves an agent with only a new key.
+func rotateKey(t *testing.T, a *Agent) {
+	t.Helper()
+	old, err := os.ReadFile(a.cfg.KeyFile)
+	testtool.Must(t, err)
+	next := seal.NewKey()
+	reloadKeys(t, a, string(old)+"\n"+next)
+	reloadKeys(t, a, next)
+	if hasProblem(a, "key_reload_failed") {
+		t.Fatal("the rotation was refused")
+	}
+}
+
+func TestAReloadTakesNoOtherFleetsKey(t *testing.T) {
+	t.Parallel()
+	a := prepare(t, Config{Name: "a", Bind: "127.0.0.1:0"})
+	before := a.owner().Keys
+	reloadKeys(t, a, seal.NewKey())
+	if after := a.owner().Keys; !slices.Equal(after, before) || !hasProblem(a, "key_reload_failed") {
+		t.Errorf("its keys went from %v to %v, with the problems %v", before, after, a.Status().Problems)
+	}
+	if reloadKeys(t, a, testKey); hasProblem(a, "key_reload_failed") {
+		t.Error("the problem outlasts the mistake")
+	}
+}
+
+func TestHistoryThatCannotBeUsedIsReported(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	for _, key := range []string{testKey, seal.NewKey(), testKey} {
+		a := prepare(t, Config{Name: "a", Bind: "127.0.0.1:0", DataDir: dir, KeyFile: testtool.File(t, key)})
+		if hasProblem(a, "rows_foreign") != (key != testKey) {
+			t.Errorf("with the right key: %v, the problems are %v", key == testKey, a.Status().Problems)
+		}
+		a.Close()
+	}
 }

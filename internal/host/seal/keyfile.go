@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"encoding/base64"
 	"fmt"
+	"slices"
 
 	"peerstat/internal/host/secret"
 )
@@ -46,4 +47,13 @@ func Load(path, network string) (*Ring, error) {
 		return nil, fmt.Errorf("%s holds %d keys and the limit is %d: remove the retired ones", path, len(lines), MaxKeys)
 	}
 	return ring, nil
+}
+
+// Reload is Load for a step of a rotation, which keeps one of the ring's keys. A file that keeps none is another fleet's.
+func (r *Ring) Reload(path, network string) (*Ring, error) {
+	next, err := Load(path, network)
+	if err == nil && !slices.ContainsFunc(next.ids, func(id string) bool { return slices.Contains(r.ids, id) }) {
+		return nil, fmt.Errorf("%s has none of the keys in force, and only a restart can move an agent to another fleet", path)
+	}
+	return next, err
 }

@@ -13,7 +13,7 @@ import (
 // Claim locks a folder for this process until release is called. It fails only if another process has it.
 func Claim(dir string) (release func(), err error) {
 	// If the folder cannot be made or opened, Save says so.
-	_ = os.MkdirAll(dir, 0o700)
+	_ = makeFolders(dir, SyncPath)
 	f, err := os.Open(dir)
 	if err != nil {
 		return func() {}, nil

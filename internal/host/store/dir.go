@@ -102,12 +102,26 @@ func (d *Dir) Close() {
 	}
 }
 
-func (d *Dir) make() error {
-	switch err := os.Mkdir(d.path, 0o700); {
+func (d *Dir) make() error { return MakeFolder(d.path) }
+
+// MakeFolder makes a folder unless it is there, and waits until its name is on disk. It does not make the folder above.
+func MakeFolder(path string) error { return makeFolder(path, SyncPath) }
+
+func makeFolder(path string, sync func(path string) error) error {
+	switch err := os.Mkdir(path, 0o700); {
 	case err == nil:
-		return SyncPath(filepath.Dir(d.path))
+		return sync(filepath.Dir(path))
 	case !errors.Is(err, fs.ErrExist):
 		return err
+	}
+	return nil
+}
+
+// makeFolders also makes the folders above.
+func makeFolders(path string, sync func(path string) error) error {
+	path = filepath.Clean(path)
+	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) && filepath.Dir(path) != path {
+		return errors.Join(makeFolders(filepath.Dir(path), sync), makeFolder(path, sync))
 	}
 	return nil
 }

@@ -104,3 +104,17 @@ func FuzzDecode(f *testing.F) {
 		}
 	})
 }
+
+func TestEachNewFolderIsSyncedInItsParent(t *testing.T) {
+	root := t.TempDir()
+	for _, want := range [][]string{{root, root + "/a"}, nil} {
+		var synced []string
+		err := makeFolders(root+"/a/b/", func(path string) error {
+			synced = append(synced, path)
+			return SyncPath(path)
+		})
+		if err != nil || !slices.Equal(synced, want) {
+			t.Errorf("it synced %q, want %q (%v)", synced, want, err)
+		}
+	}
+}
