@@ -81,10 +81,15 @@ func (r *reader) int() int64 {
 
 // Decode reads what Append wrote at the front of b and returns the bytes after it.
 // The histogram does not alias b.
-func Decode(b []byte) (h Histogram, rest []byte, err error) {
+func Decode(b []byte) (h Histogram, rest []byte, err error) { return decode(b, MaxBoundaries) }
+
+// DecodeUnpruned is Decode for a histogram of any length, which this node has written.
+func DecodeUnpruned(b []byte) (h Histogram, rest []byte, err error) { return decode(b, len(b)) }
+
+func decode(b []byte, boundaries int) (h Histogram, rest []byte, err error) {
 	r := reader{rest: b}
 	count, length := r.uint(), r.uint()
-	if r.failed || count > MaxCount || length > uint64(min(MaxBoundaries, len(b))) {
+	if r.failed || count > MaxCount || length > uint64(min(boundaries, len(b))) {
 		return Histogram{}, nil, errEncoding
 	}
 	list := make([]boundary, length)

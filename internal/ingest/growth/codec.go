@@ -105,7 +105,7 @@ func (c *Codec) buckets(h *histogram.Histogram) {
 		return
 	}
 	var err error
-	*h, _, err = histogram.Decode(c.In.Bytes(c.In.Len()))
+	*h, _, err = histogram.DecodeUnpruned(c.In.Bytes(c.In.Len()))
 	c.fail(err)
 }
 

@@ -192,7 +192,9 @@ func (r *Receiver) Recover(log Log) {
 	}
 	for i, encoded := range memos {
 		m, ok := decodeMemo(encoded)
-		if !ok {
+		if !ok { // It may have paid any debt, and moved any base.
+			clear(r.owed)
+			clear(r.inherited.bases)
 			continue
 		}
 		if now := r.now(); now-m.latest <= growth.MaxAge && m.latest <= now { // Otherwise its clock was wrong.
@@ -201,6 +203,7 @@ func (r *Receiver) Recover(log Log) {
 			}
 		}
 		for _, b := range m.bases {
+			r.table.Skip(b.id, max(m.at, b.at))
 			if delete(r.inherited.bases, b.id); b.at != 0 && i >= len(memos)-current && !r.table.Knows(b.id) {
 				r.inherited.bases[b.id] = b
 			}

@@ -277,3 +277,40 @@ func TestARepeatOfARejectedDeltaIsNotConfirmed(t *testing.T) {
 		}
 	}
 }
+
+func TestATotalThatIsAbsentAcrossACrashIsNotNew(t *testing.T) {
+	r := newRig()
+	log := &books{Sink: r.sink}
+	r.Receiver = newReceiver(r.cfg, log, r.sink.now)
+	for i, total := range []int{0, 8000, -1, -1, -1, -1, -1, -1, 8001, 8002} {
+		if i == 3 {
+			r.Receiver = newReceiver(r.cfg, log, r.sink.now)
+			r.Recover(log)
+		}
+		at := 18 + 10*i
+		metrics := []string{metric("other", "sum", 2, point(10, at, fmt.Sprint(`"asInt": `, i)))}
+		if total >= 0 {
+			metrics = append(metrics, metric("n", "sum", 2, point(10, at, fmt.Sprint(`"asInt": `, total))))
+		}
+		r.close()
+		r.post(jsonFormat, "", []byte(request("a", metrics...)))
+	}
+	for range 5 {
+		r.close()
+	}
+	if log.n != 8002 {
+		t.Errorf("a total of 8002 counts %d", log.n)
+	}
+}
+
+func TestAMemoHoldsAHistogramOfAnyWidth(t *testing.T) {
+	r := newRig()
+	log := &books{Sink: r.sink}
+	r.Receiver = newReceiver(r.cfg, log, r.sink.now)
+	r.close()
+	buckets := `"count": 600, "scale": 5, "positive": {"bucketCounts": [1` + strings.Repeat(", 1", 599) + "]}"
+	r.post(jsonFormat, "", []byte(request("a", metric("h", "exponentialHistogram", 2, point(10, 18, buckets)))))
+	if m, ok := decodeMemo(log.memos[0]); !ok || len(m.bases) != 1 || m.bases[0].Buckets.Len() < 600 {
+		t.Errorf("the memo has %d totals, and can be read: %v", len(m.bases), ok)
+	}
+}
