@@ -282,3 +282,16 @@ func BenchmarkRecord(b *testing.B) {
 	}
 	testtool.Must(b, rec.Close(b.Context()))
 }
+
+// The agent may refuse the name, and would then refuse every promise with it.
+func TestAGaugeThatWasNeverSentIsNotPromised(t *testing.T) {
+	rec, _ := start(t, Config{})
+	testtool.Must(t, rec.Close(t.Context()))
+	then := time.Now().Add(-time.Hour)
+	b := &batch{from: then, to: then}
+	b.put(rec.Gauge("queue depth").m, write{values: []api.Observation{{Value: 1}}})
+	testtool.Must(t, rec.sender.deliver(t.Context(), b))
+	if promises := rec.sender.promises(b); len(promises) != 1 {
+		t.Errorf("the recorder promises %+v", promises[1].Promise.Otherwise)
+	}
+}

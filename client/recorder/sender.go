@@ -87,9 +87,11 @@ func (s *sender) deliver(ctx context.Context, b *batch) error {
 		if r.metric.kind == gauge {
 			late = nil
 		}
+		before := s.taken
 		switch err := s.send(ctx, b, append(live, unfinished), late); {
-		case err == nil:
+		case s.taken > before:
 			s.promised = include(s.promised, r.metric)
+		case err == nil: // A gauge that has missed its epoch is not sent.
 		case ctx.Err() != nil:
 			return err
 		default:
