@@ -47,6 +47,7 @@ func TestStoppedNodesSeriesSettleThoughTheirRegionIsCutOff(t *testing.T) {
 		f := startTenanted(t, o, 20000, 60, 12, 10, 8)
 		f.after(3, 7*time.Second)
 		f.watch(span(0, 3))
+		f.Impair(scenario.LinkFault{From: scenario.Nodes(28, 29), To: scenario.Regions(0, 1), Loss: 1}) // or a lost datagram could take a summary abroad
 		f.stop(28)
 		f.stop(29)
 		f.after(4, -100*ms)

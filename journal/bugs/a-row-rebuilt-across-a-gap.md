@@ -1,0 +1,22 @@
+# A row that was rebuilt across a gap
+
+**Found by** the check that opened this round.
+
+**How it showed.** A disk was full for two epochs, had a little room again, and its agent crashed. The minute was `final` with 5,000 of 7,000 writes. A backup that was unpacked over a folder did the like.
+
+**Cause.** A rebuilt row weighed as much as the number of its last entry. So it replaced the keepers' copy, which had the writes that the full disk had not logged.
+
+**Fix.** Recovery notices a gap in the numbers. If the row can have been sent since that gap began, it is held back, and rebuilt from the keepers' copy and the entries after that. The key stays the same, so nothing can count twice.
+If keepers have no such copy, the row goes as it is, but only once no node is away.
+
+**What we did not do.** To stop the weight at the gap would lose the `saved` writes after it. To give those a row of their own would double them, if the row had been sent once more and the disk had failed again.
+To begin a new row after each fault would not help with damage or with an old log.
+
+**What failed.** The first version always waited 20 s for a copy, and three tests of the log rightly found writes missing. It now waits only while a node is away or the roster is behind.
+
+**Tests.** `own.TestARowWithAGapTakesNothingFromKeepersAndLosesNoLoggedWrite` and `TestARowWithAGapIsDeliveredThoughKeepersHaveNoCopy`. Both cases of a full disk hold on real agents.
+
+**Cost.** Such a row's minute is owed until its keepers answer, or until no node is away.
+
+**Still open.** A minute's entries now share one file. A backup from the same minute overwrites the open epoch's writes, which have no other copy. If it is under three epochs old, nothing says so: real agents had 155 of 183, `final`.
+A stop also releases a row that is held back, flagged `incomplete`, since the disk may not return.
