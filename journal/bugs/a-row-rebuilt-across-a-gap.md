@@ -18,5 +18,7 @@ To begin a new row after each fault would not help with damage or with an old lo
 
 **Cost.** Such a row's minute is owed until its keepers answer, or until no node is away.
 
-**Still open.** A minute's entries now share one file. A backup from the same minute overwrites the open epoch's writes, which have no other copy. If it is under three epochs old, nothing says so: real agents had 155 of 183, `final`.
-A stop also releases a row that is held back, flagged `incomplete`, since the disk may not return.
+**The backup still failed,** with 155 of 183. [A minute's entries had come to share one file](../the-disk-at-the-close.md), so a backup from the same minute overwrote the open epoch's writes.
+Each epoch's entries now begin a file of their own, which costs up to six files a minute in place of one. `own.TestABackupThatIsUnpackedOverTheLogTakesNoLaterWrite` shows it.
+
+**Limit.** A stop releases a row that is held back, flagged `incomplete`, since the disk may not return.

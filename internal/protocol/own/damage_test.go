@@ -192,14 +192,17 @@ func TestACrashedEpochOutlastsDamageToItsRow(t *testing.T) {
 			h.settle()
 		}
 		h.write(count(10), own.Feeder{})
-		snapshots := h.rowFiles(".snapshot")
-		if len(snapshots) != min(floods, 1) || len(h.files(".log")) != 1 {
+		snapshots, logs := h.rowFiles(".snapshot"), 3
+		if floods > 0 {
+			logs = 1
+		}
+		if len(snapshots) != min(floods, 1) || len(h.files(".log")) != logs {
 			t.Fatalf("%s: the log has %q", name, h.files(""))
 		}
 		if floods > 0 {
 			h.damage(snapshots[0], middle, false)
 		} else { // the last checkpoint
-			h.damage(h.files(".log")[0], func(size int) int { return size - 60 }, false)
+			h.damage(h.files(".log")[1], func(size int) int { return size - 1 }, false)
 		}
 		h.start(false)
 		if h.settle(); h.total() != 12 {

@@ -128,3 +128,22 @@ func TestTheRowsInALogOfe10c37fdOpenWhole(t *testing.T) {
 		t.Errorf("keepers have %d", h.total())
 	}
 }
+
+func TestABackupThatIsUnpackedOverTheLogTakesNoLaterWrite(t *testing.T) {
+	h := newHost(t)
+	h.write(count(1), own.Feeder{})
+	h.log.Sync()
+	backup := h.disk.Clone().Dir("log")
+	h.write(count(10), own.Feeder{})
+	h.settle()
+	h.write(count(100), own.Feeder{})
+	files, _ := backup.List()
+	for _, file := range files {
+		data, _ := backup.Read(file)
+		h.replace(file, data)
+	}
+	h.start(false)
+	if h.settle(); h.total() != 111 {
+		t.Errorf("keepers have %d of 111", h.total())
+	}
+}

@@ -33,7 +33,7 @@ const (
 	format = 1
 	// segmentBytes is the size at which a file of entries is ended. It bounds the memory that recovery needs.
 	segmentBytes = 8 << 20
-	// fewEntryBytes is how much a file may have in entries, and still be used after a checkpoint.
+	// fewEntryBytes is how much a stream may have in entries, and need no more than a checkpoint.
 	fewEntryBytes = 1 << 20
 	// maxQueued is how many bytes may wait for a slow disk, and maxLogged how many may be in entries that no snapshot covers.
 	maxQueued, maxLogged = 16 << 20, 1 << 30
@@ -79,9 +79,9 @@ type Log struct {
 // segment is a file of entries.
 type segment struct {
 	stream string
-	// first orders a stream's files. last is the highest number in it, and checkpoint that of its last checkpoint.
-	first, last, checkpoint uint64
-	bytes, entryBytes       int
+	// first orders a stream's files. last is the highest number in it, and the others those of its last entry and checkpoint.
+	first, last, lastEntry, checkpoint uint64
+	bytes, entryBytes                  int
 	// written and dirty are set once it has any entry on disk, and any that is not synced.
 	written, dirty bool
 	// err ends it. Recovery would take the entry that failed for damage, so none may follow.
@@ -131,6 +131,7 @@ func signal(token chan<- struct{}) {
 
 // Append queues an entry, given in parts, which it copies. A stream's numbers rise, and its name has no dot.
 // Leave out a number after the last entry that a checkpoint or a snapshot will cover, since files are removed whole.
+// The next entry begins a file, which no earlier backup can overwrite.
 func (l *Log) Append(stream string, number uint64, parts ...[]byte) Ticket {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -140,24 +141,30 @@ func (l *Log) Append(stream string, number uint64, parts ...[]byte) Ticket {
 	if err := l.refusal(); err != nil {
 		return Ended(err)
 	}
-	s := l.segmentFor(stream, number, func(s *segment) bool { return number == s.last+1 })
-	s.entryBytes += l.queueFrame(s, number, 0, parts)
+	s := l.segmentFor(stream, number, func(s *segment) bool { return s.lastEntry == 0 || number == s.lastEntry+1 })
+	s.lastEntry, s.entryBytes = number, s.entryBytes+l.queueFrame(s, number, 0, parts)
 	return l.ticket()
 }
 
 // Checkpoint queues data, given in parts, which it copies. That stands for a stream's entries up to the number that was left out.
-// It reports whether the stream is still one small file. If not, only a Snapshot bounds it.
+// It reports whether the stream still has few entries. If not, only a Snapshot bounds it.
 func (l *Log) Checkpoint(stream string, through uint64, parts ...[]byte) (isSmall bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.dir == nil || l.refusal() != nil {
 		return false
 	}
-	s := l.segmentFor(stream, through, func(s *segment) bool { return through < s.last })
+	s := l.segmentFor(stream, through, func(s *segment) bool { return s.entryBytes < fewEntryBytes || through < s.last })
 	l.queueFrame(s, through, isCheckpoint, parts)
 	s.checkpoint = through
 	l.ticket()
-	return !slices.ContainsFunc(l.segments, func(o *segment) bool { return o.stream == stream && o != s })
+	entryBytes := 0
+	for _, o := range l.segments {
+		if o.stream == stream {
+			entryBytes += o.entryBytes
+		}
+	}
+	return entryBytes < fewEntryBytes
 }
 
 const isCheckpoint = 1
@@ -177,13 +184,13 @@ func (l *Log) refusal() (err error) {
 	return err
 }
 
-// segmentFor returns the stream's newest file, or begins another. One that has many entries is used only if they go on.
+// segmentFor returns the stream's newest file if that goes on, or else begins another.
 func (l *Log) segmentFor(stream string, number uint64, goesOn func(*segment) bool) *segment {
 	for _, s := range slices.Backward(l.segments) {
 		if s.stream != stream {
 			continue
 		}
-		if s.err == nil && s.bytes < segmentBytes && (s.entryBytes < fewEntryBytes || goesOn(s)) {
+		if s.err == nil && s.bytes < segmentBytes && goesOn(s) {
 			return s
 		}
 		number = max(number, s.first+1)
