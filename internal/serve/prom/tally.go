@@ -327,7 +327,7 @@ func (t *tally) addGrowth(a api.Answer, heads []api.Answer) {
 	t.boundUnlisted(a)
 }
 
-// addsUp reports whether a row has totals. A gauge's are only counts by limit, and a set has none.
+// addsUp reports whether a row has totals on the page. A gauge's are only counts by limit, and a set has none.
 func (t *tally) addsUp(r row) bool {
 	return r.kind != setKind && (r.kind != gaugeKind || len(t.query.Limits) > 0)
 }

@@ -143,9 +143,12 @@ func visitGrowth(p *page, a api.Answer, q query.Query) {
 	writeTotals(p, slices.Collect(maps.Values(t.series)), added, q.Limits, func(one series, value int) float64 { return one.values[value] })
 }
 
+// hasVisitedTotals holds for every gauge, since a query names its limits in one selector and divides by another.
+func (r row) hasVisitedTotals() bool { return r.kind != setKind }
+
 func (t *tally) addVisited(a api.Answer) {
 	for r := range groupRows(a, t.query) {
-		if t.addsUp(r) {
+		if r.hasVisitedTotals() {
 			t.addRow(r, a.Epoch)
 		}
 	}
@@ -165,7 +168,7 @@ func TotalOf(q query.Query, kind, metric, region string, values map[string]strin
 	}
 	if kind == counterKind {
 		family = FleetTotal
-	} else if (&tally{query: q}).addsUp(r) {
+	} else if r.hasVisitedTotals() {
 		family = ObservationsTotal
 	}
 	return family, string(r.key().metricLabels() + r.key().labels)[1:]

@@ -29,12 +29,10 @@ func (c *column) growthIn(frame *share) float64 {
 func (c *column) Iterator(chunkenc.Iterator) chunkenc.Iterator {
 	at := &cursor{column: c}
 	if c.counts {
-		at.totals = make([]float64, 1, len(c.frames)+2)
+		at.totals = make([]float64, 1, len(c.frames)+1)
 		for i, frame := range c.frames {
 			at.totals = append(at.totals, at.totals[i]+c.growthIn(frame))
 		}
-		end := at.totals[len(c.frames)]
-		at.totals = append(at.totals, end+(end-at.total(c.pace)))
 	}
 	return storage.NewListSeriesIterator(at)
 }
@@ -44,6 +42,7 @@ type cursor struct {
 	chunks.Sample // for the methods that only histograms are asked
 	*column
 	point
+	index int
 	// totals are a counter's values before each frame.
 	totals []float64
 }
@@ -62,7 +61,7 @@ func (c *cursor) total(p point) float64 {
 func (c *cursor) Len() int { return len(c.points) }
 
 func (c *cursor) Get(i int) chunks.Sample {
-	c.point = c.points[i]
+	c.point, c.index = c.points[i], i
 	return c
 }
 
@@ -75,6 +74,8 @@ func (c *cursor) F() float64 {
 	v := math.NaN()
 	switch {
 	case c.frame == none:
+	case c.starts != nil:
+		v = (c.total(c.point) - c.total(c.starts[c.index])) / c.per
 	case c.counts:
 		v = c.total(c.point)
 	default:

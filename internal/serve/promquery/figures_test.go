@@ -135,3 +135,26 @@ func TestUsersTextStaysText(t *testing.T) {
 	s.want(now, fmt.Sprintf(`rate(peerstat_fleet_total{route=%+q}[2m])`, odd), fmt.Sprintf(`{by="y", exported_9_lives="x", route=%q} 1`, odd))
 	s.want(now, `peerstat_fleet_per_second`, fmt.Sprintf(`{by="y", exported_9_lives="x", route=%q} 1`, odd))
 }
+
+func TestNumbersMatchByValue(t *testing.T) {
+	s := newScript(t, routes)
+	for query, want := range map[string]string{
+		`peerstat_fleet_share_ratio{le="1000000"}`:       `{le="1e+06"} 1`,
+		`peerstat_fleet_share_ratio{le="1e+06"}`:         `{le="1e+06"} 1`,
+		`peerstat_fleet_share_ratio{le=~"1.0|1000000"}`:  `{le="1"} 0; {le="1e+06"} 1`,
+		`peerstat_fleet_share_ratio{le=~"(3|5)00\\.0"}`:  `{le="300"} 0.9; {le="500"} 0.9`,
+		`peerstat_fleet_quantile{q="0.90"}`:              `{q="0.9"} 900`,
+		`peerstat_fleet_quantile{q!="0.90", q!~".50|x"}`: `{q="0.99"} 900`,
+	} {
+		s.want(now, query, want)
+	}
+}
+
+func TestAGaugesShareHasADenominator(t *testing.T) {
+	s := newScript(t, func(_ int64, region string) []*summary.Batch {
+		return []*summary.Batch{{Gauges: map[string]float64{"ms": map[string]float64{"fra": 100, "sin": 900}[region]}}}
+	})
+	for _, more := range []string{``, `__merge__="route"`} {
+		s.want(now, `sum(rate(peerstat_observations_above_total{le="300"}[1m])) / sum(rate(peerstat_observations_total{`+more+`}[1m]))`, `0.5`)
+	}
+}

@@ -35,6 +35,27 @@ func seconds(text string) (time.Duration, bool) {
 	return time.Duration(math.Round(v*1000)) * time.Millisecond, err == nil && math.Abs(v) <= farthest.Seconds()
 }
 
+// These are Prometheus's own earliest and latest times, which no layout reads.
+const earliest, latest = "-292273086-05-16T16:47:06Z", "292277025-08-18T07:12:54.999999999Z"
+
+// clamp replaces a time that is too far off to reckon with by the farthest. There are no series beyond that.
+func (f *form) clamp(name string) {
+	v, err := strconv.ParseFloat(f.Get(name), 64)
+	switch t, unread := time.Parse(time.RFC3339Nano, f.Get(name)); {
+	case f.Get(name) == earliest:
+		v = math.Inf(-1)
+	case f.Get(name) == latest:
+		v = math.Inf(1)
+	case unread == nil:
+		v = float64(t.Unix())
+	case err != nil:
+		return
+	}
+	if math.Abs(v) > farthest.Seconds() {
+		f.Set(name, numberText(math.Copysign(farthest.Seconds(), v)))
+	}
+}
+
 func (f *form) time(name string, otherwise time.Time) time.Time {
 	text := f.Get(name)
 	if d, ok := seconds(text); ok {

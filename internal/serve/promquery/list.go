@@ -38,7 +38,7 @@ func (e *Engine) list(ctx context.Context, listings []listing, start, end time.T
 		q.selections = append(q.selections, chosen.selections(q)...)
 	}
 	for _, s := range q.selections {
-		s.needed = span{first, last}
+		s.needed, s.measured = span{first, last}, span{first, last}
 	}
 	if err := q.read(ctx); err != nil {
 		return err

@@ -55,8 +55,10 @@ func (q *querier) readLive(ctx context.Context, needed span) (failures map[int64
 		q.lacking = q.view.Lacks(needed.first - 1)
 		minutes = q.planLive(needed)
 	}
-	if err := q.fetchLive(ctx, minutes); err != nil {
-		return nil, err
+	for _, measured := range []bool{true, false} {
+		if err := q.fetchLive(ctx, minutes, measured); err != nil {
+			return nil, err
+		}
 	}
 	failures = map[int64]error{}
 	for _, m := range minutes {
@@ -144,17 +146,24 @@ func (m *minute) hasAllOfSettled() bool {
 	return len(m.failures) == 0
 }
 
-func (q *querier) fetchLive(ctx context.Context, minutes []*minute) error {
+// fetchLive fetches the epochs that are measured, or else the others, which are worth only a short wait.
+func (q *querier) fetchLive(ctx context.Context, minutes []*minute, measured bool) error {
 	fetches, failed := errgroup.WithContext(ctx)
 	fetches.SetLimit(fetchesAtOnce)
 	began, limit := time.Now(), patience(ctx)
 	for _, m := range minutes {
 		until := began.Add(limit)
-		if m.optional {
+		if m.optional || !measured {
 			until = began.Add(min(limit, refineFor))
 		}
 		for _, a := range slices.Backward(m.answers) {
-			fetches.Go(func() error { return q.fetchEpoch(failed, until, m, a) })
+			in := span{a.Epoch, a.Epoch}
+			if m.settled != nil {
+				in = m.settled.span
+			}
+			if measured == slices.ContainsFunc(m.selections, func(s *selection) bool { return s.measures(in) }) {
+				fetches.Go(func() error { return q.fetchEpoch(failed, until, m, a) })
+			}
 		}
 	}
 	return fetches.Wait()
@@ -162,6 +171,7 @@ func (q *querier) fetchLive(ctx context.Context, minutes []*minute) error {
 
 // fetchEpoch gives a minute one epoch's row, or the reason why it lacks that. An error ends the query.
 func (q *querier) fetchEpoch(ctx context.Context, until time.Time, m *minute, a agent.Answer) (fatal error) {
+	defer Contain(&fatal)
 	if m.settled == nil && !slices.ContainsFunc(m.selections, func(s *selection) bool { return s.uses(span{a.Epoch, a.Epoch}) }) {
 		return nil
 	}

@@ -71,16 +71,36 @@ func labelArgs(call *parser.Call) parser.Expressions {
 // isGrowth reports whether a function goes only by how much a counter has grown over its range.
 func isGrowth(function string) bool { return function == "rate" || function == "increase" }
 
-// callerOf returns the name of the function whose range a selector is, or "".
-func callerOf(path []parser.Node) string {
+// callerOf returns a selector's range, and the call whose argument it is. Either may be nil.
+func callerOf(path []parser.Node) (_ *parser.Call, matrix *parser.MatrixSelector) {
 	for _, node := range slices.Backward(path) {
 		switch node := node.(type) {
-		case *parser.ParenExpr, *parser.StepInvariantExpr, *parser.MatrixSelector:
+		case *parser.ParenExpr, *parser.StepInvariantExpr:
+		case *parser.MatrixSelector:
+			matrix = node
 		case *parser.Call:
-			return node.Func.Name
+			return node, matrix
 		default:
-			return ""
+			return nil, matrix
 		}
 	}
-	return ""
+	return nil, matrix
+}
+
+// isSubtracted reports whether a selector, or a sum of it, is one side of a subtraction.
+func isSubtracted(path []parser.Node) bool {
+	for _, node := range slices.Backward(path) {
+		switch node := node.(type) {
+		case *parser.ParenExpr, *parser.StepInvariantExpr:
+		case *parser.AggregateExpr:
+			if node.Op != parser.SUM {
+				return false
+			}
+		case *parser.BinaryExpr:
+			return node.Op == parser.SUB
+		default:
+			return false
+		}
+	}
+	return false
 }

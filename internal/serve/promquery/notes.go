@@ -1,9 +1,7 @@
 package promquery
 
 import (
-	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/prometheus/prometheus/util/annotations"
@@ -30,6 +28,10 @@ const (
 	byHour     doubt = "figures are kept by the hour: sums are spread evenly over it, and other figures are those of all of it"
 	byMinute   doubt = "figures are kept by the minute: sums are spread evenly over it, and other figures are those of all of it"
 	restarts   doubt = "totals count from 0 in each query, so use rate() or increase(): these hold the growth"
+
+	// Only a live engine notes these. For a reader, partial, short and missing say as much.
+	thin        doubt = "some labelled metrics lack a hundredth of the nodes that are counted, or more"
+	interrupted doubt = "some epochs have no figures, though earlier ones do"
 )
 
 // notes has the first and the last epoch that each doubt applies to.
@@ -51,9 +53,4 @@ func (n notes) annotations(c calendar) (all annotations.Annotations) {
 		all.Add(fmt.Errorf("%w (between %s and %s)", d, stamp(in.first-1), stamp(in.last)))
 	}
 	return all
-}
-
-// Unfetched reports whether a result lacks figures that exist and were out of reach.
-func Unfetched(notes annotations.Annotations) bool {
-	return slices.ContainsFunc(notes.AsErrors(), func(err error) bool { return errors.Is(err, unfetched) })
 }

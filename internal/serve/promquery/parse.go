@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/util/strutil"
@@ -47,9 +48,19 @@ func Parse(text string) (parser.Expr, error) {
 				patterns, err = patterns.With("label_replace=~" + strconv.Quote(literal(n.Args[4])))
 			}
 			err = errors.Join(err, checkCopies(n, path))
+			if labelArgs(n) != nil {
+				err = errors.Join(err, checkName(n.Func.Name, n.Args[1]))
+			}
+		case *parser.AggregateExpr:
+			if n.Op == parser.COUNT_VALUES {
+				err = checkName(n.Op.String(), n.Param)
+			}
 		}
 		return err
 	})
+	if err == nil && labellingOf(expr, 0).longest > maxText {
+		err = fmt.Errorf("label_join and label_replace may put up to %d KiB of the query's text into a value", maxText>>10)
+	}
 	if err != nil {
 		return nil, badRequestError{err}
 	}
@@ -87,6 +98,13 @@ func checkText(text string) (patterns match.Set, err error) {
 		}
 	}
 	return patterns, nil
+}
+
+func checkName(function string, label parser.Expr) error {
+	if !model.UTF8Validation.IsValidLabelName(literal(label)) {
+		return fmt.Errorf("%s cannot make a label named %.40q", function, literal(label))
+	}
+	return nil
 }
 
 func checkCopies(call *parser.Call, path []parser.Node) error {

@@ -38,6 +38,7 @@ type querier struct {
 	// listing is set if only the series' labels are wanted.
 	listing bool
 
+	statement *parser.EvalStmt
 	// places has where each selector stands in the query, by its first matcher.
 	places     map[*labels.Matcher]place
 	selections []*selection
@@ -50,14 +51,18 @@ type querier struct {
 	rows  []*row
 	notes notes
 	claim *budget.Claim
-	bytes int
-	// samples is the most that the engine may come to hold.
-	samples int64
+	// bytes are those that it keeps, and made the most that the engine may make of labels.
+	bytes, made int
+	// samples is the most that the engine may come to hold of the selections, and steps of subqueries.
+	samples, steps int64
 }
 
 type place struct {
 	naming
 	caller string
+	// growthOver is the range of a rate or an increase that the storage works out.
+	growthOver time.Duration
+	subtracted bool
 	// inSubquery is set if the selector's times are whole steps since 1970, less its offset.
 	inSubquery bool
 	offset     time.Duration
@@ -79,26 +84,34 @@ func (e *Engine) newQuerier() *querier {
 
 // prepare notes what Select is not told of a query.
 func (q *querier) prepare(ctx context.Context, statement *parser.EvalStmt) error {
-	q.places = map[*labels.Matcher]place{}
+	q.statement, q.places = statement, map[*labels.Matcher]place{}
 	parser.Inspect(statement.Expr, func(node parser.Node, path []parser.Node) error {
-		reach, inSubquery := statement.End.Sub(statement.Start).Milliseconds(), false
-		for _, outer := range path {
-			if sub, ok := outer.(*parser.SubqueryExpr); ok {
-				reach, inSubquery = reach+sub.Range.Milliseconds(), true
-			}
-		}
-		switch n := node.(type) {
-		case *parser.VectorSelector:
-			q.places[n.LabelMatchers[0]] = place{namingOf(path), callerOf(path), inSubquery, n.OriginalOffset}
-		case *parser.SubqueryExpr:
-			q.samples += (reach + n.Range.Milliseconds()) / max(cmp.Or(n.Step, q.Length).Milliseconds(), 1)
+		if n, ok := node.(*parser.VectorSelector); ok {
+			q.places[n.LabelMatchers[0]] = placeIn(n, path)
 		}
 		return nil
 	})
-	if q.samples > maxSamples {
-		return fmt.Errorf("%w: its subqueries have over %d steps", query.ErrTooLarge, maxSamples)
+	if err := q.weigh(); err != nil {
+		return err
 	}
 	return q.charge(ctx, 0)
+}
+
+// placeIn describes a selector's place. It takes a rate or an increase of counters out of the engine's hands, since that
+// would extrapolate: the call is changed into one that passes on a sample which the storage has at each step.
+func placeIn(n *parser.VectorSelector, path []parser.Node) place {
+	at := place{naming: namingOf(path), subtracted: isSubtracted(path), offset: n.OriginalOffset}
+	at.inSubquery = slices.ContainsFunc(path, func(outer parser.Node) bool { _, is := outer.(*parser.SubqueryExpr); return is })
+	call, matrix := callerOf(path)
+	if call == nil {
+		return at
+	}
+	chosen, _ := newSelector(n.LabelMatchers, at.naming) // Parse has made it too.
+	sections := chosen.selections(nil)
+	if at.caller = call.Func.Name; isGrowth(at.caller) && len(sections) == 1 && sections[0].isCounter() {
+		at.growthOver, matrix.Range, call.Func = matrix.Range, time.Millisecond, parser.Functions["sum_over_time"]
+	}
+	return at
 }
 
 // Select implements storage.Querier. The series are always sorted.
@@ -115,7 +128,8 @@ func (q *querier) Select(ctx context.Context, _ bool, hints *storage.SelectHints
 	when.last = when.first + (when.count()-1)*when.step
 	set := &seriesSet{querier: q, selections: chosen.selections(q)}
 	for _, s := range set.selections {
-		s.times, s.width, s.caller = when, hints.Range, at.caller
+		s.times, s.width, s.caller = when, cmp.Or(at.growthOver.Milliseconds(), hints.Range), at.caller
+		s.byGrowth, s.subtracted = at.growthOver > 0, at.subtracted
 		s.place()
 	}
 	q.selections = append(q.selections, set.selections...)
@@ -127,7 +141,8 @@ func (q *querier) Select(ctx context.Context, _ bool, hints *storage.SelectHints
 func (*querier) Close() error { return nil }
 
 func (q *querier) makeSamples(ctx context.Context) error {
-	q.alignCounters()
+	shared, _ := ctx.Value(totalsKey{}).(Totals)
+	q.alignCounters(shared)
 	if err := q.read(ctx); err != nil {
 		return err
 	}
@@ -136,16 +151,24 @@ func (q *querier) makeSamples(ctx context.Context) error {
 			return err
 		}
 	}
-	return nil
+	if err := q.weigh(); err != nil {
+		return err
+	}
+	return q.charge(ctx, 0)
 }
 
 // alignCounters has all counters whose values the query sees count from one epoch, so that x - x offset 1h is an hour's growth.
-func (q *querier) alignCounters() {
-	bare := slices.DeleteFunc(slices.Clone(q.selections), func(s *selection) bool { return !s.isCounter() || s.byGrowth() })
-	first := neededBy(bare).first
+// Both sides of such a difference get the series that began in between.
+func (q *querier) alignCounters(shared Totals) {
+	bare := q.those(func(s *selection) bool { return s.isCounter() && !s.byGrowth && s.needed.epochs() > 0 })
+	all := neededBy(bare)
+	if !shared.From.IsZero() {
+		all.first = min(all.first, q.ended(shared.From.UnixMilli())+1)
+	}
+	until, _ := q.shown(shared.Until.UnixMilli())
 	for _, s := range bare {
-		if s.needed.epochs() > 0 {
-			s.needed.first = first
+		if s.needed.first, s.measured.first = all.first, all.first; s.subtracted || !shared.Until.IsZero() {
+			s.needed.last = max(all.last, until)
 		}
 	}
 }
@@ -156,7 +179,7 @@ func (q *querier) charge(ctx context.Context, bytes int) error {
 		return errTooLarge
 	}
 	// A small query claims nothing, like a small answer.
-	lacking := q.bytes + int(min(q.samples, maxSamples))*sampleBytes - q.claim.Held()
+	lacking := q.bytes + q.made + int(min(q.samples+q.steps, maxSamples))*sampleBytes - q.claim.Held()
 	if lacking < claimStep {
 		return ctx.Err()
 	}

@@ -34,7 +34,9 @@ func (q *querier) oldestLive() int64 { return q.newest - recall.Kept(q.Length) }
 // read fills rows, in order. Whole minutes come from the settled view, and then live answers fill in for it or refine it.
 func (q *querier) read(ctx context.Context) error {
 	needed := neededBy(q.selections)
-	beyondLive := needed.first < q.oldestLive()-freshEpochs
+	beyondLive := slices.ContainsFunc(q.selections, func(s *selection) bool {
+		return s.measured.first < q.oldestLive()-freshEpochs && s.measured.epochs() > 0
+	})
 	// The keepers have spoken for the epochs before vouched, so one with no answer is worth only a warning.
 	// While any node is away, this one may seem to lack even those before the fleet began.
 	var vouched int64
@@ -58,18 +60,28 @@ func (q *querier) read(ctx context.Context) error {
 	}
 	slices.SortFunc(q.rows, func(a, b *row) int { return cmp.Compare(a.first, b.first) })
 	for _, s := range q.selections {
-		hasRows := slices.ContainsFunc(q.rows, func(r *row) bool { return r.shares[s] != nil })
+		hasRows := slices.ContainsFunc(q.rows, func(r *row) bool { return r.shares[s] != nil && s.measured.overlaps(r.span) })
 		for epoch, err := range failures {
-			if !s.uses(span{epoch, epoch}) {
+			// An epoch that is not measured could only add series whose value is 0. That matters to a rule that finds none.
+			in := span{epoch, epoch}
+			sought := q.live && len(s.series) == 0 && s.uses(in) && epoch > q.newest-q.epochsIn(recall.SinglesFor)
+			if !s.measures(in) && !sought {
 				continue
 			}
-			if !hasRows && (epoch >= vouched || q.view.Headline(query.Query{Epoch: &epoch}).Total != nil) {
+			if !hasRows && s.measures(in) && (epoch >= vouched || q.view.Headline(query.Query{Epoch: &epoch}).Total != nil) {
 				return fmt.Errorf("epoch %d: %w", epoch, err)
 			}
-			q.notes.add(unfetched, span{epoch, epoch})
+			q.notes.add(unfetched, in)
 		}
 	}
 	return nil
+}
+
+// Contain is deferred, and turns a panic into an error. So a fault in one query does not end the agent.
+func Contain(err *error) {
+	if cause := recover(); cause != nil {
+		*err = fmt.Errorf("unexpected error: %v", cause)
+	}
 }
 
 func isUnavailable(err error) bool {

@@ -133,6 +133,8 @@ func (s *server) evaluate(ctx context.Context, w http.ResponseWriter, f *form, r
 
 // list replies with what pick makes of the series that a form asks about.
 func list[T any](ctx context.Context, w http.ResponseWriter, f *form, e *Engine, around naming, pick func([]labels.Labels) []T) error {
+	f.clamp("start")
+	f.clamp("end")
 	start, end := f.span()
 	limit, selectors := f.limit(), f.Values["match[]"]
 	if _, err := checkText(strings.Join(selectors, "\n")); f.err != nil || err != nil {

@@ -131,3 +131,42 @@ func FuzzAnyQueryGetsAResultOrAReason(f *testing.F) {
 		}
 	})
 }
+
+func TestListsTakePrometheussEarliestAndLatestTimes(t *testing.T) {
+	s := newScript(t, func(epoch int64, region string) []*summary.Batch {
+		if epoch < ago(time.Minute) {
+			return nil
+		}
+		return steady(epoch, region)
+	})
+	for start, end := range map[string]string{"-292273086-05-16T16:47:06Z": "292277025-08-18T07:12:54.999999999Z", "-9223309901257974": "9223309901257974"} {
+		if r := s.get("label/status/values", "match[]", counter, "start", start, "end", end); string(r.Data) != `["200","500"]` {
+			t.Errorf("from %s to %s it gives %d %s %s", start, end, r.Code, r.Data, r.Error)
+		}
+	}
+}
+
+func TestTheLabelsThatAQueryMakesAreBounded(t *testing.T) {
+	s := newScript(t, func(int64, string) (all []*summary.Batch) {
+		for i := range 3000 {
+			all = append(all, requests(1, "t", fmt.Sprint(i)))
+		}
+		return all
+	})
+	const x = `peerstat_fleet_per_second`
+	long := strings.Repeat("x", 8000)
+	for query, want := range map[string]int{
+		`label_join(` + x + `, "a", "` + long + `"` + strings.Repeat(`, "t"`, 8) + `)`:              http.StatusBadRequest,
+		`label_join(` + x + `, "a", "` + long + `", "t", "t")`:                                      http.StatusUnprocessableEntity,
+		x + ` * on () group_left (a) label_replace(vector(1), "a", "` + long + `", "", "")`:         http.StatusUnprocessableEntity,
+		`label_replace(` + x + `, "` + long + `", "a", "", "")`:                                     http.StatusUnprocessableEntity,
+		`count_values by (t) ("` + long + `", ` + x + `)`:                                           http.StatusUnprocessableEntity,
+		`max_over_time(count_values("` + long + `", vector(time()))[1h:1s])`:                        http.StatusUnprocessableEntity,
+		`label_join(` + x + `, "a", "x"` + strings.Repeat(`, "t"`, 60) + `)`:                        http.StatusOK,
+		`count_values by (a) ("v", label_replace(` + x + `, "a", "$1 and $2", "t", "(.)(.*)")) > 0`: http.StatusOK,
+	} {
+		if r := s.get("query", "query", "count("+query+")", "time", stamp(now)); r.Code != want {
+			t.Errorf("%s gives %d %s, want %d", strings.ReplaceAll(query, long, "LONG"), r.Code, r.Error, want)
+		}
+	}
+}

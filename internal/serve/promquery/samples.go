@@ -30,9 +30,9 @@ type grid struct {
 	points []point
 	// counts is set if the frames have growth.
 	counts bool
-	// pace is a point such that the growth from there to the end of the frames is that of one more frame. So a rate goes on
-	// through the seconds for which there is no answer yet, as Prometheus's does after the last scrape.
-	pace point
+	// If there are starts, each point's sample is the growth since its start, divided by per.
+	starts []point
+	per    float64
 }
 
 func (s *selection) shares() (all []*share) {
@@ -52,7 +52,7 @@ func (s *selection) sample(ctx context.Context) error {
 		return nil
 	}
 	when := s.times
-	if s.width > 0 && !s.byGrowth() { // Every epoch has a sample, so that each weighs the same.
+	if s.width > 0 && !s.byGrowth { // Every epoch has a sample, so that each weighs the same.
 		in := s.needed.within(span{max(shares[0].first, s.ended(when.first-s.width)+1), s.newest})
 		when = times{s.closeOf(in.first), s.closeOf(in.last), s.Length.Milliseconds()}
 		s.samples += min(when.count(), s.width/when.step)
@@ -63,8 +63,8 @@ func (s *selection) sample(ctx context.Context) error {
 	g := &grid{frames: shares, counts: s.isCounter()}
 	var err error
 	switch {
-	case s.byGrowth():
-		s.placeEnds(g)
+	case s.byGrowth:
+		s.placeRanges(g)
 	case s.isCounter():
 		s.placeTotals(g, when)
 	default:
@@ -80,13 +80,17 @@ func (s *selection) sample(ctx context.Context) error {
 
 // review notes the doubts about some rows, and about the gaps between them.
 func (s *selection) review(shares []*share) {
-	next := s.needed.first
+	from, to := touching(shares, s.measured)
+	next := s.measured.first
 	noteGap := func(until int64) {
 		if gap := (span{next, until - 1}); s.section != prom.State && s.uses(gap) {
 			s.notes.add(missing, gap)
+			if s.live && len(shares) > 0 && shares[0].last < gap.first {
+				s.notes.add(interrupted, gap)
+			}
 		}
 	}
-	for _, one := range shares {
+	for _, one := range shares[from:max(from, to)] {
 		noteGap(one.first)
 		next = one.last + 1
 		s.noteDoubts(one)
@@ -96,7 +100,7 @@ func (s *selection) review(shares []*share) {
 			s.notes.add(byMinute, one.span)
 		}
 	}
-	noteGap(s.needed.last + 1)
+	noteGap(s.measured.last + 1)
 }
 
 func (s *selection) noteDoubts(one *share) {
@@ -122,26 +126,18 @@ func (s *selection) grownBy(g *grid, t, asOf int64) point {
 	return point{t, at, float64(max(asOf-open, 0)) / float64(end-open)}
 }
 
-// placeEnds gives each range a sample in its first millisecond and one in its last, so that the engine has nothing to extrapolate.
-func (s *selection) placeEnds(g *grid) {
-	lag, begin, end := s.lag(), s.closeOf(g.frames[0].first-1), s.closeOf(s.newest)
-	g.pace = s.grownBy(g, 0, end-s.width)
-	at := func(t int64) point {
-		p := s.grownBy(g, t, t-lag)
-		if t-lag > end && g.frames[len(g.frames)-1].last == s.newest {
-			p.fraction = float64(t-lag-end) / float64(s.width)
-		}
-		return p
+// placeRanges gives each step the two ends of its range, which ends with the epoch that stands then.
+func (s *selection) placeRanges(g *grid) {
+	if g.per = 1; s.caller == "rate" {
+		g.per = float64(s.width) / 1000
 	}
 	for t := range s.times.all() {
-		_, fresh := s.shown(t)
-		from, to := touching(g.frames, span{min(s.At(wall(t-lag-s.width)), s.newest), s.At(wall(t - lag - 1))})
-		if fresh && from < to { // The engine takes a first value of 0 for the counter's beginning.
-			g.points = append(g.points, at(max(t-s.width+1, begin+lag)), at(t))
+		epoch, fresh := s.shown(t)
+		if from, to := touching(g.frames, s.rangeTo(epoch)); fresh && from < to {
+			g.points = append(g.points, s.grownBy(g, t, s.closeOf(epoch)))
+			g.starts = append(g.starts, s.grownBy(g, t, s.closeOf(epoch)-s.width))
 		}
 	}
-	slices.SortFunc(g.points, func(a, b point) int { return cmp.Compare(a.t, b.t) })
-	g.points = slices.Compact(g.points)
 }
 
 func (s *selection) placeTotals(g *grid, when times) {

@@ -26,14 +26,18 @@ type selection struct {
 	width int64
 	// caller is the function that takes the range.
 	caller string
-	// needed is the epochs that its samples are made from.
-	needed span
+	// byGrowth is set if its samples are the results of that function, which is rate or increase.
+	byGrowth   bool
+	subtracted bool
+	// needed is the epochs that its series are found in, and measured those of them that their values are made from.
+	needed, measured span
 
 	// known has each family that passes, and in it the place in series of each text of labels that has been seen, or skipped.
 	known  map[string]map[string]int
 	series []labels.Labels
-	// totals has the places that addUp has found.
+	// totals has places that addUp has found. Shared counts those of them that are not a series' own.
 	totals map[partKey]map[summary.Labels]int
+	shared int
 	// sampled is those of them that have samples, once the rows are read.
 	sampled []storage.Series
 }
@@ -41,9 +45,6 @@ type selection struct {
 const skipped = -1
 
 func (s *selection) isCounter() bool { return s.section == prom.Growth }
-
-// byGrowth reports whether the engine needs only the counters' values at the two ends of each range.
-func (s *selection) byGrowth() bool { return s.isCounter() && s.width > 0 && isGrowth(s.caller) }
 
 // over returns the time that the figures of one sample are taken over, or 0 for an epoch.
 func (s *selection) over() time.Duration {
@@ -73,32 +74,39 @@ func (s *selection) behind(last int64) span {
 func (s *selection) place() {
 	first, fresh := s.shown(s.times.first - s.width)
 	last, _ := s.shown(s.times.last)
+	var quiet int64
 	switch {
 	case !fresh || s.times.count() == 0:
-		s.needed = span{last + 1, last}
-	case s.byGrowth():
-		ends := s.times.earlier(s.lag())
-		s.needed = span{s.At(wall(min(ends.first, s.closeOf(s.newest)) - s.width)), min(s.At(wall(ends.last-1)), s.newest)}
+		s.measured = span{last + 1, last}
+	case s.byGrowth:
+		first, _ = s.shown(s.times.first)
+		s.measured, quiet = span{s.rangeTo(first).first, last}, s.epochsIn(lookback)
 	case s.width > 0:
-		s.needed = span{s.behind(first + 1).first, last}
+		s.measured = span{s.behind(first + 1).first, last}
 	case s.isCounter():
-		s.needed = span{first + 1 - s.epochsIn(lookback), last}
+		s.measured = span{first + 1 - s.epochsIn(lookback), last}
 	default:
-		s.needed = span{s.behind(first).first, last}
+		s.measured = span{s.behind(first).first, last}
 	}
+	s.needed = span{s.measured.first - quiet, last}
 }
 
-// lag returns how much earlier than the engine's the ranges of a rate are taken, so that they end on closes and are exact.
-// That can be done only if one lag suits them all.
-func (s *selection) lag() int64 {
-	if epoch, fresh := s.shown(s.times.first); s.times.count() == 1 && fresh {
-		return s.times.first - s.closeOf(epoch)
+// rangeTo returns the epochs of a rate's range that ends with one. The first may be only partly in it.
+func (s *selection) rangeTo(last int64) span { return span{last + 1 - s.epochsIn(wall(s.width)), last} }
+
+// shows reports whether any of some epochs is the one that stands at one of the selection's times.
+func (s *selection) shows(in span) bool {
+	if in.epochs() == 0 || in.first > s.newest {
+		return false
 	}
-	if wall(s.times.step)%s.Length == 0 {
-		return s.times.first - s.closeOf(s.ended(s.times.first))
+	if in.last >= s.newest {
+		in.last = s.newest + freshEpochs
 	}
-	return 0
+	return s.times.anyIn(s.closeOf(in.first), s.closeOf(in.last+1))
 }
+
+// measures reports whether any value depends on some epochs.
+func (s *selection) measures(in span) bool { return s.measured.overlaps(in) && s.uses(in) }
 
 // uses reports whether any sample is made from some epochs.
 func (s *selection) uses(in span) bool {
@@ -121,9 +129,9 @@ func (s *selection) cuts(in span) bool {
 	switch {
 	case s.listing || in.epochs() < 2 || !s.uses(in):
 		return false
-	case s.byGrowth():
-		ends := s.times.earlier(s.lag())
-		return inside(ends) || inside(ends.earlier(s.width))
+	case s.byGrowth: // A range ends in them, or begins in them.
+		whole := int64(wall(s.width) / s.Length)
+		return inside(s.times) || s.shows(span{in.first + whole, in.last + s.rangeTo(0).epochs() - 1})
 	case s.width > 0:
 		return true
 	case s.isCounter():

@@ -1,8 +1,11 @@
 package promquery
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
 	"math"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -55,7 +58,7 @@ func newSelector(matchers []*labels.Matcher, around naming) (s *selector, err er
 		case m.Name == regionLabel && slices.Contains(s.merged, regionLabel):
 			s.regions, err = with(s.regions, m)
 		case isOwn(m.Name):
-			s.own = append(s.own, m)
+			s.own = append(s.own, ByValue(m))
 		default:
 			s.users, err = with(s.users, m)
 		}
@@ -104,17 +107,48 @@ func (s *selector) takeOptions(matchers []*labels.Matcher) (rest []*labels.Match
 func (s *selector) numbers(label string, defaults []float64) []float64 {
 	all := slices.Clone(defaults)
 	for _, m := range s.own {
-		if m.Name != label {
-			continue
-		}
-		for text := range strings.SplitSeq(strings.ReplaceAll(m.Value, `\`, ""), "|") {
-			if v, err := strconv.ParseFloat(strings.Trim(text, "()"), 64); err == nil && !math.IsNaN(v) && !math.IsInf(v, 0) {
-				all = append(all, v)
-			}
+		if m.Name == label {
+			all = slices.AppendSeq(all, maps.Values(numbersIn(m)))
 		}
 	}
 	slices.Sort(all)
-	return slices.DeleteFunc(slices.Compact(all), func(v float64) bool { return !s.passes(label, strconv.FormatFloat(v, 'g', -1, 64)) })
+	return slices.DeleteFunc(slices.Compact(all), func(v float64) bool { return !s.passes(label, numberText(v)) })
+}
+
+// numberText spells a number as the page's labels do.
+func numberText(v float64) string { return strconv.FormatFloat(v, 'g', -1, 64) }
+
+// numbersIn returns the numbers that a matcher spells out, by their spellings.
+func numbersIn(m *labels.Matcher) map[string]float64 {
+	found := map[string]float64{}
+	for _, text := range append(strings.Split(strings.ReplaceAll(m.Value, `\`, ""), "|"), m.SetMatches()...) {
+		text = strings.Trim(text, "()")
+		if v, err := strconv.ParseFloat(text, 64); err == nil && !math.IsNaN(v) && !math.IsInf(v, 0) {
+			found[text] = v
+		}
+	}
+	return found
+}
+
+// ByValue returns a matcher that treats the page's spelling of a number as m treats its own. So le="1000000" finds le="1e+06".
+func ByValue(m *labels.Matcher) *labels.Matcher {
+	if !slices.Contains([]string{"q", "le", "bucket_low", "bucket_high"}, m.Name) {
+		return m
+	}
+	kind, pattern := labels.MatchRegexp, m.Value
+	if m.Type == labels.MatchNotEqual || m.Type == labels.MatchNotRegexp {
+		kind = labels.MatchNotRegexp
+	}
+	if m.Type == labels.MatchEqual || m.Type == labels.MatchNotEqual {
+		pattern = regexp.QuoteMeta(pattern)
+	}
+	for text, v := range numbersIn(m) {
+		if m.Matches(text) == (kind == labels.MatchRegexp) && text != numberText(v) {
+			pattern = regexp.QuoteMeta(numberText(v)) + "|" + pattern
+		}
+	}
+	wider, _ := labels.NewMatcher(kind, m.Name, pattern) // It fails only for a value that is not UTF-8, and so no number.
+	return cmp.Or(wider, m)
 }
 
 // passes tests a value of one of the page's own labels.

@@ -34,7 +34,8 @@ func (q *querier) readSettled(ctx context.Context, needed span) error {
 	return reads.Wait()
 }
 
-func (q *querier) readRun(ctx context.Context, r run) error {
+func (q *querier) readRun(ctx context.Context, r run) (err error) {
+	defer Contain(&err)
 	if err := ctx.Err(); err != nil {
 		return err
 	}

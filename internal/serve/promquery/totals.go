@@ -14,6 +14,9 @@ import (
 	"peerstat/internal/serve/render"
 )
 
+// maxShared is of how many series a selection remembers that they go to another's place, or to none. Any number may pass through a sum.
+const maxShared = 4096
+
 // A part is a metric's series in the fleet, or in one region.
 type part struct {
 	partKey
@@ -77,14 +80,19 @@ func (s *selection) addUp(ctx context.Context, r agent.Result, metrics []*summar
 			series := &p.series[i]
 			place, known := places[series.Labels]
 			if !known {
-				values := maps.Collect(series.Labels.All())
+				values, next := maps.Collect(series.Labels.All()), len(s.series)
 				family, text := prom.TotalOf(page(), p.Kind.String(), p.Name, p.region, values)
 				if place = skipped; s.known[family] != nil && ctx.Err() == nil && page().Match.Matches(series.Labels.Get) {
 					place = s.placeOf(family, text, &bytes)
 				}
-				// A row's labels are parts of one text, which a key must not keep alive.
-				if key, err := summary.NewLabels(values); err == nil && key == series.Labels {
-					places[key], bytes = place, bytes+seriesBytes/4+len(key.String())
+				if place != next {
+					s.shared++
+				}
+				if place == next || s.shared <= maxShared {
+					// A row's labels are parts of one text, which a key must not keep alive.
+					if key, err := summary.NewLabels(values); err == nil && key == series.Labels {
+						places[key], bytes = place, bytes+seriesBytes/4+len(key.String())
+					}
 				}
 			}
 			if place != skipped {

@@ -79,8 +79,7 @@ func TestAnIncreaseIsWhatWasWrittenInItsEpochs(t *testing.T) {
 			for epoch := p.Timestamp.Add(-width).Unix() / 10; epoch < p.Timestamp.Unix()/10; epoch++ {
 				want += 2 * float64(written(epoch))
 			}
-			// The engine leaves out a range's first millisecond, and extrapolates over it.
-			if math.Abs(float64(p.Value)-want) > want/10_000 || len(r.Warnings)+len(r.Infos) > 0 || len(matrix[0].Values) != 21 {
+			if float64(p.Value) != want || len(r.Warnings)+len(r.Infos) > 0 || len(matrix[0].Values) != 21 {
 				t.Fatalf("over %v at %v it is %v, want %v: %+q", width, p.Timestamp.Time(), p.Value, want, append(r.Warnings, r.Infos...))
 			}
 		}
@@ -188,7 +187,14 @@ func TestAGapIsNoGrowth(t *testing.T) {
 func TestSelectorsShareOneReadOfOnlyTheLabelsThatTheyNeed(t *testing.T) {
 	s := newScript(t, steady)
 	s.want(now, `sum(rate(peerstat_fleet_total{metric="requests", status="500"}[2m])) / sum(rate(`+counter+`[2m]))`, `0.33333`)
-	if len(s.asks) != 1 || !slices.Equal(s.asks[0].Labels, []string{"", "status"}) || s.asks[0].ByRegion {
+	var read time.Duration
+	for _, ask := range s.asks {
+		read += ask.Window
+	}
+	wasteful := func(ask agent.Ask) bool {
+		return ask.Step == 0 || !slices.Equal(ask.Labels, []string{"", "status"}) || ask.ByRegion
+	}
+	if read != 2*time.Minute+lookback || slices.ContainsFunc(s.asks, wasteful) {
 		t.Errorf("it read %+v", s.asks)
 	}
 }

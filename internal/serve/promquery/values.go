@@ -158,6 +158,7 @@ func (s *selection) judge(out *share, r agent.Result, a api.Answer, metrics []*s
 	out.doubtIf(a.Status == api.Partial, partial)
 	out.doubtIf(s.isOwed(r), owed)
 	out.doubtIf(a.Window == nil && a.Status == api.Converged && a.Covered() < a.Expected, short)
+	out.doubtIf(s.live && a.LabelledCounted > 0 && 100*(a.Counted-a.LabelledCounted) >= a.Expected, thin)
 	keys, more := r.Figures.Dropped()
 	out.doubtIf(more || slices.ContainsFunc(keys, func(key summary.Key) bool { return s.passes(metricLabel, key.Name) }), dropped)
 	out.doubtIf(a.Incomplete > 0 || slices.ContainsFunc(metrics, func(m *summary.Metric) bool { return m.Incomplete > 0 || m.HasSharedSender() }), incomplete)
