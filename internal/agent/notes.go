@@ -9,8 +9,10 @@ import (
 	"peerstat/internal/host/store"
 )
 
-// A note is what a feeder saves while it runs, for the node's next process. Unlike a bequest it outlasts a crash,
+// A note is what a feeder, or the sender of alerts, saves while it runs, for the node's next process. Unlike a bequest it outlasts a crash,
 // and it may be of any age or from a backup. So it holds only what is safe to believe wrongly.
+
+const withoutNote = "fail to miss a feeder that stays away, or to resolve an alert that it raised inside a cut"
 
 // KeepNotes saves each note in place of the last, until the channel is closed. It returns soon after ctx ends, however slow the disk is.
 func (a *Agent) KeepNotes(ctx context.Context, feeder string, notes <-chan []byte) {
@@ -42,7 +44,7 @@ func (a *Agent) saveNotes(feeder string, notes <-chan []byte) {
 		}
 		retry = nil
 		if err := store.Save(filepath.Join(a.keeper.dir, feeder), a.owner(), note); err != nil {
-			a.set(true, "state_unsaved", "the list of feeders cannot be saved: %v. After a restart this node would not miss one that stays away. Free some space or make --data-dir writable", err)
+			a.set(true, "state_unsaved", "the note %q cannot be saved: %v. After a restart this node may %s. Free some space or make --data-dir writable", feeder, err, withoutNote)
 			retry = time.After(saveGap)
 		}
 	}
@@ -56,14 +58,14 @@ func (a *Agent) LastNote(feeder string) []byte {
 	owner := a.owner()
 	owner.Keys = nil
 	note, err := store.Load(filepath.Join(a.keeper.dir, feeder), owner, func([]byte) error { return nil })
-	const cost = "This process will not miss a feeder that has not come back"
+	const cost = "This process may " + withoutNote
 	switch {
 	case errors.Is(err, store.ErrForeign):
 		a.log.Warn("this process does not know what the last one was being sent", "feeder", feeder, "error", err)
 	case errors.Is(err, store.ErrDamaged):
 		a.set(true, "state_damaged", "%v. %s. Check the disk; the notice ends at the next start", err, cost)
 	case err != nil:
-		a.set(true, "state_unreadable", "the list of feeders cannot be read: %v. %s. Check --data-dir and its permissions", err, cost)
+		a.set(true, "state_unreadable", "the note %q cannot be read: %v. %s. Check --data-dir and its permissions", feeder, err, cost)
 	}
 	return note
 }

@@ -18,17 +18,12 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/rulefmt"
-	"github.com/prometheus/prometheus/promql/parser"
 	"go.yaml.in/yaml/v3"
-
-	"peerstat/internal/serve/promquery"
 )
 
 const (
 	maxFileBytes = 1 << 20
 	maxReceivers = 8
-	// past is how far back live answers go.
-	past = time.Hour
 )
 
 // Flags are the agent's flags of the same names.
@@ -39,7 +34,9 @@ type Config struct {
 	// lot is the same on agents that have the same rules and receivers, and 0 with no file of rules.
 	lot             uint64
 	alerts, records []*rule
-	receivers       []receiver
+	// namesakes has the alerting rules by id. Receivers cannot tell the alerts of one id apart, so its rules share them.
+	namesakes map[uint32][]*rule
+	receivers []receiver
 }
 
 // rule is one of a file's, with what its group says.
@@ -49,20 +46,21 @@ type rule struct {
 	Interval, Offset time.Duration
 	Limit            int
 	// id outlasts an edit of anything but the rule's name and labels.
-	id uint32
+	id    uint32
+	reach *reach
 }
 
 // Load reads and checks the files and the addresses. Its errors name the flag.
 func Load(f Flags) (*Config, error) {
-	c := &Config{}
+	c := &Config{namesakes: map[uint32][]*rule{}}
 	for _, path := range f.Rules {
 		if err := c.read(path); err != nil {
 			return nil, fmt.Errorf("--rules: %s: %w", path, err)
 		}
 	}
-	reaches := map[*rule]time.Duration{}
+	met := map[*rule]bool{}
 	for _, r := range slices.Concat(c.records, c.alerts) {
-		if _, err := c.reach(r, reaches); err != nil {
+		if err := c.survey(r, met); err != nil {
 			return nil, fmt.Errorf("--rules: %s: rule %s: %w", r.path, cmp.Or(r.Alert, r.Record), err)
 		}
 	}
@@ -109,9 +107,8 @@ func (c *Config) read(path string) error {
 	if len(errs) > 0 {
 		return fmt.Errorf("%.500s", strings.Join(strings.Fields(errs[0].Error()), " "))
 	}
-	var first, second any // The library would skip a second without a word.
-	if documents := yaml.NewDecoder(bytes.NewReader(text)); documents.Decode(&first) == nil && documents.Decode(&second) == nil && second != nil {
-		return errors.New("it has a second document: remove the ---, and list all groups in one")
+	if err := checkOneDocument(text); err != nil {
+		return err
 	}
 	for _, g := range groups.Groups {
 		for _, r := range g.Rules {
@@ -119,6 +116,22 @@ func (c *Config) read(path string) error {
 		}
 	}
 	return nil
+}
+
+// checkOneDocument refuses what follows the first document, which the library would skip without a word.
+func checkOneDocument(text []byte) error {
+	documents := yaml.NewDecoder(bytes.NewReader(text))
+	for n := 0; ; n++ {
+		var document any
+		switch err := documents.Decode(&document); {
+		case errors.Is(err, io.EOF):
+			return nil
+		case err != nil:
+			return err
+		case n > 0 && document != nil:
+			return errors.New("it has a second document: remove the ---, and list all groups in one")
+		}
+	}
 }
 
 func (c *Config) add(path string, g rulefmt.RuleGroup, written rulefmt.Rule) {
@@ -133,15 +146,11 @@ func (c *Config) add(path string, g rulefmt.RuleGroup, written rulefmt.Rule) {
 		c.records = append(c.records, r)
 		return
 	}
-	for r.id = uint32(xxhash.Sum64String(r.Alert + labels.FromMap(r.Labels).String())); c.hasAlert(r.id); {
-		r.id++
-	}
-	c.alerts = append(c.alerts, r)
+	r.id = uint32(xxhash.Sum64String(r.Alert + labels.FromMap(r.Labels).String()))
+	c.alerts, c.namesakes[r.id] = append(c.alerts, r), append(c.namesakes[r.id], r)
 }
 
-func (c *Config) hasAlert(id uint32) bool {
-	return slices.ContainsFunc(c.alerts, func(r *rule) bool { return r.id == id })
-}
+func (c *Config) hasAlert(id uint32) bool { return c.namesakes[id] != nil }
 
 // recorders returns the recording rules whose series a selector asks for by name.
 func (c *Config) recorders(matchers []*labels.Matcher) (found []*rule) {
@@ -161,51 +170,6 @@ func nameIn(matchers []*labels.Matcher) string {
 		}
 	}
 	return ""
-}
-
-// reach returns how far back a rule looks, also through the recording rules that it reads, or why it can never be evaluated.
-// Known has the results so far, and -1 for the rules on the way to this one.
-func (c *Config) reach(r *rule, known map[*rule]time.Duration) (most time.Duration, err error) {
-	if most, met := known[r]; most < 0 {
-		return 0, fmt.Errorf("%s reads itself, which cannot work here: recorded series are computed when they are read", r.Record)
-	} else if met {
-		return most, nil
-	}
-	known[r] = -1
-	expr, err := promquery.Parse(r.Expr)
-	if err != nil {
-		return 0, err
-	}
-	if kind := expr.Type(); kind != parser.ValueTypeVector && kind != parser.ValueTypeScalar {
-		return 0, fmt.Errorf("it gives a %s, and not an instant vector or a scalar", parser.DocumentedType(kind))
-	}
-	parser.Inspect(expr, func(node parser.Node, path []parser.Node) error {
-		if selector, ok := node.(*parser.VectorSelector); ok {
-			back := r.Offset + selector.OriginalOffset + rangesIn(path)
-			most = max(most, back)
-			for _, recorder := range c.recorders(selector.LabelMatchers) {
-				further, failed := c.reach(recorder, known)
-				most, err = max(most, back+further), cmp.Or(err, failed)
-			}
-		}
-		return err
-	})
-	if known[r] = most; err == nil && most > past {
-		err = fmt.Errorf("it looks %s back, and rules read only the last hour", model.Duration(most))
-	}
-	return most, err
-}
-
-func rangesIn(path []parser.Node) (sum time.Duration) {
-	for _, node := range path {
-		switch n := node.(type) {
-		case *parser.MatrixSelector:
-			sum += n.Range
-		case *parser.SubqueryExpr:
-			sum += n.Range + n.OriginalOffset
-		}
-	}
-	return sum
 }
 
 func (c *Config) addReceivers(p *protocol, addresses []string) error {

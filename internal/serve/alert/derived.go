@@ -3,8 +3,8 @@ package alert
 // This file adds to the storage the series that rules make. None is stored, since a new sender would lack its past.
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -41,7 +41,6 @@ func (q querier) Select(ctx context.Context, _ bool, hints *storage.SelectHints,
 	e := q.e
 	recorders, wantsAlerts := e.config.recorders(matchers), nameIn(matchers) == alertsMetric
 	if len(recorders) == 0 && !wantsAlerts {
-		e.read[nameIn(matchers)] = true
 		return storage.EmptySeriesSet()
 	}
 	last := min(e.At(time.Duration(hints.End)*time.Millisecond)-1, e.alerts.Epoch)
@@ -50,7 +49,7 @@ func (q querier) Select(ctx context.Context, _ bool, hints *storage.SelectHints,
 	if hints.Range == 0 {
 		first = min(e.At(start+lookback)-1, last)
 	}
-	first = max(first, e.alerts.Epoch-e.epochs(past))
+	first = max(first, e.alerts.Epoch-e.epochs(liveFor))
 	var found promql.Matrix
 	if wantsAlerts {
 		found = e.alertSeries(first, last)
@@ -62,31 +61,64 @@ func (q querier) Select(ctx context.Context, _ bool, hints *storage.SelectHints,
 		}
 		found = append(found, series...)
 	}
-	found = slices.DeleteFunc(found, func(s promql.Series) bool {
-		return slices.ContainsFunc(matchers, func(m *labels.Matcher) bool { return !m.Matches(s.Metric.Get(m.Name)) })
-	})
+	for _, m := range matchers {
+		m = promquery.ByValue(m)
+		found = slices.DeleteFunc(found, func(s promql.Series) bool { return !m.Matches(s.Metric.Get(m.Name)) })
+	}
+	found, _ = unite(found)
 	for i := range found {
 		found[i].Floats = withStaleMarks(found[i].Floats, e.Length.Milliseconds())
 	}
-	slices.SortFunc(found, func(a, b promql.Series) int { return labels.Compare(a.Metric, b.Metric) })
 	return &seriesSet{all: found}
 }
 
 // record returns a recording rule's series, with a sample at the close of each of some epochs.
-func (e *evaluation) record(ctx context.Context, r *rule, first, last int64) (recorded promql.Matrix, err error) {
-	if first > last {
-		return nil, nil
+func (e *evaluation) record(ctx context.Context, r *rule, first, last int64) (recorded promql.Matrix, _ error) {
+	atOnce, counts, most := last-first+1, map[int64]int{}, 0
+	if r.reach.pinned {
+		atOnce = 1
 	}
-	series, warnings, err := e.engine.Range(ctx, r.Expr, e.close(first), e.close(last), e.Length)
-	e.unfetched = e.unfetched || promquery.Unfetched(warnings)
-	for _, s := range series {
-		all := labels.NewBuilder(s.Metric).Set(model.MetricNameLabel, r.Record)
-		for name, text := range r.Labels {
-			all.Set(name, text)
+	for ; first <= last; first += atOnce {
+		series, warnings, err := e.engine.Range(ctx, r.Expr, e.close(first), e.close(first+atOnce-1), e.Length)
+		if err != nil {
+			return nil, err
 		}
-		recorded = append(recorded, promql.Series{Metric: all.Labels(), Floats: slices.Clone(s.Floats)})
+		e.notes.Merge(warnings)
+		for _, s := range series {
+			all := labels.NewBuilder(s.Metric).Set(model.MetricNameLabel, r.Record)
+			for name, text := range r.Labels {
+				all.Set(name, text)
+			}
+			recorded = append(recorded, promql.Series{Metric: all.Labels(), Floats: slices.Clone(s.Floats)})
+			for _, p := range s.Floats {
+				counts[p.T]++
+				most = max(most, counts[p.T])
+			}
+		}
 	}
-	return recorded, errors.Join(err, r.checkLimit(len(series)))
+	recorded, clash := unite(recorded)
+	if clash {
+		return nil, errSameLabels
+	}
+	return recorded, r.checkLimit(most)
+}
+
+// unite sorts series, and makes one of those that have the same labels. If two clash, by having samples at one time, the first's stays.
+func unite(all promql.Matrix) (united promql.Matrix, clash bool) {
+	slices.SortStableFunc(all, func(a, b promql.Series) int { return labels.Compare(a.Metric, b.Metric) })
+	for _, s := range all {
+		if n := len(united) - 1; n >= 0 && labels.Equal(united[n].Metric, s.Metric) {
+			united[n].Floats = append(united[n].Floats, s.Floats...)
+		} else {
+			united = append(united, s)
+		}
+	}
+	for i, s := range united {
+		slices.SortStableFunc(s.Floats, func(a, b promql.FPoint) int { return cmp.Compare(a.T, b.T) })
+		united[i].Floats = slices.CompactFunc(s.Floats, func(a, b promql.FPoint) bool { return a.T == b.T })
+		clash = clash || len(united[i].Floats) < len(s.Floats)
+	}
+	return united, clash
 }
 
 // alertSeries returns ALERTS for the open alerts. Those of the rule under evaluation stand as they last did.

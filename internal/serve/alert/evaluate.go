@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/template"
+	"github.com/prometheus/prometheus/util/annotations"
 
 	"peerstat/internal/serve/alert/state"
 	"peerstat/internal/serve/promquery"
@@ -28,42 +29,54 @@ const (
 	templateVariables = "{{$labels := .Labels}}{{$externalLabels := .ExternalLabels}}{{$externalURL := .ExternalURL}}{{$value := .Value}}"
 )
 
+var errSameLabels = errors.New("two of its series have the same labels once the rule's own are applied")
+
 // evaluation is that of one alerting rule in one epoch. It is also the storage of the series that rules make.
 type evaluation struct {
 	engine Engine
 	calendar
 	config *Config
 	alerts *state.State
-	// read has the names of the metrics that have been asked for, and unfetched is set if some of their figures could not be had.
-	read      map[string]bool
-	unfetched bool
+	// notes are those of the rule's queries.
+	notes annotations.Annotations
 }
 
 func newEvaluation(s *sender) *evaluation {
-	e := &evaluation{calendar: s.calendar, config: s.config, alerts: s.alerts, read: map[string]bool{}}
+	e := &evaluation{calendar: s.calendar, config: s.config, alerts: s.alerts}
 	e.engine = s.Engine(e)
 	return e
 }
 
-// needsConverged reports whether the rule has read figures of converged answers, and not those of partial ones.
-func (e *evaluation) needsConverged() bool {
-	for name := range e.read {
-		if figure, ok := strings.CutPrefix(name, "peerstat_fleet_"); ok && figure != "total" && !e.read["peerstat_partial_"+figure] {
-			return true
-		}
-	}
-	return false
-}
-
-// alertsOf returns the labels and annotations of each series for which a rule holds.
-func (e *evaluation) alertsOf(ctx context.Context, r *rule) ([]*state.Alert, error) {
+// outcomeOf evaluates a rule, given whether the newest answer is converged.
+func (e *evaluation) outcomeOf(ctx context.Context, r *rule, converged bool) (o state.Outcome, err error) {
+	defer promquery.Contain(&err)
 	ctx, cancel := context.WithTimeout(ctx, ruleLimit)
 	defer cancel()
-	at := e.close(e.alerts.Epoch).Add(-r.Offset)
-	samples, err := e.instant(ctx, r.Expr, at)
-	if err := errors.Join(err, r.checkLimit(len(samples))); err != nil {
-		return nil, err
+	now := e.close(e.alerts.Epoch)
+	if totals := (promquery.Totals{From: now.Add(-r.reach.back)}); r.reach.recorded {
+		if r.reach.subtracts {
+			totals.Until = now
+		}
+		ctx = promquery.WithTotals(ctx, totals)
 	}
+	samples, err := e.instant(ctx, r.Expr, now.Add(-r.Offset))
+	if err := errors.Join(err, r.checkLimit(len(samples))); err != nil {
+		return o, err
+	}
+	o = state.Outcome{
+		For: e.epochs(time.Duration(r.For)), KeepFiringFor: e.epochs(time.Duration(r.KeepFiringFor)), Every: e.every(r), Reach: e.epochs(r.reach.back),
+		Blind: promquery.Unfetched(e.notes) || r.reach.needsConverged() && !converged,
+		Short: promquery.Short(e.notes) || r.reach.needsConverged() && promquery.Partial(e.notes),
+	}
+	o.Holds, err = e.alertsOf(ctx, r, samples, now.Add(-r.Offset))
+	return o, err
+}
+
+// every returns how many epochs lie between a rule's evaluations.
+func (c calendar) every(r *rule) int64 { return max(c.epochs(r.Interval), 1) }
+
+// alertsOf returns the labels and annotations of each series for which a rule holds.
+func (e *evaluation) alertsOf(ctx context.Context, r *rule, samples promql.Vector, at time.Time) ([]*state.Alert, error) {
 	alerts, keys := make([]*state.Alert, len(samples)), map[state.Key]bool{}
 	for i, sample := range samples {
 		// A series' labels are only ever a template's data, and never a template.
@@ -89,7 +102,7 @@ func (e *evaluation) alertsOf(ctx context.Context, r *rule) ([]*state.Alert, err
 		keys[alerts[i].Key()] = true
 	}
 	if len(keys) < len(alerts) {
-		return nil, errors.New("two of its series have the same labels once the rule's own are applied")
+		return nil, errSameLabels
 	}
 	return alerts, ctx.Err()
 }
@@ -103,6 +116,6 @@ func (r *rule) checkLimit(series int) error {
 
 func (e *evaluation) instant(ctx context.Context, expr string, at time.Time) (promql.Vector, error) {
 	samples, warnings, err := e.engine.Instant(ctx, expr, at)
-	e.unfetched = e.unfetched || promquery.Unfetched(warnings)
+	e.notes.Merge(warnings)
 	return samples, err
 }

@@ -58,10 +58,14 @@ type request struct {
 // requests returns what the sender in that place owes the receiver. A request has all of its group's firing alerts.
 func (r receiver) requests(c calendar, s *state.State, place int) (due []request) {
 	groups, owed := map[string][]*state.Alert{}, map[string]bool{}
+	firing := map[uint64]bool{} // Receivers know an alert by its labels alone.
+	for key, a := range s.Open {
+		firing[key.Labels] = firing[key.Labels] || a.Firing()
+	}
 	for _, a := range s.All() {
 		from := a.Due
 		switch told := a.Told[r.id]; {
-		case a.Fired == 0 || a.Quiet || a.Resolved != 0 && (told >= a.Due || s.Open[a.Key()].Firing()):
+		case a.Fired == 0 || a.Quiet || a.Resolved != 0 && (told >= a.Due || firing[a.Key().Labels]):
 			continue
 		case told >= a.Due:
 			from = told + c.epochs(r.repeat)

@@ -11,7 +11,6 @@ import (
 	"peerstat/internal/agent"
 	"peerstat/internal/base/clock"
 	"peerstat/internal/figures/summary"
-	"peerstat/internal/figures/total"
 	"peerstat/internal/protocol/node"
 	"peerstat/internal/serve/alert/state"
 )
@@ -48,6 +47,10 @@ type sender struct {
 	place    int
 	knewMore bool
 	room     int
+	// unshared are alerts that the next state must have, because only this node may know of them.
+	// Saved are the last such that went to the disk, through toSave.
+	unshared, saved map[state.Key]*state.Alert
+	toSave          chan []byte
 	// evaluated has the last epoch of each rule that worked, and broken the errors of the others.
 	evaluated map[*rule]int64
 	broken    []string
@@ -74,7 +77,7 @@ type delivery struct {
 func newSender(h Host) *sender {
 	return &sender{
 		Host: h, calendar: calendar{clock.Epochs{Length: h.Epoch}}, config: &Config{}, entry: newEntry(),
-		outboxes: map[uint32]*outbox{}, deliveries: make(chan delivery),
+		toSave: make(chan []byte, 1), outboxes: map[uint32]*outbox{}, deliveries: make(chan delivery),
 	}
 }
 
@@ -83,6 +86,9 @@ func (s *sender) hasWork() bool { return s.config.lot != 0 }
 func (s *sender) use(c *Config) {
 	if c.lot == s.config.lot {
 		return
+	}
+	if !s.hasWork() {
+		s.restoreUnshared()
 	}
 	s.config, s.entry.overlooked, s.evaluated = c, 0, map[*rule]int64{}
 	maps.DeleteFunc(s.outboxes, func(id uint32, _ *outbox) bool {
@@ -104,7 +110,7 @@ func (s *sender) step(ctx context.Context) {
 	}
 	// A node that was paused or starved often answers once for itself alone, and is not cut off.
 	wasInMinority := s.inMinority
-	s.seen, s.inMinority = a.Epoch, !total.Majority(a.Total.Counted+a.Total.Idle, a.Expected)
+	s.seen, s.inMinority = a.Epoch, !hasMajority(a)
 	if s.inMinority && !wasInMinority {
 		return
 	}
@@ -113,6 +119,7 @@ func (s *sender) step(ctx context.Context) {
 	s.report(crowded, "alert_configs_differ", "the fleet's agents have over %d different sets of rules and receivers, and this one's finds no room, "+
 		"so its alerts may be sent many times, or in a fleet of over %d nodes not at all. Give more agents the same flags and files", summary.MaxLots, volunteers)
 	defer s.publish()
+	defer s.saveUnshared(a.Expected)
 	if !s.catchUp(a) {
 		s.standDown()
 		return
@@ -125,42 +132,20 @@ func (s *sender) step(ctx context.Context) {
 // catchUp takes what the side's senders have said, and reports whether the node has to evaluate.
 func (s *sender) catchUp(a agent.Answer) bool {
 	drawn := s.place < summary.Winners
-	if !drawn && s.alerts == nil {
+	if !drawn && s.alerts == nil && len(s.unshared) == 0 {
 		return false
 	}
 	lot, _ := a.Total.Lots.Find(s.config.lot)
 	shared := state.Read(lot)
 	// A state from the future is that of a clock which has been set back since.
 	if s.alerts == nil || shared.Epoch-s.alerts.Epoch > s.memory() || s.alerts.Epoch > a.Epoch {
-		s.alerts, s.evaluated = s.inherit(a.Epoch), map[*rule]int64{}
+		maps.Copy(s.unshared, unsharedIn(s.alerts, a.Expected))
+		s.alerts, s.evaluated = s.inherit(s.answersUpTo(a)), map[*rule]int64{}
 	}
 	s.knewMore, s.room = s.alerts.Merge(shared), min(summary.MaxNote, noteBytes/max(len(a.Total.Lots.All()), 1))
 	// One that has lost its place stays until the note has all that it knows. A full note never has, and while
 	// a receiver is down the places go round the fleet, so those who gave theirs up would all stay.
 	return drawn || s.knewMore && (!shared.Truncated || !s.entry.handicap)
-}
-
-// inherit returns the last state that this node's totals have brought. Rules that are new start from that of the others.
-func (s *sender) inherit(epoch int64) *state.State {
-	var totals []summary.Lots
-	for _, a := range append(s.Node.History(0), s.Node.Answer(epoch-1), s.Node.Answer(epoch)) {
-		if a.Total != nil && a.Epoch <= epoch {
-			totals = append(totals, a.Total.Lots)
-		}
-	}
-	states, inherited := state.Newest(totals), state.New()
-	var newest int64
-	for _, other := range states {
-		newest = max(newest, other.Epoch)
-	}
-	maps.DeleteFunc(states, func(lot uint64, other *state.State) bool { return lot != s.config.lot && other.Epoch < newest-turn })
-	if own := states[s.config.lot]; own != nil && own.Epoch >= newest-turn {
-		states = map[uint64]*state.State{s.config.lot: own}
-	}
-	for _, other := range states {
-		inherited.Merge(other)
-	}
-	return inherited
 }
 
 func (s *sender) memory() int64 { return max(s.epochs(memory), memoryEpochs) }
@@ -176,50 +161,30 @@ func (s *sender) forget(epoch int64) {
 }
 
 func (s *sender) evaluate(ctx context.Context, a agent.Answer) {
-	side := state.Side{Lot: s.config.lot, Nodes: a.Total.Counted + a.Total.Idle, Expected: a.Expected, Missing: a.Expected - a.Total.Counted}
-	side.Cut = a.Total.Cut()
-	s.settleInherited(a.Total.Lots, side)
+	past := s.answersUpTo(a)
+	side := state.Side{
+		Lot: s.config.lot, Nodes: a.Total.Counted + a.Total.Idle, Expected: a.Expected, Missing: a.Expected - a.Total.Counted, Cut: a.Total.Cut(),
+		Lost: past.losses(), Memory: s.memory(), DoubtFor: s.epochs(doubtFor),
+	}
+	s.hearOthers(past)
+	s.settleInherited(past, side)
 	s.broken = nil
-	for _, r := range s.config.alerts {
-		if every := max(s.epochs(r.Interval), 1); s.evaluated[r]/every == a.Epoch/every {
+	isDue := func(r *rule) bool { return s.evaluated[r]/s.every(r) != a.Epoch/s.every(r) }
+	for _, first := range s.config.alerts {
+		rules := s.config.namesakes[first.id]
+		if first != rules[0] || !slices.ContainsFunc(rules, isDue) {
 			continue
 		}
-		e := newEvaluation(s)
-		holds, err := e.alertsOf(ctx, r)
-		if err != nil {
-			s.broken = append(s.broken, fmt.Sprintf("rule %s: %v", r.Alert, err))
-			continue
+		outcomes := make([]state.Outcome, len(rules))
+		for i, r := range rules {
+			o, err := newEvaluation(s).outcomeOf(ctx, r, a.Status == node.Converged)
+			if err != nil {
+				outcomes[i].Failed, s.broken = true, append(s.broken, fmt.Sprintf("rule %s: %v", r.Alert, err))
+				continue
+			}
+			outcomes[i], s.evaluated[r] = o, a.Epoch
 		}
-		s.evaluated[r] = a.Epoch
-		s.alerts.Apply(state.Outcome{
-			Rule: r.id, Holds: holds, For: s.epochs(time.Duration(r.For)), KeepFiringFor: s.epochs(time.Duration(r.KeepFiringFor)),
-			Blind: e.unfetched || a.Status != node.Converged && e.needsConverged(), DoubtFor: s.epochs(doubtFor),
-		}, side)
-	}
-}
-
-// settleInherited leaves the alerts of other rules to their own senders. Once there are none, it takes them over.
-func (s *sender) settleInherited(lots summary.Lots, side state.Side) {
-	theirs, deleted := map[uint64]*state.State{}, map[uint32]bool{}
-	for key, a := range s.alerts.Open {
-		if !s.config.hasAlert(a.Rule) {
-			deleted[a.Rule] = true
-		}
-		if a.Lot == side.Lot {
-			continue
-		}
-		lot, hasSenders := lots.Find(a.Lot)
-		if theirs[a.Lot] == nil {
-			theirs[a.Lot] = state.Read(lot)
-		}
-		if t := theirs[a.Lot]; !hasSenders {
-			a.Lot = side.Lot
-		} else if t.Epoch != 0 && t.Open[key] == nil {
-			delete(s.alerts.Open, key)
-		}
-	}
-	for id := range deleted {
-		s.alerts.Apply(state.Outcome{Rule: id}, side)
+		s.alerts.Apply(first.id, side, outcomes...)
 	}
 }
 

@@ -28,6 +28,8 @@ type Node interface {
 	Enter(summary.Lots)
 	Report(code, message string)
 	Resolve(code string)
+	KeepNotes(ctx context.Context, name string, notes <-chan []byte)
+	LastNote(name string) []byte
 }
 
 // Host is what a Service runs on.
@@ -63,17 +65,22 @@ type Service struct {
 func New(h Host) *Service { return &Service{h, make(chan *Config, 1)} }
 
 // Use replaces the configuration, and does not wait. Only one goroutine may call it at a time.
-func (s *Service) Use(c *Config) {
+func (s *Service) Use(c *Config) { replace(s.configs, c) }
+
+// replace puts a value into a channel that has room for one, in place of any that waits there.
+func replace[T any](c chan T, v T) {
 	select {
-	case <-s.configs:
+	case <-c:
 	default:
 	}
-	s.configs <- c
+	c <- v
 }
 
 // Run returns when ctx ends.
 func (s *Service) Run(ctx context.Context) {
 	sender := newSender(s.host)
+	defer close(sender.toSave)
+	go s.host.Node.KeepNotes(ctx, savedName, sender.toSave)
 	var look <-chan time.Time
 	for {
 		select {

@@ -53,6 +53,11 @@ type machine struct {
 	down, blocked bool
 	// mute machines get their side's total and are not in it.
 	mute bool
+	// idle ones have just started, and sit the epoch out.
+	idle bool
+	// stopping ones are counted for the last time, without their lots.
+	stopping bool
+	disk     []byte
 	// slow are the routes for which the rule holds on the machine's side.
 	slow     []string
 	failing  error
@@ -123,10 +128,18 @@ func (w *world) addUp(side []*machine) (agent.Answer, promql.Vector) {
 	}
 	var slow []string
 	for _, m := range side {
-		if !m.mute {
+		region := &regions[slices.IndexFunc(regions, func(r total.Region) bool { return r.Name == m.region })]
+		if m.idle {
+			head.Idle++
+			region.Idle++
+		} else if !m.mute {
 			head.Counted++
-			regions[slices.IndexFunc(regions, func(r total.Region) bool { return r.Name == m.region })].Counted++
-			head.Lots, slow = head.Lots.Plus(m.entered), append(slow, m.slow...)
+			region.Counted++
+			if slow = append(slow, m.slow...); m.stopping {
+				region.Stopping++
+			} else {
+				head.Lots = head.Lots.Plus(m.entered)
+			}
 		}
 	}
 	var holds promql.Vector
@@ -143,6 +156,9 @@ func (w *world) step(m *machine) {
 	w.mu.Unlock()
 	if m.hasWork() {
 		m.step(w.Context())
+	}
+	if len(m.toSave) > 0 {
+		m.disk = <-m.toSave
 	}
 	for _, box := range m.outboxes {
 		for box.busy {
@@ -198,6 +214,9 @@ func (m *machine) History(int64) []agent.Answer { return slices.Clone(m.answers)
 func (m *machine) Enter(lots summary.Lots)      { m.entered = lots }
 func (m *machine) Resolve(code string)          { delete(m.problems, code) }
 
+func (*machine) KeepNotes(context.Context, string, <-chan []byte) {}
+func (m *machine) LastNote(string) []byte                         { return m.disk }
+
 func (m *machine) Report(code, message string) {
 	if m.problems == nil {
 		m.problems = map[string]string{}
@@ -205,7 +224,10 @@ func (m *machine) Report(code, message string) {
 	m.problems[code] = message
 }
 
-func (m *machine) Instant(context.Context, string, time.Time) (promql.Vector, annotations.Annotations, error) {
+func (m *machine) Instant(_ context.Context, expr string, _ time.Time) (promql.Vector, annotations.Annotations, error) {
+	if expr == "never" {
+		return nil, nil, nil
+	}
 	return m.holds, nil, m.failing
 }
 

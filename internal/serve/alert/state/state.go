@@ -3,6 +3,7 @@
 package state
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -27,6 +28,10 @@ type Alert struct {
 	// The rule has held from Active to Seen. Fired and Resolved are 0 until then.
 	Active, Seen    int64
 	Fired, Resolved int64 `json:",omitzero"`
+	// Lapsed is the first epoch after Seen in which the rule was evaluated, or 0.
+	Lapsed int64 `json:",omitzero"`
+	// Since takes the place of Active while several rules share a pending alert. It has an epoch for the "for" of each that holds.
+	Since map[int64]int64 `json:",omitempty"`
 	// Nodes and Missing are the Side's at Seen. While the rule has held, Nodes was at most MostNodes, and Cut at least LeastCut.
 	Nodes, Missing, MostNodes, LeastCut int
 	// Receivers must be told what was so at Due. Told has the last epoch of which each was.
@@ -82,53 +87,112 @@ type Side struct {
 	Nodes, Expected int
 	// Missing is how many of the expected nodes are not counted. Cut are those of them in regions of which none is.
 	Missing, Cut int
+	// Lost returns the most nodes that any answer lacks from the epoch lacking on, and that one may have had since the epoch counted.
+	Lost func(counted, lacking int64) int
+	// Memory is for how many epochs its senders remember that an alert has ended.
+	// DoubtFor is for how many an alert goes on firing while what raised it may be out of sight.
+	Memory, DoubtFor int64
 }
 
 // Outcome is the result of one rule in the state's epoch. Its spans are in epochs.
 type Outcome struct {
-	Rule uint32
 	// Holds has the labels and annotations of each series for which the rule holds.
 	Holds              []*Alert
 	For, KeepFiringFor int64
-	// Blind is set if the rule reads figures that are withheld or out of reach. It may then hold for more series.
-	Blind bool
-	// DoubtFor is how long an alert goes on firing while what raised it may be out of sight.
-	DoubtFor int64
+	// Every is the rule's interval, and Reach how far back it looks.
+	Every, Reach int64
+	// With any of these the rule may hold for more series. Short says that its figures may lack readings, Blind that they are
+	// withheld or out of reach now, and Failed that it has no result.
+	Short, Blind, Failed bool
 }
 
-// Apply takes a rule's outcome.
-func (s *State) Apply(o Outcome, side Side) {
-	holding := map[Key]bool{}
-	for _, found := range o.Holds {
-		found.Rule, found.Active, found.LeastCut = o.Rule, s.Epoch, side.Cut
-		key := found.Key()
-		if s.Open[key] == nil {
-			s.Open[key] = found
+// Apply takes the outcomes of all the rules that have one id. Their alerts go on while any of them would keep them.
+func (s *State) Apply(rule uint32, side Side, outcomes ...Outcome) {
+	var all Outcome
+	holding := map[Key]map[int64]int64{}
+	for _, o := range outcomes {
+		all.For, all.KeepFiringFor, all.Reach = max(all.For, o.For), max(all.KeepFiringFor, o.KeepFiringFor), max(all.Reach, o.Reach)
+		all.Short, all.Blind, all.Failed = all.Short || o.Short, all.Blind || o.Blind, all.Failed || o.Failed
+		for _, found := range o.Holds {
+			found.Rule, found.Active, found.LeastCut = rule, s.Epoch, side.Cut
+			key := found.Key()
+			a := cmp.Or(s.Open[key], found)
+			if s.Open[key] = a; holding[key] == nil {
+				holding[key] = map[int64]int64{}
+			}
+			a.Annotations, holding[key][o.For] = found.Annotations, s.hold(a, o, side)
 		}
-		a := s.Open[key]
-		switch {
-		case a.Fired == 0 && s.Epoch-a.Active >= o.For:
-			a.Fired, a.Due = s.Epoch, s.Epoch
-		case a.Fired != 0 && max(side.Nodes, a.Nodes) >= 2*min(side.Nodes, a.Nodes):
-			a.Due = s.Epoch // A cut has come or gone, and the other side may have resolved it.
-		}
-		a.Lot, a.Seen, a.Annotations, a.Quiet, holding[key] = side.Lot, s.Epoch, found.Annotations, false, true
-		a.Nodes, a.Missing, a.MostNodes, a.LeastCut = side.Nodes, side.Missing, max(a.MostNodes, side.Nodes), min(a.LeastCut, side.Cut)
 	}
 	for key, a := range s.Open {
-		if a.Rule != o.Rule || holding[key] {
-			continue
+		switch {
+		case holding[key] != nil && a.Fired == 0 && len(outcomes) > 1:
+			a.Since = holding[key]
+		case holding[key] != nil:
+			a.Since = nil
+		case a.Rule == rule && !all.Failed:
+			s.lapse(key, a, all, side)
 		}
-		// A few nodes that have lost the rest know nothing of an alert that the rest raised.
-		a.Quiet = a.Lot != side.Lot || !total.Majority(side.Nodes, min(a.MostNodes, side.Expected))
-		// Its cause may have gone with some nodes, and a hundredth of them decides p99.
-		inDoubt := o.Blind || 100*max(side.Missing-a.Missing, side.Cut-a.LeastCut) >= side.Expected
-		switch since := s.Epoch - a.Seen; {
-		case a.Fired == 0 && (!o.Blind || since > o.For):
-			delete(s.Open, key)
-		case a.Fired != 0 && !a.Quiet && since > o.KeepFiringFor && (!inDoubt || since > o.DoubtFor):
-			a.Resolved, a.Due, a.Told, s.Ended[key] = s.Epoch, s.Epoch, nil, a
-			delete(s.Open, key)
+	}
+}
+
+// hold notes that a rule holds for an alert, and returns since when it has.
+func (s *State) hold(a *Alert, o Outcome, side Side) (since int64) {
+	if since = a.Active; a.Since != nil {
+		since = cmp.Or(a.Since[o.For], s.Epoch)
+	}
+	// Others may have resolved it, beyond a cut that has come or gone, or so long ago that they have forgotten.
+	otherSide := max(side.Nodes, a.Nodes) >= 2*min(side.Nodes, a.Nodes) || total.Majority(side.Nodes, side.Expected) && !total.Majority(a.Nodes, side.Expected)
+	stale := s.Epoch-a.Seen > side.Memory && s.Epoch/o.Every-a.Seen/o.Every > 1
+	switch {
+	case a.Fired == 0 && s.Epoch-since >= o.For:
+		a.Fired, a.Due = s.Epoch, s.Epoch
+	case a.Fired != 0 && (otherSide || stale):
+		a.Due = s.Epoch
+	}
+	a.Lot, a.Seen, a.Lapsed, a.Quiet = side.Lot, s.Epoch, 0, false
+	a.Nodes, a.Missing, a.MostNodes, a.LeastCut = side.Nodes, side.Missing, max(a.MostNodes, side.Nodes), min(a.LeastCut, side.Cut)
+	return since
+}
+
+// lapse notes that no rule holds for an alert, and ends it if that is evidence enough.
+func (s *State) lapse(key Key, a *Alert, o Outcome, side Side) {
+	// A few nodes that have lost the rest know nothing of an alert that the rest raised.
+	a.Quiet = a.Lot != side.Lot || !total.Majority(side.Nodes, min(a.MostNodes, side.Expected))
+	a.Lapsed = cmp.Or(a.Lapsed, s.Epoch)
+	switch since := s.Epoch - a.Seen; {
+	case a.Fired == 0 && (!o.Blind || since > o.For):
+		delete(s.Open, key)
+	case a.Fired != 0 && !a.Quiet && s.Epoch-a.Lapsed >= o.KeepFiringFor && (since > side.DoubtFor || !s.inDoubt(a, o, side)):
+		a.Resolved, a.Due, a.Told, s.Ended[key] = s.Epoch, s.Epoch, nil, a
+		delete(s.Open, key)
+	}
+}
+
+// inDoubt reports whether the figures that a rule has now may lack the cause of its alert.
+// That may have gone with some of the nodes whose readings it had when it last held, and a hundredth of them decides p99.
+func (s *State) inDoubt(a *Alert, o Outcome, side Side) bool {
+	lost := side.Lost(a.Seen-o.Reach, max(a.Seen, s.Epoch-o.Reach))
+	return o.Blind || o.Short || 100*max(lost, side.Missing-a.Missing, side.Cut-a.LeastCut) >= side.Expected
+}
+
+// Adopt takes a firing alert that its own senders can no longer answer for, unless the state knows better.
+func (s *State) Adopt(a *Alert) {
+	if key := a.Key(); !s.Open[key].Firing() && !s.hasEnded(key, a) {
+		s.Open[key] = a
+	}
+}
+
+// Outlast makes firing alerts due again if a state has told that they are resolved. A receiver's last word must be that they fire.
+func (s *State) Outlast(other *State) {
+	told := map[uint64]int64{}
+	for key, ended := range other.Ended {
+		for _, epoch := range ended.Told {
+			told[key.Labels] = max(told[key.Labels], epoch)
+		}
+	}
+	for key, a := range s.Open {
+		if a.Firing() {
+			a.Due = max(a.Due, told[key.Labels]+1)
 		}
 	}
 }
@@ -155,7 +219,7 @@ func (s *State) Merge(other *State) (knewMore bool) {
 		case mine.Firing() == theirs.Firing():
 			mine.Active, mine.Fired, mine.LeastCut = min(mine.Active, theirs.Active), min(mine.Fired, theirs.Fired), min(mine.LeastCut, theirs.LeastCut)
 			if theirs.Seen > mine.Seen {
-				mine.Seen, mine.Nodes, mine.Missing = theirs.Seen, theirs.Nodes, theirs.Missing
+				mine.Seen, mine.Lapsed, mine.Nodes, mine.Missing = theirs.Seen, theirs.Lapsed, theirs.Nodes, theirs.Missing
 			}
 			mine.Due, mine.MostNodes = max(mine.Due, theirs.Due), max(mine.MostNodes, theirs.MostNodes)
 			mine.hear(theirs)
@@ -163,12 +227,8 @@ func (s *State) Merge(other *State) (knewMore bool) {
 	}
 	s.Epoch = max(s.Epoch, other.Epoch)
 
+	s.Outlast(s)
 	for key, a := range s.Open {
-		if ended := s.Ended[key]; ended != nil && a.Firing() {
-			for _, told := range ended.Told {
-				a.Due = max(a.Due, told+1) // A receiver's last word must be that it fires.
-			}
-		}
 		knewMore = knewMore || a.isNewsTo(other.Open[key])
 	}
 	for key, a := range s.Ended {

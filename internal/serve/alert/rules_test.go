@@ -1,0 +1,234 @@
+package alert
+
+// This file runs rules on the real engine, for one sender in a fleet whose writes a test gives.
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/prometheus/prometheus/storage"
+
+	"peerstat/api"
+	"peerstat/internal/agent"
+	"peerstat/internal/base/ident"
+	"peerstat/internal/figures/summary"
+	"peerstat/internal/figures/total"
+	"peerstat/internal/protocol/node"
+	"peerstat/internal/serve/render"
+	"peerstat/internal/testtool"
+)
+
+const stageNodes = 4
+
+type stage struct {
+	*agent.Agent
+	t       *testing.T
+	m       *machine
+	results []agent.Result
+}
+
+// writes returns what a node writes in an epoch, or nil if it is not counted.
+type writes func(node int) []*summary.Batch
+
+func newStage(t *testing.T, group string) *stage {
+	t.Helper()
+	config, err := Load(Flags{Rules: []string{testtool.File(t, "groups: [{name: g, "+group+"}]")}})
+	testtool.Must(t, err)
+	s := &stage{t: t, m: &machine{}}
+	s.m.sender = newSender(Host{Node: s.m, Epoch: epochLength, Engine: Live(render.NewView(s))})
+	s.m.use(config)
+	return s
+}
+
+func (s *stage) run(epochs int, of writes) {
+	s.t.Helper()
+	for range epochs {
+		epoch := firstEpoch + int64(len(s.results))
+		var parts []*summary.Summary
+		for i := range stageNodes {
+			if batches := of(i); batches != nil {
+				var readings summary.Readings
+				testtool.Must(s.t, readings.Add(batches...))
+				parts = append(parts, readings.Freeze(summary.Origin{ID: ident.Of("fra", fmt.Sprint(i)), Name: fmt.Sprint(i), Epoch: epoch}))
+			}
+		}
+		rows := []total.Region{{Name: "fra", Counted: len(parts), Expected: stageNodes}}
+		fleet, err := summary.Merge(epoch, ident.Fleet, parts, summary.Names{})
+		testtool.Must(s.t, err)
+		fleet.Lots = s.m.entered
+		var r agent.Result
+		r.Epoch, r.Length, r.Age, r.Final, r.Expected, r.Status = epoch, epochLength, epochLength*6/10, true, stageNodes, node.Converged
+		if r.Total, r.Figures.Summaries = total.New(fleet, rows), []*summary.Summary{fleet}; len(parts) < stageNodes {
+			r.Status = node.Partial
+		}
+		s.results, s.m.answers = append(s.results, r), append(s.m.answers, r.Answer)
+		s.m.step(s.t.Context())
+	}
+}
+
+// want checks the annotation "v" of each firing alert, and that no rule fails.
+func (s *stage) want(values ...string) {
+	s.t.Helper()
+	var got []string
+	for _, a := range s.m.alerts.Open {
+		if a.Firing() {
+			got = append(got, a.Annotations["v"])
+		}
+	}
+	if slices.Sort(got); !slices.Equal(got, values) || s.m.broken != nil {
+		s.t.Fatalf("after %d epochs of %s the alerts are %q, want %q: %q", len(s.results), s.m.config.alerts[0].Expr, got, values, s.m.broken)
+	}
+}
+
+func (s *stage) Answer(epoch int64) (a agent.Answer) {
+	if i := int(epoch - firstEpoch); i >= 0 && i < len(s.results) {
+		return s.results[i].Answer
+	}
+	a.Epoch, a.Length, a.Final = epoch, epochLength, true
+	return a
+}
+
+func (s *stage) Latest() agent.Answer   { return s.m.Latest() }
+func (*stage) Lacks(int64) []api.Epochs { return nil }
+
+func (s *stage) Read(_ context.Context, ask agent.Ask) (agent.Result, error) {
+	r := s.results[*ask.Epoch-firstEpoch]
+	r.Figures.Selected = ask.Metrics
+	return r, nil
+}
+
+func labelled(b summary.Batch, name, value string) *summary.Batch {
+	b.Labels, _ = summary.NewLabels(map[string]string{name: value})
+	return &b
+}
+
+func errorsOf(n uint64, route string) *summary.Batch {
+	return labelled(summary.Batch{Counters: map[string]uint64{"errors": n}}, "route", route)
+}
+
+func latency(ms float64, route string) *summary.Batch {
+	return labelled(summary.Batch{Distributions: map[string][]float64{"ms": {ms}}}, "route", route)
+}
+
+func everyNode(batches ...*summary.Batch) writes {
+	return func(int) []*summary.Batch { return batches }
+}
+
+// but gives the first node other writes. With none it is not counted.
+func (w writes) but(batches ...*summary.Batch) writes {
+	return func(node int) []*summary.Batch {
+		if node == 0 {
+			return batches
+		}
+		return w(node)
+	}
+}
+
+func TestWithheldFiguresResolveNothing(t *testing.T) {
+	for _, expr := range []string{`peerstat_fleet_max{__window__="1m"}`, `{__name__=~"peerstat_fleet_ma.", __window__="1m"}`, `peerstat_fleet_max offset 30s`} {
+		s, slow := newStage(t, `rules: [{alert: A, expr: '`+expr+` > 500'}]`), everyNode(latency(900, "/"))
+		s.run(8, slow)
+		s.run(1, slow.but())
+		for range 8 {
+			s.run(1, slow)
+			s.want("")
+		}
+		s.run(6, everyNode(latency(20, "/")))
+		s.want()
+	}
+}
+
+func TestARateThatFadesAfterACrashResolvesNothing(t *testing.T) {
+	s, well := newStage(t, `rules: [{alert: A, expr: 'sum(increase(peerstat_fleet_total[1m])) > 250'}]`), everyNode(errorsOf(0, "/"))
+	s.run(8, well.but(errorsOf(100, "/")))
+	s.run(20, well.but())
+	s.want("")
+	s.m.answers = nil // as on a sender that has just started
+	s.run(2, well.but())
+	s.want("")
+	s.run(1, well.but(errorsOf(100, "/"))) // It is back, and most of the range still lacks it.
+	s.want("")
+	s.run(6, well)
+	s.want()
+}
+
+func TestANodeThatWasAwayAllAlongHoldsNoAlert(t *testing.T) {
+	s := newStage(t, `rules: [{alert: A, expr: 'sum(increase(peerstat_fleet_total[1m])) > 0'}, {alert: B, expr: '(peerstat_fleet_max or peerstat_partial_max) > 500'}]`)
+	s.run(10, everyNode(errorsOf(1, "/"), latency(900, "/")).but())
+	s.want("", "")
+	s.run(6, everyNode(errorsOf(0, "/"), latency(20, "/")).but())
+	s.want()
+}
+
+func TestFoldedFiguresResolveNothing(t *testing.T) {
+	s, few := newStage(t, `rules: [{alert: A, expr: 'increase(peerstat_observations_total{route="/bad"}[10s]) > 0'}]`), everyNode(latency(1, "/"))
+	many := []*summary.Batch{latency(1, "/bad")}
+	s.run(2, few.but(many...))
+	for i := range 20_000 {
+		many = append(many, latency(1, fmt.Sprint(i/2)))
+	}
+	s.run(1, few.but(many...))
+	s.want("")
+	s.run(1, few)
+	s.want()
+}
+
+func TestARecordedSeriesMayComeFromSeveralInTurn(t *testing.T) {
+	s := newStage(t, `rules: [{record: worst, expr: peerstat_fleet_max or peerstat_partial_max}, {alert: A, expr: 'count_over_time(worst[5m])', annotations: {v: "{{ $value }}"}}]`)
+	s.run(2, everyNode(latency(1, "/")))
+	s.run(1, everyNode(latency(1, "/")).but())
+	s.run(2, everyNode(latency(1, "/")))
+	s.want("5")
+}
+
+func TestARecordedTotalGrowsAsItsExpressionDoes(t *testing.T) {
+	s := newStage(t, `rules: [{record: all, expr: sum by (route) (peerstat_fleet_total)}, {alert: A, expr: 'sum(all - all offset 1m)', annotations: {v: "{{ $value }}"}},
+    {alert: B, expr: 'sum(peerstat_fleet_total - peerstat_fleet_total offset 1m)', annotations: {v: "{{ $value }}"}}]`)
+	s.run(45, everyNode(errorsOf(1, "/")))
+	s.want("24", "24")
+	s.run(1, everyNode(errorsOf(1, "/"), errorsOf(10, "/new")))
+	s.want("64", "64")
+}
+
+func TestARecordingRuleIsEvaluatedAndLimitedInEachEpoch(t *testing.T) {
+	for _, at := range []string{"", " @ end()"} {
+		s := newStage(t, `limit: 1, rules: [{record: worst, expr: max by (route) (peerstat_fleet_max`+at+`)},
+    {alert: A, expr: 'sum(sum_over_time(worst[1m]))', annotations: {v: "{{ $value }}"}}]`)
+		for i := range 4 {
+			s.run(1, everyNode(latency(float64(i), fmt.Sprint(i))))
+		}
+		s.want("6")
+		if s.run(1, everyNode(latency(1, "a"), latency(1, "b"))); !strings.Contains(fmt.Sprint(s.m.broken), "it gives 2 series") {
+			t.Errorf("the errors are %q", s.m.broken)
+		}
+	}
+}
+
+func TestKeepFiringForRunsFromTheFirstEvaluationThatDoesNotHold(t *testing.T) {
+	s := newStage(t, `interval: 1m, rules: [{alert: A, expr: peerstat_fleet_max > 500, keep_firing_for: 50s}]`)
+	s.run(6, everyNode(latency(900, "/")))
+	s.run(6, everyNode(latency(20, "/")))
+	s.want("")
+	s.run(1, everyNode(latency(20, "/")))
+	s.want()
+}
+
+func TestRulesOfOneNameEachWaitTheirOwnTime(t *testing.T) {
+	s := newStage(t, `rules: [{alert: A, expr: peerstat_fleet_max > 100, for: 10m}, {alert: A, expr: peerstat_fleet_max > 500, for: 30s}]`)
+	s.run(10, everyNode(latency(200, "/")))
+	s.run(3, everyNode(latency(900, "/")))
+	s.want()
+	s.run(1, everyNode(latency(900, "/")))
+	s.want("")
+}
+
+func TestAPanicInARuleIsItsError(t *testing.T) {
+	s := newStage(t, `rules: [{alert: A, expr: "1"}]`)
+	s.m.Engine = func(storage.Queryable) Engine { return nil }
+	if s.run(1, everyNode(latency(1, "/"))); !strings.Contains(s.m.problems["rules_failed"], "nil pointer") {
+		t.Errorf("the problems are %q", s.m.problems)
+	}
+}

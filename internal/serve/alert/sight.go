@@ -1,0 +1,78 @@
+package alert
+
+// This file works out from a side's answers whether the nodes that raised an alert may be out of sight.
+
+import (
+	"slices"
+
+	"peerstat/internal/agent"
+	"peerstat/internal/figures/total"
+)
+
+// answers are some of a node's that have a total, in order.
+type answers []agent.Answer
+
+// answersUpTo ends with the newest, which the history lacks until it is final.
+func (s *sender) answersUpTo(newest agent.Answer) answers {
+	all := slices.DeleteFunc(append(s.Node.History(0), s.Node.Answer(newest.Epoch-1)), func(a agent.Answer) bool {
+		return a.Total == nil || a.Epoch >= newest.Epoch
+	})
+	return append(slices.CompactFunc(all, func(a, b agent.Answer) bool { return a.Epoch == b.Epoch }), newest)
+}
+
+// from begins with the last answer up to an epoch, or else the first.
+func (all answers) from(epoch int64) answers {
+	for len(all) > 1 && all[1].Epoch <= epoch {
+		all = all[1:]
+	}
+	return all
+}
+
+func hasMajority(a agent.Answer) bool {
+	return total.Majority(a.Total.Counted+a.Total.Idle, a.Expected)
+}
+
+// anyStopping reports whether an answer counts a node for what it handed over as it stopped. That is without its lot.
+func anyStopping(a agent.Answer) bool {
+	return slices.ContainsFunc(a.Total.Regions(), func(r total.Region) bool { return r.Stopping > 0 })
+}
+
+// lost is a state.Side's Lost.
+//
+// Totals have no names. But a region's missing nodes stay the same ones until one comes back, and that shows: their number
+// falls, or a node sits an epoch out. Each such sign is taken for one of those who were missing from the first.
+// A node whose answers do not reach back that far knows of none who were.
+func (all answers) lost(counted, lacking int64) (most int) {
+	var before, always map[string]int
+	for _, a := range all.from(counted) {
+		absent, still := map[string]int{}, map[string]int{}
+		lost, unlisted := a.Expected-a.Total.Counted, total.Region{Expected: a.Expected}
+		regions := a.Total.Regions()
+		for _, r := range regions {
+			unlisted.Expected -= r.Expected
+		}
+		for _, r := range append(regions, unlisted) {
+			n := max(r.Expected-r.Present(), 0)
+			if absent[r.Name], still[r.Name] = n, n; a.Epoch > counted {
+				still[r.Name] = max(always[r.Name]-max(before[r.Name]-n, r.Idle), 0)
+			}
+			lost -= still[r.Name]
+		}
+		if before, always = absent, still; a.Epoch >= lacking {
+			most = max(most, lost)
+		}
+	}
+	return most
+}
+
+// losses returns lost as a function that works out each result once.
+func (all answers) losses() func(counted, lacking int64) int {
+	known := map[[2]int64]int{}
+	return func(counted, lacking int64) int {
+		key := [2]int64{counted, lacking}
+		if _, has := known[key]; !has {
+			known[key] = all.lost(counted, lacking)
+		}
+		return known[key]
+	}
+}
