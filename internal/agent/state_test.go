@@ -134,3 +134,19 @@ func TestHistoryThatCannotBeUsedIsReported(t *testing.T) {
 		a.Close()
 	}
 }
+
+func TestARenamedAgentKeepsItsDefaultFolder(t *testing.T) {
+	t.Parallel()
+	home, bind := t.TempDir(), testtool.LastingAddress(t)
+	old := prepare(t, Config{Name: "old", Bind: bind, StateHome: home})
+	testtool.Must(t, os.WriteFile(old.keeper.dir+"/kept", nil, 0o600))
+	old.Close()
+	for _, cfg := range []Config{{Name: "on-another-port", Bind: testtool.LastingAddress(t)}, {Name: "old", Network: "other", Bind: bind}, {Name: "renamed", Bind: bind}} {
+		cfg.StateHome = home
+		a := prepare(t, cfg)
+		if _, err := os.Stat(a.keeper.dir + "/kept"); (err == nil) != (cfg.Name == "renamed") {
+			t.Errorf("%s has the old folder: %v", cfg.Name, err == nil)
+		}
+		a.Close()
+	}
+}
