@@ -102,11 +102,9 @@ func (d *Dir) Close() {
 	}
 }
 
-func (d *Dir) make() error { return MakeFolder(d.path) }
+func (d *Dir) make() error { return makeFolder(d.path, SyncPath) }
 
-// MakeFolder makes a folder unless it is there, and waits until its name is on disk. It does not make the folder above.
-func MakeFolder(path string) error { return makeFolder(path, SyncPath) }
-
+// makeFolder makes a folder unless it is there, and waits until its name is on disk.
 func makeFolder(path string, sync func(path string) error) error {
 	switch err := os.Mkdir(path, 0o700); {
 	case err == nil:

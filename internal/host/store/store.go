@@ -54,7 +54,7 @@ type Owner struct {
 
 // Save replaces the state in dir, which it creates if need be. It returns once the state is on disk.
 func Save(dir string, owner Owner, state []byte) error {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := makeFolders(dir, SyncPath); err != nil {
 		return err
 	}
 	file, err := renameio.NewPendingFile(filepath.Join(dir, FileName), renameio.WithTempDir(dir), renameio.WithPermissions(0o600), renameio.WithExistingPermissions())
