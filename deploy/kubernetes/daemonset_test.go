@@ -159,6 +159,29 @@ func (f fleet) removeNodes(names ...string) {
 	f.kubectl(append([]string{"delete", "node"}, names...)...)
 }
 
+func (f fleet) deleteAllPods() {
+	f.kubectl("delete", "pod", "--all", "--wait=false")
+	before := slices.Clone(f.pods)
+	f.until(func() (bool, string) {
+		return !slices.ContainsFunc(f.pods, func(p *pod) bool { return slices.Contains(before, p) }), "a deleted pod still runs"
+	})
+}
+
+// applyAndStall requires a rollout to get no further than its first pod in ten epochs.
+func (f fleet) applyAndStall() {
+	before, waiting := slices.Clone(f.pods), time.Now()
+	f.apply(f.manifests)
+	f.until(func() (bool, string) {
+		switch fresh := slices.DeleteFunc(slices.Clone(f.pods), func(p *pod) bool { return slices.Contains(before, p) }); {
+		case len(fresh) > 1:
+			f.t.Fatal("the rollout goes on")
+		case len(fresh) == 0:
+			waiting = time.Now()
+		}
+		return time.Since(waiting) > 10*f.epoch, "the rollout has not begun"
+	})
+}
+
 func TestTheLifeOfADaemonSet(t *testing.T) {
 	c := startCluster(t)
 	f := fleet{kubelet: &kubelet{cluster: c, image: unpackImage(c), dns: resolver{cacheFor: 3 * *epoch}}, epoch: *epoch}
@@ -185,17 +208,14 @@ func TestTheLifeOfADaemonSet(t *testing.T) {
 		t.Error("a pod still has the old Secret")
 	}
 
-	c.kubectl("delete", "pod", "--all", "--wait=false")
-	before = slices.Clone(f.pods)
-	f.until(func() (bool, string) {
-		return !slices.ContainsFunc(f.pods, func(p *pod) bool { return slices.Contains(before, p) }), "a deleted pod still runs"
-	})
+	f.deleteAllPods()
 	f.settle("deleting every pod, while DNS has their addresses", len(zones))
 
 	f.epoch *= 2
 	run(t, "sed", "-i", "s/PEERSTAT_EPOCH=.*/PEERSTAT_EPOCH="+f.epoch.String()+"/", f.manifests+"/kustomization.yaml")
-	c.apply(f.manifests)
-	f.settle("a rolling update to another epoch", len(zones))
+	f.applyAndStall()
+	f.deleteAllPods()
+	f.settle("a change to another epoch", len(zones))
 
 	f.underLoad(func() {
 		f.removeNodes("node3", "node4", "node5")

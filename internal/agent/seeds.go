@@ -61,11 +61,13 @@ type seedList struct {
 	mu     sync.Mutex
 	addrs  [][]netip.AddrPort
 	errors []error
+	// omitted is how many more addresses each has.
+	omitted []int
 }
 
 // followSeeds gives the node its literal seeds at once, and keeps looking up the names until ctx ends.
 func (a *Agent) followSeeds(ctx context.Context, joins []endpoint) {
-	list := &seedList{addrs: make([][]netip.AddrPort, len(joins)), errors: make([]error, len(joins))}
+	list := &seedList{addrs: make([][]netip.AddrPort, len(joins)), errors: make([]error, len(joins)), omitted: make([]int, len(joins))}
 	var names []int
 	for i, e := range joins {
 		if _, err := netip.ParseAddr(e.host); err != nil {
@@ -97,6 +99,7 @@ func (a *Agent) followName(ctx context.Context, list *seedList, i int, e endpoin
 		list.mu.Lock()
 		if list.errors[i] = err; err == nil { // through a resolver's outage the last addresses stand
 			list.addrs[i] = addrs[:min(len(addrs), maxSeedsPerName)]
+			list.omitted[i] = len(addrs) - len(list.addrs[i])
 		}
 		a.publishSeeds(list)
 		list.mu.Unlock()
@@ -133,6 +136,10 @@ func (a *Agent) publishSeeds(list *seedList) {
 	}
 	a.refreshLocal(addrs)
 	a.drive(func(now clock.Time) {
+		a.joinable = len(addrs)
+		for _, more := range list.omitted {
+			a.joinable += more
+		}
 		if !slices.Equal(addrs, a.seeds) || !slices.Equal(unresolved, a.unresolved) {
 			a.seeds, a.unresolved = addrs, unresolved
 			a.node.SetSeeds(now, addrs, unresolved...)

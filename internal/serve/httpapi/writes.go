@@ -114,14 +114,13 @@ func forgotten(gone api.Forget) string {
 	return fmt.Sprintf("region %q is no longer expected", gone.Region)
 }
 
-// ready takes for=rollout from whatever restarts agents a few at a time. One with a new epoch length or datagram
-// format is counted only once others have been restarted too, so that must not wait for it.
+// ready takes for=rollout from whatever replaces agents a few at a time.
 func (s *Server) ready(w http.ResponseWriter, r *http.Request) {
-	switch {
-	case s.agent.Ready():
+	switch forRollout, isCounted := r.URL.Query().Get("for") == "rollout", s.agent.Ready(); {
+	case forRollout && s.agent.LetsRolloutGoOn(), !forRollout && isCounted:
 		reply(w, http.StatusOK, api.Done{Message: "ready"})
-	case r.URL.Query().Get("for") == "rollout" && s.agent.AwaitsRollout():
-		reply(w, http.StatusOK, api.Done{Message: "waiting for peers that have another --epoch or release to be restarted"})
+	case isCounted:
+		fail(w, http.StatusServiceUnavailable, "this node is counted, but in a fleet that lacks most of its --join addresses: check its key, --network and --epoch")
 	default:
 		fail(w, http.StatusServiceUnavailable, "no answer has counted this node yet: if that lasts three epochs, see /v1/status")
 	}
