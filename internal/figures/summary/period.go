@@ -49,10 +49,12 @@ type attendance struct {
 	newborn int
 	// awaiting is as in Head. awaited are the processes whose rows those still lack. Lasting ones may have writes for later epochs too.
 	awaiting, awaited, lasting int
+	// unanswered is how many times processes have added readings that no live answer has.
+	unanswered int
 }
 
 func (a *attendance) fields() []*int {
-	return []*int{&a.counted, &a.idle, &a.feeding, &a.incomplete, &a.stopping, &a.Nodes, &a.InRegion, &a.answers, &a.Stopped, &a.Least, &a.Lapsing, &a.newborn, &a.awaiting, &a.awaited, &a.lasting}
+	return []*int{&a.counted, &a.idle, &a.feeding, &a.incomplete, &a.stopping, &a.Nodes, &a.InRegion, &a.answers, &a.Stopped, &a.Least, &a.Lapsing, &a.newborn, &a.awaiting, &a.awaited, &a.lasting, &a.unanswered}
 }
 
 // reporters counts the processes that reported one metric in one epoch, as Metric does. In a coarse period whole is at
@@ -81,7 +83,7 @@ func attendanceOf(s *Summary, e Expectation) attendance {
 // Uncounted returns the period of readings that no epoch counts a process for: those of an epoch that it sat out, or
 // further ones of an epoch that Counted has. Gauges are left out, since they have one reading for each counted process.
 func Uncounted(leaf *Summary) *Period {
-	return periodOf(leaf.Select(func(k Key) bool { return k.Kind != Gauge && !k.Kind.IsLate() }), attendance{incomplete: leaf.Incomplete}, false)
+	return periodOf(leaf.Select(func(k Key) bool { return k.Kind != Gauge && !k.Kind.IsLate() }), attendance{incomplete: leaf.Incomplete, unanswered: 1}, false)
 }
 
 // SatOut returns the period of a node that no process of its own counts in some epochs, because it was starting or down.

@@ -101,7 +101,8 @@ type Settled struct {
 //
 // Both count mostly the same readings, so it never adds them. Each metric is taken whole from the one that has more of it,
 // by a counter's total or else the number of readings: to choose by series would count a folded one twice.
-// The census is that of the one that owes less. The processes' own win a tie.
+// The census is that of the one that owes less, and the processes' own win a tie. But if those have something that the live
+// answers lack, any metric may come from them, so the census never hides what they are short of.
 func Settle(first, last int64, own, live *Period) (Settled, error) {
 	sides := [...]*Period{cmp.Or(own, &Period{first: first}), cmp.Or(live, &Period{first: first})}
 	if uint64(last-first) >= MaxPeriod {
@@ -126,7 +127,8 @@ func Settle(first, last int64, own, live *Period) (Settled, error) {
 	settled, counter := Settled{w, w.Owed, other.Owed}, sides[0]
 	w.Lead = min(w.Lead, other.Lead)
 	other.Lead = w.Lead
-	if cmp.Or(cmp.Compare(other.Owed, w.Owed), other.Unheard-w.Unheard) < 0 {
+	hides := w.Owed > 0 && sides[0].exceeds(sides[1]) && (other.Owed == 0 || other.Counted > w.Counted || other.Missing < w.Missing)
+	if cmp.Or(cmp.Compare(other.Owed, w.Owed), other.Unheard-w.Unheard) < 0 && !hides {
 		w.Census, counter = other, sides[1]
 	}
 	for i, e := range expected {
@@ -159,6 +161,16 @@ func Settle(first, last int64, own, live *Period) (Settled, error) {
 		}
 	}
 	return settled, nil
+}
+
+// exceeds reports whether the processes' own period is known to have readings that the live answers lack.
+func (p *Period) exceeds(live *Period) bool {
+	for i, a := range p.nodes {
+		if a.unanswered > 0 || a.counted > at(live, live.nodes, p.first+int64(i)).counted {
+			return true
+		}
+	}
+	return false
 }
 
 // Larger is Settle for two windows of one span. The census is that of the one with more node-epochs, and a wins a tie.

@@ -40,6 +40,8 @@ type flight struct {
 	own      func() *summary.Summary
 	// confirmed is set once a receipt has said that a write counts, and fed once such a write had readings.
 	confirmed, fed bool
+	// dated is set if a write that names its own time was confirmed while the epoch was open.
+	dated bool
 	// firstWrite and lastWrite are the oscillator's readings at the first and the last such receipt.
 	firstWrite, lastWrite time.Duration
 	// inTime is set if the clock was not astray at some moment while the epoch was open.

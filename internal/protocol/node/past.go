@@ -14,9 +14,34 @@ import (
 
 func (n *Node) newPast() *past.Reader {
 	return past.New(past.Host{
-		Epochs: n.epochs, Now: &n.now, Recall: n.recall, History: n.archive, Series: n.striping.store, Answer: n.pastAnswer,
+		Epochs: n.epochs, Now: &n.now, Recall: n.recall, History: n.archive, Series: n.striping.store, Answer: n.pastAnswer, ReachesKeepers: n.reachesKeepers,
 		Settled: func(q settle.Query, done func([]settle.Row, error)) { n.settlement.Read(q, done) }, Turns: &n.settlement.turns, Reading: &n.settlement.Reading,
 	})
+}
+
+// reachesKeepers reports whether the latest answer lacks too few nodes for all of a history shelf's keepers to be among them.
+// Those are in as many regions as can be. A large fleet always lacks a few nodes of each, so there only whole regions count.
+func (n *Node) reachesKeepers() bool {
+	t := n.latest().Total
+	if t == nil {
+		return false
+	}
+	regions, missing, short := t.Others.Regions, t.Others.Missing, t.Others.Short
+	for _, r := range t.Listed() {
+		switch regions++; {
+		case r.Present() >= r.Expected:
+		case r.Present() == 0:
+			missing++
+		default:
+			short++
+		}
+	}
+	if total.NearlyAll(t.Counted+t.Idle, t.Expected) {
+		short = 0
+	} else if t.HasRest() { // A small side knows only some of the regions.
+		return false
+	}
+	return t.Expected-t.Counted-t.Idle < settle.HistoryKeepers || missing+short < min(regions, settle.HistoryKeepers) || total.NearlyAll(regions-missing-short, regions)
 }
 
 // readPast finishes a read that needs more than the figures of the last few epochs: a window, regions, or an old stripe.
@@ -51,7 +76,7 @@ func (n *Node) readPast(r *read, last Answer) {
 }
 
 func (n *Node) readWindow(r *read, span recall.Span, then func(past.Figures)) {
-	n.past.ReadWindow(past.WindowAsk{Span: span, Metrics: r.ask.Metrics, Labels: r.ask.Labels, ByRegion: r.ask.ByRegion, Live: r.ask.Live}, func(f past.Figures, err error) {
+	n.past.ReadWindow(past.WindowAsk{Span: span, Metrics: r.ask.Metrics, Labels: r.ask.Labels, ByRegion: r.ask.ByRegion, Live: r.ask.Live, Exact: r.ask.End > 0}, func(f past.Figures, err error) {
 		if err != nil {
 			r.done(Result{}, err)
 			return

@@ -190,6 +190,7 @@ func (n *Node) takeLate(now clock.Time, w *Write) (Outcome, error) {
 	if age := now.Wall - w.At; age < -skew-w.Ahead || age > MaxLateness {
 		return Outcome{}, errors.New(`"at" must be in the last six days, by the agent's clock`)
 	}
+	n.openFlight().dated = true
 	epoch := min(n.epochs.At(w.At), n.calendar.open+int64(w.Ahead/n.epochs.Length))
 	return Outcome{Receipt: Receipt{Epoch: epoch, Counted: true}, Ticket: n.book.LogLate(epoch, &w.Write)}, nil
 }

@@ -38,6 +38,3 @@ func (p *Reader) AllowForTheAway(windows []Figures, done func()) {
 		done()
 	})
 }
-
-// isOld reports whether it is too late for an epoch to grow.
-func (p *Reader) isOld(epoch int64) bool { return p.Now.Wall > p.Epochs.Close(epoch)+settle.OpenFor }

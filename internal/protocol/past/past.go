@@ -55,6 +55,8 @@ type Host struct {
 	Answer func(epoch int64) (Answer, bool)
 	// Settled reads the settled view.
 	Settled func(settle.Query, func([]settle.Row, error))
+	// ReachesKeepers reports whether some of the history's own keepers are within reach, and not only stand-ins for them.
+	ReachesKeepers func() bool
 	// Turns is shared by all the node's heavy sums, so that their memory does not add up.
 	Turns *body.Turns
 	// Reading is held by the one large read that runs, of live answers or of rows. A read keeps its sum so far between turns.

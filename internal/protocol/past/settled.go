@@ -76,7 +76,8 @@ type sheet struct {
 	fleet   *summary.Window
 	regions map[uint32]*summary.Window
 	names   map[uint32]string
-	open    bool
+	// proof is that of the rows, if the figures come from those.
+	proof body.Proof
 }
 
 func (c piece) sheet(ask WindowAsk) (sheet, error) {
@@ -121,7 +122,7 @@ func (s sheet) orMoreOf(other sheet, byRegion bool) (_ sheet, err error) {
 }
 
 func (c piece) liveSheet(ask WindowAsk) sheet {
-	s := sheet{fleet: summary.Blank(c.First, c.Last), regions: map[uint32]*summary.Window{}, names: map[uint32]string{}, open: c.open}
+	s := sheet{fleet: summary.Blank(c.First, c.Last), regions: map[uint32]*summary.Window{}, names: map[uint32]string{}}
 	if s.fleet.Owed = c.owed; c.live.Summaries == nil {
 		return s
 	}
@@ -176,17 +177,25 @@ func (c piece) settledSheet(ask WindowAsk) (s sheet, err error) {
 			return s, err
 		}
 	}
-	wanted, whole := summary.SlicesOf(ask.Metrics), false
+	wanted := summary.SlicesOf(ask.Metrics)
 	s = sheet{regions: map[uint32]*summary.Window{}, names: map[uint32]string{}}
-	s.fleet, whole = fleet.Window(c.First, c.Last, wanted)
-	if s.open = c.open || !whole; !ask.ByRegion {
+	if s.fleet, s.proof = fleet.Window(c.First, c.Last, wanted); !ask.rising { // Until then live answers stand in for rows as a matter of course.
+		s.fleet.Owed = max(s.fleet.Owed, s.proof.Lacks)
+	}
+	if !ask.ByRegion {
 		return s, nil
 	}
 	for id, of := range regions {
 		if of[0] != nil {
-			s.regions[id], _ = of.Window(c.First, c.Last, wanted)
-			s.names[id] = of[0].Region()
+			w, proof := of.Window(c.First, c.Last, wanted)
+			if s.regions[id], s.names[id] = w, of[0].Region(); proof.Lost > 0 {
+				w.Counted = int(max(int64(w.Counted)-proof.Lost, 0))
+				w.Feeding = min(w.Feeding, w.Counted)
+			}
 		}
+	}
+	if lost := fleet.Beyond(maps.Values(regions), wanted); lost > 0 {
+		s.proof.Lost, s.proof.Matched = s.proof.Lost+lost, false
 	}
 	return s.addedUp()
 }
@@ -199,7 +208,7 @@ func (s sheet) addedUp() (_ sheet, err error) {
 	}
 	var short bool
 	if s.fleet, short, err = s.fleet.AddRegions(shares...); short {
-		s.fleet.Partial, s.fleet.Owed, s.open = max(s.fleet.Partial, 1), max(s.fleet.Owed, 1), true
+		s.fleet.Partial, s.fleet.Owed, s.proof.Matched = max(s.fleet.Partial, 1), max(s.fleet.Owed, 1), false
 	}
 	return s, err
 }
@@ -228,24 +237,24 @@ type surroundings struct {
 	answers []Answer
 	// old is set if it is too late for any to grow.
 	old bool
+	// reachesKeepers is as in Host.
+	reachesKeepers bool
 }
 
 func (p *Reader) surroundingsOf(in recall.Span) surroundings {
-	return surroundings{answers: p.answers(in), old: p.isOld(in.Last)}
+	return surroundings{answers: p.answers(in), old: p.isOld(in.Last), reachesKeepers: p.ReachesKeepers()}
 }
 
 func figuresOver(ask WindowAsk, pieces []piece, known surroundings) (f Figures, err error) {
 	var fleets []*summary.Window
-	regions, names, unheard := map[uint32][]*summary.Window{}, map[uint32]string{}, 0
+	regions, names, open := map[uint32][]*summary.Window{}, map[uint32]string{}, ask.rising
 	for _, c := range pieces {
 		s, err := c.sheet(ask)
 		if err != nil {
 			return f, err
 		}
-		f.lostEpochs = f.lostEpochs || c.live.lostEpochs
-		if fleets, f.Open = append(fleets, s.fleet), f.Open || s.open; c.settled {
-			unheard += s.fleet.Unheard
-		}
+		f.lostEpochs, f.lostRows = f.lostEpochs || c.live.lostEpochs, f.lostRows || s.proof.Lost > 0
+		fleets, open = append(fleets, s.fleet), open || c.open || c.settled && !s.isClosed(known) || !c.settled && s.fleet.Owed > 0
 		for id, w := range s.regions {
 			regions[id], names[id] = append(regions[id], w), cmp.Or(names[id], s.names[id])
 		}
@@ -257,7 +266,7 @@ func figuresOver(ask WindowAsk, pieces []piece, known surroundings) (f Figures, 
 	f.Summaries, f.Window = fleet.Summaries(ident.Fleet), Window{
 		FirstEpoch: fleet.First, Epochs: fleet.Epochs, MissingEpochs: fleet.Missing, Partial: fleet.Partial+fleet.Missing > 0,
 		Counted: fleet.Counted, Expected: fleet.Expected, MostExpected: fleet.MostExpected, Lowest: fleet.Lowest(),
-		Owed: fleet.Owed, lapses: fleet.Lapses > 0, Open: (f.Open || fleet.Owed > 0 || unheard > 0) && !known.old,
+		Owed: fleet.Owed, lapses: fleet.Lapses > 0, Open: open,
 	}
 	f.takeRows(known.answers, fleet.Counted) // An answer that counts fewer nodes than the window has been healed since.
 	// An answer that has not healed may know of nodes that the keepers do not, or doubt that it has them all.
@@ -313,7 +322,9 @@ func (f *Figures) addRegions(ask WindowAsk, fleet summary.Census, parts map[uint
 
 // ReadSteps reads the settled view of the minutes from from up to to, as a window for each step of so many minutes that has
 // any figures, oldest first. It calls done once. The ask's span is not used.
+// It fails if a step has no rows, and its keepers may be out of reach.
 func (p *Reader) ReadSteps(ask WindowAsk, from, to, step int64, done func([]Figures, error)) {
+	began := p.Now.Wall
 	p.fetchSettled(ask, from, to, step, func(rows fetched, err error) {
 		if err != nil {
 			done(nil, err)
@@ -324,9 +335,13 @@ func (p *Reader) ReadSteps(ask WindowAsk, from, to, step int64, done func([]Figu
 			c, minute := steps[row.Start], row.Start/60
 			if c.rows = append(c.rows, row); !c.settled {
 				c.part = part{Span: p.spanOf(minute, minute+step), settled: true}
-				c.open, known[row.Start] = p.isNew(c.Last), p.surroundingsOf(c.Span)
+				c.open, known[row.Start] = began < p.Epochs.Close(c.Last)+settleFor, p.surroundingsOf(c.Span)
 			}
 			steps[row.Start] = c
+		}
+		if p.hasGap(rows, from, to, step) && !p.ReachesKeepers() {
+			done(nil, settle.ErrUnreached)
+			return
 		}
 		var all []Figures
 		p.inTurn(rows.bytes(), func(next func()) {
@@ -338,9 +353,23 @@ func (p *Reader) ReadSteps(ask WindowAsk, from, to, step int64, done func([]Figu
 	})
 }
 
+// hasGap reports whether the rows say nothing of whom some step counts, though it has had the time to settle.
+func (p *Reader) hasGap(rows fetched, from, to, step int64) bool {
+	has := map[int64]bool{}
+	for _, row := range rows {
+		has[row.Start/60] = has[row.Start/60] || row.Level == settle.History && row.Slice == 0
+	}
+	for minute := from; minute < to; minute += step {
+		if in := p.spanOf(minute, minute+step); !has[minute] && in.First <= in.Last && !p.isUnsettled(in.First) {
+			return true
+		}
+	}
+	return false
+}
+
 func stepsOver(ask WindowAsk, steps map[int64]piece, known map[int64]surroundings) (all []Figures, err error) {
 	for _, start := range slices.Sorted(maps.Keys(steps)) {
-		ask.Span = steps[start].Span
+		ask.Span, ask.rising = steps[start].Span, steps[start].open
 		switch f, err := figuresOver(ask, []piece{steps[start]}, known[start]); {
 		case err == nil:
 			all = append(all, f)

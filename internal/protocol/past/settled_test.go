@@ -90,7 +90,14 @@ func TestAReadThatBeganBeforeTheDeadlineIsNotFinal(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t, scenario.Options{Seed: 5, Nodes: 12, Layout: scenario.World}, smallStripes)
 	last := f.minuteFrom(4) + 5
-	ask, deadline := f.minutes(last-5, last, node.Ask{ByRegion: true}), f.s.Calendar().Deadline(last)
+	readAcross(t, f, last, node.Ask{ByRegion: true, Live: true}, f.s.Calendar().Deadline(last))
+	readAcross(t, f, last, node.Ask{ByRegion: true}, f.s.Calendar().Close(last)+time.Minute)
+}
+
+// readAcross holds up a read of the minute that ends with an epoch until just after the time from which that is final.
+func readAcross(t *testing.T, f *fleet, last int64, ask node.Ask, deadline time.Duration) {
+	t.Helper()
+	ask = f.minutes(last-5, last, ask)
 	f.runTo(deadline - second)
 	heal := f.Cut(scenario.Nodes(0))
 	var early *node.Result

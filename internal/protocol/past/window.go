@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -16,11 +15,6 @@ import (
 	"peerstat/internal/protocol/series"
 	"peerstat/internal/protocol/settle"
 	"peerstat/internal/protocol/settle/body"
-)
-
-const (
-	// On a calm day a minute's rows reach its keepers within settlesIn of its end. After a start or a stop, more may come until settleFor.
-	settlesIn, settleFor = time.Minute, 2 * time.Minute
 )
 
 var errNoEpoch = errors.New("no epoch of it has an answer or a settled figure")
@@ -34,6 +28,10 @@ type WindowAsk struct {
 	Labels []string
 	// Live takes every epoch from its live answer, and nothing from the settled view.
 	ByRegion, Live bool
+	// Exact is set for a window of whole minutes, which has no ends.
+	Exact bool
+	// rising is what isRising said as the read began.
+	rising bool
 }
 
 // Window says whom a window's figures count.
@@ -79,6 +77,8 @@ type Figures struct {
 	ByRegion []Region
 	// lostEpochs is set if some epochs are missing though the node has their answers.
 	lostEpochs bool
+	// lostRows is set if the keepers that were reached lack rows which the history is known to have had.
+	lostRows bool
 }
 
 // A part is a run of a window's epochs that all come from one view.
@@ -109,6 +109,7 @@ func (p *Reader) ReadWindow(ask WindowAsk, done func(Figures, error)) {
 	ask.Metrics = slices.Compact(slices.Sorted(slices.Values(ask.Metrics)))
 	p.History.Refill(recall.Span{First: max(ask.First, min(p.oldest(), ask.Last)), Last: ask.Last}, func() {
 		from, to := p.wholeMinutes(ask.Span)
+		ask.rising = !ask.Live && p.isRising(ask)
 		if to > from && !ask.Live && p.isUnsettled(p.spanOf(from, to).Last) {
 			done = openIfIncomplete(ask, done)
 		}
@@ -123,39 +124,13 @@ func (p *Reader) ReadWindow(ask WindowAsk, done func(Figures, error)) {
 	})
 }
 
-// openIfIncomplete keeps a new window open if one of its counters or histograms lacks input, since late growth is dated to it.
-func openIfIncomplete(ask WindowAsk, done func(Figures, error)) func(Figures, error) {
-	return func(f Figures, err error) {
-		for m := range (series.Figures{Summaries: f.Summaries, Selected: ask.Metrics}).Metrics() {
-			f.Open = f.Open || m.Incomplete > 0 && (m.Kind == summary.Counter || m.Kind == summary.Histogram)
-		}
-		done(f, err)
-	}
-}
-
-// isWhole reports whether a minute's live answers leave nothing to settle.
-func (p *Reader) isWhole(minute int64) bool {
-	in := p.spanOf(minute, minute+1)
-	answers := p.answers(in)
-	return int64(len(answers)) == in.Last-in.First+1 && !slices.ContainsFunc(answers, func(a Answer) bool {
-		return a.Counted < a.Expects || a.Idle+a.Incomplete+a.Awaiting > 0 || slices.ContainsFunc(a.Regions(), func(r total.Region) bool { return r.Stopping > 0 }) ||
-			slices.ContainsFunc(a.Covers, func(c recall.Cover) bool {
-				return c.Counted < a.Counted && (c.Counted > 0 || p.Now.Wall >= p.Epochs.Deadline(a.Epoch))
-			})
-	})
-}
-
-func (p *Reader) isNew(epoch int64) bool { return p.Now.Wall < p.Epochs.Close(epoch)+settleFor }
-
-func (p *Reader) isUnsettled(epoch int64) bool { return p.Now.Wall < p.Epochs.Close(epoch)+settlesIn }
-
 // share has readers who ask the same of the same answers, at about the same time, wait for one read.
 func (p *Reader) share(ask WindowAsk, done func(Figures, error), read func(done func(Figures, error))) {
 	live := Ask{Metrics: ask.Metrics, ByRegion: ask.ByRegion}
 	for _, a := range p.answers(ask.Span) {
 		live.Entries = append(live.Entries, a.Entry)
 	}
-	key := ident.Mix(live.hash()+xxhash.Sum64(fmt.Appendf(nil, "%q", ask.Labels)), uint64(ask.First), uint64(ask.Last))
+	key := ident.Mix(live.hash()+xxhash.Sum64(fmt.Appendf(nil, "%q %t", ask.Labels, ask.rising)), uint64(ask.First), uint64(ask.Last))
 	switch w := p.windows[key]; {
 	case w == nil && len(p.windows) < maxReads:
 		w = &sharedWindow{waiters: []func(Figures, error){done}}
@@ -215,6 +190,10 @@ func (p *Reader) survey(ask WindowAsk, from, to int64, done func(Figures, error)
 		}
 		parts, settled := p.plan(ask, from, known, to, minutes), p.plan(ask, from, to, to, nil)
 		p.readParts(ask, parts, "", func(f Figures, err error) {
+			if f.lostRows && !f.lostEpochs && err == nil && len(p.answers(p.spanOf(known, to))) > 0 {
+				p.readAgain(ask, p.planCompared(ask, from, known, to), f, done)
+				return
+			}
 			if !f.lostEpochs || slices.EqualFunc(parts, settled, func(a, b part) bool { return a.Span == b.Span && a.settled == b.settled }) {
 				done(f, err)
 				return
@@ -228,6 +207,39 @@ func (p *Reader) survey(ask WindowAsk, from, to int64, done func(Figures, error)
 			})
 		})
 	})
+}
+
+// planCompared is the plan for keepers that have lost rows. It compares the minutes from known on with the node's own answers.
+func (p *Reader) planCompared(ask WindowAsk, from, known, to int64) []part {
+	parts := p.plan(ask, from, known, known, nil)
+	parts[len(parts)-1] = part{Span: p.spanOf(known, to), from: known, to: to, compared: true, open: true}
+	if end := (recall.Span{First: p.spanOf(to, to).First, Last: ask.Last}); end.First <= end.Last {
+		parts = append(parts, part{Span: end})
+	}
+	return parts
+}
+
+// readAgain gives done a window that is read by another plan, if that has more than the first reading. What is owed stays as it was.
+func (p *Reader) readAgain(ask WindowAsk, parts []part, first Figures, done func(Figures, error)) {
+	p.readParts(ask, parts, "", func(second Figures, err error) {
+		if second.Open, second.Owed = true, max(second.Owed, first.Owed); err != nil || !second.hasMoreThan(first) {
+			second = first
+		}
+		done(second, nil)
+	})
+}
+
+// hasMoreThan reports whether f has more of some metric than another reading of its window, and less of none.
+func (f Figures) hasMoreThan(other Figures) bool {
+	exceeds := func(a, b Figures) bool {
+		for m := range (series.Figures{Summaries: a.Summaries}).Metrics() {
+			if rival, _ := (series.Figures{Summaries: b.Summaries}).Metric(m.Kind, m.Name); !m.Kind.IsLate() && (rival == nil || amountOf(m).Cmp(amountOf(rival)) > 0) {
+				return true
+			}
+		}
+		return false
+	}
+	return exceeds(f, other) && !exceeds(other, f)
 }
 
 // fallBack reads a window from the node's own answers alone. It is owed however new it is.
@@ -290,7 +302,6 @@ func (p *Reader) plan(ask WindowAsk, from, known, to int64, minutes map[int64]*b
 			next.owed, next.open = p.owedBy(next.Span), true
 		}
 		next.compared = !next.settled && minutes[minute] != nil && !p.isUnsettled(next.Last)
-		next.open = next.open || len(answers) > 0 && p.isNew(next.Last) && !p.isWhole(minute)
 		add(next)
 	}
 	add(part{Span: recall.Span{First: p.spanOf(to, to).First, Last: ask.Last}})

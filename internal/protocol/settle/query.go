@@ -10,6 +10,9 @@ import (
 	"peerstat/internal/protocol/link"
 )
 
+// HistoryKeepers is how many nodes keep each shelf of the history.
+var HistoryKeepers = HistoryShelf(0).copies()
+
 // ErrUnreached is the result of a read that no keeper answered in time.
 var ErrUnreached = errors.New("no node that keeps the fleet's history has answered")
 

@@ -162,7 +162,7 @@ func TestASliceThatIsAheadInOneMinutePaysNoDebtOfAnother(t *testing.T) {
 			got[i] = must(body.Read(settle.Row{Body: must(figures.Over(rows, names))}, first, first+11))
 		}
 	}
-	if w, whole := got.Window(first, first+11, summary.SlicesOf(names)); whole || w.Owed == 0 {
+	if w, proof := got.Window(first, first+11, summary.SlicesOf(names)); proof.Matched && proof.Lacks == 0 || w.Owed == 0 {
 		t.Errorf("half of the errors are missing from %+v", w.Census)
 	}
 }

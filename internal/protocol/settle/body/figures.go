@@ -269,8 +269,8 @@ func larger(first, last int64, kept, since *Body) (*Body, error) {
 	if err != nil {
 		return nil, err
 	}
-	if since.own.total() > best.own.total() || w.Census != best.window.Census {
-		best.own, best.live = since.own, since.live
+	if cmp.Or(cmp.Compare(since.own.total(), best.own.total()), cmp.Compare(best.own.owed, since.own.owed)) > 0 {
+		best.own = since.own // Every slice must choose alike, or their accounts would never match.
 	}
 	best.window, best.groups = w, best.groups|since.groups
 	return best, nil

@@ -1,6 +1,7 @@
 package body
 
 import (
+	"iter"
 	"slices"
 
 	"peerstat/internal/figures/summary"
@@ -52,14 +53,41 @@ func (b *Body) Census() (c summary.Census, unsettled int64) {
 	return b.window.Census, max(b.own.owed-b.window.Owed, 0)
 }
 
+// Proof is what the rows of a read show of their own wholeness. The zero value proves nothing.
+type Proof struct {
+	// Matched is set if each wanted slice holds just those of the processes' rows that slice 0 counts.
+	Matched bool
+	// Lacks is the node-epochs whose processes' rows have not come, whether or not live answers count them.
+	Lacks int64
+	// Lost is the node-epochs that slice 0 counts, and that some wanted slice has in neither view.
+	Lost int64
+}
+
+// Beyond returns how many node-epochs the processes' rows have put into the wanted slices, and some regions' rows do not hold.
+func (s Slices) Beyond(regions iter.Seq[*Slices], wanted []int) (most int64) {
+	if s[0] == nil {
+		return 0
+	}
+	for _, i := range wanted {
+		rest := s[0].own.sent[i]
+		for region := range regions {
+			if region[0] != nil && region[i] != nil {
+				rest -= region[i].own.held[i]
+			}
+		}
+		most = max(most, rest)
+	}
+	return most
+}
+
 // Window returns the figures of the epochs from first to last, which all the bodies span. A wanted slice that has less than slice 0
 // says it should adds to what is owed, and makes the window partial if that may take an epoch under 90%.
-// Whole reports whether nothing is owed, nor may come from the successor of a process that stopped.
-func (s Slices) Window(first, last int64, wanted []int) (w *summary.Window, whole bool) {
+func (s Slices) Window(first, last int64, wanted []int) (w *summary.Window, proof Proof) {
 	if s[0] == nil {
-		return summary.Blank(first, last), true
+		return summary.Blank(first, last), Proof{}
 	}
-	w, owed, behind, settled := s[0].window, int64(0), int64(0), s[0].own.owed == 0
+	w, proof = s[0].window, Proof{Matched: true, Lacks: s[0].own.owed}
+	var owed, behind int64
 	for _, i := range wanted {
 		slice := s[i]
 		if slice == nil {
@@ -72,10 +100,12 @@ func (s Slices) Window(first, last int64, wanted []int) (w *summary.Window, whol
 			either = max(either, 1)
 		}
 		least := min(s[0].own.owed+own, s[0].live.owed+live, either)
-		owed, behind, settled = max(owed, least), max(behind, min(least-s[0].window.Owed, own+live)), settled && own == 0
+		owed, behind = max(owed, least), max(behind, min(least-s[0].window.Owed, own+live))
+		proof.Matched, proof.Lacks = proof.Matched && s[0].own.sent[i] == slice.own.held[i], max(proof.Lacks, s[0].own.owed+own)
 	}
 	if w.Owed = max(w.Owed, owed); behind > 0 && !summary.NearlyAll(w.Counted-int(min(behind, summary.MaxNodes)), w.Expected) {
 		w.Partial = max(w.Partial, 1)
 	}
-	return w, w.Owed == 0 && (settled || w.Restarts == 0)
+	proof.Lost = behind
+	return w, proof
 }
