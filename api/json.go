@@ -8,6 +8,19 @@ import (
 // JSON has no NaN or infinity, so the types that may hold them write null, or nothing, in their place.
 // Each method shadows those fields of a plain copy of its type.
 
+// MarshalJSON implements json.Marshaler. An answer with figures says whom it counts, even if its worst epoch counts nobody.
+func (a Answer) MarshalJSON() ([]byte, error) {
+	type plain Answer
+	if a.Counted > 0 || a.Feeding == nil {
+		return json.Marshal(plain(a))
+	}
+	return json.Marshal(struct {
+		Counted  int `json:"counted"`
+		Expected int `json:"expected"`
+		plain
+	}{0, a.Expected, plain(a)})
+}
+
 // finite returns v, or nil if JSON cannot hold it.
 func finite(v *float64) *float64 {
 	if math.IsNaN(*v) || math.IsInf(*v, 0) {

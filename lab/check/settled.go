@@ -113,7 +113,9 @@ func checkSettled(c *checker) *Report {
 			s.epoch, report.Answers = w.Last, report.Answers+1
 			s.checkWindow(who, w, a.Minutes)
 			// A final window is right for the node's live answers at its ends, so only whole minutes are the same everywhere.
-			if before, known := finals[span{w.First, w.Last}]; known && w.Final && before != w.counts() && !s.losses.within(w.First, w.Last) {
+			// Writes that seemed lost may yet make it grow, but nothing may make it shrink.
+			before, known := finals[span{w.First, w.Last}]
+			if known && w.Final && (before != w.counts() && !s.losses.within(w.First, w.Last) || w.least() < slices.Min(before[:])) {
 				s.fail(Finality, "%s has %v in the final window from epoch %d, which had %v", who, w.counts(), w.First, before)
 			} else if w.Final && a.Minutes {
 				finals[span{w.First, w.Last}] = w.counts()

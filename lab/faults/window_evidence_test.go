@@ -10,7 +10,6 @@ import (
 	"peerstat/internal/figures/summary"
 	"peerstat/internal/protocol/node"
 	"peerstat/internal/protocol/own"
-	"peerstat/internal/protocol/settle"
 	"peerstat/internal/testtool"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
@@ -121,20 +120,18 @@ func TestAMinuteIsNotFinalWithoutItsDatedWrites(t *testing.T) {
 	}
 }
 
-// The node crashes once the minute's last answer counts it, and before its row has left.
+// The node is cut off once the minute's last answer counts it, and before its row has left.
 func TestARowThatOnlyALiveAnswerHasIsStillOwed(t *testing.T) {
 	each(t, map[string]uint64{"the rows have more": 5000, "the answers have more": 900}, func(t *testing.T, dated uint64) {
 		const busy = 5
-		var s shops
-		holding := false
-		s = openShops(t, func(m int, cfg *node.Config) { cfg.Rows = withholding(cfg.Rows, m == busy, &holding) }, 3, 3)
+		s := openShops(t, nil, 3, 3)
 		s.until(s.midway(s.first + 5))
 		s.sell(1000, false, busy)
 		s.sell(dated, true, 0)
-		holding = true
-		s.afterMinute(9 * time.Second)
-		s.Kill(busy)
-		holding = false
+		s.afterMinute(-500 * ms)
+		hears := s.Impair(scenario.LinkFault{From: scenario.Everyone(), To: scenario.Nodes(busy), OneWay: true, Loss: 1})
+		s.afterMinute(400 * ms)
+		heal := s.Cut(scenario.Nodes(busy))
 		s.want(s.first+5, []int{0}, 6, 6)
 		for _, age := range []time.Duration{75 * time.Second, 130 * time.Second} {
 			s.afterMinute(age)
@@ -142,30 +139,11 @@ func TestARowThatOnlyALiveAnswerHasIsStillOwed(t *testing.T) {
 				t.Errorf("after %v the minute has %v", age, r)
 			}
 		}
-		s.Start(busy, scenario.SameDisk)
+		hears()
+		heal()
 		s.until(s.Now() + 2*time.Minute)
 		s.wantFinal(0, s.minute(), float64(1000+dated))
 	})
-}
-
-// withheld is a store that gives back none of a process's rows while it is told so.
-type withheld struct {
-	settle.Store
-	now *bool
-}
-
-func withholding(store settle.Store, applies bool, now *bool) settle.Store {
-	if !applies {
-		return store
-	}
-	return withheld{store, now}
-}
-
-func (w withheld) Get(key settle.Key) (settle.Row, bool) {
-	if *w.now && key.Level == settle.Process {
-		return settle.Row{}, false
-	}
-	return w.Store.Get(key)
 }
 
 func TestTheMinuteInWhichANodeAgesOutIsNotFinal(t *testing.T) {

@@ -86,9 +86,9 @@ func (q Query) Steps(now time.Duration) (from, to time.Duration, err error) {
 		}
 	}
 	to = min(to, now).Truncate(q.Step)
-	reach := MaxWindow
+	reach, expiresBy := MaxWindow, day
 	if q.Step%time.Hour != 0 {
-		reach = minutesFor
+		reach, expiresBy = minutesFor, time.Hour
 	}
 	first, steps := (now - reach).Truncate(q.Step), usualSteps
 	if q.Window > 0 {
@@ -100,6 +100,9 @@ func (q Query) Steps(now time.Duration) (from, to time.Duration, err error) {
 	from = to - time.Duration(steps)*q.Step
 	if reach == minutesFor && (to <= first || q.Window > 0 && from < first-q.Step) {
 		return 0, 0, fmt.Errorf("%w: minutes are kept for 6 hours, so go further back with step=1h", ErrSpan)
+	}
+	if first < (now - reach).Truncate(expiresBy) { // A part of that step is no longer kept.
+		first += q.Step
 	}
 	return max(from, first), to, nil
 }

@@ -49,6 +49,7 @@ func TestTheSpanOfAHistoryBySteps(t *testing.T) {
 		"step=1h&window=2d&limit=3":     {"03-10T09:00:00", "03-10T12:00:00"},
 		"step=1h&window=1d&end=day":     {"03-09T00:00:00", "03-10T00:00:00"},
 		"step=1d":                       {"02-03T00:00:00", "03-10T00:00:00"},
+		"step=100m":                     {"03-10T07:00:00", "03-10T12:00:00"}, // The step before would lack the minutes up to 06:00.
 		"step=1m&window=7h":             nil,
 		"step=1m&end=day":               nil,
 	} {

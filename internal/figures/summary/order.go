@@ -11,6 +11,10 @@ type contender struct {
 	labels Labels
 	// known are the series that are known to belong to it.
 	known []*Series
+	// atWorst is set if those are the readings of its worst epochs, as a node's are. It then ranks by the least that its quantile
+	// can be, and mayReach is the rank of the known readings alone.
+	atWorst  bool
+	mayReach *Height
 
 	weight uint128
 	height Height
@@ -51,11 +55,18 @@ func (s *Selection) list(all []contender, of grouper, kind Kind, ask Ask) (rest 
 		case kind.HasQuantiles() && ask.Sort != nil:
 			g := of.groupOf(c)
 			c.height, c.sure = g.Height(*ask.Sort), g.unknown() == 0 || g.lowestRank(*ask.Sort) > 0
+			if c.atWorst && g.unknown() > 0 {
+				c.mayReach = new(c.height)
+				c.height = g.Height(max(g.lowestRank(*ask.Sort), 0))
+			}
 		}
 	}
 	slices.SortFunc(order, (*contender).compare)
 	s.Groups = make([]Group, min(cmp.Or(max(ask.Top, 0), len(all)), len(all)))
 	for i, c := range order {
+		if above := min(i, len(s.Groups)) - 1; above >= 0 && c.mayReach != nil && c.mayReach.Compare(order[above].height) > 0 {
+			s.Underrated = true
+		}
 		if i < len(s.Groups) {
 			s.Groups[i] = of.groupOf(c)
 		} else if s.Tail != nil {

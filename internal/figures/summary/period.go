@@ -32,8 +32,6 @@ type Expectation struct {
 	Nodes, InRegion int
 	// Stopped ones are still among Nodes, but have stopped cleanly before the epoch, and so owe nothing.
 	Stopped int
-	// Least is how many of Nodes an operator has said that there are, whether or not their names are known.
-	Least int
 	// Lapsing is 1 if some node has just aged out.
 	Lapsing int
 }
@@ -53,8 +51,9 @@ type attendance struct {
 	unanswered int
 }
 
+// fields has one place for a count that only earlier releases wrote.
 func (a *attendance) fields() []*int {
-	return []*int{&a.counted, &a.idle, &a.feeding, &a.incomplete, &a.stopping, &a.Nodes, &a.InRegion, &a.answers, &a.Stopped, &a.Least, &a.Lapsing, &a.newborn, &a.awaiting, &a.awaited, &a.lasting, &a.unanswered}
+	return []*int{&a.counted, &a.idle, &a.feeding, &a.incomplete, &a.stopping, &a.Nodes, &a.InRegion, &a.answers, &a.Stopped, new(int), &a.Lapsing, &a.newborn, &a.awaiting, &a.awaited, &a.lasting, &a.unanswered}
 }
 
 // reporters counts the processes that reported one metric in one epoch, as Metric does. In a coarse period whole is at
@@ -76,7 +75,7 @@ func Counted(leaf *Summary, expects Expectation) *Period {
 }
 
 func attendanceOf(s *Summary, e Expectation) attendance {
-	e = Expectation{min(e.Nodes, MaxNodes), min(e.InRegion, MaxNodes), min(e.Stopped, MaxNodes), min(e.Least, MaxNodes), e.Lapsing}
+	e = Expectation{min(e.Nodes, MaxNodes), min(e.InRegion, MaxNodes), min(e.Stopped, MaxNodes), e.Lapsing}
 	return attendance{counted: s.Counted, feeding: s.Feeding, incomplete: s.Incomplete, stopping: s.Stopping, awaiting: s.Awaiting, Expectation: e}
 }
 
@@ -292,7 +291,7 @@ func addFigures(parts []*Period, apart bool) (*Period, error) {
 			if live = live || a.answers > 0; to[0].answers+a.answers > 0 && to[0] != (attendance{}) && a != (attendance{}) {
 				return nil, fmt.Errorf("cannot add anything to the live answer of epoch %d", part.first+int64(i))
 			}
-			a.Expectation = Expectation{max(a.Nodes-to[0].Nodes, 0), max(a.InRegion-to[0].InRegion, 0), max(a.Stopped-to[0].Stopped, 0), max(a.Least-to[0].Least, 0), a.Lapsing &^ to[0].Lapsing}
+			a.Expectation = Expectation{max(a.Nodes-to[0].Nodes, 0), max(a.InRegion-to[0].InRegion, 0), max(a.Stopped-to[0].Stopped, 0), a.Lapsing &^ to[0].Lapsing}
 			addCounts(to, []attendance{a})
 		}
 	}

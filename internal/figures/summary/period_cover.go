@@ -63,7 +63,7 @@ func (p *Period) addCovers(parts []*Period) {
 func (p *Period) owes(epoch int64, e Expectation, live attendance) int {
 	a, cover := at(p, p.nodes, epoch), p.Covers(epoch)
 	if cover.IsAll() { // but for nodes whose names their neighbours had yet to learn, and processes whose names others cover
-		return max(max(live.counted, a.Least-e.Stopped)-a.counted-a.idle, live.awaiting-a.awaiting, 0)
+		return max(live.counted-a.counted-a.idle, live.awaiting-a.awaiting, 0)
 	}
 	return max(e.Nodes-a.counted-max(e.Stopped, a.idle), oneIf(cover != nil && e.Nodes+a.idle > 0))
 }

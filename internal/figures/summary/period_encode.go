@@ -246,8 +246,11 @@ func (w *Window) Append(b []byte) []byte {
 		head = wire.AppendInt(head, *n)
 	}
 	head = binary.AppendUvarint(binary.AppendUvarint(head, uint64(w.NodeEpochs)), uint64(w.Owed))
-	if w.Lead > 0 {
+	if w.Lead > 0 || w.beyond != 0 {
 		head = wire.AppendBool(wire.AppendInt(head, w.Lead), w.founding)
+	}
+	if w.beyond != 0 {
+		head = binary.AppendVarint(head, int64(w.beyond))
 	}
 	return appendSlices(wire.AppendBytes(b, head), blankSlice(w.First, w.Last()), func(i int) *Summary { return w.slices[i] }, func(b []byte, _ int, m *Metric) []byte {
 		share := w.lowest[m.Key]
@@ -272,7 +275,10 @@ func DecodeWindow(b []byte, names ...string) (*Window, error) {
 		w.Lead = head.Int(w.Epochs)
 		w.founding = head.Len() > 0 && head.Bool()
 	}
-	if w.Epochs == 0 || max(w.Missing, w.Unheard, w.Partial) > w.Epochs || max(w.Counted, w.Expected, w.MostExpected, w.Feeding, w.Incomplete) > MaxNodes ||
+	if head.Len() > 0 {
+		w.beyond = int(head.Varint())
+	}
+	if w.Epochs == 0 || uint(w.Known()) > 2*MaxNodes || max(w.Missing, w.Unheard, w.Partial) > w.Epochs || max(w.Counted, w.Expected, w.MostExpected, w.Feeding, w.Incomplete) > MaxNodes ||
 		max(uint64(w.NodeEpochs), uint64(w.Owed)) > uint64(w.Epochs)*MaxNodes || w.First > math.MaxInt64/2 || w.First < math.MinInt64/2 {
 		head.Fail("counts contradict each other")
 	}

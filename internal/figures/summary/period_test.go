@@ -162,8 +162,8 @@ func TestANodePaysOnlyADebtOfItsOwn(t *testing.T) {
 }
 
 func TestNodesWhoseNamesAreUnknownAreOwedByCount(t *testing.T) {
-	own := summary.Counted(nodeAt(t, 0, epoch, nil), summary.Expectation{Nodes: 3, Least: 3}).Covering(ident.Ranges{{}})
-	if w := settle(t, epoch, epoch, addPeriods(t, own), nil); w.Owed != 2 {
+	own := summary.Counted(nodeAt(t, 0, epoch, nil), summary.Expectation{Nodes: 1}).Covering(ident.Ranges{{}})
+	if w := settle(t, epoch, epoch, addPeriods(t, own), nil).Expecting(3, true); w.Owed != 2 {
 		t.Errorf("%+v", w.Census)
 	}
 }

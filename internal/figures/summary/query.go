@@ -22,6 +22,8 @@ type Selection struct {
 	Tail *Tail
 	// Unlisted is the most readings that any group which is not in Groups has in the Tail.
 	Unlisted uint64
+	// Underrated is set if a node of which only some epochs are known may belong higher in Groups than it is, or in them at all.
+	Underrated bool
 }
 
 // Ask says which of a metric's series to select, and how to group them.

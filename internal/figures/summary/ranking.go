@@ -223,7 +223,7 @@ func (m *Metric) SelectNodes(ask Ask, regions map[string]*Metric) Selection {
 				Labels: labels, Figures: n.Figures, metric: &share.Figures, missing: uint128{lo: n.lost},
 				missingAbove: func(v float64) uint128 { return uint128{lo: min(n.lost, r.rest.above(v))} },
 			}
-			all = append(all, contender{labels: labels, known: []*Series{{Figures: n.Figures}}})
+			all = append(all, contender{labels: labels, known: []*Series{{Figures: n.Figures}}, atWorst: true})
 		}
 	}
 	s.list(all, groups, m.Kind, ask)

@@ -35,6 +35,8 @@ type Census struct {
 	// Counted and Expected are those of the epoch that counts the fewest nodes, and Feeding is the lowest epoch's.
 	// MostExpected and Incomplete are the highest epoch's. Missing epochs are in none of these.
 	Counted, Expected, MostExpected, Feeding, Incomplete int
+	// beyond is what Known has more than Expected. It may be negative.
+	beyond int
 	// NodeEpochs adds up the epochs' counted nodes, and Owed their expected nodes that have not been heard from.
 	NodeEpochs, Owed int64
 }
@@ -56,6 +58,9 @@ func (c Census) Last() int64 { return c.First + int64(c.Epochs) - 1 }
 // CountsNodes reports whether any epoch counts a node.
 func (c Census) CountsNodes() bool { return c.Missing < c.Epochs }
 
+// Known returns the fewest nodes that any epoch which is not missing has expected or heard from.
+func (c Census) Known() int { return c.Expected + c.beyond }
+
 // then returns the census of c's epochs and of those that follow them.
 func (c Census) then(next Census) Census {
 	sum := c.worst(next)
@@ -74,11 +79,13 @@ func (c Census) worst(other Census) Census {
 	if !other.CountsNodes() {
 		return c
 	}
+	known := min(c.Known(), other.Known())
 	if !c.CountsNodes() {
-		c.Counted, c.Expected, c.Feeding = other.Counted, other.Expected, other.Feeding
+		c.Counted, c.Expected, c.Feeding, known = other.Counted, other.Expected, other.Feeding, other.Known()
 	} else if other.Counted < c.Counted {
 		c.Counted, c.Expected = other.Counted, other.Expected
 	}
+	c.beyond = known - c.Expected
 	c.Feeding, c.MostExpected, c.Incomplete = min(c.Feeding, other.Feeding), max(c.MostExpected, other.MostExpected), max(c.Incomplete, other.Incomplete)
 	return c
 }
@@ -212,7 +219,7 @@ func (p *Period) census(first int64, expected []Expectation, owes func(epoch int
 		c := Census{
 			Epochs: 1, Missing: oneIf(a.counted == 0), Lead: oneIf(a.counted == 0), Unheard: oneIf(a.counted+a.idle == 0), Partial: oneIf(a.counted > 0 && !NearlyAll(a.counted, of)),
 			Restarts: oneIf(a.stopping+a.incomplete > 0), NodeEpochs: int64(a.counted), Owed: int64(owes(first+int64(i), e)),
-			Counted: a.counted, Expected: of, MostExpected: of, Feeding: a.feeding, Incomplete: min(a.incomplete, a.counted),
+			Counted: a.counted, Expected: of, beyond: max(a.counted+a.idle-of, 0), MostExpected: of, Feeding: a.feeding, Incomplete: min(a.incomplete, a.counted),
 			founding: a.newborn > 0 && a.newborn == a.counted+a.idle && p.Covers(first+int64(i)).IsAll(),
 		}
 		sum = sum.then(c)
@@ -396,6 +403,25 @@ func WindowOf(c Census, lowest map[Key]Coverage, summaries ...*Summary) *Window 
 		}
 	}
 	return w
+}
+
+// Expecting returns the window for a reader whose operator says that the fleet has so many nodes. It owes those that the fleet
+// never knew. It expects fewer than the fleet does only if lower is set.
+func (w *Window) Expecting(nodes int, lower bool) *Window {
+	if !w.CountsNodes() {
+		return w
+	}
+	stated := &Window{Census: w.Census, slices: w.slices, lowest: map[Key]Coverage{}}
+	expect := func(fleets int) int { return max(nodes, w.Counted, fleets*oneIf(!lower)) }
+	stated.Expected, stated.MostExpected, stated.beyond = expect(w.Expected), expect(w.MostExpected), 0
+	stated.Partial = max(w.Partial*oneIf(!lower), oneIf(!NearlyAll(w.Counted, stated.Expected)))
+	if unknown := nodes - w.Known(); unknown > 0 {
+		stated.Owed = max(w.Owed+int64(unknown), int64(nodes)*int64(w.Epochs-w.Missing)-w.NodeEpochs)
+	}
+	for key, share := range w.lowest {
+		stated.lowest[key] = Coverage{share.Whole, max(expect(share.Expected), share.Whole)}
+	}
+	return stated
 }
 
 // WithoutLead returns the window without its first n epochs, and false if one of those may count a node.

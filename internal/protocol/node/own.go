@@ -44,8 +44,8 @@ func (n *Node) noteUpgrade(saved []recall.Entry) {
 
 func (n *Node) place() body.Place {
 	return body.Place{
-		Region: n.cfg.Region, Expected: cmp.Or(n.cfg.Expect, n.members.Fleet()), ExpectedHere: n.members.Expected(n.self.ID.Region),
-		Stopped: n.members.Stopped(), Least: n.cfg.Expect, Lapsing: n.members.Lapsing(),
+		Region: n.cfg.Region, Expected: n.members.Fleet(), ExpectedHere: n.members.Expected(n.self.ID.Region),
+		Stopped: n.members.Stopped(), Lapsing: n.members.Lapsing(),
 	}
 }
 

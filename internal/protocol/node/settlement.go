@@ -138,7 +138,7 @@ func (n *Node) putLiveRows() {
 			}
 		}
 		if fingerprint == m.fingerprint {
-			n.putLive(m, summary.Expectation{Nodes: a.Expected, Stopped: n.members.StoppedBefore(a.Total)}, bytes, read)
+			n.putLive(m, summary.Expectation{Nodes: a.Total.Expected, Stopped: n.members.StoppedBefore(a.Total)}, bytes, read)
 		}
 		return fingerprint == m.fingerprint || a.Final
 	})

@@ -120,7 +120,7 @@ func (p *Page) CloseUncounted(leaf func() *summary.Summary, clockIsSure bool) {
 		if !p.hasWrites() {
 			return satOut
 		}
-		return sum(satOut, body.Uncounted(leaf()))
+		return sum(satOut, body.Uncounted(leaf(), p.place.Region))
 	}
 }
 
@@ -165,8 +165,9 @@ func (b *Book) closeLate() {
 }
 
 func (p *Page) closeLate() {
+	region := p.book.host.Place().Region
 	p.figures = func() *body.Body {
-		again := replay{origin: summary.Origin{ID: p.row.key.ID, Name: p.book.host.Name}}
+		again := replay{origin: summary.Origin{ID: p.row.key.ID, Name: p.book.host.Name}, region: region}
 		for _, encoded := range p.entries {
 			if e, err := readEntry(encoded); err == nil {
 				again.add(e)

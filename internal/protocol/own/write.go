@@ -98,7 +98,7 @@ func (p *replay) end() *body.Body {
 	for _, r := range p.epochs {
 		p.origin.Epoch, p.origin.Stopping = r.epoch, r.place.Expected > 0 // That flags its metrics.
 		if leaf := r.Freeze(p.origin); r.place.Expected == 0 {
-			p.figures = sum(p.figures, body.Uncounted(leaf))
+			p.figures = sum(p.figures, body.Uncounted(leaf, p.region))
 		} else {
 			leaf.Stopping, leaf.Incomplete, r.place.Region = 0, 1, p.region
 			p.figures = sum(p.figures, body.Counted(leaf, r.place).Covering(p.origin.ID.Range()))

@@ -57,6 +57,11 @@ type Host struct {
 	Settled func(settle.Query, func([]settle.Row, error))
 	// ReachesKeepers reports whether some of the history's own keepers are within reach, and not only stand-ins for them.
 	ReachesKeepers func() bool
+	// RegionNames returns the names that the node knows, by their regions' ids.
+	RegionNames func() map[uint32]string
+	// Expect is the size of the fleet that the operator has given this process, or 0. Started is the monotonic time of its start.
+	Expect  int
+	Started time.Duration
 	// Turns is shared by all the node's heavy sums, so that their memory does not add up.
 	Turns *body.Turns
 	// Reading is held by the one large read that runs, of live answers or of rows. A read keeps its sum so far between turns.

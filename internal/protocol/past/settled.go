@@ -215,7 +215,7 @@ func (s sheet) addedUp() (_ sheet, err error) {
 
 // addPieces adds up a window beside the node.
 func (p *Reader) addPieces(ask WindowAsk, pieces []piece, done func(Figures, error)) {
-	bytes, known := 0, p.surroundingsOf(ask.Span)
+	bytes, known := 0, p.surroundingsOf(ask.Span, p.namesFor(ask))
 	for _, c := range pieces {
 		bytes += c.rows.bytes()
 	}
@@ -239,10 +239,27 @@ type surroundings struct {
 	old bool
 	// reachesKeepers is as in Host.
 	reachesKeepers bool
+	// stated is the size of the fleet that the operator has given the node for the epochs from statedFrom on, or 0.
+	stated     int
+	statedFrom int64
+	// names stand in for those that rows lack.
+	names map[uint32]string
 }
 
-func (p *Reader) surroundingsOf(in recall.Span) surroundings {
-	return surroundings{answers: p.answers(in), old: p.isOld(in.Last), reachesKeepers: p.ReachesKeepers()}
+func (p *Reader) surroundingsOf(in recall.Span, names map[uint32]string) surroundings {
+	known := surroundings{answers: p.answers(in), old: p.isOld(in.Last), reachesKeepers: p.ReachesKeepers(), names: names}
+	known.stated, known.statedFrom = p.Expect, p.Epochs.At(p.Now.Wall-(p.Now.Mono-p.Started))
+	if at := slices.IndexFunc(known.answers, func(a Answer) bool { return a.Stated == p.Expect }); at >= 0 {
+		known.statedFrom = min(known.statedFrom, known.answers[at].Epoch)
+	}
+	return known
+}
+
+func (p *Reader) namesFor(ask WindowAsk) map[uint32]string {
+	if !ask.ByRegion {
+		return nil
+	}
+	return p.RegionNames()
 }
 
 func figuresOver(ask WindowAsk, pieces []piece, known surroundings) (f Figures, err error) {
@@ -253,10 +270,13 @@ func figuresOver(ask WindowAsk, pieces []piece, known surroundings) (f Figures, 
 		if err != nil {
 			return f, err
 		}
+		if c.settled && known.stated > 0 && c.Last >= known.statedFrom {
+			s.fleet = s.fleet.Expecting(known.stated, c.First >= known.statedFrom && s.proof.Matched && s.proof.Lost == 0)
+		}
 		f.lostEpochs, f.lostRows = f.lostEpochs || c.live.lostEpochs, f.lostRows || s.proof.Lost > 0
 		fleets, open = append(fleets, s.fleet), open || c.open || c.settled && !s.isClosed(known) || !c.settled && s.fleet.Owed > 0
 		for id, w := range s.regions {
-			regions[id], names[id] = append(regions[id], w), cmp.Or(names[id], s.names[id])
+			regions[id], names[id] = append(regions[id], w), cmp.Or(names[id], s.names[id], known.names[id])
 		}
 	}
 	fleet, err := summary.JoinWindows(ask.First, ask.Last, fleets...)
@@ -310,7 +330,7 @@ func (f *Figures) addRegions(ask WindowAsk, fleet summary.Census, parts map[uint
 		w = w.Within(fleet)
 		row := total.Region{Name: cmp.Or(names[id], fmt.Sprintf("%08x", id)), Counted: w.Counted, Expected: w.Expected}
 		figures := series.Figures{Summaries: w.Summaries(ident.ID{Region: id}.Prefix(ident.RegionDepth)), Selected: ask.Metrics}
-		f.ByRegion = append(f.ByRegion, Region{Region: row, Figures: figures, MostExpected: w.MostExpected})
+		f.ByRegion = append(f.ByRegion, Region{Region: row, Figures: figures, MostExpected: w.MostExpected, Unnamed: names[id] == ""})
 	}
 	slices.SortFunc(f.ByRegion, func(a, b Region) int { return a.Compare(b.Region) })
 	f.Regions, f.Others = nil, total.Others{}
@@ -330,12 +350,12 @@ func (p *Reader) ReadSteps(ask WindowAsk, from, to, step int64, done func([]Figu
 			done(nil, err)
 			return
 		}
-		steps, known := map[int64]piece{}, map[int64]surroundings{}
+		steps, known, names := map[int64]piece{}, map[int64]surroundings{}, p.namesFor(ask)
 		for _, row := range rows {
 			c, minute := steps[row.Start], row.Start/60
 			if c.rows = append(c.rows, row); !c.settled {
 				c.part = part{Span: p.spanOf(minute, minute+step), settled: true}
-				c.open, known[row.Start] = began < p.Epochs.Close(c.Last)+settleFor, p.surroundingsOf(c.Span)
+				c.open, known[row.Start] = began < p.Epochs.Close(c.Last)+settleFor, p.surroundingsOf(c.Span, names)
 			}
 			steps[row.Start] = c
 		}

@@ -52,7 +52,7 @@ func TestTheLastMinuteOfAnEarlierReleaseDoesNotShrink(t *testing.T) {
 		}
 		pieces = append(pieces, c)
 	}
-	f, err := figuresOver(ask, pieces, p.surroundingsOf(ask.Span))
+	f, err := figuresOver(ask, pieces, p.surroundingsOf(ask.Span, nil))
 	testtool.Must(t, err)
 	if m, _ := (series.Figures{Summaries: f.Summaries}).Metric(summary.Counter, "requests"); m.Sum() != 54 || f.Counted != 9 || f.Open {
 		t.Errorf("%+v has %v of 54 requests", f.Window, m.Sum())

@@ -66,6 +66,8 @@ type Region struct {
 	Figures series.Figures
 	// MostExpected is the most nodes that any of the epochs expected there.
 	MostExpected int
+	// Unnamed is set if neither its rows nor the node know its name, so that its id stands for that.
+	Unnamed bool
 }
 
 // Figures is a window that has been read. It is immutable.

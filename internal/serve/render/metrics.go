@@ -160,6 +160,9 @@ func (b *builder) metrics(figures series.Figures, of expectation, whom summary.H
 		if b.Sort != nil && (chosen.Folded > 0 || chosen.Total.Short()) && !m.Kind.IsLate() {
 			b.doubts.folded = append(b.doubts.folded, m.Name)
 		}
+		if chosen.Underrated {
+			b.doubts.underrated = append(b.doubts.underrated, m.Name)
+		}
 		spreads := [...]*map[string]api.Spread{summary.Gauge: &out.Gauges, summary.Distribution: &out.Distributions, summary.Histogram: &out.Histograms}
 		put(spreads[m.Kind.Plain()], m.Name, v)
 	}

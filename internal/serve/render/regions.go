@@ -52,7 +52,9 @@ func sharesOf(key summary.Key, regions []node.RegionFigures) map[string]*summary
 func narrow(r *reading, out *api.Answer, q query.Query) (reason string) {
 	rows := make([]total.Region, len(r.Regions))
 	for i, region := range r.Regions {
-		rows[i] = region.Region
+		if rows[i] = region.Region; region.Unnamed && len(region.Figures.Summaries) > 1 {
+			return fmt.Sprintf("the window has figures of a region whose name was not kept, so it cannot be matched: by=region lists it as %q", region.Name)
+		}
 	}
 	if reason := narrowCounts(out, rows, q); reason != "" {
 		return reason

@@ -23,6 +23,8 @@ type doubts struct {
 	metrics int
 	// folded are the metrics that are sorted by a quantile and have readings in no group.
 	folded []string
+	// underrated are those whose nodes may be out of order.
+	underrated []string
 	// mixed has a warning for each of the first few metrics that come in several units.
 	mixed []string
 	// shared are the metrics of which several nodes took one process's readings.
@@ -79,6 +81,10 @@ func (d *doubts) warnings(matched []string) (list []string) {
 		list = append(list, fmt.Sprintf(
 			"there were too many series of %s, so groups that are neither heavy nor much of the tail were folded together; one of those may be higher than some that are listed",
 			some(d.folded)))
+	}
+	if len(d.underrated) > 0 {
+		list = append(list, fmt.Sprintf("only a part of the window names some nodes of %s, so those rank by the least that they can have; "+
+			"one of them may be higher than some that are listed before it, which a shorter window shows", some(d.underrated)))
 	}
 	if len(d.shared) > 0 {
 		list = append(list, fmt.Sprintf("an OTLP process reports %s to several agents, so the figures may be too high; "+

@@ -92,20 +92,20 @@ type Place struct {
 	Expected, ExpectedHere int
 	// Stopped is how many of the fleet's have stopped cleanly before the epoch.
 	Stopped int
-	// These are as in summary.Expectation.
-	Least, Lapsing int
+	// Lapsing is as in summary.Expectation.
+	Lapsing int
 }
 
 // Counted returns the body of an epoch that counts a process, given the summary that it froze.
 func Counted(leaf *summary.Summary, at Place) *Body {
-	p := summary.Counted(leaf, summary.Expectation{Nodes: at.Expected, InRegion: at.ExpectedHere, Stopped: at.Stopped, Least: at.Least, Lapsing: at.Lapsing})
+	p := summary.Counted(leaf, summary.Expectation{Nodes: at.Expected, InRegion: at.ExpectedHere, Stopped: at.Stopped, Lapsing: at.Lapsing})
 	return &Body{period: p, region: at.Region, own: accountOf(p, 1)}
 }
 
-// Uncounted returns the body of readings that no epoch counts a process for. See summary.Uncounted.
-func Uncounted(leaf *summary.Summary) *Body {
+// Uncounted returns the body of readings that no epoch counts a process for, in the region of a name. See summary.Uncounted.
+func Uncounted(leaf *summary.Summary, region string) *Body {
 	p := summary.Uncounted(leaf)
-	return &Body{period: p, own: accountOf(p, 1)}
+	return &Body{period: p, region: region, own: accountOf(p, 1)}
 }
 
 // SatOut returns the body of a node that no process of its own counts in some epochs. See summary.SatOut.

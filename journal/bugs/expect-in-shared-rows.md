@@ -1,0 +1,9 @@
+# One agent's `--expect` changed the others' windows
+
+The check that opened this round found it. With `--expect 4` on half of six agents, another called a minute `converged` and `final` while two nodes were down. With `--expect 7` on one, the others' minutes stayed owed.
+
+Agents put that number in their own rows and in the live rows that they made.
+
+Rows now have what the roster expects, and an agent applies its `--expect` as it reads. It does so from its start, or from its first answer under that setting, so raising it does not reopen yesterday.
+The cost is that after a restart, a window of over an hour ago is no longer owed for nodes that the fleet never knew. An agent that fetches an epoch's answer from a peer still takes the higher of the two settings.
+`faults.TestALowExpectHidesNoCrashFromOtherAgents` and `faults.TestAHighExpectKeepsOnlyItsOwnAgentsWindowsOwed` show it.

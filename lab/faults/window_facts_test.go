@@ -1,0 +1,75 @@
+package faults
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"peerstat/internal/protocol/node"
+	"peerstat/internal/testtool"
+	"peerstat/lab/scenario"
+)
+
+// expecting gives some machines an --expect.
+func expecting(nodes int, machines ...int) func(int, *node.Config) {
+	return func(m int, cfg *node.Config) {
+		if slices.Contains(machines, m) {
+			cfg.Expect = nodes
+		}
+	}
+}
+
+func (s shops) wantCounts(machine int, status node.AnswerStatus, counted, expected int, final bool) {
+	s.t.Helper()
+	r := s.salesOn(machine, s.minute())
+	if r.err != nil || r.Status != status || r.Window.Counted != counted || r.Window.Expected != expected || r.Final != final || final != (r.Window.Owed == 0) {
+		s.t.Errorf("#%d has %v", machine, r)
+	}
+}
+
+func TestALowExpectHidesNoCrashFromOtherAgents(t *testing.T) {
+	t.Parallel()
+	for _, reader := range []int{0, 1} { // One of them does not make the answers.
+		s := openShops(t, expecting(4, without(span(0, 6), reader)...), 3, 3)
+		s.until(s.midway(s.first + 3))
+		s.Kill(2)
+		s.Kill(3)
+		s.afterMinute(130 * time.Second)
+		s.wantCounts(reader, node.Partial, 4, 6, false)
+		s.wantCounts(4, node.Converged, 4, 4, false)
+	}
+}
+
+func TestAHighExpectKeepsOnlyItsOwnAgentsWindowsOwed(t *testing.T) {
+	t.Parallel()
+	s := openShops(t, expecting(7, span(1, 6)...), 3, 3)
+	s.until(s.midway(s.first))
+	heal := s.Cut(scenario.Nodes(3))
+	s.until(s.midway(s.first + 3))
+	heal()
+	s.afterMinute(130 * time.Second)
+	s.wantCounts(0, node.Converged, 6, 6, true)
+	s.wantCounts(1, node.Partial, 6, 7, false)
+	s.restart(1, scenario.SameDisk)
+	s.until(s.Now() + 30*time.Second)
+	s.wantCounts(1, node.Partial, 6, 7, false)
+}
+
+// The region is forgotten, so that only the rows can know its name.
+func TestADatedWriteKeepsItsRegionsName(t *testing.T) {
+	t.Parallel()
+	s := openShops(t, nil, 3, 1)
+	s.until(s.midway(s.first))
+	s.first -= 360
+	s.sell(100, true, 3)
+	s.until(s.Now() + 6*time.Minute)
+	s.Kill(3)
+	s.until(s.Now() + time.Minute)
+	testtool.Must(t, s.forget(0, 1, 0))
+	s.until(s.Now() + time.Minute)
+	ask := s.minute()
+	ask.ByRegion = true
+	if r := s.salesOn(0, ask); r.least != 100 || len(r.Regions) != 1 || r.Regions[0].Name != s.s.Regions[1] {
+		t.Errorf("the minute has %v, in the regions %+v", r, r.Window.Regions)
+	}
+}
