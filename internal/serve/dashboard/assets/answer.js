@@ -16,7 +16,7 @@ export const closeTime = (answer) => (answer.epoch + 1) * answer.epoch_seconds;
 // spanOf returns the seconds that an answer's figures are over.
 export const spanOf = ({ window, epoch_seconds }) => (window ? window.epochs - window.missing_epochs || window.epochs : 1) * epoch_seconds;
 
-// lastingFigures reports whether asking again could bring nothing more. A window that lacks epochs is always asked for again.
+// lastingFigures reports whether asking again could bring nothing more, but for a write that is dated into a window. A window that lacks epochs is always asked for again.
 export const lastingFigures = (answer) => hasFigures(answer) && answer.final && !answer.window?.missing_epochs;
 
 // A choice names a metric as "kind/name".
@@ -71,9 +71,11 @@ export const epochsOf = (answer, held) => held.filter((a) => a.epoch >= answer.w
 
 // thinnest returns the epoch of a window that covers the least share of its nodes, or else the answer itself.
 // A window's own counts are of the epoch with the fewest nodes, which before a scale-out may be all of them.
+// Only then do live answers say more than the window, which may have healed since.
 export function thinnest(answer, held) {
   const share = (a) => covered(a) / a.expected;
-  return (answer.window ? epochsOf(answer, held) : []).reduce((a, b) => (share(b) < share(a) ? b : a), answer);
+  const unexplained = answer.window && answer.status === "partial" && covered(answer) >= answer.expected && !answer.window.missing_epochs;
+  return (unexplained ? epochsOf(answer, held) : []).reduce((a, b) => (share(b) < share(a) ? b : a), answer);
 }
 
 export const groupName = (group, labels) => labels.map((label) => group.labels[label] || "(none)").join(" · ");

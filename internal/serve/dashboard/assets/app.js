@@ -20,6 +20,8 @@ import { change, chosen, follow, moment, query, view } from "./view.js";
 
 // A window up to now is asked for once the present has come, so it may be an epoch older than the present may.
 const STALE_WINDOW_EPOCHS = 3;
+// A dated write adds even to a final window, so one that is in view is asked for this often.
+const RENEW_SECONDS = 60;
 
 const feed = new Feed(draw);
 const steps = new Steps(draw);
@@ -39,8 +41,9 @@ function inView() {
   const current = feed.current();
   const wanted = feed.connected && Boolean(view.at || view.window);
   const settled = view.at && other.reply && lastingFigures(other.reply);
-  const fetchAnswer = async (signal) => ({ ...(await get("v1/answer", params, signal)), receivedAt: Date.now() });
-  other.ask(wanted ? JSON.stringify(params) : null, settled ? undefined : `${newestEpoch()} ${current.fingerprint}`, fetchAnswer);
+  const rests = settled && (!view.window || document.hidden || (newestEpoch() - other.reply.askedIn) * other.reply.epoch_seconds < RENEW_SECONDS);
+  const fetchAnswer = async (signal) => ({ askedIn: newestEpoch(), ...(await get("v1/answer", params, signal)), receivedAt: Date.now() });
+  other.ask(wanted ? JSON.stringify(params) : null, rests ? undefined : `${newestEpoch()} ${current.fingerprint}`, fetchAnswer);
   if (!feed.connected) return feed.connected === null ? {} : { error: feed.failure };
   if (!wanted || (!view.at && !hasFigures(current))) return { answer: current };
   if (!view.at && other.reply && age(other.reply) > STALE_WINDOW_EPOCHS * other.reply.epoch_seconds) {
@@ -92,7 +95,9 @@ function draw() {
   breakdown.show(answer, present, held, newestEpoch());
   tail.show(answer, held, newestEpoch());
   missing.show(present);
-  showIncidents(range, healed ? steps.loading : feed.past.loading);
+  // Steps end before the present, so only the live answers since then say whether a trouble lasts.
+  const lately = healed ? everyEpoch(held, Number(view.range), feed.past).filter((a) => !(a.epoch <= range.at(-1)?.epoch)) : [];
+  showIncidents([...range, ...lately], healed ? steps.loading : feed.past.loading);
   showAge(answer);
 }
 

@@ -1,10 +1,10 @@
 // The three charts, and the lines that the view asks of each.
 
-import { amount, amountTitle, choosesSet, counterOf, groupKey, groupName, hasFigures, height, metric, quantile, split, unfetched } from "./answer.js";
+import { amount, amountTitle, choosesSet, closeTime, counterOf, groupKey, groupName, hasFigures, height, metric, quantile, split, unfetched } from "./answer.js";
 import { Chart } from "./chart.js";
 import { colourOf, giveColours } from "./colours.js";
 import { byId, say } from "./dom.js";
-import { percent } from "./format.js";
+import { clock, percent } from "./format.js";
 import { stepFor } from "./steps.js";
 import { byLabels, goTo, slowestFirst, view } from "./view.js";
 
@@ -59,11 +59,17 @@ export function showCharts(range, shown) {
   say(byId("rate"), `${amountTitle(view.counter, "Total")}${choosesSet(view.counter) ? ` in each ${stepFor(Number(view.range)) ? "step" : "epoch"}` : ""}${by}`);
 
   const covering = view.spread || view.counter;
-  const counted = (a) => (hasFigures(a) ? { value: a.counted / a.expected } : undefined);
+  const counted = (a) => (hasFigures(a) && a.expected ? { value: a.counted / a.expected } : undefined);
   const whole = (a) => (hasFigures(a) && !unfetched(a, covering) ? { value: metric(a, covering)?.coverage ?? 0 } : undefined);
   const coverage = [
     { label: "counted", colour: "good", figure: counted },
     { label: `with whole ${spread.name || counter.name || "readings"}`, colour: "blue", dash: [4, 6], figure: whole },
   ];
   coverageChart.show(range, coverage, marked);
+  say(byId("charts-note"), sourceWords(range));
+}
+
+function sourceWords(range) {
+  if (!stepFor(Number(view.range))) return "The charts show live answers. Those over more than an hour show what has healed since.";
+  return range.length ? `The charts end at ${clock(closeTime(range.at(-1)))}, with their last whole step. Incidents also cover the last hour.` : "";
 }

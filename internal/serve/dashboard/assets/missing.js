@@ -3,6 +3,7 @@
 import { Asked, get } from "./api.js";
 import { byId, element, say, table } from "./dom.js";
 import { clock, count, dated, several } from "./format.js";
+import { view } from "./view.js";
 
 const MOST_NODES = 200;
 // While every expected node is counted, only the list of those that have gone can change, and it is renewed this often.
@@ -32,8 +33,10 @@ export class Missing {
     // Those that nobody stopped on purpose come first.
     const gone = (n) => n.state === "stopped" || n.state === "left";
     const nodes = (reply?.nodes ?? []).toSorted((a, b) => gone(a) - gone(b));
+    // A filter on regions narrows an answer's counts, and not the list.
+    const where = /(^|[{,])\s*"?region"?\s*[=!]/.test(view.match) ? " of the chosen regions" : "";
     const notes = [
-      present && (gap > 0 ? `Not counted now: ${several(gap, "nodes")}.` : "Every expected node is counted now."),
+      present && (gap > 0 ? `Not counted now: ${several(gap, "nodes")}${where}.` : `Every expected node${where} is counted now.`),
       present?.departed && `Stopped in the last hour, and no longer expected: ${count(present.departed)}.`,
       error && `They cannot be named: ${error.message}`,
       reply && `The list is of ${clock(reply.at)}${reply.truncated ? ", and may lack some" : ""}.`,

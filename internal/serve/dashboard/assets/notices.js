@@ -36,7 +36,11 @@ function withoutFigures(answer, node, past) {
   return { status: answer.status, tone: "absent", notices: [notice("absent", "Not converged.", text)] };
 }
 
-const everMissing = (a, range) => [...new Set([...epochsOf(a, range), a].flatMap(missingRegions))].sort();
+// everMissing asks the live answers only about nodes that a window lacks and does not place, since it may have healed.
+function everMissing(a, range) {
+  const unplaced = a.counted < a.expected && !a.missing_regions && !a.short_regions;
+  return [...new Set((unplaced ? epochsOf(a, range) : [a]).flatMap(missingRegions))].sort();
+}
 
 // coverWords says how many nodes some figures cover. Those of a window may be short for another reason.
 function coverWords(a, range, subject) {

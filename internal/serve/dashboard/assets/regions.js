@@ -91,9 +91,12 @@ export function limitsOf(reply, held) {
 }
 
 // versionOf changes when a breakdown of an earlier answer will no longer do for this one.
-export function versionOf({ epoch, window, fingerprint, labelled_counted, final, status, missing_regions }) {
+export function versionOf(answer) {
+  const { epoch, window, fingerprint, labelled_counted, final, status, missing_regions } = answer;
+  // A past window grows as it heals, and by dated writes.
+  const sizes = view.at && window && [window.owed, chosen().map((choice) => metric(answer, choice)).map((m) => [m?.count, m?.sum, m?.distinct])];
   const part = window ? Math.floor(epoch / Math.ceil(window.epochs * WINDOW_STEP)) : [epoch, fingerprint, labelled_counted];
-  return `${part} ${status} ${missing_regions?.length} ${view.at && final}`;
+  return `${part} ${status} ${missing_regions?.length} ${view.at && final} ${sizes}`;
 }
 
 function caveatsOf(region, choice) {
@@ -103,12 +106,12 @@ function caveatsOf(region, choice) {
 
 // outageOf says that a region's figures over a window lack some epochs or nodes. Its rate is still over all the window's seconds.
 function outageOf(region, reply, held) {
-  if (!reply.window) return [];
+  if (!reply.window || region.counted >= region.expected) return [];
   const rows = epochsOf(reply, held).flatMap(lacking).filter((r) => r.name === region.name);
   const absent = rows.filter((r) => r.counted === 0).length;
   const of = `of ${several(reply.window.epochs, "epochs")}`;
   const parts = [absent > 0 && `nothing counted in ${count(absent)} ${of}`, rows.length > absent && `nodes missing in ${count(rows.length - absent)} ${of}`].filter(Boolean);
-  if (parts.length === 0 && region.counted < region.expected) parts.push(`${region.counted ? "nodes missing" : "nothing counted"} in some epochs`);
+  if (parts.length === 0) parts.push(`${region.counted ? "nodes missing" : "nothing counted"} in some epochs`);
   return parts.length ? [`${parts.join(" and ")}, so its rate is too low`] : [];
 }
 

@@ -1,8 +1,10 @@
 // The charts' past beyond an hour. It comes from the settled view, so it has the writes that missed their live answers.
 
+import { closeTime } from "./answer.js";
 import { Asked, get } from "./api.js";
 
 const [MINUTE, HOUR, DAY] = [60, 3600, 86400];
+const EARLY_EPOCHS = 2;
 export const LONGEST_RANGE = 35 * DAY;
 
 // stepFor returns the seconds that one point stands for in a range, or nothing if each epoch has its own.
@@ -14,6 +16,7 @@ export function stepFor(range) {
 
 export class Steps {
   #asked;
+  #dueAt; // when the steps last had to be fetched
 
   constructor(changed) {
     this.#asked = new Asked(changed);
@@ -33,9 +36,14 @@ export class Steps {
   over(range, query, now) {
     const step = stepFor(range);
     const params = [...query, ["step", `${step}s`], ["window", `${range}s`]];
-    const version = document.hidden || !now ? undefined : Math.floor(now / MINUTE);
-    this.#asked.ask(step ? JSON.stringify(params) : null, version, (signal) => get("v1/history", params, signal));
-    return step && withHoles(this.#asked.reply?.answers ?? [], step);
+    const newest = this.#asked.reply?.answers?.at(-1);
+    // A step's last epochs come a little after its end. It is asked for in each epoch meanwhile, and at first not drawn, as it would dip.
+    const short = newest && !newest.final && (newest.window.missing_epochs > 0 || newest.window.owed > 0);
+    if (now && (Math.floor(now / MINUTE) !== Math.floor(this.#dueAt / MINUTE) || (short && now - closeTime(newest) < MINUTE))) this.#dueAt = now;
+    const version = document.hidden || !now ? undefined : this.#dueAt;
+    const early = short && this.#asked.reply.askedAt - closeTime(newest) < EARLY_EPOCHS * newest.epoch_seconds;
+    this.#asked.ask(step ? JSON.stringify(params) : null, version, async (signal) => ({ ...(await get("v1/history", params, signal)), askedAt: now || Infinity }));
+    return step && withHoles(this.#asked.reply?.answers?.slice(0, early ? -1 : undefined) ?? [], step);
   }
 }
 
