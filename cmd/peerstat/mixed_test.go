@@ -52,13 +52,17 @@ type member struct {
 	upgraded bool
 }
 
-func newMixedFleet(t *testing.T, size int, flags ...string) *mixedFleet {
+func releasedBuild(t *testing.T, commit string) string {
 	builds := os.Getenv(releasedVariable)
 	if builds == "" {
-		t.Skipf("set %s to a folder that has a build named %s", releasedVariable, lastRelease)
+		t.Skipf("set %s to a folder that has a build named %s", releasedVariable, commit)
 	}
+	return filepath.Join(builds, commit)
+}
+
+func newMixedFleet(t *testing.T, size int, flags ...string) *mixedFleet {
 	f := &mixedFleet{
-		network: newNetwork(t, 0), released: filepath.Join(builds, lastRelease), running: make([]atomic.Pointer[member], size),
+		network: newNetwork(t, 0), released: releasedBuild(t, lastRelease), running: make([]atomic.Pointer[member], size),
 		expects: slices.Contains(flags, "--expect"), written: map[int64]uint64{},
 	}
 	f.nodes = make([]*process, size)
