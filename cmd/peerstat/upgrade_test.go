@@ -15,7 +15,7 @@ import (
 func TestNoWriteIsLostOrDoubledByAnUpgradeFrome10c37fd(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
-	released, n, began := releasedBuild(t, "e10c37fd"), newNetwork(t, 0), time.Now()
+	released, n := releasedBuild(t, "e10c37fd"), newNetwork(t, 0)
 	addresses := []string{testtool.LastingAddress(t), testtool.LastingAddress(t), testtool.LastingAddress(t), testtool.LastingAddress(t)}
 	var flags [][]string
 	for i, address := range addresses {
@@ -23,6 +23,8 @@ func TestNoWriteIsLostOrDoubledByAnUpgradeFrome10c37fd(t *testing.T) {
 		n.nodes = append(n.nodes, launch(t, nil, append([]string{released}, flags[i]...)...).awaitStart())
 	}
 	n.settle()
+	began := time.Now().Truncate(time.Minute).Add(time.Minute)
+	time.Sleep(time.Until(began) + time.Second)
 	// Each node takes a plain write and a dated one, before its upgrade and after.
 	const each = 4
 	send := func(p *process, number uint64) (receipt api.Receipt) {
@@ -58,7 +60,7 @@ func TestNoWriteIsLostOrDoubledByAnUpgradeFrome10c37fd(t *testing.T) {
 	end, reader := time.Now().Truncate(time.Minute).Add(time.Minute), n.nodes[0].goClient()
 	time.Sleep(time.Until(end))
 	testtool.Within(t, 3*time.Minute, func() (bool, string) {
-		a, err := reader.Answer(t.Context(), client.Query{Window: end.Sub(began.Truncate(time.Minute)), End: client.EndAt(end)})
+		a, err := reader.Answer(t.Context(), client.Query{Window: end.Sub(began), End: client.EndAt(end)})
 		if a.Final && sums(a.Counters["orders"]) != fmt.Sprint(each*len(n.nodes), ":") {
 			t.Fatalf("the final window has %+v", a.Counters)
 		}

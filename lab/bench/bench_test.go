@@ -31,6 +31,11 @@ func TestMoreSettlingSchedules(t *testing.T) {
 	wantSound(t, scenario.Settling, "--mode settling ", 4, 60)
 }
 
+func TestSettlingSchedulesWithDatedWrites(t *testing.T) {
+	testtool.Long(t)
+	wantSound(t, scenario.SettlingDated, "--mode settling-dated ", 1, 40)
+}
+
 func TestBrokenLinks(t *testing.T) {
 	testtool.Long(t)
 	wantSound(t, scenario.BrokenLinks, "--broken-links ", 1, 40)

@@ -95,7 +95,11 @@ func diskSurvives(rec *Record, p *Process) bool {
 
 // hasLeft reports whether other nodes must have had a write before its process ended.
 func hasLeft(rec *Record, p *Process, t Tally) bool {
-	closes := rec.Scenario.Calendar().Close(t.Epoch)
+	calendar := rec.Scenario.Calendar()
+	closes := calendar.Close(t.Epoch)
+	if t.IsDated {
+		closes = calendar.Close(calendar.At(t.At))
+	}
 	switch {
 	case closes+leavesWithin < p.Ended && isQuiet(rec, p, scenario.Span{From: closes, To: closes + leavesWithin}):
 	case closes+scenario.HealFor < p.Ended && isQuiet(rec, p, scenario.Span{From: p.Ended - scenario.HealFor, To: p.Ended}):

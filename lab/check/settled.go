@@ -22,6 +22,8 @@ type Tally struct {
 	// Epoch is the receipt's.
 	Epoch int64
 	Value float64
+	// IsDated is set if it named its time, and IsAfterMinute if that minute had ended by then. No read can know that such a write is due.
+	IsDated, IsAfterMinute bool
 }
 
 // Audit is what a process gave for a scenario.Audit.
@@ -94,7 +96,6 @@ type settledCheck struct {
 // checkSettled tests every window of a scenario that tests settlement.
 func checkSettled(c *checker) *Report {
 	s, report := settledCheck{&epochCheck{checker: c, report: new(EpochReport)}, findLosses(c.rec)}, &Report{Notes: c.rec.Notes}
-	type span struct{ first, last int64 }
 	finals, due := map[span][3]int{}, 0
 	type read struct {
 		*Audit
@@ -112,13 +113,8 @@ func checkSettled(c *checker) *Report {
 		for _, w := range a.Windows {
 			s.epoch, report.Answers = w.Last, report.Answers+1
 			s.checkWindow(who, w, a.Minutes)
-			// A final window is right for the node's live answers at its ends, so only whole minutes are the same everywhere.
-			// Writes that seemed lost may yet make it grow, but nothing may make it shrink.
-			before, known := finals[span{w.First, w.Last}]
-			if known && w.Final && (before != w.counts() && !s.losses.within(w.First, w.Last) || w.least() < slices.Min(before[:])) {
-				s.fail(Finality, "%s has %v in the final window from epoch %d, which had %v", who, w.counts(), w.First, before)
-			} else if w.Final && a.Minutes {
-				finals[span{w.First, w.Last}] = w.counts()
+			if a.Minutes { // The ends of any other window are the node's own live answers.
+				s.checkFinal(who, w, finals)
 			}
 		}
 		if healed {
@@ -156,7 +152,7 @@ func (s settledCheck) writes(first, last int64, region string, byRegion bool) co
 
 // checkWindow tests what holds at any time.
 func (s settledCheck) checkWindow(who string, w Window, minutes bool) {
-	all := s.writes(w.First, w.Last, "", false) // A window that lacks erased writes must still say so.
+	all := s.writes(w.First, w.Last, "", false)
 	s.checkAtMost(who, w.Tallied, all)
 	if w.Nodes != nil && w.Values.Count == len(all.values) {
 		s.checkNodes(scenario.WritesDistribution, w.Nodes, s.talliesByNode(w.First, w.Last))
@@ -171,12 +167,8 @@ func (s settledCheck) checkWindow(who string, w Window, minutes bool) {
 	if w.Regions != nil && sum != w.counts() {
 		s.fail(Views, "%s has regions that add up to %v in a window of %v", who, sum, w.counts())
 	}
-	if w.least() < all.safeCount {
-		if w.Final && minutes && w.Owed == 0 && w.Unsettled == "" && !s.losses.within(w.First, w.Last) {
-			s.fail(ShortShows, "%s has a final window from epoch %d with %v of %d writes", who, w.First, w.counts(), all.safeCount)
-		} else if w.Status == Converged && w.Counted >= w.Expected && w.Owed == 0 && !w.Flagged && minutes {
-			s.fail(ShortShows, "%s has a window from epoch %d with %v of %d writes, and nothing says so", who, w.First, w.counts(), all.safeCount)
-		}
+	if minutes {
+		s.checkShort(who, w)
 	}
 }
 

@@ -58,6 +58,10 @@ func TestPlantedFaultsInWindowsAreFound(t *testing.T) {
 			a[whole].At, a[whole].Windows[0].Final = 0, true
 			a[whole].Windows[0].Writes--
 		}},
+		"a final window shrinks": {check.Finality, func(a []*check.Audit) {
+			a[whole].Windows[0].Final, a[byRegion].Windows[0].Final = true, true
+			a[byRegion].Windows[0].Writes--
+		}},
 		"a final window grows": {check.Finality, func(a []*check.Audit) {
 			a[whole].Windows[0].Final, a[byRegion].Windows[0].Final = true, true
 			a[whole].Windows[0].Writes--

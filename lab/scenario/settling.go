@@ -29,6 +29,8 @@ type Settlement struct {
 	// FullDisks are the times for which a machine's log cannot be written.
 	FullDisks map[int]Span
 	Audits    []Audit
+	// Dated is the share of the writes before Calm that name a time of their own.
+	Dated float64
 }
 
 // Audit is one machine's read of a window.

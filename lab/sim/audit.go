@@ -36,12 +36,19 @@ func (m *machine) tally() {
 	m.life.Label = fmt.Sprint(m.index, ".", len(m.lives))
 	labels, _ := summary.NewLabels(map[string]string{scenario.ProcessLabel: m.life.Label}) // It is a valid label.
 	value := w.s.WriteValue(m.index, now)
-	receipt, err := m.node.Record(m.clock(), nil,
-		&summary.Batch{Counters: map[string]uint64{scenario.WritesCounter: 1}, Distributions: map[string][]float64{scenario.WritesDistribution: {value}}, Sets: m.sets(int64(now))},
-		&summary.Batch{Labels: labels, Counters: map[string]uint64{scenario.WritesByProcess: 1}})
+	write := new(node.Write)
+	write.Batches = []*summary.Batch{
+		{Counters: map[string]uint64{scenario.WritesCounter: 1}, Distributions: map[string][]float64{scenario.WritesDistribution: {value}}, Sets: m.sets(int64(now))},
+		{Labels: labels, Counters: map[string]uint64{scenario.WritesByProcess: 1}},
+	}
+	if back := w.s.WriteDate(m.index, now); back > 0 {
+		write.At = m.clock().Wall - back
+	}
+	receipt, err := m.node.Write(m.clock(), write)
 	switch {
 	case err == nil && receipt.Counted:
-		m.life.Tallies = append(m.life.Tallies, check.Tally{At: now, Epoch: receipt.Epoch - w.base, Value: value})
+		m.life.Tallies = append(m.life.Tallies, check.Tally{At: now, Epoch: receipt.Epoch - w.base, Value: value,
+			IsDated: write.At != 0, IsAfterMinute: w.s.Calendar().MinuteOf(receipt.Epoch) < w.s.Calendar().MinuteOf(w.s.Calendar().At(m.clock().Wall))})
 	case err != nil && m.life.Quitting == 0:
 		m.fail(fmt.Errorf("a write was refused: %w", err))
 	}
