@@ -3,6 +3,7 @@ package summary_test
 import (
 	"bytes"
 	"math"
+	"slices"
 	"testing"
 
 	"peerstat/internal/base/wire"
@@ -19,7 +20,16 @@ func loggedBatches(tb testing.TB) []*summary.Batch {
 	if err != nil {
 		tb.Fatal(err)
 	}
+	bounds := make([]float64, 2*histogram.MaxBoundaries)
+	for i := range bounds {
+		bounds[i] = float64(i)
+	}
+	wide, err := histogram.Explicit(bounds, slices.Repeat([]uint64{1}, len(bounds)+1))
+	if err != nil {
+		tb.Fatal(err)
+	}
 	return []*summary.Batch{
+		{Histograms: map[string]summary.Bucketed{"wide": {Histogram: wide}}},
 		{Gauges: map[string]float64{"load": -1.5, "gone": 2}, Counters: map[string]uint64{"hits": math.MaxInt64}, Incomplete: []summary.Key{{Kind: summary.Gauge, Name: "gone"}}},
 		{Labels: labels(tb, "route", "/é"), Distributions: map[string][]float64{"short": {1, 2.25}, "long": long}, Input: summary.ByStatsD, Lost: true},
 		{Weighted: map[string][]summary.Observation{"short": {{Value: 3, Weight: 9}}}, Missing: []summary.Key{{Kind: summary.Counter, Name: "hits"}}},

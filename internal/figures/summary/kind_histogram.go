@@ -40,7 +40,7 @@ func (histogramKind) readWrite(r *wire.Reader, w *write) {
 	if !r.Bool() {
 		r.Fail("a histogram without buckets")
 	}
-	if h, _ := readBuckets(r); r.Err() == nil {
+	if h, _ := readBuckets(r, histogram.DecodeUnpruned); r.Err() == nil {
 		c := &bucketCollector{counts: h.counts, sumUnknown: h.sum == unknownSum}
 		c.sum.add(h.sum)
 		w.amount, w.more = h.counts.Count(), c
@@ -51,7 +51,7 @@ func (histogramKind) freeze(c *cell) (uint64, digest) { return c.amount, c.colle
 
 func (histogramKind) readFigures(r *wire.Reader, packed bool) (uint128, digest) {
 	start := *r
-	h, countsSize := readBuckets(r)
+	h, countsSize := readBuckets(r, histogram.Decode)
 	// An encoding that is padded past what entries promises is not passed on.
 	if size := start.Len() - r.Len(); packed && r.Err() == nil && size <= 340+48*h.entries() {
 		return uint128{lo: h.counts.Count()}, &packedBuckets{string(start.Take(size)), h.entries(), countsSize}
@@ -99,7 +99,7 @@ func (h *bucketDigest) appendSum(b []byte) []byte {
 }
 
 // readBuckets also returns the bytes that the counts took.
-func readBuckets(r *wire.Reader) (h *bucketDigest, countsSize int) {
+func readBuckets(r *wire.Reader, decode func([]byte) (histogram.Histogram, []byte, error)) (h *bucketDigest, countsSize int) {
 	h, first := &bucketDigest{sum: unknownSum}, r.Uvarint()
 	if first%(1<<formBits) != formBuckets {
 		r.Fail("figures of another kind")
@@ -109,7 +109,7 @@ func readBuckets(r *wire.Reader) (h *bucketDigest, countsSize int) {
 		h.sum = readExact(r)
 	}
 	before := r.Len()
-	counts, after, err := histogram.Decode(r.Rest())
+	counts, after, err := decode(r.Rest())
 	resume(r, after, err)
 	h.counts = counts
 	return h, before - len(after)
@@ -180,6 +180,6 @@ func (*packedBuckets) merge(parts []*Figures) digest { return sumBuckets(parts) 
 func (p *packedBuckets) prune(_, _ int) digest       { return p }
 
 func (p *packedBuckets) unpack() digest {
-	h, _ := readBuckets(wire.NewReader([]byte(p.encoded)))
+	h, _ := readBuckets(wire.NewReader([]byte(p.encoded)), histogram.Decode)
 	return h
 }

@@ -1,9 +1,11 @@
 package own
 
 import (
+	"cmp"
 	"encoding/binary"
 	"encoding/hex"
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 
@@ -128,8 +130,12 @@ func (b *Book) rebuild(key settle.Key, cfg Config, found *survivors) error {
 	if !isRemnant {
 		found.add(row, covered)
 	}
+	var unreadable error
 	err := b.log.ReadEntries(stream, func(number uint64, encoded []byte) {
 		e, err := readEntry(encoded)
+		if err != nil {
+			unreadable = fmt.Errorf("entry %d of %s %w: %w", number, stream, wal.ErrDamaged, err)
+		}
 		if err != nil || isRemnant && (e.Feeder.ID != "" || e.memo.data != nil) { // A retry of that will count.
 			r.covered = max(r.covered, number)
 			return
@@ -141,6 +147,7 @@ func (b *Book) rebuild(key settle.Key, cfg Config, found *survivors) error {
 		}
 		r.take(number, e)
 	})
+	err = cmp.Or(err, unreadable)
 	if b.check.covered[stream] = r.covered; isRemnant || errors.Is(err, wal.ErrDamaged) {
 		b.noteDamage(key, cfg.Epochs)
 	}
