@@ -136,8 +136,13 @@ func (s *Stream) beat(ctx context.Context, promise bool) {
 		p.writes, p.named.Position = s.lines.zeros(), s.position(s.splitter.unread)
 	}
 	err := s.send(ctx, &p, 0, promise)
-	if err != nil && p.named.ID != "" && !p.inDoubt {
-		s.sequence-- // A gap would make a new agent doubt the next number.
+	// No number is skipped. Another follower could use it for the same lines, and a new agent would doubt the next.
+	switch {
+	case err == nil || p.named.ID == "":
+	case p.inDoubt:
+		s.lostBeat = &p
+	default:
+		s.sequence--
 	}
 	switch {
 	case s.halt != nil:
@@ -205,6 +210,9 @@ func gotNoReply(err error) bool {
 func (s *Stream) send(ctx context.Context, p *parcel, sent int, promise bool) (err error) {
 	epoch, names, told := s.epochAt(time.Now()), s.lines.names, false
 	if p.named.ID == "" && p.writes != nil {
+		if err := s.repeatLostBeat(ctx); err != nil {
+			return err
+		}
 		s.sequence++
 		p.named.ID, p.named.Sequence = s.feeder, s.sequence
 	}
@@ -273,10 +281,7 @@ func (s *Stream) offer(ctx context.Context, p *parcel, note api.Readings) error 
 	receipt, err := s.agent.RecordJSON(ctx, p.writes.with(note))
 	s.unreachable = gotNoReply(err)
 	p.inDoubt = p.inDoubt || s.unreachable
-	if receipt.Duplicate && !p.inDoubt {
-		if s.halt = errTwin; s.log != nil && s.custody.sequence == 0 { // The agent has since heard of this follower's predecessor.
-			s.halt = &rewind{}
-		}
+	if s.givesWay(p, receipt) {
 		return s.halt
 	}
 	if p.named.ID != "" && (p.inDoubt || err == nil && receipt.Counted) {

@@ -77,7 +77,7 @@ func (s *Stream) follow(ctx context.Context, path string) error {
 			return err
 		}
 		s.lines.take()
-		from, s.halt, s.backlog, s.splitter = again.to, nil, backlog{}, lineSplitter{}
+		from, s.halt, s.backlog, s.splitter, s.lostBeat = again.to, nil, backlog{}, lineSplitter{}, nil
 		if from == nil {
 			if from, err = s.lastPosition(ctx); err != nil {
 				return err

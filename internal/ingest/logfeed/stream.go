@@ -50,6 +50,8 @@ type Stream struct {
 	feeder  string
 	// sequence is the last number that a request was given.
 	sequence uint64
+	// lostBeat has that number if it is a beat's which got no reply.
+	lostBeat *parcel
 	// log is nil for a pipe. halt, once set, ends the reading of it.
 	log  *follow.Log
 	halt error
