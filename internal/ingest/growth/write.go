@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"sync"
 
 	"peerstat/api"
@@ -22,6 +23,8 @@ type Write struct {
 	Rules relabel.Rules
 	// Memo, if not nil, is logged with the last of the readings.
 	Memo []byte
+	// PartMemo, if not nil, returns the memo of the readings so far. Spill logs it with them.
+	PartMemo func() []byte
 
 	rounder *Rounder
 	metrics []*Metric
@@ -202,18 +205,26 @@ func (m *Metric) finish() {
 // Record records all the metrics at once, or else each by itself, so that one that is refused spoils
 // no other. It fails only if the node takes no writes.
 func (w *Write) Record() (api.Receipt, error) {
-	defer func() {
-		for _, m := range w.metrics {
-			m.release()
-		}
-	}()
-	var all []*summary.Batch
 	for _, m := range w.metrics {
 		m.finish()
+	}
+	defer release(w.metrics)
+	return w.record(w.metrics, w.Memo)
+}
+
+func release(metrics []*Metric) {
+	for _, m := range metrics {
+		m.release()
+	}
+}
+
+func (w *Write) record(metrics []*Metric, note []byte) (api.Receipt, error) {
+	var all []*summary.Batch
+	for _, m := range metrics {
 		all = m.appendBatches(all)
 	}
-	memo := &summary.Batch{Memo: w.Memo}
-	if w.Memo != nil {
+	memo := &summary.Batch{Memo: note}
+	if note != nil {
 		all = append(all, memo)
 	}
 	if len(all) == 0 {
@@ -223,13 +234,13 @@ func (w *Write) Record() (api.Receipt, error) {
 	if _, refused := errors.AsType[*summary.RefusedError](err); !refused {
 		return receipt, err
 	}
-	for _, m := range w.metrics {
+	for _, m := range metrics {
 		receipt, err = m.record()
 		if err != nil {
 			return receipt, err
 		}
 	}
-	if w.Memo != nil {
+	if note != nil {
 		return w.Sink.Record(nil, memo)
 	}
 	return receipt, nil
@@ -248,21 +259,24 @@ func (m *Metric) record() (api.Receipt, error) {
 	return receipt, nil
 }
 
-// Spill records the histograms that have been added so far, if they take much memory.
+// Spill records the histograms that have been added so far, if they take much memory. A memo covers the counters too, so those go with it.
 func (w *Write) Spill() {
 	if w.histogramBytes < spillBytes {
 		return
 	}
 	w.histogramBytes = 0
-	for _, m := range w.metrics {
-		if m.Kind != summary.Histogram || m.readings == 0 {
-			continue
-		}
-		receipt, err := m.record()
-		if err != nil || !receipt.Counted {
+	part := slices.DeleteFunc(slices.Clone(w.metrics), func(m *Metric) bool {
+		return m.readings == 0 || m.Kind == summary.Gauge || m.Kind != summary.Histogram && w.PartMemo == nil
+	})
+	var memo []byte
+	if w.PartMemo != nil {
+		memo = w.PartMemo()
+	}
+	defer release(part)
+	if receipt, err := w.record(part, memo); err != nil || !receipt.Counted {
+		for _, m := range part {
 			m.Refuse(m.readings, cmp.Or(err, errors.New(receipt.Reason)))
 		}
-		m.release()
 	}
 }
 

@@ -153,10 +153,18 @@ func (e entry) noteWaiting(s *series) {
 
 // attachMemo puts what has been noted into the write.
 func (e entry) attachMemo() {
+	if encoded := e.takeMemo(); encoded != nil {
+		e.write.Memo = encoded
+	}
+}
+
+// takeMemo returns what has been noted since the last call, or nil.
+func (e entry) takeMemo() (encoded []byte) {
 	if m := e.memo; len(m.prints)+len(m.debts)+len(m.bases) > 0 {
 		m.at = e.now
-		e.write.Memo, *m = m.encode(), memo{}
+		encoded, *m = m.encode(), memo{}
 	}
+	return encoded
 }
 
 // inheritance is what earlier processes have left in the log.
