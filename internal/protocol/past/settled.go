@@ -194,9 +194,8 @@ func (c piece) settledSheet(ask WindowAsk) (s sheet, err error) {
 			}
 		}
 	}
-	if lost := fleet.Beyond(maps.Values(regions), wanted); lost > 0 {
-		s.proof.Lost, s.proof.Matched = s.proof.Lost+lost, false
-	}
+	lost, match := fleet.Compare(maps.Values(regions), wanted)
+	s.proof.Lost, s.proof.Matched = s.proof.Lost+lost, s.proof.Matched && match
 	return s.addedUp()
 }
 

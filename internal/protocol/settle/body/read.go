@@ -63,11 +63,13 @@ type Proof struct {
 	Lost int64
 }
 
-// Beyond returns how many node-epochs the processes' rows have put into the wanted slices, and some regions' rows do not hold.
-func (s Slices) Beyond(regions iter.Seq[*Slices], wanted []int) (most int64) {
+// Compare returns how many node-epochs the processes' rows have put into the wanted slices, and some regions' rows do not hold.
+// They match only if they hold no more either, since a read of the fleet's rows would then have less than theirs.
+func (s Slices) Compare(regions iter.Seq[*Slices], wanted []int) (lost int64, match bool) {
 	if s[0] == nil {
-		return 0
+		return 0, false
 	}
+	match = true
 	for _, i := range wanted {
 		rest := s[0].own.sent[i]
 		for region := range regions {
@@ -75,9 +77,9 @@ func (s Slices) Beyond(regions iter.Seq[*Slices], wanted []int) (most int64) {
 				rest -= region[i].own.held[i]
 			}
 		}
-		most = max(most, rest)
+		lost, match = max(lost, rest), match && rest == 0
 	}
-	return most
+	return lost, match
 }
 
 // Window returns the figures of the epochs from first to last, which all the bodies span. A wanted slice that has less than slice 0
