@@ -11,6 +11,7 @@ import (
 	"peerstat/internal/protocol/node"
 	"peerstat/internal/protocol/own"
 	"peerstat/internal/testtool"
+	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
 )
@@ -120,26 +121,34 @@ func TestAMinuteIsNotFinalWithoutItsDatedWrites(t *testing.T) {
 	}
 }
 
-// The node is cut off once the minute's last answer counts it, and before its row has left.
+const strandedShop = 5
+
+// strandRow cuts off a node once the minute's last answer counts its 1,000, and before its row has left. Another node has a dated write.
+func strandRow(t *testing.T, dated uint64) (s shops, heal func()) {
+	s = openShops(t, nil, 3, 3)
+	s.until(s.midway(s.first + 5))
+	s.sell(1000, false, strandedShop)
+	s.sell(dated, true, 0)
+	s.afterMinute(-500 * ms)
+	hears := s.Impair(scenario.LinkFault{From: scenario.Everyone(), To: scenario.Nodes(strandedShop), OneWay: true, Loss: 1})
+	s.afterMinute(400 * ms)
+	joins := s.Cut(scenario.Nodes(strandedShop))
+	s.want(s.first+5, []int{0}, 6, 6)
+	return s, func() {
+		hears()
+		joins()
+	}
+}
+
 func TestARowThatOnlyALiveAnswerHasIsStillOwed(t *testing.T) {
 	each(t, map[string]uint64{"the rows have more": 5000, "the answers have more": 900}, func(t *testing.T, dated uint64) {
-		const busy = 5
-		s := openShops(t, nil, 3, 3)
-		s.until(s.midway(s.first + 5))
-		s.sell(1000, false, busy)
-		s.sell(dated, true, 0)
-		s.afterMinute(-500 * ms)
-		hears := s.Impair(scenario.LinkFault{From: scenario.Everyone(), To: scenario.Nodes(busy), OneWay: true, Loss: 1})
-		s.afterMinute(400 * ms)
-		heal := s.Cut(scenario.Nodes(busy))
-		s.want(s.first+5, []int{0}, 6, 6)
+		s, heal := strandRow(t, dated)
 		for _, age := range []time.Duration{75 * time.Second, 130 * time.Second} {
 			s.afterMinute(age)
 			if r := s.salesOn(0, s.minute()); r.err != nil || r.Final || r.Window.Owed != 1 || r.Window.Counted != 5 {
 				t.Errorf("after %v the minute has %v", age, r)
 			}
 		}
-		hears()
 		heal()
 		s.until(s.Now() + 2*time.Minute)
 		s.wantFinal(0, s.minute(), float64(1000+dated))
@@ -245,6 +254,38 @@ func TestAMinuteDoesNotShrinkWhenARegionTakesItsRowsAway(t *testing.T) {
 			if r := s.salesOn((3*region+3)%9, ask); r.least != 54 {
 				t.Errorf("without region %d the minute has %v", region, r)
 			}
+		}
+	})
+}
+
+func TestAMinuteKeepsWhatAnAnswerCountedThoughItsRowIsLost(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "A minute can lack writes that a live answer counted", `the minute has 5000`, func(t *testing.T) {
+		s, _ := strandRow(t, 5000)
+		s.Kill(strandedShop)
+		s.afterMinute(3 * time.Minute)
+		r := s.salesOn(0, s.minute())
+		if r.Final {
+			known.Errorf(t, "it is final")
+		}
+		if r.least != 6000 {
+			t.Errorf("the minute has %v", r)
+		}
+	})
+}
+
+func TestBothSidesOfACutAgreeOnAFinalMinute(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "The sides of a cut can differ on a final minute", `the sides have`, func(t *testing.T) {
+		s := openShops(t, nil, 2)
+		s.until(s.midway(s.first))
+		s.sell(1, false, s.all...)
+		s.afterMinute(7 * time.Minute)
+		s.Cut(scenario.Nodes(0))
+		s.sell(100, true, 0)
+		s.until(s.Now() + 2*time.Minute)
+		if a, b := s.salesOn(0, s.minute()), s.salesOn(1, s.minute()); a.Final && b.Final && a.least != b.least {
+			t.Errorf("the sides have %v, and %v", a, b)
 		}
 	})
 }

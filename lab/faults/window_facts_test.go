@@ -73,3 +73,20 @@ func TestADatedWriteKeepsItsRegionsName(t *testing.T) {
 		t.Errorf("the minute has %v, in the regions %+v", r, r.Window.Regions)
 	}
 }
+
+// Its neighbours close no epoch while the name is forgotten.
+func TestANodeForgottenByCountOwesNothingThoughItsNameIsReusedAtOnce(t *testing.T) {
+	each(t, map[string][]int{"its region": {5, 1}, "its place": {3, 3}}, func(t *testing.T, sizes []int) {
+		const gone = 5
+		s := inRegions(t, ordinary, sizes...)
+		successor := s.AddSpare(gone, 1)
+		w := startMidMinute(t, s)
+		w.Kill(gone)
+		w.writeFor(time.Minute)
+		w.until(w.Close(w.At(w.Now())) + 4*time.Second)
+		testtool.Must(t, w.forget(0, 1, sizes[1]-1))
+		w.until(w.Now() + time.Second)
+		w.Start(successor, scenario.EmptyDisk)
+		w.expectFinal(w.writeFor(5*time.Minute)-2*time.Minute, 5*time.Minute, 0)
+	})
+}

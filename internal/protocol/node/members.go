@@ -125,6 +125,9 @@ func (n *Node) Forget(now clock.Time, region string, keep int) error {
 		return fmt.Errorf("region %q has %d nodes that have stopped and may be restarting: name the nodes to forget, "+
 			"or try again once those are counted, or after %d epochs", region, stopped, roster.StopEpochs)
 	}
+	if keep == running {
+		n.writeOffAbsent(t, region)
+	}
 	n.members.Forget(t, region, keep)
 	return nil
 }

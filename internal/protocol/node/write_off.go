@@ -17,6 +17,8 @@ const (
 	goneAfter = 2 * time.Minute
 	// A name with no region is looked for in each, if there are at most maxSearched.
 	maxSearched = 64
+	// To forget by count writes off at most maxWrittenOff nodes, since each takes a row for each minute. Their neighbours see to any others.
+	maxWrittenOff = 64
 )
 
 // debtor is a name that windows may wait for, though the roster does not: it has aged out, or another process has taken it.
@@ -85,9 +87,28 @@ func (n *Node) writeOff(debtors []debtor, last int64) {
 	}
 }
 
-// forgetNode forgets one that an epoch lacks. Its neighbours would not cover its silence if a successor were up by their next close.
+// forgetNode forgets one that an epoch lacks.
 func (n *Node) forgetNode(m roster.Member, epoch int64) {
-	if n.members.ForgetNode(m, epoch); m.State == roster.Silent {
+	n.members.ForgetNode(m, epoch)
+	n.writeOffMember(m, epoch)
+}
+
+// writeOffAbsent writes off the silent nodes of a region that is about to be forgotten but for its running ones.
+func (n *Node) writeOffAbsent(t *total.Total, region string) {
+	if total.RowIn(t.Regions(), region).Present() == 0 { // The order takes their names before they can be listed.
+		n.book.WriteOffRegion(ident.RegionOf(region), n.epochs.At(n.now.Wall-min(n.forgetAfter(), time.Hour)), t.Epoch)
+		return
+	}
+	n.list(t, roster.Query{Region: region, State: roster.Silent, Limit: maxWrittenOff}, func(silent roster.List) {
+		for _, m := range silent.Nodes {
+			n.writeOffMember(m, t.Epoch)
+		}
+	})
+}
+
+// writeOffMember ends a forgotten node's debts. Its neighbours would not cover its silence if a successor were up by their next close.
+func (n *Node) writeOffMember(m roster.Member, epoch int64) {
+	if m.State == roster.Silent {
 		n.book.WriteOff(m.ID, n.epochs.At(time.Duration(m.LastSeen.UnixNano())), epoch)
 	}
 	n.lookUp([]debtor{{id: m.ID, isListed: true}}, func(found []debtor) { n.writeOff(found, epoch) })

@@ -119,7 +119,7 @@ func (s *Service) ReadAnswers(first, last int64, fromKeepers bool, done func([]R
 	if fromKeepers {
 		s.Read(q, done)
 	} else {
-		s.readLocal(q, done)
+		s.readLocal(q, s.newLoader(), done)
 	}
 }
 

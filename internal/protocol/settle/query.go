@@ -5,6 +5,8 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"peerstat/internal/base/wire"
 	"peerstat/internal/protocol/link"
@@ -81,6 +83,8 @@ type loader struct {
 	turn  *sync.Mutex
 	bytes int
 	holds bool
+	// passes counts the calls of the store that have begun and those that have ended, so it is odd during one.
+	passes atomic.Uint64
 }
 
 // Get implements Store.
@@ -89,7 +93,9 @@ func (l *loader) Get(key Key) (Row, bool) {
 		l.turn.Lock()
 		l.holds = true
 	}
+	l.passes.Add(1)
 	row, ok := l.Store.Get(key)
+	l.passes.Add(1)
 	l.bytes += len(row.Body)
 	return row, ok
 }
@@ -100,13 +106,55 @@ func (l *loader) end() {
 	}
 }
 
+// A disk hangs if it takes hangsAfter to give back one row.
+const hangsAfter = 2 * time.Second
+
+// watchDisk calls hung if a read waits for one row from one look to the next. It looks until the read has ended.
+func (s *Service) watchDisk(l *loader, passes uint64, ended *bool, hung func()) {
+	s.after(hangsAfter, func() {
+		switch now := l.passes.Load(); {
+		case *ended:
+		case now == passes && now%2 == 1:
+			hung()
+		default:
+			s.watchDisk(l, now, ended, hung)
+		}
+	})
+}
+
+// readKept is readLocal for rows that other keepers have too. While the disk hangs it fails, so that those are asked.
+func (s *Service) readKept(q Query, done func([]Row, error)) {
+	if s.reads.hung > 0 {
+		done(nil, ErrUnreached)
+		return
+	}
+	store, ended := s.newLoader(), false
+	s.readLocal(q, store, func(rows []Row, err error) {
+		if ended {
+			s.reads.hung--
+			return
+		}
+		ended = true
+		done(rows, err)
+	})
+	if !ended && s.Fleet() > 1 {
+		s.watchDisk(store, 0, &ended, func() {
+			ended = true
+			s.reads.hung++
+			done(nil, ErrUnreached)
+		})
+	}
+}
+
+func (s *Service) newLoader() *loader { return &loader{Store: s.Store, turn: &s.Reading} }
+
 // readLocal answers a query from the node's own rows.
-func (s *Service) readLocal(q Query, done func([]Row, error)) {
+func (s *Service) readLocal(q Query, store *loader, done func([]Row, error)) {
 	if q.Step == weightsOnly {
 		done(s.answerWeights(), nil)
 		return
 	}
-	index, store, figures := slices.Clone(s.held(q.Shelf).rows), &loader{Store: s.Store, turn: &s.Reading}, s.Figures
+	index, figures := slices.Clone(s.held(q.Shelf).rows), s.Figures
 	var rows []Row
 	var lost []Key
 	var err error

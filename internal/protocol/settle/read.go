@@ -33,6 +33,8 @@ const local = Live
 type reads struct {
 	open  []*read
 	hints map[Shelf]hint
+	// hung counts the reads that the disk holds up, and that have been left to other keepers.
+	hung int
 	// served has the fetches that got a long reply, and when that lapses.
 	served map[fetchID]time.Duration
 }
@@ -113,7 +115,7 @@ func (s *Service) read(q Query, stage Level, done func([]Row, error)) {
 		s.search(r, q, stage)
 		return
 	}
-	s.readLocal(q, func(rows []Row, err error) {
+	s.readKept(q, func(rows []Row, err error) {
 		if stage != local && errors.Is(err, ErrUnreached) {
 			s.search(r, q, stage)
 		} else {

@@ -31,3 +31,42 @@ func (n *testNode) putLongMinute(writes int) {
 	}
 	n.service.Put(Row{Key: Key{Source{Level: Fleet}, Period{Start: int64(testStart / time.Second), Span: Minute}}, Weight: 1, Body: encodeWrites(list)})
 }
+
+// hanging is a store whose reads wait until thaw is closed.
+type hanging struct {
+	Store
+	entered, thaw chan struct{}
+}
+
+func (h hanging) Get(Key) (Row, bool) {
+	h.entered <- struct{}{}
+	<-h.thaw
+	return Row{}, false
+}
+
+func TestAKeeperWhoseDiskHangsLeavesReadsToTheOthers(t *testing.T) {
+	for hung := range 5 {
+		f, q := newFleet(t, 1, 5), Query{Shelf: HistoryShelf(0), To: never}
+		f.nodes[0].putLongMinute(10)
+		f.run(5 * time.Minute)
+		s := f.nodes[hung].service
+		disk := hanging{s.Store, make(chan struct{}, 100), make(chan struct{})}
+		s.Store, s.Offload = disk, func(job, _ func()) {
+			ended := make(chan struct{})
+			go func() {
+				defer close(ended)
+				job()
+			}()
+			select {
+			case <-disk.entered:
+			case <-ended:
+			}
+		}
+		for i, n := range f.nodes {
+			if rows, err := n.read(q); len(decodeWrites(rows...)) != 10 {
+				t.Errorf("with the disk of #%d hung, #%d reads %v (%v)", hung, i, rows, err)
+			}
+		}
+		close(disk.thaw)
+	}
+}
