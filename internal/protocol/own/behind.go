@@ -206,8 +206,8 @@ func (b *Book) saveGap() {
 	if t.hasMoved(node) && !b.check.answered {
 		node = t.node
 	}
-	if g := b.gap(); g != t.gap || node != t.node {
-		t.gap, t.node, t.changed = g, node, true
+	if g := b.gap(); g != t.gap || node != t.node || t.seat != b.host.Seat {
+		t.gap, t.node, t.seat, t.changed = g, node, b.host.Seat, true
 		t.save(b.log)
 	}
 }
@@ -308,7 +308,7 @@ func (b *Book) endCheck() {
 }
 
 // readOwnRows reads those of the other processes that may have run before this one, or beside it at first.
-// After a change of region it adds those of the former id, whose keepers may all have moved too.
+// After a change of region or name it adds those of the former id, whose keepers may all have moved too.
 func (b *Book) readOwnRows(read func(settle.Query, func([]settle.Row, error)), done func([]settle.Row, error)) {
 	c, now := &b.check, b.host.Now
 	began := now.Wall - b.age()
@@ -359,7 +359,7 @@ func (b *Book) learn(rows []settle.Row) {
 		e, ran := c.endings[r.Boot], figures.RanUntil(b.host.Epochs)
 		covered, isLogged := c.covered[streamOf(r.Key)]
 		behind := b.host.Epochs.MinuteOf(ran) > b.host.Epochs.MinuteOf(c.logEnd+unsavedEpochs) || isLogged && r.Weight-1 > covered
-		if r.ID != b.host.ID { // If the node ran on in its former region, this folder is a copy, and the marks are another node's.
+		if r.ID != b.host.ID { // If the node ran on under its former id, this folder is a copy, and the marks are another node's.
 			if behind || slices.ContainsFunc(figures.Marks(), func(m body.Mark) bool { return m.Feeder != lastMark && m.Epoch > c.logEnd }) {
 				later[r.Boot], ranUntil = true, max(ranUntil, ran)
 				b.feeders.lose(c.firstEpoch)

@@ -70,8 +70,10 @@ type feeders struct {
 	// sound is set if the recovered table came from this node's last process, and crashed if that did not stop cleanly.
 	sound, crashed bool
 	// isCopy is as in Config, and isAnothers is set if the recovered table was written under another name or region.
-	isCopy, isAnothers bool
-	// node is whose keepers can tell whether the table is behind. After a change of region it stays until they have.
+	// isRenamed is set if that name's process had this one's seat, which no clone of its disk can have.
+	isCopy, isAnothers, isRenamed bool
+	seat                          uint32
+	// node is whose keepers can tell whether the table is behind. After a change of region or name it stays until they have.
 	node ident.ID
 	// gap is what the table may lack of earlier processes.
 	gap gap
@@ -372,7 +374,7 @@ func (t *feeders) recovered(log *wal.Log, name string) {
 	for _, f := range t.byID {
 		f.ticket, f.unmarked = log.Barrier(), f.unmarked || t.crashed // A row that is rebuilt has no marks of its last epoch.
 	}
-	if t.inherited = t.writes; !t.sound {
+	if t.inherited = t.writes; !t.sound && (!t.isRenamed || t.lostWrites) {
 		t.forgetPositions(math.MaxInt64, 0)
 	}
 	if t.isAnothers {

@@ -149,12 +149,12 @@ func TestASnapshotThatWasBelievedInsideACutIsFlaggedOnceThatHeals(t *testing.T) 
 }
 
 // startAs is start for a node with another region or name. It closes no page.
-func (h *host) startAs(region, name string, isCopy bool) {
+func (h *host) startAs(region, name string, isCopy bool, seat uint32) {
 	h.log, h.boot = wal.New(h.disk.Dir("log")), h.boot+1
-	h.book, _ = own.Open(own.Config{Log: h.log, Region: region, Name: name, Epochs: epochs, IsCopy: isCopy})
+	h.book, _ = own.Open(own.Config{Log: h.log, Region: region, Name: name, Epochs: epochs, IsCopy: isCopy, Seat: seat})
 	no := func() bool { return false }
 	h.book.Start(own.Host{
-		ID: ident.Of(region, name), Boot: h.boot, Epochs: epochs, Now: &h.now, Names: alone{}, Stopping: no, LacksNodes: no,
+		ID: ident.Of(region, name), Boot: h.boot, Seat: seat, Epochs: epochs, Now: &h.now, Names: alone{}, Stopping: no, LacksNodes: no,
 		Place: func() body.Place { return body.Place{Region: region} },
 	})
 	h.begin()
@@ -170,8 +170,8 @@ func TestAnotherNodesNumbersSwallowNoWrite(t *testing.T) {
 				h.write(count(1), own.Feeder{ID: "f", Sequence: sequence + 1})
 			}
 			h.settle()
-			h.startAs(as[0], as[1], isCopy)
-			h.startAs(as[0], as[1], false)
+			h.startAs(as[0], as[1], isCopy, 0)
+			h.startAs(as[0], as[1], false, 0)
 			h.expectFate("f", 5, map[bool]string{false: "a duplicate", true: "flagged"}[isCopy])
 			for sequence := range uint64(5) {
 				h.expectFate("f", sequence+1, "flagged")
@@ -192,8 +192,19 @@ func TestAPositionMovesToAnotherRegionUnlessTheNodeRanOnInItsFormerOne(t *testin
 		if h.settle(); restored {
 			h.disk = snapshot
 		}
-		if h.startAs("s", "a", false); h.book.Latest("f").Position != want {
+		if h.startAs("s", "a", false, 0); h.book.Latest("f").Position != want {
 			t.Errorf("restored (%v): the latest is %+v", restored, h.book.Latest("f"))
+		}
+	}
+}
+
+func TestAPositionOutlastsARenameButIsNotGivenToAClone(t *testing.T) {
+	for seat, want := range map[uint32]string{1: "here", 3: ""} {
+		h := newHost(t)
+		h.startAs("r", "a", false, 1)
+		h.write(count(1), own.Feeder{ID: "f", Sequence: 1, Position: "here"})
+		if h.startAs("r", "b", false, seat); h.book.Latest("f").Position != want {
+			t.Errorf("in seat %d the latest is %+v", seat, h.book.Latest("f"))
 		}
 	}
 }

@@ -28,6 +28,8 @@ type Config struct {
 	Epochs       clock.Epochs
 	// IsCopy is set if the folder is known to be restored from a backup, or copied from another node's.
 	IsCopy bool
+	// Seat is as in Host.
+	Seat uint32
 	// AwaitSync is called beside the node. It returns once the entry is synced, or the disk has had its time.
 	AwaitSync func(wal.Ticket)
 }

@@ -72,7 +72,7 @@ func (t *feeders) save(log *wal.Log) {
 		b = t.byID[id].entry.append(t.byID[id].appendRest(wire.AppendBytes(b, id)))
 	}
 	b = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(t.gap.append(b), t.node.Node), t.node.Region)
-	t.changed = false
+	b, t.changed = binary.BigEndian.AppendUint32(b, t.seat), false
 	log.Snapshot(feedersStream, 0, register{t.lostIn, t.retirees()}.append(wire.AppendBool(t.lastMemo.append(b), t.lostWrites)))
 }
 
@@ -95,7 +95,8 @@ func (t *feeders) load(log *wal.Log, cfg Config) error {
 			f.readRest(r)
 			f.entry = readEntryRef(r)
 		}
-		t.gap, t.node, t.lastMemo, t.lostWrites = readGap(r), ident.ID{Node: r.Uint64(), Region: r.Uint32()}, readEntryRef(r), r.Bool()
+		t.gap, t.node, t.seat = readGap(r), ident.ID{Node: r.Uint64(), Region: r.Uint32()}, r.Uint32()
+		t.lastMemo, t.lostWrites = readEntryRef(r), r.Bool()
 		t.adopt(readRegister(r))
 	}
 	if r.Err() != nil {
@@ -104,11 +105,11 @@ func (t *feeders) load(log *wal.Log, cfg Config) error {
 	}
 	t.sound, t.isCopy = name == cfg.Name && !cfg.IsCopy, cfg.IsCopy
 	t.crashed, t.isAnothers = !stopped && t.sound, name != cfg.Name || t.hasMoved(ident.Of(cfg.Region, cfg.Name))
-	if !t.sound {
+	if t.isRenamed = name != cfg.Name && !cfg.IsCopy && t.seat != 0 && t.seat == cfg.Seat; !t.sound && !t.isRenamed {
 		t.node = ident.ID{}
 	}
 	return nil
 }
 
-// hasMoved reports whether the table was written in another region than that of an id.
+// hasMoved reports whether the table was written under another id.
 func (t *feeders) hasMoved(to ident.ID) bool { return t.node != ident.ID{} && t.node != to }
