@@ -7,6 +7,7 @@ A counter had no `rate` once its last write left the range, so an alert on low t
 A selector knew only the series in the rows that it read. Now a rate also looks for series in the five minutes before its range. Those epochs are fetched last, get 2 s, and add no warning to a reader's result. Both sides of a subtraction read up to the same epoch.
 Doing that for every selector was rejected, since `x unless x offset 1m` would find no new series.
 
-The cost: each rate reads five more minutes. After those a quiet counter still has no rate, since nothing lists the series that were ever written.
+The cost: each rate reads five more minutes. A burn-rate rule over 1,000 series that were all at hand took 14.8, 14.8 and 18.8 ms, against 10.6, 16.7 and 11.2 ms before, in alternate runs on a busy machine. Fetches from peers were not timed.
+After those five minutes a quiet counter still has no rate, since nothing lists the series that were ever written.
 
 The tests are `promquery.TestAQuietCounterHasARateOfZeroForFiveMinutes` and `TestATotalLessItsOffsetHasTheSeriesThatBeganInBetween`.
