@@ -116,3 +116,33 @@ func TestEachRetryOfALostWriteIsFlaggedAndTheFlagsEnd(t *testing.T) {
 		}
 	})
 }
+
+// A node that starts just after a close is in that epoch's roll, as if an earlier process had run.
+func TestANewNodeAwaitsNoPredecessor(t *testing.T) {
+	type life struct{ starts, lasts, down time.Duration }
+	lives := map[string]life{}
+	for _, starts := range []time.Duration{ms, 5 * ms, 20 * ms, 2 * time.Second} {
+		lives[fmt.Sprint("from ", starts)] = life{starts: starts}
+		for _, lasts := range []time.Duration{time.Second, 4990 * ms, 7 * time.Second} {
+			for _, down := range []time.Duration{0, 6 * time.Second} {
+				lives[fmt.Sprintf("from %v, for %v, down for %v", starts, lasts, down)] = life{starts, lasts, down}
+			}
+		}
+	}
+	each(t, lives, func(t *testing.T, c life) {
+		s := inRegions(t, scenario.Options{Epochs: 60, Epoch: 5 * time.Second}, 3, 1)
+		s.Nodes[2].Spare = true
+		f := startWith(t, s, sim.Options{Unfed: true})
+		f.until(f.Open(4) + c.starts)
+		if f.Start(2, scenario.EmptyDisk); c.lasts > 0 {
+			f.until(f.Now() + c.lasts)
+			f.Kill(2)
+			f.until(f.Now() + c.down)
+			f.Start(2, scenario.SameDisk)
+		}
+		started := f.Now()
+		if f.latestOf(2, "f"); f.Now() > started+2*f.Length {
+			t.Errorf("feeders wait for %v", f.Now()-started)
+		}
+	})
+}

@@ -247,6 +247,11 @@ func (b *Book) HandedOver() []byte { return b.check.handedOver }
 // Check asks the keepers if that is due, and returns when it next may be. Call it once the node has joined.
 func (b *Book) Check(read func(settle.Query, func([]settle.Row, error))) time.Duration {
 	c := &b.check
+	if c.joinedAt == 0 && c.logEnd == 0 {
+		b.feeders.joinedIn, b.feeders.changed = b.open, true
+		b.saveGap()
+		b.feeders.save(b.log)
+	}
 	if c.joinedAt = cmp.Or(c.joinedAt, b.host.Now.Mono); b.feeders.gap != (gap{}) {
 		b.saveGap()
 	}

@@ -75,6 +75,8 @@ type feeders struct {
 	seat                          uint32
 	// node is whose keepers can tell whether the table is behind. After a change of region or name it stays until they have.
 	node ident.ID
+	// joinedIn is the epoch in which the log's first process joined. Until its first close nothing else dates the log.
+	joinedIn int64
 	// gap is what the table may lack of earlier processes.
 	gap gap
 	// lastMemo is the last write that had one. lostWrites is set from any damage on, until a process has outlived the memos of that time.
@@ -323,7 +325,7 @@ func (t *feeders) lastWrite() (epoch int64) {
 	for _, f := range t.byID {
 		epoch = max(epoch, f.at)
 	}
-	return epoch
+	return max(epoch, t.joinedIn)
 }
 
 // admit returns a feeder, which it puts in the table if that lacks it.

@@ -72,7 +72,7 @@ func (t *feeders) save(log *wal.Log) {
 		b = t.byID[id].entry.append(t.byID[id].appendRest(wire.AppendBytes(b, id)))
 	}
 	b = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(t.gap.append(b), t.node.Node), t.node.Region)
-	b, t.changed = binary.BigEndian.AppendUint32(b, t.seat), false
+	b, t.changed = binary.AppendVarint(binary.BigEndian.AppendUint32(b, t.seat), t.joinedIn), false
 	log.Snapshot(feedersStream, 0, register{t.lostIn, t.retirees()}.append(wire.AppendBool(t.lastMemo.append(b), t.lostWrites)))
 }
 
@@ -96,7 +96,7 @@ func (t *feeders) load(log *wal.Log, cfg Config) error {
 			f.entry = readEntryRef(r)
 		}
 		t.gap, t.node, t.seat = readGap(r), ident.ID{Node: r.Uint64(), Region: r.Uint32()}, r.Uint32()
-		t.lastMemo, t.lostWrites = readEntryRef(r), r.Bool()
+		t.joinedIn, t.lastMemo, t.lostWrites = r.Varint(), readEntryRef(r), r.Bool()
 		t.adopt(readRegister(r))
 	}
 	if r.Err() != nil {
