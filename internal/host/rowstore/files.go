@@ -173,6 +173,9 @@ func (f *files) release(h *file, err error, panicked bool) error {
 	case errors.Is(err, errEmptied):
 		delete(f.open, h.path)
 		h.expired, err = true, os.Remove(h.path)
+	case errors.Is(err, errCompacted):
+		delete(f.open, h.path)
+		h.expired, err = true, os.Rename(f.compactPath(), h.path)
 	case slices.ContainsFunc(unreadable, func(cause error) bool { return errors.Is(err, cause) }):
 		delete(f.open, h.path)
 		h.expired, h.damaged = true, true
@@ -212,6 +215,7 @@ func (f *files) scan(each func(key settle.Key, weight uint64, size int)) (failur
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
+	_ = os.Remove(f.compactPath()) // There is one only after a crash.
 	for _, file := range names {
 		if filepath.Ext(file.Name()) != suffix {
 			continue
@@ -286,6 +290,10 @@ func (f *files) write(name string, rows []*settle.Row) error {
 		if err == nil && empty {
 			delete(f.sound, name)
 			return errEmptied
+		}
+		if err == nil && slices.ContainsFunc(rows, func(row *settle.Row) bool { return row.Weight == 0 }) && f.compact(db) {
+			delete(f.sound, name) // so that the folder is synced before the new file is relied on
+			return errCompacted
 		}
 		return err
 	})

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io/fs"
+	"path/filepath"
 
 	"peerstat/internal/base/disk"
 	"peerstat/internal/base/wire"
@@ -37,7 +39,11 @@ func openJournal(path string) (*journal, changes, error) {
 		return j, found, nil
 	}
 	j.length = maxJournal
-	for frame := range disk.Frames(file) {
+	for frame, intact := range disk.AllFrames(file) {
+		if !intact {
+			err = fmt.Errorf("%w: some are gone from %s", ErrDamaged, filepath.Join(path, journalName))
+			continue
+		}
 		r := wire.NewReader(frame)
 		if row := (&settle.Row{Key: settle.ReadKey(r), Weight: r.Uvarint(), Body: bytes.Clone(r.Rest())}); r.Err() == nil {
 			found[row.Key] = row
