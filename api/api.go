@@ -117,7 +117,7 @@ type Receipt struct {
 // Exit is the last word of a process that has stopped or left. One that crashes has none.
 type Exit struct {
 	Boot uint32 `json:"boot"`
-	// HandedOver is false if no peer took some confirmed readings. Windows then get them only when the agent is back with its log.
+	// HandedOver is false if no peer is known to have some confirmed readings, of this node or of others. Windows may lack them until the agent is back with its folder.
 	HandedOver bool `json:"handed_over"`
 }
 

@@ -45,19 +45,31 @@ func (a *Agent) Signalled() {
 }
 
 // awaitExit waits while the node hands over and the keeper saves, and reports readings that neither has made safe.
-func (a *Agent) awaitExit() error {
+// A leave has no deadline until the context ends.
+func (a *Agent) awaitExit(ctx context.Context) error {
 	began := time.Now()
 	notice := time.AfterFunc(ordinaryStop+lastSaveLimit, func() {
 		a.log.Warn("the stop is waiting for peers or the disk to take this node's data", "at_most", StopLimit)
 	})
 	defer notice.Stop()
-	awaitClose(a.done, time.Until(a.deadline())-time.Second)
+	select {
+	case <-a.done:
+	case <-ctx.Done():
+		a.Signalled()
+		awaitClose(a.done, time.Until(a.deadline())-time.Second)
+	}
 	var left node.Unplaced
 	a.drive(func(clock.Time) {
 		left = a.node.Unplaced()
 		a.finish()
 	})
-	a.handedOver = left.Readings == 0
+	// An agent with no folder has been told to keep no history through a stop of its whole fleet.
+	rowsGo, patience := left.ForGood || a.cfg.Ephemeral || a.rows.store == nil && left.PeerStays, lastSaveLimit
+	if rowsGo {
+		patience = StopLimit
+	}
+	stranded := (rowsGo || left.HasPeers) && a.rows.mayHaveReadings(left.Rows, patience)
+	a.handedOver = left.Readings == 0 && !stranded
 	if left.Readings > 0 {
 		a.awaitInTime(a.writes.ended, StopLimit)
 	}
@@ -67,6 +79,9 @@ func (a *Agent) awaitExit() error {
 	if left.Records > 0 {
 		a.log.Info("no peer took some records of past figures: unless others hold them, windows and breakdowns will lack their epochs", "records", left.Records)
 	}
+	if left.Readings == 0 && stranded && rowsGo {
+		return fmt.Errorf("%w, unless other nodes have copies: no peer is known to have saved %d rows of the fleet's history", ErrReadingsLost, len(left.Rows))
+	}
 	if left.Readings == 0 && left.Unannounced {
 		return ErrLeaveLost
 	}
@@ -75,6 +90,9 @@ func (a *Agent) awaitExit() error {
 	}
 	if left.ForGood {
 		return fmt.Errorf("%w: the node has left, but no peer took its last readings, so the fleet may still expect it", ErrReadingsLost)
+	}
+	if a.cfg.Ephemeral {
+		return fmt.Errorf("%w: no peer took them, and with --ephemeral they go with the folder", ErrReadingsLost)
 	}
 	if err := a.writes.outcome(); err != nil {
 		return fmt.Errorf("%w: no peer took them, and they are not saved: %w", ErrReadingsLost, err)

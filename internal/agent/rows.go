@@ -12,6 +12,7 @@ import (
 	"peerstat/internal/host/rowstore"
 	"peerstat/internal/host/store"
 	"peerstat/internal/protocol/settle"
+	"peerstat/internal/protocol/settle/body"
 )
 
 const (
@@ -30,6 +31,8 @@ type savedRows struct {
 	// dir is empty, and store nil, if nothing is saved.
 	dir   string
 	store *rowstore.Store
+	// held is the store that the node uses.
+	held settle.Store
 }
 
 // owner is the fleet. Rows are no one node's, so they outlast a change of name.
@@ -43,12 +46,31 @@ func (r *savedRows) owner() store.Owner {
 func (r *savedRows) open(dataDir string) settle.Store {
 	ceiling := cmp.Or(r.agent.cfg.MaxHistory, DefaultMaxHistory)
 	if dataDir == "" {
-		return &settle.Memory{Ceiling: min(ceiling, maxRowsInMemory)}
+		r.held = &settle.Memory{Ceiling: min(ceiling, maxRowsInMemory)}
+		return r.held
 	}
 	r.dir = r.choose(dataDir)
 	r.saveOwner()
 	r.store = rowstore.Open(r.dir, ceiling, r.report)
-	return r.store
+	r.held = r.store
+	return r.held
+}
+
+// mayHaveReadings is false only if the disk shows in time that none of some rows has a metric.
+func (r *savedRows) mayHaveReadings(keys []settle.Key, limit time.Duration) bool {
+	if len(keys) == 0 {
+		return false
+	}
+	found, read := false, make(chan struct{})
+	go func() {
+		defer close(read)
+		found = slices.ContainsFunc(keys, func(key settle.Key) bool {
+			row, ok := r.held.Get(key)
+			return !ok || body.HasReadings(row.Body)
+		})
+	}()
+	r.agent.awaitInTime(read, limit)
+	return !isClosed(read) || found
 }
 
 // choose returns this fleet's folder, and deletes those of others whose rows have all expired.

@@ -15,7 +15,8 @@ func leaveCommand() *cobra.Command {
 		Use:   "leave",
 		Short: "Take this node out of the fleet for good",
 		Long: `Take this node out of the fleet for good. It is counted once more, then its agent exits
-and the fleet stops expecting it.
+and the fleet stops expecting it. The agent first hands over its share of the history,
+however long that takes, and exits with status 6 if no peer saves it.
 
 SIGTERM does the same six epochs later, unless the node is back by then.`,
 		Args: cobra.NoArgs,

@@ -51,6 +51,7 @@ func (f *fleet) lastOfAMinute(from int64) int64 {
 // fullDisk is a store whose rows never reach its disk.
 type fullDisk struct{ settle.Memory }
 
+func (*fullDisk) Lag() settle.Lag        { return settle.Slow }
 func (*fullDisk) Saved(settle.Key) bool  { return false }
 func (*fullDisk) Save([]settle.Key) bool { return false }
 

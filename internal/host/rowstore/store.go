@@ -25,12 +25,12 @@ import (
 const (
 	// writeAfter is how long a change waits for others to share its sync, and retryAfter how long after a failure.
 	writeAfter, retryAfter = time.Second, 5 * time.Second
-	// maxUnwritten bounds the bytes that wait for the disk. Past it the rows that are put are lost to this node.
-	maxUnwritten = 32 << 20
+	// With so many bytes unwritten, CatchUp waits, the store is settle.Behind, and it is settle.Full.
+	catchUpBytes, behindBytes, fullBytes = 8 << 20, 32 << 20, 48 << 20
 )
 
 // ErrBehind says that the disk takes rows more slowly than they come, or not at all.
-var ErrBehind = fmt.Errorf("%d MiB of rows are waiting for the disk, so further ones are left to other nodes", maxUnwritten>>20)
+var ErrBehind = fmt.Errorf("%d MiB of rows are waiting for the disk, so further ones are left to other nodes", behindBytes>>20)
 
 // Store is a settle.Store in a folder. It is safe for concurrent use.
 type Store struct {
@@ -55,6 +55,10 @@ type Store struct {
 	waiting              int
 	due                  bool
 	closed               bool
+	// waitingSince is no later than the oldest unwritten change.
+	waitingSince time.Time
+	// behind lasts until a write succeeds. Otherwise a node with a full disk would be a keeper again as soon as it had given its rows away.
+	behind bool
 }
 
 // Open reads the keys of the rows in a folder, which need not exist. The rows may take ceiling bytes there.
@@ -106,12 +110,35 @@ func (s *Store) All() iter.Seq2[settle.Key, uint64] {
 func (s *Store) Put(row settle.Row) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.waiting+len(row.Body) > maxUnwritten {
+	if s.change(&row, costOf(len(row.Body))); s.waiting >= behindBytes {
+		s.behind = true
 		s.report(ErrBehind)
-		s.charge(row.Key, 0) // Any older copy stays on disk, where the next start finds it.
-		return
 	}
-	s.change(&row, costOf(len(row.Body)))
+}
+
+// Lag implements settle.Store.
+func (s *Store) Lag() settle.Lag {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch {
+	case s.waiting >= fullBytes:
+		return settle.Full
+	case s.behind:
+		return settle.Behind
+	case s.waiting > 0 && time.Since(s.waitingSince) > settle.PromptWithin:
+		return settle.Slow
+	}
+	return settle.Prompt
+}
+
+// CatchUp implements settle.Store.
+func (s *Store) CatchUp() {
+	s.mu.Lock()
+	waiting := s.waiting
+	s.mu.Unlock()
+	if waiting >= catchUpBytes {
+		s.Save(nil)
+	}
 }
 
 // Delete implements settle.Store.
@@ -133,7 +160,9 @@ func (s *Store) change(row *settle.Row, cost uint32) {
 	if cost == 0 && s.costs[hashOf(row.Key)] == 0 {
 		return
 	}
-	s.charge(row.Key, cost)
+	if s.charge(row.Key, cost); s.waiting == 0 {
+		s.waitingSince = time.Now()
+	}
 	s.waiting += memoryOf(row) - memoryOf(s.unwritten[row.Key])
 	s.unwritten[row.Key] = row
 	s.changed.Add(1)
@@ -248,7 +277,7 @@ func (s *Store) writeAgain(failure error) {
 // write saves the changes so far, in the journal if they fit and may. Its caller holds writing, and only it changes journaled.
 func (s *Store) write(toFiles bool) (failure error) {
 	s.mu.Lock()
-	saved, changed, closed := maps.Clone(s.unwritten), s.changed.Load(), s.closed
+	saved, changed, closed, began := maps.Clone(s.unwritten), s.changed.Load(), s.closed, time.Now()
 	s.mu.Unlock()
 	if closed {
 		return nil
@@ -269,7 +298,7 @@ func (s *Store) write(toFiles bool) (failure error) {
 		}
 	}
 	if s.report(failure); failure == nil {
-		s.written = changed
+		s.written, s.waitingSince, s.behind = changed, began, s.waiting >= behindBytes
 	}
 	return failure
 }

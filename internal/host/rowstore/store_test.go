@@ -237,15 +237,18 @@ func TestRowsWaitForADiskThatFailsOrHangs(t *testing.T) {
 	}
 	must(t, os.Mkdir(filepath.Dir(dir), 0o700))
 	s.files.mu.Lock() // as a write does that hangs
-	for node := range 40 {
+	for node := range 48 {
+		if lag := s.Lag(); lag == settle.Full || (lag == settle.Behind) != (node >= 32) {
+			t.Errorf("with %d MiB waiting its lag is %d", node, lag)
+		}
 		s.Put(rowOf(node, 1, 1, 1<<20))
 	}
-	if _, ok := s.Get(rowOf(39, 1, 1, 0).Key); ok || !has(s, first) || !reported.has(ErrBehind) {
+	if s.Lag() != settle.Full || !has(s, first) || !reported.has(ErrBehind) {
 		t.Error("what waits has no ceiling, or it is not reported")
 	}
 	s.files.mu.Unlock()
 	must(t, s.Close())
-	if next, _ := open(t, dir); !has(next, first) || !has(next, rowOf(20, 1, 1, 1<<20)) {
+	if next, _ := open(t, dir); !has(next, first) || !has(next, rowOf(20, 1, 1, 1<<20)) || !has(next, rowOf(47, 1, 1, 1<<20)) {
 		t.Error("the disk is not used once it is back")
 	}
 }
@@ -272,11 +275,14 @@ func TestARowThatFindsNoRoomIsNotSavedAndLeavesItsOlderCopy(t *testing.T) {
 	s, _ := open(t, dir)
 	s.Put(older)
 	must(t, s.Sync())
-	s.Put(settle.Row{Key: older.Key, Weight: 2, Body: make([]byte, maxUnwritten+1)})
+	s.files.close() // so that every write fails
+	s.Put(settle.Row{Key: older.Key, Weight: 2, Body: make([]byte, behindBytes+1)})
 	if s.Save([]settle.Key{older.Key}) || s.Saved(older.Key) {
 		t.Error("it passes for saved")
 	}
-	must(t, s.Close())
+	if s.Close() == nil {
+		t.Error("the failure is hidden")
+	}
 	if next, _ := open(t, dir); !has(next, older) {
 		t.Error("the older copy is gone")
 	}

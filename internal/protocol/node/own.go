@@ -22,6 +22,7 @@ func (n *Node) startBook() {
 	n.book.Start(own.Host{
 		ID: n.self.ID, Name: n.cfg.Name, Boot: n.boot, Seat: n.cfg.Seat, ForgetAfter: n.forgetAfter(), Epochs: n.epochs, Now: &n.now, Offload: n.offload,
 		Turns: &n.settlement.turns, Place: n.place, Names: n.members, Put: n.putOwn, Stopping: n.Stopping, LacksNodes: n.lacksNodes,
+		HasRoom: func() bool { return n.settlement.HasRoom() }, IsOnDisk: func(key settle.Key) bool { return n.settlement.IsOnDisk(key) },
 		IsLast: func(epoch int64) bool { return epoch >= n.calendar.last },
 	})
 }
@@ -59,7 +60,7 @@ func (n *Node) putOwn(row settle.Row) {
 	if n.settlement.Put(row); n.answers.draft(n.calendar.open-1) != nil { // The row was made after the first total.
 		n.settlement.Release()
 	}
-	if n.trusted() && n.contacts.Alone() { // No peer will take it, and the node's own store has it.
+	if n.trusted() && n.contacts.Alone() { // No peer will take it. It stays in the log until the node's own store has saved it.
 		n.taken(row.Key, row.Weight)
 	}
 }

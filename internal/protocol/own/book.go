@@ -24,7 +24,7 @@ import (
 	"peerstat/internal/protocol/wal"
 )
 
-// keptFor is how long a row stays in the log after a peer has taken it. By then that peer's disk has it too.
+// keptFor is how long a row stays in the log at least, after a peer has taken it. As a rule all its keepers have it by then.
 const keptFor = time.Minute
 
 // Host is what a Book needs of its node.
@@ -52,6 +52,9 @@ type Host struct {
 	Names      Names
 	// Put hands a row to settlement.
 	Put func(settle.Row)
+	// HasRoom and IsOnDisk are those of settle.Service.
+	HasRoom  func() bool
+	IsOnDisk func(settle.Key) bool
 }
 
 // Book has the rows that can still grow, and knows which others are in the log.
@@ -81,8 +84,9 @@ type Book struct {
 	untaken map[settle.Key]uint64
 	taken   []takenRow
 	// loose are the untaken rows that still have their entries. misses is the log's count of those at the last close.
-	loose  map[settle.Key]settle.Row
-	misses int
+	loose    map[settle.Key]settle.Row
+	misses   int
+	withheld withheld
 	// rebuilt, gapped and unread are the rows of earlier processes that have yet to be Put.
 	rebuilt []settle.Row
 	gapped  []*rebuilding
@@ -160,9 +164,15 @@ func (b *Book) Step() {
 		b.feeders.lostWrites, b.feeders.changed = false, true
 		b.saveIndexes()
 	}
-	for len(b.taken) > 0 && b.host.Now.Mono >= b.taken[0].at+keptFor && !b.working && !b.grows(b.taken[0].key) {
+	for len(b.taken) > 0 && b.host.Now.Mono >= b.taken[0].at+keptFor && !b.working && !b.grows(b.taken[0].key) && b.host.IsOnDisk(b.taken[0].key) {
 		b.drop(b.taken[0].key)
 		b.taken = b.taken[1:]
+	}
+	if !b.host.HasRoom() {
+		if !b.working {
+			b.addPages()
+		}
+		return
 	}
 	for _, r := range b.rebuilt {
 		b.put(r)
@@ -173,7 +183,7 @@ func (b *Book) Step() {
 		}
 		b.amends = nil
 	}
-	if !b.working && !b.addPages() {
+	if !b.working && !b.addPages() && !b.putWithheld() {
 		b.readMore()
 	}
 }
@@ -238,9 +248,10 @@ func (b *Book) addPages() bool {
 				rows = append(rows, settle.Row{Key: a.key, Weight: a.closed[len(a.closed)-1].weight, Body: a.encoded})
 			}
 		}
+		rows = slices.DeleteFunc(rows, b.fitsNowhere)
 		b.logRows(rows)
 		for _, r := range rows {
-			b.put(r)
+			b.putOrWithhold(r)
 		}
 	})
 	return true
@@ -311,16 +322,22 @@ func sum(all, more *body.Body) *body.Body {
 }
 
 func (b *Book) put(r settle.Row) {
+	b.owe(r)
+	delete(b.withheld.keys, r.Key)
+	b.host.Put(r)
+}
+
+// owe keeps a row in the log until it is Taken.
+func (b *Book) owe(r settle.Row) {
 	if b.HasDisk() {
 		b.untaken[r.Key] = r.Weight
 		b.taken = slices.DeleteFunc(b.taken, func(t takenRow) bool { return t.key == r.Key })
 	}
-	b.host.Put(r)
 }
 
 // Taken notes that a peer has a row with some weight, or that no peer ever will need to.
 func (b *Book) Taken(key settle.Key, weight uint64) {
-	if held, ok := b.untaken[key]; ok && weight >= held {
+	if held, ok := b.untaken[key]; ok && weight >= held && !b.withheld.keys[key] {
 		delete(b.untaken, key)
 		delete(b.loose, key)
 		b.taken = append(b.taken, takenRow{key, b.host.Now.Mono})
@@ -329,7 +346,7 @@ func (b *Book) Taken(key settle.Key, weight uint64) {
 
 // Busy reports whether some closed page, or some row of an earlier process, has yet to be Put.
 func (b *Book) Busy() bool {
-	return b.working || len(b.rebuilt)+len(b.gapped)+len(b.unread)+len(b.amends) > 0
+	return b.working || len(b.rebuilt)+len(b.gapped)+len(b.unread)+len(b.amends)+b.Withheld() > 0
 }
 
 // Stop closes the late pages, and notes that the log lacks nothing. The node takes no more writes.

@@ -85,6 +85,8 @@ func (h *host) start(isCopy bool) {
 		Offload:    func(job, done func()) { h.jobs = append(h.jobs, job, done) },
 		Names:      alone{h.counted},
 		LacksNodes: func() bool { return false },
+		HasRoom:    func() bool { return true },
+		IsOnDisk:   func(settle.Key) bool { return true },
 		Put: func(r settle.Row) {
 			if !h.cut {
 				if r.Weight > h.kept[r.Key].Weight {

@@ -27,6 +27,9 @@ type answers struct {
 
 // Remember stores an epoch's answer, unless the node has a heavier one. A final one replaces a peer's copy, whose caveats may differ.
 func (s *Service) Remember(epoch int64, weight uint64, body []byte, final bool) {
+	if !s.HasRoom() {
+		return
+	}
 	row := Row{Key: s.answerKey(epoch), Weight: weight, Body: body}
 	sh := s.shelf(AnswersShelf)
 	switch e := s.keep(sh, row); {

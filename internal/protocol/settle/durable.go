@@ -1,9 +1,12 @@
 package settle
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // A keeper replies at once, and writes the rows a moment later. That is safe while their sender has them too, since it checks a keeper
-// that has restarted. A sender that is to give up its copy needs more: it is told that the keeper has the rows only once they are on disk.
+// that has restarted. A sender that is to give up its copy needs more: a proof that they are on the keeper's disk. Time alone is none.
 
 const (
 	// saveWithin is how long a stopping peer waits for the disk, before it is told to try another. A disk that is only slow is
@@ -11,9 +14,44 @@ const (
 	saveWithin = 4 * time.Second
 	// maxSaves bounds the jobs that wait for a disk which hangs.
 	maxSaves = 256
-	// Within unprovenBeats of taking a row, a keeper has written it or has shown that it crashed.
+	// A keeper that is Prompt unprovenBeats after it took a row has written it.
 	unprovenBeats = 4
 )
+
+// proof is what shows that a row is on a peer's disk.
+type proof uint8
+
+const (
+	noProof proof = iota
+	// keptLong: a peer has had it for unprovenBeats, and was then Prompt.
+	keptLong
+	// bequeathed: a peer has saved it for this node's stop.
+	bequeathed
+)
+
+// IsOnDisk reports whether a process's minute that is Taken would outlast a crash of every node. Until then it must stay in the write log.
+func (s *Service) IsOnDisk(minute Key) bool {
+	sh := s.held(minute.Shelf())
+	return !slices.ContainsFunc([]Key{minute, minute.hour()}, func(key Key) bool {
+		e := sh.find(key)
+		return e != nil && e.proof == noProof && !s.Store.Saved(key)
+	})
+}
+
+func (s *Service) isBehind() bool { return s.Store.Lag() >= Behind }
+
+// shed has a node whose disk is Behind drop the unsaved rows that a peer's disk has. That leaves room for its next ones to pass through.
+func (s *Service) shed() {
+	if !s.isBehind() {
+		return
+	}
+	for _, sh := range s.shelves {
+		s.drop(sh, func(e *entry) bool {
+			isMadeAgain := e.Level == Process && e.Span == Hour && sh.weightOfMinutes(e.Key) > 0
+			return e.proof != noProof && e.Level != Answer && !isMadeAgain && !s.Store.Saved(e.Key)
+		})
+	}
+}
 
 // unsaved returns the keys of a shelf's rows that a crash would undo.
 func (s *Service) unsaved(sh *shelf) (keys []Key) {
@@ -46,8 +84,11 @@ func (s *Service) save(keys []Key, done func(saved bool)) {
 	})
 }
 
-func (sh *shelf) countBeat() {
-	for i := 0; sh.name.Level == Cluster && i < len(sh.rows); i++ { // Only a process's row must be proven.
+func (s *Service) countBeat(sh *shelf) {
+	if s.stopping || sh.name.Level != Cluster && !s.isBehind() { // A stop's beats come early, and other rows need a proof only to be shed.
+		return
+	}
+	for i := range sh.rows {
 		sh.rows[i].unproven = max(sh.rows[i].unproven, 1) - 1
 	}
 }
@@ -70,5 +111,15 @@ func (q *request) patience() time.Duration {
 	return 0
 }
 
-// provesSaved reports whether the sender may give up what the reply says that the peer has.
-func (q *request) provesSaved() bool { return q.flags&(stops|lastResort) == stops }
+// prove notes what a reply shows of a row that its sender has. A peer that has yet to join is not relied on to stay.
+func (s *Service) prove(e *entry, q *request, a *response) {
+	switch {
+	case q.flags&stops != 0:
+		if e.proof != bequeathed && e.Level != Answer {
+			s.company.movedAt = s.Now.Mono
+		}
+		e.proof, e.safe = bequeathed, e.safe || q.flags&lastResort == 0
+	case a.flags&prompt != 0 && e.unproven == 0:
+		e.proof = max(e.proof, keptLong)
+	}
+}

@@ -55,7 +55,9 @@ func (x *expiry) age(answered, now time.Duration) {
 	x.newest, x.agedAt = answered, now
 }
 
-func (s *Service) expired(k Key) bool {
+func (s *Service) expired(k Key) bool { return k.expiredAt(s.expiry.newest) }
+
+func (k Key) expiredAt(wall time.Duration) bool {
 	whole, kept := k.In(Day), LateFor
 	switch {
 	case k.Span <= Minute:
@@ -63,12 +65,14 @@ func (s *Service) expired(k Key) bool {
 	case k.Level == Region || k.Level >= Fleet:
 		kept = HistoryFor
 	}
-	return whole.End() <= int64((s.expiry.newest-kept)/time.Second)
+	return whole.End() <= int64((wall-kept)/time.Second)
 }
+
+func (k Key) isAheadOf(wall time.Duration) bool { return k.Start > int64((wall+time.Hour)/time.Second) }
 
 // hasRoomFor reports whether the node would keep a row of another's. One from the future is offered again in its time.
 func (s *Service) hasRoomFor(k Key) bool {
-	return !s.expired(k) && k.End() > s.expiry.floor && k.Start <= int64((s.Now.Wall+time.Hour)/time.Second)
+	return !s.expired(k) && k.End() > s.expiry.floor && !k.isAheadOf(s.Now.Wall)
 }
 
 // cramped reports whether the node should leave the keeping to roomier ones. Late rows could not pass through it,
@@ -79,7 +83,7 @@ func (s *Service) cramped() bool {
 
 func (s *Service) capacityBits() byte { return byte(bits.Len64(uint64(s.Store.Capacity()))) }
 
-// expire drops the rows that are too old, once they are part of their hours and days. While the store is over
+// expire drops the rows that are too old, once their hours and days are saved. While the store is over
 // its ceiling it drops the oldest too, but for the node's own that no peer has taken.
 func (s *Service) expire() {
 	s.expiry.age(s.Newest(), s.Now.Mono)
@@ -98,15 +102,18 @@ func (s *Service) expire() {
 				needed[key] = true
 			}
 		}
-		s.drop(sh, func(e *entry) bool {
-			gone := old(e) && !needed[e.Key]
-			if gone && !e.taken {
-				s.take(e)
+		gone := map[Key]bool{}
+		for i := range sh.rows {
+			if e := &sh.rows[i]; old(e) && !needed[e.Key] && !s.backsUnsavedSum(sh, e.Key) {
+				if gone[e.Key] = true; e.given && !e.taken && (e.Span != Minute || !sh.reopenHour(e.Key)) {
+					s.take(sh, e) // It can never count.
+				}
 			}
-			return gone
-		})
+		}
+		s.drop(sh, func(e *entry) bool { return gone[e.Key] })
 		maps.DeleteFunc(sh.summed, func(k Key, _ uint64) bool { return s.expired(k) })
 	}
+	s.shed()
 	for i := 0; i < maxEvictions && s.Store.Excess() > 0; i++ {
 		s.evict()
 	}
@@ -118,7 +125,18 @@ func (s *Service) expire() {
 	})
 }
 
-// evict gives up the period that ended first. A node by itself has no peer to wait for.
+// backsUnsavedSum reports whether a row is on disk, and the hour or day that is to replace it is not.
+func (s *Service) backsUnsavedSum(sh *shelf, key Key) bool {
+	whole, ok := key.rolledInto()
+	return ok && sh.find(whole) != nil && !s.Store.Saved(whole) && s.Store.Saved(key)
+}
+
+// isPassingOn reports whether a row that a stopped peer has left here is still on its way to a keeper.
+func (sh *shelf) isPassingOn(e *entry) bool {
+	return e.entrusted && !e.taken && slices.ContainsFunc(sh.ties, func(t *tie) bool { return !t.checked || (e.unsent|e.unsure)&t.bit != 0 })
+}
+
+// evict gives up the period that ended first, once keepers have been offered what peers left of it. A node by itself has no peer to wait for.
 func (s *Service) evict() {
 	now := int64(s.Now.Wall / time.Second)
 	spare := func(e *entry) bool { return e.End() <= now && (e.taken || !s.isOwn(e) || s.Fleet() <= 1) }
@@ -130,7 +148,9 @@ func (s *Service) evict() {
 			}
 		}
 	}
-	if oldest == never {
+	if oldest == never || slices.ContainsFunc(s.shelves, func(sh *shelf) bool {
+		return slices.ContainsFunc(sh.rows, func(e entry) bool { return e.End() == oldest && sh.isPassingOn(&e) })
+	}) {
 		return
 	}
 	s.expiry.floor = max(s.expiry.floor, oldest)

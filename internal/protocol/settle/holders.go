@@ -6,7 +6,7 @@ import (
 	"peerstat/internal/protocol/link"
 )
 
-// A stopping node leaves a shelf to another keeper only if that very process, asked after this stop began, has said that it stays.
+// A stopping node leaves a shelf to another keeper only if that very process, asked after this stop began, has said that it stays and is Prompt.
 // Its own stop then begins later. So keepers never rely on each other in a circle, and the last to go passes the shelf on.
 
 // holder is a process that has had a shelf's rows, but for the newest.
@@ -24,7 +24,7 @@ func (s *Service) askHolders() {
 			if !asked[h] {
 				asked[h] = true
 				s.call(h.Peer, link.KindRows, (&request{shelf: sh.name}).append(nil, s.Link.Self().ID), 0, func(r *reply) {
-					s.noteHolder(h, r != nil && r.boot == h.boot && r.flags&declines == 0)
+					s.noteHolder(h, r != nil && r.boot == h.boot && r.flags&declines == 0 && readResponse(r.Reader).flags&prompt != 0)
 				})
 			}
 		}
@@ -52,7 +52,7 @@ func (s *Service) noteHolder(h holder, stays bool) {
 		switch at := slices.Index(sh.holders, h); {
 		case at < 0:
 		case stays:
-			sh.handed = true
+			sh.handed, sh.vouched = true, true
 		default:
 			sh.holders, s.beatAt = slices.Delete(sh.holders, at, at+1), s.Now.Mono
 		}

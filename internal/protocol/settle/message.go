@@ -62,6 +62,7 @@ const (
 	releases             // the sender is no keeper, and all that are have the receiver's rows
 	renames              // the keepers are not those last named, and follow
 	unsaved              // the sender is stopping, and the receiver's disk has not taken the rows in time
+	prompt               // the receiver's store is Prompt
 )
 
 // response is the reply to a request.

@@ -64,8 +64,10 @@ type Host struct {
 	RegionSize func(region uint32) int
 	// Turn, if not nil, is called before each turn of the loop, and may call Put.
 	Turn func()
-	// Taken, if not nil, is told when another node has a row that Put was given, or a heavier one, or the row expires.
+	// Taken, if not nil, is told when another node has a process's minute up to some weight, or it is too old to count.
 	Taken func(key Key, weight uint64)
+	// Lost, if not nil, is told of a process's minute or hour that the store could not give back.
+	Lost func(Key)
 }
 
 // Service is one node's part in settlement.
@@ -93,6 +95,8 @@ type Service struct {
 	// summing is set while sums are being made. That began at summingSince.
 	summing      bool
 	summingSince time.Duration
+	// hoursDue is set if a minute has been Put that peers take only as its hour.
+	hoursDue bool
 	// The loop last ran at ranAt, and is next due at beatAt.
 	phase, ranAt, beatAt time.Duration
 	// startedAt is when this process began, and firstPeerAt by when the oldest that has replied had.
@@ -125,10 +129,13 @@ func New(h Host) *Service {
 
 // Put takes a row that was made on this node: a process's minute, or a slice of a final answer.
 // A process's minutes are added up into hours, so those of one boot and hour must come within minutes of each other
-// once they are six hours old.
+// once they are six hours old. A process's row should wait until the node HasRoom, and any other is left out meanwhile.
 func (s *Service) Put(row Row) {
 	if len(row.Body) > MaxBody {
 		s.expiry.failed++
+		return
+	}
+	if row.Level != Process && !s.HasRoom() {
 		return
 	}
 	if s.expired(row.Key) {
@@ -138,12 +145,17 @@ func (s *Service) Put(row Row) {
 	s.keep(sh, row)
 	if e := sh.find(row.Key); e != nil && row.Level == Process {
 		e.given, e.taken = true, false
+		sh.reopenHour(row.Key)
 		s.watchOwn(row)
 	}
 	if s.stopping || row.Level == Live {
 		s.offer(sh)
 	}
+	s.hoursDue = s.hoursDue || s.goesByTheHour(row.Key)
 }
+
+// HasRoom reports whether the store can take more of the rows that are made on this node.
+func (s *Service) HasRoom() bool { return s.Store.Lag() < Full }
 
 // Step does what is due, and returns when more will be.
 func (s *Service) Step() time.Duration {
@@ -159,6 +171,7 @@ func (s *Service) Step() time.Duration {
 			s.run()
 		}
 	}
+	s.hurryLateHours()
 	next := min(s.stepCopying(), s.send())
 	return min(next, s.beatAt, s.calls.next)
 }
@@ -176,16 +189,16 @@ func (s *Service) run() {
 	s.expireReads()
 	s.expire()
 	for _, sh := range s.shelves {
-		sh.countBeat()
+		s.countBeat(sh)
 		s.elect(sh)
 	}
-	s.sum()
+	s.sum(s.sumsToMake)
 }
 
 // canKeep reports whether the node offers itself as a keeper.
 func (s *Service) canKeep() bool {
 	stuck := s.summing && s.Now.Mono > s.summingSince+stuckAfter || s.sender.loading && s.Now.Mono > s.sender.loadingSince+stuckAfter
-	return !s.stopping && !stuck && !s.cramped() && s.Link.Self().Reachable() && s.Joined() && (s.Outranked == nil || !s.Outranked())
+	return !s.stopping && !stuck && !s.isBehind() && !s.cramped() && s.Link.Self().Reachable() && s.Joined() && (s.Outranked == nil || !s.Outranked())
 }
 
 // Handle takes one of this package's messages.

@@ -39,6 +39,8 @@ type entry struct {
 	unproven uint8
 	// safe is set once a stopping node knows it to be on a peer's disk.
 	safe bool
+	// proof is what shows that it is on a peer's disk.
+	proof proof
 }
 
 // owe has a row go to the peers of some ties. Each keeper makes its own answers, so those are only offered.
@@ -138,7 +140,7 @@ func (s *Service) keep(sh *shelf, row Row) *entry {
 	}
 	e := &sh.rows[at]
 	e.weight, e.unsent, e.unsure, e.taken, sh.summedTo = row.Weight, 0, 0, false, min(sh.summedTo, row.Start)
-	e.unproven, e.safe = unprovenBeats, false
+	e.unproven, e.safe, e.proof = unprovenBeats, false, noProof
 	e.owe(math.MaxUint8)
 	s.Store.Put(row)
 	return e
@@ -167,6 +169,9 @@ func (s *Service) lose(keys []Key) {
 			s.Store.Delete(key)
 			for _, t := range sh.ties {
 				t.agreed = false
+			}
+			if key.Level == Process && s.Lost != nil {
+				s.Lost(key)
 			}
 			below := s.held(key.below())
 			below.summed, below.summedTo = nil, 0

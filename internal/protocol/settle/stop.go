@@ -16,7 +16,7 @@ const blindBytes = 16 << 10
 // keepersReplyIn is how long a last copy waits for a keeper, before it also goes to a peer that is known to stay.
 const keepersReplyIn = 600 * time.Millisecond
 
-// A stop tries so many disks for a shelf. After that a peer's memory has to do.
+// A stop tries so many disks for a shelf. After that it leaves the rows in a peer's memory, and does not count them as taken.
 const disksTried = 3
 
 // freshFor is about how long a row takes to reach all its keepers.
@@ -29,6 +29,7 @@ type company struct {
 	joining link.Peer
 	// overdue is set from keepersReplyIn after Pass, and on a strained node stalled from twice that.
 	overdue, stalled bool
+	movedAt          time.Duration
 }
 
 // isScaleIn reports whether so many go that to try the keepers in turn would take seconds.
@@ -38,8 +39,8 @@ func (c *company) isScaleIn() bool { return len(c.goers) > 1 && 4*len(c.goers) >
 type parting struct {
 	// holders are the keepers that were in step when the stop began, but for those found to have gone since (holders.go).
 	holders []holder
-	// handed is set once one of those has said that it stays, or another peer has taken all of the shelf.
-	handed bool
+	// vouched is set once one of those has said that it stays, and handed also once another peer has taken all of the shelf.
+	vouched, handed bool
 	// refusals counts the takers that have turned out to be goers.
 	refusals int32
 	// unsaving are those whose disks have failed to take it.
@@ -109,6 +110,9 @@ func (s *Service) Progress() Progress {
 func (s *Service) progressOf(sh *shelf) Progress {
 	isTaker := func(t *tie) bool { return t.Peer != s.company.joining }
 	hasTaker := slices.ContainsFunc(sh.ties, isTaker)
+	if hasTaker && len(s.lateHours(sh)) > 0 {
+		return LastCopies
+	}
 	if sh.name.copies() == 1 || len(sh.rows) == 0 || sh.name == AnswersShelf && !s.answers.sharing || hasTaker && s.inStep(sh, never) {
 		return Passed
 	}
@@ -138,9 +142,37 @@ func (s *Service) mayBeLast(sh *shelf, e *entry) bool {
 	if e.Level == Process {
 		return !e.safe || !s.keepersStay(sh)
 	}
-	isFresh := e.Level <= Live && time.Duration(e.End())*time.Second > s.Now.Wall-freshFor
-	return !s.keepersStay(sh) && (!isFresh || !s.Link.Strained())
+	return !s.keepersStay(sh) && (!s.isFresh(e) || !s.Link.Strained())
 }
+
+func (s *Service) isFresh(e *entry) bool {
+	return e.Level <= Live && time.Duration(e.End())*time.Second > s.Now.Wall-freshFor
+}
+
+// Stranded returns the rows that a stopping node cannot show to be on the disk of a peer that stays, and that no peer can make again.
+func (s *Service) Stranded() (keys []Key) {
+	for _, sh := range s.shelves {
+		if sh.name.copies() == 1 || sh.name == AnswersShelf {
+			continue
+		}
+		for _, m := range s.lateHours(sh) {
+			keys = append(keys, m.parts...)
+		}
+		for i := range sh.rows {
+			switch e := &sh.rows[i]; {
+			case e.proof == bequeathed, s.mayBeRefused(e.Key):
+			case e.Level == Process && sh.vouched && e.safe:
+			case e.Level != Process && (sh.vouched || s.isFresh(e)):
+			default:
+				keys = append(keys, e.Key)
+			}
+		}
+	}
+	return keys
+}
+
+// MovedAt returns when a peer last saved one more row of a stopping node's history, or zero.
+func (s *Service) MovedAt() time.Duration { return s.company.movedAt }
 
 // isOnlyCopy reports whether a process's row may be on no other node that stays.
 func (s *Service) isOnlyCopy(e *entry) bool {

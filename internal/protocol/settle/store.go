@@ -9,12 +9,16 @@ import (
 )
 
 // Store has the rows that a node holds. The node decides what is kept, and has its own index of keys and weights.
-// Only Get and Save may wait for a disk. They are called beside the node, while the other methods are.
+// Only Get, Save and CatchUp may wait for a disk. They are called beside the node, while the other methods are.
 type Store interface {
 	// All yields the key and weight of each row that earlier processes left. It is called once, before the others.
 	All() iter.Seq2[Key, uint64]
-	// Put replaces any row of that key. A crash may undo the last few seconds of Puts and Deletes.
+	// Put replaces any row of that key. It never drops one, so the caller must heed Lag. A crash undoes what is not Saved.
 	Put(Row)
+	// Lag says how far the disk is behind.
+	Lag() Lag
+	// CatchUp waits for the disk if many rows do, so that a caller who makes rows fast does not leave a sound disk Behind.
+	CatchUp()
 	// Get returns the last row put with a key. If that is lost or damaged it returns false, and peers send it again.
 	Get(Key) (Row, bool)
 	// Saved reports whether the last row put with a key is on disk. A store with no disk has nothing to wait for.
@@ -29,6 +33,23 @@ type Store interface {
 	// Capacity returns that ceiling.
 	Capacity() int64
 }
+
+// Lag is how far a store's disk is behind its Puts.
+type Lag uint8
+
+const (
+	// Prompt means that every row which was put over PromptWithin ago is on disk.
+	Prompt Lag = iota
+	// Slow means that some may not be.
+	Slow
+	// Behind means that so many rows wait that the node is no keeper, and takes none from its peers. It lasts until the disk has taken some.
+	Behind
+	// Full means that it takes none of its own either.
+	Full
+)
+
+// PromptWithin is well under unprovenBeats.
+const PromptWithin = 2 * beat
 
 // Memory is a Store with no disk. The zero value is empty, and has no ceiling.
 type Memory struct {
@@ -69,6 +90,12 @@ func (m *Memory) Get(key Key) (Row, bool) {
 	row, ok := m.rows[key]
 	return row, ok
 }
+
+// Lag implements Store.
+func (*Memory) Lag() Lag { return Prompt }
+
+// CatchUp implements Store.
+func (*Memory) CatchUp() {}
 
 // Saved implements Store.
 func (*Memory) Saved(Key) bool { return true }

@@ -79,13 +79,13 @@ func (s *Service) sums(sh *shelf) (sums []*sum) {
 }
 
 // sum makes the newest of the sums that are due, beside the node, and goes on while there are more.
-func (s *Service) sum() {
-	if s.summing || s.stopping {
+func (s *Service) sum(due func(*shelf) []*sum) {
+	if s.summing || !s.HasRoom() {
 		return
 	}
 	var sums []*sum
 	for _, sh := range s.shelves {
-		sums = append(sums, s.sums(sh)...)
+		sums = append(sums, due(sh)...)
 	}
 	if len(sums) == 0 {
 		return
@@ -94,6 +94,9 @@ func (s *Service) sum() {
 	job, store, figures := sums[:min(len(sums), maxSums)], s.Store, s.Figures
 	s.summing, s.summingSince = true, s.Now.Mono
 	s.Offload(func() {
+		if store.Lag() == Prompt {
+			store.CatchUp()
+		}
 		for i, bytes := 0, 0; i < len(job) && bytes < sumBytes; i++ {
 			bytes += job[i].make(store, figures)
 		}
@@ -102,8 +105,8 @@ func (s *Service) sum() {
 		for _, m := range job {
 			s.summed(m)
 		}
-		if !sums[len(sums)-1].done && !s.yields() {
-			s.sum()
+		if s.stopping || !sums[len(sums)-1].done && !s.yields() {
+			s.sum(due)
 		}
 	})
 }
@@ -192,6 +195,9 @@ func (s *Service) summed(m *sum) {
 		case e == nil:
 		case sh == m.shelf:
 			e.unsent, e.unsure, e.given = 0, e.unsent, sh.find(m.parts[0]) != nil && sh.find(m.parts[0]).given
+			if s.goesByTheHour(m.parts[0]) {
+				s.sendLateHour(sh, e)
+			}
 		default:
 			s.offer(sh)
 		}

@@ -72,14 +72,15 @@ func (s *Service) inStep(sh *shelf, cutoff int64) bool {
 }
 
 // isUrgent reports whether a row goes to a keeper before its period has ended. A process's row goes to two other nodes,
-// so that it outlives the loss of two disks, and any other row that is made here to one. A strained node sends only its own.
+// so that it outlives the loss of two disks, and a strained node sends only its own. Any other row goes to the first keeper, and but for strain from there
+// to the second, which is in another region: a reader may already rely on it.
 // A stopping one sends all, since a row's process may have gone before it.
 func (s *Service) isUrgent(sh *shelf, t *tie, e *entry) bool {
 	switch {
 	case s.stopping:
 		return true
 	case e.Level != Process:
-		return t.nearest && (s.makes(e) || e.Level == Live && !sh.first)
+		return t.nearest && (s.makes(e) || e.Level == Live && !sh.first || sh.first && e.Level != Answer && !s.Link.Strained())
 	case s.Link.Strained():
 		return t.nearest && s.isOwn(e) && !s.yields()
 	}
@@ -188,9 +189,14 @@ func (s *Service) serveSync(from link.Sender, r *wire.Reader) {
 	if at := slices.IndexFunc(sh.ties, func(t *tie) bool { return t.ID == from.ID }); at >= 0 {
 		back = sh.ties[at]
 	}
-	passesOn := sh.first && sh.name.Level == Cluster && len(q.rows) > 0
+	passesOn := sh.first && sh.name != AnswersShelf && len(q.rows) > 0
+	lag := s.Store.Lag()
+	if lag >= Behind { // A reply that declines says nothing of any row, so the sender goes elsewhere.
+		s.replyNow(from.Peer, s.replyHeadAs(id, false))
+		return
+	}
 	for _, row := range q.rows {
-		if s.wants(sh, row) && !s.stopping { // the reply declines, so the sender goes elsewhere
+		if s.wants(sh, row) && !s.stopping { // the reply declines
 			sh = s.shelf(q.shelf)
 			e := s.keep(sh, row)
 			e.unsent, e.entrusted = e.unsent&^back.bit, q.flags&stops != 0
@@ -208,6 +214,9 @@ func (s *Service) serveSync(from link.Sender, r *wire.Reader) {
 		s.offer(sh)
 	}
 	a := &response{floor: s.expiry.floor, capacity: s.capacityBits(), wanted: make([]byte, (len(q.offers)+7)/8)}
+	if lag == Prompt {
+		a.flags |= prompt
+	}
 	for i, offer := range q.offers {
 		if s.wants(sh, offer) {
 			a.wanted[i/8] |= 1 << (i % 8)
@@ -277,6 +286,9 @@ func (s *Service) answered(sh *shelf, t *tie, q *request, r *reply) {
 	if a.flags&unsaved != 0 && s.seeksAnotherDisk(sh, t) {
 		return
 	}
+	if t.checked && r.boot != t.boot { // What an earlier process took may have been in its memory alone.
+		sh.reset(t, s.compared(sh.name))
+	}
 	if a.capacity >= s.capacityBits()+roomierBits {
 		s.expiry.roomierUntil = s.Now.Mono + roomierLasts
 	}
@@ -293,9 +305,10 @@ func (s *Service) answered(sh *shelf, t *tie, q *request, r *reply) {
 	for i, row := range slices.Concat(q.offers, q.rows) {
 		if e := sh.find(row.Key); e != nil && e.weight <= row.Weight {
 			e.unsent, e.unsure = e.unsent&^t.bit, e.unsure&^t.bit
-			if i >= len(q.offers) && e.End() > a.floor {
-				s.take(e)
-				e.unproven, e.safe = unprovenBeats, e.safe || q.provesSaved()
+			if i >= len(q.offers) && s.speaksFor(a, e) {
+				s.take(sh, e)
+				e.unproven = unprovenBeats
+				s.prove(e, q, a)
 			}
 			if i < len(q.offers) && a.wanted[i/8]&(1<<(i%8)) != 0 {
 				e.unsent, t.covered = e.unsent|t.bit, nil
@@ -338,15 +351,20 @@ func (sh *shelf) doubt(t *tie, c *check, theirs map[int]uint64, haste bool) {
 	t.covered = covered
 }
 
+// speaksFor reports whether a peer that has been sent a row, or has not asked for it, thereby has it.
+func (s *Service) speaksFor(a *response, e *entry) bool {
+	return a.flags&unsaved == 0 && e.End() > a.floor && !s.mayBeRefused(e.Key)
+}
+
 // delivered acts on the rows that a keeper is known to have: it reports the node's own, and drops others' if it may.
 func (s *Service) delivered(sh *shelf, t *tie, q *request, a *response) {
-	has := func(e *entry) bool { return t.checked && (e.unsent|e.unsure)&t.bit == 0 && e.End() > a.floor }
+	has := func(e *entry) bool { return t.checked && (e.unsent|e.unsure)&t.bit == 0 && s.speaksFor(a, e) }
 	for i := range sh.rows {
-		e := &sh.rows[i]
-		if !e.taken && has(e) {
-			s.take(e)
+		if e := &sh.rows[i]; has(e) {
+			if s.prove(e, q, a); !e.taken {
+				s.take(sh, e)
+			}
 		}
-		e.safe = e.safe || q.provesSaved() && has(e)
 	}
 	switch {
 	case a.flags&releases == 0 || sh.first || len(q.rows) > 0:
@@ -354,11 +372,5 @@ func (s *Service) delivered(sh *shelf, t *tie, q *request, a *response) {
 		s.drop(sh, func(e *entry) bool { return has(e) && q.check.covers(e) && !s.makes(e) })
 	case s.inStep(sh, EpochOf(s.Epochs, s.Epochs.FirstInFlight(s.Now.Wall)).Start):
 		s.stopSharing(sh)
-	}
-}
-
-func (s *Service) take(e *entry) {
-	if e.taken = true; e.given && e.Span == Minute && s.Taken != nil {
-		s.Taken(e.Key, e.weight)
 	}
 }

@@ -45,8 +45,9 @@ type exit struct {
 	// asked is set by Stop, at askedAt. It may have to wait.
 	asked   bool
 	askedAt time.Duration
-	// endsBy is Limit after the signal, or zero before that.
-	endsBy time.Duration
+	// endsBy is zero until the stop is asked for. A leave puts it off while peers take rows, until it is signalled.
+	endsBy    time.Duration
+	signalled bool
 	// last is the last epoch that the node is counted in.
 	last int64
 	// began is when it began to hand over, and hopeAt the last sign that a peer is taking its records.
@@ -94,10 +95,13 @@ func (x *exit) ask(now time.Duration) {
 }
 
 // Signalled starts the time of a Stop that is to follow.
-func (m *Machine) Signalled() { m.exit.endsBy = cmp.Or(m.exit.endsBy, m.now.Mono+Limit) }
+func (m *Machine) Signalled() {
+	m.exit.signalled, m.exit.endsBy = true, cmp.Or(m.exit.endsBy, m.now.Mono+Limit)
+}
 
 // Stop ends the process cleanly. A Leave stays in force.
 func (m *Machine) Stop() {
+	m.Signalled()
 	m.exit.ask(m.now.Mono)
 	m.stopIfDecided()
 }
@@ -127,6 +131,10 @@ func (m *Machine) stopIfDecided() {
 type Unplaced struct {
 	// Readings is how many rows and summaries with confirmed readings.
 	Readings int
+	// Rows are those, of any node, that no peer which stays is known to have saved. They need not have readings.
+	Rows []settle.Key
+	// HasPeers is set if the node knows any other, and PeerStays if one has said that it is not stopping.
+	HasPeers, PeerStays bool
 	// Records is how many records of past figures. Other nodes may hold them too.
 	Records int
 	// ForGood is set if the node has left, so that no process will read what it saves.
@@ -138,7 +146,7 @@ type Unplaced struct {
 // Unplaced returns what would go with the process now.
 func (m *Machine) Unplaced() Unplaced {
 	u := Unplaced{Readings: m.host.Rows.Untaken(), ForGood: m.exit.forGood, Unannounced: m.exit.unannounced}
-	if len(m.handOver.heirs) > 0 {
+	if u.Rows, u.HasPeers, u.PeerStays = m.host.Rows.Stranded(), len(m.handOver.heirs) > 0, m.handOver.hasStayer(); u.HasPeers {
 		u.Records = m.host.Records.Unplaced()
 	}
 	for _, l := range m.unplaced() {
@@ -288,7 +296,9 @@ func (m *Machine) stepStop() (next time.Duration, finished bool) {
 	if rows == settle.Passed && x.rows != rows {
 		x.rowsPassedAt = m.now.Mono
 	}
-	x.rows = rows
+	if x.rows = rows; !x.signalled { // After a signal, a supervisor kills the process whatever it is doing.
+		x.endsBy = max(x.endsBy, m.host.Rows.MovedAt()+Limit)
+	}
 	next = min(next, m.seekTaker(), m.seekSuccessors())
 	until := m.giveUpAt()
 	if !relieved {

@@ -1,7 +1,7 @@
 // Package stop takes a node out of its fleet without losing what it holds, and does the peer's part when others stop.
 //
 // A Machine has two jobs. While its node runs, it keeps the summaries that stopping peers hand over, and gives them to the node to add up.
-// After Stop or Leave, it gives peers every summary, row and record that the node holds, says goodbye, and is Done within Limit.
+// After Stop or Leave, it gives peers every summary, row and record that the node holds, says goodbye, and is Done within Limit of its signal.
 // What no peer has taken by then is in the write log, for the next process.
 //
 // It sends messages of link.KindHandOver and goodbyes, and has the engine, the records and the clones each retire in their turn.
@@ -87,6 +87,8 @@ type Rows interface {
 	Pass()
 	Progress() settle.Progress
 	AwaitedUntil() time.Duration
+	MovedAt() time.Duration
+	Stranded() []settle.Key
 	Stays(peer link.Peer)
 	Joining(peer link.Peer)
 	Gone(peer link.Peer)

@@ -172,7 +172,7 @@ func (m *Machine) awaitedUntil() time.Duration {
 	if !hasReadings && x.rows > settle.LastCopies {
 		return 0
 	}
-	if m.takesItsDataAlong() {
+	if m.takesItsDataAlong() || x.forGood && h.hasStayer() {
 		return x.limit()
 	}
 	until, anyMissed := max(m.hopeEnds(m.link.ResumedAt()), m.host.Rows.AwaitedUntil()), false

@@ -1,0 +1,72 @@
+package rowstore
+
+import (
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"peerstat/internal/protocol/settle"
+)
+
+func TestAStoreLagsUntilItsDiskHasCaughtUp(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "gone", "rows")
+	s, _ := open(t, dir)
+	s.due = true // so that no timer writes
+	want := func(lag settle.Lag, when string) {
+		t.Helper()
+		if s.Lag() != lag {
+			t.Errorf("%s its lag is %d", when, s.Lag())
+		}
+	}
+	waiting, large := rowOf(0, 0, 1, catchUpBytes), rowOf(1, 0, 1, behindBytes)
+	s.Put(waiting)
+	want(settle.Prompt, "at first")
+	s.waitingSince = s.waitingSince.Add(-settle.PromptWithin)
+	s.CatchUp()
+	want(settle.Slow, "once a row has waited for long")
+	s.Put(large)
+	s.Delete(large.Key)
+	want(settle.Behind, "with room in memory and none on disk")
+	must(t, os.Mkdir(filepath.Dir(dir), 0o700))
+	s.CatchUp()
+	want(settle.Prompt, "with its disk back")
+}
+
+func TestDeletedRowsGiveTheirRoomBack(t *testing.T) {
+	dir := t.TempDir()
+	s, _ := open(t, dir)
+	for minute := range 60 {
+		s.Put(rowOf(0, minute, 1, 200_000))
+	}
+	must(t, s.Sync())
+	for minute := range 40 {
+		if s.Delete(rowOf(0, minute, 1, 0).Key); minute%5 < 4 {
+			continue
+		}
+		must(t, s.Sync())
+		var file syscall.Stat_t
+		must(t, syscall.Stat(filesIn(dir)[0], &file))
+		if 512*file.Blocks > s.Excess() || len(filesIn(dir)) > 1 {
+			t.Fatalf("%v take %d bytes, and %d are counted", filesIn(dir), 512*file.Blocks, s.Excess())
+		}
+	}
+	s.Put(rowOf(0, 39, 1, 200_000))
+	must(t, s.Close())
+	next, _ := open(t, dir)
+	for minute := range 60 {
+		if has(next, rowOf(0, minute, 1, 200_000)) != (minute >= 39) {
+			t.Errorf("minute %d is lost, or is back", minute)
+		}
+	}
+}
+
+func TestDamageInTheJournalIsReportedAndCostsOneRow(t *testing.T) {
+	dir, first, second := t.TempDir(), rowOf(1, 1, 1, 100), rowOf(2, 1, 1, 100)
+	journal := append(changes{first.Key: &first}.frames(), changes{second.Key: &second}.frames()...)
+	journal[50] ^= 1
+	must(t, os.WriteFile(filepath.Join(dir, journalName), journal, 0o600))
+	if s, reported := open(t, dir); has(s, first) || !has(s, second) || !reported.has(ErrDamaged) {
+		t.Errorf("the sound row is read: %v, and the damage reported: %v", has(s, second), reported.has(ErrDamaged))
+	}
+}
