@@ -11,7 +11,9 @@ import (
 func TestAnEphemeralAgentSaysWhatGoesWithItsFolder(t *testing.T) {
 	t.Parallel()
 	dir, key := t.TempDir(), testtool.File(t, seal.NewKey())
-	start := func() *stoppable { return runStoppable(t, Config{Name: "a", KeyFile: key, DataDir: dir, Ephemeral: true}, nil) }
+	start := func() *stoppable {
+		return runStoppable(t, Config{Name: "a", KeyFile: key, DataDir: dir, Ephemeral: true}, nil)
+	}
 	if err := start().stop(); err != nil {
 		t.Errorf("with no readings the stop gives %v", err)
 	}
