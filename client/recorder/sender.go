@@ -17,6 +17,8 @@ const (
 	retryEvery = 200 * time.Millisecond
 	// promiseNames is the most metrics that one promise may name.
 	promiseNames = 64
+	// A batch of over fewRequests has no time to send them one by one.
+	fewRequests = 64
 )
 
 // sender delivers batches in order. It numbers its requests, so that it can repeat each until the agent has it.
@@ -33,6 +35,8 @@ type sender struct {
 	promised []*metric
 	// shortUntil is a time up to which readings may have missed their epoch's answer.
 	shortUntil time.Time
+	// refused is the last batch of which a joined request was refused.
+	refused *batch
 	// unsent is why run ended before the last batch had gone.
 	unsent error
 }
@@ -80,15 +84,13 @@ func (s *sender) deliver(ctx context.Context, b *batch) error {
 		}
 		r := rest[0]
 		rest = rest[1:]
-		// This flags the metric if the close falls between its requests. It stands apart, since the agent may refuse the name.
-		unfinished := api.Readings{Promise: &api.Promise{Feeder: s.id, Otherwise: namesOf(r.metric)}}
 		live := r.body()
 		late := live
 		if r.metric.kind == gauge {
 			late = nil
 		}
 		before := s.taken
-		switch err := s.send(ctx, b, append(live, unfinished), late); {
+		switch err := s.send(ctx, b, append(live, s.unfinished(r.metric)), late); {
 		case s.taken > before:
 			s.promised = include(s.promised, r.metric)
 		case err == nil: // A gauge that has missed its epoch is not sent.
@@ -102,14 +104,17 @@ func (s *sender) deliver(ctx context.Context, b *batch) error {
 	epoch := s.calendar.epochAt(dateOf(b))
 	// After a pause one batch holds the readings of several epochs.
 	misdated := s.calendar.epochAt(b.to) > epoch
-	for _, m := range include(slices.Clone(b.short), s.promised...) {
-		var live, late []api.Readings
-		if flag := []api.Readings{{Incomplete: new(namesOf(m))}}; misdated || slices.Contains(b.short, m) {
-			live, late = flag, flag
-		} else if !s.shortUntil.IsZero() && s.calendar.epochAt(s.shortUntil) >= epoch {
-			live = flag
+	for _, m := range b.short {
+		flag := []api.Readings{{Incomplete: new(namesOf(m))}}
+		_ = s.send(ctx, b, flag, flag) // A name that the agent refuses is in no answer.
+	}
+	if len(s.promised) > 0 && (misdated || !s.shortUntil.IsZero() && s.calendar.epochAt(s.shortUntil) >= epoch) {
+		var late []api.Readings
+		live := []api.Readings{{Incomplete: new(namesOf(s.promised...))}}
+		if misdated {
+			late = live
 		}
-		_ = s.send(ctx, b, live, late) // A name that the agent refuses is in no answer.
+		_ = s.send(ctx, b, live, late) // It fails only if ctx ends.
 	}
 	if err := s.send(ctx, b, s.promises(b), nil); ctx.Err() != nil {
 		return err
@@ -120,23 +125,44 @@ func (s *sender) deliver(ctx context.Context, b *batch) error {
 	return nil
 }
 
-// sendJoined sends the first of a late batch's requests as one, and returns how many were taken. The agent syncs its disk
-// for each dated request, so with one for each metric a backlog could grow faster than it is sent.
+// sendJoined sends the first of a batch's requests as one, and returns how many were taken. With one request for each metric, a large
+// batch would miss its epoch. And the agent syncs its disk for each dated request, so a backlog could grow faster than it is sent.
+// A refusal flags all of a request's metrics, so new ones are joined only in a large batch, and not after a refusal.
 func (s *sender) sendJoined(ctx context.Context, b *batch, requests []request) (n int) {
-	var writes []api.Readings
-	for bytes := 0; s.hasMissed(b) && n < len(requests); n++ {
-		r := requests[n]
-		if bytes += r.bytes; bytes > requestBytes || !slices.Contains(s.promised, r.metric) {
-			break
-		}
-		if r.metric.kind != gauge {
-			writes = append(writes, r.body()...)
-		}
-	}
-	if n < 2 || s.send(ctx, b, writes, writes) != nil {
+	isLarge := len(b.requests) > fewRequests
+	if !isLarge && !s.hasMissed(b) || s.refused == b {
 		return 0
 	}
+	var live, late []api.Readings
+	for bytes := 0; n < len(requests); n++ {
+		r := requests[n]
+		if bytes += r.bytes; bytes > requestBytes || (!isLarge || s.refused != nil) && !slices.Contains(s.promised, r.metric) {
+			break
+		}
+		body := r.body()
+		if live = append(live, body...); r.metric.kind != gauge {
+			late = append(late, body...)
+		}
+	}
+	if n < 2 {
+		return 0
+	}
+	before := s.taken
+	if s.send(ctx, b, append(live, s.unfinished(requests[n-1].metric)), late) != nil {
+		s.refused = b
+		return 0
+	}
+	for _, r := range requests[:n] {
+		if s.taken > before && (r.metric.kind != gauge || !s.shortUntil.Equal(b.to)) {
+			s.promised = include(s.promised, r.metric)
+		}
+	}
 	return n
+}
+
+// unfinished flags a metric if the close falls between its requests. It stands apart, since the agent may refuse the name.
+func (s *sender) unfinished(m *metric) api.Readings {
+	return api.Readings{Promise: &api.Promise{Feeder: s.id, Otherwise: namesOf(m)}}
 }
 
 func (s *sender) hasMissed(b *batch) bool {
