@@ -62,9 +62,9 @@ func (e *export) doubtFirstReport(s *series, r *reading) {
 	}
 }
 
-// recordMarks hands the entry's marks to the node.
+// recordMarks hands the entry's marks to the node. In any epoch but their own they would pass for another agent's, once the minute is added up.
 func (e entry) recordMarks() {
 	if len(e.marks) > 0 {
-		_, _ = e.sink.Record(nil, &summary.Batch{Senders: e.marks}) // fails only if the node takes no more writes
+		_, _ = e.sink.Record(new(e.open.epoch), &summary.Batch{Senders: e.marks}) // fails only if that takes no more writes
 	}
 }
