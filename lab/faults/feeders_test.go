@@ -10,6 +10,7 @@ import (
 	"peerstat/internal/protocol/node"
 	"peerstat/internal/protocol/own"
 	"peerstat/internal/testtool"
+	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
 )
@@ -143,6 +144,22 @@ func TestANewNodeAwaitsNoPredecessor(t *testing.T) {
 		started := f.Now()
 		if f.latestOf(2, "f"); f.Now() > started+2*f.Length {
 			t.Errorf("feeders wait for %v", f.Now()-started)
+		}
+	})
+}
+
+func TestARetryIsKnownOnAnEmptyDiskAfterEightHoursAway(t *testing.T) {
+	testtool.Long(t)
+	t.Parallel()
+	known.Bug(t, "A retry counts twice if its first try cannot be known", "the retry is taken again", func(t *testing.T) {
+		f := startWith(t, inRegions(t, scenario.Options{Epoch: time.Minute, Epochs: 600}, 4), sim.Options{Unfed: true})
+		named := own.Feeder{ID: "f", Sequence: 1}
+		f.until(f.midway(2))
+		f.retry(3, named)
+		f.stop(3)
+		f.until(f.Now() + 8*time.Hour)
+		if f.Start(3, scenario.EmptyDisk); !f.retry(3, named) {
+			t.Error("the retry is taken again")
 		}
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"peerstat/api"
 	"peerstat/internal/agent/local"
 	"peerstat/internal/figures/summary"
+	"peerstat/internal/testtool/known"
 )
 
 // crashing is a node that takes no write after the first that has observations.
@@ -45,4 +46,23 @@ func TestACrashAmidARequestThatIsLoggedInPartsDoublesNone(t *testing.T) {
 	if log.reads != 10*histograms || log.n != 7 {
 		t.Errorf("%d observations for %d, and a count of %d for 7", log.reads, 10*histograms, log.n)
 	}
+}
+
+func TestADeltaThatIsRepeatedAfterTheLossOfTheLogCountsOnce(t *testing.T) {
+	known.Bug(t, "A retry counts twice if its first try cannot be known", "14 for 7", func(t *testing.T) {
+		r := newRig()
+		log, body := &books{Sink: r.sink}, []byte(request("a", metric("n", "sum", 1, point(18, 18, `"asInt": 7`))))
+		for range 2 {
+			r.Receiver, log.memos = newReceiver(r.cfg, log, r.sink.now), nil
+			r.Recover(log)
+			r.close()
+			r.post(jsonFormat, "", body)
+			for range 5 {
+				r.close()
+			}
+		}
+		if log.n != 7 {
+			t.Errorf("%d for 7", log.n)
+		}
+	})
 }

@@ -13,6 +13,7 @@ import (
 	"peerstat/internal/protocol/settle"
 	"peerstat/internal/protocol/settle/body"
 	"peerstat/internal/protocol/wal"
+	"peerstat/internal/testtool/known"
 )
 
 // fate says what a node does with an undated write.
@@ -233,5 +234,31 @@ func TestTheTableAndTheMarksOfTheLastReleaseAreRead(t *testing.T) {
 		h.expectFate("f", 3, "a duplicate")
 		h.expectFate("g", 1, "a duplicate")
 		h.expectFate("another", 1, "new")
+	}
+}
+
+func TestARetryCountsOnceWhereverItsFirstTryIs(t *testing.T) {
+	for name, isCutOff := range map[string]bool{"in a log that returns": false, "across a cut": true} {
+		t.Run(name, func(t *testing.T) {
+			known.Bug(t, "A retry counts twice if its first try cannot be known", "the write counts 2 times", func(t *testing.T) {
+				h, named := newHost(t), own.Feeder{ID: "f", Sequence: 1}
+				h.settle()
+				first, snapshot := h.disk, h.disk.Clone()
+				if h.write(count(1), named); isCutOff {
+					h.settle()
+				}
+				h.disk = snapshot
+				h.start(false)
+				if h.askFor(3*time.Minute, map[bool]error{true: settle.ErrUnreached}[isCutOff]); !h.book.Checking() && fate(h.book, "f", 1) != "a duplicate" {
+					h.write(count(1), named)
+				}
+				h.settle()
+				h.disk = first
+				h.start(false)
+				if h.settle(); h.total() != 1 {
+					t.Errorf("the write counts %d times", h.total())
+				}
+			})
+		})
 	}
 }
