@@ -107,7 +107,7 @@ func (s *Service) stepCopying() time.Duration {
 		if s.Now.Mono >= u.dueAt {
 			sh := s.held(u.Shelf())
 			switch {
-			case s.stopping || !s.Joined() || len(sh.rows) == 0 || u.round > spareRounds || s.yields():
+			case s.stopping || !s.Joined() || len(sh.rows) == 0 || u.round > spareRounds || s.yields() || s.Link.Narrow() && u.holders != nil:
 				return true
 			case u.round == 0:
 				s.elect(sh)

@@ -71,6 +71,9 @@ func (s *Service) inStep(sh *shelf, cutoff int64) bool {
 	})
 }
 
+// sendsOneCopy reports whether the live answer needs the CPU or the bandwidth that second copies of an open minute would take.
+func (s *Service) sendsOneCopy() bool { return s.Link.Strained() || s.Link.Narrow() }
+
 // isUrgent reports whether a row goes to a keeper before its period has ended. A process's row goes to two other nodes,
 // so that it outlives the loss of two disks, and a strained node sends only its own. Any other row goes to the first keeper, and but for strain from there
 // to the second, which is in another region: a reader may already rely on it.
@@ -80,8 +83,8 @@ func (s *Service) isUrgent(sh *shelf, t *tie, e *entry) bool {
 	case s.stopping:
 		return true
 	case e.Level != Process:
-		return t.nearest && (s.makes(e) || e.Level == Live && !sh.first || sh.first && e.Level != Answer && !s.Link.Strained())
-	case s.Link.Strained():
+		return t.nearest && (s.makes(e) || e.Level == Live && !sh.first || sh.first && e.Level != Answer && !s.sendsOneCopy())
+	case s.sendsOneCopy():
 		return t.nearest && s.isOwn(e) && !s.yields()
 	}
 	// The first keeper passes a row on to the next, unless that is where it came from.
@@ -200,7 +203,7 @@ func (s *Service) serveSync(from link.Sender, r *wire.Reader) {
 			sh = s.shelf(q.shelf)
 			e := s.keep(sh, row)
 			e.unsent, e.entrusted = e.unsent&^back.bit, q.flags&stops != 0
-			if row.Level == Process && row.ID == from.ID && q.flags&(stops|spareCopy) == 0 && s.Joined() && !s.Link.Strained() {
+			if row.Level == Process && row.ID == from.ID && q.flags&(stops|spareCopy) == 0 && s.Joined() && !s.sendsOneCopy() {
 				passesOn = true
 				s.passOn(row)
 			}
