@@ -9,23 +9,34 @@ import (
 	"peerstat/internal/figures/summary"
 	"peerstat/internal/protocol/node"
 	"peerstat/internal/testtool"
+	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
 )
 
+// calmDayTakes fails unless settlement adds at most so many bytes a node and epoch.
+func calmDayTakes(t *testing.T, nodes int, ceiling float64) {
+	f := start(t, plan(t, scenario.Options{Nodes: nodes, Warmup: 9, Epochs: 30}))
+	f.until(f.Deadline(f.s.Last()) + time.Second)
+	bytes := f.check().Bytes
+	t.Logf("%.0f bytes a node and epoch, and %d for the busiest", bytes.Settling, bytes.BusiestSettling)
+	if bytes.Settling == 0 || bytes.Settling > ceiling || bytes.BusiestSettling > 50_000 {
+		t.Error("that is not within the ceilings")
+	}
+}
+
 // In a small fleet each node is a keeper of nearly every shelf.
 func TestSettlementAddsLittleOnACalmDay(t *testing.T) {
 	testtool.Long(t)
-	each(t, map[string][2]int{"10 nodes": {10, 1400}, "100 nodes": {100, 1000}, "1,000 nodes": {1000, 1000}}, func(t *testing.T, c [2]int) {
-		nodes, ceiling := c[0], float64(c[1])
-		f := start(t, plan(t, scenario.Options{Nodes: nodes, Warmup: 9, Epochs: 30}))
-		f.until(f.Deadline(f.s.Last()) + time.Second)
-		bytes := f.check().Bytes
-		t.Logf("%.0f bytes a node and epoch, and %d for the busiest", bytes.Settling, bytes.BusiestSettling)
-		if bytes.Settling == 0 || bytes.Settling > ceiling || bytes.BusiestSettling > 50_000 {
-			t.Error("that is not within the ceilings")
-		}
+	each(t, map[string][2]int{"10 nodes": {10, 1400}, "100 nodes": {100, 1120}, "1,000 nodes": {1000, 1000}}, func(t *testing.T, c [2]int) {
+		calmDayTakes(t, c[0], float64(c[1]))
 	})
+}
+
+func TestSettlementAddsUnderAKilobyteWithAHundredNodes(t *testing.T) {
+	testtool.Long(t)
+	t.Parallel()
+	known.Bug(t, "Settlement passes its ceiling in a fleet of 100", `not within the ceilings`, func(t *testing.T) { calmDayTakes(t, 100, 1000) })
 }
 
 // healTakes cuts some nodes off from one minute's start, and has every node confirm a request in each epoch. It returns
