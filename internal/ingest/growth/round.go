@@ -11,7 +11,7 @@ import (
 const (
 	// dust is the error that sums of decimal fractions may have as floats.
 	dust = 1e-6
-	// maxCarried bounds the series whose fractions are carried. Past it they start afresh.
+	// maxCarried bounds the series whose fractions are carried. Past it, only those of the latest write are.
 	maxCarried = 50_000
 )
 
@@ -27,6 +27,8 @@ type carry struct {
 	total  float64
 	claims map[summary.Labels]*claim
 	queue  queue
+	// forgot is set from when its series have lost their fractions until a write has said so.
+	forgot bool
 }
 
 // claim is what one series is owed, which is negative if it is ahead.
@@ -43,11 +45,11 @@ func NewRounder(scales Scales) *Rounder {
 
 // share returns the series of one counter that gain 1, given some series' new fractions. They are as many as all its
 // fractions so far add up to, and those that are owed most, in this write or not. So neither a series nor the total drifts.
-func (r *Rounder) share(name string, fractions map[summary.Labels]float64) (gainers []summary.Labels) {
+// It also reports whether some series may have, for lack of room.
+func (r *Rounder) share(name string, fractions map[summary.Labels]float64) (gainers []summary.Labels, forgot bool) {
 	if len(fractions) == 0 {
-		return nil
+		return nil, false
 	}
-	r.makeRoom(len(fractions))
 	c := r.carryOf(name)
 	for _, labels := range slices.SortedFunc(maps.Keys(fractions), summary.Labels.Compare) {
 		c.owe(r.claimOf(c, labels), fractions[labels])
@@ -56,7 +58,11 @@ func (r *Rounder) share(name string, fractions map[summary.Labels]float64) (gain
 		gainers = append(gainers, c.queue[0].labels)
 		c.owe(c.queue[0], -1)
 	}
-	return gainers
+	if r.series > maxCarried {
+		r.keepOnly(name, fractions)
+	}
+	forgot, c.forgot = c.forgot, false
+	return gainers, forgot
 }
 
 func (r *Rounder) carryOf(name string) *carry {
@@ -80,15 +86,25 @@ func (c *carry) owe(to *claim, amount float64) {
 	heap.Fix(&c.queue, to.place)
 }
 
-// makeRoom forgets the series if there are too many. The counters' totals stay, unless they are too many themselves.
-func (r *Rounder) makeRoom(more int) {
-	if r.series+more <= maxCarried {
-		return
+// keepOnly forgets all but some series of one counter. The counters' totals stay, unless they are too many themselves.
+func (r *Rounder) keepOnly(name string, series map[summary.Labels]float64) {
+	c := r.counters[name]
+	kept := slices.DeleteFunc(slices.Clone(c.queue), func(one *claim) bool {
+		_, ok := series[one.labels]
+		return !ok
+	})
+	for _, other := range r.counters {
+		other.forgot = other.forgot || len(other.queue) > 0 && (other != c || len(kept) < len(c.queue))
 	}
 	if len(r.counters) > maxCarried/2 {
-		clear(r.counters)
+		r.counters = map[string]*carry{name: c}
 	}
 	r.ForgetSeries()
+	for _, one := range kept {
+		c.claims[one.labels] = one
+		heap.Push(&c.queue, one)
+	}
+	r.series = len(kept)
 }
 
 // ForgetSeries keeps only what each counter is owed as a whole.

@@ -152,3 +152,29 @@ func TestFractionsAddUpAcrossWritesAndIdleSeries(t *testing.T) {
 		}
 	}
 }
+
+func TestTheFractionsOfManySeriesAreCarriedOrFlagged(t *testing.T) {
+	const series = maxCarried * 3 / 5
+	rounder, sink, key := NewRounder(nil), localtest.NewSink(), summary.Key{Kind: summary.Counter, Name: "seconds"}
+	grow := func(first, times int) summary.Metric {
+		for range times {
+			write := NewWrite(sink, rounder)
+			for i := range series {
+				labels, _ := summary.NewLabels(map[string]string{"series": strconv.Itoa(first + i)})
+				write.Metric(key).Add(&summary.Ref{Key: key, Labels: labels}, Total{Value: 0.5})
+			}
+			_, err := write.Record()
+			testtool.Must(t, err)
+		}
+		return sink.CloseEpoch().Metrics[0]
+	}
+	m := grow(0, 6)
+	for _, s := range m.Series {
+		if math.Abs(s.Sum()-3) > 1 || m.Incomplete > 0 {
+			t.Fatalf("%s has %v, want 3, and incomplete is %d", s.Labels, s.Sum(), m.Incomplete)
+		}
+	}
+	if grow(series, 1).Incomplete == 0 {
+		t.Error("fractions were forgotten with no flag")
+	}
+}

@@ -186,7 +186,11 @@ func (m *Metric) Set(ref *summary.Ref, id uint64, value float64) {
 
 // finish adds the readings that had to wait for all the others.
 func (m *Metric) finish() {
-	for _, labels := range m.write.rounder.share(m.Name, m.fractions) {
+	gainers, forgot := m.write.rounder.share(m.Name, m.fractions)
+	if forgot {
+		m.Flag()
+	}
+	for _, labels := range gainers {
 		m.addOne(labels)
 	}
 	for _, g := range m.gauges { // Set has checked them.
