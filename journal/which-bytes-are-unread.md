@@ -30,3 +30,16 @@ The first version of the search failed 52 of 290 schedules, nearly all where a r
 - An archive beside a log that was unread, and no longer empty, was no sign of a truncation.
 
 The writers in these schedules never run during a look. For that case the search lists the folder before and after, and starts again if a name has changed.
+
+Trials of 420 runs in which they did lost lines in 11 to 13 runs each, and doubled them in one. The first guess, a wrong head in the position, was a real fault but not the common one.
+
+| Race | Fix | Test |
+| --- | --- | --- |
+| A position was hashed from a file that had just been truncated, so its copy was read from the start. | It is made from the bytes that were read. | `TestAPositionMayBeTakenJustAfterATruncationThatIsNotYetSeen` |
+| An unread log was written, copied and truncated between a look and its listing. The copy was listed as passed. | A listing is dropped if an unread log has changed since the look. | `TestARotationBetweenALookAndItsListingIsRead` |
+| An unread log was truncated between a look and its first read, which nothing reported. | Its head is noted at the look. | `TestALogThatIsTruncatedBetweenALookAndItsFirstReadIsReadFromItsCopy` |
+| A follower started between a copy and its truncation. | Any rotation may have the bookmark. | `TestAFollowerMayStartBetweenACopyAndItsTruncation` |
+| It started inside a `renamecopy`, and took the copy for new. | It remembers a bookmark that it did not find. | `TestALogThatIsCopiedBackAfterAStartIsNotReadAgain` |
+
+A start inside a `copytruncate` of an unread log, or inside a `renamecopy`, can still lose lines that are on disk. That is reported.
+That took 7 of the last 840 runs, and none doubled a line.

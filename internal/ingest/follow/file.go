@@ -44,6 +44,9 @@ type file struct {
 	info   os.FileInfo
 	active time.Time
 
+	// head is the text's first headBytes or fewer, and recent the last chunk with the mark before it, in the log's buffer.
+	// A position is made from those, since the file may have been truncated meanwhile.
+	head, recent []byte
 	// born tells the file from a later one that is given its inode. It is zero where the system does not say.
 	born time.Duration
 	// inLine is set while the place is inside a line that is too long, whose rest is left out.
@@ -119,7 +122,19 @@ func open(path string) (*file, error) {
 	if err != nil {
 		return nil, errors.Join(err, f.Close())
 	}
-	return &file{source: f, info: info, born: birth.Of(f), active: time.Now()}, nil
+	opened := &file{source: f, info: info, born: birth.Of(f), active: time.Now()}
+	opened.noteHead()
+	return opened, nil
+}
+
+func (f *file) noteHead() { f.head = f.textBefore(headBytes, headBytes) }
+
+// isRewritten reports whether the file has lost the text that was read last, or if none has been, the head that it was seen with.
+func (f *file) isRewritten() bool {
+	if f.offset == 0 {
+		return !place{int64(len(f.head)), f.head}.in(f)
+	}
+	return !f.in(f)
 }
 
 func (f *file) deleted() bool { return f.info.Sys().(*syscall.Stat_t).Nlink == 0 }
@@ -140,8 +155,12 @@ func (f *file) lines(buffer []byte) ([]byte, error) {
 	if size <= 0 {
 		return nil, nil
 	}
+	head := f.head
+	if len(head) < headBytes || f.offset == 0 {
+		head = f.textBefore(headBytes, headBytes)
+	}
 	n, err := f.ReadAt(buffer[:marked+int(size)], f.offset-int64(marked))
-	if err != nil && !errors.Is(err, io.EOF) || !bytes.HasPrefix(buffer[:n], f.mark) {
+	if err != nil && !errors.Is(err, io.EOF) || !bytes.HasPrefix(buffer[:n], f.mark) || f.offset == 0 && f.isRewritten() {
 		return nil, ignoreEOF(err)
 	}
 	start, end := firstGap(buffer[marked:n])
@@ -153,6 +172,7 @@ func (f *file) lines(buffer []byte) ([]byte, error) {
 		return nil, nil
 	}
 	end = marked + len(text)
+	f.head, f.recent = head, buffer[:end]
 	f.offset, f.mark, f.active = f.offset+int64(len(text)), append(f.mark[:0], buffer[max(end-markBytes, 0):end]...), time.Now()
 	return text, nil
 }

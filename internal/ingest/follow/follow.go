@@ -54,8 +54,11 @@ type Log struct {
 	// arrived is how many files have been put at path since one was last seen there, as far as arrivals tells.
 	arrivals *arrivals
 	arrived  int
-	// bystanders are the files that were beside the log at rotated.
+	// bystanders are the files that were beside the log when it was last rotated. unnoted is set while that has yet to be seen.
 	bystanders []bystander
+	unnoted    bool
+	// unfound has the log's bookmark, if no file had that at the start. It may have been in the middle of a rotation.
+	unfound []bookmark
 	// listed are those that were beside it when it was last seen in place.
 	listed []neighbour
 	// passed is what a position says of them, and outlines saves opening them again.

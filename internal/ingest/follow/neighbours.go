@@ -162,7 +162,7 @@ func (n neighbour) open() (*file, error) {
 // isAtPath reports whether a file is still the log, and has not been truncated.
 func (l *Log) isAtPath(f *file) bool {
 	info, err := os.Stat(l.path)
-	return err == nil && os.SameFile(info, f.info) && info.Size() >= f.info.Size() && f.in(f)
+	return err == nil && os.SameFile(info, f.info) && info.Size() >= f.info.Size() && !f.isRewritten()
 }
 
 // bystander is a neighbour that was there already when the log was opened or last rotated. What it had then is no news of the log.
@@ -172,9 +172,12 @@ type bystander struct {
 	place
 }
 
-// noteBystanders takes all the neighbours for bystanders.
+// noteBystanders takes all the neighbours for bystanders, unless the log has moved on again.
 func (l *Log) noteBystanders() {
-	l.bystanders, l.listed = nil, l.neighbours()
+	if l.unnoted = !l.list(); l.unnoted {
+		return
+	}
+	l.bystanders = nil
 	for _, n := range l.listed {
 		if n.zipped() || n.Size() == 0 {
 			continue
@@ -184,7 +187,21 @@ func (l *Log) noteBystanders() {
 			_ = f.Close() // It was only read.
 		}
 	}
-	l.notePassed()
+}
+
+// list notes the neighbours, and reports whether it did. If the log has moved on since the last look, some may be unread, so that waits for the next.
+func (l *Log) list() bool {
+	listed, f := l.neighbours(), l.current()
+	passed, isSteady := l.passedNow()
+	info, err := f.Stat()
+	// Of an unread log, nothing else shows a truncation.
+	mayBeTruncated := err != nil || f.offset == 0 && (info.Size() != f.info.Size() || !info.ModTime().Equal(f.info.ModTime()))
+	if !isSteady || mayBeTruncated || !l.isAtPath(f) {
+		l.folder = nil
+		return false
+	}
+	l.listed, l.passed = listed, passed
+	return true
 }
 
 // wasListed reports whether a neighbour has stood under its name beside the log.

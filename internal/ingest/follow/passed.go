@@ -100,10 +100,9 @@ func (p passed) hasBeginningOf(o outline) bool {
 	return slices.ContainsFunc(p.texts, func(t fingerprint) bool { return o.upTo(t.size) == t })
 }
 
-// notePassed lists the rotations that are not open. If the log has moved on since the last look, some may be unread, so that waits for the next.
-func (l *Log) notePassed() {
-	var list passed
-	isSteady := l.steadily(func(rotations []neighbour) {
+// passedNow lists the rotations that are not open, and reports whether they kept their names meanwhile.
+func (l *Log) passedNow() (list passed, isSteady bool) {
+	isSteady = l.steadily(func(rotations []neighbour) {
 		outlines := map[version]outline{}
 		list = passed{whole: len(rotations) <= maxPassed}
 		for _, r := range rotations[max(len(rotations)-maxPassed, 0):] {
@@ -125,9 +124,5 @@ func (l *Log) notePassed() {
 		}
 		l.outlines = outlines
 	})
-	if isSteady && l.isAtPath(l.current()) {
-		l.passed = list
-	} else {
-		l.folder = nil
-	}
+	return list, isSteady
 }

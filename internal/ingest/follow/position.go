@@ -48,7 +48,11 @@ const headBytes = 256
 
 // headBefore returns the hash of the beginning of what comes before an offset, or if nothing does, of the first line.
 func (f *file) headBefore(offset int64) uint64 {
-	text := f.textBefore(min(cmp.Or(offset, headBytes), headBytes), headBytes)
+	n := min(offset, headBytes)
+	if n > 0 && n <= int64(len(f.head)) {
+		return xxhash.Sum64(f.head[:n])
+	}
+	text := f.textBefore(cmp.Or(n, headBytes), headBytes)
 	if offset == 0 {
 		text, _, _ = bytes.Cut(text, []byte("\n"))
 	}
@@ -62,8 +66,8 @@ func (l *Log) Position(unread int) Position {
 	for _, f := range l.files {
 		at := f.place
 		if f == l.lastRead && unread > 0 {
-			at.offset -= int64(unread)
-			at.mark = f.textBefore(at.offset, markBytes)
+			end := len(f.recent) - unread
+			at = place{at.offset - int64(unread), f.recent[max(end-markBytes, 0):end]}
 		}
 		if f.standing == guessed && at.offset == 0 {
 			continue
@@ -124,6 +128,7 @@ func (f *file) has(b bookmark) bool {
 // seek moves a file to a bookmark that it has.
 func (f *file) seek(b bookmark) {
 	f.place, f.standing = place{b.offset, f.textBefore(b.offset, b.markLength)}, b.standing
+	f.noteHead()
 	f.inLine = len(f.mark) > 0 && !bytes.ContainsAny(f.mark[len(f.mark)-1:], "\r\n\x00")
 	if b.standing == guessed && !b.unread && f.info.Size() > b.offset {
 		f.standing = doubted

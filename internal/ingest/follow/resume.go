@@ -50,6 +50,9 @@ func (l *Log) resume(p Position, current *file) bool {
 		}
 	})
 	current.standing, l.files, l.doubt = seenAsLog, append(s.found, current), s.doubt
+	if slices.Contains(s.lost, ofLog) {
+		l.unfound = []bookmark{ofLog}
+	}
 	if s.doubt != doubtTruncated {
 		chain(l.files)
 	}

@@ -307,3 +307,15 @@ func TestThePositionOfAnEarlierReleaseIsResumed(t *testing.T) {
 	testtool.Must(t, err)
 	l.expect("resumed", want, inode(l.current().info) == p.files[0].inode)
 }
+
+func TestAPositionMayBeTakenJustAfterATruncationThatIsNotYetSeen(t *testing.T) {
+	for _, unread := range []string{"", "two\n"} {
+		l := newLog(t)
+		l.expect("running", l.add(l.path, "one\ntwo\n"), false)
+		want := unread + l.add(l.path, l.numbered(5))
+		l.rotate("copytruncate")
+		want += l.add(l.path, l.numbered(50))
+		l.restart(len(unread), func() {})
+		l.expect("resumed", want, true)
+	}
+}

@@ -21,7 +21,7 @@ const (
 type search struct {
 	*Log
 	from Position
-	// open is the files that are read in any case.
+	// open is the files that are read in any case. The last is the log.
 	open []*file
 
 	// left is the rotations that have not been found to have a bookmark.
@@ -44,7 +44,7 @@ type candidate struct {
 // begin starts the search, or starts it again.
 func (s *search) begin(rotations []neighbour) {
 	s.dropFrom(0)
-	s.left, s.lost, s.copies, s.doubt = nil, nil, 0, ""
+	s.left, s.lost, s.copies, s.doubt = nil, slices.Clip(s.unfound), 0, ""
 	for _, r := range rotations {
 		o, _ := s.outlineOf(r) // An error will recur, if the file matters.
 		s.left = append(s.left, &candidate{r, o})
@@ -77,7 +77,7 @@ func (s *search) findBookmarks(current *file) (last *file) {
 			f.seek(b)
 		}
 		if f != current {
-			s.skipCopied(f, begun)
+			s.skipCopied(f, slices.Concat(begun, s.open[:len(s.open)-1]))
 			s.found = slices.Insert(s.found, 0, f)
 		}
 		if b.offset > 0 {
@@ -105,8 +105,9 @@ func (s *search) find(b bookmark, current *file, wasLog bool) *file {
 	}
 	for _, isPassed := range []bool{false, true} {
 		mayHave := func(c *candidate) bool {
-			isRecent := c.changedSince(s.from.Since)
-			return s.from.passed.has(c.outline) == isPassed && (b.begins(c.outline) && (isRecent || wasLog || b.unread) || isRecent && b.unread)
+			// The head is no test of a recent file: an earlier release may have hashed it after a truncation.
+			isRecent, mayHaveMore := c.changedSince(s.from.Since), wasLog || b.unread
+			return s.from.passed.has(c.outline) == isPassed && (isRecent && mayHaveMore || (isRecent || mayHaveMore) && b.begins(c.outline))
 		}
 		if f := s.take(mayHave, func(f *file) bool { return f.has(b) }); f != nil {
 			return f

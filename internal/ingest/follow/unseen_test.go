@@ -149,3 +149,46 @@ func TestACopyOfTheLastLogIsNoTruncationOfTheEmptyOne(t *testing.T) {
 	l.expect("copied", l.add(l.path, l.numbered(2)), true)
 	l.expect("after", l.add(l.path, l.numbered(2)), false)
 }
+
+func TestARotationBetweenALookAndItsListingIsRead(t *testing.T) {
+	for _, isKilled := range []bool{false, true} {
+		l := newLog(t)
+		testtool.Must(t, os.Truncate(l.path, 0))
+		l.reopen()
+		want := l.add(l.path, l.numbered(5))
+		l.rotate("copytruncate")
+		want += l.add(l.path, l.numbered(2))
+		if l.noteBystanders(); isKilled {
+			l.restart(0, func() {})
+		}
+		l.expect(fmt.Sprint("killed: ", isKilled), want, true)
+	}
+}
+
+func TestAFollowerMayStartBetweenACopyAndItsTruncation(t *testing.T) {
+	l := newLog(t)
+	want := l.add(l.path, l.numbered(5))
+	l.restart(0, func() { l.copyTo(".1", time.Now().Add(-time.Minute)) })
+	testtool.Must(t, os.Truncate(l.path, 0))
+	l.expect("truncated", want, true)
+}
+
+func TestALogThatIsCopiedBackAfterAStartIsNotReadAgain(t *testing.T) {
+	l := newLog(t)
+	l.restart(0, func() {
+		testtool.Must(t, os.Rename(l.path, l.path+".tmp"))
+		l.add(l.path, "")
+	})
+	l.run("cp", l.path+".tmp", l.path+".1")
+	l.expect("copied", l.add(l.path, l.numbered(2)), true)
+}
+
+func TestALogThatIsTruncatedBetweenALookAndItsFirstReadIsReadFromItsCopy(t *testing.T) {
+	l := newLog(t)
+	testtool.Must(t, os.Truncate(l.path, 0))
+	l.reopen()
+	var want string
+	l.restart(0, func() { want = l.add(l.path, l.numbered(5)) })
+	l.rotate("copytruncate")
+	l.expect("resumed", want+l.add(l.path, l.numbered(9)), true)
+}
