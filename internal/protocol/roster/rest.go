@@ -86,7 +86,9 @@ func (a *accounts) had(f floor, c total.Count, row total.Region) (sure, unsure i
 func (a *accounts) add(f floor, c total.Count, row total.Region) (isTaken bool) {
 	had, unsure := a.had(f, c, row)
 	was, isOutdated := total.CountIn(a.revised.counts, f.Name), a.isWide && f.dated < a.fleet.dated && row.Present() == 0
-	isTaken = (!isOutdated || c.Expected <= had) && (a.revised.isOwn || !a.revised.hasRest() || c.Expected >= was.Expected)
+	// Neighbours keep a floor that has fallen, so a revision that undid the fall would leave a place with no name.
+	undoesFall := a.revised.hasRest() && row.Present() == 0 && c.Falls < was.Falls
+	isTaken = !undoesFall && (!isOutdated || c.Expected <= had) && (a.revised.isOwn || !a.revised.hasRest() || c.Expected >= was.Expected)
 	switch isNamed := was != (total.Count{Name: f.Name}); {
 	case !isTaken && !isNamed:
 		return false

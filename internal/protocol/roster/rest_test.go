@@ -124,3 +124,14 @@ func TestALateRevisionGoesByItsOwnEpochsFloor(t *testing.T) {
 func ofOneNode(fingerprint uint64) *summary.Summary {
 	return &summary.Summary{Head: summary.Head{Epoch: rigEpoch, Counted: 1, Fingerprint: fingerprint}}
 }
+
+func TestAStaleReportBringsNoSiteBackInARevision(t *testing.T) {
+	g, heard := newMaker(501, 1), []total.Region{{Name: "fra", Counted: 500}}
+	site := floor{Count: total.Count{Name: "mel", Expected: 1}, dated: g.closeOf(rigEpoch - 1)}
+	g.hears(site, tally{}, 1)
+	first := g.Census(rigEpoch, heard, nil)
+	g.hears(site, tally{expected: 1}, 1)
+	if second := g.census(rigEpoch, heard, nil, revised{first, true}); total.CountIn(first, "mel").Falls != 1 || total.CountIn(second, "mel").Expected > 0 {
+		t.Errorf("the census is %+v, and then %+v", first, second)
+	}
+}
