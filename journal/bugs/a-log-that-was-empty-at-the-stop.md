@@ -10,6 +10,6 @@ The log got 1,000 lines while its follower was stopped, and was rotated with `co
 
 Random schedules then showed one more silent loss in 1,000: `copytruncate` had pushed the only copy with lines out with empty ones. A new empty rotation beside an unread log is now reported as a truncation.
 
-**Still open.** If the copy goes to another folder, or none is kept, nothing shows that an empty log had lines. `TestLinesThatAreCopiedAwayFromAnEmptyLogAreMissed` is expected to fail.
+**Still open.** If the copy goes to another folder, or none is kept, nothing shows that an empty log had lines.
 
 **Tests.** `TestALogThatWasEmptyAtTheStopIsReadFromItsArchiveWithNoTemporaryFolder` and `TestRandomSchedulesOfRotationsAndKills`.

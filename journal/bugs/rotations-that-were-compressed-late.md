@@ -11,3 +11,5 @@ A job compressed three rotations while the follower was stopped. 3,025 lines cou
 **Tests.** `TestRotationsThatAreCompressedLateAreNotReadAgain` and `TestAnotherWritersLogIsNotCountedAfterARestart`.
 
 **Cost.** A position takes 11 bytes more, and 8 for each rotation.
+
+**A tester then found** that a rotation with only a header line made every later one pass for that file, grown. A short text that is still there as it was is now no such sign. `TestARotationWithOnlyAHeaderHidesNoLaterOne` shows it.

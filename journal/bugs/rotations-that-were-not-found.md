@@ -12,4 +12,6 @@ A rotation during a restart lost its lines, with a warning.
 
 **Tests.** `TestRandomSchedulesOfRotationsAndKills` has these names and links. `TestALogThatWasEmptyAtTheStopIsReadFromItsArchiveWithNoTemporaryFolder` has the last row.
 
-**Cost.** An archive is unpacked twice: once to check and measure it, and once to read it. A live log named `access.2.log` now flags the metrics of `access.log`, as `access.log.2` does.
+**Cost.** An archive is unpacked twice: once to check and measure it, and once to read it. A live log named `access.2.log` now flags the metrics of `access.log` at a restart.
+
+**A tester then found** that such a log was also counted while `access.log` was empty, and kept it flagged. It is no longer held open from the start. `TestAnotherWritersLogWithANumberBeforeItsExtensionRaisesNoDoubt` shows it.

@@ -7,3 +7,5 @@
 **Fix.** It reads those too. Other abbreviations, such as `CET`, still mean local time, since many are ambiguous.
 
 **Test.** `TestADatesZoneIsObeyedInEverySpelling`.
+
+**A tester then found** that the fix read `GMT+8` as UTC. Hours of one digit are now read too.

@@ -97,7 +97,7 @@ func Open(ctx context.Context, path string) (*Log, error) {
 	if len(rotations) > 0 {
 		l.written = rotations[len(rotations)-1].ModTime()
 	}
-	if len(rotations) > 0 && !rotations[len(rotations)-1].zipped() {
+	if len(rotations) > 0 && rotations[len(rotations)-1].mayBeHeldOpen() {
 		if old, err := open(rotations[len(rotations)-1].path); err == nil {
 			old.standing, l.files = guessed, []*file{old, f}
 			if f.info.Size() == 0 {

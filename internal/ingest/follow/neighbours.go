@@ -46,6 +46,9 @@ func unzippedName(name string) string {
 
 func (n neighbour) zipped() bool { return unzippedName(n.path) != n.path }
 
+// mayBeHeldOpen reports whether new lines in a rotation may be the log's. If its name does not end in its number, they are more likely another writer's.
+func (n neighbour) mayBeHeldOpen() bool { return strings.TrimRight(n.path, "0123456789") != n.path }
+
 // isBeingMade reports whether a neighbour is the archive of one of some files, which were listed with it. It may then be unfinished.
 func (l *Log) isBeingMade(n neighbour, listed []neighbour) bool {
 	path := unzippedName(n.path)

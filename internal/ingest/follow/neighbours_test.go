@@ -2,6 +2,7 @@ package follow
 
 import (
 	"os"
+	"strings"
 	"testing"
 
 	"peerstat/internal/testtool"
@@ -109,4 +110,16 @@ func TestALogThatAnotherWriterBeginsLaterIsNeverCounted(t *testing.T) {
 	l.add(other, l.numbered(30))
 	testtool.Must(t, os.Rename(l.path, l.path+".1"))
 	l.expect("rotated", l.add(l.path, l.numbered(3)), false)
+}
+
+func TestAnotherWritersLogWithANumberBeforeItsExtensionRaisesNoDoubt(t *testing.T) {
+	l := newLog(t)
+	other := strings.TrimSuffix(l.path, ".log") + ".1.log"
+	l.add(other, l.numbered(5))
+	testtool.Must(t, os.Truncate(l.path, 0))
+	l.reopen()
+	for _, lines := range []int{0, 2, 2} {
+		l.add(other, l.numbered(5))
+		l.expect("both are written", l.add(l.path, l.numbered(lines)), false)
+	}
 }

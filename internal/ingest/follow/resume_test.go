@@ -319,3 +319,17 @@ func TestAPositionMayBeTakenJustAfterATruncationThatIsNotYetSeen(t *testing.T) {
 		l.expect("resumed", want, true)
 	}
 }
+
+func TestARotationWithOnlyAHeaderHidesNoLaterOne(t *testing.T) {
+	const header = "time,path,status\n"
+	l := newLog(t)
+	l.add(l.path+"-20270101", header)
+	l.run("gzip", l.path+"-20270101")
+	l.reopen()
+	var want string
+	l.restart(0, func() {
+		testtool.Must(t, os.Rename(l.path, l.path+"-20270102"))
+		want = l.add(l.path+"-20270103", header+l.numbered(5)) + l.add(l.path, header+l.numbered(5))
+	})
+	l.expect("resumed", want, false)
+}

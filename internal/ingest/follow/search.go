@@ -134,6 +134,7 @@ func (s *search) take(may func(*candidate) bool, is func(*file) bool) *file {
 
 // findUnread adds the rotations that are new.
 func (s *search) findUnread() {
+	mayGrow := s.withoutHeaders()
 	for _, c := range s.left {
 		switch {
 		case !c.changedSince(s.from.Since):
@@ -141,7 +142,7 @@ func (s *search) findUnread() {
 			if !c.zipped() {
 				s.copies++
 			}
-		case s.from.passed.hasBeginningOf(c.outline):
+		case mayGrow.hasBeginningOf(c.outline):
 			s.doubt = c.path + doubtGuessed
 		case slices.ContainsFunc(s.lost, func(b bookmark) bool { return b.begins(c.outline) }): // an edited copy
 			s.doubt = doubtRewritten
@@ -149,6 +150,24 @@ func (s *search) findUnread() {
 			s.add(c)
 		}
 	}
+}
+
+// withoutHeaders returns the passed texts, less the short ones that are still there as they were. Every file of a log may begin so.
+func (s *search) withoutHeaders() passed {
+	texts := slices.Clone(s.from.passed.texts)
+	isShort := func(t fingerprint) bool { return t.size < markBytes }
+	if !slices.ContainsFunc(texts, isShort) {
+		return s.from.passed
+	}
+	for _, n := range s.neighbours() {
+		if n.Size() >= markBytes {
+			continue
+		}
+		if o, err := s.outlineOf(n); err == nil {
+			texts = slices.DeleteFunc(texts, func(t fingerprint) bool { return isShort(t) && t == o.fingerprint() })
+		}
+	}
+	return passed{texts: texts}
 }
 
 func (s *search) add(c *candidate) {

@@ -72,14 +72,18 @@ func (w *writer) judgeDates(text []byte, since time.Time) {
 }
 
 // date matches the common log format's, and ISO 8601's.
-var date = regexp.MustCompile(`(\d\d/[A-Z][a-z][a-z]/\d{4}:|\d{4}-\d\d-\d\d[T ])\d\d:\d\d:\d\d([.,]\d+)?(Z|( ?(UTC|GMT))? ?[-+]\d\d:?\d\d|( ?(UTC|GMT))?[-+]\d\d\b| ?(UTC|GMT)\b)?`)
+var date = regexp.MustCompile(`(\d\d/[A-Z][a-z][a-z]/\d{4}:|\d{4}-\d\d-\d\d[T ])\d\d:\d\d:\d\d([.,]\d+)?(Z|( ?(UTC|GMT))? ?[-+]\d\d:?\d\d|( ?(UTC|GMT))?[-+]\d\d\b| ?(UTC|GMT)([-+]\d(:\d\d)?)?\b)?`)
 
 // zoneSpellings gives each zone a form that time.Parse knows.
 var zoneSpellings = strings.NewReplacer("UTC+", "+", "UTC-", "-", "GMT+", "+", "GMT-", "-", "UTC", "Z", "GMT", "Z")
 
+// shortZone matches an offset whose hours have one digit.
+var shortZone = regexp.MustCompile(`([-+])(\d(:\d\d)?)$`)
+
 // DateOf returns a line's first date, or zero. One that names no zone is in local time.
 func DateOf(line []byte) time.Time {
 	text := zoneSpellings.Replace(strings.ReplaceAll(string(date.Find(line)), " ", ""))
+	text = shortZone.ReplaceAllString(text, "${1}0$2")
 	for _, day := range []string{"02/Jan/2006:", "2006-01-02T", "2006-01-02"} {
 		for _, zone := range []string{"", "Z07:00", "Z0700", "Z07"} {
 			if at, err := time.ParseInLocation(day+time.TimeOnly+zone, text, time.Local); err == nil {

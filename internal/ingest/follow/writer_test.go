@@ -47,7 +47,7 @@ func TestADatesZoneIsObeyedInEverySpelling(t *testing.T) {
 	want := time.Date(2027, 1, 9, 10, 0, 0, 0, time.UTC)
 	for _, clock := range []string{
 		"12:00:00,000+02:00", "12:00:00,000 +0200", "12:00:00.000+02", "12:00:00 GMT+0200", "12:00:00 UTC +02:00",
-		"10:00:00,000Z", "10:00:00 UTC", "10:00:00.000 GMT", "10:00:00 +0000 UTC",
+		"18:00:00 GMT+8", "06:30:00 UTC-3:30", "10:00:00,000Z", "10:00:00 UTC", "10:00:00.000 GMT", "10:00:00 +0000 UTC",
 	} {
 		at := DateOf([]byte("[2027-01-09 " + clock + "] served"))
 		if isLocal := at.Location() == time.Local && !strings.Contains(clock, "+"); !at.Equal(want) || isLocal {
