@@ -1,8 +1,11 @@
 package agent
 
 import (
+	"slices"
+
 	"peerstat/internal/base/clock"
 	"peerstat/internal/figures/total"
+	"peerstat/internal/protocol/node"
 )
 
 // LetsRolloutGoOn reports whether the next agents may be replaced. Being counted is not enough: agents with a wrong key,
@@ -10,12 +13,20 @@ import (
 // An agent of a new datagram format is counted only once others have been replaced too, so it need only hear them.
 func (a *Agent) LetsRolloutGoOn() (lets bool) {
 	a.drive(func(now clock.Time) {
-		if !a.isInFleet && len(a.unresolved) == 0 && a.node.Status(now).Ready {
-			t := a.node.Latest(now).Total
-			a.isInFleet = t != nil && total.Majority(t.Expected, a.joinable)
-		}
+		a.isInFleet = a.isInFleet || a.hasJoinedFleet(now)
 		_, hearsOtherFormat := a.node.Stranger(now)
 		lets = a.isInFleet || hearsOtherFormat
 	})
 	return lets
+}
+
+// hasJoinedFleet's caller holds the mutex.
+func (a *Agent) hasJoinedFleet(now clock.Time) bool {
+	status, t := a.node.Status(now), a.node.Latest(now).Total
+	if !status.Ready || t == nil || t.Expected == 1 && len(a.unresolved) > 0 {
+		return false
+	}
+	// Saved state outlasts a change of --epoch, so the node may expect peers that can never count it.
+	hearsOtherLength := slices.ContainsFunc(status.Problems, func(p node.Problem) bool { return p.Code == node.ProblemEpochLength })
+	return total.Majority(t.Counted, a.joinable) || total.Majority(t.Expected, a.joinable) && !hearsOtherLength
 }

@@ -1,7 +1,9 @@
 package agent
 
 import (
+	"context"
 	"fmt"
+	"net"
 	"testing"
 	"time"
 
@@ -50,4 +52,14 @@ func TestAgentsThatShareAMistakeStopARollout(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestARetiredSeedStopsNoRollout(t *testing.T) {
+	t.Parallel()
+	seed := start(t, Config{Name: "seed", Bind: "127.0.0.1:0"})
+	noServer := func(context.Context, string, string) (net.Conn, error) { return nil, net.ErrClosed }
+	a := start(t, Config{
+		Name: "a", Bind: "127.0.0.1:0", Join: []string{seed.bind.String(), "retired.invalid"}, Resolver: &net.Resolver{PreferGo: true, Dial: noServer},
+	})
+	eventually(t, a, "it lets the rollout go on", a.LetsRolloutGoOn)
 }

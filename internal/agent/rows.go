@@ -36,10 +36,10 @@ type savedRows struct {
 }
 
 // owner is the fleet. Rows are no one node's, so they outlast a change of name.
-func (r *savedRows) owner() store.Owner {
-	owner := r.agent.owner()
-	owner.Name, owner.Region = "", "epochs of "+r.agent.cfg.Epoch.String()
-	return owner
+func (r *savedRows) owner() store.Owner { return rowsOwner(r.agent.cfg, r.agent.owner().Keys) }
+
+func rowsOwner(cfg Config, keys []string) store.Owner {
+	return store.Owner{Network: cfg.Network, Region: "epochs of " + cfg.Epoch.String(), Keys: keys}
 }
 
 // open returns the store for a data directory, which may be empty.

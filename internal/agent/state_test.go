@@ -141,12 +141,25 @@ func TestARenamedAgentKeepsItsDefaultFolder(t *testing.T) {
 	old := prepare(t, Config{Name: "old", Bind: bind, StateHome: home})
 	testtool.Must(t, os.WriteFile(old.keeper.dir+"/kept", nil, 0o600))
 	old.Close()
-	for _, cfg := range []Config{{Name: "on-another-port", Bind: testtool.LastingAddress(t)}, {Name: "old", Network: "other", Bind: bind}, {Name: "renamed", Bind: bind}} {
+	for _, cfg := range []Config{
+		{Name: "on-another-port", Bind: testtool.LastingAddress(t)},
+		{Name: "old", Network: "other", Bind: bind},
+		{Name: "with-another-key", KeyFile: testtool.File(t, seal.NewKey()), Bind: bind},
+		{Name: "renamed", Bind: bind},
+	} {
 		cfg.StateHome = home
 		a := prepare(t, cfg)
 		if _, err := os.Stat(a.keeper.dir + "/kept"); (err == nil) != (cfg.Name == "renamed") {
 			t.Errorf("%s has the old folder: %v", cfg.Name, err == nil)
 		}
 		a.Close()
+	}
+}
+
+func TestAReloadDoesNotLeaveTheLogsKeysToTheNextWrite(t *testing.T) {
+	t.Parallel()
+	a := prepare(t, Config{Name: "a", Bind: "127.0.0.1:0"})
+	if rotateKey(t, a); len(a.writes.Urgent) == 0 {
+		t.Error("no sync is asked for, so after a crash the log would pass for another fleet's")
 	}
 }

@@ -11,3 +11,5 @@ Taking any free folder was rejected. Several agents may run on one host, and hos
 **Limits.** A folder gets its mark when this release first runs on it. An agent that changes its name along with its `--bind` or its network card starts on a new folder.
 
 **Test.** `TestARenamedAgentKeepsItsDefaultFolder`.
+
+**A tester then found** that an agent with another key took the folder too. It must now have the history of the agent's own fleet.

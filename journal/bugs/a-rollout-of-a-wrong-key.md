@@ -11,3 +11,5 @@ Two other rules were thought through and dropped. Datagrams that no key opens ar
 **Tests.** `TestAgentsThatShareAMistakeStopARollout`, and `TestTheLifeOfADaemonSet`.
 
 **Cost.** A change of the epoch no longer rolls out by itself. At a cold start, no pod is ready until over half have joined. Plain `/readyz` is as it was.
+
+**A tester then found** two faults in the fix. One `--join` name with no address stalled a healthy rollout; now only a node that knows no peer waits for it. And another `--epoch` passed on a kept folder, whose state expects the old fleet; a node that hears another length must now be counted with a majority. `TestARetiredSeedStopsNoRollout` shows the first.
