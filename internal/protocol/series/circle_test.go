@@ -21,3 +21,19 @@ func TestAPathThatIsACircleSoonLeadsToTheHolders(t *testing.T) {
 		t.Error("the reader lacks figures that the holders have")
 	}
 }
+
+func TestALayerThatARevisionBringsBackIsAskedForAgainAtOnce(t *testing.T) {
+	s := newStar(t, 2, 3, "a")
+	first := s.peers[0].Outline(testEpoch, s.layer.Lane)
+	other := first
+	other.Layers = []uint64{1}
+	for _, outline := range []engine.Outline{other, first} {
+		s.read(s.peers[1:], 10*time.Millisecond)
+		for _, p := range s.peers {
+			p.Outlined(outline)
+		}
+	}
+	if s.peers[0].Layered(s.layer); s.read(s.peers[1:], 10*time.Millisecond) != 1 {
+		t.Error("the reader still waits for a promise that has been dropped")
+	}
+}
