@@ -69,8 +69,8 @@ type feeders struct {
 	stopped bool
 	// sound is set if the recovered table came from this node's last process, and crashed if that did not stop cleanly.
 	sound, crashed bool
-	// isCopy is as in Config, and isAnothers is set if the recovered table was written under another name or region.
-	// isRenamed is set if that name's process had this one's seat, which no clone of its disk can have.
+	// isCopy is as in Config. isAnothers is set if the recovered table was written in another seat, under another name or region.
+	// isRenamed is set if it was written in this one, under another name.
 	isCopy, isAnothers, isRenamed bool
 	seat                          uint32
 	// node is whose keepers can tell whether the table is behind. After a change of region or name it stays until they have.

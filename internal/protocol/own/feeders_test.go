@@ -210,6 +210,16 @@ func TestAPositionOutlastsARenameButIsNotGivenToAClone(t *testing.T) {
 	}
 }
 
+func TestANodeThatKeepsItsSeatKeepsItsNumbers(t *testing.T) {
+	for _, as := range [][2]string{{"r", "b"}, {"s", "a"}} {
+		h := newHost(t)
+		h.startAs("r", "a", false, 1)
+		h.runJobs(1, "")
+		h.startAs(as[0], as[1], false, 1)
+		h.expectFate("job0", 1, "a duplicate")
+	}
+}
+
 // The bytes are those that e10c37fd left at a stop, after writes 1 and 3 of "f" and 1 of "g".
 func TestTheTableAndTheMarksOfTheLastReleaseAreRead(t *testing.T) {
 	const table = "\x01a\x01\x02\x01f\xe2]\x05three\x00\x00\x02\x01\x00\x03\x00\x01\x01g\xe2]\x00\x00\x00\x01\x01\x00\x01"

@@ -104,8 +104,9 @@ func (t *feeders) load(log *wal.Log, cfg Config) error {
 		return fmt.Errorf("the table of feeders %w", wal.ErrDamaged)
 	}
 	t.sound, t.isCopy = name == cfg.Name && !cfg.IsCopy, cfg.IsCopy
-	t.crashed, t.isAnothers = !stopped && t.sound, name != cfg.Name || t.hasMoved(ident.Of(cfg.Region, cfg.Name))
-	if t.isRenamed = name != cfg.Name && !cfg.IsCopy && t.seat != 0 && t.seat == cfg.Seat; !t.sound && !t.isRenamed {
+	hasSeat := !cfg.IsCopy && t.seat != 0 && t.seat == cfg.Seat // No clone of the disk can have it.
+	t.crashed, t.isAnothers = !stopped && t.sound, !hasSeat && (name != cfg.Name || t.hasMoved(ident.Of(cfg.Region, cfg.Name)))
+	if t.isRenamed = hasSeat && name != cfg.Name; !t.sound && !t.isRenamed {
 		t.node = ident.ID{}
 	}
 	return nil
