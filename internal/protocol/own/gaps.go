@@ -49,7 +49,7 @@ func (r *rebuilding) take(number uint64, e entry) {
 	if r.covered == 0 && number > settle.OnTime {
 		next += settle.OnTime
 	}
-	if r.covered > r.base && open > r.open { // A close has used up a number.
+	if open > r.open { // A close has used up a number.
 		next++
 	}
 	if number > next && r.gapIn == 0 {
@@ -92,11 +92,11 @@ type mending struct {
 }
 
 // Mend asks the keepers for the rows that have gaps if that is due, and returns when it next may be. Call it once the node has joined.
-// It gives up on a heavier copy only if no node is away. Meanwhile the row's minute is owed.
+// It gives up on a heavier copy only while the node is part of a majority. To wait for every node would never end in a large fleet.
 func (b *Book) Mend(read func(settle.Query, func([]settle.Row, error))) time.Duration {
 	m, now := &b.mending, b.host.Now
 	if len(b.gapped) > 0 && m.reads == 0 && now.Mono >= m.askAt {
-		if !b.host.Names.Knows(b.open) || b.host.LacksNodes() {
+		if !b.host.Names.Knows(b.open) {
 			m.dueAt = now.Mono + settle.ReturnsIn
 		}
 		isLast := now.Mono >= m.dueAt

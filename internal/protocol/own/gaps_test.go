@@ -60,7 +60,7 @@ func TestARowWithAGapTakesNothingFromKeepersAndLosesNoLoggedWrite(t *testing.T) 
 
 func TestARowWithAGapIsDeliveredThoughKeepersHaveNoCopy(t *testing.T) {
 	h := newHost(t)
-	h.cut = true
+	h.cut, h.lacksNodes = true, true
 	h.disk.Fail(errFull)
 	h.write(count(1), own.Feeder{})
 	h.settle()
@@ -73,6 +73,19 @@ func TestARowWithAGapIsDeliveredThoughKeepersHaveNoCopy(t *testing.T) {
 	}
 	if h.total() != 10 {
 		t.Errorf("keepers have %d, and 10 were logged", h.total())
+	}
+}
+
+func TestAnEpochThatWasSatOutIsNoGap(t *testing.T) {
+	h := newHost(t)
+	h.epoch += 4
+	h.start(false)
+	h.page.CloseUncounted(nil, false)
+	h.begin()
+	h.write(count(1), own.Feeder{})
+	h.start(false)
+	if h.close(); len(h.kept) == 0 || h.total() != 1 {
+		t.Error("the write waits for the keepers")
 	}
 }
 

@@ -34,6 +34,8 @@ type host struct {
 	kept     map[settle.Key]settle.Row
 	cut      bool
 	stopping bool
+	// lacksNodes is set while some other node is down.
+	lacksNodes bool
 	// counted is the last epoch in which the next process's roster knows that the node was counted.
 	counted int64
 	// isDamaged is set once a start may find a file to be damaged.
@@ -84,7 +86,7 @@ func (h *host) start(isCopy bool) {
 		IsLast:     func(int64) bool { return h.stopping },
 		Offload:    func(job, done func()) { h.jobs = append(h.jobs, job, done) },
 		Names:      alone{h.counted},
-		LacksNodes: func() bool { return false },
+		LacksNodes: func() bool { return h.lacksNodes },
 		HasRoom:    func() bool { return true },
 		IsOnDisk:   func(settle.Key) bool { return true },
 		Put: func(r settle.Row) {

@@ -70,6 +70,20 @@ func TestARollingDeployResolvesNothing(t *testing.T) {
 	}
 }
 
+func TestANodeThatIsNoLongerExpectedIsNotLostFromARange(t *testing.T) {
+	w := newWorld(t, 12)
+	w.until(10)
+	seen := w.epoch
+	w.machines[11].down = true
+	w.run(3)
+	lost := func() int { return answers(w.machines[0].answers).lost(seen, seen) }
+	whileExpected := lost()
+	w.machines = w.machines[:11]
+	if w.run(1); whileExpected != 1 || lost() != 0 {
+		t.Errorf("%d are lost while it is expected, and %d afterwards", whileExpected, lost())
+	}
+}
+
 func TestOneNodesReturnDoesNotMakeUpForAnother(t *testing.T) {
 	w := newWorld(t, 12)
 	away, slow := w.machines[0], w.machines[3]

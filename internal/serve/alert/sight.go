@@ -41,28 +41,38 @@ func anyStopping(a agent.Answer) bool {
 //
 // Totals have no names. But a region's missing nodes stay the same ones until one comes back, and that shows: their number
 // falls, or a node sits an epoch out. Each such sign is taken for one of those who were missing from the first.
-// A node whose answers do not reach back that far knows of none who were.
+// A node whose answers do not reach back that far knows of none who were. Those that are no longer expected are not lost.
 func (all answers) lost(counted, lacking int64) (most int) {
 	var before, always map[string]int
+	expected := map[string]int{}
+	for _, r := range regionsOf(all[len(all)-1]) {
+		expected[r.Name] = r.Expected
+	}
 	for _, a := range all.from(counted) {
 		absent, still := map[string]int{}, map[string]int{}
-		lost, unlisted := a.Expected-a.Total.Counted, total.Region{Expected: a.Expected}
-		regions := a.Total.Regions()
-		for _, r := range regions {
-			unlisted.Expected -= r.Expected
-		}
-		for _, r := range append(regions, unlisted) {
+		lost, retired := a.Expected-a.Total.Counted, 0
+		for _, r := range regionsOf(a) {
 			n := max(r.Expected-r.Present(), 0)
 			if absent[r.Name], still[r.Name] = n, n; a.Epoch > counted {
 				still[r.Name] = max(always[r.Name]-max(before[r.Name]-n, r.Idle), 0)
 			}
-			lost -= still[r.Name]
+			lost, retired = lost-still[r.Name], retired+max(min(r.Expected-expected[r.Name], n-still[r.Name]), 0)
 		}
+		lost -= min(retired, max(a.Expected-all[len(all)-1].Expected, 0)) // A wide fleet's region may only have left the list.
 		if before, always = absent, still; a.Epoch >= lacking {
 			most = max(most, lost)
 		}
 	}
 	return most
+}
+
+// regionsOf ends with the nodes that an answer expects in no region.
+func regionsOf(a agent.Answer) []total.Region {
+	regions, unlisted := a.Total.Regions(), total.Region{Expected: a.Expected}
+	for _, r := range regions {
+		unlisted.Expected -= r.Expected
+	}
+	return append(regions, unlisted)
 }
 
 // losses returns lost as a function that works out each result once.
