@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"peerstat/internal/base/ident"
 	"peerstat/internal/protocol/node"
 	"peerstat/internal/testtool"
 	"peerstat/lab/scenario"
@@ -89,4 +90,22 @@ func TestANodeForgottenByCountOwesNothingThoughItsNameIsReusedAtOnce(t *testing.
 		w.Start(successor, scenario.EmptyDisk)
 		w.expectFinal(w.writeFor(5*time.Minute)-2*time.Minute, 5*time.Minute, 0)
 	})
+}
+
+// The write-off is under the roster's id of the name, which lacks the last bit.
+func TestAForgottenProcessIsNotAwaitedAgainAfterItsSuccessorMoves(t *testing.T) {
+	t.Parallel()
+	s := inRegions(t, ordinary, 6, 6)
+	gone := 3 + slices.IndexFunc(span(3, 12), func(m int) bool { return ident.Of(s.RegionName(m), s.Nodes[m].Name).Node&1 == 1 })
+	second, third := s.AddSpare(gone, s.Nodes[gone].Region), s.AddSpare(gone, s.Nodes[gone].Region)
+	w := startMidMinute(t, s)
+	w.Kill(gone)
+	w.writeFor(20 * time.Second)
+	testtool.Must(t, w.forgetNodes(0, gone))
+	w.writeFor(10 * time.Second)
+	w.Start(second, scenario.EmptyDisk)
+	w.writeFor(time.Minute)
+	w.stop(second)
+	w.Do(scenario.Event{Action: scenario.Start, Node: third, Disk: scenario.SameDisk, DiskOf: second})
+	w.expectFinal(w.writeFor(5*time.Minute)-2*time.Minute, 5*time.Minute, 0)
 }

@@ -279,7 +279,7 @@ func (b *Book) disownEpochsAfter(t body.Tenure) {
 // othersRows returns those of the name's other processes.
 func (b *Book) othersRows(rows []settle.Row) (bodies []*body.Body) {
 	for _, r := range rows {
-		if r.ID != b.host.ID || b.isOwnBoot(r.Boot) {
+		if !r.ID.Range().Has(b.host.ID) || b.isOwnBoot(r.Boot) { // A write-off has the roster's id, which lacks the last bit.
 			continue
 		}
 		if figures, err := body.Decode(r.Body); err == nil {
