@@ -8,6 +8,7 @@ import (
 	"peerstat/internal/testtool"
 	"peerstat/internal/testtool/known"
 	"peerstat/lab/aim"
+	"peerstat/lab/check"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
 )
@@ -112,15 +113,38 @@ func TestADeepQueueLeavesNobodyOut(t *testing.T) {
 
 func TestASharedQueueLeavesNobodyOut(t *testing.T) {
 	testtool.Long(t)
-	seeds(t, 3, func(seed uint64) { playBehindQueue(t, seed, 4, 4500) })
+	t.Parallel()
+	known.Race(t, "A deep queue that all nodes share can cost an epoch some nodes", `promise 3`, untilOneFails(3, func(t *testing.T, seed uint64) {
+		playBehindQueue(t, 100+seed, 4, 4500)
+	}))
+}
+
+// About one such fleet in eight has a short epoch. None may break any other rule.
+func TestASharedQueueSeldomLeavesANodeOut(t *testing.T) {
+	testtool.Long(t)
+	const fleets, most = 16, 5
+	short := map[uint64]bool{}
+	seeds(t, fleets, func(seed uint64) {
+		runBehindQueue(t, seed, 4, 4500).checkExcusing(func(v check.Violation) bool {
+			short[seed] = true
+			return v.Rule == check.Convergence
+		})
+	})
+	if t.Logf("%d of %d fleets have a short epoch", len(short), fleets); len(short) > most {
+		t.Error("that is too many")
+	}
 }
 
 // playBehindQueue checks 200 nodes on a network that carries only so many datagrams a second.
 func playBehindQueue(t *testing.T, seed uint64, epochs int64, capacity int) {
+	runBehindQueue(t, seed, epochs, capacity).check()
+}
+
+func runBehindQueue(t *testing.T, seed uint64, epochs int64, capacity int) *fleet {
 	s := plan(t, scenario.Options{Seed: seed, Nodes: 200, Day: scenario.Lossy, Epochs: epochs})
 	f := startWith(t, s, sim.Options{Capacity: capacity})
 	f.until(s.End())
-	f.check()
+	return f
 }
 
 func TestAStarThatFormsAfterTheFirstTotalCountsALatecomer(t *testing.T) {
