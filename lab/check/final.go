@@ -50,5 +50,4 @@ func (s settledCheck) checkFinal(who string, w Window, finals map[span][3]int) {
 			break
 		}
 	}
-	finals[span{w.First, w.Last}] = w.counts()
 }

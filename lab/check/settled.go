@@ -113,8 +113,8 @@ func checkSettled(c *checker) *Report {
 		for _, w := range a.Windows {
 			s.epoch, report.Answers = w.Last, report.Answers+1
 			s.checkWindow(who, w, a.Minutes)
-			if a.Minutes { // The ends of any other window are the node's own live answers.
-				s.checkFinal(who, w, finals)
+			if s.checkFinal(who, w, finals); w.Final && a.Minutes { // The ends of any other window are the node's own live answers.
+				finals[span{w.First, w.Last}] = w.counts()
 			}
 		}
 		if healed {
