@@ -46,6 +46,8 @@ These decisions shape the rest.
 | [owed-by-name](owed-by-name.md) | How does a window know that no node is missing, with no list of them? |
 | [one-way-to-stop](one-way-to-stop.md) | Which of a stop's hand-overs does the log make needless, and what should a stop wait for? |
 | [last-copies](last-copies.md) | When may a node give up its copy of a row? |
+| [letting-go-of-a-row](letting-go-of-a-row.md) | What one rule says that a row is safe, for the log, a stop and expiry alike? |
+| [where-a-sites-rows-are-kept](where-a-sites-rows-are-kept.md) | How do a small site's rows outlast the site? |
 | [answers-as-rows](answers-as-rows.md) | How much of the old history could rows replace? |
 | [row-store](row-store.md) | Which library should keep settlement's rows on disk? |
 | [settling-on-busy-hosts](settling-on-busy-hosts.md) | How fast may a strained node send its rows, and what should a read of them move? |
@@ -99,6 +101,7 @@ These decisions shape the rest.
 | [retries-on-another-disk](retries-on-another-disk.md) | How does an agent on an empty or old disk know a retry? |
 | [one-follower-many-metrics](one-follower-many-metrics.md) | How does one log feed many metrics, also from inside the agent? |
 | [following-a-log](following-a-log.md) | How is a log followed through rotations? |
+| [which-bytes-are-unread](which-bytes-are-unread.md) | How does a follower tell what it has read, whatever the files are called now? |
 | [statsd-weights-and-signs](statsd-weights-and-signs.md), [statsd-at-a-million-lines](statsd-at-a-million-lines.md) | What do StatsD's rates and signs mean, and how is it read fast? |
 | [running-totals](running-totals.md), [scrape-in-bounded-memory](scrape-in-bounded-memory.md) | How does a running total become an epoch's growth, in little memory? |
 | [first-values](first-values.md) | When is a total's first value growth? It replaces the rule in running-totals. |

@@ -2,6 +2,17 @@
 
 Each entry says who found the bug, how it showed, its cause and its test. The [known issues](../../docs/known-issues.md) list those that are still open.
 
+## Open with no test
+
+| File | How it shows |
+| --- | --- |
+| [a-rollback-after-a-crash](a-rollback-after-a-crash.md) | e10c37fd lacks the writes that only a crashed agent's log has. |
+| [a-page-fault-on-a-hung-disk](a-page-fault-on-a-hung-disk.md) | A disk that hangs under a read of cold rows stops its agent. |
+| [an-hour-that-expired-early](an-hour-that-expired-early.md) | After all clocks were a day ahead, the hour's minutes are missing until it ends. |
+| [forgotten-by-count-and-still-owed](forgotten-by-count-and-still-owed.md) | A `forget` is lost if all agents are killed just after it. |
+| [final-from-evidence](../final-from-evidence.md) | A window that begins before a fleet was founded on e10c37fd turns final only after eight days. |
+| [untraced-under-overload](untraced-under-overload.md) | Some faults were seen under load, and not traced. |
+
 ## Wrong figures and status
 
 | File | How it showed |
@@ -224,3 +235,97 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | [slow-stops-on-busy-hosts](slow-stops-on-busy-hosts.md) | Stops took up to 22 s, and reads found no keeper. It is open in part. |
 | [a-stalled-demo](a-stalled-demo.md) | The demo reported a broken promise after its own process had stalled. |
 | [dated-writes-behind-live-answers](dated-writes-behind-live-answers.md) | A breakdown by region lacked dated writes that the plain window had. |
+
+## Found in e10c37fd, and in its mends
+
+- [A backfill that outran the disk](a-backfill-that-outran-the-disk.md)
+- [A backlog counted in the minute before it was written](a-backlog-in-an-earlier-minute.md)
+- [A backlog lost its region's name](a-backlog-without-its-region.md)
+- [A backup that was restored under another region read lines again](a-backup-in-another-region.md)
+- [A final breakdown was ahead of the final total](a-breakdown-ahead-of-its-total.md)
+- [A crash between the parts of an OTLP request counted some twice](a-crash-between-a-requests-parts.md)
+- [A crash in a fleet's first seconds held up its feeders for two minutes](a-crash-in-a-fleets-first-seconds.md)
+- [A feeder that first called after 15 minutes was taken for new](a-feeder-that-called-late.md)
+- [A final minute lacked its dated writes](a-final-minute-without-its-dated-writes.md)
+- [A first rise from zero](a-first-rise-from-zero.md)
+- [A new data folder was not synced in its parent](a-folder-that-was-not-synced.md)
+- [A follower dropped its lines at a 408](a-follower-that-dropped-lines-at-a-408.md)
+- [For half of all names, a forgotten machine was awaited again](a-forgotten-machine-awaited-again.md)
+- [A gauge that spoiled all promises](a-gauge-that-spoiled-all-promises.md)
+- [A graph invented growth](a-graph-that-invented-growth.md)
+- [A history too long for a stop](a-history-too-long-for-a-stop.md)
+- [A keeper with a full disk](a-keeper-with-a-full-disk.md)
+- [A layer that came back](a-layer-that-came-back.md)
+- [A leave that a revision undid](a-leave-that-a-revision-undid.md)
+- [A link that moved during a restart doubled its lines](a-link-that-moved-during-a-restart.md)
+- [A log that was empty at the stop lost its lines](a-log-that-was-empty-at-the-stop.md)
+- [A minute warned of several agents for a sender that had one](a-mark-in-the-wrong-epoch.md)
+- [A memo that could not be read](a-memo-that-could-not-be-read.md)
+- [A final minute shrank when a region went](a-minute-shrank-when-a-region-went.md)
+- [A minute that went with its zone](a-minute-that-went-with-its-zone.md)
+- [A new node waited two minutes for a predecessor that was itself](a-new-node-that-awaited-itself.md)
+- [A page was lost to a stale alert](a-page-lost-to-a-stale-alert.md)
+- [A panic in a rule would have ended the agent](a-panic-in-a-rule.md)
+- [The Go feeder gave a position that a stale write then passed](a-position-before-a-stale-write.md)
+- [One query took an agent to 1.4 GB](a-query-that-made-long-labels.md)
+- [A quick key rotation and a crash orphaned the write log](a-quick-key-rotation-and-a-crash.md)
+- [A recorder with 2,000 gauges reported a quarter of them](a-recorder-with-many-gauges.md)
+- [A reload moved a folder to another fleet](a-reload-that-changed-fleets.md)
+- [Renamed agents abandoned their default folders](a-rename-and-the-default-folder.md)
+- [A rename dropped every position](a-rename-dropped-positions.md)
+- [A retry counted twice after a deploy of the keepers](a-retry-after-a-deploy-of-the-keepers.md)
+- [A rollout of a wrong key replaced the whole fleet](a-rollout-of-a-wrong-key.md)
+- [A row that was rebuilt across a gap](a-row-rebuilt-across-a-gap.md)
+- [A rule of the same name ended an alert](a-rule-of-the-same-name.md)
+- [A saved write left the log](a-saved-write-left-the-log.md)
+- [Of two doubled retries, only the first was flagged](a-second-retry-with-no-flag.md)
+- [The oldest step of a history was short](a-short-first-step.md)
+- [A side that had missed the newcomers](a-side-that-missed-the-newcomers.md)
+- [A snapshot that was restored inside a cut doubled lines with no flag](a-snapshot-that-was-believed-in-a-cut.md)
+- [A sum kept every series that passed through it](a-sum-that-kept-every-series.md)
+- [A sum with one keeper](a-sum-with-one-keeper.md)
+- [A total that was absent across a crash](a-total-that-was-absent-across-a-crash.md)
+- [A wide histogram in the log](a-wide-histogram-in-the-log.md)
+- [Absences from a clock that was ahead](absences-from-a-clock-that-was-ahead.md)
+- [Alerts were resolved without evidence](alerts-resolved-without-evidence.md)
+- [A node with other rules ended an alert](an-alert-ended-by-other-rules.md)
+- [An alert that a forgotten node held](an-alert-held-by-a-forgotten-node.md)
+- [Nobody resolved an alert after a reboot or a canary](an-alert-that-nobody-resolved.md)
+- [An ephemeral agent that exited with 0](an-ephemeral-agent-that-exited-0.md)
+- [An old folder that spoke for another](an-old-folder-that-spoke-for-another.md)
+- [Any read of an old window was final](an-old-window-was-always-final.md)
+- [An old write that left after its number](an-old-write-that-left-after-its-number.md)
+- [A node on a copied folder swallowed its feeder's writes](another-nodes-numbers.md)
+- [A configuration's blank values and later documents were passed over](blank-values-and-later-documents.md)
+- [Copies that filled a narrow link](copies-that-filled-a-narrow-link.md)
+- [A minute had one view's counts and the other's figures](counts-and-figures-from-two-views.md)
+- [Damage in the journal of rows](damage-in-the-journal-of-rows.md)
+- [Empty stand-ins for keepers were believed](empty-stand-ins-were-believed.md)
+- [Entries after a damaged length](entries-after-a-damaged-length.md)
+- [One agent's `--expect` changed the others' windows](expect-in-shared-rows.md)
+- [Ceilings forgot feeders, and their retries counted twice](feeders-that-were-crowded-out.md)
+- [A window had figures and no `counted`](figures-without-counted.md)
+- [Files of rows that never shrank](files-that-never-shrank.md)
+- [Formats that had drifted from e10c37fd](formats-that-had-drifted.md)
+- [Sampled StatsD series drifted](fractions-in-a-cache.md)
+- [Many scraped or OTLP series lost their fractions](fractions-of-many-scraped-series.md)
+- [keep_firing_for ended early in a group with an interval](keep-firing-for-with-an-interval.md)
+- [Limits and quantiles matched by their spelling](numbers-that-matched-by-spelling.md)
+- [Old writes at a stop](old-writes-at-a-stop.md)
+- [One hung disk took the history from every node](one-hung-disk-took-the-history.md)
+- [Queries lacked quiet counters and new ones](quiet-and-new-counters-in-a-query.md)
+- [Recorded series differed from their expressions](recorded-series-that-stopped-pages.md)
+- [Rotations that were compressed late counted again](rotations-that-were-compressed-late.md)
+- [Rotations that were on disk and not found](rotations-that-were-not-found.md)
+- [Rules that could never run passed the check](rules-that-passed-the-check.md)
+- [Sites that were expected twice after losing their disks](sites-expected-twice-after-empty-disks.md)
+- [Stops that hide a restart in a cut](stops-that-hide-a-restart-in-a-cut.md)
+- [Sums that outlived their parts](sums-that-outlived-their-parts.md)
+- [The dashboard contradicted healed windows](the-dashboard-and-healed-windows.md)
+- [Prometheus's earliest and latest times were refused](the-earliest-and-latest-times.md)
+- [The feeders of e10c37fd could not be read](the-last-releases-feeders-were-unreadable.md)
+- [The line after a run of zeros was dropped](the-line-after-a-run-of-zeros.md)
+- [The minute in which a node aged out was final](the-minute-of-ageing-out.md)
+- [Nodes that stalled once outranked a window's worst](the-worst-node-of-a-window.md)
+- [Two equal followers both delivered a backlog](two-followers-of-one-backlog.md)
+- [The zone in a line's date was ignored](zones-in-a-lines-date.md)

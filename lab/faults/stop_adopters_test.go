@@ -42,23 +42,28 @@ func TestAStoppedNodeSettlesThoughItsRegionIsCutOff(t *testing.T) {
 
 func TestStoppedNodesSeriesSettleThoughTheirRegionIsCutOff(t *testing.T) {
 	testtool.Long(t)
-	t.Parallel()
-	inFleets(t, 4, func(t *testing.T, o scenario.Options) {
-		f := startTenanted(t, o, 20000, 60, 12, 10, 8)
-		f.after(3, 7*time.Second)
-		f.watch(span(0, 3))
-		f.Impair(scenario.LinkFault{From: scenario.Nodes(28, 29), To: scenario.Regions(0, 1), Loss: 1}) // or a lost datagram could take a summary abroad
-		f.stop(28)
-		f.stop(29)
-		f.after(4, -100*ms)
-		heal := f.Cut(scenario.Regions(2))
-		f.after(4, 8*time.Second)
-		heal()
-		f.after(5, 8*time.Second)
-		f.want(4, span(0, 22), 22, 30)
-		f.wantAllHits(span(0, 28))
-		f.hits[4] = f.hits[4] / 30 * 22
-		f.wantHits(4)
+	// After a lost datagram a summary may go to an adopter in another region, and is then counted there.
+	each(t, map[string]int{"adopted in their region": 22, "adopted anywhere": 24}, func(t *testing.T, most int) {
+		inFleets(t, 4, func(t *testing.T, o scenario.Options) {
+			f := startTenanted(t, o, 20000, 60, 12, 10, 8)
+			f.after(3, 7*time.Second)
+			f.watch(span(0, 3))
+			if most == 22 {
+				f.Impair(scenario.LinkFault{From: scenario.Nodes(28, 29), To: scenario.Regions(0, 1), Loss: 1})
+			}
+			f.stop(28)
+			f.stop(29)
+			f.after(4, -100*ms)
+			heal := f.Cut(scenario.Regions(2))
+			f.after(4, 8*time.Second)
+			heal()
+			f.after(5, 8*time.Second)
+			counted := min(max(f.final(4, span(0, 22)).Total.Counted, 22), most)
+			f.want(4, span(0, 22), counted, 30)
+			f.wantAllHits(span(0, 28))
+			f.hits[4] = f.hits[4] / 30 * counted
+			f.wantHits(4)
+		})
 	})
 }
 
