@@ -13,3 +13,6 @@ Followers and the recorder name an epoch in each write, so they get no more flag
 Other programs pay: after a crash that takes the disk, each feeder's next 32 undated writes are flagged. An undated retry that comes after those, after that minute, and with a higher number than any of them, has no flag.
 
 `TestEachRetryOfALostWriteIsFlaggedAndTheFlagsEnd` shows it, and that a clean stop flags nothing.
+
+A tester found two holes. A retry that gets 409 names a later epoch, and had no flag: 2,050 for 1,050. So an epoch is now believed only beside a promise, as followers and the recorder send, since those flag what they send late.
+And a `leave` sealed its last page before it began to stop, so it left no last marks and passed for a crash. It now marks that page, and takes no named write after it. `TestALeavePassesOnItsFeedersAsAStopDoes` shows that.

@@ -97,6 +97,7 @@ func TestEachRetryOfALostWriteIsFlaggedAndTheFlagsEnd(t *testing.T) {
 		send("undated", node.Write{})
 		send("dated_before", node.Write{At: before - time.Second})
 		send("dated_after", node.Write{At: after})
+		send("in_an_epoch", node.Write{Epoch: new(w.Base() + w.At(w.Now()))})
 		send("first_try", node.Write{FirstTry: true})
 		for range 32 {
 			send("more", node.Write{})
@@ -110,12 +111,26 @@ func TestEachRetryOfALostWriteIsFlaggedAndTheFlagsEnd(t *testing.T) {
 				flagged[metric.Name] = metric.Incomplete > 0
 			}
 		}
-		for metric, want := range map[string]bool{"undated": crashes, "dated_before": crashes, "dated_after": false, "first_try": false, "later": false} {
+		for metric, want := range map[string]bool{"undated": crashes, "in_an_epoch": crashes, "dated_before": crashes, "dated_after": false, "first_try": false, "later": false} {
 			if got, isThere := flagged[metric]; got != want || !isThere {
 				t.Errorf("%s: flagged is %v, want %v (it is there: %v)", metric, got, want, isThere)
 			}
 		}
 	})
+}
+
+func TestALeavePassesOnItsFeedersAsAStopDoes(t *testing.T) {
+	t.Parallel()
+	f := startWith(t, inRegions(t, scenario.Options{Epochs: 60}, 4), sim.Options{Unfed: true})
+	named := own.Feeder{ID: "f", Sequence: 1, Position: "here"}
+	f.until(f.midway(2))
+	f.retry(3, named)
+	f.Leave(3)
+	f.until(f.midway(7))
+	f.Start(3, scenario.EmptyDisk)
+	if latest := f.latestOf(3, "f"); latest != named {
+		t.Errorf("the latest write is %+v", latest)
+	}
 }
 
 // A node that starts just after a close is in that epoch's roll, as if an earlier process had run.

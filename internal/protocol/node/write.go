@@ -66,7 +66,7 @@ func (n *Node) Record(now clock.Time, epoch *int64, batches ...*summary.Batch) (
 // Write takes all of a write or none. What it says is counted is in the node's own rows too, and on its way to the log.
 func (n *Node) Write(now clock.Time, w *Write) (Outcome, error) {
 	n.catchUp(now)
-	if n.exit.Stopping() {
+	if n.exit.Stopping() || w.Feeder.ID != "" && n.calendar.open > n.calendar.last { // The last epoch has the last marks.
 		return Outcome{}, ErrStopping
 	}
 	checking := w.Feeder.ID != "" && n.ChecksLog(now)
@@ -98,9 +98,10 @@ func (n *Node) Write(now clock.Time, w *Write) (Outcome, error) {
 	return result, err
 }
 
-// statedEpoch returns the one that a write names or is dated in, or zero.
+// statedEpoch returns the one that a write is from, or zero. A retry may name a later epoch than its first try did,
+// so only a feeder that makes promises is believed: it flags what it sends late.
 func (n *Node) statedEpoch(w *Write) int64 {
-	if w.Epoch != nil {
+	if w.Epoch != nil && slices.ContainsFunc(w.Batches, func(b *summary.Batch) bool { return b.Promise != nil }) {
 		return *w.Epoch
 	}
 	return n.epochs.At(w.At)

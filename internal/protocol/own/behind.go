@@ -433,7 +433,7 @@ func (b *Book) seal(p *Page) {
 	if p == nil || p != b.unsealed {
 		return
 	}
-	last, checkedFrom := b.host.Stopping(), p.epoch-int64(retryFor/b.host.Epochs.Length)
+	last, checkedFrom := b.host.Stopping() || b.host.IsLast(p.epoch), p.epoch-int64(retryFor/b.host.Epochs.Length)
 	if b.check.answered && !b.Checking() {
 		checkedFrom = 0
 	}
