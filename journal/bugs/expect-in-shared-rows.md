@@ -7,3 +7,5 @@ Agents put that number in their own rows and in the live rows that they made.
 Rows now have what the roster expects, and an agent applies its `--expect` as it reads. It does so from its start, or from its first answer under that setting, so raising it does not reopen yesterday.
 The cost is that after a restart, a window of over an hour ago is no longer owed for nodes that the fleet never knew. An agent that fetches an epoch's answer from a peer still takes the higher of the two settings.
 `faults.TestALowExpectHidesNoCrashFromOtherAgents` and `faults.TestAHighExpectKeepsOnlyItsOwnAgentsWindowsOwed` show it.
+
+A tester of this fix found that a window which spanned a scale-out and the higher setting owed nodes for the time before both. Such a window is now owed only if it never expected so many. `faults.TestAHigherExpectOwesNothingFromBeforeTheFleetGrew` shows it.

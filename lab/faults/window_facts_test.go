@@ -9,6 +9,7 @@ import (
 	"peerstat/internal/protocol/node"
 	"peerstat/internal/testtool"
 	"peerstat/lab/scenario"
+	"peerstat/lab/sim"
 )
 
 // expecting gives some machines an --expect.
@@ -107,5 +108,21 @@ func TestAForgottenProcessIsNotAwaitedAgainAfterItsSuccessorMoves(t *testing.T) 
 	w.writeFor(time.Minute)
 	w.stop(second)
 	w.Do(scenario.Event{Action: scenario.Start, Node: third, Disk: scenario.SameDisk, DiskOf: second})
+	w.expectFinal(w.writeFor(5*time.Minute)-2*time.Minute, 5*time.Minute, 0)
+}
+
+func TestAHigherExpectOwesNothingFromBeforeTheFleetGrew(t *testing.T) {
+	t.Parallel()
+	s, expect := inRegions(t, ordinary, 5), 0
+	s.Nodes[3].Spare, s.Nodes[4].Spare = true, true
+	w := &writers{startWith(t, s, sim.Options{Unfed: true, Unchecked: true, Configure: func(_ int, cfg *node.Config) { cfg.Expect = expect }}), map[int64]int{}}
+	w.until(w.midway(5))
+	w.writeFor(2 * time.Minute)
+	w.Start(3, scenario.EmptyDisk)
+	w.Start(4, scenario.EmptyDisk)
+	w.writeFor(time.Minute)
+	expect = 5
+	w.stop(0)
+	w.Start(0, scenario.SameDisk)
 	w.expectFinal(w.writeFor(5*time.Minute)-2*time.Minute, 5*time.Minute, 0)
 }
