@@ -161,9 +161,9 @@ func (f fleet) removeNodes(names ...string) {
 
 func (f fleet) deleteAllPods() {
 	f.kubectl("delete", "pod", "--all", "--wait=false")
-	before := slices.Clone(f.pods)
+	f.doomed = slices.Clone(f.pods)
 	f.until(func() (bool, string) {
-		return !slices.ContainsFunc(f.pods, func(p *pod) bool { return slices.Contains(before, p) }), "a deleted pod still runs"
+		return !slices.ContainsFunc(f.pods, func(p *pod) bool { return slices.Contains(f.doomed, p) }), "a deleted pod still runs"
 	})
 }
 

@@ -26,6 +26,8 @@ type kubelet struct {
 	made           int
 	// meanwhile, if set, runs after each look at the pods.
 	meanwhile func()
+	// doomed are pods that were deleted all at once, so that none stays to take their readings.
+	doomed []*pod
 }
 
 type pod struct {
@@ -147,7 +149,7 @@ func (k *kubelet) report(p *pod) {
 		"conditions":[{"type":"Ready","status":%q,"lastTransitionTime":%q}]}}`, p.ip, ready, time.Now().UTC().Format(time.RFC3339)))
 }
 
-// stop reports whether the pod is gone. Its agent must exit cleanly within the grace period.
+// stop reports whether the pod is gone. Its agent must exit cleanly within the grace period, or if it is doomed may report its loss.
 func (k *kubelet) stop(p *pod) bool {
 	if p.stopBy.IsZero() {
 		p.process.Signal(k.t, syscall.SIGTERM)
@@ -155,7 +157,8 @@ func (k *kubelet) stop(p *pod) bool {
 	}
 	select {
 	case <-p.process.Exited:
-		if !p.process.ProcessState.Success() {
+		reportsLoss := p.process.ProcessState.ExitCode() == 6 && slices.Contains(k.doomed, p)
+		if !p.process.ProcessState.Success() && !reportsLoss {
 			k.t.Fatalf("%s ended with %s", p.Name, p.process.ProcessState)
 		}
 		run(k.t, "ip", "netns", "delete", p.Name)
