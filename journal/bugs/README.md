@@ -9,6 +9,8 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | [a-rollback-after-a-crash](a-rollback-after-a-crash.md) | e10c37fd lacks the writes that only a crashed agent's log has. |
 | [a-page-fault-on-a-hung-disk](a-page-fault-on-a-hung-disk.md) | A disk that hangs under a read of cold rows stops its agent. |
 | [an-hour-that-expired-early](an-hour-that-expired-early.md) | After all clocks were a day ahead, the hour's minutes are missing until it ends. |
+| [a-log-that-was-empty-at-the-stop](a-log-that-was-empty-at-the-stop.md) | A log that was empty at a stop loses lines, with no flag, if copytruncate then moves them to another folder. |
+| [a-rename-dropped-positions](a-rename-dropped-positions.md) | A rename across a reboot drops feeders' positions, and says so. |
 | [forgotten-by-count-and-still-owed](forgotten-by-count-and-still-owed.md) | A `forget` is lost if all agents are killed just after it. |
 | [final-from-evidence](../final-from-evidence.md) | A window that begins before a fleet was founded on e10c37fd turns final only after eight days. |
 | [untraced-under-overload](untraced-under-overload.md) | Some faults were seen under load, and not traced. |
@@ -258,7 +260,6 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 - [A layer that came back](a-layer-that-came-back.md)
 - [A leave that a revision undid](a-leave-that-a-revision-undid.md)
 - [A link that moved during a restart doubled its lines](a-link-that-moved-during-a-restart.md)
-- [A log that was empty at the stop lost its lines](a-log-that-was-empty-at-the-stop.md)
 - [A minute warned of several agents for a sender that had one](a-mark-in-the-wrong-epoch.md)
 - [A memo that could not be read](a-memo-that-could-not-be-read.md)
 - [A final minute shrank when a region went](a-minute-shrank-when-a-region-went.md)
@@ -272,7 +273,6 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 - [A recorder with 2,000 gauges reported a quarter of them](a-recorder-with-many-gauges.md)
 - [A reload moved a folder to another fleet](a-reload-that-changed-fleets.md)
 - [Renamed agents abandoned their default folders](a-rename-and-the-default-folder.md)
-- [A rename dropped every position](a-rename-dropped-positions.md)
 - [A retry counted twice after a deploy of the keepers](a-retry-after-a-deploy-of-the-keepers.md)
 - [A rollout of a wrong key replaced the whole fleet](a-rollout-of-a-wrong-key.md)
 - [A row that was rebuilt across a gap](a-row-rebuilt-across-a-gap.md)
