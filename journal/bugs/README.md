@@ -9,7 +9,7 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | [a-rollback-after-a-crash](a-rollback-after-a-crash.md) | e10c37fd lacks the writes that only a crashed agent's log has. |
 | [a-page-fault-on-a-hung-disk](a-page-fault-on-a-hung-disk.md) | A disk that hangs under a read of cold rows stops its agent. |
 | [an-hour-that-expired-early](an-hour-that-expired-early.md) | After all clocks were a day ahead, the hour's minutes are missing until it ends. |
-| [a-log-that-was-empty-at-the-stop](a-log-that-was-empty-at-the-stop.md) | A log that was empty at a stop loses lines, with no flag, if copytruncate then moves them to another folder. |
+| [which-bytes-are-unread](../which-bytes-are-unread.md) | A follower that starts inside a copytruncate can lose lines that are on disk, and says so. |
 | [a-rename-dropped-positions](a-rename-dropped-positions.md) | A rename across a reboot drops feeders' positions, and says so. |
 | [forgotten-by-count-and-still-owed](forgotten-by-count-and-still-owed.md) | A `forget` is lost if all agents are killed just after it. |
 | [final-from-evidence](../final-from-evidence.md) | A window that begins before a fleet was founded on e10c37fd turns final only after eight days. |

@@ -15,3 +15,8 @@
 | Three faults that `TestShortAudit` plants in a histogram | An export's reply came near a close, so the judge could not tell that epoch's histogram and skipped it. Pausing one agent for 1.1 s reproduces that. | They are planted in the first epoch with no such export. |
 
 No limit, seed or assertion was loosened, and the agent is unchanged.
+
+## On a host with three times more work than cores
+
+These failed once each, and were not traced. `TestBatchesOfExponentialHistogramsExhaustNothing` peaked at 133 MB for 128, where six runs on a calmer host gave 105 to 111.
+`TestAPageOpenedInsideACut` had no answer for the cut's own epoch. In `TestSettlingAuditOfStops` one exit took 3.7 s for 3.

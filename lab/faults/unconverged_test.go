@@ -114,7 +114,7 @@ func TestADeepQueueLeavesNobodyOut(t *testing.T) {
 func TestASharedQueueLeavesNobodyOut(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
-	known.Race(t, "A deep queue that all nodes share can cost an epoch some nodes", `promise 3`, untilOneFails(3, func(t *testing.T, seed uint64) {
+	known.Bug(t, "A deep queue that all nodes share can cost an epoch some nodes", `promise 3`, untilOneFails(24, func(t *testing.T, seed uint64) {
 		playBehindQueue(t, 100+seed, 4, 4500)
 	}))
 }

@@ -20,7 +20,7 @@ const (
 	soloRounds, trialRounds, guestRounds = 3, 30, 2
 	// Tests rest for shortestRest after a knock, and twice as long after each trial that finds no address.
 	shortestRest, longestRest = 2 * time.Second, 5 * time.Minute
-	// maxCandidates bounds the addresses that are tested.
+	// maxCandidates bounds the addresses that are tested, and the peers that wait to be witnesses.
 	maxCandidates = 8
 )
 
@@ -40,6 +40,8 @@ type locator struct {
 	witness      Addr
 	rounds       int
 	roundAt, gap time.Duration
+	// waiting are the peers whose knocks were missed during another's trial.
+	waiting []Addr
 	// restUntil is when hellos test the address again, and returnAt when one that says hello may be asked to.
 	rest, restUntil, returnAt time.Duration
 }
@@ -74,7 +76,7 @@ func (e *Endpoint) SetLocal(own []Addr) {
 func (e *Endpoint) Move(to Addr) {
 	l := &e.locator
 	if to.process() != e.self.Addr.process() {
-		l.proven, l.misses, l.found, l.rounds = false, 0, Addr{}, 0
+		l.proven, l.misses, l.found, l.rounds, l.waiting = false, 0, Addr{}, 0, nil
 	}
 	e.self.Addr = to
 }
@@ -124,8 +126,13 @@ func (e *Endpoint) knocked(m handshake) {
 	case m.claim == e.self.Addr:
 		l.knocks.put(m.asked, m.sent, e.now.Mono, maxAge, maxPaths)
 		l.proven, l.rest, l.restUntil = true, 0, e.now.Mono+shortestRest
+		l.waiting = slices.DeleteFunc(l.waiting, func(peer Addr) bool { return peer == m.asked })
 		if m.asked == l.witness {
 			l.misses, l.found, l.rounds = 0, Addr{}, 0
+		}
+		if l.rounds == 0 && len(l.waiting) > 0 {
+			e.beginTrial(l.waiting[0])
+			l.waiting = l.waiting[1:]
 		}
 	case rank >= 0 && m.asked == l.witness && !slices.Contains(candidates[:rank], l.found):
 		l.found = m.claim
@@ -141,13 +148,16 @@ func (e *Endpoint) missed(m handshake, from Peer) {
 		return
 	case m.asked == l.witness:
 	case l.rounds > 0:
+		if len(l.waiting) < maxCandidates && !slices.Contains(l.waiting, m.asked) {
+			l.waiting = append(l.waiting, m.asked)
+		}
 		return
 	default:
 		l.misses, l.found = 0, Addr{}
 	}
 	l.gap = (e.now.Mono - m.sent) / 4
 	if l.misses++; l.rounds == 0 {
-		l.witness, l.rounds, l.roundAt = m.asked, trialRounds, e.now.Mono+max(trialGap, l.gap)
+		e.beginTrial(m.asked)
 	}
 	if l.misses < missesToMove {
 		return
@@ -166,6 +176,11 @@ func (e *Endpoint) missed(m handshake, from Peer) {
 		e.restTests()
 	}
 	e.Hello(m.asked, false)
+}
+
+func (e *Endpoint) beginTrial(witness Addr) {
+	l := &e.locator
+	l.witness, l.rounds, l.roundAt = witness, trialRounds, e.now.Mono+max(trialGap, l.gap)
 }
 
 func (e *Endpoint) restTests() {

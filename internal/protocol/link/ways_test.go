@@ -3,6 +3,7 @@ package link
 import (
 	"bytes"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -48,6 +49,26 @@ func TestATestOfAnAddressDrawsNoLargerReplies(t *testing.T) {
 	}
 	if len(n.a.welcomes) != 1 || !n.a.mayHost() {
 		t.Errorf("the owner got %+v", n.a.welcomes)
+	}
+}
+
+// The relay is a neighbour, whose knock is slower than its welcome. The seed's welcome comes between them, and its knock never does.
+func TestANeighboursLateKnockDoesNotPutOffTheSeedsTrial(t *testing.T) {
+	n := newNetwork(t, ipv4)
+	n.a.Choose()
+	n.a.Hello(n.relay.self.Addr, false)
+	n.a.Hello(n.b.self.Addr, false)
+	for range 1000 {
+		n.run(ms)
+		n.flying = slices.DeleteFunc(n.flying, func(d datagram) bool { return d.from == n.b && IsKnock(d.payload) })
+		for i, d := range n.flying {
+			if IsKnock(d.payload) {
+				n.flying[i].at = max(d.at, 30*ms)
+			}
+		}
+	}
+	if n.a.self.Reachable() {
+		t.Errorf("after a second the node still advertises %v", n.a.self.Addr)
 	}
 }
 
