@@ -10,4 +10,6 @@
 
 **Its cost.** Other nodes copy its share. While every node is that far behind, windows stay owed.
 
+With the fix, four runs had every write after 74 to 117 s. One that shared its cores with other tests was still short at 150 s, and the cause of that is not known.
+
 **Test.** `TestOneFullDiskHoldsUpNobodysWrites`.

@@ -46,9 +46,15 @@ func (s *Service) shed() {
 		return
 	}
 	for _, sh := range s.shelves {
+		dated := map[Key]bool{} // No later minute can belong to these hours, so theirs go with them.
+		for _, e := range sh.rows {
+			if e.Level == Process && e.Span == Hour && e.proof != noProof && e.weight < OnTime && e.weight == sh.weightOfMinutes(e.Key) {
+				dated[e.Key] = s.goesByTheHour(Key{e.Source, e.In(Minute)})
+			}
+		}
 		s.drop(sh, func(e *entry) bool {
 			isMadeAgain := e.Level == Process && e.Span == Hour && sh.weightOfMinutes(e.Key) > 0
-			return e.proof != noProof && e.Level != Answer && !isMadeAgain && !s.Store.Saved(e.Key)
+			return (dated[e.hour()] || e.proof != noProof && e.Level != Answer && !isMadeAgain) && !s.Store.Saved(e.Key)
 		})
 	}
 }

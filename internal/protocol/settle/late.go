@@ -87,6 +87,9 @@ func (s *Service) take(sh *shelf, e *entry) {
 	case e.weight >= sh.weightOfMinutes(e.Key):
 		for minute := range e.minutes {
 			if s.goesByTheHour(minute) {
+				if held := sh.find(minute); held != nil {
+					held.taken = true
+				}
 				s.Taken(minute, e.weight)
 			}
 		}

@@ -41,6 +41,8 @@ type parting struct {
 	holders []holder
 	// vouched is set once one of those has said that it stays, and handed also once another peer has taken all of the shelf.
 	vouched, handed bool
+	// givenUp is the time up to which a taker with as much room as this node has evicted its rows.
+	givenUp int64
 	// refusals counts the takers that have turned out to be goers.
 	refusals int32
 	// unsaving are those whose disks have failed to take it.
@@ -161,6 +163,7 @@ func (s *Service) Stranded() (keys []Key) {
 		for i := range sh.rows {
 			switch e := &sh.rows[i]; {
 			case e.proof == bequeathed, s.mayBeRefused(e.Key):
+			case e.End() <= sh.givenUp && (e.taken || !e.given):
 			case e.Level == Process && sh.vouched && e.safe:
 			case e.Level != Process && (sh.vouched || s.isFresh(e)):
 			default:

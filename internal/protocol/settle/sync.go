@@ -292,6 +292,9 @@ func (s *Service) answered(sh *shelf, t *tie, q *request, r *reply) {
 	if t.checked && r.boot != t.boot { // What an earlier process took may have been in its memory alone.
 		sh.reset(t, s.compared(sh.name))
 	}
+	if s.stopping && a.capacity >= s.capacityBits() {
+		sh.givenUp = max(sh.givenUp, a.floor)
+	}
 	if a.capacity >= s.capacityBits()+roomierBits {
 		s.expiry.roomierUntil = s.Now.Mono + roomierLasts
 	}

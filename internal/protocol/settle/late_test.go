@@ -1,0 +1,56 @@
+package settle
+
+import (
+	"testing"
+	"time"
+)
+
+// putOld gives a node a minute of its own from three days ago.
+func (n *testNode) putOld() Key {
+	key := OwnKey(n.ID, 1, testEpochs, testEpochs.At(n.fleet.now.Wall-3*day))
+	n.service.Put(Row{Key: key, Weight: 1})
+	n.step()
+	return key
+}
+
+func TestAnOldMinuteIsTakenWithItsHour(t *testing.T) {
+	f := newFleet(t, 21, 2)
+	f.nodes[0].putOld()
+	f.run(time.Minute)
+	if untaken := f.nodes[0].service.Status().Untaken; untaken != 0 {
+		t.Errorf("%d rows are untaken, so newer ones would be evicted for them", untaken)
+	}
+}
+
+type behindDisk struct{ *Memory }
+
+func (behindDisk) Lag() Lag       { return Behind }
+func (behindDisk) Saved(Key) bool { return false }
+
+func TestAFullDiskShedsAnOldMinuteWithItsHour(t *testing.T) {
+	f := newFleet(t, 22, 2)
+	n := f.nodes[0]
+	n.service.Store = behindDisk{n.store}
+	key := n.putOld()
+	f.epochs(18) // A running node makes a row at each close, and the replies bring the proof.
+	if _, has := f.nodes[1].store.Get(key.hour()); !has || n.store.rows[key].Weight+n.store.rows[key.hour()].Weight > 0 {
+		t.Errorf("the peer has the hour: %v, and %d rows still take room", has, len(n.store.rows))
+	}
+}
+
+func TestAStopReportsEvictedRowsOnlyIfTheirTakerHasLessRoom(t *testing.T) {
+	for ceiling, reported := range map[int64]bool{1 << 30: false, 1 << 20: true} {
+		f := newFleet(t, 23, 2)
+		f.nodes[0].service.Put(Row{Key: LiveKey(testEpochs, testEpochs.At(f.now.Wall), 0, 0), Weight: 1})
+		f.run(5 * time.Minute)
+		goer, taker := f.nodes[0], f.nodes[1]
+		goer.store.Ceiling, taker.store.Ceiling = 1<<30, ceiling
+		taker.service.expiry.floor = int64(testStart/time.Second) + 60
+		goer.crash()
+		goer.start() // so that it knows no keeper to be in step
+		stopped := goer.service
+		if f.stop(goer); (len(stopped.Stranded()) > 0) != reported {
+			t.Errorf("with a ceiling of %d it reports %d rows", ceiling, len(stopped.Stranded()))
+		}
+	}
+}
