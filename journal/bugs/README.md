@@ -247,6 +247,7 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 - [A final breakdown was ahead of the final total](a-breakdown-ahead-of-its-total.md)
 - [A crash between the parts of an OTLP request counted some twice](a-crash-between-a-requests-parts.md)
 - [A crash in a fleet's first seconds held up its feeders for two minutes](a-crash-in-a-fleets-first-seconds.md)
+- [A false alarm at the ceiling](a-false-alarm-at-the-ceiling.md)
 - [A feeder that first called after 15 minutes was taken for new](a-feeder-that-called-late.md)
 - [A final minute lacked its dated writes](a-final-minute-without-its-dated-writes.md)
 - [A first rise from zero](a-first-rise-from-zero.md)
@@ -260,10 +261,12 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 - [A layer that came back](a-layer-that-came-back.md)
 - [A leave that a revision undid](a-leave-that-a-revision-undid.md)
 - [A link that moved during a restart doubled its lines](a-link-that-moved-during-a-restart.md)
+- [A log that was empty at the stop lost its lines](a-log-that-was-empty-at-the-stop.md)
 - [A minute warned of several agents for a sender that had one](a-mark-in-the-wrong-epoch.md)
 - [A memo that could not be read](a-memo-that-could-not-be-read.md)
 - [A final minute shrank when a region went](a-minute-shrank-when-a-region-went.md)
 - [A minute that went with its zone](a-minute-that-went-with-its-zone.md)
+- [A neighbour's late knock put off the seed's trial](a-neighbours-late-knock.md)
 - [A new node waited two minutes for a predecessor that was itself](a-new-node-that-awaited-itself.md)
 - [A page was lost to a stale alert](a-page-lost-to-a-stale-alert.md)
 - [A panic in a rule would have ended the agent](a-panic-in-a-rule.md)
@@ -311,12 +314,15 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 - [Many scraped or OTLP series lost their fractions](fractions-of-many-scraped-series.md)
 - [keep_firing_for ended early in a group with an interval](keep-firing-for-with-an-interval.md)
 - [Limits and quantiles matched by their spelling](numbers-that-matched-by-spelling.md)
+- [Old minutes on a full disk](old-minutes-on-a-full-disk.md)
+- [Old minutes that crowded out the history](old-minutes-that-crowded-out-the-history.md)
 - [Old writes at a stop](old-writes-at-a-stop.md)
 - [One hung disk took the history from every node](one-hung-disk-took-the-history.md)
 - [Queries lacked quiet counters and new ones](quiet-and-new-counters-in-a-query.md)
 - [Recorded series differed from their expressions](recorded-series-that-stopped-pages.md)
 - [Rotations that were compressed late counted again](rotations-that-were-compressed-late.md)
 - [Rotations that were on disk and not found](rotations-that-were-not-found.md)
+- [Rows were forgotten for want of descriptors](rows-forgotten-for-want-of-descriptors.md)
 - [Rules that could never run passed the check](rules-that-passed-the-check.md)
 - [Sites that were expected twice after losing their disks](sites-expected-twice-after-empty-disks.md)
 - [Stops that hide a restart in a cut](stops-that-hide-a-restart-in-a-cut.md)

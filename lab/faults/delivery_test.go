@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"peerstat/internal/base/clock"
+	"peerstat/internal/base/ident"
 	"peerstat/internal/figures/summary"
 	"peerstat/internal/protocol/node"
 	"peerstat/internal/protocol/own"
@@ -118,6 +119,27 @@ func TestRowsThatFindNoRoomArePutAgain(t *testing.T) {
 		disks[0].before = nil
 		f.wantWindow(week, f.all, counts{"orders": 2})
 	})
+}
+
+// Its peers soon learn to go elsewhere, so the disk must fall behind just before a row leaves.
+func TestAStoreThatIsBehindTakesNoRowOfAPeer(t *testing.T) {
+	t.Parallel()
+	for after := time.Duration(0); after < 10*time.Second; after += time.Second {
+		f, disks := onFillingDisks(t, 3)
+		f.until(f.midway(4))
+		week := f.backdate(1, time.Hour)
+		f.until(f.Now() + after)
+		disks[0].fill(1 << 20)
+		disks[0].behind = true
+		for end := f.Now() + 3*time.Minute; f.Now() < end; f.until(f.Now() + 100*ms) {
+			for key := range disks[0].before {
+				if key.Level == settle.Process && key.ID.Node != ident.Of(f.s.Regions[0], f.s.Nodes[0].Name).Node {
+					t.Fatalf("it took %v", key)
+				}
+			}
+		}
+		f.wantWindow(week, f.all, counts{"orders": 1})
+	}
 }
 
 func TestRowsThatAStoreLosesInACutArePutAgain(t *testing.T) {

@@ -5,8 +5,10 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
+	"time"
 
 	"peerstat/internal/protocol/settle"
+	"peerstat/internal/testtool"
 )
 
 func TestAStoreLagsUntilItsDiskHasCaughtUp(t *testing.T) {
@@ -68,5 +70,29 @@ func TestDamageInTheJournalIsReportedAndCostsOneRow(t *testing.T) {
 	must(t, os.WriteFile(filepath.Join(dir, journalName), journal, 0o600))
 	if s, reported := open(t, dir); has(s, first) || !has(s, second) || !reported.has(ErrDamaged) {
 		t.Errorf("the sound row is read: %v, and the damage reported: %v", has(s, second), reported.has(ErrDamaged))
+	}
+}
+
+// It is not parallel, since the limit is the whole process's.
+func TestARowOutlastsAShortageOfDescriptors(t *testing.T) {
+	dir, row := t.TempDir(), rowOf(1, 0, 1, 100)
+	s, reports := open(t, dir)
+	s.Put(row)
+	must(t, s.Sync())
+	testtool.Within(t, time.Minute, func() (bool, string) {
+		s.files.mu.Lock()
+		defer s.files.mu.Unlock()
+		return len(s.files.open) == 0, "the file is still open"
+	})
+	var limit syscall.Rlimit
+	must(t, syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit))
+	must(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Max: limit.Max}))
+	restore := func() { must(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &limit)) }
+	defer restore()
+	found := make(chan bool, 1)
+	go func() { found <- has(s, row) }()
+	testtool.Within(t, time.Minute, func() (bool, string) { return reports.has(syscall.EMFILE), "the shortage is not reported" })
+	if restore(); !<-found || !has(s, row) {
+		t.Error("the row was given up")
 	}
 }

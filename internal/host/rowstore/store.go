@@ -15,6 +15,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -192,6 +193,12 @@ func (s *Store) Get(key settle.Key) (settle.Row, bool) {
 		return *row, true
 	}
 	found, err := s.files.get(key)
+	// The row is sound, and a keeper that forgot it would be believed without it. So this is waited out, like a disk that hangs.
+	for errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM) {
+		s.report(err)
+		time.Sleep(openFor)
+		found, err = s.files.get(key)
+	}
 	if err != nil {
 		s.report(err)
 	}
