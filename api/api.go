@@ -52,7 +52,7 @@ type Readings struct {
 	At time.Time `json:"at,omitzero"`
 }
 
-// FirstTryHeader, with the value "true", says that a named request's readings have never been sent before.
+// FirstTryHeader is "true" if a named request's readings have never been sent before.
 // An agent that has lost its record of earlier requests then need not mark them incomplete.
 const FirstTryHeader = "Peerstat-First-Try"
 
