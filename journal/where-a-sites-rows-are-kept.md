@@ -15,3 +15,16 @@ A region's sum can grow only while its parts exist. A site's machines fail toget
 Only the last two were measured. Together they took settlement to 1,035 bytes a node and epoch with 100 simulated nodes. The other figures are arithmetic.
 
 The keeper abroad is the second of the three, since the third gets a minute only once it has ended. Weights are opaque to e10c37fd, so a mixed fleet needs no new message.
+
+## Under overload
+
+These figures are for all the mends since e10c37fd together.
+
+| Measure | e10c37fd | Now |
+| --- | --- | --- |
+| Settlement's bytes behind a shared queue, six fleets of 200 | 1,110 to 1,580, mean 1,310 | 1,350 to 1,780, mean 1,510 |
+| Whole epochs of the starved day, 25 fresh seeds | 178 of 200 | 176 of 200 |
+| The same with 100 series a node, 5 seeds | 35 of 40 | 35 of 40 |
+
+The first passes a test's ceiling of 1,500, which is now expected to fail. Fewer trials of [a node's address](bugs/a-neighbours-late-knock.md) did not lower it.
+On the starved day only the spike's own epoch is ever short. It was whole in 3 fleets before and in 1 now, which is too few to tell a loss from chance. Those runs came before the last three mends.
