@@ -11,6 +11,7 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | [an-hour-that-expired-early](an-hour-that-expired-early.md) | After all clocks were a day ahead, the hour's minutes are missing until it ends. |
 | [which-bytes-are-unread](../which-bytes-are-unread.md) | A follower that starts inside a copytruncate can lose lines that are on disk, and says so. |
 | [a-rename-dropped-positions](a-rename-dropped-positions.md) | A rename across a reboot drops feeders' positions, and says so. |
+| [a-clean-restart-on-a-full-disk](a-clean-restart-on-a-full-disk.md) | After a clean restart on a full disk, a node can await itself, and later minutes stay owed. |
 | [forgotten-by-count-and-still-owed](forgotten-by-count-and-still-owed.md) | A `forget` is lost if all agents are killed just after it. |
 | [final-from-evidence](../final-from-evidence.md) | A window that begins before a fleet was founded on e10c37fd turns final only after eight days. |
 | [untraced-under-overload](untraced-under-overload.md) | Some faults were seen under load, and not traced. |

@@ -47,3 +47,7 @@ In one of about 40 draws a window lacked one epoch, and said so. That is not tra
 
 One more is open. When a whole fleet stops, a peer may be heard just before it exits, and never get the knock. It passes for one that has yet to join, and is awaited for 3 s, even after another has named it as gone.
 `TestAFleetThatStopsWithinAMomentWaitsForNobody` shows that on caf1571a, as one stop of over 4 s. It does in none of 13 draws on a78b063b. To believe that other peer would mend it, but could end the wait for a successor of the same name.
+
+**After the mends for lost rows,** a stop of over 6 s came in 6 of 14 draws, where it had in 2 of 14. The median stop rose from about 2.0 s to 2.2 s, and the longest from 6.6 s to 7.5 s.
+Four of those six waited for a record, and two for rows. Twice the stop's rate and window gave 4 of 14, with up to 8.7 s, so that was not kept.
+The limit of 6 s is now in `TestAStopOnBusyHostsTakesAtMostTwiceAsLong`, which is expected to fail. The test of windows allows 8 s, and demands the same of them.

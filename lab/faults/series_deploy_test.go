@@ -9,6 +9,7 @@ import (
 	"peerstat/internal/protocol/engine"
 	"peerstat/internal/protocol/node"
 	"peerstat/internal/testtool"
+	"peerstat/internal/testtool/known"
 	"peerstat/lab/aim"
 	"peerstat/lab/scenario"
 )
@@ -92,15 +93,13 @@ func TestARecountThatComesWithTheDeadlineIsNoRepeat(t *testing.T) {
 	}
 }
 
-// Each node restarts once in 45 s, and then half of them stop within 5 s, on hosts that are short of CPU.
-func TestWindowsOutliveADeployAndAScaleInOnBusyHosts(t *testing.T) {
-	testtool.Long(t)
-	t.Parallel()
-	o := scenario.Options{Day: scenario.Lossy, Epochs: 16, CPU: scenario.CPU{Cost: 300 * time.Microsecond, Spike: 1, PerCore: 50, Batch: true}}
+// deployOnBusyHosts restarts each node once in 45 s, on hosts that are short of CPU. It returns just before half of them stop within 5 s.
+func deployOnBusyHosts(t *testing.T, seed uint64, stopTakes time.Duration) *fleet {
+	o := scenario.Options{Seed: seed, Day: scenario.Lossy, Epochs: 16, CPU: scenario.CPU{Cost: 300 * time.Microsecond, Spike: 1, PerCore: 50, Batch: true}}
 	o.CounterSeries = scenario.UsualSeries
 	s := inRegions(t, o, 70, 24, 16, 12, 10, 6, 5, 3, 2, 1, 1)
-	const deploy, scaleIn, last = 5, 11, 14
-	deployAndScaleIn(s, s.Calendar().Open(deploy), scaleIn, 2*scenario.StopWithin) // on busy hosts a stop may take twice as long
+	const deploy, scaleIn = 5, 11
+	deployAndScaleIn(s, s.Calendar().Open(deploy), scaleIn, stopTakes)
 	f := start(t, s)
 	f.until(f.Open(scaleIn))
 	for m := range s.Nodes {
@@ -108,6 +107,22 @@ func TestWindowsOutliveADeployAndAScaleInOnBusyHosts(t *testing.T) {
 			t.Fatalf("#%d has not restarted", m)
 		}
 	}
+	return f
+}
+
+func TestAStopOnBusyHostsTakesAtMostTwiceAsLong(t *testing.T) {
+	testtool.Long(t)
+	t.Parallel()
+	known.Bug(t, "A stop on saturated hosts can take over 6 s", `has not restarted`, untilOneFails(12, func(t *testing.T, seed uint64) {
+		deployOnBusyHosts(t, seed, 2*scenario.StopWithin)
+	}))
+}
+
+func TestWindowsOutliveADeployAndAScaleInOnBusyHosts(t *testing.T) {
+	testtool.Long(t)
+	t.Parallel()
+	const last = 14
+	f := deployOnBusyHosts(t, 0, 8*time.Second)
 	f.until(f.Deadline(last) + 2*time.Second)
 	ended, readers := 0, []int{1, 71, 95, 111, 123}
 	ask := node.Ask{Epoch: new(f.Base() + last), Window: (last - 2) * f.Length}
