@@ -6,6 +6,9 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 
 | File | How it shows |
 | --- | --- |
+| [rows-forgotten-for-want-of-descriptors](rows-forgotten-for-want-of-descriptors.md) | While keepers lacked descriptors, a window was final at 0 of 4,800, in one fleet of five. |
+| [a-seed-that-could-not-knock](a-seed-that-could-not-knock.md) | A seed with no descriptors turns healthy nodes into guests, which lose each other if it dies. |
+| [a-neighbours-late-knock](a-neighbours-late-knock.md) | A node behind a NAT that also joins through a neighbour takes about 3 s to become a guest. |
 | [a-rollback-after-a-crash](a-rollback-after-a-crash.md) | e10c37fd lacks the writes that only a crashed agent's log has. |
 | [a-page-fault-on-a-hung-disk](a-page-fault-on-a-hung-disk.md) | A disk that hangs under a read of cold rows stops its agent. |
 | [an-hour-that-expired-early](an-hour-that-expired-early.md) | After all clocks were a day ahead, the hour's minutes are missing until it ends. |
@@ -267,7 +270,6 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 - [A memo that could not be read](a-memo-that-could-not-be-read.md)
 - [A final minute shrank when a region went](a-minute-shrank-when-a-region-went.md)
 - [A minute that went with its zone](a-minute-that-went-with-its-zone.md)
-- [A neighbour's late knock put off the seed's trial](a-neighbours-late-knock.md)
 - [A new node waited two minutes for a predecessor that was itself](a-new-node-that-awaited-itself.md)
 - [A page was lost to a stale alert](a-page-lost-to-a-stale-alert.md)
 - [A panic in a rule would have ended the agent](a-panic-in-a-rule.md)
@@ -323,7 +325,6 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 - [Recorded series differed from their expressions](recorded-series-that-stopped-pages.md)
 - [Rotations that were compressed late counted again](rotations-that-were-compressed-late.md)
 - [Rotations that were on disk and not found](rotations-that-were-not-found.md)
-- [Rows were forgotten for want of descriptors](rows-forgotten-for-want-of-descriptors.md)
 - [Rules that could never run passed the check](rules-that-passed-the-check.md)
 - [Sites that were expected twice after losing their disks](sites-expected-twice-after-empty-disks.md)
 - [Stops that hide a restart in a cut](stops-that-hide-a-restart-in-a-cut.md)

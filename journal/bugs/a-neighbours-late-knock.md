@@ -10,3 +10,6 @@ The knock then proved the private address, and tests rested for 2 s. That fits t
 **Fix.** Peers whose knocks are missed during a trial wait for their turn. It costs a hello when a knock is lost.
 
 **Test.** `TestANeighboursLateKnockDoesNotPutOffTheSeedsTrial` fails without the fix.
+
+**Still open.** With a third public node and epochs of 5 s, a tester saw one node of four take 2.6 to 3.4 s in 10 starts of 10. On e10c37fd it was 4 of 5.
+So there is a second cause, and it may be the one that failed the test. A guess is that the neighbour's knock comes before any seed has been tested.

@@ -8,4 +8,6 @@ Rows now have what the roster expects, and an agent applies its `--expect` as it
 The cost is that after a restart, a window of over an hour ago is no longer owed for nodes that the fleet never knew. An agent that fetches an epoch's answer from a peer still takes the higher of the two settings.
 `faults.TestALowExpectHidesNoCrashFromOtherAgents` and `faults.TestAHighExpectKeepsOnlyItsOwnAgentsWindowsOwed` show it.
 
-A tester of this fix found that a window which spanned a scale-out and the higher setting owed nodes for the time before both. Such a window is now owed only if it never expected so many. `faults.TestAHigherExpectOwesNothingFromBeforeTheFleetGrew` shows it.
+A tester of this fix found that a window which spanned a scale-out and the higher setting owed nodes for the time before both. That is **open**, and `faults.TestAHigherExpectOwesNothingFromBeforeTheFleetGrew` is expected to fail.
+We tried owing such a window only if it never expected so many. Another tester then read 1 of 2,001 as `final` while a site restarted inside a cut, so that was undone. `faults.TestAWindowThatBeganBeforeItsAgentsExpectAwaitsASiteInACut` guards against it.
+Left to try: split the window where the setting begins.

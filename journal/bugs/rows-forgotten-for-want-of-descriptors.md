@@ -10,3 +10,9 @@
 Any other error, such as EIO, still has the keeper forget the row and ask its peers for it.
 
 **Test.** `TestARowOutlastsAShortageOfDescriptors` fails without the fix.
+
+**What the fix broke.** A tester of it found that the waiting read held up all other rows. A stop then took 22 s and exited with 6, and 54 of 60 unlogged writes were lost.
+A signal now ends the wait, which `TestAStopDoesNotWaitForDescriptors` shows. A running agent's rows still wait until the shortage ends.
+
+**Still open.** That tester read a `final` 0 of 4,800 in one fleet of five, and could not repeat it. All were whole afterwards.
+By reading, `stepSearch` skips the keepers whose fetch has failed, and then believes a node that holds nothing, though those had said that they hold more.

@@ -8,6 +8,7 @@ import (
 	"peerstat/internal/base/ident"
 	"peerstat/internal/protocol/node"
 	"peerstat/internal/testtool"
+	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
 )
@@ -113,16 +114,29 @@ func TestAForgottenProcessIsNotAwaitedAgainAfterItsSuccessorMoves(t *testing.T) 
 
 func TestAHigherExpectOwesNothingFromBeforeTheFleetGrew(t *testing.T) {
 	t.Parallel()
-	s, expect := inRegions(t, ordinary, 5), 0
-	s.Nodes[3].Spare, s.Nodes[4].Spare = true, true
-	w := &writers{startWith(t, s, sim.Options{Unfed: true, Unchecked: true, Configure: func(_ int, cfg *node.Config) { cfg.Expect = expect }}), map[int64]int{}}
+	known.Bug(t, "A window that spans a rise of the stated size stays owed", `lacks 0 writes, and owes`, func(t *testing.T) {
+		s, expect := inRegions(t, ordinary, 5), 0
+		s.Nodes[3].Spare, s.Nodes[4].Spare = true, true
+		w := &writers{startWith(t, s, sim.Options{Unfed: true, Unchecked: true, Configure: func(_ int, cfg *node.Config) { cfg.Expect = expect }}), map[int64]int{}}
+		w.until(w.midway(5))
+		w.writeFor(2 * time.Minute)
+		w.Start(3, scenario.EmptyDisk)
+		w.Start(4, scenario.EmptyDisk)
+		w.writeFor(time.Minute)
+		expect = 5
+		w.stop(0)
+		w.Start(0, scenario.SameDisk)
+		w.expectFinal(w.writeFor(5*time.Minute)-2*time.Minute, 5*time.Minute, 0)
+	})
+}
+
+func TestAWindowThatBeganBeforeItsAgentsExpectAwaitsASiteInACut(t *testing.T) {
+	t.Parallel()
+	w := startWriters(t, 7)
 	w.until(w.midway(5))
-	w.writeFor(2 * time.Minute)
-	w.Start(3, scenario.EmptyDisk)
-	w.Start(4, scenario.EmptyDisk)
 	w.writeFor(time.Minute)
-	expect = 5
-	w.stop(0)
-	w.Start(0, scenario.SameDisk)
-	w.expectFinal(w.writeFor(5*time.Minute)-2*time.Minute, 5*time.Minute, 0)
+	w.restartIntoCut(span(4, 7))
+	if r, lacks := w.read(w.writeFor(6*time.Minute)-3*time.Minute, 20*time.Minute); r.Final || lacks == 0 {
+		t.Errorf("the window lacks %d writes (final: %v)", lacks, r.Final)
+	}
 }

@@ -46,6 +46,7 @@ type Store struct {
 	// changed counts the changes. The disk has the first written of them, which writing guards.
 	changed atomic.Uint64
 	written uint64
+	hurried atomic.Bool
 
 	mu sync.Mutex
 	// costs has each row's room on disk, by the hash of its key, and cost their sum.
@@ -194,7 +195,7 @@ func (s *Store) Get(key settle.Key) (settle.Row, bool) {
 	}
 	found, err := s.files.get(key)
 	// The row is sound, and a keeper that forgot it would be believed without it. So this is waited out, like a disk that hangs.
-	for errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM) {
+	for !s.hurried.Load() && (errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)) {
 		s.report(err)
 		time.Sleep(openFor)
 		found, err = s.files.get(key)
@@ -212,6 +213,9 @@ func (s *Store) Get(key settle.Key) (settle.Row, bool) {
 	}
 	return found, err == nil
 }
+
+// Hurry has Get wait no more. It is for a stop, whose unsaved rows must not queue behind one that is safe on disk.
+func (s *Store) Hurry() { s.hurried.Store(true) }
 
 // Saved implements settle.Store.
 func (s *Store) Saved(key settle.Key) bool {

@@ -269,8 +269,7 @@ func figuresOver(ask WindowAsk, pieces []piece, known surroundings) (f Figures, 
 		if err != nil {
 			return f, err
 		}
-		// A part that began before the setting may have grown into it.
-		if c.settled && known.stated > 0 && (c.First >= known.statedFrom || c.Last >= known.statedFrom && s.fleet.MostExpected < known.stated) {
+		if c.settled && known.stated > 0 && c.Last >= known.statedFrom {
 			s.fleet = s.fleet.Expecting(known.stated, c.First >= known.statedFrom && s.proof.Matched && s.proof.Lost == 0)
 		}
 		f.lostEpochs, f.lostRows = f.lostEpochs || c.live.lostEpochs, f.lostRows || s.proof.Lost > 0
