@@ -276,6 +276,7 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 - [The Go feeder gave a position that a stale write then passed](a-position-before-a-stale-write.md)
 - [One query took an agent to 1.4 GB](a-query-that-made-long-labels.md)
 - [A quick key rotation and a crash orphaned the write log](a-quick-key-rotation-and-a-crash.md)
+- [A reader missed an epoch after a scale-in](a-reader-that-missed-an-epoch.md)
 - [A recorder with 2,000 gauges reported a quarter of them](a-recorder-with-many-gauges.md)
 - [A reload moved a folder to another fleet](a-reload-that-changed-fleets.md)
 - [Renamed agents abandoned their default folders](a-rename-and-the-default-folder.md)

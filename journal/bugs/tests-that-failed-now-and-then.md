@@ -20,3 +20,8 @@ No limit, seed or assertion was loosened, and the agent is unchanged.
 
 These failed once each, and were not traced. `TestBatchesOfExponentialHistogramsExhaustNothing` peaked at 133 MB for 128, where six runs on a calmer host gave 105 to 111.
 `TestAPageOpenedInsideACut` had no answer for the cut's own epoch. In `TestSettlingAuditOfStops` one exit took 3.7 s for 3.
+
+## The index of rows was underestimated
+
+`TestMemoryIsFlatUnderChurn` saw 11% of growth in one run, for a limit of 10%, and passed in the next. It leaves out the index of rows, by the node's own estimate.
+That took a shelf for 96 bytes. One has 168, and is allocated 176, and each new name may add one. The estimate now says so. We did not find why the runs differ.

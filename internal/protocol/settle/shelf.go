@@ -53,7 +53,7 @@ func (e *entry) owe(bits uint8) {
 }
 
 func (sh *shelf) memory() int {
-	const shelfBytes, entryBytes, summedBytes, tieBytes, peerBytes, coveredBytes = 96, 56, 96, 144, 40, 192
+	const shelfBytes, entryBytes, summedBytes, tieBytes, peerBytes, coveredBytes = 176, 56, 96, 144, 40, 192
 	bytes := shelfBytes + cap(sh.rows)*entryBytes + len(sh.summed)*summedBytes
 	for _, t := range sh.ties {
 		bytes += tieBytes + cap(t.named)*peerBytes + (len(t.covered)+7)/8*coveredBytes
