@@ -8,6 +8,6 @@ A selector knew only the series in the rows that it read. Now a rate also looks 
 Doing that for every selector was rejected, since `x unless x offset 1m` would find no new series.
 
 The cost: each rate reads five more minutes. A burn-rate rule over 1,000 series that were all at hand took 14.8, 14.8 and 18.8 ms, against 10.6, 16.7 and 11.2 ms before, in alternate runs on a busy machine. Fetches from peers were not timed.
-After those five minutes a quiet counter still has no rate, since nothing lists the series that were ever written.
+After those five minutes a quiet counter still has no rate, since nothing lists the series that were ever written. [An alert keeps its own](an-alert-on-a-counter-that-went-quiet.md).
 
 The tests are `promquery.TestAQuietCounterHasARateOfZeroForFiveMinutes` and `TestATotalLessItsOffsetHasTheSeriesThatBeganInBetween`.

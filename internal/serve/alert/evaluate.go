@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
@@ -68,8 +70,36 @@ func (e *evaluation) outcomeOf(ctx context.Context, r *rule, converged bool) (o 
 		Blind: promquery.Unfetched(e.notes) || r.reach.needsConverged() && !converged,
 		Short: promquery.Short(e.notes) || r.reach.needsConverged() && promquery.Partial(e.notes),
 	}
-	o.Holds, err = e.alertsOf(ctx, r, samples, now.Add(-r.Offset))
+	if o.Holds, err = e.alertsOf(ctx, r, samples, now.Add(-r.Offset)); err != nil {
+		return o, err
+	}
+	quiet, err := e.heldByQuietCounters(ctx, r, o.Holds, now.Add(-r.Offset))
+	o.Holds = append(o.Holds, quiet...)
 	return o, err
+}
+
+// heldByQuietCounters returns the rule's open alerts that are not among those found, and for which it holds if their counters have not grown.
+// A counter that nobody writes loses its series in time, which is no evidence that its traffic is back.
+func (e *evaluation) heldByQuietCounters(ctx context.Context, r *rule, found []*state.Alert, at time.Time) ([]*state.Alert, error) {
+	lapsing := map[uint64]labels.Labels{}
+	for key, a := range e.alerts.Open {
+		if a.Rule == r.id && !a.Quiet {
+			lapsing[key.Labels] = labels.NewBuilder(labels.FromMap(a.Labels)).Del(model.AlertNameLabel).Del(slices.Collect(maps.Keys(r.Labels))...).Labels()
+		}
+	}
+	for _, a := range found {
+		delete(lapsing, a.Key().Labels)
+	}
+	if len(lapsing) == 0 {
+		return nil, nil
+	}
+	samples, err := e.instant(promquery.WithQuiet(ctx, slices.Collect(maps.Values(lapsing))), r.Expr, at)
+	if promquery.IsPassing(err) {
+		return nil, err
+	}
+	// Any other error comes from the added series, which were then not those of the alerts.
+	holds, _ := e.alertsOf(ctx, r, samples, at)
+	return slices.DeleteFunc(holds, func(a *state.Alert) bool { _, is := lapsing[a.Key().Labels]; return !is }), ctx.Err()
 }
 
 // every returns how many epochs lie between a rule's evaluations.

@@ -34,14 +34,3 @@ func TestANodeThatPagedAloneAndLostItsDiskIsResolved(t *testing.T) {
 		}
 	})
 }
-
-func TestAnAlertOnLowTrafficOutlastsALongSilence(t *testing.T) {
-	known.Bug(t, "A quiet counter loses its rate", `after 46 epochs of .* the alerts are \[\]`, func(t *testing.T) {
-		s := newStage(t, `rules: [{alert: A, expr: 'sum(rate(peerstat_fleet_total[1m])) < 5'}]`)
-		s.run(6, everyNode(errorsOf(100, "/")))
-		for range 2 {
-			s.run(20, everyNode(latency(1, "/")))
-			s.want("")
-		}
-	})
-}

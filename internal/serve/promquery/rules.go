@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/util/annotations"
 
+	"peerstat/internal/figures/query"
 	"peerstat/internal/serve/prom"
 )
 
@@ -73,6 +74,9 @@ type totalsKey struct{}
 func WithTotals(ctx context.Context, t Totals) context.Context {
 	return context.WithValue(ctx, totalsKey{}, t)
 }
+
+// IsPassing reports whether a query failed only because the agent was busy, or figures were out of reach.
+func IsPassing(err error) bool { return errors.Is(err, query.ErrBusy) || isUnavailable(err) }
 
 // Unfetched reports whether a result lacks figures that exist and were out of reach.
 func Unfetched(notes annotations.Annotations) bool { return has(notes, unfetched) }

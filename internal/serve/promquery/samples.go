@@ -71,6 +71,7 @@ func (s *selection) sample(ctx context.Context) error {
 		err = s.placeFigures(ctx, g, when)
 	}
 	s.choose(g)
+	s.addQuiet(ctx, g)
 	if s.width > 0 && s.caller != "" {
 		when = s.times
 	}

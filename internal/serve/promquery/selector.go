@@ -36,6 +36,8 @@ const (
 // A selector is a query's matchers, sorted by what they act on.
 type selector struct {
 	naming
+	// matchers are all but the options.
+	matchers []*labels.Matcher
 	// own test the labels that the page gives a series, and users those that its writers did.
 	own   []*labels.Matcher
 	users match.Set
@@ -49,10 +51,10 @@ type selector struct {
 func newSelector(matchers []*labels.Matcher, around naming) (s *selector, err error) {
 	s = &selector{naming: around}
 	s.named = slices.Clone(s.named)
-	if matchers, err = s.takeOptions(matchers); err != nil {
+	if s.matchers, err = s.takeOptions(matchers); err != nil {
 		return nil, badRequestError{err}
 	}
-	for _, m := range matchers {
+	for _, m := range s.matchers {
 		s.named = append(s.named, m.Name)
 		switch {
 		case m.Name == regionLabel && slices.Contains(s.merged, regionLabel):

@@ -1,0 +1,79 @@
+package promquery
+
+// Nothing lists the counters that were ever written. This file lets a caller that knows of some have them stand at 0.
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+)
+
+type quietKey struct{}
+
+// WithQuiet returns a context in which each selector of totals has a series that agrees with each of some results' labels.
+// Where none was written, it gets one that has not grown.
+func WithQuiet(ctx context.Context, results []labels.Labels) context.Context {
+	return context.WithValue(ctx, quietKey{}, results)
+}
+
+func (s *selection) addQuiet(ctx context.Context, g *grid) {
+	results, _ := ctx.Value(quietKey{}).([]labels.Labels)
+	if len(results) == 0 || !s.isCounter() || s.relabelled && len(s.sampled) > 0 {
+		return
+	}
+	written := agreement{names: map[string]bool{}, values: map[string]map[string]bool{}}
+	for _, series := range s.sampled {
+		written.add(series.Labels())
+	}
+	added := map[string]bool{}
+	for _, result := range results {
+		if series, passes := s.sourceOf(result); passes && !written.has(series) && !added[series.String()] {
+			added[series.String()], s.sampled = true, append(s.sampled, &column{grid: g, labels: series, place: none, fallback: none})
+		}
+	}
+}
+
+// sourceOf returns what is known of the labels of the selection's series from which a result came, and whether they pass its matchers.
+func (s *selection) sourceOf(result labels.Labels) (_ labels.Labels, passes bool) {
+	all := result.Map()
+	maps.DeleteFunc(all, func(name, _ string) bool { return !isOwn(name) && !s.keeps(name) })
+	for _, m := range s.matchers {
+		switch value, has := all[m.Name]; {
+		case slices.Contains(s.merged, m.Name):
+		case m.Type == labels.MatchEqual && (!has || m.Name == metricLabel || m.Name == model.MetricNameLabel):
+			all[m.Name] = m.Value
+		case has && !m.Matches(value):
+			return result, false
+		}
+	}
+	return labels.FromMap(all).WithoutEmpty(), true
+}
+
+// An agreement tells whether any of some series has another's values, in the labels that they have at all.
+type agreement struct {
+	series []labels.Labels
+	names  map[string]bool
+	// values has those of the series, for each list of names that has been asked about.
+	values map[string]map[string]bool
+}
+
+func (a *agreement) add(series labels.Labels) {
+	a.series = append(a.series, series)
+	series.Range(func(l labels.Label) { a.names[l.Name] = true })
+}
+
+func (a *agreement) has(other labels.Labels) bool {
+	names := slices.DeleteFunc(slices.Sorted(maps.Keys(other.Map())), func(name string) bool { return !a.names[name] })
+	list := strings.Join(names, "\x00")
+	if a.values[list] == nil {
+		a.values[list] = map[string]bool{}
+		for _, series := range a.series {
+			a.values[list][string(series.BytesWithLabels(nil, names...))] = true
+		}
+	}
+	return a.values[list][string(other.BytesWithLabels(nil, names...))]
+}
