@@ -82,12 +82,26 @@ func (a Answer) Covered() int {
 	return a.Counted
 }
 
+// Seconds returns the time that the figures are over, by which a rate is divided.
+func (a Answer) Seconds() float64 {
+	w := a.Window
+	switch {
+	case w == nil:
+		return a.EpochSeconds
+	case w.MissingEpochs == w.Epochs: // It has only dated readings.
+		return a.EpochSeconds * float64(w.Epochs)
+	}
+	return a.EpochSeconds * float64(w.Epochs-w.MissingEpochs+w.FilledEpochs)
+}
+
 // Window says which epochs an answer spans.
 type Window struct {
 	FirstEpoch int64 `json:"first_epoch"`
-	// Epochs is how many epochs the window spans, and MissingEpochs how many of those are not in the figures.
+	// Epochs is how many epochs the window spans, and MissingEpochs how many of those count no node, or could not be fetched.
 	Epochs        int `json:"epochs"`
 	MissingEpochs int `json:"missing_epochs"`
+	// FilledEpochs is how many of the missing ones the figures speak for: the first that has readings, as after a backfill, and all after it.
+	FilledEpochs int `json:"filled_epochs,omitzero"`
 	// Owed is how many node-epochs of the window's whole minutes are expected and have not come. The window grows if they do.
 	Owed int64 `json:"owed"`
 	// Unsettled is set if the settled view could not be read, and says why. The figures are then this node's live answers alone.

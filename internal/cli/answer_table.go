@@ -28,11 +28,7 @@ var spreadLayouts = []layout[api.Spread]{
 }
 
 func showTables(s *screen, a api.Answer, by []string) {
-	seconds := a.EpochSeconds
-	if a.Window != nil {
-		seconds *= float64(max(a.Window.Epochs-a.Window.MissingEpochs, 1))
-	}
-	counters := counterLayout(seconds)
+	counters := counterLayout(a.Seconds())
 	if len(a.Regions)+len(by) == 0 {
 		showList(s, a, "METRIC", spreadLayouts...)
 		showList(s, a, "COUNTER", counters)

@@ -23,6 +23,8 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 
 | File | How it showed |
 | --- | --- |
+| [a-backfilled-windows-rate](a-backfilled-windows-rate.md) | A backfilled day's rate was 198 a second for 0.58. |
+| [an-alert-on-a-counter-that-went-quiet](an-alert-on-a-counter-that-went-quiet.md) | A total outage resolved its own alert after six minutes. |
 | [a-stripe-added-to-itself](a-stripe-added-to-itself.md) | A labelled metric counted every node twice. |
 | [the-mean-of-a-folded-group](the-mean-of-a-folded-group.md) | A folded group gave the mean of a part of its readings. |
 | [a-total-of-zero-from-no-node](a-total-of-zero-from-no-node.md) | A total read 0 at full coverage. |

@@ -12,4 +12,4 @@
 
 The cost: one more read a minute for a past window in a visible tab, and one an epoch while a new step is short.
 
-A rate is still too high where writes are dated into epochs in which no node ran. The page follows the API's rule, to divide by the epochs that are not missing, and an answer does not say whether a missing epoch has writes.
+The [rate of a backfilled window](a-backfilled-windows-rate.md) needed a change to the API.

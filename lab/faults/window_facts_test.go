@@ -140,3 +140,32 @@ func TestAWindowThatBeganBeforeItsAgentsExpectAwaitsASiteInACut(t *testing.T) {
 		t.Errorf("the window lacks %d writes (final: %v)", lacks, r.Final)
 	}
 }
+
+func TestAWindowSpeaksForTheTimeThatWasBackfilled(t *testing.T) {
+	t.Parallel()
+	const hour = 360
+	s := openShops(t, nil, 3, 1)
+	s.until(s.midway(s.first))
+	end := s.minute().End
+	spokenFor := func(window time.Duration, byRegion bool) int {
+		r := s.salesOn(0, node.Ask{End: end, Window: window, ByRegion: byRegion, Once: true})
+		testtool.Must(t, r.err)
+		return r.Window.Epochs - r.Window.MissingEpochs + r.Window.FilledEpochs
+	}
+	s.afterMinute(2 * time.Minute)
+	if got := spokenFor(24*time.Hour, false); got > 24 {
+		t.Errorf("a new fleet's day speaks for %d epochs", got)
+	}
+	for range 20 {
+		s.first -= hour
+		s.sell(100, true, 3)
+	}
+	s.until(s.Now() + 10*time.Minute)
+	for window, want := range map[time.Duration]int{24 * time.Hour: 20*hour + 6, 150 * time.Minute: 2*hour + 6} {
+		for _, byRegion := range []bool{false, true} {
+			if got := spokenFor(window, byRegion); got != want {
+				t.Errorf("a window of %v, by region: %v, speaks for %d epochs, want %d", window, byRegion, got, want)
+			}
+		}
+	}
+}

@@ -246,11 +246,14 @@ func (w *Window) Append(b []byte) []byte {
 		head = wire.AppendInt(head, *n)
 	}
 	head = binary.AppendUvarint(binary.AppendUvarint(head, uint64(w.NodeEpochs)), uint64(w.Owed))
-	if w.Lead > 0 || w.beyond != 0 {
+	if w.Lead > 0 || w.beyond != 0 || w.Filled > 0 {
 		head = wire.AppendBool(wire.AppendInt(head, w.Lead), w.founding)
 	}
-	if w.beyond != 0 {
+	if w.beyond != 0 || w.Filled > 0 {
 		head = binary.AppendVarint(head, int64(w.beyond))
+	}
+	if w.Filled > 0 {
+		head = wire.AppendInt(head, w.Filled)
 	}
 	return appendSlices(wire.AppendBytes(b, head), blankSlice(w.First, w.Last()), func(i int) *Summary { return w.slices[i] }, func(b []byte, _ int, m *Metric) []byte {
 		share := w.lowest[m.Key]
@@ -277,6 +280,9 @@ func DecodeWindow(b []byte, names ...string) (*Window, error) {
 	}
 	if head.Len() > 0 {
 		w.beyond = int(head.Varint())
+	}
+	if head.Len() > 0 {
+		w.Filled = head.Int(w.Missing)
 	}
 	if w.Epochs == 0 || uint(w.Known()) > 2*MaxNodes || max(w.Missing, w.Unheard, w.Partial) > w.Epochs || max(w.Counted, w.Expected, w.MostExpected, w.Feeding, w.Incomplete) > MaxNodes ||
 		max(uint64(w.NodeEpochs), uint64(w.Owed)) > uint64(w.Epochs)*MaxNodes || w.First > math.MaxInt64/2 || w.First < math.MinInt64/2 {

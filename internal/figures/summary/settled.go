@@ -30,6 +30,8 @@ type Census struct {
 	Lapses int
 	// Lead is how many of the first epochs are known to count no node in any view.
 	Lead int
+	// Filled is how many of the missing epochs the figures speak for: the first that has readings, such as dated ones, and all after it.
+	Filled int
 	// founding is set if the first epoch that is heard of is the fleet's first. Nobody can speak for those before it, so they are not Unheard.
 	founding bool
 	// Counted and Expected are those of the epoch that counts the fewest nodes, and Feeding is the lowest epoch's.
@@ -68,6 +70,9 @@ func (c Census) then(next Census) Census {
 	sum.Partial, sum.Restarts, sum.Lapses = c.Partial+next.Partial, c.Restarts+next.Restarts, c.Lapses+next.Lapses
 	sum.NodeEpochs, sum.Owed = c.NodeEpochs+next.NodeEpochs, c.Owed+next.Owed
 	sum.Lead = c.Lead + next.Lead*oneIf(c.Lead == c.Epochs)
+	if sum.Filled = next.Filled; c.Filled > 0 {
+		sum.Filled = c.Filled + next.Missing
+	}
 	if next.founding && c.Unheard == c.Epochs {
 		sum.founding, sum.Unheard = true, next.Unheard
 	}
@@ -130,7 +135,7 @@ func Settle(first, last int64, own, live *Period) (Settled, error) {
 		live := attended(1, epoch)
 		return min(max(e.Nodes-e.Stopped-live.counted, oneIf(live.counted == 0)*lacked(epoch, e))+max(live.awaiting, attended(0, epoch).awaited), MaxNodes)
 	}
-	w, other := &Window{Census: sides[0].census(first, expected, ownOwes), lowest: map[Key]Coverage{}}, sides[1].census(first, expected, liveOwes)
+	w, other := &Window{Census: sides[0].census(first, expected, ownOwes, sides[0]), lowest: map[Key]Coverage{}}, sides[1].census(first, expected, liveOwes, sides[0])
 	settled, counter := Settled{w, w.Owed, other.Owed}, sides[0]
 	w.Lead = min(w.Lead, other.Lead)
 	other.Lead = w.Lead
@@ -189,7 +194,7 @@ func Larger(a, b *Window) (*Window, error) {
 	if cmp.Or(cmp.Compare(b.NodeEpochs, a.NodeEpochs), cmp.Compare(a.Owed, b.Owed), a.Lapses-b.Lapses) > 0 {
 		w.Census = b.Census
 	}
-	w.Lead = min(a.Lead, b.Lead)
+	w.Lead, w.Filled = min(a.Lead, b.Lead), min(max(a.Filled, b.Filled), w.Missing)
 	for i := range w.slices {
 		var from map[Key]int
 		w.slices[i], from = larger(a.slices[i], b.slices[i])
@@ -212,7 +217,7 @@ func expectations(first, last int64, own, live *Period) []Expectation {
 	return expected
 }
 
-func (p *Period) census(first int64, expected []Expectation, owes func(epoch int64, e Expectation) int) Census {
+func (p *Period) census(first int64, expected []Expectation, owes func(epoch int64, e Expectation) int, own *Period) Census {
 	sum := Census{First: first}
 	for i, e := range expected {
 		a, of := at(p, p.nodes, first+int64(i)), e.Nodes
@@ -220,6 +225,7 @@ func (p *Period) census(first int64, expected []Expectation, owes func(epoch int
 			Epochs: 1, Missing: oneIf(a.counted == 0), Lead: oneIf(a.counted == 0), Unheard: oneIf(a.counted+a.idle == 0), Partial: oneIf(a.counted > 0 && !NearlyAll(a.counted, of)),
 			Restarts: oneIf(a.stopping+a.incomplete > 0), NodeEpochs: int64(a.counted), Owed: int64(owes(first+int64(i), e)),
 			Counted: a.counted, Expected: of, beyond: max(a.counted+a.idle-of, 0), MostExpected: of, Feeding: a.feeding, Incomplete: min(a.incomplete, a.counted),
+			Filled:   oneIf(a.counted == 0 && at(own, own.nodes, first+int64(i)).unanswered > 0),
 			founding: a.newborn > 0 && a.newborn == a.counted+a.idle && p.Covers(first+int64(i)).IsAll(),
 		}
 		sum = sum.then(c)
@@ -350,6 +356,7 @@ func (w *Window) Within(whole Census) *Window {
 	}
 	part := w.Select(func(Key) bool { return true })
 	part.Missing, part.Counted, part.Feeding, part.lowest = whole.Missing, 0, 0, map[Key]Coverage{}
+	part.Filled = whole.Filled
 	for _, s := range part.slices {
 		for i := range cmp.Or(s, new(Summary)).Metrics {
 			s.Metrics[i].whole, part.lowest[s.Metrics[i].Key] = 0, Coverage{0, max(w.MostExpected, 1)}
@@ -435,7 +442,7 @@ func (w *Window) WithoutLead(n int) (*Window, bool) {
 		return &shorter
 	})
 	rest.First, rest.Epochs, rest.Missing, rest.Lead = w.First+int64(n), w.Epochs-n, w.Missing-n, w.Lead-n
-	rest.Unheard = min(rest.Unheard, rest.Missing)
+	rest.Unheard, rest.Filled = min(rest.Unheard, rest.Missing), min(rest.Filled, rest.Missing)
 	return rest, true
 }
 

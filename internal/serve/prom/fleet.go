@@ -1,7 +1,6 @@
 package prom
 
 import (
-	"cmp"
 	"iter"
 	"math"
 	"slices"
@@ -212,12 +211,9 @@ func figures(p *page, a api.Answer, q query.Query, share float64) {
 	t.column("min", "The lowest of a metric's values.", nil, func(r row) float64 { return r.spread.Min })
 	t.column("max", "The highest of a metric's values.", nil, func(r row) float64 { return r.spread.Max })
 
-	span, seconds := "epoch", a.EpochSeconds
+	span, seconds := "epoch", a.Seconds()
 	if q.Window > 0 {
 		span = "window"
-	}
-	if w := a.Window; w != nil { // Dated writes may be all that it has.
-		seconds *= float64(cmp.Or(w.Epochs-w.MissingEpochs, w.Epochs))
 	}
 	whole := only(share == 1, 1)
 	t.column("sum_in_"+span, "The sum of a metric over the counted nodes in one "+span+".",

@@ -187,7 +187,7 @@ func selected(figures series.Figures, q query.Query) series.Figures {
 
 func addWindow(out *api.Answer, r agent.Result) {
 	w, over := r.Window, r.Figures.Summaries[0]
-	out.Window = &api.Window{FirstEpoch: w.FirstEpoch, Epochs: w.Epochs, MissingEpochs: w.MissingEpochs, Owed: w.Owed, Unsettled: w.Unsettled}
+	out.Window = &api.Window{FirstEpoch: w.FirstEpoch, Epochs: w.Epochs, MissingEpochs: w.MissingEpochs, FilledEpochs: w.FilledEpochs, Owed: w.Owed, Unsettled: w.Unsettled}
 	out.Counted, out.Expected, out.Fingerprint, out.WaitSeconds = w.Counted, w.Expected, "", 0
 	out.Feeding, out.Incomplete = new(over.Feeding), over.Incomplete
 	if w.Partial || w.MissingEpochs > 0 {

@@ -14,7 +14,10 @@ export const missingRegions = (answer) => (answer.missing_regions ?? []).map((r)
 export const covered = (answer) => Math.min(answer.counted, answer.labelled_counted ?? Infinity);
 export const closeTime = (answer) => (answer.epoch + 1) * answer.epoch_seconds;
 // spanOf returns the seconds that an answer's figures are over.
-export const spanOf = ({ window, epoch_seconds }) => (window ? window.epochs - window.missing_epochs || window.epochs : 1) * epoch_seconds;
+export function spanOf({ window, epoch_seconds }) {
+  const { epochs = 1, missing_epochs = 0, filled_epochs = 0 } = window ?? {};
+  return (missing_epochs === epochs ? epochs : epochs - missing_epochs + filled_epochs) * epoch_seconds;
+}
 
 // lastingFigures reports whether asking again could bring nothing more, but for a write that is dated into a window. A window that lacks epochs is always asked for again.
 export const lastingFigures = (answer) => hasFigures(answer) && answer.final && !answer.window?.missing_epochs;

@@ -1,0 +1,18 @@
+package dashboard_test
+
+import (
+	"net/url"
+	"testing"
+
+	"peerstat/api"
+)
+
+func TestABackfilledDaysRateIsOverTheDay(t *testing.T) {
+	page, _ := openCanned(t, "window=24h", func(a *api.Answer, _ url.Values) {
+		if w := a.Window; w != nil {
+			a.Status, w.MissingEpochs, w.FilledEpochs, a.Counters["hits"] = api.Partial, w.Epochs-3, w.Epochs-3, hits(10, 86_400)
+		}
+	})
+	page.sees("#total", "86,400 in")
+	page.says("#total output", "1")
+}
