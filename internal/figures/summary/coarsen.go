@@ -5,15 +5,29 @@ import "slices"
 // Coarsen returns the window for a reader who selects and groups by only some labels: series that differ in no such label
 // are added up. The labels of units and nodes always stay. A metric that has folded one that stays is left as it is.
 func (w *Window) Coarsen(labels []string) *Window {
-	labels = append([]string{UnitLabel, NodeLabel}, labels...)
-	return w.each(func(s *Summary) *Summary {
-		coarse := s.withoutMetrics()
-		coarse.Metrics = slices.Clone(s.Metrics)
-		for i := range coarse.Metrics {
-			coarse.Metrics[i].coarsen(labels)
+	return w.each(func(s *Summary) *Summary { return s.Coarsen(labels) })
+}
+
+// Coarsen is Window.Coarsen for a period that is to become a window.
+func (p *Period) Coarsen(labels []string) *Period {
+	coarse := *p
+	for i, slice := range p.slices {
+		if slice.figures != nil {
+			coarse.slices[i].figures = slice.figures.Coarsen(labels)
 		}
-		return coarse
-	})
+	}
+	return &coarse
+}
+
+// Coarsen is Window.Coarsen for a summary that is to be added to a window.
+func (s *Summary) Coarsen(labels []string) *Summary {
+	labels = append([]string{UnitLabel, NodeLabel}, labels...)
+	coarse := s.withoutMetrics()
+	coarse.Metrics = slices.Clone(s.Metrics)
+	for i := range coarse.Metrics {
+		coarse.Metrics[i].coarsen(labels)
+	}
+	return coarse
 }
 
 func (m *Metric) coarsen(labels []string) {

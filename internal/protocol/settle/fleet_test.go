@@ -51,7 +51,7 @@ func (w writes) Add(rows []Row) ([]byte, error) {
 
 func (w writes) Over(rows []Row, _ []string, _ ...string) ([]byte, error) { return w.Add(rows) }
 
-func (w writes) Best(rows []Row, _ []string) (best []byte, _ error) {
+func (w writes) Best(rows []Row, _ []string, _ ...string) (best []byte, _ error) {
 	live, _ := w.Add(slices.DeleteFunc(slices.Clone(rows), func(r Row) bool { return r.Level != Live }))
 	for _, row := range append(slices.Clone(rows), Row{Body: live}) {
 		if len(row.Body) >= len(best) {

@@ -207,7 +207,8 @@ type Figures interface {
 	Over(rows []Row, metrics []string, labels ...string) ([]byte, error)
 	// Best chooses among a history shelf's rows for one period, which overlap: the Fleet row, and either the History
 	// row or, for a minute, the Live rows of its epochs. Any may be absent, and an epoch may have several answers.
-	Best(rows []Row, metrics []string) ([]byte, error)
+	// Given labels, it may leave out the others.
+	Best(rows []Row, metrics []string, labels ...string) ([]byte, error)
 	// Split cuts a body by metric. A slice with no metric is nil, but slice 0 never is.
 	Split(body []byte) ([Slices][]byte, error)
 }

@@ -474,7 +474,7 @@ type opaque struct{}
 
 func (opaque) Add([]Row) ([]byte, error)                       { return nil, wire.ErrMalformed }
 func (opaque) Over([]Row, []string, ...string) ([]byte, error) { return nil, wire.ErrMalformed }
-func (opaque) Best([]Row, []string) ([]byte, error)            { return nil, wire.ErrMalformed }
+func (opaque) Best([]Row, []string, ...string) ([]byte, error) { return nil, wire.ErrMalformed }
 func (opaque) Split([]byte) (none [Slices][]byte, _ error) {
 	return none, wire.ErrMalformed
 }

@@ -166,7 +166,7 @@ func over(figures Figures, rows []Row, part func(Key) Period, metrics []string, 
 			best.Weight += rows[n].Weight
 		}
 		var err error
-		if best.Body, err = figures.Best(rows[:n], metrics); err != nil {
+		if best.Body, err = figures.Best(rows[:n], metrics, labels...); err != nil {
 			return nil, err
 		}
 		parts, rows = append(parts, best), rows[n:]

@@ -61,17 +61,40 @@ func encode(b *Body, err error) ([]byte, error) {
 	return b.Bytes(), nil
 }
 
+// selection is what to keep of rows. No metrics stand for all, and so do no labels.
+type selection struct{ metrics, labels []string }
+
+// selectionFor leaves out other labels as each of some large rows is decoded. To add up their series first would take tens of megabytes.
+func selectionFor(rows []settle.Row, metrics, labels []string) selection {
+	if bytesOf(rows) <= batchBytes {
+		labels = nil
+	}
+	return selection{metrics, labels}
+}
+
 // decode returns a row's body. One that is malformed, or has epochs outside its period, is taken for one of no node.
 // Its nodes are then owed, and it spoils no other row's figures.
-func (f Figures) decode(row settle.Row, metrics []string) *Body {
+func (f Figures) decode(row settle.Row, wanted selection) *Body {
 	first, last := f.span(row.In(max(row.Span, settle.Minute)))
-	if b, err := Decode(row.Body, metrics...); err == nil && b.liesIn(first, last) && (b.period != nil || row.Span > settle.Minute || row.Level == settle.History) {
+	if b, err := Decode(row.Body, wanted.metrics...); err == nil && b.liesIn(first, last) && (b.period != nil || row.Span > settle.Minute || row.Level == settle.History) {
+		b.coarsen(wanted.labels)
 		return b
 	}
 	if row.Span == settle.Day {
 		return &Body{window: summary.Blank(first, last)}
 	}
 	return &Body{period: summary.Empty(first)}
+}
+
+// coarsen keeps only some labels, if any are given. The body must not be shared yet.
+func (b *Body) coarsen(labels []string) {
+	switch {
+	case len(labels) == 0:
+	case b.window != nil:
+		b.window = b.window.Coarsen(labels)
+	default:
+		b.period = b.period.Coarsen(labels)
+	}
 }
 
 func (b *Body) liesIn(first, last int64) bool {
@@ -86,7 +109,7 @@ func (b *Body) liesIn(first, last int64) bool {
 func (f Figures) Add(rows []settle.Row) ([]byte, error) {
 	defer f.Turns.Take(bytesOf(rows))()
 	sum, err := fold(rows, func(row settle.Row) (*Body, error) {
-		b := f.decode(row, nil)
+		b := f.decode(row, selection{})
 		if b.marks, b.tenure, b.claims = nil, (Tenure{}), nil; row.Level == settle.Region {
 			b.region, b.groups = "", 1<<(row.ID.Region>>(32-groupBits))
 			if b.period != nil {
@@ -155,18 +178,19 @@ func rollsUp(rows []settle.Row) bool {
 func (f Figures) Over(rows []settle.Row, metrics []string, labels ...string) ([]byte, error) {
 	defer f.Turns.Take(bytesOf(rows))()
 	if len(metrics)+len(labels) == 0 && rollsUp(rows) {
-		return encode(fold(rows, func(row settle.Row) (*Body, error) { return f.decode(row, nil), nil },
+		return encode(fold(rows, func(row settle.Row) (*Body, error) { return f.decode(row, selection{}), nil },
 			func(parts []*Body) (*Body, error) { return sumWith(summary.JoinPeriods, parts) }))
 	}
-	sum, err := fold(rows, func(row settle.Row) (*Body, error) { return f.closed(row, metrics) }, func(parts []*Body) (*Body, error) {
+	wanted := selectionFor(rows, metrics, labels)
+	sum, err := fold(rows, func(row settle.Row) (*Body, error) { return f.closed(row, wanted) }, func(parts []*Body) (*Body, error) {
 		first, last := parts[0].window.First, parts[0].window.Last()
 		for _, part := range parts {
 			first, last = min(first, part.window.First), max(last, part.window.Last())
 		}
 		return join(first, last, parts)
 	})
-	if err == nil && len(labels) > 0 {
-		sum.window = sum.window.Coarsen(labels)
+	if err == nil {
+		sum.coarsen(labels)
 	}
 	if err == nil && rows[len(rows)-1].End()-rows[0].Start >= settle.Hour.Seconds() {
 		sum.window = sum.window.Compact()
@@ -190,9 +214,9 @@ func (f Figures) span(p settle.Period) (first, last int64) {
 }
 
 // closed decodes a row as a window.
-func (f Figures) closed(row settle.Row, metrics []string) (*Body, error) {
+func (f Figures) closed(row settle.Row, wanted selection) (*Body, error) {
 	first, last := f.span(row.Period)
-	return f.decode(row, metrics).closed(row.Level, first, last)
+	return f.decode(row, wanted).closed(row.Level, first, last)
 }
 
 // closed returns the window of a row of some level, which is of the epochs from first to last.
@@ -216,12 +240,12 @@ func choose(first, last int64, own, live *Body) (*Body, error) {
 }
 
 // Best implements settle.Figures.
-func (f Figures) Best(rows []settle.Row, metrics []string) ([]byte, error) {
+func (f Figures) Best(rows []settle.Row, metrics []string, labels ...string) ([]byte, error) {
 	defer f.Turns.Take(bytesOf(rows))()
 	if len(rows) == 0 {
 		return nil, errNoRows
 	}
-	own, answers := new(Body), map[int64][]settle.Row{}
+	own, answers, wanted := new(Body), map[int64][]settle.Row{}, selectionFor(rows, metrics, labels)
 	var kept *Body
 	var err error
 	for _, row := range rows {
@@ -230,9 +254,9 @@ func (f Figures) Best(rows []settle.Row, metrics []string) ([]byte, error) {
 		case row.Level == settle.Live:
 			answers[row.Start] = append(answers[row.Start], row)
 		case row.Level == settle.History:
-			kept, err = f.closed(row, metrics)
+			kept, err = f.closed(row, wanted)
 		default:
-			own = f.decode(row, metrics)
+			own = f.decode(row, wanted)
 		}
 	}
 	if err != nil {
@@ -241,7 +265,7 @@ func (f Figures) Best(rows []settle.Row, metrics []string) ([]byte, error) {
 	if kept != nil && len(rows) == 1 {
 		return kept.Bytes(), nil
 	}
-	live, err := f.liveView(answers, metrics)
+	live, err := f.liveView(answers, wanted)
 	if err != nil {
 		return nil, err
 	}
@@ -277,7 +301,7 @@ func larger(first, last int64, kept, since *Body) (*Body, error) {
 }
 
 // liveView adds up the live rows of some epochs.
-func (f Figures) liveView(epochs map[int64][]settle.Row, metrics []string) (*Body, error) {
+func (f Figures) liveView(epochs map[int64][]settle.Row, wanted selection) (*Body, error) {
 	var parts []*Body
 	given := 0
 	for _, start := range slices.Sorted(maps.Keys(epochs)) {
@@ -288,7 +312,7 @@ func (f Figures) liveView(epochs map[int64][]settle.Row, metrics []string) (*Bod
 			}
 			parts, given = []*Body{sum}, 0
 		}
-		if part := f.liveEpoch(epochs[start], metrics); part != nil {
+		if part := f.liveEpoch(epochs[start], wanted); part != nil {
 			parts, given = append(parts, part), given+part.period.Memory()
 		}
 	}
@@ -299,11 +323,11 @@ func (f Figures) liveView(epochs map[int64][]settle.Row, metrics []string) (*Bod
 }
 
 // liveEpoch returns the best of one epoch's live rows, which are of any lanes and any sides of a cut. It is nil if none is sound.
-func (f Figures) liveEpoch(rows []settle.Row, metrics []string) *Body {
+func (f Figures) liveEpoch(rows []settle.Row, wanted selection) *Body {
 	lanes := map[engine.Lane]*Body{}
 	var periods []*summary.Period
 	for _, row := range rows {
-		b := f.decode(row, metrics)
+		b := f.decode(row, wanted)
 		if first, last := b.period.Span(); b.period.NodeEpochs() == 0 || first != last || settle.EpochOf(f.Epochs, first) != row.Period {
 			continue
 		}

@@ -103,7 +103,7 @@ func (f Figures) unpaid(rows []settle.Row) *Body {
 	}
 	for _, row := range rows {
 		if others, ok := names[row.ID]; ok {
-			names[row.ID] = append(others, f.decode(row, []string{" "}))
+			names[row.ID] = append(others, f.decode(row, selection{metrics: []string{" "}}))
 		}
 	}
 	first, last := f.span(rows[0].Period)
