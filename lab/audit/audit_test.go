@@ -43,11 +43,12 @@ func audit(t *testing.T, binary, name string, plants []plant) *judge.Report {
 	plan, events := run(t, binary, name)
 	report, err := judge.Check(events, nil)
 	must(t, err)
-	var text strings.Builder
-	report.Print(&text)
-	t.Log("\n" + text.String())
 	if report.Violations() > 0 {
 		t.Errorf("%s: %d violations", name, report.Violations())
+		report.PrintViolations(t.Output())
+	}
+	if testing.Verbose() { // Otherwise one plan's tables would push the next failure out of a log that is cut short.
+		report.PrintTables(t.Output())
 	}
 	for _, plant := range plants {
 		t.Run(plant.name, func(t *testing.T) {
@@ -67,10 +68,11 @@ func audit(t *testing.T, binary, name string, plants []plant) *judge.Report {
 	return report
 }
 
+// run plays a plan. With go test -artifacts, the record and the agents' logs are kept.
 func run(t *testing.T, binary, name string) (*record.Plan, []record.Event) {
 	plan, err := record.LoadPlan("plans/" + name + ".json")
 	must(t, err)
-	out, host := t.TempDir(), fmt.Sprintf("127.88.%d.%d", 1+rand.IntN(254), 1+rand.IntN(254)) // apart from other runs
+	out, host := filepath.Join(t.ArtifactDir(), name), fmt.Sprintf("127.88.%d.%d", 1+rand.IntN(254), 1+rand.IntN(254)) // apart from other runs
 	must(t, drive.Run(t.Context(), drive.Config{
 		Plan: plan, Binary: binary, Hosts: []string{host}, Port: 10000, DataDir: t.TempDir(), OutDir: out,
 	}))

@@ -81,7 +81,8 @@ func checkCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			report.Print(cmd.OutOrStdout())
+			report.PrintViolations(cmd.OutOrStdout())
+			report.PrintTables(cmd.OutOrStdout())
 			if n := report.Violations(); n > 0 {
 				return fmt.Errorf("%d violations", n)
 			}

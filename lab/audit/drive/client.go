@@ -120,9 +120,10 @@ func (p *process) write(ctx context.Context, epoch int64) {
 	var receipt struct {
 		Epoch   int64
 		Counted bool
+		Reason  string
 	}
 	if reply, ok := request(ctx, p, http.MethodPost, "/v1/readings", body, &receipt); ok {
-		p.note(record.Event{Kind: record.Receipt, Token: write.Token, Code: reply.StatusCode, Epoch: receipt.Epoch, Counted: receipt.Counted})
+		p.note(record.Event{Kind: record.Receipt, Token: write.Token, Code: reply.StatusCode, Epoch: receipt.Epoch, Counted: receipt.Counted, Text: receipt.Reason})
 	}
 }
 

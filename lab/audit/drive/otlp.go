@@ -83,11 +83,13 @@ func (p *process) sendMetric(ctx context.Context, sender, metric string, into *r
 		"scopeMetrics": [{"metrics": [%s]}]}]}`, sender, metric)
 	var outcome struct {
 		PartialSuccess struct{ RejectedDataPoints json.Number }
+		Message        string
 	}
 	reply, ok := request(ctx, p, http.MethodPost, "/v1/metrics", body, &outcome)
 	if ok {
 		rejected, _ := outcome.PartialSuccess.RejectedDataPoints.Int64() // absent for none
 		into.Code, into.Rejected, into.RetryAfter = reply.StatusCode, rejected > 0, reply.Header.Get("Retry-After") != ""
+		into.Text = outcome.Message
 	}
 	return ok
 }

@@ -154,8 +154,21 @@ func (r *Report) Violations() (n int) {
 	return n
 }
 
-// Print writes each epoch's measurements, each promise's tally, and the first violations.
-func (r *Report) Print(w io.Writer) {
+// PrintViolations writes the first violations of each promise in each epoch.
+func (r *Report) PrintViolations(w io.Writer) {
+	for _, promise := range Promises {
+		for _, epoch := range slices.Sorted(maps.Keys(r.examples[promise])) {
+			e := r.examples[promise][epoch]
+			fmt.Fprintf(w, "BROKEN %d times in epoch %d: %s\n", e.count, epoch, promise)
+			for _, why := range e.first {
+				fmt.Fprintln(w, "   ", why)
+			}
+		}
+	}
+}
+
+// PrintTables writes each epoch's measurements, and each promise's tally.
+func (r *Report) PrintTables(w io.Writer) {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "EPOCH\tCONNECTED\tCOUNTED\tWAIT p50\tp99\tMAX\tFIRST p99\tLAG p99\tSERIES p99\tSIDE p99\tKB MEAN\tBUSIEST\tAT PROXY\tPROXY LATE\tCPU %\tRSS MB\tMAX")
 	var marked, plain epochRow
@@ -178,15 +191,6 @@ func (r *Report) Print(w io.Writer) {
 	fmt.Fprintf(w, "\nOf %d answers, %d had figures that could not be tested, since no roll tells whom they count.\n", r.answers, r.unattributed)
 	fmt.Fprintln(w, "A ? after COUNTED marks a final answer among them.")
 	fmt.Fprintf(w, "In %d others only the histogram could not, since an export's epoch is in doubt.\n", r.inDoubt)
-	for _, promise := range Promises {
-		for _, epoch := range slices.Sorted(maps.Keys(r.examples[promise])) {
-			e := r.examples[promise][epoch]
-			fmt.Fprintf(w, "\nBROKEN %d times in epoch %d: %s\n", e.count, epoch, promise)
-			for _, why := range e.first {
-				fmt.Fprintln(w, "   ", why)
-			}
-		}
-	}
 }
 
 func (row *epochRow) print(w io.Writer, label string) {

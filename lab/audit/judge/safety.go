@@ -135,7 +135,7 @@ func (j *judge) checkProcess(p *process) {
 			ok = w.Epoch != 0 && (wrongClock || first != w.Epoch || last != w.Epoch)
 		}
 		test(Receipts, ok || r.Code == http.StatusServiceUnavailable && r.At > p.signalled, w.At,
-			"a write naming epoch %d got HTTP %d, epoch %d, counted %v", w.Epoch, r.Code, r.Epoch, r.Counted)
+			"a write naming epoch %d got HTTP %d, epoch %d, counted %v: %q", w.Epoch, r.Code, r.Epoch, r.Counted, r.Text)
 	}
 	for _, read := range p.reads { // a ceiling on reads at once is no excuse for a lone one
 		fillsCeiling := func(e *record.Event) bool {

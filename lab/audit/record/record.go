@@ -34,7 +34,7 @@ const (
 	Exit      Kind = "exit"      // Code
 	Write     Kind = "write"     // noted before it is sent: Token, Plain, and Epoch if it names one
 	Export    Kind = "export"    // the same for a histogram by OTLP: Token
-	Receipt   Kind = "receipt"   // Token, Code, Epoch, Counted; for OTLP, Rejected and RetryAfter
+	Receipt   Kind = "receipt"   // Token, Code, Epoch, Counted, and as Text why not; for OTLP, Rejected and RetryAfter
 	Metered   Kind = "metered"   // a running total by OTLP, as Token: once before it is sent, and again with Sent and its reply
 	Missing   Kind = "missing"   // the reply of /v1/missing as Text: Sent, Code
 	Body      Kind = "body"      // Hash, Query, and as Text an answer without final, age and wait
