@@ -45,6 +45,8 @@ type call struct {
 	bytes    int
 	sentAt   time.Duration
 	transfer *link.Transfer
+	// again sends the request once more. It is set if the reply may follow the acknowledgement, until it has been used.
+	again func() *link.Transfer
 	// The call fails at until, and also at heardBy unless the peer is taking the request.
 	heardBy, until time.Duration
 	// done gets the reply, or nil.
@@ -73,12 +75,25 @@ func (s *Service) call(to link.Peer, kind link.Kind, body []byte, patience time.
 	c := &call{id: s.calls.lastID, to: to, bytes: len(body), sentAt: s.Now.Mono, heardBy: s.Now.Mono + s.silence(to), done: done}
 	c.until = c.heardBy + patience
 	body = append(binary.BigEndian.AppendUint16(make([]byte, 0, 2+len(body)), c.id), body...)
-	c.transfer = s.Link.Deliver(to, kind, body, s.paceOf(body), s.Now.Mono+longestCall)
+	send := func() *link.Transfer { return s.Link.Deliver(to, kind, body, s.paceOf(body), s.Now.Mono+longestCall) }
+	if c.transfer = send(); patience > 0 {
+		c.again = send
+	}
 	s.calls.open, s.calls.next = append(s.calls.open, c), min(s.calls.next, c.heardBy)
 	if patience > 0 && !s.Link.Self().Reachable() {
 		s.keepAlive(c)
 	}
 	return c.transfer
+}
+
+// askSuccessor repeats the requests that an earlier process of a peer's has taken along. Its successor has the same rows, as a rule.
+func (s *Service) askSuccessor(p link.Sender) {
+	for _, c := range s.calls.open {
+		if c.again != nil && c.transfer.TakenByOtherThan(p) {
+			c.transfer, c.again, c.heardBy = c.again(), nil, s.Now.Mono+s.silence(c.to)
+			s.calls.next = min(s.calls.next, c.heardBy)
+		}
+	}
 }
 
 // keepAlive shows a peer where to reply for as long as a call is open, since a NAT may change the node's port at any time.

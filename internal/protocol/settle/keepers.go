@@ -197,6 +197,7 @@ func (s *Service) offer(sh *shelf) {
 func (s *Service) Heard(from link.Sender) {
 	s.awaitOnlyTaker(from.Peer)
 	s.copying.hear(from.Peer)
+	s.askSuccessor(from)
 	if boot, known := s.boots[from.ID]; !known || boot == from.Boot {
 		return
 	}
