@@ -59,6 +59,14 @@ func (e *Endpoint) Hello(to Addr, toSource bool) {
 	}
 }
 
+// HelloToSeed is Hello to a seed that has never replied. It tests the address though another peer has just knocked, since that may be a neighbour.
+func (e *Endpoint) HelloToSeed(to Addr) {
+	if l := &e.locator; l.proven && l.rest == 0 {
+		l.restUntil = e.now.Mono
+	}
+	e.Hello(to, false)
+}
+
 func (e *Endpoint) hello(to Addr, m handshake) {
 	// A node whose clock the fleet vouches for only asks because its total is late, as it is on a starved host.
 	if e.Vouched && !e.Punctual() || !e.affordExtra(kindHello, 0) {
@@ -88,6 +96,7 @@ func (e *Endpoint) sendHandshake(to Addr, h header, kind Kind, m handshake) {
 }
 
 // IsKnock reports whether a plaintext datagram must be sent from a port to which no peer has ever sent.
+// An owner that cannot open one must drop the next datagram too: a welcome without its knock says that the peer is unreachable.
 func IsKnock(payload []byte) bool {
 	at := HeaderSize(payload)
 	return at < len(payload) && Kind(payload[at]) == kindKnock

@@ -72,6 +72,21 @@ func TestANeighboursLateKnockDoesNotPutOffTheSeedsTrial(t *testing.T) {
 	}
 }
 
+func TestANeighboursEarlyKnockDoesNotPutOffTheSeedsTrial(t *testing.T) {
+	n := newNetwork(t, ipv4)
+	n.a.Choose()
+	n.a.Hello(n.relay.self.Addr, false)
+	n.run(50 * ms)
+	n.a.HelloToSeed(n.b.self.Addr)
+	for range 1000 {
+		n.run(ms)
+		n.flying = slices.DeleteFunc(n.flying, func(d datagram) bool { return d.from == n.b && IsKnock(d.payload) })
+	}
+	if n.a.self.Reachable() {
+		t.Errorf("after a second the node still advertises %v", n.a.self.Addr)
+	}
+}
+
 // swallowAbove loses sealed datagrams over a size.
 func (n *network) swallowAbove(size int) {
 	n.fate = func(_, _ *end) []time.Duration {

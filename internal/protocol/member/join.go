@@ -209,7 +209,7 @@ func (j *Joiner) askSeeds() time.Duration {
 	if j.now.Mono >= j.nextSeedRound {
 		for _, a := range j.seeds {
 			if !slices.Contains(j.reached, a) {
-				j.link.Hello(a, false)
+				j.link.HelloToSeed(a)
 			}
 		}
 		j.nextSeedRound = j.now.Mono + min(2*firstHello<<min(j.seedRounds/2, 8), probeGap)
