@@ -70,6 +70,19 @@ func TestARollingDeployResolvesNothing(t *testing.T) {
 	}
 }
 
+// The stop hands over an epoch in which the node has yet to take its reading.
+func TestACleanRestartOfTheSlowNodeResolvesNothing(t *testing.T) {
+	w := newWorld(t, 9)
+	m := w.bystander()
+	m.slow = []string{"/a"}
+	w.until(12)
+	m.slow, m.stopping = nil, true
+	w.run(1)
+	m.slow, m.stopping = []string{"/a"}, false
+	w.until(30)
+	w.expect("9 firing /a")
+}
+
 func TestANodeThatIsNoLongerExpectedIsNotLostFromARange(t *testing.T) {
 	w := newWorld(t, 12)
 	w.until(10)

@@ -56,7 +56,8 @@ func (all answers) lost(counted, lacking int64) (most int) {
 			if absent[r.Name], still[r.Name] = n, n; a.Epoch > counted {
 				still[r.Name] = max(always[r.Name]-max(before[r.Name]-n, r.Idle), 0)
 			}
-			lost, retired = lost-still[r.Name], retired+max(min(r.Expected-expected[r.Name], n-still[r.Name]), 0)
+			going := r.Stopping + r.Leaving // They are counted, but for only a part of the epoch.
+			lost, retired = lost+going-still[r.Name], retired+max(min(r.Expected-expected[r.Name], n+going-still[r.Name]), 0)
 		}
 		lost -= min(retired, max(a.Expected-all[len(all)-1].Expected, 0)) // A wide fleet's region may only have left the list.
 		if before, always = absent, still; a.Epoch >= lacking {
