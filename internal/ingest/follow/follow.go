@@ -113,6 +113,7 @@ func Open(ctx context.Context, path string) (*Log, error) {
 			l.written = f.info.ModTime()
 		}
 	}
+	l.watchEmptyRotation()
 	l.noteBystanders()
 	return l, nil
 }
@@ -120,7 +121,7 @@ func Open(ctx context.Context, path string) (*Log, error) {
 // StartIfNew goes back to the first line of a log that has just been opened, if all its lines can be from after a time at which it
 // did not exist. One that is longer or older may have come with a disk that was mounted late.
 func (l *Log) StartIfNew(absent time.Time) {
-	if f := l.current(); len(l.files) == 1 && f.info.Size() <= MaxLine && f.info.ModTime().After(absent.Add(-fileClock)) {
+	if f := l.current(); (l.files[0] == f || l.files[0].info.Size() == 0) && f.info.Size() <= MaxLine && f.info.ModTime().After(absent.Add(-fileClock)) {
 		f.place, l.written, l.since = place{}, time.Time{}, absent
 	}
 }

@@ -33,11 +33,21 @@ func (l *Log) resume(p Position, current *file) bool {
 	l.since, l.passed = p.Since, p.passed
 	s, ofLog := search{Log: l, from: p, open: []*file{current}}, p.files[len(p.files)-1]
 	isSteady := l.steadily(func(rotations []neighbour) {
-		s.begin(slices.DeleteFunc(rotations, func(r neighbour) bool { return os.SameFile(r.FileInfo, current.info) }))
-		current.place, current.inLine = place{}, false
-		last := s.findBookmarks(current)
-		marked := len(s.found)
-		s.findUnread()
+		rotations = slices.DeleteFunc(rotations, func(r neighbour) bool { return os.SameFile(r.FileInfo, current.info) })
+		run := func(mayBeMarked *file) (last *file, marked int) {
+			s.begin(rotations)
+			current.place, current.inLine = place{}, false
+			last = s.findBookmarks(mayBeMarked)
+			marked = len(s.found)
+			s.findUnread()
+			return last, marked
+		}
+		last, marked := run(current)
+		// Every file of a log may begin with one header. So a little text proves nothing, if a new rotation has it too and goes on otherwise.
+		goesOnOtherwise := func(f *file) bool { return f.has(ofLog) && !f.end().in(current) }
+		if last == current && ofLog.offset > 0 && ofLog.offset < markBytes && slices.ContainsFunc(s.found[marked:], goesOnOtherwise) {
+			last, marked = run(nil)
+		}
 		switch isRotated := len(s.found) > marked; {
 		case last != current:
 			s.startReplacement(current, ofLog, last != nil)
@@ -56,8 +66,27 @@ func (l *Log) resume(p Position, current *file) bool {
 	if s.doubt != doubtTruncated {
 		chain(l.files)
 	}
+	l.watchEmptyRotation()
+	if len(l.files) > 1 { // One that was made between two logs was the log too, so what its writer adds is no other's.
+		if f := l.files[len(l.files)-2]; p.born > 0 && p.born < f.born && f.born <= current.born {
+			f.standing = seenAsLog
+		}
+	}
 	l.noteBystanders()
 	return isSteady
+}
+
+// watchEmptyRotation opens the last rotation if it has no text yet, since the writer may still have it.
+func (l *Log) watchEmptyRotation() {
+	all := l.rotationsAmong(l.neighbours())
+	if len(all) == 0 {
+		return
+	}
+	if last := all[len(all)-1]; last.Size() == 0 && last.mayBeHeldOpen() && l.index(last.FileInfo) < 0 {
+		if f, err := open(last.path); err == nil {
+			f.standing, l.files = guessed, slices.Insert(l.files, len(l.files)-1, f)
+		}
+	}
 }
 
 // startReplacement decides where to read a log from that is not the file of the last one's bookmark.
