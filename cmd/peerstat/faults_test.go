@@ -147,7 +147,7 @@ func TestAFrozenProcessWakesWithNothingStale(t *testing.T) {
 	p := n.nodes[2]
 	frozen := nextEpoch()
 	p.write(frozen, `"counters":{"stale":1}`)
-	p.Signal(t, syscall.SIGSTOP)
+	p.Pause(t)
 	time.Sleep(time.Until(time.Unix(frozen+4, 5e8)))
 	p.Signal(t, syscall.SIGCONT)
 	if a := get[api.Answer](p, "/v1/answer"); a.Epoch < frozen+2 {

@@ -25,3 +25,8 @@ These failed once each, and were not traced. `TestBatchesOfExponentialHistograms
 
 `TestMemoryIsFlatUnderChurn` saw 11% of growth in one run, for a limit of 10%, and passed in the next. It leaves out the index of rows, by the node's own estimate.
 That took a shelf for 96 bytes. One has 168, and is allocated 176, and each new name may add one. The estimate now says so. We did not find why the runs differ.
+
+## A pause that began late
+
+`TestWhatAPausedAgentMissedIsNotCountedLater` found 8 of its 10 datagrams late, once, at a load near 100. The agent said that it had not run for 2.8 s of the 3.
+SIGSTOP stops no thread until one of them has taken it, so the likely cause is that the agent still read the first two. Four tests now wait until the process has stopped.

@@ -82,7 +82,7 @@ func TestWhatAPausedAgentMissedIsNotCountedLater(t *testing.T) {
 		testtool.Must(t, errors.Join(logErr, udpErr))
 	}
 	answers := a.answersOf(t, func() {
-		a.Signal(t, syscall.SIGSTOP)
+		a.Pause(t)
 		for range 10 {
 			time.Sleep(100 * time.Millisecond)
 			write(1000)

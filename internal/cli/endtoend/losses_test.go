@@ -247,7 +247,7 @@ func TestStatsDLinesThatWaitAtSIGTERMAreHandedOver(t *testing.T) {
 	const datagrams, each = 100, 50
 	answers := stays.answersOf(t, func() {
 		inEpoch(100 * time.Millisecond)
-		a.Signal(t, syscall.SIGSTOP)
+		a.Pause(t)
 		for range datagrams {
 			_, err := fmt.Fprint(udp, strings.Repeat("hits:1|c\n", each))
 			testtool.Must(t, err)

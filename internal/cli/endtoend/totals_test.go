@@ -216,7 +216,7 @@ func TestAPausedAgentShowsNoScrapedFigureThatIsShortOrMisdated(t *testing.T) {
 		return answers
 	}
 	awaitWhole(0)
-	a.Signal(t, syscall.SIGSTOP)
+	a.Pause(t)
 	time.Sleep(2500 * time.Millisecond) // the fault's length
 	a.Signal(t, syscall.SIGCONT)
 	for _, answer := range awaitWhole(a.openEpoch(t)) {
