@@ -7,8 +7,6 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | File | How it shows |
 | --- | --- |
 | [rows-forgotten-for-want-of-descriptors](rows-forgotten-for-want-of-descriptors.md) | While keepers lacked descriptors, a window was final at 0 of 4,800, in one fleet of five. |
-| [a-seed-that-could-not-knock](a-seed-that-could-not-knock.md) | A seed with no descriptors turns healthy nodes into guests, which lose each other if it dies. |
-| [a-neighbours-late-knock](a-neighbours-late-knock.md) | A node behind a NAT that also joins through a neighbour takes about 3 s to become a guest. |
 | [a-rollback-after-a-crash](a-rollback-after-a-crash.md) | e10c37fd lacks the writes that only a crashed agent's log has. |
 | [a-page-fault-on-a-hung-disk](a-page-fault-on-a-hung-disk.md) | A disk that hangs under a read of cold rows stops its agent. |
 | [an-hour-that-expired-early](an-hour-that-expired-early.md) | After all clocks were a day ahead, the hour's minutes are missing until it ends. |
@@ -25,6 +23,9 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | --- | --- |
 | [a-backfilled-windows-rate](a-backfilled-windows-rate.md) | A backfilled day's rate was 198 a second for 0.58. |
 | [an-alert-on-a-counter-that-went-quiet](an-alert-on-a-counter-that-went-quiet.md) | A total outage resolved its own alert after six minutes. |
+| [a-clean-restart-resolved-an-alert](a-clean-restart-resolved-an-alert.md) | A restart of the slow node resolved its alert. |
+| [a-log-known-by-its-header](a-log-known-by-its-header.md), [a-rotation-that-was-still-held](a-rotation-that-was-still-held.md) | A restarted follower counted 110 of 1,110 lines. |
+| [a-seed-that-could-not-knock](a-seed-that-could-not-knock.md), [a-neighbours-late-knock](a-neighbours-late-knock.md) | Nodes misjudged whether they were behind a NAT, and were left out of answers. |
 | [a-stripe-added-to-itself](a-stripe-added-to-itself.md) | A labelled metric counted every node twice. |
 | [the-mean-of-a-folded-group](the-mean-of-a-folded-group.md) | A folded group gave the mean of a part of its readings. |
 | [a-total-of-zero-from-no-node](a-total-of-zero-from-no-node.md) | A total read 0 at full coverage. |

@@ -11,5 +11,7 @@ The knock then proved the private address, and tests rested for 2 s. That fits t
 
 **Test.** `TestANeighboursLateKnockDoesNotPutOffTheSeedsTrial` fails without the fix.
 
-**Still open.** With a third public node and epochs of 5 s, a tester saw one node of four take 2.6 to 3.4 s in 10 starts of 10. On e10c37fd it was 4 of 5.
-So there is a second cause, and it may be the one that failed the test. A guess is that the neighbour's knock comes before any seed has been tested.
+**A second cause.** A tester still saw one node of four take 2.6 to 3.4 s. A node's first hello goes to one seed, and if that is the neighbour, its knock made tests rest for 2 s before any other seed was asked.
+Hellos to seeds that have never replied now test the address regardless. That costs one knock for each seed.
+With the neighbour as one of two seeds, 6 of 12 real agents took 2.6 to 3.3 s before, and all 12 took 0.5 s after. A first trial with three public nodes showed nothing either way.
+The test is `TestANeighboursEarlyKnockDoesNotPutOffTheSeedsTrial`.
