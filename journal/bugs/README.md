@@ -231,6 +231,7 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | [what-the-simulator-hid](what-the-simulator-hid.md) | Clean schedules hid a double count and lost writes. |
 | [tests-that-were-loosened](tests-that-were-loosened.md), [two-excuses-in-the-checkers](two-excuses-in-the-checkers.md) | Tests and checkers had come to demand less. |
 | [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md), [a-pause-that-did-not-hold](a-pause-that-did-not-hold.md) | Tests failed by chance. |
+| [runs-that-did-not-repeat](runs-that-did-not-repeat.md) | Two simulated runs of one seed could differ. |
 | [writes-that-were-never-confirmed](writes-that-were-never-confirmed.md) | Two short totals had lost nothing, and a delta that met a close was flagged. |
 | [a-backlog-in-the-next-minute](a-backlog-in-the-next-minute.md) | A window lacked 310 of a follower's 4,320 lines. |
 

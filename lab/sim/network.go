@@ -45,6 +45,9 @@ func (m *machine) Send(addr netip.AddrPort, payload []byte) {
 		m.fail(fmt.Errorf("a datagram of %d bytes is over the limit of %d", sealed, maxDatagram))
 		return
 	}
+	if tap := sh.world.options.Tap; tap != nil {
+		tap(sh.now, m.index, addr, payload)
+	}
 	settles := link.OnlySettles(payload)
 	traffic, size := m.count(payload, settles), len(payload)+overhead
 	if sent := m.sent[len(m.sent)-1] + traffic.settling[m.index]; sent > floodBase+floodPerMachine*int64(len(s.Nodes)) {

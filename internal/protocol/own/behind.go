@@ -154,11 +154,12 @@ func (b *Book) awaited() awaited {
 	} else if a.sure {
 		a.before = math.MaxInt64
 	}
-	endings := slices.SortedFunc(maps.Values(c.endings), func(a, b ending) int {
-		return cmp.Or(cmp.Compare(b.epoch, a.epoch), cmp.Compare(b.rank(), a.rank()))
+	boots := slices.SortedFunc(maps.Keys(c.endings), func(x, y uint32) int {
+		a, b := c.endings[x], c.endings[y]
+		return cmp.Or(cmp.Compare(b.epoch, a.epoch), cmp.Compare(b.rank(), a.rank()), cmp.Compare(x, y))
 	})
-	for _, e := range endings {
-		switch {
+	for _, boot := range boots {
+		switch e := c.endings[boot]; {
 		case e.epoch > a.before:
 		case !e.stopped:
 			a.ranUntil = max(a.ranUntil, e.epoch)

@@ -90,7 +90,8 @@ func (s *Service) sum(due func(*shelf) []*sum) {
 	if len(sums) == 0 {
 		return
 	}
-	slices.SortFunc(sums, func(a, b *sum) int { return cmp.Or(cmp.Compare(b.End(), a.End()), a.Compare(b.Key)) })
+	// Two shelves may make the same hour, and which comes first decides how it is sent.
+	slices.SortStableFunc(sums, func(a, b *sum) int { return cmp.Or(cmp.Compare(b.End(), a.End()), a.Compare(b.Key)) })
 	job, store, figures := sums[:min(len(sums), maxSums)], s.Store, s.Figures
 	s.summing, s.summingSince = true, s.Now.Mono
 	s.Offload(func() {
