@@ -183,7 +183,7 @@ func (s *Summary) shed(p plan) (dropped []Key) {
 			drop(func(m *Metric) bool { return new(bulk).add(m).longest > sketch.MaxEntries })
 			continue
 		}
-		if all.ceiling(all.labels/minPair) <= limit || all.ceiling(s.pairs()) <= limit {
+		if all.ceiling() <= limit || all.labels <= maxAllLabels && all.besideLabels()+s.labelsAtMost() <= limit {
 			return dropped
 		}
 		excess := max(len(s.Append(nil))-limit, all.labels-maxAllLabels)
@@ -286,19 +286,38 @@ func (b *bulk) addFigures(f *Figures) {
 // minPair is the least text that a label takes.
 const minPair = 4
 
-// ceiling is a quick bound on the encoded size, if the series have at most so many labels in all.
-func (b *bulk) ceiling(pairs int) int {
-	return 900*(1+b.metrics) + 28*b.series + 48*b.credits + b.labels + 8*pairs + 340*b.sums + 48*b.thresholds + b.marks
+// perPair bounds what a series' label takes encoded, beyond its text.
+const perPair = 8
+
+// ceiling is a quick bound on the encoded size.
+func (b *bulk) ceiling() int { return b.besideLabels() + b.labels + perPair*(b.labels/minPair) }
+
+func (b *bulk) besideLabels() int {
+	return 900*(1+b.metrics) + 28*b.series + 48*b.credits + 340*b.sums + 48*b.thresholds + b.marks
 }
 
-// pairs counts the labels of all series.
-func (s *Summary) pairs() (n int) {
+// labelsAtMost is a closer bound on what the labels take encoded. To find that by encoding takes more memory than the summary does.
+// The dictionary spells only the part of a value that no other begins with, so that is at most what the series before does not share.
+func (s *Summary) labelsAtMost() (bytes int) {
 	for i := range s.Metrics {
+		var previous Labels
 		for _, series := range s.Metrics[i].Series {
-			n += series.Labels.count()
+			_, fresh := series.Labels.after(previous)
+			above := previous.text[len(series.Labels.text)-len(fresh.text):]
+			bytes += len(fresh.text)
+			for name, value := range fresh.All() {
+				if bytes += perPair; above == "" {
+					continue
+				}
+				nameAbove, valueAbove, rest := cutLabel(above)
+				if above = rest; name == nameAbove {
+					bytes -= len(name) + sharedLength(value, valueAbove)
+				}
+			}
+			previous = series.Labels
 		}
 	}
-	return n
+	return bytes
 }
 
 // Size estimates the bytes that the metric adds to an encoded summary.

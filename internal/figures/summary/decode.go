@@ -159,10 +159,10 @@ func (d *decoder) checkWeight(kind Kind, weight uint128, nodes int) {
 func (d *decoder) readSeries(kind Kind, nodes int) []Series {
 	r := d.r
 	series := make([]Series, r.Int(r.Len()/2))
-	d.pairs.beginMetric()
+	d.pairs.beginMetric(len(series))
 	for i := range series {
 		if i == sampled {
-			d.pairs.text, d.pairs.ends = growAlike(d.pairs.text, 0, len(series)), growAlike(d.pairs.ends, 0, len(series))
+			d.pairs.all = growAlike(d.pairs.all, 0, len(series))
 		}
 		d.pairs.readLabels(r)
 		own := 1
@@ -170,17 +170,17 @@ func (d *decoder) readSeries(kind Kind, nodes int) []Series {
 			own = r.Int(nodes)
 		}
 		series[i].Figures = d.readFigures(kind, own, true)
-		if own == 0 || d.labels+len(d.pairs.text) > maxAllLabels {
+		if own == 0 || d.labels+d.pairs.length > maxAllLabels {
 			r.Fail("a series of no node, or too many labels")
 		}
 		if r.Err() != nil {
 			return nil
 		}
 	}
-	if len(d.pairs.text) == 0 {
+	if d.pairs.length == 0 {
 		r.Fail("series without labels")
 	}
-	text, start := string(d.pairs.text), 0
+	text, start := d.pairs.text(), 0
 	d.labels += len(text)
 	for i, end := range d.pairs.ends {
 		series[i].Labels, start = (Labels{text[start:end]}), end

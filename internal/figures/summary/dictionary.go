@@ -178,9 +178,10 @@ type pairReader struct {
 	pairs  []byte
 	bounds []int32
 	kept   string
-	// text has the labels of the metric's series so far, and ends where each series' end.
-	text []byte
-	ends []int
+	// all has the ids of the metric's series so far. Their text has length bytes, and ends says where each series' ends.
+	all    []int32
+	length int
+	ends   []int
 	// ids are those of the last series, and lengths how long its text is up to each.
 	ids, lengths []int32
 }
@@ -245,16 +246,27 @@ func (d *pairReader) readPairs(r *wire.Reader) {
 }
 
 // beginMetric makes room for the labels of another metric's series.
-func (d *pairReader) beginMetric() { d.text, d.ends, d.ids = d.text[:0], d.ends[:0], d.ids[:0] }
+func (d *pairReader) beginMetric(series int) {
+	d.all, d.length, d.ends, d.ids = d.all[:0], 0, slices.Grow(d.ends[:0], series), d.ids[:0]
+}
 
-// readLabels adds a series' labels to text and ends.
+// text spells out the labels of the metric's series, one after the other.
+func (d *pairReader) text() string {
+	var text strings.Builder
+	text.Grow(d.length)
+	for _, id := range d.all {
+		text.Write(d.pair(id))
+	}
+	return text.String()
+}
+
+// readLabels adds a series' labels to all and ends.
 func (d *pairReader) readLabels(r *wire.Reader) {
-	previous, start := d.ids, len(d.text)
+	previous, start := d.ids, d.length
 	shape := r.Int(maxLabelText * maxLabelText)
 	shared, fresh := shape%(len(previous)+1), shape/(len(previous)+1)
 	if shared > 0 {
-		before := start - int(d.lengths[len(previous)-1])
-		d.text = append(d.text, d.text[before:before+int(d.lengths[shared-1])]...)
+		d.length += int(d.lengths[shared-1])
 	}
 	d.ids, d.lengths = d.ids[:shared], d.lengths[:shared]
 	for i := shared; i < shared+fresh; i++ {
@@ -262,14 +274,14 @@ func (d *pairReader) readLabels(r *wire.Reader) {
 		if r.Err() != nil {
 			return
 		}
-		d.text = append(d.text, d.pair(id)...)
-		if i > 0 && bytes.Compare(d.name(id), d.name(d.ids[i-1])) <= 0 || len(d.text)-start > maxLabelText {
+		d.length += len(d.pair(id))
+		if i > 0 && bytes.Compare(d.name(id), d.name(d.ids[i-1])) <= 0 || d.length-start > maxLabelText {
 			r.Fail("labels out of order, or too long")
 			return
 		}
-		d.ids, d.lengths = append(d.ids, id), append(d.lengths, int32(len(d.text)-start))
+		d.ids, d.lengths = append(d.ids, id), append(d.lengths, int32(d.length-start))
 	}
-	d.ends = append(d.ends, len(d.text))
+	d.all, d.ends = append(d.all, d.ids...), append(d.ends, d.length)
 }
 
 func (d *pairReader) readID(r *wire.Reader, base int32) int32 {

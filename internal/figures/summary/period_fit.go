@@ -15,7 +15,14 @@ func (p *Period) fit(how plan) {
 			}
 		}
 	}
-	if all.ceiling(all.labels/minPair) <= maxPeriodSize {
+	if all.ceiling() <= maxPeriodSize {
+		return
+	}
+	most := all.besideLabels()
+	for _, s := range figures {
+		most += absencesRoom + s.labelsAtMost()
+	}
+	if most <= maxPeriodSize {
 		return
 	}
 	sizes, total := make([]int64, len(figures)), int64(0)
