@@ -2,6 +2,8 @@ package cli
 
 import (
 	"math"
+	"runtime"
+	"runtime/debug"
 	"testing"
 	"time"
 )
@@ -55,5 +57,18 @@ func TestTheMemoryLimitAlwaysLeavesRoom(t *testing.T) {
 		if got := limitFor(live, beside); got != want {
 			t.Errorf("a live heap of %d MB gets a limit of %d MB, want %d", live/mb, got/mb, want/mb)
 		}
+	}
+}
+
+// This test sets the process's memory limit, so it must not be parallel.
+func TestHeavyWorkWaitsUntilGarbageOverTheLimitIsGone(t *testing.T) {
+	before, _ := readHeld()
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(int64(before + 64*mb)))
+	sum := make([]byte, 128*mb)
+	runtime.GC()
+	runtime.KeepAlive(sum)
+	makeRoom()
+	if held, limit := readHeld(); held > limit {
+		t.Errorf("the process holds %d MB, and its limit is %d", held/mb, limit/mb)
 	}
 }

@@ -10,7 +10,17 @@ import (
 const heavyBytes = 64 << 10
 
 // Turns lets one piece of heavy arithmetic run at a time. It is for jobs beside the node. Nil holds up nothing.
-type Turns struct{ mu sync.Mutex }
+type Turns struct {
+	mu    sync.Mutex
+	begin func()
+}
+
+// BeginWith has each later turn begin with a call, which may wait.
+func (t *Turns) BeginWith(begin func()) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.begin = begin
+}
 
 // Take waits until work on so many encoded bytes may begin, and returns the function that ends it. Light work never waits.
 func (t *Turns) Take(bytes int) (end func()) {
@@ -18,6 +28,9 @@ func (t *Turns) Take(bytes int) (end func()) {
 		return func() {}
 	}
 	t.mu.Lock()
+	if t.begin != nil {
+		t.begin()
+	}
 	return t.mu.Unlock
 }
 
