@@ -12,7 +12,7 @@ import (
 
 // readLive reads a part of a window from its epochs' live answers.
 func (p *Reader) readLive(window WindowAsk, in part, done func(Figures, error)) {
-	answers, ask := p.answers(in.Span), Ask{Metrics: window.Metrics, Window: true, ByRegion: window.ByRegion}
+	answers, ask := p.answers(in.Span), Ask{Metrics: window.Metrics, Labels: window.Labels, Window: true, ByRegion: window.ByRegion}
 	for _, a := range answers {
 		ask.Entries = append(ask.Entries, a.Entry)
 	}

@@ -15,6 +15,7 @@ package past
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -100,10 +101,14 @@ type Ask struct {
 	Entries []recall.Entry
 	// Metrics are names. None selects all.
 	Metrics []string
+	// Labels, if there are any, are the only ones that a window must tell apart.
+	Labels []string
 	// Window is unset if there is one entry, and its own summaries are wanted.
 	Window, ByRegion bool
 	// viaStripes takes the regions' shares from the stripes, also of the metrics that the headlines hold.
 	viaStripes bool
+	// apart shares the read only with asks that have the same labels.
+	apart bool
 }
 
 // Result is the figures of some epochs. It is immutable.
@@ -115,6 +120,8 @@ type Result struct {
 	Summaries []*summary.Summary
 	// Regions are the same for each region, by its id.
 	Regions map[uint32][]*summary.Summary
+	// only is the ask's labels, if the series were so many that the others have been left out.
+	only []string
 }
 
 // size estimates the bytes that the result would encode to.
@@ -125,11 +132,14 @@ func (r Result) size() (bytes int) {
 	return bytes
 }
 
-// hash is equal for asks that have the same result.
+// hash is equal for asks that share a read.
 func (a Ask) hash() uint64 {
 	b := wire.AppendInt(wire.AppendBool(wire.AppendBool(wire.AppendBool(nil, a.Window), a.ByRegion), a.viaStripes), len(a.Metrics))
 	for _, name := range a.Metrics {
 		b = wire.AppendBytes(b, name)
+	}
+	if a.apart {
+		b = fmt.Appendf(b, "%q", a.Labels)
 	}
 	for _, e := range a.Entries {
 		b = binary.BigEndian.AppendUint64(b, e.Digest)
@@ -144,13 +154,17 @@ func (a Ask) hash() uint64 {
 func (p *Reader) Read(ask Ask, done func(Result, error)) {
 	ask.Metrics = slices.Compact(slices.Sorted(slices.Values(ask.Metrics)))
 	p.read(ask, func(result Result, err error) {
-		if !errors.Is(err, errRegionsDiffer) {
+		switch {
+		case errors.Is(err, errRegionsDiffer) && !ask.viaStripes:
+			// Two sums of the same nodes may leave different metrics to the stripes, and the shares may be those of the other.
+			ask.viaStripes = true
+		case result.only != nil && !slices.Equal(result.only, ask.Labels):
+			ask.apart = true
+		default:
 			done(result, err)
 			return
 		}
-		// Two sums of the same nodes may leave different metrics to the stripes, and the shares may be those of the other.
-		ask.viaStripes = true
-		p.read(ask, done)
+		p.Read(ask, done)
 	})
 }
 
