@@ -2,7 +2,6 @@ package agent
 
 import (
 	"cmp"
-	"context"
 	"slices"
 	"time"
 
@@ -17,24 +16,6 @@ func (a *Agent) Leave() {
 		a.cfg.BeforeLeave()
 	}
 	a.drive(a.node.Leave)
-}
-
-// Forget makes the network stop expecting nodes that are gone, or stop waiting for its seeds.
-func (a *Agent) Forget(ctx context.Context, f api.Forget) (err error) {
-	if len(f.Names) > 0 {
-		_, err = fetch(ctx, a, func(now clock.Time, done func(struct{}, error)) {
-			a.node.ForgetNodes(now, f.Region, f.Names, func(err error) { done(struct{}{}, err) })
-		})
-		return err
-	}
-	a.drive(func(now clock.Time) {
-		if f.Seeds {
-			err = a.node.ForgetSeeds(now)
-		} else {
-			err = a.node.Forget(now, f.Region, f.Keep)
-		}
-	})
-	return err
 }
 
 // Ready reports whether an answer has counted this process.

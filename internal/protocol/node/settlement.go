@@ -32,6 +32,8 @@ type settlement struct {
 	turns     body.Turns
 	// untaken has the weights of the node's own rows that have readings, and that no peer has taken.
 	untaken map[settle.Key]uint64
+	// writingOff counts the searches that may yet end in a write-off.
+	writingOff int
 	// progress is that of a stop, as of the last step.
 	progress settle.Progress
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"peerstat/internal/base/clock"
 	"peerstat/internal/base/ident"
 	"peerstat/internal/figures/total"
 	"peerstat/internal/protocol/own"
@@ -99,7 +100,9 @@ func (n *Node) writeOffAbsent(t *total.Total, region string) {
 		n.book.WriteOffRegion(ident.RegionOf(region), n.epochs.At(n.now.Wall-min(n.forgetAfter(), time.Hour)), t.Epoch)
 		return
 	}
+	n.settlement.writingOff++
 	n.list(t, roster.Query{Region: region, State: roster.Silent, Limit: maxWrittenOff}, func(silent roster.List) {
+		n.settlement.writingOff--
 		for _, m := range silent.Nodes {
 			n.writeOffMember(m, t.Epoch)
 		}
@@ -111,7 +114,17 @@ func (n *Node) writeOffMember(m roster.Member, epoch int64) {
 	if m.State == roster.Silent {
 		n.book.WriteOff(m.ID, n.epochs.At(time.Duration(m.LastSeen.UnixNano())), epoch)
 	}
-	n.lookUp([]debtor{{id: m.ID, isListed: true}}, func(found []debtor) { n.writeOff(found, epoch) })
+	n.settlement.writingOff++
+	n.lookUp([]debtor{{id: m.ID, isListed: true}}, func(found []debtor) {
+		n.settlement.writingOff--
+		n.writeOff(found, epoch)
+	})
+}
+
+// IsWritingOff reports whether some forgotten node's write-off has yet to be put in the store of rows.
+func (n *Node) IsWritingOff(now clock.Time) bool {
+	n.run(now)
+	return n.settlement.writingOff > 0 || n.book.IsAmending()
 }
 
 // forgetEmptied forgets each region whose every place some forgotten nodes had, if none had stopped.

@@ -12,3 +12,6 @@ func (b *Book) WriteOffRegion(region uint32, first, last int64) {
 		return body.Cover(first, last, func(int64) ident.Ranges { return ids })
 	})
 }
+
+// IsAmending reports whether write-offs, or other rows that are not logged, have yet to be Put.
+func (b *Book) IsAmending() bool { return len(b.amends) > 0 }
