@@ -93,6 +93,8 @@ type Book struct {
 	mending mending
 	unread  []settle.Key
 	damaged []damagedRow
+	// rereadAt is when the unread rows that the log has failed to give are tried again.
+	rereadAt time.Duration
 
 	undated undated
 	feeders feeders
@@ -346,7 +348,7 @@ func (b *Book) Taken(key settle.Key, weight uint64) {
 
 // Busy reports whether some closed page, or some row of an earlier process, has yet to be Put.
 func (b *Book) Busy() bool {
-	return b.working || len(b.rebuilt)+len(b.gapped)+len(b.unread)+len(b.amends)+b.Withheld() > 0
+	return b.working || len(b.rebuilt)+len(b.gapped)+len(b.amends)+b.Withheld() > 0
 }
 
 // Stop closes the late pages, and notes that the log lacks nothing. The node takes no more writes.

@@ -181,20 +181,26 @@ func (b *Book) keepRebuilt(r *rebuilding) {
 
 // readMore hands over some more of the rows that earlier processes finished, the newest first.
 func (b *Book) readMore() {
-	if len(b.unread) == 0 {
+	if len(b.unread) == 0 || b.host.Now.Mono < b.rereadAt {
 		return
 	}
 	unread, rows, damaged := b.unread, []settle.Row(nil), []settle.Key(nil)
+	var failed []settle.Key
 	b.offload(func() {
 		for bytes := 0; len(unread) > 0 && bytes < readBytes; unread = unread[:len(unread)-1] {
 			if _, r, err := b.readRow(unread[len(unread)-1]); errors.Is(err, wal.ErrDamaged) {
 				damaged = append(damaged, r.Key)
+			} else if err != nil {
+				failed = append(failed, r.Key)
 			} else if r.Weight > 0 {
 				rows, bytes = append(rows, r), bytes+len(r.Body)
 			}
 		}
 	}, func() {
-		b.unread, b.rebuilt = unread, rows
+		b.unread, b.rebuilt = slices.Concat(failed, unread), rows
+		if failed != nil && len(unread) == 0 {
+			b.rereadAt = b.host.Now.Mono + rereadAfter
+		}
 		for _, key := range damaged {
 			b.noteDamage(key, b.host.Epochs)
 			b.forgetLostWrites(&feeders{})

@@ -33,7 +33,7 @@ func (w *withheld) add(key settle.Key) {
 }
 
 // Withheld returns how many rows wait in the log for the store to take them.
-func (b *Book) Withheld() int { return len(b.withheld.keys) }
+func (b *Book) Withheld() int { return len(b.withheld.keys) + len(b.unread) }
 
 // Lost has the log put a minute or an hour again. A minute brings the rest of its hour, since old ones count only together.
 func (b *Book) Lost(lost settle.Key) {

@@ -14,9 +14,9 @@ import (
 
 // Disk holds folders. The zero value is an empty one. It is safe for concurrent use.
 type Disk struct {
-	mu    sync.Mutex
-	files map[string]file
-	fault error
+	mu               sync.Mutex
+	files            map[string]file
+	fault, readFault error
 }
 
 // file is a name's state. Its bytes are never overwritten, so copies of a disk can share them.
@@ -39,6 +39,13 @@ func (d *Disk) Fail(err error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.fault = err
+}
+
+// FailReads makes every Read of a file fail from now on. Nil mends the disk.
+func (d *Disk) FailReads(err error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.readFault = err
 }
 
 // Clone returns a copy, as a snapshot of a running machine would.
@@ -123,7 +130,7 @@ func (f folder) Read(name string) (data []byte, err error) {
 			return fs.ErrNotExist
 		}
 		data = slices.Clone(state.data)
-		return nil
+		return f.disk.readFault
 	})
 	return data, err
 }
