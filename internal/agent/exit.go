@@ -42,9 +42,6 @@ func (a *Agent) AwaitExit(ctx context.Context) (api.Exit, error) {
 func (a *Agent) Signalled() {
 	a.deadline()
 	a.drive(a.node.Signalled)
-	if a.rows.store != nil {
-		a.rows.store.Hurry()
-	}
 }
 
 // awaitExit waits while the node hands over and the keeper saves, and reports readings that neither has made safe.

@@ -65,8 +65,8 @@ func (r *savedRows) mayHaveReadings(keys []settle.Key, limit time.Duration) bool
 	go func() {
 		defer close(read)
 		found = slices.ContainsFunc(keys, func(key settle.Key) bool {
-			row, ok := r.held.Get(key)
-			return !ok || body.HasReadings(row.Body)
+			row, err := r.held.Get(key)
+			return err != nil || body.HasReadings(row.Body)
 		})
 	}()
 	r.agent.awaitInTime(read, limit)

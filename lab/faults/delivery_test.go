@@ -266,7 +266,7 @@ func TestALongHistoryIsHandedOverOrReported(t *testing.T) {
 		}
 		left, lost := f.ending(0, end), 0
 		for _, key := range history {
-			if _, has := disks[1].Get(key); !has {
+			if _, err := disks[1].Get(key); err != nil {
 				if lost++; !slices.Contains(left.Rows, key) {
 					t.Fatalf("%+v is lost, and not reported", key)
 				}

@@ -209,18 +209,25 @@ func (f *files) close() {
 	f.closed = true
 }
 
-// scan calls each for every row.
-func (f *files) scan(each func(key settle.Key, weight uint64, size int)) (failure error) {
-	names, err := os.ReadDir(f.dir)
+// names lists the files that earlier processes left.
+func (f *files) names() (names []string, err error) {
+	entries, err := os.ReadDir(f.dir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
+		return nil, err
 	}
 	_ = os.Remove(f.compactPath()) // There is one only after a crash.
-	for _, file := range names {
-		if filepath.Ext(file.Name()) != suffix {
-			continue
+	for _, file := range entries {
+		if filepath.Ext(file.Name()) == suffix {
+			names = append(names, file.Name())
 		}
-		failure = errors.Join(failure, f.use(file.Name(), func(db *bbolt.DB) error {
+	}
+	return names, nil
+}
+
+// scan calls each for every row of some files, and returns those that may yet be read.
+func (f *files) scan(names []string, each func(key settle.Key, weight uint64, size int)) (left []string, failure error) {
+	for _, name := range names {
+		err := f.use(name, func(db *bbolt.DB) error {
 			return db.View(func(tx *bbolt.Tx) error {
 				if tx.Bucket(weights) == nil {
 					return nil
@@ -233,9 +240,12 @@ func (f *files) scan(each func(key settle.Key, weight uint64, size int)) (failur
 					return nil
 				})
 			})
-		}))
+		})
+		if failure = errors.Join(failure, err); err != nil && !errors.Is(err, ErrDamaged) {
+			left = append(left, name)
+		}
 	}
-	return failure
+	return left, failure
 }
 
 func (f *files) get(key settle.Key) (row settle.Row, err error) {

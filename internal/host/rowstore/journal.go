@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 
 	"peerstat/internal/base/disk"
@@ -32,11 +33,15 @@ type journal struct {
 	length int
 }
 
+// openJournal returns no journal if there is a file that cannot be read.
 func openJournal(path string) (*journal, changes, error) {
 	j, found := &journal{path: path, dir: store.NewDir(path)}, changes{}
 	file, err := j.dir.Read(journalName)
 	if errors.Is(err, fs.ErrNotExist) {
 		return j, found, nil
+	}
+	if _, absent := os.Lstat(filepath.Join(path, journalName)); err != nil && absent == nil {
+		return nil, found, err
 	}
 	j.length = maxJournal
 	for frame, intact := range disk.AllFrames(file) {

@@ -1,6 +1,7 @@
 package rowstore
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -73,8 +74,9 @@ func TestDamageInTheJournalIsReportedAndCostsOneRow(t *testing.T) {
 	}
 }
 
-// getWithoutDescriptors has a Get meet a shortage. Its callers are not parallel, since the limit is the whole process's.
-func getWithoutDescriptors(t *testing.T, row settle.Row) (s *Store, found chan bool, restore func()) {
+// It is not parallel, since the limit is the whole process's.
+func TestARowOutlastsAShortageOfDescriptors(t *testing.T) {
+	row := rowOf(1, 0, 1, 100)
 	s, reports := open(t, t.TempDir())
 	s.Put(row)
 	must(t, s.Sync())
@@ -86,24 +88,12 @@ func getWithoutDescriptors(t *testing.T, row settle.Row) (s *Store, found chan b
 	var limit syscall.Rlimit
 	must(t, syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit))
 	must(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Max: limit.Max}))
-	restore = func() { must(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &limit)) }
-	t.Cleanup(restore)
-	found = make(chan bool, 1)
-	go func() { found <- has(s, row) }()
-	testtool.Within(t, time.Minute, func() (bool, string) { return reports.has(syscall.EMFILE), "the shortage is not reported" })
-	return s, found, restore
-}
-
-func TestARowOutlastsAShortageOfDescriptors(t *testing.T) {
-	row := rowOf(1, 0, 1, 100)
-	s, found, restore := getWithoutDescriptors(t, row)
-	if restore(); !<-found || !has(s, row) {
+	_, err := s.Get(row.Key) // It must not wait, or it would hold up other rows and a stop.
+	must(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &limit))
+	if !errors.Is(err, syscall.EMFILE) || !reports.has(syscall.EMFILE) {
+		t.Errorf("the shortage is hidden: %v", err)
+	}
+	if !has(s, row) {
 		t.Error("the row was given up")
 	}
-}
-
-func TestAStopDoesNotWaitForDescriptors(t *testing.T) {
-	s, found, _ := getWithoutDescriptors(t, rowOf(1, 0, 1, 100))
-	s.Hurry()
-	testtool.Within(t, time.Minute, func() (bool, string) { return len(found) > 0, "Get still waits" })
 }

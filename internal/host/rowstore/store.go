@@ -10,12 +10,10 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"iter"
 	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -36,19 +34,21 @@ var ErrBehind = fmt.Errorf("%d MiB of rows are waiting for the disk, so further 
 // Store is a settle.Store in a folder. It is safe for concurrent use.
 type Store struct {
 	files   *files
-	journal *journal
 	ceiling int64
 	report  func(error)
-	// found is what earlier processes left, until All has been called.
-	found map[settle.Key]uint64
 	// writing is held while changes are written, so that they reach the disk in order.
 	writing sync.Mutex
+	// It guards journal, which is nil until that has been read, and the files that are unlisted.
+	journal  *journal
+	unlisted []string
+	isListed atomic.Bool
 	// changed counts the changes. The disk has the first written of them, which writing guards.
 	changed atomic.Uint64
 	written uint64
-	hurried atomic.Bool
 
 	mu sync.Mutex
+	// found is what earlier processes left, and All has yet to yield.
+	found map[settle.Key]uint64
 	// costs has each row's room on disk, by the hash of its key, and cost their sum.
 	costs map[uint64]uint32
 	cost  int64
@@ -70,17 +70,17 @@ func Open(dir string, ceiling int64, report func(error)) *Store {
 		files: newFiles(dir), ceiling: ceiling, report: report,
 		found: map[settle.Key]uint64{}, costs: map[uint64]uint32{}, unwritten: changes{},
 	}
-	find := func(key settle.Key, weight uint64, size int) {
-		s.found[key] = weight
-		s.charge(key, costOf(size))
-	}
-	var unread error
-	s.journal, s.journaled, unread = openJournal(dir)
-	if err := errors.Join(unread, s.files.scan(find)); err != nil {
+	var unread, unnamed error
+	var journaled changes
+	s.journal, journaled, unread = openJournal(dir)
+	s.unlisted, unnamed = s.files.names()
+	if err := errors.Join(unread, unnamed, s.listFiles()); err != nil {
 		report(err)
 	}
-	for key, row := range s.journaled {
-		if find(key, row.Weight, len(row.Body)); row.Weight == 0 {
+	s.journaled = journaled
+	for key, row := range journaled {
+		s.found[key] = row.Weight
+		if s.charge(key, costOf(len(row.Body))); row.Weight == 0 {
 			delete(s.found, key)
 			s.charge(key, 0)
 		}
@@ -99,13 +99,6 @@ func (s *Store) charge(key settle.Key, cost uint32) {
 	if s.costs[hash] = cost; cost == 0 {
 		delete(s.costs, hash)
 	}
-}
-
-// All implements settle.Store.
-func (s *Store) All() iter.Seq2[settle.Key, uint64] {
-	found := s.found
-	s.found = nil
-	return maps.All(found)
 }
 
 // Put implements settle.Store.
@@ -183,39 +176,25 @@ func (s *Store) writeIn(wait time.Duration) {
 }
 
 // Get implements settle.Store.
-func (s *Store) Get(key settle.Key) (settle.Row, bool) {
+func (s *Store) Get(key settle.Key) (settle.Row, error) {
 	s.mu.Lock()
 	row, held := cmp.Or(s.unwritten[key], s.journaled[key]), s.costs[hashOf(key)] != 0
 	s.mu.Unlock()
 	if !held {
-		return settle.Row{}, false
+		return settle.Row{}, settle.ErrNoRow
 	}
 	if row != nil {
-		return *row, true
+		return *row, nil
 	}
 	found, err := s.files.get(key)
-	// The row is sound, and a keeper that forgot it would be believed without it. So this is waited out, like a disk that hangs.
-	for !s.hurried.Load() && (errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)) {
-		s.report(err)
-		time.Sleep(openFor)
-		found, err = s.files.get(key)
-	}
 	if err != nil {
 		s.report(err)
 	}
-	if err != nil && !errors.Is(err, ErrDamaged) {
-		// The node will delete the row. It may be sound, so it is forgotten here, and the next start finds it again.
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		if s.unwritten[key] == nil {
-			s.charge(key, 0)
-		}
+	if errors.Is(err, ErrDamaged) {
+		err = settle.ErrNoRow
 	}
-	return found, err == nil
+	return found, err
 }
-
-// Hurry has Get wait no more. It is for a stop, whose unsaved rows must not queue behind one that is safe on disk.
-func (s *Store) Hurry() { s.hurried.Store(true) }
 
 // Saved implements settle.Store.
 func (s *Store) Saved(key settle.Key) bool {
@@ -287,6 +266,11 @@ func (s *Store) writeAgain(failure error) {
 
 // write saves the changes so far, in the journal if they fit and may. Its caller holds writing, and only it changes journaled.
 func (s *Store) write(toFiles bool) (failure error) {
+	unread := errors.Join(s.reopenJournal(), s.listFiles())
+	if s.journal == nil { // Its older rows would undo those written now.
+		s.report(unread)
+		return unread
+	}
 	s.mu.Lock()
 	saved, changed, closed, began := maps.Clone(s.unwritten), s.changed.Load(), s.closed, time.Now()
 	s.mu.Unlock()
@@ -308,7 +292,7 @@ func (s *Store) write(toFiles bool) (failure error) {
 			delete(s.unwritten, key)
 		}
 	}
-	if s.report(failure); failure == nil {
+	if s.report(errors.Join(unread, failure)); failure == nil {
 		s.written, s.waitingSince, s.behind = changed, began, s.waiting >= behindBytes
 	}
 	return failure

@@ -53,8 +53,8 @@ func open(t *testing.T, dir string) (*Store, *reports) {
 }
 
 func has(s *Store, row settle.Row) bool {
-	got, ok := s.Get(row.Key)
-	return ok && got.Key == row.Key && got.Weight == row.Weight && bytes.Equal(got.Body, row.Body)
+	got, err := s.Get(row.Key)
+	return err == nil && got.Key == row.Key && got.Weight == row.Weight && bytes.Equal(got.Body, row.Body)
 }
 
 func must(t *testing.T, err error) {
@@ -90,7 +90,7 @@ func TestItAgreesWithAMapThroughRestarts(t *testing.T) {
 			s.Put(row)
 			want[row.Key] = row
 		default:
-			if _, ok := s.Get(row.Key); ok != (want[row.Key].Weight > 0) || ok && !has(s, want[row.Key]) {
+			if _, err := s.Get(row.Key); (err == nil) != (want[row.Key].Weight > 0) || err == nil && !has(s, want[row.Key]) {
 				t.Fatalf("step %d gets another row than was put", i)
 			}
 		}
@@ -211,7 +211,7 @@ func TestDamageNeverGivesAWrongRow(t *testing.T) {
 		must(t, os.WriteFile(filesIn(dir)[0], file, 0o600))
 		s, _ := open(t, dir)
 		for i, row := range rows {
-			if _, ok := s.Get(row.Key); ok && !has(s, row) || !ok && i >= 300 {
+			if _, err := s.Get(row.Key); err == nil && !has(s, row) || err != nil && i >= 300 {
 				t.Fatalf("seed %d: row %d is wrong, or lost though its file is sound", seed, i)
 			}
 		}

@@ -129,15 +129,17 @@ func (s *Service) ReadAnswers(first, last int64, fromKeepers bool, done func([]R
 // Verbatim is the Step of a Query whose result is the shelf's rows of single epochs, as they are.
 const Verbatim = -1
 
-func (q Query) verbatim(index []entry, store Store) (rows []Row, lost []Key, err error) {
+func (q Query) verbatim(index []entry, store Store) (rows []Row, missed misses, err error) {
 	var keys []Key
 	for _, e := range index {
 		if _, inside := q.step(e.Period); inside && e.Span == Epoch {
 			keys = append(keys, e.Key)
 		}
 	}
-	rows, lost = get(store, keys)
-	return rows, lost, nil
+	if rows = missed.get(store, keys...); missed.unread != nil {
+		err = ErrUnreached
+	}
+	return rows, missed, err
 }
 
 // bystanders returns a few contacts whose answers a read weighs beside the keepers'. New keepers may have yet to be given

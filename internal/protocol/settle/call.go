@@ -185,6 +185,7 @@ func (s *Service) handleReply(from link.Sender, r *wire.Reader) {
 	}
 	if s.noteStayer(asked, flags&declines == 0); flags&declines != 0 {
 		s.passOver(asked)
+		s.passed[asked].declined = true
 	} else {
 		delete(s.passed, asked)
 	}

@@ -25,7 +25,11 @@ const (
 )
 
 // absence is what is known of a peer that has not replied, or has declined to be a keeper.
-type absence struct{ since, probedAt time.Duration }
+type absence struct {
+	since, probedAt time.Duration
+	// declined is set if it has not been found silent or gone since it did that.
+	declined bool
+}
 
 // point returns the id to which a shelf's keepers are nearest. Up to the region it lies among the shelf's own nodes.
 func (name Shelf) point() ident.ID {
@@ -216,6 +220,7 @@ func (s *Service) passOver(p link.Peer) {
 	if s.passed[p] == nil {
 		s.passed[p] = &absence{since: s.Now.Mono, probedAt: s.Now.Mono}
 	}
+	s.passed[p].declined = false
 }
 
 // doubt finds out whether a peer that has let a request lapse is there. One probe stands for all its shelves.

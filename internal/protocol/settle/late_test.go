@@ -33,8 +33,8 @@ func TestAFullDiskShedsAnOldMinuteWithItsHour(t *testing.T) {
 	n.service.Store = behindDisk{n.store}
 	key := n.putOld()
 	f.epochs(18) // A running node makes a row at each close, and the replies bring the proof.
-	if _, has := f.nodes[1].store.Get(key.hour()); !has || n.store.rows[key].Weight+n.store.rows[key.hour()].Weight > 0 {
-		t.Errorf("the peer has the hour: %v, and %d rows still take room", has, len(n.store.rows))
+	if _, err := f.nodes[1].store.Get(key.hour()); err != nil || n.store.rows[key].Weight+n.store.rows[key.hour()].Weight > 0 {
+		t.Errorf("the peer has the hour: %v, and %d rows still take room", err == nil, len(n.store.rows))
 	}
 }
 

@@ -88,16 +88,16 @@ type loader struct {
 }
 
 // Get implements Store.
-func (l *loader) Get(key Key) (Row, bool) {
+func (l *loader) Get(key Key) (Row, error) {
 	if !l.holds && l.bytes > lightBytes {
 		l.turn.Lock()
 		l.holds = true
 	}
 	l.passes.Add(1)
-	row, ok := l.Store.Get(key)
+	row, err := l.Store.Get(key)
 	l.passes.Add(1)
 	l.bytes += len(row.Body)
-	return row, ok
+	return row, err
 }
 
 func (l *loader) end() {
@@ -124,7 +124,7 @@ func (s *Service) watchDisk(l *loader, passes uint64, ended *bool, hung func()) 
 
 // readKept is readLocal for rows that other keepers have too. While the disk hangs it fails, so that those are asked.
 func (s *Service) readKept(q Query, done func([]Row, error)) {
-	if s.reads.hung > 0 {
+	if s.reads.hung > 0 || max(q.From, 0) < s.unreadable.unlistedTo {
 		done(nil, ErrUnreached)
 		return
 	}
@@ -156,18 +156,18 @@ func (s *Service) readLocal(q Query, store *loader, done func([]Row, error)) {
 	}
 	index, figures := slices.Clone(s.held(q.Shelf).rows), s.Figures
 	var rows []Row
-	var lost []Key
+	var missed misses
 	var err error
 	s.Offload(func() {
 		defer store.end()
-		rows, lost, err = q.answer(index, store, figures)
+		rows, missed, err = q.answer(index, store, figures)
 	}, func() {
-		s.lose(lost)
+		s.missed(missed)
 		done(rows, err)
 	})
 }
 
-func (q Query) answer(index []entry, store Store, figures Figures) (result []Row, lost []Key, err error) {
+func (q Query) answer(index []entry, store Store, figures Figures) (result []Row, missed misses, err error) {
 	if q.Step == Verbatim {
 		return q.verbatim(index, store)
 	}
@@ -189,22 +189,22 @@ func (q Query) answer(index []entry, store Store, figures Figures) (result []Row
 	}
 	slices.SortFunc(keys, Key.Compare)
 	for _, key := range keys {
-		rows, lost := get(store, parts[key])
-		if lost != nil {
-			return nil, lost, ErrUnreached
+		rows := missed.get(store, parts[key]...)
+		if missed.any() {
+			return nil, missed, ErrUnreached
 		}
 		sum := Row{Key: key}
 		for _, row := range rows {
 			sum.Weight += row.Weight
 		}
 		if sum.Body, err = over(figures, rows, part, q.Metrics, q.Labels...); err != nil {
-			return nil, nil, err
+			return nil, missed, err
 		}
 		if result, bytes = append(result, sum), bytes+len(sum.Body); bytes > link.MaxMessage {
-			return nil, nil, ErrTooLarge
+			return nil, missed, ErrTooLarge
 		}
 	}
-	return result, nil, nil
+	return result, missed, nil
 }
 
 // cover returns the fewest rows that make up a query's time. An hour or a day stands for its parts unless they outweigh it.

@@ -164,7 +164,11 @@ func (s *Service) serveRead(from link.Sender, r *wire.Reader) {
 	case form == weighs:
 		sh := s.held(q.Shelf)
 		named, _ := s.choose(q.Shelf, q.Shelf.copies(), sh.known(), nil)
-		s.replyNow(from.Peer, appendPeers(binary.AppendUvarint(s.replyHead(id), sh.weigh(q)), named))
+		body := appendPeers(binary.AppendUvarint(s.replyHead(id), sh.weigh(q)), named)
+		if s.isAiling() {
+			body = wire.AppendBool(body, true)
+		}
+		s.replyNow(from.Peer, body)
 	case form != fetches || stage <= Block || stage > local:
 		r.Fail("unknown read")
 	default:

@@ -38,10 +38,10 @@ type hanging struct {
 	entered, thaw chan struct{}
 }
 
-func (h hanging) Get(Key) (Row, bool) {
+func (h hanging) Get(Key) (Row, error) {
 	h.entered <- struct{}{}
 	<-h.thaw
-	return Row{}, false
+	return Row{}, ErrNoRow
 }
 
 func TestAKeeperWhoseDiskHangsLeavesReadsToTheOthers(t *testing.T) {

@@ -14,6 +14,8 @@ const (
 	slowAfter, fetchTries = 300 * time.Millisecond, 4
 	// A first keeper that has been found is asked without a search for hintLasts. At most maxHints are remembered.
 	hintLasts, maxHints = time.Minute, 2048
+	// If the heaviest rows cannot be had, the keepers are asked again after askAgainAfter.
+	askAgainAfter = 2 * time.Second
 )
 
 type hint struct {
@@ -30,6 +32,10 @@ type search struct {
 	known    []link.Peer
 	asked    []*candidate
 	fetching *candidate
+	// least is the most that any candidate has said its rows weigh. Lighter ones lack some, and are not read in their place.
+	least uint64
+	// pausing is set until the candidates are asked again.
+	pausing bool
 }
 
 type candidate struct {
@@ -80,6 +86,11 @@ func (w *search) candidate(p link.Peer) *candidate {
 	return nil
 }
 
+func (w *search) hasFailed(p link.Peer) bool {
+	c := w.candidate(p)
+	return c != nil && c.failed
+}
+
 // stepSearch asks the nearest nodes known, and fetches once they have replied. Any node can pass a read on, so a slow
 // first keeper is replaced. But only keepers have the rows, so at History one of them must reply.
 func (s *Service) stepSearch(w *search) {
@@ -90,8 +101,12 @@ func (s *Service) stepSearch(w *search) {
 	if w.stage == History {
 		n = w.shelf.copies()
 	}
+	var former []link.Peer // Keepers that have declined may have been unable to give their stand-ins the rows.
 	nearest := func(skipSlow bool) []link.Peer {
 		peers, _ := s.choose(w.shelf, n, w.known, func(p link.Peer) bool {
+			if a := s.passed[p]; a != nil && a.declined {
+				former = append(former, p)
+			}
 			c := w.candidate(p)
 			return c != nil && (c.failed || c.slow && skipSlow)
 		})
@@ -100,6 +115,12 @@ func (s *Service) stepSearch(w *search) {
 	keepers := nearest(w.stage < History)
 	if len(keepers) == 0 && (w.stage < History || s.Fleet() <= 1) {
 		keepers = []link.Peer{s.Link.Self()}
+	}
+	if w.stage == History {
+		if s.isAiling() {
+			former = append(former, s.Link.Self())
+		}
+		keepers = append(keepers, slices.DeleteFunc(former, w.hasFailed)...)
 	}
 	var best *candidate
 	waiting, late := false, false
@@ -122,6 +143,10 @@ func (s *Service) stepSearch(w *search) {
 	if waiting || best == nil || best == w.fetching {
 		return
 	}
+	if best.weight < w.least {
+		s.askAgain(w)
+		return
+	}
 	if late && best.weight == 0 { // A slow one may have the only rows. Those that would replace it are asked meanwhile, since they may be silent too.
 		for _, p := range nearest(true) {
 			if w.candidate(p) == nil {
@@ -141,6 +166,18 @@ func (s *Service) stepSearch(w *search) {
 		s.reads.hints[w.shelf] = hint{best.Peer, s.Now.Mono}
 	}
 	s.fetch(w, best)
+}
+
+// askAgain begins a search anew after a pause, in which the heaviest keeper may recover or the others catch up.
+func (s *Service) askAgain(w *search) {
+	if w.pausing {
+		return
+	}
+	w.pausing = true
+	s.after(askAgainAfter, func() {
+		w.pausing, w.asked = false, slices.DeleteFunc(w.asked, func(c *candidate) bool { return c.replied && c != w.fetching })
+		s.stepSearch(w)
+	})
 }
 
 // The forms of a KindRead.
@@ -176,15 +213,28 @@ func (s *Service) weigh(w *search, p link.Peer) {
 	}
 	if p == s.Link.Self() {
 		c.replied, c.weight = true, s.held(q.Shelf).weigh(q)
+		w.noteWeight(c)
 		return
 	}
+	isFormer := s.passed[p] != nil && !w.asksWidely()
 	s.ask(w, c, q.append([]byte{weighs, 0}), 0, func(r *reply) {
 		if c.failed = r == nil; r != nil {
 			c.weight, w.known = r.Uvarint(), append(w.known, readPeers(r.Reader)...)
 			c.replied, c.slow, c.failed = true, false, r.Err() != nil || r.flags&declines != 0 && c.weight == 0
+			// One that declines for another cause than its disk may have a stale copy, whose expired rows outweigh sound ones.
+			if isAiling := r.Len() > 0 && r.Bool(); isFormer && r.flags&declines != 0 && !isAiling {
+				c.failed = true
+			}
+			w.noteWeight(c)
 		}
 		s.stepSearch(w)
 	})
+}
+
+func (w *search) noteWeight(c *candidate) {
+	if w.stage == History && !c.failed {
+		w.least = max(w.least, c.weight)
+	}
 }
 
 func (s *Service) fetch(w *search, from *candidate) {

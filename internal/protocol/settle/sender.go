@@ -54,7 +54,7 @@ func (s *Service) send() time.Duration {
 		return clock.Never
 	}
 	var round []outgoing
-	var lost []Key
+	var missed misses
 	rows := 0
 	for _, sh := range s.shelves {
 		if sh.name == AnswersShelf && s.AnswersWait() {
@@ -78,9 +78,9 @@ func (s *Service) send() time.Duration {
 	}
 	store, loaded := s.Store, 0
 	p.loading, p.loadingSince = true, s.Now.Mono
-	s.Offload(func() { loaded, lost = load(store, round) }, func() {
+	s.Offload(func() { loaded, missed = load(store, round) }, func() {
 		p.loading = false
-		s.lose(lost)
+		s.missed(missed)
 		s.dispatch(round, loaded)
 	})
 	if p.due && !p.loading {
@@ -90,17 +90,18 @@ func (s *Service) send() time.Duration {
 }
 
 // load reads the rows of as many requests as make a round, and returns how many those are.
-func load(store Store, round []outgoing) (loaded int, lost []Key) {
+func load(store Store, round []outgoing) (loaded int, missed misses) {
 	for total := 0; loaded < len(round) && total < roundBytes; loaded++ {
 		q := round[loaded].request
 		planned, bytes := q.rows, 0
 		q.rows = nil
 		for i, want := range planned {
-			row, ok := store.Get(want.Key)
-			if !ok {
-				lost = append(lost, want.Key)
-			} else if bytes += len(row.Body); i < q.needed && (len(q.rows) == 0 || bytes <= requestBytes) || bytes <= blindBytes {
-				q.rows = append(q.rows, row)
+			got := missed.get(store, want.Key)
+			if got == nil {
+				continue
+			}
+			if bytes += len(got[0].Body); i < q.needed && (len(q.rows) == 0 || bytes <= requestBytes) || bytes <= blindBytes {
+				q.rows = append(q.rows, got[0])
 			} else {
 				break
 			}
@@ -109,7 +110,7 @@ func load(store Store, round []outgoing) (loaded int, lost []Key) {
 			q.flags &^= checks
 		}
 	}
-	return loaded, lost
+	return loaded, missed
 }
 
 // dispatch sends the first n requests of a round. The others stay due.

@@ -80,14 +80,15 @@ type Service struct {
 	// doubted are those that are being probed for that.
 	doubted map[link.Peer]bool
 	// boots are the processes of the keepers that have been checked.
-	boots   map[ident.ID]uint32
-	calls   calls
-	sender  sender
-	pace    pace
-	reads   reads
-	expiry  expiry
-	answers answers
-	copying copying
+	boots      map[ident.ID]uint32
+	calls      calls
+	sender     sender
+	pace       pace
+	reads      reads
+	expiry     expiry
+	answers    answers
+	copying    copying
+	unreadable unreadable
 	// Reading is held, beside the node, by the one large read that runs.
 	Reading sync.Mutex
 	// saves counts the jobs that wait for the disk.
@@ -114,6 +115,9 @@ func New(h Host) *Service {
 	s.calls.lastID = uint16(h.Rand.Uint32())
 	s.expiry.lateUntil, s.expiry.agedAt = h.Now.Mono+keepLateFor, h.Now.Mono
 	s.scheduleBeat()
+	if !h.Store.IsListed() {
+		s.unreadable.unlistedTo = int64(h.Now.Wall / time.Second)
+	}
 	for key, weight := range h.Store.All() {
 		sh := s.shelf(key.Shelf())
 		sh.rows = append(sh.rows, entry{Key: key, weight: weight})
@@ -186,6 +190,8 @@ func (s *Service) run() {
 		s.Turn()
 	}
 	s.forgetPeers()
+	s.retryUnreadable()
+	s.listAgain()
 	s.expireReads()
 	s.expire()
 	for _, sh := range s.shelves {
@@ -197,8 +203,7 @@ func (s *Service) run() {
 
 // canKeep reports whether the node offers itself as a keeper.
 func (s *Service) canKeep() bool {
-	stuck := s.summing && s.Now.Mono > s.summingSince+stuckAfter || s.sender.loading && s.Now.Mono > s.sender.loadingSince+stuckAfter
-	return !s.stopping && !stuck && !s.isBehind() && !s.cramped() && s.Link.Self().Reachable() && s.Joined() && (s.Outranked == nil || !s.Outranked())
+	return !s.stopping && !s.isAiling() && !s.cramped() && s.Link.Self().Reachable() && s.Joined() && (s.Outranked == nil || !s.Outranked())
 }
 
 // Handle takes one of this package's messages.

@@ -284,7 +284,7 @@ func TestAKeeperThatLosesItsDiskIsSoonRefilled(t *testing.T) {
 		}
 		f.run(2 * beat)
 		for _, o := range f.nodes {
-			if _, has := n.store.Get(o.minute.Key); !has {
+			if _, err := n.store.Get(o.minute.Key); err != nil {
 				t.Errorf("node %d lacks the row of %v", victim, o.Addr)
 			}
 		}

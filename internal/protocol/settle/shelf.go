@@ -129,11 +129,26 @@ func (sh *shelf) weight(key Key) uint64 {
 	return 0
 }
 
-// keep is the rule: a row is stored only if it is heavier than the copy held. It returns the entry if so, or nil.
+// replaces is the rule: a row is stored only if it is heavier than the copy held, or as heavy as one that cannot be read.
+func (s *Service) replaces(sh *shelf, row Row) bool {
+	held := sh.weight(row.Key)
+	return row.Weight > held || row.Weight == held && s.unreadable.has(row.Key)
+}
+
+// keep stores a row if it replaces the copy held. It returns the entry if so, or nil.
 func (s *Service) keep(sh *shelf, row Row) *entry {
-	if row.Weight <= sh.weight(row.Key) {
+	e := s.index(sh, row)
+	if e != nil {
+		s.Store.Put(row)
+	}
+	return e
+}
+
+func (s *Service) index(sh *shelf, row Row) *entry {
+	if !s.replaces(sh, row) {
 		return nil
 	}
+	delete(s.unreadable.keys, row.Key)
 	at, ok := sh.search(row.Key)
 	if !ok {
 		sh.rows = slices.Insert(sh.rows, at, entry{Key: row.Key})
@@ -142,7 +157,6 @@ func (s *Service) keep(sh *shelf, row Row) *entry {
 	e.weight, e.unsent, e.unsure, e.taken, sh.summedTo = row.Weight, 0, 0, false, min(sh.summedTo, row.Start)
 	e.unproven, e.safe, e.proof = unprovenBeats, false, noProof
 	e.owe(math.MaxUint8)
-	s.Store.Put(row)
 	return e
 }
 
@@ -160,9 +174,10 @@ func (s *Service) drop(sh *shelf, gone func(*entry) bool) {
 	sh.rows = sh.rows[:kept]
 }
 
-// lose forgets rows that the store could not give back. Peers send them again, or they are added up anew.
+// lose forgets rows that the store has lost. Peers send them again, or they are added up anew.
 func (s *Service) lose(keys []Key) {
 	for _, key := range keys {
+		delete(s.unreadable.keys, key)
 		sh := s.held(key.Shelf())
 		if at, ok := sh.search(key); ok {
 			sh.rows, sh.summedTo = slices.Delete(sh.rows, at, at+1), 0

@@ -2,25 +2,32 @@ package settle
 
 import (
 	"cmp"
+	"errors"
 	"iter"
 	"maps"
 	"math"
 	"sync"
 )
 
+// ErrNoRow says that a store does not have a row, or has lost it for good.
+var ErrNoRow = errors.New("there is no such row")
+
 // Store has the rows that a node holds. The node decides what is kept, and has its own index of keys and weights.
 // Only Get, Save and CatchUp may wait for a disk. They are called beside the node, while the other methods are.
 type Store interface {
-	// All yields the key and weight of each row that earlier processes left. It is called once, before the others.
+	// All yields the key and weight of each row that earlier processes left. It may leave out those that it has yielded before.
 	All() iter.Seq2[Key, uint64]
+	// IsListed is false while there may be more of those than All can find.
+	IsListed() bool
 	// Put replaces any row of that key. It never drops one, so the caller must heed Lag. A crash undoes what is not Saved.
 	Put(Row)
 	// Lag says how far the disk is behind.
 	Lag() Lag
 	// CatchUp waits for the disk if many rows do, so that a caller who makes rows fast does not leave a sound disk Behind.
 	CatchUp()
-	// Get returns the last row put with a key. If that is lost or damaged it returns false, and peers send it again.
-	Get(Key) (Row, bool)
+	// Get returns the last row put with a key. If that is lost or damaged it returns ErrNoRow, and peers send it again.
+	// After any other error the row is still held.
+	Get(Key) (Row, error)
 	// Saved reports whether the last row put with a key is on disk. A store with no disk has nothing to wait for.
 	Saved(Key) bool
 	// Save writes the rows that have been put with some keys, and reports whether they are on disk.
@@ -72,6 +79,9 @@ func (m *Memory) All() iter.Seq2[Key, uint64] {
 	return maps.All(weights)
 }
 
+// IsListed implements Store.
+func (*Memory) IsListed() bool { return true }
+
 // Put implements Store.
 func (m *Memory) Put(row Row) {
 	m.mu.Lock()
@@ -84,11 +94,13 @@ func (m *Memory) Put(row Row) {
 }
 
 // Get implements Store.
-func (m *Memory) Get(key Key) (Row, bool) {
+func (m *Memory) Get(key Key) (Row, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	row, ok := m.rows[key]
-	return row, ok
+	if row, ok := m.rows[key]; ok {
+		return row, nil
+	}
+	return Row{}, ErrNoRow
 }
 
 // Lag implements Store.

@@ -15,10 +15,10 @@ type sum struct {
 	Row
 	parts []Key
 
-	made []Row
-	lost []Key
-	err  error
-	done bool
+	made   []Row
+	missed misses
+	err    error
+	done   bool
 }
 
 // rolledInto returns the key of the hour or day that a row is part of, if its shelf makes one. Caches make none.
@@ -87,6 +87,7 @@ func (s *Service) sum(due func(*shelf) []*sum) {
 	for _, sh := range s.shelves {
 		sums = append(sums, due(sh)...)
 	}
+	sums = slices.DeleteFunc(sums, func(m *sum) bool { return slices.ContainsFunc(m.parts, s.unreadable.has) })
 	if len(sums) == 0 {
 		return
 	}
@@ -114,9 +115,9 @@ func (s *Service) sum(due func(*shelf) []*sum) {
 
 // make adds up the parts, and returns how many bytes they have.
 func (m *sum) make(store Store, figures Figures) (bytes int) {
-	var rows []Row
 	m.done = true
-	if rows, m.lost = get(store, m.parts); m.lost != nil {
+	rows := m.missed.get(store, m.parts...)
+	if m.missed.any() {
 		return 0
 	}
 	made := Row{Key: m.Key}
@@ -140,18 +141,6 @@ func (m *sum) make(store Store, figures Figures) (bytes int) {
 		}
 	}
 	return bytes
-}
-
-// get returns the rows that a store has of some keys, and the other keys.
-func get(store Store, keys []Key) (rows []Row, lost []Key) {
-	for _, key := range keys {
-		if row, ok := store.Get(key); ok {
-			rows = append(rows, row)
-		} else {
-			lost = append(lost, key)
-		}
-	}
-	return rows, lost
 }
 
 // over adds up one stretch of time. On a history shelf the rows of each part of it overlap, and only their best counts.
@@ -180,7 +169,7 @@ func over(figures Figures, rows []Row, part func(Key) Period, metrics []string, 
 
 // summed stores a sum. The shelf's other keepers make their own hours and days, so they are asked before being sent one.
 func (s *Service) summed(m *sum) {
-	if s.lose(m.lost); !m.done || m.lost != nil {
+	if s.missed(m.missed); !m.done || m.missed.any() {
 		return
 	}
 	if m.err != nil || slices.ContainsFunc(m.made, func(row Row) bool { return len(row.Body) > MaxBody }) {

@@ -118,6 +118,7 @@ func (s *Service) plan(sh *shelf, t *tie) *request {
 	for i := len(sh.rows) - 1; i >= 0; i-- {
 		switch e := &sh.rows[i]; {
 		case !blind && (e.unsent|e.unsure)&t.bit == 0:
+		case e.unsent&t.bit != 0 && s.unreadable.has(e.Key):
 		case s.stopping && s.Link.Strained() && !s.mayBeLast(sh, e):
 		case blind && (e.safe || e.unsent&t.bit == 0) && (t.boot == 0 || (e.unsent|e.unsure)&t.bit != 0):
 			if len(spare) < maxRows/2 {
@@ -267,7 +268,7 @@ func (s *Service) serveCheck(from link.Sender, sh *shelf, back *tie, q *request,
 }
 
 func (s *Service) wants(sh *shelf, row Row) bool {
-	return row.Weight > sh.weight(row.Key) && s.hasRoomFor(row.Key) && (row.Level != Answer || row.Start >= s.answers.from)
+	return s.replaces(sh, row) && s.hasRoomFor(row.Key) && (row.Level != Answer || row.Start >= s.answers.from)
 }
 
 // answered takes the reply to a request, or nil if there was none.

@@ -1,0 +1,95 @@
+package settle
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"time"
+)
+
+// A row that the store cannot read for now is still held, and still weighs what it did. So whatever needs it fails or waits,
+// and no reader takes it for absent. It is tried again at each beat.
+
+// unreadable is those rows.
+type unreadable struct {
+	keys map[Key]bool
+	// since is when there began to be any.
+	since    time.Duration
+	retrying bool
+	// unlistedTo, if not zero, is the time before which the store may have rows that the index lacks.
+	unlistedTo int64
+}
+
+// misses are the rows that a job did not get from the store: those that are gone, and those that it may yet give.
+type misses struct{ lost, unread []Key }
+
+func (m *misses) any() bool { return len(m.lost)+len(m.unread) > 0 }
+
+// get returns the rows of some keys, and notes those that the store does not give.
+func (m *misses) get(store Store, keys ...Key) (rows []Row) {
+	for _, key := range keys {
+		switch row, err := store.Get(key); {
+		case err == nil:
+			rows = append(rows, row)
+		case errors.Is(err, ErrNoRow):
+			m.lost = append(m.lost, key)
+		default:
+			m.unread = append(m.unread, key)
+		}
+	}
+	return rows
+}
+
+func (s *Service) missed(m misses) {
+	s.lose(m.lost)
+	u := &s.unreadable
+	for _, key := range m.unread {
+		if len(u.keys) == 0 {
+			u.keys, u.since = map[Key]bool{}, s.Now.Mono
+		}
+		if u.keys[key] = true; key.Level == Process && s.Lost != nil {
+			s.Lost(key)
+		}
+	}
+}
+
+func (u *unreadable) has(key Key) bool { return u.keys[key] }
+
+func (s *Service) retryUnreadable() {
+	u := &s.unreadable
+	if len(u.keys) == 0 || u.retrying {
+		return
+	}
+	var again misses
+	store, keys := s.Store, slices.SortedFunc(maps.Keys(u.keys), Key.Compare)
+	u.retrying = true
+	s.Offload(func() {
+		keys = slices.DeleteFunc(keys, func(key Key) bool { return again.get(store, key) == nil })
+	}, func() {
+		u.retrying = false
+		s.lose(slices.DeleteFunc(again.lost, func(key Key) bool { return !u.has(key) })) // The others have been replaced meanwhile.
+		for _, key := range keys {
+			delete(u.keys, key)
+		}
+	})
+}
+
+// listAgain takes the rows that the store has found since the start.
+func (s *Service) listAgain() {
+	if s.unreadable.unlistedTo == 0 {
+		return
+	}
+	if s.Store.IsListed() {
+		s.unreadable.unlistedTo = 0
+	}
+	for key, weight := range s.Store.All() {
+		s.index(s.shelf(key.Shelf()), Row{Key: key, Weight: weight})
+	}
+}
+
+// isAiling reports whether the node's disk is why it leaves the keeping to others. Those may lack rows that it has.
+func (s *Service) isAiling() bool {
+	isLong := func(since time.Duration) bool { return s.Now.Mono > since+stuckAfter }
+	return s.isBehind() || s.summing && isLong(s.summingSince) || s.sender.loading && isLong(s.sender.loadingSince) ||
+		len(s.unreadable.keys) > 0 && isLong(s.unreadable.since)
+}
