@@ -13,6 +13,8 @@ import (
 // forgetSavedIn is how long Forget waits for the disk. It is within a client's patience.
 const forgetSavedIn = 9 * time.Second
 
+var errForgetUnsaved = errors.New("it has taken effect, but is not saved yet, so a crash may undo it")
+
 // Forget makes the network stop expecting nodes that are gone, or stop waiting for its seeds. If it returns nil, that outlasts a crash.
 func (a *Agent) Forget(ctx context.Context, f api.Forget) error {
 	_, err := fetch(ctx, a, func(now clock.Time, done func(struct{}, error)) {
@@ -38,7 +40,7 @@ func (a *Agent) Forget(ctx context.Context, f api.Forget) error {
 		err = context.Cause(ctx)
 	}
 	if err != nil {
-		return fmt.Errorf("it has taken effect, but is not saved yet, so a crash may undo it: %w", err)
+		return fmt.Errorf("%w: %w", errForgetUnsaved, err)
 	}
 	return nil
 }
