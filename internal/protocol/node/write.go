@@ -107,6 +107,8 @@ func (n *Node) statedEpoch(w *Write) int64 {
 	return n.epochs.At(w.At)
 }
 
+const noRoom = "this node's disk takes nothing, and its memory has no room for more writes: check --data-dir and its free space"
+
 // CheckingLog is why a write must wait for what it needs from the log.
 const CheckingLog = "this node is finding out from its peers whether its log is up to date"
 
@@ -169,7 +171,7 @@ func (n *Node) takeLive(now clock.Time, w *Write) (Outcome, error) {
 func (n *Node) passOver(now clock.Time, w *Write) error {
 	open := n.calendar.open
 	wrongTime := n.time.Off() || n.time.Refuses(open) || n.time.Astray() || n.time.MayMisdate(now) || n.relives(open)
-	if !w.NoReceipt || wrongTime || n.standing.refusal != "" {
+	if !w.NoReceipt || wrongTime || n.standing.refusal != "" || n.book.IsFull() {
 		return (&summary.Readings{Roster: &n.roster}).Add(w.Batches...) // for its error
 	}
 	if err := w.Encode(nil); err != nil {
@@ -190,6 +192,10 @@ func (n *Node) takeLate(now clock.Time, w *Write) (Outcome, error) {
 	const skew = time.Second
 	if age := now.Wall - w.At; age < -skew-w.Ahead || age > MaxLateness {
 		return Outcome{}, errors.New(`"at" must be in the last six days, by the agent's clock`)
+	}
+	if n.book.IsFull() {
+		n.openFlight().spoiled = true
+		return Outcome{Receipt: Receipt{Epoch: n.calendar.open, Reason: noRoom}}, nil
 	}
 	n.openFlight().dated = true
 	epoch := min(n.epochs.At(w.At), n.calendar.open+int64(w.Ahead/n.epochs.Length))

@@ -250,7 +250,6 @@ func (b *Book) addPages() bool {
 				rows = append(rows, settle.Row{Key: a.key, Weight: a.closed[len(a.closed)-1].weight, Body: a.encoded})
 			}
 		}
-		rows = slices.DeleteFunc(rows, b.fitsNowhere)
 		b.logRows(rows)
 		for _, r := range rows {
 			b.putOrWithhold(r)

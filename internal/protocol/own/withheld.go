@@ -44,13 +44,9 @@ func (b *Book) Lost(lost settle.Key) {
 	}
 }
 
-// IsFull reports whether a new row would find room in neither the store, the log nor memory.
+// IsFull reports whether writes must be refused, since they would find room in neither the store, the log nor memory.
 func (b *Book) IsFull() bool {
 	return b.withheld.unlogged > maxUnlogged && b.log.Fault() != nil && !b.host.HasRoom()
-}
-
-func (b *Book) fitsNowhere(r settle.Row) bool {
-	return b.IsFull() && b.untaken[r.Key] == 0 && !slices.ContainsFunc(b.taken, func(t takenRow) bool { return t.key == r.Key })
 }
 
 func (b *Book) putOrWithhold(r settle.Row) {
