@@ -1,9 +1,12 @@
 package faults
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"peerstat/internal/base/clock"
+	"peerstat/internal/figures/summary"
 	"peerstat/internal/protocol/node"
 	"peerstat/internal/testtool"
 	"peerstat/internal/testtool/known"
@@ -44,15 +47,103 @@ func TestAnOldFolderDoesNotSpeakForTheEpochsOfAnother(t *testing.T) {
 	})
 }
 
-func TestASiteThatBootsBeforeItsUplinkKeepsWindowsOpen(t *testing.T) {
+func TestASiteThatBootsBeforeItsUplinkLeavesNoFinalMinuteShort(t *testing.T) {
+	each(t, map[string]func(w *writers, site []int, spare int){
+		"alone": func(*writers, []int, int) {},
+		"beside a newcomer": func(w *writers, _ []int, spare int) {
+			w.Start(spare, scenario.EmptyDisk)
+			w.until(w.Now() + time.Minute)
+			w.Kill(spare)
+		},
+		"and crashes": func(w *writers, site []int, _ int) {
+			w.writeFor(2 * time.Minute)
+			for _, m := range site {
+				w.Kill(m)
+				w.Start(m, scenario.SameDisk)
+			}
+		},
+	}, func(t *testing.T, meanwhile func(*writers, []int, int)) {
+		for _, size := range []int{3, 6} {
+			s, site := inRegions(t, ordinary, 4, size+1), span(4, 4+size)
+			spare := 4 + size
+			s.Nodes[spare].Spare, s.Seeds = true, []int{0, 1, 4}
+			w := startMidMinute(t, s)
+			w.writeFor(time.Minute)
+			heal := w.restartIntoCut(site, scenario.SameDisk, spare)
+			meanwhile(w, site, spare)
+			w.expectFinal(w.writeFor(6*time.Minute)-3*time.Minute, time.Minute, 0)
+			w.With(site[0], func(n *node.Node, now clock.Time) {
+				if s := n.Status(now); s.Counted || !slices.ContainsFunc(s.Problems, func(p node.Problem) bool { return p.Code == node.ProblemSignedOff }) {
+					t.Errorf("the site's status is %+v", s)
+				}
+			})
+			heal()
+			w.writeFor(20 * time.Second)
+			w.expectWriters(4 + size)
+		}
+	})
+}
+
+// expectWriters checks that so many nodes confirm a write now.
+func (w *writers) expectWriters(nodes int) {
+	w.t.Helper()
+	epoch := w.Base() + w.At(w.Now())
+	if w.writeFor(w.s.Epoch); w.confirmed[epoch] != nodes {
+		w.t.Errorf("%d nodes confirm a write; want %d", w.confirmed[epoch], nodes)
+	}
+}
+
+func TestAFleetThatStoppedInTurnTakesWritesAgain(t *testing.T) {
+	each(t, map[string]struct{ back, writers int }{
+		"all are back": {12, 12}, "all but the last": {11, 11}, "too few": {8, 0},
+	}, func(t *testing.T, c struct{ back, writers int }) {
+		w := startMidMinute(t, inRegions(t, ordinary, 12))
+		for _, m := range w.all {
+			w.stop(m)
+		}
+		w.until(w.midway(w.At(w.Now()) + 10))
+		for m := range c.back {
+			w.Start(m, scenario.SameDisk)
+		}
+		w.writeFor(w.s.Epoch)
+		if w.expectWriters(c.writers); c.writers == 0 {
+			testtool.Must(t, w.forgetNodes(0, span(c.back, 12)...))
+			w.writeFor(2 * w.s.Epoch)
+			w.expectWriters(c.back)
+		}
+	})
+}
+
+func TestASiteThatRestartsInsideACutTakesWrites(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "A site that stops cleanly and starts inside a cut is not awaited", `a final minute lacks 18 writes`, func(t *testing.T) {
-		w, site := startWriters(t, 0), span(4, 7)
-		w.until(w.midway(5))
-		w.writeFor(time.Minute)
-		w.restartIntoCut(site)
-		if r, lacks := w.read(w.writeFor(6*time.Minute)-3*time.Minute, time.Minute); r.Final && lacks > 0 {
-			t.Errorf("a final minute lacks %d writes", lacks)
+	w, site := startMidMinute(t, inRegions(t, ordinary, 4, 3)), span(4, 7)
+	w.Cut(scenario.Nodes(site...))
+	for _, m := range site {
+		w.stop(m)
+		w.Start(m, scenario.SameDisk)
+		w.writeFor(20 * time.Second)
+	}
+	w.expectWriters(7)
+	w.restartIntoCut(site, scenario.SameDisk)
+	w.writeFor(20 * time.Second)
+	w.expectWriters(7)
+}
+
+func TestInputWithNoReceiptIsAwaitedFromASiteThatBootsBeforeItsUplink(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "StatsD at a site that stops cleanly and starts inside a cut is not awaited", `a final minute lacks 1 write`, func(t *testing.T) {
+		w := startMidMinute(t, inRegions(t, ordinary, 4, 3))
+		heal := w.restartIntoCut(span(4, 7), scenario.SameDisk)
+		end := w.writeFor(2*time.Minute) + time.Minute
+		w.writeWithoutReceipt(4)
+		w.writeFor(4 * time.Minute)
+		if r, lacks := w.read(end, time.Minute); r.Final && lacks > 0 {
+			t.Errorf("a final minute lacks %d write", lacks)
+		}
+		heal()
+		w.writeFor(3 * time.Minute)
+		if _, lacks := w.read(end, time.Minute); lacks > 0 {
+			known.Errorf(t, "the write is lost")
 		}
 	})
 }
@@ -66,7 +157,7 @@ func TestNewcomersDoNotHideNodesThatRestartIntoACut(t *testing.T) {
 		}
 		w := &writers{startWith(t, s, sim.Options{Unfed: true, Unchecked: true}), map[int64]int{}}
 		w.until(w.midway(8))
-		w.restartIntoCut(span(5, 9))
+		w.restartIntoCut(span(5, 9), scenario.SameDisk)
 		for _, m := range span(9, 13) {
 			w.Start(m, scenario.EmptyDisk)
 		}
@@ -77,15 +168,17 @@ func TestNewcomersDoNotHideNodesThatRestartIntoACut(t *testing.T) {
 	})
 }
 
-func (w *writers) restartIntoCut(machines []int) {
+// restartIntoCut stops some machines, and starts them on one side of a cut, which has some spares too.
+func (w *writers) restartIntoCut(machines []int, disk scenario.Disk, spares ...int) (heal func()) {
 	for _, m := range machines {
 		w.Stop(m)
 	}
 	w.writeFor(30 * time.Second)
-	w.Cut(scenario.Nodes(machines...))
+	heal = w.Cut(scenario.Nodes(slices.Concat(machines, spares)...))
 	for _, m := range machines {
-		w.Start(m, scenario.SameDisk)
+		w.Start(m, disk)
 	}
+	return heal
 }
 
 func TestACutOffNodeIsOwedAfterAllClocksHaveBeenAhead(t *testing.T) {
@@ -104,5 +197,15 @@ func TestACutOffNodeIsOwedAfterAllClocksHaveBeenAhead(t *testing.T) {
 		if r, lacks := w.read(w.writeFor(5*time.Minute)-2*time.Minute, time.Minute); r.Final && lacks > 0 {
 			t.Errorf("a final minute lacks %d writes", lacks)
 		}
+	})
+}
+
+func (w *writers) writeWithoutReceipt(m int) {
+	w.With(m, func(n *node.Node, now clock.Time) {
+		write := node.Write{NoReceipt: true}
+		write.Batches = []*summary.Batch{{Counters: map[string]uint64{"c": 1}}}
+		r, err := n.Write(now, &write)
+		testtool.Must(w.t, err)
+		w.confirmed[r.Epoch]++
 	})
 }

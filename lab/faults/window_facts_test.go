@@ -135,7 +135,9 @@ func TestAWindowThatBeganBeforeItsAgentsExpectAwaitsASiteInACut(t *testing.T) {
 	w := startWriters(t, 7)
 	w.until(w.midway(5))
 	w.writeFor(time.Minute)
-	w.restartIntoCut(span(4, 7))
+	w.restartIntoCut(span(4, 7), scenario.SameDisk)
+	w.writeFor(time.Minute)
+	w.writeWithoutReceipt(4)
 	if r, lacks := w.read(w.writeFor(6*time.Minute)-3*time.Minute, 20*time.Minute); r.Final || lacks == 0 {
 		t.Errorf("the window lacks %d writes (final: %v)", lacks, r.Final)
 	}

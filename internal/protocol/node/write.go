@@ -155,6 +155,9 @@ func (n *Node) takeLive(now clock.Time, w *Write) (Outcome, error) {
 	if reason == "" && n.time.MayMisdate(now) {
 		reason = "this node's clock has moved away from a peer's, by whose time another epoch is open: check NTP"
 	}
+	if reason == "" && n.isSignedOff() && !w.NoReceipt { // To refuse what cannot come again would lose it.
+		reason = signedOffMessage
+	}
 	if reason != "" {
 		f.spoiled = f.spoiled || n.calendar.counts(open) // The node may yet join and be counted, but without these.
 		return Outcome{Receipt: Receipt{Epoch: open, Reason: reason}}, n.passOver(now, w)
@@ -188,6 +191,9 @@ func (n *Node) passOver(now clock.Time, w *Write) error {
 func (n *Node) takeLate(now clock.Time, w *Write) (Outcome, error) {
 	if !n.trusted() {
 		return Outcome{Receipt: Receipt{Epoch: n.calendar.open, Reason: n.obstacle()}}, nil
+	}
+	if n.isSignedOff() {
+		return Outcome{Receipt: Receipt{Epoch: n.calendar.open, Reason: signedOffMessage}}, nil
 	}
 	const skew = time.Second
 	if age := now.Wall - w.At; age < -skew-w.Ahead || age > MaxLateness {

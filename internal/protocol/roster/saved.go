@@ -89,7 +89,11 @@ func (r *Roster) AppendTrailer(b []byte, seeds []string) []byte {
 	for i, h := range r.blocks {
 		parts[i] = part{h.prefix, ending, h.entries, []uint32{0}, h.horizon, h.known, h.falls, 0}
 	}
-	return r.appendHubs(append(appendFloors(b, r.all(), r.host.Now.Wall), entriesMessage(isLabelled, 0, parts...)...))
+	b = append(appendFloors(b, r.all(), r.host.Now.Wall), entriesMessage(isLabelled, 0, parts...)...)
+	if !r.IsWide() {
+		return append(b, 0, 0) // no hubs, and no count of regions
+	}
+	return r.appendHubs(b)
 }
 
 // ReadTrailer reads what AppendTrailer wrote, or an earlier release's.
@@ -114,6 +118,7 @@ func (s *Saved) ReadTrailer(in *wire.Reader) {
 		skip(in, 2)
 		s.parts = readParts(in, 0)
 		s.hubs = readHubs(in)
+		orZero(in, ident.MaxRegions)
 	} else if rest := wire.NewReader(in.Take(in.Len())); rest.Len() > 0 {
 		if s.keys = readOldKeys(rest); rest.Err() != nil {
 			s.keys = nil // The counts do without them.
