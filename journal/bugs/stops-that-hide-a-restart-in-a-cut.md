@@ -1,18 +1,31 @@
 # Stops that hide a restart in a cut
 
-**Found by** the check that opened this round. Both faults are **open**, and no fix has been built.
+**Found by** the check that opened this round. The first fault is mended for writes that get a receipt. It is **open** for StatsD, and so is the second.
 
 **How they show.**
 
-- A site stops cleanly, and boots before its uplink. The others' minutes are `final` without its writes. `TestASiteThatBootsBeforeItsUplinkKeepsWindowsOpen` is expected to fail.
-- Four of nine nodes restart into a cut, and four new ones start. The answer is `converged`, 9 of 9, with no `departed`, while 13 run. So is `TestNewcomersDoNotHideNodesThatRestartIntoACut`.
+- A site stops cleanly, and boots before its uplink. The others' minutes were `final` with 30 of 48 confirmed writes.
+- Four of nine nodes restart into a cut, and four new ones start. The answer is `converged`, 9 of 9, with no `departed`, while 13 run.
 
-**Cause.** A clean stop is taken for a promise not to write, and any newcomer replaces any stopped node. The majority gets the same datagrams as when a site is retired, or when a deploy gives nodes new names.
+**Cause.** The fleet takes a clean stop for a promise not to write, and the node did not keep that promise. The majority gets the very same datagrams as when a site is retired, or when a deploy gives nodes new names.
 
-**What we have considered.**
+**Fix.** Only the node knows which history it is in, so it keeps the promise. Its saved state says that it stopped while a peer stayed. It then confirms no write until it hears a node that windows wait for.
+That node either reaches the rest, or is cut off too and keeps their windows open. One bit of each datagram's header says which nodes those are. A total with 90% of the expected nodes does as well, since a whole fleet may have stopped.
 
-- To keep a stopped region as a neighbour in the roster lasts only for the hour of its tombstones. A site that is off overnight would not be covered.
-- A node that is the last of its region to stop could claim its own next epoch, as a process claims those of a namesake. Its return or `forget` would pay that. But nodes that stop together cannot tell which is last.
-  And every site that is retired by SIGTERM would keep all windows open until it is forgotten.
+| Other option | Why not |
+| --- | --- |
+| The others await a stopped region | Every site that is retired by SIGTERM would keep all windows open until it is forgotten. It does nothing for a part of a region. |
+| Wait for a majority | A site with five of eight nodes is one. A deploy inside a cut would be refused for nothing, and a healthy restart would wait for a total. |
+| Date the writes to the heal | Both minutes would be wrong. |
+| Refuse StatsD too | It would be lost, where now it is late. |
+| Let no newcomer take a node off `departed` | Each deploy under new names would fire `PeerstatFleetShrank` for an hour. |
 
-Either way, retiring a site must then take `leave` or `forget`.
+These were argued, and not built.
+
+**Cost.** No bytes and no datagrams. A site that boots before its uplink has no figures but StatsD's until the heal. A fleet that stopped node by node refuses writes if the last of them and over a tenth of all stay away, until they are forgotten.
+
+**What is left.** The hidden nodes of the second fault confirm nothing and say why, but the majority's answer has no sign of them. A node on an empty disk does not know that it stopped.
+One that hears a running peer, and is cut off before word of its start has spread, is [a limit](../../docs/limits.md#what-no-design-can-tell).
+
+**Tests.** `TestASiteThatBootsBeforeItsUplinkLeavesNoFinalMinuteShort` fails without the fix. `TestAFleetThatStoppedInTurnTakesWritesAgain` and `TestASiteThatRestartsInsideACutTakesWrites` bound the refusal.
+`TestInputWithNoReceiptIsAwaitedFromASiteThatBootsBeforeItsUplink` and `TestNewcomersDoNotHideNodesThatRestartIntoACut` are expected to fail.
