@@ -6,7 +6,6 @@ import (
 	"runtime"
 	"runtime/debug"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -50,22 +49,18 @@ func (o Outcome) String() string {
 	return text
 }
 
-// patience is hundreds of times what a schedule should take.
-const patience = 3 * time.Minute
-
 // Try runs one small scenario on one core and checks it. If a node loops for
 // ever, Try says so and returns, leaving the goroutine behind.
 func Try(ctx context.Context, s *scenario.Scenario, factory engine.Factory) Outcome {
-	ctx, cancel := context.WithTimeoutCause(ctx, patience, fmt.Errorf("the run did not end within %v", patience))
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	done := make(chan Outcome, 1)
 	go func() { done <- try(ctx, s, factory) }()
-	select {
-	case o := <-done:
-		return o
-	case <-ctx.Done():
-		return Outcome{Scenario: s, Err: context.Cause(ctx)}
+	o, err := await(ctx, done, processCPU)
+	if err != nil {
+		return Outcome{Scenario: s, Err: err}
 	}
+	return o
 }
 
 func try(ctx context.Context, s *scenario.Scenario, factory engine.Factory) (o Outcome) {
