@@ -52,9 +52,9 @@ type exit struct {
 	last int64
 	// began is when it began to hand over, and hopeAt the last sign that a peer is taking its records.
 	began, hopeAt time.Duration
-	// busy is set if replies queued or timers were late while it was finishing, and finishedAt is when that ended.
-	busy       bool
-	finishedAt time.Duration
+	// busy is set if replies queued or timers were late while it was finishing, and overloaded if the link was Congested. finishedAt is when that ended.
+	busy, overloaded bool
+	finishedAt       time.Duration
 	// servesUntil is how long it keeps its place for readers, in a scale-in on busy hosts.
 	servesUntil time.Duration
 	// rows is how far those had come at the last step, and rowsPassedAt when the last of them were taken.

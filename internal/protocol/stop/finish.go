@@ -29,6 +29,7 @@ const (
 func (m *Machine) stepFinishing(placed bool) time.Duration {
 	x := &m.exit
 	x.busy = x.busy || m.repliesQueue() || m.link.Strained()
+	x.overloaded = x.overloaded || m.link.Congested()
 	until, sure := m.keepsPlaceUntil(placed)
 	hasSeries := slices.ContainsFunc(m.handOver.leaves, func(l *leaf) bool { return l.labelled })
 	if sure && hasSeries && m.now.Mono < until && m.now.Mono > x.began+slowFinish {
@@ -55,10 +56,14 @@ func (m *Machine) stepFinishing(placed bool) time.Duration {
 func (m *Machine) keepsPlaceUntil(placed bool) (until time.Duration, sure bool) {
 	x := &m.exit
 	stayers, stopping, _ := m.handOver.sortHeirs()
-	scaleIn, until := len(stayers) > 0 && len(stopping) >= scaleInPeers+m.restarted(), min(m.unfinishedUntil(), x.endsBy-Limit+finishLimit)
+	scaleIn := len(stayers) > 0 && len(stopping) >= scaleInPeers+m.restarted()
+	// Mere jitter makes a host seem busy. Only an overloaded one needs seconds for a new tree, so only that waits for a close which is so far off.
+	until, closingUntil := m.unfinishedUntil(engine.Lead), m.unfinishedUntil(scaleInShows)
 	switch {
-	case scaleIn && x.busy:
+	case scaleIn && x.overloaded:
 		return until, true
+	case scaleIn && x.busy && closingUntil != 0:
+		return closingUntil, true
 	case len(stopping) >= len(stayers) && (scaleIn || !placed):
 		return min(until, x.began+scaleInShows+m.queueing()), false
 	}
@@ -75,10 +80,10 @@ func (m *Machine) restarted() (n int) {
 	return n
 }
 
-// unfinishedUntil returns until when totals are made of the epochs that lack nodes, or zero. Those that were far from their close at the stop have time for a new tree.
-func (m *Machine) unfinishedUntil() time.Duration {
-	if epoch, ok := m.host.Fleet.Unfinished(m.exit.began + engine.Lead); ok {
-		return m.now.MonoAt(engine.LastTotalAt(m.host.Epochs, epoch))
+// unfinishedUntil returns until when totals are made of the epochs that lack nodes, or zero. Those that close over newTree after the stop do without the node.
+func (m *Machine) unfinishedUntil(newTree time.Duration) time.Duration {
+	if epoch, ok := m.host.Fleet.Unfinished(m.exit.began + newTree); ok {
+		return min(m.now.MonoAt(engine.LastTotalAt(m.host.Epochs, epoch)), m.exit.endsBy-Limit+finishLimit)
 	}
 	return 0
 }
