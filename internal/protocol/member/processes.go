@@ -49,6 +49,12 @@ func (t *Table) saidGoodbye(id ident.ID) {
 // SaidGoodbye reports whether the last process that this node has heard of a contact's has said goodbye.
 func (c Contact) SaidGoodbye() bool { return c.processes.boot != 0 && !c.processes.latest.heard }
 
+// HasSaidGoodbye is SaidGoodbye of a node, if that is a contact.
+func (t *Table) HasSaidGoodbye(id ident.ID) bool {
+	c := t.contact(id)
+	return c != nil && c.SaidGoodbye()
+}
+
 // RestartedAfter reports whether this node has heard one of a contact's processes follow another since a monotonic time.
 func (c Contact) RestartedAfter(at time.Duration) bool { return c.processes.restartedAt > max(at, 0) }
 

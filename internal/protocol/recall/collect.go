@@ -72,7 +72,8 @@ func (c *copying) collectFrom(source link.Peer, references []reference, done fun
 	if c.key.lane == engine.Headline {
 		wait /= 2 // its root alone has the shares until they are here
 	}
-	c.service.ask(source, opCollect, appendHashes(c.key.append(nil), hashes), hasty, wait, func(r reply) {
+	sv := c.service
+	sv.call(&call{op: opCollect, to: source, hasOther: func() bool { return true }, until: sv.Now.Mono + wait, done: func(r reply) {
 		in, places := readPacked(r.Reader), placesOf(hashes)
 		for in.Len() > 0 && in.Err() == nil {
 			piece := in.Bytes(link.MaxMessage)
@@ -82,7 +83,7 @@ func (c *copying) collectFrom(source link.Peer, references []reference, done fun
 			}
 		}
 		done()
-	})
+	}}, appendHashes(c.key.append(nil), hashes))
 }
 
 // sources returns the peer from which each piece was collected, or zero.

@@ -103,9 +103,10 @@ type copying struct {
 	from    link.Peer
 	// toward is the read's, until some node has answered it.
 	toward *ident.ID
-	// ackBy is that of the first call.
-	ackBy time.Duration
-	cause cause
+	// ackBy is that of the first call, and hasOther that of each.
+	ackBy    time.Duration
+	hasOther func() bool
+	cause    cause
 	// referrals is how many more times the reader may be sent on to an earlier one.
 	referrals int
 	// stopped ends the copy early. Done gets the checked pieces, or nil.
@@ -157,7 +158,7 @@ func (c *copying) read(start, end int, t temper) {
 		sv.placing.calmAt = sv.Now.Mono + sv.Link.Timeout(c.from) // by then the page has come, and set the pace
 	}
 	m := read{c.key, c.names, start, end, c.cause, first && c.referrals > 0, c.hashes, c.toward}
-	sv.call(&call{op: opRead, to: c.from, temper: t, passable: c.toward != nil, ackBy: c.ackBy, until: sv.Now.Mono + 2*patience, done: func(r reply) {
+	sv.call(&call{op: opRead, to: c.from, temper: t, passable: c.toward != nil, hasOther: c.hasOther, ackBy: c.ackBy, until: sv.Now.Mono + 2*patience, done: func(r reply) {
 		c.reading--
 		c.pace(r.Len())
 		c.toward, c.ackBy, c.from = nil, 0, r.from.Peer

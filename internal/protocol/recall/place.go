@@ -241,8 +241,9 @@ func (sv *Service) pull(p *pull, sites []site, offer int) {
 	}
 	c := &copying{service: sv, key: p.key, from: p.offers[offer].from.Peer, cause: cause}
 	c.stopped = func() bool { return sv.retiring || p.calm && sv.store.records[p.key] != nil }
+	c.hasOther = func() bool { return offer+1 < len(p.offers) }
 	c.done = func(pieces [][]byte) {
-		if pieces == nil && offer+1 < len(p.offers) {
+		if pieces == nil && c.hasOther() {
 			sv.pull(p, sites, offer+1)
 			return
 		}
