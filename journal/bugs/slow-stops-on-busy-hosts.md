@@ -45,8 +45,9 @@ In one of about 40 draws a window lacked one epoch, and said so. That is not tra
 
 **A stop on calm hosts** could also idle for 1.7 s when most of a small fleet stopped. It offered its records in turn to peers that had said that they were stopping, and one had exited. It now skips them. `TestNewKeepersDoNotPassTheirEmptyShelfOffAsTheHistory` showed that.
 
-One more is open. When a whole fleet stops, a peer may be heard just before it exits, and never get the knock. It passes for one that has yet to join, and is awaited for 3 s, even after another has named it as gone.
-`TestAFleetThatStopsWithinAMomentWaitsForNobody` shows that on caf1571a, as one stop of over 4 s. It does in none of 13 draws on a78b063b. To believe that other peer would mend it, but could end the wait for a successor of the same name.
+When a whole fleet stopped, a peer could be heard just before it exited, and never get the knock. It passed for one that has yet to join, and was awaited for 3 s. `TestAFleetThatStopsWithinAMomentWaitsForNobody` failed in 17 of 150 draws, and all seven that we traced had this cause.
+A process that sends to the engine has joined, and answers a knock at once. So a stop that has no untaken readings now waits 1 s for such a peer. With readings it still waits 3 s, and so it does for a successor, which has another boot.
+The case that had failed most then passed 40 draws of 40. `TestAStopWithNoReadingsDoesNotWaitLongForAPeerThatHasJoinedAndGone` scripts it.
 
 **After the mends for lost rows,** a stop of over 6 s came in 6 of 14 draws, where it had in 2 of 14. The median stop rose from about 2.0 s to 2.2 s, and the longest from 6.6 s to 7.5 s.
 Four of those six waited for a record, and two for rows. Twice the stop's rate and window gave 4 of 14, with up to 8.7 s, so that was not kept.

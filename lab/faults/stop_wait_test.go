@@ -300,3 +300,18 @@ func TestAStopsLimitCountsFromItsSignal(t *testing.T) {
 	f.until(signal + node.StopLimit)
 	f.wantExited(3)
 }
+
+// The peer is heard only as it offers its part at the close, and is then gone. It must not pass for one that has yet to join.
+func TestAStopWithNoReadingsDoesNotWaitLongForAPeerThatHasJoinedAndGone(t *testing.T) {
+	t.Parallel()
+	const peer, stopper = 0, 1
+	f := startWith(t, inRegions(t, scenario.Options{Loss: new(0.0)}, 2), sim.Options{Unfed: true})
+	f.until(f.Close(4) - 500*ms)
+	f.Impair(scenario.LinkFault{From: scenario.Nodes(stopper), To: scenario.Everyone(), OneWay: true, Loss: 1})
+	f.Stop(stopper)
+	limit := f.Now() + scenario.StopWithin
+	f.until(f.Close(4) + 700*ms)
+	f.Kill(peer)
+	f.until(limit)
+	f.wantExited(stopper)
+}

@@ -60,6 +60,9 @@ type heir struct {
 	boot   uint32
 	// stays is set once it has taken a summary, or said that it would.
 	stays bool
+	// joined is set if the process last heard is joinedBoot, which is known to have joined. That answers a knock at once.
+	joined     bool
+	joinedBoot uint32
 	// referred is set once it has been told of a peer that stays, and informed once of those that have gone.
 	referred, informed bool
 	// sought is set if this node was calling it for another that has stopped.
@@ -206,8 +209,18 @@ func (m *Machine) heardHeir(from link.Sender) (closed bool) {
 	if to == nil {
 		return false
 	}
-	to.closed = to.closed && to.boot == from.Boot
+	to.closed, to.joined = to.closed && to.boot == from.Boot, to.joinedBoot == from.Boot
 	return to.closed
+}
+
+// NoteJoined takes a message for the engine.
+func (m *Machine) NoteJoined(from link.Sender) {
+	if !m.exit.stopping || from.ID == m.self {
+		return
+	}
+	if to := m.noteRunning(from.Peer); to != nil {
+		to.joined, to.joinedBoot = true, from.Boot
+	}
 }
 
 // callers returns the peers that have been heard during the stop, and are not stopping themselves.

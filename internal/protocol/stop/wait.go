@@ -166,6 +166,14 @@ func (m *Machine) takesItsDataAlong() bool {
 	return !m.host.Own.Lasts() && (len(m.handOver.heirs) > 0 || m.host.Own.Joined() && m.host.Fleet.Expected() > 1)
 }
 
+// silenceAllowed returns how long an heir is awaited after it was last heard. One that has joined and answers no knock has most likely exited.
+func (to *heir) silenceAllowed(hasReadings bool) time.Duration {
+	if to.joined && !to.stays && !hasReadings {
+		return hopeLasts
+	}
+	return lull
+}
+
 // awaitedUntil returns how long the data that no peer has is worth waiting for, or zero.
 func (m *Machine) awaitedUntil() time.Duration {
 	x, h, hasReadings := &m.exit, &m.handOver, m.hasUntakenReadings()
@@ -184,7 +192,7 @@ func (m *Machine) awaitedUntil() time.Duration {
 			continue
 		}
 		if to.stays || to.heardAt >= x.began+shareAfter { // One that was heard only as the stop began may have been on its way out.
-			until = max(until, to.heardAt+lull+2*m.link.Stretch())
+			until = max(until, to.heardAt+to.silenceAllowed(hasReadings)+2*m.link.Stretch())
 		}
 		anyMissed = anyMissed || to.missed
 	}
