@@ -13,6 +13,8 @@ import (
 	"peerstat/internal/protocol/node"
 	"peerstat/internal/protocol/own"
 	"peerstat/internal/testtool"
+	"peerstat/internal/testtool/known"
+	"peerstat/lab/scenario"
 )
 
 func TestAWriteThatFitsNowhereIsRefused(t *testing.T) {
@@ -58,4 +60,34 @@ func TestAWriteThatFitsNowhereIsRefused(t *testing.T) {
 	f.backdate(0, time.Hour)
 	week.Metrics = []string{"orders"}
 	f.wantWindow(week, f.all, counts{"orders": confirmed + 1})
+}
+
+// The process that stops inside the cut can tell neither its disk nor a peer that it has ended.
+func TestLaterMinutesAreFinalAfterCleanRestartsOnAFullDisk(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "A minute can stay owed though nothing more is due", `lacks 0 writes, and owes`, func(t *testing.T) {
+		for _, healed := range []time.Duration{3 * time.Second, 8 * time.Second, 13 * time.Second} {
+			f, disks := onFillingDisks(t, 5)
+			w := &writers{f, map[int64]int{}}
+			restart := func() {
+				w.ending(3, w.Stop)
+				disks[3].crash()
+				disks[3].fill(1 << 20)
+				w.Start(3, scenario.SameDisk)
+				w.writeFor(10 * time.Second)
+			}
+			w.until(w.midway(4))
+			w.Disk(3).Fail(syscall.ENOSPC)
+			disks[3].fill(1 << 20)
+			heal := w.Cut(scenario.Nodes(3))
+			w.writeFor(5 * time.Minute)
+			restart()
+			heal()
+			w.until(w.Now() + healed)
+			restart()
+			w.Disk(3).Fail(nil)
+			disks[3].before = nil
+			w.expectFinal(w.writeFor(6*time.Minute)-2*time.Minute, time.Minute, 0)
+		}
+	})
 }
