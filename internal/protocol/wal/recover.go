@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -32,7 +33,7 @@ func (l *Log) Recover() (streams []Stream, err error) {
 		name, rest, _ := strings.Cut(file, ".")
 		number, _, _ := strings.Cut(rest, ".")
 		first, notNumber := strconv.ParseUint(number, 10, 64)
-		s := &segment{stream: name, first: first, written: true, err: fs.ErrClosed, unnumbered: !strings.HasSuffix(file, logSuffix)}
+		s := &segment{stream: name, first: first, written: true, err: fs.ErrClosed, numbered: strings.HasSuffix(file, numberedSuffix)}
 		isSegment := notNumber == nil && s.file() == file
 		if !isSegment && file != name+snapshotSuffix {
 			continue
@@ -80,7 +81,7 @@ func (l *Log) ReadCheckpoint(stream string) (through uint64, data []byte) {
 }
 
 // ReadEntries visits a recovered stream's entries in order, those too that are covered. Numbers are missing where a fault or a power cut took entries.
-// It goes on past damage, and reports ErrDamaged at the end.
+// It goes on past damage, and reports ErrDamaged at the end. Later entries of that file may then have too low a number.
 func (l *Log) ReadEntries(stream string, visit func(number uint64, entry []byte)) error {
 	return l.readFrames(stream, func(number, kind uint64, payload []byte) {
 		if kind != isCheckpoint {
@@ -88,6 +89,8 @@ func (l *Log) ReadEntries(stream string, visit func(number uint64, entry []byte)
 		}
 	})
 }
+
+const isCheckpoint = 1
 
 func (l *Log) readFrames(stream string, visit func(number, kind uint64, payload []byte)) (damage error) {
 	for _, s := range l.segmentsOf(stream) {
@@ -98,8 +101,12 @@ func (l *Log) readFrames(stream string, visit func(number, kind uint64, payload 
 		next, last := s.first, uint64(0)
 		for frame, intact := range disk.AllFrames(file) {
 			r, head := wire.NewReader(frame), next<<1
-			if next++; !s.unnumbered {
+			if next++; s.numbered {
 				head = r.Uvarint()
+			} else if bytes.HasPrefix(frame, []byte(checkpointMark)) {
+				r.Take(len(checkpointMark))
+				head = r.Uvarint()<<1 | isCheckpoint
+				next = head>>1 + 1
 			}
 			if !intact || r.Err() != nil {
 				damage = fmt.Errorf("%s %w", s.file(), ErrDamaged)

@@ -1,8 +1,8 @@
 // Package wal is a write-ahead log of named streams. A stream is numbered entries, and a snapshot that replaces those up to some number.
 //
 //	NAME.snapshot      one frame: format, the number of the last entry that it covers, data
-//	NAME.FIRST.v2.log  a frame for each entry and checkpoint: twice its number, plus one for a checkpoint, and its data
-//	NAME.FIRST.log     as e10c37fd wrote it: a frame for each entry from FIRST on, with only its data
+//	NAME.FIRST.log     a frame for each number from FIRST on: an entry's data, or checkpointMark and a checkpoint's number and data
+//	NAME.FIRST.v2.log  only read: a frame has twice its number, plus one for a checkpoint, and its data
 //
 // A checkpoint is a snapshot that is kept among the entries, and replaces none. So either outlasts damage to the other.
 //
@@ -86,19 +86,19 @@ type segment struct {
 	written, dirty bool
 	// err ends it. Recovery would take the entry that failed for damage, so none may follow.
 	err error
-	// unnumbered is set if e10c37fd wrote it.
-	unnumbered bool
+	// numbered is set if each frame begins with its number.
+	numbered bool
 }
 
 func (s *segment) file() string {
 	suffix := logSuffix
-	if s.unnumbered {
-		suffix = unnumberedSuffix
+	if s.numbered {
+		suffix = numberedSuffix
 	}
 	return s.stream + "." + strconv.FormatUint(s.first, 10) + suffix
 }
 
-const logSuffix, unnumberedSuffix, snapshotSuffix = ".v2.log", ".log", ".snapshot"
+const logSuffix, numberedSuffix, snapshotSuffix = ".log", ".v2.log", ".snapshot"
 
 type chunk struct {
 	*segment
@@ -129,7 +129,7 @@ func signal(token chan<- struct{}) {
 	}
 }
 
-// Append queues an entry, given in parts, which it copies. A stream's numbers rise, and its name has no dot.
+// Append queues an entry, given in parts, which it copies. It begins with a varint. A stream's numbers rise, and its name has no dot.
 // Leave out a number after the last entry that a checkpoint or a snapshot will cover, since files are removed whole.
 // The next entry begins a file, which no earlier backup can overwrite.
 func (l *Log) Append(stream string, number uint64, parts ...[]byte) Ticket {
@@ -141,8 +141,8 @@ func (l *Log) Append(stream string, number uint64, parts ...[]byte) Ticket {
 	if err := l.refusal(); err != nil {
 		return Ended(err)
 	}
-	s := l.segmentFor(stream, number, func(s *segment) bool { return s.lastEntry == 0 || number == s.lastEntry+1 })
-	s.lastEntry, s.entryBytes = number, s.entryBytes+l.queueFrame(s, number, 0, parts)
+	s := l.segmentFor(stream, number, func(s *segment) bool { return s.lastEntry == 0 || s.lastEntry == s.last })
+	s.lastEntry, s.entryBytes = number, s.entryBytes+l.queueFrame(s, number, parts)
 	return l.ticket()
 }
 
@@ -154,8 +154,8 @@ func (l *Log) Checkpoint(stream string, through uint64, parts ...[]byte) (isSmal
 	if l.dir == nil || l.refusal() != nil {
 		return false
 	}
-	s := l.segmentFor(stream, through, func(s *segment) bool { return s.entryBytes < fewEntryBytes || through < s.last })
-	l.queueFrame(s, through, isCheckpoint, parts)
+	s := l.segmentFor(stream, through, func(s *segment) bool { return s.entryBytes < fewEntryBytes })
+	l.queueFrame(s, through, append([][]byte{binary.AppendUvarint([]byte(checkpointMark), through)}, parts...))
 	s.checkpoint = through
 	l.ticket()
 	entryBytes := 0
@@ -167,7 +167,8 @@ func (l *Log) Checkpoint(stream string, through uint64, parts ...[]byte) (isSmal
 	return entryBytes < fewEntryBytes
 }
 
-const isCheckpoint = 1
+// checkpointMark is no varint, with which every entry begins. So e10c37fd passes over a checkpoint, and reads all the entries.
+const checkpointMark = "\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff"
 
 func (l *Log) refusal() (err error) {
 	switch {
@@ -184,17 +185,12 @@ func (l *Log) refusal() (err error) {
 	return err
 }
 
-// segmentFor returns the stream's newest file if that goes on, or else begins another.
+// segmentFor returns the file that ends just before a number if that goes on, or else begins another.
 func (l *Log) segmentFor(stream string, number uint64, goesOn func(*segment) bool) *segment {
 	for _, s := range slices.Backward(l.segments) {
-		if s.stream != stream {
-			continue
-		}
-		if s.err == nil && s.bytes < segmentBytes && goesOn(s) {
+		if s.stream == stream && s.last+1 == number && s.err == nil && s.bytes < segmentBytes && goesOn(s) {
 			return s
 		}
-		number = max(number, s.first+1)
-		break
 	}
 	s := &segment{stream: stream, first: number}
 	l.segments = append(l.segments, s)
@@ -202,14 +198,13 @@ func (l *Log) segmentFor(stream string, number uint64, goesOn func(*segment) boo
 }
 
 // queueFrame returns the frame's size.
-func (l *Log) queueFrame(s *segment, number, kind uint64, parts [][]byte) int {
+func (l *Log) queueFrame(s *segment, number uint64, parts [][]byte) int {
 	if len(l.queue) == 0 || l.queue[len(l.queue)-1].segment != s {
 		l.queue, l.spare = append(l.queue, chunk{s, l.spare}), nil
 	}
-	var head [binary.MaxVarintLen64]byte
-	c, all := &l.queue[len(l.queue)-1], append(make([][]byte, 0, 4), binary.AppendUvarint(head[:0], number<<1|kind))
+	c := &l.queue[len(l.queue)-1]
 	before := len(c.frames)
-	c.frames = disk.AppendFrame(c.frames, append(all, parts...)...)
+	c.frames = disk.AppendFrame(c.frames, parts...)
 	size := len(c.frames) - before
 	s.last, s.bytes, l.queued, l.logged = max(s.last, number), s.bytes+size, l.queued+size, l.logged+size
 	return size
