@@ -19,55 +19,36 @@ import (
 // then all turned to its root, which gave each too small a share to finish, and so they missed the next too.
 func TestReadersOfSeriesRecoverFromADeployOnBusyHosts(t *testing.T) {
 	testtool.Long(t)
-	each(t, map[string][2]int{"one fleet": {1, 1}, "another": {4, 0}}, func(t *testing.T, c [2]int) {
-		seed, knownToFail := uint64(c[0]), c[1]
-		if failed := failedReadsAfterAScaleIn(t, seed); failed > knownToFail {
-			t.Errorf("after the scale-in, %d final answers had no series", failed)
+	each(t, map[string]uint64{"one fleet": 1, "another": 4}, func(t *testing.T, seed uint64) {
+		const deploy, scaleIn, last = 5, 11, 14
+		o := scenario.Options{Seed: seed, Day: scenario.Lossy, Epochs: 16, CPU: scenario.CPU{Cost: 500 * time.Microsecond, Spike: 1, PerCore: 15, Batch: true}}
+		o.CounterSeries = scenario.UsualSeries
+		s := inRegions(t, o, 30, 15, 12, 9, 8, 8, 6, 6, 6, 4, 4, 4, 4, 4, 4, 4, 4, 2, 2, 2, 2, 2, 2, 2, 2)
+		deployAndScaleIn(s, s.Calendar().Open(deploy)+2*time.Second, scaleIn, 4*scenario.StopWithin)
+		readers := s.Labelled.Readers
+		for i := range readers {
+			readers[i] |= 1 // these stay
 		}
-	})
-}
-
-// This fleet plays out in one of two ways, by chance.
-func TestNoReaderMissesAnEpochAfterAScaleInOnBusyHosts(t *testing.T) {
-	testtool.Long(t)
-	t.Parallel()
-	known.Race(t, "A reader can miss one epoch's labelled metrics after a scale-in on busy hosts", `had no series`, func(t *testing.T) {
-		if failed := failedReadsAfterAScaleIn(t, 1); failed > 0 {
-			t.Errorf("after the scale-in, %d final answers had no series", failed)
+		s.Labelled.Readers = slices.DeleteFunc(readers, func(m int) bool { return m < 0 })
+		f := start(t, s)
+		for epoch := int64(deploy - 1); epoch <= last+1; epoch++ {
+			f.until(f.Open(epoch) + 8*time.Second)
+			f.readThePast(epoch)
 		}
-	})
-}
-
-func failedReadsAfterAScaleIn(t *testing.T, seed uint64) (failed int) {
-	const deploy, scaleIn, last = 5, 11, 14
-	o := scenario.Options{Seed: seed, Day: scenario.Lossy, Epochs: 16, CPU: scenario.CPU{Cost: 500 * time.Microsecond, Spike: 1, PerCore: 15, Batch: true}}
-	o.CounterSeries = scenario.UsualSeries
-	s := inRegions(t, o, 30, 15, 12, 9, 8, 8, 6, 6, 6, 4, 4, 4, 4, 4, 4, 4, 4, 2, 2, 2, 2, 2, 2, 2, 2)
-	deployAndScaleIn(s, s.Calendar().Open(deploy)+2*time.Second, scaleIn, 4*scenario.StopWithin)
-	readers := s.Labelled.Readers
-	for i := range readers {
-		readers[i] |= 1 // these stay
-	}
-	s.Labelled.Readers = slices.DeleteFunc(readers, func(m int) bool { return m < 0 })
-	f := start(t, s)
-	for epoch := int64(deploy - 1); epoch <= last+1; epoch++ {
-		f.until(f.Open(epoch) + 8*time.Second)
-		f.readThePast(epoch)
-	}
-	f.until(f.Deadline(last) + f.Length/2)
-	read := 0
-	for _, p := range f.Record().Processes {
-		for _, r := range p.Reads {
-			if r.Epoch > scaleIn && r.Epoch <= last && r.Final {
-				read++
-				failed += min(len(r.Failure), 1)
+		f.until(f.Deadline(last) + f.Length/2)
+		read, failed := 0, 0
+		for _, p := range f.Record().Processes {
+			for _, r := range p.Reads {
+				if r.Epoch > scaleIn && r.Epoch <= last && r.Final {
+					read++
+					failed += min(len(r.Failure), 1)
+				}
 			}
 		}
-	}
-	if read < len(s.Labelled.Readers)*(last-scaleIn) {
-		t.Errorf("after the scale-in, only %d answers were final", read)
-	}
-	return failed
+		if failed > 0 || read < len(s.Labelled.Readers)*(last-scaleIn) {
+			t.Errorf("after the scale-in, %d of %d final answers had no series", failed, read)
+		}
+	})
 }
 
 // deployAndScaleIn restarts each node once in 45 s, and has half of them stop within 5 s in a later epoch.

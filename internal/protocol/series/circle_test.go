@@ -37,3 +37,17 @@ func TestALayerThatARevisionBringsBackIsAskedForAgainAtOnce(t *testing.T) {
 		t.Error("the reader still waits for a promise that has been dropped")
 	}
 }
+
+// The root has passed the reader's request on, in vain. The reader has then turned to the node that gave it the outline.
+func TestASwampedRootDoesNotSendANodeToAReaderThatWaitsForIt(t *testing.T) {
+	s := newStar(t, 4, 500, "a")
+	root, served, reader, relay := s.peers[0], s.peers[1].self(), s.peers[2].self(), s.peers[3].self()
+	reader.ID.Region = relay.ID.Region
+	l := root.find(key{testEpoch, s.layer.Lane, s.layer.Digest, 0})
+	l.sharing = new(sharing)
+	l.remember(request{reader: served, mask: everything}, true)
+	l.remember(request{reader: reader, mask: everything}, false)
+	if to, _ := l.readerOf(request{reader: relay, mask: everything, mode: through}, relay); to != served {
+		t.Errorf("the request goes to %v, and not to %v", to, served)
+	}
+}

@@ -106,7 +106,9 @@ func (s *Store) route(l *layer, q request, avoid link.Peer) {
 	case expects && (!known || (q.mode == through || l.affords(q)) && !s.swamped(l, q)):
 		s.promise(l, q)
 	case known && (expects || q.mode == shared):
-		q.mode = shared
+		if q.mode == held {
+			q.mode = shared
+		}
 		s.pass(l, q, other)
 	case up != s.self() && up != avoid:
 		s.pass(l, q, up)
@@ -153,6 +155,7 @@ func (l *layer) affords(q request) bool {
 
 // readerOf picks another node that has asked for all that q does: one of the same region if there
 // is any, and then one that this node serves if there is any. Those alike take turns.
+// A request along the outline's path goes only to one that is served, since any other may be waiting for its sender.
 func (l *layer) readerOf(q request, avoid link.Peer) (link.Peer, bool) {
 	if l.sharing == nil {
 		return link.Peer{}, false
@@ -160,7 +163,7 @@ func (l *layer) readerOf(q request, avoid link.Peer) (link.Peer, bool) {
 	var best []link.Peer
 	bestScore := 0
 	for _, r := range l.readers {
-		if !r.mask.covers(q.mask) || r.Peer == q.reader || r.Peer == avoid {
+		if !r.mask.covers(q.mask) || r.Peer == q.reader || r.Peer == avoid || q.mode == through && !r.served {
 			continue
 		}
 		score := 0
