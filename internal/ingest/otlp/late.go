@@ -104,15 +104,24 @@ func (e entry) oweBacklog(s *series, m *growth.Metric) {
 		if p.doubted || p.Value > 0 {
 			m.Flag()
 		}
-		e.owe(s.ref, p.delayed(min(l.delay-l.kept, e.open.opens-p.to)))
+		e.owe(s.ref, p.delayed(min(e.delayOf(l, p)-l.kept, e.open.opens-p.to)))
 	})
+}
+
+// delayOf returns how long after its own time a lane's growth would have counted. A wait for the agent is no part of that,
+// though a lane that began with such a report took it for a difference between the clocks.
+func (e entry) delayOf(l *lane, p piece) time.Duration {
+	if p.from >= e.absentUntil || e.now-e.absentUntil > growth.MaxAge {
+		return l.delay
+	}
+	return min(l.delay, max(l.promptDelay, l.at-l.from))
 }
 
 // oweOvertaken makes a debt of growth that has come after later growth of its sender's.
 func (e *export) oweOvertaken(r *reading, p piece) {
 	var delay time.Duration
 	if l := find(r.resource.sender.lanes[r.Key], func(*lane) bool { return true }); l != nil {
-		delay = l.delay
+		delay = e.delayOf(l, p)
 	}
 	r.Flag()
 	e.owe(r.ref, p.delayed(min(delay, e.open.closes-p.to)))

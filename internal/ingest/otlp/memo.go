@@ -5,8 +5,10 @@ package otlp
 
 import (
 	"bytes"
+	"cmp"
 	"compress/flate"
 	"io"
+	"slices"
 	"time"
 
 	"peerstat/internal/base/wire"
@@ -115,6 +117,11 @@ func (e *export) noteTotal(r *reading, verdict growth.Verdict) (owed bool) {
 	if delete(left.bases, p.ID); known && p.At < e.since && verdict == growth.Unbased {
 		left.bases[p.ID] = base{p.ID, p.At, p.Total} // The live path does not trust a base from before its start either.
 	}
+	if known {
+		put(left.carriedOn, senderMetric{r.resource.sender.id, r.Key}, piece{from: last.at, to: p.At})
+	} else {
+		last.at, known = e.lastWithout(r)
+	}
 	buckets, rose := p.Buckets.Since(last.Buckets)
 	if owed = known && verdict == growth.Unbased && rose && p.Value > last.Value && p.At-last.at <= maxSpan; owed {
 		gap := piece{Total: growth.Total{Value: p.Value - last.Value, Buckets: buckets, Sum: p.Sum - last.Sum}, from: last.at, to: p.At}
@@ -129,6 +136,27 @@ func (e *export) noteTotal(r *reading, verdict growth.Verdict) (owed bool) {
 		e.memo.bases = append(e.memo.bases, base{p.ID, p.At, p.Total})
 	}
 	return owed
+}
+
+// lastWithout returns the date of the last report that an earlier process took of a metric, if a series is new since then.
+// The log would have its base otherwise, as it has those of the metric's other series.
+func (e *export) lastWithout(r *reading) (at time.Duration, isNew bool) {
+	p, from := r.point, r.resource.sender
+	others, ok := e.inherited.carriedOn[senderMetric{from.id, r.Key}]
+	if !ok || p.Start == 0 || !isAbout(others.to, p.At) || e.table.MayHaveForgotten(growth.Point{ID: p.ID, At: p.Start}) {
+		return 0, false
+	}
+	p.Birth = growth.Birth{Evidence: growth.Appeared, At: others.from}
+	return others.from, e.table.Believes(p)
+}
+
+// inheritedFirst puts the series that have an earlier process's base before the other newcomers, whose age they show.
+func (e *export) inheritedFirst() {
+	if len(e.inherited.bases) > 0 {
+		slices.SortStableFunc(e.newcomers, func(a, b reading) int {
+			return cmp.Compare(min(e.inherited.bases[b.point.ID].at, 1), min(e.inherited.bases[a.point.ID].at, 1))
+		})
+	}
 }
 
 // noteWaiting follows any change to a series' waiting growth.
@@ -171,6 +199,8 @@ func (e entry) takeMemo() (encoded []byte) {
 type inheritance struct {
 	// bases are their running totals, until those series report again.
 	bases map[uint64]base
+	// carriedOn has the span from such a base to its series' next report.
+	carriedOn map[senderMetric]piece
 	// isUnchecked is set from the time of the recovery until the log is known to be up to date, or behind.
 	isUnchecked bool
 	recovered   time.Duration
@@ -194,7 +224,7 @@ type Log interface {
 // Recover takes what earlier processes logged. Call it after Resume and Recall. The growth that they had waiting is owed.
 func (r *Receiver) Recover(log Log) {
 	memos, current := log.Memos()
-	r.log, r.inherited = log, inheritance{bases: map[uint64]base{}, isUnchecked: true, recovered: r.now()}
+	r.log, r.inherited = log, inheritance{bases: map[uint64]base{}, carriedOn: map[senderMetric]piece{}, isUnchecked: true, recovered: r.now()}
 	if log.LostWrites() { // A point may have been dated ahead.
 		r.inherited.doubtedUntil = r.now() + 2*growth.MaxAge
 	}

@@ -151,6 +151,36 @@ func TestGrowthAfterAReportThatWaitedOutACrashSettles(t *testing.T) {
 	}
 }
 
+func TestASeriesThatIsNewSinceACrashCountsFromZero(t *testing.T) {
+	for name, c := range map[string]struct {
+		sibling string
+		value   int
+		want    uint64
+	}{"new": {"200", 100, 130}, "too large to be new": {"200", 5e6, 30}, "relabelled": {"2xx", 100, 20}} {
+		r := newRig()
+		log := &books{Sink: r.sink}
+		r.Receiver = newReceiver(r.cfg, log, r.sink.now)
+		report := func(points ...string) {
+			r.close()
+			r.post(jsonFormat, "", []byte(request("a", metric("n", "sum", 2, points...))))
+		}
+		report(point(10, 18, valued(10, "status", "200")))
+		report(point(10, 28, valued(20, "status", "200")))
+		r.close()
+		note := <-r.notes
+		for range 2 {
+			r.Receiver = newReceiver(r.cfg, log, r.sink.now)
+			r.Recall(note)
+			r.Recover(log)
+			report(point(10, 48, valued(c.value, "status", "500")), point(10, 48, valued(30, "status", c.sibling)))
+			r.close()
+		}
+		if log.n != c.want {
+			t.Errorf("%s: it counts %d, want %d", name, log.n, c.want)
+		}
+	}
+}
+
 func TestGrowthThatIsMinutesLateOnlySettlesInItsOwnMinutes(t *testing.T) {
 	s := script{}
 	s.report("a", 1, 29, 2, onlyOldSum)

@@ -29,7 +29,8 @@ type lane struct {
 	skipped bool
 	kept    time.Duration
 	// delay is how long after its own time growth has last counted, with the difference between the clocks.
-	delay time.Duration
+	// promptDelay is what that was before the agent's last absence, if it is known.
+	delay, promptDelay time.Duration
 	// queuedUntil is the time up to which it only waits for another lane.
 	queuedUntil time.Duration
 	// owedLag is how far behind the agent's last absence has left it.

@@ -1,0 +1,48 @@
+package otlp
+
+import (
+	"fmt"
+	"math"
+	"testing"
+)
+
+// The sender counts 10 a second, and keeps its reports in a queue while the agent is away.
+func TestReportsThatWaitedOutAnOutageReachTheirOwnMinutes(t *testing.T) {
+	const gone, back = 65, 215
+	for _, c := range []struct {
+		interval, behind int
+		isDelta, crashes bool
+	}{{2, 0, true, true}, {10, 0, true, true}, {10, 0, false, true}, {2, 0, true, false}, {10, 0, false, false}, {10, 100, true, false}, {2, 100, false, false}} {
+		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
+			s := script{}
+			var state []byte
+			s.do(gone, func(r *rig) {
+				r.stop()
+				state = r.State()
+				r.start()
+			})
+			s.do(back, func(r *rig) {
+				if r.start(); !c.crashes {
+					r.Resume(state)
+				}
+			})
+			for at := 1 + c.interval; at < 360; at += c.interval {
+				date, arrives := at-c.behind, at
+				if gone <= at && at < back+10 {
+					arrives = back + 10
+				}
+				text := oldSum("n", date)
+				if c.isDelta {
+					text = metric("n", "sum", 1, point(date-c.interval, date, valued(10*c.interval)))
+				}
+				s.post(arrives, request("a", text))
+			}
+			_, minutes := s.playAndSettle(360)
+			for _, minute := range minutes[1:5] {
+				if math.Abs(minute-600) > 200 {
+					t.Fatalf("the minutes have %v", minutes)
+				}
+			}
+		})
+	}
+}
