@@ -67,8 +67,9 @@ func (e *evaluation) outcomeOf(ctx context.Context, r *rule, converged bool) (o 
 	}
 	o = state.Outcome{
 		For: e.epochs(time.Duration(r.For)), KeepFiringFor: e.epochs(time.Duration(r.KeepFiringFor)), Every: e.every(r), Reach: e.epochs(r.reach.back),
-		Blind: promquery.Unfetched(e.notes) || r.reach.needsConverged() && !converged,
-		Short: promquery.Short(e.notes) || r.reach.needsConverged() && promquery.Partial(e.notes),
+		Blind:  promquery.Unfetched(e.notes) || r.reach.needsConverged() && !converged,
+		Short:  promquery.Short(e.notes) || r.reach.needsConverged() && promquery.Partial(e.notes),
+		Patchy: promquery.Patchy(e.notes),
 	}
 	if o.Holds, err = e.alertsOf(ctx, r, samples, now.Add(-r.Offset)); err != nil {
 		return o, err

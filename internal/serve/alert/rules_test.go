@@ -163,6 +163,21 @@ func TestANodeThatWasAwayAllAlongHoldsNoAlert(t *testing.T) {
 	s.want()
 }
 
+func TestALostFeederResolvesNothingUnlessOneWasLostAllAlong(t *testing.T) {
+	lost := &summary.Batch{Incomplete: []summary.Key{{Kind: summary.Distribution, Name: "ms"}}}
+	s, well := newStage(t, `rules: [{alert: A, expr: 'peerstat_fleet_max{__window__="1m"} > 500'}]`), everyNode(latency(20, "/"))
+	s.run(8, well.but(latency(900, "/")))
+	s.run(20, well.but(lost))
+	s.want("")
+	s.run(6, well)
+	s.want()
+
+	s.run(8, everyNode(latency(900, "/")).but(lost))
+	s.want("")
+	s.run(6, well.but(lost))
+	s.want()
+}
+
 func TestFoldedFiguresResolveNothing(t *testing.T) {
 	s, few := newStage(t, `rules: [{alert: A, expr: 'increase(peerstat_observations_total{route="/bad"}[10s]) > 0'}]`), everyNode(latency(1, "/"))
 	many := []*summary.Batch{latency(1, "/bad")}

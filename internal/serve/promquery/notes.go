@@ -29,8 +29,9 @@ const (
 	byMinute   doubt = "figures are kept by the minute: sums are spread evenly over it, and other figures are those of all of it"
 	restarts   doubt = "totals count from 0 in each query, so use rate() or increase(): these hold the growth"
 
-	// Only a live engine notes these. For a reader, partial, short and missing say as much.
+	// Only a live engine notes these. For a reader, partial, short, incomplete and missing say as much.
 	thin        doubt = "some labelled metrics lack a hundredth of the nodes that are counted, or more"
+	patchy      doubt = "a hundredth of the nodes lost or doubt input, or more"
 	interrupted doubt = "some epochs have no figures, though earlier ones do"
 )
 

@@ -89,6 +89,9 @@ func Short(notes annotations.Annotations) bool {
 	return has(notes, unfetched) || has(notes, folded) || has(notes, dropped) || has(notes, thin) || has(notes, interrupted)
 }
 
+// Patchy reports whether a hundredth of the fleet lost or doubts input to a live engine's result.
+func Patchy(notes annotations.Annotations) bool { return has(notes, patchy) }
+
 func has(notes annotations.Annotations, d doubt) bool {
 	return slices.ContainsFunc(notes.AsErrors(), func(err error) bool { return errors.Is(err, d) })
 }

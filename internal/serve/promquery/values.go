@@ -159,9 +159,14 @@ func (s *selection) judge(out *share, r agent.Result, a api.Answer, metrics []*s
 	out.doubtIf(s.isOwed(r), owed)
 	out.doubtIf(a.Window == nil && a.Status == api.Converged && a.Covered() < a.Expected, short)
 	out.doubtIf(s.live && a.LabelledCounted > 0 && 100*(a.Counted-a.LabelledCounted) >= a.Expected, thin)
+	incompletes := a.Incomplete
+	for _, m := range metrics {
+		incompletes = max(incompletes, m.Incomplete)
+	}
+	out.doubtIf(s.live && incompletes > 0 && 100*incompletes >= a.Expected, patchy)
 	keys, more := r.Figures.Dropped()
 	out.doubtIf(more || slices.ContainsFunc(keys, func(key summary.Key) bool { return s.passes(metricLabel, key.Name) }), dropped)
-	out.doubtIf(a.Incomplete > 0 || slices.ContainsFunc(metrics, func(m *summary.Metric) bool { return m.Incomplete > 0 || m.HasSharedSender() }), incomplete)
+	out.doubtIf(incompletes > 0 || slices.ContainsFunc(metrics, (*summary.Metric).HasSharedSender), incomplete)
 }
 
 // isOwed reports whether nodes have yet to deliver to a window. Those that are no longer expected show only in that it does not turn final.

@@ -34,6 +34,8 @@ type Alert struct {
 	Since map[int64]int64 `json:",omitempty"`
 	// Nodes and Missing are the Side's at Seen. While the rule has held, Nodes was at most MostNodes, and Cut at least LeastCut.
 	Nodes, Missing, MostNodes, LeastCut int
+	// Patchy is set if the figures have been so whenever the rule has held.
+	Patchy bool `json:",omitzero"`
 	// Receivers must be told what was so at Due. Told has the last epoch of which each was.
 	Due  int64            `json:",omitzero"`
 	Told map[uint32]int64 `json:",omitempty"`
@@ -104,6 +106,8 @@ type Outcome struct {
 	// With any of these the rule may hold for more series. Short says that its figures may lack readings, Blind that they are
 	// withheld or out of reach now, and Failed that it has no result.
 	Short, Blind, Failed bool
+	// Patchy says that some of the counted nodes have lost input. In some fleets that is always so.
+	Patchy bool
 }
 
 // Apply takes the outcomes of all the rules that have one id. Their alerts go on while any of them would keep them.
@@ -113,8 +117,9 @@ func (s *State) Apply(rule uint32, side Side, outcomes ...Outcome) {
 	for _, o := range outcomes {
 		all.For, all.KeepFiringFor, all.Reach = max(all.For, o.For), max(all.KeepFiringFor, o.KeepFiringFor), max(all.Reach, o.Reach)
 		all.Short, all.Blind, all.Failed = all.Short || o.Short, all.Blind || o.Blind, all.Failed || o.Failed
+		all.Patchy = all.Patchy || o.Patchy
 		for _, found := range o.Holds {
-			found.Rule, found.Active, found.LeastCut = rule, s.Epoch, side.Cut
+			found.Rule, found.Active, found.LeastCut, found.Patchy = rule, s.Epoch, side.Cut, true
 			key := found.Key()
 			a := cmp.Or(s.Open[key], found)
 			if s.Open[key] = a; holding[key] == nil {
@@ -149,7 +154,7 @@ func (s *State) hold(a *Alert, o Outcome, side Side) (since int64) {
 	case a.Fired != 0 && (otherSide || stale):
 		a.Due = s.Epoch
 	}
-	a.Lot, a.Seen, a.Lapsed, a.Quiet = side.Lot, s.Epoch, 0, false
+	a.Lot, a.Seen, a.Lapsed, a.Quiet, a.Patchy = side.Lot, s.Epoch, 0, false, a.Patchy && o.Patchy
 	a.Nodes, a.Missing, a.MostNodes, a.LeastCut = side.Nodes, side.Missing, max(a.MostNodes, side.Nodes), min(a.LeastCut, side.Cut)
 	return since
 }
@@ -172,7 +177,7 @@ func (s *State) lapse(key Key, a *Alert, o Outcome, side Side) {
 // That may have gone with some of the nodes whose readings it had when it last held, and a hundredth of them decides p99.
 func (s *State) inDoubt(a *Alert, o Outcome, side Side) bool {
 	lost := side.Lost(a.Seen-o.Reach, max(a.Seen, s.Epoch-o.Reach))
-	return o.Blind || o.Short || 100*max(lost, side.Missing-a.Missing, side.Cut-a.LeastCut) >= side.Expected
+	return o.Blind || o.Short || o.Patchy && !a.Patchy || 100*max(lost, side.Missing-a.Missing, side.Cut-a.LeastCut) >= side.Expected
 }
 
 // Adopt takes a firing alert that its own senders can no longer answer for, unless the state knows better.
@@ -222,6 +227,7 @@ func (s *State) Merge(other *State) (knewMore bool) {
 				mine.Seen, mine.Lapsed, mine.Nodes, mine.Missing = theirs.Seen, theirs.Lapsed, theirs.Nodes, theirs.Missing
 			}
 			mine.Due, mine.MostNodes = max(mine.Due, theirs.Due), max(mine.MostNodes, theirs.MostNodes)
+			mine.Patchy = mine.Patchy && theirs.Patchy
 			mine.hear(theirs)
 		}
 	}
