@@ -283,7 +283,7 @@ func (b *Book) othersRows(rows []settle.Row) (bodies []*body.Body) {
 			continue
 		}
 		if figures, err := body.Decode(r.Body); err == nil {
-			bodies = append(bodies, figures)
+			bodies = append(bodies, figures.WithStop(r.Boot))
 		}
 	}
 	return bodies

@@ -38,6 +38,8 @@ type host struct {
 	lacksNodes bool
 	// counted is the last epoch in which the next process's roster knows that the node was counted.
 	counted int64
+	// ran is the last in which it has seen a process of the name run.
+	ran int64
 	// isDamaged is set once a start may find a file to be damaged.
 	isDamaged bool
 
@@ -52,7 +54,7 @@ type host struct {
 }
 
 // alone is the roster of a fleet of one.
-type alone struct{ counted int64 }
+type alone struct{ counted, ran int64 }
 
 func (alone) Knows(int64) bool { return true }
 
@@ -60,7 +62,9 @@ func (a alone) Predecessor() (int64, bool) { return a.counted, true }
 
 func (a alone) RanBefore(int64) bool { return a.counted > 0 }
 
-func (alone) Earlier(time.Duration) roster.Earlier { return roster.Earlier{IsSure: true} }
+func (a alone) Earlier(time.Duration) roster.Earlier {
+	return roster.Earlier{Exists: a.ran > 0, Ran: a.ran, IsSure: true}
+}
 
 func (alone) Vacant(int64, ident.Ranges) (ident.Ranges, bool) {
 	return ident.Ranges{{}}.Minus(ident.Of("r", "a").Range()), false
@@ -85,7 +89,7 @@ func (h *host) start(isCopy bool) {
 		Stopping:   func() bool { return h.stopping },
 		IsLast:     func(int64) bool { return h.stopping },
 		Offload:    func(job, done func()) { h.jobs = append(h.jobs, job, done) },
-		Names:      alone{h.counted},
+		Names:      alone{h.counted, h.ran},
 		LacksNodes: func() bool { return h.lacksNodes },
 		HasRoom:    func() bool { return true },
 		IsOnDisk:   func(settle.Key) bool { return true },

@@ -70,6 +70,16 @@ func Claiming(by uint32, c Claim) *Body {
 // Tenure returns that of a process's row, if it says when the process ran.
 func (b *Body) Tenure() (t Tenure, ok bool) { return b.tenure, b.tenure.Nth > 0 || b.tenure.Ended }
 
+// WithStop gives a tenure to a row that a read has brought, if a process of e10c37fd stopped cleanly in it. Its boot stands for its disk.
+func (b *Body) WithStop(boot uint32) *Body {
+	w := b.window
+	if b.tenure != (Tenure{}) || w == nil || w.Restarts == 0 || w.Incomplete > 0 {
+		return b
+	}
+	last := w.Last() - int64(w.Missing-w.Lead) // It is too early if the process sat out an epoch.
+	return Signed(b, Tenure{Disk: boot | 1, Nth: 1, Last: last, Ended: true})
+}
+
 // Claims returns those of a process's row. They must not be changed.
 func (b *Body) Claims() []Claim { return b.claims }
 
