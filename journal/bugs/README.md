@@ -26,6 +26,10 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | [a-clean-restart-resolved-an-alert](a-clean-restart-resolved-an-alert.md) | A restart of the slow node resolved its alert. |
 | [a-log-known-by-its-header](a-log-known-by-its-header.md), [a-rotation-that-was-still-held](a-rotation-that-was-still-held.md) | A restarted follower counted 110 of 1,110 lines. |
 | [a-seed-that-could-not-knock](a-seed-that-could-not-knock.md), [a-neighbours-late-knock](a-neighbours-late-knock.md) | Nodes misjudged whether they were behind a NAT, and were left out of answers. |
+| [reports-that-waited-out-an-outage](reports-that-waited-out-an-outage.md) | Three minutes of OTLP landed in one. |
+| [a-series-that-was-new-since-a-crash](a-series-that-was-new-since-a-crash.md) | A first burst of errors was lost to a crash. |
+| [a-lost-feeder-resolved-an-alert](a-lost-feeder-resolved-an-alert.md) | An alert ended when its slow service stopped answering. |
+| [an-upgrade-that-awaited-its-predecessor](an-upgrade-that-awaited-its-predecessor.md) | No minute turned final after an upgrade on empty disks. |
 | [a-stripe-added-to-itself](a-stripe-added-to-itself.md) | A labelled metric counted every node twice. |
 | [the-mean-of-a-folded-group](the-mean-of-a-folded-group.md) | A folded group gave the mean of a part of its readings. |
 | [a-total-of-zero-from-no-node](a-total-of-zero-from-no-node.md) | A total read 0 at full coverage. |
