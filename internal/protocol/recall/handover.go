@@ -162,7 +162,18 @@ type succession struct {
 }
 
 // inOrder puts the peers that stay first if the best successor has left an earlier offer unanswered, so that a crashed one costs only one wait.
+// Where most peers are stopping, one that has said nothing has more likely gone too, so the successors that are known to stay come first.
 func (s *succession) inOrder(peers []link.Peer) []link.Peer {
+	rank := func(p link.Peer) int {
+		switch {
+		case slices.Contains(s.goers, p):
+			return 1
+		case len(s.goers) > len(s.stayers) && slices.Contains(s.stayers, p):
+			return -1
+		}
+		return 0
+	}
+	slices.SortStableFunc(peers, func(a, b link.Peer) int { return cmp.Compare(rank(a), rank(b)) })
 	if len(peers) > 0 && slices.ContainsFunc(s.overdue, func(c *call) bool { return c.to == peers[0] && !c.transfer.Acked() }) {
 		return slices.Concat(s.stayers, peers[1:], peers[:1])
 	}

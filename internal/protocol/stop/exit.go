@@ -22,7 +22,8 @@ const (
 	// queuedTries is how many exchanges each is given beyond that, where replies queue, up to longestTries.
 	queuedTries, longestTries = 4, 1500 * time.Millisecond
 	// No stage gets that time from busyStop on, or together they would triple a stop.
-	busyStop = 4500 * time.Millisecond
+	// Unless hosts are overloaded none does from promptStop on, which leaves room for the goodbyes within the promised 3 s.
+	promptStop, busyStop = 2100 * time.Millisecond, 4500 * time.Millisecond
 	// hopeLasts is how long a stop goes on after a sign that its data may yet be taken.
 	hopeLasts = time.Second
 	// decidesWithin bounds the wait to hear of a replacement. On a starved host each pause begins that again.
@@ -52,9 +53,11 @@ type exit struct {
 	last int64
 	// began is when it began to hand over, and hopeAt the last sign that a peer is taking its records.
 	began, hopeAt time.Duration
-	// busy is set if replies queued or timers were late while it was finishing, and overloaded if the link was Congested. finishedAt is when that ended.
-	busy, overloaded bool
-	finishedAt       time.Duration
+	// busy is set if replies queued or timers were late while it was finishing, and keptPlace if it then waited for an epoch. finishedAt is when that ended.
+	busy, keptPlace bool
+	finishedAt      time.Duration
+	// overloaded is set once the link has been Congested during the stop.
+	overloaded bool
 	// servesUntil is how long it keeps its place for readers, in a scale-in on busy hosts.
 	servesUntil time.Duration
 	// rows is how far those had come at the last step, and rowsPassedAt when the last of them were taken.
@@ -85,7 +88,11 @@ func (x *exit) limit() time.Duration { return x.endsBy - goodbyeFor }
 
 // handsOverUntil ends an ordinary hand-over. Time in which the node kept its place for a scale-in is not part of it.
 func (x *exit) handsOverUntil() time.Duration {
-	return max(x.began, x.finishedAt-scaleInShows) + handOverFor
+	waited := max(x.finishedAt-scaleInShows-x.began, 0)
+	if x.keptPlace {
+		return x.began + handOverFor + waited
+	}
+	return x.extend(x.began+handOverFor, waited)
 }
 
 func (x *exit) ask(now time.Duration) {
@@ -274,6 +281,7 @@ func (m *Machine) Step() time.Duration {
 // stepStop hands over, and returns when it next will, or that it has finished.
 func (m *Machine) stepStop() (next time.Duration, finished bool) {
 	x := &m.exit
+	x.overloaded = x.overloaded || m.link.Congested()
 	next, placed := m.stepHandOver()
 	if x.phase == finishing {
 		due := m.stepFinishing(placed)
@@ -367,7 +375,11 @@ func (m *Machine) queueing() time.Duration { return min(queuedTries*m.link.Stret
 
 // extend returns the end of a stage on a busy host, as far as the stop has time left.
 func (x *exit) extend(end, by time.Duration) time.Duration {
-	return max(end, min(end+by, x.askedAt+busyStop))
+	limit := promptStop
+	if x.overloaded || x.keptPlace {
+		limit = busyStop
+	}
+	return max(end, min(end+by, x.askedAt+limit))
 }
 
 // goodbyesEnd leaves time for a few tries. On busy hosts a peer that misses the goodbye waits seconds for this node, and may miss its epoch.

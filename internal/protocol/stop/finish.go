@@ -29,8 +29,8 @@ const (
 func (m *Machine) stepFinishing(placed bool) time.Duration {
 	x := &m.exit
 	x.busy = x.busy || m.repliesQueue() || m.link.Strained()
-	x.overloaded = x.overloaded || m.link.Congested()
 	until, sure := m.keepsPlaceUntil(placed)
+	x.keptPlace = x.keptPlace || sure
 	hasSeries := slices.ContainsFunc(m.handOver.leaves, func(l *leaf) bool { return l.labelled })
 	if sure && hasSeries && m.now.Mono < until && m.now.Mono > x.began+slowFinish {
 		x.servesUntil = min(m.now.Mono+readersTake, x.endsBy-Limit+finishLimit)

@@ -22,25 +22,24 @@ func (j *judge) checkWindow(a *answer) scope {
 		return unknown
 	}
 	var finals []*answer
-	var sums []*big.Int
+	var lacking []int64
 	for epoch := b.Window.First; epoch <= b.Epoch; epoch++ {
 		final, known := j.endedOn(asker, epoch)
 		if !known {
 			return unknown
 		}
-		if final != nil && final.body.Counters[record.Checksum] != nil {
-			finals, sums = append(finals, final), append(sums, final.body.Counters[record.Checksum].Sum.whole())
-		} else if final != nil {
-			finals, sums = append(finals, final), append(sums, new(big.Int))
+		if final != nil {
+			finals = append(finals, final)
+		} else {
+			lacking = append(lacking, epoch)
 		}
+	}
+	if refilled := j.withRefills(a, finals, lacking); refilled != nil {
+		finals = refilled
 	}
 	a.test(Available, a.query.byRegion || len(finals) == epochs-b.Window.Missing || !j.owedFigures(asker, b.Epoch),
 		"misses %d of %d epochs, though %d had an answer", b.Window.Missing, epochs, len(finals))
-	checksum := new(big.Int)
-	if m := b.Counters[record.Checksum]; m != nil {
-		checksum = m.Sum.whole()
-	}
-	finals = addingUpTo(checksum, epochs-b.Window.Missing, finals, sums)
+	finals = addingUpTo(a.checksum(), epochs-b.Window.Missing, finals)
 	if !a.test(Windows, finals != nil, "is not the sum of %d of the node's final answers", epochs-b.Window.Missing) {
 		return unknown
 	}
@@ -60,6 +59,40 @@ func (j *judge) checkWindow(a *answer) scope {
 		}
 		return covers
 	}
+}
+
+func (a *answer) checksum() *big.Int {
+	if m := a.body.Counters[record.Checksum]; m != nil {
+		return m.Sum.whole()
+	}
+	return new(big.Int)
+}
+
+// withRefills returns the finals of a window that has more epochs than its asker was seen to end on, or nil.
+// A node that had no answer may have fetched one since, but only one that a peer gave as final, and the checksum must show which.
+func (j *judge) withRefills(a *answer, finals []*answer, lacking []int64) []*answer {
+	count := a.body.Window.Epochs - a.body.Window.Missing
+	if len(finals) >= count {
+		return nil
+	}
+	for i, epoch := range lacking {
+		tried := map[*answer]bool{}
+		for _, peer := range j.processes {
+			s := finalOf(peer, epoch)
+			if s == nil || tried[s.answer] {
+				continue
+			}
+			tried[s.answer] = true
+			more := append(slices.Clip(finals), s.answer)
+			if len(more) == count && addingUpTo(a.checksum(), count, more) != nil {
+				return more
+			}
+			if all := j.withRefills(a, more, lacking[i+1:]); all != nil {
+				return all
+			}
+		}
+	}
+	return nil
 }
 
 // checkWindowStatus tests that a window is partial exactly if an epoch is missing or partial, or had under 90% in a stripe that was asked for.
@@ -115,7 +148,11 @@ func checkLowest(a *answer, finals []*answer) {
 }
 
 // addingUpTo chooses so many answers whose sums add up to a total, or returns nil.
-func addingUpTo(total *big.Int, count int, answers []*answer, sums []*big.Int) (chosen []*answer) {
+func addingUpTo(total *big.Int, count int, answers []*answer) (chosen []*answer) {
+	sums := make([]*big.Int, len(answers))
+	for i, a := range answers {
+		sums[i] = a.checksum()
+	}
 	for choice := range uint(1) << len(answers) {
 		if bits.OnesCount(choice) != count {
 			continue
