@@ -32,7 +32,8 @@ func (p *Reader) fetchFinal(q recall.Query, done func([][]byte, error)) {
 		return
 	}
 	p.Recall.Fetch(q, func(layers [][]byte, unheld error) {
-		if !errors.Is(unheld, recall.ErrNotHeld) || p.Recall.Link.Strained() { // Under strain, holders seem silent.
+		// In an overload holders only seem silent. Strain is no test of that, since it outlasts a few late timers by two epochs.
+		if l := p.Recall.Link; !errors.Is(unheld, recall.ErrNotHeld) || l.Congested() || l.KeepsPausing() {
 			done(layers, unheld)
 			return
 		}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 	"testing"
+	"time"
 
 	"peerstat/internal/figures/summary"
 	"peerstat/internal/protocol/node"
@@ -32,6 +33,25 @@ func TestLabelledMetricsOfSingleEpochsOutlastACrashOfTheWholeFleet(t *testing.T)
 			f.want(3, 20, node.Ask{Window: 180 * second, Live: true}, f.everyone(3, 20))
 		})
 	}
+}
+
+// A few late timers count as strain for two epochs.
+func TestABriefStallDoesNotKeepAReaderFromTheLiveRows(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, scenario.Options{Seed: 12, Nodes: 6}, oneStripe)
+	f.after(8, 3*second)
+	for _, m := range f.all {
+		f.Kill(m)
+		f.Start(m, scenario.SameDisk)
+	}
+	for _, from := range []time.Duration{-second / 100, second / 5} {
+		f.after(11, from)
+		f.Pause(1)
+		f.after(11, from+second/5)
+		f.Resume(1)
+	}
+	f.after(11, 3*second)
+	f.want(1, 6, node.Ask{Window: 40 * second, Live: true}, f.everyone(3, 6))
 }
 
 // spoilingStore loses the figures in the stripes' live rows of the fleet's spoilt epoch.
