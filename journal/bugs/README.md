@@ -235,6 +235,7 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | [what-the-simulator-hid](what-the-simulator-hid.md) | Clean schedules hid a double count and lost writes. |
 | [tests-that-were-loosened](tests-that-were-loosened.md), [two-excuses-in-the-checkers](two-excuses-in-the-checkers.md) | Tests and checkers had come to demand less. |
 | [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md), [a-pause-that-did-not-hold](a-pause-that-did-not-hold.md) | Tests failed by chance. |
+| [two-checks-that-failed-by-chance](two-checks-that-failed-by-chance.md) | The audit refused a right window, and a simulation had a limit of real time. |
 | [runs-that-did-not-repeat](runs-that-did-not-repeat.md) | Two simulated runs of one seed could differ. |
 | [writes-that-were-never-confirmed](writes-that-were-never-confirmed.md) | Two short totals had lost nothing, and a delta that met a close was flagged. |
 | [a-backlog-in-the-next-minute](a-backlog-in-the-next-minute.md) | A window lacked 310 of a follower's 4,320 lines. |
@@ -244,6 +245,8 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | File | How it showed |
 | --- | --- |
 | [slow-stops-after-an-hour](slow-stops-after-an-hour.md) | Clean stops took 15 s once a fleet was an hour old. |
+| [requests-that-a-peer-took-along](requests-that-a-peer-took-along.md) | After a restart of the whole fleet, an agent refused OTLP for 13 s. |
+| [jitter-taken-for-overload](jitter-taken-for-overload.md) | A scale-in on idle hosts took 8 s, and windows lacked epochs that were on disk. |
 | [a-stop-on-a-slow-disk](a-stop-on-a-slow-disk.md) | Each request of a stop waited for a sync of its own. |
 | [feeders-held-up-after-a-clean-restart](feeders-held-up-after-a-clean-restart.md) | After a deploy on busy hosts, OTLP got 503 for two minutes. |
 | [slow-stops-on-busy-hosts](slow-stops-on-busy-hosts.md) | Stops took up to 22 s, and reads found no keeper. It is open in part. |
