@@ -98,14 +98,14 @@ func (c *Codec) Total(t *Total) {
 	c.buckets(&t.Buckets)
 }
 
-func (c *Codec) buckets(h *histogram.Histogram) {
+func (c *Codec) buckets(h *histogram.Packed) {
 	if c.In == nil {
-		c.encoded = h.Append(c.encoded[:0])
+		c.encoded = h.Unpack().Append(c.encoded[:0])
 		c.Out = wire.AppendBytes(c.Out, c.encoded)
 		return
 	}
-	var err error
-	*h, _, err = histogram.DecodeUnpruned(c.In.Bytes(c.In.Len()))
+	decoded, _, err := histogram.DecodeUnpruned(c.In.Bytes(c.In.Len()))
+	*h = decoded.Pack()
 	c.fail(err)
 }
 

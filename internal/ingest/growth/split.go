@@ -54,8 +54,10 @@ func (s *Splitter) Split(t Total, fraction float64) (part, rest Total) {
 	}
 	rest.Value = t.Value - part.Value
 	if t.Buckets.Count() > 0 {
-		part.Buckets, rest.Buckets = t.Buckets.Split(uint64(part.Value), s)
-		part.Sum = t.Buckets.SumOfPart(part.Buckets, t.Sum)
+		all := t.Buckets.Unpack()
+		some, others := all.Split(uint64(part.Value), s)
+		part.Buckets, rest.Buckets = some.Pack(), others.Pack()
+		part.Sum = all.SumOfPart(some, t.Sum)
 		rest.Sum = t.Sum - part.Sum
 	}
 	return part, rest

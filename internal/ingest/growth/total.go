@@ -7,6 +7,6 @@ type Total struct {
 	// Value is a counter's value, or a histogram's count.
 	Value float64
 	// Buckets and Sum are a histogram's. Sum is NaN if the source has none.
-	Buckets histogram.Histogram
+	Buckets histogram.Packed
 	Sum     float64
 }

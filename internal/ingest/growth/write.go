@@ -106,7 +106,7 @@ func (m *Metric) Add(ref *summary.Ref, growth Total) {
 		if math.IsInf(growth.Sum, 0) {
 			growth.Sum = math.NaN()
 		}
-		err = m.next().AddBuckets(ref, summary.Bucketed{Histogram: growth.Buckets, Sum: growth.Sum})
+		err = m.next().AddBuckets(ref, summary.Bucketed{Histogram: growth.Buckets.Unpack(), Sum: growth.Sum})
 		m.write.histogramBytes += histogramSize + boundarySize*growth.Buckets.Len()
 	} else if whole, fraction := math.Modf(growth.Value * m.scale); whole >= 1<<63 {
 		err = errors.New("it grew by 2^63 or more at once")

@@ -155,5 +155,5 @@ func (h *histogramPoint) total(form uint64, isDelta bool) (growth.Total, error) 
 	if err == nil && h.count != buckets.Count() {
 		err = fmt.Errorf("a histogram's count is %d, but its buckets hold %d", h.count, buckets.Count())
 	}
-	return growth.Total{Value: float64(h.count), Buckets: buckets, Sum: h.sum}, cmp.Or(err, growth.CheckTotal(float64(h.count)))
+	return growth.Total{Value: float64(h.count), Buckets: buckets.Pack(), Sum: h.sum}, cmp.Or(err, growth.CheckTotal(float64(h.count)))
 }

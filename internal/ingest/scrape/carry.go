@@ -26,7 +26,7 @@ type carryKey struct {
 func (v *visit) add(m *growth.Metric, s *series, grown growth.Total, span time.Duration) {
 	key, tolerance := carryKey{v.target, s.id}, v.tolerance(s.stamp != 0)
 	if before, held := v.carried[key]; held && (span-v.length).Abs() > tolerance { // A series that is in step again will never have room.
-		grown = growth.Total{Value: grown.Value + before.Value, Buckets: histogram.Merge(grown.Buckets, before.Buckets), Sum: grown.Sum + before.Sum}
+		grown = growth.Total{Value: grown.Value + before.Value, Buckets: histogram.Merge(grown.Buckets.Unpack(), before.Buckets.Unpack()).Pack(), Sum: grown.Sum + before.Sum}
 		span += before.span
 		delete(v.carried, key)
 		m.Flag()

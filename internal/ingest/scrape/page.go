@@ -217,7 +217,8 @@ func (p *page) finish() {
 				s.err = growth.CheckTotal(s.Value)
 			case s.parts&(1<<whole) == 0:
 				counted := s.parts&(1<<count) != 0
-				s.Buckets, s.err = classic(s.buckets, s.Value, counted)
+				buckets, err := classic(s.buckets, s.Value, counted)
+				s.Buckets, s.err = buckets.Pack(), err
 				if counted {
 					s.layout.Unbucketed = s.Value - float64(s.Buckets.Count())
 				}

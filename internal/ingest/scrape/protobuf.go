@@ -238,7 +238,7 @@ func totalOf(h *dto.Histogram) (growth.Total, growth.Layout, error) {
 		buckets, layout.Scale = fine.Refine(buckets), int8(h.GetSchema())
 	}
 	layout.Unbucketed = countOf(h) - float64(buckets.Count())
-	total := growth.Total{Value: float64(buckets.Count()), Buckets: buckets, Sum: math.NaN()}
+	total := growth.Total{Value: float64(buckets.Count()), Buckets: buckets.Pack(), Sum: math.NaN()}
 	if h.SampleSum != nil {
 		total.Sum = h.GetSampleSum()
 	}
