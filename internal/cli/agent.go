@@ -222,7 +222,7 @@ func (o *agentOptions) run(ctx context.Context, log *slog.Logger) (err error) {
 	}
 	defer node.Close()
 	view := render.NewView(node)
-	o.http.DropLabels, o.http.Epoch = o.dropLabels, cfg.Epoch
+	o.http.DropLabels, o.http.Epoch, o.http.MakeRoom = o.dropLabels, cfg.Epoch, makeRoom
 	server, err := o.listen(node, view, log)
 	if err != nil {
 		return err

@@ -59,8 +59,7 @@ func (u upload) read(from io.Reader, length int64) ([]byte, error) {
 		if err := u.reserve(size); err != nil {
 			return nil, err
 		}
-		body.Grow(int(max(length, 0)) + bytes.MinRead)
-		_, err = body.ReadFrom(io.LimitReader(from, maxBody+1-int64(body.Len())))
+		err = budget.ReadRest(&body, from, length, maxBody+1)
 		u.claim.Keep(body.Cap())
 	}
 	switch {

@@ -36,6 +36,8 @@ type ListenConfig struct {
 	// CertFile and KeyFile turn TLS on: at SecureAddresses if there are any, and otherwise at Addresses.
 	CertFile, KeyFile string
 	SecureAddresses   []string
+	// MakeRoom, if not nil, returns once the garbage that is over the memory limit has been collected.
+	MakeRoom func()
 }
 
 // Listen opens the ports on which Serve will serve a's answers, as view renders them.
@@ -58,7 +60,12 @@ func Listen(cfg ListenConfig, a *agent.Agent, view *render.View, log *slog.Logge
 	if err := s.loadCredentials(); err != nil {
 		return nil, err
 	}
-	s.conns = &conns{evicted: func() { a.Drop("http_idle_closed", 1) }}
+	s.conns = &conns{evicted: func() {
+		a.Drop("http_idle_closed", 1)
+		if cfg.MakeRoom != nil { // The closed connection's buffers are no longer charged, but are still in memory.
+			cfg.MakeRoom()
+		}
+	}}
 	if err := s.openAll(log); err != nil {
 		listen.Close(s.conns.ports)
 		return nil, err
