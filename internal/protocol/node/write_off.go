@@ -97,7 +97,7 @@ func (n *Node) forgetNode(m roster.Member, epoch int64) {
 // writeOffAbsent writes off the silent nodes of a region that is about to be forgotten but for its running ones.
 func (n *Node) writeOffAbsent(t *total.Total, region string) {
 	if total.RowIn(t.Regions(), region).Present() == 0 { // The order takes their names before they can be listed.
-		n.book.WriteOffRegion(ident.RegionOf(region), n.epochs.At(n.now.Wall-min(n.forgetAfter(), time.Hour)), t.Epoch)
+		n.writeOffRegion(ident.RegionOf(region), t.Epoch)
 		return
 	}
 	n.settlement.writingOff++
@@ -109,16 +109,48 @@ func (n *Node) writeOffAbsent(t *total.Total, region string) {
 	})
 }
 
+// writeOffRegion has windows stop waiting for a region up to an epoch. One that is wholly absent never ages out, and no node
+// that is left need have seen it go, so only the history knows how far back it is owed.
+func (n *Node) writeOffRegion(region uint32, last int64) {
+	// The keepers of the latest minutes may have gone with the region, so those are written off unread.
+	recent := n.now.Wall - min(n.forgetAfter(), time.Hour)
+	minutes := (n.now.Wall - settle.MinutesFor).Truncate(time.Hour)
+	n.book.WriteOffRegion(region, n.epochs.At(recent), last)
+	n.writeOffOwed(region, minutes, recent+time.Minute, settle.Minute, last)
+	n.writeOffOwed(region, (n.now.Wall - settle.LateFor).Truncate(24*time.Hour), minutes, settle.Hour, last)
+}
+
+// writeOffOwed writes a region off in each step between two times that is owed, or in all if the history cannot be read.
+func (n *Node) writeOffOwed(region uint32, from, to time.Duration, step settle.Span, last int64) {
+	q := settle.Query{Shelf: settle.HistoryShelf(0), From: int64(from / time.Second), To: int64(to / time.Second), Step: step.Seconds(), Metrics: []string{"-"}}
+	n.settlement.writingOff++
+	n.settlement.Read(q, func(rows []settle.Row, err error) {
+		if n.settlement.writingOff--; err != nil {
+			n.book.WriteOffRegion(region, n.epochs.At(from), min(n.epochs.At(to), last))
+			return
+		}
+		for _, row := range rows {
+			if first, end := n.epochs.OfMinutes(row.Start/60, q.Step/60); !body.IsPaid(row, first, end) {
+				n.book.WriteOffRegion(region, first, min(end, last))
+			}
+		}
+	})
+}
+
 // writeOffMember ends a forgotten node's debts. Its neighbours would not cover its silence if a successor were up by their next close.
 func (n *Node) writeOffMember(m roster.Member, epoch int64) {
 	if m.State == roster.Silent {
-		n.book.WriteOff(m.ID, n.epochs.At(time.Duration(m.LastSeen.UnixNano())), epoch)
+		n.book.WriteOff(m.ID, n.lastSeen(m), epoch)
 	}
 	n.settlement.writingOff++
 	n.lookUp([]debtor{{id: m.ID, isListed: true}}, func(found []debtor) {
 		n.settlement.writingOff--
 		n.writeOff(found, epoch)
 	})
+}
+
+func (n *Node) lastSeen(m roster.Member) int64 {
+	return n.epochs.At(time.Duration(m.LastSeen.UnixNano()))
 }
 
 // IsWritingOff reports whether some forgotten node's write-off has yet to be put in the store of rows.
@@ -130,10 +162,13 @@ func (n *Node) IsWritingOff(now clock.Time) bool {
 // forgetEmptied forgets each region whose every place some forgotten nodes had, if none had stopped.
 // In a large fleet the regions next to it have no names of it, so only that order tells them that it owes nothing.
 func (n *Node) forgetEmptied(t *total.Total, forgotten []roster.Member) {
-	named, census := map[string]int{}, t.Census()
+	named, seen, census := map[string]int{}, map[string]int64{}, t.Census()
 	for _, m := range forgotten {
 		named[m.Region]++
+		seen[m.Region] = max(seen[m.Region], n.lastSeen(m))
 		if c := total.CountIn(census, m.Region); c.Expected == named[m.Region] && c.Stopped+c.Departed == 0 {
+			// Nobody has spoken for the ids between theirs since the last went. Earlier debts may be those of other names.
+			n.book.WriteOffRegion(m.ID.Region, seen[m.Region], t.Epoch)
 			n.members.Forget(t, m.Region, 0)
 		}
 	}

@@ -53,6 +53,12 @@ func (b *Body) Census() (c summary.Census, unsettled int64) {
 	return b.window.Census, max(b.own.owed-b.window.Owed, 0)
 }
 
+// IsPaid reports whether a row of the history's slice 0 shows that no node owes its row of the epochs from first to last.
+func IsPaid(row settle.Row, first, last int64) bool {
+	b, err := Read(row, first, last)
+	return err == nil && b.own.owed == 0
+}
+
 // Proof is what the rows of a read show of their own wholeness. The zero value proves nothing.
 type Proof struct {
 	// Matched is set if each wanted slice holds just those of the processes' rows that slice 0 counts.
