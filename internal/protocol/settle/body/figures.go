@@ -265,7 +265,7 @@ func (f Figures) Best(rows []settle.Row, metrics []string, labels ...string) ([]
 	if kept != nil && len(rows) == 1 {
 		return kept.Bytes(), nil
 	}
-	live, err := f.liveView(answers, wanted)
+	live, err := f.liveView(answers, wanted, summary.SidesBeside(own.period))
 	if err != nil {
 		return nil, err
 	}
@@ -300,8 +300,8 @@ func larger(first, last int64, kept, since *Body) (*Body, error) {
 	return best, nil
 }
 
-// liveView adds up the live rows of some epochs.
-func (f Figures) liveView(epochs map[int64][]settle.Row, wanted selection) (*Body, error) {
+// liveView adds up the live rows of some epochs, as far as they may stand in for the processes'.
+func (f Figures) liveView(epochs map[int64][]settle.Row, wanted selection, sides *summary.Sides) (*Body, error) {
 	var parts []*Body
 	given := 0
 	for _, start := range slices.Sorted(maps.Keys(epochs)) {
@@ -312,18 +312,22 @@ func (f Figures) liveView(epochs map[int64][]settle.Row, wanted selection) (*Bod
 			}
 			parts, given = []*Body{sum}, 0
 		}
-		if part := f.liveEpoch(epochs[start], wanted); part != nil {
+		if part := f.liveEpoch(epochs[start], wanted, sides); part != nil {
 			parts, given = append(parts, part), given+part.period.Memory()
 		}
 	}
 	if parts == nil {
 		return new(Body), nil
 	}
-	return Sum(parts...)
+	sum, err := Sum(parts...)
+	if err == nil {
+		sum.period = sides.Trim(sum.period)
+	}
+	return sum, err
 }
 
 // liveEpoch returns the best of one epoch's live rows, which are of any lanes and any sides of a cut. It is nil if none is sound.
-func (f Figures) liveEpoch(rows []settle.Row, wanted selection) *Body {
+func (f Figures) liveEpoch(rows []settle.Row, wanted selection, sides *summary.Sides) *Body {
 	lanes := map[engine.Lane]*Body{}
 	var periods []*summary.Period
 	for _, row := range rows {
@@ -339,6 +343,7 @@ func (f Figures) liveEpoch(rows []settle.Row, wanted selection) *Body {
 	if periods == nil {
 		return nil
 	}
+	sides.Note(periods...)
 	best := new(Body)
 	// Sides may have split their series into different numbers of stripes, which have the same metrics.
 	var splits [8]account
