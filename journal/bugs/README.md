@@ -349,3 +349,5 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 - [Nodes that stalled once outranked a window's worst](the-worst-node-of-a-window.md)
 - [Two equal followers both delivered a backlog](two-followers-of-one-backlog.md)
 - [The zone in a line's date was ignored](zones-in-a-lines-date.md)
+- [One side's answers replaced a final minute](a-side-that-replaced-a-final-minute.md)
+- [A region that was forgotten after a deploy stayed owed](a-region-forgotten-after-a-deploy.md)
