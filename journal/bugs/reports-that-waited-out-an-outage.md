@@ -8,3 +8,5 @@ A lane learns from its first report how long after its own time growth counts, w
 Growth that has waited for the agent is now delayed only by what was usual before, or else by one interval. So after a crash it goes by the sender's clock, as the growth of a gap already did.
 
 The test is `otlp.TestReportsThatWaitedOutAnOutageReachTheirOwnMinutes`. Only its cases with a crash failed before, though real agents also showed the fault after a clean stop.
+
+On real agents that mended seven kinds of sender of eight. The last collects nothing while it retries, so its next delta spanned the outage, and passed for a new interval. `TestADeltaThatSpansAnOutageReachesItsOwnMinutes` has it.

@@ -163,6 +163,7 @@ func (e *export) lead(s *series, r *reading, p piece, usual time.Duration) {
 		e.catchUp(s, r, p, usual+max(l.wait, l.lastWait))
 	}
 	l.beat.note(p.to, span)
+	l.promptDelay = cmp.Or(l.promptDelay, span)
 	l.heard, l.wait, l.lastWait = e.now, 0, l.wait
 	l.from, l.message, l.start, l.isEmpty = p.from, r.message, 0, false
 }

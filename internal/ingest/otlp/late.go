@@ -67,6 +67,11 @@ func (e *export) lag(s *series, at time.Duration) time.Duration {
 // isOwed reports whether growth since a time has had to wait for the agent.
 func (e *export) isOwed(since time.Duration) bool { return since < e.absentUntil }
 
+// hasWaited is isOwed while the absence is recent. Later it is more likely that the sender's clock is behind.
+func (e entry) hasWaited(p piece) bool {
+	return p.from < e.absentUntil && e.now-e.absentUntil <= growth.MaxAge
+}
+
 // isOvertaken reports whether a delta comes after a later report of its sender's, and has no place in its series' queue.
 func (e *export) isOvertaken(r *reading, how relation) bool {
 	p, sender := r.point, r.resource.sender
@@ -111,10 +116,10 @@ func (e entry) oweBacklog(s *series, m *growth.Metric) {
 // delayOf returns how long after its own time a lane's growth would have counted. A wait for the agent is no part of that,
 // though a lane that began with such a report took it for a difference between the clocks.
 func (e entry) delayOf(l *lane, p piece) time.Duration {
-	if p.from >= e.absentUntil || e.now-e.absentUntil > growth.MaxAge {
+	if !e.hasWaited(p) {
 		return l.delay
 	}
-	return min(l.delay, max(l.promptDelay, l.at-l.from))
+	return min(l.delay, l.promptDelay)
 }
 
 // oweOvertaken makes a debt of growth that has come after later growth of its sender's.

@@ -29,7 +29,7 @@ type lane struct {
 	skipped bool
 	kept    time.Duration
 	// delay is how long after its own time growth has last counted, with the difference between the clocks.
-	// promptDelay is what that was before the agent's last absence, if it is known.
+	// promptDelay is what that was before the agent's last absence, or else the span of its first report.
 	delay, promptDelay time.Duration
 	// queuedUntil is the time up to which it only waits for another lane.
 	queuedUntil time.Duration

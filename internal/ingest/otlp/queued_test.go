@@ -37,12 +37,32 @@ func TestReportsThatWaitedOutAnOutageReachTheirOwnMinutes(t *testing.T) {
 				}
 				s.post(arrives, request("a", text))
 			}
-			_, minutes := s.playAndSettle(360)
-			for _, minute := range minutes[1:5] {
-				if math.Abs(minute-600) > 200 {
-					t.Fatalf("the minutes have %v", minutes)
-				}
-			}
+			s.wantEvenMinutes(t)
 		})
+	}
+}
+
+// The sender collects nothing while it retries, so its next delta spans the outage.
+func TestADeltaThatSpansAnOutageReachesItsOwnMinutes(t *testing.T) {
+	s := script{}
+	delta := func(arrives, from, to int) {
+		s.post(arrives, request("a", metric("n", "sum", 1, point(from, to, valued(10*(to-from))))))
+	}
+	s.do(215, (*rig).start)
+	delta(221, 51, 61)
+	delta(221, 61, 221)
+	for at := 231; at < 360; at += 10 {
+		delta(at, at-10, at)
+	}
+	s.wantEvenMinutes(t)
+}
+
+func (s script) wantEvenMinutes(t *testing.T) {
+	t.Helper()
+	_, minutes := s.playAndSettle(360)
+	for _, minute := range minutes[1:5] {
+		if math.Abs(minute-600) > 200 {
+			t.Fatalf("the minutes have %v", minutes)
+		}
 	}
 }
