@@ -226,6 +226,8 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | [relays-that-spread](relays-that-spread.md) | Nodes flooded each other after a heal. |
 | [a-stop-that-idled](a-stop-that-idled.md) | Each stop began 300 ms late, and a test failed now and then. |
 | [histograms-on-a-starved-host](histograms-on-a-starved-host.md) | Batches of 8,192 histograms took 167 MB, and epochs missed their live answers. |
+| [garbage-outran-the-collector](garbage-outran-the-collector.md) | Windows over floods of series took a busy agent past 128 MB. |
+| [memory-of-stalled-senders](memory-of-stalled-senders.md) | Stalled gRPC calls took over 200 MB. |
 | [memory-of-large-rows](memory-of-large-rows.md) | Spare copies of a large row queued up, and took 40 MB. |
 
 ## Faults of the tests
