@@ -181,25 +181,6 @@ func (w *writers) restartIntoCut(machines []int, disk scenario.Disk, spares ...i
 	return heal
 }
 
-func TestACutOffNodeIsOwedAfterAllClocksHaveBeenAhead(t *testing.T) {
-	t.Parallel()
-	known.Bug(t, "After all clocks have been ahead, a short window can be final", `a final minute lacks 6 writes`, func(t *testing.T) {
-		w := startWriters(t, 0)
-		w.until(w.midway(5))
-		for _, step := range []time.Duration{time.Hour, -time.Hour} {
-			w.writeFor(time.Minute)
-			for _, m := range w.all {
-				w.StepClock(m, step)
-			}
-		}
-		w.writeFor(2 * time.Minute)
-		w.Cut(scenario.Nodes(reused))
-		if r, lacks := w.read(w.writeFor(5*time.Minute)-2*time.Minute, time.Minute); r.Final && lacks > 0 {
-			t.Errorf("a final minute lacks %d writes", lacks)
-		}
-	})
-}
-
 func (w *writers) writeWithoutReceipt(m int) {
 	w.With(m, func(n *node.Node, now clock.Time) {
 		write := node.Write{NoReceipt: true}

@@ -52,6 +52,7 @@ type attendance struct {
 	redo      struct{ next, uncovered int64 }
 	redoUntil time.Duration
 	hold      hold
+	absences  []absence
 	saved     []byte
 }
 
@@ -74,6 +75,7 @@ func (a *attendance) satOut(first, last int64) *body.Body {
 // attend returns the ids that an epoch's page covers, or nil if it has had a page before. It makes up for the epochs before it.
 func (b *Book) attend(epoch int64) ident.Ranges {
 	a, ids := &b.attendance, b.host.ID.Range()
+	b.withdrawAbsences(epoch)
 	if a.next < epoch {
 		b.makeUp(a.next, epoch-1)
 	}
@@ -98,7 +100,7 @@ func (b *Book) makeUp(first, last int64) {
 		return
 	}
 	a.uncovered, a.redo.next = earliest(a.uncovered, first), earliest(a.redo.next, first)
-	b.amend(b.host.ID, first, last, func(first, last int64) (absences *body.Body) {
+	b.excuse(first, last, func(first, last int64) (absences *body.Body) {
 		for from := first; first <= last+1; first++ {
 			if first > last || a.accounted.Has(first) {
 				if from < first {
@@ -132,13 +134,13 @@ func (b *Book) coverVacant(epoch int64) ident.Ranges {
 		}
 		return ids
 	}
-	first, waiting := uncovered, max(earliest(a.waiting, uncovered-newsTakes), epoch-b.lateEpochs())
+	first, waiting := uncovered, max(earliest(a.waiting, uncovered-newsTakes), epoch-lateEpochs(b.host.Epochs))
 	for a.vacant != nil && gained != nil && first > waiting && lacking(first-1) != nil {
 		first--
 	}
 	if first < epoch {
 		a.redo.uncovered = earliest(a.redo.uncovered, first)
-		b.amend(b.host.ID, first, epoch-1, func(first, last int64) *body.Body { return body.Cover(first, last, lacking) })
+		b.excuse(first, epoch-1, func(first, last int64) *body.Body { return body.Cover(first, last, lacking) })
 	}
 	if a.vacant, a.uncovered, a.waiting = vacant, 0, 0; waits {
 		a.waiting = waiting
@@ -154,7 +156,7 @@ func (b *Book) hasJoinedOthers() bool {
 }
 
 // lateEpochs is for how many epochs a window can be owed.
-func (b *Book) lateEpochs() int64 { return int64(settle.OpenFor / b.host.Epochs.Length) }
+func lateEpochs(epochs clock.Epochs) int64 { return int64(settle.OpenFor / epochs.Length) }
 
 // WriteOff covers the id of another node in the epochs from first to last, on an operator's word that it will deliver nothing more.
 func (b *Book) WriteOff(id ident.ID, first, last int64) {
@@ -173,24 +175,32 @@ func (b *Book) Unlogged(since int64) {
 	}
 }
 
-// amend puts a row of a node for each minute that has some of the epochs from first to last, or for each hour where minutes have expired.
-func (b *Book) amend(id ident.ID, first, last int64, of func(first, last int64) *body.Body) {
+// amend puts rows of a node for the epochs from first to last.
+func (b *Book) amend(id ident.ID, first, last int64, of func(first, last int64) *body.Body) amendment {
 	if first > last {
-		return
+		return amendment{}
 	}
-	epochs := b.host.Epochs
-	// The second bound keeps a clock that is far ahead from filling its past with hours.
-	first, last = max(first, last-b.lateEpochs()), min(last, first+b.lateEpochs())
 	b.madeUp, b.attendance.redoUntil = b.madeUp+1, b.host.Now.Mono+keptFor
+	m := amendment{b.madeUpBoot(b.madeUp), first, last, b.host.Now.Wall}
+	m.eachRow(id, b.host.Epochs, func(key settle.Key, first, last int64) {
+		if figures := of(first, last); figures != nil {
+			b.amends = append(b.amends, settle.Row{Key: key, Weight: 1, Body: figures.Bytes()})
+		}
+	})
+	return m
+}
+
+// eachRow gives one for each minute that has some of the epochs, or for each hour where minutes had expired.
+func (m amendment) eachRow(id ident.ID, epochs clock.Epochs, do func(key settle.Key, first, last int64)) {
+	// The second bound keeps a clock that is far ahead from filling its past with hours.
+	first, last := max(m.first, m.last-lateEpochs(epochs)), min(m.last, m.first+lateEpochs(epochs))
 	for first <= last {
-		key := settle.OwnKey(id, b.madeUpBoot(b.madeUp), epochs, first)
-		if hour := key.In(settle.Hour); time.Duration(hour.End())*time.Second < b.host.Now.Wall-settle.MinutesFor-time.Minute {
+		key := settle.OwnKey(id, m.boot, epochs, first)
+		if hour := key.In(settle.Hour); time.Duration(hour.End())*time.Second < m.madeAt-settle.MinutesFor-time.Minute {
 			key.Period = hour
 		}
 		_, end := epochs.OfMinutes(key.Start/60, key.Span.Seconds()/60)
-		if figures := of(first, min(end, last)); figures != nil {
-			b.amends = append(b.amends, settle.Row{Key: key, Weight: 1, Body: figures.Bytes()})
-		}
+		do(key, first, min(end, last))
 		first = end + 1
 	}
 }
@@ -205,7 +215,7 @@ func (b *Book) saveAttendance() {
 	for _, n := range []int64{int64(b.host.Epochs.Length), a.redo.next, earliest(a.redo.uncovered, a.uncovered), a.waiting, a.hold.first} {
 		state = binary.AppendVarint(state, n)
 	}
-	if !bytes.Equal(state, a.saved) {
+	if state = appendAbsences(state, a.absences); !bytes.Equal(state, a.saved) {
 		a.saved = state
 		b.log.Snapshot(attendanceStream, 1, state)
 	}
@@ -217,7 +227,18 @@ func (b *Book) recallAttendance(cfg Config) {
 	for _, r := range b.rebuilt {
 		keys = append(keys, r.Key)
 	}
-	keys = slices.DeleteFunc(keys, func(k settle.Key) bool { return k.ID != id })
+	_, state, _ := b.log.ReadSnapshot(attendanceStream) // The reader fails too.
+	r := wire.NewReader(state)
+	vacant, length, redo, uncovered, waiting := ident.ReadRanges(r), r.Varint(), r.Varint(), r.Varint(), r.Varint()
+	isSaved := b.feeders.sound && r.Err() == nil && length == int64(cfg.Epochs.Length)
+	if isSaved {
+		a.vacant, a.waiting, a.hold.first = vacant, waiting, r.Varint() // e10c37fd saved no hold, which reads as zero.
+		a.absences = readAbsences(r)
+	}
+	keys = slices.DeleteFunc(keys, func(k settle.Key) bool {
+		_, last := cfg.Epochs.OfMinutes(k.Start/60, 1)
+		return k.ID != id || a.isAhead(last)
+	})
 	slices.SortFunc(keys, settle.Key.Compare)
 	var next int64
 	for _, key := range slices.Backward(keys) {
@@ -246,12 +267,8 @@ func (b *Book) recallAttendance(cfg Config) {
 	for a.accounted.Has(next) {
 		next++
 	}
-	_, state, _ := b.log.ReadSnapshot(attendanceStream) // The reader fails too.
-	r := wire.NewReader(state)
-	vacant, length, redo, uncovered, waiting := ident.ReadRanges(r), r.Varint(), r.Varint(), r.Varint(), r.Varint()
-	if r.Err() == nil && length == int64(cfg.Epochs.Length) {
+	if isSaved {
 		next, a.uncovered = earliest(next, redo), earliest(a.uncovered, uncovered)
-		a.vacant, a.waiting, a.hold.first = vacant, waiting, r.Varint() // e10c37fd saved no hold, which reads as zero.
 	}
 	a.next, a.sure = next, next != 0
 }

@@ -111,6 +111,9 @@ func Uncounted(leaf *summary.Summary, region string) *Body {
 // SatOut returns the body of a node that no process of its own counts in some epochs. See summary.SatOut.
 func SatOut(first, last int64) *Body { return &Body{period: summary.SatOut(first, last)} }
 
+// Nothing returns a body that says nothing of an epoch.
+func Nothing(epoch int64) *Body { return &Body{period: summary.Empty(epoch)} }
+
 // Newborn returns a body of SatOut that also says that the node has no epoch before it.
 func (b *Body) Newborn() *Body { return &Body{period: b.period.Newborn()} }
 

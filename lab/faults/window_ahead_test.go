@@ -1,0 +1,68 @@
+package faults
+
+import (
+	"testing"
+	"time"
+
+	"peerstat/lab/scenario"
+)
+
+// spell is five minutes in which all clocks are ahead. The agents then restart so many times.
+type spell struct {
+	ahead    time.Duration
+	restarts int
+}
+
+var spells = map[string]spell{
+	"an hour": {time.Hour, 0}, "three hours": {3 * time.Hour, 0}, "a day": {24 * time.Hour, 0},
+	"an hour and a restart": {time.Hour, 1}, "a day and a restart": {24 * time.Hour, 1}, "a day and two restarts": {24 * time.Hour, 2},
+}
+
+func (w *writers) runAhead(s spell) {
+	for _, m := range w.all {
+		w.StepClock(m, s.ahead)
+	}
+	w.writeFor(5 * time.Minute)
+	for _, m := range w.all {
+		w.StepClock(m, -s.ahead)
+	}
+	for range s.restarts {
+		for _, m := range w.all {
+			w.Stop(m)
+		}
+		w.writeFor(30 * time.Second)
+		for _, m := range w.all {
+			w.Start(m, scenario.SameDisk)
+		}
+		w.writeFor(2 * time.Minute)
+	}
+}
+
+func TestACutOffNodeIsOwedAfterAllClocksHaveBeenAhead(t *testing.T) {
+	each(t, spells, func(t *testing.T, s spell) {
+		w := startWriters(t, 0)
+		w.until(w.midway(5))
+		from := w.writeFor(2 * time.Minute)
+		w.runAhead(s)
+		w.writeFor(2 * time.Minute)
+		heal := w.Cut(scenario.Nodes(reused))
+		if r, lacks := w.read(w.writeFor(5*time.Minute)-2*time.Minute, time.Minute); r.Final || r.Window.Owed != 6 || lacks != 6 {
+			t.Errorf("a minute lacks %d writes, and owes %d (final: %v)", lacks, r.Window.Owed, r.Final)
+		}
+		heal()
+		end := w.writeFor(4*time.Minute) - 2*time.Minute
+		w.expectFinal(end, end-from, 0)
+	})
+}
+
+func TestAMinuteIsBackAfterAllClocksHaveBeenAhead(t *testing.T) {
+	each(t, spells, func(t *testing.T, s spell) {
+		w := startWriters(t, 0)
+		w.until(w.midway(5))
+		end := w.writeFor(5*time.Minute) - 2*time.Minute
+		w.expectFinal(end, time.Minute, 0)
+		w.runAhead(s)
+		w.writeFor(2 * time.Minute)
+		w.expectFinal(end, time.Minute, 0)
+	})
+}
