@@ -55,7 +55,18 @@ func (x *expiry) age(answered, now time.Duration) {
 	x.newest, x.agedAt = answered, now
 }
 
-func (s *Service) expired(k Key) bool { return k.expiredAt(s.expiry.newest) }
+// expired allows for a clock that has come back since the latest answer.
+func (s *Service) expired(k Key) bool { return k.expiredAt(min(s.expiry.newest, s.Now.Wall)) }
+
+// revive is for when the fleet's clocks have come back. Rows that had expired by them are offered and added up again.
+func (s *Service) revive() {
+	for _, sh := range s.shelves {
+		sh.summed, sh.summedTo = nil, 0
+		for _, t := range sh.ties {
+			sh.reset(t, s.compared(sh.name))
+		}
+	}
+}
 
 func (k Key) expiredAt(wall time.Duration) bool {
 	whole, kept := k.In(Day), LateFor
@@ -86,7 +97,10 @@ func (s *Service) capacityBits() byte { return byte(bits.Len64(uint64(s.Store.Ca
 // expire drops the rows that are too old, once their hours and days are saved. While the store is over
 // its ceiling it drops the oldest too, but for the node's own that no peer has taken.
 func (s *Service) expire() {
-	s.expiry.age(s.Newest(), s.Now.Mono)
+	was := s.expiry.newest
+	if s.expiry.age(s.Newest(), s.Now.Mono); s.expiry.newest < was.Truncate(time.Hour) {
+		s.revive()
+	}
 	for _, sh := range s.shelves {
 		old := func(e *entry) bool { return s.expired(e.Key) && (!s.isOwn(e) || s.Now.Mono >= s.expiry.lateUntil) }
 		anyExpired := false
