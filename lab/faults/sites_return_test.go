@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"peerstat/internal/testtool"
-	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
 )
@@ -15,7 +14,7 @@ func TestManySitesThatReturnOnEmptyDisksAreExpectedOnce(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
 	const sites, lost, last = 81, 57, 3
-	known.Race(t, "Among over 64 regions, sites can be expected twice", `nodes run, and \d+ are expected`, untilOneFails(30, func(t *testing.T, seed uint64) {
+	untilOneFails(30, func(t *testing.T, seed uint64) {
 		f := startWith(t, plan(t, scenario.Options{Seed: seed, Nodes: sites, Sites: sites, Layout: scenario.Equal}), sim.Options{Unfed: true, Unchecked: true})
 		down := without(f.all, f.s.Seeds...)
 		rand.New(rand.NewPCG(seed, 0)).Shuffle(len(down), func(i, j int) { down[i], down[j] = down[j], down[i] })
@@ -33,7 +32,7 @@ func TestManySitesThatReturnOnEmptyDisksAreExpectedOnce(t *testing.T) {
 		if a := f.latest(f.s.Seeds[0]); a.Expected > len(f.all) {
 			t.Errorf("%d nodes run, and %d are expected", len(f.all), a.Expected)
 		} else if a.Expected < len(f.all) {
-			known.Errorf(t, "only %d are expected", a.Expected)
+			t.Errorf("only %d are expected", a.Expected)
 		}
-	}))
+	})(t)
 }

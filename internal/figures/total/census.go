@@ -36,14 +36,16 @@ type Count struct {
 	// Shrunk is only for a fleet of many regions. A region's is 1 for an hour after its count has fallen.
 	// Rest's is the epochs that remain of the hour after any region has lost its last node, unless those have departed.
 	Shrunk int
+	// Twins is how often a region has been taken for new while such a fleet had places with no name, one of which may be its own.
+	Twins int
 	// Others is set only for an abridged total's Rest.
 	Others Others
 }
 
-func (c *Count) extras() [14]*int {
+func (c *Count) extras() [15]*int {
 	return [...]*int{
 		&c.Falls, &c.Fingerprint, &c.Stopped, &c.Departed, &c.Relieved, &c.Held, &c.Churn, &c.Lacking, &c.Added,
-		&c.Others.Regions, &c.Others.Short, &c.Others.Missing, &c.Others.Cut, &c.Shrunk,
+		&c.Others.Regions, &c.Others.Short, &c.Others.Missing, &c.Others.Cut, &c.Shrunk, &c.Twins,
 	}
 }
 

@@ -253,6 +253,7 @@ func (r *Roster) census(epoch int64, heard []total.Region, rolls roll.Book, earl
 		}
 	}
 	if rest, isWide := r.rest(epoch, fleet); isWide {
+		fleet.markTwins(census, rest)
 		return append([]total.Count{rest}, withinLimit(census, heard)...)
 	}
 	return withinLimit(census, heard)

@@ -354,8 +354,8 @@ func (f *floor) undate(now, after time.Duration) {
 }
 
 // lesser returns the counts that are zero for most regions.
-func (f *floor) lesser() [9]*int {
-	return [...]*int{&f.Stopped, &f.Relieved, &f.Departed, &f.Held, &f.Churn, &f.Lacking, &f.Added, &f.raised, &f.Shrunk}
+func (f *floor) lesser() [10]*int {
+	return [...]*int{&f.Stopped, &f.Relieved, &f.Departed, &f.Held, &f.Churn, &f.Lacking, &f.Added, &f.raised, &f.Shrunk, &f.Twins}
 }
 
 func (f *floor) appendLesser(b []byte) []byte {

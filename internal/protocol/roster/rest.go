@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"peerstat/internal/figures/summary"
 	"peerstat/internal/figures/total"
 )
 
@@ -20,6 +21,8 @@ type revised struct {
 }
 
 func (v revised) hasRest() bool { return len(v.counts) > 0 && v.counts[0].Name == total.Rest }
+
+func (v revised) isAnothers() bool { return v.hasRest() && !v.isOwn }
 
 func (v revised) expected() (nodes int) {
 	for _, c := range v.counts {
@@ -52,14 +55,17 @@ type accounts struct {
 	unnamed int
 	// These are sums of ids: of the regions that the floor may have counted, and of those that the census does.
 	before, after int
-	hasEmptied    bool
+	// twins is the sum of the ids that the floor has once more if those regions were not new. takenForNew are this census's.
+	twins       int
+	takenForNew map[string]bool
+	hasEmptied  bool
 	// isBehind is set if a region's floor is later than the fleet's, and hasOutdated if an absent region's is earlier.
 	isBehind, hasOutdated bool
 }
 
 func (r *Roster) newAccounts(fleet floor, earlier revised) accounts {
 	ago := func(epochs int) time.Duration { return fleet.dated - time.Duration(epochs)*r.host.Epochs.Length }
-	a := accounts{fleet: fleet, revised: earlier, isWide: r.IsWide(), unnamed: math.MaxInt / 2, ageing: ago(fleet.Held), aged: ago(r.silentEpochs())}
+	a := accounts{takenForNew: map[string]bool{}, fleet: fleet, revised: earlier, isWide: r.IsWide(), unnamed: math.MaxInt / 2, ageing: ago(fleet.Held), aged: ago(r.silentEpochs())}
 	if earlier.hasRest() {
 		a.unnamed = earlier.counts[0].Expected
 	}
@@ -100,7 +106,11 @@ func (a *accounts) add(f floor, c total.Count, row total.Region) (isTaken bool) 
 	a.regions, a.expected, a.present = a.regions+oneIf(c.Expected > 0), a.expected+c.Expected, a.present+row.Present()
 	a.covered, a.returned = a.covered+had, a.returned+had*oneIf(f.dated <= a.ageing)
 	a.gained, a.unsure = a.gained+max(c.Expected-had, 0), a.unsure+unsure
-	a.before, a.after = a.before+int(f.id)*oneIf(f.Expected-f.raised+row.Counted > 0), a.after+int(f.id)*oneIf(c.Expected > 0)
+	wasCounted := f.Expected-f.raised+row.Counted > 0
+	a.before, a.after, a.twins = a.before+int(f.id)*oneIf(wasCounted), a.after+int(f.id)*oneIf(c.Expected > 0), a.twins+int(f.id)*f.Twins
+	if !wasCounted && c.Expected > 0 && !a.revised.isAnothers() {
+		a.takenForNew[c.Name] = true
+	}
 	a.hasEmptied = a.hasEmptied || f.Expected > 0 && c.Expected+c.Departed == 0 && !f.order.absent
 	a.isBehind, a.hasOutdated = a.isBehind || f.dated > a.fleet.dated && !f.isAhead, a.hasOutdated || isOutdated && had > 0
 	return isTaken
@@ -109,13 +119,23 @@ func (a *accounts) add(f floor, c total.Count, row total.Region) (isTaken bool) 
 // hasAll reports whether the census has every region of the fleet's floor, so that no place is left to the rest.
 func (a *accounts) hasAll() bool {
 	f := a.fleet
-	return f.raised == 0 && !a.hasOutdated && (a.before%fingerprints == f.Fingerprint || a.after%fingerprints == f.Fingerprint)
+	matches := func(ids int) bool {
+		return ids%fingerprints == f.Fingerprint || (ids+a.twins)%fingerprints == f.Fingerprint
+	}
+	return f.raised == 0 && !a.hasOutdated && (matches(a.before) || matches(a.after))
+}
+
+// markTwins notes which regions a census adds to the fleet's fingerprint, for as long as any place has no name.
+func (a *accounts) markTwins(census []total.Count, rest total.Count) {
+	for i, c := range census {
+		census[i].Twins = min(c.Twins+oneIf(a.takenForNew[c.Name]), summary.MaxNodes) * oneIf(rest.Expected > 0)
+	}
 }
 
 // rest returns the count of the places that no region of a census stands for, unless the fleet needs none.
 // They have no names, so they age in turns: those that go meanwhile begin to wait once the earlier ones are back or have aged out.
 func (r *Roster) rest(epoch int64, a accounts) (c total.Count, isWide bool) {
-	if a.revised.hasRest() && !a.revised.isOwn {
+	if a.revised.isAnothers() {
 		return a.restOfAnother(), true
 	}
 	f, held := a.fleet, r.fleet.Count

@@ -135,3 +135,18 @@ func TestAStaleReportBringsNoSiteBackInARevision(t *testing.T) {
 		t.Errorf("the census is %+v, and then %+v", first, second)
 	}
 }
+
+func TestASiteThatWasTakenForNewLosesItsSecondPlace(t *testing.T) {
+	for site, want := range map[string]int{"old": 502, "new": 503} {
+		g := newMaker(502, 2)
+		g.fleet.Lacking, g.fleet.Held = 2, 1
+		g.fleet.Fingerprint = (int(ident.RegionOf("fra")) + int(ident.RegionOf("old")) + int(ident.RegionOf("slow"))) % fingerprints
+		heard := []total.Region{{Name: "fra", Counted: 500}, {Name: site, Idle: 1}}
+		if got := g.makes(rigEpoch-1, heard...).Expected; got != 503 {
+			t.Errorf("while the %s site may be a newcomer, %d are expected", site, got)
+		}
+		if got := g.makes(rigEpoch, heard[0], total.Region{Name: site, Counted: 1}, total.Region{Name: "slow", Idle: 1}).Expected; got < want || site == "old" && got > want {
+			t.Errorf("with the %s site and the slow one, %d are expected", site, got)
+		}
+	}
+}
