@@ -114,20 +114,29 @@ func TestAForgottenProcessIsNotAwaitedAgainAfterItsSuccessorMoves(t *testing.T) 
 
 func TestAHigherExpectOwesNothingFromBeforeTheFleetGrew(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "A window that spans a rise of the stated size stays owed", `lacks 0 writes, and owes`, func(t *testing.T) {
-		s, expect := inRegions(t, ordinary, 5), 0
-		s.Nodes[3].Spare, s.Nodes[4].Spare = true, true
-		w := &writers{startWith(t, s, sim.Options{Unfed: true, Unchecked: true, Configure: func(_ int, cfg *node.Config) { cfg.Expect = expect }}), map[int64]int{}}
-		w.until(w.midway(5))
-		w.writeFor(2 * time.Minute)
-		w.Start(3, scenario.EmptyDisk)
-		w.Start(4, scenario.EmptyDisk)
-		w.writeFor(time.Minute)
-		expect = 5
-		w.stop(0)
-		w.Start(0, scenario.SameDisk)
-		w.expectFinal(w.writeFor(5*time.Minute)-2*time.Minute, 5*time.Minute, 0)
-	})
+	growAndExpect(t, time.Minute)
+}
+
+func TestAHigherExpectOwesNothingInTheMinuteThatTheFleetGrew(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "A window that spans a rise of the stated size can stay owed", `lacks 0 writes, and owes`, func(t *testing.T) { growAndExpect(t, 30*time.Second) })
+}
+
+// growAndExpect has a fleet grow as a minute begins, and states its new size after some time.
+func growAndExpect(t *testing.T, after time.Duration) {
+	s, expect := inRegions(t, ordinary, 5), 0
+	s.Nodes[3].Spare, s.Nodes[4].Spare = true, true
+	w := &writers{startWith(t, s, sim.Options{Unfed: true, Unchecked: true, Configure: func(_ int, cfg *node.Config) { cfg.Expect = expect }}), map[int64]int{}}
+	w.until(w.midway(5))
+	w.writeFor(2 * time.Minute)
+	w.until(w.writeFor(0) + time.Minute + 21*time.Second - time.Duration(w.Base())*w.s.Epoch)
+	w.Start(3, scenario.EmptyDisk)
+	w.Start(4, scenario.EmptyDisk)
+	w.writeFor(after)
+	expect = 5
+	w.stop(0)
+	w.Start(0, scenario.SameDisk)
+	w.expectFinal(w.writeFor(5*time.Minute)-2*time.Minute, 5*time.Minute, 0)
 }
 
 func TestAWindowThatBeganBeforeItsAgentsExpectAwaitsASiteInACut(t *testing.T) {

@@ -69,6 +69,8 @@ type piece struct {
 	part
 	rows fetched
 	live Figures
+	// stated has the counts of the minutes from that in which the node was told the fleet's size, if the piece began before.
+	stated *summary.Window
 }
 
 // sheet is the figures of some epochs, for the fleet and for each region by its id.
@@ -248,10 +250,7 @@ type surroundings struct {
 
 func (p *Reader) surroundingsOf(in recall.Span, names map[uint32]string) surroundings {
 	known := surroundings{answers: p.answers(in), old: p.isOld(in.Last), reachesKeepers: p.ReachesKeepers(), names: names}
-	known.stated, known.statedFrom = p.Expect, p.Epochs.At(p.Now.Wall-(p.Now.Mono-p.Started))
-	if at := slices.IndexFunc(known.answers, func(a Answer) bool { return a.Stated == p.Expect }); at >= 0 {
-		known.statedFrom = min(known.statedFrom, known.answers[at].Epoch)
-	}
+	known.stated, known.statedFrom = p.Expect, p.statedFrom(known.answers)
 	return known
 }
 
@@ -271,7 +270,7 @@ func figuresOver(ask WindowAsk, pieces []piece, known surroundings) (f Figures, 
 			return f, err
 		}
 		if c.settled && known.stated > 0 && c.Last >= known.statedFrom {
-			s.fleet = s.fleet.Expecting(known.stated, c.First >= known.statedFrom && s.proof.Matched && s.proof.Lost == 0)
+			s.fleet = c.expecting(s.fleet, known.stated, c.First >= known.statedFrom && s.proof.Matched && s.proof.Lost == 0)
 		}
 		f.lostEpochs, f.lostRows = f.lostEpochs || c.live.lostEpochs, f.lostRows || s.proof.Lost > 0
 		fleets, open = append(fleets, s.fleet), open || c.open || c.settled && !s.isClosed(known) || !c.settled && s.fleet.Owed > 0

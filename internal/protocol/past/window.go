@@ -371,7 +371,7 @@ func (p *Reader) readParts(ask WindowAsk, parts []part, unsettled string, done f
 		if part.settled {
 			p.fetchSettled(ask, part.from, part.to, 0, func(rows fetched, err error) {
 				pieces[i], failure = piece{part: part, rows: rows}, cmp.Or(failure, err)
-				end()
+				p.fetchStated(ask, &pieces[i], end)
 			})
 			continue
 		}
