@@ -9,7 +9,6 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | [rows-forgotten-for-want-of-descriptors](rows-forgotten-for-want-of-descriptors.md) | While keepers lacked descriptors, a window was final at 0 of 4,800, in one fleet of five. |
 | [a-rollback-after-a-crash](a-rollback-after-a-crash.md) | e10c37fd lacks the writes that only a crashed agent's log has. |
 | [a-page-fault-on-a-hung-disk](a-page-fault-on-a-hung-disk.md) | A disk that hangs under a read of cold rows stops its agent. |
-| [an-hour-that-expired-early](an-hour-that-expired-early.md) | After all clocks were a day ahead, the hour's minutes are missing until it ends. |
 | [which-bytes-are-unread](../which-bytes-are-unread.md) | A follower that starts inside a copytruncate can lose lines that are on disk, and says so. |
 | [a-rename-dropped-positions](a-rename-dropped-positions.md) | A rename across a reboot drops feeders' positions, and says so. |
 | [a-clean-restart-on-a-full-disk](a-clean-restart-on-a-full-disk.md) | After a clean restart on a full disk, a node can await itself, and later minutes stay owed. |
@@ -307,6 +306,7 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 - [A total that was absent across a crash](a-total-that-was-absent-across-a-crash.md)
 - [A wide histogram in the log](a-wide-histogram-in-the-log.md)
 - [Absences from a clock that was ahead](absences-from-a-clock-that-was-ahead.md)
+- [An hour that expired early](an-hour-that-expired-early.md)
 - [Alerts were resolved without evidence](alerts-resolved-without-evidence.md)
 - [A node with other rules ended an alert](an-alert-ended-by-other-rules.md)
 - [An alert that a forgotten node held](an-alert-held-by-a-forgotten-node.md)

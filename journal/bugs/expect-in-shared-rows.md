@@ -8,6 +8,7 @@ Rows now have what the roster expects, and an agent applies its `--expect` as it
 The cost is that after a restart, a window of over an hour ago is no longer owed for nodes that the fleet never knew. An agent that fetches an epoch's answer from a peer still takes the higher of the two settings.
 `faults.TestALowExpectHidesNoCrashFromOtherAgents` and `faults.TestAHighExpectKeepsOnlyItsOwnAgentsWindowsOwed` show it.
 
-A tester of this fix found that a window which spanned a scale-out and the higher setting owed nodes for the time before both. That is **open**, and `faults.TestAHigherExpectOwesNothingFromBeforeTheFleetGrew` is expected to fail.
+A tester of this fix found that a window which spanned a scale-out and the higher setting owed nodes for the time before both. `faults.TestAHigherExpectOwesNothingFromBeforeTheFleetGrew` shows it.
 We tried owing such a window only if it never expected so many. Another tester then read 1 of 2,001 as `final` while a site restarted inside a cut, so that was undone. `faults.TestAWindowThatBeganBeforeItsAgentsExpectAwaitsASiteInACut` guards against it.
-Left to try: split the window where the setting begins.
+A reader now fetches the counts from the setting's first minute on, and owes only those. That is one more small read. To split the whole window would leave a first part with no rows, and never final, where it began before the fleet.
+It stays **open** within that one minute, or its hour once minutes have expired, since rows of the history do not keep epochs apart. `faults.TestAHigherExpectOwesNothingInTheMinuteThatTheFleetGrew` is expected to fail.

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
 )
 
@@ -64,5 +65,19 @@ func TestAMinuteIsBackAfterAllClocksHaveBeenAhead(t *testing.T) {
 		w.runAhead(s)
 		w.writeFor(2 * time.Minute)
 		w.expectFinal(end, time.Minute, 0)
+	})
+}
+
+func TestACutOffNodeIsOwedInAMinuteThatItHasRunInBefore(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "After all clocks have been ahead, a short window can be final", `a final minute lacks 6 writes`, func(t *testing.T) {
+		w := startWriters(t, 0)
+		w.until(w.midway(5))
+		w.runAhead(spell{ahead: 10 * time.Minute})
+		w.writeFor(6 * time.Minute)
+		w.Cut(scenario.Nodes(reused))
+		if r, lacks := w.read(w.writeFor(5*time.Minute)-2*time.Minute, time.Minute); r.Final && lacks > 0 {
+			t.Errorf("a final minute lacks %d writes", lacks)
+		}
 	})
 }

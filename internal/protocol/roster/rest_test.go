@@ -6,6 +6,7 @@ import (
 	"peerstat/internal/base/ident"
 	"peerstat/internal/figures/summary"
 	"peerstat/internal/figures/total"
+	"peerstat/internal/testtool/known"
 )
 
 const wideFleet = 30000
@@ -149,4 +150,16 @@ func TestASiteThatWasTakenForNewLosesItsSecondPlace(t *testing.T) {
 			t.Errorf("with the %s site and the slow one, %d are expected", site, got)
 		}
 	}
+}
+
+func TestASiteLosesItsSecondPlaceBesideANewcomer(t *testing.T) {
+	known.Bug(t, "Among over 64 regions, sites can be expected twice", "503 are expected", func(t *testing.T) {
+		g := newMaker(501, 2)
+		g.fleet.Lacking, g.fleet.Held = 1, 1
+		g.fleet.Fingerprint = (int(ident.RegionOf("fra")) + int(ident.RegionOf("old"))) % fingerprints
+		g.makes(rigEpoch-1, total.Region{Name: "fra", Counted: 500}, total.Region{Name: "new", Idle: 1}, total.Region{Name: "old", Idle: 1})
+		if got := g.makes(rigEpoch, total.Region{Name: "fra", Counted: 500}, total.Region{Name: "new", Counted: 1}, total.Region{Name: "old", Counted: 1}); got.Expected != 502 {
+			t.Errorf("%d are expected", got.Expected)
+		}
+	})
 }
