@@ -16,3 +16,11 @@ Of 32 simulated fleets, 10 expected too many while sites were away, and none did
 **Cost.** Up to 15 bytes in the line of such a site, while any place has no name.
 
 **Tests.** `TestManySitesThatReturnOnEmptyDisksAreExpectedOnce` and `roster.TestASiteThatWasTakenForNewLosesItsSecondPlace`.
+
+## In a new fleet
+
+A new fleet of 76 in 70 regions, most behind NATs, expected 120. We took that for the same fault, but it outlasted the fix, and 60 simulated starts did not show it.
+A log of each census on real agents did. The first epoch had a total of 73. A second maker learned that floor, and then heard all 76. Every node sits that epoch out, so it took the 49 sites with no floor for new, though only 3 were.
+
+A founder now takes the sites that it hears in that epoch to be in that floor. A site that is in the first total, vanishes before the second, and is known to no neighbour can so lose its place, as it would by vanishing a moment sooner.
+`roster.TestASecondTotalOfAFleetsFirstEpochAddsNoSiteTwice` shows it.

@@ -232,7 +232,7 @@ func (r *Roster) census(epoch int64, heard []total.Region, rolls roll.Book, earl
 		}
 	}
 	var census []total.Count
-	fleet := r.newAccounts(r.round(epoch).fleet, earlier)
+	fleet := r.newAccounts(epoch, r.round(epoch).fleet, earlier)
 	count := func(f floor) {
 		row, before := total.RowIn(heard, f.Name), f
 		if r.IsWide() && f.order.closed >= max(f.changed, r.closeOf(epoch-StopEpochs)) && f.order.closed < r.closeOf(epoch) {

@@ -45,6 +45,8 @@ type accounts struct {
 	fleet   floor
 	revised revised
 	isWide  bool
+	// isFounding is set if the floor is from another total of the fleet's first epoch, which every node sits out.
+	isFounding bool
 	// A region whose floor is no later than ageing is among the places that age next. If it is before aged, they may have aged out.
 	ageing, aged time.Duration
 
@@ -63,9 +65,10 @@ type accounts struct {
 	isBehind, hasOutdated bool
 }
 
-func (r *Roster) newAccounts(fleet floor, earlier revised) accounts {
+func (r *Roster) newAccounts(epoch int64, fleet floor, earlier revised) accounts {
 	ago := func(epochs int) time.Duration { return fleet.dated - time.Duration(epochs)*r.host.Epochs.Length }
 	a := accounts{takenForNew: map[string]bool{}, fleet: fleet, revised: earlier, isWide: r.IsWide(), unnamed: math.MaxInt / 2, ageing: ago(fleet.Held), aged: ago(r.silentEpochs())}
+	a.isFounding = r.own.wasFounder && epoch < r.own.First && a.isWide && fleet.dated == r.closeOf(epoch)
 	if earlier.hasRest() {
 		a.unnamed = earlier.counts[0].Expected
 	}
@@ -78,6 +81,8 @@ func (a *accounts) had(f floor, c total.Count, row total.Region) (sure, unsure i
 	switch {
 	case f.dated >= a.fleet.dated:
 		return sure, 0
+	case a.isFounding:
+		return row.Present(), 0
 	case f.dated > 0 && f.dated < a.aged:
 		return 0, 0
 	case a.fleet.Lacking > 0:
@@ -106,7 +111,7 @@ func (a *accounts) add(f floor, c total.Count, row total.Region) (isTaken bool) 
 	a.regions, a.expected, a.present = a.regions+oneIf(c.Expected > 0), a.expected+c.Expected, a.present+row.Present()
 	a.covered, a.returned = a.covered+had, a.returned+had*oneIf(f.dated <= a.ageing)
 	a.gained, a.unsure = a.gained+max(c.Expected-had, 0), a.unsure+unsure
-	wasCounted := f.Expected-f.raised+row.Counted > 0
+	wasCounted := f.Expected-f.raised+row.Counted+had > 0
 	a.before, a.after, a.twins = a.before+int(f.id)*oneIf(wasCounted), a.after+int(f.id)*oneIf(c.Expected > 0), a.twins+int(f.id)*f.Twins
 	if !wasCounted && c.Expected > 0 && !a.revised.isAnothers() {
 		a.takenForNew[c.Name] = true

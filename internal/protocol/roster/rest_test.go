@@ -163,3 +163,14 @@ func TestASiteLosesItsSecondPlaceBesideANewcomer(t *testing.T) {
 		}
 	})
 }
+
+func TestASecondTotalOfAFleetsFirstEpochAddsNoSiteTwice(t *testing.T) {
+	for founds, want := range map[bool]int{true: 502, false: 503} {
+		g := newMaker(501, 0)
+		g.own.wasFounder, g.own.First = founds, rigEpoch+1
+		heard := []total.Region{{Name: "fra", Idle: 500}, {Name: "late", Idle: 1}, {Name: "prompt", Idle: 1}}
+		if got := expectedBy(g.Census(rigEpoch, heard, nil)); got != want {
+			t.Errorf("%d are expected (a founder: %v); want %d", got, founds, want)
+		}
+	}
+}
