@@ -31,7 +31,26 @@ The spoke must try them all before the last call, and more than once at 10% loss
 
 The last came from tracing one collapse. After a revised epoch, each offer shares its datagram with that epoch's state. That counts as two tries, so a parent is doubted twice as soon, and everyone probes.
 Without that, later epochs were calmer and the second after the start was worse. None of these differences is more than chance, so we kept none.
-That test is now marked as failing now and then. `TestASharedQueueSeldomLeavesANodeOut` holds 16 fleets to every other rule, and lets at most five have a short epoch.
+
+**What lit the storms.** Over 60 fleets at 4,500, e10c37fd had no short epoch and 32a7198a had 5, though their mean traffic was alike: 56 and 51 datagrams a node in the last four epochs. That may have been a regression. We did not bisect it, since each step would have needed hundreds of fleets, and both had the same storms. Logs of every datagram showed three causes.
+
+| Cause | Fix |
+| --- | --- |
+| An offer and the last epoch's state, each sent twice, made four tries in 10 ms. Most nodes then probed the next in line: 600 probes in the first 0.1 s. | Until it has the fleet's total, a node looks ahead only once an answer could have come. |
+| A new fleet greets its contacts abroad with up to 3,000 datagrams a second, and went on through a close. | Those greetings wait while the latest reply was late. |
+| A queue is believed only when two peers' replies are late, and holds the second back. Meanwhile nodes widened their probes and searched 40 to 120 links each, often for the epoch before. | One late reply since the close slows the widening, and for 2 s the search. |
+
+| On 32 fleets at 4,500 | Fleets with a short epoch | Later epochs with over 100 datagrams a node, of 128 |
+| --- | --: | --: |
+| Nothing | 4 | 26 |
+| Only a later start of the search, not kept | 2 | 23 |
+| Only the first fix | 4 | 9 |
+| The first two, and the slower search | 2 | 9 |
+| All three | 0 | 3 |
+
+The first fix alone brought the greetings forward, onto a close. It also cost a latecomer its target when the roots had died, in 6 draws of 6, so it now ends with the first total. The table is from before that. Afterwards none of 24 other fleets was short.
+At 6,000 datagrams a second, 11 of 12 fleets send about 6 KB a node and epoch. One had a storm, and sent 14 KB.
+`TestASharedQueueLeavesNobodyOut` again demands whole epochs. Storms are rarer, and not gone.
 
 ## Narrow links
 

@@ -36,8 +36,9 @@ const (
 // Each goes by the median of the last three, since one pause or one slow peer says little.
 type delay struct {
 	timers, replies [3]time.Duration
-	// peers are those whose replies these are.
+	// peers are those whose replies these are. The latest came at repliedAt.
 	peers              [3]ident.ID
+	repliedAt          time.Duration
 	lateness, queueing peak
 	// scatter is how much later a datagram was sent than one that it has overtaken.
 	scatter peak
@@ -136,7 +137,7 @@ func (m *Meter) NoteReply(peer ident.ID, excess time.Duration) {
 	}
 	copy(d.peers[1:], d.peers[:at])
 	copy(d.replies[1:], d.replies[:at])
-	d.peers[0], d.replies[0] = peer, max(excess-Jitter, 0)
+	d.peers[0], d.replies[0], d.repliedAt = peer, max(excess-Jitter, 0), now
 	d.queueing.note(d.replies, now)
 	d.clearAt = 0
 	if median(d.replies) > overloaded {
@@ -210,6 +211,15 @@ func (m *Meter) Stretch() time.Duration {
 		return m.Queueing()
 	}
 	return max(min(m.Queueing(), maxStretch), m.Lateness())
+}
+
+// StretchSince is what Stretch may be about to become, going by the latest reply alone, if that came after some time.
+// A queue that is building holds back the further replies that would confirm it.
+func (m *Meter) StretchSince(at time.Duration) time.Duration {
+	if m.delay.repliedAt <= at {
+		return 0
+	}
+	return min(m.delay.replies[0], maxStretch)
 }
 
 // Strained reports whether the node's timers have lately been far behind, or its peers' replies are now.

@@ -8,6 +8,7 @@ import (
 	"peerstat/internal/base/ident"
 	"peerstat/internal/base/wire"
 	"peerstat/internal/protocol/link"
+	"peerstat/internal/protocol/load"
 )
 
 const (
@@ -136,15 +137,16 @@ func (g *Gossip) stepGreetings() time.Duration {
 // greet greets the contacts that have not replied, and have been greeted at most so often.
 func (g *Gossip) greet(tried uint8) {
 	g.burst = g.burst.next()
+	// A filling table still chooses among the nodes abroad. Those are many, so they also wait at the first sign of a queue.
+	abroad := !g.hungry() && g.link.StretchSince(g.now.Mono-greetDelay) < load.BusyAbove
 	for _, list := range [][]Contact{g.home, g.far} {
 		for i := range list {
 			c := &list[i]
 			if c.Down || c.greeted || g.spares(c.ID.Region) {
 				continue
 			}
-			// A filling table still chooses among the nodes abroad.
 			g.ungreeted = true
-			if g.burst.sent < g.burst.limit && c.greetings <= tried && (c.ID.Region == g.self.Region || !g.hungry()) {
+			if g.burst.sent < g.burst.limit && c.greetings <= tried && (c.ID.Region == g.self.Region || abroad) {
 				g.greetOne(c)
 			}
 		}
