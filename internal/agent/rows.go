@@ -50,7 +50,7 @@ func (r *savedRows) open(dataDir string) settle.Store {
 		return r.held
 	}
 	r.dir = r.choose(dataDir)
-	r.saveOwner()
+	r.report(store.Stamp(r.dir, r.owner()))
 	r.store = rowstore.Open(r.dir, ceiling, r.report)
 	r.held = r.store
 	return r.held
@@ -95,13 +95,6 @@ func (r *savedRows) choose(dataDir string) (chosen string) {
 		}
 	}
 	return chosen
-}
-
-// saveOwner notes the keys in force, so that the folder is still this fleet's after a rotation. It waits for the disk.
-func (r *savedRows) saveOwner() {
-	if r.dir != "" {
-		r.report(store.Save(r.dir, r.owner(), nil))
-	}
 }
 
 func (r *savedRows) report(err error) {

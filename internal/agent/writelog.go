@@ -34,7 +34,7 @@ type writeLog struct {
 	dir  *store.Dir
 	// files is dir as the log sees it. Tests put faults between.
 	files struct{ disk.Dir }
-	// rekeyed holds a token while the folder's owner is out of date.
+	// rekeyed holds a token while the folders of the log and of the rows may name the wrong keys.
 	rekeyed chan struct{}
 	// stalled is set from when a receipt has waited in vain until the disk has taken that write.
 	stalled atomic.Bool
@@ -123,9 +123,11 @@ func (l *writeLog) sync() {
 	l.Sync()
 	hung.Stop()
 	err := l.Fault()
-	if err == nil && len(l.rekeyed) > 0 {
+	if len(l.rekeyed) > 0 {
 		<-l.rekeyed
-		if err = store.Save(l.path, l.fleet(), nil); err != nil {
+		rows := &l.agent.rows
+		if failure := errors.Join(store.Stamp(l.path, l.fleet()), store.Stamp(rows.dir, rows.owner())); failure != nil {
+			err = errors.Join(err, failure)
 			outdate(l.rekeyed)
 		}
 	}
