@@ -6,13 +6,8 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 
 | File | How it shows |
 | --- | --- |
-| [rows-forgotten-for-want-of-descriptors](rows-forgotten-for-want-of-descriptors.md) | While keepers lacked descriptors, a window was final at 0 of 4,800, in one fleet of five. |
-| [a-rollback-after-a-crash](a-rollback-after-a-crash.md) | e10c37fd lacks the writes that only a crashed agent's log has. |
-| [a-page-fault-on-a-hung-disk](a-page-fault-on-a-hung-disk.md) | A disk that hangs under a read of cold rows stops its agent. |
 | [which-bytes-are-unread](../which-bytes-are-unread.md) | A follower that starts inside a copytruncate can lose lines that are on disk, and says so. |
 | [a-rename-dropped-positions](a-rename-dropped-positions.md) | A rename across a reboot drops feeders' positions, and says so. |
-| [a-clean-restart-on-a-full-disk](a-clean-restart-on-a-full-disk.md) | After a clean restart on a full disk, a node can await itself, and later minutes stay owed. |
-| [forgotten-by-count-and-still-owed](forgotten-by-count-and-still-owed.md) | A `forget` is lost if all agents are killed just after it. |
 | [final-from-evidence](../final-from-evidence.md) | A window that begins before a fleet was founded on e10c37fd turns final only after eight days. |
 | [untraced-under-overload](untraced-under-overload.md) | Some faults were seen under load, and not traced. |
 
@@ -95,6 +90,13 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 
 | File | How it showed |
 | --- | --- |
+| [rows-forgotten-for-want-of-descriptors](rows-forgotten-for-want-of-descriptors.md) | Rows that could not be read passed for absent. |
+| [a-rollback-after-a-crash](a-rollback-after-a-crash.md) | e10c37fd lacked the writes that only a crashed agent's log had. |
+| [a-page-fault-on-a-hung-disk](a-page-fault-on-a-hung-disk.md) | A disk that hangs under a read of cold rows stops its agent. It is open. |
+| [a-clean-restart-on-a-full-disk](a-clean-restart-on-a-full-disk.md) | After restarts on a full disk, later minutes stay owed. It is open. |
+| [forgotten-by-count-and-still-owed](forgotten-by-count-and-still-owed.md) | A `forget` was lost if all agents were killed just after it. |
+| [writes-that-fitted-nowhere](writes-that-fitted-nowhere.md) | Confirmed writes were dropped when the disk and memory were full. |
+| [a-rotation-on-a-full-disk](a-rotation-on-a-full-disk.md) | A key rotation on a full disk made the history foreign. |
 | [a-stop-gave-up-by-the-clock](a-stop-gave-up-by-the-clock.md), [one-refusal-cancelled-a-hand-over](one-refusal-cancelled-a-hand-over.md) | A hand-over ended before its readings had a taker. |
 | [a-leave-lost-its-last-writes](a-leave-lost-its-last-writes.md), [a-leave-in-the-epoch-of-a-start](a-leave-in-the-epoch-of-a-start.md) | `peerstat leave` lost writes, or ended as a plain stop. |
 | [a-stop-is-not-a-crash](a-stop-is-not-a-crash.md), [a-scale-in-on-busy-hosts](a-scale-in-on-busy-hosts.md), [stoppers-that-knew-no-survivor](stoppers-that-knew-no-survivor.md), [the-last-survivor](the-last-survivor.md), [survivors-that-met-and-forgot](survivors-that-met-and-forgot.md) | A scale-in lost readings. |

@@ -8,4 +8,5 @@ It now writes off the region's silent nodes, up to 64, if it keeps only the runn
 That costs a small row for each minute. A `--keep` above the running nodes cannot say whose debts end, and is as before.
 `faults.TestANodeForgottenByCountOwesNothingThoughItsNameIsReusedAtOnce` shows it.
 
-**Still open.** `forget NAME` exits with 0 before its write-off is on a disk. If every agent is killed at once, the node is owed again.
+**A second fault.** `forget NAME` exited with 0 before its write-off was on a disk. If every agent was killed at once, the node was owed again.
+The reply now waits up to 9 s for the rows and the state to be saved, and is an error if they are not. `agent.TestAForgetIsOnDiskWhenItIsConfirmed` shows it for the rows. An agent with no folder still replies at once.

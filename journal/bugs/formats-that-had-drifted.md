@@ -17,4 +17,4 @@ We found the last two by comparing both versions of the specification, line by l
 
 **Tests.** `own.TestTheRowsInALogOfe10c37fdOpenWhole` opens files that e10c37fd wrote. The others are `roster.TestASilentNodesEntryHasOnlyGrownSincee10c37fd` and `total.TestTheUnlistedRegionsInATotalOfe10c37fdAreRead`.
 
-**Cost.** After a crash and a rollback, the crashed epoch's writes wait in the log until the next upgrade.
+**Cost.** After a crash and a rollback, the crashed epoch's writes waited in the log until the next upgrade. So the log has [the old frames again](a-rollback-after-a-crash.md).

@@ -6,13 +6,22 @@
 
 **Cause.** A file of rows is opened again after 200 ms. The store took any failure of that for the loss of the row, and the keeper then answered from what was left.
 
-**Fix.** A read waits while descriptors or memory are short, as it does for a disk that hangs. Reads of windows may fail meanwhile.
-Any other error, such as EIO, still has the keeper forget the row and ask its peers for it.
+**A first fix that failed.** A read waited while descriptors were short. That held up all other rows, so a stop took 22 s and lost 54 of 60 unlogged writes. When a signal ended the wait, the row was forgotten again, as on EIO.
+A tester of it also read a `final` 0 of 4,800 in one fleet of five. The simulator showed two ways to an empty read. A search whose fetches from the keepers had failed believed a node that held nothing. And after 30 s those keepers declined, so readers no longer asked them.
 
-**Test.** `TestARowOutlastsAShortageOfDescriptors` fails without the fix.
+**Fix.** The store tells a row that is gone from one that it cannot read now. The second stays in the index with its weight, and is tried again at each beat. Other rows leave meanwhile, and a stop counts it as stranded.
+After 30 s its node leaves the keeping to others. A read also asks the keepers that decline because of their disks, and takes nothing lighter than any has said that it holds.
 
-**What the fix broke.** A tester of it found that the waiting read held up all other rows. A stop then took 22 s and exited with 6, and 54 of 60 unlogged writes were lost.
-A signal now ends the wait, which `TestAStopDoesNotWaitForDescriptors` shows. A running agent's rows still wait until the shortage ends.
+**The same mistake elsewhere.**
 
-**Still open.** That tester read a `final` 0 of 4,800 in one fleet of five, and could not repeat it. All were whole afterwards.
-By reading, `stepSearch` skips the keepers whose fetch has failed, and then believes a node that holds nothing, though those had said that they hold more.
+| Where | What happened | Now |
+| --- | --- | --- |
+| A file of rows at a start | Its rows passed for absent until the next start. | It is tried before each write. Until then the node answers no read of earlier times. |
+| The store's journal at a start | It was deleted unread. | The same, and nothing is written until then. |
+| An earlier process's row in the log | It was passed over, and no stop reported it. | It is tried again, and counts as untaken. |
+
+**Cost.** A read whose heaviest keeper fails asks again every 2 s, and may give up where it took a lighter copy. A file that stays unreadable must be mended or deleted.
+
+**Tests.** `TestRowsThatNoKeeperCanReadAreNotTakenForAbsent` fails without either rule of the search. The others are beside it, with `TestAFileThatCannotBeReadAtAStartIsReadLater` and `TestALoggedRowThatCannotBeReadIsTriedAgain`.
+
+**Not covered.** A folder that cannot be listed at a start is taken for an empty one.
