@@ -88,6 +88,8 @@ type check struct {
 	behind, outrun bool
 	// covered has the last number that the recovered log had of each stream.
 	covered map[string]uint64
+	// arrived has the weights of the rows that keepers have shown, by boot.
+	arrived map[uint32]uint64
 	// handOver is the state of this process's last memoMark, and handedOver has those of others.
 	handOver, handedOver []byte
 }
@@ -328,12 +330,16 @@ func (b *Book) readOwnRows(read func(settle.Query, func([]settle.Row, error)), d
 	q := b.rowsSince(from)
 	q.To = min(q.To, int64((now.Wall-(now.Mono-c.joinedAt)+retryFor+time.Hour).Truncate(time.Hour)/time.Second))
 	read(q, func(rows []settle.Row, err error) {
-		if err != nil || !b.feeders.hasMoved(b.host.ID) {
-			done(rows, err)
+		if err != nil {
+			done(nil, err)
+			return
+		}
+		if !b.feeders.hasMoved(b.host.ID) {
+			b.readUnsent(read, rows, done)
 			return
 		}
 		q.Shelf = settle.Source{ID: b.feeders.node}.Shelf()
-		read(q, func(former []settle.Row, _ error) { done(slices.Concat(rows, former), nil) })
+		read(q, func(former []settle.Row, _ error) { b.readUnsent(read, slices.Concat(rows, former), done) })
 	})
 }
 
@@ -372,7 +378,11 @@ func (b *Book) learn(rows []settle.Row) {
 			}
 			continue
 		}
+		lacksRows := slices.ContainsFunc(figures.Marks(), b.lacksRowsOf)
 		for _, m := range figures.Marks() {
+			if m.Feeder == lastMark && lacksRows { // The stop may have been cut short.
+				continue
+			}
 			if state := wire.NewReader(m.State); m.Feeder == lastMark {
 				e = ending{m.Epoch, true, readGap(state)}
 				if all := readRegister(state); state.Err() == nil {
@@ -404,7 +414,11 @@ func (b *Book) learn(rows []settle.Row) {
 	slices.SortStableFunc(marks, func(a, b signed) int { return cmp.Compare(b.Epoch, a.Epoch) })
 	for _, m := range marks {
 		if m.Feeder != memoMark {
-			b.feeders.learn(m.Mark, m.row.Boot, b.ownUntil(), b.mayListLostWrites(m.Epoch, m.row))
+			var lacking []unsent
+			if !c.endings[m.row.Boot].stopped {
+				lacking = b.lacking(m.Mark)
+			}
+			b.feeders.learn(m.Mark, lacking, m.row.Boot, b.ownUntil(), b.mayListLostWrites(m.Epoch, m.row))
 		} else if !bytes.Contains(c.handedOver, m.State) {
 			c.handedOver = slices.Concat(c.handedOver, m.State)
 		}
@@ -438,7 +452,7 @@ func (b *Book) seal(p *Page) {
 	if b.check.answered && !b.Checking() {
 		checkedFrom = 0
 	}
-	b.unsealed, p.marks = nil, b.feeders.marks(last, checkedFrom)
+	b.unsealed, p.marks = nil, b.unsent.qualify(b.feeders.marks(last, checkedFrom))
 	if b.memos.unmarked || b.check.handOver != nil {
 		b.memos.unmarked, p.marks = false, append(p.marks, body.Mark{Feeder: memoMark, Epoch: p.epoch, State: b.check.handOver})
 	}
@@ -462,6 +476,9 @@ func (b *Book) markLog() {
 // take notes a page's last write. After a named one it is too late to wait for a predecessor's.
 func (b *Book) take(w *Write, p *Page, epoch int64) {
 	named, entry := w.Feeder, entryRef{p.row.stream, p.row.last}
+	if f := b.feeders.byID[named.ID]; f != nil {
+		f.doubt = b.doubtOf(f)
+	}
 	if b.feeders.take(named, epoch, b.open, entry, p.ticket); w.Memo != nil {
 		b.feeders.lastMemo, b.feeders.changed = entry, true
 	}

@@ -98,6 +98,7 @@ type Book struct {
 
 	undated undated
 	feeders feeders
+	unsent  unsentWrites
 	check   check
 	memos   memos
 }
@@ -123,7 +124,10 @@ type takenRow struct {
 
 // New returns a Book that keeps nothing on disk.
 func New() *Book {
-	return &Book{log: wal.New(nil), awaitSync: func(wal.Ticket) {}, untaken: map[settle.Key]uint64{}, loose: map[settle.Key]settle.Row{}}
+	return &Book{
+		log: wal.New(nil), awaitSync: func(wal.Ticket) {}, untaken: map[settle.Key]uint64{}, loose: map[settle.Key]settle.Row{},
+		unsent: unsentWrites{}, check: check{arrived: map[uint32]uint64{}},
+	}
 }
 
 // Start gives the Book its node. Call it before any other method.
@@ -338,6 +342,7 @@ func (b *Book) owe(r settle.Row) {
 
 // Taken notes that a peer has a row with some weight, or that no peer ever will need to.
 func (b *Book) Taken(key settle.Key, weight uint64) {
+	b.unsent.taken(key, weight)
 	if held, ok := b.untaken[key]; ok && weight >= held && !b.withheld.keys[key] {
 		delete(b.untaken, key)
 		delete(b.loose, key)

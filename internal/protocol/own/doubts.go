@@ -18,6 +18,8 @@ const (
 	doubtFor = 6 * 24 * time.Hour
 	// A feeder sends its retries first: among its next maxRuns numbers, or within resumesIn of its first write.
 	resumesIn = time.Minute
+	// The lines of an absence of up to restartsIn count in the epoch of the restart, which is flagged anyway.
+	restartsIn = time.Minute
 	// Beyond maxGuessed metrics, the node as a whole is flagged.
 	maxGuessed = 64
 )
@@ -37,7 +39,7 @@ func (b *Book) MayRepeat(named Feeder, epoch int64) bool {
 	if named.ID == "" {
 		return false
 	}
-	d := b.feeders.find(named.ID).doubt
+	d := b.doubtOf(b.feeders.find(named.ID))
 	switch {
 	case d.lostIn == 0 || b.open > d.lostIn+b.epochsIn(doubtFor):
 		return false
@@ -45,6 +47,20 @@ func (b *Book) MayRepeat(named Feeder, epoch int64) bool {
 		return epoch <= d.lostIn
 	}
 	return b.isResuming(d) || named.Sequence <= d.through
+}
+
+// doubtOf adds the doubt about a position that only keepers had. While this id was away, the node may have read on from it under
+// another name or region, which leaves no trace here. That bears only on what the feeder dates before this process.
+func (b *Book) doubtOf(f *feeder) doubt {
+	d, before := f.doubt, b.check.firstEpoch-1
+	isFromKeepers := f.isLearnt || b.feeders.isCopy && b.feeders.isInherited(f)
+	if isFromKeepers && f.goesOnFrom() != "" && f.at+b.epochsIn(restartsIn) <= before {
+		if d.lostIn == 0 {
+			d.resumedIn = f.at
+		}
+		d.lostIn = max(d.lostIn, before)
+	}
+	return d
 }
 
 func (b *Book) isResuming(d doubt) bool {

@@ -61,6 +61,8 @@ type feeders struct {
 	// retired are those that have made room, by the hashes of their ids. Any other may have had writes taken up to the epoch lostIn.
 	retired map[uint64]retiree
 	lostIn  int64
+	// parting are the marks of those that were retired before a page had their last write.
+	parting []body.Mark
 	// writes counts those with a feeder, and inherited those of earlier processes. changed is set while the log lacks the table as it is.
 	writes, inherited uint64
 	changed           bool
@@ -236,6 +238,7 @@ func (t *feeders) take(named Feeder, epoch, open int64, entry entryRef, ticket w
 // After any other it may have taken more, which an answer has counted or its disk may yet deliver.
 // A position from before some epoch is left out, since the next process may not look as far back for a later one.
 func (t *feeders) marks(last bool, checkedFrom int64) (marks []body.Mark) {
+	marks, t.parting = t.parting, nil
 	for _, id := range t.ids() {
 		f, position := t.byID[id], ""
 		if last && (f.at >= checkedFrom || f.used > t.inherited) {
@@ -248,13 +251,13 @@ func (t *feeders) marks(last bool, checkedFrom int64) (marks []body.Mark) {
 	return marks
 }
 
-// learn takes the mark of another process, unless the table has later writes of that feeder. The log accounts for the epochs up to ownUntil.
-func (t *feeders) learn(m body.Mark, boot uint32, ownUntil int64, mayListLostWrites bool) {
-	r := wire.NewReader(m.State)
-	marked := readFeeder(r, m.Epoch)
-	if r.Err() != nil || len(m.Feeder) > MaxFeederID {
+// learn takes the mark of another process without some numbers, unless the table has later writes of that feeder. The log accounts for the epochs up to ownUntil.
+func (t *feeders) learn(m body.Mark, lacking []unsent, boot uint32, ownUntil int64, mayListLostWrites bool) {
+	marked, _, ok := readMark(m)
+	if !ok {
 		return
 	}
+	marked.remove(lacking)
 	if brief := marked.retiree(m.Feeder); t.byID[m.Feeder] == nil && len(t.byID) >= MaxFeeders && marked.goesOnFrom() == "" {
 		brief.hasGaps = brief.hasGaps || mayListLostWrites
 		t.retire(brief)
@@ -289,8 +292,13 @@ func (t *feeders) learn(m body.Mark, boot uint32, ownUntil int64, mayListLostWri
 	t.changed = t.changed || !bytes.Equal(was, f.append(nil, f.position))
 }
 
-// replace gives a feeder the later account of another process.
+// replace gives a feeder the later account of another process, whose gaps it may fill. It keeps no higher number, since the feeder may have begun again.
 func (t *feeders) replace(f *feeder, later feeder) {
+	for _, r := range f.runs {
+		if unsure := max(f.forgotten, f.borrowed); r.last > unsure {
+			later.add(run{max(r.first, unsure+1), min(r.last, later.highest())})
+		}
+	}
 	if later.doubt.lostIn < f.doubt.lostIn {
 		later.doubt = f.doubt
 	}
@@ -339,6 +347,9 @@ func (t *feeders) admit(id string) *feeder {
 	}
 	if delete(t.retired, xxhash.Sum64String(id)); len(t.byID) >= MaxFeeders {
 		spare := t.spare()
+		if s := t.byID[spare]; s.unmarked && s.runs != nil && len(t.parting) < maxRetired {
+			t.parting = append(t.parting, body.Mark{Feeder: spare, Epoch: s.at, State: s.append(nil, "")})
+		}
 		t.retire(t.byID[spare].retiree(spare))
 		delete(t.byID, spare)
 	}

@@ -19,9 +19,9 @@ type Page struct {
 	epoch int64
 	// place is as it was when the epoch opened.
 	place body.Place
-	// weight is the row's once it has this page.
-	weight uint64
-	ticket wal.Ticket
+	// follows is the row's last number before this page, and weight the row's once it has this page.
+	follows, weight uint64
+	ticket          wal.Ticket
 	// entries are the writes of a late page. Those of any other are in the node's Readings.
 	entries [][]byte
 	marks   []body.Mark
@@ -58,7 +58,7 @@ func (b *Book) endRows() {
 
 func (b *Book) newPage(r *row, epoch int64) *Page {
 	r.last = max(r.last, r.closedAt)
-	p := &Page{book: b, row: r, epoch: epoch, weight: r.last + 1}
+	p := &Page{book: b, row: r, epoch: epoch, follows: r.last, weight: r.last + 1}
 	r.pages, r.closedAt = append(r.pages, p), p.weight
 	return p
 }
@@ -130,7 +130,9 @@ func (b *Book) LogLate(epoch int64, w *Write) wal.Ticket {
 		return wal.Needless
 	}
 	p := b.logLate(epoch, slices.Concat(w.head(nil, epoch, b.open, body.Place{}), w.Encoded, b.noteMemo(w.Memo)))
-	b.take(w, p, epoch)
+	if b.take(w, p, epoch); w.Feeder.ID != "" {
+		b.unsent.note(w.Feeder, p)
+	}
 	b.boundLate()
 	return p.ticket
 }
