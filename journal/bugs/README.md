@@ -284,6 +284,7 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 - [A memo that could not be read](a-memo-that-could-not-be-read.md)
 - [A final minute shrank when a region went](a-minute-shrank-when-a-region-went.md)
 - [A minute that went with its zone](a-minute-that-went-with-its-zone.md)
+- [A change of region that is undone reads a log again](a-move-that-is-undone.md)
 - [A new node waited two minutes for a predecessor that was itself](a-new-node-that-awaited-itself.md)
 - [A page was lost to a stale alert](a-page-lost-to-a-stale-alert.md)
 - [A panic in a rule would have ended the agent](a-panic-in-a-rule.md)
@@ -333,6 +334,7 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 - [Many scraped or OTLP series lost their fractions](fractions-of-many-scraped-series.md)
 - [keep_firing_for ended early in a group with an interval](keep-firing-for-with-an-interval.md)
 - [Limits and quantiles matched by their spelling](numbers-that-matched-by-spelling.md)
+- [A feeder's numbers outran its writes](numbers-that-outran-their-writes.md)
 - [Old minutes on a full disk](old-minutes-on-a-full-disk.md)
 - [Old minutes that crowded out the history](old-minutes-that-crowded-out-the-history.md)
 - [Old writes at a stop](old-writes-at-a-stop.md)
