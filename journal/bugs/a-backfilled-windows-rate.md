@@ -10,7 +10,9 @@ After 50,400 had been backfilled over a day into a fleet that was minutes old, t
 | Add the missing epochs that have readings. | Rejected. One write a minute fills one epoch of six, so the rate would be six times too high. |
 | Add all missing epochs from the first that has readings. | Built. It is one count that adds up across minutes, hours and days. |
 
-A window now has `filled_epochs`, and `api.Answer.Seconds` is the divisor for all Go code. The count is of any metric, so a backfill of one spreads the others' totals over that time too.
+A window now has `filled_epochs`, and `api.Answer.Seconds` is the divisor for all Go code.
+
+**Still open.** The count is of any metric, so a backfill of one spreads the others' totals over that time too. A tester of the fix saw 22 a second for 97, in a fleet that was younger than its window. A count for each metric needs a place that a window's encoding does not have.
 
 The cost is a few bytes at the end of a window's head, where e10c37fd ignores them. Rows that e10c37fd wrote do not say which epochs have dated writes, so their rates stay as they were.
 

@@ -18,6 +18,10 @@ func TestAWriterMayStayWithARotationThatNoFollowerSawAsTheLog(t *testing.T) {
 					time.Sleep(fileClock)
 					l.rotate("create")
 				}
+				if lines == 0 { // The older rotation is then the last to have changed.
+					time.Sleep(fileClock)
+					want = l.add(l.path+".2", l.numbered(1))
+				}
 			})
 			l.expect("resumed", want, false)
 			l.expect("running", l.add(l.path+".1", l.numbered(3)), false)

@@ -67,8 +67,9 @@ func (l *Log) resume(p Position, current *file) bool {
 		chain(l.files)
 	}
 	l.watchEmptyRotation()
-	if len(l.files) > 1 { // One that was made between two logs was the log too, so what its writer adds is no other's.
-		if f := l.files[len(l.files)-2]; p.born > 0 && p.born < f.born && f.born <= current.born {
+	// One that was made between two logs was the log too, so what its writer adds is no other's. That may have the last two.
+	for _, f := range l.files[max(len(l.files)-3, 0):] {
+		if p.born > 0 && p.born < f.born && f.born <= current.born {
 			f.standing = seenAsLog
 		}
 	}
@@ -76,16 +77,14 @@ func (l *Log) resume(p Position, current *file) bool {
 	return isSteady
 }
 
-// watchEmptyRotation opens the last rotation if it has no text yet, since the writer may still have it.
+// watchEmptyRotation opens the last rotation that has no text yet, since the writer may still have it.
 func (l *Log) watchEmptyRotation() {
-	all := l.rotationsAmong(l.neighbours())
-	if len(all) == 0 {
+	empty := slices.DeleteFunc(l.rotationsAmong(l.neighbours()), func(r neighbour) bool { return r.Size() > 0 || !r.mayBeHeldOpen() })
+	if len(empty) == 0 || l.index(empty[len(empty)-1].FileInfo) >= 0 {
 		return
 	}
-	if last := all[len(all)-1]; last.Size() == 0 && last.mayBeHeldOpen() && l.index(last.FileInfo) < 0 {
-		if f, err := open(last.path); err == nil {
-			f.standing, l.files = guessed, slices.Insert(l.files, len(l.files)-1, f)
-		}
+	if f, err := open(empty[len(empty)-1].path); err == nil {
+		f.standing, l.files = guessed, slices.Insert(l.files, len(l.files)-1, f)
 	}
 }
 

@@ -59,3 +59,13 @@ func TestAQuietCounterKeepsNoAlertOnHighTraffic(t *testing.T) {
 		s.want()
 	}
 }
+
+func TestAQuietCounterKeepsNoAlertOnItsPresence(t *testing.T) {
+	for _, expr := range []string{`count(BAD) > 0`, `sum by (route) (rate(BAD[1m]))`, `(sum(rate(BAD[1m])) / 10 or sum(rate(GOOD[1m]))) < 20`} {
+		s := newStage(t, shorthand.Replace(`rules: [{alert: A, expr: '`+expr+`'}]`))
+		s.run(6, everyNode(served(100, "/a", "500")))
+		s.want("")
+		s.run(40, everyNode(served(100, "/b", "200")))
+		s.want()
+	}
+}

@@ -15,6 +15,8 @@ type column struct {
 	*grid
 	labels          labels.Labels
 	place, fallback int
+	// unknown makes its samples NaN.
+	unknown bool
 }
 
 func (c *column) Labels() labels.Labels { return c.labels }
@@ -74,6 +76,8 @@ func (c *cursor) F() float64 {
 	v := math.NaN()
 	switch {
 	case c.frame == none:
+	case c.unknown:
+		return v
 	case c.starts != nil:
 		v = (c.total(c.point) - c.total(c.starts[c.index])) / c.per
 	case c.counts:

@@ -61,8 +61,8 @@ type place struct {
 	naming
 	caller string
 	// growthOver is the range of a rate or an increase that the storage works out.
-	growthOver             time.Duration
-	subtracted, relabelled bool
+	growthOver                       time.Duration
+	subtracted, relabelled, givesWay bool
 	// inSubquery is set if the selector's times are whole steps since 1970, less its offset.
 	inSubquery bool
 	offset     time.Duration
@@ -100,7 +100,7 @@ func (q *querier) prepare(ctx context.Context, statement *parser.EvalStmt) error
 // placeIn describes a selector's place. It takes a rate or an increase of counters out of the engine's hands, since that
 // would extrapolate: the call is changed into one that passes on a sample which the storage has at each step.
 func placeIn(n *parser.VectorSelector, path []parser.Node) place {
-	at := place{naming: namingOf(path), subtracted: isSubtracted(path), offset: n.OriginalOffset}
+	at := place{naming: namingOf(path), subtracted: isSubtracted(path), givesWay: givesWay(n, path), offset: n.OriginalOffset}
 	at.inSubquery = slices.ContainsFunc(path, func(outer parser.Node) bool { _, is := outer.(*parser.SubqueryExpr); return is })
 	at.relabelled = slices.ContainsFunc(path, func(outer parser.Node) bool { call, is := outer.(*parser.Call); return is && labelArgs(call) != nil })
 	call, matrix := callerOf(path)
@@ -130,7 +130,7 @@ func (q *querier) Select(ctx context.Context, _ bool, hints *storage.SelectHints
 	set := &seriesSet{querier: q, selections: chosen.selections(q)}
 	for _, s := range set.selections {
 		s.times, s.width, s.caller = when, cmp.Or(at.growthOver.Milliseconds(), hints.Range), at.caller
-		s.byGrowth, s.subtracted, s.relabelled = at.growthOver > 0, at.subtracted, at.relabelled
+		s.byGrowth, s.subtracted, s.relabelled, s.givesWay = at.growthOver > 0, at.subtracted, at.relabelled, at.givesWay
 		s.place()
 	}
 	q.selections = append(q.selections, set.selections...)

@@ -10,19 +10,26 @@ import (
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
 )
 
 type quietKey struct{}
 
-// WithQuiet returns a context in which each selector of totals has a series that agrees with each of some results' labels.
-// Where none was written, it gets one that has not grown.
-func WithQuiet(ctx context.Context, results []labels.Labels) context.Context {
-	return context.WithValue(ctx, quietKey{}, results)
+// Quiet gives each selector of totals a series that agrees with each of some results' labels, where none was written.
+type Quiet struct {
+	Results []labels.Labels
+	// Such a series has not grown, or with Unknown set is NaN.
+	Unknown bool
+}
+
+// WithQuiet returns a context for such queries.
+func WithQuiet(ctx context.Context, q Quiet) context.Context {
+	return context.WithValue(ctx, quietKey{}, q)
 }
 
 func (s *selection) addQuiet(ctx context.Context, g *grid) {
-	results, _ := ctx.Value(quietKey{}).([]labels.Labels)
-	if len(results) == 0 || !s.isCounter() || s.relabelled && len(s.sampled) > 0 {
+	quiet, _ := ctx.Value(quietKey{}).(Quiet)
+	if len(quiet.Results) == 0 || !s.isCounter() || s.givesWay || s.relabelled && len(s.sampled) > 0 {
 		return
 	}
 	written := agreement{names: map[string]bool{}, values: map[string]map[string]bool{}}
@@ -30,11 +37,22 @@ func (s *selection) addQuiet(ctx context.Context, g *grid) {
 		written.add(series.Labels())
 	}
 	added := map[string]bool{}
-	for _, result := range results {
+	for _, result := range quiet.Results {
 		if series, passes := s.sourceOf(result); passes && !written.has(series) && !added[series.String()] {
-			added[series.String()], s.sampled = true, append(s.sampled, &column{grid: g, labels: series, place: none, fallback: none})
+			added[series.String()], s.sampled = true, append(s.sampled, &column{grid: g, labels: series, place: none, fallback: none, unknown: quiet.Unknown})
 		}
 	}
+}
+
+// givesWay reports whether a query says what stands in for a selector's absent series, before it compares them with anything.
+func givesWay(n parser.Node, path []parser.Node) bool {
+	for _, outer := range slices.Backward(path) {
+		if b, is := outer.(*parser.BinaryExpr); is && (b.Op.IsComparisonOperator() || b.Op == parser.LOR && b.LHS == n) {
+			return b.Op == parser.LOR
+		}
+		n = outer
+	}
+	return false
 }
 
 // sourceOf returns what is known of the labels of the selection's series from which a result came, and whether they pass its matchers.

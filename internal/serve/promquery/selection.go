@@ -29,8 +29,8 @@ type selection struct {
 	// byGrowth is set if its samples are the results of that function, which is rate or increase.
 	byGrowth   bool
 	subtracted bool
-	// relabelled is set if the query rewrites its series' labels.
-	relabelled bool
+	// relabelled is set if the query rewrites its series' labels, and givesWay if it has others for their absence.
+	relabelled, givesWay bool
 	// needed is the epochs that its series are found in, and measured those of them that their values are made from.
 	needed, measured span
 
