@@ -180,3 +180,19 @@ func TestAWindowSpeaksForTheTimeThatWasBackfilled(t *testing.T) {
 		}
 	}
 }
+
+// The window has one count of such epochs for all its metrics.
+func TestABackfillLeavesTheSpanOfOtherMetrics(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "A backfill lowers other metrics' rates", `is spread over \d+ more epochs`, func(t *testing.T) {
+		s := openShops(t, nil, 3)
+		s.afterMinute(2 * time.Minute)
+		ask := node.Ask{End: s.minute().End, Window: 2 * time.Hour, Metrics: []string{"another"}, Once: true}
+		s.first -= 360
+		s.sell(100, true, 0)
+		s.until(s.Now() + 3*time.Minute)
+		if r := s.salesOn(0, ask); r.Window.FilledEpochs > 0 {
+			t.Errorf("a metric with no dated write is spread over %d more epochs", r.Window.FilledEpochs)
+		}
+	})
+}
