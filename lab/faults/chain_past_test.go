@@ -66,7 +66,7 @@ func TestAReadAlongAChainSucceedsByItsSecondTry(t *testing.T) {
 func TestLabelledMetricsAreReadByRegionAlongAChain(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
-	known.Bug(t, "A breakdown or a window can need a second try along a chain of regions", `reads by region failed`, untilOneFails(20, func(t *testing.T, seed uint64) {
+	known.Bug(t, "A breakdown or a window can need a second try along a chain of regions", `reads by region failed`, untilOneFails(60, func(t *testing.T, seed uint64) {
 		if reads, once, _ := readAlongAChain(t, scenario.Options{Day: scenario.Lossy, Seed: seed}); once > 0 {
 			t.Errorf("%d of %d reads by region failed", once, reads)
 		}

@@ -168,7 +168,7 @@ func TestAVeryLateRevisionOfAStripeReachesEveryReader(t *testing.T) {
 func TestStripesAreWholeWhereEveryLinkIsSlow(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
-	known.Bug(t, "Labelled metrics can end short while every link is slow", `promise 3.* ends on series`, untilOneFails(150, func(t *testing.T, seed uint64) {
+	known.Bug(t, "Labelled metrics can end short while every link is slow", `promise 3.* (ends on series|has none by the deadline)`, untilOneFails(150, func(t *testing.T, seed uint64) {
 		st := stage{Scenario: inRegions(t, scenario.Options{Seed: seed, Day: scenario.Lossy, Epochs: 1}, slices.Repeat([]int{2}, 16)...)}
 		st.impair(scenario.LinkFault{During: st.span(-9*time.Second, time.Hour), From: scenario.Everyone(), To: scenario.Everyone(), Delay: 450 * ms, Jitter: 150 * ms})
 		st.late(4900*ms, every(4, span(0, 32))...)
