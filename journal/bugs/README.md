@@ -9,6 +9,7 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | [which-bytes-are-unread](../which-bytes-are-unread.md) | A follower that starts inside a copytruncate can lose lines that are on disk, and says so. |
 | [a-rename-dropped-positions](a-rename-dropped-positions.md) | A rename across a reboot drops feeders' positions, and says so. |
 | [final-from-evidence](../final-from-evidence.md) | A window that begins before a fleet was founded on e10c37fd turns final only after eight days. |
+| [an-epoch-length-that-was-undone](an-epoch-length-that-was-undone.md) | After a change of `--epoch` is undone, nodes await themselves, and minutes stay owed. |
 | [untraced-under-overload](untraced-under-overload.md) | Some faults were seen under load, and not traced. |
 
 ## Wrong figures and status
@@ -24,6 +25,7 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | [a-series-that-was-new-since-a-crash](a-series-that-was-new-since-a-crash.md) | A first burst of errors was lost to a crash. |
 | [a-lost-feeder-resolved-an-alert](a-lost-feeder-resolved-an-alert.md) | An alert ended when its slow service stopped answering. |
 | [an-upgrade-that-awaited-its-predecessor](an-upgrade-that-awaited-its-predecessor.md) | No minute turned final after an upgrade on empty disks. |
+| [a-fleet-that-never-rejoined](a-fleet-that-never-rejoined.md) | After a fix, a fleet under its `--expect` refused every write. |
 | [a-stripe-added-to-itself](a-stripe-added-to-itself.md) | A labelled metric counted every node twice. |
 | [the-mean-of-a-folded-group](the-mean-of-a-folded-group.md) | A folded group gave the mean of a part of its readings. |
 | [a-total-of-zero-from-no-node](a-total-of-zero-from-no-node.md) | A total read 0 at full coverage. |

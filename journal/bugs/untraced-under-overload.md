@@ -20,6 +20,16 @@ None of these has a test yet.
 
 - A site that stops while its neighbours are away can be expected twice. The manual lists that, but the checker cannot prove it.
 
+**Leads of independent tests,** each seen once or twice:
+
+- After a clone has started and stopped, a minute that is 58 s old is read from live answers alone. It has 655 of 656 writes and `owed` 0, and is not final: `fuzz --mode settling-dated --seed 771040`.
+- With epochs of 150 s, final windows lacked dated writes for over two minutes.
+- A crash, and then a rename on the same folder, left windows owed.
+- After a lost disk, `step=1m` lacked 61 backfilled minutes where the window lacked 43.
+- With dated writes, some `--ephemeral` stops of a scale-in took 22 s though peers stayed, and one exited with 6.
+- A folder of rows that cannot be listed at a start passes for empty. This one is from reading the code.
+
 **Some tests pass only in most runs or draws.**
 
-- `TestWindowsOutliveADeployAndAScaleInOnBusyHosts` passed its last 12 draws, but [with little to spare](slow-stops-on-busy-hosts.md).
+- These failed at a load of over 60 on 32 cores: the audits, whose stops then take over 3 s; `TestBatchesOfExponentialHistogramsExhaustNothing`, which needs most of a core; `TestAFollowerFailsIfItsAgentEndedWithLinesInHand`; and `TestInstrumentedServices`, whose Collector's histogram once had 970 of 1,000 in live answers. About 400 more runs of that did not repeat it.
+- `TestAStripeTakesTheWayOutThatItsHeadlineFound` fails with `-luck 3`, and `TestWindowsOutliveADeployAndAScaleInOnBusyHosts` with `-luck 5`.

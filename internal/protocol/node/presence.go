@@ -36,7 +36,8 @@ func (n *Node) signOnWith(from link.Sender) {
 }
 
 func (n *Node) signOnIn(t *total.Total) {
-	if total.NearlyAll(t.Counted+t.Idle, cmp.Or(n.cfg.Expect, max(t.Expected, n.members.Fleet()))) {
+	known := max(t.Expected, n.members.Fleet()) // Nodes that only --expect speaks of have had no word from this one.
+	if total.NearlyAll(t.Counted+t.Idle, min(cmp.Or(n.cfg.Expect, known), known)) {
 		n.setPresence(awaited)
 	}
 }

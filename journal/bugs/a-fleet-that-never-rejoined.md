@@ -1,0 +1,10 @@
+# A healthy fleet refused every write after a deploy
+
+**Found by** an independent test of [the fix for a start inside a cut](stops-that-hide-a-restart-in-a-cut.md), which had caused it. No release had it.
+
+| What showed | Cause | Now |
+| --- | --- | --- |
+| Five nodes with `--expect 6` were restarted in turn, and none confirmed a write again. With `--expect 5`, a `forget` did not end the refusal. | A node rejoined once 90% of the stated size were present, which never happened. | It goes by the nodes that the fleet knows. |
+| In a rolling change of `--epoch`, changed nodes refused writes until the last had changed. | They waited to hear the fleet that they had left. | The saved presence holds only for its epoch length. |
+
+The tests are `faults.TestAFleetUnderItsStatedSizeTakesWritesThroughADeploy`, `TestAForgetLetsAFleetWithAStatedSizeTakeWrites` and `TestNodesWithANewEpochLengthTakeWrites`.
