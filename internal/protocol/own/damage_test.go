@@ -211,6 +211,27 @@ func TestACrashedEpochOutlastsDamageToItsRow(t *testing.T) {
 	}
 }
 
+func TestWritesOutlastDamageToTheIdleEpochsBeforeThem(t *testing.T) {
+	h := newHost(t)
+	for range 4 {
+		h.settle()
+	}
+	dir, name := h.disk.Dir("log"), h.rowFiles(".log")[0]
+	idle, _ := dir.Read(name)
+	h.write(count(1), own.Feeder{})
+	h.log.Sync()
+	data, _ := dir.Read(name)
+	clear(data[:len(idle)])
+	if err := dir.Replace(name, data); err != nil {
+		t.Fatal(err)
+	}
+	h.isDamaged = true
+	h.start(false)
+	if h.settle(); h.total() != 1 {
+		t.Errorf("%d of 1 count", h.total())
+	}
+}
+
 // A running total would count again from the base in an older one.
 func TestNoMemoIsCurrentOnceDamageHasTakenALaterOne(t *testing.T) {
 	for name, damage := range map[string]func(h *host){

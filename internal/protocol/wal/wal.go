@@ -141,7 +141,8 @@ func (l *Log) Append(stream string, number uint64, parts ...[]byte) Ticket {
 	if err := l.refusal(); err != nil {
 		return Ended(err)
 	}
-	s := l.segmentFor(stream, number, func(s *segment) bool { return s.lastEntry == 0 || s.lastEntry == s.last })
+	// No entry follows several checkpoints, since damage to those would hide how many numbers they had.
+	s := l.segmentFor(stream, number, func(s *segment) bool { return s.first == s.last || s.lastEntry == s.last })
 	s.lastEntry, s.entryBytes = number, s.entryBytes+l.queueFrame(s, number, parts)
 	return l.ticket()
 }
