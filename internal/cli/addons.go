@@ -150,7 +150,7 @@ func scrapeAddon(flags *pflag.FlagSet, scales *growth.Scales) starter {
 			return nil
 		}
 		cfg.Epoch, cfg.Scales, cfg.Rules = h.Epoch, *scales, relabel.Rules{DropLabels: h.DropLabels}
-		scraper, err := scrape.New(cfg, h.Sink)
+		scraper, err := scrape.New(cfg, h.Receiptless)
 		if err != nil {
 			return err
 		}

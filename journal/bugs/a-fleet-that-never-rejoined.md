@@ -8,3 +8,8 @@
 | In a rolling change of `--epoch`, changed nodes refused writes until the last had changed. | They waited to hear the fleet that they had left. | The saved presence holds only for its epoch length. |
 
 The tests are `faults.TestAFleetUnderItsStatedSizeTakesWritesThroughADeploy`, `TestAForgetLetsAFleetWithAStatedSizeTakeWrites` and `TestNodesWithANewEpochLengthTakeWrites`.
+
+The same test found two more faults of that fix.
+
+- A process that stopped before its first counted epoch was told by no peer that it stays, so its successor confirmed writes inside a cut. Final minutes lacked 40%. Such a stop now signs off too: `TestASiteWhoseLastProcessesWereNeverCountedTakesNoWriteInACut`.
+- A node that refused writes also refused its own scrapes, so a minute had 1,800 of 3,000. A scrape cannot come again, so it is now taken as StatsD is, and shares its known issue. The tester's case passes, and the repository has no test of it.

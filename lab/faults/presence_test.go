@@ -58,3 +58,19 @@ func TestNodesWithANewEpochLengthTakeWrites(t *testing.T) {
 	}
 	s.sell(1, false, 0, 1)
 }
+
+func TestASiteWhoseLastProcessesWereNeverCountedTakesNoWriteInACut(t *testing.T) {
+	t.Parallel()
+	w, site := startMidMinute(t, inRegions(t, ordinary, 4, 2)), span(4, 6)
+	for _, m := range site {
+		w.stop(m)
+	}
+	w.until(w.Open(w.At(w.Now())+3) + time.Second)
+	for _, m := range site {
+		w.Start(m, scenario.SameDisk)
+	}
+	w.until(w.Now() + 2*time.Second)
+	w.restartIntoCut(site, scenario.SameDisk)
+	w.writeFor(time.Minute)
+	w.expectWriters(4)
+}

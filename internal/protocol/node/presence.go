@@ -44,7 +44,9 @@ func (n *Node) signOnIn(t *total.Total) {
 
 // nextPresence returns that of a process which starts on the state as it is now. A stop that ends with no peer running leaves nobody to rely on it.
 func (n *Node) nextPresence() presence {
-	if n.exit.Stopping() && n.exit.PeerStays() {
+	// One that has no counted epoch hands nothing over, so no peer tells it that it stays.
+	wasBrief := n.calendar.open < n.calendar.first && n.contacts.Len() > 0 && n.standing.presence == awaited && n.members.Fleet() > 1
+	if n.exit.Stopping() && (n.exit.PeerStays() || wasBrief) {
 		return signedOff
 	}
 	return n.standing.presence
