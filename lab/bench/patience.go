@@ -11,6 +11,9 @@ import (
 // patience is hundreds of times the CPU that a schedule should take.
 const patience = 3 * time.Minute
 
+// leastShare is charged for each second, so that a run which is blocked ends too.
+const leastShare = time.Second / 10
+
 var errEndless = fmt.Errorf("the run did not end within %v of CPU", patience)
 
 // runs counts those that share the process's CPU.
@@ -34,7 +37,7 @@ func await(ctx context.Context, done <-chan Outcome, cpu func() time.Duration) (
 			return Outcome{}, context.Cause(ctx)
 		case <-time.After(time.Second):
 			now := cpu()
-			spent, before = spent+min((now-before)/time.Duration(runs.Load()), time.Second), now
+			spent, before = spent+min(max((now-before)/time.Duration(runs.Load()), leastShare), time.Second), now
 		}
 	}
 	return Outcome{}, errEndless
