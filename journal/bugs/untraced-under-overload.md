@@ -20,14 +20,19 @@ None of these has a test yet.
 
 - A site that stops while its neighbours are away can be expected twice. The manual lists that, but the checker cannot prove it.
 
-**Leads of independent tests,** each seen once or twice:
+**Leads of independent tests:**
 
 - After a clone has started and stopped, a minute that is 58 s old is read from live answers alone. It has 655 of 656 writes and `owed` 0, and is not final: `fuzz --mode settling-dated --seed 771040`.
 - With epochs of 150 s, final windows lacked dated writes for over two minutes.
 - A crash, and then a rename on the same folder, left windows owed.
 - After a lost disk, `step=1m` lacked 61 backfilled minutes where the window lacked 43.
 - With dated writes, some `--ephemeral` stops of a scale-in took 22 s though peers stayed, and one exited with 6.
-- A folder of rows that cannot be listed at a start passes for empty. This one is from reading the code.
+- A folder of rows that cannot be listed at a start passes for empty until the next start, with no problem shown.
+- The minute of a region's crash still owed 1 or 2 after `forget --region`, in 4 runs of 5.
+- After a kill and a rollback to e10c37fd, that minute was exact but stayed owed, in 5 fleets of 6.
+- Two minutes stayed owed after crashes on kept disks and clean stops onto empty ones.
+- Two metrics disagreed in a flagged final minute, 5 s after a heal.
+- With its clock 50 s behind, an OTLP sender's backlog landed a minute early after a crash, flagged.
 
 **Some tests pass only in most runs or draws.**
 

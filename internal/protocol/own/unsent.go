@@ -41,8 +41,9 @@ type unsentWrite struct {
 // note takes a page's last write.
 func (u unsentWrites) note(named Feeder, p *Page) {
 	key := p.row.key
-	if all := u[key]; len(all) > 0 {
-		if w := &all[len(all)-1]; w.feeder == named.ID && w.page == p.follows && w.last+1 == named.Sequence {
+	const turns = 64 // So many feeders may alternate.
+	for all, i := u[key], len(u[key])-1; i >= max(len(all)-turns, 0); i-- {
+		if w := &all[i]; w.feeder == named.ID && w.page == p.follows && w.last+1 == named.Sequence {
 			w.last, w.entry = named.Sequence, p.row.last
 			return
 		}

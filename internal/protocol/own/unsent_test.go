@@ -78,6 +78,42 @@ func TestRetriesAreRefusedBeyondTheRowsThatAMarkNames(t *testing.T) {
 	}
 }
 
+func TestFeedersThatTakeTurnsInOneDatedMinuteAreRemembered(t *testing.T) {
+	h := newHost(t)
+	first := h.epoch
+	h.epoch += 100
+	h.start(false)
+	h.check(nil)
+	for i := range uint64(5000) {
+		h.book.LogLate(first, h.encoded(count(1), own.Feeder{ID: fmt.Sprint(i % 2), Sequence: i/2 + 1}))
+	}
+	h.settle()
+	h.disk, h.counted, h.now.Wall = new(disktest.Disk), h.epoch-1, epochs.Open(h.epoch+1)
+	h.start(false)
+	h.askKeepersFor(3 * time.Minute)
+	h.expectFate("0", 1, "a duplicate")
+}
+
+// Only the marks of the process that took a dated write name its row.
+func TestADatedWriteOfARecoveredLogIsADuplicateOnlyIfItsRowHasLeft(t *testing.T) {
+	known.Bug(t, "A lost dated write can pass for a duplicate", `a duplicate`, func(t *testing.T) {
+		h := newHost(t)
+		first := h.epoch
+		h.epoch += 100
+		h.start(false)
+		h.check(nil)
+		h.book.LogLate(first, h.encoded(count(1), own.Feeder{ID: "f", Sequence: 1}))
+		h.log.Sync()
+		h.start(false)
+		h.settle()
+		maps.DeleteFunc(h.kept, func(k settle.Key, _ settle.Row) bool { return k.Start <= settle.MinuteOf(epochs, first).Start })
+		h.disk, h.counted, h.now.Wall = new(disktest.Disk), h.epoch-1, epochs.Open(h.epoch+1)
+		h.start(false)
+		h.askKeepersFor(3 * time.Minute)
+		h.expectFate("f", 1, "flagged")
+	})
+}
+
 func TestALogsNumbersOutlastARunOnAnotherFolder(t *testing.T) {
 	h := newHost(t)
 	for _, sequence := range []uint64{1, 2, 9} {
