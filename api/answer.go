@@ -82,8 +82,8 @@ func (a Answer) Covered() int {
 	return a.Counted
 }
 
-// Seconds returns the time that the figures are over, by which a rate is divided.
-func (a Answer) Seconds() float64 {
+// Seconds returns the time by which a rate is divided, for a metric or a group with so many FilledEpochs.
+func (a Answer) Seconds(filled int) float64 {
 	w := a.Window
 	switch {
 	case w == nil:
@@ -91,7 +91,7 @@ func (a Answer) Seconds() float64 {
 	case w.MissingEpochs == w.Epochs: // It has only dated readings.
 		return a.EpochSeconds * float64(w.Epochs)
 	}
-	return a.EpochSeconds * float64(w.Epochs-w.MissingEpochs+w.FilledEpochs)
+	return a.EpochSeconds * float64(w.Epochs-w.MissingEpochs+filled)
 }
 
 // Window says which epochs an answer spans.
@@ -100,8 +100,6 @@ type Window struct {
 	// Epochs is how many epochs the window spans, and MissingEpochs how many of those count no node, or could not be fetched.
 	Epochs        int `json:"epochs"`
 	MissingEpochs int `json:"missing_epochs"`
-	// FilledEpochs is how many of the missing ones the figures speak for: the first that has readings, as after a backfill, and all after it.
-	FilledEpochs int `json:"filled_epochs,omitzero"`
 	// Owed is how many node-epochs of the window's whole minutes are expected and have not come. The window grows if they do.
 	Owed int64 `json:"owed"`
 	// Unsettled is set if the settled view could not be read, and says why. The figures are then this node's live answers alone.

@@ -17,14 +17,17 @@ func TestOnlyAnAnswerWithFiguresSaysThatItCountsNoNode(t *testing.T) {
 }
 
 func TestARateIsOverTheTimeThatTheFiguresSpeakFor(t *testing.T) {
-	for want, window := range map[float64]*api.Window{
-		10:  nil,
-		290: {Epochs: 30, MissingEpochs: 1},
-		180: {Epochs: 30, MissingEpochs: 24, FilledEpochs: 12},
-		300: {Epochs: 30, MissingEpochs: 30, FilledEpochs: 12},
+	for want, c := range map[float64]struct {
+		window *api.Window
+		filled int
+	}{
+		10:  {nil, 0},
+		290: {&api.Window{Epochs: 30, MissingEpochs: 1}, 0},
+		180: {&api.Window{Epochs: 30, MissingEpochs: 24}, 12},
+		300: {&api.Window{Epochs: 30, MissingEpochs: 30}, 12},
 	} {
-		if got := (api.Answer{EpochSeconds: 10, Window: window}).Seconds(); got != want {
-			t.Errorf("%+v is over %v s, want %v", window, got, want)
+		if got := (api.Answer{EpochSeconds: 10, Window: c.window}).Seconds(c.filled); got != want {
+			t.Errorf("%+v is over %v s, want %v", c.window, got, want)
 		}
 	}
 }

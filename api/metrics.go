@@ -39,6 +39,9 @@ type Spread struct {
 	Coverage float64 `json:"coverage"`
 	// Intermittent says that in some epoch of a window no node reported the metric, so it counts none.
 	Intermittent bool `json:"intermittent,omitzero"`
+	// FilledEpochs is how many of a window's missing epochs the metric speaks for: the first in which it has readings, as after
+	// a backfill, and all after it. Its groups and regions have the same. See Answer.Seconds.
+	FilledEpochs int `json:"filled_epochs,omitzero"`
 	// Counted and Fingerprint are set when the metric covers another set of nodes than the answer.
 	Counted     int    `json:"counted,omitzero"`
 	Fingerprint string `json:"fingerprint,omitzero"`
@@ -136,6 +139,9 @@ type Counter struct {
 	Coverage float64 `json:"coverage"`
 	// Intermittent says that in some epoch of a window no node reported the metric, so it counts none.
 	Intermittent bool `json:"intermittent,omitzero"`
+	// FilledEpochs is how many of a window's missing epochs the metric speaks for: the first in which it has readings, as after
+	// a backfill, and all after it. Its groups and regions have the same. See Answer.Seconds.
+	FilledEpochs int `json:"filled_epochs,omitzero"`
 	// Counted and Fingerprint are set when the metric covers another set of nodes than the answer.
 	Counted     int    `json:"counted,omitzero"`
 	Fingerprint string `json:"fingerprint,omitzero"`

@@ -28,7 +28,7 @@ var spreadLayouts = []layout[api.Spread]{
 }
 
 func showTables(s *screen, a api.Answer, by []string) {
-	counters := counterLayout(a.Seconds())
+	counters := counterLayout(a)
 	if len(a.Regions)+len(by) == 0 {
 		showList(s, a, "METRIC", spreadLayouts...)
 		showList(s, a, "COUNTER", counters)
@@ -222,8 +222,8 @@ func coverageCell(coverage float64, known bool) string {
 	return share(coverage)
 }
 
-// counterLayout is that of counters that were summed over so many seconds.
-func counterLayout(seconds float64) layout[api.Counter] {
+// counterLayout is that of an answer's counters.
+func counterLayout(a api.Answer) layout[api.Counter] {
 	return layout[api.Counter]{
 		kind: "counter", of: func(m api.Metrics) map[string]api.Counter { return m.Counters },
 		heading: func(api.Counter) []string { return []string{"OVER", "COVERAGE", "TOTAL", "PER SECOND"} },
@@ -231,7 +231,7 @@ func counterLayout(seconds float64) layout[api.Counter] {
 			return c.Labels, c.Groups, c.Other
 		},
 		cells: func(c api.Counter) []string {
-			over := "-"
+			over, seconds := "-", a.Seconds(c.FilledEpochs)
 			if c.CountsNodes() {
 				over = countOf(c.Count, "node")
 			}

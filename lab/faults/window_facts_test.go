@@ -1,12 +1,17 @@
 package faults
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"peerstat/internal/base/clock"
 	"peerstat/internal/base/ident"
+	"peerstat/internal/figures/summary"
 	"peerstat/internal/protocol/node"
+	"peerstat/internal/protocol/own"
 	"peerstat/internal/testtool"
 	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
@@ -161,7 +166,7 @@ func TestAWindowSpeaksForTheTimeThatWasBackfilled(t *testing.T) {
 	spokenFor := func(window time.Duration, byRegion bool) int {
 		r := s.salesOn(0, node.Ask{End: end, Window: window, ByRegion: byRegion, Once: true})
 		testtool.Must(t, r.err)
-		return r.Window.Epochs - r.Window.MissingEpochs + r.Window.FilledEpochs
+		return r.Window.Epochs - r.Window.MissingEpochs + r.filled("c0")
 	}
 	s.afterMinute(2 * time.Minute)
 	if got := spokenFor(24*time.Hour, false); got > 24 {
@@ -181,18 +186,45 @@ func TestAWindowSpeaksForTheTimeThatWasBackfilled(t *testing.T) {
 	}
 }
 
-// The window has one count of such epochs for all its metrics.
+func (s sales) filled(counter string) int {
+	m, _ := s.Figures.Metric(summary.Counter, counter)
+	return cmp.Or(m, new(summary.Metric)).Filled()
+}
+
+// The other metrics lie in every slice, and have writes of the fleet's own time, some of them late.
 func TestABackfillLeavesTheSpanOfOtherMetrics(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
-	known.Bug(t, "A backfill lowers other metrics' rates", `is spread over \d+ more epochs`, func(t *testing.T) {
-		s := openShops(t, nil, 3)
-		s.afterMinute(2 * time.Minute)
-		ask := node.Ask{End: s.minute().End, Window: 2 * time.Hour, Metrics: []string{"another"}, Once: true}
-		s.first -= 360
-		s.sell(100, true, 0)
-		s.until(s.Now() + 3*time.Minute)
-		if r := s.salesOn(0, ask); r.Window.FilledEpochs > 0 {
-			t.Errorf("a metric with no dated write is spread over %d more epochs", r.Window.FilledEpochs)
+	const hour = 360
+	s := openShops(t, nil, 3)
+	s.until(s.midway(s.first))
+	s.sell(1, false, 0, 1)
+	s.afterMinute(time.Minute)
+	s.sell(1, true, 2)
+	back := map[string]int64{"day": 20 * hour, "hour": hour, "minutes": 30}
+	for name, epochs := range back {
+		w := &node.Write{Write: own.Write{Batches: []*summary.Batch{{Counters: map[string]uint64{name: 100}}}}, At: s.Open(s.Base() + s.first - epochs)}
+		s.With(0, func(n *node.Node, now clock.Time) {
+			_, err := n.Write(now, w)
+			testtool.Must(t, err)
+		})
+	}
+	for _, wait := range []time.Duration{3 * time.Minute, 7 * time.Hour} {
+		s.until(s.Now() + wait)
+		for _, byRegion := range []bool{false, true} {
+			r := s.salesOn(1, node.Ask{End: s.Open(s.Base() + s.first + 12 + int64(wait/(10*time.Second))), Window: 30 * time.Hour, ByRegion: byRegion, Once: true})
+			testtool.Must(t, r.err)
+			for i := range shopCounters {
+				if name := fmt.Sprint("c", i); r.least != 3 || r.filled(name) > 0 {
+					t.Errorf("after %v, %s has %v, and is spread over %d more epochs", wait, name, r.least, r.filled(name))
+				}
+			}
+			for name, epochs := range back { // Only the epochs before the fleet began are missing.
+				want := r.Window.FirstEpoch + int64(r.Window.MissingEpochs) - (s.Base() + s.first - epochs)
+				if got := int64(r.filled(name)); got != want {
+					t.Errorf("after %v, by region: %v, %s is spread over %d more epochs, want %d", wait, byRegion, name, got, want)
+				}
+			}
 		}
-	})
+	}
 }

@@ -19,6 +19,7 @@ type Metric struct {
 	established bool   // on some node's Roster, or in a headline's part, in the last answer
 	folds       []fold // sorted by label
 	senders     senders
+	dated       dated
 	ranking     *ranking // nil if no node is known by name
 }
 
@@ -74,7 +75,7 @@ func combine(shares []*Metric, p plan) Metric {
 		} else {
 			nodes, m.Incomplete, m.whole = nodes+s.Nodes, m.Incomplete+s.Incomplete, m.whole+s.whole
 		}
-		m.established = m.established || s.established
+		m.established, m.dated = m.established || s.established, m.dated.or(s.dated)
 		labelled = labelled || s.Series != nil
 	}
 	m.compareSenders(shares, p)

@@ -82,7 +82,11 @@ func attendanceOf(s *Summary, e Expectation) attendance {
 // Uncounted returns the period of readings that no epoch counts a process for: those of an epoch that it sat out, or
 // further ones of an epoch that Counted has. Gauges are left out, since they have one reading for each counted process.
 func Uncounted(leaf *Summary) *Period {
-	return periodOf(leaf.Select(func(k Key) bool { return k.Kind != Gauge && !k.Kind.IsLate() }), attendance{incomplete: leaf.Incomplete, unanswered: 1}, false)
+	readings := leaf.Select(func(k Key) bool { return k.Kind != Gauge && !k.Kind.IsLate() })
+	for i := range readings.Metrics {
+		readings.Metrics[i].dated = dated{leaf.Epoch, 1}
+	}
+	return periodOf(readings, attendance{incomplete: leaf.Incomplete, unanswered: 1}, false)
 }
 
 // SatOut returns the period of a node that no process of its own counts in some epochs, because it was starting or down.

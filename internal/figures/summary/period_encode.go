@@ -175,7 +175,7 @@ func appendSlices(b, last []byte, figures func(slice int) *Summary, appendNodes 
 			for shared < min(len(encoded), len(last), maxShared) && encoded[shared] == last[shared] {
 				shared++
 			}
-			b, last = wire.AppendBytes(wire.AppendBytes(wire.AppendInt(b, shared), encoded[shared:]), nodes), encoded
+			b, last = wire.AppendBytes(wire.AppendBytes(wire.AppendInt(b, shared), encoded[shared:]), appendDated(nodes, s)), encoded
 		}
 	}
 	return b
@@ -205,7 +205,7 @@ func readSlices(r *wire.Reader, head []byte, names []string, readNodes func(r *w
 				nodes.Fail("a metric in the wrong slice")
 			}
 		}
-		if s.headline || s.Epochs == 0 || s.Prefix != ident.Fleet {
+		if readDated(nodes, s); s.headline || s.Epochs == 0 || s.Prefix != ident.Fleet {
 			nodes.Fail("not a slice")
 		}
 		if nodes.Err() != nil {

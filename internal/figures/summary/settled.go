@@ -30,7 +30,7 @@ type Census struct {
 	Lapses int
 	// Lead is how many of the first epochs are known to count no node in any view.
 	Lead int
-	// Filled is how many of the missing epochs the figures speak for: the first that has readings, such as dated ones, and all after it.
+	// Filled is the most that Metric.Filled can be.
 	Filled int
 	// founding is set if the first epoch that is heard of is the fleet's first. Nobody can speak for those before it, so they are not Unheard.
 	founding bool
@@ -157,7 +157,7 @@ func Settle(first, last int64, own, live *Period) (Settled, error) {
 		for j := range s.Metrics {
 			m := &s.Metrics[j]
 			side := sides[from[m.Key]]
-			m.senders.marks = ""
+			m.senders.marks, m.dated = "", m.dated.settle(sides[0], counter, last)
 			w.lowest[m.Key] = m.countNodes(len(expected), func(i int) (reporters, int, bool) {
 				epoch := first + int64(i)
 				r := side.reportersAt(slice, m.Key, epoch)
@@ -324,17 +324,24 @@ func (w *Window) countOver(parts []*Window, slice int) {
 	for j := range w.slices[slice].Metrics {
 		m := &w.slices[slice].Metrics[j]
 		whole, lowest := m.Nodes*oneIf(w.CountsNodes()), Coverage{}
+		filled, next := dated{}, w.First
 		for _, part := range parts {
-			if !part.CountsNodes() {
+			share := cmp.Or(part.slices[slice], new(Summary)).Metric(m.Kind, m.Name)
+			if filled = filled.then(dated{}, int(part.First-next)); share == nil {
+				filled = filled.then(dated{}, part.Missing)
+			} else {
+				filled = filled.then(share.dated, part.Missing)
+			}
+			if next = part.Last() + 1; !part.CountsNodes() {
 				continue
 			}
-			if share := cmp.Or(part.slices[slice], new(Summary)).Metric(m.Kind, m.Name); share == nil {
+			if share == nil {
 				whole, lowest = 0, Coverage{0, part.MostExpected}
 			} else {
 				whole, lowest = min(whole, share.whole), lowest.Lower(part.lowest[m.Key])
 			}
 		}
-		m.whole, w.lowest[m.Key] = whole, lowest
+		m.whole, w.lowest[m.Key], m.dated = whole, lowest, filled.then(dated{}, int(w.Last()+1-next))
 	}
 }
 
@@ -360,6 +367,7 @@ func (w *Window) Within(whole Census) *Window {
 	for _, s := range part.slices {
 		for i := range cmp.Or(s, new(Summary)).Metrics {
 			s.Metrics[i].whole, part.lowest[s.Metrics[i].Key] = 0, Coverage{0, max(w.MostExpected, 1)}
+			s.Metrics[i].dated = s.Metrics[i].dated.within(whole)
 		}
 	}
 	return part
@@ -382,7 +390,7 @@ func (w *Window) AddRegions(regions ...*Window) (sum *Window, short bool, err er
 		for _, whole := range cmp.Or(own, new(Summary)).Metrics {
 			m := cmp.Or(sum.slices[i], new(Summary)).Metric(whole.Kind, whole.Name)
 			if short = short || m == nil || m.weight.compare(whole.weight) < 0; m != nil {
-				m.Nodes, m.whole, m.Incomplete = whole.Nodes, whole.whole, whole.Incomplete
+				m.Nodes, m.whole, m.Incomplete, m.dated = whole.Nodes, whole.whole, whole.Incomplete, whole.dated
 			}
 		}
 	}

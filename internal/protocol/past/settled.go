@@ -108,7 +108,6 @@ func (s sheet) orMoreOf(other sheet, byRegion bool) (_ sheet, err error) {
 		w, err := summary.Larger(own, theirs)
 		if err == nil {
 			w.Census = own.Census
-			w.Filled = min(theirs.Filled, w.Missing)
 		}
 		return w, err
 	}
@@ -131,7 +130,7 @@ func (c piece) liveSheet(ask WindowAsk) sheet {
 	}
 	f, headline := c.live, c.live.Summaries[0]
 	census := summary.Census{
-		First: c.First, Epochs: f.Epochs, Missing: f.MissingEpochs, Filled: f.FilledEpochs, Owed: f.Owed,
+		First: c.First, Epochs: f.Epochs, Missing: f.MissingEpochs, Owed: f.Owed,
 		Counted: f.Counted, Expected: f.Expected, MostExpected: f.MostExpected, Feeding: headline.Feeding, Incomplete: headline.Incomplete,
 	}
 	for _, stripe := range f.Summaries {
@@ -283,7 +282,7 @@ func figuresOver(ask WindowAsk, pieces []piece, known surroundings) (f Figures, 
 		return f, cmp.Or(err, errNoEpoch)
 	}
 	f.Summaries, f.Window = fleet.Summaries(ident.Fleet), Window{
-		FirstEpoch: fleet.First, Epochs: fleet.Epochs, MissingEpochs: fleet.Missing, FilledEpochs: fleet.Filled, Partial: fleet.Partial+fleet.Missing > 0,
+		FirstEpoch: fleet.First, Epochs: fleet.Epochs, MissingEpochs: fleet.Missing, Partial: fleet.Partial+fleet.Missing > 0,
 		Counted: fleet.Counted, Expected: fleet.Expected, MostExpected: fleet.MostExpected, Lowest: fleet.Lowest(),
 		Owed: fleet.Owed, lapses: fleet.Lapses > 0, Open: open,
 	}

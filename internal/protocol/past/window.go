@@ -38,8 +38,6 @@ type WindowAsk struct {
 type Window struct {
 	FirstEpoch            int64
 	Epochs, MissingEpochs int
-	// FilledEpochs is Filled of summary.Census.
-	FilledEpochs int
 	// Partial is set if any epoch is missing or partial.
 	Partial bool
 	// Counted and Expected are those of the epoch that counted the fewest nodes.

@@ -10,7 +10,9 @@ import (
 func TestABackfilledDaysRateIsOverTheDay(t *testing.T) {
 	page, _ := openCanned(t, "window=24h", func(a *api.Answer, _ url.Values) {
 		if w := a.Window; w != nil {
-			a.Status, w.MissingEpochs, w.FilledEpochs, a.Counters["hits"] = api.Partial, w.Epochs-3, w.Epochs-3, hits(10, 86_400)
+			backfilled := hits(10, 86_400)
+			backfilled.FilledEpochs = w.Epochs - 3
+			a.Status, w.MissingEpochs, a.Counters["hits"] = api.Partial, w.Epochs-3, backfilled
 		}
 	})
 	page.sees("#total", "86,400 in")

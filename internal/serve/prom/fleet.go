@@ -211,7 +211,7 @@ func figures(p *page, a api.Answer, q query.Query, share float64) {
 	t.column("min", "The lowest of a metric's values.", nil, func(r row) float64 { return r.spread.Min })
 	t.column("max", "The highest of a metric's values.", nil, func(r row) float64 { return r.spread.Max })
 
-	span, seconds := "epoch", a.Seconds()
+	span := "epoch"
 	if q.Window > 0 {
 		span = "window"
 	}
@@ -228,12 +228,14 @@ func figures(p *page, a api.Answer, q query.Query, share float64) {
 			return whole * valueOf(r.spread.SumAtMost)
 		})
 	t.column("per_second", "A counter's sum, or the number of observations, per second.",
-		func(c *api.Counter) float64 { return toFloat(c.Sum) / seconds },
-		func(r row) float64 { return only(r.kind != gaugeKind, float64(r.spread.Count)/seconds) })
-	t.column("per_second_at_most", "The most that this rate can be, where folding may have taken some of it.",
-		func(c *api.Counter) float64 { return sumAtMost(c) / seconds },
+		func(c *api.Counter) float64 { return toFloat(c.Sum) / a.Seconds(c.FilledEpochs) },
 		func(r row) float64 {
-			return only(r.kind != gaugeKind && r.isShort(), float64(r.spread.CountAtMost)/seconds)
+			return only(r.kind != gaugeKind, float64(r.spread.Count)/a.Seconds(r.spread.FilledEpochs))
+		})
+	t.column("per_second_at_most", "The most that this rate can be, where folding may have taken some of it.",
+		func(c *api.Counter) float64 { return sumAtMost(c) / a.Seconds(c.FilledEpochs) },
+		func(r row) float64 {
+			return only(r.kind != gaugeKind && r.isShort(), float64(r.spread.CountAtMost)/a.Seconds(r.spread.FilledEpochs))
 		})
 	t.sets("distinct", "The estimated number of a set's different members in one "+span+". Its series do not add up.",
 		func(s *api.Set) float64 { return whole * only(!s.Short, float64(s.Distinct)) })

@@ -94,7 +94,7 @@ func build(ctx context.Context, r reading, q query.Query) (api.Answer, int, erro
 	}
 	out := counts(r.Answer, q.RegionCounts)
 	out.RegionsError = r.regionsError
-	of := expectation{nodes: out.Expected}
+	of, filled := expectation{nodes: out.Expected}, filledEpochs(r)
 	if r.Window != nil {
 		addWindow(&out, r.Result)
 		setRegions(&out, r.Window.Regions, r.Window.Others, q.RegionCounts)
@@ -133,6 +133,7 @@ func build(ctx context.Context, r reading, q query.Query) (api.Answer, int, erro
 		out.Status = api.Partial
 	}
 	b := newBuilder(q, r.Window != nil)
+	b.filled = filled
 	out.Metrics = b.metrics(figures, of, figures.Summaries[0].Head, scope{regions: r.Regions})
 	out.Warnings = b.doubts.warnings(q.Match.Labels())
 	b.named = nil // a node or a region may well lack a label that the fleet has
@@ -185,9 +186,22 @@ func selected(figures series.Figures, q query.Query) series.Figures {
 	return figures
 }
 
+func filledEpochs(r reading) map[summary.Key]int {
+	if r.Window == nil {
+		return nil
+	}
+	filled := map[summary.Key]int{}
+	for m := range r.Figures.Metrics() {
+		if m.Filled() > 0 {
+			filled[m.Key] = m.Filled()
+		}
+	}
+	return filled
+}
+
 func addWindow(out *api.Answer, r agent.Result) {
 	w, over := r.Window, r.Figures.Summaries[0]
-	out.Window = &api.Window{FirstEpoch: w.FirstEpoch, Epochs: w.Epochs, MissingEpochs: w.MissingEpochs, FilledEpochs: w.FilledEpochs, Owed: w.Owed, Unsettled: w.Unsettled}
+	out.Window = &api.Window{FirstEpoch: w.FirstEpoch, Epochs: w.Epochs, MissingEpochs: w.MissingEpochs, Owed: w.Owed, Unsettled: w.Unsettled}
 	out.Counted, out.Expected, out.Fingerprint, out.WaitSeconds = w.Counted, w.Expected, "", 0
 	out.Feeding, out.Incomplete = new(over.Feeding), over.Incomplete
 	if w.Partial || w.MissingEpochs > 0 {

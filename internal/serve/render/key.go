@@ -28,10 +28,10 @@ type key struct {
 
 // windowKey is a node.Window but for its lowest shares, which follow from the summaries.
 type windowKey struct {
-	first, owed                                              int64
-	unsettled                                                string
-	epochs, missing, filled, counted, expected, mostExpected int
-	partial                                                  bool
+	first, owed                                      int64
+	unsettled                                        string
+	epochs, missing, counted, expected, mostExpected int
+	partial                                          bool
 }
 
 type link struct {
@@ -43,7 +43,7 @@ func keyOf(r reading, q query.Query) key {
 	k := key{digest: r.Total.Digest, expected: r.Expected, departed: r.Departed, status: r.Status, final: r.Final, own: r.own != nil, query: queryKey(q, r.Result)}
 	summaries := r.Figures.Summaries
 	if w := r.Window; w != nil {
-		k.window = windowKey{w.FirstEpoch, w.Owed, w.Unsettled, w.Epochs, w.MissingEpochs, w.FilledEpochs, w.Counted, w.Expected, w.MostExpected, w.Partial}
+		k.window = windowKey{w.FirstEpoch, w.Owed, w.Unsettled, w.Epochs, w.MissingEpochs, w.Counted, w.Expected, w.MostExpected, w.Partial}
 	} else {
 		summaries = summaries[1:] // the digest stands for the headline
 	}

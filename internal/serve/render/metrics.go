@@ -36,6 +36,8 @@ type builder struct {
 	doubts doubts
 	// tails are those of the whole answer's metrics, if it has groups or regions.
 	tails map[summary.Key]*summary.Tail
+	// filled has the filled epochs of the fleet's metrics. Groups and regions take those, so that their rates add up.
+	filled map[summary.Key]int
 }
 
 func newBuilder(q query.Query, window bool) *builder {
@@ -131,8 +133,8 @@ func (b *builder) metrics(figures series.Figures, of expectation, whom summary.H
 			b.spend(textSize(label))
 		}
 		if m.Kind.Plain() == summary.Counter {
-			c := counter(m, &chosen.Total, nil, n)
-			c.Groups, c.Other = groups(b, m, chosen, of.nodes, counter)
+			c := b.counter(m, &chosen.Total, nil, n)
+			c.Groups, c.Other = groups(b, m, chosen, of.nodes, b.counter)
 			c.AbsentLabels = absent
 			out.Counters[m.Name] = c
 			continue
@@ -234,10 +236,10 @@ func textSize(text string) int {
 	return size
 }
 
-func counter(_ *summary.Metric, g *summary.Group, labels map[string]string, n nodes) api.Counter {
+func (b *builder) counter(m *summary.Metric, g *summary.Group, labels map[string]string, n nodes) api.Counter {
 	out := api.Counter{
 		Labels: labels, Count: n.reported, Incomplete: n.incomplete, Coverage: n.coverage, Counted: n.counted, Fingerprint: n.fingerprint,
-		Intermittent: n.intermittent, Sum: g.Total(),
+		Intermittent: n.intermittent, FilledEpochs: b.filled[m.Key], Sum: g.Total(),
 	}
 	if g.Short() {
 		out.SumAtMost = g.TotalAtMost()
@@ -256,7 +258,7 @@ func set(_ *summary.Metric, g *summary.Group, labels map[string]string, n nodes)
 func (b *builder) spread(m *summary.Metric, g *summary.Group, labels map[string]string, n nodes) api.Spread {
 	out := api.Spread{
 		Labels: labels, Nodes: n.reported, Incomplete: n.incomplete, Coverage: n.coverage, Counted: n.counted, Fingerprint: n.fingerprint,
-		Intermittent: n.intermittent, Count: g.Count(), Sum: finite(g.Sum()), Mean: g.Mean(), Min: g.Min(), Max: g.Max(),
+		Intermittent: n.intermittent, FilledEpochs: b.filled[m.Key], Count: g.Count(), Sum: finite(g.Sum()), Mean: g.Mean(), Min: g.Min(), Max: g.Max(),
 		Quantiles: make([]api.Quantile, len(b.Quantiles)), Shares: make([]api.Share, len(b.Limits)),
 	}
 	if g.Short() {

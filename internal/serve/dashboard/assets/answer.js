@@ -13,9 +13,9 @@ export const missingRegions = (answer) => (answer.missing_regions ?? []).map((r)
 // covered returns the fewest nodes that any of an answer's metrics was collected from.
 export const covered = (answer) => Math.min(answer.counted, answer.labelled_counted ?? Infinity);
 export const closeTime = (answer) => (answer.epoch + 1) * answer.epoch_seconds;
-// spanOf returns the seconds that an answer's figures are over.
-export function spanOf({ window, epoch_seconds }) {
-  const { epochs = 1, missing_epochs = 0, filled_epochs = 0 } = window ?? {};
+// spanOf returns the seconds that one of an answer's metrics is over.
+export function spanOf({ filled_epochs = 0 }, { window, epoch_seconds }) {
+  const { epochs = 1, missing_epochs = 0 } = window ?? {};
   return (missing_epochs === epochs ? epochs : epochs - missing_epochs + filled_epochs) * epoch_seconds;
 }
 
@@ -101,7 +101,7 @@ export function height(spread) {
 
 export function perSecond(counter, answer) {
   if (!counter) return undefined;
-  const [low, high] = [counter.sum / spanOf(answer), counter.sum_at_most / spanOf(answer)];
+  const [low, high] = [counter.sum / spanOf(counter, answer), counter.sum_at_most / spanOf(counter, answer)];
   return high > low ? { low, high } : { value: low };
 }
 

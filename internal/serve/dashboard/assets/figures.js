@@ -54,7 +54,7 @@ export function showTiles(answer, held, listedAt) {
 
   const counter = counterOf(answer, view.counter);
   const note = counter
-    ? `${isSet(counter) ? `${setErrorWords(counter)},` : countWords(counter.sum, counter.sum_at_most)} in ${count(spanOf(answer))} s${sources(counter, answer)}${caveats(counter, answer)}`
+    ? `${isSet(counter) ? `${setErrorWords(counter)},` : countWords(counter.sum, counter.sum_at_most)} in ${count(spanOf(counter, answer))} s${sources(counter, answer)}${caveats(counter, answer)}`
     : absence(answer, view.counter, "counter", listedAt);
   tile("total", amountTitle(view.counter, "Total"), amountWords(counter, answer), note, doubtful(counter, answer));
 
