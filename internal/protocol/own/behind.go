@@ -452,7 +452,7 @@ func (b *Book) seal(p *Page) {
 	if b.check.answered && !b.Checking() {
 		checkedFrom = 0
 	}
-	b.unsealed, p.marks = nil, b.unsent.qualify(b.feeders.marks(last, checkedFrom))
+	b.unsealed, p.marks = nil, b.feeders.marks(last, checkedFrom)
 	if b.memos.unmarked || b.check.handOver != nil {
 		b.memos.unmarked, p.marks = false, append(p.marks, body.Mark{Feeder: memoMark, Epoch: p.epoch, State: b.check.handOver})
 	}

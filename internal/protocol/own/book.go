@@ -98,7 +98,6 @@ type Book struct {
 
 	undated undated
 	feeders feeders
-	unsent  unsentWrites
 	check   check
 	memos   memos
 }
@@ -126,7 +125,7 @@ type takenRow struct {
 func New() *Book {
 	return &Book{
 		log: wal.New(nil), awaitSync: func(wal.Ticket) {}, untaken: map[settle.Key]uint64{}, loose: map[settle.Key]settle.Row{},
-		unsent: unsentWrites{}, check: check{arrived: map[uint32]uint64{}},
+		check: check{arrived: map[uint32]uint64{}},
 	}
 }
 
@@ -342,7 +341,7 @@ func (b *Book) owe(r settle.Row) {
 
 // Taken notes that a peer has a row with some weight, or that no peer ever will need to.
 func (b *Book) Taken(key settle.Key, weight uint64) {
-	b.unsent.taken(key, weight)
+	b.feeders.unsent.taken(key, weight)
 	if held, ok := b.untaken[key]; ok && weight >= held && !b.withheld.keys[key] {
 		delete(b.untaken, key)
 		delete(b.loose, key)

@@ -63,6 +63,7 @@ type feeders struct {
 	lostIn  int64
 	// parting are the marks of those that were retired before a page had their last write.
 	parting []body.Mark
+	unsent  unsentWrites
 	// writes counts those with a feeder, and inherited those of earlier processes. changed is set while the log lacks the table as it is.
 	writes, inherited uint64
 	changed           bool
@@ -248,7 +249,7 @@ func (t *feeders) marks(last bool, checkedFrom int64) (marks []body.Mark) {
 			f.unmarked, marks = false, append(marks, body.Mark{Feeder: id, Epoch: f.at, State: f.append(nil, position)})
 		}
 	}
-	return marks
+	return t.qualify(marks, last)
 }
 
 // learn takes the mark of another process without some numbers, unless the table has later writes of that feeder. The log accounts for the epochs up to ownUntil.

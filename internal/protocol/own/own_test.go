@@ -34,6 +34,8 @@ type host struct {
 	kept     map[settle.Key]settle.Row
 	cut      bool
 	stopping bool
+	// lostBefore is the time, in seconds, before which no row reaches them.
+	lostBefore int64
 	// lacksNodes is set while some other node is down.
 	lacksNodes bool
 	// counted is the last epoch in which the next process's roster knows that the node was counted.
@@ -94,7 +96,7 @@ func (h *host) start(isCopy bool) {
 		HasRoom:    func() bool { return true },
 		IsOnDisk:   func(settle.Key) bool { return true },
 		Put: func(r settle.Row) {
-			if !h.cut {
+			if !h.cut && r.Start >= h.lostBefore {
 				if r.Weight > h.kept[r.Key].Weight {
 					h.kept[r.Key] = r
 				}

@@ -130,9 +130,8 @@ func (b *Book) LogLate(epoch int64, w *Write) wal.Ticket {
 		return wal.Needless
 	}
 	p := b.logLate(epoch, slices.Concat(w.head(nil, epoch, b.open, body.Place{}), w.Encoded, b.noteMemo(w.Memo)))
-	if b.take(w, p, epoch); w.Feeder.ID != "" {
-		b.unsent.note(w.Feeder, p)
-	}
+	b.take(w, p, epoch)
+	b.feeders.note(w.Feeder, p.row.key, p.follows, p.row.last)
 	b.boundLate()
 	return p.ticket
 }

@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 
@@ -59,6 +60,10 @@ func Open(cfg Config) (*Book, error) {
 	slices.SortFunc(b.unread, settle.Key.Compare)
 	err = errors.Join(err, b.checkRows(&found, cfg.Epochs))
 	b.recallFeeders(&found, cfg.Epochs)
+	maps.DeleteFunc(b.feeders.unsent, func(key settle.Key, _ []unsentWrite) bool { // The others have been taken, or are known to be lost.
+		_, isLogged := slices.BinarySearchFunc(streams, streamOf(key), func(s wal.Stream, name string) int { return cmp.Compare(s.Name, name) })
+		return !isLogged || b.isDamaged(key)
+	})
 	b.recallAttendance(cfg)
 	b.holdGapped()
 	isDamaged := err != nil || b.damaged != nil
@@ -133,6 +138,7 @@ func (b *Book) rebuild(key settle.Key, cfg Config, found *survivors) error {
 		found.add(row, covered)
 	}
 	var unreadable error
+	noted, page, previous := b.feeders.unsent.noted(key), uint64(0), uint64(0)
 	err := b.log.ReadEntries(stream, func(number uint64, encoded []byte) {
 		e, err := readEntry(encoded)
 		if err != nil {
@@ -143,6 +149,12 @@ func (b *Book) rebuild(key settle.Key, cfg Config, found *survivors) error {
 			return
 		}
 		found.shown.take(e.Feeder, e.epoch, e.epoch+e.late, entryRef{stream: stream, number: number}, wal.Ticket{})
+		if number != previous+1 { // A close has used up a number.
+			page = number
+		}
+		if previous = number; e.place.Expected == 0 && number > noted {
+			b.feeders.note(e.Feeder, key, page, number)
+		}
 		b.check.logEnd = max(b.check.logEnd, e.epoch+e.late)
 		if e.memo.data != nil {
 			b.memos.recovered = append(b.memos.recovered, memo{e.memo.number, slices.Clone(e.memo.data)})

@@ -18,7 +18,7 @@ const feedersStream = "feeders"
 func (f *feeder) appendFirst(b []byte, position string) []byte {
 	b = wire.AppendInt(binary.AppendUvarint(binary.AppendVarint(wire.AppendBytes(b, position), f.at-f.epoch), f.forgotten), len(f.runs))
 	for _, r := range f.runs {
-		b = binary.AppendUvarint(binary.AppendUvarint(b, r.first), r.last-r.first)
+		b = r.append(b)
 	}
 	return b
 }
@@ -26,8 +26,7 @@ func (f *feeder) appendFirst(b []byte, position string) []byte {
 func readFirst(r *wire.Reader, at int64) feeder {
 	f := feeder{at: at, position: string(r.Bytes(MaxPosition)), epoch: at - r.Varint(), forgotten: r.Uvarint()}
 	for range r.Int(maxRuns) {
-		first := r.Uvarint()
-		f.runs = append(f.runs, run{first, first + r.Uvarint()})
+		f.runs = append(f.runs, readRun(r))
 	}
 	return f
 }
@@ -73,7 +72,8 @@ func (t *feeders) save(log *wal.Log) {
 	}
 	b = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(t.gap.append(b), t.node.Node), t.node.Region)
 	b, t.changed = binary.AppendVarint(binary.BigEndian.AppendUint32(b, t.seat), t.joinedIn), false
-	log.Snapshot(feedersStream, 0, register{t.lostIn, t.retirees()}.append(wire.AppendBool(t.lastMemo.append(b), t.lostWrites)))
+	b = register{t.lostIn, t.retirees()}.append(wire.AppendBool(t.lastMemo.append(b), t.lostWrites))
+	log.Snapshot(feedersStream, 0, t.unsent.append(b))
 }
 
 func (t *feeders) load(log *wal.Log, cfg Config) error {
@@ -98,6 +98,9 @@ func (t *feeders) load(log *wal.Log, cfg Config) error {
 		t.gap, t.node, t.seat = readGap(r), ident.ID{Node: r.Uint64(), Region: r.Uint32()}, r.Uint32()
 		t.joinedIn, t.lastMemo, t.lostWrites = r.Varint(), readEntryRef(r), r.Bool()
 		t.adopt(readRegister(r))
+	}
+	if r.Len() > 0 {
+		t.unsent = readUnsentWrites(r)
 	}
 	if r.Err() != nil {
 		*t = feeders{}

@@ -14,6 +14,7 @@ import (
 
 // A dated write is in a row of its own, which may leave long after the mark that lists its number, or never.
 // So a mark names the rows that no peer had taken, and a later process believes their numbers only once keepers show those rows.
+// The list is logged with the table of feeders, since the process that recovers those rows makes marks of the same numbers.
 
 // maxUnsent is how many a mark names. One more stands for all the others.
 const maxUnsent = 2048
@@ -21,7 +22,7 @@ const maxUnsent = 2048
 // unsent is a run of a feeder's numbers in a late row.
 type unsent struct {
 	run
-	// The row has a boot of its own, and starts at a time in seconds. It has the writes if it weighs more than entry.
+	// The row has a boot of its own, and starts at a time in seconds. It has the writes if it weighs entry or more.
 	boot  uint32
 	start int64
 	// entry is zero if no row is named.
@@ -38,30 +39,53 @@ type unsentWrite struct {
 	page uint64
 }
 
-// note takes a page's last write.
-func (u unsentWrites) note(named Feeder, p *Page) {
-	key := p.row.key
+// note takes a write that is an entry of a late row, in the page that follows some number.
+func (t *feeders) note(named Feeder, key settle.Key, page, entry uint64) {
+	if named.ID == "" {
+		return
+	}
+	if t.unsent == nil {
+		t.unsent = unsentWrites{}
+	}
 	const turns = 64 // So many feeders may alternate.
-	for all, i := u[key], len(u[key])-1; i >= max(len(all)-turns, 0); i-- {
-		if w := &all[i]; w.feeder == named.ID && w.page == p.follows && w.last+1 == named.Sequence {
-			w.last, w.entry = named.Sequence, p.row.last
+	all := t.unsent[key]
+	for i := len(all) - 1; i >= max(len(all)-turns, 0); i-- {
+		if w := &all[i]; w.feeder == named.ID && w.page == page && w.last+1 == named.Sequence {
+			w.last, w.entry = named.Sequence, entry
 			return
 		}
 	}
-	u[key] = append(u[key], unsentWrite{unsent{run{named.Sequence, named.Sequence}, key.Boot, key.Start, p.row.last}, named.ID, p.follows})
+	t.unsent[key] = append(all, unsentWrite{unsent{run{named.Sequence, named.Sequence}, key.Boot, key.Start, entry}, named.ID, page})
+}
+
+// noted returns the last entry of a row that is listed.
+func (u unsentWrites) noted(key settle.Key) (entry uint64) {
+	for _, w := range u[key] {
+		entry = max(entry, w.entry)
+	}
+	return entry
 }
 
 func (u unsentWrites) taken(key settle.Key, weight uint64) {
-	if u[key] = slices.DeleteFunc(u[key], func(w unsentWrite) bool { return w.entry < weight }); len(u[key]) == 0 {
+	if all := slices.DeleteFunc(u[key], func(w unsentWrite) bool { return w.entry <= weight }); len(all) > 0 {
+		u[key] = all
+	} else {
 		delete(u, key)
 	}
 }
 
-// qualify ends each mark with its feeder's unsent numbers.
-func (u unsentWrites) qualify(marks []body.Mark) []body.Mark {
+func (u unsentWrites) keys() []settle.Key { return slices.SortedFunc(maps.Keys(u), settle.Key.Compare) }
+
+// qualify ends each mark with its feeder's unsent numbers. A process's last marks go with a register that has the numbers
+// of the retired feeders too, so each of those that has any unsent gets a mark.
+func (t *feeders) qualify(marks []body.Mark, last bool) []body.Mark {
 	byFeeder := map[string][]unsent{}
-	for _, key := range slices.SortedFunc(maps.Keys(u), settle.Key.Compare) {
-		for _, w := range u[key] {
+	for _, key := range t.unsent.keys() {
+		for _, w := range t.unsent[key] {
+			if last && byFeeder[w.feeder] == nil && t.byID[w.feeder] == nil && !slices.ContainsFunc(marks, func(m body.Mark) bool { return m.Feeder == w.feeder }) {
+				f := t.find(w.feeder)
+				marks = append(marks, body.Mark{Feeder: w.feeder, Epoch: f.at, State: f.append(nil, "")})
+			}
 			byFeeder[w.feeder] = append(byFeeder[w.feeder], w.unsent)
 		}
 	}
@@ -73,16 +97,48 @@ func (u unsentWrites) qualify(marks []body.Mark) []body.Mark {
 	return marks
 }
 
+func (r run) append(b []byte) []byte {
+	return binary.AppendUvarint(binary.AppendUvarint(b, r.first), r.last-r.first)
+}
+
+func readRun(r *wire.Reader) run {
+	first := r.Uvarint()
+	return run{first, first + r.Uvarint()}
+}
+
 func appendUnsent(b []byte, all []unsent) []byte {
 	slices.SortStableFunc(all, func(x, y unsent) int { return cmp.Compare(y.first, x.first) })
 	if len(all) > maxUnsent {
 		all = append(all[:maxUnsent], unsent{run: run{all[len(all)-1].first, all[maxUnsent].last}})
 	}
 	for _, u := range all {
-		b = binary.AppendUvarint(binary.AppendUvarint(b, u.first), u.last-u.first)
-		b = binary.AppendUvarint(binary.AppendVarint(binary.BigEndian.AppendUint32(b, u.boot), u.start), u.entry)
+		b = binary.AppendUvarint(binary.AppendVarint(binary.BigEndian.AppendUint32(u.append(b), u.boot), u.start), u.entry)
 	}
 	return b
+}
+
+// append adds the list as the log has it.
+func (u unsentWrites) append(b []byte) []byte {
+	b = wire.AppendInt(b, len(u))
+	for _, key := range u.keys() {
+		b = wire.AppendInt(key.Append(b), len(u[key]))
+		for _, w := range u[key] {
+			b = binary.AppendUvarint(w.append(wire.AppendBytes(b, w.feeder)), w.entry)
+		}
+	}
+	return b
+}
+
+func readUnsentWrites(r *wire.Reader) unsentWrites {
+	u := unsentWrites{}
+	for range r.Int(r.Len()) {
+		key := settle.ReadKey(r)
+		for range r.Int(r.Len()) {
+			id, numbers, entry := string(r.Bytes(MaxFeederID)), readRun(r), r.Uvarint()
+			u[key] = append(u[key], unsentWrite{unsent{numbers, key.Boot, key.Start, entry}, id, entry})
+		}
+	}
+	return u
 }
 
 // readMark returns what a feeder's mark has, unless it is not one.
@@ -92,8 +148,7 @@ func readMark(m body.Mark) (f feeder, all []unsent, ok bool) {
 	}
 	r := wire.NewReader(m.State)
 	for f = readFeeder(r, m.Epoch); r.Len() > 0 && r.Err() == nil; {
-		first := r.Uvarint()
-		all = append(all, unsent{run{first, first + r.Uvarint()}, r.Uint32(), r.Varint(), r.Uvarint()})
+		all = append(all, unsent{readRun(r), r.Uint32(), r.Varint(), r.Uvarint()})
 	}
 	if r.Err() != nil {
 		return feeder{}, nil, false
@@ -139,7 +194,7 @@ func (b *Book) lacking(m body.Mark) []unsent {
 	_, all, _ := readMark(m)
 	f := b.feeders.find(m.Feeder)
 	return slices.DeleteFunc(all, func(u unsent) bool {
-		return u.namesRow() && b.check.arrived[u.boot] > u.entry || slices.ContainsFunc(f.runs, func(r run) bool { return r.has(u.first) && r.has(u.last) })
+		return u.namesRow() && b.check.arrived[u.boot] >= u.entry || slices.ContainsFunc(f.runs, func(r run) bool { return r.has(u.first) && r.has(u.last) })
 	})
 }
 

@@ -94,24 +94,43 @@ func TestFeedersThatTakeTurnsInOneDatedMinuteAreRemembered(t *testing.T) {
 	h.expectFate("0", 1, "a duplicate")
 }
 
-// Only the marks of the process that took a dated write name its row.
+// Peers get all the rows of a process that has recovered a dated write, but perhaps for that write's.
 func TestADatedWriteOfARecoveredLogIsADuplicateOnlyIfItsRowHasLeft(t *testing.T) {
-	known.Bug(t, "A lost dated write can pass for a duplicate", `a duplicate`, func(t *testing.T) {
-		h := newHost(t)
-		first := h.epoch
-		h.epoch += 100
-		h.start(false)
-		h.check(nil)
-		h.book.LogLate(first, h.encoded(count(1), own.Feeder{ID: "f", Sequence: 1}))
-		h.log.Sync()
-		h.start(false)
-		h.settle()
-		maps.DeleteFunc(h.kept, func(k settle.Key, _ settle.Row) bool { return k.Start <= settle.MinuteOf(epochs, first).Start })
-		h.disk, h.counted, h.now.Wall = new(disktest.Disk), h.epoch-1, epochs.Open(h.epoch+1)
-		h.start(false)
-		h.askKeepersFor(3 * time.Minute)
-		h.expectFate("f", 1, "flagged")
-	})
+	for name, between := range map[string]func(*host){
+		"in an entry":         func(*host) {},
+		"in a snapshot":       func(h *host) { h.settle(); h.settle() },
+		"through two starts":  func(h *host) { h.start(false); h.settle() },
+		"after a stop":        func(h *host) { h.stopping = true; h.settle(); h.book.Stop() },
+		"of a retired feeder": func(h *host) { h.runJobs(own.MaxFeeders, ""); h.settle() },
+		"beside a later page": func(h *host) { h.settle(); h.book.LogLate(6001, h.encoded(count(1), own.Feeder{ID: "f", Sequence: 2})) },
+	} {
+		for _, c := range []struct{ stops, arrives bool }{{false, false}, {false, true}, {true, false}, {true, true}} {
+			t.Run(fmt.Sprintf("%s %+v", name, c), func(t *testing.T) {
+				h := newHost(t)
+				first := h.epoch
+				h.epoch += 100
+				h.start(false)
+				h.check(nil)
+				h.cut = true
+				h.book.LogLate(first, h.encoded(count(1), own.Feeder{ID: "f", Sequence: 1}))
+				h.log.Sync()
+				between(h)
+				h.log.Sync()
+				h.cut, h.stopping = false, false
+				if !c.arrives {
+					h.lostBefore = settle.MinuteOf(epochs, first).End()
+				}
+				h.start(false)
+				h.settle()
+				h.stopping = c.stops
+				h.settle()
+				h.disk, h.stopping, h.counted, h.now.Wall = new(disktest.Disk), false, h.epoch-1, epochs.Open(h.epoch+1)
+				h.start(false)
+				h.askKeepersFor(3 * time.Minute)
+				h.expectFate("f", 1, map[bool]string{false: "flagged", true: "a duplicate"}[c.arrives])
+			})
+		}
+	}
 }
 
 func TestALogsNumbersOutlastARunOnAnotherFolder(t *testing.T) {

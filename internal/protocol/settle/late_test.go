@@ -1,6 +1,7 @@
 package settle
 
 import (
+	"slices"
 	"testing"
 	"time"
 )
@@ -51,6 +52,49 @@ func TestAStopReportsEvictedRowsOnlyIfTheirTakerHasLessRoom(t *testing.T) {
 		stopped := goer.service
 		if f.stop(goer); (len(stopped.Stranded()) > 0) != reported {
 			t.Errorf("with a ceiling of %d it reports %d rows", ceiling, len(stopped.Stranded()))
+		}
+	}
+}
+
+// Its maker may be lost at any moment, and nothing can make the minute of the hour.
+func TestAnHourReachesNoPeerBeforeItsMinutes(t *testing.T) {
+	for _, stops := range []bool{false, true} {
+		f := newFleet(t, 24, 4)
+		n := f.nodes[0]
+		f.epochs(2)
+		n.side = 1
+		var keys []Key
+		for i := range uint32(240) {
+			key := OwnKey(n.ID, i+1, testEpochs, testEpochs.At(testStart-time.Duration(i+1)*time.Minute))
+			body := make([]uint32, 500)
+			for j := range body {
+				body[j] = 1000*(i+1) + uint32(j)
+			}
+			n.service.Put(Row{Key: key, Weight: 1, Body: encodeWrites(body)})
+			keys = append(keys, key)
+		}
+		n.step()
+		f.epochs(3)
+		if n.side = 0; stops {
+			n.service.Pass()
+			n.findTakers()
+		}
+		for arrived, end := 0, f.now.Mono+3*time.Minute; arrived < len(keys); f.run(10 * time.Millisecond) {
+			if f.now.Mono > end {
+				t.Fatalf("in a stop (%v) only %d hours arrive", stops, arrived)
+			}
+			arrived = 0
+			for _, key := range keys {
+				has := func(key Key) bool {
+					return slices.ContainsFunc(f.nodes[1:], func(o *testNode) bool { return o.store.rows[key].Weight > 0 })
+				}
+				if has(key.hour()) && !has(key) {
+					t.Fatalf("in a stop (%v) only the hour of %+v has arrived", stops, key)
+				}
+				if has(key.hour()) {
+					arrived++
+				}
+			}
 		}
 	}
 }

@@ -91,6 +91,28 @@ func (s *Service) isUrgent(sh *shelf, t *tie, e *entry) bool {
 	return s.isOwn(e) || !sh.first || t.nearest || slices.ContainsFunc(sh.ties, func(o *tie) bool { return o.nearest && o.ID == e.ID })
 }
 
+// skips reports whether a stop has no time for a row, which has other keepers.
+func (s *Service) skips(sh *shelf, e *entry) bool {
+	return s.stopping && s.Link.Strained() && !s.mayBeLast(sh, e)
+}
+
+// awaitsMinutes reports whether a row is a process's hour, of which a peer may lack a minute that it would take. If only the hour
+// arrived, its writes would pass for delivered, and be in no window of minutes.
+func (s *Service) awaitsMinutes(sh *shelf, t *tie, e *entry, blind bool) bool {
+	if e.Level != Process || e.Span != Hour {
+		return false
+	}
+	for key := range e.minutes {
+		if s.goesByTheHour(key) {
+			break
+		}
+		if m := sh.find(key); m != nil && (blind || (m.unsent|m.unsure)&t.bit != 0) && !s.skips(sh, m) {
+			return true
+		}
+	}
+	return false
+}
+
 // plan returns the next request for a tie, without the rows' bodies, or nil if there is nothing to say. The newest rows go first.
 func (s *Service) plan(sh *shelf, t *tie) *request {
 	q := &request{shelf: sh.name, named: hashPeers(t.named), check: check{to: s.compared(sh.name)}}
@@ -119,7 +141,7 @@ func (s *Service) plan(sh *shelf, t *tie) *request {
 		switch e := &sh.rows[i]; {
 		case !blind && (e.unsent|e.unsure)&t.bit == 0:
 		case e.unsent&t.bit != 0 && s.unreadable.has(e.Key):
-		case s.stopping && s.Link.Strained() && !s.mayBeLast(sh, e):
+		case s.skips(sh, e), s.awaitsMinutes(sh, t, e, blind):
 		case blind && (e.safe || e.unsent&t.bit == 0) && (t.boot == 0 || (e.unsent|e.unsure)&t.bit != 0):
 			if len(spare) < maxRows/2 {
 				spare = append(spare, Row{Key: e.Key})
