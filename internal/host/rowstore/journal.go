@@ -5,8 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io/fs"
-	"os"
 	"path/filepath"
 
 	"peerstat/internal/base/disk"
@@ -37,10 +35,10 @@ type journal struct {
 func openJournal(path string) (*journal, changes, error) {
 	j, found := &journal{path: path, dir: store.NewDir(path)}, changes{}
 	file, err := j.dir.Read(journalName)
-	if errors.Is(err, fs.ErrNotExist) {
+	if store.IsAbsent(err) {
 		return j, found, nil
 	}
-	if _, absent := os.Lstat(filepath.Join(path, journalName)); err != nil && absent == nil {
+	if err != nil {
 		return nil, found, err
 	}
 	j.length = maxJournal

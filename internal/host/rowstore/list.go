@@ -6,10 +6,11 @@ import (
 	"iter"
 	"maps"
 
+	"peerstat/internal/host/store"
 	"peerstat/internal/protocol/settle"
 )
 
-// A file that cannot be read at a start may be sound. It is tried again before each write, and until then the store is not IsListed.
+// A file or a folder that cannot be read at a start may be sound. It is tried again before each write, and until then the store is not IsListed.
 
 // All implements settle.Store.
 func (s *Store) All() iter.Seq2[settle.Key, uint64] {
@@ -22,6 +23,17 @@ func (s *Store) All() iter.Seq2[settle.Key, uint64] {
 
 // IsListed implements settle.Store.
 func (s *Store) IsListed() bool { return s.isListed.Load() }
+
+// nameFiles lists the folder, until that succeeds. Its caller holds writing.
+func (s *Store) nameFiles() (err error) {
+	if !s.isNamed {
+		if s.unlisted, err = s.files.names(); store.IsAbsent(err) {
+			err = nil
+		}
+		s.isNamed = err == nil
+	}
+	return err
+}
 
 // listFiles finds the rows of the files that are unlisted. Its caller holds writing.
 func (s *Store) listFiles() (failure error) {
@@ -42,7 +54,7 @@ func (s *Store) listFiles() (failure error) {
 
 // reopenJournal puts the rows of a journal that could not be read before. Its caller holds writing.
 func (s *Store) reopenJournal() error {
-	if s.journal != nil {
+	if s.journal != nil || !s.isNamed {
 		return nil
 	}
 	j, rows, failure := openJournal(s.files.dir)
@@ -59,5 +71,6 @@ func (s *Store) reopenJournal() error {
 		s.mu.Unlock()
 	}
 	s.journal = j
+	s.isListed.Store(s.unlisted == nil && s.journal != nil)
 	return failure
 }

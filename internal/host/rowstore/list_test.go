@@ -42,3 +42,28 @@ func TestAFileThatCannotBeReadAtAStartIsReadLater(t *testing.T) {
 		}
 	}
 }
+
+func TestAFolderThatCannotBeListedAtAStartIsListedLater(t *testing.T) {
+	filed, journaled, dir := rowOf(1, 0, 2, 10), rowOf(2, 120, 2, 10), t.TempDir()
+	s, _ := open(t, dir)
+	s.Put(filed)
+	must(t, s.Sync())
+	s.Put(journaled)
+	s.Save(nil)
+	aside, dir := copyOf(t, dir), filepath.Join(t.TempDir(), "rows")
+	must(t, os.Symlink(dir, dir))
+
+	s, _ = open(t, dir)
+	s.due = true // so that no timer writes
+	s.Put(rowOf(1, 0, 1, 10))
+	s.Put(rowOf(2, 120, 1, 10))
+	if s.Sync() == nil || s.IsListed() {
+		t.Error("the store passes for whole")
+	}
+	must(t, os.Remove(dir))
+	must(t, os.Rename(aside, dir))
+	must(t, s.Sync())
+	if all := maps.Collect(s.All()); !s.IsListed() || len(all) != 2 || !has(s, filed) || !has(s, journaled) {
+		t.Errorf("with the folder back, it has %v", all)
+	}
+}

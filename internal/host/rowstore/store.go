@@ -38,8 +38,9 @@ type Store struct {
 	report  func(error)
 	// writing is held while changes are written, so that they reach the disk in order.
 	writing sync.Mutex
-	// It guards journal, which is nil until that has been read, and the files that are unlisted.
+	// It guards journal, which is nil until that and the folder have been read, and the files that are unlisted.
 	journal  *journal
+	isNamed  bool
 	unlisted []string
 	isListed atomic.Bool
 	// changed counts the changes. The disk has the first written of them, which writing guards.
@@ -70,11 +71,11 @@ func Open(dir string, ceiling int64, report func(error)) *Store {
 		files: newFiles(dir), ceiling: ceiling, report: report,
 		found: map[settle.Key]uint64{}, costs: map[uint64]uint32{}, unwritten: changes{},
 	}
-	var unread, unnamed error
-	var journaled changes
-	s.journal, journaled, unread = openJournal(dir)
-	s.unlisted, unnamed = s.files.names()
-	if err := errors.Join(unread, unnamed, s.listFiles()); err != nil {
+	journaled, unread := changes{}, s.nameFiles()
+	if unread == nil {
+		s.journal, journaled, unread = openJournal(dir)
+	}
+	if err := errors.Join(unread, s.listFiles()); err != nil {
 		report(err)
 	}
 	s.journaled = journaled
@@ -266,7 +267,7 @@ func (s *Store) writeAgain(failure error) {
 
 // write saves the changes so far, in the journal if they fit and may. Its caller holds writing, and only it changes journaled.
 func (s *Store) write(toFiles bool) (failure error) {
-	unread := errors.Join(s.reopenJournal(), s.listFiles())
+	unread := errors.Join(s.nameFiles(), s.listFiles(), s.reopenJournal())
 	if s.journal == nil { // Its older rows would undo those written now.
 		s.report(unread)
 		return unread

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/google/renameio/v2"
 )
@@ -22,6 +23,11 @@ type Dir struct {
 
 // NewDir returns the folder at a path.
 func NewDir(path string) *Dir { return &Dir{path: path} }
+
+// IsAbsent reports whether an error proves that nothing is at a path. After any other, something may be.
+func IsAbsent(err error) bool {
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR)
+}
 
 // List also deletes what a crash left of a Replace, so call it only before the first of those.
 func (d *Dir) List() (names []string, err error) {
