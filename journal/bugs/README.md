@@ -26,7 +26,7 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | [a-lost-feeder-resolved-an-alert](a-lost-feeder-resolved-an-alert.md) | An alert ended when its slow service stopped answering. |
 | [an-upgrade-that-awaited-its-predecessor](an-upgrade-that-awaited-its-predecessor.md) | No minute turned final after an upgrade on empty disks. |
 | [entries-after-damaged-checkpoints](entries-after-damaged-checkpoints.md) | After a fix, damage to idle epochs took the intact writes after them. |
-| [unsent-rows-that-no-mark-names](unsent-rows-that-no-mark-names.md) | Open: retries of lost dated writes can still pass for duplicates. |
+| [unsent-rows-that-no-mark-names](unsent-rows-that-no-mark-names.md) | Retries of lost dated writes still passed for duplicates. |
 | [a-fleet-that-never-rejoined](a-fleet-that-never-rejoined.md) | After a fix, a fleet under its `--expect` refused every write. |
 | [a-stripe-added-to-itself](a-stripe-added-to-itself.md) | A labelled metric counted every node twice. |
 | [the-mean-of-a-folded-group](the-mean-of-a-folded-group.md) | A folded group gave the mean of a part of its readings. |

@@ -24,4 +24,5 @@ After 30 s its node leaves the keeping to others. A read also asks the keepers t
 
 **Tests.** `TestRowsThatNoKeeperCanReadAreNotTakenForAbsent` fails without either rule of the search. The others are beside it, with `TestAFileThatCannotBeReadAtAStartIsReadLater` and `TestALoggedRowThatCannotBeReadIsTriedAgain`.
 
-**Not covered.** A folder that cannot be listed at a start is taken for an empty one.
+**The folder itself.** An independent test of the store took away its permissions at a start, and gave them back 45 s later. A window then had 23,506 of 68,291, with no problem shown, since the folder had passed for empty. Its journal could also be deleted unread.
+The folder is now listed again before each write. Until that succeeds nothing is written to it, and reads of earlier times go to other keepers. `TestAFolderThatCannotBeListedAtAStartIsListedLater` shows it.

@@ -27,7 +27,6 @@ None of these has a test yet.
 - A crash, and then a rename on the same folder, left windows owed.
 - After a lost disk, `step=1m` lacked 61 backfilled minutes where the window lacked 43.
 - With dated writes, some `--ephemeral` stops of a scale-in took 22 s though peers stayed, and one exited with 6.
-- A folder of rows that cannot be listed at a start passes for empty until the next start, with no problem shown.
 - The minute of a region's crash still owed 1 or 2 after `forget --region`, in 4 runs of 5.
 - After a kill and a rollback to e10c37fd, that minute was exact but stayed owed, in 5 fleets of 6.
 - Two minutes stayed owed after crashes on kept disks and clean stops onto empty ones.
