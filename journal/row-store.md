@@ -27,7 +27,7 @@ Pebble alone would use up the agent's memory, and ends the process on a full dis
 
 - **A checksum in each value,** since bbolt has none for its data.
 - **A file for each hour of minutes, and two for each day.** bbolt never gives room back, and one bad page can cost a whole file. An expired file is deleted, and so is a damaged one.
-- **Weights in a bucket of their own, and files closed 200 ms after use.** bbolt's 13 MB were mapped pages of bodies, which listing the keys had touched.
+- **Weights in a bucket of their own, and files closed 200 ms after use.** bbolt's 13 MB were mapped pages of bodies, which listing the keys had touched. Readers have since [stopped mapping files](bugs/a-page-fault-on-a-hung-disk.md) at all.
 - **One goroutine writes, a second after a change.** Up to 32 MiB wait for it. A keeper therefore acknowledges a row before it is on disk, and the row's process keeps its own copy for a minute more.
 - **The ceiling counts bodies with an allowance for bbolt's pages.** The first allowance was too small: rows of 100 bytes took 114% of it.
 

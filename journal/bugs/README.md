@@ -96,7 +96,7 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | --- | --- |
 | [rows-forgotten-for-want-of-descriptors](rows-forgotten-for-want-of-descriptors.md) | Rows that could not be read passed for absent. |
 | [a-rollback-after-a-crash](a-rollback-after-a-crash.md) | e10c37fd lacked the writes that only a crashed agent's log had. |
-| [a-page-fault-on-a-hung-disk](a-page-fault-on-a-hung-disk.md) | A disk that hangs under a read of cold rows stops its agent. It is open. |
+| [a-page-fault-on-a-hung-disk](a-page-fault-on-a-hung-disk.md) | A disk that hung under a read of cold rows stopped its agent. |
 | [a-clean-restart-on-a-full-disk](a-clean-restart-on-a-full-disk.md) | After restarts on a full disk, later minutes stay owed. It is open. |
 | [forgotten-by-count-and-still-owed](forgotten-by-count-and-still-owed.md) | A `forget` was lost if all agents were killed just after it. |
 | [writes-that-fitted-nowhere](writes-that-fitted-nowhere.md) | Confirmed writes were dropped when the disk and memory were full. |

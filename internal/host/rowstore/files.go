@@ -9,7 +9,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"runtime/debug"
 	"slices"
 	"sync"
 	"time"
@@ -29,11 +28,7 @@ import (
 //	bodies:  weight | body | CRC (4)
 var weights, bodies = []byte("weights"), []byte("bodies")
 
-const (
-	suffix = ".rows"
-	// A file stays mapped for openFor after its use, since its pages count as the agent's resident memory.
-	openFor = 200 * time.Millisecond
-)
+const suffix = ".rows"
 
 // ErrDamaged says that rows have been lost. Other nodes send them again, if any has them.
 var ErrDamaged = errors.New("saved rows are damaged")
@@ -80,132 +75,94 @@ func unseal(key, value []byte) *wire.Reader {
 // files is the folder. One call writes at a time, and any may read meanwhile: a busy disk can take a minute to sync.
 type files struct {
 	dir string
-	// sound has the files that checkPages has passed. Only the writer uses it.
-	sound map[string]bool
+	// linked has the files that have been synced with their folder. Only the writer uses it.
+	linked map[string]bool
+	// reading is shared by the readers of snapshots. The writer waits for those that there are, before it uses free pages again.
+	reading sync.RWMutex
 
+	// mu is held while a file is deleted or replaced.
 	mu     sync.Mutex
-	open   map[string]*file
 	closed bool
 }
 
-// file is one opening of a file. The mutex of files guards its counts and flags.
-type file struct {
-	path string
-	once sync.Once
-	db   *bbolt.DB
-	err  error
-
-	users int
-	// expired is set once the last user is to close it. One that has panicked may hold its locks, and cannot be closed.
-	expired, panicked, damaged bool
-}
-
-func newFiles(dir string) *files {
-	return &files{dir: dir, open: map[string]*file{}, sound: map[string]bool{}}
-}
+func newFiles(dir string) *files { return &files{dir: dir, linked: map[string]bool{}} }
 
 // errEmptied is how a job has its file deleted.
 var errEmptied = errors.New("the file has no rows left")
 
-// use calls job on a file, which it makes if need be. A file that bbolt cannot make sense of is deleted.
-func (f *files) use(name string, job func(*bbolt.DB) error) (err error) {
-	h := f.acquire(filepath.Join(f.dir, name))
-	if h == nil {
+// use calls job on a file. One that makes no sense is deleted, and a job has failed if another has had its file deleted meanwhile.
+func (f *files) use(name string, flag int, job func(*os.File) error) error {
+	f.mu.Lock()
+	closed, path := f.closed, filepath.Join(f.dir, name)
+	f.mu.Unlock()
+	if closed {
 		return fs.ErrClosed
 	}
-	// bbolt trusts its pages, and panics or reads past its map on a damaged one.
-	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
-	defer func() {
-		cause := recover()
-		if cause != nil {
-			err = fmt.Errorf("%w: %v", boltErrors.ErrInvalid, cause)
-		}
-		err = f.release(h, err, cause != nil)
-	}()
-	if h.once.Do(h.openDB); h.err != nil {
-		return h.err
+	file, err := os.OpenFile(path, flag, 0o600)
+	if err != nil {
+		return err
 	}
-	return job(h.db)
-}
-
-func (h *file) openDB() {
-	h.err = boltErrors.ErrInvalid
-	if info, err := os.Stat(h.path); err != nil {
-		_ = os.Mkdir(filepath.Dir(h.path), 0o700) // Open says why, if the folder is not there now.
-	} else if info.Size() > 0 && info.Size() < int64(4*os.Getpagesize()) {
-		return // The disk was full when it was made.
+	defer file.Close()
+	err = job(file)
+	damaged := slices.ContainsFunc(unreadable, func(cause error) bool { return errors.Is(err, cause) })
+	if flag == os.O_RDONLY && !damaged {
+		return err
 	}
-	if h.db, h.err = bbolt.Open(h.path, 0o600, &bbolt.Options{Timeout: time.Second, NoStatistics: true}); h.err == nil {
-		h.db.AllocSize = 1 << 20
-	}
-}
-
-// acquire returns nil once the folder is closed.
-func (f *files) acquire(path string) *file {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.closed {
-		return nil
-	}
-	h := f.open[path]
-	if h == nil {
-		h = &file{path: path}
-		f.open[path] = h
-		time.AfterFunc(openFor, func() {
-			f.mu.Lock()
-			defer f.mu.Unlock()
-			f.expire(h)
-		})
-	}
-	h.users++
-	return h
-}
-
-// release takes a job's result, and returns that of its use. A write has failed if a reader has had its file deleted meanwhile.
-func (f *files) release(h *file, err error, panicked bool) error {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	h.users, h.panicked = h.users-1, h.panicked || panicked
-	switch {
-	case h.damaged:
-		err = fmt.Errorf("%w: %s has been deleted", ErrDamaged, h.path)
-	case f.open[h.path] != h: // The path may be a newer file's.
+	switch current, unknown := isAt(file, path); {
+	case unknown != nil:
+		return unknown
+	case !current:
+		return fmt.Errorf("%w: %s has been deleted", ErrDamaged, path)
+	case damaged: // After a panic bbolt still maps it, so only truncating gives its room back.
+		return errors.Join(fmt.Errorf("%w: %s has been deleted: %w", ErrDamaged, path, err), os.Truncate(path, 0), os.Remove(path))
 	case errors.Is(err, errEmptied):
-		delete(f.open, h.path)
-		h.expired, err = true, os.Remove(h.path)
+		return os.Remove(path)
 	case errors.Is(err, errCompacted):
-		delete(f.open, h.path)
-		h.expired, err = true, os.Rename(f.compactPath(), h.path)
-	case slices.ContainsFunc(unreadable, func(cause error) bool { return errors.Is(err, cause) }):
-		delete(f.open, h.path)
-		h.expired, h.damaged = true, true
-		err = errors.Join(fmt.Errorf("%w: %s has been deleted: %w", ErrDamaged, h.path, err), os.Truncate(h.path, 0), os.Remove(h.path))
-	}
-	if h.expired || h.err != nil {
-		f.expire(h)
+		return os.Rename(f.compactPath(), path)
 	}
 	return err
 }
 
-// expire closes a file now, or has its last user do so.
-func (f *files) expire(h *file) {
-	if h.expired = true; h.users > 0 {
-		return
+// isAt reports whether a path still leads to an open file.
+func isAt(file *os.File, path string) (bool, error) {
+	there, err := os.Stat(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
 	}
-	if h.db != nil && !h.panicked {
-		h.db.Close()
+	own, unknown := file.Stat()
+	return os.SameFile(own, there), errors.Join(err, unknown)
+}
+
+// read calls job on a file's last commit. A file that is empty or gone has no rows, and job is not called.
+func (f *files) read(name string, job func(*snapshot) error) error {
+	f.reading.RLock()
+	defer f.reading.RUnlock()
+	err := f.use(name, os.O_RDONLY, func(file *os.File) error {
+		s, err := lastCommit(file)
+		if s == nil {
+			return err
+		}
+		return job(s)
+	})
+	if errors.Is(err, fs.ErrNotExist) && !errors.Is(err, ErrDamaged) {
+		return nil
 	}
-	if f.open[h.path] == h {
-		delete(f.open, h.path)
+	return err
+}
+
+// lastCommit returns no snapshot of an empty file.
+func lastCommit(file *os.File) (*snapshot, error) {
+	if info, err := file.Stat(); err != nil || info.Size() == 0 {
+		return nil, err
 	}
+	return readSnapshot(file)
 }
 
 func (f *files) close() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	for _, h := range f.open {
-		f.expire(h)
-	}
 	f.closed = true
 }
 
@@ -227,18 +184,13 @@ func (f *files) names() (names []string, err error) {
 // scan calls each for every row of some files, and returns those that may yet be read.
 func (f *files) scan(names []string, each func(key settle.Key, weight uint64, size int)) (left []string, failure error) {
 	for _, name := range names {
-		err := f.use(name, func(db *bbolt.DB) error {
-			return db.View(func(tx *bbolt.Tx) error {
-				if tx.Bucket(weights) == nil {
-					return nil
+		err := f.read(name, func(s *snapshot) error {
+			return s.each(weights, func(k, v []byte) error {
+				r, kr := unseal(k, v), wire.NewReader(k[min(8, len(k)):])
+				if key, weight, size := settle.ReadKey(kr), r.Uvarint(), r.Int(1<<30); r.Err() == nil && kr.Err() == nil {
+					each(key, weight, size)
 				}
-				return tx.Bucket(weights).ForEach(func(k, v []byte) error {
-					r, kr := unseal(k, v), wire.NewReader(k[min(8, len(k)):])
-					if key, weight, size := settle.ReadKey(kr), r.Uvarint(), r.Int(1<<30); r.Err() == nil && kr.Err() == nil {
-						each(key, weight, size)
-					}
-					return nil
-				})
+				return nil
 			})
 		})
 		if failure = errors.Join(failure, err); err != nil && !errors.Is(err, ErrDamaged) {
@@ -248,80 +200,70 @@ func (f *files) scan(names []string, each func(key settle.Key, weight uint64, si
 	return left, failure
 }
 
-func (f *files) get(key settle.Key) (row settle.Row, err error) {
+func (f *files) get(key settle.Key) (settle.Row, error) {
+	var value []byte
 	k := keyBytes(key)
-	err = f.use(nameOf(key), func(db *bbolt.DB) error {
-		return db.View(func(tx *bbolt.Tx) error {
-			var value []byte
-			if b := tx.Bucket(bodies); b != nil {
-				value = b.Get(k)
-			}
-			r := unseal(k, value)
-			if weight, body := r.Uvarint(), r.Rest(); r.Err() == nil {
-				row = settle.Row{Key: key, Weight: weight, Body: bytes.Clone(body)}
-				return nil
-			}
-			return fmt.Errorf("%w: one is gone from %s", ErrDamaged, db.Path())
-		})
+	err := f.read(nameOf(key), func(s *snapshot) error {
+		root, err := s.bucket(bodies)
+		if err == nil {
+			value, err = s.get(root, k)
+		}
+		if int64(len(value)) < s.pageSize {
+			value = bytes.Clone(value) // so that it does not keep its page in memory
+		}
+		return err
 	})
-	return row, err
+	if err != nil {
+		return settle.Row{}, err
+	}
+	r := unseal(k, value)
+	if weight, body := r.Uvarint(), r.Rest(); r.Err() == nil {
+		return settle.Row{Key: key, Weight: weight, Body: slices.Clip(body)}, nil
+	}
+	return settle.Row{}, fmt.Errorf("%w: one is gone from %s", ErrDamaged, filepath.Join(f.dir, nameOf(key)))
 }
 
 // write puts rows in their file, and deletes those of no weight. A file that is left empty is deleted.
 func (f *files) write(name string, rows []*settle.Row) error {
 	slices.SortFunc(rows, func(a, b *settle.Row) int { return a.Compare(b.Key) })
-	return f.use(name, func(db *bbolt.DB) error {
-		empty := false
-		err := db.Update(func(tx *bbolt.Tx) error {
-			if !f.sound[name] {
-				// A new file outlasts a power cut only once its folder is synced, which bbolt does not do.
-				if err := errors.Join(checkPages(tx), store.SyncPath(f.dir)); err != nil {
-					return err
-				}
-				f.sound[name] = true
-			}
-			index, err := tx.CreateBucketIfNotExists(weights)
-			if err != nil {
-				return err
-			}
-			data, err := tx.CreateBucketIfNotExists(bodies)
-			for i := 0; i < len(rows) && err == nil; i++ {
-				k, weight := keyBytes(rows[i].Key), slices.Clip(binary.AppendUvarint(nil, rows[i].Weight))
-				if rows[i].Weight == 0 {
-					err = errors.Join(index.Delete(k), data.Delete(k))
-				} else {
-					err = errors.Join(index.Put(k, seal(k, wire.AppendInt(weight, len(rows[i].Body)))), data.Put(k, seal(k, slices.Concat(weight, rows[i].Body))))
-				}
-			}
-			first, _ := index.Cursor().First()
-			empty = first == nil
+	edits := editsOf(rows)
+	return f.change(name, func(file *os.File) error {
+		if err := commit(file, edits, bbolt.DefaultFillPercent); err != nil || !slices.ContainsFunc(edits, edit.deletes) {
 			return err
-		})
-		if err == nil && empty {
-			delete(f.sound, name)
-			return errEmptied
 		}
-		if err == nil && slices.ContainsFunc(rows, func(row *settle.Row) bool { return row.Weight == 0 }) && f.compact(db) {
-			delete(f.sound, name) // so that the folder is synced before the new file is relied on
-			return errCompacted
-		}
-		return err
+		return f.shrink(name, file)
 	})
 }
 
-// checkPages fails if a page claims to run past the file's end. To rewrite it, bbolt would list up to 2^32 pages as free, and run out of memory.
-func checkPages(tx *bbolt.Tx) error {
-	for id, end := 2, int(tx.Size())/tx.DB().Info().PageSize; id < end; id++ {
-		page, err := tx.Page(id)
+func editsOf(rows []*settle.Row) (edits []edit) {
+	for _, row := range rows {
+		k := keyBytes(row.Key)
+		index, data := edit{bucket: weights, key: k}, edit{bucket: bodies, key: k}
+		if row.Weight > 0 {
+			index.value = seal(k, wire.AppendInt(binary.AppendUvarint(nil, row.Weight), len(row.Body)))
+			data.value = binary.AppendUvarint(make([]byte, 0, binary.MaxVarintLen64+len(row.Body)+crc32.Size), row.Weight)
+			data.value = seal(k, append(data.value, row.Body...))
+		}
+		edits = append(edits, index, data)
+	}
+	return edits
+}
+
+// change calls job on a file, which it makes if need be. The job may commit once.
+func (f *files) change(name string, job func(*os.File) error) error {
+	_ = os.Mkdir(f.dir, 0o700) // Opening the file says why, if the folder is not there now.
+	f.reading.Lock()
+	f.reading.Unlock() //nolint:staticcheck // Later readers get the last commit, whose pages the next leaves alone.
+	return f.use(name, os.O_RDWR|os.O_CREATE, func(file *os.File) error {
+		info, err := file.Stat()
+		// A new file outlasts a power cut only once its folder is synced, which bbolt does not do.
+		if err == nil && (info.Size() == 0 || !f.linked[name]) {
+			err = store.SyncPath(f.dir)
+			f.linked[name] = err == nil
+		}
 		if err != nil {
 			return err
 		}
-		if page.Type != "free" {
-			id += page.OverflowCount
-		}
-		if id >= end {
-			return boltErrors.ErrInvalid
-		}
-	}
-	return nil
+		return job(file)
+	})
 }

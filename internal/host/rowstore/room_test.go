@@ -6,10 +6,8 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
-	"time"
 
 	"peerstat/internal/protocol/settle"
-	"peerstat/internal/testtool"
 )
 
 func TestAStoreLagsUntilItsDiskHasCaughtUp(t *testing.T) {
@@ -80,11 +78,6 @@ func TestARowOutlastsAShortageOfDescriptors(t *testing.T) {
 	s, reports := open(t, t.TempDir())
 	s.Put(row)
 	must(t, s.Sync())
-	testtool.Within(t, time.Minute, func() (bool, string) {
-		s.files.mu.Lock()
-		defer s.files.mu.Unlock()
-		return len(s.files.open) == 0, "the file is still open"
-	})
 	var limit syscall.Rlimit
 	must(t, syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit))
 	must(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Max: limit.Max}))

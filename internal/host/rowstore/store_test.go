@@ -295,9 +295,11 @@ func TestRowsAreReadWhileAWriteWaitsForTheDisk(t *testing.T) {
 		s.Put(row)
 	}
 	must(t, s.Sync())
-	must(t, s.files.use(nameOf(rows[0].Key), func(db *bbolt.DB) error {
+	must(t, s.files.change(nameOf(rows[0].Key), func(file *os.File) error {
+		db, err := bbolt.Open(file.Name(), 0o600, nil)
+		must(t, err)
+		defer db.Close()
 		return db.Update(func(*bbolt.Tx) error {
-			time.Sleep(2 * openFor)
 			read := make(chan bool, 1)
 			go func() { read <- has(s, rows[0]) && has(s, rows[1]) }()
 			select {
@@ -349,11 +351,10 @@ func TestReadersFindEveryRowWhileFilesGrowAndGo(t *testing.T) {
 func TestAWriteFailsIfAReaderFindsItsFileDamaged(t *testing.T) {
 	f := newFiles(t.TempDir())
 	defer f.close()
-	err := f.use("a"+suffix, func(db *bbolt.DB) error {
-		return db.Update(func(*bbolt.Tx) error {
-			_ = f.use("a"+suffix, func(*bbolt.DB) error { return unreadable[0] }) // The write's result shows it.
-			return nil
-		})
+	err := f.change("a"+suffix, func(file *os.File) error {
+		must(t, commit(file, []edit{{weights, []byte("key"), []byte("value")}}, 1))
+		_ = f.read("a"+suffix, func(*snapshot) error { return unreadable[0] }) // The write's result shows it.
+		return nil
 	})
 	if !errors.Is(err, ErrDamaged) {
 		t.Errorf("the write ends with %v", err)
