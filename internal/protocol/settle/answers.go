@@ -127,12 +127,14 @@ func (s *Service) ReadAnswers(first, last int64, fromKeepers bool, done func([]R
 }
 
 // Verbatim is the Step of a Query whose result is the shelf's rows of single epochs, as they are.
+// Its Metrics may name sources instead, whose rows of just that period it then has too (queryOf).
 const Verbatim = -1
 
 func (q Query) verbatim(index []entry, store Store) (rows []Row, missed misses, err error) {
 	var keys []Key
 	for _, e := range index {
-		if _, inside := q.step(e.Period); inside && e.Span == Epoch {
+		if _, inside := q.step(e.Period); inside && e.Span == Epoch ||
+			e.Start == q.From && e.End() == q.To && slices.Contains(q.Metrics, hashName(e.hash())) {
 			keys = append(keys, e.Key)
 		}
 	}

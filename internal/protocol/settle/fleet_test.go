@@ -19,9 +19,12 @@ import (
 
 // writes is Figures whose bodies list the numbers of writes, so that one counted twice or lost can be named.
 // A write's number gives its slice.
-type writes struct{ t *testing.T }
+type writes struct{ *fleet }
 
 const slicesInUse = 3
+
+// named marks a number that stands for the name of a late write's row. Each slice that has any write has all of those.
+const named = 1 << 31
 
 func encodeWrites(list []uint32) []byte {
 	body := []byte{}
@@ -64,9 +67,34 @@ func (w writes) Best(rows []Row, _ []string, _ ...string) (best []byte, _ error)
 func (writes) Split(body []byte) (bodies [Slices][]byte, _ error) {
 	bodies[0] = []byte{}
 	for _, w := range decodeWrites(Row{Body: body}) {
-		bodies[w%slicesInUse] = binary.BigEndian.AppendUint32(bodies[w%slicesInUse], w)
+		for i := range uint32(slicesInUse) {
+			if w < named && i == w%slicesInUse || w >= named && bodies[i] != nil {
+				bodies[i] = binary.BigEndian.AppendUint32(bodies[i], w)
+			}
+		}
 	}
 	return bodies, nil
+}
+
+func (w writes) Late(row Row) (names []Part, all bool) {
+	for _, write := range decodeWrites(row) {
+		if name, ok := w.late[write]; ok {
+			names = append(names, name)
+		}
+	}
+	slices.SortFunc(names, Part.Compare)
+	return names, true
+}
+
+func (w writes) Graft(sum Row, late []Row) (Row, error) {
+	for _, row := range late {
+		row.Body = encodeWrites(slices.DeleteFunc(decodeWrites(row), func(write uint32) bool {
+			return sum.Level > Cluster && write < named && write%slicesInUse != uint32(sum.Slice)
+		}))
+		sum.Body, _ = w.Add([]Row{sum, row})
+		sum.Weight += row.Weight
+	}
+	return sum, nil
 }
 
 type event struct {
@@ -102,7 +130,9 @@ type fleet struct {
 	claims int
 	// written has the minute of each write, by its number.
 	written []int64
-	bytes   int
+	// late has the names of the late writes' rows.
+	late  map[uint32]Part
+	bytes int
 }
 
 const testStart = 1_800_000_000 * time.Second
@@ -126,7 +156,7 @@ type testNode struct {
 }
 
 func newFleet(t *testing.T, seed uint64, regions ...int) *fleet {
-	f := &fleet{t: t, rand: rand.New(rand.NewPCG(seed, 1)), now: clock.Time{Mono: time.Hour, Wall: testStart}}
+	f := &fleet{t: t, late: map[uint32]Part{}, rand: rand.New(rand.NewPCG(seed, 1)), now: clock.Time{Mono: time.Hour, Wall: testStart}}
 	for _, size := range regions {
 		region := f.rand.Uint32()
 		for range size {
@@ -206,7 +236,7 @@ func (n *testNode) start() {
 	n.link = link.New(n.Peer, n.boot, testEpochs.Length, &f.now, n)
 	boot := n.boot
 	n.service = New(Host{
-		Epochs: testEpochs, Now: &f.now, Rand: f.rand, Link: n.link, Store: n.store, Figures: writes{f.t}, Contacts: n.contacts, RegionSize: f.regionSize,
+		Epochs: testEpochs, Now: &f.now, Rand: f.rand, Link: n.link, Store: n.store, Figures: writes{f}, Contacts: n.contacts, RegionSize: f.regionSize,
 		Joined: func() bool { return true },
 		Newest: func() time.Duration { return f.now.Wall },
 		Fleet:  func() int { return max(f.claims, len(f.nodes)) },
@@ -360,7 +390,7 @@ func (n *testNode) window(from, to int64) []uint32 {
 		}
 		all = append(all, rows...)
 	}
-	return decodeWrites(all...)
+	return slices.DeleteFunc(decodeWrites(all...), func(w uint32) bool { return w >= named })
 }
 
 // expect fails unless a node reads each write once. Those that may be lost are excused.

@@ -58,11 +58,12 @@ type check struct {
 
 // The flags of a response.
 const (
-	differs  = 1 << iota // the check has failed, and buckets follow
-	releases             // the sender is no keeper, and all that are have the receiver's rows
-	renames              // the keepers are not those last named, and follow
-	unsaved              // the sender is stopping, and the receiver's disk has not taken the rows in time
-	prompt               // the receiver's store is Prompt
+	differs   = 1 << iota // the check has failed, and buckets follow
+	releases              // the sender is no keeper, and all that are have the receiver's rows
+	renames               // the keepers are not those last named, and follow
+	unsaved               // the sender is stopping, and the receiver's disk has not taken the rows in time
+	prompt                // the receiver's store is Prompt
+	outweighs             // the keepers may have heavier copies of some sums, and their bits follow
 )
 
 // response is the reply to a request.
@@ -74,7 +75,9 @@ type response struct {
 	capacity byte
 	// wanted has a bit for each offer.
 	wanted []byte
-	named  []link.Peer
+	// heavier has one for each offer, and then for each row.
+	heavier []byte
+	named   []link.Peer
 	// buckets are the digests of the parts of the check.
 	buckets map[int]uint64
 }
@@ -209,6 +212,9 @@ func (a *response) append(b []byte) []byte {
 			b, last = binary.BigEndian.AppendUint64(wire.AppendInt(b, bucket-last), a.buckets[bucket]), bucket
 		}
 	}
+	if a.flags&outweighs != 0 {
+		b = wire.AppendBytes(b, a.heavier)
+	}
 	return b
 }
 
@@ -223,6 +229,9 @@ func readResponse(r *wire.Reader) *response {
 			bucket += int(r.Uvarint())
 			a.buckets[bucket] = r.Uint64()
 		}
+	}
+	if a.flags&outweighs != 0 {
+		a.heavier = r.Bytes((maxOffers + maxRows) / 8)
 	}
 	return a
 }

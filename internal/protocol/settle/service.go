@@ -12,6 +12,7 @@
 //
 // That is delivery, repair and healing. Nothing counts twice, because a sum has one row of each source. Nodes need not
 // agree on who keeps what: a sum made from too few rows is lighter than the one made from all, and gives way to it.
+// Where rows are lost for good, late ones are added to the sum that has outlived them (graft.go).
 //
 // Like the node that drives it, a Service is a pure state machine and is not safe for concurrent use.
 package settle
@@ -88,6 +89,7 @@ type Service struct {
 	expiry     expiry
 	answers    answers
 	copying    copying
+	grafts     grafts
 	unreadable unreadable
 	// Reading is held, beside the node, by the one large read that runs.
 	Reading sync.Mutex
@@ -199,6 +201,7 @@ func (s *Service) run() {
 		s.elect(sh)
 	}
 	s.sum(s.sumsToMake)
+	s.graft()
 }
 
 // canKeep reports whether the node offers itself as a keeper.

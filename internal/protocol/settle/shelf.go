@@ -156,7 +156,10 @@ func (s *Service) index(sh *shelf, row Row) *entry {
 	e := &sh.rows[at]
 	e.weight, e.unsent, e.unsure, e.taken, sh.summedTo = row.Weight, 0, 0, false, min(sh.summedTo, row.Start)
 	e.unproven, e.safe, e.proof = unprovenBeats, false, noProof
-	e.owe(math.MaxUint8)
+	if e.owe(math.MaxUint8); row.takesGrafts() { // It may outweigh the parts that this node has.
+		below := s.held(row.below())
+		below.summedTo = min(below.summedTo, row.Start)
+	}
 	return e
 }
 

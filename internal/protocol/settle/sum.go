@@ -57,6 +57,9 @@ func (s *Service) sums(sh *shelf) (sums []*sum) {
 		into(&sh.rows[i], func(key Key) { weights[key] += sh.rows[i].weight })
 	}
 	for key, weight := range weights {
+		if key.Source == Source(sh.name) {
+			s.noteParts(key, weight)
+		}
 		// A block's sum becomes several rows, and to hold one says nothing of the others.
 		held := key.Level != Block && s.held(key.Shelf()).weight(key) >= weight
 		if !held && sh.summed[key] < weight && (key.Level == Process || !s.expired(key)) {

@@ -248,7 +248,7 @@ func (s *Service) serveSync(from link.Sender, r *wire.Reader) {
 			a.wanted[i/8] |= 1 << (i % 8)
 		}
 	}
-	if q.flags&checks != 0 {
+	if sh.markHeavier(q, a); q.flags&checks != 0 {
 		s.serveCheck(from, sh, back, q, a)
 	}
 	if q.flags&stops != 0 {
@@ -352,6 +352,7 @@ func (s *Service) answered(sh *shelf, t *tie, q *request, r *reply) {
 	} else if q.flags&checks != 0 {
 		t.covered = nil
 	}
+	s.noteHeavier(sh, q, a)
 	s.delivered(sh, t, q, a)
 	t.due, s.sender.due = s.stopping || r.flags&busy == 0, true
 	if a.flags&renames != 0 {

@@ -36,6 +36,7 @@ type Body struct {
 	marks     []Mark
 	tenure    Tenure
 	claims    []Claim
+	late      lateNames
 }
 
 // account says how far one view of some epochs has come. Each field adds up across nodes and across time.
@@ -155,6 +156,7 @@ func sumWith(add func(...*summary.Period) (*summary.Period, error), parts []*Bod
 		}
 	}
 	sum = accounts(parts)
+	sum.late = lateOf(parts)
 	sum.period, err = add(periods...)
 	return sum, err
 }
@@ -177,9 +179,9 @@ func accounts(parts []*Body) *Body {
 
 // Bytes returns the encoding: a section of accounts, which may grow, and then the period or the window.
 func (b *Body) Bytes() []byte {
-	head := wire.AppendBytes(wire.AppendInt(wire.AppendBool(nil, b.window != nil), b.stripes), b.region)
+	head := wire.AppendBytes(wire.AppendInt(wire.AppendBool(nil, b.window != nil), max(b.stripes, b.late.flag())), b.region)
 	head = b.own.append(binary.AppendUvarint(head, b.groups), b.window != nil)
-	encoded := wire.AppendBytes(nil, b.appendTenure(appendMarks(b.live.append(head, b.window != nil), b.marks)))
+	encoded := wire.AppendBytes(nil, b.late.append(b.appendTenure(appendMarks(b.live.append(head, b.window != nil), b.marks))))
 	if b.window != nil {
 		return b.window.Append(encoded)
 	}
@@ -234,7 +236,8 @@ func decodeHead(encoded []byte) (b *Body, isWindow bool, r *wire.Reader) {
 	isWindow = head.Bool()
 	b = &Body{stripes: head.Int(engine.MaxStripes), region: string(head.Bytes(ident.MaxName)), groups: head.Uvarint(), own: readAccount(head, isWindow), live: readAccount(head, isWindow)}
 	b.marks = readMarks(head)
-	if b.readTenure(head, isWindow); head.Err() != nil {
+	b.readTenure(head, isWindow)
+	if b.readLate(head); head.Err() != nil {
 		r.Fail("bad accounts")
 	}
 	return b, isWindow, r

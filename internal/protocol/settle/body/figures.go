@@ -110,7 +110,10 @@ func (f Figures) Add(rows []settle.Row) ([]byte, error) {
 	defer f.Turns.Take(bytesOf(rows))()
 	sum, err := fold(rows, func(row settle.Row) (*Body, error) {
 		b := f.decode(row, selection{})
-		if b.marks, b.tenure, b.claims = nil, (Tenure{}), nil; row.Level == settle.Region {
+		if b.marks, b.tenure, b.claims = nil, (Tenure{}), nil; row.Level == settle.Process {
+			b.late = namesOf(row, b)
+		} else if row.Level == settle.Region {
+			b.late = lateNames{}
 			b.region, b.groups = "", 1<<(row.ID.Region>>(32-groupBits))
 			if b.period != nil {
 				b.period = b.period.Anonymous()

@@ -1,0 +1,259 @@
+package settle
+
+import (
+	"cmp"
+	"encoding/binary"
+	"maps"
+	"slices"
+	"time"
+
+	"peerstat/internal/base/clock"
+	"peerstat/internal/base/ident"
+	"peerstat/internal/base/wire"
+)
+
+// A sum outlives its parts if all the keepers of some process's row lose their disks. Sums of the rest are then lighter for good,
+// and so cannot bring it a late row. But up to the region every sum names the late rows in it. So the node that makes the lighter sum
+// fetches those that the heavier does not name, and grafts them onto that. The result is an ordinary sum: it weighs what its
+// processes' rows do together, and gives way to one that is made from more, should the parts come back.
+
+const (
+	// A sum that is lighter for less than graftAfter is only waiting for its parts. After each failure the wait doubles, up to longestCheckGap.
+	graftAfter = 2 * beat
+	// maxScions is how many late rows are fetched at once.
+	maxScions = 32
+)
+
+// Part names a process's row within the sums of its region, and says which shelf has it.
+type Part struct {
+	cluster uint16
+	source  uint32
+}
+
+// Part returns the name of a process's rows.
+func (s Source) Part() Part { return Part{uint16(s.ID.Node >> (64 - clusterBits)), s.hash()} }
+
+// Compare orders names.
+func (p Part) Compare(o Part) int {
+	return cmp.Or(cmp.Compare(p.cluster, o.cluster), cmp.Compare(p.source, o.source))
+}
+
+// Append appends six bytes.
+func (p Part) Append(b []byte) []byte {
+	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint16(b, p.cluster), p.source)
+}
+
+// ReadPart reads what Append wrote.
+func ReadPart(r *wire.Reader) Part { return Part{r.Uint16() % (1 << clusterBits), r.Uint32()} }
+
+func (p Part) shelf(region uint32) Shelf {
+	return Shelf{Level: Cluster, ID: ident.ID{Region: region, Node: uint64(p.cluster) << (64 - clusterBits)}}
+}
+
+// grafts are the sums that this node makes, and that outweigh the parts which it has.
+type grafts struct {
+	of   map[Key]*graft
+	busy bool
+}
+
+type graft struct {
+	// parts and held are what those and the node's copy of the sum weighed when last seen.
+	parts, held uint64
+	// outweighed is set if a keeper may have a heavier copy yet.
+	outweighed bool
+	// dueAt is when it is next looked at, which is never if nothing has changed since.
+	dueAt time.Duration
+	// wait is how long that was put off after the last failure.
+	wait time.Duration
+}
+
+func (s *Service) graftOf(key Key) *graft {
+	if s.grafts.of == nil {
+		s.grafts.of = map[Key]*graft{}
+	}
+	if s.grafts.of[key] == nil {
+		s.grafts.of[key] = &graft{dueAt: clock.Never}
+	}
+	return s.grafts.of[key]
+}
+
+// takesGrafts reports whether a row is a sum that names its late rows.
+func (k Key) takesGrafts() bool { return Cluster <= k.Level && k.Level <= Region && k.Span < Day }
+
+// noteParts is told what the parts of a sum that this node makes weigh. A block's sum is a row for each slice.
+func (s *Service) noteParts(key Key, parts uint64) {
+	for ; key.takesGrafts() && key.Slice < Slices; key.Slice++ {
+		if held := s.held(key.Shelf()).weight(key); held > parts {
+			if g := s.graftOf(key); g.parts != parts || g.held != held {
+				g.parts, g.held, g.dueAt = parts, held, min(g.dueAt, s.Now.Mono+graftAfter)
+			}
+		}
+		if key.Level != Block {
+			return
+		}
+	}
+}
+
+// markHeavier has a response say of which of a request's sums the shelf has heavier copies.
+// A group's keeper that has yet to compare its rows with the others' must allow for theirs.
+func (sh *shelf) markHeavier(q *request, a *response) {
+	unsure := sh.name.Level == Group && q.flags&spareCopy == 0 && !sh.isAgreed()
+	for i, row := range slices.Concat(q.offers, q.rows) {
+		if row.takesGrafts() && (sh.weight(row.Key) > row.Weight || unsure && i >= len(q.offers)) {
+			a.flags, a.heavier = a.flags|outweighs, append(a.heavier, make([]byte, i/8+1-len(a.heavier))...)
+			a.heavier[i/8] |= 1 << (i % 8)
+		}
+	}
+}
+
+// noteHeavier takes what markHeavier has said.
+func (s *Service) noteHeavier(sh *shelf, q *request, a *response) {
+	for i, row := range slices.Concat(q.offers, q.rows) {
+		if i/8 >= len(a.heavier) {
+			return
+		}
+		if e := sh.find(row.Key); a.heavier[i/8]&(1<<(i%8)) != 0 && e != nil && e.takesGrafts() && s.makes(e) {
+			g := s.graftOf(e.Key)
+			g.outweighed, g.dueAt = true, min(g.dueAt, s.Now.Mono+graftAfter)
+		}
+	}
+}
+
+// graft sees to the sum that has been due the longest, and goes on while there are more.
+func (s *Service) graft() {
+	if s.grafts.busy || s.stopping || !s.HasRoom() {
+		return
+	}
+	maps.DeleteFunc(s.grafts.of, func(key Key, _ *graft) bool {
+		return !s.held(key.below()).first || s.held(key.Shelf()).find(key) == nil
+	})
+	var key Key
+	var next *graft
+	for k, g := range s.grafts.of {
+		if g.dueAt <= s.Now.Mono && (next == nil || cmp.Or(cmp.Compare(g.dueAt, next.dueAt), key.Compare(k)) < 0) {
+			key, next = k, g
+		}
+	}
+	if next == nil {
+		return
+	}
+	s.grafts.busy, next.dueAt = true, clock.Never
+	s.compareNames(key, next, func(ok bool) {
+		if s.grafts.busy = false; ok {
+			next.wait = 0
+		} else {
+			next.wait = min(max(2*next.wait, graftAfter), longestCheckGap)
+			next.dueAt = min(next.dueAt, s.Now.Mono+next.wait)
+		}
+		if !s.yields() {
+			s.graft()
+		}
+	})
+}
+
+// compareNames finds the late rows that a sum's parts have, and the sum lacks. It calls done once, with false if it should be tried again.
+func (s *Service) compareNames(key Key, g *graft, done func(ok bool)) {
+	keys, below := []Key{key}, s.held(key.below())
+	for at, _ := below.search(Key{Period: key.Period}); at < len(below.rows) && below.rows[at].Period == key.Period; at++ {
+		keys = append(keys, below.rows[at].Key)
+	}
+	var sum Row
+	var late, lacking []Part
+	var missed misses
+	store, figures := s.Store, s.Figures
+	s.Offload(func() {
+		rows := missed.get(store, keys...)
+		if missed.any() {
+			return
+		}
+		sum = rows[0]
+		for _, part := range rows[1:] {
+			names, _ := figures.Late(part)
+			late = append(late, names...)
+		}
+		if has, all := figures.Late(sum); all {
+			lacking = slices.DeleteFunc(slices.Clone(late), func(p Part) bool {
+				_, found := slices.BinarySearchFunc(has, p, Part.Compare)
+				return found
+			})
+		}
+	}, func() {
+		switch s.missed(missed); {
+		case missed.any():
+			done(false)
+		case g.outweighed && late != nil:
+			s.fetchHeavier(key, g, done)
+		case len(lacking) > 0:
+			s.Rand.Shuffle(len(lacking), func(i, j int) { lacking[i], lacking[j] = lacking[j], lacking[i] }) // Some may be lost by now.
+			s.fetchScions(sum, g, lacking[:min(len(lacking), maxScions)], done)
+		default:
+			done(true)
+		}
+	})
+}
+
+// fetchHeavier has the node hold the keepers' copy of a sum.
+func (s *Service) fetchHeavier(key Key, g *graft, done func(ok bool)) {
+	g.outweighed = false
+	s.Read(queryOf(key.Shelf(), key.Period, key.hash()), func(rows []Row, _ error) {
+		at := slices.IndexFunc(rows, func(row Row) bool { return row.Key == key })
+		if at >= 0 {
+			s.takeGraft(rows[at], g)
+			g.dueAt = s.Now.Mono
+		}
+		g.outweighed = g.outweighed || at < 0
+		done(at >= 0)
+	})
+}
+
+// takeGraft stores a sum that outweighs its parts, and has it looked at again.
+func (s *Service) takeGraft(sum Row, g *graft) {
+	if s.stopping || !s.hasRoomFor(sum.Key) {
+		return
+	}
+	if sh := s.shelf(sum.Shelf()); s.keep(sh, sum) != nil {
+		s.offer(sh)
+		g.dueAt = s.Now.Mono
+	}
+}
+
+// fetchScions reads some late rows from their keepers, and adds them to a sum that lacks them.
+func (s *Service) fetchScions(sum Row, g *graft, names []Part, done func(ok bool)) {
+	scions, left := map[Key]Row{}, len(names)
+	for _, name := range names {
+		s.Read(queryOf(name.shelf(sum.ID.Region), sum.Period, name.source), func(rows []Row, _ error) {
+			for _, row := range rows {
+				if row.Level == Process && row.ID.Region == sum.ID.Region && row.Period == sum.Period && row.Part() == name && row.Weight > scions[row.Key].Weight {
+					scions[row.Key] = row
+				}
+			}
+			if left--; left == 0 {
+				s.addScions(sum, g, slices.SortedFunc(maps.Values(scions), func(a, b Row) int { return a.Compare(b.Key) }), done)
+			}
+		})
+	}
+}
+
+func (s *Service) addScions(sum Row, g *graft, scions []Row, done func(ok bool)) {
+	if len(scions) == 0 {
+		done(false)
+		return
+	}
+	var err error
+	figures := s.Figures
+	s.Offload(func() { sum, err = figures.Graft(sum, scions) }, func() {
+		if err != nil || len(sum.Body) > MaxBody {
+			s.expiry.failed++
+		} else {
+			s.takeGraft(sum, g)
+		}
+		done(true)
+	})
+}
+
+// queryOf asks for one period's row of the source that has some hash, as it is.
+func queryOf(shelf Shelf, p Period, source uint32) Query {
+	return Query{Shelf: shelf, From: p.Start, To: p.End(), Step: Verbatim, Metrics: []string{hashName(source)}}
+}
+
+func hashName(source uint32) string { return string(binary.BigEndian.AppendUint32(nil, source)) }

@@ -1,0 +1,66 @@
+package faults
+
+import (
+	"testing"
+	"time"
+
+	"peerstat/internal/testtool/known"
+	"peerstat/lab/scenario"
+)
+
+// sitesOfTwo has five sites, so each has a keeper of the regions' sums. Every node sells 1 in the minute under test.
+func sitesOfTwo(t *testing.T) shops {
+	s := openShops(t, nil, 2, 2, 2, 2, 2)
+	s.until(s.midway(s.first))
+	s.sell(1, false, s.all...)
+	return s
+}
+
+// loseSites empties the disks of site 0 and another. If that has the third keeper of site 0's rows, no copy of those is left.
+func (s shops) loseSites(other int) {
+	lost := []int{0, 1, 2 * other, 2*other + 1}
+	for _, m := range lost {
+		s.Kill(m)
+	}
+	s.startAll(lost, scenario.EmptyDisk)
+	s.until(s.Now() + 30*time.Second)
+}
+
+var otherSites = map[string]int{"site 1": 1, "site 2": 2, "site 3": 3, "site 4": 4}
+
+func TestDatedWritesReachAMinuteWhoseRowsAreLost(t *testing.T) {
+	each(t, otherSites, func(t *testing.T, other int) {
+		s := sitesOfTwo(t)
+		s.sell(10, true, 1)
+		s.afterMinute(7 * time.Minute)
+		s.loseSites(other)
+		for _, want := range []float64{220, 420} {
+			s.sell(100, true, 0, 1)
+			s.until(s.Now() + 2*time.Minute)
+			ask := s.minute()
+			s.wantFinal(9, ask, want)
+			ask.ByRegion = true
+			s.wantFinal(0, ask, want)
+		}
+	})
+}
+
+// The minute lies before the fleet's first, so its rows are all of late writes, and as light as those that follow.
+func TestDatedWritesReachAMinuteOfDatedWritesWhoseRowsAreLost(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "A late write can miss a minute whose rows were lost", `the minute has`, func(t *testing.T) {
+		for other := 1; other < 5; other++ {
+			s := sitesOfTwo(t)
+			s.first -= 360
+			s.sell(10, true, 0)
+			s.until(s.Now() + 7*time.Minute)
+			s.loseSites(other)
+			s.sell(100, true, 0)
+			s.until(s.Now() + 2*time.Minute)
+			if r := s.salesOn(9, s.minute()); r.least != 110 {
+				t.Errorf("the minute has %v", r)
+				return
+			}
+		}
+	})
+}
