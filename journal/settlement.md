@@ -119,7 +119,7 @@ A simulated day with a full history first took 74 s, since each turn of the loop
 
 ## Open
 
-- A late row is lost if every copy of one of its siblings went after they were added up, and the old sum is the heavier.
+- [Some late rows are lost](bugs/sums-that-outlived-their-parts.md#when-every-keeper-loses-its-disk) if every copy of one of their siblings went after they were added up.
 - A strained node that stops, and whose disk is then discarded, has only its goodbyes' time to pass its rows on. It does not pass on its share of the history.
 - On hosts that stay overloaded, 2 KB a second is too little to catch up in two minutes. In one such schedule, charging a small request 256 bytes in place of 1 KB cut what was owed from 324 node-epochs to 94. It was not kept, since it was not tried on the starved day.
 - A region far past 40,000 nodes would need another level.

@@ -4,7 +4,7 @@ A region's sum can grow only while its parts exist. A site's machines fail toget
 
 | Option | What it costs | Verdict |
 | --- | --- | --- |
-| A sum names its parts, so a late row can be added to it | 16 bytes for each process, in each minute and slice: 80 KB for a region of 5,000 | Not built |
+| A sum names its parts, so a late row can be added to it | 16 bytes for each process, in each minute and slice: 80 KB for a region of 5,000 | Built for [late rows alone](bugs/sums-that-outlived-their-parts.md#when-every-keeper-loses-its-disk) |
 | Late rows rise in sums of their own | New keys at three levels, which e10c37fd would not add up. Those sums lose their parts in the same way. | Not built |
 | A keeper refuses a heavier sum that covers fewer ids | Each replacement reads and decodes the old row. Keepers that refuse differently never agree. The late write is still lost. | Not built |
 | A fourth keeper, in another region | A third copy of each open minute. The second [cost about 280 bytes](settlement.md#bytes) a node and epoch. | Not built |

@@ -20,5 +20,25 @@ Both cases now hold on real agents.
 
 **Cost.** A small region's rows cross to one other region in every epoch. Each weight takes three more bytes. With 100 simulated nodes, settlement then took 1,035 bytes a node and epoch, past its ceiling of 1,000.
 
-**Still open.** If every keeper of some rows loses its disk, later writes to those minutes of that region are left out, and for a dated write nothing says so. In a region of over 64 nodes, those keepers are still all in the region.
-Late writes can then also displace other late writes. `settle.TestALateRowCountsAfterEveryCopyOfItsRegionsRowsIsLost` is expected to fail.
+## When every keeper loses its disk
+
+The parts then never come back, and every new sum was lighter than the old. Dated writes were confirmed, kept on three disks and never counted: a minute stayed `final` at 20 of 420.
+
+**Fix.** Up to the region, a sum names its late rows, with six bytes each. A keeper's reply says when it has a heavier copy. The lighter sum's maker then fetches that copy and the late rows that it does not name, and adds them.
+The result weighs what those rows do together. So it is an ordinary sum, and the parts may still come back. e10c37fd clears the mark which says that the names are complete, so its sums take no graft and nothing counts twice.
+
+| Other option | Why not |
+| --- | --- |
+| Only flag the minute | A flag must outweigh the old sum. A cache that was merely being refilled would then leave its minutes open for eight days. |
+| Give late rows a made-up region for each hour of writing | Each would have its own tree of shelves for seven days, and e10c37fd would list the region twice. |
+| Name every row | It costs bytes on a calm day, and a row that the sum has in part still could not be added. |
+
+**Wrong guesses.** We first grafted only at the region. But the old sum as often survives in a cache below it, and the late row never gets that far.
+And a group's first keeper that had lost its own disk took the lighter sum, and later replaced it without a word. A keeper that has yet to compare its rows now has the sender check.
+
+**Tests.** `faults.TestDatedWritesReachAMinuteWhoseRowsAreLost`, and `graft_test.go` in `settle`.
+
+**Cost.** None without late writes. With them, six bytes for each late row in each slice of each sum, up to 24 KB.
+
+**Still open.** A node's own minutes that come late are not grafted, and the window stays `owed`. Nor are late rows if the sum has over 4,096, or is of e10c37fd.
+If the lost rows were all late ones, a new sum can weigh as much as the old or more, so that one or the other is left out. `faults.TestDatedWritesReachAMinuteOfDatedWritesWhoseRowsAreLost` is expected to fail.
