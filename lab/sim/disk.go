@@ -22,6 +22,9 @@ type files struct {
 	volume, old *disktest.Disk
 	// rows and oldRows are the same for settlement's rows.
 	rows, oldRows *rowFiles
+	// epoch is the length that its processes use, if that is not the scenario's. Each length has its own log and rows.
+	epoch     time.Duration
+	rowsAside map[time.Duration]*rowFiles
 	// isCopy is set if the running process was started on a copy.
 	isCopy bool
 	// powerCuts tells the runs of the machine's kernel apart.
@@ -49,6 +52,16 @@ func (w *World) mount(e scenario.Event) {
 	}
 }
 
+// ChangeEpoch gives an idle machine's later processes another epoch length. Zero is the scenario's.
+func (w *World) ChangeEpoch(machine int, length time.Duration) {
+	m := &w.machines[machine]
+	if m.rowsAside == nil {
+		m.rowsAside = map[time.Duration]*rowFiles{}
+	}
+	m.rowsAside[m.epoch] = m.rows
+	m.epoch, m.rows = length, m.rowsAside[length]
+}
+
 // openBook recovers the write log for a process that starts.
 func (m *machine) openBook(cfg node.Config) *own.Book {
 	if !m.keepsDisk {
@@ -57,7 +70,11 @@ func (m *machine) openBook(cfg node.Config) *own.Book {
 	if m.volume == nil {
 		m.volume = new(disktest.Disk)
 	}
-	log := wal.New(m.volume.Dir("log"))
+	folder := "log"
+	if m.epoch != 0 {
+		folder += "." + m.epoch.String()
+	}
+	log := wal.New(m.volume.Dir(folder))
 	m.log, m.syncAt = log, clock.Never
 	book, err := own.Open(own.Config{
 		Log: log, Region: cfg.Region, Name: cfg.Name, Epochs: clock.Epochs{Length: cfg.Epoch},

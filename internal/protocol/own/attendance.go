@@ -43,6 +43,8 @@ type attendance struct {
 	sure bool
 	// born is the first epoch of a process that found no log, until it knows whether its name is new.
 	born int64
+	// elsewhere is the epoch from which the node ran in another fleet until then, or zero.
+	elsewhere int64
 	// first is the earliest epoch that the node accounts for, if that falls to this process.
 	first int64
 	// vacant is the last that was covered. Nothing is from the epoch uncovered on, and from waiting on a neighbour is silent. Either may be zero.
@@ -123,6 +125,9 @@ func (b *Book) coverVacant(epoch int64) ident.Ranges {
 	if a.born != 0 && b.hasJoinedOthers() {
 		unborn, uncovered = a.born, min(uncovered, a.born-int64(startsWithin/b.host.Epochs.Length)-1)
 	}
+	if a.born != 0 && a.elsewhere != 0 {
+		unborn, uncovered = a.born, min(uncovered, a.elsewhere)
+	}
 	a.born = 0
 	lacking := func(epoch int64) ident.Ranges {
 		ids, _ := b.host.Names.Vacant(epoch, a.vacant)
@@ -172,6 +177,14 @@ func (b *Book) Unlogged(since int64) {
 		a.first, a.next, a.uncovered, a.sure = since-minute, since-minute, since-3*minute, true
 		b.check.followsUnlogged = true
 		b.WriteOff(b.host.ID, a.uncovered, a.next)
+	}
+}
+
+// RanElsewhere says that the node has run with another epoch length since some time, unless that is zero.
+// Peers that changed before it have waited for it meanwhile. Call it before Begin.
+func (b *Book) RanElsewhere(since time.Duration) {
+	if since > 0 {
+		b.attendance.elsewhere = b.host.Epochs.At(since) + 1
 	}
 }
 

@@ -163,6 +163,19 @@ func skipByRegion(in *wire.Reader) {
 	}
 }
 
+// Estrange is for state that was saved with another epoch length. Its nodes are still expected, but what their processes did
+// was in another fleet, with other rows. So a stop there may be a start here, and any word from this fleet outranks a sighting there.
+func (s *Saved) Estrange() {
+	for _, p := range s.parts {
+		for i, e := range p.entries {
+			if p.entries[i] = (entry{key: e.key, label: e.label, stamp: max(p.horizon, time.Millisecond)}); e.isTombstone() {
+				p.entries[i].stamp = e.stamp
+				p.entries[i].bury(e.state, e.until)
+			}
+		}
+	}
+}
+
 // Restore takes in saved state. The neighbours are the contacts in this node's region that were saved with it.
 func (r *Roster) Restore(s *Saved, neighbours []ident.ID, savedAt time.Duration) {
 	r.seeded, r.copied, r.Recalled.Seeds = s.seeded, s.copied, s.seeds

@@ -34,6 +34,11 @@ func (r *Roster) Lapsing() int {
 	return oneIf(r.host.ForgetAfter >= LeastAway && slices.ContainsFunc(r.home.entries, lapses))
 }
 
+// Recalls returns for how long back the entries still have every node that windows waited for.
+func (r *Roster) Recalls() time.Duration {
+	return max(remembers(r.host.Epochs)-time.Duration(r.silentEpochs()+lapseEpochs+1)*r.host.Epochs.Length, 0)
+}
+
 // Vacant returns ids near this node's at which no node ran in an epoch, and whether a neighbour is silent, so that there may prove to be more.
 // If the result for an earlier epoch is given, its neighbours still count as such where their tombstones have expired since.
 func (r *Roster) Vacant(epoch int64, earlier ident.Ranges) (ids ident.Ranges, waits bool) {
