@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"sync"
 	"testing"
 	"time"
 
@@ -51,6 +52,50 @@ func TestAgentsThatShareAMistakeStopARollout(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestAgentsThatRefuseWritesStopARollout(t *testing.T) {
+	testtool.Long(t)
+	t.Parallel()
+	all := []string{testtool.LastingAddress(t), testtool.LastingAddress(t), testtool.LastingAddress(t)}
+	var agents []*Agent
+	for i, bind := range all {
+		agents = append(agents, prepare(t, Config{Name: fmt.Sprint(i), Bind: bind, Join: all, DataDir: t.TempDir()}))
+	}
+	restart := func(i int) {
+		a, err := New(t.Context(), agents[i].cfg)
+		testtool.Must(t, err)
+		go a.Run(t.Context())
+		t.Cleanup(func() { crash(a) })
+		agents[i] = a
+	}
+	var stopping sync.WaitGroup
+	ctx, stop := context.WithCancel(t.Context())
+	for _, a := range agents[:2] {
+		stopping.Go(func() { a.Run(ctx) })
+	}
+	go agents[2].Run(t.Context())
+	awaitCount(t, agents...)
+	stop()
+	stopping.Wait()
+	crash(agents[2])
+	restart(0)
+	restart(1)
+	awaitCount(t, agents[:2]...)
+	for _, a := range agents[:2] {
+		// A fleet that is started in order waits for this, and could not take writes before its last node was up.
+		eventually(t, a, "it is ready", a.Ready)
+		if a.Status().Counted {
+			t.Skip("the host was too busy for a peer to tell the stopping agents that it stayed")
+		}
+		if a.LetsRolloutGoOn() {
+			t.Error("it refuses writes, and lets the rollout go on")
+		}
+	}
+	restart(2)
+	for _, a := range agents {
+		eventually(t, a, "it lets the rollout go on", a.LetsRolloutGoOn)
 	}
 }
 

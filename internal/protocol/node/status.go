@@ -42,8 +42,10 @@ type Status struct {
 	// Joined is set while peers have confirmed the node's clock, or it is a network by itself.
 	Joined bool
 	// Ready is set once the node has been counted in an answer.
-	Ready    bool
-	Stopping bool
+	Ready bool
+	// SignedOff is set while it refuses writes because the fleet takes it for stopped.
+	SignedOff bool
+	Stopping  bool
 	// Contacts are believed to be up, and ContactsDown not.
 	Contacts, ContactsDown int
 	// ClockOffset is how far the node's clock is ahead of its peers'.
@@ -62,7 +64,7 @@ func (n *Node) Status(now clock.Time) Status {
 	live := member.Live(n.contacts.Home()) + member.Live(n.contacts.Far())
 	s := Status{
 		Epoch: n.calendar.open, Counted: n.uncounted() == "" && !n.isSignedOff(),
-		Joined: n.trusted(), Ready: n.answers.ready, Stopping: !n.exit.Running(),
+		Joined: n.trusted(), Ready: n.answers.ready, SignedOff: n.isSignedOff(), Stopping: !n.exit.Running(),
 		Contacts: live, ContactsDown: n.contacts.Len() - live,
 		ClockOffset: n.time.Offset(), Loss: n.link.Loss(), Drops: maps.Clone(n.link.Drops()),
 	}

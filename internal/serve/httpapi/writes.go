@@ -120,7 +120,7 @@ func (s *Server) ready(w http.ResponseWriter, r *http.Request) {
 	case forRollout && s.agent.LetsRolloutGoOn(), !forRollout && isCounted:
 		reply(w, http.StatusOK, api.Done{Message: "ready"})
 	case isCounted:
-		fail(w, http.StatusServiceUnavailable, "this node is counted, but in a fleet that lacks most of its --join addresses: check its key, --network and --epoch")
+		fail(w, http.StatusServiceUnavailable, "this node is counted, but apart from the rest of the fleet: see /v1/status, and check its key, --network, --epoch and firewall")
 	default:
 		fail(w, http.StatusServiceUnavailable, "no answer has counted this node yet: if that lasts three epochs, see /v1/status")
 	}
