@@ -35,8 +35,10 @@ type Answer struct {
 	Expected int `json:"expected,omitzero"`
 	// Restarting is how many of the expected nodes are up but sit this epoch out.
 	Restarting int `json:"restarting,omitzero"`
-	// Departed is how many nodes stopped cleanly in the last hour, are no longer expected, and have not been replaced.
+	// Departed is how many nodes stopped cleanly in the last hour, have not come back, and are no longer expected.
 	Departed int `json:"departed,omitzero"`
+	// Replaced is how many of those have been followed by a new node of their region.
+	Replaced int `json:"replaced,omitzero"`
 	// DepartedRegions are those that such stops have left with no node.
 	DepartedRegions []string `json:"departed_regions,omitempty"`
 	// Feeding is how many counted nodes had any reading. It is in the JSON of every answer with figures.

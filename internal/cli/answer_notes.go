@@ -76,6 +76,9 @@ func showCaveats(s *screen, a api.Answer) {
 	if a.Departed > 0 {
 		s.linef("Departed: %s, stopped in the last hour and no longer expected; peerstat missing lists them", countOf(a.Departed, "node"))
 	}
+	if a.Replaced > 0 {
+		s.linef("Replaced: new nodes have taken the places of %s of those", whole(a.Replaced))
+	}
 	if len(a.DepartedRegions) > 0 {
 		s.linef("Departed regions: %s", strings.Join(a.DepartedRegions, ", "))
 	}

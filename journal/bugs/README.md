@@ -9,7 +9,6 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | [which-bytes-are-unread](../which-bytes-are-unread.md) | A follower that starts inside a copytruncate can lose lines that are on disk, and says so. |
 | [a-rename-dropped-positions](a-rename-dropped-positions.md) | A rename across a reboot drops feeders' positions, and says so. |
 | [final-from-evidence](../final-from-evidence.md) | A window that begins before a fleet was founded on e10c37fd turns final only after eight days. |
-| [an-epoch-length-that-was-undone](an-epoch-length-that-was-undone.md) | After a change of `--epoch` is undone, nodes await themselves, and minutes stay owed. |
 | [untraced-under-overload](untraced-under-overload.md) | Some faults were seen under load, and not traced. |
 
 ## Wrong figures and status
@@ -349,6 +348,9 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 - [Rotations that were on disk and not found](rotations-that-were-not-found.md)
 - [Rules that could never run passed the check](rules-that-passed-the-check.md)
 - [Sites that were expected twice after losing their disks](sites-expected-twice-after-empty-disks.md)
+- [Nodes awaited themselves after a change of epoch length](an-epoch-length-that-was-undone.md)
+- [Newcomers hid nodes that had restarted inside a cut](newcomers-that-hid-a-cut.md)
+- [A rollout went on past agents that refused writes](a-rollout-past-agents-that-refused-writes.md)
 - [Stops that hide a restart in a cut](stops-that-hide-a-restart-in-a-cut.md)
 - [Sums that outlived their parts](sums-that-outlived-their-parts.md)
 - [The dashboard contradicted healed windows](the-dashboard-and-healed-windows.md)

@@ -19,4 +19,6 @@
 
 **A wrong guess.** Forgotten nodes seemed to come back after a crash of all. The simulator saves a node's state once a minute, and the crash came 45 s after the order.
 
+**No fault.** A node that crashes and starts on its folder under another name leaves its old name silent, and so owed, as any crash does. In the simulator, `forget` of that name made all its minutes final.
+
 **A false alarm.** A minute seemed to take over three minutes to heal: it owed 5, then 4, then 2. All its reads showed that it had owed nothing since 66 s after the heal. Dated writes kept reaching it, and it was owed whenever one had risen in some slices and not yet in others.

@@ -1,6 +1,6 @@
 # Stops that hide a restart in a cut
 
-**Found by** the check that opened this round. The first fault is mended for writes that get a receipt. It is **open** for StatsD, and so is the second.
+**Found by** the check that opened this round. The first fault is mended for writes that get a receipt. It is **open** for StatsD. The second has [its own entry](newcomers-that-hid-a-cut.md).
 
 **How they show.**
 
@@ -18,14 +18,21 @@ That node either reaches the rest, or is cut off too and keeps their windows ope
 | Wait for a majority | A site with five of eight nodes is one. A deploy inside a cut would be refused for nothing, and a healthy restart would wait for a total. |
 | Date the writes to the heal | Both minutes would be wrong. |
 | Refuse StatsD too | It would be lost, where now it is late. |
-| Let no newcomer take a node off `departed` | Each deploy under new names would fire `PeerstatFleetShrank` for an hour. |
+| Await a stopped node that has ever taken StatsD | Every scale-in of such a fleet would keep windows open. |
 
 These were argued, and not built.
 
 **Cost.** No bytes and no datagrams. A site that boots before its uplink has no figures but StatsD's until the heal. A fleet that stopped node by node refuses writes if the last of them and over a tenth of all stay away, until they are forgotten.
 
-**What is left.** The hidden nodes of the second fault confirm nothing and say why, but the majority's answer has no sign of them. A node on an empty disk does not know that it stopped.
+**What is left.** StatsD has no sender to refuse, so its minutes grow after the heal. To be `final` only without that, the majority would have to tell these apart from the same datagrams:
+
+1. The site is retired by SIGTERM. Its windows must turn final.
+2. The site boots before its uplink, and takes StatsD. They must not.
+
+The sign that there is, `departed`, was missing from every window with `end` or `step`, which are those that people bill from. They now have it from their last epoch's answer. Rows do not have it, so it ends with those answers, after an hour.
+
+A node on an empty disk does not know that it stopped.
 One that hears a running peer, and is cut off before word of its start has spread, is [a limit](../../docs/limits.md#what-no-design-can-tell).
 
 **Tests.** `TestASiteThatBootsBeforeItsUplinkLeavesNoFinalMinuteShort` fails without the fix. `TestAFleetThatStoppedInTurnTakesWritesAgain` and `TestASiteThatRestartsInsideACutTakesWrites` bound the refusal.
-`TestInputWithNoReceiptIsAwaitedFromASiteThatBootsBeforeItsUplink` and `TestNewcomersDoNotHideNodesThatRestartIntoACut` are expected to fail.
+`TestAMinuteSaysThatASiteHadDeparted` shows the sign. `TestInputWithNoReceiptIsAwaitedFromASiteThatBootsBeforeItsUplink` is expected to fail.

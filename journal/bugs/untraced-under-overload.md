@@ -24,7 +24,6 @@ None of these has a test yet.
 
 - After a clone has started and stopped, a minute that is 58 s old is read from live answers alone. It has 655 of 656 writes and `owed` 0, and is not final: `fuzz --mode settling-dated --seed 771040`.
 - With epochs of 150 s, final windows lacked dated writes for over two minutes.
-- A crash, and then a rename on the same folder, left windows owed.
 - After a lost disk, `step=1m` lacked 61 backfilled minutes where the window lacked 43.
 - With dated writes, some `--ephemeral` stops of a scale-in took 22 s though peers stayed, and one exited with 6.
 - The minute of a region's crash still owed 1 or 2 after `forget --region`, in 4 runs of 5.

@@ -30,15 +30,16 @@ func (f *fleet) missing(asker int, states ...roster.State) (machines []int, whol
 	return machines, !found.Truncated
 }
 
-// wantDeparted demands that an epoch is whole on the rest, each of which says how many have departed, and that the first names them.
-func (f *fleet) wantDeparted(epoch int64, rest, departed []int) {
+// wantDeparted demands that an epoch is whole on the rest, each of which says how many have departed and been replaced, and that the first names them.
+func (f *fleet) wantDeparted(epoch int64, rest, departed []int, replaced ...int) {
 	f.t.Helper()
 	f.wantWhole(epoch, rest)
 	for _, m := range rest {
-		if a := f.Answer(m, epoch); a.Departed != len(departed) {
-			f.t.Fatalf("epoch %d: #%d says that %d have departed, want %d", epoch, m, a.Departed, len(departed))
+		if a := f.Answer(m, epoch); a.Departed != len(departed) || a.Replaced != len(replaced) {
+			f.t.Fatalf("epoch %d: #%d says that %d have departed and %d been replaced, want %d and %d", epoch, m, a.Departed, a.Replaced, len(departed), len(replaced))
 		}
 	}
+	departed = slices.Sorted(slices.Values(slices.Concat(departed, replaced)))
 	if listed, whole := f.missing(rest[0], roster.Stopped); !slices.Equal(listed, departed) || !whole {
 		f.t.Errorf("after epoch %d: #%d lists %v as stopped (whole: %v), want %v", epoch, rest[0], listed, whole, departed)
 	}
@@ -108,7 +109,7 @@ func TestDepartedNodesAreRememberedForAnHour(t *testing.T) {
 	rest := append(span(0, 4), spare)
 	f.until(f.midway(20))
 	f.restart(3, scenario.OldDisk)
-	f.wantDeparted(355, rest, []int{5, 6, 8, 9})
+	f.wantDeparted(355, rest, []int{5, 6, 8, 9}, 7)
 	f.wantDeparted(370, rest, nil)
 	if a := f.Answer(3, 355); a.Departed != 4 {
 		t.Errorf("its final answer has changed to %+v", a)

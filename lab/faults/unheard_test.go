@@ -8,6 +8,7 @@ import (
 	"peerstat/internal/base/clock"
 	"peerstat/internal/figures/summary"
 	"peerstat/internal/protocol/node"
+	"peerstat/internal/protocol/roster"
 	"peerstat/internal/testtool"
 	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
@@ -150,22 +151,69 @@ func TestInputWithNoReceiptIsAwaitedFromASiteThatBootsBeforeItsUplink(t *testing
 
 func TestNewcomersDoNotHideNodesThatRestartIntoACut(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "New nodes can hide nodes that restart inside a cut", `converged with 9 of 9, and none departed`, func(t *testing.T) {
-		s := inRegions(t, ordinary, 13)
-		for _, m := range span(9, 13) {
-			s.Nodes[m].Spare = true
+	s := inRegions(t, ordinary, 13)
+	for _, m := range span(9, 13) {
+		s.Nodes[m].Spare = true
+	}
+	w := &writers{startWith(t, s, sim.Options{Unfed: true, Unchecked: true}), map[int64]int{}}
+	w.until(w.midway(8))
+	heal := w.restartIntoCut(span(5, 9), scenario.SameDisk)
+	for _, m := range span(9, 13) {
+		w.Start(m, scenario.EmptyDisk)
+	}
+	end := w.writeFor(3 * time.Minute)
+	if a := w.latest(0); a.Status != node.Converged || a.Expected != 9 || a.Departed != 0 || a.Replaced != 4 {
+		t.Errorf("while 13 run the answer is %s of %d, with %d departed and %d replaced", a.Status, a.Expected, a.Departed, a.Replaced)
+	}
+	if listed, whole := w.missing(0, roster.Stopped); !slices.Equal(listed, span(5, 9)) || !whole {
+		t.Errorf("it lists %v as stopped (whole: %v)", listed, whole)
+	}
+	if r, _ := w.read(end-time.Minute, time.Minute); r.Replaced != 4 {
+		t.Errorf("a minute has %d replaced", r.Replaced)
+	}
+	heal()
+	w.writeFor(time.Minute)
+	if a := w.latest(0); a.Total.Counted != 13 || a.Expected != 13 || a.Departed+a.Replaced != 0 {
+		t.Errorf("after the heal it has %d of %d, with %d departed and %d replaced", a.Total.Counted, a.Expected, a.Departed, a.Replaced)
+	}
+}
+
+// Each kind of fleet takes the count to its readers by another way.
+func TestReplacedNodesAreNamedInEveryKindOfFleet(t *testing.T) {
+	testtool.Long(t)
+	sites := plan(t, scenario.Options{Nodes: 140, Sites: 70, Layout: scenario.Equal})
+	each(t, map[string]*scenario.Scenario{"small": inRegions(t, ordinary, 6, 2), "large": inRegions(t, ordinary, 66, 2), "many regions": sites}, func(t *testing.T, s *scenario.Scenario) {
+		old := len(s.Nodes) - 1
+		spare := s.AddSpare(old, s.Nodes[old].Region)
+		s.Nodes[spare].Name = "replacement"
+		f := startWith(t, s, sim.Options{Unfed: true, Unchecked: true})
+		f.until(f.midway(4))
+		f.stop(old)
+		f.Start(spare, scenario.EmptyDisk)
+		running := append(without(f.all, old), spare)
+		for epoch := int64(6); epoch < 16; epoch++ {
+			f.wantDeparted(epoch, running, nil, old)
 		}
-		w := &writers{startWith(t, s, sim.Options{Unfed: true, Unchecked: true}), map[int64]int{}}
-		w.until(w.midway(8))
-		w.restartIntoCut(span(5, 9), scenario.SameDisk)
-		for _, m := range span(9, 13) {
-			w.Start(m, scenario.EmptyDisk)
-		}
-		w.writeFor(100 * time.Second)
-		if a := w.latest(0); a.Status == node.Converged && a.Departed == 0 {
-			t.Errorf("while 13 run the answer is %s with %d of %d, and none departed", a.Status, a.Total.Counted, a.Expected)
-		}
+		// The name has no place, so to forget it takes none.
+		testtool.Must(t, f.forgetNodes(0, old))
+		f.wantWhole(19, running)
+		f.Start(old, scenario.SameDisk)
+		f.wantDeparted(24, append(running, old), nil)
 	})
+}
+
+func TestAMinuteSaysThatASiteHadDeparted(t *testing.T) {
+	t.Parallel()
+	w := startMidMinute(t, inRegions(t, ordinary, 4, 3))
+	before := w.writeFor(time.Minute)
+	w.restartIntoCut(span(4, 7), scenario.SameDisk)
+	end := w.writeFor(4*time.Minute) - 2*time.Minute
+	if r, _ := w.read(end, time.Minute); r.Departed != 3 || !slices.Equal(r.DepartedRegions, w.s.Regions[1:]) {
+		t.Errorf("the minute says that %d have departed, and the regions %v", r.Departed, r.DepartedRegions)
+	}
+	if r, _ := w.read(before, time.Minute); r.Departed != 0 {
+		t.Errorf("an earlier minute says that %d have departed", r.Departed)
+	}
 }
 
 // restartIntoCut stops some machines, and starts them on one side of a cut, which has some spares too.

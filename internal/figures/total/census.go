@@ -23,6 +23,8 @@ type Count struct {
 	Stopped, Relieved int
 	// Departed is how many nodes have lately stopped cleanly, are no longer expected, and have not been replaced.
 	Departed int
+	// Replaced is how many more have lately stopped cleanly, whose places newcomers have taken.
+	Replaced int
 	// Held is for how many of a majority's totals Expected has been more than the names that are known, or zero.
 	Held int
 	// Churn is for how many epochs a region of several blocks has had nodes that are stopped or departed, up to an hour.
@@ -42,10 +44,10 @@ type Count struct {
 	Others Others
 }
 
-func (c *Count) extras() [15]*int {
+func (c *Count) extras() [16]*int {
 	return [...]*int{
 		&c.Falls, &c.Fingerprint, &c.Stopped, &c.Departed, &c.Relieved, &c.Held, &c.Churn, &c.Lacking, &c.Added,
-		&c.Others.Regions, &c.Others.Short, &c.Others.Missing, &c.Others.Cut, &c.Shrunk, &c.Twins,
+		&c.Others.Regions, &c.Others.Short, &c.Others.Missing, &c.Others.Cut, &c.Shrunk, &c.Twins, &c.Replaced,
 	}
 }
 

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"slices"
 	"time"
 
 	"peerstat/internal/base/ident"
@@ -118,14 +119,22 @@ func (n *Node) readMinutes(r *read) {
 	}
 }
 
-// answerOver stands for the last answer of a window of whole minutes. It has the doubts of the node's latest.
+// answerOver stands for the last answer of a window of whole minutes. It has the doubts of the node's latest,
+// and the departed nodes of the last of its own that the node holds.
 // It is final only if the read began after its deadline, since the figures may be as old as that.
 func (n *Node) answerOver(f past.Figures, began time.Duration) Answer {
 	epoch, latest := f.FirstEpoch+int64(f.Epochs)-1, n.latest()
-	return Answer{
+	a := Answer{
 		Epoch: epoch, Final: began >= n.epochs.Deadline(epoch), Expected: f.Expected, UnreachedSeeds: latest.UnreachedSeeds, Doubt: latest.Doubt,
 		Total: total.New(&summary.Summary{Head: summary.Head{Epoch: epoch, Prefix: ident.Fleet, Counted: f.Counted}}, nil),
 	}
+	for _, e := range slices.Backward(n.archive.Between(recall.Span{First: f.FirstEpoch, Last: epoch})) {
+		if n.serves(e) {
+			a.Departed, a.Replaced, a.DepartedRegions = e.Departed, e.Replaced, e.DepartedRegions
+			break
+		}
+	}
+	return a
 }
 
 // windowResult returns a window with its last epoch's answer. That epoch may have healed, so the window alone says whether it is partial.

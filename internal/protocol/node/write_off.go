@@ -164,6 +164,9 @@ func (n *Node) IsWritingOff(now clock.Time) bool {
 func (n *Node) forgetEmptied(t *total.Total, forgotten []roster.Member) {
 	named, seen, census := map[string]int{}, map[string]int64{}, t.Census()
 	for _, m := range forgotten {
+		if m.State == roster.Stopped { // It had no place.
+			continue
+		}
 		named[m.Region]++
 		seen[m.Region] = max(seen[m.Region], n.lastSeen(m))
 		if c := total.CountIn(census, m.Region); c.Expected == named[m.Region] && c.Stopped+c.Departed == 0 {

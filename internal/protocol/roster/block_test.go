@@ -160,9 +160,9 @@ func TestALeaveTakesEffectInTheNextEpoch(t *testing.T) {
 }
 
 func TestANewcomerTakesOverFromAStopButNotThePlaceOfASilentNode(t *testing.T) {
-	s := tell(t, "abc").say('b', stopped).pass(1, "ab").say('x', up).want(tally{expected: 3})
-	s.say('y', up).pass(1, "axy").want(tally{expected: 4, relieved: 1})
-	s.pass(8, "axy").want(tally{expected: 3})
+	s := tell(t, "abc").say('b', stopped).pass(1, "ab").say('x', up).want(tally{expected: 3, replaced: 1})
+	s.say('y', up).pass(1, "axy").want(tally{expected: 4, relieved: 1, replaced: 1})
+	s.pass(8, "axy").want(tally{expected: 3, replaced: 1})
 }
 
 func TestANodeThatStartedBeforeAStopDoesNotTakeOverFromIt(t *testing.T) {

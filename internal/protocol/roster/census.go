@@ -93,6 +93,7 @@ func viewOf(t *total.Total) *view {
 	for _, c := range v.census {
 		f := &v.fleet
 		f.Expected, f.Stopped, f.Relieved, f.Departed = f.Expected+c.Expected, f.Stopped+c.Stopped, f.Relieved+c.Relieved, f.Departed+c.Departed
+		f.Replaced += c.Replaced
 	}
 	for _, row := range v.rows {
 		row.Idle += v.all.Idle
@@ -240,7 +241,7 @@ func (r *Roster) census(epoch int64, heard []total.Region, rolls roll.Book, earl
 		}
 		c := r.count(epoch, f, row.Present(), sums[f.id])
 		c.Shrunk = oneIf(r.IsWide() && c.Expected > 0 && (c.Falls > f.Falls || r.hasLatelyFallen(f)))
-		if fleet.add(before, c, row) && (c.Expected+c.Departed > 0 || f.Expected > 0 || f.changed > r.closeOf(epoch-StopEpochs)) {
+		if fleet.add(before, c, row) && (c.Expected+c.Departed+c.Replaced > 0 || f.Expected > 0 || f.changed > r.closeOf(epoch-StopEpochs)) {
 			census = append(census, c)
 		}
 	}
@@ -335,7 +336,7 @@ func (r *Roster) count(epoch int64, f floor, present int, names reported) total.
 		c.Stopped, c.Relieved = max(f.Stopped+f.stopping+f.leaving, names.stopped), max(f.Relieved+c.Added-f.Added, names.relieved)
 		c.Held += oneIf(present > 0 && f.dated < closed)
 	}
-	c.Stopped = min(c.Stopped, c.Expected-present)
+	c.Stopped, c.Replaced = min(c.Stopped, c.Expected-present), names.replaced
 	c.Relieved = min(c.Relieved, c.Expected-present-c.Stopped)
 	return bounded(c)
 }
@@ -509,6 +510,9 @@ func (r *Roster) isWhole(s *seen) bool {
 
 // StoppedBefore returns how many of the nodes that a total expects had stopped cleanly before its epoch.
 func (r *Roster) StoppedBefore(t *total.Total) int { return r.view(t).fleet.Stopped }
+
+// Replaced returns how many nodes a total says have stopped, and given their places to newcomers.
+func (r *Roster) Replaced(t *total.Total) int { return r.view(t).fleet.Replaced }
 
 // Departed returns how many nodes a total says have departed, and the regions that have no other.
 func (r *Roster) Departed(t *total.Total) (nodes int, regions []string) {

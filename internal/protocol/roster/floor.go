@@ -82,7 +82,7 @@ func (f *floor) take(c total.Count, closed, epochLength time.Duration) {
 	if c.Falls != f.Falls || c.Expected != f.Expected {
 		f.changed = closed
 	}
-	f.raised, f.isAhead = 0, false
+	f.raised, f.isAhead, c.Replaced = 0, false, 0 // Only names say who was replaced.
 	f.Count, f.dated, f.named = c, closed, closed-time.Duration(min(c.Lacking, int(closed/epochLength)))*epochLength
 }
 

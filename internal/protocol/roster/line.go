@@ -89,6 +89,7 @@ func (r *Roster) Made(sent, full *total.Total) {
 	made := lines{digest: uint32(sent.Digest)}
 	for _, c := range full.Census()[1:] {
 		id := ident.RegionOf(c.Name)
+		c.Replaced = 0 // No floor has it.
 		if c.Fingerprint == 0 && compareCounts(c, o.floors[id].Count) == 0 {
 			c.Fingerprint = o.floors[id].Fingerprint
 		}

@@ -22,7 +22,7 @@ const (
 	// Late is a node that is up, and whose readings did not get into the answer.
 	Late      State = "late"
 	Restarted State = "restarted"
-	// Stopped is a node that stopped cleanly, is no longer expected and has not been replaced.
+	// Stopped is a node that stopped cleanly, and is no longer expected.
 	Stopped State = "stopped"
 	Left    State = "left"
 )
@@ -41,6 +41,7 @@ const (
 	Unheard
 	stoppedForGood
 	toldToLeave
+	replaced
 )
 
 var causes = [...]struct {
@@ -56,6 +57,7 @@ var causes = [...]struct {
 	Unheard:        {Late, "its readings did not get through in time: it was cut off, or the network is slow or lossy"},
 	stoppedForGood: {Stopped, "it stopped cleanly, and has not come back"},
 	toldToLeave:    {Left, "it was told to leave"},
+	replaced:       {Stopped, "it stopped cleanly and has not come back, and a new node has taken its place"},
 }
 
 // Reason says a cause in plain words. It is empty for Counted.
@@ -160,6 +162,8 @@ func (r *Roster) account(q question) (a account) {
 			continue
 		case s == hasDeparted:
 			f.cause = stoppedForGood
+		case s == isReplaced:
+			f.cause = replaced
 		case s == hasLeft:
 			f.cause = toldToLeave
 		case keys.Has(f.key | 1):

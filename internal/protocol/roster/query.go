@@ -119,12 +119,12 @@ func (f *fetch) fits(a account) bool {
 	if f.prefix.Depth() > ident.RegionDepth {
 		return a.known > 0
 	}
-	return short >= f.count.Expected-f.row.Counted && departed >= f.count.Departed && a.known >= f.row.Counted
+	return short >= f.count.Expected-f.row.Counted && departed >= f.count.Departed+f.count.Replaced && a.known >= f.row.Counted
 }
 
 func (a account) absent() (short, departed int) {
 	for _, o := range a.findings {
-		short, departed = short+oneIf(o.cause.isShortfall()), departed+oneIf(o.cause == stoppedForGood)
+		short, departed = short+oneIf(o.cause.isShortfall()), departed+oneIf(causes[o.cause].state == Stopped)
 	}
 	return short, departed
 }
@@ -182,7 +182,7 @@ func (r *Roster) newJob(t *total.Total, q Query) *job {
 	nodes := 0
 	for _, c := range census {
 		row, depth := total.RowIn(j.view.rows, c.Name), BlockDepth(c.Expected)
-		mayLack := row.Counted < c.Expected || c.Departed+c.Shrunk > 0 || r.isSmall || r.hasLatelyFallen(r.named(c.Name))
+		mayLack := row.Counted < c.Expected || c.Departed+c.Replaced+c.Shrunk > 0 || r.isSmall || r.hasLatelyFallen(r.named(c.Name))
 		if q.Region != "" && q.Region != c.Name || q.absentOnly() && !mayLack {
 			continue
 		}
@@ -196,7 +196,7 @@ func (r *Roster) newJob(t *total.Total, q Query) *job {
 				return j
 			}
 			j.blocks = append(j.blocks, &fetch{prefix: first.Prefix(depth), row: row, count: c, labels: map[roll.Key]*Label{}})
-			nodes += (c.Expected + c.Departed - row.Counted*oneIf(q.absentOnly())) >> depth
+			nodes += (c.Expected + c.Departed + c.Replaced - row.Counted*oneIf(q.absentOnly())) >> depth
 		}
 	}
 	return j

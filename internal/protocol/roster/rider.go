@@ -213,7 +213,7 @@ func readReport(in *wire.Reader, epoch int64) (o report, ok bool) {
 	o.version, o.isHome, o.known = epoch-int64(max(age>>1, 1)), age&1 != 0, next(summary.MaxNodes)
 	o.expected, o.falls, o.fingerprint = next(maxEntries), next(total.MaxFalls), next(fingerprints-1)
 	o.stopped, o.relieved, o.departed, o.spares, o.added = next(maxEntries), next(maxEntries), next(maxEntries), next(maxEntries), next(maxEntries)
-	o.newest = next(maxEntries)
+	o.newest, o.replaced = next(maxEntries), next(maxEntries)
 	if age>>1 == math.MaxInt16 {
 		o.version = 0
 	}

@@ -12,9 +12,11 @@ import (
 type standing uint8
 
 const (
-	// An outsider joined later, or has aged out, been forgotten, or stopped and been replaced.
+	// An outsider joined later, or has aged out or been forgotten.
 	outsider standing = iota
 	hasDeparted
+	// A newcomer has taken the place of one that stopped. That looks the same if it has started again out of reach, so it is still named.
+	isReplaced
 	hasLeft
 	// From here on the node is expected.
 	isMember
@@ -91,7 +93,7 @@ func (b *block) replace(all []standing, stops, silent []int, from, closed time.D
 			at = 0
 		}
 		if precedes(at) {
-			all[stops[at]] = outsider
+			all[stops[at]] = isReplaced
 			stops = slices.Delete(stops, at, at+1)
 			continue
 		}
@@ -104,13 +106,13 @@ func (b *block) replace(all []standing, stops, silent []int, from, closed time.D
 
 // tally is some nodes in one epoch, by standing. Those that are stopped or relieved are among the expected.
 // So are the added, which is how many more there are than when the floor last had names, and the newest, who were added in this epoch.
-type tally struct{ expected, stopped, relieved, departed, spares, added, newest, fingerprint int }
+type tally struct{ expected, stopped, relieved, departed, replaced, spares, added, newest, fingerprint int }
 
 // fingerprints is how many there are. Each takes four bytes.
 const fingerprints = 1 << 28
 
-func (t *tally) numbers() [8]*int {
-	return [...]*int{&t.expected, &t.fingerprint, &t.stopped, &t.relieved, &t.departed, &t.spares, &t.added, &t.newest}
+func (t *tally) numbers() [9]*int {
+	return [...]*int{&t.expected, &t.fingerprint, &t.stopped, &t.relieved, &t.departed, &t.spares, &t.added, &t.newest, &t.replaced}
 }
 
 func (t tally) plus(more tally) tally {
@@ -125,6 +127,7 @@ func (t tally) net() tally {
 	departed := min(t.spares, t.departed)
 	stopped := min(t.spares-departed, t.stopped)
 	t.expected, t.stopped, t.departed, t.spares, t.added = t.expected-stopped, t.stopped-stopped, t.departed-departed, 0, max(t.added-stopped, 0)
+	t.replaced += departed + stopped
 	return t
 }
 
@@ -136,7 +139,7 @@ func (b *block) tally(epoch int64, sparesFrom time.Duration) tally {
 			t.fingerprint = (t.fingerprint + int(b.entries[i].key>>1%fingerprints)) % fingerprints
 		}
 		t.expected, t.departed = t.expected+oneIf(s.isExpected()), t.departed+oneIf(s == hasDeparted)
-		t.stopped, t.relieved = t.stopped+oneIf(s == hasStopped), t.relieved+oneIf(s == isRelieved)
+		t.stopped, t.relieved, t.replaced = t.stopped+oneIf(s == hasStopped), t.relieved+oneIf(s == isRelieved), t.replaced+oneIf(s == isReplaced)
 	}
 	return t
 }

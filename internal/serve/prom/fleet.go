@@ -36,7 +36,8 @@ func answerState(p *page, a api.Answer, regions []api.Region) {
 		return
 	}
 	p.gauge("peerstat_answer_epoch", "The number of the epoch that this page describes.").add(float64(a.Epoch))
-	p.gauge("peerstat_answer_departed_nodes", "Nodes that stopped cleanly in the last hour, are no longer expected, and have not been replaced.").add(float64(a.Departed))
+	p.gauge("peerstat_answer_departed_nodes", "Nodes that stopped cleanly in the last hour, are no longer expected, and have not been replaced.").add(float64(a.Departed - a.Replaced))
+	p.gauge("peerstat_answer_replaced_nodes", "Nodes that stopped cleanly in the last hour, and whose places new nodes have taken.").add(float64(a.Replaced))
 	departed := p.gauge("peerstat_answer_departed_region", "1 for each region that such stops have left with no node.")
 	for _, name := range a.DepartedRegions {
 		departed.add(1, label("region", name))

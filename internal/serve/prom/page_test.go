@@ -247,10 +247,11 @@ func TestRefusals(t *testing.T) {
 
 func TestDepartedNodesAndAbsentLabels(t *testing.T) {
 	a := answer(api.Converged, "m", 1)
-	a.Departed, a.DepartedRegions = 6, []string{"syd"}
+	a.Departed, a.Replaced, a.DepartedRegions = 8, 2, []string{"syd"}
 	a.Counters["m"] = api.Counter{Sum: new(big.Int), AbsentLabels: []string{"stauts"}}
 	expect(t, get(t, &script{answers: []api.Answer{a}}, "/metrics/fleet"), map[string]float64{
 		`peerstat_answer_departed_nodes`:                                        6,
+		`peerstat_answer_replaced_nodes`:                                        2,
 		`peerstat_answer_departed_region{region="syd"}`:                         1,
 		`peerstat_fleet_absent_label{metric="m",kind="counter",label="stauts"}`: 1,
 	})

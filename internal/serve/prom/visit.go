@@ -120,7 +120,7 @@ func tells(a api.Answer, name string) bool {
 		return false
 	case "expected_nodes":
 		return a.Status != api.NotConverged
-	case "epoch", "restarting_nodes", "departed_nodes", "unreached_seeds", "doubted":
+	case "epoch", "restarting_nodes", "departed_nodes", "replaced_nodes", "unreached_seeds", "doubted":
 		return a.Status != api.NotConverged && a.Window == nil
 	}
 	return true

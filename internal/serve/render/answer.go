@@ -47,7 +47,7 @@ func counts(a agent.Answer, regionCounts bool) api.Answer {
 	}
 	out.Counted, out.Expected, out.WaitSeconds = a.Total.Counted, a.Expected, seconds(a.Wait)
 	out.UnreachedSeeds, out.Doubt = a.UnreachedSeeds, a.Doubt
-	out.Departed, out.DepartedRegions = a.Departed, a.DepartedRegions
+	out.Departed, out.Replaced, out.DepartedRegions = a.Departed+a.Replaced, a.Replaced, a.DepartedRegions
 	out.Feeding, out.Incomplete, out.Fingerprint = new(a.Total.Feeding), a.Total.Incomplete, fingerprint(a.Total.Fingerprint)
 	rows := a.Total.Regions()
 	for _, r := range rows {

@@ -17,6 +17,7 @@ type key struct {
 	digest   uint64
 	expected int
 	departed int
+	replaced int
 	status   node.AnswerStatus
 	final    bool
 	own      bool
@@ -40,7 +41,7 @@ type link struct {
 }
 
 func keyOf(r reading, q query.Query) key {
-	k := key{digest: r.Total.Digest, expected: r.Expected, departed: r.Departed, status: r.Status, final: r.Final, own: r.own != nil, query: queryKey(q, r.Result)}
+	k := key{digest: r.Total.Digest, expected: r.Expected, departed: r.Departed, replaced: r.Replaced, status: r.Status, final: r.Final, own: r.own != nil, query: queryKey(q, r.Result)}
 	summaries := r.Figures.Summaries
 	if w := r.Window; w != nil {
 		k.window = windowKey{w.FirstEpoch, w.Owed, w.Unsettled, w.Epochs, w.MissingEpochs, w.Counted, w.Expected, w.MostExpected, w.Partial}

@@ -12,6 +12,8 @@ export const hasFigures = (answer) => answer.status !== "not converged";
 export const missingRegions = (answer) => (answer.missing_regions ?? []).map((r) => r.name);
 // covered returns the fewest nodes that any of an answer's metrics was collected from.
 export const covered = (answer) => Math.min(answer.counted, answer.labelled_counted ?? Infinity);
+// A newcomer has taken the place of each other node that has departed.
+export const unreplaced = (answer) => (answer.departed ?? 0) - (answer.replaced ?? 0);
 export const closeTime = (answer) => (answer.epoch + 1) * answer.epoch_seconds;
 // spanOf returns the seconds that one of an answer's metrics is over.
 export function spanOf({ filled_epochs = 0 }, { window, epoch_seconds }) {

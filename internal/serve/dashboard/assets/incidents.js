@@ -1,6 +1,6 @@
 // Since when: the stretches of time in which something was wrong.
 
-import { closeTime, covered, hasFigures, isScarce, metric, missingRegions, split, unfetched } from "./answer.js";
+import { closeTime, covered, hasFigures, isScarce, metric, missingRegions, split, unfetched, unreplaced } from "./answer.js";
 import { byId, control, element, say, table } from "./dom.js";
 import { clock, count, list, several } from "./format.js";
 import { chosen, goTo } from "./view.js";
@@ -49,7 +49,7 @@ function troubles(a) {
     a.status === "partial" && plain("Partial answer"),
     missing.length && plain(`Nothing counted from ${list(missing, 4)}`),
     a.short_regions && { key: short, words: (run) => `${short} in ${list(shortRegions(run), 4)}` },
-    a.departed && { key: "departed", words: (run) => `${several(Math.max(...run.map((b) => b.departed)), "nodes")} stopped and not replaced` },
+    unreplaced(a) && { key: "departed", words: (run) => `${several(Math.max(...run.map(unreplaced)), "nodes")} stopped and not replaced` },
     ...ofMetrics("Incomplete", (choice) => metric(a, choice)?.incomplete),
     ...ofMetrics("Reported by under 90% of nodes", (choice) => isScarce(a, choice)),
     a.incomplete && plain("Nodes lost input"),

@@ -1,6 +1,6 @@
 // The status and the banner: what stands between the reader and a whole, current figure.
 
-import { closeTime, covered, epochsOf, fewOfCounted, hasFigures, isScarce, metric, missingRegions, reporters, split, thinnest, thinnestWords } from "./answer.js";
+import { closeTime, covered, epochsOf, fewOfCounted, hasFigures, isScarce, metric, missingRegions, reporters, split, thinnest, thinnestWords, unreplaced } from "./answer.js";
 import { Refusal } from "./api.js";
 import { byId, element, fill } from "./dom.js";
 import { clock, count, dated, list, several } from "./format.js";
@@ -96,11 +96,12 @@ function scarcities(a, range) {
 
 // The fleet stops expecting a node that stopped cleanly, so only this shows that a converged answer is of fewer than before.
 function departures(a) {
-  if (!a.departed) return false;
-  const sentences = [`In the last hour, ${several(a.departed, "nodes")} stopped cleanly and no other took ${a.departed === 1 ? "its" : "their"} place.`];
+  const gone = unreplaced(a);
+  if (!gone) return false;
+  const sentences = [`In the last hour, ${several(gone, "nodes")} stopped cleanly and no other took ${gone === 1 ? "its" : "their"} place.`];
   sentences.push(`The fleet now expects ${count(a.expected)}.`);
   if (a.departed_regions) sentences.push(`No node is left in ${list(a.departed_regions)}.`);
-  const grave = a.departed_regions || a.departed > (a.expected + a.departed) * GRAVE_SHARE;
+  const grave = a.departed_regions || gone > (a.expected + gone) * GRAVE_SHARE;
   return notice(grave ? "partial" : "info", "The fleet has shrunk.", sentences.join(" "));
 }
 
