@@ -31,8 +31,7 @@ The seeded fault test used to let a flagged epoch hold anything. With a ceiling 
 - A series that might hold growth which had been rejected now counts as late.
 - A write that a stall carried past the close is late too.
 
-A sender whose clock steps back squeezes its growth into less time, and the test leaves those schedules out of the ceiling. To cut such spans would also cut a sender that is merely irregular.
-The rest hold in 2,000 schedules.
+A sender whose clock steps back [squeezes its growth into less time](bugs/a-senders-clock-that-stepped-back.md). The ceiling holds in 2,000 schedules.
 
 ## A window that seemed too high
 

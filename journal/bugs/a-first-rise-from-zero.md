@@ -1,12 +1,22 @@
 # A first rise from zero
 
-**Found by** an independent test of OTLP. It is **open**, and no fix has been built.
+**Found by** an independent test of OTLP.
 
-**How it shows.** A counter of bytes reports 0 six times, and then 5,000,000. It gets a plain 200. That epoch is `incomplete`, and answers and windows have 0.
+**How it showed.** A counter of bytes reported 0 six times, and then 5,000,000. It got a plain 200. That epoch was `incomplete`, and answers and windows had 0.
 
-**Cause.** Some exporters show 0 until they reach their backend, and then its whole old total. So a series that has never left zero is [held to the limits of a first value](../first-values.md).
-The two histories have the same points. To believe the rise would trade a flagged loss for a silent figure that is too high.
+**Cause.** Two histories have the same points:
 
-**Left to try.** The reply's partial success could reject the point, so that it is not confirmed.
+1. An idle service sends 5 MB.
+2. An exporter shows 0 until it reaches its backend, and then that one's old total.
 
-**Test.** `otlp.TestAFirstLargeRiseFromZeroCounts` is expected to fail.
+So a series that has never left zero is [held to the limits of a first value](../first-values.md). The fault was that the reply confirmed the point.
+
+**Fix.** The reply's partial success rejects every total that the source says was just zero, and that is too large to believe. A scrape has no reply, and stays a flagged lower bound.
+
+The same doubt about a new process's first delta was settled the other way: 9,000,000,000 counted, flagged. That is now rejected too, but only if the agent was listening when the process began. Otherwise each of its crashes would cost every busy service a report.
+
+**Cost.** An SDK logs one error when a process starts with such a value. A new process whose sum of deltas really grows by over 100,000 a second loses its first interval, as one with cumulative sums already did.
+
+**Not built.** A second report could show a like rate, and the first be counted late. That would count a point that had been rejected, or hold a confirmed one in doubt.
+
+**Tests.** `otlp.TestAFirstRiseFromZeroCountsOrIsRejected`, `TestAnOldTotalInAFirstDeltaIsRejected` and `TestLargeDeltasCountIfTheyAreNotAProcesssFirst`.

@@ -7,6 +7,7 @@ An agent was killed between two OTLP reports, and restarted with its log. The ne
 The log has each series' base, but nothing of its sender. So there was no evidence that the series had been absent, and its total became a base.
 It now counts from zero if another series of the same metric and report goes on from a logged base, and if its value is believable for that span. Relabelling changes all of a metric's series, so it leaves no such witness.
 
-A metric that is wholly new in that report has no witness either, and still starts from a flagged base.
+A metric that is wholly new in that report goes by the sender's other metrics. But the last process may have dropped it, or have taken only a part of its one report.
+So the log's memos have a hash of the choice of metrics and labels, in up to 10 bytes, and the witness must be in two reports that were taken under today's choice. Otherwise the metric starts from a flagged base.
 
-The test is `otlp.TestASeriesThatIsNewSinceACrashCountsFromZero`.
+The tests are `otlp.TestASeriesThatIsNewSinceACrashCountsFromZero` and `TestAMetricThatIsNewSinceACrashCountsFromZero`.

@@ -81,6 +81,41 @@ func (e *export) isOvertaken(r *reading, how relation) bool {
 	return p.At < e.open.opens || how == overlaps && len(sender.series[r.id]) > 0 && !sender.isShared(e.now)
 }
 
+// withoutExcess makes a debt of the growth that a piece's dates have no room for, as after its sender's clock was set back.
+// That is what lies in time which has had its growth, and what a report that is short by its dates, but came no sooner than usual, has beyond them.
+func (e *export) withoutExcess(s *series, r *reading, p piece, isMisdated bool) piece {
+	l, span := s.lane, p.to-p.from
+	room := span
+	if isMisdated && p.to != s.at {
+		room = p.to - max(p.from, s.at)
+	}
+	if l.isLedBy(p.to) || l.at == p.from && span > 0 {
+		usual, lateBy := s.sender.notedInterval, e.now-p.to
+		if !l.isEmpty {
+			usual, lateBy = l.at-l.from, max(lateBy, e.now-l.heard-span)
+		} else if s.sender.feeding {
+			usual = s.sender.interval
+		}
+		// A report that has waited for the agent says nothing of when the next should come.
+		if l.squeezed = min(usual-span, lateBy); l.squeezed <= max(span/25, jitter) || !isMisdated && !e.isOwed(p.from) {
+			l.squeezed = 0
+		}
+	}
+	if l.isLedBy(p.to) || isAbout(l.at, p.to) {
+		span += l.squeezed
+	}
+	if span >= 0 && room >= span {
+		return p
+	}
+	excess := piece{Total: p.Total, from: e.now, to: e.now}
+	if p.Total, p.doubted = (growth.Total{}), true; room > 0 {
+		p.Total, excess.Total = e.splitterOf(s.key).Split(excess.Total, float64(room)/float64(span))
+		p.from = p.to - room
+	}
+	e.owe(r.ref, excess)
+	return p
+}
+
 // catchUp has a lane skip its backlog, if a new report would leave it further behind than its sender's habits explain.
 func (e *export) catchUp(s *series, r *reading, p piece, usual time.Duration) {
 	epoch, l := e.cfg.Epoch, s.lane

@@ -26,6 +26,8 @@ type memo struct {
 	latest time.Duration
 	debts  []debt
 	bases  []base
+	// choices is a hash of the receiver's, in a memo that has bases. Earlier releases wrote none.
+	choices uint64
 }
 
 // debt is growth that is owed, or that a series has waiting. It replaces any earlier one of its number.
@@ -72,6 +74,9 @@ func (m *memo) carry(c *growth.Codec, pause func()) {
 		c.Total(&b.Total)
 		pause()
 	})
+	if len(m.bases) > 0 && (c.In == nil || c.In.Len() > 0) {
+		growth.Number(c, &m.choices)
+	}
 }
 
 // encode compresses a large memo as it goes. Its labels repeat, and the log holds several copies of it for a moment.
@@ -119,6 +124,10 @@ func (e *export) noteTotal(r *reading, verdict growth.Verdict) (owed bool) {
 	}
 	if known {
 		put(left.carriedOn, senderMetric{r.resource.sender.id, r.Key}, piece{from: last.at, to: p.At})
+		if left.steady[p.ID] {
+			put(left.carriedOn, senderMetric{sender: r.resource.sender.id}, piece{from: last.at, to: p.At})
+		}
+		delete(left.steady, p.ID)
 	} else {
 		last.at, known = e.lastWithout(r)
 	}
@@ -140,9 +149,13 @@ func (e *export) noteTotal(r *reading, verdict growth.Verdict) (owed bool) {
 
 // lastWithout returns the date of the last report that an earlier process took of a metric, if a series is new since then.
 // The log would have its base otherwise, as it has those of the metric's other series.
+// A metric that is wholly new goes by its sender's other metrics, unless those may be all that the earlier process chose or had time to take.
 func (e *export) lastWithout(r *reading) (at time.Duration, isNew bool) {
-	p, from := r.point, r.resource.sender
-	others, ok := e.inherited.carriedOn[senderMetric{from.id, r.Key}]
+	p, from, left := r.point, r.resource.sender, &e.inherited
+	others, ok := left.carriedOn[senderMetric{from.id, r.Key}]
+	if !ok && !e.noted.has(from.service, r.Key) {
+		others, ok = left.carriedOn[senderMetric{sender: from.id}]
+	}
 	if !ok || p.Start == 0 || !isAbout(others.to, p.At) || e.table.MayHaveForgotten(growth.Point{ID: p.ID, At: p.Start}) {
 		return 0, false
 	}
@@ -189,7 +202,7 @@ func (e entry) attachMemo() {
 // takeMemo returns what has been noted since the last call, or nil.
 func (e entry) takeMemo() (encoded []byte) {
 	if m := e.memo; len(m.prints)+len(m.debts)+len(m.bases) > 0 {
-		m.at = e.now
+		m.at, m.choices = e.now, e.choicesHash()
 		encoded, *m = m.encode(), memo{}
 	}
 	return encoded
@@ -199,7 +212,9 @@ func (e entry) takeMemo() (encoded []byte) {
 type inheritance struct {
 	// bases are their running totals, until those series report again.
 	bases map[uint64]base
-	// carriedOn has the span from such a base to its series' next report.
+	// steady has those of them that follow an earlier report, both taken under this process's choices.
+	steady map[uint64]bool
+	// carriedOn has the span from a base to its series' next report. With no key it is that of any of the sender's steady ones.
 	carriedOn map[senderMetric]piece
 	// isUnchecked is set from the time of the recovery until the log is known to be up to date, or behind.
 	isUnchecked bool
@@ -224,10 +239,11 @@ type Log interface {
 // Recover takes what earlier processes logged. Call it after Resume and Recall. The growth that they had waiting is owed.
 func (r *Receiver) Recover(log Log) {
 	memos, current := log.Memos()
-	r.log, r.inherited = log, inheritance{bases: map[uint64]base{}, carriedOn: map[senderMetric]piece{}, isUnchecked: true, recovered: r.now()}
+	r.log, r.inherited = log, inheritance{bases: map[uint64]base{}, steady: map[uint64]bool{}, carriedOn: map[senderMetric]piece{}, isUnchecked: true, recovered: r.now()}
 	if log.LostWrites() { // A point may have been dated ahead.
 		r.inherited.doubtedUntil = r.now() + 2*growth.MaxAge
 	}
+	choices, chosenAlike := r.choicesHash(), map[uint64]bool{}
 	for i, encoded := range memos {
 		m, ok := decodeMemo(encoded)
 		if !ok { // It may have paid any debt, and moved any base.
@@ -242,6 +258,8 @@ func (r *Receiver) Recover(log Log) {
 		}
 		for _, b := range m.bases {
 			r.table.Skip(b.id, max(m.at, b.at))
+			r.inherited.steady[b.id] = chosenAlike[b.id] && m.choices == choices
+			chosenAlike[b.id] = m.choices == choices
 			if delete(r.inherited.bases, b.id); b.at != 0 && i >= len(memos)-current && !r.table.Knows(b.id) {
 				r.inherited.bases[b.id] = b
 			}

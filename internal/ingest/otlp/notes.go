@@ -39,6 +39,10 @@ func (f feeds) add(service string, more feed) {
 	maps.Copy(one.keys, more.keys)
 }
 
+func (f feeds) has(service string, key summary.Key) bool {
+	return f[service] != nil && f[service].keys[key]
+}
+
 func (f feeds) carry(c *growth.Codec) {
 	services := slices.Collect(maps.Keys(f))
 	growth.List(c, &services, func(service *string) {

@@ -177,6 +177,8 @@ func TestSeriesInEveryEncoding(t *testing.T) {
 	for name, c := range map[string]struct {
 		epochs  [][]string
 		problem string
+		// rejectsUntil is the first epoch whose replies reject nothing, if any.
+		rejectsUntil int
 	}{
 		"younger than the agent": {epochs: [][]string{{cum(1, 8, 5), "counter n=5"}, {cum(1, 13, 7), cum(1, 18, 12), "counter n=7"}}},
 		"older than the agent":   {epochs: [][]string{{cum(-99, 8, 500), flagged}, {cum(-99, 18, 512), "counter n=12"}}},
@@ -210,7 +212,7 @@ func TestSeriesInEveryEncoding(t *testing.T) {
 		"a busy process that restarts": {epochs: [][]string{
 			{cum(-99, 8, 9e6), flagged}, {cum(-99, 18, 10e6), "counter n=1000000"}, {cum(19, 28, 900_000), "counter n=900000"},
 		}},
-		"a new process that observes an old total": {epochs: [][]string{{cum(1, 8, 5e9), flagged}, {cum(1, 18, 5e9+100), "counter n=100"}}},
+		"a new process that observes an old total": {problem: codeRejected, rejectsUntil: 1, epochs: [][]string{{cum(1, 8, 5e9), flagged}, {cum(1, 18, 5e9+100), "counter n=100"}}},
 		"an observer that restarts": {problem: codeDoubt, epochs: [][]string{
 			{cum(-99, 8, 500), flagged}, {cum(-99, 18, 510), "counter n=10"}, {cum(19, 28, 520), "counter n=10 incomplete"}, {cum(19, 38, 530), "counter n=10"},
 		}},
@@ -283,13 +285,14 @@ func TestSeriesInEveryEncoding(t *testing.T) {
 			t.Run(name+" "+string(f), func(t *testing.T) {
 				r := newRig()
 				for i, epoch := range c.epochs {
+					rejects := c.problem == codeRejected && (c.rejectsUntil == 0 || i < c.rejectsUntil)
 					for _, text := range epoch[:len(epoch)-1] {
 						coding, body := "", []byte(text)
 						if f == protobufFormat {
 							coding, body = "gzip", zip(asProtobuf(t, text))
 						}
 						reply := r.post(f, coding, body)
-						if whole := reply.Body.Len() <= len("{}"); reply.Code != http.StatusOK || reply.Header().Get("Content-Type") != string(f) || whole == (c.problem == codeRejected) {
+						if whole := reply.Body.Len() <= len("{}"); reply.Code != http.StatusOK || reply.Header().Get("Content-Type") != string(f) || whole == rejects {
 							t.Errorf("the reply is %d %q", reply.Code, reply.Body)
 						}
 					}

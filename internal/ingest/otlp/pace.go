@@ -35,8 +35,10 @@ type lane struct {
 	queuedUntil time.Duration
 	// owedLag is how far behind the agent's last absence has left it.
 	owedLag time.Duration
-	turnout turnout
-	beat    beat
+	// squeezed is how much longer than its dates say the latest report may have taken to grow, as when its sender's clock was set back.
+	squeezed time.Duration
+	turnout  turnout
+	beat     beat
 	// born is the epoch of its first report, and epoch the one that it is filling.
 	born, epoch int64
 	// splitter is that of its metric in that epoch.

@@ -1,6 +1,7 @@
 package otlp
 
 import (
+	"errors"
 	"math"
 	"time"
 
@@ -74,7 +75,7 @@ func (r *repeats) sweep(now time.Duration) {
 	}
 }
 
-// doubtRepeat flags a delta that has been left out as a retry, if it may as well be another process's, or other events' of the same instant.
+// doubtRepeat rejects a delta that has been left out as a retry, if it may as well be another process's, or other events' of the same instant.
 func (e *export) doubtRepeat(r *reading) {
 	p, from := r.point, r.resource
 	isInstant := p.Start == 0 || p.Start == p.At
@@ -86,6 +87,7 @@ func (e *export) doubtRepeat(r *reading) {
 	default:
 		return
 	}
+	r.Refuse(1, errors.New("a point equals one that was taken, and is left out as it may be a retry"))
 	e.doubts.Add("%.128q from the OTLP source %q has equal deltas with the same dates, which count once as they may be retries: send cumulative sums or finer dates, and give each process its own service.instance.id",
 		r.Name, from.sender.service)
 }

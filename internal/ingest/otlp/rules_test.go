@@ -334,7 +334,7 @@ func (tr *trial) checkFigures(opens time.Duration) {
 			tr.t.Errorf("at %v %s is still flagged", opens, key.Name)
 		case m.Incomplete == 0 && math.Abs(m.Sum()-want) > want/20:
 			tr.t.Errorf("at %v %s is %v with no flag, want %v", opens, key.Name, m.Sum(), want)
-		case key.Kind == summary.Counter && m.Nodes > 0 && m.Sum() > want*1.05 && !slices.ContainsFunc(tr.services, func(s *service) bool { return s.step < 0 }):
+		case key.Kind == summary.Counter && m.Nodes > 0 && m.Sum() > want*1.05:
 			tr.t.Errorf("at %v %s is %v, which is over %v", opens, key.Name, m.Sum(), want)
 		case len(tr.cfg.Rules.DropLabels) > 0 && slices.ContainsFunc(m.Series, func(s summary.Series) bool { return s.Labels.Get("user") != "" }):
 			tr.t.Errorf("at %v %s has a label that was dropped", opens, key.Name)
@@ -343,7 +343,7 @@ func (tr *trial) checkFigures(opens time.Duration) {
 }
 
 func TestFaultsGiveNoWrongFigureAndLoseNothingAcknowledged(t *testing.T) {
-	for _, seed := range seedsWith(187, 335, 939, 1455, 1802, 523, 1002, 1010, 1072, 1197, 1204, 1311, 1766, 2027, 2703, 3278, 4405, 4437, 5703, 6179, 6327, 6736, 8805, 10149, 14558, 15174, 16856, 17264, 19458, 23690, 25018, 26569, 27563) {
+	for _, seed := range seedsWith(474, 694, 725, 1760, 2888, 3191, 187, 335, 939, 1455, 1802, 523, 1002, 1010, 1072, 1197, 1204, 1311, 1766, 2027, 2703, 3278, 4405, 4437, 5703, 6179, 6327, 6736, 8805, 10149, 14558, 15174, 16856, 17264, 19458, 23690, 25018, 26569, 27563) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			rng := rand.New(rand.NewPCG(seed, 12))

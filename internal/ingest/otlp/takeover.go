@@ -66,7 +66,7 @@ func (e *export) queueBehind(s *series, p piece) bool {
 		put(e.peers, s.serviceMetric(), append(peers[max(len(peers)+1-maxPeers, 0):], l))
 	}
 	for _, old := range peers {
-		if l.isEmpty && old.at <= p.from+jitter {
+		if l.isEmpty && (old.at <= p.from+jitter || old.at == s.sender.setBackFrom) {
 			left = max(left, e.left(old))
 		}
 	}

@@ -1,0 +1,123 @@
+package otlp
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+)
+
+// loggedRig keeps what windows would have.
+type loggedRig struct {
+	*rig
+	log *books
+	// rejected has the places of the reports whose replies rejected a point.
+	rejected []int
+	reports  int
+}
+
+func newLoggedRig() *loggedRig {
+	r := &loggedRig{rig: newRig()}
+	r.log = &books{Sink: r.sink}
+	r.Receiver = newReceiver(r.cfg, r.log, r.sink.now)
+	r.Recover(r.log)
+	return r
+}
+
+// report sends a request in the next epoch.
+func (r *loggedRig) report(instance string, metrics ...string) {
+	r.close()
+	if reply := r.post(jsonFormat, "", []byte(request(instance, metrics...))); strings.Contains(reply.Body.String(), "rejectedDataPoints") {
+		r.rejected = append(r.rejected, r.reports)
+	}
+	r.reports++
+}
+
+func (r *loggedRig) want(t *testing.T, count uint64, rejected ...int) {
+	t.Helper()
+	for range 3 {
+		r.close()
+	}
+	if r.log.n != count || !slices.Equal(r.rejected, rejected) {
+		t.Errorf("it counts %d and rejects in reports %v, want %d and %v", r.log.n, r.rejected, count, rejected)
+	}
+}
+
+func sumOf(name string, temporality, start, at, value int) string {
+	return metric(name, "sum", temporality, point(start, at, fmt.Sprint(`"asInt": `, value)))
+}
+
+func TestAFirstRiseFromZeroCountsOrIsRejected(t *testing.T) {
+	rises := func(by int) *loggedRig {
+		r := newLoggedRig()
+		for i, total := range []int{0, 0, 0, by, by, 2 * by} {
+			r.report("a", sumOf("n", 2, 10, 18+10*i, total))
+		}
+		return r
+	}
+	rises(9000).want(t, 18_000)
+	rises(5_000_000).want(t, 5_000_000, 3)
+}
+
+func TestAnOldTotalInAFirstDeltaIsRejected(t *testing.T) {
+	for name, start := range map[string]int{"under its process's start": 10, "of unknown start": 18} {
+		t.Run(name, func(t *testing.T) {
+			r := newLoggedRig()
+			first := []string{sumOf("other", 1, 10, 18, 0), sumOf("n", 1, start, 18, 9e9)}
+			r.report("a", first...)
+			r.report("a", sumOf("n", 1, 18, 28, 100))
+			r.report("a", first...)
+			r.want(t, 100, 0, 2)
+		})
+	}
+}
+
+func TestLargeDeltasCountIfTheyAreNotAProcesssFirst(t *testing.T) {
+	const busy = 50_000_000
+	r := newLoggedRig()
+	for i := range 4 {
+		r.report("older than the agent", sumOf("n", 1, -2+20*i, 18+20*i, busy))
+		r.report(fmt.Sprint("a handler that flushes at once ", i), sumOf("n", 1, 28+20*i, 28+20*i, busy))
+	}
+	r.want(t, 8*busy)
+}
+
+func TestAnEqualDeltaIsRejectedUnlessItIsSurelyARetry(t *testing.T) {
+	for instance, rejected := range map[string][]int{"a": nil, "": {1}} {
+		r := newLoggedRig()
+		r.report(instance, sumOf("n", 1, 8, 18, 7))
+		r.report(instance, sumOf("n", 1, 8, 18, 7))
+		r.want(t, 7, rejected...)
+	}
+}
+
+func TestAMetricThatIsNewSinceACrashCountsFromZero(t *testing.T) {
+	for name, c := range map[string]struct {
+		reports int
+		dropped []string
+		value   int
+		want    uint64
+	}{
+		"new":                                 {2, nil, 100, 100},
+		"too large to be new":                 {2, nil, 5e6, 0},
+		"dropped until the crash":             {2, []string{"n"}, 100, 0},
+		"perhaps in a part of a first report": {1, nil, 100, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newLoggedRig()
+			wide := r.cfg
+			r.cfg.Rules.Drop = slices.Concat(wide.Rules.Drop, c.dropped)
+			for i := range c.reports {
+				r.report("a", sumOf("other", 2, 10, 18+10*i, 0))
+			}
+			r.close()
+			at := 28 + 10*c.reports
+			for range 2 {
+				r.Receiver = newReceiver(wide, r.log, r.sink.now)
+				r.Recover(r.log)
+				r.report("a", sumOf("n", 2, 10, at, c.value), sumOf("other", 2, 10, at, 0))
+			}
+			r.want(t, c.want)
+		})
+	}
+}
