@@ -40,6 +40,8 @@ Trials of 420 runs in which they did lost lines in 11 to 13 runs each, and doubl
 | An unread log was truncated between a look and its first read, which nothing reported. | Its head is noted at the look. | `TestALogThatIsTruncatedBetweenALookAndItsFirstReadIsReadFromItsCopy` |
 | A follower started between a copy and its truncation. | Any rotation may have the bookmark. | `TestAFollowerMayStartBetweenACopyAndItsTruncation` |
 | It started inside a `renamecopy`, and took the copy for new. | It remembers a bookmark that it did not find. | `TestALogThatIsCopiedBackAfterAStartIsNotReadAgain` |
+| It started between the copy of an unread log and its truncation. The copy was skipped for the log's sake, and then the log lost its text. | Such a copy is neither opened nor passed, and a truncation looks for it. | `TestAFollowerMayStartInsideACopytruncateOfAnUnreadLog` |
+| An unread log's position was hashed after a truncation, which then went unreported. | It is made from the head that was seen. | The same |
+| It started inside a `renamecopy`, and lost the lines that it had not read. | It reads the file `.tmp` if that has the bookmark's inode. | `TestAFollowerMayStartInsideARenamecopy` |
 
-A start inside a `copytruncate` of an unread log, or inside a `renamecopy`, can still lose lines that are on disk. That is reported.
-That took 7 of the last 840 runs, and none doubled a line.
+Before the last three were mended, 7 of 840 runs lost lines, which was reported. Those trials were not repeated.

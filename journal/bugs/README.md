@@ -6,7 +6,6 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 
 | File | How it shows |
 | --- | --- |
-| [which-bytes-are-unread](../which-bytes-are-unread.md) | A follower that starts inside a copytruncate can lose lines that are on disk, and says so. |
 | [a-rename-dropped-positions](a-rename-dropped-positions.md) | A rename across a reboot drops feeders' positions, and says so. |
 | [final-from-evidence](../final-from-evidence.md) | A window that begins before a fleet was founded on e10c37fd turns final only after eight days. |
 | [untraced-under-overload](untraced-under-overload.md) | Some faults were seen under load, and not traced. |

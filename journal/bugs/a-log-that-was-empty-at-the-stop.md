@@ -10,6 +10,13 @@ The log got 1,000 lines while its follower was stopped, and was rotated with `co
 
 Random schedules then showed one more silent loss in 1,000: `copytruncate` had pushed the only copy with lines out with empty ones. A new empty rotation beside an unread log is now reported as a truncation.
 
-**Still open.** If the copy goes to another folder, or none is kept, nothing shows that an empty log had lines.
+If the copy went to another folder, or none was kept, nothing showed that an empty log had had lines. A position now has an empty log's time, in 9 more bytes. One that is still empty and has another time is reported as truncated, also after a mere `touch`.
 
-**Tests.** `TestALogThatWasEmptyAtTheStopIsReadFromItsArchiveWithNoTemporaryFolder` and `TestRandomSchedulesOfRotationsAndKills`.
+**What no design can tell.** These two histories leave the same inode, size, text and times:
+
+1. While its follower is stopped, an empty log gets lines A, is truncated with no copy in reach, and gets lines B.
+2. It only gets lines B.
+
+To flag the first would flag every start on a quiet log.
+
+**Tests.** `TestALogThatWasEmptyAtTheStopIsReadFromItsArchiveWithNoTemporaryFolder`, `TestLinesThatAreCopiedAwayFromAnEmptyLogAreMissed` and `TestRandomSchedulesOfRotationsAndKills`.

@@ -28,6 +28,8 @@ type Position struct {
 	files []bookmark
 	// born is that of the file that was the log.
 	born time.Duration
+	// emptied is when that file was last changed, if it was empty.
+	emptied time.Duration
 	// passed is the other rotations.
 	passed passed
 }
@@ -52,16 +54,26 @@ func (f *file) headBefore(offset int64) uint64 {
 	if n > 0 && n <= int64(len(f.head)) {
 		return xxhash.Sum64(f.head[:n])
 	}
-	text := f.textBefore(cmp.Or(n, headBytes), headBytes)
+	text := f.head
+	if offset > 0 || len(text) == 0 {
+		text = f.textBefore(cmp.Or(n, headBytes), headBytes)
+	}
 	if offset == 0 {
 		text, _, _ = bytes.Cut(text, []byte("\n"))
 	}
 	return xxhash.Sum64(text)
 }
 
+func (f *file) emptied() time.Duration {
+	if f.info.Size() > 0 {
+		return 0
+	}
+	return time.Duration(f.info.ModTime().UnixNano())
+}
+
 // Position returns the position before the last chunk's last so many bytes.
 func (l *Log) Position(unread int) Position {
-	p := Position{Since: l.since, born: l.current().born, passed: l.passed}
+	p := Position{Since: l.since, born: l.current().born, emptied: l.current().emptied(), passed: l.passed}
 	var marked []*file
 	for _, f := range l.files {
 		at := f.place
@@ -96,6 +108,9 @@ func (p Position) String() string {
 	for _, t := range p.passed.texts {
 		b = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(b, t.head), t.size)
 	}
+	if p.emptied != 0 {
+		b = binary.AppendVarint(b, int64(p.emptied))
+	}
 	return base64.RawURLEncoding.EncodeToString(b)
 }
 
@@ -116,6 +131,9 @@ func ParsePosition(text string) (p Position, ok bool) {
 		for range r.Int(maxPassed) {
 			p.passed.texts = append(p.passed.texts, fingerprint{r.Uint32(), r.Uint32()})
 		}
+	}
+	if r.Len() > 0 {
+		p.emptied = time.Duration(r.Varint())
 	}
 	return p, err == nil && r.Err() == nil && format == positionFormat && len(p.files) > 0
 }

@@ -34,6 +34,7 @@ func (l *Log) resume(p Position, current *file) bool {
 	s, ofLog := search{Log: l, from: p, open: []*file{current}}, p.files[len(p.files)-1]
 	isSteady := l.steadily(func(rotations []neighbour) {
 		rotations = slices.DeleteFunc(rotations, func(r neighbour) bool { return os.SameFile(r.FileInfo, current.info) })
+		rotations = append(rotations, l.setAside(ofLog)...)
 		run := func(mayBeMarked *file) (last *file, marked int) {
 			s.begin(rotations)
 			current.place, current.inLine = place{}, false
@@ -55,9 +56,10 @@ func (l *Log) resume(p Position, current *file) bool {
 			s.dropFrom(marked)
 			s.doubt = doubtCopied
 		case ofLog.offset > 0, ofLog.unread && current.headBefore(0) == ofLog.head:
-		case isRotated, ofLog.unread && current.info.Size() == 0, l.hasEmptyCopy(current):
+		case isRotated, (ofLog.unread || p.emptied != 0 && p.emptied != current.emptied()) && current.info.Size() == 0, l.hasEmptyCopy(current):
 			s.doubt = doubtTruncated
 		}
+		s.dropCopiesOf(current, marked)
 	})
 	current.standing, l.files, l.doubt = seenAsLog, append(s.found, current), s.doubt
 	if slices.Contains(s.lost, ofLog) {
@@ -75,6 +77,26 @@ func (l *Log) resume(p Position, current *file) bool {
 	}
 	l.noteBystanders()
 	return isSteady
+}
+
+// setAside returns a bookmark's file if it has the name under which logrotate's renamecopy keeps it, until it has been copied.
+func (l *Log) setAside(b bookmark) []neighbour {
+	path := l.path + ".tmp"
+	if info, err := os.Stat(path); err == nil && inode(info) == b.inode {
+		return []neighbour{{path, true, info}}
+	}
+	return nil
+}
+
+// dropCopiesOf leaves out the found files, after the first so many, whose text is all in a log that is unread.
+// They have not been read, and are looked for again if the log is truncated first.
+func (s *search) dropCopiesOf(log *file, after int) {
+	for i := len(s.found) - 1; i >= after && log.offset == 0; i-- {
+		if f := s.found[i]; f.sharesText(log) && f.info.Size() <= log.info.Size() {
+			_ = f.Close() // It was only read.
+			s.found = slices.Delete(s.found, i, i+1)
+		}
+	}
 }
 
 // watchEmptyRotation opens the last rotation that has no text yet, since the writer may still have it.

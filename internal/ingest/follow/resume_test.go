@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"peerstat/internal/testtool"
-	"peerstat/internal/testtool/known"
 )
 
 // restart replaces the follower by one that resumes from its position, less so many bytes, after a change.
@@ -333,17 +332,4 @@ func TestARotationWithOnlyAHeaderHidesNoLaterOne(t *testing.T) {
 		want = l.add(l.path+"-20270103", header+l.numbered(5)) + l.add(l.path, header+l.numbered(5))
 	})
 	l.expect("resumed", want, false)
-}
-
-func TestLinesThatAreCopiedAwayFromAnEmptyLogAreMissed(t *testing.T) {
-	known.Bug(t, "A log that was empty can be truncated unseen", "got 0 bytes", func(t *testing.T) {
-		l := newLog(t)
-		testtool.Must(t, os.Truncate(l.path, 0))
-		l.reopen()
-		l.restart(0, func() {
-			l.add(l.path, l.numbered(5))
-			testtool.Must(t, os.Truncate(l.path, 0))
-		})
-		l.expect("resumed", "", true)
-	})
 }

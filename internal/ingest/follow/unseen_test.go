@@ -1,6 +1,7 @@
 package follow
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -191,4 +192,69 @@ func TestALogThatIsTruncatedBetweenALookAndItsFirstReadIsReadFromItsCopy(t *test
 	l.restart(0, func() { want = l.add(l.path, l.numbered(5)) })
 	l.rotate("copytruncate")
 	l.expect("resumed", want+l.add(l.path, l.numbered(9)), true)
+}
+
+// emptyLog returns a follower of a log that has long been empty.
+func emptyLog(t *testing.T) *testLog {
+	l, then := newLog(t), time.Now().Add(-time.Hour)
+	testtool.Must(t, errors.Join(os.Truncate(l.path, 0), os.Chtimes(l.path, then, then)))
+	l.reopen()
+	return l
+}
+
+func TestLinesThatAreCopiedAwayFromAnEmptyLogAreMissed(t *testing.T) {
+	l := emptyLog(t)
+	l.restart(0, func() {})
+	l.expect("untouched", "", false)
+	l.restart(0, func() {
+		l.add(l.path, l.numbered(5))
+		testtool.Must(t, os.Truncate(l.path, 0))
+	})
+	l.expect("truncated", "", true)
+	l.restart(0, func() {})
+	l.expect("reported", "", false)
+}
+
+func TestAFollowerMayStartInsideACopytruncateOfAnUnreadLog(t *testing.T) {
+	for _, then := range []string{"truncated", "read", "killed and truncated", "truncated and killed"} {
+		l := emptyLog(t)
+		var want string
+		l.restart(0, func() {
+			want = l.add(l.path, l.numbered(5))
+			l.copyTo(".1", time.Now())
+		})
+		truncate := func() { testtool.Must(t, os.Truncate(l.path, 0)) }
+		switch then {
+		case "read":
+			l.expect("before the truncation", want, true)
+			want = ""
+			fallthrough
+		case "truncated":
+			truncate()
+		case "killed and truncated":
+			l.restart(0, truncate)
+		case "truncated and killed":
+			truncate()
+			l.restart(0, func() {})
+		}
+		l.expect(then, want+l.add(l.path, l.numbered(2)), true)
+		l.restart(0, func() {})
+		l.expect(then+", and resumed", l.add(l.path, l.numbered(2)), false)
+	}
+}
+
+func TestAFollowerMayStartInsideARenamecopy(t *testing.T) {
+	l := newLog(t)
+	var want string
+	l.restart(0, func() {
+		want = l.add(l.path, l.numbered(5))
+		testtool.Must(t, os.Rename(l.path, l.path+".tmp"))
+		l.add(l.path, "")
+	})
+	l.run("cp", l.path+".tmp", l.path+".1")
+	testtool.Must(t, os.Remove(l.path+".tmp"))
+	l.expect("copied", want+l.add(l.path, l.numbered(2)), true)
+	l.restart(0, func() {})
+	want = l.add(l.path, l.numbered(2))
+	l.expect("resumed", want, false)
 }
