@@ -1,7 +1,11 @@
 package main
 
 import (
+	"encoding/json"
 	"fmt"
+	"io"
+	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -42,13 +46,65 @@ func exponentialBatch(t testing.TB, temporality metricspb.AggregationTemporality
 	return string(body)
 }
 
+// The batches take a whole core, so a host that has less falls behind. That may cost starvedPatience, but no memory and no reading.
+const starvedPatience = 8 * time.Minute
+
+// export sends a batch as an exporter does: again after a 503, or if there is no reply.
+func (p *process) export(body string) {
+	p.t.Helper()
+	testtool.Within(p.t, starvedPatience, func() (bool, string) {
+		reply, err := p.client.Post(p.url+"/v1/metrics", "application/x-protobuf", strings.NewReader(body))
+		if err != nil {
+			p.mustRun()
+			return false, err.Error()
+		}
+		defer reply.Body.Close()
+		text, err := io.ReadAll(reply.Body)
+		if reply.StatusCode != http.StatusServiceUnavailable && (reply.StatusCode != http.StatusOK || len(text) > 0) {
+			p.t.Fatalf("a batch got %d %q", reply.StatusCode, text)
+		}
+		return err == nil && reply.StatusCode == http.StatusOK, reply.Status
+	})
+}
+
+func (p *process) mustRun() {
+	p.t.Helper()
+	select {
+	case <-p.Exited:
+		p.t.Fatal("the agent has exited")
+	default:
+	}
+}
+
+// hour returns a histogram's count in the last hour, with what came after its own epochs, and the epochs since 1970 that the window lacks.
+// Both are 0 if there is no answer in time.
+func (p *process) hour(metric string, settled bool) (count uint64, lacks int64) {
+	p.t.Helper()
+	var a api.Answer
+	reply, err := p.client.Get(fmt.Sprint(p.url, "/v1/answer?window=1h&settled=", settled))
+	if err != nil {
+		p.mustRun()
+		return 0, 0
+	}
+	defer reply.Body.Close()
+	if json.NewDecoder(reply.Body).Decode(&a) != nil || a.Window == nil {
+		return 0, 0
+	}
+	if count = a.Histograms[metric].Count; a.Late != nil {
+		count += a.Late.Histograms[metric].Count
+	}
+	return count, a.Epoch - int64(a.Window.Epochs-a.Window.MissingEpochs)
+}
+
 // Each batch covers three epochs, so most of its growth waits in the agent.
 func TestBatchesOfExponentialHistogramsExhaustNothing(t *testing.T) {
 	testtool.Long(t)
 	const batches, interval = 4, 3 * time.Second
+	const readings = batches * batchPoints * filledBuckets * 30
 	for name, isDelta := range map[string]bool{"cumulative": false, "delta": true} {
 		t.Run(name, func(t *testing.T) { // not in parallel, since it is busy
 			p := newNetwork(t, 1).settle().nodes[0]
+			_, lacked := p.hour("latency", false)
 			start := time.Now()
 			for i := range time.Duration(batches) {
 				from, to := start.Add(i*interval), start.Add((i+1)*interval)
@@ -57,18 +113,18 @@ func TestBatchesOfExponentialHistogramsExhaustNothing(t *testing.T) {
 					body = exponentialBatch(t, metricspb.AggregationTemporality_AGGREGATION_TEMPORALITY_DELTA, from, to, 30)
 				}
 				time.Sleep(time.Until(to))
-				if code, text := p.do("POST", "/v1/metrics", body, "Content-Type", "application/x-protobuf"); code != 200 || text != "" {
-					t.Fatalf("a batch got %d %q", code, text)
-				}
+				p.export(body)
 			}
-			eventually(t, "every reading is counted", func() bool {
+			testtool.Within(t, starvedPatience, func() (bool, string) {
 				time.Sleep(time.Second)
-				a := get[api.Answer](p, "/v1/answer?window=1m&settled=false")
-				count := a.Histograms["latency"].Count
-				if a.Late != nil { // A batch spans three epochs, so some of it comes after theirs.
-					count += a.Late.Histograms["latency"].Count
+				count, lacks := p.hour("latency", false)
+				if count < readings && lacks > lacked { // A starved node misses live answers, and only the settled view heals.
+					count, _ = p.hour("latency", true)
 				}
-				return count == batches*batchPoints*filledBuckets*30
+				if count > readings {
+					t.Fatalf("%d readings of %d are counted", count, readings)
+				}
+				return count == readings, fmt.Sprintf("%d readings of %d are counted", count, readings)
 			})
 			peak := p.peakMB()
 			t.Logf("the peak is %.0f MB", peak)

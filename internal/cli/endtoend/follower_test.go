@@ -192,7 +192,11 @@ func TestAFollowerFailsIfItsAgentEndedWithLinesInHand(t *testing.T) {
 				startAgent(t, "edge", "fra", flags...)
 			}
 			log.Close()
-			if code := feeder.ExitCode(t); (code == 0) != (c.says == "") || !strings.Contains(feeder.Text(), c.says) {
+			limit := testtool.Patience
+			if name == "crash" { // A follower that has seen the gap asks the new agent what it has, which may take two minutes on an empty disk.
+				limit += 2 * time.Minute
+			}
+			if code := feeder.ExitWithin(t, limit); (code == 0) != (c.says == "") || !strings.Contains(feeder.Text(), c.says) {
 				t.Errorf("exit status %d:\n%s", code, feeder.Text())
 			}
 		})
