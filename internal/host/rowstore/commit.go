@@ -13,8 +13,12 @@ import (
 	boltErrors "go.etcd.io/bbolt/errors"
 )
 
-// allocSize is how far a large file grows beyond its need.
-const allocSize = 1 << 20
+const (
+	// allocSize is how far a large file grows beyond its need.
+	allocSize = 1 << 20
+	// commitBytes is about the most rows in one commit, which has two more copies of them in memory.
+	commitBytes = 8 << 20
+)
 
 // edit gives a key of a bucket its value, or deletes it if that is nil.
 type edit struct{ bucket, key, value []byte }
@@ -23,14 +27,19 @@ func (e edit) deletes() bool { return e.value == nil }
 
 // commit makes some edits in a file, all or none, and returns once they are on disk. New pages are filled to a share.
 func commit(file *os.File, edits []edit, fill float64) error {
+	size := 0
 	s, err := lastCommit(file)
 	if s != nil {
-		err = s.readAhead(edits)
+		size, err = int(s.pages)*int(s.pageSize), s.readAhead(edits)
 	}
 	if err != nil {
 		return err
 	}
-	return update(file.Name(), edits, fill)
+	for _, e := range edits {
+		size += len(e.value)
+	}
+	// To widen its map during a commit, bbolt would first copy every row of the leaves that it is changing.
+	return update(file.Name(), 2*size, edits, fill)
 }
 
 // readAhead reads every page that bbolt will use for some edits, and fails if one is damaged. bbolt trusts them:
@@ -89,7 +98,7 @@ func readWhole(p *page) error {
 }
 
 // update is the only use of bbolt. Its map lasts no longer than the call, since mapped pages count as resident memory.
-func update(path string, edits []edit, fill float64) (err error) {
+func update(path string, mapSize int, edits []edit, fill float64) (err error) {
 	// bbolt panics on a damaged page, or reads past its map. It may then hold its locks, and cannot be closed.
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() {
@@ -97,7 +106,7 @@ func update(path string, edits []edit, fill float64) (err error) {
 			err = fmt.Errorf("%w: %v", boltErrors.ErrInvalid, cause)
 		}
 	}()
-	db, err := bbolt.Open(path, 0o600, &bbolt.Options{Timeout: time.Second, NoStatistics: true})
+	db, err := bbolt.Open(path, 0o600, &bbolt.Options{Timeout: time.Second, NoStatistics: true, InitialMmapSize: mapSize})
 	if err != nil {
 		return err
 	}

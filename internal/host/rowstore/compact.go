@@ -10,9 +10,6 @@ import (
 // one part in freeShare is free, which is within what costOf allows, unless that is under leastFree bytes.
 const freeShare, leastFree = 6, 512 << 10
 
-// copyStep is about how many bytes of a file are in memory while it is rewritten.
-const copyStep = 4 << 20
-
 // errCompacted is how a job has its file replaced by the one at compactPath.
 var errCompacted = errors.New("the file has a smaller copy")
 
@@ -57,7 +54,7 @@ func (s *snapshot) copyTo(path string) error {
 	size := 0
 	for _, bucket := range [][]byte{weights, bodies} {
 		err := s.each(bucket, func(key, value []byte) (err error) {
-			if size >= copyStep {
+			if size >= commitBytes {
 				err, edits, size = commit(smaller, edits, 1), nil, 0
 			}
 			edits, size = append(edits, edit{bucket, key, value}), size+len(key)+len(value)+2*itemSize

@@ -223,16 +223,24 @@ func (f *files) get(key settle.Key) (settle.Row, error) {
 	return settle.Row{}, fmt.Errorf("%w: one is gone from %s", ErrDamaged, filepath.Join(f.dir, nameOf(key)))
 }
 
-// write puts rows in their file, and deletes those of no weight. A file that is left empty is deleted.
-func (f *files) write(name string, rows []*settle.Row) error {
+// write puts rows in their file, and deletes those of no weight. A file that is left empty is deleted. After a failure, some may be done.
+func (f *files) write(name string, rows []*settle.Row) (err error) {
 	slices.SortFunc(rows, func(a, b *settle.Row) int { return a.Compare(b.Key) })
-	edits := editsOf(rows)
-	return f.change(name, func(file *os.File) error {
-		if err := commit(file, edits, bbolt.DefaultFillPercent); err != nil || !slices.ContainsFunc(edits, edit.deletes) {
-			return err
+	deletes := slices.ContainsFunc(rows, func(row *settle.Row) bool { return row.Weight == 0 })
+	for len(rows) > 0 && err == nil {
+		n, size := 1, memoryOf(rows[0])
+		for ; n < len(rows) && size+memoryOf(rows[n]) <= commitBytes; n++ {
+			size += memoryOf(rows[n])
 		}
-		return f.shrink(name, file)
-	})
+		err = f.change(name, func(file *os.File) error {
+			if err := commit(file, editsOf(rows[:n]), bbolt.DefaultFillPercent); err != nil || !deletes || n < len(rows) {
+				return err
+			}
+			return f.shrink(name, file)
+		})
+		rows = rows[n:]
+	}
+	return err
 }
 
 func editsOf(rows []*settle.Row) (edits []edit) {

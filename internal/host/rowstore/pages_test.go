@@ -65,7 +65,7 @@ func randomEdits(r *rand.Rand, step int) []edit {
 // bbolt gets a file in which every page is blank unless it was read ahead. What it writes there must make the real file right.
 func TestAWriteTouchesOnlyPagesThatWereReadAhead(t *testing.T) {
 	path, r := filepath.Join(t.TempDir(), "a"+suffix), rand.New(rand.NewPCG(3, 3))
-	must(t, update(path, nil, 1))
+	must(t, update(path, 0, nil, 1))
 	want, unread, size := map[string]map[string]string{string(weights): {}, string(bodies): {}}, 0, os.Getpagesize()
 	for step := range 80 {
 		file, err := os.ReadFile(path)
@@ -75,7 +75,7 @@ func TestAWriteTouchesOnlyPagesThatWereReadAhead(t *testing.T) {
 		must(t, err)
 		must(t, s.readAhead(edits))
 		must(t, os.WriteFile(path, c.read, 0o600))
-		must(t, update(path, edits, bbolt.DefaultFillPercent))
+		must(t, update(path, 0, edits, bbolt.DefaultFillPercent))
 		written, err := os.ReadFile(path)
 		must(t, err)
 		for at := 0; at < len(file); at += size {

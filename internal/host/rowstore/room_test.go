@@ -62,6 +62,27 @@ func TestDeletedRowsGiveTheirRoomBack(t *testing.T) {
 	}
 }
 
+func TestABacklogIsWrittenAPartAtATime(t *testing.T) {
+	s, _ := open(t, t.TempDir())
+	s.due = true // so that no timer writes
+	const rows, size = 12, commitBytes / 4
+	for node := range rows {
+		s.Put(rowOf(node, 0, 1, size))
+	}
+	must(t, s.Sync())
+	must(t, s.files.read(nameOf(rowOf(0, 0, 1, 0).Key), func(last *snapshot) error {
+		if commits := last.commit - 1; commits < rows*size/commitBytes { // A new file's is 1.
+			t.Errorf("%d MiB went in %d commits", rows*size>>20, commits)
+		}
+		return nil
+	}))
+	for node := range rows {
+		if !has(s, rowOf(node, 0, 1, size)) {
+			t.Errorf("row %d is lost", node)
+		}
+	}
+}
+
 func TestDamageInTheJournalIsReportedAndCostsOneRow(t *testing.T) {
 	dir, first, second := t.TempDir(), rowOf(1, 1, 1, 100), rowOf(2, 1, 1, 100)
 	journal := append(changes{first.Key: &first}.frames(), changes{second.Key: &second}.frames()...)
