@@ -28,9 +28,11 @@ type fleet struct {
 	spoilt int64
 	// loses, if it is set, chooses further rows whose figures are lost.
 	loses func(settle.Key) bool
-	t     testing.TB
-	s     *scenario.Scenario
-	all   []int
+	// bloats, if it is set, chooses rows that are read back as 2 MB of nothing.
+	bloats func(settle.Key) bool
+	t      testing.TB
+	s      *scenario.Scenario
+	all    []int
 	// routesIn says how many routes an epoch has. With none, the same metrics are written without labels.
 	routesIn func(epoch int64) int
 	// wrote lists the machines whose writes were confirmed, by epoch.

@@ -75,11 +75,24 @@ func (p *Reader) fetchRows(q recall.Query, done func([][]byte, error)) {
 	})
 }
 
+// readPage reads the page of a shelf's live rows that has an epoch, or only that epoch if the page is too large.
+func (p *Reader) readPage(shelf settle.Shelf, epoch int64, done func([]settle.Row, error)) {
+	read := func(first, epochs int64, done func([]settle.Row, error)) {
+		p.Settled(settle.Query{Shelf: shelf, From: settle.EpochOf(p.Epochs, first).Start, To: settle.EpochOf(p.Epochs, first+epochs).Start, Step: settle.Verbatim}, done)
+	}
+	read(epoch&^(rowsPage-1), rowsPage, func(rows []settle.Row, err error) {
+		if errors.Is(err, settle.ErrTooLarge) {
+			read(epoch, 1, done)
+		} else {
+			done(rows, err)
+		}
+	})
+}
+
 func (p *Reader) fetchSlice(q recall.Query, slice int, done func(*summary.Summary, *body.Body, error)) {
-	first, key := q.Total.Epoch&^(rowsPage-1), settle.LiveKey(p.Epochs, q.Total.Epoch, uint8(q.Lane), q.Version)
+	key := settle.LiveKey(p.Epochs, q.Total.Epoch, uint8(q.Lane), q.Version)
 	key.Slice = uint8(slice)
-	page := settle.Query{Shelf: key.Shelf(), From: settle.EpochOf(p.Epochs, first).Start, To: settle.EpochOf(p.Epochs, first+rowsPage).Start, Step: settle.Verbatim}
-	p.Settled(page, func(rows []settle.Row, err error) {
+	p.readPage(key.Shelf(), q.Total.Epoch, func(rows []settle.Row, err error) {
 		at := slices.IndexFunc(rows, func(row settle.Row) bool { return row.Key == key })
 		if at < 0 {
 			done(nil, nil, cmp.Or(err, recall.ErrNotHeld))

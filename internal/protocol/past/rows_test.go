@@ -54,6 +54,23 @@ func TestABriefStallDoesNotKeepAReaderFromTheLiveRows(t *testing.T) {
 	f.want(1, 6, node.Ask{Window: 40 * second, Live: true}, f.everyone(3, 6))
 }
 
+func TestAnEpochIsReadFromItsLiveRowsThoughItsNeighboursFillAMessage(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, scenario.Options{Seed: 12, Nodes: 8}, oneStripe)
+	f.after(22, 3*second)
+	for _, m := range f.all {
+		f.Kill(m)
+		f.Start(m, scenario.SameDisk)
+	}
+	f.after(25, 3*second)
+	f.bloats = func(key settle.Key) bool {
+		return key.Level == settle.Live && key.Boot != 0 && key.Period != settle.EpochOf(f.s.Calendar(), f.Base()+10)
+	}
+	for _, m := range f.all {
+		f.want(m, 10, node.Ask{Metrics: []string{"hits1"}}, f.everyone(10, 10))
+	}
+}
+
 // spoilingStore loses the figures in the stripes' live rows of the fleet's spoilt epoch.
 type spoilingStore struct {
 	settle.Store
@@ -67,4 +84,12 @@ func (s spoilingStore) Put(row settle.Row) {
 		row.Body = nil
 	}
 	s.Store.Put(row)
+}
+
+func (s spoilingStore) Get(key settle.Key) (settle.Row, error) {
+	row, err := s.Store.Get(key)
+	if s.fleet.bloats != nil && s.fleet.bloats(key) {
+		row.Body = make([]byte, 2<<20)
+	}
+	return row, err
 }

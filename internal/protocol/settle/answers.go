@@ -127,6 +127,7 @@ func (s *Service) ReadAnswers(first, last int64, fromKeepers bool, done func([]R
 }
 
 // Verbatim is the Step of a Query whose result is the shelf's rows of single epochs, as they are.
+// Live rows of several epochs give ErrTooLarge if they would not fit one message, and can then be read an epoch at a time.
 // Its Metrics may name sources instead, whose rows of just that period it then has too (queryOf).
 const Verbatim = -1
 
@@ -138,7 +139,13 @@ func (q Query) verbatim(index []entry, store Store) (rows []Row, missed misses, 
 			keys = append(keys, e.Key)
 		}
 	}
-	if rows = missed.get(store, keys...); missed.unread != nil {
+	canBeSplit := q.Shelf != AnswersShelf && len(keys) > 0 && keys[0].Period != keys[len(keys)-1].Period
+	for _, key := range keys {
+		if rows = append(rows, missed.get(store, key)...); canBeSplit && bytesOf(rows) > MaxBody {
+			return nil, missed, ErrTooLarge
+		}
+	}
+	if missed.unread != nil {
 		err = ErrUnreached
 	}
 	return rows, missed, err

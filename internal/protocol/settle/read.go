@@ -1,6 +1,7 @@
 package settle
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"maps"
@@ -148,10 +149,7 @@ func (s *Service) expireReads() {
 	maps.DeleteFunc(s.reads.served, func(_ fetchID, until time.Duration) bool { return until <= s.Now.Mono })
 	bytes := 0
 	for i, r := range slices.Backward(s.reads.open) {
-		for _, row := range r.rows {
-			bytes += len(row.Body)
-		}
-		if r.waiters == nil && (r.until <= s.Now.Mono || bytes > maxSharedBytes) {
+		if bytes += bytesOf(r.rows); r.waiters == nil && (r.until <= s.Now.Mono || bytes > maxSharedBytes) {
 			s.reads.open = slices.Delete(s.reads.open, i, i+1)
 		}
 	}
@@ -177,13 +175,7 @@ func (s *Service) serveRead(from link.Sender, r *wire.Reader) {
 			if s.Now.Mono >= until {
 				return
 			}
-			body := appendRows(append(s.replyHead(id), 0), rows)
-			if err == nil && len(body) > link.MaxMessage {
-				err = ErrTooLarge
-			}
-			if err != nil {
-				body = appendRows(wire.AppendBytes(s.replyHead(id), err.Error()), nil)
-			}
+			body := fetchReply(s.replyHead(id), rows, err)
 			if len(body) > link.MaxBody && !s.reads.serveOnce(fetchID{from.Peer, from.Boot, id}, until) {
 				return
 			}
@@ -192,4 +184,23 @@ func (s *Service) serveRead(from link.Sender, r *wire.Reader) {
 			}
 		})
 	}
+}
+
+// fetchReply adds the rows or the failure of a read to the head of a reply. It copies no rows that cannot fit.
+func fetchReply(head []byte, rows []Row, err error) []byte {
+	const mostPerRow = 48
+	if bytes := bytesOf(rows); err == nil && bytes <= link.MaxMessage {
+		body := append(make([]byte, 0, len(head)+bytes+mostPerRow*(1+len(rows))), head...)
+		if body = appendRows(append(body, 0), rows); len(body) <= link.MaxMessage {
+			return body
+		}
+	}
+	return appendRows(wire.AppendBytes(head, cmp.Or(err, ErrTooLarge).Error()), nil)
+}
+
+func bytesOf(rows []Row) (bytes int) {
+	for _, row := range rows {
+		bytes += len(row.Body)
+	}
+	return bytes
 }

@@ -1,6 +1,7 @@
 package settle
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -20,6 +21,32 @@ func TestAFetchThatComesThreeTimesGetsOneReply(t *testing.T) {
 	}
 	if f.run(time.Minute); f.bytes < 400_000 || f.bytes > 600_000 {
 		t.Errorf("a reply of 400 KB took %d bytes", f.bytes)
+	}
+}
+
+// counting is a store of rows of 1 MiB, which counts those that are read.
+type counting struct {
+	Store
+	read *int
+}
+
+func (c counting) Get(key Key) (Row, error) {
+	*c.read++
+	return Row{Key: key, Weight: 1, Body: make([]byte, 1<<20)}, nil
+}
+
+func TestLiveRowsThatCannotFitAMessageAreNotAllLoaded(t *testing.T) {
+	var index []entry
+	for i := range uint32(40) {
+		index = append(index, entry{Key: LiveKey(testEpochs, int64(i/10), uint8(i%10), 1), weight: 1})
+	}
+	read, q := 0, Query{Shelf: HistoryShelf(0), To: never, Step: Verbatim}
+	if _, _, err := q.answer(index, counting{read: &read}, nil); !errors.Is(err, ErrTooLarge) || read > 8 {
+		t.Errorf("%d MiB were loaded, for the result %v", read, err)
+	}
+	q.To = EpochOf(testEpochs, 1).Start
+	if rows, _, err := q.answer(index, counting{read: &read}, nil); err != nil || len(rows) != 10 {
+		t.Errorf("one epoch has %d rows: %v", len(rows), err)
 	}
 }
 

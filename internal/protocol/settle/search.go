@@ -289,6 +289,8 @@ func (s *Service) fetchFrom(w *search, from *candidate, done func([]Row, error))
 		switch failure, rows := string(r.Bytes(r.Len())), readRows(r.Reader, r.Len()); {
 		case r.Err() != nil || failure == ErrUnreached.Error():
 			done(nil, ErrUnreached)
+		case failure == ErrTooLarge.Error():
+			done(nil, ErrTooLarge)
 		case failure != "":
 			done(nil, errors.New(failure))
 		default:
