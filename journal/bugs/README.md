@@ -233,6 +233,7 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | [histograms-on-a-starved-host](histograms-on-a-starved-host.md) | Batches of 8,192 histograms took 167 MB, and epochs missed their live answers. |
 | [garbage-outran-the-collector](garbage-outran-the-collector.md) | Windows over floods of series took a busy agent past 128 MB. |
 | [memory-of-stalled-senders](memory-of-stalled-senders.md) | Stalled gRPC calls took over 200 MB. |
+| [a-page-of-large-live-rows](a-page-of-large-live-rows.md) | A keeper loaded 47 MB for a reply that could not fit, and an old epoch could not be read. |
 | [memory-of-large-rows](memory-of-large-rows.md) | Spare copies of a large row queued up, and took 40 MB. |
 
 ## Faults of the tests
@@ -241,6 +242,7 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | --- | --- |
 | [what-the-simulator-hid](what-the-simulator-hid.md) | Clean schedules hid a double count and lost writes. |
 | [tests-that-were-loosened](tests-that-were-loosened.md), [two-excuses-in-the-checkers](two-excuses-in-the-checkers.md) | Tests and checkers had come to demand less. |
+| [two-tests-that-needed-an-idle-host](two-tests-that-needed-an-idle-host.md) | Two tests gave up sooner than the manual allows. |
 | [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md), [a-pause-that-did-not-hold](a-pause-that-did-not-hold.md) | Tests failed by chance. |
 | [two-checks-that-failed-by-chance](two-checks-that-failed-by-chance.md) | The audit refused a right window, and a simulation had a limit of real time. |
 | [runs-that-did-not-repeat](runs-that-did-not-repeat.md) | Two simulated runs of one seed could differ. |
