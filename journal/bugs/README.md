@@ -354,6 +354,7 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 - [Nodes awaited themselves after a change of epoch length](an-epoch-length-that-was-undone.md)
 - [Newcomers hid nodes that had restarted inside a cut](newcomers-that-hid-a-cut.md)
 - [A rollout went on past agents that refused writes](a-rollout-past-agents-that-refused-writes.md)
+- [A site signed on by a datagram, and a fleet signed off to nobody](one-reply-signs-on-and-off.md)
 - [Stops that hide a restart in a cut](stops-that-hide-a-restart-in-a-cut.md)
 - [Sums that outlived their parts](sums-that-outlived-their-parts.md)
 - [The dashboard contradicted healed windows](the-dashboard-and-healed-windows.md)

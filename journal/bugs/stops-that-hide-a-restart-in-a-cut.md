@@ -9,7 +9,7 @@
 
 **Cause.** The fleet takes a clean stop for a promise not to write, and the node did not keep that promise. The majority gets the very same datagrams as when a site is retired, or when a deploy gives nodes new names.
 
-**Fix.** Only the node knows which history it is in, so it keeps the promise. Its saved state says that it stopped while a peer stayed. It then confirms no write until it hears a node that windows wait for.
+**Fix.** Only the node knows which history it is in, so it keeps the promise. Its saved state says that it stopped [while a peer stayed](one-reply-signs-on-and-off.md). It then confirms no write until it has a reply from a node that windows wait for.
 That node either reaches the rest, or is cut off too and keeps their windows open. One bit of each datagram's header says which nodes those are. A total with 90% of the expected nodes does as well, since a whole fleet may have stopped.
 
 | Other option | Why not |

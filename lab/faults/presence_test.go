@@ -1,6 +1,8 @@
 package faults
 
 import (
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -73,4 +75,80 @@ func TestASiteWhoseLastProcessesWereNeverCountedTakesNoWriteInACut(t *testing.T)
 	w.restartIntoCut(site, scenario.SameDisk)
 	w.writeFor(time.Minute)
 	w.expectWriters(4)
+}
+
+func TestASiteThatHearsTheFleetAndIsNotHeardTakesNoWrite(t *testing.T) {
+	t.Parallel()
+	w, site := startMidMinute(t, inRegions(t, ordinary, 3, 3, 2)), span(6, 8)
+	w.stop(site...)
+	w.until(w.Now() + 5*time.Second)
+	heal := w.Impair(scenario.LinkFault{From: scenario.Nodes(site...), To: scenario.Nodes(span(0, 6)...), OneWay: true, Loss: 1})
+	for _, m := range site {
+		w.Start(m, scenario.SameDisk)
+	}
+	w.expectFinal(w.writeFor(6*time.Minute)-3*time.Minute, time.Minute, 0)
+	w.expectWriters(6)
+	heal()
+	w.writeFor(20 * time.Second)
+	w.expectWriters(8)
+}
+
+// One node is dead, so the others never make 90%. They take writes only if one of them is still awaited.
+func TestRestartsLeaveSomeNodeAwaited(t *testing.T) {
+	seeds(t, 12, func(seed uint64) {
+		random := rand.New(rand.NewPCG(seed, 1))
+		w, rest := startMidMinute(t, inRegions(t, scenario.Options{Seed: seed, Day: scenario.Lossy}, 3, 2)), span(0, 4)
+		w.Kill(4)
+		for range 3 {
+			gap := []time.Duration{0, 20 * ms, 500 * ms, 3 * time.Second}[random.IntN(4)]
+			for _, m := range random.Perm(4) {
+				w.Stop(m)
+				w.until(w.Now() + gap)
+			}
+			// Each is back as soon as it has gone, or else all wait for the last.
+			isPrompt, stopping := random.IntN(2) == 0, slices.Clone(rest)
+			for len(stopping) > 0 {
+				w.until(w.Now() + 10*ms)
+				if isPrompt || !slices.ContainsFunc(stopping, w.Running) {
+					stopping = slices.DeleteFunc(stopping, func(m int) bool {
+						hasGone := !w.Running(m)
+						if hasGone {
+							w.Start(m, scenario.SameDisk)
+						}
+						return hasGone
+					})
+				}
+			}
+			w.until(w.Now() + time.Duration(1+random.IntN(4))*time.Second)
+		}
+		w.writeFor(30 * time.Second)
+		w.expectWriters(4)
+	})
+}
+
+// Whenever a site stops, and however briefly it has run, the rest rely on that.
+func TestASiteThatHasStoppedTakesNoWriteInACut(t *testing.T) {
+	seeds(t, 12, func(seed uint64) {
+		random := rand.New(rand.NewPCG(seed, 1))
+		size := 2 + random.IntN(8)
+		w, site := startMidMinute(t, inRegions(t, scenario.Options{Seed: seed, Day: scenario.Lossy}, 3, size)), span(3, 3+size)
+		for _, m := range site {
+			if random.IntN(2) == 0 {
+				w.Kill(m)
+			} else {
+				w.stop(m)
+			}
+		}
+		for _, m := range site {
+			w.Start(m, scenario.SameDisk)
+		}
+		w.until(w.Now() + time.Duration(1000+random.IntN(15000))*ms)
+		gap := []time.Duration{0, 20 * ms, 200 * ms}[random.IntN(3)]
+		for _, m := range site {
+			w.Stop(m)
+			w.until(w.Now() + gap)
+		}
+		w.restartIntoCut(site, scenario.SameDisk)
+		w.expectFinal(w.writeFor(5*time.Minute)-2*time.Minute, time.Minute, 0)
+	})
 }

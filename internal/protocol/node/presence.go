@@ -2,52 +2,74 @@ package node
 
 import (
 	"cmp"
+	"time"
 
 	"peerstat/internal/figures/total"
 	"peerstat/internal/protocol/link"
 )
 
-// A clean stop tells the fleet that the node will write no more, and its windows then turn final without it. So the next process
-// confirms no write until that word is taken back. It is once the process hears a node that windows wait for: either that one
-// reaches the rest, or it is cut off too and keeps them open. After a stop of the whole fleet there may be no such node,
-// so a total that has nearly all the expected nodes does as well.
+// A clean stop tells the fleet that the node will write no more, and its windows then turn final without it.
+// So the next process confirms no write until that word is taken back. One event gives the word and takes it back:
+// a reply from an awaited node, which is one that runs and that windows wait for.
+//
+//   - A stopping node that gets one signs off, since that peer has heard of the stop and will rely on it.
+//   - A running node that gets one is awaited. Either that peer reaches the rest, or it is cut off too and keeps their windows open.
+//
+// A node signs off only to one that stops later, so the last to stop stays awaited. It may never be back,
+// so a total that has nearly all the expected nodes takes the word back too.
 
 // presence says whether the fleet's windows wait for a node. The numbers are saved.
 type presence uint8
 
 const (
 	awaited presence = iota
-	// A newcomer has given no word, so it takes writes. But to hear it says nothing of the rest.
+	// A newcomer has given no word, so it takes writes. But its reply says nothing of the rest.
 	newcomer
 	signedOff
 )
+
+// signing is a node's progress in changing its presence.
+type signing struct {
+	// stoppedAt is the monotonic time at which it began to stop.
+	stoppedAt time.Duration
+	// An awaited node is being asked for a reply until checkUntil.
+	checkUntil time.Duration
+}
+
+// checkLasts is how long one peer is asked before another may be.
+const checkLasts = time.Second
 
 const signedOffMessage = "this node told the fleet that it had stopped, and has reached no node that kept running, so windows would be final without its writes: " +
 	"mend the link to the other nodes, or if they are gone for good, run 'peerstat forget'"
 
 func (n *Node) setPresence(p presence) { n.standing.presence, n.link.Unawaited = p, p != awaited }
 
-func (n *Node) isSignedOff() bool { return n.standing.presence == signedOff }
+func (n *Node) isSignedOff() bool { return n.standing.presence == signedOff && !n.exit.Stopping() }
 
-func (n *Node) signOnWith(from link.Sender) {
-	if !from.Unawaited && from.ID != n.self.ID {
+func (n *Node) beginSignOff() { n.signing.stoppedAt, n.link.Unawaited = n.now.Mono, true }
+
+// signWith takes a reply to what this process first sent at some time.
+func (n *Node) signWith(from link.Sender, askedAt time.Duration) {
+	switch {
+	case from.Unawaited || from.ID == n.self.ID:
+	case !n.exit.Stopping():
 		n.setPresence(awaited)
+	case askedAt >= n.signing.stoppedAt:
+		n.setPresence(signedOff)
+	}
+}
+
+// askToSignOn takes any datagram. To hear a peer does not show that it hears this node.
+func (n *Node) askToSignOn(from link.Sender) {
+	if s := &n.signing; n.isSignedOff() && !from.Unawaited && from.ID != n.self.ID && n.now.Mono >= s.checkUntil {
+		s.checkUntil = n.now.Mono + checkLasts
+		n.link.Deliver(from.Peer, link.KindCheck, nil, link.Steady, s.checkUntil)
 	}
 }
 
 func (n *Node) signOnIn(t *total.Total) {
 	known := max(t.Expected, n.members.Fleet()) // Nodes that only --expect speaks of have had no word from this one.
-	if total.NearlyAll(t.Counted+t.Idle, min(cmp.Or(n.cfg.Expect, known), known)) {
+	if !n.exit.Stopping() && total.NearlyAll(t.Counted+t.Idle, min(cmp.Or(n.cfg.Expect, known), known)) {
 		n.setPresence(awaited)
 	}
-}
-
-// nextPresence returns that of a process which starts on the state as it is now. A stop that ends with no peer running leaves nobody to rely on it.
-func (n *Node) nextPresence() presence {
-	// One that has no counted epoch hands nothing over, so no peer tells it that it stays.
-	wasBrief := n.calendar.open < n.calendar.first && n.contacts.Len() > 0 && n.standing.presence == awaited && n.members.Fleet() > 1
-	if n.exit.Stopping() && (n.exit.PeerStays() || wasBrief) {
-		return signedOff
-	}
-	return n.standing.presence
 }

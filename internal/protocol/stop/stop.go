@@ -127,9 +127,6 @@ func (m *Machine) Running() bool { return m.exit.phase == running }
 // Stopping reports whether the node has begun to hand over. It must take no more readings.
 func (m *Machine) Stopping() bool { return m.exit.stopping }
 
-// PeerStays reports whether a peer has told the stopping node that it goes on running.
-func (m *Machine) PeerStays() bool { return m.handOver.hasStayer() }
-
 // ForGood reports whether the node has been told to leave the fleet.
 func (m *Machine) ForGood() bool { return m.exit.forGood }
 

@@ -1,0 +1,29 @@
+# A site signed on by a datagram, and a fleet signed off to nobody
+
+**Found by** independent tests of the core, the clients and the operator's tools, in [the fix for a start inside a cut](stops-that-hide-a-restart-in-a-cut.md) and [its mends](a-fleet-that-never-rejoined.md). No release had those.
+
+| What showed | Cause |
+| --- | --- |
+| A site booted while it heard the others, and they did not hear it. A final minute had 120 of 160 confirmed writes. | Any datagram from an awaited node ended the refusal. |
+| Four nodes of five were restarted twice within an epoch, while the fifth was dead. All refused every write for good. | A process with no counted epoch signed off though no peer stayed, so none was left awaited. |
+
+Random stops of a site in the simulator then showed a third fault: the site confirmed writes in a cut, and a final minute lacked 24.
+
+**The common cause.** Signing on and off each went by its own signs, and none of them showed that a peer which runs had heard this process.
+
+**Fix.** Both go by one event: a reply to this process from a node that is awaited. A stopping node says in each datagram that it is not.
+A stopping node signs off only for a reply to what it sent during its stop. That peer stops later if at all, so nodes cannot sign off to each other in a ring, and the last to stop stays awaited.
+The rule for brief runs is gone, and so is the use of the hand-over's takers.
+
+| Other option | Why not |
+| --- | --- |
+| Sign off after every stop | A fleet with over a tenth dead would refuse all writes after each restart of the rest. |
+| Sign off for any peer that is heard, and has not said that it stops | Two that stop together can each miss the other's word. |
+
+These were argued, and not built.
+
+**Cost.** A node that refuses writes sends one short message a second while it hears an awaited peer.
+
+**What is left.** A stop whose word gets out, while no reply gets back, leaves the node awaited in its own eyes only.
+
+**Tests.** `TestASiteThatHearsTheFleetAndIsNotHeardTakesNoWrite`, `TestRestartsLeaveSomeNodeAwaited` and `TestASiteThatHasStoppedTakesNoWriteInACut` fail without the fix. The last two also passed on 300 fleets each, at 10% loss.
