@@ -65,7 +65,8 @@ func (l *writeLog) open(a *Agent, dataDir string, isCopy bool) *own.Book {
 	l.dir = store.NewDir(l.path)
 	l.files.Dir, l.Log = l.dir, wal.New(&l.files)
 	book, err := own.Open(own.Config{
-		Log: l.Log, Region: a.cfg.Region, Name: a.cfg.Name, Epochs: clock.Epochs{Length: a.cfg.Epoch}, IsCopy: isCopy, Seat: udp.Seat(a.bind),
+		Log: l.Log, Region: a.cfg.Region, Name: a.cfg.Name, Epochs: clock.Epochs{Length: a.cfg.Epoch}, IsCopy: isCopy,
+		Seat: udp.Seat(a.bind), Machine: udp.Machine(a.bind),
 		AwaitSync: func(t wal.Ticket) { _ = l.awaitSynced(t, rowWait) }, // The row goes either way.
 	})
 	a.set(err != nil, "log_damaged", "some of the write log cannot be read: %v. Windows lack those of its writes that no peer had taken. "+

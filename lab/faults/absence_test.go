@@ -76,8 +76,6 @@ func TestAPositionOutlastsALongAbsence(t *testing.T) {
 			}
 			if a.restored {
 				want.Position = ""
-			} else if a.disk == scenario.EmptyDisk && away > 6*time.Hour { // With no log, it asks no further back.
-				want = own.Feeder{}
 			}
 			if got := f.latestOf(m, "f"); got != want {
 				t.Errorf("after %s the latest write is %+v, want %+v", a.name, got, want)

@@ -10,7 +10,6 @@ import (
 	"peerstat/internal/protocol/node"
 	"peerstat/internal/protocol/own"
 	"peerstat/internal/testtool"
-	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
 )
@@ -166,15 +165,60 @@ func TestANewNodeAwaitsNoPredecessor(t *testing.T) {
 func TestARetryIsKnownOnAnEmptyDiskAfterEightHoursAway(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
-	known.Bug(t, "A retry counts twice if its first try cannot be known", "the retry is taken again", func(t *testing.T) {
-		f := startWith(t, inRegions(t, scenario.Options{Epoch: time.Minute, Epochs: 600}, 4), sim.Options{Unfed: true})
-		named := own.Feeder{ID: "f", Sequence: 1}
-		f.until(f.midway(2))
-		f.retry(3, named)
-		f.stop(3)
-		f.until(f.Now() + 8*time.Hour)
-		if f.Start(3, scenario.EmptyDisk); !f.retry(3, named) {
-			t.Error("the retry is taken again")
-		}
-	})
+	f := startWith(t, inRegions(t, scenario.Options{Epoch: time.Minute, Epochs: 600}, 4), sim.Options{Unfed: true})
+	named := own.Feeder{ID: "f", Sequence: 1}
+	f.until(f.midway(2))
+	f.retry(3, named)
+	f.stop(3)
+	f.until(f.Now() + 8*time.Hour)
+	if f.Start(3, scenario.EmptyDisk); !f.retry(3, named) {
+		t.Error("the retry is taken again")
+	}
+}
+
+// The first try is across a cut, and its retry comes after the feeder's flags have ended.
+func TestAWindowWithBothTriesOfALateRetryIsFlagged(t *testing.T) {
+	t.Parallel()
+	const m = 5
+	w := startWriters(t, 0)
+	send := func(sequence uint64, metric string) {
+		w.With(m, func(n *node.Node, now clock.Time) {
+			write := own.Write{Feeder: own.Feeder{ID: "f", Sequence: sequence}, Batches: []*summary.Batch{{Counters: map[string]uint64{metric: 1}}}}
+			if taken, err := n.Write(now, &node.Write{Write: write}); !taken.Counted || taken.Duplicate {
+				t.Fatalf("write %d gets %+v, %v", sequence, taken, err)
+			}
+		})
+	}
+	w.writeFor(2 * time.Minute)
+	w.latestOf(m, "f")
+	begin, heal := w.writeFor(time.Minute), w.Cut(scenario.Nodes(m))
+	for sequence := range uint64(40) {
+		send(sequence+1, "early")
+	}
+	send(41, "late")
+	w.writeFor(time.Minute)
+	w.Kill(m)
+	heal()
+	first := w.Disk(m).Clone()
+	w.Start(m, scenario.EmptyDisk)
+	w.latestOf(m, "f")
+	w.writeFor(time.Minute)
+	for sequence := range uint64(40) {
+		send(sequence+1, "early")
+	}
+	w.writeFor(2 * time.Minute)
+	send(41, "late")
+	w.writeFor(time.Minute)
+	w.stop(m)
+	w.Disk(m).Restore(first)
+	w.Start(m, scenario.SameDisk)
+	end := w.writeFor(4*time.Minute) - time.Minute
+	result, _ := w.read(end, end-begin)
+	flagged := map[string]bool{}
+	for metric := range result.Figures.Metrics() {
+		flagged[metric.Name] = metric.Incomplete > 0
+	}
+	if !flagged["early"] || !flagged["late"] {
+		t.Errorf("the flags are %v", flagged)
+	}
 }

@@ -1,8 +1,12 @@
 package udp
 
 import (
+	"io/fs"
 	"net/netip"
 	"os"
+	"path"
+	"slices"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -19,4 +23,24 @@ func Seat(bound netip.AddrPort) uint32 {
 		return 0
 	}
 	return uint32(xxhash.Sum64String(string(kernel)+network+bound.String())) | 1
+}
+
+// Machine returns a number for an address that this process has bound, and the network cards that it sees. A reboot keeps it, and a clone
+// of the machine gets another. Only cards with a device count, since containers on different hosts may have equal ones. With none it is zero.
+func Machine(bound netip.AddrPort) uint32 { return machine(os.DirFS("/sys/class/net"), bound) }
+
+func machine(cards fs.FS, bound netip.AddrPort) uint32 {
+	devices, _ := fs.Glob(cards, "*/device") // The pattern is sound.
+	var addresses []string
+	for _, device := range devices {
+		address, err := fs.ReadFile(cards, path.Join(path.Dir(device), "address"))
+		if err != nil {
+			return 0
+		}
+		addresses = append(addresses, string(address))
+	}
+	if slices.Sort(addresses); addresses == nil {
+		return 0
+	}
+	return uint32(xxhash.Sum64String(strings.Join(addresses, "")+bound.String())) | 1
 }

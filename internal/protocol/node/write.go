@@ -95,6 +95,9 @@ func (n *Node) Write(now clock.Time, w *Write) (Outcome, error) {
 		flags := &summary.Batch{Missing: summary.Keys(w.Batches), BestEffort: true}
 		_, _ = n.Write(now, &Write{Write: own.Write{Batches: []*summary.Batch{flags}}, At: w.At}) // It goes where the write went.
 	}
+	if result.Counted && !w.FirstTry && n.statedEpoch(w) == 0 {
+		n.book.NoteUndated(&w.Write, doubted)
+	}
 	return result, err
 }
 

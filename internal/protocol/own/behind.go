@@ -13,7 +13,6 @@ import (
 	"peerstat/internal/base/clock"
 	"peerstat/internal/base/ident"
 	"peerstat/internal/base/wire"
-	"peerstat/internal/figures/summary"
 	"peerstat/internal/protocol/settle"
 	"peerstat/internal/protocol/settle/body"
 )
@@ -28,7 +27,7 @@ import (
 // If they never come, the writes that could repeat that process's are flagged. See doubt.
 
 const (
-	// Keepers are asked for the rows from retryFor before the log's end on, or with no log for those from lookBack before the start on.
+	// Keepers are asked for the rows from retryFor before the log's end on, or with no log for those from lookBack before the start on. See also furtherQueries.
 	// A process that lacks its predecessor's log asks after retryFor even if no feeder has called, so that it can pass the marks on.
 	retryFor, lookBack = 15 * time.Minute, 6 * time.Hour
 	// They are asked every askGap for settle.ReturnsIn, or for askFor while they lack an epoch or a node is away. Busy hosts pass a minute on only after its end.
@@ -79,13 +78,16 @@ type check struct {
 	// hasNames is set once the roster has been sure of the predecessor for good. followsUnlogged is set if that one took no named writes.
 	hasNames, followsUnlogged bool
 	// confirmed is set once a read has succeeded among a majority: inside a cut, empty stand-ins may reply for the keepers.
-	// guessed are the metrics of the writes that were taken on the log's word before that.
 	confirmed bool
-	guessed   map[summary.Key]bool
+	// recovered are the dated writes with a feeder or a memo that the log had in entries alone.
+	recovered suspects
+	// movedIn is the recovered log's move.markedIn.
+	movedIn int64
 	// over is set once nothing more is to be learnt.
 	over bool
 	// behind is set if any process has run after the log's end, and outrun if one of those has not marked all its feeders.
-	behind, outrun bool
+	// hasStaleMemos is also set if one has run after an earlier end of it, or under another id.
+	behind, outrun, hasStaleMemos bool
 	// covered has the last number that the recovered log had of each stream.
 	covered map[string]uint64
 	// arrived has the weights of the rows that keepers have shown, by boot.
@@ -206,7 +208,7 @@ func (b *Book) gap() gap {
 // saveGap must come before the log gains an epoch, which would make it pass for whole.
 func (b *Book) saveGap() {
 	t, node := &b.feeders, b.host.ID
-	if t.hasMoved(node) && !b.check.answered {
+	if t.hasMoved(node) && !b.check.confirmed {
 		node = t.node
 	}
 	if g := b.gap(); g != t.gap || node != t.node || t.seat != b.host.Seat {
@@ -239,7 +241,7 @@ func (b *Book) rowsAreDue() bool {
 }
 
 // Behind reports whether keepers have shown that the recovered memos are out of date.
-func (b *Book) Behind() bool { return b.check.behind }
+func (b *Book) Behind() bool { return b.check.hasStaleMemos }
 
 // HandOver sets what the process's last row carries for later ones.
 func (b *Book) HandOver(state []byte) { b.check.handOver = state }
@@ -250,6 +252,9 @@ func (b *Book) HandedOver() []byte { return b.check.handedOver }
 // Check asks the keepers if that is due, and returns when it next may be. Call it once the node has joined.
 func (b *Book) Check(read func(settle.Query, func([]settle.Row, error))) time.Duration {
 	c := &b.check
+	if b.open != 0 {
+		b.markMove()
+	}
 	if c.joinedAt == 0 && c.logEnd == 0 {
 		b.feeders.joinedIn, b.feeders.changed = b.open, true
 		b.saveGap()
@@ -266,9 +271,8 @@ func (b *Book) Check(read func(settle.Query, func([]settle.Row, error))) time.Du
 		c.asking = true
 		b.readOwnRows(read, func(rows []settle.Row, err error) {
 			c.asking, c.asked, c.answered, c.askedAt = false, true, c.answered || err == nil, b.host.Now.Mono
-			if err == nil {
+			if b.learn(rows); err == nil {
 				c.confirmed = c.confirmed || hasMajority
-				b.learn(rows)
 			} else if err.Error() == settle.ErrTooLarge.Error() { // A peer sends only the text. No later read would fit either.
 				c.answered, c.confirmed = true, true
 				b.feeders.lose(c.firstEpoch)
@@ -280,6 +284,9 @@ func (b *Book) Check(read func(settle.Query, func([]settle.Row, error))) time.Du
 			}
 			if a := b.awaited(); !b.CheckingMemos() && c.logEnd > 0 && a.counted > c.logEnd+unsavedEpochs { // Only the roster has seen it.
 				b.fallBehind()
+			}
+			if t := &b.feeders; c.confirmed && t.unchecked.boots != nil {
+				t.unchecked.boots, t.changed = nil, true
 			}
 			b.saveGap()
 			b.saveIndexes()
@@ -315,48 +322,19 @@ func (b *Book) endCheck() {
 	}
 }
 
-// readOwnRows reads those of the other processes that may have run before this one, or beside it at first.
-// After a change of region or name it adds those of the former id, whose keepers may all have moved too.
-func (b *Book) readOwnRows(read func(settle.Query, func([]settle.Row, error)), done func([]settle.Row, error)) {
-	c, now := &b.check, b.host.Now
-	began := now.Wall - b.age()
-	from := began - lookBack
-	if c.logEnd > 0 {
-		from = min(b.host.Epochs.Open(c.logEnd), began) - retryFor
-	}
-	if c.inherited != (gap{}) {
-		from = min(from, min(b.host.Epochs.Open(c.inherited.before), began)-lookBack)
-	}
-	q := b.rowsSince(from)
-	q.To = min(q.To, int64((now.Wall-(now.Mono-c.joinedAt)+retryFor+time.Hour).Truncate(time.Hour)/time.Second))
-	read(q, func(rows []settle.Row, err error) {
-		if err != nil {
-			done(nil, err)
-			return
-		}
-		if !b.feeders.hasMoved(b.host.ID) {
-			b.readUnsent(read, rows, done)
-			return
-		}
-		q.Shelf = settle.Source{ID: b.feeders.node}.Shelf()
-		read(q, func(former []settle.Row, _ error) { b.readUnsent(read, slices.Concat(rows, former), done) })
-	})
+// signed is a mark, and the row that has it.
+type signed struct {
+	body.Mark
+	row settle.Key
 }
 
-// rowsSince asks for the rows on the node's own shelf, without their figures.
-func (b *Book) rowsSince(from time.Duration) settle.Query {
-	now := b.host.Now.Wall
-	if now-from > time.Hour { // Keepers have only the hours of old minutes.
-		from = from.Truncate(time.Hour)
-	}
-	return settle.Query{Shelf: settle.Source{ID: b.host.ID}.Shelf(), From: int64(max(from, 0) / time.Second), To: int64((now + 2*time.Minute) / time.Second), Metrics: []string{"-"}}
+func (m signed) isFeeders() bool { return isFeeders(m.Mark) }
+
+func isFeeders(m body.Mark) bool {
+	return m.Feeder != memoMark && m.Feeder != lastMark && m.Feeder != movedMark
 }
 
 func (b *Book) learn(rows []settle.Row) {
-	type signed struct {
-		body.Mark
-		row settle.Key
-	}
 	c, later, ranUntil := &b.check, map[uint32]bool{}, int64(0)
 	var marks []signed
 	var registers []register
@@ -372,7 +350,9 @@ func (b *Book) learn(rows []settle.Row) {
 		covered, isLogged := c.covered[streamOf(r.Key)]
 		behind := b.host.Epochs.MinuteOf(ran) > b.host.Epochs.MinuteOf(c.logEnd+unsavedEpochs) || isLogged && r.Weight-1 > covered
 		if r.ID != b.host.ID { // If the node ran on under its former id, this folder is a copy, and the marks are another node's.
-			if behind || slices.ContainsFunc(figures.Marks(), func(m body.Mark) bool { return m.Feeder != lastMark && m.Epoch > c.logEnd }) {
+			if behind || slices.ContainsFunc(figures.Marks(), func(m body.Mark) bool {
+				return m.Feeder != lastMark && m.Feeder != movedMark && (m.Epoch > c.logEnd || b.feeders.unchecked.isUnknown(r.Boot, m.Epoch))
+			}) {
 				later[r.Boot], ranUntil = true, max(ranUntil, ran)
 				b.feeders.lose(c.firstEpoch)
 			}
@@ -390,6 +370,8 @@ func (b *Book) learn(rows []settle.Row) {
 				} else if mayLackMarks(figures) { // e10c37fd leaves no register.
 					b.feeders.lose(m.Epoch)
 				}
+			} else if m.Feeder == movedMark {
+				marks = append(marks, signed{m, r.Key})
 			} else {
 				marks, behind, c.markedIn, ran = append(marks, signed{m, r.Key}), behind || m.Epoch > c.logEnd, max(c.markedIn, m.Epoch), max(ran, m.Epoch)
 			}
@@ -413,33 +395,33 @@ func (b *Book) learn(rows []settle.Row) {
 	}
 	slices.SortStableFunc(marks, func(a, b signed) int { return cmp.Compare(b.Epoch, a.Epoch) })
 	for _, m := range marks {
-		if m.Feeder != memoMark {
+		if u := &b.feeders.unchecked; m.Feeder != movedMark && u.isUnknown(m.row.Boot, m.Epoch) {
+			u.known, b.feeders.changed = m.Epoch, true
+			b.retract(m.Epoch)
+		}
+		if m.isFeeders() {
 			var lacking []unsent
 			if !c.endings[m.row.Boot].stopped {
 				lacking = b.lacking(m.Mark)
 			}
 			b.feeders.learn(m.Mark, lacking, m.row.Boot, b.ownUntil(), b.mayListLostWrites(m.Epoch, m.row))
-		} else if !bytes.Contains(c.handedOver, m.State) {
+		} else if m.Feeder == memoMark && m.Epoch > c.firstEpoch-b.epochsIn(lookBack) && !bytes.Contains(c.handedOver, m.State) {
 			c.handedOver = slices.Concat(c.handedOver, m.State)
 		}
 	}
 	for _, all := range registers {
 		b.feeders.adopt(b.withoutLostWrites(all))
 	}
+	b.heedMoves(marks)
 }
 
 func mayLackMarks(row *body.Body) bool { return row.MarksAreFull() || len(row.Marks()) > MaxFeeders }
 
-// fallBehind notes that another process has run after the log's end. If this one has gone on from the log, any minute since may have writes twice.
+// fallBehind notes that another process has run after the log's end.
 func (b *Book) fallBehind() {
-	c := &b.check
-	if c.behind {
-		return
-	}
-	c.behind = true
-	b.memos.last++ // The gap tells every later process too.
-	if b.noteMemo([]byte{}); len(c.guessed) > 0 {
-		b.amend(b.host.ID, c.logEnd-unsavedEpochs, b.open, b.flagGuessed)
+	if !b.check.behind {
+		b.check.behind = true
+		b.retract(b.check.logEnd + 1)
 	}
 }
 
@@ -482,7 +464,7 @@ func (b *Book) take(w *Write, p *Page, epoch int64) {
 	if b.feeders.take(named, epoch, b.open, entry, p.ticket); w.Memo != nil {
 		b.feeders.lastMemo, b.feeders.changed = entry, true
 	}
-	if b.noteGuess(w); named.ID != "" {
+	if b.noteGuess(w, epoch); named.ID != "" {
 		b.resume(&b.feeders.byID[named.ID].doubt, named.Sequence)
 		b.check.over = b.check.over || b.check.asked
 	}

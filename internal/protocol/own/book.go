@@ -19,6 +19,7 @@ import (
 
 	"peerstat/internal/base/clock"
 	"peerstat/internal/base/ident"
+	"peerstat/internal/figures/summary"
 	"peerstat/internal/protocol/settle"
 	"peerstat/internal/protocol/settle/body"
 	"peerstat/internal/protocol/wal"
@@ -100,6 +101,8 @@ type Book struct {
 	feeders feeders
 	check   check
 	memos   memos
+	// spanned has, for each metric, the latest loss after which NoteUndated has seen it.
+	spanned map[summary.Key]int64
 }
 
 // row is one that can still grow.
@@ -133,6 +136,8 @@ func New() *Book {
 func (b *Book) Start(host Host) {
 	b.host = host
 	b.beginTenure()
+	b.beginUnchecked()
+	b.feeders.save(b.log)
 }
 
 // HasDisk reports whether writes are logged.

@@ -110,7 +110,7 @@ func (b *Book) recallMarks(found *survivors) {
 			if b.mayListLostWrites(m.Epoch, row.Key) {
 				into = &b.feeders
 			}
-			if f := readFeeder(r, m.Epoch); m.Feeder != memoMark && m.Feeder != lastMark && r.Err() == nil && f.runs != nil {
+			if f := readFeeder(r, m.Epoch); isFeeders(m) && r.Err() == nil && f.runs != nil {
 				into.recall(m.Feeder, &f)
 			}
 		}

@@ -1,13 +1,10 @@
 package own
 
 import (
-	"cmp"
-	"maps"
 	"slices"
 	"time"
 
 	"peerstat/internal/figures/summary"
-	"peerstat/internal/protocol/settle/body"
 )
 
 // A process that ends without leaving its log or its last marks may have taken writes of which nothing else knows. Their retries
@@ -20,8 +17,8 @@ const (
 	resumesIn = time.Minute
 	// The lines of an absence of up to restartsIn count in the epoch of the restart, which is flagged anyway.
 	restartsIn = time.Minute
-	// Beyond maxGuessed metrics, the node as a whole is flagged.
-	maxGuessed = 64
+	// maxSpanned bounds the metrics that are remembered to be flagged at a loss.
+	maxSpanned = 4096
 )
 
 // doubt is what may have been lost of one feeder. The zero value is nothing.
@@ -47,6 +44,25 @@ func (b *Book) MayRepeat(named Feeder, epoch int64) bool {
 		return epoch <= d.lostIn
 	}
 	return b.isResuming(d) || named.Sequence <= d.through
+}
+
+// NoteUndated takes a named write that may be a retry, whatever its number. A window that has both tries also has the time of the loss, and
+// every write since. So a metric is flagged once, and in the epoch of the loss if that is not in its first such write.
+func (b *Book) NoteUndated(w *Write, isFlagged bool) {
+	d := b.feeders.of(w.Feeder.ID).doubt
+	if d.through == 0 || b.open > d.lostIn+b.epochsIn(doubtFor) {
+		return
+	}
+	keys := slices.DeleteFunc(summary.Keys(w.Batches), func(key summary.Key) bool { return key.Kind == summary.Gauge || b.spanned[key] >= d.lostIn })
+	if b.spanned == nil || len(b.spanned) > maxSpanned {
+		b.spanned = map[summary.Key]int64{}
+	}
+	for _, key := range keys {
+		b.spanned[key] = d.lostIn
+	}
+	if flags := (&Write{Batches: []*summary.Batch{{Missing: keys, BestEffort: true}}}); !isFlagged && len(keys) > 0 && flags.Encode(nil) == nil {
+		b.LogLate(d.lostIn, flags)
+	}
 }
 
 // doubtOf adds the doubt about a position that only keepers had. While this id was away, the node may have read on from it under
@@ -93,36 +109,6 @@ func (t *feeders) loseOthers(epoch int64) {
 	if epoch > t.lostIn {
 		t.lostIn, t.changed = epoch, true
 	}
-}
-
-// noteGuess remembers the metrics of a write that repeats another if the log proves to be behind.
-func (b *Book) noteGuess(w *Write) {
-	c := &b.check
-	if !c.wanted || c.confirmed || w.Feeder.ID == "" && w.Memo == nil || len(c.guessed) == maxGuessed {
-		return
-	}
-	if c.guessed == nil {
-		c.guessed = map[summary.Key]bool{}
-	}
-	for _, key := range summary.Keys(w.Batches) {
-		if key.Kind != summary.Gauge && len(c.guessed) < maxGuessed {
-			c.guessed[key] = true
-		}
-	}
-}
-
-// flagGuessed returns figures that flag those metrics in each minute of some epochs.
-func (b *Book) flagGuessed(first, last int64) *body.Body {
-	keys := slices.SortedFunc(maps.Keys(b.check.guessed), func(a, b summary.Key) int {
-		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Kind, b.Kind))
-	})
-	flags, epochs := replay{origin: summary.Origin{ID: b.host.ID}}, b.host.Epochs
-	for epoch := first; epoch <= last; epoch++ {
-		if epoch == first || epochs.MinuteOf(epoch) != epochs.MinuteOf(epoch-1) {
-			flags.add(entry{epoch: epoch, Write: Write{Batches: []*summary.Batch{{Missing: keys, Lost: len(keys) == maxGuessed, BestEffort: true}}}})
-		}
-	}
-	return flags.end()
 }
 
 // borrow takes over the table of a node with another name or region. A copy's numbers are that node's alone. If the folder is no known copy,

@@ -73,9 +73,12 @@ type feeders struct {
 	// sound is set if the recovered table came from this node's last process, and crashed if that did not stop cleanly.
 	sound, crashed bool
 	// isCopy is as in Config. isAnothers is set if the recovered table was written in another seat, under another name or region.
-	// isRenamed is set if it was written in this one, under another name.
+	// isRenamed is set if it was written in this one or on this machine, under another name.
 	isCopy, isAnothers, isRenamed bool
-	seat                          uint32
+	// seat and machine are those of the process that wrote the table.
+	seat, machine uint32
+	move          move
+	unchecked     unchecked
 	// node is whose keepers can tell whether the table is behind. After a change of region or name it stays until they have.
 	node ident.ID
 	// joinedIn is the epoch in which the log's first process joined. Until its first close nothing else dates the log.

@@ -44,6 +44,9 @@ type host struct {
 	ran int64
 	// isDamaged is set once a start may find a file to be damaged.
 	isDamaged bool
+	// The next process has this region, name, seat and machine.
+	region, name  string
+	seat, machine uint32
 
 	now      clock.Time
 	boot     uint32
@@ -73,7 +76,7 @@ func (alone) Vacant(int64, ident.Ranges) (ident.Ranges, bool) {
 }
 
 func newHost(t *testing.T) *host {
-	h := &host{t: t, disk: new(disktest.Disk), kept: map[settle.Key]settle.Row{}, epoch: 6000}
+	h := &host{t: t, disk: new(disktest.Disk), kept: map[settle.Key]settle.Row{}, epoch: 6000, region: "r", name: "a"}
 	h.start(false)
 	return h
 }
@@ -81,13 +84,16 @@ func newHost(t *testing.T) *host {
 // start ends any process where it stands, and starts one in the next epoch.
 func (h *host) start(isCopy bool) {
 	log := wal.New(h.disk.Dir("log"))
-	book, err := own.Open(own.Config{Log: log, Region: "r", Name: "a", Epochs: epochs, IsCopy: isCopy, AwaitSync: func(wal.Ticket) { log.Sync() }})
+	book, err := own.Open(own.Config{
+		Log: log, Region: h.region, Name: h.name, Epochs: epochs, IsCopy: isCopy, Seat: h.seat, Machine: h.machine, AwaitSync: func(wal.Ticket) { log.Sync() },
+	})
 	if err != nil && (!h.isDamaged || !errors.Is(err, wal.ErrDamaged)) {
 		h.t.Fatal(err)
 	}
 	h.log, h.book, h.jobs, h.boot = log, book, nil, h.boot+1
 	book.Start(own.Host{
-		ID: ident.Of("r", "a"), Boot: h.boot, Epochs: epochs, Now: &h.now, Place: func() body.Place { return body.Place{Region: "r", Expected: 1, ExpectedHere: 1} },
+		ID: ident.Of(h.region, h.name), Boot: h.boot, Seat: h.seat, Epochs: epochs, Now: &h.now,
+		Place:      func() body.Place { return body.Place{Region: h.region, Expected: 1, ExpectedHere: 1} },
 		Stopping:   func() bool { return h.stopping },
 		IsLast:     func(int64) bool { return h.stopping },
 		Offload:    func(job, done func()) { h.jobs = append(h.jobs, job, done) },
@@ -115,7 +121,7 @@ func (h *host) begin() {
 
 // close ends the open epoch, and leaves the work on it to be done.
 func (h *host) close() {
-	leaf := h.readings.Freeze(summary.Origin{ID: ident.Of("r", "a"), Name: "a", Boot: h.boot, Epoch: h.epoch})
+	leaf := h.readings.Freeze(summary.Origin{ID: ident.Of(h.region, h.name), Name: h.name, Boot: h.boot, Epoch: h.epoch})
 	h.page.Close(func() *summary.Summary { return leaf })
 	h.begin()
 	h.book.Step()

@@ -29,8 +29,8 @@ type Config struct {
 	Epochs       clock.Epochs
 	// IsCopy is set if the folder is known to be restored from a backup, or copied from another node's.
 	IsCopy bool
-	// Seat is as in Host.
-	Seat uint32
+	// Seat is as in Host. Machine, if not zero, is equal only for processes with one address on one machine, and outlasts a reboot.
+	Seat, Machine uint32
 	// AwaitSync is called beside the node. It returns once the entry is synced, or the disk has had its time.
 	AwaitSync func(wal.Ticket)
 }
@@ -69,9 +69,11 @@ func Open(cfg Config) (*Book, error) {
 	isDamaged := err != nil || b.damaged != nil
 	b.feeders.lostWrites = b.feeders.lostWrites || isDamaged
 	b.memos.order(b.log, b.feeders.sound && !isDamaged)
+	b.feeders.machine = cfg.Machine
 	b.feeders.recovered(b.log, cfg.Name)
 	b.check.logEnd = max(b.check.logEnd, b.attendance.accounted.Last(), b.feeders.lastWrite())
-	b.check.wanted, b.check.inherited = b.feeders.hasPositions() || b.memos.recovered != nil, b.feeders.gap
+	b.check.wanted = b.feeders.hasPositions() || b.memos.recovered != nil || len(b.check.recovered.keys)+len(b.feeders.unchecked.guessed.keys) > 0
+	b.check.inherited, b.check.movedIn = b.feeders.gap, b.feeders.move.markedIn
 	return b, err
 }
 
@@ -154,6 +156,9 @@ func (b *Book) rebuild(key settle.Key, cfg Config, found *survivors) error {
 		}
 		if previous = number; e.place.Expected == 0 && number > noted {
 			b.feeders.note(e.Feeder, key, page, number)
+		}
+		if e.place.Expected == 0 && number > covered && (e.Feeder.ID != "" || e.memo.data != nil) {
+			b.check.recovered.add(&e.Write, e.epoch)
 		}
 		b.check.logEnd = max(b.check.logEnd, e.epoch+e.late)
 		if e.memo.data != nil {

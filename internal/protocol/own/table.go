@@ -73,7 +73,8 @@ func (t *feeders) save(log *wal.Log) {
 	b = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(t.gap.append(b), t.node.Node), t.node.Region)
 	b, t.changed = binary.AppendVarint(binary.BigEndian.AppendUint32(b, t.seat), t.joinedIn), false
 	b = register{t.lostIn, t.retirees()}.append(wire.AppendBool(t.lastMemo.append(b), t.lostWrites))
-	log.Snapshot(feedersStream, 0, t.unsent.append(b))
+	b = wire.AppendBool(t.move.from.Append(binary.BigEndian.AppendUint32(t.unsent.append(b), t.machine)), t.move.isHeir)
+	log.Snapshot(feedersStream, 0, t.unchecked.append(binary.AppendVarint(b, t.move.markedIn)))
 }
 
 func (t *feeders) load(log *wal.Log, cfg Config) error {
@@ -102,13 +103,20 @@ func (t *feeders) load(log *wal.Log, cfg Config) error {
 	if r.Len() > 0 {
 		t.unsent = readUnsentWrites(r)
 	}
+	if r.Len() > 0 {
+		t.machine, t.move, t.unchecked = r.Uint32(), move{ident.ReadID(r), r.Bool(), r.Varint()}, readUnchecked(r)
+	}
 	if r.Err() != nil {
 		*t = feeders{}
 		return fmt.Errorf("the table of feeders %w", wal.ErrDamaged)
 	}
 	t.sound, t.isCopy = name == cfg.Name && !cfg.IsCopy, cfg.IsCopy
-	hasSeat := !cfg.IsCopy && t.seat != 0 && t.seat == cfg.Seat // No clone of the disk can have it.
-	t.crashed, t.isAnothers = !stopped && t.sound, !hasSeat && (name != cfg.Name || t.hasMoved(ident.Of(cfg.Region, cfg.Name)))
+	isInPlace := t.seat != 0 && t.seat == cfg.Seat || t.machine != 0 && t.machine == cfg.Machine // No clone of the disk is.
+	hasSeat, hasMoved := isInPlace && !cfg.IsCopy, t.hasMoved(ident.Of(cfg.Region, cfg.Name))
+	t.crashed, t.isAnothers = !stopped && t.sound, !hasSeat && (name != cfg.Name || hasMoved)
+	if hasMoved && t.move.from == (ident.ID{}) {
+		t.move.from, t.move.isHeir = t.node, isInPlace || t.sound
+	}
 	if t.isRenamed = hasSeat && name != cfg.Name; !t.sound && !t.isRenamed {
 		t.node = ident.ID{}
 	}

@@ -143,7 +143,7 @@ func readUnsentWrites(r *wire.Reader) unsentWrites {
 
 // readMark returns what a feeder's mark has, unless it is not one.
 func readMark(m body.Mark) (f feeder, all []unsent, ok bool) {
-	if m.Feeder == memoMark || m.Feeder == lastMark || len(m.Feeder) > MaxFeederID {
+	if !isFeeders(m) || len(m.Feeder) > MaxFeederID {
 		return feeder{}, nil, false
 	}
 	r := wire.NewReader(m.State)
@@ -159,7 +159,7 @@ func readMark(m body.Mark) (f feeder, all []unsent, ok bool) {
 func (u unsent) namesRow() bool { return u.entry > 0 }
 
 // readUnsent notes which rows have arrived, of those that the marks in some rows name. They may be far older than any of these.
-func (b *Book) readUnsent(read func(settle.Query, func([]settle.Row, error)), rows []settle.Row, done func([]settle.Row, error)) {
+func (b *Book) readUnsent(read func(settle.Query, func([]settle.Row, error)), rows []settle.Row, done func(error)) {
 	note := func(rows []settle.Row) {
 		for _, r := range rows {
 			if r.ID == b.host.ID {
@@ -169,7 +169,7 @@ func (b *Book) readUnsent(read func(settle.Query, func([]settle.Row, error)), ro
 	}
 	note(rows)
 	q := b.rowsSince(0)
-	q.From, q.To = math.MaxInt64, 0
+	q.Of, q.From, q.To = b.host.ID, math.MaxInt64, 0
 	for _, figures := range b.othersRows(rows) {
 		for _, m := range figures.Marks() {
 			for _, u := range b.lacking(m) {
@@ -180,12 +180,12 @@ func (b *Book) readUnsent(read func(settle.Query, func([]settle.Row, error)), ro
 		}
 	}
 	if q.To == 0 {
-		done(rows, nil)
+		done(nil)
 		return
 	}
 	read(q, func(late []settle.Row, err error) {
 		note(late)
-		done(rows, err)
+		done(err)
 	})
 }
 

@@ -9,7 +9,6 @@ import (
 	"peerstat/internal/base/disk/disktest"
 	"peerstat/internal/protocol/own"
 	"peerstat/internal/protocol/settle"
-	"peerstat/internal/testtool/known"
 )
 
 // backfill writes one number in each of some minutes, three days back. The keepers get the marks, and the rows of the numbers from some on.
@@ -193,20 +192,4 @@ func TestABacklogFromAPositionThatOnlyPeersHadIsFlagged(t *testing.T) {
 			t.Errorf("%s: new lines are flagged", name)
 		}
 	}
-}
-
-func TestAPositionIsNotGivenOnceAnotherIDHasReadOn(t *testing.T) {
-	known.Bug(t, "A log counts twice if a change of name or region is undone without its folder", `it goes on from "old"`, func(t *testing.T) {
-		h := newHost(t)
-		h.write(count(1), own.Feeder{ID: "f", Sequence: 1, Position: "old"})
-		h.stopping = true
-		h.settle()
-		h.startAs("s", "a", false, 0)
-		h.write(count(1), own.Feeder{ID: "f", Sequence: 2, Position: "new"})
-		h.disk, h.stopping = new(disktest.Disk), false
-		h.start(false)
-		if h.check(nil); h.book.Latest("f").Position == "old" {
-			t.Error(`it goes on from "old"`)
-		}
-	})
 }

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"peerstat/internal/base/ident"
 	"peerstat/internal/base/wire"
 	"peerstat/internal/protocol/link"
 )
@@ -34,6 +35,8 @@ type Query struct {
 	Metrics []string
 	// Labels, if there are any, are the only ones that the result must tell apart. No label is named "".
 	Labels []string
+	// Of, if not zero, is the only node whose rows are needed. A keeper of e10c37fd gives the others too.
+	Of ident.ID
 }
 
 func (q Query) append(b []byte) []byte {
@@ -44,12 +47,19 @@ func (q Query) append(b []byte) []byte {
 			b = wire.AppendBytes(b, name)
 		}
 	}
+	if q.Of != (ident.ID{}) {
+		b = q.Of.Append(b)
+	}
 	return b
 }
 
 func readQuery(r *wire.Reader) Query {
 	names := func() []string { return readList(r, r.Len(), func() string { return string(r.Bytes(r.Len())) }) }
-	return Query{Shelf: readShelf(r), From: r.Varint(), To: r.Varint(), Step: r.Varint(), Metrics: names(), Labels: names()}
+	q := Query{Shelf: readShelf(r), From: r.Varint(), To: r.Varint(), Step: r.Varint(), Metrics: names(), Labels: names()}
+	if r.Len() > 0 {
+		q.Of = ident.ReadID(r)
+	}
+	return q
 }
 
 // step returns the start of the step that a period lies in, if it lies wholly in one.
@@ -179,6 +189,9 @@ func (q Query) answer(index []entry, store Store, figures Figures) (result []Row
 	}
 	keys, parts, bytes := []Key{}, map[Key][]Key{}, 0
 	for _, k := range q.cover(index) {
+		if q.Of != (ident.ID{}) && k.ID != q.Of {
+			continue
+		}
 		key := Key{k.Source, Period{Span: Epoch}}
 		if key.Start, _ = q.step(k.Period); q.Shelf.Level == History {
 			key.Source = Source(q.Shelf)

@@ -1,0 +1,111 @@
+package own_test
+
+import (
+	"testing"
+	"time"
+
+	"peerstat/internal/base/disk/disktest"
+	"peerstat/internal/figures/summary"
+	"peerstat/internal/protocol/own"
+	"peerstat/internal/protocol/settle"
+)
+
+func (h *host) expectCount(total uint64, isFlagged bool) {
+	h.t.Helper()
+	if n, _ := h.metric(summary.Counter, "n"); h.total() != total || n.Incomplete > 0 != isFlagged {
+		h.t.Errorf("the total is %d with %d nodes incomplete, want %d and a flag (%v)", h.total(), n.Incomplete, total, isFlagged)
+	}
+}
+
+// Each process stops cleanly, so that nothing else flags the metric.
+func TestASnapshotThatWasBelievedInsideACutIsFlaggedByALaterProcess(t *testing.T) {
+	for _, restored := range []bool{false, true} {
+		h := newHost(t)
+		h.live("1")
+		snapshot := h.disk.Clone()
+		h.start(false)
+		if h.live("2"); restored {
+			h.disk = snapshot
+		}
+		h.cut = true
+		for _, writes := range []bool{false, true, false} {
+			h.epoch += 200
+			h.now.Wall = epochs.Open(h.epoch + 1)
+			h.start(false)
+			if h.askKeepersFor(10 * time.Second); writes {
+				h.write(count(1), own.Feeder{ID: "f", Sequence: h.book.Latest("f").Sequence + 1})
+			}
+			h.stop()
+		}
+		h.cut = false
+		h.start(false)
+		h.book.Check(h.readKept)
+		h.settle()
+		h.expectCount(3, restored)
+	}
+}
+
+// The snapshot is of the same epoch, so it passes for the log of a crash, and the feeder is new to it.
+func TestADatedWriteIsFlaggedIfItsLogReturnsAfterAnotherHasRun(t *testing.T) {
+	for _, returns := range []bool{false, true} {
+		h, named := newHost(t), own.Feeder{ID: "f", Sequence: 1}
+		dated := h.epoch
+		h.epoch += 100
+		h.start(false)
+		h.check(nil)
+		h.settle()
+		first, snapshot, total := h.disk, h.disk.Clone(), uint64(1)
+		h.book.LogLate(dated, h.encoded(count(1), named))
+		if h.log.Sync(); returns {
+			h.disk, total = snapshot, 2
+			h.start(false)
+			h.check(nil)
+			h.expectFate("f", 1, "new")
+			h.book.LogLate(dated, h.encoded(count(1), named))
+			h.stop()
+		}
+		h.disk, h.now.Wall = first, epochs.Open(h.epoch+1)
+		h.start(false)
+		h.book.Check(h.readKept)
+		h.settle()
+		h.expectCount(total, returns)
+	}
+}
+
+func TestARetryIsKnownDaysLaterThoughOtherProcessesRanMeanwhile(t *testing.T) {
+	for _, keepsDisk := range []bool{false, true} {
+		h := newHost(t)
+		h.live("here")
+		h.disk, h.epoch = new(disktest.Disk), h.epoch+int64(5*24*time.Hour/epochs.Length)
+		h.now.Wall = epochs.Open(h.epoch + 1)
+		h.start(false)
+		if h.stop(); !keepsDisk {
+			h.disk = new(disktest.Disk)
+		}
+		h.start(false)
+		h.askKeepersFor(time.Second)
+		h.expectFate("f", 1, "a duplicate")
+		h.expectFate("g", 1, "new")
+	}
+}
+
+func TestOldRowsAreReadOnlyOnce(t *testing.T) {
+	h := newHost(t)
+	h.epoch += int64(10 * 24 * time.Hour / epochs.Length)
+	for i, want := range []int{2, 1, 1} {
+		if i != 1 {
+			h.disk = new(disktest.Disk)
+		}
+		h.now.Wall = epochs.Open(h.epoch + 1)
+		h.start(false)
+		h.book.WantCheck()
+		reads := 0
+		h.book.Check(func(q settle.Query, done func([]settle.Row, error)) {
+			reads++
+			h.readKept(q, done)
+		})
+		if h.live("here"); reads != want {
+			t.Errorf("process %d makes %d reads, want %d", i, reads, want)
+		}
+	}
+}

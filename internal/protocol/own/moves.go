@@ -1,0 +1,64 @@
+package own
+
+import (
+	"slices"
+
+	"peerstat/internal/base/ident"
+	"peerstat/internal/base/wire"
+	"peerstat/internal/protocol/settle"
+	"peerstat/internal/protocol/settle/body"
+)
+
+// A node that changes its name or region gets other keepers, and to the former ones it is merely down. If the change is undone without
+// its folder, nothing would show that the feeders have gone on. So a process that finds the log of another id leaves a mark under that id.
+
+// movedMark is that mark. Its state is a bool, which is set if its process took that node's place, and is no clone. No feeder has this name.
+const movedMark = "\xfe"
+
+// move is what a log knows of changes of id.
+type move struct {
+	// from is the id that has yet to get its mark, or zero, and isHeir is that mark's state.
+	from   ident.ID
+	isHeir bool
+	// markedIn is the epoch of the last such mark that the log has made or heeded.
+	markedIn int64
+}
+
+// markMove must come before the process takes a write, and after its clock is known to be right.
+func (b *Book) markMove() {
+	t, m := &b.feeders, &b.feeders.move
+	if m.from == (ident.ID{}) {
+		return
+	}
+	if m.from != b.host.ID && (len(t.byID) > 0 || b.memos.last > 0) {
+		b.madeUp, m.markedIn = b.madeUp+1, b.open
+		figures := body.Marked(nil, b.open, []body.Mark{{Feeder: movedMark, Epoch: b.open, State: wire.AppendBool(nil, m.isHeir)}})
+		b.Inherit([]settle.Row{{Key: settle.OwnKey(m.from, b.madeUpBoot(b.madeUp), b.host.Epochs, b.open), Weight: 1, Body: figures.Bytes()}})
+	}
+	m.from, t.changed = ident.ID{}, true
+	t.save(b.log)
+}
+
+// heedMoves takes the marks of the node's other processes. If a move is the last that they and the log show, any position is from
+// before it. After one that may have been a clone's it is still given, and what the feeder then sends again is flagged.
+func (b *Book) heedMoves(marks []signed) {
+	c, t := &b.check, &b.feeders
+	knownUntil := max(t.unchecked.since, c.movedIn+1)
+	for _, m := range marks {
+		if m.isFeeders() && !slices.Contains(t.unchecked.boots, m.row.Boot) {
+			knownUntil = max(knownUntil, c.endings[m.row.Boot].epoch)
+		}
+	}
+	for _, m := range marks {
+		if m.Feeder != movedMark || m.Epoch < knownUntil {
+			continue
+		}
+		if wire.NewReader(m.State).Bool() {
+			t.voidPositions(c.firstEpoch, b.host.Boot)
+		}
+		if t.lose(c.firstEpoch); m.Epoch > t.move.markedIn {
+			t.move.markedIn, t.changed = m.Epoch, true
+			b.retract(m.Epoch + 1)
+		}
+	}
+}

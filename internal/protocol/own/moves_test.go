@@ -1,0 +1,140 @@
+package own_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"peerstat/internal/base/disk/disktest"
+	"peerstat/internal/base/ident"
+	"peerstat/internal/figures/summary"
+	"peerstat/internal/protocol/own"
+	"peerstat/internal/protocol/settle"
+	"peerstat/internal/testtool/known"
+)
+
+// live has a process ask its keepers, write the next number of "f" with a position and a memo, and stop.
+func (h *host) live(position string) {
+	h.check(nil)
+	h.write(count(1), own.Feeder{ID: "f", Sequence: h.book.Latest("f").Sequence + 1, Position: position})
+	h.page.Log(&own.Write{Memo: []byte(position), Encoded: h.encoded(&summary.Batch{}, own.Feeder{}).Encoded})
+	h.stop()
+}
+
+func (h *host) stop() {
+	h.stopping = true
+	h.settle()
+	h.book.Stop()
+	h.log.Sync()
+	h.stopping = false
+}
+
+func (h *host) mayRepeat(epoch int64) bool {
+	return h.book.MayRepeat(own.Feeder{ID: "f", Sequence: h.book.Latest("f").Sequence + 1}, epoch)
+}
+
+var changes = map[string]func(*host){
+	"of region":                func(h *host) { h.region = "s" },
+	"of region, with a reboot": func(h *host) { h.region, h.seat, h.machine = "s", 3, 0 },
+	"of name":                  func(h *host) { h.name = "b" },
+	"of name, with a reboot":   func(h *host) { h.name, h.seat = "b", 3 },
+}
+
+// changed returns a node that has read on to "new" under another id, and has its first id again. The disk is from before the change.
+func changed(t *testing.T, change func(*host)) (*host, *disktest.Disk) {
+	h := newHost(t)
+	h.seat, h.machine = 1, 1
+	h.start(false)
+	h.live("old")
+	old := h.disk.Clone()
+	change(h)
+	h.start(false)
+	h.live("new")
+	h.region, h.name = "r", "a"
+	return h, old
+}
+
+func TestAPositionIsNotGivenOnceAnotherIDHasReadOn(t *testing.T) {
+	for name, change := range changes {
+		for _, isEmpty := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s, and an empty disk (%v)", name, isEmpty), func(t *testing.T) {
+				h, old := changed(t, change)
+				if h.disk = old; isEmpty {
+					h.disk = new(disktest.Disk)
+				}
+				between := h.epoch - 1
+				for range 2 {
+					h.start(false)
+					_, current := h.book.Memos()
+					if h.askFor(2*time.Second, nil); h.book.Checking() || h.book.Latest("f").Position != "" || !h.mayRepeat(between) || current > 0 && !h.book.Behind() {
+						t.Errorf("it waits, flags nothing, believes its memos or goes on from %+v", h.book.Latest("f"))
+					}
+					h.stop()
+				}
+				h.start(false)
+				h.live("newest")
+				h.disk = new(disktest.Disk)
+				h.start(false)
+				if h.check(nil); h.book.Latest("f").Position != "newest" {
+					t.Errorf("a later position is lost: %+v", h.book.Latest("f"))
+				}
+			})
+		}
+	}
+}
+
+func TestAChangeThatIsUndoneWithItsFolderKeepsThePosition(t *testing.T) {
+	for name, change := range changes {
+		h, _ := changed(t, change)
+		for _, next := range []func(){func() {}, func() {}, func() { h.disk = new(disktest.Disk) }} {
+			next()
+			h.start(false)
+			if h.check(nil); h.book.Latest("f").Position != "new" || h.book.MayRepeat(own.Feeder{ID: "f", Sequence: 3}, 0) {
+				t.Errorf("after a change %s it flags writes, or the latest is %+v", name, h.book.Latest("f"))
+			}
+			h.stop()
+		}
+	}
+}
+
+// The process in between may have been the node itself, on a machine that nothing tells from others.
+func TestAPossibleCloneCostsItsOriginalNoPosition(t *testing.T) {
+	h, old := changed(t, func(h *host) { h.name, h.seat, h.machine = "b", 3, 3 })
+	h.disk, h.seat, h.machine = old, 1, 1
+	h.start(false)
+	if h.check(nil); h.book.Latest("f").Position != "old" || !h.mayRepeat(h.epoch-2) {
+		t.Errorf("its backlog has no flag, or the latest is %+v", h.book.Latest("f"))
+	}
+}
+
+func TestAPositionIsNotGivenOnceAnotherIDHasReadOnWithoutTheFolder(t *testing.T) {
+	known.Bug(t, "A log counts twice if a change of name or region is made and undone on another folder", `it goes on from "old"`, func(t *testing.T) {
+		h, old := changed(t, func(h *host) { h.name, h.disk = "b", new(disktest.Disk) })
+		h.disk = old
+		h.start(false)
+		if h.check(nil); h.book.Latest("f").Position == "old" {
+			t.Error(`it goes on from "old"`)
+		}
+	})
+}
+
+// The disk is a snapshot, and the node ran on in its former region.
+func TestTheKeepersOfAFormerIDAreAskedUntilTheyReply(t *testing.T) {
+	h := newHost(t)
+	h.live("old")
+	old := h.disk.Clone()
+	h.start(false)
+	h.live("new")
+	h.disk, h.region = old, "s"
+	h.start(false)
+	h.book.Check(func(q settle.Query, done func([]settle.Row, error)) {
+		if q.Shelf == (settle.Source{ID: ident.Of("r", "a")}).Shelf() {
+			done(nil, settle.ErrUnreached)
+		} else {
+			done(nil, nil)
+		}
+	})
+	if h.askFor(time.Minute, nil); h.book.Latest("f").Position != "" || !h.book.Behind() {
+		t.Errorf("the log passes for whole, and the latest is %+v", h.book.Latest("f"))
+	}
+}
