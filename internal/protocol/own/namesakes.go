@@ -44,6 +44,8 @@ type namesakes struct {
 	ran, ended int64
 	// hasEarlier is set once the roster has shown one that may not have ended, and explained once rows have shown that one, or it has.
 	hasEarlier, explained bool
+	// isVouched is set once it has heeded Earlier.IsVouched.
+	isVouched bool
 	// from is the epoch from which the next look reads rows.
 	from int64
 	// Another process was suspected at since. Looks go on until one after until has a majority's answer. The next is due at lookAt.
@@ -152,6 +154,15 @@ func (b *Book) consultRoster() {
 		started, logEnd = n.unasked, 0
 	}
 	was := b.host.Names.Earlier(started)
+	if before := b.check.firstEpoch - 1; was.IsVouched && !n.isVouched {
+		n.isVouched, n.ended = true, max(n.ended, before)
+		b.WriteOff(b.host.ID, before, before) // so that later processes know it too
+		for _, o := range slices.Clone(n.others) {
+			if o.last <= before {
+				b.waive(o.disk, o.last)
+			}
+		}
+	}
 	if logEnd == 0 || was.Ended > logEnd+unsavedEpochs { // Any other is this log's own, or an old copy's.
 		if was.Ended > max(n.ended, b.check.firstEpoch) {
 			b.Suspect(false)

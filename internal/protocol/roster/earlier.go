@@ -18,12 +18,14 @@ type Earlier struct {
 	IsNext bool
 	// IsSure is set if the roster has heard enough to say whether one exists.
 	IsSure bool
+	// IsVouched is set once an operator has taken copies for the whole fleet, so that those from before this one have ended.
+	IsVouched bool
 }
 
 // Earlier is valid once the node has joined. It is of the processes before one that started at some time, or before this one if that is zero.
 func (r *Roster) Earlier(started time.Duration) (was Earlier) {
 	own, found := r.home.get(r.ownKey())
-	if !found || !r.own.announced {
+	if was.IsVouched = r.floorSync.vouchedAt != 0; !found || !r.own.announced {
 		return was
 	}
 	own.rest = own.rest.join(r.home.restOf(&own))

@@ -22,6 +22,8 @@ const (
 	offerEvery = 500 * time.Millisecond
 	// patience is how long a message is retried.
 	patience = 3 * time.Second
+	// vouchedFor is how long a node passes on an operator's word, which says nothing of later copies.
+	vouchedFor = time.Minute
 )
 
 // The flags of a floors message.
@@ -36,6 +38,8 @@ const (
 	isPlacing
 	// hasHubs says that the hubs and the number of regions follow the floors.
 	hasHubs
+	// isVouched says that an operator has just taken copies of saved state for the whole fleet.
+	isVouched
 )
 
 // floorSync brings floors to the nodes that no total has.
@@ -48,6 +52,8 @@ type floorSync struct {
 	// placeAt is when a node that is not placed next asks, and placeTries how often it has.
 	placeAt    time.Duration
 	placeTries int
+	// vouchedAt is when the node learnt that an operator has vouched for its copies, or zero.
+	vouchedAt time.Duration
 }
 
 // CaughtUp reports whether this process has yet matched or joined a peer's floors.
@@ -80,6 +86,18 @@ func (r *Roster) SetSeeded() {
 	}
 }
 
+// Vouch is SetSeeded on an operator's word. If the nodes are on copies, that is also the word that their originals have ended.
+func (r *Roster) Vouch() {
+	r.noteVouched()
+	r.SetSeeded()
+}
+
+func (r *Roster) noteVouched() {
+	if r.Copied() {
+		r.floorSync.vouchedAt = r.now()
+	}
+}
+
 func (r *Roster) offerFloors(to link.Peer, flags int) {
 	// While floors are changing every peer's differ, and one exchange does as much good as many.
 	if s := &r.floorSync; r.now() >= s.nextOffer {
@@ -90,7 +108,8 @@ func (r *Roster) offerFloors(to link.Peer, flags int) {
 
 // floorsMessage has the regions that were emptied long ago only if they are named.
 func (r *Roster) floorsMessage(flags int, named []floor) []byte {
-	flags |= hasHubs * oneIf(r.IsWide())
+	vouchedAt := r.floorSync.vouchedAt
+	flags |= hasHubs*oneIf(r.IsWide()) | isVouched*oneIf(vouchedAt != 0 && r.now() < vouchedAt+vouchedFor)
 	lately := r.host.Now.Wall - remembers(r.host.Epochs)
 	list := slices.DeleteFunc(r.all(), func(f floor) bool { return f.Expected == 0 && f.changed < lately && f.Name != total.Rest })
 	b := wire.AppendInt(nil, flags|isSeeded*oneIf(r.seeded)|isCopied*oneIf(r.Copied()))
@@ -160,6 +179,9 @@ func (r *Roster) handleFloors(from link.Peer, body []byte) error {
 		if learned = r.put(f) || learned; f.Expected > 0 && r.named(f.Name).Expected == 0 {
 			outdated = append(outdated, r.named(f.Name))
 		}
+	}
+	if flags&isVouched != 0 {
+		r.noteVouched()
 	}
 	r.seeded, r.copied, r.floorSync.caughtUp = r.seeded || flags&isSeeded != 0, r.copied || flags&isCopied != 0, true
 	if r.followFloors(); learned {
