@@ -79,8 +79,11 @@ type check struct {
 	hasNames, followsUnlogged bool
 	// confirmed is set once a read has succeeded among a majority: inside a cut, empty stand-ins may reply for the keepers.
 	confirmed bool
-	// recovered are the dated writes with a feeder or a memo that the log had in entries alone.
+	// recovered are the log's last writes with a feeder or a memo, which no peer may have had. logged are the boots of its rows.
 	recovered suspects
+	logged    map[uint32]bool
+	// heeded are the boots whose uncheckedMark has led to flags.
+	heeded []uint32
 	// movedIn is the recovered log's move.markedIn.
 	movedIn int64
 	// over is set once nothing more is to be learnt.
@@ -331,7 +334,12 @@ type signed struct {
 func (m signed) isFeeders() bool { return isFeeders(m.Mark) }
 
 func isFeeders(m body.Mark) bool {
-	return m.Feeder != memoMark && m.Feeder != lastMark && m.Feeder != movedMark
+	return m.Feeder != memoMark && hasWrites(m)
+}
+
+// hasWrites reports whether a mark stands for some that were taken in its epoch.
+func hasWrites(m body.Mark) bool {
+	return m.Feeder != lastMark && m.Feeder != movedMark && m.Feeder != uncheckedMark
 }
 
 func (b *Book) learn(rows []settle.Row) {
@@ -351,7 +359,7 @@ func (b *Book) learn(rows []settle.Row) {
 		behind := b.host.Epochs.MinuteOf(ran) > b.host.Epochs.MinuteOf(c.logEnd+unsavedEpochs) || isLogged && r.Weight-1 > covered
 		if r.ID != b.host.ID { // If the node ran on under its former id, this folder is a copy, and the marks are another node's.
 			if behind || slices.ContainsFunc(figures.Marks(), func(m body.Mark) bool {
-				return m.Feeder != lastMark && m.Feeder != movedMark && (m.Epoch > c.logEnd || b.feeders.unchecked.isUnknown(r.Boot, m.Epoch))
+				return hasWrites(m) && (m.Epoch > c.logEnd || b.feeders.unchecked.isUnknown(r.Boot, m.Epoch))
 			}) {
 				later[r.Boot], ranUntil = true, max(ranUntil, ran)
 				b.feeders.lose(c.firstEpoch)
@@ -370,7 +378,7 @@ func (b *Book) learn(rows []settle.Row) {
 				} else if mayLackMarks(figures) { // e10c37fd leaves no register.
 					b.feeders.lose(m.Epoch)
 				}
-			} else if m.Feeder == movedMark {
+			} else if !hasWrites(m) {
 				marks = append(marks, signed{m, r.Key})
 			} else {
 				marks, behind, c.markedIn, ran = append(marks, signed{m, r.Key}), behind || m.Epoch > c.logEnd, max(c.markedIn, m.Epoch), max(ran, m.Epoch)
@@ -380,6 +388,9 @@ func (b *Book) learn(rows []settle.Row) {
 			e.epoch = max(e.epoch, ran)
 		}
 		c.endings[r.Boot], ranUntil = e, max(ranUntil, ran)
+		if behind && c.logged[r.Boot] { // The log is a snapshot, whose process has delivered those itself.
+			c.recovered = suspects{}
+		}
 		if behind && c.logEnd > 0 {
 			later[r.Boot] = later[r.Boot] || mayLackMarks(figures)
 		}
@@ -395,7 +406,7 @@ func (b *Book) learn(rows []settle.Row) {
 	}
 	slices.SortStableFunc(marks, func(a, b signed) int { return cmp.Compare(b.Epoch, a.Epoch) })
 	for _, m := range marks {
-		if u := &b.feeders.unchecked; m.Feeder != movedMark && u.isUnknown(m.row.Boot, m.Epoch) {
+		if u := &b.feeders.unchecked; hasWrites(m.Mark) && u.isUnknown(m.row.Boot, m.Epoch) {
 			u.known, b.feeders.changed = m.Epoch, true
 			b.retract(m.Epoch)
 		}
@@ -413,6 +424,7 @@ func (b *Book) learn(rows []settle.Row) {
 		b.feeders.adopt(b.withoutLostWrites(all))
 	}
 	b.heedMoves(marks)
+	b.heedGuesses(marks)
 }
 
 func mayLackMarks(row *body.Body) bool { return row.MarksAreFull() || len(row.Marks()) > MaxFeeders }
@@ -437,6 +449,9 @@ func (b *Book) seal(p *Page) {
 	b.unsealed, p.marks = nil, b.feeders.marks(last, checkedFrom)
 	if b.memos.unmarked || b.check.handOver != nil {
 		b.memos.unmarked, p.marks = false, append(p.marks, body.Mark{Feeder: memoMark, Epoch: p.epoch, State: b.check.handOver})
+	}
+	if u := &b.feeders.unchecked; u.boots != nil && len(u.guessed.keys) > 0 {
+		p.marks = append(p.marks, body.Mark{Feeder: uncheckedMark, Epoch: p.epoch, State: u.append(nil)})
 	}
 	if b.saveGap(); last {
 		p.marks = append(p.marks, b.feeders.lastMark(b.feeders.gap, p.epoch))

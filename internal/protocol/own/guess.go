@@ -13,12 +13,15 @@ import (
 
 // Until keepers among a majority have replied, a process takes writes on its log's word. They may repeat those of a process that the
 // log knows nothing of, and are flagged if one turns up. The question is logged, so it lasts until some process of the log has the reply.
+// It is in a mark too, in case the log is lost before that.
 
 const (
 	// Beyond maxGuessed metrics, the node as a whole is flagged.
 	maxGuessed = 64
 	// maxUnchecked is how many of the processes that have had no reply are told from others.
 	maxUnchecked = 16
+	// uncheckedMark has the question for its state. No feeder has this name.
+	uncheckedMark = "\xfd"
 )
 
 // unchecked is that question. It is open if it has any boots.
@@ -105,7 +108,7 @@ func (u *unchecked) isUnknown(boot uint32, epoch int64) bool {
 }
 
 // retract follows the news that a process has taken writes up to some epoch, which the log lacked. Those that were guessed may repeat them.
-// If the log is older than that process, its memos are out of date, and that process knew nothing of the dated writes that it has only now delivered.
+// If the log is older than that process, its memos are out of date, and that process knew nothing of the writes that it has only now delivered.
 func (b *Book) retract(until int64) {
 	c, u := &b.check, &b.feeders.unchecked
 	if c.logEnd > 0 && until > max(u.since, b.feeders.joinedIn) && !c.hasStaleMemos {
@@ -116,6 +119,23 @@ func (b *Book) retract(until int64) {
 	}
 	u.guessed.last = max(u.guessed.last, b.open)
 	b.flag(&u.guessed)
+}
+
+// heedGuesses flags what the processes of another log have guessed, if one that they knew nothing of had ended by then.
+func (b *Book) heedGuesses(marks []signed) {
+	c := &b.check
+	for _, m := range marks {
+		if m.Feeder != uncheckedMark || c.logged[m.row.Boot] || slices.Contains(c.heeded, m.row.Boot) {
+			continue
+		}
+		r := wire.NewReader(m.State)
+		if u := readUnchecked(r); r.Err() == nil && slices.ContainsFunc(marks, func(o signed) bool {
+			return hasWrites(o.Mark) && u.isUnknown(o.row.Boot, o.Epoch) && c.endings[o.row.Boot].epoch < m.Epoch
+		}) {
+			c.heeded = append(c.heeded, m.row.Boot)
+			b.flag(&u.guessed)
+		}
+	}
 }
 
 func (u *unchecked) append(b []byte) []byte {

@@ -1,6 +1,7 @@
 package own_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -45,31 +46,79 @@ func TestASnapshotThatWasBelievedInsideACutIsFlaggedByALaterProcess(t *testing.T
 	}
 }
 
-// The snapshot is of the same epoch, so it passes for the log of a crash, and the feeder is new to it.
-func TestADatedWriteIsFlaggedIfItsLogReturnsAfterAnotherHasRun(t *testing.T) {
-	for _, returns := range []bool{false, true} {
-		h, named := newHost(t), own.Feeder{ID: "f", Sequence: 1}
-		dated := h.epoch
-		h.epoch += 100
+// Its rows have reached peers on its side of the cut.
+func TestASnapshotThatWasBelievedInsideACutIsFlaggedThoughItsDiskIsLost(t *testing.T) {
+	for _, restored := range []bool{false, true} {
+		h := newHost(t)
+		h.live("1")
+		snapshot := h.disk.Clone()
 		h.start(false)
-		h.check(nil)
-		h.settle()
-		first, snapshot, total := h.disk, h.disk.Clone(), uint64(1)
-		h.book.LogLate(dated, h.encoded(count(1), named))
-		if h.log.Sync(); returns {
-			h.disk, total = snapshot, 2
+		if h.live("2"); restored {
+			h.disk = snapshot
+		}
+		h.start(false)
+		h.check(settle.ErrUnreached)
+		h.write(count(1), own.Feeder{ID: "f", Sequence: h.book.Latest("f").Sequence + 1})
+		h.stop()
+		for range 2 {
+			h.disk = new(disktest.Disk)
 			h.start(false)
 			h.check(nil)
-			h.expectFate("f", 1, "new")
-			h.book.LogLate(dated, h.encoded(count(1), named))
 			h.stop()
+			h.expectCount(3, restored)
 		}
-		h.disk, h.now.Wall = first, epochs.Open(h.epoch+1)
-		h.start(false)
-		h.book.Check(h.readKept)
-		h.settle()
-		h.expectCount(total, returns)
 	}
+}
+
+// The snapshot is of the same epoch, so it passes for the log of a crash, and the feeder is new to it.
+func TestAWriteIsFlaggedIfItsLogReturnsAfterAnotherHasRun(t *testing.T) {
+	named := own.Feeder{ID: "f", Sequence: 1}
+	for name, write := range map[string]func(*host){
+		"dated":   func(h *host) { h.book.LogLate(6001, h.encoded(count(1), named)) },
+		"undated": func(h *host) { h.write(count(1), named); h.settle() },
+	} {
+		for _, returns := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, returns), func(t *testing.T) {
+				h := newHost(t)
+				h.epoch += 100
+				h.start(false)
+				h.check(nil)
+				h.settle()
+				first, snapshot, total := h.disk, h.disk.Clone(), uint64(1)
+				h.cut = true
+				write(h)
+				h.log.Sync()
+				if h.cut = false; returns {
+					h.disk, total = snapshot, 2
+					h.start(false)
+					h.check(nil)
+					h.expectFate("f", 1, "new")
+					write(h)
+					h.stop()
+				}
+				h.disk, h.now.Wall = first, epochs.Open(h.epoch+1)
+				h.start(false)
+				h.book.Check(h.readKept)
+				h.settle()
+				h.expectCount(total, returns)
+			})
+		}
+	}
+}
+
+func TestASnapshotOfARunningProcessFlagsNoneOfItsWrites(t *testing.T) {
+	h := newHost(t)
+	h.check(nil)
+	h.write(count(1), own.Feeder{ID: "f", Sequence: 1})
+	h.settle()
+	snapshot := h.disk.Clone()
+	h.settle()
+	h.live("later")
+	h.disk = snapshot
+	h.start(false)
+	h.check(nil)
+	h.settle()
+	h.expectCount(2, false)
 }
 
 func TestARetryIsKnownDaysLaterThoughOtherProcessesRanMeanwhile(t *testing.T) {

@@ -38,7 +38,7 @@ type Config struct {
 // Open returns a Book with what earlier processes left in a log. With an error it still works, and lacks what could not be read.
 func Open(cfg Config) (*Book, error) {
 	b := New()
-	b.log, b.awaitSync, b.check.covered = cfg.Log, cfg.AwaitSync, map[string]uint64{}
+	b.log, b.awaitSync, b.check.covered, b.check.logged = cfg.Log, cfg.AwaitSync, map[string]uint64{}, map[uint32]bool{}
 	streams, err := b.log.Recover()
 	if slices.Contains(streams, wal.Stream{Name: feedersStream}) {
 		err = errors.Join(err, b.feeders.load(b.log, cfg))
@@ -47,7 +47,11 @@ func Open(cfg Config) (*Book, error) {
 	b.recallTenure()
 	found := survivors{covered: map[string]uint64{}}
 	for _, s := range streams {
-		switch key, isRow := keyOf(s.Name); {
+		key, isRow := keyOf(s.Name)
+		if isRow {
+			b.check.logged[key.Boot] = true
+		}
+		switch {
 		case isRow && s.HasEntries:
 			failure := b.rebuild(key, cfg, &found)
 			if err = errors.Join(err, failure); failure != nil && !errors.Is(failure, wal.ErrDamaged) && !b.isDamaged(key) {
@@ -140,6 +144,7 @@ func (b *Book) rebuild(key settle.Key, cfg Config, found *survivors) error {
 		found.add(row, covered)
 	}
 	var unreadable error
+	recent := r.open - unsavedEpochs // Earlier writes have left, or a later process has doubts about them.
 	noted, page, previous := b.feeders.unsent.noted(key), uint64(0), uint64(0)
 	err := b.log.ReadEntries(stream, func(number uint64, encoded []byte) {
 		e, err := readEntry(encoded)
@@ -157,7 +162,7 @@ func (b *Book) rebuild(key settle.Key, cfg Config, found *survivors) error {
 		if previous = number; e.place.Expected == 0 && number > noted {
 			b.feeders.note(e.Feeder, key, page, number)
 		}
-		if e.place.Expected == 0 && number > covered && (e.Feeder.ID != "" || e.memo.data != nil) {
+		if e.epoch+e.late >= recent && (e.Feeder.ID != "" || e.memo.data != nil) {
 			b.check.recovered.add(&e.Write, e.epoch)
 		}
 		b.check.logEnd = max(b.check.logEnd, e.epoch+e.late)
