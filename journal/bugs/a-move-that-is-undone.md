@@ -1,14 +1,29 @@
 # A change of region that is undone reads a log again
 
-An independent test of operations found it, and it is still open. A node that followed a log ran for three minutes in another region, and came back on an empty disk. Keepers gave it its old position.
-Windows had 9,477 lines for 5,256, and three `final` minutes were doubled with no flag. A change of name does the same, and so does a backup from before the move.
+**Found by** an independent test of operations. It is mended if the process in between had the folder or a copy of it, and **open** if that had an empty one.
 
-To the returning process this looks like three minutes of downtime, after which it must resume. The process in between may have had an empty disk too, so it cannot tell the old id's keepers.
-To know, a position would have to be kept under the log's identity and not the node's. That has not been tried. To give no position would lose lines at every slow restart on an empty disk.
+**How it showed.** A node that followed a log ran for three minutes in another region, and came back on an empty disk. Keepers gave it its old position.
+Windows had 9,477 lines for 5,256, and three `final` minutes were doubled with no flag. A change of name did the same, and so did a return to the untouched old folder. OTLP growth doubled with them.
 
-So the lines still count twice, but are flagged: if only keepers had the position, and it is over a minute old, what that feeder dates before the start is `incomplete`.
-The cost is that a plain absence of that length on an empty disk has its dated backlog flagged too, though it is exact. A node that comes back to its untouched folder has no flag.
+**Cause.** To the returning process this looks like three minutes of downtime, after which it must resume.
 
-`TestABacklogFromAPositionThatOnlyPeersHadIsFlagged` shows the flag, and `TestAPositionIsNotGivenOnceAnotherIDHasReadOn` is expected to fail.
+**Fix.** The process in between finds the former id in its log, and leaves a mark under it. If that mark is later than the returning log and than all that the id has marked, positions are void and totals take a new base.
+A clone leaves such a mark too, and must not cost its original a position. So unless its process had the same seat or machine, or kept the position itself, the mark only has the backlog flagged.
 
-The finder also reported that a backup doubles lines when it is restored under another region. Its script had started e10c37fd there by mistake. With this release that case gave 1,485 lines of 1,487, flagged, before any change.
+The error of the read under a former id was also dropped, so a snapshot passed for whole if those keepers were away at that moment. They are now asked until they reply.
+
+| Four real agents, 998 lines and as much OTLP growth | Lines before | After | Growth before | After |
+| --- | --- | --- | --- | --- |
+| Renamed on a copy, back on the old folder | 1,695 | 996 | 1,682 | 968 |
+| The same for a region | 1,695 | 996 | 1,682 | 969 |
+| Renamed, back on an empty disk (999 before) | 1,698 | 997 | 974 | 967 |
+| Renamed and back, on one folder | 998 | 998 | 973 | 973 |
+
+What is short is flagged. The cost is one small row for each move of a node that has feeders, and the lines between the last stop and the return.
+
+**What stays open.** A process on an empty folder knows no former id, and the returning one does not know its id. They would have to meet under a third, made of the machine.
+Keepers are chosen by region, so that id would need a region with no nodes in every sum, and it was not built. On an empty disk the backlog is flagged, since only keepers had the position. On the untouched folder it is not.
+With no `--data-dir` the folder follows a rename, so this takes a change of both settings.
+
+**Tests.** `own.TestAPositionIsNotGivenOnceAnotherIDHasReadOn`, `TestAChangeThatIsUndoneWithItsFolderKeepsThePosition`, `TestAPossibleCloneCostsItsOriginalNoPosition` and `TestTheKeepersOfAFormerIDAreAskedUntilTheyReply`.
+`TestAPositionIsNotGivenOnceAnotherIDHasReadOnWithoutTheFolder` is expected to fail.
