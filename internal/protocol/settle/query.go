@@ -35,7 +35,7 @@ type Query struct {
 	Metrics []string
 	// Labels, if there are any, are the only ones that the result must tell apart. No label is named "".
 	Labels []string
-	// Of, if not zero, is the only node whose rows are needed. A keeper of e10c37fd gives the others too.
+	// Of, if not zero, is the only node whose rows are needed of a cluster's shelf. A keeper of e10c37fd gives the others too.
 	Of ident.ID
 }
 
@@ -47,7 +47,7 @@ func (q Query) append(b []byte) []byte {
 			b = wire.AppendBytes(b, name)
 		}
 	}
-	if q.Of != (ident.ID{}) {
+	if q.Shelf.Level == Cluster {
 		b = q.Of.Append(b)
 	}
 	return b
@@ -56,7 +56,7 @@ func (q Query) append(b []byte) []byte {
 func readQuery(r *wire.Reader) Query {
 	names := func() []string { return readList(r, r.Len(), func() string { return string(r.Bytes(r.Len())) }) }
 	q := Query{Shelf: readShelf(r), From: r.Varint(), To: r.Varint(), Step: r.Varint(), Metrics: names(), Labels: names()}
-	if r.Len() > 0 {
+	if q.Shelf.Level == Cluster && r.Len() > 0 {
 		q.Of = ident.ReadID(r)
 	}
 	return q

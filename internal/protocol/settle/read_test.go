@@ -2,6 +2,7 @@ package settle
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -95,5 +96,25 @@ func TestAKeeperWhoseDiskHangsLeavesReadsToTheOthers(t *testing.T) {
 			}
 		}
 		close(disk.thaw)
+	}
+}
+
+func TestAReadOfOneNodeLeavesOutItsNeighbours(t *testing.T) {
+	f := newFleet(t, 25, 12)
+	f.epochs(12)
+	shared := 0
+	for _, n := range f.nodes {
+		q := Query{Shelf: Source{ID: n.ID}.Shelf(), To: never}
+		isOthers := func(r Row) bool { return r.ID != n.ID }
+		if all, _ := n.read(q); slices.ContainsFunc(all, isOthers) {
+			shared++
+		}
+		q.Of = n.ID
+		if rows, err := f.nodes[0].read(q); len(rows) == 0 || slices.ContainsFunc(rows, isOthers) {
+			t.Errorf("for %v the read gives %d rows, and %v", n.ID, len(rows), err)
+		}
+	}
+	if shared == 0 {
+		t.Error("no shelf has two nodes")
 	}
 }
