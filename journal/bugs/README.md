@@ -6,7 +6,6 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 
 | File | How it shows |
 | --- | --- |
-| [a-rename-dropped-positions](a-rename-dropped-positions.md) | A rename across a reboot drops feeders' positions, and says so. |
 | [final-from-evidence](../final-from-evidence.md) | A window that begins before a fleet was founded on e10c37fd turns final only after eight days. |
 | [untraced-under-overload](untraced-under-overload.md) | Some faults were seen under load, and not traced. |
 
@@ -27,6 +26,9 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | [an-upgrade-that-awaited-its-predecessor](an-upgrade-that-awaited-its-predecessor.md) | No minute turned final after an upgrade on empty disks. |
 | [entries-after-damaged-checkpoints](entries-after-damaged-checkpoints.md) | After a fix, damage to idle epochs took the intact writes after them. |
 | [unsent-rows-that-no-mark-names](unsent-rows-that-no-mark-names.md) | Retries of lost dated writes still passed for duplicates. |
+| [retries-with-no-flag](retries-with-no-flag.md) | Some retries counted twice with no flag. They are now known, or flagged. |
+| [a-rename-dropped-positions](a-rename-dropped-positions.md) | A rename dropped feeders' positions. Across a reboot it still does in a container with its own network. |
+| [a-restore-on-new-addresses](a-restore-on-new-addresses.md) | After a restore on new addresses, no later minute was final. |
 | [a-fleet-that-never-rejoined](a-fleet-that-never-rejoined.md) | After a fix, a fleet under its `--expect` refused every write. |
 | [a-stripe-added-to-itself](a-stripe-added-to-itself.md) | A labelled metric counted every node twice. |
 | [the-mean-of-a-folded-group](the-mean-of-a-folded-group.md) | A folded group gave the mean of a part of its readings. |
