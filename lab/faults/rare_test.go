@@ -1,7 +1,6 @@
 package faults
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -56,7 +55,6 @@ func fourOnSlowLinks(fleet uint64) *scenario.Scenario {
 // In fourOnSlowLinks, the node that reaches only one other, and the epoch in which it does.
 const oneLinkNode, oneLinkEpoch = 1, 3
 
-// The only violation that is excused is the known issue of the next test, in a run whose traces show its cause.
 // A stripe that borrows nothing is late far more often than short, so the test also counts the late ones.
 func TestAStripeTakesTheWayOutThatItsHeadlineFound(t *testing.T) {
 	testtool.Long(t)
@@ -78,7 +76,7 @@ func TestAStripeTakesTheWayOutThatItsHeadlineFound(t *testing.T) {
 			}
 		}
 		f.until(s.End())
-		f.checkExcusing(f.lacksAMakerWithNoWayOut)
+		f.check()
 	}
 	t.Logf("%d headlines got a majority's total over a bridge, and %d of their stripes had none 2 s later", bridged, late)
 	if bridged == 0 || 4*late > bridged {
@@ -104,37 +102,13 @@ func (f *fleet) untilHeadlineIsBridged() (at time.Duration, ok bool) {
 	return 0, false
 }
 
-// lacksAMakerWithNoWayOut reports whether a violation is that the stripe lacks just one node, which had no way out to borrow.
-// That node made each of its headline's totals itself, the last of the whole fleet, and no peer gave it the stripe's before the last call.
-func (f *fleet) lacksAMakerWithNoWayOut(v check.Violation) bool {
-	const maker, epoch, lastCall = oneLinkNode, oneLinkEpoch, 9 * time.Second
-	if v.Rule != check.Convergence || v.Epoch != epoch || v.Times != 1 || !strings.Contains(v.Example, fmt.Sprintf("ends on series that lack #%d ", maker)) {
-		return false
-	}
-	given := func(h engine.Held) bool { return h.Giver != engine.Tie{} }
-	for _, m := range f.all {
-		trace := f.traceOf(m, epoch)
-		if len(trace.Totals) == 0 || len(trace.Stripes) != 1 || trace.Totals[len(trace.Totals)-1].Counted != len(f.all) {
-			return false
-		}
-		stripe := trace.Stripes[0]
-		if m != maker && stripe.Counted != len(f.all)-1 {
-			return false
-		}
-		if m == maker && (slices.ContainsFunc(trace.Totals, given) || given(stripe) && stripe.At < lastCall) {
-			return false
-		}
-	}
-	return true
-}
-
-// Where that node makes the headline itself, its stripe has no way out to borrow. See journal/bugs/a-maker-with-no-way-out.md.
+// Where that node makes the headline itself, its stripe can only guess the way out. See journal/bugs/a-maker-with-no-way-out.md.
 func TestTheStripeOfAHeadlinesMakerFindsItsOneLink(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
-	const endsShort = 13 // the fleet in which it was found
+	endShort := []uint64{13, 19} // the fleets in which it was found
 	known.Bug(t, "Labelled metrics can end short while every link is slow", `ends on series that lack `, untilOneFails(1000, func(t *testing.T, luck uint64) {
-		s := fourOnSlowLinks((endsShort + luck) % 20)
+		s := fourOnSlowLinks(endShort[luck%2])
 		s.Luck = luck
 		addSeries(t, s)
 		f := start(t, s)
@@ -182,4 +156,13 @@ func TestAStripeOfNoNodeIsNotReadAsAnEpochsLabelledMetrics(t *testing.T) {
 	s := scenario.Slowed(9345119)
 	s.Thorough = true
 	playWithSeries(t, s)
+}
+
+// 59 nodes with epochs of 4 s share one core, and nearly all of them crash and return.
+func TestWindowsAreReadTwoMinutesAfterCrashesOnASaturatedHost(t *testing.T) {
+	testtool.Long(t)
+	t.Parallel()
+	known.Bug(t, "Windows can be unreadable on hosts that stay saturated", `two minutes after the last fault.* has no window`, inDraws(10, func() *scenario.Scenario {
+		return scenario.Settling(3100721)
+	}))
 }
