@@ -81,6 +81,17 @@ func TestSchedulesOfRestartsSettle(t *testing.T) {
 	wantSound(t, scenario.SettlingRestarts, "--mode settling-restarts ", 70, 12)
 }
 
+// These have fleets of any size, and stops inside cuts too.
+func TestSchedulesOfLargeRestartsAndCutStopsSettle(t *testing.T) {
+	testtool.Long(t)
+	wantSound(t, func(seed uint64) *scenario.Scenario {
+		s := scenario.Restarts(seed)
+		s.AddSettlement()
+		s.Settlement.StripeBytes = 0 // With dozens of tiny stripes, a stop of 222 nodes takes minutes to simulate.
+		return s
+	}, "--mode restarts ", 140, 11)
+}
+
 func TestAimedSchedules(t *testing.T) {
 	testtool.Long(t)
 	wantSound(t, aim.Mixed, "--mode mixed ", 1, 30)
