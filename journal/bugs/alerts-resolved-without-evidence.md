@@ -11,8 +11,7 @@ Now `state.inDoubt` decides, from two things.
 - **The query's notes.** Figures that are folded or dropped, that lack an epoch or a hundredth of the nodes in a stripe, or that are partial where the rule reads only converged ones, are no evidence. Which figures a rule reads is worked out from its selectors, so a pattern on `__name__` counts too.
 - **Who is missing.** A node is excused only if it was missing throughout the range of the last evaluation that held, and ever since.
 
-A total has no names, and its fingerprint differs in each epoch. Asking for the names takes messages across the fleet just when it is in trouble. So the second is a lower bound from each region's counts: a fall in the missing, or a node that sits out, uses up one of the excused.
-One case escapes it. A node that comes back without a restart hides another of its region that goes in the same epoch.
+A total has no names, and asking for them takes messages across the fleet just when it is in trouble. So the second [goes by fingerprints](two-nodes-that-changed-places.md).
 
 Figures marked `incomplete` do not hold an alert. One failing scrape target in a large fleet would delay every end by an hour.
 

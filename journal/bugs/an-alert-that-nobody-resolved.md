@@ -12,4 +12,11 @@ The first version looked for them in the node's past answers. That passed the un
 
 The cost: one small file, written when such an alert comes or goes. If every sender of the side loses its disk or stays away, a webhook still hears no end.
 
+No design can mend that. These two histories give the remaining nodes the same input:
+
+1. A cut-off side pages with some labels, and all its senders are lost with their disks.
+2. It is lost without having paged.
+
+Only the receiver knows the labels, and a webhook cannot be asked. To page only once a majority knows would silence every site that is cut off.
+
 The tests are `alert.TestACanaryEndsTheAlertsOfTheRulesThatItReplaced` and `TestANodeThatPagedAloneEndsThatAfterARestartOrAPause`.

@@ -46,7 +46,16 @@ func (id ID) Shared(other ID) int { return bits.LeadingZeros64(id.Node ^ other.N
 
 // Mark is what one process adds to the fingerprint of an epoch that counts it.
 func (id ID) Mark(boot uint32, epoch int64) uint64 {
-	return Mix(id.Node, uint64(id.Region)<<32|uint64(boot), uint64(epoch))
+	return Mix(id.Node, uint64(id.Region)<<32|uint64(boot), 0) * epochFactor(epoch)
+}
+
+// epochFactor is odd, so it takes nothing from a mark.
+func epochFactor(epoch int64) uint64 { return Mix(uint64(epoch), 0, 0) | 1 }
+
+// SameProcesses reports whether the fingerprints of two epochs cover the same processes.
+// It says no if any is of a release up to e10c37fd, whose marks of different epochs have nothing in common.
+func SameProcesses(fingerprint uint64, epoch int64, other uint64, otherEpoch int64) bool {
+	return fingerprint*epochFactor(otherEpoch) == other*epochFactor(epoch)
 }
 
 func (id ID) String() string { return fmt.Sprintf("%08x/%016x", id.Region, id.Node) }

@@ -7,13 +7,13 @@ import (
 	"peerstat/internal/base/wire"
 )
 
-// Nodes of different releases must agree on these.
+// Nodes of different releases must agree on ids. A mark is only made by its own process, and is part of the manual.
 func TestIDsAndMarksAreFixed(t *testing.T) {
 	id := Of("fra", "edge-17")
 	if got := id.String(); got != "2d2cd74c/d1cf89aa79002271" {
 		t.Errorf("the id is %s", got)
 	}
-	if got := id.Mark(7, 179908320); got != 0xfd11c1f77b861945 {
+	if got := id.Mark(7, 179908320); got != 0x7f965880229b9d06 {
 		t.Errorf("the mark is %#x", got)
 	}
 }
@@ -29,6 +29,16 @@ func TestAMarkDependsOnNodeRegionBootAndEpoch(t *testing.T) {
 	}
 	if len(marks) != 300 {
 		t.Errorf("300 processes and epochs have %d marks", len(marks))
+	}
+}
+
+func TestFingerprintsOfDifferentEpochsShowTheSameProcesses(t *testing.T) {
+	a, b, c := Of("fra", "a"), Of("fra", "b"), Of("fra", "c")
+	before := a.Mark(1, 7) + b.Mark(1, 7)
+	for after, want := range map[uint64]bool{a.Mark(1, 8) + b.Mark(1, 8): true, a.Mark(1, 8) + c.Mark(1, 8): false, a.Mark(1, 8) + b.Mark(2, 8): false} {
+		if got := SameProcesses(before, 7, after, 8); got != want {
+			t.Errorf("it says %v of %#x", got, after)
+		}
 	}
 }
 

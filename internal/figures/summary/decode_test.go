@@ -38,6 +38,7 @@ func unhex(tb testing.TB, text string) []byte {
 func TestFormatIsStable(t *testing.T) {
 	one := leaf(t, ident.Of("fra", "edge-17"), "edge-17", mainJob(41.7, 1290))
 	two := leaf(t, ident.Of("fra", "edge-18"), "edge-18", mainJob(-8, 10))
+	one.Fingerprint, two.Fingerprint = 0x2e9e62a69509cc41, 0xdd42a0a59fc6ad79 // the marks that e10c37fd makes
 	both := tree{TB: t}.merge(one.Prefix.First().Prefix(ident.RegionDepth), []*summary.Summary{one, two})
 	for s, want := range map[*summary.Summary]string{
 		one: `c0bbc9ab01 412d2cd74cd1cf89aa79002271 00 2e9e62a69509cc41  02

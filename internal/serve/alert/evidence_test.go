@@ -111,6 +111,26 @@ func TestOneNodesReturnDoesNotMakeUpForAnother(t *testing.T) {
 	}
 }
 
+func TestNodesThatChangePlacesInOneEpochResolveNothing(t *testing.T) {
+	for _, away := range [][]int{{0}, {0, 6}} {
+		w := newWorld(t, 15)
+		slow := w.machines[3]
+		for _, i := range away {
+			w.machines[i].down = true
+		}
+		slow.slow = []string{"/a"}
+		w.until(20)
+		w.each(func(m *machine) { m.down = m == slow })
+		if w.until(30); w.lastWord() != "firing" {
+			t.Errorf("the webhook has heard %q", w.heard)
+		}
+		slow.down, slow.slow = false, nil
+		if w.until(35); w.lastWord() != "resolved" {
+			t.Errorf("all are back and well, and the webhook has heard %q", w.heard)
+		}
+	}
+}
+
 func TestARuleOfTheSameNameComesAndGoes(t *testing.T) {
 	w := newWorld(t, 9)
 	w.allSlow("/a")

@@ -17,6 +17,7 @@ import (
 	"peerstat/internal/figures/summary"
 	"peerstat/internal/figures/total"
 	"peerstat/internal/protocol/node"
+	"peerstat/internal/serve/alert/state"
 	"peerstat/internal/serve/render"
 	"peerstat/internal/testtool"
 )
@@ -245,5 +246,54 @@ func TestAPanicInARuleIsItsError(t *testing.T) {
 	s.m.Engine = func(storage.Queryable) Engine { return nil }
 	if s.run(1, everyNode(latency(1, "/"))); !strings.Contains(s.m.problems["rules_failed"], "nil pointer") {
 		t.Errorf("the problems are %q", s.m.problems)
+	}
+}
+
+func TestARestartResolvesNoRuleThatReadsItLater(t *testing.T) {
+	const highest = `max(peerstat_fleet_max%[1]s or peerstat_partial_max%[1]s)`
+	plain := fmt.Sprintf(highest, "")
+	for _, group := range []string{
+		`rules: [{alert: A, expr: '` + fmt.Sprintf(highest, " offset 1m") + ` > 500'}]`,
+		`query_offset: 1m, rules: [{alert: A, expr: '` + plain + ` > 500'}]`,
+		`rules: [{alert: A, expr: 'max_over_time(` + plain + `[10s:] offset 1m) > 500'}]`,
+		`rules: [{alert: A, expr: 'last_over_time(` + plain + `[1m:1m]) > 500'}]`,
+		`rules: [{record: r, expr: '` + fmt.Sprintf(highest, " offset 30s") + `'}, {alert: A, expr: 'r offset 30s > 500'}]`,
+	} {
+		for before := range 6 {
+			s, well := newStage(t, group), everyNode(latency(20, "/"))
+			s.run(14+before, well.but(latency(900, "/")))
+			s.run(2, well.but())
+			for range 14 {
+				s.run(1, well.but(latency(900, "/")))
+				s.want("")
+			}
+			s.run(14, well)
+			s.want()
+		}
+	}
+}
+
+// Each node counts 10 an epoch. The first one's growth of three minutes comes at their end.
+func TestLateGrowthRaisesNoRateAboveTheTruth(t *testing.T) {
+	const rules = `rules: [
+		{alert: High, expr: 'sum(rate(peerstat_fleet_total[1m])) > 4 or sum(rate(peerstat_fleet_total[4m])) > 4', annotations: {v: high}},
+		{alert: Whole, expr: 'sum(rate(peerstat_fleet_total[4m])) == 4', annotations: {v: whole}}]`
+	s, steady := newStage(t, rules), everyNode(errorsOf(10, "/"))
+	lost, late := &summary.Batch{Incomplete: []summary.Key{{Kind: summary.Counter, Name: "errors"}}}, errorsOf(180, "/")
+	late.Late = true
+	s.run(30, steady)
+	s.run(18, steady.but(lost))
+	s.run(1, steady.but(errorsOf(10, "/"), late, lost))
+	holds := func(v string) bool {
+		return slices.ContainsFunc(s.m.alerts.All(), func(a *state.Alert) bool { return a.Annotations["v"] == v && a.Seen == s.m.alerts.Epoch })
+	}
+	if !holds("whole") {
+		t.Error("a range that has all of the gap lacks its growth")
+	}
+	for range 30 {
+		if holds("high") {
+			t.Fatalf("after %d epochs a rate is too high", len(s.results))
+		}
+		s.run(1, steady)
 	}
 }

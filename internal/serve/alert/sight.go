@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"peerstat/internal/agent"
+	"peerstat/internal/base/ident"
 	"peerstat/internal/figures/total"
 )
 
@@ -39,28 +40,32 @@ func anyStopping(a agent.Answer) bool {
 
 // lost is a state.Side's Lost.
 //
-// Totals have no names. But a region's missing nodes stay the same ones until one comes back, and that shows: their number
-// falls, or a node sits an epoch out. Each such sign is taken for one of those who were missing from the first.
+// Totals have no names. But the missing nodes are the same ones while the counted processes are, and so are those of a
+// region that has no node present. Of those who were missing from the first, only such are not lost.
 // A node whose answers do not reach back that far knows of none who were. Those that are no longer expected are not lost.
 func (all answers) lost(counted, lacking int64) (most int) {
-	var before, always map[string]int
+	var always map[string]int
+	var before *total.Total
 	expected := map[string]int{}
 	for _, r := range regionsOf(all[len(all)-1]) {
 		expected[r.Name] = r.Expected
 	}
 	for _, a := range all.from(counted) {
-		absent, still := map[string]int{}, map[string]int{}
+		still := map[string]int{}
+		isUnchanged := before != nil && ident.SameProcesses(before.Fingerprint, before.Epoch, a.Total.Fingerprint, a.Epoch)
 		lost, retired := a.Expected-a.Total.Counted, 0
 		for _, r := range regionsOf(a) {
 			n := max(r.Expected-r.Present(), 0)
-			if absent[r.Name], still[r.Name] = n, n; a.Epoch > counted {
-				still[r.Name] = max(always[r.Name]-max(before[r.Name]-n, r.Idle), 0)
+			if a.Epoch <= counted {
+				still[r.Name] = n
+			} else if isUnchanged || r.Present() == 0 {
+				still[r.Name] = min(max(always[r.Name]-r.Idle, 0), n)
 			}
 			going := r.Stopping + r.Leaving // They are counted, but for only a part of the epoch.
 			lost, retired = lost+going-still[r.Name], retired+max(min(r.Expected-expected[r.Name], n+going-still[r.Name]), 0)
 		}
 		lost -= min(retired, max(a.Expected-all[len(all)-1].Expected, 0)) // A wide fleet's region may only have left the list.
-		if before, always = absent, still; a.Epoch >= lacking {
+		if before, always = a.Total, still; a.Epoch >= lacking {
 			most = max(most, lost)
 		}
 	}

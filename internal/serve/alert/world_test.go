@@ -135,6 +135,7 @@ func (w *world) addUp(side []*machine) (agent.Answer, promql.Vector) {
 		} else if !m.mute {
 			head.Counted++
 			region.Counted++
+			head.Fingerprint += ident.Of(m.region, fmt.Sprint(slices.Index(w.machines, m))).Mark(0, w.epoch)
 			if slow = append(slow, m.slow...); m.stopping {
 				region.Stopping++
 			} else {

@@ -79,7 +79,10 @@ func (c *cursor) F() float64 {
 	case c.unknown:
 		return v
 	case c.starts != nil:
-		v = (c.total(c.point) - c.total(c.starts[c.index])) / c.per
+		if v = c.total(c.point) - c.total(c.starts[c.index]); c.opens != nil {
+			v = max(v-c.lateFromBefore(c.starts[c.index], c.point, c.opens[c.index]), 0)
+		}
+		v /= c.per
 	case c.counts:
 		v = c.total(c.point)
 	default:

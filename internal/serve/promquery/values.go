@@ -40,6 +40,8 @@ type share struct {
 	// values go by the places of the selection's series. Those that are NaN or past the end are absent.
 	values []float64
 	doubts []doubt
+	// timely has the values without late growth, if a range must tell that apart.
+	timely *share
 	// If the selection joins rows, it keeps their figures instead.
 	figures *past.Figures
 	answer  *agent.Answer
@@ -135,22 +137,31 @@ func (s *selection) valuesOf(ctx context.Context, r agent.Result, metrics []*sum
 	}
 	bytes := shareBytes
 	if a.Status != api.NotConverged || s.section == prom.State {
-		prom.Visit(s.section, subject, func(f prom.Family) func(string, float64) {
-			if s.known[f.Name] == nil {
-				return nil
-			}
-			return func(text string, v float64) {
-				if place := s.placeOf(f.Name, text, &bytes); place != skipped {
-					out.set(place, v)
-				}
-			}
-		})
+		s.visit(subject, out, &bytes)
+	}
+	if s.byGrowth && a.Late != nil {
+		out.timely, subject.Query.Live = new(share), false
+		s.visit(subject, out.timely, &bytes)
+		bytes += shareBytes + 8*cap(out.timely.values)
 	}
 	if s.section != prom.State {
 		s.judge(out, r, a, metrics)
 		out.doubtIf(prom.IsFolded(a, q), folded)
 	}
 	return out, s.charge(ctx, bytes+8*cap(out.values))
+}
+
+func (s *selection) visit(subject prom.Subject, out *share, bytes *int) {
+	prom.Visit(s.section, subject, func(f prom.Family) func(string, float64) {
+		if s.known[f.Name] == nil {
+			return nil
+		}
+		return func(text string, v float64) {
+			if place := s.placeOf(f.Name, text, bytes); place != skipped {
+				out.set(place, v)
+			}
+		}
+	})
 }
 
 // judge notes what some figures lack, given an answer that was made of them.

@@ -101,8 +101,8 @@ type Outcome struct {
 	// Holds has the labels and annotations of each series for which the rule holds.
 	Holds              []*Alert
 	For, KeepFiringFor int64
-	// Every is the rule's interval, and Reach how far back it looks.
-	Every, Reach int64
+	// Every is the rule's interval, Reach how far back it looks, and Delay how old its newest figures may be.
+	Every, Reach, Delay int64
 	// With any of these the rule may hold for more series. Short says that its figures may lack readings, Blind that they are
 	// withheld or out of reach now, and Failed that it has no result.
 	Short, Blind, Failed bool
@@ -117,7 +117,7 @@ func (s *State) Apply(rule uint32, side Side, outcomes ...Outcome) {
 	for _, o := range outcomes {
 		all.For, all.KeepFiringFor, all.Reach = max(all.For, o.For), max(all.KeepFiringFor, o.KeepFiringFor), max(all.Reach, o.Reach)
 		all.Short, all.Blind, all.Failed = all.Short || o.Short, all.Blind || o.Blind, all.Failed || o.Failed
-		all.Patchy = all.Patchy || o.Patchy
+		all.Patchy, all.Delay = all.Patchy || o.Patchy, max(all.Delay, o.Delay)
 		for _, found := range o.Holds {
 			found.Rule, found.Active, found.LeastCut, found.Patchy = rule, s.Epoch, side.Cut, true
 			key := found.Key()
@@ -176,7 +176,7 @@ func (s *State) lapse(key Key, a *Alert, o Outcome, side Side) {
 // inDoubt reports whether the figures that a rule has now may lack the cause of its alert.
 // That may have gone with some of the nodes whose readings it had when it last held, and a hundredth of them decides p99.
 func (s *State) inDoubt(a *Alert, o Outcome, side Side) bool {
-	lost := side.Lost(a.Seen-o.Reach, max(a.Seen, s.Epoch-o.Reach))
+	lost := side.Lost(a.Seen-o.Reach, max(a.Seen-o.Delay, s.Epoch-o.Reach))
 	return o.Blind || o.Short || o.Patchy && !a.Patchy || 100*max(lost, side.Missing-a.Missing, side.Cut-a.LeastCut) >= side.Expected
 }
 
