@@ -21,25 +21,14 @@ type losses struct {
 	// mayBeLost is indexed like Record.Processes and their Tallies.
 	mayBeLost [][]bool
 	count     int
-	// epochs have such writes.
-	epochs map[int64]bool
 	// erased is like mayBeLost for the writes whose log and rows have all gone. A live answer may still have them, but not by region.
 	erased [][]bool
 	// vanished is set if any node may be owed for ever, since no disk can account for its absence.
 	vanished bool
 }
 
-func (l losses) within(first, last int64) bool {
-	for epoch := range l.epochs {
-		if first <= epoch && epoch <= last {
-			return true
-		}
-	}
-	return false
-}
-
 func findLosses(rec *Record) losses {
-	s, l := rec.Scenario, losses{epochs: map[int64]bool{}}
+	s, l := rec.Scenario, losses{}
 	erasedRows := findErased(rec)
 	for _, p := range rec.Processes {
 		erased := make([]bool, len(p.Tallies))
@@ -51,7 +40,7 @@ func findLosses(rec *Record) losses {
 			erased[i] = diskGone && slices.ContainsFunc(erasedRows, func(r Row) bool { return r.Has(p, t) })
 			unlogged := diskGone || powerCut && t.At > p.Ended-syncWithin || isFull && p.Ended != clock.Never && full.Overlaps(scenario.Span{From: t.At - s.Epoch, To: t.At + syncWithin})
 			if lost[i] = unlogged && !hasLeft(rec, p, t); lost[i] {
-				l.count, l.epochs[t.Epoch] = l.count+1, true
+				l.count++
 			}
 		}
 		l.erased = append(l.erased, erased)

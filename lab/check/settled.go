@@ -203,22 +203,17 @@ func (s settledCheck) checkHealed(who string, a *Audit) {
 	}
 	unread := s.writes(a.First, a.Last, "", a.ByRegion).safeCount
 	for _, w := range a.Windows {
-		want, lossy := s.writes(w.First, w.Last, "", a.ByRegion), s.losses.within(w.First, w.Last)
+		want := s.writes(w.First, w.Last, "", a.ByRegion)
 		s.epoch, unread = w.Last, unread-want.safeCount
 		if w.least() < want.safeCount {
 			s.fail(Heals, "%s has %v of %d writes from epoch %d on, and is owed %d", who, w.counts(), want.safeCount, w.First, w.Owed)
 		}
-		// Where a live answer alone has some writes, a metric may be taken from it, and then lack others.
 		for _, process := range slices.Sorted(maps.Keys(want.safe)) {
-			if !lossy && w.ByProcess[process] < want.safe[process] {
+			if w.ByProcess[process] < want.safe[process] {
 				s.fail(Heals, "%s has %d of the %d writes of process %s from epoch %d on", who, w.ByProcess[process], want.safe[process], process, w.First)
 			}
 		}
-		least := want.safeClients
-		if lossy {
-			least.seen = nil
-		}
-		s.checkDistinct(who, w.Clients, least, want.clients)
+		s.checkDistinct(who, w.Clients, want.safeClients, want.clients)
 		// A breakdown that lacks a lost write, which the fleet's figure has from a live answer, says so.
 		ownsUp := a.ByRegion && w.least() < len(want.values) && w.Status == Partial && w.Owed == 1
 		if w.Owed > 0 && !s.losses.vanished && !ownsUp {

@@ -111,8 +111,8 @@ type Settled struct {
 
 // Settle chooses between two views of the epochs from first to last. Either may be nil, and neither may have other epochs.
 //
-// Both count mostly the same readings, so it never adds them. Each metric is taken whole from the one that has more of it,
-// by a counter's total or else the number of readings: to choose by series would count a folded one twice.
+// Both count mostly the same readings, so it never adds them. Each series is taken from the one that has more of it,
+// by a counter's total or else the number of readings. A metric that has folded is taken whole, or a reading could count twice.
 // The census is that of the one that owes less, and the processes' own win a tie. But if those have something that the live
 // answers lack, any metric may come from them, so the census never hides what they are short of.
 func Settle(first, last int64, own, live *Period) (Settled, error) {
@@ -148,7 +148,7 @@ func Settle(first, last int64, own, live *Period) (Settled, error) {
 		w.Lapses += oneIf(attended(0, epoch).Lapsing > 0 && lacked(epoch, e) > 0 || attended(0, epoch).lasting > 0)
 	}
 	for slice := range w.slices {
-		s, from := larger(sides[0].slices[slice].figures, sides[1].slices[slice].figures)
+		s, from := fuller(sides[0].slices[slice].figures, sides[1].slices[slice].figures)
 		if w.slices[slice] = s; s == nil {
 			continue
 		}
@@ -197,7 +197,7 @@ func Larger(a, b *Window) (*Window, error) {
 	w.Lead, w.Filled = min(a.Lead, b.Lead), min(max(a.Filled, b.Filled), w.Missing)
 	for i := range w.slices {
 		var from map[Key]int
-		w.slices[i], from = larger(a.slices[i], b.slices[i])
+		w.slices[i], from = fuller(a.slices[i], b.slices[i])
 		for key, side := range from {
 			w.lowest[key] = [...]*Window{a, b}[side].lowest[key]
 		}

@@ -159,8 +159,7 @@ func (j *judge) checkSettledRead(read *settledRead, writes []settledWrite, known
 			m := cmp.Or(got[c], new(metric))
 			n := m.amount(c.metric)
 			test(NeverAbove, n.Cmp(&a.most) <= 0, "%+v from epoch %d is %v, of at most %v", c, b.Window.First-j.origin, n, &a.most)
-			// Where a live answer alone has some writes, a metric may be taken from it, and its groups then lack others.
-			if due && (!lossy || !c.grouped) {
+			if due {
 				test(Heals, n.Cmp(&a.least) >= 0, "%+v from epoch %d is %v, of at least %v; it is owed %d", c, b.Window.First-j.origin, n, &a.least, b.Window.Owed)
 			}
 			if len(a.values) > 0 && m.Count == len(a.values) {

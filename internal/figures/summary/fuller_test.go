@@ -1,0 +1,57 @@
+package summary_test
+
+import (
+	"fmt"
+	"testing"
+
+	"peerstat/internal/base/ident"
+	"peerstat/internal/figures/summary"
+)
+
+// twoViews settles an epoch of which one node's writes are only in the processes' view, and another's only in the answer.
+func twoViews(t *testing.T, own, live []*summary.Batch) *summary.Window {
+	total, err := summary.Merge(epoch, ident.Fleet, []*summary.Summary{nodeAt(t, 1, epoch, nil, live...)}, summary.Names{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return settle(t, epoch, epoch, summary.Counted(nodeAt(t, 0, epoch, nil, own...), four), summary.Answered(total, four))
+}
+
+func TestEachSeriesComesFromTheViewThatHasMoreOfIt(t *testing.T) {
+	writes := func(shop string, n int) *summary.Batch {
+		b := count(summary.Labels{}, "sales", uint64(n))
+		if b.Distributions = map[string][]float64{"ms": make([]float64, n)}; shop != "" {
+			b.Labels = labels(t, "shop", shop)
+		}
+		return b
+	}
+	few, many := []*summary.Batch{writes("", 2), writes("a", 1), writes("b", 5)}, []*summary.Batch{writes("b", 3), writes("c", 100)}
+	for _, w := range []*summary.Window{twoViews(t, few, many), twoViews(t, many, few)} {
+		sales, ms := metricOf(t, w, summary.Counter, "sales"), metricOf(t, w, summary.Distribution, "ms")
+		if sales.Sum() != 108 || ms.Count() != 108 || len(sales.Series) != 4 || len(ms.Series) != 4 {
+			t.Errorf("there are %v sales in %d series, and %d readings in %d", sales.Sum(), len(sales.Series), ms.Count(), len(ms.Series))
+		}
+	}
+}
+
+func TestASetHasTheMembersOfBothViews(t *testing.T) {
+	members := func(m ...string) []*summary.Batch { return []*summary.Batch{{Sets: map[string][]string{"users": m}}} }
+	w := twoViews(t, members("a", "b"), members("b", "c", "c", "c"))
+	if got := metricOf(t, w, summary.Set, "users").Distinct(); got.Value != 3 {
+		t.Errorf("the set has %+v", got)
+	}
+}
+
+func TestAFoldedMetricComesFromOneView(t *testing.T) {
+	const routes = 6000
+	var all []*summary.Batch
+	for route := range routes {
+		all = append(all, &summary.Batch{Labels: labels(t, "route", fmt.Sprint(route)), Distributions: map[string][]float64{"ms": {1}}, BestEffort: true})
+	}
+	some := all[routes/2:]
+	for _, w := range []*summary.Window{twoViews(t, all, some), twoViews(t, some, all)} {
+		if m := metricOf(t, w, summary.Distribution, "ms"); m.Count() != routes || len(m.Series) >= routes {
+			t.Errorf("there are %d readings in %d series", m.Count(), len(m.Series))
+		}
+	}
+}
