@@ -71,3 +71,23 @@ func TestAFullTakerPassesOnWhatAStopLeftWithIt(t *testing.T) {
 	f.run(healsWithin)
 	f.nodes[2].expect(nil)
 }
+
+func TestTheFirstKeeperGetsTheLastRowOfItsClone(t *testing.T) {
+	f := newFleet(t, 19, 3)
+	f.epochs(8)
+	f.run(beat)
+	name := Source{ID: f.nodes[0].ID}.Shelf()
+	first := f.nodes[slices.IndexFunc(f.nodes, func(n *testNode) bool { return n.service.held(name).first })]
+	taker := f.nodes[slices.IndexFunc(f.nodes, func(n *testNode) bool { return n != first })]
+	row := Row{Key: f.nodes[0].minute.Key, Weight: OnTime}
+	row.Boot++
+	q := request{shelf: name, flags: stops, rows: []Row{row}}
+	if err := taker.service.Handle(link.Sender{Peer: link.Peer{ID: first.ID, Addr: taker.Addr}, Boot: first.boot + 1}, link.KindRows, q.append([]byte{0, 1}, first.ID)); err != nil {
+		t.Fatal(err)
+	}
+	taker.step()
+	f.run(2 * beat)
+	if first.service.held(name).find(row.Key) == nil {
+		t.Error("it lacks the row")
+	}
+}

@@ -212,7 +212,7 @@ func (s *Service) serveSync(from link.Sender, r *wire.Reader) {
 		return
 	}
 	sh, back := s.held(q.shelf), &tie{}
-	if at := slices.IndexFunc(sh.ties, func(t *tie) bool { return t.ID == from.ID }); at >= 0 {
+	if at := slices.IndexFunc(sh.ties, func(t *tie) bool { return t.ID == from.ID && (t.boot == from.Boot || t.boot == 0) }); at >= 0 { // It may be a clone.
 		back = sh.ties[at]
 	}
 	passesOn := sh.first && sh.name != AnswersShelf && len(q.rows) > 0
