@@ -21,13 +21,15 @@ type shops struct {
 	*fleet
 	// first is the first epoch of the minute under test.
 	first int64
+	// byShop has each machine label its writes.
+	byShop bool
 }
 
 const shopCounters = 64
 
 func openShops(t *testing.T, configure func(int, *node.Config), regions ...int) shops {
 	f := startWith(t, inRegions(t, ordinary, regions...), sim.Options{Unfed: true, Unchecked: true, Configure: configure})
-	return shops{f, 12 - f.Base()%6}
+	return shops{fleet: f, first: 12 - f.Base()%6}
 }
 
 // sell has a write confirmed. A dated one is for the minute under test.
@@ -37,6 +39,9 @@ func (s shops) sell(amount uint64, dated bool, machines ...int) {
 		w := &node.Write{Write: own.Write{Batches: []*summary.Batch{{Counters: map[string]uint64{}}}}}
 		for i := range shopCounters {
 			w.Batches[0].Counters[fmt.Sprint("c", i)] = amount
+		}
+		if s.byShop {
+			w.Batches[0].Labels, _ = summary.NewLabels(map[string]string{"shop": fmt.Sprint(m)}) // It is a valid label.
 		}
 		if dated {
 			w.At = s.Open(s.Base() + s.first)
@@ -121,11 +126,29 @@ func TestAMinuteIsNotFinalWithoutItsDatedWrites(t *testing.T) {
 	}
 }
 
+func TestACalmMinuteHasItsDatedWritesBeforeItIsFinal(t *testing.T) {
+	t.Parallel()
+	s := openShops(t, nil, 4, 3)
+	s.until(s.midway(s.first))
+	s.sell(1, false, s.all...)
+	s.sell(1000, true, 5)
+	for age := 16 * time.Second; age < time.Minute; age += 4 * time.Second {
+		s.afterMinute(age)
+		if r := s.salesOn(0, s.minute()); r.least < 7 || age > 40*time.Second && r.least != 1007 || r.Window.Owed > 0 || r.Status != node.Converged {
+			t.Errorf("after %v the minute has %v", age, r)
+		}
+	}
+}
+
 const strandedShop = 5
 
 // strandRow cuts off a node once the minute's last answer counts its 1,000, and before its row has left. Another node has a dated write.
 func strandRow(t *testing.T, dated uint64) (s shops, heal func()) {
 	s = openShops(t, nil, 3, 3)
+	return s, s.strand(dated)
+}
+
+func (s shops) strand(dated uint64) (heal func()) {
 	s.until(s.midway(s.first + 5))
 	s.sell(1000, false, strandedShop)
 	s.sell(dated, true, 0)
@@ -134,7 +157,7 @@ func strandRow(t *testing.T, dated uint64) (s shops, heal func()) {
 	s.afterMinute(400 * ms)
 	joins := s.Cut(scenario.Nodes(strandedShop))
 	s.want(s.first+5, []int{0}, 6, 6)
-	return s, func() {
+	return func() {
 		hears()
 		joins()
 	}
@@ -258,6 +281,18 @@ func TestAMinuteDoesNotShrinkWhenARegionTakesItsRowsAway(t *testing.T) {
 	})
 }
 
+func TestAMinuteKeepsTheLabelsOfBothViews(t *testing.T) {
+	t.Parallel()
+	s := openShops(t, nil, 3, 3)
+	s.byShop = true
+	s.strand(5000)
+	s.Kill(strandedShop)
+	s.afterMinute(3 * time.Minute)
+	if r := s.salesOn(0, s.minute()); r.least != 6000 {
+		t.Errorf("the minute has %v", r)
+	}
+}
+
 func TestAMinuteKeepsWhatAnAnswerCountedThoughItsRowIsLost(t *testing.T) {
 	t.Parallel()
 	known.Bug(t, "A minute can lack writes that a live answer counted", `the minute has 5000`, func(t *testing.T) {
@@ -275,17 +310,31 @@ func TestAMinuteKeepsWhatAnAnswerCountedThoughItsRowIsLost(t *testing.T) {
 }
 
 func TestBothSidesOfACutAgreeOnAFinalMinute(t *testing.T) {
-	t.Parallel()
-	known.Bug(t, "The sides of a cut can differ on a final minute", `the sides have`, func(t *testing.T) {
-		s := openShops(t, nil, 2)
+	type cut struct {
+		nodes int
+		// mute is set if #0 still hears the others.
+		mute bool
+	}
+	each(t, map[string]cut{"halves": {2, false}, "a minority": {3, false}, "a node that is not heard": {3, true}}, func(t *testing.T, c cut) {
+		s := openShops(t, nil, c.nodes)
 		s.until(s.midway(s.first))
 		s.sell(1, false, s.all...)
 		s.afterMinute(7 * time.Minute)
-		s.Cut(scenario.Nodes(0))
+		heal := s.Impair(scenario.LinkFault{From: scenario.Nodes(0), To: scenario.Everyone(), OneWay: c.mute, Loss: 1})
 		s.sell(100, true, 0)
-		s.until(s.Now() + 2*time.Minute)
-		if a, b := s.salesOn(0, s.minute()), s.salesOn(1, s.minute()); a.Final && b.Final && a.least != b.least {
-			t.Errorf("the sides have %v, and %v", a, b)
+		for range 24 {
+			s.until(s.Now() + 5*time.Second)
+			if a, b := s.salesOn(0, s.minute()), s.salesOn(1, s.minute()); a.Final && b.Final && a.least != b.least {
+				t.Fatalf("the sides have %v, and %v", a, b)
+			}
+		}
+		if c.nodes > 2 {
+			s.wantFinal(1, s.minute(), float64(c.nodes))
+		}
+		heal()
+		s.until(s.Now() + time.Minute)
+		for _, m := range s.all {
+			s.wantFinal(m, s.minute(), float64(c.nodes+100))
 		}
 	})
 }

@@ -16,6 +16,7 @@ import (
 //  1. The rows that were read for it have all that every node has to deliver, in each slice and region (sheet.isClosed).
 //  2. Writes that no node owes, such as dated ones, have had the time to reach those rows (isRising).
 //  3. No node that has aged out may add to it (AllowForTheAway).
+//  4. The reader is with most of the fleet. Each side of a cut takes dated writes, so only one may call its figures final.
 //
 // Live answers stand in for rows that have not come, but prove nothing of them. They decide only for the ends of a window,
 // which never heal, and for the epochs of a release that made no rows.
@@ -26,7 +27,8 @@ const settlesIn, settleFor = time.Minute, 2 * time.Minute
 // isClosed reports whether the rows of a settled part show that nothing more is due. A debt ends once it is too old to be paid.
 // But stand-ins for keepers that are out of reach lack rows in just the same way, so age says nothing of theirs.
 func (s sheet) isClosed(known surroundings) bool {
-	return s.proof.Matched && (s.proof.Lacks == 0 && s.fleet.Owed == 0 && s.fleet.Unheard == 0 || known.old && known.reachesKeepers)
+	isPaid := s.proof.Lacks == 0 && s.fleet.Owed == 0 && s.fleet.Unheard == 0
+	return s.proof.Matched && (isPaid && (known.isWithMost || known.old) || known.old && known.reachesKeepers)
 }
 
 // isRising reports whether rows that no node owes may still be on their way to one of a window's whole minutes.
@@ -35,12 +37,22 @@ func (p *Reader) isRising(ask WindowAsk) bool {
 	from, to := p.wholeMinutes(ask.Span)
 	for ; to > from && p.isNew(p.spanOf(from, to).Last); to-- {
 		minute := p.spanOf(to-1, to)
-		dated := slices.ContainsFunc(p.answers(recall.Span{First: minute.First, Last: ask.Last}), func(a Answer) bool { return a.Dated })
+		dated := p.hasDated(recall.Span{First: minute.First, Last: ask.Last})
 		if !p.isWhole(to-1) || p.isUnsettled(minute.Last) && (ask.Exact || dated) {
 			return true
 		}
 	}
 	return false
+}
+
+// hasDated reports whether any node has taken a dated write in some epochs.
+func (p *Reader) hasDated(in recall.Span) bool {
+	return slices.ContainsFunc(p.answers(in), func(a Answer) bool { return a.Dated })
+}
+
+// isCalm reports whether a minute is too new to have settled, and its live answers count every node.
+func (p *Reader) isCalm(minute int64) bool {
+	return p.isUnsettled(p.spanOf(minute, minute+1).Last) && p.isWhole(minute)
 }
 
 // openIfIncomplete keeps a new window open if one of its counters or histograms lacks input, since late growth is dated to it.

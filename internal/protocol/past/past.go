@@ -58,6 +58,8 @@ type Host struct {
 	Settled func(settle.Query, func([]settle.Row, error))
 	// ReachesKeepers reports whether some of the history's own keepers are within reach, and not only stand-ins for them.
 	ReachesKeepers func() bool
+	// IsWithMost reports whether the node hears most of the fleet, and is heard by it. Only one side of a cut can.
+	IsWithMost func() bool
 	// RegionNames returns the names that the node knows, by their regions' ids.
 	RegionNames func() map[uint32]string
 	// Expect is the size of the fleet that the operator has given this process, or 0. Started is the monotonic time of its start.

@@ -102,7 +102,7 @@ func (c piece) sheet(ask WindowAsk) (sheet, error) {
 	return c.liveSheet(ask).orMoreOf(kept, ask.ByRegion)
 }
 
-// orMoreOf returns the sheet with each metric of the other's in place of its own, in each region where that has more of it.
+// orMoreOf returns the sheet with each series of the other's in place of its own, in each region where that has more of it.
 func (s sheet) orMoreOf(other sheet, byRegion bool) (_ sheet, err error) {
 	larger := func(own, theirs *summary.Window) (*summary.Window, error) {
 		w, err := summary.Larger(own, theirs)
@@ -238,8 +238,8 @@ type surroundings struct {
 	answers []Answer
 	// old is set if it is too late for any to grow.
 	old bool
-	// reachesKeepers is as in Host.
-	reachesKeepers bool
+	// These are as in Host.
+	reachesKeepers, isWithMost bool
 	// stated is the size of the fleet that the operator has given the node for the epochs from statedFrom on, or 0.
 	stated     int
 	statedFrom int64
@@ -248,7 +248,7 @@ type surroundings struct {
 }
 
 func (p *Reader) surroundingsOf(in recall.Span, names map[uint32]string) surroundings {
-	known := surroundings{answers: p.answers(in), old: p.isOld(in.Last), reachesKeepers: p.ReachesKeepers(), names: names}
+	known := surroundings{answers: p.answers(in), old: p.isOld(in.Last), reachesKeepers: p.ReachesKeepers(), isWithMost: p.IsWithMost(), names: names}
 	known.stated, known.statedFrom = p.Expect, p.statedFrom(known.answers)
 	return known
 }

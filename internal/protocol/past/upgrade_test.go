@@ -29,7 +29,7 @@ func TestTheLastMinuteOfAnEarlierReleaseDoesNotShrink(t *testing.T) {
 	epochs := clock.Epochs{Length: 10 * time.Second}
 	p := New(Host{
 		Epochs: epochs, Now: &clock.Time{Wall: (minute + 5) * time.Minute}, Recall: &recall.Service{Host: recall.Host{Archive: recall.NewArchive(epochs)}},
-		ReachesKeepers: func() bool { return true },
+		ReachesKeepers: func() bool { return true }, IsWithMost: func() bool { return true },
 		Answer: func(epoch int64) (Answer, bool) {
 			return Answer{Entry: recall.Entry{Total: total.New(&summary.Summary{Head: summary.Head{Epoch: epoch, Prefix: ident.Fleet, Counted: 9}}, nil)}, Expects: 9}, true
 		},

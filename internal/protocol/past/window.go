@@ -89,7 +89,7 @@ type part struct {
 	// settled is set for the minutes from from up to to, if they come from the settled view.
 	settled  bool
 	from, to int64
-	// compared is set if they come from live answers, but for the metrics of which their rows have more, as after a dated write.
+	// compared is set if they come from live answers, but for the series of which their rows have more, as after a dated write.
 	compared bool
 	// lead is how many epochs of the first of them are left to the part before.
 	lead int
@@ -105,7 +105,7 @@ type sharedWindow struct {
 }
 
 // ReadWindow calls done once. A window's whole minutes come from the settled view, and its ends from live answers.
-// An epoch's metric comes from one of them only. A minute is taken from the node's own answers too if those have all that it can have, if they
+// An epoch's series comes from one of them only. A minute is taken from the node's own answers too if those have all that it can have, if they
 // count more than its keepers do, or if no keeper is reached.
 func (p *Reader) ReadWindow(ask WindowAsk, done func(Figures, error)) {
 	ask.Metrics = slices.Compact(slices.Sorted(slices.Values(ask.Metrics)))
@@ -115,7 +115,7 @@ func (p *Reader) ReadWindow(ask WindowAsk, done func(Figures, error)) {
 		if to > from && !ask.Live && p.isUnsettled(p.spanOf(from, to).Last) {
 			done = openIfIncomplete(ask, done)
 		}
-		for to > from && (ask.Live || p.isUnsettled(p.spanOf(to-1, to).Last) && p.isWhole(to-1)) {
+		for to > from && (ask.Live || p.isCalm(to-1) && !p.hasDated(p.spanOf(to-1, to))) {
 			to--
 		}
 		if to == from {
@@ -290,6 +290,11 @@ func (p *Reader) plan(ask WindowAsk, from, known, to int64, minutes map[int64]*b
 	for minute := known; minute < to; minute++ {
 		next := part{Span: p.spanOf(minute, minute+1), from: minute, to: minute + 1}
 		answers := p.answers(next.Span)
+		if p.isCalm(minute) && minute == to-1 { // Only its dated writes are wanted of the rows.
+			next.compared = minutes[minute] != nil
+			add(next)
+			continue
+		}
 		if counts, done := p.isDelivered(minutes[minute], next.Last); done { // Answers that count more are those of a release that made no rows.
 			if next.settled = counts || len(answers) == 0; counts && len(answers) > 0 {
 				c, _ := minutes[minute].Census()
