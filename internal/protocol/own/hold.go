@@ -26,6 +26,7 @@ type hold struct {
 }
 
 // holdOpen adds that claim to a page that closes, or withdraws those of earlier ones. A stop does so too, since its disk may never return.
+// But it leaves that to its successor if no peer has the rows, which then come only with the disk.
 func (b *Book) holdOpen(p *Page) {
 	a, h := &b.attendance, &b.attendance.hold
 	_, ends := b.host.Epochs.OfMinutes(b.host.Epochs.MinuteOf(p.epoch), 1)
@@ -44,7 +45,7 @@ func (b *Book) holdOpen(p *Page) {
 	case a.uncovered != 0 || b.hasUntaken(h.last):
 		h.ends = max(h.ends, p.epoch+b.epochsIn(risesIn))
 	}
-	if h.first != 0 && !h.waived && (p.epoch >= h.ends || p.tenure.Ended) {
+	if h.first != 0 && !h.waived && (p.epoch >= h.ends || p.tenure.Ended && !b.hasUntaken(h.last)) {
 		h.waived = true
 		b.claim(body.Claim{Disk: backlog, First: h.first, Last: h.last})
 	}
