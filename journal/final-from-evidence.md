@@ -28,7 +28,7 @@ A reader whose keepers lack rows reads the window a second time.
 
 ## What is left
 
-A row adds up a minute, and a live answer adds up the fleet, so neither can be taken out of the other. If a disk with counted writes is lost, and the minute also has writes that no answer has, a metric gets only the larger of the two sums. The window says so.
+A row adds up a minute, and a live answer adds up the fleet, so neither can be taken out of the other. If a disk with counted writes is lost, and the minute also has writes that no answer has, a series gets only [the larger of the two sums](bugs/a-label-that-lost-to-a-live-answer.md). The window says so.
 To get both, a row would have to keep apart what the final answer counted, which its node often cannot know.
 
 No row of e10c37fd says when its fleet was founded. A window that begins before that turns final only after eight days.

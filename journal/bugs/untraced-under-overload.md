@@ -12,8 +12,6 @@ None of these has a test yet.
 - On the starved day with series, at 0d6794ca, one node missed epoch 5 of seed 91503. That made 34 whole epochs of 40, against 35 for 25870f5.
 - About one draw in 40 of a deploy on busy hosts lacked an epoch.
 
-**From reading the code:** a node that stops during a cut of over 20 minutes no longer holds new minutes open while it delivers, so one may turn `final` early.
-
 **One read waited about 7 s,** on two agents with epochs of 5 s on a busy machine. We infer that from a test's timestamps: it ended at its epoch's deadline. That test, with each read timed, then made over 15,000 on calmer cores, and none took a second.
 
 **The roster** errs on the safe side in these.
@@ -22,8 +20,6 @@ None of these has a test yet.
 
 **Leads of independent tests:**
 
-- After a clone has started and stopped, a minute that is 58 s old is read from live answers alone. It has 655 of 656 writes and `owed` 0, and is not final: `fuzz --mode settling-dated --seed 771040`.
-- With epochs of 150 s, final windows lacked dated writes for over two minutes.
 - After a lost disk, `step=1m` lacked 61 backfilled minutes where the window lacked 43.
 - With dated writes, some `--ephemeral` stops of a scale-in took 22 s though peers stayed, and one exited with 6.
 - The minute of a region's crash still owed 1 or 2 after `forget --region`, in 4 runs of 5.

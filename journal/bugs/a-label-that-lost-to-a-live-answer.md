@@ -1,0 +1,18 @@
+# A label lacked writes that had survived
+
+**Found by** the check that opened this round. Both checkers had an excuse for it.
+
+**How it showed.** A disk was lost after an answer had counted it, and before its row had left. Another node had dated writes in that minute. The minute had 5,000 of 6,000, and whichever view lost gave nothing to any label.
+
+**Cause.** Each metric came whole from the larger of the two views, for fear of counting a folded series twice.
+
+**Fix.** If neither view has folded the metric, each series comes from the one that has more of it, and a set has the members of both. The excuses are gone.
+
+**Rejected.** Rows could carry their dated writes apart, to be added to the live answers. But a lost row takes its feeders' positions along. A follower then sends the very lines that the answer counted again, as dated writes, and the sum would have them twice where the larger view is exact.
+Nor would it help with the epoch of a crash, since no node knows whether an answer has that.
+
+**Tests.** `faults.TestAMinuteKeepsTheLabelsOfBothViews`, and `fuller_test.go` in `summary`.
+
+**Cost.** One pass over both views' series for each minute that is read. A read of a few labels may compare series after adding some up, so such a minute's total can depend on `by`. It is `owed`.
+
+**Still open.** One series that has both kinds of write gets only the larger sum, and so does a folded metric. `faults.TestAMinuteKeepsWhatAnAnswerCountedThoughItsRowIsLost` is expected to fail.
