@@ -12,4 +12,7 @@ The tests are `faults.TestAFleetUnderItsStatedSizeTakesWritesThroughADeploy`, `T
 The same test found two more faults of that fix.
 
 - A process that stopped before its first counted epoch was told by no peer that it stays, so its successor confirmed writes inside a cut. Final minutes lacked 40%. Such a stop now signs off too: `TestASiteWhoseLastProcessesWereNeverCountedTakesNoWriteInACut`.
-- A node that refused writes also refused its own scrapes, so a minute had 1,800 of 3,000. A scrape cannot come again, so it is now taken as StatsD is, and shares its known issue. The tester's case passes, and the repository has no test of it.
+- A node that refused writes also refused its own scrapes, so a minute had 1,800 of 3,000. A scrape cannot come again, so such a node now takes it, and it shares StatsD's known issue: `TestAScrapeIsTakenAtASiteThatRefusesWrites`.
+
+That mend at first treated scrapes just like StatsD, which settles even if its process is not counted. An independent test of the operator's tools then ran a second agent of one name. Both scraped one page, and a final minute had 12,000 for 6,000.
+A scrape now settles only from the process that is counted, as in e10c37fd: `TestAScrapeOfTwoProcessesOfANameCountsOnce`.

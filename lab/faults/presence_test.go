@@ -152,3 +152,25 @@ func TestASiteThatHasStoppedTakesNoWriteInACut(t *testing.T) {
 		w.expectFinal(w.writeFor(5*time.Minute)-2*time.Minute, time.Minute, 0)
 	})
 }
+
+func TestAScrapeIsTakenAtASiteThatRefusesWrites(t *testing.T) {
+	t.Parallel()
+	w := startMidMinute(t, inRegions(t, ordinary, 4, 3))
+	heal := w.restartIntoCut(span(4, 7), scenario.SameDisk)
+	w.writeFor(time.Minute)
+	w.expectWriters(4)
+	w.writeAs(4, node.Write{Scraped: true})
+	w.writeAs(4, node.Write{Scraped: true, At: w.Open(w.Base() + w.At(w.Now()) - 1)})
+	heal()
+	w.expectFinal(w.writeFor(5*time.Minute)-2*time.Minute, 6*time.Minute, 0)
+}
+
+func TestAScrapeOfTwoProcessesOfANameCountsOnce(t *testing.T) {
+	t.Parallel()
+	w, clone := startCloned(t, 2)
+	w.writeAs(2, node.Write{Scraped: true})
+	w.writeAs(clone, node.Write{Scraped: true})
+	w.confirmed[w.Base()+w.At(w.Now())]--
+	w.stop(clone)
+	w.expectFinal(w.writeFor(5*time.Minute)-2*time.Minute, 4*time.Minute, 0)
+}

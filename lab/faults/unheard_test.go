@@ -229,9 +229,11 @@ func (w *writers) restartIntoCut(machines []int, disk scenario.Disk, spares ...i
 	return heal
 }
 
-func (w *writers) writeWithoutReceipt(m int) {
+func (w *writers) writeWithoutReceipt(m int) { w.writeAs(m, node.Write{NoReceipt: true}) }
+
+// writeAs makes one write that windows must have, whatever its receipt says.
+func (w *writers) writeAs(m int, write node.Write) {
 	w.With(m, func(n *node.Node, now clock.Time) {
-		write := node.Write{NoReceipt: true}
 		write.Batches = []*summary.Batch{{Counters: map[string]uint64{"c": 1}}}
 		r, err := n.Write(now, &write)
 		testtool.Must(w.t, err)

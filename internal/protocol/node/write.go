@@ -26,6 +26,8 @@ type Write struct {
 	Ahead time.Duration
 	// NoReceipt is for input whose sender cannot be told to send it again. What the open epoch will not count then settles, if it can be dated.
 	NoReceipt bool
+	// Scraped input cannot come again either. But another process of the node's name may have the same, so it settles only if it is counted.
+	Scraped bool
 	// FirstTry is the feeder's word that it has never sent these readings before.
 	FirstTry bool
 }
@@ -158,7 +160,7 @@ func (n *Node) takeLive(now clock.Time, w *Write) (Outcome, error) {
 	if reason == "" && n.time.MayMisdate(now) {
 		reason = "this node's clock has moved away from a peer's, by whose time another epoch is open: check NTP"
 	}
-	if reason == "" && n.isSignedOff() && !w.NoReceipt { // To refuse what cannot come again would lose it.
+	if reason == "" && n.isSignedOff() && !w.NoReceipt && !w.Scraped { // To refuse what cannot come again would lose it.
 		reason = signedOffMessage
 	}
 	if reason != "" {
@@ -195,7 +197,7 @@ func (n *Node) takeLate(now clock.Time, w *Write) (Outcome, error) {
 	if !n.trusted() {
 		return Outcome{Receipt: Receipt{Epoch: n.calendar.open, Reason: n.obstacle()}}, nil
 	}
-	if n.isSignedOff() {
+	if n.isSignedOff() && !w.Scraped {
 		return Outcome{Receipt: Receipt{Epoch: n.calendar.open, Reason: signedOffMessage}}, nil
 	}
 	const skew = time.Second
