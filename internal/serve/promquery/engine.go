@@ -18,6 +18,7 @@ import (
 	"github.com/prometheus/prometheus/util/annotations"
 
 	"peerstat/internal/figures/query"
+	"peerstat/internal/figures/total"
 	"peerstat/internal/host/quiet"
 	"peerstat/internal/serve/render"
 )
@@ -26,6 +27,8 @@ const (
 	// maxSamples is how many the engine may hold at once, at sampleBytes each.
 	maxSamples, sampleBytes = 2_000_000, 16
 	timeLimit               = 30 * time.Second
+	// settledLimit is how long a live engine waits for the settled view.
+	settledLimit = 6 * time.Second
 	// lookback is Prometheus's default.
 	lookback = 5 * time.Minute
 )
@@ -49,7 +52,8 @@ func New(view *render.View) *Engine {
 	})}
 }
 
-// NewLive returns an engine that reads only live answers. It works inside a partition, and reaches back an hour.
+// NewLive returns an engine for rules. It reads live answers, so it works inside a partition and reaches back an hour.
+// The settled view stands in for those that cannot be fetched.
 func NewLive(view *render.View) *Engine {
 	e := New(view)
 	e.live = true
@@ -86,13 +90,41 @@ type request struct {
 	step       time.Duration
 }
 
-// evaluate calls use with a query's result, whose memory is set aside until that returns.
-func (e *Engine) evaluate(ctx context.Context, r request, use func(*promql.Result) error) (err error) {
+// evaluate calls use with a query's result, whose memory is set aside until that returns. A live engine may call it again with a fuller one.
+func (e *Engine) evaluate(ctx context.Context, r request, use func(*promql.Result) error) error {
 	quiet.WakeMonitor()
 	if _, err := Parse(r.text); err != nil {
 		return err
 	}
-	q := e.newQuerier()
+	lacking := false
+	err := e.evaluateOn(ctx, e.newQuerier(e.live), r, func(result *promql.Result) error {
+		lacking = Unfetched(result.Warnings)
+		return use(result)
+	})
+	if !e.live || !lacking && !isUnavailable(err) || !e.isInMajority() {
+		return err
+	}
+	// Nodes keep large figures of single epochs only for minutes. The whole query is made anew, since the two views date late growth differently.
+	ctx, cancel := context.WithTimeout(ctx, settledLimit)
+	defer cancel()
+	if e.evaluateOn(ctx, e.newQuerier(false), r, func(result *promql.Result) error {
+		if Unfetched(result.Warnings) || has(result.Warnings, unsettled) {
+			return unfetched
+		}
+		return use(result)
+	}) == nil {
+		return nil
+	}
+	return err
+}
+
+// isInMajority reports whether the node is likely to reach the keepers of the settled view.
+func (e *Engine) isInMajority() bool {
+	a := e.view.Headline(query.Query{})
+	return a.Total != nil && total.Majority(a.Total.Counted, a.Expected)
+}
+
+func (e *Engine) evaluateOn(ctx context.Context, q *querier, r request, use func(*promql.Result) error) (err error) {
 	defer q.claim.Release()
 	source := storage.QueryableFunc(func(from, to int64) (storage.Querier, error) {
 		if e.Beside == nil {

@@ -21,7 +21,7 @@ type listing struct {
 // list calls use with the series that there were between two times, in order. Their memory is set aside until it returns.
 func (e *Engine) list(ctx context.Context, listings []listing, start, end time.Time, use func([]labels.Labels, annotations.Annotations)) error {
 	quiet.WakeMonitor()
-	q := e.newQuerier()
+	q := e.newQuerier(e.live)
 	defer q.claim.Release()
 	q.listing = true
 	first, _ := q.shown(start.UnixMilli())

@@ -64,6 +64,9 @@ func (q *querier) readLive(ctx context.Context, needed span) (failures map[int64
 	for _, m := range minutes {
 		if m.settled == nil || m.hasAllOfSettled() {
 			q.rows = append(slices.DeleteFunc(q.rows, func(r *row) bool { return r == m.settled }), m.rows...)
+		}
+		// A rule must know that a row with fewer nodes has stood in.
+		if m.settled == nil || q.forRule && !m.optional {
 			maps.Copy(failures, m.failures)
 		}
 	}

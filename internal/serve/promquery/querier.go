@@ -34,7 +34,8 @@ type querier struct {
 	storage.LabelQuerier // which the engine does not use
 	calendar
 	view *render.View
-	live bool
+	// live is set if it reads only live answers, and forRule if it notes the doubts that only rules need.
+	live, forRule bool
 	// listing is set if only the series' labels are wanted.
 	listing bool
 
@@ -68,7 +69,7 @@ type place struct {
 	offset     time.Duration
 }
 
-func (e *Engine) newQuerier() *querier {
+func (e *Engine) newQuerier(live bool) *querier {
 	latest := e.view.Headline(query.Query{})
 	newest := latest.Epoch
 	// An early answer that lacks nodes would be a dip, and its stripes a wait.
@@ -78,7 +79,7 @@ func (e *Engine) newQuerier() *querier {
 	}
 	return &querier{
 		LabelQuerier: storage.NoopQuerier(), calendar: calendar{clock.Epochs{Length: latest.Length}, newest},
-		view: e.view, live: e.live, notes: notes{}, claim: e.view.Memory.For(budget.Reading),
+		view: e.view, live: live, forRule: e.live, notes: notes{}, claim: e.view.Memory.For(budget.Reading),
 	}
 }
 

@@ -89,7 +89,7 @@ func (s *selection) review(shares []*share) {
 	noteGap := func(until int64) {
 		if gap := (span{next, until - 1}); s.section != prom.State && s.uses(gap) {
 			s.notes.add(missing, gap)
-			if s.live && len(shares) > 0 && shares[0].last < gap.first {
+			if s.forRule && len(shares) > 0 && shares[0].last < gap.first {
 				s.notes.add(interrupted, gap)
 			}
 		}

@@ -265,6 +265,28 @@ func TestALiveEngineSaysWhatItCannotFetch(t *testing.T) {
 	}
 }
 
+func TestARuleReadsTheSettledViewWhereOldEpochsAreNoLongerHeld(t *testing.T) {
+	s := newScript(t, steady)
+	const query = `sum by (region) (increase(peerstat_fleet_total{region="fra"}[5m]))`
+	want, _, err := NewLive(s.view).Instant(t.Context(), query, now)
+	testtool.Must(t, err)
+	s.holdersGone = span{0, ago(150 * time.Second)}
+	if v, notes, err := NewLive(s.view).Instant(t.Context(), query, now); err != nil || len(v) != 1 || math.Abs(v[0].F-want[0].F) > 1e-6 || Short(notes) {
+		t.Errorf("it gives %v, %v and %v, want %v", v, notes, err, want)
+	}
+	if v, notes, err := NewLive(s.view).Instant(t.Context(), query, now.Add(-3*time.Minute)); err != nil || len(v) != 1 || math.Abs(v[0].F-want[0].F) > 1e-6 {
+		t.Errorf("with none of its epochs held it gives %v, %v and %v, want %v", v, notes, err, want)
+	}
+	s.holdersGone, s.behind = span{0, ago(40 * time.Second)}, span{ago(90 * time.Second), newest}
+	if v, notes, err := NewLive(s.view).Instant(t.Context(), query, now); err != nil || !Unfetched(notes) {
+		t.Errorf("with rows that are behind it gives %v, %v and %v", v, notes, err)
+	}
+	s.keepersGone = true
+	if v, notes, err := NewLive(s.view).Instant(t.Context(), query, now); err != nil || !Unfetched(notes) {
+		t.Errorf("with neither view it gives %v, %v and %v", v, notes, err)
+	}
+}
+
 // While any node is away, one that has lost its disk cannot tell that the epochs before the fleet's first had no answers.
 func TestTheTimeBeforeTheFleetBeganIsEmptyThoughTheNodeLacksIt(t *testing.T) {
 	began := ago(5 * time.Minute)

@@ -169,12 +169,12 @@ func (s *selection) judge(out *share, r agent.Result, a api.Answer, metrics []*s
 	out.doubtIf(a.Status == api.Partial, partial)
 	out.doubtIf(s.isOwed(r), owed)
 	out.doubtIf(a.Window == nil && a.Status == api.Converged && a.Covered() < a.Expected, short)
-	out.doubtIf(s.live && a.LabelledCounted > 0 && 100*(a.Counted-a.LabelledCounted) >= a.Expected, thin)
+	out.doubtIf(s.forRule && a.LabelledCounted > 0 && 100*(a.Counted-a.LabelledCounted) >= a.Expected, thin)
 	incompletes := a.Incomplete
 	for _, m := range metrics {
 		incompletes = max(incompletes, m.Incomplete)
 	}
-	out.doubtIf(s.live && incompletes > 0 && 100*incompletes >= a.Expected, patchy)
+	out.doubtIf(s.forRule && incompletes > 0 && 100*incompletes >= a.Expected, patchy)
 	keys, more := r.Figures.Dropped()
 	out.doubtIf(more || slices.ContainsFunc(keys, func(key summary.Key) bool { return s.passes(metricLabel, key.Name) }), dropped)
 	out.doubtIf(incompletes > 0 || slices.ContainsFunc(metrics, (*summary.Metric).HasSharedSender), incomplete)
