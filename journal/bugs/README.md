@@ -13,6 +13,7 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 
 | File | How it showed |
 | --- | --- |
+| [a-rule-over-epochs-that-had-gone](a-rule-over-epochs-that-had-gone.md) | A rule's rate was half the truth on a calm fleet. |
 | [a-backfilled-windows-rate](a-backfilled-windows-rate.md) | A backfilled day's rate was 198 a second for 0.58. |
 | [final-on-both-sides-of-a-cut](final-on-both-sides-of-a-cut.md) | The sides of a cut gave different final figures. |
 | [a-label-that-lost-to-a-live-answer](a-label-that-lost-to-a-live-answer.md) | After a lost disk, a label lacked writes that had survived. It is open in part. |
@@ -191,6 +192,7 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 
 | File | How it showed |
 | --- | --- |
+| [the-starved-days-spike](the-starved-days-spike.md) | Open: the spike's epoch ends whole less often than on e10c37fd. |
 | [stripes-inside-a-cut](stripes-inside-a-cut.md) | Labelled metrics were missing inside a cut. |
 | [stripes-through-a-deploy](stripes-through-a-deploy.md) | Labelled metrics were missing during deploys. |
 | [dashboard-in-a-cut](dashboard-in-a-cut.md) | A dashboard inside a cut showed no answers for the healthy past. |

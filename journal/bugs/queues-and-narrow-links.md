@@ -52,8 +52,7 @@ The first fix alone brought the greetings forward, onto a close. It also cost a 
 At 6,000 datagrams a second, 11 of 12 fleets send about 6 KB a node and epoch. One had a storm, and sent 14 KB.
 `TestASharedQueueLeavesNobodyOut` again demands whole epochs. Storms are rarer, and not gone.
 
-**It may have cost the starved day.** Without series, 21 seeds had 145 whole epochs of 168, against 148 on e10c37fd. With series both had 35 of 40. Seeds 7406 and 7411 each lost one node of epoch 5, and with these fixes undone none of 15 seeds did.
-That is not traced. The fixes stay, since before them 5 of 60 fleets behind a queue had a short epoch, against none on e10c37fd.
+We suspected these fixes of [costing the starved day](the-starved-days-spike.md) some epochs, wrongly.
 
 ## Narrow links
 

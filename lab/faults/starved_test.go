@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"peerstat/internal/testtool"
+	"peerstat/internal/testtool/known"
 	"peerstat/lab/check"
 	"peerstat/lab/scenario"
 )
@@ -37,4 +38,21 @@ func TestOverloadPasses(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestTheEpochOfASpikeEndsWhole(t *testing.T) {
+	testtool.Long(t)
+	t.Parallel()
+	known.Bug(t, "Some nodes miss the last answer of an epoch in which hosts starve", `is not whole`, untilOneFails(5, func(t *testing.T, seed uint64) {
+		f := start(t, plan(t, scenario.Options{Seed: seed, Day: scenario.Starved, Nodes: 8 * scenario.UsualPerCore, Epochs: 2}))
+		f.until(f.s.End())
+		report := f.Check()
+		report.ExcuseStarvation(f.s)
+		for _, v := range report.Violations {
+			known.Errorf(t, "%v", v)
+		}
+		if !report.Epochs[f.At(scenario.SpikeSpan.From)].Whole() {
+			t.Errorf("the spike's epoch is not whole. %s", report.Wholeness())
+		}
+	}))
 }
