@@ -66,7 +66,7 @@ func (e *evaluation) outcomeOf(ctx context.Context, r *rule, converged bool) (o 
 		return o, err
 	}
 	o = state.Outcome{
-		For: e.epochs(time.Duration(r.For)), KeepFiringFor: e.epochs(time.Duration(r.KeepFiringFor)), Every: e.every(r), Reach: e.epochs(r.reach.back), Delay: e.epochs(r.reach.delay),
+		For: e.epochs(time.Duration(r.For)), KeepFiringFor: e.epochs(time.Duration(r.KeepFiringFor)), Every: e.every(r), Reach: e.epochs(r.reach.back),
 		Blind:  promquery.Unfetched(e.notes) || r.reach.needsConverged() && !converged,
 		Short:  promquery.Short(e.notes) || r.reach.needsConverged() && promquery.Partial(e.notes),
 		Patchy: promquery.Patchy(e.notes),

@@ -131,6 +131,23 @@ func TestNodesThatChangePlacesInOneEpochResolveNothing(t *testing.T) {
 	}
 }
 
+// The cut heals between the majority's close and the senders' look, so the lone node's answers turn into the majority's.
+func TestTheSlowNodesReturnFromACutResolvesNothing(t *testing.T) {
+	w := newWorld(t, 9)
+	lone, other := w.senders()[0], w.senders()[1]
+	lone.slow = []string{"/a"}
+	w.until(12)
+	lone.side = "alone"
+	w.until(17)
+	lone.answers[len(lone.answers)-1] = other.Latest()
+	lone.side, lone.mute = "", true
+	w.run(1)
+	lone.mute = false
+	if w.until(25); slices.ContainsFunc(w.heard, func(word string) bool { return strings.Contains(word, "resolved") }) {
+		t.Errorf("the webhook has heard %q", w.heard)
+	}
+}
+
 func TestARuleOfTheSameNameComesAndGoes(t *testing.T) {
 	w := newWorld(t, 9)
 	w.allSlow("/a")

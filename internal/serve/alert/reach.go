@@ -20,8 +20,7 @@ const liveFor = time.Hour
 
 // reach is what a rule reads.
 type reach struct {
-	// back is the age of the oldest figures, and delay the most by which any selector's newest are behind.
-	back, delay time.Duration
+	back time.Duration
 	// converged and partial have the figures that it takes only from answers of that status.
 	converged, partial map[string]bool
 	// recorded is set if it reads a recorded series, and subtracts if one is a side of a subtraction.
@@ -65,13 +64,12 @@ func (c *Config) survey(r *rule, met map[*rule]bool) error {
 			err = all.pin(n.Timestamp, n.StartOrEnd)
 		case *parser.VectorSelector:
 			back, use := r.Offset+n.OriginalOffset+rangesIn(path), promquery.UseOf(n, path)
-			delay := r.Offset + n.OriginalOffset + delaysIn(path)
-			all.addSelector(back, delay, use)
+			all.addSelector(back, use)
 			for _, recorder := range c.recorders(n.LabelMatchers) {
 				if err = c.survey(recorder, met); err != nil {
 					return err
 				}
-				all.addRecorded(back, delay, use, recorder.reach)
+				all.addRecorded(back, use, recorder.reach)
 			}
 			err = all.pin(n.Timestamp, n.StartOrEnd)
 		}
@@ -90,8 +88,8 @@ func (r *reach) pin(fixed *int64, startOrEnd parser.ItemType) error {
 	return nil
 }
 
-func (r *reach) addSelector(back, delay time.Duration, use promquery.Use) {
-	r.back, r.delay = max(r.back, back+use.Back), max(r.delay, delay)
+func (r *reach) addSelector(back time.Duration, use promquery.Use) {
+	r.back = max(r.back, back+use.Back)
 	for _, figure := range use.Converged {
 		r.converged[figure] = true
 	}
@@ -100,8 +98,7 @@ func (r *reach) addSelector(back, delay time.Duration, use promquery.Use) {
 	}
 }
 
-func (r *reach) addRecorded(back, delay time.Duration, use promquery.Use, further *reach) {
-	r.delay = max(r.delay, delay+further.delay)
+func (r *reach) addRecorded(back time.Duration, use promquery.Use, further *reach) {
 	r.back, r.recorded, r.subtracts = max(r.back, back+further.back), true, r.subtracts || further.subtracts || use.Subtracted
 	maps.Copy(r.converged, further.converged)
 	maps.Copy(r.partial, further.partial)
@@ -114,16 +111,6 @@ func rangesIn(path []parser.Node) (sum time.Duration) {
 			sum += n.Range
 		case *parser.SubqueryExpr:
 			sum += n.Range + n.OriginalOffset
-		}
-	}
-	return sum
-}
-
-// delaysIn adds up the subqueries' offsets, and their steps, by which their last points may be behind.
-func delaysIn(path []parser.Node) (sum time.Duration) {
-	for _, node := range path {
-		if n, ok := node.(*parser.SubqueryExpr); ok {
-			sum += n.OriginalOffset + n.Step
 		}
 	}
 	return sum

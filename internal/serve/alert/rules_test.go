@@ -297,3 +297,19 @@ func TestLateGrowthRaisesNoRateAboveTheTruth(t *testing.T) {
 		s.run(1, steady)
 	}
 }
+
+// The sender was cut off from the failing node for longer than the range. Senders that were not have seen the rule hold since the heal.
+func TestASenderWhoseRangeHasACutResolvesNothing(t *testing.T) {
+	s, well := newStage(t, `rules: [{alert: A, expr: 'sum(increase(peerstat_fleet_total[1m])) > 550'}]`), everyNode(errorsOf(0, "/"))
+	s.run(8, well.but(errorsOf(100, "/")))
+	s.run(12, well.but())
+	for range 8 {
+		s.run(1, well.but(errorsOf(100, "/")))
+		s.want("")
+		for _, a := range s.m.alerts.Open {
+			a.Seen, a.Lapsed = s.m.alerts.Epoch, 0
+		}
+	}
+	s.run(1, well)
+	s.want()
+}

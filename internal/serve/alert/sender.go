@@ -164,7 +164,7 @@ func (s *sender) evaluate(ctx context.Context, a agent.Answer) {
 	past := s.answersUpTo(a)
 	side := state.Side{
 		Lot: s.config.lot, Nodes: a.Total.Counted + a.Total.Idle, Expected: a.Expected, Missing: a.Expected - a.Total.Counted, Cut: a.Total.Cut(),
-		Lost: past.losses(), Memory: s.memory(), DoubtFor: s.epochs(doubtFor),
+		Lost: past.losses(), Sight: past.sight, Memory: s.memory(), DoubtFor: s.epochs(doubtFor),
 	}
 	s.hearOthers(past)
 	s.settleInherited(past, side)

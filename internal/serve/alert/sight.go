@@ -38,35 +38,50 @@ func anyStopping(a agent.Answer) bool {
 	return slices.ContainsFunc(a.Total.Regions(), func(r total.Region) bool { return r.Stopping > 0 })
 }
 
-// lost is a state.Side's Lost.
-//
-// Totals have no names. But the missing nodes are the same ones while the counted processes are, and so are those of a
-// region that has no node present. Of those who were missing from the first, only such are not lost.
-// A node whose answers do not reach back that far knows of none who were. Those that are no longer expected are not lost.
-func (all answers) lost(counted, lacking int64) (most int) {
-	var always map[string]int
-	var before *total.Total
-	expected := map[string]int{}
-	for _, r := range regionsOf(all[len(all)-1]) {
-		expected[r.Name] = r.Expected
+// sight is a state.Side's Sight.
+func (all answers) sight(epoch int64) uint32 {
+	if a := all.from(epoch)[0]; a.Epoch == epoch {
+		return uint32(a.Total.Fingerprint >> 32)
 	}
-	for _, a := range all.from(counted) {
+	return 0
+}
+
+// missingSince returns by region how many nodes every answer from an epoch on has lacked. A node whose answers do not reach back that far knows of none.
+//
+// Totals have no names. But the missing nodes are the same ones while the counted processes are, and so are those of a region that has no node present.
+func (all answers) missingSince(epoch int64) (always map[string]int) {
+	var before *total.Total
+	for _, a := range all.from(epoch) {
 		still := map[string]int{}
 		isUnchanged := before != nil && ident.SameProcesses(before.Fingerprint, before.Epoch, a.Total.Fingerprint, a.Epoch)
+		for _, r := range regionsOf(a) {
+			if a.Epoch <= epoch {
+				still[r.Name] = absentFrom(r)
+			} else if isUnchanged || r.Present() == 0 {
+				still[r.Name] = min(max(always[r.Name]-r.Idle, 0), absentFrom(r))
+			}
+		}
+		before, always = a.Total, still
+	}
+	return always
+}
+
+func absentFrom(r total.Region) int { return max(r.Expected-r.Present(), 0) }
+
+// lost is a state.Side's Lost. Those that are no longer expected are not lost.
+func (all answers) lost(counted, lacking int64) (most int) {
+	always, newest, expected := all.missingSince(counted), all[len(all)-1], map[string]int{}
+	for _, r := range regionsOf(newest) {
+		expected[r.Name] = r.Expected
+	}
+	for _, a := range all.from(lacking) {
 		lost, retired := a.Expected-a.Total.Counted, 0
 		for _, r := range regionsOf(a) {
-			n := max(r.Expected-r.Present(), 0)
-			if a.Epoch <= counted {
-				still[r.Name] = n
-			} else if isUnchanged || r.Present() == 0 {
-				still[r.Name] = min(max(always[r.Name]-r.Idle, 0), n)
-			}
 			going := r.Stopping + r.Leaving // They are counted, but for only a part of the epoch.
-			lost, retired = lost+going-still[r.Name], retired+max(min(r.Expected-expected[r.Name], n+going-still[r.Name]), 0)
+			lost, retired = lost+going-always[r.Name], retired+max(min(r.Expected-expected[r.Name], absentFrom(r)+going-always[r.Name]), 0)
 		}
-		lost -= min(retired, max(a.Expected-all[len(all)-1].Expected, 0)) // A wide fleet's region may only have left the list.
-		if before, always = a.Total, still; a.Epoch >= lacking {
-			most = max(most, lost)
+		if a.Epoch >= lacking {
+			most = max(most, lost-min(retired, max(a.Expected-newest.Expected, 0))) // A wide fleet's region may only have left the list.
 		}
 	}
 	return most

@@ -34,6 +34,8 @@ type Alert struct {
 	Since map[int64]int64 `json:",omitempty"`
 	// Nodes and Missing are the Side's at Seen. While the rule has held, Nodes was at most MostNodes, and Cut at least LeastCut.
 	Nodes, Missing, MostNodes, LeastCut int
+	// Sight is the Side's at Seen, if any node was missing.
+	Sight uint32 `json:",omitzero"`
 	// Patchy is set if the figures have been so whenever the rule has held.
 	Patchy bool `json:",omitzero"`
 	// Receivers must be told what was so at Due. Told has the last epoch of which each was.
@@ -91,6 +93,8 @@ type Side struct {
 	Missing, Cut int
 	// Lost returns the most nodes that any answer lacks from the epoch lacking on, and that one may have had since the epoch counted.
 	Lost func(counted, lacking int64) int
+	// Sight returns a hash of whom this node's answer of an epoch counts, or 0 if it has none.
+	Sight func(epoch int64) uint32
 	// Memory is for how many epochs its senders remember that an alert has ended.
 	// DoubtFor is for how many an alert goes on firing while what raised it may be out of sight.
 	Memory, DoubtFor int64
@@ -101,8 +105,8 @@ type Outcome struct {
 	// Holds has the labels and annotations of each series for which the rule holds.
 	Holds              []*Alert
 	For, KeepFiringFor int64
-	// Every is the rule's interval, Reach how far back it looks, and Delay how old its newest figures may be.
-	Every, Reach, Delay int64
+	// Every is the rule's interval, and Reach how far back it looks.
+	Every, Reach int64
 	// With any of these the rule may hold for more series. Short says that its figures may lack readings, Blind that they are
 	// withheld or out of reach now, and Failed that it has no result.
 	Short, Blind, Failed bool
@@ -117,7 +121,7 @@ func (s *State) Apply(rule uint32, side Side, outcomes ...Outcome) {
 	for _, o := range outcomes {
 		all.For, all.KeepFiringFor, all.Reach = max(all.For, o.For), max(all.KeepFiringFor, o.KeepFiringFor), max(all.Reach, o.Reach)
 		all.Short, all.Blind, all.Failed = all.Short || o.Short, all.Blind || o.Blind, all.Failed || o.Failed
-		all.Patchy, all.Delay = all.Patchy || o.Patchy, max(all.Delay, o.Delay)
+		all.Patchy = all.Patchy || o.Patchy
 		for _, found := range o.Holds {
 			found.Rule, found.Active, found.LeastCut, found.Patchy = rule, s.Epoch, side.Cut, true
 			key := found.Key()
@@ -156,6 +160,9 @@ func (s *State) hold(a *Alert, o Outcome, side Side) (since int64) {
 	}
 	a.Lot, a.Seen, a.Lapsed, a.Quiet, a.Patchy = side.Lot, s.Epoch, 0, false, a.Patchy && o.Patchy
 	a.Nodes, a.Missing, a.MostNodes, a.LeastCut = side.Nodes, side.Missing, max(a.MostNodes, side.Nodes), min(a.LeastCut, side.Cut)
+	if a.Sight = 0; side.Missing > 0 {
+		a.Sight = side.Sight(s.Epoch)
+	}
 	return since
 }
 
@@ -176,7 +183,11 @@ func (s *State) lapse(key Key, a *Alert, o Outcome, side Side) {
 // inDoubt reports whether the figures that a rule has now may lack the cause of its alert.
 // That may have gone with some of the nodes whose readings it had when it last held, and a hundredth of them decides p99.
 func (s *State) inDoubt(a *Alert, o Outcome, side Side) bool {
-	lost := side.Lost(a.Seen-o.Reach, max(a.Seen-o.Delay, s.Epoch-o.Reach))
+	counted := a.Seen - o.Reach
+	if a.Sight == 0 || a.Sight != side.Sight(a.Seen) { // This node's answers do not say whom that evaluation lacked.
+		counted = 0
+	}
+	lost := side.Lost(counted, s.Epoch-o.Reach)
 	return o.Blind || o.Short || o.Patchy && !a.Patchy || 100*max(lost, side.Missing-a.Missing, side.Cut-a.LeastCut) >= side.Expected
 }
 
@@ -224,7 +235,7 @@ func (s *State) Merge(other *State) (knewMore bool) {
 		case mine.Firing() == theirs.Firing():
 			mine.Active, mine.Fired, mine.LeastCut = min(mine.Active, theirs.Active), min(mine.Fired, theirs.Fired), min(mine.LeastCut, theirs.LeastCut)
 			if theirs.Seen > mine.Seen {
-				mine.Seen, mine.Lapsed, mine.Nodes, mine.Missing = theirs.Seen, theirs.Lapsed, theirs.Nodes, theirs.Missing
+				mine.Seen, mine.Lapsed, mine.Nodes, mine.Missing, mine.Sight = theirs.Seen, theirs.Lapsed, theirs.Nodes, theirs.Missing, theirs.Sight
 			}
 			mine.Due, mine.MostNodes = max(mine.Due, theirs.Due), max(mine.MostNodes, theirs.MostNodes)
 			mine.Patchy = mine.Patchy && theirs.Patchy
