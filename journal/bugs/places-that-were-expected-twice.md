@@ -51,6 +51,9 @@ The last two were found by `TestRandomSidesOfManySitesExpectTheFleet`. The earli
 ## What is left
 
 A new site that has never had its line cannot tell whether a majority has counted it. The last maker and the site's six neighbours can, so this matters only if the root changes and none of those neighbours has had the line either.
-The maker then guesses. If the last census named every site, it takes the site to be in the floor, which can hide as many unnamed places. Otherwise it takes it for new, and may expect it twice.
+The maker then takes it for new, and may expect it twice while some places have no name.
+
+It used to guess the other way if the last census had named every site: whoever is counted now was running then, so the floor had it. But a node that finds the fleet late is counted at once, and was in no census.
+With three such nodes in the epoch in which ten unnamed ones went, the census expected 510 of 513. The same went for the newcomers of a site with a stale floor. `roster.TestNodesThatNoFloorHasHideNoAbsentSite` shows both, and the guess is gone. The command above still expects 4,500 in every answer.
 
 To be exact there, every node that may become the root would need the list of sites. Dropping the rest whenever no named site is absent was considered. It would end the high error, but forget a newcomer that crashed before its neighbours heard of it.

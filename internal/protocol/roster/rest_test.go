@@ -174,3 +174,17 @@ func TestASecondTotalOfAFleetsFirstEpochAddsNoSiteTwice(t *testing.T) {
 		}
 	}
 }
+
+// The last census named every site. A node that finds the fleet late is counted at once, and was in no earlier total.
+func TestNodesThatNoFloorHasHideNoAbsentSite(t *testing.T) {
+	for name, before := range map[string]int{"a new site": 0, "a site that has missed its line": 1} {
+		g := newMaker(510+before, 1)
+		if before > 0 {
+			g.hears(floor{Count: total.Count{Name: "mel", Expected: before}, dated: g.closeOf(rigEpoch - 2)}, tally{expected: 3}, 3)
+		}
+		heard := []total.Region{{Name: "fra", Counted: 500}, {Name: "mel", Counted: 3}}
+		if got := expectedBy(g.Census(rigEpoch, heard, nil)); got != 513 {
+			t.Errorf("with %s of 3 nodes, and 10 absent ones with no name, %d are expected", name, got)
+		}
+	}
+}
