@@ -31,4 +31,5 @@ A reader whose keepers lack rows reads the window a second time.
 A row adds up a minute, and a live answer adds up the fleet, so neither can be taken out of the other. If a disk with counted writes is lost, and the minute also has writes that no answer has, a series gets only [the larger of the two sums](bugs/a-label-that-lost-to-a-live-answer.md). The window says so.
 To get both, a row would have to keep apart what the final answer counted, which its node often cannot know.
 
-No row of e10c37fd says when its fleet was founded. A window that begins before that turns final only after eight days.
+No row of e10c37fd says when its fleet was founded. A window that begins before that turns final only after eight days, as `TestNoEpochIsAwaitedFromBeforeAFleetThatBeganOnE10c37fd` shows.
+Its rows are those of a whole fleet that restarts, and whose rows of the outage are still to come. Upgraded founders could each add the missing word from the roster. That was not built: it fails once any founder has gone, and helps only a fleet that is under eight days old.

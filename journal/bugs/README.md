@@ -6,7 +6,6 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 
 | File | How it shows |
 | --- | --- |
-| [final-from-evidence](../final-from-evidence.md) | A window that begins before a fleet was founded on e10c37fd turns final only after eight days. |
 | [untraced-under-overload](untraced-under-overload.md) | Some faults were seen under load, and not traced. |
 
 ## Wrong figures and status
@@ -365,6 +364,7 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 - [Newcomers hid nodes that had restarted inside a cut](newcomers-that-hid-a-cut.md)
 - [A rollout went on past agents that refused writes](a-rollout-past-agents-that-refused-writes.md)
 - [A site signed on by a datagram, and a fleet signed off to nobody](one-reply-signs-on-and-off.md)
+- [A forgotten node's last answer kept its minute owed](a-forgotten-nodes-last-answer.md)
 - [Stops that hide a restart in a cut](stops-that-hide-a-restart-in-a-cut.md)
 - [Sums that outlived their parts](sums-that-outlived-their-parts.md)
 - [The dashboard contradicted healed windows](the-dashboard-and-healed-windows.md)

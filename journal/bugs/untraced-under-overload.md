@@ -22,7 +22,6 @@ None of these has a test yet.
 
 - After a lost disk, `step=1m` lacked 61 backfilled minutes where the window lacked 43.
 - With dated writes, some `--ephemeral` stops of a scale-in took 22 s though peers stayed, and one exited with 6.
-- The minute of a region's crash still owed 1 or 2 after `forget --region`, in 4 runs of 5.
 - After a kill and a rollback to e10c37fd, that minute was exact but stayed owed, in 5 fleets of 6.
 - Two minutes stayed owed after crashes on kept disks and clean stops onto empty ones.
 - Two metrics disagreed in a flagged final minute, 5 s after a heal.

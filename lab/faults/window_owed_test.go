@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"peerstat/internal/base/ident"
+	"peerstat/internal/protocol/node"
 	"peerstat/internal/testtool"
 	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
@@ -61,6 +62,42 @@ func TestTheMinuteInWhichASiteVanishesTurnsFinal(t *testing.T) {
 	t.Parallel()
 	w := loseRegions(t, inRegions(t, ordinary, 4, 3))
 	w.expectFinal(w.writeFor(5*time.Minute)-2*time.Minute, 5*time.Minute, 0)
+}
+
+// killOnceCounted ends some machines just after a close, when that epoch's total has their readings and no peer has their rows.
+func (w *writers) killOnceCounted(machines ...int) {
+	epoch := w.At(w.Now())
+	for _, m := range w.all {
+		w.writeAs(m, node.Write{})
+	}
+	w.until(w.Close(epoch) + 100*ms)
+	for _, m := range machines {
+		w.Kill(m)
+	}
+	if a := w.final(epoch, span(0, 1)); a.Total.Counted != len(w.all) {
+		w.t.Fatalf("the answer counts %d", a.Total.Counted)
+	}
+}
+
+func TestAMinuteWhoseAnswersCountedAForgottenNodeTurnsFinal(t *testing.T) {
+	each(t, map[string]func(*writers) error{
+		"by region": func(w *writers) error { return w.forget(0, 2, 0) },
+		"by name":   func(w *writers) error { return w.forgetNodes(0, 6, 7) },
+	}, func(t *testing.T, forget func(*writers) error) {
+		for _, epochs := range []time.Duration{0, 3} { // The second crash ends a minute.
+			w := startMidMinute(t, inRegions(t, ordinary, 4, 2, 2))
+			w.writeFor(epochs * w.s.Epoch)
+			w.killOnceCounted(6, 7)
+			end := w.writeFor(time.Minute)
+			w.writeFor(2 * time.Minute)
+			before, _ := w.read(end, time.Minute)
+			testtool.Must(t, forget(w))
+			w.expectFinal(w.writeFor(4*time.Minute)-2*time.Minute, 8*time.Minute, 0)
+			if after, _ := w.read(end, time.Minute); before.Final || after.Window.Counted != before.Window.Counted {
+				t.Errorf("the minute was %+v (final: %v), and is %+v", before.Window, before.Final, after.Window)
+			}
+		}
+	})
 }
 
 func TestAMinuteForWhichNothingIsDueTurnsFinal(t *testing.T) {
@@ -124,4 +161,18 @@ func TestAForgottenNodeOwesNothingThoughItsNameIsReusedAtOnce(t *testing.T) {
 	testtool.Must(t, w.forgetNodes(0, reused))
 	w.Start(second, scenario.EmptyDisk)
 	w.expectFinal(w.writeFor(4*time.Minute)-2*time.Minute, 4*time.Minute, 1)
+}
+
+// Neither view has all the writes, so a figure from either may lack those of nodes that run.
+func TestAMinuteWithADatedWriteAndAForgottenNodesAnswerIsNotFinalAndShort(t *testing.T) {
+	t.Parallel()
+	w := startMidMinute(t, inRegions(t, ordinary, 4, 2, 2))
+	w.writeAs(0, node.Write{At: w.Open(w.Base() + w.At(w.Now()))})
+	w.killOnceCounted(6, 7)
+	end := w.writeFor(time.Minute)
+	testtool.Must(t, w.forget(0, 2, 0))
+	w.writeFor(4 * time.Minute)
+	if r, lacks := w.read(end, time.Minute); r.Final && lacks > 0 {
+		t.Errorf("the minute is final, and lacks %d writes", lacks)
+	}
 }

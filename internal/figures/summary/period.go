@@ -49,11 +49,13 @@ type attendance struct {
 	awaiting, awaited, lasting int
 	// unanswered is how many times processes have added readings that no live answer has.
 	unanswered int
+	// forgotten is how many nodes an operator has said will deliver nothing more. A live answer may have counted them.
+	forgotten int
 }
 
 // fields has one place for a count that only earlier releases wrote.
 func (a *attendance) fields() []*int {
-	return []*int{&a.counted, &a.idle, &a.feeding, &a.incomplete, &a.stopping, &a.Nodes, &a.InRegion, &a.answers, &a.Stopped, new(int), &a.Lapsing, &a.newborn, &a.awaiting, &a.awaited, &a.lasting, &a.unanswered}
+	return []*int{&a.counted, &a.idle, &a.feeding, &a.incomplete, &a.stopping, &a.Nodes, &a.InRegion, &a.answers, &a.Stopped, new(int), &a.Lapsing, &a.newborn, &a.awaiting, &a.awaited, &a.lasting, &a.unanswered, &a.forgotten}
 }
 
 // reporters counts the processes that reported one metric in one epoch, as Metric does. In a coarse period whole is at
@@ -92,6 +94,11 @@ func Uncounted(leaf *Summary) *Period {
 // SatOut returns the period of a node that no process of its own counts in some epochs, because it was starting or down.
 func SatOut(first, last int64) *Period {
 	return &Period{first: first, nodes: slices.Repeat([]attendance{{idle: 1}}, int(last-first+1))}
+}
+
+// Forgotten returns a period that only says that some nodes will deliver nothing more for the epochs from first to last.
+func Forgotten(first, last int64, nodes int) *Period {
+	return &Period{first: first, nodes: slices.Repeat([]attendance{{forgotten: min(nodes, MaxNodes)}}, int(last-first+1))}
 }
 
 // Newborn returns a period of SatOut that also says that the node has no epoch before it.

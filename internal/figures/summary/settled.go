@@ -127,7 +127,13 @@ func Settle(first, last int64, own, live *Period) (Settled, error) {
 	}
 	expected := expectations(first, last, sides[0], sides[1])
 	attended := func(side int, epoch int64) attendance { return at(sides[side], sides[side].nodes, epoch) }
-	lacked := func(epoch int64, e Expectation) int { return sides[0].owes(epoch, e, attended(1, epoch)) }
+	// The live answers stand in for good for the rows of forgotten nodes, if they have all that the other rows have.
+	exceeds := sides[0].exceeds(sides[1])
+	lacked := func(epoch int64, e Expectation) int {
+		live := attended(1, epoch)
+		live.counted -= attended(0, epoch).forgotten * oneIf(!exceeds)
+		return sides[0].owes(epoch, e, live)
+	}
 	ownOwes := func(epoch int64, e Expectation) int {
 		return min(lacked(epoch, e)+attended(0, epoch).awaited, MaxNodes)
 	}
@@ -139,8 +145,12 @@ func Settle(first, last int64, own, live *Period) (Settled, error) {
 	settled, counter := Settled{w, w.Owed, other.Owed}, sides[0]
 	w.Lead = min(w.Lead, other.Lead)
 	other.Lead = w.Lead
-	hides := w.Owed > 0 && sides[0].exceeds(sides[1]) && (other.Owed == 0 || other.Counted > w.Counted || other.Missing < w.Missing)
-	if cmp.Or(cmp.Compare(other.Owed, w.Owed), other.Unheard-w.Unheard) < 0 && !hides {
+	hides := w.Owed > 0 && exceeds && (other.Owed == 0 || other.Counted > w.Counted || other.Missing < w.Missing)
+	standsIn := w.Owed == 0 && !exceeds && other.NodeEpochs > w.NodeEpochs && slices.ContainsFunc(sides[0].nodes, func(a attendance) bool { return a.forgotten > 0 })
+	if standsIn {
+		other.Owed, other.Unheard, other.founding, other.beyond = 0, w.Unheard, w.founding, w.Known()-other.Expected
+	}
+	if cmp.Or(cmp.Compare(other.Owed, w.Owed), other.Unheard-w.Unheard) < 0 && !hides || standsIn {
 		w.Census, counter = other, sides[1]
 	}
 	for i, e := range expected {

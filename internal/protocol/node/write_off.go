@@ -85,6 +85,7 @@ func (n *Node) lookUp(nodes []debtor, done func([]debtor)) {
 func (n *Node) writeOff(debtors []debtor, last int64) {
 	for _, d := range debtors {
 		n.book.WriteOff(d.id, n.epochs.At(n.epochs.Open(d.since)-time.Hour), last)
+		n.book.Forgo(d.id, min(d.since+1, last))
 	}
 }
 
@@ -96,8 +97,8 @@ func (n *Node) forgetNode(m roster.Member, epoch int64) {
 
 // writeOffAbsent writes off the silent nodes of a region that is about to be forgotten but for its running ones.
 func (n *Node) writeOffAbsent(t *total.Total, region string) {
-	if total.RowIn(t.Regions(), region).Present() == 0 { // The order takes their names before they can be listed.
-		n.writeOffRegion(ident.RegionOf(region), t.Epoch)
+	if row := total.RowIn(t.Regions(), region); row.Present() == 0 { // The order takes their names before they can be listed.
+		n.writeOffRegion(row, t.Epoch)
 		return
 	}
 	n.settlement.writingOff++
@@ -111,27 +112,27 @@ func (n *Node) writeOffAbsent(t *total.Total, region string) {
 
 // writeOffRegion has windows stop waiting for a region up to an epoch. One that is wholly absent never ages out, and no node
 // that is left need have seen it go, so only the history knows how far back it is owed.
-func (n *Node) writeOffRegion(region uint32, last int64) {
+func (n *Node) writeOffRegion(region total.Region, last int64) {
 	// The keepers of the latest minutes may have gone with the region, so those are written off unread.
 	recent := n.now.Wall - min(n.forgetAfter(), time.Hour)
 	minutes := (n.now.Wall - settle.MinutesFor).Truncate(time.Hour)
-	n.book.WriteOffRegion(region, n.epochs.At(recent), last)
+	n.book.WriteOffRegion(ident.RegionOf(region.Name), region.Expected, n.epochs.At(recent), last)
 	n.writeOffOwed(region, minutes, recent+time.Minute, settle.Minute, last)
 	n.writeOffOwed(region, (n.now.Wall - settle.LateFor).Truncate(24*time.Hour), minutes, settle.Hour, last)
 }
 
 // writeOffOwed writes a region off in each step between two times that is owed, or in all if the history cannot be read.
-func (n *Node) writeOffOwed(region uint32, from, to time.Duration, step settle.Span, last int64) {
+func (n *Node) writeOffOwed(region total.Region, from, to time.Duration, step settle.Span, last int64) {
 	q := settle.Query{Shelf: settle.HistoryShelf(0), From: int64(from / time.Second), To: int64(to / time.Second), Step: step.Seconds(), Metrics: []string{"-"}}
 	n.settlement.writingOff++
 	n.settlement.Read(q, func(rows []settle.Row, err error) {
 		if n.settlement.writingOff--; err != nil {
-			n.book.WriteOffRegion(region, n.epochs.At(from), min(n.epochs.At(to), last))
+			n.book.WriteOffRegion(ident.RegionOf(region.Name), region.Expected, n.epochs.At(from), min(n.epochs.At(to), last))
 			return
 		}
 		for _, row := range rows {
 			if first, end := n.epochs.OfMinutes(row.Start/60, q.Step/60); !body.IsPaid(row, first, end) {
-				n.book.WriteOffRegion(region, first, min(end, last))
+				n.book.WriteOffRegion(ident.RegionOf(region.Name), region.Expected, first, min(end, last))
 			}
 		}
 	})
@@ -141,6 +142,7 @@ func (n *Node) writeOffOwed(region uint32, from, to time.Duration, step settle.S
 func (n *Node) writeOffMember(m roster.Member, epoch int64) {
 	if m.State == roster.Silent {
 		n.book.WriteOff(m.ID, n.lastSeen(m), epoch)
+		n.book.Forgo(m.ID, n.lastSeen(m))
 	}
 	n.settlement.writingOff++
 	n.lookUp([]debtor{{id: m.ID, isListed: true}}, func(found []debtor) {
@@ -171,7 +173,7 @@ func (n *Node) forgetEmptied(t *total.Total, forgotten []roster.Member) {
 		seen[m.Region] = max(seen[m.Region], n.lastSeen(m))
 		if c := total.CountIn(census, m.Region); c.Expected == named[m.Region] && c.Stopped+c.Departed == 0 {
 			// Nobody has spoken for the ids between theirs since the last went. Earlier debts may be those of other names.
-			n.book.WriteOffRegion(m.ID.Region, seen[m.Region], t.Epoch)
+			n.book.WriteOffRegion(m.ID.Region, 0, seen[m.Region], t.Epoch)
 			n.members.Forget(t, m.Region, 0)
 		}
 	}

@@ -112,6 +112,11 @@ func Uncounted(leaf *summary.Summary, region string) *Body {
 // SatOut returns the body of a node that no process of its own counts in some epochs. See summary.SatOut.
 func SatOut(first, last int64) *Body { return &Body{period: summary.SatOut(first, last)} }
 
+// Forgotten returns a body that says only that some nodes have been forgotten. See summary.Forgotten.
+func Forgotten(first, last int64, nodes int) *Body {
+	return &Body{period: summary.Forgotten(first, last, nodes)}
+}
+
 // Nothing returns a body that says nothing of an epoch.
 func Nothing(epoch int64) *Body { return &Body{period: summary.Empty(epoch)} }
 
