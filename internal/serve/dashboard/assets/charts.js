@@ -71,5 +71,6 @@ export function showCharts(range, shown) {
 
 function sourceWords(range) {
   if (!stepFor(Number(view.range))) return "The charts show live answers. Those over more than an hour show what has healed since.";
-  return range.length ? `The charts end at ${clock(closeTime(range.at(-1)))}, with their last whole step. Incidents also cover the last hour.` : "";
+  const last = range.at(-1);
+  return last ? `The charts end at ${clock(closeTime(last))}${last.unfinished ? ", so their last step is shorter" : ""}. Incidents also cover the last hour.` : "";
 }

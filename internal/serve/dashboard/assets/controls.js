@@ -82,6 +82,6 @@ function showMoment(range) {
   byId("now").classList.toggle("idle", !view.at);
   if (range.length === 0 || slider.matches(":active")) return;
   const [first, last] = [range[0], range.at(-1)];
-  Object.assign(slider, { min: first.epoch, max: last.epoch, step: last.window?.epochs ?? 1, value: view.at || last.epoch });
+  Object.assign(slider, { min: first.epoch, max: last.epoch, step: first.window?.epochs ?? 1, value: view.at || last.epoch });
   slider.ariaValueText = view.at ? clock(closeTime({ ...last, epoch: Math.min(Number(view.at), last.epoch) })) : "now";
 }

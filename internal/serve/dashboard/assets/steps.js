@@ -1,6 +1,6 @@
 // The charts' past beyond an hour. It comes from the settled view, so it has the writes that missed their live answers.
 
-import { closeTime } from "./answer.js";
+import { closeTime, hasFigures } from "./answer.js";
 import { Asked, get } from "./api.js";
 
 const [MINUTE, HOUR, DAY] = [60, 3600, 86400];
@@ -16,10 +16,12 @@ export function stepFor(range) {
 
 export class Steps {
   #asked;
+  #open; // the step that is under way
   #dueAt; // when the steps last had to be fetched
 
   constructor(changed) {
     this.#asked = new Asked(changed);
+    this.#open = new Asked(changed);
   }
 
   get loading() {
@@ -28,7 +30,7 @@ export class Steps {
 
   // why some steps could not be had
   get error() {
-    return this.#asked.error?.message ?? this.#asked.reply?.truncated ?? this.#asked.reply?.reason;
+    return this.#asked.error?.message ?? this.#asked.reply?.truncated ?? this.#asked.reply?.reason ?? this.#open.error?.message;
   }
 
   // over returns a window for every step of a range, oldest first, or nothing if the range has no steps. Any of them
@@ -43,7 +45,21 @@ export class Steps {
     const version = document.hidden || !now ? undefined : this.#dueAt;
     const early = short && this.#asked.reply.askedAt - closeTime(newest) < EARLY_EPOCHS * newest.epoch_seconds;
     this.#asked.ask(step ? JSON.stringify(params) : null, version, async (signal) => ({ ...(await get("v1/history", params, signal)), askedAt: now || Infinity }));
-    return step && withHoles(this.#asked.reply?.answers?.slice(0, early ? -1 : undefined) ?? [], step);
+    const whole = this.#asked.reply?.answers?.slice(0, early ? -1 : undefined) ?? [];
+    const open = this.#openStep(step, query, now, version);
+    return step && withHoles([...whole, ...open.filter((a) => !(a.window.first_epoch <= whole.at(-1)?.epoch))], step);
+  }
+
+  // openStep returns a window of the whole minutes that the step under way has had, if it has any figures.
+  #openStep(step, query, now, version) {
+    const fetchWindow = async (signal) => {
+      // The minute that has only just ended may lack its last epoch.
+      const [start, end] = [Math.floor(now / step) * step, (Math.ceil(now / MINUTE) - 1) * MINUTE];
+      return end > start ? get("v1/answer", [...query, ["end", end], ["window", `${end - start}s`]], signal) : undefined;
+    };
+    this.#open.ask(step > MINUTE && now ? JSON.stringify([query, step]) : null, version, fetchWindow);
+    const { reply } = this.#open;
+    return reply && hasFigures(reply) ? [{ ...reply, unfinished: true }] : [];
   }
 }
 
@@ -51,7 +67,7 @@ export class Steps {
 function withHoles(windows, step) {
   return windows.flatMap((a, i) => {
     const epochs = step / a.epoch_seconds;
-    const absent = Math.round(((windows[i + 1] ?? a).epoch - a.epoch) / epochs) - 1;
+    const absent = i + 1 < windows.length ? Math.round((windows[i + 1].window.first_epoch - 1 - a.epoch) / epochs) : 0;
     const hole = (_, n) => ({ epoch: Math.round(a.epoch + (n + 1) * epochs), epoch_seconds: a.epoch_seconds, window: { epochs }, status: "not converged" });
     // A step that has only dated writes counts no node.
     return [{ counted: 0, expected: 0, ...a }, ...Array.from({ length: absent }, hole)];
