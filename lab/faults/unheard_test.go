@@ -206,13 +206,18 @@ func TestAMinuteSaysThatASiteHadDeparted(t *testing.T) {
 	t.Parallel()
 	w := startMidMinute(t, inRegions(t, ordinary, 4, 3))
 	before := w.writeFor(time.Minute)
-	w.restartIntoCut(span(4, 7), scenario.SameDisk)
+	heal := w.restartIntoCut(span(4, 7), scenario.SameDisk)
 	end := w.writeFor(4*time.Minute) - 2*time.Minute
 	if r, _ := w.read(end, time.Minute); r.Departed != 3 || !slices.Equal(r.DepartedRegions, w.s.Regions[1:]) {
 		t.Errorf("the minute says that %d have departed, and the regions %v", r.Departed, r.DepartedRegions)
 	}
 	if r, _ := w.read(before, time.Minute); r.Departed != 0 {
 		t.Errorf("an earlier minute says that %d have departed", r.Departed)
+	}
+	heal()
+	w.writeFor(3 * time.Minute)
+	if r, _ := w.read(end, time.Minute); r.Window.Counted != 7 || r.Departed != 0 {
+		t.Errorf("once healed the minute counts %d, and says that %d have departed", r.Window.Counted, r.Departed)
 	}
 }
 

@@ -120,7 +120,7 @@ func (n *Node) readMinutes(r *read) {
 }
 
 // answerOver stands for the last answer of a window of whole minutes. It has the doubts of the node's latest,
-// and the departed nodes of the last of its own that the node holds.
+// and the departed nodes of the last of its own that the node holds, unless it has healed to count them all.
 // It is final only if the read began after its deadline, since the figures may be as old as that.
 func (n *Node) answerOver(f past.Figures, began time.Duration) Answer {
 	epoch, latest := f.FirstEpoch+int64(f.Epochs)-1, n.latest()
@@ -129,10 +129,13 @@ func (n *Node) answerOver(f past.Figures, began time.Duration) Answer {
 		Total: total.New(&summary.Summary{Head: summary.Head{Epoch: epoch, Prefix: ident.Fleet, Counted: f.Counted}}, nil),
 	}
 	for _, e := range slices.Backward(n.archive.Between(recall.Span{First: f.FirstEpoch, Last: epoch})) {
-		if n.serves(e) {
-			a.Departed, a.Replaced, a.DepartedRegions = e.Departed, e.Replaced, e.DepartedRegions
-			break
+		if !n.serves(e) {
+			continue
 		}
+		if f.Counted < e.Expected+e.Departed+e.Replaced {
+			a.Departed, a.Replaced, a.DepartedRegions = e.Departed, e.Replaced, e.DepartedRegions
+		}
+		break
 	}
 	return a
 }
