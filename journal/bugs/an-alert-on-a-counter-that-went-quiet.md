@@ -15,6 +15,11 @@ Now a rule that stops holding for an open alert is evaluated once more. In that 
 A tester of this fix found that it kept `count(x) > 0` firing for ever. So a third pass gives those series NaN, for which no comparison holds. A rule that holds even then is about presence, and is not kept. Nor does the left side of `(old or new) < 20` get a series, since it would hide the right.
 
 The cost is one more evaluation in each epoch in which an open alert does not hold, and two while it is kept. An alert on a retired route now fires until the rule excludes it.
-It does not help where `label_replace` or `label_join` has rewritten the labels of a selector that still has other series: a zero beside those could keep an alert whose traffic is back.
 
-The tests are `alert.TestAnAlertOnLowTrafficOutlastsALongSilence`, whose nine rules all fail without the pass, and `TestAQuietCounterKeepsNoAlertOnHighTraffic`.
+**Alerts whose labels do not name their series.** An independent test of the alerts tried 26 shapes of rule, and five still ended after five minutes: `min` or `count` over routes, `label_replace`, and a rule's own label of the same name.
+For an alert that its labels do not keep, the rule is now evaluated as of the alert's start, only to note the series of each selector. Those that have gone then stand at 0. The start passes from sender to sender, and the settled view has its series.
+That costs two more evaluations when an alert on totals ends. If the start cannot be read, as in a minority after an hour, the labels alone decide.
+
+That test also found that `changes(x[1m]) == 0` held for one epoch only. `changes`, `irate`, `delta`, `idelta`, `deriv` and `resets` lacked the five quiet minutes that `rate` has. And `changes` takes NaN for a value that stays, so the third pass took it for a test of presence.
+
+The tests are `alert.TestAnAlertOnLowTrafficOutlastsALongSilence`, `promquery.TestARulesSeriesAreNotedBeyondItsHour` and `TestAQuietCounterKeepsNoAlertOnHighTraffic`.

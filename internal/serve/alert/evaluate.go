@@ -4,9 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"net/url"
-	"slices"
 	"strings"
 	"time"
 
@@ -77,48 +75,6 @@ func (e *evaluation) outcomeOf(ctx context.Context, r *rule, converged bool) (o 
 	quiet, err := e.heldByQuietCounters(ctx, r, o.Holds, now.Add(-r.Offset))
 	o.Holds = append(o.Holds, quiet...)
 	return o, err
-}
-
-// heldByQuietCounters returns the rule's open alerts that are not among those found, and for which it holds if their counters have not grown.
-// A counter that nobody writes loses its series in time, which is no evidence that its traffic is back.
-func (e *evaluation) heldByQuietCounters(ctx context.Context, r *rule, found []*state.Alert, at time.Time) ([]*state.Alert, error) {
-	lapsing := map[uint64]labels.Labels{}
-	for key, a := range e.alerts.Open {
-		if a.Rule == r.id && !a.Quiet {
-			lapsing[key.Labels] = labels.NewBuilder(labels.FromMap(a.Labels)).Del(model.AlertNameLabel).Del(slices.Collect(maps.Keys(r.Labels))...).Labels()
-		}
-	}
-	for _, a := range found {
-		delete(lapsing, a.Key().Labels)
-	}
-	held, err := e.holdsAmong(ctx, r, lapsing, false, at)
-	if len(held) == 0 || err != nil {
-		return nil, err
-	}
-	// No comparison holds for NaN. A rule that still does asks only whether the series exist, and they do not.
-	present, err := e.holdsAmong(ctx, r, lapsing, true, at)
-	for _, a := range present {
-		delete(lapsing, a.Key().Labels)
-	}
-	return among(held, lapsing), err
-}
-
-// holdsAmong evaluates a rule with a series for each of some alerts, and returns those for which it holds.
-func (e *evaluation) holdsAmong(ctx context.Context, r *rule, alerts map[uint64]labels.Labels, unknown bool, at time.Time) ([]*state.Alert, error) {
-	if len(alerts) == 0 {
-		return nil, nil
-	}
-	samples, err := e.instant(promquery.WithQuiet(ctx, promquery.Quiet{Results: slices.Collect(maps.Values(alerts)), Unknown: unknown}), r.Expr, at)
-	if promquery.IsPassing(err) {
-		return nil, err
-	}
-	// Any other error comes from the added series, which were then not those of the alerts.
-	holds, _ := e.alertsOf(ctx, r, samples, at)
-	return among(holds, alerts), ctx.Err()
-}
-
-func among(found []*state.Alert, wanted map[uint64]labels.Labels) []*state.Alert {
-	return slices.DeleteFunc(found, func(a *state.Alert) bool { _, is := wanted[a.Key().Labels]; return !is })
 }
 
 // every returns how many epochs lie between a rule's evaluations.

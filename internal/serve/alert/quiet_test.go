@@ -31,6 +31,13 @@ func TestAnAlertOnLowTrafficOutlastsALongSilence(t *testing.T) {
 		{`expr: 'min without (status) (rate(GOOD[1m])) == 0'`, others},
 		{`expr: 'sum by (route) (rate(GOOD[1m])) / sum by (route) (rate(ALL[1m])) < 0.1'`, others},
 		{`expr: 'good < 5'}, {record: good, expr: 'sum by (route) (rate(GOOD[1m]))'`, others},
+		{`expr: 'min(sum by (route) (rate(GOOD[1m]))) < 1'`, others},
+		{`expr: 'min(rate(GOOD[1m])) < 1'`, others},
+		{`expr: 'count(sum by (route) (rate(GOOD[1m])) == 0) - 1 == 0'`, others},
+		{`expr: 'label_replace(sum by (route) (rate(GOOD[1m])), "service", "$1", "route", "/(.*)") < 1'`, others},
+		{`expr: 'sum by (route) (rate(GOOD[1m])) < 1', labels: {route: '{{$labels.route}}'}`, others},
+		{`expr: 'sum by (route) (changes(GOOD[1m])) == 0', for: 30s`, others},
+		{`expr: 'sum by (route) (irate(GOOD[1m])) == 0', for: 30s`, others},
 	} {
 		t.Run(c.rule, func(t *testing.T) {
 			s := newStage(t, shorthand.Replace(`rules: [{alert: A, annotations: {v: '{{$value}}'}, `+c.rule+`}]`))

@@ -27,6 +27,8 @@ type reach struct {
 	recorded, subtracts bool
 	// pinned is set if its own expression has @ start() or @ end().
 	pinned bool
+	// counts is set if it reads totals.
+	counts bool
 }
 
 // needsConverged reports whether a partial answer hides any of its figures.
@@ -90,6 +92,7 @@ func (r *reach) pin(fixed *int64, startOrEnd parser.ItemType) error {
 
 func (r *reach) addSelector(back time.Duration, use promquery.Use) {
 	r.back = max(r.back, back+use.Back)
+	r.counts = r.counts || use.Counts
 	for _, figure := range use.Converged {
 		r.converged[figure] = true
 	}
@@ -100,6 +103,7 @@ func (r *reach) addSelector(back time.Duration, use promquery.Use) {
 
 func (r *reach) addRecorded(back time.Duration, use promquery.Use, further *reach) {
 	r.back, r.recorded, r.subtracts = max(r.back, back+further.back), true, r.subtracts || further.subtracts || use.Subtracted
+	r.counts = r.counts || further.counts
 	maps.Copy(r.converged, further.converged)
 	maps.Copy(r.partial, further.partial)
 }

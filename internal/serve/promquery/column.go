@@ -15,8 +15,8 @@ type column struct {
 	*grid
 	labels          labels.Labels
 	place, fallback int
-	// unknown makes its samples NaN.
-	unknown bool
+	// unknown makes its samples NaN. With restless, every other one is infinite, since changes takes NaN for a value that stays.
+	unknown, restless bool
 }
 
 func (c *column) Labels() labels.Labels { return c.labels }
@@ -76,6 +76,8 @@ func (c *cursor) F() float64 {
 	v := math.NaN()
 	switch {
 	case c.frame == none:
+	case c.unknown && c.restless && c.index%2 == 0:
+		return math.Inf(1)
 	case c.unknown:
 		return v
 	case c.starts != nil:

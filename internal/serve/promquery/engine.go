@@ -10,6 +10,7 @@ package promquery
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/prometheus/prometheus/promql"
@@ -101,7 +102,8 @@ func (e *Engine) evaluate(ctx context.Context, r request, use func(*promql.Resul
 		lacking = Unfetched(result.Warnings)
 		return use(result)
 	})
-	if !e.live || !lacking && !isUnavailable(err) || !e.isInMajority() {
+	lacking = lacking || isUnavailable(err) || errors.Is(err, errNotLive) && quietOf(ctx).Noted != nil
+	if !e.live || !lacking || !e.isInMajority() {
 		return err
 	}
 	// Nodes keep large figures of single epochs only for minutes. The whole query is made anew, since the two views date late growth differently.
@@ -145,7 +147,7 @@ func (e *Engine) evaluateOn(ctx context.Context, q *querier, r request, use func
 	if err != nil {
 		return badRequestError{err}
 	}
-	if err := q.prepare(ctx, prepared.Statement().(*parser.EvalStmt)); err != nil {
+	if err := q.prepare(ctx, r.text, prepared.Statement().(*parser.EvalStmt)); err != nil {
 		return err
 	}
 	result := prepared.Exec(ctx)

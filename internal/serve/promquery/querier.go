@@ -60,7 +60,7 @@ type querier struct {
 
 type place struct {
 	naming
-	caller string
+	origin, caller string
 	// growthOver is the range of a rate or an increase that the storage works out.
 	growthOver                       time.Duration
 	subtracted, relabelled, givesWay bool
@@ -84,11 +84,13 @@ func (e *Engine) newQuerier(live bool) *querier {
 }
 
 // prepare notes what Select is not told of a query.
-func (q *querier) prepare(ctx context.Context, statement *parser.EvalStmt) error {
+func (q *querier) prepare(ctx context.Context, text string, statement *parser.EvalStmt) error {
 	q.statement, q.places = statement, map[*labels.Matcher]place{}
 	parser.Inspect(statement.Expr, func(node parser.Node, path []parser.Node) error {
 		if n, ok := node.(*parser.VectorSelector); ok {
-			q.places[n.LabelMatchers[0]] = placeIn(n, path)
+			at := placeIn(n, path)
+			at.origin = fmt.Sprint(n.PosRange.Start, " ", text)
+			q.places[n.LabelMatchers[0]] = at
 		}
 		return nil
 	})
@@ -132,6 +134,7 @@ func (q *querier) Select(ctx context.Context, _ bool, hints *storage.SelectHints
 	for _, s := range set.selections {
 		s.times, s.width, s.caller = when, cmp.Or(at.growthOver.Milliseconds(), hints.Range), at.caller
 		s.byGrowth, s.subtracted, s.relabelled, s.givesWay = at.growthOver > 0, at.subtracted, at.relabelled, at.givesWay
+		s.origin = at.origin
 		s.place()
 	}
 	q.selections = append(q.selections, set.selections...)
@@ -162,7 +165,9 @@ func (q *querier) makeSamples(ctx context.Context) error {
 // alignCounters has all counters whose values the query sees count from one epoch, so that x - x offset 1h is an hour's growth.
 // Both sides of such a difference get the series that began in between.
 func (q *querier) alignCounters(shared Totals) {
-	bare := q.those(func(s *selection) bool { return s.isCounter() && !s.byGrowth && s.needed.epochs() > 0 })
+	bare := q.those(func(s *selection) bool {
+		return s.isCounter() && !s.byGrowth && !s.seesOnlySteps() && s.needed.epochs() > 0
+	})
 	all := neededBy(bare)
 	if !shared.From.IsZero() {
 		all.first = min(all.first, q.ended(shared.From.UnixMilli())+1)

@@ -18,8 +18,20 @@ type quietKey struct{}
 // Quiet gives each selector of totals a series that agrees with each of some results' labels, where none was written.
 type Quiet struct {
 	Results []labels.Labels
+	// Earlier are series that each selector gets too, unless it has them.
+	Earlier Sources
 	// Such a series has not grown, or with Unknown set is NaN.
 	Unknown bool
+	// Noted, if set, is given the series that the selectors have. Such a query may be of any time.
+	Noted Sources
+}
+
+// Sources has the series of totals that each selector of some queries had.
+type Sources map[string][]labels.Labels
+
+func quietOf(ctx context.Context) Quiet {
+	quiet, _ := ctx.Value(quietKey{}).(Quiet)
+	return quiet
 }
 
 // WithQuiet returns a context for such queries.
@@ -28,18 +40,28 @@ func WithQuiet(ctx context.Context, q Quiet) context.Context {
 }
 
 func (s *selection) addQuiet(ctx context.Context, g *grid) {
-	quiet, _ := ctx.Value(quietKey{}).(Quiet)
-	if len(quiet.Results) == 0 || !s.isCounter() || s.givesWay || s.relabelled && len(s.sampled) > 0 {
+	quiet := quietOf(ctx)
+	if len(quiet.Results)+len(quiet.Earlier) == 0 && quiet.Noted == nil || !s.isCounter() || s.givesWay {
 		return
 	}
 	written := agreement{names: map[string]bool{}, values: map[string]map[string]bool{}}
 	for _, series := range s.sampled {
 		written.add(series.Labels())
 	}
-	added := map[string]bool{}
+	if quiet.Noted != nil {
+		quiet.Noted[s.origin] = append(quiet.Noted[s.origin], written.series...)
+	}
+	wanted := slices.Clone(quiet.Earlier[s.origin])
 	for _, result := range quiet.Results {
-		if series, passes := s.sourceOf(result); passes && !written.has(series) && !added[series.String()] {
-			added[series.String()], s.sampled = true, append(s.sampled, &column{grid: g, labels: series, place: none, fallback: none, unknown: quiet.Unknown})
+		if series, passes := s.sourceOf(result); passes && (!s.relabelled || len(s.sampled) == 0) {
+			wanted = append(wanted, series)
+		}
+	}
+	added := map[string]bool{}
+	for _, series := range wanted {
+		if !written.has(series) && !added[series.String()] {
+			one := &column{grid: g, labels: series, place: none, fallback: none, unknown: quiet.Unknown, restless: s.caller == "changes"}
+			added[series.String()], s.sampled = true, append(s.sampled, one)
 		}
 	}
 }

@@ -24,6 +24,8 @@ type Use struct {
 	Converged, Partial []string
 	// Subtracted is set if it, or a sum of it, is one side of a subtraction.
 	Subtracted bool
+	// Counts is set if it reads totals.
+	Counts bool
 }
 
 // UseOf describes a selector of a query that Parse has taken, given the nodes around it.
@@ -32,6 +34,7 @@ func UseOf(n *parser.VectorSelector, path []parser.Node) Use {
 	use, of := Use{Subtracted: isSubtracted(path)}, " "+chosen.window.String()+" "+strings.Join(chosen.metrics(), " ")
 	for _, s := range chosen.selections(nil) {
 		if use.Back = max(use.Back, s.over()); s.isCounter() {
+			use.Counts = true
 			if _, matrix := callerOf(path); matrix == nil {
 				use.Back = max(use.Back, lookback)
 			}

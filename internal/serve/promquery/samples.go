@@ -151,7 +151,7 @@ func (s *selection) placeRanges(g *grid) {
 }
 
 func (s *selection) placeTotals(g *grid, when times) {
-	if !slices.Contains([]string{"irate", "delta", "idelta", "deriv", "resets", "changes", "absent"}, s.caller) {
+	if !s.seesOnlySteps() && s.caller != "absent" {
 		s.notes.add(restarts, span{g.frames[0].first, s.needed.last})
 	}
 	for t := range when.all() {

@@ -24,6 +24,8 @@ type selection struct {
 	// The engine looks at it at these times, and from each over a range of so many milliseconds, or none.
 	times times
 	width int64
+	// origin tells its selector from all others, in any query.
+	origin string
 	// caller is the function that takes the range.
 	caller string
 	// byGrowth is set if its samples are the results of that function, which is rate or increase.
@@ -47,6 +49,11 @@ type selection struct {
 const skipped = -1
 
 func (s *selection) isCounter() bool { return s.section == prom.Growth }
+
+// seesOnlySteps reports whether it has counters whose caller gives the same wherever they count from.
+func (s *selection) seesOnlySteps() bool {
+	return s.isCounter() && slices.Contains([]string{"irate", "delta", "idelta", "deriv", "resets", "changes"}, s.caller)
+}
 
 // over returns the time that the figures of one sample are taken over, or 0 for an epoch.
 func (s *selection) over() time.Duration {
@@ -84,7 +91,9 @@ func (s *selection) place() {
 		first, _ = s.shown(s.times.first)
 		s.measured, quiet = span{s.rangeTo(first).first, last}, s.epochsIn(lookback)
 	case s.width > 0:
-		s.measured = span{s.behind(first + 1).first, last}
+		if s.measured = (span{s.behind(first + 1).first, last}); s.seesOnlySteps() {
+			quiet = s.epochsIn(lookback)
+		}
 	case s.isCounter():
 		s.measured = span{first + 1 - s.epochsIn(lookback), last}
 	default:
