@@ -13,7 +13,6 @@ import (
 	"peerstat/internal/protocol/node"
 	"peerstat/internal/protocol/own"
 	"peerstat/internal/testtool"
-	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
 )
 
@@ -62,32 +61,79 @@ func TestAWriteThatFitsNowhereIsRefused(t *testing.T) {
 	f.wantWindow(week, f.all, counts{"orders": confirmed + 1})
 }
 
-// The process that stops inside the cut can tell neither its disk nor a peer that it has ended.
+// The process that stops inside the cut can tell no peer that it has ended, and its log takes nothing.
 func TestLaterMinutesAreFinalAfterCleanRestartsOnAFullDisk(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "A minute can stay owed though nothing more is due", `lacks 0 writes, and owes`, func(t *testing.T) {
-		for _, healed := range []time.Duration{3 * time.Second, 8 * time.Second, 13 * time.Second} {
-			f, disks := onFillingDisks(t, 5)
-			w := &writers{f, map[int64]int{}}
-			restart := func() {
-				w.ending(3, w.Stop)
-				disks[3].crash()
-				disks[3].fill(1 << 20)
-				w.Start(3, scenario.SameDisk)
-				w.writeFor(10 * time.Second)
-			}
-			w.until(w.midway(4))
-			w.Disk(3).Fail(syscall.ENOSPC)
+	for _, healed := range []time.Duration{3 * time.Second, 8 * time.Second, 13 * time.Second} {
+		f, disks := onFillingDisks(t, 5)
+		w := &writers{f, map[int64]int{}}
+		restart := func() {
+			w.ending(3, w.Stop)
+			disks[3].crash()
 			disks[3].fill(1 << 20)
-			heal := w.Cut(scenario.Nodes(3))
-			w.writeFor(5 * time.Minute)
-			restart()
-			heal()
-			w.until(w.Now() + healed)
-			restart()
-			w.Disk(3).Fail(nil)
-			disks[3].before = nil
-			w.expectFinal(w.writeFor(6*time.Minute)-2*time.Minute, time.Minute, 0)
+			w.Start(3, scenario.SameDisk)
+			w.writeFor(10 * time.Second)
+		}
+		w.until(w.midway(4))
+		w.Disk(3).Fail(syscall.ENOSPC)
+		disks[3].fill(1 << 20)
+		heal := w.Cut(scenario.Nodes(3))
+		w.writeFor(5 * time.Minute)
+		restart()
+		heal()
+		w.until(w.Now() + healed)
+		restart()
+		w.Disk(3).Fail(nil)
+		disks[3].before = nil
+		w.expectFinal(w.writeFor(6*time.Minute)-2*time.Minute, time.Minute, 0)
+	}
+}
+
+// After the reboot the node has another seat. Only the note on its disk tells that disk from an old copy.
+func TestAFullDiskIsAwaitedAfterAPowerCutOnlyIfItIsAnOldCopy(t *testing.T) {
+	each(t, map[string]bool{"its own": false, "a snapshot": true}, func(t *testing.T, isOld bool) {
+		w := startWriters(t, 0)
+		w.writeFor(time.Minute)
+		w.Disk(3).Fail(syscall.ENOSPC)
+		w.writeFor(time.Minute)
+		snapshot := w.Disk(3).Clone()
+		w.writeFor(4 * time.Minute)
+		if w.CutPower(3); isOld {
+			w.Disk(3).Restore(snapshot)
+		}
+		w.Disk(3).Fail(nil)
+		w.Start(3, scenario.SameDisk)
+		if r, _ := w.read(w.writeFor(5*time.Minute)-2*time.Minute, time.Minute); r.Final == isOld {
+			t.Errorf("a later minute owes %d (final: %v)", r.Window.Owed, r.Final)
 		}
 	})
+}
+
+func TestNothingIsOwedAfterAPowerCutOnAFullDisk(t *testing.T) {
+	t.Parallel()
+	w := startMidMinute(t, inRegions(t, ordinary, 3, 3))
+	w.Disk(4).Fail(syscall.ENOSPC)
+	w.writeFor(time.Minute)
+	w.CutPower(4)
+	w.Disk(4).Fail(nil)
+	w.Start(4, scenario.SameDisk)
+	if r, _ := w.read(w.writeFor(5*time.Minute)-2*time.Minute, 5*time.Minute); r.Window.Owed > 0 {
+		t.Errorf("%d node-epochs stay owed", r.Window.Owed)
+	}
+}
+
+// The other process is cut off, and the full disk cannot save that it is awaited.
+func TestANamesakeIsStillAwaitedAfterARestartOnAFullDisk(t *testing.T) {
+	t.Parallel()
+	w, second, _ := startReused(t)
+	w.Cut(scenario.Nodes(reused))
+	w.Start(second, scenario.EmptyDisk)
+	w.until(w.Now() + time.Second)
+	w.Disk(second).Fail(syscall.ENOSPC)
+	for range 3 {
+		w.writeWatching(2 * time.Minute)
+		w.Kill(second)
+		w.Start(second, scenario.SameDisk)
+	}
+	w.expectOwed(w.writeWatching(4*time.Minute)-2*time.Minute, 1)
 }

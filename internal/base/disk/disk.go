@@ -20,6 +20,8 @@ type Dir interface {
 	Sync(name string) error
 	// Replace gives a file new content that outlasts a power cut. An error or a crash leaves the old content or the new.
 	Replace(name string, data []byte) error
+	// Overwrite is Replace in place, so a full disk allows it if the file has that length. An error or a crash may leave any content.
+	Overwrite(name string, data []byte) error
 	// Remove deletes a file, if it is there. A power cut may undo that.
 	Remove(name string) error
 }

@@ -50,7 +50,7 @@ func TestTheRealAndTheSimulatedFolderAgree(t *testing.T) {
 			t.Errorf("%T starts with %q, %v", d, names, err)
 		}
 		must(t, d.Append("b", []byte("old")), d.Remove("b"), d.Append("b", []byte("1")), d.Append("c", []byte("x")), d.Append("b", []byte("2")),
-			d.Sync("b"), d.Replace("a", []byte("old")), d.Replace("a", []byte("new")), d.Remove("c"), d.Remove("c"))
+			d.Sync("b"), d.Overwrite("a", []byte("x")), d.Replace("a", []byte("older")), d.Overwrite("a", []byte("new")), d.Remove("c"), d.Remove("c"))
 		names, _ := d.List()
 		a, _ := d.Read("a")
 		b, _ := d.Read("b")

@@ -90,6 +90,14 @@ func (d *Dir) Replace(name string, data []byte) error {
 	return SyncPath(d.path)
 }
 
+// Overwrite writes over a file, or makes it.
+func (d *Dir) Overwrite(name string, data []byte) error {
+	if err := overwrite(filepath.Join(d.path, name), data); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return d.Replace(name, data)
+}
+
 // Remove deletes a file.
 func (d *Dir) Remove(name string) error {
 	if file := d.tail.Load(); file != nil && filepath.Base(file.Name()) == name && d.tail.CompareAndSwap(file, nil) {

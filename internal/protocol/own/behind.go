@@ -442,6 +442,7 @@ func (b *Book) seal(p *Page) {
 	if p == nil || p != b.unsealed {
 		return
 	}
+	b.keepLife()
 	last, checkedFrom := b.host.Stopping() || b.host.IsLast(p.epoch), p.epoch-int64(retryFor/b.host.Epochs.Length)
 	if b.check.answered && !b.Checking() {
 		checkedFrom = 0

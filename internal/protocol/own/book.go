@@ -136,6 +136,7 @@ func New() *Book {
 func (b *Book) Start(host Host) {
 	b.host = host
 	b.beginTenure()
+	b.beginLife()
 	b.beginUnchecked()
 	b.feeders.save(b.log)
 }
@@ -367,6 +368,7 @@ func (b *Book) Stop() {
 	b.closeLate()
 	b.releaseGapped()
 	b.markLog()
+	b.keepLife()
 	b.feeders.stopped, b.feeders.changed = true, true
 	b.feeders.save(b.log)
 }

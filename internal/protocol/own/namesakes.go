@@ -54,6 +54,9 @@ type namesakes struct {
 	// calledIn is the last epoch in which one was heard.
 	calledIn int64
 	saved    []byte
+	// lived is the note of the folder's earlier processes, and followsOn is set if this one began as they ended.
+	lived     life
+	followsOn bool
 }
 
 // namesake is a disk that is awaited. The disk zero is that of a process which only the roster has seen.
@@ -143,7 +146,7 @@ func (b *Book) HasDisplaced() bool {
 // lacksPredecessor reports whether the roster has seen an earlier process run, of whose end and rows nothing is known.
 func (b *Book) lacksPredecessor() bool {
 	n := &b.namesakes
-	return n.hasEarlier && !n.explained && n.ran > 0
+	return n.hasEarlier && !n.explained && n.ran > 0 && !n.lived.covers(n.ran)
 }
 
 // consultRoster notes what the roster knows of earlier processes. This one's sightings soon hide that.
@@ -253,7 +256,7 @@ func (b *Book) review(rows []settle.Row) {
 		later := tenures[i+1:]
 		switch {
 		case t.Disk == 0 || t.Disk == n.own.Disk || slices.ContainsFunc(later, func(o body.Tenure) bool { return o.Disk == t.Disk }):
-		case t.Ended || t.Seat != 0 && (t.Seat == n.own.Seat || slices.ContainsFunc(later, func(o body.Tenure) bool { return o.Seat == t.Seat })):
+		case t.Ended || n.lived.had(t.Disk, t.Last) || t.Seat != 0 && (t.Seat == n.own.Seat || slices.ContainsFunc(later, func(o body.Tenure) bool { return o.Seat == t.Seat })):
 			if b.waive(t.Disk, t.Last); !t.Ended && t.Last > ended && len(later) == 0 {
 				b.disownEpochsAfter(t)
 			}

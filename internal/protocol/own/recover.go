@@ -45,6 +45,7 @@ func Open(cfg Config) (*Book, error) {
 	}
 	err = errors.Join(err, b.memos.load(b.log, streams))
 	b.recallTenure()
+	b.recallLife(cfg)
 	found := survivors{covered: map[string]uint64{}}
 	for _, s := range streams {
 		key, isRow := keyOf(s.Name)

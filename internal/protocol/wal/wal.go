@@ -70,6 +70,7 @@ type Log struct {
 	queued, logged int
 	// snapshots are yet to be written, the oldest first, and drops yet to be removed.
 	snapshots, drops []*snapshot
+	note             *note
 	// failure is set from a failed append or sync until the next Sync. fault is what Fault returns.
 	failure, fault error
 	// misses counts the times that entries were refused or met a fault.
@@ -309,6 +310,7 @@ func (l *Log) Sync() {
 	err := l.syncSegments()
 	synced.end(err)
 	unwritten := l.writeSnapshots(snapshots)
+	l.writeNote()
 	drops = slices.DeleteFunc(drops, func(d *snapshot) bool {
 		if unwritten != nil && len(l.segmentsOf(d.stream)) > 0 { // An index may lack those entries.
 			return false

@@ -170,6 +170,17 @@ func (f folder) Replace(name string, data []byte) error {
 	})
 }
 
+func (f folder) Overwrite(name string, data []byte) error {
+	return f.change(name, func(state *file) error {
+		if f.disk.fault != nil && (state.removed || len(state.data) != len(data)) {
+			return f.disk.fault
+		}
+		own := append([]byte{}, data...)
+		*state = file{data: own, synced: own}
+		return nil
+	})
+}
+
 func (f folder) Remove(name string) error {
 	return f.change(name, func(state *file) error {
 		state.data, state.removed = nil, true

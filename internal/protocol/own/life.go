@@ -1,0 +1,80 @@
+package own
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"peerstat/internal/base/ident"
+	"peerstat/internal/base/wire"
+)
+
+// A log on a full disk falls behind its own processes, and so looks like an old copy, whose original may still run.
+// A note that needs no more room says how far they have run, so that the next one does not await them.
+
+const lifeNote = "life"
+
+// life is that note. Its length never changes.
+type life struct {
+	// disks are the numbers that the folder's last processes had, the latest first. Each takes a new one if the log has lost its table.
+	disks [4]uint32
+	// until is the last epoch in which one ran while it awaited no other process of the name. It is zero if the last one did await any.
+	until int64
+}
+
+// recallLife takes the note, unless it is another node's or a copy.
+func (b *Book) recallLife(cfg Config) {
+	r, l := wire.NewReader(b.log.ReadNote(lifeNote)), life{}
+	id := ident.ReadID(r)
+	for i := range l.disks {
+		l.disks[i] = r.Uint32()
+	}
+	if l.until = int64(r.Uint64()); r.Err() == nil && id == ident.Of(cfg.Region, cfg.Name) && !cfg.IsCopy {
+		b.namesakes.lived = l
+	}
+}
+
+// beginLife notes whether this process follows the folder's last so closely that no other can have run between.
+func (b *Book) beginLife() {
+	n, now := &b.namesakes, b.host.Epochs.At(b.host.Now.Wall)
+	if n.lived.until > now+1 { // Its clock was ahead.
+		n.lived.until = 0
+	}
+	until := n.lived.until
+	if b.feeders.sound && n.others == nil && n.unasked == 0 {
+		until = max(until, b.check.logEnd)
+	}
+	n.followsOn = until > 0 && now <= until+unsavedEpochs
+	b.saveLife()
+}
+
+// keepLife renews the note while nothing else can be logged.
+func (b *Book) keepLife() {
+	if b.log.Fault() != nil {
+		b.saveLife()
+	}
+}
+
+func (b *Book) saveLife() {
+	n := &b.namesakes
+	l := life{disks: n.lived.disks}
+	if l.disks[0] != n.own.Disk {
+		copy(l.disks[1:], n.lived.disks[:])
+		l.disks[0] = n.own.Disk
+	}
+	if (n.isTold || n.followsOn) && !b.Awaits() {
+		l.until = b.host.Epochs.At(b.host.Now.Wall)
+	}
+	note := b.host.ID.Append(nil)
+	for _, disk := range l.disks {
+		note = binary.BigEndian.AppendUint32(note, disk)
+	}
+	b.log.Note(lifeNote, binary.BigEndian.AppendUint64(note, uint64(l.until)))
+}
+
+// covers reports whether a process that was seen in some epoch is taken for one of the folder's.
+func (l life) covers(epoch int64) bool { return l.until > 0 && epoch <= l.until+unsavedEpochs }
+
+// had reports whether the process of a disk, which ran until some epoch, was one of the folder's.
+func (l life) had(disk uint32, last int64) bool {
+	return l.covers(last) && slices.Contains(l.disks[:], disk)
+}
