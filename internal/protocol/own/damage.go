@@ -27,9 +27,32 @@ type damagedRow struct {
 // survivors is what the log's rows show of the named writes.
 type survivors struct {
 	shown feeders
+	// logged has each feeder's entries, in the order of the rows, until they are in shown. ids are in the order of their first.
+	logged map[string]*loggedWrites
+	ids    []string
 	// closed has each row as of its last checkpoint or snapshot that could be read, and covered that one's number, by stream.
 	closed  []settle.Row
 	covered map[string]uint64
+}
+
+type loggedWrites struct {
+	feeder
+	top uint64
+}
+
+// take notes an entry. Another row may have the numbers on both sides of it.
+func (s *survivors) take(e entry, ref entryRef) {
+	id, sequence := e.Feeder.ID, e.Feeder.Sequence
+	if id == "" {
+		return
+	}
+	if s.logged[id] == nil {
+		s.logged[id], s.ids = new(loggedWrites), append(s.ids, id)
+	}
+	l := s.logged[id]
+	if l.runs, l.at = append(l.runs, run{sequence, sequence}), max(l.at, e.epoch+e.late); sequence > l.top {
+		l.top, l.position, l.epoch, l.entry = sequence, e.Feeder.Position, e.epoch, ref
+	}
 }
 
 func (s *survivors) add(row settle.Row, covered uint64) {
@@ -61,6 +84,9 @@ func (b *Book) mayListLostWrites(epoch int64, in settle.Key) bool {
 // and the keepers are asked as on an empty disk.
 func (b *Book) recallFeeders(found *survivors, epochs clock.Epochs) {
 	t := &b.feeders
+	for _, id := range found.ids {
+		found.shown.recall(id, &found.logged[id].feeder)
+	}
 	for _, id := range t.ids() {
 		if f := t.byID[id]; !found.shown.of(id).has(f.highest()) && b.hasLost(f.entry, found.covered, epochs) {
 			delete(t.byID, id)
@@ -81,6 +107,9 @@ func (b *Book) recallFeeders(found *survivors, epochs clock.Epochs) {
 		t.recall(id, found.shown.byID[id])
 	}
 	b.forgetLostWrites(&found.shown)
+	for _, f := range t.byID {
+		f.trim()
+	}
 }
 
 // hasLost reports whether a write is past what its row is known to cover, and notes that as damage.

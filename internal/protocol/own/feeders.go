@@ -166,16 +166,34 @@ func (f *feeder) add(more run) {
 	for ; to < len(f.runs) && f.runs[to].first-1 <= more.last; to++ {
 		more = run{min(more.first, f.runs[to].first), max(more.last, f.runs[to].last)}
 	}
-	if f.runs = slices.Replace(f.runs, from, to, more); len(f.runs) > maxRuns {
-		f.forgotten, f.runs = max(f.forgotten, f.runs[0].last), slices.Delete(f.runs, 0, 1)
+	f.runs = slices.Replace(f.runs, from, to, more)
+	f.trim()
+}
+
+// trim forgets the lowest runs, if there are too many.
+func (f *feeder) trim() {
+	if over := len(f.runs) - maxRuns; over > 0 {
+		f.forgotten, f.runs = max(f.forgotten, f.runs[over-1].last), slices.Clone(f.runs[over:])
 	}
 }
 
-// absorb adds the numbers of another account of the same feeder, and reports whether any is new.
+// absorb adds the numbers of another account of the same feeder, whose runs may be in any order, and reports whether any is new.
+// It does not trim, since a third account may fill the gaps.
 func (f *feeder) absorb(other *feeder) bool {
-	count, highest := f.count(), f.highest()
+	count, highest, all := f.count(), f.highest(), slices.Clone(f.runs)
 	for _, r := range other.runs {
-		f.add(r)
+		if r.first = max(r.first, f.forgotten+1); r.first <= r.last {
+			all = append(all, r)
+		}
+	}
+	slices.SortFunc(all, func(a, b run) int { return cmp.Compare(a.first, b.first) })
+	f.runs = nil
+	for _, r := range all {
+		if n := len(f.runs) - 1; n >= 0 && r.first-1 <= f.runs[n].last {
+			f.runs[n].last = max(f.runs[n].last, r.last)
+		} else {
+			f.runs = append(f.runs, r)
+		}
 	}
 	if f.highest() > highest {
 		f.position, f.void, f.epoch, f.entry = other.position, 0, other.epoch, other.entry
@@ -279,6 +297,7 @@ func (t *feeders) learn(m body.Mark, lacking []unsent, boot uint32, ownUntil int
 	case -1: // A log that has lost its table knows only the latest numbers.
 		if t.isInherited(f) && marked.highest() <= f.highest() {
 			f.absorb(&marked)
+			f.trim()
 		}
 	case 1:
 		t.replace(f, marked)

@@ -272,3 +272,31 @@ func TestARetryCountsOnceWhereverItsFirstTryIs(t *testing.T) {
 		})
 	}
 }
+
+// A log is read one row at a time, and each row has only every other number.
+func TestNumbersThatAlternateBetweenRowsOutlastACrash(t *testing.T) {
+	for _, isCopy := range []bool{false, true} {
+		for _, closes := range []int{0, 1, 8, 14} {
+			h := newHost(t)
+			h.epoch += 100
+			h.start(false)
+			for i := range uint64(400) {
+				if named := (own.Feeder{ID: "f", Sequence: i + 1}); i%2 == 0 {
+					h.write(count(1), named)
+				} else if named.Sequence != 300 {
+					h.book.LogLate(6001+6*int64(i%4), h.encoded(count(1), named))
+				}
+			}
+			for range closes {
+				h.settle()
+			}
+			h.log.Sync()
+			h.start(isCopy)
+			for i := range uint64(400) {
+				if got := fate(h.book, "f", i+1); got != map[bool]string{false: "a duplicate", true: "flagged"}[i+1 == 300] {
+					t.Fatalf("after %d closes, on a copy (%v), write %d is %s", closes, isCopy, i+1, got)
+				}
+			}
+		}
+	}
+}

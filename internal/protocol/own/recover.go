@@ -46,7 +46,7 @@ func Open(cfg Config) (*Book, error) {
 	err = errors.Join(err, b.memos.load(b.log, streams))
 	b.recallTenure()
 	b.recallLife(cfg)
-	found := survivors{covered: map[string]uint64{}}
+	found := survivors{covered: map[string]uint64{}, logged: map[string]*loggedWrites{}}
 	for _, s := range streams {
 		key, isRow := keyOf(s.Name)
 		if isRow {
@@ -156,7 +156,7 @@ func (b *Book) rebuild(key settle.Key, cfg Config, found *survivors) error {
 			r.covered = max(r.covered, number)
 			return
 		}
-		found.shown.take(e.Feeder, e.epoch, e.epoch+e.late, entryRef{stream: stream, number: number}, wal.Ticket{})
+		found.take(e, entryRef{stream: stream, number: number})
 		if number != previous+1 { // A close has used up a number.
 			page = number
 		}

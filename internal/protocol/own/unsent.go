@@ -223,7 +223,5 @@ func (f *feeder) remove(lacking []unsent) {
 			f.runs = append(f.runs, r)
 		}
 	}
-	if over := len(f.runs) - maxRuns; over > 0 {
-		f.forgotten, f.runs = max(f.forgotten, f.runs[over-1].last), f.runs[over:]
-	}
+	f.trim()
 }
