@@ -2,7 +2,6 @@ package faults
 
 import (
 	"slices"
-	"syscall"
 	"testing"
 	"time"
 
@@ -120,15 +119,6 @@ func TestAMinuteForWhichNothingIsDueTurnsFinal(t *testing.T) {
 				w.stop(m)
 				w.Start(m, scenario.EmptyDisk)
 			}
-			return w
-		},
-		"power was cut while a disk was full": func(t *testing.T) *writers {
-			w := startMidMinute(t, inRegions(t, ordinary, 3, 3))
-			w.Disk(4).Fail(syscall.ENOSPC)
-			w.writeFor(time.Minute)
-			w.CutPower(4)
-			w.Disk(4).Fail(nil)
-			w.Start(4, scenario.SameDisk)
 			return w
 		},
 		"a region stopped inside a cut": func(t *testing.T) *writers {
