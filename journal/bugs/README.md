@@ -34,6 +34,7 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | [entries-after-damaged-checkpoints](entries-after-damaged-checkpoints.md) | After a fix, damage to idle epochs took the intact writes after them. |
 | [unsent-rows-that-no-mark-names](unsent-rows-that-no-mark-names.md) | Retries of lost dated writes still passed for duplicates. |
 | [retries-with-no-flag](retries-with-no-flag.md) | Some retries counted twice with no flag. They are now known, or flagged. |
+| [numbers-that-alternate-between-rows](numbers-that-alternate-between-rows.md) | After a crash, retries of a backfill with no gap were refused. |
 | [a-rename-dropped-positions](a-rename-dropped-positions.md) | A rename dropped feeders' positions. Across a reboot it still does in a container with its own network. |
 | [a-restore-on-new-addresses](a-restore-on-new-addresses.md) | After a restore on new addresses, no later minute was final. |
 | [a-fleet-that-never-rejoined](a-fleet-that-never-rejoined.md) | After a fix, a fleet under its `--expect` refused every write. |
@@ -106,7 +107,7 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | [rows-forgotten-for-want-of-descriptors](rows-forgotten-for-want-of-descriptors.md) | Rows that could not be read passed for absent. |
 | [a-rollback-after-a-crash](a-rollback-after-a-crash.md) | e10c37fd lacked the writes that only a crashed agent's log had. |
 | [a-page-fault-on-a-hung-disk](a-page-fault-on-a-hung-disk.md) | A disk that hung under a read of cold rows stopped its agent. |
-| [a-clean-restart-on-a-full-disk](a-clean-restart-on-a-full-disk.md) | After restarts on a full disk, later minutes stay owed. It is open. |
+| [a-clean-restart-on-a-full-disk](a-clean-restart-on-a-full-disk.md) | After a restart or a power cut on a full disk, later minutes stayed owed. |
 | [forgotten-by-count-and-still-owed](forgotten-by-count-and-still-owed.md) | A `forget` was lost if all agents were killed just after it. |
 | [writes-that-fitted-nowhere](writes-that-fitted-nowhere.md) | Confirmed writes were dropped when the disk and memory were full. |
 | [a-rotation-on-a-full-disk](a-rotation-on-a-full-disk.md) | A key rotation on a full disk made the history foreign. |

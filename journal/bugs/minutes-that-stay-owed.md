@@ -9,7 +9,7 @@
 | Rows are lost with all their keepers, and the nodes are forgotten | 11 of 30, with 4 nodes of 9 killed | All ids are covered, but live answers counted more nodes than the rows have. | Open |
 | Both nodes of a fleet of two lose their disks just after a cut | 60 of 60 | A node covers the ids around it only with a majority's names, and only its disk says which epochs are left. | Open |
 | A region's last node stops inside a cut, in a fleet of over 64 | 6 of 6 | Other regions learn when its count changed, and not when it stopped. | Open |
-| Power is cut while a disk is full, or before the first close after that | 10 of 240 random power cuts, half of them after a full disk | The log is behind the fleet's rows, as an old copy is. After a reboot the address proves nothing either. | Open; `forget` ends it |
+| Power is cut while a disk is full, or before the first close after that | 10 of 240 random power cuts, half of them after a full disk | The log is behind the fleet's rows, as an old copy is. After a reboot the address proves nothing either. | Mended by [a note in place](a-clean-restart-on-a-full-disk.md) |
 
 `TestAMinuteForWhichNothingIsDueTurnsFinal` shows the open ones. These cures were argued and not built:
 
