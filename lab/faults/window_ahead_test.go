@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"peerstat/internal/testtool"
 	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
 )
@@ -69,14 +70,61 @@ func TestAMinuteIsBackAfterAllClocksHaveBeenAhead(t *testing.T) {
 }
 
 func TestACutOffNodeIsOwedInAMinuteThatItHasRunInBefore(t *testing.T) {
-	t.Parallel()
-	known.Bug(t, "After all clocks have been ahead, a short window can be final", `a final minute lacks 6 writes`, func(t *testing.T) {
+	testtool.Long(t)
+	type relived struct {
+		restarts int
+		away     scenario.Group
+	}
+	cases := map[string]relived{"a node": {0, scenario.Nodes(reused)}, "after a restart": {1, scenario.Nodes(reused)}, "a region": {0, scenario.Regions(1)}}
+	each(t, cases, func(t *testing.T, c relived) {
 		w := startWriters(t, 0)
 		w.until(w.midway(5))
-		w.runAhead(spell{ahead: 10 * time.Minute})
-		w.writeFor(6 * time.Minute)
+		from := w.writeFor(time.Minute)
+		w.runAhead(spell{10 * time.Minute, c.restarts})
+		w.writeFor(6*time.Minute - time.Duration(c.restarts)*150*time.Second)
+		heal := w.Cut(c.away)
+		if r, lacks := w.read(w.writeFor(5*time.Minute)-2*time.Minute, time.Minute); r.Final || lacks == 0 {
+			t.Errorf("a minute lacks %d writes, and owes %d (final: %v)", lacks, r.Window.Owed, r.Final)
+		}
+		heal()
+		end := w.writeFor(4*time.Minute) - 2*time.Minute
+		w.expectFinal(end, end-from, 0)
+	})
+}
+
+// It is the step back that is wrong here, and one node sleeps through its first minutes.
+func TestMinutesAreFinalAgainAfterAllClocksHaveBeenBehind(t *testing.T) {
+	testtool.Long(t)
+	each(t, map[string]time.Duration{"for a minute": time.Minute, "for three": 3 * time.Minute, "for good": 12 * time.Minute}, func(t *testing.T, lasts time.Duration) {
+		w := startWriters(t, 0)
+		w.until(w.midway(5))
+		from := w.writeFor(time.Minute)
+		end := w.writeFor(12 * time.Minute)
+		w.Pause(reused)
+		for _, m := range w.all {
+			w.StepClock(m, -10*time.Minute)
+		}
+		w.until(w.Now() + lasts/2)
+		w.Resume(reused)
+		w.writeFor(lasts / 2)
+		for _, m := range w.all {
+			w.StepClock(m, 10*time.Minute)
+		}
+		w.writeFor(3 * time.Minute)
+		w.expectFinal(end, end-from, 0)
+	})
+}
+
+func TestACutOffNodeIsOwedInTheMinuteThatTheClocksComeBackTo(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "After all clocks have been ahead, a short window can be final", `a final minute lacks`, func(t *testing.T) {
+		w := startWriters(t, 0)
+		w.until(w.midway(12 - w.Base()%6))
+		w.runAhead(spell{ahead: 3 * time.Minute})
+		end := w.writeFor(20*time.Second) + time.Minute
 		w.Cut(scenario.Nodes(reused))
-		if r, lacks := w.read(w.writeFor(5*time.Minute)-2*time.Minute, time.Minute); r.Final && lacks > 0 {
+		w.writeFor(3 * time.Minute)
+		if r, lacks := w.read(end, time.Minute); r.Final && lacks > 0 {
 			t.Errorf("a final minute lacks %d writes", lacks)
 		}
 	})

@@ -39,6 +39,11 @@ func (p *Period) Covering(ids ident.Ranges) *Period {
 // Covers returns the cover of an epoch.
 func (p *Period) Covers(epoch int64) ident.Ranges { return at(p, p.covers, epoch) }
 
+// CoversAny reports whether any epoch's cover has an id.
+func (p *Period) CoversAny() bool {
+	return slices.ContainsFunc(p.covers, func(ids ident.Ranges) bool { return len(ids) > 0 })
+}
+
 // addCovers gives a sum the covers of its parts.
 func (p *Period) addCovers(parts []*Period) {
 	if !slices.ContainsFunc(parts, func(part *Period) bool { return part.covers != nil }) {

@@ -41,6 +41,9 @@ type attendance struct {
 	// next is the epoch from which it may have been absent. sure is set once that does not rest on an unconfirmed clock.
 	next int64
 	sure bool
+	// relives is set if the last epoch to close, at attendedAt, had closed before.
+	relives    bool
+	attendedAt time.Duration
 	// born is the first epoch of a process that found no log, until it knows whether its name is new.
 	born int64
 	// elsewhere is the epoch from which the node ran in another fleet until then, or zero.
@@ -74,15 +77,19 @@ func (a *attendance) satOut(first, last int64) *body.Body {
 	return body.SatOut(first, last)
 }
 
-// attend returns the ids that an epoch's page covers, or nil if it has had a page before. It makes up for the epochs before it.
-func (b *Book) attend(epoch int64) ident.Ranges {
-	a, ids := &b.attendance, b.host.ID.Range()
+// attend returns the ids that an epoch's page covers, and whether it has had a page before. It makes up for the epochs before it.
+// In the epoch of a restart the page covers none, since the predecessor's may have yet to arrive.
+func (b *Book) attend(epoch int64) (ids ident.Ranges, again bool) {
+	a := &b.attendance
 	b.withdrawAbsences(epoch)
 	if a.next < epoch {
 		b.makeUp(a.next, epoch-1)
 	}
-	if a.accounted.Has(epoch) {
+	ids, again = b.host.ID.Range(), a.accounted.Has(epoch)
+	if again && a.attendedAt == 0 {
 		ids = nil
+	} else if again || a.relives {
+		b.coverAgain(epoch)
 	}
 	if ids != nil && b.host.Names.Knows(epoch) {
 		ids = ids.Union(b.coverVacant(epoch))
@@ -90,9 +97,23 @@ func (b *Book) attend(epoch int64) ident.Ranges {
 		a.uncovered = earliest(a.uncovered, epoch)
 	}
 	a.accounted.Add(epoch, epoch)
-	a.next, a.sure = epoch+1, true
+	a.next, a.sure, a.relives, a.attendedAt = epoch+1, true, again && ids != nil, b.host.Now.Mono
 	b.saveAttendance()
-	return ids
+	return ids, again
+}
+
+// coverAgain covers the epochs that have passed a second time without a page, just before one. Their keepers may have reopened them.
+func (b *Book) coverAgain(epoch int64) {
+	a, first := &b.attendance, b.attendance.next
+	if first > epoch { // The clock has gone back since the last close.
+		first = epoch - int64((b.host.Now.Mono-a.attendedAt)/b.host.Epochs.Length)
+	}
+	if first < epoch {
+		a.uncovered = earliest(a.uncovered, first)
+		b.amend(b.host.ID, first, epoch-1, func(first, last int64) *body.Body {
+			return body.Cover(first, last, func(int64) ident.Ranges { return b.host.ID.Range() })
+		})
+	}
 }
 
 // makeUp says that the node sat out those of some epochs that it has not accounted for.

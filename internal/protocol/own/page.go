@@ -93,12 +93,15 @@ func (p *Page) append(parts ...[]byte) {
 // Close ends a page whose epoch counts the node. The function returns the node's summary of itself, and may take long.
 func (p *Page) Close(leaf func() *summary.Summary) {
 	p.book.seal(p)
-	ids := p.book.attend(p.epoch)
-	if ids == nil { // The clock has gone back.
+	ids, again := p.book.attend(p.epoch)
+	if ids == nil {
 		p.CloseUncounted(leaf, false)
 		return
 	}
-	p.book.sign(p)
+	if p.book.sign(p); again { // The clock has gone back.
+		p.closeBeside(body.Nothing(p.epoch).Covering(ids), leaf)
+		return
+	}
 	place := p.book.host.Place()
 	p.figures = func() *body.Body { return body.Counted(leaf(), place).Covering(ids) }
 }
@@ -109,18 +112,25 @@ func (p *Page) CloseUncounted(leaf func() *summary.Summary, clockIsSure bool) {
 	p.book.seal(p)
 	var satOut *body.Body
 	if clockIsSure {
-		if ids := p.book.attend(p.epoch); ids != nil {
+		if ids, again := p.book.attend(p.epoch); !again {
 			satOut = p.book.attendance.satOut(p.epoch, p.epoch).Covering(ids)
+		} else if ids != nil {
+			satOut = body.Nothing(p.epoch).Covering(ids)
 		}
 	}
 	if satOut != nil || p.book.host.IsLast(p.epoch) {
 		p.book.sign(p)
 	}
+	p.closeBeside(satOut, leaf)
+}
+
+// closeBeside ends a page with what it says of the node, which may be nil, and with readings that it is not counted for.
+func (p *Page) closeBeside(attendance *body.Body, leaf func() *summary.Summary) {
 	p.figures = func() *body.Body {
 		if !p.hasWrites() {
-			return satOut
+			return attendance
 		}
-		return sum(satOut, body.Uncounted(leaf(), p.place.Region))
+		return sum(attendance, body.Uncounted(leaf(), p.place.Region))
 	}
 }
 

@@ -76,6 +76,8 @@ func (writes) Split(body []byte) (bodies [Slices][]byte, _ error) {
 	return bodies, nil
 }
 
+func (writes) Reopen([]byte) []byte { return nil }
+
 func (w writes) Late(row Row) (names []Part, all bool) {
 	for _, write := range decodeWrites(row) {
 		if name, ok := w.late[write]; ok {

@@ -211,6 +211,8 @@ type Figures interface {
 	Best(rows []Row, metrics []string, labels ...string) ([]byte, error)
 	// Split cuts a body by metric. A slice with no metric is nil, but slice 0 never is.
 	Split(body []byte) ([Slices][]byte, error)
+	// Reopen returns a body that no longer says of any node that it has delivered, or nil if it does not say so.
+	Reopen(body []byte) []byte
 	// Late returns, in order, the names of the late rows that a row is or has. Unless all is set, it may have any others too.
 	Late(row Row) (names []Part, all bool)
 	// Graft returns a sum of up to a region with some late rows added, which it must lack. They are of processes, and of its period.

@@ -98,6 +98,8 @@ type Service struct {
 	// summing is set while sums are being made. That began at summingSince.
 	summing      bool
 	summingSince time.Duration
+	// reopening is set while rows of the next minute are being changed.
+	reopening bool
 	// hoursDue is set if a minute has been Put that peers take only as its hour.
 	hoursDue bool
 	// The loop last ran at ranAt, and is next due at beatAt.
@@ -196,6 +198,7 @@ func (s *Service) run() {
 	s.listAgain()
 	s.expireReads()
 	s.expire()
+	s.reopenNextMinute()
 	for _, sh := range s.shelves {
 		s.countBeat(sh)
 		s.elect(sh)

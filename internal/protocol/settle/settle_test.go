@@ -475,6 +475,7 @@ type opaque struct{}
 func (opaque) Add([]Row) ([]byte, error)                       { return nil, wire.ErrMalformed }
 func (opaque) Over([]Row, []string, ...string) ([]byte, error) { return nil, wire.ErrMalformed }
 func (opaque) Best([]Row, []string, ...string) ([]byte, error) { return nil, wire.ErrMalformed }
+func (opaque) Reopen([]byte) []byte                            { return nil }
 func (opaque) Late(Row) ([]Part, bool)                         { return nil, false }
 func (opaque) Graft(Row, []Row) (Row, error)                   { return Row{}, wire.ErrMalformed }
 func (opaque) Split([]byte) (none [Slices][]byte, _ error) {

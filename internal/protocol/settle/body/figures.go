@@ -134,6 +134,17 @@ func (f Figures) Add(rows []settle.Row) ([]byte, error) {
 	return encode(sum, err)
 }
 
+// Reopen implements settle.Figures.
+func (f Figures) Reopen(encoded []byte) []byte {
+	defer f.Turns.Take(len(encoded))()
+	b, err := Decode(encoded)
+	if err != nil || b.period == nil || !b.period.CoversAny() {
+		return nil
+	}
+	b.period = b.period.Covering(nil)
+	return b.Bytes()
+}
+
 // groupBits is how many leading bits of their hash the regions of a group share.
 const groupBits = 6
 
