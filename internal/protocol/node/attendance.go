@@ -91,3 +91,6 @@ func (n *Node) isWithMost() bool {
 	}
 	return false
 }
+
+// isApart is settle.Host's IsApart.
+func (n *Node) isApart() bool { return n.calendar.open > n.calendar.first+1 && !n.isWithMost() }

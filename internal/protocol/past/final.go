@@ -16,7 +16,7 @@ import (
 //  1. The rows that were read for it have all that every node has to deliver, in each slice and region (sheet.isClosed).
 //  2. Writes that no node owes, such as dated ones, have had the time to reach those rows (isRising).
 //  3. No node that has aged out may add to it (AllowForTheAway).
-//  4. The reader is with most of the fleet. Each side of a cut takes dated writes, so only one may call its figures final.
+//  4. The reader is with most of the fleet, and so were those who made the rows. Each side of a cut takes dated writes, so only one may call its figures final.
 //
 // Live answers stand in for rows that have not come, but prove nothing of them. They decide only for the ends of a window,
 // which never heal, and for the epochs of a release that made no rows.
@@ -28,7 +28,7 @@ const settlesIn, settleFor = time.Minute, 2 * time.Minute
 // But stand-ins for keepers that are out of reach lack rows in just the same way, so age says nothing of theirs.
 func (s sheet) isClosed(known surroundings) bool {
 	isPaid := s.proof.Lacks == 0 && s.fleet.Owed == 0 && s.fleet.Unheard == 0
-	return s.proof.Matched && (isPaid && (known.isWithMost || known.old) || known.old && known.reachesKeepers)
+	return s.proof.Matched && (isPaid && (known.isWithMost && !s.oneSided || known.old) || known.old && known.reachesKeepers)
 }
 
 // isRising reports whether rows that no node owes may still be on their way to one of a window's whole minutes.

@@ -80,6 +80,8 @@ type sheet struct {
 	names   map[uint32]string
 	// proof is that of the rows, if the figures come from those.
 	proof body.Proof
+	// oneSided is as in settle.Row.
+	oneSided bool
 }
 
 func (c piece) sheet(ask WindowAsk) (sheet, error) {
@@ -180,7 +182,7 @@ func (c piece) settledSheet(ask WindowAsk) (s sheet, err error) {
 		}
 	}
 	wanted := summary.SlicesOf(ask.Metrics)
-	s = sheet{regions: map[uint32]*summary.Window{}, names: map[uint32]string{}}
+	s = sheet{regions: map[uint32]*summary.Window{}, names: map[uint32]string{}, oneSided: settle.AnyOneSided(c.rows)}
 	if s.fleet, s.proof = fleet.Window(c.First, c.Last, wanted); !ask.rising { // Until then live answers stand in for rows as a matter of course.
 		s.fleet.Owed = max(s.fleet.Owed, s.proof.Lacks)
 	}

@@ -32,6 +32,7 @@ const (
 	lastResort              // it is stopping, and knows no peer that has joined
 	spareCopy               // the sender sees to the row's other copies itself
 	packed                  // all that follows the flags is compressed
+	oneSided                // its sums may be of one side of a cut
 )
 
 // request gives a keeper rows, offers it others, and may check that it has all the rest.

@@ -164,7 +164,7 @@ func (s *Service) readLocal(q Query, store *loader, done func([]Row, error)) {
 		done(s.answerWeights(), nil)
 		return
 	}
-	index, figures := slices.Clone(s.held(q.Shelf).rows), s.Figures
+	index, figures, isOneSided := slices.Clone(s.held(q.Shelf).rows), s.Figures, q.Step != Verbatim && s.readsOneSided(q)
 	var rows []Row
 	var missed misses
 	var err error
@@ -173,7 +173,7 @@ func (s *Service) readLocal(q Query, store *loader, done func([]Row, error)) {
 		rows, missed, err = q.answer(index, store, figures)
 	}, func() {
 		s.missed(missed)
-		done(rows, err)
+		done(setOneSided(rows, isOneSided), err)
 	})
 }
 

@@ -195,6 +195,8 @@ type Row struct {
 	Weight uint64
 	// Body is the figures, which only Figures reads. It is never changed, and has at most MaxBody bytes.
 	Body []byte
+	// OneSided is set in a read's result that may be of one side of a cut (sides.go).
+	OneSided bool
 }
 
 // Figures is the arithmetic on rows' bodies. Its methods run beside the node, several at once. Each keeps only the

@@ -294,7 +294,7 @@ func (s *Service) fetchFrom(w *search, from *candidate, done func([]Row, error))
 		case failure != "":
 			done(nil, errors.New(failure))
 		default:
-			done(rows, nil)
+			done(setOneSided(rows, r.Len() > 0 && r.Bool()), nil)
 		}
 	})
 }

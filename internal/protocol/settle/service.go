@@ -58,6 +58,8 @@ type Host struct {
 	Joined func() bool
 	// Outranked, if not nil, reports whether an older process of the node's name runs. Two keepers of one id would never compare their rows.
 	Outranked func() bool
+	// IsApart, if not nil, reports whether the node has run for an epoch, and is not with most of the fleet.
+	IsApart func() bool
 	// Newest returns the wall time of the fleet's latest answer, or zero. Rows expire by it, and never by the bare clock.
 	Newest func() time.Duration
 	// Fleet returns about how many nodes there are, and RegionSize how many a region has.
@@ -90,6 +92,7 @@ type Service struct {
 	answers    answers
 	copying    copying
 	grafts     grafts
+	sides      sides
 	unreadable unreadable
 	// Reading is held, beside the node, by the one large read that runs.
 	Reading sync.Mutex
@@ -193,6 +196,7 @@ func (s *Service) run() {
 	if s.ranAt = s.Now.Mono; s.Turn != nil {
 		s.Turn()
 	}
+	s.noteSide()
 	s.forgetPeers()
 	s.retryUnreadable()
 	s.listAgain()

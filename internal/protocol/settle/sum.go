@@ -184,6 +184,7 @@ func (s *Service) summed(m *sum) {
 			continue
 		}
 		sh := s.shelf(row.Shelf())
+		s.sides.inherit(row.Key, m.parts)
 		switch e := s.keep(sh, row); {
 		case e == nil:
 		case sh == m.shelf:

@@ -158,6 +158,9 @@ func (s *Service) plan(sh *shelf, t *tie) *request {
 	}
 	q.needed, t.tried = len(q.rows), s.passing
 	q.rows = append(q.rows, spare[:min(len(spare), maxRows-len(q.rows))]...)
+	if slices.ContainsFunc(q.rows, s.isOneSided) {
+		q.flags |= oneSided
+	}
 	gap, idle := checkGap, len(q.rows)+len(q.offers) == 0
 	if !idle {
 		gap -= 3 * beat
@@ -223,7 +226,9 @@ func (s *Service) serveSync(from link.Sender, r *wire.Reader) {
 	}
 	for _, row := range q.rows {
 		if s.wants(sh, row) && !s.stopping { // the reply declines
-			sh = s.shelf(q.shelf)
+			if sh = s.shelf(q.shelf); q.flags&oneSided != 0 {
+				s.takeOneSided(sh, row)
+			}
 			e := s.keep(sh, row)
 			e.unsent, e.entrusted = e.unsent&^back.bit, q.flags&stops != 0
 			if row.Level == Process && row.ID == from.ID && q.flags&(stops|spareCopy) == 0 && s.Joined() && !s.sendsOneCopy() {
