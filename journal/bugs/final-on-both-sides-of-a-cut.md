@@ -18,4 +18,18 @@ The second condition is for a node that hears the others and is not heard.
 
 **Cost.** A minority, or either half of an even split, has no final window under eight days old until the heal or a `forget`.
 
-**What is left,** by reasoning. A node learns that it is cut off up to an epoch and a half late. And for some seconds after a heal, the keepers' sums may still be those of one side.
+## After the heal
+
+An independent test had seen two metrics disagree in a final minute, 5 s after a heal. Reads every 0.1 s repeated that in all of three simulated fleets: a node of the majority gave a final 19 where it had given 109, for some metrics or all.
+
+**Cause.** The keeper that had been cut off was first again at once, and served its side's sum. Slices are compared by their counts of rows, and each side had one dated row.
+
+**Fix.** A node marks its sums as one-sided while it is apart, and for 40 s more. It says so in its replies to reads, and when it sends sums. A node that takes one in place of its own keeps the mark for 20 s, and so do the sums that it makes from it. No such sum makes a window final.
+
+To hold `final` on each reader after it sees a heal would not do: the wrong reads came 2 s after it, before any answer. And a large fleet has some node returning at all times.
+
+**Test.** `faults.TestAFinalMinuteNeitherShrinksNorMixesSidesAfterAHeal`.
+
+**Cost.** In those fleets no window was final from 1 s until 43 s after the heal. No node of 300 was ever apart on a day with 10% loss. There are no more bytes on a calm day.
+
+**What is left,** by reasoning. A node learns that it is cut off up to an epoch and a half late. The marks end by time, so hosts that take longer to merge the sums could outlast them. e10c37fd sets no mark, and passes none on.

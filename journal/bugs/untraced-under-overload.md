@@ -20,11 +20,9 @@ None of these has a test yet.
 
 **Leads of independent tests:**
 
-- After a lost disk, `step=1m` lacked 61 backfilled minutes where the window lacked 43.
 - With dated writes, some `--ephemeral` stops of a scale-in took 22 s though peers stayed, and one exited with 6.
 - After a kill and a rollback to e10c37fd, that minute was exact but stayed owed, in 5 fleets of 6.
 - Two minutes stayed owed after crashes on kept disks and clean stops onto empty ones.
-- Two metrics disagreed in a flagged final minute, 5 s after a heal.
 - With its clock 50 s behind, an OTLP sender's backlog landed a minute early after a crash, flagged.
 
 **Some tests pass only in most runs or draws.**
