@@ -13,5 +13,6 @@
 
 **Cost.** A new log's first question takes one more read, for that node's own rows only, unless a stop in the last six hours has passed its feeders on. A feeder that uses an old id from 1 again within six days, on an empty disk, now gets duplicates, as it does on the same disk.
 A minute that was final can gain a flag.
+OTLP at first waited for that read too, and an audit then saw one 503 too many after a mass restart. That cause is likely, not shown. Only named writes wait for it now.
 
 **Still open.** The flagged retries do count twice. Rows add writes up, so a first try that turns up later cannot be taken out again.

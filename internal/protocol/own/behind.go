@@ -27,7 +27,7 @@ import (
 // If they never come, the writes that could repeat that process's are flagged. See doubt.
 
 const (
-	// Keepers are asked for the rows from retryFor before the log's end on, or with no log for those from lookBack before the start on. See also furtherQueries.
+	// Keepers are asked for the rows from retryFor before the log's end on, or with no log for those from lookBack before the start on. See also olderRows.
 	// A process that lacks its predecessor's log asks after retryFor even if no feeder has called, so that it can pass the marks on.
 	retryFor, lookBack = 15 * time.Minute, 6 * time.Hour
 	// They are asked every askGap for settle.ReturnsIn, or for askFor while they lack an epoch or a node is away. Busy hosts pass a minute on only after its end.
@@ -75,6 +75,8 @@ type check struct {
 	absentAt time.Duration
 	// wanted is set once a feeder needs the result, asked once a read has ended, and answered once one has succeeded.
 	wanted, asking, asked, answered bool
+	// lacksOlder is set from a read that gave errOlderDue until the next has ended.
+	lacksOlder bool
 	// hasNames is set once the roster has been sure of the predecessor for good. followsUnlogged is set if that one took no named writes.
 	hasNames, followsUnlogged bool
 	// confirmed is set once a read has succeeded among a majority: inside a cut, empty stand-ins may reply for the keepers.
@@ -109,13 +111,15 @@ func (b *Book) WantCheck() bool {
 func (b *Book) age() time.Duration { return b.host.Now.Mono - b.check.began }
 
 // Checking reports whether named writes and positions must wait for the keepers.
-func (b *Book) Checking() bool {
+func (b *Book) Checking() bool { return b.lacksLatest() || b.check.wanted && b.check.lacksOlder }
+
+func (b *Book) lacksLatest() bool {
 	c := &b.check
 	return c.wanted && !c.over && (!c.asked || b.awaitsPredecessor())
 }
 
 // CheckingMemos is Checking for the feeders inside the agent. Their senders cannot wait for long, so memos in doubt are given up.
-func (b *Book) CheckingMemos() bool { return b.Checking() && !b.isOverdue() }
+func (b *Book) CheckingMemos() bool { return b.lacksLatest() && !b.isOverdue() }
 
 func (b *Book) isOverdue() bool { return b.check.asked && b.check.askedAt-b.check.joinedAt >= askFor }
 
@@ -274,6 +278,7 @@ func (b *Book) Check(read func(settle.Query, func([]settle.Row, error))) time.Du
 		c.asking = true
 		b.readOwnRows(read, func(rows []settle.Row, err error) {
 			c.asking, c.asked, c.answered, c.askedAt = false, true, c.answered || err == nil, b.host.Now.Mono
+			c.lacksOlder = errors.Is(err, errOlderDue)
 			if b.learn(rows); err == nil {
 				c.confirmed = c.confirmed || hasMajority
 			} else if err.Error() == settle.ErrTooLarge.Error() { // A peer sends only the text. No later read would fit either.
@@ -282,7 +287,7 @@ func (b *Book) Check(read func(settle.Query, func([]settle.Row, error))) time.Du
 			}
 			// A predecessor that is known to have run is awaited for as long as the keepers are out of reach.
 			mayYetLearn := errors.Is(err, settle.ErrUnreached) && b.awaited().hasRun()
-			if !c.over && !mayYetLearn && (isLast && c.answered && b.rowsAreDue() || b.isOverdue()) {
+			if !c.over && !mayYetLearn && !c.lacksOlder && (isLast && c.answered && b.rowsAreDue() || b.isOverdue()) {
 				b.endCheck()
 			}
 			if a := b.awaited(); !b.CheckingMemos() && c.logEnd > 0 && a.counted > c.logEnd+unsavedEpochs { // Only the roster has seen it.
@@ -292,7 +297,9 @@ func (b *Book) Check(read func(settle.Query, func([]settle.Row, error))) time.Du
 				t.unchecked.boots, t.changed = nil, true
 			}
 			b.saveGap()
-			b.saveIndexes()
+			if b.saveIndexes(); c.lacksOlder {
+				b.Check(read)
+			}
 		})
 	}
 	return b.askAt()
@@ -302,7 +309,7 @@ func (b *Book) Check(read func(settle.Query, func([]settle.Row, error))) time.Du
 func (b *Book) askAt() time.Duration {
 	switch c := &b.check; {
 	case c.asking:
-	case b.Checking() && !c.asked:
+	case b.Checking() && !c.asked, c.lacksOlder:
 		return 0
 	case b.Checking():
 		return c.askedAt + askGap

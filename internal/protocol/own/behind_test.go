@@ -25,7 +25,7 @@ func TestHowLongAProcessWaitsForItsPredecessorsLastRow(t *testing.T) {
 		"the roster is behind the rows":   {rosterLacks: epochsRun, want: 2 * time.Minute},
 		"the roster has lost the name":    {rosterLacks: unknown, want: 2 * time.Minute},
 		"the crash was an hour ago":       {away: time.Hour},
-		"the name has aged out meanwhile": {away: time.Hour, rosterLacks: unknown, want: time.Second}, // The first read dates it.
+		"the name has aged out meanwhile": {away: time.Hour, rosterLacks: unknown}, // The first read dates it, and that of older rows follows at once.
 	} {
 		h := newHost(t)
 		for sequence := range uint64(epochsRun) {

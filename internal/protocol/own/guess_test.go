@@ -141,7 +141,7 @@ func TestARetryIsKnownDaysLaterThoughOtherProcessesRanMeanwhile(t *testing.T) {
 func TestOldRowsAreReadOnlyOnce(t *testing.T) {
 	h := newHost(t)
 	h.epoch += int64(10 * 24 * time.Hour / epochs.Length)
-	for i, want := range []int{2, 1, 1} {
+	for i, want := range []int{1, 0, 0} {
 		if i != 1 {
 			h.disk = new(disktest.Disk)
 		}
@@ -150,11 +150,34 @@ func TestOldRowsAreReadOnlyOnce(t *testing.T) {
 		h.book.WantCheck()
 		reads := 0
 		h.book.Check(func(q settle.Query, done func([]settle.Row, error)) {
-			reads++
+			if q.To < int64(h.now.Wall/time.Second) {
+				reads++
+			}
 			h.readKept(q, done)
 		})
 		if h.live("here"); reads != want {
-			t.Errorf("process %d makes %d reads, want %d", i, reads, want)
+			t.Errorf("process %d makes %d reads of old rows, want %d", i, reads, want)
 		}
+	}
+}
+
+func TestOnlyNamedWritesWaitForOldRows(t *testing.T) {
+	h := newHost(t)
+	h.epoch += int64(10 * 24 * time.Hour / epochs.Length)
+	h.disk, h.now.Wall = new(disktest.Disk), epochs.Open(h.epoch+1)
+	h.start(false)
+	h.book.WantCheck()
+	var reply func([]settle.Row, error)
+	h.book.Check(func(q settle.Query, done func([]settle.Row, error)) {
+		if reply = done; q.To > int64(h.now.Wall/time.Second) {
+			h.readKept(q, done)
+		}
+	})
+	if !h.book.Checking() || h.book.CheckingMemos() {
+		t.Errorf("named writes wait (%v), and memos (%v)", h.book.Checking(), h.book.CheckingMemos())
+	}
+	reply(nil, nil)
+	if h.expectFate("f", 1, "new"); h.book.Checking() {
+		t.Error("it still waits")
 	}
 }

@@ -10,6 +10,9 @@ import (
 	"peerstat/internal/protocol/settle/body"
 )
 
+// errOlderDue says that a first read has left the older rows to the next. Memos are too young to wait for those.
+var errOlderDue = errors.New("older rows have yet to be read")
+
 // readOwnRows reads those of the other processes that may have run before this one, or beside it at first.
 // It gives rows with an error if it has the latest, but lacks those of older times or of a former id.
 func (b *Book) readOwnRows(read func(settle.Query, func([]settle.Row, error)), done func([]settle.Row, error)) {
@@ -29,7 +32,18 @@ func (b *Book) readOwnRows(read func(settle.Query, func([]settle.Row, error)), d
 			done(nil, err)
 			return
 		}
-		readAll(read, b.furtherQueries(q, rows), rows, func(rows []settle.Row, lack error) {
+		var queries []settle.Query
+		if former := q; b.feeders.hasMoved(b.host.ID) {
+			former.Shelf, former.Of = settle.Source{ID: b.feeders.node}.Shelf(), b.feeders.node
+			queries = append(queries, former)
+		}
+		if older, isDue := b.olderRows(q, rows); isDue && c.asked {
+			queries = append(queries, older)
+		} else if isDue {
+			err = errOlderDue
+		}
+		readAll(read, queries, rows, func(rows []settle.Row, lack error) {
+			lack = cmp.Or(lack, err)
 			b.readUnsent(read, rows, func(err error) {
 				if err != nil {
 					rows = nil
@@ -40,20 +54,13 @@ func (b *Book) readOwnRows(read func(settle.Query, func([]settle.Row, error)), d
 	})
 }
 
-// furtherQueries follow that of the latest rows. After a change of region or name they have the same for the former id.
-// Older rows are needed back to where the log was last checked, unless a process has stopped since and marked the feeders that it knew.
-func (b *Book) furtherQueries(latest settle.Query, rows []settle.Row) (queries []settle.Query) {
-	t := &b.feeders
-	if former := latest; t.hasMoved(b.host.ID) {
-		former.Shelf, former.Of = settle.Source{ID: t.node}.Shelf(), t.node
-		queries = append(queries, former)
-	}
-	older := b.rowsSince(max(b.host.Epochs.Open(t.unchecked.since)-retryFor, b.host.Now.Wall-doubtFor))
-	if t.unchecked.boots == nil || older.From >= latest.From || t.unchecked.since == 0 && slices.ContainsFunc(rows, b.passesOnFeeders) {
-		return queries
-	}
+// olderRows asks for those from before the latest, back to where the log was last checked. A new log needs none
+// if a process has stopped since, and marked the feeders that it knew.
+func (b *Book) olderRows(latest settle.Query, rows []settle.Row) (older settle.Query, isDue bool) {
+	u := &b.feeders.unchecked
+	older = b.rowsSince(max(b.host.Epochs.Open(u.since)-retryFor, b.host.Now.Wall-doubtFor))
 	older.Of, older.To = b.host.ID, settle.Period{Start: latest.From}.In(settle.Hour).End()
-	return append(queries, older)
+	return older, u.boots != nil && older.From < latest.From && (u.since > 0 || !slices.ContainsFunc(rows, b.passesOnFeeders))
 }
 
 func (b *Book) passesOnFeeders(r settle.Row) bool {
