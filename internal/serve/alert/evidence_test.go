@@ -148,6 +148,41 @@ func TestTheSlowNodesReturnFromACutResolvesNothing(t *testing.T) {
 	}
 }
 
+func TestASendersOwnCutRaisesNoPageForTheMajority(t *testing.T) {
+	for place := range 3 {
+		w := newWorld(t, 12)
+		config := w.config(`{alert: Low, expr: '` + lowTraffic + `', for: 20s}, ` + slowRule)
+		w.each(func(m *machine) { m.use(config) })
+		w.until(10)
+		lone := w.senders()[place]
+		lone.side = "alone"
+		w.run(1)
+		lone.side = ""
+		w.allSlow("/a")
+		w.until(30)
+		w.expect("18 firing /a")
+	}
+}
+
+// Nobody has better answers if no side had a majority, or if one node alone has the rules.
+func TestRulesAreEvaluatedAfterACutThatAllTheirSendersHad(t *testing.T) {
+	for _, withRules := range []int{9, 1} {
+		w := newWorld(t, 9)
+		config := w.config(`{alert: Slow, expr: 'max_over_time(slow[1h])'}`)
+		w.each(func(m *machine) { m.use(new(Config)) })
+		for _, m := range w.machines[:withRules] {
+			m.use(config)
+		}
+		w.until(10)
+		w.each(func(m *machine) { m.side = m.region })
+		w.until(15)
+		w.each(func(m *machine) { m.side = "" })
+		w.allSlow("/a")
+		w.until(17)
+		w.expect("17 firing /a")
+	}
+}
+
 func TestARuleOfTheSameNameComesAndGoes(t *testing.T) {
 	w := newWorld(t, 9)
 	w.allSlow("/a")

@@ -41,6 +41,8 @@ type sender struct {
 	// handicapUntil and seen are epochs. Seen is that of the last answer, which had a majority unless inMinority.
 	handicapUntil, seen int64
 	inMinority          bool
+	// cutAt is the last epoch in which it was in a minority.
+	cutAt int64
 
 	// alerts is nil unless the node is a sender, or was one and has yet to hand over.
 	alerts   *state.State
@@ -111,6 +113,9 @@ func (s *sender) step(ctx context.Context) {
 	// A node that was paused or starved often answers once for itself alone, and is not cut off.
 	wasInMinority := s.inMinority
 	s.seen, s.inMinority = a.Epoch, !hasMajority(a)
+	if s.inMinority {
+		s.cutAt = a.Epoch
+	}
 	if s.inMinority && !wasInMinority {
 		return
 	}
@@ -177,6 +182,11 @@ func (s *sender) evaluate(ctx context.Context, a agent.Answer) {
 		}
 		outcomes := make([]state.Outcome, len(rules))
 		for i, r := range rules {
+			// It is left to others, unless the lot shows that none has better answers.
+			if s.readsOwnCut(r) && (s.place > 0 || s.entry.drewBest) {
+				outcomes[i].Failed = true
+				continue
+			}
 			o, err := newEvaluation(s).outcomeOf(ctx, r, a.Status == node.Converged)
 			if err != nil {
 				outcomes[i].Failed, s.broken = true, append(s.broken, fmt.Sprintf("rule %s: %v", r.Alert, err))
@@ -186,6 +196,11 @@ func (s *sender) evaluate(ctx context.Context, a agent.Answer) {
 		}
 		s.alerts.Apply(first.id, side, outcomes...)
 	}
+}
+
+// readsOwnCut reports whether a rule would give the majority a result from answers that this node had in a minority.
+func (s *sender) readsOwnCut(r *rule) bool {
+	return !s.inMinority && s.cutAt <= s.seen && s.seen-s.cutAt <= s.epochs(r.reach.back)
 }
 
 // send starts what is due, for each receiver apart, so that a slow one holds up nothing.
@@ -254,7 +269,7 @@ func (s *sender) publish() {
 		s.Node.Enter("")
 		return
 	}
-	s.entry.handicap = s.seen < s.handicapUntil
+	s.entry.handicap, s.entry.wasCut = s.seen < s.handicapUntil, s.cutAt != 0 && slices.ContainsFunc(s.config.alerts, s.readsOwnCut)
 	lot := summary.Lot{ID: s.config.lot, Tickets: []uint32{s.entry.ticket()}}
 	if s.alerts != nil {
 		s.alerts.Errors = brief(append(unsent, s.broken...))

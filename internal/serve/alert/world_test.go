@@ -32,6 +32,8 @@ const (
 	firstEpoch  = 180_000_000
 	// slowRule fires in the seventh epoch in a row in which a side has a slow node.
 	slowRule = `{alert: Slow, expr: slow, for: 1m, annotations: {summary: "{{ $labels.route }} is slow"}}`
+	// lowTraffic holds on a machine that has had a minority's answer in the last minute.
+	lowTraffic = `rate(requests[1m]) < 1`
 )
 
 type world struct {
@@ -228,6 +230,12 @@ func (m *machine) Report(code, message string) {
 func (m *machine) Instant(_ context.Context, expr string, _ time.Time) (promql.Vector, annotations.Annotations, error) {
 	if expr == "never" {
 		return nil, nil, nil
+	}
+	if recent := m.answers[max(len(m.answers)-6, 0):]; expr == lowTraffic {
+		if !slices.ContainsFunc(recent, func(a agent.Answer) bool { return !hasMajority(a) }) {
+			return nil, nil, nil
+		}
+		return promql.Vector{{Metric: labels.FromStrings("route", "low")}}, nil, nil
 	}
 	return m.holds, nil, m.failing
 }
