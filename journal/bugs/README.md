@@ -246,6 +246,7 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | [garbage-outran-the-collector](garbage-outran-the-collector.md) | Windows over floods of series took a busy agent past 128 MB. |
 | [memory-of-stalled-senders](memory-of-stalled-senders.md) | Stalled gRPC calls took over 200 MB. |
 | [a-page-of-large-live-rows](a-page-of-large-live-rows.md) | A keeper loaded 47 MB for a reply that could not fit, and an old epoch could not be read. |
+| [copies-of-large-rows](copies-of-large-rows.md) | Open: windows over long labels took up to 262 MB, and still take over 170. |
 | [memory-of-large-rows](memory-of-large-rows.md) | Spare copies of a large row queued up, and took 40 MB. |
 
 ## Faults of the tests

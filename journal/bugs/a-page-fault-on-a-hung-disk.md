@@ -30,5 +30,6 @@ Totals were exact afterwards, and e10c37fd read the same totals from the new bui
 **What is left.** The kernel could evict a page in the moment between its reading and bbolt's use of it, just as the disk hangs. That was not seen. The program's own text is mapped too, so the disk that it was started from must not hang.
 
 **Cost.** Each read of a row opens its file. A commit reads all of that file's branches. A file is rewritten in steps of 8 MiB with two syncs each, where the whole took one. None of these was timed.
+By reasoning, a sector that cannot be read used to pass for damage, and its file was deleted. Now the file is kept and tried again, since the error may pass. If it never does, the node reports `rows_unsaved` until the file or the disk is replaced.
 
 **Tests.** `TestRowsAreReadBySystemCalls`, `TestABranchThatLeadsToItselfIsDamage`, and `TestAWriteTouchesOnlyPagesThatWereReadAhead`, which blanks every page that was not read before it lets bbolt commit. `TestDamageNeverGivesAWrongRow` also passed with 1,500 damaged files.

@@ -17,6 +17,9 @@ A whole fleet whose clocks go back would then be deaf until they had caught up. 
 - The sender's clock is ahead by more than the restart took. A horizon 0.75 s later would close that, but every new process would be deaf for so long, just when it has saved readings to place.
 - The sender's clock has gone back too, by over 5 s.
 
-Both need a datagram to name the process that it is for, which is a new format. Messages carry state and may be handled twice, so neither can count a node twice.
+An agent could also close the first by waiting 0.75 s before it opens its socket, which changes no datagram. That was not built, since every restart would be so much later for an epoch's answer.
+To close the second, a node would have to remember every datagram of the time that may be lived again.
+
+Otherwise both need a datagram to name the process that it is for, which is a new format. Messages carry state and may be handled twice, so neither can count a node twice.
 
 **Tests.** `TestANewProcessTakesNothingThatTheLastOneDid`, `TestAClockThatGoesBackLetsNoReplayIn` and `TestClocksThatGoBackTogetherGoOnTalking` in `link`. Two more there are expected to fail.
