@@ -37,3 +37,5 @@ A test deals one process's reports to 2, 3 or 7 receivers in seven ways, at four
 
 - *Deltas count once wherever they go, so only a retry needs a mark.* Their sum is right, but each agent paces its own reports. At a 25 s interval two shares met in one epoch, which had 150 for 100. A delta now marks both its ends, so neighbouring reports match.
 - *The first agent goes on marking the process.* It does only while it has the metric. A process that moved after its first report counted that report twice, 4,000 for 3,900. The second agent now flags an epoch when its first report turns out to have spanned a whole number of intervals.
+
+`summary.TestOneStraySenderIsFoundAmongManyProcesses` is expected to fail. Only the home node of the options above would mend it.

@@ -22,3 +22,19 @@ If so, they are limits with a safe default, and a test that demands the impossib
 
 - A dead scrape target now marks all of its node's scraped totals, and not only its own. The figures are as before. Marking only the first failure would miss a target that hangs while it counts errors.
 - An OTLP job that reports once marks its metrics for one span of that report, unless its resource says that it is a job. Missing it like any other sender would take five minutes, so a job that ran every five would never be clear.
+
+## Inputs of connectors
+
+Each row has two histories that give an agent the same bytes.
+
+| One history | The other | What the agent does, and why not otherwise |
+| --- | --- | --- |
+| An old total of 500 comes into view. | A service has its first 500 errors. | It counts them. To flag or refuse would do so for every new label value of a healthy service. |
+| A new process's first delta is an old total, under 100,000 a second. | It is that busy. | It counts it. [Larger ones](bugs/a-first-rise-from-zero.md) are rejected. |
+| The first delta that a restarted agent hears is an old total. | It is the next report of a busy service. | It counts it, flagged. To reject would cost each such service a report at every crash. |
+| A process with no id restarts, and passes its old total. | Its start time moves, and it observes the same total. | It counts the rise, which is right or too low, and flags that. |
+| A gauge's process is replaced. | A second one starts beside it. | It holds both, flagged, until the first is overdue. |
+| Workers share a port, a resource or a StatsD address, and their figures never show it. | One process sends the same figures. | It takes them for one. To flag all senders with no id would flag most healthy ones. |
+| A series expires and regrows to its old value, a StatsD sender dies, or a sender has yet to reach this node or was forgotten with its folder. | Nothing happens. | Nothing was confirmed, and nothing can be flagged. |
+| A Unix sender with a small buffer drops a datagram. | It never sends it. | The kernel tells only the sender. |
+| Prometheus A has gone, and the agent restarts. | A is slow, and its scrape came during the restart. | It waits two more minutes before it shows a new series' total. The other course would hide a first burst from A. |

@@ -8,6 +8,7 @@ import (
 	"peerstat/internal/base/ident"
 	"peerstat/internal/figures/summary"
 	"peerstat/internal/testtool"
+	"peerstat/internal/testtool/known"
 )
 
 // withSenders returns the leaves of nodes in 20 regions. Each has some processes of its own, and those that shared gives it.
@@ -67,6 +68,17 @@ func TestABalancedServiceIsFoundAmongManyProcesses(t *testing.T) {
 			t.Errorf("with %d shared senders a node, %d are incomplete, in %d bytes", size, m.Incomplete, len(fleet.Append(nil)))
 		}
 	}
+}
+
+func TestOneStraySenderIsFoundAmongManyProcesses(t *testing.T) {
+	known.Bug(t, "One OTLP process among thousands can count on two agents with no flag", "is not flagged", func(t *testing.T) {
+		r := rand.New(rand.NewPCG(5, 6))
+		stray := r.Uint64()
+		fleet := tree{TB: t}.fleet(withSenders(t, r, 1000, 5, func(node int) []uint64 { return []uint64{stray}[:min(max(2-node, 0), 1)] }))
+		if fleet.Metric(summary.Counter, "n").Incomplete == 0 {
+			t.Error("a process that reports to two regions is not flagged")
+		}
+	})
 }
 
 // No live answer has both nodes, as in a cut.

@@ -21,6 +21,7 @@ import (
 
 	"peerstat/internal/figures/summary"
 	"peerstat/internal/ingest/relabel"
+	"peerstat/internal/testtool/known"
 )
 
 var schedules = flag.Uint64("schedules", 150, "how many schedules of faults to run")
@@ -346,26 +347,38 @@ func TestFaultsGiveNoWrongFigureAndLoseNothingAcknowledged(t *testing.T) {
 	for _, seed := range seedsWith(474, 694, 725, 1760, 2888, 3191, 187, 335, 939, 1455, 1802, 523, 1002, 1010, 1072, 1197, 1204, 1311, 1766, 2027, 2703, 3278, 4405, 4437, 5703, 6179, 6327, 6736, 8805, 10149, 14558, 15174, 16856, 17264, 19458, 23690, 25018, 26569, 27563) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			rng := rand.New(rand.NewPCG(seed, 12))
-			tr := &trial{
-				rig: newTimedRig(), t: t, fault: agentFault(rng.IntN(int(agentFaults))), strikes: within(rng, calmUntil, faultsUntil),
-				sent: map[tally]bool{}, acknowledged: map[tally]bool{},
-			}
-			tr.start(false)
-			for i := range 1 + rng.IntN(2) {
-				tr.services = append(tr.services, newService(rng, fmt.Sprint("service", i)))
-				tr.pending = append(tr.pending, tr.services[i].deliveries(rng)...)
-			}
-			slices.SortStableFunc(tr.pending, byArrival)
-			t.Logf("agent fault %d at %v; %v", tr.fault, tr.strikes, tr.services)
-			for opens := time.Duration(0); opens < scheduleEnds; opens += epochLength {
-				tr.runEpoch(opens)
-			}
-			tr.stop()
-			tr.end()
-			if counted, due := tr.counted+figuresOf(tr.last).n+lateIn(tr.last, "n"), growthOf(tr.acknowledged, false); counted < due && tr.fault != crashes {
-				t.Errorf("%v was acknowledged, and %v counted", due, counted)
-			}
+			playFaults(t, seed)
 		})
+	}
+}
+
+func TestRareSchedulesOfFaultsRaiseNoEpoch(t *testing.T) {
+	known.Bug(t, "A flagged epoch of OTLP can be too high", "which is over", func(t *testing.T) {
+		for _, seed := range []uint64{2981, 3044, 3539, 3654} {
+			playFaults(t, seed)
+		}
+	})
+}
+
+func playFaults(t *testing.T, seed uint64) {
+	rng := rand.New(rand.NewPCG(seed, 12))
+	tr := &trial{
+		rig: newTimedRig(), t: t, fault: agentFault(rng.IntN(int(agentFaults))), strikes: within(rng, calmUntil, faultsUntil),
+		sent: map[tally]bool{}, acknowledged: map[tally]bool{},
+	}
+	tr.start(false)
+	for i := range 1 + rng.IntN(2) {
+		tr.services = append(tr.services, newService(rng, fmt.Sprint("service", i)))
+		tr.pending = append(tr.pending, tr.services[i].deliveries(rng)...)
+	}
+	slices.SortStableFunc(tr.pending, byArrival)
+	t.Logf("agent fault %d at %v; %v", tr.fault, tr.strikes, tr.services)
+	for opens := time.Duration(0); opens < scheduleEnds; opens += epochLength {
+		tr.runEpoch(opens)
+	}
+	tr.stop()
+	tr.end()
+	if counted, due := tr.counted+figuresOf(tr.last).n+lateIn(tr.last, "n"), growthOf(tr.acknowledged, false); counted < due && tr.fault != crashes {
+		t.Errorf("%v was acknowledged, and %v counted", due, counted)
 	}
 }

@@ -18,6 +18,8 @@ const (
 type fed struct {
 	epoch  int64
 	series map[fedSeries]feeding
+	// overflowed has the last epoch in which a gauge had a series that found no room. Its silence could not be seen, so it is awaited in vain.
+	overflowed map[string]int64
 	// awaited counts, by name, the series that have recurred and are not yet set in this epoch.
 	awaited map[string]int
 	// begun are the gauges that have some series set in this epoch, and some awaited.
@@ -55,6 +57,10 @@ func (f *fed) note(s sum, epoch int64) {
 		f.series[id], f.unnoted = feeding{epoch, true}, f.unnoted || !was.recurred
 	case len(f.series) < maxFed:
 		f.series[fedSeries{strings.Clone(s.Name), id.labels}] = feeding{epoch, false}
+	case f.overflowed[s.Name] != epoch && len(f.overflowed) < maxFed:
+		name := strings.Clone(s.Name)
+		f.overflowed[name] = epoch
+		f.awaited[name]++
 	}
 	if was.recurred {
 		f.awaited[s.Name]--
@@ -74,6 +80,16 @@ func (f *fed) begin(epoch int64) {
 		f.series = map[fedSeries]feeding{}
 	}
 	f.epoch, f.awaited, f.begun = epoch, map[string]int{}, map[string]*summary.Batch{}
+	if f.overflowed == nil {
+		f.overflowed = map[string]int64{}
+	}
+	for name, last := range f.overflowed {
+		if last >= epoch || last < epoch-silentEpochs {
+			delete(f.overflowed, name)
+		} else {
+			f.awaited[name]++
+		}
+	}
 	for id, was := range f.series {
 		switch {
 		case was.last >= epoch || was.last < epoch-silentEpochs: // The clock may have been stepped.

@@ -1,8 +1,10 @@
 package alert
 
 import (
+	"fmt"
 	"testing"
 
+	"peerstat/internal/figures/summary"
 	"peerstat/internal/testtool/known"
 )
 
@@ -18,6 +20,39 @@ func TestANodeThatPagedAloneAndLostItsDiskIsResolved(t *testing.T) {
 		lone.start(lone.config)
 		if w.until(60); w.lastWord() != "resolved" {
 			t.Errorf("the webhook has heard %q", w.heard)
+		}
+	})
+}
+
+func TestEachSetOfRulesHasASenderInALargeFleet(t *testing.T) {
+	known.Bug(t, "Past the ceilings of alerts, a page can be late or lost", "heard of 8 sets", func(t *testing.T) {
+		w := newWorld(t, 300)
+		w.each(func(m *machine) { m.use(new(Config)) })
+		for i, m := range w.machines[:summary.MaxLots+1] {
+			m.entry.number = handicap / 2
+			m.use(w.config(fmt.Sprintf(`{alert: A%d, expr: slow}`, i)))
+		}
+		w.until(10)
+		w.allSlow("/a")
+		if w.until(30); len(w.heard) != summary.MaxLots+1 {
+			t.Errorf("the webhook has heard of %d sets", len(w.heard))
+		}
+	})
+}
+
+func TestManyPendingAlertsOutliveAllTheirSenders(t *testing.T) {
+	known.Bug(t, "Past the ceilings of alerts, a page can be late or lost", `\d+ of 600 have fired`, func(t *testing.T) {
+		w, routes := newWorld(t, 9), make([]string, 600)
+		for i := range routes {
+			routes[i] = fmt.Sprint("/", i)
+		}
+		w.allSlow(routes...)
+		w.until(6)
+		for _, m := range w.senders() {
+			m.down = true
+		}
+		if w.until(10); len(w.heard) < len(routes) {
+			t.Errorf("%d of %d have fired", len(w.heard), len(routes))
 		}
 	})
 }
