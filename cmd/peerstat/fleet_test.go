@@ -43,7 +43,10 @@ func TestAFailedRolloutIsNoticed(t *testing.T) {
 		t.Errorf("%v are listed as stopped", stopped)
 	}
 	n.add()
-	eventually(t, "one is replaced", func() bool { return get[api.Answer](n.nodes[0], "/v1/answer").Departed == 5 })
+	eventually(t, "one is replaced", func() bool {
+		a := get[api.Answer](n.nodes[0], "/v1/answer")
+		return a.Departed == 6 && a.Replaced == 1
+	})
 }
 
 // sealedAs returns a datagram as an agent with another format would seal it. Every release must derive its cipher so.
