@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"peerstat/internal/protocol/node"
+	"peerstat/internal/testtool"
 	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
 )
@@ -41,6 +43,30 @@ func TestDatedWritesReachAMinuteWhoseRowsAreLost(t *testing.T) {
 			s.wantFinal(9, ask, want)
 			ask.ByRegion = true
 			s.wantFinal(0, ask, want)
+		}
+	})
+}
+
+func TestDatedWritesReachAnHourWhoseRowsAreLost(t *testing.T) {
+	testtool.Long(t)
+	each(t, otherSites, func(t *testing.T, other int) {
+		s := sitesOfTwo(t)
+		s.sell(10, true, 1)
+		s.afterMinute(2 * time.Minute)
+		for _, m := range s.all {
+			s.Kill(m)
+			s.StepClock(m, 9*time.Hour)
+		}
+		s.startAll(s.all, scenario.SameDisk)
+		s.until(s.Now() + 15*time.Minute)
+		s.loseSites(other)
+		ask := node.Ask{End: s.minute().End.Truncate(time.Hour) + time.Hour, Window: time.Hour, Once: true}
+		for _, want := range []float64{220, 420} {
+			s.sell(100, true, 0, 1)
+			s.until(s.Now() + 2*time.Minute)
+			if r := s.salesOn(9, ask); r.least != want {
+				t.Errorf("the hour has %v; want %v", r, want)
+			}
 		}
 	})
 }
