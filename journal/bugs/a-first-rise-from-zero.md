@@ -15,8 +15,10 @@ So a series that has never left zero is [held to the limits of a first value](..
 
 The same doubt about a new process's first delta was settled the other way: 9,000,000,000 counted, flagged. That is now rejected too, but only if the agent was listening when the process began. Otherwise each of its crashes would cost every busy service a report.
 
-**Cost.** An SDK logs one error when a process starts with such a value. A new process whose sum of deltas really grows by over 100,000 a second loses its first interval, as one with cumulative sums already did.
+The first version rejected every delta that had been flagged, from 100,000 a second. But some SDKs start a series at its first measurement, so each doubling of a healthy counter of bytes passed for a restart, and a job's only report was lost. Now it takes a sender's first report and 10 million a second. Smaller ones count, flagged.
+
+**Cost.** An SDK logs one error when a process starts with such a value. A new process whose sum of deltas really grows by over 10 million a second loses its first interval, as one with cumulative sums already did.
 
 **Not built.** A second report could show a like rate, and the first be counted late. That would count a point that had been rejected, or hold a confirmed one in doubt.
 
-**Tests.** `otlp.TestAFirstRiseFromZeroCountsOrIsRejected`, `TestAnOldTotalInAFirstDeltaIsRejected` and `TestLargeDeltasCountIfTheyAreNotAProcesssFirst`.
+**Tests.** `otlp.TestAFirstRiseFromZeroCountsOrIsRejected`, `TestAnOldTotalInAFirstDeltaIsRejected`, `TestBurstsOfBytesInDeltasCount` and `TestLargeDeltasCountIfTheyAreNotAProcesssFirst`.

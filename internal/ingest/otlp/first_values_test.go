@@ -82,6 +82,24 @@ func TestLargeDeltasCountIfTheyAreNotAProcesssFirst(t *testing.T) {
 	r.want(t, 8*busy)
 }
 
+// Some SDKs start a series at its first measurement, and send nothing while they are idle. Each burst then looks like a new process.
+func TestBurstsOfBytesInDeltasCount(t *testing.T) {
+	r := newLoggedRig()
+	var sent uint64
+	for i, bytes := range []int{5e6, 100, 100, 9e8, 100} {
+		r.report("a", sumOf("n", 1, 10+10*i, 18+10*i, bytes))
+		sent += uint64(bytes)
+	}
+	r.want(t, sent)
+}
+
+func TestAJobsOnlyDeltaCounts(t *testing.T) {
+	r := newLoggedRig()
+	r.close()
+	r.post(jsonFormat, "", []byte(strings.Replace(request("true", sumOf("n", 1, 10, 18, 9e9)), "service.instance.id", "peerstat.job", 1)))
+	r.want(t, 9e9)
+}
+
 func TestAnEqualDeltaIsRejectedUnlessItIsSurelyARetry(t *testing.T) {
 	for instance, rejected := range map[string][]int{"a": nil, "": {1}} {
 		r := newLoggedRig()

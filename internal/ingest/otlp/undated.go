@@ -72,6 +72,15 @@ func (e *export) mayBeObservedTotal(s *series, r *reading, last time.Duration) b
 	return r.Kind == summary.Counter && (from.isFirstReport(p.At) || hasRestarted) && !e.table.Believes(p)
 }
 
+// isObservedTotal reports whether such a delta is to be rejected. A burst after a sender's silence looks the same, so that takes far more than a flag does,
+// and an agent that was listening when the delta began.
+func (e *export) isObservedTotal(r *reading) bool {
+	const margin = 100
+	p, from := r.point, r.resource
+	p.Value, p.Birth = p.Value/margin, growth.Birth{Evidence: growth.Created, At: p.Start}
+	return from.isFirstReport(p.At) && !from.sender.isJob && p.Start >= e.since && !e.isOwed(p.Start) && !e.table.Believes(p)
+}
+
 // flagRuns flags each metric that may be on a slow timer until its next report is due, and forgets the runs that are over. At a stop it flags the later epochs too.
 func (e entry) flagRuns(isLast bool) {
 	for key, one := range e.runs {
