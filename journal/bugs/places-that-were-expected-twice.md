@@ -55,5 +55,6 @@ The maker then takes it for new, and may expect it twice while some places have 
 
 It used to guess the other way if the last census had named every site: whoever is counted now was running then, so the floor had it. But a node that finds the fleet late is counted at once, and was in no census.
 With three such nodes in the epoch in which ten unnamed ones went, the census expected 510 of 513. The same went for the newcomers of a site with a stale floor. `roster.TestNodesThatNoFloorHasHideNoAbsentSite` shows both, and the guess is gone. The command above still expects 4,500 in every answer.
+The guess stays for nodes that stop or leave in that epoch, whose summaries come through a peer that lacks their floor. Without that, `fuzz --mode sites --seed 770021` expected 245 of 244 in one version of a total.
 
 To be exact there, every node that may become the root would need the list of sites. Dropping the rest whenever no named site is absent was considered. It would end the high error, but forget a newcomer that crashed before its neighbours heard of it.

@@ -88,8 +88,8 @@ func (a *accounts) had(f floor, c total.Count, row total.Region) (sure, unsure i
 	case a.fleet.Lacking > 0:
 		return min(sure, c.Expected), 0
 	}
-	// The last census had every region, but not the nodes that have found the fleet since.
-	sure = min(sure, c.Expected)
+	// The last census had every region, but not the nodes that have found the fleet since. A summary that is handed over comes without its floor.
+	sure = max(min(sure, c.Expected), row.Stopping+row.Leaving-f.raised)
 	return sure, (c.Expected - sure) * oneIf(sure+row.Counted > 0 && f.named <= a.fleet.dated)
 }
 

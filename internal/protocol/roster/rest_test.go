@@ -188,3 +188,11 @@ func TestNodesThatNoFloorHasHideNoAbsentSite(t *testing.T) {
 		}
 	}
 }
+
+func TestASiteWhoseSummaryWasHandedOverIsExpectedOnce(t *testing.T) {
+	for _, row := range []total.Region{{Name: "mel", Counted: 1, Stopping: 1}, {Name: "mel", Counted: 1, Leaving: 1}} {
+		if got := expectedBy(newMaker(511, 1).Census(rigEpoch, []total.Region{{Name: "fra", Counted: 500}, row}, nil)); got != 511 {
+			t.Errorf("with %+v, %d are expected", row, got)
+		}
+	}
+}
