@@ -371,6 +371,7 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 - [A rollout went on past agents that refused writes](a-rollout-past-agents-that-refused-writes.md)
 - [A site signed on by a datagram, and a fleet signed off to nobody](one-reply-signs-on-and-off.md)
 - [A forgotten node's last answer kept its minute owed](a-forgotten-nodes-last-answer.md)
+- [A crash in a process's first epoch left later minutes owed](a-crash-before-the-first-close.md)
 - [Stops that hide a restart in a cut](stops-that-hide-a-restart-in-a-cut.md)
 - [Sums that outlived their parts](sums-that-outlived-their-parts.md)
 - [The dashboard contradicted healed windows](the-dashboard-and-healed-windows.md)

@@ -2,10 +2,7 @@
 
 None of these has a test yet.
 
-**Real agents that were [checked from outside](../black-box-audit.md#a-second-check-write-by-write),** on starved cores at c47f4c9c, left two minutes owed until their runs ended. Neither lacked a write.
-
-- In one, a node was killed 3 s after its start, while half of the fleet was down.
-- In the other, a successor that had started on a copy of a cut-off node's files was killed at a close.
+**Real agents that were [checked from outside](../black-box-audit.md#a-second-check-write-by-write),** on starved cores at c47f4c9c, left a minute owed until their run ended. It lacked no write. A successor that had started on a copy of a cut-off node's files was killed at a close.
 
 **Simulated fleets** showed these, and each answer said that it was short.
 
@@ -22,7 +19,6 @@ None of these has a test yet.
 
 - With dated writes, some `--ephemeral` stops of a scale-in took 22 s though peers stayed, and one exited with 6.
 - After a kill and a rollback to e10c37fd, that minute was exact but stayed owed, in 5 fleets of 6.
-- Two minutes stayed owed after crashes on kept disks and clean stops onto empty ones.
 - With its clock 50 s behind, an OTLP sender's backlog landed a minute early after a crash, flagged.
 
 **Some tests pass only in most runs or draws.**

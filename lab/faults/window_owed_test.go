@@ -63,6 +63,21 @@ func TestTheMinuteInWhichASiteVanishesTurnsFinal(t *testing.T) {
 	w.expectFinal(w.writeFor(5*time.Minute)-2*time.Minute, 5*time.Minute, 0)
 }
 
+// Peers have seen the process, and its log has no close.
+func TestAProcessThatCrashesInItsFirstEpochLeavesNothingOwed(t *testing.T) {
+	each(t, map[string]scenario.Disk{"on its folder": scenario.SameDisk, "on a new one": scenario.EmptyDisk}, func(t *testing.T, disk scenario.Disk) {
+		w := startMidMinute(t, inRegions(t, ordinary, 4, 3))
+		w.stop(5)
+		w.until(w.Open(w.At(w.Now())+4) + time.Second)
+		w.Start(5, disk)
+		w.until(w.Now() + 3*time.Second)
+		w.Kill(5)
+		w.until(w.Now() + 20*time.Second)
+		w.Start(5, scenario.SameDisk)
+		w.expectFinal(w.writeFor(5*time.Minute)-2*time.Minute, 6*time.Minute, 0)
+	})
+}
+
 // killOnceCounted ends some machines just after a close, when that epoch's total has their readings and no peer has their rows.
 func (w *writers) killOnceCounted(machines ...int) {
 	epoch := w.At(w.Now())

@@ -295,6 +295,7 @@ func (b *Book) recallAttendance(cfg Config) {
 	if !b.feeders.sound {
 		return
 	}
+	next = cmp.Or(next, b.feeders.joinedIn) // A process that closed no epoch has left its own uncovered.
 	if b.feeders.crashed {
 		a.uncovered = max(a.accounted.Last()-1, next) // Pages that were rebuilt cover the node alone.
 	}

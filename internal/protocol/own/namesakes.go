@@ -180,7 +180,11 @@ func (b *Book) consultRoster() {
 		n.hasEarlier, n.from = true, cmp.Or(n.ran, b.check.firstEpoch-b.epochsIn(lookBack))
 		b.Suspect(false)
 	}
-	if n.isTold = n.isTold || was.IsSure; n.unasked != 0 && n.isTold && (!b.lacksPredecessor() || n.others != nil) {
+	if was.IsSure && !n.isTold { // Peers have seen this process, which may not live to log a close.
+		n.isTold = true
+		b.saveLife()
+	}
+	if n.unasked != 0 && n.isTold && (!b.lacksPredecessor() || n.others != nil) {
 		n.unasked = 0
 		b.saveTenure()
 	}
