@@ -5,10 +5,13 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	"peerstat/internal/host/seal"
+	"peerstat/internal/host/store"
 	"peerstat/internal/testtool"
 )
 
@@ -55,6 +58,7 @@ func TestAgentsThatShareAMistakeStopARollout(t *testing.T) {
 	}
 }
 
+// The disk of one is full at its stop.
 func TestAgentsThatRefuseWritesStopARollout(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
@@ -63,11 +67,22 @@ func TestAgentsThatRefuseWritesStopARollout(t *testing.T) {
 	for i, bind := range all {
 		agents = append(agents, prepare(t, Config{Name: fmt.Sprint(i), Bind: bind, Join: all, DataDir: t.TempDir()}))
 	}
+	var isFull atomic.Bool
+	agents[0].keeper.write = func(dir string, owner store.Owner, state []byte) error {
+		if isFull.Load() {
+			return syscall.ENOSPC
+		}
+		return store.Save(dir, owner, state)
+	}
+	end := func(a *Agent) {
+		crash(a)
+		<-a.keeper.ended
+	}
 	restart := func(i int) {
 		a, err := New(t.Context(), agents[i].cfg)
 		testtool.Must(t, err)
 		go a.Run(t.Context())
-		t.Cleanup(func() { crash(a) })
+		t.Cleanup(func() { end(a) })
 		agents[i] = a
 	}
 	var stopping sync.WaitGroup
@@ -77,20 +92,24 @@ func TestAgentsThatRefuseWritesStopARollout(t *testing.T) {
 	}
 	go agents[2].Run(t.Context())
 	awaitCount(t, agents...)
+	testtool.Must(t, agents[0].keeper.save())
+	isFull.Store(true)
 	stop()
 	stopping.Wait()
-	crash(agents[2])
+	for _, a := range agents {
+		end(a)
+	}
+	if !isClosed(agents[0].keeper.signedOff) || !isClosed(agents[1].keeper.signedOff) {
+		t.Skip("the host was too busy for the peer that stayed to reply in time")
+	}
 	restart(0)
 	restart(1)
 	awaitCount(t, agents[:2]...)
 	for _, a := range agents[:2] {
 		// A fleet that is started in order waits for this, and could not take writes before its last node was up.
 		eventually(t, a, "it is ready", a.Ready)
-		if a.Status().Counted {
-			t.Skip("the host was too busy for a peer to tell the stopping agents that it stayed")
-		}
-		if a.LetsRolloutGoOn() {
-			t.Error("it refuses writes, and lets the rollout go on")
+		if takes := a.Status().Counted; takes || a.LetsRolloutGoOn() {
+			t.Errorf("it takes writes (%v), or lets the rollout go on", takes)
 		}
 	}
 	restart(2)

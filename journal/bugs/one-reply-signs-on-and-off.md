@@ -24,6 +24,10 @@ These were argued, and not built.
 
 **Cost.** A node that refuses writes sends one short message a second while it hears an awaited peer.
 
-**What is left.** A stop whose word gets out, while no reply gets back, leaves the node awaited in its own eyes only.
+**On a full disk.** An independent test of the core then stopped a site with one disk full. That node's state still said that it was awaited, so it signed the whole site on, and a final minute again had 120 of 160.
+A sign-off now also makes an empty file, which needs no block and outlasts a kill during the stop. The next save deletes it. `TestAgentsThatRefuseWritesStopARollout` has such a disk.
+
+**What is left.** A disk that is read-only or hung takes no file, as `TestASiteThatStoppedOnAReadOnlyDiskTakesNoWriteInACut` shows. Such a node could keep its stop to itself. That was not built: it would have to wait for the disk before each stop, and would do nothing for a snapshot or an empty disk.
+A stop whose word gets out, while no reply gets back, also leaves the node awaited in its own eyes only.
 
 **Tests.** `TestASiteThatHearsTheFleetAndIsNotHeardTakesNoWrite`, `TestRestartsLeaveSomeNodeAwaited` and `TestASiteThatHasStoppedTakesNoWriteInACut` fail without the fix. The last two also passed on 300 fleets each, at 10% loss.

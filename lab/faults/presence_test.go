@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"peerstat/internal/protocol/node"
+	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
+	"peerstat/lab/sim"
 )
 
 func TestAFleetUnderItsStatedSizeTakesWritesThroughADeploy(t *testing.T) {
@@ -173,4 +175,30 @@ func TestAScrapeOfTwoProcessesOfANameCountsOnce(t *testing.T) {
 	w.confirmed[w.Base()+w.At(w.Now())]--
 	w.stop(clone)
 	w.expectFinal(w.writeFor(5*time.Minute)-2*time.Minute, 4*time.Minute, 0)
+}
+
+// startOnStaleState has a site stop and start inside a cut. One node's state is from before the stop.
+func startOnStaleState(t *testing.T, noted bool) {
+	var stale []byte
+	w := &writers{startWith(t, inRegions(t, ordinary, 4, 3), sim.Options{Unfed: true, Unchecked: true, Configure: func(m int, cfg *node.Config) {
+		if m == 4 && stale != nil {
+			cfg.Saved, cfg.SignedOff = stale, noted
+		}
+	}}), map[int64]int{}}
+	w.until(w.midway(8))
+	stale = w.save(4)
+	w.restartIntoCut(span(4, 7), scenario.SameDisk)
+	w.expectFinal(w.writeFor(6*time.Minute)-3*time.Minute, time.Minute, 0)
+}
+
+func TestASiteThatStoppedOnAFullDiskTakesNoWriteInACut(t *testing.T) {
+	t.Parallel()
+	startOnStaleState(t, true)
+}
+
+func TestASiteThatStoppedOnAReadOnlyDiskTakesNoWriteInACut(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "A site whose disks missed its stop can start inside a cut, and not be awaited", `lacks 18 writes, and owes 0 \(final: true\)`, func(t *testing.T) {
+		startOnStaleState(t, false)
+	})
 }

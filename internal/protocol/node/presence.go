@@ -46,6 +46,9 @@ func (n *Node) setPresence(p presence) { n.standing.presence, n.link.Unawaited =
 
 func (n *Node) isSignedOff() bool { return n.standing.presence == signedOff && !n.exit.Stopping() }
 
+// SignsOff reports whether the node is stopping, and the next process must not take writes at once. See Config.SignedOff.
+func (n *Node) SignsOff() bool { return n.standing.presence == signedOff && n.exit.Stopping() }
+
 func (n *Node) beginSignOff() { n.signing.stoppedAt, n.link.Unawaited = n.now.Mono, true }
 
 // signWith takes a reply to what this process first sent at some time.
