@@ -24,3 +24,6 @@ A log of each census on real agents did. The first epoch had a total of 73. A se
 
 A founder now takes the sites that it hears in that epoch to be in that floor. A site that is in the first total, vanishes before the second, and is known to no neighbour can so lose its place, as it would by vanishing a moment sooner.
 `roster.TestASecondTotalOfAFleetsFirstEpochAddsNoSiteTwice` shows it.
+
+That held only for a floor of the same epoch. `fuzz --mode sites --seed 770116` then had a new fleet of 138 expect 248 to its end. It had added its second epoch up before its first.
+The rule now holds for a later floor too: `roster.TestALateTotalOfAFleetsFirstEpochAddsNoSiteTwice`.

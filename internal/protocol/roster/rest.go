@@ -45,7 +45,7 @@ type accounts struct {
 	fleet   floor
 	revised revised
 	isWide  bool
-	// isFounding is set if the floor is from another total of the fleet's first epoch, which every node sits out.
+	// isFounding is set if the census is of the fleet's first epoch, which every node sits out, and the floor is no earlier.
 	isFounding bool
 	// A region whose floor is no later than ageing is among the places that age next. If it is before aged, they may have aged out.
 	ageing, aged time.Duration
@@ -68,7 +68,7 @@ type accounts struct {
 func (r *Roster) newAccounts(epoch int64, fleet floor, earlier revised) accounts {
 	ago := func(epochs int) time.Duration { return fleet.dated - time.Duration(epochs)*r.host.Epochs.Length }
 	a := accounts{takenForNew: map[string]bool{}, fleet: fleet, revised: earlier, isWide: r.IsWide(), unnamed: math.MaxInt / 2, ageing: ago(fleet.Held), aged: ago(r.silentEpochs())}
-	a.isFounding = r.own.wasFounder && epoch < r.own.First && a.isWide && fleet.dated == r.closeOf(epoch)
+	a.isFounding = r.own.wasFounder && epoch < r.own.First && a.isWide && fleet.dated >= r.closeOf(epoch)
 	if earlier.hasRest() {
 		a.unnamed = earlier.counts[0].Expected
 	}

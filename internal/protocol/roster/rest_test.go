@@ -196,3 +196,13 @@ func TestASiteWhoseSummaryWasHandedOverIsExpectedOnce(t *testing.T) {
 		}
 	}
 }
+
+// A fleet that starts slowly may add its second epoch up before its first.
+func TestALateTotalOfAFleetsFirstEpochAddsNoSiteTwice(t *testing.T) {
+	g := newMaker(502, -1)
+	g.own.wasFounder, g.own.First = true, rigEpoch+1
+	heard := []total.Region{{Name: "fra", Idle: 500}, {Name: "late", Idle: 1}, {Name: "prompt", Idle: 1}}
+	if got := expectedBy(g.Census(rigEpoch, heard, nil)); got != 502 {
+		t.Errorf("%d are expected", got)
+	}
+}
