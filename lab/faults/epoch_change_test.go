@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"peerstat/internal/protocol/roster"
+	"peerstat/internal/testtool"
 	"peerstat/lab/scenario"
 )
 
@@ -40,9 +42,20 @@ func TestANodeThatKeepsItsEpochLengthIsOwedByThoseThatChange(t *testing.T) {
 	t.Parallel()
 	w := startMidMinute(t, inRegions(t, ordinary, 3, 2, 1))
 	w.changeEpoch(span(0, 5), 5*time.Second, 6*time.Second)
+	w.Kill(5)
 	clear(w.confirmed)
 	if r, _ := w.read(w.writeFor(5*time.Minute)-2*time.Minute, time.Minute); r.Final || r.Window.Owed != 12 || r.Expected != 6 {
 		t.Errorf("a minute expects %d, and owes %d (final: %v)", r.Expected, r.Window.Owed, r.Final)
+	}
+	if absent, _ := w.members(0, roster.Query{Absent: true, Limit: 10}); len(absent) != 1 || absent[0].LastSeen.Before(time.Unix(0, int64(w.Open(w.Base())))) {
+		t.Errorf("the absent are %+v", absent)
+	}
+	testtool.Must(t, w.forgetNodes(0, 5))
+	w.expectFinal(w.writeFor(5*time.Minute)-2*time.Minute, 20*time.Minute, 0)
+	for _, m := range span(0, 5) {
+		if drops := w.Status(m).Drops; drops["malformed"]+drops["row_failed"] > 0 {
+			t.Errorf("#%d has dropped %v", m, drops)
+		}
 	}
 }
 

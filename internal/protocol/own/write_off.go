@@ -15,7 +15,7 @@ func (b *Book) WriteOffRegion(region uint32, nodes int, first, last int64) {
 
 // Forgo has windows do without the last rows of a forgotten node, which live answers counted up to some epoch.
 func (b *Book) Forgo(id ident.ID, counted int64) {
-	b.amend(id, counted-b.epochsIn(lagsBy), counted, func(first, last int64) *body.Body { return body.Forgotten(first, last, 1) })
+	b.amend(id, max(counted-b.epochsIn(lagsBy), 1), counted, func(first, last int64) *body.Body { return body.Forgotten(first, last, 1) })
 }
 
 // IsAmending reports whether write-offs, or other rows that are not logged, have yet to be Put.

@@ -404,6 +404,9 @@ func (f *fetch) member(o finding) Member {
 	}
 	if label := f.labels[o.key]; label != nil {
 		m.Name, m.Release = label.Name, label.Release
+		if o.since == 0 { // Its sightings may have been dropped with another epoch length.
+			m.LastSeen = time.UnixMilli(max(m.LastSeen.UnixMilli(), label.Said.Milliseconds()))
+		}
 	}
 	return m
 }
