@@ -15,3 +15,5 @@ Three more ways to the first fault were found by reading, and mended with it. Th
 **On real agents.** The finder's scripts gave 240 of 240, by hours and by minutes: once for the first fault, and in three fleets of three for the second. In those, 59 to 220 retries were taken as new.
 
 **Cost.** About 10 bytes and the feeder's id in the log's table for each unsent run, until its row is taken. A process's hour leaves one round trip after its last minute.
+
+**Not covered.** Marks name only dated rows. After a long cut, the newest minute can leave a moment before earlier ones. If the disk is lost just then, retries of their undated writes are duplicates, and those minutes are owed.

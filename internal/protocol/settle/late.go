@@ -79,17 +79,24 @@ func (sh *shelf) reopenHour(minute Key) bool {
 }
 
 // take notes that another node has a row, and tells the host of the minutes in it.
+// An hour may be a peer's, or have minutes from before the start too, so those that it was given are told whoever made it.
 func (s *Service) take(sh *shelf, e *entry) {
 	switch e.taken = true; {
-	case !e.given || s.Taken == nil:
+	case e.Level != Process || s.Taken == nil:
 	case e.Span == Minute:
-		s.Taken(e.Key, e.weight)
+		if e.given {
+			s.Taken(e.Key, e.weight)
+		}
 	case e.weight >= sh.weightOfMinutes(e.Key):
 		for minute := range e.minutes {
-			if s.goesByTheHour(minute) {
-				if held := sh.find(minute); held != nil {
-					held.taken = true
-				}
+			if !s.goesByTheHour(minute) {
+				continue
+			}
+			held := sh.find(minute)
+			if held != nil {
+				held.taken = true
+			}
+			if e.given || held != nil && held.given {
 				s.Taken(minute, e.weight)
 			}
 		}

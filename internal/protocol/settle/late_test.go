@@ -98,3 +98,32 @@ func TestAnHourReachesNoPeerBeforeItsMinutes(t *testing.T) {
 		}
 	}
 }
+
+// Its log gives only the last minute again. Any keeper may be the first to make the hour.
+func TestTheLastMinuteOfAFleetThatWasDownForHoursIsTaken(t *testing.T) {
+	for _, down := range []time.Duration{8 * time.Hour, 3 * day} {
+		f := newFleet(t, 26, 4, 3)
+		f.epochs(20)
+		f.run(5 * time.Second)
+		for _, n := range f.nodes {
+			n.crash()
+			n.log[n.minute.Key] = n.minute
+		}
+		f.skip(down)
+		for _, n := range f.nodes {
+			n.start()
+		}
+		f.epochs(6)
+		f.run(5 * time.Second)
+		for i, n := range f.nodes {
+			if untaken := n.service.Status().Untaken; untaken > 0 {
+				t.Errorf("after %v node %d counts %d rows as untaken", down, i, untaken)
+			}
+			for key := range n.log {
+				if n.service.goesByTheHour(key) {
+					t.Errorf("after %v node %d still owes %+v", down, i, key.Period)
+				}
+			}
+		}
+	}
+}
