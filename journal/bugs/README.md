@@ -37,6 +37,7 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | [entries-after-damaged-checkpoints](entries-after-damaged-checkpoints.md) | After a fix, damage to idle epochs took the intact writes after them. |
 | [unsent-rows-that-no-mark-names](unsent-rows-that-no-mark-names.md) | Retries of lost dated writes still passed for duplicates. |
 | [retries-with-no-flag](retries-with-no-flag.md) | Some retries counted twice with no flag. They are now known, or flagged. |
+| [old-minutes-that-were-never-taken](old-minutes-that-were-never-taken.md) | After hours of downtime, new minutes stayed open and a leave exited with 6. |
 | [numbers-that-alternate-between-rows](numbers-that-alternate-between-rows.md) | After a crash, retries of a backfill with no gap were refused. |
 | [a-rename-dropped-positions](a-rename-dropped-positions.md) | A rename dropped feeders' positions. Across a reboot it still does in a container with its own network. |
 | [a-restore-on-new-addresses](a-restore-on-new-addresses.md) | After a restore on new addresses, no later minute was final. |
