@@ -18,4 +18,4 @@ That also keeps the last closed epoch of a fleet which is down for long.
 **Cost.** A stop writes up to two more small files. Stripes are not saved, so a read of that epoch's labelled metrics may fail.
 
 **Still open.** A node takes only its own saved answer. Say that most of a fleet stops before a close, and the last two after they have its total. If one of those loses its disk, the others count afresh without it, and only the other ends on the saved total. Both answers have every confirmed write.
-To end on one, the engine would have to spread a total that no running process made. `TestAFleetThatRestartsBesideOneSavedTotalEndsOnOneAnswer` is expected to fail.
+To end on one, the engine would have to spread a total that no running process made. Its test went with the saved readings, in 6995954f.

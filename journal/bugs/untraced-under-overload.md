@@ -24,4 +24,4 @@ None of these has a test yet.
 **Some tests pass only in most runs or draws.**
 
 - These failed at a load of over 60 on 32 cores: the audits, whose stops then take over 3 s; and `TestInstrumentedServices`, whose Collector's histogram once had 970 of 1,000 in live answers. About 400 more runs of that did not repeat it.
-- `TestAStripeTakesTheWayOutThatItsHeadlineFound` fails with `-luck 3`, and `TestWindowsOutliveADeployAndAScaleInOnBusyHosts` with `-luck 5`.
+- `TestWindowsOutliveADeployAndAScaleInOnBusyHosts` has failed with `-luck 5`.
