@@ -8,7 +8,7 @@ Windows had 9,477 lines for 5,256, and three `final` minutes were doubled with n
 **Cause.** To the returning process this looks like three minutes of downtime, after which it must resume.
 
 **Fix.** The process in between finds the former id in its log, and leaves a mark under it. If that mark is later than the returning log and than all that the id has marked, positions are void and totals take a new base.
-A clone leaves such a mark too, and must not cost its original a position. So unless its process had the same seat or machine, or kept the position itself, the mark only has the backlog flagged.
+A clone leaves such a mark too, and must not cost its original a position. So unless its process had the same seat or machine, or kept the position itself, the mark only has the backlog flagged, and only if the original has not run since. At first a clone cost a running original its OTLP totals at the next restart.
 
 The error of the read under a former id was also dropped, so a snapshot passed for whole if those keepers were away at that moment. They are now asked until they reply.
 

@@ -40,7 +40,8 @@ func (b *Book) markMove() {
 }
 
 // heedMoves takes the marks of the node's other processes. If a move is the last that they and the log show, any position is from
-// before it. After one that may have been a clone's it is still given, and what the feeder then sends again is flagged.
+// before it. One that may have been a clone's counts only if the node has not run since. The position is then still given,
+// and what the feeder sends again is flagged.
 func (b *Book) heedMoves(marks []signed) {
 	c, t := &b.check, &b.feeders
 	knownUntil := max(t.unchecked.since, c.movedIn+1)
@@ -49,11 +50,16 @@ func (b *Book) heedMoves(marks []signed) {
 			knownUntil = max(knownUntil, c.endings[m.row.Boot].epoch)
 		}
 	}
+	ranUntil := c.logEnd
+	for _, e := range c.endings {
+		ranUntil = max(ranUntil, e.epoch)
+	}
 	for _, m := range marks {
-		if m.Feeder != movedMark || m.Epoch < knownUntil {
+		isHeir := wire.NewReader(m.State).Bool()
+		if m.Feeder != movedMark || m.Epoch < knownUntil || !isHeir && m.Epoch < ranUntil {
 			continue
 		}
-		if wire.NewReader(m.State).Bool() {
+		if isHeir {
 			t.voidPositions(c.firstEpoch, b.host.Boot)
 		}
 		if t.lose(c.firstEpoch); m.Epoch > t.move.markedIn {

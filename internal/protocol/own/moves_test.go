@@ -138,3 +138,26 @@ func TestTheKeepersOfAFormerIDAreAskedUntilTheyReply(t *testing.T) {
 		t.Errorf("the log passes for whole, and the latest is %+v", h.book.Latest("f"))
 	}
 }
+
+// The original has only memos, so its first process has never asked its keepers.
+func TestACloneBesideARunningOriginalCostsItNothing(t *testing.T) {
+	for _, keepsDisk := range []bool{true, false} {
+		h := newHost(t)
+		h.page.Log(&own.Write{Memo: []byte("a total"), Encoded: h.encoded(&summary.Batch{}, own.Feeder{}).Encoded})
+		h.settle()
+		clone := &host{t: t, disk: h.disk.Clone(), kept: h.kept, epoch: h.epoch, boot: 100, region: "r", name: "b"}
+		clone.start(true)
+		clone.live("its own")
+		for range 5 {
+			h.settle()
+		}
+		if h.stop(); !keepsDisk {
+			h.disk = new(disktest.Disk)
+		}
+		h.start(false)
+		if h.check(nil); h.book.Behind() {
+			t.Error("its memos pass for old")
+		}
+		h.expectFate("f", 1, "new")
+	}
+}
