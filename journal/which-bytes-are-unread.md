@@ -40,7 +40,7 @@ Trials of 420 runs in which they did lost lines in 11 to 13 runs each, and doubl
 | An unread log was truncated between a look and its first read, which nothing reported. | Its head is noted at the look. | `TestALogThatIsTruncatedBetweenALookAndItsFirstReadIsReadFromItsCopy` |
 | A follower started between a copy and its truncation. | Any rotation may have the bookmark. | `TestAFollowerMayStartBetweenACopyAndItsTruncation` |
 | It started inside a `renamecopy`, and took the copy for new. | It remembers a bookmark that it did not find. | `TestALogThatIsCopiedBackAfterAStartIsNotReadAgain` |
-| It started between the copy of an unread log and its truncation. The copy was skipped for the log's sake, and then the log lost its text. | Such a copy is neither opened nor passed, and a truncation looks for it. | `TestAFollowerMayStartInsideACopytruncateOfAnUnreadLog` |
+| It started between the copy of an unread log and its truncation. The copy was skipped for the log's sake, and then the log lost its text. | Such a copy is neither opened nor passed, and a truncation looks for it from the position's time on. A first fix looked only since the last look, and its test failed now and then. | `TestAFollowerMayStartInsideACopytruncateOfAnUnreadLog` |
 | An unread log's position was hashed after a truncation, which then went unreported. | It is made from the head that was seen. | The same |
 | It started inside a `renamecopy`, and lost the lines that it had not read. | It reads the file `.tmp` if that has the bookmark's inode. | `TestAFollowerMayStartInsideARenamecopy` |
 

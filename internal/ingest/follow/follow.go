@@ -59,6 +59,8 @@ type Log struct {
 	unnoted    bool
 	// unfound has the log's bookmark, if no file had that at the start. It may have been in the middle of a rotation.
 	unfound []bookmark
+	// copiedSince is the Since of the position, if the log was unread at the start and had been copied since then.
+	copiedSince time.Time
 	// listed are those that were beside it when it was last seen in place.
 	listed []neighbour
 	// passed is what a position says of them, and outlines saves opening them again.

@@ -94,7 +94,7 @@ func (s *search) dropCopiesOf(log *file, after int) {
 	for i := len(s.found) - 1; i >= after && log.offset == 0; i-- {
 		if f := s.found[i]; f.sharesText(log) && f.info.Size() <= log.info.Size() {
 			_ = f.Close() // It was only read.
-			s.found = slices.Delete(s.found, i, i+1)
+			s.found, s.copiedSince = slices.Delete(s.found, i, i+1), s.from.Since
 		}
 	}
 }

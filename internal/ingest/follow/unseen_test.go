@@ -222,6 +222,7 @@ func TestAFollowerMayStartInsideACopytruncateOfAnUnreadLog(t *testing.T) {
 		l.restart(0, func() {
 			want = l.add(l.path, l.numbered(5))
 			l.copyTo(".1", time.Now())
+			time.Sleep(2 * fileClock) // The copy is older than the follower's first look.
 		})
 		truncate := func() { testtool.Must(t, os.Truncate(l.path, 0)) }
 		switch then {
