@@ -26,6 +26,7 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | [a-senders-own-cut-that-paged](a-senders-own-cut-that-paged.md) | A sender's one answer alone raised a page on low traffic. |
 | [gauge-series-past-the-ceiling](gauge-series-past-the-ceiling.md) | StatsD gauge series fell silent with no flag. |
 | [alerts-past-their-ceilings](alerts-past-their-ceilings.md) | A ninth set of rules may have no sender. It is open. |
+| [two-units-that-add-up](two-units-that-add-up.md) | Seconds and milliseconds were added up, flagged. It is open. |
 | [an-alert-on-a-counter-that-went-quiet](an-alert-on-a-counter-that-went-quiet.md) | A total outage resolved its own alert after six minutes. |
 | [a-clean-restart-resolved-an-alert](a-clean-restart-resolved-an-alert.md) | A restart of the slow node resolved its alert. |
 | [a-log-known-by-its-header](a-log-known-by-its-header.md), [a-rotation-that-was-still-held](a-rotation-that-was-still-held.md) | A restarted follower counted 110 of 1,110 lines. |

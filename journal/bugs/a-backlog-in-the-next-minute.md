@@ -10,3 +10,6 @@ The window's end now moves on with the clock, and `TestABacklogThatCrossesTheEnd
 
 The product could instead put a short backlog in its own minute. But such lines would then only settle, so every restart of an agent would take them from live answers and from `peerstat_fleet_total`.
 And lines with no date have no minute of their own.
+
+That stays **open**, and no fix has been built. OTLP's [late growth](../late-growth.md) has the cure: a dated write for windows, and a copy for totals. But a follower writes through the HTTP API, which has no such copy, and the two would need one number and one position.
+`logfeed.TestAShortBacklogKeepsItsOwnMinute` is expected to fail. A line of an epoch's last half second may also count in the next, with no flag, which has no test.

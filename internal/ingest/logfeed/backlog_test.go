@@ -16,6 +16,7 @@ import (
 	"peerstat/internal/base/clock"
 	"peerstat/internal/ingest/follow"
 	"peerstat/internal/testtool"
+	"peerstat/internal/testtool/known"
 )
 
 func TestAFollowerWhoseClockIsBehindStillPromisesAcrossTheClose(t *testing.T) {
@@ -90,5 +91,22 @@ func TestLinesThatGrowOldAfterTheyAreReadKeepTheirOwnMinutes(t *testing.T) {
 		if want := "1 in -1m0s false; 2 in 0s false; 1 in 1m0s false; 1 in 2m0s true; "; got != want {
 			t.Errorf("got %q, want %q", got, want)
 		}
+	})
+}
+
+func TestAShortBacklogKeepsItsOwnMinute(t *testing.T) {
+	known.Bug(t, "A follower's short backlog counts in a later epoch and minute", "goes into the open epoch", func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
+			lines, err := NewReader(Config{Metrics: []Metric{{CountLines: "lines"}}})
+			testtool.Must(t, err)
+			s, written := NewStream(lines, nil, func(string) {}), time.Now()
+			s.epochs, s.flow = clock.Epochs{Length: 10 * time.Second}, waiting
+			time.Sleep(90 * time.Second)
+			s.take(t.Context(), follow.Chunk{Text: []byte(written.Format(time.RFC3339) + "\n"), Since: written})
+			s.pack(0)
+			if at, _ := s.settlesAt(&s.backlog.parcels[0]); at.IsZero() {
+				t.Error("a line that is 90 s old goes into the open epoch")
+			}
+		})
 	})
 }
