@@ -31,16 +31,16 @@ func (s *Summary) Coarsen(labels []string) *Summary {
 }
 
 func (m *Metric) coarsen(labels []string) {
-	groups := map[Labels][]*Figures{}
+	groups, same := map[Labels][]*Figures{}, true
 	for i := range m.Series {
 		s := &m.Series[i]
 		kept := s.Labels.Only(labels...)
 		if s.Labels == collapsed || kept.folded() {
 			return
 		}
-		groups[kept] = append(groups[kept], &s.Figures)
+		groups[kept], same = append(groups[kept], &s.Figures), same && kept == s.Labels
 	}
-	if len(groups) == len(m.Series) {
+	if same {
 		return
 	}
 	series := make([]Series, 0, len(groups))

@@ -23,12 +23,26 @@ func fuller(a, b *Summary) (*Summary, map[Key]int) {
 	return s, from
 }
 
-func (m *Metric) hasFolded() bool {
-	return slices.ContainsFunc(m.Series, func(s Series) bool { return s.Folded() })
+// labelledAlike reports whether any one reading must be under the same labels in both views. Folding gives up values of labels, and
+// coarsening their names, each in one view or epoch and not in another. Neither has happened if all series have values for the same names.
+func labelledAlike(a, b []Series) bool {
+	var first []string
+	for i, s := range slices.Concat(a, b) {
+		var names []string
+		for name := range s.Labels.All() {
+			names = append(names, name)
+		}
+		if i == 0 {
+			first = names
+		}
+		if s.Folded() || !slices.Equal(names, first) {
+			return false
+		}
+	}
+	return true
 }
 
-// fill gives a metric what another view has more of, and reports whether there is any. It does nothing if either has folded,
-// since one reading may then be under different labels in each.
+// fill gives a metric what another view has more of, and reports whether there is any. It does nothing unless they are labelledAlike.
 func (m *Metric) fill(other *Metric, how plan) bool {
 	var taken []Series
 	own, rest := m.allSeries(), m.allSeries()
@@ -46,7 +60,7 @@ func (m *Metric) fill(other *Metric, how plan) bool {
 			taken = append(taken, theirs)
 		}
 	}
-	if taken == nil || m.hasFolded() || other.hasFolded() {
+	if taken == nil || !labelledAlike(own, other.allSeries()) {
 		return false
 	}
 	was, gained := *m, new(Metric)
