@@ -149,6 +149,7 @@ func (s *Service) index(sh *shelf, row Row) *entry {
 		return nil
 	}
 	delete(s.unreadable.keys, row.Key)
+	s.noteChange(row.Key)
 	at, ok := sh.search(row.Key)
 	if !ok {
 		sh.rows = slices.Insert(sh.rows, at, entry{Key: row.Key})

@@ -11,13 +11,12 @@ import (
 // So such a node says that its sums are one-sided, and those who take them say so of these and of what they make from them.
 
 const (
-	// A node's sums are one-sided until mergesIn after it was last apart.
-	mergesIn = 8 * beat
-	// A sum of both sides follows a one-sided one within followsIn.
-	followsIn = 4 * beat
+	// A node's sums are one-sided until followsIn after it was last apart, and those that have changed meanwhile until mergesIn.
+	// A sum of both sides also follows within followsIn on one that is given as one-sided.
+	followsIn, mergesIn = 4 * beat, 8 * beat
 )
 
-// sides has until when all the node's sums are one-sided, and until when some that it has been given are.
+// sides has until when all the node's sums are one-sided, and until when single ones are.
 type sides struct {
 	allUntil time.Duration
 	until    map[Key]time.Duration
@@ -25,7 +24,10 @@ type sides struct {
 
 func (s *Service) noteSide() {
 	if s.IsApart != nil && s.IsApart() {
-		s.sides.allUntil = s.Now.Mono + mergesIn
+		s.sides.allUntil = s.Now.Mono + followsIn
+		for key := range s.sides.until {
+			s.sides.until[key] = s.Now.Mono + mergesIn
+		}
 	}
 	maps.DeleteFunc(s.sides.until, func(_ Key, until time.Duration) bool { return until <= s.Now.Mono })
 }
@@ -41,6 +43,13 @@ func (v *sides) mark(key Key, until time.Duration) {
 		v.until = map[Key]time.Duration{}
 	}
 	v.until[key] = max(v.until[key], until)
+}
+
+// noteChange is told of each row that is stored.
+func (s *Service) noteChange(key Key) {
+	if key.isSum() && s.Now.Mono < s.sides.allUntil {
+		s.sides.mark(key, s.sides.allUntil-followsIn+mergesIn)
+	}
 }
 
 // takeOneSided is told of such a sum before it is stored. One that is the first of its key displaces nothing.
