@@ -7,6 +7,7 @@ import (
 
 	"peerstat/internal/figures/summary"
 	"peerstat/internal/testtool"
+	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
 )
 
@@ -29,6 +30,7 @@ func TestAFinalMinuteNeitherShrinksNorMixesSidesAfterAHeal(t *testing.T) {
 			s.wantFinal((3*region+3)%9, s.minute(), 109)
 			heal()
 			for i, healed := 0, s.Now(); s.Now() < healed+time.Minute; i++ {
+				s.until(s.Now() + 100*ms)
 				ask := s.minute()
 				ask.ByRegion = i%10 == 0
 				r := s.salesOn(i%9, ask)
@@ -40,6 +42,37 @@ func TestAFinalMinuteNeitherShrinksNorMixesSidesAfterAHeal(t *testing.T) {
 			}
 			s.until(s.Now() + time.Minute)
 			s.wantFinal(0, s.minute(), float64(119+10*more))
+		}
+	})
+}
+
+// A dated write is still rising when the cut begins, and no answer shows the cut yet.
+func TestAFinalMinuteDoesNotShrinkAsACutBegins(t *testing.T) {
+	testtool.Long(t)
+	t.Parallel()
+	known.Race(t, "The sides of a cut can differ on a final minute", `into the cut #\d has a final 9`, func(t *testing.T) {
+		for draw := range 27 {
+			s, region, lead := openShops(t, nil, 3, 3, 3), draw%3, 4+draw/3*3
+			s.until(s.midway(s.first))
+			s.sell(1, false, s.all...)
+			s.afterMinute(2 * time.Minute)
+			s.sell(100, true, (3*region+3)%9)
+			s.until(s.Now() + time.Duration(lead)*time.Second)
+			s.Cut(scenario.Regions(region))
+			ask, most := s.minute(), 0.0
+			ask.Metrics = []string{fmt.Sprint("c", lead)}
+			for i, cut := 0, s.Now(); s.Now() < cut+25*time.Second; i++ {
+				s.until(s.Now() + 100*ms)
+				r := s.salesOn(4*i%9, ask)
+				m, _ := r.Figures.Metric(summary.Counter, ask.Metrics[0])
+				if !r.Final {
+					continue
+				}
+				if m.Sum() < most {
+					t.Fatalf("%v into the cut #%d has a final %v", s.Now()-cut, 4*i%9, m.Sum())
+				}
+				most = m.Sum()
+			}
 		}
 	})
 }
