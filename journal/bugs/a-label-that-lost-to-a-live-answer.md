@@ -8,6 +8,10 @@
 
 **Fix.** If neither view has folded the metric, each series comes from the one that has more of it, and a set has the members of both. The excuses are gone.
 
+**Our first fix counted writes twice,** with no fault, as an independent test on real agents found: 2,001 for 1,001, and a final 12 for 6. A read of some labels dropped the others only where series then merged. So one view had `{code=200}` and the other `{}` for the same write.
+We had thought of that, and wrongly taken both views to be coarsened alike. No random schedule asks for only some labels. Series are now compared only if all of them have the same names of labels, which no way of dropping labels can get round, and coarsening always drops them.
+`summary.TestNoReadingCountsTwiceHoweverTheViewsAreCoarsened` and `faults.TestAReadOfSomeLabelsCountsNoWriteTwice` show it.
+
 **Rejected.** Rows could carry their dated writes apart, to be added to the live answers. But a lost row takes its feeders' positions along. A follower then sends the very lines that the answer counted again, as dated writes, and the sum would have them twice where the larger view is exact.
 Nor would it help with the epoch of a crash, since no node knows whether an answer has that.
 
@@ -15,4 +19,4 @@ Nor would it help with the epoch of a crash, since no node knows whether an answ
 
 **Cost.** One pass over both views' series for each minute that is read. A read of a few labels may compare series after adding some up, so such a minute's total can depend on `by`. It is `owed`.
 
-**Still open.** One series that has both kinds of write gets only the larger sum, and so does a folded metric. `faults.TestAMinuteKeepsWhatAnAnswerCountedThoughItsRowIsLost` is expected to fail.
+**Still open.** One series that has both kinds of write gets only the larger sum, and so does a metric that has folded or has mixed names of labels. `faults.TestAMinuteKeepsWhatAnAnswerCountedThoughItsRowIsLost` is expected to fail.

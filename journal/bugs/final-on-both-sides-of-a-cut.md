@@ -24,12 +24,13 @@ An independent test had seen two metrics disagree in a final minute, 5 s after a
 
 **Cause.** The keeper that had been cut off was first again at once, and served its side's sum. Slices are compared by their counts of rows, and each side had one dated row.
 
-**Fix.** A node marks its sums as one-sided while it is apart, and for 40 s more. It says so in its replies to reads, and when it sends sums. A node that takes one in place of its own keeps the mark for 20 s, and so do the sums that it makes from it. No such sum makes a window final.
+**Fix.** A node marks its sums as one-sided while it is apart and for 20 s more, or 40 s if they have changed. At first all had 40 s, which `TestAFinalWindowNeverChanges` found too long. It says so in its replies to reads, and when it sends sums. A node that takes one in place of its own keeps the mark for 20 s, and so do the sums that it makes from it. No such sum makes a window final.
 
 To hold `final` on each reader after it sees a heal would not do: the wrong reads came 2 s after it, before any answer. And a large fleet has some node returning at all times.
 
 **Test.** `faults.TestAFinalMinuteNeitherShrinksNorMixesSidesAfterAHeal`.
 
-**Cost.** In those fleets no window was final from 1 s until 43 s after the heal. No node of 300 was ever apart on a day with 10% loss. There are no more bytes on a calm day.
+**Cost.** In those fleets that minute was not final from 1 s until 43 s after the heal. No node of 300 was ever apart on a day with 10% loss. There are no more bytes on a calm day.
 
-**What is left,** by reasoning. A node learns that it is cut off up to an epoch and a half late. The marks end by time, so hosts that take longer to merge the sums could outlast them. e10c37fd sets no mark, and passes none on.
+**What is left.** A node learns that it is cut off up to an epoch and a half late. In 1 of 27 cuts that began while a dated write was rising, the smaller side gave the older figure as final 10 s into the cut. `faults.TestAFinalMinuteDoesNotShrinkAsACutBegins` shows that, and no fix was tried.
+By reasoning, the marks end by time, so hosts that take longer to merge the sums could outlast them. e10c37fd sets no mark, and passes none on.
