@@ -42,3 +42,6 @@ And a group's first keeper that had lost its own disk took the lighter sum, and 
 
 **Still open.** A node's own minutes that come late are not grafted, and the window stays `owed`. Nor are late rows if the sum has over 4,096, or is of e10c37fd.
 If the lost rows were all late ones, a new sum can weigh as much as the old or more, so that one or the other is left out. `faults.TestDatedWritesReachAMinuteOfDatedWritesWhoseRowsAreLost` is expected to fail.
+
+An independent test met the same with no lost disk. The ceiling had dropped half the hours of a backfilled day, and kept the day. After a restart with more room, 61 small dated writes outweighed the 16 large ones that were gone, and the day fell from 16,000 to 8,067.
+That cause is from reading the code. No fix was tried, and that case has no test of its own: days name no late rows, and to drop a day with its first hour would only lose it sooner.
