@@ -78,6 +78,18 @@ func TestAProcessThatCrashesInItsFirstEpochLeavesNothingOwed(t *testing.T) {
 	})
 }
 
+// The first and last nodes of a region alone speak for the ids beyond them.
+func TestANodeThatIsReplacedInAFleetsFirstEpochsLeavesNothingOwed(t *testing.T) {
+	t.Parallel()
+	for m := range 4 {
+		w := &writers{startWith(t, inRegions(t, ordinary, 2, 2), sim.Options{Unfed: true, Unchecked: true}), map[int64]int{}}
+		w.until(w.midway(1))
+		w.stop(m)
+		w.Start(m, scenario.EmptyDisk)
+		w.expectFinal(w.writeFor(4*time.Minute)-2*time.Minute, 5*time.Minute, 0)
+	}
+}
+
 // killOnceCounted ends some machines just after a close, when that epoch's total has their readings and no peer has their rows.
 func (w *writers) killOnceCounted(machines ...int) {
 	epoch := w.At(w.Now())

@@ -202,6 +202,8 @@ func (b *Book) explain(stoppedIn int64) {
 			n.others[i].first = min(o.first, max(o.last, stoppedIn)+1)
 		}
 		b.makeUp(stoppedIn+1, b.check.firstEpoch-1)
+		// That one may have stopped before it knew its neighbours.
+		b.attendance.uncovered = earliest(b.attendance.uncovered, stoppedIn-newsTakes)
 	}
 }
 
