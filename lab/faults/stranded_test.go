@@ -63,3 +63,26 @@ func TestTwoNodesThatHaveFoundOnlyEachOtherGoOnSearching(t *testing.T) {
 		f.wantWhole(st.Warmup, f.all)
 	})
 }
+
+// Its timers are late all the time, as on a busy host, so it makes no bridges.
+func TestAStrainedNodeOffersItsReadingsOverSlowLinks(t *testing.T) {
+	testtool.Long(t)
+	seeds(t, 48, func(seed uint64) {
+		const slow = 29
+		s := inRegions(t, scenario.Options{Seed: seed, Day: scenario.Lossy, Epochs: 3}, 30)
+		s.Links = append(s.Links, scenario.LinkFault{During: scenario.Span{To: s.End()}, From: scenario.Nodes(slow), To: scenario.Everyone(), Delay: scenario.SlowLink})
+		f := start(t, s)
+		for at := f.Open(2); at < s.End()-time.Second; at += 500 * ms {
+			f.until(at - 5*ms)
+			f.Pause(slow)
+			f.until(at + 70*ms)
+			f.Resume(slow)
+		}
+		f.until(s.End())
+		for _, e := range f.check().Epochs[s.Warmup : s.Warmup+s.Epochs] {
+			if counted := f.Answer(0, e.Epoch).Total.Counted; counted != len(f.all) {
+				t.Errorf("seed %d: epoch %d counts %d", seed, e.Epoch, counted)
+			}
+		}
+	})
+}
