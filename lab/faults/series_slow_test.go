@@ -7,7 +7,6 @@ import (
 
 	"peerstat/internal/protocol/engine"
 	"peerstat/internal/testtool"
-	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
 )
 
@@ -128,21 +127,18 @@ func TestStripesCountExactlyTheNodesThatOutliveTheirHeadline(t *testing.T) {
 	l.wantRead(epoch, every(10, alive), alive, "hits0", "hits3", "ms")
 }
 
-// A node turns to its giver only if its asks fail before its neighbours reply, which they do in most fleets.
 func TestEveryNodeOfASlowChainReadsPastSeries(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
-	known.Race(t, "Past series can be out of reach along a slow chain of nodes", "did not reply in time|no node within reach", func(t *testing.T) {
-		for seed := range uint64(12) {
-			l := startStriped(t, layouts["in many stripes"], scenario.Options{Seed: seed, Loss: new(0.0)}, 7)
-			l.after(2, 0)
-			for _, fault := range scenario.Tail(scenario.Span{}, scenario.SlowLink, 0, 1, 2, 3, 4, 5) {
-				l.Impair(fault)
-			}
-			l.after(struck+12, 0)
-			for epoch := int64(struck); epoch < struck+10; epoch++ {
-				l.wantRead(epoch, []int{1, 2, 3, 4}, l.all)
-			}
+	for seed := range uint64(12) {
+		l := startStriped(t, layouts["in many stripes"], scenario.Options{Seed: seed, Loss: new(0.0)}, 7)
+		l.after(2, 0)
+		for _, fault := range scenario.Tail(scenario.Span{}, scenario.SlowLink, 0, 1, 2, 3, 4, 5) {
+			l.Impair(fault)
 		}
-	})
+		l.after(struck+12, 0)
+		for epoch := int64(struck); epoch < struck+10; epoch++ {
+			l.wantRead(epoch, []int{1, 2, 3, 4}, l.all)
+		}
+	}
 }

@@ -92,6 +92,9 @@ func (sv *Service) fetchAfter(tried []uint32, q Query, done func(pieces [][]byte
 		}
 		sv.fetches = append(sv.fetches, f)
 		sv.After(0, f.advance)
+		if sv.hasSlowGiver() {
+			sv.After(giverAfter, f.askGiver)
+		}
 	}
 	if f == nil || len(f.waiters) >= maxWaiters {
 		done(nil, ErrBusy)
@@ -310,6 +313,7 @@ func (f *fetch) search() {
 			sv.walk(w)
 		}
 	}
+	f.askGiver()
 	if f.expectsProxies() {
 		sv.After(proxyAfter, f.askProxies)
 	}

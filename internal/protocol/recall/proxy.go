@@ -21,6 +21,8 @@ const (
 	firstProxies, laterProxies = 4, 2
 	// A node turns to the giver of its total once fewReached asks have failed, and two more for each that has not.
 	fewReached = 3
+	// If the link to that giver is slower than slowGiver, there is no time to wait for those. It is asked with the first search, or after giverAfter.
+	slowGiver, giverAfter = 700 * time.Millisecond, 3 * time.Second
 	// A proxy asks once, and the reader's node up to firstRounds times.
 	firstRounds = 3
 	// proxyAfter is how long a search waits for its sites, if proxies are likely to be needed.
@@ -146,7 +148,7 @@ func (f *fetch) askProxies() {
 func (f *fetch) askGiver() {
 	sv, p := f.service, &f.proxies
 	giver, ok := sv.Giver()
-	if !ok || giver == p.giver || p.failed < fewReached+2*p.replied || f.found || f.finished || sv.Link.Starved() {
+	if !ok || giver == p.giver || p.failed < fewReached+2*p.replied && !sv.hasSlowGiver() || f.found || f.finished || sv.Link.Starved() {
 		return
 	}
 	p.giver = giver
@@ -155,6 +157,12 @@ func (f *fetch) askGiver() {
 		tried = []uint32{sv.Self.ID.Region}
 	}
 	f.askProxy(giver, tried)
+}
+
+// hasSlowGiver reports whether the newest total came over a slow link. One that is only full would be the slower for more requests.
+func (sv *Service) hasSlowGiver() bool {
+	giver, ok := sv.Giver()
+	return ok && sv.Link.RoundTrip(giver) > slowGiver && !sv.Link.BehindQueue() && !sv.Link.Narrow()
 }
 
 // askProxy has a peer fetch the record, and tells it the regions that have been tried.
