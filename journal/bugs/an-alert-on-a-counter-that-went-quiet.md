@@ -17,9 +17,12 @@ A tester of this fix found that it kept `count(x) > 0` firing for ever. So a thi
 The cost is one more evaluation in each epoch in which an open alert does not hold, and two while it is kept. An alert on a retired route now fires until the rule excludes it.
 
 **Alerts whose labels do not name their series.** An independent test of the alerts tried 26 shapes of rule, and five still ended after five minutes: `min` or `count` over routes, `label_replace`, and a rule's own label of the same name.
-For an alert that its labels do not keep, the rule is now evaluated as of the alert's start, only to note the series of each selector. Those that have gone then stand at 0. The start passes from sender to sender, and the settled view has its series.
-That costs two more evaluations when an alert on totals ends. If the start cannot be read, as in a minority after an hour, the labels alone decide.
+For an alert that its labels do not keep, the rule is now evaluated as of the alert's start, only to note the series of each selector. Those that have gone then stand at 0. The start passes from sender to sender.
+That costs two more evaluations when an alert on totals ends. If the start cannot be read, the labels alone decide.
+
+At first those zeros had no end, and a tester of the fix showed that a deploy which changed a `version` label kept `avg(...) < 120` firing for good. A dead route and a retired one look the same.
+So the zeros now stand only while the selector has gained no series, and for an hour at most. After that such an alert ends, though its route may still be dead.
 
 That test also found that `changes(x[1m]) == 0` held for one epoch only. `changes`, `irate`, `delta`, `idelta`, `deriv` and `resets` lacked the five quiet minutes that `rate` has. And `changes` takes NaN for a value that stays, so the third pass took it for a test of presence.
 
-The tests are `alert.TestAnAlertOnLowTrafficOutlastsALongSilence`, `promquery.TestARulesSeriesAreNotedBeyondItsHour` and `TestAQuietCounterKeepsNoAlertOnHighTraffic`.
+The tests are `alert.TestAnAlertOnLowTrafficOutlastsALongSilence`, `TestARetiredCounterKeepsNoAlertForGoodThatDoesNotNameIt` and `TestAQuietCounterKeepsNoAlertOnHighTraffic`.

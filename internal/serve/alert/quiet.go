@@ -59,11 +59,13 @@ func (e *evaluation) heldByQuietCounters(ctx context.Context, r *rule, found []*
 }
 
 // sourcesAtStart returns what can still be had of the counters that a rule read when the oldest of some alerts began.
+// That is at most an hour ago, since a counter that was retired must not keep for ever an alert which does not name it.
 func (e *evaluation) sourcesAtStart(ctx context.Context, r *rule, alerts openAlerts) (promquery.Sources, error) {
 	began := e.alerts.Epoch
 	for _, a := range alerts {
 		began = min(began, a.Active)
 	}
+	began = max(began, e.alerts.Epoch-e.epochs(liveFor-r.reach.back))
 	notes, noted := e.notes, promquery.Sources{}
 	e.notes = nil // The doubts of that time do not bear on this one.
 	noting, cancel := context.WithTimeout(ctx, ruleLimit/3)

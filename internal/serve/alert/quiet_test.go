@@ -76,3 +76,22 @@ func TestAQuietCounterKeepsNoAlertOnItsPresence(t *testing.T) {
 		s.want()
 	}
 }
+
+func TestARetiredCounterKeepsNoAlertForGoodThatDoesNotNameIt(t *testing.T) {
+	for _, c := range []struct {
+		name   string
+		after  []*summary.Batch
+		epochs int
+	}{
+		{"another takes its place", []*summary.Batch{served(100, "/b", "200"), served(100, "/c", "200")}, 40},
+		{"none does", []*summary.Batch{served(100, "/b", "200")}, 400},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			s := newStage(t, shorthand.Replace(`interval: 1m, rules: [{alert: A, expr: 'min(rate(ALL[1m])) < 5'}]`))
+			s.run(13, everyNode(served(1, "/a", "200"), served(100, "/b", "200")))
+			s.want("")
+			s.run(c.epochs+6, everyNode(c.after...))
+			s.want()
+		})
+	}
+}

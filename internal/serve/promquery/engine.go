@@ -10,7 +10,6 @@ package promquery
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"github.com/prometheus/prometheus/promql"
@@ -102,8 +101,7 @@ func (e *Engine) evaluate(ctx context.Context, r request, use func(*promql.Resul
 		lacking = Unfetched(result.Warnings)
 		return use(result)
 	})
-	lacking = lacking || isUnavailable(err) || errors.Is(err, errNotLive) && quietOf(ctx).Noted != nil
-	if !e.live || !lacking || !e.isInMajority() {
+	if !e.live || !lacking && !isUnavailable(err) || !e.isInMajority() {
 		return err
 	}
 	// Nodes keep large figures of single epochs only for minutes. The whole query is made anew, since the two views date late growth differently.

@@ -18,21 +18,16 @@ type quietKey struct{}
 // Quiet gives each selector of totals a series that agrees with each of some results' labels, where none was written.
 type Quiet struct {
 	Results []labels.Labels
-	// Earlier are series that each selector gets too, unless it has them.
+	// Earlier are series that each selector gets too, unless it has gained any since, which may have taken their place.
 	Earlier Sources
 	// Such a series has not grown, or with Unknown set is NaN.
 	Unknown bool
-	// Noted, if set, is given the series that the selectors have. Such a query may be of any time.
+	// Noted, if set, is given the series that the selectors have.
 	Noted Sources
 }
 
 // Sources has the series of totals that each selector of some queries had.
 type Sources map[string][]labels.Labels
-
-func quietOf(ctx context.Context) Quiet {
-	quiet, _ := ctx.Value(quietKey{}).(Quiet)
-	return quiet
-}
 
 // WithQuiet returns a context for such queries.
 func WithQuiet(ctx context.Context, q Quiet) context.Context {
@@ -40,7 +35,7 @@ func WithQuiet(ctx context.Context, q Quiet) context.Context {
 }
 
 func (s *selection) addQuiet(ctx context.Context, g *grid) {
-	quiet := quietOf(ctx)
+	quiet, _ := ctx.Value(quietKey{}).(Quiet)
 	if len(quiet.Results)+len(quiet.Earlier) == 0 && quiet.Noted == nil || !s.isCounter() || s.givesWay {
 		return
 	}
@@ -51,7 +46,10 @@ func (s *selection) addQuiet(ctx context.Context, g *grid) {
 	if quiet.Noted != nil {
 		quiet.Noted[s.origin] = append(quiet.Noted[s.origin], written.series...)
 	}
-	wanted := slices.Clone(quiet.Earlier[s.origin])
+	var wanted []labels.Labels
+	if earlier := quiet.Earlier[s.origin]; hasAll(earlier, written.series) {
+		wanted = slices.Clone(earlier)
+	}
 	for _, result := range quiet.Results {
 		if series, passes := s.sourceOf(result); passes && (!s.relabelled || len(s.sampled) == 0) {
 			wanted = append(wanted, series)
@@ -64,6 +62,14 @@ func (s *selection) addQuiet(ctx context.Context, g *grid) {
 			added[series.String()], s.sampled = true, append(s.sampled, one)
 		}
 	}
+}
+
+func hasAll(series, wanted []labels.Labels) bool {
+	has := map[uint64]bool{}
+	for _, one := range series {
+		has[one.Hash()] = true
+	}
+	return !slices.ContainsFunc(wanted, func(one labels.Labels) bool { return !has[one.Hash()] })
 }
 
 // givesWay reports whether a query says what stands in for a selector's absent series, before it compares them with anything.

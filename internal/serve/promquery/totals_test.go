@@ -287,24 +287,6 @@ func TestARuleReadsTheSettledViewWhereOldEpochsAreNoLongerHeld(t *testing.T) {
 	}
 }
 
-func TestARulesSeriesAreNotedBeyondItsHour(t *testing.T) {
-	s := newScript(t, func(epoch int64, region string) []*summary.Batch {
-		if epoch < ago(2*time.Hour) {
-			return append(steady(epoch, region), requests(1, "status", "418"))
-		}
-		return steady(epoch, region)
-	})
-	const query = `min(sum by (status) (rate(` + counter + `[1m])))`
-	noted := Sources{}
-	_, _, err := NewLive(s.view).Instant(WithQuiet(t.Context(), Quiet{Noted: noted}), query, now.Add(-2*time.Hour))
-	testtool.Must(t, err)
-	for quiet, isZero := range map[*Quiet]bool{{}: false, {Earlier: noted}: true} {
-		if v, _, err := NewLive(s.view).Instant(WithQuiet(t.Context(), *quiet), query, now); err != nil || len(v) != 1 || (v[0].F == 0) != isZero {
-			t.Errorf("with %v it gives %v and %v", quiet.Earlier, v, err)
-		}
-	}
-}
-
 // While any node is away, one that has lost its disk cannot tell that the epochs before the fleet's first had no answers.
 func TestTheTimeBeforeTheFleetBeganIsEmptyThoughTheNodeLacksIt(t *testing.T) {
 	began := ago(5 * time.Minute)
