@@ -10,6 +10,8 @@ The first sender of twelve was cut off for one answer. A rule on low traffic ove
 
 The handicap of a node that cannot deliver was not reused: it would put the only node that can deliver behind those that cannot, for up to an hour.
 
+The first fix let such a node keep the rule's pending alerts, which it never saw lapse. A tester showed that it handed them back, so that `for` bridged any break. It now has only those of the latest note (`TestABreakStartsForOverWhileASenderLeavesTheRuleToOthers`).
+
 **Cost.** If all the senders were cut off, rules with a range skip the first epoch after the heal.
 
 **Tests.** `alert.TestASendersOwnCutRaisesNoPageForTheMajority` and `TestRulesAreEvaluatedAfterACutThatAllTheirSendersHad`.

@@ -5,8 +5,10 @@
 Live answers have [late growth](../late-growth.md) in the epoch in which it came. After a gap of three minutes, a rule's `rate` over one minute was too high for that minute, and could page.
 
 To leave it out would hide a burst of errors that came late. To date it would take a change to summaries, or five more minutes of epochs for every rule.
-So a range takes all of it if an epoch that lacked nothing comes before it in the range, since the whole gap is then inside. Otherwise it takes the share that an even spread over five minutes would give. That is a lower bound if the growth was even.
+So a range takes all of it if an epoch that lacked fewer nodes than the gap comes before it in the range, since the whole gap is then inside. Otherwise it takes the share that an even spread over five minutes would give. That is a lower bound if the growth was even.
+
+The first fix asked for an epoch that lacked nothing. A tester showed that one dead node then cut 1,000 late errors to 448, and lost a page. A sender whose own node is flagged throughout the range still has its late growth cut.
 
 A total that is read bare, or through a recorded series, still jumps when the growth comes.
 
-The test is `alert.TestLateGrowthRaisesNoRateAboveTheTruth`.
+The tests are `alert.TestLateGrowthRaisesNoRateAboveTheTruth` and `TestANodeThatIsShortAllAlongTakesNothingFromLateGrowth`.

@@ -164,6 +164,32 @@ func TestASendersOwnCutRaisesNoPageForTheMajority(t *testing.T) {
 	}
 }
 
+func TestABreakStartsForOverWhileASenderLeavesTheRuleToOthers(t *testing.T) {
+	for place := range 3 {
+		w := newWorld(t, 3)
+		config := w.config(`{alert: Slow, expr: 'max_over_time(slow[30m])', for: 1m}`)
+		w.each(func(m *machine) { m.use(config) })
+		w.until(10)
+		lone := w.senders()[place]
+		lone.side = "alone"
+		w.run(2)
+		lone.side = ""
+		for range 3 {
+			w.run(6)
+			w.allSlow("/a")
+			w.run(3)
+			w.allSlow()
+		}
+		w.until(45)
+		w.expect()
+		w.allSlow("/a")
+		w.until(49)
+		w.senders()[0].down = true
+		w.until(53)
+		w.expect("52 firing /a")
+	}
+}
+
 // Nobody has better answers if no side had a majority, or if one node alone has the rules.
 func TestRulesAreEvaluatedAfterACutThatAllTheirSendersHad(t *testing.T) {
 	for _, withRules := range []int{9, 1} {

@@ -313,3 +313,20 @@ func TestASenderWhoseRangeHasACutResolvesNothing(t *testing.T) {
 	s.run(1, well)
 	s.want()
 }
+
+func TestANodeThatIsShortAllAlongTakesNothingFromLateGrowth(t *testing.T) {
+	lost, late := &summary.Batch{Incomplete: []summary.Key{{Kind: summary.Counter, Name: "errors"}}}, errorsOf(1000, "/")
+	late.Late = true
+	for _, always := range [][]*summary.Batch{nil, {lost}} { // It is dead, or flagged.
+		second := func(batches ...*summary.Batch) writes {
+			return func(node int) []*summary.Batch {
+				return [stageNodes][]*summary.Batch{always, batches, {errorsOf(0, "/")}, {errorsOf(0, "/")}}[node]
+			}
+		}
+		s := newStage(t, `rules: [{alert: A, expr: 'sum(increase(peerstat_fleet_total[2m])) > 0', annotations: {v: '{{$value}}'}}]`)
+		s.run(15, second(errorsOf(0, "/")))
+		s.run(2, second(lost))
+		s.run(1, second(late, lost))
+		s.want("1000")
+	}
+}

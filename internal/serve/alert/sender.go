@@ -147,6 +147,10 @@ func (s *sender) catchUp(a agent.Answer) bool {
 		maps.Copy(s.unshared, unsharedIn(s.alerts, a.Expected))
 		s.alerts, s.evaluated = s.inherit(s.answersUpTo(a)), map[*rule]int64{}
 	}
+	// Only those who evaluate a rule know whether it has held without a break.
+	maps.DeleteFunc(s.alerts.Open, func(_ state.Key, pending *state.Alert) bool {
+		return !pending.Firing() && slices.ContainsFunc(s.config.namesakes[pending.Rule], s.leavesToOthers)
+	})
 	s.knewMore, s.room = s.alerts.Merge(shared), min(summary.MaxNote, noteBytes/max(len(a.Total.Lots.All()), 1))
 	// One that has lost its place stays until the note has all that it knows. A full note never has, and while
 	// a receiver is down the places go round the fleet, so those who gave theirs up would all stay.
@@ -182,8 +186,7 @@ func (s *sender) evaluate(ctx context.Context, a agent.Answer) {
 		}
 		outcomes := make([]state.Outcome, len(rules))
 		for i, r := range rules {
-			// It is left to others, unless the lot shows that none has better answers.
-			if s.readsOwnCut(r) && (s.place > 0 || s.entry.drewBest) {
+			if s.leavesToOthers(r) {
 				outcomes[i].Failed = true
 				continue
 			}
@@ -196,6 +199,11 @@ func (s *sender) evaluate(ctx context.Context, a agent.Answer) {
 		}
 		s.alerts.Apply(first.id, side, outcomes...)
 	}
+}
+
+// leavesToOthers reports whether other senders may have better answers for a rule. None has if this one is the first by a worse ticket.
+func (s *sender) leavesToOthers(r *rule) bool {
+	return s.readsOwnCut(r) && (s.place > 0 || s.entry.drewBest)
 }
 
 // readsOwnCut reports whether a rule would give the majority a result from answers that this node had in a minority.

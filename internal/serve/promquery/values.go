@@ -40,6 +40,8 @@ type share struct {
 	// values go by the places of the selection's series. Those that are NaN or past the end are absent.
 	values []float64
 	doubts []doubt
+	// lacks is how many nodes are missing or incomplete.
+	lacks int
 	// timely has the values without late growth, if a range must tell that apart.
 	timely *share
 	// If the selection joins rows, it keeps their figures instead.
@@ -175,6 +177,7 @@ func (s *selection) judge(out *share, r agent.Result, a api.Answer, metrics []*s
 		incompletes = max(incompletes, m.Incomplete)
 	}
 	out.doubtIf(s.forRule && incompletes > 0 && 100*incompletes >= a.Expected, patchy)
+	out.lacks = max(a.Expected-a.Covered(), 0) + incompletes
 	keys, more := r.Figures.Dropped()
 	out.doubtIf(more || slices.ContainsFunc(keys, func(key summary.Key) bool { return s.passes(metricLabel, key.Name) }), dropped)
 	out.doubtIf(incompletes > 0 || slices.ContainsFunc(metrics, (*summary.Metric).HasSharedSender), incomplete)
