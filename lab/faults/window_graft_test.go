@@ -47,6 +47,22 @@ func TestDatedWritesReachAMinuteWhoseRowsAreLost(t *testing.T) {
 	})
 }
 
+// A region's new sums have only two keepers yet, so in some slices only the fleet's survives.
+func TestDatedWritesReachANewMinuteWhoseRegionalSumsAreLost(t *testing.T) {
+	testtool.Long(t)
+	each(t, otherSites, func(t *testing.T, other int) {
+		s := sitesOfTwo(t)
+		s.sell(10, true, 1)
+		s.afterMinute(45 * time.Second)
+		s.loseSites(other)
+		for _, want := range []float64{220, 420} {
+			s.sell(100, true, 0, 1)
+			s.until(s.Now() + 2*time.Minute)
+			s.wantFinal(9, s.minute(), want)
+		}
+	})
+}
+
 func TestDatedWritesReachAnHourWhoseRowsAreLost(t *testing.T) {
 	testtool.Long(t)
 	each(t, otherSites, func(t *testing.T, other int) {

@@ -50,9 +50,9 @@ func TestAFinalMinuteNeitherShrinksNorMixesSidesAfterAHeal(t *testing.T) {
 func TestAFinalMinuteDoesNotShrinkAsACutBegins(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
-	known.Race(t, "The sides of a cut can differ on a final minute", `into the cut #\d has a final 9`, func(t *testing.T) {
-		for draw := range 27 {
-			s, region, lead := openShops(t, nil, 3, 3, 3), draw%3, 4+draw/3*3
+	known.Bug(t, "The sides of a cut can differ on a final minute", `into the cut #\d has a final 9`, func(t *testing.T) {
+		for draw := range 300 { // About one in 27 shows it.
+			s, region, lead := openShops(t, nil, 3, 3, 3), draw%3, 4+draw%27/3*3
 			s.until(s.midway(s.first))
 			s.sell(1, false, s.all...)
 			s.afterMinute(2 * time.Minute)
@@ -60,7 +60,7 @@ func TestAFinalMinuteDoesNotShrinkAsACutBegins(t *testing.T) {
 			s.until(s.Now() + time.Duration(lead)*time.Second)
 			s.Cut(scenario.Regions(region))
 			ask, most := s.minute(), 0.0
-			ask.Metrics = []string{fmt.Sprint("c", lead)}
+			ask.Metrics = []string{fmt.Sprint("c", (lead+draw/27)%shopCounters)}
 			for i, cut := 0, s.Now(); s.Now() < cut+25*time.Second; i++ {
 				s.until(s.Now() + 100*ms)
 				r := s.salesOn(4*i%9, ask)

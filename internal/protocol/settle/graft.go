@@ -13,7 +13,7 @@ import (
 )
 
 // A sum outlives its parts if all the keepers of some process's row lose their disks. Sums of the rest are then lighter for good,
-// and so cannot bring it a late row. But up to the region every sum names the late rows in it. So the node that makes the lighter sum
+// and so cannot bring it a late row. But every sum names the late rows in it. So the node that makes the lighter sum
 // fetches those that the heavier does not name, and grafts them onto that. The result is an ordinary sum: it weighs what its
 // processes' rows do together, and gives way to one that is made from more, should the parts come back.
 
@@ -24,30 +24,35 @@ const (
 	maxScions = 32
 )
 
-// Part names a process's row within the sums of its region, and says which shelf has it.
+// Part names a process's row within sums, and says which shelf has it.
 type Part struct {
+	region  uint32
 	cluster uint16
 	source  uint32
 }
 
 // Part returns the name of a process's rows.
-func (s Source) Part() Part { return Part{uint16(s.ID.Node >> (64 - clusterBits)), s.hash()} }
+func (s Source) Part() Part {
+	return Part{s.ID.Region, uint16(s.ID.Node >> (64 - clusterBits)), s.hash()}
+}
 
 // Compare orders names.
 func (p Part) Compare(o Part) int {
-	return cmp.Or(cmp.Compare(p.cluster, o.cluster), cmp.Compare(p.source, o.source))
+	return cmp.Or(cmp.Compare(p.region, o.region), cmp.Compare(p.cluster, o.cluster), cmp.Compare(p.source, o.source))
 }
 
-// Append appends six bytes.
+// Append appends ten bytes.
 func (p Part) Append(b []byte) []byte {
-	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint16(b, p.cluster), p.source)
+	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint32(b, p.region), p.cluster), p.source)
 }
 
 // ReadPart reads what Append wrote.
-func ReadPart(r *wire.Reader) Part { return Part{r.Uint16() % (1 << clusterBits), r.Uint32()} }
+func ReadPart(r *wire.Reader) Part {
+	return Part{r.Uint32(), r.Uint16() % (1 << clusterBits), r.Uint32()}
+}
 
-func (p Part) shelf(region uint32) Shelf {
-	return Shelf{Level: Cluster, ID: ident.ID{Region: region, Node: uint64(p.cluster) << (64 - clusterBits)}}
+func (p Part) shelf() Shelf {
+	return Shelf{Level: Cluster, ID: ident.ID{Region: p.region, Node: uint64(p.cluster) << (64 - clusterBits)}}
 }
 
 // grafts are the sums that this node makes, and that outweigh the parts which it has.
@@ -78,7 +83,7 @@ func (s *Service) graftOf(key Key) *graft {
 }
 
 // takesGrafts reports whether a row is a sum that names its late rows.
-func (k Key) takesGrafts() bool { return Cluster <= k.Level && k.Level <= Region && k.Span < Day }
+func (k Key) takesGrafts() bool { return Cluster <= k.Level && k.Level <= Fleet && k.Span < Day }
 
 // noteParts is told what the parts of a sum that this node makes weigh. A block's sum is a row for each slice.
 func (s *Service) noteParts(key Key, parts uint64) {
@@ -221,9 +226,9 @@ func (s *Service) takeGraft(sum Row, g *graft) {
 func (s *Service) fetchScions(sum Row, g *graft, names []Part, done func(ok bool)) {
 	scions, left := map[Key]Row{}, len(names)
 	for _, name := range names {
-		s.Read(queryOf(name.shelf(sum.ID.Region), sum.Period, name.source), func(rows []Row, _ error) {
+		s.Read(queryOf(name.shelf(), sum.Period, name.source), func(rows []Row, _ error) {
 			for _, row := range rows {
-				if row.Level == Process && row.ID.Region == sum.ID.Region && row.Period == sum.Period && row.Part() == name && row.Weight > scions[row.Key].Weight {
+				if row.Level == Process && row.Period == sum.Period && row.Part() == name && row.Weight > scions[row.Key].Weight {
 					scions[row.Key] = row
 				}
 			}

@@ -217,6 +217,6 @@ type Figures interface {
 	Reopen(body []byte) []byte
 	// Late returns, in order, the names of the late rows that a row is or has. Unless all is set, it may have any others too.
 	Late(row Row) (names []Part, all bool)
-	// Graft returns a sum of up to a region with some late rows added, which it must lack. They are of processes, and of its period.
+	// Graft returns a sum of up to the fleet with some late rows added, which it must lack. They are of processes, and of its period.
 	Graft(sum Row, late []Row) (Row, error)
 }

@@ -113,11 +113,7 @@ func (f Figures) Add(rows []settle.Row) ([]byte, error) {
 		if b.marks, b.tenure, b.claims = nil, (Tenure{}), nil; row.Level == settle.Process {
 			b.late = namesOf(row, b)
 		} else if row.Level == settle.Region {
-			b.late = lateNames{}
-			b.region, b.groups = "", 1<<(row.ID.Region>>(32-groupBits))
-			if b.period != nil {
-				b.period = b.period.Anonymous()
-			}
+			b.leaveRegion(row.ID.Region)
 		}
 		return b, nil
 	}, func(parts []*Body) (*Body, error) {
@@ -132,6 +128,14 @@ func (f Figures) Add(rows []settle.Row) ([]byte, error) {
 		}
 	}
 	return encode(sum, err)
+}
+
+// leaveRegion readies a body of one region, which must not be shared yet, to be added to those of others.
+func (b *Body) leaveRegion(region uint32) {
+	b.region, b.groups = "", 1<<(region>>(32-groupBits))
+	if b.period != nil {
+		b.period = b.period.Anonymous()
+	}
 }
 
 // Reopen implements settle.Figures.

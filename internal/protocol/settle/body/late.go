@@ -10,7 +10,7 @@ import (
 // maxLateNames is how many late rows a sum names. One that has more names none, and takes no graft.
 const maxLateNames = 4096
 
-// lateNames are the late rows that a sum of up to a region has, in order. The zero value says nothing, as the sums of e10c37fd do.
+// lateNames are the late rows that a sum has, in order. The zero value says nothing, as the sums of e10c37fd do.
 type lateNames struct {
 	names []settle.Part
 	// all is set if the sum has no others.
@@ -90,6 +90,9 @@ func (f Figures) Graft(sum settle.Row, late []settle.Row) (settle.Row, error) {
 		}
 		if scion = (&Body{period: scion.period, region: scion.region, own: scion.own, late: namesOf(row, scion)}); sum.Level > settle.Cluster && scion.period != nil {
 			scion.period, scion.own = scion.period.Slice(int(sum.Slice)), scion.own.slice(int(sum.Slice))
+		}
+		if sum.Level > settle.Region {
+			scion.leaveRegion(row.ID.Region)
 		}
 		grown, err = Sum(grown, scion)
 		sum.Weight += row.Weight
