@@ -10,6 +10,7 @@
 
 **Our first fix counted writes twice,** with no fault, as an independent test on real agents found: 2,001 for 1,001, and a final 12 for 6. A read of some labels dropped the others only where series then merged. So one view had `{code=200}` and the other `{}` for the same write.
 We had thought of that, and wrongly taken both views to be coarsened alike. No random schedule asks for only some labels. Series are now compared only if all of them have the same names of labels, which no way of dropping labels can get round, and coarsening always drops them.
+Each view has a reading at most once. With the same names and no fold, it is in the same series of both. Each series is taken from one view, so no reading is taken twice.
 `summary.TestNoReadingCountsTwiceHoweverTheViewsAreCoarsened` and `faults.TestAReadOfSomeLabelsCountsNoWriteTwice` show it.
 
 **Rejected.** Rows could carry their dated writes apart, to be added to the live answers. But a lost row takes its feeders' positions along. A follower then sends the very lines that the answer counted again, as dated writes, and the sum would have them twice where the larger view is exact.

@@ -24,7 +24,7 @@ Both cases now hold on real agents.
 
 The parts then never come back, and every new sum was lighter than the old. Dated writes were confirmed, kept on three disks and never counted: a minute stayed `final` at 20 of 420.
 
-**Fix.** Up to the region, a sum names its late rows, with six bytes each. A keeper's reply says when it has a heavier copy. The lighter sum's maker then fetches that copy and the late rows that it does not name, and adds them.
+**Fix.** A sum names its late rows, with ten bytes each. A keeper's reply says when it has a heavier copy. The lighter sum's maker then fetches that copy and the late rows that it does not name, and adds them.
 The result weighs what those rows do together. So it is an ordinary sum, and the parts may still come back. e10c37fd clears the mark which says that the names are complete, so its sums take no graft and nothing counts twice.
 
 | Other option | Why not |
@@ -34,11 +34,12 @@ The result weighs what those rows do together. So it is an ordinary sum, and the
 | Name every row | It costs bytes on a calm day, and a row that the sum has in part still could not be added. |
 
 **Wrong guesses.** We first grafted only at the region. But the old sum as often survives in a cache below it, and the late row never gets that far.
+We then stopped at the region. But a region's new sums have only two keepers for five minutes, and an independent test lost those too: 11 of 40 counters were final and short. Grafts now go up to the fleet.
 And a group's first keeper that had lost its own disk took the lighter sum, and later replaced it without a word. A keeper that has yet to compare its rows now has the sender check.
 
 **Tests.** `faults.TestDatedWritesReachAMinuteWhoseRowsAreLost`, and `graft_test.go` in `settle`.
 
-**Cost.** None without late writes. With them, six bytes for each late row in each slice of each sum, up to 24 KB.
+**Cost.** None without late writes. With them, ten bytes for each late row in each slice of each sum, up to 40 KB.
 
 **Still open.** A node's own minutes that come late are not grafted, and the window stays `owed`. Nor are late rows if the sum has over 4,096, or is of e10c37fd.
 If the lost rows were all late ones, a new sum can weigh as much as the old or more, so that one or the other is left out. `faults.TestDatedWritesReachAMinuteOfDatedWritesWhoseRowsAreLost` is expected to fail.
