@@ -30,8 +30,7 @@ Each row has two histories that give an agent the same bytes.
 | One history | The other | What the agent does, and why not otherwise |
 | --- | --- | --- |
 | An old total of 500 comes into view. | A service has its first 500 errors. | It counts them. To flag or refuse would do so for every new label value of a healthy service. |
-| A new process's first delta is an old total, under 10 million a second. | It is that busy. | It counts it, with a flag from 100,000. [Larger ones](bugs/a-first-rise-from-zero.md) are rejected. |
-| The first delta that a restarted agent hears is an old total. | It is the next report of a busy service. | It counts it, flagged. To reject would cost each such service a report at every crash. |
+| A new process's first delta is an old total. | It is a burst. | It counts it, with a flag from 100,000 a second. To reject it [lost true data](bugs/a-first-rise-from-zero.md). |
 | A process with no id restarts, and passes its old total. | Its start time moves, and it observes the same total. | It counts the rise, which is right or too low, and flags that. |
 | A gauge's process is replaced. | A second one starts beside it. | It holds both, flagged, until the first is overdue. |
 | Workers share a port, a resource or a StatsD address, and their figures never show it. | One process sends the same figures. | It takes them for one. To flag all senders with no id would flag most healthy ones. |

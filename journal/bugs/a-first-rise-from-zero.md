@@ -13,12 +13,15 @@ So a series that has never left zero is [held to the limits of a first value](..
 
 **Fix.** The reply's partial success rejects every total that the source says was just zero, and that is too large to believe. A scrape has no reply, and stays a flagged lower bound.
 
-The same doubt about a new process's first delta was settled the other way: 9,000,000,000 counted, flagged. That is now rejected too, but only if the agent was listening when the process began. Otherwise each of its crashes would cost every busy service a report.
+**Cost.** An SDK logs one error when a process starts with such a value.
 
-The first version rejected every delta that had been flagged, from 100,000 a second. But some SDKs start a series at its first measurement, so each doubling of a healthy counter of bytes passed for a restart, and a job's only report was lost. Now it takes a sender's first report and 10 million a second. Smaller ones count, flagged.
+**Undone.** The same doubt about a process's first delta is settled the other way: 9,000,000,000 counts, flagged. Rejecting it was built twice, and lost true data each time.
 
-**Cost.** An SDK logs one error when a process starts with such a value. A new process whose sum of deltas really grows by over 10 million a second loses its first interval, as one with cumulative sums already did.
+- From 100,000 a second, it took each doubling of a healthy counter of bytes for a restart, since some SDKs start a series at its first measurement.
+- From 10 million a second, it still lost a first upload of 50 MB. Its rule for deltas of unknown start lost 15 of 20 runs of a JavaScript job, as a tester showed.
+
+An old total and a true burst have the same bytes, and bursts are far more common.
 
 **Not built.** A second report could show a like rate, and the first be counted late. That would count a point that had been rejected, or hold a confirmed one in doubt.
 
-**Tests.** `otlp.TestAFirstRiseFromZeroCountsOrIsRejected`, `TestAnOldTotalInAFirstDeltaIsRejected`, `TestBurstsOfBytesInDeltasCount` and `TestLargeDeltasCountIfTheyAreNotAProcesssFirst`.
+**Tests.** `otlp.TestAFirstRiseFromZeroCountsOrIsRejected`, `TestALargeFirstDeltaCounts`, `TestBurstsOfBytesInDeltasCount` and `TestLargeDeltasCountIfTheyAreNotAProcesssFirst`.

@@ -59,16 +59,12 @@ func TestAFirstRiseFromZeroCountsOrIsRejected(t *testing.T) {
 	rises(5_000_000).want(t, 5_000_000, 3)
 }
 
-func TestAnOldTotalInAFirstDeltaIsRejected(t *testing.T) {
-	for name, start := range map[string]int{"under its process's start": 10, "of unknown start": 18} {
-		t.Run(name, func(t *testing.T) {
-			r := newLoggedRig()
-			first := []string{sumOf("other", 1, 10, 18, 0), sumOf("n", 1, start, 18, 9e9)}
-			r.report("a", first...)
-			r.report("a", sumOf("n", 1, 18, 28, 100))
-			r.report("a", first...)
-			r.want(t, 100, 0, 2)
-		})
+// An old total in a first delta has the same bytes, and counts too.
+func TestALargeFirstDeltaCounts(t *testing.T) {
+	for _, start := range []int{10, 18} {
+		r := newLoggedRig()
+		r.report("a", sumOf("other", 1, 10, 18, 0), sumOf("n", 1, start, 18, 9e9))
+		r.want(t, 9e9)
 	}
 }
 

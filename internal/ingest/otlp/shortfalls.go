@@ -80,16 +80,11 @@ func (r *Receiver) doubtSpans(now time.Duration) {
 
 // reject refuses a point, and flags its metric for as long as it would have counted.
 func (e *export) reject(r *reading, err error) {
-	e.refuse(r, err)
-	e.miss(r)
-}
-
-// refuse has the reply reject a point, and its retries too.
-func (e *export) refuse(r *reading, err error) {
 	if r.print != 0 {
 		e.rejected.add(r.print)
 	}
 	r.Refuse(1, err)
+	e.miss(r)
 }
 
 // miss flags a point's metric until its sender's next report.

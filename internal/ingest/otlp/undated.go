@@ -32,19 +32,6 @@ func (e *export) noteDate(r *reading) {
 	}
 }
 
-// isUndatedTotal reports whether a sum's delta of unknown start is too large to pass for growth, and is in the first report of a process that
-// dates its other points. The JavaScript SDK gives an observable counter's whole total so.
-func (e *export) isUndatedTotal(r *reading) bool {
-	p, from := r.point, r.resource
-	p.Birth = growth.Birth{Evidence: growth.Appeared, At: p.At}
-	return r.Kind == summary.Counter && p.Start == p.At && from.isFirstReport(p.At) &&
-		e.since <= from.earliestStart && from.earliestStart < p.At-jitter && !e.isOwed(from.earliestStart) && !e.table.Believes(p)
-}
-
-func (r *resource) isFirstReport(at time.Duration) bool {
-	return r.sender.first == 0 || isAbout(r.sender.first, at)
-}
-
 // doubtUndated takes a delta of unknown start, once the rest of its request has shown the sender's timers.
 func (e *export) doubtUndated(r *reading) {
 	p, from := r.point, r.resource.sender
@@ -67,18 +54,10 @@ func (e *export) doubtUndated(r *reading) {
 // Go's SDK gives an observable counter's whole total as that, under the process's start time. It comes before the series has taken the point.
 func (e *export) mayBeObservedTotal(s *series, r *reading, last time.Duration) bool {
 	p, from := r.point, r.resource
+	isFirst := from.sender.first == 0 || isAbout(from.sender.first, p.At)
 	hasRestarted := last != 0 && isAbout(s.at, last) && from.earliestStart > last && p.Value > 2*s.value
 	p.Birth = growth.Birth{Evidence: growth.Created, At: p.Start}
-	return r.Kind == summary.Counter && (from.isFirstReport(p.At) || hasRestarted) && !e.table.Believes(p)
-}
-
-// isObservedTotal reports whether such a delta is to be rejected. A burst after a sender's silence looks the same, so that takes far more than a flag does,
-// and an agent that was listening when the delta began.
-func (e *export) isObservedTotal(r *reading) bool {
-	const margin = 100
-	p, from := r.point, r.resource
-	p.Value, p.Birth = p.Value/margin, growth.Birth{Evidence: growth.Created, At: p.Start}
-	return from.isFirstReport(p.At) && !from.sender.isJob && p.Start >= e.since && !e.isOwed(p.Start) && !e.table.Believes(p)
+	return r.Kind == summary.Counter && (isFirst || hasRestarted) && !e.table.Believes(p)
 }
 
 // flagRuns flags each metric that may be on a slow timer until its next report is due, and forgets the runs that are over. At a stop it flags the later epochs too.
