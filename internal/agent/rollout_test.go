@@ -118,6 +118,18 @@ func TestAgentsThatRefuseWritesStopARollout(t *testing.T) {
 	}
 }
 
+func TestASignOffEndsThoughTheDiskStaysFull(t *testing.T) {
+	t.Parallel()
+	a := prepare(t, Config{Name: "a", Bind: "127.0.0.1:0", DataDir: t.TempDir()})
+	a.keeper.write = func(string, store.Owner, []byte) error { return syscall.ENOSPC }
+	testtool.Must(t, store.NoteSignOff(a.keeper.dir)) // as if it had since signed on
+	go a.Run(t.Context())
+	t.Cleanup(func() { crash(a); <-a.keeper.ended })
+	if err := a.keeper.save(); err == nil || store.HasSignedOff(a.keeper.dir) {
+		t.Errorf("the save gives %v, and a node that is awaited is still signed off on its disk", err)
+	}
+}
+
 func TestARetiredSeedStopsNoRollout(t *testing.T) {
 	t.Parallel()
 	seed := start(t, Config{Name: "seed", Bind: "127.0.0.1:0"})

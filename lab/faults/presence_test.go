@@ -198,7 +198,17 @@ func TestASiteThatStoppedOnAFullDiskTakesNoWriteInACut(t *testing.T) {
 
 func TestASiteThatStoppedOnAReadOnlyDiskTakesNoWriteInACut(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "A site whose disks missed its stop can start inside a cut, and not be awaited", `lacks 18 writes, and owes 0 \(final: true\)`, func(t *testing.T) {
+	known.Bug(t, "A site that cannot know that its stop was heard can start inside a cut, and not be awaited", `lacks 18 writes, and owes 0 \(final: true\)`, func(t *testing.T) {
 		startOnStaleState(t, false)
+	})
+}
+
+func TestASiteThatHeardNothingAtItsStopTakesNoWriteInACut(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "A site that cannot know that its stop was heard can start inside a cut, and not be awaited", `lacks \d+ writes, and owes 0 \(final: true\)`, func(t *testing.T) {
+		w, site := startMidMinute(t, inRegions(t, ordinary, 4, 3)), span(4, 7)
+		w.Impair(scenario.LinkFault{From: scenario.Nodes(span(0, 4)...), To: scenario.Nodes(site...), OneWay: true, Loss: 1})
+		w.restartIntoCut(site, scenario.SameDisk)
+		w.expectFinal(w.writeFor(6*time.Minute)-3*time.Minute, time.Minute, 0)
 	})
 }

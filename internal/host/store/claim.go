@@ -62,7 +62,7 @@ func HasSignedOff(dir string) bool {
 	return err == nil
 }
 
-// ClearSignOff is for when the saved state is up to date.
+// ClearSignOff is for when the saved state is up to date, or the node has signed on again.
 func ClearSignOff(dir string) { _ = os.Remove(filepath.Join(dir, signedOffName)) } // As a rule there is none.
 
 var unsafeInName = regexp.MustCompile(`[^A-Za-z0-9_-]`)

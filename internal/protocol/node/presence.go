@@ -44,10 +44,10 @@ const signedOffMessage = "this node told the fleet that it had stopped, and has 
 
 func (n *Node) setPresence(p presence) { n.standing.presence, n.link.Unawaited = p, p != awaited }
 
-func (n *Node) isSignedOff() bool { return n.standing.presence == signedOff && !n.exit.Stopping() }
+func (n *Node) isSignedOff() bool { return n.SignedOff() && !n.exit.Stopping() }
 
-// SignsOff reports whether the node is stopping, and the next process must not take writes at once. See Config.SignedOff.
-func (n *Node) SignsOff() bool { return n.standing.presence == signedOff && n.exit.Stopping() }
+// SignedOff reports whether the node's next process must not take writes at once. See Config.SignedOff.
+func (n *Node) SignedOff() bool { return n.standing.presence == signedOff }
 
 func (n *Node) beginSignOff() { n.signing.stoppedAt, n.link.Unawaited = n.now.Mono, true }
 
