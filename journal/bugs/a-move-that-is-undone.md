@@ -9,6 +9,8 @@ Windows had 9,477 lines for 5,256, and three `final` minutes were doubled with n
 
 **Fix.** The process in between finds the former id in its log, and leaves a mark under it. If that mark is later than the returning log and than all that the id has marked, positions are void and totals take a new base.
 A clone leaves such a mark too, and must not cost its original a position. So unless its process had the same seat or machine, or kept the position itself, the mark only has the backlog flagged, and only if the original has not run since. At first a clone cost a running original its OTLP totals at the next restart.
+A tester of the fix then cloned a stopped node, which lost its backlog on its return: 412 of 1,065 of OTLP growth, and with an exact copy in another region 465 of 1,090 lines.
+So the mark is now left only with the first named write or total, and a possible clone's costs no total. A move on a copy to another machine, if undone, therefore still counts OTLP growth twice, flagged.
 
 The error of the read under a former id was also dropped, so a snapshot passed for whole if those keepers were away at that moment. They are now asked until they reply.
 
@@ -25,5 +27,5 @@ What is short is flagged. The cost is one small row for each move of a node that
 Keepers are chosen by region, so that id would need a region with no nodes in every sum, and it was not built. On an empty disk the backlog is flagged, since only keepers had the position. On the untouched folder it is not.
 With no `--data-dir` the folder follows a rename, so this takes a change of both settings.
 
-**Tests.** `own.TestAPositionIsNotGivenOnceAnotherIDHasReadOn`, `TestAChangeThatIsUndoneWithItsFolderKeepsThePosition`, `TestAPossibleCloneCostsItsOriginalNoPosition` and `TestTheKeepersOfAFormerIDAreAskedUntilTheyReply`.
+**Tests.** `own.TestAPositionIsNotGivenOnceAnotherIDHasReadOn`, `TestAChangeThatIsUndoneWithItsFolderKeepsThePosition`, `TestAPossibleCloneCostsItsOriginalNoPosition`, `TestACloneOfAStoppedNodeCostsItNoBacklog` and `TestTheKeepersOfAFormerIDAreAskedUntilTheyReply`.
 `TestAPositionIsNotGivenOnceAnotherIDHasReadOnWithoutTheFolder` is expected to fail.

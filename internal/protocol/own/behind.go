@@ -259,8 +259,8 @@ func (b *Book) HandedOver() []byte { return b.check.handedOver }
 // Check asks the keepers if that is due, and returns when it next may be. Call it once the node has joined.
 func (b *Book) Check(read func(settle.Query, func([]settle.Row, error))) time.Duration {
 	c := &b.check
-	if b.open != 0 {
-		b.markMove()
+	if b.feeders.move.from == b.host.ID { // The change has been undone.
+		b.feeders.move.from, b.feeders.changed = ident.ID{}, true
 	}
 	if c.joinedAt == 0 && c.logEnd == 0 {
 		b.feeders.joinedIn, b.feeders.changed = b.open, true
@@ -394,7 +394,9 @@ func (b *Book) learn(rows []settle.Row) {
 		if !e.stopped {
 			e.epoch = max(e.epoch, ran)
 		}
-		c.endings[r.Boot], ranUntil = e, max(ranUntil, ran)
+		if ranUntil = max(ranUntil, ran); e != (ending{}) { // Each row of dated writes has a boot of its own, and as a rule no ending.
+			c.endings[r.Boot] = e
+		}
 		if behind && c.logged[r.Boot] { // The log is a snapshot, whose process has delivered those itself.
 			c.recovered = suspects{}
 		}

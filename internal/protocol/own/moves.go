@@ -24,10 +24,10 @@ type move struct {
 	markedIn int64
 }
 
-// markMove must come before the process takes a write, and after its clock is known to be right.
-func (b *Book) markMove() {
+// markMove comes before a write is logged. A process that no feeder and no sender of totals has reached has made nothing out of date.
+func (b *Book) markMove(w *Write) {
 	t, m := &b.feeders, &b.feeders.move
-	if m.from == (ident.ID{}) {
+	if m.from == (ident.ID{}) || w.Feeder.ID == "" && w.Memo == nil || b.open == 0 {
 		return
 	}
 	if m.from != b.host.ID && (len(t.byID) > 0 || b.memos.last > 0) {
@@ -40,7 +40,7 @@ func (b *Book) markMove() {
 }
 
 // heedMoves takes the marks of the node's other processes. If a move is the last that they and the log show, any position is from
-// before it. One that may have been a clone's counts only if the node has not run since. The position is then still given,
+// before it. One that may have been a clone's counts only if the node has not run since. Positions and totals then still stand,
 // and what the feeder sends again is flagged.
 func (b *Book) heedMoves(marks []signed) {
 	c, t := &b.check, &b.feeders
@@ -59,10 +59,10 @@ func (b *Book) heedMoves(marks []signed) {
 		if m.Feeder != movedMark || m.Epoch < knownUntil || !isHeir && m.Epoch < ranUntil {
 			continue
 		}
-		if isHeir {
-			t.voidPositions(c.firstEpoch, b.host.Boot)
+		if t.lose(c.firstEpoch); !isHeir {
+			continue
 		}
-		if t.lose(c.firstEpoch); m.Epoch > t.move.markedIn {
+		if t.voidPositions(c.firstEpoch, b.host.Boot); m.Epoch > t.move.markedIn {
 			t.move.markedIn, t.changed = m.Epoch, true
 			b.retract(m.Epoch + 1)
 		}

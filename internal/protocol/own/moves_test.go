@@ -161,3 +161,29 @@ func TestACloneBesideARunningOriginalCostsItNothing(t *testing.T) {
 		h.expectFate("f", 1, "new")
 	}
 }
+
+func TestACloneOfAStoppedNodeCostsItNoBacklog(t *testing.T) {
+	for name, run := range map[string]func(clone *host){
+		"it has feeders of its own": func(clone *host) {
+			clone.name = "b"
+			clone.start(true)
+			clone.live("its own")
+		},
+		"it is an exact copy in another region, and has none": func(clone *host) {
+			clone.region = "s"
+			clone.start(false)
+			clone.check(nil)
+			clone.stop()
+		},
+	} {
+		h := newHost(t)
+		h.live("old")
+		clone := &host{t: t, disk: h.disk.Clone(), kept: h.kept, epoch: h.epoch + 1, boot: 100, region: "r", name: "a"}
+		run(clone)
+		h.epoch = clone.epoch + 1
+		h.start(false)
+		if h.check(nil); h.book.Behind() || h.book.Latest("f").Position != "old" {
+			t.Errorf("%s: the original's memos pass for old (%v), and its latest is %+v", name, h.book.Behind(), h.book.Latest("f"))
+		}
+	}
+}

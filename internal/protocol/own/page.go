@@ -68,6 +68,7 @@ func (p *Page) Log(w *Write) wal.Ticket {
 	if w.IsBlank() {
 		return wal.Needless
 	}
+	p.book.markMove(w)
 	var room [64]byte
 	p.append(w.head(room[:0], p.epoch, p.epoch, p.place), w.Encoded, p.book.noteMemo(w.Memo))
 	p.book.take(w, p, p.epoch)
@@ -139,6 +140,7 @@ func (b *Book) LogLate(epoch int64, w *Write) wal.Ticket {
 	if w.IsBlank() {
 		return wal.Needless
 	}
+	b.markMove(w)
 	p := b.logLate(epoch, slices.Concat(w.head(nil, epoch, b.open, body.Place{}), w.Encoded, b.noteMemo(w.Memo)))
 	b.take(w, p, epoch)
 	b.feeders.note(w.Feeder, p.row.key, p.follows, p.row.last)
