@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"peerstat/internal/host/seal"
@@ -128,6 +129,21 @@ func TestASignOffEndsThoughTheDiskStaysFull(t *testing.T) {
 	if err := a.keeper.save(); err == nil || store.HasSignedOff(a.keeper.dir) {
 		t.Errorf("the save gives %v, and a node that is awaited is still signed off on its disk", err)
 	}
+}
+
+func TestASignOnIsSavedAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		k := newKeeper(new(Agent))
+		for _, c := range []struct {
+			signedOff bool
+			wait      time.Duration
+		}{{true, firstSave}, {false, 0}, {false, firstSave}} {
+			began := time.Now()
+			if k.notePresence(c.signedOff, false); !k.awaitSave(firstSave) || time.Since(began) != c.wait {
+				t.Errorf("signed off (%v), it saves after %v, want %v", c.signedOff, time.Since(began), c.wait)
+			}
+		}
+	})
 }
 
 func TestARetiredSeedStopsNoRollout(t *testing.T) {
