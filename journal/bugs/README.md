@@ -6,6 +6,13 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 
 | File | How it shows |
 | --- | --- |
+| [sums-that-outlived-their-parts](sums-that-outlived-their-parts.md) | After `--max-history` is raised, a late write can halve a backfilled day whose hours were evicted. |
+| [unsent-rows-that-no-mark-names](unsent-rows-that-no-mark-names.md) | If a disk is lost just after a long cut, retries of undated writes can pass for duplicates. The minutes are owed. |
+| [an-alert-on-a-counter-that-went-quiet](an-alert-on-a-counter-that-went-quiet.md) | An alert that does not name its quiet counter ends after an hour, and a retired counter can keep one for as long. |
+| [one-reply-signs-on-and-off](one-reply-signs-on-and-off.md) | With over a tenth of the nodes dead, a crash before a sign-on is saved can leave all refusing writes. |
+| [rows-forgotten-for-want-of-descriptors](rows-forgotten-for-want-of-descriptors.md) | A `--data-dir` that cannot be listed may open another fleet's rows. |
+| [a-rename-dropped-positions](a-rename-dropped-positions.md) | In a container with its own network, a rename across a reboot drops feeders' positions, and says so. |
+| [wakes-at-heavy-loss](wakes-at-heavy-loss.md) | At 60% loss nodes take so much CPU that some schedules cannot be simulated in three minutes. |
 | [untraced-under-overload](untraced-under-overload.md) | Some faults were seen under load, and not traced. |
 
 ## Wrong figures and status

@@ -22,6 +22,7 @@ That costs two more evaluations when an alert on totals ends. If the start canno
 
 At first those zeros had no end, and a tester of the fix showed that a deploy which changed a `version` label kept `avg(...) < 120` firing for good. A dead route and a retired one look the same.
 So the zeros now stand only while the selector has gained no series, and for an hour at most. After that such an alert ends, though its route may still be dead.
+In the tester's case four of five alerts then ended after five minutes. The fifth had begun just after the deploy, with both versions as its series, so it lasts the hour.
 
 That test also found that `changes(x[1m]) == 0` held for one epoch only. `changes`, `irate`, `delta`, `idelta`, `deriv` and `resets` lacked the five quiet minutes that `rate` has. And `changes` takes NaN for a value that stays, so the third pass took it for a test of presence.
 

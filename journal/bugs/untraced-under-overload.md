@@ -20,6 +20,15 @@ None of these has a test yet.
 - With dated writes, some `--ephemeral` stops of a scale-in took 22 s though peers stayed, and one exited with 6.
 - After a kill and a rollback to e10c37fd, that minute was exact but stayed owed, in 5 fleets of 6.
 - With its clock 50 s behind, an OTLP sender's backlog landed a minute early after a crash, flagged.
+- A new region's first node was killed within 0.1 s of its first `saved` write. The minute was final at 0, and later had 1,000. The fleet had not heard of the node.
+- Two metrics disagreed in a final minute, in 1 of 603 checks under faults.
+- A window lacked 450 of 41,250 dated writes 25 s after a backfill, on a loaded core. It was exact later, and its `final` was not recorded.
+- PromQL lacked a dated write that was 45 s old, with no warning. Nested subqueries with `@` give nothing.
+- A minute stayed owed after an empty-disk replacement in a fleet's first minute, after power cuts that overlapped disk errors, and after eight days down.
+- A scraped minute with a crash lacked `incomplete`. Its sum was as on be0be60f, which flagged one such minute of two.
+- Identical undated lines through three rotations gave 510 of 1,010, flagged. e10c37fd gave 700 to 810.
+- `forget` of a departed name succeeds, and `departed` does not change. On a fast clock, `forget` of a node that had aged out twice left its debt.
+- On saturated cores the demo reported a changed final answer, 410 ms after the deadline. Its recorder may only have been late.
 
 **Some tests pass only in most runs or draws.**
 

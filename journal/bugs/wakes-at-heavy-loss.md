@@ -30,3 +30,4 @@ We had expected the queue to be the cure. But these nodes never use up their all
 It also changes which message gets each datagram under overload. We took the last design, which changes nothing at the promised loss.
 
 **What is left.** In that schedule two thirds of the time goes to received datagrams, each of which steps every stripe's round. It can still pass three minutes on a busy machine.
+`settling-dated` 5200065 and 5500164 do, and were taken for hangs. In the first, simulated time goes on at about the pace of real time, with 550 wakes a node and second.
