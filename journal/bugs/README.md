@@ -286,110 +286,254 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | [a-stalled-demo](a-stalled-demo.md) | The demo reported a broken promise after its own process had stalled. |
 | [dated-writes-behind-live-answers](dated-writes-behind-live-answers.md) | A breakdown by region lacked dated writes that the plain window had. |
 
-## Found in e10c37fd, and in its mends
+## Every bug of e10c37fd, and of its mends
 
-- [A backfill that outran the disk](a-backfill-that-outran-the-disk.md)
-- [A backlog counted in the minute before it was written](a-backlog-in-an-earlier-minute.md)
-- [A backlog lost its region's name](a-backlog-without-its-region.md)
-- [A backup that was restored under another region read lines again](a-backup-in-another-region.md)
-- [A final breakdown was ahead of the final total](a-breakdown-ahead-of-its-total.md)
-- [A crash between the parts of an OTLP request counted some twice](a-crash-between-a-requests-parts.md)
-- [A crash in a fleet's first seconds held up its feeders for two minutes](a-crash-in-a-fleets-first-seconds.md)
-- [A false alarm at the ceiling](a-false-alarm-at-the-ceiling.md)
-- [A feeder that first called after 15 minutes was taken for new](a-feeder-that-called-late.md)
-- [A final minute lacked its dated writes](a-final-minute-without-its-dated-writes.md)
-- [A first rise from zero](a-first-rise-from-zero.md)
-- [A new data folder was not synced in its parent](a-folder-that-was-not-synced.md)
-- [A follower dropped its lines at a 408](a-follower-that-dropped-lines-at-a-408.md)
-- [For half of all names, a forgotten machine was awaited again](a-forgotten-machine-awaited-again.md)
-- [A gauge that spoiled all promises](a-gauge-that-spoiled-all-promises.md)
-- [A graph invented growth](a-graph-that-invented-growth.md)
-- [A history too long for a stop](a-history-too-long-for-a-stop.md)
-- [A keeper with a full disk](a-keeper-with-a-full-disk.md)
-- [A layer that came back](a-layer-that-came-back.md)
-- [A leave that a revision undid](a-leave-that-a-revision-undid.md)
-- [A link that moved during a restart doubled its lines](a-link-that-moved-during-a-restart.md)
-- [A log that was empty at the stop lost its lines](a-log-that-was-empty-at-the-stop.md)
-- [A minute warned of several agents for a sender that had one](a-mark-in-the-wrong-epoch.md)
-- [A memo that could not be read](a-memo-that-could-not-be-read.md)
-- [A final minute shrank when a region went](a-minute-shrank-when-a-region-went.md)
-- [A minute that went with its zone](a-minute-that-went-with-its-zone.md)
-- [A change of region that is undone reads a log again](a-move-that-is-undone.md)
-- [A new node waited two minutes for a predecessor that was itself](a-new-node-that-awaited-itself.md)
-- [A page was lost to a stale alert](a-page-lost-to-a-stale-alert.md)
-- [A panic in a rule would have ended the agent](a-panic-in-a-rule.md)
-- [The Go feeder gave a position that a stale write then passed](a-position-before-a-stale-write.md)
-- [One query took an agent to 1.4 GB](a-query-that-made-long-labels.md)
-- [A quick key rotation and a crash orphaned the write log](a-quick-key-rotation-and-a-crash.md)
-- [A reader missed an epoch after a scale-in](a-reader-that-missed-an-epoch.md)
-- [A recorder with 2,000 gauges reported a quarter of them](a-recorder-with-many-gauges.md)
-- [A reload moved a folder to another fleet](a-reload-that-changed-fleets.md)
-- [Renamed agents abandoned their default folders](a-rename-and-the-default-folder.md)
-- [A retry counted twice after a deploy of the keepers](a-retry-after-a-deploy-of-the-keepers.md)
-- [A rollout of a wrong key replaced the whole fleet](a-rollout-of-a-wrong-key.md)
-- [A row that was rebuilt across a gap](a-row-rebuilt-across-a-gap.md)
-- [A rule of the same name ended an alert](a-rule-of-the-same-name.md)
-- [A saved write left the log](a-saved-write-left-the-log.md)
-- [Of two doubled retries, only the first was flagged](a-second-retry-with-no-flag.md)
-- [The oldest step of a history was short](a-short-first-step.md)
-- [A side that had missed the newcomers](a-side-that-missed-the-newcomers.md)
-- [A snapshot that was restored inside a cut doubled lines with no flag](a-snapshot-that-was-believed-in-a-cut.md)
-- [A sum kept every series that passed through it](a-sum-that-kept-every-series.md)
-- [A sum with one keeper](a-sum-with-one-keeper.md)
-- [A total that was absent across a crash](a-total-that-was-absent-across-a-crash.md)
-- [A wide histogram in the log](a-wide-histogram-in-the-log.md)
-- [Absences from a clock that was ahead](absences-from-a-clock-that-was-ahead.md)
-- [An hour that expired early](an-hour-that-expired-early.md)
-- [Alerts were resolved without evidence](alerts-resolved-without-evidence.md)
-- [A node with other rules ended an alert](an-alert-ended-by-other-rules.md)
-- [An alert that a forgotten node held](an-alert-held-by-a-forgotten-node.md)
-- [Nobody resolved an alert after a reboot or a canary](an-alert-that-nobody-resolved.md)
-- [An ephemeral agent that exited with 0](an-ephemeral-agent-that-exited-0.md)
-- [An old folder that spoke for another](an-old-folder-that-spoke-for-another.md)
-- [Any read of an old window was final](an-old-window-was-always-final.md)
-- [An old write that left after its number](an-old-write-that-left-after-its-number.md)
-- [A node on a copied folder swallowed its feeder's writes](another-nodes-numbers.md)
-- [A configuration's blank values and later documents were passed over](blank-values-and-later-documents.md)
-- [Copies that filled a narrow link](copies-that-filled-a-narrow-link.md)
-- [A minute had one view's counts and the other's figures](counts-and-figures-from-two-views.md)
-- [Damage in the journal of rows](damage-in-the-journal-of-rows.md)
-- [Empty stand-ins for keepers were believed](empty-stand-ins-were-believed.md)
-- [Entries after a damaged length](entries-after-a-damaged-length.md)
-- [One agent's `--expect` changed the others' windows](expect-in-shared-rows.md)
-- [Ceilings forgot feeders, and their retries counted twice](feeders-that-were-crowded-out.md)
-- [A window had figures and no `counted`](figures-without-counted.md)
-- [Files of rows that never shrank](files-that-never-shrank.md)
-- [Formats that had drifted from e10c37fd](formats-that-had-drifted.md)
-- [Sampled StatsD series drifted](fractions-in-a-cache.md)
-- [Many scraped or OTLP series lost their fractions](fractions-of-many-scraped-series.md)
-- [keep_firing_for ended early in a group with an interval](keep-firing-for-with-an-interval.md)
-- [Limits and quantiles matched by their spelling](numbers-that-matched-by-spelling.md)
-- [A feeder's numbers outran its writes](numbers-that-outran-their-writes.md)
-- [Old minutes on a full disk](old-minutes-on-a-full-disk.md)
-- [Old minutes that crowded out the history](old-minutes-that-crowded-out-the-history.md)
-- [Old writes at a stop](old-writes-at-a-stop.md)
-- [One hung disk took the history from every node](one-hung-disk-took-the-history.md)
-- [Queries lacked quiet counters and new ones](quiet-and-new-counters-in-a-query.md)
-- [Recorded series differed from their expressions](recorded-series-that-stopped-pages.md)
-- [Rotations that were compressed late counted again](rotations-that-were-compressed-late.md)
-- [Rotations that were on disk and not found](rotations-that-were-not-found.md)
-- [Rules that could never run passed the check](rules-that-passed-the-check.md)
-- [Sites that were expected twice after losing their disks](sites-expected-twice-after-empty-disks.md)
-- [Nodes awaited themselves after a change of epoch length](an-epoch-length-that-was-undone.md)
-- [Newcomers hid nodes that had restarted inside a cut](newcomers-that-hid-a-cut.md)
-- [A rollout went on past agents that refused writes](a-rollout-past-agents-that-refused-writes.md)
-- [A site signed on by a datagram, and a fleet signed off to nobody](one-reply-signs-on-and-off.md)
-- [A forgotten node's last answer kept its minute owed](a-forgotten-nodes-last-answer.md)
-- [A crash in a process's first epoch left later minutes owed](a-crash-before-the-first-close.md)
-- [Stops that hide a restart in a cut](stops-that-hide-a-restart-in-a-cut.md)
-- [Sums that outlived their parts](sums-that-outlived-their-parts.md)
-- [The dashboard contradicted healed windows](the-dashboard-and-healed-windows.md)
-- [Prometheus's earliest and latest times were refused](the-earliest-and-latest-times.md)
-- [The feeders of e10c37fd could not be read](the-last-releases-feeders-were-unreadable.md)
-- [The line after a run of zeros was dropped](the-line-after-a-run-of-zeros.md)
-- [The minute in which a node aged out was final](the-minute-of-ageing-out.md)
-- [Nodes that stalled once outranked a window's worst](the-worst-node-of-a-window.md)
-- [Two equal followers both delivered a backlog](two-followers-of-one-backlog.md)
-- [The zone in a line's date was ignored](zones-in-a-lines-date.md)
-- [One side's answers replaced a final minute](a-side-that-replaced-a-final-minute.md)
-- [A region that was forgotten after a deploy stayed owed](a-region-forgotten-after-a-deploy.md)
+Rows with an id were known when that release was checked, and the others were found since. Each entry says what was tried, and has the other tests.
+A bug that is mended *in part* has a rest that is in the [known issues](../../docs/known-issues.md) or the [limits](../../docs/limits.md). *Impossible* means that two histories give an agent the same input.
+
+| Id | Bug | State | Test |
+| --- | --- | --- | --- |
+| P1 | [A backfill that outran the disk](a-backfill-that-outran-the-disk.md) | Mended | `faults.TestRowsThatFindNoRoomArePutAgain` |
+| P2 | [Old writes at a stop](old-writes-at-a-stop.md) | Mended | `faults.TestAStopPassesOnWritesWhoseMinutesHaveExpired` |
+| P3 | [A saved write left the log](a-saved-write-left-the-log.md) | Mended | `faults.TestTheLogKeepsARowThatNoDiskHas` |
+| P4 | [A keeper with a full disk](a-keeper-with-a-full-disk.md) | Mended | `faults.TestOneFullDiskHoldsUpNobodysWrites` |
+| P5 | [Sums that outlived their parts](sums-that-outlived-their-parts.md) | In part | `settle.TestALateRowCountsAfterItsRegionHasLostAllItsDisks`; `faults.TestDatedWritesReachAMinuteOfDatedWritesWhoseRowsAreLost`, expected to fail |
+| P6 | [A row that was rebuilt across a gap](a-row-rebuilt-across-a-gap.md) | Mended | `own.TestAnEpochThatWasSatOutIsNoGap` |
+| P7 | [A minute that went with its zone](a-minute-that-went-with-its-zone.md) | In part | `settle.TestAnOpenMinuteOutlivesItsSite` |
+| P8 | [A history too long for a stop](a-history-too-long-for-a-stop.md) | Mended | `faults.TestALongHistoryIsHandedOverOrReported` |
+| P9 | [An ephemeral agent that exited with 0](an-ephemeral-agent-that-exited-0.md) | Mended | `agent.TestAnEphemeralAgentSaysWhatGoesWithItsFolder` |
+| P10 | [Entries after a damaged length](entries-after-a-damaged-length.md). [Damage in the journal of rows](damage-in-the-journal-of-rows.md) | Mended | `own.TestADamagedByteCostsOneWriteAndIsReported` |
+| P11 | [A new data folder was not synced in its parent](a-folder-that-was-not-synced.md) | Mended | `store.TestEachNewFolderIsSyncedInItsParent` |
+| V1 | [A final minute lacked its dated writes](a-final-minute-without-its-dated-writes.md) | Mended | `faults.TestAMinuteIsNotFinalWithoutItsDatedWrites` |
+| V2 | [A minute had one view's counts and the other's figures](counts-and-figures-from-two-views.md) | Mended | `faults.TestARowThatOnlyALiveAnswerHasIsStillOwed` |
+| V3 | [A backlog lost its region's name](a-backlog-without-its-region.md) | Mended | `faults.TestADatedWriteKeepsItsRegionsName` |
+| V4 | [One agent's `--expect` changed the others' windows](expect-in-shared-rows.md) | In part | `faults.TestALowExpectHidesNoCrashFromOtherAgents`; `faults.TestAHigherExpectOwesNothingInTheMinuteThatTheFleetGrew`, expected to fail |
+| V5 | [Empty stand-ins for keepers were believed](empty-stand-ins-were-believed.md) | Mended | `faults.TestAFinalMinuteKeepsItsDatedWritesOrReopensInACut` |
+| V6 | [A final minute shrank when a region went](a-minute-shrank-when-a-region-went.md) | Mended | `faults.TestAMinuteDoesNotShrinkWhenARegionTakesItsRowsAway` |
+| V7 | [A sum with one keeper](a-sum-with-one-keeper.md) | Mended | `settle.TestARowAboveTheRegionIsSoonWithKeepersInTwoRegions` |
+| V8 | [Stops that hide a restart in a cut](stops-that-hide-a-restart-in-a-cut.md) | In part | `faults.TestASiteThatBootsBeforeItsUplinkLeavesNoFinalMinuteShort`; `faults.TestInputWithNoReceiptIsAwaitedFromASiteThatBootsBeforeItsUplink`, expected to fail |
+| V9 | [The minute in which a node aged out was final](the-minute-of-ageing-out.md) | Mended | `faults.TestTheMinuteInWhichANodeAgesOutIsNotFinal` |
+| V10 | [An old folder that spoke for another](an-old-folder-that-spoke-for-another.md) | Mended | `faults.TestAnOldFolderDoesNotSpeakForTheEpochsOfAnother` |
+| V11 | [Nodes that stalled once outranked a window's worst](the-worst-node-of-a-window.md) | Mended | `summary.TestAStallInOneEpochDoesNotOutrankAWindowsWorstNode` |
+| V12 | [A window had figures and no `counted`](figures-without-counted.md). [The oldest step of a history was short](a-short-first-step.md) | Mended | `api.TestOnlyAnAnswerWithFiguresSaysThatItCountsNoNode` |
+| M1 | [Places that were expected twice](places-that-were-expected-twice.md) | Mended | `faults.TestRandomSidesOfManySitesExpectTheFleet` |
+| M2 | [Sites that were expected twice after losing their disks](sites-expected-twice-after-empty-disks.md) | Mended | `faults.TestManySitesThatReturnOnEmptyDisksAreExpectedOnce` |
+| M3 | [Newcomers hid nodes that had restarted inside a cut](newcomers-that-hid-a-cut.md) | Mended | `faults.TestNewcomersDoNotHideNodesThatRestartIntoACut` |
+| M4 | [A returned region listed replaced nodes as up](a-replaced-node-that-was-listed-as-up.md) | Mended | `faults.TestARegionThatReturnsListsNoReplacedNodeAsUp` |
+| R1 | [A log's position was lost in a long absence](a-position-lost-in-a-long-absence.md) | Mended | `faults.TestAPositionOutlastsALongAbsence` |
+| R2 | [A feeder that first called after 15 minutes was taken for new](a-feeder-that-called-late.md) | Mended | `faults.TestAFeederIsKnownHoweverLateItFirstCalls` |
+| R3 | [Ceilings forgot feeders, and their retries counted twice](feeders-that-were-crowded-out.md) | Mended | `own.TestAFeederThatHasMadeRoomIsStillKnown` |
+| R4 | [Of two doubled retries, only the first was flagged](a-second-retry-with-no-flag.md) | Mended | `faults.TestEachRetryOfALostWriteIsFlaggedAndTheFlagsEnd` |
+| R5 | [A backup that was restored under another region read lines again](a-backup-in-another-region.md) | Mended | `store.TestOnlyAnOwnersOriginalFileIsRead` |
+| R6 | [A node on a copied folder swallowed its feeder's writes](another-nodes-numbers.md) | Mended | `own.TestAnotherNodesNumbersSwallowNoWrite` |
+| R7 | [The Go feeder gave a position that a stale write then passed](a-position-before-a-stale-write.md) | Mended | `client.TestAPositionHoldsWheneverAWriteThatTimedOutArrives` |
+| R8 | [Two equal followers both delivered a backlog](two-followers-of-one-backlog.md) | Mended | `logfeed.TestAFollowerWithARequestInDoubtGivesWayOnlyToAnother` |
+| I1 | [A link that moved during a restart doubled its lines](a-link-that-moved-during-a-restart.md) | Mended | `follow.TestALinkThatMovesOnDuringARestartIsReadOnce` |
+| I2 | [Rotations that were compressed late counted again](rotations-that-were-compressed-late.md) | Mended | `follow.TestRotationsThatAreCompressedLateAreNotReadAgain` |
+| I3 | [A log that was empty at the stop lost its lines](a-log-that-was-empty-at-the-stop.md) | In part. A log that is refilled after its truncation cannot be told. | `follow.TestALogThatWasEmptyAtTheStopIsReadFromItsArchiveWithNoTemporaryFolder` |
+| I4 | [Rotations that were on disk and not found](rotations-that-were-not-found.md) | Mended | `follow.TestRandomSchedulesOfRotationsAndKills` |
+| I5 | [A follower dropped its lines at a 408](a-follower-that-dropped-lines-at-a-408.md) | Mended | `logfeed.TestLinesWhoseRequestTimedOutCountOnce` |
+| I6 | [The line after a run of zeros was dropped](the-line-after-a-run-of-zeros.md) | Mended | `follow.TestTheLineAfterARunOfZerosIsRead` |
+| I7 | [Sampled StatsD series drifted](fractions-in-a-cache.md) | Mended | `statsd.TestManySampledSeriesStayWithinOneOrAreFlagged` |
+| I8 | [A backlog counted in the minute before it was written](a-backlog-in-an-earlier-minute.md) | Mended | `logfeed.TestLinesThatGrowOldAfterTheyAreReadKeepTheirOwnMinutes` |
+| Q1 | [A page was lost to a stale alert](a-page-lost-to-a-stale-alert.md) | Mended | `alert.TestAnAlertThatACutOffNodeKeptIsSentAgain` |
+| Q2 | [A sum kept every series that passed through it](a-sum-that-kept-every-series.md) | Mended | `promquery.TestASumKeepsOnlyItsGroupsHoweverManySeriesPass` |
+| Q3 | [Alerts were resolved without evidence](alerts-resolved-without-evidence.md) | Mended | `alert.TestARollingDeployResolvesNothing` |
+| Q4 | [A node with other rules ended an alert](an-alert-ended-by-other-rules.md). [A rule of the same name ended an alert](a-rule-of-the-same-name.md) | Mended | `alert.TestOtherRulesDoNotEndAnAlertWhoseSenderIsAway` |
+| Q5 | [Nobody resolved an alert after a reboot or a canary](an-alert-that-nobody-resolved.md) | Mended | `alert.TestACanaryEndsTheAlertsOfTheRulesThatItReplaced` |
+| Q6 | [Recorded series differed from their expressions](recorded-series-that-stopped-pages.md) | Mended | `alert.TestARecordedSeriesMayComeFromSeveralInTurn` |
+| Q7 | [Queries lacked quiet counters and new ones](quiet-and-new-counters-in-a-query.md). [An alert ended because its counter had gone quiet](an-alert-on-a-counter-that-went-quiet.md) | In part | `promquery.TestAQuietCounterHasARateOfZeroForFiveMinutes` |
+| Q8 | [A graph invented growth](a-graph-that-invented-growth.md) | Mended | `promquery.TestEachPointOfAGraphIsTheInstantQueryAtItsTime` |
+| Q9 | [Limits and quantiles matched by their spelling](numbers-that-matched-by-spelling.md) | Mended | `promquery.TestNumbersMatchByValue` |
+| Q10 | [keep_firing_for ended early in a group with an interval](keep-firing-for-with-an-interval.md). [Rules that could never run passed the check](rules-that-passed-the-check.md). [Prometheus's earliest and latest times were refused](the-earliest-and-latest-times.md) | Mended | `alert.TestKeepFiringForRunsFromTheFirstEvaluationThatDoesNotHold` |
+| O1 | [A rollout of a wrong key replaced the whole fleet](a-rollout-of-a-wrong-key.md) | Mended | `agent.TestAgentsThatShareAMistakeStopARollout` |
+| O2 | [A reload moved a folder to another fleet](a-reload-that-changed-fleets.md) | Mended | `agent.TestAReloadTakesNoOtherFleetsKey` |
+| O3 | [Renamed agents abandoned their default folders](a-rename-and-the-default-folder.md) | Mended | `agent.TestARenamedAgentKeepsItsDefaultFolder` |
+| O4 | After a rollback, 25870f5 has no epoch of a later release | Open. That release cannot read them, and gets no new code. They return with the upgrade. | None |
+| O5 | [A configuration's blank values and later documents were passed over](blank-values-and-later-documents.md) | Mended | `config.TestNothingInAFileIsPassedOver` |
+| O6 | [Files of rows that never shrank](files-that-never-shrank.md) | Mended | `rowstore.TestDeletedRowsGiveTheirRoomBack` |
+| O7 | [One query took an agent to 1.4 GB](a-query-that-made-long-labels.md) | Mended | `promquery.TestTheLabelsThatAQueryMakesAreBounded` |
+| U1 | [The dashboard contradicted healed windows](the-dashboard-and-healed-windows.md) | Mended | `dashboard.TestAHealedWindowHasItsOwnCounts` |
+| U2 | [A backfilled window's rate was too high](a-backfilled-windows-rate.md) | Mended | `faults.TestAWindowSpeaksForTheTimeThatWasBackfilled` |
+| U3 | [A healed range's new minutes lacked their last epoch](the-dashboard-and-healed-windows.md) | Mended | `dashboard.TestAHealedWindowHasItsOwnCounts` |
+| U4 | [Long charts lacked their newest hours](charts-without-their-newest-hours.md) | Mended | `dashboard.TestLongChartsEndWithTheStepThatIsUnderWay` |
+| U5 | [A dated write left parts of the page stale](the-dashboard-and-healed-windows.md) | Mended | `dashboard.TestAHealedWindowHasItsOwnCounts` |
+| U6 | [Long ranges had incidents that never ended](the-dashboard-and-healed-windows.md) | Mended | `dashboard.TestAHealedWindowHasItsOwnCounts` |
+| W1 | [A follower counts lines twice after a snapshot, or when an old folder returns](retries-with-no-flag.md) | In part | `faults.TestARetryIsKnownOnAnEmptyDiskAfterEightHoursAway` |
+| W2 | [A numbered retry counts twice if its first try cannot be known](retries-with-no-flag.md) | In part | `faults.TestARetryIsKnownOnAnEmptyDiskAfterEightHoursAway`; `own.TestARetryCountsOnceWhereverItsFirstTryIs`, expected to fail |
+| W3 | [A crash between the parts of an OTLP request counted some twice](a-crash-between-a-requests-parts.md) | Mended | `otlp.TestACrashAmidARequestThatIsLoggedInPartsDoublesNone` |
+| W4 | [A repeated OTLP delta counts again after a crash that takes the log](retries-with-no-flag.md) | Open. It is flagged. | `otlp.TestADeltaThatIsRepeatedAfterTheLossOfTheLogCountsOnce`, expected to fail |
+| W5 | [A window seemed too high after kills](../late-growth.md) | No bug. The checker's bound left no room for late growth. | None |
+| W6 | [A final window grows](../final-from-evidence.md) | In part. It still may by a later dated write, by a node that was forgotten or unknown, or as in V8. | None |
+| W7 | [A label lacked writes that had survived](a-label-that-lost-to-a-live-answer.md) | In part | `summary.TestNoReadingCountsTwiceHoweverTheViewsAreCoarsened`; `faults.TestAMinuteKeepsWhatAnAnswerCountedThoughItsRowIsLost`, expected to fail |
+| W8 | [A process that reports to several agents is mostly unflagged among thousands](../one-process-on-several-agents.md) | Open | `summary.TestOneStraySenderIsFoundAmongManyProcesses`, expected to fail |
+| W9 | [Minutes lacked writes while no keeper answered](keepers-behind-a-sync.md) | Mended | `rowstore.TestRowsAreReadWhileAWriteWaitsForTheDisk` |
+| W10 | [Minutes that stay owed](minutes-that-stay-owed.md) | In part | `faults.TestAMinuteForWhichNothingIsDueTurnsFinal`, expected to fail |
+| W11 | [A rule's rate is too high after late growth, and ranges omit epochs](a-rule-over-epochs-that-had-gone.md) | In part. A bare total still jumps. | `alert.TestLateGrowthRaisesNoRateAboveTheTruth` |
+| W12 | [`expected` can be too low among many regions](places-that-were-expected-twice.md) | In part. Nodes that start on 25870f5 during an upgrade were not tried. | `faults.TestRandomSidesOfManySitesExpectTheFleet` |
+| W13 | [`expected` can be too high](places-that-were-expected-twice.md) | In part | `faults.TestRandomSidesOfManySitesExpectTheFleet` |
+| W14 | `/v1/missing` can be short in wide fleets, and a region with no name cannot be forgotten | Open | None |
+| W15 | [A follower's short backlog, or an epoch's last lines, land in a later epoch](a-backlog-in-the-next-minute.md) | Open | `logfeed.TestAShortBacklogKeepsItsOwnMinute`, expected to fail |
+| W16 | [Gauge series past a ceiling fell silent with no flag](gauge-series-past-the-ceiling.md) | In part. A small Unix buffer and a forgotten sender cannot be told. | `statsd.TestAGaugeWithSeriesThatCannotBeMissedIsFlagged` |
+| W17 | [A first OTLP delta can be an old total, and mixed units add up](two-units-that-add-up.md) | Open. Both are flagged. Rejecting such deltas lost true ones. | `render.TestAMetricInTwoUnitsHasNoFigureThatMixesThem`, expected to fail |
+| W18 | [Nodes ended on different answers beside one saved total](an-answer-that-was-not-yet-final.md) | Gone. No live answer has saved readings any more. | None |
+| W19 | [A restart keeps a new Prometheus series at 0](first-samples.md) | Open | `prom.TestARestartDoesNotProlongAFirstSample`, expected to fail |
+| W20 | Healthy OTLP workers with no id are flagged | Open. No new attempt. | `otlp.TestWorkersThatReportSomeTensOfMillisecondsApartAreNotFlagged`, expected to fail |
+| W21 | [A drifting clock stays counted for up to three epochs](a-clock-that-crept.md) | Open. No new attempt. | None |
+| W22 | The documents claimed too much | Mended | `known.TestTheManualListsExactlyTheIssuesThatHaveTests` |
+| L1 | [A log's position was lost in a long absence](a-position-lost-in-a-long-absence.md) | Mended | `faults.TestAPositionOutlastsALongAbsence` |
+| L2 | [Two processes of one name both confirm writes, and the live answer has one's](../a-name-with-two-processes.md) | Open. Windows have both. | `faults.TestAProcessThatIsCutOffTakesNoEpochFromItsReplacement`, expected to fail |
+| L3 | [A late row is lost if its siblings went after being summed](sums-that-outlived-their-parts.md) | In part | `settle.TestALateRowCountsAfterItsRegionHasLostAllItsDisks`; `faults.TestDatedWritesReachAMinuteOfDatedWritesWhoseRowsAreLost`, expected to fail |
+| L4 | [A node with late answers sends no rows for 30 s](../settling-on-busy-hosts.md) | In part. That now takes answers that are 6.5 s late, and not 3. | None |
+| L5 | A change of datagram format leaves writes out of windows | Open. Format 4 has not changed since. | None |
+| L6 | [Scraped and OTLP growth is lost across restarts](a-series-that-was-new-since-a-crash.md) | In part. The rest is a flagged lower bound. | `otlp.TestASeriesThatIsNewSinceACrashCountsFromZero` |
+| L7 | [Counted writes go with a failed disk](writes-that-fitted-nowhere.md) | In part. A write whose only disk is lost stays lost. | `faults.TestAWriteThatFitsNowhereIsRefused` |
+| L8 | [Windows lose rows past their ceilings](a-history-too-long-for-a-stop.md) | In part | `faults.TestALongHistoryIsHandedOverOrReported` |
+| L9 | An overloaded stop loses a large breakdown | Open. No new attempt. | `faults.TestStrainedStopsWaitForTheLastCopiesOfLargeBreakdowns`, expected to fail |
+| L10 | An epoch's breakdown goes with its holders | Open. Whole minutes by region are kept. No new attempt. | None |
+| L11 | [Answers lack writes when most clocks run off](../counting-clocks.md) | Open. No new attempt. | None |
+| L12 | [A follower or StatsD leaves lines out, flagged](../which-bytes-are-unread.md) | In part | `follow.TestAFollowerMayStartInsideACopytruncateOfAnUnreadLog` |
+| L13 | [Alerts past their ceilings](alerts-past-their-ceilings.md) | Open | `alert.TestEachSetOfRulesHasASenderInALargeFleet`, expected to fail |
+| C1 | [Memory passes 128 MB](copies-of-large-rows.md) | In part | `peerstat.TestEveryLoadAtOnceExhaustsNothing`, expected to fail |
+| C2 | [Schedules at 60% loss take minutes to simulate](wakes-at-heavy-loss.md) | In part | `sim.TestHeavyLossWakesNodesSeldom` |
+| C3 | A recorded datagram is taken again after a restart or a clock step | Open. A fix needs a new format, or a wait at every start. | `link.TestANewProcessTakesNothingFromAClockThatIsAhead`, expected to fail |
+| C4 | [Slow stops on busy hosts](slow-stops-on-busy-hosts.md) | In part | `faults.TestWindowsOutliveADeployAndAScaleInOnBusyHosts`; `faults.TestAStopOnBusyHostsTakesAtMostTwiceAsLong`, expected to fail |
+| C5 | Traffic storms on slow links, and the cost of unread series | Open. No new attempt. | `faults.TestManyStripesRaiseNoStormWhenTheTreeFails`, expected to fail |
+| C6 | An idle agent takes over 20 MB | Open. No new attempt. | None |
+| C7 | Key holders are trusted, StatsD has no authentication, and the log is not encrypted | By design | None |
+| T1 | [A deploy on saturated hosts](a-deploy-on-saturated-hosts.md) | Open | `faults.TestADeployOnSaturatedHostsLosesNoReading`, expected to fail |
+| T2 | [A scale-in on busy hosts](a-scale-in-on-busy-hosts.md) | Open | `faults.TestEveryScaleInOnBusyHostsKeepsTheClosedEpoch`, expected to fail |
+| T3 | [A stall of 200,000 nodes has not been run](../the-mass-stall.md) | Open. One of 100,000 was whole. | None |
+| T4 | [10,000 regions overload the root](../thousands-of-sites.md) | Open. No new attempt. | None |
+| T5 | [Overload leaves nodes out](the-starved-days-spike.md) | Open | `faults.TestTheEpochOfASpikeEndsWhole`, expected to fail |
+| T6 | [Overloaded hosts do not heal in two minutes](../settling-on-busy-hosts.md) | Open | `faults.TestWindowsAreReadTwoMinutesAfterCrashesOnASaturatedHost`, expected to fail |
+| T7 | [A crash just after a close leaves a node in the headline alone](stripes-close-with-the-headline.md) | Open. No new attempt. | `faults.TestStripesLeaveANodeWithItsHeadlineThoughDatagramsAreLost`, expected to fail |
+| T8 | Slow chains, and halves that share a slow link, end short | Open. No new attempt. | `faults.TestBothHalvesOfASlowTreeAreCounted`, expected to fail |
+| T9 | Stars with a slow or late hub end short | Open. No new attempt. | `faults.TestEveryStarThatTurnsSlowKeepsAWholeStripe`, expected to fail |
+| T10 | [Slow links pass for a queue](a-maker-with-no-way-out.md) | In part | `faults.TestAStripeTakesTheWayOutThatItsHeadlineFound`; `faults.TestTheStripeOfAHeadlinesMakerFindsItsOneLink`, expected to fail |
+| T11 | A latecomer is left out behind slow links | Open. No new attempt. | `faults.TestALatecomerIsCountedThoughOthersRevisedASlowRootsTotal`, expected to fail |
+| T12 | A restarted node with one contact misses an extra epoch | Open. No new attempt. | `faults.TestARestartedNodeFindsTheOneContactThatItReaches`, expected to fail |
+| T13 | Epochs of 1 s cannot go round a fault | Open. No new attempt. | `faults.TestTheLongestChainCountsEveryNodeOfAShortEpoch`, expected to fail |
+| T14 | [Narrow links and deep queues drop nodes](queues-and-narrow-links.md) | Open | `faults.TestADeepQueueLeavesNobodyOut`, expected to fail |
+| T15 | [Reads fail along chains, or behind a NAT that changes ports](a-giver-that-was-asked-too-late.md) | In part | `bench.TestAScheduleThatOnceLostAKeepersReply`; `faults.TestLabelledMetricsAreReadByRegionAlongAChain`, expected to fail |
+| T16 | [A side behind a restarted carrier](a-side-behind-a-restarted-carrier.md) | Mended | `faults.TestRestartedCarriersBringNoLatecomersIn` |
+| T17 | After a pause, a stream's last event may not be final | Open. No new attempt. | None |
+| F1 | [A test of a deploy on busy hosts fails in some draws](slow-stops-on-busy-hosts.md) | Open | `faults.TestWindowsOutliveADeployAndAScaleInOnBusyHosts` |
+| F2 | [A test of memory failed in one run of eight](memory-of-large-rows.md) | Mended | `peerstat.TestWindowsOverNewSeriesExhaustNothing` |
+| F3 | [A test of a lone survivor fails in one draw of 60](untraced-under-overload.md) | Open | `faults.TestALoneSurvivorThatIsBackWithinHalfAnEpochTakesTheReadings` |
+| F4 | [A peer that had exited was awaited for 3 s](slow-stops-on-busy-hosts.md) | Mended | `faults.TestAFleetThatStopsWithinAMomentWaitsForNobody` |
+| F5 | [A test excused a short stripe](a-maker-with-no-way-out.md) | Mended | `faults.TestAStripeTakesTheWayOutThatItsHeadlineFound` |
+| F6 | Three failures vanished untraced | Open. No new attempt. | None |
+| F7 | [The simulator excuses starved epochs, clones and clocks over 125 ms off](../checker.md) | Open. No new attempt. | None |
+| F8 | [The audit excuses busy hosts, and skips some inputs](../black-box-audit.md) | Open. No new attempt. | None |
+| X1 | [Seeds restart inside a cut on empty disks, and say `converged`](../what-no-design-can-tell.md) | Impossible | None |
+| X2 | [An unheard restart passes for a scale-in](one-reply-signs-on-and-off.md) | In part. Such nodes confirm no writes. | `agent.TestAgentsThatRefuseWritesStopARollout`; `faults.TestASiteThatStoppedOnAReadOnlyDiskTakesNoWriteInACut`, expected to fail |
+| X3 | [A node on an empty disk is expected twice while its names are out of reach](../what-no-design-can-tell.md) | Impossible | None |
+| X4 | [The last nodes stop, and their folders are deleted](../what-no-design-can-tell.md) | Impossible | None |
+| X5 | [A lost part of a delta report looks idle](../what-no-design-can-tell.md) | Impossible | None |
+| X6 | [Equal deltas were both confirmed](equal-deltas-that-were-confirmed.md) | Mended | `otlp.TestAnEqualDeltaIsRejectedUnlessItIsSurelyARetry` |
+| X7 | [An OTLP restart with no id loses growth, flagged](../what-no-design-can-tell.md) | Impossible | None |
+| X8 | [A sender's clock stepped back, and epochs were too high](a-senders-clock-that-stepped-back.md) | In part | `otlp.TestFaultsGiveNoWrongFigureAndLoseNothingAcknowledged`; `otlp.TestRareSchedulesOfFaultsRaiseNoEpoch`, expected to fail |
+| X9 | [A change of region that is undone reads a log again](a-move-that-is-undone.md) | In part | `own.TestAPositionIsNotGivenOnceAnotherIDHasReadOn`; `own.TestAPositionIsNotGivenOnceAnotherIDHasReadOnWithoutTheFolder`, expected to fail |
+| X10 | [A second Prometheus misses a first burst](first-samples.md) | Impossible | None |
+| X11 | [An old total counts as growth](a-first-rise-from-zero.md) | In part. A small one cannot be told. | `otlp.TestAFirstRiseFromZeroCountsOrIsRejected` |
+| X12 | [Workers that share an address look like one](../what-no-design-can-tell.md) | Impossible | None |
+| X13 | [Input that no agent sees](../what-no-design-can-tell.md) | Impossible | None |
+| X14 | [Isolated agents share a wrong clock](../what-no-design-can-tell.md) | Impossible | None |
+|  | [A final breakdown was ahead of the final total](a-breakdown-ahead-of-its-total.md) | Mended | `body.TestRegionsMatchTheFleetOnlyIfTheyHoldTheSame` |
+|  | [A busy reader of many regions](a-busy-reader-of-many-regions.md) | Mended | `faults.TestABusyNodeReadsAMinuteOfSeventyRegions` |
+|  | [A restart on a full disk left later minutes owed](a-clean-restart-on-a-full-disk.md) | Mended | `faults.TestLaterMinutesAreFinalAfterCleanRestartsOnAFullDisk` |
+|  | [A clean restart of the slow node resolved its alert](a-clean-restart-resolved-an-alert.md) | Mended | `alert.TestACleanRestartOfTheSlowNodeResolvesNothing` |
+|  | [A crash in a process's first epoch left later minutes owed](a-crash-before-the-first-close.md) | Mended | `faults.TestAProcessThatCrashesInItsFirstEpochLeavesNothingOwed` |
+|  | [A crash in a fleet's first seconds held up its feeders for two minutes](a-crash-in-a-fleets-first-seconds.md) | Mended | `peerstat.TestAnOTLPSenderIsStillMissedAfterACrash` |
+|  | [A damaged snapshot and a second start](a-damaged-snapshot-and-a-second-start.md) | Mended | `own.TestADamagedFileDoublesNoWriteAndTakesNoneFromKeepers` |
+|  | [A false alarm at the ceiling](a-false-alarm-at-the-ceiling.md) | Mended | `settle.TestAStopReportsEvictedRowsOnlyIfTheirTakerHasLessRoom` |
+|  | [A healthy fleet refused every write after a deploy](a-fleet-that-never-rejoined.md) | Mended | `faults.TestAFleetUnderItsStatedSizeTakesWritesThroughADeploy` |
+|  | [For half of all names, a forgotten machine was awaited again](a-forgotten-machine-awaited-again.md) | Mended | `faults.TestAForgottenProcessIsNotAwaitedAgainAfterItsSuccessorMoves` |
+|  | [A forgotten node's last answer kept its minute owed](a-forgotten-nodes-last-answer.md) | Mended | `faults.TestAMinuteWhoseAnswersCountedAForgottenNodeTurnsFinal` |
+|  | [A gauge that spoiled all promises](a-gauge-that-spoiled-all-promises.md) | Mended | `recorder.TestAGaugeThatWasNeverSentIsNotPromised` |
+|  | [A layer that came back](a-layer-that-came-back.md) | Mended | `faults.TestManySeriesCrossTheLongestSlowChain` |
+|  | [A leave that a revision undid](a-leave-that-a-revision-undid.md) | Mended | `faults.TestAListSaysThatItLacksSitesThatHaveLeft` |
+|  | [A list behind dead contacts](a-list-behind-dead-contacts.md) | Mended | `faults.TestMissingSitesAreNamed` |
+|  | [A log was known by its header alone](a-log-known-by-its-header.md) | Mended | `follow.TestALogIsNotKnownByItsHeaderAlone` |
+|  | [A slow service that stopped answering resolved its alert](a-lost-feeder-resolved-an-alert.md) | Mended | `alert.TestALostFeederResolvesNothingUnlessOneWasLostAllAlong` |
+|  | [A minute warned of several agents for a sender that had one](a-mark-in-the-wrong-epoch.md) | Mended | `otlp.TestASendersMarksCannotSlipIntoTheNextEpoch` |
+|  | [A memo that could not be read](a-memo-that-could-not-be-read.md) | Mended | `otlp.TestAMemoHoldsAHistogramOfAnyWidth` |
+|  | [A neighbour's late knock put off the seed's trial](a-neighbours-late-knock.md) | Mended | `peerstat.TestANeighboursKnockDoesNotMakeAPrivateAddressReachable` |
+|  | [A new node waited two minutes for a predecessor that was itself](a-new-node-that-awaited-itself.md) | Mended | `faults.TestANewNodeAwaitsNoPredecessor` |
+|  | [A page fault on a hung disk stopped the whole agent](a-page-fault-on-a-hung-disk.md) | Mended | `rowstore.TestRowsAreReadBySystemCalls` |
+|  | [A page of large live rows](a-page-of-large-live-rows.md) | Mended | `past.TestAnEpochIsReadFromItsLiveRowsThoughItsNeighboursFillAMessage` |
+|  | [A panic in a rule would have ended the agent](a-panic-in-a-rule.md) | Mended | `alert.TestAPanicInARuleIsItsError` |
+|  | [A pipe that ended during a check](a-pipe-that-ended-during-a-check.md) | Mended | `endtoend.TestAFollowerFailsIfItsAgentEndedWithLinesInHand` |
+|  | [A quick key rotation and a crash orphaned the write log](a-quick-key-rotation-and-a-crash.md) | Mended | `agent.TestAReloadDoesNotLeaveTheLogsKeysToTheNextWrite` |
+|  | [A reader missed an epoch after a scale-in](a-reader-that-missed-an-epoch.md) | Mended | `faults.TestReadersOfSeriesRecoverFromADeployOnBusyHosts` |
+|  | [A recorder with 2,000 gauges reported a quarter of them](a-recorder-with-many-gauges.md) | Mended | `recorder.TestThousandsOfGaugesTakeAFewRequests` |
+|  | [A region that was forgotten after a deploy stayed owed](a-region-forgotten-after-a-deploy.md) | Mended | `faults.TestADatedWriteKeepsItsRegionsName` |
+|  | [A rename dropped every position](a-rename-dropped-positions.md) | In part | `own.TestAPositionOutlastsARenameButIsNotGivenToAClone` |
+|  | [A restore on new addresses had no final minute](a-restore-on-new-addresses.md) | Mended | `faults.TestAFleetThatIsRestoredElsewhereAwaitsItsOriginalsUntilAnOperatorVouches` |
+|  | [A rollback after a crash lacks the crash's log](a-rollback-after-a-crash.md) | Mended | `peerstat.TestLoggedWritesOutlastACrashAndARollbackToe10c37fd` |
+|  | [A rollout went on past agents that refused writes](a-rollout-past-agents-that-refused-writes.md) | Mended | `agent.TestAgentsThatRefuseWritesStopARollout` |
+|  | [A key rotation on a full disk orphaned the history](a-rotation-on-a-full-disk.md) | Mended | `agent.TestTheSavedHistoryFollowsAKeyThatCameWhileTheDiskFailed` |
+|  | [A writer stayed with a rotation that no follower had seen as the log](a-rotation-that-was-still-held.md) | Mended | `follow.TestAWriterMayStayWithARotationThatNoFollowerSawAsTheLog` |
+|  | [A seed that could not knock](a-seed-that-could-not-knock.md) | Mended | `agent.TestNoWelcomeGoesWithoutAKnockThatFoundNoDescriptor` |
+|  | [A sender's own cut raised a page for the majority](a-senders-own-cut-that-paged.md) | Mended | `alert.TestABreakStartsForOverWhileASenderLeavesTheRuleToOthers` |
+|  | [A side that had missed the newcomers](a-side-that-missed-the-newcomers.md) | Mended | None |
+|  | [One side's answers replaced a final minute](a-side-that-replaced-a-final-minute.md) | Mended | `faults.TestAFinalMinuteKeepsItsWritesWhenBusierForgottenNodesReturn` |
+|  | [A snapshot that was restored inside a cut doubled lines with no flag](a-snapshot-that-was-believed-in-a-cut.md) | Mended | `own.TestASnapshotThatWasBelievedInsideACutIsFlaggedOnceThatHeals` |
+|  | [A stale position behind a memo](a-stale-position-behind-a-memo.md) | Mended | `own.TestALogIsKnownToBeBehindWhicheverFileMeetsTheFullDiskFirst` |
+|  | [The demo blamed its agents for its own stall](a-stalled-demo.md) | Mended | `demo.TestAStallExcusesNoWrongAnswer` |
+|  | [A stop on a slow disk](a-stop-on-a-slow-disk.md) | Mended | `peerstat.TestAScaleInLosesNoReadingAndEndsConverged` |
+|  | [A stop with no taker](a-stop-with-no-taker.md) | Mended | `check.TestNodesThatKnowTheirDisksGoEraseNoRows` |
+|  | [A strained node behind a slow link offered nothing](a-strained-node-behind-a-slow-link.md) | Mended | `sim.TestNodesThatTakeDatagramsInBatchesKeepEveryPromise` |
+|  | [A total that was absent across a crash](a-total-that-was-absent-across-a-crash.md) | Mended | `otlp.TestATotalThatIsAbsentAcrossACrashIsNotNew` |
+|  | [A wide histogram in the log](a-wide-histogram-in-the-log.md) | Mended | `summary.TestLoggedBatchesGiveTheSameSummary` |
+|  | [Absences from a clock that was ahead](absences-from-a-clock-that-was-ahead.md) | In part | `faults.TestACutOffNodeIsOwedAfterAllClocksHaveBeenAhead`; `faults.TestACutOffNodeIsOwedInTheMinuteThatTheClocksComeBackTo`, expected to fail |
+|  | [An alert that a forgotten node held](an-alert-held-by-a-forgotten-node.md) | Mended | `alert.TestANodeThatIsNoLongerExpectedIsNotLostFromARange` |
+|  | [Nodes awaited themselves after a change of epoch length](an-epoch-length-that-was-undone.md) | Mended | `faults.TestAFleetWithANewEpochLengthOwesNothing` |
+|  | [An hour that expired early](an-hour-that-expired-early.md) | Mended | `faults.TestAMinuteIsBackAfterAllClocksHaveBeenAhead` |
+|  | [Any read of an old window was final](an-old-window-was-always-final.md) | Mended | `faults.TestStandInsForKeepersProveNothing` |
+|  | [An old write that left after its number](an-old-write-that-left-after-its-number.md) | Mended | `faults.TestAWriteOfAnyAgeLeavesItsNodeAtTheClose` |
+|  | [An upgrade on empty disks awaited a process that had stopped](an-upgrade-that-awaited-its-predecessor.md) | Mended | `own.TestAPredecessorOfTheLastReleaseIsAwaitedOnlyIfItDidNotStop` |
+|  | [Copies that filled a narrow link](copies-that-filled-a-narrow-link.md) | Mended | `faults.TestNarrowLinksMakeAnswersLateAndNodesSendNoMore` |
+|  | [The dashboard inside a cut, and what it keeps fresh](dashboard-in-a-cut.md) | Mended | None |
+|  | [A minute from live answers lacked its dated writes](dated-writes-behind-live-answers.md) | Mended | `past.TestAMinuteWhoseAnswersCountMoreKeepsItsDatedWrites` |
+|  | [A node on an empty disk spent most of a core on its own loop](endings-sorted-at-every-step.md) | Mended | None |
+|  | [Damage to idle epochs took the intact writes after them](entries-after-damaged-checkpoints.md) | Mended | `own.TestWritesOutlastDamageToTheIdleEpochsBeforeThem` |
+|  | [Feeders held up after a clean restart](feeders-held-up-after-a-clean-restart.md) | Mended | `roster.TestMissedTotalsCastNoDoubtOnWhatRanBeforeTheProcess` |
+|  | [Both sides of a cut called a minute final](final-on-both-sides-of-a-cut.md) | In part | `faults.TestBothSidesOfACutAgreeOnAFinalMinute`; `faults.TestAFinalMinuteDoesNotShrinkAsACutBegins`, expected to fail |
+|  | [A node that was forgotten by count stayed owed](forgotten-by-count-and-still-owed.md) | Mended | `faults.TestANodeForgottenByCountOwesNothingThoughItsNameIsReusedAtOnce` |
+|  | [Formats that had drifted from e10c37fd](formats-that-had-drifted.md) | Mended | `own.TestTheRowsInALogOfe10c37fdOpenWhole` |
+|  | [Four leads on windows](four-leads-on-windows.md) | Mended | `faults.TestNoMinuteIsFinalWhileANodeThatStoppedInALongCutDelivers` |
+|  | [Many scraped or OTLP series lost their fractions](fractions-of-many-scraped-series.md) | Mended | `growth.TestTheFractionsOfManySeriesAreCarriedOrFlagged` |
+|  | [Garbage outran the collector](garbage-outran-the-collector.md) | Mended | `peerstat.TestWindowsOverNewSeriesExhaustNothing` |
+|  | [Jitter was taken for overload](jitter-taken-for-overload.md) | Mended | `faults.TestAScaleInOnIdleHostsDoesNotWaitForAFarClose` |
+|  | [Keepers that had gone](keepers-that-had-gone.md) | Mended | `faults.TestBusyHostsSettleWithoutKeepersThatHaveGone` |
+|  | [Keepers that relied on each other](keepers-that-relied-on-each-other.md) | Mended | `settle.TestKeepersThatStopOnBusyHostsDoNotRelyOnEachOther` |
+|  | [Late growth raised a rule's rate](late-growth-in-a-rules-rate.md) | Mended | `alert.TestLateGrowthRaisesNoRateAboveTheTruth` |
+|  | [The memory of stalled senders](memory-of-stalled-senders.md) | Mended | `budget.TestABodyThatStallsTakesOnlyTheMemoryOfWhatCame` |
+|  | [A crash forgot numbers that had no gap](numbers-that-alternate-between-rows.md) | Mended | `own.TestNumbersThatAlternateBetweenRowsOutlastACrash` |
+|  | [A feeder's numbers outran its writes](numbers-that-outran-their-writes.md) | Mended | `own.TestADatedWriteIsADuplicateOnlyIfItsRowHasLeft` |
+|  | [Old minutes on a full disk](old-minutes-on-a-full-disk.md) | Mended | `settle.TestAFullDiskShedsAnOldMinuteWithItsHour` |
+|  | [Old minutes that crowded out the history](old-minutes-that-crowded-out-the-history.md) | Mended | `settle.TestAnOldMinuteIsTakenWithItsHour` |
+|  | [After hours of downtime, a node's last minutes stayed untaken](old-minutes-that-were-never-taken.md) | Mended | `settle.TestTheLastMinuteOfAFleetThatWasDownForHoursIsTaken` |
+|  | [One hung disk took the history from every node](one-hung-disk-took-the-history.md) | Mended | `settle.TestAKeeperWhoseDiskHangsLeavesReadsToTheOthers` |
+|  | [Reports that waited out an outage landed in one minute](reports-that-waited-out-an-outage.md) | Mended | `otlp.TestReportsThatWaitedOutAnOutageReachTheirOwnMinutes` |
+|  | [Requests that a peer took along](requests-that-a-peer-took-along.md) | Mended | `audit.TestSettlingAuditOfStops` |
+|  | [Alerts were resolved on figures that lacked their nodes](resolved-on-a-range-that-lacked-nodes.md) | Mended | `alert.TestARestartResolvesNoRuleThatReadsItLater` |
+|  | [Retries after a damaged log](retries-after-a-damaged-log.md) | Mended | `own.TestAfterDamageNoRetryOfALostWriteIsADuplicateAndNoneCountsTwice` |
+|  | [Rows were forgotten for want of descriptors](rows-forgotten-for-want-of-descriptors.md) | In part | `settle.TestRowsThatNoKeeperCanReadAreNotTakenForAbsent` |
+|  | [Simulated runs that did not repeat](runs-that-did-not-repeat.md) | Mended | `faults.TestReadersOfSeriesRecoverFromADeployOnBusyHosts` |
+|  | [Seeds that passed for a new fleet](seeds-that-passed-for-a-new-fleet.md) | Mended | None |
+|  | [Stripes inside a cut](stripes-inside-a-cut.md) | Mended | `dashboard.TestAPageOpenedInsideACut` |
+|  | [Keeping stripes through a deploy](stripes-through-a-deploy.md) | Mended | None |
+|  | [Why the demo failed when it was ended](the-demo-and-sigterm.md) | Mended | None |
+|  | [The demo called its start broken](the-demo-called-a-start-broken.md) | Mended | None |
+|  | [The feeders of e10c37fd could not be read](the-last-releases-feeders-were-unreadable.md) | Mended | `own.TestTheTableAndTheMarksOfTheLastReleaseAreRead` |
+|  | [Two checks that failed by chance](two-checks-that-failed-by-chance.md) | Mended | `judge.TestAWindowMayGainOnlyAFinalAnswerThatAPeerGave` |
+|  | [Two keepers that had left](two-keepers-that-had-left.md) | Mended | `settle.TestAnEmptyShelfIsReadThoughAKeeperAndItsStandInsHaveGone` |
+|  | [An alert ended when two nodes changed places](two-nodes-that-changed-places.md) | Mended | `alert.TestNodesThatChangePlacesInOneEpochResolveNothing` |
+|  | [Two tests that needed an idle host](two-tests-that-needed-an-idle-host.md) | Mended | `endtoend.TestAFollowerFailsIfItsAgentEndedWithLinesInHand` |
+|  | [Unsent rows that no mark names](unsent-rows-that-no-mark-names.md) | In part | `own.TestADatedWriteOfARecoveredLogIsADuplicateOnlyIfItsRowHasLeft` |
+|  | [Two short totals that had lost nothing](writes-that-were-never-confirmed.md) | Mended | `otlp.TestADeltaWithNoStartThatMeetsACloseCountsInTheNextEpochUnflagged` |
+|  | [The zone in a line's date was ignored](zones-in-a-lines-date.md) | Mended | `follow.TestADatesZoneIsObeyedInEverySpelling` |
+|  | [A retry counted twice after a deploy of the keepers](a-retry-after-a-deploy-of-the-keepers.md) | Mended | `faults.TestAnOrdinaryStartHoldsUpNoNamedWrite` |
