@@ -8,9 +8,10 @@ Windows had 9,477 lines for 5,256, and three `final` minutes were doubled with n
 **Cause.** To the returning process this looks like three minutes of downtime, after which it must resume.
 
 **Fix.** The process in between finds the former id in its log, and leaves a mark under it. If that mark is later than the returning log and than all that the id has marked, positions are void and totals take a new base.
-A clone leaves such a mark too, and must not cost its original a position. So unless its process had the same seat or machine, or kept the position itself, the mark only has the backlog flagged, and only if the original has not run since. At first a clone cost a running original its OTLP totals at the next restart.
+A clone leaves such a mark too, and must not cost its original a position. So unless its process had the same seat or machine, the mark only has the backlog flagged, and only if the original has not run since. At first a clone cost a running original its OTLP totals at the next restart.
 A tester of the fix then cloned a stopped node, which lost its backlog on its return: 412 of 1,065 of OTLP growth, and with an exact copy in another region 465 of 1,090 lines.
-So the mark is now left only with the first named write or total, and a possible clone's costs no total. A move on a copy to another machine, if undone, therefore still counts OTLP growth twice, flagged.
+So the mark is now left only with the first named write or total, and a possible clone's costs no total. Another tester showed that one numbered write to an exact copy in another region still did it (301 of 860), so that too is now a possible clone.
+A move to another machine, if undone on the old folder, therefore still counts lines and OTLP growth twice, flagged.
 
 The error of the read under a former id was also dropped, so a snapshot passed for whole if those keepers were away at that moment. They are now asked until they reply.
 

@@ -35,7 +35,7 @@ func (h *host) mayRepeat(epoch int64) bool {
 
 var changes = map[string]func(*host){
 	"of region":                func(h *host) { h.region = "s" },
-	"of region, with a reboot": func(h *host) { h.region, h.seat, h.machine = "s", 3, 0 },
+	"of region, with a reboot": func(h *host) { h.region, h.seat = "s", 3 },
 	"of name":                  func(h *host) { h.name = "b" },
 	"of name, with a reboot":   func(h *host) { h.name, h.seat = "b", 3 },
 }
@@ -99,11 +99,16 @@ func TestAChangeThatIsUndoneWithItsFolderKeepsThePosition(t *testing.T) {
 
 // The process in between may have been the node itself, on a machine that nothing tells from others.
 func TestAPossibleCloneCostsItsOriginalNoPosition(t *testing.T) {
-	h, old := changed(t, func(h *host) { h.name, h.seat, h.machine = "b", 3, 3 })
-	h.disk, h.seat, h.machine = old, 1, 1
-	h.start(false)
-	if h.check(nil); h.book.Latest("f").Position != "old" || !h.mayRepeat(h.epoch-2) {
-		t.Errorf("its backlog has no flag, or the latest is %+v", h.book.Latest("f"))
+	for _, change := range []func(*host){
+		func(h *host) { h.name, h.seat, h.machine = "b", 3, 3 },
+		func(h *host) { h.region, h.seat, h.machine = "s", 3, 0 },
+	} {
+		h, old := changed(t, change)
+		h.disk, h.seat, h.machine = old, 1, 1
+		h.start(false)
+		if h.check(nil); h.book.Latest("f").Position != "old" || !h.mayRepeat(h.epoch-2) {
+			t.Errorf("its backlog has no flag, or the latest is %+v", h.book.Latest("f"))
+		}
 	}
 }
 
@@ -167,6 +172,11 @@ func TestACloneOfAStoppedNodeCostsItNoBacklog(t *testing.T) {
 		"it has feeders of its own": func(clone *host) {
 			clone.name = "b"
 			clone.start(true)
+			clone.live("its own")
+		},
+		"it is an exact copy in another region, with feeders": func(clone *host) {
+			clone.region = "s"
+			clone.start(false)
 			clone.live("its own")
 		},
 		"it is an exact copy in another region, and has none": func(clone *host) {

@@ -115,7 +115,7 @@ func (t *feeders) load(log *wal.Log, cfg Config) error {
 	hasSeat, hasMoved := isInPlace && !cfg.IsCopy, t.hasMoved(ident.Of(cfg.Region, cfg.Name))
 	t.crashed, t.isAnothers = !stopped && t.sound, !hasSeat && (name != cfg.Name || hasMoved)
 	if hasMoved && t.move.from == (ident.ID{}) {
-		t.move.from, t.move.isHeir = t.node, isInPlace || t.sound
+		t.move.from, t.move.isHeir = t.node, isInPlace
 	}
 	if t.isRenamed = hasSeat && name != cfg.Name; !t.sound && !t.isRenamed {
 		t.node = ident.ID{}
