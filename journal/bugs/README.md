@@ -10,6 +10,7 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | [unsent-rows-that-no-mark-names](unsent-rows-that-no-mark-names.md) | If a disk is lost just after a long cut, retries of undated writes can pass for duplicates. The minutes are owed. |
 | [an-alert-on-a-counter-that-went-quiet](an-alert-on-a-counter-that-went-quiet.md) | An alert that does not name its quiet counter ends after an hour, and a retired counter can keep one for as long. |
 | [one-reply-signs-on-and-off](one-reply-signs-on-and-off.md) | With over a tenth of the nodes dead, a crash before a sign-on is saved can leave all refusing writes. |
+| [late-growth-in-a-rules-rate](late-growth-in-a-rules-rate.md) | Late OTLP growth can still raise a rule's rate, and page: after a gap of 50 epochs, or beside a second gap on another node. |
 | [rows-forgotten-for-want-of-descriptors](rows-forgotten-for-want-of-descriptors.md) | A `--data-dir` that cannot be listed may open another fleet's rows. |
 | [a-rename-dropped-positions](a-rename-dropped-positions.md) | In a container with its own network, a rename across a reboot drops feeders' positions, and says so. |
 | [wakes-at-heavy-loss](wakes-at-heavy-loss.md) | At 60% loss nodes take so much CPU that some schedules cannot be simulated in three minutes. |
@@ -419,7 +420,7 @@ A bug that is mended *in part* has a rest that is in the [known issues](../../do
 | T16 | [A side behind a restarted carrier](a-side-behind-a-restarted-carrier.md) | Mended | `faults.TestRestartedCarriersBringNoLatecomersIn` |
 | T17 | After a pause, a stream's last event may not be final | Open. No new attempt. | None |
 | F1 | [A test of a deploy on busy hosts fails in some draws](slow-stops-on-busy-hosts.md) | Open | `faults.TestWindowsOutliveADeployAndAScaleInOnBusyHosts` |
-| F2 | [A test of memory failed in one run of eight](memory-of-large-rows.md) | Mended | `peerstat.TestWindowsOverNewSeriesExhaustNothing` |
+| F2 | [A test of memory failed in one run of eight](memory-of-large-rows.md) | In part | `peerstat.TestWindowsOverNewSeriesExhaustNothing` |
 | F3 | [A test of a lone survivor fails in one draw of 60](untraced-under-overload.md) | Open | `faults.TestALoneSurvivorThatIsBackWithinHalfAnEpochTakesTheReadings` |
 | F4 | [A peer that had exited was awaited for 3 s](slow-stops-on-busy-hosts.md) | Mended | `faults.TestAFleetThatStopsWithinAMomentWaitsForNobody` |
 | F5 | [A test excused a short stripe](a-maker-with-no-way-out.md) | Mended | `faults.TestAStripeTakesTheWayOutThatItsHeadlineFound` |
@@ -509,7 +510,7 @@ A bug that is mended *in part* has a rest that is in the [known issues](../../do
 |  | [Jitter was taken for overload](jitter-taken-for-overload.md) | Mended | `faults.TestAScaleInOnIdleHostsDoesNotWaitForAFarClose` |
 |  | [Keepers that had gone](keepers-that-had-gone.md) | Mended | `faults.TestBusyHostsSettleWithoutKeepersThatHaveGone` |
 |  | [Keepers that relied on each other](keepers-that-relied-on-each-other.md) | Mended | `settle.TestKeepersThatStopOnBusyHostsDoNotRelyOnEachOther` |
-|  | [Late growth raised a rule's rate](late-growth-in-a-rules-rate.md) | Mended | `alert.TestLateGrowthRaisesNoRateAboveTheTruth` |
+|  | [Late growth raised a rule's rate](late-growth-in-a-rules-rate.md) | In part | `alert.TestLateGrowthRaisesNoRateAboveTheTruth` |
 |  | [The memory of stalled senders](memory-of-stalled-senders.md) | Mended | `budget.TestABodyThatStallsTakesOnlyTheMemoryOfWhatCame` |
 |  | [A crash forgot numbers that had no gap](numbers-that-alternate-between-rows.md) | Mended | `own.TestNumbersThatAlternateBetweenRowsOutlastACrash` |
 |  | [A feeder's numbers outran its writes](numbers-that-outran-their-writes.md) | Mended | `own.TestADatedWriteIsADuplicateOnlyIfItsRowHasLeft` |

@@ -12,3 +12,6 @@ The first fix asked for an epoch that lacked nothing. A tester showed that one d
 A total that is read bare, or through a recorded series, still jumps when the growth comes.
 
 The tests are `alert.TestLateGrowthRaisesNoRateAboveTheTruth` and `TestANodeThatIsShortAllAlongTakesNothingFromLateGrowth`.
+
+**Still open.** A tester of the last mend saw a rule take 29 a second for a true 20, when a second sender on another node missed the last 10 s too. The guard compares how many nodes are flagged, and not which.
+After a gap of 100 s at epochs of 2 s it took 46 to 53, since the flag had lapsed. be0be60f, which has no guard, does both too.

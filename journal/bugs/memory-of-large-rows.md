@@ -26,7 +26,19 @@ The rule on spares first held for any row longer than a datagram, and the table 
 `TestWindowsOutliveADeployAndAScaleInOnBusyHosts`, which then failed with a node that had not restarted, as [some of its draws](slow-stops-on-busy-hosts.md) do anyway. We did not trace one to the other.
 To delay a small row's copy saves no memory to speak of, so the rule now begins at 64 KiB. `TestVersionsOfALargeRowDoNotQueueUpInMemory` holds it.
 
+## A peak that goes by the time of day
+
+The test then took 136 MB in one whole run, and 129 to 134 in four runs that began together. Other phases of the minute, other names, a frozen disk, and the same minute of other tens all gave 90 to 112.
+With the clock shifted to the very second of that run it came back every time, on be0be60f too. The reader is then the keeper that adds three full rows at the end of the test, and that sum took 47 of its 88 MB.
+
+| Build, at 2027-01-09 21:01:47.7 | Peak, MB |
+| --- | --- |
+| be0be60f | 131, 132, 135 |
+| A sum lets go of its parts' series before it folds, and sizes its map once | 119 to 127, in 5 runs |
+| And three or four rows of over 1 MiB are added two at a time | 107 to 128, in 6 runs |
+
+The last prunes such rows once more, and may fold other values. `body.TestFullRowsAreAddedTwoAtATime` holds it. The margin at such a moment is still thin. Two of about 22 times of day that we tried were such moments.
+
 ## Not tried
 
 - Counting spares against the limit of 1 MiB in flight. A request to a dead keeper would then block the copy that replaces it.
-- Adding large rows two at a time. That would change which values fold.

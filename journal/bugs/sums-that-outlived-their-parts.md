@@ -46,3 +46,6 @@ If the lost rows were all late ones, a new sum can weigh as much as the old or m
 
 An independent test met the same with no lost disk. The ceiling had dropped half the hours of a backfilled day, and kept the day. After a restart with more room, 61 small dated writes outweighed the 16 large ones that were gone, and the day fell from 16,000 to 8,067.
 That cause is from reading the code. No fix was tried, and that case has no test of its own: days name no late rows, and to drop a day with its first hour would only lose it sooner.
+
+**What the names cost.** A tester sent 1,800 dated writes of 24 counters into one past hour, among 6 agents, with no fault. The agents sent each other 40 MB, in two runs. With grafts only up to the region it was 18, on be0be60f 9, and on e10c37fd 1.6.
+The likely cause is that each slice of each sum carries all the names, and is sent again at each change. Totals were right. It has not been made cheaper.

@@ -33,6 +33,8 @@ type census struct {
 	shapes  []shape  // of each series
 	// shared counts the series of each shape that has a folded value. No other shape belongs to several.
 	shared map[shape]int32
+	// room is how many places the map was made for.
+	room int
 }
 
 // shape stands for a set of labels while its values are being folded, so that its text is written only once.
@@ -121,6 +123,9 @@ func (f *folder) takeCensus() {
 	}
 	f.values, f.shapes = slices.Grow(f.values[:0], len(f.labels)*9/8), slices.Grow(f.shapes[:0], len(f.labels))
 	f.members = slices.Grow(f.members[:0], members)
+	if f.room < len(f.labels) {
+		f.room, f.places = len(f.labels)*9/8, make(map[uint64]int32, len(f.labels)*9/8)
+	}
 	for i, l := range f.labels {
 		s, folded := shape{length: len(l.text)}, false
 		for pair := range l.pairs() {

@@ -197,6 +197,7 @@ func (p *Period) Has(slice int) bool { return !p.slices[slice].figures.isBlank()
 func AddPeriods(parts ...*Period) (*Period, error) { return addPeriods(parts, false) }
 
 // AddClusters is AddPeriods for periods that have no node in common either. So what it says of each node is closer.
+// The parts lose their series.
 func AddClusters(parts ...*Period) (*Period, error) { return addPeriods(parts, true) }
 
 func addPeriods(parts []*Period, apart bool) (*Period, error) {
@@ -308,7 +309,7 @@ func addFigures(parts []*Period, apart bool) (*Period, error) {
 	}
 	sum.addCovers(parts)
 	// Live answers are only added up to be read, and have been pruned for the last time.
-	how := plan{window: true, period: !live, apart: apart, nodeEpochs: int(sum.NodeEpochs())}
+	how := plan{window: true, period: !live, apart: apart, spends: apart, nodeEpochs: int(sum.NodeEpochs())}
 	for i := range sum.slices {
 		var figures []*Summary
 		for _, part := range parts {

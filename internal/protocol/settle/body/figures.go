@@ -25,13 +25,19 @@ type Figures struct {
 	Turns  *Turns
 }
 
+// Three or four rows of over pairBytes in all are added two at a time. Each full row takes about 17 MB while their series are folded.
+const pairBytes = 1 << 20
+
 var errNoRows = errors.New("there are no rows to add up")
 
 // fold adds up rows in batches. It calls add with the bodies of each, and then with those sums, so no reading is pruned more than a few times.
 func fold(rows []settle.Row, read func(settle.Row) (*Body, error), add func(parts []*Body) (*Body, error)) (*Body, error) {
 	const fanIn = 4
 	size := 1
-	if bytesOf(rows) > batchBytes {
+	switch bytes := bytesOf(rows); {
+	case bytes > pairBytes && len(rows) > 2 && len(rows) <= fanIn:
+		size = 2
+	case bytes > batchBytes:
 		size = (len(rows) + fanIn - 1) / fanIn
 	}
 	var parts []*Body
