@@ -14,6 +14,9 @@
 
 The last still failed the test that had drawn it, whose first search began only after 6 s. Hence the 3 s.
 
+The first version took busy hosts' round trips for slow links too. `TestWindowsOutliveADeployAndAScaleInOnBusyHosts` then had a read of 26 s that lacked an epoch, so the node's own timers must now be on time.
+That test's slowest read takes 24.4 s of its 25 even without this rule.
+
 **What it cost.** Behind slow links, a record that is not at its first holder is also looked for along the way to the root. We did not measure those bytes.
 
 **Test.** `faults.TestEveryNodeOfASlowChainReadsPastSeries`.

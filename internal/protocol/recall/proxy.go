@@ -10,6 +10,7 @@ import (
 	"peerstat/internal/base/ident"
 	"peerstat/internal/base/wire"
 	"peerstat/internal/protocol/link"
+	"peerstat/internal/protocol/load"
 	"peerstat/internal/protocol/member"
 )
 
@@ -159,10 +160,10 @@ func (f *fetch) askGiver() {
 	f.askProxy(giver, tried)
 }
 
-// hasSlowGiver reports whether the newest total came over a slow link. One that is only full would be the slower for more requests.
+// hasSlowGiver reports whether the newest total came over a slow link. A full link or a busy host looks like one, and would be the slower for more requests.
 func (sv *Service) hasSlowGiver() bool {
 	giver, ok := sv.Giver()
-	return ok && sv.Link.RoundTrip(giver) > slowGiver && !sv.Link.BehindQueue() && !sv.Link.Narrow()
+	return ok && sv.Link.RoundTrip(giver) > slowGiver && !sv.Link.BehindQueue() && !sv.Link.Narrow() && sv.Link.Lateness() < load.Jitter
 }
 
 // askProxy has a peer fetch the record, and tells it the regions that have been tried.
