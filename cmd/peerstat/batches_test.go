@@ -126,10 +126,11 @@ func TestBatchesOfExponentialHistogramsExhaustNothing(t *testing.T) {
 				}
 				return count == readings, fmt.Sprintf("%d readings of %d are counted", count, readings)
 			})
-			peak := p.peakMB()
-			t.Logf("the peak is %.0f MB", peak)
-			if peak > memoryCeiling && !raceDetector() {
-				t.Errorf("the agent took %.0f MB", peak)
+			peak, cpu := p.peakMB(), p.cpu()
+			t.Logf("the peak is %.0f MB, after %v of CPU", peak, cpu)
+			// On a core of its own, it would have counted all within 20 s of the last batch.
+			if (peak > memoryCeiling || cpu > batches*interval+20*time.Second) && !raceDetector() {
+				t.Errorf("the agent took %.0f MB, and %v of CPU", peak, cpu)
 			}
 		})
 	}

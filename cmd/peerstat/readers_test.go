@@ -33,6 +33,14 @@ func (p *process) peakMB() float64 {
 	return float64(status.VmHWM) / 1e6
 }
 
+func (p *process) cpu() time.Duration {
+	proc, err := procfs.NewProc(p.Process.Process.Pid)
+	testtool.Must(p.t, err)
+	stat, err := proc.Stat()
+	testtool.Must(p.t, err)
+	return time.Duration(stat.CPUTime() * float64(time.Second))
+}
+
 // raceDetector reports whether the program carries the race detector, which takes memory of its own.
 func raceDetector() bool {
 	build, _ := debug.ReadBuildInfo()

@@ -63,6 +63,16 @@ func TestAgentsThatShareAMistakeStopARollout(t *testing.T) {
 func TestAgentsThatRefuseWritesStopARollout(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
+	for range 5 { // On a busy host, the peer that stays may not reply in time.
+		if refuseAfterSigningOff(t) {
+			return
+		}
+	}
+	t.Fatal("the agents that stop do not sign off")
+}
+
+// refuseAfterSigningOff reports whether the agents signed off, so that there was anything to check.
+func refuseAfterSigningOff(t *testing.T) bool {
 	all := []string{testtool.LastingAddress(t), testtool.LastingAddress(t), testtool.LastingAddress(t)}
 	var agents []*Agent
 	for i, bind := range all {
@@ -101,7 +111,7 @@ func TestAgentsThatRefuseWritesStopARollout(t *testing.T) {
 		end(a)
 	}
 	if !isClosed(agents[0].keeper.signedOff) || !isClosed(agents[1].keeper.signedOff) {
-		t.Skip("the host was too busy for the peer that stayed to reply in time")
+		return false
 	}
 	restart(0)
 	restart(1)
@@ -117,6 +127,7 @@ func TestAgentsThatRefuseWritesStopARollout(t *testing.T) {
 	for _, a := range agents {
 		eventually(t, a, "it lets the rollout go on", a.LetsRolloutGoOn)
 	}
+	return true
 }
 
 func TestASignOffEndsThoughTheDiskStaysFull(t *testing.T) {

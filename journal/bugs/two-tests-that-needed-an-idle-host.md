@@ -22,3 +22,5 @@ With a third and a quarter of a core, the live answers or the settled view had e
 
 The test now repeats a batch as an exporter does, waits for up to eight minutes, and reads a window of an hour. It takes the settled view's count only if the live one says that it lacks epochs. It fails at once on a count that is too high, which it did not before.
 The load and the ceiling of 128 MB are as they were.
+
+A second reader found that a much slower agent would then pass on an idle host. So the test now limits the agent's CPU to the 32 s that it had on a core of its own.
