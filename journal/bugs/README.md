@@ -13,6 +13,7 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | [late-growth-in-a-rules-rate](late-growth-in-a-rules-rate.md) | Late OTLP growth can still raise a rule's rate, and page: after a gap of 50 epochs, or beside a second gap on another node. |
 | [rows-forgotten-for-want-of-descriptors](rows-forgotten-for-want-of-descriptors.md) | A `--data-dir` that cannot be listed may open another fleet's rows. |
 | [a-rename-dropped-positions](a-rename-dropped-positions.md) | In a container with its own network, a rename across a reboot drops feeders' positions, and says so. |
+| [namesakes-whose-seats-were-lost](namesakes-whose-seats-were-lost.md) | After most disks are lost at once, later minutes stay owed until `forget`. |
 | [wakes-at-heavy-loss](wakes-at-heavy-loss.md) | At 60% loss nodes take so much CPU that some schedules cannot be simulated in three minutes. |
 | [untraced-under-overload](untraced-under-overload.md) | Some faults were seen under load, and not traced. |
 
@@ -512,6 +513,7 @@ A bug that is mended *in part* has a rest that is in the [known issues](../../do
 |  | [Keepers that relied on each other](keepers-that-relied-on-each-other.md) | Mended | `settle.TestKeepersThatStopOnBusyHostsDoNotRelyOnEachOther` |
 |  | [Late growth raised a rule's rate](late-growth-in-a-rules-rate.md) | In part | `alert.TestLateGrowthRaisesNoRateAboveTheTruth` |
 |  | [The memory of stalled senders](memory-of-stalled-senders.md) | Mended | `budget.TestABodyThatStallsTakesOnlyTheMemoryOfWhatCame` |
+|  | [Later minutes stayed owed after most disks were lost at once](namesakes-whose-seats-were-lost.md) | Open | None |
 |  | [A crash forgot numbers that had no gap](numbers-that-alternate-between-rows.md) | Mended | `own.TestNumbersThatAlternateBetweenRowsOutlastACrash` |
 |  | [A feeder's numbers outran its writes](numbers-that-outran-their-writes.md) | Mended | `own.TestADatedWriteIsADuplicateOnlyIfItsRowHasLeft` |
 |  | [Old minutes on a full disk](old-minutes-on-a-full-disk.md) | Mended | `settle.TestAFullDiskShedsAnOldMinuteWithItsHour` |

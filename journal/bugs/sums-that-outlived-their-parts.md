@@ -49,3 +49,7 @@ That cause is from reading the code. No fix was tried, and that case has no test
 
 **What the names cost.** A tester sent 1,800 dated writes of 24 counters into one past hour, among 6 agents, with no fault. The agents sent each other 40 MB, in two runs. With grafts only up to the region it was 18, on be0be60f 9, and on e10c37fd 1.6.
 The likely cause is that each slice of each sum carries all the names, and is sent again at each change. Totals were right. It has not been made cheaper.
+
+**And in memory.** Once grafts reached the fleet, `TestMemoryIsFlatUnderChurn` failed: state grew by 11 to 12% from 400 to 800 epochs, against 5% before and a limit of 10%.
+A node kept a record for each sum of which a keeper might have more, though nothing was left to do. Without those it grew by 8.8%.
+The records of sums that do outweigh their parts must stay as long as their rows, so the estimate of the rows' index now counts them. That test leaves the index out, so this too lowers its figure.

@@ -28,6 +28,10 @@ None of these has a test yet.
 - A scraped minute with a crash lacked `incomplete`. Its sum was as on be0be60f, which flagged one such minute of two.
 - Identical undated lines through three rotations gave 510 of 1,010, flagged. e10c37fd gave 700 to 810.
 - `forget` of a departed name succeeds, and `departed` does not change. On a fast clock, `forget` of a node that had aged out twice left its debt.
+- After a clean stop of 73 s, a flagged window that began after the restart held all of that outage's OTLP growth.
+- A node that had moved to a new address stopped with exit 0 while a peer was paused, and was still expected nine minutes later.
+- A metric that is named only in a refused write is absent, and not flagged.
+- Repeated cuts of 5 s delayed a page with `for: 40s` to 71 to 119 s.
 - On saturated cores the demo reported a changed final answer, 410 ms after the deadline. Its recorder may only have been late.
 
 **Some tests pass only in most runs or draws.**

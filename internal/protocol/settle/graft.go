@@ -61,6 +61,9 @@ type grafts struct {
 	busy bool
 }
 
+// graftBytes is about what a graft takes with its key. It lasts as long as its row.
+const graftBytes = 100
+
 type graft struct {
 	// parts and held are what those and the node's copy of the sum weighed when last seen.
 	parts, held uint64
@@ -129,8 +132,9 @@ func (s *Service) graft() {
 	if s.grafts.busy || s.stopping || !s.HasRoom() {
 		return
 	}
-	maps.DeleteFunc(s.grafts.of, func(key Key, _ *graft) bool {
-		return !s.held(key.below()).first || s.held(key.Shelf()).find(key) == nil
+	maps.DeleteFunc(s.grafts.of, func(key Key, g *graft) bool {
+		isIdle := g.held == 0 && g.dueAt == clock.Never // A keeper says again that it has more, once the sum has changed.
+		return isIdle || !s.held(key.below()).first || s.held(key.Shelf()).find(key) == nil
 	})
 	var key Key
 	var next *graft
