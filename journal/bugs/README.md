@@ -484,6 +484,7 @@ A bug that is mended *in part* has a rest that is in the [known issues](../../do
 |  | [A snapshot that was restored inside a cut doubled lines with no flag](a-snapshot-that-was-believed-in-a-cut.md) | Mended | `own.TestASnapshotThatWasBelievedInsideACutIsFlaggedOnceThatHeals` |
 |  | [A stale position behind a memo](a-stale-position-behind-a-memo.md) | Mended | `own.TestALogIsKnownToBeBehindWhicheverFileMeetsTheFullDiskFirst` |
 |  | [The demo blamed its agents for its own stall](a-stalled-demo.md) | Mended | `demo.TestAStallExcusesNoWrongAnswer` |
+|  | [A follower that had read everything said that it had left lines](a-stop-at-the-end-of-a-backlog.md) | Mended | `logfeed.TestAnOldBacklogOnlySettlesAtItsOwnTimeOrFlagged` |
 |  | [A stop on a slow disk](a-stop-on-a-slow-disk.md) | Mended | `peerstat.TestAScaleInLosesNoReadingAndEndsConverged` |
 |  | [A stop with no taker](a-stop-with-no-taker.md) | Mended | `check.TestNodesThatKnowTheirDisksGoEraseNoRows` |
 |  | [A strained node behind a slow link offered nothing](a-strained-node-behind-a-slow-link.md) | Mended | `sim.TestNodesThatTakeDatagramsInBatchesKeepEveryPromise` |

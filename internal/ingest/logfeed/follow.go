@@ -157,9 +157,14 @@ func (s *Stream) next(ctx context.Context, source chunkSource) (follow.Chunk, er
 	switch {
 	case s.halt != nil:
 		return follow.Chunk{}, s.halt
-	case ctx.Err() != nil && s.resumable() && (time.Since(s.upTo) > s.liveFor() || s.inAgent != nil && s.behind()):
+	case ctx.Err() == nil || s.isDrained || !s.resumable() || time.Since(s.upTo) <= s.liveFor() && (s.inAgent == nil || !s.behind()):
+	case s.hasMore:
 		s.left = errors.New("it was stopped while it was catching up")
 		return follow.Chunk{}, io.EOF
+	default: // Only another read tells whether the last one reached the log's end.
+		chunk, err := source.Next()
+		s.hasMore, s.isDrained = len(chunk.Text) > 0, len(chunk.Text) == 0
+		return chunk, err
 	}
 	return source.Next()
 }

@@ -63,6 +63,8 @@ type Stream struct {
 
 	// since is a time before which no gathered line was written, and upTo the same for lines yet to be read.
 	since, upTo time.Time
+	// After a stop while it was behind, one more read has found lines, or else the end.
+	hasMore, isDrained bool
 	sent        time.Time
 	// timing is that of the gathered lines.
 	timing  timing
