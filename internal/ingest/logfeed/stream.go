@@ -65,7 +65,7 @@ type Stream struct {
 	since, upTo time.Time
 	// After a stop while it was behind, one more read has found lines, or else the end.
 	hasMore, isDrained bool
-	sent        time.Time
+	sent               time.Time
 	// timing is that of the gathered lines.
 	timing  timing
 	flow    flow
