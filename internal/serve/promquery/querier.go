@@ -94,7 +94,7 @@ func (q *querier) prepare(ctx context.Context, text string, statement *parser.Ev
 		}
 		return nil
 	})
-	if err := q.weigh(); err != nil {
+	if err := cmp.Or(checkPinned(statement, q.Length), q.weigh()); err != nil {
 		return err
 	}
 	return q.charge(ctx, 0)
