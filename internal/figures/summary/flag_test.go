@@ -56,6 +56,15 @@ func TestARefusedNameIsFlaggedOnlyIfTheNodeHasIt(t *testing.T) {
 	}
 }
 
+func TestARefusedNameThatIsNewFlagsTheNode(t *testing.T) {
+	refused := &summary.Batch{Refused: []summary.Key{{Kind: summary.Counter, Name: "rare"}}}
+	for later, want := range map[string]int{"other": 1, "rare": 0} {
+		if s := nodeAt(t, 0, epoch, new(summary.Roster), refused, count(plain, later, 3)); s.Incomplete != want {
+			t.Errorf("after a write of %s the node's incomplete is %d, want %d", later, s.Incomplete, want)
+		}
+	}
+}
+
 func TestAGaugeThatLacksASeriesAtAStopIsFlagged(t *testing.T) {
 	a, b := labels(t, "queue", "a"), labels(t, "queue", "b")
 	r := summary.Readings{Roster: new(summary.Roster)}
