@@ -18,6 +18,7 @@ func (d doubt) Is(target error) bool { return d == byMinute && target == annotat
 const (
 	partial    doubt = "some figures are partial: totals lack nodes or epochs, and other series are named peerstat_partial_*"
 	owed       doubt = "some nodes still owe their writes, so the figures may grow"
+	dated      doubt = "some nodes have taken dated writes, which the newest minutes may not have yet"
 	short      doubt = "some live answers lack nodes"
 	missing    doubt = "some epochs have no figures, and totals do not grow in them"
 	unfetched  doubt = "some figures could not be fetched, and are left out"

@@ -58,6 +58,9 @@ func (q *querier) read(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if !q.forRule && !q.listing {
+		q.noteDated()
+	}
 	slices.SortFunc(q.rows, func(a, b *row) int { return cmp.Compare(a.first, b.first) })
 	for _, s := range q.selections {
 		hasRows := slices.ContainsFunc(q.rows, func(r *row) bool { return r.shares[s] != nil && s.measured.overlaps(r.span) })
@@ -75,6 +78,19 @@ func (q *querier) read(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// noteDated warns of dated writes that may be in minutes which have not settled. Live answers say only that there were some.
+func (q *querier) noteDated() {
+	from := q.MinuteOf(q.newest) - 1
+	recent := span{q.minutes(from, from+1).first, q.newest}
+	measured := q.those(func(s *selection) bool { return s.hasMetrics && s.measures(recent) })
+	for epoch := recent.last; epoch >= recent.first && len(measured) > 0; epoch-- {
+		if t := q.view.Headline(query.Query{Epoch: &epoch}).Total; t != nil && t.Dated {
+			q.notes.add(dated, span{recent.first, epoch})
+			return
+		}
+	}
 }
 
 // Contain is deferred, and turns a panic into an error. So a fault in one query does not end the agent.

@@ -64,6 +64,8 @@ type script struct {
 	lacks []api.Epochs
 	// dated are in the settled view only, by epoch.
 	dated map[int64]*summary.Batch
+	// tookDated is an epoch in which a node took a dated write.
+	tookDated int64
 
 	view *render.View
 	mux  *http.ServeMux
@@ -128,6 +130,7 @@ func (s *script) figures(epoch int64, settled bool) (r agent.Result) {
 		return agent.Result{Answer: r.Answer}
 	}
 	fleet := must(summary.Merge(epoch, ident.Fleet, slices.Clone(parts), summary.Names{}))
+	fleet.Dated = epoch == s.tookDated
 	r.Total, r.Figures.Summaries, r.Expected, r.Status, r.Reason = total.New(fleet, rows), []*summary.Summary{fleet}, len(rows), node.Converged, ""
 	if len(parts) < len(rows) {
 		r.Status = node.Partial

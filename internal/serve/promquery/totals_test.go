@@ -304,3 +304,14 @@ func TestTheTimeBeforeTheFleetBeganIsEmptyThoughTheNodeLacksIt(t *testing.T) {
 		t.Errorf("without the keepers it gives %+v", r)
 	}
 }
+
+func TestAQueryOfTheNewestMinutesWarnsOfDatedWrites(t *testing.T) {
+	s, rate := newScript(t, steady), "sum(rate("+counter+"[1m]))"
+	for _, s.tookDated = range []int64{newest, ago(90 * time.Second)} {
+		s.want(now, rate, "3", dated)
+		s.want(now.Add(-90*time.Second), rate, "3")
+		s.want(now, "peerstat_answer_counted_nodes", "2")
+	}
+	s.tookDated--
+	s.want(now, rate, "3")
+}
