@@ -8,9 +8,7 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | --- | --- |
 | [sums-that-outlived-their-parts](sums-that-outlived-their-parts.md) | After `--max-history` is raised, a late write can halve a backfilled day whose hours were evicted. |
 | [unsent-rows-that-no-mark-names](unsent-rows-that-no-mark-names.md) | If a disk is lost just after a long cut, retries of undated writes can pass for duplicates. The minutes are owed. |
-| [an-alert-on-a-counter-that-went-quiet](an-alert-on-a-counter-that-went-quiet.md) | An alert that does not name its quiet counter ends after an hour, and a retired counter can keep one for as long. |
 | [one-reply-signs-on-and-off](one-reply-signs-on-and-off.md) | With over a tenth of the nodes dead, a crash before a sign-on is saved can leave all refusing writes. |
-| [late-growth-in-a-rules-rate](late-growth-in-a-rules-rate.md) | Late OTLP growth can still raise a rule's rate, and page: after a gap of 50 epochs, or beside a second gap on another node. |
 | [rows-forgotten-for-want-of-descriptors](rows-forgotten-for-want-of-descriptors.md) | A `--data-dir` that cannot be listed may open another fleet's rows. |
 | [a-rename-dropped-positions](a-rename-dropped-positions.md) | In a container with its own network, a rename across a reboot drops feeders' positions, and says so. |
 | [namesakes-whose-seats-were-lost](namesakes-whose-seats-were-lost.md) | After most disks are lost at once, later minutes stay owed until `forget`. |
@@ -21,6 +19,8 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 
 | File | How it showed |
 | --- | --- |
+| [an-at-inside-a-subquery](an-at-inside-a-subquery.md) | Nested subqueries with `@` gave nothing. |
+| [a-refused-name-that-was-new](a-refused-name-that-was-new.md) | A rare counter lacked a refused write, and nothing was flagged. |
 | [a-rule-over-epochs-that-had-gone](a-rule-over-epochs-that-had-gone.md) | A rule's rate was half the truth on a calm fleet. |
 | [a-backfilled-windows-rate](a-backfilled-windows-rate.md) | A backfilled day's rate was 198 a second for 0.58. |
 | [final-on-both-sides-of-a-cut](final-on-both-sides-of-a-cut.md) | The sides of a cut gave different final figures. |
@@ -207,6 +207,9 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 
 | File | How it showed |
 | --- | --- |
+| [for-through-a-cut-of-all-links](for-through-a-cut-of-all-links.md) | A page came after 75 s, with `for: 40s`. It is open. |
+| [a-missed-epoch-that-is-told-once](a-missed-epoch-that-is-told-once.md) | A stream ended an epoch on an event that was not final. It is open. |
+| [two-leads-on-connectors](two-leads-on-connectors.md) | PromQL lacked a dated write, and a scraped minute lacked `incomplete`. |
 | [the-starved-days-spike](the-starved-days-spike.md) | Open: the spike's epoch ends whole less often than on e10c37fd. |
 | [stripes-inside-a-cut](stripes-inside-a-cut.md) | Labelled metrics were missing inside a cut. |
 | [stripes-through-a-deploy](stripes-through-a-deploy.md) | Labelled metrics were missing during deploys. |

@@ -27,3 +27,5 @@ In the tester's case four of five alerts then ended after five minutes. The fift
 That test also found that `changes(x[1m]) == 0` held for one epoch only. `changes`, `irate`, `delta`, `idelta`, `deriv` and `resets` lacked the five quiet minutes that `rate` has. And `changes` takes NaN for a value that stays, so the third pass took it for a test of presence.
 
 The tests are `alert.TestAnAlertOnLowTrafficOutlastsALongSilence`, `TestARetiredCounterKeepsNoAlertForGoodThatDoesNotNameIt` and `TestAQuietCounterKeepsNoAlertOnHighTraffic`.
+
+**Still open.** A dead route and a retired one give the same writes, so any limit is wrong for one of them. `alert.TestAnAlertThatDoesNotNameItsQuietCounterOutlastsAnHour` is expected to fail.

@@ -15,3 +15,6 @@ The tests are `alert.TestLateGrowthRaisesNoRateAboveTheTruth` and `TestANodeThat
 
 **Still open.** A tester of the last mend saw a rule take 29 a second for a true 20, when a second sender on another node missed the last 10 s too. The guard compares how many nodes are flagged, and not which.
 After a gap of 100 s at epochs of 2 s it took 46 to 53, since the flag had lapsed. be0be60f, which has no guard, does both too.
+
+No rule over today's live answers can mend both. An unflagged range that ends with late growth is the same for a long gap and for a burst that a stop or a stall delayed. A node that is flagged all along and one that is flagged at the end are the same counts, whichever of them returns. To cut the growth there would lose the page for the burst.
+The mend is to date late growth in the summaries. `alert.TestLateGrowthRaisesNoRateWhoeverElseIsFlagged` has both cases, and is expected to fail.

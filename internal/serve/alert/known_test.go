@@ -2,6 +2,7 @@ package alert
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"peerstat/internal/figures/summary"
@@ -54,5 +55,61 @@ func TestManyPendingAlertsOutliveAllTheirSenders(t *testing.T) {
 		if w.until(10); len(w.heard) < len(routes) {
 			t.Errorf("%d of %d have fired", len(w.heard), len(routes))
 		}
+	})
+}
+
+// Each node has a sender of one error a second. The first one's reports are held up for three minutes.
+func TestLateGrowthRaisesNoRateWhoeverElseIsFlagged(t *testing.T) {
+	lost, late := &summary.Batch{Incomplete: []summary.Key{{Kind: summary.Counter, Name: "errors"}}}, errorsOf(180, "/")
+	late.Late = true
+	steady := everyNode(errorsOf(10, "/"))
+	for name, lastMinute := range map[string][]writes{
+		"the flag has lapsed": slices.Repeat([]writes{steady.but(errorsOf(0, "/"))}, 6),
+		"a second node is flagged at the end": append(slices.Repeat([]writes{steady.but(lost)}, 5), func(node int) []*summary.Batch {
+			return []writes{everyNode(lost), steady}[node/2](node)
+		}),
+	} {
+		t.Run(name, func(t *testing.T) {
+			known.Bug(t, "Late OTLP growth can raise a rule's rate, and page", `the alerts are \["[56]\.`, func(t *testing.T) {
+				s := newStage(t, `rules: [{alert: High, expr: 'sum(rate(peerstat_fleet_total[1m])) > 4', annotations: {v: '{{printf "%.1f" $value}}'}}]`)
+				s.run(30, steady)
+				s.run(12, steady.but(lost))
+				for _, one := range lastMinute {
+					s.run(1, one)
+				}
+				s.run(1, steady.but(errorsOf(10, "/"), late, lost))
+				s.want()
+			})
+		})
+	}
+}
+
+func TestAnAlertThatDoesNotNameItsQuietCounterOutlastsAnHour(t *testing.T) {
+	known.Bug(t, "An alert that does not name its quiet counter ends after an hour", `after 4\d\d epochs .* the alerts are \[\]`, func(t *testing.T) {
+		s := newStage(t, shorthand.Replace(`interval: 5m, rules: [{alert: A, expr: 'min(rate(ALL[1m])) < 5'}]`))
+		s.run(31, everyNode(served(1, "/a", "200"), served(100, "/b", "200")))
+		s.run(300, everyNode(served(100, "/b", "200")))
+		s.want("")
+		s.run(100, everyNode(served(100, "/b", "200")))
+		s.want("")
+	})
+}
+
+// The rule holds all along wherever the slow node is counted.
+func TestACutOfAllLinksDoesNotStartForOver(t *testing.T) {
+	known.Bug(t, "A cut that leaves no majority can start `for` over", `has heard \[\]`, func(t *testing.T) {
+		w := newWorld(t, 9)
+		config := w.config(`{alert: Slow, expr: 'max_over_time(slow[1m])', for: 2m}`)
+		w.each(func(m *machine) { m.use(config) })
+		w.until(10)
+		w.senders()[2].slow = []string{"/a"}
+		w.until(15)
+		for i, m := range w.machines {
+			m.side = fmt.Sprint(i)
+		}
+		w.run(2)
+		w.each(func(m *machine) { m.side = "" })
+		w.until(25)
+		w.expect("23 firing /a")
 	})
 }

@@ -7,6 +7,8 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -16,6 +18,7 @@ import (
 	"peerstat/internal/figures/total"
 	"peerstat/internal/serve/render"
 	"peerstat/internal/testtool"
+	"peerstat/internal/testtool/known"
 )
 
 func TestOnlyEpochsThatEndedUnheardArePassedOver(t *testing.T) {
@@ -167,4 +170,37 @@ func TestAWindowIsReadAgainWhenItsEpochTurnsFinal(t *testing.T) {
 			t.Errorf("if %s, the events are:\n%s", name, w.Body)
 		}
 	}
+}
+
+// refilled is an agent whose first read fails. Later ones give the answer, as when its peers are back in reach.
+type refilled struct {
+	*agent.Agent
+	answer agent.Result
+	reads  *atomic.Int32
+}
+
+func (r refilled) Read(context.Context, agent.Ask) (agent.Result, error) {
+	if r.reads.Add(1) == 1 {
+		return agent.Result{}, context.DeadlineExceeded
+	}
+	return r.answer, nil
+}
+
+func TestAMissedEpochIsToldOnceItCanBeFetched(t *testing.T) {
+	known.Bug(t, "After a pause, a stream's last event for an epoch may not be final", "ends on no figures", func(t *testing.T) {
+		var missed agent.Result
+		missed.Epoch = time.Now().Unix() - 100
+		running := serve(t).agent
+		s := &Server{agent: running, view: render.NewView(refilled{running, resultOf(t, missed.Epoch, 7, 0), new(atomic.Int32)})}
+		feed := make(chan agent.Result, 2)
+		feed <- missed
+		later := sync.OnceFunc(func() {
+			feed <- resultOf(t, missed.Epoch+1, 1, 0)
+			close(feed)
+		})
+		w := firstEvent{httptest.NewRecorder(), later}
+		if s.stream(t.Context(), w, query.Query{}, missed.Epoch-1, feed); !strings.Contains(w.Body.String(), `"sum":7`) {
+			t.Errorf("the missed epoch ends on no figures:\n%s", w.Body)
+		}
+	})
 }
