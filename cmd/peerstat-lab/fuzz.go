@@ -25,8 +25,9 @@ var modes = map[string]func(seed uint64) *scenario.Scenario{
 	"plain": scenario.Random, "broken-links": scenario.BrokenLinks, "shapes": scenario.Shaped, "mixed": aim.Mixed, "short": aim.Short,
 	"slow": scenario.Slowed, "stops": scenario.Stops, "restarts": scenario.Restarts, "settling": scenario.Settling,
 	"nat": scenario.BehindNAT, "settling-nat": scenario.SettlingBehindNAT, "settling-restarts": scenario.SettlingRestarts,
-	"settling-dated": scenario.SettlingDated,
-	"sets":           scenario.WithSets(scenario.Random), "settling-sets": scenario.WithSets(scenario.Settling),
+	"settling-dated":  scenario.SettlingDated,
+	"settling-labels": scenario.SettlingLabels,
+	"sets":            scenario.WithSets(scenario.Random), "settling-sets": scenario.WithSets(scenario.Settling),
 }
 
 func modeNames() string { return strings.Join(slices.Sorted(maps.Keys(modes)), ", ") }

@@ -36,6 +36,11 @@ func TestSettlingSchedulesWithDatedWrites(t *testing.T) {
 	wantSound(t, scenario.SettlingDated, "--mode settling-dated ", 1, 40)
 }
 
+func TestSettlingSchedulesWithReadsOfSomeLabels(t *testing.T) {
+	testtool.Long(t)
+	wantSound(t, scenario.SettlingLabels, "--mode settling-labels ", 1, 4)
+}
+
 func TestBrokenLinks(t *testing.T) {
 	testtool.Long(t)
 	wantSound(t, scenario.BrokenLinks, "--broken-links ", 1, 40)

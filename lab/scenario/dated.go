@@ -21,6 +21,17 @@ func SettlingDated(seed uint64) *Scenario {
 	return s
 }
 
+// SettlingLabels is SettlingDated with a second label, which two reads in three do not ask for.
+// No live answer has a dated write, so such a read merges series in the processes' rows, and none in the answers.
+func SettlingLabels(seed uint64) *Scenario {
+	s := SettlingDated(seed)
+	s.Settlement.Kinds = true
+	for i := range s.Settlement.Audits {
+		s.Settlement.Audits[i].Coarse = i%3 > 0
+	}
+	return s
+}
+
 // loseSite empties the disks of a minority's region, unless it has a seed or a node of another fault.
 func (g *lasting) loseSite(at time.Duration) {
 	s := g.s

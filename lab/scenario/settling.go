@@ -8,10 +8,11 @@ import (
 
 // The metrics of a scenario that tests settlement. Each write adds one to both counters, and one observation.
 const (
-	// WritesCounter has no label, and WritesByProcess has the label ProcessLabel.
+	// WritesCounter has no label, and WritesByProcess has the label ProcessLabel, and may have KindLabel.
 	WritesCounter      = "writes"
 	WritesByProcess    = "writes_by_process"
 	ProcessLabel       = "process"
+	KindLabel          = "kind"
 	WritesDistribution = "write_ms"
 )
 
@@ -31,6 +32,8 @@ type Settlement struct {
 	Audits    []Audit
 	// Dated is the share of the writes before Calm that name a time of their own.
 	Dated float64
+	// Kinds has each write say in KindLabel whether it is dated.
+	Kinds bool
 }
 
 // Audit is one machine's read of a window.
@@ -41,6 +44,8 @@ type Audit struct {
 	Window, Ago time.Duration
 	// Steps asks for each minute by itself. Named asks for the metrics by name.
 	Minutes, Steps, ByRegion, Named bool
+	// Coarse asks for no label but ProcessLabel.
+	Coarse bool
 }
 
 // WriteValue returns what a machine observes in its write at some time.

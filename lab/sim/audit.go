@@ -34,14 +34,18 @@ func (m *machine) tally() {
 		m.volume.Fail(fault)
 	}
 	m.life.Label = fmt.Sprint(m.index, ".", len(m.lives))
-	labels, _ := summary.NewLabels(map[string]string{scenario.ProcessLabel: m.life.Label}) // It is a valid label.
+	back, pairs := w.s.WriteDate(m.index, now), map[string]string{scenario.ProcessLabel: m.life.Label}
+	if w.s.Settlement.Kinds {
+		pairs[scenario.KindLabel] = fmt.Sprint("dated-", back > 0)
+	}
+	labels, _ := summary.NewLabels(pairs) // They are valid.
 	value := w.s.WriteValue(m.index, now)
 	write := new(node.Write)
 	write.Batches = []*summary.Batch{
 		{Counters: map[string]uint64{scenario.WritesCounter: 1}, Distributions: map[string][]float64{scenario.WritesDistribution: {value}}, Sets: m.sets(int64(now))},
 		{Labels: labels, Counters: map[string]uint64{scenario.WritesByProcess: 1}},
 	}
-	if back := w.s.WriteDate(m.index, now); back > 0 {
+	if back > 0 {
 		write.At = m.clock().Wall - back
 	}
 	receipt, err := m.node.Write(m.clock(), write)
@@ -64,6 +68,9 @@ func (m *machine) audit(plan scenario.Audit) {
 		if m.shard.world.s.Clients > 0 {
 			ask.Metrics = append(ask.Metrics, scenario.ClientSet)
 		}
+	}
+	if plan.Coarse {
+		ask.Labels = []string{scenario.ProcessLabel}
 	}
 	if plan.Minutes {
 		ask.End, ask.Window = (m.clock().Wall - plan.Ago).Truncate(time.Minute), plan.Window.Truncate(time.Minute)+time.Minute
@@ -123,7 +130,7 @@ func talliedOf(f series.Figures) check.Tallied {
 			t.Clients = distinctOf(m)
 		case scenario.WritesByProcess:
 			for _, s := range m.Series {
-				t.ByProcess[s.Labels.Get(scenario.ProcessLabel)] = count(&s.Figures)
+				t.ByProcess[s.Labels.Get(scenario.ProcessLabel)] += count(&s.Figures)
 			}
 		}
 	}
