@@ -9,9 +9,10 @@
 **Fix.** If neither view has folded the metric, each series comes from the one that has more of it, and a set has the members of both. The excuses are gone.
 
 **Our first fix counted writes twice,** with no fault, as an independent test on real agents found: 2,001 for 1,001, and a final 12 for 6. A read of some labels dropped the others only where series then merged. So one view had `{code=200}` and the other `{}` for the same write.
-We had thought of that, and wrongly taken both views to be coarsened alike. No random schedule asks for only some labels. Series are now compared only if all of them have the same names of labels, which no way of dropping labels can get round, and coarsening always drops them.
+We had thought of that, and wrongly taken both views to be coarsened alike. No random schedule asked for only some labels, and the simulator kept only the last series of each process. Series are now compared only if all of them have the same names of labels, which no way of dropping labels can get round, and coarsening always drops them.
 Each view has a reading at most once. With the same names and no fold, it is in the same series of both. Each series is taken from one view, so no reading is taken twice.
 `summary.TestNoReadingCountsTwiceHoweverTheViewsAreCoarsened` and `faults.TestAReadOfSomeLabelsCountsNoWriteTwice` show it.
+So does `bench.TestSettlingSchedulesWithReadsOfSomeLabels`: with the first fix put back, two of its four schedules fail, as with 498 of 322 writes. With the second, 150 more on seeds from 7100000 all passed.
 
 **Rejected.** Rows could carry their dated writes apart, to be added to the live answers. But a lost row takes its feeders' positions along. A follower then sends the very lines that the answer counted again, as dated writes, and the sum would have them twice where the larger view is exact.
 Nor would it help with the epoch of a crash, since no node knows whether an answer has that.

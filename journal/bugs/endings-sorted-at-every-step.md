@@ -6,4 +6,6 @@
 
 **The cause.** Each row of dated writes has a boot of its own. The node kept an empty ending for each, and sorted them all at every step.
 
-**The fix.** Empty endings are not kept. It is a cost, so it has no test: the tester's case was run again, and took 7.9 s.
+**The fix.** Empty endings are not kept. The tester's case was run again, and took 7.9 s.
+
+**Test.** `own.TestRowsOfDatedWritesLeaveNoEndingsToSort`.
