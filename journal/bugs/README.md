@@ -7,10 +7,7 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | File | How it shows |
 | --- | --- |
 | [sums-that-outlived-their-parts](sums-that-outlived-their-parts.md) | After `--max-history` is raised, a late write can halve a backfilled day whose hours were evicted. |
-| [unsent-rows-that-no-mark-names](unsent-rows-that-no-mark-names.md) | If a disk is lost just after a long cut, retries of undated writes can pass for duplicates. The minutes are owed. |
 | [one-reply-signs-on-and-off](one-reply-signs-on-and-off.md) | With over a tenth of the nodes dead, a crash before a sign-on is saved can leave all refusing writes. |
-| [rows-forgotten-for-want-of-descriptors](rows-forgotten-for-want-of-descriptors.md) | A `--data-dir` that cannot be listed may open another fleet's rows. |
-| [a-rename-dropped-positions](a-rename-dropped-positions.md) | In a container with its own network, a rename across a reboot drops feeders' positions, and says so. |
 | [namesakes-whose-seats-were-lost](namesakes-whose-seats-were-lost.md) | After most disks are lost at once, later minutes stay owed until `forget`. |
 | [wakes-at-heavy-loss](wakes-at-heavy-loss.md) | At 60% loss nodes take so much CPU that some schedules cannot be simulated in three minutes. |
 | [untraced-under-overload](untraced-under-overload.md) | Some faults were seen under load, and not traced. |
@@ -45,7 +42,8 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | [a-lost-feeder-resolved-an-alert](a-lost-feeder-resolved-an-alert.md) | An alert ended when its slow service stopped answering. |
 | [an-upgrade-that-awaited-its-predecessor](an-upgrade-that-awaited-its-predecessor.md) | No minute turned final after an upgrade on empty disks. |
 | [entries-after-damaged-checkpoints](entries-after-damaged-checkpoints.md) | After a fix, damage to idle epochs took the intact writes after them. |
-| [unsent-rows-that-no-mark-names](unsent-rows-that-no-mark-names.md) | Retries of lost dated writes still passed for duplicates. |
+| [unsent-rows-that-no-mark-names](unsent-rows-that-no-mark-names.md) | Retries of lost dated writes still passed for duplicates. Those of undated ones can after a long cut. |
+| [limits-that-had-no-test](limits-that-had-no-test.md) | Drifting clocks, lost breakdowns, two faults of large rosters and idle memory. These are open. |
 | [retries-with-no-flag](retries-with-no-flag.md) | Some retries counted twice with no flag. They are now known, or flagged. |
 | [old-minutes-that-were-never-taken](old-minutes-that-were-never-taken.md) | After hours of downtime, new minutes stayed open and a leave exited with 6. |
 | [numbers-that-alternate-between-rows](numbers-that-alternate-between-rows.md) | After a crash, retries of a backfill with no gap were refused. |
@@ -119,6 +117,7 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | File | How it showed |
 | --- | --- |
 | [rows-forgotten-for-want-of-descriptors](rows-forgotten-for-want-of-descriptors.md) | Rows that could not be read passed for absent. |
+| [another-fleets-rows](another-fleets-rows.md) | An agent whose `--data-dir` could not be listed answered from another fleet's rows. |
 | [a-rollback-after-a-crash](a-rollback-after-a-crash.md) | e10c37fd lacked the writes that only a crashed agent's log had. |
 | [a-page-fault-on-a-hung-disk](a-page-fault-on-a-hung-disk.md) | A disk that hung under a read of cold rows stopped its agent. |
 | [a-clean-restart-on-a-full-disk](a-clean-restart-on-a-full-disk.md) | After a restart or a power cut on a full disk, later minutes stayed owed. |

@@ -28,5 +28,15 @@ What is short is flagged. The cost is one small row for each move of a node that
 Keepers are chosen by region, so that id would need a region with no nodes in every sum, and it was not built. On an empty disk the backlog is flagged, since only keepers had the position. On the untouched folder it is not.
 With no `--data-dir` the folder follows a rename, so this takes a change of both settings.
 
+To flag or refuse the untouched folder, its process needs some sign that another ran meanwhile. These were weighed, and none was built.
+
+| Sign | Why not |
+| --- | --- |
+| An absence of over a minute | Every reboot would flag its backlog, which is right. |
+| The roster says that a newcomer replaced the name | Any scale-out does that. It lasts an hour, and misses a change of region. |
+| A file outside `--data-dir` that names the last agent of an address | A container or a private `/tmp` loses it, and the agent would write where it was not told to. |
+
+A follower that runs through both changes needs no sign, since it goes back by 10 s at most.
+
 **Tests.** `own.TestAPositionIsNotGivenOnceAnotherIDHasReadOn`, `TestAChangeThatIsUndoneWithItsFolderKeepsThePosition`, `TestAPossibleCloneCostsItsOriginalNoPosition`, `TestACloneOfAStoppedNodeCostsItNoBacklog` and `TestTheKeepersOfAFormerIDAreAskedUntilTheyReply`.
 `TestAPositionIsNotGivenOnceAnotherIDHasReadOnWithoutTheFolder` is expected to fail.

@@ -16,4 +16,36 @@ Three more ways to the first fault were found by reading, and mended with it. Th
 
 **Cost.** About 10 bytes and the feeder's id in the log's table for each unsent run, until its row is taken. A process's hour leaves one round trip after its last minute.
 
-**Not covered.** Marks name only dated rows. After a long cut, the newest minute can leave a moment before earlier ones. If the disk is lost just then, retries of their undated writes are duplicates, and those minutes are owed.
+## Undated writes: open
+
+Marks name only dated rows. After a cut the newest minute leaves first, and its mark has the numbers of the earlier ones. If the disk is lost before those leave, retries of their writes are duplicates, and the minutes are owed.
+
+A real agent took 86 named writes beside 900 new series in every epoch, and its two peers were paused for three minutes. It was killed just after they resumed, and came back on an empty disk. All 86 were then sent again, in one fleet for each row.
+
+| Killed after | Duplicates | The window then |
+| --- | --- | --- |
+| 0.1 s | 1 | 86 |
+| 0.3 or 0.7 s | 86 | **5**, owed |
+| 1.2, 2 or 3.5 s | 86 | 86 |
+
+With small rows, five fleets of five were exact.
+
+**What failed.** Undated writes were noted as dated ones are, and the next process read the named rows by the minute. That passes the test. But each row of a cut then lists all before it, for each feeder.
+
+| The rows of an hour's cut | Today | With the names |
+| --- | --- | --- |
+| 1 feeder | 4.7 KB | 161 KB |
+| 10 | 18 KB | 1.6 MB |
+| 100 | 156 KB | 12 MB, and the marks of 54 rows of 65 pass for full |
+
+That would burden every cut, and crowd out marks that are needed far more often. Minutes also expire after six hours, and an hour does not say which of them it has.
+
+**What was weighed.**
+
+- One run for all the unsent rows is small. But if any of them is lost, the retries of the others count twice, or all are refused.
+- Holding marks back until the earlier rows have left would have retries count twice after a crash in the next epoch.
+- Sending the oldest minute first would put the epoch that a live answer has just counted behind the whole backlog.
+
+A mark could give that one run, and the next process take out of it what each minute's own mark vouches for. That would be small and exact. It changes the marks and the log's table, and was not built.
+
+`own.TestAnUndatedWriteIsADuplicateOnlyIfItsRowHasLeft` is expected to fail.

@@ -123,6 +123,24 @@ func TestAPositionIsNotGivenOnceAnotherIDHasReadOnWithoutTheFolder(t *testing.T)
 	})
 }
 
+// A container that has its own network sees no card with a device, so its machine is zero.
+func TestAPositionOutlastsARenameAcrossARebootInAContainer(t *testing.T) {
+	known.Bug(t, "In a container, a rename across a reboot drops feeders' positions", `it has no position`, func(t *testing.T) {
+		h := newHost(t)
+		h.seat = 1
+		h.start(false)
+		h.live("old")
+		h.name, h.seat = "b", 3
+		h.start(false)
+		h.check(nil)
+		if latest := h.book.Latest("f"); latest.Sequence == 0 {
+			known.Errorf(t, "nothing tells a follower that it has lost its position")
+		} else if latest.Position != "old" {
+			t.Error("it has no position")
+		}
+	})
+}
+
 // The disk is a snapshot, and the node ran on in its former region.
 func TestTheKeepersOfAFormerIDAreAskedUntilTheyReply(t *testing.T) {
 	h := newHost(t)
