@@ -83,7 +83,16 @@ func (k Key) isAheadOf(wall time.Duration) bool { return k.Start > int64((wall+t
 
 // hasRoomFor reports whether the node would keep a row of another's. One from the future is offered again in its time.
 func (s *Service) hasRoomFor(k Key) bool {
-	return !s.expired(k) && k.End() > s.expiry.floor && !k.isAheadOf(s.Now.Wall)
+	return !s.expired(k) && s.evictedWith(k) > s.expiry.floor && !k.isAheadOf(s.Now.Wall)
+}
+
+// evictedWith returns the floor at which a row is given up for room. A day is made from its hours alone, so while they can grow it goes
+// with the first. Otherwise it would hide late writes to the rest, until those outweighed it and took its place.
+func (s *Service) evictedWith(k Key) int64 {
+	if k.Span == Day && !s.expired(Key{Period: k.Period}) {
+		return k.Start + Hour.Seconds()
+	}
+	return k.End()
 }
 
 // cramped reports whether the node should leave the keeping to roomier ones. Late rows could not pass through it,
@@ -157,18 +166,18 @@ func (s *Service) evict() {
 	oldest := int64(never)
 	for _, sh := range s.shelves {
 		for i := range sh.rows {
-			if e := &sh.rows[i]; e.End() < oldest && spare(e) {
-				oldest = e.End()
+			if e := &sh.rows[i]; s.evictedWith(e.Key) < oldest && spare(e) {
+				oldest = s.evictedWith(e.Key)
 			}
 		}
 	}
 	if oldest == never || slices.ContainsFunc(s.shelves, func(sh *shelf) bool {
-		return slices.ContainsFunc(sh.rows, func(e entry) bool { return e.End() == oldest && sh.isPassingOn(&e) })
+		return slices.ContainsFunc(sh.rows, func(e entry) bool { return s.evictedWith(e.Key) == oldest && sh.isPassingOn(&e) })
 	}) {
 		return
 	}
 	s.expiry.floor = max(s.expiry.floor, oldest)
 	for _, sh := range s.shelves {
-		s.drop(sh, func(e *entry) bool { return e.End() == oldest && spare(e) })
+		s.drop(sh, func(e *entry) bool { return s.evictedWith(e.Key) == oldest && spare(e) })
 	}
 }

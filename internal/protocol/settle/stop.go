@@ -163,7 +163,7 @@ func (s *Service) Stranded() (keys []Key) {
 		for i := range sh.rows {
 			switch e := &sh.rows[i]; {
 			case e.proof == bequeathed, s.mayBeRefused(e.Key):
-			case e.End() <= sh.givenUp && (e.taken || !e.given):
+			case s.evictedWith(e.Key) <= sh.givenUp && (e.taken || !e.given):
 			case e.Level == Process && sh.vouched && e.safe:
 			case e.Level != Process && (sh.vouched || s.isFresh(e)):
 			default:

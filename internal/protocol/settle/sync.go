@@ -388,7 +388,7 @@ func (sh *shelf) doubt(t *tie, c *check, theirs map[int]uint64, haste bool) {
 
 // speaksFor reports whether a peer that has been sent a row, or has not asked for it, thereby has it.
 func (s *Service) speaksFor(a *response, e *entry) bool {
-	return a.flags&unsaved == 0 && e.End() > a.floor && !s.mayBeRefused(e.Key)
+	return a.flags&unsaved == 0 && s.evictedWith(e.Key) > a.floor && !s.mayBeRefused(e.Key)
 }
 
 // delivered acts on the rows that a keeper is known to have: it reports the node's own, and drops others' if it may.
