@@ -89,20 +89,46 @@ func TestDatedWritesReachAnHourWhoseRowsAreLost(t *testing.T) {
 
 // The minute lies before the fleet's first, so its rows are all of late writes, and as light as those that follow.
 func TestDatedWritesReachAMinuteOfDatedWritesWhoseRowsAreLost(t *testing.T) {
+	each(t, otherSites, func(t *testing.T, other int) {
+		s := sitesOfTwo(t)
+		s.first -= 360
+		s.sell(10, true, 0)
+		s.until(s.Now() + 7*time.Minute)
+		s.loseSites(other)
+		s.sell(100, true, 0)
+		s.until(s.Now() + 2*time.Minute)
+		if r := s.salesOn(9, s.minute()); r.least != 110 {
+			t.Errorf("the minute has %v", r)
+		}
+	})
+}
+
+func TestABackfillSendsUnderTwoKilobytesAWrite(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
-	known.Bug(t, "A late write can miss a minute whose rows were lost", `the minute has`, func(t *testing.T) {
-		for other := 1; other < 5; other++ {
-			s := sitesOfTwo(t)
-			s.first -= 360
-			s.sell(10, true, 0)
-			s.until(s.Now() + 7*time.Minute)
-			s.loseSites(other)
-			s.sell(100, true, 0)
-			s.until(s.Now() + 2*time.Minute)
-			if r := s.salesOn(9, s.minute()); r.least != 110 {
-				t.Errorf("the minute has %v", r)
-				return
+	known.Bug(t, "A large backfill sends many times its size", `a write takes`, func(t *testing.T) {
+		const epochs, writes = 12, 12 * 60 * 3
+		s := openShops(t, nil, 2, 2, 2)
+		s.until(s.midway(s.first))
+		hour := s.first - 24*360 - (s.Base()+s.first)%360
+		for range epochs {
+			for s.first = hour; s.first < hour+360; s.first += 6 {
+				s.sell(1, true, 0, 1, 2)
 			}
+			s.until(s.Now() + s.Length)
+		}
+		s.until(s.Now() + time.Minute)
+		var bytes int64
+		for _, epoch := range s.Record().Traffic {
+			for _, sent := range epoch.Settling {
+				bytes += sent
+			}
+		}
+		if r := s.salesOn(5, node.Ask{End: s.Open(s.Base()+hour) + time.Hour, Window: time.Hour, Once: true}); r.least != writes {
+			known.Errorf(t, "the hour has %v, of %d", r, writes)
+		}
+		if each := bytes / writes; each > 2000 {
+			t.Errorf("a write takes %d bytes", each)
 		}
 	})
 }

@@ -85,7 +85,7 @@ func (w writes) Late(row Row) (names []Part, all bool) {
 		}
 	}
 	slices.SortFunc(names, Part.Compare)
-	return names, true
+	return names, !w.unnamed
 }
 
 func (w writes) Graft(sum Row, late []Row) (Row, error) {
@@ -133,8 +133,10 @@ type fleet struct {
 	// written has the minute of each write, by its number.
 	written []int64
 	// late has the names of the late writes' rows.
-	late  map[uint32]Part
-	bytes int
+	late map[uint32]Part
+	// unnamed has sums say that they may have others too.
+	unnamed bool
+	bytes   int
 }
 
 const testStart = 1_800_000_000 * time.Second

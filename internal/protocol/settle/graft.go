@@ -55,10 +55,12 @@ func (p Part) shelf() Shelf {
 	return Shelf{Level: Cluster, ID: ident.ID{Region: p.region, Node: uint64(p.cluster) << (64 - clusterBits)}}
 }
 
-// grafts are the sums that this node makes, and that outweigh the parts which it has.
+// grafts are the sums that this node makes, and that outweigh the parts which it has, and those that have displaced another.
 type grafts struct {
 	of   map[Key]*graft
 	busy bool
+	// waitingBytes is the size of peers' sums that are being compared with the copies held.
+	waitingBytes int
 }
 
 // graftBytes is about what a graft takes with its key. It lasts as long as its row.
@@ -73,6 +75,8 @@ type graft struct {
 	dueAt time.Duration
 	// wait is how long that was put off after the last failure.
 	wait time.Duration
+	// displaced is a copy with late rows that the one held lacks (displace.go).
+	displaced *Row
 }
 
 func (s *Service) graftOf(key Key) *graft {
@@ -88,16 +92,20 @@ func (s *Service) graftOf(key Key) *graft {
 // takesGrafts reports whether a row is a sum that names its late rows.
 func (k Key) takesGrafts() bool { return Cluster <= k.Level && k.Level <= Fleet && k.Span < Day }
 
-// noteParts is told what the parts of a sum that this node makes weigh. A block's sum is a row for each slice.
-func (s *Service) noteParts(key Key, parts uint64) {
-	for ; key.takesGrafts() && key.Slice < Slices; key.Slice++ {
-		if held := s.held(key.Shelf()).weight(key); held > parts {
+// slices yields the keys of the rows that a sum becomes. A block's is one for each slice.
+func (k Key) slices(yield func(Key) bool) {
+	for yield(k) && k.Level == Block && k.Slice < Slices-1 {
+		k.Slice++
+	}
+}
+
+// noteParts is told what the parts of a sum that this node makes weigh.
+func (s *Service) noteParts(sum Key, parts uint64) {
+	for key := range sum.slices {
+		if held := s.held(key.Shelf()).weight(key); held > parts && key.takesGrafts() {
 			if g := s.graftOf(key); g.parts != parts || g.held != held {
 				g.parts, g.held, g.dueAt = parts, held, min(g.dueAt, s.Now.Mono+graftAfter)
 			}
-		}
-		if key.Level != Block {
-			return
 		}
 	}
 }
@@ -129,12 +137,17 @@ func (s *Service) noteHeavier(sh *shelf, q *request, a *response) {
 
 // graft sees to the sum that has been due the longest, and goes on while there are more.
 func (s *Service) graft() {
+	for key, g := range s.grafts.of {
+		if g.displaced != nil {
+			s.sides.mark(key, s.Now.Mono+followsIn)
+		}
+	}
 	if s.grafts.busy || s.stopping || !s.HasRoom() {
 		return
 	}
 	maps.DeleteFunc(s.grafts.of, func(key Key, g *graft) bool {
 		isIdle := g.held == 0 && g.dueAt == clock.Never // A keeper says again that it has more, once the sum has changed.
-		return isIdle || !s.held(key.below()).first || s.held(key.Shelf()).find(key) == nil
+		return g.displaced == nil && (isIdle || !s.held(key.below()).first) || s.held(key.Shelf()).find(key) == nil
 	})
 	var key Key
 	var next *graft
@@ -147,7 +160,11 @@ func (s *Service) graft() {
 		return
 	}
 	s.grafts.busy, next.dueAt = true, clock.Never
-	s.compareNames(key, next, func(ok bool) {
+	step := s.compareNames
+	if next.displaced != nil {
+		step = s.restore
+	}
+	step(key, next, func(ok bool) {
 		if s.grafts.busy = false; ok {
 			next.wait = 0
 		} else {
@@ -162,12 +179,12 @@ func (s *Service) graft() {
 
 // compareNames finds the late rows that a sum's parts have, and the sum lacks. It calls done once, with false if it should be tried again.
 func (s *Service) compareNames(key Key, g *graft, done func(ok bool)) {
-	keys, below := []Key{key}, s.held(key.below())
-	for at, _ := below.search(Key{Period: key.Period}); at < len(below.rows) && below.rows[at].Period == key.Period; at++ {
-		keys = append(keys, below.rows[at].Key)
+	keys := []Key{key}
+	for _, e := range s.held(key.below()).of(key.Period) {
+		keys = append(keys, e.Key)
 	}
 	var sum Row
-	var late, lacking []Part
+	var late, absent []Part
 	var missed misses
 	store, figures := s.Store, s.Figures
 	s.Offload(func() {
@@ -181,10 +198,7 @@ func (s *Service) compareNames(key Key, g *graft, done func(ok bool)) {
 			late = append(late, names...)
 		}
 		if has, all := figures.Late(sum); all {
-			lacking = slices.DeleteFunc(slices.Clone(late), func(p Part) bool {
-				_, found := slices.BinarySearchFunc(has, p, Part.Compare)
-				return found
-			})
+			absent = lacking(late, has)
 		}
 	}, func() {
 		switch s.missed(missed); {
@@ -192,9 +206,13 @@ func (s *Service) compareNames(key Key, g *graft, done func(ok bool)) {
 			done(false)
 		case g.outweighed && late != nil:
 			s.fetchHeavier(key, g, done)
-		case len(lacking) > 0:
-			s.Rand.Shuffle(len(lacking), func(i, j int) { lacking[i], lacking[j] = lacking[j], lacking[i] }) // Some may be lost by now.
-			s.fetchScions(sum, g, lacking[:min(len(lacking), maxScions)], done)
+		case len(absent) > 0:
+			s.fetchScions(sum, absent, func(grown Row, ok bool) {
+				if grown.Weight > sum.Weight {
+					s.takeGraft(grown, g)
+				}
+				done(ok)
+			})
 		default:
 			done(true)
 		}
@@ -227,7 +245,10 @@ func (s *Service) takeGraft(sum Row, g *graft) {
 }
 
 // fetchScions reads some late rows from their keepers, and adds them to a sum that lacks them.
-func (s *Service) fetchScions(sum Row, g *graft, names []Part, done func(ok bool)) {
+// It calls done once, with the sum as it was if none was added, and with false if none was found.
+func (s *Service) fetchScions(sum Row, names []Part, done func(grown Row, ok bool)) {
+	s.Rand.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] }) // Some may be lost by now.
+	names = names[:min(len(names), maxScions)]
 	scions, left := map[Key]Row{}, len(names)
 	for _, name := range names {
 		s.Read(queryOf(name.shelf(), sum.Period, name.source), func(rows []Row, _ error) {
@@ -237,26 +258,26 @@ func (s *Service) fetchScions(sum Row, g *graft, names []Part, done func(ok bool
 				}
 			}
 			if left--; left == 0 {
-				s.addScions(sum, g, slices.SortedFunc(maps.Values(scions), func(a, b Row) int { return a.Compare(b.Key) }), done)
+				s.addScions(sum, slices.SortedFunc(maps.Values(scions), func(a, b Row) int { return a.Compare(b.Key) }), done)
 			}
 		})
 	}
 }
 
-func (s *Service) addScions(sum Row, g *graft, scions []Row, done func(ok bool)) {
+func (s *Service) addScions(sum Row, scions []Row, done func(grown Row, ok bool)) {
 	if len(scions) == 0 {
-		done(false)
+		done(sum, false)
 		return
 	}
+	var grown Row
 	var err error
 	figures := s.Figures
-	s.Offload(func() { sum, err = figures.Graft(sum, scions) }, func() {
-		if err != nil || len(sum.Body) > MaxBody {
+	s.Offload(func() { grown, err = figures.Graft(sum, scions) }, func() {
+		if err != nil || len(grown.Body) > MaxBody {
+			grown = sum
 			s.expiry.failed++
-		} else {
-			s.takeGraft(sum, g)
 		}
-		done(true)
+		done(grown, true)
 	})
 }
 

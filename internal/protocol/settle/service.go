@@ -12,7 +12,8 @@
 //
 // That is delivery, repair and healing. Nothing counts twice, because a sum has one row of each source. Nodes need not
 // agree on who keeps what: a sum made from too few rows is lighter than the one made from all, and gives way to it.
-// Where rows are lost for good, late ones are added to the sum that has outlived them (graft.go).
+// Where rows are lost for good, late ones are added to the sum that has outlived them (graft.go), even if they
+// outweigh it (displace.go).
 //
 // Like the node that drives it, a Service is a pure state machine and is not safe for concurrent use.
 package settle
@@ -245,7 +246,7 @@ type Status struct {
 
 // Status counts the node's rows.
 func (s *Service) Status() Status {
-	status := Status{Failed: s.expiry.failed, Memory: len(s.grafts.of) * graftBytes}
+	status := Status{Failed: s.expiry.failed, Memory: len(s.grafts.of)*graftBytes + s.grafts.displacedBytes()}
 	for _, sh := range s.shelves {
 		status.Rows, status.Memory = status.Rows+len(sh.rows), status.Memory+sh.memory()
 		for i := range sh.rows {

@@ -31,7 +31,7 @@ type entry struct {
 	weight uint64
 	// unsent has the bit of each tie whose peer lacks the row, and unsure of each whose peer is to be asked.
 	unsent, unsure uint8
-	// given is set if the row came through Put, and taken once another node has had it.
+	// given is set if the row came through Put or is a sum that the node has made of late rows, and taken once another node has had it.
 	given, taken bool
 	// entrusted is set if it came from a node that was stopping.
 	entrusted bool
@@ -113,6 +113,13 @@ func (sh *shelf) runs(yield func([]entry) bool) {
 	}
 }
 
+// of returns the rows of one period.
+func (sh *shelf) of(p Period) []entry {
+	from, _ := sh.search(Key{Period: p})
+	rows := sh.rows[from:]
+	return rows[:sort.Search(len(rows), func(i int) bool { return rows[i].Period != p })]
+}
+
 // find returns a row's entry or nil. It is valid until the shelf next changes.
 func (sh *shelf) find(key Key) *entry {
 	if at, ok := sh.search(key); ok {
@@ -140,6 +147,7 @@ func (s *Service) keep(sh *shelf, row Row) *entry {
 	e := s.index(sh, row)
 	if e != nil {
 		s.Store.Put(row)
+		s.noteTie(Key{Source(sh.name), row.Period}, row)
 	}
 	return e
 }

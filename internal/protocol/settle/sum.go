@@ -15,10 +15,11 @@ type sum struct {
 	Row
 	parts []Key
 
-	made   []Row
-	missed misses
-	err    error
-	done   bool
+	// displaced has what displacedBy returns for each row that is made.
+	made, displaced []Row
+	missed          misses
+	err             error
+	done            bool
 }
 
 // rolledInto returns the key of the hour or day that a row is part of, if its shelf makes one. Caches make none.
@@ -103,7 +104,11 @@ func (s *Service) sum(due func(*shelf) []*sum) {
 			store.CatchUp()
 		}
 		for i, bytes := 0, 0; i < len(job) && bytes < sumBytes; i++ {
-			bytes += job[i].make(store, figures)
+			m := job[i]
+			bytes += m.make(store, figures)
+			for _, row := range m.made {
+				m.displaced = append(m.displaced, displacedBy(row, store, figures))
+			}
 		}
 	}, func() {
 		s.summing = false
@@ -179,7 +184,7 @@ func (s *Service) summed(m *sum) {
 		m.made = nil
 		s.expiry.failed++
 	}
-	for _, row := range m.made {
+	for i, row := range m.made {
 		if row.Level != Process && !s.hasRoomFor(row.Key) {
 			continue
 		}
@@ -193,8 +198,10 @@ func (s *Service) summed(m *sum) {
 				s.sendLateHour(sh, e)
 			}
 		default:
+			e.given = row.takesGrafts() && hasLateRows(s.Figures, row)
 			s.offer(sh)
 		}
+		s.noteDisplaced(m.displaced[i], row)
 	}
 	if m.Level == Block || s.held(m.Shelf()).weight(m.Key) < m.Weight {
 		if m.shelf.summed == nil {

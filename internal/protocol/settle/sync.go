@@ -46,13 +46,14 @@ type tie struct {
 	sending *link.Transfer
 }
 
-// reset forgets what a keeper has. Its next check will show that for the rows up to a cutoff.
+// reset forgets what a keeper has. Its next check will show that for the rows up to a cutoff,
+// but for a new sum of late rows: the keeper's copy may have others that weigh the same.
 func (sh *shelf) reset(t *tie, cutoff int64) {
 	t.checked, t.covered = false, nil
 	for i := range sh.rows {
 		e := &sh.rows[i]
 		e.unsent, e.unsure = e.unsent&^t.bit, e.unsure&^t.bit
-		if e.End() > cutoff {
+		if e.End() > cutoff || e.given && !e.taken && e.isSum() {
 			e.owe(t.bit)
 		}
 	}
@@ -225,12 +226,13 @@ func (s *Service) serveSync(from link.Sender, r *wire.Reader) {
 		return
 	}
 	for _, row := range q.rows {
-		if s.wants(sh, row) && !s.stopping { // the reply declines
-			if sh = s.shelf(q.shelf); q.flags&oneSided != 0 {
-				s.takeOneSided(sh, row)
+		later := func() {
+			if s.takeRow(row, q, back) && s.held(q.shelf).first && !s.Link.Strained() {
+				s.offer(s.held(q.shelf))
 			}
-			e := s.keep(sh, row)
-			e.unsent, e.entrusted = e.unsent&^back.bit, q.flags&stops != 0
+		}
+		if (q.flags&stops != 0 || !s.compareFirst(row, later)) && s.takeRow(row, q, back) { // A stop is told only of rows that are saved.
+			sh = s.held(q.shelf)
 			if row.Level == Process && row.ID == from.ID && q.flags&(stops|spareCopy) == 0 && s.Joined() && !s.sendsOneCopy() {
 				passesOn = true
 				s.passOn(row)
@@ -261,6 +263,23 @@ func (s *Service) serveSync(from link.Sender, r *wire.Reader) {
 	} else {
 		s.replyNow(from.Peer, a.append(s.replyHead(id)))
 	}
+}
+
+// takeRow stores one of a request's rows, if the node wants it. A node that stops wants none, and its reply declines.
+func (s *Service) takeRow(row Row, q *request, back *tie) bool {
+	if !s.wants(s.held(q.shelf), row) || s.stopping {
+		return false
+	}
+	sh := s.shelf(q.shelf)
+	if q.flags&oneSided != 0 {
+		s.takeOneSided(sh, row)
+	}
+	e := s.keep(sh, row)
+	if e.entrusted = q.flags&stops != 0; !back.cut {
+		e.unsent &^= back.bit
+	}
+	s.noteTie(row.Key, row)
+	return true
 }
 
 // replyOnceSaved answers a peer that is stopping. If only the reply were lost, that would wait for it as for a slow disk.
