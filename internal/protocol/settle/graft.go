@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"maps"
 	"slices"
+	"sort"
 	"time"
 
 	"peerstat/internal/base/clock"
@@ -41,14 +42,35 @@ func (p Part) Compare(o Part) int {
 	return cmp.Or(cmp.Compare(p.region, o.region), cmp.Compare(p.cluster, o.cluster), cmp.Compare(p.source, o.source))
 }
 
-// Append appends ten bytes.
-func (p Part) Append(b []byte) []byte {
-	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint32(b, p.region), p.cluster), p.source)
+// AppendParts appends names that are in order. The first of each shelf takes ten bytes, and any other four.
+func AppendParts(b []byte, names []Part) []byte {
+	var firsts, others []byte
+	shelves := 0
+	for ; len(names) > 0; shelves++ {
+		p := names[0]
+		n := sort.Search(len(names), func(i int) bool { return names[i].shelf() != p.shelf() })
+		firsts = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint32(firsts, p.region), p.cluster), p.source)
+		others = wire.AppendInt(others, n-1)
+		for _, other := range names[1:n] {
+			others = binary.BigEndian.AppendUint32(others, other.source)
+		}
+		names = names[n:]
+	}
+	return append(append(wire.AppendInt(b, shelves), firsts...), others...)
 }
 
-// ReadPart reads what Append wrote.
-func ReadPart(r *wire.Reader) Part {
-	return Part{r.Uint32(), r.Uint16() % (1 << clusterBits), r.Uint32()}
+// ReadParts reads what AppendParts wrote, which ends the input.
+func ReadParts(r *wire.Reader, limit int) (names []Part) {
+	firsts := readList(r, limit, func() Part { return Part{r.Uint32(), r.Uint16() % (1 << clusterBits), r.Uint32()} })
+	if r.Len() == 0 {
+		return firsts
+	}
+	limit -= len(firsts)
+	for _, p := range firsts {
+		others := readList(r, limit, func() Part { return Part{p.region, p.cluster, r.Uint32()} })
+		names, limit = append(append(names, p), others...), limit-len(others)
+	}
+	return names
 }
 
 func (p Part) shelf() Shelf {

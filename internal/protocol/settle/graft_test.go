@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"peerstat/internal/base/wire"
 	"peerstat/internal/testtool"
 )
 
@@ -65,5 +66,21 @@ func TestAGraftGivesWayWhenThePartsComeBack(t *testing.T) {
 		f.nodes[0].writeLate(1)
 		f.run(healsWithin)
 		writer.expect(nil)
+	}
+}
+
+func TestNamesOfOneShelfTakeFourBytesEach(t *testing.T) {
+	var names []Part
+	for i := range uint32(300) {
+		names = append(names, Part{i / 200, uint16(i / 100), i})
+	}
+	encoded := AppendParts(nil, names)
+	r := wire.NewReader(encoded)
+	if got := ReadParts(r, len(names)); r.Err() != nil || !slices.Equal(got, names) || len(encoded) > 4*len(names)+24 {
+		t.Errorf("%d bytes give %v (%v)", len(encoded), got, r.Err())
+	}
+	r = wire.NewReader(encoded)
+	if ReadParts(r, len(names)-1); r.Err() == nil {
+		t.Error("too many names are taken")
 	}
 }

@@ -40,29 +40,23 @@ func lateOf(parts []*Body) lateNames {
 // flag takes the place of a live row's stripes. So it costs no byte, and e10c37fd clears it in any sum from which it drops the names.
 func (l lateNames) flag() int {
 	if l.all {
-		return 1
+		return 1 + min(len(l.names), 1)
 	}
 	return 0
 }
 
 func (l lateNames) append(head []byte) []byte {
-	if l.names != nil {
-		head = wire.AppendInt(head, len(l.names))
+	if l.names == nil {
+		return head
 	}
-	for _, name := range l.names {
-		head = name.Append(head)
-	}
-	return head
+	return settle.AppendParts(head, l.names)
 }
 
 func (b *Body) readLate(head *wire.Reader) {
-	if b.late.all = b.stripes == 1 && b.live.total() == 0; head.Len() == 0 {
+	if b.late.all = b.stripes > 0 && b.live.total() == 0; head.Len() == 0 {
 		return
 	}
-	for range head.Int(min(maxLateNames, head.Len())) {
-		b.late.names = append(b.late.names, settle.ReadPart(head))
-	}
-	if !slices.IsSortedFunc(b.late.names, settle.Part.Compare) {
+	if b.late.names = settle.ReadParts(head, maxLateNames); !slices.IsSortedFunc(b.late.names, settle.Part.Compare) {
 		head.Fail("names are out of order")
 	}
 }
