@@ -85,9 +85,6 @@ type grafts struct {
 	waitingBytes int
 }
 
-// graftBytes is about what a graft takes with its key. It lasts as long as its row.
-const graftBytes = 100
-
 type graft struct {
 	// parts and held are what those and the node's copy of the sum weighed when last seen.
 	parts, held uint64

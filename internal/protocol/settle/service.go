@@ -246,7 +246,7 @@ type Status struct {
 
 // Status counts the node's rows.
 func (s *Service) Status() Status {
-	status := Status{Failed: s.expiry.failed, Memory: len(s.grafts.of)*graftBytes + s.grafts.displacedBytes()}
+	status := Status{Failed: s.expiry.failed}
 	for _, sh := range s.shelves {
 		status.Rows, status.Memory = status.Rows+len(sh.rows), status.Memory+sh.memory()
 		for i := range sh.rows {
