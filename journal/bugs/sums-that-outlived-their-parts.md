@@ -24,7 +24,7 @@ Both cases now hold on real agents.
 
 The parts then never come back, and every new sum was lighter than the old. Dated writes were confirmed, kept on three disks and never counted: a minute stayed `final` at 20 of 420.
 
-**Fix.** A sum names its late rows, with ten bytes each. A keeper's reply says when it has a heavier copy. The lighter sum's maker then fetches that copy and the late rows that it does not name, and adds them.
+**Fix.** A sum names its late rows. A keeper's reply says when it has a heavier copy. The lighter sum's maker then fetches that copy and the late rows that it does not name, and adds them.
 The result weighs what those rows do together. So it is an ordinary sum, and the parts may still come back. e10c37fd clears the mark which says that the names are complete, so its sums take no graft and nothing counts twice.
 
 | Other option | Why not |
@@ -39,17 +39,72 @@ And a group's first keeper that had lost its own disk took the lighter sum, and 
 
 **Tests.** `faults.TestDatedWritesReachAMinuteWhoseRowsAreLost`, and `graft_test.go` in `settle`.
 
-**Cost.** None without late writes. With them, ten bytes for each late row in each slice of each sum, up to 40 KB.
-
-**Still open.** A node's own minutes that come late are not grafted, and the window stays `owed`. Nor are late rows if the sum has over 4,096, or is of e10c37fd.
-If the lost rows were all late ones, a new sum can weigh as much as the old or more, so that one or the other is left out. `faults.TestDatedWritesReachAMinuteOfDatedWritesWhoseRowsAreLost` is expected to fail.
-
-An independent test met the same with no lost disk. The ceiling had dropped half the hours of a backfilled day, and kept the day. After a restart with more room, 61 small dated writes outweighed the 16 large ones that were gone, and the day fell from 16,000 to 8,067.
-That cause is from reading the code. No fix was tried, and that case has no test of its own: days name no late rows, and to drop a day with its first hour would only lose it sooner.
-
-**What the names cost.** A tester sent 1,800 dated writes of 24 counters into one past hour, among 6 agents, with no fault. The agents sent each other 40 MB, in two runs. With grafts only up to the region it was 18, on be0be60f 9, and on e10c37fd 1.6.
-The likely cause is that each slice of each sum carries all the names, and is sent again at each change. Totals were right. It has not been made cheaper.
+**Cost.** None without late writes. With them, [a name for each late row](#what-the-names-cost) in each slice of each sum, up to 44 KB.
 
 **And in memory.** Once grafts reached the fleet, `TestMemoryIsFlatUnderChurn` failed: state grew by 11 to 12% from 400 to 800 epochs, against 5% before and a limit of 10%.
 A node kept a record for each sum of which a keeper might have more, though nothing was left to do. Without those it grew by 8.8%.
-The records of sums that do outweigh their parts must stay as long as their rows, so the estimate of the rows' index now counts them. That test leaves the index out, so this too lowers its figure.
+For a while the estimate of the rows' index counted the other records. That test subtracts the estimate, so an independent reading of the tests had them taken out again. It now measures 8.7%.
+
+## Heavier sums that lacked a row
+
+**Found by** a test that was written with the graft, and expected to fail.
+
+**How it showed.** Two sites of ten real agents took 4,000 in dated writes, and lost their disks. After 36 more, the minute read 36. After 4 more, in as many batches as were lost, it stayed at 4,000.
+
+**Cause.** Weights order two sums, but do not show that one contains the other. Only a lighter sum led to a graft.
+
+**Fix.** Before a sum with late rows replaces a copy, their names are compared beside the node. If the copy has any that the new sum lacks, the node holds on to it, grafts the new rows onto it, and stores the result.
+Meanwhile that period is marked as a cut's sums are, so no window of it is `final`. The same agents then read 4,036 and 4,004 within 50 s, in two runs.
+
+**Wrong guess.** That left 12 of 40 simulated fleets short, all by a tie. Checks compare only weights, so an equal sum was never sent, or never made. A new sum of late rows is now sent unasked, and parts that come to weigh just what their sum does have their names compared.
+
+| Other option | Why not |
+| --- | --- |
+| Refuse the heavier sum | If it is heavier by a cut-off node's minutes, those would be lost for the sake of one dated write. |
+| Have a maker fetch the keepers' copy first | Each hour of each backfill would cost a read for every slice and level. |
+| Compare before replying | The reply would no longer travel with the acknowledgement, and a hung disk would silence it. |
+
+**Tests.** `settle.TestLateRowsDoNotDisplaceThoseThatAreLost`, `settle.TestASumThatHasDisplacedAnotherIsNotReadAsWhole`, and `faults.TestDatedWritesReachAMinuteOfDatedWritesWhoseRowsAreLost`, which was expected to fail before.
+
+**Cost.** One read of the disk for each sum of late rows that is replaced, and 9% more bytes in the backfill below.
+
+## A day that outlived its hours
+
+**Found by** an independent test of the operator's tools.
+
+**How it showed.** The ceiling had dropped the first hours of a backfilled day, and kept the day. After a restart with more room, 61 small dated writes outweighed the 16 large ones that were gone, and the day fell from 16,000 to 8,067.
+Our test then showed a second form, with no restart: a late write to one of the remaining hours never reached the day.
+
+**Cause.** Rows were evicted by their ends, so hours went before their day. But a day is made from its hours alone.
+
+**Fix.** A day that can still grow goes with its first hour. Its window is then the sum of the hours that are left, and takes every late write. A day of over eight days ago outlasts its hours as before.
+On real agents the day read 14,000 at the ceiling, 14,000 after the restart and 14,067 after the writes.
+
+**Cost.** The dropped hours leave that day's total at once, and not with its last hour. We found no way to keep them and stay exact, since a day's figures cannot be taken apart.
+A day that an earlier release has already cut in this way is not mended, and can go wrong until it is eight days old.
+
+**Tests.** `settle.TestADayGrowsByLateWritesAfterItsFirstHoursWereDropped` and `settle.TestADayThatCannotGrowOutlastsItsFirstHours`.
+
+## What the names cost
+
+A tester sent 1,800 dated writes of 24 counters into one past hour, among 6 agents, with no fault. Each slice of each sum carries all the names, and is sent again at each change. Totals were right.
+
+| Build | MB between agents |
+| --- | --- |
+| e10c37fd | 1.6 |
+| be0be60f | 9 |
+| Grafts up to the region | 18 |
+| Grafts up to the fleet | 39 to 40 |
+| Names compared before a sum is replaced | 42 |
+| Four bytes for each name but a shelf's first | 24 |
+
+The last two rows are of one run each. `faults.TestABackfillSendsUnderTwoKilobytesAWrite` is expected to fail.
+One boot for all the minutes that an epoch dates would need far fewer names. It was not tried: a late row's hour could then grow after it has been grafted or shed.
+
+## Still open
+
+- A node's own minutes that come late are not grafted, and the window stays `owed`.
+- If the lost rows were all late ones, such a minute replaces their sum, unflagged: `settle.TestANodesOwnMinuteDoesNotDisplaceLateRowsThatAreLost`.
+- A sum of over 4,096 late rows, or of e10c37fd, takes no graft, and is not flagged: `settle.TestALateRowReachesASumThatNamesNone`.
+
+Both tests are expected to fail. A lasting flag would have to outweigh the sum, and so would stay on a whole one whose parts were only being refilled.
