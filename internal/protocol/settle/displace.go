@@ -10,10 +10,10 @@ import (
 // the node holds on to it, and grafts the new one's onto it. The result has both's. Meanwhile the key is one-sided, so no window is final.
 
 const (
-	// maxDisplacedBytes bounds the sums that wait to be compared, and also those that wait for grafts.
-	maxDisplacedBytes = 16 << 20
+	// maxDisplacedBytes bounds the sums that wait to be compared, and also those that wait for grafts. A job counts as jobBytes more.
+	maxDisplacedBytes, jobBytes = 16 << 20, 8 << 10
 	// A displaced sum is given up once the wait after a failure has reached displacedFor.
-	displacedFor = 2 * time.Minute
+	displacedFor = time.Minute
 )
 
 // lacking returns the names that are not among some others, which are in order.
@@ -57,9 +57,9 @@ func (s *Service) compareFirst(row Row, take func()) bool {
 	}
 	var old Row
 	store, figures := s.Store, s.Figures
-	g.waitingBytes += len(row.Body)
+	g.waitingBytes += len(row.Body) + jobBytes
 	s.Offload(func() { old = displacedBy(row, store, figures) }, func() {
-		g.waitingBytes -= len(row.Body)
+		g.waitingBytes -= len(row.Body) + jobBytes
 		take()
 		s.noteDisplaced(old, row)
 	})

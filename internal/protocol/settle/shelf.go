@@ -158,6 +158,9 @@ func (s *Service) index(sh *shelf, row Row) *entry {
 	}
 	delete(s.unreadable.keys, row.Key)
 	s.noteChange(row.Key)
+	if g := s.grafts.of[row.Key]; g != nil && g.displaced != nil { // The rows that it was kept for may be back.
+		g.dueAt = min(g.dueAt, s.Now.Mono)
+	}
 	at, ok := sh.search(row.Key)
 	if !ok {
 		sh.rows = slices.Insert(sh.rows, at, entry{Key: row.Key})
