@@ -54,11 +54,9 @@ func TestASumThatHasDisplacedAnotherIsNotReadAsWhole(t *testing.T) {
 	}
 }
 
-const lostRowsIssue = "A late write can miss a minute whose rows were lost"
-
 // The sums are like those of e10c37fd, and those of over 4,096 late rows.
 func TestALateRowReachesASumThatNamesNone(t *testing.T) {
-	known.Bug(t, lostRowsIssue, `these are lost`, func(t *testing.T) {
+	known.Bug(t, "A late write can miss a minute whose rows were lost", `these are lost`, func(t *testing.T) {
 		for seed := range uint64(4) {
 			f := loseLateRows(t, seed)
 			f.unnamed = true
@@ -70,7 +68,7 @@ func TestALateRowReachesASumThatNamesNone(t *testing.T) {
 }
 
 func TestANodesOwnMinuteDoesNotDisplaceLateRowsThatAreLost(t *testing.T) {
-	known.Bug(t, lostRowsIssue, `these are lost`, func(t *testing.T) {
+	known.Bug(t, "A late write can miss a minute whose rows were lost", `these are lost`, func(t *testing.T) {
 		for seed := range uint64(4) {
 			f := loseLateRows(t, seed)
 			n := f.nodes[0]
