@@ -50,17 +50,22 @@ func exponentialBatch(t testing.TB, temporality metricspb.AggregationTemporality
 const starvedPatience = 8 * time.Minute
 
 // export sends a batch as an exporter does: again after a 503, or if there is no reply.
+// Only once a reply has been missed may another say that its deltas had been taken.
 func (p *process) export(body string) {
 	p.t.Helper()
+	isMissed := false
 	testtool.Within(p.t, starvedPatience, func() (bool, string) {
 		reply, err := p.client.Post(p.url+"/v1/metrics", "application/x-protobuf", strings.NewReader(body))
 		if err != nil {
 			p.mustRun()
+			isMissed = true
 			return false, err.Error()
 		}
 		defer reply.Body.Close()
 		text, err := io.ReadAll(reply.Body)
-		if reply.StatusCode != http.StatusServiceUnavailable && (reply.StatusCode != http.StatusOK || len(text) > 0) {
+		isMissed = isMissed || err != nil
+		isClean := len(text) == 0 || isMissed && strings.Contains(string(text), "a point equals one that was taken")
+		if reply.StatusCode != http.StatusServiceUnavailable && (reply.StatusCode != http.StatusOK || !isClean) {
 			p.t.Fatalf("a batch got %d %q", reply.StatusCode, text)
 		}
 		return err == nil && reply.StatusCode == http.StatusOK, reply.Status
@@ -129,7 +134,9 @@ func TestBatchesOfExponentialHistogramsExhaustNothing(t *testing.T) {
 			peak, cpu := p.peakMB(), p.cpu()
 			t.Logf("the peak is %.0f MB, after %v of CPU", peak, cpu)
 			// On a core of its own, it would have counted all within 20 s of the last batch.
-			if (peak > memoryCeiling || cpu > batches*interval+20*time.Second) && !raceDetector() {
+			// With under half a core, the test's own repeats and reads take as much CPU again.
+			isSlow := cpu > batches*interval+20*time.Second && cpu > time.Since(start)/2
+			if (peak > memoryCeiling || isSlow) && !raceDetector() {
 				t.Errorf("the agent took %.0f MB, and %v of CPU", peak, cpu)
 			}
 		})
