@@ -2,6 +2,7 @@ package own_test
 
 import (
 	"fmt"
+	"maps"
 	"testing"
 	"time"
 
@@ -39,6 +40,9 @@ var changes = map[string]func(*host){
 	"of name":                  func(h *host) { h.name = "b" },
 	"of name, with a reboot":   func(h *host) { h.name, h.seat = "b", 3 },
 }
+
+// toAnUnknownMachine is a change of region that nothing tells from an exact clone's start.
+func toAnUnknownMachine(h *host) { h.region, h.seat, h.machine = "s", 3, 0 }
 
 // changed returns a node that has read on to "new" under another id, and has its first id again. The disk is from before the change.
 func changed(t *testing.T, change func(*host)) (*host, *disktest.Disk) {
@@ -84,7 +88,9 @@ func TestAPositionIsNotGivenOnceAnotherIDHasReadOn(t *testing.T) {
 }
 
 func TestAChangeThatIsUndoneWithItsFolderKeepsThePosition(t *testing.T) {
-	for name, change := range changes {
+	all := maps.Clone(changes)
+	all["of region and machine"] = toAnUnknownMachine
+	for name, change := range all {
 		h, _ := changed(t, change)
 		for _, next := range []func(){func() {}, func() {}, func() { h.disk = new(disktest.Disk) }} {
 			next()
@@ -101,7 +107,7 @@ func TestAChangeThatIsUndoneWithItsFolderKeepsThePosition(t *testing.T) {
 func TestAPossibleCloneCostsItsOriginalNoPosition(t *testing.T) {
 	for _, change := range []func(*host){
 		func(h *host) { h.name, h.seat, h.machine = "b", 3, 3 },
-		func(h *host) { h.region, h.seat, h.machine = "s", 3, 0 },
+		toAnUnknownMachine,
 	} {
 		h, old := changed(t, change)
 		h.disk, h.seat, h.machine = old, 1, 1
@@ -137,6 +143,28 @@ func TestAPositionOutlastsARenameAcrossARebootInAContainer(t *testing.T) {
 			known.Errorf(t, "nothing tells a follower that it has lost its position")
 		} else if latest.Position != "old" {
 			t.Error("it has no position")
+		}
+	})
+}
+
+func TestAPositionIsNotGivenOnceAnotherIDHasReadOnOnAnUnknownMachine(t *testing.T) {
+	known.Bug(t, "A log counts twice if a change of name or region is made and undone on another folder", `it goes on from "old"`, func(t *testing.T) {
+		for _, isEmpty := range []bool{false, true} {
+			h, old := changed(t, toAnUnknownMachine)
+			if h.disk = old; isEmpty {
+				h.disk = new(disktest.Disk)
+			}
+			between := h.epoch - 1
+			for range 2 {
+				h.start(false)
+				if h.askFor(2*time.Second, nil); h.book.Checking() || !h.mayRepeat(between) {
+					known.Errorf(t, "with an empty disk (%v) it waits, or flags nothing", isEmpty)
+				}
+				if position := h.book.Latest("f").Position; position != "" {
+					t.Errorf("it goes on from %q", position)
+				}
+				h.stop()
+			}
 		}
 	})
 }
