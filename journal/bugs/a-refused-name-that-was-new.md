@@ -13,6 +13,6 @@ On three real agents, one wrote 5 to a rare counter, and another's write of 1,00
 | Make the name a metric, flagged. | It was built. But a refused write must take nothing, and slips would enter the history and compete for room. |
 | List it in `dropped`. | That raises the alert on too many names. |
 
-**Cost.** While a feeder keeps sending a bad write with a new name, every query warns. On 1% of the fleet that holds firing alerts for up to an hour, as bodies that cannot be read do.
+**Cost.** Such a minute turns `final` two minutes after its end, as that of a crash does. While a feeder keeps sending a bad write with a new name, every query warns. On 1% of the fleet that holds firing alerts for up to an hour, as bodies that cannot be read do.
 
 **Test.** `summary.TestARefusedNameThatIsNewFlagsTheNode`.

@@ -17,4 +17,12 @@ The tests are `alert.TestLateGrowthRaisesNoRateAboveTheTruth` and `TestANodeThat
 After a gap of 100 s at epochs of 2 s it took 46 to 53, since the flag had lapsed. be0be60f, which has no guard, does both too.
 
 No rule over today's live answers can mend both. An unflagged range that ends with late growth is the same for a long gap and for a burst that a stop or a stall delayed. A node that is flagged all along and one that is flagged at the end are the same counts, whichever of them returns. To cut the growth there would lose the page for the burst.
-The mend is to date late growth in the summaries. `alert.TestLateGrowthRaisesNoRateWhoeverElseIsFlagged` has both cases, and is expected to fail.
+On three real agents at default epochs, a gap of seven minutes paged with 70 a second for a true 10.
+
+| Option, not built | Why not |
+| --- | --- |
+| Each answer says how old its oldest late growth is. | In a large fleet some sender is always back from a long gap, so every late burst would be cut. |
+| Leave all of a long gap's growth out of live answers. | Prometheus's totals would lose five more minutes, and rules a burst in them. |
+| Date each metric's late growth. | It is the mend, and changes the summaries' format. |
+
+`alert.TestLateGrowthRaisesNoRateWhoeverElseIsFlagged` has both cases, and is expected to fail.
