@@ -55,6 +55,35 @@ func (x *expiry) age(answered, now time.Duration) {
 	x.newest, x.agedAt = answered, now
 }
 
+// agedTo returns the time that stored rows' ages were counted to, or zero if the first answer may set it. That is their newest hour.
+// But a gap that no dated write could make may be a jump of the clocks, so rows age past it as they would have with no restart.
+func agedTo(stored []Period, wall time.Duration) (newest time.Duration) {
+	var hours []time.Duration
+	for _, p := range stored {
+		hour := time.Duration(p.In(Hour).Start) * time.Second
+		if p.Span <= Hour {
+			hours = append(hours, hour)
+		}
+		if p.Span == Hour {
+			newest = max(newest, hour)
+		}
+	}
+	slices.Sort(hours)
+	hours = slices.Compact(hours)
+	for i, hour := range hours {
+		next, later := wall, hours[i+1:]
+		if len(later) > 0 {
+			next = later[0]
+		}
+		// Of the first and the last of those hours, the node may have seen only a moment.
+		aged := fastestAgeing * time.Duration(max(0, len(later)-2)) * time.Hour
+		if next-hour > OpenFor && aged <= HistoryFor {
+			return min(hour+aged, max(hour, newest))
+		}
+	}
+	return newest
+}
+
 // expired allows for a clock that has come back since the latest answer.
 func (s *Service) expired(k Key) bool { return k.expiredAt(min(s.expiry.newest, s.Now.Wall)) }
 

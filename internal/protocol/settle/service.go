@@ -20,6 +20,7 @@ package settle
 
 import (
 	"iter"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -126,13 +127,13 @@ func New(h Host) *Service {
 	if !h.Store.IsListed() {
 		s.unreadable.unlistedTo = int64(h.Now.Wall / time.Second)
 	}
+	periods := map[Period]bool{}
 	for key, weight := range h.Store.All() {
 		sh := s.shelf(key.Shelf())
 		sh.rows = append(sh.rows, entry{Key: key, weight: weight})
-		if key.Span == Hour { // A short spell with a wrong clock leaves only minutes.
-			s.expiry.newest = max(s.expiry.newest, time.Duration(key.Start)*time.Second)
-		}
+		periods[key.Period] = true
 	}
+	s.expiry.newest = agedTo(slices.Collect(maps.Keys(periods)), h.Now.Wall)
 	for _, sh := range s.shelves {
 		slices.SortFunc(sh.rows, func(a, b entry) int { return a.Compare(b.Key) })
 	}
