@@ -1,0 +1,26 @@
+# A restart while the clocks were ahead
+
+**Found by** an independent test of the clock promises, on five real agents.
+
+**How it showed.** All clocks jumped 60 days ahead, and later came back. With no restart meanwhile, the history was whole.
+
+| While they were ahead | Writes left afterwards |
+| --- | --- |
+| The wrong clock passed a full hour, and then all restarted | 0 of 1,000, with no sign |
+| A fleet with no hour's row yet started, and ran for 11 minutes | 0 of 500, with no sign |
+| Each node was replaced on an empty disk | 600 of 1,000, owed |
+
+**Cause.** Rows age at most 100 times as fast as time passes, but only one process kept that count. The next began at the newest stored hour, which the wrong clock had written. With no such row it had no limit.
+
+**Fix.** `agedTo` looks for a gap of over eight days between stored hours, or after the last. No dated write can make one. Rows then age from before the gap, by 100 hours for each whole hour after it.
+Once that passes 35 days the gap is ignored, so an old row from a clock that was behind cannot hold ageing back.
+
+We did not save the count instead. Folders of e10c37fd have none, so this rule would be needed beside it.
+
+**What is left.** A node on an empty disk takes its first answer's time, and so refuses its peers' old rows. If all are replaced, those are lost. A mend needs peers to tell each other their counts, and was not built.
+A jump of under eight days still ages the rows at a restart, and costs as many of the oldest days.
+
+**Tests.** `TestTheHistoryOutlastsARestartAfterAnHourOfWrongClocks` and `TestAYoungFleetKeepsItsMinutesThoughItStartsWithWrongClocks` in `settle`. The first passed without the fix until its writes were made 12 days old, since a node keeps its own recent hours.
+`TestTheHistoryOutlastsNewDisksWhileTheClocksAreWrong` is expected to fail.
+
+**Cost.** After a real outage of over eight days, rows may outstay their 35 days by up to 11 hours of running.
