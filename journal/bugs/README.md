@@ -22,6 +22,7 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | [final-on-both-sides-of-a-cut](final-on-both-sides-of-a-cut.md) | The sides of a cut gave different final figures. |
 | [a-label-that-lost-to-a-live-answer](a-label-that-lost-to-a-live-answer.md) | After a lost disk, a label lacked writes that had survived. It is open in part. |
 | [four-leads-on-windows](four-leads-on-windows.md) | A minute was final while a stopped node delivered, and others were late or stayed owed. |
+| [a-stop-that-a-blackout-erased](a-stop-that-a-blackout-erased.md) | After a crash of all, minutes were owed for a node that had just stopped. It is open. |
 | [a-senders-clock-that-stepped-back](a-senders-clock-that-stepped-back.md) | An OTLP epoch had 7,566 for 5,000. |
 | [equal-deltas-that-were-confirmed](equal-deltas-that-were-confirmed.md) | Two deltas got 200, and counted once. |
 | [two-nodes-that-changed-places](two-nodes-that-changed-places.md) | An alert ended when one node came back as the slow one went. |
