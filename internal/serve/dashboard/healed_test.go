@@ -56,6 +56,18 @@ func TestALongRangeSaysWhereItEndsAndHasThePresentsIncidents(t *testing.T) {
 	page.await(`!document.body.innerText.includes("NaN")`)
 }
 
+func TestAnIncidentSinceTheLastStepLeadsToItsOwnEpoch(t *testing.T) {
+	t.Parallel()
+	page, _ := openCanned(t, "range=86400", func(a *api.Answer, _ url.Values) {
+		if a.Window == nil && a.Epoch > firstCanned-5 {
+			a.Status, a.Counted = api.Partial, 7
+		}
+	})
+	page.incidents("Partial answer lasts")
+	page.eval(`(document.querySelector("#incidents button").click(), "")`)
+	page.sees("#banner", "That answer is partial")
+}
+
 func TestAFilterOnRegionsVouchesOnlyForThose(t *testing.T) {
 	t.Parallel()
 	page, _ := openCanned(t, "match="+url.QueryEscape(`region="fra"`), nil)

@@ -97,7 +97,7 @@ function draw() {
   missing.show(present);
   // Steps end before the present, so only the live answers since then say whether a trouble lasts.
   const lately = healed ? everyEpoch(held, Number(view.range), feed.past).filter((a) => !(a.epoch <= range.at(-1)?.epoch)) : [];
-  showIncidents([...range, ...lately], healed ? steps.loading : feed.past.loading);
+  showIncidents(range, lately, healed ? steps.loading : feed.past.loading);
   showAge(answer);
 }
 

@@ -3,7 +3,7 @@
 import { closeTime, covered, hasFigures, isScarce, metric, missingRegions, split, unfetched, unreplaced } from "./answer.js";
 import { byId, control, element, say, table } from "./dom.js";
 import { clock, count, list, several } from "./format.js";
-import { chosen, goTo } from "./view.js";
+import { change, chosen, goTo } from "./view.js";
 
 const MOST_ROWS = 50;
 
@@ -75,9 +75,11 @@ function runsOf(range) {
   return runs;
 }
 
-export function showIncidents(range, loading) {
+// showIncidents is given the charts' points, and the single epochs since their last step.
+export function showIncidents(points, lately, loading) {
+  const range = [...points, ...lately];
   const runs = runsOf(range);
-  const link = (key, a, text) => control(`${key} ${a.epoch}`, text, () => goTo(a.epoch));
+  const link = (key, a, text) => control(`${key} ${a.epoch}`, text, () => (lately.includes(a) ? change({ at: String(a.epoch), window: "" }) : goTo(a.epoch)));
   const rows = runs.slice(-MOST_ROWS).reverse().map(({ words, answers, lasts }) => {
     const [first, last, what] = [answers[0], answers.at(-1), words(answers)];
     const worst = answers.reduce((a, b) => (covered(b) < covered(a) ? b : a));
