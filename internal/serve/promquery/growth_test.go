@@ -94,3 +94,15 @@ func TestASumKeepsOnlyItsGroupsHoweverManySeriesPass(t *testing.T) {
 		t.Errorf("it gives %v, %v and %v", v, notes, err)
 	}
 }
+
+func TestADifferenceCountsFromZeroInAFleetThatIsYoungerThanItsOffset(t *testing.T) {
+	s := newScript(t, func(epoch int64, _ string) []*summary.Batch {
+		if epoch < ago(20*time.Second) {
+			return nil
+		}
+		return []*summary.Batch{requests(25)}
+	})
+	s.want(now, fmt.Sprintf(`sum(%s - %[1]s offset 1h)`, counter), "100", missing, restarts)
+	s.want(now.Add(-time.Minute), fmt.Sprintf(`sum(%s - %[1]s offset 1h)`, counter), "", missing)
+	s.want(now, counter+` offset 1h`, "", missing)
+}

@@ -134,7 +134,7 @@ func (q *querier) Select(ctx context.Context, _ bool, hints *storage.SelectHints
 	for _, s := range set.selections {
 		s.times, s.width, s.caller = when, cmp.Or(at.growthOver.Milliseconds(), hints.Range), at.caller
 		s.byGrowth, s.subtracted, s.relabelled, s.givesWay = at.growthOver > 0, at.subtracted, at.relabelled, at.givesWay
-		s.origin = at.origin
+		s.origin, s.isBase = at.origin, at.subtracted && at.offset > 0 && !q.forRule
 		s.place()
 	}
 	q.selections = append(q.selections, set.selections...)

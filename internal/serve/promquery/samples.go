@@ -155,7 +155,7 @@ func (s *selection) placeTotals(g *grid, when times) {
 		s.notes.add(restarts, span{g.frames[0].first, s.needed.last})
 	}
 	for t := range when.all() {
-		if epoch, fresh := s.shown(t); fresh && epoch >= g.frames[0].first {
+		if epoch, fresh := s.shown(t); fresh && (s.isBase || epoch >= g.frames[0].first) {
 			g.points = append(g.points, s.grownBy(g, t, s.closeOf(epoch)))
 		} else {
 			g.points = append(g.points, point{t: t, frame: none})

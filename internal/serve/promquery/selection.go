@@ -31,6 +31,8 @@ type selection struct {
 	// byGrowth is set if its samples are the results of that function, which is rate or increase.
 	byGrowth   bool
 	subtracted bool
+	// isBase is set if it is the earlier side of a reader's difference, whose totals are 0 before the first row.
+	isBase bool
 	// relabelled is set if the query rewrites its series' labels, and givesWay if it has others for their absence.
 	relabelled, givesWay bool
 	// needed is the epochs that its series are found in, and measured those of them that their values are made from.
