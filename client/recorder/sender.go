@@ -11,6 +11,7 @@ import (
 
 	"peerstat/api"
 	"peerstat/client"
+	"peerstat/internal/base/naming"
 )
 
 const (
@@ -127,7 +128,7 @@ func (s *sender) deliver(ctx context.Context, b *batch) error {
 
 // sendJoined sends the first of a batch's requests as one, and returns how many were taken. With one request for each metric, a large
 // batch would miss its epoch. And the agent syncs its disk for each dated request, so a backlog could grow faster than it is sent.
-// A refusal flags all of a request's metrics, so new ones are joined only in a large batch, and not after a refusal.
+// A refusal flags all of a request's metrics, so new ones are joined only in a large batch, if their names are good, and not after a refusal.
 func (s *sender) sendJoined(ctx context.Context, b *batch, requests []request) (n int) {
 	isLarge := len(b.requests) > fewRequests
 	if !isLarge && !s.hasMissed(b) || s.refused == b {
@@ -136,7 +137,7 @@ func (s *sender) sendJoined(ctx context.Context, b *batch, requests []request) (
 	var live, late []api.Readings
 	for bytes := 0; n < len(requests); n++ {
 		r := requests[n]
-		if bytes += r.bytes; bytes > requestBytes || (!isLarge || s.refused != nil) && !slices.Contains(s.promised, r.metric) {
+		if bytes += r.bytes; bytes > requestBytes || (!isLarge || s.refused != nil || isMisnamed(r.metric)) && !slices.Contains(s.promised, r.metric) {
 			break
 		}
 		body := r.body()
@@ -158,6 +159,11 @@ func (s *sender) sendJoined(ctx context.Context, b *batch, requests []request) (
 		}
 	}
 	return n
+}
+
+func isMisnamed(m *metric) bool {
+	isBad := func(name string) bool { return naming.Fault(name) != "" }
+	return isBad(m.name) || slices.ContainsFunc(m.labels, isBad)
 }
 
 // unfinished flags a metric if the close falls between its requests. It stands apart, since the agent may refuse the name.

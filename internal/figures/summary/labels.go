@@ -10,6 +10,8 @@ import (
 	"unicode/utf8"
 
 	"github.com/cespare/xxhash/v2"
+
+	"peerstat/internal/base/naming"
 )
 
 // Ceilings on one set of labels.
@@ -54,7 +56,7 @@ func NewLabels(values map[string]string) (Labels, error) {
 // name, the later wins.
 func LabelsOf(pairs []Label) (Labels, error) {
 	for _, p := range pairs {
-		if fault := nameFault(p.Name); fault != "" {
+		if fault := naming.Fault(p.Name); fault != "" {
 			return Labels{}, labelError(p.Name, "its name is not allowed: "+fault)
 		}
 		if len(p.Value) > MaxLabelValue {

@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"fmt"
 	"strings"
-	"unicode"
-	"unicode/utf8"
 
 	"github.com/cespare/xxhash/v2"
+
+	"peerstat/internal/base/naming"
 )
 
 // Key identifies a metric.
@@ -30,35 +30,13 @@ func (k Key) compare(other Key) int {
 func (k Key) hash() uint32 { return uint32(xxhash.Sum64String(k.Name) >> 32) }
 
 // MaxName is the longest metric name, in bytes.
-const MaxName = 128
+const MaxName = naming.Max
 
 // CheckName returns a *RefusedError unless name is 1 to MaxName bytes of UTF-8 with
 // no space, control or invisible character.
 func CheckName(kind Kind, name string) error {
-	if fault := nameFault(name); fault != "" {
+	if fault := naming.Fault(name); fault != "" {
 		return refuse(Key{kind, name}, ErrName, "%s", fault)
 	}
 	return nil
-}
-
-// nameFault says what is wrong with the name of a metric or a label, if anything is.
-func nameFault(name string) string {
-	switch {
-	case name == "":
-		return "it is empty"
-	case len(name) > MaxName:
-		return fmt.Sprintf("it has %d bytes and the limit is %d", len(name), MaxName)
-	}
-	for _, r := range name {
-		switch {
-		case r > ' ' && r <= '~':
-		case r == utf8.RuneError: // also what a JSON decoder makes of bad bytes
-			return "it is not valid UTF-8"
-		case unicode.IsSpace(r):
-			return fmt.Sprintf("it contains white space (%U); use _ instead", r)
-		case !unicode.IsPrint(r):
-			return fmt.Sprintf("it contains a control or invisible character (%U)", r)
-		}
-	}
-	return ""
 }

@@ -1,0 +1,12 @@
+# One bad name flagged all of a recorder's metrics
+
+**Found by** an independent test of the clients, on real agents.
+
+A program with 70 counters began one named `cache hits`, and all 70 were `incomplete` in that epoch. With 60, none was.
+
+**Cause.** In a batch of over 64 requests the recorder joins metrics that the agent has yet to take, and a refusal flags all that a body names.
+
+**Fix.** It checks the names of such a metric and its labels by the agent's own rule, now in package `naming`, and sends a bad one by itself.
+A new name that is refused for want of room still flags those beside it, once.
+
+**Test.** `recorder.TestABadNameIsJoinedToNoOtherMetric`.
