@@ -15,6 +15,9 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 
 | File | How it showed |
 | --- | --- |
+| [an-incident-that-led-to-the-minute-before](an-incident-that-led-to-the-minute-before.md) | The dashboard called a partition's first epoch converged. |
+| [a-difference-in-a-young-fleet](a-difference-in-a-young-fleet.md) | `x - x offset 1h` was empty in a fleet's first hour. |
+| [a-bad-name-in-a-large-batch](a-bad-name-in-a-large-batch.md) | One refused name flagged 70 good counters. |
 | [an-at-inside-a-subquery](an-at-inside-a-subquery.md) | Nested subqueries with `@` gave nothing. |
 | [a-refused-name-that-was-new](a-refused-name-that-was-new.md) | A rare counter lacked a refused write, and nothing was flagged. |
 | [a-rule-over-epochs-that-had-gone](a-rule-over-epochs-that-had-gone.md) | A rule's rate was half the truth on a calm fleet. |
