@@ -70,3 +70,28 @@ func TestKeepersThatStopOnBusyHostsDoNotRelyOnEachOther(t *testing.T) {
 		}
 	}
 }
+
+// Peers refuse such a minute, so nothing but its hour can show that it is safe.
+func TestABusyHostStopsOnceAPeerHasTheHourOfAnOldMinute(t *testing.T) {
+	for _, ago := range []time.Duration{0, beat} {
+		f := newFleet(t, 27, 3, 3)
+		f.epochs(12)
+		f.run(3 * time.Minute)
+		n := f.nodes[0]
+		var hour Key
+		for boot := range uint32(4) {
+			f.epoch()
+			old := OwnKey(n.ID, boot, testEpochs, testEpochs.At(testStart-3*day))
+			n.service.Put(Row{Key: old, Weight: 1})
+			n.step()
+			hour = old.hour()
+		}
+		f.run(ago)
+		n.link.NoteTimer(60 * time.Millisecond)
+		n.link.NoteTimer(60 * time.Millisecond)
+		began := f.now.Mono
+		if f.stopInHaste(n); f.now.Mono > began+time.Second || f.processRows()[hour] == 0 {
+			t.Errorf("%v after the write it stops in %v, and leaves an hour of weight %d", ago, f.now.Mono-began, f.processRows()[hour])
+		}
+	}
+}

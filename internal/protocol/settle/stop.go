@@ -1,6 +1,7 @@
 package settle
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -141,6 +142,9 @@ func (s *Service) keepersStay(sh *shelf) bool {
 // mayBeLast reports whether a row could go with a stopping node. A strained node sends no others.
 // It also leaves the newest sums to the keepers below, which can add them up again.
 func (s *Service) mayBeLast(sh *shelf, e *entry) bool {
+	if !e.safe && e.taken && s.goesByTheHour(e.Key) { // No peer takes it but in its hour.
+		e = cmp.Or(sh.find(e.hour()), e)
+	}
 	if e.Level == Process {
 		return !e.safe || !s.keepersStay(sh)
 	}
