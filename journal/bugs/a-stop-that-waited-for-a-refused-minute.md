@@ -8,6 +8,7 @@
 A strained node also leaves out the rows that are safe, so its shelf never came into step. It waited for the strain to end.
 
 **Fix.** Such a minute may be a last copy only if its hour may, once a peer has taken an hour that has it.
+On real agents 3 of 72 stops took over 10 s without it, and none of 84 over 1.3 s with it. Every write was counted.
 
 **Wrong guess.** A first test with one old minute passed without the fix. It takes writes over several epochs, so that some rows are already safe.
 

@@ -67,6 +67,7 @@ Meanwhile that period is marked as a cut's sums are, so no window of it is `fina
 **Tests.** `settle.TestLateRowsDoNotDisplaceThoseThatAreLost`, `settle.TestASumThatHasDisplacedAnotherIsNotReadAsWhole`, and `faults.TestDatedWritesReachAMinuteOfDatedWritesWhoseRowsAreLost`, which was expected to fail before.
 
 **Cost.** One read of the disk for each sum of late rows that is replaced, and 9% more bytes in the backfill below.
+Six agents that took 800 dated writes had them all, and a final minute, 26 s after the last: 48 s with a cut among them, and 26 s with a deploy. Before, that was 25, 47 and 21 s. With no fault they sent 17.5 MB against 14.6, in one run each.
 
 ## A day that outlived its hours
 
