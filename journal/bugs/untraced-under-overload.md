@@ -23,11 +23,9 @@ None of these has a test yet.
 - A new region's first node was killed within 0.1 s of its first `saved` write. The minute was final at 0, and later had 1,000. The fleet had not heard of the node.
 - Two metrics disagreed in a final minute, in 1 of 603 checks under faults.
 - A window lacked 450 of 41,250 dated writes 25 s after a backfill, on a loaded core. It was exact later, and its `final` was not recorded.
-- A minute stayed owed after an empty-disk replacement in a fleet's first minute, after power cuts that overlapped disk errors, and after eight days down.
+- A minute stayed owed after power cuts that overlapped disk errors, and after eight days down.
 - Identical undated lines through three rotations gave 510 of 1,010, flagged. e10c37fd gave 700 to 810.
-- `forget` of a departed name succeeds, and `departed` does not change. On a fast clock, `forget` of a node that had aged out twice left its debt.
 - After a clean stop of 73 s, a flagged window that began after the restart held all of that outage's OTLP growth.
-- A node that had moved to a new address stopped with exit 0 while a peer was paused, and was still expected nine minutes later.
 - On saturated cores the demo reported a changed final answer, 410 ms after the deadline. Its recorder may only have been late.
 
 **Some tests pass only in most runs or draws.**

@@ -111,3 +111,32 @@ func forgetAfterADeploy(t *testing.T, wait time.Duration) {
 		w.expectFinal(end, end-lost.Truncate(time.Hour), 0)
 	})
 }
+
+func TestForgettingANameEndsTheDebtsOfItsEarlierDisks(t *testing.T) {
+	testtool.Long(t)
+	each(t, map[string]struct{ away, runs time.Duration }{
+		"it is still expected": {2 * time.Minute, 5 * time.Minute}, "it has aged out twice": {25 * time.Minute, 50 * time.Minute},
+	}, func(t *testing.T, c struct{ away, runs time.Duration }) {
+		w := startMidMinute(t, inRegions(t, ordinary, 4))
+		w.Kill(3)
+		w.writeFor(c.away)
+		w.Start(3, scenario.EmptyDisk)
+		w.writeFor(c.runs)
+		w.Kill(3)
+		w.writeFor(c.away)
+		testtool.Must(t, w.forgetNodes(0, 3))
+		w.expectFinal(w.writeFor(5*time.Minute)-2*time.Minute, 2*c.away+c.runs+4*time.Minute, 2)
+	})
+}
+
+func TestForgettingANameEndsTheClaimsOfASuccessorThatHasGone(t *testing.T) {
+	t.Parallel()
+	w, second, _ := startReused(t)
+	w.Kill(reused)
+	w.Start(second, scenario.EmptyDisk)
+	w.writeFor(100 * time.Second)
+	w.Stop(second)
+	w.writeFor(time.Minute)
+	testtool.Must(t, w.forgetNodes(0, reused))
+	w.expectFinal(w.writeFor(5*time.Minute)-2*time.Minute, time.Minute, 0)
+}

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -28,8 +29,18 @@ type debtor struct {
 	id   ident.ID
 	// since is an epoch within an hour after its debt began.
 	since int64
+	// abandoned is the last epoch of an earlier disk of the name that has not come back, or zero.
+	abandoned int64
 	// isListed is set if the roster has it, so that its neighbours see to all but the claims on its name.
 	isListed bool
+	// seen is the last epoch in which the roster has seen it.
+	seen int64
+}
+
+// isNewWriteOff reports whether a row is the one that has just been made for a listed name. It pays none of the earlier debts.
+func (d debtor) isNewWriteOff(b *body.Body) bool {
+	t, ok := b.Tenure()
+	return d.isListed && ok && t.Disk == 0 && t.Last >= d.seen
 }
 
 // findDebtors asks the keepers of rows which of some names have a process that has run in the last days, and does not now. It calls done once.
@@ -56,7 +67,7 @@ func (n *Node) lookUp(nodes []debtor, done func([]debtor)) {
 	left, now := len(nodes)+1, n.now.Wall
 	end := func() {
 		if left--; left == 0 {
-			done(slices.DeleteFunc(nodes, func(d debtor) bool { return d.since == 0 }))
+			done(slices.DeleteFunc(nodes, func(d debtor) bool { return d.since == 0 && (!d.isListed || d.abandoned == 0) }))
 		}
 	}
 	for i, d := range nodes {
@@ -65,13 +76,14 @@ func (n *Node) lookUp(nodes []debtor, done func([]debtor)) {
 			var bodies []*body.Body
 			var last int64
 			for _, row := range rows {
-				if b, err := body.Decode(row.Body); err == nil && row.ID.Range().Has(d.id) { // The roster's ids lack their last bit.
+				if b, err := body.Decode(row.Body); err == nil && row.ID.Range().Has(d.id) && !d.isNewWriteOff(b) { // The roster's ids lack their last bit.
 					if nodes[i].id, bodies = row.ID, append(bodies, b); b.CountsNodes() {
 						_, end := b.Span()
 						last = max(last, end)
 					}
 				}
 			}
+			nodes[i].abandoned = own.Abandoned(bodies)
 			if nodes[i].since = own.Unpaid(bodies, n.calendar.open); nodes[i].since == 0 && !d.isListed && n.epochs.Close(last+2) <= now-goneAfter {
 				nodes[i].since = last
 			}
@@ -84,8 +96,12 @@ func (n *Node) lookUp(nodes []debtor, done func([]debtor)) {
 // writeOff has windows stop waiting for what some names owe up to an epoch.
 func (n *Node) writeOff(debtors []debtor, last int64) {
 	for _, d := range debtors {
-		n.book.WriteOff(d.id, n.epochs.At(n.epochs.Open(d.since)-time.Hour), last)
-		n.book.Forgo(d.id, min(d.since+1, last))
+		first := cmp.Or(d.abandoned, last)
+		if d.since != 0 {
+			first = min(first, n.epochs.At(n.epochs.Open(d.since)-time.Hour))
+			n.book.Forgo(d.id, min(d.since+1, last))
+		}
+		n.book.WriteOff(d.id, first, last)
 	}
 }
 
@@ -145,7 +161,7 @@ func (n *Node) writeOffMember(m roster.Member, epoch int64) {
 		n.book.Forgo(m.ID, n.lastSeen(m))
 	}
 	n.settlement.writingOff++
-	n.lookUp([]debtor{{id: m.ID, isListed: true}}, func(found []debtor) {
+	n.lookUp([]debtor{{id: m.ID, isListed: true, seen: n.lastSeen(m)}}, func(found []debtor) {
 		n.settlement.writingOff--
 		n.writeOff(found, epoch)
 	})

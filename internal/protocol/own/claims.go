@@ -63,3 +63,17 @@ func Unpaid(rows []*body.Body, open int64) int64 {
 	}
 	return 0
 }
+
+// Abandoned returns the last epoch of the first of a name's disks that another has followed, and that has neither stopped nor been forgotten, or zero.
+func Abandoned(rows []*body.Body) (last int64) {
+	latest, newest := map[uint32]body.Tenure{}, uint32(0)
+	for _, t := range tenuresOf(rows) {
+		latest[t.Disk], newest = t, cmp.Or(t.Disk, newest)
+	}
+	for _, t := range latest {
+		if t.Disk != newest && !t.Ended && t.Last > latest[0].Last {
+			last = earliest(last, t.Last)
+		}
+	}
+	return last
+}
