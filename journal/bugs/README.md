@@ -6,8 +6,6 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 
 | File | How it shows |
 | --- | --- |
-| [one-reply-signs-on-and-off](one-reply-signs-on-and-off.md) | With over a tenth of the nodes dead, a crash before a sign-on is saved can leave all refusing writes. |
-| [namesakes-whose-seats-were-lost](namesakes-whose-seats-were-lost.md) | After most disks are lost at once, later minutes stay owed until `forget`. |
 | [wakes-at-heavy-loss](wakes-at-heavy-loss.md) | At 60% loss nodes take so much CPU that some schedules cannot be simulated in three minutes. |
 | [untraced-under-overload](untraced-under-overload.md) | Some faults were seen under load, and not traced. |
 
@@ -94,6 +92,10 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | [a-stripe-of-no-node](a-stripe-of-no-node.md) | A restarted node gave a final answer without its labelled metrics. |
 | [a-final-window-that-changed](a-final-window-that-changed.md) | A final window changed. |
 | [a-stop-with-no-taker](a-stop-with-no-taker.md) | Most of a fleet stopped and lost its disks, and the checker demanded rows that no disk had. |
+| [a-stop-that-got-no-reply](a-stop-that-got-no-reply.md) | A site that heard nothing at its stop started inside a cut, and final minutes lacked its writes. It is open in part. |
+| [one-reply-signs-on-and-off](one-reply-signs-on-and-off.md) | A site that was not heard confirmed writes, and a fleet refused all. It is open in part. |
+| [a-forget-that-missed-an-older-disk](a-forget-that-missed-an-older-disk.md) | After `forget` of a name that had had two disks, no later minute was final. |
+| [namesakes-whose-seats-were-lost](namesakes-whose-seats-were-lost.md) | After most disks were lost at once, later minutes stayed owed until `forget`. It is open. |
 | [minutes-that-stay-owed](minutes-that-stay-owed.md) | Minutes stayed owed after `forget`. It is open in part. |
 | [wakes-at-heavy-loss](wakes-at-heavy-loss.md) | At 60% loss a node woke 1,000 times a second. |
 | [keepers-that-relied-on-each-other](keepers-that-relied-on-each-other.md) | Clean stops on busy hosts lost a whole shelf of rows. |

@@ -30,9 +30,9 @@ A tester of that found that on a disk which stayed full the file outlived the si
 
 **A crash just after a sign-on.** With one node of three dead, a tester restarted A, stopped B, and killed A within 2 s. B had signed off to A, whose sign-on was not saved yet, so both refused writes. be0be60f does that too.
 A sign-on is now saved at once (`TestASignOnIsSavedAtOnce`). That leaves the time of one save, or for ever on a disk that fails. `forget` of the dead node ends it.
+That rest is **open**, and `TestAFleetTakesWritesAfterACrashThatLostASignOn` is expected to fail. A could say that it is awaited only once it has saved that. But B, if it stopped meanwhile, would then stay awaited in its own eyes while A relied on its stop, which gives a short final minute. That was argued, and not built.
 
 **What is left.** A disk that is read-only or hung takes no file, as `TestASiteThatStoppedOnAReadOnlyDiskTakesNoWriteInACut` shows. Such a node could keep its stop to itself. That was not built: it would have to wait for the disk before each stop, and would do nothing for a snapshot or an empty disk.
-A stop whose word gets out, while no reply gets back, also leaves the node awaited in its own eyes only. A tester showed that on real agents, with 295,829 of 413,468 in final minutes, as be0be60f and e10c37fd have too.
-The node cannot tell that from being the last to stop. The fleet could rely on a stop only once the node has confirmed the reply, which has not been tried. `TestASiteThatHeardNothingAtItsStopTakesNoWriteInACut` is expected to fail.
+A stop whose word gets out, while no reply gets back, has [its own entry](a-stop-that-got-no-reply.md).
 
 **Tests.** `TestASiteThatHearsTheFleetAndIsNotHeardTakesNoWrite`, `TestRestartsLeaveSomeNodeAwaited` and `TestASiteThatHasStoppedTakesNoWriteInACut` fail without the fix. The last two also passed on 300 fleets each, at 10% loss.

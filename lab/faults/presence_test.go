@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"peerstat/internal/protocol/node"
+	"peerstat/internal/testtool"
 	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
@@ -203,12 +204,110 @@ func TestASiteThatStoppedOnAReadOnlyDiskTakesNoWriteInACut(t *testing.T) {
 	})
 }
 
+// stopDeaf has a site hear nothing for some time, while the rest hear it. It then stops, and starts inside a cut.
+func stopDeaf(t *testing.T, rest, size int, deafFor time.Duration) {
+	w, site := startMidMinute(t, inRegions(t, ordinary, rest, size)), span(rest, rest+size)
+	mend := w.Impair(scenario.LinkFault{From: scenario.Nodes(span(0, rest)...), To: scenario.Nodes(site...), OneWay: true, Loss: 1})
+	w.until(w.Now() + deafFor)
+	heal := w.restartIntoCut(site, scenario.SameDisk)
+	end := w.writeFor(6*time.Minute) - 3*time.Minute
+	if r, lacks := w.read(end, time.Minute); r.Final && lacks > 0 {
+		t.Fatalf("a final minute lacks %d writes", lacks)
+	}
+	mend()
+	heal()
+	w.writeFor(3 * time.Minute)
+	w.expectFinal(end, time.Minute, 0)
+	w.expectWriters(rest + size)
+}
+
 func TestASiteThatHeardNothingAtItsStopTakesNoWriteInACut(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "A site that cannot know that its stop was heard can start inside a cut, and not be awaited", `lacks \d+ writes, and owes 0 \(final: true\)`, func(t *testing.T) {
-		w, site := startMidMinute(t, inRegions(t, ordinary, 4, 3)), span(4, 7)
-		w.Impair(scenario.LinkFault{From: scenario.Nodes(span(0, 4)...), To: scenario.Nodes(site...), OneWay: true, Loss: 1})
-		w.restartIntoCut(site, scenario.SameDisk)
-		w.expectFinal(w.writeFor(6*time.Minute)-3*time.Minute, time.Minute, 0)
+	w, site := startMidMinute(t, inRegions(t, ordinary, 4, 3)), span(4, 7)
+	w.Impair(scenario.LinkFault{From: scenario.Nodes(span(0, 4)...), To: scenario.Nodes(site...), OneWay: true, Loss: 1})
+	w.restartIntoCut(site, scenario.SameDisk)
+	w.expectFinal(w.writeFor(6*time.Minute)-3*time.Minute, time.Minute, 0)
+}
+
+func TestAStopWithNoReplyLeavesNoFinalMinuteShort(t *testing.T) {
+	each(t, map[string]time.Duration{"the site has yet to notice": 0, "it knows that it is cut off": time.Minute}, func(t *testing.T, deafFor time.Duration) {
+		stopDeaf(t, 4, 3, deafFor)
+	})
+}
+
+func TestMostOfAFleetThatHeardNothingAtItsStopLeavesNoFinalMinuteShort(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "A site that cannot know that its stop was heard can start inside a cut, and not be awaited", `a final minute lacks \d+ writes`, func(t *testing.T) {
+		stopDeaf(t, 3, 6, 0)
+	})
+}
+
+// The last to stop hears from nobody, and must not take the dead node for one that may have heard it.
+func TestAFleetThatStopsBesideADeadNodeTakesWritesAgain(t *testing.T) {
+	each(t, map[string]time.Duration{"together": 0, "in turn": 3 * time.Second, "slowly": 15 * time.Second}, func(t *testing.T, gap time.Duration) {
+		w, rest := startMidMinute(t, inRegions(t, ordinary, 3)), span(1, 3)
+		w.Kill(0)
+		w.until(w.Now() + 30*time.Second)
+		for _, m := range rest {
+			w.Stop(m)
+			w.until(w.Now() + gap)
+		}
+		w.until(w.Now() + time.Minute)
+		for _, m := range rest {
+			w.Start(m, scenario.SameDisk)
+		}
+		w.writeFor(30 * time.Second)
+		w.expectWriters(2)
+	})
+}
+
+func TestASignOffOutlastsTheSavedState(t *testing.T) {
+	t.Parallel()
+	isLost := false
+	w := &writers{startWith(t, inRegions(t, ordinary, 4, 3), sim.Options{Unfed: true, Unchecked: true, Configure: func(m int, cfg *node.Config) {
+		if m == 4 && isLost {
+			cfg.Saved, cfg.SignedOff = nil, true
+		}
+	}}), map[int64]int{}}
+	w.until(w.midway(8))
+	isLost = true
+	w.restartIntoCut(span(4, 7), scenario.SameDisk)
+	w.expectFinal(w.writeFor(6*time.Minute)-3*time.Minute, time.Minute, 0)
+}
+
+// The site cannot tell that from a link that fails one way.
+func TestAForgetEndsTheRefusalOfASiteThatStoppedAsTheRestCrashed(t *testing.T) {
+	t.Parallel()
+	w, rest := startMidMinute(t, inRegions(t, ordinary, 3, 4)), span(3, 7)
+	for _, m := range rest {
+		w.Kill(m)
+	}
+	w.restartIntoCut(span(0, 3), scenario.SameDisk)
+	w.writeFor(time.Minute)
+	w.expectWriters(0)
+	testtool.Must(t, w.forgetNodes(0, rest...))
+	w.writeFor(2 * w.s.Epoch)
+	w.expectWriters(3)
+}
+
+func TestAFleetTakesWritesAfterACrashThatLostASignOn(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "A crash just after a restart can leave a fleet refusing writes", `0 nodes confirm a write`, func(t *testing.T) {
+		isUnsaved := false
+		w := &writers{startWith(t, inRegions(t, ordinary, 3), sim.Options{Unfed: true, Unchecked: true, Configure: func(m int, cfg *node.Config) {
+			cfg.SignedOff = m == 0 && isUnsaved
+		}}), map[int64]int{}}
+		w.until(w.midway(8))
+		w.Kill(2)
+		w.stop(0)
+		w.Start(0, scenario.SameDisk)
+		w.writeFor(30 * time.Second)
+		w.stop(1)
+		w.Kill(0)
+		isUnsaved = true
+		w.Start(0, scenario.SameDisk)
+		w.Start(1, scenario.SameDisk)
+		w.writeFor(time.Minute)
+		w.expectWriters(2)
 	})
 }

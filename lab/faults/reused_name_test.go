@@ -11,6 +11,7 @@ import (
 	"peerstat/internal/protocol/node"
 	"peerstat/internal/protocol/roster"
 	"peerstat/internal/testtool"
+	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
 )
@@ -412,5 +413,20 @@ func TestACutOffProcessIsOwedThoughItsSuccessorFirstRanForAMoment(t *testing.T) 
 				w.expectFinal(last, time.Minute, 0)
 			}
 		}
+	})
+}
+
+func TestLaterMinutesAreFinalAfterMostDisksAreLostAtOnce(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "Later minutes stay owed after several disks are lost at once", `lacks 0 writes, and owes [1-9]`, func(t *testing.T) {
+		w, lost := startMidMinute(t, inRegions(t, ordinary, 3, 3, 3)), span(1, 9)
+		for _, m := range lost {
+			w.Kill(m)
+		}
+		w.until(w.Now() + 5*time.Second)
+		for _, m := range lost {
+			w.Start(m, scenario.EmptyDisk)
+		}
+		w.expectFinal(w.writeFor(5*time.Minute)-2*time.Minute, time.Minute, 0)
 	})
 }

@@ -6,6 +6,7 @@ import (
 
 	"peerstat/internal/figures/total"
 	"peerstat/internal/protocol/link"
+	"peerstat/internal/protocol/timekeeper"
 )
 
 // A clean stop tells the fleet that the node will write no more, and its windows then turn final without it.
@@ -17,6 +18,9 @@ import (
 //
 // A node signs off only to one that stops later, so the last to stop stays awaited. It may never be back,
 // so a total that has nearly all the expected nodes takes the word back too.
+//
+// A stop that gets no reply may still be heard. So it either keeps its word to itself and stays awaited, or gives it and signs off.
+// A node that knows that it is cut off does the first, so that it can restart inside the cut. Any other has spoken before it can know.
 
 // presence says whether the fleet's windows wait for a node. The numbers are saved.
 type presence uint8
@@ -34,6 +38,10 @@ type signing struct {
 	stoppedAt time.Duration
 	// An awaited node is being asked for a reply until checkUntil.
 	checkUntil time.Duration
+	// wasAnswered is set once one has replied to this process.
+	wasAnswered bool
+	// withholds is set while its stop passes for a crash.
+	withholds bool
 }
 
 // checkLasts is how long one peer is asked before another may be.
@@ -47,15 +55,42 @@ func (n *Node) setPresence(p presence) { n.standing.presence, n.link.Unawaited =
 func (n *Node) isSignedOff() bool { return n.SignedOff() && !n.exit.Stopping() }
 
 // SignedOff reports whether the node's next process must not take writes at once. See Config.SignedOff.
-func (n *Node) SignedOff() bool { return n.standing.presence == signedOff }
+func (n *Node) SignedOff() bool { return n.nextPresence() == signedOff }
 
-func (n *Node) beginSignOff() { n.signing.stoppedAt, n.link.Unawaited = n.now.Mono, true }
+// nextPresence returns that of the node's next process. While the stop goes on, peers have checkLasts to say that they stop too.
+func (n *Node) nextPresence() presence {
+	s := &n.signing
+	if n.exit.Stopping() && !s.withholds && (n.exit.Done() || n.now.Mono >= s.stoppedAt+checkLasts) && n.exit.MissesPeers() {
+		return signedOff
+	}
+	return n.standing.presence
+}
+
+func (n *Node) beginSignOff() {
+	s := &n.signing
+	s.stoppedAt, n.link.Unawaited = n.now.Mono, true
+	s.withholds = n.isCutOff() && !n.exit.ForGood() // The summary of a leave has said so already.
+}
+
+// isCutOff reports whether the node has been without a majority for longer than busy hosts explain, or has never reached the fleet.
+func (n *Node) isCutOff() bool {
+	nodes, since := n.time.LastMajority()
+	if nodes == 0 {
+		since = n.standing.born
+	}
+	return n.now.Mono > since+timekeeper.VouchEpochs*n.cfg.Epoch || nodes == 0 && !n.signing.wasAnswered
+}
+
+func (n *Node) stepSignOff() {
+	n.signing.withholds = n.signing.withholds && n.standing.presence != signedOff && n.exit.MissesPeers()
+}
 
 // signWith takes a reply to what this process first sent at some time.
 func (n *Node) signWith(from link.Sender, askedAt time.Duration) {
 	switch {
 	case from.Unawaited || from.ID == n.self.ID:
 	case !n.exit.Stopping():
+		n.signing.wasAnswered = true
 		n.setPresence(awaited)
 	case askedAt >= n.signing.stoppedAt:
 		n.setPresence(signedOff)

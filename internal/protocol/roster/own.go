@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"peerstat/internal/base/clock"
+	"peerstat/internal/base/ident"
 	"peerstat/internal/figures/roll"
 	"peerstat/internal/figures/summary"
 	"peerstat/internal/protocol/link"
@@ -32,6 +33,8 @@ type Self struct {
 	Clones int
 	// Outlived is set if an older one runs, so that the name does not end with this process.
 	Outlived bool
+	// Withholds is set while the fleet must not be told that it ends.
+	Withholds bool
 }
 
 // own is what the process has said of itself.
@@ -79,7 +82,9 @@ func (r *Roster) stepOwn(s Self) time.Duration {
 		return clock.Never
 	}
 	if s.Ends {
-		r.announceEnd()
+		if !s.Withholds {
+			r.announceEnd()
+		}
 		return clock.Never
 	}
 	if r.IsWide() && !r.isPlaced {
@@ -181,6 +186,14 @@ func (r *Roster) Heard(from link.Sender) {
 			r.learn(h, []entry{e}, r.closed+1)
 		}
 	}
+}
+
+// IsAway reports whether a node is known to have stopped, or to be missing from a majority's total.
+func (r *Roster) IsAway(id ident.ID) bool {
+	return slices.ContainsFunc(r.blocks, func(h *held) bool {
+		e, found := h.get(roll.KeyOf(id, true))
+		return found && h.prefix.Has(id) && (e.state != up || e.isSilent())
+	})
 }
 
 // Adopted takes the head of a summary that a node has handed to this one. It says when the node has ended, even if nothing else does.
