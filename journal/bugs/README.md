@@ -288,6 +288,7 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 
 | File | How it showed |
 | --- | --- |
+| [a-stop-that-waited-for-a-refused-minute](a-stop-that-waited-for-a-refused-minute.md) | After a write dated over six hours back, a busy host's stop idled for up to 22 s. |
 | [slow-stops-after-an-hour](slow-stops-after-an-hour.md) | Clean stops took 15 s once a fleet was an hour old. |
 | [requests-that-a-peer-took-along](requests-that-a-peer-took-along.md) | After a restart of the whole fleet, an agent refused OTLP for 13 s. |
 | [jitter-taken-for-overload](jitter-taken-for-overload.md) | A scale-in on idle hosts took 8 s, and windows lacked epochs that were on disk. |
