@@ -52,6 +52,12 @@ func (w *World) mount(e scenario.Event) {
 	}
 }
 
+// ChangeRegion gives an idle machine's later processes another region's name, and so no saved state. The checker does not follow that.
+func (w *World) ChangeRegion(machine int, name string) {
+	m := &w.machines[machine]
+	m.region, m.disk = name, nil
+}
+
 // ChangeEpoch gives an idle machine's later processes another epoch length. Zero is the scenario's.
 func (w *World) ChangeEpoch(machine int, length time.Duration) {
 	m := &w.machines[machine]

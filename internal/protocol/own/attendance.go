@@ -264,7 +264,9 @@ func (b *Book) recallAttendance(cfg Config) {
 	_, state, _ := b.log.ReadSnapshot(attendanceStream) // The reader fails too.
 	r := wire.NewReader(state)
 	vacant, length, redo, uncovered, waiting := ident.ReadRanges(r), r.Varint(), r.Varint(), r.Varint(), r.Varint()
-	isSaved := b.feeders.sound && r.Err() == nil && length == int64(cfg.Epochs.Length)
+	// A log whose rows are all of another id has moved here. Its node begins as a newcomer, since it cannot speak for its neighbours' past.
+	isOwn := b.feeders.sound && (len(keys) == 0 || slices.ContainsFunc(keys, func(k settle.Key) bool { return k.ID == id }))
+	isSaved := isOwn && r.Err() == nil && length == int64(cfg.Epochs.Length)
 	if isSaved {
 		a.vacant, a.waiting, a.hold.first = vacant, waiting, r.Varint() // e10c37fd saved no hold, which reads as zero.
 		a.absences = readAbsences(r)
@@ -292,7 +294,7 @@ func (b *Book) recallAttendance(cfg Config) {
 			}
 		}
 	}
-	if !b.feeders.sound {
+	if !isOwn {
 		return
 	}
 	next = cmp.Or(next, b.feeders.joinedIn) // A process that closed no epoch has left its own uncovered.
