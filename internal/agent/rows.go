@@ -29,9 +29,8 @@ const (
 type savedRows struct {
 	agent *Agent
 	// dir is empty, and store nil, if nothing is saved.
-	dir    string
-	choice *folderChoice
-	store  *rowstore.Store
+	dir   string
+	store *rowstore.Store
 	// held is the store that the node uses.
 	held settle.Store
 }
@@ -50,10 +49,9 @@ func (r *savedRows) open(dataDir string) settle.Store {
 		r.held = &settle.Memory{Ceiling: min(ceiling, maxRowsInMemory)}
 		return r.held
 	}
-	r.choice = chooseFolder(func() (string, error) { return r.find(dataDir) })
-	r.dir = r.choice.path
-	r.report(r.choice.stamp(r.owner()))
-	r.store = rowstore.OpenWhen(r.choice.check, r.dir, ceiling, r.report)
+	r.dir = r.choose(dataDir)
+	r.report(store.Stamp(r.dir, r.owner()))
+	r.store = rowstore.Open(r.dir, ceiling, r.report)
 	r.held = r.store
 	return r.held
 }
@@ -75,37 +73,28 @@ func (r *savedRows) mayHaveReadings(keys []settle.Key, limit time.Duration) bool
 	return !isClosed(read) || found
 }
 
-// find returns this fleet's folder, or a guess and an error. It deletes those of others whose rows have all expired.
-func (r *savedRows) find(dataDir string) (chosen string, doubt error) {
-	entries, unlisted := os.ReadDir(dataDir)
-	if store.IsAbsent(unlisted) { // The first write reports that.
-		unlisted = nil
-	}
+// choose returns this fleet's folder, and deletes those of others whose rows have all expired.
+func (r *savedRows) choose(dataDir string) (chosen string) {
+	entries, _ := os.ReadDir(dataDir) // A folder that cannot be read is reported by the first write.
 	var others []string
-	var guess string
 	for _, entry := range entries {
 		dir := filepath.Join(dataDir, entry.Name())
 		if matched, _ := filepath.Match(rowsName+"-[0-9]*", entry.Name()); !matched || !entry.IsDir() {
 			continue
 		}
-		foreign, err := isForeign(dir, r.owner())
-		if info, unknown := entry.Info(); err != nil {
-			guess, doubt = cmp.Or(guess, dir), cmp.Or(doubt, err)
-		} else if chosen == "" && !foreign {
+		_, err := store.Load(dir, r.owner(), func([]byte) error { return nil })
+		if info, unknown := entry.Info(); chosen == "" && !errors.Is(err, store.ErrForeign) {
 			chosen = dir
 		} else if unknown != nil || time.Since(info.ModTime()) < settle.HistoryFor || os.RemoveAll(dir) != nil {
 			others = append(others, dir)
 		}
 	}
-	if chosen != "" {
-		return chosen, nil
-	}
-	for n := 1; guess == ""; n++ {
+	for n := 1; chosen == ""; n++ {
 		if dir := filepath.Join(dataDir, rowsName+"-"+strconv.Itoa(n)); !slices.Contains(others, dir) {
-			guess = dir
+			chosen = dir
 		}
 	}
-	return guess, cmp.Or(unlisted, doubt)
+	return chosen
 }
 
 func (r *savedRows) report(err error) {

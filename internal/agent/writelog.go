@@ -30,9 +30,8 @@ type writeLog struct {
 	*wal.Log
 	agent *Agent
 	// path is empty if nothing is logged.
-	path   string
-	choice *folderChoice
-	dir    *store.Dir
+	path string
+	dir  *store.Dir
 	// files is dir as the log sees it. Tests put faults between.
 	files struct{ disk.Dir }
 	// rekeyed holds a token while the folders of the log and of the rows may name the wrong keys.
@@ -58,9 +57,13 @@ func (l *writeLog) open(a *Agent, dataDir string, isCopy bool) *own.Book {
 	if dataDir == "" {
 		return nil
 	}
-	l.choice = chooseFolder(func() (string, error) { return l.find(dataDir) })
-	l.path, l.dir = l.choice.path, store.NewDir(l.choice.path)
-	l.files.Dir, l.Log = chosenDir{l.dir, l.choice}, wal.New(&l.files)
+	// A log of another network, key or epoch length stays as it is, since that may yet be put right.
+	l.path = filepath.Join(dataDir, logName)
+	for nth := 2; l.isForeign(); nth++ {
+		l.path = filepath.Join(dataDir, fmt.Sprint(logName, ".", nth))
+	}
+	l.dir = store.NewDir(l.path)
+	l.files.Dir, l.Log = l.dir, wal.New(&l.files)
 	book, err := own.Open(own.Config{
 		Log: l.Log, Region: a.cfg.Region, Name: a.cfg.Name, Epochs: clock.Epochs{Length: a.cfg.Epoch}, IsCopy: isCopy,
 		Seat: udp.Seat(a.bind), Machine: udp.Machine(a.bind),
@@ -75,14 +78,9 @@ func (l *writeLog) open(a *Agent, dataDir string, isCopy bool) *own.Book {
 	return book
 }
 
-// find returns this fleet's log, or a guess and an error. One of another network, key or epoch length stays as it is, since that may yet be put right.
-func (l *writeLog) find(dataDir string) (string, error) {
-	for path, nth := filepath.Join(dataDir, logName), 2; ; nth++ {
-		if foreign, err := isForeign(path, l.fleet()); !foreign {
-			return path, err
-		}
-		path = filepath.Join(dataDir, fmt.Sprint(logName, ".", nth))
-	}
+func (l *writeLog) isForeign() bool {
+	_, err := store.Load(l.path, l.fleet(), func([]byte) error { return nil })
+	return errors.Is(err, store.ErrForeign)
 }
 
 // run returns once the node is done, and all is synced.
@@ -129,7 +127,7 @@ func (l *writeLog) sync() {
 	if len(l.rekeyed) > 0 {
 		<-l.rekeyed
 		rows := &l.agent.rows
-		if failure := errors.Join(l.choice.stamp(l.fleet()), rows.choice.stamp(rows.owner())); failure != nil {
+		if failure := errors.Join(store.Stamp(l.path, l.fleet()), store.Stamp(rows.dir, rows.owner())); failure != nil {
 			err = errors.Join(err, failure)
 			outdate(l.rekeyed)
 		}

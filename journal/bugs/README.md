@@ -124,7 +124,7 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | --- | --- |
 | [sums-that-outlived-their-parts](sums-that-outlived-their-parts.md) | Late writes missed or replaced sums whose parts had been lost or evicted. Some cases are open. |
 | [rows-forgotten-for-want-of-descriptors](rows-forgotten-for-want-of-descriptors.md) | Rows that could not be read passed for absent. |
-| [another-fleets-rows](another-fleets-rows.md) | An agent whose `--data-dir` could not be listed answered from another fleet's rows. |
+| [another-fleets-rows](another-fleets-rows.md) | An agent whose `--data-dir` could not be listed answered from another fleet's rows. It is open. |
 | [a-restart-while-the-clocks-were-ahead](a-restart-while-the-clocks-were-ahead.md) | A restart with all clocks 60 days ahead deleted the history. It is open for new disks. |
 | [a-rollback-after-a-crash](a-rollback-after-a-crash.md) | e10c37fd lacked the writes that only a crashed agent's log had. |
 | [a-page-fault-on-a-hung-disk](a-page-fault-on-a-hung-disk.md) | A disk that hung under a read of cold rows stopped its agent. |

@@ -7,19 +7,18 @@ With the mode 0000, put right 50 s later, it had them too. Back on the first key
 
 **Cause.** A failure to list the directory passed for an empty one, and a stamp that could not be read for the fleet's own. So the agent took `rows-1` and `log`.
 
-**Fix.** Such a choice is now a guess. Until the same search succeeds and finds the same folder, nothing in that is read, written or stamped, and it counts as a disk that fails. If the search finds another folder, the problem names it and asks for a restart.
+**It is open.** `agent.TestADataDirectoryThatCouldNotBeReadGivesNoOtherFleetsFolders` is expected to fail.
 
-**What was not done.** To refuse the start is simpler. But a bad disk would then take its node out of every answer, and so would a volume with the wrong owner, with which agents run today.
+**What was tried, and undone.** 42d225e3 made such a choice a guess. Nothing in that folder was read, written or stamped until the same search succeeded and found it again. That kept the two fleets apart on real agents.
+An independent test of the fix then found three faults, in 3 runs of 3 where it counted them:
 
-| Three real agents, modes 0300 and 0000 | Before | After |
+| Case | With the fix | Before |
 | --- | --- | --- |
-| Another key: the first fleet's writes in its window | 300 | None |
-| Then the first key again | 300, and none with 0000 | 300 |
-| The same key, 40 s after the mode is put right | 300, and writes are logged | The same |
+| The agent is run once as root, which leaves stamps that the service cannot read | Logging ended until a `chown`, and a crash lost a counted write | The stamps were replaced, and nothing was lost |
+| Keys rotate while the folder cannot be read | Its own log passed for another fleet's, and a `saved` write was lost | Nothing was lost |
+| The volume is mounted just after the start | Another fleet's rows, with no sign | The same |
 
-**Cost.** With the mode 0300, rows are no longer saved or read until that is put right. If all nodes have it, windows cannot be read meanwhile.
-An agent that has guessed wrong is without that folder until its restart. When all three were, and restarted together, they lost 10 writes whose receipts had said `"logged": false`. A stamp that stays unreadable must be mended or deleted.
+The first takes one ordinary mistake, and the bug takes two fleets in one directory and a fault. So we undid the fix.
 
-**Tests.** `agent.TestADataDirectoryThatCouldNotBeReadGivesNoOtherFleetsFolders` fails without the fix. `TestADataDirectoryThatCouldNotBeReadIsUsedOnceItCan` shows the recovery.
-
-**Not covered.** A directory that cannot be opened is not locked, so nothing keeps a second agent out of it.
+**Not tried.** A guess could be judged by every key that the process has held, and apply only to a directory that cannot be listed.
+To refuse the start is simpler. But a bad disk would then take its node out of every answer, and so would a volume with the wrong owner, with which agents run today.

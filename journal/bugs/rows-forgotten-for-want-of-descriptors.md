@@ -27,4 +27,4 @@ After 30 s its node leaves the keeping to others. A read also asks the keepers t
 **The folder itself.** An independent test of the store took away its permissions at a start, and gave them back 45 s later. A window then had 23,506 of 68,291, with no problem shown, since the folder had passed for empty. Its journal could also be deleted unread.
 The folder is now listed again before each write. Until that succeeds nothing is written to it, and reads of earlier times go to other keepers. `TestAFolderThatCannotBeListedAtAStartIsListedLater` shows it.
 
-**Not covered.** This was found by reading. A `log` that cannot be listed is reported as `log_damaged`, and its rows wait for the next start. What [followed from a `--data-dir`](another-fleets-rows.md) that cannot be listed is mended.
+**Not covered.** This was found by reading. A `log` that cannot be listed is reported as `log_damaged`, and its rows wait for the next start. What [followed from a `--data-dir`](another-fleets-rows.md) that cannot be listed is open.

@@ -27,9 +27,6 @@ func (s *Store) IsListed() bool { return s.isListed.Load() }
 // nameFiles lists the folder, until that succeeds. Its caller holds writing.
 func (s *Store) nameFiles() (err error) {
 	if !s.isNamed {
-		if err = s.mayUse(); err != nil {
-			return err
-		}
 		if s.unlisted, err = s.files.names(); store.IsAbsent(err) {
 			err = nil
 		}

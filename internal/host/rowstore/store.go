@@ -36,7 +36,6 @@ type Store struct {
 	files   *files
 	ceiling int64
 	report  func(error)
-	mayUse  func() error
 	// writing is held while changes are written, so that they reach the disk in order.
 	writing sync.Mutex
 	// It guards journal, which is nil until that and the folder have been read, and the files that are unlisted.
@@ -68,13 +67,8 @@ type Store struct {
 // Open reads the keys of the rows in a folder, which need not exist. The rows may take ceiling bytes there.
 // Report is told of every failure, and given nil whenever all changes are on disk. It must not block.
 func Open(dir string, ceiling int64, report func(error)) *Store {
-	return OpenWhen(func() error { return nil }, dir, ceiling, report)
-}
-
-// OpenWhen is Open for a folder that may be another's. Until mayUse returns nil, it counts as one that cannot be listed.
-func OpenWhen(mayUse func() error, dir string, ceiling int64, report func(error)) *Store {
 	s := &Store{
-		files: newFiles(dir), ceiling: ceiling, report: report, mayUse: mayUse,
+		files: newFiles(dir), ceiling: ceiling, report: report,
 		found: map[settle.Key]uint64{}, costs: map[uint64]uint32{}, unwritten: changes{},
 	}
 	journaled, unread := changes{}, s.nameFiles()
