@@ -20,6 +20,7 @@ A healthy stop sends what it did before. On real agents that minute now has 291,
 | Go by the stop's own guess that the fleet is stopping | Built. It missed a site of six among nine. |
 | Sign off if over a quarter of the peers are silent | Built. With one node of five dead and 10% loss, one lost goodbye left all refusing writes, in at least 20 of 200 fleets. With "most" that was 0 of 600. |
 | Take a node for cut off after two epochs | Built. One node of a deploy on saturated hosts then kept its stop to itself, and `TestWindowsOutliveADeployAndAScaleInOnBusyHosts` failed. Three is also how long a majority vouches for a clock. |
+| Let an overloaded host take itself for cut off | Built. Two dozen stops of a deploy on collapsed hosts then kept silent. Such a host now speaks, so it may refuse writes after a restart in a long cut too. |
 | Take every silent contact for a peer that may have heard | Built. Nodes that had been dead for minutes passed for such peers, so the roster now rules those out. |
 
 **Cost.** If a cut begins, or most nodes crash, within three epochs before a site's stop, that site refuses writes until the heal or a `forget`. It took them before. Real agents took writes again within 6 s of the heal.
@@ -28,6 +29,9 @@ The last nodes to stop inside a longer cut are owed until they are back or forgo
 
 **What is left.** A deaf site that is most of the fleet cannot tell itself from a fleet that stops beside a few dead nodes. Of 44 simulated schedules, 7 still gave a short final minute, all with a site of six among nine.
 A kill within the first second of such a stop leaves no sign-off either.
+
+**A lead, with no test.** While overloaded hosts kept silent, `TestADeployOnCollapsedHostsGivesNoWrongStatus` failed in a way that has nothing to do with stops. A process that started 1.8 s before a deadline showed 39 nodes, and its final answer had 47. That came 317 ms after the deadline, where the checker allows 258.
+No answer that was marked final changed. It looks like its predecessor's fuller answer behind a late timer. That was not mended, so another draw may show it.
 
 **A sign-off with no state.** A reading of the code found that the file which notes a sign-off was heeded only beside a readable state. It now counts by itself.
 

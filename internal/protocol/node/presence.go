@@ -72,8 +72,12 @@ func (n *Node) beginSignOff() {
 	s.withholds = n.isCutOff() && !n.exit.ForGood() // The summary of a leave has said so already.
 }
 
-// isCutOff reports whether the node has been without a majority for longer than busy hosts explain, or has never reached the fleet.
+// isCutOff reports whether the node has been without a majority for some epochs, or has never reached the fleet.
+// An overloaded host cannot tell that from a queue.
 func (n *Node) isCutOff() bool {
+	if n.link.Strained() && n.link.Queueing() > 0 {
+		return false
+	}
 	nodes, since := n.time.LastMajority()
 	if nodes == 0 {
 		since = n.standing.born
