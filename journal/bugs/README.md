@@ -17,7 +17,7 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | [a-difference-in-a-young-fleet](a-difference-in-a-young-fleet.md) | `x - x offset 1h` was empty in a fleet's first hour. |
 | [a-bad-name-in-a-large-batch](a-bad-name-in-a-large-batch.md) | One refused name flagged 70 good counters. |
 | [an-at-inside-a-subquery](an-at-inside-a-subquery.md) | Nested subqueries with `@` gave nothing. |
-| [a-refused-name-that-was-new](a-refused-name-that-was-new.md) | A rare counter lacked a refused write, and nothing was flagged. |
+| [a-refused-name-that-was-new](a-refused-name-that-was-new.md) | A rare counter lacked a refused write, and nothing was flagged. It is open, since the fix held alerts. |
 | [a-move-that-paid-a-dead-nodes-debt](a-move-that-paid-a-dead-nodes-debt.md) | After a change of regions, owed minutes turned final and short. |
 | [a-rule-over-epochs-that-had-gone](a-rule-over-epochs-that-had-gone.md) | A rule's rate was half the truth on a calm fleet. |
 | [a-backfilled-windows-rate](a-backfilled-windows-rate.md) | A backfilled day's rate was 198 a second for 0.58. |

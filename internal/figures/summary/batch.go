@@ -52,7 +52,7 @@ type Batch struct {
 	// They are incomplete until the close, and a gauge keeps the readings that it has.
 	Missing []Key
 	// Refused are the metrics of a write that was not taken. They count as Missing if the node has
-	// them, or comes to in this epoch. Other names may be slips, so they make no metric, and count as Lost.
+	// them, or comes to in this epoch. Other names may be slips, and leave no trace.
 	Refused []Key
 	// Lost says that the node lost input without knowing of which metrics.
 	Lost bool

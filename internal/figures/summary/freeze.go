@@ -46,7 +46,7 @@ func (r *Readings) freeze(o Origin, labelled bool) *Summary {
 			Counted:     1,
 			Leaving:     oneIf(o.Leaving),
 			Stopping:    oneIf(o.Stopping),
-			Incomplete:  oneIf(r.lost || r.moreRefused || r.doubtsUnlisted()),
+			Incomplete:  oneIf(r.lost || r.moreRefused),
 			Clones:      min(o.Clones, MaxNodes),
 			Fingerprint: o.ID.Mark(o.Boot, o.Epoch),
 		},

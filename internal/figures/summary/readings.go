@@ -167,16 +167,6 @@ func (r *Readings) doubt(key Key) {
 	}
 }
 
-// doubtsUnlisted reports whether a refused write named a metric that has no tally to be flagged. Other nodes may have that.
-func (r *Readings) doubtsUnlisted() bool {
-	for key := range r.doubted {
-		if r.tallies[key] == nil {
-			return true
-		}
-	}
-	return false
-}
-
 func (r *Readings) fleetNames() Names {
 	if r.fleet == nil {
 		if r.fleet = new(Names); r.Roster != nil && r.Roster.Fleet != nil {
