@@ -19,6 +19,9 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | [an-at-inside-a-subquery](an-at-inside-a-subquery.md) | Nested subqueries with `@` gave nothing. |
 | [a-refused-name-that-was-new](a-refused-name-that-was-new.md) | A rare counter lacked a refused write, and nothing was flagged. It is open, since the fix held alerts. |
 | [a-move-that-paid-a-dead-nodes-debt](a-move-that-paid-a-dead-nodes-debt.md) | After a change of regions, owed minutes turned final and short. |
+| [a-return-that-paid-a-dead-nodes-debt](a-return-that-paid-a-dead-nodes-debt.md) | Nodes that were back after hours made a dead newcomer's minute final and short. It is open. |
+| [a-restart-just-before-a-heal](a-restart-just-before-a-heal.md) | A site that had restarted in a cut called its stale minute final. |
+| [owed-after-a-boot-in-1970](owed-after-a-boot-in-1970.md) | After a boot with all clocks far behind, those minutes stayed owed. It is open. |
 | [a-rule-over-epochs-that-had-gone](a-rule-over-epochs-that-had-gone.md) | A rule's rate was half the truth on a calm fleet. |
 | [a-backfilled-windows-rate](a-backfilled-windows-rate.md) | A backfilled day's rate was 198 a second for 0.58. |
 | [final-on-both-sides-of-a-cut](final-on-both-sides-of-a-cut.md) | The sides of a cut gave different final figures. |

@@ -21,7 +21,14 @@ None of these has a test yet.
 - After a kill and a rollback to e10c37fd, that minute was exact but stayed owed, in 5 fleets of 6.
 - With its clock 50 s behind, an OTLP sender's backlog landed a minute early after a crash, flagged.
 - A new region's first node was killed within 0.1 s of its first `saved` write. The minute was final at 0, and later had 1,000. The fleet had not heard of the node.
-- Two metrics disagreed in a final minute, in 1 of 603 checks under faults.
+- Two metrics disagreed in a final minute, in 1 of 603 checks under faults, in 5 of 1,315 under broken links, and twice in a deploy. With no fault none of 1,308 did. Slices are compared by their counts of rows, so two with different dated writes may pass for alike.
+- After all clocks stepped over six hours ahead, windows lacked earlier dated writes, and said `owed`.
+- Hours of a whole fleet's outage stayed owed when disks were replaced just after the restart.
+- After all others have left, the last node restarts into `not converged` and refuses writes, even with `--expect 1`. e10c37fd does the same.
+- With default folders, a rename onto a name that had one lost a dated write, once. A rename on the same folder loses seconds of OTLP growth, flagged.
+- While a certificate was half renewed, a SIGHUP revoked no token, and reported `http_reload_failed`.
+- A `count_over_time` subquery gave 9 in a graph and nothing as an instant query, in 1 of 3,182 comparisons.
+- By reading: a recorder that is told that its number is forgotten would use it again for ever, and `Feeder.Record` after `RecordThrough` blanks the position.
 - A window lacked 450 of 41,250 dated writes 25 s after a backfill, on a loaded core. It was exact later, and its `final` was not recorded.
 - A minute stayed owed after power cuts that overlapped disk errors, and after eight days down.
 - Identical undated lines through three rotations gave 510 of 1,010, flagged. e10c37fd gave 700 to 810.

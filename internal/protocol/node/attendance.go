@@ -92,5 +92,5 @@ func (n *Node) isWithMost() bool {
 	return false
 }
 
-// isApart is settle.Host's IsApart.
-func (n *Node) isApart() bool { return n.calendar.open > n.calendar.first+1 && !n.isWithMost() }
+// isApart is settle.Host's IsApart. A process has the epoch that it sits out to get an answer.
+func (n *Node) isApart() bool { return n.calendar.open >= n.calendar.first && !n.isWithMost() }

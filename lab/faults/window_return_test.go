@@ -1,0 +1,86 @@
+package faults
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"peerstat/internal/testtool"
+	"peerstat/internal/testtool/known"
+	"peerstat/lab/scenario"
+)
+
+func TestNodesThatAreBackAfterHoursPayNoDebtOfANewcomer(t *testing.T) {
+	testtool.Long(t)
+	t.Parallel()
+	known.Bug(t, "A node that is back after over an hour can make a dead neighbour's minutes final", `a final minute lacks 6`, func(t *testing.T) {
+		s := inRegions(t, ordinary, 10)
+		const newcomer = 9
+		away := span(3, newcomer)
+		s.Nodes[newcomer].Spare = true
+		w := startMidMinute(t, s)
+		w.stop(away...)
+		w.writeFor(2 * time.Minute)
+		w.Start(newcomer, scenario.EmptyDisk)
+		w.writeFor(2 * time.Minute)
+		heal := w.Cut(scenario.Nodes(newcomer))
+		end := w.writeFor(2 * time.Minute)
+		w.Kill(newcomer)
+		heal()
+		w.writeFor(90 * time.Minute)
+		for _, m := range away {
+			w.Start(m, scenario.SameDisk)
+		}
+		w.writeFor(3 * time.Minute)
+		if r, lacks := w.read(end, time.Minute); r.Final {
+			t.Errorf("a final minute lacks %d writes", lacks)
+		}
+	})
+}
+
+func TestMinutesAreFinalAfterABootWithClocksWeeksBehind(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "A minute can stay owed though nothing more is due", `lacks 0 writes, and owes [1-9]`, func(t *testing.T) {
+		const behind = 35 * 24 * time.Hour
+		w := startWriters(t, 0)
+		w.until(w.midway(5))
+		w.writeFor(2 * time.Minute)
+		for _, m := range w.all {
+			w.Kill(m)
+			w.StepClock(m, -behind)
+			w.Start(m, scenario.SameDisk)
+		}
+		w.until(w.Now() + 45*time.Second)
+		for _, m := range w.all {
+			w.StepClock(m, behind)
+		}
+		w.expectFinal(w.writeFor(6*time.Minute)-2*time.Minute, 6*time.Minute, 0)
+	})
+}
+
+func TestASiteThatRestartsJustBeforeAHealCallsNoStaleMinuteFinal(t *testing.T) {
+	leads := map[string]time.Duration{"8 s": 8 * time.Second, "16 s": 16 * time.Second, "20 s": 20 * time.Second, "24 s": 24 * time.Second}
+	each(t, leads, func(t *testing.T, lead time.Duration) {
+		s := openShops(t, nil, 3, 2, 2)
+		s.until(s.midway(s.first))
+		s.sell(1, false, s.all...)
+		s.afterMinute(3 * time.Minute)
+		heal, site := s.Cut(scenario.Regions(2)), s.machinesIn(2)
+		s.until(s.Now() + time.Minute)
+		s.sell(100, true, 0)
+		s.until(s.Now() + 2*time.Minute)
+		s.wantFinal(0, s.minute(), 107)
+		for _, m := range site {
+			s.Kill(m)
+			s.Start(m, scenario.SameDisk)
+		}
+		s.until(s.Now() + lead)
+		heal()
+		for _, m := range slices.Repeat(site, 40) {
+			s.until(s.Now() + 250*ms)
+			if r := s.salesOn(m, s.minute()); r.Final && r.least < 107 {
+				t.Fatalf("the site has a final %v", r.least)
+			}
+		}
+	})
+}
