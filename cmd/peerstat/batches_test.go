@@ -134,9 +134,7 @@ func TestBatchesOfExponentialHistogramsExhaustNothing(t *testing.T) {
 			peak, cpu := p.peakMB(), p.cpu()
 			t.Logf("the peak is %.0f MB, after %v of CPU", peak, cpu)
 			// On a core of its own, it would have counted all within 20 s of the last batch.
-			// With under half a core, the test's own repeats and reads take as much CPU again.
-			isSlow := cpu > batches*interval+20*time.Second && cpu > time.Since(start)/2
-			if (peak > memoryCeiling || isSlow) && !raceDetector() {
+			if (peak > memoryCeiling || cpu > batches*interval+20*time.Second) && !raceDetector() {
 				t.Errorf("the agent took %.0f MB, and %v of CPU", peak, cpu)
 			}
 		})

@@ -25,5 +25,5 @@ The load and the ceiling of 128 MB are as they were.
 
 A second reader found that a much slower agent would then pass on an idle host. So the test now limits the agent's CPU to the 32 s that it had on a core of its own.
 
-Another ran it on a fifth of a core, and saw it fail by chance in two more ways. The agent took 31.5 s of CPU where it had taken 19.7, since it also serves the test's repeats and reads. So the limit holds only if it has had half a core.
+Another ran it on a fifth of a core, and saw it fail by chance in two more ways. The agent took 31.5 s of CPU where it had taken 19.7, since it also serves the test's repeats and reads. We made the limit hold only with half a core, but a second reader found that a waiting agent would then pass. So the limit stands, and the test can fail on so little.
 And a batch of deltas whose reply had been missed got the documented partial success when it was sent again. That reply is now taken after a missed one, and at no other time. The count must still be exact.
