@@ -29,6 +29,9 @@ type sink struct {
 	requests int
 	totals   map[string]uint64
 	short    map[string]bool
+	// overdue counts the promises that are due at once, and standing says whether the latest names a metric.
+	overdue  int
+	standing bool
 }
 
 func (s *sink) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -50,6 +53,11 @@ func (s *sink) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		for name, weighted := range write.Weighted {
 			for _, o := range weighted {
 				s.totals[fmt.Sprint(name, write.Labels)] += o.Weight
+			}
+		}
+		if p := write.Promise; p != nil {
+			if s.standing = len(p.Otherwise.Counters) > 0; s.standing && p.Seconds == 0 {
+				s.overdue++
 			}
 		}
 		if write.Incomplete != nil {

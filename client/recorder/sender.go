@@ -36,10 +36,18 @@ type sender struct {
 	promised []*metric
 	// shortUntil is a time up to which readings may have missed their epoch's answer.
 	shortUntil time.Time
+	// renewed is what renew last told the agent.
+	renewed renewal
 	// refused is the last batch of which a joined request was refused.
 	refused *batch
 	// unsent is why run ended before the last batch had gone.
 	unsent error
+}
+
+// renewal says that the first so many promised metrics were promised anew in an epoch.
+type renewal struct {
+	epoch   int64
+	metrics int
 }
 
 func newSender(agent *client.Client, cfg Config) *sender {
@@ -73,6 +81,21 @@ func (s *sender) run(ctx context.Context) {
 		if err != nil || b.last {
 			return
 		}
+		if s.shortUntil.Equal(b.to) {
+			s.renew(ctx)
+		}
+	}
+}
+
+// renew follows a batch that has missed its epoch. The open epoch's readings wait behind the backlog, and the agent drops a broken
+// promise after six epochs. So in each epoch this makes promises that are due at once, which that epoch's own batches replace.
+func (s *sender) renew(ctx context.Context) {
+	now := renewal{s.calendar.epochAt(time.Now()), len(s.promised)}
+	if now == s.renewed || now.metrics == 0 {
+		return
+	}
+	if _, err := s.agent.RecordAll(ctx, s.promisesOf(false, 0)); err == nil { // Otherwise it is tried after the next batch.
+		s.renewed = now
 	}
 }
 
@@ -177,14 +200,18 @@ func (s *sender) hasMissed(b *batch) bool {
 
 // promises returns those that follow a batch. They hold across a close only if that epoch has all its readings. The last batch ends them.
 func (s *sender) promises(b *batch) []api.Readings {
+	if s.calendar.endsEpoch(b) {
+		return s.promisesOf(b.last, s.calendar.length()/2)
+	}
+	return s.promisesOf(b.last, 0)
+}
+
+func (s *sender) promisesOf(isEnd bool, holds time.Duration) []api.Readings {
 	notes := []api.Readings{{Promise: &api.Promise{Feeder: s.id}}}
 	for some := range slices.Chunk(s.promised, promiseNames) {
-		p := &api.Promise{Feeder: fmt.Sprint(s.id, len(notes))}
-		if !b.last {
+		p := &api.Promise{Feeder: fmt.Sprint(s.id, len(notes)), Seconds: holds.Seconds()}
+		if !isEnd {
 			p.Otherwise = namesOf(some...)
-		}
-		if s.calendar.endsEpoch(b) {
-			p.Seconds = s.calendar.length().Seconds() / 2
 		}
 		notes = append(notes, api.Readings{Promise: p})
 	}

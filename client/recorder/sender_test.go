@@ -43,3 +43,28 @@ func TestABadNameIsJoinedToNoOtherMetric(t *testing.T) {
 		}
 	}
 }
+
+// An agent drops a broken promise after six epochs, and a backlog may take longer.
+func TestABacklogIsPromisedInEachEpochOfItsDrain(t *testing.T) {
+	rec, agent := start(t, Config{})
+	testtool.Must(t, rec.Close(t.Context()))
+	s := newSender(rec.sender.agent, Config{MaxBacklog: DefaultMaxBacklog})
+	const batches = 50
+	began := time.Now()
+	for i := range batches {
+		then := began.Add(time.Duration(i)*time.Second - time.Hour)
+		b := &batch{from: then, to: then, last: i == batches-1}
+		b.put(rec.Counter("hits").m.metric, write{count: 1})
+		s.enqueue(b)
+	}
+	s.run(t.Context())
+	agent.mustHave(t, map[string]uint64{"hitsmap[]": batches})
+	epochs := s.calendar.epochAt(time.Now()) - s.calendar.epochAt(began) + 1
+	if agent.overdue == 0 || int64(agent.overdue) > epochs || agent.standing {
+		t.Errorf("a drain of %d epochs made %d promises, and one stands after it: %v", epochs, agent.overdue, agent.standing)
+	}
+	s.renewed.epoch-- // as after a close
+	if s.renew(t.Context()); !agent.standing {
+		t.Error("the next epoch has no promise")
+	}
+}
