@@ -7,6 +7,9 @@ import (
 	"math"
 	"os"
 	"slices"
+	"time"
+
+	"peerstat/internal/host/birth"
 )
 
 // lookBack is how far before its last read an archive can be read without starting again: a chunk and its mark.
@@ -110,4 +113,12 @@ func (r resized) Size() int64 { return r.size }
 func (f *file) isArchive() bool {
 	_, is := f.source.(*archive)
 	return is
+}
+
+// made is born, or for an archive the time of its making, which says nothing of its text's.
+func (f *file) made() time.Duration {
+	if a, is := f.source.(*archive); is {
+		return birth.Of(a.File)
+	}
+	return f.born
 }

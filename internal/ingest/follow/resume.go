@@ -51,7 +51,7 @@ func (l *Log) resume(p Position, current *file) bool {
 		}
 		switch isRotated := len(s.found) > marked; {
 		case last != current:
-			s.startReplacement(current, ofLog, last != nil)
+			s.startReplacement(current, ofLog, last)
 		case isRotated && ofLog.offset > 0: // The log has stayed in place, so those are another's lines.
 			s.dropFrom(marked)
 			s.doubt = doubtCopied
@@ -110,17 +110,23 @@ func (l *Log) watchEmptyRotation() {
 	}
 }
 
-// startReplacement decides where to read a log from that is not the file of the last one's bookmark.
-func (s *search) startReplacement(current *file, b bookmark, isFound bool) {
+// startReplacement decides where to read a log from that is not the file of the last one's bookmark. The file that has that, if any, is found.
+func (s *search) startReplacement(current *file, b bookmark, found *file) {
 	switch o := current.outline(); {
 	case current.offset > 0: // It has an earlier file's bookmark.
 		s.doubt = cmp.Or(s.doubt, doubtAlike)
-	case !isFound && b.begins(o), s.isLinkedBack(current): // To read it again would count its lines twice.
+	case found == nil && b.begins(o), s.isLinkedBack(current): // To read it again would count its lines twice.
 		s.doubt = doubtRewritten
 		_ = current.skipToEnd(s.buffer) // An error will recur.
-	case inode(current.info) == b.inode: // or else a new file has been given its inode
+	case inode(current.info) == b.inode && !s.hasFreedInode(current, found):
 		s.doubt = doubtTruncated
 	}
+}
+
+// hasFreedInode reports whether the log is a new file with the inode of the last, which was deleted once it had been copied.
+// A later birth alone is no proof, since an overlay gives one to a file of its image at the first write.
+func (s *search) hasFreedInode(current, copied *file) bool {
+	return copied != nil && s.from.born != 0 && copied.made() > s.from.born && current.born > copied.made()
 }
 
 // isLinkedBack reports whether the log is a link to a rotation that had been passed.

@@ -49,10 +49,46 @@ func TestAFollowerResumesThroughRotations(t *testing.T) {
 						}
 						want += l.add(l.path, l.numbered(5))
 					})
-					l.expect(fmt.Sprint("resumed ", round), want, rotations > 0 && inode(l.current().info) == before)
+					doubted := rotations > 0 && inode(l.current().info) == before
+					if doubted && !strings.Contains(directives, "copytruncate") { // The new log was given the old one's inode.
+						archived, err := unzip(fmt.Sprint(l.path, ".", rotations, ".gz"))
+						testtool.Must(t, err)
+						doubted = l.current().born <= archived.made() // in one tick of the clock, or with no times of birth
+						testtool.Must(t, archived.Close())
+					}
+					l.expect(fmt.Sprint("resumed ", round), want, doubted)
 				}
 			})
 		}
+	}
+}
+
+// Whether a file system gives an inode out again is its own affair, so the position is made to have the new log's.
+func TestALogWithTheOldInodeIsDoubtedUnlessItWasBornAfterTheCopy(t *testing.T) {
+	for directives, doubted := range map[string]bool{"create\ncompress": false, "copytruncate": true, "copytruncate\ncompress": true} {
+		t.Run(directives, func(t *testing.T) {
+			t.Parallel()
+			l := newLog(t)
+			l.expect("running", l.add(l.path, l.numbered(10)), false)
+			p := l.Position(0)
+			testtool.Must(t, l.Close())
+			var want string
+			for range 2 {
+				time.Sleep(fileClock)
+				want += l.add(l.path, l.numbered(700))
+				l.rotate(directives)
+			}
+			want += l.add(l.path, l.numbered(5))
+			info, err := os.Stat(l.path)
+			testtool.Must(t, err)
+			p.files[len(p.files)-1].inode = inode(info)
+			if p.born > 0 {
+				p.born -= time.Hour // as if an overlay had copied the log up since it was opened
+			}
+			l.Log, err = Resume(l.ctx, l.path, p)
+			testtool.Must(t, err)
+			l.expect("resumed", want, doubted || p.born == 0)
+		})
 	}
 }
 
