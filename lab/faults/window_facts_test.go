@@ -228,3 +228,23 @@ func TestABackfillLeavesTheSpanOfOtherMetrics(t *testing.T) {
 		}
 	}
 }
+
+// A backlog comes as soon as its agent is back. PromQL's warning rests on the total's word.
+func TestADatedWriteInAnEpochThatItsNodeSitsOutIsKnownToTheFleet(t *testing.T) {
+	t.Parallel()
+	w := startMidMinute(t, inRegions(t, ordinary, 3))
+	w.stop(1)
+	epoch := w.At(w.Now()) + 2
+	w.until(w.Open(epoch) + time.Second)
+	w.Start(1, scenario.SameDisk)
+	w.until(w.midway(epoch))
+	w.With(1, func(n *node.Node, now clock.Time) {
+		taken, err := n.Write(now, &node.Write{Write: own.Write{Batches: []*summary.Batch{{Counters: map[string]uint64{"c": 1}}}}, At: now.Wall - 15*time.Second})
+		if err != nil || !taken.Counted {
+			t.Fatalf("the write got %+v, %v", taken, err)
+		}
+	})
+	if total := w.final(epoch, []int{0, 2}).Total; total.Counted != 2 || !total.Dated {
+		t.Errorf("the total counts %d nodes, and knows of a dated write: %v", total.Counted, total.Dated)
+	}
+}

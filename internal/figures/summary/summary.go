@@ -56,7 +56,7 @@ type Head struct {
 	Strangers bool
 	// Awaiting counted nodes know of another process of their name, which may have writes of the epoch.
 	Awaiting int
-	// Dated is set if any counted node has taken a write in the epoch that names its own time, and so is in no live answer.
+	// Dated is set if any covered node has taken a write in the epoch that names its own time, and so is in no live answer.
 	Dated bool
 	// Clocks and Lots are those of the counted nodes. They end the encoding, so DecodeHead leaves them out.
 	Clocks Clocks
