@@ -12,4 +12,8 @@ The offsets cannot be mended from outside, since the engine sets them as it runs
 
 **Cost.** A query of that shape may be refused at some times and not at others.
 
+**It refuses some right queries.** An independent test of the connectors ran 13,125 random queries on real agents, against an evaluator of its own and Prometheus 2.42. None gave a wrong result, and 690 were refused. The build before was wrong on 593 of those, and right on 97.
+One is `sum_over_time(sum_over_time((X @ start())[10s:2s] offset 2s)[15s:10s] @ end())`, over 10 s that end on a multiple of 10. The check refuses if any subquery on the path matches, though a deeper one may have the engine work the offsets out anew. That was read in the code, and not proved for all 97.
+We keep the refusal: it names its cause, and a narrower check that erred would give wrong figures. The manual had said that only queries which would be wrong get 400, and now says which do.
+
 **Test.** `promquery.TestAnAtThatTheEngineWouldMisplaceIsRefused`.
