@@ -13,6 +13,9 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 
 | File | How it showed |
 | --- | --- |
+| [a-backlog-that-outlasted-its-promise](a-backlog-that-outlasted-its-promise.md) | Live answers had 60 of 460 with no flag while a recorder caught up. |
+| [a-dated-write-in-an-agents-first-epoch](a-dated-write-in-an-agents-first-epoch.md) | PromQL lacked a restarted agent's dated write, with no warning. |
+| [a-new-log-with-the-old-inode](a-new-log-with-the-old-inode.md) | A follower called a renamed log truncated. |
 | [an-incident-that-led-to-the-minute-before](an-incident-that-led-to-the-minute-before.md) | The dashboard called a partition's first epoch converged. |
 | [a-difference-in-a-young-fleet](a-difference-in-a-young-fleet.md) | `x - x offset 1h` was empty in a fleet's first hour. |
 | [a-bad-name-in-a-large-batch](a-bad-name-in-a-large-batch.md) | One refused name flagged 70 good counters. |
