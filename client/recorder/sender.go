@@ -160,7 +160,7 @@ func (s *sender) sendJoined(ctx context.Context, b *batch, requests []request) (
 	var live, late []api.Readings
 	for bytes := 0; n < len(requests); n++ {
 		r := requests[n]
-		if bytes += r.bytes; bytes > requestBytes || (!isLarge || s.refused != nil || isMisnamed(r.metric)) && !slices.Contains(s.promised, r.metric) {
+		if bytes += r.bytes; bytes > requestBytes || r.isOverlabelled() || (!isLarge || s.refused != nil || isMisnamed(r.metric)) && !slices.Contains(s.promised, r.metric) {
 			break
 		}
 		body := r.body()
@@ -187,6 +187,15 @@ func (s *sender) sendJoined(ctx context.Context, b *batch, requests []request) (
 func isMisnamed(m *metric) bool {
 	isBad := func(name string) bool { return naming.Fault(name) != "" }
 	return isBad(m.name) || slices.ContainsFunc(m.labels, isBad)
+}
+
+// isOverlabelled reports whether the agent may refuse one of the series for its labels. It may drop some first, so only it can tell.
+func (r request) isOverlabelled() bool {
+	room := naming.MaxLabelBytes
+	for _, name := range r.metric.labels {
+		room -= len(name)
+	}
+	return len(r.metric.labels) > naming.MaxLabels || slices.ContainsFunc(r.writes, func(w write) bool { return len(w.key) > room })
 }
 
 // unfinished flags a metric if the close falls between its requests. It stands apart, since the agent may refuse the name.

@@ -2,10 +2,13 @@ package recorder
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"peerstat/api"
+	"peerstat/internal/base/naming"
 	"peerstat/internal/testtool"
 )
 
@@ -66,5 +69,25 @@ func TestABacklogIsPromisedInEachEpochOfItsDrain(t *testing.T) {
 	s.renewed.epoch-- // as after a close
 	if s.renew(t.Context()); !agent.standing {
 		t.Error("the next epoch has no promise")
+	}
+}
+
+func TestASeriesWithTooManyLabelsIsJoinedToNoOtherMetric(t *testing.T) {
+	rec, _ := start(t, Config{})
+	testtool.Must(t, rec.Close(t.Context()))
+	s := newSender(rec.sender.agent, Config{})
+	s.calendar.learnt.Store(1 << 62) // The epoch never closes.
+	b := &batch{from: time.Now(), to: time.Now()}
+	for i := range 2 * fewRequests {
+		b.put(&metric{name: fmt.Sprint("c", i), kind: counter}, write{count: 1})
+	}
+	many, long := b.requests[10], b.requests[30]
+	many.metric.labels = slices.Repeat([]string{"l"}, naming.MaxLabels+1)
+	long.metric.labels, long.writes[0].key = slices.Repeat([]string{"l"}, 50), strings.Repeat("\x64"+strings.Repeat("x", 0x64), 50)
+	s.promised = []*metric{long.metric} // Its other series have been taken.
+	for from, want := range map[int]int{0: 10, 10: 0, 11: 19, 30: 0} {
+		if got := s.sendJoined(t.Context(), b, b.requests[from:]); got != want {
+			t.Errorf("from request %d on, %d are joined, want %d", from, got, want)
+		}
 	}
 }

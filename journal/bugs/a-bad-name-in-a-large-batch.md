@@ -9,4 +9,6 @@ A program with 70 counters began one named `cache hits`, and all 70 were `incomp
 **Fix.** It checks the names of such a metric and its labels by the agent's own rule, now in package `naming`, and sends a bad one by itself.
 A new name that is refused for want of room still flags those beside it, once.
 
-**Test.** `recorder.TestABadNameIsJoinedToNoOtherMetric`.
+An independent test of the connectors then got the same from a counter with 70 labels, or with 20 values of 250 bytes. Such a series now goes by itself too, even if its metric has been taken before. The recorder does not leave it out, since the agent may drop labels and take it.
+
+**Tests.** `recorder.TestABadNameIsJoinedToNoOtherMetric` and `recorder.TestASeriesWithTooManyLabelsIsJoinedToNoOtherMetric`.

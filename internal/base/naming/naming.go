@@ -1,4 +1,4 @@
-// Package naming has the rule for the names of metrics and labels, which agents and the recorder share.
+// Package naming has the rules for the names of metrics and for labels, which agents and the recorder share.
 package naming
 
 import (
@@ -9,6 +9,12 @@ import (
 
 // Max is the longest name, in bytes.
 const Max = 128
+
+// A series has at most MaxLabels labels, whose names and values take at most MaxLabelBytes together.
+const (
+	MaxLabels     = 64
+	MaxLabelBytes = 4096
+)
 
 // Fault says what is wrong with the name of a metric or a label, if anything is.
 func Fault(name string) string {

@@ -19,9 +19,9 @@ const (
 	// MaxLabelValue is the longest value, in bytes.
 	MaxLabelValue = 256
 	// MaxLabels is the most labels in a set.
-	MaxLabels = 64
+	MaxLabels = naming.MaxLabels
 	// MaxLabelBytes is the most bytes that a set's names and values take together.
-	MaxLabelBytes = 4096
+	MaxLabelBytes = naming.MaxLabelBytes
 )
 
 // maxLabelText bounds a set's text, with room for a node's own labels and a source's.
