@@ -12,8 +12,10 @@
 
 **Cause.** Rows age at most 100 times as fast as time passes, but only one process kept that count. The next began at the newest stored hour, which the wrong clock had written. With no such row it had no limit.
 
-**Fix.** `agedTo` looks for a gap of over eight days between stored hours, or after the last. No dated write can make one. Rows then age from before the gap, by 100 hours for each whole hour after it.
+**Fix.** `agedTo` looks for a gap of over eight days between the stored hours in which nodes ran, or after the last. Rows then age from before the gap, by 100 hours for each whole hour after it.
 Once that passes 35 days the gap is ignored, so an old row from a clock that was behind cannot hold ageing back.
+
+The first version counted every stored hour. An independent test of it dated 12 writes into 12 hours by the wrong clock, and a restart then left 0 of 800. Only rows of a process's own epochs count now, which `TestTheHistoryOutlastsARestartAfterABackfillByWrongClocks` holds.
 
 We did not save the count instead. Folders of e10c37fd have none, so this rule would be needed beside it.
 

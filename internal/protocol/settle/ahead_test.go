@@ -54,6 +54,21 @@ func TestTheHistoryOutlastsARestartAfterAnHourOfWrongClocks(t *testing.T) {
 	})
 }
 
+func TestTheHistoryOutlastsARestartAfterABackfillByWrongClocks(t *testing.T) {
+	f := fleetWithOldWrites(t)
+	f.withClocksAhead(func() {
+		for _, n := range f.nodes {
+			for ago := range time.Duration(20) {
+				key := OwnKey(n.ID, n.boot+1, testEpochs, testEpochs.At(f.now.Wall-(ago+1)*time.Hour))
+				n.service.Put(Row{Key: key, Weight: 1, Body: []byte{}})
+			}
+		}
+		f.idle(3 * time.Minute)
+		f.restart()
+		f.run(keepLateFor + time.Minute)
+	})
+}
+
 func TestAYoungFleetKeepsItsMinutesThoughItStartsWithWrongClocks(t *testing.T) {
 	f := newFleet(t, 10, 3, 3)
 	f.epochs(12)
@@ -100,7 +115,11 @@ func TestRowsAgeFromBeforeAJumpUntilTheyWouldAllHaveGone(t *testing.T) {
 		"time for the old to go":   {slices.Concat(old, hoursFrom(jumped, 12)), jumped + day, jumped + 11*time.Hour},
 		"clocks that are back now": {slices.Concat(old, hoursFrom(jumped, 1)), start + time.Hour, start},
 	} {
-		if got := agedTo(c.periods, c.wall); got != c.want {
+		heaviest := map[Period]uint64{}
+		for _, p := range c.periods {
+			heaviest[p] = OnTime
+		}
+		if got := agedTo(heaviest, c.wall); got != c.want {
 			t.Errorf("%s: rows age from %v after the start, want %v", name, got-start, c.want-start)
 		}
 	}

@@ -56,12 +56,12 @@ func (x *expiry) age(answered, now time.Duration) {
 }
 
 // agedTo returns the time that stored rows' ages were counted to, or zero if the first answer may set it. That is their newest hour.
-// But a gap that no dated write could make may be a jump of the clocks, so rows age past it as they would have with no restart.
-func agedTo(stored []Period, wall time.Duration) (newest time.Duration) {
+// But a long gap between the hours in which nodes ran may be a jump of the clocks, so rows age past it as they would have with no restart.
+func agedTo(heaviest map[Period]uint64, wall time.Duration) (newest time.Duration) {
 	var hours []time.Duration
-	for _, p := range stored {
+	for p, weight := range heaviest {
 		hour := time.Duration(p.In(Hour).Start) * time.Second
-		if p.Span <= Hour {
+		if p.Span <= Hour && weight >= OnTime {
 			hours = append(hours, hour)
 		}
 		if p.Span == Hour {

@@ -20,7 +20,6 @@ package settle
 
 import (
 	"iter"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -127,13 +126,13 @@ func New(h Host) *Service {
 	if !h.Store.IsListed() {
 		s.unreadable.unlistedTo = int64(h.Now.Wall / time.Second)
 	}
-	periods := map[Period]bool{}
+	heaviest := map[Period]uint64{}
 	for key, weight := range h.Store.All() {
 		sh := s.shelf(key.Shelf())
 		sh.rows = append(sh.rows, entry{Key: key, weight: weight})
-		periods[key.Period] = true
+		heaviest[key.Period] = max(heaviest[key.Period], weight)
 	}
-	s.expiry.newest = agedTo(slices.Collect(maps.Keys(periods)), h.Now.Wall)
+	s.expiry.newest = agedTo(heaviest, h.Now.Wall)
 	for _, sh := range s.shelves {
 		slices.SortFunc(sh.rows, func(a, b entry) int { return a.Compare(b.Key) })
 	}
