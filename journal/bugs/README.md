@@ -6,6 +6,8 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 
 | File | How it shows |
 | --- | --- |
+| [a-backlog-that-outlasted-its-promise](a-backlog-that-outlasted-its-promise.md) | By the code, a recorder that is behind does not flag a metric that first appears in its backlog. |
+| [sums-that-outlived-their-parts](sums-that-outlived-their-parts.md) | A day that e10c37fd had half evicted can lose late writes. After lost disks and a deploy, dated writes can take three minutes. |
 | [wakes-at-heavy-loss](wakes-at-heavy-loss.md) | At 60% loss nodes take so much CPU that some schedules cannot be simulated in three minutes. |
 | [untraced-under-overload](untraced-under-overload.md) | Some faults were seen under load, and not traced. |
 
@@ -25,6 +27,7 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | [a-return-that-paid-a-dead-nodes-debt](a-return-that-paid-a-dead-nodes-debt.md) | Nodes that were back after hours made a dead newcomer's minute final and short. It is open. |
 | [a-restart-just-before-a-heal](a-restart-just-before-a-heal.md) | A site that had restarted in a cut called its stale minute final. |
 | [owed-after-a-boot-in-1970](owed-after-a-boot-in-1970.md) | After a boot with all clocks far behind, those minutes stayed owed. It is open. |
+| [untaken-after-a-long-outage](untaken-after-a-long-outage.md) | After an outage of over a week, `leave` reported a loss that had not happened. It is open. |
 | [a-rule-over-epochs-that-had-gone](a-rule-over-epochs-that-had-gone.md) | A rule's rate was half the truth on a calm fleet. |
 | [a-backfilled-windows-rate](a-backfilled-windows-rate.md) | A backfilled day's rate was 198 a second for 0.58. |
 | [final-on-both-sides-of-a-cut](final-on-both-sides-of-a-cut.md) | The sides of a cut gave different final figures. |

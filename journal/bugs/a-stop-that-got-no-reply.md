@@ -1,6 +1,6 @@
 # A stop that was heard, and got no reply
 
-**Found by** an independent test of the roster. It is mended for a site that is the smaller part of its fleet, and **open** for one that is most of it.
+**Found by** an independent test of the roster. It is mended for a small site that is the smaller part of its fleet, and **open** for others.
 
 **How it showed.** Two agents of seven stopped while their datagrams got out and none came in. They then started inside a full cut, and confirmed writes. The others' minute was `final` with 295,853 of 416,417. e10c37fd does that too.
 
@@ -29,6 +29,11 @@ The last nodes to stop inside a longer cut are owed until they are back or forgo
 
 **What is left.** A deaf site that is most of the fleet cannot tell itself from a fleet that stops beside a few dead nodes. Of 44 simulated schedules, 7 still gave a short final minute, all with a site of six among nine.
 A kill within the first second of such a stop leaves no sign-off either.
+
+**An independent test of the fix** found two more, and both are open.
+
+- A site of 22 among 56 still gave a final 87,862 of 734,603, and one of 10 among 40 was exact. Contacts are mostly at home, so a large site's own nodes outvote the silent ones. To count home and abroad apart may mend it, at the price of more refusals, and was not tried. `TestALargeSiteThatHeardNothingAtItsStopLeavesNoFinalMinuteShort` is expected to fail.
+- The fix made this one: of three nodes one stops, one crashes, and the last stops within three epochs. The two then refuse writes until the third is back or forgotten. The last cannot tell that from being deaf. We kept the fix, since a refusal is the lesser harm. `TestTwoOfThreeTakeWritesThoughTheThirdCrashedBetweenTheirStops` is expected to fail.
 
 **A lead, with no test.** While overloaded hosts kept silent, `TestADeployOnCollapsedHostsGivesNoWrongStatus` failed in a way that has nothing to do with stops. A process that started 1.8 s before a deadline showed 39 nodes, and its final answer had 47. That came 317 ms after the deadline, where the checker allows 258.
 No answer that was marked final changed. It looks like its predecessor's fuller answer behind a late timer. That was not mended, so another draw may show it.

@@ -68,6 +68,8 @@ Meanwhile that period is marked as a cut's sums are, so no window of it is `fina
 
 **Cost.** One read of the disk for each sum of late rows that is replaced, and 9% more bytes in the backfill below.
 Six agents that took 800 dated writes had them all, and a final minute, 26 s after the last: 48 s with a cut among them, and 26 s with a deploy. Before, that was 25, 47 and 21 s. With no fault they sent 17.5 MB against 14.6, in one run each.
+An independent test found a further cost. After two sites lost their disks and the fleet was deployed, new dated writes took about three minutes to reach windows, where that had taken one. Those were not `final` meanwhile.
+By the code, the maker of a displaced sum tries for that long to fetch rows that are lost, before it compares names. That passes the two minutes of S2, and has no test.
 
 ## A day that outlived its hours
 

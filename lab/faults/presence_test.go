@@ -242,6 +242,31 @@ func TestMostOfAFleetThatHeardNothingAtItsStopLeavesNoFinalMinuteShort(t *testin
 	})
 }
 
+func TestALargeSiteThatHeardNothingAtItsStopLeavesNoFinalMinuteShort(t *testing.T) {
+	testtool.Long(t)
+	t.Parallel()
+	known.Bug(t, "A site that cannot know that its stop was heard can start inside a cut, and not be awaited", `a final minute lacks \d+ writes`, func(t *testing.T) {
+		stopDeaf(t, 34, 22, 0)
+	})
+}
+
+func TestTwoOfThreeTakeWritesThoughTheThirdCrashedBetweenTheirStops(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "A crash during a restart can leave a fleet refusing writes", `0 nodes confirm a write`, func(t *testing.T) {
+		w := startMidMinute(t, inRegions(t, ordinary, 3))
+		w.stop(0)
+		w.writeFor(20 * time.Second)
+		w.Kill(1)
+		w.writeFor(10 * time.Second)
+		w.Stop(2)
+		w.until(w.Now() + time.Minute)
+		w.Start(0, scenario.SameDisk)
+		w.Start(2, scenario.SameDisk)
+		w.writeFor(time.Minute)
+		w.expectWriters(2)
+	})
+}
+
 // The last to stop hears from nobody, and must not take the dead node for one that may have heard it.
 func TestAFleetThatStopsBesideADeadNodeTakesWritesAgain(t *testing.T) {
 	each(t, map[string]time.Duration{"together": 0, "in turn": 3 * time.Second, "slowly": 15 * time.Second}, func(t *testing.T, gap time.Duration) {
@@ -292,7 +317,7 @@ func TestAForgetEndsTheRefusalOfASiteThatStoppedAsTheRestCrashed(t *testing.T) {
 
 func TestAFleetTakesWritesAfterACrashThatLostASignOn(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "A crash just after a restart can leave a fleet refusing writes", `0 nodes confirm a write`, func(t *testing.T) {
+	known.Bug(t, "A crash during a restart can leave a fleet refusing writes", `0 nodes confirm a write`, func(t *testing.T) {
 		isUnsaved := false
 		w := &writers{startWith(t, inRegions(t, ordinary, 3), sim.Options{Unfed: true, Unchecked: true, Configure: func(m int, cfg *node.Config) {
 			cfg.SignedOff = m == 0 && isUnsaved

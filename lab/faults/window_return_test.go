@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"peerstat/internal/base/clock"
+	"peerstat/internal/protocol/node"
 	"peerstat/internal/testtool"
 	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
@@ -82,5 +84,28 @@ func TestASiteThatRestartsJustBeforeAHealCallsNoStaleMinuteFinal(t *testing.T) {
 				t.Fatalf("the site has a final %v", r.least)
 			}
 		}
+	})
+}
+
+func TestNoRowStaysUntakenAfterAnOutageOfTwelveDays(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "After an outage of over a week, stops report losses that did not happen", `rows are untaken`, func(t *testing.T) {
+		w := startWriters(t, 0)
+		w.until(w.midway(5))
+		w.writeFor(2 * time.Minute)
+		for _, m := range w.all {
+			w.Stop(m)
+		}
+		w.writeFor(30 * time.Second)
+		for _, m := range w.all {
+			w.StepClock(m, 12*24*time.Hour)
+			w.Start(m, scenario.SameDisk)
+		}
+		w.writeFor(3 * time.Minute)
+		w.With(0, func(n *node.Node, _ clock.Time) {
+			if untaken := n.Rows().Untaken; untaken > 2 {
+				t.Errorf("%d rows are untaken", untaken)
+			}
+		})
 	})
 }
