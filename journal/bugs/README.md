@@ -319,7 +319,7 @@ A bug that is mended *in part* has a rest that is in the [known issues](../../do
 | P2 | [Old writes at a stop](old-writes-at-a-stop.md) | Mended | `faults.TestAStopPassesOnWritesWhoseMinutesHaveExpired` |
 | P3 | [A saved write left the log](a-saved-write-left-the-log.md) | Mended | `faults.TestTheLogKeepsARowThatNoDiskHas` |
 | P4 | [A keeper with a full disk](a-keeper-with-a-full-disk.md) | Mended | `faults.TestOneFullDiskHoldsUpNobodysWrites` |
-| P5 | [Sums that outlived their parts](sums-that-outlived-their-parts.md) | In part | `settle.TestALateRowCountsAfterItsRegionHasLostAllItsDisks`; `faults.TestDatedWritesReachAMinuteOfDatedWritesWhoseRowsAreLost`, expected to fail |
+| P5 | [Sums that outlived their parts](sums-that-outlived-their-parts.md) | In part | `settle.TestALateRowCountsAfterItsRegionHasLostAllItsDisks`; `settle.TestANodesOwnMinuteDoesNotDisplaceLateRowsThatAreLost`, expected to fail |
 | P6 | [A row that was rebuilt across a gap](a-row-rebuilt-across-a-gap.md) | Mended | `own.TestAnEpochThatWasSatOutIsNoGap` |
 | P7 | [A minute that went with its zone](a-minute-that-went-with-its-zone.md) | In part | `settle.TestAnOpenMinuteOutlivesItsSite` |
 | P8 | [A history too long for a stop](a-history-too-long-for-a-stop.md) | Mended | `faults.TestALongHistoryIsHandedOverOrReported` |
@@ -364,7 +364,7 @@ A bug that is mended *in part* has a rest that is in the [known issues](../../do
 | Q4 | [A node with other rules ended an alert](an-alert-ended-by-other-rules.md). [A rule of the same name ended an alert](a-rule-of-the-same-name.md) | Mended | `alert.TestOtherRulesDoNotEndAnAlertWhoseSenderIsAway` |
 | Q5 | [Nobody resolved an alert after a reboot or a canary](an-alert-that-nobody-resolved.md) | Mended | `alert.TestACanaryEndsTheAlertsOfTheRulesThatItReplaced` |
 | Q6 | [Recorded series differed from their expressions](recorded-series-that-stopped-pages.md) | Mended | `alert.TestARecordedSeriesMayComeFromSeveralInTurn` |
-| Q7 | [Queries lacked quiet counters and new ones](quiet-and-new-counters-in-a-query.md). [An alert ended because its counter had gone quiet](an-alert-on-a-counter-that-went-quiet.md) | In part | `promquery.TestAQuietCounterHasARateOfZeroForFiveMinutes` |
+| Q7 | [Queries lacked quiet counters and new ones](quiet-and-new-counters-in-a-query.md). [An alert ended because its counter had gone quiet](an-alert-on-a-counter-that-went-quiet.md) | In part | `promquery.TestAQuietCounterHasARateOfZeroForFiveMinutes`; `alert.TestAnAlertThatDoesNotNameItsQuietCounterOutlastsAnHour`, expected to fail |
 | Q8 | [A graph invented growth](a-graph-that-invented-growth.md) | Mended | `promquery.TestEachPointOfAGraphIsTheInstantQueryAtItsTime` |
 | Q9 | [Limits and quantiles matched by their spelling](numbers-that-matched-by-spelling.md) | Mended | `promquery.TestNumbersMatchByValue` |
 | Q10 | [keep_firing_for ended early in a group with an interval](keep-firing-for-with-an-interval.md). [Rules that could never run passed the check](rules-that-passed-the-check.md). [Prometheus's earliest and latest times were refused](the-earliest-and-latest-times.md) | Mended | `alert.TestKeepFiringForRunsFromTheFirstEvaluationThatDoesNotHold` |
@@ -394,26 +394,26 @@ A bug that is mended *in part* has a rest that is in the [known issues](../../do
 | W11 | [A rule's rate is too high after late growth, and ranges omit epochs](a-rule-over-epochs-that-had-gone.md) | In part. A bare total still jumps. | `alert.TestLateGrowthRaisesNoRateAboveTheTruth` |
 | W12 | [`expected` can be too low among many regions](places-that-were-expected-twice.md) | In part. Nodes that start on 25870f5 during an upgrade were not tried. | `faults.TestRandomSidesOfManySitesExpectTheFleet` |
 | W13 | [`expected` can be too high](places-that-were-expected-twice.md) | In part | `faults.TestRandomSidesOfManySitesExpectTheFleet` |
-| W14 | `/v1/missing` can be short in wide fleets, and a region with no name cannot be forgotten | Open | None |
+| W14 | [`/v1/missing` can be short in wide fleets, and a region with no name cannot be forgotten](limits-that-had-no-test.md) | In part | `faults.TestAListSaysThatItLacksSitesThatHaveLeft`; `faults.TestASiteThatIsGoneWithItsNeighboursCanBeForgotten`, expected to fail |
 | W15 | [A follower's short backlog, or an epoch's last lines, land in a later epoch](a-backlog-in-the-next-minute.md) | Open | `logfeed.TestAShortBacklogKeepsItsOwnMinute`, expected to fail |
 | W16 | [Gauge series past a ceiling fell silent with no flag](gauge-series-past-the-ceiling.md) | In part. A small Unix buffer and a forgotten sender cannot be told. | `statsd.TestAGaugeWithSeriesThatCannotBeMissedIsFlagged` |
 | W17 | [A first OTLP delta can be an old total, and mixed units add up](two-units-that-add-up.md) | Open. Both are flagged. Rejecting such deltas lost true ones. | `render.TestAMetricInTwoUnitsHasNoFigureThatMixesThem`, expected to fail |
 | W18 | [Nodes ended on different answers beside one saved total](an-answer-that-was-not-yet-final.md) | Gone. No live answer has saved readings any more. | None |
 | W19 | [A restart keeps a new Prometheus series at 0](first-samples.md) | Open | `prom.TestARestartDoesNotProlongAFirstSample`, expected to fail |
 | W20 | Healthy OTLP workers with no id are flagged | Open. No new attempt. | `otlp.TestWorkersThatReportSomeTensOfMillisecondsApartAreNotFlagged`, expected to fail |
-| W21 | [A drifting clock stays counted for up to three epochs](a-clock-that-crept.md) | Open. No new attempt. | None |
+| W21 | [A drifting clock stays counted for up to three epochs](a-clock-that-crept.md) | Open. No new attempt. | `faults.TestAClockThatHasDriftedOffConfirmsNoWrite`, expected to fail |
 | W22 | The documents claimed too much | Mended | `known.TestTheManualListsExactlyTheIssuesThatHaveTests` |
 | L1 | [A log's position was lost in a long absence](a-position-lost-in-a-long-absence.md) | Mended | `faults.TestAPositionOutlastsALongAbsence` |
 | L2 | [Two processes of one name both confirm writes, and the live answer has one's](../a-name-with-two-processes.md) | Open. Windows have both. | `faults.TestAProcessThatIsCutOffTakesNoEpochFromItsReplacement`, expected to fail |
-| L3 | [A late row is lost if its siblings went after being summed](sums-that-outlived-their-parts.md) | In part | `settle.TestALateRowCountsAfterItsRegionHasLostAllItsDisks`; `faults.TestDatedWritesReachAMinuteOfDatedWritesWhoseRowsAreLost`, expected to fail |
+| L3 | [A late row is lost if its siblings went after being summed](sums-that-outlived-their-parts.md) | In part | `faults.TestDatedWritesReachAMinuteOfDatedWritesWhoseRowsAreLost`; `settle.TestALateRowReachesASumThatNamesNone`, expected to fail |
 | L4 | [A node with late answers sends no rows for 30 s](../settling-on-busy-hosts.md) | In part. That now takes answers that are 6.5 s late, and not 3. | None |
 | L5 | A change of datagram format leaves writes out of windows | Open. Format 4 has not changed since. | None |
 | L6 | [Scraped and OTLP growth is lost across restarts](a-series-that-was-new-since-a-crash.md) | In part. The rest is a flagged lower bound. | `otlp.TestASeriesThatIsNewSinceACrashCountsFromZero` |
 | L7 | [Counted writes go with a failed disk](writes-that-fitted-nowhere.md) | In part. A write whose only disk is lost stays lost. | `faults.TestAWriteThatFitsNowhereIsRefused` |
 | L8 | [Windows lose rows past their ceilings](a-history-too-long-for-a-stop.md) | In part | `faults.TestALongHistoryIsHandedOverOrReported` |
 | L9 | An overloaded stop loses a large breakdown | Open. No new attempt. | `faults.TestStrainedStopsWaitForTheLastCopiesOfLargeBreakdowns`, expected to fail |
-| L10 | An epoch's breakdown goes with its holders | Open. Whole minutes by region are kept. No new attempt. | None |
-| L11 | [Answers lack writes when most clocks run off](../counting-clocks.md) | Open. No new attempt. | None |
+| L10 | [An epoch's breakdown goes with its holders](limits-that-had-no-test.md) | Open. Whole minutes by region are kept. No new attempt. | `past.TestAnEpochsBreakdownOutlivesItsHolders`, expected to fail |
+| L11 | [Answers lack writes when most clocks run off](../counting-clocks.md) | Open. No new attempt. | `faults.TestAnswersHaveEachWriteWhileMostClocksRunOff`, expected to fail |
 | L12 | [A follower or StatsD leaves lines out, flagged](../which-bytes-are-unread.md) | In part | `follow.TestAFollowerMayStartInsideACopytruncateOfAnUnreadLog` |
 | L13 | [Alerts past their ceilings](alerts-past-their-ceilings.md) | Open | `alert.TestEachSetOfRulesHasASenderInALargeFleet`, expected to fail |
 | C1 | [Memory passes 128 MB](copies-of-large-rows.md) | In part | `peerstat.TestEveryLoadAtOnceExhaustsNothing`, expected to fail |
@@ -421,7 +421,7 @@ A bug that is mended *in part* has a rest that is in the [known issues](../../do
 | C3 | A recorded datagram is taken again after a restart or a clock step | Open. A fix needs a new format, or a wait at every start. | `link.TestANewProcessTakesNothingFromAClockThatIsAhead`, expected to fail |
 | C4 | [Slow stops on busy hosts](slow-stops-on-busy-hosts.md) | In part | `faults.TestWindowsOutliveADeployAndAScaleInOnBusyHosts`; `faults.TestAStopOnBusyHostsTakesAtMostTwiceAsLong`, expected to fail |
 | C5 | Traffic storms on slow links, and the cost of unread series | Open. No new attempt. | `faults.TestManyStripesRaiseNoStormWhenTheTreeFails`, expected to fail |
-| C6 | An idle agent takes over 20 MB | Open. No new attempt. | None |
+| C6 | [An idle agent takes over 20 MB](limits-that-had-no-test.md) | Open. No new attempt. | `endtoend.TestAnIdleAgentTakesUnder20MB`, expected to fail |
 | C7 | Key holders are trusted, StatsD has no authentication, and the log is not encrypted | By design | None |
 | T1 | [A deploy on saturated hosts](a-deploy-on-saturated-hosts.md) | Open | `faults.TestADeployOnSaturatedHostsLosesNoReading`, expected to fail |
 | T2 | [A scale-in on busy hosts](a-scale-in-on-busy-hosts.md) | Open | `faults.TestEveryScaleInOnBusyHostsKeepsTheClosedEpoch`, expected to fail |
@@ -439,7 +439,7 @@ A bug that is mended *in part* has a rest that is in the [known issues](../../do
 | T14 | [Narrow links and deep queues drop nodes](queues-and-narrow-links.md) | Open | `faults.TestADeepQueueLeavesNobodyOut`, expected to fail |
 | T15 | [Reads fail along chains, or behind a NAT that changes ports](a-giver-that-was-asked-too-late.md) | In part | `bench.TestAScheduleThatOnceLostAKeepersReply`; `faults.TestLabelledMetricsAreReadByRegionAlongAChain`, expected to fail |
 | T16 | [A side behind a restarted carrier](a-side-behind-a-restarted-carrier.md) | Mended | `faults.TestRestartedCarriersBringNoLatecomersIn` |
-| T17 | After a pause, a stream's last event may not be final | Open. No new attempt. | None |
+| T17 | [After a pause, a stream's last event may not be final](a-missed-epoch-that-is-told-once.md) | Open. No new attempt. | `httpapi.TestAMissedEpochIsToldOnceItCanBeFetched`, expected to fail |
 | F1 | [A test of a deploy on busy hosts fails in some draws](slow-stops-on-busy-hosts.md) | Open | `faults.TestWindowsOutliveADeployAndAScaleInOnBusyHosts` |
 | F2 | [A test of memory failed in one run of eight](memory-of-large-rows.md) | In part | `peerstat.TestWindowsOverNewSeriesExhaustNothing` |
 | F3 | [A test of a lone survivor fails in one draw of 60](untraced-under-overload.md) | Open | `faults.TestALoneSurvivorThatIsBackWithinHalfAnEpochTakesTheReadings` |
@@ -449,7 +449,7 @@ A bug that is mended *in part* has a rest that is in the [known issues](../../do
 | F7 | [The simulator excuses starved epochs, clones and clocks over 125 ms off](../checker.md) | Open. No new attempt. | None |
 | F8 | [The audit excuses busy hosts, and skips some inputs](../black-box-audit.md) | Open. No new attempt. | None |
 | X1 | [Seeds restart inside a cut on empty disks, and say `converged`](../what-no-design-can-tell.md) | Impossible | None |
-| X2 | [An unheard restart passes for a scale-in](one-reply-signs-on-and-off.md) | In part. Such nodes confirm no writes. | `agent.TestAgentsThatRefuseWritesStopARollout`; `faults.TestASiteThatStoppedOnAReadOnlyDiskTakesNoWriteInACut`, expected to fail |
+| X2 | [An unheard restart passes for a scale-in](one-reply-signs-on-and-off.md). [A stop that was heard, and got no reply](a-stop-that-got-no-reply.md) | In part. Such nodes confirm no writes. | `faults.TestASiteThatHeardNothingAtItsStopTakesNoWriteInACut`; `faults.TestASiteThatStoppedOnAReadOnlyDiskTakesNoWriteInACut`, expected to fail |
 | X3 | [A node on an empty disk is expected twice while its names are out of reach](../what-no-design-can-tell.md) | Impossible | None |
 | X4 | [The last nodes stop, and their folders are deleted](../what-no-design-can-tell.md) | Impossible | None |
 | X5 | [A lost part of a delta report looks idle](../what-no-design-can-tell.md) | Impossible | None |
@@ -462,6 +462,8 @@ A bug that is mended *in part* has a rest that is in the [known issues](../../do
 | X12 | [Workers that share an address look like one](../what-no-design-can-tell.md) | Impossible | None |
 | X13 | [Input that no agent sees](../what-no-design-can-tell.md) | Impossible | None |
 | X14 | [Isolated agents share a wrong clock](../what-no-design-can-tell.md) | Impossible | None |
+|  | [A recorder's backlog outlasted its promise](a-backlog-that-outlasted-its-promise.md) | Mended | `recorder.TestABacklogIsPromisedInEachEpochOfItsDrain` |
+|  | [One bad name flagged all of a recorder's metrics](a-bad-name-in-a-large-batch.md) | Mended | `recorder.TestABadNameIsJoinedToNoOtherMetric` |
 |  | [A final breakdown was ahead of the final total](a-breakdown-ahead-of-its-total.md) | Mended | `body.TestRegionsMatchTheFleetOnlyIfTheyHoldTheSame` |
 |  | [A busy reader of many regions](a-busy-reader-of-many-regions.md) | Mended | `faults.TestABusyNodeReadsAMinuteOfSeventyRegions` |
 |  | [A restart on a full disk left later minutes owed](a-clean-restart-on-a-full-disk.md) | Mended | `faults.TestLaterMinutesAreFinalAfterCleanRestartsOnAFullDisk` |
@@ -469,8 +471,11 @@ A bug that is mended *in part* has a rest that is in the [known issues](../../do
 |  | [A crash in a process's first epoch left later minutes owed](a-crash-before-the-first-close.md) | Mended | `faults.TestAProcessThatCrashesInItsFirstEpochLeavesNothingOwed` |
 |  | [A crash in a fleet's first seconds held up its feeders for two minutes](a-crash-in-a-fleets-first-seconds.md) | Mended | `peerstat.TestAnOTLPSenderIsStillMissedAfterACrash` |
 |  | [A damaged snapshot and a second start](a-damaged-snapshot-and-a-second-start.md) | Mended | `own.TestADamagedFileDoublesNoWriteAndTakesNoneFromKeepers` |
+|  | [A dated write in an agent's first epoch gave no warning](a-dated-write-in-an-agents-first-epoch.md) | Mended | `faults.TestADatedWriteInAnEpochThatItsNodeSitsOutIsKnownToTheFleet` |
+|  | [A difference was empty in a young fleet](a-difference-in-a-young-fleet.md) | Mended | `promquery.TestADifferenceCountsFromZeroInAFleetThatIsYoungerThanItsOffset` |
 |  | [A false alarm at the ceiling](a-false-alarm-at-the-ceiling.md) | Mended | `settle.TestAStopReportsEvictedRowsOnlyIfTheirTakerHasLessRoom` |
 |  | [A healthy fleet refused every write after a deploy](a-fleet-that-never-rejoined.md) | Mended | `faults.TestAFleetUnderItsStatedSizeTakesWritesThroughADeploy` |
+|  | [`forget` left the debts of a name's earlier disks](a-forget-that-missed-an-older-disk.md) | Mended | `faults.TestForgettingANameEndsTheClaimsOfASuccessorThatHasGone` |
 |  | [For half of all names, a forgotten machine was awaited again](a-forgotten-machine-awaited-again.md) | Mended | `faults.TestAForgottenProcessIsNotAwaitedAgainAfterItsSuccessorMoves` |
 |  | [A forgotten node's last answer kept its minute owed](a-forgotten-nodes-last-answer.md) | Mended | `faults.TestAMinuteWhoseAnswersCountedAForgottenNodeTurnsFinal` |
 |  | [A gauge that spoiled all promises](a-gauge-that-spoiled-all-promises.md) | Mended | `recorder.TestAGaugeThatWasNeverSentIsNotPromised` |
@@ -481,7 +486,9 @@ A bug that is mended *in part* has a rest that is in the [known issues](../../do
 |  | [A slow service that stopped answering resolved its alert](a-lost-feeder-resolved-an-alert.md) | Mended | `alert.TestALostFeederResolvesNothingUnlessOneWasLostAllAlong` |
 |  | [A minute warned of several agents for a sender that had one](a-mark-in-the-wrong-epoch.md) | Mended | `otlp.TestASendersMarksCannotSlipIntoTheNextEpoch` |
 |  | [A memo that could not be read](a-memo-that-could-not-be-read.md) | Mended | `otlp.TestAMemoHoldsAHistogramOfAnyWidth` |
+|  | [A move that paid a dead node's debt](a-move-that-paid-a-dead-nodes-debt.md) | In part | `faults.TestAChangeOfRegionPaysNoDebtOfADeadNode`; `faults.TestTheMinuteInWhichAWholeFleetChangesItsRegionsTurnsFinal`, expected to fail |
 |  | [A neighbour's late knock put off the seed's trial](a-neighbours-late-knock.md) | Mended | `peerstat.TestANeighboursKnockDoesNotMakeAPrivateAddressReachable` |
+|  | [A new log with the old one's inode passed for a truncation](a-new-log-with-the-old-inode.md) | Mended | `follow.TestALogWithTheOldInodeIsDoubtedUnlessItWasBornAfterTheCopy` |
 |  | [A new node waited two minutes for a predecessor that was itself](a-new-node-that-awaited-itself.md) | Mended | `faults.TestANewNodeAwaitsNoPredecessor` |
 |  | [A page fault on a hung disk stopped the whole agent](a-page-fault-on-a-hung-disk.md) | Mended | `rowstore.TestRowsAreReadBySystemCalls` |
 |  | [A page of large live rows](a-page-of-large-live-rows.md) | Mended | `past.TestAnEpochIsReadFromItsLiveRowsThoughItsNeighboursFillAMessage` |
@@ -490,9 +497,13 @@ A bug that is mended *in part* has a rest that is in the [known issues](../../do
 |  | [A quick key rotation and a crash orphaned the write log](a-quick-key-rotation-and-a-crash.md) | Mended | `agent.TestAReloadDoesNotLeaveTheLogsKeysToTheNextWrite` |
 |  | [A reader missed an epoch after a scale-in](a-reader-that-missed-an-epoch.md) | Mended | `faults.TestReadersOfSeriesRecoverFromADeployOnBusyHosts` |
 |  | [A recorder with 2,000 gauges reported a quarter of them](a-recorder-with-many-gauges.md) | Mended | `recorder.TestThousandsOfGaugesTakeAFewRequests` |
+|  | [A refused write of a new name left no sign](a-refused-name-that-was-new.md) | Open | `summary.TestARefusedNameThatIsNewFlagsTheNode`, expected to fail |
 |  | [A region that was forgotten after a deploy stayed owed](a-region-forgotten-after-a-deploy.md) | Mended | `faults.TestADatedWriteKeepsItsRegionsName` |
-|  | [A rename dropped every position](a-rename-dropped-positions.md) | In part | `own.TestAPositionOutlastsARenameButIsNotGivenToAClone` |
+|  | [A rename dropped every position](a-rename-dropped-positions.md) | In part | `own.TestAPositionOutlastsARenameButIsNotGivenToAClone`; `own.TestAPositionOutlastsARenameAcrossARebootInAContainer`, expected to fail |
+|  | [A restart just before a heal](a-restart-just-before-a-heal.md) | Mended | `faults.TestASiteThatRestartsJustBeforeAHealCallsNoStaleMinuteFinal` |
+|  | [A restart while the clocks were ahead](a-restart-while-the-clocks-were-ahead.md) | In part | `settle.TestTheHistoryOutlastsARestartAfterABackfillByWrongClocks`; `settle.TestTheHistoryOutlastsNewDisksWhileTheClocksAreWrong`, expected to fail |
 |  | [A restore on new addresses had no final minute](a-restore-on-new-addresses.md) | Mended | `faults.TestAFleetThatIsRestoredElsewhereAwaitsItsOriginalsUntilAnOperatorVouches` |
+|  | [A return that paid a dead node's debt](a-return-that-paid-a-dead-nodes-debt.md) | Open | `faults.TestNodesThatAreBackAfterHoursPayNoDebtOfANewcomer`, expected to fail |
 |  | [A rollback after a crash lacks the crash's log](a-rollback-after-a-crash.md) | Mended | `peerstat.TestLoggedWritesOutlastACrashAndARollbackToe10c37fd` |
 |  | [A rollout went on past agents that refused writes](a-rollout-past-agents-that-refused-writes.md) | Mended | `agent.TestAgentsThatRefuseWritesStopARollout` |
 |  | [A key rotation on a full disk orphaned the history](a-rotation-on-a-full-disk.md) | Mended | `agent.TestTheSavedHistoryFollowsAKeyThatCameWhileTheDiskFailed` |
@@ -506,24 +517,30 @@ A bug that is mended *in part* has a rest that is in the [known issues](../../do
 |  | [The demo blamed its agents for its own stall](a-stalled-demo.md) | Mended | `demo.TestAStallExcusesNoWrongAnswer` |
 |  | [A follower that had read everything said that it had left lines](a-stop-at-the-end-of-a-backlog.md) | Mended | `logfeed.TestAnOldBacklogOnlySettlesAtItsOwnTimeOrFlagged` |
 |  | [A stop on a slow disk](a-stop-on-a-slow-disk.md) | Mended | `peerstat.TestAScaleInLosesNoReadingAndEndsConverged` |
+|  | [Minutes were owed for a node that had stopped just before a blackout](a-stop-that-a-blackout-erased.md) | Open | `faults.TestMinutesAreFinalAfterAStopAndThenABlackout`, expected to fail |
+|  | [A stop that waited for a refused minute](a-stop-that-waited-for-a-refused-minute.md) | Mended | `settle.TestABusyHostStopsOnceAPeerHasTheHourOfAnOldMinute` |
 |  | [A stop with no taker](a-stop-with-no-taker.md) | Mended | `check.TestNodesThatKnowTheirDisksGoEraseNoRows` |
 |  | [A strained node behind a slow link offered nothing](a-strained-node-behind-a-slow-link.md) | Mended | `sim.TestNodesThatTakeDatagramsInBatchesKeepEveryPromise` |
 |  | [A total that was absent across a crash](a-total-that-was-absent-across-a-crash.md) | Mended | `otlp.TestATotalThatIsAbsentAcrossACrashIsNotNew` |
 |  | [A wide histogram in the log](a-wide-histogram-in-the-log.md) | Mended | `summary.TestLoggedBatchesGiveTheSameSummary` |
 |  | [Absences from a clock that was ahead](absences-from-a-clock-that-was-ahead.md) | In part | `faults.TestACutOffNodeIsOwedAfterAllClocksHaveBeenAhead`; `faults.TestACutOffNodeIsOwedInTheMinuteThatTheClocksComeBackTo`, expected to fail |
 |  | [An alert that a forgotten node held](an-alert-held-by-a-forgotten-node.md) | Mended | `alert.TestANodeThatIsNoLongerExpectedIsNotLostFromARange` |
+|  | [An `@` inside a subquery was read at a wrong time](an-at-inside-a-subquery.md) | Mended | `promquery.TestAnAtThatTheEngineWouldMisplaceIsRefused` |
 |  | [Nodes awaited themselves after a change of epoch length](an-epoch-length-that-was-undone.md) | Mended | `faults.TestAFleetWithANewEpochLengthOwesNothing` |
 |  | [An hour that expired early](an-hour-that-expired-early.md) | Mended | `faults.TestAMinuteIsBackAfterAllClocksHaveBeenAhead` |
+|  | [An incident led to the minute before it](an-incident-that-led-to-the-minute-before.md) | Mended | `dashboard.TestAnIncidentSinceTheLastStepLeadsToItsOwnEpoch` |
 |  | [Any read of an old window was final](an-old-window-was-always-final.md) | Mended | `faults.TestStandInsForKeepersProveNothing` |
 |  | [An old write that left after its number](an-old-write-that-left-after-its-number.md) | Mended | `faults.TestAWriteOfAnyAgeLeavesItsNodeAtTheClose` |
 |  | [An upgrade on empty disks awaited a process that had stopped](an-upgrade-that-awaited-its-predecessor.md) | Mended | `own.TestAPredecessorOfTheLastReleaseIsAwaitedOnlyIfItDidNotStop` |
+|  | [A data directory that could not be listed gave another fleet's rows](another-fleets-rows.md) | Open | `agent.TestADataDirectoryThatCouldNotBeReadGivesNoOtherFleetsFolders`, expected to fail |
 |  | [Copies that filled a narrow link](copies-that-filled-a-narrow-link.md) | Mended | `faults.TestNarrowLinksMakeAnswersLateAndNodesSendNoMore` |
 |  | [The dashboard inside a cut, and what it keeps fresh](dashboard-in-a-cut.md) | Mended | None |
 |  | [A minute from live answers lacked its dated writes](dated-writes-behind-live-answers.md) | Mended | `past.TestAMinuteWhoseAnswersCountMoreKeepsItsDatedWrites` |
-|  | [A node on an empty disk spent most of a core on its own loop](endings-sorted-at-every-step.md) | Mended | None |
+|  | [A node on an empty disk spent most of a core on its own loop](endings-sorted-at-every-step.md) | Mended | `own.TestRowsOfDatedWritesLeaveNoEndingsToSort` |
 |  | [Damage to idle epochs took the intact writes after them](entries-after-damaged-checkpoints.md) | Mended | `own.TestWritesOutlastDamageToTheIdleEpochsBeforeThem` |
 |  | [Feeders held up after a clean restart](feeders-held-up-after-a-clean-restart.md) | Mended | `roster.TestMissedTotalsCastNoDoubtOnWhatRanBeforeTheProcess` |
 |  | [Both sides of a cut called a minute final](final-on-both-sides-of-a-cut.md) | In part | `faults.TestBothSidesOfACutAgreeOnAFinalMinute`; `faults.TestAFinalMinuteDoesNotShrinkAsACutBegins`, expected to fail |
+|  | [A cut of all links starts `for` over](for-through-a-cut-of-all-links.md) | Open | `alert.TestACutOfAllLinksDoesNotStartForOver`, expected to fail |
 |  | [A node that was forgotten by count stayed owed](forgotten-by-count-and-still-owed.md) | Mended | `faults.TestANodeForgottenByCountOwesNothingThoughItsNameIsReusedAtOnce` |
 |  | [Formats that had drifted from e10c37fd](formats-that-had-drifted.md) | Mended | `own.TestTheRowsInALogOfe10c37fdOpenWhole` |
 |  | [Four leads on windows](four-leads-on-windows.md) | Mended | `faults.TestNoMinuteIsFinalWhileANodeThatStoppedInALongCutDelivers` |
@@ -532,15 +549,16 @@ A bug that is mended *in part* has a rest that is in the [known issues](../../do
 |  | [Jitter was taken for overload](jitter-taken-for-overload.md) | Mended | `faults.TestAScaleInOnIdleHostsDoesNotWaitForAFarClose` |
 |  | [Keepers that had gone](keepers-that-had-gone.md) | Mended | `faults.TestBusyHostsSettleWithoutKeepersThatHaveGone` |
 |  | [Keepers that relied on each other](keepers-that-relied-on-each-other.md) | Mended | `settle.TestKeepersThatStopOnBusyHostsDoNotRelyOnEachOther` |
-|  | [Late growth raised a rule's rate](late-growth-in-a-rules-rate.md) | In part | `alert.TestLateGrowthRaisesNoRateAboveTheTruth` |
+|  | [Late growth raised a rule's rate](late-growth-in-a-rules-rate.md) | In part | `alert.TestLateGrowthRaisesNoRateAboveTheTruth`; `alert.TestLateGrowthRaisesNoRateWhoeverElseIsFlagged`, expected to fail |
 |  | [The memory of stalled senders](memory-of-stalled-senders.md) | Mended | `budget.TestABodyThatStallsTakesOnlyTheMemoryOfWhatCame` |
-|  | [Later minutes stayed owed after most disks were lost at once](namesakes-whose-seats-were-lost.md) | Open | None |
+|  | [Later minutes stayed owed after most disks were lost at once](namesakes-whose-seats-were-lost.md) | Open | `faults.TestLaterMinutesAreFinalAfterMostDisksAreLostAtOnce`, expected to fail |
 |  | [A crash forgot numbers that had no gap](numbers-that-alternate-between-rows.md) | Mended | `own.TestNumbersThatAlternateBetweenRowsOutlastACrash` |
 |  | [A feeder's numbers outran its writes](numbers-that-outran-their-writes.md) | Mended | `own.TestADatedWriteIsADuplicateOnlyIfItsRowHasLeft` |
 |  | [Old minutes on a full disk](old-minutes-on-a-full-disk.md) | Mended | `settle.TestAFullDiskShedsAnOldMinuteWithItsHour` |
 |  | [Old minutes that crowded out the history](old-minutes-that-crowded-out-the-history.md) | Mended | `settle.TestAnOldMinuteIsTakenWithItsHour` |
 |  | [After hours of downtime, a node's last minutes stayed untaken](old-minutes-that-were-never-taken.md) | Mended | `settle.TestTheLastMinuteOfAFleetThatWasDownForHoursIsTaken` |
 |  | [One hung disk took the history from every node](one-hung-disk-took-the-history.md) | Mended | `settle.TestAKeeperWhoseDiskHangsLeavesReadsToTheOthers` |
+|  | [Owed after a boot in 1970](owed-after-a-boot-in-1970.md) | Open | `faults.TestMinutesAreFinalAfterABootWithClocksWeeksBehind`, expected to fail |
 |  | [Reports that waited out an outage landed in one minute](reports-that-waited-out-an-outage.md) | Mended | `otlp.TestReportsThatWaitedOutAnOutageReachTheirOwnMinutes` |
 |  | [Requests that a peer took along](requests-that-a-peer-took-along.md) | Mended | `audit.TestSettlingAuditOfStops` |
 |  | [Alerts were resolved on figures that lacked their nodes](resolved-on-a-range-that-lacked-nodes.md) | Mended | `alert.TestARestartResolvesNoRuleThatReadsItLater` |
@@ -555,9 +573,11 @@ A bug that is mended *in part* has a rest that is in the [known issues](../../do
 |  | [The feeders of e10c37fd could not be read](the-last-releases-feeders-were-unreadable.md) | Mended | `own.TestTheTableAndTheMarksOfTheLastReleaseAreRead` |
 |  | [Two checks that failed by chance](two-checks-that-failed-by-chance.md) | Mended | `judge.TestAWindowMayGainOnlyAFinalAnswerThatAPeerGave` |
 |  | [Two keepers that had left](two-keepers-that-had-left.md) | Mended | `settle.TestAnEmptyShelfIsReadThoughAKeeperAndItsStandInsHaveGone` |
+|  | [Two leads on connectors](two-leads-on-connectors.md) | Mended | `promquery.TestAQueryOfTheNewestMinutesWarnsOfDatedWrites` |
 |  | [An alert ended when two nodes changed places](two-nodes-that-changed-places.md) | Mended | `alert.TestNodesThatChangePlacesInOneEpochResolveNothing` |
 |  | [Two tests that needed an idle host](two-tests-that-needed-an-idle-host.md) | Mended | `endtoend.TestAFollowerFailsIfItsAgentEndedWithLinesInHand` |
-|  | [Unsent rows that no mark names](unsent-rows-that-no-mark-names.md) | In part | `own.TestADatedWriteOfARecoveredLogIsADuplicateOnlyIfItsRowHasLeft` |
+|  | [Unsent rows that no mark names](unsent-rows-that-no-mark-names.md) | In part | `own.TestADatedWriteOfARecoveredLogIsADuplicateOnlyIfItsRowHasLeft`; `own.TestAnUndatedWriteIsADuplicateOnlyIfItsRowHasLeft`, expected to fail |
+|  | [Rows stayed untaken after a long outage](untaken-after-a-long-outage.md) | Open | `faults.TestNoRowStaysUntakenAfterAnOutageOfTwelveDays`, expected to fail |
 |  | [Two short totals that had lost nothing](writes-that-were-never-confirmed.md) | Mended | `otlp.TestADeltaWithNoStartThatMeetsACloseCountsInTheNextEpochUnflagged` |
 |  | [The zone in a line's date was ignored](zones-in-a-lines-date.md) | Mended | `follow.TestADatesZoneIsObeyedInEverySpelling` |
 |  | [A retry counted twice after a deploy of the keepers](a-retry-after-a-deploy-of-the-keepers.md) | Mended | `faults.TestAnOrdinaryStartHoldsUpNoNamedWrite` |
