@@ -68,8 +68,9 @@ Meanwhile that period is marked as a cut's sums are, so no window of it is `fina
 
 **Cost.** One read of the disk for each sum of late rows that is replaced, and 9% more bytes in the backfill below.
 Six agents that took 800 dated writes had them all, and a final minute, 26 s after the last: 48 s with a cut among them, and 26 s with a deploy. Before, that was 25, 47 and 21 s. With no fault they sent 17.5 MB against 14.6, in one run each.
-An independent test found a further cost. After two sites lost their disks and the fleet was deployed, new dated writes took about three minutes to reach windows, where that had taken one. Those were not `final` meanwhile.
-By the code, the maker of a displaced sum tries for that long to fetch rows that are lost, before it compares names. That passes the two minutes of S2, and has no test.
+An independent test found that this fix could delay writes. After two sites lost their disks and the fleet was deployed, new dated writes took 148 to 157 s to reach windows, where they had taken 8 to 12. Those were not `final` meanwhile.
+A maker's own light sum had been displaced by the old one, and it tried for 150 s to fetch the lost rows. It now grafts the other way after each failure.
+In `TestLateRowsDoNotWaitForLostOnesThatOutweighThem`, five seeds of 16 fell from 160 or 165 s to 5 to 15. One takes 125 s with or without that, for no traced reason.
 
 ## A day that outlived its hours
 

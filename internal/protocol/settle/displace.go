@@ -145,6 +145,9 @@ func (s *Service) restore(key Key, g *graft, done func(ok bool)) {
 				}
 				if ok {
 					g.displaced, g.dueAt = &grown, s.Now.Mono
+				} else if s.held(key.below()).first { // If it is the held copy's rows that are lost, the graft must go the other way.
+					s.compareNames(key, g, func(bool) { done(false) })
+					return
 				}
 				done(ok)
 			})

@@ -80,3 +80,27 @@ func TestANodesOwnMinuteDoesNotDisplaceLateRowsThatAreLost(t *testing.T) {
 		}
 	})
 }
+
+// The maker's own light sum is displaced by the old one, onto which its rows can be grafted at once.
+func TestLateRowsDoNotWaitForLostOnesThatOutweighThem(t *testing.T) {
+	for seed := range uint64(16) {
+		f := newFleet(t, seed, 5, 3, 3, 3, 3, 3)
+		for range 3 {
+			f.nodes[0].writeLate(2)
+		}
+		f.run(10 * time.Minute)
+		lost := Source{ID: f.nodes[0].ID}.Shelf()
+		losers := append(f.holdersOf(func(name Shelf) bool { return name == lost }), f.nodes[:5]...)
+		for _, n := range losers {
+			n.side = 1
+		}
+		loseDisks(losers)
+		f.nodes[0].writeLate(2)
+		f.run(time.Minute)
+		for _, n := range losers {
+			n.side = 0
+		}
+		f.run(140 * time.Second) // To give up on the lost rows takes 150.
+		f.nodes[18].expect(nil)
+	}
+}
