@@ -35,6 +35,10 @@ A kill within the first second of such a stop leaves no sign-off either.
 - A site of 22 among 56 still gave a final 87,862 of 734,603, and one of 10 among 40 was exact. Contacts are mostly at home, so a large site's own nodes outvote the silent ones. To count home and abroad apart may mend it, at the price of more refusals, and was not tried. `TestALargeSiteThatHeardNothingAtItsStopLeavesNoFinalMinuteShort` is expected to fail.
 - The fix made this one: of three nodes one stops, one crashes, and the last stops within three epochs. The two then refuse writes until the third is back or forgotten. The last cannot tell that from being deaf. We kept the fix, since a refusal is the lesser harm. `TestTwoOfThreeTakeWritesThoughTheThirdCrashedBetweenTheirStops` is expected to fail.
 
+It found a third, which is mended. In a young fleet of three regions, one node had been dead for four epochs when the others restarted. They refused writes in 6 fleets of 20.
+The roster had not marked that node as silent. A node whose whole region the last majority's total lacks is now ruled out too. Our first mend looked only at the last two rounds, and cured under half of the simulated cases.
+`TestAFleetThatStopsBesideADeadRegionTakesWritesAgain` holds it.
+
 **A lead, with no test.** While overloaded hosts kept silent, `TestADeployOnCollapsedHostsGivesNoWrongStatus` failed in a way that has nothing to do with stops. A process that started 1.8 s before a deadline showed 39 nodes, and its final answer had 47. That came 317 ms after the deadline, where the checker allows 258.
 No answer that was marked final changed. It looks like its predecessor's fuller answer behind a late timer. That was not mended, so another draw may show it.
 

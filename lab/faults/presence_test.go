@@ -336,3 +336,24 @@ func TestAFleetTakesWritesAfterACrashThatLostASignOn(t *testing.T) {
 		w.expectWriters(2)
 	})
 }
+
+// The fleet is young, and the dead node's region has nobody to say that it is missing.
+func TestAFleetThatStopsBesideADeadRegionTakesWritesAgain(t *testing.T) {
+	t.Parallel()
+	for phase := range time.Duration(15) {
+		for _, gap := range []time.Duration{9 * time.Second, 17 * time.Second, 25 * time.Second} {
+			w := &writers{startWith(t, inRegions(t, ordinary, 1, 1, 1), sim.Options{Unfed: true, Unchecked: true}), map[int64]int{}}
+			w.until(w.Now() + (8+phase)*time.Second)
+			w.Kill(0)
+			w.until(w.Now() + 40*time.Second)
+			w.Stop(1)
+			w.until(w.Now() + gap)
+			w.Stop(2)
+			w.until(w.Now() + time.Minute)
+			w.Start(1, scenario.SameDisk)
+			w.Start(2, scenario.SameDisk)
+			w.until(w.midway(w.At(w.Now()) + 3))
+			w.expectWriters(2)
+		}
+	}
+}

@@ -410,6 +410,9 @@ func (r *Roster) Raise(t *total.Total) {
 		r.home.behind = true
 	}
 	o.hasMajority = o.hasMajority || isMajority
+	if isMajority && t.Epoch >= r.closed-1 {
+		r.majority = v
+	}
 	r.raiseFleet(v, isMajority)
 	for _, c := range v.census {
 		f := r.named(c.Name)

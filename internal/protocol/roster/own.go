@@ -8,6 +8,7 @@ import (
 	"peerstat/internal/base/ident"
 	"peerstat/internal/figures/roll"
 	"peerstat/internal/figures/summary"
+	"peerstat/internal/figures/total"
 	"peerstat/internal/protocol/link"
 )
 
@@ -190,10 +191,16 @@ func (r *Roster) Heard(from link.Sender) {
 
 // IsAway reports whether a node is known to have stopped, or to be missing from a majority's total.
 func (r *Roster) IsAway(id ident.ID) bool {
-	return slices.ContainsFunc(r.blocks, func(h *held) bool {
+	return r.lacksRegion(id.Region) || slices.ContainsFunc(r.blocks, func(h *held) bool {
 		e, found := h.get(roll.KeyOf(id, true))
 		return found && h.prefix.Has(id) && (e.state != up || e.isSilent())
 	})
+}
+
+// lacksRegion reports whether the latest majority's total has no node of a region, so that none of them can say who is missing.
+func (r *Roster) lacksRegion(region uint32) bool {
+	v, name := r.majority, r.of(region).Name
+	return v != nil && v.shows(name) && total.RowIn(v.rows, name).Present() == 0
 }
 
 // Adopted takes the head of a summary that a node has handed to this one. It says when the node has ended, even if nothing else does.
