@@ -157,6 +157,9 @@ func (t *Traffic) Settle(node int, bytes int64) {
 // Envelope is the kind under which sealing and Headers are counted.
 const Envelope = "(seal, UDP, IP)"
 
+// Ack is the kind of a datagram that has only acknowledgements.
+const Ack = "ack"
+
 // Traffic is the bytes sent during one epoch, lost ones too, with sealing and Headers.
 type Traffic struct {
 	// Sent is indexed like Scenario.Nodes.
@@ -168,6 +171,8 @@ type Traffic struct {
 	Overflowed int64
 	// Kinds splits all Sent by kind of message, and Busiest the highest of them.
 	Kinds, Busiest map[string]int64
+	// Leading splits Datagrams by the first message in each that is no acknowledgement. Only the simulator counts it.
+	Leading map[string]int64
 	// Settling is like Sent for the datagrams that have only settlement's messages, which no other field counts.
 	// It ends at the last node that sent any.
 	Settling []int64
