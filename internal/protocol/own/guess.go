@@ -8,6 +8,7 @@ import (
 
 	"peerstat/internal/base/wire"
 	"peerstat/internal/figures/summary"
+	"peerstat/internal/protocol/settle"
 	"peerstat/internal/protocol/settle/body"
 )
 
@@ -68,7 +69,7 @@ func (b *Book) flag(s *suspects) {
 	}
 	batches, epochs := []*summary.Batch{{Missing: s.sorted(), Lost: len(s.keys) == maxGuessed, BestEffort: true}}, b.host.Epochs
 	b.amend(b.host.ID, s.first, s.last, func(first, last int64) *body.Body {
-		flags := replay{origin: summary.Origin{ID: b.host.ID}}
+		flags := replay{origin: summary.Origin{ID: b.host.ID}, source: settle.Source{ID: b.host.ID, Boot: b.madeUpBoot(b.madeUp)}}
 		for epoch := first; epoch <= last; epoch++ {
 			if epoch == first || epochs.MinuteOf(epoch) != epochs.MinuteOf(epoch-1) {
 				flags.add(entry{epoch: epoch, Write: Write{Batches: batches}})

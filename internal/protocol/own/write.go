@@ -7,6 +7,7 @@ import (
 
 	"peerstat/internal/base/wire"
 	"peerstat/internal/figures/summary"
+	"peerstat/internal/protocol/settle"
 	"peerstat/internal/protocol/settle/body"
 )
 
@@ -66,7 +67,9 @@ func readEntry(b []byte) (entry, error) {
 
 // replay adds up entries. It takes those that do not only settle to be of an epoch that a crash cut short.
 type replay struct {
-	origin  summary.Origin
+	origin summary.Origin
+	// source is that of the row.
+	source  settle.Source
 	region  string
 	epochs  []*replayed
 	figures *body.Body
@@ -76,20 +79,30 @@ type replayed struct {
 	summary.Readings
 	epoch int64
 	place body.Place
+	// writes counts those that have readings.
+	writes int
+}
+
+func (r *replayed) add(e entry) error {
+	err := r.Add(e.Batches...)
+	if err == nil && slices.ContainsFunc(e.Batches, (*summary.Batch).MayHaveReadings) {
+		r.writes++
+	}
+	return err
 }
 
 func (p *replay) add(e entry) {
 	for _, r := range slices.Backward(p.epochs) {
 		if r.epoch == e.epoch {
-			if r.Add(e.Batches...) == nil {
+			if r.add(e) == nil {
 				return
 			}
 			e.place = body.Place{}
 			break // Late writes can take a total past what one summary holds.
 		}
 	}
-	r := &replayed{summary.Readings{Unlimited: true}, e.epoch, e.place}
-	_ = r.Add(e.Batches...) // It was checked before it was logged.
+	r := &replayed{Readings: summary.Readings{Unlimited: true}, epoch: e.epoch, place: e.place}
+	_ = r.add(e) // It was checked before it was logged.
 	p.epochs = append(p.epochs, r)
 }
 
@@ -98,7 +111,7 @@ func (p *replay) end() *body.Body {
 	for _, r := range p.epochs {
 		p.origin.Epoch, p.origin.Stopping = r.epoch, r.place.Expected > 0 // That flags its metrics.
 		if leaf := r.Freeze(p.origin); r.place.Expected == 0 {
-			p.figures = sum(p.figures, body.Uncounted(leaf, p.region))
+			p.figures = sum(p.figures, body.Amending(body.Uncounted(leaf, p.region), r.writes, p.source))
 		} else {
 			leaf.Stopping, leaf.Incomplete, r.place.Region = 0, 1, p.region
 			p.figures = sum(p.figures, body.Counted(leaf, r.place).Covering(p.origin.ID.Range()))

@@ -184,8 +184,8 @@ func (b *Body) Split() (parts [settle.Slices][]byte, err error) {
 }
 
 func (a account) slice(i int) (part account) {
-	if part.held[i] = a.held[i]; i == 0 {
-		part.sent = a.sent
+	if part.held[i], part.amended.held[i] = a.held[i], a.amended.held[i]; i == 0 {
+		part.sent, part.amended.sent, part.amended.writes = a.sent, a.amended.sent, a.amended.writes
 	}
 	return part
 }

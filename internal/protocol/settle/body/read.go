@@ -67,6 +67,8 @@ type Proof struct {
 	Lacks int64
 	// Lost is the node-epochs that slice 0 counts, and that some wanted slice has in neither view.
 	Lost int64
+	// Amended is how many writes that no window waits for have been added, to any metric.
+	Amended int64
 }
 
 // Compare returns how many node-epochs the processes' rows have put into the wanted slices, and some regions' rows do not hold.
@@ -77,13 +79,13 @@ func (s Slices) Compare(regions iter.Seq[*Slices], wanted []int) (lost int64, ma
 	}
 	match = true
 	for _, i := range wanted {
-		rest := s[0].own.sent[i]
+		rest, checksum := s[0].own.sent[i], s[0].own.amended.sent[i]
 		for region := range regions {
 			if region[0] != nil && region[i] != nil {
-				rest -= region[i].own.held[i]
+				rest, checksum = rest-region[i].own.held[i], checksum-region[i].own.amended.held[i]
 			}
 		}
-		lost, match = max(lost, rest), match && rest == 0
+		lost, match = max(lost, rest), match && rest == 0 && checksum == 0
 	}
 	return lost, match
 }
@@ -94,7 +96,7 @@ func (s Slices) Window(first, last int64, wanted []int) (w *summary.Window, proo
 	if s[0] == nil {
 		return summary.Blank(first, last), Proof{}
 	}
-	w, proof = s[0].window, Proof{Matched: true, Lacks: s[0].own.owed}
+	w, proof = s[0].window, Proof{Matched: true, Lacks: s[0].own.owed, Amended: s[0].own.amended.writes}
 	var owed, behind int64
 	for _, i := range wanted {
 		slice := s[i]
@@ -109,7 +111,8 @@ func (s Slices) Window(first, last int64, wanted []int) (w *summary.Window, proo
 		}
 		least := min(s[0].own.owed+own, s[0].live.owed+live, either)
 		owed, behind = max(owed, least), max(behind, min(least-s[0].window.Owed, own+live))
-		proof.Matched, proof.Lacks = proof.Matched && s[0].own.sent[i] == slice.own.held[i], max(proof.Lacks, s[0].own.owed+own)
+		proof.Matched = proof.Matched && s[0].own.sent[i] == slice.own.held[i] && s[0].own.amended.sent[i] == slice.own.amended.held[i]
+		proof.Lacks = max(proof.Lacks, s[0].own.owed+own)
 	}
 	if w.Owed = max(w.Owed, owed); behind > 0 && !summary.NearlyAll(w.Counted-int(min(behind, summary.MaxNodes)), w.Expected) {
 		w.Partial = max(w.Partial, 1)
