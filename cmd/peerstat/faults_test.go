@@ -44,7 +44,7 @@ func TestAFloodOfJunkChangesNoAnswerAndGetsNoReply(t *testing.T) {
 	ctx, stop := context.WithCancel(t.Context())
 	sent, start := make(chan int, 1), time.Now()
 	go func() { sent <- flood(ctx, conn, target, 100_000) }()
-	n.check(n.feed(), n.feed())
+	n.check(n.feedAtOnce(), n.feedAtOnce())
 	stop()
 	total, took, drops := <-sent, time.Since(start), n.nodes[0].status().Drops
 	t.Logf("sent %d, %.0f a second; counted %v", total, float64(total)/took.Seconds(), drops)
@@ -78,9 +78,7 @@ func TestStalledWatchersDelayNothing(t *testing.T) {
 	events := p.watch("")
 	var epochs []int64
 	for range 6 { // each event is 2 MB, which soon fills the sockets' buffers
-		epoch := n.feed()
-		p.write(epoch, `"gauges":{`+strings.Join(gauges, ",")+"}")
-		epochs = append(epochs, epoch)
+		epochs = append(epochs, n.feedAtOnce(func(epoch int64) { p.write(epoch, `"gauges":{`+strings.Join(gauges, ",")+"}") }))
 	}
 	n.check(epochs...)
 	for _, epoch := range epochs {
@@ -112,7 +110,7 @@ func TestBadDisksAreReportedAndDelayNothing(t *testing.T) {
 	damaged.saysOnce("state_damaged")
 	unusable.saysOnce("state_unsaved")
 	full.saysOnce("state_unsaved")
-	n.settle().check(n.feed(), n.feed())
+	n.settle().check(n.feedAtOnce(), n.feedAtOnce())
 	for _, name := range []string{store.FileName, store.DamagedName} {
 		_, err := os.Stat(filepath.Join(dir, name))
 		testtool.Must(t, err)
@@ -143,24 +141,26 @@ func TestSIGTERMHandsOverTheClosedEpochAndTheNodeComesBack(t *testing.T) {
 
 func TestAFrozenProcessWakesWithNothingStale(t *testing.T) {
 	t.Parallel()
-	n := newNetwork(t, 3).settle()
-	p := n.nodes[2]
-	frozen := nextEpoch()
-	p.write(frozen, `"counters":{"stale":1}`)
-	p.Pause(t)
-	time.Sleep(time.Until(time.Unix(frozen+4, 5e8)))
-	p.Signal(t, syscall.SIGCONT)
-	if a := get[api.Answer](p, "/v1/answer"); a.Epoch < frozen+2 {
-		t.Errorf("on waking in epoch %d it serves %+v", frozen+4, a)
-	}
-	n.settle().check(n.feed())
-	for _, node := range n.nodes {
-		for _, a := range get[api.History](node, "/v1/history?after=%d", frozen).Answers {
-			if _, leaked := a.Counters["stale"]; leaked {
-				t.Errorf("a reading of epoch %d is in %+v", frozen, a)
+	testtool.Timed(t, func(t *testing.T, attempt *testtool.Attempt) {
+		n := newNetwork(t, 3).settle()
+		p := n.nodes[2]
+		frozen := inOneEpoch(t, func(epoch int64) { p.write(epoch, `"counters":{"stale":1}`) })
+		p.Pause(t)
+		attempt.Before(time.Unix(frozen+1, 0))
+		time.Sleep(time.Until(time.Unix(frozen+4, 5e8)))
+		p.Signal(t, syscall.SIGCONT)
+		if a := get[api.Answer](p, "/v1/answer"); a.Epoch < frozen+2 {
+			t.Errorf("on waking in epoch %d it serves %+v", frozen+4, a)
+		}
+		n.settle().check(n.feed())
+		for _, node := range n.nodes {
+			for _, a := range get[api.History](node, "/v1/history?after=%d", frozen).Answers {
+				if _, leaked := a.Counters["stale"]; leaked {
+					t.Errorf("a reading of epoch %d is in %+v", frozen, a)
+				}
 			}
 		}
-	}
+	})
 }
 
 func TestLeaveAndForgetLowerWhatIsExpected(t *testing.T) {

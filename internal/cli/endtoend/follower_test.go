@@ -125,8 +125,9 @@ func TestAKilledFollowerIsMissedUntilItsSuccessorStarts(t *testing.T) {
 	follower, path, _ := a.startFollower(t)
 	a.startFollower(t)
 	time.Sleep(time.Second) // for both to make their promises
+	killed := time.Now().Unix() + 1
 	follower.Kill()
-	killed := inEpoch(0)
+	inEpoch(0)
 	for _, answer := range a.answersOf(t, func() { inEpoch(0) }) {
 		if c := answer.Counters["lines"]; answer.Epoch < killed+5 && c.Coverage > 0 {
 			t.Errorf("epoch %d passes for whole: %+v", answer.Epoch, c)
