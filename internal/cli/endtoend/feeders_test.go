@@ -233,34 +233,38 @@ func TestStatsDAddsUpAcrossNodesTagsAndCloses(t *testing.T) {
 
 func TestScrapeRecordsEachEpochsGrowthAndShowsFailures(t *testing.T) {
 	t.Parallel()
-	var scrapes atomic.Int64
-	endpoint := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		n := scrapes.Add(1)
-		_, _ = fmt.Fprintf(w, "load 1.5\ntemp{zone=\"a\"} 1\ntemp{zone=\"b\"} 2\nhits{code=\"200\"} %d\nhits{code=\"500\"} %d\n", 1e6+40*n, 2*n)
-	}))
-	defer endpoint.Close()
-	a := startAgent(t, "edge", "fra", "--scrape", endpoint.URL, "--scrape-gauge", "load,temp,absent", "--scrape-counter", "hits")
-	testtool.Eventually(t, func() (bool, string) {
-		answers, err := a.client.History(t.Context(), client.Query{})
-		whole := 0
-		for _, answer := range answers {
-			hits, ok := answer.Counters["hits"]
-			// A first scrape has no growth, nor has one after a gap. One that a busy machine delays has its own, flagged.
-			if ok && hits.Incomplete > 0 && hits.Sum.Sign() != 0 && hits.Sum.Int64() != 42 {
-				t.Fatalf("growth is misdated: %+v", answer)
-			}
-			if ok && hits.Incomplete == 0 {
-				if whole++; hits.Sum.Int64() != 42 || answer.Gauges["load"].Max != 1.5 || answer.Gauges["temp"].Count != 2 {
-					t.Fatalf("wrong figures: %+v", answer)
+	testtool.Timed(t, func(t *testing.T, attempt *testtool.Attempt) {
+		began := time.Now()
+		var scrapes atomic.Int64
+		endpoint := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			n := scrapes.Add(1)
+			_, _ = fmt.Fprintf(w, "load 1.5\ntemp{zone=\"a\"} 1\ntemp{zone=\"b\"} 2\nhits{code=\"200\"} %d\nhits{code=\"500\"} %d\n", 1e6+40*n, 2*n)
+		}))
+		defer endpoint.Close()
+		a := startAgent(t, "edge", "fra", "--scrape", endpoint.URL, "--scrape-gauge", "load,temp,absent", "--scrape-counter", "hits")
+		testtool.Eventually(t, func() (bool, string) {
+			answers, err := a.client.History(t.Context(), client.Query{})
+			attempt.Unstalled(began) // The page grows with each request, so a request that the test holds up changes the truth.
+			whole := 0
+			for _, answer := range answers {
+				hits, ok := answer.Counters["hits"]
+				// A first scrape has no growth, nor has one after a gap. One that a busy machine delays has its own, flagged.
+				if ok && hits.Incomplete > 0 && hits.Sum.Sign() != 0 && hits.Sum.Int64() != 42 {
+					t.Fatalf("growth is misdated: %+v", answer)
+				}
+				if ok && hits.Incomplete == 0 {
+					if whole++; hits.Sum.Int64() != 42 || answer.Gauges["load"].Max != 1.5 || answer.Gauges["temp"].Count != 2 {
+						t.Fatalf("wrong figures: %+v", answer)
+					}
 				}
 			}
-		}
-		return whole >= 3, fmt.Sprint(answers, err)
-	})
-	a.expect(t, "status", nil, 0, `scrape_selection.*"absent".*no series matches`)
-	endpoint.Close()
-	testtool.Eventually(t, func() (bool, string) {
-		status := a.expect(t, "status", nil, 0)
-		return strings.Contains(status, "(scrape_failed): cannot scrape"), status
+			return whole >= 3, fmt.Sprint(answers, err)
+		})
+		a.expect(t, "status", nil, 0, `scrape_selection.*"absent".*no series matches`)
+		endpoint.Close()
+		testtool.Eventually(t, func() (bool, string) {
+			status := a.expect(t, "status", nil, 0)
+			return strings.Contains(status, "(scrape_failed): cannot scrape"), status
+		})
 	})
 }

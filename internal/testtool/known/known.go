@@ -23,12 +23,6 @@ func Bug(t *testing.T, issue, symptom string, body func(*testing.T)) {
 	run(t, issue, symptom, body, t.Errorf)
 }
 
-// Race is Bug for a body that fails only now and then. It reports what it saw, and never fails.
-func Race(t *testing.T, issue, symptom string, body func(*testing.T)) {
-	t.Helper()
-	run(t, issue, symptom, body, t.Logf)
-}
-
 // unexcused marks a failure that no known issue covers.
 const unexcused = "no known issue excuses this"
 

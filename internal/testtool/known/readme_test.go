@@ -39,7 +39,7 @@ func TestTheReadmeHasEachIssueThatGivesAWrongAnswerOrLosesData(t *testing.T) {
 
 func TestTheManualListsExactlyTheIssuesThatHaveTests(t *testing.T) {
 	listed, tested := titles(t, "docs/known-issues.md", "# Known issues", "# ", entry), map[string]bool{}
-	call := regexp.MustCompile(`known\.(?:Bug|Race)\(t, "(.+?)",`)
+	call := regexp.MustCompile(`known\.Bug\(t, "(.+?)",`)
 	testtool.Must(t, fs.WalkDir(root, ".", func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && entry.IsDir() && (path == "bin" || path == ".git") {
 			return fs.SkipDir
