@@ -7,7 +7,6 @@ import (
 	"net"
 	"net/http"
 	"os"
-	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -215,7 +214,7 @@ func TestAReceiptSaysWhatTheDiskHas(t *testing.T) {
 	await(a.client, true, false)
 	await(syncing, true, true)
 
-	log := filepath.Join(dir, "log")
+	log := testtool.Only(t, dir, "log-*")
 	testtool.Eventually(t, func() (bool, string) { // The agent may make the folder again in between.
 		err := errors.Join(os.RemoveAll(log), os.WriteFile(log, nil, 0o600))
 		return err == nil, fmt.Sprint(err)

@@ -1,0 +1,60 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+)
+
+// FleetFolders are the folders of one kind in a data directory, one for each fleet that has used it.
+//
+// A folder's name is made from its owner, so an agent that cannot read the directory at its start still knows which folder is its own,
+// and never takes another fleet's. The stamp inside has the last word, since a rotation of keys changes the name.
+type FleetFolders struct {
+	// Prefix begins each name, and ten digits end it.
+	Prefix string
+	// Numbered matches the names that earlier releases gave them, which say nothing of the owner.
+	Numbered *regexp.Regexp
+}
+
+func (f FleetFolders) nameFor(owner Owner, nth int) string {
+	return fmt.Sprintf("%s%010d", f.Prefix, crc32.ChecksumIEEE(fmt.Appendf(nil, "%q%q%q%q%d", owner.Network, owner.Region, owner.Name, owner.Keys[0], nth)))
+}
+
+// Choose returns the owner's folder, which may not exist yet, and the other fleets'. The owner has at least one key.
+func (f FleetFolders) Choose(dataDir string, owner Owner) (own string, others []string) {
+	entries, _ := os.ReadDir(dataDir) // A directory that cannot be read is reported by the first write.
+	named := regexp.MustCompile("^" + regexp.QuoteMeta(f.Prefix) + `\d{10}$`)
+	var stamped, unstamped []string
+	for _, entry := range entries {
+		dir, isNumbered := filepath.Join(dataDir, entry.Name()), f.Numbered.MatchString(entry.Name())
+		if !isNumbered && !named.MatchString(entry.Name()) {
+			continue
+		}
+		stamp, err := Load(dir, owner, func([]byte) error { return nil })
+		switch {
+		case errors.Is(err, ErrForeign):
+			others = append(others, dir)
+		case stamp != nil:
+			stamped = append(stamped, dir)
+		case isNumbered, err == nil, errors.Is(err, ErrDamaged):
+			unstamped = append(unstamped, dir)
+		}
+	}
+	for nth := 0; own == "" || slices.Contains(others, own); nth++ {
+		own = filepath.Join(dataDir, f.nameFor(owner, nth))
+	}
+	if len(stamped) == 0 && !slices.Contains(unstamped, own) {
+		stamped = unstamped // A full disk or a power cut can take a stamp.
+	}
+	// Beside an older folder, one with the owner's name is from a start that could not read the directory, and has the less.
+	older := slices.DeleteFunc(stamped, func(dir string) bool { return dir == own })
+	if len(older) > 0 && os.Rename(older[0], own) != nil {
+		return older[0], others
+	}
+	return own, others
+}
