@@ -128,7 +128,7 @@ type takenRow struct {
 func New() *Book {
 	return &Book{
 		log: wal.New(nil), awaitSync: func(wal.Ticket) {}, untaken: map[settle.Key]uint64{}, loose: map[settle.Key]settle.Row{},
-		check: check{arrived: map[uint32]uint64{}},
+		check: check{arrived: map[arrival]uint64{}},
 	}
 }
 

@@ -143,7 +143,6 @@ func (b *Book) LogLate(epoch int64, w *Write) wal.Ticket {
 	b.markMove(w)
 	p := b.logLate(epoch, slices.Concat(w.head(nil, epoch, b.open, body.Place{}), w.Encoded, b.noteMemo(w.Memo)))
 	b.take(w, p, epoch)
-	b.feeders.note(w.Feeder, p.row.key, p.follows, p.row.last)
 	b.boundLate()
 	return p.ticket
 }
