@@ -100,6 +100,7 @@ These decisions shape the rest.
 | [short-replies](short-replies.md) | Which replies passed for whole, when should a page hold, and what does reading cost? |
 | [retries-on-another-disk](retries-on-another-disk.md) | How does an agent on an empty or old disk know a retry? |
 | [one-follower-many-metrics](one-follower-many-metrics.md) | How does one log feed many metrics, also from inside the agent? |
+| [log-formats](log-formats.md) | How are the lines that servers, syslog and container runtimes write taken apart? |
 | [following-a-log](following-a-log.md) | How is a log followed through rotations? |
 | [which-bytes-are-unread](which-bytes-are-unread.md) | How does a follower tell what it has read, whatever the files are called now? |
 | [statsd-weights-and-signs](statsd-weights-and-signs.md), [statsd-at-a-million-lines](statsd-at-a-million-lines.md) | What do StatsD's rates and signs mean, and how is it read fast? |

@@ -12,6 +12,7 @@ import (
 	"peerstat/internal/base/clock"
 	"peerstat/internal/base/words"
 	"peerstat/internal/ingest/follow"
+	"peerstat/internal/ingest/logline"
 )
 
 const (
@@ -136,6 +137,9 @@ func (s *Stream) forward(ctx context.Context, source chunkSource) error {
 			if ctx.Err() != nil || !errors.Is(err, io.EOF) { // The rest of this epoch's lines will go unread.
 				s.doubt()
 			}
+			if s.log == nil && s.lines.decoder.Unfinished() != (logline.Unfinished{}) {
+				s.skip(errors.New("the input ends before its last part"))
+			}
 			if s.finish(ctx); s.halt != nil {
 				err = s.halt
 			}
@@ -191,9 +195,7 @@ func (s *Stream) take(ctx context.Context, chunk follow.Chunk) {
 			err = s.lines.add(line)
 		}
 		if err != nil {
-			s.skipped++
-			s.doubt()
-			s.name("skipped line %d: %v", s.splitter.number, err)
+			s.skip(err)
 		}
 		if s.lines.full() {
 			s.pack(s.splitter.unread)
@@ -204,6 +206,13 @@ func (s *Stream) take(ctx context.Context, chunk follow.Chunk) {
 		s.doubt()
 		s.name("%v", err)
 	}
+}
+
+// skip accounts for a fault in the line that was read last.
+func (s *Stream) skip(fault error) {
+	s.skipped++
+	s.doubt()
+	s.name("skipped line %d: %v", s.splitter.number, fault)
 }
 
 func (s *Stream) epochAt(t time.Time) int64 { return s.epochs.At(time.Duration(t.UnixNano())) }
