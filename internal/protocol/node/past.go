@@ -21,13 +21,23 @@ func (n *Node) newPast() *past.Reader {
 	})
 }
 
-// reachesKeepers reports whether the latest answer lacks too few nodes for all of a history shelf's keepers to be among them.
-// Those are in as many regions as can be. A large fleet always lacks a few nodes of each, so there only whole regions count.
+// standInsLast is how long after a heal stand-ins may still reply in the keepers' place.
+const standInsLast = time.Minute
+
+// reachesKeepers is past.Host's ReachesKeepers.
 func (n *Node) reachesKeepers() bool {
-	t := n.latest().Total
-	if t == nil {
-		return false
+	latest := n.latest()
+	for epoch := n.epochs.At(n.now.Wall-standInsLast) - 1; epoch < latest.Epoch; epoch++ {
+		if t := n.answer(epoch).Total; t != nil && !countsAKeeper(t) {
+			return false
+		}
 	}
+	return latest.Total != nil && countsAKeeper(latest.Total)
+}
+
+// countsAKeeper reports whether a total lacks too few nodes for all of a history shelf's keepers to be among them.
+// Those are in as many regions as can be. A large fleet always lacks a few nodes of each, so there only whole regions count.
+func countsAKeeper(t *total.Total) bool {
 	regions, missing, short := t.Others.Regions, t.Others.Missing, t.Others.Short
 	for _, r := range t.Listed() {
 		switch regions++; {

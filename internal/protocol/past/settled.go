@@ -82,6 +82,8 @@ type sheet struct {
 	proof body.Proof
 	// oneSided is as in settle.Row.
 	oneSided bool
+	// regionsLack is set if the regions' rows have less than the fleet's.
+	regionsLack bool
 }
 
 func (c piece) sheet(ask WindowAsk) (sheet, error) {
@@ -198,8 +200,9 @@ func (c piece) settledSheet(ask WindowAsk) (s sheet, err error) {
 			}
 		}
 	}
-	lost, match := fleet.Compare(maps.Values(regions), wanted)
-	s.proof.Lost, s.proof.Matched = s.proof.Lost+lost, s.proof.Matched && match
+	parts := fleet.Compare(maps.Values(regions), wanted)
+	s.proof.Lost, s.proof.Matched, s.proof.Hollow = s.proof.Lost+parts.Lost, s.proof.Matched && parts.Matched, s.proof.Hollow || parts.Hollow
+	s.regionsLack = parts.Lost > 0
 	return s.addedUp()
 }
 
@@ -238,6 +241,8 @@ func (p *Reader) addPieces(ask WindowAsk, pieces []piece, done func(Figures, err
 // surroundings are what the node itself knows of a window's epochs.
 type surroundings struct {
 	answers []Answer
+	// oldest is the first epoch that the node may have a live answer for.
+	oldest int64
 	// old is set if it is too late for any to grow.
 	old bool
 	// These are as in Host.
@@ -251,7 +256,7 @@ type surroundings struct {
 
 func (p *Reader) surroundingsOf(in recall.Span, names map[uint32]string) surroundings {
 	known := surroundings{answers: p.answers(in), old: p.isOld(in.Last), reachesKeepers: p.ReachesKeepers(), isWithMost: p.IsWithMost(), names: names}
-	known.stated, known.statedFrom = p.Expect, p.statedFrom(known.answers)
+	known.oldest, known.stated, known.statedFrom = p.oldest(), p.Expect, p.statedFrom(known.answers)
 	return known
 }
 
@@ -269,6 +274,9 @@ func figuresOver(ask WindowAsk, pieces []piece, known surroundings) (f Figures, 
 		s, err := c.sheet(ask)
 		if err != nil {
 			return f, err
+		}
+		if c.essential && c.mayBeStandIns(s, known) {
+			return f, errOutOfReach
 		}
 		if c.settled && known.stated > 0 && c.Last >= known.statedFrom {
 			s.fleet = c.expecting(s.fleet, known.stated, c.First >= known.statedFrom && s.proof.Matched && s.proof.Lost == 0)
@@ -342,7 +350,7 @@ func (f *Figures) addRegions(ask WindowAsk, fleet summary.Census, parts map[uint
 
 // ReadSteps reads the settled view of the minutes from from up to to, as a window for each step of so many minutes that has
 // any figures, oldest first. It calls done once. The ask's span is not used.
-// It fails if a step has no rows, and its keepers may be out of reach.
+// It fails if a step's rows may be only those of stand-ins.
 func (p *Reader) ReadSteps(ask WindowAsk, from, to, step int64, done func([]Figures, error)) {
 	began := p.Now.Wall
 	p.fetchSettled(ask, from, to, step, func(rows fetched, err error) {
@@ -355,12 +363,13 @@ func (p *Reader) ReadSteps(ask WindowAsk, from, to, step int64, done func([]Figu
 			c, minute := steps[row.Start], row.Start/60
 			if c.rows = append(c.rows, row); !c.settled {
 				c.part = part{Span: p.spanOf(minute, minute+step), settled: true}
+				c.essential = !p.isNew(c.First)
 				c.open, known[row.Start] = began < p.Epochs.Close(c.Last)+settleFor, p.surroundingsOf(c.Span, names)
 			}
 			steps[row.Start] = c
 		}
-		if p.hasGap(rows, from, to, step) && !p.ReachesKeepers() {
-			done(nil, settle.ErrUnreached)
+		if gaps := p.gaps(rows, from, to, step); len(gaps) > 0 && !p.ReachesKeepers() || slices.ContainsFunc(gaps, p.mustHaveRows) {
+			done(nil, errOutOfReach)
 			return
 		}
 		var all []Figures
@@ -373,18 +382,18 @@ func (p *Reader) ReadSteps(ask WindowAsk, from, to, step int64, done func([]Figu
 	})
 }
 
-// hasGap reports whether the rows say nothing of whom some step counts, though it has had the time to settle.
-func (p *Reader) hasGap(rows fetched, from, to, step int64) bool {
+// gaps returns the steps that have had the time to settle, and whose rows say nothing of whom they count.
+func (p *Reader) gaps(rows fetched, from, to, step int64) (gaps []recall.Span) {
 	has := map[int64]bool{}
 	for _, row := range rows {
 		has[row.Start/60] = has[row.Start/60] || row.Level == settle.History && row.Slice == 0
 	}
 	for minute := from; minute < to; minute += step {
 		if in := p.spanOf(minute, minute+step); !has[minute] && in.First <= in.Last && !p.isUnsettled(in.First) {
-			return true
+			gaps = append(gaps, in)
 		}
 	}
-	return false
+	return gaps
 }
 
 func stepsOver(ask WindowAsk, steps map[int64]piece, known map[int64]surroundings) (all []Figures, err error) {

@@ -10,7 +10,7 @@ import (
 
 // statedFrom returns the first epoch for which the node is known to have had its Expect.
 func (p *Reader) statedFrom(answers []Answer) int64 {
-	started := p.Epochs.At(p.Now.Wall - (p.Now.Mono - p.Started))
+	started := p.startEpoch()
 	if at := slices.IndexFunc(answers, func(a Answer) bool { return a.Stated == p.Expect }); at >= 0 {
 		return min(started, answers[at].Epoch)
 	}

@@ -32,6 +32,8 @@ type WindowAsk struct {
 	Exact bool
 	// rising is what isRising said as the read began.
 	rising bool
+	// doubted is as in part.
+	doubted bool
 }
 
 // Window says whom a window's figures count.
@@ -91,6 +93,8 @@ type part struct {
 	from, to int64
 	// compared is set if they come from live answers, but for the series of which their rows have more, as after a dated write.
 	compared bool
+	// essential is set if no live answers can make up for its rows, and doubted if the keepers that replied lack rows that they must have.
+	essential, doubted bool
 	// lead is how many epochs of the first of them are left to the part before.
 	lead int
 	// owed is what the live answers of its whole minutes lack, and open whether they may yet settle to more.
@@ -190,6 +194,9 @@ func (p *Reader) survey(ask WindowAsk, from, to int64, done func(Figures, error)
 			p.fallBack(ask, err, done)
 			return
 		}
+		for minute := known; minute < to && !ask.doubted; minute++ {
+			ask.doubted = minutes[minute] == nil && p.mustHaveRows(p.spanOf(minute, minute+1))
+		}
 		parts, settled := p.plan(ask, from, known, to, minutes), p.plan(ask, from, to, to, nil)
 		p.readParts(ask, parts, "", func(f Figures, err error) {
 			if f.lostRows && !f.lostEpochs && err == nil && len(p.answers(p.spanOf(known, to))) > 0 {
@@ -244,9 +251,13 @@ func (f Figures) hasMoreThan(other Figures) bool {
 	return exceeds(f, other) && !exceeds(other, f)
 }
 
-// fallBack reads a window from the node's own answers alone. It is owed however new it is.
+// fallBack reads a window from the node's own answers alone, if they reach back so far. It is owed however new it is.
 func (p *Reader) fallBack(ask WindowAsk, why error, done func(Figures, error)) {
 	from, to := p.wholeMinutes(ask.Span)
+	if p.isBeyondAnswers(from) {
+		done(Figures{}, why)
+		return
+	}
 	whole := part{Span: ask.Span, open: true, owed: max(p.owedBy(p.spanOf(from, to)), 1)}
 	p.readParts(ask, []part{whole}, why.Error(), func(f Figures, err error) {
 		if errors.Is(err, errNoEpoch) {
@@ -286,7 +297,7 @@ func (p *Reader) plan(ask WindowAsk, from, known, to int64, minutes map[int64]*b
 		}
 	}
 	add(part{Span: recall.Span{First: ask.First, Last: p.spanOf(from, from).Last}})
-	add(part{Span: p.spanOf(from, known), settled: true, from: from, to: known})
+	add(part{Span: p.spanOf(from, known), settled: true, from: from, to: known, essential: p.isBeyondAnswers(from), doubted: ask.doubted})
 	for minute := known; minute < to; minute++ {
 		next := part{Span: p.spanOf(minute, minute+1), from: minute, to: minute + 1}
 		answers := p.answers(next.Span)

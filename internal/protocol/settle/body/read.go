@@ -69,15 +69,19 @@ type Proof struct {
 	Lost int64
 	// Amended is how many writes that no window waits for have been added, to any metric.
 	Amended int64
+	// Hollow is set if some wanted slice lacks processes' rows, and most of what slice 0 says that the live answers put into it.
+	Hollow bool
+	// Rebuilt is set if slice 0 lacks processes' rows, and the live answers of most of its node-epochs.
+	Rebuilt bool
 }
 
-// Compare returns how many node-epochs the processes' rows have put into the wanted slices, and some regions' rows do not hold.
+// Compare proves some regions' rows against the fleet's. Lost are the node-epochs of the wanted slices that they do not hold.
 // They match only if they hold no more either, since a read of the fleet's rows would then have less than theirs.
-func (s Slices) Compare(regions iter.Seq[*Slices], wanted []int) (lost int64, match bool) {
+func (s Slices) Compare(regions iter.Seq[*Slices], wanted []int) (proof Proof) {
 	if s[0] == nil {
-		return 0, false
+		return proof
 	}
-	match = true
+	proof.Matched = true
 	for _, i := range wanted {
 		rest, checksum := s[0].own.sent[i], s[0].own.amended.sent[i]
 		for region := range regions {
@@ -85,9 +89,10 @@ func (s Slices) Compare(regions iter.Seq[*Slices], wanted []int) (lost int64, ma
 				rest, checksum = rest-region[i].own.held[i], checksum-region[i].own.amended.held[i]
 			}
 		}
-		lost, match = max(lost, rest), match && rest == 0 && checksum == 0
+		proof.Lost, proof.Matched = max(proof.Lost, rest), proof.Matched && rest == 0 && checksum == 0
+		proof.Hollow = proof.Hollow || s[0].live.sent[i] > 0 && 2*rest > max(s[0].own.sent[i], s[0].live.sent[i])
 	}
-	return lost, match
+	return proof
 }
 
 // Window returns the figures of the epochs from first to last, which all the bodies span. A wanted slice that has less than slice 0
@@ -97,6 +102,8 @@ func (s Slices) Window(first, last int64, wanted []int) (w *summary.Window, proo
 		return summary.Blank(first, last), Proof{}
 	}
 	w, proof = s[0].window, Proof{Matched: true, Lacks: s[0].own.owed, Amended: s[0].own.amended.writes}
+	answered := w.NodeEpochs + w.Owed - s[0].live.owed
+	proof.Rebuilt = s[0].own.owed > 0 && 2*answered < w.NodeEpochs
 	var owed, behind int64
 	for _, i := range wanted {
 		slice := s[i]
@@ -105,6 +112,7 @@ func (s Slices) Window(first, last int64, wanted []int) (w *summary.Window, proo
 		}
 		w = w.WithSlice(i, slice.window)
 		own, live := max(s[0].own.sent[i]-slice.own.held[i], 0), max(s[0].live.sent[i]-slice.live.held[i], 0)
+		proof.Hollow = proof.Hollow || own > 0 && 2*live > s[0].live.sent[i]
 		either := s[0].window.Owed + own + live
 		if !s[0].own.matches(slice.own, i) || !s[0].live.matches(slice.live, i) {
 			either = max(either, 1)
