@@ -95,6 +95,15 @@ func (s Slices) Compare(regions iter.Seq[*Slices], wanted []int) (proof Proof) {
 	return proof
 }
 
+// within returns a slice's window. A slice knows only of the nodes that have metrics in it, so it may expect fewer than slice 0 does.
+// Its live view then owes less too. The epochs cannot be told apart any more, so coverage is taken over the most that any expected.
+func (b *Body) within(counts *Body) *summary.Window {
+	if b.window.NodeEpochs < counts.window.NodeEpochs && b.live.owed != counts.live.owed {
+		return b.window.OutOf(counts.window.MostExpected)
+	}
+	return b.window
+}
+
 // Window returns the figures of the epochs from first to last, which all the bodies span. A wanted slice that has less than slice 0
 // says it should adds to what is owed, and makes the window partial if that may take an epoch under 90%.
 func (s Slices) Window(first, last int64, wanted []int) (w *summary.Window, proof Proof) {
@@ -110,7 +119,7 @@ func (s Slices) Window(first, last int64, wanted []int) (w *summary.Window, proo
 		if slice == nil {
 			slice = &Body{window: summary.Blank(first, last)}
 		}
-		w = w.WithSlice(i, slice.window)
+		w = w.WithSlice(i, slice.within(s[0]))
 		own, live := max(s[0].own.sent[i]-slice.own.held[i], 0), max(s[0].live.sent[i]-slice.live.held[i], 0)
 		proof.Hollow = proof.Hollow || own > 0 && 2*live > s[0].live.sent[i]
 		either := s[0].window.Owed + own + live
