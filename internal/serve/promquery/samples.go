@@ -33,6 +33,8 @@ type grid struct {
 	// If there are starts, each point's sample is the growth since its start, divided by per.
 	starts []point
 	per    float64
+	// sought is as placeSought sets it, if the series are only counted.
+	sought []frameRange
 	// If any frame has late growth, opens has each range's first epoch, and lateEpochs is lateFor.
 	opens      []int64
 	lateEpochs int64
@@ -72,6 +74,9 @@ func (s *selection) sample(ctx context.Context) error {
 		s.placeTotals(g, when)
 	default:
 		err = s.placeFigures(ctx, g, when)
+	}
+	if s.counted {
+		s.placeSought(g)
 	}
 	s.choose(g)
 	s.addQuiet(ctx, g)

@@ -42,6 +42,8 @@ type share struct {
 	doubts []doubt
 	// lacks is how many nodes are missing or incomplete.
 	lacks int
+	// heard is as heardIn returns it.
+	heard map[string]bool
 	// timely has the values without late growth, if a range must tell that apart.
 	timely *share
 	// If the selection joins rows, it keeps their figures instead.
@@ -83,6 +85,9 @@ func (q *querier) newRow(ctx context.Context, figures agent.Result, selections [
 	}
 	for _, s := range selections {
 		metrics := s.metricsOf(figures)
+		if !q.forRule && !q.listing {
+			s.seekLabels(metrics)
+		}
 		if minute := q.MinuteOf(r.first); r.last >= q.oldestLive() && s.uses(q.minutes(minute, minute+1)) {
 			for _, m := range metrics {
 				r.amounts[m.Key] = amountOf(m.Kind, &m.Figures)
@@ -168,7 +173,8 @@ func (s *selection) visit(subject prom.Subject, out *share, bytes *int) {
 
 // judge notes what some figures lack, given an answer that was made of them.
 func (s *selection) judge(out *share, r agent.Result, a api.Answer, metrics []*summary.Metric) {
-	out.doubtIf(a.Status == api.Partial, partial)
+	out.heard = s.heardIn(r)
+	out.doubtIf(a.Status == api.Partial || a.Status == api.NotConverged && out.heard != nil, partial)
 	out.doubtIf(s.isOwed(r), owed)
 	out.doubtIf(a.Window == nil && a.Status == api.Converged && a.Covered() < a.Expected, short)
 	out.doubtIf(s.forRule && a.LabelledCounted > 0 && 100*(a.Counted-a.LabelledCounted) >= a.Expected, thin)
@@ -214,12 +220,12 @@ func (s *selection) queryOf(r agent.Result, metrics []*summary.Metric) query.Que
 	written := slices.SortedFunc(maps.Keys(has), func(a, b string) int { return cmp.Or(mending(a)-mending(b), cmp.Compare(a, b)) })
 	shown := prom.LabelNames(written)
 	for i, name := range written {
-		if s.keeps(shown[i]) || mixed && name == summary.UnitLabel {
+		if s.spelt[shown[i]] = s.spellings(name, shown[i]); slices.ContainsFunc(s.spelt[shown[i]], s.keeps) || mixed && name == summary.UnitLabel {
 			q.By = append(q.By, name)
 		}
 	}
 	for _, m := range s.users {
-		at := slices.Index(shown, m.Label)
+		at := slices.IndexFunc(shown, func(name string) bool { return slices.Contains(s.spelt[name], m.Label) })
 		if m.Label = noLabel; at >= 0 {
 			m.Label = written[at]
 		}
@@ -240,7 +246,7 @@ func (s *selection) placeOf(family, text string, bytes *int) int {
 	place, known := s.known[family][text]
 	if !known {
 		place = skipped
-		if series := labels.FromStrings(append(prom.Pairs(text), model.MetricNameLabel, family)...); s.admits(series) {
+		if series := labels.FromStrings(append(s.respell(prom.Pairs(text)), model.MetricNameLabel, family)...); s.admits(series) {
 			place, s.series = len(s.series), append(s.series, series)
 		}
 		s.known[family][text] = place
