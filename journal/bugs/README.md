@@ -15,6 +15,8 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 
 | File | How it showed |
 | --- | --- |
+| [short-reads-in-a-cut](short-reads-in-a-cut.md) | In a cut, a month's total read 4,190 for 1,718,390. |
+| [zeros-and-repeats-in-promql](zeros-and-repeats-in-promql.md) | A region beyond a cut had a rate of 0, and a graph's last point came twice. |
 | [a-backlog-that-outlasted-its-promise](a-backlog-that-outlasted-its-promise.md) | Live answers had 60 of 460 with no flag while a recorder caught up. |
 | [a-dated-write-in-an-agents-first-epoch](a-dated-write-in-an-agents-first-epoch.md) | PromQL lacked a restarted agent's dated write, with no warning. |
 | [a-new-log-with-the-old-inode](a-new-log-with-the-old-inode.md) | A follower called a renamed log truncated. |
@@ -329,7 +331,7 @@ A bug that is mended *in part* has a rest that is in the [known issues](../../do
 | V1 | [A final minute lacked its dated writes](a-final-minute-without-its-dated-writes.md) | Mended | `faults.TestAMinuteIsNotFinalWithoutItsDatedWrites` |
 | V2 | [A minute had one view's counts and the other's figures](counts-and-figures-from-two-views.md) | Mended | `faults.TestARowThatOnlyALiveAnswerHasIsStillOwed` |
 | V3 | [A backlog lost its region's name](a-backlog-without-its-region.md) | Mended | `faults.TestADatedWriteKeepsItsRegionsName` |
-| V4 | [One agent's `--expect` changed the others' windows](expect-in-shared-rows.md) | In part | `faults.TestALowExpectHidesNoCrashFromOtherAgents`; `faults.TestAHigherExpectOwesNothingInTheMinuteThatTheFleetGrew`, expected to fail |
+| V4 | [One agent's `--expect` changed the others' windows](expect-in-shared-rows.md) | Mended | `faults.TestALowExpectHidesNoCrashFromOtherAgents`; `faults.TestAHigherExpectOwesNothingInTheMinuteThatTheFleetGrew` |
 | V5 | [Empty stand-ins for keepers were believed](empty-stand-ins-were-believed.md) | Mended | `faults.TestAFinalMinuteKeepsItsDatedWritesOrReopensInACut` |
 | V6 | [A final minute shrank when a region went](a-minute-shrank-when-a-region-went.md) | Mended | `faults.TestAMinuteDoesNotShrinkWhenARegionTakesItsRowsAway` |
 | V7 | [A sum with one keeper](a-sum-with-one-keeper.md) | Mended | `settle.TestARowAboveTheRegionIsSoonWithKeepersInTwoRegions` |

@@ -71,6 +71,8 @@ type piece struct {
 	live Figures
 	// stated has the counts of the minutes from that in which the node was told the fleet's size, if the piece began before.
 	stated *summary.Window
+	// isStep is set if it is a whole step of a history.
+	isStep bool
 }
 
 // sheet is the figures of some epochs, for the fleet and for each region by its id.
@@ -279,6 +281,9 @@ func figuresOver(ask WindowAsk, pieces []piece, known surroundings) (f Figures, 
 			return f, errOutOfReach
 		}
 		if c.settled && known.stated > 0 && c.Last >= known.statedFrom {
+			if c.isStep && c.First < known.statedFrom && s.fleet.MostExpected >= known.stated { // As in fetchStated
+				c.stated = new(summary.Window)
+			}
 			s.fleet = c.expecting(s.fleet, known.stated, c.First >= known.statedFrom && s.proof.Matched && s.proof.Lost == 0)
 		}
 		f.lostEpochs, f.lostRows = f.lostEpochs || c.live.lostEpochs, f.lostRows || s.proof.Lost > 0
@@ -363,7 +368,7 @@ func (p *Reader) ReadSteps(ask WindowAsk, from, to, step int64, done func([]Figu
 			c, minute := steps[row.Start], row.Start/60
 			if c.rows = append(c.rows, row); !c.settled {
 				c.part = part{Span: p.spanOf(minute, minute+step), settled: true}
-				c.essential = !p.isNew(c.First)
+				c.isStep, c.essential = true, !p.isNew(c.First)
 				c.open, known[row.Start] = began < p.Epochs.Close(c.Last)+settleFor, p.surroundingsOf(c.Span, names)
 			}
 			steps[row.Start] = c

@@ -36,7 +36,7 @@ func TestSlicesWithAsManyDatedRowsMatchOnlyIfThoseAreTheSame(t *testing.T) {
 		if _, proof := region.Window(first, first+5, wanted); proof.Matched != same {
 			t.Errorf("with the same rows (%v) the slices prove %+v", same, proof)
 		}
-		if _, match := fleet.Compare(slices.Values([]*body.Slices{&region}), wanted); match != same {
+		if match := fleet.Compare(slices.Values([]*body.Slices{&region}), wanted).Matched; match != same {
 			t.Errorf("with the same rows (%v) a region matches the fleet: %v", same, match)
 		}
 	}
