@@ -109,7 +109,7 @@ func (o *agentOptions) declare(f *pflag.FlagSet) {
 	f.StringVar(&o.agent.DataDir, "data-dir", "", "`directory` that remembers the fleet across restarts; \"\" for none (default: one under ~/.local/state/peerstat)")
 	f.BoolVar(&o.agent.Ephemeral, "ephemeral", false, "the data directory is deleted after a stop, as a pod's emptyDir is, so a stop must find a peer for its data")
 	o.agent.MaxHistory = agent.DefaultMaxHistory
-	f.Var((*diskSize)(&o.agent.MaxHistory), "max-history", "most `size` on disk for this node's share of the 35 days of history; past it the oldest goes first")
+	f.Var((*diskSize)(&o.agent.MaxHistory), "max-history", "most `size` on disk for this node's share of the 35 days of history; past it old minutes go first, and whole hours stay")
 	f.DurationVar(&o.agent.Epoch, "epoch", 10*time.Second, "length of an epoch, 1s to 1h, the same on every node")
 	f.StringVar(&o.agent.Network, "network", "default", "`name` that keeps apart networks which share a key")
 	// --expect keeps a part that has lost all memory of the fleet from saying converged; no other gain was measured. It is off because a

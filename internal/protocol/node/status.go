@@ -71,11 +71,8 @@ func (n *Node) Status(now clock.Time) Status {
 	if t := n.latest().Total; t != nil {
 		s.LeftOut = n.ownAbsence(t.Epoch, t.Counted).Reason()
 	}
-	if s.Rows = n.Rows(); s.Rows.Failed > 0 {
-		drops := map[string]uint64{"row_failed": s.Rows.Failed}
-		maps.Copy(drops, s.Drops)
-		s.Drops = drops
-	}
+	s.Rows = n.Rows()
+	s.Drops = withRowDrops(s.Drops, s.Rows)
 	s.Problems = slices.Clone(n.problems)
 	return s
 }
@@ -142,7 +139,9 @@ func (n *Node) stepProblems() {
 			"if it is gone for good, run 'peerstat forget %[1]s'", n.cfg.Name))
 	case n.isSignedOff() && n.answers.ready:
 		n.report(ProblemSignedOff, signedOffMessage)
-	case lonely && !slices.ContainsFunc(n.problems, func(p Problem) bool { return p.Code != ProblemPaused && p.Code != ProblemReused }) && !n.time.Doubted():
+	case lonely && !slices.ContainsFunc(n.problems, func(p Problem) bool {
+		return p.Code != ProblemPaused && p.Code != ProblemReused && p.Code != ProblemHistoryFull
+	}) && !n.time.Doubted():
 		n.report(ProblemNoPeers, "no peer answers: check that --join names running nodes, "+
 			"that they have the same key, --network and release, and that UDP is allowed both ways")
 	}

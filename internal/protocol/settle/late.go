@@ -78,9 +78,9 @@ func (sh *shelf) reopenHour(minute Key) bool {
 	return hour != nil
 }
 
-// take notes that another node has a row, and tells the host of the minutes in it.
+// take notes that another node has a row, and tells the host of the minutes in it that are too old for that node, or below its floors.
 // An hour may be a peer's, or have minutes from before the start too, so those that it was given are told whoever made it.
-func (s *Service) take(sh *shelf, e *entry) {
+func (s *Service) take(sh *shelf, e *entry, theirs floors) {
 	switch e.taken = true; {
 	case e.Level != Process || s.Taken == nil:
 	case e.Span == Minute:
@@ -89,7 +89,7 @@ func (s *Service) take(sh *shelf, e *entry) {
 		}
 	case e.weight >= sh.weightOfMinutes(e.Key):
 		for minute := range e.minutes {
-			if !s.goesByTheHour(minute) {
+			if !s.goesByTheHour(minute) && !s.isBelow(theirs, minute) {
 				continue
 			}
 			held := sh.find(minute)

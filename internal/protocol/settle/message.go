@@ -70,8 +70,8 @@ const (
 // response is the reply to a request.
 type response struct {
 	flags byte
-	// floor is the time before which the keeper has no room for rows.
-	floor int64
+	// floors say which rows the keeper has no room for.
+	floors floors
 	// capacity is the number of bits in its ceiling.
 	capacity byte
 	// wanted has a bit for each offer.
@@ -202,7 +202,7 @@ func readRequest(r *wire.Reader, from ident.ID) *request {
 }
 
 func (a *response) append(b []byte) []byte {
-	b = wire.AppendBytes(binary.AppendUvarint(append(b, a.flags, a.capacity), uint64(a.floor)), a.wanted)
+	b = wire.AppendBytes(a.floors.append(append(b, a.flags, a.capacity)), a.wanted)
 	if a.flags&renames != 0 {
 		b = appendPeers(b, a.named)
 	}
@@ -220,7 +220,7 @@ func (a *response) append(b []byte) []byte {
 }
 
 func readResponse(r *wire.Reader) *response {
-	a := &response{flags: r.Byte(), capacity: r.Byte(), floor: int64(r.Uvarint()), wanted: r.Bytes(maxOffers / 8), buckets: map[int]uint64{}}
+	a := &response{flags: r.Byte(), capacity: r.Byte(), floors: readFloors(r), wanted: r.Bytes(maxOffers / 8), buckets: map[int]uint64{}}
 	if a.flags&renames != 0 {
 		a.named = readPeers(r)
 	}

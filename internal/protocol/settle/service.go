@@ -8,7 +8,7 @@
 //
 //  1. It gives the first keeper the rows that that lacks. If it is the first keeper, it gives them to the others (sync.go).
 //  2. If it is the first keeper, it adds up each period that has grown, and puts the sum on the shelf above (sum.go).
-//  3. It drops the rows that are too old (expire.go), and other nodes' rows if it is no keeper and all keepers have them.
+//  3. It drops the rows that are too old (expire.go) or that it has no room for (evict.go), and other nodes' rows if it is no keeper and all keepers have them.
 //
 // That is delivery, repair and healing. Nothing counts twice, because a sum has one row of each source. Nodes need not
 // agree on who keeps what: a sum made from too few rows is lighter than the one made from all, and gives way to it.
@@ -90,6 +90,7 @@ type Service struct {
 	pace       pace
 	reads      reads
 	expiry     expiry
+	room       room
 	answers    answers
 	copying    copying
 	grafts     grafts
@@ -242,11 +243,13 @@ type Status struct {
 	Memory int
 	// Failed counts the rows that could not be made or were too long.
 	Failed uint64
+	// Evicted counts those that were dropped for room.
+	Evicted uint64
 }
 
 // Status counts the node's rows.
 func (s *Service) Status() Status {
-	status := Status{Failed: s.expiry.failed}
+	status := Status{Failed: s.expiry.failed, Evicted: s.room.evicted}
 	for _, sh := range s.shelves {
 		status.Rows, status.Memory = status.Rows+len(sh.rows), status.Memory+sh.memory()
 		for i := range sh.rows {

@@ -296,7 +296,7 @@ func TestAKeeperThatDeclinesFromANewAddressIsPassedOver(t *testing.T) {
 	f.epochs(12)
 	for _, n := range f.nodes[:4] {
 		n.link.Move(link.AddrOf(netip.AddrPortFrom(n.Addr.AddrPort().Addr(), 2)))
-		n.service.expiry.floor, n.service.expiry.roomierUntil = int64(testStart/time.Second), clock.Never // so that it declines
+		n.service.room.floors[readDays], n.service.room.roomierUntil = int64(testStart/time.Second), clock.Never // so that it declines
 	}
 	f.epochs(12)
 	f.run(healsWithin)
@@ -346,7 +346,7 @@ func TestACeilingDropsOldHistoryAndNoRowThatIsUntaken(t *testing.T) {
 	f.run(time.Minute)
 	n := f.nodes[0]
 	n.store.Ceiling = n.store.bytes / 2
-	f.run(time.Minute)
+	f.run(2 * beat) // Later it leaves the keeping to its roomier peers.
 	if n.store.Excess() > 0 || n.store.bytes < n.store.Ceiling/2 {
 		t.Fatalf("%d bytes are kept under a ceiling of %d", n.store.bytes, n.store.Ceiling)
 	}

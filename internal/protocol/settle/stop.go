@@ -31,6 +31,8 @@ type company struct {
 	// overdue is set from keepersReplyIn after Pass, and on a strained node stalled from twice that.
 	overdue, stalled bool
 	movedAt          time.Duration
+	// givenUp are the floors of takers with as much room as this node.
+	givenUp floors
 }
 
 // isScaleIn reports whether so many go that to try the keepers in turn would take seconds.
@@ -42,8 +44,6 @@ type parting struct {
 	holders []holder
 	// vouched is set once one of those has said that it stays, and handed also once another peer has taken all of the shelf.
 	vouched, handed bool
-	// givenUp is the time up to which a taker with as much room as this node has evicted its rows.
-	givenUp int64
 	// refusals counts the takers that have turned out to be goers.
 	refusals int32
 	// unsaving are those whose disks have failed to take it.
@@ -167,7 +167,7 @@ func (s *Service) Stranded() (keys []Key) {
 		for i := range sh.rows {
 			switch e := &sh.rows[i]; {
 			case e.proof == bequeathed, s.mayBeRefused(e.Key):
-			case s.evictedWith(e.Key) <= sh.givenUp && (e.taken || !e.given):
+			case s.isBelow(s.company.givenUp, e.Key) && (e.taken || !e.given):
 			case e.Level == Process && sh.vouched && e.safe:
 			case e.Level != Process && (sh.vouched || s.isFresh(e)):
 			default:

@@ -246,7 +246,7 @@ func (s *Service) serveSync(from link.Sender, r *wire.Reader) {
 	} else if passesOn && !s.Link.Strained() {
 		s.offer(sh)
 	}
-	a := &response{floor: s.expiry.floor, capacity: s.capacityBits(), wanted: make([]byte, (len(q.offers)+7)/8)}
+	a := &response{floors: s.room.floors, capacity: s.capacityBits(), wanted: make([]byte, (len(q.offers)+7)/8)}
 	if lag == Prompt {
 		a.flags |= prompt
 	}
@@ -340,10 +340,10 @@ func (s *Service) answered(sh *shelf, t *tie, q *request, r *reply) {
 		sh.reset(t, s.compared(sh.name))
 	}
 	if s.stopping && a.capacity >= s.capacityBits() {
-		sh.givenUp = max(sh.givenUp, a.floor)
+		s.company.givenUp.raise(a.floors)
 	}
 	if a.capacity >= s.capacityBits()+roomierBits {
-		s.expiry.roomierUntil = s.Now.Mono + roomierLasts
+		s.room.roomierUntil = s.Now.Mono + roomierLasts
 	}
 	if r.boot != t.boot {
 		t.boot, t.covered = r.boot, nil
@@ -359,7 +359,7 @@ func (s *Service) answered(sh *shelf, t *tie, q *request, r *reply) {
 		if e := sh.find(row.Key); e != nil && e.weight <= row.Weight {
 			e.unsent, e.unsure = e.unsent&^t.bit, e.unsure&^t.bit
 			if i >= len(q.offers) && s.speaksFor(a, e) {
-				s.take(sh, e)
+				s.take(sh, e, a.floors)
 				e.unproven = unprovenBeats
 				s.prove(e, q, a)
 			}
@@ -407,7 +407,7 @@ func (sh *shelf) doubt(t *tie, c *check, theirs map[int]uint64, haste bool) {
 
 // speaksFor reports whether a peer that has been sent a row, or has not asked for it, thereby has it.
 func (s *Service) speaksFor(a *response, e *entry) bool {
-	return a.flags&unsaved == 0 && s.evictedWith(e.Key) > a.floor && !s.mayBeRefused(e.Key)
+	return a.flags&unsaved == 0 && !s.isBelow(a.floors, e.Key) && !s.mayBeRefused(e.Key)
 }
 
 // delivered acts on the rows that a keeper is known to have: it reports the node's own, and drops others' if it may.
@@ -416,7 +416,7 @@ func (s *Service) delivered(sh *shelf, t *tie, q *request, a *response) {
 	for i := range sh.rows {
 		if e := &sh.rows[i]; has(e) {
 			if s.prove(e, q, a); !e.taken {
-				s.take(sh, e)
+				s.take(sh, e, a.floors)
 			}
 		}
 	}
