@@ -33,6 +33,7 @@ These decisions shape the rest.
 | [thousands-of-sites](thousands-of-sites.md) | How does a fleet have more regions than a node can know, and what still grows with them? |
 | [the-full-size](the-full-size.md) | What grew faster than the fleet on the way to 200,000 nodes? |
 | [format-4](format-4.md) | How can the datagram format grow without splitting a fleet again? |
+| [format-5](format-5.md) | What goes into format 5, and how is a fleet upgraded to it? |
 | [narrow-links-on-rolls](narrow-links-on-rolls.md) | How does a large headline cross narrow links? |
 
 ## The settled view

@@ -184,6 +184,7 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | File | How it showed |
 | --- | --- |
 | [a-log-and-its-neighbours](a-log-and-its-neighbours.md), [copies-and-unseen-rotations](copies-and-unseen-rotations.md), [logs-that-came-and-went](logs-that-came-and-went.md) | A followed log's lines counted twice, or not at all. |
+| [restarts-and-split-reports](restarts-and-split-reports.md) | A target that reloaded often stayed at 0, and a split report lost a new series. |
 | [json-after-a-message](json-after-a-message.md) | Log lines were passed over. |
 | [a-crash-that-passed-for-a-restart](a-crash-that-passed-for-a-restart.md) | A follower exited with 0 after its agent had lost its lines. |
 | [losses-before-the-agent](losses-before-the-agent.md) | Refused writes, a stopped pipe and dated samples lost input with no flag. |
