@@ -133,7 +133,8 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 
 | File | How it showed |
 | --- | --- |
-| [sums-that-outlived-their-parts](sums-that-outlived-their-parts.md) | Late writes missed or replaced sums whose parts had been lost or evicted. Some cases are open. |
+| [sums-that-outlived-their-parts](sums-that-outlived-their-parts.md) | Late writes missed or replaced sums whose parts had been lost or evicted. One case is open. |
+| [slices-that-passed-for-alike](slices-that-passed-for-alike.md) | Two metrics disagreed in a final minute. |
 | [rows-forgotten-for-want-of-descriptors](rows-forgotten-for-want-of-descriptors.md) | Rows that could not be read passed for absent. |
 | [another-fleets-rows](another-fleets-rows.md) | An agent whose `--data-dir` could not be listed answered from another fleet's rows. It is open. |
 | [a-restart-while-the-clocks-were-ahead](a-restart-while-the-clocks-were-ahead.md) | A restart with all clocks 60 days ahead deleted the history. It is open for new disks. |
@@ -322,7 +323,7 @@ A bug that is mended *in part* has a rest that is in the [known issues](../../do
 | P2 | [Old writes at a stop](old-writes-at-a-stop.md) | Mended | `faults.TestAStopPassesOnWritesWhoseMinutesHaveExpired` |
 | P3 | [A saved write left the log](a-saved-write-left-the-log.md) | Mended | `faults.TestTheLogKeepsARowThatNoDiskHas` |
 | P4 | [A keeper with a full disk](a-keeper-with-a-full-disk.md) | Mended | `faults.TestOneFullDiskHoldsUpNobodysWrites` |
-| P5 | [Sums that outlived their parts](sums-that-outlived-their-parts.md) | In part | `settle.TestALateRowCountsAfterItsRegionHasLostAllItsDisks`; `settle.TestANodesOwnMinuteDoesNotDisplaceLateRowsThatAreLost`, expected to fail |
+| P5 | [Sums that outlived their parts](sums-that-outlived-their-parts.md) | Mended | `settle.TestALateRowCountsAfterItsRegionHasLostAllItsDisks`; `settle.TestANodesOwnMinuteDoesNotDisplaceLateRowsThatAreLost` |
 | P6 | [A row that was rebuilt across a gap](a-row-rebuilt-across-a-gap.md) | Mended | `own.TestAnEpochThatWasSatOutIsNoGap` |
 | P7 | [A minute that went with its zone](a-minute-that-went-with-its-zone.md) | In part | `settle.TestAnOpenMinuteOutlivesItsSite` |
 | P8 | [A history too long for a stop](a-history-too-long-for-a-stop.md) | Mended | `faults.TestALongHistoryIsHandedOverOrReported` |
@@ -408,7 +409,7 @@ A bug that is mended *in part* has a rest that is in the [known issues](../../do
 | W22 | The documents claimed too much | Mended | `known.TestTheManualListsExactlyTheIssuesThatHaveTests` |
 | L1 | [A log's position was lost in a long absence](a-position-lost-in-a-long-absence.md) | Mended | `faults.TestAPositionOutlastsALongAbsence` |
 | L2 | [Two processes of one name both confirm writes, and the live answer has one's](../a-name-with-two-processes.md) | Open. Windows have both. | `faults.TestAProcessThatIsCutOffTakesNoEpochFromItsReplacement`, expected to fail |
-| L3 | [A late row is lost if its siblings went after being summed](sums-that-outlived-their-parts.md) | In part | `faults.TestDatedWritesReachAMinuteOfDatedWritesWhoseRowsAreLost`; `settle.TestALateRowReachesASumThatNamesNone`, expected to fail |
+| L3 | [A late row is lost if its siblings went after being summed](sums-that-outlived-their-parts.md) | In part | `faults.TestDatedWritesReachAMinuteOfDatedWritesWhoseRowsAreLost`; `settle.TestRowsOfOneBookingCountThoughOneIsLostBeforeTheOtherLeaves`, expected to fail |
 | L4 | [A node with late answers sends no rows for 30 s](../settling-on-busy-hosts.md) | In part. That now takes answers that are 6.5 s late, and not 3. | None |
 | L5 | A change of datagram format leaves writes out of windows | Open. Format 4 has not changed since. | None |
 | L6 | [Scraped and OTLP growth is lost across restarts](a-series-that-was-new-since-a-crash.md) | In part. The rest is a flagged lower bound. | `otlp.TestASeriesThatIsNewSinceACrashCountsFromZero` |

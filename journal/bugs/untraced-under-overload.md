@@ -21,7 +21,6 @@ None of these has a test yet.
 - After a kill and a rollback to e10c37fd, that minute was exact but stayed owed, in 5 fleets of 6.
 - With its clock 50 s behind, an OTLP sender's backlog landed a minute early after a crash, flagged.
 - A new region's first node was killed within 0.1 s of its first `saved` write. The minute was final at 0, and later had 1,000. The fleet had not heard of the node.
-- Two metrics disagreed in a final minute, in 1 of 603 checks under faults, in 5 of 1,315 under broken links, and twice in a deploy. With no fault none of 1,308 did. Slices are compared by their counts of rows, so two with different dated writes may pass for alike.
 - After all clocks stepped over six hours ahead, windows lacked earlier dated writes, and said `owed`.
 - Hours of a whole fleet's outage stayed owed when disks were replaced just after the restart.
 - After all others have left, the last node restarts into `not converged` and refuses writes, even with `--expect 1`. e10c37fd does the same.

@@ -6,6 +6,7 @@
 // Where some of those writes are missing, it starts from the keepers' copy (gaps.go).
 //
 // A write that no live answer will have goes into a row of its own, under a made-up boot, which counts no node.
+// If its minute has ended, the key also says when it was booked. Writes that are too old for minutes share a row by the hour.
 //
 // A Book is not safe for concurrent use. Only Open waits for the disk.
 package own
@@ -151,10 +152,13 @@ func streamOf(key settle.Key) string { return hex.EncodeToString(key.Append(nil)
 
 // rowFor returns the row that takes a minute's pages. A key is used only once, since what a row had is forgotten when it ends.
 func (b *Book) rowFor(minute settle.Period, late bool) *row {
-	if at := slices.IndexFunc(b.rows, func(r *row) bool { return r.key.Period == minute && r.late == late && !r.ended }); at >= 0 {
+	key, nth := settle.Key{Source: settle.Source{ID: b.host.ID, Boot: b.host.Boot}, Period: minute}, minute.Start/settle.Minute.Seconds()
+	if late {
+		key = b.booked(key)
+	}
+	if at := slices.IndexFunc(b.rows, func(r *row) bool { return r.key.Period == key.Period && r.late == late && !r.ended }); at >= 0 {
 		return b.rows[at]
 	}
-	key, nth := settle.Key{Source: settle.Source{ID: b.host.ID, Boot: b.host.Boot}, Period: minute}, minute.Start/settle.Minute.Seconds()
 	if late || b.minutes.Has(nth) {
 		b.madeUp++
 		key.Boot = b.madeUpBoot(b.madeUp)
@@ -167,6 +171,11 @@ func (b *Book) rowFor(minute settle.Period, late bool) *row {
 	}
 	b.rows = append(b.rows, r)
 	return r
+}
+
+// booked returns the key under which a late row is made now.
+func (b *Book) booked(key settle.Key) settle.Key {
+	return settle.DatedKey(key.Source, key.Period, settle.MinuteOf(b.host.Epochs, b.host.Epochs.At(b.host.Now.Wall)))
 }
 
 // Step starts the work that is due. It has no time of its own: a node calls it at each close, and that is often enough.

@@ -1,6 +1,7 @@
 package own
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math"
 	"slices"
@@ -108,15 +109,28 @@ func (p *replay) add(e entry) {
 
 // end returns figures with the entries added, or nil if there is nothing.
 func (p *replay) end() *body.Body {
+	var parts []*body.Body
+	if p.figures != nil {
+		parts = append(parts, p.figures)
+	}
 	for _, r := range p.epochs {
 		p.origin.Epoch, p.origin.Stopping = r.epoch, r.place.Expected > 0 // That flags its metrics.
 		if leaf := r.Freeze(p.origin); r.place.Expected == 0 {
-			p.figures = sum(p.figures, body.Amending(body.Uncounted(leaf, p.region), r.writes, p.source))
+			parts = append(parts, body.Amending(body.Uncounted(leaf, p.region), r.writes, p.source))
 		} else {
 			leaf.Stopping, leaf.Incomplete, r.place.Region = 0, 1, p.region
-			p.figures = sum(p.figures, body.Counted(leaf, r.place).Covering(p.origin.ID.Range()))
+			parts = append(parts, body.Counted(leaf, r.place).Covering(p.origin.ID.Range()))
 		}
 	}
+	p.figures = sumAll(parts)
 	p.epochs = nil
 	return p.figures
+}
+
+// sumAll adds up bodies by halves, so that an hour's epochs have their quantiles pruned only a few times. It returns nil for none.
+func sumAll(parts []*body.Body) *body.Body {
+	if len(parts) <= 1 {
+		return cmp.Or(parts...)
+	}
+	return sum(sumAll(parts[:len(parts)/2]), sumAll(parts[len(parts)/2:]))
 }

@@ -168,9 +168,13 @@ func (s *Service) isBelow(f floors, k Key) bool { return s.evictedWith(k) <= f[k
 
 // evictedWith returns the floor at which a row is evicted. A day is made from its hours alone, so while they can grow it goes
 // with the first. Otherwise it would hide late writes to the rest, until those outweighed it and took its place.
+// The tree's dated rows go by their booking, so that new ones reach whatever is left of their date.
 func (s *Service) evictedWith(k Key) int64 {
-	if k.Span == Day && !s.expired(Key{Period: Period{Start: k.Start, Span: Hour}}) {
+	switch class := k.class(); {
+	case class == readDays && !s.expired(Key{Period: Period{Start: k.Start, Span: Hour}}):
 		return k.Start + Hour.Seconds()
+	case class == treeMinutes || class == treeHours:
+		return max(k.End(), k.Booked.period().End())
 	}
 	return k.End()
 }
@@ -194,7 +198,7 @@ func (s *Service) entries(yield func(*shelf, *entry) bool) {
 }
 
 func (s *Service) takes(ev eviction, e *entry) bool {
-	return slices.Contains(ev.classes, e.class()) && e.End() <= ev.until
+	return slices.Contains(ev.classes, e.class()) && max(e.End(), s.evictedWith(e.Key)) <= ev.until
 }
 
 // usage is the bytes that the rows of each class take, but for detail.

@@ -95,6 +95,8 @@ func (k Key) expiredAt(wall time.Duration) bool {
 	switch {
 	case k.Span <= Minute:
 		whole, kept = k.In(Hour), MinutesFor
+	case k.isInterim():
+		whole, kept = k.Booked.hour().period(), interimFor
 	case k.class() != treeHours:
 		kept = HistoryFor
 	}
@@ -113,7 +115,7 @@ func (s *Service) expire() {
 		old := func(e *entry) bool { return s.expired(e.Key) && (!s.isOwn(e) || s.Now.Mono >= s.expiry.lateUntil) }
 		anyExpired := false
 		for run := range sh.runs {
-			anyExpired = anyExpired || s.expired(run[0].Key)
+			anyExpired = anyExpired || s.expired(run[0].Key) || slices.ContainsFunc(run, func(e entry) bool { return e.isInterim() && s.expired(e.Key) })
 		}
 		if !anyExpired {
 			continue

@@ -19,8 +19,9 @@ const (
 	maxRows, maxOffers = 256, 512
 	// A check names up to maxScope sources, and otherwise covers all.
 	maxScope = 8
-	// A request of several rows is compressed if it has up to maxPacked bytes. Small rows are mostly the same heads and names.
-	maxPacked = 16 << 10
+	// Small rows are mostly the same heads and names. So a request that has from leastPacked to maxPacked bytes is compressed
+	// if that helps, unless it is one row of over smallRow.
+	leastPacked, maxPacked, smallRow = 128, 2 * requestBytes, 4 << 10
 )
 
 // The flags of a request.
@@ -59,12 +60,11 @@ type check struct {
 
 // The flags of a response.
 const (
-	differs   = 1 << iota // the check has failed, and buckets follow
-	releases              // the sender is no keeper, and all that are have the receiver's rows
-	renames               // the keepers are not those last named, and follow
-	unsaved               // the sender is stopping, and the receiver's disk has not taken the rows in time
-	prompt                // the receiver's store is Prompt
-	outweighs             // the keepers may have heavier copies of some sums, and their bits follow
+	differs  = 1 << iota // the check has failed, and buckets follow
+	releases             // the sender is no keeper, and all that are have the receiver's rows
+	renames              // the keepers are not those last named, and follow
+	unsaved              // the sender is stopping, and the receiver's disk has not taken the rows in time
+	prompt               // the receiver's store is Prompt
 )
 
 // response is the reply to a request.
@@ -76,9 +76,7 @@ type response struct {
 	capacity byte
 	// wanted has a bit for each offer.
 	wanted []byte
-	// heavier has one for each offer, and then for each row.
-	heavier []byte
-	named   []link.Peer
+	named  []link.Peer
 	// buckets are the digests of the parts of the check.
 	buckets map[int]uint64
 }
@@ -104,7 +102,7 @@ func (sh *shelf) digests(c *check) (buckets map[int]uint64, sum uint64) {
 	buckets = map[int]uint64{}
 	for i := range sh.rows {
 		if e := &sh.rows[i]; c.covers(e) {
-			hash := ident.Mix(ident.Mix(e.ID.Node, uint64(e.ID.Region)<<32|uint64(e.Boot), uint64(e.Level)), uint64(e.Start)<<2|uint64(e.Span), e.weight)
+			hash := ident.Mix(ident.Mix(e.ID.Node, uint64(e.ID.Region)<<32|uint64(e.Boot), uint64(e.Level)), uint64(e.Booked)<<34+uint64(e.Start)<<2+uint64(e.Span), e.weight)
 			buckets[e.bucket()] += hash
 			sum += hash
 		}
@@ -117,22 +115,22 @@ func hashPeers(peers []link.Peer) uint16 { return uint16(xxhash.Sum64(appendPeer
 func appendRows(b []byte, rows []Row) []byte {
 	b = wire.AppendInt(b, len(rows))
 	for _, row := range rows {
-		b = appendDated(row.Source.Append(b), row)
+		b = appendSourceless(row.Source.Append(b), row)
 	}
 	return b
 }
 
-// appendDated appends all of a row but its source.
-func appendDated(b []byte, row Row) []byte {
-	return wire.AppendBytes(binary.AppendUvarint(row.append(b), row.Weight), row.Body)
+// appendSourceless appends all of a row but its source.
+func appendSourceless(b []byte, row Row) []byte {
+	return wire.AppendBytes(binary.AppendUvarint(row.appendTimes(b), row.Weight), row.Body)
 }
 
-func readDated(r *wire.Reader, source Source) Row {
-	return Row{Key: Key{source, readPeriod(r)}, Weight: r.Uvarint(), Body: bytes.Clone(r.Bytes(r.Len()))}
+func readSourceless(r *wire.Reader, source Source) Row {
+	return Row{Key: readTimes(r, source), Weight: r.Uvarint(), Body: bytes.Clone(r.Bytes(r.Len()))}
 }
 
 func readRows(r *wire.Reader, limit int) []Row {
-	return readList(r, limit, func() Row { return readDated(r, readSource(r)) })
+	return readList(r, limit, func() Row { return readSourceless(r, readSource(r)) })
 }
 
 func readShelf(r *wire.Reader) Shelf {
@@ -147,7 +145,7 @@ func readShelf(r *wire.Reader) Shelf {
 func (q *request) append(b []byte, from ident.ID) []byte {
 	flagsAt := len(b)
 	if len(q.rows) == 1 && len(q.offers) == 0 && q.rows[0].Source == (Source{ID: from, Boot: q.rows[0].Boot}) {
-		b = appendDated(binary.BigEndian.AppendUint32(append(b, q.flags|bare), q.rows[0].Boot), q.rows[0])
+		b = appendSourceless(binary.BigEndian.AppendUint32(append(b, q.flags|bare), q.rows[0].Boot), q.rows[0])
 	} else {
 		b = appendRows(appendRows(Source(q.shelf).Append(append(b, q.flags)), q.rows), q.offers)
 	}
@@ -159,9 +157,11 @@ func (q *request) append(b []byte, from ident.ID) []byte {
 		}
 		b = binary.BigEndian.AppendUint64(b, c.digest)
 	}
-	if rest := b[flagsAt+1:]; len(q.rows) > 1 && len(rest) <= maxPacked {
-		b[flagsAt] |= packed
-		b = wire.AppendBytes(b[:flagsAt+1], snappy.Encode(nil, rest))
+	if rest := b[flagsAt+1:]; leastPacked <= len(rest) && len(rest) <= maxPacked && (len(q.rows) > 1 || len(rest) <= smallRow) {
+		if block := wire.AppendBytes(nil, snappy.Encode(nil, rest)); len(block) < len(rest) {
+			b[flagsAt] |= packed
+			b = append(b[:flagsAt+1], block...)
+		}
 	}
 	return b
 }
@@ -184,7 +184,7 @@ func readRequest(r *wire.Reader, from ident.ID) *request {
 		unpack(r)
 	}
 	if q.flags&bare != 0 {
-		q.rows = []Row{readDated(r, Source{ID: from, Boot: r.Uint32()})}
+		q.rows = []Row{readSourceless(r, Source{ID: from, Boot: r.Uint32()})}
 		q.shelf = q.rows[0].Shelf()
 	} else {
 		q.shelf, q.rows, q.offers = readShelf(r), readRows(r, maxRows), readRows(r, maxOffers)
@@ -194,7 +194,7 @@ func readRequest(r *wire.Reader, from ident.ID) *request {
 		c.from, c.scope, c.digest = c.to-int64(r.Uvarint()), readList(r, maxScope, r.Uint32), r.Uint64()
 	}
 	for _, row := range slices.Concat(q.rows, q.offers) {
-		if row.Shelf() != q.shelf || (row.Level >= Live) != (row.Span == Epoch) {
+		if row.Shelf() != q.shelf || (row.Level >= Live) != (row.Span == Epoch) || row.Booked != 0 && (row.Level > Fleet || row.Span == Day) {
 			r.Fail("a row is on the wrong shelf")
 		}
 	}
@@ -213,9 +213,6 @@ func (a *response) append(b []byte) []byte {
 			b, last = binary.BigEndian.AppendUint64(wire.AppendInt(b, bucket-last), a.buckets[bucket]), bucket
 		}
 	}
-	if a.flags&outweighs != 0 {
-		b = wire.AppendBytes(b, a.heavier)
-	}
 	return b
 }
 
@@ -230,9 +227,6 @@ func readResponse(r *wire.Reader) *response {
 			bucket += int(r.Uvarint())
 			a.buckets[bucket] = r.Uint64()
 		}
-	}
-	if a.flags&outweighs != 0 {
-		a.heavier = r.Bytes((maxOffers + maxRows) / 8)
 	}
 	return a
 }

@@ -50,7 +50,7 @@ func TestHostsThatStayBusyCatchUpOnceTheirAnswersAreTimely(t *testing.T) {
 // backlog gives a node some rows of 100 KB for a shelf.
 func (n *testNode) backlog(of Source, rows int) {
 	for i := range int64(rows) {
-		key := Key{of, Period{Start: int64(testStart/time.Second) - 60*(i+1), Span: Minute}}
+		key := Key{Source: of, Period: Period{Start: int64(testStart/time.Second) - 60*(i+1), Span: Minute}}
 		n.service.Put(Row{Key: key, Weight: 1, Body: make([]byte, 100<<10)})
 	}
 }
@@ -128,7 +128,7 @@ func TestABacklogOnLowShelvesDoesNotShutOutAHighOne(t *testing.T) {
 // queuingPair returns a node that has just begun to send its peer 6 MB, which takes a second.
 func queuingPair(t *testing.T) (f *fleet, from, to *testNode) {
 	f, from, to = strainedPair(t, true)
-	from.service.Put(Row{Key: Key{Source{ID: from.ID, Boot: 1}, Period{Start: int64(testStart / time.Second), Span: Minute}}, Weight: 1, Body: make([]byte, 6<<20)})
+	from.service.Put(Row{Key: Key{Source: Source{ID: from.ID, Boot: 1}, Period: Period{Start: int64(testStart / time.Second), Span: Minute}}, Weight: 1, Body: make([]byte, 6<<20)})
 	for !from.link.IsDelivering(link.KindRows) {
 		f.run(time.Millisecond)
 	}

@@ -12,8 +12,7 @@
 //
 // That is delivery, repair and healing. Nothing counts twice, because a sum has one row of each source. Nodes need not
 // agree on who keeps what: a sum made from too few rows is lighter than the one made from all, and gives way to it.
-// Where rows are lost for good, late ones are added to the sum that has outlived them (graft.go), even if they
-// outweigh it (displace.go).
+// Dated writes have sums of their own, so they need no older row to reach the history (booking.go).
 //
 // Like the node that drives it, a Service is a pure state machine and is not safe for concurrent use.
 package settle
@@ -68,7 +67,7 @@ type Host struct {
 	RegionSize func(region uint32) int
 	// Turn, if not nil, is called before each turn of the loop, and may call Put.
 	Turn func()
-	// Taken, if not nil, is told when another node has a process's minute up to some weight, or it is too old to count.
+	// Taken, if not nil, is told when another node has a process's row up to some weight, or it is too old to count.
 	Taken func(key Key, weight uint64)
 	// Lost, if not nil, is told of a process's minute or hour that the store could not give back.
 	Lost func(Key)
@@ -93,7 +92,6 @@ type Service struct {
 	room       room
 	answers    answers
 	copying    copying
-	grafts     grafts
 	sides      sides
 	unreadable unreadable
 	// Reading is held, beside the node, by the one large read that runs.
@@ -140,7 +138,7 @@ func New(h Host) *Service {
 	return s
 }
 
-// Put takes a row that was made on this node: a process's minute, or a slice of a final answer.
+// Put takes a row that was made on this node: a process's minute, an hour of a backfill, or a slice of a final answer.
 // A process's minutes are added up into hours, so those of one boot and hour must come within minutes of each other
 // once they are six hours old. A process's row should wait until the node HasRoom, and any other is left out meanwhile.
 func (s *Service) Put(row Row) {
@@ -210,7 +208,6 @@ func (s *Service) run() {
 		s.elect(sh)
 	}
 	s.sum(s.sumsToMake)
-	s.graft()
 }
 
 // canKeep reports whether the node offers itself as a keeper.

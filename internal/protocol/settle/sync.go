@@ -46,14 +46,13 @@ type tie struct {
 	sending *link.Transfer
 }
 
-// reset forgets what a keeper has. Its next check will show that for the rows up to a cutoff,
-// but for a new sum of late rows: the keeper's copy may have others that weigh the same.
+// reset forgets what a keeper has. Its next check will show that for the rows up to a cutoff.
 func (sh *shelf) reset(t *tie, cutoff int64) {
 	t.checked, t.covered = false, nil
 	for i := range sh.rows {
 		e := &sh.rows[i]
 		e.unsent, e.unsure = e.unsent&^t.bit, e.unsure&^t.bit
-		if e.End() > cutoff || e.given && !e.taken && e.isSum() {
+		if e.End() > cutoff {
 			e.owe(t.bit)
 		}
 	}
@@ -226,12 +225,7 @@ func (s *Service) serveSync(from link.Sender, r *wire.Reader) {
 		return
 	}
 	for _, row := range q.rows {
-		later := func() {
-			if s.takeRow(row, q, back) && s.held(q.shelf).first && !s.Link.Strained() {
-				s.offer(s.held(q.shelf))
-			}
-		}
-		if (q.flags&stops != 0 || !s.compareFirst(row, later)) && s.takeRow(row, q, back) { // A stop is told only of rows that are saved.
+		if s.takeRow(row, q, back) {
 			sh = s.held(q.shelf)
 			if row.Level == Process && row.ID == from.ID && q.flags&(stops|spareCopy) == 0 && s.Joined() && !s.sendsOneCopy() {
 				passesOn = true
@@ -255,7 +249,7 @@ func (s *Service) serveSync(from link.Sender, r *wire.Reader) {
 			a.wanted[i/8] |= 1 << (i % 8)
 		}
 	}
-	if sh.markHeavier(q, a); q.flags&checks != 0 {
+	if q.flags&checks != 0 {
 		s.serveCheck(from, sh, back, q, a)
 	}
 	if q.flags&stops != 0 {
@@ -278,7 +272,6 @@ func (s *Service) takeRow(row Row, q *request, back *tie) bool {
 	if e.entrusted = q.flags&stops != 0; !back.cut {
 		e.unsent &^= back.bit
 	}
-	s.noteTie(row.Key, row)
 	return true
 }
 
@@ -376,7 +369,6 @@ func (s *Service) answered(sh *shelf, t *tie, q *request, r *reply) {
 	} else if q.flags&checks != 0 {
 		t.covered = nil
 	}
-	s.noteHeavier(sh, q, a)
 	s.delivered(sh, t, q, a)
 	t.due, s.sender.due = s.stopping || r.flags&busy == 0, true
 	if a.flags&renames != 0 {

@@ -36,7 +36,6 @@ type Body struct {
 	marks     []Mark
 	tenure    Tenure
 	claims    []Claim
-	late      lateNames
 }
 
 // account says how far one view of some epochs has come. Each field adds up across nodes and across time.
@@ -164,7 +163,6 @@ func sumWith(add func(...*summary.Period) (*summary.Period, error), parts []*Bod
 		}
 	}
 	sum = accounts(parts)
-	sum.late = lateOf(parts)
 	sum.period, err = add(periods...)
 	return sum, err
 }
@@ -194,10 +192,10 @@ func (b *Body) Bytes() []byte {
 	if optional != nil {
 		flags |= hasSectionsFlag
 	}
-	head := wire.AppendBytes(wire.AppendInt([]byte{flags}, max(b.stripes, b.late.flag())), b.region)
+	head := wire.AppendBytes(wire.AppendInt([]byte{flags}, b.stripes), b.region)
 	head = b.own.append(binary.AppendUvarint(head, b.groups), b.window != nil)
 	head = append(appendMarks(b.live.append(head, b.window != nil), b.marks), optional...)
-	encoded := wire.AppendBytes(nil, b.late.append(b.appendTenure(head)))
+	encoded := wire.AppendBytes(nil, b.appendTenure(head))
 	if b.window != nil {
 		return b.window.Append(encoded)
 	}
@@ -255,8 +253,7 @@ func decodeHead(encoded []byte) (b *Body, isWindow bool, r *wire.Reader) {
 	if b.marks = readMarks(head); flags&hasSectionsFlag != 0 {
 		b.readSections(head)
 	}
-	b.readTenure(head, isWindow)
-	if b.readLate(head); head.Err() != nil {
+	if b.readTenure(head, isWindow); head.Err() != nil { // In the sums of ac96335f, names of late rows may follow.
 		r.Fail("bad accounts")
 	}
 	return b, isWindow, r

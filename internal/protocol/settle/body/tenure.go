@@ -133,7 +133,7 @@ func (f Figures) unpaid(rows []settle.Row) *Body {
 	if slices.Max(owed)+slices.Max(lasting) == 0 {
 		return nil
 	}
-	return &Body{period: summary.Awaiting(first, owed, lasting), late: lateNames{all: true}}
+	return &Body{period: summary.Awaiting(first, owed, lasting)}
 }
 
 // unpaidIn returns the disks that one name's rows claim in an epoch, and lack.
@@ -160,7 +160,7 @@ func unpaidIn(epoch int64, id ident.ID, bodies []*Body) map[uint32]ClaimKind {
 
 // appendTenure leaves out the fields that are empty and end the head. A period says its last epoch itself.
 func (b *Body) appendTenure(head []byte) []byte {
-	if b.tenure == (Tenure{}) && b.late.names == nil {
+	if b.tenure == (Tenure{}) {
 		return head
 	}
 	nth := 2 * b.tenure.Nth
@@ -171,7 +171,7 @@ func (b *Body) appendTenure(head []byte) []byte {
 	if b.window != nil {
 		head = binary.AppendVarint(head, b.tenure.Last)
 	}
-	if b.claims != nil || b.late.names != nil {
+	if b.claims != nil {
 		head = wire.AppendInt(head, len(b.claims))
 	}
 	for _, c := range b.claims {

@@ -6,7 +6,6 @@ import (
 
 	"peerstat/internal/protocol/node"
 	"peerstat/internal/testtool"
-	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
 )
 
@@ -106,29 +105,28 @@ func TestDatedWritesReachAMinuteOfDatedWritesWhoseRowsAreLost(t *testing.T) {
 func TestABackfillSendsUnderTwoKilobytesAWrite(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
-	known.Bug(t, "A large backfill sends many times its size", `a write takes`, func(t *testing.T) {
-		const epochs, writes = 12, 12 * 60 * 3
-		s := openShops(t, nil, 2, 2, 2)
-		s.until(s.midway(s.first))
-		hour := s.first - 24*360 - (s.Base()+s.first)%360
-		for range epochs {
-			for s.first = hour; s.first < hour+360; s.first += 6 {
-				s.sell(1, true, 0, 1, 2)
-			}
-			s.until(s.Now() + s.Length)
+	const epochs, writes = 12, 12 * 60 * 3
+	s := openShops(t, nil, 2, 2, 2)
+	s.until(s.midway(s.first))
+	hour := s.first - 24*360 - (s.Base()+s.first)%360
+	for range epochs {
+		for s.first = hour; s.first < hour+360; s.first += 6 {
+			s.sell(1, true, 0, 1, 2)
 		}
-		s.until(s.Now() + time.Minute)
-		var bytes int64
-		for _, epoch := range s.Record().Traffic {
-			for _, sent := range epoch.Settling {
-				bytes += sent
-			}
+		s.until(s.Now() + s.Length)
+	}
+	s.until(s.Now() + time.Minute)
+	var bytes int64
+	for _, epoch := range s.Record().Traffic {
+		for _, sent := range epoch.Settling {
+			bytes += sent
 		}
-		if r := s.salesOn(5, node.Ask{End: s.Open(s.Base()+hour) + time.Hour, Window: time.Hour, Once: true}); r.least != writes {
-			known.Errorf(t, "the hour has %v, of %d", r, writes)
-		}
-		if each := bytes / writes; each > 2000 {
-			t.Errorf("a write takes %d bytes", each)
-		}
-	})
+	}
+	if r := s.salesOn(5, node.Ask{End: s.Open(s.Base()+hour) + time.Hour, Window: time.Hour, Once: true}); r.least != writes {
+		t.Errorf("the hour has %v, of %d", r, writes)
+	}
+	t.Logf("a write takes %d bytes", bytes/writes)
+	if bytes/writes > 2000 {
+		t.Error("that is too many")
+	}
 }
