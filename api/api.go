@@ -50,6 +50,9 @@ type Readings struct {
 	// At, in place of Epoch, dates all of a request's readings up to six days back.
 	// They then reach windows, and no epoch's answer. They may have no gauges.
 	At time.Time `json:"at,omitzero"`
+	// Late, with At, is for readings that have just missed their epoch. Their counters and distributions are then also in
+	// the open epoch's answer as Metrics.Late, so that running totals get them. Without At it has no effect.
+	Late bool `json:"late,omitzero"`
 }
 
 // FirstTryHeader is "true" if a named request's readings have never been sent before.

@@ -14,7 +14,7 @@ import (
 // An agent of a new datagram format is counted only once others have been replaced too, so it need only hear them.
 func (a *Agent) LetsRolloutGoOn() (lets bool) {
 	a.drive(func(now clock.Time) {
-		a.isInFleet = a.isInFleet || a.hasJoinedFleet(now)
+		a.isInFleet = a.isInFleet || a.hasJoinedFleet(now) && !a.node.HoldsNamedWrites()
 		_, hearsOtherFormat := a.node.Stranger(now)
 		lets = a.isInFleet || hearsOtherFormat
 	})

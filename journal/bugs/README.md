@@ -399,7 +399,7 @@ A bug that is mended *in part* has a rest that is in the [known issues](../../do
 | W12 | [`expected` can be too low among many regions](places-that-were-expected-twice.md) | In part. Nodes that start on 25870f5 during an upgrade were not tried. | `faults.TestRandomSidesOfManySitesExpectTheFleet` |
 | W13 | [`expected` can be too high](places-that-were-expected-twice.md) | In part | `faults.TestRandomSidesOfManySitesExpectTheFleet` |
 | W14 | [`/v1/missing` can be short in wide fleets, and a region with no name cannot be forgotten](limits-that-had-no-test.md) | In part | `faults.TestAListSaysThatItLacksSitesThatHaveLeft`; `faults.TestASiteThatIsGoneWithItsNeighboursCanBeForgotten`, expected to fail |
-| W15 | [A follower's short backlog, or an epoch's last lines, land in a later epoch](a-backlog-in-the-next-minute.md) | Open | `logfeed.TestAShortBacklogKeepsItsOwnMinute`, expected to fail |
+| W15 | [A follower's short backlog, or an epoch's last lines, land in a later epoch](a-backlog-in-the-next-minute.md) | Mended, but for an epoch's last half second | `logfeed.TestABacklogKeepsItsOwnMinuteAndEntersNoLiveAnswer` |
 | W16 | [Gauge series past a ceiling fell silent with no flag](gauge-series-past-the-ceiling.md) | In part. A small Unix buffer and a forgotten sender cannot be told. | `statsd.TestAGaugeWithSeriesThatCannotBeMissedIsFlagged` |
 | W17 | [A first OTLP delta can be an old total, and mixed units add up](two-units-that-add-up.md) | Open. Both are flagged. Rejecting such deltas lost true ones. | `render.TestAMetricInTwoUnitsHasNoFigureThatMixesThem`, expected to fail |
 | W18 | [Nodes ended on different answers beside one saved total](an-answer-that-was-not-yet-final.md) | Gone. No live answer has saved readings any more. | None |

@@ -54,9 +54,9 @@ func TestARollingRestartLosesNoLineOfALog(t *testing.T) {
 	}
 	for _, answer := range answers {
 		// A line that is written within half a second of a close may count after it.
-		c := answer.Counters["lines"]
-		if c.Coverage > 0 && c.Sum.Int64() > truth[answer.Epoch]+100 {
-			t.Errorf("epoch %d passes for whole with %v lines, and %d were written in it", answer.Epoch, c.Sum, truth[answer.Epoch])
+		c, ok := answer.Counters["lines"]
+		if ok && c.Sum.Int64() > truth[answer.Epoch]+100 {
+			t.Errorf("epoch %d has %v lines, and %d were written in it", answer.Epoch, c.Sum, truth[answer.Epoch])
 		}
 	}
 	follower.Signal(t, syscall.SIGTERM)

@@ -99,8 +99,14 @@ func TestAPausedFollowerFlagsWhatItMissedAndSettlesIt(t *testing.T) {
 		inEpoch(0)
 	})
 	checkWholeOrFlagged(t, answers, "lines", truth)
-	if n := counterTotal(answers, "lines"); n > 1 || !flagged(answers, "lines") {
-		t.Errorf("%d lines, and flagged is %v", n, flagged(answers, "lines"))
+	live := int64(0)
+	for _, answer := range answers {
+		if c, ok := answer.Counters["lines"]; ok {
+			live += c.Sum.Int64()
+		}
+	}
+	if all := counterTotal(answers, "lines"); live > 1 || all != 3 || !flagged(answers, "lines") {
+		t.Errorf("%d lines, %d with the late ones, and flagged is %v", live, all, flagged(answers, "lines"))
 	}
 	a.awaitSettled(t, "lines", 3)
 }

@@ -94,7 +94,8 @@ func (s *Stream) follow(ctx context.Context, path string) error {
 				return fmt.Errorf("--follow: %w", err)
 			}
 			_ = log.Close()
-			log, s.flow, s.upTo = resumed, catchingUp, from.Since
+			log, s.upTo = resumed, from.Since
+			s.flow = waiting // for an epoch that counts the node, without which running totals would lack the backlog
 			s.startOn(log, from)
 		}
 		err := s.forward(ctx, log)
@@ -164,7 +165,7 @@ func (s *Stream) askAgent(ctx context.Context) (*api.Feeder, error) {
 		if receipt.Feeder != nil || err != nil && !mayPass(err) {
 			return receipt.Feeder, err
 		}
-		s.flow = catchingUp
+		s.flow = waiting
 	}
 }
 
@@ -192,7 +193,7 @@ func (s *Stream) next(ctx context.Context, source chunkSource) (follow.Chunk, er
 	switch {
 	case s.halt != nil:
 		return follow.Chunk{}, s.halt
-	case ctx.Err() == nil || s.isDrained || !s.resumable() || time.Since(s.upTo) <= s.liveFor() && (s.inAgent == nil || !s.behind()):
+	case ctx.Err() == nil || s.isDrained || !s.resumable() || time.Since(s.upTo) <= s.lateFor() && (s.inAgent == nil || !s.behind()):
 	case s.hasMore:
 		s.left = errors.New("it was stopped while it was catching up")
 		return follow.Chunk{}, io.EOF

@@ -106,8 +106,8 @@ func NewStream(lines *Reader, agent Agent, warn func(text string)) *Stream {
 
 // Run follows the reader's log, or else reads a pipe, until that or ctx ends. It returns nil only if no line was skipped or lost.
 func (s *Stream) Run(ctx context.Context, pipe io.Reader) error {
-	// A read-only token or a bad counter shows now, and not with the log's first line.
-	receipt, err := s.agent.RecordJSON(ctx, s.lines.zeros().with(api.Readings{}))
+	// A read-only token, a bad counter or an agent that is too old for Late shows now, and not with the log's first line.
+	receipt, err := s.agent.RecordJSON(ctx, s.lines.zeros().with(api.Readings{Late: true}))
 	if err != nil {
 		return err
 	}
@@ -178,12 +178,11 @@ func (s *Stream) take(ctx context.Context, chunk follow.Chunk) {
 		}
 	}
 	s.held = chunk.Held != ""
-	age := time.Since(chunk.Since)
-	when := timing{heldUp: age > s.liveFor() || s.flow == flowing && s.stale(chunk.Since)}
-	when.readLate = age > parcelSpan+streamStall && !chunk.Since.After(time.Now().Truncate(time.Minute))
+	when := timing{minute: chunk.Since.Truncate(time.Minute).UTC()}
+	when.readLate = time.Since(chunk.Since) > parcelSpan+streamStall && !chunk.Since.After(time.Now().Truncate(time.Minute))
 	for line, err := range s.splitter.lines(chunk.Text) {
 		if when.readLate {
-			when.dated = minuteOf(line, chunk.Since).UTC()
+			when.minute = minuteOf(line, chunk.Since).UTC()
 		}
 		if when != s.timing {
 			s.pack(s.splitter.from)

@@ -21,6 +21,7 @@ const (
 type writes struct {
 	epoch  *int64
 	at     time.Duration
+	late   bool
 	feeder own.Feeder
 	// hasReadings, hasGauges and promised are set once any write has such.
 	hasReadings, hasGauges, promised bool
@@ -114,8 +115,10 @@ func (w *writes) next(p *parser, table *seriesTable, one *write) error {
 			err = w.setFeeder(p)
 		case "at":
 			err = w.setAt(p)
+		case "late":
+			err = w.setLate(p)
 		default:
-			err = fmt.Errorf("unknown field %.64q: the fields are epoch, at, feeder, labels, gauges, counters, distributions, weighted, sets, incomplete and promise", name)
+			err = fmt.Errorf("unknown field %.64q: the fields are epoch, at, late, feeder, labels, gauges, counters, distributions, weighted, sets, incomplete and promise", name)
 		}
 		return err
 	})
@@ -155,6 +158,16 @@ func (w *writes) setEpoch(p *parser) error {
 		w.epoch = new(int64(n))
 	case *w.epoch != int64(n):
 		return p.errorf("an earlier write names epoch %d: the writes of one request go to one epoch", *w.epoch)
+	}
+	return nil
+}
+
+func (w *writes) setLate(p *parser) error {
+	switch {
+	case p.word("true"):
+		w.late = true
+	case !p.word("false"):
+		return p.nullOr("true or false")
 	}
 	return nil
 }
