@@ -26,7 +26,6 @@ None of these has a test yet.
 - After all others have left, the last node restarts into `not converged` and refuses writes, even with `--expect 1`. e10c37fd does the same.
 - With default folders, a rename onto a name that had one lost a dated write, once. A rename on the same folder loses seconds of OTLP growth, flagged.
 - While a certificate was half renewed, a SIGHUP revoked no token, and reported `http_reload_failed`.
-- By reading: a recorder that is told that its number is forgotten would use it again for ever, and `Feeder.Record` after `RecordThrough` blanks the position.
 - A window lacked 450 of 41,250 dated writes 25 s after a backfill, on a loaded core. It was exact later, and its `final` was not recorded.
 - A minute stayed owed after power cuts that overlapped disk errors, and after eight days down.
 - Identical undated lines through three rotations gave 510 of 1,010, flagged. e10c37fd gave 700 to 810.
