@@ -460,7 +460,7 @@ A bug that is mended *in part* has a rest that is in the [known issues](../../do
 | X6 | [Equal deltas were both confirmed](equal-deltas-that-were-confirmed.md) | Mended | `otlp.TestAnEqualDeltaIsRejectedUnlessItIsSurelyARetry` |
 | X7 | [An OTLP restart with no id loses growth, flagged](../what-no-design-can-tell.md) | Impossible | None |
 | X8 | [A sender's clock stepped back, and epochs were too high](a-senders-clock-that-stepped-back.md) | In part | `otlp.TestFaultsGiveNoWrongFigureAndLoseNothingAcknowledged`; `otlp.TestRareSchedulesOfFaultsRaiseNoEpoch`, expected to fail |
-| X9 | [A change of region that is undone reads a log again](a-move-that-is-undone.md) | In part | `own.TestAPositionIsNotGivenOnceAnotherIDHasReadOn`; `own.TestAPositionIsNotGivenOnceAnotherIDHasReadOnWithoutTheFolder`, expected to fail |
+| X9 | [A change of region that is undone reads a log again](a-move-that-is-undone.md) | In part | `own.TestAPositionIsNotGivenOnceAnotherIDHasReadOn`; the rest is a limit: `own.TestAPositionIsNotGivenOnceAnotherIDHasReadOnWithoutTheFolder` |
 | X10 | [A second Prometheus misses a first burst](first-samples.md) | Impossible | None |
 | X11 | [An old total counts as growth](a-first-rise-from-zero.md) | In part. A small one cannot be told. | `otlp.TestAFirstRiseFromZeroCountsOrIsRejected` |
 | X12 | [Workers that share an address look like one](../what-no-design-can-tell.md) | Impossible | None |
@@ -503,7 +503,7 @@ A bug that is mended *in part* has a rest that is in the [known issues](../../do
 |  | [A recorder with 2,000 gauges reported a quarter of them](a-recorder-with-many-gauges.md) | Mended | `recorder.TestThousandsOfGaugesTakeAFewRequests` |
 |  | [A refused write of a new name left no sign](a-refused-name-that-was-new.md) | Open | `summary.TestARefusedNameThatIsNewFlagsTheNode`, expected to fail |
 |  | [A region that was forgotten after a deploy stayed owed](a-region-forgotten-after-a-deploy.md) | Mended | `faults.TestADatedWriteKeepsItsRegionsName` |
-|  | [A rename dropped every position](a-rename-dropped-positions.md) | In part | `own.TestAPositionOutlastsARenameButIsNotGivenToAClone`; `own.TestAPositionOutlastsARenameAcrossARebootInAContainer`, expected to fail |
+|  | [A rename dropped every position](a-rename-dropped-positions.md) | In part | `own.TestAPositionOutlastsARenameButIsNotGivenToAClone`; the rest is a limit: `own.TestAPositionOutlastsARenameAcrossARebootInAContainer` |
 |  | [A restart just before a heal](a-restart-just-before-a-heal.md) | Mended | `faults.TestASiteThatRestartsJustBeforeAHealCallsNoStaleMinuteFinal` |
 |  | [A restart while the clocks were ahead](a-restart-while-the-clocks-were-ahead.md) | In part | `settle.TestTheHistoryOutlastsARestartAfterABackfillByWrongClocks`; `settle.TestTheHistoryOutlastsNewDisksWhileTheClocksAreWrong`, expected to fail |
 |  | [A restore on new addresses had no final minute](a-restore-on-new-addresses.md) | Mended | `faults.TestAFleetThatIsRestoredElsewhereAwaitsItsOriginalsUntilAnOperatorVouches` |
