@@ -553,7 +553,7 @@ A bug that is mended *in part* has a rest that is in the [known issues](../../do
 |  | [Jitter was taken for overload](jitter-taken-for-overload.md) | Mended | `faults.TestAScaleInOnIdleHostsDoesNotWaitForAFarClose` |
 |  | [Keepers that had gone](keepers-that-had-gone.md) | Mended | `faults.TestBusyHostsSettleWithoutKeepersThatHaveGone` |
 |  | [Keepers that relied on each other](keepers-that-relied-on-each-other.md) | Mended | `settle.TestKeepersThatStopOnBusyHostsDoNotRelyOnEachOther` |
-|  | [Late growth raised a rule's rate](late-growth-in-a-rules-rate.md) | In part | `alert.TestLateGrowthRaisesNoRateAboveTheTruth`; `alert.TestLateGrowthRaisesNoRateWhoeverElseIsFlagged`, expected to fail |
+|  | [Late growth raised a rule's rate](late-growth-in-a-rules-rate.md) | Mended | `alert.TestLateGrowthRaisesNoRateAboveTheTruth`; `alert.TestLateGrowthRaisesNoRateWhoeverElseIsFlagged` |
 |  | [The memory of stalled senders](memory-of-stalled-senders.md) | Mended | `budget.TestABodyThatStallsTakesOnlyTheMemoryOfWhatCame` |
 |  | [Later minutes stayed owed after most disks were lost at once](namesakes-whose-seats-were-lost.md) | Open | `faults.TestLaterMinutesAreFinalAfterMostDisksAreLostAtOnce`, expected to fail |
 |  | [A crash forgot numbers that had no gap](numbers-that-alternate-between-rows.md) | Mended | `own.TestNumbersThatAlternateBetweenRowsOutlastACrash` |

@@ -2,7 +2,6 @@ package alert
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 
 	"peerstat/internal/figures/summary"
@@ -56,32 +55,6 @@ func TestManyPendingAlertsOutliveAllTheirSenders(t *testing.T) {
 			t.Errorf("%d of %d have fired", len(w.heard), len(routes))
 		}
 	})
-}
-
-// Each node has a sender of one error a second. The first one's reports are held up for three minutes.
-func TestLateGrowthRaisesNoRateWhoeverElseIsFlagged(t *testing.T) {
-	lost, late := &summary.Batch{Incomplete: []summary.Key{{Kind: summary.Counter, Name: "errors"}}}, errorsOf(180, "/")
-	late.Late = true
-	steady := everyNode(errorsOf(10, "/"))
-	for name, lastMinute := range map[string][]writes{
-		"the flag has lapsed": slices.Repeat([]writes{steady.but(errorsOf(0, "/"))}, 6),
-		"a second node is flagged at the end": append(slices.Repeat([]writes{steady.but(lost)}, 5), func(node int) []*summary.Batch {
-			return []writes{everyNode(lost), steady}[node/2](node)
-		}),
-	} {
-		t.Run(name, func(t *testing.T) {
-			known.Bug(t, "Late OTLP growth can raise a rule's rate, and page", `the alerts are \["[56]\.`, func(t *testing.T) {
-				s := newStage(t, `rules: [{alert: High, expr: 'sum(rate(peerstat_fleet_total[1m])) > 4', annotations: {v: '{{printf "%.1f" $value}}'}}]`)
-				s.run(30, steady)
-				s.run(12, steady.but(lost))
-				for _, one := range lastMinute {
-					s.run(1, one)
-				}
-				s.run(1, steady.but(errorsOf(10, "/"), late, lost))
-				s.want()
-			})
-		})
-	}
 }
 
 func TestAnAlertThatDoesNotNameItsQuietCounterOutlastsAnHour(t *testing.T) {

@@ -40,12 +40,11 @@ type share struct {
 	// values go by the places of the selection's series. Those that are NaN or past the end are absent.
 	values []float64
 	doubts []doubt
-	// lacks is how many nodes are missing or incomplete.
-	lacks int
 	// heard is as heardIn returns it.
 	heard map[string]bool
-	// timely has the values without late growth, if a range must tell that apart.
+	// timely has the values without late growth, if a range must tell that apart, and ages has that growth's.
 	timely *share
+	ages   map[lateKey]*summary.Ages
 	// If the selection joins rows, it keeps their figures instead.
 	figures *past.Figures
 	answer  *agent.Answer
@@ -147,9 +146,9 @@ func (s *selection) valuesOf(ctx context.Context, r agent.Result, metrics []*sum
 		s.visit(subject, out, &bytes)
 	}
 	if s.byGrowth && a.Late != nil {
-		out.timely, subject.Query.Live = new(share), false
+		out.timely, out.ages, subject.Query.Live = new(share), agesOf(r, metrics), false
 		s.visit(subject, out.timely, &bytes)
-		bytes += shareBytes + 8*cap(out.timely.values)
+		bytes += shareBytes + 8*cap(out.timely.values) + shareBytes*len(out.ages)
 	}
 	if s.section != prom.State {
 		s.judge(out, r, a, metrics)
@@ -183,7 +182,6 @@ func (s *selection) judge(out *share, r agent.Result, a api.Answer, metrics []*s
 		incompletes = max(incompletes, m.Incomplete)
 	}
 	out.doubtIf(s.forRule && incompletes > 0 && 100*incompletes >= a.Expected, patchy)
-	out.lacks = max(a.Expected-a.Covered(), 0) + incompletes
 	keys, more := r.Figures.Dropped()
 	out.doubtIf(more || slices.ContainsFunc(keys, func(key summary.Key) bool { return s.passes(metricLabel, key.Name) }), dropped)
 	out.doubtIf(incompletes > 0 || slices.ContainsFunc(metrics, (*summary.Metric).HasSharedSender), incomplete)
