@@ -247,8 +247,11 @@ func (o *agentOptions) run(ctx context.Context, log *slog.Logger) (err error) {
 		}
 	}
 	rules, err := alert.Load(o.alerts)
-	if err != nil || o.check {
+	if err != nil {
 		return err
+	}
+	if rules.Warn(log); o.check {
+		return nil
 	}
 	alerts := alert.New(alert.Host{Node: node, Epoch: cfg.Epoch, Engine: alert.Live(view)})
 	alerts.Use(rules)

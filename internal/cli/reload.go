@@ -78,6 +78,7 @@ func (r reloader) reload() {
 		r.node.Report("rules_reload_failed", fmt.Sprintf("the old rules stay in force: %v. Mend the file and send SIGHUP again", err))
 	} else {
 		r.node.Resolve("rules_reload_failed")
+		rules.Warn(r.log)
 		r.alerts.Use(rules)
 	}
 }

@@ -44,7 +44,7 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | [charts-without-their-newest-hours](charts-without-their-newest-hours.md) | The month's chart ended up to six hours ago. |
 | [a-senders-own-cut-that-paged](a-senders-own-cut-that-paged.md) | A sender's one answer alone raised a page on low traffic. |
 | [gauge-series-past-the-ceiling](gauge-series-past-the-ceiling.md) | StatsD gauge series fell silent with no flag. |
-| [alerts-past-their-ceilings](alerts-past-their-ceilings.md) | A ninth set of rules may have no sender. It is open. |
+| [alerts-past-their-ceilings](alerts-past-their-ceilings.md) | A ninth set of rules may have no sender. |
 | [two-units-that-add-up](two-units-that-add-up.md) | Seconds and milliseconds were added up, flagged. It is open. |
 | [an-alert-on-a-counter-that-went-quiet](an-alert-on-a-counter-that-went-quiet.md) | A total outage resolved its own alert after six minutes. |
 | [a-clean-restart-resolved-an-alert](a-clean-restart-resolved-an-alert.md) | A restart of the slow node resolved its alert. |
@@ -419,7 +419,7 @@ A bug that is mended *in part* has a rest that is in the [known issues](../../do
 | L10 | [An epoch's breakdown goes with its holders](limits-that-had-no-test.md) | Open. Whole minutes by region are kept. No new attempt. | `past.TestAnEpochsBreakdownOutlivesItsHolders`, expected to fail |
 | L11 | [Answers lack writes when most clocks run off](../counting-clocks.md) | Open. No new attempt. | `faults.TestAnswersHaveEachWriteWhileMostClocksRunOff`, expected to fail |
 | L12 | [A follower or StatsD leaves lines out, flagged](../which-bytes-are-unread.md) | In part | `follow.TestAFollowerMayStartInsideACopytruncateOfAnUnreadLog` |
-| L13 | [Alerts past their ceilings](alerts-past-their-ceilings.md) | Open | `alert.TestEachSetOfRulesHasASenderInALargeFleet`, expected to fail |
+| L13 | [Alerts past their ceilings](alerts-past-their-ceilings.md) | A limit | `alert.TestEachSetOfRulesHasASenderInALargeFleet`, expected to fail |
 | C1 | [Memory passes 128 MB](copies-of-large-rows.md) | In part | `peerstat.TestEveryLoadAtOnceExhaustsNothing`, expected to fail |
 | C2 | [Schedules at 60% loss take minutes to simulate](wakes-at-heavy-loss.md) | In part | `sim.TestHeavyLossWakesNodesSeldom` |
 | C3 | A recorded datagram is taken again after a restart or a clock step | Open. A fix needs a new format, or a wait at every start. | `link.TestANewProcessTakesNothingFromAClockThatIsAhead`, expected to fail |

@@ -9,7 +9,7 @@ import (
 )
 
 func TestANodeThatPagedAloneAndLostItsDiskIsResolved(t *testing.T) {
-	known.Bug(t, "A page from a side that is lost is never resolved", `heard \["12 firing /a"\]`, func(t *testing.T) {
+	known.Limit(t, "A page from a side that is lost is never resolved", `heard \["12 firing /a"\]`, func(t *testing.T) {
 		w := newWorld(t, 9)
 		lone := w.bystander()
 		lone.side = "alone"
@@ -25,7 +25,7 @@ func TestANodeThatPagedAloneAndLostItsDiskIsResolved(t *testing.T) {
 }
 
 func TestEachSetOfRulesHasASenderInALargeFleet(t *testing.T) {
-	known.Bug(t, "Past the ceilings of alerts, a page can be late or lost", "heard of 8 sets", func(t *testing.T) {
+	known.Limit(t, "Past the ceilings of alerts, a page can be late or lost", "heard of 8 sets", func(t *testing.T) {
 		w := newWorld(t, 300)
 		w.each(func(m *machine) { m.use(new(Config)) })
 		for i, m := range w.machines[:summary.MaxLots+1] {
@@ -41,7 +41,7 @@ func TestEachSetOfRulesHasASenderInALargeFleet(t *testing.T) {
 }
 
 func TestManyPendingAlertsOutliveAllTheirSenders(t *testing.T) {
-	known.Bug(t, "Past the ceilings of alerts, a page can be late or lost", `\d+ of 600 have fired`, func(t *testing.T) {
+	known.Limit(t, "Past the ceilings of alerts, a page can be late or lost", `\d+ of 600 have fired`, func(t *testing.T) {
 		w, routes := newWorld(t, 9), make([]string, 600)
 		for i := range routes {
 			routes[i] = fmt.Sprint("/", i)
@@ -58,7 +58,7 @@ func TestManyPendingAlertsOutliveAllTheirSenders(t *testing.T) {
 }
 
 func TestAnAlertThatDoesNotNameItsQuietCounterOutlastsAnHour(t *testing.T) {
-	known.Bug(t, "An alert that does not name its quiet counter ends after an hour", `after 4\d\d epochs .* the alerts are \[\]`, func(t *testing.T) {
+	known.Limit(t, "An alert that does not name its quiet counter ends after an hour", `after 4\d\d epochs .* the alerts are \[\]`, func(t *testing.T) {
 		s := newStage(t, shorthand.Replace(`interval: 5m, rules: [{alert: A, expr: 'min(rate(ALL[1m])) < 5'}]`))
 		s.run(31, everyNode(served(1, "/a", "200"), served(100, "/b", "200")))
 		s.run(300, everyNode(served(100, "/b", "200")))

@@ -98,6 +98,7 @@ func (s *sender) use(c *Config) {
 	})
 	if !s.hasWork() {
 		s.Node.Resolve("alert_configs_differ")
+		s.Node.Resolve("alerts_too_many")
 		s.standDown()
 	}
 	s.publish()
@@ -279,10 +280,14 @@ func (s *sender) publish() {
 	}
 	s.entry.handicap, s.entry.wasCut = s.seen < s.handicapUntil, s.cutAt != 0 && slices.ContainsFunc(s.config.alerts, s.readsOwnCut)
 	lot := summary.Lot{ID: s.config.lot, Tickets: []uint32{s.entry.ticket()}}
+	leftOut := 0
 	if s.alerts != nil {
 		s.alerts.Errors = brief(append(unsent, s.broken...))
 		lot.Rank, lot.Note = s.alerts.Rank(s.knewMore, s.place), s.alerts.Note(s.room)
+		leftOut = len(s.alerts.Open) - len(state.Read(lot).Open)
 	}
+	s.report(leftOut > 0, "alerts_too_many", "%d pending or firing alerts find no room in the answers, so only the senders know of them, "+
+		"and their `for` starts over if all three are lost. Have the rules give fewer series", leftOut)
 	s.Node.Enter(lot.Pack())
 }
 
