@@ -344,3 +344,34 @@ func TestTheLastWordIsTheTruthAfterLongFaults(t *testing.T) {
 		}
 	}
 }
+
+// Seven nodes of nine crash and start again in every epoch.
+func TestAlertsGoOnWhileMostNodesKeepRestarting(t *testing.T) {
+	w := newWorld(t, 9)
+	w.machines[8].slow = []string{"/a"}
+	w.until(12)
+	w.expect("9 firing /a")
+	for _, m := range w.machines[2:] {
+		m.idle, m.slow = true, nil
+	}
+	w.machines[0].slow = []string{"/b"}
+	w.until(40)
+	if heard := fmt.Sprint(w.heard); !strings.Contains(heard, "firing /b") || strings.Contains(heard, "resolved") {
+		t.Errorf("the webhook has heard %s", heard)
+	}
+}
+
+func TestARestartOfMostNodesRaisesNothing(t *testing.T) {
+	w := newWorld(t, 9)
+	config := w.config(`{alert: Low, expr: slow}`)
+	w.each(func(m *machine) { m.use(config) })
+	w.until(10)
+	for _, m := range w.machines[2:] {
+		m.idle = true
+	}
+	w.allSlow("low traffic")
+	w.run(2)
+	w.each(func(m *machine) { m.idle, m.slow = false, nil })
+	w.run(5)
+	w.expect()
+}
