@@ -365,3 +365,24 @@ func TestALongGapTakesNothingFromALateBurst(t *testing.T) {
 	s.run(1, func(node int) []*summary.Batch { return [stageNodes][]*summary.Batch{{gap}, {burst}, {}, {}}[node] })
 	s.want("1050")
 }
+
+func TestTheShippedLatencyRuleBridgesEpochsWithNoReading(t *testing.T) {
+	config, err := Load(Flags{Rules: []string{"../../../deploy/prometheus/agent-rules.yml"}})
+	testtool.Must(t, err)
+	latency := func(ms float64) writes {
+		return everyNode(&summary.Batch{Distributions: map[string][]float64{"latency_ms": {ms}}})
+	}
+	s, silence := newStage(t, "rules: []"), everyNode(new(summary.Batch))
+	s.m.use(config)
+	s.run(5, latency(40))
+	s.run(1, latency(900)) // One slow epoch is no page, however long the silence after it.
+	for range 20 {
+		s.run(1, silence)
+		s.want()
+	}
+	for range 3 {
+		s.run(1, latency(900))
+		s.run(5, silence)
+	}
+	s.want("")
+}
