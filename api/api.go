@@ -100,6 +100,8 @@ type Receipt struct {
 	// Counted is false when the node knows that the write will reach no answer, and Reason then says why.
 	Counted bool   `json:"counted"`
 	Reason  string `json:"reason,omitempty"`
+	// Awaited is true if windows are known to wait for this node. Otherwise a counted write may reach a window that is final already.
+	Awaited bool `json:"awaited"`
 	// Logged is true if a counted write is in the agent's log, and so outlasts a crash of the agent.
 	Logged bool `json:"logged"`
 	// Saved is true if the write asked for a sync, and would now outlast a power cut too.

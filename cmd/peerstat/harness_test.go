@@ -133,7 +133,7 @@ func (p *process) saysOnce(problem string) {
 }
 
 // diskFields are what a receipt says of the log. Some tests have a bad disk, or a release that has no log.
-var diskFields = regexp.MustCompile(`,"logged":(true|false,"disk":"[^"]+")`)
+var diskFields = regexp.MustCompile(`,"awaited":(true|false),"logged":(true|false,"disk":"[^"]+")`)
 
 // isOver reports whether an epoch has closed, so that a step of inOneEpoch will be repeated.
 func isOver(epoch int64) bool { return time.Now().Unix() > epoch }

@@ -49,6 +49,16 @@ func TestPlantedFaultsInWindowsAreFound(t *testing.T) {
 		"a step left out":         {check.Heals, func(a []*check.Audit) { a[steps].Windows = a[steps].Windows[1:] }},
 		"no window":               {check.Heals, func(a []*check.Audit) { a[whole].Failure, a[whole].Windows = "no reply", nil }},
 		"something owed":          {check.NothingOwed, func(a []*check.Audit) { a[whole].Windows[0].Owed = 1 }},
+		"a node written off":      {check.WriteOffs, func(a []*check.Audit) { a[whole].Windows[0].WrittenOff = 1 }},
+		"amendments":              {check.WriteOffs, func(a []*check.Audit) { a[whole].Windows[0].Amended += 100 }},
+		"a wait with no debt":     {check.Waits, func(a []*check.Audit) { a[whole].Windows[0].Waits = true }},
+		"a wait for a node that is back": {check.NothingOwed, func(a []*check.Audit) {
+			a[whole].Windows[0].Owed, a[whole].Windows[0].WaitingFor = 1, []check.Name{{Region: "any", Node: "any"}}
+		}},
+		"one process made up for by a write-off": {check.ShortShows, func(a []*check.Audit) {
+			a[whole].Windows[0].Final, a[whole].Windows[0].WrittenOff = true, 1
+			a[whole].Windows[0].ByProcess["0.1"]--
+		}},
 		"a wrong quantile":        {check.RankError, func(a []*check.Audit) { a[whole].Windows[0].Values.Quantiles[4].Value *= 1.2 }},
 		"regions that fall short": {check.Views, func(a []*check.Audit) { clear(a[byRegion].Windows[0].Regions) }},
 		"a whole breakdown owed": {check.NothingOwed, func(a []*check.Audit) {

@@ -15,29 +15,27 @@ import (
 func TestNodesThatAreBackAfterHoursPayNoDebtOfANewcomer(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
-	known.Bug(t, "A node that is back after over an hour can make a dead neighbour's minutes final", `a final minute lacks 6`, func(t *testing.T) {
-		s := inRegions(t, ordinary, 10)
-		const newcomer = 9
-		away := span(3, newcomer)
-		s.Nodes[newcomer].Spare = true
-		w := startMidMinute(t, s)
-		w.stop(away...)
-		w.writeFor(2 * time.Minute)
-		w.Start(newcomer, scenario.EmptyDisk)
-		w.writeFor(2 * time.Minute)
-		heal := w.Cut(scenario.Nodes(newcomer))
-		end := w.writeFor(2 * time.Minute)
-		w.Kill(newcomer)
-		heal()
-		w.writeFor(90 * time.Minute)
-		for _, m := range away {
-			w.Start(m, scenario.SameDisk)
-		}
-		w.writeFor(3 * time.Minute)
-		if r, lacks := w.read(end, time.Minute); r.Final {
-			t.Errorf("a final minute lacks %d writes", lacks)
-		}
-	})
+	s := inRegions(t, ordinary, 10)
+	const newcomer = 9
+	away := span(3, newcomer)
+	s.Nodes[newcomer].Spare = true
+	w := startMidMinute(t, s)
+	w.stop(away...)
+	w.writeFor(2 * time.Minute)
+	w.Start(newcomer, scenario.EmptyDisk)
+	w.writeFor(2 * time.Minute)
+	heal := w.Cut(scenario.Nodes(newcomer))
+	end := w.writeFor(2 * time.Minute)
+	w.Kill(newcomer)
+	heal()
+	w.writeFor(90 * time.Minute)
+	for _, m := range away {
+		w.Start(m, scenario.SameDisk)
+	}
+	w.writeFor(3 * time.Minute)
+	if r, lacks := w.read(end, time.Minute); r.Final {
+		t.Errorf("a final minute lacks %d writes", lacks)
+	}
 }
 
 func TestMinutesAreFinalAfterABootWithClocksWeeksBehind(t *testing.T) {

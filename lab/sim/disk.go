@@ -83,7 +83,7 @@ func (m *machine) openBook(cfg node.Config) *own.Book {
 	log := wal.New(m.volume.Dir(folder))
 	m.log, m.syncAt = log, clock.Never
 	book, err := own.Open(own.Config{
-		Log: log, Region: cfg.Region, Name: cfg.Name, Epochs: clock.Epochs{Length: cfg.Epoch},
+		Log: log, Region: cfg.Region, Name: cfg.Name, Seat: cfg.Seat, Epochs: clock.Epochs{Length: cfg.Epoch},
 		IsCopy: m.isCopy, AwaitSync: func(wal.Ticket) { log.Sync() },
 	})
 	if err != nil {

@@ -48,7 +48,6 @@ const (
 	regionBit
 	ipv6Bit
 	portBit
-	unawaitedBit
 )
 
 // The flags of a header's extra fields. Those follow it as a frame, so they cost nothing if there are none, and can grow.
@@ -91,7 +90,7 @@ func (a Addr) senderSize() int { return 4 + int(bitIf(a.is6(), 12)+bitIf(a.port 
 func (h header) append(b []byte) []byte {
 	addr := h.from.Addr
 	flags := bitIf(h.ask, askBit) | bitIf(h.abroad, regionBit) | bitIf(addr.is6(), ipv6Bit) | bitIf(addr.port != usualPort, portBit)
-	b = append(b, flags|bitIf(h.from.Unawaited, unawaitedBit)|byte(h.route))
+	b = append(b, flags|byte(h.route))
 	if h.route != direct {
 		b = h.hop.Append(b)
 	}
@@ -163,7 +162,7 @@ func readOrigin(r *wire.Reader, region uint32, wall time.Duration) (h header, af
 	if flags&portBit != 0 {
 		h.from.Addr.port = r.Uint16()
 	}
-	h.from.Boot, h.from.Unawaited = r.Uint32(), flags&unawaitedBit != 0
+	h.from.Boot = r.Uint32()
 	now := wall.Milliseconds()
 	h.from.Sent = time.Duration(now+(int64(r.Fixed(5))-now)<<24>>24) * time.Millisecond
 	return h, afterHop

@@ -174,7 +174,6 @@ func (e *Endpoint) welcomed(h header, m handshake) {
 	}
 	if m.epoch == e.epoch && m.flags&atSource == 0 && h.from.Boot != e.boot {
 		e.timed(h, roundTrip)
-		e.replied(h.from, m.sent)
 	}
 	e.owner.Welcomed(Welcome{
 		From: h.from, Asked: m.asked, Epoch: m.epoch, AtSource: m.flags&atSource != 0, Vouched: m.vouched,

@@ -46,7 +46,9 @@ type Joiner struct {
 	// reached are the seeds that have replied.
 	reached []link.Addr
 	// NeedSeeds is set while the fleet has never reached most of its seeds.
-	NeedSeeds     bool
+	NeedSeeds bool
+	// IsLast is set if the node has outlasted all the rest of its fleet. Its seeds may never be back.
+	IsLast        bool
 	seedRounds    int
 	nextSeedRound time.Duration
 	// seedsAt is when a node of a large fleet may begin to ask them, and joinedAt when it asked one for its first contacts.
@@ -79,7 +81,7 @@ func (j *Joiner) SetSeeds(seeds []link.Addr, unresolved []string) {
 }
 
 // Alone reports whether the node knows of no other, and so is a network by itself.
-func (j *Joiner) Alone() bool { return !j.HasSeeds() && j.Len() == 0 }
+func (j *Joiner) Alone() bool { return (!j.HasSeeds() || j.IsLast) && j.Len() == 0 }
 
 // HasSeeds reports whether the node was given any seed but itself.
 func (j *Joiner) HasSeeds() bool { return len(j.seeds)+len(j.unresolved) > 0 }

@@ -93,7 +93,11 @@ func (n *Node) readWindow(r *read, span recall.Span, then func(past.Figures)) {
 			r.done(Result{}, err)
 			return
 		}
-		then(f)
+		if one := []past.Figures{f}; r.ask.Live {
+			then(f)
+		} else {
+			n.findAwaited(one, func() { then(one[0]) })
+		}
 	})
 }
 
@@ -107,7 +111,7 @@ func (n *Node) readMinutes(r *read) {
 	case r.ask.Step > 0:
 		ask := past.WindowAsk{Metrics: r.ask.Metrics, Labels: r.ask.Labels, ByRegion: r.ask.ByRegion}
 		n.past.ReadSteps(ask, end-int64(r.ask.Window/time.Minute), end, int64(r.ask.Step/time.Minute), func(steps []past.Figures, err error) {
-			n.past.AllowForTheAway(steps, func() {
+			n.findAwaited(steps, func() {
 				var all Result
 				for _, f := range steps {
 					all.Steps = append(all.Steps, windowResult(r.ask, n.answerOver(f, began), f))
@@ -118,14 +122,7 @@ func (n *Node) readMinutes(r *read) {
 	case span.Last < span.First:
 		r.done(Result{Answer: Answer{Epoch: span.Last, Final: true, Reason: "no epoch opens in those minutes"}}, nil)
 	default:
-		n.readWindow(r, span, func(f past.Figures) {
-			one := []past.Figures{f}
-			if finish := func() { r.done(windowResult(r.ask, n.answerOver(f, began), one[0]), nil) }; r.ask.Live {
-				finish()
-			} else {
-				n.past.AllowForTheAway(one, finish)
-			}
-		})
+		n.readWindow(r, span, func(f past.Figures) { r.done(windowResult(r.ask, n.answerOver(f, began), f), nil) })
 	}
 }
 

@@ -22,6 +22,8 @@ type Names interface {
 	RanBefore(epoch int64) bool
 	Earlier(started time.Duration) roster.Earlier
 	Vacant(epoch int64, earlier ident.Ranges) (ids ident.Ranges, waits bool)
+	VacantAround(id ident.ID, epoch int64, earlier ident.Ranges) (ids ident.Ranges, waits bool)
+	Fates() []roster.Fate
 }
 
 const (
@@ -92,6 +94,8 @@ func (b *Book) attend(epoch int64) (ids ident.Ranges, again bool) {
 		b.coverAgain(epoch)
 	}
 	if ids != nil && b.host.Names.Knows(epoch) {
+		b.recordFates()
+		b.giveUpNamesakes(epoch)
 		ids = ids.Union(b.coverVacant(epoch))
 	} else {
 		a.uncovered = earliest(a.uncovered, epoch)
@@ -184,20 +188,13 @@ func (b *Book) hasJoinedOthers() bool {
 // lateEpochs is for how many epochs a window can be owed.
 func lateEpochs(epochs clock.Epochs) int64 { return int64(settle.OpenFor / epochs.Length) }
 
-// WriteOff covers the id of another node in the epochs from first to last, on an operator's word that it will deliver nothing more.
-func (b *Book) WriteOff(id ident.ID, first, last int64) {
-	b.amend(id, first, last, func(first, last int64) *body.Body {
-		return body.Signed(body.Cover(first, last, func(int64) ident.Ranges { return id.Range() }), body.Tenure{Last: last, Ended: true})
-	})
-}
-
 // Unlogged says that the node has run without making rows since about an epoch, so that it has none to deliver. Call it before Begin.
 // Its neighbours may go by an earlier epoch, so its ids are covered for longer than it says that it sat out.
 func (b *Book) Unlogged(since int64) {
 	if a, minute := &b.attendance, int64(time.Minute/b.host.Epochs.Length)+1; a.next == 0 {
 		a.first, a.next, a.uncovered, a.sure = since-minute, since-minute, since-3*minute, true
 		b.check.followsUnlogged = true
-		b.WriteOff(b.host.ID, a.uncovered, a.next)
+		b.noteEnded(a.uncovered, a.next)
 	}
 }
 

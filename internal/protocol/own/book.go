@@ -21,6 +21,7 @@ import (
 	"peerstat/internal/base/clock"
 	"peerstat/internal/base/ident"
 	"peerstat/internal/figures/summary"
+	"peerstat/internal/protocol/roster"
 	"peerstat/internal/protocol/settle"
 	"peerstat/internal/protocol/settle/body"
 	"peerstat/internal/protocol/wal"
@@ -31,10 +32,11 @@ const keptFor = time.Minute
 
 // Host is what a Book needs of its node.
 type Host struct {
-	ID   ident.ID
-	Name string
-	Boot uint32
-	// Seat is as in body.Tenure, and ForgetAfter as in roster.Host.
+	ID           ident.ID
+	Name, Region string
+	Boot         uint32
+	// Seat and Ephemeral are as in body.Tenure, and ForgetAfter as in roster.Host.
+	Ephemeral   bool
 	Seat        uint32
 	ForgetAfter time.Duration
 	Epochs      clock.Epochs
@@ -74,6 +76,8 @@ type Book struct {
 	madeUp     uint64
 	attendance attendance
 	namesakes  namesakes
+	// fates are those of the neighbours that this process has put into rows.
+	fates []roster.Fate
 	// open is the epoch of the latest page. unsealed is that page, until it has its marks.
 	open     int64
 	unsealed *Page
@@ -316,7 +320,7 @@ func (b *Book) saveIndexes() {
 func (r *row) add(pages []*Page, turns *body.Turns) []byte {
 	defer turns.Take(r.bytes)()
 	for _, p := range pages {
-		r.figures = body.Marked(sum(r.figures, p.figures()), p.epoch, p.marks)
+		r.figures = body.Marked(sum(r.figures, body.Unawaited(p.figures(), p.unawaited)), p.epoch, p.marks)
 		if p.tenure.Disk != 0 && (r.figures != nil || p.tenure.Ended || p.claims != nil) {
 			r.figures = body.Signed(r.figures, p.tenure, p.claims...)
 		}

@@ -24,6 +24,12 @@ type move struct {
 	markedIn int64
 }
 
+// Former returns the id that the log had before a change of name or region, if this process has taken that node's place.
+func (b *Book) Former() (id ident.ID, ok bool) {
+	m := b.feeders.move
+	return m.from, m.isHeir && m.from != ident.ID{} && m.from != b.host.ID
+}
+
 // markMove comes before a write is logged. A process that no feeder and no sender of totals has reached has made nothing out of date.
 func (b *Book) markMove(w *Write) {
 	t, m := &b.feeders, &b.feeders.move

@@ -24,9 +24,11 @@ type Page struct {
 	ticket          wal.Ticket
 	// entries are the writes of a late page. Those of any other are in the node's Readings.
 	entries [][]byte
-	marks   []body.Mark
-	tenure  body.Tenure
-	claims  []body.Claim
+	// unawaited counts the writes that were.
+	unawaited int
+	marks     []body.Mark
+	tenure    body.Tenure
+	claims    []body.Claim
 	// figures is set by the close. It runs beside the node.
 	figures func() *body.Body
 }
@@ -69,6 +71,7 @@ func (p *Page) Log(w *Write) wal.Ticket {
 		return wal.Needless
 	}
 	p.book.markMove(w)
+	p.unawaited += w.amends()
 	var room [64]byte
 	p.append(w.head(room[:0], p.epoch, p.epoch, p.place), w.Encoded, p.book.noteMemo(w.Memo))
 	p.book.take(w, p, p.epoch)

@@ -20,6 +20,8 @@ type Write struct {
 	Feeder  Feeder
 	// Memo, if not nil, is given to the next process by Book.Memos.
 	Memo []byte
+	// Unawaited is set if windows may not wait for the node.
+	Unawaited bool
 	// Encoded is set by Encode. It must be if the Book has a disk, or if the write only settles.
 	Encoded []byte
 }
@@ -27,6 +29,14 @@ type Write struct {
 // IsBlank reports whether the write has nothing to keep.
 func (w *Write) IsBlank() bool {
 	return w.Feeder.ID == "" && w.Memo == nil && !slices.ContainsFunc(w.Batches, func(b *summary.Batch) bool { return !b.IsBlank() })
+}
+
+// amends returns 1 if a write that is not dated counts among a window's amendments.
+func (w *Write) amends() int {
+	if w.Unawaited && slices.ContainsFunc(w.Batches, (*summary.Batch).MayHaveReadings) {
+		return 1
+	}
+	return 0
 }
 
 // Encode sets Encoded, in room, unless it is set already. It needs no lock on the node, and fails if a batch is not valid.
@@ -37,7 +47,13 @@ func (w *Write) Encode(room []byte) (err error) {
 	return err
 }
 
+// unawaitedBit is logged above any count of nodes.
+const unawaitedBit = 1 << 30
+
 func (w *Write) head(b []byte, epoch, open int64, at body.Place) []byte {
+	if w.Unawaited && at.Expected > 0 {
+		at.ExpectedHere |= unawaitedBit
+	}
 	b = wire.AppendInt(wire.AppendInt(binary.AppendVarint(binary.AppendVarint(b, epoch), open-epoch), at.Expected), at.ExpectedHere)
 	b = wire.AppendBytes(b, w.Feeder.ID)
 	if w.Feeder.ID != "" {
@@ -56,6 +72,7 @@ type entry struct {
 func readEntry(b []byte) (entry, error) {
 	r := wire.NewReader(b)
 	e := entry{epoch: r.Varint(), late: r.Varint(), place: body.Place{Expected: r.Int(math.MaxInt32), ExpectedHere: r.Int(math.MaxInt32)}}
+	e.Unawaited, e.place.ExpectedHere = e.place.ExpectedHere >= unawaitedBit, e.place.ExpectedHere%unawaitedBit
 	if e.Feeder.ID = string(r.Bytes(MaxFeederID)); e.Feeder.ID != "" {
 		e.Feeder.Sequence, e.Feeder.Position = r.Uvarint(), string(r.Bytes(MaxPosition))
 	}
@@ -80,14 +97,14 @@ type replayed struct {
 	summary.Readings
 	epoch int64
 	place body.Place
-	// writes counts those that have readings.
-	writes int
+	// writes counts those that have readings, and unawaited those of them that were.
+	writes, unawaited int
 }
 
 func (r *replayed) add(e entry) error {
 	err := r.Add(e.Batches...)
 	if err == nil && slices.ContainsFunc(e.Batches, (*summary.Batch).MayHaveReadings) {
-		r.writes++
+		r.writes, r.unawaited = r.writes+1, r.unawaited+e.amends()
 	}
 	return err
 }
@@ -119,7 +136,7 @@ func (p *replay) end() *body.Body {
 			parts = append(parts, body.Amending(body.Uncounted(leaf, p.region), r.writes, p.source))
 		} else {
 			leaf.Stopping, leaf.Incomplete, r.place.Region = 0, 1, p.region
-			parts = append(parts, body.Counted(leaf, r.place).Covering(p.origin.ID.Range()))
+			parts = append(parts, body.Unawaited(body.Counted(leaf, r.place).Covering(p.origin.ID.Range()), r.unawaited))
 		}
 	}
 	p.figures = sumAll(parts)

@@ -105,7 +105,9 @@ func (c piece) sheet(ask WindowAsk) (sheet, error) {
 		kept.fleet.Owed = max(kept.fleet.Owed, c.owed)
 		return kept, nil
 	}
-	return c.liveSheet(ask).orMoreOf(kept, ask.ByRegion)
+	live := c.liveSheet(ask)
+	live.fleet.Debts, live.proof.Amended = kept.fleet.Debts, kept.proof.Amended
+	return live.orMoreOf(kept, ask.ByRegion)
 }
 
 // orMoreOf returns the sheet with each series of the other's in place of its own, in each region where that has more of it.
@@ -247,6 +249,8 @@ type surroundings struct {
 	oldest int64
 	// old is set if it is too late for any to grow.
 	old bool
+	// unsettled is the first epoch whose rows may still be on their way on a calm day.
+	unsettled int64
 	// These are as in Host.
 	reachesKeepers, isWithMost bool
 	// stated is the size of the fleet that the operator has given the node for the epochs from statedFrom on, or 0.
@@ -258,7 +262,8 @@ type surroundings struct {
 
 func (p *Reader) surroundingsOf(in recall.Span, names map[uint32]string) surroundings {
 	known := surroundings{answers: p.answers(in), old: p.isOld(in.Last), reachesKeepers: p.ReachesKeepers(), isWithMost: p.IsWithMost(), names: names}
-	known.oldest, known.stated, known.statedFrom = p.oldest(), p.Expect, p.statedFrom(known.answers)
+	known.oldest, known.unsettled = p.oldest(), p.Epochs.At(p.Now.Wall-settlesIn)
+	known.stated, known.statedFrom = p.Expect, p.statedFrom(known.answers)
 	return known
 }
 
@@ -271,6 +276,8 @@ func (p *Reader) namesFor(ask WindowAsk) map[uint32]string {
 
 func figuresOver(ask WindowAsk, pieces []piece, known surroundings) (f Figures, err error) {
 	var fleets []*summary.Window
+	var debts *summary.Debts
+	var amended int64
 	regions, names, open := map[uint32][]*summary.Window{}, map[uint32]string{}, ask.rising
 	for _, c := range pieces {
 		s, err := c.sheet(ask)
@@ -286,6 +293,9 @@ func figuresOver(ask WindowAsk, pieces []piece, known surroundings) (f Figures, 
 			}
 			s.fleet = c.expecting(s.fleet, known.stated, c.First >= known.statedFrom && s.proof.Matched && s.proof.Lost == 0)
 		}
+		if amended += s.proof.Amended; s.fleet.Owed+int64(s.fleet.Lapses) > 0 || s.proof.Lacks > 0 && c.Last < known.unsettled { // Otherwise its rows are only on their way.
+			debts = debts.Union(s.fleet.Debts)
+		}
 		f.lostEpochs, f.lostRows = f.lostEpochs || c.live.lostEpochs, f.lostRows || s.proof.Lost > 0
 		fleets, open = append(fleets, s.fleet), open || c.open || c.settled && !s.isClosed(known) || !c.settled && s.fleet.Owed > 0
 		for id, w := range s.regions {
@@ -299,8 +309,9 @@ func figuresOver(ask WindowAsk, pieces []piece, known surroundings) (f Figures, 
 	f.Summaries, f.Window = fleet.Summaries(ident.Fleet), Window{
 		FirstEpoch: fleet.First, Epochs: fleet.Epochs, MissingEpochs: fleet.Missing, Partial: fleet.Partial+fleet.Missing > 0,
 		Counted: fleet.Counted, Expected: fleet.Expected, MostExpected: fleet.MostExpected, Lowest: fleet.Lowest(),
-		Owed: fleet.Owed, lapses: fleet.Lapses > 0, Open: open,
+		Owed: fleet.Owed, lapses: fleet.Lapses > 0, Open: open, WrittenOff: fleet.WrittenOff, Amended: amended,
 	}
+	f.await(debts, known.old)
 	f.takeRows(known.answers, fleet.Counted) // An answer that counts fewer nodes than the window has been healed since.
 	// An answer that has not healed may know of nodes that the keepers do not, or doubt that it has them all.
 	f.Partial = f.Partial || slices.ContainsFunc(known.answers, func(a Answer) bool {

@@ -12,6 +12,7 @@ import (
 	"peerstat/internal/figures/summary"
 	"peerstat/internal/figures/total"
 	"peerstat/internal/protocol/recall"
+	"peerstat/internal/protocol/roster"
 	"peerstat/internal/protocol/series"
 	"peerstat/internal/protocol/settle"
 	"peerstat/internal/protocol/settle/body"
@@ -48,6 +49,13 @@ type Window struct {
 	MostExpected int
 	// Owed is how many node-epochs of its whole minutes are expected, and have not come.
 	Owed int64
+	// Debts are whom it waits for, as far as rows show that, and WaitingFor the names of the first few once the node has found them.
+	Debts      *summary.Debts
+	WaitingFor []roster.Identity
+	// WrittenOff is how many nodes were given up without having delivered it.
+	WrittenOff int
+	// Amended is as in body.Proof.
+	Amended int64
 	// Open is set while a later read may have more.
 	Open bool
 	// lapses is set if a node aged out in it, and still owes.

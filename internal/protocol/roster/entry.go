@@ -47,6 +47,8 @@ type Label struct {
 	Name, Release string
 	// Said is when the process last gave the label. The latest wins, so a process outlasts any other of its name.
 	Started, Said time.Duration
+	// Ephemeral is set if its disk goes with it.
+	Ephemeral bool
 }
 
 func (l *Label) compare(other *Label) int {
@@ -80,12 +82,19 @@ type entry struct {
 	// since is the opening of the first epoch in which the node was known, and counted the close of the last that counted it.
 	since, counted time.Duration
 	rest           rest
+	// stop is set only if the node has stopped or departed.
+	stop stop
 	// due is the last epoch whose totals are to carry the entry as news. It is not shared.
 	due int64
 }
 
 // join is the roster's one rule. It is commutative, associative and idempotent.
 func (e entry) join(other entry) entry {
+	if e.stamp == other.stamp {
+		e.stop = e.stop.join(other.stop)
+	} else if e.stamp < other.stamp {
+		e.stop = other.stop
+	}
 	switch cmp.Or(cmp.Compare(e.stamp, other.stamp), cmp.Compare(e.state, other.state)) {
 	case -1:
 		e.stamp, e.state, e.missed, e.until = other.stamp, other.state, other.missed, other.until
@@ -103,6 +112,8 @@ func (e entry) join(other entry) entry {
 }
 
 func (e *entry) isTombstone() bool { return e.state > stopped }
+
+func (e *entry) hasStopped() bool { return e.state == stopped || e.state == departed }
 
 func (e *entry) isSilent() bool { return e.state == up && e.missed > 0 }
 
@@ -127,6 +138,9 @@ func (e *entry) hash(d detail) uint64 {
 	if d&withSilence != 0 && e.state == stopped {
 		stamp += uint64(min(e.missed, stopMisses))
 	}
+	if e.state == departed && !e.stop.ephemeral && e.stop.released > 0 {
+		stamp++
+	}
 	if d&withLabels != 0 && e.label != nil {
 		more = uint64(e.label.Started)
 	}
@@ -149,13 +163,24 @@ func readTime(r *wire.Reader, from time.Duration) time.Duration {
 	return from + time.Duration(ms)*time.Millisecond
 }
 
-// append appends the entry after its length. The label may be left out. e10c37fd reads nothing after it.
+// The flags above the state in an entry's byte. Releases that awaited no stop saved none.
+const (
+	hasStopBit = 1 << (iota + 4)
+	ephemeralStopBit
+	ephemeralLabelBit
+)
+
+// append appends the entry after its length. The label may be left out.
 func (e *entry) append(b []byte, labelled bool) []byte {
 	item := binary.BigEndian.AppendUint64(make([]byte, 0, 64), uint64(e.key))
-	item = wire.AppendInt(appendTime(append(item, byte(e.state)), e.stamp, 0), int(e.missed)<<2|int(e.basis))
+	flags := oneIf(e.hasStopped())*(hasStopBit|ephemeralStopBit*oneIf(e.stop.ephemeral)) | ephemeralLabelBit*oneIf(e.label != nil && e.label.Ephemeral)
+	item = wire.AppendInt(appendTime(append(item, byte(e.state)|byte(flags)), e.stamp, 0), int(e.missed)<<2|int(e.basis))
 	item = appendTime(appendTime(item, e.since, e.stamp), e.counted, e.stamp)
 	if e.isTombstone() {
 		item = appendTime(item, e.until, e.stamp)
+	}
+	if e.hasStopped() {
+		item = appendTime(item, e.stop.released, 0)
 	}
 	if labelled && e.label != nil {
 		item = appendTime(wire.AppendBytes(wire.AppendBytes(item, e.label.Name), e.label.Release), e.label.Started, e.stamp)
@@ -176,7 +201,8 @@ func (e *entry) append(b []byte, labelled bool) []byte {
 func readEntries(list *wire.Reader) (entries []entry) {
 	for range list.Int(min(maxEntries, list.Len())) {
 		r := wire.NewReader(list.Bytes(list.Len()))
-		e := entry{key: roll.KeyOf(ident.ID{Node: r.Uint64()}, true), state: state(r.Byte()), stamp: readTime(r, 0)}
+		key, flags := roll.KeyOf(ident.ID{Node: r.Uint64()}, true), r.Byte()
+		e := entry{key: key, state: state(flags % hasStopBit), stamp: readTime(r, 0)}
 		if e.state > left {
 			continue
 		}
@@ -185,8 +211,13 @@ func readEntries(list *wire.Reader) (entries []entry) {
 		if e.isTombstone() {
 			e.until = readTime(r, e.stamp)
 		}
+		if flags&hasStopBit != 0 {
+			e.stop = stop{ephemeral: flags&ephemeralStopBit != 0, released: readTime(r, 0)}
+		} else if e.hasStopped() {
+			e.stop = stop{ephemeral: true, released: e.stamp}
+		}
 		if name := string(r.Bytes(ident.MaxName)); name != "" {
-			e.label = &Label{Name: name, Release: string(r.Bytes(MaxRelease)), Started: readTime(r, e.stamp)}
+			e.label = &Label{Name: name, Ephemeral: flags&ephemeralLabelBit != 0, Release: string(r.Bytes(MaxRelease)), Started: readTime(r, e.stamp)}
 			e.label.Said = readTime(r, e.label.Started)
 		}
 		if e.isSilent() && r.Len() > 0 {

@@ -34,8 +34,6 @@ type Self struct {
 	Clones int
 	// Outlived is set if an older one runs, so that the name does not end with this process.
 	Outlived bool
-	// Withholds is set while the fleet must not be told that it ends.
-	Withholds bool
 }
 
 // own is what the process has said of itself.
@@ -83,9 +81,7 @@ func (r *Roster) stepOwn(s Self) time.Duration {
 		return clock.Never
 	}
 	if s.Ends {
-		if !s.Withholds {
-			r.announceEnd()
-		}
+		r.announceEnd()
 		return clock.Never
 	}
 	if r.IsWide() && !r.isPlaced {
@@ -125,6 +121,7 @@ func (r *Roster) announceEnd() {
 	if o.end = r.ownEntry(stopped, stamp); o.ForGood {
 		o.end.bury(left, closed)
 	}
+	o.end.stop.ephemeral = r.host.Label.Ephemeral
 	if held, _ := r.home.get(o.end.key); o.First > o.Last {
 		o.end.counted = held.counted
 	} else {
@@ -182,8 +179,8 @@ func (r *Roster) Heard(from link.Sender) {
 			continue
 		}
 		e, _ := h.get(roll.KeyOf(from.ID, true))
-		if (e.state == stopped || e.state == departed) && from.Sent > h.closeOf(h.epochOf(e.stamp))+longestStop {
-			e.state, e.stamp, e.missed, e.until = up, millis(from.Sent), 0, 0
+		if e.hasStopped() && from.Sent > h.closeOf(h.epochOf(e.stamp))+longestStop {
+			e.state, e.stamp, e.missed, e.until, e.stop = up, millis(from.Sent), 0, 0, stop{}
 			r.learn(h, []entry{e}, r.closed+1)
 		}
 	}
@@ -222,8 +219,8 @@ func (r *Roster) Adopted(head summary.Head) {
 func (r *Roster) ForgetNode(m Member, epoch int64) {
 	switch h, e := r.copyFor(r.blockOf(m.ID), true), m.entry; {
 	case h == nil:
-	case e.state == stopped || e.state == departed:
-		e.bury(departed, h.closeOf(epoch))
+	case e.hasStopped():
+		h.forgetStop(&e, epoch)
 		r.announce(h, e)
 	default:
 		r.announce(h, h.forgotten(e.key, epoch))

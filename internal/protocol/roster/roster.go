@@ -89,6 +89,8 @@ type Roster struct {
 	keeping   keeping
 	hops      []*hop
 	queries   queries
+	// identified are the nodes and regions whose names have lately been asked for.
+	identified map[ident.Prefix]identity
 }
 
 // held is a block with what this node knows of its copy.
@@ -307,6 +309,7 @@ func (r *Roster) Advance(closed int64, previous *total.Total) {
 	if r.sideHubs = nil; previous != nil && r.IsMajority(previous) && !r.Unsure {
 		r.settle(r.view(previous))
 		r.keepEarlierNames()
+		r.askForLabels()
 	} else if previous != nil && previous.IsAbridged() {
 		r.sideHubs = idsOf(previous.Hubs())
 	}
@@ -357,6 +360,9 @@ func (r *Roster) settle(v *view) {
 				r.makeDue(e, epoch+1)
 			}
 		})
+		if row.Present() > 0 && !v.strangers && !blind {
+			h.ageStops(epoch, r.silentEpochs(), func(e *entry) { r.makeDue(e, epoch+1) })
+		}
 		// A forgotten node that is back takes the place of one that was kept.
 		if o := h.obeyed; limit > 0 && o.keep > 0 && o.closed+remembers(r.host.Epochs) > r.closeOf(epoch) {
 			h.forget(h.epochOf(o.closed), o.keep, o.absent, func(e *entry) { r.makeDue(e, epoch+1) })

@@ -31,6 +31,8 @@ type company struct {
 	// overdue is set from keepersReplyIn after Pass, and on a strained node stalled from twice that.
 	overdue, stalled bool
 	movedAt          time.Duration
+	// began is the wall time of Stop.
+	began time.Duration
 	// givenUp are the floors of takers with as much room as this node.
 	givenUp floors
 }
@@ -70,7 +72,7 @@ func (s *Service) Stop() {
 	if s.stopping {
 		return
 	}
-	s.stopping = true
+	s.stopping, s.company.began = true, s.Now.Wall
 	for _, sh := range s.shelves {
 		for _, t := range sh.ties {
 			s.withdraw(t)
@@ -151,8 +153,9 @@ func (s *Service) mayBeLast(sh *shelf, e *entry) bool {
 	return !s.keepersStay(sh) && (!s.isFresh(e) || !s.Link.Strained())
 }
 
+// isFresh goes by the stop's beginning, so that a row which it has left to others is not missed at its end.
 func (s *Service) isFresh(e *entry) bool {
-	return e.Level <= Live && time.Duration(e.End())*time.Second > s.Now.Wall-freshFor
+	return e.Level <= Live && time.Duration(e.End())*time.Second > s.company.began-freshFor
 }
 
 // Stranded returns the rows that a stopping node cannot show to be on the disk of a peer that stays, and that no peer can make again.

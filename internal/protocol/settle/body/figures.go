@@ -116,7 +116,9 @@ func (f Figures) Add(rows []settle.Row) ([]byte, error) {
 	defer f.Turns.Take(bytesOf(rows))()
 	sum, err := fold(rows, func(row settle.Row) (*Body, error) {
 		b := f.decode(row, selection{})
-		if b.marks, b.tenure, b.claims = nil, (Tenure{}), nil; row.Level == settle.Region {
+		if b.marks, b.tenure, b.claims = nil, (Tenure{}), nil; row.Level == settle.Process {
+			b.dropNames()
+		} else if row.Level == settle.Region {
 			b.leaveRegion(row.ID.Region)
 		}
 		return b, nil
@@ -127,8 +129,8 @@ func (f Figures) Add(rows []settle.Row) ([]byte, error) {
 		return sumWith(summary.AddClusters, parts)
 	})
 	if err == nil && rows[0].Level == settle.Process {
-		if unpaid := f.unpaid(rows); unpaid != nil {
-			sum, err = Sum(sum, unpaid)
+		if arrears := f.arrears(rows); arrears != nil {
+			sum, err = Sum(sum, arrears)
 		}
 	}
 	return encode(sum, err)

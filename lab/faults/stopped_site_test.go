@@ -8,10 +8,24 @@ import (
 
 	"peerstat/internal/protocol/node"
 	"peerstat/internal/testtool"
-	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
 )
+
+// expectAwaitedThroughCut checks that so many nodes take writes inside a cut, that no minute is final without those, and that all are after the heal.
+func (w *writers) expectAwaitedThroughCut(heal func(), nodes int) {
+	w.t.Helper()
+	w.writeFor(30 * time.Second)
+	w.expectWriters(nodes)
+	end := w.writeFor(5*time.Minute) - 2*time.Minute
+	for _, end := range []time.Duration{end, end - time.Minute} {
+		if r, lacks := w.read(end, time.Minute); lacks > 0 && (r.Final || r.Window.Owed == 0 || len(r.Window.WaitingFor) == 0) {
+			w.t.Errorf("a minute lacks %d writes, and is final (%v), is owed %d and waits for %v", lacks, r.Final, r.Window.Owed, r.Window.WaitingFor)
+		}
+	}
+	heal()
+	w.expectFinal(w.writeFor(4*time.Minute)-2*time.Minute, 8*time.Minute, 0)
+}
 
 func TestAFleetUnderItsStatedSizeTakesWritesThroughADeploy(t *testing.T) {
 	t.Parallel()
@@ -64,7 +78,7 @@ func TestNodesWithANewEpochLengthTakeWrites(t *testing.T) {
 	s.sell(1, false, 0, 1)
 }
 
-func TestASiteWhoseLastProcessesWereNeverCountedTakesNoWriteInACut(t *testing.T) {
+func TestASiteWhoseLastProcessesWereNeverCountedIsAwaitedInACut(t *testing.T) {
 	t.Parallel()
 	w, site := startMidMinute(t, inRegions(t, ordinary, 4, 2)), span(4, 6)
 	for _, m := range site {
@@ -75,12 +89,10 @@ func TestASiteWhoseLastProcessesWereNeverCountedTakesNoWriteInACut(t *testing.T)
 		w.Start(m, scenario.SameDisk)
 	}
 	w.until(w.Now() + 2*time.Second)
-	w.restartIntoCut(site, scenario.SameDisk)
-	w.writeFor(time.Minute)
-	w.expectWriters(4)
+	w.expectAwaitedThroughCut(w.restartIntoCut(site, scenario.SameDisk), 6)
 }
 
-func TestASiteThatHearsTheFleetAndIsNotHeardTakesNoWrite(t *testing.T) {
+func TestASiteThatHearsTheFleetAndIsNotHeardIsAwaited(t *testing.T) {
 	t.Parallel()
 	w, site := startMidMinute(t, inRegions(t, ordinary, 3, 3, 2)), span(6, 8)
 	w.stop(site...)
@@ -89,15 +101,11 @@ func TestASiteThatHearsTheFleetAndIsNotHeardTakesNoWrite(t *testing.T) {
 	for _, m := range site {
 		w.Start(m, scenario.SameDisk)
 	}
-	w.expectFinal(w.writeFor(6*time.Minute)-3*time.Minute, time.Minute, 0)
-	w.expectWriters(6)
-	heal()
-	w.writeFor(20 * time.Second)
-	w.expectWriters(8)
+	w.expectAwaitedThroughCut(heal, 8)
 }
 
-// One node is dead, so the others never make 90%. They take writes only if one of them is still awaited.
-func TestRestartsLeaveSomeNodeAwaited(t *testing.T) {
+// One node is dead, so the others never make 90%.
+func TestNodesTakeWritesAfterAnyRestarts(t *testing.T) {
 	seeds(t, 12, func(seed uint64) {
 		random := rand.New(rand.NewPCG(seed, 1))
 		w, rest := startMidMinute(t, inRegions(t, scenario.Options{Seed: seed, Day: scenario.Lossy}, 3, 2)), span(0, 4)
@@ -129,8 +137,8 @@ func TestRestartsLeaveSomeNodeAwaited(t *testing.T) {
 	})
 }
 
-// Whenever a site stops, and however briefly it has run, the rest rely on that.
-func TestASiteThatHasStoppedTakesNoWriteInACut(t *testing.T) {
+// Whenever a site stops, and however briefly it has run, the rest wait for it.
+func TestASiteThatHasStoppedIsAwaitedInACut(t *testing.T) {
 	seeds(t, 12, func(seed uint64) {
 		random := rand.New(rand.NewPCG(seed, 1))
 		size := 2 + random.IntN(8)
@@ -151,56 +159,34 @@ func TestASiteThatHasStoppedTakesNoWriteInACut(t *testing.T) {
 			w.Stop(m)
 			w.until(w.Now() + gap)
 		}
-		w.restartIntoCut(site, scenario.SameDisk)
-		w.expectFinal(w.writeFor(5*time.Minute)-2*time.Minute, time.Minute, 0)
+		w.expectAwaitedThroughCut(w.restartIntoCut(site, scenario.SameDisk), 3+size)
 	})
-}
-
-func TestAScrapeIsTakenAtASiteThatRefusesWrites(t *testing.T) {
-	t.Parallel()
-	w := startMidMinute(t, inRegions(t, ordinary, 4, 3))
-	heal := w.restartIntoCut(span(4, 7), scenario.SameDisk)
-	w.writeFor(time.Minute)
-	w.expectWriters(4)
-	w.writeAs(4, node.Write{Scraped: true})
-	w.writeAs(4, node.Write{Scraped: true, At: w.Open(w.Base() + w.At(w.Now()) - 1)})
-	heal()
-	w.expectFinal(w.writeFor(5*time.Minute)-2*time.Minute, 6*time.Minute, 0)
 }
 
 func TestAScrapeOfTwoProcessesOfANameCountsOnce(t *testing.T) {
 	t.Parallel()
-	w, clone := startCloned(t, 2)
-	w.writeAs(2, node.Write{Scraped: true})
-	w.writeAs(clone, node.Write{Scraped: true})
+	w, clone := startCloned(t, 2, nil)
+	w.writeAs(2, node.Write{})
+	w.writeAs(clone, node.Write{})
 	w.confirmed[w.Base()+w.At(w.Now())]--
 	w.stop(clone)
 	w.expectFinal(w.writeFor(5*time.Minute)-2*time.Minute, 4*time.Minute, 0)
 }
 
-// startOnStaleState has a site stop and start inside a cut. One node's state is from before the stop.
-func startOnStaleState(t *testing.T, noted bool) {
-	var stale []byte
-	w := &writers{startWith(t, inRegions(t, ordinary, 4, 3), sim.Options{Unfed: true, Unchecked: true, Configure: func(m int, cfg *node.Config) {
-		if m == 4 && stale != nil {
-			cfg.Saved, cfg.SignedOff = stale, noted
+func TestASiteIsAwaitedInACutWhateverItsDisksSayOfTheStop(t *testing.T) {
+	each(t, map[string]bool{"a state from before it": true, "no state": false}, func(t *testing.T, hasState bool) {
+		var stale []byte
+		hasStopped := false
+		w := &writers{startWith(t, inRegions(t, ordinary, 4, 3), sim.Options{Unfed: true, Unchecked: true, Configure: func(m int, cfg *node.Config) {
+			if m == 4 && hasStopped {
+				cfg.Saved = stale
+			}
+		}}), map[int64]int{}}
+		if w.until(w.midway(8)); hasState {
+			stale = w.save(4)
 		}
-	}}), map[int64]int{}}
-	w.until(w.midway(8))
-	stale = w.save(4)
-	w.restartIntoCut(span(4, 7), scenario.SameDisk)
-	w.expectFinal(w.writeFor(6*time.Minute)-3*time.Minute, time.Minute, 0)
-}
-
-func TestASiteThatStoppedOnAFullDiskTakesNoWriteInACut(t *testing.T) {
-	t.Parallel()
-	startOnStaleState(t, true)
-}
-
-func TestASiteThatStoppedOnAReadOnlyDiskTakesNoWriteInACut(t *testing.T) {
-	t.Parallel()
-	known.Bug(t, "A site that cannot know that its stop was heard can start inside a cut, and not be awaited", `lacks 18 writes, and owes 0 \(final: true\)`, func(t *testing.T) {
-		startOnStaleState(t, false)
+		hasStopped = true
+		w.expectAwaitedThroughCut(w.restartIntoCut(span(4, 7), scenario.SameDisk), 7)
 	})
 }
 
@@ -210,23 +196,7 @@ func stopDeaf(t *testing.T, rest, size int, deafFor time.Duration) {
 	mend := w.Impair(scenario.LinkFault{From: scenario.Nodes(span(0, rest)...), To: scenario.Nodes(site...), OneWay: true, Loss: 1})
 	w.until(w.Now() + deafFor)
 	heal := w.restartIntoCut(site, scenario.SameDisk)
-	end := w.writeFor(6*time.Minute) - 3*time.Minute
-	if r, lacks := w.read(end, time.Minute); r.Final && lacks > 0 {
-		t.Fatalf("a final minute lacks %d writes", lacks)
-	}
-	mend()
-	heal()
-	w.writeFor(3 * time.Minute)
-	w.expectFinal(end, time.Minute, 0)
-	w.expectWriters(rest + size)
-}
-
-func TestASiteThatHeardNothingAtItsStopTakesNoWriteInACut(t *testing.T) {
-	t.Parallel()
-	w, site := startMidMinute(t, inRegions(t, ordinary, 4, 3)), span(4, 7)
-	w.Impair(scenario.LinkFault{From: scenario.Nodes(span(0, 4)...), To: scenario.Nodes(site...), OneWay: true, Loss: 1})
-	w.restartIntoCut(site, scenario.SameDisk)
-	w.expectFinal(w.writeFor(6*time.Minute)-3*time.Minute, time.Minute, 0)
+	w.expectAwaitedThroughCut(func() { mend(); heal() }, rest+size)
 }
 
 func TestAStopWithNoReplyLeavesNoFinalMinuteShort(t *testing.T) {
@@ -237,37 +207,30 @@ func TestAStopWithNoReplyLeavesNoFinalMinuteShort(t *testing.T) {
 
 func TestMostOfAFleetThatHeardNothingAtItsStopLeavesNoFinalMinuteShort(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "A site that cannot know that its stop was heard can start inside a cut, and not be awaited", `a final minute lacks \d+ writes`, func(t *testing.T) {
-		stopDeaf(t, 3, 6, 0)
-	})
+	stopDeaf(t, 3, 6, 0)
 }
 
 func TestALargeSiteThatHeardNothingAtItsStopLeavesNoFinalMinuteShort(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
-	known.Bug(t, "A site that cannot know that its stop was heard can start inside a cut, and not be awaited", `a final minute lacks \d+ writes`, func(t *testing.T) {
-		stopDeaf(t, 34, 22, 0)
-	})
+	stopDeaf(t, 34, 22, 0)
 }
 
 func TestTwoOfThreeTakeWritesThoughTheThirdCrashedBetweenTheirStops(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "A crash during a restart can leave a fleet refusing writes", `0 nodes confirm a write`, func(t *testing.T) {
-		w := startMidMinute(t, inRegions(t, ordinary, 3))
-		w.stop(0)
-		w.writeFor(20 * time.Second)
-		w.Kill(1)
-		w.writeFor(10 * time.Second)
-		w.Stop(2)
-		w.until(w.Now() + time.Minute)
-		w.Start(0, scenario.SameDisk)
-		w.Start(2, scenario.SameDisk)
-		w.writeFor(time.Minute)
-		w.expectWriters(2)
-	})
+	w := startMidMinute(t, inRegions(t, ordinary, 3))
+	w.stop(0)
+	w.writeFor(20 * time.Second)
+	w.Kill(1)
+	w.writeFor(10 * time.Second)
+	w.Stop(2)
+	w.until(w.Now() + time.Minute)
+	w.Start(0, scenario.SameDisk)
+	w.Start(2, scenario.SameDisk)
+	w.writeFor(time.Minute)
+	w.expectWriters(2)
 }
 
-// The last to stop hears from nobody, and must not take the dead node for one that may have heard it.
 func TestAFleetThatStopsBesideADeadNodeTakesWritesAgain(t *testing.T) {
 	each(t, map[string]time.Duration{"together": 0, "in turn": 3 * time.Second, "slowly": 15 * time.Second}, func(t *testing.T, gap time.Duration) {
 		w, rest := startMidMinute(t, inRegions(t, ordinary, 3)), span(1, 3)
@@ -286,54 +249,46 @@ func TestAFleetThatStopsBesideADeadNodeTakesWritesAgain(t *testing.T) {
 	})
 }
 
-func TestASignOffOutlastsTheSavedState(t *testing.T) {
+func TestASiteThatStoppedAsTheRestCrashedTakesWrites(t *testing.T) {
 	t.Parallel()
-	isLost := false
-	w := &writers{startWith(t, inRegions(t, ordinary, 4, 3), sim.Options{Unfed: true, Unchecked: true, Configure: func(m int, cfg *node.Config) {
-		if m == 4 && isLost {
-			cfg.Saved, cfg.SignedOff = nil, true
-		}
-	}}), map[int64]int{}}
-	w.until(w.midway(8))
-	isLost = true
-	w.restartIntoCut(span(4, 7), scenario.SameDisk)
-	w.expectFinal(w.writeFor(6*time.Minute)-3*time.Minute, time.Minute, 0)
-}
-
-// The site cannot tell that from a link that fails one way.
-func TestAForgetEndsTheRefusalOfASiteThatStoppedAsTheRestCrashed(t *testing.T) {
-	t.Parallel()
-	w, rest := startMidMinute(t, inRegions(t, ordinary, 3, 4)), span(3, 7)
-	for _, m := range rest {
+	w := startMidMinute(t, inRegions(t, ordinary, 3, 4))
+	for _, m := range span(3, 7) {
 		w.Kill(m)
 	}
 	w.restartIntoCut(span(0, 3), scenario.SameDisk)
 	w.writeFor(time.Minute)
-	w.expectWriters(0)
-	testtool.Must(t, w.forgetNodes(0, rest...))
-	w.writeFor(2 * w.s.Epoch)
 	w.expectWriters(3)
 }
 
-func TestAFleetTakesWritesAfterACrashThatLostASignOn(t *testing.T) {
+func TestAFleetTakesWritesAfterACrashDuringARestart(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "A crash during a restart can leave a fleet refusing writes", `0 nodes confirm a write`, func(t *testing.T) {
-		isUnsaved := false
-		w := &writers{startWith(t, inRegions(t, ordinary, 3), sim.Options{Unfed: true, Unchecked: true, Configure: func(m int, cfg *node.Config) {
-			cfg.SignedOff = m == 0 && isUnsaved
-		}}), map[int64]int{}}
-		w.until(w.midway(8))
-		w.Kill(2)
-		w.stop(0)
-		w.Start(0, scenario.SameDisk)
-		w.writeFor(30 * time.Second)
-		w.stop(1)
-		w.Kill(0)
-		isUnsaved = true
-		w.Start(0, scenario.SameDisk)
-		w.Start(1, scenario.SameDisk)
-		w.writeFor(time.Minute)
-		w.expectWriters(2)
+	w := startMidMinute(t, inRegions(t, ordinary, 3))
+	w.Kill(2)
+	w.stop(0)
+	w.Start(0, scenario.SameDisk)
+	w.writeFor(30 * time.Second)
+	w.stop(1)
+	w.restart(0, scenario.SameDisk)
+	w.Start(1, scenario.SameDisk)
+	w.writeFor(time.Minute)
+	w.expectWriters(2)
+}
+
+func TestTheLastNodeTakesWritesAfterARestartOnceTheOthersHaveLeft(t *testing.T) {
+	each(t, map[string]time.Duration{"at once": 0, "soon": 15 * time.Second, "later": 2 * time.Minute}, func(t *testing.T, pause time.Duration) {
+		for last := range 3 {
+			w := startMidMinute(t, inRegions(t, ordinary, 2, 1))
+			for _, m := range without(w.all, last) {
+				for w.Leave(m); w.Running(m); {
+					w.until(w.Now() + 100*ms)
+				}
+			}
+			w.until(w.Now() + pause)
+			w.stop(last)
+			w.Start(last, scenario.SameDisk)
+			w.writeFor(30 * time.Second)
+			w.expectWriters(1)
+		}
 	})
 }
 
