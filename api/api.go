@@ -52,7 +52,13 @@ type Readings struct {
 	At time.Time `json:"at,omitzero"`
 	// Late, with At, is for readings that have just missed their epoch. Their counters and distributions are then also in
 	// the open epoch's answer as Metrics.Late, so that running totals get them. Without At it has no effect.
-	Late bool `json:"late,omitzero"`
+	Late *Late `json:"late,omitempty"`
+}
+
+// Late says from when to when late readings were made, so that they raise no rate of a later time. Each defaults to the request's At.
+type Late struct {
+	From time.Time `json:"from,omitzero"`
+	To   time.Time `json:"to,omitzero"`
 }
 
 // FirstTryHeader is "true" if a named request's readings have never been sent before.

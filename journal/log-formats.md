@@ -51,3 +51,5 @@ One line stays ambiguous: `CLIENT - ann shop [DATE]` has a user with a space, or
 
 The first version was a quarter to a half slower. Keys and values of JSON are now parts of the line and not copies, lines share a block of memory, and whole numbers are written without the float's formatter. These were measured only together.
 The garbage collector's write barriers are the largest cost left, at 15%.
+
+The whole command, on two million combined lines and five alternating runs, did 701,000 to 887,000 lines a CPU second before, and 716,000 to 940,000 after. That leaves out the agent's share.

@@ -28,15 +28,21 @@ func (a *Agent) diagnoseFeeders() {
 	a.set(time.Since(a.started) > feedersWaitUsually && a.HoldsNamedWrites(), "feeders_waiting", "%s", FeedersWait)
 }
 
+// Late is the wall times between which some readings were made.
+type Late struct{ From, To time.Duration }
+
 // RecordLate gives the open epoch a copy of a dated write that has just been taken. The copy stands beside the epoch's
 // own figures, so running totals get it and no window gets it twice.
-func (a *Agent) RecordLate(dated Pending, batches []*summary.Batch) {
+func (a *Agent) RecordLate(dated Pending, batches []*summary.Batch, made Late) {
 	if !dated.receipt.Counted || dated.receipt.Duplicate {
 		return
 	}
+	epochs := clock.Epochs{Length: a.cfg.Epoch}
+	open := epochs.At(time.Duration(time.Now().UnixNano()))
 	var late []*summary.Batch
 	for _, b := range batches {
 		if again := b.AsLate(); again != nil {
+			again.Age = summary.Age{Least: int(open - epochs.At(made.To)), Most: int(open - epochs.At(made.From))}
 			late = append(late, again)
 		}
 	}

@@ -71,3 +71,27 @@ func TestAnAgentThatAwaitsItsPositionsIsNotReadyAndSaysWhy(t *testing.T) {
 	}
 	stays.awaitSettled(t, "lines", written)
 }
+
+func TestALateWriteStandsOnceBesideTheOpenEpochsFigures(t *testing.T) {
+	t.Parallel()
+	a := countedAgent(t)
+	then := time.Now().Add(-30 * time.Second)
+	write := api.Readings{
+		Counters: map[string]uint64{"hits": 7}, Distributions: map[string][]float64{"ms": {1, 2}},
+		At: then, Late: &api.Late{From: then, To: then.Add(time.Second)}, Feeder: &api.Feeder{ID: "f", Sequence: 1},
+	}
+	answers := a.answersOf(t, func() {
+		testtool.Eventually(t, func() (bool, string) {
+			receipt, err := a.client.Record(t.Context(), write)
+			return receipt.Duplicate, fmt.Sprint(receipt, err)
+		})
+	})
+	if count, sum := observed(answers, "ms"); counterTotal(answers, "hits") != 7 || count != 2 || sum != 3 {
+		t.Errorf("%d hits, and %d observations with sum %v", counterTotal(answers, "hits"), count, sum)
+	}
+	for _, answer := range answers {
+		if c, ok := answer.Counters["hits"]; ok && c.Sum.Int64() > 0 || answer.Distributions["ms"].Count > 0 {
+			t.Errorf("epoch %d has them among its own figures: %+v", answer.Epoch, answer.Metrics)
+		}
+	}
+}

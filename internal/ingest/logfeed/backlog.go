@@ -41,8 +41,8 @@ const (
 type parcel struct {
 	writes         writes
 	numbers, bytes int
-	// since is a time before which none of them was written.
-	since time.Time
+	// None of them was written before since, or after until.
+	since, until time.Time
 	timing
 	// named has a number from when it is first sent, and inDoubt is set once the agent may have taken it.
 	named   api.Feeder
@@ -77,7 +77,7 @@ func (s *Stream) pack(unread int) {
 	if s.lines.gathered == 0 {
 		return
 	}
-	p := parcel{since: s.since, timing: s.timing, named: api.Feeder{Position: s.position(unread)}}
+	p := parcel{since: s.since, until: s.until, timing: s.timing, named: api.Feeder{Position: s.position(unread)}}
 	p.writes, p.numbers = s.lines.take()
 	p.bytes = cap(p.writes) + len(p.named.Position)
 	s.backlog.push(p)
@@ -252,15 +252,26 @@ func (s *Stream) send(ctx context.Context, p *parcel, sent int, promise bool) (e
 	return err
 }
 
-// settlesAt returns the time to give to lines that have missed their epoch, whether running totals are still to get them, and whether that time is not their own.
-func (s *Stream) settlesAt(p *parcel) (at time.Time, isRecent, misdated bool) {
-	switch at = p.since; {
-	case p.minute.IsZero():
-		return time.Now(), time.Since(p.since) <= s.lateFor(), true
+// settlesAt returns the time to give to lines that have missed their epoch, and whether that is not their own.
+// If running totals are still to get them, late says when they were written.
+func (s *Stream) settlesAt(p *parcel) (at time.Time, late *api.Late, misdated bool) {
+	at, late, misdated = p.since, &api.Late{From: p.since, To: p.until}, p.minute.IsZero()
+	switch {
+	case misdated:
+		at = time.Now()
 	case p.readLate: // In the middle, since an epoch belongs to the minute in which it opens.
 		at = p.minute.Add(min(time.Minute/2, time.Since(p.minute)))
+		if end := p.minute.Add(time.Minute - 1); end.Before(late.To) && end.After(late.From) {
+			late.To = end
+		}
+		if p.minute.After(late.From) {
+			late.From = p.minute
+		}
 	}
-	return at, min(time.Since(at), time.Since(p.since)) <= s.lateFor(), false
+	if time.Since(late.From) > s.lateFor() {
+		late = nil
+	}
+	return at, late, misdated
 }
 
 // promised returns how long the promise of a write to an epoch lasts, if no unsent line is older than oldest. The agent counts

@@ -79,7 +79,7 @@ func TestLinesThatGrowOldAfterTheyAreReadKeepTheirOwnMinutes(t *testing.T) {
 		time.Sleep(111 * time.Second)
 		s.take(t.Context(), follow.Chunk{Text: []byte(text + "no date\n"), Since: minute.Add(-2 * time.Second)})
 		s.pack(0)
-		if _, isRecent, _ := s.settlesAt(&s.backlog.parcels[0]); !isRecent {
+		if _, late, _ := s.settlesAt(&s.backlog.parcels[0]); late == nil {
 			t.Error("lines of under two minutes ago are kept from running totals")
 		}
 		time.Sleep(10 * time.Second)
@@ -109,7 +109,11 @@ func (a *noteTaker) RecordJSON(_ context.Context, body []byte) (api.Receipt, err
 	case note.At.IsZero():
 		a.got += fmt.Sprintf("%d live; ", lines)
 	default:
-		a.got += fmt.Sprintf("%d in minute %.0f, late %v, flagged %v; ", lines, note.At.Truncate(time.Minute).Sub(a.minute).Minutes(), note.Late, note.Incomplete != nil)
+		late := "no"
+		if note.Late != nil {
+			late = fmt.Sprintf("%.0f-%.0f", note.Late.From.Sub(a.minute).Seconds(), note.Late.To.Sub(a.minute).Seconds())
+		}
+		a.got += fmt.Sprintf("%d in minute %.0f, late %s, flagged %v; ", lines, note.At.Truncate(time.Minute).Sub(a.minute).Minutes(), late, note.Incomplete != nil)
 	}
 	return api.Receipt{Counted: true, Logged: true}, err
 }
@@ -124,12 +128,12 @@ func TestABacklogKeepsItsOwnMinuteAndEntersNoLiveAnswer(t *testing.T) {
 	}{
 		"in its own epoch":                    {second, 5 * second, 9 * second, false, "1 live; "},
 		"just across a close":                 {9900 * time.Millisecond, 10 * second, 10100 * time.Millisecond, false, "1 live; "},
-		"an epoch later":                      {5 * second, 12 * second, 12 * second, false, "1 in minute 0, late true, flagged false; "},
-		"read at once, and sent in the next":  {55 * second, 55 * second, 90 * second, false, "1 in minute 0, late true, flagged false; "},
-		"read in the next minute":             {0, 90 * second, 90 * second, true, "1 in minute 0, late true, flagged false; "},
-		"read in the next, and with no date":  {0, 90 * second, 90 * second, false, "1 in minute 1, late true, flagged true; "},
-		"too old for running totals":          {0, 600 * second, 600 * second, true, "1 in minute 0, late false, flagged false; "},
-		"too old for those, and with no date": {0, 600 * second, 600 * second, false, "1 in minute 10, late false, flagged true; "},
+		"an epoch later":                      {5 * second, 12 * second, 12 * second, false, "1 in minute 0, late 5-12, flagged false; "},
+		"read at once, and sent in the next":  {55 * second, 55 * second, 90 * second, false, "1 in minute 0, late 55-55, flagged false; "},
+		"read in the next minute":             {0, 90 * second, 90 * second, true, "1 in minute 0, late 0-60, flagged false; "},
+		"read in the next, and with no date":  {0, 90 * second, 90 * second, false, "1 in minute 1, late 0-90, flagged true; "},
+		"too old for running totals":          {0, 600 * second, 600 * second, true, "1 in minute 0, late no, flagged false; "},
+		"too old for those, and with no date": {0, 600 * second, 600 * second, false, "1 in minute 10, late no, flagged true; "},
 	} {
 		for _, flow := range []flow{flowing, waiting} {
 			synctest.Test(t, func(t *testing.T) {

@@ -64,6 +64,8 @@ type Stream struct {
 
 	// since is a time before which no gathered line was written, and upTo the same for lines yet to be read.
 	since, upTo time.Time
+	// until is when the last of the gathered lines was read.
+	until time.Time
 	// After a stop while it was behind, one more read has found lines, or else the end.
 	hasMore, isDrained bool
 	sent               time.Time
@@ -107,7 +109,7 @@ func NewStream(lines *Reader, agent Agent, warn func(text string)) *Stream {
 // Run follows the reader's log, or else reads a pipe, until that or ctx ends. It returns nil only if no line was skipped or lost.
 func (s *Stream) Run(ctx context.Context, pipe io.Reader) error {
 	// A read-only token, a bad counter or an agent that is too old for Late shows now, and not with the log's first line.
-	receipt, err := s.agent.RecordJSON(ctx, s.lines.zeros().with(api.Readings{Late: true}))
+	receipt, err := s.agent.RecordJSON(ctx, s.lines.zeros().with(api.Readings{Late: new(api.Late)}))
 	if err != nil {
 		return err
 	}
@@ -178,6 +180,7 @@ func (s *Stream) take(ctx context.Context, chunk follow.Chunk) {
 		}
 	}
 	s.held = chunk.Held != ""
+	read := time.Now()
 	when := timing{minute: chunk.Since.Truncate(time.Minute).UTC()}
 	when.readLate = time.Since(chunk.Since) > parcelSpan+streamStall && !chunk.Since.After(time.Now().Truncate(time.Minute))
 	for line, err := range s.splitter.lines(chunk.Text) {
@@ -190,7 +193,7 @@ func (s *Stream) take(ctx context.Context, chunk follow.Chunk) {
 		if s.lines.gathered == 0 {
 			s.since, s.timing = chunk.Since, when
 		}
-		if err == nil {
+		if s.until = read; err == nil {
 			err = s.lines.add(line)
 		}
 		if err != nil {

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/http"
@@ -46,8 +47,8 @@ func (s *Server) record(body []byte, firstTry bool) (pending agent.Pending, _ *c
 		pending, err = s.agent.Write(node.Write{Write: own.Write{Batches: request.batches, Feeder: writes.feeder}, Epoch: writes.epoch, At: writes.at, FirstTry: firstTry})
 	}
 	if err == nil {
-		if writes.late && writes.at != 0 {
-			s.agent.RecordLate(pending, request.batches)
+		if late := writes.late; late != nil && writes.at != 0 {
+			s.agent.RecordLate(pending, request.batches, agent.Late{From: cmp.Or(late.From, writes.at), To: cmp.Or(late.To, writes.at)})
 		}
 		return pending, nil
 	}
