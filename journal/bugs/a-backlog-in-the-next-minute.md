@@ -19,3 +19,5 @@ Lines with no date have no minute of their own, if they are read in a later one.
 **Measured,** on four real agents with 5,800 lines a second in the CRI's format, some in parts, and a rotation every 7 s. Through 3 kills, 5 stops and 11 pauses, windows had all 1,005,116 lines once, and no epoch had over 1.5% more than was written in it.
 An agent on an empty disk, with another node down, was not ready for 121 s and said why. Its backlog then raised no epoch. The 5 s of lines that its crash took with the disk were lost, and flagged.
 `late` also says from when to when the lines were written. After a follower had been away for 45 s, a rule at 130 lines a second fired on ac96335f for a true 100, and now does not.
+
+**Cost.** A window gets a backlog when its minute settles, which was 29 s after the minute's end, where a live answer brought it at once. Until then the window is short, `incomplete` and not `final`.
