@@ -505,7 +505,7 @@ A bug that is mended *in part* has a rest that is in the [known issues](../../do
 |  | [A region that was forgotten after a deploy stayed owed](a-region-forgotten-after-a-deploy.md) | Mended | `faults.TestADatedWriteKeepsItsRegionsName` |
 |  | [A rename dropped every position](a-rename-dropped-positions.md) | In part | `own.TestAPositionOutlastsARenameButIsNotGivenToAClone`; the rest is a limit: `own.TestAPositionOutlastsARenameAcrossARebootInAContainer` |
 |  | [A restart just before a heal](a-restart-just-before-a-heal.md) | Mended | `faults.TestASiteThatRestartsJustBeforeAHealCallsNoStaleMinuteFinal` |
-|  | [A restart while the clocks were ahead](a-restart-while-the-clocks-were-ahead.md) | In part | `settle.TestTheHistoryOutlastsARestartAfterABackfillByWrongClocks`; `settle.TestTheHistoryOutlastsNewDisksWhileTheClocksAreWrong`, expected to fail |
+|  | [A restart while the clocks were ahead](a-restart-while-the-clocks-were-ahead.md) | Mended | `settle.TestTheHistoryOutlastsARestartAfterABackfillByWrongClocks`, `settle.TestTheHistoryOutlastsNewDisksWhileTheClocksAreWrong` |
 |  | [A restore on new addresses had no final minute](a-restore-on-new-addresses.md) | Mended | `faults.TestAFleetThatIsRestoredElsewhereAwaitsItsOriginalsUntilAnOperatorVouches` |
 |  | [A return that paid a dead node's debt](a-return-that-paid-a-dead-nodes-debt.md) | Open | `faults.TestNodesThatAreBackAfterHoursPayNoDebtOfANewcomer`, expected to fail |
 |  | [A rollback after a crash lacks the crash's log](a-rollback-after-a-crash.md) | Mended | `peerstat.TestLoggedWritesOutlastACrashAndARollbackToe10c37fd` |

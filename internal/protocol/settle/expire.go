@@ -25,6 +25,8 @@ const (
 	// Rows age at most fastestAgeing times as fast as time passes. A whole fleet whose clocks are wrong
 	// by a year then loses the oldest 17 hours in ten minutes, and not everything at once.
 	fastestAgeing = 100
+	// maxLag is over a hundred years, in hours.
+	maxLag = 1 << 20
 )
 
 type expiry struct {
@@ -79,6 +81,31 @@ func agedTo(heaviest map[Period]uint64, wall time.Duration) (newest time.Duratio
 func (s *Service) expired(k Key) bool { return k.expiredAt(s.agedTo()) }
 
 func (s *Service) agedTo() time.Duration { return min(s.expiry.newest, s.Now.Wall) }
+
+// lag returns by how many whole hours the node ages its rows behind its clock.
+func (s *Service) lag() int {
+	if s.expiry.newest == 0 {
+		return 0
+	}
+	return min(int((s.Now.Wall-s.agedTo())/time.Hour), maxLag)
+}
+
+// followLag is told the lag of a peer that gives this node a shelf to keep. A new disk cannot see that all clocks have jumped ahead,
+// and would refuse the history as too old. So it ages its rows as the peer does, unless it knows that nodes ran in the time between.
+func (s *Service) followLag(hours int) {
+	lag := time.Duration(hours) * time.Hour
+	theirs := s.Now.Wall - lag
+	if hours <= s.lag()+1 || theirs <= 0 {
+		return
+	}
+	for _, e := range s.entries {
+		if start := time.Duration(e.Start) * time.Second; e.Span == Hour && e.weight >= OnTime && theirs < start && start < theirs+lag/2 {
+			return
+		}
+	}
+	s.expiry.newest, s.expiry.agedAt = theirs, s.Now.Mono
+	s.revive()
+}
 
 // revive is for when the fleet's clocks have come back. Rows that had expired by them are offered and added up again.
 func (s *Service) revive() {

@@ -56,6 +56,8 @@ type check struct {
 	from, to int64
 	scope    []uint32
 	digest   uint64
+	// lag is by how many whole hours the sender ages its rows behind its clock.
+	lag int
 }
 
 // The flags of a response.
@@ -155,7 +157,9 @@ func (q *request) append(b []byte, from ident.ID) []byte {
 		for _, hash := range c.scope {
 			b = binary.BigEndian.AppendUint32(b, hash)
 		}
-		b = binary.BigEndian.AppendUint64(b, c.digest)
+		if b = binary.BigEndian.AppendUint64(b, c.digest); c.lag > 0 {
+			b = wire.AppendInt(b, c.lag)
+		}
 	}
 	if rest := b[flagsAt+1:]; leastPacked <= len(rest) && len(rest) <= maxPacked && (len(q.rows) > 1 || len(rest) <= smallRow) {
 		if block := wire.AppendBytes(nil, snappy.Encode(nil, rest)); len(block) < len(rest) {
@@ -192,6 +196,9 @@ func readRequest(r *wire.Reader, from ident.ID) *request {
 	if c := &q.check; q.flags&checks != 0 {
 		q.named, c.to = r.Uint16(), int64(r.Uvarint())
 		c.from, c.scope, c.digest = c.to-int64(r.Uvarint()), readList(r, maxScope, r.Uint32), r.Uint64()
+		if r.Len() > 0 {
+			c.lag = r.Int(maxLag)
+		}
 	}
 	for _, row := range slices.Concat(q.rows, q.offers) {
 		if row.Shelf() != q.shelf || (row.Level >= Live) != (row.Span == Epoch) || row.Booked != 0 && (row.Level > Fleet || row.Span == Day) {

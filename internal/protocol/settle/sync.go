@@ -201,6 +201,7 @@ func (s *Service) addCheck(sh *shelf, q *request) {
 	}
 	q.flags |= checks
 	_, c.digest = sh.digests(c)
+	c.lag = s.lag()
 }
 
 // serveSync takes a peer's rows, whether or not this node is a keeper, and says which others it wants.
@@ -223,6 +224,9 @@ func (s *Service) serveSync(from link.Sender, r *wire.Reader) {
 	if lag >= Behind { // A reply that declines says nothing of any row, so the sender goes elsewhere.
 		s.replyNow(from.Peer, s.replyHeadAs(id, false))
 		return
+	}
+	if q.shelf.Level == Group || q.shelf.Level == History {
+		s.followLag(q.check.lag)
 	}
 	for _, row := range q.rows {
 		if s.takeRow(row, q, back) {
