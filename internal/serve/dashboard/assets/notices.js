@@ -23,7 +23,7 @@ function failed(error) {
   }
   if (error.status === 401) return bad("refused", "Token refused.", "The agent is up, but does not take this page's token. Reload, and give a read token as the password.");
   if (!error.byAgent) return bad("disconnected", "No agent here.", `Something else replies at this address, with ${error.message}. Check the port, and any tunnel or proxy.`);
-  if (error.status === 400) return bad("bad view", "The agent cannot show this view.", error.message);
+  if (error.status === 400) return bad("bad view", "The agent cannot show this view.", error.message.replace(/; in a shell.*/, ""));
   return bad("refused", error.status === 429 ? "The agent is busy." : "The agent refuses this page.", error.message);
 }
 
@@ -85,7 +85,7 @@ function waitWords({ count: awaited, nodes = [] }) {
   const names = nodes.map(({ name, region }) => (name ? `${name} in ${region}` : `nodes of ${region}`));
   const more = awaited > nodes.length ? `${names.length ? " and " : ""}${count(awaited - nodes.length)}${names.length ? " more" : " nodes"}` : "";
   const word = (text) => (/^[\w./:@+-]+$/.test(text) ? text : `'${text.replaceAll("'", "'\\''")}'`);
-  const command = nodes.length ? ` For one that is gone for good, run: peerstat forget --region ${[nodes[0].region, nodes[0].name].filter(Boolean).map(word).join(" ")}` : "";
+  const command = nodes.length ? ` For one that is gone for good, run: peerstat forget --region ${[nodes[0].region, nodes[0].name?.startsWith("-") && "--", nodes[0].name].filter(Boolean).map(word).join(" ")}` : "";
   return `The figures may grow until ${names.join(", ")}${more} can deliver.${command}`;
 }
 
