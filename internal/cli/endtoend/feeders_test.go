@@ -31,24 +31,31 @@ import (
 
 func TestAStreamIsCountedExactly(t *testing.T) {
 	t.Parallel()
-	a := countedAgent(t)
-	const n = 200_000
-	var numbers strings.Builder
-	for i := range n {
-		fmt.Fprintln(&numbers, i%1000)
-	}
-	answers := a.answersOf(t, func() {
-		a.expect(t, "record --stdin clean --count lines", strings.NewReader(numbers.String()), 0, `^$`)
-		untidy := "\ufeff1\r\n\r\n-\r\n  \"2\" \r\n1,5\r\n" + strings.Repeat("7", 200_000) + "\r\nNaN\r\n4\r8"
-		a.expect(t, "record --stdin untidy", strings.NewReader(untidy), 1,
-			`line 5: "1,5" has a comma`, `line 6: it is longer`, `line 7: "NaN"`, `recorded 4 numbers and skipped 3 lines`)
+	testtool.Timed(t, func(t *testing.T, attempt *testtool.Attempt) {
+		a := countedAgent(t)
+		const n = 200_000
+		var numbers strings.Builder
+		for i := range n {
+			fmt.Fprintln(&numbers, i%1000)
+		}
+		answers := a.answersOf(t, func() {
+			began, clean := time.Now(), a.command("record", "--stdin", "clean", "--count", "lines")
+			clean.Stdin = strings.NewReader(numbers.String())
+			out, err := clean.CombinedOutput()
+			if attempt.Unstalled(began); err != nil || len(out) > 0 { // A writer that stalls does hold lines back.
+				t.Errorf("it ends with %v and %s", err, out)
+			}
+			untidy := "\ufeff1\r\n\r\n-\r\n  \"2\" \r\n1,5\r\n" + strings.Repeat("7", 200_000) + "\r\nNaN\r\n4\r8"
+			a.expect(t, "record --stdin untidy", strings.NewReader(untidy), 1,
+				`line 5: "1,5" has a comma`, `line 6: it is longer`, `line 7: "NaN"`, `recorded 4 numbers and skipped 3 lines`)
+		})
+		if count, sum := observed(answers, "clean"); count != n || sum != n*499.5 || counterTotal(answers, "lines") != n {
+			t.Errorf("%d observations with sum %v, and %d counted", count, sum, counterTotal(answers, "lines"))
+		}
+		if count, sum := observed(answers, "untidy"); count != 4 || sum != 15 {
+			t.Errorf("%d untidy observations with sum %v", count, sum)
+		}
 	})
-	if count, sum := observed(answers, "clean"); count != n || sum != n*499.5 || counterTotal(answers, "lines") != n {
-		t.Errorf("%d observations with sum %v, and %d counted", count, sum, counterTotal(answers, "lines"))
-	}
-	if count, sum := observed(answers, "untidy"); count != 4 || sum != 15 {
-		t.Errorf("%d untidy observations with sum %v", count, sum)
-	}
 }
 
 // startFeeder records the lines written to log. It returns once their counter shows, although the log is quiet.
