@@ -136,6 +136,8 @@ These decisions shape the rest.
 | [scripted-faults](scripted-faults.md) | What do random schedules miss? |
 | [keyed-loss](keyed-loss.md) | How can a change add datagrams without redrawing every loss, and what do pinned seeds guard? |
 | [quick-tests](quick-tests.md) | Which tests run in five minutes, and why is there one launcher? |
+| [stalled-tests](stalled-tests.md) | How do tests of real agents bear a stall, and which can still fail by chance? |
+| [ci-side-by-side](ci-side-by-side.md) | Where does CI's time go, and which checks get cores of their own? |
 | [black-box-audit](black-box-audit.md) | Do the promises hold when checked from outside? |
 
 ## Earlier engines
