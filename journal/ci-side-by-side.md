@@ -23,7 +23,7 @@ That is nine minutes of every core, so 12 minutes leaves little room. We had gue
 | 1 | 20 cores compute, 8 have real agents, and 4 the tests of peak memory | Given up at 900 s, with simulations still running. The 12 other cores were idle for about three quarters of it. |
 | 2 | The audit has 3 cores, peak memory 3, and other agents 6. Simulations take each set that falls free. Compilers and simulations have `GOGC=400`. | All but `lab/faults` ended by 641 s, and the cores were idle from about 700 s. One test was still running at 835 s. |
 
-Go starts parallel subtests after all parallel tests, so a long subtest begins last. `TestAPositionOutlastsALongAbsence` has one that simulates three days, and was not among those that had ended. It now begins first, in a process with the other long tests. No whole run has been timed since.
+Go starts parallel subtests after all parallel tests, so a long subtest begins last. `TestAPositionOutlastsALongAbsence` has one that simulates three days, and was not among those that had ended. It needs over 390 s of one calm core, so no run can be much shorter than ten minutes while it stays so long. It now begins first, in a process with the other long tests. No whole run has been timed since.
 
 | Change | Gain by itself |
 | --- | --- |

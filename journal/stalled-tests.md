@@ -18,7 +18,7 @@ The first runs under pauses found two more kinds. Where the test is the network'
 
 ## Results
 
-All runs shared four cores with other suites. After the last change, the quick tests passed under pauses in every run, and each package takes about 125 s so.
+Both packages ran at once on four cores. After the last change, their quick tests passed under pauses in three runs of three, of about 125 s each.
 Three tests failed once each, and are not mended:
 
 - `TestWhatFallsSilentAcrossARestartIsMissed`, when the whole machine stood still for 6 s.
