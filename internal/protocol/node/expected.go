@@ -14,7 +14,7 @@ import (
 // firstVerify is the gap after which a node that still expects more than a total compares floors again. Each later gap is twice the last.
 const firstVerify = 500 * time.Millisecond
 
-// verifying is the progress of finding out whether this node has missed a fall, which also tells others of the nodes that they lack.
+// verifying is the progress of finding out whether this node has missed a fall.
 type verifying struct{ at, gap time.Duration }
 
 // least returns the regions that the node knows to have more nodes than a total expects.
@@ -49,7 +49,7 @@ func (n *Node) verify(d *draft) time.Duration {
 		return clock.Never
 	}
 	if n.now.Mono >= v.at {
-		n.members.Verify(true)
+		n.members.Verify()
 		v.gap = max(2*v.gap, firstVerify)
 		v.at = n.now.Mono + v.gap
 	}

@@ -418,7 +418,7 @@ func (r *Roster) Raise(t *total.Total) {
 		f := r.named(c.Name)
 		// A fall that lowers nothing is an order which has not reached the region.
 		if c.Name == r.host.Region && c.Falls > f.Falls && c.Expected >= f.Expected && f.Expected > 0 && !r.IsWide() {
-			r.verify(true, wantsReply)
+			r.verify(true)
 		}
 		f = r.raise(f, c, total.RowIn(v.rows, c.Name), v, isMajority)
 		knowsMore = knowsMore || min(c.Expected, summary.MaxNodes) > f.Expected && c.Falls >= f.Falls && !r.IsWide()
@@ -442,7 +442,7 @@ func (r *Roster) Raise(t *total.Total) {
 	if !o.hasTotal {
 		o.hasTotal, o.newsThen = true, r.news
 		if knowsMore {
-			r.Verify(false)
+			r.Verify()
 		}
 	}
 }

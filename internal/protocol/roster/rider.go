@@ -67,7 +67,13 @@ func (r *Roster) AppendOffer(b []byte, to ident.ID, epoch int64, rolls roll.Book
 	reports = slices.DeleteFunc(reports, func(o report) bool {
 		return sameChildren && o.block.Depth() > ident.RegionDepth && r.copyOf(o.block) == nil || !told.add(o)
 	})
-	entries, isWide := r.dueFor(to, r.isRejoining(to, epoch)), r.round(epoch).floors != nil
+	// Until a majority's total comes, each offer would take several datagrams to repeat the same entries.
+	isWanted := everyEntry
+	if r.isSparing() {
+		offered := rolls.Of(r.self.Region).Nodes()
+		isWanted = func(e *entry) bool { return e.state != up || offered.Has(e.key) }
+	}
+	entries, isWide := r.dueFor(to, r.isRejoining(to, epoch), isWanted), r.round(epoch).floors != nil
 	b = wire.AppendInt(b, hasFloorsDigest|hasReports|hasEntries*oneIf(entries != nil)|hasFloors*oneIf(isWide)|isSpanned*oneIf(r.spanned == epoch-1 && r.span.regions == 2*reach))
 	b = wire.AppendInt(binary.BigEndian.AppendUint32(b, r.digest), len(reports))
 	var item []byte
@@ -91,16 +97,20 @@ func (r *Roster) AppendOffer(b []byte, to ident.ID, epoch int64, rolls roll.Book
 // AppendTotal appends the rider of a total, or of a revision of one that the peer has.
 func (r *Roster) AppendTotal(b []byte, to ident.ID, epoch int64, revises, sameChildren bool) []byte {
 	lines := r.linesFor(r.round(epoch), to, revises, sameChildren)
-	if !r.shares(r.home, to) || r.sum == 0 || revises && r.news == r.round(epoch).newsThen {
+	if !r.shares(r.home, to) || r.sum == 0 || revises && (r.news == r.round(epoch).newsThen || r.isSparing()) {
 		if lines == nil {
 			return b
 		}
 		return append(wire.AppendInt(b, hasLines), lines...)
 	}
-	entries := r.dueFor(to, false)
+	entries := r.dueFor(to, false, everyEntry)
 	b = wire.AppendInt(b, hasBlocksDigest|hasEntries*oneIf(entries != nil)|hasLines*oneIf(lines != nil))
 	return slices.Concat(binary.BigEndian.AppendUint32(b, r.blocksDigest(epoch)), entries, lines)
 }
+
+// isSparing reports whether the host is starved, and the roster is long. An offer then has only the entries of its own nodes and of those
+// that are not up, and a revision has none. Digests show what that leaves out.
+func (r *Roster) isSparing() bool { return !r.isSmall && r.host.Link.Starved() }
 
 // shares reports whether a peer holds a block as a matter of course.
 func (r *Roster) shares(h *held, with ident.ID) bool {
@@ -117,8 +127,10 @@ func (r *Roster) isRejoining(peer ident.ID, epoch int64) bool {
 	return e.counted < r.closeOf(epoch-1)
 }
 
+func everyEntry(*entry) bool { return true }
+
 // dueFor encodes the entries that no majority's total has carried, in the blocks that a peer shares. It returns nil if there are none.
-func (r *Roster) dueFor(to ident.ID, all bool) []byte {
+func (r *Roster) dueFor(to ident.ID, all bool, isWanted func(*entry) bool) []byte {
 	var b []byte
 	blocks := 0
 	for _, h := range r.blocks {
@@ -128,7 +140,7 @@ func (r *Roster) dueFor(to ident.ID, all bool) []byte {
 		var list []byte
 		due := 0
 		for i := 0; i < len(h.entries) && len(b)+len(list) < maxRiding; i++ {
-			if e := &h.entries[i]; e.due > r.settled || all && len(h.entries) <= smallFleet {
+			if e := &h.entries[i]; e.due > r.settled && isWanted(e) || all && len(h.entries) <= smallFleet {
 				list, due = e.append(list, e.due > r.settled && (r.isSmall || e.state != up)), due+1
 			}
 		}
