@@ -9,7 +9,7 @@ import (
 )
 
 // LetsRolloutGoOn reports whether the next agents may be replaced. Being counted is not enough: agents with a wrong key,
-// --network or --epoch count each other. So the node's fleet must have over half as many nodes as --join has addresses.
+// --network or --epoch count each other. So the node's fleet must have over half as many nodes as --join names.
 // An agent of a new datagram format is counted only once others have been replaced too, so it need only hear them.
 func (a *Agent) LetsRolloutGoOn() (lets bool) {
 	a.drive(func(now clock.Time) {
@@ -28,5 +28,6 @@ func (a *Agent) hasJoinedFleet(now clock.Time) bool {
 	}
 	// Saved state outlasts a change of --epoch, so the node may expect peers that can never count it.
 	hearsOtherLength := slices.ContainsFunc(status.Problems, func(p node.Problem) bool { return p.Code == node.ProblemEpochLength })
-	return total.Majority(t.Counted, a.joinable) || total.Majority(t.Expected, a.joinable) && !hearsOtherLength
+	seeds := a.joinable - a.node.SeedAliases()
+	return total.Majority(t.Counted, seeds) || total.Majority(t.Expected, seeds) && !hearsOtherLength
 }

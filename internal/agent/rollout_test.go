@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"net/netip"
 	"testing"
 	"time"
 
@@ -52,6 +53,41 @@ func TestAgentsThatShareAMistakeStopARollout(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestARolloutGoesOnAmongSeedsThatHaveTwoAddressesEach(t *testing.T) {
+	testtool.Long(t)
+	t.Parallel()
+	var all []string
+	for range 3 {
+		address := testtool.LastingAddress(t)
+		all = append(all, address, forwardedTo(t, address))
+	}
+	var agents []*Agent
+	for i := range 3 {
+		agents = append(agents, start(t, Config{Name: fmt.Sprint(i), Bind: all[2*i], Join: all}))
+	}
+	awaitCount(t, agents...)
+	for _, a := range agents {
+		eventually(t, a, "it lets the rollout go on", a.LetsRolloutGoOn)
+	}
+}
+
+// forwardedTo returns a second address of an agent. Replies go to the sender's own address, so it passes datagrams only one way.
+func forwardedTo(t *testing.T, agent string) string {
+	conn, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	testtool.Must(t, err)
+	t.Cleanup(func() { _ = conn.Close() })
+	go func() {
+		for b := make([]byte, 2048); ; {
+			n, err := conn.Read(b)
+			if err != nil {
+				return
+			}
+			_, _ = conn.WriteToUDPAddrPort(b[:n], netip.MustParseAddrPort(agent))
+		}
+	}()
+	return conn.LocalAddr().String()
 }
 
 func TestARetiredSeedStopsNoRollout(t *testing.T) {

@@ -68,6 +68,8 @@ type Process struct {
 	Audits  []*Audit
 	// Erased are the rows that were on no other disk, alone or in a sum of their region, when its own was emptied. Only the simulator sees them.
 	Erased []Row
+	// Heard has, by epoch, the machines whose processes it has heard directly while those had had no converged answer. Only the simulator sees that.
+	Heard map[int64][]int32
 	// Answers are all that it gave, in order of time, replacements too.
 	Answers []Answer
 }
@@ -107,6 +109,8 @@ type Answer struct {
 	Final    bool
 	// UnreachedSeeds says that the answer lists some, and so is partial whatever it counts.
 	UnreachedSeeds bool
+	// LacksNewcomers says that it is partial because the fleet has heard from many new nodes that it does not count.
+	LacksNewcomers bool
 	// Figures is nil when the status is NotConverged. Answers with equal figures
 	// should share the pointer: each pointer is checked once.
 	Figures *Figures

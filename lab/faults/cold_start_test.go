@@ -5,11 +5,13 @@ import (
 	"flag"
 	"fmt"
 	"maps"
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
 
 	"peerstat/internal/testtool"
+	"peerstat/lab/check"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
 )
@@ -69,6 +71,60 @@ func largest(kinds map[string]int64, unit int) (text string) {
 		text += fmt.Sprintf(" %s %d", name, kinds[name]/int64(unit))
 	}
 	return text
+}
+
+// sentPerNode returns how many datagrams that begin with some kinds of message, or with any, a node has sent in an epoch.
+func (f *fleet) sentPerNode(epoch int64, kinds ...string) (mean float64) {
+	for kind, n := range f.Record().Traffic[epoch].Leading {
+		if kinds == nil || slices.Contains(kinds, kind) {
+			mean += float64(n) / float64(len(f.all))
+		}
+	}
+	return mean
+}
+
+func TestJoiningTakesUnderSixtyDatagrams(t *testing.T) {
+	testtool.Long(t)
+	t.Parallel()
+	f := startWith(t, plan(t, scenario.Options{Nodes: 1000, Day: scenario.Lossy}), sim.Options{Unchecked: true, NoContacts: true})
+	f.wantWhole(1, f.all)
+	kinds := []string{"hello", "welcome", "knock", "size", "swap", "contacts", "greet", "floors", "roster", "routed", "read"}
+	// The second epoch's bare acknowledgements are mostly the tree's, so those of the roster are taken to be one for each message.
+	acks := f.sentPerNode(0, check.Ack) + f.sentPerNode(1, "floors", "roster", "routed")
+	if sent := f.sentPerNode(0, kinds...) + f.sentPerNode(1, kinds...) + acks; sent >= 60 {
+		t.Errorf("joining takes %.1f datagrams: %v, and then %v", sent, f.Record().Traffic[0].Leading, f.Record().Traffic[1].Leading)
+	}
+}
+
+// Each seed takes 400 datagrams a second, so it has as long a queue as one that takes 27,000 would have among 200,000 nodes.
+func TestACrowdGetsThroughSeedsThatDropMostHellos(t *testing.T) {
+	testtool.Long(t)
+	t.Parallel()
+	s := plan(t, scenario.Options{Nodes: 3000, Day: scenario.Lossy, CPU: scenario.CPU{Cost: 2500 * time.Microsecond, PerCore: 1, FromStart: true, Batch: true}})
+	f := startWith(t, s, sim.Options{Unchecked: true, NoContacts: true, Cores: 2})
+	f.wantWhole(2, f.all)
+	f.check()
+}
+
+// The node has never heard of the holder, which has had no cause to greet it.
+func TestALinkThatOnlyItsFarEndKnowsOfIsFound(t *testing.T) {
+	t.Parallel()
+	s := plan(t, scenario.Options{Nodes: 150, Layout: scenario.Equal, Day: scenario.Lossy})
+	met := map[[2]netip.AddrPort]bool{}
+	f := startWith(t, s, sim.Options{Unchecked: true, Tap: func(_ time.Duration, from int, to netip.AddrPort, _ []byte) {
+		met[[2]netip.AddrPort{sim.Address(from), to}] = true
+	}})
+	f.until(f.midway(2))
+	lone := without(f.all, s.Seeds...)[0]
+	at := slices.IndexFunc(f.all, func(m int) bool {
+		return slices.Contains(f.Contacts(m), int32(lone)) && !slices.Contains(f.Contacts(lone), int32(m)) &&
+			!met[[2]netip.AddrPort{sim.Address(m), sim.Address(lone)}] && !slices.Contains(s.Seeds, m)
+	})
+	if at < 0 {
+		t.Fatal("every holder is known")
+	}
+	f.Impair(scenario.LinkFault{From: scenario.Nodes(lone), To: scenario.Nodes(without(f.all, lone, f.all[at])...), Loss: 1})
+	f.wantWhole(2, f.all)
 }
 
 func TestSeedsOnlyReferACrowdAndAreSparedRestarts(t *testing.T) {

@@ -80,7 +80,7 @@ func (m *machine) Send(addr netip.AddrPort, payload []byte) {
 	m.serial++
 	sh.delays = s.Fate(sh.delays[:0], m.index, to, carried.To, m.draws.Next(to, sh.now))
 	for _, delay := range sh.delays {
-		sh.post(event{at: carried.To + queued + delay, from: int32(m.index), to: int32(to), serial: m.serial, payload: bytes.Clone(payload), fromPort: from, toPort: addr.Port()})
+		sh.post(event{at: carried.To + queued + delay, from: int32(m.index), to: int32(to), serial: m.serial, payload: bytes.Clone(payload), fromNewcomer: !m.hasConverged && !settles, fromPort: from, toPort: addr.Port()})
 	}
 }
 

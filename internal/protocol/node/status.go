@@ -8,7 +8,6 @@ import (
 
 	"peerstat/internal/base/clock"
 	"peerstat/internal/protocol/link"
-	"peerstat/internal/protocol/member"
 	"peerstat/internal/protocol/settle"
 	"peerstat/internal/protocol/timekeeper"
 )
@@ -29,7 +28,7 @@ const (
 	ProblemNotAwaited  = "not_awaited"
 )
 
-// silentRounds of hellos, about three seconds' worth, make a node say that nobody answers.
+// silentRounds of hellos make a node say that nobody answers. They take 3 s, or 7 s for a node that has never had a peer.
 const silentRounds = 9
 
 // Status is what an operator needs to explain a missing answer.
@@ -59,7 +58,7 @@ type Status struct {
 // Status returns the node's health.
 func (n *Node) Status(now clock.Time) Status {
 	n.catchUp(now)
-	live := member.Live(n.contacts.Home()) + member.Live(n.contacts.Far())
+	live := n.contacts.LiveCount()
 	s := Status{
 		Epoch: n.calendar.open, Counted: n.uncounted() == "",
 		Joined: n.trusted(), Ready: n.answers.ready, Stopping: !n.exit.Running(),

@@ -26,6 +26,7 @@ type round struct {
 	// hasMajority is set once a total is a majority's, and newsThen is what Roster.news was at the first total.
 	hasTotal, hasMajority bool
 	newsThen              int
+	strays                strays
 
 	// The rest is for wide fleets. Fleet and floors are as they were before the epoch's first total.
 	fleet     floor
@@ -224,6 +225,7 @@ func (r *Roster) Census(epoch int64, heard []total.Region, rolls roll.Book) []to
 
 func (r *Roster) census(epoch int64, heard []total.Region, rolls roll.Book, earlier revised) []total.Count {
 	r.sight(epoch, rolls, false)
+	r.countStrays(epoch, heard)
 	floors := Floors{list: r.floorsFor(r.round(epoch), heard)}
 	floors.index()
 	sums := map[uint32]reported{}

@@ -216,6 +216,7 @@ func (r *Roster) asOfClosed(entries []entry, peersClosed int64) []entry {
 
 // sight takes the keys of an epoch's rolls as proof that their nodes were up, and if the rolls are a total's, that it counts them.
 func (r *Roster) sight(epoch int64, rolls roll.Book, counted bool) {
+	r.round(epoch).strays.pass(rolls)
 	for _, page := range rolls {
 		if r.isSmall && len(page.Roll) > 0 && len(page.Roll) <= 2*smallFleet {
 			r.hold(ident.ID{Region: page.Region}.Prefix(ident.RegionDepth))
@@ -300,7 +301,7 @@ func (r *Roster) Advance(closed int64, previous *total.Total) {
 	r.rounds = slices.DeleteFunc(r.rounds, func(o *round) bool { return o.epoch < closed-keptRounds || o.epoch > closed+2 })
 	for _, o := range r.rounds {
 		if o.epoch < closed-1 {
-			o.reports, o.floors, o.reporters = nil, nil, nil
+			o.reports, o.floors, o.reporters, o.strays.rolls = nil, nil, nil, nil
 		}
 	}
 	if wentBack {
@@ -438,9 +439,6 @@ func (r *Roster) followFloors() {
 }
 
 func (r *Roster) keepContacts() {
-	if !r.IsWide() && !r.host.Contacts.IsWide() {
-		return
-	}
 	hubs := slices.Clone(r.sideHubs)
 	for _, s := range r.sizes[:min(len(r.sizes), total.AllListed)] {
 		hubs = append(hubs, s.ID)
