@@ -36,6 +36,8 @@ const (
 	// Remembered contacts get contactRounds rounds of hellos before the seeds are
 	// troubled, or the seeds would serve every restart in the fleet.
 	contactRounds = 4
+	// A new process then makes contactPasses over all of them, each of passRounds.
+	contactPasses, passRounds = 4, 4
 	// lonelyAfter is the silence after which a node counts as unconnected again.
 	lonelyAfter = 2 * watchfulSwap
 	// A connected node asks each seed that has not replied to it seedTries times, or for as long as the fleet needs.
@@ -271,11 +273,7 @@ func (j *Joiner) askSeeds() time.Duration {
 func (j *Joiner) search() {
 	// Now and then a reply is asked for at the source, to learn if only the advertised address is at fault.
 	atSource := j.rounds%4 == 3
-	for _, list := range [][]Contact{j.home, j.home, j.far} {
-		if len(list) > 0 {
-			j.link.Hello(list[j.rand.IntN(len(list))].Addr, atSource)
-		}
-	}
+	j.searchContacts(atSource)
 	isNew := j.heard == 0 && j.ownSeeds == 0
 	gap, atOnce, say := min(firstHello<<min(j.rounds/2, 8), slowestHello), seedsAtOnce, j.link.Hello
 	if isNew && j.referrals < maxReferrals {
@@ -294,6 +292,23 @@ func (j *Joiner) search() {
 	}
 	j.next = j.now.Mono + gap
 	j.rounds++
+}
+
+// searchContacts says hello to a few at random. A process that has reached nobody may have a link to only one
+// of its saved contacts, so once a few have been silent it tries them all in turn.
+func (j *Joiner) searchContacts(atSource bool) {
+	if turn := j.rounds - contactRounds; j.heard == 0 && !j.referred && turn >= 0 && turn < contactPasses*passRounds {
+		for i, c := range slices.Concat(j.home, j.far) {
+			if i%passRounds == turn%passRounds {
+				j.link.Hello(c.Addr, false)
+			}
+		}
+	}
+	for _, list := range [][]Contact{j.home, j.home, j.far} {
+		if len(list) > 0 {
+			j.link.Hello(list[j.rand.IntN(len(list))].Addr, atSource)
+		}
+	}
 }
 
 func (j *Joiner) joinGap(tries int) time.Duration {

@@ -15,7 +15,7 @@ type changeKind uint8
 
 const (
 	departure changeKind = iota
-	stop
+	cleanStop
 	arrival
 )
 
@@ -83,7 +83,7 @@ func (t turnover) pair() (departed, stopped int) {
 		for c.nodes > 0 && len(gone) > 0 {
 			at := max(slices.IndexFunc(gone, func(g change) bool { return g.age < c.age+StopEpochs }), 0)
 			taken := min(c.nodes, gone[at].nodes)
-			departed, stopped = departed+taken*oneIf(gone[at].kind == departure), stopped+taken*oneIf(gone[at].kind == stop)
+			departed, stopped = departed+taken*oneIf(gone[at].kind == departure), stopped+taken*oneIf(gone[at].kind == cleanStop)
 			if c.nodes, gone[at].nodes = c.nodes-taken, gone[at].nodes-taken; gone[at].nodes == 0 {
 				gone = slices.Delete(gone, at, at+1)
 			}
