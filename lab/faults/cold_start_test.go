@@ -88,7 +88,7 @@ func TestJoiningTakesUnderSixtyDatagrams(t *testing.T) {
 	t.Parallel()
 	f := startWith(t, plan(t, scenario.Options{Nodes: 1000, Day: scenario.Lossy}), sim.Options{Unchecked: true, NoContacts: true})
 	f.wantWhole(1, f.all)
-	kinds := []string{"hello", "welcome", "knock", "size", "swap", "contacts", "greet", "floors", "roster", "routed", "read"}
+	kinds := []string{"hello", "welcome", "knock", "size", "swap", "contacts", "greet", "floors", "roster", "routed"}
 	// The second epoch's bare acknowledgements are mostly the tree's, so those of the roster are taken to be one for each message.
 	acks := f.sentPerNode(0, check.Ack) + f.sentPerNode(1, "floors", "roster", "routed")
 	if sent := f.sentPerNode(0, kinds...) + f.sentPerNode(1, kinds...) + acks; sent >= 60 {

@@ -14,7 +14,7 @@ import (
 
 const (
 	// A crowd is over crowdSize nodes that join through one peer, or over crowdRate of them a second.
-	crowdSize, crowdRate = 64, 20
+	crowdSize, crowdRate = 192, 20
 	joinGap              = time.Second / crowdRate
 	// A crowd's last nodes come late, since they have backed off. So it is remembered for up to crowdLasts.
 	crowdLasts = 20 * time.Second

@@ -118,10 +118,10 @@ func (n *Node) writeOffAbsent(t *total.Total, region string) {
 		return
 	}
 	n.settlement.writingOff++
-	n.list(t, roster.Query{Region: region, State: roster.Silent, Limit: maxWrittenOff, AsRecorded: true}, func(silent roster.List) {
+	n.list(t, roster.Query{Region: region, State: roster.Silent, Limit: maxWrittenOff}, func(silent roster.List) {
 		n.settlement.writingOff--
 		for _, m := range silent.Nodes {
-			n.writeOffMember(m, t.Epoch)
+			n.writeOffMember(m.BeforeOrder(), t.Epoch)
 		}
 	})
 }

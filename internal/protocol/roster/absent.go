@@ -225,5 +225,13 @@ func (r *Roster) ForgetStop(id ident.ID, epoch int64) {
 // IsAwaited reports whether windows wait for a node that an answer lacks.
 func (m Member) IsAwaited() bool { return m.entry.state == up || m.entry.isAwaitedStop() }
 
+// BeforeOrder returns a silent node as it was before an order to forget it. The order may overtake the question that lists the node.
+func (m Member) BeforeOrder() Member {
+	if m.entry.state == gone && !m.LastCounted.IsZero() {
+		m.entry.state, m.LastSeen = up, m.LastCounted
+	}
+	return m
+}
+
 // Born returns the first epoch in which a node is known.
 func (m Member) Born(epochs clock.Epochs) int64 { return epochs.At(m.entry.since) }

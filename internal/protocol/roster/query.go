@@ -38,8 +38,6 @@ func (c Cursor) compare(other Cursor) int {
 
 // Query selects nodes. An empty field selects all.
 type Query struct {
-	// AsRecorded asks no node to speak for itself. A process that has started since would answer for its name.
-	AsRecorded bool
 	Region, Release string
 	State           State
 	// Absent selects the nodes that are not Up.
@@ -334,7 +332,7 @@ func (r *Roster) call(j *job) {
 	}
 	slices.SortStableFunc(callees, func(a, b callee) int { return cmp.Compare(b.seen, a.seen) })
 	r.hangUp(j)
-	j.calls, j.dueAt = min(len(callees), maxCalls)*oneIf(!j.AsRecorded), r.now()+callLasts
+	j.calls, j.dueAt = min(len(callees), maxCalls), r.now()+callLasts
 	for _, c := range callees[:j.calls] {
 		id := ident.ID{Region: c.prefix.First().Region, Node: uint64(c.key)}
 		r.route(id, link.KindList, r.ask(j, j.question(c.fetch, id.Prefix(ident.LeafDepth), false), func(a account) {
