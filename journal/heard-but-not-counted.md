@@ -17,7 +17,7 @@ A process that starts with no floors sets a bit in its datagrams. Each offer lis
 
 A list has the 256 lowest hashes, so it is exact in a small fleet. In a large one, a tenth is 23 ± 4.6 of the sample. The count is raised by three standard deviations. By that arithmetic it misses 2.5% of the answers at the boundary, and flags half of those that lack 6%.
 
-With slow cores of 4, 8 and 30 times the cost, all of 24 answers were `partial`. They put the 100 strays at up to 96 to 137.
+With slow cores of 4, 8 and 30 times the cost, all of 24 answers were `partial`. They put the 100 strays at up to 102 to 144.
 
 ## What went wrong
 
@@ -32,6 +32,6 @@ Nine answers in ten were `partial` in such a fleet of 20, though no node had van
 | SIGTERM, and then a new name in that region | 0 | 20 or 21 |
 | `peerstat leave`, and a new name in any region | 0 | 20 or 21 |
 | SIGTERM, and then a new name in another region | 26 | Up to 25 |
-| A new name, and SIGTERM 11 s later | 23 | Up to 24 |
+| A new name, and SIGTERM 11 s later | 22 | Up to 24 |
 
 A stopped node is expected for five epochs, unless a later newcomer of its region takes its place. In the last two rows the fleet sees just what it would if it had grown, and the stopped nodes were restarting. So nothing was changed, and the [limits](../docs/limits.md#what-no-design-can-tell) say so.

@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"maps"
 	"net/netip"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
 
+	"peerstat/internal/protocol/node"
 	"peerstat/internal/testtool"
 	"peerstat/lab/check"
 	"peerstat/lab/scenario"
@@ -20,6 +22,7 @@ var (
 	coldNodes  = flag.Int("cold-nodes", 5000, "how many nodes BenchmarkColdStarts has")
 	coldSites  = flag.Int("cold-sites", 0, "in how many sites, if not the usual 40")
 	coldEpochs = flag.Int("cold-epochs", 13, "after how many epochs it ends")
+	coldCost   = flag.Duration("cold-cost", 100*time.Microsecond, "the CPU time of an event in BenchmarkJoining")
 	coldMbit   = flag.Float64("cold-mbit", 100, "what each link carries; a twentieth loads the seeds as twenty times the nodes would")
 )
 
@@ -42,6 +45,31 @@ func BenchmarkColdStarts(b *testing.B) {
 			}
 			f.until(f.Close(epoch) + s.Epoch/2)
 			fmt.Println(f.costOf(epoch))
+		}
+	}
+}
+
+// BenchmarkJoining starts a fleet within a second, on shared cores, and prints the datagrams that 100 nodes send until it is whole.
+func BenchmarkJoining(b *testing.B) {
+	for b.Loop() {
+		cpu := scenario.CPU{Cost: *coldCost, FromStart: true, Batch: true}
+		s := plan(b, scenario.Options{Nodes: *coldNodes, Sites: *coldSites, Day: scenario.Lossy, Bandwidth: new(*coldMbit * 1e6), CPU: cpu})
+		s.Launch = scenario.Span{From: 500 * ms, To: 1500 * ms}
+		f := startWith(b, s, sim.Options{Cores: runtime.GOMAXPROCS(0), Unchecked: true, NoContacts: true})
+		for epoch, whole := int64(0), 0; epoch < int64(*coldEpochs) && whole < len(f.all); epoch++ {
+			f.until(f.Close(epoch) + s.Epoch*9/10)
+			counted, converged := 0, 0
+			whole = 0
+			for _, m := range f.all {
+				if a := f.Answer(m, epoch); a.Total != nil {
+					whole, counted = whole+a.Total.Counted/len(f.all), max(counted, a.Total.Counted)
+					if a.Status == node.Converged {
+						converged++
+					}
+				}
+			}
+			fmt.Printf("epoch %d: counts up to %d, whole on %d, converged on %d; %.0f datagrams a node:%s\n",
+				epoch, counted, whole, converged, f.sentPerNode(epoch), largest(f.Record().Traffic[epoch].Leading, len(f.all)/100))
 		}
 	}
 }

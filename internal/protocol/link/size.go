@@ -20,7 +20,7 @@ const (
 	// stallsToDoubt is how often a peer must answer a probe and not get the message before the path is tested.
 	// Under strain a queue is the likelier cause, but the retries on such a path may be what strains the node.
 	stallsToDoubt, strainedStalls = 2, 6
-	// A message that is sent only once can show no such thing. So one of over SafeBody bytes has its path tested, once in doubtLasts.
+	// SafeBody is the longest message that is sent only once with no test. Such a message can show no stall, so a longer one has its path tested, once in doubtLasts.
 	SafeBody, doubtLasts = 900, 10 * time.Minute
 	// sizingRest lies between two tests. A limit is tested again after that, and after twice as long each time.
 	sizingRest = 2 * time.Second
