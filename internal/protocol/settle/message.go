@@ -19,9 +19,9 @@ const (
 	maxRows, maxOffers = 256, 512
 	// A check names up to maxScope sources, and otherwise covers all.
 	maxScope = 8
-	// Small rows are mostly the same heads and names. So a request that has from leastPacked to maxPacked bytes is compressed
+	// Small rows are mostly the same heads and names. So a request of up to maxPacked bytes is compressed
 	// if that helps, unless it is one row of over smallRow.
-	leastPacked, maxPacked, smallRow = 128, 2 * requestBytes, 4 << 10
+	maxPacked, smallRow = 2 * requestBytes, 4 << 10
 )
 
 // The flags of a request.
@@ -161,7 +161,7 @@ func (q *request) append(b []byte, from ident.ID) []byte {
 			b = wire.AppendInt(b, c.lag)
 		}
 	}
-	if rest := b[flagsAt+1:]; leastPacked <= len(rest) && len(rest) <= maxPacked && (len(q.rows) > 1 || len(rest) <= smallRow) {
+	if rest := b[flagsAt+1:]; len(rest) <= smallRow || len(q.rows) > 1 && len(rest) <= maxPacked {
 		if block := wire.AppendBytes(nil, snappy.Encode(nil, rest)); len(block) < len(rest) {
 			b[flagsAt] |= packed
 			b = append(b[:flagsAt+1], block...)

@@ -185,3 +185,19 @@ func TestWholeAnswersThatTakeHalfAnEpochKeepTheRate(t *testing.T) {
 		n.service.Answered(testEpochs.At(f.now.Wall)-1, true)
 	}
 }
+
+// A node and its first keeper are neighbours, and may well vanish together.
+func TestAStrainedNodesClosedEpochIsSoonOnTwoOthers(t *testing.T) {
+	f := newFleet(t, 1, 6, 2, 1)
+	f.strainedFor(time.Minute, 0, true)
+	for range 6 {
+		f.strainedEpoch(10, true)
+		f.run(4 * time.Second)
+		for _, n := range f.nodes {
+			others := slices.DeleteFunc(f.up(), func(o *testNode) bool { return o == n || o.store.rows[n.minute.Key].Weight != n.minute.Weight })
+			if len(others) < 2 {
+				t.Fatalf("epoch %d of a minute is on %d other nodes", n.minute.Weight, len(others))
+			}
+		}
+	}
+}

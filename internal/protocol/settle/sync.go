@@ -75,7 +75,8 @@ func (s *Service) inStep(sh *shelf, cutoff int64) bool {
 func (s *Service) sendsOneCopy() bool { return s.Link.Strained() || s.Link.Narrow() }
 
 // isUrgent reports whether a row goes to a keeper before its period has ended. A process's row goes to two other nodes,
-// so that it outlives the loss of two disks, and a strained node sends only its own. Any other row goes to the first keeper, and but for strain from there
+// so that it outlives the loss of two disks. A strained node sends only its own, and its keeper passes that on a second later (own.go).
+// Any other row goes to the first keeper, and but for strain from there
 // to the second, which is in another region: a reader may already rely on it.
 // A stopping one sends all, since a row's process may have gone before it.
 func (s *Service) isUrgent(sh *shelf, t *tie, e *entry) bool {
@@ -231,7 +232,7 @@ func (s *Service) serveSync(from link.Sender, r *wire.Reader) {
 	for _, row := range q.rows {
 		if s.takeRow(row, q, back) {
 			sh = s.held(q.shelf)
-			if row.Level == Process && row.ID == from.ID && q.flags&(stops|spareCopy) == 0 && s.Joined() && !s.sendsOneCopy() {
+			if row.Level == Process && row.ID == from.ID && q.flags&(stops|spareCopy) == 0 && s.Joined() && !s.Link.Narrow() {
 				passesOn = true
 				s.passOn(row)
 			}
