@@ -31,10 +31,10 @@ func loadRows(t *testing.T, path string, disks []settle.Memory) {
 }
 
 // wantEach demands the same sum of every counter, in the fleet's rows and in the regions'.
-func (s shops) wantEach(ask node.Ask, sum float64) {
+func (s shops) wantEach(machine int, ask node.Ask, sum float64) {
 	s.t.Helper()
 	for _, ask.ByRegion = range []bool{false, true} {
-		r := s.salesOn(9, ask)
+		r := s.salesOn(machine, ask)
 		for i := range shopCounters {
 			if m, _ := r.Figures.Metric(summary.Counter, fmt.Sprint("c", i)); m == nil || m.Sum() != sum {
 				s.t.Fatalf("%+v has %v, and %+v as counter %d; want %v", ask, r, m, i, sum)
@@ -68,20 +68,20 @@ func TestRowsWithGraftsOfTheLastReleaseOpenWholeAndGrow(t *testing.T) {
 	restartAfter(15*time.Minute, func() { loadRows(t, "testdata/rows-ac96335f.gz", disks) })
 	minute, oldHour := node.Ask{End: minuteEnd, Window: time.Minute, Once: true}, node.Ask{End: oldHourEnd, Window: time.Hour, Once: true}
 	s.wantFinal(9, minute, 220)
-	s.wantEach(minute, 220)
-	s.wantEach(oldHour, 22_000)
+	s.wantEach(9, minute, 220)
+	s.wantEach(9, oldHour, 22_000)
 
 	sellBefore(minuteEnd, 1)
 	sellBefore(oldHourEnd, 1)
 	s.until(s.Now() + time.Minute)
 	s.wantFinal(9, minute, 222)
-	s.wantEach(minute, 222)
-	s.wantEach(oldHour, 22_002)
+	s.wantEach(9, minute, 222)
+	s.wantEach(9, oldHour, 22_002)
 
 	restartAfter(9*time.Hour, func() {})
 	s.until(s.Now() + 6*time.Minute) // Rows age at a bounded pace.
 	sellBefore(minuteEnd, 2)
 	s.until(s.Now() + time.Minute)
-	s.wantEach(node.Ask{End: minuteEnd.Truncate(time.Hour) + time.Hour, Window: time.Hour, Once: true}, 226)
-	s.wantEach(node.Ask{End: minuteEnd.Truncate(time.Hour) + time.Hour, Window: 72 * time.Hour, Once: true}, 22_228)
+	s.wantEach(9, node.Ask{End: minuteEnd.Truncate(time.Hour) + time.Hour, Window: time.Hour, Once: true}, 226)
+	s.wantEach(9, node.Ask{End: minuteEnd.Truncate(time.Hour) + time.Hour, Window: 72 * time.Hour, Once: true}, 22_228)
 }

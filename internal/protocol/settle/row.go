@@ -217,8 +217,8 @@ type Figures interface {
 	Add(rows []Row) ([]byte, error)
 	// Join adds up a source's rows of one hour: its minutes, or its bookings. It returns a body that Add takes.
 	Join(rows []Row) ([]byte, error)
-	// Over adds up rows of the same nodes, oldest first. Those of one period have different bookings. Given one hour's minutes,
-	// or a process's hour, and no metric or label, it does as Join does. Labels are as in a Query.
+	// Over adds up rows of the same nodes, oldest first. Those of one period have different bookings. Given one row of a process,
+	// and no metric or label, it does as Join does. Labels are as in a Query.
 	Over(rows []Row, metrics []string, labels ...string) ([]byte, error)
 	// Best chooses among a history shelf's rows for one period, which overlap: the Fleet rows of all bookings, and either the History
 	// row or, for a minute, the Live rows of its epochs. Any may be absent, and an epoch may have several answers.

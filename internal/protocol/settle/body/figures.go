@@ -190,14 +190,6 @@ func (a account) slice(i int) (part account) {
 	return part
 }
 
-// rollsUp reports whether rows are the minutes of one hour on their way up the tree, or a process's hour.
-func rollsUp(rows []settle.Row) bool {
-	return len(rows) > 0 && rows[0].Level < settle.History &&
-		!slices.ContainsFunc(rows, func(r settle.Row) bool {
-			return r.Span != settle.Minute && r.Level != settle.Process || r.In(settle.Hour) != rows[0].In(settle.Hour)
-		})
-}
-
 // Join implements settle.Figures.
 func (f Figures) Join(rows []settle.Row) ([]byte, error) {
 	defer f.Turns.Take(bytesOf(rows))()
@@ -215,15 +207,15 @@ func (f Figures) addBookings(rows []settle.Row, wanted selection) (*Body, error)
 
 // Over implements settle.Figures.
 func (f Figures) Over(rows []settle.Row, metrics []string, labels ...string) ([]byte, error) {
+	if len(rows) == 1 && rows[0].Level == settle.Process && len(metrics)+len(labels) == 0 {
+		return f.Join(rows)
+	}
 	bookings := map[settle.Period][]settle.Row{}
 	var periods []settle.Row // Each has its first row.
 	for _, row := range rows {
 		if bookings[row.Period] = append(bookings[row.Period], row); len(bookings[row.Period]) == 1 {
 			periods = append(periods, row)
 		}
-	}
-	if len(metrics)+len(labels) == 0 && rollsUp(rows) && len(periods) == len(rows) {
-		return f.Join(rows)
 	}
 	defer f.Turns.Take(bytesOf(rows))()
 	wanted := selectionFor(rows, metrics, labels)
