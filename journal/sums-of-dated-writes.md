@@ -23,6 +23,15 @@ Three of six simulated nodes each write 24 counters into every minute of one hou
 The last two changes were measured only together on the wire. Before compression, the first cut the bodies of processes' rows from 8.0 MB to 0.1.
 Two hours back is still over the aim of 2 KB. Each write there changes another minute, whose 13 slices go to eleven nodes again. Summing a booking only every 30 s should halve that, and would delay each write by as much, so it was not built.
 
+Scattered dates cost rows. Nine simulated nodes took 10,800 writes of six counters in five minutes, dated anywhere from now to three days back:
+
+| Build | Bytes a write | CPU, on a shared machine | Rows held |
+| --- | --- | --- | --- |
+| ac96335f | 8,709 | 85 s | 126,725 |
+| Bookings | 1,998 | 29 s | 262,850 |
+
+The further rows go with their minutes, or an hour after their booking's hour. A quarter of that CPU finds the sums that are due. Making 256 in one job, and not 64, gained nothing that we could measure.
+
 ## Wrong guesses
 
 - We expected the names to be nearly all of the cost. They were under two thirds.

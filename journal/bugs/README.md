@@ -134,6 +134,7 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | File | How it showed |
 | --- | --- |
 | [sums-that-outlived-their-parts](sums-that-outlived-their-parts.md) | Late writes missed or replaced sums whose parts had been lost or evicted. One case is open. |
+| [rows-that-left-a-busy-host-late](rows-that-left-a-busy-host-late.md) | Machines that vanished 4 to 6 s after a close lost its writes. |
 | [slices-that-passed-for-alike](slices-that-passed-for-alike.md) | Two metrics disagreed in a final minute. |
 | [rows-forgotten-for-want-of-descriptors](rows-forgotten-for-want-of-descriptors.md) | Rows that could not be read passed for absent. |
 | [another-fleets-rows](another-fleets-rows.md) | An agent whose `--data-dir` could not be listed answered from another fleet's rows. It is open. |

@@ -201,3 +201,30 @@ func TestAStrainedNodesClosedEpochIsSoonOnTwoOthers(t *testing.T) {
 		}
 	}
 }
+
+// On a busy host the row is made late, or an answer ends the yielding, just after the beat.
+func TestAStrainedNodesRowLeavesAsSoonAsItCan(t *testing.T) {
+	const late = mostPhase + 100*time.Millisecond
+	for _, isAnswerLate := range []bool{false, true} {
+		f := newFleet(t, 1, 6, 2, 1)
+		f.strainedFor(time.Minute, 0, true)
+		f.strainedEpoch(0, !isAnswerLate)
+		f.strainedEpoch(1, !isAnswerLate)
+		f.run(late)
+		for _, n := range f.nodes {
+			if isAnswerLate {
+				n.service.Answered(testEpochs.At(f.now.Wall)-1, true)
+			} else {
+				n.minute.Weight++
+				n.service.Put(n.minute)
+			}
+			n.step()
+		}
+		f.run(time.Second)
+		for _, n := range f.nodes {
+			if !slices.ContainsFunc(f.nodes, func(o *testNode) bool { return o != n && o.store.rows[n.minute.Key].Weight == n.minute.Weight }) {
+				t.Fatalf("with a late answer (%v) the row of %v has not left", isAnswerLate, n.Addr)
+			}
+		}
+	}
+}

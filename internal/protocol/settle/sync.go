@@ -76,8 +76,7 @@ func (s *Service) sendsOneCopy() bool { return s.Link.Strained() || s.Link.Narro
 
 // isUrgent reports whether a row goes to a keeper before its period has ended. A process's row goes to two other nodes,
 // so that it outlives the loss of two disks. A strained node sends only its own, and its keeper passes that on a second later (own.go).
-// Any other row goes to the first keeper, and but for strain from there
-// to the second, which is in another region: a reader may already rely on it.
+// Any other row goes to the first keeper, and but for strain from there to the second, which is in another region: a reader may already rely on it.
 // A stopping one sends all, since a row's process may have gone before it.
 func (s *Service) isUrgent(sh *shelf, t *tie, e *entry) bool {
 	switch {
