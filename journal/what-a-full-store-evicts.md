@@ -16,6 +16,8 @@ So 1 GiB held two hours, every older day went to make room for them, and nothing
 
 **What it needed besides.** A peer that has evicted a minute refuses it, and its writer then took it for untaken for six hours. Such a minute now counts as taken with its hour, as an expired one does.
 
+The first version waited for every due sum before it dropped a part. A steady backfill keeps its hours due, so the store stayed over its ceiling. The floor now rises first, and an hour that has been made once holds nothing up.
+
 **Cost.** A reply lists up to seven floors, and none on a calm day. A store that is over 80% full goes through its index once a minute, and at each beat in which detail is not enough.
 
 **Tests.** `evict_test.go` in `settle`.

@@ -281,24 +281,25 @@ func (sh *shelf) isPassingOn(e *entry) bool {
 	return e.entrusted && !e.taken && slices.ContainsFunc(sh.ties, func(t *tie) bool { return !t.checked || (e.unsent|e.unsure)&t.bit != 0 })
 }
 
-// evict drops the rows that go with a floor, and takes them out of a usage if one is given.
+// evict raises some floors, drops the rows that go with that, and takes them out of a usage if one is given.
 // It reports false, and drops none, if any has yet to be added up or passed on.
 func (s *Service) evict(ev eviction, floor int64, used *usage) bool {
-	goes := func(e *entry) bool { return s.isSpare(ev, e) && s.evictedWith(e.Key) == floor }
-	for _, sh := range s.shelves {
-		if !slices.ContainsFunc(sh.rows, func(e entry) bool { return goes(&e) }) {
-			continue
-		}
-		isNeeded := s.neededRows(sh)
-		if slices.ContainsFunc(sh.rows, func(e entry) bool { return goes(&e) && (isNeeded(e.Key) || sh.isPassingOn(&e)) }) {
-			return false
-		}
-	}
 	for _, c := range ev.classes {
 		s.room.floors[c] = max(s.room.floors[c], floor)
 	}
 	if ev.loses {
 		s.room.overfullUntil = s.Now.Mono + warnsFor
+	}
+	goes := func(e *entry) bool { return s.isSpare(ev, e) && s.evictedWith(e.Key) == floor }
+	for _, sh := range s.shelves {
+		if !slices.ContainsFunc(sh.rows, func(e entry) bool { return goes(&e) }) {
+			continue
+		}
+		// A backfill can keep an hour due for good. What a region's or the fleet's hour lacks also comes from below.
+		isNeeded := s.neededRows(sh, slices.DeleteFunc(s.sums(sh), func(m *sum) bool { return m.Level > Process && sh.find(m.Key) != nil }))
+		if slices.ContainsFunc(sh.rows, func(e entry) bool { return goes(&e) && (isNeeded(e.Key) || sh.isPassingOn(&e)) }) {
+			return false
+		}
 	}
 	for _, sh := range s.shelves {
 		s.drop(sh, func(e *entry) bool {

@@ -109,3 +109,28 @@ func TestAMinuteThatPeersHaveNoRoomForIsTakenWithItsHour(t *testing.T) {
 		t.Errorf("%d rows are not reported as taken", len(late.log))
 	}
 }
+
+func TestASteadyBackfillDoesNotHoldUpEviction(t *testing.T) {
+	f := newFleet(t, 34, 3)
+	f.busyMinutes(30, 100, func() {})
+	f.skip(2 * time.Hour)
+	f.run(time.Minute)
+	for second := range 90 {
+		for i, n := range f.nodes {
+			if second == 30 {
+				n.store.Ceiling = n.store.bytes * 4 / 5
+			}
+			n.writeLateTo(f.written[0]+int64(i)*25*60, 2)
+			n.writeLateTo(f.written[0], 2)
+			n.step()
+		}
+		f.run(time.Second)
+	}
+	for _, n := range f.nodes {
+		if n.store.Excess() > n.store.Ceiling/50 {
+			t.Errorf("%d bytes are over a ceiling of %d", n.store.Excess(), n.store.Ceiling)
+		}
+	}
+	f.run(healsWithin)
+	f.nodes[0].expect(nil)
+}

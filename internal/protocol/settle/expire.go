@@ -147,7 +147,7 @@ func (s *Service) expire() {
 		if !anyExpired {
 			continue
 		}
-		gone, isNeeded := map[Key]bool{}, s.neededRows(sh)
+		gone, isNeeded := map[Key]bool{}, s.neededRows(sh, s.sums(sh))
 		for i := range sh.rows {
 			if e := &sh.rows[i]; old(e) && !isNeeded(e.Key) {
 				if gone[e.Key] = true; e.given && !e.taken && (e.Span != Minute || !sh.reopenHour(e.Key)) {
@@ -168,10 +168,10 @@ func (s *Service) expire() {
 	})
 }
 
-// neededRows returns a test for the rows of a shelf that have yet to be added up, or are on disk while the hour or day that has them is not.
-func (s *Service) neededRows(sh *shelf) func(Key) bool {
+// neededRows returns a test for the rows of a shelf that are parts of some due sums, or are on disk while the hour or day that has them is not.
+func (s *Service) neededRows(sh *shelf, due []*sum) func(Key) bool {
 	unsummed := map[Key]bool{}
-	for _, m := range s.sums(sh) {
+	for _, m := range due {
 		for _, key := range m.parts {
 			unsummed[key] = true
 		}
