@@ -188,6 +188,7 @@ func (e *Endpoint) answerHello(source Addr, h header, m handshake) {
 		m.flags &= quiet | joins // this node cannot judge
 	case m.flags&tested != 0:
 		e.sendHandshake(m.claim, reply, kindKnock, m)
+		m.referrals = nil // Only the knock is taken for a reply.
 	case m.flags&atSource == 0 && from.Reachable() && !e.ways.lacks(from):
 		to = from
 	}
