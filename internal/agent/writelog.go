@@ -22,7 +22,7 @@ const (
 	rowWait = time.Second
 )
 
-var logFolders = store.FleetFolders{Prefix: "log-", Numbered: regexp.MustCompile(`^log(\.\d+)?$`)}
+var logFolders = store.FleetFolders{Prefix: "log-", Numbered: regexp.MustCompile(`^log(\.\d+)?$`), Link: "log"}
 
 // writeLog does the log's work on disk. One goroutine writes and another syncs, so a receipt waits for no sync that it did not ask for.
 type writeLog struct {

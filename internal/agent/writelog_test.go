@@ -64,7 +64,7 @@ func TestTheLogOfAnotherFleetIsLeftAlone(t *testing.T) {
 		return a.writes.path
 	}
 	first, other, renamed := logOf("a", key), logOf("a", testtool.File(t, seal.NewKey())), logOf("renamed", key)
-	if logs, _ := filepath.Glob(filepath.Join(dir, "log*")); first == other || first != renamed || len(logs) != 2 {
+	if logs, _ := filepath.Glob(filepath.Join(dir, "log-*")); first == other || first != renamed || len(logs) != 2 {
 		t.Errorf("a fleet logs to %s and then to %s, another to %s, and %q are left", first, renamed, other, logs)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 )
 
 // FleetFolders are the folders of one kind in a data directory, one for each fleet that has used it.
@@ -19,6 +20,8 @@ type FleetFolders struct {
 	Prefix string
 	// Numbered matches the names that earlier releases gave them, which say nothing of the owner.
 	Numbered *regexp.Regexp
+	// Link, if set, names a symbolic link to the folder that is in use. After a rollback, an earlier release finds the folder by it.
+	Link string
 }
 
 func (f FleetFolders) nameFor(owner Owner, nth int) string {
@@ -32,7 +35,7 @@ func (f FleetFolders) Choose(dataDir string, owner Owner) (own string, others []
 	var stamped, unstamped []string
 	for _, entry := range entries {
 		dir, isNumbered := filepath.Join(dataDir, entry.Name()), f.Numbered.MatchString(entry.Name())
-		if !isNumbered && !named.MatchString(entry.Name()) {
+		if !isNumbered && !named.MatchString(entry.Name()) || entry.Name() == f.Link && f.isLinked(dataDir) {
 			continue
 		}
 		stamp, err := Load(dir, owner, func([]byte) error { return nil })
@@ -56,5 +59,17 @@ func (f FleetFolders) Choose(dataDir string, owner Owner) (own string, others []
 	if len(older) > 0 && os.Rename(older[0], own) != nil {
 		return older[0], others
 	}
+	if f.Link != "" {
+		if f.isLinked(dataDir) {
+			_ = os.Remove(filepath.Join(dataDir, f.Link))
+		}
+		_ = os.Symlink(filepath.Base(own), filepath.Join(dataDir, f.Link)) // This release does not need it.
+	}
 	return own, others
+}
+
+// isLinked reports whether Link is the agent's own. An operator's may lead to another disk, and is then a folder like any other.
+func (f FleetFolders) isLinked(dataDir string) bool {
+	target, err := os.Readlink(filepath.Join(dataDir, f.Link))
+	return err == nil && strings.HasPrefix(target, f.Prefix) && target == filepath.Base(target)
 }
