@@ -88,10 +88,9 @@ func (l *Line) splitCommon(head, tail string) {
 		rest = tail[zoneEnd+1:]
 		end = closingQuote(rest)
 	}
-	// A client may send anything for a request, so that is known by its place. Another format may have other text there, unless the server has refused it.
 	after := rest[end+1:]
 	hasStatus := end >= 0 && fits(after, " 000") && (len(after) == len(" 000") || after[len(" 000")] == ' ')
-	if !hasStatus || user == 0 && !strings.HasPrefix(after, " 400") && !strings.HasPrefix(after, " 408") {
+	if !hasStatus || !isRequestColumn(rest[1:end], after, user > 0) {
 		if l.addWords(tail); l.request >= 0 || user > 0 && rest != "" && end < 0 {
 			l.access = access{columns: requestColumns, client: client, user: user, anchor: l.request, isCut: l.request < 0}
 		}
@@ -102,6 +101,23 @@ func (l *Line) splitCommon(head, tail string) {
 	l.addWords(after)
 	if l.access = (access{columns: commonColumns, client: client, user: user, anchor: l.request}); user == 0 {
 		l.access.columns = requestColumns
+	}
+}
+
+// isRequestColumn reports whether the quoted text between a date and a status is the request. A client may send anything for one,
+// but another format may have a host or a path there. So what is no proper request must have been refused, or be among the standard columns.
+func isRequestColumn(text, after string, hasUser bool) bool {
+	status, more, _ := strings.Cut(after[1:], " ")
+	_, more, _ = strings.Cut(more, " ") // past the bytes
+	switch hasSpace := strings.Contains(text, " "); {
+	case hasUser && isRequest(text):
+		return true
+	case !hasSpace && strings.ContainsAny(text, "./") && !strings.Contains(text, `\`):
+		return false
+	case status == "400" || status == "408":
+		return true
+	default:
+		return hasUser && (more == "" || more[0] == '"') && (hasSpace || status >= "400")
 	}
 }
 
