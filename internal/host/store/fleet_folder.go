@@ -54,12 +54,20 @@ func (f FleetFolders) Choose(dataDir string, owner Owner) (own string, others []
 	if len(stamped) == 0 && !slices.Contains(unstamped, own) {
 		stamped = unstamped // A full disk or a power cut can take a stamp.
 	}
-	// Beside an older folder, one with the owner's name is from a start that could not read the directory, and has the less.
-	older := slices.DeleteFunc(stamped, func(dir string) bool { return dir == own })
-	if len(older) > 0 && os.Rename(older[0], own) != nil {
-		return older[0], others
+	if len(stamped) > 0 {
+		// A second folder is from a start that could not read the directory, or that had only a later key, and has the less.
+		// Where the file system does not date them, the first key's is the likelier.
+		oldest := stamped[max(slices.Index(stamped, own), 0)]
+		for _, dir := range stamped {
+			if born(dir) < born(oldest) {
+				oldest = dir
+			}
+		}
+		if oldest != own && os.Rename(oldest, own) != nil {
+			own = oldest
+		}
 	}
-	if f.Link != "" {
+	if f.Link != "" && filepath.Base(own) != f.Link {
 		if f.isLinked(dataDir) {
 			_ = os.Remove(filepath.Join(dataDir, f.Link))
 		}

@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"testing"
+	"time"
 
 	"peerstat/internal/testtool"
 )
@@ -48,5 +49,29 @@ func TestAFleetFindsItsOwnFolderAndNoOther(t *testing.T) {
 				t.Errorf("a start that cannot read the directory takes %s for %s", blind, chosen)
 			}
 		})
+	}
+}
+
+func TestAStartWithTheNextKeyAloneHidesNothingOnceBothAreHeld(t *testing.T) {
+	folders, data := FleetFolders{Prefix: "log-", Numbered: regexp.MustCompile(`^log$`), Link: "log"}, t.TempDir()
+	start := func(keys ...string) string {
+		owner := Owner{Keys: keys}
+		dir, _ := folders.Choose(data, owner)
+		testtool.Must(t, Stamp(dir, owner))
+		return dir
+	}
+	first := start("a")
+	testtool.Must(t, os.WriteFile(filepath.Join(first, "writes"), nil, 0o600))
+	if born(first) == 0 {
+		t.Skip("this file system does not date folders")
+	}
+	time.Sleep(20 * time.Millisecond) // Their dates are as coarse as the kernel's tick.
+	start("b")
+	for _, keys := range [][]string{{"a", "b"}, {"b", "a"}, {"b"}} {
+		for _, dir := range []string{start(keys...), filepath.Join(data, "log")} {
+			if _, err := os.Stat(filepath.Join(dir, "writes")); err != nil {
+				t.Errorf("with the keys %v: %v", keys, err)
+			}
+		}
 	}
 }
