@@ -35,11 +35,8 @@ Three things stay, whatever else changes:
 
 We cannot change what the old half says. It sees its peers stop cleanly, and a clean stop owes nothing there, so I expected it to call windows final without the upgraded nodes' writes.
 
-`TestNoWriteIsLostOrDoubledByAnUpgrade` feeds six real agents, upgrades two, and reads all six for three minutes.
+`TestNoWriteIsLostOrDoubledByAnUpgrade` feeds six real agents, upgrades two, and reads them for three minutes. An old node of e10c37fd had a final minute with 592 writes of 888.
+Those of ac96335f passed my first run, and I wrongly took that release for safe. An independent check on 15 agents then found 501 of 744, from about three minutes after the first stop, and my test's second run had 584 of 877.
+New agents never gave such a figure, and afterwards windows had every write once.
 
-| Old release | While the halves are apart | Afterwards |
-| --- | --- | --- |
-| ac96335f | No node called the split minute final with a wrong figure. | Every write once, dated ones too |
-| e10c37fd | An old node had a final minute with 592 writes of 888. | The same |
-
-So the changelog sends users of e10c37fd through ac96335f, which has the same datagrams. A new agent could have announced itself in format 4, but that is an encoder kept only for old programs.
+A new agent could announce itself in format 4, but that is an encoder of hellos and of the roster, kept only for old programs. So the manual has three ways round it, and the test takes each: `--expect` on the old fleet, SIGKILL, or reading upgraded agents.

@@ -14,7 +14,7 @@ import (
 func TestLoggedWritesOutlastACrashAndTheRollbackOfAnUpgrade(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
-	for _, release := range releasesWithLogs {
+	for _, release := range []string{"e10c37fd", "ac96335f"} {
 		t.Run(release, func(t *testing.T) { rollBackAfterACrash(t, releasedBuild(t, release)) })
 	}
 }

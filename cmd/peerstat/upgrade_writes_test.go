@@ -14,9 +14,6 @@ import (
 	"peerstat/internal/testtool"
 )
 
-// The releases that have a write log. Their datagrams have another format, so a fleet that is being upgraded has two halves.
-var releasesWithLogs = []string{"e10c37fd", "ac96335f"}
-
 // upgradingFleet is agents of an earlier release that each take numbered writes, until the test ends or stopFeeding is called.
 type upgradingFleet struct {
 	*network
@@ -29,7 +26,7 @@ type upgradingFleet struct {
 	written map[int64]int64
 }
 
-func newUpgradingFleet(t *testing.T, release string, size int) *upgradingFleet {
+func newUpgradingFleet(t *testing.T, release string, size int, flags ...string) *upgradingFleet {
 	f := &upgradingFleet{network: newNetwork(t, 0), agents: make([]atomic.Pointer[client.Client], size), written: map[int64]int64{}}
 	program := releasedBuild(t, release)
 	var addresses []string
@@ -38,7 +35,7 @@ func newUpgradingFleet(t *testing.T, release string, size int) *upgradingFleet {
 	}
 	f.nodes = make([]*process, size)
 	for i, address := range addresses {
-		f.flags = append(f.flags, f.command("--bind", address, "--data-dir", t.TempDir(), "--join", addresses[0]+","+addresses[1])[1:])
+		f.flags = append(f.flags, append(f.command("--bind", address, "--data-dir", t.TempDir(), "--join", addresses[0]+","+addresses[1])[1:], flags...))
 		f.run(i, program)
 	}
 	f.settle()
@@ -50,14 +47,10 @@ func (f *upgradingFleet) run(i int, program string) {
 	f.agents[i].Store(f.nodes[i].goClient())
 }
 
-// upgrade restarts nodes with this release. Odd ones crash.
-func (f *upgradingFleet) upgrade(nodes ...int) {
+// upgrade restarts nodes with this release.
+func (f *upgradingFleet) upgrade(end func(*process), nodes ...int) {
 	for _, i := range nodes {
-		if i%2 == 0 {
-			f.nodes[i].stop()
-		} else {
-			f.nodes[i].Kill()
-		}
+		end(f.nodes[i])
 		if f.run(i, os.Args[0]); f.nodes[i].has("log_damaged") || f.nodes[i].has("rows_damaged") {
 			f.t.Errorf("node %d takes its folder for damaged", i)
 		}
@@ -124,26 +117,38 @@ func nextMinute() time.Time { return time.Now().Truncate(time.Minute).Add(time.M
 func TestNoWriteIsLostOrDoubledByAnUpgrade(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
-	for _, release := range releasesWithLogs {
-		t.Run(release, func(t *testing.T) {
+	stop, kill := (*process).stop, func(p *process) { p.Kill() }
+	// Old agents take a clean stop for the end of a node's writes. These are the manual's ways to keep them from calling a short window final.
+	for name, c := range map[string]struct {
+		release string
+		flags   []string
+		end     func(*process)
+		// read are the nodes that are read while the halves are apart.
+		read []int
+	}{
+		"with --expect":               {"ac96335f", []string{"--expect", "6"}, stop, []int{0, 1, 2, 3, 4, 5}},
+		"by SIGKILL":                  {"ac96335f", nil, kill, []int{0, 1, 2, 3, 4, 5}},
+		"reading upgraded agents":     {"ac96335f", nil, stop, []int{0, 2}},
+		"reading those from e10c37fd": {"e10c37fd", nil, stop, []int{0, 2}},
+	} {
+		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			f, began := newUpgradingFleet(t, release, 6), nextMinute()
+			f, began := newUpgradingFleet(t, c.release, 6, c.flags...), nextMinute()
 			time.Sleep(time.Until(began) + time.Second)
 			f.feed(began)
 			time.Sleep(40 * time.Second) // so that the old release has made rows and sums
-			f.upgrade(0, 2)
+			f.upgrade(c.end, 0, 2)
 
-			// The old half is the larger, and has seen the others stop cleanly. It must not take a minute of its own writes for whole.
-			// Those of e10c37fd do, which the changelog says.
-			for split := nextMinute(); release != "e10c37fd" && time.Since(split) < 3*time.Minute+10*time.Second; {
+			for split := nextMinute(); time.Since(split) < 3*time.Minute+10*time.Second; {
 				time.Sleep(2 * time.Second)
-				for i := range f.nodes {
+				for _, i := range c.read {
 					if a, got, want, _ := f.window(i, split, split.Add(time.Minute)); a.Final && got != want {
 						t.Fatalf("node %d has a final minute with %d writes of %d: %+v", i, got, want, a.Window)
 					}
 				}
 			}
-			f.upgrade(1, 3, 4, 5)
+			f.upgrade(kill, 1, 3)
+			f.upgrade(stop, 4, 5)
 			f.settle()
 			f.stopFeeding()
 
