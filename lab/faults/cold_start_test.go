@@ -124,13 +124,17 @@ func TestJoiningTakesUnderSixtyDatagrams(t *testing.T) {
 	}
 }
 
-// Each seed takes 200 datagrams a second, so it needs as long as one that takes 27,000 would among 200,000 nodes.
+// Among 200,000 nodes, a seed that answers 5,000 a second drops nine hellos in ten for about 13 s.
 func TestACrowdGetsThroughSeedsThatDropMostHellos(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
-	s := plan(t, scenario.Options{Nodes: 1500, Day: scenario.Lossy, CPU: scenario.CPU{Cost: 5 * ms, PerCore: 1, FromStart: true, Batch: true}})
+	s := plan(t, scenario.Options{Nodes: 1500, Day: scenario.Lossy})
 	f := startWith(t, s, sim.Options{Unchecked: true, NoContacts: true, Cores: 2})
+	heal := f.Impair(scenario.LinkFault{From: scenario.Everyone(), To: scenario.Nodes(s.Seeds...), OneWay: true, Loss: 0.9})
+	f.until(14 * time.Second)
+	heal()
 	f.wantWhole(2, f.all)
+	f.check()
 }
 
 // The node has never heard of the holder, which has had no cause to greet it.
